@@ -1,0 +1,49 @@
+// Package api holds the messages of the public interface, and their JSON and binary forms.
+// Times are Unix milliseconds, UTC. Positions are WGS84 degrees.
+package api
+
+// State is where a vessel is and how it moves, with the uncertainty of both.
+type State struct {
+	Lat float64 `json:"lat"`
+	Lon float64 `json:"lon"`
+	Ve  float64 `json:"ve"` // east speed, m/s
+	Vn  float64 `json:"vn"` // north speed, m/s
+	// Cov is the upper triangle, row by row, of the covariance of (east m, north m, ve, vn),
+	// in the east-north plane at this position.
+	Cov [10]float64 `json:"cov"`
+}
+
+// Scan is one site's tracks at one time, or a part of them.
+type Scan struct {
+	Site   string   `json:"site"`
+	TimeMs int64    `json:"time_ms"`
+	Tracks []Report `json:"tracks"`
+}
+
+// Report is one track of one scan. Its identity is (site, time, label).
+type Report struct {
+	Label string `json:"label"`
+	State
+	Existence   float64      `json:"existence"`
+	MMSI        uint32       `json:"mmsi,omitempty"`
+	Particulars *Particulars `json:"particulars,omitempty"`
+
+	// Malformed says why a decoder could not read this report, so that the rest of its scan can
+	// still count. It is never sent.
+	Malformed string `json:"-"`
+}
+
+// Particulars is what a vessel broadcasts about itself. Nobody has checked it.
+type Particulars struct {
+	Name     string `json:"name,omitempty"`
+	CallSign string `json:"call_sign,omitempty"`
+	ShipType uint32 `json:"ship_type,omitempty"` // the AIS code
+	LengthM  uint32 `json:"length_m,omitempty"`
+	BeamM    uint32 `json:"beam_m,omitempty"`
+}
+
+// Arrival is one line of a recording.
+type Arrival struct {
+	ReceivedMs int64 `json:"received_ms"`
+	Scan       Scan  `json:"scan"`
+}

@@ -1,0 +1,61 @@
+package api
+
+// Verdict is what became of a report.
+type Verdict string
+
+// The verdicts.
+const (
+	Accepted  Verdict = "accepted"  // durably logged, and it counts
+	Duplicate Verdict = "duplicate" // accepted before; it does not count again
+	Conflict  Verdict = "conflict"  // its identity was accepted with other values, which stand
+	Late      Verdict = "late"      // logged, never merged
+	Invalid   Verdict = "invalid"   // unusable
+	Retry     Verdict = "retry"     // outcome unknown: send it again
+)
+
+// Saved reports whether the report is in the log and counts.
+func (v Verdict) Saved() bool { return v == Accepted || v == Duplicate }
+
+// Acknowledgement is the answer to a scan.
+type Acknowledgement struct {
+	Counts  Counts    `json:"counts"`
+	Refused []Refusal `json:"refused"` // every report that is not saved
+}
+
+// Counts is the number of reports with each verdict.
+type Counts struct {
+	Accepted  int `json:"accepted"`
+	Duplicate int `json:"duplicate"`
+	Conflict  int `json:"conflict"`
+	Late      int `json:"late"`
+	Invalid   int `json:"invalid"`
+	Retry     int `json:"retry"`
+}
+
+// Refusal says why one report is not saved.
+type Refusal struct {
+	Label   string  `json:"label"`
+	Verdict Verdict `json:"verdict"`
+	Reason  string  `json:"reason"`
+}
+
+// Add records the verdict on one report.
+func (a *Acknowledgement) Add(label string, verdict Verdict, reason string) {
+	switch verdict {
+	case Accepted:
+		a.Counts.Accepted++
+	case Duplicate:
+		a.Counts.Duplicate++
+	case Conflict:
+		a.Counts.Conflict++
+	case Late:
+		a.Counts.Late++
+	case Invalid:
+		a.Counts.Invalid++
+	case Retry:
+		a.Counts.Retry++
+	}
+	if !verdict.Saved() {
+		a.Refused = append(a.Refused, Refusal{Label: label, Verdict: verdict, Reason: reason})
+	}
+}

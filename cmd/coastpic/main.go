@@ -1,0 +1,45 @@
+// Command coastpic fuses coastal sites' track reports into one honest picture.
+package main
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"os/signal"
+	"syscall"
+
+	"github.com/spf13/cobra"
+
+	"coastpic/internal/coast"
+)
+
+// root is the program. Each command adds itself from its own file.
+var root = &cobra.Command{
+	Use:           "coastpic",
+	Short:         "One trustworthy picture of every vessel along a coast",
+	SilenceUsage:  true,
+	SilenceErrors: true,
+}
+
+func main() {
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	err := root.ExecuteContext(ctx)
+	stop()
+	if err != nil {
+		fmt.Fprintln(os.Stderr, "coastpic:", err)
+		os.Exit(1)
+	}
+}
+
+// readLayout reads a coast file and tiles it.
+func readLayout(path string) (*coast.Layout, error) {
+	text, err := os.ReadFile(path)
+	if err != nil {
+		return nil, fmt.Errorf("reading the coast file: %w", err)
+	}
+	c, err := coast.Parse(text)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	return coast.NewLayout(c), nil
+}

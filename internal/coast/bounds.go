@@ -1,0 +1,57 @@
+package coast
+
+import "errors"
+
+// Bounds is a box of latitude and longitude. West > East crosses the antimeridian.
+type Bounds struct {
+	West  float64 `json:"west"`
+	South float64 `json:"south"`
+	East  float64 `json:"east"`
+	North float64 `json:"north"`
+}
+
+// Check says what is wrong with the box, if anything.
+func (b Bounds) Check() error {
+	if !onEarth(b.South, b.West) || !onEarth(b.North, b.East) {
+		return errors.New("south and north must be within ±90, west and east within ±180")
+	}
+	if b.South >= b.North || b.WidthDeg() == 0 {
+		return errors.New("south must be less than north, and west must differ from east")
+	}
+	return nil
+}
+
+// WidthDeg is the longitude that the box spans.
+func (b Bounds) WidthDeg() float64 {
+	if b.West > b.East {
+		return b.East - b.West + 360
+	}
+	return b.East - b.West
+}
+
+// Contains reports whether the point is in the box or on its edge.
+func (b Bounds) Contains(lat, lon float64) bool {
+	return lat >= b.South && lat <= b.North && b.eastOfWest(lon) <= b.WidthDeg()
+}
+
+// Overlaps reports whether the boxes have a point in common.
+func (b Bounds) Overlaps(other Bounds) bool {
+	return b.South <= other.North && other.South <= b.North &&
+		(b.eastOfWest(other.West) <= b.WidthDeg() || other.eastOfWest(b.West) <= other.WidthDeg())
+}
+
+// eastOfWest is how far east of the box's western edge a longitude lies, in [0, 360).
+func (b Bounds) eastOfWest(lon float64) float64 {
+	d := lon - b.West
+	if d < 0 {
+		return d + 360
+	}
+	if d >= 360 {
+		return d - 360
+	}
+	return d
+}
+
+func onEarth(lat, lon float64) bool {
+	return lat >= -90 && lat <= 90 && lon >= -180 && lon <= 180
+}

@@ -1,0 +1,85 @@
+// Package coast describes a coast: its bounds, its sites, and the regions that tile it.
+package coast
+
+import (
+	"errors"
+	"fmt"
+
+	"sigs.k8s.io/yaml"
+)
+
+// Coast is the content of a coast file.
+type Coast struct {
+	Name   string `json:"name"`
+	Bounds Bounds `json:"bounds"`
+	Sites  []Site `json:"sites"`
+	// SitesPerRegion is the most sites that stand in one region. It is optional.
+	SitesPerRegion int `json:"sites_per_region,omitempty"`
+}
+
+// Kind is a site's kind of sensor.
+type Kind string
+
+// The kinds of site.
+const (
+	Radar  Kind = "radar"
+	Camera Kind = "camera"
+	AIS    Kind = "ais"
+)
+
+// Site is one sensor with its own tracker.
+type Site struct {
+	ID     string  `json:"id"`
+	Kind   Kind    `json:"kind"`
+	Lat    float64 `json:"lat"`
+	Lon    float64 `json:"lon"`
+	RangeM float64 `json:"range_m"`
+	// MinSigmaM is the best position accuracy that the site can truthfully claim. It is optional.
+	MinSigmaM float64 `json:"min_sigma_m,omitempty"`
+}
+
+// Parse reads a coast file, in JSON or YAML, and checks it.
+func Parse(text []byte) (Coast, error) {
+	var c Coast
+	if err := yaml.Unmarshal(text, &c); err != nil {
+		return Coast{}, fmt.Errorf("the coast file is neither JSON nor YAML of the right shape: %w", err)
+	}
+	return c, c.check()
+}
+
+func (c Coast) check() error {
+	if err := c.Bounds.Check(); err != nil {
+		return fmt.Errorf("the coast's bounds: %w", err)
+	}
+	if len(c.Sites) == 0 {
+		return errors.New(`the coast has no sites: list them under "sites"`)
+	}
+	if c.SitesPerRegion < 0 {
+		return errors.New(`"sites_per_region" is negative: leave it out for the default`)
+	}
+	seen := make(map[string]bool, len(c.Sites))
+	for i, site := range c.Sites {
+		if err := site.check(); err != nil {
+			return fmt.Errorf("site %d (%q): %w", i+1, site.ID, err)
+		}
+		if seen[site.ID] {
+			return fmt.Errorf("two sites are called %q: give each its own id", site.ID)
+		}
+		seen[site.ID] = true
+	}
+	return nil
+}
+
+func (s Site) check() error {
+	switch {
+	case s.ID == "":
+		return errors.New(`give it an "id"`)
+	case s.Kind != Radar && s.Kind != Camera && s.Kind != AIS:
+		return fmt.Errorf(`"kind" is %q: use radar, camera or ais`, s.Kind)
+	case !onEarth(s.Lat, s.Lon):
+		return errors.New(`"lat" must be within ±90 and "lon" within ±180`)
+	case s.RangeM < 0 || s.MinSigmaM < 0:
+		return errors.New(`"range_m" and "min_sigma_m" must not be negative`)
+	}
+	return nil
+}

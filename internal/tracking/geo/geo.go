@@ -1,0 +1,38 @@
+// Package geo turns small differences of latitude and longitude into metres on the WGS84 ellipsoid.
+//
+// There is no projection for a whole region. Things are only ever compared with their neighbours,
+// in the east-north plane where they are, which is also the plane of their covariances.
+package geo
+
+import (
+	"math"
+
+	"coastpic/internal/tracking/portable"
+)
+
+const (
+	equatorM      = 6378137.0
+	eccentricity2 = 6.69437999014e-3
+	// RadiansPerDegree converts angles.
+	RadiansPerDegree = math.Pi / 180
+)
+
+// Scale is the length of a degree at one latitude.
+type Scale struct{ EastM, NorthM float64 }
+
+// ScaleAt returns the length of a degree of longitude and of latitude.
+func ScaleAt(lat float64) Scale {
+	sin, cos := portable.SinCos(lat * RadiansPerDegree)
+	w2 := 1 - float64(eccentricity2*sin*sin)
+	primeVertical := equatorM * RadiansPerDegree / math.Sqrt(w2)
+	const atPoleM = 1 // keeps divisions finite
+	return Scale{EastM: max(primeVertical*cos, atPoleM), NorthM: primeVertical * (1 - eccentricity2) / w2}
+}
+
+// WrapLon brings a longitude, or a difference of two, into [-180, 180].
+func WrapLon(lon float64) float64 {
+	if lon > 180 || lon < -180 {
+		return math.Remainder(lon, 360)
+	}
+	return lon
+}
