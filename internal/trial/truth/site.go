@@ -1,0 +1,55 @@
+package truth
+
+// Site is what the coast file does not say about a site.
+type Site struct {
+	ID string `json:"id"`
+	// SharesWith names the sites that have the same sensor, or that are in the same relay loop.
+	SharesWith []string `json:"shares_with,omitempty"`
+	Faults     []Fault  `json:"faults,omitempty"`
+}
+
+// FaultKind is a way in which a site can be wrong about itself.
+type FaultKind string
+
+// The kinds of fault, each with the meaning of its Size.
+const (
+	MultiplyingRelay FaultKind = "multiplying_relay" // how much too much it counts its neighbour: 0.2 is 20%
+	BearingOffset    FaultKind = "bearing_offset"    // degrees added to each bearing, clockwise
+	RangeOffset      FaultKind = "range_offset"      // metres added to each range
+	ClockOffset      FaultKind = "clock_offset"      // milliseconds added to each scan's time
+	Understated      FaultKind = "understated"       // what each covariance is divided by
+	Frozen           FaultKind = "frozen"            // none: it repeats its last tracks under new times
+)
+
+// Fault is one spell of one kind of fault.
+type Fault struct {
+	Kind    FaultKind `json:"kind"`
+	Size    float64   `json:"size"`
+	FromMs  int64     `json:"from_ms"`
+	UntilMs int64     `json:"until_ms,omitempty"` // 0 if it never ends
+}
+
+// ActiveAt reports whether the spell covers a time.
+func (f Fault) ActiveAt(timeMs int64) bool {
+	return timeMs >= f.FromMs && (f.UntilMs == 0 || timeMs < f.UntilMs)
+}
+
+// FaultAt returns the size of the site's fault of one kind, and whether it has one at that time.
+func (s Site) FaultAt(kind FaultKind, timeMs int64) (size float64, active bool) {
+	for _, fault := range s.Faults {
+		if fault.Kind == kind && fault.ActiveAt(timeMs) {
+			return fault.Size, true
+		}
+	}
+	return 0, false
+}
+
+// WrongAt reports whether the site has any fault at a time.
+func (s Site) WrongAt(timeMs int64) bool {
+	for _, fault := range s.Faults {
+		if fault.ActiveAt(timeMs) {
+			return true
+		}
+	}
+	return false
+}

@@ -1,0 +1,66 @@
+// Package truth holds what really happened in a simulated run: where each vessel was, which vessel
+// fed each report, and which sites were wrong. Only the trials read it; the service never does.
+package truth
+
+// Run is what stays true for a whole run.
+type Run struct {
+	Scenario string `json:"scenario"`
+	Seed     uint64 `json:"seed"`
+	StartMs  int64  `json:"start_ms"`
+	Sites    []Site `json:"sites"` // in the order of the coast file
+}
+
+// Second is the truth at one whole second.
+type Second struct {
+	TimeMs  int64    `json:"time_ms"`
+	Vessels []Vessel `json:"vessels"` // those that exist, in order of ID
+	// Scans describes the scans that the sites really made in the second up to TimeMs, whatever
+	// their clocks said. Each comes once and whole, and never after its first part arrives.
+	Scans []Scan `json:"scans"`
+}
+
+// Vessel is one vessel's true state.
+type Vessel struct {
+	ID     int32   `json:"id"` // from 0, without large gaps
+	Lat    float64 `json:"lat"`
+	Lon    float64 `json:"lon"`
+	Ve     float64 `json:"ve"`
+	Vn     float64 `json:"vn"`
+	MMSI   uint32  `json:"mmsi,omitempty"` // the one that it broadcasts
+	Strata Strata  `json:"strata"`
+}
+
+// Strata is a set of circumstances that are scored apart, because averages hide them.
+type Strata uint16
+
+// The strata.
+const (
+	Dark       Strata = 1 << iota // it does not broadcast
+	InStrait                      // it is in the crowded strait
+	Turning                       // its course changes by a degree a second or more
+	Moored                        // at a berth or at anchor
+	Spoofing                      // it broadcasts a false position
+	SharedMMSI                    // another vessel broadcasts the same MMSI
+)
+
+// Has reports whether every one of the wanted strata is in the set.
+func (s Strata) Has(wanted Strata) bool { return s&wanted == wanted }
+
+// Scan says where each report of one scan came from.
+type Scan struct {
+	Site    string   `json:"site"`
+	TimeMs  int64    `json:"time_ms"` // as the site stamped it
+	Origins []Origin `json:"origins"`
+}
+
+// Clutter stands in Origin.Vessel for a track of no vessel.
+const Clutter int32 = -1
+
+// Origin says where one report came from.
+type Origin struct {
+	Label string `json:"label"`
+	// Vessel is the one that fed most of the track's recent detections, or Clutter.
+	Vessel  int32 `json:"vessel"`
+	Relayed bool  `json:"relayed,omitempty"` // it rests, wholly or partly, on another site's track
+	Spoofed bool  `json:"spoofed,omitempty"` // it rests on a broadcast of a false position
+}
