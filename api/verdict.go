@@ -20,6 +20,8 @@ func (v Verdict) Saved() bool { return v == Accepted || v == Duplicate }
 type Acknowledgement struct {
 	Counts  Counts    `json:"counts"`
 	Refused []Refusal `json:"refused"` // every report that is not saved
+	// Error says why the scan as a whole is unusable, if it is.
+	Error string `json:"error,omitempty"`
 }
 
 // Counts is the number of reports with each verdict.
@@ -30,6 +32,19 @@ type Counts struct {
 	Late      int `json:"late"`
 	Invalid   int `json:"invalid"`
 	Retry     int `json:"retry"`
+}
+
+// Add adds other counts to these.
+func (c *Counts) Add(other Counts) {
+	theirs := other.fields()
+	for i, count := range c.fields() {
+		*count += *theirs[i]
+	}
+}
+
+// Total is the number of reports.
+func (c Counts) Total() int {
+	return c.Accepted + c.Duplicate + c.Conflict + c.Late + c.Invalid + c.Retry
 }
 
 // Refusal says why one report is not saved.

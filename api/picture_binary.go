@@ -1,0 +1,190 @@
+package api
+
+import (
+	"crypto/sha256"
+	"encoding/hex"
+	"fmt"
+	"math/bits"
+	"slices"
+
+	"google.golang.org/protobuf/encoding/protowire"
+)
+
+const (
+	digestField        = 15
+	typicalHeaderBytes = 128
+	typicalTrackBytes  = 160
+	typicalSourceBytes = 36
+)
+
+// Seal sets the picture's digest and returns its Protocol Buffers form.
+func (p *Picture) Seal() []byte {
+	b := p.putContent(nil)
+	sum := sha256.Sum256(b)
+	p.Digest = hex.EncodeToString(sum[:])
+	return putString(b, digestField, p.Digest)
+}
+
+// AppendBinary appends the picture's Protocol Buffers form, with the digest as it stands. It never fails.
+func (p *Picture) AppendBinary(b []byte) ([]byte, error) {
+	return putString(p.putContent(b), digestField, p.Digest), nil
+}
+
+func (p *Picture) putContent(b []byte) []byte {
+	size := typicalHeaderBytes
+	for i := range p.Tracks {
+		size += typicalTrackBytes + typicalSourceBytes*len(p.Tracks[i].Sources)
+	}
+	b = putString(slices.Grow(b, size), 1, p.Region)
+	b = putInteger(b, 2, p.TimeMs)
+	b = putInteger(b, 3, p.Version)
+	b = putInteger(b, 4, p.Revision)
+	if p.Final {
+		b = putInteger(b, 5, 1)
+	}
+	for i := range p.Tracks {
+		var start int
+		b, start = openNested(b, 6)
+		b = closeNested(p.Tracks[i].put(b), start)
+	}
+	return b
+}
+
+// UnmarshalBinary reads a picture's Protocol Buffers form. It does not check the digest.
+func (p *Picture) UnmarshalBinary(data []byte) error {
+	*p = Picture{}
+	count := countField(data, 6)
+	if count > MaxTracks {
+		return fmt.Errorf("the picture: %w", errTooManyTracks)
+	}
+	p.Tracks = slices.Grow(p.Tracks, count)
+	var parts arena
+	w := wireReader{rest: data}
+	for w.next() {
+		switch w.field {
+		case 1:
+			p.Region = w.text(&parts, "region")
+		case 2:
+			p.TimeMs = w.integer()
+		case 3:
+			p.Version = w.integer()
+		case 4:
+			p.Revision = int(int32(w.integer()))
+		case 5:
+			p.Final = w.integer() != 0
+		case 6:
+			p.Tracks = p.Tracks[:len(p.Tracks)+1]
+			w.fail(p.Tracks[len(p.Tracks)-1].take(w.bytes(), &parts))
+		case digestField:
+			p.Digest = w.text(&parts, "digest")
+		}
+	}
+	if w.err != nil {
+		return fmt.Errorf("the picture: %w", w.err)
+	}
+	return nil
+}
+
+func (t *Track) put(b []byte) []byte {
+	b = putVessel(putString(b, 1, t.ID), &t.State, t.Existence, t.MMSI, t.Particulars)
+	b = t.Flags.put(b)
+	for _, id := range t.Was {
+		b = protowire.AppendString(putTag(b, 11, protowire.BytesType), id)
+	}
+	for i := range t.Sources {
+		var start int
+		b, start = openNested(b, 12)
+		b = closeNested(t.Sources[i].put(b), start)
+	}
+	return b
+}
+
+func (t *Track) take(data []byte, parts *arena) error {
+	w, covCount := wireReader{rest: data}, 0
+	for w.next() {
+		switch w.field {
+		case 1:
+			t.ID = w.text(parts, "id")
+		case 7:
+			t.Existence = w.double()
+		case 8:
+			t.MMSI = w.unsigned("mmsi")
+		case 9:
+			t.Particulars = takeParticulars(&w, parts)
+		case 10:
+			t.Flags |= takeFlags(&w)
+		case 11:
+			t.Was = append(t.Was, w.text(parts, "was"))
+		case 12:
+			t.Sources = parts.addSource(t.Sources)
+			w.fail(t.Sources[len(t.Sources)-1].take(w.bytes(), parts))
+		default:
+			t.takeField(&w, &covCount)
+		}
+	}
+	w.fail(checkLength("cov", covCount, len(t.Cov)))
+	return w.err
+}
+
+// put writes each flag as the place of its bit, counted from 1.
+func (f Flags) put(b []byte) []byte {
+	if f == 0 {
+		return b
+	}
+	b, start := openNested(b, 10)
+	for rest := uint32(f); rest != 0; rest &= rest - 1 {
+		b = append(b, byte(bits.TrailingZeros32(rest)+1))
+	}
+	return closeNested(b, start)
+}
+
+func takeFlags(w *wireReader) (flags Flags) {
+	if w.kind == protowire.VarintType {
+		return 1 << (w.scalar - 1)
+	}
+	for packed := w.bytes(); len(packed) > 0; {
+		place, n := protowire.ConsumeVarint(packed)
+		if n < 0 {
+			w.broken(n)
+			break
+		}
+		flags, packed = flags|1<<(place-1), packed[n:]
+	}
+	return flags
+}
+
+func (s *Source) put(b []byte) []byte {
+	b = putString(b, 1, s.Site)
+	b = putString(b, 2, s.Label)
+	b = putInteger(b, 3, s.TimeMs)
+	b = putDouble(b, 4, s.Weight)
+	b = putDouble(b, 5, s.Inflation)
+	if s.ShiftM != [2]float64{} {
+		b = putDoubles(b, 6, s.ShiftM[:])
+	}
+	return b
+}
+
+func (s *Source) take(data []byte, parts *arena) error {
+	w, shiftCount := wireReader{rest: data}, 0
+	for w.next() {
+		switch w.field {
+		case 1:
+			s.Site = w.text(parts, "site")
+		case 2:
+			s.Label = w.text(parts, "label")
+		case 3:
+			s.TimeMs = w.integer()
+		case 4:
+			s.Weight = w.double()
+		case 5:
+			s.Inflation = w.double()
+		case 6:
+			shiftCount = w.doubles(s.ShiftM[:], shiftCount)
+		}
+	}
+	if shiftCount > 0 {
+		w.fail(checkLength("shift_m", shiftCount, len(s.ShiftM)))
+	}
+	return w.err
+}

@@ -1,0 +1,178 @@
+package api
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+)
+
+// The numbers of the fields, in this file and its like, are those of coastpic.proto.
+
+const typicalReportBytes = 150
+
+// AppendBinary appends the arrival's Protocol Buffers form. It never fails.
+func (a *Arrival) AppendBinary(b []byte) ([]byte, error) {
+	b, start := openNested(putInteger(b, 1, a.ReceivedMs), 2)
+	return closeNested(a.Scan.put(b), start), nil
+}
+
+// UnmarshalBinary reads an arrival's Protocol Buffers form.
+func (a *Arrival) UnmarshalBinary(data []byte) error {
+	*a = Arrival{}
+	w, hasScan := wireReader{rest: data}, false
+	for w.next() {
+		switch w.field {
+		case 1:
+			a.ReceivedMs = w.integer()
+		case 2:
+			w.fail(a.Scan.UnmarshalBinary(w.bytes()))
+			hasScan = true
+		}
+	}
+	if !hasScan {
+		w.fail(errors.New(`"scan" is missing`))
+	}
+	return w.err
+}
+
+// AppendBinary appends the scan's Protocol Buffers form. It never fails.
+func (s *Scan) AppendBinary(b []byte) ([]byte, error) { return s.put(b), nil }
+
+func (s *Scan) put(b []byte) []byte {
+	b = slices.Grow(b, typicalReportBytes*len(s.Tracks))
+	b = putString(b, 1, s.Site)
+	b = putInteger(b, 2, s.TimeMs)
+	for i := range s.Tracks {
+		var start int
+		b, start = openNested(b, 3)
+		b = closeNested(s.Tracks[i].put(b), start)
+	}
+	return b
+}
+
+// UnmarshalBinary reads a scan's Protocol Buffers form. A report that cannot be read is marked
+// Malformed and is no error. The scan shares no memory with data, nor with its former self.
+func (s *Scan) UnmarshalBinary(data []byte) error {
+	*s = Scan{}
+	count := countField(data, 3)
+	if count > MaxTracks {
+		return fmt.Errorf("the scan: %w", errTooManyTracks)
+	}
+	s.Tracks = slices.Grow(s.Tracks, count)
+	var names arena
+	w := wireReader{rest: data}
+	for w.next() {
+		switch w.field {
+		case 1:
+			s.Site = w.text(&names, "site")
+		case 2:
+			s.TimeMs = w.integer()
+		case 3:
+			s.Tracks = s.Tracks[:len(s.Tracks)+1]
+			s.Tracks[len(s.Tracks)-1].take(w.bytes(), &names)
+		}
+	}
+	if w.err != nil {
+		return fmt.Errorf("the scan: %w", w.err)
+	}
+	return nil
+}
+
+// AppendBinary appends the report's Protocol Buffers form. It never fails.
+func (r *Report) AppendBinary(b []byte) ([]byte, error) { return r.put(b), nil }
+
+// put writes a malformed report as its label alone, so that it is still malformed when read back.
+func (r *Report) put(b []byte) []byte {
+	b = putString(b, 1, r.Label)
+	if r.Malformed != "" {
+		return b
+	}
+	return putVessel(b, &r.State, r.Existence, r.MMSI, r.Particulars)
+}
+
+// UnmarshalBinary reads one report's Protocol Buffers form. Here, a malformed report is an error too.
+func (r *Report) UnmarshalBinary(data []byte) error {
+	*r = Report{}
+	if r.take(data, new(arena)); r.Malformed != "" {
+		return errors.New(r.Malformed)
+	}
+	return nil
+}
+
+func (r *Report) take(data []byte, names *arena) {
+	w, covCount := wireReader{rest: data}, 0
+	for w.next() {
+		switch w.field {
+		case 1:
+			r.Label = w.text(names, "label")
+		case 7:
+			r.Existence = w.double()
+		case 8:
+			r.MMSI = w.unsigned("mmsi")
+		case 9:
+			r.Particulars = takeParticulars(&w, names)
+		default:
+			r.takeField(&w, &covCount)
+		}
+	}
+	if w.fail(checkLength("cov", covCount, len(r.Cov))); w.err != nil {
+		*r = Report{Label: r.Label, Malformed: w.err.Error()}
+	}
+}
+
+// putVessel appends the fields that a report and a track have in common.
+func putVessel(b []byte, s *State, existence float64, mmsi uint32, p *Particulars) []byte {
+	b = putDouble(b, 2, s.Lat)
+	b = putDouble(b, 3, s.Lon)
+	b = putDouble(b, 4, s.Ve)
+	b = putDouble(b, 5, s.Vn)
+	b = putDoubles(b, 6, s.Cov[:])
+	b = putDouble(b, 7, existence)
+	b = putInteger(b, 8, mmsi)
+	if p == nil {
+		return b
+	}
+	b, start := openNested(b, 9)
+	b = putString(b, 1, p.Name)
+	b = putString(b, 2, p.CallSign)
+	b = putInteger(b, 3, p.ShipType)
+	b = putInteger(b, 4, p.LengthM)
+	b = putInteger(b, 5, p.BeamM)
+	return closeNested(b, start)
+}
+
+// takeField reads the current field if it is a part of the state.
+func (s *State) takeField(w *wireReader, covCount *int) {
+	switch w.field {
+	case 2:
+		s.Lat = w.double()
+	case 3:
+		s.Lon = w.double()
+	case 4:
+		s.Ve = w.double()
+	case 5:
+		s.Vn = w.double()
+	case 6:
+		*covCount = w.doubles(s.Cov[:], *covCount)
+	}
+}
+
+func takeParticulars(outer *wireReader, names *arena) *Particulars {
+	p, w := new(Particulars), wireReader{rest: outer.bytes()}
+	for w.next() {
+		switch w.field {
+		case 1:
+			p.Name = w.text(names, "name")
+		case 2:
+			p.CallSign = w.text(names, "call_sign")
+		case 3:
+			p.ShipType = w.unsigned("ship_type")
+		case 4:
+			p.LengthM = w.unsigned("length_m")
+		case 5:
+			p.BeamM = w.unsigned("beam_m")
+		}
+	}
+	outer.fail(w.err)
+	return p
+}

@@ -1,0 +1,62 @@
+package api
+
+import (
+	"encoding/binary"
+	"math"
+
+	"google.golang.org/protobuf/encoding/protowire"
+)
+
+// The functions here each append one field of a Protocol Buffers message. Like the official
+// encoder they leave out a zero, so that one message has one binary form.
+
+func putTag(b []byte, field protowire.Number, kind protowire.Type) []byte {
+	return append(b, byte(protowire.EncodeTag(field, kind))) // no field's number is over 15
+}
+
+func putInteger[T int | int64 | uint32](b []byte, field protowire.Number, value T) []byte {
+	if value == 0 {
+		return b
+	}
+	return protowire.AppendVarint(putTag(b, field, protowire.VarintType), uint64(value))
+}
+
+func putDouble(b []byte, field protowire.Number, value float64) []byte {
+	bits := math.Float64bits(value)
+	if bits == 0 {
+		return b
+	}
+	return binary.LittleEndian.AppendUint64(putTag(b, field, protowire.Fixed64Type), bits)
+}
+
+func putDoubles(b []byte, field protowire.Number, values []float64) []byte {
+	b = protowire.AppendVarint(putTag(b, field, protowire.BytesType), uint64(8*len(values)))
+	for _, value := range values {
+		b = binary.LittleEndian.AppendUint64(b, math.Float64bits(value))
+	}
+	return b
+}
+
+func putString(b []byte, field protowire.Number, value string) []byte {
+	if value == "" {
+		return b
+	}
+	return protowire.AppendString(putTag(b, field, protowire.BytesType), value)
+}
+
+// openNested starts a field whose length is not yet known. Its content begins at start.
+func openNested(b []byte, field protowire.Number) (_ []byte, start int) {
+	b = append(putTag(b, field, protowire.BytesType), 0)
+	return b, len(b)
+}
+
+// closeNested fills in the length. Moving the content up to make room costs less than measuring it first.
+func closeNested(b []byte, start int) []byte {
+	length := len(b) - start
+	if extra := protowire.SizeVarint(uint64(length)) - 1; extra > 0 {
+		b = append(b, make([]byte, extra)...)
+		copy(b[start+extra:], b[start:])
+	}
+	binary.PutUvarint(b[start-1:], uint64(length))
+	return b
+}
