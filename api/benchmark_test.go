@@ -1,0 +1,53 @@
+package api_test
+
+import (
+	"encoding/json"
+	"math/rand/v2"
+	"strconv"
+	"testing"
+
+	"coastpic/api"
+)
+
+// typicalScan has 500 reports whose numbers use all their digits, as a tracker's do.
+func typicalScan() *api.Scan {
+	random := rand.New(rand.NewPCG(1, 1))
+	scan := &api.Scan{Site: "radar-017", TimeMs: 1798761600420, Tracks: make([]api.Report, 500)}
+	for i := range scan.Tracks {
+		r := &scan.Tracks[i]
+		r.Label, r.Existence = strconv.Itoa(1000+i), random.Float64()
+		r.State = api.State{Lat: 50 + random.Float64(), Lon: -random.Float64(), Ve: random.NormFloat64(), Vn: random.NormFloat64()}
+		for k := range r.Cov {
+			r.Cov[k] = 100 * random.NormFloat64()
+		}
+	}
+	return scan
+}
+
+func BenchmarkScan(b *testing.B) {
+	scan := typicalScan()
+	binary, _ := scan.AppendBinary(nil)
+	text := scan.AppendJSON(nil)
+	type plainScan api.Scan // without our methods
+	for _, c := range []struct {
+		name string
+		run  func() error
+	}{
+		{"write binary", func() (err error) { binary, err = scan.AppendBinary(binary[:0]); return err }},
+		{"read binary", func() error { return new(api.Scan).UnmarshalBinary(binary) }},
+		{"write JSON", func() error { text = scan.AppendJSON(text[:0]); return nil }},
+		{"read JSON", func() error { return new(api.Scan).UnmarshalJSON(text) }},
+		{"write JSON by reflection", func() error { _, err := json.Marshal((*plainScan)(scan)); return err }},
+		{"read JSON by reflection", func() error { return json.Unmarshal(text, new(plainScan)) }},
+	} {
+		b.Run(c.name, func(b *testing.B) {
+			b.ReportAllocs()
+			for b.Loop() {
+				if err := c.run(); err != nil {
+					b.Fatal(err)
+				}
+			}
+			b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N*len(scan.Tracks)), "ns/report")
+		})
+	}
+}

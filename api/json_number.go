@@ -1,0 +1,123 @@
+package api
+
+import (
+	"fmt"
+	"math"
+	"strconv"
+)
+
+// A float64 holds every whole number up to maxExact, and these powers of ten, exactly.
+const maxExact = 1 << 53
+
+var powersOfTen = [...]float64{
+	1e0, 1e1, 1e2, 1e3, 1e4, 1e5, 1e6, 1e7, 1e8, 1e9, 1e10, 1e11, 1e12, 1e13, 1e14, 1e15, 1e16, 1e17, 1e18,
+}
+
+// number reads a number if one is next, correctly rounded. NaN and Infinity are not JSON, but
+// Python writes them, so they are read as numbers that are not finite and spoil only their report.
+func (j *jsonReader) number() (value float64, ok bool) {
+	negative := j.peek() == '-'
+	data, first := j.data, j.at
+	if negative {
+		first++
+	}
+	mantissa, point := readDigits(data, first, 0)
+	if point == first {
+		return math.NaN(), j.takeWord("NaN") || j.takeWord("Infinity") || j.takeWord("-Infinity")
+	}
+	end, decimals := point, 0
+	if end < len(data) && data[end] == '.' {
+		mantissa, end = readDigits(data, point+1, mantissa)
+		decimals = end - point - 1
+	}
+	if end == point+1 || data[first] == '0' && point > first+1 {
+		return 0, false
+	}
+	if end < len(data) && data[end]|0x20 == 'e' {
+		return j.slowNumber(endOfExponent(data, end+1))
+	}
+	if point-first+decimals >= len(powersOfTen) || mantissa > maxExact {
+		return j.slowNumber(end)
+	}
+	// One division of two exact numbers rounds correctly (Clinger 1990).
+	j.at, value = end, float64(mantissa)/powersOfTen[decimals]
+	if negative {
+		value = -value
+	}
+	return value, true
+}
+
+func readDigits(data []byte, at int, value uint64) (_ uint64, end int) {
+	for ; at < len(data) && data[at]-'0' <= 9; at++ {
+		value = value*10 + uint64(data[at]-'0')
+	}
+	return value, at
+}
+
+func endOfExponent(data []byte, at int) int {
+	if at < len(data) && (data[at] == '+' || data[at] == '-') {
+		at++
+	}
+	_, end := readDigits(data, at, 0)
+	return end
+}
+
+func (j *jsonReader) slowNumber(end int) (float64, bool) {
+	value, err := strconv.ParseFloat(string(j.data[j.at:end]), 64)
+	if err != nil && !math.IsInf(value, 0) {
+		return 0, false
+	}
+	j.at = end
+	return value, true
+}
+
+func (j *jsonReader) double(name string) float64 {
+	value, ok := j.number()
+	if !ok {
+		j.unwanted(name, "a number")
+	} else if !finite(value) {
+		j.fail(fmt.Errorf("%q is not finite", name))
+	}
+	return value
+}
+
+func (j *jsonReader) doubles(name string, into []float64) {
+	count := 0
+	for i := range j.list(name) {
+		if value := j.double(name); i < len(into) {
+			into[i] = value
+		}
+		count++
+	}
+	j.fail(checkLength(name, count, len(into)))
+}
+
+// integer also takes a whole number that is written as 12.0 or 1.2e1.
+func (j *jsonReader) integer(name string) int64 {
+	j.peek()
+	start := j.at
+	value := j.double(name)
+	if math.Abs(value) < maxExact && value == math.Trunc(value) {
+		return int64(value)
+	}
+	exact, err := strconv.ParseInt(string(j.data[start:j.at]), 10, 64)
+	if err != nil {
+		j.fail(fmt.Errorf("%q must be a whole number that fits in 64 bits", name))
+	}
+	return exact
+}
+
+// unsigned reads an optional field, in which null stands for none.
+func (j *jsonReader) unsigned(name string) uint32 {
+	if j.null() {
+		return 0
+	}
+	value := j.double(name)
+	if value < 0 || value > math.MaxUint32 || value != math.Trunc(value) {
+		j.fail(errNotUnsigned(name))
+		return 0
+	}
+	return uint32(value)
+}
+
+func finite(value float64) bool { return math.Abs(value) <= math.MaxFloat64 }

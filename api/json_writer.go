@@ -1,0 +1,61 @@
+package api
+
+import (
+	"encoding/json"
+	"math"
+	"strconv"
+	"unicode/utf8"
+)
+
+// The functions here each append some literal text, such as `,"lat":`, and then one JSON value.
+
+func writeInteger[T int | int64 | uint32](b []byte, before string, value T) []byte {
+	return strconv.AppendInt(append(b, before...), int64(value), 10)
+}
+
+// writeDouble writes the fewest digits that read back as the same number, or null if it is not finite.
+func writeDouble(b []byte, before string, value float64) []byte {
+	b = append(b, before...)
+	if !finite(value) {
+		return append(b, "null"...)
+	}
+	if size := math.Abs(value); size != 0 && (size < 1e-6 || size >= 1e21) {
+		return strconv.AppendFloat(b, value, 'e', -1, 64)
+	}
+	return strconv.AppendFloat(b, value, 'f', -1, 64)
+}
+
+func writeDoubles(b []byte, before string, values []float64) []byte {
+	b = writeDouble(append(b, before...), "[", values[0])
+	for _, value := range values[1:] {
+		b = writeDouble(b, ",", value)
+	}
+	return append(b, ']')
+}
+
+func writeString(b []byte, before, value string) []byte {
+	for i := range len(value) {
+		if c := value[i]; c < ' ' || c == '"' || c == '\\' || c >= utf8.RuneSelf {
+			return writeAny(b, before, value)
+		}
+	}
+	b = append(append(b, before...), '"')
+	return append(append(b, value...), '"')
+}
+
+func writeList[T any](b []byte, before string, items []T, write func(*T, []byte) []byte) []byte {
+	b = append(append(b, before...), '[')
+	for i := range items {
+		if i > 0 {
+			b = append(b, ',')
+		}
+		b = write(&items[i], b)
+	}
+	return append(b, ']')
+}
+
+// writeAny leaves rare values to the standard encoder.
+func writeAny(b []byte, before string, value any) []byte {
+	text, _ := json.Marshal(value) // only strings and whole numbers come here, and they cannot fail
+	return append(append(b, before...), text...)
+}

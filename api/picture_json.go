@@ -1,0 +1,157 @@
+package api
+
+import (
+	"slices"
+	"strconv"
+)
+
+// flagNames is in the order of the flags' bits.
+var flagNames = []string{"dark", "coasting", "ambiguous", "disputed", "mmsi_conflict"}
+
+// AppendJSON appends the picture's JSON form, on one line.
+func (p *Picture) AppendJSON(b []byte) []byte {
+	b = writeString(b, `{"region":`, p.Region)
+	b = writeInteger(b, `,"time_ms":`, p.TimeMs)
+	b = writeInteger(b, `,"version":`, p.Version)
+	b = writeInteger(b, `,"revision":`, p.Revision)
+	b = strconv.AppendBool(append(b, `,"final":`...), p.Final)
+	b = writeString(b, `,"digest":`, p.Digest)
+	return append(writeList(b, `,"tracks":`, p.Tracks, (*Track).AppendJSON), '}')
+}
+
+// MarshalJSON gives encoding/json the same form as [Picture.AppendJSON].
+func (p Picture) MarshalJSON() ([]byte, error) { return p.AppendJSON(nil), nil }
+
+// UnmarshalJSON reads a picture. It does not check the digest.
+// Call it directly: encoding/json first checks all the text, which takes longer than reading it.
+func (p *Picture) UnmarshalJSON(data []byte) error {
+	*p = Picture{}
+	j, seen := &jsonReader{data: data}, presence(0)
+	for key := range j.object("picture") {
+		switch string(key) {
+		case "region":
+			p.Region, seen = j.text("region"), seen|1
+		case "time_ms":
+			p.TimeMs, seen = j.integer("time_ms"), seen|2
+		case "version":
+			p.Version = j.integer("version")
+		case "revision":
+			p.Revision = int(j.integer("revision"))
+		case "final":
+			p.Final = j.boolean("final")
+		case "digest":
+			p.Digest = j.text("digest")
+		case "tracks":
+			p.Tracks, seen = readTracks(j, (*Track).read), seen|4
+		default:
+			j.skip()
+		}
+	}
+	j.require(seen, "region", "time_ms", "tracks")
+	return j.finish("picture")
+}
+
+// AppendJSON appends the track's JSON form.
+func (t *Track) AppendJSON(b []byte) []byte {
+	b = writeVessel(writeString(b, `{"id":`, t.ID), &t.State, t.Existence, t.MMSI, t.Particulars)
+	b = t.Flags.write(append(b, `,"flags":`...))
+	if len(t.Was) > 0 {
+		b = writeAny(b, `,"was":`, t.Was)
+	}
+	return append(writeList(b, `,"sources":`, t.Sources, (*Source).write), '}')
+}
+
+func (t *Track) read(j *jsonReader) {
+	var seen presence
+	for key := range j.object("track") {
+		switch string(key) {
+		case "id":
+			t.ID, seen = j.text("id"), seen|seenName
+		case "existence":
+			t.Existence, seen = j.double("existence"), seen|seenExistence
+		case "mmsi":
+			t.MMSI = j.unsigned("mmsi")
+		case "particulars":
+			t.Particulars = readParticulars(j)
+		case "flags":
+			t.Flags = readFlags(j)
+		case "was":
+			for range j.list("was") {
+				t.Was = append(t.Was, j.text("was"))
+			}
+		case "sources":
+			for range j.list("sources") {
+				t.Sources = j.addSource(t.Sources)
+				t.Sources[len(t.Sources)-1].read(j)
+			}
+		default:
+			seen |= t.readField(j, key)
+		}
+	}
+	j.require(seen, "id", "lat", "lon", "ve", "vn", "cov", "existence")
+}
+
+func (s *Source) write(b []byte) []byte {
+	b = writeString(b, `{"site":`, s.Site)
+	b = writeString(b, `,"label":`, s.Label)
+	b = writeInteger(b, `,"time_ms":`, s.TimeMs)
+	b = writeDouble(b, `,"weight":`, s.Weight)
+	if s.Inflation != 0 {
+		b = writeDouble(b, `,"inflation":`, s.Inflation)
+	}
+	if s.ShiftM != [2]float64{} {
+		b = writeDoubles(b, `,"shift_m":`, s.ShiftM[:])
+	}
+	return append(b, '}')
+}
+
+func (s *Source) read(j *jsonReader) {
+	for key := range j.object("source") {
+		switch string(key) {
+		case "site":
+			s.Site = j.text("site")
+		case "label":
+			s.Label = j.text("label")
+		case "time_ms":
+			s.TimeMs = j.integer("time_ms")
+		case "weight":
+			s.Weight = j.double("weight")
+		case "inflation":
+			s.Inflation = j.double("inflation")
+		case "shift_m":
+			j.doubles("shift_m", s.ShiftM[:])
+		default:
+			j.skip()
+		}
+	}
+}
+
+// MarshalJSON writes the flags as a list of names.
+func (f Flags) MarshalJSON() ([]byte, error) { return f.write(nil), nil }
+
+// UnmarshalJSON reads a list of names, and ignores those that it does not know.
+func (f *Flags) UnmarshalJSON(data []byte) error {
+	j := &jsonReader{data: data}
+	*f = readFlags(j)
+	return j.finish("list of flags")
+}
+
+func (f Flags) write(b []byte) []byte {
+	b = append(b, '[')
+	separator := ""
+	for bit, name := range flagNames {
+		if f&(1<<bit) != 0 {
+			b, separator = writeString(b, separator, name), ","
+		}
+	}
+	return append(b, ']')
+}
+
+func readFlags(j *jsonReader) (flags Flags) {
+	for range j.list("flags") {
+		if bit := slices.Index(flagNames, j.text("flags")); bit >= 0 {
+			flags |= 1 << bit
+		}
+	}
+	return flags
+}

@@ -1,0 +1,206 @@
+package api
+
+import (
+	"bytes"
+	"slices"
+)
+
+// AppendJSON appends the arrival's JSON form, on one line.
+func (a *Arrival) AppendJSON(b []byte) []byte {
+	b = append(writeInteger(b, `{"received_ms":`, a.ReceivedMs), `,"scan":`...)
+	return append(a.Scan.AppendJSON(b), '}')
+}
+
+// UnmarshalJSON reads an arrival, as [Scan.UnmarshalJSON] does a scan.
+func (a *Arrival) UnmarshalJSON(data []byte) error {
+	*a = Arrival{}
+	j, seen := &jsonReader{data: data}, presence(0)
+	for key := range j.object("arrival") {
+		switch string(key) {
+		case "received_ms":
+			a.ReceivedMs, seen = j.integer("received_ms"), seen|1
+		case "scan":
+			a.Scan.read(j)
+			seen |= 2
+		default:
+			j.skip()
+		}
+	}
+	j.require(seen, "received_ms", "scan")
+	return j.finish("arrival")
+}
+
+// AppendJSON appends the scan's JSON form, on one line.
+func (s *Scan) AppendJSON(b []byte) []byte {
+	b = writeString(b, `{"site":`, s.Site)
+	b = writeInteger(b, `,"time_ms":`, s.TimeMs)
+	return append(writeList(b, `,"tracks":`, s.Tracks, (*Report).AppendJSON), '}')
+}
+
+// MarshalJSON gives encoding/json the same form as [Scan.AppendJSON].
+func (s Scan) MarshalJSON() ([]byte, error) { return s.AppendJSON(nil), nil }
+
+// UnmarshalJSON reads a scan. A report that cannot be read is marked Malformed and is no error.
+// Call it directly: encoding/json first checks all the text, which takes longer than reading it.
+func (s *Scan) UnmarshalJSON(data []byte) error {
+	j := &jsonReader{data: data}
+	s.read(j)
+	return j.finish("scan")
+}
+
+func (s *Scan) read(j *jsonReader) {
+	*s = Scan{}
+	var seen presence
+	for key := range j.object("scan") {
+		switch string(key) {
+		case "site":
+			s.Site, seen = j.text("site"), seen|1
+		case "time_ms":
+			s.TimeMs, seen = j.integer("time_ms"), seen|2
+		case "tracks":
+			s.Tracks, seen = readTracks(j, (*Report).read), seen|4
+		default:
+			j.skip()
+		}
+	}
+	j.require(seen, "site", "time_ms", "tracks")
+}
+
+// readTracks reads the "tracks" of a scan or a picture.
+func readTracks[T any](j *jsonReader, read func(*T, *jsonReader)) (tracks []T) {
+	if j.null() {
+		return nil
+	}
+	for i := range j.list("tracks") {
+		if i == MaxTracks {
+			j.fail(errTooManyTracks)
+		}
+		if j.fault != nil {
+			j.skip()
+			continue
+		}
+		if i == 0 { // each track has one "cov", so this is nearly always the exact size
+			tracks = make([]T, 0, min(bytes.Count(j.data[j.at:], []byte(`cov"`)), MaxTracks))
+		}
+		tracks = slices.Grow(tracks, 1)[:i+1]
+		read(&tracks[i], j)
+	}
+	return tracks
+}
+
+// AppendJSON appends the report's JSON form. A malformed report is written as its label alone, so
+// that it is still malformed when read back.
+func (r *Report) AppendJSON(b []byte) []byte {
+	b = writeString(b, `{"label":`, r.Label)
+	if r.Malformed == "" {
+		b = writeVessel(b, &r.State, r.Existence, r.MMSI, r.Particulars)
+	}
+	return append(b, '}')
+}
+
+// read takes the reader's fault for the report's own, so there must be none before.
+func (r *Report) read(j *jsonReader) {
+	var seen presence
+	for key := range j.object("report") {
+		switch string(key) {
+		case "label":
+			r.Label, seen = readLabel(j), seen|seenName
+		case "existence":
+			r.Existence, seen = j.double("existence"), seen|seenExistence
+		case "mmsi":
+			r.MMSI = j.unsigned("mmsi")
+		case "particulars":
+			r.Particulars = readParticulars(j)
+		default:
+			seen |= r.readField(j, key)
+		}
+	}
+	if j.require(seen, "label", "lat", "lon", "ve", "vn", "cov", "existence"); j.fault != nil {
+		*r, j.fault = Report{Label: r.Label, Malformed: j.fault.Error()}, nil
+	}
+}
+
+// readLabel refuses a label that is a number, but keeps its digits so that the refusal can name it.
+func readLabel(j *jsonReader) string {
+	isNumber, start := j.peek()-'0' <= 9, j.at
+	label := j.text("label")
+	if isNumber && j.syntax == nil {
+		return string(j.data[start:j.at])
+	}
+	return label
+}
+
+// The required fields of a report or a track.
+const (
+	seenName presence = 1 << iota
+	seenLat
+	seenLon
+	seenVe
+	seenVn
+	seenCov
+	seenExistence
+)
+
+// readField reads the value of a key if it is a part of the state, and skips it otherwise.
+func (s *State) readField(j *jsonReader, key []byte) (seen presence) {
+	switch string(key) {
+	case "lat":
+		s.Lat, seen = j.double("lat"), seenLat
+	case "lon":
+		s.Lon, seen = j.double("lon"), seenLon
+	case "ve":
+		s.Ve, seen = j.double("ve"), seenVe
+	case "vn":
+		s.Vn, seen = j.double("vn"), seenVn
+	case "cov":
+		j.doubles("cov", s.Cov[:])
+		seen = seenCov
+	default:
+		j.skip()
+	}
+	return seen
+}
+
+// writeVessel appends the fields that a report and a track have in common.
+func writeVessel(b []byte, s *State, existence float64, mmsi uint32, p *Particulars) []byte {
+	b = writeDouble(b, `,"lat":`, s.Lat)
+	b = writeDouble(b, `,"lon":`, s.Lon)
+	b = writeDouble(b, `,"ve":`, s.Ve)
+	b = writeDouble(b, `,"vn":`, s.Vn)
+	b = writeDoubles(b, `,"cov":`, s.Cov[:])
+	b = writeDouble(b, `,"existence":`, existence)
+	if mmsi != 0 {
+		b = writeInteger(b, `,"mmsi":`, mmsi)
+	}
+	if p != nil {
+		b = writeAny(b, `,"particulars":`, p)
+	}
+	return b
+}
+
+func readParticulars(j *jsonReader) *Particulars {
+	if j.null() {
+		return nil
+	}
+	p := new(Particulars)
+	for key := range j.object("particulars") {
+		if j.null() {
+			continue
+		}
+		switch string(key) {
+		case "name":
+			p.Name = j.text("name")
+		case "call_sign":
+			p.CallSign = j.text("call_sign")
+		case "ship_type":
+			p.ShipType = j.unsigned("ship_type")
+		case "length_m":
+			p.LengthM = j.unsigned("length_m")
+		case "beam_m":
+			p.BeamM = j.unsigned("beam_m")
+		default:
+			j.skip()
+		}
+	}
+	return p
+}
