@@ -1,0 +1,87 @@
+// Package compact is the form in which consoles receive pictures: about 32 bytes a track, against
+// some 500 in the whole picture. It leaves out sources and the uncertainty of speed, and rounds the
+// rest, but never in a way that claims more than the picture did. docs/compact-stream.md gives the layout.
+package compact
+
+import (
+	"encoding/binary"
+	"errors"
+	"math"
+
+	"coastpic/api"
+)
+
+// Track is what a console needs to draw one vessel.
+type Track struct {
+	ID        string
+	Lat, Lon  float64
+	Ve, Vn    float64
+	Ellipse   Ellipse // holds the whole picture's ellipse, though their centres differ by the rounding
+	Existence float64
+	MMSI      uint32
+	Flags     api.Flags
+}
+
+const (
+	fixedBytes        = 25 // of a track, before the characters of its id
+	stepsPerDegree    = 1e7
+	stepsPerMetrePerS = 100
+	// positionErrorM bounds how far rounding moves a position: half a step on each axis.
+	positionErrorM = 0.008
+)
+
+// AppendTrack appends the compact form of a track.
+func AppendTrack(b []byte, t *api.Track) []byte {
+	major, minor, angle := roundOutward(t.Cov[0], t.Cov[1], t.Cov[4])
+	le := binary.LittleEndian
+	b = le.AppendUint32(b, uint32(int32(math.Round(t.Lat*stepsPerDegree))))
+	b = le.AppendUint32(b, uint32(int32(math.Round(t.Lon*stepsPerDegree))))
+	b = le.AppendUint16(b, speedCode(t.Ve))
+	b = le.AppendUint16(b, speedCode(t.Vn))
+	b = le.AppendUint16(b, major)
+	b = le.AppendUint16(b, minor)
+	b = le.AppendUint16(b, angle)
+	b = le.AppendUint32(b, t.MMSI)
+	b = append(b, byte(t.Flags), byte(t.Existence*math.MaxUint8))
+	return appendText(b, t.ID)
+}
+
+// Locate returns the position and size of the compact track with which b starts.
+func Locate(b []byte) (lat, lon float64, size int, err error) {
+	if len(b) < fixedBytes || len(b) < fixedBytes+int(b[fixedBytes-1]) {
+		return 0, 0, 0, errors.New("a compact track is cut short")
+	}
+	lat = float64(int32(binary.LittleEndian.Uint32(b))) / stepsPerDegree
+	lon = float64(int32(binary.LittleEndian.Uint32(b[4:]))) / stepsPerDegree
+	return lat, lon, fixedBytes + int(b[fixedBytes-1]), nil
+}
+
+// take reads the track with which b starts, and returns what follows it.
+func (t *Track) take(b []byte) (rest []byte, err error) {
+	lat, lon, size, err := Locate(b)
+	if err != nil {
+		return nil, err
+	}
+	le := binary.LittleEndian
+	*t = Track{
+		ID:        string(b[fixedBytes:size]),
+		Lat:       lat,
+		Lon:       lon,
+		Ve:        float64(int16(le.Uint16(b[8:]))) / stepsPerMetrePerS,
+		Vn:        float64(int16(le.Uint16(b[10:]))) / stepsPerMetrePerS,
+		Ellipse:   Ellipse{MajorM: sigmaM(le.Uint16(b[12:])), MinorM: sigmaM(le.Uint16(b[14:])), AngleRad: angleRad(le.Uint16(b[16:]))},
+		MMSI:      le.Uint32(b[18:]),
+		Flags:     api.Flags(b[22]),
+		Existence: float64(b[23]) / math.MaxUint8,
+	}
+	return b[size:], nil
+}
+
+func speedCode(metresPerS float64) uint16 {
+	return uint16(int16(max(-math.MaxInt16, min(math.MaxInt16, math.Round(metresPerS*stepsPerMetrePerS)))))
+}
+
+// appendText appends one of the service's own ids, which are all far shorter than 256 bytes.
+func appendText(b []byte, text string) []byte {
+	return append(append(b, byte(len(text))), text...)
+}
