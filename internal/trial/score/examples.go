@@ -1,0 +1,105 @@
+package score
+
+import (
+	"cmp"
+	"slices"
+	"strconv"
+)
+
+// Defect is a way in which a picture can be wrong.
+type Defect string
+
+// The defects. The last five break the contract, so that one is too many.
+const (
+	Missed        Defect = "missed"
+	Doubled       Defect = "doubled"
+	False         Defect = "false"
+	Renamed       Defect = "renamed"
+	Overconfident Defect = "largest NEES"
+	Inaccurate    Defect = "furthest behind the oracle"
+	BelowFloor    Defect = "below the floor"
+	BadWeights    Defect = "bad weights"    // negative, not summing to 1, or with an inflation under 1
+	UnknownSource Defect = "unknown source" // no such report was saved, or a picture passed it by long ago
+	StaleSource   Defect = "stale source"
+	RepeatedID    Defect = "repeated id"
+)
+
+// Defects lists them all, in the order in which they are reported.
+var Defects = []Defect{
+	Missed, Doubled, False, Renamed, Overconfident, Inaccurate, BelowFloor, BadWeights, UnknownSource, StaleSource, RepeatedID,
+}
+
+// Example describes one case of a defect.
+type Example struct {
+	Subject string `json:"subject"` // a vessel or a track; each gives at most one example of a defect
+	// Severity is the NEES, the squared error beyond the oracle's, or else how often the subject had the defect.
+	Severity float64 `json:"severity"`
+	Text     string  `json:"text"`
+}
+
+type occurrence struct {
+	defect  Defect
+	subject string
+}
+
+// examples keeps the worst cases of each defect, worst first.
+type examples struct {
+	most   int
+	worst  map[Defect][]Example
+	counts map[occurrence]float64
+}
+
+func newExamples(most int) examples {
+	return examples{most: most, worst: map[Defect][]Example{}, counts: map[occurrence]float64{}}
+}
+
+// offer keeps a case if it is among the worst. Only then is it described.
+func (e *examples) offer(defect Defect, subject string, severity float64, describe func() string) {
+	worst := e.worst[defect]
+	if len(worst) == e.most && !(severity > worst[e.most-1].Severity) {
+		return
+	}
+	if at := slices.IndexFunc(worst, func(x Example) bool { return x.Subject == subject }); at >= 0 {
+		if worst[at].Severity >= severity {
+			return
+		}
+		worst = slices.Delete(worst, at, at+1)
+	}
+	worst = append(worst, Example{Subject: subject, Severity: severity, Text: describe()})
+	slices.SortStableFunc(worst, func(a, b Example) int { return cmp.Compare(b.Severity, a.Severity) })
+	e.worst[defect] = worst[:min(len(worst), e.most)]
+}
+
+func (e *examples) recur(defect Defect, subject string, describe func() string) {
+	e.counts[occurrence{defect, subject}]++
+	e.offer(defect, subject, e.counts[occurrence{defect, subject}], describe)
+}
+
+func (g *grader) offerExamples(v *vessel) {
+	if g.examples.most <= 0 {
+		return
+	}
+	subject := "vessel " + strconv.Itoa(int(v.truth.ID))
+	describe := func() string { return g.describeVessel(v) }
+	if v.due && len(v.tracks) == 0 {
+		g.examples.recur(Missed, subject, describe)
+	}
+	if len(v.tracks) > 1 {
+		g.examples.recur(Doubled, subject, describe)
+	}
+	if v.formerID != "" {
+		g.examples.recur(Renamed, subject, describe)
+	}
+	for _, t := range v.tracks {
+		g.examples.offer(Overconfident, subject, max(t.sample.positionNEES/2, t.sample.stateNEES/4), describe)
+	}
+	if oracle := &v.references[CorrectingOracle]; v.due && len(v.tracks) > 0 && oracle.exists {
+		g.examples.offer(Inaccurate, subject, v.tracks[0].sample.squaredErrorM2()-oracle.squaredErrorM2(), describe)
+	}
+}
+
+func (g *grader) offerTrack(defect Defect, t *track) {
+	if g.examples.most > 0 {
+		g.examples.recur(defect, "track "+t.ID, func() string { return g.describeTrack(t) })
+	}
+}

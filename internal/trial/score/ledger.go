@@ -1,0 +1,177 @@
+package score
+
+import (
+	"cmp"
+	"math"
+	"slices"
+
+	"coastpic/api"
+	"coastpic/internal/coast"
+	"coastpic/internal/trial/truth"
+)
+
+const (
+	// originsKeptMs outlasts any delay with which a report is still accepted, with a wrong clock too.
+	originsKeptMs = 30_000
+	// listedKeptMs is how long a superseded report is kept after a picture last listed it. A coasting
+	// track keeps its last sources, and revision 0 may take them from a final 11 s before it.
+	listedKeptMs = 15_000
+	// silentKeptMs is how long a label's last report is kept if no picture lists it.
+	silentKeptMs = 60_000
+	// neverMs is when a report was saved whose outcome is unknown: a picture may use it, but need not.
+	neverMs = math.MaxInt64
+)
+
+// report is a saved report, with what the simulator knows of it.
+type report struct {
+	api.State
+	timeMs   int64
+	savedMs  int64
+	madeMs   int64    // true time, to the nearest half second: what a site's faults are looked up by
+	listedMs [2]int64 // the last second at which revision 0, and the final, had it as a source
+	label    *label
+	vessel   int32
+	relayed  bool
+	spoofed  bool
+}
+
+// label is one site's track.
+type label struct {
+	site    *site
+	name    string
+	reports []*report // in order of time
+}
+
+// site holds the recent reports of one site.
+type site struct {
+	coast.Site
+	truth   truth.Site
+	labels  []*label // in order of first report, so that sums do not follow the order of a map
+	byName  map[string]*label
+	origins map[int64]*madeScan // by the scan's own time
+	heardMs int64               // when it last had a report saved
+}
+
+// madeScan is the simulator's record of one scan.
+type madeScan struct {
+	madeMs  int64
+	origins []truth.Origin
+	next    int // reports nearly always come in the order of their origins
+}
+
+func (m *madeScan) originOf(name string) *truth.Origin {
+	for range m.origins {
+		origin := &m.origins[m.next]
+		if m.next++; m.next == len(m.origins) {
+			m.next = 0
+		}
+		if origin.Label == name {
+			return origin
+		}
+	}
+	return nil
+}
+
+func (s *site) noteOrigins(scan *truth.Scan, secondMs int64) {
+	if earlier := s.origins[scan.TimeMs]; earlier != nil { // its clock was put back
+		earlier.origins = slices.Concat(earlier.origins, scan.Origins)
+		return
+	}
+	s.origins[scan.TimeMs] = &madeScan{madeMs: secondMs - 500, origins: scan.Origins}
+}
+
+// save notes the reports of an arrival that count, or may count.
+func (s *site) save(arrival *api.Arrival, ack *api.Acknowledgement) {
+	made := s.origins[arrival.Scan.TimeMs]
+	if made == nil || ack.Counts.Accepted+ack.Counts.Duplicate+ack.Counts.Retry == 0 {
+		return
+	}
+	s.heardMs = max(s.heardMs, arrival.ReceivedMs)
+	refused := make(map[string]api.Verdict, len(ack.Refused))
+	for _, refusal := range ack.Refused {
+		refused[refusal.Label] = refusal.Verdict
+	}
+	for i := range arrival.Scan.Tracks {
+		sent := &arrival.Scan.Tracks[i]
+		origin, savedMs := made.originOf(sent.Label), arrival.ReceivedMs
+		if verdict, isRefused := refused[sent.Label]; origin == nil || isRefused && verdict != api.Retry {
+			continue
+		} else if isRefused {
+			savedMs = neverMs
+		}
+		s.label(sent.Label).insert(&report{
+			State: sent.State, timeMs: arrival.Scan.TimeMs, savedMs: savedMs, madeMs: made.madeMs,
+			vessel: origin.Vessel, relayed: origin.Relayed, spoofed: origin.Spoofed,
+		})
+	}
+}
+
+func (s *site) label(name string) *label {
+	l := s.byName[name]
+	if l == nil {
+		l = &label{site: s, name: name}
+		s.byName[name] = l
+		s.labels = append(s.labels, l)
+	}
+	return l
+}
+
+func (l *label) insert(r *report) {
+	r.label = l
+	if len(l.reports) == 0 || l.reports[len(l.reports)-1].timeMs < r.timeMs {
+		l.reports = append(l.reports, r)
+	} else if at, found := l.search(r.timeMs); found {
+		l.reports[at].savedMs = min(l.reports[at].savedMs, r.savedMs)
+	} else {
+		l.reports = slices.Insert(l.reports, at, r)
+	}
+}
+
+func (l *label) search(timeMs int64) (int, bool) {
+	return slices.BinarySearchFunc(l.reports, timeMs, func(r *report, timeMs int64) int { return cmp.Compare(r.timeMs, timeMs) })
+}
+
+// newest returns the label's newest report up to a time, of those saved by another. It may be nil.
+func (l *label) newest(timeMs, savedByMs int64) (newest *report) {
+	for _, r := range l.reports {
+		if r.timeMs > timeMs {
+			break
+		}
+		if r.savedMs <= savedByMs {
+			newest = r
+		}
+	}
+	return newest
+}
+
+// find returns the report that a source names, or nil.
+func (s *site) find(source *api.Source) *report {
+	if l := s.byName[source.Label]; l != nil {
+		if at, found := l.search(source.TimeMs); found {
+			return l.reports[at]
+		}
+	}
+	return nil
+}
+
+// forget drops what no picture after a scored second can rightly need.
+func (s *site) forget(scoredMs int64) {
+	for timeMs, made := range s.origins {
+		if made.madeMs < scoredMs-originsKeptMs {
+			delete(s.origins, timeMs)
+		}
+	}
+	s.labels = slices.DeleteFunc(s.labels, func(l *label) bool {
+		keptFromMs := scoredMs - silentKeptMs
+		if newest := l.newest(scoredMs, scoredMs); newest != nil {
+			keptFromMs = max(keptFromMs, newest.timeMs)
+		}
+		l.reports = slices.DeleteFunc(l.reports, func(r *report) bool {
+			return r.timeMs < keptFromMs && max(r.listedMs[0], r.listedMs[1]) < scoredMs-listedKeptMs
+		})
+		if len(l.reports) == 0 {
+			delete(s.byName, l.name)
+		}
+		return len(l.reports) == 0
+	})
+}

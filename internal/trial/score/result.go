@@ -1,0 +1,173 @@
+package score
+
+import (
+	"math"
+
+	"coastpic/internal/trial/score/gospa"
+)
+
+// Result is everything that was measured in one run, or in several put together.
+type Result struct {
+	Scenario string `json:"scenario"`
+	Seed     uint64 `json:"seed"`
+	Seconds  int    `json:"seconds"`
+	// Faulty says that some site or broadcast was wrong, so that the limits for wrong sites apply.
+	Faulty    bool        `json:"faulty"`
+	Revisions []*Revision `json:"revisions"` // revision 0, then the final
+	Sites     SiteScore   `json:"sites"`
+}
+
+// Revision is the score of revision 0, or of the final.
+type Revision struct {
+	Name     string                `json:"name"`
+	Strata   [StratumCount]Tally   `json:"strata"`
+	Breaches map[Defect]int        `json:"breaches"` // tracks that break a rule of the contract
+	Flags    [len(flagRules)]Alarm `json:"flags"`
+	GOSPA    GOSPA                 `json:"gospa"`
+	// OracleGOSPA is mostly the vessels that no site sees, which GOSPA counts against everybody.
+	OracleGOSPA GOSPA                `json:"oracle_gospa"`
+	Timeline    []Moment             `json:"timeline"`
+	Examples    map[Defect][]Example `json:"examples,omitempty"`
+}
+
+// Tally is the score of one stratum. Its counts are of vessel-seconds, or of track-seconds.
+type Tally struct {
+	Stratum string `json:"stratum"`
+	Due     int    `json:"due"` // vessels that some site had reported for 5 s
+	Missed  int    `json:"missed"`
+	Doubled int    `json:"doubled"`
+	False   int    `json:"false"` // a false track has no vessel, so is counted in All alone
+	Renamed int    `json:"renamed"`
+	// Tracks covers every track of a real vessel, doubles too: an operator believes them all.
+	Tracks  Accuracy                   `json:"tracks"`
+	Against [ReferenceCount]Comparison `json:"against"`
+}
+
+// Comparison holds a reference and the service on the very same vessel-seconds.
+type Comparison struct {
+	Name      string   `json:"name"`
+	Reference Accuracy `json:"reference"`
+	Service   Accuracy `json:"service"`
+}
+
+// RMSERatio is the service's RMSE over the reference's.
+func (c *Comparison) RMSERatio() float64 { return c.Service.RMSEM() / c.Reference.RMSEM() }
+
+// AreaRatio is the service's median area over the reference's.
+func (c *Comparison) AreaRatio() float64 {
+	return c.Service.MedianAreaM2() / c.Reference.MedianAreaM2()
+}
+
+// Share returns a count for each due vessel-second.
+func (t *Tally) Share(count int) float64 { return share(count, t.Due) }
+
+// RenamesPerHour is the number of id changes for each vessel-hour.
+func (t *Tally) RenamesPerHour() float64 { return 3600 * t.Share(t.Renamed) }
+
+// GOSPACutOffM is the distance at which GOSPA takes a track for a miss and a false track.
+const GOSPACutOffM = 100
+
+// GOSPA sums the metric over seconds.
+type GOSPA struct {
+	Vessels   int     `json:"vessels"`
+	SquaredM2 float64 `json:"squared_m2"`
+	Missed    int     `json:"missed"`
+	False     int     `json:"false"`
+}
+
+// PerVesselM is the root of the squared metric for each vessel-second.
+func (g *GOSPA) PerVesselM() float64 { return math.Sqrt(g.SquaredM2 / float64(g.Vessels)) }
+
+func measureGOSPA(truths, tracks []gospa.Point) GOSPA {
+	parts := gospa.Measure(truths, tracks, GOSPACutOffM)
+	return GOSPA{Vessels: len(truths), SquaredM2: parts.SquaredM2(GOSPACutOffM), Missed: parts.Missed, False: parts.False}
+}
+
+func (g *GOSPA) merge(other GOSPA) {
+	g.Vessels += other.Vessels
+	g.SquaredM2 += other.SquaredM2
+	g.Missed += other.Missed
+	g.False += other.False
+}
+
+// Moment is one second of a run, over all vessels.
+type Moment struct {
+	TimeMs  int64   `json:"time_ms"`
+	Due     int     `json:"due"`
+	Missed  int     `json:"missed"`
+	Doubled int     `json:"doubled"`
+	False   int     `json:"false"`
+	GOSPAM  float64 `json:"gospa_m"`
+	Service Glimpse `json:"service"`
+	Oracle  Glimpse `json:"oracle"`
+	Naive   Glimpse `json:"naive"`
+}
+
+// Glimpse is one estimator's accuracy in one second.
+type Glimpse struct {
+	PositionANEES Figure `json:"position_anees"`
+	RMSEM         Figure `json:"rmse_m"`
+	MedianAreaM2  Figure `json:"median_area_m2"`
+}
+
+func (a *Accuracy) glimpse() Glimpse {
+	return Glimpse{Figure(a.PositionANEES()), Figure(a.RMSEM()), Figure(a.MedianAreaM2())}
+}
+
+func newRevision(name string) *Revision {
+	r := &Revision{Name: name, Breaches: map[Defect]int{}}
+	for s := range r.Strata {
+		r.Strata[s].Stratum = stratumNames[s]
+		for k := range r.Strata[s].Against {
+			r.Strata[s].Against[k].Name = referenceNames[k]
+		}
+	}
+	for i, rule := range flagRules {
+		r.Flags[i].Flag = rule.name
+	}
+	return r
+}
+
+// Pool puts runs of one scenario together. Timelines and examples stay with their own runs.
+func Pool(runs []*Result) *Result {
+	pooled := &Result{Scenario: runs[0].Scenario}
+	for _, revision := range runs[0].Revisions {
+		pooled.Revisions = append(pooled.Revisions, newRevision(revision.Name))
+	}
+	for _, run := range runs {
+		pooled.Seconds += run.Seconds
+		pooled.Faulty = pooled.Faulty || run.Faulty
+		pooled.Sites.merge(run.Sites)
+		for i, revision := range run.Revisions {
+			pooled.Revisions[i].merge(revision)
+		}
+	}
+	return pooled
+}
+
+func (r *Revision) merge(other *Revision) {
+	for s := range r.Strata {
+		r.Strata[s].merge(&other.Strata[s])
+	}
+	for defect, count := range other.Breaches {
+		r.Breaches[defect] += count
+	}
+	for i := range r.Flags {
+		r.Flags[i].merge(other.Flags[i])
+	}
+	r.GOSPA.merge(other.GOSPA)
+	r.OracleGOSPA.merge(other.OracleGOSPA)
+}
+
+func (t *Tally) merge(other *Tally) {
+	t.Due += other.Due
+	t.Missed += other.Missed
+	t.Doubled += other.Doubled
+	t.False += other.False
+	t.Renamed += other.Renamed
+	t.Tracks.merge(&other.Tracks)
+	for k := range t.Against {
+		t.Against[k].Reference.merge(&other.Against[k].Reference)
+		t.Against[k].Service.merge(&other.Against[k].Service)
+	}
+}

@@ -1,0 +1,116 @@
+package score
+
+import (
+	"cmp"
+	"math"
+	"slices"
+
+	"coastpic/api"
+	"coastpic/internal/trial/score/reference"
+	"coastpic/internal/trial/truth"
+)
+
+// rounding is the relative error that the checks of weights and of the floor forgive.
+const rounding = 1e-6
+
+// track is one track of the second in hand.
+type track struct {
+	*api.Track
+	region   string
+	reports  []*report // by source; nil for one that was never saved
+	vessel   *vessel   // nil for a false track
+	support  int       // how many of its sources that vessel fed
+	sample   sample
+	breaches []Defect
+}
+
+// examine checks a track against the contract, and matches it to its vessel.
+func (g *grader) examine(t *track) {
+	t.reports = make([]*report, len(t.Sources))
+	for i := range t.Sources {
+		if one := g.scorer.sitesByID[t.Sources[i].Site]; one != nil && t.Sources[i].TimeMs <= g.timeMs {
+			t.reports[i] = one.find(&t.Sources[i])
+		}
+	}
+	if !t.hasProperWeights() {
+		t.breaches = append(t.breaches, BadWeights)
+	}
+	cov := reference.FromTriangle(&t.Cov)
+	_, determinant := cov.Inverse()
+	if slices.Contains(t.reports, nil) {
+		t.breaches = append(t.breaches, UnknownSource)
+	} else if determinant == 0 || !t.clearsFloor(g.timeMs) {
+		t.breaches = append(t.breaches, BelowFloor)
+	}
+	if t.Flags&api.Coasting == 0 && slices.ContainsFunc(t.reports, g.isStale) {
+		t.breaches = append(t.breaches, StaleSource)
+	}
+	id, support := t.vote()
+	if v := g.vessel(id); v != nil && determinant > 0 {
+		t.vessel, t.support, t.sample = v, support, sampleOf(v.plane.Error(v.plane.Place(&t.State)))
+	}
+}
+
+func (t *track) hasProperWeights() bool {
+	total := 0.0
+	for _, source := range t.Sources {
+		if source.Weight < 0 || source.Inflation != 0 && source.Inflation < 1 {
+			return false
+		}
+		total += source.Weight
+	}
+	return math.Abs(total-1) <= rounding
+}
+
+// clearsFloor reports whether the covariance is, in every direction of the four, at least the
+// intersection of the sources. They are predicted without process noise: any would raise the floor.
+func (t *track) clearsFloor(timeMs int64) bool {
+	var total reference.Information
+	for i, source := range t.Sources {
+		if source.Weight > 0 {
+			estimate := reference.Gaussian{Cov: reference.FromTriangle(&t.reports[i].Cov)}
+			estimate.Predict(float64(timeMs-source.TimeMs)/1000, 0)
+			information := estimate.Information()
+			total.Add(source.Weight/cmp.Or(source.Inflation, 1), &information)
+		}
+	}
+	floor, margin := total.Gaussian().Cov, reference.FromTriangle(&t.Cov)
+	margin.AddScaled(rounding-1, &floor)
+	_, determinant := margin.Inverse()
+	return determinant > 0
+}
+
+// isStale reports whether a source's label had a newer report that the picture was bound to use.
+func (g *grader) isStale(r *report) bool {
+	if r == nil {
+		return false
+	}
+	newest := r.label.newest(g.timeMs, g.timeMs+g.kind.boundMs)
+	return newest != nil && newest.timeMs > r.timeMs
+}
+
+// vote returns the vessel, or the clutter, that fed the greatest weight of the sources, and how
+// many of them it fed. A tie goes to the one that fed more.
+func (t *track) vote() (winner int32, support int) {
+	type ballot struct {
+		vessel  int32
+		weight  float64
+		sources int
+	}
+	ballots := append(make([]ballot, 0, 8), ballot{vessel: truth.Clutter})
+	for i, r := range t.reports {
+		if r == nil {
+			continue
+		}
+		at := slices.IndexFunc(ballots, func(b ballot) bool { return b.vessel == r.vessel })
+		if at < 0 {
+			at, ballots = len(ballots), append(ballots, ballot{vessel: r.vessel})
+		}
+		ballots[at].weight += t.Sources[i].Weight
+		ballots[at].sources++
+	}
+	best := slices.MaxFunc(ballots, func(a, b ballot) int {
+		return cmp.Or(cmp.Compare(a.weight, b.weight), cmp.Compare(a.sources, b.sources))
+	})
+	return best.vessel, best.sources
+}
