@@ -1,0 +1,126 @@
+package watch
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"coastpic/api"
+)
+
+// Replicas cut a version within milliseconds of each other. One that takes longer is behind.
+const catchUpWait = 40 * time.Millisecond
+
+// answer answers a question from this node's own replica.
+func (h *Hub) answer(ctx context.Context, q question) ([]byte, error) {
+	c, err := h.resolve(ctx, q)
+	if err != nil {
+		return nil, err
+	}
+	if q.Kind == wholePicture {
+		_, binary, err := h.compute(ctx, c)
+		return binary, err
+	}
+	picture, err := h.picture(ctx, c)
+	if err != nil {
+		return nil, err
+	}
+	switch q.Kind {
+	case compactPicture:
+		c.tiled.Do(func() { c.frame = encodeTiles(picture) })
+		return c.frame, nil
+	case explanation:
+		return h.explain(ctx, q, c, picture)
+	case matchingTracks:
+		return q.Search.in(picture)
+	default:
+		return nil, fmt.Errorf("node %s knows no question %q: run one release on all nodes", h.config.Node, q.Kind)
+	}
+}
+
+// resolve finds the cut that a question is about, in the window or else in the history.
+func (h *Hub) resolve(ctx context.Context, q question) (*held, error) {
+	window := h.windows[q.Region]
+	briefly, cancel := context.WithTimeout(ctx, catchUpWait)
+	defer cancel()
+	newest := window.reach(briefly, q.Version)
+	behind := newest.version < q.Version
+	if behind && q.TimeMs+int64(max(0, q.Revision))*1000 >= newest.dueMs() {
+		return nil, errOutOfReach
+	}
+	c, err := h.lookUp(ctx, q.Region, q.TimeMs, q.Revision)
+	if behind && (errors.Is(err, ErrNotKept) || err == nil && q.Revision == Newest && !c.final) {
+		return nil, errOutOfReach
+	}
+	return c, err
+}
+
+func (h *Hub) lookUp(ctx context.Context, region int, timeMs int64, revision int) (*held, error) {
+	revisions := h.windows[region].second(timeMs)
+	c, found := find(revisions, timeMs, revision)
+	if found {
+		if cut, binary := c.parts(); cut != nil || binary != nil {
+			return c, nil
+		}
+	} else if len(revisions) > 0 && revisions[0].revision < revision {
+		return nil, ErrNotKept // the window saw that revision's turn go by, or has yet to
+	}
+	return h.recall(ctx, region, timeMs, revision)
+}
+
+func (h *Hub) recall(ctx context.Context, region int, timeMs int64, revision int) (*held, error) {
+	if h.config.History == nil {
+		return nil, ErrNotKept
+	}
+	cut, err := h.config.History(ctx, region, timeMs, revision)
+	if errors.Is(err, ErrNotKept) {
+		return nil, ErrNotKept
+	} else if err != nil {
+		return nil, err
+	}
+	return hold(cut), nil
+}
+
+// compute is held.compute, with revisions waiting their turn.
+func (h *Hub) compute(ctx context.Context, c *held) (*api.Picture, []byte, error) {
+	if _, binary := c.parts(); binary == nil && !c.eager() {
+		select {
+		case h.revising <- struct{}{}:
+			defer func() { <-h.revising }()
+		case <-ctx.Done():
+			return nil, nil, ctx.Err()
+		}
+	}
+	picture, binary := c.compute()
+	if binary == nil {
+		return nil, nil, errors.New("the revision left the recent window while it waited: ask again")
+	}
+	return picture, binary, nil
+}
+
+func (h *Hub) picture(ctx context.Context, c *held) (*api.Picture, error) {
+	picture, binary, err := h.compute(ctx, c)
+	if err != nil || picture != nil {
+		return picture, err
+	}
+	picture = new(api.Picture)
+	return picture, picture.UnmarshalBinary(binary)
+}
+
+// toJSON turns a binary form into JSON. It spares the decoding if this node's replica has the picture at hand.
+func (h *Hub) toJSON(q question, binary []byte) ([]byte, error) {
+	var picture *api.Picture
+	if c, found := find(h.windows[q.Region].second(q.TimeMs), q.TimeMs, q.Revision); found && q.Revision != Newest {
+		if _, computed := c.parts(); computed != nil {
+			picture, _ = c.compute()
+		}
+	}
+	if picture == nil {
+		picture = new(api.Picture)
+		if err := picture.UnmarshalBinary(binary); err != nil {
+			return nil, err
+		}
+	}
+	return picture.AppendJSON(make([]byte, 0, 3*len(binary))), nil
+}

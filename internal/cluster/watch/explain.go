@@ -1,0 +1,106 @@
+package watch
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"net/http"
+	"slices"
+
+	"coastpic/api"
+)
+
+var errNoSuchTrack = errors.New("the picture has no such track: it may be in another region, which GET /v1/tracks?q= would find")
+
+func (h *Hub) serveExplanation(w http.ResponseWriter, r *http.Request) error {
+	ctx, cancel := context.WithTimeout(r.Context(), answerTimeout)
+	defer cancel()
+	q, _, err := h.locateRequest(ctx, r)
+	if err != nil {
+		return err
+	}
+	q.Kind, q.Track = explanation, r.PathValue("track")
+	if q.AllRevisions, err = wantsAllRevisions(r.URL.Query()); err != nil {
+		return err
+	}
+	body, err := h.ask(ctx, q)
+	if err == nil {
+		send(w, jsonType, body)
+	}
+	return err
+}
+
+func (h *Hub) explain(ctx context.Context, q question, c *held, picture *api.Picture) ([]byte, error) {
+	track := findTrack(picture, q.Track)
+	if track == nil {
+		return nil, errNoSuchTrack
+	}
+	e := api.Explanation{
+		Region: picture.Region, TimeMs: picture.TimeMs, Version: picture.Version, Revision: picture.Revision, Final: picture.Final,
+		Track: *track, Inputs: []api.Input{},
+	}
+	report := h.reports(ctx, q.Region, c)
+	for _, source := range track.Sources {
+		if r, ok := report(source); ok {
+			e.Inputs = append(e.Inputs, api.Input{Source: source, Reported: r.State, MMSI: r.MMSI})
+		}
+	}
+	if q.AllRevisions {
+		var err error
+		if e.Revisions, err = h.revisionsOf(ctx, q, track); err != nil {
+			return nil, err
+		}
+	}
+	return json.Marshal(e)
+}
+
+// findTrack finds a track by its id, or else by one that it used to have.
+func findTrack(picture *api.Picture, id string) *api.Track {
+	var renamed *api.Track
+	for i := range picture.Tracks {
+		if track := &picture.Tracks[i]; track.ID == id {
+			return track
+		} else if slices.Contains(track.Was, id) {
+			renamed = track
+		}
+	}
+	return renamed
+}
+
+// reports returns a way to find the reports behind a cut, which is recalled if the window has let it go.
+func (h *Hub) reports(ctx context.Context, region int, c *held) func(api.Source) (api.Report, bool) {
+	cut, _ := c.parts()
+	if cut == nil {
+		if recalled, err := h.recall(ctx, region, c.timeMs, c.revision); err == nil {
+			cut, _ = recalled.parts()
+		}
+	}
+	if cut == nil || cut.Report == nil {
+		return func(api.Source) (api.Report, bool) { return api.Report{}, false }
+	}
+	return cut.Report
+}
+
+// revisionsOf computes every revision of a second for the sake of one track, so consoles ask only when an operator does.
+func (h *Hub) revisionsOf(ctx context.Context, q question, track *api.Track) (revisions []api.TrackRevision, err error) {
+	newest, err := h.lookUp(ctx, q.Region, q.TimeMs, Newest)
+	if err != nil {
+		return nil, err
+	}
+	for revision := 0; revision <= newest.revision; revision++ {
+		c, err := h.lookUp(ctx, q.Region, q.TimeMs, revision)
+		if errors.Is(err, ErrNotKept) {
+			continue // no report came for it
+		} else if err != nil {
+			return nil, err
+		}
+		picture, err := h.picture(ctx, c)
+		if err != nil {
+			return nil, err
+		}
+		if t := findTrack(picture, track.ID); t != nil {
+			revisions = append(revisions, api.TrackRevision{Revision: revision, Final: c.final, State: t.State, Sources: len(t.Sources)})
+		}
+	}
+	return revisions, nil
+}

@@ -1,0 +1,101 @@
+package watch
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"strconv"
+	"strings"
+	"sync"
+
+	"coastpic/api/compact"
+)
+
+// frames lends the buffers in which a view's tiles are joined, so that an idle stream holds none.
+var frames = sync.Pool{New: func() any { return new([]byte) }}
+
+// serveView streams each new second of a view, in the compact form.
+func (h *Hub) serveView(w http.ResponseWriter, r *http.Request) error {
+	selected, err := h.parseSelection(r.URL.Query())
+	if err != nil {
+		return err
+	}
+	held, err := h.parseAfter(r.URL.Query().Get("after"))
+	if err != nil {
+		return err
+	}
+	f := follower{hub: h, regions: selected.regions, form: compactForm, cursor: held}
+	f.send = func(e *encoding) error {
+		frame := frames.Get().(*[]byte)
+		defer frames.Put(frame)
+		*frame = e.tiles.appendFrame((*frame)[:0], selected.view)
+		_, err := w.Write(*frame)
+		return err
+	}
+	return f.follow(w, r, compact.ContentType)
+}
+
+// parseAfter reads a list such as r01:5120,r02:5131.
+func (h *Hub) parseAfter(text string) (cursor, error) {
+	held := make(cursor, len(h.feeds))
+	for pair := range strings.FieldsFuncSeq(text, isComma) {
+		id, number, _ := strings.Cut(pair, ":")
+		region, err := h.regionIndex(id)
+		if err != nil {
+			return nil, err
+		}
+		if held[region], err = strconv.ParseInt(number, 10, 63); err != nil {
+			return nil, badRequest{fmt.Errorf("after holds %q: give each region as id:version", pair)}
+		}
+	}
+	return held, nil
+}
+
+// servePastView answers with one second of a view: a frame for each region that has kept it.
+func (h *Hub) servePastView(w http.ResponseWriter, r *http.Request) error {
+	selected, err := h.parseSelection(r.URL.Query())
+	if err != nil {
+		return err
+	}
+	m, err := parseMoment(r.PathValue("time"), r.URL.Query().Get("revision"))
+	if err != nil {
+		return err
+	}
+	parts, failures := eachRegion(r.Context(), selected.regions, func(ctx context.Context, region int) ([]byte, error) {
+		q, v, err := h.locate(ctx, region, m)
+		if err != nil {
+			return nil, err
+		}
+		e, err := h.obtain(ctx, q, v, compactForm)
+		if err != nil {
+			return nil, err
+		}
+		return e.tiles.appendFrame(nil, selected.view), nil
+	})
+	var body []byte
+	for i, part := range parts {
+		if failures[i] != nil && !errors.Is(failures[i], ErrNotKept) {
+			return failures[i]
+		}
+		body = append(body, part...)
+	}
+	if len(parts) > 0 && len(body) == 0 {
+		return ErrNotKept
+	}
+	send(w, compact.ContentType, body)
+	return nil
+}
+
+// eachRegion does the same for several regions at once.
+func eachRegion(ctx context.Context, regions []int, do func(context.Context, int) ([]byte, error)) ([][]byte, []error) {
+	ctx, cancel := context.WithTimeout(ctx, answerTimeout)
+	defer cancel()
+	answers, failures := make([][]byte, len(regions)), make([]error, len(regions))
+	var all sync.WaitGroup
+	for i, region := range regions {
+		all.Go(func() { answers[i], failures[i] = do(ctx, region) })
+	}
+	all.Wait()
+	return answers, failures
+}

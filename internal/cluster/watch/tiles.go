@@ -1,0 +1,118 @@
+package watch
+
+import (
+	"cmp"
+	"slices"
+
+	"coastpic/api"
+	"coastpic/api/compact"
+	"coastpic/internal/coast"
+)
+
+// A tile is a run of tracks that lie close together. Tiles of equal count, not of equal size, suit
+// the strait and the open sea alike, and need no table: any node finds them again by counting.
+const tracksPerTile = 16
+
+// tiles is a compact picture, ready to be cut down to a view.
+type tiles struct {
+	header compact.Header
+	list   []tile
+}
+
+type tile struct {
+	box    coast.Bounds
+	tracks []byte
+}
+
+// encodeTiles returns one frame with all of a picture's tracks, tile by tile.
+func encodeTiles(picture *api.Picture) []byte {
+	order := make([]spot, len(picture.Tracks))
+	for i := range picture.Tracks {
+		track := &picture.Tracks[i]
+		order[i] = spot{track.Lat, track.Lon, track}
+	}
+	arrange(order)
+	tracks := make([]byte, 0, 40*len(order))
+	for _, s := range order {
+		tracks = compact.AppendTrack(tracks, s.track)
+	}
+	header := compact.Header{
+		Region: picture.Region, TimeMs: picture.TimeMs, Version: picture.Version, Revision: picture.Revision, Final: picture.Final,
+	}
+	return append(compact.AppendHeader(nil, header, len(tracks)), tracks...)
+}
+
+type spot struct {
+	lat, lon float64
+	track    *api.Track
+}
+
+// arrange orders spots as the leaves of a k-d tree, each a whole tile but the last.
+func arrange(spots []spot) {
+	if len(spots) <= tracksPerTile {
+		return
+	}
+	box := pointBox(spots[0].lat, spots[0].lon)
+	for _, s := range spots {
+		box = stretch(box, s.lat, s.lon)
+	}
+	if box.North-box.South > box.East-box.West {
+		slices.SortFunc(spots, func(a, b spot) int { return cmp.Compare(a.lat, b.lat) })
+	} else {
+		slices.SortFunc(spots, func(a, b spot) int { return cmp.Compare(a.lon, b.lon) })
+	}
+	half := max(1, len(spots)/tracksPerTile/2) * tracksPerTile
+	arrange(spots[:half])
+	arrange(spots[half:])
+}
+
+// indexTiles finds the tiles in a frame that encodeTiles made.
+func indexTiles(frame []byte) (tiles, error) {
+	header, rest, err := compact.Split(frame)
+	if err != nil {
+		return tiles{}, err
+	}
+	indexed := tiles{header: header}
+	for len(rest) > 0 {
+		var box coast.Bounds
+		length := 0
+		for count := 0; count < tracksPerTile && length < len(rest); count++ {
+			lat, lon, size, err := compact.Locate(rest[length:])
+			if err != nil {
+				return tiles{}, err
+			}
+			if count == 0 {
+				box = pointBox(lat, lon)
+			}
+			box, length = stretch(box, lat, lon), length+size
+		}
+		indexed.list, rest = append(indexed.list, tile{box, rest[:length]}), rest[length:]
+	}
+	return indexed, nil
+}
+
+// appendFrame appends a frame of the tiles that reach into a view.
+func (t tiles) appendFrame(b []byte, view coast.Bounds) []byte {
+	length := 0
+	for _, tile := range t.list {
+		if view.Overlaps(tile.box) {
+			length += len(tile.tracks)
+		}
+	}
+	b = compact.AppendHeader(slices.Grow(b, 64+length), t.header, length)
+	for _, tile := range t.list {
+		if view.Overlaps(tile.box) {
+			b = append(b, tile.tracks...)
+		}
+	}
+	return b
+}
+
+func pointBox(lat, lon float64) coast.Bounds {
+	return coast.Bounds{West: lon, South: lat, East: lon, North: lat}
+}
+
+// stretch never wraps: the rare tile astride the antimeridian goes the long way round, and is sent too often.
+func stretch(box coast.Bounds, lat, lon float64) coast.Bounds {
+	return coast.Bounds{West: min(box.West, lon), South: min(box.South, lat), East: max(box.East, lon), North: max(box.North, lat)}
+}

@@ -1,0 +1,182 @@
+package watch
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"coastpic/api"
+)
+
+// A cut pins its reports, and once computed its picture too: several times the size of its binary
+// form. So a window keeps cuts briefly and binary forms for longer, as its budget allows.
+const (
+	windowBudgetBytes = 96 << 20 // of binary forms, over all of a node's regions
+	shortestWindowMs  = 14_000   // outlasts a second's final, with time to read it
+	longestWindowMs   = 300_000
+	cutsPartOfWindow  = 8 // cuts stay for an eighth of the window, or for the shortest
+	// A computed cut stays at least this long, for the readers that its announcement wakes.
+	shortestHold = 2 * time.Second
+)
+
+// window holds the recent cuts of this node's replica of one region.
+type window struct {
+	pictureBytes atomic.Int64 // the size of a recent binary form
+
+	mu       sync.Mutex
+	cuts     []*held
+	keepMs   int64
+	replica  bool // this node has, or had, a replica
+	current  bool
+	advanced chan struct{} // closed and replaced with each new cut
+}
+
+// held is a cut, or what is left of it.
+type held struct {
+	stamp
+	added    time.Time
+	settling bool // belongs to the sweep
+
+	mu     sync.Mutex
+	cut    *Cut   // nil once released
+	binary []byte // nil until computed
+
+	tiled sync.Once
+	frame []byte
+}
+
+func newWindow() *window {
+	return &window{keepMs: shortestWindowMs, advanced: make(chan struct{})}
+}
+
+func hold(cut Cut) *held {
+	return &held{stamp: stamp{cut.TimeMs, cut.Version, cut.Revision, cut.Final}, added: time.Now(), cut: &cut}
+}
+
+func (w *window) add(cut Cut) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.replica = true
+	if len(w.cuts) > 0 && cut.Version <= last(w.cuts).version {
+		return // a replica that starts again repeats itself
+	}
+	w.cuts = append(w.cuts, hold(cut))
+	if cut.Revision == 0 {
+		w.cuts = slices.DeleteFunc(w.cuts, func(c *held) bool { return c.timeMs < cut.TimeMs-w.keepMs })
+	}
+	close(w.advanced)
+	w.advanced = make(chan struct{})
+}
+
+func (w *window) setCurrent(current bool) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.replica, w.current = true, current
+}
+
+// news returns the stamps that the window's node should announce, if it has a replica at all.
+func (w *window) news() (stamps []stamp, replica bool) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	sinceMs := last(w.cuts).dueMs() - announcedMs
+	for _, c := range slices.Backward(w.cuts) {
+		if !w.current || c.dueMs() < sinceMs {
+			break
+		}
+		stamps = append(stamps, c.stamp)
+	}
+	slices.Reverse(stamps)
+	return stamps, w.replica
+}
+
+// reach waits until the replica has cut a version or the context ends, and returns its newest stamp.
+func (w *window) reach(ctx context.Context, version int64) stamp {
+	for {
+		w.mu.Lock()
+		newest, advanced := last(w.cuts), w.advanced
+		w.mu.Unlock()
+		if newest.version >= version {
+			return newest
+		}
+		select {
+		case <-advanced:
+		case <-ctx.Done():
+			return newest
+		}
+	}
+}
+
+// second returns the revisions of one second, in order.
+func (w *window) second(timeMs int64) (revisions []*held) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	for _, c := range w.cuts {
+		if c.timeMs == timeMs {
+			revisions = append(revisions, c)
+		}
+	}
+	return revisions
+}
+
+// affordableMs is how long a node can keep a first and a final picture of every second.
+func affordableMs(windows []*window) int64 {
+	bytesPerS := int64(0)
+	for _, w := range windows {
+		bytesPerS += 2 * w.pictureBytes.Load()
+	}
+	if bytesPerS == 0 {
+		return shortestWindowMs
+	}
+	return max(shortestWindowMs, min(longestWindowMs, 1000*windowBudgetBytes/bytesPerS))
+}
+
+// sweep releases the cuts that have had their time.
+func (w *window) sweep(now time.Time, keepMs int64) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.keepMs = keepMs
+	holdMs := keepMs / cutsPartOfWindow
+	oldestMs := last(w.cuts).dueMs() - max(shortestWindowMs, holdMs)
+	for _, c := range w.cuts {
+		cut, binary := c.parts()
+		read := now.Sub(c.added) > max(shortestHold, time.Duration(holdMs)*time.Millisecond)
+		switch {
+		case cut == nil:
+		case binary != nil && read, !c.eager() && c.timeMs < oldestMs:
+			c.release()
+		case binary == nil && c.eager() && w.current && !c.settling && now.Sub(c.added) > shortestHold:
+			c.settling = true
+			go c.compute() // only to take the binary form, but the replica may still be busy with it
+		}
+		if binary != nil && c.eager() {
+			w.pictureBytes.Store(int64(len(binary)))
+		}
+	}
+}
+
+func (c *held) parts() (*Cut, []byte) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.cut, c.binary
+}
+
+func (c *held) release() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.cut = nil
+}
+
+// compute returns the binary form, and the picture if it is at hand. Both are nil if the cut was released unread.
+func (c *held) compute() (*api.Picture, []byte) {
+	cut, binary := c.parts()
+	if cut == nil {
+		return nil, binary
+	}
+	picture, binary := cut.Picture()
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.binary = binary
+	return picture, binary
+}
