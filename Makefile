@@ -1,0 +1,60 @@
+# `make help` lists the targets. Each does its own set-up, and needs only Go, a C compiler for the
+# race detector, and this directory. The files in make/ add the targets of single parts.
+
+.DEFAULT_GOAL := build
+.PHONY: help build test lint lint-go lint-proto format test-go fuzz clean
+
+GOLANGCI_LINT := .tools/golangci-lint-v2.15.0
+BUF := .tools/buf-v1.75.0
+
+# Packages that share memory between goroutines run under the race detector. It slows arithmetic
+# tenfold, so the rest run without it.
+RACY := ^coastpic/(client|internal/(cluster|offline|recording|trial/load))
+GO_TEST := go test -count=1 -timeout 9m
+FUZZ_TIME ?= 20s
+
+help: ## List the targets
+	@grep -hE '^[a-z-]+:.*## ' $(MAKEFILE_LIST) | sed -E 's/:.*## /\t/' | expand -t 16
+
+build: ## Build bin/coastpic
+	CGO_ENABLED=0 go build -o bin/coastpic ./cmd/coastpic
+
+test: lint test-go ## Check formatting, lint, and run every test
+
+lint: lint-go lint-proto ## Check formatting and lint
+
+lint-go: $(GOLANGCI_LINT)
+	go mod tidy -diff
+	$(GOLANGCI_LINT) run
+
+lint-proto: $(BUF)
+	$(BUF) format --diff --exit-code
+	$(BUF) lint
+
+format: $(GOLANGCI_LINT) $(BUF) ## Format the sources
+	$(GOLANGCI_LINT) fmt
+	$(BUF) format --write
+
+test-go: ## Run the Go tests alone
+	$(GO_TEST) $$(go list ./... | grep -vE '$(RACY)')
+	$(GO_TEST) -race $$(go list ./... | grep -E '$(RACY)')
+
+fuzz: ## Run each fuzz test for FUZZ_TIME
+	@grep -rE --include='*_test.go' -o '^func Fuzz\w+' . | while IFS=': ' read -r file _ name; do \
+		echo "$$name in $$file"; \
+		go test "$$(dirname "$$file")" -run '^$$' -fuzz "^$$name\$$" -fuzztime $(FUZZ_TIME) || exit 1; \
+	done
+
+clean: ## Remove what was built
+	rm -rf bin out .tools
+
+# A tool's version is in its file's name, so a new version is installed when it is asked for.
+.tools/golangci-lint-%:
+	GOBIN="$(CURDIR)/.tools" CGO_ENABLED=0 go install github.com/golangci/golangci-lint/v2/cmd/golangci-lint@$*
+	mv .tools/golangci-lint $@
+
+.tools/buf-%:
+	GOBIN="$(CURDIR)/.tools" CGO_ENABLED=0 go install github.com/bufbuild/buf/cmd/buf@$*
+	mv .tools/buf $@
+
+include $(wildcard make/*.mk)

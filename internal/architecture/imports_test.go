@@ -1,0 +1,77 @@
+package architecture
+
+import (
+	"fmt"
+	"os"
+	"os/exec"
+	"regexp"
+	"strings"
+	"testing"
+)
+
+// A rule forbids the packages that match from, but not except, to import those that match to.
+type rule struct{ why, from, except, to string }
+
+// pure matches the packages whose results every replica must agree on.
+const pure = `coastpic/internal/(tracking|region|coast)`
+
+var rules = []rule{
+	{why: "the core reads no clock, network, file or chance", from: pure, to: `time|os|net|syscall|log|crypto/rand|io/fs|path/filepath`},
+	{why: "the core builds only on itself", from: pure, to: `coastpic/(client|internal/(cluster|offline|recording|formats))`},
+	{why: "tracking knows nothing of regions", from: `coastpic/internal/tracking`, to: `coastpic/internal/region`},
+	{why: "the service does not depend on its trials", from: `coastpic`, except: `coastpic/(cmd|internal/trial)`, to: `coastpic/internal/trial`},
+	{why: "the public packages stand alone", from: `coastpic/(api|client)`, to: `coastpic/internal`},
+	{why: "the messages know nothing of their users", from: `coastpic/api`, to: `coastpic/client`},
+	{why: "offline fusion needs no cluster", from: `coastpic/internal/(offline|recording)`, to: `coastpic/internal/cluster|net`},
+}
+
+// under reports whether a package is, or lies below, one that matches the pattern.
+func under(pattern, path string) bool {
+	return regexp.MustCompile(`^(` + pattern + `)(/|$)`).MatchString(path)
+}
+
+// breaches takes lines that each name a package and then its imports.
+func breaches(listing string) (found []string) {
+	for line := range strings.Lines(listing) {
+		paths := strings.Fields(line)
+		for _, r := range rules {
+			if !under(r.from, paths[0]) || under(r.except, paths[0]) {
+				continue
+			}
+			for _, imported := range paths[1:] {
+				if under(r.to, imported) {
+					found = append(found, fmt.Sprintf("%s imports %s, but %s", paths[0], imported, r.why))
+				}
+			}
+		}
+	}
+	return found
+}
+
+func TestImportsFollowTheFlowOfData(t *testing.T) {
+	for _, breach := range breaches(runGo(t, nil, "list", "-f", `{{.ImportPath}} {{join .Imports " "}}`, "coastpic/...")) {
+		t.Error(breach)
+	}
+}
+
+func TestAWrongImportIsFound(t *testing.T) {
+	listing := "coastpic/internal/tracking/fuse math net/http\ncoastpic/internal/cluster/node coastpic/internal/trial/load\n"
+	if found := breaches(listing); len(found) != 2 {
+		t.Errorf("found %q, want two", found)
+	}
+}
+
+// runGo returns what the go command lists, or, for a build, what the compiler prints.
+func runGo(t *testing.T, environment []string, arguments ...string) string {
+	t.Helper()
+	var stdout, stderr strings.Builder
+	cmd := exec.CommandContext(t.Context(), "go", arguments...)
+	cmd.Env, cmd.Stdout, cmd.Stderr = append(os.Environ(), environment...), &stdout, &stderr
+	if err := cmd.Run(); err != nil {
+		t.Fatalf("go %s: %v\n%.2000s", strings.Join(arguments, " "), err, &stderr)
+	}
+	if arguments[0] == "build" {
+		return stderr.String()
+	}
+	return stdout.String()
+}
