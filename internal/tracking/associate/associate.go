@@ -1,0 +1,129 @@
+// Package associate decides which sites' tracks are the same vessel.
+//
+// One scan is too little to go on in a crowd, so the answer of the last final second is the
+// starting point, and each link carries the evidence that it has gathered. Three moves improve it:
+// one site's sources are reassigned against everybody else's consensus, a group that is really two
+// vessels is split, and two groups that are really one are merged.
+package associate
+
+import (
+	"coastpic/internal/tracking/gaussian"
+	"coastpic/internal/tracking/geo"
+)
+
+// None is the group of a source that has none.
+const None = -1
+
+// Source is the newest report of one site's track, predicted to the picture's time.
+type Source struct {
+	gaussian.Point
+	Scale     geo.Scale
+	Cov, Info gaussian.Matrix // Info is the inverse of Cov
+	Link
+	Site      int32
+	MMSI      uint32
+	Broadcast bool // from a site that hears only vessels that broadcast
+	// Current is false once the site has missed a turn to report this label. Only current labels
+	// claim to be different vessels from the site's other labels.
+	Current bool
+	Stray   bool // too far from the rest of its group to be fused with it
+
+	queued bool // waiting to be reassigned
+}
+
+// Link is what is remembered about a source from one second to the next.
+type Link struct {
+	Group int32
+	// Evidence is how much better than its rivals this group has fitted, in units of cost.
+	Evidence float32
+	Doubtful bool // another group fits about as well
+}
+
+// Site is one site's share of the sources, and what is remembered about its habits.
+type Site struct {
+	First, End int32 // its sources are [First, End)
+	// Doubling is how often it has two labels where other sites have one, as a relay does.
+	Doubling float64
+	// Review asks for all of its links to be weighed against their rivals, not only the broken ones.
+	Review bool
+}
+
+// Scene is the sources of one second, and the groups that they form.
+type Scene struct {
+	Sources []Source // site by site
+	Sites   []Site
+	Groups  []Group // some may be empty
+
+	index    index
+	assigner assigner
+	twins    []int32 // for each site, the labels seen this second that have an indistinguishable twin
+}
+
+// Each round takes one more vessel out of a raft that began as one group.
+const maxRounds = 3
+
+// Associate gives every source a group. On entry, sources have their groups of the last final
+// second, numbered below groups, or None.
+func (s *Scene) Associate(groups int) {
+	s.regroup(groups)
+	s.queueUnsettled()
+	for range maxRounds {
+		s.index.rebuild(s.Groups)
+		for site := range s.Sites {
+			s.reassign(site)
+		}
+		if split := s.splitGroups(); !s.queueShaken() && !split {
+			break
+		}
+	}
+	s.index.rebuild(s.Groups)
+	s.mergeGroups()
+}
+
+// regroup builds the groups from the sources' links.
+func (s *Scene) regroup(groups int) {
+	s.Groups = append(s.Groups[:0], make([]Group, groups)...)
+	sizes := make([]int32, groups)
+	for i := range s.Sources {
+		if g := s.Sources[i].Group; g != None {
+			sizes[g]++
+		}
+	}
+	store := make([]int32, len(s.Sources))
+	for g, size := range sizes {
+		s.Groups[g].Members, store = store[:0:size], store[size:]
+	}
+	for i := range s.Sources {
+		if g := s.Sources[i].Group; g != None {
+			s.Groups[g].Members = append(s.Groups[g].Members, int32(i))
+		}
+	}
+	for g := range s.Groups {
+		s.settle(&s.Groups[g])
+	}
+}
+
+// queueUnsettled queues the sources that have no group, or a poor one, or are due for review.
+func (s *Scene) queueUnsettled() {
+	for i := range s.Sources {
+		source := &s.Sources[i]
+		source.queued = source.Group == None || source.Current &&
+			(source.Stray || s.Sites[source.Site].Review || s.Groups[source.Group].fused == 1)
+	}
+}
+
+// queueShaken queues the members of groups that were founded in this round, since the early ones
+// chose before the later ones had arrived. It reports whether there are any.
+func (s *Scene) queueShaken() bool {
+	found := false
+	for g := range s.Groups {
+		group := &s.Groups[g]
+		if group.founded {
+			for _, i := range group.Members {
+				s.Sources[i].queued = s.Sources[i].Current
+			}
+			group.founded, found = false, true
+		}
+	}
+	return found
+}

@@ -1,0 +1,222 @@
+package associate
+
+import (
+	"slices"
+
+	"coastpic/internal/tracking/gaussian"
+	"coastpic/internal/tracking/geo"
+)
+
+// Group is the sources that are judged to be one vessel.
+type Group struct {
+	Members []int32 // in rising order, so site by site
+	Consensus
+
+	info    gaussian.Matrix // the sum over the members that are not strays
+	founded bool
+}
+
+// Consensus is where some sources, taken together, put a vessel. It serves association only: it
+// treats them as nearly independent, which a picture must never do.
+type Consensus struct {
+	gaussian.Point
+	Scale geo.Scale
+	Cov   gaussian.Matrix
+	MMSI  uint32
+
+	fused int // how many sources it rests on
+}
+
+const (
+	// Gate is the squared distance beyond which two estimates are not fused: twice the 99.5% point
+	// of χ² with four degrees of freedom, since 2(Pa + Pb) bounds a difference under any correlation.
+	Gate = 30
+	// A group is looked over for strays when a member is this far from its consensus.
+	restlessDistance = 16
+	// The product of n sources is widened by n, up to this, for what they may share.
+	sharing = 2.5
+	// Vessels are not points, and trackers lag in a turn: variances added to every comparison.
+	slackM2, slackSpeed2 = 4, 0.04
+	// At most this many members vote on who is a stray.
+	maxVoters = 24
+)
+
+// settle finds the group's consensus, and marks the members that stray from it.
+func (s *Scene) settle(g *Group) {
+	for _, i := range g.Members {
+		s.Sources[i].Stray = false
+	}
+	if s.average(g); g.fused < 2 {
+		return
+	}
+	restless := slices.ContainsFunc(g.Members, func(i int32) bool {
+		d := s.Sources[i].From(&g.Point, g.Scale)
+		return s.Sources[i].Info.Quadratic(&d) > restlessDistance
+	})
+	if restless {
+		s.markStrays(g)
+		s.average(g)
+	}
+}
+
+// average sets the group's consensus from the members that are not strays.
+func (s *Scene) average(g *Group) {
+	g.Consensus, g.info = Consensus{}, gaussian.Matrix{}
+	var pull gaussian.Vector
+	var mmsi majority
+	for _, i := range g.Members {
+		source := &s.Sources[i]
+		if source.Stray {
+			continue
+		}
+		if g.fused++; g.fused == 1 {
+			g.Point, g.Scale = source.Point, source.Scale
+		}
+		d := source.From(&g.Point, g.Scale)
+		term := source.Info.Times(&d)
+		pull.AddScaled(1, &term)
+		g.info.AddScaled(1, &source.Info)
+		mmsi.vote(source.MMSI)
+	}
+	if g.fused > 0 {
+		g.MMSI = mmsi.leader
+		g.solve(&g.info, &pull)
+	}
+}
+
+// solve moves the consensus to where the information pulls it, and sets its covariance.
+func (c *Consensus) solve(info *gaussian.Matrix, pull *gaussian.Vector) {
+	c.Cov.SetInverse(info)
+	shift := c.Cov.Times(pull)
+	c.Move(&shift, c.Scale)
+	c.Cov.Scale(min(float64(c.fused), sharing))
+	c.Cov.AddRound(slackM2, slackSpeed2)
+}
+
+// Without returns the consensus of a group's members from sites other than this one. It reports
+// false if there are none.
+func (s *Scene) Without(g *Group, site int32) (Consensus, bool) {
+	c, info := g.Consensus, g.info
+	var pull gaussian.Vector
+	var mmsi majority
+	for _, i := range g.Members {
+		source := &s.Sources[i]
+		if i < s.Sites[site].First || i >= s.Sites[site].End {
+			if g.MMSI != 0 && !source.Stray {
+				mmsi.vote(source.MMSI)
+			}
+		} else if !source.Stray {
+			d := source.From(&g.Point, g.Scale)
+			term := source.Info.Times(&d)
+			pull.AddScaled(-1, &term)
+			info.AddScaled(-1, &source.Info)
+			c.fused--
+		}
+	}
+	if c.fused == 0 || !info.PositiveDefinite() {
+		return c, false
+	}
+	if c.fused < g.fused {
+		c.MMSI = mmsi.leader
+		c.solve(&info, &pull)
+	}
+	return c, true
+}
+
+// markStrays puts out the member that quarrels most with the others, until no two quarrel. Members
+// are compared in pairs, because a precise and wrong one drags any average to itself.
+func (s *Scene) markStrays(g *Group) {
+	voters := g.Members[:min(len(g.Members), maxVoters)]
+	var distances [maxVoters][maxVoters]float32
+	for a := range voters {
+		for b := range a {
+			distance := float32(s.distance(voters[a], voters[b]))
+			distances[a][b], distances[b][a] = distance, distance
+		}
+	}
+	for {
+		worst, most := None, 0.0
+		for a, i := range voters {
+			if quarrels := s.quarrels(i, voters, &distances[a]); quarrels > most {
+				worst, most = a, quarrels
+			}
+		}
+		if worst == None {
+			break
+		}
+		s.Sources[voters[worst]].Stray = true
+	}
+	for _, i := range g.Members[len(voters):] {
+		s.Sources[i].Stray = slices.ContainsFunc(voters, func(j int32) bool { return !s.Sources[j].Stray && s.distance(i, j) > Gate })
+	}
+}
+
+// quarrels measures how much a member disagrees with the voters still in. It is 0 unless one of
+// them is outside its gate. Between equals, a lapsed label gives way, then a broadcast, which
+// anybody can forge, and then the one with less evidence.
+func (s *Scene) quarrels(i int32, voters []int32, distances *[maxVoters]float32) float64 {
+	source := &s.Sources[i]
+	sum, furthest := 0.0, 0.0
+	for b, j := range voters {
+		if !s.Sources[j].Stray {
+			sum += min(float64(distances[b]), 1.5*Gate)
+			furthest = max(furthest, float64(distances[b]))
+		}
+	}
+	if source.Stray || furthest <= Gate {
+		return 0
+	}
+	if !source.Current {
+		sum *= 2
+	}
+	if source.Broadcast {
+		sum += 2
+	}
+	return sum - float64(source.Evidence)/maxEvidence
+}
+
+// distance is the squared distance between two sources.
+func (s *Scene) distance(i, j int32) float64 {
+	a, b := &s.Sources[i], &s.Sources[j]
+	sum := a.Cov
+	sum.AddScaled(1, &b.Cov)
+	sum.AddRound(slackM2, slackSpeed2)
+	d := a.From(&b.Point, a.Scale)
+	squared, _ := sum.Distance(&d)
+	return squared
+}
+
+// move takes a source from its group to another, leaving both to be settled.
+func (s *Scene) move(i, to int32) {
+	if from := s.Sources[i].Group; from != None {
+		at, _ := slices.BinarySearch(s.Groups[from].Members, i)
+		s.Groups[from].Members = slices.Delete(s.Groups[from].Members, at, at+1)
+	}
+	at, _ := slices.BinarySearch(s.Groups[to].Members, i)
+	s.Groups[to].Members = slices.Insert(s.Groups[to].Members, at, i)
+	s.Sources[i].Link = Link{Group: to}
+}
+
+// found adds an empty group.
+func (s *Scene) found() int32 {
+	s.Groups = append(s.Groups, Group{founded: true})
+	return int32(len(s.Groups) - 1)
+}
+
+// majority finds the MMSI that most sources give, if one has a majority (Boyer and Moore 1991).
+type majority struct {
+	leader uint32
+	lead   int
+}
+
+func (m *majority) vote(mmsi uint32) {
+	switch {
+	case mmsi == 0:
+	case m.lead == 0:
+		m.leader, m.lead = mmsi, 1
+	case mmsi == m.leader:
+		m.lead++
+	default:
+		m.lead--
+	}
+}

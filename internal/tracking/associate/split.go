@@ -1,0 +1,193 @@
+package associate
+
+import (
+	"slices"
+
+	"coastpic/internal/tracking/portable"
+)
+
+// Two vessels side by side and one vessel under two labels look alike in geometry. What tells them
+// apart is a vote: most sites that see two vessels report two, and few sites double one.
+// All of these are natural logarithms of the odds for two vessels against one.
+const (
+	splitAbove, mergeBelow = 1.5, -1.0
+	// Vessels often lie side by side, and seldom steam so.
+	priorMoored, priorUnderWay = 0.5, -2.5
+	underWaySpeed2             = 1.5 * 1.5
+	seesOne                    = -1.2
+	twoMMSIs, oneMMSI          = 12, -6
+	// Geometry counts for this much for each unit of squared distance beyond neutralDistance.
+	perDistance, neutralDistance = 0.35, 5
+
+	// InitialDoubling is what is assumed of a site before anything is known of it.
+	InitialDoubling = 0.03
+)
+
+// apart returns the log odds that two groups are different vessels, and their squared distance.
+func (s *Scene) apart(a, b *Group) (odds, distance float64) {
+	sum := a.Cov
+	sum.AddScaled(1, &b.Cov)
+	d := a.From(&b.Point, a.Scale)
+	distance, _ = sum.Distance(&d)
+	odds = priorMoored
+	if min(a.Ve*a.Ve+a.Vn*a.Vn, b.Ve*b.Ve+b.Vn*b.Vn) > underWaySpeed2 {
+		odds = priorUnderWay
+	}
+	odds += perDistance * (distance - neutralDistance)
+	if a.MMSI != 0 && b.MMSI != 0 {
+		if a.MMSI == b.MMSI {
+			odds += oneMMSI
+		} else {
+			odds += twoMMSIs
+		}
+	}
+	s.poll(a, b, func(voter *Source, both bool) {
+		if both {
+			odds += portable.Log(0.9 / s.Sites[voter.Site].Doubling)
+		} else if !voter.Broadcast { // a receiver misses a dark neighbour anyway
+			odds += seesOne
+		}
+	})
+	return odds, distance
+}
+
+// poll calls vote once for each site with a current label in either group.
+func (s *Scene) poll(a, b *Group, vote func(voter *Source, both bool)) {
+	last := int32(None)
+	for _, i := range a.Members {
+		if voter := &s.Sources[i]; voter.Current && voter.Site != last {
+			last = voter.Site
+			vote(voter, s.reports(b, last))
+		}
+	}
+	last = None
+	for _, i := range b.Members {
+		if voter := &s.Sources[i]; voter.Current && voter.Site != last {
+			if last = voter.Site; !s.reports(a, last) {
+				vote(voter, false)
+			}
+		}
+	}
+}
+
+// reports reports whether a site has a current label in a group.
+func (s *Scene) reports(g *Group, site int32) bool {
+	at, _ := slices.BinarySearch(g.Members, s.Sites[site].First)
+	for _, i := range g.Members[at:] {
+		if i >= s.Sites[site].End || s.Sources[i].Current {
+			return i < s.Sites[site].End
+		}
+	}
+	return false
+}
+
+// doubles calls visit for each two successive current labels of one site in a group.
+func (s *Scene) doubles(g *Group, visit func(i, j int32)) {
+	last := int32(None)
+	for _, i := range g.Members {
+		if s.Sources[i].Current {
+			if last != None && s.Sources[last].Site == s.Sources[i].Site {
+				visit(last, i)
+			}
+			last = i
+		}
+	}
+}
+
+// splitGroups splits the groups that hold two vessels, and reports whether there were any.
+func (s *Scene) splitGroups() bool {
+	groups := len(s.Groups)
+	var stay, leave Group
+	for g := range groups {
+		if !s.divide(&s.Groups[g], &stay, &leave) {
+			continue
+		}
+		if odds, _ := s.apart(&stay, &leave); odds <= splitAbove {
+			continue
+		}
+		to := s.found()
+		for _, i := range leave.Members {
+			s.move(i, to)
+		}
+		s.Groups[g].founded = true
+		s.settle(&s.Groups[g])
+		s.settle(&s.Groups[to])
+	}
+	return len(s.Groups) > groups
+}
+
+// divide proposes two halves for a group in which a site has two labels, around the two that lie
+// furthest apart. It reports false if there is nothing to propose.
+func (s *Scene) divide(g, a, b *Group) bool {
+	seedA, seedB, widest := int32(None), int32(None), -1.0
+	s.doubles(g, func(i, j int32) {
+		if distance := s.distance(i, j); distance > widest {
+			seedA, seedB, widest = i, j, distance
+		}
+	})
+	if seedA == None {
+		return false
+	}
+	a.Members, b.Members = a.Members[:0], b.Members[:0]
+	leaning := func(i int32) float64 { return s.distance(i, seedA) - s.distance(i, seedB) }
+	for k := 0; k < len(g.Members); k++ {
+		i := g.Members[k]
+		if k+1 < len(g.Members) && s.Sources[g.Members[k+1]].Site == s.Sources[i].Site {
+			k++
+			j := g.Members[k]
+			if leaning(i) > leaning(j) {
+				i, j = j, i
+			}
+			a.Members, b.Members = append(a.Members, i), append(b.Members, j)
+		} else if leaning(i) > 0 {
+			b.Members = append(b.Members, i)
+		} else {
+			a.Members = append(a.Members, i)
+		}
+	}
+	s.average(a)
+	s.average(b)
+	return a.fused > 0 && b.fused > 0
+}
+
+// mergeGroups merges the groups that are one vessel, and counts each site's twins.
+func (s *Scene) mergeGroups() {
+	s.twins = append(s.twins[:0], make([]int32, len(s.Sites))...)
+	near := s.assigner.near
+	for g := range s.Groups {
+		group := &s.Groups[g]
+		if group.fused == 0 {
+			continue
+		}
+		near = s.index.near(near[:0], &group.Point, group.Scale, &group.Cov, Gate)
+		best, least := int32(None), mergeBelow
+		for _, other := range near[:min(len(near), maxVoters)] {
+			if int(other) == g || s.Groups[other].fused == 0 {
+				continue
+			}
+			odds, distance := s.apart(group, &s.Groups[other])
+			if distance <= Gate && odds < least {
+				best, least = other, odds
+			}
+		}
+		if best != None {
+			for _, i := range slices.Clone(group.Members) {
+				s.move(i, best)
+			}
+			s.settle(group)
+			s.settle(&s.Groups[best])
+		}
+	}
+	for g := range s.Groups {
+		s.doubles(&s.Groups[g], func(i, _ int32) { s.twins[s.Sources[i].Site]++ })
+	}
+	s.assigner.near = near
+}
+
+// Doubling returns a site's rate of doubling, brought up to date with this second.
+func (s *Scene) Doubling(site int) float64 {
+	const memory, least, most = 200, 0.02, 0.8 // memory is in labels
+	before := s.Sites[site]
+	vessels := float64(before.End - before.First - s.twins[site])
+	return max(least, min(most, (memory*before.Doubling+float64(s.twins[site]))/(memory+vessels)))
+}

@@ -1,0 +1,144 @@
+package tracking
+
+import (
+	"cmp"
+	"slices"
+
+	"coastpic/api"
+	"coastpic/internal/tracking/fuse"
+	"coastpic/internal/tracking/gaussian"
+	"coastpic/internal/tracking/geo"
+)
+
+// shown fuses the vessels that this region shows.
+func (s *step) shown() []api.Track {
+	var groups []int32
+	for g := range s.vessels {
+		if v := &s.vessels[g]; !v.dead && v.Shown {
+			groups = append(groups, int32(g))
+		}
+	}
+	slices.SortFunc(groups, func(a, b int32) int { return cmp.Or(cmp.Compare(s.vessels[a].ID, s.vessels[b].ID), int(a-b)) })
+	tracks := make([]api.Track, len(groups))
+	store := make([]api.Source, len(s.sources))
+	for k, g := range groups {
+		n := len(s.scene.Groups[g].Members)
+		tracks[k].Sources, store = store[:0:n], store[n:]
+	}
+	inParallel(len(groups), 128, func(first, end int) {
+		var p painter
+		for k := first; k < end; k++ {
+			p.draw(s, groups[k], &tracks[k])
+		}
+	})
+	s.flagConflicts(tracks)
+	return tracks
+}
+
+// painter fuses one vessel after another, with one scratch space.
+type painter struct {
+	weigher   fuse.Weigher
+	estimates []fuse.Estimate
+	fused     []fusedSource // beside estimates
+}
+
+type fusedSource struct{ source, listed int32 }
+
+func (p *painter) draw(s *step, g int32, track *api.Track) {
+	v, group := &s.vessels[g], &s.scene.Groups[g]
+	track.ID, track.Existence, track.Flags = v.ID.String(), v.existence, api.Dark
+	for _, id := range v.Was {
+		track.Was = append(track.Was, id.String())
+	}
+	if v.coasting {
+		track.Flags |= api.Coasting
+	}
+	p.list(s, g, track)
+
+	weights, _ := p.weigher.Weights(p.estimates)
+	doubtful := 0.0
+	for k, f := range p.fused {
+		track.Sources[f.listed].Weight = weights[k]
+		if s.scene.Sources[f.source].Doubtful {
+			doubtful += weights[k]
+		}
+	}
+	if doubtful > 0.5 {
+		track.Flags |= api.Ambiguous
+	}
+	mean, cov := fuse.Intersect(p.estimates, weights)
+	widen(&cov, fuse.Disagreement(p.estimates, weights, &mean))
+
+	point := group.Point
+	point.Move(&mean, group.Scale)
+	track.State = api.State{Lat: max(-90, min(90, point.Lat)), Lon: geo.WrapLon(point.Lon + s.meridian), Ve: point.Ve, Vn: point.Vn, Cov: cov}
+	dropNegativeZeros(&track.State)
+}
+
+// list fills in a track's sources and what they say of its identity, and collects those to be fused.
+func (p *painter) list(s *step, g int32, track *api.Track) {
+	v, group := &s.vessels[g], &s.scene.Groups[g]
+	p.estimates, p.fused = p.estimates[:0], p.fused[:0]
+	// Where only strays are left, the labels that they strayed from have ended, and they stand in.
+	onlyStrays := !slices.ContainsFunc(group.Members, func(i int32) bool { return s.counts(v, i) && !s.scene.Sources[i].Stray })
+	for _, i := range group.Members {
+		if !s.counts(v, i) {
+			continue
+		}
+		source, report := &s.scene.Sources[i], s.sources[i].Report
+		if !source.Stray || onlyStrays {
+			p.estimates = append(p.estimates, fuse.Estimate{Mean: source.From(&group.Point, group.Scale), Info: &source.Info})
+			p.fused = append(p.fused, fusedSource{i, int32(len(track.Sources))})
+		} else if source.Current {
+			track.Flags |= api.Disputed
+		}
+		track.Sources = append(track.Sources, api.Source{
+			Site: s.site(source.Site).ID, Label: report.Label, TimeMs: s.sources[i].TimeMs, Inflation: s.sources[i].inflation,
+		})
+		if source.Broadcast || source.MMSI != 0 {
+			track.Flags &^= api.Dark
+		}
+		if source.MMSI != 0 && (source.MMSI == group.MMSI || group.MMSI == 0 && track.MMSI == 0) {
+			track.MMSI = source.MMSI
+			if track.Particulars == nil && report.Particulars != nil && *report.Particulars != (api.Particulars{}) {
+				track.Particulars = report.Particulars
+			}
+		}
+	}
+}
+
+// widen inflates a fused covariance whose sources disagree more than honest ones do on average, and
+// leaves a little room above the floor for rounding.
+func widen(cov *gaussian.Matrix, disagreement float64) {
+	const honest, rounding = 4, 1.0002
+	cov.Scale(max(rounding, disagreement/honest))
+}
+
+// dropNegativeZeros makes the bytes independent of the sign of a zero, which a checkpoint does not keep.
+func dropNegativeZeros(state *api.State) {
+	for _, x := range []*float64{&state.Lat, &state.Lon, &state.Ve, &state.Vn} {
+		if *x == 0 {
+			*x = 0
+		}
+	}
+	for i, x := range state.Cov {
+		if x == 0 {
+			state.Cov[i] = 0
+		}
+	}
+}
+
+// flagConflicts marks the tracks whose MMSI another vessel that this region hears has too.
+func (s *step) flagConflicts(tracks []api.Track) {
+	holders := make(map[uint32]int, len(tracks))
+	for g := range s.vessels {
+		if v, mmsi := &s.vessels[g], s.scene.Groups[g].MMSI; mmsi != 0 && !v.dead && v.Confirmed && !v.coasting {
+			holders[mmsi]++
+		}
+	}
+	for k := range tracks {
+		if holders[tracks[k].MMSI] > 1 {
+			tracks[k].Flags |= api.MMSIConflict
+		}
+	}
+}

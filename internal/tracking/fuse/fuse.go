@@ -1,0 +1,65 @@
+// Package fuse combines the reports of one vessel by generalized covariance intersection.
+//
+// The rule is the weighted geometric mean of the reports' densities. Whatever they have in common
+// comes out with power one, so echoes cannot make the result more certain than it should be.
+package fuse
+
+import (
+	"coastpic/internal/tracking/gaussian"
+	"coastpic/internal/tracking/portable"
+)
+
+// Estimate is one report of a vessel, predicted to the picture's time.
+type Estimate struct {
+	Mean gaussian.Vector  // from an origin that all the estimates share
+	Info *gaussian.Matrix // the inverse of its covariance
+}
+
+// Intersect returns the covariance intersection of the estimates: Y = Σ wᵢYᵢ, x = Y⁻¹ Σ wᵢYᵢxᵢ.
+// It is consistent under any correlation, provided that the weights sum to 1 (Julier and Uhlmann 1997).
+func Intersect(estimates []Estimate, weights []float64) (mean gaussian.Vector, cov gaussian.Matrix) {
+	var info gaussian.Matrix
+	var pull gaussian.Vector
+	for i := range estimates {
+		if e := &estimates[i]; weights[i] > 0 {
+			info.AddScaled(weights[i], e.Info)
+			term := e.Info.Times(&e.Mean)
+			pull.AddScaled(weights[i], &term)
+		}
+	}
+	cov.SetInverse(&info)
+	return cov.Times(&pull), cov
+}
+
+// Disagreement returns D = Σ wᵢ (xᵢ − x)' Yᵢ (xᵢ − x). For every sample, the fused error's squared
+// distance plus D is the weighted mean of the inputs' own, so honest inputs keep D below 4 on average.
+func Disagreement(estimates []Estimate, weights []float64, mean *gaussian.Vector) float64 {
+	sum := 0.0
+	for i := range estimates {
+		if weights[i] > 0 {
+			residual := estimates[i].Mean
+			residual.AddScaled(-1, mean)
+			sum += weights[i] * estimates[i].Info.Quadratic(&residual)
+		}
+	}
+	return sum
+}
+
+// Existence fuses the probabilities that a vessel exists, with equal weights: R₁ / (R₀ + R₁), where
+// R₁ = Π rᵢ^w and R₀ = Π (1 − rᵢ)^w. The textbook rule also multiplies R₁ by the overlap of the
+// positions, which makes honest sites erase a vessel (Üney et al., arXiv:1802.06220).
+func Existence(probabilities []float64) float64 {
+	const (
+		doubt   = 1e-4  // no site is so sure that it outvotes all the others
+		rescale = 1e200 // the odds are folded into the logarithm before they can overflow
+	)
+	odds, logOdds := 1.0, 0.0
+	for _, r := range probabilities {
+		r = max(doubt, min(1-doubt, r))
+		if odds *= r / (1 - r); odds > rescale || odds < 1/rescale {
+			odds, logOdds = 1, logOdds+portable.Log(odds)
+		}
+	}
+	logOdds += portable.Log(odds)
+	return 1 / (1 + portable.Exp(-logOdds/float64(len(probabilities))))
+}

@@ -1,0 +1,115 @@
+package tracking
+
+import (
+	"cmp"
+	"slices"
+
+	"coastpic/api"
+	"coastpic/internal/coast"
+	"coastpic/internal/tracking/associate"
+)
+
+// Batch is accepted reports of one site at one time, in order of key. It is never changed once made.
+type Batch struct {
+	Site    int
+	TimeMs  int64
+	Keys    []Key
+	Reports []*api.Report
+}
+
+// gather returns the sites of a memory, with each label's newest report among the batches. The
+// result is the caller's to change, and does not depend on how the reports were batched or ordered.
+func gather(memory *Memory, batches []*Batch) []SiteMemory {
+	batches = slices.Clone(batches)
+	slices.SortFunc(batches, func(a, b *Batch) int { return cmp.Or(a.Site-b.Site, cmp.Compare(a.TimeMs, b.TimeMs)) })
+	var sites []SiteMemory
+	for known := memory.Sites; len(known) > 0 || len(batches) > 0; {
+		var site SiteMemory
+		if len(known) > 0 && (len(batches) == 0 || known[0].Site <= batches[0].Site) {
+			site, known = known[0], known[1:]
+		} else {
+			site = SiteMemory{Site: batches[0].Site, Doubling: associate.InitialDoubling}
+		}
+		own := 0
+		for own < len(batches) && batches[own].Site == site.Site {
+			own++
+		}
+		site.hear(batches[:own])
+		sites, batches = append(sites, site), batches[own:]
+	}
+	return sites
+}
+
+// hear replaces the site's labels with a copy that has heard the batches, which are in order of time.
+func (s *SiteMemory) hear(batches []*Batch) {
+	s.Labels = append(make([]LabelMemory, 0, len(s.Labels)+len(s.Labels)/8), s.Labels...)
+	var fresh []LabelMemory
+	for b, batch := range batches {
+		s.NewestMs = batch.TimeMs
+		at := 0
+		for k, key := range batch.Keys {
+			if at = seek(s.Labels, at, key); at < len(s.Labels) && s.Labels[at].Key == key {
+				s.Labels[at].hear(batch.Reports[k], batch.TimeMs)
+				at++
+			} else {
+				fresh = append(fresh, LabelMemory{
+					Key: key, Report: batch.Reports[k], TimeMs: batch.TimeMs, SinceMs: batch.TimeMs,
+					Link: associate.Link{Group: associate.None},
+				})
+			}
+		}
+		// The parts of one scan are taken in together, or a scan in many parts would be quadratic.
+		if len(fresh) > 0 && (b+1 == len(batches) || batches[b+1].TimeMs != batch.TimeMs) {
+			s.insert(fresh)
+			fresh = fresh[:0]
+		}
+	}
+}
+
+func (s *SiteMemory) insert(fresh []LabelMemory) {
+	slices.SortFunc(fresh, func(a, b LabelMemory) int { return cmp.Compare(a.Key, b.Key) })
+	old := len(s.Labels)
+	s.Labels = append(s.Labels, fresh...)
+	for to := len(s.Labels) - 1; len(fresh) > 0; to-- {
+		if last := len(fresh) - 1; old > 0 && s.Labels[old-1].Key > fresh[last].Key {
+			old--
+			s.Labels[to] = s.Labels[old]
+		} else {
+			s.Labels[to], fresh = fresh[last], fresh[:last]
+		}
+	}
+}
+
+// seek returns the first place, from at on, whose key is not below the given one.
+func seek(labels []LabelMemory, at int, key Key) int {
+	if at >= len(labels) || labels[at].Key >= key {
+		return at
+	}
+	further, _ := slices.BinarySearchFunc(labels[at:], key, func(l LabelMemory, key Key) int { return cmp.Compare(l.Key, key) })
+	return at + further
+}
+
+func (l *LabelMemory) hear(report *api.Report, timeMs int64) {
+	l.GapMs = int32(min(max(timeMs-l.TimeMs, int64(l.GapMs)*3/4), mooredBroadcastMs))
+	l.Report, l.TimeMs = report, timeMs
+}
+
+const (
+	usualGapMs = 1000
+	// A transponder sends every 10 s or sooner under way, and every 3 minutes when moored (ITU-R M.1371).
+	movingBroadcastMs, mooredBroadcastMs = 10_000, 180_000
+	mooredSpeed2                         = 1.5 * 1.5
+)
+
+// expectedGapMs is how long the label may go between reports. A receiver that passes on each message
+// as it comes is slow to repeat itself; one that reports every second is held to that.
+func (l *LabelMemory) expectedGapMs(kind coast.Kind) int64 {
+	gapMs := int64(l.GapMs)
+	if kind != coast.AIS || gapMs > 0 && gapMs < 3*usualGapMs/2 {
+		return max(gapMs, usualGapMs)
+	}
+	if r := l.Report; r.Ve*r.Ve+r.Vn*r.Vn < mooredSpeed2 {
+		return mooredBroadcastMs
+	}
+	return max(gapMs, movingBroadcastMs)
+}

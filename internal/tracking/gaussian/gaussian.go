@@ -1,0 +1,99 @@
+// Package gaussian is the linear algebra of a vessel's state: east, north, and the speed along each.
+//
+// A general matrix library would spend more on its loops than on the arithmetic, so the 4x4 cases
+// are written out. The tests hold each against gonum.
+package gaussian
+
+// Vector is a difference of states: metres east and north, and metres a second east and north.
+type Vector [4]float64
+
+// Matrix is a symmetric 4x4 matrix, held as its upper triangle, row by row.
+type Matrix [10]float64
+
+// The entries of a Matrix: E and N are position, U and V the speeds east and north.
+const (
+	EE = iota
+	EN
+	EU
+	EV
+	NN
+	NU
+	NV
+	UU
+	UV
+	VV
+)
+
+// AddScaled adds k·other to v.
+func (v *Vector) AddScaled(k float64, other *Vector) {
+	v[0] += k * other[0]
+	v[1] += k * other[1]
+	v[2] += k * other[2]
+	v[3] += k * other[3]
+}
+
+// AddScaled adds k·other to m.
+func (m *Matrix) AddScaled(k float64, other *Matrix) {
+	m[EE] += k * other[EE]
+	m[EN] += k * other[EN]
+	m[EU] += k * other[EU]
+	m[EV] += k * other[EV]
+	m[NN] += k * other[NN]
+	m[NU] += k * other[NU]
+	m[NV] += k * other[NV]
+	m[UU] += k * other[UU]
+	m[UV] += k * other[UV]
+	m[VV] += k * other[VV]
+}
+
+// AddOuter adds k·vv' to m.
+func (m *Matrix) AddOuter(k float64, v *Vector) {
+	m.AddScaled(k, &Matrix{
+		v[0] * v[0], v[0] * v[1], v[0] * v[2], v[0] * v[3],
+		v[1] * v[1], v[1] * v[2], v[1] * v[3],
+		v[2] * v[2], v[2] * v[3],
+		v[3] * v[3],
+	})
+}
+
+// AddRound adds the same variance in every direction of position, and another in every direction of speed.
+func (m *Matrix) AddRound(position, speed float64) {
+	m[EE] += position
+	m[NN] += position
+	m[UU] += speed
+	m[VV] += speed
+}
+
+// Scale multiplies m by k.
+func (m *Matrix) Scale(k float64) {
+	for i := range m {
+		m[i] = float64(m[i] * k)
+	}
+}
+
+// Times returns m·v.
+func (m *Matrix) Times(v *Vector) Vector {
+	return Vector{
+		m[EE]*v[0] + m[EN]*v[1] + m[EU]*v[2] + m[EV]*v[3],
+		m[EN]*v[0] + m[NN]*v[1] + m[NU]*v[2] + m[NV]*v[3],
+		m[EU]*v[0] + m[NU]*v[1] + m[UU]*v[2] + m[UV]*v[3],
+		m[EV]*v[0] + m[NV]*v[1] + m[UV]*v[2] + m[VV]*v[3],
+	}
+}
+
+// Quadratic returns v'·m·v.
+func (m *Matrix) Quadratic(v *Vector) float64 {
+	return v[0]*(m[EE]*v[0]+2*(m[EN]*v[1]+m[EU]*v[2]+m[EV]*v[3])) +
+		v[1]*(m[NN]*v[1]+2*(m[NU]*v[2]+m[NV]*v[3])) +
+		v[2]*(m[UU]*v[2]+2*m[UV]*v[3]) +
+		v[3]*m[VV]*v[3]
+}
+
+// TraceWith returns the trace of m·other.
+func (m *Matrix) TraceWith(o *Matrix) float64 {
+	return (m[EE]*o[EE] + m[NN]*o[NN]) + (m[UU]*o[UU] + m[VV]*o[VV]) +
+		2*((m[EN]*o[EN]+m[EU]*o[EU]+m[EV]*o[EV])+(m[NU]*o[NU]+m[NV]*o[NV]+m[UV]*o[UV]))
+}
+
+// PositionDet is the determinant of the position block: the square of the ellipse's area, over π².
+func (m *Matrix) PositionDet() float64 { return m[EE]*m[NN] - m[EN]*m[EN] }

@@ -1,0 +1,127 @@
+package tracking
+
+import (
+	"cmp"
+	"slices"
+
+	"coastpic/internal/tracking/associate"
+)
+
+// Handover tells a region the names of the vessels that a neighbour shows in its margin. It takes
+// effect well after the final second that it comes from, which leaves time to log it.
+type Handover struct {
+	From, To int // regions
+	TimeMs   int64
+	Tracks   []HandedTrack
+}
+
+// HandedTrack is a name, and labels by which the other region can recognise its vessel.
+type HandedTrack struct {
+	Name
+	Labels []SiteLabel
+}
+
+// SiteLabel is one site's track.
+type SiteLabel struct {
+	Site int
+	Key  Key
+}
+
+const (
+	handoverEveryMs = 3000
+	handoverDelayMs = 10_000
+	handedLabels    = 3
+)
+
+// handovers lists, for each neighbour, the vessels shown here that it can hear.
+func (s *step) handovers() []*Handover {
+	if s.TimeMs%handoverEveryMs != 0 {
+		return nil
+	}
+	var all []*Handover
+	for _, to := range s.Layout.Regions[s.Region].Neighbours() {
+		h := &Handover{From: s.Region, To: to, TimeMs: s.TimeMs + handoverDelayMs}
+		for g := range s.vessels {
+			if v := &s.vessels[g]; !v.dead && v.Shown {
+				if anchor := s.sources[v.anchor].Report; s.Layout.Regions[to].Hears(anchor.Lat, anchor.Lon) {
+					h.Tracks = append(h.Tracks, HandedTrack{Name: v.Name, Labels: s.sharpestLabels(g)})
+				}
+			}
+		}
+		if len(h.Tracks) > 0 {
+			all = append(all, h)
+		}
+	}
+	return all
+}
+
+func (s *step) sharpestLabels(g int) []SiteLabel {
+	members := slices.DeleteFunc(slices.Clone(s.scene.Groups[g].Members), func(i int32) bool {
+		return s.scene.Sources[i].Stray || !s.counts(&s.vessels[g], i)
+	})
+	slices.SortStableFunc(members, func(i, j int32) int {
+		return cmp.Compare(s.scene.Sources[i].Cov.PositionDet(), s.scene.Sources[j].Cov.PositionDet())
+	})
+	var labels []SiteLabel
+	for _, i := range members[:min(len(members), handedLabels)] {
+		labels = append(labels, SiteLabel{s.sites[s.scene.Sources[i].Site].Site, s.sources[i].Key})
+	}
+	return labels
+}
+
+// adopt gives vessels the names that neighbours have handed over. A vessel that this region already
+// shows keeps its own name, unless the other is older.
+func (s *step) adopt() {
+	if len(s.Handovers) == 0 {
+		return
+	}
+	bearers := make(map[ID]*vessel, len(s.vessels))
+	for g := range s.vessels {
+		if v := &s.vessels[g]; v.named {
+			bearers[v.ID] = v
+		}
+	}
+	inOrder := func(a, b *Handover) int { return cmp.Or(cmp.Compare(a.TimeMs, b.TimeMs), a.From-b.From) }
+	for _, h := range slices.SortedFunc(slices.Values(s.Handovers), inOrder) {
+		for _, handed := range h.Tracks {
+			g := s.recognise(handed.Labels)
+			if g == associate.None {
+				continue
+			}
+			v, bearer := &s.vessels[g], bearers[handed.ID]
+			if bearer == v || bearer != nil && bearer.Shown || v.Shown && !handed.olderThan(v.Name) {
+				continue
+			}
+			if v.Shown {
+				v.addFormer(v.ID, s.TimeMs)
+			}
+			if delete(bearers, v.ID); bearer != nil {
+				bearer.Name, bearers[v.ID] = v.Name, bearer
+			}
+			v.Name, v.Confirmed, bearers[handed.ID] = handed.Name, true, v
+		}
+	}
+}
+
+// recognise returns the group that holds most of those labels that are known here, or None.
+func (s *step) recognise(labels []SiteLabel) int32 {
+	groups := make([]int32, 0, handedLabels)
+	for _, label := range labels {
+		place, ok := slices.BinarySearchFunc(s.sites, label.Site, func(m SiteMemory, site int) int { return cmp.Compare(m.Site, site) })
+		if !ok {
+			continue
+		}
+		if known := s.sites[place].Labels; len(known) > 0 {
+			if at := seek(known, 0, label.Key); at < len(known) && known[at].Key == label.Key {
+				groups = append(groups, s.scene.Sources[int(s.scene.Sites[place].First)+at].Group)
+			}
+		}
+	}
+	slices.Sort(groups)
+	for k := 0; k+len(groups)/2 < len(groups); k++ {
+		if groups[k] == groups[k+len(groups)/2] {
+			return groups[k]
+		}
+	}
+	return associate.None
+}

@@ -1,0 +1,47 @@
+package tracking
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+)
+
+// Key stands for a label within its site.
+type Key uint64
+
+// KeyOf returns a label's key. Up to seven bytes it is the label itself, after its length, so that
+// numbered labels keep their order; beyond that it is 63 bits of a hash.
+func KeyOf(label string) Key {
+	if len(label) > 7 {
+		sum := sha256.Sum256([]byte(label))
+		return Key(binary.BigEndian.Uint64(sum[:]) | 1<<63)
+	}
+	key := Key(0)
+	for i := range len(label) {
+		key = key<<8 | Key(label[i])
+	}
+	return key | Key(len(label))<<56
+}
+
+// ID names a vessel. It has 40 bits, so 120,000 vessels are unlikely to hold one clash.
+type ID uint64
+
+const idLetters = 8
+
+// newID derives an id from the label that founds a track, so that every replica, every revision and
+// both sides of a seam choose the same one without asking each other.
+func newID(site string, label *LabelMemory) ID {
+	seed := binary.BigEndian.AppendUint64(make([]byte, 0, 64), uint64(label.Key))
+	seed = binary.BigEndian.AppendUint64(seed, uint64(label.SinceMs))
+	sum := sha256.Sum256(append(seed, site...))
+	return ID(binary.BigEndian.Uint64(sum[:]) >> (64 - 5*idLetters))
+}
+
+// String writes the id in Crockford's base 32, which has no letters that are mistaken on a radio log.
+func (id ID) String() string {
+	const alphabet = "0123456789ABCDEFGHJKMNPQRSTVWXYZ"
+	var text [idLetters]byte
+	for i := range text {
+		text[i] = alphabet[id>>(5*(idLetters-1-i))&31]
+	}
+	return string(text[:])
+}

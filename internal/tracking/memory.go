@@ -1,0 +1,65 @@
+// Package tracking turns the newest report of every site's track into the tracks of a picture.
+//
+// Fused estimates are never fed back: that would be one more echo. Only names, the evidence for
+// association and what is known of the sites carry over, in a Memory that advances on final
+// seconds. Every picture is one step from a Memory, so a late report needs no rollback.
+package tracking
+
+import (
+	"coastpic/api"
+	"coastpic/internal/tracking/associate"
+	"coastpic/internal/tracking/gaussian"
+)
+
+// Memory is all that carries over from one final second to the next. It is never changed once made.
+type Memory struct {
+	TimeMs int64
+	Sites  []SiteMemory // in order of Site, and only those heard here
+	Tracks []TrackMemory
+}
+
+// SiteMemory is what is remembered about one site.
+type SiteMemory struct {
+	Site     int   // its place in the coast's list
+	NewestMs int64 // the time of its newest scan
+	Labels   []LabelMemory
+	Doubling float64
+	// Clutter is the share of its new, uncorroborated tracks that have come to nothing.
+	Clutter float64
+}
+
+// LabelMemory is what is remembered about one site's track. A site's labels are in order of Key.
+type LabelMemory struct {
+	Key     Key
+	Report  *api.Report // the newest
+	TimeMs  int64       // of that report
+	SinceMs int64       // when it appeared, or last founded a track: with Key, the seed of an id
+	GapMs   int32       // how long it usually goes between reports; 0 until it has had two
+	// Link.Group is its place in Memory.Tracks.
+	associate.Link
+}
+
+// TrackMemory is what is remembered about one vessel, whether or not it is shown.
+type TrackMemory struct {
+	Name
+	Was       []ID // former ids, newest last
+	RenamedMs int64
+	Confirmed bool // it has earned a place in the picture
+	Shown     bool // by this region
+	Lone      bool // it began with one site, and no other has reported it
+	// Where it was, and how roughly. These only ever decide who inherits its name.
+	Point       gaussian.Point
+	SigmaM      float64
+	SigmaSpeed  float64
+	FoundedSite int
+}
+
+// Name is a vessel's id, and when it was given. Where two meet, the older stands.
+type Name struct {
+	ID     ID
+	BornMs int64
+}
+
+func (n Name) olderThan(other Name) bool {
+	return n.BornMs < other.BornMs || n.BornMs == other.BornMs && n.ID < other.ID
+}

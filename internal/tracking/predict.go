@@ -1,0 +1,106 @@
+package tracking
+
+import (
+	"slices"
+
+	"coastpic/internal/coast"
+	"coastpic/internal/tracking/associate"
+	"coastpic/internal/tracking/gaussian"
+	"coastpic/internal/tracking/geo"
+)
+
+// source is what the step knows about a source, beyond what association needs.
+type source struct {
+	*LabelMemory      // with its link of the last final second
+	ended        bool // its site has stopped reporting it
+	inflation    float64
+}
+
+const (
+	// A site's links are all reviewed once in this many final seconds. Errors change slowly, so
+	// looking more often would learn little.
+	reviewEvery = 2
+	// A scan can be this much older than the second that it is the newest for.
+	scanSlackMs = 1500
+	// ForgetAfterMs is the longest that a report can go on being a source.
+	ForgetAfterMs = 2*mooredBroadcastMs + 40_000
+)
+
+// predict makes a source of each label, at the picture's time.
+func (s *step) predict() {
+	scene := s.scene
+	scene.Sites = scene.Sites[:0]
+	count := 0
+	for _, site := range s.sites {
+		scene.Sites = append(scene.Sites, associate.Site{
+			First: int32(count), End: int32(count + len(site.Labels)), Doubling: site.Doubling,
+			Review: s.final && (s.TimeMs/1000+int64(site.Site))%reviewEvery == 0,
+		})
+		count += len(site.Labels)
+	}
+	scene.Sources = slices.Grow(scene.Sources[:0], count)[:count]
+	s.sources = make([]source, count)
+	inParallel(len(s.sites), max(1, 2000*len(s.sites)/(count+1)), func(first, end int) {
+		for place := first; place < end; place++ {
+			s.predictSite(int32(place))
+		}
+	})
+}
+
+func (s *step) predictSite(place int32) {
+	memory, site := &s.sites[place], s.site(place)
+	// The site has said all that it will about times up to here.
+	closedMs := s.before.TimeMs
+	if s.final {
+		closedMs = s.TimeMs
+	}
+	heardMs := max(memory.NewestMs, closedMs-scanSlackMs)
+	first := int(s.scene.Sites[place].First)
+	for k := range memory.Labels {
+		label := &memory.Labels[k]
+		report := label.Report
+		silenceMs, gapMs := heardMs-label.TimeMs, label.expectedGapMs(site.Kind)
+
+		to := &s.scene.Sources[first+k]
+		to.Point = gaussian.Point{Lat: report.Lat, Lon: geo.WrapLon(report.Lon - s.meridian), Ve: report.Ve, Vn: report.Vn}
+		to.Scale, to.Cov, to.Link = geo.ScaleAt(report.Lat), report.Cov, label.Link
+		to.Site, to.MMSI, to.Broadcast = place, report.MMSI, site.Kind == coast.AIS
+		to.Current, to.Stray = 10*silenceMs < 9*gapMs, false
+		s.sources[first+k] = source{LabelMemory: label, ended: silenceMs > 2*gapMs+usualGapMs, inflation: applyFloors(&to.Cov, site)}
+
+		seconds := float64(s.TimeMs-label.TimeMs) / 1000
+		to.Advance(seconds, to.Scale)
+		to.Cov.Predict(seconds, manoeuvres(report.Ve, report.Vn))
+		to.Info.SetInverse(&to.Cov)
+	}
+}
+
+// applyFloors widens a covariance that claims more than its site can know. It returns the factor by
+// which the whole was inflated, or 0.
+func applyFloors(cov *gaussian.Matrix, site *coast.Site) (inflation float64) {
+	const (
+		leastM2, leastSpeed2 = 0.5 * 0.5, 0.02 * 0.02
+		// Loading the diagonal keeps a nearly singular covariance safe to invert.
+		loading = 1 + 1e-6
+	)
+	least := cov.LeastPositionVariance()
+	if floor := site.MinSigmaM * site.MinSigmaM; least < floor {
+		inflation = min(floor/least, 1e4)
+		cov.Scale(inflation)
+		least *= inflation
+	}
+	cov.AddRound(max(0, max(leastM2, site.MinSigmaM*site.MinSigmaM)-least), 0)
+	cov[gaussian.EE] *= loading
+	cov[gaussian.NN] *= loading
+	cov[gaussian.UU] = max(cov[gaussian.UU]*loading, leastSpeed2)
+	cov[gaussian.VV] = max(cov[gaussian.VV]*loading, leastSpeed2)
+	return inflation
+}
+
+var Q0, QTurn = 0.01, 0.001
+
+// manoeuvres is the process noise of a vessel. It can change speed a little whatever it is doing,
+// and a turn pushes it sideways in proportion to its speed.
+func manoeuvres(ve, vn float64) gaussian.Acceleration {
+	return gaussian.Acceleration{EE: Q0 + QTurn*vn*vn, EN: -QTurn * ve * vn, NN: Q0 + QTurn*ve*ve}
+}

@@ -1,0 +1,82 @@
+package tracking
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"strings"
+
+	"coastpic/internal/tracking/associate"
+	"coastpic/internal/tracking/gaussian"
+)
+
+// remember returns the memory that follows a final second. It uses up the step's labels.
+func (s *step) remember() *Memory {
+	s.learnClutter()
+	next := &Memory{TimeMs: s.TimeMs, Tracks: make([]TrackMemory, 0, len(s.vessels))}
+	places := make([]int32, len(s.vessels))
+	for g := range s.vessels {
+		v, group := &s.vessels[g], &s.scene.Groups[g]
+		if places[g] = associate.None; v.dead {
+			continue
+		}
+		v.Point = group.Point
+		v.SigmaM = math.Sqrt(group.Cov[gaussian.EE] + group.Cov[gaussian.NN])
+		v.SigmaSpeed = math.Sqrt(group.Cov[gaussian.UU] + group.Cov[gaussian.VV])
+		places[g] = int32(len(next.Tracks))
+		next.Tracks = append(next.Tracks, v.TrackMemory)
+	}
+	for place, site := range s.sites {
+		if len(site.Labels) > 0 {
+			site.Doubling = s.scene.Doubling(place)
+			site.Labels = s.rememberLabels(place, places)
+		}
+		next.Sites = append(next.Sites, site)
+	}
+	return next
+}
+
+func (s *step) rememberLabels(place int, places []int32) []LabelMemory {
+	labels, first := s.sites[place].Labels, s.scene.Sites[place].First
+	kept := labels[:0]
+	for k, label := range labels {
+		i := first + int32(k)
+		label.Link = s.scene.Sources[i].Link
+		v := &s.vessels[label.Group]
+		if v.dead || !s.counts(v, i) {
+			continue
+		}
+		label.Group = places[label.Group]
+		if v.founded {
+			label.SinceMs = s.TimeMs + 1 // so that it would found its next track under another id
+		}
+		// A report shares its memory with its whole scan, which should not outlive its second or two.
+		if (s.TimeMs-label.TimeMs)/1000 == 2 {
+			report := *label.Report
+			report.Label = strings.Clone(report.Label)
+			label.Report = &report
+		}
+		kept = append(kept, label)
+	}
+	clear(labels[len(kept):])
+	return kept
+}
+
+// learnClutter follows the fate of each track that one site began: it is real once another site
+// reports it or it has lasted, and was clutter if it dies before that.
+func (s *step) learnClutter() {
+	const rate = 0.1
+	for g := range s.vessels {
+		v := &s.vessels[g]
+		if !v.named || v.FoundedSite == associate.None || !v.dead && v.Lone && s.TimeMs-v.BornMs < 2*establishedMs {
+			continue
+		}
+		place, _ := slices.BinarySearchFunc(s.sites, v.FoundedSite, func(m SiteMemory, site int) int { return cmp.Compare(m.Site, site) })
+		if site := &s.sites[place]; v.dead {
+			site.Clutter += rate * (1 - site.Clutter)
+		} else {
+			site.Clutter -= rate * site.Clutter
+		}
+		v.FoundedSite = associate.None
+	}
+}

@@ -1,0 +1,79 @@
+package tracking
+
+import (
+	"sync"
+
+	"coastpic/api"
+	"coastpic/internal/coast"
+	"coastpic/internal/tracking/associate"
+	"coastpic/internal/tracking/geo"
+)
+
+// Second is what a picture is made from, besides a memory.
+type Second struct {
+	Layout *coast.Layout
+	Region int
+	TimeMs int64
+	// Batches and Handovers are those with times after the memory's, up to TimeMs, in any order.
+	Batches   []*Batch
+	Handovers []*Handover
+}
+
+// Outcome is a final second.
+type Outcome struct {
+	Tracks    []api.Track
+	Memory    *Memory
+	Handovers []*Handover // for neighbouring regions
+}
+
+// Draw returns the tracks of a second that is still open, in order of id.
+func Draw(memory *Memory, second Second) []api.Track {
+	s := begin(memory, second, false)
+	defer s.end()
+	return s.shown()
+}
+
+// Close returns the tracks of a final second, and the memory that follows it.
+func Close(memory *Memory, second Second) Outcome {
+	s := begin(memory, second, true)
+	defer s.end()
+	return Outcome{Tracks: s.shown(), Handovers: s.handovers(), Memory: s.remember()}
+}
+
+// step is the work on one picture.
+type step struct {
+	Second
+	before   *Memory
+	final    bool
+	meridian float64 // longitudes are measured from here
+
+	sites   []SiteMemory
+	scene   *associate.Scene
+	sources []source // beside the scene's
+	vessels []vessel // beside the scene's groups
+}
+
+// scenes saves allocating and clearing megabytes for each picture.
+var scenes = sync.Pool{New: func() any { return new(associate.Scene) }}
+
+func begin(memory *Memory, second Second, final bool) *step {
+	bounds := second.Layout.Regions[second.Region].Bounds
+	s := &step{
+		Second: second, before: memory, final: final,
+		meridian: geo.WrapLon(bounds.West + float64(bounds.WidthDeg()/2)),
+		sites:    gather(memory, second.Batches),
+		scene:    scenes.Get().(*associate.Scene),
+	}
+	s.predict()
+	s.scene.Associate(len(memory.Tracks))
+	s.vessels = make([]vessel, len(s.scene.Groups))
+	s.name()
+	s.adopt()
+	s.judge()
+	return s
+}
+
+func (s *step) end() { scenes.Put(s.scene) }
+
+// site returns the coast's entry for one of the step's sites.
+func (s *step) site(place int32) *coast.Site { return &s.Layout.Coast.Sites[s.sites[place].Site] }
