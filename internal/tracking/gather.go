@@ -108,8 +108,37 @@ func (l *LabelMemory) expectedGapMs(kind coast.Kind) int64 {
 	if kind != coast.AIS || gapMs > 0 && gapMs < 3*usualGapMs/2 {
 		return max(gapMs, usualGapMs)
 	}
-	if r := l.Report; r.Ve*r.Ve+r.Vn*r.Vn < mooredSpeed2 {
+	if r := l.Report; float64(r.Ve*r.Ve)+float64(r.Vn*r.Vn) < mooredSpeed2 {
 		return mooredBroadcastMs
 	}
 	return max(gapMs, movingBroadcastMs)
+}
+
+// Find returns a site's report with a label and a time, from a memory or the batches after it, or nil.
+func Find(memory *Memory, batches []*Batch, site int, label string, timeMs int64) *api.Report {
+	key := KeyOf(label)
+	for _, b := range batches {
+		if b.Site == site && b.TimeMs == timeMs {
+			if at, found := slices.BinarySearch(b.Keys, key); found {
+				return b.Reports[at]
+			}
+		}
+	}
+	if place, at, found := findLabel(memory.Sites, SiteLabel{site, key}); found && memory.Sites[place].Labels[at].TimeMs == timeMs {
+		return memory.Sites[place].Labels[at].Report
+	}
+	return nil
+}
+
+func findSite(sites []SiteMemory, site int) (place int, found bool) {
+	return slices.BinarySearchFunc(sites, site, func(m SiteMemory, site int) int { return m.Site - site })
+}
+
+func findLabel(sites []SiteMemory, label SiteLabel) (place, at int, found bool) {
+	if place, found = findSite(sites, label.Site); !found {
+		return 0, 0, false
+	}
+	labels := sites[place].Labels
+	at = seek(labels, 0, label.Key)
+	return place, at, at < len(labels) && labels[at].Key == label.Key
 }

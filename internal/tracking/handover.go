@@ -107,14 +107,8 @@ func (s *step) adopt() {
 func (s *step) recognise(labels []SiteLabel) int32 {
 	groups := make([]int32, 0, handedLabels)
 	for _, label := range labels {
-		place, ok := slices.BinarySearchFunc(s.sites, label.Site, func(m SiteMemory, site int) int { return cmp.Compare(m.Site, site) })
-		if !ok {
-			continue
-		}
-		if known := s.sites[place].Labels; len(known) > 0 {
-			if at := seek(known, 0, label.Key); at < len(known) && known[at].Key == label.Key {
-				groups = append(groups, s.scene.Sources[int(s.scene.Sites[place].First)+at].Group)
-			}
+		if place, at, found := findLabel(s.sites, label); found {
+			groups = append(groups, s.scene.Sources[int(s.scene.Sites[place].First)+at].Group)
 		}
 	}
 	slices.Sort(groups)

@@ -35,7 +35,7 @@ func (s *step) judge() {
 			current = current || s.scene.Sources[i].Current
 		}
 		v.coasting = !current
-		v.dead = !live && (!v.Confirmed || newestMs-v.BornMs < establishedMs || s.TimeMs-newestMs > s.coastLimitMs())
+		v.dead = !live && (!v.Confirmed || newestMs-v.BornMs < establishedMs || s.TimeMs-newestMs > coastMs)
 		if v.dead {
 			continue
 		}
@@ -67,9 +67,6 @@ func (s *step) judge() {
 		v.Shown = v.Confirmed && s.Layout.Home(anchor.Lat, anchor.Lon) == s.Region
 	}
 }
-
-// coastLimitMs is how old a coasting track's newest report may be.
-func (s *step) coastLimitMs() int64 { return coastMs }
 
 // counts reports whether a source is still one of its vessel's. An ended label is dropped, unless
 // the vessel has nothing newer.

@@ -7,6 +7,7 @@ package tracking
 
 import (
 	"coastpic/api"
+	"coastpic/internal/coast"
 	"coastpic/internal/tracking/associate"
 	"coastpic/internal/tracking/gaussian"
 )
@@ -62,4 +63,13 @@ type Name struct {
 
 func (n Name) olderThan(other Name) bool {
 	return n.BornMs < other.BornMs || n.BornMs == other.BornMs && n.ID < other.ID
+}
+
+// Audit returns what is known about each site that has been heard.
+func (m *Memory) Audit(layout *coast.Layout) []api.SiteAudit {
+	audits := make([]api.SiteAudit, len(m.Sites))
+	for i, site := range m.Sites {
+		audits[i] = api.SiteAudit{Site: layout.Coast.Sites[site.Site].ID, Inflation: 1}
+	}
+	return audits
 }

@@ -99,14 +99,14 @@ func (s *step) heading(former *TrackMemory) (p gaussian.Point, reachM float64) {
 	seconds := float64(s.TimeMs-s.before.TimeMs) / 1000
 	p = former.Point
 	p.Advance(seconds, geo.ScaleAt(p.Lat))
-	return p, vesselM + sigmas*(former.SigmaM+former.SigmaSpeed*seconds) + hardestTurn*seconds*seconds/2
+	return p, vesselM + float64(sigmas*(former.SigmaM+float64(former.SigmaSpeed*seconds))) + float64(hardestTurn*seconds*seconds/2)
 }
 
 func (s *step) offset(track, g int32) float64 {
 	heading, reachM := s.heading(&s.before.Tracks[track])
 	group := &s.scene.Groups[g]
 	d := group.From(&heading, group.Scale)
-	return math.Sqrt(d[0]*d[0]+d[1]*d[1]) / (reachM + 2*math.Sqrt(group.Cov[gaussian.EE]+group.Cov[gaussian.NN]))
+	return math.Sqrt(float64(d[0]*d[0])+float64(d[1]*d[1])) / (reachM + float64(2*math.Sqrt(group.Cov[gaussian.EE]+group.Cov[gaussian.NN])))
 }
 
 // grant hands over names, the strongest claims first.
@@ -148,9 +148,9 @@ func (s *step) merit(c claim) float64 {
 	former := &s.before.Tracks[c.track]
 	standing := 0.5
 	if former.Confirmed {
-		standing = 1 + 2*min(1, float64(s.before.TimeMs-former.BornMs)/knownMs)
+		standing = 1 + float64(2*min(1, float64(s.before.TimeMs-former.BornMs)/knownMs))
 	}
-	return standing*(c.strength+1) - min(c.offset, 1)
+	return float64(standing*(c.strength+1)) - min(c.offset, 1)
 }
 
 // found names a new vessel after its earliest label.

@@ -3,6 +3,7 @@ package tracking
 import (
 	"slices"
 
+	"coastpic/api"
 	"coastpic/internal/coast"
 	"coastpic/internal/tracking/associate"
 	"coastpic/internal/tracking/gaussian"
@@ -102,5 +103,17 @@ var Q0, QTurn = 0.01, 0.001
 // manoeuvres is the process noise of a vessel. It can change speed a little whatever it is doing,
 // and a turn pushes it sideways in proportion to its speed.
 func manoeuvres(ve, vn float64) gaussian.Acceleration {
-	return gaussian.Acceleration{EE: Q0 + QTurn*vn*vn, EN: -QTurn * ve * vn, NN: Q0 + QTurn*ve*ve}
+	return gaussian.Acceleration{EE: Q0 + float64(QTurn*vn*vn), EN: -QTurn * ve * vn, NN: Q0 + float64(QTurn*ve*ve)}
+}
+
+// Predicted returns a report as fusion saw it at a picture's time, given its entry among the sources.
+func Predicted(report *api.Report, source api.Source, timeMs int64) api.State {
+	point, scale := gaussian.Point{Lat: report.Lat, Lon: report.Lon, Ve: report.Ve, Vn: report.Vn}, geo.ScaleAt(report.Lat)
+	seconds := float64(timeMs-source.TimeMs) / 1000
+	point.Advance(seconds, scale)
+	point.Move(&gaussian.Vector{source.ShiftM[0], source.ShiftM[1]}, scale)
+	cov := gaussian.Matrix(report.Cov)
+	cov.Scale(max(1, source.Inflation))
+	cov.Predict(seconds, manoeuvres(report.Ve, report.Vn))
+	return api.State{Lat: point.Lat, Lon: geo.WrapLon(point.Lon), Ve: point.Ve, Vn: point.Vn, Cov: cov}
 }

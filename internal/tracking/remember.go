@@ -1,9 +1,7 @@
 package tracking
 
 import (
-	"cmp"
 	"math"
-	"slices"
 	"strings"
 
 	"coastpic/internal/tracking/associate"
@@ -71,11 +69,11 @@ func (s *step) learnClutter() {
 		if !v.named || v.FoundedSite == associate.None || !v.dead && v.Lone && s.TimeMs-v.BornMs < 2*establishedMs {
 			continue
 		}
-		place, _ := slices.BinarySearchFunc(s.sites, v.FoundedSite, func(m SiteMemory, site int) int { return cmp.Compare(m.Site, site) })
+		place, _ := findSite(s.sites, v.FoundedSite)
 		if site := &s.sites[place]; v.dead {
-			site.Clutter += rate * (1 - site.Clutter)
+			site.Clutter += float64(rate * (1 - site.Clutter))
 		} else {
-			site.Clutter -= rate * site.Clutter
+			site.Clutter -= float64(rate * site.Clutter)
 		}
 		v.FoundedSite = associate.None
 	}

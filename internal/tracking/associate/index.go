@@ -113,16 +113,16 @@ func firstEastOf(row []entry, lon float64) int {
 // that is much vaguer than the estimate; that group's own search finds the pair.
 func (x *index) near(found []int32, p *gaussian.Point, scale geo.Scale, cov *gaussian.Matrix, squared float64) []int32 {
 	const typicalM2 = 15 * 15
-	eastM := math.Sqrt(squared * (1.5*cov[gaussian.EE] + typicalM2))
-	northM := math.Sqrt(squared * (1.5*cov[gaussian.NN] + typicalM2))
+	eastM := math.Sqrt(squared * (float64(1.5*cov[gaussian.EE]) + typicalM2))
+	northM := math.Sqrt(squared * (float64(1.5*cov[gaussian.NN]) + typicalM2))
 	speed := cov[gaussian.UU] + cov[gaussian.VV]
 	for e := range x.within(p, scale, eastM, northM) {
 		d := e.From(p, scale)
-		if d[2]*d[2]+d[3]*d[3] > squared*(speed+float64(e.speed)) {
+		if float64(d[2]*d[2])+float64(d[3]*d[3]) > squared*(speed+float64(e.speed)) {
 			continue
 		}
 		ee, en, nn := cov[gaussian.EE]+float64(e.ee), cov[gaussian.EN]+float64(e.en), cov[gaussian.NN]+float64(e.nn)
-		if d[0]*(nn*d[0]-2*en*d[1])+d[1]*ee*d[1] <= squared*(ee*nn-en*en) {
+		if float64(d[0]*(float64(nn*d[0])-float64(2*en*d[1])))+float64(d[1]*ee*d[1]) <= squared*(float64(ee*nn)-float64(en*en)) {
 			found = append(found, e.group)
 		}
 	}

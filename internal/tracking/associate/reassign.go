@@ -176,7 +176,7 @@ func (s *Scene) carryOut(r *row) {
 		return
 	} else if to != None && to == from {
 		evidence := float64(source.Evidence)
-		source.Evidence = float32(max(0, min(maxEvidence, evidenceDecay*evidence+evidenceGain*(margin-evidence))))
+		source.Evidence = float32(max(0, min(maxEvidence, float64(evidenceDecay*evidence)+float64(evidenceGain*(margin-evidence)))))
 		source.Doubtful = margin < doubtfulMargin
 		return
 	} else if from != None {

@@ -30,10 +30,10 @@ func (s *Scene) apart(a, b *Group) (odds, distance float64) {
 	d := a.From(&b.Point, a.Scale)
 	distance, _ = sum.Distance(&d)
 	odds = priorMoored
-	if min(a.Ve*a.Ve+a.Vn*a.Vn, b.Ve*b.Ve+b.Vn*b.Vn) > underWaySpeed2 {
+	if min(float64(a.Ve*a.Ve)+float64(a.Vn*a.Vn), float64(b.Ve*b.Ve)+float64(b.Vn*b.Vn)) > underWaySpeed2 {
 		odds = priorUnderWay
 	}
-	odds += perDistance * (distance - neutralDistance)
+	odds += float64(perDistance * (distance - neutralDistance))
 	if a.MMSI != 0 && b.MMSI != 0 {
 		if a.MMSI == b.MMSI {
 			odds += oneMMSI
@@ -189,5 +189,5 @@ func (s *Scene) Doubling(site int) float64 {
 	const memory, least, most = 200, 0.02, 0.8 // memory is in labels
 	before := s.Sites[site]
 	vessels := float64(before.End - before.First - s.twins[site])
-	return max(least, min(most, (memory*before.Doubling+float64(s.twins[site]))/(memory+vessels)))
+	return max(least, min(most, (float64(memory*before.Doubling)+float64(s.twins[site]))/(memory+vessels)))
 }

@@ -39,7 +39,7 @@ func Disagreement(estimates []Estimate, weights []float64, mean *gaussian.Vector
 		if weights[i] > 0 {
 			residual := estimates[i].Mean
 			residual.AddScaled(-1, mean)
-			sum += weights[i] * estimates[i].Info.Quadratic(&residual)
+			sum += float64(weights[i] * estimates[i].Info.Quadratic(&residual))
 		}
 	}
 	return sum

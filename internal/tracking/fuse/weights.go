@@ -59,7 +59,7 @@ func (w *Weigher) Weights(estimates []Estimate) (weights []float64, certificate 
 	if step > 0 {
 		back := (target - w.areas[step]) / (w.areas[step-1] - w.areas[step])
 		for i := range weights {
-			weights[i] += back * (w.path[(step-1)*n+i] - weights[i])
+			weights[i] += float64(back * (w.path[(step-1)*n+i] - weights[i]))
 		}
 	}
 	sum := 0.0
@@ -80,10 +80,10 @@ func areaAndGradient(estimates []Estimate, weights []float64) (area float64, gra
 	}
 	gradient.SetInverse(&info)
 	area = math.Sqrt(gradient.PositionDet())
-	r := 1 / (info[gaussian.UU]*info[gaussian.VV] - info[gaussian.UV]*info[gaussian.UV])
-	gradient[gaussian.UU] -= r * info[gaussian.VV]
-	gradient[gaussian.UV] += r * info[gaussian.UV]
-	gradient[gaussian.VV] -= r * info[gaussian.UU]
+	r := 1 / (float64(info[gaussian.UU]*info[gaussian.VV]) - float64(info[gaussian.UV]*info[gaussian.UV]))
+	gradient[gaussian.UU] -= float64(r * info[gaussian.VV])
+	gradient[gaussian.UV] += float64(r * info[gaussian.UV])
+	gradient[gaussian.VV] -= float64(r * info[gaussian.UU])
 	return area, gradient
 }
 

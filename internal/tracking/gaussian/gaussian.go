@@ -26,24 +26,24 @@ const (
 
 // AddScaled adds k·other to v.
 func (v *Vector) AddScaled(k float64, other *Vector) {
-	v[0] += k * other[0]
-	v[1] += k * other[1]
-	v[2] += k * other[2]
-	v[3] += k * other[3]
+	v[0] += float64(k * other[0])
+	v[1] += float64(k * other[1])
+	v[2] += float64(k * other[2])
+	v[3] += float64(k * other[3])
 }
 
 // AddScaled adds k·other to m.
 func (m *Matrix) AddScaled(k float64, other *Matrix) {
-	m[EE] += k * other[EE]
-	m[EN] += k * other[EN]
-	m[EU] += k * other[EU]
-	m[EV] += k * other[EV]
-	m[NN] += k * other[NN]
-	m[NU] += k * other[NU]
-	m[NV] += k * other[NV]
-	m[UU] += k * other[UU]
-	m[UV] += k * other[UV]
-	m[VV] += k * other[VV]
+	m[EE] += float64(k * other[EE])
+	m[EN] += float64(k * other[EN])
+	m[EU] += float64(k * other[EU])
+	m[EV] += float64(k * other[EV])
+	m[NN] += float64(k * other[NN])
+	m[NU] += float64(k * other[NU])
+	m[NV] += float64(k * other[NV])
+	m[UU] += float64(k * other[UU])
+	m[UV] += float64(k * other[UV])
+	m[VV] += float64(k * other[VV])
 }
 
 // AddOuter adds k·vv' to m.
@@ -74,26 +74,26 @@ func (m *Matrix) Scale(k float64) {
 // Times returns m·v.
 func (m *Matrix) Times(v *Vector) Vector {
 	return Vector{
-		m[EE]*v[0] + m[EN]*v[1] + m[EU]*v[2] + m[EV]*v[3],
-		m[EN]*v[0] + m[NN]*v[1] + m[NU]*v[2] + m[NV]*v[3],
-		m[EU]*v[0] + m[NU]*v[1] + m[UU]*v[2] + m[UV]*v[3],
-		m[EV]*v[0] + m[NV]*v[1] + m[UV]*v[2] + m[VV]*v[3],
+		float64(m[EE]*v[0]) + float64(m[EN]*v[1]) + float64(m[EU]*v[2]) + float64(m[EV]*v[3]),
+		float64(m[EN]*v[0]) + float64(m[NN]*v[1]) + float64(m[NU]*v[2]) + float64(m[NV]*v[3]),
+		float64(m[EU]*v[0]) + float64(m[NU]*v[1]) + float64(m[UU]*v[2]) + float64(m[UV]*v[3]),
+		float64(m[EV]*v[0]) + float64(m[NV]*v[1]) + float64(m[UV]*v[2]) + float64(m[VV]*v[3]),
 	}
 }
 
 // Quadratic returns v'·m·v.
 func (m *Matrix) Quadratic(v *Vector) float64 {
-	return v[0]*(m[EE]*v[0]+2*(m[EN]*v[1]+m[EU]*v[2]+m[EV]*v[3])) +
-		v[1]*(m[NN]*v[1]+2*(m[NU]*v[2]+m[NV]*v[3])) +
-		v[2]*(m[UU]*v[2]+2*m[UV]*v[3]) +
-		v[3]*m[VV]*v[3]
+	return float64(v[0]*(float64(m[EE]*v[0])+float64(2*(float64(m[EN]*v[1])+float64(m[EU]*v[2])+float64(m[EV]*v[3]))))) +
+		float64(v[1]*(float64(m[NN]*v[1])+float64(2*(float64(m[NU]*v[2])+float64(m[NV]*v[3]))))) +
+		float64(v[2]*(float64(m[UU]*v[2])+float64(2*m[UV]*v[3]))) +
+		float64(v[3]*m[VV]*v[3])
 }
 
 // TraceWith returns the trace of m·other.
 func (m *Matrix) TraceWith(o *Matrix) float64 {
-	return (m[EE]*o[EE] + m[NN]*o[NN]) + (m[UU]*o[UU] + m[VV]*o[VV]) +
-		2*((m[EN]*o[EN]+m[EU]*o[EU]+m[EV]*o[EV])+(m[NU]*o[NU]+m[NV]*o[NV]+m[UV]*o[UV]))
+	return (float64(m[EE]*o[EE]) + float64(m[NN]*o[NN])) + (float64(m[UU]*o[UU]) + float64(m[VV]*o[VV])) +
+		float64(2*((float64(m[EN]*o[EN])+float64(m[EU]*o[EU])+float64(m[EV]*o[EV]))+(float64(m[NU]*o[NU])+float64(m[NV]*o[NV])+float64(m[UV]*o[UV]))))
 }
 
 // PositionDet is the determinant of the position block: the square of the ellipse's area, over π².
-func (m *Matrix) PositionDet() float64 { return m[EE]*m[NN] - m[EN]*m[EN] }
+func (m *Matrix) PositionDet() float64 { return float64(m[EE]*m[NN]) - float64(m[EN]*m[EN]) }

@@ -15,12 +15,12 @@ func (b *blocks) factor(m *Matrix) {
 	b.detA = m.PositionDet()
 	r := 1 / b.detA
 	b.aEE, b.aEN, b.aNN = float64(m[NN]*r), float64(-m[EN]*r), float64(m[EE]*r)
-	b.kEU, b.kEV = b.aEE*m[EU]+b.aEN*m[NU], b.aEE*m[EV]+b.aEN*m[NV]
-	b.kNU, b.kNV = b.aEN*m[EU]+b.aNN*m[NU], b.aEN*m[EV]+b.aNN*m[NV]
-	b.sUU = m[UU] - (m[EU]*b.kEU + m[NU]*b.kNU)
-	b.sUV = m[UV] - (m[EU]*b.kEV + m[NU]*b.kNV)
-	b.sVV = m[VV] - (m[EV]*b.kEV + m[NV]*b.kNV)
-	b.detS = b.sUU*b.sVV - b.sUV*b.sUV
+	b.kEU, b.kEV = float64(b.aEE*m[EU])+float64(b.aEN*m[NU]), float64(b.aEE*m[EV])+float64(b.aEN*m[NV])
+	b.kNU, b.kNV = float64(b.aEN*m[EU])+float64(b.aNN*m[NU]), float64(b.aEN*m[EV])+float64(b.aNN*m[NV])
+	b.sUU = m[UU] - (float64(m[EU]*b.kEU) + float64(m[NU]*b.kNU))
+	b.sUV = m[UV] - (float64(m[EU]*b.kEV) + float64(m[NU]*b.kNV))
+	b.sVV = m[VV] - (float64(m[EV]*b.kEV) + float64(m[NV]*b.kNV))
+	b.detS = float64(b.sUU*b.sVV) - float64(b.sUV*b.sUV)
 }
 
 // PositiveDefinite reports whether m is a covariance that can be inverted.
@@ -36,11 +36,11 @@ func (m *Matrix) SetInverse(of *Matrix) {
 	b.factor(of)
 	r := 1 / b.detS
 	uu, uv, vv := float64(b.sVV*r), float64(-b.sUV*r), float64(b.sUU*r)
-	eu, ev := b.kEU*uu+b.kEV*uv, b.kEU*uv+b.kEV*vv
-	nu, nv := b.kNU*uu+b.kNV*uv, b.kNU*uv+b.kNV*vv
-	m[EE] = b.aEE + eu*b.kEU + ev*b.kEV
-	m[EN] = b.aEN + eu*b.kNU + ev*b.kNV
-	m[NN] = b.aNN + nu*b.kNU + nv*b.kNV
+	eu, ev := float64(b.kEU*uu)+float64(b.kEV*uv), float64(b.kEU*uv)+float64(b.kEV*vv)
+	nu, nv := float64(b.kNU*uu)+float64(b.kNV*uv), float64(b.kNU*uv)+float64(b.kNV*vv)
+	m[EE] = b.aEE + float64(eu*b.kEU) + float64(ev*b.kEV)
+	m[EN] = b.aEN + float64(eu*b.kNU) + float64(ev*b.kNV)
+	m[NN] = b.aNN + float64(nu*b.kNU) + float64(nv*b.kNV)
 	m[EU], m[EV], m[NU], m[NV] = -eu, -ev, -nu, -nv
 	m[UU], m[UV], m[VV] = uu, uv, vv
 }
@@ -49,16 +49,16 @@ func (m *Matrix) SetInverse(of *Matrix) {
 func (m *Matrix) Distance(d *Vector) (squared, det float64) {
 	var b blocks
 	b.factor(m)
-	u := d[2] - (b.kEU*d[0] + b.kNU*d[1])
-	v := d[3] - (b.kEV*d[0] + b.kNV*d[1])
-	position := d[0]*(b.aEE*d[0]+2*b.aEN*d[1]) + d[1]*b.aNN*d[1]
-	speed := (u*(b.sVV*u-2*b.sUV*v) + v*b.sUU*v) / b.detS
+	u := d[2] - (float64(b.kEU*d[0]) + float64(b.kNU*d[1]))
+	v := d[3] - (float64(b.kEV*d[0]) + float64(b.kNV*d[1]))
+	position := float64(d[0]*(float64(b.aEE*d[0])+float64(2*b.aEN*d[1]))) + float64(d[1]*b.aNN*d[1])
+	speed := (float64(u*(float64(b.sVV*u)-float64(2*b.sUV*v))) + float64(v*b.sUU*v)) / b.detS
 	return position + speed, float64(b.detA * b.detS)
 }
 
 // LeastPositionVariance is the variance along the short axis of the position ellipse.
 func (m *Matrix) LeastPositionVariance() float64 {
 	difference := m[EE] - m[NN]
-	greatest := (m[EE] + m[NN] + math.Sqrt(difference*difference+4*m[EN]*m[EN])) / 2
+	greatest := (m[EE] + m[NN] + math.Sqrt(float64(difference*difference)+float64(4*m[EN]*m[EN]))) / 2
 	return m.PositionDet() / greatest
 }

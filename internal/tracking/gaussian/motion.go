@@ -32,14 +32,14 @@ type Acceleration struct{ EE, EN, NN float64 }
 func (m *Matrix) Predict(seconds float64, q Acceleration) {
 	t := seconds
 	half, third := t*t/2, t*t*t/3
-	m[EE] += t*(2*m[EU]+t*m[UU]) + third*q.EE
-	m[EN] += t*(m[EV]+m[NU]+t*m[UV]) + third*q.EN
-	m[NN] += t*(2*m[NV]+t*m[VV]) + third*q.NN
-	m[EU] += t*m[UU] + half*q.EE
-	m[EV] += t*m[UV] + half*q.EN
-	m[NU] += t*m[UV] + half*q.EN
-	m[NV] += t*m[VV] + half*q.NN
-	m[UU] += t * q.EE
-	m[UV] += t * q.EN
-	m[VV] += t * q.NN
+	m[EE] += float64(t*(float64(2*m[EU])+float64(t*m[UU]))) + float64(third*q.EE)
+	m[EN] += float64(t*(m[EV]+m[NU]+float64(t*m[UV]))) + float64(third*q.EN)
+	m[NN] += float64(t*(float64(2*m[NV])+float64(t*m[VV]))) + float64(third*q.NN)
+	m[EU] += float64(t*m[UU]) + float64(half*q.EE)
+	m[EV] += float64(t*m[UV]) + float64(half*q.EN)
+	m[NU] += float64(t*m[UV]) + float64(half*q.EN)
+	m[NV] += float64(t*m[VV]) + float64(half*q.NN)
+	m[UU] += float64(t * q.EE)
+	m[UV] += float64(t * q.EN)
+	m[VV] += float64(t * q.NN)
 }

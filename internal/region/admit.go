@@ -1,0 +1,134 @@
+package region
+
+import (
+	"cmp"
+	"math"
+	"math/bits"
+	"slices"
+
+	"coastpic/api"
+	"coastpic/internal/tracking"
+)
+
+const (
+	// LateAfterMs is how long after its time a report can be accepted.
+	LateAfterMs = 10_000
+	// FutureMs is how long before its time a report can be accepted.
+	FutureMs = 2_000
+	// A repeat is recognised for this long after its time.
+	rememberMs = 122_000
+)
+
+// Reason puts into words a verdict that the log gave.
+func Reason(verdict api.Verdict) string {
+	switch verdict {
+	case api.Conflict:
+		return "this site, time and label were accepted before with other values, which stand"
+	case api.Late:
+		return "logged more than 10 s after its time: it is kept, but not merged"
+	case api.Invalid:
+		return "its time is more than 2 s in the future: check the site's clock"
+	case api.Retry:
+		return "the outcome is unknown: send it again"
+	case api.Accepted, api.Duplicate:
+	}
+	return ""
+}
+
+// admit judges a scan's reports, and keeps those that it accepts.
+func (r *Region) admit(scan *api.Scan, isCopy bool) []api.Verdict {
+	site, known := r.layout.SiteIndex(scan.Site)
+	fresh := r.verdictOnTime(scan.TimeMs, isCopy)
+	if !known {
+		fresh = api.Invalid
+	}
+	verdicts := slices.Repeat([]api.Verdict{fresh}, len(scan.Tracks))
+	if fresh == api.Invalid {
+		return verdicts
+	}
+	before := r.ledger.accepted(site, scan.TimeMs)
+	var now accepted
+	batch := &tracking.Batch{Site: site, TimeMs: scan.TimeMs}
+	if fresh == api.Accepted {
+		now = accepted{make([]tracking.Key, 0, len(verdicts)), make([]uint32, 0, len(verdicts))}
+		batch.Reports = make([]*api.Report, 0, len(verdicts))
+	}
+	for _, k := range inOrderOfKey(scan.Tracks) {
+		report := &scan.Tracks[k.place]
+		value := fingerprint(report)
+		first, repeated := before.find(k.key)
+		if last := len(now.keys) - 1; last >= 0 && now.keys[last] == k.key {
+			first, repeated = now.values[last], true
+		}
+		switch {
+		case repeated && first == value:
+			verdicts[k.place] = api.Duplicate
+		case repeated:
+			verdicts[k.place] = api.Conflict
+		case fresh == api.Accepted:
+			now.keys, now.values = append(now.keys, k.key), append(now.values, value)
+			batch.Reports = append(batch.Reports, report)
+		}
+	}
+	if batch.Keys = now.keys; len(now.keys) > 0 {
+		r.ledger.set(site, scan.TimeMs, before.with(now))
+		r.newestMs = max(r.newestMs, scan.TimeMs)
+		// A replay passes over seconds that its checkpoint holds. The last of them can still call for revisions.
+		if scan.TimeMs > r.finalMs-1000 {
+			r.batches = append(r.batches, acceptedBatch{batch, r.clockMs})
+		}
+	}
+	return verdicts
+}
+
+// verdictOnTime is the verdict on a report that has not been seen before. A copy was judged by its
+// home region, and counts for as long as it can.
+func (r *Region) verdictOnTime(timeMs int64, isCopy bool) api.Verdict {
+	switch {
+	case isCopy && timeMs > lastFinalMs(r.clockMs):
+		return api.Accepted
+	case timeMs < r.clockMs-LateAfterMs:
+		return api.Late
+	case timeMs > r.clockMs+FutureMs:
+		return api.Invalid
+	}
+	return api.Accepted
+}
+
+type keyed struct {
+	key   tracking.Key
+	place int
+}
+
+func inOrderOfKey(reports []api.Report) []keyed {
+	order := make([]keyed, len(reports))
+	for i := range reports {
+		order[i] = keyed{tracking.KeyOf(reports[i].Label), i}
+	}
+	slices.SortFunc(order, func(a, b keyed) int { return cmp.Or(cmp.Compare(a.key, b.key), a.place-b.place) })
+	return order
+}
+
+// fingerprint tells a repeat from a conflict. One conflict in four thousand million would be called a
+// duplicate; the first report stands either way.
+func fingerprint(report *api.Report) uint32 {
+	sum := uint64(report.MMSI)
+	mix := func(word uint64) {
+		const odd = 0x9e3779b97f4a7c15
+		sum = bits.RotateLeft64((sum^word)*odd, 29) * odd
+	}
+	mixNumbers := func(numbers []float64) {
+		for _, x := range numbers {
+			mix(math.Float64bits(x + 0)) // −0 and 0 are the same value
+		}
+	}
+	mixNumbers([]float64{report.Lat, report.Lon, report.Ve, report.Vn, report.Existence})
+	mixNumbers(report.Cov[:])
+	if p := report.Particulars; p != nil && *p != (api.Particulars{}) {
+		for _, letter := range p.Name + "\x00" + p.CallSign {
+			mix(uint64(letter))
+		}
+		mixNumbers([]float64{float64(p.ShipType), float64(p.LengthM), float64(p.BeamM)})
+	}
+	return uint32(sum >> 32)
+}

@@ -1,0 +1,63 @@
+package region
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"encoding/gob"
+	"encoding/json"
+	"fmt"
+
+	"coastpic/internal/coast"
+	"coastpic/internal/tracking"
+)
+
+// algorithm must be raised by any change that can alter a verdict or a bit of a picture.
+const algorithm = 1
+
+// Rules is a fingerprint of all that a region's output depends on besides its log.
+func Rules(layout *coast.Layout) string {
+	text, _ := json.Marshal(layout.Coast) // a checked coast holds nothing that JSON cannot
+	sum := sha256.Sum256(text)
+	return fmt.Sprintf("fusion-%d/coast-%x", algorithm, sum[:8])
+}
+
+// checkpoint holds what the log's recent past cannot give back. The ledger is not in it: a replay
+// rebuilds that for less than it would cost to write it every few seconds.
+type checkpoint struct {
+	Rules    string
+	Region   int
+	NewestMs int64
+	Memory   *tracking.Memory
+}
+
+// Checkpoint returns the state after a final, for Resume.
+func (c *Cut) Checkpoint() []byte {
+	var b bytes.Buffer
+	if err := gob.NewEncoder(&b).Encode(checkpoint{Rules(c.layout), c.region, c.newestMs, c.outcome().Memory}); err != nil {
+		panic(err) // only a type that gob cannot encode
+	}
+	return b.Bytes()
+}
+
+// Resume returns a region that, fed its log from ReplayFromMs on, makes exactly the cuts that
+// followed the checkpoint's.
+func Resume(layout *coast.Layout, region int, data []byte) (*Region, error) {
+	var saved checkpoint
+	if err := gob.NewDecoder(bytes.NewReader(data)).Decode(&saved); err != nil {
+		return nil, fmt.Errorf("the checkpoint is damaged: %w", err)
+	}
+	if saved.Rules != Rules(layout) || saved.Region != region || saved.Memory == nil {
+		return nil, fmt.Errorf("the checkpoint is of region %d under %s, not of region %d under %s", saved.Region+1, saved.Rules, region+1, Rules(layout))
+	}
+	r := New(layout, region)
+	r.finalMs, r.nextCutMs, r.newestMs = saved.Memory.TimeMs, CutMs(saved.Memory.TimeMs, FinalRevision), saved.NewestMs
+	r.memory = func() *tracking.Memory { return saved.Memory }
+	return r, nil
+}
+
+// ReplayFromMs says where a resumed region needs its log from: the first record at which the log's
+// clock reaches one of these times. The later is enough for pictures, and the earlier for verdicts too.
+func (r *Region) ReplayFromMs() (pictures, verdicts int64) {
+	const slackMs = 2000 // a copy is judged by a neighbour's clock
+	return r.finalMs - 1000 - FutureMs - slackMs, CutMs(r.finalMs, FinalRevision) - rememberMs - 1000 - FutureMs - slackMs
+}

@@ -1,0 +1,94 @@
+package region
+
+import (
+	"slices"
+	"sync"
+
+	"coastpic/api"
+	"coastpic/internal/coast"
+	"coastpic/internal/tracking"
+)
+
+// Cut is one version of a region's picture: what it is made from is fixed, and the picture itself is
+// computed when it is first asked for. Its methods are safe on any goroutine, in any order.
+type Cut struct {
+	TimeMs   int64
+	Version  int64
+	Revision int
+	Final    bool
+
+	layout    *coast.Layout
+	region    int
+	newestMs  int64
+	inputs    func() (*tracking.Memory, tracking.Second)
+	outcome   func() tracking.Outcome
+	published func() (*api.Picture, []byte)
+}
+
+func (r *Region) cut(timeMs int64, revision int) *Cut {
+	c := &Cut{
+		TimeMs: timeMs, Version: Version(timeMs, revision), Revision: revision, Final: revision == FinalRevision,
+		layout: r.layout, region: r.index, newestMs: r.newestMs,
+	}
+	finalMs, memory, batches, handovers := r.finalMs, r.memory, r.batches, r.handovers
+	c.inputs = sync.OnceValues(func() (*tracking.Memory, tracking.Second) {
+		second := tracking.Second{Layout: c.layout, Region: c.region, TimeMs: timeMs}
+		for _, b := range batches {
+			if b.TimeMs <= timeMs {
+				second.Batches = append(second.Batches, b.Batch)
+			}
+		}
+		second.Handovers = slices.DeleteFunc(slices.Clone(handovers), func(h *Handover) bool { return h.TimeMs > timeMs })
+		before := *memory()
+		before.TimeMs = finalMs // which is later than its own only after a silence
+		return &before, second
+	})
+	c.outcome = sync.OnceValue(func() tracking.Outcome {
+		if c.Final {
+			return tracking.Close(c.inputs())
+		}
+		return tracking.Outcome{Tracks: tracking.Draw(c.inputs())}
+	})
+	c.published = sync.OnceValues(func() (*api.Picture, []byte) {
+		picture := &api.Picture{
+			Region: c.layout.Regions[c.region].ID, TimeMs: c.TimeMs, Version: c.Version, Revision: c.Revision, Final: c.Final,
+			Tracks: c.outcome().Tracks,
+		}
+		return picture, picture.Seal()
+	})
+	return c
+}
+
+// memoryAfter returns a way to get a final's memory, which lets go of the cut once it has been used.
+func (c *Cut) memoryAfter() func() *tracking.Memory {
+	return sync.OnceValue(func() *tracking.Memory { return c.outcome().Memory })
+}
+
+// Picture returns the picture and its binary form, which callers share and must not change.
+func (c *Cut) Picture() (*api.Picture, []byte) { return c.published() }
+
+// Handovers returns the records that a final asks to have logged in neighbouring regions, within a
+// few seconds. Repeats do no harm, so any replica may log them.
+func (c *Cut) Handovers() []Part {
+	var parts []Part
+	for _, h := range c.outcome().Handovers {
+		parts = append(parts, Part{Region: h.To, Record: Record{Handover: h}})
+	}
+	return parts
+}
+
+// Audit returns what the region knew about its sites at a final.
+func (c *Cut) Audit() []api.SiteAudit { return c.outcome().Memory.Audit(c.layout) }
+
+// Report returns the report, as it was sent, that one of the picture's sources names.
+func (c *Cut) Report(source api.Source) (api.Report, bool) {
+	site, known := c.layout.SiteIndex(source.Site)
+	if !known {
+		return api.Report{}, false
+	}
+	memory, second := c.inputs()
+	if report := tracking.Find(memory, second.Batches, site, source.Label, source.TimeMs); report != nil {
+		return *report, true
+	}
+	return api.Report{}, false
+}

@@ -1,0 +1,69 @@
+// Package region is one region of the coast as a pure function of its log.
+//
+// Records go in, in the log's order, and verdicts and cuts come out. Time is the running maximum of
+// the records' stamps; nothing here reads a clock, so every replica, and every later replay, decides
+// the same. Admission is cheap and happens at once. A cut only fixes what a picture is made from,
+// and the picture is computed when somebody asks, so an acknowledgement never waits for fusion.
+package region
+
+import (
+	"slices"
+
+	"coastpic/api"
+	"coastpic/internal/coast"
+	"coastpic/internal/tracking"
+)
+
+// Region applies a log's records. It is for one goroutine; its cuts are for any.
+type Region struct {
+	layout *coast.Layout
+	index  int
+
+	clockMs   int64
+	nextCutMs int64 // every cut before this time has been made; 0 before the first record
+	ledger    ledger
+	// newestMs is the time of the newest report that has been accepted.
+	newestMs int64
+
+	// The memory of the last final second, and what has been accepted for the seconds after it.
+	// Cuts share the lists, so these are only ever appended to or replaced.
+	finalMs   int64
+	memory    func() *tracking.Memory
+	batches   []acceptedBatch
+	handovers []*Handover
+}
+
+type acceptedBatch struct {
+	*tracking.Batch
+	acceptedMs int64
+}
+
+// New returns a region whose log is empty.
+func New(layout *coast.Layout, region int) *Region {
+	return &Region{layout: layout, index: region, memory: func() *tracking.Memory { return &tracking.Memory{} }}
+}
+
+// ClockMs is the log's clock.
+func (r *Region) ClockMs() int64 { return r.clockMs }
+
+// Apply takes the log's next record. It returns a verdict for each report of the record's scan, and
+// the cuts that fell due before the record, in order of version. The region keeps the record's
+// contents, which must not be changed afterwards.
+func (r *Region) Apply(stampMs int64, record Record) (verdicts []api.Verdict, cuts []*Cut) {
+	r.clockMs = max(r.clockMs, min(stampMs, maxTimeMs))
+	cuts = r.cutDue()
+	switch {
+	case record.Scan != nil:
+		verdicts = r.admit(record.Scan, record.Copy)
+	case record.Handover != nil:
+		r.takeHandover(record.Handover)
+	}
+	return verdicts, cuts
+}
+
+func (r *Region) takeHandover(h *Handover) {
+	repeats := func(other *Handover) bool { return other.From == h.From && other.TimeMs == h.TimeMs }
+	if h.TimeMs > r.finalMs && !slices.ContainsFunc(r.handovers, repeats) {
+		r.handovers = append(r.handovers, h)
+	}
+}
