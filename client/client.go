@@ -1,0 +1,191 @@
+// Package client talks to a coastpic cluster, as a site or as a console. Any node answers any
+// request, so whatever fails on one node is tried on the next, until its context ends.
+package client
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"crypto/tls"
+	"crypto/x509"
+	"errors"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"net/http"
+	"os"
+	"strings"
+	"sync/atomic"
+	"time"
+)
+
+const (
+	jsonType   = "application/json"
+	binaryType = "application/x-protobuf"
+
+	defaultPatience = 1500 * time.Millisecond
+	firstPause      = 50 * time.Millisecond
+	longestPause    = time.Second
+)
+
+// Config says where a cluster is and how to speak to it.
+type Config struct {
+	URLs   []string // of the nodes
+	First  int      // the node to start with, modulo their number; vary it to spread clients out
+	Token  string   // a site's or a console's
+	CAFile string   // the cluster's certificate authority, in PEM; empty for the system's
+	JSON   bool     // send scans and fetch pictures as JSON, in place of Protocol Buffers
+	// Patience is how long a node may be silent before the next is tried. A dead machine sends no
+	// reset, so only this finds it out. The default, 1.5 s, is just over the time between pictures.
+	Patience time.Duration
+	// OnFailure, if set, hears of each failed attempt, on the goroutine that made it.
+	OnFailure func(error)
+}
+
+// Client is one site's or one console's connection. It may be used by many goroutines.
+type Client struct {
+	config  Config
+	http    *http.Client
+	current atomic.Int64 // the node in use, modulo their number
+}
+
+// StatusError is a node's answer that a request failed.
+type StatusError struct {
+	Status int
+	Body   []byte
+}
+
+func (e *StatusError) Error() string {
+	return fmt.Sprintf("%d %s: %.300q", e.Status, http.StatusText(e.Status), bytes.TrimSpace(e.Body))
+}
+
+// lasting reports whether every node would give the same answer, however often asked.
+func lasting(err error) bool {
+	if _, untrusted := errors.AsType[*tls.CertificateVerificationError](err); untrusted {
+		return true
+	}
+	e, ok := errors.AsType[*StatusError](err)
+	return ok && e.Status < 500 && e.Status != http.StatusTooManyRequests && e.Status != http.StatusRequestTimeout
+}
+
+// New makes a client. It does not connect yet.
+func New(config Config) (*Client, error) {
+	if len(config.URLs) == 0 {
+		return nil, errors.New("the client has no nodes: give the URL of at least one")
+	}
+	config.Patience = cmp.Or(config.Patience, defaultPatience)
+	transport := http.DefaultTransport.(*http.Transport).Clone()
+	transport.MaxIdleConnsPerHost, transport.WriteBufferSize, transport.ReadBufferSize = 16, 32<<10, 32<<10
+	if config.CAFile != "" {
+		pem, err := os.ReadFile(config.CAFile)
+		if err != nil {
+			return nil, fmt.Errorf("reading the certificate authority: %w", err)
+		}
+		transport.TLSClientConfig = &tls.Config{RootCAs: x509.NewCertPool()}
+		if !transport.TLSClientConfig.RootCAs.AppendCertsFromPEM(pem) {
+			return nil, fmt.Errorf("%s holds no certificate in PEM form", config.CAFile)
+		}
+	}
+	c := &Client{config: config, http: &http.Client{Transport: transport}}
+	c.current.Store(int64(max(config.First, 0)))
+	return c, nil
+}
+
+// Close releases the connections that are not in use.
+func (c *Client) Close() { c.http.CloseIdleConnections() }
+
+// persist calls attempt with one node's URL after another, until it succeeds or fails for good.
+// It pauses, for longer each time, after each round of all the nodes.
+func (c *Client) persist(ctx context.Context, attempt func(node string) error) error {
+	nodes, pause := int64(len(c.config.URLs)), firstPause
+	for failures := int64(1); ; failures++ {
+		index, start := c.current.Load(), time.Now()
+		node := strings.TrimSuffix(c.config.URLs[index%nodes], "/")
+		err := attempt(node)
+		if err == nil || lasting(err) {
+			return err
+		}
+		if err = fmt.Errorf("%s: %w", node, err); ctx.Err() != nil {
+			return errors.Join(ctx.Err(), err)
+		}
+		if c.config.OnFailure != nil {
+			c.config.OnFailure(err)
+		}
+		c.current.CompareAndSwap(index, index+1) // requests that fail together move on by one node, not by one each
+		if time.Since(start) > longestPause {
+			failures, pause = 0, firstPause // a long attempt, such as a stream that ran, was pause enough
+		} else if failures%nodes == 0 {
+			select {
+			case <-time.After(pause/2 + rand.N(pause/2)):
+			case <-ctx.Done():
+				return errors.Join(ctx.Err(), err)
+			}
+			pause = min(2*pause, longestPause)
+		}
+	}
+}
+
+// request is one exchange with one node. It is a POST if it has a body.
+type request struct {
+	url      string
+	form     string // the media type of the body, and of the answer wanted
+	body     []byte
+	lastID   string
+	patience time.Duration // if not the client's
+}
+
+// send makes a request and, unless the status is an error, hands its answer to read.
+func (c *Client) send(ctx context.Context, r request, read func(io.Reader) error) error {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	method := http.MethodGet
+	if r.body != nil {
+		method = http.MethodPost
+	}
+	out, err := http.NewRequestWithContext(ctx, method, r.url, bytes.NewReader(r.body))
+	if err != nil {
+		return err
+	}
+	out.Header = c.header(r)
+	patience := cmp.Or(r.patience, c.config.Patience)
+	alarm := time.AfterFunc(patience, func() { cancel(fmt.Errorf("silent for %v", patience)) })
+	defer alarm.Stop()
+	answer, err := c.http.Do(out)
+	if err != nil {
+		return err
+	}
+	defer answer.Body.Close()
+	body := &watchedReader{answer.Body, alarm, patience}
+	if answer.StatusCode != http.StatusOK {
+		text, _ := io.ReadAll(io.LimitReader(body, 16<<20)) // the status is the answer, even if its text is cut short
+		return &StatusError{Status: answer.StatusCode, Body: text}
+	}
+	return read(body)
+}
+
+func (c *Client) header(r request) http.Header {
+	header := http.Header{"Authorization": {"Bearer " + c.config.Token}}
+	if r.form != "" {
+		header.Set("Accept", r.form)
+	}
+	if r.body != nil {
+		header.Set("Content-Type", r.form)
+	}
+	if r.lastID != "" {
+		header.Set("Last-Event-ID", r.lastID)
+	}
+	return header
+}
+
+// watchedReader sounds an alarm if one read takes too long. The caller's own time is not held against the node.
+type watchedReader struct {
+	io.Reader
+	alarm    *time.Timer
+	patience time.Duration
+}
+
+func (w *watchedReader) Read(b []byte) (int, error) {
+	w.alarm.Reset(w.patience)
+	defer w.alarm.Stop()
+	return w.Reader.Read(b)
+}

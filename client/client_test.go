@@ -1,0 +1,181 @@
+package client_test
+
+import (
+	"context"
+	"encoding/pem"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+	"time"
+
+	"coastpic/api"
+	"coastpic/api/compact"
+	"coastpic/client"
+)
+
+var scan = &api.Scan{Site: "a", TimeMs: 1000, Tracks: []api.Report{{Label: "7"}}}
+
+// connect returns a client of nodes that behave as given.
+func connect(t *testing.T, asJSON bool, nodes ...http.HandlerFunc) *client.Client {
+	t.Helper()
+	config := client.Config{Token: "secret", JSON: asJSON, Patience: 500 * time.Millisecond}
+	for _, node := range nodes {
+		server := httptest.NewServer(node)
+		t.Cleanup(server.Close)
+		config.URLs = append(config.URLs, server.URL)
+	}
+	c, err := client.New(config)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return c
+}
+
+func status(code int) http.HandlerFunc {
+	return func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(code) }
+}
+
+func frozen(_ http.ResponseWriter, r *http.Request) {
+	_, _ = io.Copy(io.Discard, r.Body)
+	<-r.Context().Done()
+}
+
+func crashed(http.ResponseWriter, *http.Request) { panic(http.ErrAbortHandler) }
+
+func accepting(w http.ResponseWriter, r *http.Request) {
+	var got api.Scan
+	ack := api.Acknowledgement{Counts: api.Counts{Accepted: 1}}
+	read, answer := got.UnmarshalJSON, ack.AppendJSON(nil)
+	if r.Header.Get("Content-Type") == "application/x-protobuf" {
+		read = got.UnmarshalBinary
+		answer, _ = ack.AppendBinary(nil)
+	}
+	if body, _ := io.ReadAll(r.Body); read(body) != nil || got.Site != scan.Site || r.Header.Get("Authorization") != "Bearer secret" {
+		w.WriteHeader(http.StatusBadRequest)
+	}
+	_, _ = w.Write(answer)
+}
+
+func TestPostFindsTheNodeThatWorks(t *testing.T) {
+	for _, asJSON := range []bool{false, true} {
+		c := connect(t, asJSON, crashed, frozen, status(http.StatusServiceUnavailable), status(http.StatusTooManyRequests), accepting)
+		if ack, err := c.Post(t.Context(), scan); err != nil || ack.Counts.Accepted != 1 {
+			t.Errorf("got %+v, %v", ack, err)
+		}
+	}
+}
+
+func TestARefusalIsNotTriedAgain(t *testing.T) {
+	_, err := connect(t, false, status(http.StatusForbidden), accepting).Post(t.Context(), scan)
+	if refusal, ok := errors.AsType[*client.StatusError](err); !ok || refusal.Status != http.StatusForbidden {
+		t.Errorf("got %v", err)
+	}
+}
+
+func TestPostGivesUpWithItsContext(t *testing.T) {
+	ctx, cancel := context.WithTimeout(t.Context(), 100*time.Millisecond)
+	defer cancel()
+	if _, err := connect(t, false, status(http.StatusServiceUnavailable)).Post(ctx, scan); !errors.Is(err, context.DeadlineExceeded) {
+		t.Errorf("got %v", err)
+	}
+}
+
+// streaming is a node that sends two versions after the one that a request names, and most of a
+// third, and then freezes.
+func streaming(position func(*http.Request) string, form func(version int64) []byte) http.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) {
+		var held int64
+		_, _ = fmt.Sscanf(position(r), "r01:%d", &held)
+		stream := slices.Concat(form(held+1), form(held+2), form(held+3))
+		_, _ = w.Write(stream[:len(stream)-1])
+		w.(http.Flusher).Flush()
+		<-r.Context().Done()
+	}
+}
+
+func checkResumes(t *testing.T, follow func(context.Context, func(compact.Header)) error) {
+	t.Helper()
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	var versions []int64
+	err := follow(ctx, func(h compact.Header) {
+		if versions = append(versions, h.Version); len(versions) == 4 {
+			cancel()
+		}
+	})
+	if !errors.Is(err, context.Canceled) || !slices.Equal(versions, []int64{1, 2, 3, 4}) {
+		t.Errorf("got versions %v, %v", versions, err)
+	}
+}
+
+func TestWatchResumesOnAnotherNode(t *testing.T) {
+	node := streaming(func(r *http.Request) string { return r.Header.Get("Last-Event-ID") }, func(version int64) []byte {
+		picture := api.Picture{Region: "r01", Version: version, Tracks: make([]api.Track, 1000)}
+		return fmt.Appendf(nil, ": comment\nid: r01:%d\ndata: %s\n\n", version, picture.AppendJSON(nil))
+	})
+	checkResumes(t, func(ctx context.Context, receive func(compact.Header)) error {
+		return connect(t, false, node, node).Watch(ctx, client.Selection{}, false, func(e client.Event) {
+			if picture, err := e.Picture(); err != nil || len(picture.Tracks) != 1000 {
+				t.Errorf("read %d tracks: %v", len(picture.Tracks), err)
+			}
+			receive(e.Header)
+		})
+	})
+}
+
+func TestViewResumesOnAnotherNode(t *testing.T) {
+	node := streaming(func(r *http.Request) string { return r.FormValue("after") }, func(version int64) []byte {
+		return compact.AppendHeader(nil, compact.Header{Region: "r01", Version: version}, 0)
+	})
+	checkResumes(t, func(ctx context.Context, receive func(compact.Header)) error {
+		return connect(t, false, node, node).View(ctx, client.Selection{}, func(h compact.Header, _ []byte) { receive(h) })
+	})
+}
+
+func TestReportsAreNeverHalfAnAnswer(t *testing.T) {
+	whole := func(w http.ResponseWriter, _ *http.Request) {
+		fmt.Fprintln(w, `{"site":"a","time_ms":1,"label":"7","lat":50,"logged_ms":2,"verdict":"late"}`)
+	}
+	half := func(w http.ResponseWriter, r *http.Request) {
+		whole(w, r)
+		w.(http.Flusher).Flush()
+		crashed(w, r)
+	}
+	reports, err := connect(t, false, half, whole).Reports(t.Context(), "r01", 0, 2)
+	if err != nil || len(reports) != 1 || reports[0].Lat != 50 || reports[0].Verdict != api.Late {
+		t.Errorf("got %+v, %v", reports, err)
+	}
+}
+
+func TestOnlyTheClustersAuthorityIsTrusted(t *testing.T) {
+	server := httptest.NewTLSServer(http.HandlerFunc(accepting))
+	defer server.Close()
+	dir := t.TempDir()
+	if err := os.WriteFile(filepath.Join(dir, "ca.pem"), pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: server.Certificate().Raw}), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	for caFile, trusted := range map[string]bool{`"ca.pem"`: true, `null`: false} {
+		path := filepath.Join(dir, "cluster.json")
+		text := fmt.Appendf(nil, `{"nodes":[{"url":%q}],"ca_file":%s,"site_tokens":{"a":"secret"}}`, server.URL, caFile)
+		if err := os.WriteFile(path, text, 0o600); err != nil {
+			t.Fatal(err)
+		}
+		cluster, err := client.ReadCluster(path)
+		if err != nil {
+			t.Fatal(err)
+		}
+		c, err := client.New(cluster.Config(cluster.SiteTokens["a"]))
+		if err != nil {
+			t.Fatal(err)
+		}
+		if _, err := c.Post(t.Context(), scan); (err == nil) != trusted {
+			t.Errorf("ca_file %s: got %v", caFile, err)
+		}
+	}
+}

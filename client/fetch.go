@@ -1,0 +1,102 @@
+package client
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net/url"
+	"strconv"
+	"time"
+
+	"coastpic/api"
+)
+
+// Latest, as a time, asks for the newest second. Newest, as a revision, asks for the newest of its second.
+const Latest, Newest = -1, -1
+
+// historyPatience allows for a node that must first read its disk, or compute an old picture again.
+const historyPatience = 30 * time.Second
+
+// Box is an area, in degrees. West > East crosses the antimeridian.
+type Box struct {
+	West  float64 `json:"west"`
+	South float64 `json:"south"`
+	East  float64 `json:"east"`
+	North float64 `json:"north"`
+}
+
+// Region is one tile of the coast, and the nodes that hold it.
+type Region struct {
+	ID       string   `json:"id"`
+	Bounds   Box      `json:"bounds"`
+	Replicas []string `json:"replicas"`
+	Leader   string   `json:"leader"`
+}
+
+// Report is a report as its region logged it.
+type Report struct {
+	api.Report
+	Site     string      `json:"site"`
+	TimeMs   int64       `json:"time_ms"`
+	LoggedMs int64       `json:"logged_ms"`
+	Verdict  api.Verdict `json:"verdict"`
+}
+
+// Regions lists the regions.
+func (c *Client) Regions(ctx context.Context) ([]Region, error) {
+	var answer struct {
+		Regions []Region `json:"regions"`
+	}
+	err := c.persist(ctx, func(node string) error {
+		return c.send(ctx, request{url: node + "/v1/regions"}, func(body io.Reader) error { return decode(body, jsonType, &answer) })
+	})
+	return answer.Regions, err
+}
+
+// Picture fetches one picture. One that is not yet cut, or no longer kept, is a [StatusError] of 404.
+func (c *Client) Picture(ctx context.Context, region string, timeMs int64, revision int) (*api.Picture, error) {
+	r, path := request{form: c.form()}, "/v1/regions/"+url.PathEscape(region)+"/pictures/"
+	if timeMs == Latest {
+		path += "latest"
+	} else if path += strconv.FormatInt(timeMs, 10); time.Since(time.UnixMilli(timeMs)) > 15*time.Second {
+		r.patience = historyPatience
+	}
+	if revision != Newest {
+		path += "?revision=" + strconv.Itoa(revision)
+	}
+	picture := new(api.Picture)
+	err := c.persist(ctx, func(node string) error {
+		r.url = node + path
+		return c.send(ctx, r, func(body io.Reader) error { return decode(body, r.form, picture) })
+	})
+	if err != nil {
+		return nil, err
+	}
+	return picture, nil
+}
+
+// Reports fetches the reports that a region logged with times in a range. If a node fails part of
+// the way through, it starts again on another, so it holds them all in memory: ask for seconds, not hours.
+func (c *Client) Reports(ctx context.Context, region string, fromMs, toMs int64) (reports []Report, err error) {
+	path := fmt.Sprintf("/v1/regions/%s/reports?from_ms=%d&to_ms=%d", url.PathEscape(region), fromMs, toMs)
+	err = c.persist(ctx, func(node string) error {
+		reports = nil
+		return c.send(ctx, request{url: node + path, patience: historyPatience}, func(body io.Reader) error {
+			for lines := json.NewDecoder(body); ; {
+				var report Report
+				if err := lines.Decode(&report); errors.Is(err, io.EOF) {
+					return nil
+				} else if err != nil {
+					return err
+				}
+				reports = append(reports, report)
+			}
+		})
+	})
+	if err != nil {
+		return nil, err
+	}
+	return reports, nil
+}

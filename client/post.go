@@ -1,0 +1,55 @@
+package client
+
+import (
+	"context"
+	"encoding"
+	"encoding/json"
+	"io"
+
+	"coastpic/api"
+)
+
+// Post sends a scan until every report has a verdict other than retry. Sending again is safe: a
+// report that an earlier attempt saved comes back as a duplicate, and counts once.
+//
+// After an error any of the reports may be saved or not, unless it is a [StatusError] below 500.
+func (c *Client) Post(ctx context.Context, scan *api.Scan) (*api.Acknowledgement, error) {
+	r := request{form: c.form()}
+	if c.config.JSON {
+		r.body = scan.AppendJSON(make([]byte, 0, typicalJSONReportBytes*len(scan.Tracks)))
+	} else {
+		r.body, _ = scan.AppendBinary([]byte{}) // it cannot fail
+	}
+	ack := new(api.Acknowledgement)
+	err := c.persist(ctx, func(node string) error {
+		r.url = node + "/v1/scans"
+		return c.send(ctx, r, func(body io.Reader) error { return decode(body, r.form, ack) })
+	})
+	if err != nil {
+		return nil, err
+	}
+	return ack, nil
+}
+
+const typicalJSONReportBytes = 300
+
+func (c *Client) form() string {
+	if c.config.JSON {
+		return jsonType
+	}
+	return binaryType
+}
+
+func decode(body io.Reader, form string, into any) error {
+	data, err := io.ReadAll(body)
+	if err != nil {
+		return err
+	}
+	if form == binaryType {
+		return into.(encoding.BinaryUnmarshaler).UnmarshalBinary(data)
+	}
+	if fast, ok := into.(json.Unmarshaler); ok {
+		return fast.UnmarshalJSON(data)
+	}
+	return json.Unmarshal(data, into)
+}
