@@ -50,6 +50,9 @@ type examples struct {
 }
 
 func newExamples(most int) examples {
+	if most <= 0 {
+		return examples{}
+	}
 	return examples{most: most, worst: map[Defect][]Example{}, counts: map[occurrence]float64{}}
 }
 
@@ -76,7 +79,7 @@ func (e *examples) recur(defect Defect, subject string, describe func() string) 
 }
 
 func (g *grader) offerExamples(v *vessel) {
-	if g.examples.most <= 0 {
+	if g.examples.most == 0 {
 		return
 	}
 	subject := "vessel " + strconv.Itoa(int(v.truth.ID))

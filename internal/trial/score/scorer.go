@@ -42,7 +42,8 @@ type Scorer struct {
 	truths    []*truth.Second // not yet scored, in order
 	startMs   int64
 	scoredMs  int64
-	newestMs  int64 // of any scan saved
+	newestMs  int64 // of any scan saved, by its site's clock
+	madeMs    int64 // the last second in which a scan was made
 	graders   []*grader
 	audits    siteAudits
 	result    Result
@@ -78,6 +79,7 @@ func (s *Scorer) Truth(second *truth.Second) {
 	for i := range second.Scans {
 		if one := s.sitesByID[second.Scans[i].Site]; one != nil {
 			one.noteOrigins(&second.Scans[i], second.TimeMs)
+			s.madeMs = second.TimeMs
 		}
 	}
 	for i := range second.Vessels {
@@ -145,7 +147,7 @@ func (s *Scorer) Finish() *Result {
 }
 
 func (s *Scorer) scoreThrough(timeMs int64) {
-	for len(s.truths) > 0 && s.truths[0].TimeMs <= min(timeMs, s.newestMs) {
+	for len(s.truths) > 0 && s.truths[0].TimeMs <= min(timeMs, s.newestMs, s.madeMs) {
 		second := s.truths[0]
 		s.truths[0], s.truths = nil, s.truths[1:]
 		counts := second.TimeMs >= s.options.FromMs && second.TimeMs <= s.options.UntilMs

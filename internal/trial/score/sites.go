@@ -68,7 +68,7 @@ func (a *siteAudits) grade(timeMs int64, sites []*site, counts bool) {
 	}
 	for _, one := range sites {
 		record, audit := a.records[one.ID], audits[one.ID]
-		wrong := one.heardMs > timeMs && slices.ContainsFunc(one.truth.Faults, func(f truth.Fault) bool {
+		wrong := one.heardMs > timeMs-recentMs && slices.ContainsFunc(one.truth.Faults, func(f truth.Fault) bool {
 			return f.ActiveAt(timeMs) && timeMs >= f.FromMs+graceMs
 		})
 		record.note(audit, wrong, len(one.truth.Faults) == 0)

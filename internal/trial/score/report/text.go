@@ -1,0 +1,93 @@
+package report
+
+import (
+	"fmt"
+	"strings"
+	"unicode/utf8"
+
+	"coastpic/internal/trial/score"
+)
+
+// Text returns the tables for runs of one scenario: their examples if they have any, the details
+// unless it is to be brief, and last the limits.
+func Text(runs []*score.Result, brief bool) string {
+	pooled := score.Pool(runs)
+	parts := []string{fmt.Sprintf("%s: %d seconds scored\n", pooled.Scenario, pooled.Seconds)}
+	for _, group := range exampleGroups(runs) {
+		parts = append(parts, fmt.Sprintf("=== %s\n%s\n", group.Title, group.Text))
+	}
+	if !brief {
+		for _, t := range detailTables(pooled) {
+			parts = append(parts, t.text())
+		}
+	}
+	limits := limitsTable(runs)
+	return strings.Join(append(parts, limits.text()), "\n")
+}
+
+// text aligns the first column to the left and the others to the right.
+func (t *table) text() string {
+	rows := [][]string{append([]string{t.Title}, t.Columns[1:]...)}
+	for _, row := range t.Rows {
+		texts := make([]string, len(row))
+		for i, c := range row {
+			texts[i] = c.Text
+		}
+		rows = append(rows, texts)
+	}
+	widths := make([]int, len(t.Columns))
+	for _, row := range rows {
+		for i, text := range row {
+			widths[i] = max(widths[i], utf8.RuneCountInString(text))
+		}
+	}
+	var out strings.Builder
+	for _, row := range rows {
+		line := fmt.Sprintf("%-*s", widths[0], row[0])
+		for i, text := range row[1:] {
+			line += fmt.Sprintf("  %*s", widths[i+1], text)
+		}
+		out.WriteString(strings.TrimRight(line, " ") + "\n")
+	}
+	return out.String()
+}
+
+// exampleGroup is the worst cases of one defect in one revision of one run.
+type exampleGroup struct{ Title, Text string }
+
+func exampleGroups(runs []*score.Result) (groups []exampleGroup) {
+	for _, run := range runs {
+		for _, revision := range run.Revisions {
+			for _, defect := range score.Defects {
+				var cases []string
+				for _, example := range revision.Examples[defect] {
+					cases = append(cases, fmt.Sprintf("%s (%.4g), %s", example.Subject, example.Severity, example.Text))
+				}
+				if len(cases) > 0 {
+					title := fmt.Sprintf("seed %d, %s: %s", run.Seed, revision.Name, defect)
+					groups = append(groups, exampleGroup{title, strings.Join(cases, "\n\n")})
+				}
+			}
+		}
+		if run.Revisions[0].Examples != nil && len(run.Sites.Mistakes) > 0 {
+			groups = append(groups, exampleGroup{fmt.Sprintf("seed %d: misjudged sites", run.Seed), misjudged(run.Sites.Mistakes)})
+		}
+	}
+	return groups
+}
+
+func misjudged(records []score.SiteRecord) string {
+	lines := make([]string, len(records))
+	for i, r := range records {
+		verdict := fmt.Sprintf("honest, but suspect for %d s", r.SuspectSeconds)
+		if len(r.Faults) > 0 {
+			verdict = fmt.Sprintf("suspect for %d of %d s, with", r.CaughtSeconds, r.WrongSeconds)
+		}
+		for _, fault := range r.Faults {
+			verdict += fmt.Sprintf(" %s=%.3g", fault.Kind, fault.Size)
+		}
+		lines[i] = fmt.Sprintf("%s: %s; its audit: evidence %.0f, inflation %.2f, bearing %.2f°, range %.0f m, clock %.0f ms %s", r.Site, verdict,
+			r.Audit.Evidence, r.Audit.Inflation, r.Audit.BearingOffsetDeg, r.Audit.RangeOffsetM, r.Audit.ClockOffsetMs, r.Audit.Reason)
+	}
+	return strings.Join(lines, "\n")
+}
