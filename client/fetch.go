@@ -13,8 +13,11 @@ import (
 	"coastpic/api"
 )
 
-// Latest, as a time, asks for the newest second. Newest, as a revision, asks for the newest of its second.
-const Latest, Newest = -1, -1
+// Stand-ins for a time and for a revision.
+const (
+	Latest = -1 // the newest second
+	Newest = -1 // the newest revision of a second
+)
 
 // historyPatience allows for a node that must first read its disk, or compute an old picture again.
 const historyPatience = 30 * time.Second
