@@ -45,6 +45,9 @@ func (s *SiteMemory) hear(batches []*Batch) {
 	s.Labels = append(make([]LabelMemory, 0, len(s.Labels)+len(s.Labels)/8), s.Labels...)
 	var fresh []LabelMemory
 	for b, batch := range batches {
+		if s.NewestMs != 0 && s.NewestMs != batch.TimeMs {
+			s.GapMs = usualGap(s.GapMs, min(batch.TimeMs-s.NewestMs, slowestScanMs))
+		}
 		s.NewestMs = batch.TimeMs
 		at := 0
 		for k, key := range batch.Keys {
@@ -90,12 +93,15 @@ func seek(labels []LabelMemory, at int, key Key) int {
 }
 
 func (l *LabelMemory) hear(report *api.Report, timeMs int64) {
-	l.GapMs = int32(min(max(timeMs-l.TimeMs, int64(l.GapMs)*3/4), mooredBroadcastMs))
+	l.GapMs = usualGap(l.GapMs, min(timeMs-l.TimeMs, mooredBroadcastMs))
 	l.Report, l.TimeMs = report, timeMs
 }
 
+// usualGap follows a longer gap at once, and a shorter one slowly.
+func usualGap(beforeMs int32, nowMs int64) int32 { return max(int32(nowMs), beforeMs*3/4) }
+
 const (
-	usualGapMs = 1000
+	usualGapMs, slowestScanMs = 1000, 12_000
 	// A transponder sends every 10 s or sooner under way, and every 3 minutes when moored (ITU-R M.1371).
 	movingBroadcastMs, mooredBroadcastMs = 10_000, 180_000
 	mooredSpeed2                         = 1.5 * 1.5
@@ -103,8 +109,11 @@ const (
 
 // expectedGapMs is how long the label may go between reports. A receiver that passes on each message
 // as it comes is slow to repeat itself; one that reports every second is held to that.
-func (l *LabelMemory) expectedGapMs(kind coast.Kind) int64 {
+func (l *LabelMemory) expectedGapMs(site *SiteMemory, kind coast.Kind) int64 {
 	gapMs := int64(l.GapMs)
+	if kind != coast.AIS && gapMs == 0 {
+		gapMs = int64(site.GapMs)
+	}
 	if kind != coast.AIS || gapMs > 0 && gapMs < 3*usualGapMs/2 {
 		return max(gapMs, usualGapMs)
 	}

@@ -23,6 +23,7 @@ type Memory struct {
 type SiteMemory struct {
 	Site     int   // its place in the coast's list
 	NewestMs int64 // the time of its newest scan
+	GapMs    int32 // how long it usually goes between scans
 	Labels   []LabelMemory
 	Doubling float64
 	// Clutter is the share of its new, uncorroborated tracks that have come to nothing.

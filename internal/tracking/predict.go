@@ -60,7 +60,7 @@ func (s *step) predictSite(place int32) {
 	for k := range memory.Labels {
 		label := &memory.Labels[k]
 		report := label.Report
-		silenceMs, gapMs := heardMs-label.TimeMs, label.expectedGapMs(site.Kind)
+		silenceMs, gapMs := heardMs-label.TimeMs, label.expectedGapMs(memory, site.Kind)
 
 		to := &s.scene.Sources[first+k]
 		to.Point = gaussian.Point{Lat: report.Lat, Lon: geo.WrapLon(report.Lon - s.meridian), Ve: report.Ve, Vn: report.Vn}

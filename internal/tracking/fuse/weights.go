@@ -40,7 +40,7 @@ func (w *Weigher) Weights(estimates []Estimate) (weights []float64, certificate 
 		for i := range estimates {
 			g := gradient.TraceWith(estimates[i].Info)
 			steepest = max(steepest, g)
-			next := now[i] * g * g
+			next := float64(now[i] * g * g)
 			sum += next
 			w.path = append(w.path, next)
 		}
@@ -50,7 +50,7 @@ func (w *Weigher) Weights(estimates []Estimate) (weights []float64, certificate 
 			break
 		}
 	}
-	target := AreaBudget * math.Sqrt(least*max(bound, least/1.05))
+	target := float64(AreaBudget * math.Sqrt(least*max(bound, least/1.05)))
 	step := 0
 	for step < last && w.areas[step] > target {
 		step++

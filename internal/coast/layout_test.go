@@ -1,0 +1,61 @@
+package coast
+
+import (
+	"fmt"
+	"reflect"
+	"slices"
+	"strings"
+	"testing"
+
+	"pgregory.net/rapid"
+
+	"coastpic/internal/tracking/geo"
+)
+
+func TestRegionsTileAnyCoast(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		west, south := rapid.Float64Range(-180, 180).Draw(t, "west"), rapid.Float64Range(-89, 84).Draw(t, "south")
+		width, height := rapid.Float64Range(0.1, 200).Draw(t, "width"), rapid.Float64Range(0.1, 5).Draw(t, "height")
+		c := Coast{Bounds: Bounds{west, south, geo.WrapLon(west + width), south + height}, SitesPerRegion: 3}
+		point := func(low, high float64) (lat, lon float64) {
+			share := rapid.Float64Range(low, high)
+			return south + height*share.Draw(t, "up"), geo.WrapLon(west + width*share.Draw(t, "across"))
+		}
+		for i := range rapid.IntRange(1, 40).Draw(t, "sites") {
+			lat, lon := point(-0.1, 1.1)
+			c.Sites = append(c.Sites, Site{ID: fmt.Sprint("s", i), Kind: Radar, Lat: lat, Lon: lon})
+		}
+		layout := NewLayout(c)
+		if slices.Reverse(c.Sites); !reflect.DeepEqual(NewLayout(c), layout) {
+			t.Fatal("the layout depends on the order of the sites")
+		}
+		for range 50 {
+			lat, lon := point(1e-6, 1-1e-6)
+			home := layout.Home(lat, lon)
+			if r := layout.Regions[home]; !r.Hears(lat, lon) {
+				t.Fatalf("%v, %v is at home in %v", lat, lon, r.Bounds)
+			}
+			for i, r := range layout.Regions {
+				if i != home && r.Hears(lat, lon) && !slices.Contains(layout.Regions[home].Neighbours(), i) {
+					t.Fatalf("%s hears %v, %v, but is no neighbour of its home", r.ID, lat, lon)
+				}
+			}
+		}
+	})
+}
+
+func TestAWrongCoastFileSaysWhatToFix(t *testing.T) {
+	const bounds = "bounds: {west: 0, south: 0, east: 1, north: 1}\n"
+	for text, want := range map[string]string{
+		"[":         "neither JSON nor YAML",
+		"sites: []": "south must be less than north",
+		bounds:      "no sites",
+		bounds + "sites: [{id: a, kind: sonar}]":                     "use radar, camera or ais",
+		bounds + "sites: [{id: a, kind: ais}, {id: a, kind: radar}]": "its own id",
+		bounds + "sites: [{id: a, kind: ais, lat: 91}]":              "within ±90",
+	} {
+		if _, err := Parse([]byte(text)); err == nil || !strings.Contains(err.Error(), want) {
+			t.Errorf("%q: got %v, want %q", text, err, want)
+		}
+	}
+}
