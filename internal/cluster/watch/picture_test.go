@@ -1,0 +1,108 @@
+package watch
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"net/http"
+	"testing"
+
+	"coastpic/api"
+)
+
+func picturePath(second int) string { return fmt.Sprintf("/v1/regions/r01/pictures/%d", firstMs+second*1000) }
+
+func (c *testCluster) expectVersion(url string, second, revision int) {
+	c.Helper()
+	var picture api.Picture
+	check(c, picture.UnmarshalJSON(c.get(http.StatusOK, url)))
+	if picture.Version != versionOf(second, revision) {
+		c.Fatalf("GET %s gave time %d revision %d", url, picture.TimeMs, picture.Revision)
+	}
+}
+
+func TestEveryNodeGivesTheSameBytes(t *testing.T) {
+	c := startCluster(t, nil)
+	c.tracks = func(region int) []api.Track { return grid(c.layout.Regions[region], 60) } // several pieces
+	c.publish(c.replicas(), west, 0, 0)
+	_, want := c.cutOf(west, 0, 0, func() {}).Picture()
+	text := c.get(http.StatusOK, c.nodes[0].url+picturePath(0))
+	for i, n := range c.nodes {
+		if !bytes.Equal(c.get(http.StatusOK, n.url+picturePath(0), "Accept", binaryType), want) {
+			t.Errorf("node %d gave other bytes", i+1)
+		}
+		if !bytes.Equal(c.get(http.StatusOK, n.url+picturePath(0)), text) {
+			t.Errorf("node %d gave other JSON", i+1)
+		}
+	}
+}
+
+func TestATimeNamesItsNewestRevision(t *testing.T) {
+	c := startCluster(t, nil)
+	for _, cut := range [][2]int{{0, 0}, {1, 0}, {2, 0}, {0, 2}} {
+		c.publish(c.replicas(), west, cut[0], cut[1])
+	}
+	for _, n := range c.nodes {
+		c.expectVersion(n.url+picturePath(0), 0, 2)
+		c.expectVersion(n.url+picturePath(0)+"?revision=0", 0, 0)
+		c.expectVersion(n.url+"/v1/regions/r01/pictures/latest", 2, 0)
+		for path, status := range map[string]int{
+			picturePath(0) + "?revision=1":    http.StatusNotFound,
+			picturePath(3):                    http.StatusNotFound,
+			picturePath(99):                   http.StatusNotFound,
+			picturePath(-99):                  http.StatusNotFound,
+			"/v1/regions/r09/pictures/latest": http.StatusNotFound,
+			picturePath(0) + "?revision=-1":   http.StatusBadRequest,
+			"/v1/regions/r01/pictures/noon":   http.StatusBadRequest,
+			"/v1/watch?bbox=1,2,3":            http.StatusBadRequest,
+			"/v1/watch?bbox=1,NaN,3,4":        http.StatusBadRequest,
+		} {
+			c.get(status, n.url+path)
+		}
+	}
+}
+
+func TestARevisionIsComputedOnlyIfRead(t *testing.T) {
+	c := startCluster(t, nil)
+	c.publish(c.replicas(), west, 3, 0)
+	stream := c.watch(c.nodes[0], "regions=r01", "")
+	stream.expect("r01", 3, 0)
+	c.nodes[0].Publish(west, c.cutOf(west, 2, 1, func() { t.Error("a revision was computed that nobody read") }))
+	c.publish(c.replicas(), west, 4, 0)
+	stream.expect("r01", 4, 0)
+}
+
+func TestOlderSecondsComeFromHistory(t *testing.T) {
+	var c *testCluster
+	c = startCluster(t, func(_ context.Context, region int, timeMs int64, revision int) (Cut, error) {
+		if timeMs != firstMs {
+			return Cut{}, fmt.Errorf("in the archive: %w", ErrNotKept)
+		}
+		if revision == Newest {
+			revision = 10
+		}
+		return c.cutOf(region, 0, revision, func() {}), nil
+	})
+	c.publish(c.replicas(), west, 0, 0)
+	c.publish(c.replicas(), west, 3600, 0)
+	for _, n := range c.nodes {
+		c.expectVersion(n.url+picturePath(0), 0, 10)
+		c.expectVersion(n.url+picturePath(0)+"?revision=0", 0, 0)
+		c.get(http.StatusNotFound, n.url+picturePath(1))
+	}
+}
+
+func TestAStalledReplicaNeverPassesAnOldRevisionOffAsNewest(t *testing.T) {
+	c := startCluster(t, nil)
+	c.publish(c.replicas(), west, 0, 0)
+	c.publish(c.nodes[1:3], west, 0, 10)
+	c.publish(c.nodes[1:3], west, 13, 0)
+	eventually(t, "the final to leave the feed", func() bool {
+		c.publish(c.nodes[1:3], west, 23, 0)
+		_, known := c.nodes[0].feeds[west].find(firstMs, Newest)
+		return !known
+	})
+	// The others have forgotten second 0 and have no history, so the only honest answer is none.
+	c.get(http.StatusNotFound, c.nodes[0].url+picturePath(0))
+	c.expectVersion(c.nodes[0].url+picturePath(0)+"?revision=0", 0, 0)
+}

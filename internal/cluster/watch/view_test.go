@@ -1,0 +1,103 @@
+package watch
+
+import (
+	"bytes"
+	"encoding/json"
+	"fmt"
+	"net/http"
+	"slices"
+	"testing"
+
+	"pgregory.net/rapid"
+
+	"coastpic/api"
+	"coastpic/api/compact"
+	"coastpic/internal/coast"
+)
+
+func TestAViewHoldsEveryTrackInIt(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		// Whole degrees survive rounding, and often fall on the view's edge.
+		lat := func() float64 { return float64(rapid.IntRange(-90, 90).Draw(t, "lat")) }
+		lon := func() float64 { return float64(rapid.IntRange(-179, 180).Draw(t, "lon")) }
+		picture := api.Picture{Region: "r01", Tracks: make([]api.Track, rapid.IntRange(0, 200).Draw(t, "tracks"))}
+		for i := range picture.Tracks {
+			picture.Tracks[i] = api.Track{ID: fmt.Sprint(i), State: api.State{Lat: lat(), Lon: lon()}}
+		}
+		view := coast.Bounds{West: lon(), South: lat(), East: lon(), North: lat()}
+		indexed, err := indexTiles(encodeTiles(&picture))
+		if err != nil {
+			t.Fatal(err)
+		}
+		frame, err := compact.NewReader(bytes.NewReader(indexed.appendFrame(nil, view))).Next()
+		if err != nil {
+			t.Fatal(err)
+		}
+		for _, track := range picture.Tracks {
+			sent := slices.ContainsFunc(frame.Tracks, func(got compact.Track) bool { return got.ID == track.ID })
+			if view.Contains(track.Lat, track.Lon) && !sent {
+				t.Fatalf("%+v is missing from %+v", track, view)
+			}
+		}
+	})
+}
+
+func TestAConsoleGetsItsViewAlone(t *testing.T) {
+	c := startCluster(t, nil)
+	c.tracks = func(region int) []api.Track { return grid(c.layout.Regions[region], 60) }
+	c.publish(c.replicas(), west, 0, 0)
+	c.publish(c.replicas(), west, 1, 0)
+	const inView, box = 20 * 20, "bbox=179.2,-17.5,179.5333,-16.8333"
+	live := c.request(fmt.Sprintf("%s/v1/view?%s&after=r01:%d", c.nodes[3].url, box, versionOf(0, 0))).Body
+	past := bytes.NewReader(c.get(http.StatusOK, fmt.Sprintf("%s/v1/view/%d?%s&revision=0", c.nodes[3].url, firstMs, box)))
+	for second, reader := range []*compact.Reader{compact.NewReader(past), compact.NewReader(live)} {
+		frame, err := reader.Next()
+		check(t, err)
+		if frame.Version != versionOf(second, 0) || len(frame.Tracks) < inView || len(frame.Tracks) > 2*inView {
+			t.Errorf("second %d: %+v with %d tracks, of which %d are in view", second, frame.Header, len(frame.Tracks), inView)
+		}
+	}
+}
+
+func TestSearchFindsATrackAnywhere(t *testing.T) {
+	c := startCluster(t, nil)
+	c.tracks = func(region int) []api.Track {
+		tracks := grid(c.layout.Regions[region], 3)
+		if region == east {
+			tracks[4].Particulars, tracks[4].Was = &api.Particulars{Name: "Grey Heron"}, []string{"OLD123"}
+		}
+		return tracks
+	}
+	c.publish(c.replicas(), west, 0, 0)
+	c.publish(c.replicas(), east, 0, 0)
+	for query, want := range map[string][]string{
+		"q=heron":             {"020004"},
+		"q=old123":            {"020004"},
+		"q=020007":            {"020007"},
+		"q=235000002":         {"010002", "020002"},
+		"q=235000002&limit=1": {"010002"},
+		"q=albatross":         nil,
+	} {
+		var matches api.Matches
+		check(t, json.Unmarshal(c.get(http.StatusOK, c.nodes[3].url+"/v1/tracks?"+query), &matches))
+		if !slices.EqualFunc(matches.Tracks, want, func(m api.Match, id string) bool { return m.ID == id }) {
+			t.Errorf("%s found %+v, want %v", query, matches.Tracks, want)
+		}
+	}
+}
+
+func TestAnExplanationGivesReportsAndRevisions(t *testing.T) {
+	c := startCluster(t, nil)
+	for _, cut := range [][2]int{{0, 0}, {0, 3}, {10, 0}, {0, 10}} {
+		c.publish(c.replicas(), west, cut[0], cut[1])
+	}
+	var e api.Explanation
+	url := c.nodes[3].url + picturePath(0) + "/tracks/"
+	check(t, json.Unmarshal(c.get(http.StatusOK, url+"010000?revisions=all"), &e))
+	revisions := []int{0, 3, 10}
+	if !e.Final || len(e.Inputs) != 1 || e.Inputs[0].Reported != e.Track.State ||
+		!slices.EqualFunc(e.Revisions, revisions, func(r api.TrackRevision, want int) bool { return r.Revision == want }) {
+		t.Errorf("got %+v", e)
+	}
+	c.get(http.StatusNotFound, url+"NOBODY")
+}
