@@ -46,7 +46,7 @@ func (h *Hub) resolve(ctx context.Context, q question) (*held, error) {
 	defer cancel()
 	newest := window.reach(briefly, q.Version)
 	behind := newest.version < q.Version
-	if behind && q.TimeMs+int64(max(0, q.Revision))*1000 >= newest.dueMs() {
+	if behind && q.TimeMs+int64(max(0, q.Revision))*1000 > newest.dueMs() {
 		return nil, errOutOfReach
 	}
 	c, err := h.lookUp(ctx, q.Region, q.TimeMs, q.Revision)
@@ -57,14 +57,14 @@ func (h *Hub) resolve(ctx context.Context, q question) (*held, error) {
 }
 
 func (h *Hub) lookUp(ctx context.Context, region int, timeMs int64, revision int) (*held, error) {
-	revisions := h.windows[region].second(timeMs)
-	c, found := find(revisions, timeMs, revision)
-	if found {
+	c, absent := h.windows[region].find(timeMs, revision)
+	if absent {
+		return nil, ErrNotKept
+	}
+	if c != nil {
 		if cut, binary := c.parts(); cut != nil || binary != nil {
 			return c, nil
 		}
-	} else if len(revisions) > 0 && revisions[0].revision < revision {
-		return nil, ErrNotKept // the window saw that revision's turn go by, or has yet to
 	}
 	return h.recall(ctx, region, timeMs, revision)
 }
@@ -111,7 +111,7 @@ func (h *Hub) picture(ctx context.Context, c *held) (*api.Picture, error) {
 // toJSON turns a binary form into JSON. It spares the decoding if this node's replica has the picture at hand.
 func (h *Hub) toJSON(q question, binary []byte) ([]byte, error) {
 	var picture *api.Picture
-	if c, found := find(h.windows[q.Region].second(q.TimeMs), q.TimeMs, q.Revision); found && q.Revision != Newest {
+	if c, _ := h.windows[q.Region].find(q.TimeMs, q.Revision); c != nil && q.Revision != Newest {
 		if _, computed := c.parts(); computed != nil {
 			picture, _ = c.compute()
 		}

@@ -24,6 +24,7 @@ const (
 type feed struct {
 	mu        sync.Mutex
 	versions  []*version
+	unbroken  int64 // no version above this one was missed
 	grew      time.Time
 	replicas  map[string]hearing
 	followers map[*follower]struct{}
@@ -43,6 +44,9 @@ func (f *feed) hear(a announcement, now time.Time) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	f.replicas[a.node] = hearing{at: now, newest: last(a.stamps)}
+	if len(a.stamps) > 0 && a.stamps[0].version > last(f.versions).version {
+		f.unbroken = a.stamps[0].version
+	}
 	anyNew, newSecond := false, false
 	for _, s := range a.stamps {
 		i, known := place(f.versions, s.version)
@@ -139,10 +143,12 @@ func (f *feed) latestLocked() int {
 	return -1
 }
 
+// find returns a version, unless the newest is wanted and a newer one may have been missed.
 func (f *feed) find(timeMs int64, revision int) (*version, bool) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	return find(f.versions, timeMs, revision)
+	v, known := find(f.versions, timeMs, revision)
+	return v, known && (revision != Newest || v.final || v.version >= f.unbroken)
 }
 
 // after returns the versions to send to a reader that holds one. A reader that holds none, is too

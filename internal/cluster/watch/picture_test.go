@@ -10,7 +10,9 @@ import (
 	"coastpic/api"
 )
 
-func picturePath(second int) string { return fmt.Sprintf("/v1/regions/r01/pictures/%d", firstMs+second*1000) }
+func picturePath(second int) string {
+	return fmt.Sprintf("/v1/regions/r01/pictures/%d", firstMs+second*1000)
+}
 
 func (c *testCluster) expectVersion(url string, second, revision int) {
 	c.Helper()

@@ -27,6 +27,7 @@ type window struct {
 
 	mu       sync.Mutex
 	cuts     []*held
+	unbroken int64 // no version above this one was passed over
 	keepMs   int64
 	replica  bool // this node has, or had, a replica
 	current  bool
@@ -62,7 +63,11 @@ func (w *window) add(cut Cut) {
 	if len(w.cuts) > 0 && cut.Version <= last(w.cuts).version {
 		return // a replica that starts again repeats itself
 	}
-	w.cuts = append(w.cuts, hold(cut))
+	c := hold(cut)
+	if c.dueMs() > last(w.cuts).dueMs()+1000 {
+		w.unbroken = c.version // the replica leapt to a checkpoint
+	}
+	w.cuts = append(w.cuts, c)
 	if cut.Revision == 0 {
 		w.cuts = slices.DeleteFunc(w.cuts, func(c *held) bool { return c.timeMs < cut.TimeMs-w.keepMs })
 	}
@@ -108,16 +113,18 @@ func (w *window) reach(ctx context.Context, version int64) stamp {
 	}
 }
 
-// second returns the revisions of one second, in order.
-func (w *window) second(timeMs int64) (revisions []*held) {
+// find returns a cut if the window has it. If it has not, absent says that there is no such cut anywhere, yet.
+func (w *window) find(timeMs int64, revision int) (c *held, absent bool) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	for _, c := range w.cuts {
-		if c.timeMs == timeMs {
-			revisions = append(revisions, c)
+	if c, ok := find(w.cuts, timeMs, revision); ok {
+		if revision == Newest && !c.final && c.version < w.unbroken {
+			return nil, false
 		}
+		return c, false
 	}
-	return revisions
+	first, ok := find(w.cuts, timeMs, 0)
+	return nil, ok && first.version >= w.unbroken
 }
 
 // affordableMs is how long a node can keep a first and a final picture of every second.

@@ -17,7 +17,8 @@ func TestAWindowLetsGoOfCutsAndThenOfPictures(t *testing.T) {
 			})
 		}
 		if second == 0 || second == 99 {
-			w.second(int64(second) * 1000)[0].compute()
+			first, _ := w.find(int64(second)*1000, 0)
+ first.compute()
 		}
 		w.sweep(time.Now().Add(time.Minute), affordableMs([]*window{w}))
 	}
