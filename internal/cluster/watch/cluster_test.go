@@ -138,7 +138,8 @@ func (c *testCluster) publish(replicas []*testNode, region, second, revision int
 	}
 }
 
-func (c *testCluster) request(url string, headers ...string) *http.Response {
+func (c *testCluster) open(status int, url string, headers ...string) io.Reader {
+	c.Helper()
 	request, err := http.NewRequestWithContext(c.Context(), http.MethodGet, url, nil)
 	check(c, err)
 	for i := 0; i < len(headers); i += 2 {
@@ -147,17 +148,17 @@ func (c *testCluster) request(url string, headers ...string) *http.Response {
 	response, err := (&http.Client{Timeout: time.Minute}).Do(request)
 	check(c, err)
 	c.Cleanup(func() { _ = response.Body.Close() })
-	return response
+	if response.StatusCode != status {
+		body, _ := io.ReadAll(io.LimitReader(response.Body, 200))
+		c.Fatalf("GET %s: status %d, want %d: %s", url, response.StatusCode, status, body)
+	}
+	return response.Body
 }
 
 func (c *testCluster) get(status int, url string, headers ...string) []byte {
 	c.Helper()
-	response := c.request(url, headers...)
-	body, err := io.ReadAll(response.Body)
+	body, err := io.ReadAll(c.open(status, url, headers...))
 	check(c, err)
-	if response.StatusCode != status {
-		c.Fatalf("GET %s: status %d, want %d: %s", url, response.StatusCode, status, body)
-	}
 	return body
 }
 
@@ -170,11 +171,8 @@ type events struct {
 
 func (c *testCluster) watch(n *testNode, query, lastID string) *events {
 	c.Helper()
-	response := c.request(n.url+"/v1/watch?"+query, "Last-Event-ID", lastID)
-	if response.StatusCode != http.StatusOK {
-		c.Fatalf("watching %q: status %d", query, response.StatusCode)
-	}
-	return &events{TB: c, lines: bufio.NewReader(response.Body)}
+	body := c.open(http.StatusOK, n.url+"/v1/watch?"+query, "Last-Event-ID", lastID)
+	return &events{TB: c, lines: bufio.NewReader(body)}
 }
 
 func (e *events) next() (picture api.Picture, err error) {

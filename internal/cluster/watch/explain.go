@@ -8,6 +8,10 @@ import (
 	"slices"
 
 	"coastpic/api"
+	"coastpic/internal/tracking"
+	"coastpic/internal/tracking/fuse"
+	"coastpic/internal/tracking/gaussian"
+	"coastpic/internal/tracking/geo"
 )
 
 var errNoSuchTrack = errors.New("the picture has no such track: it may be in another region, which GET /v1/tracks?q= would find")
@@ -42,9 +46,11 @@ func (h *Hub) explain(ctx context.Context, q question, c *held, picture *api.Pic
 	report := h.reports(ctx, q.Region, c)
 	for _, source := range track.Sources {
 		if r, ok := report(source); ok {
-			e.Inputs = append(e.Inputs, api.Input{Source: source, Reported: r.State, MMSI: r.MMSI})
+			predicted := tracking.Predicted(&r, source, picture.TimeMs)
+			e.Inputs = append(e.Inputs, api.Input{Source: source, Reported: r.State, Predicted: predicted, MMSI: r.MMSI})
 		}
 	}
+	e.Naive = naiveProduct(track.State, e.Inputs)
 	if q.AllRevisions {
 		var err error
 		if e.Revisions, err = h.revisionsOf(ctx, q, track); err != nil {
@@ -52,6 +58,27 @@ func (h *Hub) explain(ctx context.Context, q question, c *held, picture *api.Pic
 		}
 	}
 	return json.Marshal(e)
+}
+
+// naiveProduct is the intersection with every weight 1, which counts shared evidence once for each site that repeats it.
+func naiveProduct(near api.State, inputs []api.Input) *api.State {
+	at, scale := gaussian.Point{Lat: near.Lat, Lon: near.Lon}, geo.ScaleAt(near.Lat)
+	var estimates []fuse.Estimate
+	for _, input := range inputs {
+		p, cov := input.Predicted, gaussian.Matrix(input.Predicted.Cov)
+		point := gaussian.Point{Lat: p.Lat, Lon: near.Lon + geo.WrapLon(p.Lon-near.Lon), Ve: p.Ve, Vn: p.Vn}
+		if cov.PositiveDefinite() {
+			information := new(gaussian.Matrix)
+			information.SetInverse(&cov)
+			estimates = append(estimates, fuse.Estimate{Mean: point.From(&at, scale), Info: information})
+		}
+	}
+	if len(estimates) == 0 {
+		return nil
+	}
+	mean, cov := fuse.Intersect(estimates, slices.Repeat([]float64{1}, len(estimates)))
+	at.Move(&mean, scale)
+	return &api.State{Lat: at.Lat, Lon: geo.WrapLon(at.Lon), Ve: at.Ve, Vn: at.Vn, Cov: cov}
 }
 
 // findTrack finds a track by its id, or else by one that it used to have.

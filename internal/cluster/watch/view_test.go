@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/json"
 	"fmt"
+	"math"
 	"net/http"
 	"slices"
 	"testing"
@@ -48,7 +49,7 @@ func TestAConsoleGetsItsViewAlone(t *testing.T) {
 	c.publish(c.replicas(), west, 0, 0)
 	c.publish(c.replicas(), west, 1, 0)
 	const inView, box = 20 * 20, "bbox=179.2,-17.5,179.5333,-16.8333"
-	live := c.request(fmt.Sprintf("%s/v1/view?%s&after=r01:%d", c.nodes[3].url, box, versionOf(0, 0))).Body
+	live := c.open(http.StatusOK, fmt.Sprintf("%s/v1/view?%s&after=r01:%d", c.nodes[3].url, box, versionOf(0, 0)))
 	past := bytes.NewReader(c.get(http.StatusOK, fmt.Sprintf("%s/v1/view/%d?%s&revision=0", c.nodes[3].url, firstMs, box)))
 	for second, reader := range []*compact.Reader{compact.NewReader(past), compact.NewReader(live)} {
 		frame, err := reader.Next()
@@ -100,4 +101,12 @@ func TestAnExplanationGivesReportsAndRevisions(t *testing.T) {
 		t.Errorf("got %+v", e)
 	}
 	c.get(http.StatusNotFound, url+"NOBODY")
+}
+
+func TestTheNaiveProductBelievesEveryEcho(t *testing.T) {
+	echo := api.State{Lat: -17, Lon: -179.99999, Ve: 3, Cov: [10]float64{400, 0, 0, 0, 100, 0, 0, 1, 0, 1}}
+	naive := naiveProduct(api.State{Lat: -17, Lon: 179.99999}, slices.Repeat([]api.Input{{Predicted: echo}}, 4))
+	if math.Abs(naive.Cov[0]-100)+math.Abs(naive.Lon-echo.Lon)+math.Abs(naive.Ve-3) > 1e-9 {
+		t.Errorf("four copies of %+v gave %+v", echo, naive)
+	}
 }

@@ -18,7 +18,7 @@ func TestAWindowLetsGoOfCutsAndThenOfPictures(t *testing.T) {
 		}
 		if second == 0 || second == 99 {
 			first, _ := w.find(int64(second)*1000, 0)
- first.compute()
+			first.compute()
 		}
 		w.sweep(time.Now().Add(time.Minute), affordableMs([]*window{w}))
 	}
