@@ -13,7 +13,7 @@ type FaultKind string
 
 // The kinds of fault, each with the meaning of its Size.
 const (
-	MultiplyingRelay FaultKind = "multiplying_relay" // how much too much it counts its neighbour: 0.2 is 20%
+	MultiplyingRelay FaultKind = "multiplying_relay" // the weight of its neighbour's information, beside 1 for its own
 	BearingOffset    FaultKind = "bearing_offset"    // degrees added to each bearing, clockwise
 	RangeOffset      FaultKind = "range_offset"      // metres added to each range
 	ClockOffset      FaultKind = "clock_offset"      // milliseconds added to each scan's time

@@ -7,7 +7,8 @@ type Run struct {
 	Scenario string `json:"scenario"`
 	Seed     uint64 `json:"seed"`
 	StartMs  int64  `json:"start_ms"`
-	Sites    []Site `json:"sites"` // in the order of the coast file
+	EndMs    int64  `json:"end_ms"` // when the sites stop scanning, though links still deliver; 0 if never
+	Sites    []Site `json:"sites"`  // in the order of the coast file
 }
 
 // Second is the truth at one whole second.

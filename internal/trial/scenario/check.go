@@ -1,0 +1,94 @@
+package scenario
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"coastpic/internal/trial/truth"
+)
+
+// Check says what is wrong with the scenario, if anything.
+func (s Scenario) Check() error {
+	err := errors.Join(s.checkWorld(), s.checkSites(), s.checkHabits(), s.checkFaults())
+	if err != nil {
+		return fmt.Errorf("scenario %s: %w", s.Name, err)
+	}
+	return nil
+}
+
+func (s Scenario) checkWorld() error {
+	const narrowestM, highestLat = 2000, 85
+	switch {
+	case s.DurationS < 1:
+		return errors.New(`"duration_s" must be at least 1`)
+	case s.Recorded.Bounds != nil && s.Recorded.File == "":
+		return errors.New(`its vessels come from an AIS recording: name the CSV file with --ais, or as "file" under "recorded"`)
+	case s.Recorded.Bounds != nil:
+		return s.Recorded.Bounds.Check()
+	case min(s.Strait.LengthM, s.Strait.WidthM) < narrowestM:
+		return fmt.Errorf("the strait must be at least %d m long and wide", narrowestM)
+	case s.Sea.LengthM < s.Strait.LengthM+2*narrowestM || s.Sea.WidthM < s.Strait.WidthM:
+		return fmt.Errorf("the sea must be as wide as its strait, and %d m longer", 2*narrowestM)
+	case s.Sea.Lat < -highestLat || s.Sea.Lat > highestLat:
+		return fmt.Errorf("the sea's latitude must be within ±%d", highestLat)
+	case min(s.Fleet.Vessels, s.Strait.Vessels, s.Sea.Harbours) < 0:
+		return errors.New("counts of vessels and harbours must not be negative")
+	case s.Fleet.HarbourShare < 0 || s.Fleet.HarbourShare > 1:
+		return errors.New(`"harbour_share" must be from 0 to 1`)
+	}
+	return nil
+}
+
+func (s Scenario) checkSites() error {
+	count := 0
+	for _, sensors := range []Sensors{s.Radars, s.Cameras, s.Receivers} {
+		if sensors.Count < 0 || sensors.RangeM[0] <= 0 {
+			return errors.New(`each kind of site needs a "count" of 0 or more, and a "range_m" above 0`)
+		}
+		if sensors.Count > 0 && s.Recorded.Bounds != nil {
+			return errors.New(`a recording has no shore to spread sites along: place them with "at"`)
+		}
+		count += sensors.Count + len(sensors.At)
+	}
+	switch {
+	case count == 0:
+		return errors.New(`it has no sites: give "radars", "cameras" or "receivers" a "count"`)
+	case s.Relays.LoopSites < 2 || s.Relays.Loops < 0 || s.Relays.Loops*s.Relays.LoopSites > count:
+		return fmt.Errorf("relay loops need 2 or more sites each, and there are %d sites with sensors", count)
+	case s.Feeds.Sensors < 0 || s.Feeds.Sensors > count:
+		return fmt.Errorf("feeds can share from 0 to %d sensors", count)
+	}
+	return nil
+}
+
+func (s Scenario) checkHabits() error {
+	if len(s.Habits) == 0 {
+		return errors.New(`"habits" is empty: leave it out for the usual ones`)
+	}
+	for _, habit := range s.Habits {
+		if !slices.Contains([]Labels{"", Numbered, Reused, UUIDs}, habit.Labels) {
+			return fmt.Errorf(`"labels" is %q: use numbered, reused or uuid`, habit.Labels)
+		}
+		if habit.RotationMs != (Span{}) && min(habit.RotationMs[0], habit.RotationMs[1]) < 100 {
+			return errors.New(`"rotation_ms" must be at least 100`)
+		}
+	}
+	return nil
+}
+
+func (s Scenario) checkFaults() error {
+	kinds := []truth.FaultKind{
+		truth.MultiplyingRelay, truth.BearingOffset, truth.RangeOffset,
+		truth.ClockOffset, truth.Understated, truth.Frozen,
+	}
+	for _, fault := range s.Faults {
+		if !slices.Contains(kinds, fault.Kind) {
+			return fmt.Errorf(`a fault's "kind" is %q: use one of %v`, fault.Kind, kinds)
+		}
+		if fault.Kind != truth.Frozen && min(fault.Size[0], fault.Size[1]) <= 0 {
+			return fmt.Errorf(`a %s fault needs a "size": two numbers above 0`, fault.Kind)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,157 @@
+// Package scenario reads scenario files, which say what coast to simulate. docs/simulation.md
+// describes each field.
+package scenario
+
+import (
+	"coastpic/internal/coast"
+	"coastpic/internal/trial/truth"
+)
+
+// Scenario is a family of runs. A seed picks one of them.
+type Scenario struct {
+	Name           string   `json:"-"`
+	Extends        string   `json:"extends"` // a scenario that this one changes
+	About          string   `json:"about"`
+	DurationS      int      `json:"duration_s"`
+	SitesPerRegion int      `json:"sites_per_region"`
+	FullPrecision  bool     `json:"full_precision"` // numbers are not rounded as wire formats round them
+	Sea            Sea      `json:"sea"`
+	Strait         Strait   `json:"strait"`
+	Fleet          Fleet    `json:"fleet"`
+	Recorded       Recorded `json:"recorded"`
+	Radars         Sensors  `json:"radars"`
+	Cameras        Sensors  `json:"cameras"`
+	Receivers      Sensors  `json:"receivers"`
+	Habits         []Habit  `json:"habits"` // dealt out in turn to the sites of each kind
+	Feeds          Feeds    `json:"feeds"`
+	Relays         Relays   `json:"relays"`
+	Links          Links    `json:"links"`
+	Faults         []Fault  `json:"faults"`
+	Deceits        []Deceit `json:"deceits"`
+}
+
+// Span is a least and a greatest value, between which the seed chooses.
+type Span [2]float64
+
+// At returns the value that lies a fraction of the way through the span.
+func (s Span) At(fraction float64) float64 { return s[0] + fraction*(s[1]-s[0]) }
+
+// Sea is a strip of water, with a shore to its north.
+type Sea struct {
+	Lat      float64 `json:"lat"`
+	Lon      float64 `json:"lon"`
+	LengthM  float64 `json:"length_m"`
+	WidthM   float64 `json:"width_m"`
+	Harbours int     `json:"harbours"`
+}
+
+// Strait is where an island narrows the middle of the sea. Its vessels stay in it.
+type Strait struct {
+	LengthM float64 `json:"length_m"`
+	WidthM  float64 `json:"width_m"`
+	Vessels int     `json:"vessels"`
+}
+
+// Fleet says what the vessels are like.
+type Fleet struct {
+	Vessels      int     `json:"vessels"`       // besides the strait's
+	HarbourShare float64 `json:"harbour_share"` // of those, the share with a berth
+	DarkShare    float64 `json:"dark_share"`
+	FastShare    float64 `json:"fast_share"`    // of those under way, the share of fast craft
+	WeavingShare float64 `json:"weaving_share"` // and the share that never hold a course
+}
+
+// Recorded takes the vessels' motion from an AIS recording, in place of Sea, Strait and Fleet's counts.
+type Recorded struct {
+	File   string        `json:"file"`
+	FromS  Span          `json:"from_s"` // how far into the recording the run starts
+	Bounds *coast.Bounds `json:"bounds"` // setting it makes the scenario a recorded one
+	Strait coast.Bounds  `json:"strait"`
+}
+
+// Sensors describes the sites of one kind. Receivers use only the first four fields.
+type Sensors struct {
+	Count     int          `json:"count"` // spread along the shore
+	At        [][2]float64 `json:"at"`    // more of them, each at a latitude and longitude
+	RangeM    Span         `json:"range_m"`
+	Detection Span         `json:"detection"` // its probability, at full range and at none
+
+	RangeSigmaM     Span    `json:"range_sigma_m"`
+	RangeSigmaShare float64 `json:"range_sigma_share"` // of the range, added to RangeSigmaM
+	BearingSigmaDeg Span    `json:"bearing_sigma_deg"`
+	SizeSigma       float64 `json:"size_sigma"` // of the logarithm of a vessel's apparent length
+	ViewDeg         float64 `json:"view_deg"`
+	Shadows         int     `json:"shadows"`      // blind sectors
+	FalseAlarms     int     `json:"false_alarms"` // scattered detections of nothing, in each look
+	Patches         int     `json:"patches"`      // spots of breaking water, which last long enough to be tracked
+}
+
+// Habit is how one make of tracker behaves.
+type Habit struct {
+	RotationMs      Span    `json:"rotation_ms"`       // between a radar's looks; a second if unset
+	ScanEachLook    bool    `json:"scan_each_look"`    // in place of once a second
+	OnMessage       bool    `json:"on_message"`        // a receiver sends a label only when a broadcast comes
+	ProcessNoise    float64 `json:"process_noise"`     // a factor on the usual; 1 if unset
+	AlphaBeta       bool    `json:"alpha_beta"`        // round errors, no adaptation, diagonal covariances
+	Existence       float64 `json:"existence"`         // if set, claimed for every track, clutter too
+	Labels          Labels  `json:"labels"`            // numbered if unset
+	RelabelsPerHour float64 `json:"relabels_per_hour"` // for each track, besides those of lost tracks
+	SwapsPerHour    float64 `json:"swaps_per_hour"`    // likewise, with the nearest other track
+	PartTracks      int     `json:"part_tracks"`       // if set, the most tracks in one part of a scan
+}
+
+// Labels is a way of naming tracks.
+type Labels string
+
+// The ways of naming tracks.
+const (
+	Numbered Labels = "numbered"
+	Reused   Labels = "reused" // a dead track's number soon goes to a new one
+	UUIDs    Labels = "uuid"
+)
+
+// Feeds adds sites that have no sensor, and run their trackers on another site's detections.
+type Feeds struct {
+	Sensors   int     `json:"sensors"` // how many are shared
+	Copies    int     `json:"copies"`  // sites added for each
+	JoinOverS float64 `json:"join_over_s"`
+}
+
+// Relays joins neighbouring sites in loops, where each takes in the tracks of the one before.
+type Relays struct {
+	Loops     int     `json:"loops"`
+	LoopSites int     `json:"loop_sites"`
+	BothShare float64 `json:"both_share"` // of vessels known both ways, the share sent under two labels
+}
+
+// Links says how scans travel.
+type Links struct {
+	SlowShare       float64 `json:"slow_share"` // of sites, with delays from 0.5 to 8 s
+	AllLate         bool    `json:"all_late"`   // every link takes 6 to 8 s
+	TooLateShare    float64 `json:"too_late_share"`
+	RedeliveryShare float64 `json:"redelivery_share"`
+	OutagesPerHour  float64 `json:"outages_per_hour"`
+}
+
+// Spell is a stretch of a run.
+type Spell struct {
+	FromS  int64 `json:"from_s"`
+	UntilS int64 `json:"until_s"` // 0 for the rest of the run
+}
+
+// Fault makes some sites wrong about themselves.
+type Fault struct {
+	Spell
+	Kind   truth.FaultKind `json:"kind"`
+	Count  int             `json:"count"`   // of sites, or of loops for multiplying relays
+	Size   Span            `json:"size"`    // offsets take either sign
+	OnFeed bool            `json:"on_feed"` // only sites that share their sensor may have it
+}
+
+// Deceit makes some vessels lie in their broadcasts.
+type Deceit struct {
+	Spell
+	Spoofers    int  `json:"spoofers"`
+	OffsetM     Span `json:"offset_m"`
+	SharedMMSIs int  `json:"shared_mmsis"` // pairs of vessels
+}

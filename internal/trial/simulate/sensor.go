@@ -1,0 +1,154 @@
+package simulate
+
+import (
+	"math"
+
+	"coastpic/internal/coast"
+	"coastpic/internal/trial/scenario"
+	"coastpic/internal/trial/simulate/chance"
+	"coastpic/internal/trial/simulate/plane"
+	"coastpic/internal/trial/simulate/tracker"
+	"coastpic/internal/trial/simulate/world"
+	"coastpic/internal/trial/truth"
+)
+
+// mast is where a sensor stands, and what it is.
+type mast struct {
+	index   int // among the masts, from west to east
+	kind    coast.Kind
+	model   scenario.Sensors
+	at      plane.Vector
+	facing  plane.Vector
+	rangeM  float64
+	lookMs  int64 // between its looks
+	phaseMs int64
+}
+
+// sensor is a radar, camera or receiver at work. Two made from one mast see exactly the same, which
+// is how sites share a feed without sharing any state.
+type sensor struct {
+	mast
+	random       chance.Stream
+	rangeSigmaM  float64
+	bearingSigma float64 // radians
+	viewCosine   float64
+	shadows      []shadow
+	patches      []patch
+	detections   []tracker.Detection
+}
+
+// shadow is a sector in which something hides all that is beyond it.
+type shadow struct {
+	towards plane.Vector
+	cosine  float64 // of half its width
+	beyondM float64
+}
+
+// patch is a spot of breaking water.
+type patch struct {
+	at        plane.Vector
+	looksLeft int
+}
+
+func newSensor(m mast, seed uint64) *sensor {
+	random := chance.New(seed, "sensor", m.index)
+	s := &sensor{
+		mast: m, random: random, patches: make([]patch, m.model.Patches),
+		rangeSigmaM:  random.In(m.model.RangeSigmaM),
+		bearingSigma: random.In(m.model.BearingSigmaDeg) * plane.Radian,
+		viewCosine:   math.Cos(m.model.ViewDeg / 2 * plane.Radian),
+	}
+	for range m.model.Shadows {
+		towards, _ := s.somewhere().Minus(m.at).Polar()
+		s.shadows = append(s.shadows, shadow{towards, math.Cos(random.Between(1, 4) * plane.Radian), m.rangeM * random.Between(0.1, 0.5)})
+	}
+	return s
+}
+
+// sigmas returns a detection's errors along and across the line of sight.
+func (s *sensor) sigmas(rangeM float64) (alongM, acrossM float64) {
+	const glintM = 3 // the part of a vessel that shows best wanders, however near it is
+	acrossM = s.bearingSigma * rangeM
+	return s.rangeSigmaM + s.model.RangeSigmaShare*rangeM, math.Sqrt(glintM*glintM + acrossM*acrossM)
+}
+
+func (s *sensor) noise(at plane.Vector) plane.Matrix {
+	sight, rangeM := at.Minus(s.at).Polar()
+	alongM, acrossM := s.sigmas(rangeM)
+	return plane.Ellipse(sight, alongM*alongM, acrossM*acrossM)
+}
+
+// notices draws whether something at a given range is detected, or heard.
+func (s *sensor) notices(rangeM float64) bool {
+	far := rangeM / s.rangeM
+	return s.random.Happens(s.model.Detection.At(1 - far*far*far))
+}
+
+func (s *sensor) hidden(sight plane.Vector, rangeM float64) bool {
+	for _, shadow := range s.shadows {
+		if rangeM > shadow.beyondM && sight.Dot(shadow.towards) > shadow.cosine {
+			return true
+		}
+	}
+	return sight.Dot(s.facing) < s.viewCosine
+}
+
+// look returns a radar's or camera's detections, which are valid until the next look.
+func (s *sensor) look(w *world.World, timeMs int64) []tracker.Detection {
+	s.detections = s.detections[:0]
+	for v := range w.Near(s.at, s.rangeM) {
+		sight, rangeM := v.Ago(w.NowMs - timeMs).Position.Minus(s.at).Polar()
+		if !s.hidden(sight, rangeM) && s.notices(rangeM) {
+			s.detect(sight, rangeM, v.Size, v.ID)
+		}
+	}
+	s.addClutter()
+	return s.detections
+}
+
+func (s *sensor) detect(sight plane.Vector, rangeM, size float64, vessel int32) {
+	alongM, acrossM := s.sigmas(rangeM)
+	measured, _ := sight.Times(rangeM).Plus(sight.Right().Times(acrossM * s.random.NormFloat64())).Polar()
+	s.detections = append(s.detections, tracker.Detection{
+		Position: s.at.Plus(measured.Times(rangeM + alongM*s.random.NormFloat64())),
+		Size:     size + s.model.SizeSigma*s.random.NormFloat64(),
+		Vessel:   vessel,
+	})
+}
+
+func (s *sensor) addClutter() {
+	const patchDetection, boatSize = 0.65, 2.3
+	show := func(at plane.Vector) {
+		sight, rangeM := at.Minus(s.at).Polar()
+		s.detect(sight, rangeM, boatSize, truth.Clutter)
+	}
+	for range s.model.FalseAlarms {
+		show(s.somewhere())
+	}
+	for i := range s.patches {
+		p := &s.patches[i]
+		if p.looksLeft--; p.looksLeft < 0 {
+			*p = patch{s.somewhere(), 2 + s.random.IntN(10)}
+		}
+		if s.random.Happens(patchDetection) {
+			show(p.at)
+		}
+	}
+}
+
+// somewhere draws a point to seaward, more often near than far, as sea clutter is.
+func (s *sensor) somewhere() plane.Vector {
+	halfDeg := min(s.model.ViewDeg/2, 70)
+	bearing := s.facing.Bearing() + s.random.Between(-halfDeg, halfDeg)*plane.Radian
+	return s.at.Plus(plane.Heading(bearing).Times(s.rangeM * s.random.Between(0.1, 0.6)))
+}
+
+// listen gives a receiver the broadcasts that reach it between two times.
+func (s *sensor) listen(w *world.World, afterMs, untilMs int64, receiver *tracker.Receiver) {
+	for v := range w.Near(s.at, s.rangeM) {
+		m := &v.Message
+		if m.MMSI != 0 && m.AtMs > afterMs && m.AtMs <= untilMs && s.notices(v.Ago(0).Position.Minus(s.at).Length()) {
+			receiver.Hear(v)
+		}
+	}
+}

@@ -1,0 +1,143 @@
+package simulate
+
+import (
+	"cmp"
+	"math"
+
+	"coastpic/api"
+	"coastpic/internal/coast"
+	"coastpic/internal/trial/simulate/chance"
+	"coastpic/internal/trial/simulate/tracker"
+	"coastpic/internal/trial/simulate/world"
+	"coastpic/internal/trial/truth"
+)
+
+// site is one site at work. Its times are milliseconds from the start of the run.
+type site struct {
+	plan
+	run      *run
+	sensor   *sensor
+	tracker  *tracker.Tracker  // for a radar or camera
+	receiver *tracker.Receiver // or for broadcasts
+	relay    *tracker.Relay    // nil outside loops
+	from     *site             // whose tracks it relays
+	labels   *labeller
+	link     *link // nil if it is simulated only for its loop's sake
+
+	lastLookMs, nextLookMs int64
+	nextScanMs, scanMs     int64
+
+	// Sites run in parallel, so a relay reads what its neighbour had by the last whole second.
+	latest, shared snapshot
+	scans          []truth.Scan // made in this second
+}
+
+// snapshot is a site's tracks at one time.
+type snapshot struct {
+	timeMs int64
+	tracks []tracker.Track
+}
+
+func newSite(p plan, r *run) *site {
+	random := chance.New(r.Seed, "site", p.index)
+	s := &site{plan: p, run: r, sensor: newSensor(p.mast, r.Seed), lastLookMs: math.MinInt64}
+	s.nextLookMs = 1 - warmUpMs + p.mast.phaseMs
+	s.nextScanMs, s.scanMs = 1-warmUpMs+random.Int64N(1000), 1000
+	if p.habit.ScanEachLook {
+		s.nextScanMs, s.scanMs = s.nextLookMs, p.mast.lookMs
+	}
+	processNoise := cmp.Or(p.habit.ProcessNoise, 1)
+	if p.mast.kind == coast.AIS {
+		s.receiver = &tracker.Receiver{ByMMSI: random.Happens(0.5), OnMessage: p.habit.OnMessage, ProcessNoise: processNoise}
+	} else {
+		alongM, acrossM := s.sensor.sigmas(p.mast.rangeM)
+		s.tracker = tracker.New(tracker.Tuning{
+			Noise: s.sensor.noise, SizeSigma: p.mast.model.SizeSigma, CellM: max(200, 3*max(alongM, acrossM)),
+			ProcessNoise: processNoise, AlphaBeta: p.habit.AlphaBeta,
+		})
+	}
+	if p.loop != nil {
+		const selectShare = 0.3
+		s.relay = &tracker.Relay{
+			Seed: random.Uint64(), LoopSites: len(p.loop), Select: random.Happens(selectShare), BothShare: r.scenario.Relays.BothShare,
+		}
+	}
+	s.labels = newLabeller(p.habit, p.mast.kind, random)
+	return s
+}
+
+// step makes the looks and scans of the second that the world has just moved through.
+func (s *site) step(w *world.World) {
+	for min(s.nextLookMs, s.nextScanMs) <= w.NowMs {
+		if s.nextLookMs <= s.nextScanMs {
+			s.look(w, s.nextLookMs)
+			s.lastLookMs, s.nextLookMs = s.nextLookMs, s.nextLookMs+s.mast.lookMs
+		} else {
+			s.scan(w, s.nextScanMs)
+			s.nextScanMs += s.scanMs
+		}
+	}
+}
+
+func (s *site) look(w *world.World, timeMs int64) {
+	if s.receiver != nil {
+		s.sensor.listen(w, s.lastLookMs, timeMs, s.receiver)
+	} else {
+		s.tracker.Look(timeMs, s.sensor.look(w, timeMs))
+	}
+}
+
+func (s *site) scan(w *world.World, timeMs int64) {
+	if _, frozen := s.FaultAt(truth.Frozen, timeMs); !frozen {
+		s.latest = snapshot{timeMs, s.believe(timeMs)}
+		s.labels.churn(s.latest.tracks, s.scanMs)
+	}
+	if s.link == nil || timeMs <= s.joinsMs {
+		return
+	}
+	stampMs := s.run.StartMs + timeMs + int64(s.fault(truth.ClockOffset, timeMs))
+	scan := api.Scan{Site: s.ID, TimeMs: stampMs, Tracks: make([]api.Report, len(s.latest.tracks))}
+	for i := range s.latest.tracks {
+		t := &s.latest.tracks[i]
+		scan.Tracks[i] = report(t, w.Chart, s.run.scenario.FullPrecision)
+		scan.Tracks[i].Label = s.labels.of(t.ID, timeMs)
+		scan.Tracks[i].Existence = cmp.Or(s.habit.Existence, scan.Tracks[i].Existence)
+	}
+	s.labels.retire(timeMs)
+	s.link.send(scan, s.run.StartMs+timeMs)
+	if !s.run.NoTruth {
+		s.scans = append(s.scans, s.origins(scan))
+	}
+}
+
+// believe returns what the site makes of its own sensor and its neighbour's tracks.
+func (s *site) believe(timeMs int64) []tracker.Track {
+	tracks := s.latest.tracks[:0]
+	if s.receiver != nil {
+		tracks = s.receiver.Tracks(tracks, timeMs)
+	} else {
+		tracks = s.tracker.Tracks(tracks, timeMs)
+	}
+	if s.relay != nil {
+		theirs := s.from.shared
+		tracks = s.relay.Merge(tracks, theirs.tracks, timeMs-theirs.timeMs, s.fault(truth.MultiplyingRelay, timeMs))
+	}
+	s.distort(tracks, timeMs)
+	return tracks
+}
+
+// share shows the site's newest tracks to its loop. No site may be stepping meanwhile.
+func (s *site) share() {
+	if s.relay != nil && s.latest.timeMs != s.shared.timeMs && s.latest.tracks != nil {
+		s.shared, s.latest = s.latest, snapshot{s.latest.timeMs, s.shared.tracks[:0]}
+	}
+}
+
+func (s *site) origins(scan api.Scan) truth.Scan {
+	origins := make([]truth.Origin, len(scan.Tracks))
+	for i := range origins {
+		origins[i] = s.latest.tracks[i].Origin
+		origins[i].Label = scan.Tracks[i].Label
+	}
+	return truth.Scan{Site: scan.Site, TimeMs: scan.TimeMs, Origins: origins}
+}

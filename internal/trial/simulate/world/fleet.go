@@ -1,0 +1,91 @@
+package world
+
+import (
+	"coastpic/internal/trial/scenario"
+	"coastpic/internal/trial/simulate/chance"
+	"coastpic/internal/trial/simulate/plane"
+)
+
+// launchFleet invents a sea, and the vessels of its strait, its open water and its harbours.
+func (w *World) launchFleet(s scenario.Scenario, seed uint64) {
+	berths := 0
+	if s.Sea.Harbours > 0 {
+		berths = int(s.Fleet.HarbourShare * float64(s.Fleet.Vessels))
+	}
+	w.Chart, w.Sea = plane.NewChart(s.Sea.Lat, s.Sea.Lon), newSea(s, berths)
+	southWest, northEast := w.Sea.extent()
+	corner := plane.Vector{X: s.Strait.LengthM / 2, Y: s.Strait.WidthM / 2}
+	w.Bounds, w.Strait = boundsOf(w.Chart, southWest, northEast), boundsOf(w.Chart, corner.Times(-1), corner)
+
+	y := shipyard{world: w, fleet: s.Fleet, seed: seed}
+	const turningRoomM = 200
+	for range s.Strait.Vessels {
+		y.launchAtSea(-corner.X+turningRoomM, corner.X-turningRoomM)
+	}
+	for i := range s.Fleet.Vessels - berths {
+		if i%2 == 0 {
+			y.launchAtSea(-s.Sea.LengthM/2, -corner.X-turningRoomM)
+		} else {
+			y.launchAtSea(corner.X+turningRoomM, s.Sea.LengthM/2)
+		}
+	}
+	for i, h := range w.Sea.harbours {
+		y.fill(h, (berths+i)/len(w.Sea.harbours))
+	}
+}
+
+// shipyard adds vessels to a world.
+type shipyard struct {
+	world *World
+	fleet scenario.Fleet
+	seed  uint64
+}
+
+func (y shipyard) nextStream() chance.Stream {
+	return chance.New(y.seed, "vessel", len(y.world.vessels))
+}
+
+func (y shipyard) launchAtSea(west, east float64) {
+	random := y.nextStream()
+	c, v := y.occupation(beat{y.world.Sea, west, east, random})
+	p := newPilot(c, v, random)
+	if random.Happens(y.fleet.WeavingShare) {
+		p.weaveS = random.Between(30, 80)
+	}
+	y.world.add(p, c, y.fleet.DarkShare, random)
+}
+
+func (y shipyard) occupation(b beat) (class, voyage) {
+	if b.random.Happens(y.fleet.FastShare) {
+		return fastCraft, b.roaming(span{900, longestLegM})
+	}
+	switch percent := b.random.IntN(100); {
+	case percent < 30:
+		return cargo, b.lane()
+	case percent < 42:
+		return tanker, b.lane()
+	case percent < 52:
+		return ferry, b.crossing()
+	case percent < 74:
+		return fishing, b.roaming(span{200, 900})
+	case percent < 92:
+		return yacht, b.roaming(span{300, 1200})
+	}
+	return cargo, anchored(b.sea.fairway(b.anywhere()))
+}
+
+// fill gives a harbour its vessels. Every sixth lies close beside the one before, and some are
+// always away, which leaves about a quarter of the moored ones with a neighbour within 50 m.
+func (y shipyard) fill(h harbour, vessels int) {
+	var berth plane.Vector
+	for i := range vessels {
+		random := y.nextStream()
+		if i%6 == 1 {
+			berth = berth.Plus(random.Direction().Times(random.Between(15, 45)))
+		} else {
+			berth = h.centre.Plus(berthAt(i))
+		}
+		c := []class{yacht, yacht, fishing, fishing, tug}[random.IntN(5)]
+		y.world.add(newPilot(c, y.world.Sea.outings(h, berth, random), random), c, y.fleet.DarkShare, random)
+	}
+}

@@ -1,0 +1,158 @@
+// Package world moves the vessels, a second at a time, and has them broadcast.
+// Its times are milliseconds from the start of the run.
+package world
+
+import (
+	"iter"
+	"math"
+
+	"coastpic/api"
+	"coastpic/internal/coast"
+	"coastpic/internal/trial/scenario"
+	"coastpic/internal/trial/simulate/chance"
+	"coastpic/internal/trial/simulate/plane"
+	"coastpic/internal/trial/truth"
+)
+
+// World is the water and everything on it.
+type World struct {
+	Chart          plane.Chart
+	Bounds, Strait coast.Bounds
+	Sea            *Sea // nil where the vessels come from a recording
+	NowMs          int64
+
+	vessels []Vessel
+	strips  map[int][]*Vessel // those that exist, by their distance east
+}
+
+const stripM = 2000
+
+// Vessel is one vessel, over the second up to World.NowMs.
+type Vessel struct {
+	ID          int32
+	Size        float64 // the logarithm of its length
+	Particulars *api.Particulars
+	Message     Message // its latest broadcast, if it has a transponder
+
+	before, now plane.Motion
+	exists      bool
+	moored      bool
+	helm        helm
+	transponder *transponder // nil if it is dark
+}
+
+// helm decides where a vessel goes.
+type helm interface {
+	// steer returns the motion at a whole second. It is called for each in turn.
+	steer(nowMs int64) (motion plane.Motion, moored, exists bool)
+}
+
+// New returns a scenario's world as it is at a whole second.
+func New(s scenario.Scenario, seed uint64, nowMs int64) (*World, error) {
+	w := &World{NowMs: nowMs - 1000, strips: map[int][]*Vessel{}}
+	if s.Recorded.Bounds == nil {
+		w.launchFleet(s, seed)
+	} else if err := w.replay(s, seed); err != nil {
+		return nil, err
+	}
+	w.deceive(s.Deceits, seed)
+	w.Step()
+	return w, nil
+}
+
+func (w *World) add(h helm, c class, darkShare float64, random chance.Stream) {
+	v := Vessel{ID: int32(len(w.vessels)), helm: h}
+	v.Particulars = c.particulars(random)
+	v.Size = math.Log(float64(v.Particulars.LengthM))
+	if !random.Happens(darkShare) {
+		v.transponder = newTransponder(v.ID, c.smallCraft, random)
+	}
+	w.vessels = append(w.vessels, v)
+}
+
+// Step moves everything on by a second.
+func (w *World) Step() {
+	w.NowMs += 1000
+	for strip, vessels := range w.strips {
+		w.strips[strip] = vessels[:0]
+	}
+	for i := range w.vessels {
+		v := &w.vessels[i]
+		existed := v.exists
+		v.before = v.now
+		if v.now, v.moored, v.exists = v.helm.steer(w.NowMs); !v.exists {
+			continue
+		}
+		if !existed {
+			v.before = plane.Motion{Position: v.now.Position.Minus(v.now.Velocity), Velocity: v.now.Velocity}
+		}
+		if v.transponder != nil {
+			v.transponder.run(v, w.NowMs)
+		}
+		strip := stripOf(v.now.Position.X)
+		w.strips[strip] = append(w.strips[strip], v)
+	}
+}
+
+func stripOf(x float64) int { return int(math.Floor(x / stripM)) }
+
+// Near yields the vessels within range of a point, in an order that depends on the world alone.
+func (w *World) Near(centre plane.Vector, rangeM float64) iter.Seq[*Vessel] {
+	return func(yield func(*Vessel) bool) {
+		for strip := stripOf(centre.X - rangeM); strip <= stripOf(centre.X+rangeM); strip++ {
+			for _, v := range w.strips[strip] {
+				if d := v.now.Position.Minus(centre); d.Dot(d) <= rangeM*rangeM && !yield(v) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// Ago returns the vessel's motion up to a second before World.NowMs.
+func (v *Vessel) Ago(ms int64) plane.Motion {
+	back := float64(ms) / 1000
+	change := v.now.Velocity.Minus(v.before.Velocity)
+	chord := v.now.Position.Minus(v.before.Position)
+	return plane.Motion{
+		Position: v.now.Position.Minus(chord.Times(back)).Minus(change.Times(back * (1 - back) / 2)),
+		Velocity: v.now.Velocity.Minus(change.Times(back)),
+	}
+}
+
+func (v *Vessel) turning() bool {
+	const slowestMps = 0.5 // below it a course means little
+	a, b := v.before.Velocity, v.now.Velocity
+	return b.Length() > slowestMps && a.Dot(b) < math.Cos(plane.Radian)*a.Length()*b.Length()
+}
+
+// Truth returns the state of each vessel that exists.
+func (w *World) Truth() []truth.Vessel {
+	states := make([]truth.Vessel, 0, len(w.vessels))
+	for i := range w.vessels {
+		if w.vessels[i].exists {
+			states = append(states, w.truthOf(&w.vessels[i]))
+		}
+	}
+	return states
+}
+
+func (w *World) truthOf(v *Vessel) truth.Vessel {
+	lat, lon, scale := w.Chart.Place(v.now.Position)
+	state := truth.Vessel{ID: v.ID, Lat: lat, Lon: lon, Ve: scale * v.now.Velocity.X, Vn: scale * v.now.Velocity.Y}
+	mark := func(stratum truth.Strata, holds bool) {
+		if holds {
+			state.Strata |= stratum
+		}
+	}
+	mark(truth.InStrait, w.Strait.Contains(lat, lon))
+	mark(truth.Turning, v.turning())
+	mark(truth.Moored, v.moored)
+	mark(truth.Dark, v.transponder == nil)
+	if t := v.transponder; t != nil {
+		state.MMSI = t.mmsiAt(w.NowMs)
+		mark(truth.Spoofing, t.spoofsAt(w.NowMs))
+		mark(truth.SharedMMSI, t.sharesAt(w.NowMs))
+	}
+	return state
+}

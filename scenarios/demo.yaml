@@ -1,0 +1,17 @@
+about: A small coast for a laptop. Sites echo each other, and in time a radar slips, a site boasts and a vessel lies.
+duration_s: 600
+sites_per_region: 8
+sea: {lat: 56.4, lon: -14.2, length_m: 64000, width_m: 15000, harbours: 4}
+strait: {length_m: 14000, width_m: 5000, vessels: 110}
+fleet: {vessels: 290, dark_share: 0.2, harbour_share: 0.3}
+radars: {count: 9, patches: 2}
+cameras: {count: 4}
+receivers: {count: 3}
+feeds: {sensors: 2, copies: 1}
+relays: {loops: 2}
+faults:
+  - {kind: bearing_offset, count: 1, size: [0.8, 1.2], from_s: 60}
+  - {kind: understated, count: 1, size: [30, 60], from_s: 120, until_s: 420}
+deceits:
+  - {spoofers: 2, offset_m: [300, 700], from_s: 45}
+  - {shared_mmsis: 1, from_s: 90}

@@ -1,0 +1,2 @@
+about: No vessel broadcasts.
+fleet: {dark_share: 1}

@@ -1,0 +1,2 @@
+about: Numbers keep their full precision.
+full_precision: true

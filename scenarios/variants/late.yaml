@@ -1,0 +1,2 @@
+about: Every link is 6 to 8 s late.
+links: {all_late: true}
