@@ -35,6 +35,7 @@ type Vessel struct {
 	Message     Message // its latest broadcast, if it has a transponder
 
 	before, now plane.Motion
+	courseRate  float64 // radians a second
 	exists      bool
 	moored      bool
 	helm        helm
@@ -86,6 +87,7 @@ func (w *World) Step() {
 		if !existed {
 			v.before = plane.Motion{Position: v.now.Position.Minus(v.now.Velocity), Velocity: v.now.Velocity}
 		}
+		v.followCourse()
 		if v.transponder != nil {
 			v.transponder.run(v, w.NowMs)
 		}
@@ -120,11 +122,17 @@ func (v *Vessel) Ago(ms int64) plane.Motion {
 	}
 }
 
-func (v *Vessel) turning() bool {
-	const slowestMps = 0.5 // below it a course means little
+// followCourse smooths the change of course over a few seconds, so that a wave is not taken for a turn.
+func (v *Vessel) followCourse() {
+	const slowestMps, gain = 0.5, 0.25 // at less speed a course means little
 	a, b := v.before.Velocity, v.now.Velocity
-	return b.Length() > slowestMps && a.Dot(b) < math.Cos(plane.Radian)*a.Length()*b.Length()
+	v.courseRate *= 1 - gain
+	if square := b.Dot(b); square > slowestMps*slowestMps {
+		v.courseRate += gain * a.Right().Dot(b) / square
+	}
 }
+
+func (v *Vessel) turning() bool { return math.Abs(v.courseRate) >= plane.Radian }
 
 // Truth returns the state of each vessel that exists.
 func (w *World) Truth() []truth.Vessel {
