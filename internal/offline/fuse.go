@@ -13,7 +13,8 @@ import (
 
 // Output is where [Fuse] sends what it makes.
 type Output struct {
-	// Picture gets revision 0 and the final of each second from the first scan to the last, for each region with tracks.
+	// Picture gets revision 0 and the final of each second from the first scan to the last, for each
+	// region once it has had a track. The middle of a long silence, which has no tracks, is left out.
 	Picture func(*api.Picture) error
 	// Acknowledgement gets one for each entry, numbered from 1. Its Error is set if the entry is unusable.
 	Acknowledgement func(number int, ack *api.Acknowledgement) error
@@ -22,11 +23,9 @@ type Output struct {
 // Fuse runs a coast over a whole recording. If the recording cannot be read to its end, what was
 // read is still fused before the error is returned.
 func Fuse(ctx context.Context, layout *coast.Layout, arrivals iter.Seq2[*api.Arrival, error], workers int, out Output) error {
-	chosen := &selection{write: out.Picture, open: map[regionSecond]*choice{}}
-	var run *Run
-	run = New(layout, Options{Workers: workers, OnPicture: func(r Result) error {
-		return chosen.add(r.Picture, run.LastSecondMs())
-	}})
+	chosen := &selection{write: out.Picture, hasTracks: map[string]bool{}}
+	run := New(layout, Options{Workers: workers, OnPicture: func(r Result) error { return chosen.add(r.Picture) }})
+	chosen.run = run
 	var number int
 	var unreadable error
 	for arrival, err := range arrivals {
@@ -46,5 +45,5 @@ func Fuse(ctx context.Context, layout *coast.Layout, arrivals iter.Seq2[*api.Arr
 	if err := run.Finish(); err != nil {
 		return err
 	}
-	return errors.Join(unreadable, chosen.finish(run.LastSecondMs()))
+	return errors.Join(unreadable, chosen.finish())
 }

@@ -13,12 +13,12 @@ import (
 )
 
 const (
-	// openMs is a little longer than a second stays open to late reports.
-	openMs = 11_000
+	// openMs is a little longer than a second takes to become final.
+	openMs = region.LateAfterMs + 1000
 	// futureMs is how far ahead of the clock a scan's time may be.
 	futureMs = 2000
-	// latestMs is the start of the year 10000. A clock beyond it is in the wrong unit.
-	latestMs = 253_402_300_800_000
+	// latestMs is in the year 5138. A clock beyond it is in the wrong unit.
+	latestMs = 1e14
 )
 
 // Options says how to run.
@@ -45,18 +45,20 @@ type Run struct {
 	pipeline  *pipeline
 	onPicture func(Result) error
 
-	started    bool
-	clockMs    int64 // the running maximum of received_ms
-	lastScanMs int64
-	busyMs     int64 // the clock at the last arrival, or the last picture with tracks
+	started     bool
+	clockMs     int64 // the running maximum of received_ms
+	firstScanMs int64
+	lastScanMs  int64
+	busyMs      int64 // the clock at the last arrival, or the last picture with tracks
 }
 
 // New makes a run with empty regions.
 func New(layout *coast.Layout, options Options) *Run {
 	r := &Run{
-		layout:    layout,
-		pipeline:  newPipeline(len(layout.Regions), cmp.Or(options.Workers, runtime.GOMAXPROCS(0))),
-		onPicture: options.OnPicture,
+		layout:      layout,
+		pipeline:    newPipeline(len(layout.Regions), cmp.Or(options.Workers, runtime.GOMAXPROCS(0))),
+		onPicture:   options.OnPicture,
+		firstScanMs: latestMs,
 	}
 	for i := range layout.Regions {
 		r.regions = append(r.regions, region.New(layout, i))
@@ -76,7 +78,7 @@ func (r *Run) Feed(arrival *api.Arrival) (*api.Acknowledgement, error) {
 	if unusable != nil {
 		ack = refuse(scan, unusable)
 	} else if scan.TimeMs <= max(r.clockMs, arrival.ReceivedMs)+futureMs {
-		r.lastScanMs = max(r.lastScanMs, scan.TimeMs)
+		r.firstScanMs, r.lastScanMs = min(r.firstScanMs, scan.TimeMs), max(r.lastScanMs, scan.TimeMs)
 	}
 	if err := r.advance(arrival.ReceivedMs); err != nil {
 		return nil, err

@@ -6,70 +6,53 @@ import (
 	"coastpic/api"
 )
 
-// selection passes on, in the order of their cuts, the pictures that `coastpic fuse` writes: both
-// revision 0 and the final of each region and second, up to the last scan, if either has tracks.
+// selection passes on, in the order of their cuts, the pictures that `coastpic fuse` writes: those
+// of every second from the first scan to the last, for each region once it has had a track.
 //
-// A picture waits, with all behind it, while that is undecided: an empty revision 0 for its final,
-// which is 11 s at most, and a second beyond the last scan for a later scan, while its tracks coast.
+// A stream cannot always tell at once, and then a picture waits, with all behind it. An empty
+// revision 0 may wait for its final, since late reports can still give it tracks. A second beyond the
+// last scan waits for a later scan, which at worst takes until its tracks have died.
 type selection struct {
-	write   func(*api.Picture) error
-	waiting []*choice
-	open    map[regionSecond]*choice // each revision 0 whose final is yet to come
+	run       *Run
+	write     func(*api.Picture) error
+	hasTracks map[string]bool // by region: in any picture so far
+	waiting   []*api.Picture
 }
 
-type regionSecond struct {
-	region string
-	timeMs int64
-}
-
-type choice struct {
-	picture         *api.Picture
-	wanted, decided bool
-}
-
-func (s *selection) add(p *api.Picture, lastSecondMs int64) error {
-	key, c := regionSecond{p.Region, p.TimeMs}, &choice{picture: p, wanted: len(p.Tracks) > 0}
-	c.decided = c.wanted || p.Final
-	if !p.Final {
-		s.open[key] = c
-	} else if first := s.open[key]; first != nil {
-		c.wanted = c.wanted || first.wanted
-		first.wanted, first.decided = c.wanted, true
-		delete(s.open, key)
+func (s *selection) add(p *api.Picture) error {
+	if len(p.Tracks) > 0 {
+		s.hasTracks[p.Region] = true
 	}
-	s.waiting = append(s.waiting, c)
-	for len(s.waiting) > 0 {
-		first := s.waiting[0]
-		// A jump of the clock may leave a revision 0 without a final.
-		if abandoned := p.TimeMs-first.picture.TimeMs > 2*openMs; !first.decided && !abandoned ||
-			first.wanted && first.picture.TimeMs > lastSecondMs {
-			s.waiting = slices.DeleteFunc(s.waiting, func(c *choice) bool { return c.decided && !c.wanted })
-			break
+	s.waiting = append(s.waiting, p)
+	if p.Final {
+		// Judging these here, and not when their turn comes, keeps a final with its revision 0.
+		if !s.started(p) {
+			s.waiting = slices.DeleteFunc(s.waiting, func(q *api.Picture) bool { return q.Region == p.Region && q.TimeMs <= p.TimeMs })
 		}
-		if err := s.release(lastSecondMs); err != nil {
+	}
+	for len(s.waiting) > 0 && s.wanted(s.waiting[0]) {
+		if err := s.write(s.waiting[0]); err != nil {
 			return err
 		}
+		s.waiting[0], s.waiting = nil, s.waiting[1:]
 	}
 	return nil
 }
 
-// release writes or drops the first picture that waits.
-func (s *selection) release(lastSecondMs int64) error {
-	first := s.waiting[0]
-	p := first.picture
-	s.waiting[0], s.waiting, first.picture = nil, s.waiting[1:], nil
-	if !first.decided {
-		delete(s.open, regionSecond{p.Region, p.TimeMs})
-	}
-	if first.wanted && p.TimeMs <= lastSecondMs {
-		return s.write(p)
-	}
-	return nil
+func (s *selection) started(p *api.Picture) bool {
+	return s.hasTracks[p.Region] && p.TimeMs >= s.run.firstScanMs
 }
 
-func (s *selection) finish(lastSecondMs int64) error {
-	for len(s.waiting) > 0 {
-		if err := s.release(lastSecondMs); err != nil {
+func (s *selection) wanted(p *api.Picture) bool {
+	return s.started(p) && p.TimeMs <= s.run.LastSecondMs()
+}
+
+func (s *selection) finish() error {
+	for _, p := range s.waiting {
+		if !s.wanted(p) {
+			continue
+		}
+		if err := s.write(p); err != nil {
 			return err
 		}
 	}
