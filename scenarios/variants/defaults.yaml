@@ -4,7 +4,7 @@ sea: {lat: 50.2, lon: -12.5, length_m: 60000, width_m: 16000, harbours: 2}
 strait: {length_m: 16000, width_m: 6000}
 fleet: {harbour_share: 0.25, dark_share: 0.3, fast_share: 0.04, weaving_share: 0.02}
 radars:
-  range_m: [18000, 26000]
+  range_m: [19000, 26500]
   detection: [0.75, 0.96]
   range_sigma_m: [6, 15]
   bearing_sigma_deg: [0.08, 0.2]

@@ -27,7 +27,7 @@ type Track struct {
 // processNoise is the density of the acceleration that trackers allow for, in m²/s³. A vessel under
 // way can turn, which is harder across its course than any change of speed is along it.
 func processNoise(velocity plane.Vector) plane.Matrix {
-	const atRest, alongPerMps, acrossPerMps = 0.006, 0.007, 0.032
+	const atRest, alongPerMps, acrossPerMps = 0.006, 0.008, 0.045
 	course, speedMps := velocity.Polar()
 	return plane.Ellipse(course, atRest+alongPerMps*speedMps, atRest+acrossPerMps*speedMps)
 }
