@@ -76,15 +76,24 @@ func TestEachPlantedDefectMissesItsLimit(t *testing.T) {
 		misses  []string
 		example Defect
 	}{
-		{"the naive product's covariance", everyTrack(func(_ int, track *api.Track) { scaleCov(track, 0.25) }),
-			[]string{"ANEES, position", "ANEES, 4-D", "ANEES, worst stratum", "inside the 99% ellipse", "tracks below the floor"}, Overconfident},
+		{
+			"the naive product's covariance", everyTrack(func(_ int, track *api.Track) { scaleCov(track, 0.25) }),
+			[]string{"ANEES, position", "ANEES, 4-D", "ANEES, worst stratum", "inside the 99% ellipse", "tracks below the floor"},
+			Overconfident,
+		},
 		{"wrong speeds", everyTrack(func(_ int, track *api.Track) { track.Ve += 2 }), []string{"ANEES, 4-D", "ANEES, worst stratum"}, Overconfident},
 		{"huge ellipses", everyTrack(func(_ int, track *api.Track) { scaleCov(track, 1.3) }), []string{"median area / oracle's"}, Overconfident},
-		{"a small bias", everyTrack(func(_ int, track *api.Track) { track.State = moved(track.State, 0, 9) }),
-			[]string{"the same, dark in the strait"}, Inaccurate},
-		{"every track on its neighbour, which matching by distance would pass",
+		{
+			"a small bias", everyTrack(func(_ int, track *api.Track) { track.State = moved(track.State, 0, 9) }),
+			[]string{"the same, dark in the strait"},
+			Inaccurate,
+		},
+		{
+			"every track on its neighbour, which matching by distance would pass",
 			everyTrack(func(_ int, track *api.Track) { track.State = moved(track.State, 30, 0) }),
-			[]string{"ANEES, position", "ANEES, 4-D", "ANEES, worst stratum", "inside the 99% ellipse", "RMSE / oracle's", "the same, dark in the strait"}, Inaccurate},
+			[]string{"ANEES, position", "ANEES, 4-D", "ANEES, worst stratum", "inside the 99% ellipse", "RMSE / oracle's", "the same, dark in the strait"},
+			Inaccurate,
+		},
 		{"one vessel left out", toy{onPicture: func(_ int, p *api.Picture) { p.Tracks = p.Tracks[1:] }}, []string{"missed"}, Missed},
 		{"one vessel shown twice", toy{onPicture: func(_ int, p *api.Picture) {
 			p.Tracks = append(p.Tracks, p.Tracks[0])
@@ -94,8 +103,11 @@ func TestEachPlantedDefectMissesItsLimit(t *testing.T) {
 			origins[0].Vessel = truth.Clutter
 		}}, []string{"false"}, False},
 		{"a new id", once(func(track *api.Track) { track.ID = "new" }), []string{"id changes per vessel-hour"}, Renamed},
-		{"an id twice", everyTrack(func(_ int, track *api.Track) { track.ID = strings.Replace(track.ID, "T99", "T0", 1) }),
-			[]string{"ids twice in one second"}, RepeatedID},
+		{
+			"an id twice", everyTrack(func(_ int, track *api.Track) { track.ID = strings.Replace(track.ID, "T99", "T0", 1) }),
+			[]string{"ids twice in one second"},
+			RepeatedID,
+		},
 		{"one speed a little too sure", once(func(track *api.Track) { track.Cov[9] *= 0.999 }), []string{"tracks below the floor"}, BelowFloor},
 		{"too sure along a diagonal", once(func(track *api.Track) { track.Cov[1] = 5 }), []string{"tracks below the floor"}, BelowFloor},
 		{"an inflation listed but not applied", once(func(track *api.Track) { track.Sources[0].Inflation = 2 }), []string{"tracks below the floor"}, BelowFloor},

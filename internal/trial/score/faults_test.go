@@ -67,8 +67,10 @@ func TestSitesAreJudgedByTheRegionWithMostEvidence(t *testing.T) {
 	y := wrongSite(truth.Frozen, 0, func(*api.State) {})
 	y.audits = func(second int) []api.SiteAudit {
 		return []api.SiteAudit{
-			{Site: "a", Suspect: true, Evidence: 1}, {Site: "a", Evidence: 9},
-			{Site: "b", Suspect: second >= 23, Evidence: 9}, {Site: "b", Evidence: 1},
+			{Site: "a", Suspect: true, Evidence: 1},
+			{Site: "a", Evidence: 9},
+			{Site: "b", Suspect: second >= 23, Evidence: 9},
+			{Site: "b", Evidence: 1},
 			{Site: "c", Suspect: second == 2},
 		}
 	}

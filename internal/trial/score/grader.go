@@ -18,11 +18,15 @@ type revisionKind struct {
 }
 
 var (
-	firstRevision = revisionKind{name: "revision 0", index: 0, cutMs: 100, boundMs: -1,
-		takes: func(p *api.Picture) bool { return p.Revision == 0 }}
+	firstRevision = revisionKind{
+		name: "revision 0", index: 0, cutMs: 100, boundMs: -1,
+		takes: func(p *api.Picture) bool { return p.Revision == 0 },
+	}
 	// Whatever is saved at all counts in the final, however long its acknowledgement took.
-	finalRevision = revisionKind{name: "final", index: 1, cutMs: 3_600_000, boundMs: 3_600_000,
-		takes: func(p *api.Picture) bool { return p.Final }}
+	finalRevision = revisionKind{
+		name: "final", index: 1, cutMs: 3_600_000, boundMs: 3_600_000,
+		takes: func(p *api.Picture) bool { return p.Final },
+	}
 )
 
 const (

@@ -43,11 +43,11 @@ func (t *table) text() string {
 	}
 	var out strings.Builder
 	for _, row := range rows {
-		line := fmt.Sprintf("%-*s", widths[0], row[0])
-		for i, text := range row[1:] {
-			line += fmt.Sprintf("  %*s", widths[i+1], text)
+		row[0] = fmt.Sprintf("%-*s", widths[0], row[0])
+		for i := range row {
+			row[i] = fmt.Sprintf("%*s", widths[i], row[i])
 		}
-		out.WriteString(strings.TrimRight(line, " ") + "\n")
+		out.WriteString(strings.TrimRight(strings.Join(row, "  "), " ") + "\n")
 	}
 	return out.String()
 }
