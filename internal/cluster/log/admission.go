@@ -1,0 +1,103 @@
+package log
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"coastpic/internal/cluster/log/gate"
+)
+
+const (
+	gateInterval   = 50 * time.Millisecond
+	barrierTimeout = 2 * time.Second
+)
+
+// passGate returns true once the node may start JetStream, and false if the context ends first.
+func (l *Log) passGate(ctx context.Context) bool {
+	l.disk.inspect()
+	for sleep(ctx, gateInterval) {
+		err := l.tryGate(ctx)
+		if err == nil {
+			return true
+		}
+		l.wait(fmt.Errorf("it is held at the gate: %w", err))
+	}
+	return false
+}
+
+func (l *Log) tryGate(ctx context.Context) error {
+	if err := l.disk.checkRoom(); err != nil {
+		return err
+	}
+	if gate.TakeOverride(l.config.Dir) {
+		l.config.Logger.Warn("an administrator has overridden the gate", "held", l.evidence().Hold())
+		return l.admit()
+	}
+	if e := l.evidence(); e.New() && e.Hold() == nil {
+		return l.admit()
+	}
+	// A barrier is safe whatever the disk holds, so it goes before any judgement of the disk.
+	passed := l.roster.anyStoring() && l.barrier(ctx) == nil
+	e := l.evidence()
+	if !passed {
+		if err := errors.Join(e.Hold(), ctx.Err()); err != nil {
+			return err
+		}
+	} else if fault := e.Fault(); fault != nil {
+		l.config.Logger.Warn("the node sets its logs aside and copies the other replicas'", "why", fault, "to", l.config.asideDir())
+		if err := l.disk.setAside(); err != nil {
+			return err
+		}
+	}
+	return l.admit()
+}
+
+func (l *Log) evidence() gate.Evidence {
+	// Attendance comes first: a voter counts as present only once what it remembers is known.
+	voters, absent := l.roster.attendance()
+	return gate.Evidence{Seal: l.disk.current(), Remembered: l.roster.counters()[l.config.Name], Voters: len(voters), Absent: absent}
+}
+
+// admit makes the disk as it now is the one that counts, newer than any that a peer may remember.
+func (l *Log) admit() error {
+	const leap = 1 << 32
+	return l.disk.amend(func(seal *gate.Seal) {
+		seal.Remembers = l.roster.counters()
+		if seal.Fault != "" || seal.Counter < seal.Remembers[l.config.Name] {
+			seal.Groups = nil
+		}
+		seal.Counter = max(seal.Counter, seal.Remembers[l.config.Name]) + leap
+		seal.Fault, seal.Doubt = "", ""
+	})
+}
+
+// barrier has the other nodes commit a fresh write in every group that this one may belong to.
+// JetStream is not running here, so this node cannot be a part of the majority.
+func (l *Log) barrier(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, barrierTimeout)
+	defer cancel()
+	if err := l.askMetadataLeader(ctx, confirmSubject, l.config.Name); err != nil {
+		return err
+	}
+	regions := l.Regions()
+	failures := make([]error, len(regions))
+	var appends sync.WaitGroup
+	for i, region := range regions {
+		if region.Leader == "" || slices.Contains(region.Replicas, l.config.Name) {
+			appends.Go(func() { _, failures[i] = l.Append(ctx, region.ID, l.config.Tick) })
+		}
+	}
+	appends.Wait()
+	return errors.Join(failures...)
+}
+
+// wait records why the node has no store, and logs it if that is news.
+func (l *Log) wait(reason error) {
+	if before := l.waiting.Swap(&reason); before != nil && (*before).Error() != reason.Error() {
+		l.config.Logger.Warn("the node is not voting", "why", reason)
+	}
+}

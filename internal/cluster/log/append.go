@@ -1,0 +1,130 @@
+package log
+
+import (
+	"context"
+	"encoding/binary"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"strconv"
+	"time"
+
+	"github.com/nats-io/nats.go"
+	"github.com/nats-io/nats.go/jetstream"
+)
+
+const (
+	maxInFlight    = 1024
+	maxRecordBytes = 7 << 20
+	stampBytes     = 8
+
+	// A dead leader answers nothing, so an attempt is short. It grows in case the leader is only slow.
+	firstAttempt   = 150 * time.Millisecond
+	longestAttempt = 300 * time.Millisecond
+	retryPause     = 20 * time.Millisecond
+)
+
+func recordSubject(region string) string { return "record." + region }
+func relaySubject(region string) string  { return "log.append." + region }
+
+// Append returns a record's sequence once a majority of the region's replicas have synced it. It
+// tries until the context ends. After an error, the record may or may not be in the log.
+func (l *Log) Append(ctx context.Context, region string, data []byte) (uint64, error) {
+	tokens, known := l.inFlight[region]
+	switch {
+	case !known:
+		return 0, fmt.Errorf("there is no region %q", region)
+	case len(data) > maxRecordBytes:
+		return 0, fmt.Errorf("a record of %d bytes is too large: send at most %d at a time", len(data), maxRecordBytes)
+	}
+	select {
+	case tokens <- struct{}{}:
+		defer func() { <-tokens }()
+	default:
+		return 0, ErrBusy
+	}
+	id := l.idPrefix + strconv.FormatUint(l.ids.Add(1), 36)
+	for patience := firstAttempt; ; {
+		began := time.Now()
+		sequence, err := l.attempt(ctx, patience, region, id, data)
+		if err == nil {
+			return sequence, nil
+		}
+		if errors.Is(err, context.DeadlineExceeded) {
+			patience = patienceAfter(patience)
+		}
+		if !sleep(ctx, retryPause-time.Since(began)) || ctx.Err() != nil {
+			return 0, fmt.Errorf("no majority of %s's replicas confirmed the record (%v): %w", region, err, ctx.Err())
+		}
+	}
+}
+
+func patienceAfter(patience time.Duration) time.Duration { return min(patience*5/4, longestAttempt) }
+
+// attempt sends a record once. The id makes JetStream answer a repeat with the first one's sequence.
+func (l *Log) attempt(ctx context.Context, patience time.Duration, region, id string, data []byte) (uint64, error) {
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	var reply *nats.Msg
+	var err error
+	if s := l.store.Load(); s != nil {
+		reply, err = l.publish(ctx, s, region, id, data)
+	} else {
+		reply, err = l.bus.Conn.RequestMsgWithContext(ctx, identified(relaySubject(region), id, data))
+	}
+	if err != nil {
+		return 0, err
+	}
+	var answer struct {
+		Sequence uint64              `json:"seq"`
+		Error    *jetstream.APIError `json:"error"`
+	}
+	if err := json.Unmarshal(reply.Data, &answer); err != nil {
+		return 0, err
+	}
+	if answer.Error != nil || answer.Sequence == 0 {
+		return 0, fmt.Errorf("refused: %s", reply.Data)
+	}
+	return answer.Sequence, nil
+}
+
+// publish stamps a record and hands it to the region's leader. JetStream's own stamps go unused:
+// they come from the leader's wall clock, which nobody checks.
+func (l *Log) publish(ctx context.Context, s *store, region, id string, data []byte) (*nats.Msg, error) {
+	nowMs, err := l.clock.NowMs()
+	if err != nil {
+		return nil, err
+	}
+	body := binary.BigEndian.AppendUint64(make([]byte, 0, stampBytes+len(data)), uint64(nowMs))
+	return s.broker.Conn.RequestMsgWithContext(ctx, identified(recordSubject(region), id, append(body, data...)))
+}
+
+// relay makes one attempt for a node that has no store running. On failure it is silent, and that node tries again.
+func (l *Log) relay(ctx context.Context, s *store, region string, request *nats.Msg) {
+	ctx, cancel := context.WithTimeout(ctx, longestAttempt)
+	defer cancel()
+	if reply, err := l.publish(ctx, s, region, request.Header.Get(jetstream.MsgIDHeader), request.Data); err == nil {
+		_ = request.Respond(reply.Data)
+	}
+}
+
+func identified(subject, id string, data []byte) *nats.Msg {
+	return &nats.Msg{Subject: subject, Header: nats.Header{jetstream.MsgIDHeader: {id}}, Data: data}
+}
+
+// Trim drops the records before a sequence from every replica of a region. Only a node that holds
+// the region may ask.
+func (l *Log) Trim(ctx context.Context, region string, before uint64) error {
+	r, err := l.replica(region)
+	if err != nil {
+		return err
+	}
+	first, last, _ := r.stream.Span()
+	if before > last+1 {
+		return fmt.Errorf("cannot trim %s before record %d: its log ends at %d", region, before, last)
+	}
+	if before <= first { // to JetStream, zero would mean everything
+		return nil
+	}
+	return r.store.ask(ctx, "STREAM.PURGE."+region, jetstream.StreamPurgeRequest{Sequence: before}, nil)
+}

@@ -1,0 +1,112 @@
+package log
+
+import (
+	"context"
+	"encoding/json"
+	"slices"
+	"time"
+
+	"github.com/nats-io/nats.go"
+
+	"coastpic/internal/cluster/log/broker"
+)
+
+const (
+	beatSubject  = "log.beat"
+	beatInterval = 100 * time.Millisecond
+)
+
+// beat is what each node tells all the others. It is how they know where logs live, who leads them,
+// and how old each other's disks may be.
+type beat struct {
+	Name          string
+	HoldsLogs     bool
+	Storing       bool              `json:",omitempty"`
+	NotReady      string            `json:",omitempty"`
+	ClockOffsetMs int64             `json:",omitempty"`
+	Counters      map[string]uint64 `json:",omitempty"` // the highest known of every node's seal
+	Metadata      *groupBeat        `json:",omitempty"`
+	Replicas      []replicaBeat     `json:",omitempty"`
+}
+
+// groupBeat is one member's view of a Raft group.
+type groupBeat struct {
+	Leads   bool `json:",omitempty"`
+	Term    uint64
+	Members []string
+}
+
+type replicaBeat struct {
+	Region string
+	groupBeat
+	Current   bool
+	Last      uint64
+	BytesPerS int64
+}
+
+func (l *Log) exchangeBeats(ctx context.Context) error {
+	_, err := l.bus.Conn.Subscribe(beatSubject, func(m *nats.Msg) {
+		var b beat
+		if json.Unmarshal(m.Data, &b) == nil && b.Name != l.config.Name {
+			l.roster.hear(b)
+		}
+	})
+	l.running.Go(func() {
+		every(ctx, beatInterval, func() {
+			b := l.ownBeat()
+			l.roster.hear(b)
+			if data, err := json.Marshal(b); err == nil {
+				_ = l.bus.Conn.Publish(beatSubject, data) // another follows
+			}
+		})
+	})
+	return err
+}
+
+func (l *Log) ownBeat() beat {
+	b := beat{Name: l.config.Name, HoldsLogs: l.disk != nil}
+	if err := l.Ready(); err != nil {
+		b.NotReady = err.Error()
+	}
+	ahead, _ := l.clock.Error()
+	b.ClockOffsetMs = ahead.Milliseconds()
+	if l.disk == nil {
+		return b
+	}
+	b.Counters = l.roster.counters()
+	b.Counters[b.Name] = max(b.Counters[b.Name], l.disk.announced.Load())
+	s := l.store.Load()
+	if s == nil {
+		return b
+	}
+	b.Storing, b.Metadata = true, new(l.viewOf(s.broker.Metadata()))
+	for region, r := range s.replicas() {
+		_, last, _ := r.stream.Span()
+		bytesPerS := int64(r.load.update(r.received.Load()))
+		b.Replicas = append(b.Replicas, replicaBeat{region, l.viewOf(r.stream.Group()), r.current(), last, bytesPerS})
+	}
+	return b
+}
+
+// viewOf takes nil for a group of this node alone.
+func (l *Log) viewOf(group broker.Group) groupBeat {
+	if group == nil {
+		return groupBeat{Leads: true, Members: []string{l.config.Name}}
+	}
+	view := groupBeat{Leads: group.Leader(), Term: group.Term()}
+	for _, id := range group.PeerNames() {
+		view.Members = append(view.Members, l.roster.nameOf(id))
+	}
+	slices.Sort(view.Members)
+	return view
+}
+
+// serve answers a subject on the bus until the context ends. Of the nodes in one queue, one answers.
+func (l *Log) serve(ctx context.Context, subject, queue string, answer nats.MsgHandler) {
+	subscription, err := l.bus.Conn.QueueSubscribe(subject, queue, answer)
+	if err != nil {
+		l.config.Logger.Error("the node cannot answer its peers", "subject", subject, "error", err)
+		return
+	}
+	context.AfterFunc(ctx, func() { _ = subscription.Unsubscribe() }) // it fails only once the bus is closed
+}

@@ -1,0 +1,68 @@
+package log
+
+import (
+	"context"
+	"encoding/json"
+	"slices"
+	"time"
+
+	"github.com/nats-io/nats.go"
+)
+
+const (
+	clockSubject = "log.clock"
+	// clockRound is how long answers are awaited. Half of it bounds the error of a reading.
+	clockRound = 400 * time.Millisecond
+)
+
+type clockReading struct {
+	Node        string
+	Asked, Wall time.Duration // on the asker's monotonic clock; on the answerer's wall clock
+}
+
+// compareClocks keeps asking the voters for the time, and answers them if this node is one.
+func (l *Log) compareClocks(ctx context.Context) error {
+	if l.disk != nil {
+		l.serve(ctx, clockSubject, "", func(m *nats.Msg) {
+			var reading clockReading
+			if json.Unmarshal(m.Data, &reading) == nil {
+				reading.Node, reading.Wall = l.config.Name, l.clock.Wall()
+				data, _ := json.Marshal(reading)
+				_ = m.Respond(data) // the next round asks again
+			}
+		})
+	}
+	answers, err := l.bus.Conn.SubscribeSync(nats.NewInbox())
+	if err != nil {
+		return err
+	}
+	l.running.Go(func() {
+		every(ctx, 200*time.Millisecond, func() {
+			voters, _ := l.roster.attendance()
+			l.clock.Adjust(l.readClocks(answers, voters), len(voters))
+		})
+	})
+	return nil
+}
+
+// readClocks returns the offset of each voter that answers promptly. A late answer, such as one that
+// waited while this process was frozen, says little about the time.
+func (l *Log) readClocks(answers *nats.Subscription, voters []string) (offsets []time.Duration) {
+	asked := l.clock.Elapsed()
+	question, _ := json.Marshal(clockReading{Asked: asked})
+	if l.bus.Conn.PublishRequest(clockSubject, answers.Subject, question) != nil {
+		return nil
+	}
+	for len(offsets) < len(voters) {
+		m, err := answers.NextMsg(clockRound - (l.clock.Elapsed() - asked))
+		roundTrip := l.clock.Elapsed() - asked
+		if err != nil || roundTrip > clockRound {
+			break
+		}
+		var reading clockReading
+		if json.Unmarshal(m.Data, &reading) == nil && reading.Asked == asked && slices.Contains(voters, reading.Node) {
+			offsets = append(offsets, reading.Wall-asked-roundTrip/2)
+		}
+	}
+	return offsets
+}

@@ -1,0 +1,129 @@
+package log
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"coastpic/internal/cluster/log/gate"
+	"coastpic/internal/cluster/log/scrub"
+)
+
+const (
+	sealInterval = 200 * time.Millisecond
+	// roomBytes must be free before JetStream starts, or it would only stop again.
+	roomBytes = 32 << 20
+)
+
+// disk is the node's directory of logs and the seal on it.
+type disk struct {
+	config *Config
+	sealer *gate.Sealer
+
+	mu        sync.Mutex // held while writing
+	seal      atomic.Pointer[gate.Seal]
+	announced atomic.Uint64 // the highest counter known to be durable
+}
+
+func openDisk(config *Config) (*disk, error) {
+	sealer, seal, err := gate.OpenSealer(config.Dir)
+	if err != nil {
+		return nil, err
+	}
+	if _, err := os.Stat(config.storeDir()); err == nil && seal.Counter == 0 {
+		seal.Fault = "its logs have lost their seal"
+	}
+	d := &disk{config: config, sealer: sealer}
+	d.seal.Store(&seal)
+	return d, nil
+}
+
+func (d *disk) current() gate.Seal { return *d.seal.Load() }
+
+// amend changes the seal and writes it. The change must replace maps and slices, not alter them.
+func (d *disk) amend(change func(*gate.Seal)) error {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	seal := d.current()
+	change(&seal)
+	d.seal.Store(&seal)
+	if err := d.sealer.Write(seal); err != nil {
+		return fmt.Errorf("its disk refused a write: %w", err)
+	}
+	d.announced.Store(seal.Counter)
+	return nil
+}
+
+// condemn records a fault, so that a restart does not forget it.
+func (d *disk) condemn(fault error) {
+	if err := d.amend(func(seal *gate.Seal) { seal.Fault = fault.Error() }); err != nil {
+		d.config.Logger.Error("a fault in the logs could not be recorded", "fault", fault, "error", err)
+	}
+}
+
+func (d *disk) inspect() {
+	if seal := d.current(); seal.Fault == "" {
+		if err := scrub.Inspect(d.config.storeDir(), seal.Groups); err != nil {
+			d.condemn(fmt.Errorf("its logs are damaged: %w", err))
+		}
+	}
+}
+
+// setAside empties the store, and keeps its files for a post-mortem until the next time.
+func (d *disk) setAside() error {
+	if _, err := os.Stat(d.config.storeDir()); errors.Is(err, os.ErrNotExist) {
+		return nil
+	}
+	if err := os.RemoveAll(d.config.asideDir()); err != nil {
+		return err
+	}
+	return os.Rename(d.config.storeDir(), d.config.asideDir())
+}
+
+func (d *disk) checkRoom() error {
+	var stat unix.Statfs_t
+	if err := unix.Statfs(d.config.Dir, &stat); err != nil {
+		return fmt.Errorf("its disk cannot be read: %w", err)
+	}
+	if stat.Bavail*uint64(stat.Bsize) >= roomBytes {
+		return nil
+	}
+	full := fmt.Errorf("its disk is full: free %d MiB or more under %s, and it resumes by itself", roomBytes>>20, d.config.Dir)
+	return errors.Join(full, os.RemoveAll(d.config.asideDir()))
+}
+
+// renewSeal raises the counter of a node that votes, and notes how far it and its peers have got.
+func (l *Log) renewSeal() {
+	s := l.store.Load()
+	if s == nil {
+		return
+	}
+	groups := map[string]scrub.Progress{}
+	for region, group := range s.groups() {
+		if index, commit, _ := group.Progress(); !group.IsDeleted() {
+			groups[group.Group()] = scrub.Progress{Committed: min(index, commit), Stream: region}
+		}
+	}
+	if !s.caughtUp.Load() { // JetStream may not have started every group yet
+		for name, progress := range l.disk.current().Groups {
+			if _, started := groups[name]; !started {
+				groups[name] = scrub.Progress{Stream: progress.Stream}
+			}
+		}
+	}
+	voters, _ := l.roster.attendance()
+	err := l.disk.amend(func(seal *gate.Seal) {
+		if l.store.Load() == s {
+			seal.Counter++
+			seal.Remembers, seal.Voters, seal.Groups = l.roster.counters(), voters, groups
+		}
+	})
+	if err != nil {
+		s.end(err)
+	}
+}

@@ -1,0 +1,58 @@
+// Package gate decides when a node that is starting may vote again.
+//
+// Raft assumes that a voter never forgets. One whose disk is empty, old or damaged has forgotten,
+// and with a lagging peer it can elect a leader that lacks acknowledged records. There is one safe
+// way back whatever the disk holds: a barrier, which is a fresh write that the others commit without
+// this node. The holders of that write outvote any log that lacks an earlier one. The rest of this
+// package is for when there can be no barrier, because too few of the others run.
+package gate
+
+import (
+	"errors"
+	"fmt"
+	"strings"
+)
+
+// Evidence is what a node knows at the gate.
+type Evidence struct {
+	Seal       Seal     // from its own disk
+	Remembered uint64   // the highest counter that any peer has heard from it
+	Voters     int      // how many nodes vote, itself included
+	Absent     []string // the voters that it cannot hear
+}
+
+// New reports whether the node has never voted, so far as anybody knows.
+func (e Evidence) New() bool { return e.Seal.Counter == 0 && e.Remembered == 0 && e.Seal.Fault == "" }
+
+// Fault says why the disk must not be used, if that is known.
+func (e Evidence) Fault() error {
+	switch {
+	case e.Seal.Fault != "":
+		return errors.New(e.Seal.Fault)
+	case e.Seal.Counter == 0 && e.Remembered > 0:
+		return errors.New("its disk is empty, yet it has voted before")
+	case e.Seal.Counter < e.Remembered:
+		return errors.New("its disk is older than the other nodes remember")
+	}
+	return nil
+}
+
+// Hold says why the node may not start without a barrier, or returns nil if it may.
+func (e Evidence) Hold() error {
+	if fault := e.Fault(); fault != nil {
+		return fmt.Errorf("%w; it waits until the other replicas run without it, and then copies their logs", fault)
+	}
+	absent := strings.Join(e.Absent, ", ")
+	switch {
+	case len(e.Absent) == 0:
+		// Whoever shared a majority with this node is here, and remembers nothing newer.
+		return nil
+	case e.New():
+		return fmt.Errorf("its disk is empty, and only %s can say whether it has voted before: start them", absent)
+	case e.Voters-len(e.Absent) <= e.Voters/2:
+		return fmt.Errorf("it cannot hear a majority: start %s", absent)
+	case e.Seal.Doubt != "":
+		return fmt.Errorf("%s, and only %s can say whether it is up to date: start them, or if they are lost for good see `coastpic admit --help`", e.Seal.Doubt, absent)
+	}
+	return nil
+}

@@ -1,0 +1,141 @@
+package gate
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"os"
+	"path/filepath"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"coastpic/internal/cluster/log/scrub"
+)
+
+// Seal is what a node writes beside its logs, several times a second, to judge them by when it next starts.
+type Seal struct {
+	// Counter rises for as long as the node votes. Peers hear a value only once it is on the disk.
+	Counter uint64
+	// Remembers holds the highest counter heard of each node.
+	Remembers map[string]uint64
+	// Voters are the nodes that vote, as last known.
+	Voters []string
+	// Groups says how far each Raft group's files must reach.
+	Groups map[string]scrub.Progress
+	// Fault says why the logs are unusable, and Doubt why they might be old. Both stay until the gate is passed.
+	Fault, Doubt string
+}
+
+// sealFile is a seal and the circumstances of its writing, which a copy of the file cannot share.
+type sealFile struct {
+	Seal
+	Generation uint64
+	Place      place
+	Written    time.Time
+}
+
+// place identifies a file for as long as its disk cannot have been swapped underneath it.
+type place struct {
+	Boot          string
+	Device, Inode uint64
+}
+
+// Sealer writes seals to two files in turn. It writes in place, which works on a full disk; a torn
+// write leaves the other file.
+type Sealer struct {
+	files      [2]*os.File
+	generation uint64
+}
+
+const (
+	sealBlockBytes = 16 << 10
+	writeSlack     = 500 * time.Millisecond
+)
+
+// OpenSealer returns the newest seal in a directory, which is zero if there is none. It locks the
+// directory against other processes until Close.
+func OpenSealer(dir string) (*Sealer, Seal, error) {
+	s := &Sealer{}
+	var newest sealFile
+	original := false
+	for i := range s.files {
+		file, err := os.OpenFile(filepath.Join(dir, fmt.Sprintf("seal.%d", i)), os.O_RDWR|os.O_CREATE, 0o600)
+		if err != nil {
+			return nil, Seal{}, errors.Join(err, s.Close())
+		}
+		s.files[i] = file
+		if found, ok := readSeal(file); ok {
+			original = original || found.isOriginal(file)
+			if found.Generation > newest.Generation {
+				newest = found
+			}
+		}
+	}
+	if err := unix.Flock(int(s.files[0].Fd()), unix.LOCK_EX|unix.LOCK_NB); err != nil {
+		return nil, Seal{}, errors.Join(fmt.Errorf("%s is in use: stop the node that runs there, or choose another directory", dir), s.Close())
+	}
+	if newest.Counter > 0 && !original {
+		newest.Doubt = "its machine has restarted or its files were copied"
+	}
+	s.generation = newest.Generation
+	return s, newest.Seal, errors.Join(syncDir(dir), syncDir(filepath.Dir(dir)))
+}
+
+// Write returns once the seal is durable.
+func (s *Sealer) Write(seal Seal) error {
+	file := s.files[(s.generation+1)%2]
+	where, _ := placeOf(file)
+	body, err := json.Marshal(sealFile{seal, s.generation + 1, where, time.Now()})
+	if err != nil {
+		return err
+	}
+	text := fmt.Appendf(nil, "%08x %s\n", crc32.ChecksumIEEE(body), body)
+	text = append(text, bytes.Repeat([]byte{' '}, sealBlockBytes-len(text)%sealBlockBytes)...)
+	if _, err := file.WriteAt(text, 0); err != nil {
+		return err
+	}
+	if err := file.Sync(); err != nil {
+		return err
+	}
+	s.generation++
+	return nil
+}
+
+// Close releases the directory.
+func (s *Sealer) Close() error { return errors.Join(s.files[0].Close(), s.files[1].Close()) }
+
+func readSeal(file *os.File) (found sealFile, ok bool) {
+	text, _ := os.ReadFile(file.Name()) // an unreadable seal is no seal
+	line, _, _ := bytes.Cut(text, []byte("\n"))
+	sum, body, _ := bytes.Cut(line, []byte(" "))
+	ok = string(sum) == fmt.Sprintf("%08x", crc32.ChecksumIEEE(body)) && json.Unmarshal(body, &found) == nil
+	return found, ok
+}
+
+// isOriginal reports whether the file is the very one that was written. A restored copy has another
+// inode or a later change time, which no program can set; a restored disk image needs a new boot.
+func (s sealFile) isOriginal(file *os.File) bool {
+	where, changed := placeOf(file)
+	return where.Boot != "" && where == s.Place && changed.Sub(s.Written).Abs() < writeSlack
+}
+
+func placeOf(file *os.File) (place, time.Time) {
+	var stat unix.Stat_t
+	boot, err := os.ReadFile("/proc/sys/kernel/random/boot_id")
+	if err != nil || unix.Fstat(int(file.Fd()), &stat) != nil {
+		return place{}, time.Time{}
+	}
+	device := uint64(stat.Dev) //nolint:unconvert // it is narrower on some systems
+	return place{string(bytes.TrimSpace(boot)), device, stat.Ino}, time.Unix(stat.Ctim.Unix())
+}
+
+func syncDir(dir string) error {
+	file, err := os.Open(dir)
+	if err != nil {
+		return err
+	}
+	return errors.Join(file.Sync(), file.Close())
+}

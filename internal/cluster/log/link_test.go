@@ -1,0 +1,72 @@
+package log
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"net"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+)
+
+// link is a TCP proxy. When cut it goes silent, as a broken network does, and closes nothing.
+type link struct {
+	listener  net.Listener
+	cut       atomic.Bool
+	bytesPerS atomic.Int64 // zero for no limit
+}
+
+func newLink(t testing.TB, target string) *link {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	must(t, err)
+	l := &link{listener: listener}
+	t.Cleanup(func() { l.cut.Store(false); _ = listener.Close() })
+	go func() {
+		for near, err := listener.Accept(); err == nil; near, err = listener.Accept() {
+			far, err := net.Dial("tcp", target)
+			if err != nil {
+				_ = near.Close()
+				continue
+			}
+			go l.carry(near, far)
+			go l.carry(far, near)
+		}
+	}()
+	return l
+}
+
+func (l *link) address() string { return l.listener.Addr().String() }
+
+func (l *link) carry(from, to net.Conn) {
+	defer func() { _ = to.Close() }()
+	buffer := make([]byte, 64<<10)
+	for {
+		n, readErr := from.Read(buffer)
+		for l.cut.Load() {
+			time.Sleep(5 * time.Millisecond)
+		}
+		if limit := l.bytesPerS.Load(); limit > 0 {
+			time.Sleep(time.Duration(n) * time.Second / time.Duration(limit))
+		}
+		if _, err := to.Write(buffer[:n]); err != nil || readErr != nil {
+			return
+		}
+	}
+}
+
+var portsGiven sync.Map
+
+// freeAddress picks below the ephemeral range, so that no connection takes the port while its node is down.
+func freeAddress(t testing.TB) string {
+	for {
+		address := fmt.Sprintf("127.0.0.1:%d", 10000+rand.IntN(10000))
+		if _, given := portsGiven.LoadOrStore(address, true); given {
+			continue
+		}
+		if listener, err := net.Listen("tcp", address); err == nil {
+			must(t, listener.Close())
+			return address
+		}
+	}
+}

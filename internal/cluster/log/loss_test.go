@@ -1,0 +1,154 @@
+package log
+
+import (
+	"bytes"
+	"errors"
+	"io/fs"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"syscall"
+	"testing"
+	"time"
+)
+
+// Each of these loses acknowledged records on JetStream alone: `go test -run Loss -args -stock`.
+// They begin alike: records are acknowledged by a and b while c is away.
+
+func lagging(t *testing.T) (cl *cluster, a, b, c *process) {
+	t.Parallel()
+	cl = startCluster(t, 3, 1, 3)
+	cl.recordBytes = 13_000
+	a, b, c = cl.nodes[0], cl.nodes[1], cl.nodes[2]
+	a.write(20)
+	cl.check(cl.nodes...)
+	return cl, a, b, c
+}
+
+// tempt gives a minority's survivors time to elect a leader and overwrite history.
+func tempt(p *process) { _ = p.send("Append", "r01", 5*time.Second) }
+
+func TestLossWhenAnEmptyDiskVotesMidwayThroughCatchingUp(t *testing.T) {
+	cl, a, b, c := lagging(t)
+	kill(c)
+	a.write(400)
+	kill(b)
+	must(t, os.RemoveAll(b.spec.Dir))
+
+	// b hears a few entries from a, over a slow link, and a dies.
+	for _, l := range append(a.links["n2"], b.links["n1"]...) {
+		l.bytesPerS.Store(100_000)
+	}
+	start(b)
+	if *stock {
+		eventually(t, func() error { return hasBlockWith(b.spec.Dir, "record 1") })
+	} else {
+		b.awaitRefusal("its disk is empty")
+	}
+	kill(a)
+	start(c)
+	tempt(c)
+
+	for _, l := range append(a.links["n2"], b.links["n1"]...) {
+		l.bytesPerS.Store(0)
+	}
+	start(a)
+	cl.check(a, b, c)
+}
+
+func TestLossWhenAnOldDiskVotes(t *testing.T) {
+	cl, a, b, c := lagging(t)
+	kill(c) // c last hears of b before the copy is made, so it cannot know that the copy is old
+	old := b.copyDisk()
+	a.write(100)
+	kill(a, b)
+	b.restoreDisk(old)
+	start(b, c)
+	tempt(c)
+	if !*stock {
+		b.awaitRefusal("only n1 can say")
+	}
+	start(a)
+	cl.check(a, b, c)
+}
+
+func TestLossWhenABitFlips(t *testing.T) {
+	cl, a, b, c := lagging(t)
+	kill(c)
+	a.write(400)
+	b.readAcknowledged("r01")
+	kill(a, b)
+	b.damage("record 100\x00", func(block []byte, at int) []byte { block[at] ^= 1; return block })
+	start(b, c)
+	tempt(c)
+	if !*stock {
+		b.awaitRefusal("damaged")
+	}
+	start(a)
+	cl.check(a, b, c)
+}
+
+func TestLossWhenAFileIsCut(t *testing.T) {
+	cl, a, b, c := lagging(t)
+	kill(c)
+	a.write(100)
+	b.readAcknowledged("r01")
+	time.Sleep(2 * sealInterval)
+	kill(a, b)
+	b.damage("record 50\x00", func(block []byte, at int) []byte { return block[:at] })
+	start(b, c)
+	tempt(c)
+	start(a)
+	cl.check(a, b, c)
+}
+
+// copyDisk copies the node's files as a snapshot would, all at one instant.
+func (p *process) copyDisk() string {
+	p.signal(syscall.SIGSTOP)
+	defer p.signal(syscall.SIGCONT)
+	copied := filepath.Join(p.c.t.TempDir(), "copy")
+	eventually(p.c.t, func() error {
+		return errors.Join(os.RemoveAll(copied), exec.Command("cp", "-a", p.spec.Dir, copied).Run())
+	})
+	return copied
+}
+
+func (p *process) restoreDisk(copied string) {
+	must(p.c.t, os.RemoveAll(p.spec.Dir))
+	must(p.c.t, exec.Command("cp", "-a", copied, p.spec.Dir).Run())
+}
+
+// damage changes, in place, every block that holds some text.
+func (p *process) damage(text string, change func(block []byte, at int) []byte) {
+	blocks := blocksWith(filepath.Join(p.spec.Dir, "store"), text)
+	if len(blocks) == 0 {
+		p.c.t.Fatalf("%q is not on the disk", text)
+	}
+	for path, block := range blocks {
+		changed := change(block, bytes.Index(block, []byte(text)))
+		file, err := os.OpenFile(path, os.O_WRONLY, 0)
+		must(p.c.t, err)
+		if _, err = file.Write(changed); len(changed) < len(block) {
+			err = file.Truncate(int64(len(changed)))
+		}
+		must(p.c.t, errors.Join(err, file.Close()))
+	}
+}
+
+func blocksWith(dir, text string) map[string][]byte {
+	blocks := map[string][]byte{}
+	_ = filepath.WalkDir(dir, func(path string, _ fs.DirEntry, _ error) error {
+		if data, _ := os.ReadFile(path); filepath.Ext(path) == ".blk" && bytes.Contains(data, []byte(text)) {
+			blocks[path] = data
+		}
+		return nil
+	})
+	return blocks
+}
+
+func hasBlockWith(dir, text string) error {
+	if len(blocksWith(dir, text)) == 0 {
+		return errors.New("nothing has been copied yet")
+	}
+	return nil
+}

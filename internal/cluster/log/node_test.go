@@ -1,0 +1,191 @@
+package log
+
+import (
+	"context"
+	"crypto/tls"
+	"crypto/x509"
+	"encoding/json"
+	"errors"
+	"flag"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/rpc"
+	"os"
+	"sync/atomic"
+	"testing"
+	"time"
+)
+
+// The tests run real processes, so that they can kill and freeze them. Each is this test program,
+// started again as a node that takes orders by RPC.
+
+const nodeVariable = "COASTPIC_LOG_TEST_NODE"
+
+var stock = flag.Bool("stock", false, "run the tests of losses on JetStream without our guards, where they fail")
+
+// NodeSpec is what a test tells a process to be.
+type NodeSpec struct {
+	Name, Dir, Orders string
+	Peers             []Peer
+	Listen            Peer
+	Regions           []string
+	Replicas          int
+	CertificatePEM    []byte // self-signed, with its key
+	ClockStep         time.Duration
+	Stock             bool
+}
+
+func TestMain(m *testing.M) {
+	if text := os.Getenv(nodeVariable); text != "" {
+		fmt.Fprintln(os.Stderr, runNode(text))
+		os.Exit(1)
+	}
+	os.Exit(m.Run())
+}
+
+func runNode(text string) error {
+	var spec NodeSpec
+	if err := json.Unmarshal([]byte(text), &spec); err != nil {
+		return err
+	}
+	n := &Node{}
+	n.step.Store(int64(spec.ClockStep))
+	config, err := spec.config(func() time.Time { return time.Now().Add(time.Duration(n.step.Load())) })
+	if err != nil {
+		return err
+	}
+	var service any = n
+	if spec.Stock {
+		service, err = startStockNode(config)
+	} else {
+		n.log, err = Open(config)
+	}
+	listener, listenErr := net.Listen("tcp", spec.Orders)
+	if err := errors.Join(err, listenErr, rpc.RegisterName("Node", service)); err != nil {
+		return err
+	}
+	go rpc.Accept(listener)
+	_, err = os.Stdin.Read(make([]byte, 1)) // returns if the test dies
+	return err
+}
+
+func (spec NodeSpec) config(wallClock func() time.Time) (Config, error) {
+	certificate, err := tls.X509KeyPair(spec.CertificatePEM, spec.CertificatePEM)
+	authority := x509.NewCertPool()
+	authority.AppendCertsFromPEM(spec.CertificatePEM)
+	return Config{
+		Name: spec.Name, Dir: spec.Dir, Peers: spec.Peers, Listen: spec.Listen, Regions: spec.Regions, Replicas: spec.Replicas,
+		Certificate: certificate, Authority: authority, WallClock: wallClock,
+		Logger: slog.New(slog.NewTextHandler(os.Stderr, nil)),
+	}, err
+}
+
+// Node carries out a test's orders on a Log.
+type Node struct {
+	log  *Log
+	step atomic.Int64
+}
+
+type Order struct {
+	Region, Text string
+	Bytes        int // to pad Text to
+	Sequence     uint64
+	TimeMs       int64
+	Duration     time.Duration
+}
+
+func (o Order) record() []byte {
+	return append([]byte(o.Text), make([]byte, max(0, o.Bytes-len(o.Text)))...)
+}
+
+type Status struct {
+	NotReady string
+	Regions  []RegionState
+	Nodes    []NodeState
+}
+
+// Record is an entry without its padding.
+type Record struct {
+	Sequence uint64
+	StampMs  int64
+	Text     string
+}
+
+func recordOf(e Entry) Record {
+	text := e.Data
+	for len(text) > 0 && text[len(text)-1] == 0 {
+		text = text[:len(text)-1]
+	}
+	return Record{e.Sequence, e.StampMs, string(text)}
+}
+
+func (n *Node) Status(_ Order, status *Status) error {
+	*status = Status{Regions: n.log.Regions(), Nodes: n.log.Nodes()}
+	if err := n.log.Ready(); err != nil {
+		status.NotReady = err.Error()
+	}
+	return nil
+}
+
+func (n *Node) Append(o Order, sequence *uint64) (err error) {
+	ctx, cancel := context.WithTimeout(context.Background(), o.Duration)
+	defer cancel()
+	*sequence, err = n.log.Append(ctx, o.Region, o.record())
+	return err
+}
+
+// Acknowledge does what a gateway does: it appends, and waits to read the record back.
+func (n *Node) Acknowledge(o Order, sequence *uint64) error {
+	if err := n.Append(o, sequence); err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), o.Duration)
+	defer cancel()
+	return ignoreEnough(n.log.Follow(ctx, o.Region, *sequence, func(Entry) error { return errEnough }))
+}
+
+var errEnough = errors.New("enough")
+
+func ignoreEnough(err error) error {
+	if errors.Is(err, errEnough) {
+		return nil
+	}
+	return err
+}
+
+// Read returns the local replica from o.Sequence, or from its start, to its end.
+func (n *Node) Read(o Order, records *[]Record) error {
+	first, last, err := n.log.Span(o.Region)
+	if err != nil || first > last {
+		return err
+	}
+	if o.Sequence > 0 {
+		first = o.Sequence
+	}
+	return ignoreEnough(n.log.Follow(context.Background(), o.Region, first, func(e Entry) error {
+		if *records = append(*records, recordOf(e)); e.Sequence >= last {
+			return errEnough
+		}
+		return nil
+	}))
+}
+
+func (n *Node) Seek(o Order, sequence *uint64) (err error) {
+	*sequence, err = n.log.Seek(o.Region, o.TimeMs)
+	return err
+}
+
+func (n *Node) Trim(o Order, _ *bool) error {
+	return n.log.Trim(context.Background(), o.Region, o.Sequence)
+}
+
+func (n *Node) StepClock(o Order, _ *bool) error {
+	n.step.Store(int64(o.Duration))
+	return nil
+}
+
+func (n *Node) StandDown(o Order, _ *bool) error {
+	n.log.StandDown(o.Text)
+	return nil
+}

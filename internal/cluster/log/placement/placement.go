@@ -1,0 +1,75 @@
+// Package placement decides which nodes hold which regions' logs. It only computes.
+package placement
+
+import (
+	"cmp"
+	"slices"
+)
+
+// Initial returns the replicas of the index-th region of a new cluster, dealt out in turn.
+func Initial(index int, nodes []string, replicas int) []string {
+	chosen := make([]string, min(replicas, len(nodes)))
+	for i := range chosen {
+		chosen[i] = nodes[(index*len(chosen)+i)%len(nodes)]
+	}
+	return chosen
+}
+
+// Region is a log, what it costs each of its replicas, and where it is.
+type Region struct {
+	ID       string
+	Load     float64
+	Replicas []string
+}
+
+// Move replaces one replica of a region.
+type Move struct{ Region, From, To string }
+
+// worthwhile is the share of the busier node's load that a move must save. Without it, ordinary
+// changes in traffic would move regions to and fro.
+const worthwhile = 0.05
+
+// Vacate returns the move that takes the heaviest region off a node, to the least loaded of the
+// targets that lacks it. It returns false if no region on that node has anywhere to go.
+func Vacate(regions []Region, node string, targets []string) (Move, bool) {
+	load := loads(regions)
+	targets = slices.SortedStableFunc(slices.Values(targets), func(a, b string) int { return cmp.Compare(load[a], load[b]) })
+	for _, r := range slices.SortedStableFunc(slices.Values(regions), func(a, b Region) int { return cmp.Compare(b.Load, a.Load) }) {
+		for _, target := range targets {
+			if slices.Contains(r.Replicas, node) && !slices.Contains(r.Replicas, target) {
+				return Move{r.ID, node, target}, true
+			}
+		}
+	}
+	return Move{}, false
+}
+
+// Level returns the move between nodes that most lowers the sum of their squared loads, or false if
+// none is worth its cost. That sum falls with every move, so levelling ends.
+func Level(regions []Region, nodes []string) (Move, bool) {
+	load := loads(regions)
+	var best Move
+	bestGain := 0.0
+	for _, r := range regions {
+		for _, from := range r.Replicas {
+			for _, to := range nodes {
+				saved := load[from] - load[to] - r.Load
+				allowed := slices.Contains(nodes, from) && !slices.Contains(r.Replicas, to)
+				if gain := r.Load * saved; allowed && saved > worthwhile*load[from] && gain > bestGain {
+					best, bestGain = Move{r.ID, from, to}, gain
+				}
+			}
+		}
+	}
+	return best, bestGain > 0
+}
+
+func loads(regions []Region) map[string]float64 {
+	load := map[string]float64{}
+	for _, r := range regions {
+		for _, node := range r.Replicas {
+			load[node] += r.Load
+		}
+	}
+	return load
+}

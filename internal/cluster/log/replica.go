@@ -1,0 +1,148 @@
+package log
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"sync/atomic"
+	"time"
+
+	"github.com/nats-io/nats.go"
+
+	"coastpic/internal/cluster/log/broker"
+	"coastpic/internal/cluster/log/scrub"
+)
+
+// replica is this node's copy of one region's log, for as long as JetStream keeps the same files.
+type replica struct {
+	region string
+	store  *store
+	stream broker.Stream
+	ctx    context.Context
+	end    context.CancelFunc
+
+	grew     atomic.Pointer[chan struct{}] // closed and replaced whenever the stream changes
+	barrier  atomic.Uint64                 // a record logged since the replica started, or zero
+	hasher   scrub.Hasher
+	received atomic.Uint64 // bytes, the measure of the region's load
+	load     meter
+}
+
+// unreadableFor is how long a record may be unreadable before that counts as damage, and not as
+// JetStream dropping or resetting the replica.
+const unreadableFor = 2 * time.Second
+
+func (l *Log) startReplica(s *store, region string, stream broker.Stream) *replica {
+	r := &replica{region: region, store: s, stream: stream}
+	r.ctx, r.end = context.WithCancel(s.ctx)
+	r.grew.Store(new(make(chan struct{})))
+	stream.OnChange(func() { close(*r.grew.Swap(new(make(chan struct{})))) })
+	l.serve(r.ctx, relaySubject(region), "replicas", func(m *nats.Msg) { go l.relay(r.ctx, s, region, m) })
+	l.serve(r.ctx, hashesSubject(l.config.Name, region), "", r.answerHashes)
+	s.running.Go(func() {
+		for r.barrier.Load() == 0 && sleep(r.ctx, retryPause) {
+			if sequence, err := l.Append(r.ctx, region, l.config.Tick); err == nil {
+				r.barrier.Store(sequence)
+			}
+		}
+		// Until it is current, JetStream may be cutting the stream back to make it anew.
+		for !r.current() && sleep(r.ctx, retryPause) {
+		}
+		r.tail()
+	})
+	return r
+}
+
+// current reports whether the replica holds everything that was committed before it started.
+func (r *replica) current() bool {
+	barrier := r.barrier.Load()
+	_, last, _ := r.stream.Span()
+	return barrier > 0 && last >= barrier && r.ctx.Err() == nil
+}
+
+func (r *replica) follow(ctx context.Context, next uint64, each func(Entry) error) error {
+	var buffer broker.Buffer
+	for {
+		grew := *r.grew.Load()
+		for _, last, _ := r.stream.Span(); next <= last && ctx.Err() == nil; next++ {
+			entry, err := r.read(next, &buffer)
+			if err == nil {
+				err = each(entry)
+			}
+			if err != nil {
+				return err
+			}
+		}
+		select {
+		case <-grew:
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-r.ctx.Done():
+			return ErrNotHeld
+		}
+	}
+}
+
+// read returns a record that the replica ought to have. It never skips one: a hole stands the node down.
+func (r *replica) read(sequence uint64, buffer *broker.Buffer) (Entry, error) {
+	for waited := time.Duration(0); r.ctx.Err() == nil; waited += retryPause {
+		body, err := r.stream.Load(sequence, buffer)
+		if err == nil && len(body) >= stampBytes {
+			return Entry{sequence, int64(binary.BigEndian.Uint64(body)), body[stampBytes:]}, nil
+		}
+		first, last, _ := r.stream.Span()
+		if sequence < first {
+			return Entry{}, ErrTrimmed
+		}
+		if waited > unreadableFor && sequence <= last {
+			r.store.end(faultError{fmt.Errorf("record %d of %s cannot be read (%v)", sequence, r.region, err)})
+		}
+		sleep(r.ctx, retryPause)
+	}
+	return Entry{}, ErrNotHeld
+}
+
+// tail hashes and weighs every record, and tells the followers when the leader has committed one.
+func (r *replica) tail() {
+	for err := ErrTrimmed; errors.Is(err, ErrTrimmed); {
+		first, _, _ := r.stream.Span()
+		err = r.follow(r.ctx, first, func(e Entry) error {
+			r.hasher.Add(e.Sequence, e.StampMs, e.Data)
+			if e.Sequence > r.barrier.Load() {
+				r.received.Add(uint64(len(e.Data)))
+			}
+			r.announceCommit(e.Sequence)
+			return nil
+		})
+	}
+}
+
+// announceCommit saves the followers from learning of a commit only with the next record or
+// heartbeat, up to 100 ms later. Acknowledgements and pictures wait on their reading it.
+func (r *replica) announceCommit(sequence uint64) {
+	group := r.stream.Group()
+	if group == nil || !group.Leader() {
+		return
+	}
+	_, last, _ := r.stream.Span()
+	if sequence == last {
+		group.SendHeartbeat()
+	}
+}
+
+// meter is a rate in bytes a second, averaged over about ten seconds. One goroutine uses it.
+type meter struct {
+	at    time.Time
+	total uint64
+	perS  float64
+}
+
+func (m *meter) update(total uint64) float64 {
+	const memory = 10 * time.Second
+	if elapsed := time.Since(m.at); !m.at.IsZero() {
+		m.perS = (m.perS*memory.Seconds() + float64(total-m.total)) / (memory + elapsed).Seconds()
+	}
+	m.at, m.total = time.Now(), total
+	return m.perS
+}

@@ -1,0 +1,123 @@
+package log
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"coastpic/internal/cluster/log/broker"
+	"coastpic/internal/cluster/log/gate"
+)
+
+// silentAfter is how long a node may go unheard and still count as present.
+const silentAfter = 1500 * time.Millisecond
+
+// roster is what this node knows of all the nodes, from their beats.
+type roster struct {
+	self string
+
+	mu       sync.Mutex
+	voters   []string // replaced, never changed
+	term     uint64   // of the metadata leader that named the voters
+	names    map[string]string
+	heard    map[string]heardBeat
+	remember map[string]uint64
+}
+
+type heardBeat struct {
+	beat
+	at time.Time
+}
+
+func (b heardBeat) fresh() bool { return time.Since(b.at) < silentAfter }
+
+func newRoster(config *Config) *roster {
+	r := &roster{
+		self: config.Name, voters: config.voters(),
+		names: map[string]string{}, heard: map[string]heardBeat{}, remember: map[string]uint64{},
+	}
+	for _, p := range config.Peers {
+		r.names[broker.ID(p.Name)] = p.Name
+		r.heard[p.Name] = heardBeat{beat: beat{Name: p.Name, HoldsLogs: slices.Contains(r.voters, p.Name)}}
+	}
+	return r
+}
+
+// recall takes up what the node knew when it last ran, which is newer than its configuration.
+func (r *roster) recall(seal gate.Seal) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if len(seal.Voters) > 0 {
+		r.voters = seal.Voters
+	}
+	r.noteCounters(seal.Remembers)
+}
+
+func (r *roster) hear(b beat) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if _, known := r.heard[b.Name]; !known {
+		r.names[broker.ID(b.Name)] = b.Name
+	}
+	r.heard[b.Name] = heardBeat{b, time.Now()}
+	r.noteCounters(b.Counters)
+	// Until a log exists, the metadata's leader may not have met all the founders.
+	if m := b.Metadata; m != nil && m.Leads && m.Term >= r.term && r.anyLog() {
+		r.term, r.voters = m.Term, m.Members
+	}
+}
+
+func (r *roster) anyLog() bool {
+	for _, b := range r.heard {
+		if len(b.Replicas) > 0 {
+			return true
+		}
+	}
+	return false
+}
+
+func (r *roster) noteCounters(counters map[string]uint64) {
+	for name, counter := range counters {
+		if _, known := r.remember[name]; !known {
+			r.names[broker.ID(name)] = name
+		}
+		r.remember[name] = max(r.remember[name], counter)
+	}
+}
+
+func (r *roster) counters() map[string]uint64 {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return maps.Clone(r.remember)
+}
+
+func (r *roster) nameOf(id string) string {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return cmp.Or(r.names[id], id)
+}
+
+// attendance returns the nodes that vote, and those of them that this one cannot hear.
+func (r *roster) attendance() (voters, absent []string) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for _, name := range r.voters {
+		if name != r.self && !r.heard[name].fresh() {
+			absent = append(absent, name)
+		}
+	}
+	return r.voters, absent
+}
+
+// beats returns each node's latest beat, in order of name.
+func (r *roster) beats() []heardBeat {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return slices.SortedFunc(maps.Values(r.heard), func(a, b heardBeat) int { return cmp.Compare(a.Name, b.Name) })
+}
+
+func (r *roster) anyStoring() bool {
+	return slices.ContainsFunc(r.beats(), func(b heardBeat) bool { return b.Name != r.self && b.Storing && b.fresh() })
+}

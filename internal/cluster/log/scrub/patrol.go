@@ -1,0 +1,52 @@
+package scrub
+
+import (
+	"context"
+	"errors"
+	"os"
+	"time"
+)
+
+// Patrol reads the blocks of a running store over and over, at a gentle pace, until it finds damage
+// or the context ends.
+func Patrol(ctx context.Context, storeDir string) error {
+	const bytesPerS, rest = 16 << 20, 2 * time.Second
+	for pause(ctx, rest) {
+		for _, folder := range foldersOf(storeDir) {
+			numbers := blocksOf(folder)
+			for i, number := range numbers {
+				size, err := patrolBlock(folder, number, i == len(numbers)-1)
+				// JetStream may have been rewriting the block: only damage that stays counts.
+				if err != nil && pause(ctx, time.Second) {
+					if _, err = patrolBlock(folder, number, i == len(numbers)-1); err != nil {
+						return err
+					}
+				}
+				if !pause(ctx, time.Duration(size)*time.Second/bytesPerS) {
+					return nil
+				}
+			}
+		}
+	}
+	return nil
+}
+
+func patrolBlock(folder string, number int, growing bool) (size int, err error) {
+	b, err := readBlock(folder, number)
+	switch {
+	case errors.Is(err, os.ErrNotExist): // trimmed meanwhile
+		return 0, nil
+	case err == nil && !growing:
+		err = b.torn
+	}
+	return b.size, err
+}
+
+func pause(ctx context.Context, d time.Duration) bool {
+	select {
+	case <-ctx.Done():
+		return false
+	case <-time.After(d):
+		return true
+	}
+}
