@@ -81,6 +81,9 @@ func (s *Scan) UnmarshalBinary(data []byte) error {
 // AppendBinary appends the report's Protocol Buffers form. It never fails.
 func (r *Report) AppendBinary(b []byte) ([]byte, error) { return r.put(b), nil }
 
+// MarshalBinary is the twin of UnmarshalBinary, without which encoding/gob cannot read what it wrote.
+func (r *Report) MarshalBinary() ([]byte, error) { return r.put(nil), nil }
+
 // put writes a malformed report as its label alone, so that it is still malformed when read back.
 func (r *Report) put(b []byte) []byte {
 	b = putString(b, 1, r.Label)
