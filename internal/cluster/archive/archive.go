@@ -1,0 +1,159 @@
+// Package archive moves closed stretches of each region's log into files, and answers for all that
+// is past: a replica's restart, old pictures, and old reports. docs/history.md tells the whole.
+//
+// Pictures are not kept. They are a function of the records, so the archive keeps the records, a
+// checkpoint every few seconds to start from, and the digests that prove the result.
+package archive
+
+import (
+	"cmp"
+	"context"
+	"log/slog"
+	"math"
+	"path/filepath"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/nats-io/nats.go"
+
+	"coastpic/internal/cluster/archive/shelf"
+	"coastpic/internal/cluster/log"
+	"coastpic/internal/coast"
+	"coastpic/internal/region"
+)
+
+const (
+	// stretchMs is the span of the log's clock that one file holds. The log holds up to about two.
+	stretchMs = 30_000
+	// checkpointEveryMs bounds the steps that an old picture takes to recompute.
+	checkpointEveryMs = 10_000
+
+	// DefaultRetention is how long history is kept unless configured otherwise.
+	DefaultRetention = 30 * 24 * time.Hour
+
+	// endOfTime is later than any stretch.
+	endOfTime = math.MaxInt64
+)
+
+// Log is what the archive needs of the replicated log. See log.Log.
+type Log interface {
+	NowMs() int64
+	Holds(region string) bool
+	Span(region string) (first, last uint64, err error)
+	Follow(ctx context.Context, region string, from uint64, each func(log.Entry) error) error
+	Trim(ctx context.Context, region string, before uint64) error
+}
+
+// Config says where history is kept. With Dir and Layout alone, it can be read but not added to.
+type Config struct {
+	Dir    string
+	Layout *coast.Layout
+
+	Retention time.Duration // 0 for DefaultRetention
+	Log       Log
+	Logger    *slog.Logger
+
+	Node     string
+	Bus      *nats.Conn
+	Peers    []string                  // the other nodes that may hold history
+	Replicas func(region int) []string // the nodes whose majority must hold what is trimmed
+}
+
+// History is one node's archives.
+type History struct {
+	config   Config
+	rules    string
+	archives []*Archive
+
+	reading   turns // at old pictures
+	exporting turns
+	scrubbing sync.Mutex // one region at a time, so that the pace is the node's
+	cursors   cursors
+	growth    growth
+}
+
+// Archive is one region's history on one node.
+type Archive struct {
+	*History
+	region int
+	id     string
+	shelf  *shelf.Shelf
+	logger *slog.Logger
+
+	queue      queue
+	run        atomic.Uint64 // counts the replica's recoveries
+	distrusted atomic.Bool
+	applied    atomic.Uint64 // the last sequence that the replica has added
+	clockMs    atomic.Int64  // the log's clock there
+	unsealed   unsealed
+	health     health
+
+	repairing sync.Mutex
+}
+
+// Open returns the history in a directory. It reads nothing yet, however much is there.
+func Open(config Config) *History {
+	config.Retention = cmp.Or(config.Retention, DefaultRetention)
+	config.Logger = cmp.Or(config.Logger, slog.Default())
+	h := &History{
+		config: config, rules: region.Rules(config.Layout),
+		reading: newTurns(concurrentPictures), exporting: newTurns(concurrentExports),
+	}
+	for i, r := range config.Layout.Regions {
+		h.archives = append(h.archives, &Archive{
+			History: h, region: i, id: r.ID, shelf: shelf.At(filepath.Join(config.Dir, r.ID)),
+			logger: config.Logger.With("region", r.ID), queue: newQueue(),
+		})
+	}
+	return h
+}
+
+// Region returns the archive of the region at that place in the layout.
+func (h *History) Region(index int) *Archive { return h.archives[index] }
+
+// Start begins to write, trim, scrub and expire the archives, and to answer the peers.
+// The function that it returns ends all that and waits.
+func (h *History) Start() (stop func(), err error) {
+	for _, a := range h.archives {
+		if err := a.shelf.DiscardDrafts(); err != nil {
+			return nil, err
+		}
+	}
+	subscription, err := h.answerPeers()
+	if err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithCancel(context.Background())
+	var running sync.WaitGroup
+	for _, a := range h.archives {
+		running.Go(func() { a.keepWriting(ctx) })
+		running.Go(func() { repeat(ctx, trimEvery, a.trim) })
+		running.Go(func() { repeat(ctx, scrubRest, a.scrub) })
+		running.Go(func() { repeat(ctx, expireEvery, a.expire) })
+	}
+	running.Go(func() { repeat(ctx, cursorLife, h.cursors.dropIdle) })
+	return func() {
+		cancel()
+		_ = subscription.Unsubscribe() // fails only if the bus has closed
+		running.Wait()
+	}, nil
+}
+
+func repeat(ctx context.Context, rest time.Duration, do func(context.Context)) {
+	for pause(ctx, rest) {
+		do(ctx)
+	}
+}
+
+// pause reports whether it slept to the end.
+func pause(ctx context.Context, d time.Duration) bool {
+	select {
+	case <-ctx.Done():
+		return false
+	case <-time.After(d):
+		return true
+	}
+}
+
+func stretchOf(clockMs int64) int64 { return clockMs - clockMs%stretchMs }

@@ -1,0 +1,77 @@
+package archive
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"coastpic/internal/region"
+)
+
+// A console that replays history asks for one second after another. Starting each from a
+// checkpoint would cost up to ten steps and 24 s of records, so the replays that have just answered
+// are kept a little while, and the next second costs one step.
+
+const (
+	cursorLife = 15 * time.Second
+	// cursorsPerRegion consoles can replay different times of a region without evicting each other.
+	cursorsPerRegion = 2
+)
+
+// cursor is a replay that has stopped just after a cut.
+type cursor struct {
+	*replay
+	reachedMs int64 // the newest stamp that it has applied
+	answer    *region.Cut
+	used      time.Time
+}
+
+type cursors struct {
+	mutex sync.Mutex
+	idle  []*cursor // least recently used first
+}
+
+// take removes and returns the cursor that is nearest before a wanted cut, if one is nearer than a checkpoint.
+func (cs *cursors) take(index int, want wanted) (best *cursor) {
+	cs.mutex.Lock()
+	defer cs.mutex.Unlock()
+	dueMs := region.CutMs(want.timeMs, want.first)
+	for _, c := range cs.idle {
+		usable := c.reachedMs < dueMs && dueMs-c.reachedMs <= 2*checkpointEveryMs ||
+			c.answer != nil && want.first == want.last && want.matches(c.answer)
+		if c.region == index && usable && (best == nil || c.reachedMs > best.reachedMs) {
+			best = c
+		}
+	}
+	cs.idle = slices.DeleteFunc(cs.idle, func(c *cursor) bool { return c == best })
+	return best
+}
+
+func (cs *cursors) put(c *cursor) {
+	cs.mutex.Lock()
+	defer cs.mutex.Unlock()
+	c.used = time.Now()
+	cs.idle = append(cs.idle, c)
+	alike := 0
+	for i, other := range slices.Backward(cs.idle) {
+		if other.region == c.region {
+			if alike++; alike > cursorsPerRegion {
+				cs.idle = slices.Delete(cs.idle, i, i+1)
+				return
+			}
+		}
+	}
+}
+
+func (cs *cursors) dropIdle(context.Context) {
+	cs.mutex.Lock()
+	defer cs.mutex.Unlock()
+	cs.idle = slices.DeleteFunc(cs.idle, func(c *cursor) bool { return time.Since(c.used) > cursorLife })
+}
+
+func (cs *cursors) dropAll() {
+	cs.mutex.Lock()
+	defer cs.mutex.Unlock()
+	cs.idle = nil
+}

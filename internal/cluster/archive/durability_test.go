@@ -1,0 +1,201 @@
+package archive
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+	"time"
+
+	"coastpic/api"
+	"coastpic/internal/cluster/archive/shelf"
+)
+
+func (w *world) flipBit(path string, fraction float64) {
+	content, err := os.ReadFile(path)
+	w.must(err)
+	content[int(fraction*float64(len(content)-1))] ^= 4
+	w.must(os.WriteFile(path, content, 0o600))
+}
+
+func (r *testReplica) requireWhole(stretches int) {
+	r.world.Helper()
+	if v := r.Verify(r.world.Context(), 0, endOfTime, func() {}); len(v.Problems) > 0 || v.Stretches != stretches {
+		r.world.Fatalf("%s should have %d sound stretches: %+v", r.name, stretches, v)
+	}
+}
+
+func TestTheLogIsTrimmedOnlyBehindAMajority(t *testing.T) {
+	w := newWorld(t, 3)
+	w.replicas[1].stop()
+	w.replicas[2].stop()
+	w.run(100)
+	if first := w.trim(); first != 1 {
+		t.Fatalf("trimmed to %d with one copy of three", first)
+	}
+	second := w.replicas[1]
+	second.start()
+	second.scrub(t.Context())
+	w.flipBit(second.shelf.Path(beginMs, shelf.TableFile), 0.5)
+	if first := w.trim(); first != 1 {
+		t.Fatalf("trimmed to %d with one whole copy and one damaged", first)
+	}
+	second.scrub(t.Context())
+	if first := w.trim(); first == 1 {
+		t.Fatal("not trimmed with two whole copies")
+	}
+}
+
+func TestARestartGivesTheSameVerdictsAndPictures(t *testing.T) {
+	w := newWorld(t, 1)
+	r := w.replicas[0]
+	for _, seconds := range []int{5, 26, 150, 29, 1, 40} {
+		w.run(seconds)
+		w.trim()
+		r.stop()
+		r.start()
+	}
+	w.run(10)
+	r.requireExport(0, endOfTime)
+	r.requireExport(beginMs+40_000, beginMs+40_000) // with repeats that were logged minutes later
+	r.requireWhole(8)
+}
+
+func TestARestartReadsOnlyRecentHistory(t *testing.T) {
+	w := newWorld(t, 1)
+	r := w.replicas[0]
+	w.run(245)
+	w.trim()
+	w.must(r.shelf.Remove(beginMs + stretchMs))
+	r.stop()
+	r.start()
+	w.run(15)
+	err := r.Reports(t.Context(), 0, endOfTime, func(*api.LoggedReport) error { return nil })
+	if !errors.Is(err, ErrNotKept) {
+		t.Errorf("an export over a lost stretch gives %v, and must not pass over it in silence", err)
+	}
+	r.scrub(t.Context())
+	if lost := r.Status().Regions[0].LostMs; !slices.Equal(lost, []int64{beginMs + stretchMs}) {
+		t.Errorf("the status lists %v as lost", lost)
+	}
+}
+
+func TestAnEmptyDiskIsFilledFromThePeersAfterATrim(t *testing.T) {
+	w := newWorld(t, 3)
+	r := w.replicas[2]
+	w.run(20)
+	r.stop()
+	w.must(os.RemoveAll(r.dir))
+	w.run(260)
+	w.trim()
+	r.start()
+	w.run(25)
+	cut, err := r.Cut(t.Context(), beginMs+45_000, 0) // before the scrub has fetched it
+	w.must(err)
+	w.requireServed(cut)
+	r.scrub(t.Context())
+	r.requireWhole(10)
+	r.requireExport(0, endOfTime)
+}
+
+func TestDamageIsRepairedFromAPeer(t *testing.T) {
+	w := newWorld(t, 3)
+	w.run(125)
+	w.trim()
+	r := w.replicas[2]
+	damages := map[string]func(path string){
+		"first bit":  func(path string) { w.flipBit(path, 0) },
+		"middle bit": func(path string) { w.flipBit(path, 0.5) },
+		"last bit":   func(path string) { w.flipBit(path, 1) },
+		"cut":        func(path string) { w.must(os.Truncate(path, 200)) },
+		"deleted":    func(path string) { w.must(os.Remove(path)) },
+	}
+	for name, damage := range damages {
+		for _, file := range []shelf.File{shelf.TableFile, shelf.SealFile} {
+			for _, startMs := range []int64{beginMs, beginMs + 2*stretchMs} {
+				repairs := r.health.read().Repairs
+				damage(r.shelf.Path(startMs, file))
+				r.scrub(t.Context())
+				if r.health.read().Repairs != repairs+1 {
+					t.Fatalf("the scrub missed: %s of %s", name, file)
+				}
+			}
+			damage(r.shelf.Path(beginMs+stretchMs, file))
+			r.requireExport(0, endOfTime) // a reader repairs what it needs
+			r.scrub(t.Context())
+		}
+	}
+	// The first peer's copy is no better.
+	w.flipBit(w.replicas[0].shelf.Path(beginMs, shelf.TableFile), 0.3)
+	w.flipBit(r.shelf.Path(beginMs, shelf.TableFile), 0.6)
+	r.scrub(t.Context())
+	r.requireWhole(4)
+}
+
+func TestWhatADiskRefusesStaysInTheLogAndIsWrittenLater(t *testing.T) {
+	w := newWorld(t, 1)
+	r := w.replicas[0]
+	w.run(35)
+	drafts := filepath.Join(r.dir, r.id, "drafts")
+	w.must(os.RemoveAll(drafts))
+	w.must(os.WriteFile(drafts, nil, 0o600))
+	r.blocked = true
+	w.run(100)
+	w.eventually("the status tells of it", func() bool { return r.health.read().Problem != "" })
+	w.trim()
+	r.requireExport(0, endOfTime)
+	w.must(os.Remove(drafts))
+	w.eventually("it catches up", func() bool {
+		w.append(w.nowMs, tick)
+		r.follow()
+		return r.shelf.Has(beginMs + 3*stretchMs)
+	})
+	r.blocked = false
+	w.run(30)
+	w.trim()
+	r.requireWhole(5)
+	r.requireExport(0, endOfTime)
+}
+
+func TestNothingExpiresBeforeTheRetention(t *testing.T) {
+	w := newWorld(t, 1)
+	r := w.replicas[0]
+	w.run(400)
+	w.trim()
+	r.expire(t.Context()) // by the wall clock all of it is years old
+	r.requireWhole(13)
+	r.config.Retention = time.Minute
+	r.expire(t.Context())
+	if r.shelf.Has(beginMs) {
+		t.Fatal("nothing expired")
+	}
+	cut, err := r.Cut(t.Context(), w.nowMs-60_000, 0)
+	w.must(err)
+	w.requireServed(cut)
+	r.requireExport(w.nowMs-60_000, endOfTime)
+	if _, err := r.Cut(t.Context(), beginMs+5000, 0); !errors.Is(err, ErrNotKept) {
+		t.Errorf("an expired second gives %v", err)
+	}
+	r.scrub(t.Context())
+	if lost := r.health.read().LostMs; lost != nil {
+		t.Errorf("expired stretches %v count as lost", lost)
+	}
+	r.stop()
+	r.start()
+	w.run(15)
+	if v := r.Verify(t.Context(), 0, endOfTime, func() {}); len(v.Problems) > 0 || v.Pictures == 0 {
+		t.Errorf("after expiry, verification gives %+v", v)
+	}
+}
+
+func TestTheForecastAllowsForExpiry(t *testing.T) {
+	const dayMs = 86_400_000
+	status := Status{Disk: Disk{FreeBytes: 10e9 + minFreeBytes, TotalBytes: 1e12}, RetentionMs: 30 * dayMs, BytesPerDay: 1e9}
+	if got := status.forecast(100*dayMs, 95*dayMs); got != 110*dayMs {
+		t.Errorf("with 25 days to grow and room for 10, it is full at day %v", got/dayMs)
+	}
+	if got := status.forecast(100*dayMs, 75*dayMs); got != 0 {
+		t.Errorf("with 5 days to grow and room for 10, it is full at day %v", got/dayMs)
+	}
+}

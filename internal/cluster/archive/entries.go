@@ -1,0 +1,138 @@
+package archive
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+
+	"coastpic/internal/cluster/archive/shelf"
+	"coastpic/internal/cluster/archive/table"
+	"coastpic/internal/cluster/log"
+	"coastpic/internal/region"
+)
+
+// errEnd says that there are no more entries for now.
+var errEnd = errors.New("the end of the log")
+
+// logBatchReports bounds what is read from the log at a time.
+const logBatchReports = 20_000
+
+// entries reads a region's records in order, from the files and then from the log. It gives
+// consecutive sequences or an error, never a gap. Entries from the log have no verdicts.
+type entries struct {
+	*Archive
+	next      uint64 // the sequence that is due
+	skipMs    int64  // entries are passed over until a stamp reaches this
+	stretchMs int64  // the start of the last stretch that was opened
+	file      *table.Reader
+	group     int // the next one of file
+	waiting   []table.Entry
+
+	wants func(*shelf.Seal) bool // if set, the stretches that it refuses are passed over
+}
+
+// entriesFrom starts at the first record at which the log's clock reaches a time.
+func (a *Archive) entriesFrom(ctx context.Context, clockMs int64) (*entries, error) {
+	seal, err := a.atOrBefore(ctx, clockMs)
+	if err != nil {
+		return nil, err
+	}
+	e := &entries{Archive: a, next: 1, skipMs: clockMs}
+	switch {
+	case seal == nil:
+	case seal.ClockMs < clockMs:
+		e.next, e.stretchMs = seal.LastSequence+1, seal.StartMs
+	default:
+		e.next, e.stretchMs = seal.FirstSequence, seal.StartMs-stretchMs
+	}
+	return e, nil
+}
+
+func (e *entries) read(ctx context.Context) (table.Entry, error) {
+	for {
+		for len(e.waiting) > 0 {
+			entry := e.waiting[0]
+			e.waiting = e.waiting[1:]
+			e.next++
+			if entry.StampMs >= e.skipMs {
+				e.skipMs = 0
+				return entry, nil
+			}
+		}
+		if err := cmp.Or(ctx.Err(), e.refill(ctx)); err != nil {
+			return table.Entry{}, err
+		}
+	}
+}
+
+func (e *entries) refill(ctx context.Context) (err error) {
+	if e.file != nil && e.group < len(e.file.Groups) {
+		group := e.file.Groups[e.group]
+		if group.MaxStampMs < e.skipMs || group.LastSequence < e.next {
+			e.next = max(e.next, group.LastSequence+1)
+		} else if e.waiting, err = e.file.Entries(e.group); err == nil {
+			e.waiting = e.waiting[e.next-group.FirstSequence:]
+		}
+		e.group++
+		return err
+	}
+	e.file = nil
+	if len(firstOf(e.shelf.From(e.stretchMs+1))) == 0 {
+		// Peers are asked only once the log has failed, so that a frozen one delays nothing recent.
+		if err := e.readLog(ctx); !errors.Is(err, log.ErrTrimmed) {
+			return err
+		}
+	}
+	return e.openStretch(ctx)
+}
+
+func (e *entries) openStretch(ctx context.Context) error {
+	seal, err := e.atOrAfter(ctx, e.stretchMs+stretchMs)
+	if err != nil {
+		return err
+	}
+	if seal == nil || seal.FirstSequence > e.next {
+		return fmt.Errorf("record %d of region %s is on no node that answers: %w", e.next, e.id, ErrNotKept)
+	}
+	e.stretchMs, e.group = seal.StartMs, 0
+	if e.wants != nil && !e.wants(seal) {
+		e.next = max(e.next, seal.LastSequence+1)
+		return nil
+	}
+	e.file, err = e.openTable(ctx, seal.StartMs)
+	return err
+}
+
+func (a *Archive) openTable(ctx context.Context, startMs int64) (*table.Reader, error) {
+	content, err := readWhole(ctx, a, startMs, func(seal *shelf.Seal) ([]byte, error) { return a.shelf.Table(seal) })
+	if err != nil {
+		return nil, err
+	}
+	return table.NewReader(content)
+}
+
+// readLog reads no further than the replica has applied.
+func (e *entries) readLog(ctx context.Context) error {
+	last, reports := e.applied.Load(), 0
+	if e.next > last {
+		return errEnd
+	}
+	errEnough := errors.New("enough")
+	err := e.config.Log.Follow(ctx, e.id, e.next, func(logged log.Entry) (err error) {
+		entry := table.Entry{Sequence: logged.Sequence, StampMs: logged.StampMs}
+		if len(e.waiting) == 0 && logged.StampMs < e.skipMs {
+			e.next++
+		} else if entry.Record, err = region.DecodeRecord(logged.Data); err == nil {
+			e.waiting = append(e.waiting, entry)
+		}
+		if reports += len(entry.Reports()) + 1; err == nil && (logged.Sequence == last || reports >= logBatchReports) {
+			return errEnough
+		}
+		return err
+	})
+	if errors.Is(err, errEnough) || len(e.waiting) > 0 {
+		return nil
+	}
+	return err
+}

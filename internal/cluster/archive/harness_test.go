@@ -1,0 +1,306 @@
+package archive
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"math"
+	"math/rand/v2"
+	"path/filepath"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/nats-io/nats-server/v2/server"
+	"github.com/nats-io/nats.go"
+
+	"coastpic/api"
+	"coastpic/internal/cluster/log"
+	"coastpic/internal/coast"
+	"coastpic/internal/region"
+)
+
+// These tests run archives on real disks and a real bus, over a log in memory whose clock the test
+// drives, so that minutes of history take a moment. processes_test.go does it with real nodes.
+
+const beginMs = 1_700_000_010_000 // at the start of a stretch
+
+var testLayout = coast.NewLayout(coast.Coast{
+	Name: "test", Bounds: coast.Bounds{West: -2, South: 50, East: -1, North: 51},
+	Sites: []coast.Site{
+		{ID: "a", Kind: "radar", Lat: 50.6, Lon: -1.5, RangeM: 30000},
+		{ID: "b", Kind: "radar", Lat: 50.6, Lon: -1.4, RangeM: 30000},
+	},
+})
+
+type memoryLog struct {
+	mutex   sync.Mutex
+	first   uint64
+	entries []log.Entry
+	nowMs   int64
+}
+
+func (l *memoryLog) Holds(string) bool { return true }
+
+func (l *memoryLog) NowMs() int64 {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.nowMs
+}
+
+func (l *memoryLog) Span(string) (first, last uint64, err error) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.first, l.first + uint64(len(l.entries)) - 1, nil
+}
+
+// Follow returns at the end of the log, where the real one waits.
+func (l *memoryLog) Follow(_ context.Context, _ string, from uint64, each func(log.Entry) error) error {
+	l.mutex.Lock()
+	first, entries := l.first, l.entries
+	l.mutex.Unlock()
+	if from < first {
+		return log.ErrTrimmed
+	}
+	for _, entry := range entries[from-first:] {
+		if err := each(entry); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (l *memoryLog) Trim(_ context.Context, _ string, before uint64) error {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if before > l.first {
+		l.first, l.entries = before, l.entries[before-l.first:]
+	}
+	return nil
+}
+
+func (l *memoryLog) append(stampMs int64, record region.Record) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.entries = append(l.entries, log.Entry{Sequence: l.first + uint64(len(l.entries)), StampMs: stampMs, Data: record.Append(nil)})
+}
+
+type revisionOf struct {
+	timeMs   int64
+	revision int
+}
+
+// world is a log, its replicas, and a witness that has followed it from the start without a break.
+type world struct {
+	*testing.T
+	log      *memoryLog
+	bus      *server.Server
+	replicas []*testReplica
+	random   *rand.Rand
+	nowMs    int64
+
+	witness *region.Region
+	served  map[revisionOf]*region.Cut
+	logged  []api.LoggedReport
+}
+
+func newWorld(t *testing.T, replicas int) *world {
+	t.Parallel()
+	bus, err := server.NewServer(&server.Options{DontListen: true, NoSigs: true})
+	if err != nil {
+		t.Fatal(err)
+	}
+	bus.Start()
+	t.Cleanup(bus.Shutdown)
+	if !bus.ReadyForConnections(time.Minute) {
+		t.Fatal("the bus did not start")
+	}
+	w := &world{
+		T: t, log: &memoryLog{first: 1}, bus: bus, random: rand.New(rand.NewPCG(3, 4)), nowMs: beginMs,
+		witness: region.New(testLayout, 0), served: map[revisionOf]*region.Cut{},
+	}
+	for i := range replicas {
+		w.replicas = append(w.replicas, &testReplica{world: w, name: fmt.Sprint("n", i), dir: filepath.Join(t.TempDir(), "history")})
+	}
+	for _, r := range w.replicas {
+		r.start()
+		t.Cleanup(r.stop)
+	}
+	w.append(w.nowMs, region.Record{Rules: region.Rules(testLayout)})
+	return w
+}
+
+func (w *world) must(err error) {
+	w.Helper()
+	if err != nil {
+		w.Fatal(err)
+	}
+}
+
+func (w *world) eventually(what string, holds func() bool) {
+	w.Helper()
+	for deadline := time.Now().Add(time.Minute); !holds(); time.Sleep(2 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			w.Fatal("never: " + what)
+		}
+	}
+}
+
+func (w *world) append(stampMs int64, record region.Record) {
+	w.log.append(stampMs, record)
+	verdicts, cuts := w.witness.Apply(stampMs, record)
+	for _, cut := range cuts {
+		w.served[revisionOf{cut.TimeMs, cut.Revision}] = cut
+	}
+	for i, verdict := range verdicts {
+		if scan := record.Scan; !record.Copy {
+			w.logged = append(w.logged, api.LoggedReport{Site: scan.Site, TimeMs: scan.TimeMs, Report: scan.Tracks[i], LoggedMs: stampMs, Verdict: verdict})
+		}
+	}
+}
+
+// scan is a function of its arguments, so it can be sent again.
+func scan(site string, timeMs int64) region.Record {
+	random := rand.New(rand.NewPCG(uint64(timeMs), uint64(site[0])))
+	s := &api.Scan{Site: site, TimeMs: timeMs}
+	for vessel := range 4 {
+		s.Tracks = append(s.Tracks, api.Report{Label: fmt.Sprint(vessel), Existence: 0.99, State: api.State{
+			Lat: 50.5 + 0.01*float64(vessel) + 1e-4*random.NormFloat64(),
+			Lon: math.Round((-1.5+4e-8*float64(timeMs-beginMs)+1e-4*random.NormFloat64())*1e7) / 1e7,
+			Ve:  2.84, Cov: [10]float64{400, 0, 0, 0, 400, 0, 0, 1, 0, 1},
+		}})
+	}
+	return region.Record{Scan: s}
+}
+
+// run logs some seconds of traffic with delays, repeats, lateness, copies and stamps that step
+// back, and lets the running replicas follow and archive it.
+func (w *world) run(seconds int) {
+	w.Helper()
+	for range seconds {
+		t := w.nowMs
+		w.append(t+100, region.Record{})
+		w.append(t+200, scan("a", t))
+		w.append(t+190, scan("b", t-1000*w.random.Int64N(13)))
+		w.append(t+500, region.Record{})
+		w.append(t+600, scan("a", t-1000*w.random.Int64N(150)))
+		margin := scan("b", t+300)
+		margin.Copy = true
+		w.append(t+700, margin)
+		w.nowMs += 1000
+	}
+	for _, r := range w.replicas {
+		r.follow()
+	}
+}
+
+// trim trims as far as it can, and returns the log's first sequence.
+func (w *world) trim() uint64 {
+	for _, r := range w.replicas {
+		if r.Archive != nil {
+			r.trim(w.Context())
+		}
+	}
+	first, _, _ := w.log.Span("")
+	return first
+}
+
+// testReplica does what a node does with its archive, but only when the test says so.
+type testReplica struct {
+	*Archive // nil while it is stopped
+	world    *world
+	name     string
+	dir      string
+	halt     func()
+	state    *region.Region
+	next     uint64
+	blocked  bool // its disk refuses writes
+}
+
+func (r *testReplica) start() {
+	w := r.world
+	conn, err := nats.Connect("", nats.InProcessServer(w.bus))
+	w.must(err)
+	var names []string
+	for _, other := range w.replicas {
+		names = append(names, other.name)
+	}
+	history := Open(Config{
+		Dir: r.dir, Layout: testLayout, Log: w.log, Logger: slog.New(slog.DiscardHandler), Node: r.name, Bus: conn,
+		Peers:    slices.DeleteFunc(slices.Clone(names), func(name string) bool { return name == r.name }),
+		Replicas: func(int) []string { return names },
+	})
+	subscription, err := history.answerPeers()
+	w.must(err)
+	w.must(conn.Flush())
+	r.Archive = history.Region(0)
+	ctx, cancel := context.WithCancel(context.Background())
+	var writing sync.WaitGroup
+	writing.Go(func() { history.Region(0).keepWriting(ctx) })
+	r.halt = func() {
+		cancel()
+		writing.Wait()
+		_, _ = subscription.Unsubscribe(), conn.Flush()
+		conn.Close()
+	}
+	r.state, r.next, err = r.Recover(ctx)
+	w.must(err)
+}
+
+func (r *testReplica) stop() {
+	if r.Archive != nil {
+		r.halt()
+		r.Archive = nil
+	}
+}
+
+// follow applies the rest of the log, holds what it makes of it against the witness, and waits for the writer.
+func (r *testReplica) follow() {
+	w := r.world
+	if r.Archive == nil {
+		return
+	}
+	w.must(w.log.Follow(w.Context(), "", r.next, func(entry log.Entry) error {
+		record, err := region.DecodeRecord(entry.Data)
+		verdicts, cuts := r.state.Apply(entry.StampMs, record)
+		r.Add(entry.Sequence, entry.StampMs, record, verdicts, cuts)
+		for _, cut := range cuts {
+			if cut.Final {
+				w.requireServed(cut)
+			}
+		}
+		r.next++
+		return err
+	}))
+	if closedMs := stretchOf(r.state.ClockMs()) - stretchMs; !r.blocked && closedMs >= beginMs {
+		w.eventually(r.name+" closes its stretches", func() bool { return r.shelf.Has(closedMs) })
+	}
+}
+
+func (w *world) requireServed(cut *region.Cut) {
+	w.Helper()
+	served := w.served[revisionOf{cut.TimeMs, cut.Revision}]
+	if served == nil {
+		w.Fatalf("revision %d of %d was never served", cut.Revision, cut.TimeMs)
+	}
+	_, got := cut.Picture()
+	if _, want := served.Picture(); !slices.Equal(got, want) {
+		w.Fatalf("revision %d of second %d differs from what was served", cut.Revision, (cut.TimeMs-beginMs)/1000)
+	}
+}
+
+// requireExport holds a replica's export against the witness's record.
+func (r *testReplica) requireExport(fromMs, toMs int64) {
+	w := r.world
+	w.Helper()
+	var got []api.LoggedReport
+	w.must(r.Reports(w.Context(), fromMs, toMs, func(report *api.LoggedReport) error {
+		got = append(got, *report)
+		return nil
+	}))
+	want := slices.DeleteFunc(slices.Clone(w.logged), func(l api.LoggedReport) bool { return l.TimeMs < fromMs || l.TimeMs > toMs })
+	if len(want) == 0 || !slices.Equal(got, want) {
+		w.Fatalf("%s exports %d reports that differ from the %d that were logged", r.name, len(got), len(want))
+	}
+}

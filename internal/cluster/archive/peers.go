@@ -1,0 +1,177 @@
+package archive
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/nats-io/nats.go"
+
+	"coastpic/internal/cluster/archive/shelf"
+)
+
+const (
+	// chunkBytes of a file cross the bus at a time, so that live pictures never wait long behind them.
+	chunkBytes = 512 << 10
+
+	// A frozen peer costs a search this long, and a transfer or a count of holders the longer time.
+	searchTimeout = 500 * time.Millisecond
+	workTimeout   = 5 * time.Second
+
+	concurrentAnswers = 64
+)
+
+// The questions that a peer answers, always from its own disk alone.
+const (
+	askAtOrBefore = "at_or_before" // its newest stretch that starts by Ms
+	askAtOrAfter  = "at_or_after"  // its oldest stretch that starts at Ms or later
+	askHolds      = "holds"        // whether it has the stretch at Ms whole, and ending at Sequence
+	askChunk      = "chunk"        // a part of a file of the stretch at Ms
+)
+
+type request struct {
+	Ask      string     `json:"ask"`
+	Region   string     `json:"region"`
+	Ms       int64      `json:"ms"`
+	Sequence uint64     `json:"sequence,omitempty"`
+	File     shelf.File `json:"file,omitempty"`
+	Offset   int64      `json:"offset,omitempty"`
+}
+
+// refusalHeader marks an answer that is an error's text.
+const refusalHeader = "Refusal"
+
+func subjectOf(node string) string { return "archive." + node }
+
+func (h *History) answerPeers() (*nats.Subscription, error) {
+	answering := make(chan struct{}, concurrentAnswers)
+	return h.config.Bus.Subscribe(subjectOf(h.config.Node), func(question *nats.Msg) {
+		answering <- struct{}{}
+		go func() {
+			defer func() { <-answering }()
+			reply := nats.NewMsg(question.Reply)
+			var err error
+			if reply.Data, err = h.answer(question.Data); err != nil {
+				reply.Header.Set(refusalHeader, err.Error())
+			}
+			_ = question.RespondMsg(reply) // the peer gives up by itself
+		}()
+	})
+}
+
+func (h *History) answer(question []byte) ([]byte, error) {
+	var r request
+	if err := json.Unmarshal(question, &r); err != nil {
+		return nil, err
+	}
+	index, known := h.config.Layout.RegionIndex(r.Region)
+	if !known {
+		return nil, fmt.Errorf("no region %q in this node's coast", r.Region)
+	}
+	switch a := h.archives[index]; {
+	case r.Ask == askAtOrBefore:
+		return json.Marshal(firstOf(a.shelf.BackFrom(r.Ms)))
+	case r.Ask == askAtOrAfter:
+		return json.Marshal(firstOf(a.shelf.From(r.Ms)))
+	case r.Ask == askHolds:
+		return nil, a.holds(r.Ms, r.Sequence)
+	case r.Ask == askChunk && (r.File == shelf.TableFile || r.File == shelf.SealFile):
+		return readChunk(a.shelf.Path(r.Ms, r.File), r.Offset)
+	}
+	return nil, fmt.Errorf("unknown question %q", r.Ask)
+}
+
+func readChunk(path string, offset int64) ([]byte, error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	return io.ReadAll(io.NewSectionReader(file, offset, chunkBytes))
+}
+
+func (a *Archive) ask(ctx context.Context, node string, r request, timeout time.Duration) ([]byte, error) {
+	r.Region = a.id
+	question, err := json.Marshal(r)
+	if err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	reply, err := a.config.Bus.RequestWithContext(ctx, subjectOf(node), question)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", node, err)
+	}
+	if refusal := reply.Header.Get(refusalHeader); refusal != "" {
+		return nil, fmt.Errorf("%s: %s", node, refusal)
+	}
+	return reply.Data, nil
+}
+
+// askAll returns the answers of those nodes that gave one.
+func (a *Archive) askAll(ctx context.Context, nodes []string, r request, timeout time.Duration) map[string][]byte {
+	answers := map[string][]byte{}
+	var mutex sync.Mutex
+	var asking sync.WaitGroup
+	for _, node := range nodes {
+		asking.Go(func() {
+			if answer, err := a.ask(ctx, node, r, timeout); err == nil {
+				mutex.Lock()
+				defer mutex.Unlock()
+				answers[node] = answer
+			}
+		})
+	}
+	asking.Wait()
+	return answers
+}
+
+func (a *Archive) askForStarts(ctx context.Context, r request) (starts []int64) {
+	for _, answer := range a.askAll(ctx, a.config.Peers, r, searchTimeout) {
+		var found []int64
+		if json.Unmarshal(answer, &found) == nil {
+			starts = append(starts, found...)
+		}
+	}
+	return starts
+}
+
+// fetch replaces a stretch with a peer's copy, trying first the peers that say promptly that they have one.
+func (a *Archive) fetch(ctx context.Context, startMs int64) error {
+	if err := a.checkRoom(); err != nil {
+		return err
+	}
+	prompt := a.askAll(ctx, a.config.Peers, request{Ask: askAtOrBefore, Ms: startMs}, searchTimeout)
+	has := func(node string) bool { return string(prompt[node]) == fmt.Sprintf("[%d]", startMs) }
+	nodes := slices.DeleteFunc(slices.Clone(a.config.Peers), func(node string) bool { return !has(node) })
+	nodes = append(nodes, slices.DeleteFunc(slices.Clone(a.config.Peers), has)...)
+	problems := []error{errors.New("no peer has a whole copy")}
+	for _, node := range nodes {
+		err := a.shelf.Import(a.id, startMs, func(file shelf.File, to io.Writer) error {
+			return a.download(ctx, node, request{Ask: askChunk, Ms: startMs, File: file}, to)
+		})
+		if err == nil {
+			return nil
+		}
+		problems = append(problems, err)
+	}
+	return errors.Join(problems...)
+}
+
+func (a *Archive) download(ctx context.Context, node string, r request, to io.Writer) error {
+	for ; ; r.Offset += chunkBytes {
+		chunk, err := a.ask(ctx, node, r, workTimeout)
+		if err != nil {
+			return err
+		}
+		if _, err := to.Write(chunk); err != nil || len(chunk) < chunkBytes {
+			return err
+		}
+	}
+}

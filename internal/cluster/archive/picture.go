@@ -1,0 +1,115 @@
+package archive
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"coastpic/internal/cluster/archive/shelf"
+	"coastpic/internal/region"
+)
+
+// Newest asks for the last revision of a second.
+const Newest = -1
+
+// concurrentPictures is how many cores old pictures may take from the present ones.
+const concurrentPictures = 2
+
+// Cut recomputes one revision of a kept second. Its picture has the bytes that were served live.
+func (a *Archive) Cut(ctx context.Context, timeMs int64, revision int) (*region.Cut, error) {
+	want := wanted{timeMs, revision, revision}
+	if revision == Newest {
+		want.first, want.last = 0, region.FinalRevision
+		if a.clockMs.Load() >= region.CutMs(timeMs, region.FinalRevision) {
+			want.first = region.FinalRevision
+		}
+	}
+	if timeMs <= 0 || timeMs%1000 != 0 || timeMs > a.clockMs.Load() || want.first < 0 || want.last > region.FinalRevision {
+		return nil, ErrNotKept
+	}
+	done, err := a.reading.take(ctx)
+	if err != nil {
+		return nil, err
+	}
+	defer done()
+	c := a.cursors.take(a.region, want)
+	if c == nil {
+		if c, err = a.newCursor(ctx, want); err != nil {
+			return nil, err
+		}
+	}
+	cut, err := c.advance(ctx, want)
+	if err != nil {
+		return nil, err
+	}
+	defer a.cursors.put(c)
+	if cut == nil {
+		return nil, ErrNotKept
+	}
+	return cut, a.checkDigest(cut)
+}
+
+// wanted is the newest of a range of revisions of one second.
+type wanted struct {
+	timeMs      int64
+	first, last int
+}
+
+func (w wanted) matches(cut *region.Cut) bool {
+	return cut.TimeMs == w.timeMs && w.first <= cut.Revision && cut.Revision <= w.last
+}
+
+func (a *Archive) newCursor(ctx context.Context, want wanted) (*cursor, error) {
+	dueMs := region.CutMs(want.timeMs, want.first)
+	byMs := dueMs - region.CutMs(0, region.FinalRevision) - 1 // the last second that was final before then
+	if checkpoint, found := a.unsealed.checkpointBy(byMs); found {
+		r, err := a.resumeFrom(ctx, checkpoint, forPictures)
+		return &cursor{replay: r}, err
+	}
+	seal, err := a.atOrBefore(ctx, dueMs)
+	if err != nil {
+		return nil, err
+	}
+	r, err := a.resume(ctx, seal, byMs, forPictures)
+	return &cursor{replay: r}, err
+}
+
+// checkDigest computes the cut's picture, and refuses one that differs from what was served.
+func (a *Archive) checkDigest(cut *region.Cut) error {
+	picture, _ := cut.Picture()
+	var digests []shelf.Digest // stays empty if the stretch is open or needs repair
+	if seal, err := a.shelf.Seal(stretchOf(region.CutMs(cut.TimeMs, cut.Revision))); err == nil {
+		digests, _ = a.shelf.Digests(seal)
+	}
+	if slices.ContainsFunc(digests, func(d shelf.Digest) bool {
+		return d.TimeMs == cut.TimeMs && d.Revision == cut.Revision && d.Digest != picture.Digest
+	}) {
+		return fmt.Errorf("revision %d of %d does not recompute to what was served: run coastpic verify", cut.Revision, cut.TimeMs)
+	}
+	return nil
+}
+
+// advance feeds the cursor until the wanted cut has been made, or can no longer be. It may return nil.
+func (c *cursor) advance(ctx context.Context, want wanted) (found *region.Cut, err error) {
+	if c.answer != nil && want.matches(c.answer) {
+		found = c.answer
+	}
+	for c.reachedMs < region.CutMs(want.timeMs, want.last) {
+		item, err := c.step(ctx)
+		if errors.Is(err, errEnd) {
+			break
+		}
+		if err != nil {
+			return nil, err
+		}
+		c.reachedMs = max(c.reachedMs, item.StampMs)
+		for _, cut := range item.cuts {
+			if want.matches(cut) {
+				found = cut
+			}
+		}
+	}
+	c.answer = found
+	return found, nil
+}

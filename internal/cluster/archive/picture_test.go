@@ -1,0 +1,88 @@
+package archive
+
+import (
+	"errors"
+	"testing"
+
+	"coastpic/internal/region"
+)
+
+func TestEveryKeptRevisionHasTheBytesThatWereServed(t *testing.T) {
+	w := newWorld(t, 1)
+	w.run(105)
+	if w.trim() == 1 {
+		t.Fatal("the log was not trimmed")
+	}
+	r := w.replicas[0]
+	fetch := func(timeMs int64, revision int) {
+		cut, err := r.Cut(t.Context(), timeMs, revision)
+		if w.served[revisionOf{timeMs, revision}] == nil {
+			if !errors.Is(err, ErrNotKept) {
+				t.Fatalf("revision %d of %d was never cut, and gives %v", revision, timeMs, err)
+			}
+			return
+		}
+		w.must(err)
+		if cut.TimeMs != timeMs || cut.Revision != revision {
+			t.Fatalf("asked for revision %d of %d, got %+v", revision, timeMs, cut)
+		}
+		w.requireServed(cut)
+	}
+	for _, revision := range []int{0, 3, region.FinalRevision} { // as a console replays
+		for timeMs := int64(beginMs); timeMs <= w.nowMs; timeMs += 1000 {
+			fetch(timeMs, revision)
+		}
+	}
+	for range 80 { // as somebody jumps about
+		fetch(beginMs+1000*w.random.Int64N(105), w.random.IntN(region.FinalRevision+1))
+	}
+}
+
+func TestTheNewestRevisionIsTheLastThatWasCut(t *testing.T) {
+	w := newWorld(t, 1)
+	w.run(45)
+	for timeMs := w.nowMs - 15_000; timeMs < w.nowMs; timeMs += 1000 {
+		cut, err := w.replicas[0].Cut(t.Context(), timeMs, Newest)
+		w.must(err)
+		w.requireServed(cut)
+		for revision := cut.Revision + 1; revision <= region.FinalRevision; revision++ {
+			if w.served[revisionOf{timeMs, revision}] != nil {
+				t.Errorf("got revision %d of %d, though there is a revision %d", cut.Revision, timeMs, revision)
+			}
+		}
+	}
+}
+
+func TestHistoryGoesOnAcrossAnOutage(t *testing.T) {
+	w := newWorld(t, 1)
+	r := w.replicas[0]
+	w.run(40)
+	before := w.nowMs - 2000
+	r.stop()
+	w.nowMs += 86_400_000
+	r.start()
+	w.run(70)
+	w.trim()
+	for _, timeMs := range []int64{before, before + 20_000, w.nowMs - 69_000, w.nowMs - 30_000} {
+		cut, err := r.Cut(t.Context(), timeMs, Newest)
+		w.must(err)
+		w.requireServed(cut)
+	}
+	if _, err := r.Cut(t.Context(), before+3_600_000, Newest); !errors.Is(err, ErrNotKept) {
+		t.Errorf("a second of the outage gives %v", err)
+	}
+	r.requireExport(0, endOfTime)
+}
+
+func TestReadersBeyondTheBoundAreTurnedAway(t *testing.T) {
+	w := newWorld(t, 1)
+	w.run(15)
+	r := w.replicas[0]
+	for range concurrentPictures {
+		_, err := r.reading.take(t.Context())
+		w.must(err)
+	}
+	if _, err := r.Cut(t.Context(), beginMs+1000, 0); !errors.Is(err, ErrBusy) {
+		t.Errorf("got %v, want ErrBusy", err)
+	}
+}

@@ -1,0 +1,52 @@
+package archive
+
+import (
+	"context"
+	"fmt"
+
+	"coastpic/internal/cluster/archive/shelf"
+	"coastpic/internal/region"
+)
+
+// Recover returns a region that has applied every closed stretch, and the sequence that it needs
+// next. It reads the newest checkpoint and the last few minutes of records, however long the
+// history, and takes from the peers what this disk lacks. If the history is empty, or was made
+// under other rules, it returns a new region and 1.
+func (a *Archive) Recover(ctx context.Context) (state *region.Region, next uint64, err error) {
+	a.run.Add(1)
+	newest, err := a.trustedNewest(ctx)
+	if err != nil {
+		return nil, 0, err
+	}
+	r, err := a.resumeAfter(ctx, newest)
+	if err != nil {
+		return nil, 0, err
+	}
+	if r.foreign {
+		return region.New(a.config.Layout, a.region), 1, nil
+	}
+	a.unsealed.forgetBefore(r.next)
+	a.applied.Store(r.next - 1)
+	a.clockMs.Store(r.state.ClockMs())
+	return r.state, r.next, nil
+}
+
+// Distrust makes the next Recover replace this node's recent stretches with its peers'.
+func (a *Archive) Distrust() {
+	a.run.Add(1)
+	a.distrusted.Store(true)
+}
+
+func (a *Archive) trustedNewest(ctx context.Context) (*shelf.Seal, error) {
+	if a.distrusted.Load() {
+		// Replicas compare digests within seconds, so older stretches were closed in agreement.
+		for startMs := range a.shelf.From(stretchOf(a.clockMs.Load()) - stretchMs) {
+			if err := a.fetch(ctx, startMs); err != nil {
+				return nil, fmt.Errorf("replacing stretch %d, which this node may have computed wrongly: %w", startMs, err)
+			}
+		}
+		a.cursors.dropAll()
+		a.distrusted.Store(false)
+	}
+	return a.atOrBefore(ctx, endOfTime)
+}

@@ -1,0 +1,147 @@
+package archive
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"coastpic/internal/cluster/archive/shelf"
+	"coastpic/internal/region"
+)
+
+// ErrNotKept says that what was asked for is not in the history: too old, too new, or never made.
+var ErrNotKept = errors.New("it is not kept")
+
+// verdictMemoryMs is how far back a new region reads to give the verdicts of one that had run on.
+const verdictMemoryMs = 135_000
+
+// replay is a region that is fed from the history, and does as the replicas did.
+type replay struct {
+	*entries
+	state *region.Region
+	// foreign is set while the log is under other rules than this program's. The region then
+	// gives only verdicts: its pictures would not be those that were served.
+	foreign  bool
+	founding bool // the log has not yet said which rules it began with
+
+	checkpointCutMs int64 // when the final that it resumed from was cut
+}
+
+// depth says how much of the past a replay reads before its checkpoint.
+type depth int
+
+const (
+	forPictures depth = iota
+	forVerdicts
+)
+
+// resume starts a replay at the newest checkpoint, up to a time, in a stretch or those before it.
+func (a *Archive) resume(ctx context.Context, seal *shelf.Seal, byMs int64, d depth) (*replay, error) {
+	for seal != nil {
+		if checkpointBy(seal, byMs) >= 0 {
+			return a.resumeIn(ctx, seal, byMs, d)
+		}
+		if seal.PreviousMs == 0 {
+			break
+		}
+		var err error
+		if seal, err = a.seal(ctx, seal.PreviousMs); err != nil {
+			return nil, fmt.Errorf("%w: %w", ErrNotKept, err)
+		}
+	}
+	return &replay{entries: &entries{Archive: a, next: 1}, state: region.New(a.config.Layout, a.region), founding: true}, nil
+}
+
+func checkpointBy(seal *shelf.Seal, byMs int64) int {
+	later := slices.IndexFunc(seal.Checkpoints, func(part shelf.Part) bool { return part.TimeMs > byMs })
+	if later < 0 {
+		later = len(seal.Checkpoints)
+	}
+	return later - 1
+}
+
+func (a *Archive) resumeIn(ctx context.Context, seal *shelf.Seal, byMs int64, d depth) (*replay, error) {
+	if seal.Rules != a.rules {
+		entries, err := a.entriesFrom(ctx, seal.StartMs-verdictMemoryMs)
+		return &replay{entries: entries, state: region.New(a.config.Layout, a.region), foreign: true}, err
+	}
+	checkpoint, err := readWhole(ctx, a, seal.StartMs, func(seal *shelf.Seal) (shelf.Checkpoint, error) {
+		index := checkpointBy(seal, byMs)
+		if index < 0 || seal.Rules != a.rules {
+			return shelf.Checkpoint{}, errors.New("a repair has just changed the checkpoints: try again")
+		}
+		return a.shelf.Checkpoint(seal, seal.Checkpoints[index])
+	})
+	if err != nil {
+		return nil, err
+	}
+	return a.resumeFrom(ctx, checkpoint, d)
+}
+
+func (a *Archive) resumeFrom(ctx context.Context, checkpoint shelf.Checkpoint, d depth) (*replay, error) {
+	saved, err := checkpoint.State()
+	if err != nil {
+		return nil, err
+	}
+	state, err := region.Resume(a.config.Layout, a.region, saved)
+	if err != nil {
+		return nil, fmt.Errorf("the checkpoint of %d: %w", checkpoint.TimeMs, err)
+	}
+	fromMs, verdictsFromMs := state.ReplayFromMs()
+	if d == forVerdicts {
+		fromMs = verdictsFromMs
+	}
+	entries, err := a.entriesFrom(ctx, fromMs)
+	return &replay{entries: entries, state: state, checkpointCutMs: region.CutMs(checkpoint.TimeMs, region.FinalRevision)}, err
+}
+
+// resumeAfter returns a replay that has applied a stretch to its end, or a new one if that is nil.
+func (a *Archive) resumeAfter(ctx context.Context, seal *shelf.Seal) (*replay, error) {
+	r, err := a.resume(ctx, seal, endOfTime, forVerdicts)
+	for err == nil && seal != nil && r.next <= seal.LastSequence {
+		_, err = r.step(ctx)
+	}
+	return r, err
+}
+
+// step applies the next record.
+func (r *replay) step(ctx context.Context) (*applied, error) {
+	entry, err := r.read(ctx)
+	if err != nil {
+		return nil, err
+	}
+	item := &applied{Entry: entry, keptVerdicts: entry.Verdicts}
+	item.Verdicts, item.cuts = r.state.Apply(entry.StampMs, entry.Record)
+	// A checkpoint has taken account of the rules records before it.
+	if rules, restart := strings.CutPrefix(entry.Record.Rules, region.RestartPrefix); rules != "" &&
+		(r.founding || restart && entry.StampMs >= r.checkpointCutMs) {
+		r.foreign, r.founding = rules != r.rules, false
+		if restart && !r.foreign {
+			item.cuts = nil
+			return item, r.restart(ctx, item)
+		}
+	}
+	if r.foreign {
+		item.cuts = nil
+	}
+	return item, nil
+}
+
+// restart begins the region anew at a record that says so.
+func (r *replay) restart(ctx context.Context, at *applied) error {
+	warmUp, err := r.entriesFrom(ctx, at.StampMs-region.WarmUpMs)
+	if err != nil {
+		return err
+	}
+	r.state = region.New(r.config.Layout, r.region)
+	for warmUp.next <= at.Sequence {
+		entry, err := warmUp.read(ctx)
+		if err != nil {
+			return err
+		}
+		r.state.Apply(entry.StampMs, entry.Record)
+	}
+	return nil
+}

@@ -1,0 +1,69 @@
+package archive
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"coastpic/internal/cluster/archive/shelf"
+)
+
+const (
+	scrubRest = 10 * time.Second // between passes
+	// scrubIdleFactor is how much longer the scrub rests than it reads.
+	scrubIdleFactor = 30
+	maxScrubIdle    = time.Second
+)
+
+// scrub reads every kept stretch, newest first, and takes from the peers those that are damaged or
+// missing. Each seal names the stretch before it, so a gap shows. This also fills a new disk.
+func (a *Archive) scrub(ctx context.Context) {
+	if !a.config.Log.Holds(a.id) {
+		return
+	}
+	keptFromMs, run := a.keptFromMs(), a.run.Load()
+	var lost []int64
+	for startMs := a.startBefore(ctx, endOfTime); startMs > 0 && startMs >= keptFromMs; {
+		seal, err := a.scrubStretch(ctx, startMs)
+		switch {
+		case ctx.Err() != nil || a.run.Load() != run: // a replica that has recovered may lack recent stretches
+			return
+		case err == nil:
+			startMs = seal.PreviousMs
+		default:
+			older := a.startBefore(ctx, startMs)
+			// History that no node has, with none before it, has expired or was not restored.
+			if older > 0 || startMs == slices.Max(append(firstOf(a.shelf.BackFrom(startMs)), 0)) {
+				a.logger.Error("a stretch of history cannot be repaired: restore it from a backup", "start_ms", startMs, "error", err)
+				lost = append(lost, startMs)
+			}
+			startMs = older
+		}
+	}
+	a.health.update(func(s *RegionStatus) { s.ScrubbedMs, s.LostMs = time.Now().UnixMilli(), lost })
+}
+
+// startBefore returns the start of the last stretch before a time that any node lists, or 0.
+func (a *Archive) startBefore(ctx context.Context, ms int64) int64 {
+	starts := firstOf(a.shelf.BackFrom(ms - 1))
+	if ms == endOfTime && len(starts) > 0 {
+		return starts[0] // a peer's newer one is being closed here too
+	}
+	return slices.Max(append(append(starts, 0), a.askForStarts(ctx, request{Ask: askAtOrBefore, Ms: ms - 1})...))
+}
+
+func (a *Archive) scrubStretch(ctx context.Context, startMs int64) (*shelf.Seal, error) {
+	a.scrubbing.Lock()
+	defer a.scrubbing.Unlock()
+	began, factor := time.Now(), int64(scrubIdleFactor)
+	if !a.shelf.Has(startMs) {
+		factor = 1 // history with a copy missing is at risk
+	}
+	seal, err := a.checkWhole(ctx, startMs)
+	pause(ctx, min(time.Duration(factor*time.Since(began).Nanoseconds()), maxScrubIdle))
+	return seal, err
+}
+
+func (a *Archive) checkWhole(ctx context.Context, startMs int64) (*shelf.Seal, error) {
+	return readWhole(ctx, a, startMs, func(seal *shelf.Seal) (*shelf.Seal, error) { return seal, a.shelf.Check(seal) })
+}

@@ -1,0 +1,78 @@
+package archive
+
+import (
+	"bufio"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"math"
+	"net/http"
+	"strconv"
+	"time"
+
+	"coastpic/api"
+)
+
+// A reader that takes nothing for this long loses its turn.
+const exportStallLimit = 20 * time.Second
+
+// ServeReports answers GET /v1/regions/{region}/reports from this node's replica.
+func (h *History) ServeReports(w http.ResponseWriter, r *http.Request) {
+	index, known := h.config.Layout.RegionIndex(r.PathValue("region"))
+	if !known {
+		refuse(w, http.StatusNotFound, fmt.Errorf("there is no region %q: GET /v1/regions lists them", r.PathValue("region")))
+		return
+	}
+	fromMs, fromErr := timeParameter(r, "from_ms", math.MinInt64)
+	toMs, toErr := timeParameter(r, "to_ms", math.MaxInt64)
+	if err := errors.Join(fromErr, toErr); err != nil {
+		refuse(w, http.StatusBadRequest, err)
+		return
+	}
+	w.Header().Set("Content-Type", "application/x-ndjson")
+	client := &exportClient{ResponseWriter: w}
+	lines := bufio.NewWriterSize(client, 256<<10)
+	err := h.archives[index].Reports(r.Context(), fromMs, toMs, func(report *api.LoggedReport) error {
+		_, err := lines.Write(append(report.AppendJSON(lines.AvailableBuffer()), '\n'))
+		return err
+	})
+	switch {
+	case err == nil:
+		_ = lines.Flush() // fails only if the client has gone
+	case client.begun:
+		// Only a broken connection can tell the client that what it has is not all.
+		panic(http.ErrAbortHandler)
+	default:
+		w.Header().Set("Retry-After", "1")
+		refuse(w, http.StatusServiceUnavailable, err)
+	}
+}
+
+type exportClient struct {
+	http.ResponseWriter
+	begun bool
+}
+
+func (c *exportClient) Write(b []byte) (int, error) {
+	c.begun = true
+	_ = http.NewResponseController(c.ResponseWriter).SetWriteDeadline(time.Now().Add(exportStallLimit))
+	return c.ResponseWriter.Write(b)
+}
+
+func timeParameter(r *http.Request, name string, absent int64) (int64, error) {
+	text := r.URL.Query().Get(name)
+	if text == "" {
+		return absent, nil
+	}
+	ms, err := strconv.ParseInt(text, 10, 64)
+	if err != nil {
+		return 0, fmt.Errorf("%s is %q: give Unix milliseconds", name, text)
+	}
+	return ms, nil
+}
+
+func refuse(w http.ResponseWriter, status int, err error) {
+	w.Header().Set("Content-Type", "application/json")
+	w.WriteHeader(status)
+	_ = json.NewEncoder(w).Encode(map[string]string{"error": err.Error()})
+}

@@ -1,0 +1,174 @@
+package shelf
+
+import (
+	"bufio"
+	"cmp"
+	"crypto/sha256"
+	"encoding/hex"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"strings"
+
+	"github.com/klauspost/compress/zstd"
+)
+
+// A seal file is a line with the SHA-256 of the next line, a line with the Seal in JSON, and then
+// the digests and each checkpoint, compressed. So every byte of a stretch is under a checksum, and
+// a part can be read without the rest.
+
+// ErrDamaged says that a file is missing, cut short or changed.
+var ErrDamaged = errors.New("missing or damaged")
+
+// Seal describes one closed stretch of a region's log.
+type Seal struct {
+	Region        string `json:"region"`
+	Rules         string `json:"rules"`       // the coast and algorithm that made its checkpoints
+	StartMs       int64  `json:"start_ms"`    // names the stretch
+	PreviousMs    int64  `json:"previous_ms"` // the stretch before it; 0 at the start of the log
+	ClockMs       int64  `json:"clock_ms"`    // the log's clock at its last record
+	FirstSequence uint64 `json:"first_sequence"`
+	LastSequence  uint64 `json:"last_sequence"`
+	Reports       int64  `json:"reports"`     // margin copies too
+	MinTimeMs     int64  `json:"min_time_ms"` // of its reports, which may be late by any amount
+	MaxTimeMs     int64  `json:"max_time_ms"`
+
+	Table       Part   `json:"table"` // the whole Parquet file
+	Digests     Part   `json:"digests"`
+	Checkpoints []Part `json:"checkpoints"` // oldest first
+
+	headerBytes int64
+}
+
+// Part is a run of bytes and its checksum.
+type Part struct {
+	TimeMs int64  `json:"time_ms,omitempty"` // a checkpoint's final second
+	Offset int64  `json:"offset,omitempty"`  // from the end of the seal's two lines
+	Bytes  int64  `json:"bytes"`
+	SHA256 string `json:"sha256"`
+}
+
+// Digest records one picture as it was served.
+type Digest struct {
+	TimeMs   int64  `json:"time_ms"`
+	Revision int    `json:"revision"`
+	Digest   string `json:"digest"`
+}
+
+// Checkpoint is a region's memory after a final second, compressed.
+type Checkpoint struct {
+	TimeMs int64
+	packed []byte
+}
+
+// These fail only on wrong options.
+var (
+	packer, _   = zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(2))
+	unpacker, _ = zstd.NewReader(nil, zstd.WithDecoderConcurrency(2))
+)
+
+// NewCheckpoint compresses a region's checkpoint.
+func NewCheckpoint(timeMs int64, state []byte) Checkpoint {
+	return Checkpoint{timeMs, packer.EncodeAll(state, make([]byte, 0, len(state)/4))}
+}
+
+// State returns the bytes that the checkpoint was made from.
+func (c Checkpoint) State() ([]byte, error) { return unpacker.DecodeAll(c.packed, nil) }
+
+// SealBytes is the size of the seal file.
+func (s *Seal) SealBytes() int64 {
+	last := s.Digests
+	if n := len(s.Checkpoints); n > 0 {
+		last = s.Checkpoints[n-1]
+	}
+	return s.headerBytes + last.Offset + last.Bytes
+}
+
+func checksum(b []byte) string {
+	sum := sha256.Sum256(b)
+	return hex.EncodeToString(sum[:])
+}
+
+// encode completes the seal with its parts and returns the file's content.
+func (s *Seal) encode(digests []Digest, checkpoints []Checkpoint) ([]byte, error) {
+	var body []byte
+	add := func(timeMs int64, b []byte) Part {
+		part := Part{TimeMs: timeMs, Offset: int64(len(body)), Bytes: int64(len(b)), SHA256: checksum(b)}
+		body = append(body, b...)
+		return part
+	}
+	list, err := json.Marshal(digests)
+	if err != nil {
+		return nil, err
+	}
+	s.Digests, s.Checkpoints = add(0, packer.EncodeAll(list, nil)), nil
+	for _, c := range checkpoints {
+		s.Checkpoints = append(s.Checkpoints, add(c.TimeMs, c.packed))
+	}
+	line, err := json.Marshal(s)
+	header := fmt.Appendf(nil, "%s\n%s\n", checksum(line), line)
+	s.headerBytes = int64(len(header))
+	return append(header, body...), err
+}
+
+func readSeal(path string) (*Seal, error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return nil, damaged(path, err)
+	}
+	defer file.Close()
+	lines := bufio.NewReader(io.LimitReader(file, 1<<20))
+	sum, sumErr := lines.ReadString('\n')
+	line, lineErr := lines.ReadBytes('\n')
+	if sumErr != nil || lineErr != nil || checksum(line[:len(line)-1]) != strings.TrimSuffix(sum, "\n") {
+		return nil, damaged(path, errors.New("its header fails its checksum"))
+	}
+	seal := &Seal{headerBytes: int64(len(sum) + len(line))}
+	return seal, json.Unmarshal(line, seal)
+}
+
+// copyPart copies a part of a file, and fails at the end if it was not what the seal says.
+func copyPart(to io.Writer, path string, base int64, part Part) error {
+	file, err := os.Open(path)
+	if err != nil {
+		return damaged(path, err)
+	}
+	defer file.Close()
+	hash := sha256.New()
+	if _, err := io.Copy(io.MultiWriter(hash, to), io.NewSectionReader(file, base+part.Offset, part.Bytes)); err != nil {
+		return damaged(path, err)
+	}
+	if hex.EncodeToString(hash.Sum(nil)) != part.SHA256 {
+		return damaged(path, errors.New("it fails its checksum"))
+	}
+	return nil
+}
+
+// check reads both files of a stretch to their ends.
+func (s *Seal) check(sealPath, tablePath string) error {
+	problems := []error{
+		checkSize(sealPath, s.SealBytes()),
+		checkSize(tablePath, s.Table.Bytes),
+		copyPart(io.Discard, tablePath, 0, s.Table),
+		copyPart(io.Discard, sealPath, s.headerBytes, s.Digests),
+	}
+	for _, part := range s.Checkpoints {
+		problems = append(problems, copyPart(io.Discard, sealPath, s.headerBytes, part))
+	}
+	return cmp.Or(problems...)
+}
+
+func checkSize(path string, bytes int64) error {
+	info, err := os.Stat(path)
+	if err == nil && info.Size() != bytes {
+		err = fmt.Errorf("it has %d bytes and not %d", info.Size(), bytes)
+	}
+	if err != nil {
+		return damaged(path, err)
+	}
+	return nil
+}
+
+func damaged(path string, why error) error { return fmt.Errorf("%s is %w: %w", path, ErrDamaged, why) }

@@ -1,0 +1,131 @@
+package archive
+
+import (
+	"maps"
+	"path/filepath"
+	"slices"
+	"sync"
+	"syscall"
+	"time"
+)
+
+// growthWindowMs is how much of the recent past the forecast rests on.
+const growthWindowMs = 3_600_000
+
+// Status is the state of one node's history.
+type Status struct {
+	Disk
+	RetentionMs int64 `json:"retention_ms"`
+	// BytesPerDay is how fast history has grown lately. It is 0 until a stretch has closed.
+	BytesPerDay int64 `json:"bytes_per_day"`
+	// FullAtMs is when the disk will fill at that rate, or 0 if history will start to expire first.
+	FullAtMs int64          `json:"full_at_ms"`
+	Regions  []RegionStatus `json:"regions"`
+}
+
+// Disk is the room on the file system that holds the history.
+type Disk struct {
+	FreeBytes  int64 `json:"free_bytes"`
+	TotalBytes int64 `json:"total_bytes"`
+}
+
+// RegionStatus is the state of one region's history on one node.
+type RegionStatus struct {
+	ID         string  `json:"id"`
+	FromMs     int64   `json:"from_ms"` // the span of its closed stretches
+	ToMs       int64   `json:"to_ms"`
+	Problem    string  `json:"problem"`     // why it is not being written
+	Repairs    int     `json:"repairs"`     // stretches taken from peers since the node started
+	ScrubbedMs int64   `json:"scrubbed_ms"` // when the last whole pass ended
+	LostMs     []int64 `json:"lost_ms"`     // stretches that this pass could not repair
+}
+
+// Status describes the regions of which this node has any history.
+func (h *History) Status() Status {
+	status := Status{RetentionMs: h.config.Retention.Milliseconds(), BytesPerDay: h.growth.bytesPerDay()}
+	status.Disk, _ = measureDisk(h.config.Dir)
+	nowMs := time.Now().UnixMilli()
+	oldestMs := nowMs
+	for _, a := range h.archives {
+		region := a.health.read()
+		region.ID = a.id
+		if oldest, newest := firstOf(a.shelf.From(0)), firstOf(a.shelf.BackFrom(endOfTime)); oldest != nil && newest != nil {
+			region.FromMs, region.ToMs = oldest[0], newest[0]+stretchMs
+			oldestMs = min(oldestMs, region.FromMs)
+		}
+		if region.ToMs > 0 || region.Problem != "" {
+			status.Regions = append(status.Regions, region)
+		}
+	}
+	status.FullAtMs = status.forecast(nowMs, oldestMs)
+	return status
+}
+
+// forecast takes the rate as steady, so history stops growing once its oldest part expires.
+func (s *Status) forecast(nowMs, oldestMs int64) (fullAtMs int64) {
+	if s.BytesPerDay == 0 || s.TotalBytes == 0 {
+		return 0
+	}
+	const dayMs = 86_400_000
+	lastsMs := float64(max(0, s.FreeBytes-minFreeBytes)) / float64(s.BytesPerDay) * dayMs
+	if lastsMs > float64(max(0, oldestMs+s.RetentionMs+expiryMarginMs-nowMs)) {
+		return 0
+	}
+	return nowMs + int64(lastsMs)
+}
+
+// measureDisk looks at the nearest directory that exists.
+func measureDisk(dir string) (Disk, error) {
+	var stat syscall.Statfs_t
+	err := syscall.Statfs(dir, &stat)
+	if parent := filepath.Dir(dir); err != nil && parent != dir {
+		return measureDisk(parent)
+	}
+	blockBytes := uint64(stat.Bsize)
+	return Disk{FreeBytes: int64(stat.Bavail * blockBytes), TotalBytes: int64(stat.Blocks * blockBytes)}, err
+}
+
+// growth is the bytes that all regions wrote for each recent stretch.
+type growth struct {
+	mutex sync.Mutex
+	bytes map[int64]int64
+}
+
+func (g *growth) add(startMs, bytes int64) {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	if g.bytes == nil {
+		g.bytes = map[int64]int64{}
+	}
+	g.bytes[startMs] += bytes
+	maps.DeleteFunc(g.bytes, func(ms, _ int64) bool { return ms <= startMs-growthWindowMs })
+}
+
+// bytesPerDay takes the median, since the first and last stretches are seldom whole.
+func (g *growth) bytesPerDay() int64 {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	if len(g.bytes) == 0 {
+		return 0
+	}
+	sizes := slices.Sorted(maps.Values(g.bytes))
+	return sizes[len(sizes)/2] * (86_400_000 / stretchMs)
+}
+
+// health is the part of a region's status that is not on the disk.
+type health struct {
+	mutex  sync.Mutex
+	status RegionStatus
+}
+
+func (h *health) update(change func(*RegionStatus)) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	change(&h.status)
+}
+
+func (h *health) read() RegionStatus {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	return h.status
+}

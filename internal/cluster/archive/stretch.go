@@ -1,0 +1,176 @@
+package archive
+
+import (
+	"fmt"
+	"maps"
+	"math"
+	"slices"
+	"sync"
+
+	"coastpic/api"
+	"coastpic/internal/cluster/archive/shelf"
+	"coastpic/internal/cluster/archive/table"
+	"coastpic/internal/region"
+)
+
+// A stretch holds the records during which the log's clock was within one stretchMs. Its ends are
+// a function of the log, so replicas close the same stretches without a word between them.
+
+// liveWithinMs is how fresh a revision 0 must be for its digest to be recorded. An older one is met
+// while catching up: this node never served it, and would compute it only for the digest.
+const liveWithinMs = 5000
+
+// writer turns consecutive entries into stretches.
+type writer struct {
+	*Archive
+	next       uint64 // the sequence that it needs; 0 until it knows
+	fedBy      uint64 // the run of the replica that its open stretch comes from
+	previousMs int64
+	logClockMs int64
+	open       *openStretch
+}
+
+type openStretch struct {
+	seal        shelf.Seal
+	draft       *shelf.Draft
+	table       *table.Writer
+	digests     []shelf.Digest
+	checkpoints []shelf.Checkpoint
+}
+
+// follow makes the writer go on from a closed stretch, or from the start of the log if that is nil.
+func (w *writer) follow(previous *shelf.Seal) {
+	w.discard()
+	w.next = 1
+	if previous != nil {
+		w.next, w.previousMs, w.logClockMs = previous.LastSequence+1, previous.StartMs, previous.ClockMs
+	}
+	w.unsealed.forgetBefore(w.next)
+}
+
+func (w *writer) discard() {
+	if w.open != nil {
+		w.open.draft.Discard()
+	}
+	w.open, w.previousMs, w.logClockMs = nil, 0, 0
+}
+
+func (w *writer) add(item *applied) error {
+	if w.open != nil && stretchOf(item.StampMs) > w.open.seal.StartMs {
+		if err := w.close(); err != nil {
+			return fmt.Errorf("closing a stretch: %w", err)
+		}
+	}
+	w.logClockMs = max(w.logClockMs, item.StampMs)
+	if w.open == nil {
+		if err := w.begin(); err != nil {
+			return fmt.Errorf("beginning a stretch: %w", err)
+		}
+	}
+	seal := &w.open.seal
+	seal.LastSequence, seal.ClockMs = item.Sequence, w.logClockMs
+	if n := len(item.Reports()); n > 0 {
+		seal.Reports += int64(n)
+		seal.MinTimeMs = min(seal.MinTimeMs, item.Record.Scan.TimeMs)
+		seal.MaxTimeMs = max(seal.MaxTimeMs, item.Record.Scan.TimeMs)
+	}
+	for _, cut := range item.cuts {
+		w.addCut(cut)
+	}
+	w.next++
+	return w.open.table.Add(item.Entry)
+}
+
+func (w *writer) addCut(cut *region.Cut) {
+	if cut.Final || cut.Revision == 0 && w.config.Log.NowMs()-cut.TimeMs < liveWithinMs {
+		picture, _ := cut.Picture()
+		w.open.digests = append(w.open.digests, shelf.Digest{TimeMs: cut.TimeMs, Revision: cut.Revision, Digest: picture.Digest})
+	}
+	// The final of this second is cut just before a stretch ends, which keeps a restart short.
+	if cut.Final && cut.TimeMs%checkpointEveryMs == checkpointEveryMs-1000 {
+		w.open.checkpoints = append(w.open.checkpoints, shelf.NewCheckpoint(cut.TimeMs, cut.Checkpoint()))
+		w.unsealed.setCheckpoints(w.open.checkpoints)
+	}
+}
+
+func (w *writer) begin() error {
+	if err := w.checkRoom(); err != nil {
+		return err
+	}
+	draft, err := w.shelf.NewDraft()
+	if err != nil {
+		return err
+	}
+	w.open = &openStretch{draft: draft, table: table.NewWriter(draft), seal: shelf.Seal{
+		Region: w.id, Rules: w.rules, StartMs: stretchOf(w.logClockMs), PreviousMs: w.previousMs,
+		FirstSequence: w.next, MinTimeMs: math.MaxInt64, MaxTimeMs: math.MinInt64,
+	}}
+	return nil
+}
+
+func (w *writer) close() error {
+	open := w.open
+	if err := open.table.Close(); err != nil {
+		return err
+	}
+	if err := w.shelf.Put(&open.seal, open.draft, open.digests, open.checkpoints); err != nil {
+		return err
+	}
+	w.growth.add(open.seal.StartMs, open.seal.Table.Bytes+open.seal.SealBytes())
+	w.health.update(func(s *RegionStatus) { s.Problem = "" })
+	w.follow(&open.seal)
+	return nil
+}
+
+// unsealed is what the log does not say about the records that are in no file yet.
+type unsealed struct {
+	mutex       sync.Mutex
+	from        uint64                   // verdicts are known from this sequence on
+	refusals    map[uint64][]api.Verdict // of the records that were not accepted whole
+	checkpoints []shelf.Checkpoint
+}
+
+func (u *unsealed) noteVerdicts(sequence uint64, verdicts []api.Verdict) {
+	if slices.ContainsFunc(verdicts, func(v api.Verdict) bool { return v != api.Accepted }) {
+		u.mutex.Lock()
+		defer u.mutex.Unlock()
+		if u.refusals == nil {
+			u.refusals = map[uint64][]api.Verdict{}
+		}
+		u.refusals[sequence] = verdicts
+	}
+}
+
+// verdicts returns nil if the record has been sealed meanwhile.
+func (u *unsealed) verdicts(sequence uint64, reports int) []api.Verdict {
+	u.mutex.Lock()
+	defer u.mutex.Unlock()
+	if verdicts := u.refusals[sequence]; verdicts != nil || sequence < u.from {
+		return verdicts
+	}
+	return slices.Repeat([]api.Verdict{api.Accepted}, reports)
+}
+
+func (u *unsealed) forgetBefore(sequence uint64) {
+	u.mutex.Lock()
+	defer u.mutex.Unlock()
+	u.from, u.checkpoints = max(u.from, sequence), nil
+	maps.DeleteFunc(u.refusals, func(s uint64, _ []api.Verdict) bool { return s < sequence })
+}
+
+func (u *unsealed) setCheckpoints(checkpoints []shelf.Checkpoint) {
+	u.mutex.Lock()
+	defer u.mutex.Unlock()
+	u.checkpoints = checkpoints
+}
+
+func (u *unsealed) checkpointBy(timeMs int64) (shelf.Checkpoint, bool) {
+	u.mutex.Lock()
+	defer u.mutex.Unlock()
+	for _, c := range slices.Backward(u.checkpoints) {
+		if c.TimeMs <= timeMs {
+			return c, true
+		}
+	}
+	return shelf.Checkpoint{}, false
+}

@@ -1,0 +1,114 @@
+// Package table writes a stretch of a region's log as a Parquet file, and reads it back bit for
+// bit. Each report is a row. The few records without reports ride in the file's metadata.
+// docs/history.md describes the columns, and journal/history-encoding.md why they are these.
+package table
+
+import (
+	"github.com/parquet-go/parquet-go"
+	"github.com/parquet-go/parquet-go/compress/zstd"
+)
+
+// The columns that hold integers.
+const (
+	sequenceColumn = iota
+	placeColumn
+	loggedColumn
+	timeColumn
+	copyColumn
+	latColumn
+	lonColumn
+	veColumn
+	vnColumn
+	existenceColumn
+	mmsiColumn
+	hasParticularsColumn
+	shipTypeColumn
+	lengthColumn
+	beamColumn
+	digitsColumns
+	exponentColumns = digitsColumns + len(covNames)
+	integerColumns  = exponentColumns + len(covNames)
+)
+
+// The columns that hold strings.
+const (
+	siteColumn = iota
+	labelColumn
+	verdictColumn
+	nameColumn
+	callSignColumn
+	remaindersColumn
+	stringColumns
+)
+
+var covNames = [...]string{"ee", "en", "eve", "evn", "nn", "nve", "nvn", "veve", "vevn", "vnvn"}
+
+// Decimal places of the columns that have a fixed number.
+const (
+	degreePlaces    = 7
+	speedPlaces     = 3
+	existencePlaces = 4
+)
+
+type column struct {
+	name string
+	node parquet.Node
+}
+
+var integers, texts = describeColumns()
+
+func describeColumns() (integers [integerColumns]column, texts [stringColumns]column) {
+	// Splitting the bytes lets the compressor see that the high ones seldom change.
+	split := func(name string, node parquet.Node) column {
+		return column{name, parquet.Encoded(node, &parquet.ByteStreamSplit)}
+	}
+	plain := func(name string, node parquet.Node) column {
+		return column{name, parquet.Encoded(node, &parquet.Plain)}
+	}
+	listed := func(name string, node parquet.Node) column {
+		return column{name, parquet.Encoded(node, &parquet.RLEDictionary)}
+	}
+	integers = [integerColumns]column{
+		sequenceColumn:       listed("sequence", parquet.Int(64)),
+		placeColumn:          split("place", parquet.Int(32)),
+		loggedColumn:         listed("logged_ms", parquet.Int(64)),
+		timeColumn:           listed("time_ms", parquet.Int(64)),
+		copyColumn:           plain("copy", parquet.Leaf(parquet.BooleanType)),
+		latColumn:            split("lat", parquet.Decimal(degreePlaces, 10, parquet.Int64Type)),
+		lonColumn:            split("lon", parquet.Decimal(degreePlaces, 10, parquet.Int64Type)),
+		veColumn:             split("ve", parquet.Decimal(speedPlaces, 10, parquet.Int64Type)),
+		vnColumn:             split("vn", parquet.Decimal(speedPlaces, 10, parquet.Int64Type)),
+		existenceColumn:      listed("existence", parquet.Decimal(existencePlaces, 10, parquet.Int64Type)),
+		mmsiColumn:           plain("mmsi", parquet.Uint(32)),
+		hasParticularsColumn: plain("has_particulars", parquet.Leaf(parquet.BooleanType)),
+		shipTypeColumn:       plain("ship_type", parquet.Uint(32)),
+		lengthColumn:         plain("length_m", parquet.Uint(32)),
+		beamColumn:           plain("beam_m", parquet.Uint(32)),
+	}
+	for i, name := range covNames {
+		integers[digitsColumns+i] = split("cov_"+name+"_digits", parquet.Int(32))
+		integers[exponentColumns+i] = split("cov_"+name+"_exponent", parquet.Int(32))
+	}
+	texts = [stringColumns]column{
+		siteColumn:       listed("site", parquet.String()),
+		labelColumn:      listed("label", parquet.String()),
+		verdictColumn:    listed("verdict", parquet.String()),
+		nameColumn:       listed("name", parquet.String()),
+		callSignColumn:   listed("call_sign", parquet.String()),
+		remaindersColumn: {"remainders", parquet.Leaf(parquet.ByteArrayType)},
+	}
+	return integers, texts
+}
+
+var (
+	schema      = newSchema()
+	compression = &zstd.Codec{Level: zstd.SpeedFastest}
+)
+
+func newSchema() *parquet.Schema {
+	group := parquet.Group{}
+	for _, c := range append(integers[:], texts[:]...) {
+		group[c.name] = c.node
+	}
+	return parquet.NewSchema("reports", group)
+}

@@ -1,0 +1,137 @@
+package table
+
+import (
+	"bytes"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"strconv"
+	"testing"
+
+	"coastpic/api"
+	"coastpic/internal/region"
+)
+
+func write(t testing.TB, entries []Entry) []byte {
+	t.Helper()
+	var file bytes.Buffer
+	w := NewWriter(&file)
+	for _, entry := range entries {
+		if err := w.Add(entry); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if err := w.Close(); err != nil {
+		t.Fatal(err)
+	}
+	return file.Bytes()
+}
+
+func read(t testing.TB, content []byte) (entries []Entry) {
+	t.Helper()
+	r, err := NewReader(content)
+	if err != nil {
+		t.Fatal(err)
+	}
+	for group := range r.Groups {
+		more, err := r.Entries(group)
+		if err != nil {
+			t.Fatal(err)
+		}
+		entries = append(entries, more...)
+	}
+	return entries
+}
+
+// requireSame compares records by their bytes in the log, so that every bit of a float counts.
+func requireSame(t *testing.T, got, want []Entry) {
+	t.Helper()
+	if len(got) != len(want) {
+		t.Fatalf("read %d entries, wrote %d", len(got), len(want))
+	}
+	for i, w := range want {
+		if g := got[i]; g.Sequence != w.Sequence || g.StampMs != w.StampMs || !slices.Equal(g.Verdicts, w.Verdicts) ||
+			!bytes.Equal(g.Record.Append(nil), w.Record.Append(nil)) {
+			t.Fatalf("entry %d: read %+v %+v, wrote %+v %+v", i, g, g.Record.Scan, w, w.Record.Scan)
+		}
+	}
+}
+
+func awkwardNumber(random *rand.Rand) float64 {
+	switch random.IntN(4) {
+	case 0:
+		return math.Float64frombits(random.Uint64())
+	case 1:
+		edges := []float64{0, math.Copysign(0, -1), math.Inf(-1), math.NaN(), 5e-324, math.MaxFloat64, 1e22, 1e23, 9999.5, 0.001, 214.7483648}
+		return edges[random.IntN(len(edges))]
+	}
+	x, _ := strconv.ParseFloat(strconv.FormatFloat(random.NormFloat64()*math.Pow10(random.IntN(40)-20), 'e', random.IntN(17), 64), 64)
+	return x
+}
+
+func awkwardEntry(random *rand.Rand) (entry Entry) {
+	switch random.IntN(10) {
+	case 0:
+		return entry
+	case 1:
+		return Entry{Record: region.Record{Rules: "rules"}}
+	case 2:
+		return Entry{Record: region.Record{Handover: &region.Handover{From: 1, TimeMs: random.Int64()}}}
+	}
+	scan := &api.Scan{Site: "site-" + strconv.Itoa(random.IntN(5)), TimeMs: int64(random.Uint64())}
+	verdicts := []api.Verdict{api.Accepted, api.Duplicate, api.Conflict, api.Late, api.Invalid}
+	for range random.IntN(300) {
+		report := api.Report{Label: "é" + strconv.Itoa(random.IntN(200)), MMSI: random.Uint32()}
+		for _, field := range fixedFields(&report) {
+			*field = awkwardNumber(random)
+		}
+		for i := range report.Cov {
+			report.Cov[i] = awkwardNumber(random)
+		}
+		report.Particulars = []*api.Particulars{nil, {}, {Name: "AURORA", CallSign: "2ABC", ShipType: 70, LengthM: math.MaxUint32, BeamM: 9}}[random.IntN(3)]
+		scan.Tracks, entry.Verdicts = append(scan.Tracks, report), append(entry.Verdicts, verdicts[random.IntN(len(verdicts))])
+	}
+	entry.Record = region.Record{Scan: scan, Copy: random.IntN(2) == 0}
+	return entry
+}
+
+func TestAnyRecordsComeBackBitForBit(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 2))
+	var entries []Entry
+	for i := range 300 {
+		entry := awkwardEntry(random)
+		entry.Sequence, entry.StampMs = uint64(1<<40+i), int64(1_800_000_000_000+100*i-random.IntN(300))
+		entries = append(entries, entry)
+	}
+	content := write(t, entries)
+	if r, _ := NewReader(content); len(r.Groups) < 2 {
+		t.Fatal("the test must fill several groups")
+	}
+	requireSame(t, read(t, content), entries)
+	if !bytes.Equal(content, write(t, entries)) {
+		t.Error("the same entries gave another file")
+	}
+}
+
+func TestAFileOfTicksAloneComesBack(t *testing.T) {
+	entries := []Entry{{Sequence: 7, StampMs: 100}, {Sequence: 8, StampMs: 500}}
+	requireSame(t, read(t, write(t, entries)), entries)
+}
+
+func TestShortDecimalsNeedNoRemainder(t *testing.T) {
+	for _, x := range []float64{400, 0.2, -0.00001234, 9999, 1000, 0.001, 123456.78, 98760000} {
+		if d, remainder := roundSignificant(x); remainder != 0 {
+			t.Errorf("%v is kept as %+v and %d", x, d, remainder)
+		}
+	}
+}
+
+func FuzzAnyNumberIsKeptExactly(f *testing.F) {
+	f.Add(math.Float64bits(412.7))
+	f.Fuzz(func(t *testing.T, bits uint64) {
+		d, remainder := roundSignificant(math.Float64frombits(bits))
+		if int64(int32(d.digits)) != d.digits || math.Float64bits(d.plus(remainder)) != bits {
+			t.Errorf("%x is kept as %+v and %d", bits, d, remainder)
+		}
+	})
+}

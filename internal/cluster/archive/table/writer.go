@@ -1,0 +1,156 @@
+package table
+
+import (
+	"encoding/base64"
+	"encoding/json"
+	"io"
+	"slices"
+	"unsafe"
+
+	"github.com/parquet-go/parquet-go"
+
+	"coastpic/api"
+	"coastpic/internal/region"
+)
+
+// Entry is one record of a region's log, and what the region made of it.
+type Entry struct {
+	Sequence uint64
+	StampMs  int64
+	Record   region.Record
+	Verdicts []api.Verdict // one for each report of Record.Scan
+}
+
+// Reports returns the reports of the entry's scan, if it has one.
+func (e *Entry) Reports() []api.Report {
+	if e.Record.Scan == nil {
+		return nil
+	}
+	return e.Record.Scan.Tracks
+}
+
+// Group describes a run of consecutive entries that is read as a whole. If it has reports, it is
+// one of Parquet's row groups.
+type Group struct {
+	FirstSequence uint64 `json:"first_sequence"`
+	LastSequence  uint64 `json:"last_sequence"`
+	MaxStampMs    int64  `json:"max_stamp_ms"`
+	// Sizes has the number of reports of each entry.
+	Sizes []int `json:"sizes"`
+	// Others has the entries without reports, in order.
+	Others []other `json:"others"`
+}
+
+type other struct {
+	StampMs int64  `json:"stamp_ms"`
+	Record  []byte `json:"record,omitempty"` // as in the log
+}
+
+const (
+	// groupsKey names the file's list of groups: JSON, compressed, in base 64.
+	groupsKey = "coastpic.groups.v1"
+
+	// A group lasts groupMs, but a quiet region's waits for minGroupRows, to share the cost of the
+	// columns' headers, and a flood's is cut at maxGroupRows, to bound memory.
+	groupMs      = 10_000
+	minGroupRows = 20_000
+	maxGroupRows = 500_000
+
+	// batchRows are turned into columns at a time, few enough to stay in the processor's cache.
+	batchRows = 512
+)
+
+// Writer writes one file. Its bytes are a function of the entries alone.
+type Writer struct {
+	file    *parquet.GenericWriter[any]
+	groups  []Group
+	waiting []Entry
+	rows    int // of the waiting entries
+}
+
+// NewWriter starts a file.
+func NewWriter(to io.Writer) *Writer {
+	return &Writer{file: parquet.NewGenericWriter[any](to, schema, parquet.Compression(compression),
+		parquet.WriteBufferSize(0), parquet.DataPageStatistics(false), parquet.PageBufferSize(128<<10))}
+}
+
+// Add takes the next entry of the log, which must not change afterwards.
+func (w *Writer) Add(entry Entry) error {
+	if w.rows >= maxGroupRows || w.rows >= minGroupRows && entry.StampMs/groupMs > w.waiting[0].StampMs/groupMs {
+		if err := w.writeGroup(); err != nil {
+			return err
+		}
+	}
+	w.waiting = append(w.waiting, entry)
+	w.rows += len(entry.Reports())
+	return nil
+}
+
+// Close finishes a file that has at least one entry.
+func (w *Writer) Close() error {
+	if err := w.writeGroup(); err != nil {
+		return err
+	}
+	list, err := json.Marshal(w.groups)
+	if err != nil {
+		return err
+	}
+	if list, err = compression.Encode(nil, list); err != nil {
+		return err
+	}
+	w.file.SetKeyValueMetadata(groupsKey, base64.StdEncoding.EncodeToString(list))
+	return w.file.Close()
+}
+
+func (w *Writer) writeGroup() error {
+	w.groups = append(w.groups, describeGroup(w.waiting))
+	rows, values := make([]row, min(w.rows, batchRows)), make([]parquet.Value, min(w.rows, batchRows))
+	for batch := range slices.Chunk(byLabel(w.waiting, w.rows), batchRows) {
+		for i, at := range batch {
+			rows[i].set(&w.waiting[at.entry], int(at.place))
+		}
+		if err := w.writeRows(rows[:len(batch)], values[:len(batch)]); err != nil {
+			return err
+		}
+	}
+	w.waiting, w.rows = nil, 0
+	return w.file.Flush()
+}
+
+func describeGroup(entries []Entry) Group {
+	group := Group{FirstSequence: entries[0].Sequence, LastSequence: entries[len(entries)-1].Sequence}
+	for _, entry := range entries {
+		group.MaxStampMs = max(group.MaxStampMs, entry.StampMs)
+		group.Sizes = append(group.Sizes, len(entry.Reports()))
+		if len(entry.Reports()) == 0 {
+			group.Others = append(group.Others, other{entry.StampMs, entry.Record.Append(nil)})
+		}
+	}
+	return group
+}
+
+func (w *Writer) writeRows(rows []row, values []parquet.Value) error {
+	write := func(c column) error {
+		leaf, _ := schema.Lookup(c.name)
+		_, err := w.file.ColumnWriters()[leaf.ColumnIndex].WriteRowValues(values)
+		return err
+	}
+	for c, column := range integers {
+		for i := range rows {
+			values[i] = parquet.Int64Value(rows[i].integers[c]) // narrower columns take its low bits
+		}
+		if err := write(column); err != nil {
+			return err
+		}
+	}
+	for c, column := range texts {
+		for i := range rows {
+			text := rows[i].texts[c]
+			values[i] = parquet.ByteArrayValue(unsafe.Slice(unsafe.StringData(text), len(text)))
+		}
+		if err := write(column); err != nil {
+			return err
+		}
+	}
+	return nil
+}

@@ -1,0 +1,107 @@
+package archive
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"coastpic/internal/cluster/archive/shelf"
+)
+
+const (
+	trimEvery = 2 * time.Second
+	// logKeepsMs of closed stretches stay in the log, so that a replica that was away only briefly
+	// can go on from where it was.
+	logKeepsMs = 20_000
+
+	expireEvery = 10 * time.Second
+	// expiryMarginMs is kept beyond the retention, to recompute its oldest second and to restart.
+	expiryMarginMs = 180_000
+)
+
+// trim drops from the log, oldest first, each stretch that a majority of the replicas have just
+// read back whole from their disks. Any replica may do it, and repeats do no harm.
+func (a *Archive) trim(ctx context.Context) {
+	first, _, err := a.config.Log.Span(a.id)
+	if err != nil || !a.config.Log.Holds(a.id) {
+		return
+	}
+	for _, seal := range a.stretchesInLog(ctx, first) {
+		if seal.FirstSequence > first || seal.StartMs+stretchMs+logKeepsMs > a.clockMs.Load() || !a.majorityHolds(ctx, seal) {
+			return
+		}
+		first = seal.LastSequence + 1
+		if err := a.trimBefore(ctx, first); err != nil {
+			a.logger.Warn("could not trim the log, and will try again", "error", err)
+			return
+		}
+	}
+}
+
+func (a *Archive) trimBefore(ctx context.Context, sequence uint64) error {
+	ctx, cancel := context.WithTimeout(ctx, workTimeout)
+	defer cancel()
+	return a.config.Log.Trim(ctx, a.id, sequence)
+}
+
+// stretchesInLog lists the closed stretches that reach a sequence, oldest first. It fetches those
+// that this replica skipped while it was away: the log must not wait for the scrub.
+func (a *Archive) stretchesInLog(ctx context.Context, first uint64) (seals []*shelf.Seal) {
+	for seal := a.ownNewest(); seal != nil && seal.LastSequence >= first; {
+		seals = append(seals, seal)
+		if seal.FirstSequence <= first {
+			break
+		}
+		seal, _ = a.seal(ctx, seal.PreviousMs) // without it, trim meets a gap and stops
+	}
+	slices.Reverse(seals)
+	return seals
+}
+
+func (a *Archive) majorityHolds(ctx context.Context, seal *shelf.Seal) bool {
+	replicas := a.config.Replicas(a.region)
+	holders := a.askAll(ctx, replicas, request{Ask: askHolds, Ms: seal.StartMs, Sequence: seal.LastSequence}, workTimeout)
+	if _, whole := holders[a.config.Node]; !whole {
+		_, _ = a.checkWhole(ctx, seal.StartMs) // repaired, it counts next time
+	}
+	return len(holders) > len(replicas)/2
+}
+
+func (a *Archive) holds(startMs int64, lastSequence uint64) error {
+	seal, err := a.shelf.Seal(startMs)
+	if err != nil {
+		return err
+	}
+	if seal.LastSequence != lastSequence {
+		return fmt.Errorf("stretch %d ends at record %d here, not %d", startMs, seal.LastSequence, lastSequence)
+	}
+	return a.shelf.Check(seal)
+}
+
+// expire deletes the stretches that are past the retention.
+func (a *Archive) expire(context.Context) {
+	keptFromMs := a.keptFromMs()
+	for startMs := range a.shelf.From(0) {
+		if startMs >= keptFromMs {
+			return
+		}
+		if err := a.shelf.Remove(startMs); err != nil {
+			a.logger.Error("could not delete expired history", "error", err)
+			return
+		}
+	}
+}
+
+// keptFromMs is the start of the oldest stretch that must be kept. Age is measured from the
+// earlier of this machine's clock and the newest checkpoint, so neither a clock that leaps nor a
+// long outage deletes what a restart needs.
+func (a *Archive) keptFromMs() int64 {
+	for startMs := range a.shelf.BackFrom(endOfTime) {
+		if seal, err := a.shelf.Seal(startMs); err == nil && len(seal.Checkpoints) > 0 {
+			nowMs := min(time.Now().UnixMilli(), seal.Checkpoints[0].TimeMs)
+			return stretchOf(nowMs - a.config.Retention.Milliseconds() - expiryMarginMs)
+		}
+	}
+	return 0
+}

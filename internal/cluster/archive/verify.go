@@ -1,0 +1,146 @@
+package archive
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"coastpic/internal/cluster/archive/shelf"
+	"coastpic/internal/region"
+)
+
+// Verification is what Verify found in one region.
+type Verification struct {
+	Stretches int
+	Reports   int64 // whose verdicts were given again
+	Pictures  int   // recomputed and compared
+	Problems  []string
+}
+
+// maxProblems of one stretch are listed. One changed report can change every picture after it.
+const maxProblems = 3
+
+// Verify recomputes, from the kept records, the closed stretches that cut the pictures from one
+// time to another. It compares each picture with the digest that was recorded when it was served,
+// and each verdict with the one that was given. It calls progress after each stretch.
+func (a *Archive) Verify(ctx context.Context, fromMs, toMs int64, progress func()) (v Verification) {
+	var r *replay
+	for _, startMs := range a.Stretches(fromMs, toMs) {
+		v.Stretches++
+		var err error
+		if r, err = a.verifyStretch(ctx, r, startMs, &v); err != nil {
+			v.Problems = append(v.Problems, fmt.Sprintf("stretch %d: %v", startMs, err))
+			r = nil // go on from a later checkpoint
+		}
+		progress()
+	}
+	return v
+}
+
+// Stretches lists the starts of the closed stretches that Verify would read.
+func (a *Archive) Stretches(fromMs, toMs int64) (starts []int64) {
+	for startMs := range a.shelf.From(stretchOf(max(fromMs, a.recomputableFromMs()))) {
+		if startMs-region.CutMs(0, region.FinalRevision) > toMs {
+			break
+		}
+		starts = append(starts, startMs)
+	}
+	return starts
+}
+
+// recomputableFromMs is where history starts or, once some has expired, the end of the margin that
+// serves only to recompute the rest.
+func (a *Archive) recomputableFromMs() int64 {
+	for startMs := range a.shelf.From(0) {
+		if seal, err := a.shelf.Seal(startMs); err == nil && seal.PreviousMs > 0 {
+			return startMs + expiryMarginMs
+		}
+		return startMs
+	}
+	return 0
+}
+
+func (a *Archive) verifyStretch(ctx context.Context, r *replay, startMs int64, v *Verification) (*replay, error) {
+	seal, err := a.shelf.Seal(startMs)
+	if err != nil {
+		return nil, err
+	}
+	if err := a.shelf.Check(seal); err != nil {
+		return nil, err
+	}
+	digests, err := a.shelf.Digests(seal)
+	if err != nil {
+		return nil, err
+	}
+	if r == nil || r.next != seal.FirstSequence {
+		if r, err = a.resumeBefore(ctx, seal); err != nil {
+			return nil, fmt.Errorf("it cannot be recomputed: %w", err)
+		}
+	}
+	check := comparison{v: v, unseen: digests}
+	for r.next <= seal.LastSequence {
+		item, err := r.step(ctx)
+		if err != nil {
+			return nil, err
+		}
+		check.compare(item)
+	}
+	if r.foreign {
+		return nil, errors.New("it was made under other rules: verify it with the version and coast file of its time")
+	}
+	return r, check.result()
+}
+
+func (a *Archive) resumeBefore(ctx context.Context, seal *shelf.Seal) (_ *replay, err error) {
+	var previous *shelf.Seal
+	if seal.PreviousMs > 0 {
+		if previous, err = a.seal(ctx, seal.PreviousMs); err != nil {
+			return nil, err
+		}
+	}
+	return a.resumeAfter(ctx, previous)
+}
+
+// comparison holds one stretch's recomputation against its record.
+type comparison struct {
+	v        *Verification
+	unseen   []shelf.Digest
+	problems []error
+}
+
+func (c *comparison) compare(item *applied) {
+	c.v.Reports += int64(len(item.Verdicts))
+	if !slices.Equal(item.Verdicts, item.keptVerdicts) {
+		c.problems = append(c.problems, fmt.Errorf("record %d gets other verdicts than were given", item.Sequence))
+	}
+	for _, cut := range item.cuts {
+		c.compareCut(cut)
+	}
+}
+
+func (c *comparison) compareCut(cut *region.Cut) {
+	index := slices.IndexFunc(c.unseen, func(d shelf.Digest) bool { return d.TimeMs == cut.TimeMs && d.Revision == cut.Revision })
+	if index < 0 {
+		if cut.Final {
+			c.problems = append(c.problems, fmt.Errorf("the final of %d has no recorded digest", cut.TimeMs))
+		}
+		return
+	}
+	c.v.Pictures++
+	if picture, _ := cut.Picture(); picture.Digest != c.unseen[index].Digest {
+		c.problems = append(c.problems, fmt.Errorf("revision %d of %d was served as %.12s and recomputes as %.12s",
+			cut.Revision, cut.TimeMs, c.unseen[index].Digest, picture.Digest))
+	}
+	c.unseen = slices.Delete(c.unseen, index, index+1)
+}
+
+func (c *comparison) result() error {
+	for _, d := range c.unseen {
+		c.problems = append(c.problems, fmt.Errorf("revision %d of %d was served, and is not recomputed", d.Revision, d.TimeMs))
+	}
+	if more := len(c.problems) - maxProblems; more > 0 {
+		c.problems = append(c.problems[:maxProblems], fmt.Errorf("and %d more", more))
+	}
+	return errors.Join(c.problems...)
+}

@@ -1,0 +1,121 @@
+package archive
+
+import (
+	"os"
+	"strings"
+	"testing"
+
+	"coastpic/api"
+	"coastpic/internal/cluster/archive/shelf"
+	"coastpic/internal/cluster/archive/table"
+	"coastpic/internal/region"
+)
+
+var tick region.Record
+
+// forge rewrites a stretch with one record changed, and with checksums to match.
+func (r *testReplica) forge(startMs int64, change func(*table.Entry)) {
+	w := r.world
+	seal, err := r.shelf.Seal(startMs)
+	w.must(err)
+	digests, err := r.shelf.Digests(seal)
+	w.must(err)
+	var checkpoints []shelf.Checkpoint
+	for _, part := range seal.Checkpoints {
+		checkpoint, err := r.shelf.Checkpoint(seal, part)
+		w.must(err)
+		checkpoints = append(checkpoints, checkpoint)
+	}
+	file, err := r.openTable(w.Context(), startMs)
+	w.must(err)
+	entries, err := file.Entries(0)
+	w.must(err)
+	draft, err := r.shelf.NewDraft()
+	w.must(err)
+	defer draft.Discard()
+	forged := table.NewWriter(draft)
+	for _, entry := range entries {
+		if scan := entry.Record.Scan; scan != nil && scan.Site == "a" && scan.TimeMs == startMs+5000 && entry.Verdicts[0] == api.Accepted {
+			change(&entry)
+		}
+		w.must(forged.Add(entry))
+	}
+	w.must(forged.Close())
+	w.must(r.shelf.Put(seal, draft, digests, checkpoints))
+}
+
+func TestVerifyCatchesAPlantedChange(t *testing.T) {
+	const startMs = beginMs + stretchMs
+	plants := map[string]struct {
+		plant func(*testReplica)
+		words string
+	}{
+		"a centimetre": {func(r *testReplica) {
+			r.forge(startMs, func(e *table.Entry) {
+				for i := range e.Reports() {
+					e.Reports()[i].Lat += 1e-7
+				}
+			})
+		}, "recomputes as"},
+		"a verdict": {func(r *testReplica) { r.forge(startMs, func(e *table.Entry) { e.Verdicts[0] = api.Late }) }, "other verdicts"},
+		"a bit":     {func(r *testReplica) { r.world.flipBit(r.shelf.Path(startMs, shelf.TableFile), 0.5) }, "checksum"},
+		"a stretch": {func(r *testReplica) { r.world.must(r.shelf.Remove(startMs)) }, "missing"},
+	}
+	for name, p := range plants {
+		t.Run(name, func(t *testing.T) {
+			w := newWorld(t, 1)
+			w.run(95)
+			r := w.replicas[0]
+			r.requireWhole(3)
+			p.plant(r)
+			v := Open(Config{Dir: r.dir, Layout: testLayout}).Region(0).Verify(t.Context(), 0, endOfTime, func() {})
+			if !strings.Contains(strings.Join(v.Problems, "\n"), p.words) {
+				t.Errorf("verification gives %+v", v)
+			}
+		})
+	}
+}
+
+func TestAForgedPictureIsNotServed(t *testing.T) {
+	w := newWorld(t, 1)
+	w.run(65)
+	r := w.replicas[0]
+	r.forge(beginMs, func(e *table.Entry) { e.Reports()[0].Lat += 1e-3 })
+	if _, err := r.Cut(t.Context(), beginMs+5000, Newest); err == nil {
+		t.Error("it was served")
+	}
+}
+
+func TestARestoredBackupGoesOnWhereItEnded(t *testing.T) {
+	w := newWorld(t, 2)
+	backup, progress := t.TempDir(), func() {}
+	sources := []string{w.replicas[0].dir, w.replicas[1].dir}
+	w.run(65)
+	w.flipBit(w.replicas[0].shelf.Path(beginMs, shelf.TableFile), 0.5)
+	if _, err := Backup(t.Context(), sources[:1], backup, progress); err == nil {
+		t.Fatal("a damaged stretch was backed up without a word")
+	}
+	w.run(25)
+	w.append(w.nowMs, tick) // closes the third stretch, and is all that the backup lacks
+	w.run(0)
+	copied, err := Backup(t.Context(), sources, backup, progress)
+	if err != nil || copied.New != 2 || copied.Present != 1 {
+		t.Fatalf("the second backup gives %+v, %v", copied, err)
+	}
+
+	for _, r := range w.replicas {
+		r.stop()
+		w.must(os.RemoveAll(r.dir))
+		_, err := Restore(t.Context(), backup, r.dir, progress)
+		w.must(err)
+	}
+	firsts, err := FirstSequences(sources[0])
+	w.must(err)
+	w.log = &memoryLog{first: firsts[testLayout.Regions[0].ID]}
+	for _, r := range w.replicas {
+		r.start()
+	}
+	w.run(35)
+	w.replicas[0].requireWhole(4)
+	w.replicas[0].requireExport(0, endOfTime)
+}
