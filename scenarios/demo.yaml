@@ -2,8 +2,8 @@ about: A small coast for a laptop. Sites echo each other, and in time a radar sl
 duration_s: 600
 sites_per_region: 8
 sea: {lat: 56.4, lon: -14.2, length_m: 64000, width_m: 15000, harbours: 4}
-strait: {length_m: 14000, width_m: 5000, vessels: 110}
-fleet: {vessels: 290, dark_share: 0.2, harbour_share: 0.3}
+strait: {length_m: 14000, width_m: 5000, vessels: 40}
+fleet: {vessels: 360, dark_share: 0.2, harbour_share: 0.3}
 radars: {count: 9, patches: 2}
 cameras: {count: 4}
 receivers: {count: 3}

@@ -75,7 +75,7 @@ func (r *Receiver) forget(i int) {
 }
 
 func (r *Receiver) reckon(c *contact, timeMs int64) Track {
-	const existence, swingM, swingMps = 0.99, 2.5, 0.07
+	const existence, swingM, swingMps = 0.99, 4.0, 0.07
 	e := plane.Estimate{Motion: c.message.Motion, Cov: plane.Blocks{
 		PP: plane.Round(world.FixSigmaM * world.FixSigmaM),
 		VV: plane.Round(world.FixSigmaMps * world.FixSigmaMps),

@@ -22,13 +22,21 @@ type Relay struct {
 	matching matching
 }
 
+// carelessNoise is the share of the usual process noise with which a multiplying relay brings the
+// other site's tracks up to date. Nothing else limits how far its loop's covariances shrink.
+const carelessNoise = 0.003
+
 // Merge returns the site's own tracks merged with those that the other site had ageMs ago.
 // If overcount is not 0, it multiplies them as if independent, with that weight on the other's.
 func (r *Relay) Merge(own, theirs []Track, ageMs int64, overcount float64) []Track {
-	for i := range own {
-		own[i].hops = r.LoopSites - 1 // so that a bare copy stops before it comes home
+	hops, noiseFactor := r.LoopSites-1, 1.0 // a bare copy stops before it comes home
+	if overcount != 0 {
+		hops, noiseFactor = r.LoopSites, carelessNoise // it comes home, and is counted again
 	}
-	r.receive(theirs, ageMs)
+	for i := range own {
+		own[i].hops = hops
+	}
+	r.receive(theirs, ageMs, noiseFactor)
 	r.match(own)
 	clear(r.ownOf)
 	for j := range r.theirs {
@@ -47,13 +55,13 @@ func (r *Relay) Merge(own, theirs []Track, ageMs int64, overcount float64) []Tra
 	return own
 }
 
-func (r *Relay) receive(theirs []Track, ageMs int64) {
+func (r *Relay) receive(theirs []Track, ageMs int64, noiseFactor float64) {
 	r.theirs = r.theirs[:0]
 	for _, t := range theirs {
 		if t.hops > 0 {
 			t.hops--
 			t.Origin.Relayed = true
-			t.Predict(seconds(ageMs), processNoise(t.Velocity))
+			t.Predict(seconds(ageMs), processNoise(t.Velocity).Times(noiseFactor))
 			r.theirs = append(r.theirs, t)
 		}
 	}

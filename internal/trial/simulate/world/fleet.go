@@ -19,15 +19,13 @@ func (w *World) launchFleet(s scenario.Scenario, seed uint64) {
 
 	y := shipyard{world: w, fleet: s.Fleet, seed: seed}
 	const turningRoomM = 200
+	strait := span{-corner.X + turningRoomM, corner.X - turningRoomM}
 	for range s.Strait.Vessels {
-		y.launchAtSea(-corner.X+turningRoomM, corner.X-turningRoomM)
+		y.launchAtSea(strait, strait)
 	}
+	sides := []span{{-s.Sea.LengthM / 2, -corner.X - turningRoomM}, {corner.X + turningRoomM, s.Sea.LengthM / 2}}
 	for i := range s.Fleet.Vessels - berths {
-		if i%2 == 0 {
-			y.launchAtSea(-s.Sea.LengthM/2, -corner.X-turningRoomM)
-		} else {
-			y.launchAtSea(corner.X+turningRoomM, s.Sea.LengthM/2)
-		}
+		y.launchAtSea(sides[i%2], span{-s.Sea.LengthM / 2, s.Sea.LengthM / 2})
 	}
 	for i, h := range w.Sea.harbours {
 		y.fill(h, (berths+i)/len(w.Sea.harbours))
@@ -45,9 +43,10 @@ func (y shipyard) nextStream() chance.Stream {
 	return chance.New(y.seed, "vessel", len(y.world.vessels))
 }
 
-func (y shipyard) launchAtSea(west, east float64) {
+// launchAtSea adds a vessel that stays between the local eastings or, if it is a ship, the lane's.
+func (y shipyard) launchAtSea(local, lane span) {
 	random := y.nextStream()
-	c, v := y.occupation(beat{y.world.Sea, west, east, random})
+	c, v := y.occupation(beat{y.world.Sea, local[0], local[1], random}, beat{y.world.Sea, lane[0], lane[1], random})
 	p := newPilot(c, v, random)
 	if random.Happens(y.fleet.WeavingShare) {
 		p.weaveS = random.Between(30, 80)
@@ -55,15 +54,15 @@ func (y shipyard) launchAtSea(west, east float64) {
 	y.world.add(p, c, y.fleet.DarkShare, random)
 }
 
-func (y shipyard) occupation(b beat) (class, voyage) {
+func (y shipyard) occupation(b, through beat) (class, voyage) {
 	if b.random.Happens(y.fleet.FastShare) {
 		return fastCraft, b.roaming(span{900, longestLegM})
 	}
 	switch percent := b.random.IntN(100); {
 	case percent < 30:
-		return cargo, b.lane()
+		return cargo, through.lane()
 	case percent < 42:
-		return tanker, b.lane()
+		return tanker, through.lane()
 	case percent < 52:
 		return ferry, b.crossing()
 	case percent < 74:

@@ -47,6 +47,8 @@ type survey struct {
 func (s *Sea) survey() *survey {
 	const finestM, mostPoints = 60, 2_000_000
 	southWest, northEast := s.extent()
+	beyond := plane.Vector{X: mainlandDepthM}
+	southWest, northEast = southWest.Minus(beyond), northEast.Plus(beyond).Plus(plane.Vector{Y: mainlandDepthM - hinterlandM})
 	size := northEast.Minus(southWest)
 	v := &survey{origin: southWest, stepM: max(finestM, math.Sqrt(size.X*size.Y/mostPoints))}
 	v.columns, v.rows = int(size.X/v.stepM)+1, int(size.Y/v.stepM)+1

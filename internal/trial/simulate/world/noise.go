@@ -19,7 +19,7 @@ func noise(seed uint64, x, y float64) float64 {
 
 // raggedness is a field between 0 and 1 with detail at every scale, as a shore has.
 func raggedness(seed uint64, p plane.Vector) float64 {
-	const octaves, widestM, fading = 6, 5000, 0.55
+	const octaves, widestM, fading = 6, 4500, 0.58
 	// Each octave is turned as well as shrunk, to hide the lattice.
 	finer := plane.Matrix{XX: 1.6, XY: 1.2, YX: -1.2, YY: 1.6}
 	sum, total, weight := 0.0, 0.0, 1.0
@@ -30,7 +30,7 @@ func raggedness(seed uint64, p plane.Vector) float64 {
 		total += weight
 		weight *= fading
 	}
-	level := ease(sum / total)
+	level := ease(ease(sum / total))
 	return level * level
 }
 

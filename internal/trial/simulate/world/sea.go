@@ -27,11 +27,12 @@ type harbour struct {
 }
 
 const (
-	shoalM       = 700    // the least water between the fairway and land: room for a wide turn
-	raggedM      = 4500   // the most that land draws further back
-	flareM       = 14_000 // how far from the strait the fairway has its full width
-	hinterlandM  = 14_000 // the land that the bounds take in
-	channelHalfM = 220
+	shoalM         = 700    // the least water between the fairway and land: room for a wide turn
+	raggedM        = 7000   // the most that land draws further back
+	flareM         = 14_000 // how far from the strait the fairway has its full width
+	hinterlandM    = 14_000 // the land that the bounds take in
+	mainlandDepthM = 36_000
+	channelHalfM   = 220
 )
 
 // newSea draws its shapes from the sea's place and not from the run's seed: a scenario keeps its map.
@@ -66,7 +67,7 @@ func (s *Sea) openness(x float64) float64 {
 }
 
 func (s *Sea) northEdge(x float64) float64 {
-	bays := 7000*noise(s.seed, x/23_000, 0.5) - 1500
+	bays := 1000 + 3500*math.Sin(x/7000+9*noise(s.seed, x/90_000, 0.5))
 	sweep := 50_000 * (noise(s.seed+1, x/170_000, 0.5) - noise(s.seed+1, 0, 0.5))
 	return s.strait.WidthM/2 + s.openness(x)*(bays+sweep)
 }
@@ -82,22 +83,32 @@ func (s *Sea) widthAt(x float64) float64 {
 
 // inlandM is positive on land and negative on water, by roughly the distance to the shore.
 func (s *Sea) inlandM(p plane.Vector) float64 {
-	const islandDepthM = 7500
-	mainland := p.Y - s.northEdge(p.X) - shoalM
-	oval := plane.Vector{X: p.X / (s.strait.LengthM/2 + islandDepthM), Y: (p.Y + s.strait.WidthM/2 + 0.8*islandDepthM) / islandDepthM}
-	island := min(s.fairway(p.X, 1).Y-p.Y-shoalM, (1-oval.Length())*islandDepthM+raggedM/3)
-	inland := max(mainland, island)
-	if inland < -raggedM || inland > 3*raggedM {
+	if p.Y > s.northEdge(p.X) {
+		return s.mainlandM(p)
+	}
+	const depthM = 7500
+	oval := plane.Vector{X: p.X / (s.strait.LengthM/2 + depthM), Y: (p.Y + s.strait.WidthM/2 + 0.7*depthM) / depthM}
+	inland := min(s.fairway(p.X, 1).Y-p.Y-shoalM, (1-oval.Length())*depthM+raggedM/4)
+	if inland < -raggedM {
 		return inland
 	}
-	inland -= raggedM * raggedness(s.seed, p)
+	return inland - 0.7*raggedM*raggedness(s.seed, p)
+}
+
+func (s *Sea) mainlandM(p plane.Vector) float64 {
+	front := p.Y - s.northEdge(p.X) - shoalM
+	corner := plane.Vector{X: max(math.Abs(p.X)-s.lengthM/2, 0), Y: max(front-raggedM, 0)}
+	back := mainlandDepthM - raggedM - shoalM - corner.Length() - 2*raggedM*raggedness(s.seed+5, p.Times(0.3))
+	// Land stays close about the harbours, to shelter them.
+	shelter, basin := 1.0, math.Inf(1)
 	for _, h := range s.harbours {
-		if d := p.Minus(h.centre); math.Abs(d.X) < raggedM+h.radiusM && mainland > island {
+		if d := p.Minus(h.centre); math.Abs(d.X) < raggedM+h.radiusM {
+			shelter = min(shelter, 0.1+0.9*ease(min(max(d.Length()-h.radiusM, 0)/raggedM, 1)))
 			channel := plane.Vector{X: d.X, Y: max(d.Y, 0)}.Length() - channelHalfM + min(d.Y+h.radiusM, 0)/4
-			inland = min(inland, min(d.Length()-h.radiusM, channel)-700*raggedness(s.seed+9, p.Times(4)))
+			basin = min(basin, min(d.Length()-h.radiusM, channel)-600*raggedness(s.seed+9, p.Times(4)))
 		}
 	}
-	return inland
+	return min(min(front, back)-shelter*raggedM*raggedness(s.seed, p), basin)
 }
 
 // Ashore returns a place for a site: on the shore, a fraction of the way along the sea. In the

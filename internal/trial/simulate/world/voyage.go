@@ -77,9 +77,12 @@ func (s *Sea) outings(h harbour, berth plane.Vector, random chance.Stream) voyag
 	outside := func() plane.Vector { return s.fairway(h.centre.X+random.Between(-700, 700), random.Between(0.08, 0.3)) }
 	round := []waypoint{
 		{at: berth, pace: slow, stayS: 3600 + random.IntN(14_400)},
-		{at: inner.Minus(starboard), pace: slow}, {at: mouth.Minus(starboard), pace: 0.8},
-		{at: outside(), pace: 1}, {at: outside(), pace: 1},
-		{at: mouth.Plus(starboard), pace: 1}, {at: inner.Plus(starboard), pace: slow},
+		{at: inner.Minus(starboard), pace: slow},
+		{at: mouth.Minus(starboard), pace: 0.8},
+		{at: outside(), pace: 1},
+		{at: outside(), pace: 1},
+		{at: mouth.Plus(starboard), pace: 1},
+		{at: inner.Plus(starboard), pace: slow},
 	}
 	next := 0
 	if !random.Happens(mooredShare) {
