@@ -1,0 +1,81 @@
+// Package credential says who may do what. A token is 256 random bits, so a plain SHA-256 is enough
+// to store it: there is nothing to guess, and a slow hash would only hand attackers a way to burn CPU.
+package credential
+
+import (
+	"crypto/rand"
+	"crypto/sha256"
+	"encoding/base64"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"time"
+)
+
+// Role is what a credential allows.
+type Role string
+
+// The roles.
+const (
+	Site    Role = "site"    // writes one site's reports, and reads nothing
+	Console Role = "console" // reads, and writes nothing
+	Admin   Role = "admin"   // reads, and issues and revokes credentials
+)
+
+// Credential is what the cluster knows about a token. It never holds the token itself.
+type Credential struct {
+	ID       string `json:"id"`
+	Role     Role   `json:"role"`
+	Site     string `json:"site,omitempty"`
+	Note     string `json:"note,omitempty"`
+	IssuedMs int64  `json:"issued_ms,omitempty"` // absent for those of set-up
+	Revoked  bool   `json:"revoked"`
+	SHA256   string `json:"sha256,omitempty"`
+}
+
+// Issued is a new credential with its token, which is shown this once.
+type Issued struct {
+	Credential
+	Token string `json:"token"`
+}
+
+const idDigits = 12
+
+// NewToken makes a secret.
+func NewToken() string {
+	var secret [32]byte
+	_, _ = rand.Read(secret[:]) // it never fails
+	return "cp_" + base64.RawURLEncoding.EncodeToString(secret[:])
+}
+
+// Of returns the credential that gives a token a role. site is empty unless the role is Site.
+func Of(token string, role Role, site, note string) Credential {
+	sum := hash(token)
+	return Credential{ID: sum[:idDigits], Role: role, Site: site, Note: note, SHA256: sum}
+}
+
+// Issue makes a token and its credential.
+func Issue(role Role, site, note string) Issued {
+	token := NewToken()
+	c := Of(token, role, site, note)
+	c.IssuedMs = time.Now().UnixMilli()
+	return Issued{c, token}
+}
+
+// Check says what is wrong with the credential's role and site, if anything.
+func (c Credential) Check() error {
+	switch {
+	case c.Role != Site && c.Role != Console && c.Role != Admin:
+		return fmt.Errorf("the role is %q: use site, console or admin", c.Role)
+	case c.Role == Site && c.Site == "":
+		return errors.New("a site's credential must name its site")
+	case c.Role != Site && c.Site != "":
+		return fmt.Errorf("a credential of role %s belongs to no site: leave the site out", c.Role)
+	}
+	return nil
+}
+
+func hash(token string) string {
+	sum := sha256.Sum256([]byte(token))
+	return hex.EncodeToString(sum[:])
+}
