@@ -1,0 +1,72 @@
+package replica
+
+import (
+	"context"
+	"runtime"
+	"time"
+
+	"coastpic/api"
+	"coastpic/internal/region"
+)
+
+// workers bounds the pictures that a node computes at once. Finals get only half of the cores, so
+// that revision 0, for which consoles are waiting, never queues behind them.
+type workers struct{ firsts, finals chan struct{} }
+
+func newWorkers() workers {
+	cores := runtime.GOMAXPROCS(0)
+	return workers{firsts: make(chan struct{}, cores), finals: make(chan struct{}, (cores+1)/2)}
+}
+
+// final is a final cut that waits to be computed.
+type final struct {
+	cut   *region.Cut
+	shown bool
+}
+
+// compute returns a cut's picture once a worker is free, or nil if ctx ends first.
+func (r *replica) compute(ctx context.Context, pool chan struct{}, cut *region.Cut, kind string) *api.Picture {
+	select {
+	case pool <- struct{}{}:
+		defer func() { <-pool }()
+	case <-ctx.Done():
+		return nil
+	}
+	began := time.Now()
+	picture, _ := cut.Picture()
+	r.metrics.fusion.WithLabelValues(r.id, kind).Add(time.Since(began).Seconds())
+	if r.current() {
+		r.metrics.delay.WithLabelValues(kind).Observe(float64(r.Log.NowMs()-cut.TimeMs) / 1000)
+	}
+	return picture
+}
+
+func (r *replica) computeFirsts(ctx context.Context, cuts <-chan *region.Cut) {
+	for {
+		select {
+		case cut := <-cuts:
+			if picture := r.compute(ctx, r.workers.firsts, cut, "first"); picture != nil {
+				r.metrics.tracks.WithLabelValues(r.id).Set(float64(len(picture.Tracks)))
+			}
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+// computeFinals computes finals in turn, as each is the base of the next.
+func (r *replica) computeFinals(ctx context.Context, finals <-chan final) {
+	for {
+		select {
+		case f := <-finals:
+			if picture := r.compute(ctx, r.workers.finals, f.cut, "final"); picture != nil && f.shown {
+				r.finalMs.Store(f.cut.TimeMs)
+				r.digests.add(Digest{TimeMs: f.cut.TimeMs, Digest: picture.Digest})
+				r.keepAudit(f.cut)
+				r.handOver(ctx, f.cut)
+			}
+		case <-ctx.Done():
+			return
+		}
+	}
+}

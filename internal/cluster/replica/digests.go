@@ -1,0 +1,86 @@
+package replica
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+)
+
+// Each replica keeps, and tells the others, the digests of this many finals. A final is the base of the
+// next, so a difference lasts, and replicas that are a few seconds apart still have times in common.
+const digestsKept = 4
+
+var errDissent = errors.New("its picture differs from that of a majority of the replicas")
+
+// Digest is the digest of one final picture.
+type Digest struct {
+	TimeMs int64  `json:"time_ms"`
+	Digest string `json:"digest"`
+}
+
+type digestWindow struct {
+	mu        sync.Mutex
+	newest    []Digest
+	countedMs int64 // mismatches up to this time have been counted
+}
+
+func (w *digestWindow) add(d Digest) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.newest = append(slices.Clone(w.newest[max(0, len(w.newest)+1-digestsKept):]), d)
+}
+
+func (w *digestWindow) forget() {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.newest = nil
+}
+
+// list returns the digests, oldest first. They must not be changed.
+func (w *digestWindow) list() []Digest {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return w.newest
+}
+
+// count reports whether a mismatch at this time is news.
+func (w *digestWindow) count(timeMs int64) bool {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	news := timeMs > w.countedMs
+	w.countedMs = max(w.countedMs, timeMs)
+	return news
+}
+
+// compareDigests stands the replica down if a majority agree on another final than its own.
+func (r *replica) compareDigests() {
+	others, replicas := r.Statuses(r.index), len(r.placement(r.index).Replicas)
+	for _, own := range r.digests.list() {
+		against := opposition(own, r.rules, others)
+		if against > 0 && r.digests.count(own.TimeMs) {
+			r.metrics.mismatches.WithLabelValues(r.id).Inc()
+			r.logger.Error("replicas differ about a final picture", "time_ms", own.TimeMs, "digest", own.Digest)
+		}
+		if replicas > 0 && against > replicas/2 {
+			r.mu.Lock()
+			r.abort(fmt.Errorf("%w, at time %d: suspect this machine's memory, disk or build", errDissent, own.TimeMs))
+			r.mu.Unlock()
+			return
+		}
+	}
+}
+
+// opposition is the size of the largest group of replicas that agree on another digest than own.
+func opposition(own Digest, rules string, replicas []Status) int {
+	votes, most := map[string]int{}, 0
+	for _, s := range replicas {
+		for _, d := range s.Digests {
+			if s.Rules == rules && d.TimeMs == own.TimeMs && d.Digest != own.Digest {
+				votes[d.Digest]++
+				most = max(most, votes[d.Digest])
+			}
+		}
+	}
+	return most
+}

@@ -1,0 +1,184 @@
+// Package replica runs the regions whose logs a node holds. A replica feeds its log to the pure
+// region, and adds what that leaves out: a clock, workers, and the other replicas.
+//
+// Admission and fusion run apart. The goroutine that follows the log only admits reports, which is
+// cheap, so an acknowledgement never waits for a picture.
+package replica
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"coastpic/api"
+	"coastpic/internal/region"
+)
+
+// Memory is what outlasts one run of a replica: its checkpoints and history.
+type Memory interface {
+	// Recover returns a region that is ready for the log's record next. With nothing to recover
+	// from, that is a new region and 1.
+	Recover(ctx context.Context) (state *region.Region, next uint64, err error)
+	// Add takes every record once it is applied. It must not block.
+	Add(sequence uint64, stampMs int64, record region.Record, verdicts []api.Verdict, cuts []*region.Cut)
+	// Distrust makes the next Recover ignore what this node computed, and ask the other replicas.
+	Distrust()
+}
+
+const (
+	// Ticks are at most 600 ms apart, so a replica this close to the present has missed nothing.
+	caughtUpWithinMs = 700
+	// A change of leader stops a log for up to 1.4 s, which must not put every replica out of service.
+	staleAfterMs = 2500
+	// The pause between runs, and the longer one for a replica that computed a wrong picture.
+	rerunAfter        = 100 * time.Millisecond
+	rerunAfterDissent = 10 * time.Second
+)
+
+// replica is one region on this node.
+type replica struct {
+	*Set
+	index  int
+	id     string
+	memory Memory
+	logger *slog.Logger
+
+	verdicts verdictWindow
+	digests  digestWindow
+
+	applied atomic.Uint64
+	clockMs atomic.Int64
+	finalMs atomic.Int64 // the time of the newest final that has been computed
+
+	mu      sync.Mutex
+	phase   Phase
+	reason  string
+	inForce string                  // the log's rules, or empty while they are unknown
+	abort   context.CancelCauseFunc // ends the present run
+}
+
+// run keeps the replica going until ctx ends. Whatever stops one run, the next recovers afresh.
+func (r *replica) run(ctx context.Context) {
+	for ctx.Err() == nil {
+		err := r.runOnce(ctx)
+		r.verdicts.forget()
+		pause := rerunAfter
+		switch {
+		case errors.Is(err, errDissent):
+			r.enter(StoodDown, err.Error())
+			r.memory.Distrust()
+			pause = rerunAfterDissent
+		case ctx.Err() == nil && !errors.Is(err, errLookAgain):
+			r.enter(Recovering, err.Error())
+		}
+		sleep(ctx, pause)
+	}
+	r.enter(Recovering, "stopped")
+}
+
+func (r *replica) runOnce(ctx context.Context) error {
+	ctx, abort := context.WithCancelCause(ctx)
+	defer abort(nil)
+	r.mu.Lock()
+	r.abort = abort
+	r.mu.Unlock()
+	r.digests.forget()
+
+	f, err := r.recover(ctx)
+	if err != nil {
+		return err
+	}
+	var tasks sync.WaitGroup
+	tasks.Go(func() { r.computeFirsts(ctx, f.firsts) })
+	tasks.Go(func() { r.computeFinals(ctx, f.finals) })
+	tasks.Go(func() { r.tick(ctx) })
+	tasks.Go(func() { r.supervise(ctx, abort, f.finals) })
+	abort(f.follow(ctx))
+	tasks.Wait()
+	return context.Cause(ctx)
+}
+
+// recover returns a follower that starts from what is remembered.
+func (r *replica) recover(ctx context.Context) (*follower, error) {
+	state, next, err := r.memory.Recover(ctx)
+	if err != nil {
+		return nil, fmt.Errorf("recovering from a checkpoint: %w", err)
+	}
+	first, _, err := r.Log.Span(r.id)
+	if err != nil {
+		return nil, fmt.Errorf("opening the log: %w", err)
+	}
+	f := newFollower(r, state, next)
+	switch {
+	case next < first:
+		f.state, f.next = nil, first
+		r.rule("", Waiting, "no replica has offered a checkpoint under this node's rules")
+	case next == 1:
+		r.rule("", Founding, "the log does not yet say which rules are in force")
+	default:
+		r.rule(r.rules, CatchingUp, "replaying the log")
+	}
+	return f, nil
+}
+
+// supervise moves the replica in and out of service as it keeps up or falls behind.
+func (r *replica) supervise(ctx context.Context, abort context.CancelCauseFunc, backlog chan final) {
+	rules := ruling{replica: r, since: time.Now()}
+	for sleep(ctx, 50*time.Millisecond) {
+		switch phase := r.status().Phase; phase {
+		case Founding, Waiting:
+			if err := rules.advance(ctx, phase); err != nil {
+				abort(err)
+			}
+		case CatchingUp:
+			if len(backlog) == 0 && r.behind(caughtUpWithinMs) == nil {
+				r.move(CatchingUp, Current, "")
+			}
+		case Current:
+			if err := r.behind(staleAfterMs); err != nil {
+				r.move(Current, CatchingUp, err.Error())
+			}
+		}
+	}
+}
+
+// behind says why the replica is not within limitMs of the present, if it is not.
+func (r *replica) behind(limitMs int64) error {
+	if err := r.Log.Ready(); err != nil {
+		return err
+	}
+	if lagMs := r.Log.NowMs() - r.clockMs.Load(); lagMs > limitMs {
+		return fmt.Errorf("its newest record is %d ms old: it is cut off, overloaded, or the region has no majority", lagMs)
+	}
+	return nil
+}
+
+// current reports whether the replica may answer. It looks at the clock itself, because a process
+// that has just been woken from a pause serves requests before supervise has run.
+func (r *replica) current() bool {
+	return r.status().Phase == Current && r.behind(staleAfterMs) == nil
+}
+
+// append logs one record, and gives up after limit.
+func (r *replica) append(ctx context.Context, part region.Part, limit time.Duration) error {
+	ctx, cancel := context.WithTimeout(ctx, limit)
+	defer cancel()
+	_, err := r.Log.Append(ctx, r.Layout.Regions[part.Region].ID, part.Record.Append(nil))
+	return err
+}
+
+// sleep waits for d, and reports whether ctx is still alive.
+func sleep(ctx context.Context, d time.Duration) bool {
+	timer := time.NewTimer(d)
+	defer timer.Stop()
+	select {
+	case <-timer.C:
+		return ctx.Err() == nil
+	case <-ctx.Done():
+		return false
+	}
+}

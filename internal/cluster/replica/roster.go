@@ -1,0 +1,120 @@
+package replica
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/nats-io/nats.go"
+)
+
+const (
+	rosterSubject = "replica.roster"
+	gossipEvery   = 250 * time.Millisecond
+	// A replica that has not been heard for this long is taken to be down.
+	forgetAfter = 1500 * time.Millisecond
+)
+
+// roster is the latest word from every replica in the cluster.
+type roster struct {
+	mu       sync.RWMutex
+	byRegion map[string]map[string]word // by region, then node
+}
+
+type word struct {
+	Status
+	heard time.Time
+}
+
+func (r *roster) hear(message *nats.Msg) {
+	var statuses []Status
+	if json.Unmarshal(message.Data, &statuses) != nil {
+		return
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.byRegion == nil {
+		r.byRegion = map[string]map[string]word{}
+	}
+	for _, s := range statuses {
+		if r.byRegion[s.Region] == nil {
+			r.byRegion[s.Region] = map[string]word{}
+		}
+		r.byRegion[s.Region][s.Node] = word{s, time.Now()}
+	}
+}
+
+// gossip tells every node how this one's replicas are, and checks their digests against the others'.
+func (s *Set) gossip(ctx context.Context) {
+	for sleep(ctx, gossipEvery) {
+		var statuses []Status
+		for index := range s.replicas {
+			if r := s.local(index); r != nil {
+				r.compareDigests()
+				status := r.status()
+				status.Digests = r.digests.list()
+				statuses = append(statuses, status)
+			}
+		}
+		if text, err := json.Marshal(statuses); err == nil && len(statuses) > 0 {
+			_ = s.Log.Conn().Publish(rosterSubject, text) // the next one follows in a moment
+		}
+	}
+}
+
+// Statuses returns the status of each replica of a region that has been heard lately, in order of node.
+func (s *Set) Statuses(index int) []Status {
+	statuses := []Status{}
+	if r := s.local(index); r != nil {
+		statuses = append(statuses, r.status())
+	}
+	s.roster.mu.RLock()
+	defer s.roster.mu.RUnlock()
+	for node, w := range s.roster.byRegion[s.Layout.Regions[index].ID] {
+		if node != s.Node && time.Since(w.heard) < forgetAfter {
+			statuses = append(statuses, w.Status)
+		}
+	}
+	slices.SortFunc(statuses, func(a, b Status) int { return strings.Compare(a.Node, b.Node) })
+	return statuses
+}
+
+// agrees says why this node must not write to a region, if it must not. A node with another coast
+// file would send reports to the wrong regions, so the rules in force must be known to be its own.
+func (s *Set) agrees(index int) error {
+	var newest Status
+	for _, status := range s.Statuses(index) {
+		if status.InForce != "" && status.Applied >= newest.Applied {
+			newest = status
+		}
+	}
+	switch newest.InForce {
+	case s.rules:
+		return nil
+	case "":
+		return fmt.Errorf("no replica of region %s can be heard from node %s", s.Layout.Regions[index].ID, s.Node)
+	}
+	return differentRules(newest.InForce, s.rules)
+}
+
+// Ready says why the node should not be sent requests, if it should not: each of its own replicas must
+// be current, and each other region must have one that is.
+func (s *Set) Ready() error {
+	for index, r := range s.Layout.Regions {
+		if err := s.agrees(index); err != nil {
+			return err
+		}
+		if local := s.local(index); local != nil && !local.current() {
+			status := local.status()
+			return fmt.Errorf("the replica of region %s is %s: %s", r.ID, status.Phase, status.Reason)
+		}
+		if !slices.ContainsFunc(s.Statuses(index), func(s Status) bool { return s.Phase == Current }) {
+			return fmt.Errorf("region %s has no current replica", r.ID)
+		}
+	}
+	return nil
+}

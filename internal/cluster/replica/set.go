@@ -1,0 +1,155 @@
+package replica
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"coastpic/api"
+	"coastpic/internal/cluster/log"
+	"coastpic/internal/coast"
+	"coastpic/internal/region"
+)
+
+// Show takes the pictures to their readers. Neither method may block.
+type Show interface {
+	// Publish takes every cut in order, before it is computed. After a recovery, cuts may come again.
+	Publish(index int, cut *region.Cut)
+	// SetCurrent says whether this node's cuts of a region are the newest there are.
+	SetCurrent(index int, current bool)
+}
+
+// Config is what a Set needs.
+type Config struct {
+	Node    string
+	Layout  *coast.Layout
+	Log     *log.Log
+	Show    Show
+	Memory  func(index int) Memory
+	Metrics prometheus.Registerer
+	Logger  *slog.Logger
+}
+
+// Set is a node's replicas, which may be none, and what it knows of all the others.
+type Set struct {
+	Config
+	rules     string
+	workers   workers
+	questions chan struct{}
+	metrics   metrics
+	roster    roster
+
+	replicas   []atomic.Pointer[replica]    // by region; nil where this node has none
+	audits     []atomic.Pointer[region.Cut] // by region: the newest final
+	placements atomic.Pointer[map[string]log.RegionState]
+}
+
+const surveyEvery = 100 * time.Millisecond
+
+// NewSet returns a set whose replicas start with Run.
+func NewSet(config Config) *Set {
+	regions := len(config.Layout.Regions)
+	s := &Set{
+		Config: config, rules: region.Rules(config.Layout),
+		workers: newWorkers(), questions: make(chan struct{}, questionsAtOnce),
+		replicas: make([]atomic.Pointer[replica], regions), audits: make([]atomic.Pointer[region.Cut], regions),
+	}
+	s.placements.Store(&map[string]log.RegionState{})
+	s.metrics = newMetrics(s)
+	return s
+}
+
+// Run starts and stops replicas as the logs come and go, until ctx ends.
+func (s *Set) Run(ctx context.Context) error {
+	subscription, err := s.Log.Conn().Subscribe(rosterSubject, s.roster.hear)
+	if err != nil {
+		return fmt.Errorf("listening to the other replicas: %w", err)
+	}
+	var tasks sync.WaitGroup
+	for index := range s.replicas {
+		tasks.Go(func() { s.keep(ctx, index) })
+	}
+	tasks.Go(func() { s.gossip(ctx) })
+	for sleep(ctx, surveyEvery) {
+		placements := map[string]log.RegionState{}
+		for _, state := range s.Log.Regions() {
+			placements[state.ID] = state
+		}
+		s.placements.Store(&placements)
+	}
+	tasks.Wait()
+	_ = subscription.Unsubscribe() // it fails only if the connection is closed
+	return nil
+}
+
+// keep runs a region's replica whenever this node holds its log.
+func (s *Set) keep(ctx context.Context, index int) {
+	id := s.Layout.Regions[index].ID
+	for sleep(ctx, surveyEvery) {
+		if !s.Log.Holds(id) {
+			continue
+		}
+		held, release := context.WithCancel(ctx)
+		go func() {
+			for sleep(held, surveyEvery) && s.Log.Holds(id) {
+				continue
+			}
+			release()
+		}()
+		if err := s.serve(held, index); err != nil {
+			s.Logger.Error("could not start a replica", "region", id, "error", err)
+			sleep(held, time.Second)
+		}
+		release()
+	}
+}
+
+func (s *Set) serve(ctx context.Context, index int) error {
+	id := s.Layout.Regions[index].ID
+	r := &replica{Set: s, index: index, id: id, memory: s.Memory(index), logger: s.Logger.With("region", id), phase: Recovering}
+	subscription, err := s.Log.Conn().Subscribe(s.verdictSubject(index), r.answerQuestion)
+	if err != nil {
+		return err
+	}
+	s.replicas[index].Store(r)
+	r.run(ctx)
+	s.replicas[index].Store(nil)
+	_ = subscription.Unsubscribe() // it fails only if the connection is closed
+	return nil
+}
+
+func (s *Set) local(index int) *replica { return s.replicas[index].Load() }
+
+func (s *Set) placement(index int) log.RegionState {
+	return (*s.placements.Load())[s.Layout.Regions[index].ID]
+}
+
+// Placement returns the nodes that hold a region's log, and the one that leads it, if any does.
+func (s *Set) Placement(index int) (replicas []string, leader string) {
+	p := s.placement(index)
+	return append([]string{}, p.Replicas...), p.Leader
+}
+
+// Current reports whether this node has a replica of the region that may answer.
+func (s *Set) Current(index int) bool {
+	r := s.local(index)
+	return r != nil && r.current()
+}
+
+func (r *replica) keepAudit(final *region.Cut) { r.audits[r.index].Store(final) }
+
+// Audits returns what each of this node's current replicas has learned about the sites.
+func (s *Set) Audits() []api.SiteAudit {
+	var audits []api.SiteAudit
+	for index := range s.audits {
+		if final := s.audits[index].Load(); final != nil && s.Current(index) {
+			audits = append(audits, final.Audit()...)
+		}
+	}
+	return audits
+}

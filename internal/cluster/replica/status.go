@@ -1,0 +1,86 @@
+package replica
+
+import (
+	"context"
+	"log/slog"
+)
+
+// Phase is where a replica is in its life.
+type Phase string
+
+// The phases. Only a replica that is CatchingUp or Current has a region to apply records to.
+const (
+	Recovering Phase = "recovering"  // looking for a checkpoint, or for its log
+	Founding   Phase = "founding"    // reading a new log, which names no rules yet
+	Waiting    Phase = "waiting"     // the log is under other rules, or there is no checkpoint to be had
+	CatchingUp Phase = "catching_up" // behind the present, so it shows nothing
+	Current    Phase = "current"
+	StoodDown  Phase = "stood_down" // it computed a picture that differs from the majority's
+)
+
+// Status is what a replica tells the cluster about itself.
+type Status struct {
+	Node    string `json:"node"`
+	Region  string `json:"region"`
+	Phase   Phase  `json:"phase"`
+	Reason  string `json:"reason"`
+	Rules   string `json:"rules"`    // its node's
+	InForce string `json:"in_force"` // its log's; empty while unknown
+	Applied uint64 `json:"applied"`  // the sequence of the newest record that it has read
+	LagMs   int64  `json:"lag_ms"`   // the age of that record
+	FinalMs int64  `json:"final_ms"` // the time of the newest final that it has computed
+
+	Digests []Digest `json:"digests,omitempty"`
+}
+
+func (r *replica) status() Status {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	s := Status{
+		Node: r.Node, Region: r.id, Phase: r.phase, Reason: r.reason, Rules: r.rules, InForce: r.inForce,
+		Applied: r.applied.Load(), FinalMs: r.finalMs.Load(),
+	}
+	if clockMs := r.clockMs.Load(); clockMs != 0 {
+		s.LagMs = r.Log.NowMs() - clockMs
+	}
+	return s
+}
+
+// rule records which rules the log is under, and the phase that follows from that.
+func (r *replica) rule(inForce string, phase Phase, reason string) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.inForce = inForce
+	r.enterLocked(phase, reason)
+}
+
+func (r *replica) enter(phase Phase, reason string) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.enterLocked(phase, reason)
+}
+
+// move changes the phase, unless something else has changed it since it was seen to be from.
+func (r *replica) move(from, to Phase, reason string) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.phase == from {
+		r.enterLocked(to, reason)
+	}
+}
+
+func (r *replica) enterLocked(phase Phase, reason string) {
+	was := r.phase
+	r.phase, r.reason = phase, reason
+	if phase == was {
+		return
+	}
+	level := slog.LevelInfo
+	if was == Current || phase == Waiting || phase == StoodDown {
+		level = slog.LevelWarn
+	}
+	r.logger.Log(context.Background(), level, "replica changed phase", "from", was, "to", phase, "reason", reason)
+	if was == Current || phase == Current {
+		r.Show.SetCurrent(r.index, phase == Current)
+	}
+}

@@ -1,0 +1,158 @@
+package replica
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/nats-io/nats.go"
+
+	"coastpic/api"
+	"coastpic/internal/region"
+)
+
+const (
+	// verdictsKept is how many records' verdicts a replica holds. A gateway asks within moments.
+	verdictsKept = 8192
+	// A gateway gives its own node's replica this long, and then asks every replica, again and again.
+	askOthersAfter = 50 * time.Millisecond
+	askAgainAfter  = 250 * time.Millisecond
+	// questionsAtOnce bounds the other nodes' questions that wait on this node.
+	questionsAtOnce = 4096
+)
+
+// A verdict is kept and sent as its place in this list.
+var verdictCodes = []api.Verdict{api.Accepted, api.Duplicate, api.Conflict, api.Late, api.Invalid}
+
+// verdictWindow holds the verdicts on a log's newest records. The gateway that appended a record
+// may come for them before or after the replica has applied it.
+type verdictWindow struct {
+	mu    sync.Mutex
+	slots [verdictsKept]struct {
+		sequence uint64
+		codes    []byte
+	}
+	grown chan struct{} // closed by the next add; nil while nobody waits
+}
+
+func (w *verdictWindow) add(sequence uint64, verdicts []api.Verdict) {
+	if len(verdicts) == 0 {
+		return
+	}
+	codes := make([]byte, len(verdicts))
+	for i, verdict := range verdicts {
+		codes[i] = byte(slices.Index(verdictCodes, verdict))
+	}
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	slot := &w.slots[sequence%verdictsKept]
+	slot.sequence, slot.codes = sequence, codes
+	if w.grown != nil {
+		close(w.grown)
+		w.grown = nil
+	}
+}
+
+func (w *verdictWindow) forget() {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	clear(w.slots[:])
+}
+
+// await returns the codes of a record's verdicts, or nil if ctx ends first or they are forgotten.
+func (w *verdictWindow) await(ctx context.Context, sequence uint64) []byte {
+	for {
+		w.mu.Lock()
+		slot := w.slots[sequence%verdictsKept]
+		if slot.sequence < sequence && w.grown == nil {
+			w.grown = make(chan struct{})
+		}
+		grown := w.grown
+		w.mu.Unlock()
+		if slot.sequence == sequence {
+			return slot.codes
+		} else if slot.sequence > sequence {
+			return nil
+		}
+		select {
+		case <-grown:
+		case <-ctx.Done():
+			return nil
+		}
+	}
+}
+
+// Append logs a part, and returns once a majority of its region's replicas have it on disk.
+// After an error it may or may not be in the log.
+func (s *Set) Append(ctx context.Context, part region.Part) (sequence uint64, err error) {
+	if err := s.agrees(part.Region); err != nil {
+		return 0, err
+	}
+	return s.Log.Append(ctx, s.Layout.Regions[part.Region].ID, part.Record.Append(nil))
+}
+
+// Verdicts returns the verdicts on the reports of a logged record, from whichever replica has them first.
+func (s *Set) Verdicts(ctx context.Context, index int, sequence uint64) ([]api.Verdict, error) {
+	local := s.local(index)
+	var codes []byte
+	if local != nil && local.current() {
+		brief, cancel := context.WithTimeout(ctx, askOthersAfter)
+		codes = local.verdicts.await(brief, sequence)
+		cancel()
+	}
+	for codes == nil && ctx.Err() == nil {
+		codes = s.askReplicas(ctx, index, sequence)
+	}
+	if codes == nil {
+		return nil, errors.New("it is logged, but no replica gave its verdict in time")
+	}
+	verdicts := make([]api.Verdict, len(codes))
+	for i, code := range codes {
+		if int(code) >= len(verdictCodes) {
+			return nil, fmt.Errorf("a replica gave the unknown verdict %d", code)
+		}
+		verdicts[i] = verdictCodes[code]
+	}
+	return verdicts, nil
+}
+
+// verdictSubject names the rules too, so that a replica under other rules is not asked.
+func (s *Set) verdictSubject(index int) string {
+	return "replica.verdicts." + s.Layout.Regions[index].ID + "." + s.rules
+}
+
+// askReplicas puts the question to all of a region's replicas, this node's too, and takes the first answer.
+func (s *Set) askReplicas(ctx context.Context, index int, sequence uint64) []byte {
+	ctx, cancel := context.WithTimeout(ctx, askAgainAfter)
+	defer cancel()
+	answer, err := s.Log.Conn().RequestWithContext(ctx, s.verdictSubject(index), binary.BigEndian.AppendUint64(nil, sequence))
+	if err != nil {
+		<-ctx.Done() // "no responders" comes at once
+		return nil
+	}
+	return answer.Data
+}
+
+// answerQuestion gives another gateway the verdicts that it asks for. A replica without them stays silent.
+func (r *replica) answerQuestion(question *nats.Msg) {
+	if len(question.Data) != 8 {
+		return
+	}
+	select {
+	case r.questions <- struct{}{}:
+	default:
+		return
+	}
+	go func() {
+		defer func() { <-r.questions }()
+		ctx, cancel := context.WithTimeout(context.Background(), askAgainAfter)
+		defer cancel()
+		if codes := r.verdicts.await(ctx, binary.BigEndian.Uint64(question.Data)); codes != nil {
+			_ = question.Respond(codes) // the gateway asks again
+		}
+	}()
+}
