@@ -1,0 +1,80 @@
+package gateway
+
+import (
+	"sync"
+	"time"
+
+	"coastpic/api"
+)
+
+// Traffic is what gateways have had from one site since their nodes started.
+type Traffic struct {
+	LastHeardMs int64 `json:"last_heard_ms"` // when its last usable scan came; 0 if none has
+	// DelayMs is a running mean of how old its scans are when they first arrive.
+	DelayMs       int64      `json:"delay_ms"`
+	Counts        api.Counts `json:"counts"`
+	UnusableScans int        `json:"unusable_scans"`
+	LastRefusal   string     `json:"last_refusal"`
+	LastRefusalMs int64      `json:"last_refusal_ms"`
+}
+
+// Add takes in another gateway's traffic from the same site.
+func (t *Traffic) Add(other Traffic) {
+	t.Counts.Add(other.Counts)
+	t.UnusableScans += other.UnusableScans
+	if other.LastHeardMs > t.LastHeardMs {
+		t.LastHeardMs, t.DelayMs = other.LastHeardMs, other.DelayMs
+	}
+	if other.LastRefusalMs > t.LastRefusalMs {
+		t.LastRefusalMs, t.LastRefusal = other.LastRefusalMs, other.LastRefusal
+	}
+}
+
+// Traffic returns this gateway's traffic, by site, for the sites from which there has been any.
+func (g *Gateway) Traffic() map[string]Traffic {
+	all := map[string]Traffic{}
+	for _, s := range g.sites {
+		if t := s.snapshot(); t != (Traffic{}) {
+			all[s.id] = t
+		}
+	}
+	return all
+}
+
+// delaySmoothing is about how many scans the mean delay rests on.
+const delaySmoothing = 4
+
+type tally struct {
+	mu      sync.Mutex
+	traffic Traffic
+}
+
+func (t *tally) snapshot() Traffic {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.traffic
+}
+
+func (t *tally) count(delayMs int64, ack *api.Acknowledgement) {
+	nowMs := time.Now().UnixMilli()
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if t.traffic.LastHeardMs == 0 {
+		t.traffic.DelayMs = delayMs
+	} else if ack.Counts.Duplicate == 0 {
+		t.traffic.DelayMs += (delayMs - t.traffic.DelayMs) / delaySmoothing
+	}
+	t.traffic.LastHeardMs = nowMs
+	t.traffic.Counts.Add(ack.Counts)
+	if len(ack.Refused) > 0 {
+		first := ack.Refused[0]
+		t.traffic.LastRefusal, t.traffic.LastRefusalMs = string(first.Verdict)+": "+first.Reason, nowMs
+	}
+}
+
+func (t *tally) countUnusable(reason string) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.traffic.UnusableScans++
+	t.traffic.LastRefusal, t.traffic.LastRefusalMs = reason, time.Now().UnixMilli()
+}
