@@ -1,0 +1,77 @@
+package main
+
+import (
+	"fmt"
+	"net/http"
+	"net/url"
+
+	"github.com/spf13/cobra"
+
+	"coastpic/internal/cluster/admin"
+	"coastpic/internal/cluster/credential"
+	"coastpic/internal/cluster/node"
+)
+
+func init() {
+	var cluster clusterFlags
+	command := &cobra.Command{Use: "credential", Short: "List, issue and revoke a running cluster's credentials"}
+	cluster.addTo(command.PersistentFlags())
+	command.AddCommand(listCredentials(&cluster), issueCredential(&cluster), revokeCredential(&cluster))
+	root.AddCommand(command)
+}
+
+func listCredentials(cluster *clusterFlags) *cobra.Command {
+	return &cobra.Command{
+		Use:   "list",
+		Short: "List the credentials",
+		Args:  cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			var all node.Credentials
+			if err := cluster.ask(cmd.Context(), http.MethodGet, "/v1/credentials", nil, &all); err != nil {
+				return err
+			}
+			admin.PrintCredentials(cmd.OutOrStdout(), all.Credentials)
+			return nil
+		},
+	}
+}
+
+func issueCredential(cluster *clusterFlags) *cobra.Command {
+	var wanted credential.Credential
+	command := &cobra.Command{
+		Use:   "issue (site SITE | console | admin)",
+		Short: "Issue a credential and print its token, which cannot be shown again",
+		Args:  cobra.RangeArgs(1, 2),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			wanted.Role = credential.Role(args[0])
+			if len(args) == 2 {
+				wanted.Site = args[1]
+			}
+			var issued credential.Issued
+			if err := cluster.ask(cmd.Context(), http.MethodPost, "/v1/credentials", wanted, &issued); err != nil {
+				return err
+			}
+			fmt.Fprintf(cmd.ErrOrStderr(), "Issued credential %s. Its token:\n", issued.ID)
+			fmt.Fprintln(cmd.OutOrStdout(), issued.Token)
+			return nil
+		},
+	}
+	command.Flags().StringVar(&wanted.Note, "note", "", "whom it is for")
+	return command
+}
+
+func revokeCredential(cluster *clusterFlags) *cobra.Command {
+	return &cobra.Command{
+		Use:   "revoke ID",
+		Short: "Revoke a credential on every node, and end its streams",
+		Args:  cobra.ExactArgs(1),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			var revoked credential.Credential
+			if err := cluster.ask(cmd.Context(), http.MethodDelete, "/v1/credentials/"+url.PathEscape(args[0]), nil, &revoked); err != nil {
+				return err
+			}
+			admin.PrintCredentials(cmd.OutOrStdout(), []credential.Credential{revoked})
+			return nil
+		},
+	}
+}

@@ -1,0 +1,47 @@
+package main
+
+import (
+	"fmt"
+
+	"github.com/spf13/cobra"
+
+	"coastpic/internal/cluster/launch"
+	"coastpic/internal/cluster/setup"
+)
+
+func init() {
+	var plan setup.Plan
+	var nodes, gatewayNodes []string
+	command := &cobra.Command{
+		Use:   "init --coast COAST --dir DIR --node NAME=HOST ...",
+		Short: "Write the configuration, certificates and credentials for a cluster of several machines",
+		Long: "Write a folder for each node, to be copied to its machine, and the cluster's certificate authority and tokens,\n" +
+			"which stay with you. A node serves HTTPS at its PORT (8401 unless given), and its peers at the next two.\n" +
+			"Run again on the same DIR, it keeps the authority and the tokens, and renews the nodes' certificates.",
+		Example: "  coastpic init --coast coast.json --dir cluster --node n1=10.0.0.1 --node n2=10.0.0.2 --node n3=10.0.0.3",
+		Args:    cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) (err error) {
+			if plan.Nodes, err = setup.ParseMembers(nodes, gatewayNodes); err != nil {
+				return err
+			}
+			if err := launch.Prepare(plan); err != nil {
+				return err
+			}
+			fmt.Fprintf(cmd.OutOrStdout(), "Copy each node's folder in %[1]s to its machine, and run there:\n  coastpic node --config FOLDER/node.yaml\n"+
+				"Then check on them with:\n  coastpic status --cluster %[1]s\n"+
+				"Keep the rest of %[1]s secret: it holds the tokens and the authority's key.\n", plan.Dir)
+			return nil
+		},
+	}
+	flags := command.Flags()
+	flags.StringVar(&plan.CoastFile, "coast", "", "the coast file")
+	flags.StringVar(&plan.Dir, "dir", "", "the folder to write")
+	flags.StringSliceVar(&nodes, "node", nil, "a node that holds logs, as NAME=HOST[:PORT]; give it once for each")
+	flags.StringSliceVar(&gatewayNodes, "gateway-node", nil, "a node that only serves sites and consoles, in the same form")
+	flags.IntVar(&plan.Replicas, "replicas", 0, "replicas of each region: 1, 3 or 5 (default 3, or all the nodes if there are fewer)")
+	flags.StringVar(&plan.LandFile, "land", "", "GeoJSON of the land, for consoles to draw")
+	for _, name := range []string{"coast", "dir", "node"} {
+		cobra.CheckErr(command.MarkFlagRequired(name))
+	}
+	root.AddCommand(command)
+}

@@ -1,0 +1,38 @@
+package main
+
+import (
+	"log/slog"
+	"os"
+
+	"github.com/spf13/cobra"
+
+	"coastpic/internal/cluster/launch"
+	"coastpic/internal/cluster/node"
+)
+
+func init() {
+	var configFile string
+	var verbose bool
+	command := &cobra.Command{
+		Use:   "node --config FILE",
+		Short: "Run one node of a cluster",
+		Long:  "Run one node of a cluster, until it is interrupted. It logs JSON to standard error.\n`coastpic init` writes the configuration.",
+		Args:  cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			config, err := node.ReadConfig(configFile)
+			if err != nil {
+				return err
+			}
+			options := &slog.HandlerOptions{}
+			if verbose {
+				options.Level = slog.LevelDebug
+			}
+			ctx, cancel := launch.Tether(cmd.Context())
+			defer cancel()
+			return node.Run(ctx, config, nil, slog.New(slog.NewJSONHandler(os.Stderr, options)))
+		},
+	}
+	command.Flags().StringVar(&configFile, "config", "node.yaml", "the node's configuration")
+	command.Flags().BoolVar(&verbose, "verbose", false, "log details too")
+	root.AddCommand(command)
+}

@@ -1,0 +1,78 @@
+// Package admin is the administrator's side of the HTTP interface: it asks a cluster, and prints the answers.
+package admin
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net/http"
+	"time"
+
+	"coastpic/internal/cluster/answer"
+	"coastpic/internal/cluster/pki"
+)
+
+const askWithin = 7 * time.Second
+
+// Client asks whichever of a cluster's nodes answers.
+type Client struct {
+	urls  []string
+	token string
+	http  *http.Client
+}
+
+// NewClient returns a client. caFile may be empty.
+func NewClient(urls []string, token, caFile string) (*Client, error) {
+	transport := &http.Transport{}
+	if caFile != "" {
+		var err error
+		if transport.TLSClientConfig, err = pki.Trusting(caFile); err != nil {
+			return nil, err
+		}
+	}
+	return &Client{urls: urls, token: token, http: &http.Client{Transport: transport, Timeout: askWithin}}, nil
+}
+
+// Ask sends question, if it is not nil, as JSON, and reads the answer into reply.
+func (c *Client) Ask(ctx context.Context, method, path string, question, reply any) error {
+	var body []byte
+	if question != nil {
+		var err error
+		if body, err = json.Marshal(question); err != nil {
+			return err
+		}
+	}
+	var failures []error
+	for i, url := range c.urls {
+		settled, err := c.askNode(ctx, method, url+path, body, reply)
+		if settled {
+			c.urls[0], c.urls[i] = url, c.urls[0] // the next question need not wait for the silent ones
+			return err
+		}
+		failures = append(failures, err)
+	}
+	return fmt.Errorf("no node could answer:\n%w", errors.Join(failures...))
+}
+
+// askNode reports whether there is no point in asking another node.
+func (c *Client) askNode(ctx context.Context, method, url string, body []byte, reply any) (settled bool, err error) {
+	request, err := http.NewRequestWithContext(ctx, method, url, bytes.NewReader(body))
+	if err != nil {
+		return true, err
+	}
+	request.Header.Set("Authorization", "Bearer "+c.token)
+	response, err := c.http.Do(request)
+	if err != nil {
+		return false, err
+	}
+	defer response.Body.Close()
+	if response.StatusCode < http.StatusMultipleChoices {
+		return true, json.NewDecoder(response.Body).Decode(reply)
+	}
+	var problem answer.Problem
+	_ = json.NewDecoder(response.Body).Decode(&problem) // the status will do
+	return response.StatusCode < http.StatusInternalServerError, fmt.Errorf("%s: %s", url, cmp.Or(problem.Error, response.Status))
+}

@@ -1,0 +1,101 @@
+package admin
+
+import (
+	"cmp"
+	"fmt"
+	"io"
+	"slices"
+	"strings"
+	"text/tabwriter"
+	"time"
+
+	"coastpic/internal/cluster/credential"
+	"coastpic/internal/cluster/node"
+	"coastpic/internal/cluster/replica"
+)
+
+// printTable prints rows, whose cells are parted by tabs, under a heading.
+func printTable(out io.Writer, heading string, rows []string) {
+	table := tabwriter.NewWriter(out, 0, 0, 2, ' ', 0)
+	fmt.Fprintf(table, "%s\n%s\n", heading, strings.Join(rows, "\n"))
+	_ = table.Flush() // there is nobody to tell
+}
+
+// PrintStatus prints the nodes and regions.
+func PrintStatus(out io.Writer, status node.Status) {
+	fmt.Fprintf(out, "Coast %s, as %s sees it at %s\n\n", status.Coast, status.SeenBy, clock(status.NowMs))
+	var rows []string
+	for _, n := range status.Nodes {
+		state, logs := "ready", "no"
+		if !n.Reachable {
+			state = "DOWN"
+		} else if !n.Ready {
+			state = "NOT READY"
+		}
+		if n.HoldsLogs {
+			logs = "yes"
+		}
+		rows = append(rows, fmt.Sprintf("%s\t%s\t%s\t%s\t%+d ms\t%s", n.Name, n.URL, state, logs, n.ClockOffsetMs, n.Reason))
+	}
+	printTable(out, "NODE\tURL\tSTATE\tLOGS\tCLOCK\t", rows)
+	fmt.Fprintln(out)
+	rows = nil
+	for _, r := range status.Regions {
+		rows = append(rows, fmt.Sprintf("%s\t%s\t%s", r.ID, cmp.Or(r.Leader, "NONE"), describeReplicas(r)))
+	}
+	printTable(out, "REGION\tLEADER\tREPLICAS, WITH THE AGE OF THEIR NEWEST RECORD", rows)
+}
+
+func describeReplicas(r node.RegionStatus) string {
+	var words []string
+	for _, name := range r.Replicas {
+		switch i := slices.IndexFunc(r.Heard, func(s replica.Status) bool { return s.Node == name }); {
+		case i < 0:
+			words = append(words, name+" DOWN")
+		case r.Heard[i].Phase == replica.Current:
+			words = append(words, fmt.Sprintf("%s %d ms", name, max(0, r.Heard[i].LagMs)))
+		default:
+			words = append(words, fmt.Sprintf("%s %s (%s)", name, strings.ToUpper(string(r.Heard[i].Phase)), r.Heard[i].Reason))
+		}
+	}
+	return strings.Join(words, ", ")
+}
+
+// PrintSites prints a count of the sites in each state, and then each site or only those that are not ok.
+func PrintSites(out io.Writer, sites node.Sites, all bool) {
+	counts := map[string]int{}
+	var rows []string
+	for _, s := range sites.Sites {
+		counts[s.State]++
+		if all || s.State != "ok" {
+			refused := s.Counts.Late + s.Counts.Conflict + s.Counts.Invalid
+			rows = append(rows, fmt.Sprintf("%s\t%s\t%d ms\t%d\t%d\t%.1f\t%+.2f°\t%+.0f m\t%+.0f ms\t%s", s.ID, s.State, s.DelayMs,
+				s.Counts.Accepted, refused, s.Inflation, s.BearingOffsetDeg, s.RangeOffsetM, s.ClockOffsetMs, cmp.Or(s.Reason, s.LastRefusal)))
+		}
+	}
+	fmt.Fprintf(out, "\nSites: %d ok, %d suspect, %d silent\n", counts["ok"], counts["suspect"], counts["silent"])
+	if len(rows) > 0 {
+		printTable(out, "SITE\tSTATE\tDELAY\tACCEPTED\tREFUSED\tINFLATION\tBEARING\tRANGE\tCLOCK\t", rows)
+	}
+	for _, group := range sites.Groups {
+		fmt.Fprintf(out, "These appear to share inputs: %s\n", strings.Join(group, ", "))
+	}
+}
+
+// PrintCredentials prints a list of credentials.
+func PrintCredentials(out io.Writer, credentials []credential.Credential) {
+	var rows []string
+	for _, c := range credentials {
+		state, issued := "valid", "-"
+		if c.Revoked {
+			state = "revoked"
+		}
+		if c.IssuedMs != 0 {
+			issued = clock(c.IssuedMs)
+		}
+		rows = append(rows, strings.Join([]string{c.ID, string(c.Role), cmp.Or(c.Site, "-"), state, issued, c.Note}, "\t"))
+	}
+	printTable(out, "ID\tROLE\tSITE\tSTATE\tISSUED\tNOTE", rows)
+}
+
+func clock(ms int64) string { return time.UnixMilli(ms).UTC().Format(time.RFC3339) }

@@ -1,0 +1,84 @@
+package node
+
+import (
+	"context"
+	"encoding/json"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/nats-io/nats.go"
+
+	"coastpic/api"
+	"coastpic/internal/cluster/gateway"
+)
+
+const (
+	censusSubject = "node.census"
+	censusWithin  = 400 * time.Millisecond
+	// However many consoles ask, the nodes are asked no more often than this.
+	censusFreshFor = 250 * time.Millisecond
+)
+
+// censusReturn is what one node knows that the others do not.
+type censusReturn struct {
+	Node     string                     `json:"node"`
+	NotReady string                     `json:"not_ready"`
+	Traffic  map[string]gateway.Traffic `json:"traffic"`
+	Audits   []api.SiteAudit            `json:"audits"`
+}
+
+// census asks every node for its return, when somebody wants to know.
+type census struct {
+	bus       *nats.Conn
+	own       func() censusReturn
+	reachable func() int // how many nodes to wait for
+
+	mu      sync.Mutex
+	taken   time.Time
+	returns []censusReturn
+}
+
+func (c *census) answer(question *nats.Msg) {
+	if text, err := json.Marshal(c.own()); err == nil {
+		_ = question.Respond(text) // the asker goes on without it
+	}
+}
+
+// take returns the returns of the nodes that answer in time, in order of node. They must not be changed.
+func (c *census) take(ctx context.Context) []censusReturn {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if time.Since(c.taken) > censusFreshFor {
+		c.returns = c.gather(context.WithoutCancel(ctx)) // others wait for it too
+		slices.SortFunc(c.returns, func(a, b censusReturn) int { return strings.Compare(a.Node, b.Node) })
+		c.taken = time.Now()
+	}
+	return c.returns
+}
+
+func (c *census) gather(ctx context.Context) []censusReturn {
+	ctx, cancel := context.WithTimeout(ctx, censusWithin)
+	defer cancel()
+	returns := []censusReturn{c.own()}
+	inbox, err := c.bus.SubscribeSync(c.bus.NewInbox())
+	if err != nil {
+		return returns
+	}
+	defer func() { _ = inbox.Unsubscribe() }()
+	if c.bus.PublishRequest(censusSubject, inbox.Subject, nil) != nil {
+		return returns
+	}
+	for wanted := c.reachable(); len(returns) < wanted; {
+		message, err := inbox.NextMsgWithContext(ctx)
+		if err != nil {
+			break
+		}
+		var r censusReturn
+		if json.Unmarshal(message.Data, &r) == nil && r.Node != returns[0].Node {
+			returns = append(returns, r)
+		}
+	}
+	return returns
+}

@@ -1,0 +1,212 @@
+package node
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"net"
+	"net/url"
+	"os"
+	"path/filepath"
+	"regexp"
+	"slices"
+
+	"sigs.k8s.io/yaml"
+
+	"coastpic/internal/cluster/gateway"
+)
+
+// Config is the content of a node's configuration file. Paths in the file are relative to it.
+type Config struct {
+	Name          string  `json:"name"`
+	DataDir       string  `json:"data_dir"`
+	Coast         string  `json:"coast"`
+	Land          string  `json:"land,omitempty"` // GeoJSON, which consoles draw
+	Credentials   string  `json:"credentials"`    // the hashes of those that the cluster was set up with
+	Replicas      int     `json:"replicas,omitempty"`
+	RetentionDays float64 `json:"retention_days,omitempty"` // of history; 30 if zero
+
+	Nodes  []Member `json:"nodes"` // every node of the cluster, this one too
+	Listen Listen   `json:"listen,omitzero"`
+	TLS    TLS      `json:"tls"`
+	Limits Limits   `json:"limits,omitzero"`
+}
+
+// Member is where one node can be reached.
+type Member struct {
+	Name string `json:"name"`
+	URL  string `json:"url"`           // for sites and consoles
+	Bus  string `json:"bus"`           // host:port, for the other nodes
+	Log  string `json:"log,omitempty"` // host:port; without it the node holds no log
+}
+
+// Listen is where the node binds, if not at the addresses of its Member, as behind address translation.
+type Listen struct {
+	HTTP string `json:"http,omitempty"`
+	Bus  string `json:"bus,omitempty"`
+	Log  string `json:"log,omitempty"`
+}
+
+// TLS names the node's certificates.
+type TLS struct {
+	Authority   string `json:"authority"`
+	Certificate string `json:"certificate"`
+	Key         string `json:"key"`
+	// Sites and consoles are shown these, if they are given: a pair that browsers already trust.
+	PublicCertificate string `json:"public_certificate,omitempty"`
+	PublicKey         string `json:"public_key,omitempty"`
+}
+
+// Limits bound what clients may ask of one node. A zero stands for the default.
+type Limits struct {
+	Site                  gateway.Limits `json:"site,omitzero"`
+	ReadsAtOnce           int            `json:"reads_at_once,omitempty"`    // for one credential; a stream counts while it is open
+	ReadsPerSecond        int            `json:"reads_per_second,omitempty"` // for one credential
+	ConnectionsPerAddress int            `json:"connections_per_address,omitempty"`
+	Connections           int            `json:"connections,omitempty"`
+}
+
+// ReadConfig reads a configuration file, in YAML or JSON, and checks it.
+func ReadConfig(path string) (Config, error) {
+	var c Config
+	text, err := os.ReadFile(path)
+	if err != nil {
+		return c, fmt.Errorf("reading the configuration (`coastpic init` writes one): %w", err)
+	}
+	if err := yaml.UnmarshalStrict(text, &c); err != nil {
+		return c, fmt.Errorf("%s: %w; docs/administration.md lists the settings", path, err)
+	}
+	if err := c.Check(); err != nil {
+		return c, fmt.Errorf("%s: %w", path, err)
+	}
+	for _, p := range []*string{
+		&c.DataDir, &c.Coast, &c.Land, &c.Credentials,
+		&c.TLS.Authority, &c.TLS.Certificate, &c.TLS.Key, &c.TLS.PublicCertificate, &c.TLS.PublicKey,
+	} {
+		if *p != "" && !filepath.IsAbs(*p) {
+			*p = filepath.Join(filepath.Dir(path), *p)
+		}
+	}
+	return c, nil
+}
+
+// Check says what is wrong with the configuration, if anything.
+func (c Config) Check() error {
+	for _, needed := range []struct{ value, name, purpose string }{
+		{c.Name, "name", `this node's name under "nodes"`},
+		{c.DataDir, "data_dir", "a folder on this node's own disk"},
+		{c.Coast, "coast", "the coast file"},
+		{c.Credentials, "credentials", "the credentials.json that `coastpic init` wrote"},
+		{c.TLS.Authority, "tls.authority", "the cluster's ca.pem"},
+		{c.TLS.Certificate, "tls.certificate", "this node's certificate"},
+		{c.TLS.Key, "tls.key", "the key of this node's certificate"},
+	} {
+		if needed.value == "" {
+			return fmt.Errorf("%q is missing: set it to %s", needed.name, needed.purpose)
+		}
+	}
+	if (c.TLS.PublicCertificate == "") != (c.TLS.PublicKey == "") {
+		return errors.New(`give both "tls.public_certificate" and "tls.public_key", or neither`)
+	}
+	if c.RetentionDays < 0 {
+		return errors.New(`"retention_days" is negative: leave it out for 30 days`)
+	}
+	return cmp.Or(c.checkNodes(), c.checkListen(), c.Limits.check())
+}
+
+func (c Config) checkNodes() error {
+	names, logs := map[string]bool{}, 0
+	for i, m := range c.Nodes {
+		if err := m.check(); err != nil {
+			return fmt.Errorf(`entry %d of "nodes": %w`, i+1, err)
+		}
+		if names[m.Name] {
+			return fmt.Errorf("two nodes are called %q: give each its own name", m.Name)
+		}
+		names[m.Name] = true
+		if m.Log != "" {
+			logs++
+		}
+	}
+	switch {
+	case !names[c.Name]:
+		return fmt.Errorf(`this node, %q, is not under "nodes": list every node there, this one too`, c.Name)
+	case logs == 0:
+		return errors.New(`no node holds a log: give at least one, and better three, a "log" address`)
+	case !slices.Contains([]int{0, 1, 3, 5}, c.Replicas):
+		return fmt.Errorf(`"replicas" is %d: use 1, 3 or 5`, c.Replicas)
+	case c.Replicas > logs:
+		return fmt.Errorf(`"replicas" is %d, but only %d nodes hold logs: add nodes, or leave it out`, c.Replicas, logs)
+	}
+	return nil
+}
+
+var nodeName = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9_-]{0,62}$`)
+
+func (m Member) check() error {
+	if !nodeName.MatchString(m.Name) {
+		return fmt.Errorf("the name %q must be of letters, digits, - and _", m.Name)
+	}
+	u, err := url.Parse(m.URL)
+	if err != nil || u.Scheme != "http" && u.Scheme != "https" || u.Port() == "" || u.Path != "" {
+		return fmt.Errorf(`"url" is %q: write it as https://HOST:PORT`, m.URL)
+	}
+	if u.Scheme == "http" && !IsLoopback(u.Hostname()) {
+		return fmt.Errorf(`"url" is %s, which would send tokens over the network in the clear: use https`, m.URL)
+	}
+	if m.Bus == "" {
+		return errors.New(`"bus" is missing: set it to a HOST:PORT that the other nodes can reach`)
+	}
+	return cmp.Or(checkAddress("bus", m.Bus), checkAddress("log", m.Log))
+}
+
+func (c Config) checkListen() error {
+	l := c.Listen
+	if err := cmp.Or(checkAddress("listen.http", l.HTTP), checkAddress("listen.bus", l.Bus), checkAddress("listen.log", l.Log)); err != nil {
+		return err
+	}
+	if host, _, _ := net.SplitHostPort(l.HTTP); l.HTTP != "" && !c.secure() && !IsLoopback(host) {
+		return fmt.Errorf(`"listen.http" is %s, which is beyond loopback: make this node's "url" https`, l.HTTP)
+	}
+	return nil
+}
+
+func checkAddress(name, address string) error {
+	if _, _, err := net.SplitHostPort(address); address != "" && err != nil {
+		return fmt.Errorf("%q is %q: write it as HOST:PORT", name, address)
+	}
+	return nil
+}
+
+func (l Limits) check() error {
+	if min(l.ReadsAtOnce, l.ReadsPerSecond, l.ConnectionsPerAddress, l.Connections,
+		l.Site.ReportsPerSecond, l.Site.ScansAtOnce, l.Site.ScansWaiting, int(l.Site.ScanBytes)) < 0 {
+		return errors.New(`a value under "limits" is negative: leave it out for the default`)
+	}
+	return nil
+}
+
+// IsLoopback reports whether traffic to a host never leaves the machine.
+func IsLoopback(host string) bool { return host == "localhost" || net.ParseIP(host).IsLoopback() }
+
+// HistoryDir is where the node keeps its archives.
+func (c Config) HistoryDir() string { return filepath.Join(c.DataDir, "history") }
+
+func (c Config) member(name string) (Member, bool) {
+	i := slices.IndexFunc(c.Nodes, func(m Member) bool { return m.Name == name })
+	if i < 0 {
+		return Member{}, false
+	}
+	return c.Nodes[i], true
+}
+
+// url is this node's own, or an empty one if the configuration is wrong.
+func (c Config) url() *url.URL {
+	own, _ := c.member(c.Name)
+	if u, err := url.Parse(own.URL); err == nil {
+		return u
+	}
+	return &url.URL{}
+}
+
+func (c Config) secure() bool { return c.url().Scheme == "https" }

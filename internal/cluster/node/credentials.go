@@ -1,0 +1,82 @@
+package node
+
+import (
+	"context"
+	"encoding/json"
+	"net/http"
+	"slices"
+	"time"
+
+	"coastpic/internal/cluster/answer"
+	"coastpic/internal/cluster/credential"
+)
+
+const (
+	credentialBytes  = 4096
+	credentialWithin = 5 * time.Second
+)
+
+// Credentials is the answer to GET /v1/credentials.
+type Credentials struct {
+	Credentials []credential.Credential `json:"credentials"`
+}
+
+func (n *node) listCredentials(w http.ResponseWriter, _ *http.Request) {
+	all := n.ledger.List()
+	for i := range all {
+		all[i].SHA256 = ""
+	}
+	answer.JSON(w, http.StatusOK, Credentials{all})
+}
+
+func (n *node) issueCredential(w http.ResponseWriter, r *http.Request) {
+	var wanted credential.Credential
+	err := json.NewDecoder(http.MaxBytesReader(w, r.Body, credentialBytes)).Decode(&wanted)
+	if err == nil {
+		err = wanted.Check()
+	}
+	if err != nil {
+		answer.Errorf(w, http.StatusBadRequest, "%v", err)
+		return
+	}
+	if _, known := n.layout.SiteIndex(wanted.Site); wanted.Role == credential.Site && !known {
+		answer.Errorf(w, http.StatusBadRequest, "site %q is not in the coast file", wanted.Site)
+		return
+	}
+	if issued := credential.Issue(wanted.Role, wanted.Site, wanted.Note); n.record(w, r, issued.Credential) {
+		issued.SHA256 = ""
+		answer.JSON(w, http.StatusCreated, issued)
+	}
+}
+
+func (n *node) revokeCredential(w http.ResponseWriter, r *http.Request) {
+	all := n.ledger.List()
+	i := slices.IndexFunc(all, func(c credential.Credential) bool { return c.ID == r.PathValue("id") })
+	if i < 0 {
+		answer.Errorf(w, http.StatusNotFound, "there is no credential %.40q: `coastpic credential list` shows their ids", r.PathValue("id"))
+		return
+	}
+	c := all[i]
+	if c.Role == credential.Admin && !slices.ContainsFunc(all, func(other credential.Credential) bool {
+		return other.Role == credential.Admin && !other.Revoked && other.ID != c.ID
+	}) {
+		answer.Errorf(w, http.StatusConflict, "this is the last administrator's credential: issue another first")
+		return
+	}
+	if c.Revoked = true; n.record(w, r, c) {
+		c.SHA256 = ""
+		answer.JSON(w, http.StatusOK, c)
+	}
+}
+
+// record makes a change durable. If it cannot, it answers the request.
+func (n *node) record(w http.ResponseWriter, r *http.Request, c credential.Credential) bool {
+	ctx, cancel := context.WithTimeout(r.Context(), credentialWithin)
+	defer cancel()
+	if err := n.ledger.Record(ctx, c); err != nil {
+		answer.Errorf(w, http.StatusServiceUnavailable, "%v: try again when a majority of the nodes is up", err)
+		return false
+	}
+	n.logger.Info("credential changed", "id", c.ID, "role", c.Role, "site", c.Site, "revoked", c.Revoked, "by", r.RemoteAddr)
+	return true
+}

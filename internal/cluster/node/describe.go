@@ -1,0 +1,128 @@
+package node
+
+import (
+	"net/http"
+	"slices"
+
+	"coastpic/internal/cluster/answer"
+	"coastpic/internal/cluster/replica"
+	"coastpic/internal/coast"
+)
+
+// Regions is the answer to GET /v1/regions.
+type Regions struct {
+	Regions []Region `json:"regions"`
+}
+
+// Region is where one region lies, and where it is kept.
+type Region struct {
+	ID       string       `json:"id"`
+	Bounds   coast.Bounds `json:"bounds"`
+	Replicas []string     `json:"replicas"`
+	Leader   string       `json:"leader"` // empty during an election
+}
+
+// Nodes is the answer to GET /v1/nodes.
+type Nodes struct {
+	Nodes []Address `json:"nodes"`
+}
+
+// Address is where sites and consoles reach a node.
+type Address struct {
+	Name string `json:"name"`
+	URL  string `json:"url"`
+}
+
+// Status is the answer to GET /v1/status: the cluster as one node sees it.
+type Status struct {
+	Coast   string         `json:"coast"`
+	SeenBy  string         `json:"seen_by"`
+	NowMs   int64          `json:"now_ms"`
+	Nodes   []NodeStatus   `json:"nodes"`
+	Regions []RegionStatus `json:"regions"`
+}
+
+// NodeStatus is how one node is.
+type NodeStatus struct { //nolint:revive // Status is the whole cluster's
+	Address
+	HoldsLogs     bool   `json:"holds_logs"`
+	Reachable     bool   `json:"reachable"`
+	Ready         bool   `json:"ready"`
+	Reason        string `json:"reason"` // why it is not ready
+	ClockOffsetMs int64  `json:"clock_offset_ms"`
+}
+
+// RegionStatus is how one region is.
+type RegionStatus struct {
+	Region
+	Heard []replica.Status `json:"heard"` // the replicas that are running
+}
+
+func (n *node) region(index int) Region {
+	r := Region{ID: n.layout.Regions[index].ID, Bounds: n.layout.Regions[index].Bounds}
+	r.Replicas, r.Leader = n.replicas.Placement(index)
+	return r
+}
+
+func (n *node) regions(w http.ResponseWriter, _ *http.Request) {
+	var all Regions
+	for index := range n.layout.Regions {
+		all.Regions = append(all.Regions, n.region(index))
+	}
+	answer.JSON(w, http.StatusOK, all)
+}
+
+func (n *node) nodes(w http.ResponseWriter, _ *http.Request) {
+	var all Nodes
+	for _, m := range n.config.Nodes {
+		all.Nodes = append(all.Nodes, Address{m.Name, m.URL})
+	}
+	answer.JSON(w, http.StatusOK, all)
+}
+
+func (n *node) coast(w http.ResponseWriter, _ *http.Request) {
+	answer.JSON(w, http.StatusOK, n.layout.Coast)
+}
+
+func (n *node) serveLand(w http.ResponseWriter, _ *http.Request) {
+	w.Header().Set("Content-Type", "application/geo+json")
+	_, _ = w.Write(n.land) // it fails only if the client has gone
+}
+
+func (n *node) status(w http.ResponseWriter, r *http.Request) {
+	status := Status{Coast: n.layout.Coast.Name, SeenBy: n.config.Name, NowMs: n.log.NowMs()}
+	returns := n.census.take(r.Context())
+	for _, state := range n.log.Nodes() {
+		m, _ := n.config.member(state.Name) // one that joined later has no URL here
+		s := NodeStatus{Address: Address{state.Name, m.URL}, HoldsLogs: state.HoldsLogs, Reason: "it cannot be heard"}
+		if i := slices.IndexFunc(returns, func(r censusReturn) bool { return r.Node == state.Name }); i >= 0 {
+			s.Reachable, s.Ready, s.Reason, s.ClockOffsetMs = true, returns[i].NotReady == "", returns[i].NotReady, state.ClockOffsetMs
+		}
+		status.Nodes = append(status.Nodes, s)
+	}
+	for index := range n.layout.Regions {
+		heard := n.replicas.Statuses(index)
+		for i := range heard {
+			heard[i].Digests = nil
+		}
+		status.Regions = append(status.Regions, RegionStatus{n.region(index), heard})
+	}
+	answer.JSON(w, http.StatusOK, status)
+}
+
+func (n *node) censusReturn() censusReturn {
+	r := censusReturn{Node: n.config.Name, Traffic: n.gateway.Traffic(), Audits: n.replicas.Audits()}
+	if err := n.ready(); err != nil {
+		r.NotReady = err.Error()
+	}
+	return r
+}
+
+func (n *node) reachable() (count int) {
+	for _, state := range n.log.Nodes() {
+		if state.Reachable {
+			count++
+		}
+	}
+	return count
+}

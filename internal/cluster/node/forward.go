@@ -1,0 +1,82 @@
+package node
+
+import (
+	"crypto/tls"
+	"crypto/x509"
+	"math/rand/v2"
+	"net"
+	"net/http"
+	"net/http/httputil"
+	"net/url"
+	"time"
+
+	"coastpic/internal/cluster/answer"
+	"coastpic/internal/cluster/replica"
+)
+
+// forwardedHeader marks a request that has been passed on once, so that it cannot go round in circles.
+const forwardedHeader = "Coastpic-Forwarded-By"
+
+// atReplica runs a handler on a node with a current replica of the request's {region}: this one if it
+// can. The client's own token goes along, so the other node checks it again.
+func (n *node) atReplica(next http.HandlerFunc) http.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) {
+		id := r.PathValue("region")
+		index, known := n.layout.RegionIndex(id)
+		if !known {
+			answer.Errorf(w, http.StatusNotFound, "there is no region %.40q: GET /v1/regions lists them", id)
+			return
+		}
+		if n.replicas.Current(index) {
+			next(w, r)
+			return
+		}
+		target := n.currentPeer(index)
+		if target == nil || r.Header.Get(forwardedHeader) != "" {
+			answer.Errorf(w, http.StatusServiceUnavailable, "node %s knows no current replica of region %s: try again, or another node", n.config.Name, id)
+			return
+		}
+		proxy := httputil.ReverseProxy{
+			Transport: n.peers,
+			Rewrite: func(p *httputil.ProxyRequest) {
+				p.SetURL(target)
+				p.Out.Header.Set(forwardedHeader, n.config.Name)
+				p.Out.Header.Del("Origin") // this node has answered for it
+			},
+			ErrorHandler: func(w http.ResponseWriter, _ *http.Request, err error) {
+				answer.Errorf(w, http.StatusServiceUnavailable, "a replica of region %s did not answer: try again: %v", id, err)
+			},
+		}
+		proxy.ServeHTTP(w, r)
+	}
+}
+
+// currentPeer draws another node with a current replica of a region, or returns nil.
+func (n *node) currentPeer(index int) *url.URL {
+	statuses := n.replicas.Statuses(index)
+	for _, i := range rand.Perm(len(statuses)) {
+		m, listed := n.config.member(statuses[i].Node)
+		if listed && m.Name != n.config.Name && statuses[i].Phase == replica.Current {
+			target, _ := url.Parse(m.URL) // the configuration has been checked
+			return target
+		}
+	}
+	return nil
+}
+
+// peerTransport trusts the cluster's authority, and the system's for nodes that show a public certificate.
+func peerTransport(authority []byte) http.RoundTripper {
+	roots, err := x509.SystemCertPool()
+	if err != nil {
+		roots = x509.NewCertPool()
+	}
+	roots.AppendCertsFromPEM(authority)
+	return &http.Transport{
+		TLSClientConfig:       &tls.Config{RootCAs: roots, MinVersion: tls.VersionTLS13},
+		DialContext:           (&net.Dialer{Timeout: 2 * time.Second}).DialContext,
+		TLSHandshakeTimeout:   2 * time.Second,
+		ResponseHeaderTimeout: 30 * time.Second,
+		IdleConnTimeout:       idleFor / 2,
+		DisableCompression:    true,
+	}
+}

@@ -1,0 +1,34 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"coastpic/internal/cluster/archive"
+	"coastpic/internal/cluster/watch"
+)
+
+func (n *node) historyConfig() archive.Config {
+	c := archive.Config{
+		Dir: n.config.HistoryDir(), Layout: n.layout, Retention: time.Duration(n.config.RetentionDays * float64(24*time.Hour)),
+		Log: n.log, Logger: n.logger, Node: n.config.Name, Bus: n.log.Conn(), Replicas: n.replicasOf,
+	}
+	for _, m := range n.config.Nodes {
+		if m.Name != n.config.Name && m.Log != "" {
+			c.Peers = append(c.Peers, m.Name)
+		}
+	}
+	return c
+}
+
+// pastCut gives the hub a picture that has left its window.
+func (n *node) pastCut(ctx context.Context, index int, timeMs int64, revision int) (watch.Cut, error) {
+	cut, err := n.history.Region(index).Cut(ctx, timeMs, revision)
+	if errors.Is(err, archive.ErrNotKept) {
+		return watch.Cut{}, watch.ErrNotKept
+	} else if err != nil {
+		return watch.Cut{}, err
+	}
+	return watchable(cut), nil
+}

@@ -1,0 +1,143 @@
+// Package node is one process of a cluster. It reads the configuration, joins the parts (log,
+// replicas, gateway, watch, archive), and puts the HTTP interface in front of them.
+package node
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"path/filepath"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/collectors"
+	"golang.org/x/sync/errgroup"
+
+	"coastpic/internal/cluster/archive"
+	"coastpic/internal/cluster/credential"
+	"coastpic/internal/cluster/gateway"
+	"coastpic/internal/cluster/log"
+	"coastpic/internal/cluster/replica"
+	"coastpic/internal/cluster/watch"
+	"coastpic/internal/region"
+)
+
+type node struct {
+	config Config
+	*inputs
+	console  http.Handler
+	logger   *slog.Logger
+	registry *prometheus.Registry
+
+	log      *log.Log
+	ledger   *credential.Ledger
+	replicas *replica.Set
+	gateway  *gateway.Gateway
+	hub      *watch.Hub
+	history  *archive.History
+	census   *census
+	peers    http.RoundTripper
+}
+
+// Run serves until ctx ends. console serves the browser console's files, and may be nil.
+func Run(ctx context.Context, config Config, console http.Handler, logger *slog.Logger) error {
+	n := &node{config: config, console: console, logger: logger.With("node", config.Name), registry: prometheus.NewRegistry()}
+	var err error
+	if n.inputs, err = readInputs(config); err != nil {
+		return err
+	}
+	// Before anything touches the disk: if this node is running already, this is what fails.
+	address := cmp.Or(config.Listen.HTTP, config.url().Host)
+	listener, err := net.Listen("tcp", address)
+	if err != nil {
+		return fmt.Errorf(`cannot listen at %s: is the node running already, or should "listen.http" name another address? %w`, address, err)
+	}
+	defer listener.Close()
+	logConfig := n.logConfig()
+	if logConfig.FirstSequence, err = archive.FirstSequences(config.HistoryDir()); err != nil {
+		return fmt.Errorf("reading the history: %w", err)
+	}
+	if n.log, err = log.Open(logConfig); err != nil {
+		return fmt.Errorf("opening the logs: %w", err)
+	}
+	return errors.Join(n.serve(ctx, listener), n.log.Close())
+}
+
+func (n *node) logConfig() log.Config {
+	c := log.Config{
+		Name: n.config.Name, Dir: filepath.Join(n.config.DataDir, "log"), Replicas: n.config.Replicas,
+		Listen:      log.Peer{BusAddress: n.config.Listen.Bus, LogAddress: n.config.Listen.Log},
+		Certificate: n.mutualTLS.Certificates[0], Authority: n.mutualTLS.RootCAs,
+		Tick: region.Record{}.Append(nil), Logger: n.logger,
+	}
+	for _, m := range n.config.Nodes {
+		c.Peers = append(c.Peers, log.Peer{Name: m.Name, BusAddress: m.Bus, LogAddress: m.Log})
+	}
+	for _, r := range n.layout.Regions {
+		c.Regions = append(c.Regions, r.ID)
+	}
+	c.Regions = append(c.Regions, credential.LogName)
+	return c
+}
+
+func (n *node) serve(ctx context.Context, listener net.Listener) error {
+	if err := n.assemble(); err != nil {
+		return err
+	}
+	defer n.hub.Close()
+	stopHistory, err := n.history.Start()
+	if err != nil {
+		return fmt.Errorf("opening the history: %w", err)
+	}
+	defer stopHistory()
+	n.logger.Info("node started", "url", n.config.url().String(), "regions", len(n.layout.Regions), "rules", region.Rules(n.layout))
+
+	// The replicas outlive the server, so that scans under way still get their verdicts.
+	parts, stopParts := context.WithCancel(context.Background())
+	tasks, ctx := errgroup.WithContext(ctx)
+	tasks.Go(func() error { return n.ledger.Run(parts) })
+	tasks.Go(func() error { return n.replicas.Run(parts) })
+	tasks.Go(func() error {
+		defer stopParts()
+		return n.serveHTTP(ctx, listener)
+	})
+	return tasks.Wait()
+}
+
+func (n *node) assemble() (err error) {
+	n.registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}), n.readyGauge())
+	n.peers = peerTransport(n.authority)
+	n.ledger = credential.NewLedger(n.log, n.credentials)
+	n.history = archive.Open(n.historyConfig())
+	n.replicas = replica.NewSet(replica.Config{
+		Node: n.config.Name, Layout: n.layout, Log: n.log, Show: show{n}, Metrics: n.registry, Logger: n.logger,
+		Memory: func(index int) replica.Memory { return n.history.Region(index) },
+	})
+	n.gateway = gateway.New(n.layout, n.replicas, n.config.Limits.Site, n.registry)
+	n.census = &census{bus: n.log.Conn(), own: n.censusReturn, reachable: n.reachable}
+	if _, err := n.log.Conn().Subscribe(censusSubject, n.census.answer); err != nil {
+		return fmt.Errorf("listening to the other nodes: %w", err)
+	}
+	n.hub, err = watch.New(watch.Config{
+		Layout: n.layout, Node: n.config.Name, Peers: n.log.Conn(), Replicas: n.replicasOf, History: n.pastCut, Metrics: n.registry,
+	})
+	return err
+}
+
+func (n *node) replicasOf(index int) []string {
+	replicas, _ := n.replicas.Placement(index)
+	return replicas
+}
+
+// show hands the replicas' cuts to the hub.
+type show struct{ *node }
+
+func (s show) Publish(index int, cut *region.Cut) { s.hub.Publish(index, watchable(cut)) }
+func (s show) SetCurrent(index int, current bool) { s.hub.SetCurrent(index, current) }
+
+func watchable(cut *region.Cut) watch.Cut {
+	return watch.Cut{TimeMs: cut.TimeMs, Version: cut.Version, Revision: cut.Revision, Final: cut.Final, Picture: cut.Picture, Report: cut.Report}
+}

@@ -1,0 +1,79 @@
+package node
+
+import (
+	"net/http"
+	"strings"
+
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+
+	"coastpic/internal/cluster/answer"
+)
+
+// routes returns the whole HTTP interface, by pattern. api/openapi.yaml describes each route.
+func (n *node) routes() map[string]http.HandlerFunc {
+	g := &guard{ledger: n.ledger, limits: n.config.Limits}
+	routes := map[string]http.HandlerFunc{
+		"POST /v1/scans": g.site(n.gateway.Post),
+
+		"GET /v1/regions": g.console(n.regions),
+		"GET /v1/sites":   g.console(n.sites),
+		"GET /v1/nodes":   g.console(n.nodes),
+		"GET /v1/status":  g.console(n.status),
+		"GET /v1/coast":   g.console(n.coast),
+		"GET /v1/land":    g.console(n.serveLand),
+
+		"GET /v1/regions/{region}/reports": g.console(n.atReplica(n.history.ServeReports)),
+
+		"GET /v1/credentials":         g.admin(n.listCredentials),
+		"POST /v1/credentials":        g.admin(n.issueCredential),
+		"DELETE /v1/credentials/{id}": g.admin(n.revokeCredential),
+
+		"GET /healthz": healthz,
+		"GET /readyz":  n.readyz,
+		"GET /metrics": promhttp.HandlerFor(n.registry, promhttp.HandlerOpts{}).ServeHTTP,
+	}
+	if n.config.secure() {
+		routes["GET /metrics"] = g.console(routes["GET /metrics"]) // they name the sites, and say which are silent
+	}
+	for pattern, handler := range n.hub.Routes() {
+		routes[pattern] = g.console(handler)
+	}
+	return routes
+}
+
+func (n *node) handler() http.Handler {
+	mux := http.NewServeMux()
+	for pattern, handler := range n.routes() {
+		mux.HandleFunc(pattern, handler)
+	}
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		w.Header().Set("X-Content-Type-Options", "nosniff")
+		if allowOtherOrigins(w, r) {
+			return
+		}
+		if _, pattern := mux.Handler(r); pattern != "" || strings.HasPrefix(r.URL.Path, "/v1/") {
+			mux.ServeHTTP(w, r)
+		} else if n.console != nil {
+			n.console.ServeHTTP(w, r)
+		} else {
+			answer.Errorf(w, http.StatusNotFound, "nothing is served at %.200s: the interface is under /v1/", r.URL.Path)
+		}
+	})
+}
+
+// allowOtherOrigins lets a console that one node served carry on at another, and reports whether the
+// request was only a preflight. Any origin is safe: a browser never adds a bearer token by itself.
+func allowOtherOrigins(w http.ResponseWriter, r *http.Request) (answered bool) {
+	if r.Header.Get("Origin") == "" || !strings.HasPrefix(r.URL.Path, "/v1/") {
+		return false
+	}
+	w.Header().Set("Access-Control-Allow-Origin", "*")
+	w.Header().Set("Access-Control-Expose-Headers", "*")
+	if r.Method != http.MethodOptions {
+		return false
+	}
+	w.Header().Set("Access-Control-Allow-Headers", "Authorization, Last-Event-ID, Content-Type, Cache-Control")
+	w.Header().Set("Access-Control-Max-Age", "7200")
+	w.WriteHeader(http.StatusNoContent)
+	return true
+}

@@ -1,0 +1,50 @@
+package node
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"time"
+)
+
+const (
+	headersWithin = 10 * time.Second
+	idleFor       = 2 * time.Minute
+	headerBytes   = 64 << 10
+	drainWithin   = 2 * time.Second
+)
+
+func (n *node) serveHTTP(ctx context.Context, listener net.Listener) error {
+	server := &http.Server{
+		Handler:           n.handler(),
+		TLSConfig:         n.servingTLS,
+		ReadHeaderTimeout: headersWithin,
+		IdleTimeout:       idleFor,
+		MaxHeaderBytes:    headerBytes,
+		ConnState:         (&connections{limits: n.config.Limits, byAddress: map[string]int{}}).track,
+		BaseContext:       func(net.Listener) context.Context { return ctx }, // which ends the streams
+		ErrorLog:          slog.NewLogLogger(n.logger.Handler(), slog.LevelDebug),
+	}
+	failed := make(chan error, 1)
+	go func() {
+		if n.servingTLS != nil {
+			failed <- server.ServeTLS(listener, "", "")
+		} else {
+			failed <- server.Serve(listener)
+		}
+	}()
+	select {
+	case err := <-failed:
+		return fmt.Errorf("serving HTTP: %w", err)
+	case <-ctx.Done():
+	}
+	n.logger.Info("node stopping")
+	draining, cancel := context.WithTimeout(context.Background(), drainWithin)
+	defer cancel()
+	if server.Shutdown(draining) != nil {
+		return server.Close()
+	}
+	return nil
+}

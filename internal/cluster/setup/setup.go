@@ -1,0 +1,180 @@
+// Package setup writes the files that a cluster starts from:
+//
+//	DIR/authority/   the certificate authority, whose key no node needs
+//	DIR/tokens.json  the tokens, which no node needs either
+//	DIR/NAME/        all that the node NAME needs, to be copied to its machine
+package setup
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"net"
+	"net/url"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"sigs.k8s.io/yaml"
+
+	"coastpic/internal/cluster/credential"
+	"coastpic/internal/cluster/node"
+	"coastpic/internal/cluster/pki"
+	"coastpic/internal/coast"
+)
+
+// Plan describes a cluster.
+type Plan struct {
+	Dir       string
+	CoastFile string
+	LandFile  string // optional
+	Nodes     []node.Member
+	Replicas  int // 0 for the default
+}
+
+// ConfigFile is the path of a node's configuration.
+func ConfigFile(dir, name string) string { return filepath.Join(dir, name, "node.yaml") }
+
+// AuthorityFile is the path of the certificate that clients must trust.
+func AuthorityFile(dir string) string { return filepath.Join(dir, "authority", "ca.pem") }
+
+// Write writes the cluster's files. Run again on the same folder, it keeps the authority, the tokens
+// and every setting that the plan does not name, and adds tokens for new sites.
+func Write(plan Plan) (Tokens, error) {
+	coastText, err := os.ReadFile(plan.CoastFile)
+	if err != nil {
+		return Tokens{}, fmt.Errorf("reading the coast file: %w", err)
+	}
+	c, err := coast.Parse(coastText)
+	if err != nil {
+		return Tokens{}, fmt.Errorf("%s: %w", plan.CoastFile, err)
+	}
+	configs, err := plan.configs()
+	if err != nil {
+		return Tokens{}, err
+	}
+	shared := files{"coast.json": coastText}
+	if plan.LandFile != "" {
+		if shared["land.geojson"], err = node.ReadLand(plan.LandFile); err != nil {
+			return Tokens{}, err
+		}
+	}
+	authority, err := keepAuthority(filepath.Dir(AuthorityFile(plan.Dir)), c.Name)
+	if err != nil {
+		return Tokens{}, err
+	}
+	tokens, credentials, err := keepTokens(plan.Dir, c)
+	if err != nil {
+		return Tokens{}, err
+	}
+	shared["ca.pem"], shared["credentials.json"] = authority.Certificate, indented(node.Credentials{Credentials: credentials})
+	for i, config := range configs {
+		if err := writeNode(filepath.Join(plan.Dir, config.Name), config, plan.Nodes[i], authority, shared); err != nil {
+			return Tokens{}, err
+		}
+	}
+	return tokens, nil
+}
+
+// configs returns each node's configuration, checked, so that a wrong plan writes nothing.
+func (plan Plan) configs() ([]node.Config, error) {
+	var configs []node.Config
+	for _, m := range plan.Nodes {
+		c := node.Config{
+			Name: m.Name, DataDir: "data", Coast: "coast.json", Credentials: "credentials.json",
+			TLS: node.TLS{Authority: "ca.pem", Certificate: "node.pem", Key: "node.key"},
+		}
+		if old, err := os.ReadFile(ConfigFile(plan.Dir, m.Name)); err == nil {
+			if err := yaml.UnmarshalStrict(old, &c); err != nil {
+				return nil, fmt.Errorf("%s: %w", ConfigFile(plan.Dir, m.Name), err)
+			}
+		}
+		c.Nodes = plan.Nodes
+		if plan.Replicas != 0 {
+			c.Replicas = plan.Replicas
+		}
+		if plan.LandFile != "" {
+			c.Land = "land.geojson"
+		}
+		if err := c.Check(); err != nil {
+			return nil, err
+		}
+		configs = append(configs, c)
+	}
+	return configs, nil
+}
+
+func writeNode(dir string, config node.Config, m node.Member, authority pki.Pair, shared files) error {
+	own, err := pki.IssueNode(authority, m.Name, hosts(m)...)
+	if err != nil {
+		return err
+	}
+	text, err := yaml.Marshal(config)
+	if err != nil {
+		return err
+	}
+	return errors.Join(shared.write(dir), files{"node.yaml": text, "node.pem": own.Certificate, "node.key": own.Key}.write(dir))
+}
+
+// hosts returns the names by which a valid member is reached.
+func hosts(m node.Member) []string {
+	public, _ := url.Parse(m.URL)
+	names := []string{public.Hostname()}
+	for _, address := range []string{m.Bus, m.Log} {
+		if host, _, err := net.SplitHostPort(address); err == nil && !slices.Contains(names, host) {
+			names = append(names, host)
+		}
+	}
+	return names
+}
+
+func keepAuthority(dir, name string) (pki.Pair, error) {
+	certificate, err := os.ReadFile(filepath.Join(dir, "ca.pem"))
+	if errors.Is(err, fs.ErrNotExist) {
+		made, err := pki.NewAuthority(name)
+		if err != nil {
+			return made, err
+		}
+		return made, files{"ca.pem": made.Certificate, "ca.key": made.Key}.write(dir)
+	}
+	key, keyErr := os.ReadFile(filepath.Join(dir, "ca.key"))
+	if err := errors.Join(err, keyErr); err != nil {
+		return pki.Pair{}, fmt.Errorf("reading the certificate authority: %w", err)
+	}
+	return pki.Pair{Certificate: certificate, Key: key}, nil
+}
+
+// Tokens are the secrets that a cluster was set up with.
+type Tokens struct {
+	SiteTokens   map[string]string `json:"site_tokens"`
+	ConsoleToken string            `json:"console_token"`
+	AdminToken   string            `json:"admin_token"`
+}
+
+// keepTokens issues the tokens that are missing, and returns them all with their credentials.
+func keepTokens(dir string, c coast.Coast) (Tokens, []credential.Credential, error) {
+	tokens := Tokens{SiteTokens: map[string]string{}}
+	path := filepath.Join(dir, "tokens.json")
+	text, err := os.ReadFile(path)
+	if err == nil {
+		err = json.Unmarshal(text, &tokens)
+	}
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return tokens, nil, fmt.Errorf("reading %s: %w", path, err)
+	}
+	var credentials []credential.Credential
+	keep := func(token string, role credential.Role, site string) string {
+		if token == "" {
+			token = credential.NewToken()
+		}
+		credentials = append(credentials, credential.Of(token, role, site, "from set-up"))
+		return token
+	}
+	tokens.AdminToken = keep(tokens.AdminToken, credential.Admin, "")
+	tokens.ConsoleToken = keep(tokens.ConsoleToken, credential.Console, "")
+	for _, site := range c.Sites {
+		tokens.SiteTokens[site.ID] = keep(tokens.SiteTokens[site.ID], credential.Site, site.ID)
+	}
+	return tokens, credentials, WriteJSON(path, tokens)
+}
