@@ -1,6 +1,7 @@
 package log
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -30,7 +31,7 @@ func (l *Log) passGate(ctx context.Context) bool {
 }
 
 func (l *Log) tryGate(ctx context.Context) error {
-	if err := l.disk.checkRoom(); err != nil {
+	if err := cmp.Or(l.checkDrained(), l.disk.checkRoom()); err != nil {
 		return err
 	}
 	if gate.TakeOverride(l.config.Dir) {

@@ -147,10 +147,20 @@ func (p *process) signal(signal syscall.Signal) {
 	}
 }
 
+// stop shuts a node down in good order.
+func (p *process) stop() {
+	must(p.c.t, p.call("Close", Order{}, nil))
+	kill(p)
+}
+
+func (p *process) linksWith(other *process) []*link {
+	return slices.Concat(p.links[other.spec.Name], other.links[p.spec.Name])
+}
+
 // cutOff stops or resumes all traffic between a node and the others.
 func (p *process) cutOff(cut bool) {
 	for _, other := range p.c.nodes {
-		for _, l := range slices.Concat(p.links[other.spec.Name], other.links[p.spec.Name]) {
+		for _, l := range p.linksWith(other) {
 			l.cut.Store(cut)
 		}
 	}

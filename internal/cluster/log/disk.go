@@ -120,6 +120,7 @@ func (l *Log) renewSeal() {
 	err := l.disk.amend(func(seal *gate.Seal) {
 		if l.store.Load() == s {
 			seal.Counter++
+			seal.Joined = seal.Joined || s.caughtUp.Load()
 			seal.Remembers, seal.Voters, seal.Groups = l.roster.counters(), voters, groups
 		}
 	})

@@ -12,9 +12,9 @@ import (
 
 // link is a TCP proxy. When cut it goes silent, as a broken network does, and closes nothing.
 type link struct {
-	listener  net.Listener
-	cut       atomic.Bool
-	bytesPerS atomic.Int64 // zero for no limit
+	listener net.Listener
+	cut      atomic.Bool
+	cutAfter atomic.Int64 // bytes, if positive
 }
 
 func newLink(t testing.TB, target string) *link {
@@ -43,11 +43,11 @@ func (l *link) carry(from, to net.Conn) {
 	buffer := make([]byte, 64<<10)
 	for {
 		n, readErr := from.Read(buffer)
+		if left := l.cutAfter.Add(int64(-n)); left <= 0 && left+int64(n) > 0 {
+			l.cut.Store(true)
+		}
 		for l.cut.Load() {
 			time.Sleep(5 * time.Millisecond)
-		}
-		if limit := l.bytesPerS.Load(); limit > 0 {
-			time.Sleep(time.Duration(n) * time.Second / time.Duration(limit))
 		}
 		if _, err := to.Write(buffer[:n]); err != nil || readErr != nil {
 			return

@@ -7,6 +7,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"syscall"
 	"testing"
 	"time"
@@ -35,23 +36,25 @@ func TestLossWhenAnEmptyDiskVotesMidwayThroughCatchingUp(t *testing.T) {
 	kill(b)
 	must(t, os.RemoveAll(b.spec.Dir))
 
-	// b hears a few entries from a, over a slow link, and a dies.
-	for _, l := range append(a.links["n2"], b.links["n1"]...) {
-		l.bytesPerS.Store(100_000)
+	// b and c each get about a fifth of what they lack from a, and a dies.
+	links := slices.Concat(a.linksWith(b), a.linksWith(c))
+	for _, l := range links {
+		l.cutAfter.Store(1_000_000)
 	}
-	start(b)
+	start(b, c)
 	if *stock {
-		eventually(t, func() error { return hasBlockWith(b.spec.Dir, "record 1") })
+		eventually(t, func() error { return hasBlockWith(b.spec.Dir, "record 2\x00") })
 	} else {
 		b.awaitRefusal("its disk is empty")
 	}
+	time.Sleep(time.Second)
 	kill(a)
-	start(c)
 	tempt(c)
 
-	for _, l := range append(a.links["n2"], b.links["n1"]...) {
-		l.bytesPerS.Store(0)
+	for _, l := range links {
+		l.cutAfter.Store(0)
 	}
+	a.cutOff(false)
 	start(a)
 	cl.check(a, b, c)
 }
@@ -77,8 +80,9 @@ func TestLossWhenABitFlips(t *testing.T) {
 	kill(c)
 	a.write(400)
 	b.readAcknowledged("r01")
-	kill(a, b)
-	b.damage("record 100\x00", func(block []byte, at int) []byte { block[at] ^= 1; return block })
+	b.stop()
+	kill(a)
+	b.damage("record 100\x00", flipBit)
 	start(b, c)
 	tempt(c)
 	if !*stock {
@@ -98,6 +102,9 @@ func TestLossWhenAFileIsCut(t *testing.T) {
 	b.damage("record 50\x00", func(block []byte, at int) []byte { return block[:at] })
 	start(b, c)
 	tempt(c)
+	if !*stock {
+		b.awaitRefusal("damaged")
+	}
 	start(a)
 	cl.check(a, b, c)
 }
@@ -151,4 +158,9 @@ func hasBlockWith(dir, text string) error {
 		return errors.New("nothing has been copied yet")
 	}
 	return nil
+}
+
+func flipBit(block []byte, at int) []byte {
+	block[at] ^= 1
+	return block
 }

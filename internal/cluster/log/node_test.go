@@ -1,7 +1,9 @@
 package log
 
 import (
+	"bytes"
 	"context"
+	"crypto/rand"
 	"crypto/tls"
 	"crypto/x509"
 	"encoding/json"
@@ -89,14 +91,17 @@ type Node struct {
 
 type Order struct {
 	Region, Text string
-	Bytes        int // to pad Text to
+	Bytes        int // of padding
 	Sequence     uint64
 	TimeMs       int64
 	Duration     time.Duration
 }
 
+// record pads with noise, which JetStream cannot compress.
 func (o Order) record() []byte {
-	return append([]byte(o.Text), make([]byte, max(0, o.Bytes-len(o.Text)))...)
+	padding := make([]byte, o.Bytes)
+	rand.Read(padding)
+	return append([]byte(o.Text+"\x00"), padding...)
 }
 
 type Status struct {
@@ -113,10 +118,7 @@ type Record struct {
 }
 
 func recordOf(e Entry) Record {
-	text := e.Data
-	for len(text) > 0 && text[len(text)-1] == 0 {
-		text = text[:len(text)-1]
-	}
+	text, _, _ := bytes.Cut(e.Data, []byte{0})
 	return Record{e.Sequence, e.StampMs, string(text)}
 }
 
@@ -188,4 +190,18 @@ func (n *Node) StepClock(o Order, _ *bool) error {
 func (n *Node) StandDown(o Order, _ *bool) error {
 	n.log.StandDown(o.Text)
 	return nil
+}
+
+func (n *Node) Close(Order, *bool) error { return n.log.Close() }
+
+func (n *Node) Drain(o Order, moves *[]Move) error {
+	ctx, cancel := context.WithTimeout(context.Background(), patience)
+	defer cancel()
+	return n.log.Drain(ctx, o.Text, func(m Move) { *moves = append(*moves, m) })
+}
+
+func (n *Node) Rebalance(_ Order, moves *[]Move) error {
+	ctx, cancel := context.WithTimeout(context.Background(), patience)
+	defer cancel()
+	return n.log.Rebalance(ctx, func(m Move) { *moves = append(*moves, m) })
 }

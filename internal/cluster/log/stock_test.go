@@ -62,3 +62,8 @@ func (n *StockNode) Read(o Order, records *[]Record) error {
 	}
 	return nil
 }
+
+func (n *StockNode) Close(Order, *bool) error {
+	n.store.broker.Stop()
+	return nil
+}

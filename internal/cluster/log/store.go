@@ -1,6 +1,7 @@
 package log
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -118,7 +119,7 @@ func (l *Log) survey(s *store) {
 		}
 	}
 	s.held.Store(&now)
-	if err := s.failure(); err != nil {
+	if err := cmp.Or(l.checkDrained(), s.failure()); err != nil {
 		s.end(err)
 	}
 	if !s.caughtUp.Load() && l.hasCaughtUp(s) {
@@ -146,7 +147,8 @@ func (l *Log) hasCaughtUp(s *store) bool {
 		}
 	}
 	metadata := s.broker.Metadata()
-	return metadata == nil || !metadata.Leaderless()
+	voters, _ := l.roster.attendance()
+	return slices.Contains(voters, l.config.Name) && (metadata == nil || !metadata.Leaderless())
 }
 
 // ask makes one request of JetStream's API. answer may be nil.

@@ -8,7 +8,6 @@ import (
 	"hash/crc32"
 	"os"
 	"path/filepath"
-	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -23,6 +22,8 @@ type Seal struct {
 	Remembers map[string]uint64
 	// Voters are the nodes that vote, as last known.
 	Voters []string
+	// Joined is set once the node has been among the voters. If it no longer is, it has been drained.
+	Joined bool
 	// Groups says how far each Raft group's files must reach.
 	Groups map[string]scrub.Progress
 	// Fault says why the logs are unusable, and Doubt why they might be old. Both stay until the gate is passed.
@@ -33,14 +34,15 @@ type Seal struct {
 type sealFile struct {
 	Seal
 	Generation uint64
-	Place      place
-	Written    time.Time
+	Other      identity // of the other file
 }
 
-// place identifies a file for as long as its disk cannot have been swapped underneath it.
-type place struct {
+// identity tells a file from any copy of it. A restored file has another change time, which no
+// program can set; a restored disk image needs a new boot.
+type identity struct {
 	Boot          string
 	Device, Inode uint64
+	ChangedNs     int64
 }
 
 // Sealer writes seals to two files in turn. It writes in place, which works on a full disk; a torn
@@ -50,34 +52,28 @@ type Sealer struct {
 	generation uint64
 }
 
-const (
-	sealBlockBytes = 16 << 10
-	writeSlack     = 500 * time.Millisecond
-)
+const sealBlockBytes = 16 << 10
 
 // OpenSealer returns the newest seal in a directory, which is zero if there is none. It locks the
 // directory against other processes until Close.
 func OpenSealer(dir string) (*Sealer, Seal, error) {
 	s := &Sealer{}
 	var newest sealFile
-	original := false
 	for i := range s.files {
 		file, err := os.OpenFile(filepath.Join(dir, fmt.Sprintf("seal.%d", i)), os.O_RDWR|os.O_CREATE, 0o600)
 		if err != nil {
 			return nil, Seal{}, errors.Join(err, s.Close())
 		}
 		s.files[i] = file
-		if found, ok := readSeal(file); ok {
-			original = original || found.isOriginal(file)
-			if found.Generation > newest.Generation {
-				newest = found
-			}
+		if found, ok := readSeal(file); ok && found.Generation > newest.Generation {
+			newest = found
 		}
 	}
 	if err := unix.Flock(int(s.files[0].Fd()), unix.LOCK_EX|unix.LOCK_NB); err != nil {
 		return nil, Seal{}, errors.Join(fmt.Errorf("%s is in use: stop the node that runs there, or choose another directory", dir), s.Close())
 	}
-	if newest.Counter > 0 && !original {
+	other := identify(s.files[(newest.Generation+1)%2])
+	if newest.Counter > 0 && (other.Boot == "" || other != newest.Other) {
 		newest.Doubt = "its machine has restarted or its files were copied"
 	}
 	s.generation = newest.Generation
@@ -87,8 +83,7 @@ func OpenSealer(dir string) (*Sealer, Seal, error) {
 // Write returns once the seal is durable.
 func (s *Sealer) Write(seal Seal) error {
 	file := s.files[(s.generation+1)%2]
-	where, _ := placeOf(file)
-	body, err := json.Marshal(sealFile{seal, s.generation + 1, where, time.Now()})
+	body, err := json.Marshal(sealFile{seal, s.generation + 1, identify(s.files[s.generation%2])})
 	if err != nil {
 		return err
 	}
@@ -115,21 +110,15 @@ func readSeal(file *os.File) (found sealFile, ok bool) {
 	return found, ok
 }
 
-// isOriginal reports whether the file is the very one that was written. A restored copy has another
-// inode or a later change time, which no program can set; a restored disk image needs a new boot.
-func (s sealFile) isOriginal(file *os.File) bool {
-	where, changed := placeOf(file)
-	return where.Boot != "" && where == s.Place && changed.Sub(s.Written).Abs() < writeSlack
-}
-
-func placeOf(file *os.File) (place, time.Time) {
+// identify returns zero on a system that does not say which boot this is.
+func identify(file *os.File) identity {
 	var stat unix.Stat_t
 	boot, err := os.ReadFile("/proc/sys/kernel/random/boot_id")
 	if err != nil || unix.Fstat(int(file.Fd()), &stat) != nil {
-		return place{}, time.Time{}
+		return identity{}
 	}
 	device := uint64(stat.Dev) //nolint:unconvert // it is narrower on some systems
-	return place{string(bytes.TrimSpace(boot)), device, stat.Ino}, time.Unix(stat.Ctim.Unix())
+	return identity{string(bytes.TrimSpace(boot)), device, stat.Ino, stat.Ctim.Nano()}
 }
 
 func syncDir(dir string) error {

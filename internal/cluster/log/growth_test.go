@@ -1,0 +1,63 @@
+package log
+
+import (
+	"errors"
+	"slices"
+	"strings"
+	"testing"
+)
+
+func TestNodesAreAddedAndDrainedUnderLoad(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 3, 4, 3)
+	first := c.nodes[0]
+	first.write(20)
+	stop := writeMeanwhile(first, c.nodes[1])
+	var moves []Move
+	if err := first.call("Drain", Order{Text: "n3"}, &moves); err == nil || !strings.Contains(err.Error(), "add a node first") {
+		t.Fatalf("draining one of three nodes gave %v", err)
+	}
+
+	added := c.join(true)
+	first.awaitHearingReady(added)
+	must(t, first.call("Rebalance", Order{}, &moves))
+	if len(moves) == 0 || moves[0].To != "n4" {
+		t.Fatalf("rebalancing made the moves %v", moves)
+	}
+	must(t, first.call("Drain", Order{Text: "n3"}, &moves))
+	c.nodes[2].awaitRefusal("drained")
+	kill(c.nodes[2])
+	stop()
+
+	// The three that remain are a whole cluster: they restart, and outlive one of their number.
+	remaining := []*process{first, c.nodes[1], added}
+	c.check(remaining...)
+	kill(remaining...)
+	start(first, added)
+	c.check(first, added)
+}
+
+func TestADeadNodeIsReplacedUnderLoad(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 3, 2, 3)
+	first := c.nodes[0]
+	first.write(20)
+	stop := writeMeanwhile(first)
+	kill(c.nodes[2])
+	added := c.join(true)
+	first.awaitHearingReady(added)
+	must(t, first.call("Drain", Order{Text: "n3"}, new([]Move)))
+	stop()
+	kill(c.nodes[1])
+	c.check(first, added)
+
+	// If the dead node comes back after all, it has no say.
+	start(c.nodes[2])
+	c.nodes[2].awaitRefusal("drained")
+	eventually(t, func() error {
+		if slices.Contains(first.status().Regions[0].Replicas, "n3") {
+			return errors.New("n3 is a replica again")
+		}
+		return nil
+	})
+}

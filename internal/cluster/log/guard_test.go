@@ -1,0 +1,170 @@
+package log
+
+import (
+	"errors"
+	"os"
+	"os/exec"
+	"testing"
+	"time"
+
+	"coastpic/internal/cluster/log/gate"
+)
+
+func TestABadDiskIsReplacedUnaided(t *testing.T) {
+	for words, spoil := range map[string]func(*process){
+		"its disk is empty": func(p *process) {
+			kill(p)
+			must(p.c.t, os.RemoveAll(p.spec.Dir))
+			start(p)
+		},
+		"its disk is older": func(p *process) {
+			old := p.copyDisk()
+			p.write(1)
+			p.stop() // a start is sure to raise the counter, however busy the machine
+			start(p)
+			awaitReady(p.c.nodes...)
+			p.c.nodes[1].awaitHearingReady(p)
+			kill(p)
+			p.restoreDisk(old)
+			start(p)
+		},
+		"is damaged after": func(p *process) { // while it runs
+			eventually(p.c.t, func() error { return hasBlockWith(p.spec.Dir, "record 30\x00") })
+			p.damage("record 5\x00", flipBit)
+		},
+		"its digests differ": func(p *process) {
+			must(p.c.t, p.call("StandDown", Order{Text: "its digests differ"}, nil))
+		},
+	} {
+		t.Run(words, func(t *testing.T) {
+			t.Parallel()
+			c := startCluster(t, 3, 2, 3)
+			bad := c.nodes[0]
+			bad.write(20)
+			stop := writeMeanwhile(c.nodes[1])
+			spoil(bad)
+			bad.awaitSaying(words)
+			bad.awaitSaying("sets its logs aside")
+			awaitReady(bad)
+			stop()
+			kill(c.nodes[1])
+			c.check(bad, c.nodes[2])
+		})
+	}
+}
+
+func (p *process) awaitHearingReady(other *process) {
+	eventually(p.c.t, func() error {
+		for _, node := range p.status().Nodes {
+			if node.Name == other.spec.Name && node.NotReady == "" {
+				return nil
+			}
+		}
+		return errors.New("it is not heard to be ready")
+	})
+}
+
+func TestAMajorityRestartsWithoutTheRest(t *testing.T) {
+	if _, err := os.Stat("/proc/sys/kernel/random/boot_id"); err != nil {
+		t.Skip("this system cannot show that a disk is unchanged")
+	}
+	t.Parallel()
+	c := startCluster(t, 3, 2, 3)
+	c.nodes[0].write(10)
+	kill(c.nodes[0], c.nodes[1])
+	if c.nodes[2].send("Append", "r01", 2*time.Second) == nil {
+		t.Error("a minority acknowledged a record")
+	}
+	start(c.nodes[1])
+	c.check(c.nodes[1:]...)
+	kill(c.nodes[1:]...)
+	start(c.nodes[:2]...)
+	c.check(c.nodes[:2]...)
+}
+
+// A copy of a disk is as doubtful as a disk after a reboot, so copies stand in for a power cut.
+func TestDoubtfulDisksRestartTogetherOrByOverride(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 3, 2, 3)
+	cutPower := func() {
+		kill(c.nodes...)
+		for _, p := range c.nodes {
+			p.restoreDisk(p.copyDisk())
+		}
+	}
+	stop := writeMeanwhile(c.nodes...)
+	c.nodes[0].write(10)
+	cutPower()
+	stop()
+	start(c.nodes...)
+	c.check(c.nodes...)
+
+	cutPower()
+	start(c.nodes[:2]...)
+	for _, p := range c.nodes[:2] {
+		p.awaitRefusal("only n3 can say")
+		kill(p) // a restart must not settle the doubt
+		start(p)
+		p.awaitRefusal("only n3 can say")
+	}
+	for _, p := range c.nodes[:2] {
+		must(t, gate.Override(p.spec.Dir))
+	}
+	c.check(c.nodes[:2]...)
+}
+
+func TestAClockThatStepsNeverReachesTheStamps(t *testing.T) {
+	t.Parallel()
+	began := time.Now()
+	c := startCluster(t, 3, 3, 3)
+	stop := writeMeanwhile(c.nodes...)
+	for i, step := range []time.Duration{time.Hour, -time.Hour} {
+		p := c.nodes[i]
+		must(t, p.call("StepClock", Order{Duration: step}, nil))
+		p.awaitRefusal("clock")
+		p.write(3)
+
+		kill(p)
+		p.spec.ClockStep = step
+		start(p)
+		p.awaitRefusal("this machine's clock")
+		p.write(3)
+		must(t, p.call("StepClock", Order{}, nil))
+		awaitReady(p)
+	}
+	stop()
+	c.check(c.nodes...)
+	for _, region := range c.regions {
+		for _, r := range c.nodes[2].readAcknowledged(region) {
+			if stamp := time.UnixMilli(r.StampMs); stamp.Before(began.Add(-time.Second)) || time.Until(stamp) > time.Second {
+				t.Fatalf("%s has a stamp %v from now", region, time.Until(stamp))
+			}
+		}
+	}
+}
+
+func TestAFullDiskLosesNothingAndRecovers(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3, 2, 3)
+	c.recordBytes = 13_000
+	full := c.nodes[0]
+	must(t, os.Mkdir(full.spec.Dir, 0o700))
+	if output, err := exec.Command("mount", "-t", "tmpfs", "-o", "size=128m", "tmpfs", full.spec.Dir).CombinedOutput(); err != nil {
+		t.Skipf("a small disk needs the right to mount one: %s", output)
+	}
+	t.Cleanup(func() { kill(full); must(t, exec.Command("umount", full.spec.Dir).Run()) })
+	start(c.nodes...)
+	awaitReady(c.nodes...)
+	stop := writeMeanwhile(c.nodes...)
+	full.write(10)
+
+	ballast := full.spec.Dir + "/ballast"
+	_ = os.WriteFile(ballast, make([]byte, 128<<20), 0o600)
+	full.awaitRefusal("its disk is full")
+	c.nodes[1].write(10)
+	must(t, os.Remove(ballast))
+	awaitReady(full)
+	stop()
+	kill(c.nodes[1])
+	c.check(full, c.nodes[2])
+}
