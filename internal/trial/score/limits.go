@@ -87,7 +87,7 @@ func (r *Revision) honestChecks() []Check {
 		atMost("the same, dark in the strait", Ratio, hardest.Against[Oracle].RMSERatio(), 0.92).ifAny(hardest.Due),
 		atMost("missed", Share, all.Share(all.Missed), 0.005),
 		atMost("doubled", Share, all.Share(all.Doubled), 0.002),
-		atMost("false", Share, all.Share(all.False), 0.01),
+		atMost("false", Share, all.FalseShare(), 0.01),
 		atMost("id changes per vessel-hour", Ratio, all.RenamesPerHour(), 1),
 	}
 }

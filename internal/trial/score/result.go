@@ -33,7 +33,8 @@ type Revision struct {
 // Tally is the score of one stratum. Its counts are of vessel-seconds, or of track-seconds.
 type Tally struct {
 	Stratum string `json:"stratum"`
-	Due     int    `json:"due"` // vessels that some site had reported for 5 s
+	Due     int    `json:"due"`     // vessels that some site had reported for 5 s
+	Excused int    `json:"excused"` // due too, but left out because a fault was new; counted in All alone
 	Missed  int    `json:"missed"`
 	Doubled int    `json:"doubled"`
 	False   int    `json:"false"` // a false track has no vessel, so is counted in All alone
@@ -60,6 +61,9 @@ func (c *Comparison) AreaRatio() float64 {
 
 // Share returns a count for each due vessel-second.
 func (t *Tally) Share(count int) float64 { return share(count, t.Due) }
+
+// FalseShare counts the excused vessels too, because no false track is excused.
+func (t *Tally) FalseShare() float64 { return share(t.False, t.Due+t.Excused) }
 
 // RenamesPerHour is the number of id changes for each vessel-hour.
 func (t *Tally) RenamesPerHour() float64 { return 3600 * t.Share(t.Renamed) }
@@ -93,17 +97,16 @@ func (g *GOSPA) merge(other GOSPA) {
 // Moment is one second of a run, over all vessels.
 type Moment struct {
 	TimeMs  int64   `json:"time_ms"`
-	Due     int     `json:"due"`
-	Missed  int     `json:"missed"`
-	Doubled int     `json:"doubled"`
-	False   int     `json:"false"`
+	Missed  Figure  `json:"missed"` // these three are shares of the due vessels
+	Doubled Figure  `json:"doubled"`
+	False   Figure  `json:"false"`
 	GOSPAM  float64 `json:"gospa_m"`
 	Service Glimpse `json:"service"`
 	Oracle  Glimpse `json:"oracle"`
 	Naive   Glimpse `json:"naive"`
 }
 
-// Glimpse is one estimator's accuracy in one second.
+// Glimpse is one estimator's accuracy in one second, on each vessel that is shown: due or not, excused or not.
 type Glimpse struct {
 	PositionANEES Figure `json:"position_anees"`
 	RMSEM         Figure `json:"rmse_m"`
@@ -161,6 +164,7 @@ func (r *Revision) merge(other *Revision) {
 
 func (t *Tally) merge(other *Tally) {
 	t.Due += other.Due
+	t.Excused += other.Excused
 	t.Missed += other.Missed
 	t.Doubled += other.Doubled
 	t.False += other.False

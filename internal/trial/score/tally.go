@@ -12,6 +12,9 @@ func (g *grader) tally() {
 	var second Tally
 	for _, v := range g.present {
 		if v.excused {
+			if v.due {
+				second.Excused++
+			}
 			continue
 		}
 		second.count(v)
@@ -35,11 +38,22 @@ func (g *grader) tally() {
 		}
 	}
 	g.result.Strata[All].merge(&second)
-	g.result.Timeline = append(g.result.Timeline, Moment{
-		TimeMs: g.timeMs, Due: second.Due, Missed: second.Missed, Doubled: second.Doubled, False: second.False,
-		GOSPAM: g.tallyGOSPA(), Service: second.Against[Oracle].Service.glimpse(),
-		Oracle: second.Against[Oracle].Reference.glimpse(), Naive: second.Against[Naive].Reference.glimpse(),
-	})
+	g.result.Timeline = append(g.result.Timeline, g.moment(&second))
+}
+
+func (g *grader) moment(second *Tally) Moment {
+	var service, oracle, naive Accuracy
+	for _, v := range g.present {
+		if len(v.tracks) > 0 && v.references[Oracle].exists {
+			service.add(&v.tracks[0].sample)
+			oracle.add(&v.references[Oracle])
+			naive.add(&v.references[Naive])
+		}
+	}
+	return Moment{
+		TimeMs: g.timeMs, Missed: Figure(second.Share(second.Missed)), Doubled: Figure(second.Share(second.Doubled)), False: Figure(second.FalseShare()),
+		GOSPAM: g.tallyGOSPA(), Service: service.glimpse(), Oracle: oracle.glimpse(), Naive: naive.glimpse(),
+	}
 }
 
 func (t *Tally) count(v *vessel) {

@@ -42,7 +42,7 @@ func (g *grader) examine(t *track) {
 	} else if determinant == 0 || !t.clearsFloor(g.timeMs) {
 		t.breaches = append(t.breaches, BelowFloor)
 	}
-	if t.Flags&api.Coasting == 0 && slices.ContainsFunc(t.reports, g.isStale) {
+	if t.Flags&api.Coasting == 0 && slices.ContainsFunc(t.reports, func(r *report) bool { return g.isStale(r, t.region) }) {
 		t.breaches = append(t.breaches, StaleSource)
 	}
 	id, support := t.vote()
@@ -81,12 +81,17 @@ func (t *track) clearsFloor(timeMs int64) bool {
 }
 
 // isStale reports whether a source's label had a newer report that the picture was bound to use.
-func (g *grader) isStale(r *report) bool {
+// A label that is reused far away is not heard of again in this region.
+func (g *grader) isStale(r *report, regionID string) bool {
 	if r == nil {
 		return false
 	}
 	newest := r.label.newest(g.timeMs, g.timeMs+g.kind.boundMs)
-	return newest != nil && newest.timeMs > r.timeMs
+	if newest == nil || newest.timeMs <= r.timeMs {
+		return false
+	}
+	region, known := g.scorer.layout.RegionIndex(regionID)
+	return !known || g.scorer.layout.Regions[region].Hears(newest.Lat, newest.Lon)
 }
 
 // vote returns the vessel, or the clutter, that fed the greatest weight of the sources, and how

@@ -41,9 +41,9 @@ func (a *axis) place(value float64) float64 {
 
 func straight(value float64) float64 { return value }
 
-// evenTicks runs from 0 to at least high, in at most six steps of 1, 2 or 5 times a power of ten.
+// evenTicks runs from 0 to at least high, in at most seven steps of 1, 2 or 5 times a power of ten.
 func evenTicks(high float64) (ticks []float64) {
-	const mostSteps = 6
+	const mostSteps = 7
 	step := math.Pow(10, math.Floor(math.Log10(high/mostSteps)))
 	for _, factor := range []float64{2, 2.5, 2} {
 		if high > mostSteps*step {

@@ -12,7 +12,11 @@ import (
 // unless it is to be brief, and last the limits.
 func Text(runs []*score.Result, brief bool) string {
 	pooled := score.Pool(runs)
-	parts := []string{fmt.Sprintf("%s: %d seconds scored\n", pooled.Scenario, pooled.Seconds)}
+	all := &pooled.Revisions[0].Strata[score.All]
+	parts := []string{fmt.Sprintf("%s: %d seconds, %d vessel-seconds due in revision 0\n", pooled.Scenario, pooled.Seconds, all.Due)}
+	if all.Excused > 0 {
+		parts[0] += fmt.Sprintf("%d more are left out, within 20 s of the start of a fault\n", all.Excused)
+	}
 	for _, group := range exampleGroups(runs) {
 		parts = append(parts, fmt.Sprintf("=== %s\n%s\n", group.Title, group.Text))
 	}

@@ -25,9 +25,9 @@ func timelinePlots(timeline []score.Moment) []plot {
 		honestyPlot(timeline),
 		{title: "Real error: RMSE, m", lines: estimatorLines(timeline, func(g score.Glimpse) float64 { return float64(g.RMSEM) })},
 		{title: "Wrong tracks, % of the vessels due", lines: []line{
-			{name: "missed", colour: blue, values: shares(timeline, func(m *score.Moment) int { return m.Missed })},
-			{name: "doubled", colour: orange, values: shares(timeline, func(m *score.Moment) int { return m.Doubled })},
-			{name: "false", colour: green, dashed: true, values: shares(timeline, func(m *score.Moment) int { return m.False })},
+			{name: "missed", colour: blue, values: shares(timeline, func(m *score.Moment) score.Figure { return m.Missed })},
+			{name: "doubled", colour: orange, values: shares(timeline, func(m *score.Moment) score.Figure { return m.Doubled })},
+			{name: "false", colour: green, dashed: true, values: shares(timeline, func(m *score.Moment) score.Figure { return m.False })},
 		}},
 	}
 }
@@ -55,10 +55,10 @@ func estimatorLines(timeline []score.Moment, measure func(score.Glimpse) float64
 	return lines
 }
 
-func shares(timeline []score.Moment, count func(*score.Moment) int) []float64 {
+func shares(timeline []score.Moment, share func(*score.Moment) score.Figure) []float64 {
 	values := make([]float64, len(timeline))
 	for i := range timeline {
-		values[i] = 100 * float64(count(&timeline[i])) / float64(timeline[i].Due)
+		values[i] = 100 * float64(share(&timeline[i]))
 	}
 	return values
 }
