@@ -14,8 +14,8 @@ import time
 from datetime import datetime, timedelta
 from pathlib import Path
 
-# Threads in the linear algebra would only add to Stone Soup's processor time at this size.
-os.environ["OPENBLAS_NUM_THREADS"] = "1"
+# Each gets one thread: at this size, more would only add to its processor time.
+os.environ.update(OPENBLAS_NUM_THREADS="1", GOMAXPROCS="1")
 
 import numpy as np
 from scipy.spatial import KDTree
@@ -108,7 +108,7 @@ def compare(folder, repeats):
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--scenario", default="bay")
-    parser.add_argument("--seconds", type=int, default=30)
+    parser.add_argument("--seconds", type=int, default=10)
     parser.add_argument("--repeats", type=int, default=3)
     options = parser.parse_args()
     with tempfile.TemporaryDirectory() as name:
