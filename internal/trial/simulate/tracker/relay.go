@@ -24,7 +24,7 @@ type Relay struct {
 
 // carelessNoise is the share of the usual process noise with which a multiplying relay brings the
 // other site's tracks up to date. Nothing else limits how far its loop's covariances shrink.
-const carelessNoise = 0.003
+const carelessNoise = 0.001
 
 // Merge returns the site's own tracks merged with those that the other site had ageMs ago.
 // If overcount is not 0, it multiplies them as if independent, with that weight on the other's.
@@ -34,7 +34,7 @@ func (r *Relay) Merge(own, theirs []Track, ageMs int64, overcount float64) []Tra
 		hops, noiseFactor = r.LoopSites, carelessNoise // it comes home, and is counted again
 	}
 	for i := range own {
-		own[i].hops = hops
+		own[i].hops, own[i].lead = hops, 1
 	}
 	r.receive(theirs, ageMs, noiseFactor)
 	r.match(own)
@@ -114,15 +114,26 @@ func (r *Relay) combine(mine, other *Track, overcount float64) {
 	case !r.Select:
 		mine.Estimate = plane.Combine(&mine.Estimate, 1-weight, &other.Estimate, weight)
 	case weight > 0.5:
-		mine.Estimate = other.Estimate
+		mine.Estimate, weight = other.Estimate, 1
 	default:
 		return
 	}
-	mine.Origin.Relayed = true
-	if weight > 0.5 {
-		mine.Origin = other.Origin
-	}
+	inherit(mine, other, weight)
 	if mine.MMSI == 0 {
 		mine.MMSI, mine.Particulars = other.MMSI, other.Particulars
+	}
+}
+
+// inherit gives a merged track the origin of most of its information. Taking that of the heavier
+// input would let an origin circle a loop for ever, while the track drifted onto another vessel.
+func inherit(mine, other *Track, weight float64) {
+	mine.Origin.Relayed = true
+	ours, theirs := (1-weight)*mine.lead, weight*other.lead
+	if mine.Origin == other.Origin {
+		mine.lead = ours + theirs
+		return
+	}
+	if mine.lead = math.Abs(ours - theirs); theirs > ours {
+		mine.Origin = other.Origin
 	}
 }

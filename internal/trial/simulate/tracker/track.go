@@ -22,6 +22,7 @@ type Track struct {
 	Origin      truth.Origin // without its label
 
 	hops int // how many more relays may pass it on
+	lead float64 // the share of its information that is from Origin, less the share that is not
 }
 
 // processNoise is the density of the acceleration that trackers allow for, in m²/s³. A vessel under
