@@ -21,7 +21,7 @@ type Track struct {
 	Particulars *api.Particulars
 	Origin      truth.Origin // without its label
 
-	hops int // how many more relays may pass it on
+	hops int     // how many more relays may pass it on
 	lead float64 // the share of its information that is from Origin, less the share that is not
 }
 
