@@ -58,9 +58,8 @@ type column struct {
 var integers, texts = describeColumns()
 
 func describeColumns() (integers [integerColumns]column, texts [stringColumns]column) {
-	// Splitting the bytes lets the compressor see that the high ones seldom change.
-	split := func(name string, node parquet.Node) column {
-		return column{name, parquet.Encoded(node, &parquet.ByteStreamSplit)}
+	delta := func(name string, node parquet.Node) column {
+		return column{name, parquet.Encoded(node, &parquet.DeltaBinaryPacked)}
 	}
 	plain := func(name string, node parquet.Node) column {
 		return column{name, parquet.Encoded(node, &parquet.Plain)}
@@ -69,15 +68,15 @@ func describeColumns() (integers [integerColumns]column, texts [stringColumns]co
 		return column{name, parquet.Encoded(node, &parquet.RLEDictionary)}
 	}
 	integers = [integerColumns]column{
-		sequenceColumn:       listed("sequence", parquet.Int(64)),
-		placeColumn:          split("place", parquet.Int(32)),
-		loggedColumn:         listed("logged_ms", parquet.Int(64)),
-		timeColumn:           listed("time_ms", parquet.Int(64)),
+		sequenceColumn:       delta("sequence", parquet.Int(64)),
+		placeColumn:          delta("place", parquet.Int(32)),
+		loggedColumn:         delta("logged_ms", parquet.Int(64)),
+		timeColumn:           delta("time_ms", parquet.Int(64)),
 		copyColumn:           plain("copy", parquet.Leaf(parquet.BooleanType)),
-		latColumn:            split("lat", parquet.Decimal(degreePlaces, 10, parquet.Int64Type)),
-		lonColumn:            split("lon", parquet.Decimal(degreePlaces, 10, parquet.Int64Type)),
-		veColumn:             split("ve", parquet.Decimal(speedPlaces, 10, parquet.Int64Type)),
-		vnColumn:             split("vn", parquet.Decimal(speedPlaces, 10, parquet.Int64Type)),
+		latColumn:            delta("lat", parquet.Decimal(degreePlaces, 10, parquet.Int64Type)),
+		lonColumn:            delta("lon", parquet.Decimal(degreePlaces, 10, parquet.Int64Type)),
+		veColumn:             delta("ve", parquet.Decimal(speedPlaces, 10, parquet.Int64Type)),
+		vnColumn:             delta("vn", parquet.Decimal(speedPlaces, 10, parquet.Int64Type)),
 		existenceColumn:      listed("existence", parquet.Decimal(existencePlaces, 10, parquet.Int64Type)),
 		mmsiColumn:           plain("mmsi", parquet.Uint(32)),
 		hasParticularsColumn: plain("has_particulars", parquet.Leaf(parquet.BooleanType)),
@@ -86,8 +85,8 @@ func describeColumns() (integers [integerColumns]column, texts [stringColumns]co
 		beamColumn:           plain("beam_m", parquet.Uint(32)),
 	}
 	for i, name := range covNames {
-		integers[digitsColumns+i] = split("cov_"+name+"_digits", parquet.Int(32))
-		integers[exponentColumns+i] = split("cov_"+name+"_exponent", parquet.Int(32))
+		integers[digitsColumns+i] = delta("cov_"+name+"_digits", parquet.Int(32))
+		integers[exponentColumns+i] = delta("cov_"+name+"_exponent", parquet.Int(32))
 	}
 	texts = [stringColumns]column{
 		siteColumn:       listed("site", parquet.String()),
