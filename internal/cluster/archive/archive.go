@@ -92,6 +92,9 @@ type Archive struct {
 	repairing sync.Mutex
 }
 
+// In returns the place of the history in a node's data directory, or in a backup.
+func In(dir string) string { return filepath.Join(dir, "history") }
+
 // Open returns the history in a directory. It reads nothing yet, however much is there.
 func Open(config Config) *History {
 	config.Retention = cmp.Or(config.Retention, DefaultRetention)

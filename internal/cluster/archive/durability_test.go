@@ -21,8 +21,9 @@ func (w *world) flipBit(path string, fraction float64) {
 
 func (r *testReplica) requireWhole(stretches int) {
 	r.world.Helper()
-	if v := r.Verify(r.world.Context(), 0, endOfTime, func() {}); len(v.Problems) > 0 || v.Stretches != stretches {
-		r.world.Fatalf("%s should have %d sound stretches: %+v", r.name, stretches, v)
+	starts := r.Stretches(0, endOfTime)
+	if v := r.Verify(r.world.Context(), starts, func() {}); len(v.Problems) > 0 || len(starts) != stretches {
+		r.world.Fatalf("%s should have %d sound stretches, and has %v: %+v", r.name, stretches, starts, v)
 	}
 }
 
@@ -184,7 +185,7 @@ func TestNothingExpiresBeforeTheRetention(t *testing.T) {
 	r.stop()
 	r.start()
 	w.run(15)
-	if v := r.Verify(t.Context(), 0, endOfTime, func() {}); len(v.Problems) > 0 || v.Pictures == 0 {
+	if v := r.Verify(t.Context(), r.Stretches(0, endOfTime), func() {}); len(v.Problems) > 0 || v.Pictures == 0 {
 		t.Errorf("after expiry, verification gives %+v", v)
 	}
 }

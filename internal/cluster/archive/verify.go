@@ -12,22 +12,20 @@ import (
 
 // Verification is what Verify found in one region.
 type Verification struct {
-	Stretches int
-	Reports   int64 // whose verdicts were given again
-	Pictures  int   // recomputed and compared
-	Problems  []string
+	Reports  int64 // whose verdicts were given again
+	Pictures int   // recomputed and compared
+	Problems []string
 }
 
 // maxProblems of one stretch are listed. One changed report can change every picture after it.
 const maxProblems = 3
 
-// Verify recomputes, from the kept records, the closed stretches that cut the pictures from one
-// time to another. It compares each picture with the digest that was recorded when it was served,
+// Verify recomputes, from the kept records, the pictures of some closed stretches.
+// It compares each picture with the digest that was recorded when it was served,
 // and each verdict with the one that was given. It calls progress after each stretch.
-func (a *Archive) Verify(ctx context.Context, fromMs, toMs int64, progress func()) (v Verification) {
+func (a *Archive) Verify(ctx context.Context, starts []int64, progress func()) (v Verification) {
 	var r *replay
-	for _, startMs := range a.Stretches(fromMs, toMs) {
-		v.Stretches++
+	for _, startMs := range starts {
 		var err error
 		if r, err = a.verifyStretch(ctx, r, startMs, &v); err != nil {
 			v.Problems = append(v.Problems, fmt.Sprintf("stretch %d: %v", startMs, err))
@@ -38,7 +36,7 @@ func (a *Archive) Verify(ctx context.Context, fromMs, toMs int64, progress func(
 	return v
 }
 
-// Stretches lists the starts of the closed stretches that Verify would read.
+// Stretches lists the starts of the closed stretches that cut the pictures from one time to another.
 func (a *Archive) Stretches(fromMs, toMs int64) (starts []int64) {
 	for startMs := range a.shelf.From(stretchOf(max(fromMs, a.recomputableFromMs()))) {
 		if startMs-region.CutMs(0, region.FinalRevision) > toMs {

@@ -68,7 +68,8 @@ func TestVerifyCatchesAPlantedChange(t *testing.T) {
 			r := w.replicas[0]
 			r.requireWhole(3)
 			p.plant(r)
-			v := Open(Config{Dir: r.dir, Layout: testLayout}).Region(0).Verify(t.Context(), 0, endOfTime, func() {})
+			a := Open(Config{Dir: r.dir, Layout: testLayout}).Region(0)
+			v := a.Verify(t.Context(), a.Stretches(0, endOfTime), func() {})
 			if !strings.Contains(strings.Join(v.Problems, "\n"), p.words) {
 				t.Errorf("verification gives %+v", v)
 			}

@@ -1,0 +1,42 @@
+package main
+
+import (
+	"errors"
+
+	"github.com/spf13/cobra"
+
+	"coastpic/internal/cluster/archive"
+)
+
+func init() {
+	var dirs []string
+	var to string
+	cmd := &cobra.Command{
+		Use:   "backup --dir DATA --to BACKUP",
+		Short: "Copy a node's history, checking every byte",
+		Long: "Copy a node's history, checking every byte. The node may be running. A backup into the same place\n" +
+			"copies only what is new, and deletes nothing. Several nodes may back up into one place.",
+		Args: cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			var sources []string
+			for _, dir := range dirs {
+				sources = append(sources, archive.In(dir))
+			}
+			return copyHistory(cmd, func(progress func()) (archive.Copied, error) {
+				return archive.Backup(cmd.Context(), sources, archive.In(to), progress)
+			})
+		},
+	}
+	cmd.Flags().StringArrayVar(&dirs, "dir", nil, "a node's data `directory`; repeat it for more nodes")
+	cmd.Flags().StringVar(&to, "to", "", "the backup's `directory`")
+	cobra.CheckErr(errors.Join(cmd.MarkFlagRequired("dir"), cmd.MarkFlagRequired("to")))
+	root.AddCommand(cmd)
+}
+
+func copyHistory(cmd *cobra.Command, run func(progress func()) (archive.Copied, error)) error {
+	bar := newProgressBar("copying", 0)
+	copied, err := run(func() { _ = bar.Add(1) })
+	bar.Finish()
+	cmd.Printf("copied %d stretches (%.1f MB); %d were there already\n", copied.New, float64(copied.Bytes)/1e6, copied.Present)
+	return err
+}

@@ -1,0 +1,37 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"os"
+
+	"github.com/spf13/cobra"
+
+	"coastpic/internal/cluster/archive"
+)
+
+func init() {
+	var from, dir string
+	cmd := &cobra.Command{
+		Use:   "restore --from BACKUP --dir DATA",
+		Short: "Make a node's data directory from a backup, after the loss of a whole cluster",
+		Long: "Make a node's data directory from a backup, after the loss of a whole cluster. Restore every node from\n" +
+			"the same backup before starting any. One lost node needs no restore: start it with an empty directory.",
+		Args: cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			present, _ := os.ReadDir(dir) // it need not exist
+			for _, entry := range present {
+				if entry.Name() != archive.In("") { // which an interrupted restore has left
+					return fmt.Errorf("%s holds %s: restore into an empty directory", dir, entry.Name())
+				}
+			}
+			return copyHistory(cmd, func(progress func()) (archive.Copied, error) {
+				return archive.Restore(cmd.Context(), archive.In(from), archive.In(dir), progress)
+			})
+		},
+	}
+	cmd.Flags().StringVar(&from, "from", "", "the backup's `directory`")
+	cmd.Flags().StringVar(&dir, "dir", "", "the node's data `directory`")
+	cobra.CheckErr(errors.Join(cmd.MarkFlagRequired("from"), cmd.MarkFlagRequired("dir")))
+	root.AddCommand(cmd)
+}

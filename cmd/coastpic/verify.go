@@ -1,0 +1,91 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"strconv"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"coastpic/internal/cluster/archive"
+	"coastpic/internal/coast"
+)
+
+func init() {
+	var coastPath, dir, only string
+	fromMs, toMs := timeFlag(0), timeFlag(math.MaxInt64)
+	cmd := &cobra.Command{
+		Use:   "verify --coast COAST --dir DIR",
+		Short: "Recompute kept pictures from the kept reports, and compare their digests",
+		Long: "Recompute kept pictures from the kept reports, and compare them with the digests that were recorded\n" +
+			"when they were served. It also checks every checksum and verdict. It changes nothing, so the node may be running.",
+		Example: "  coastpic verify --coast coast.json --dir /var/lib/coastpic --from 2027-01-04T10:00:00Z --to 2027-01-04T10:05:00Z",
+		Args:    cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			layout, err := readLayout(coastPath)
+			if err != nil {
+				return err
+			}
+			return verify(cmd, layout, dir, only, int64(fromMs), int64(toMs))
+		},
+	}
+	cmd.Flags().StringVar(&coastPath, "coast", "", "the coast `file` that the cluster ran with")
+	cmd.Flags().StringVar(&dir, "dir", "", "a node's data `directory`, or a backup")
+	cmd.Flags().StringVar(&only, "region", "", "the one region to verify (default: all that are there)")
+	cmd.Flags().Var(&fromMs, "from", "the first picture, in RFC 3339 or Unix milliseconds (default: the oldest)")
+	cmd.Flags().Var(&toMs, "to", "the last picture (default: the newest)")
+	cobra.CheckErr(errors.Join(cmd.MarkFlagRequired("coast"), cmd.MarkFlagRequired("dir")))
+	root.AddCommand(cmd)
+}
+
+func verify(cmd *cobra.Command, layout *coast.Layout, dir, only string, fromMs, toMs int64) error {
+	history := archive.Open(archive.Config{Dir: archive.In(dir), Layout: layout})
+	var stretches, problems int
+	for index, r := range layout.Regions {
+		a := history.Region(index)
+		starts := a.Stretches(fromMs, toMs)
+		if len(starts) == 0 || only != "" && only != r.ID {
+			continue
+		}
+		bar := newProgressBar("verifying "+r.ID, int64(len(starts)))
+		v := a.Verify(cmd.Context(), starts, func() { _ = bar.Add(1) })
+		bar.Finish()
+		if err := cmd.Context().Err(); err != nil {
+			return err
+		}
+		fmt.Fprintf(cmd.OutOrStdout(), "%s: %d stretches from %s, %d reports, %d pictures recomputed, %d problems\n",
+			r.ID, len(starts), time.UnixMilli(starts[0]).UTC().Format(time.RFC3339), v.Reports, v.Pictures, len(v.Problems))
+		for _, problem := range v.Problems {
+			fmt.Fprintln(cmd.OutOrStdout(), problem)
+		}
+		stretches, problems = stretches+len(starts), problems+len(v.Problems)
+	}
+	switch {
+	case stretches == 0:
+		return fmt.Errorf("%s holds no closed history of that time and region: check the flags, or wait a minute", archive.In(dir))
+	case problems > 0:
+		return fmt.Errorf("%d of %d stretches fail: verify another replica, and see docs/history.md", problems, stretches)
+	}
+	return nil
+}
+
+// timeFlag is a time in Unix milliseconds that can also be given in RFC 3339.
+type timeFlag int64
+
+func (*timeFlag) String() string { return "" }
+func (*timeFlag) Type() string   { return "time" }
+
+func (f *timeFlag) Set(text string) error {
+	ms, err := strconv.ParseInt(text, 10, 64)
+	if err != nil {
+		t, err := time.Parse(time.RFC3339, text)
+		if err != nil {
+			return errors.New("write it like 2027-01-04T10:00:00Z, or in Unix milliseconds")
+		}
+		ms = t.UnixMilli()
+	}
+	*f = timeFlag(ms)
+	return nil
+}
