@@ -1,0 +1,157 @@
+package main
+
+import (
+	"cmp"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"math"
+	"os"
+	"slices"
+
+	"github.com/spf13/cobra"
+
+	"coastpic/client"
+	"coastpic/internal/coast"
+	"coastpic/internal/trial/load"
+	"coastpic/internal/trial/scenario"
+	"coastpic/internal/trial/simulate"
+)
+
+// loadFlags are the flags of every command that measures a cluster under load.
+type loadFlags struct {
+	scenario scenarioFlags
+	options  load.Options
+	consoles []int
+	out      string
+}
+
+func (f *loadFlags) addTo(cmd *cobra.Command) {
+	f.scenario.addTo(cmd, "coast")
+	flags := cmd.Flags()
+	flags.Uint64Var(&f.options.Simulation.Seed, "seed", 1, "picks one run of the scenario")
+	flags.IntVar(&f.options.WarmUpS, "warm-up", 15, "how many of the first `seconds` are not measured")
+	flags.IntSliceVar(&f.consoles, "consoles", []int{10, 100, 290}, "how many consoles watch 12,000 vessels, the strait, and about 500 vessels")
+	flags.IntVar(&f.options.Consoles.Revisions, "revision-consoles", 0, "how many more consoles read every revision of the strait, as whole pictures")
+	flags.BoolVar(&f.options.JSONSites, "json-sites", false, "sites send JSON in place of Protocol Buffers")
+	flags.BoolVar(&f.options.JSONViews, "json-consoles", false, "consoles watch whole pictures in JSON in place of the compact stream")
+	flags.BoolVar(&f.options.Score, "score", false, "score the pictures received against the truth, with one more console that reads them whole")
+	flags.StringVar(&f.out, "out", "", "also write the result, as JSON, to this `file`")
+}
+
+func (f *loadFlags) resolve() (err error) {
+	mix := &f.options.Consoles
+	counts := slices.Concat(f.consoles, []int{0, 0, 0})
+	if mix.Coast, mix.Strait, mix.Local = counts[0], counts[1], counts[2]; len(f.consoles) > 3 || slices.Min(counts) < 0 || mix.Revisions < 0 {
+		return errors.New("--consoles takes up to three counts, such as 10,100,290, and no count may be negative")
+	}
+	f.options.Scenario, err = f.scenario.load()
+	return err
+}
+
+func (f *loadFlags) run(cmd *cobra.Command, clusterFile string) (err error) {
+	if f.options.Cluster, err = client.ReadCluster(clusterFile); err != nil {
+		return err
+	}
+	totalS := int64(f.options.Scenario.DurationS)
+	bar := newProgressBar("starting", totalS)
+	f.options.Progress = func(seconds int, line string) {
+		bar.Describe(line)
+		_ = bar.Set64(min(int64(seconds), totalS-1)) // it stays up while the last seconds settle
+	}
+	result, err := load.Run(cmd.Context(), f.options)
+	if bar.Finish(); err != nil {
+		return err
+	}
+	return showLoad(cmd, result, f.out)
+}
+
+func showLoad(cmd *cobra.Command, result *load.Result, out string) error {
+	if fmt.Fprint(cmd.OutOrStdout(), result); out == "" {
+		return nil
+	}
+	text, err := json.Marshal(result)
+	return cmp.Or(err, os.WriteFile(out, append(text, '\n'), 0o644))
+}
+
+func init() {
+	var f loadFlags
+	var clusterFile, site string
+	share := &f.options.Simulation
+	cmd := &cobra.Command{
+		Use:   "load --cluster CLUSTER.JSON --scenario NAME",
+		Short: "Drive a running cluster with simulated sites and consoles, and measure it",
+		Long: `Drive a running cluster with a scenario's sites and with consoles, and measure what they get.
+The cluster must have been started on the coast.json that coastpic simulate writes for that scenario.
+docs/load.md defines each figure.`,
+		Example: `  coastpic load --cluster dir/cluster.json --scenario coast --seconds 75 --score
+  coastpic load --cluster cluster.json --share 3 --shares 8 --start-ms 1798761600000 --out 3.json
+  coastpic load merge ?.json`,
+		Args: cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			if err := f.resolve(); err != nil {
+				return err
+			}
+			if site != "" {
+				if err := f.chooseSite(site); err != nil {
+					return err
+				}
+			}
+			return f.run(cmd, clusterFile)
+		},
+	}
+	f.addTo(cmd)
+	flags := cmd.Flags()
+	flags.StringVar(&clusterFile, "cluster", "", "the cluster.json `file` that up or init wrote")
+	flags.IntVar(&share.Shares, "shares", 1, "how many processes share the sites and consoles")
+	flags.IntVar(&share.Share, "share", 0, "which of them this is, from 0")
+	flags.StringVar(&site, "site", "", "be the share of the site with this `id`, where each site is a share")
+	flags.Int64Var(&share.StartMs, "start-ms", 0, "when all shares start, in Unix milliseconds (default: as soon as possible)")
+	cmd.MarkFlagsMutuallyExclusive("site", "shares")
+	cobra.CheckErr(cmd.MarkFlagRequired("cluster"))
+	cmd.AddCommand(mergeCommand())
+	root.AddCommand(cmd)
+}
+
+func (f *loadFlags) chooseSite(id string) error {
+	described, err := describe(f.options.Scenario)
+	if err != nil {
+		return err
+	}
+	sites := described.Coast().Sites
+	share := &f.options.Simulation
+	share.Share, share.Shares = slices.IndexFunc(sites, func(s coast.Site) bool { return s.ID == id }), len(sites)
+	if share.Share < 0 {
+		return fmt.Errorf("the scenario has no site %q: its first is %s", id, sites[0].ID)
+	}
+	return nil
+}
+
+// describe returns a simulator that runs one site at most, and so is quick to tell of the coast and its land.
+func describe(s scenario.Scenario) (*simulate.Simulator, error) {
+	return simulate.New(s, simulate.Options{Shares: math.MaxInt})
+}
+
+func mergeCommand() *cobra.Command {
+	var out string
+	cmd := &cobra.Command{
+		Use:   "merge RESULT...",
+		Short: "Put together the results of a run's shares",
+		Args:  cobra.MinimumNArgs(1),
+		RunE: func(cmd *cobra.Command, paths []string) error {
+			results := make([]load.Result, len(paths))
+			for i, path := range paths {
+				text, err := os.ReadFile(path)
+				if err = cmp.Or(err, json.Unmarshal(text, &results[i])); err == nil && i > 0 {
+					err = results[0].Merge(&results[i])
+				}
+				if err != nil {
+					return fmt.Errorf("%s: %w", path, err)
+				}
+			}
+			return showLoad(cmd, &results[0], out)
+		},
+	}
+	cmd.Flags().StringVar(&out, "out", "", "also write the result, as JSON, to this `file`")
+	return cmd
+}

@@ -1,0 +1,52 @@
+package load
+
+import (
+	"context"
+	"time"
+
+	"coastpic/client"
+	"coastpic/internal/region"
+)
+
+const askAgainMs = 25
+
+// readsFinals reports whether this share is the one that measures the finals.
+func (r *run) readsFinals() bool { return r.simulator.Share == 0 && (r.Consoles.total() > 0 || r.Score) }
+
+func (r *run) startFinals(ctx context.Context) error {
+	if !r.readsFinals() {
+		return nil
+	}
+	for i, tile := range r.regions {
+		connection, err := r.connect(r.Cluster.ConsoleToken, i, false, &r.result.Reconnects)
+		if err != nil {
+			return err
+		}
+		context.AfterFunc(ctx, connection.Close)
+		r.tasks.Go(func() { r.fetchFinals(ctx, connection, tile.ID) })
+	}
+	return nil
+}
+
+// fetchFinals asks for each of a region's finals from the moment that it is cut. Watching for them
+// would make the cluster compute every revision in between, which is a load of its own.
+func (r *run) fetchFinals(ctx context.Context, connection *client.Client, id string) {
+	for timeMs := r.fromMs; timeMs <= r.untilMs && sleepUntil(ctx, region.CutMs(timeMs, region.FinalRevision)); timeMs += 1000 {
+		r.tasks.Go(func() { r.fetchFinal(ctx, connection, id, timeMs) })
+	}
+}
+
+func (r *run) fetchFinal(ctx context.Context, connection *client.Client, id string, timeMs int64) {
+	trying, cancel := context.WithDeadline(ctx, time.UnixMilli(timeMs+settleMs))
+	defer cancel()
+	for sleepUntil(trying, nowMs()+askAgainMs) {
+		if final, err := connection.Picture(trying, id, timeMs, region.FinalRevision); err == nil {
+			r.record(func(result *Result) { result.Final.add(nowMs()-timeMs, 1) })
+			r.judge.picture(final)
+			return
+		}
+	}
+	if nowMs() >= timeMs+settleMs {
+		r.record(func(result *Result) { result.Final.Missed++ })
+	}
+}

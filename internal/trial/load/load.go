@@ -1,0 +1,202 @@
+// Package load drives a running cluster, through its public interface alone, with a simulated
+// coast's sites and consoles, and measures what they get.
+//
+// Sites send on schedule whatever the answers, and every delay runs from when a thing was due. A load
+// that waited for answers would ease off just when the cluster is slow, and hide the slowness.
+package load
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"sync"
+	"time"
+
+	"coastpic/client"
+	"coastpic/internal/trial/scenario"
+	"coastpic/internal/trial/simulate"
+)
+
+const (
+	// leadMs is the time between being ready and the start, in which consoles connect.
+	leadMs = 2000
+	// settleMs after a second, whatever has not come of it is missed. Its final is due 3 s sooner.
+	settleMs = 15_000
+)
+
+// Options describes a run, or one share of it.
+type Options struct {
+	Cluster  *client.Cluster
+	Scenario scenario.Scenario
+	// Simulation chooses the seed and the share. A StartMs of 0 means as soon as possible.
+	Simulation simulate.Options
+	WarmUpS    int // at the start, not measured
+	Consoles   Mix // over all shares
+	JSONSites  bool
+	JSONViews  bool // consoles read whole pictures in place of the compact stream
+	Score      bool
+	// Progress, if set, is called each second with the seconds run and a line about them.
+	Progress func(seconds int, line string)
+}
+
+// run is one share in progress.
+type run struct {
+	Options
+	simulator *simulate.Simulator
+	regions   []client.Region
+	judge     *judge
+	stop      context.CancelCauseFunc
+	tasks     sync.WaitGroup
+	// The first and last seconds that are measured.
+	fromMs, untilMs int64
+
+	mutex    sync.Mutex // guards the result and the consoles' progress
+	result   Result
+	consoles []*console
+}
+
+// Run drives the cluster until the scenario or the context ends, and returns what it measured until then.
+func Run(ctx context.Context, options Options) (*Result, error) {
+	r := &run{Options: options}
+	if err := r.prepare(ctx); err != nil {
+		return nil, err
+	}
+	running, stop := context.WithCancelCause(ctx)
+	r.stop = stop
+	stop(r.drive(running))
+	r.tasks.Wait()
+	if err := context.Cause(running); ctx.Err() == nil && !errors.Is(err, context.Canceled) {
+		return nil, err
+	}
+	r.conclude()
+	return &r.result, nil
+}
+
+func (r *run) prepare(ctx context.Context) (err error) {
+	if r.WarmUpS < 0 || !r.Simulation.Endless && r.WarmUpS >= r.Scenario.DurationS {
+		return fmt.Errorf("a warm-up of %d s does not fit in a run of %d s", r.WarmUpS, r.Scenario.DurationS)
+	}
+	if r.Simulation.Shares > 1 && (r.Score || r.Simulation.StartMs == 0) {
+		return errors.New("shares of a run need a common start time, and cannot be scored, since none sees every report")
+	}
+	if r.regions, err = r.listRegions(ctx); err != nil {
+		return fmt.Errorf("asking the cluster for its regions: %w", err)
+	}
+	if r.simulator, err = simulate.New(r.Scenario, r.Simulation); err != nil {
+		return err
+	}
+	if r.Simulation.StartMs == 0 {
+		r.simulator.StartAt(nowMs() + leadMs + 999)
+	}
+	startMs := r.simulator.StartMs
+	if behindMs := nowMs() - startMs; behindMs > 0 {
+		return fmt.Errorf("the start was %d ms ago by the time that the simulator was ready: give a later one", behindMs)
+	}
+	r.fromMs, r.untilMs = startMs+int64(r.WarmUpS+1)*1000, startMs+int64(r.Scenario.DurationS)*1000
+	if r.Simulation.Endless {
+		r.untilMs = math.MaxInt64 / 2
+	}
+	r.result = Result{
+		Scenario: r.Scenario.Name, Seed: r.Simulation.Seed, StartMs: startMs,
+		Shares: []int{r.simulator.Share}, OfShares: r.simulator.Shares,
+	}
+	return nil
+}
+
+func (r *run) listRegions(ctx context.Context) ([]client.Region, error) {
+	c, err := client.New(r.Cluster.Config(r.Cluster.ConsoleToken))
+	if err != nil {
+		return nil, err
+	}
+	defer c.Close()
+	ctx, cancel := context.WithTimeout(ctx, 10*time.Second)
+	defer cancel()
+	return c.Regions(ctx)
+}
+
+// drive returns when the last second has settled, or the context ends.
+func (r *run) drive(ctx context.Context) error {
+	sites, err := r.connectSites()
+	if err != nil {
+		return err
+	}
+	first, _ := r.simulator.Next() // a scenario lasts at least a second
+	if err := errors.Join(r.startJudge(ctx), r.startConsoles(ctx, first.Truth.Vessels), r.startFinals(ctx)); err != nil {
+		return err
+	}
+	r.tasks.Go(func() { r.measureCosts(ctx) })
+	r.tasks.Go(func() { r.reportProgress(ctx) })
+	r.sendAll(ctx, sites, first)
+	if r.readsFinals() || len(r.consoles) > 0 {
+		sleepUntil(ctx, r.untilMs+settleMs)
+	}
+	return nil
+}
+
+// conclude counts what never came. If the run was cut short, that is only what is overdue.
+func (r *run) conclude() {
+	lastMs := min(r.untilMs, nowMs()/1000*1000)
+	r.result.Seconds = r.secondsThrough(lastMs)
+	for _, c := range r.consoles {
+		c.giveUpThrough(min(r.untilMs, nowMs()-pictureWithinMs))
+	}
+	if scored := r.judge.finish(); nowMs() >= r.untilMs+settleMs {
+		r.result.Score = scored // otherwise the last finals would count as missed
+	}
+}
+
+func (r *run) secondsThrough(timeMs int64) int { return int(max(0, timeMs-r.fromMs+1000) / 1000) }
+
+// measured reports whether a time falls in one of the measured seconds, each of which ends at its own time.
+func (r *run) measured(timeMs int64) bool { return timeMs > r.fromMs-1000 && timeMs <= r.untilMs }
+
+func (r *run) record(change func(*Result)) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	change(&r.result)
+}
+
+// connect makes a client whose failed attempts during the measured seconds are added to a count of the result.
+func (r *run) connect(token string, first int, asJSON bool, failures *int) (*client.Client, error) {
+	config := r.Cluster.Config(token)
+	config.First, config.JSON = first, asJSON
+	config.OnFailure = func(err error) {
+		if r.measured(nowMs()) {
+			r.record(func(result *Result) {
+				*failures++
+				result.FirstFailure = cmp.Or(result.FirstFailure, err.Error())
+			})
+		}
+	}
+	return client.New(config)
+}
+
+func (r *run) reportProgress(ctx context.Context) {
+	for second := 1; r.Progress != nil && sleepUntil(ctx, r.result.StartMs+int64(second)*1000); second++ {
+		line := "warming up"
+		r.record(func(result *Result) {
+			if result.Acknowledgement.Count() > 0 {
+				line = fmt.Sprintf("%d reports accepted, acknowledgement p99 %s", result.Verdicts.Accepted, result.Acknowledgement.quantileText(0.99))
+			}
+			if result.Picture.Count() > 0 {
+				line += ", picture p99 " + result.Picture.quantileText(0.99)
+			}
+		})
+		r.Progress(second, line)
+	}
+}
+
+func nowMs() int64 { return time.Now().UnixMilli() }
+
+// sleepUntil reports whether the time came before the context ended.
+func sleepUntil(ctx context.Context, timeMs int64) bool {
+	if wait := time.Until(time.UnixMilli(timeMs)); wait > 0 {
+		select {
+		case <-time.After(wait):
+		case <-ctx.Done():
+		}
+	}
+	return ctx.Err() == nil
+}

@@ -1,0 +1,121 @@
+package load
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"text/tabwriter"
+
+	"coastpic/api"
+	"coastpic/internal/trial/score"
+	"coastpic/internal/trial/score/report"
+)
+
+// Result is what one share of a run measured, or several shares together. docs/load.md defines each figure.
+type Result struct {
+	Scenario string `json:"scenario"`
+	Seed     uint64 `json:"seed"`
+	StartMs  int64  `json:"start_ms"`
+	Seconds  int    `json:"seconds"` // that were measured
+	Shares   []int  `json:"shares"`
+	OfShares int    `json:"of_shares"`
+	Consoles int    `json:"consoles"`
+
+	Picture         Delays `json:"picture"`
+	StraitPicture   Delays `json:"strait_picture"`
+	Revision        Delays `json:"revision"`
+	Final           Delays `json:"final"`
+	Acknowledgement Delays `json:"acknowledgement"`
+	Sending         Delays `json:"sending"` // behind schedule, which is the load's own fault
+
+	Verdicts     api.Counts `json:"verdicts"` // a report that was given up on counts as retry
+	DueLate      int        `json:"due_late"` // reports that the scenario itself delays by over 10 s
+	Failovers    int        `json:"failovers"`
+	Reconnects   int        `json:"reconnects"`
+	WentBack     int        `json:"went_back"` // pictures whose version did not rise
+	FirstFailure string     `json:"first_failure,omitempty"`
+	ConsoleBytes int64      `json:"console_bytes"`
+
+	Nodes []Cost        `json:"nodes,omitempty"`
+	Score *score.Result `json:"-"`
+}
+
+// Merge adds another share of the same run.
+func (r *Result) Merge(other *Result) error {
+	if r.Scenario != other.Scenario || r.Seed != other.Seed || r.StartMs != other.StartMs || r.OfShares != other.OfShares {
+		return errors.New("it is of another run: the scenario, seed, start and number of shares must all be the same")
+	}
+	for _, share := range other.Shares {
+		if slices.Contains(r.Shares, share) {
+			return fmt.Errorf("share %d is there twice", share)
+		}
+	}
+	r.Shares = append(r.Shares, other.Shares...)
+	r.Seconds = min(r.Seconds, other.Seconds)
+	r.Consoles += other.Consoles
+	theirs := other.delays()
+	for i, row := range r.delays() {
+		row.merge(*theirs[i].Delays)
+	}
+	r.Verdicts.Add(other.Verdicts)
+	r.DueLate += other.DueLate
+	r.Failovers += other.Failovers
+	r.Reconnects += other.Reconnects
+	r.WentBack += other.WentBack
+	r.FirstFailure = cmp.Or(r.FirstFailure, other.FirstFailure)
+	r.ConsoleBytes += other.ConsoleBytes
+	if r.Nodes == nil {
+		r.Nodes = other.Nodes
+	}
+	return nil
+}
+
+type namedDelays struct {
+	name string
+	*Delays
+}
+
+func (r *Result) delays() []namedDelays {
+	return []namedDelays{
+		{"picture", &r.Picture},
+		{"picture, strait's consoles", &r.StraitPicture},
+		{"revision", &r.Revision},
+		{"final", &r.Final},
+		{"acknowledgement", &r.Acknowledgement},
+		{"sending, behind schedule", &r.Sending},
+	}
+}
+
+// String lays the result out for a terminal.
+func (r *Result) String() string {
+	var text strings.Builder
+	seconds, v := max(r.Seconds, 1), r.Verdicts
+	fmt.Fprintf(&text, "%s, seed %d, %d of %d shares: %d s measured, %d reports a second, %d consoles reading %.1f MB/s\n\n",
+		r.Scenario, r.Seed, len(r.Shares), r.OfShares, r.Seconds, v.Total()/seconds, r.Consoles, float64(r.ConsoleBytes)/1e6/float64(seconds))
+	table := tabwriter.NewWriter(&text, 0, 0, 3, ' ', 0)
+	fmt.Fprintln(table, "delay\tcount\tmissed\tp50\tp99\tworst")
+	for _, row := range r.delays() {
+		if row.Count() > 0 {
+			fmt.Fprintf(table, "%s\t%d\t%d\t%s\t%s\t%s\n", row.name, row.Count(), row.Missed, row.quantileText(0.5), row.quantileText(0.99), row.quantileText(1))
+		}
+	}
+	if len(r.Nodes) > 0 {
+		fmt.Fprintln(table, "\nprocess\tcores\tpeak memory")
+	}
+	for _, node := range r.Nodes {
+		fmt.Fprintf(table, "%s\t%.2f\t%d MiB\n", node.Name, node.Cores, node.PeakBytes>>20)
+	}
+	_ = table.Flush() // a strings.Builder cannot fail
+	fmt.Fprintf(&text, "\nverdicts: %d accepted, %d duplicate, %d conflict, %d late (the scenario makes %d late), %d invalid, %d unanswered\n",
+		v.Accepted, v.Duplicate, v.Conflict, v.Late, r.DueLate, v.Invalid, v.Retry)
+	fmt.Fprintf(&text, "sites failed over %d times, consoles %d times; %d versions went back\n", r.Failovers, r.Reconnects, r.WentBack)
+	if r.FirstFailure != "" {
+		fmt.Fprintf(&text, "the first failure: %s\n", r.FirstFailure)
+	}
+	if r.Score != nil {
+		fmt.Fprintf(&text, "\n%s", report.Text([]*score.Result{r.Score}, true))
+	}
+	return text.String()
+}
