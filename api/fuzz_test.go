@@ -73,17 +73,19 @@ func FuzzNumbersRoundAsInTheStandardLibrary(f *testing.F) {
 	for _, seed := range []string{"-0", "0.1", "9007199254740993", "900719925474099.3", "1.5E-7", "18446744073709551617", "1e-999"} {
 		f.Add(seed)
 	}
-	f.Fuzz(func(t *testing.T, number string) {
-		var want *float64
-		if json.Unmarshal([]byte(number), &want) != nil || want == nil {
-			return
-		}
-		var scan api.Scan
-		if err := scan.UnmarshalJSON([]byte(strings.Replace(scanText, "4.1", number, 1))); err != nil {
-			t.Fatal(err)
-		}
-		if got := scan.Tracks[0].Ve; math.Float64bits(got) != math.Float64bits(*want) {
-			t.Fatalf("read %s as %v, want %v", number, got, *want)
-		}
-	})
+	f.Fuzz(checkNumber)
+}
+
+func checkNumber(t *testing.T, number string) {
+	var want *float64
+	if json.Unmarshal([]byte(number), &want) != nil || want == nil {
+		return
+	}
+	var scan api.Scan
+	if err := scan.UnmarshalJSON([]byte(strings.Replace(scanText, "4.1", number, 1))); err != nil {
+		t.Fatal(err)
+	}
+	if got := scan.Tracks[0].Ve; math.Float64bits(got) != math.Float64bits(*want) {
+		t.Fatalf("read %s as %v, want %v", number, got, *want)
+	}
 }

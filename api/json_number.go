@@ -3,14 +3,16 @@ package api
 import (
 	"fmt"
 	"math"
+	"math/bits"
 	"strconv"
 )
 
-// A float64 holds every whole number up to maxExact, and these powers of ten, exactly.
+// maxExact is the end of the whole numbers that a float64 holds without gaps.
 const maxExact = 1 << 53
 
-var powersOfTen = [...]float64{
-	1e0, 1e1, 1e2, 1e3, 1e4, 1e5, 1e6, 1e7, 1e8, 1e9, 1e10, 1e11, 1e12, 1e13, 1e14, 1e15, 1e16, 1e17, 1e18,
+// Any number of fewer digits than this has entries fits in a uint64.
+var powersOfTen = [...]uint64{
+	1e0, 1e1, 1e2, 1e3, 1e4, 1e5, 1e6, 1e7, 1e8, 1e9, 1e10, 1e11, 1e12, 1e13, 1e14, 1e15, 1e16, 1e17, 1e18, 1e19,
 }
 
 // number reads a number if one is next, correctly rounded. NaN and Infinity are not JSON, but
@@ -36,15 +38,27 @@ func (j *jsonReader) number() (value float64, ok bool) {
 	if end < len(data) && data[end]|0x20 == 'e' {
 		return j.slowNumber(endOfExponent(data, end+1))
 	}
-	if point-first+decimals >= len(powersOfTen) || mantissa > maxExact {
+	if point-first+decimals >= len(powersOfTen) {
 		return j.slowNumber(end)
 	}
-	// One division of two exact numbers rounds correctly (Clinger 1990).
-	j.at, value = end, float64(mantissa)/powersOfTen[decimals]
+	j.at, value = end, divide(mantissa, powersOfTen[decimals])
 	if negative {
 		value = -value
 	}
 	return value, true
+}
+
+// divide returns the float64 nearest to n over a power of ten.
+func divide(n, power uint64) float64 {
+	if n <= maxExact {
+		return float64(n) / float64(power) // both are exact, so this rounds once (Clinger 1990)
+	}
+	// The quotient gets at least 63 bits. Its last records any remainder, which settles ties.
+	nShift, powerShift := bits.LeadingZeros64(n), bits.LeadingZeros64(power)
+	quotient, remainder := bits.Div64(n<<nShift>>1, n<<nShift<<63, power<<powerShift)
+	const exponentBias, mantissaBits = 1023, 52
+	scale := math.Float64frombits(uint64(exponentBias+powerShift-nShift-63) << mantissaBits)
+	return float64(quotient|min(remainder, 1)) * scale
 }
 
 func readDigits(data []byte, at int, value uint64) (_ uint64, end int) {

@@ -8,9 +8,10 @@ import (
 	"unicode/utf8"
 )
 
-// jsonReader reads one JSON document. General decoders give up on the whole document at the first
-// bad value, and the contract wants the rest of a scan to count. So this tells two things apart:
-// broken syntax, which ends the reading, and a value that is not what was wanted, which is skipped.
+// jsonReader reads one JSON document. The contract wants a reason for each bad report and the rest of
+// its scan to count, but general decoders return one error for the document, and read a missing or
+// null number as 0. So this tells two things apart: broken syntax, which ends the reading, and a
+// value that is not what was wanted, which is noted and skipped.
 type jsonReader struct {
 	arena
 	data   []byte

@@ -2,6 +2,8 @@ package api_test
 
 import (
 	"encoding/json"
+	"math/rand/v2"
+	"strconv"
 	"strings"
 	"testing"
 
@@ -116,5 +118,16 @@ func TestAnUnusableScanIsAnError(t *testing.T) {
 		if err := new(api.Scan).UnmarshalJSON([]byte(text)); err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("%s: got %v, want %s", text, err, want)
 		}
+	}
+}
+
+func TestLongDecimalsRoundAsInTheStandardLibrary(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 2))
+	for range 50_000 {
+		// With few bits beyond a float64's 53, many of these are ties or nearly so.
+		digits := strconv.FormatUint(1<<53+random.Uint64()>>random.IntN(13), 10)
+		point := 1 + random.IntN(len(digits))
+		checkNumber(t, strings.TrimSuffix(digits[:point]+"."+digits[point:], "."))
+		checkNumber(t, digits+[]string{".0", ".5", ".01"}[random.IntN(3)])
 	}
 }
