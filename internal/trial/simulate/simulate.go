@@ -107,7 +107,14 @@ func (s *Simulator) openSites() {
 
 // StartAt replaces the start time. It is for a live run, which cannot know in advance how long New
 // will take, and must come before the first step.
-func (s *Simulator) StartAt(timeMs int64) { s.StartMs = timeMs / 1000 * 1000 }
+func (s *Simulator) StartAt(timeMs int64) {
+	s.StartMs = timeMs / 1000 * 1000
+	for _, site := range s.sites {
+		if site.link != nil {
+			site.link.outageUntilMs = s.StartMs
+		}
+	}
+}
 
 // Next returns the next second, or false once the duration is over and the links are empty.
 func (s *Simulator) Next() (*Step, bool) {
