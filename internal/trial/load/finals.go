@@ -11,7 +11,9 @@ import (
 const askAgainMs = 25
 
 // readsFinals reports whether this share is the one that measures the finals.
-func (r *run) readsFinals() bool { return r.simulator.Share == 0 && (r.Consoles.total() > 0 || r.Score) }
+func (r *run) readsFinals() bool {
+	return r.simulator.Share == 0 && (r.Consoles.total() > 0 || r.Score)
+}
 
 func (r *run) startFinals(ctx context.Context) error {
 	if !r.readsFinals() {

@@ -37,10 +37,15 @@ func TestAConsoleHoldsASecondOnlyWithAllItsRegions(t *testing.T) {
 		revision int
 		atMs     int64
 	}{
-		{"a", 10_000, 0, 10_200}, {"b", 10_000, 0, 10_900}, // the warm-up
-		{"a", 11_000, 0, 11_200}, {"b", 11_000, 0, 11_450},
-		{"a", 12_000, 0, 12_200}, {"a", 11_000, 1, 12_700}, // b skips this second
-		{"a", 13_000, 0, 13_200}, {"a", 14_000, 0, 14_200}, {"b", 13_000, 0, 14_300},
+		{"a", 10_000, 0, 10_200},
+		{"b", 10_000, 0, 10_900}, // the warm-up
+		{"a", 11_000, 0, 11_200},
+		{"b", 11_000, 0, 11_450},
+		{"a", 12_000, 0, 12_200},
+		{"a", 11_000, 1, 12_700}, // b skips this second
+		{"a", 13_000, 0, 13_200},
+		{"a", 14_000, 0, 14_200},
+		{"b", 13_000, 0, 14_300},
 		{"a", 13_000, 0, 14_400}, // a goes back, and b sends no more
 	} {
 		c.receive(compact.Header{Region: got.region, TimeMs: got.timeMs, Revision: got.revision, Version: region.Version(got.timeMs, got.revision)}, 0, got.atMs)

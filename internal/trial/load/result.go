@@ -108,8 +108,8 @@ func (r *Result) String() string {
 		fmt.Fprintf(table, "%s\t%.2f\t%d MiB\n", node.Name, node.Cores, node.PeakBytes>>20)
 	}
 	_ = table.Flush() // a strings.Builder cannot fail
-	fmt.Fprintf(&text, "\nverdicts: %d accepted, %d duplicate, %d conflict, %d late (the scenario makes %d late), %d invalid, %d unanswered\n",
-		v.Accepted, v.Duplicate, v.Conflict, v.Late, r.DueLate, v.Invalid, v.Retry)
+	fmt.Fprintf(&text, "\nverdicts: %d accepted, %d duplicate, %d conflict, %d late, %d invalid, %d unanswered; %d were due over 10 s late\n",
+		v.Accepted, v.Duplicate, v.Conflict, v.Late, v.Invalid, v.Retry, r.DueLate)
 	fmt.Fprintf(&text, "sites failed over %d times, consoles %d times; %d versions went back\n", r.Failovers, r.Reconnects, r.WentBack)
 	if r.FirstFailure != "" {
 		fmt.Fprintf(&text, "the first failure: %s\n", r.FirstFailure)

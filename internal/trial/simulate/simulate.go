@@ -111,7 +111,7 @@ func (s *Simulator) StartAt(timeMs int64) {
 	s.StartMs = timeMs / 1000 * 1000
 	for _, site := range s.sites {
 		if site.link != nil {
-			site.link.outageUntilMs = s.StartMs
+			site.link = newLink(site.plan, &s.run) // nothing has been sent yet
 		}
 	}
 }
