@@ -65,3 +65,8 @@ with wrong clocks (0.55), where it passes: that scenario tests association and t
 On a shared 32-core machine, a minute of the 3,000-vessel strait is simulated, fused and scored in 4.3 s. From files, scoring alone took 17 core-seconds
 and 0.9 GB, and a minute of the full coast 69 core-seconds and 2.4 GB, decoding included. GOSPA runs a sparse assignment on pairs within the cut-off, so it needs no matrix of
 12,000 × 12,000.
+
+## Against Stone Soup
+`make bench-peers` gave both the same 83,246 reports (10 s of the bay), each on one thread, three times in turn. Stone Soup 1.9.1, with a k-d tree
+pre-gate, took 695–741 reports a core-second and `coastpic fuse` 156,000–180,000: 223 to 243 times as many. A first try that left Go all 32 cores read only
+169 times, because so short a run then spent half as much processor time again. The run is short for Stone Soup's sake, so ours includes its start-up.
