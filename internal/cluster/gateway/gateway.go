@@ -139,7 +139,8 @@ func isProtobuf(contentType string) bool { return strings.Contains(contentType, 
 // acknowledge answers in the form that the site asks for, or else in the one that it sent.
 func acknowledge(w http.ResponseWriter, r *http.Request, status int, ack *api.Acknowledgement) {
 	accept := r.Header.Get("Accept")
-	contentType, body := "application/json", []byte(nil)
+	contentType := "application/json"
+	var body []byte
 	if isProtobuf(accept) || isProtobuf(r.Header.Get("Content-Type")) && !strings.Contains(accept, "json") {
 		contentType = "application/x-protobuf"
 		body, _ = ack.AppendBinary(nil) // it never fails

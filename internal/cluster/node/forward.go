@@ -1,6 +1,7 @@
 package node
 
 import (
+	"context"
 	"crypto/tls"
 	"crypto/x509"
 	"math/rand/v2"
@@ -17,6 +18,8 @@ import (
 // forwardedHeader marks a request that has been passed on once, so that it cannot go round in circles.
 const forwardedHeader = "Coastpic-Forwarded-By"
 
+const barrierWithin = 3 * time.Second
+
 // atReplica runs a handler on a node with a current replica of the request's {region}: this one if it
 // can. The client's own token goes along, so the other node checks it again.
 func (n *node) atReplica(next http.HandlerFunc) http.HandlerFunc {
@@ -28,7 +31,7 @@ func (n *node) atReplica(next http.HandlerFunc) http.HandlerFunc {
 			return
 		}
 		if n.replicas.Current(index) {
-			next(w, r)
+			n.afterBarrier(w, r, index, next)
 			return
 		}
 		target := n.currentPeer(index)
@@ -49,6 +52,17 @@ func (n *node) atReplica(next http.HandlerFunc) http.HandlerFunc {
 		}
 		proxy.ServeHTTP(w, r)
 	}
+}
+
+// afterBarrier runs a handler once the local replica has all that was acknowledged before the request.
+func (n *node) afterBarrier(w http.ResponseWriter, r *http.Request, index int, next http.HandlerFunc) {
+	ctx, cancel := context.WithTimeout(r.Context(), barrierWithin)
+	defer cancel()
+	if err := n.replicas.CatchUp(ctx, index); err != nil {
+		answer.Errorf(w, http.StatusServiceUnavailable, "node %s cannot be sure that it has everything: try again, or another node: %v", n.config.Name, err)
+		return
+	}
+	next(w, r)
 }
 
 // currentPeer draws another node with a current replica of a region, or returns nil.

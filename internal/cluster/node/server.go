@@ -11,6 +11,7 @@ import (
 
 const (
 	headersWithin = 10 * time.Second
+	bodyWithin    = 20 * time.Second
 	idleFor       = 2 * time.Minute
 	headerBytes   = 64 << 10
 	drainWithin   = 2 * time.Second

@@ -54,7 +54,7 @@ func (f *follower) apply(ctx context.Context, entry log.Entry) error {
 			return err
 		}
 	}
-	f.applied.Store(entry.Sequence)
+	defer f.applied.Store(entry.Sequence)
 	if f.state == nil {
 		f.clockMs.Store(max(f.clockMs.Load(), entry.StampMs))
 		return nil

@@ -50,6 +50,7 @@ type replica struct {
 	verdicts verdictWindow
 	digests  digestWindow
 
+	barrier sync.Mutex // one at a time, so that readers cannot flood the log
 	applied atomic.Uint64
 	clockMs atomic.Int64
 	finalMs atomic.Int64 // the time of the newest final that has been computed
@@ -87,6 +88,7 @@ func (r *replica) runOnce(ctx context.Context) error {
 	r.abort = abort
 	r.mu.Unlock()
 	r.digests.forget()
+	r.applied.Store(0)
 
 	f, err := r.recover(ctx)
 	if err != nil {

@@ -5,6 +5,7 @@ package rig
 import (
 	"bytes"
 	"encoding/json"
+	"errors"
 	"flag"
 	"fmt"
 	"io"
@@ -124,7 +125,7 @@ func (c *Cluster) AwaitGone(nodes ...int) {
 	for _, i := range nodes {
 		Await(c.t, c.Nodes[i].Name+" to end", func() error {
 			if response, err := http.Get(c.Nodes[i].URL + "/healthz"); err == nil {
-				return fmt.Errorf("it answers (%v)", response.Body.Close())
+				return errors.Join(errors.New("it answers"), response.Body.Close())
 			}
 			return nil
 		})

@@ -1,0 +1,599 @@
+openapi: 3.1.0
+info:
+  title: coastpic
+  version: "1"
+  description: |
+    Any node answers any request. Times are Unix milliseconds, UTC, and positions are WGS84 degrees.
+    The binary forms are the messages of the same names in coastpic.proto.
+
+    Status 503 always means "try again, at another node if you can", and trying again is always safe.
+    Fields and routes may be added: ignore those that you do not know.
+servers:
+  - url: https://{node}:8401
+    variables:
+      node: {default: localhost}
+security:
+  - token: []
+tags:
+  - {name: sites, description: Needs the site's own token.}
+  - {name: consoles, description: Needs a console's or an administrator's token.}
+  - {name: administration, description: Needs an administrator's token.}
+  - {name: monitoring}
+
+paths:
+  /v1/scans:
+    post:
+      tags: [sites]
+      operationId: postScan
+      summary: Send one site's tracks at one time, or a part of them
+      description: |
+        The answer comes once every report has a verdict. It is in the form that `Accept` names, or else
+        in the form that was sent. A report counts at most once, however often it is sent.
+      parameters:
+        - {name: Content-Encoding, in: header, schema: {enum: [gzip, zstd, identity]}}
+      requestBody:
+        required: true
+        description: At most 16 MiB unpacked, unless configured otherwise. Any type that does not name protobuf is read as JSON.
+        content:
+          application/json: {schema: {$ref: "#/components/schemas/Scan"}}
+          application/x-protobuf: {}
+      responses:
+        "200": {$ref: "#/components/responses/Acknowledgement", description: "No verdict is `retry`."}
+        "401": {$ref: "#/components/responses/Problem"}
+        4XX: {$ref: "#/components/responses/Acknowledgement", description: "The whole scan is unusable, or is not this token's to send. `error` says why."}
+        "503":
+          $ref: "#/components/responses/Acknowledgement"
+          description: Some verdicts are `retry`. If `error` is set, the scan was not read, and all of it must be sent again.
+
+  /v1/regions:
+    get:
+      tags: [consoles]
+      operationId: listRegions
+      summary: The regions that tile the coast
+      responses:
+        "200":
+          description: The regions.
+          content:
+            application/json:
+              schema: {type: object, properties: {regions: {type: array, items: {$ref: "#/components/schemas/Region"}}}}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /v1/regions/{region}/pictures/{time}:
+    get:
+      tags: [consoles]
+      operationId: getPicture
+      summary: One picture
+      parameters:
+        - $ref: "#/components/parameters/Region"
+        - $ref: "#/components/parameters/Time"
+        - $ref: "#/components/parameters/Revision"
+      responses:
+        "200":
+          description: The same bytes from every node.
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/Picture"}}
+            application/x-protobuf: {}
+        "404": {$ref: "#/components/responses/Problem", description: "It has not been cut, or is no longer kept."}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /v1/regions/{region}/pictures/{time}/tracks/{track}:
+    get:
+      tags: [consoles]
+      operationId: explainTrack
+      summary: Why one track is where it is
+      parameters:
+        - $ref: "#/components/parameters/Region"
+        - $ref: "#/components/parameters/Time"
+        - {name: track, in: path, required: true, description: Its id or a former one., schema: {type: string}}
+        - $ref: "#/components/parameters/Revision"
+        - $ref: "#/components/parameters/Revisions"
+      responses:
+        "200":
+          description: The track and the reports behind it.
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/Explanation"}}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /v1/regions/{region}/reports:
+    get:
+      tags: [consoles]
+      operationId: exportReports
+      summary: The reports that a region has logged
+      description: |
+        Refused and repeated reports are listed too, and copies from a neighbour's margin are not. The list
+        holds everything that was acknowledged before the request. If it cannot be completed, the connection is broken.
+      parameters:
+        - $ref: "#/components/parameters/Region"
+        - {name: from_ms, in: query, description: The earliest `time_ms`., schema: {type: integer}}
+        - {name: to_ms, in: query, description: The latest `time_ms`., schema: {type: integer}}
+      responses:
+        "200":
+          description: JSON Lines, one report to a line.
+          content:
+            application/x-ndjson: {schema: {$ref: "#/components/schemas/LoggedReport"}}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /v1/watch:
+    get:
+      tags: [consoles]
+      operationId: watch
+      summary: Whole pictures, as they are cut
+      description: A slow reader skips to the newest. `bbox` chooses regions, and does not cut their pictures down.
+      parameters:
+        - $ref: "#/components/parameters/Regions"
+        - $ref: "#/components/parameters/Box"
+        - $ref: "#/components/parameters/Revisions"
+        - {name: Last-Event-ID, in: header, description: "Resumes on any node, so that no region's version goes back.", schema: {type: string}}
+      responses:
+        "200":
+          description: Server-sent events. The data of each is a Picture.
+          content:
+            text/event-stream: {}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /v1/view:
+    get:
+      tags: [consoles]
+      operationId: view
+      summary: The tracks in a view, each second, in the compact form
+      parameters:
+        - $ref: "#/components/parameters/Regions"
+        - $ref: "#/components/parameters/Box"
+        - {name: after, in: query, description: The versions already held., schema: {type: string}, example: "r01:5120,r02:5131"}
+      responses:
+        "200": {$ref: "#/components/responses/Frames"}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /v1/view/{time}:
+    get:
+      tags: [consoles]
+      operationId: viewAt
+      summary: One second of a view, in the compact form
+      parameters:
+        - $ref: "#/components/parameters/Time"
+        - $ref: "#/components/parameters/Revision"
+        - $ref: "#/components/parameters/Regions"
+        - $ref: "#/components/parameters/Box"
+      responses:
+        "200": {$ref: "#/components/responses/Frames"}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /v1/tracks:
+    get:
+      tags: [consoles]
+      operationId: searchTracks
+      summary: Find tracks by id, MMSI, name or call sign
+      parameters:
+        - {name: q, in: query, schema: {type: string}}
+        - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 5000, default: 50}}
+        - {name: time_ms, in: query, description: The newest second if left out., schema: {type: integer}}
+        - $ref: "#/components/parameters/Revision"
+        - $ref: "#/components/parameters/Regions"
+        - $ref: "#/components/parameters/Box"
+      responses:
+        "200":
+          description: The best matches first.
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/Matches"}}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /v1/sites:
+    get:
+      tags: [consoles]
+      operationId: listSites
+      summary: How each site is doing
+      responses:
+        "200":
+          description: The sites.
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  sites: {type: array, items: {$ref: "#/components/schemas/SiteState"}}
+                  groups:
+                    description: Sites that appear to share inputs. That two are not grouped never shows them to be independent.
+                    type: array
+                    items: {type: array, items: {type: string}}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /v1/coast:
+    get:
+      tags: [consoles]
+      operationId: getCoast
+      summary: The coast file
+      responses:
+        "200":
+          description: The coast.
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  name: {type: string}
+                  bounds: {$ref: "#/components/schemas/Bounds"}
+                  sites: {type: array, items: {$ref: "#/components/schemas/Site"}}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /v1/land:
+    get:
+      tags: [consoles]
+      operationId: getLand
+      summary: The land, for drawing
+      responses:
+        "200":
+          description: An empty FeatureCollection if none is configured.
+          content:
+            application/geo+json: {}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /v1/nodes:
+    get:
+      tags: [consoles]
+      operationId: listNodes
+      summary: The nodes to fail over to
+      responses:
+        "200":
+          description: Every configured node, up or down.
+          content:
+            application/json:
+              schema: {type: object, properties: {nodes: {type: array, items: {$ref: "#/components/schemas/Address"}}}}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /v1/status:
+    get:
+      tags: [consoles]
+      operationId: getStatus
+      summary: The cluster as this node sees it
+      responses:
+        "200":
+          description: Nodes, regions, leaders and lag.
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/Status"}}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /v1/credentials:
+    get:
+      tags: [administration]
+      operationId: listCredentials
+      summary: Every credential, the revoked too
+      responses:
+        "200":
+          description: The credentials, without their tokens.
+          content:
+            application/json:
+              schema: {type: object, properties: {credentials: {type: array, items: {$ref: "#/components/schemas/Credential"}}}}
+        default: {$ref: "#/components/responses/Problem"}
+    post:
+      tags: [administration]
+      operationId: issueCredential
+      summary: Issue a credential
+      requestBody:
+        required: true
+        content:
+          application/json: {schema: {$ref: "#/components/schemas/Credential"}}
+      responses:
+        "201":
+          description: The credential, with its token, which cannot be shown again.
+          content:
+            application/json:
+              schema:
+                allOf:
+                  - $ref: "#/components/schemas/Credential"
+                  - properties: {token: {type: string}}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /v1/credentials/{id}:
+    delete:
+      tags: [administration]
+      operationId: revokeCredential
+      summary: Revoke a credential on every node, and end its streams
+      parameters:
+        - {name: id, in: path, required: true, schema: {type: string}}
+      responses:
+        "200":
+          description: The revocation is durable.
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/Credential"}}
+        "409": {$ref: "#/components/responses/Problem", description: It is the last administrator's.}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /healthz:
+    get:
+      tags: [monitoring]
+      operationId: health
+      summary: Whether the process is alive
+      security: []
+      responses:
+        "200": {description: It is.}
+
+  /readyz:
+    get:
+      tags: [monitoring]
+      operationId: readiness
+      summary: Whether the node is caught up and answering
+      security: []
+      responses:
+        "200": {description: It is.}
+        "503": {description: It is not. The text says why.}
+
+  /metrics:
+    get:
+      tags: [monitoring]
+      operationId: metrics
+      summary: Prometheus metrics
+      description: Needs a console's token, except on a node that serves plain HTTP on loopback.
+      responses:
+        "200":
+          description: The metrics.
+          content:
+            text/plain: {}
+
+components:
+  securitySchemes:
+    token: {type: http, scheme: bearer}
+
+  parameters:
+    Region: {name: region, in: path, required: true, schema: {type: string}, example: r07}
+    Time: {name: time, in: path, required: true, description: "A whole second in milliseconds, or `latest`.", schema: {type: string}}
+    Revision: {name: revision, in: query, description: The newest if left out., schema: {type: integer, minimum: 0}}
+    Revisions: {name: revisions, in: query, description: Adds the other revisions., schema: {enum: [all]}}
+    Regions: {name: regions, in: query, description: Only these regions., schema: {type: string}, example: "r01,r02"}
+    Box: {name: bbox, in: query, description: "West, south, east, north. West > east crosses the antimeridian.", schema: {type: string}, example: "-1.7,50.5,-0.8,51"}
+
+  responses:
+    Problem:
+      description: "401: no valid token. 403: the token's role does not allow it. 429: too many requests with this token. 503: try again."
+      content:
+        application/json:
+          schema: {type: object, required: [error], properties: {error: {type: string, description: "What was wrong, and what to do."}}}
+    Acknowledgement:
+      description: What became of each report.
+      content:
+        application/json: {schema: {$ref: "#/components/schemas/Acknowledgement"}}
+        application/x-protobuf: {}
+    Frames:
+      description: One frame for each region and second. The Go package api/compact defines them.
+      content:
+        application/vnd.coastpic.compact: {}
+
+  schemas:
+    State:
+      type: object
+      required: [lat, lon, ve, vn, cov]
+      properties:
+        lat: {type: number}
+        lon: {type: number}
+        ve: {type: number, description: "East speed, m/s."}
+        vn: {type: number, description: "North speed, m/s."}
+        cov:
+          description: The upper triangle, row by row, of the covariance of (east m, north m, ve, vn), in the plane at this position.
+          type: array
+          items: {type: number}
+          minItems: 10
+          maxItems: 10
+    Particulars:
+      description: What a vessel broadcasts about itself. Nobody has checked it.
+      type: object
+      properties:
+        name: {type: string}
+        call_sign: {type: string}
+        ship_type: {type: integer}
+        length_m: {type: integer}
+        beam_m: {type: integer}
+    Report:
+      description: It is identified by its scan's site and time, and its label.
+      allOf:
+        - $ref: "#/components/schemas/State"
+        - required: [label, existence]
+          properties:
+            label: {type: string, description: The site's own name for the track.}
+            existence: {type: number, minimum: 0, maximum: 1}
+            mmsi: {type: integer}
+            particulars: {$ref: "#/components/schemas/Particulars"}
+    Scan:
+      type: object
+      required: [site, time_ms, tracks]
+      properties:
+        site: {type: string}
+        time_ms: {type: integer}
+        tracks: {type: array, items: {$ref: "#/components/schemas/Report"}}
+    Verdict:
+      description: |
+        - `accepted`: durable on a majority of its region's replicas, and it counts.
+        - `duplicate`: accepted before. It is saved, and does not count again.
+        - `conflict`: its identity was accepted with other values, which stand.
+        - `late`: logged more than 10 s after its time. It is kept, and never merged.
+        - `invalid`: malformed, outside the coast, or more than 2 s in the future.
+        - `retry`: the outcome is unknown. Send it again.
+      enum: [accepted, duplicate, conflict, late, invalid, retry]
+    Counts:
+      description: The number of reports with each verdict.
+      type: object
+      propertyNames: {$ref: "#/components/schemas/Verdict"}
+      additionalProperties: {type: integer}
+    Acknowledgement:
+      type: object
+      properties:
+        counts: {$ref: "#/components/schemas/Counts"}
+        refused:
+          description: Every report that is neither accepted nor a duplicate.
+          type: array
+          items:
+            type: object
+            properties:
+              label: {type: string}
+              verdict: {$ref: "#/components/schemas/Verdict"}
+              reason: {type: string}
+        error: {type: string, description: Why the scan as a whole was not taken.}
+    LoggedReport:
+      allOf:
+        - $ref: "#/components/schemas/Report"
+        - properties:
+            site: {type: string}
+            time_ms: {type: integer}
+            logged_ms: {type: integer}
+            verdict: {$ref: "#/components/schemas/Verdict"}
+    Source:
+      type: object
+      properties:
+        site: {type: string}
+        label: {type: string}
+        time_ms: {type: integer}
+        weight: {type: number, description: A track's weights sum to 1.}
+        inflation: {type: number, minimum: 1, description: "The factor on its covariance, if it was corrected."}
+        shift_m: {type: array, items: {type: number}, minItems: 2, maxItems: 2, description: "East and north, if it was corrected."}
+    Flags:
+      type: array
+      items: {enum: [dark, coasting, ambiguous, disputed, mmsi_conflict]}
+    Track:
+      allOf:
+        - $ref: "#/components/schemas/State"
+        - properties:
+            id: {type: string, description: "It stays with the vessel over time, revisions and regions."}
+            existence: {type: number}
+            mmsi: {type: integer}
+            particulars: {$ref: "#/components/schemas/Particulars"}
+            flags: {$ref: "#/components/schemas/Flags"}
+            was: {type: array, items: {type: string}, description: "Former ids, after a merge or split."}
+            sources: {type: array, items: {$ref: "#/components/schemas/Source"}}
+    Version:
+      type: object
+      properties:
+        region: {type: string}
+        time_ms: {type: integer}
+        version: {type: integer, description: "Rises within a region, with gaps."}
+        revision: {type: integer, description: "Rises within a time, from 0, with gaps."}
+        final: {type: boolean}
+    Picture:
+      allOf:
+        - $ref: "#/components/schemas/Version"
+        - properties:
+            digest: {type: string, description: "SHA-256, in hex, of the binary form with the digest empty."}
+            tracks: {type: array, items: {$ref: "#/components/schemas/Track"}}
+    Explanation:
+      allOf:
+        - $ref: "#/components/schemas/Version"
+        - properties:
+            track: {$ref: "#/components/schemas/Track"}
+            inputs:
+              type: array
+              items:
+                allOf:
+                  - $ref: "#/components/schemas/Source"
+                  - properties:
+                      reported: {$ref: "#/components/schemas/State"}
+                      predicted: {$ref: "#/components/schemas/State"}
+                      mmsi: {type: integer}
+            naive: {$ref: "#/components/schemas/State", description: What the inputs would claim if they were independent. It is not to be trusted.}
+            revisions:
+              type: array
+              items:
+                allOf:
+                  - $ref: "#/components/schemas/State"
+                  - properties: {revision: {type: integer}, final: {type: boolean}, sources: {type: integer}}
+    Matches:
+      type: object
+      properties:
+        tracks:
+          type: array
+          items:
+            type: object
+            properties:
+              id: {type: string}
+              region: {type: string}
+              lat: {type: number}
+              lon: {type: number}
+              mmsi: {type: integer}
+              flags: {$ref: "#/components/schemas/Flags"}
+              particulars: {$ref: "#/components/schemas/Particulars"}
+        more: {type: boolean, description: Some were left out for the limit.}
+        unsearched: {type: array, items: {type: string}, description: Regions that could not be reached.}
+    Bounds:
+      type: object
+      properties: {west: {type: number}, south: {type: number}, east: {type: number}, north: {type: number}}
+    Region:
+      type: object
+      properties:
+        id: {type: string}
+        bounds: {$ref: "#/components/schemas/Bounds"}
+        replicas: {type: array, items: {type: string}}
+        leader: {type: string, description: Empty during an election.}
+    Site:
+      type: object
+      properties:
+        id: {type: string}
+        kind: {enum: [radar, camera, ais]}
+        lat: {type: number}
+        lon: {type: number}
+        range_m: {type: number}
+        min_sigma_m: {type: number}
+    SiteState:
+      description: The counts are those of the nodes that are running, since each started.
+      allOf:
+        - $ref: "#/components/schemas/Site"
+        - properties:
+            state: {enum: [ok, silent, suspect]}
+            reason: {type: string}
+            last_heard_ms: {type: integer}
+            delay_ms: {type: integer, description: How old its scans are when they first arrive.}
+            counts: {$ref: "#/components/schemas/Counts"}
+            unusable_scans: {type: integer}
+            last_refusal: {type: string}
+            last_refusal_ms: {type: integer}
+            suspect: {type: boolean}
+            evidence: {type: number, description: How many comparisons with other sites the figures below rest on.}
+            inflation: {type: number}
+            bearing_offset_deg: {type: number}
+            range_offset_m: {type: number}
+            clock_offset_ms: {type: number}
+            shares_with: {type: array, items: {type: string}}
+    Address:
+      type: object
+      properties: {name: {type: string}, url: {type: string}}
+    Status:
+      type: object
+      properties:
+        coast: {type: string}
+        seen_by: {type: string}
+        now_ms: {type: integer}
+        nodes:
+          type: array
+          items:
+            allOf:
+              - $ref: "#/components/schemas/Address"
+              - properties:
+                  holds_logs: {type: boolean}
+                  reachable: {type: boolean}
+                  ready: {type: boolean}
+                  reason: {type: string}
+                  clock_offset_ms: {type: integer}
+        regions:
+          type: array
+          items:
+            allOf:
+              - $ref: "#/components/schemas/Region"
+              - properties:
+                  heard: {type: array, items: {$ref: "#/components/schemas/Replica"}}
+    Replica:
+      type: object
+      properties:
+        node: {type: string}
+        region: {type: string}
+        phase: {enum: [recovering, founding, waiting, catching_up, current, stood_down]}
+        reason: {type: string}
+        rules: {type: string, description: Its node's algorithm and coast.}
+        in_force: {type: string, description: Its log's.}
+        applied: {type: integer}
+        lag_ms: {type: integer}
+        final_ms: {type: integer}
+    Credential:
+      type: object
+      required: [role]
+      properties:
+        id: {type: string, readOnly: true}
+        role: {enum: [site, console, admin]}
+        site: {type: string, description: For the role `site` alone.}
+        note: {type: string}
+        issued_ms: {type: integer, readOnly: true}
+        revoked: {type: boolean, readOnly: true}

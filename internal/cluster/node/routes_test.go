@@ -1,0 +1,82 @@
+package node
+
+import (
+	"net"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"strings"
+	"testing"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"sigs.k8s.io/yaml"
+)
+
+// bare is enough of a node to list its routes, and to refuse requests without a token.
+func bare() *node {
+	return &node{registry: prometheus.NewRegistry(), config: Config{Name: "n1", Nodes: []Member{{Name: "n1", URL: "https://n1:8401"}}}}
+}
+
+func TestRoutesAndTheirDescriptionAgree(t *testing.T) {
+	text, err := os.ReadFile("../../../api/openapi.yaml")
+	if err != nil {
+		t.Fatal(err)
+	}
+	var description struct{ Paths map[string]map[string]any }
+	if err := yaml.Unmarshal(text, &description); err != nil {
+		t.Fatal(err)
+	}
+	routes := bare().routes()
+	for path, operations := range description.Paths {
+		for method := range operations {
+			pattern := strings.ToUpper(method) + " " + path
+			if routes[pattern] == nil {
+				t.Errorf("api/openapi.yaml describes %s, which is not served", pattern)
+			}
+			delete(routes, pattern)
+		}
+	}
+	for pattern := range routes {
+		t.Errorf("%s is served: describe it in api/openapi.yaml", pattern)
+	}
+}
+
+func TestEveryRouteButHealthNeedsAToken(t *testing.T) {
+	handler := bare().handler()
+	for pattern := range bare().routes() {
+		method, path, _ := strings.Cut(pattern, " ")
+		if path == "/healthz" || path == "/readyz" {
+			continue
+		}
+		recorder := httptest.NewRecorder()
+		if handler.ServeHTTP(recorder, httptest.NewRequest(method, path, nil)); recorder.Code != http.StatusUnauthorized {
+			t.Errorf("%s without a token gave %d", pattern, recorder.Code)
+		}
+	}
+}
+
+func TestABrowserMayCallAnotherNode(t *testing.T) {
+	request, recorder := httptest.NewRequest(http.MethodOptions, "/v1/view", nil), httptest.NewRecorder()
+	request.Header.Set("Origin", "https://n2:8401")
+	bare().handler().ServeHTTP(recorder, request)
+	if h := recorder.Header(); recorder.Code != http.StatusNoContent || h.Get("Access-Control-Allow-Origin") != "*" ||
+		!strings.Contains(h.Get("Access-Control-Allow-Headers"), "Authorization") {
+		t.Errorf("the preflight got %d %v", recorder.Code, h)
+	}
+}
+
+func TestAnAddressGetsOnlyItsShareOfConnections(t *testing.T) {
+	server := httptest.NewUnstartedServer(http.HandlerFunc(healthz))
+	server.Config.ConnState = (&connections{limits: Limits{ConnectionsPerAddress: 1}, byAddress: map[string]int{}}).track
+	server.Start()
+	defer server.Close()
+	first, err := net.Dial("tcp", server.Listener.Addr().String())
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer first.Close()
+	if response, err := http.Get(server.URL); err == nil {
+		response.Body.Close()
+		t.Error("a second connection was served")
+	}
+}

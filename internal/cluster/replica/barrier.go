@@ -1,0 +1,27 @@
+package replica
+
+import (
+	"context"
+	"time"
+
+	"coastpic/internal/cluster/log"
+	"coastpic/internal/region"
+)
+
+// CatchUp returns once this node's replica has applied every record that was committed before the
+// call. It logs a tick and waits to read it, which needs no trust in any clock.
+func (s *Set) CatchUp(ctx context.Context, index int) error {
+	r := s.local(index)
+	if r == nil {
+		return log.ErrNotHeld
+	}
+	r.barrier.Lock()
+	sequence, err := s.Append(ctx, region.Part{Region: index})
+	r.barrier.Unlock()
+	for err == nil && r.applied.Load() < sequence {
+		if !sleep(ctx, time.Millisecond) {
+			err = ctx.Err()
+		}
+	}
+	return err
+}

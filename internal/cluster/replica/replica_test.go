@@ -1,0 +1,165 @@
+package replica
+
+import (
+	"context"
+	"crypto/tls"
+	"crypto/x509"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"net"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/testutil"
+
+	"coastpic/api"
+	"coastpic/internal/cluster/log"
+	"coastpic/internal/cluster/pki"
+	"coastpic/internal/coast"
+	"coastpic/internal/region"
+)
+
+var bay = coast.NewLayout(coast.Coast{
+	Name: "bay", Bounds: coast.Bounds{West: 0, South: 50, East: 1, North: 51},
+	Sites: []coast.Site{{ID: "radar", Kind: coast.Radar, Lat: 50.5, Lon: 0.5, RangeM: 30_000}},
+})
+
+func scanNow(label string) region.Record {
+	state := api.State{Lat: 50.5, Lon: 0.6, Cov: [10]float64{400, 0, 0, 0, 400, 0, 0, 4, 0, 4}}
+	return region.Record{Scan: &api.Scan{Site: "radar", TimeMs: time.Now().UnixMilli(), Tracks: []api.Report{{Label: label, State: state, Existence: 1}}}}
+}
+
+// witness is a replica's memory and its readers. While it is corrupt, it recovers a region that
+// holds a report which was never logged.
+type witness struct{ corrupt, current atomic.Bool }
+
+func (w *witness) Recover(context.Context) (*region.Region, uint64, error) {
+	state := region.New(bay, 0)
+	if w.corrupt.Load() {
+		state.Apply(time.Now().UnixMilli(), scanNow("ghost"))
+	}
+	return state, 1, nil
+}
+
+func (*witness) Add(uint64, int64, region.Record, []api.Verdict, []*region.Cut) {}
+func (w *witness) Distrust()                                                    { w.corrupt.Store(false) }
+func (*witness) Publish(int, *region.Cut)                                       {}
+func (w *witness) SetCurrent(_ int, current bool)                               { w.current.Store(current) }
+
+func freeAddress() string {
+	for {
+		if listener, err := net.Listen("tcp", fmt.Sprint("127.0.0.1:", 10_000+rand.IntN(20_000))); err == nil && listener.Close() == nil {
+			return listener.Addr().String()
+		}
+	}
+}
+
+func startSets(t *testing.T, witnesses []*witness) (sets []*Set) {
+	authority, _ := pki.NewAuthority("test")
+	pair, _ := pki.IssueNode(authority, "node", "127.0.0.1")
+	config := log.Config{Regions: []string{"r01"}, Authority: x509.NewCertPool(), Tick: region.Record{}.Append(nil), Logger: slog.New(slog.DiscardHandler)}
+	config.Authority.AppendCertsFromPEM(authority.Certificate)
+	config.Certificate, _ = tls.X509KeyPair(pair.Certificate, pair.Key)
+	for i := range witnesses {
+		config.Peers = append(config.Peers, log.Peer{Name: fmt.Sprint("n", i), BusAddress: freeAddress(), LogAddress: freeAddress()})
+	}
+	for i, w := range witnesses {
+		config.Name, config.Dir = config.Peers[i].Name, t.TempDir()
+		l, err := log.Open(config)
+		if err != nil {
+			t.Fatal(err)
+		}
+		set := NewSet(Config{
+			Node: config.Name, Layout: bay, Log: l, Show: w, Memory: func(int) Memory { return w },
+			Metrics: prometheus.NewRegistry(), Logger: config.Logger,
+		})
+		var running sync.WaitGroup
+		running.Go(func() { _ = set.Run(t.Context()) })
+		t.Cleanup(func() { running.Wait(); _ = l.Close() })
+		sets = append(sets, set)
+	}
+	return sets
+}
+
+func await(t *testing.T, what string, done func() bool) {
+	t.Helper()
+	for deadline := time.Now().Add(90 * time.Second); !done(); time.Sleep(20 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Fatalf("waiting for %s", what)
+		}
+	}
+}
+
+func TestTheReplicaWithTheOddPictureStandsDownAndRecovers(t *testing.T) {
+	witnesses := []*witness{{}, {}, {}}
+	witnesses[1].corrupt.Store(true)
+	sets := startSets(t, witnesses)
+	await(t, "the corrupt replica to stand down", func() bool {
+		return slices.ContainsFunc(sets[0].Statuses(0), func(s Status) bool { return s.Phase == StoodDown })
+	})
+	for _, s := range sets[0].Statuses(0) {
+		if (s.Phase == StoodDown) != (s.Node == "n1") {
+			t.Errorf("%s is %s: %s", s.Node, s.Phase, s.Reason)
+		}
+	}
+	if witnesses[1].current.Load() || sets[1].Ready() == nil {
+		t.Error("it still answers")
+	}
+	if testutil.ToFloat64(sets[1].metrics.mismatches.WithLabelValues("r01")) == 0 {
+		t.Error("no mismatch was counted")
+	}
+
+	// Its gateway meanwhile gets verdicts from the others.
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	sequence, err := sets[1].Append(ctx, region.Part{Record: scanNow("1")})
+	if err != nil {
+		t.Fatal(err)
+	}
+	if verdicts, err := sets[1].Verdicts(ctx, 0, sequence); !slices.Equal(verdicts, []api.Verdict{api.Accepted}) {
+		t.Errorf("got %v, %v", verdicts, err)
+	}
+
+	await(t, "it to serve the same finals as the others", func() bool {
+		own, others := sets[1].local(0).digests.list(), sets[0].local(0).digests.list()
+		return witnesses[1].current.Load() && len(own) > 0 && slices.Contains(others, own[len(own)-1])
+	})
+}
+
+func TestOnlyReplicasThatAgreeWithEachOtherOutvoteOne(t *testing.T) {
+	own := Digest{TimeMs: 1000, Digest: "a"}
+	says := func(rules string, timeMs int64, digest string) Status {
+		return Status{Rules: rules, Digests: []Digest{{timeMs, digest}}}
+	}
+	for name, test := range map[string]struct {
+		others []Status
+		wanted int
+	}{
+		"all agree":      {[]Status{says("r", 1000, "a"), says("r", 1000, "a")}, 0},
+		"both differ":    {[]Status{says("r", 1000, "b"), says("r", 1000, "b")}, 2},
+		"all differ":     {[]Status{says("r", 1000, "b"), says("r", 1000, "c")}, 1},
+		"another second": {[]Status{says("r", 2000, "b"), says("r", 2000, "b")}, 0},
+		"other rules":    {[]Status{says("s", 1000, "b"), says("s", 1000, "b")}, 0},
+	} {
+		if got := opposition(own, "r", test.others); got != test.wanted {
+			t.Errorf("%s: %d, want %d", name, got, test.wanted)
+		}
+	}
+}
+
+func TestVerdictsAreGivenForTheirOwnRecordOrNotAtAll(t *testing.T) {
+	var window verdictWindow
+	go window.add(7, []api.Verdict{api.Late, api.Accepted})
+	if codes := window.await(t.Context(), 7); len(codes) != 2 || verdictCodes[codes[0]] != api.Late {
+		t.Errorf("got %v", codes)
+	}
+	window.add(7+verdictsKept, []api.Verdict{api.Conflict})
+	if codes := window.await(t.Context(), 7); codes != nil {
+		t.Errorf("a forgotten record got %v", codes)
+	}
+}
