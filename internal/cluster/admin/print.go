@@ -44,6 +44,8 @@ func PrintStatus(out io.Writer, status node.Status) {
 		rows = append(rows, fmt.Sprintf("%s\t%s\t%s", r.ID, cmp.Or(r.Leader, "NONE"), describeReplicas(r)))
 	}
 	printTable(out, "REGION\tLEADER\tREPLICAS, WITH THE AGE OF THEIR NEWEST RECORD", rows)
+	fmt.Fprintln(out)
+	printHistory(out, status)
 }
 
 func describeReplicas(r node.RegionStatus) string {

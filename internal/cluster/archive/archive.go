@@ -86,6 +86,7 @@ type Archive struct {
 	distrusted atomic.Bool
 	applied    atomic.Uint64 // the last sequence that the replica has added
 	clockMs    atomic.Int64  // the log's clock there
+	firstMs    atomic.Int64  // the first stamp that it added
 	unsealed   unsealed
 	health     health
 

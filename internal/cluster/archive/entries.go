@@ -29,7 +29,7 @@ type entries struct {
 	group     int // the next one of file
 	waiting   []table.Entry
 
-	wants func(*shelf.Seal) bool // if set, the stretches that it refuses are passed over
+	only *shelf.Times // if set, stretches without reports of these times are passed over
 }
 
 // entriesFrom starts at the first record at which the log's clock reaches a time.
@@ -96,12 +96,23 @@ func (e *entries) openStretch(ctx context.Context) error {
 		return fmt.Errorf("record %d of region %s is on no node that answers: %w", e.next, e.id, ErrNotKept)
 	}
 	e.stretchMs, e.group = seal.StartMs, 0
-	if e.wants != nil && !e.wants(seal) {
-		e.next = max(e.next, seal.LastSequence+1)
+	if e.only != nil && !e.only.Meets(seal.Times) {
+		seal = e.lastUnwanted(seal)
+		e.next, e.stretchMs = max(e.next, seal.LastSequence+1), seal.StartMs
 		return nil
 	}
 	e.file, err = e.openTable(ctx, seal.StartMs)
 	return err
+}
+
+// lastUnwanted returns the last stretch of a stretch's hour if none from it to there is wanted.
+func (e *entries) lastUnwanted(seal *shelf.Seal) *shelf.Seal {
+	for _, startMs := range firstOf(e.shelf.BackFrom(shelf.EndOfHour(seal.StartMs))) {
+		if last, err := e.shelf.Seal(startMs); err == nil && startMs > seal.StartMs && !e.only.Meets(last.HourTimes) {
+			return last
+		}
+	}
+	return seal
 }
 
 func (a *Archive) openTable(ctx context.Context, startMs int64) (*table.Reader, error) {

@@ -86,3 +86,18 @@ func TestReadersBeyondTheBoundAreTurnedAway(t *testing.T) {
 		t.Errorf("got %v, want ErrBusy", err)
 	}
 }
+
+func TestAnExportFindsAReportThatWasLoggedHoursLater(t *testing.T) {
+	w := newWorld(t, 1)
+	for hour := range 4 {
+		w.run(35)
+		if hour == 2 {
+			w.append(w.nowMs, scan("b", beginMs+1))
+		}
+		w.run(60)
+		w.nowMs += 3_600_000
+	}
+	w.trim()
+	w.replicas[0].requireExport(beginMs, beginMs+1000)
+	w.replicas[0].requireExport(w.nowMs-2*3_600_000-120_000, w.nowMs-2*3_600_000-110_000)
+}

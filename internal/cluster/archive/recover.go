@@ -5,6 +5,7 @@ import (
 	"fmt"
 
 	"coastpic/internal/cluster/archive/shelf"
+	"coastpic/internal/cluster/log"
 	"coastpic/internal/region"
 )
 
@@ -13,10 +14,19 @@ import (
 // history, and takes from the peers what this disk lacks. If the history is empty, or was made
 // under other rules, it returns a new region and 1.
 func (a *Archive) Recover(ctx context.Context) (state *region.Region, next uint64, err error) {
+	if !a.config.Log.Holds(a.id) {
+		return nil, 0, log.ErrNotHeld
+	}
 	a.run.Add(1)
 	newest, err := a.trustedNewest(ctx)
 	if err != nil {
 		return nil, 0, err
+	}
+	if _, last, err := a.config.Log.Span(a.id); err != nil {
+		return nil, 0, err
+	} else if newest != nil && newest.LastSequence > last {
+		return nil, 0, fmt.Errorf("the history reaches record %d, and the log only %d: if every copy of the log is lost, "+
+			"back the history up and restore it, as docs/history.md says", newest.LastSequence, last)
 	}
 	r, err := a.resumeAfter(ctx, newest)
 	if err != nil {

@@ -24,7 +24,7 @@ func (a *Archive) Reports(ctx context.Context, fromMs, toMs int64, each func(*ap
 	if err != nil {
 		return err
 	}
-	e.wants = func(seal *shelf.Seal) bool { return seal.MaxTimeMs >= fromMs && seal.MinTimeMs <= toMs }
+	e.only = &shelf.Times{MinMs: fromMs, MaxMs: toMs}
 	for e.next <= last {
 		entry, err := e.readWithVerdicts(ctx)
 		if errors.Is(err, errEnd) {

@@ -2,7 +2,7 @@ package archive
 
 import (
 	"bufio"
-	"encoding/json"
+	"context"
 	"errors"
 	"fmt"
 	"math"
@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"coastpic/api"
+	"coastpic/internal/cluster/answer"
 )
 
 // A reader that takes nothing for this long loses its turn.
@@ -18,21 +19,22 @@ const exportStallLimit = 20 * time.Second
 
 // ServeReports answers GET /v1/regions/{region}/reports from this node's replica.
 func (h *History) ServeReports(w http.ResponseWriter, r *http.Request) {
-	index, known := h.config.Layout.RegionIndex(r.PathValue("region"))
-	if !known {
-		refuse(w, http.StatusNotFound, fmt.Errorf("there is no region %q: GET /v1/regions lists them", r.PathValue("region")))
-		return
-	}
+	index, _ := h.config.Layout.RegionIndex(r.PathValue("region")) // the node has found its replica
+	a := h.archives[index]
 	fromMs, fromErr := timeParameter(r, "from_ms", math.MinInt64)
 	toMs, toErr := timeParameter(r, "to_ms", math.MaxInt64)
 	if err := errors.Join(fromErr, toErr); err != nil {
-		refuse(w, http.StatusBadRequest, err)
+		answer.Errorf(w, http.StatusBadRequest, "%v", err)
+		return
+	}
+	if err := a.awaitPresent(r.Context()); err != nil {
+		answer.Errorf(w, http.StatusServiceUnavailable, "%v", err)
 		return
 	}
 	w.Header().Set("Content-Type", "application/x-ndjson")
 	client := &exportClient{ResponseWriter: w}
 	lines := bufio.NewWriterSize(client, 256<<10)
-	err := h.archives[index].Reports(r.Context(), fromMs, toMs, func(report *api.LoggedReport) error {
+	err := a.Reports(r.Context(), fromMs, toMs, func(report *api.LoggedReport) error {
 		_, err := lines.Write(append(report.AppendJSON(lines.AvailableBuffer()), '\n'))
 		return err
 	})
@@ -43,9 +45,21 @@ func (h *History) ServeReports(w http.ResponseWriter, r *http.Request) {
 		// Only a broken connection can tell the client that what it has is not all.
 		panic(http.ErrAbortHandler)
 	default:
-		w.Header().Set("Retry-After", "1")
-		refuse(w, http.StatusServiceUnavailable, err)
+		answer.Errorf(w, http.StatusServiceUnavailable, "%v", err)
 	}
+}
+
+// awaitPresent waits until the replica has every record that was acknowledged before the call,
+// whichever node acknowledged it. The next tick shows that.
+func (a *Archive) awaitPresent(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, maxWaitForTurn)
+	defer cancel()
+	for nowMs := a.config.Log.NowMs(); a.clockMs.Load() <= nowMs; {
+		if !pause(ctx, 10*time.Millisecond) {
+			return fmt.Errorf("node %s is behind in region %s: try again, or another node", a.config.Node, a.id)
+		}
+	}
+	return nil
 }
 
 type exportClient struct {
@@ -66,13 +80,7 @@ func timeParameter(r *http.Request, name string, absent int64) (int64, error) {
 	}
 	ms, err := strconv.ParseInt(text, 10, 64)
 	if err != nil {
-		return 0, fmt.Errorf("%s is %q: give Unix milliseconds", name, text)
+		return 0, fmt.Errorf("%s is %.40q: give Unix milliseconds", name, text)
 	}
 	return ms, nil
-}
-
-func refuse(w http.ResponseWriter, status int, err error) {
-	w.Header().Set("Content-Type", "application/json")
-	w.WriteHeader(status)
-	_ = json.NewEncoder(w).Encode(map[string]string{"error": err.Error()})
 }

@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"cmp"
 	"maps"
 	"path/filepath"
 	"slices"
@@ -32,8 +33,9 @@ type Disk struct {
 // RegionStatus is the state of one region's history on one node.
 type RegionStatus struct {
 	ID         string  `json:"id"`
-	FromMs     int64   `json:"from_ms"` // the span of its closed stretches
-	ToMs       int64   `json:"to_ms"`
+	FromMs     int64   `json:"from_ms"`     // its oldest picture
+	ClosedMs   int64   `json:"closed_ms"`   // the end of its newest file; 0 if it has none
+	LogFrom    uint64  `json:"log_from"`    // the first sequence that is still in its log
 	Problem    string  `json:"problem"`     // why it is not being written
 	Repairs    int     `json:"repairs"`     // stretches taken from peers since the node started
 	ScrubbedMs int64   `json:"scrubbed_ms"` // when the last whole pass ended
@@ -47,17 +49,22 @@ func (h *History) Status() Status {
 	nowMs := time.Now().UnixMilli()
 	oldestMs := nowMs
 	for _, a := range h.archives {
-		region := a.health.read()
-		region.ID = a.id
-		if oldest, newest := firstOf(a.shelf.From(0)), firstOf(a.shelf.BackFrom(endOfTime)); oldest != nil && newest != nil {
-			region.FromMs, region.ToMs = oldest[0], newest[0]+stretchMs
-			oldestMs = min(oldestMs, region.FromMs)
-		}
-		if region.ToMs > 0 || region.Problem != "" {
-			status.Regions = append(status.Regions, region)
+		if region := a.status(); region.FromMs > 0 {
+			status.Regions, oldestMs = append(status.Regions, region), min(oldestMs, region.FromMs)
 		}
 	}
 	status.FullAtMs = status.forecast(nowMs, oldestMs)
+	return status
+}
+
+func (a *Archive) status() RegionStatus {
+	status := a.health.read()
+	status.ID, status.FromMs = a.id, cmp.Or(a.recomputableFromMs(), a.firstMs.Load())
+	status.FromMs = (status.FromMs + 999) / 1000 * 1000
+	status.LogFrom, _, _ = a.config.Log.Span(a.id) // 0 without a replica
+	for _, startMs := range firstOf(a.shelf.BackFrom(endOfTime)) {
+		status.ClosedMs = startMs + stretchMs
+	}
 	return status
 }
 

@@ -1,9 +1,9 @@
 package archive
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
-	"math"
 	"slices"
 	"sync"
 
@@ -23,11 +23,10 @@ const liveWithinMs = 5000
 // writer turns consecutive entries into stretches.
 type writer struct {
 	*Archive
-	next       uint64 // the sequence that it needs; 0 until it knows
-	fedBy      uint64 // the run of the replica that its open stretch comes from
-	previousMs int64
-	logClockMs int64
-	open       *openStretch
+	next     uint64     // the sequence that it needs; 0 until it knows
+	fedBy    uint64     // the run of the replica that its open stretch comes from
+	previous shelf.Seal // zero at the start of the log
+	open     *openStretch
 }
 
 type openStretch struct {
@@ -41,10 +40,8 @@ type openStretch struct {
 // follow makes the writer go on from a closed stretch, or from the start of the log if that is nil.
 func (w *writer) follow(previous *shelf.Seal) {
 	w.discard()
-	w.next = 1
-	if previous != nil {
-		w.next, w.previousMs, w.logClockMs = previous.LastSequence+1, previous.StartMs, previous.ClockMs
-	}
+	w.previous = *cmp.Or(previous, &shelf.Seal{})
+	w.next = w.previous.LastSequence + 1
 	w.unsealed.forgetBefore(w.next)
 }
 
@@ -52,7 +49,7 @@ func (w *writer) discard() {
 	if w.open != nil {
 		w.open.draft.Discard()
 	}
-	w.open, w.previousMs, w.logClockMs = nil, 0, 0
+	w.open = nil
 }
 
 func (w *writer) add(item *applied) error {
@@ -61,18 +58,16 @@ func (w *writer) add(item *applied) error {
 			return fmt.Errorf("closing a stretch: %w", err)
 		}
 	}
-	w.logClockMs = max(w.logClockMs, item.StampMs)
 	if w.open == nil {
-		if err := w.begin(); err != nil {
+		if err := w.begin(max(w.previous.ClockMs, item.StampMs)); err != nil {
 			return fmt.Errorf("beginning a stretch: %w", err)
 		}
 	}
 	seal := &w.open.seal
-	seal.LastSequence, seal.ClockMs = item.Sequence, w.logClockMs
+	seal.LastSequence, seal.ClockMs = item.Sequence, max(seal.ClockMs, item.StampMs)
 	if n := len(item.Reports()); n > 0 {
 		seal.Reports += int64(n)
-		seal.MinTimeMs = min(seal.MinTimeMs, item.Record.Scan.TimeMs)
-		seal.MaxTimeMs = max(seal.MaxTimeMs, item.Record.Scan.TimeMs)
+		seal.Times, seal.HourTimes = seal.Times.With(item.Record.Scan.TimeMs), seal.HourTimes.With(item.Record.Scan.TimeMs)
 	}
 	for _, cut := range item.cuts {
 		w.addCut(cut)
@@ -93,7 +88,7 @@ func (w *writer) addCut(cut *region.Cut) {
 	}
 }
 
-func (w *writer) begin() error {
+func (w *writer) begin(clockMs int64) error {
 	if err := w.checkRoom(); err != nil {
 		return err
 	}
@@ -102,9 +97,12 @@ func (w *writer) begin() error {
 		return err
 	}
 	w.open = &openStretch{draft: draft, table: table.NewWriter(draft), seal: shelf.Seal{
-		Region: w.id, Rules: w.rules, StartMs: stretchOf(w.logClockMs), PreviousMs: w.previousMs,
-		FirstSequence: w.next, MinTimeMs: math.MaxInt64, MaxTimeMs: math.MinInt64,
+		Region: w.id, Rules: w.rules, StartMs: stretchOf(clockMs), PreviousMs: w.previous.StartMs,
+		BeginMs: clockMs, ClockMs: clockMs, FirstSequence: w.next, Times: shelf.NoTimes, HourTimes: w.previous.HourTimes,
 	}}
+	if shelf.EndOfHour(clockMs) != shelf.EndOfHour(w.previous.StartMs) {
+		w.open.seal.HourTimes = shelf.NoTimes
+	}
 	return nil
 }
 

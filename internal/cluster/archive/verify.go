@@ -51,10 +51,14 @@ func (a *Archive) Stretches(fromMs, toMs int64) (starts []int64) {
 // serves only to recompute the rest.
 func (a *Archive) recomputableFromMs() int64 {
 	for startMs := range a.shelf.From(0) {
-		if seal, err := a.shelf.Seal(startMs); err == nil && seal.PreviousMs > 0 {
+		switch seal, err := a.shelf.Seal(startMs); {
+		case err != nil:
+			return startMs
+		case seal.PreviousMs > 0:
 			return startMs + expiryMarginMs
+		default:
+			return seal.BeginMs
 		}
-		return startMs
 	}
 	return 0
 }

@@ -75,6 +75,7 @@ func (q queue) drop() {
 func (a *Archive) Add(sequence uint64, stampMs int64, record region.Record, verdicts []api.Verdict, cuts []*region.Cut) {
 	a.unsealed.noteVerdicts(sequence, verdicts)
 	a.applied.Store(sequence)
+	a.firstMs.CompareAndSwap(0, stampMs)
 	a.clockMs.Store(max(a.clockMs.Load(), stampMs))
 	entry := table.Entry{Sequence: sequence, StampMs: stampMs, Record: record, Verdicts: verdicts}
 	a.queue.offer(&applied{Entry: entry, cuts: cuts, run: a.run.Load()})

@@ -11,6 +11,7 @@ import (
 	"github.com/nats-io/nats.go"
 
 	"coastpic/api"
+	"coastpic/internal/cluster/archive"
 	"coastpic/internal/cluster/gateway"
 )
 
@@ -27,6 +28,7 @@ type censusReturn struct {
 	NotReady string                     `json:"not_ready"`
 	Traffic  map[string]gateway.Traffic `json:"traffic"`
 	Audits   []api.SiteAudit            `json:"audits"`
+	History  archive.Status             `json:"history"`
 }
 
 // census asks every node for its return, when somebody wants to know.

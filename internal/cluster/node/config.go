@@ -13,6 +13,7 @@ import (
 
 	"sigs.k8s.io/yaml"
 
+	"coastpic/internal/cluster/archive"
 	"coastpic/internal/cluster/gateway"
 )
 
@@ -190,7 +191,7 @@ func (l Limits) check() error {
 func IsLoopback(host string) bool { return host == "localhost" || net.ParseIP(host).IsLoopback() }
 
 // HistoryDir is where the node keeps its archives.
-func (c Config) HistoryDir() string { return filepath.Join(c.DataDir, "history") }
+func (c Config) HistoryDir() string { return archive.In(c.DataDir) }
 
 func (c Config) member(name string) (Member, bool) {
 	i := slices.IndexFunc(c.Nodes, func(m Member) bool { return m.Name == name })

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"coastpic/internal/cluster/answer"
+	"coastpic/internal/cluster/archive"
 	"coastpic/internal/cluster/replica"
 	"coastpic/internal/coast"
 )
@@ -45,11 +46,12 @@ type Status struct {
 // NodeStatus is how one node is.
 type NodeStatus struct { //nolint:revive // Status is the whole cluster's
 	Address
-	HoldsLogs     bool   `json:"holds_logs"`
-	Reachable     bool   `json:"reachable"`
-	Ready         bool   `json:"ready"`
-	Reason        string `json:"reason"` // why it is not ready
-	ClockOffsetMs int64  `json:"clock_offset_ms"`
+	HoldsLogs     bool           `json:"holds_logs"`
+	Reachable     bool           `json:"reachable"`
+	Ready         bool           `json:"ready"`
+	Reason        string         `json:"reason"` // why it is not ready
+	ClockOffsetMs int64          `json:"clock_offset_ms"`
+	History       archive.Status `json:"history"`
 }
 
 // RegionStatus is how one region is.
@@ -97,6 +99,7 @@ func (n *node) status(w http.ResponseWriter, r *http.Request) {
 		s := NodeStatus{Address: Address{state.Name, m.URL}, HoldsLogs: state.HoldsLogs, Reason: "it cannot be heard"}
 		if i := slices.IndexFunc(returns, func(r censusReturn) bool { return r.Node == state.Name }); i >= 0 {
 			s.Reachable, s.Ready, s.Reason, s.ClockOffsetMs = true, returns[i].NotReady == "", returns[i].NotReady, state.ClockOffsetMs
+			s.History = returns[i].History
 		}
 		status.Nodes = append(status.Nodes, s)
 	}
@@ -111,7 +114,7 @@ func (n *node) status(w http.ResponseWriter, r *http.Request) {
 }
 
 func (n *node) censusReturn() censusReturn {
-	r := censusReturn{Node: n.config.Name, Traffic: n.gateway.Traffic(), Audits: n.replicas.Audits()}
+	r := censusReturn{Node: n.config.Name, Traffic: n.gateway.Traffic(), Audits: n.replicas.Audits(), History: n.history.Status()}
 	if err := n.ready(); err != nil {
 		r.NotReady = err.Error()
 	}

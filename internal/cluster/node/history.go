@@ -3,8 +3,10 @@ package node
 import (
 	"context"
 	"errors"
+	"net/http"
 	"time"
 
+	"coastpic/internal/cluster/answer"
 	"coastpic/internal/cluster/archive"
 	"coastpic/internal/cluster/watch"
 )
@@ -20,6 +22,23 @@ func (n *node) historyConfig() archive.Config {
 		}
 	}
 	return c
+}
+
+// Kept is the answer to GET /v1/history: the seconds whose pictures can be fetched.
+type Kept struct {
+	FromMs int64 `json:"from_ms"`
+	ToMs   int64 `json:"to_ms"`
+}
+
+func (n *node) kept(w http.ResponseWriter, r *http.Request) {
+	nowMs := n.log.NowMs() / 1000 * 1000
+	kept := Kept{nowMs, nowMs}
+	for _, other := range n.census.take(r.Context()) {
+		for _, region := range other.History.Regions {
+			kept.FromMs = min(kept.FromMs, region.FromMs)
+		}
+	}
+	answer.JSON(w, http.StatusOK, kept)
 }
 
 // pastCut gives the hub a picture that has left its window.

@@ -112,6 +112,7 @@ func (n *node) assemble() (err error) {
 	n.peers = peerTransport(n.authority)
 	n.ledger = credential.NewLedger(n.log, n.credentials)
 	n.history = archive.Open(n.historyConfig())
+	n.registry.MustRegister(n.history.Metrics())
 	n.replicas = replica.NewSet(replica.Config{
 		Node: n.config.Name, Layout: n.layout, Log: n.log, Show: show{n}, Metrics: n.registry, Logger: n.logger,
 		Memory: func(index int) replica.Memory { return n.history.Region(index) },

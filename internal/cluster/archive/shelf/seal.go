@@ -9,6 +9,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"os"
 	"strings"
 
@@ -28,12 +29,14 @@ type Seal struct {
 	Rules         string `json:"rules"`       // the coast and algorithm that made its checkpoints
 	StartMs       int64  `json:"start_ms"`    // names the stretch
 	PreviousMs    int64  `json:"previous_ms"` // the stretch before it; 0 at the start of the log
-	ClockMs       int64  `json:"clock_ms"`    // the log's clock at its last record
+	BeginMs       int64  `json:"begin_ms"`    // the log's clock at its first record
+	ClockMs       int64  `json:"clock_ms"`    // and at its last
 	FirstSequence uint64 `json:"first_sequence"`
 	LastSequence  uint64 `json:"last_sequence"`
-	Reports       int64  `json:"reports"`     // margin copies too
-	MinTimeMs     int64  `json:"min_time_ms"` // of its reports, which may be late by any amount
-	MaxTimeMs     int64  `json:"max_time_ms"`
+	Reports       int64  `json:"reports"` // margin copies too
+	Times         Times  `json:"times"`
+	// HourTimes covers this stretch and those before it in its hour, so that a search can pass over them all.
+	HourTimes Times `json:"hour_times"`
 
 	Table       Part   `json:"table"` // the whole Parquet file
 	Digests     Part   `json:"digests"`
@@ -41,6 +44,21 @@ type Seal struct {
 
 	headerBytes int64
 }
+
+// Times is the range of some reports' times, which may lie at any distance from when they were logged.
+type Times struct {
+	MinMs int64 `json:"min_ms"`
+	MaxMs int64 `json:"max_ms"`
+}
+
+// NoTimes is the range of no reports.
+var NoTimes = Times{math.MaxInt64, math.MinInt64}
+
+// With widens the range to take in a time.
+func (t Times) With(ms int64) Times { return Times{min(t.MinMs, ms), max(t.MaxMs, ms)} }
+
+// Meets reports whether two ranges have a time in common.
+func (t Times) Meets(other Times) bool { return max(t.MinMs, other.MinMs) <= min(t.MaxMs, other.MaxMs) }
 
 // Part is a run of bytes and its checksum.
 type Part struct {

@@ -47,6 +47,11 @@ func (s *Shelf) Path(startMs int64, file File) string {
 	return filepath.Join(s.dir, hourOf(startMs), strconv.FormatInt(startMs, 10)+string(file))
 }
 
+// EndOfHour is the last millisecond of the hour that a time is in.
+func EndOfHour(ms int64) int64 {
+	return time.UnixMilli(ms).Truncate(time.Hour).Add(time.Hour).UnixMilli() - 1
+}
+
 func hourOf(ms int64) string { return time.UnixMilli(ms).UTC().Format(hourLayout) }
 
 // From lists the stretches that start at ms or later, oldest first.

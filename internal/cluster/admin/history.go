@@ -1,0 +1,52 @@
+package admin
+
+import (
+	"fmt"
+	"io"
+	"time"
+
+	"coastpic/internal/cluster/archive"
+	"coastpic/internal/cluster/node"
+)
+
+const dayMs = 86_400_000
+
+// printHistory prints each disk's room and forecast, and then whatever is wrong with the history on it.
+func printHistory(out io.Writer, status node.Status) {
+	var rows, warnings []string
+	for _, n := range status.Nodes {
+		h := n.History
+		if len(h.Regions) == 0 {
+			continue
+		}
+		fromMs, repairs := status.NowMs, 0
+		for _, r := range h.Regions {
+			fromMs, repairs = min(fromMs, r.FromMs), repairs+r.Repairs
+			if r.Problem != "" {
+				warnings = append(warnings, fmt.Sprintf("%s is NOT ARCHIVING %s: %s", n.Name, r.ID, r.Problem))
+			}
+			if len(r.LostMs) > 0 {
+				warnings = append(warnings, fmt.Sprintf("%s CANNOT REPAIR %d stretches of %s, the newest at %s: see docs/history.md",
+					n.Name, len(r.LostMs), r.ID, minute(r.LostMs[0])))
+			}
+		}
+		rows = append(rows, fmt.Sprintf("%s\t%s\t%.3g days\t%d\t%.1f GB\t%.2f GB a day\t%s", n.Name, minute(fromMs),
+			float64(h.RetentionMs)/dayMs, repairs, float64(h.FreeBytes)/1e9, float64(h.BytesPerDay)/1e9, forecast(h, status.NowMs)))
+	}
+	printTable(out, "NODE\tHISTORY FROM\tKEPT FOR\tREPAIRS\tFREE\tGROWS BY\tDISK FULL", rows)
+	for _, warning := range warnings {
+		fmt.Fprintln(out, warning)
+	}
+}
+
+func forecast(h archive.Status, nowMs int64) string {
+	switch {
+	case h.BytesPerDay == 0:
+		return "not known yet"
+	case h.FullAtMs == 0:
+		return "never, at this rate"
+	}
+	return fmt.Sprintf("%s, IN %.1f DAYS", minute(h.FullAtMs), max(0, float64(h.FullAtMs-nowMs)/dayMs))
+}
+
+func minute(ms int64) string { return time.UnixMilli(ms).UTC().Format("2006-01-02 15:04Z") }

@@ -1,0 +1,23 @@
+package archive
+
+import "github.com/prometheus/client_golang/prometheus"
+
+// Metrics returns the history's status for Prometheus.
+func (h *History) Metrics() prometheus.Collector {
+	return prometheus.CollectorFunc(func(out chan<- prometheus.Metric) {
+		send := func(name, help string, kind prometheus.ValueType, value float64, labels prometheus.Labels) {
+			out <- prometheus.MustNewConstMetric(prometheus.NewDesc("coastpic_history_"+name, help, nil, labels), kind, value)
+		}
+		const gauge = prometheus.GaugeValue
+		status := h.Status()
+		send("disk_free_bytes", "Room on the history's disk.", gauge, float64(status.FreeBytes), nil)
+		send("disk_full_timestamp_seconds", "When the disk will fill, or 0 if it will not.", gauge, float64(status.FullAtMs)/1000, nil)
+		for _, r := range status.Regions {
+			region := prometheus.Labels{"region": r.ID}
+			send("closed_timestamp_seconds", "The end of the newest file.", gauge, float64(r.ClosedMs)/1000, region)
+			send("scrubbed_timestamp_seconds", "When every file had last been read.", gauge, float64(r.ScrubbedMs)/1000, region)
+			send("lost_stretches", "Stretches of which no node has a whole copy.", gauge, float64(len(r.LostMs)), region)
+			send("repairs_total", "Stretches taken from peers.", prometheus.CounterValue, float64(r.Repairs), region)
+		}
+	})
+}
