@@ -227,6 +227,19 @@ paths:
             application/geo+json: {}
         default: {$ref: "#/components/responses/Problem"}
 
+  /v1/history:
+    get:
+      tags: [consoles]
+      operationId: getHistory
+      summary: The range of seconds whose pictures can be fetched
+      responses:
+        "200":
+          description: Seconds in which the cluster was down have no picture.
+          content:
+            application/json:
+              schema: {type: object, properties: {from_ms: {type: integer}, to_ms: {type: integer}}}
+        default: {$ref: "#/components/responses/Problem"}
+
   /v1/nodes:
     get:
       tags: [consoles]
@@ -568,6 +581,7 @@ components:
                   ready: {type: boolean}
                   reason: {type: string}
                   clock_offset_ms: {type: integer}
+                  history: {$ref: "#/components/schemas/History"}
         regions:
           type: array
           items:
@@ -575,6 +589,28 @@ components:
               - $ref: "#/components/schemas/Region"
               - properties:
                   heard: {type: array, items: {$ref: "#/components/schemas/Replica"}}
+    History:
+      type: object
+      description: The history on one node's disk.
+      properties:
+        free_bytes: {type: integer}
+        total_bytes: {type: integer}
+        retention_ms: {type: integer}
+        bytes_per_day: {type: integer, description: 0 until a file has closed.}
+        full_at_ms: {type: integer, description: When the disk will fill; 0 if history will start to expire first.}
+        regions:
+          type: [array, "null"]
+          items:
+            type: object
+            properties:
+              id: {type: string}
+              from_ms: {type: integer, description: Its oldest picture.}
+              closed_ms: {type: integer, description: The end of its newest file.}
+              log_from: {type: integer, description: The first sequence that is still in its log.}
+              problem: {type: string, description: Why it is not being written.}
+              repairs: {type: integer, description: Stretches taken from peers since the node started.}
+              scrubbed_ms: {type: integer, description: When every file had last been read.}
+              lost_ms: {type: [array, "null"], items: {type: integer}, description: Stretches that no node has whole.}
     Replica:
       type: object
       properties:

@@ -2,7 +2,6 @@ package archive
 
 import (
 	"bufio"
-	"context"
 	"errors"
 	"fmt"
 	"math"
@@ -20,21 +19,16 @@ const exportStallLimit = 20 * time.Second
 // ServeReports answers GET /v1/regions/{region}/reports from this node's replica.
 func (h *History) ServeReports(w http.ResponseWriter, r *http.Request) {
 	index, _ := h.config.Layout.RegionIndex(r.PathValue("region")) // the node has found its replica
-	a := h.archives[index]
 	fromMs, fromErr := timeParameter(r, "from_ms", math.MinInt64)
 	toMs, toErr := timeParameter(r, "to_ms", math.MaxInt64)
 	if err := errors.Join(fromErr, toErr); err != nil {
 		answer.Errorf(w, http.StatusBadRequest, "%v", err)
 		return
 	}
-	if err := a.awaitPresent(r.Context()); err != nil {
-		answer.Errorf(w, http.StatusServiceUnavailable, "%v", err)
-		return
-	}
 	w.Header().Set("Content-Type", "application/x-ndjson")
 	client := &exportClient{ResponseWriter: w}
 	lines := bufio.NewWriterSize(client, 256<<10)
-	err := a.Reports(r.Context(), fromMs, toMs, func(report *api.LoggedReport) error {
+	err := h.archives[index].Reports(r.Context(), fromMs, toMs, func(report *api.LoggedReport) error {
 		_, err := lines.Write(append(report.AppendJSON(lines.AvailableBuffer()), '\n'))
 		return err
 	})
@@ -47,19 +41,6 @@ func (h *History) ServeReports(w http.ResponseWriter, r *http.Request) {
 	default:
 		answer.Errorf(w, http.StatusServiceUnavailable, "%v", err)
 	}
-}
-
-// awaitPresent waits until the replica has every record that was acknowledged before the call,
-// whichever node acknowledged it. The next tick shows that.
-func (a *Archive) awaitPresent(ctx context.Context) error {
-	ctx, cancel := context.WithTimeout(ctx, maxWaitForTurn)
-	defer cancel()
-	for nowMs := a.config.Log.NowMs(); a.clockMs.Load() <= nowMs; {
-		if !pause(ctx, 10*time.Millisecond) {
-			return fmt.Errorf("node %s is behind in region %s: try again, or another node", a.config.Node, a.id)
-		}
-	}
-	return nil
 }
 
 type exportClient struct {
