@@ -93,7 +93,8 @@ func (p *painter) list(s *step, g int32, track *api.Track) {
 			track.Flags |= api.Disputed
 		}
 		track.Sources = append(track.Sources, api.Source{
-			Site: s.site(source.Site).ID, Label: report.Label, TimeMs: s.sources[i].TimeMs, Inflation: s.sources[i].inflation,
+			Site: s.site(source.Site).ID, Label: report.Label, TimeMs: s.sources[i].TimeMs,
+			Inflation: s.sources[i].inflation, ShiftM: s.sources[i].shiftM,
 		})
 		if source.Broadcast || source.MMSI != 0 {
 			track.Flags &^= api.Dark

@@ -7,8 +7,8 @@ package tracking
 
 import (
 	"coastpic/api"
-	"coastpic/internal/coast"
 	"coastpic/internal/tracking/associate"
+	"coastpic/internal/tracking/audit"
 	"coastpic/internal/tracking/gaussian"
 )
 
@@ -28,6 +28,7 @@ type SiteMemory struct {
 	Doubling float64
 	// Clutter is the share of its new, uncorroborated tracks that have come to nothing.
 	Clutter float64
+	Audit   audit.Record
 }
 
 // LabelMemory is what is remembered about one site's track. A site's labels are in order of Key.
@@ -64,13 +65,4 @@ type Name struct {
 
 func (n Name) olderThan(other Name) bool {
 	return n.BornMs < other.BornMs || n.BornMs == other.BornMs && n.ID < other.ID
-}
-
-// Audit returns what is known about each site that has been heard.
-func (m *Memory) Audit(layout *coast.Layout) []api.SiteAudit {
-	audits := make([]api.SiteAudit, len(m.Sites))
-	for i, site := range m.Sites {
-		audits[i] = api.SiteAudit{Site: layout.Coast.Sites[site.Site].ID, Inflation: 1}
-	}
-	return audits
 }

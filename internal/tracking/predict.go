@@ -15,6 +15,7 @@ type source struct {
 	*LabelMemory      // with its link of the last final second
 	ended        bool // its site has stopped reporting it
 	inflation    float64
+	shiftM       [2]float64
 }
 
 const (
@@ -56,24 +57,38 @@ func (s *step) predictSite(place int32) {
 		closedMs = s.TimeMs
 	}
 	heardMs := max(memory.NewestMs, closedMs-scanSlackMs)
+	// A receiver that gives MMSIs has its other tracks from somewhere else.
+	anonymous := site.Kind == coast.AIS && !slices.ContainsFunc(memory.Labels, func(l LabelMemory) bool { return l.Report.MMSI != 0 })
 	first := int(s.scene.Sites[place].First)
 	for k := range memory.Labels {
 		label := &memory.Labels[k]
 		report := label.Report
 		silenceMs, gapMs := heardMs-label.TimeMs, label.expectedGapMs(memory, site.Kind)
 
-		to := &s.scene.Sources[first+k]
-		to.Point = gaussian.Point{Lat: report.Lat, Lon: geo.WrapLon(report.Lon - s.meridian), Ve: report.Ve, Vn: report.Vn}
-		to.Scale, to.Cov, to.Link = geo.ScaleAt(report.Lat), report.Cov, label.Link
-		to.Site, to.MMSI, to.Broadcast = place, report.MMSI, site.Kind == coast.AIS
+		to, beside := &s.scene.Sources[first+k], &s.sources[first+k]
+		to.Scale, to.Link, to.Site, to.MMSI = geo.ScaleAt(report.Lat), label.Link, place, report.MMSI
+		to.Broadcast = site.Kind == coast.AIS && (report.MMSI != 0 || anonymous)
 		to.Current, to.Stray = 10*silenceMs < 9*gapMs, false
-		s.sources[first+k] = source{LabelMemory: label, ended: silenceMs > 2*gapMs+usualGapMs, inflation: applyFloors(&to.Cov, site)}
-
-		seconds := float64(s.TimeMs-label.TimeMs) / 1000
-		to.Advance(seconds, to.Scale)
-		to.Cov.Predict(seconds, manoeuvres(report.Ve, report.Vn))
+		beside.LabelMemory, beside.ended = label, silenceMs > 2*gapMs+usualGapMs
+		beside.inflation = s.bringForward(label, site, to.Scale, &to.Point, &to.Cov)
+		beside.shiftM = memory.Audit.Apply(&to.Point, &to.Cov, to.Scale)
+		if audited := memory.Audit.Inflation; audited > 0 {
+			beside.inflation = max(1, beside.inflation) * audited
+		}
 		to.Info.SetInverse(&to.Cov)
 	}
+}
+
+// bringForward predicts a label's report to the picture's time. It returns the inflation that the
+// site's floor called for, or 0.
+func (s *step) bringForward(label *LabelMemory, site *coast.Site, scale geo.Scale, point *gaussian.Point, cov *gaussian.Matrix) float64 {
+	report := label.Report
+	*point, *cov = gaussian.Point{Lat: report.Lat, Lon: geo.WrapLon(report.Lon - s.meridian), Ve: report.Ve, Vn: report.Vn}, report.Cov
+	inflation := applyFloors(cov, site)
+	seconds := float64(s.TimeMs-label.TimeMs) / 1000
+	point.Advance(seconds, scale)
+	cov.Predict(seconds, manoeuvres(report.Ve, report.Vn))
+	return inflation
 }
 
 // applyFloors widens a covariance that claims more than its site can know. It returns the factor by

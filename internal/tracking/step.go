@@ -37,7 +37,10 @@ func Draw(memory *Memory, second Second) []api.Track {
 func Close(memory *Memory, second Second) Outcome {
 	s := begin(memory, second, true)
 	defer s.end()
-	return Outcome{Tracks: s.shown(), Handovers: s.handovers(), Memory: s.remember()}
+	outcome := Outcome{Tracks: s.shown(), Handovers: s.handovers()}
+	s.examine()
+	outcome.Memory = s.remember()
+	return outcome
 }
 
 // step is the work on one picture.
@@ -64,7 +67,9 @@ func begin(memory *Memory, second Second, final bool) *step {
 		sites:    gather(memory, second.Batches),
 		scene:    scenes.Get().(*associate.Scene),
 	}
+	s.muteFrozen()
 	s.predict()
+	s.tellSharing()
 	s.scene.Associate(len(memory.Tracks))
 	s.vessels = make([]vessel, len(s.scene.Groups))
 	s.name()

@@ -22,7 +22,7 @@ type Source struct {
 	Link
 	Site      int32
 	MMSI      uint32
-	Broadcast bool // from a site that hears only vessels that broadcast
+	Broadcast bool // it rests on what the vessel says of itself
 	// Current is false once the site has missed a turn to report this label. Only current labels
 	// claim to be different vessels from the site's other labels.
 	Current bool
@@ -54,6 +54,7 @@ type Scene struct {
 	Sites   []Site
 	Groups  []Group // some may be empty
 
+	sharing  []bool // for each pair of sites
 	index    index
 	assigner assigner
 	twins    []int32 // for each site, the labels seen this second that have an indistinguishable twin

@@ -39,6 +39,8 @@ const (
 	slackM2, slackSpeed2 = 4, 0.04
 	// At most this many members vote on who is a stray.
 	maxVoters = 24
+	// Two sources this close are taken for copies.
+	copyDistance = 0.3
 )
 
 // settle finds the group's consensus, and marks the members that stray from it.
@@ -134,10 +136,20 @@ func (s *Scene) markStrays(g *Group) {
 			distances[a][b], distances[b][a] = distance, distance
 		}
 	}
+	// Copies of one feed share one vote, or they would outvote sensors that are right.
+	var votes [maxVoters]float64
+	for a, i := range voters {
+		for b, j := range voters {
+			if distances[a][b] < copyDistance || distances[a][b] < Gate && s.Shares(&s.Sources[i], &s.Sources[j]) {
+				votes[a]++
+			}
+		}
+		votes[a] = 1 / votes[a]
+	}
 	for {
 		worst, most := None, 0.0
 		for a, i := range voters {
-			if quarrels := s.quarrels(i, voters, &distances[a]); quarrels > most {
+			if quarrels := s.quarrels(i, voters, &distances[a], &votes); quarrels > most {
 				worst, most = a, quarrels
 			}
 		}
@@ -154,12 +166,12 @@ func (s *Scene) markStrays(g *Group) {
 // quarrels measures how much a member disagrees with the voters still in. It is 0 unless one of
 // them is outside its gate. Between equals, a lapsed label gives way, then a broadcast, which
 // anybody can forge, and then the one with less evidence.
-func (s *Scene) quarrels(i int32, voters []int32, distances *[maxVoters]float32) float64 {
+func (s *Scene) quarrels(i int32, voters []int32, distances *[maxVoters]float32, votes *[maxVoters]float64) float64 {
 	source := &s.Sources[i]
 	sum, furthest := 0.0, 0.0
 	for b, j := range voters {
 		if !s.Sources[j].Stray {
-			sum += min(float64(distances[b]), 1.5*Gate)
+			sum += votes[b] * min(float64(distances[b]), 1.5*Gate)
 			furthest = max(furthest, float64(distances[b]))
 		}
 	}

@@ -57,21 +57,21 @@ func (s *Scene) poll(a, b *Group, vote func(voter *Source, both bool)) {
 	for _, i := range a.Members {
 		if voter := &s.Sources[i]; voter.Current && voter.Site != last {
 			last = voter.Site
-			vote(voter, s.reports(b, last))
+			vote(voter, s.Reports(b, last))
 		}
 	}
 	last = None
 	for _, i := range b.Members {
 		if voter := &s.Sources[i]; voter.Current && voter.Site != last {
-			if last = voter.Site; !s.reports(a, last) {
+			if last = voter.Site; !s.Reports(a, last) {
 				vote(voter, false)
 			}
 		}
 	}
 }
 
-// reports reports whether a site has a current label in a group.
-func (s *Scene) reports(g *Group, site int32) bool {
+// Reports reports whether a site has a current label in a group.
+func (s *Scene) Reports(g *Group, site int32) bool {
 	at, _ := slices.BinarySearch(g.Members, s.Sites[site].First)
 	for _, i := range g.Members[at:] {
 		if i >= s.Sites[site].End || s.Sources[i].Current {

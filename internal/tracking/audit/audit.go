@@ -1,0 +1,134 @@
+// Package audit finds the sites that are wrong about themselves, and corrects them.
+//
+// Covariance intersection is safe only if each input is, and its weights go to whoever claims most.
+// There is no ground truth to check a claim against, so each final second a sample of every site's
+// tracks is held against what other feeds say of the same vessels. One vessel is too little evidence,
+// so it is pooled over vessels and time. A steady error of bearing, range or clock is removed; whatever
+// disagreement is left beyond the site's own claim inflates its covariances.
+//
+// An error that all sites share cannot be seen from here.
+package audit
+
+import (
+	"coastpic/internal/tracking/associate"
+	"coastpic/internal/tracking/gaussian"
+)
+
+// Record is what is known about one site. The zero Record knows nothing, and corrects nothing.
+type Record struct {
+	Correction
+	Motion
+	// Evidence is the number of recent comparisons with other feeds.
+	Evidence float64
+	// WrongFor is the number of final seconds for which it has needed a correction, without a break.
+	WrongFor int
+	// Peers are the sites that it has been compared with, in order of number.
+	Peers []Peer
+
+	Registration normalEquations
+	Spread       spread
+}
+
+// Second is a final second, after association.
+type Second struct {
+	TimeMs int64
+	Scene  *associate.Scene
+	// Sites is beside the scene's.
+	Sites []Site
+	// Uncorrected returns a source as it would be if nothing were known of its site.
+	Uncorrected func(source int32) (gaussian.Point, gaussian.Matrix)
+}
+
+// Site is one of the scene's sites.
+type Site struct {
+	Number int // in the coast, rising
+	Mast   Mast
+	// Rotates is whether it measures bearing and range from its mast, which a receiver does not.
+	Rotates bool
+	Record
+}
+
+// examination is one site's case in one second.
+type examination struct {
+	*Second
+	place   int32
+	site    *Site
+	sharing []bool // by place: the site itself, and those that seem to have its feed
+	samples []sample
+	// reliance is, by place, how much of what it was compared with came from that site.
+	reliance []float64
+	// quarrel is how far it is from the others under the correction that it has now.
+	quarrel float64
+	moved   bool // a search has found its tracks somewhere else
+	next    Record
+}
+
+// Examine returns each site's record after a final second. each must call its function once for
+// every number below n, and may do so in parallel.
+func Examine(second *Second, each func(n int, work func(i int))) []Record {
+	cases := make([]examination, len(second.Sites))
+	each(len(cases), func(place int) {
+		e := &cases[place]
+		*e = examination{Second: second, place: int32(place), site: &second.Sites[place], next: second.Sites[place].Record}
+		e.findSharing()
+		e.sample()
+		e.comparePeers()
+		e.recoverLost()
+		e.measureQuarrel()
+	})
+	records := make([]Record, len(cases))
+	each(len(cases), func(place int) {
+		e := &cases[place]
+		if len(e.samples) > 0 && !e.outranked(cases, tieMargin) {
+			e.weigh(!e.outranked(cases, 1))
+		}
+		if e.next.WrongFor++; !e.next.corrects() {
+			e.next.WrongFor = 0
+		}
+		records[place] = e.next
+	})
+	return records
+}
+
+const (
+	// An honest site's quarrel stays below this.
+	unsettledQuarrel = 0.75
+	// Two sites whose quarrels are this close are both inflated, since nothing says which is wrong.
+	tieMargin = 1.1
+)
+
+// outranked reports whether the site was mainly compared with sites that are more clearly wrong than
+// it is. A wrong site makes its neighbours look wrong too, so the worst goes first, and the others
+// are heard once it has been corrected.
+func (e *examination) outranked(cases []examination, margin float64) bool {
+	const taintedShare = 0.25
+	tainted, all := 0.0, 0.0
+	for place, reliance := range e.reliance {
+		all += reliance
+		if other := cases[place].quarrel; other > unsettledQuarrel && other > margin*e.quarrel {
+			tainted += reliance
+		}
+	}
+	return tainted > taintedShare*all
+}
+
+// weigh pools this second's samples with the earlier ones, and decides the correction.
+func (e *examination) weigh(mayRegister bool) {
+	// The pool holds about this many samples, and never more than a dozen seconds.
+	const pooled, shortest, longest = 100, 0.4, 0.92
+	// The same vessels are sampled again and again, and their errors change slowly.
+	const independentSeconds = 3
+	count := float64(len(e.samples))
+	keep := max(shortest, min(longest, 1-count/pooled))
+	if e.moved && mayRegister {
+		keep = 0
+	}
+	e.next.Evidence = keep*e.next.Evidence + count
+	independent := min(e.next.Evidence, independentSeconds*count)
+	if mayRegister {
+		e.register(keep, independent)
+	} else {
+		e.next.Correction = e.site.Correction
+	}
+	e.inflate(keep, independent)
+}

@@ -1,0 +1,91 @@
+package audit
+
+import (
+	"math"
+
+	"coastpic/internal/tracking/gaussian"
+	"coastpic/internal/tracking/portable"
+)
+
+// ladder is the inflations that are tried. Each is judged on the uncorrected reports, so the verdict
+// does not depend on the inflation in force, and a site that recovers is trusted again.
+var ladder = [...]float64{1, 1.5, 2.5, 5, 12, 40, 150, 1e3, 1e4, 1e6}
+
+// spread holds, for position and for speed and for each inflation k, the two sides of Helmert's
+// equation for a variance component: Σ u'(kP)u against Σ tr(S⁻¹kP), with S = kP + C and u = S⁻¹d.
+// Their ratio is 1 if kP is the site's true covariance. Unlike a plain χ², it looks only in the
+// directions and at the vessels where the reference C is sharp enough to tell.
+type spread [2][len(ladder)]struct{ Seen, Expected float64 }
+
+const (
+	// One sample counts for at most this ratio, since some are of the wrong vessel.
+	cappedRatio = 4
+	// Honest sites show about this ratio: less than 1, since errors that all share cancel.
+	honestRatio = 0.7
+	// A site is inflated above the first ratio, and trusted again below the second.
+	suspectRatio, trustedRatio = 1.15, 0.95
+)
+
+// inflate pools the disagreement that the site's offsets leave, and sets its inflation.
+func (e *examination) inflate(keep, independent float64) {
+	next := &e.next
+	for part := range next.Spread {
+		for rung := range ladder {
+			sums := &next.Spread[part][rung]
+			sums.Seen, sums.Expected = float64(keep*sums.Seen), float64(keep*sums.Expected)
+		}
+	}
+	registration := Correction{Offsets: next.Offsets, Unknown: next.Unknown, Mast: next.Mast}
+	for k := range e.samples {
+		s := &e.samples[k]
+		point, cov, scale := s.point, s.cov, e.Scene.Sources[s.source].Scale
+		registration.Apply(&point, &cov, scale)
+		d := point.From(&s.point, scale)
+		d.AddScaled(1, &s.offset)
+		// What the correction adds is not the site's own claim, so it is not multiplied.
+		cov.AddScaled(-1, &s.cov)
+		cov.AddScaled(1, &s.reference.cov)
+		next.Spread.add(&d, &s.cov, &cov)
+	}
+
+	const sigmas = 3
+	limit := suspectRatio + sigmas/math.Sqrt(independent)
+	if e.site.Inflation > 0 {
+		limit = trustedRatio
+	}
+	next.Inflation = 0
+	if next.Spread.ratio(0) > limit {
+		// The more wrong a site is, the less one factor describes it, so the further it is set back.
+		const distrust = 1.4
+		next.Inflation = portable.Exp(distrust * next.Spread.logInflationFor(honestRatio))
+	}
+}
+
+func (s *spread) add(d *gaussian.Vector, claimed, others *gaussian.Matrix) {
+	for part, block := range [...]func(*gaussian.Matrix) plane{positionOf, speedOf} {
+		own, rest := block(claimed), block(others)
+		for rung, k := range ladder {
+			precision := rest.plus(k, own).inverse()
+			expected := float64(k * precision.traceWith(own))
+			s[part][rung].Seen += min(k*own.quadratic(precision.times(d[2*part], d[2*part+1])), cappedRatio*expected)
+			s[part][rung].Expected += expected
+		}
+	}
+}
+
+// ratio is the worse of position's and speed's.
+func (s *spread) ratio(rung int) float64 {
+	return max(s[0][rung].Seen/s[0][rung].Expected, s[1][rung].Seen/s[1][rung].Expected)
+}
+
+// logInflationFor returns the logarithm of the inflation that brings the ratio down to a target,
+// which it is above without any.
+func (s *spread) logInflationFor(target float64) float64 {
+	for rung := 1; rung < len(ladder); rung++ {
+		if above, below := s.ratio(rung-1), s.ratio(rung); below <= target {
+			share := portable.Log(above/target) / portable.Log(above/max(below, 1e-9))
+			return portable.Log(ladder[rung-1]) + share*portable.Log(ladder[rung]/ladder[rung-1])
+		}
+	}
+	return portable.Log(ladder[len(ladder)-1])
+}

@@ -1,0 +1,28 @@
+package audit
+
+import "coastpic/internal/tracking/gaussian"
+
+// plane is a symmetric 2x2 matrix: the position block of a covariance, or its speed block. The audit
+// takes the two apart, since a fault in one would be half hidden by the other.
+type plane struct{ xx, xy, yy float64 }
+
+func positionOf(m *gaussian.Matrix) plane {
+	return plane{m[gaussian.EE], m[gaussian.EN], m[gaussian.NN]}
+}
+func speedOf(m *gaussian.Matrix) plane { return plane{m[gaussian.UU], m[gaussian.UV], m[gaussian.VV]} }
+
+// plus returns p + k·other.
+func (p plane) plus(k float64, other plane) plane {
+	return plane{p.xx + k*other.xx, p.xy + k*other.xy, p.yy + k*other.yy}
+}
+
+func (p plane) inverse() plane {
+	r := 1 / (p.xx*p.yy - p.xy*p.xy)
+	return plane{float64(p.yy * r), float64(-p.xy * r), float64(p.xx * r)}
+}
+
+func (p plane) times(x, y float64) (float64, float64) { return p.xx*x + p.xy*y, p.xy*x + p.yy*y }
+
+func (p plane) quadratic(x, y float64) float64 { return x*(p.xx*x+2*p.xy*y) + y*p.yy*y }
+
+func (p plane) traceWith(other plane) float64 { return p.xx*other.xx + 2*p.xy*other.xy + p.yy*other.yy }

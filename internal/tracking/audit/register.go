@@ -1,0 +1,118 @@
+package audit
+
+import (
+	"math"
+
+	"coastpic/internal/tracking/geo"
+)
+
+// normalEquations are those of a weighted least-squares fit of the offsets: A·offsets = B.
+type normalEquations struct {
+	A [3]Offsets
+	B Offsets
+}
+
+var (
+	// An offset is believed from this size up: smaller ones are within what sound sensors differ by.
+	smallest = Offsets{bearing: 0.08 * geo.RadiansPerDegree, distance: 15, clock: 0.5}
+	// Before any evidence, each is about this large or smaller.
+	prior = Offsets{bearing: 2 * geo.RadiansPerDegree, distance: 400, clock: 6}
+)
+
+// register fits the site's offsets to the pooled samples, and corrects it if any stands out.
+func (e *examination) register(keep, independent float64) {
+	next := &e.next
+	if !next.registered() {
+		next.Mast = e.site.Mast
+	}
+	effects := e.effects(next.Mast)
+	offsets, before := next.Offsets, next.Registration
+	var variances Offsets
+	// The weights depend on the fit, so that vessels that are wrongly paired have little say.
+	const passes = 3
+	for range passes {
+		next.Registration = before
+		next.Registration.scale(keep)
+		e.accumulate(&next.Registration, effects, &offsets)
+		offsets, variances = next.Registration.solve()
+	}
+
+	// To be taken up an offset must be this many sigmas, and a visible share of the site's own error.
+	// One that is in use is held to less, so that it does not come and go.
+	sigmas, share, size := 5.0, 0.12, 1.0
+	if e.site.registered() {
+		sigmas, share, size = 3, 0.05, 0.7
+	}
+	next.Offsets, next.Unknown = Offsets{}, Offsets{}
+	stands := false
+	for k, offset := range offsets {
+		variances[k] *= next.Evidence / independent
+		squared := offset * offset
+		stands = stands || math.Abs(offset) > size*smallest[k] && squared > sigmas*sigmas*variances[k] &&
+			squared*next.Registration.A[k][k] > share*next.Evidence
+	}
+	if stands {
+		next.Offsets = offsets
+		for k := range variances {
+			const margin = 4
+			next.Unknown[k] = margin * variances[k]
+		}
+	}
+}
+
+// accumulate adds the samples' positions to the equations, with Cauchy's weights about some offsets.
+func (e *examination) accumulate(n *normalEquations, effects []effects, offsets *Offsets) {
+	const cauchy = 6
+	for k := range e.samples {
+		s, effect := &e.samples[k], &effects[k]
+		precision := positionOf(&s.reference.cov).plus(max(1, e.site.Inflation), positionOf(&s.cov)).inverse()
+		explained := effect.of(offsets)
+		weight := 1 / (1 + precision.quadratic(s.offset[0]-explained[0], s.offset[1]-explained[1])/cauchy)
+		for row := range effect {
+			if row != clock && !e.site.Rotates {
+				continue
+			}
+			x, y := precision.times(weight*effect[row][0], weight*effect[row][1])
+			n.B[row] += x*s.offset[0] + y*s.offset[1]
+			for column := range effect {
+				if column == clock || e.site.Rotates {
+					n.A[row][column] += x*effect[column][0] + y*effect[column][1]
+				}
+			}
+		}
+	}
+}
+
+func (n *normalEquations) scale(k float64) {
+	for row := range n.A {
+		n.B[row] = float64(n.B[row] * k)
+		for column := range n.A[row] {
+			n.A[row][column] = float64(n.A[row][column] * k)
+		}
+	}
+}
+
+// solve returns the offsets and their variances, by cofactors. An offset that no sample bears on,
+// such as a receiver's bearing, is zero and has no variance.
+func (n *normalEquations) solve() (offsets, variances Offsets) {
+	a := n.A
+	for k := range a {
+		a[k][k] += 1 / (prior[k] * prior[k])
+	}
+	cofactor := func(row, column int) float64 {
+		r1, r2, c1, c2 := (row+1)%3, (row+2)%3, (column+1)%3, (column+2)%3
+		return a[r1][c1]*a[r2][c2] - a[r1][c2]*a[r2][c1]
+	}
+	det := a[0][0]*cofactor(0, 0) + a[0][1]*cofactor(0, 1) + a[0][2]*cofactor(0, 2)
+	for row := range a {
+		if n.A[row][row] == 0 || !(det > 0) {
+			continue
+		}
+		for column := range a {
+			offsets[row] += cofactor(column, row) * n.B[column] / det
+		}
+		offsets[row] = max(-2*prior[row], min(2*prior[row], offsets[row]))
+		variances[row] = max(0, cofactor(row, row)/det)
+	}
+	return offsets, variances
+}

@@ -1,0 +1,133 @@
+package audit
+
+import (
+	"math"
+	"slices"
+
+	"coastpic/internal/tracking/associate"
+	"coastpic/internal/tracking/gaussian"
+	"coastpic/internal/tracking/portable"
+)
+
+// sample is one of the site's sources, uncorrected, and what other feeds say of its vessel.
+type sample struct {
+	source int32
+	point  gaussian.Point
+	cov    gaussian.Matrix
+	found  bool // it has a reference
+	reference
+}
+
+type reference struct {
+	group  int32
+	offset gaussian.Vector // of the sample from it
+	cov    gaussian.Matrix
+}
+
+const (
+	samplesPerSecond = 48
+	maxWitnesses     = 16
+	// Variances that are allowed between any two sensors, which see different parts of a vessel.
+	slackM2, slackSpeed2 = 2, 0.02
+)
+
+// sample takes some of the site's current sources, different ones each second.
+func (e *examination) sample() {
+	e.reliance = make([]float64, len(e.Sites))
+	span := e.Scene.Sites[e.place]
+	stride := (span.End-span.First)/samplesPerSecond + 1
+	e.samples = make([]sample, 0, min(samplesPerSecond, span.End-span.First))
+	for i := span.First + int32(e.TimeMs/1000%int64(stride)); i < span.End; i += stride {
+		if source := &e.Scene.Sources[i]; source.Current {
+			s := sample{source: i}
+			s.point, s.cov = e.Uncorrected(i)
+			s.reference, s.found = e.refer(&s, source.Group, nil)
+			e.samples = append(e.samples, s)
+		}
+	}
+}
+
+type witness struct {
+	source int32
+	area   float64
+}
+
+// refer combines what the other feeds in a group say. No witness is taken to be sharper than the
+// middle one, or the most overconfident would be the reference; and a feed's copies share one vote.
+// It adds each site's share of the vote to reliance, unless that is nil.
+func (e *examination) refer(s *sample, g int32, reliance []float64) (reference, bool) {
+	var store [maxWitnesses]witness
+	witnesses := e.witnesses(store[:0], g, false)
+	if len(witnesses) == 0 {
+		if witnesses = e.witnesses(witnesses, g, true); len(witnesses) == 0 {
+			return reference{}, false
+		}
+	}
+	var areas [maxWitnesses]float64
+	for k, w := range witnesses {
+		areas[k] = w.area
+	}
+	slices.Sort(areas[:len(witnesses)])
+	middle := areas[(len(witnesses)-1)/2]
+
+	var info gaussian.Matrix
+	var pull gaussian.Vector
+	var votes [maxWitnesses]float64
+	total, scale := 0.0, e.Scene.Sources[s.source].Scale
+	for k, w := range witnesses {
+		source := &e.Scene.Sources[w.source]
+		weight := min(1, w.area/middle) / e.copiesAmong(source, witnesses)
+		d := s.point.From(&source.Point, scale)
+		term := source.Info.Times(&d)
+		pull.AddScaled(weight, &term)
+		info.AddScaled(weight, &source.Info)
+		votes[k] = weight / w.area
+		total += votes[k]
+	}
+	for k, w := range witnesses {
+		if reliance != nil {
+			reliance[e.Scene.Sources[w.source].Site] += votes[k] / total
+		}
+	}
+	r := reference{group: g}
+	r.cov.SetInverse(&info)
+	r.offset = r.cov.Times(&pull)
+	r.cov.AddRound(slackM2, slackSpeed2)
+	return r, true
+}
+
+func (e *examination) witnesses(list []witness, g int32, strays bool) []witness {
+	for _, i := range e.Scene.Groups[g].Members {
+		if source := &e.Scene.Sources[i]; source.Current && source.Stray == strays && !e.sharing[source.Site] && len(list) < cap(list) {
+			list = append(list, witness{i, math.Sqrt(source.Cov.PositionDet())})
+		}
+	}
+	return list
+}
+
+// copiesAmong counts the witnesses that have a source's feed, itself included.
+func (e *examination) copiesAmong(source *associate.Source, witnesses []witness) float64 {
+	copies := 0.0
+	for _, w := range witnesses {
+		if e.Scene.Shares(source, &e.Scene.Sources[w.source]) {
+			copies++
+		}
+	}
+	return copies
+}
+
+// measureQuarrel keeps the samples that have a reference, and measures how far they are from it under
+// the site's present correction. The measure grows as a logarithm, so that no few vessels decide it.
+func (e *examination) measureQuarrel() {
+	e.samples = slices.DeleteFunc(e.samples, func(s sample) bool { return !s.found })
+	for k := range e.samples {
+		s := &e.samples[k]
+		e.refer(s, s.group, e.reliance)
+		source := &e.Scene.Sources[s.source]
+		d, sum := source.From(&s.point, source.Scale), source.Cov
+		d.AddScaled(1, &s.offset)
+		sum.AddScaled(1, &s.reference.cov)
+		distance, _ := sum.Distance(&d)
+		e.quarrel += portable.Log(1+distance/4) / float64(len(e.samples))
+	}
+}

@@ -1,0 +1,202 @@
+package audit
+
+import (
+	"math"
+	"slices"
+
+	"coastpic/internal/tracking/gaussian"
+	"coastpic/internal/tracking/geo"
+)
+
+// A site that is far enough out passes no gate, so association gives the audit nothing to compare.
+// Its tracks are then a displaced copy of the others' picture, and the displacement is found by
+// letting every plausible pairing propose one, and all the samples vote (as in RANSAC).
+const (
+	// The largest offsets that are looked for.
+	maxBearing, maxRangeM = 2.5 * geo.RadiansPerDegree, 400
+	maxCandidates         = 24
+	maxProposals          = 96
+	maxMasts              = 6
+	// A sample agrees with a proposal within this squared distance, allowing for a clock that is off
+	// by clockAllowance seconds and for the error of the sample that made the proposal.
+	agreeDistance, clockAllowance = 9, 2.5
+)
+
+// candidate is a group that a sample might belong to.
+type candidate struct {
+	sample int
+	reference
+	tolerance plane // the inverse of the covariance within which the two agree
+}
+
+// recoverLost finds references for a site that has lost many of its vessels to the other feeds.
+func (e *examination) recoverLost() {
+	const fewest = 3
+	lost := 0
+	for k := range e.samples {
+		if s := &e.samples[k]; !s.found || e.Scene.Sources[s.source].Stray {
+			lost++
+		}
+	}
+	if lost < fewest || 5*lost < len(e.samples) {
+		return
+	}
+	candidates := e.candidates()
+	if e.site.Rotates && e.displace(candidates) {
+		return
+	}
+	e.takeNearest(candidates)
+}
+
+// candidates lists, sample by sample, its own group and the nearby ones that move like it.
+func (e *examination) candidates() (all []candidate) {
+	for k := range e.samples {
+		s, first := &e.samples[k], len(all)
+		source := &e.Scene.Sources[s.source]
+		add := func(r reference) {
+			drift := plane{s.point.Ve * s.point.Ve, s.point.Ve * s.point.Vn, s.point.Vn * s.point.Vn}
+			within := positionOf(&r.cov).plus(2, positionOf(&s.cov)).plus(clockAllowance*clockAllowance, drift).plus(1, plane{xx: 100, yy: 100})
+			all = append(all, candidate{k, r, within.inverse()})
+		}
+		if s.found {
+			add(s.reference)
+		}
+		reachM := maxRangeM + maxBearing*e.reachOf(s)
+		for g := range e.Scene.Around(&s.point, source.Scale, reachM) {
+			group := &e.Scene.Groups[g]
+			if len(all)-first >= maxCandidates {
+				break
+			}
+			if g == source.Group || !moveAlike(s, &group.Point, &group.Cov) {
+				continue
+			}
+			if r, found := e.refer(s, g, nil); found {
+				add(r)
+			}
+		}
+	}
+	return all
+}
+
+// reachOf is a sample's distance from the site.
+func (e *examination) reachOf(s *sample) float64 {
+	across := effectsAt(&s.point, e.site.Mast, e.Scene.Sources[s.source].Scale)[bearing]
+	const furthestM = 40_000
+	return min(math.Sqrt(across[0]*across[0]+across[1]*across[1]), furthestM)
+}
+
+func moveAlike(s *sample, p *gaussian.Point, cov *gaussian.Matrix) bool {
+	const gate = 10
+	within := speedOf(cov).plus(1, speedOf(&s.cov)).plus(1, plane{xx: 0.5, yy: 0.5})
+	return within.inverse().quadratic(s.point.Ve-p.Ve, s.point.Vn-p.Vn) < gate
+}
+
+// displace looks for offsets that far more samples agree with than with the present ones. If there
+// are such, it pairs the samples accordingly. A copy of a feed turns about the original's mast.
+func (e *examination) displace(candidates []candidate) bool {
+	best := e.site.Correction
+	if !best.registered() {
+		best.Mast = e.site.Mast
+	}
+	present := e.support(e.effects(best.Mast), candidates, &best.Offsets, nil)
+	most := present + max(3, 0.25*float64(len(e.samples)))
+	for _, mast := range e.masts() {
+		effects := e.effects(mast)
+		for k := 0; k < len(candidates); k += len(candidates)/maxProposals + 1 {
+			offsets, plausible := propose(&candidates[k], &effects[candidates[k].sample])
+			if !plausible {
+				continue
+			}
+			if support := e.support(effects, candidates, &offsets, nil); support > most {
+				best.Offsets, best.Mast, most, e.moved = offsets, mast, support, true
+			}
+		}
+	}
+	if e.moved {
+		for k := range e.samples {
+			e.samples[k].found = false
+		}
+		e.support(e.effects(best.Mast), candidates, &best.Offsets, e.pair)
+		e.next.Offsets, e.next.Mast = best.Offsets, best.Mast
+	}
+	return e.moved
+}
+
+func (e *examination) pair(c *candidate) {
+	e.samples[c.sample].reference, e.samples[c.sample].found = c.reference, true
+}
+
+func (e *examination) masts() []Mast {
+	masts := []Mast{e.site.Mast}
+	for place, shares := range e.sharing {
+		if other := &e.Sites[place]; shares && other.Rotates && len(masts) < maxMasts && !slices.Contains(masts, other.Mast) {
+			masts = append(masts, other.Mast)
+		}
+	}
+	return masts
+}
+
+func (e *examination) effects(mast Mast) []effects {
+	all := make([]effects, len(e.samples))
+	for k := range e.samples {
+		all[k] = effectsAt(&e.samples[k].point, mast, e.Scene.Sources[e.samples[k].source].Scale)
+	}
+	return all
+}
+
+// propose returns the offsets of bearing and range that would put a sample exactly on a candidate.
+func propose(c *candidate, effect *effects) (offsets Offsets, plausible bool) {
+	for k := range clock {
+		along := &effect[k]
+		offsets[k] = (c.offset[0]*along[0] + c.offset[1]*along[1]) / (along[0]*along[0] + along[1]*along[1] + 1e-9)
+	}
+	return offsets, math.Abs(offsets[bearing]) < maxBearing && math.Abs(offsets[distance]) < maxRangeM
+}
+
+// support is the number of samples that agree with some offsets, each counting more the closer it is.
+// It calls agreed, if given, with each one's closest candidate.
+func (e *examination) support(effects []effects, candidates []candidate, offsets *Offsets, agreed func(*candidate)) float64 {
+	total := 0.0
+	for k := 0; k < len(candidates); {
+		sample := candidates[k].sample
+		shift := effects[sample].of(offsets)
+		var closest *candidate
+		least := float64(agreeDistance)
+		for ; k < len(candidates) && candidates[k].sample == sample; k++ {
+			c := &candidates[k]
+			if squared := c.tolerance.quadratic(c.offset[0]-shift[0], c.offset[1]-shift[1]); squared < least {
+				closest, least = c, squared
+			}
+		}
+		if total += 1 - least/agreeDistance; closest != nil && agreed != nil {
+			agreed(closest)
+		}
+	}
+	return total
+}
+
+// takeNearest pairs each lost sample with the nearest vessel that lacks this site, as it would be if
+// the site were merely overconfident. A site that sees what others do not finds few such, and is left alone.
+func (e *examination) takeNearest(candidates []candidate) {
+	const reachM2 = 250 * 250
+	nearest := make([]*candidate, len(e.samples))
+	squared := func(c *candidate) float64 { return c.offset[0]*c.offset[0] + c.offset[1]*c.offset[1] }
+	count := 0
+	for k := range candidates {
+		c := &candidates[k]
+		if e.samples[c.sample].found || squared(c) > reachM2 || e.Scene.Reports(&e.Scene.Groups[c.group], e.place) {
+			continue
+		}
+		if nearest[c.sample] == nil {
+			count++
+		} else if squared(c) >= squared(nearest[c.sample]) {
+			continue
+		}
+		nearest[c.sample] = c
+	}
+	for _, c := range nearest {
+		if c != nil && 6*count >= len(e.samples) {
+			e.pair(c)
+		}
+	}
+}

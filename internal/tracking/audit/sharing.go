@@ -1,0 +1,61 @@
+package audit
+
+import (
+	"slices"
+)
+
+// Peer is how alike two sites' tracks are.
+type Peer struct {
+	Number int
+	// Difference is the mean squared difference of their positions, where 1 is what two independent
+	// sites would show if each were as sharp as the sharper of them claims.
+	Difference float64
+	Count      float64
+}
+
+// Shares reports whether the two agree far better than independent sites could. It stops a feed's
+// copies from vouching for each other. Its absence proves nothing, and no covariance depends on it.
+func (p Peer) Shares() bool {
+	const alike, enough = 0.22, 8
+	return p.Difference < alike && p.Count >= enough
+}
+
+func (e *examination) findSharing() {
+	e.sharing = make([]bool, len(e.Sites))
+	for place := range e.sharing {
+		e.sharing[place] = e.Scene.SitesShare(e.place, int32(place))
+	}
+}
+
+// comparePeers brings the site's likeness to each of the others up to date.
+func (e *examination) comparePeers() {
+	const capped, remembered = 2, 120
+	now := make([]Peer, len(e.Sites))
+	for k := range e.samples {
+		own := &e.Scene.Sources[e.samples[k].source]
+		sharpness := positionOf(&own.Cov).inverse()
+		members := e.Scene.Groups[own.Group].Members
+		for _, i := range members[:min(len(members), 4*maxWitnesses)] {
+			if other := &e.Scene.Sources[i]; other.Current && other.Site != e.place {
+				d := own.From(&other.Point, own.Scale)
+				squared := max(sharpness.quadratic(d[0], d[1]), positionOf(&other.Cov).inverse().quadratic(d[0], d[1]))
+				now[other.Site].Difference += min(squared/4, capped)
+				now[other.Site].Count++
+			}
+		}
+	}
+	e.next.Peers = slices.Clone(e.next.Peers)
+	for place, sum := range now {
+		if sum.Count == 0 {
+			continue
+		}
+		number := e.Sites[place].Number
+		at, known := slices.BinarySearchFunc(e.next.Peers, number, func(p Peer, number int) int { return p.Number - number })
+		if !known {
+			e.next.Peers = slices.Insert(e.next.Peers, at, Peer{Number: number})
+		}
+		peer := &e.next.Peers[at]
+		peer.Difference = (peer.Difference*peer.Count + sum.Difference) / (peer.Count + sum.Count)
+		peer.Count = min(peer.Count+sum.Count, remembered)
+	}
+}
