@@ -32,7 +32,7 @@ func (s *SiteMemory) newestPositions() (hash uint64, underWay int) {
 	for k := range s.Labels {
 		if r := s.Labels[k].Report; s.Labels[k].TimeMs == s.NewestMs {
 			hash = (hash*odd+math.Float64bits(r.Lat+0))*odd + math.Float64bits(r.Lon+0)
-			if r.Ve*r.Ve+r.Vn*r.Vn > mooredSpeed2 {
+			if float64(r.Ve*r.Ve)+float64(r.Vn*r.Vn) > mooredSpeed2 {
 				underWay++
 			}
 		}

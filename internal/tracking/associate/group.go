@@ -1,6 +1,7 @@
 package associate
 
 import (
+"math"
 	"slices"
 
 	"coastpic/internal/tracking/gaussian"
@@ -136,7 +137,7 @@ func (s *Scene) markStrays(g *Group) {
 			distances[a][b], distances[b][a] = distance, distance
 		}
 	}
-	// Copies of one feed share one vote, or they would outvote sensors that are right.
+	// Copies of one feed share little more than one vote, or they would outvote sensors that are right.
 	var votes [maxVoters]float64
 	for a, i := range voters {
 		for b, j := range voters {
@@ -144,7 +145,7 @@ func (s *Scene) markStrays(g *Group) {
 				votes[a]++
 			}
 		}
-		votes[a] = 1 / votes[a]
+		votes[a] = 0.9/votes[a] + 0.1/math.Sqrt(votes[a])
 	}
 	for {
 		worst, most := None, 0.0
@@ -171,7 +172,7 @@ func (s *Scene) quarrels(i int32, voters []int32, distances *[maxVoters]float32,
 	sum, furthest := 0.0, 0.0
 	for b, j := range voters {
 		if !s.Sources[j].Stray {
-			sum += votes[b] * min(float64(distances[b]), 1.5*Gate)
+			sum += float64(votes[b] * min(float64(distances[b]), 1.5*Gate))
 			furthest = max(furthest, float64(distances[b]))
 		}
 	}

@@ -85,6 +85,7 @@ func Examine(second *Second, each func(n int, work func(i int))) []Record {
 		if e.next.WrongFor++; !e.next.corrects() {
 			e.next.WrongFor = 0
 		}
+		e.debug()
 		records[place] = e.next
 	})
 	return records
@@ -123,7 +124,7 @@ func (e *examination) weigh(mayRegister bool) {
 	if e.moved && mayRegister {
 		keep = 0
 	}
-	e.next.Evidence = keep*e.next.Evidence + count
+	e.next.Evidence = float64(keep*e.next.Evidence) + count
 	independent := min(e.next.Evidence, independentSeconds*count)
 	if mayRegister {
 		e.register(keep, independent)

@@ -23,6 +23,7 @@ type Mast struct{ Lat, Lon float64 }
 // Correction is what is done to a site's reports before they are used.
 type Correction struct {
 	Inflation float64 // the factor on its covariances; 0 for none
+	Floor [2]float64 // variances of position and of speed that are added to an inflated covariance
 	Offsets   Offsets
 	Unknown   Offsets // the variances of what the offsets leave
 	// Mast is its own, or that of the site whose feed it repeats.
@@ -36,6 +37,7 @@ func (c *Correction) registered() bool { return c.Offsets != Offsets{} }
 func (c *Correction) Apply(p *gaussian.Point, cov *gaussian.Matrix, scale geo.Scale) (shiftM [2]float64) {
 	if c.Inflation > 0 {
 		cov.Scale(c.Inflation)
+		cov.AddRound(c.Floor[0], c.Floor[1])
 	}
 	if !c.registered() {
 		return shiftM
@@ -48,9 +50,9 @@ func (c *Correction) Apply(p *gaussian.Point, cov *gaussian.Matrix, scale geo.Sc
 
 	// A report whose clock was off is carried over that time too, at a speed that is not quite known.
 	carried := 2 * c.Offsets[clock] * c.Offsets[clock]
-	cov[gaussian.EE] += carried * cov[gaussian.UU]
-	cov[gaussian.EN] += carried * cov[gaussian.UV]
-	cov[gaussian.NN] += carried * cov[gaussian.VV]
+	cov[gaussian.EE] += float64(carried * cov[gaussian.UU])
+	cov[gaussian.EN] += float64(carried * cov[gaussian.UV])
+	cov[gaussian.NN] += float64(carried * cov[gaussian.VV])
 	for k := range effects {
 		cov.AddOuter(c.Unknown[k], &effects[k])
 	}
@@ -63,7 +65,7 @@ type effects [3]gaussian.Vector
 func effectsAt(p *gaussian.Point, mast Mast, scale geo.Scale) effects {
 	sight := p.From(&gaussian.Point{Lat: mast.Lat, Lon: mast.Lon}, scale)
 	east, north := sight[0], sight[1]
-	rangeM := max(1, math.Sqrt(east*east+north*north))
+	rangeM := max(1, math.Sqrt(float64(east*east)+float64(north*north)))
 	return effects{
 		bearing:  {north, -east, p.Vn, -p.Ve},
 		distance: {east / rangeM, north / rangeM},

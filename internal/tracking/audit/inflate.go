@@ -2,6 +2,7 @@ package audit
 
 import (
 	"math"
+"slices"
 
 	"coastpic/internal/tracking/gaussian"
 	"coastpic/internal/tracking/portable"
@@ -59,10 +60,41 @@ func (e *examination) inflate(keep, independent float64) {
 		const distrust = 1.4
 		next.Inflation = portable.Exp(distrust * next.Spread.logInflationFor(honestRatio))
 	}
+	next.Inflation = max(next.Inflation, 2*e.boast())
+	next.Floor = [2]float64{}
+	if next.Inflation > 0 {
+		e.setFloor()
+	}
+}
+
+// setFloor keeps an overconfident site from claiming more than the check that caught it. A loop of
+// relays is far more wrong about some vessels than about others, which no one factor covers.
+func (e *examination) setFloor() {
+	const fullAt, margin = 4, 3
+	for part, block := range parts {
+		variances := make([]float64, len(e.samples))
+		for k := range e.samples {
+			p := block(&e.samples[k].reference.cov)
+			variances[k] = (p.xx + p.yy) / 2
+		}
+		slices.Sort(variances)
+		e.next.Floor[part] = float64(margin * min(1, (e.next.Inflation-1)/fullAt) * variances[len(variances)/2])
+	}
+}
+
+var parts = [...]func(*gaussian.Matrix) plane{positionOf, speedOf}
+
+// level is the share of its stated position variance that a site really shows, as far as that is known.
+func (r *Record) level() float64 {
+	const enough, least = 30, 0.3
+	if r.Evidence < enough || r.corrects() {
+		return 1
+	}
+	return max(least, min(1, r.Spread[0][0].Seen/r.Spread[0][0].Expected))
 }
 
 func (s *spread) add(d *gaussian.Vector, claimed, others *gaussian.Matrix) {
-	for part, block := range [...]func(*gaussian.Matrix) plane{positionOf, speedOf} {
+	for part, block := range parts {
 		own, rest := block(claimed), block(others)
 		for rung, k := range ladder {
 			precision := rest.plus(k, own).inverse()
@@ -84,7 +116,7 @@ func (s *spread) logInflationFor(target float64) float64 {
 	for rung := 1; rung < len(ladder); rung++ {
 		if above, below := s.ratio(rung-1), s.ratio(rung); below <= target {
 			share := portable.Log(above/target) / portable.Log(above/max(below, 1e-9))
-			return portable.Log(ladder[rung-1]) + share*portable.Log(ladder[rung]/ladder[rung-1])
+			return portable.Log(ladder[rung-1]) + float64(share*portable.Log(ladder[rung]/ladder[rung-1]))
 		}
 	}
 	return portable.Log(ladder[len(ladder)-1])

@@ -13,16 +13,22 @@ func speedOf(m *gaussian.Matrix) plane { return plane{m[gaussian.UU], m[gaussian
 
 // plus returns p + k·other.
 func (p plane) plus(k float64, other plane) plane {
-	return plane{p.xx + k*other.xx, p.xy + k*other.xy, p.yy + k*other.yy}
+	return plane{p.xx + float64(k*other.xx), p.xy + float64(k*other.xy), p.yy + float64(k*other.yy)}
 }
 
 func (p plane) inverse() plane {
-	r := 1 / (p.xx*p.yy - p.xy*p.xy)
+	r := 1 / (float64(p.xx*p.yy) - float64(p.xy*p.xy))
 	return plane{float64(p.yy * r), float64(-p.xy * r), float64(p.xx * r)}
 }
 
-func (p plane) times(x, y float64) (float64, float64) { return p.xx*x + p.xy*y, p.xy*x + p.yy*y }
+func (p plane) times(x, y float64) (float64, float64) {
+	return float64(p.xx*x) + float64(p.xy*y), float64(p.xy*x) + float64(p.yy*y)
+}
 
-func (p plane) quadratic(x, y float64) float64 { return x*(p.xx*x+2*p.xy*y) + y*p.yy*y }
+func (p plane) quadratic(x, y float64) float64 {
+	return float64(x*(float64(p.xx*x)+float64(2*p.xy*y))) + float64(y*p.yy*y)
+}
 
-func (p plane) traceWith(other plane) float64 { return p.xx*other.xx + 2*p.xy*other.xy + p.yy*other.yy }
+func (p plane) traceWith(other plane) float64 {
+	return float64(p.xx*other.xx) + float64(2*p.xy*other.xy) + float64(p.yy*other.yy)
+}

@@ -73,10 +73,10 @@ func (e *examination) accumulate(n *normalEquations, effects []effects, offsets 
 				continue
 			}
 			x, y := precision.times(weight*effect[row][0], weight*effect[row][1])
-			n.B[row] += x*s.offset[0] + y*s.offset[1]
+			n.B[row] += float64(x*s.offset[0]) + float64(y*s.offset[1])
 			for column := range effect {
 				if column == clock || e.site.Rotates {
-					n.A[row][column] += x*effect[column][0] + y*effect[column][1]
+					n.A[row][column] += float64(x*effect[column][0]) + float64(y*effect[column][1])
 				}
 			}
 		}
@@ -101,9 +101,9 @@ func (n *normalEquations) solve() (offsets, variances Offsets) {
 	}
 	cofactor := func(row, column int) float64 {
 		r1, r2, c1, c2 := (row+1)%3, (row+2)%3, (column+1)%3, (column+2)%3
-		return a[r1][c1]*a[r2][c2] - a[r1][c2]*a[r2][c1]
+		return float64(a[r1][c1]*a[r2][c2]) - float64(a[r1][c2]*a[r2][c1])
 	}
-	det := a[0][0]*cofactor(0, 0) + a[0][1]*cofactor(0, 1) + a[0][2]*cofactor(0, 2)
+	det := float64(a[0][0]*cofactor(0, 0)) + float64(a[0][1]*cofactor(0, 1)) + float64(a[0][2]*cofactor(0, 2))
 	for row := range a {
 		if n.A[row][row] == 0 || !(det > 0) {
 			continue

@@ -73,16 +73,18 @@ func (e *examination) refer(s *sample, g int32, reliance []float64) (reference, 
 	var info gaussian.Matrix
 	var pull gaussian.Vector
 	var votes [maxWitnesses]float64
-	total, scale := 0.0, e.Scene.Sources[s.source].Scale
+	total, level, scale := 0.0, 0.0, e.Scene.Sources[s.source].Scale
 	for k, w := range witnesses {
 		source := &e.Scene.Sources[w.source]
-		weight := min(1, w.area/middle) / e.copiesAmong(source, witnesses)
+		tempering := min(1, w.area/middle)
+weight := tempering / e.copiesAmong(source, witnesses)
 		d := s.point.From(&source.Point, scale)
 		term := source.Info.Times(&d)
 		pull.AddScaled(weight, &term)
 		info.AddScaled(weight, &source.Info)
 		votes[k] = weight / w.area
 		total += votes[k]
+		level += votes[k] * tempering * e.Sites[source.Site].level()
 	}
 	for k, w := range witnesses {
 		if reliance != nil {
@@ -92,6 +94,7 @@ func (e *examination) refer(s *sample, g int32, reliance []float64) (reference, 
 	r := reference{group: g}
 	r.cov.SetInverse(&info)
 	r.offset = r.cov.Times(&pull)
+	r.cov.Scale(level / total)
 	r.cov.AddRound(slackM2, slackSpeed2)
 	return r, true
 }
@@ -128,6 +131,6 @@ func (e *examination) measureQuarrel() {
 		d.AddScaled(1, &s.offset)
 		sum.AddScaled(1, &s.reference.cov)
 		distance, _ := sum.Distance(&d)
-		e.quarrel += portable.Log(1+distance/4) / float64(len(e.samples))
+		e.quarrel += portable.Log(1+float64(distance/4)) / float64(len(e.samples))
 	}
 }

@@ -61,7 +61,7 @@ func (e *examination) candidates() (all []candidate) {
 		if s.found {
 			add(s.reference)
 		}
-		reachM := maxRangeM + maxBearing*e.reachOf(s)
+		reachM := maxRangeM + float64(maxBearing*e.reachOf(s))
 		for g := range e.Scene.Around(&s.point, source.Scale, reachM) {
 			group := &e.Scene.Groups[g]
 			if len(all)-first >= maxCandidates {
@@ -82,7 +82,7 @@ func (e *examination) candidates() (all []candidate) {
 func (e *examination) reachOf(s *sample) float64 {
 	across := effectsAt(&s.point, e.site.Mast, e.Scene.Sources[s.source].Scale)[bearing]
 	const furthestM = 40_000
-	return min(math.Sqrt(across[0]*across[0]+across[1]*across[1]), furthestM)
+	return min(math.Sqrt(float64(across[0]*across[0])+float64(across[1]*across[1])), furthestM)
 }
 
 func moveAlike(s *sample, p *gaussian.Point, cov *gaussian.Matrix) bool {
@@ -148,7 +148,7 @@ func (e *examination) effects(mast Mast) []effects {
 func propose(c *candidate, effect *effects) (offsets Offsets, plausible bool) {
 	for k := range clock {
 		along := &effect[k]
-		offsets[k] = (c.offset[0]*along[0] + c.offset[1]*along[1]) / (along[0]*along[0] + along[1]*along[1] + 1e-9)
+		offsets[k] = (float64(c.offset[0]*along[0]) + float64(c.offset[1]*along[1])) / (float64(along[0]*along[0]) + float64(along[1]*along[1]) + 1e-9)
 	}
 	return offsets, math.Abs(offsets[bearing]) < maxBearing && math.Abs(offsets[distance]) < maxRangeM
 }
@@ -180,7 +180,7 @@ func (e *examination) support(effects []effects, candidates []candidate, offsets
 func (e *examination) takeNearest(candidates []candidate) {
 	const reachM2 = 250 * 250
 	nearest := make([]*candidate, len(e.samples))
-	squared := func(c *candidate) float64 { return c.offset[0]*c.offset[0] + c.offset[1]*c.offset[1] }
+	squared := func(c *candidate) float64 { return float64(c.offset[0]*c.offset[0]) + float64(c.offset[1]*c.offset[1]) }
 	count := 0
 	for k := range candidates {
 		c := &candidates[k]

@@ -11,6 +11,8 @@ type Peer struct {
 	// sites would show if each were as sharp as the sharper of them claims.
 	Difference float64
 	Count      float64
+	// Boast is about the vessels on which the site claims to be much sharper than this peer.
+	Boast Boast
 }
 
 // Shares reports whether the two agree far better than independent sites could. It stops a feed's
@@ -41,6 +43,7 @@ func (e *examination) comparePeers() {
 				squared := max(sharpness.quadratic(d[0], d[1]), positionOf(&other.Cov).inverse().quadratic(d[0], d[1]))
 				now[other.Site].Difference += min(squared/4, capped)
 				now[other.Site].Count++
+				now[other.Site].Boast.add(&e.samples[k], other, &d)
 			}
 		}
 	}
@@ -55,7 +58,8 @@ func (e *examination) comparePeers() {
 			e.next.Peers = slices.Insert(e.next.Peers, at, Peer{Number: number})
 		}
 		peer := &e.next.Peers[at]
-		peer.Difference = (peer.Difference*peer.Count + sum.Difference) / (peer.Count + sum.Count)
+		peer.Difference = (float64(peer.Difference*peer.Count) + sum.Difference) / (peer.Count + sum.Count)
+		peer.Boast.pool(sum.Boast)
 		peer.Count = min(peer.Count+sum.Count, remembered)
 	}
 }
