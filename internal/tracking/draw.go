@@ -20,9 +20,9 @@ func (s *step) shown() []api.Track {
 	}
 	slices.SortFunc(groups, func(a, b int32) int { return cmp.Or(cmp.Compare(s.vessels[a].ID, s.vessels[b].ID), int(a-b)) })
 	tracks := make([]api.Track, len(groups))
-	store := make([]api.Source, len(s.sources))
+	store := make([]api.Source, len(s.sources)) // no source is listed twice
 	for k, g := range groups {
-		n := len(s.scene.Groups[g].Members)
+		n := len(s.scene.Groups[g].Members) + len(s.vessels[g].disowned)
 		tracks[k].Sources, store = store[:0:n], store[n:]
 	}
 	inParallel(len(groups), 128, func(first, end int) {
@@ -69,6 +69,11 @@ func (p *painter) draw(s *step, g int32, track *api.Track) {
 	mean, cov := fuse.Intersect(p.estimates, weights)
 	widen(&cov, fuse.Disagreement(p.estimates, weights, &mean))
 
+	if v.doubtM2 > 0 {
+		track.Flags |= api.Disputed
+		cov.AddRound(v.doubtM2, 0)
+	}
+
 	point := group.Point
 	point.Move(&mean, group.Scale)
 	track.State = api.State{Lat: max(-90, min(90, point.Lat)), Lon: geo.WrapLon(point.Lon + s.meridian), Ve: point.Ve, Vn: point.Vn, Cov: cov}
@@ -81,12 +86,16 @@ func (p *painter) list(s *step, g int32, track *api.Track) {
 	p.estimates, p.fused = p.estimates[:0], p.fused[:0]
 	// Where only strays are left, the labels that they strayed from have ended, and they stand in.
 	onlyStrays := !slices.ContainsFunc(group.Members, func(i int32) bool { return s.counts(v, i) && !s.scene.Sources[i].Stray })
-	for _, i := range group.Members {
+	members := group.Members
+	if len(v.disowned) > 0 {
+		members = slices.Concat(members, v.disowned)
+	}
+	for k, i := range members {
 		if !s.counts(v, i) {
 			continue
 		}
 		source, report := &s.scene.Sources[i], s.sources[i].Report
-		if !source.Stray || onlyStrays {
+		if k < len(group.Members) && (!source.Stray || onlyStrays) {
 			p.estimates = append(p.estimates, fuse.Estimate{Mean: source.From(&group.Point, group.Scale), Info: &source.Info})
 			p.fused = append(p.fused, fusedSource{i, int32(len(track.Sources))})
 		} else if source.Current {

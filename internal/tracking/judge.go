@@ -3,69 +3,91 @@ package tracking
 import (
 	"math"
 
-	"coastpic/internal/tracking/associate"
 	"coastpic/internal/tracking/fuse"
 	"coastpic/internal/tracking/gaussian"
 )
 
 const (
-	// A track is confirmed at the first probability, and withdrawn below the second.
+	// A track is confirmed at this probability. One that several feeds have seen is withdrawn only below the second.
 	confirmExistence, withdrawExistence = 0.5, 0.2
-	// One site's word is taken at once if it is this sure and has seldom been wrong.
+	// One feed's word is taken at once if it is this sure and its site has seldom been wrong.
 	sureExistence, cleanClutter = 0.9, 0.3
-	// Otherwise the track must last this long.
-	probationMs = 3000
-	// A vessel that has been followed for establishedMs coasts for coastMs when its reports stop.
-	establishedMs, coastMs = 10_000, 10_000
+	// Otherwise its track must last this long.
+	probationMs = 4000
+	// A label that wanders off from a vessel which other feeds still hold is most likely a tracker's
+	// mistake, or a site going wrong. This gives the audit time to find out.
+	wandererMs = 20_000
+	// A vessel coasts for coastMs when its reports stop, if it has been followed for long enough.
+	coastMs, establishedMs, loneEstablishedMs = 10_000, 5000, 20_000
 )
 
 // judge decides which vessels are alive, which have earned a place in the picture, and which of
 // those this region shows.
 func (s *step) judge() {
-	var probabilities []float64
-	for g := range s.vessels {
-		v, members := &s.vessels[g], s.scene.Groups[g].Members
-		if v.dead = len(members) == 0; v.dead {
-			continue
-		}
-		newestMs, live, current := int64(math.MinInt64), false, false
-		for _, i := range members {
-			newestMs = max(newestMs, s.sources[i].TimeMs)
-			live = live || !s.sources[i].ended
-			current = current || s.scene.Sources[i].Current
-		}
-		v.coasting = !current
-		v.dead = !live && (!v.Confirmed || newestMs-v.BornMs < establishedMs || s.TimeMs-newestMs > coastMs)
-		if v.dead {
-			continue
-		}
-		probabilities = probabilities[:0]
-		v.anchor = associate.None
-		sharpest, site := math.Inf(1), s.scene.Sources[members[0]].Site
-		for _, i := range members {
-			if s.scene.Sources[i].Site != site {
-				v.Lone = false
+	inParallel(len(s.vessels), 512, func(first, end int) {
+		var probabilities []float64
+		for g := first; g < end; g++ {
+			v, members := &s.vessels[g], s.scene.Groups[g].Members
+			if s.judgeLife(v, members); !v.dead {
+				probabilities = s.listen(v, members, probabilities[:0])
+				v.existence = fuse.Existence(probabilities)
+				s.confirm(v)
 			}
-			if current && !s.scene.Sources[i].Current {
-				continue
-			}
+		}
+	})
+}
+
+func (s *step) judgeLife(v *vessel, members []int32) {
+	live := false
+	v.coasting = true
+	for _, i := range members {
+		v.newestMs = max(v.newestMs, s.sources[i].TimeMs)
+		live = live || !s.sources[i].ended
+		v.coasting = v.coasting && !s.scene.Sources[i].Current
+	}
+	v.dead = !live && (len(members) == 0 || !v.Confirmed || !v.established() || s.TimeMs-v.newestMs > coastMs)
+	v.Lone = v.Lone && !s.scene.Corroborated(members)
+}
+
+func (v *vessel) established() bool {
+	if v.Lone {
+		return v.newestMs-v.BornMs >= loneEstablishedMs
+	}
+	return v.newestMs-v.BornMs >= establishedMs
+}
+
+// listen appends the probabilities that the vessel's sources give it, and finds its anchor.
+func (s *step) listen(v *vessel, members []int32, probabilities []float64) []float64 {
+	sharpest := math.Inf(1)
+	for _, i := range members {
+		if v.coasting || s.scene.Sources[i].Current {
 			report := s.sources[i].Report
 			probabilities = append(probabilities, report.Existence)
 			if det := (*gaussian.Matrix)(&report.Cov).PositionDet(); det < sharpest {
 				v.anchor, sharpest = i, det
 			}
 		}
-		v.existence = fuse.Existence(probabilities)
-		if v.Confirmed {
-			v.Confirmed = v.existence >= withdrawExistence
-		} else {
-			trusted := v.existence >= sureExistence && s.sites[site].Clutter < cleanClutter
-			v.Confirmed = v.existence >= confirmExistence && (!v.Lone || trusted || newestMs-v.BornMs >= probationMs)
-		}
-		// Both sides of a seam hear the same reports, so both know where the sharpest one lies.
-		anchor := s.sources[v.anchor].Report
-		v.Shown = v.Confirmed && s.Layout.Home(anchor.Lat, anchor.Lon) == s.Region
 	}
+	return probabilities
+}
+
+func (s *step) confirm(v *vessel) {
+	trusted := v.existence >= sureExistence && s.sites[s.scene.Sources[v.anchor].Site].Clutter < cleanClutter
+	switch {
+	case v.Confirmed && !v.Lone:
+		v.Confirmed = v.existence >= withdrawExistence
+	case v.existence < confirmExistence:
+		v.Confirmed = false
+	case !v.Lone:
+		v.Confirmed = true
+	case v.Wanderer && !v.Confirmed:
+		v.Confirmed = v.newestMs-v.BornMs >= wandererMs
+	default:
+		v.Confirmed = trusted || (v.Confirmed || v.newestMs-v.BornMs >= probationMs) && (!v.coasting || v.established())
+	}
+	// Both sides of a seam hear the same reports, so both know where the sharpest one lies.
+	anchor := s.sources[v.anchor].Report
+	v.Shown = v.Confirmed && s.Layout.Home(anchor.Lat, anchor.Lon) == s.Region
 }
 
 // counts reports whether a source is still one of its vessel's. An ended label is dropped, unless

@@ -49,7 +49,9 @@ type TrackMemory struct {
 	RenamedMs int64
 	Confirmed bool // it has earned a place in the picture
 	Shown     bool // by this region
-	Lone      bool // it began with one site, and no other has reported it
+	Lone      bool // only one feed has ever reported it
+	Wanderer  bool // it began as a label that left another vessel
+	Identity
 	// Where it was, and how roughly. These only ever decide who inherits its name.
 	Point       gaussian.Point
 	SigmaM      float64

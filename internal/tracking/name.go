@@ -17,6 +17,8 @@ type vessel struct {
 	founded  bool // its name is new
 	coasting bool
 	dead     bool
+	newestMs int64
+	dispute
 	// existence is the fused probability that it is there.
 	existence float64
 	anchor    int32 // the source that decides which region shows it
@@ -24,6 +26,8 @@ type vessel struct {
 
 const (
 	maxFormerIDs = 4
+	// A label that turns up this many times further off than is plausible has been reused.
+	wanderedOffset = 30
 	// Former ids are listed for this long, for consoles that skipped the second of the change.
 	formerIDsMs = 30_000
 )
@@ -150,6 +154,9 @@ func (s *step) merit(c claim) float64 {
 	if former.Confirmed {
 		standing = 1 + float64(2*min(1, float64(s.before.TimeMs-former.BornMs)/knownMs))
 	}
+	if c.offset > 1 {
+		standing /= 4
+	}
 	return float64(standing*(c.strength+1)) - min(c.offset, 1)
 }
 
@@ -163,6 +170,7 @@ func (s *step) found(v *vessel, members []int32) {
 		v.BornMs = s.before.TimeMs
 		if parent := &s.before.Tracks[label.Group]; parent.Confirmed {
 			v.addFormer(parent.ID, s.TimeMs)
+			v.Wanderer = !parent.Lone && s.offset(label.Group, s.scene.Sources[founder].Group) < wanderedOffset
 		}
 	}
 }

@@ -75,6 +75,7 @@ func begin(memory *Memory, second Second, final bool) *step {
 	s.name()
 	s.adopt()
 	s.judge()
+	s.checkBroadcasts()
 	return s
 }
 

@@ -1,7 +1,7 @@
 package associate
 
 import (
-"math"
+	"math"
 	"slices"
 
 	"coastpic/internal/tracking/gaussian"

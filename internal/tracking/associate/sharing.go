@@ -20,3 +20,18 @@ func (s *Scene) SitesShare(a, b int32) bool { return s.sharing[int(a)*len(s.Site
 func (s *Scene) Shares(a, b *Source) bool {
 	return s.SitesShare(a.Site, b.Site) || a.Broadcast && b.Broadcast
 }
+
+// Corroborated reports whether some current sources come from two feeds. Copies of a false track agree perfectly.
+func (s *Scene) Corroborated(members []int32) bool {
+	first := int32(None)
+	for _, i := range members {
+		switch source := &s.Sources[i]; {
+		case !source.Current || source.Stray:
+		case first == None:
+			first = i
+		case !s.Shares(source, &s.Sources[first]) && s.distance(i, first) > copyDistance:
+			return true
+		}
+	}
+	return false
+}

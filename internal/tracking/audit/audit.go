@@ -85,9 +85,9 @@ func Examine(second *Second, each func(n int, work func(i int))) []Record {
 		if e.next.WrongFor++; !e.next.corrects() {
 			e.next.WrongFor = 0
 		}
-		e.debug()
 		records[place] = e.next
 	})
+	anchorClocks(records)
 	return records
 }
 

@@ -14,9 +14,9 @@ import (
 // more than a peer, and says just what the peer says, has counted something twice.
 type Boast struct {
 	Compared, Count float64 // the vessels in common, and those on which it claims to be much sharper
-	Claimed  float64 // Σ (1 − Pa/Pb): the share of the peer's variance that it claims to have removed
-	Shown    float64 // Σ d'Pb⁻¹d / 2: the share by which it differs
-	LogRatio float64 // Σ ln (Pb/Pa)
+	Claimed         float64 // Σ (1 − Pa/Pb): the share of the peer's variance that it claims to have removed
+	Shown           float64 // Σ d'Pb⁻¹d / 2: the share by which it differs
+	LogRatio        float64 // Σ ln (Pb/Pa)
 }
 
 // add counts a sample if its claim is far sharper than the other source's. The choice depends on the
@@ -25,7 +25,7 @@ func (b *Boast) add(s *sample, other *associate.Source, d *gaussian.Vector) {
 	const sharper, capped = 0.6, 3
 	b.Compared++
 	precision := positionOf(&other.Cov).inverse()
-	if ratio := precision.traceWith(positionOf(&s.cov)) / 2; ratio < sharper {
+	if ratio := float64(precision.traceWith(positionOf(&s.cov)) / 2); ratio < sharper {
 		b.Count++
 		b.Claimed += 1 - ratio
 		b.Shown += min(precision.quadratic(d[0], d[1])/2, capped)
@@ -35,14 +35,14 @@ func (b *Boast) add(s *sample, other *associate.Source, d *gaussian.Vector) {
 
 func (b *Boast) pool(now Boast) {
 	const keep = 0.75
-	*b = Boast{keep*b.Compared + now.Compared, keep*b.Count + now.Count, keep*b.Claimed + now.Claimed, keep*b.Shown + now.Shown, keep*b.LogRatio + now.LogRatio}
+	*b = Boast{float64(keep*b.Compared) + now.Compared, float64(keep*b.Count) + now.Count, float64(keep*b.Claimed) + now.Claimed, float64(keep*b.Shown) + now.Shown, float64(keep*b.LogRatio) + now.LogRatio}
 }
 
 // boast returns the factor by which the site outclaims its peers without differing from them, or 0.
 // It must do so on most of the vessels that they have in common, and the peer must not be one that
 // is merely timid.
 func (e *examination) boast() float64 {
-	const enough, mostly, hollow, timid = 12, 0.4, 0.3, 0.45
+	const enough, mostly, hollow, timid = 12, 0.7, 0.15, 0.45
 	peers, logRatio := 0.0, 0.0
 	for _, peer := range e.next.Peers {
 		place, _ := slices.BinarySearchFunc(e.Sites, peer.Number, func(s Site, number int) int { return s.Number - number })

@@ -22,8 +22,8 @@ type Mast struct{ Lat, Lon float64 }
 
 // Correction is what is done to a site's reports before they are used.
 type Correction struct {
-	Inflation float64 // the factor on its covariances; 0 for none
-	Floor [2]float64 // variances of position and of speed that are added to an inflated covariance
+	Inflation float64    // the factor on its covariances; 0 for none
+	Floor     [2]float64 // variances of position and of speed that are added to an inflated covariance
 	Offsets   Offsets
 	Unknown   Offsets // the variances of what the offsets leave
 	// Mast is its own, or that of the site whose feed it repeats.

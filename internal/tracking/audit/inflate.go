@@ -2,7 +2,7 @@ package audit
 
 import (
 	"math"
-"slices"
+	"slices"
 
 	"coastpic/internal/tracking/gaussian"
 	"coastpic/internal/tracking/portable"
@@ -20,7 +20,7 @@ type spread [2][len(ladder)]struct{ Seen, Expected float64 }
 
 const (
 	// One sample counts for at most this ratio, since some are of the wrong vessel.
-	cappedRatio = 4
+	cappedRatio = 6
 	// Honest sites show about this ratio: less than 1, since errors that all share cancel.
 	honestRatio = 0.7
 	// A site is inflated above the first ratio, and trusted again below the second.
@@ -98,9 +98,9 @@ func (s *spread) add(d *gaussian.Vector, claimed, others *gaussian.Matrix) {
 		own, rest := block(claimed), block(others)
 		for rung, k := range ladder {
 			precision := rest.plus(k, own).inverse()
-			expected := float64(k * precision.traceWith(own))
-			s[part][rung].Seen += min(k*own.quadratic(precision.times(d[2*part], d[2*part+1])), cappedRatio*expected)
-			s[part][rung].Expected += expected
+			seen := own.quadratic(precision.times(d[2*part], d[2*part+1]))
+			s[part][rung].Seen += min(seen/precision.traceWith(own), cappedRatio)
+			s[part][rung].Expected++
 		}
 	}
 }

@@ -2,7 +2,9 @@ package audit
 
 import (
 	"math"
+	"slices"
 
+	"coastpic/internal/tracking/gaussian"
 	"coastpic/internal/tracking/geo"
 )
 
@@ -64,7 +66,8 @@ func (e *examination) register(keep, independent float64) {
 func (e *examination) accumulate(n *normalEquations, effects []effects, offsets *Offsets) {
 	const cauchy = 6
 	for k := range e.samples {
-		s, effect := &e.samples[k], &effects[k]
+		s, effect := &e.samples[k], effects[k]
+		effect[clock] = s.clockEffect()
 		precision := positionOf(&s.reference.cov).plus(max(1, e.site.Inflation), positionOf(&s.cov)).inverse()
 		explained := effect.of(offsets)
 		weight := 1 / (1 + precision.quadratic(s.offset[0]-explained[0], s.offset[1]-explained[1])/cauchy)
@@ -115,4 +118,44 @@ func (n *normalEquations) solve() (offsets, variances Offsets) {
 		variances[row] = max(0, cofactor(row, row)/det)
 	}
 	return offsets, variances
+}
+
+// anchorClocks keeps the middle site's clock right. Comparisons fix only the differences between
+// clocks, so without an anchor corrected sites would follow each other away from the true time.
+func anchorClocks(records []Record) {
+	var clocks []float64
+	for k := range records {
+		if records[k].Evidence > 0 {
+			clocks = append(clocks, records[k].Offsets[clock])
+		}
+	}
+	if len(clocks) == 0 {
+		return
+	}
+	slices.Sort(clocks)
+	// Of two middle clocks, anything between them will do.
+	middle := max(clocks[(len(clocks)-1)/2], min(clocks[len(clocks)/2], 0))
+	for k := range records {
+		if r := &records[k]; r.registered() {
+			r.Offsets[clock] -= middle
+			for row := range r.Registration.B {
+				r.Registration.B[row] -= float64(middle * r.Registration.A[row][clock])
+			}
+		}
+	}
+}
+
+// clockEffect is the error that a second of clock offset puts into the sample. A track's errors of
+// position and of speed go together, and would pass for a slow clock. So the speed is taken from the
+// better of the two sides, and a vessel that may not be moving at all says nothing.
+func (s *sample) clockEffect() gaussian.Vector {
+	const sigmas = 2.5
+	ve, vn, variance := s.point.Ve, s.point.Vn, s.cov[gaussian.UU]+s.cov[gaussian.VV]
+	if theirs := s.reference.cov[gaussian.UU] + s.reference.cov[gaussian.VV]; theirs < variance {
+		ve, vn, variance = ve-s.offset[2], vn-s.offset[3], theirs
+	}
+	if float64(ve*ve)+float64(vn*vn) < sigmas*sigmas*variance {
+		return gaussian.Vector{}
+	}
+	return gaussian.Vector{-ve, -vn}
 }

@@ -77,14 +77,14 @@ func (e *examination) refer(s *sample, g int32, reliance []float64) (reference, 
 	for k, w := range witnesses {
 		source := &e.Scene.Sources[w.source]
 		tempering := min(1, w.area/middle)
-weight := tempering / e.copiesAmong(source, witnesses)
+		weight := tempering / e.copiesAmong(source, witnesses)
 		d := s.point.From(&source.Point, scale)
 		term := source.Info.Times(&d)
 		pull.AddScaled(weight, &term)
 		info.AddScaled(weight, &source.Info)
 		votes[k] = weight / w.area
 		total += votes[k]
-		level += votes[k] * tempering * e.Sites[source.Site].level()
+		level += float64(votes[k] * tempering * e.Sites[source.Site].level())
 	}
 	for k, w := range witnesses {
 		if reliance != nil {

@@ -43,7 +43,9 @@ func (e *examination) comparePeers() {
 				squared := max(sharpness.quadratic(d[0], d[1]), positionOf(&other.Cov).inverse().quadratic(d[0], d[1]))
 				now[other.Site].Difference += min(squared/4, capped)
 				now[other.Site].Count++
-				now[other.Site].Boast.add(&e.samples[k], other, &d)
+				if !e.Sites[other.Site].corrects() {
+					now[other.Site].Boast.add(&e.samples[k], other, &d)
+				}
 			}
 		}
 	}

@@ -1,0 +1,131 @@
+package tracking
+
+import (
+	"math"
+	"slices"
+
+	"coastpic/internal/coast"
+	"coastpic/internal/tracking/associate"
+	"coastpic/internal/tracking/gaussian"
+	"coastpic/internal/tracking/geo"
+)
+
+// A vessel that broadcasts a false position becomes two groups: a broadcast that no radar sees, and a
+// dark track that moves just like it. Where it is clear which dark track that is, the broadcast is
+// listed with it, at no weight. Where it is not, the broadcast is shown with an ellipse that reaches
+// all the dark tracks that it could be. Both are flagged as disputed.
+
+// Identity is what is remembered about a vessel's broadcasts.
+type Identity struct {
+	MMSI uint32 // the last that it had
+	// For a broadcast that no radar sees: the only dark track that moves like it, since when, and where.
+	Shadow        ID
+	ShadowSinceMs int64
+	ShadowM       [2]float64
+}
+
+// dispute is what the step makes of a contradicted broadcast.
+type dispute struct {
+	disowned []int32 // sources that this vessel is taken to send, from a place where it is not
+	doubtM2  float64 // the variance to add to a broadcast that may come from somewhere else
+}
+
+const (
+	spoofReachM = 2500
+	// A dark track is taken for the sender once it has kept station with the broadcast for this long.
+	shadowMs = 6000
+	// Radars are expected to see a vessel within this share of their nominal range.
+	surelyInRange = 0.85
+)
+
+// checkBroadcasts holds each broadcast that has no radar's support against the dark tracks near it.
+func (s *step) checkBroadcasts() {
+	var unseen []int32
+	silenced := map[uint32]int32{} // dark tracks, by the MMSI that they had
+	for g := range s.vessels {
+		v, group := &s.vessels[g], &s.scene.Groups[g]
+		switch {
+		case v.dead || !v.Confirmed || v.coasting:
+		case group.MMSI == 0 && v.MMSI != 0:
+			silenced[v.MMSI] = int32(g)
+		case group.MMSI != 0 && !slices.ContainsFunc(group.Members, s.isSighting):
+			unseen = append(unseen, int32(g))
+		default:
+			v.Identity = Identity{MMSI: group.MMSI}
+		}
+	}
+	for _, g := range unseen {
+		v, group := &s.vessels[g], &s.scene.Groups[g]
+		v.MMSI = group.MMSI
+		sender, found := silenced[group.MMSI]
+		if !found || !s.movesLike(group, &s.scene.Groups[sender]) && s.witnesses(sender, &group.Point) < 2 {
+			sender, found = s.findShadow(g)
+		}
+		if found {
+			host := &s.vessels[sender]
+			host.MMSI, host.disowned = group.MMSI, append(host.disowned, group.Members...)
+			v.Shown = false
+		}
+	}
+}
+
+// isSighting reports whether a source rests on a sensor's own view of the vessel.
+func (s *step) isSighting(i int32) bool {
+	source := &s.scene.Sources[i]
+	return source.Current && !source.Stray && source.MMSI == 0 && !source.Broadcast
+}
+
+func (s *step) movesLike(a, b *associate.Group) bool {
+	const gate = 9
+	de, dn := a.Ve-b.Ve, a.Vn-b.Vn
+	variance := (a.Cov[gaussian.UU] + a.Cov[gaussian.VV] + b.Cov[gaussian.UU] + b.Cov[gaussian.VV]) / 2
+	return float64(de*de)+float64(dn*dn) < gate*variance
+}
+
+// witnesses counts, up to two, the separate radars that see a group and should also see a place.
+func (s *step) witnesses(g int32, place *gaussian.Point) int {
+	first := int32(associate.None)
+	for _, i := range s.scene.Groups[g].Members {
+		source := &s.scene.Sources[i]
+		site := s.site(source.Site)
+		d := place.From(&gaussian.Point{Lat: site.Lat, Lon: geo.WrapLon(site.Lon - s.meridian)}, source.Scale)
+		if site.Kind != coast.Radar || !s.isSighting(i) || math.Sqrt(float64(d[0]*d[0])+float64(d[1]*d[1])) > surelyInRange*site.RangeM {
+			continue
+		}
+		if first == associate.None {
+			first = source.Site
+		} else if !s.scene.SitesShare(first, source.Site) {
+			return 2
+		}
+	}
+	if first == associate.None {
+		return 0
+	}
+	return 1
+}
+
+// findShadow looks for dark tracks that could be sending a broadcast, and returns one if it is sure.
+func (s *step) findShadow(g int32) (sender int32, sure bool) {
+	v, group := &s.vessels[g], &s.scene.Groups[g]
+	candidates := 0
+	var offset gaussian.Vector
+	for other := range s.scene.Around(&group.Point, group.Scale, spoofReachM) {
+		dark := &s.scene.Groups[other]
+		if o := &s.vessels[other]; dark.MMSI != 0 || o.dead || !o.Confirmed || !s.movesLike(group, dark) || s.witnesses(other, &group.Point) < 2 {
+			continue
+		}
+		const sigmas = 2.5
+		sender, offset = other, dark.From(&group.Point, group.Scale)
+		v.doubtM2 = max(v.doubtM2, (float64(offset[0]*offset[0])+float64(offset[1]*offset[1]))/(sigmas*sigmas))
+		candidates++
+	}
+	if candidates != 1 || float64(group.Ve*group.Ve)+float64(group.Vn*group.Vn) < mooredSpeed2 {
+		return sender, false
+	}
+	const stationM2 = 40 * 40
+	de, dn := offset[0]-v.ShadowM[0], offset[1]-v.ShadowM[1]
+	if id := s.vessels[sender].ID; id != v.Shadow || float64(de*de)+float64(dn*dn) > stationM2 {
+		v.Shadow, v.ShadowSinceMs, v.ShadowM = id, s.TimeMs, [2]float64{offset[0], offset[1]}
+	}
+	return sender, s.TimeMs-v.ShadowSinceMs >= shadowMs
+}
