@@ -9,7 +9,7 @@ import (
 // pipelineMs is how much of the log's time passes between a cut and the use of its picture. Logging
 // a handover whenever it was ready would make the result depend on the scheduler. Waiting for it at
 // once would leave all cores but one idle. So it is logged at a fixed time, well before it takes effect.
-const pipelineMs = 2000
+const pipelineMs = 1000
 
 // pipeline computes pictures on many cores and returns them in the order of their cuts.
 type pipeline struct {

@@ -26,8 +26,8 @@ type Options struct {
 	// Workers is the most pictures that are computed at once. It changes no result. Zero means one for each core.
 	Workers int
 	// OnPicture gets revision 0 and the final of every second of every region, empty or not, in the
-	// order of their cuts and then of the regions. It is called from within Feed and Finish, two
-	// seconds of the log's time after the cut. Seconds in a long silence without tracks are left out.
+	// order of their cuts and then of the regions. It is called from within Feed and Finish, one
+	// second of the log's time after the cut. Seconds in a long silence without tracks are left out.
 	OnPicture func(Result) error
 }
 
