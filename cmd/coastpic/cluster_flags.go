@@ -6,6 +6,7 @@ import (
 	"errors"
 	"os"
 
+	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
 	"coastpic/internal/cluster/admin"
@@ -57,4 +58,13 @@ func (c *clusterFlags) ask(ctx context.Context, method, path string, question, r
 		return err
 	}
 	return client.Ask(ctx, method, path, question, reply)
+}
+
+// direct has the cluster move regions, and prints its progress.
+func (c *clusterFlags) direct(cmd *cobra.Command, path string) error {
+	client, err := c.client()
+	if err != nil {
+		return err
+	}
+	return client.Direct(cmd.Context(), path, cmd.OutOrStdout())
 }

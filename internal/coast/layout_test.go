@@ -47,10 +47,10 @@ func TestRegionsTileAnyCoast(t *testing.T) {
 func TestAWrongCoastFileSaysWhatToFix(t *testing.T) {
 	const bounds = "bounds: {west: 0, south: 0, east: 1, north: 1}\n"
 	for text, want := range map[string]string{
-		"[":         "neither JSON nor YAML",
-		"sites: []": "south must be less than north",
-		bounds:      "no sites",
-		bounds + "sites: [{id: a, kind: sonar}]":                     "use radar, camera or ais",
+		"[":                                      "neither JSON nor YAML",
+		"sites: []":                              "south must be less than north",
+		bounds:                                   "no sites",
+		bounds + "sites: [{id: a, kind: sonar}]": "use radar, camera or ais",
 		bounds + "sites: [{id: a, kind: ais}, {id: a, kind: radar}]": "its own id",
 		bounds + "sites: [{id: a, kind: ais, lat: 91}]":              "within ±90",
 	} {

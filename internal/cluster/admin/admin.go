@@ -45,9 +45,13 @@ func (c *Client) Ask(ctx context.Context, method, path string, question, reply a
 			return err
 		}
 	}
+	return c.ask(ctx, method, path, body, func(answer *json.Decoder) error { return answer.Decode(reply) })
+}
+
+func (c *Client) ask(ctx context.Context, method, path string, body []byte, read func(*json.Decoder) error) error {
 	var failures []error
 	for i, url := range c.urls {
-		settled, err := c.askNode(ctx, method, url+path, body, reply)
+		settled, err := c.askNode(ctx, method, url+path, body, read)
 		if settled {
 			c.urls[0], c.urls[i] = url, c.urls[0] // the next question need not wait for the silent ones
 			return err
@@ -58,7 +62,7 @@ func (c *Client) Ask(ctx context.Context, method, path string, question, reply a
 }
 
 // askNode reports whether there is no point in asking another node.
-func (c *Client) askNode(ctx context.Context, method, url string, body []byte, reply any) (settled bool, err error) {
+func (c *Client) askNode(ctx context.Context, method, url string, body []byte, read func(*json.Decoder) error) (settled bool, err error) {
 	request, err := http.NewRequestWithContext(ctx, method, url, bytes.NewReader(body))
 	if err != nil {
 		return true, err
@@ -70,7 +74,7 @@ func (c *Client) askNode(ctx context.Context, method, url string, body []byte, r
 	}
 	defer response.Body.Close()
 	if response.StatusCode < http.StatusMultipleChoices {
-		return true, json.NewDecoder(response.Body).Decode(reply)
+		return true, read(json.NewDecoder(response.Body))
 	}
 	var problem answer.Problem
 	_ = json.NewDecoder(response.Body).Decode(&problem) // the status will do

@@ -56,7 +56,7 @@ type Config struct {
 
 	Node     string
 	Bus      *nats.Conn
-	Peers    []string                  // the other nodes that may hold history
+	Peers    func() []string           // the other nodes that may hold history
 	Replicas func(region int) []string // the nodes whose majority must hold what is trimmed
 }
 
@@ -99,6 +99,9 @@ func In(dir string) string { return filepath.Join(dir, "history") }
 // Open returns the history in a directory. It reads nothing yet, however much is there.
 func Open(config Config) *History {
 	config.Retention = cmp.Or(config.Retention, DefaultRetention)
+	if config.Peers == nil {
+		config.Peers = func() []string { return nil }
+	}
 	config.Logger = cmp.Or(config.Logger, slog.Default())
 	h := &History{
 		config: config, rules: region.Rules(config.Layout),

@@ -228,7 +228,9 @@ func (r *testReplica) start() {
 	}
 	history := Open(Config{
 		Dir: r.dir, Layout: testLayout, Log: w.log, Logger: slog.New(slog.DiscardHandler), Node: r.name, Bus: conn,
-		Peers:    slices.DeleteFunc(slices.Clone(names), func(name string) bool { return name == r.name }),
+		Peers: func() []string {
+			return slices.DeleteFunc(slices.Clone(names), func(name string) bool { return name == r.name })
+		},
 		Replicas: func(int) []string { return names },
 	})
 	subscription, err := history.answerPeers()

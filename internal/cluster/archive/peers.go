@@ -32,6 +32,7 @@ const (
 	askAtOrBefore = "at_or_before" // its newest stretch that starts by Ms
 	askAtOrAfter  = "at_or_after"  // its oldest stretch that starts at Ms or later
 	askHolds      = "holds"        // whether it has the stretch at Ms whole, and ending at Sequence
+	askCount      = "count"        // how many stretches it has that start from FromMs to Ms
 	askChunk      = "chunk"        // a part of a file of the stretch at Ms
 )
 
@@ -39,6 +40,7 @@ type request struct {
 	Ask      string     `json:"ask"`
 	Region   string     `json:"region"`
 	Ms       int64      `json:"ms"`
+	FromMs   int64      `json:"from_ms,omitempty"`
 	Sequence uint64     `json:"sequence,omitempty"`
 	File     shelf.File `json:"file,omitempty"`
 	Offset   int64      `json:"offset,omitempty"`
@@ -79,6 +81,8 @@ func (h *History) answer(question []byte) ([]byte, error) {
 		return json.Marshal(firstOf(a.shelf.BackFrom(r.Ms)))
 	case r.Ask == askAtOrAfter:
 		return json.Marshal(firstOf(a.shelf.From(r.Ms)))
+	case r.Ask == askCount:
+		return json.Marshal(a.count(r.FromMs, r.Ms))
 	case r.Ask == askHolds:
 		return nil, a.holds(r.Ms, r.Sequence)
 	case r.Ask == askChunk && (r.File == shelf.TableFile || r.File == shelf.SealFile):
@@ -133,7 +137,7 @@ func (a *Archive) askAll(ctx context.Context, nodes []string, r request, timeout
 }
 
 func (a *Archive) askForStarts(ctx context.Context, r request) (starts []int64) {
-	for _, answer := range a.askAll(ctx, a.config.Peers, r, searchTimeout) {
+	for _, answer := range a.askAll(ctx, a.config.Peers(), r, searchTimeout) {
 		var found []int64
 		if json.Unmarshal(answer, &found) == nil {
 			starts = append(starts, found...)
@@ -147,10 +151,10 @@ func (a *Archive) fetch(ctx context.Context, startMs int64) error {
 	if err := a.checkRoom(); err != nil {
 		return err
 	}
-	prompt := a.askAll(ctx, a.config.Peers, request{Ask: askAtOrBefore, Ms: startMs}, searchTimeout)
+	prompt := a.askAll(ctx, a.config.Peers(), request{Ask: askAtOrBefore, Ms: startMs}, searchTimeout)
 	has := func(node string) bool { return string(prompt[node]) == fmt.Sprintf("[%d]", startMs) }
-	nodes := slices.DeleteFunc(slices.Clone(a.config.Peers), func(node string) bool { return !has(node) })
-	nodes = append(nodes, slices.DeleteFunc(slices.Clone(a.config.Peers), has)...)
+	nodes := slices.DeleteFunc(slices.Clone(a.config.Peers()), func(node string) bool { return !has(node) })
+	nodes = append(nodes, slices.DeleteFunc(slices.Clone(a.config.Peers()), has)...)
 	problems := []error{errors.New("no peer has a whole copy")}
 	for _, node := range nodes {
 		err := a.shelf.Import(a.id, startMs, func(file shelf.File, to io.Writer) error {

@@ -19,7 +19,7 @@ const (
 // beat is what each node tells all the others. It is how they know where logs live, who leads them,
 // and how old each other's disks may be.
 type beat struct {
-	Name          string
+	Name, URL     string
 	HoldsLogs     bool
 	Storing       bool              `json:",omitempty"`
 	NotReady      string            `json:",omitempty"`
@@ -64,7 +64,7 @@ func (l *Log) exchangeBeats(ctx context.Context) error {
 }
 
 func (l *Log) ownBeat() beat {
-	b := beat{Name: l.config.Name, HoldsLogs: l.disk != nil}
+	b := beat{Name: l.config.Name, URL: l.config.self().URL, HoldsLogs: l.disk != nil}
 	if err := l.Ready(); err != nil {
 		b.NotReady = err.Error()
 	}

@@ -113,7 +113,7 @@ func (p *process) introduce() {
 			p.links[other.spec.Name] = append(p.links[other.spec.Name], l)
 			return l.address()
 		}
-		p.spec.Peers = append(p.spec.Peers, Peer{other.spec.Name, via(other.spec.Listen.BusAddress), via(other.spec.Listen.LogAddress)})
+		p.spec.Peers = append(p.spec.Peers, Peer{Name: other.spec.Name, BusAddress: via(other.spec.Listen.BusAddress), LogAddress: via(other.spec.Listen.LogAddress)})
 	}
 }
 

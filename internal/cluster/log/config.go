@@ -17,6 +17,8 @@ import (
 // Peer is a node and its two addresses, each host:port. A lone node needs neither.
 type Peer struct {
 	Name string
+	// URL is where sites and consoles reach the node. The log only passes it on to the other nodes.
+	URL string
 	// BusAddress carries everything between nodes except the logs. It stays open while the node
 	// stands down, and pictures on it cannot delay a vote.
 	BusAddress string

@@ -38,6 +38,11 @@ func openDisk(config *Config) (*disk, error) {
 	if _, err := os.Stat(config.storeDir()); err == nil && seal.Counter == 0 {
 		seal.Fault = "its logs have lost their seal"
 	}
+	if len(seal.Voters) > 0 && (len(seal.Voters) == 1) != (len(config.voters()) == 1) {
+		// JetStream would take the logs for strays, and delete them.
+		return nil, errors.Join(fmt.Errorf("the logs in %s belong to a cluster of %v, and cannot change between one node and several: "+
+			"back the history up, and restore it into a new cluster", config.Dir, seal.Voters), sealer.Close())
+	}
 	d := &disk{config: config, sealer: sealer}
 	d.seal.Store(&seal)
 	return d, nil

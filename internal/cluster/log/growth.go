@@ -10,79 +10,110 @@ import (
 	"coastpic/internal/cluster/log/placement"
 )
 
-// A node joins by starting. It holds no region until Drain or Rebalance gives it some. Both move
-// one replica at a time, adding before they remove, and can be stopped and run again at any point.
+const (
+	// idleBytesPerS is the load of a region that gets no reports: it still has ticks and pictures.
+	idleBytesPerS = 10_000
+	// newsTakes is time enough to hear of a node that the administrator has just seen become ready.
+	newsTakes = 10 * beatInterval
+)
 
-// idleBytesPerS is the load of a region that gets no reports: it still has ticks and pictures.
-const idleBytesPerS = 10_000
-
-// Move is the replacement of one replica of a region.
-type Move = placement.Move
-
-// Rebalance moves regions from the busier nodes to the others, by the bytes that they log, and
-// calls moved after each.
-func (l *Log) Rebalance(ctx context.Context, moved func(Move)) error {
-	if voters, _ := l.roster.attendance(); len(l.readyVoters("")) < len(voters) {
-		return fmt.Errorf("of %v only %v are ready: wait for the others, or drain them", voters, l.readyVoters(""))
-	}
-	// The loads are taken once, so that moves cannot chase the traffic for ever.
-	regions := l.weighRegions()
-	for {
-		move, ok := placement.Level(regions, l.readyVoters(""))
-		if !ok {
-			return nil
-		}
-		if err := l.carryOut(ctx, move, regions); err != nil {
-			return err
-		}
-		moved(move)
-	}
+// Mover moves regions between nodes while they run. A node joins by starting, and holds no region
+// until a Mover gives it some. It moves one replica at a time, adding before it removes, and can be
+// stopped and run again at any point.
+type Mover struct {
+	Log *Log
+	// Whole returns nil once these replicas of a region have all that is kept outside its log.
+	Whole func(ctx context.Context, region string, replicas []string) error
+	// Say is told of each move, and of what keeps one waiting.
+	Say func(string)
 }
 
-// Drain moves every region off a node, whether it runs or is dead, and then takes away its vote.
-func (l *Log) Drain(ctx context.Context, node string, moved func(Move)) error {
-	if voters, _ := l.roster.attendance(); !slices.Contains(voters, node) {
-		return fmt.Errorf("%q holds no logs: the nodes that do are %v", node, voters)
+// Rebalance moves regions from the busier nodes to the others, by the bytes that they log.
+func (m Mover) Rebalance(ctx context.Context) error {
+	sleep(ctx, newsTakes)
+	if voters, _ := m.Log.roster.attendance(); len(m.targets("")) < len(voters) {
+		return fmt.Errorf("of %v only %v are ready: wait for the others, or drain them", voters, m.targets(""))
 	}
-	if node == l.config.Name {
-		return fmt.Errorf("%s cannot drain itself: ask another node", node)
+	return m.moveAll(ctx, func(regions []placement.Region) (placement.Move, bool) {
+		return placement.Level(regions, m.targets(""))
+	})
+}
+
+// Drain moves every region off another node, whether that runs or is dead, and takes away its vote.
+func (m Mover) Drain(ctx context.Context, node string) error {
+	sleep(ctx, newsTakes)
+	if voters, _ := m.Log.roster.attendance(); !slices.Contains(voters, node) || node == m.Log.config.Name {
+		return fmt.Errorf("%q is not another of the nodes that hold logs, which are %v", node, voters)
 	}
-	regions := l.weighRegions()
-	for {
-		move, ok := placement.Vacate(regions, node, l.readyVoters(node))
-		if !ok {
-			break
-		}
-		if err := l.carryOut(ctx, move, regions); err != nil {
-			return err
-		}
-		moved(move)
+	err := m.moveAll(ctx, func(regions []placement.Region) (placement.Move, bool) {
+		return placement.Vacate(regions, node, m.targets(node))
+	})
+	if err != nil {
+		return err
 	}
-	for _, region := range l.Regions() {
+	for _, region := range m.Log.Regions() {
 		if len(region.Replicas) == 0 || slices.Contains(region.Replicas, node) {
 			return fmt.Errorf("no ready node can take %s from %s: add a node first", region.ID, node)
 		}
+		if err := m.await(ctx, func() error { return m.Whole(ctx, region.ID, region.Replicas) }); err != nil {
+			return err
+		}
 	}
-	return l.removeVoter(ctx, node)
+	return m.await(ctx, func() error {
+		if voters, _ := m.Log.roster.attendance(); !slices.Contains(voters, node) {
+			return nil
+		}
+		return errors.Join(fmt.Errorf("%s still votes", node), m.Log.askMetadataLeader(ctx, removeSubject, node))
+	})
 }
 
-func (l *Log) checkDrained() error {
-	if voters, _ := l.roster.attendance(); l.disk.current().Joined && !slices.Contains(voters, l.config.Name) {
-		return errors.New("it has been drained: stop it, and to use its machine again add it under a new name")
+func (m Mover) moveAll(ctx context.Context, next func([]placement.Region) (placement.Move, bool)) error {
+	// The loads are taken once, so that moves cannot chase the traffic for ever.
+	var regions []placement.Region
+	err := m.await(ctx, func() error {
+		regions = nil
+		for _, r := range m.Log.Regions() {
+			if r.Leader == "" || r.moving(m.Log.config.Replicas) {
+				return fmt.Errorf("%s has no leader, or is still moving among %v", r.ID, r.Replicas)
+			}
+			regions = append(regions, placement.Region{ID: r.ID, Load: float64(idleBytesPerS + r.BytesPerS), Replicas: r.Replicas})
+		}
+		return nil
+	})
+	for move, more := next(regions); more && err == nil; move, more = next(regions) {
+		i := slices.Index(m.Log.config.Regions, move.Region)
+		regions[i].Replicas, err = m.move(ctx, i, regions[i].Replicas, move)
 	}
-	return nil
+	return err
 }
 
-func (l *Log) weighRegions() (regions []placement.Region) {
-	for _, r := range l.Regions() {
-		regions = append(regions, placement.Region{ID: r.ID, Load: float64(idleBytesPerS + r.BytesPerS), Replicas: r.Replicas})
+// move returns the region's new replicas, once all of them are whole and the old one is gone.
+func (m Mover) move(ctx context.Context, index int, replicas []string, move placement.Move) ([]string, error) {
+	staying := slices.DeleteFunc(slices.Clone(replicas), func(node string) bool { return node == move.From })
+	wanted := slices.Sorted(slices.Values(append(slices.Clone(staying), move.To)))
+	for _, step := range []func() error{
+		func() error { return m.Whole(ctx, move.Region, staying) },
+		func() error { return m.Log.place(ctx, move.Region, wanted) },
+		func() error {
+			state := m.Log.Regions()[index]
+			if _, current := state.Lag[move.To]; !current || !slices.Equal(state.Replicas, wanted) {
+				return fmt.Errorf("%s is copying the log of %s, which is on %v", move.To, move.Region, state.Replicas)
+			}
+			return m.Whole(ctx, move.Region, wanted)
+		},
+	} {
+		if err := m.await(ctx, step); err != nil {
+			return nil, err
+		}
 	}
-	return regions
+	m.Say(fmt.Sprintf("moved %s from %s to %s", move.Region, move.From, move.To))
+	return wanted, nil
 }
 
-func (l *Log) readyVoters(except string) (names []string) {
-	voters, _ := l.roster.attendance()
-	for _, node := range l.Nodes() {
+// targets returns the nodes that can take a region.
+func (m Mover) targets(except string) (names []string) {
+	voters, _ := m.Log.roster.attendance()
+	for _, node := range m.Log.Nodes() {
 		if node.NotReady == "" && node.Name != except && slices.Contains(voters, node.Name) {
 			names = append(names, node.Name)
 		}
@@ -90,37 +121,25 @@ func (l *Log) readyVoters(except string) (names []string) {
 	return names
 }
 
-// carryOut returns once the new replica has caught up and the old one is gone, and notes that in regions.
-func (l *Log) carryOut(ctx context.Context, move Move, regions []placement.Region) error {
-	i := slices.Index(l.config.Regions, move.Region)
-	if len(regions[i].Replicas) > l.config.Replicas {
-		return fmt.Errorf("%s is still being moved, among %v: wait for that, or start the node that it waits for", move.Region, regions[i].Replicas)
+// await repeats a step until it succeeds. It has no limit of its own: a month of history takes long to copy.
+func (m Mover) await(ctx context.Context, step func() error) error {
+	for said := time.Now(); ; {
+		err := step()
+		if err == nil || !sleep(ctx, 2*beatInterval) {
+			return err
+		}
+		if time.Since(said) > 5*time.Second {
+			m.Say("waiting: " + err.Error())
+			said = time.Now()
+		}
 	}
-	wanted := slices.Clone(regions[i].Replicas)
-	wanted[slices.Index(wanted, move.From)] = move.To
-	slices.Sort(wanted)
-	err := retry(ctx, func() error { return l.place(ctx, move.Region, wanted) })
-	if err == nil {
-		err = retry(ctx, func() error {
-			state := l.Regions()[i]
-			if _, current := state.Lag[move.To]; !current || !slices.Equal(state.Replicas, wanted) {
-				return fmt.Errorf("it is still on %v", state.Replicas)
-			}
-			return nil
-		})
-	}
-	if err != nil {
-		return fmt.Errorf("move %s from %s to %s: %w", move.Region, move.From, move.To, err)
-	}
-	regions[i].Replicas = wanted
-	return nil
 }
 
 // place asks JetStream to move a log. It copies to the new node, and only then drops the old one.
 func (l *Log) place(ctx context.Context, region string, replicas []string) error {
 	s := l.store.Load()
 	if s == nil {
-		return errors.New("this node is not voting: ask one that holds logs and is ready")
+		return errors.New("this node is not voting")
 	}
 	var info struct{ Config map[string]any }
 	if err := s.ask(ctx, "STREAM.INFO."+region, struct{}{}, &info); err != nil {
@@ -131,22 +150,9 @@ func (l *Log) place(ctx context.Context, region string, replicas []string) error
 	return s.ask(ctx, "STREAM.UPDATE."+region, info.Config, nil)
 }
 
-func (l *Log) removeVoter(ctx context.Context, node string) error {
-	return retry(ctx, func() error {
-		if voters, _ := l.roster.attendance(); !slices.Contains(voters, node) {
-			return nil
-		}
-		return errors.Join(fmt.Errorf("%s still votes", node), l.askMetadataLeader(ctx, removeSubject, node))
-	})
-}
-
-// retry repeats a step of a move until it succeeds, for as long as copying a log may take.
-func retry(ctx context.Context, step func() error) error {
-	ctx, cancel := context.WithTimeout(ctx, 5*time.Minute)
-	defer cancel()
-	for {
-		if err := step(); err == nil || !sleep(ctx, beatInterval) {
-			return err
-		}
+func (l *Log) checkDrained() error {
+	if voters, _ := l.roster.attendance(); l.disk.current().Joined && !slices.Contains(voters, l.config.Name) {
+		return errors.New("it has been drained: stop it, and to use its machine again add it under a new name")
 	}
+	return nil
 }

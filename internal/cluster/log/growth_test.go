@@ -13,18 +13,18 @@ func TestNodesAreAddedAndDrainedUnderLoad(t *testing.T) {
 	first := c.nodes[0]
 	first.write(20)
 	stop := writeMeanwhile(first, c.nodes[1])
-	var moves []Move
-	if err := first.call("Drain", Order{Text: "n3"}, &moves); err == nil || !strings.Contains(err.Error(), "add a node first") {
+	var moves []string
+	if err := first.call("Move", Order{Text: "n3"}, &moves); err == nil || !strings.Contains(err.Error(), "add a node first") {
 		t.Fatalf("draining one of three nodes gave %v", err)
 	}
 
 	added := c.join(true)
 	first.awaitHearingReady(added)
-	must(t, first.call("Rebalance", Order{}, &moves))
-	if len(moves) == 0 || moves[0].To != "n4" {
+	must(t, first.call("Move", Order{}, &moves))
+	if !strings.Contains(strings.Join(moves, ""), "to n4") {
 		t.Fatalf("rebalancing made the moves %v", moves)
 	}
-	must(t, first.call("Drain", Order{Text: "n3"}, &moves))
+	must(t, first.call("Move", Order{Text: "n3"}, &moves))
 	c.nodes[2].awaitRefusal("drained")
 	kill(c.nodes[2])
 	stop()
@@ -46,7 +46,7 @@ func TestADeadNodeIsReplacedUnderLoad(t *testing.T) {
 	kill(c.nodes[2])
 	added := c.join(true)
 	first.awaitHearingReady(added)
-	must(t, first.call("Drain", Order{Text: "n3"}, new([]Move)))
+	must(t, first.call("Move", Order{Text: "n3"}, new([]string)))
 	stop()
 	kill(c.nodes[1])
 	c.check(first, added)

@@ -85,8 +85,9 @@ func (spec NodeSpec) config(wallClock func() time.Time) (Config, error) {
 
 // Node carries out a test's orders on a Log.
 type Node struct {
-	log  *Log
-	step atomic.Int64
+	log    *Log
+	step   atomic.Int64
+	loader loader
 }
 
 type Order struct {
@@ -137,16 +138,6 @@ func (n *Node) Append(o Order, sequence *uint64) (err error) {
 	return err
 }
 
-// Acknowledge does what a gateway does: it appends, and waits to read the record back.
-func (n *Node) Acknowledge(o Order, sequence *uint64) error {
-	if err := n.Append(o, sequence); err != nil {
-		return err
-	}
-	ctx, cancel := context.WithTimeout(context.Background(), o.Duration)
-	defer cancel()
-	return ignoreEnough(n.log.Follow(ctx, o.Region, *sequence, func(Entry) error { return errEnough }))
-}
-
 var errEnough = errors.New("enough")
 
 func ignoreEnough(err error) error {
@@ -194,14 +185,13 @@ func (n *Node) StandDown(o Order, _ *bool) error {
 
 func (n *Node) Close(Order, *bool) error { return n.log.Close() }
 
-func (n *Node) Drain(o Order, moves *[]Move) error {
+// Move drains the node that the order names, or rebalances if it names none.
+func (n *Node) Move(o Order, said *[]string) error {
 	ctx, cancel := context.WithTimeout(context.Background(), patience)
 	defer cancel()
-	return n.log.Drain(ctx, o.Text, func(m Move) { *moves = append(*moves, m) })
-}
-
-func (n *Node) Rebalance(_ Order, moves *[]Move) error {
-	ctx, cancel := context.WithTimeout(context.Background(), patience)
-	defer cancel()
-	return n.log.Rebalance(ctx, func(m Move) { *moves = append(*moves, m) })
+	mover := Mover{n.log, func(context.Context, string, []string) error { return nil }, func(line string) { *said = append(*said, line) }}
+	if o.Text == "" {
+		return mover.Rebalance(ctx)
+	}
+	return mover.Drain(ctx, o.Text)
 }

@@ -40,7 +40,7 @@ func newRoster(config *Config) *roster {
 	}
 	for _, p := range config.Peers {
 		r.names[broker.ID(p.Name)] = p.Name
-		r.heard[p.Name] = heardBeat{beat: beat{Name: p.Name, HoldsLogs: slices.Contains(r.voters, p.Name)}}
+		r.heard[p.Name] = heardBeat{beat: beat{Name: p.Name, URL: p.URL, HoldsLogs: slices.Contains(r.voters, p.Name)}}
 	}
 	return r
 }
@@ -53,6 +53,7 @@ func (r *roster) recall(seal gate.Seal) {
 		r.voters = seal.Voters
 	}
 	r.noteCounters(seal.Remembers)
+	r.noteVoters()
 }
 
 func (r *roster) hear(b beat) {
@@ -66,6 +67,16 @@ func (r *roster) hear(b beat) {
 	// Until a log exists, the metadata's leader may not have met all the founders.
 	if m := b.Metadata; m != nil && m.Leads && m.Term >= r.term && r.anyLog() {
 		r.term, r.voters = m.Term, m.Members
+		r.noteVoters()
+	}
+}
+
+// noteVoters lists the voters that joined after this node was configured, and have been silent since it started.
+func (r *roster) noteVoters() {
+	for _, name := range r.voters {
+		if _, known := r.heard[name]; !known && r.names[broker.ID(name)] != "" {
+			r.heard[name] = heardBeat{beat: beat{Name: name, HoldsLogs: true}}
+		}
 	}
 }
 

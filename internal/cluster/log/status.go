@@ -14,7 +14,7 @@ type RegionState struct {
 
 // NodeState is a node as it last described itself.
 type NodeState struct {
-	Name          string
+	Name, URL     string
 	HoldsLogs     bool
 	Reachable     bool
 	NotReady      string // why, or empty if it is ready
@@ -60,7 +60,7 @@ func (l *Log) Regions() []RegionState {
 func (l *Log) Nodes() (states []NodeState) {
 	voters, _ := l.roster.attendance()
 	for _, b := range l.roster.beats() {
-		state := NodeState{b.Name, b.HoldsLogs, b.fresh(), b.NotReady, b.ClockOffsetMs}
+		state := NodeState{b.Name, b.URL, b.HoldsLogs, b.fresh(), b.NotReady, b.ClockOffsetMs}
 		if !b.fresh() {
 			if b.HoldsLogs && !slices.Contains(voters, b.Name) {
 				continue // removed from the cluster

@@ -190,6 +190,9 @@ func (l Limits) check() error {
 // IsLoopback reports whether traffic to a host never leaves the machine.
 func IsLoopback(host string) bool { return host == "localhost" || net.ParseIP(host).IsLoopback() }
 
+// LogDir is where the node keeps its logs.
+func (c Config) LogDir() string { return filepath.Join(c.DataDir, "log") }
+
 // HistoryDir is where the node keeps its archives.
 func (c Config) HistoryDir() string { return archive.In(c.DataDir) }
 

@@ -75,11 +75,7 @@ func (n *node) regions(w http.ResponseWriter, _ *http.Request) {
 }
 
 func (n *node) nodes(w http.ResponseWriter, _ *http.Request) {
-	var all Nodes
-	for _, m := range n.config.Nodes {
-		all.Nodes = append(all.Nodes, Address{m.Name, m.URL})
-	}
-	answer.JSON(w, http.StatusOK, all)
+	answer.JSON(w, http.StatusOK, Nodes{n.addresses()})
 }
 
 func (n *node) coast(w http.ResponseWriter, _ *http.Request) {
@@ -95,8 +91,7 @@ func (n *node) status(w http.ResponseWriter, r *http.Request) {
 	status := Status{Coast: n.layout.Coast.Name, SeenBy: n.config.Name, NowMs: n.log.NowMs()}
 	returns := n.census.take(r.Context())
 	for _, state := range n.log.Nodes() {
-		m, _ := n.config.member(state.Name) // one that joined later has no URL here
-		s := NodeStatus{Address: Address{state.Name, m.URL}, HoldsLogs: state.HoldsLogs, Reason: "it cannot be heard"}
+		s := NodeStatus{Address: Address{state.Name, state.URL}, HoldsLogs: state.HoldsLogs, Reason: "it cannot be heard"}
 		if i := slices.IndexFunc(returns, func(r censusReturn) bool { return r.Node == state.Name }); i >= 0 {
 			s.Reachable, s.Ready, s.Reason, s.ClockOffsetMs = true, returns[i].NotReady == "", returns[i].NotReady, state.ClockOffsetMs
 			s.History = returns[i].History

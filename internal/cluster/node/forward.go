@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"net/http/httputil"
 	"net/url"
+	"slices"
 	"time"
 
 	"coastpic/internal/cluster/answer"
@@ -67,11 +68,11 @@ func (n *node) afterBarrier(w http.ResponseWriter, r *http.Request, index int, n
 
 // currentPeer draws another node with a current replica of a region, or returns nil.
 func (n *node) currentPeer(index int) *url.URL {
-	statuses := n.replicas.Statuses(index)
+	statuses, addresses := n.replicas.Statuses(index), n.addresses()
 	for _, i := range rand.Perm(len(statuses)) {
-		m, listed := n.config.member(statuses[i].Node)
-		if listed && m.Name != n.config.Name && statuses[i].Phase == replica.Current {
-			target, _ := url.Parse(m.URL) // the configuration has been checked
+		listed := slices.IndexFunc(addresses, func(a Address) bool { return a.Name == statuses[i].Node })
+		if listed >= 0 && statuses[i].Node != n.config.Name && statuses[i].Phase == replica.Current {
+			target, _ := url.Parse(addresses[listed].URL) // its node has checked it
 			return target
 		}
 	}

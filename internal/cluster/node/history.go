@@ -12,16 +12,10 @@ import (
 )
 
 func (n *node) historyConfig() archive.Config {
-	c := archive.Config{
+	return archive.Config{
 		Dir: n.config.HistoryDir(), Layout: n.layout, Retention: time.Duration(n.config.RetentionDays * float64(24*time.Hour)),
-		Log: n.log, Logger: n.logger, Node: n.config.Name, Bus: n.log.Conn(), Replicas: n.replicasOf,
+		Log: n.log, Logger: n.logger, Node: n.config.Name, Bus: n.log.Conn(), Peers: n.logPeers, Replicas: n.replicasOf,
 	}
-	for _, m := range n.config.Nodes {
-		if m.Name != n.config.Name && m.Log != "" {
-			c.Peers = append(c.Peers, m.Name)
-		}
-	}
-	return c
 }
 
 // Kept is the answer to GET /v1/history: the seconds whose pictures can be fetched.

@@ -10,7 +10,6 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
-	"path/filepath"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
@@ -68,13 +67,13 @@ func Run(ctx context.Context, config Config, console http.Handler, logger *slog.
 
 func (n *node) logConfig() log.Config {
 	c := log.Config{
-		Name: n.config.Name, Dir: filepath.Join(n.config.DataDir, "log"), Replicas: n.config.Replicas,
+		Name: n.config.Name, Dir: n.config.LogDir(), Replicas: n.config.Replicas,
 		Listen:      log.Peer{BusAddress: n.config.Listen.Bus, LogAddress: n.config.Listen.Log},
 		Certificate: n.mutualTLS.Certificates[0], Authority: n.mutualTLS.RootCAs,
-		Tick: region.Record{}.Append(nil), Logger: n.logger,
+		Tick: region.Record{}.Append(nil), WallClock: wallClock(), Logger: n.logger,
 	}
 	for _, m := range n.config.Nodes {
-		c.Peers = append(c.Peers, log.Peer{Name: m.Name, BusAddress: m.Bus, LogAddress: m.Log})
+		c.Peers = append(c.Peers, log.Peer{Name: m.Name, URL: m.URL, BusAddress: m.Bus, LogAddress: m.Log})
 	}
 	for _, r := range n.layout.Regions {
 		c.Regions = append(c.Regions, r.ID)

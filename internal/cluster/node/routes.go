@@ -30,6 +30,9 @@ func (n *node) routes() map[string]http.HandlerFunc {
 		"POST /v1/credentials":        g.admin(n.issueCredential),
 		"DELETE /v1/credentials/{id}": g.admin(n.revokeCredential),
 
+		"POST /v1/rebalance":          g.admin(n.rebalance),
+		"POST /v1/nodes/{node}/drain": g.admin(n.drain),
+
 		"GET /healthz": healthz,
 		"GET /readyz":  n.readyz,
 		"GET /metrics": promhttp.HandlerFor(n.registry, promhttp.HandlerOpts{}).ServeHTTP,

@@ -1,0 +1,42 @@
+package main
+
+import (
+	"fmt"
+
+	"github.com/spf13/cobra"
+
+	"coastpic/internal/cluster/launch"
+	"coastpic/internal/cluster/setup"
+)
+
+func init() {
+	var dir string
+	var gateway bool
+	command := &cobra.Command{
+		Use:   "add --cluster DIR NAME=HOST[:PORT]",
+		Short: "Write the folder of one more node, which joins the running cluster when it starts",
+		Long: "Write the folder of one more node in the folder that init or up wrote. No running node needs a change or a restart.\n" +
+			"The new node holds no region until `coastpic rebalance` or `coastpic drain` gives it some.",
+		Example: "  coastpic add --cluster cluster n4=10.0.0.4",
+		Args:    cobra.ExactArgs(1),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			members, err := setup.ParseMembers(args, nil)
+			if err != nil {
+				return err
+			}
+			if gateway {
+				members[0].Log = ""
+			}
+			config, err := launch.Add(dir, members[0])
+			if err != nil {
+				return err
+			}
+			fmt.Fprintf(cmd.OutOrStdout(), "Copy the folder of %s to its machine, and run there:\n  coastpic node --config FOLDER/node.yaml\n", config)
+			return nil
+		},
+	}
+	command.Flags().StringVar(&dir, "cluster", "", "the folder that init or up wrote")
+	command.Flags().BoolVar(&gateway, "gateway", false, "the node only serves sites and consoles")
+	cobra.CheckErr(command.MarkFlagRequired("cluster"))
+	root.AddCommand(command)
+}

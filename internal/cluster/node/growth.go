@@ -1,0 +1,91 @@
+package node
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"net/http"
+	"slices"
+
+	"coastpic/internal/cluster/answer"
+	"coastpic/internal/cluster/log"
+	"coastpic/internal/cluster/replica"
+)
+
+// Progress is one line of the answer to a request that moves regions. The last is Done, or has an Error.
+type Progress struct {
+	Message string `json:"message,omitempty"`
+	Error   string `json:"error,omitempty"`
+	Done    bool   `json:"done,omitempty"`
+}
+
+func (n *node) rebalance(w http.ResponseWriter, r *http.Request) {
+	n.moveRegions(w, r, func(m log.Mover) error { return m.Rebalance(r.Context()) })
+}
+
+func (n *node) drain(w http.ResponseWriter, r *http.Request) {
+	name := r.PathValue("node")
+	if name == n.config.Name {
+		answer.Errorf(w, http.StatusServiceUnavailable, "node %s cannot drain itself: ask another", name)
+		return
+	}
+	n.moveRegions(w, r, func(m log.Mover) error { return m.Drain(r.Context(), name) })
+}
+
+// moveRegions streams its progress, and begins no more moves once the administrator has gone.
+func (n *node) moveRegions(w http.ResponseWriter, r *http.Request, move func(log.Mover) error) {
+	if own, _ := n.config.member(n.config.Name); own.Log == "" || n.log.Ready() != nil {
+		answer.Errorf(w, http.StatusServiceUnavailable, "node %s holds no logs or is not ready: ask another", n.config.Name)
+		return
+	}
+	w.Header().Set("Content-Type", "application/jsonl")
+	tell := func(p Progress) {
+		_ = json.NewEncoder(w).Encode(p) // it fails only if the client has gone
+		_ = http.NewResponseController(w).Flush()
+	}
+	say := func(message string) {
+		n.logger.Info("moving regions", "progress", message, "by", r.RemoteAddr)
+		tell(Progress{Message: message})
+	}
+	say("node " + n.config.Name + " directs the moves")
+	if err := move(log.Mover{Log: n.log, Whole: n.whole, Say: say}); err != nil {
+		tell(Progress{Error: err.Error()})
+		return
+	}
+	tell(Progress{Done: true})
+}
+
+// whole returns nil if each of these nodes shows a region's pictures and has its history.
+func (n *node) whole(ctx context.Context, region string, nodes []string) error {
+	index, known := n.layout.RegionIndex(region)
+	if !known { // the credentials are all in their log
+		return nil
+	}
+	statuses := n.replicas.Statuses(index)
+	for _, name := range nodes {
+		if !slices.ContainsFunc(statuses, func(s replica.Status) bool { return s.Node == name && s.Phase == replica.Current }) {
+			return fmt.Errorf("%s's replica of %s is not current", name, region)
+		}
+	}
+	return n.history.Region(index).CopiedTo(ctx, nodes)
+}
+
+// addresses lists the cluster's nodes as they are now, which the configuration may not.
+func (n *node) addresses() (all []Address) {
+	for _, state := range n.log.Nodes() {
+		if state.URL != "" {
+			all = append(all, Address{state.Name, state.URL})
+		}
+	}
+	return all
+}
+
+// logPeers returns the other nodes that hold logs, or did and can still be heard.
+func (n *node) logPeers() (names []string) {
+	for _, state := range n.log.Nodes() {
+		if state.Name != n.config.Name && state.HoldsLogs {
+			names = append(names, state.Name)
+		}
+	}
+	return names
+}

@@ -1,0 +1,77 @@
+package live_test
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"net"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"coastpic/client"
+	"coastpic/internal/cluster/launch"
+	"coastpic/internal/trial/rig"
+)
+
+func TestEveryNodeIsReplacedWhileSitesReport(t *testing.T) {
+	t.Parallel()
+	c := rig.Start(t, sound, 3)
+	founders := startTraffic(t, c)
+	// Long enough for the log to have been trimmed, so that the first reports are in history alone.
+	founders.awaitMore(t, 4*45)
+
+	addNode(t, c, "n4")
+	c.Kill(0)
+	coastpic(t, "drain", "--cluster", c.Dir, "n1")
+
+	addNode(t, c, "n5")
+	if said := coastpic(t, "rebalance", "--cluster", c.Dir); !strings.Contains(said, "to n5") {
+		t.Errorf("rebalance said:\n%s", said)
+	}
+	coastpic(t, "drain", "--cluster", c.Dir, "n2")
+
+	addNode(t, c, "n6")
+	founders.stop()
+	successors := startTraffic(t, c)
+	coastpic(t, "drain", "--cluster", c.Dir, "n3")
+	c.Kill(1, 2)
+	successors.awaitMore(t, 4)
+	successors.stop()
+
+	for _, region := range decode[struct{ Regions []client.Region }](t, c.Get(5, "/v1/regions")).Regions {
+		if !slices.Equal(region.Replicas, []string{"n4", "n5", "n6"}) {
+			t.Errorf("%s is on %v", region.ID, region.Replicas)
+		}
+	}
+	coastpic(t, "status", "--cluster", c.Dir)
+	checkKept(t, c, 5, slices.Concat(founders.scans(), successors.scans()))
+}
+
+func addNode(t *testing.T, c *rig.Cluster, name string) {
+	t.Helper()
+	coastpic(t, "add", "--cluster", c.Dir, fmt.Sprintf("%s=127.0.0.1:%d", name, threeFreePorts()))
+	manifest, err := launch.ReadManifest(c.Dir)
+	if err != nil {
+		t.Fatal(err)
+	}
+	added := manifest.Nodes[len(manifest.Nodes)-1]
+	added.Command = []string{rig.Program, "node", "--config", filepath.Join(c.Dir, name, "node.yaml")}
+	c.Nodes = append(c.Nodes, added)
+	c.Restart(len(c.Nodes) - 1)
+	c.AwaitReady(len(c.Nodes) - 1)
+}
+
+func threeFreePorts() int {
+	for {
+		first, free := 10_000+rand.IntN(20_000), 0
+		for port := first; port < first+3; port++ {
+			if listener, err := net.Listen("tcp", fmt.Sprintf("127.0.0.1:%d", port)); err == nil && listener.Close() == nil {
+				free++
+			}
+		}
+		if free == 3 {
+			return first
+		}
+	}
+}
