@@ -311,6 +311,26 @@ paths:
         "409": {$ref: "#/components/responses/Problem", description: It is the last administrator's.}
         default: {$ref: "#/components/responses/Problem"}
 
+  /v1/rebalance:
+    post:
+      tags: [administration]
+      operationId: rebalance
+      summary: Move regions between the nodes until their loads are even
+      responses:
+        "200": {$ref: "#/components/responses/Moves"}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /v1/nodes/{node}/drain:
+    post:
+      tags: [administration]
+      operationId: drain
+      summary: Move every region off another node, running or dead, and remove it from the cluster
+      parameters:
+        - {name: node, in: path, required: true, schema: {type: string}}
+      responses:
+        "200": {$ref: "#/components/responses/Moves"}
+        default: {$ref: "#/components/responses/Problem"}
+
   /healthz:
     get:
       tags: [monitoring]
@@ -360,6 +380,11 @@ components:
       content:
         application/json:
           schema: {type: object, required: [error], properties: {error: {type: string, description: "What was wrong, and what to do."}}}
+    Moves:
+      description: A line for each step, as it happens. The last has `done` or `error`. No move begins once the client has gone.
+      content:
+        application/jsonl:
+          schema: {type: object, properties: {message: {type: string}, error: {type: string}, done: {type: boolean}}}
     Acknowledgement:
       description: What became of each report.
       content:
