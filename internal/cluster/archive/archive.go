@@ -11,6 +11,7 @@ import (
 	"log/slog"
 	"math"
 	"path/filepath"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -66,6 +67,8 @@ type History struct {
 	rules    string
 	archives []*Archive
 
+	// All regions close their groups and stretches at the same moment, and must not take every core then.
+	encoding  turns
 	reading   turns // at old pictures
 	exporting turns
 	scrubbing sync.Mutex // one region at a time, so that the pace is the node's
@@ -105,7 +108,7 @@ func Open(config Config) *History {
 	config.Logger = cmp.Or(config.Logger, slog.Default())
 	h := &History{
 		config: config, rules: region.Rules(config.Layout),
-		reading: newTurns(concurrentPictures), exporting: newTurns(concurrentExports),
+		encoding: newTurns(max(1, runtime.GOMAXPROCS(0)/4)), reading: newTurns(concurrentPictures), exporting: newTurns(concurrentExports),
 	}
 	for i, r := range config.Layout.Regions {
 		h.archives = append(h.archives, &Archive{

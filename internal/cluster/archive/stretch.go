@@ -73,6 +73,7 @@ func (w *writer) add(item *applied) error {
 		w.addCut(cut)
 	}
 	w.next++
+	defer w.encoding.await()()
 	return w.open.table.Add(item.Entry)
 }
 
@@ -83,6 +84,7 @@ func (w *writer) addCut(cut *region.Cut) {
 	}
 	// The final of this second is cut just before a stretch ends, which keeps a restart short.
 	if cut.Final && cut.TimeMs%checkpointEveryMs == checkpointEveryMs-1000 {
+		defer w.encoding.await()()
 		w.open.checkpoints = append(w.open.checkpoints, shelf.NewCheckpoint(cut.TimeMs, cut.Checkpoint()))
 		w.unsealed.setCheckpoints(w.open.checkpoints)
 	}
@@ -108,7 +110,10 @@ func (w *writer) begin(clockMs int64) error {
 
 func (w *writer) close() error {
 	open := w.open
-	if err := open.table.Close(); err != nil {
+	done := w.encoding.await()
+	err := open.table.Close()
+	done()
+	if err != nil {
 		return err
 	}
 	if err := w.shelf.Put(&open.seal, open.draft, open.digests, open.checkpoints); err != nil {

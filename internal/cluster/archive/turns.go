@@ -16,6 +16,12 @@ type turns chan struct{}
 
 func newTurns(n int) turns { return make(turns, n) }
 
+func (t turns) await() (done func()) {
+	t <- struct{}{}
+	return func() { <-t }
+}
+
+// take is await for a request, which gives up.
 func (t turns) take(ctx context.Context) (done func(), err error) {
 	select {
 	case t <- struct{}{}:

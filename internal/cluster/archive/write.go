@@ -24,6 +24,10 @@ const (
 	// minFreeBytes is the room that is left to the log, without which nothing can be acknowledged.
 	minFreeBytes = 64 << 20
 
+	// writeLag keeps the writer behind the replica, so that the pictures whose digests it needs have
+	// been computed by the node's own workers, and its bursts of work miss revision 0.
+	writeLag = 700 * time.Millisecond
+
 	maxWriteBackoff = 30 * time.Second
 )
 
@@ -106,6 +110,9 @@ func (a *Archive) write(ctx context.Context) error {
 		item, err := a.queue.take(ctx)
 		if err != nil {
 			return err
+		}
+		if wait := time.Until(time.UnixMilli(item.StampMs).Add(writeLag)); wait > 0 {
+			pause(ctx, min(wait, writeLag))
 		}
 		if item.run != a.run.Load() {
 			continue

@@ -10,7 +10,11 @@ import (
 	"path/filepath"
 )
 
-const draftsDir = "drafts"
+const (
+	draftsDir = "drafts"
+	// The log's own syncs queue behind ours, so a file goes to the disk a little at a time.
+	syncEveryBytes = 2 << 20
+)
 
 // Draft is a file that is still being written, and is no part of the shelf yet.
 type Draft struct {
@@ -35,7 +39,10 @@ func (s *Shelf) DiscardDrafts() error { return os.RemoveAll(filepath.Join(s.dir,
 func (d *Draft) Write(b []byte) (int, error) {
 	n, err := d.file.Write(b)
 	d.hash.Write(b[:n])
-	d.bytes += int64(n)
+	before := d.bytes
+	if d.bytes += int64(n); err == nil && d.bytes/syncEveryBytes > before/syncEveryBytes {
+		err = d.file.Sync()
+	}
 	return n, err
 }
 
