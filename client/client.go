@@ -28,6 +28,8 @@ const (
 	longestPause    = time.Second
 )
 
+var errSilent = errors.New("the node was silent for too long")
+
 // Config says where a cluster is and how to speak to it.
 type Config struct {
 	URLs   []string // of the nodes
@@ -37,6 +39,7 @@ type Config struct {
 	JSON   bool     // send scans and fetch pictures as JSON, in place of Protocol Buffers
 	// Patience is how long a node may be silent before the next is tried. A dead machine sends no
 	// reset, so only this finds it out. The default, 1.5 s, is just over the time between pictures.
+	// While answers are slow the client waits up to eight times as long for them to begin.
 	Patience time.Duration
 	// OnFailure, if set, hears of each failed attempt, on the goroutine that made it.
 	OnFailure func(error)
@@ -47,6 +50,9 @@ type Client struct {
 	config  Config
 	http    *http.Client
 	current atomic.Int64 // the node in use, modulo their number
+	// wait is how long an answer may take to begin. Were it fixed, a cluster that fell that far behind
+	// would see every request abandoned and sent again, and would never catch up.
+	wait atomic.Int64
 }
 
 // StatusError is a node's answer that a request failed.
@@ -88,6 +94,7 @@ func New(config Config) (*Client, error) {
 	}
 	c := &Client{config: config, http: &http.Client{Transport: transport}}
 	c.current.Store(int64(max(config.First, 0)))
+	c.expect(0)
 	return c, nil
 }
 
@@ -95,10 +102,10 @@ func New(config Config) (*Client, error) {
 func (c *Client) Close() { c.http.CloseIdleConnections() }
 
 // persist calls attempt with one node's URL after another, until it succeeds or fails for good.
-// It pauses, for longer each time, after each round of all the nodes.
+// One failure may be one node's, so the next is tried at once. After more it pauses, for longer each time.
 func (c *Client) persist(ctx context.Context, attempt func(node string) error) error {
-	nodes, pause := int64(len(c.config.URLs)), firstPause
-	for failures := int64(1); ; failures++ {
+	nodes := int64(len(c.config.URLs))
+	for pause := time.Duration(0); ; pause = min(max(2*pause, firstPause), longestPause) {
 		index, start := c.current.Load(), time.Now()
 		node := strings.TrimSuffix(c.config.URLs[index%nodes], "/")
 		err := attempt(node)
@@ -113,16 +120,19 @@ func (c *Client) persist(ctx context.Context, attempt func(node string) error) e
 		}
 		c.current.CompareAndSwap(index, index+1) // requests that fail together move on by one node, not by one each
 		if time.Since(start) > longestPause {
-			failures, pause = 0, firstPause // a long attempt, such as a stream that ran, was pause enough
-		} else if failures%nodes == 0 {
-			select {
-			case <-time.After(pause/2 + rand.N(pause/2)):
-			case <-ctx.Done():
-				return errors.Join(ctx.Err(), err)
-			}
-			pause = min(2*pause, longestPause)
+			pause = 0 // a long attempt, such as a stream that ran, was pause enough
+		}
+		select {
+		case <-time.After(pause/2 + rand.N(pause/2+1)):
+		case <-ctx.Done():
+			return errors.Join(ctx.Err(), err)
 		}
 	}
+}
+
+// expect sets the wait for the next answers from how long the last took, or went unanswered.
+func (c *Client) expect(took time.Duration) {
+	c.wait.Store(int64(min(max(2*took, c.config.Patience), 8*c.config.Patience)))
 }
 
 // request is one exchange with one node. It is a POST if it has a body.
@@ -147,15 +157,18 @@ func (c *Client) send(ctx context.Context, r request, read func(io.Reader) error
 		return err
 	}
 	out.Header = c.header(r)
-	patience := cmp.Or(r.patience, c.config.Patience)
-	alarm := time.AfterFunc(patience, func() { cancel(fmt.Errorf("silent for %v", patience)) })
+	start := time.Now()
+	alarm := time.AfterFunc(cmp.Or(r.patience, time.Duration(c.wait.Load())), func() { cancel(errSilent) })
 	defer alarm.Stop()
 	answer, err := c.http.Do(out)
+	if r.patience == 0 && (err == nil || errors.Is(context.Cause(ctx), errSilent)) {
+		c.expect(time.Since(start))
+	}
 	if err != nil {
 		return err
 	}
 	defer answer.Body.Close()
-	body := &watchedReader{answer.Body, alarm, patience}
+	body := &watchedReader{answer.Body, alarm, cmp.Or(r.patience, c.config.Patience)}
 	if answer.StatusCode != http.StatusOK {
 		text, _ := io.ReadAll(io.LimitReader(body, 16<<20)) // the status is the answer, even if its text is cut short
 		return &StatusError{Status: answer.StatusCode, Body: text}

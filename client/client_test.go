@@ -19,12 +19,14 @@ import (
 	"coastpic/client"
 )
 
+const patience = 500 * time.Millisecond
+
 var scan = &api.Scan{Site: "a", TimeMs: 1000, Tracks: []api.Report{{Label: "7"}}}
 
 // connect returns a client of nodes that behave as given.
 func connect(t *testing.T, asJSON bool, nodes ...http.HandlerFunc) *client.Client {
 	t.Helper()
-	config := client.Config{Token: "secret", JSON: asJSON, Patience: 500 * time.Millisecond}
+	config := client.Config{Token: "secret", JSON: asJSON, Patience: patience}
 	for _, node := range nodes {
 		server := httptest.NewServer(node)
 		t.Cleanup(server.Close)
@@ -68,6 +70,18 @@ func TestPostFindsTheNodeThatWorks(t *testing.T) {
 		if ack, err := c.Post(t.Context(), scan); err != nil || ack.Counts.Accepted != 1 {
 			t.Errorf("got %+v, %v", ack, err)
 		}
+	}
+}
+
+func TestASlowClusterIsWaitedFor(t *testing.T) {
+	slow := func(w http.ResponseWriter, r *http.Request) {
+		time.Sleep(patience * 3 / 2)
+		accepting(w, r)
+	}
+	ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
+	defer cancel()
+	if _, err := connect(t, false, slow, slow).Post(ctx, scan); err != nil {
+		t.Error(err)
 	}
 }
 
