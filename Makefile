@@ -1,5 +1,5 @@
-# `make help` lists the targets. Each does its own set-up, and needs only Go, a C compiler for the
-# race detector, and this directory. The files in make/ add the targets of single parts.
+# `make help` lists the targets. Each does its own set-up, and needs only Go, Node.js, a C compiler for
+# the race detector, and Chromium for the console's tests. The files in make/ add the targets of single parts.
 
 .DEFAULT_GOAL := build
 .PHONY: help build test lint lint-go lint-proto format test-go fuzz clean

@@ -2,6 +2,8 @@ module coastpic
 
 go 1.26.0
 
+ignore node_modules
+
 require (
 	github.com/bufbuild/protocompile v0.14.1
 	github.com/google/go-cmp v0.7.0

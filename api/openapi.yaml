@@ -165,6 +165,7 @@ paths:
       summary: Find tracks by id, MMSI, name or call sign
       parameters:
         - {name: q, in: query, schema: {type: string}}
+        - {name: id, in: query, description: Only the track that has or had exactly this id., schema: {type: string}}
         - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 5000, default: 50}}
         - {name: time_ms, in: query, description: The newest second if left out., schema: {type: integer}}
         - $ref: "#/components/parameters/Revision"
@@ -250,7 +251,11 @@ paths:
           description: Every configured node, up or down.
           content:
             application/json:
-              schema: {type: object, properties: {nodes: {type: array, items: {$ref: "#/components/schemas/Address"}}}}
+              schema:
+                type: object
+                properties:
+                  nodes: {type: array, items: {$ref: "#/components/schemas/Address"}}
+                  now_ms: {type: integer, description: The cluster's clock.}
         default: {$ref: "#/components/responses/Problem"}
 
   /v1/status:

@@ -22,8 +22,9 @@ type Config struct {
 	Name          string  `json:"name"`
 	DataDir       string  `json:"data_dir"`
 	Coast         string  `json:"coast"`
-	Land          string  `json:"land,omitempty"` // GeoJSON, which consoles draw
-	Credentials   string  `json:"credentials"`    // the hashes of those that the cluster was set up with
+	Land          string  `json:"land,omitempty"`  // GeoJSON, which consoles draw
+	Tiles         string  `json:"tiles,omitempty"` // the address of chart tiles, with {z}, {x} and {y}
+	Credentials   string  `json:"credentials"`     // the hashes of those that the cluster was set up with
 	Replicas      int     `json:"replicas,omitempty"`
 	RetentionDays float64 `json:"retention_days,omitempty"` // of history; 30 if zero
 

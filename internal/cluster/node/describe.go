@@ -26,6 +26,7 @@ type Region struct {
 // Nodes is the answer to GET /v1/nodes.
 type Nodes struct {
 	Nodes []Address `json:"nodes"`
+	NowMs int64     `json:"now_ms"` // by the cluster's clock, from which a console tells a picture's age
 }
 
 // Address is where sites and consoles reach a node.
@@ -75,7 +76,7 @@ func (n *node) regions(w http.ResponseWriter, _ *http.Request) {
 }
 
 func (n *node) nodes(w http.ResponseWriter, _ *http.Request) {
-	answer.JSON(w, http.StatusOK, Nodes{n.addresses()})
+	answer.JSON(w, http.StatusOK, Nodes{n.addresses(), n.log.NowMs()})
 }
 
 func (n *node) coast(w http.ResponseWriter, _ *http.Request) {

@@ -20,6 +20,7 @@ const usualMatches, mostMatches = 50, 5000
 // search travels to the replicas, since it is far smaller than their pictures.
 type search struct {
 	Text  string // in upper case
+	ID    string // exactly, or as a track's former id
 	View  coast.Bounds
 	Limit int
 }
@@ -30,7 +31,7 @@ func parseSearch(query url.Values, view coast.Bounds) (search, error) {
 	if err != nil || limit < 1 || limit > mostMatches {
 		return search{}, badRequest{fmt.Errorf("limit is %q: give a number from 1 to %d", text, mostMatches)}
 	}
-	return search{Text: strings.ToUpper(strings.TrimSpace(query.Get("q"))), View: view, Limit: limit}, nil
+	return search{Text: strings.ToUpper(strings.TrimSpace(query.Get("q"))), ID: query.Get("id"), View: view, Limit: limit}, nil
 }
 
 func (h *Hub) serveSearch(w http.ResponseWriter, r *http.Request) error {
@@ -80,7 +81,8 @@ func (s search) in(picture *api.Picture) ([]byte, error) {
 	for i := range picture.Tracks {
 		t := &picture.Tracks[i]
 		m := api.Match{ID: t.ID, Region: picture.Region, Lat: t.Lat, Lon: t.Lon, MMSI: t.MMSI, Flags: t.Flags, Particulars: t.Particulars}
-		if s.View.Contains(t.Lat, t.Lon) && (s.fit(m) != noFit || slices.Contains(t.Was, s.Text)) {
+		named := s.ID == "" || s.ID == t.ID || slices.Contains(t.Was, s.ID)
+		if named && s.View.Contains(t.Lat, t.Lon) && (s.fit(m) != noFit || slices.Contains(t.Was, s.Text)) {
 			found = append(found, m)
 		}
 	}

@@ -77,6 +77,8 @@ func TestSearchFindsATrackAnywhere(t *testing.T) {
 		"q=020007":            {"020007"},
 		"q=235000002":         {"010002", "020002"},
 		"q=235000002&limit=1": {"010002"},
+		"id=OLD123":           {"020004"},
+		"id=02000":            nil,
 		"q=albatross":         nil,
 	} {
 		var matches api.Matches

@@ -1,0 +1,69 @@
+// Package console serves the operators' web page, which is built into the program.
+package console
+
+import (
+	"embed"
+	"encoding/json"
+	"io/fs"
+	"net/http"
+	"net/url"
+	"strings"
+)
+
+//go:embed built
+var built embed.FS
+
+// Options is what the page must know of its cluster before anybody signs in.
+type Options struct {
+	NodeURLs []string // where it may turn when its own node fails
+	Tiles    string   // optional: the address of chart tiles, with {z}, {x} and {y}
+}
+
+// Handler serves the page. It needs no credential, since the page holds no data.
+func Handler(options Options) http.Handler {
+	page, _ := fs.Sub(built, "built/page") // fails only for a malformed name
+	return serve(page, options)
+}
+
+func serve(page fs.FS, options Options) http.Handler {
+	files, policy := http.FileServerFS(page), securityPolicy(options)
+	_, unbuilt := fs.Stat(page, "index.html")
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		w.Header().Set("Content-Security-Policy", policy)
+		w.Header().Set("Referrer-Policy", "no-referrer")
+		w.Header().Set("Cache-Control", "no-cache")
+		switch {
+		case unbuilt != nil:
+			http.Error(w, "This program was built without its console. Build it with `make build`.", http.StatusNotFound)
+		case r.URL.Path == "/settings.json":
+			w.Header().Set("Content-Type", "application/json")
+			_ = json.NewEncoder(w).Encode(map[string]string{"tiles": options.Tiles}) // fails only if the browser has gone
+		case strings.HasPrefix(r.URL.Path, "/assets/"):
+			w.Header().Set("Cache-Control", "max-age=31536000, immutable") // their names hold their hashes
+			fallthrough
+		default:
+			files.ServeHTTP(w, r)
+		}
+	})
+}
+
+// securityPolicy lets the page run only its own files and talk only to its own cluster. Trusted types
+// make the browser refuse to turn any string into markup, so a vessel's name cannot be, even by a bug.
+func securityPolicy(options Options) string {
+	return strings.Join([]string{
+		"default-src 'none'", "script-src 'self'", "style-src 'self'", "font-src 'self'",
+		"img-src " + sources(options.Tiles), "connect-src " + sources(options.NodeURLs...),
+		"base-uri 'none'", "form-action 'none'", "frame-ancestors 'none'",
+		"require-trusted-types-for 'script'", "trusted-types 'none'",
+	}, "; ")
+}
+
+func sources(addresses ...string) string {
+	list := []string{"'self'"}
+	for _, address := range addresses {
+		if u, err := url.Parse(address); err == nil && u.Host != "" {
+			list = append(list, u.Scheme+"://"+u.Host)
+		}
+	}
+	return strings.Join(list, " ")
+}

@@ -1,0 +1,37 @@
+package console
+
+import (
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"testing"
+	"testing/fstest"
+)
+
+func get(page fstest.MapFS, options Options) *httptest.ResponseRecorder {
+	answer := httptest.NewRecorder()
+	serve(page, options).ServeHTTP(answer, httptest.NewRequest(http.MethodGet, "/", nil))
+	return answer
+}
+
+func TestThePageMayReachOnlyItsClusterAndItsTiles(t *testing.T) {
+	answer := get(fstest.MapFS{"index.html": {}}, Options{
+		NodeURLs: []string{"https://a.example:8401", "https://b.example:8401"},
+		Tiles:    "https://charts.example/{z}/{x}/{y}.png",
+	})
+	policy := answer.Header().Get("Content-Security-Policy")
+	for _, want := range []string{
+		"default-src 'none';", "script-src 'self';", "img-src 'self' https://charts.example;",
+		"connect-src 'self' https://a.example:8401 https://b.example:8401;",
+	} {
+		if answer.Code != http.StatusOK || !strings.Contains(policy, want) {
+			t.Errorf("status %d, and policy %q, which should hold %q", answer.Code, policy, want)
+		}
+	}
+}
+
+func TestAProgramWithoutThePageSaysHowToBuildIt(t *testing.T) {
+	if answer := get(fstest.MapFS{}, Options{}); !strings.Contains(answer.Body.String(), "make build") {
+		t.Errorf("got %q", answer.Body)
+	}
+}

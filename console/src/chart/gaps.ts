@@ -1,0 +1,34 @@
+import type { Gap } from "../desk";
+import { widthDeg } from "../picture/area";
+import { duration } from "../picture/words";
+import { fill, type Pen, plate, stroke, traceLine } from "./pen";
+
+const hatchPx = 16;
+
+export const describeGap = ({ region, ageMs }: Gap) =>
+  ageMs === undefined ? `${region.id} · no picture` : `${region.id} · stale ${duration(ageMs, 0)}`;
+
+/** Veils and hatches each region whose picture is stale or missing, and says so on it. */
+export function drawGaps(pen: Pen, gaps: Gap[]) {
+  const { context, camera, colours } = pen;
+  for (const gap of gaps) {
+    const { bounds } = gap.region;
+    const halfWidthPx = (widthDeg(bounds) / 2) * camera.pxPerDeg;
+    const middlePx = camera.xPx(bounds.west + widthDeg(bounds) / 2);
+    const [left, right] = [Math.max(0, middlePx - halfWidthPx), Math.min(camera.widthPx, middlePx + halfWidthPx)];
+    const [top, bottom] = [Math.max(0, camera.yPx(bounds.north)), Math.min(camera.heightPx, camera.yPx(bounds.south))];
+    context.save();
+    context.beginPath();
+    context.rect(left, top, right - left, bottom - top);
+    fill(context, colours.water, 0.45);
+    stroke(context, colours.alarm, { widthPx: 1.5 });
+    context.clip();
+    context.beginPath();
+    for (let x = -camera.heightPx; x < camera.widthPx; x += hatchPx) {
+      traceLine(context, [x, camera.heightPx], [x + camera.heightPx, 0]);
+    }
+    stroke(context, colours.alarm, { opacity: 0.3 });
+    context.restore();
+    plate(pen, describeGap(gap), (left + right) / 2, (top + bottom) / 2, colours.alarm);
+  }
+}

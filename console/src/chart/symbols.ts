@@ -1,0 +1,81 @@
+// The marine symbols. Shape carries each meaning, and colour only repeats it.
+import { type CompactTrack, flagBits } from "../cluster/frames";
+import type { Site } from "../cluster/messages";
+import { underWayMps } from "../picture/navigation";
+import type { Palette } from "./palette";
+import { type Context, fill, font, stroke, traceCircle } from "./pen";
+
+type Look = Pick<CompactTrack, "flags" | "ve" | "vn">;
+
+export const fullSizePx = 6;
+
+export const colourOf = ({ flags }: Look, colours: Palette) =>
+  flags & flagBits.dark ? colours.dark : colours.broadcast;
+
+/** A triangle along the course for a broadcast, and a circle for sensors alone. Coasting, either is hollow and broken. */
+export function drawHull(context: Context, colours: Palette, look: Look, x: number, y: number, sizePx: number) {
+  context.beginPath();
+  if (look.flags & flagBits.dark) {
+    traceCircle(context, x, y, 0.72 * sizePx);
+  } else {
+    const speed = Math.hypot(look.ve, look.vn);
+    const [east, north] =
+      speed < underWayMps ? [0, 0.8 * sizePx] : [(look.ve / speed) * sizePx, (look.vn / speed) * sizePx];
+    context.moveTo(x + 1.3 * east, y - 1.3 * north);
+    context.lineTo(x - 0.9 * east + 0.7 * north, y + 0.9 * north + 0.7 * east);
+    context.lineTo(x - 0.9 * east - 0.7 * north, y + 0.9 * north - 0.7 * east);
+    context.closePath();
+  }
+  const coasting = look.flags & flagBits.coasting;
+  if (!coasting) fill(context, look.flags & flagBits.dark ? colours["dark-fill"] : colours["broadcast-fill"]);
+  stroke(context, colourOf(look, colours), { widthPx: 0.5 + sizePx / 8, dashes: coasting ? [2, 2.5] : [] });
+}
+
+/** A diamond round a disputed vessel, a square round one in conflict, and a question mark by one in doubt. */
+export function drawWarnings(context: Context, colours: Palette, flags: number, x: number, y: number, sizePx: number) {
+  if (flags & flagBits.ambiguous && sizePx === fullSizePx) {
+    context.font = font(10, 700);
+    context.fillStyle = colours.ink;
+    context.fillText("?", x - 12, y - 6);
+  }
+  if (!(flags & (flagBits.disputed | flagBits.mmsi_conflict))) return;
+  context.beginPath();
+  if (flags & flagBits.disputed) {
+    const reach = 2.1 * sizePx;
+    context.moveTo(x, y - reach);
+    context.lineTo(x + reach, y);
+    context.lineTo(x, y + reach);
+    context.lineTo(x - reach, y);
+    context.closePath();
+  }
+  if (flags & flagBits.mmsi_conflict) context.rect(x - 1.7 * sizePx, y - 1.7 * sizePx, 3.4 * sizePx, 3.4 * sizePx);
+  stroke(context, colours.alarm, { widthPx: 1.5 });
+}
+
+/** A hexagon with its kind's letter. A silent site is hollow and struck through, and a suspect one has a mark. */
+export function drawSite(
+  context: Context,
+  colours: Palette,
+  site: Pick<Site, "kind" | "state">,
+  x: number,
+  y: number,
+  sizePx: number,
+) {
+  const colour = site.state === "ok" ? colours.site : colours.alarm;
+  context.beginPath();
+  for (let corner = 0; corner < 6; corner++) {
+    context.lineTo(x + sizePx * Math.sin((corner * Math.PI) / 3), y + sizePx * Math.cos((corner * Math.PI) / 3));
+  }
+  context.closePath();
+  fill(context, site.state === "silent" ? colours.paper : colour);
+  if (site.state === "silent") {
+    context.moveTo(x - 1.2 * sizePx, y + 1.2 * sizePx);
+    context.lineTo(x + 1.2 * sizePx, y - 1.2 * sizePx);
+    stroke(context, colour, { widthPx: 1.4 });
+  } else if (sizePx >= fullSizePx) {
+    const letter = site.state === "suspect" ? "!" : site.kind[0].toUpperCase();
+    context.font = font(1.25 * sizePx, 700);
+    context.fillStyle = colours.paper;
+    context.fillText(letter, x - context.measureText(letter).width / 2, y + 0.5);
+  }
+}

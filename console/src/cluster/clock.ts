@@ -1,0 +1,31 @@
+/** The cluster's time. A desk's own clock may be wrong, and would make a stale picture look fresh. */
+export class Clock {
+  private clusterMs = Date.now();
+  private wallMs = Date.now();
+  private steadyMs = performance.now();
+
+  /** Takes a reading of the cluster's clock that has only just arrived. */
+  set(clusterMs: number, roundTripMs: number) {
+    this.clusterMs = clusterMs + roundTripMs / 2;
+    this.wallMs = Date.now();
+    this.steadyMs = performance.now();
+  }
+
+  /** The steady clock stops while the computer sleeps, and the wall clock can be set back: believe the later. */
+  nowMs(): number {
+    return this.clusterMs + Math.max(Date.now() - this.wallMs, performance.now() - this.steadyMs);
+  }
+}
+
+/** Resolves after a time, or at once when the signal is aborted. */
+export function pause(ms: number, signal?: AbortSignal): Promise<void> {
+  return new Promise((resolve) => {
+    const done = () => {
+      clearTimeout(timer);
+      signal?.removeEventListener("abort", done);
+      resolve();
+    };
+    const timer = setTimeout(done, ms);
+    signal?.addEventListener("abort", done);
+  });
+}

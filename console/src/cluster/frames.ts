@@ -1,0 +1,101 @@
+// The compact stream, whose layout is in docs/compact-stream.md.
+import type { FlagName, Motion } from "./messages";
+
+export const flagBits: Record<FlagName, number> = {
+  dark: 1,
+  coasting: 2,
+  ambiguous: 4,
+  disputed: 8,
+  mmsi_conflict: 16,
+};
+
+/** One sigma along each axis. The angle is the major axis's, from east towards north. */
+export interface Ellipse {
+  majorM: number;
+  minorM: number;
+  angleRad: number;
+}
+
+export interface CompactTrack extends Motion, Ellipse {
+  id: string;
+  mmsi: number;
+  flags: number;
+}
+
+export interface Frame {
+  region: string;
+  timeMs: number;
+  version: number;
+  revision: number;
+  tracks: DataView;
+}
+
+const lengthBytes = 4;
+const headerBytes = 23;
+const trackBytes = 25;
+
+/** Yields each frame of a body as it completes. */
+export async function* readFrames(body: ReadableStream<Uint8Array>): AsyncGenerator<Frame> {
+  const reader = body.getReader();
+  let unread: Uint8Array = new Uint8Array(0);
+  for (let piece = await reader.read(); !piece.done; piece = await reader.read()) {
+    unread = join(unread, piece.value);
+    while (unread.length >= lengthBytes) {
+      const bytes = new DataView(unread.buffer, unread.byteOffset, unread.length);
+      const size = lengthBytes + bytes.getUint32(0, true);
+      if (unread.length < size) break;
+      yield parseFrame(bytes, size);
+      unread = unread.subarray(size);
+    }
+  }
+}
+
+function join(first: Uint8Array, second: Uint8Array): Uint8Array {
+  if (first.length === 0) return second;
+  const both = new Uint8Array(first.length + second.length);
+  both.set(first);
+  both.set(second, first.length);
+  return both;
+}
+
+function parseFrame(bytes: DataView, size: number): Frame {
+  const region = textAt(bytes, headerBytes - 1);
+  const tracksAt = headerBytes + region.length;
+  return {
+    region,
+    timeMs: Number(bytes.getBigInt64(4, true)),
+    version: Number(bytes.getBigInt64(12, true)),
+    revision: bytes.getUint8(20),
+    tracks: new DataView(bytes.buffer, bytes.byteOffset + tracksAt, size - tracksAt),
+  };
+}
+
+/** Decodes each track into the object that `into` gives for its id, so that an update allocates almost nothing. */
+export function decodeTracks<T extends CompactTrack>({ tracks }: Frame, into: (id: string) => T): T[] {
+  const decoded: T[] = [];
+  for (let at = 0; at < tracks.byteLength; ) {
+    const id = textAt(tracks, at + trackBytes - 1);
+    const track = into(id);
+    track.lat = tracks.getInt32(at, true) / 1e7;
+    track.lon = tracks.getInt32(at + 4, true) / 1e7;
+    track.ve = tracks.getInt16(at + 8, true) / 100;
+    track.vn = tracks.getInt16(at + 10, true) / 100;
+    track.majorM = sigmaM(tracks.getUint16(at + 12, true));
+    track.minorM = sigmaM(tracks.getUint16(at + 14, true));
+    track.angleRad = (tracks.getUint16(at + 16, true) * Math.PI) / 65536;
+    track.mmsi = tracks.getUint32(at + 18, true);
+    track.flags = tracks.getUint8(at + 22);
+    decoded.push(track);
+    at += trackBytes + id.length;
+  }
+  return decoded;
+}
+
+const sigmaM = (code: number) => 0.01 * 2 ** (code / 2048);
+
+/** Reads one of the service's own ids, which are ASCII after a byte of length. */
+function textAt(bytes: DataView, at: number): string {
+  let text = "";
+  for (let i = 1; i <= bytes.getUint8(at); i++) text += String.fromCharCode(bytes.getUint8(at + i));
+  return text;
+}

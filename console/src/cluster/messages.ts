@@ -1,0 +1,129 @@
+// The JSON messages that the console reads. api/openapi.yaml describes them.
+
+export interface Bounds {
+  west: number;
+  south: number;
+  east: number;
+  north: number;
+}
+
+export interface Position {
+  lat: number;
+  lon: number;
+}
+
+export interface Motion extends Position {
+  ve: number;
+  vn: number;
+}
+
+export interface State extends Motion {
+  cov: number[];
+}
+
+export interface Coast {
+  name: string;
+  bounds: Bounds;
+}
+
+export interface Region {
+  id: string;
+  bounds: Bounds;
+}
+
+export interface NodeAddress {
+  name: string;
+  url: string;
+}
+
+export interface Site extends Position {
+  id: string;
+  kind: "radar" | "camera" | "ais";
+  range_m: number;
+  state: "ok" | "silent" | "suspect";
+  reason: string;
+  last_heard_ms: number;
+  delay_ms: number;
+  counts: Record<"accepted" | "duplicate" | "conflict" | "late" | "invalid" | "retry", number>;
+  last_refusal: string;
+  inflation: number;
+  bearing_offset_deg: number;
+  range_offset_m: number;
+  clock_offset_ms: number;
+  shares_with: string[];
+}
+
+export interface Sites {
+  sites: Site[];
+  groups: string[][];
+}
+
+export interface Particulars {
+  name?: string;
+  call_sign?: string;
+  ship_type?: number;
+  length_m?: number;
+  beam_m?: number;
+}
+
+export type FlagName = "dark" | "coasting" | "ambiguous" | "disputed" | "mmsi_conflict";
+
+export interface Source {
+  site: string;
+  label: string;
+  time_ms: number;
+  weight: number;
+  inflation?: number;
+  shift_m?: [number, number];
+}
+
+export interface Track extends State {
+  id: string;
+  existence: number;
+  mmsi?: number;
+  particulars?: Particulars;
+  flags: FlagName[];
+  was?: string[];
+  sources: Source[];
+}
+
+export interface Input extends Source {
+  reported: State;
+  predicted: State;
+}
+
+export interface TrackRevision extends State {
+  revision: number;
+  final: boolean;
+  sources: number;
+}
+
+export interface Explanation {
+  region: string;
+  time_ms: number;
+  revision: number;
+  final: boolean;
+  track: Track;
+  inputs: Input[];
+  naive?: State;
+  revisions?: TrackRevision[];
+}
+
+export interface Match extends Position {
+  id: string;
+  region: string;
+  mmsi?: number;
+  flags: FlagName[];
+  particulars?: Particulars;
+}
+
+export interface Matches {
+  tracks: Match[];
+  more: boolean;
+  unsearched: string[];
+}
+
+export interface KeptHistory {
+  from_ms: number;
+  to_ms: number;
+}

@@ -1,0 +1,84 @@
+import { useLayoutEffect, useRef, useState } from "preact/hooks";
+import type { Camera } from "../chart/camera";
+import { Chart } from "../chart/chart";
+import { describeGap } from "../chart/gaps";
+import type { Position } from "../cluster/messages";
+import type { Desk } from "../desk";
+import { passes, usualFilters } from "../picture/filters";
+import type { Vessel } from "../picture/fleet";
+import * as words from "../picture/words";
+import { IconButton } from "./controls";
+
+export function ChartView({ desk }: { desk: Desk }) {
+  const surface = useRef<HTMLDivElement>(null);
+  const [pointer, setPointer] = useState<{ position: Position; vessel?: Vessel }>();
+  useLayoutEffect(() => {
+    const chart =
+      surface.current && new Chart(surface.current, desk, (position, vessel) => setPointer({ position, vessel }));
+    return () => chart?.close();
+  }, [desk]);
+  const { camera } = desk;
+  const label = ["Chart", ...desk.gaps.map(describeGap)].join(", ");
+  const pointed = pointer?.vessel && desk.fleet.find(pointer.vessel.id);
+  return (
+    <>
+      <div
+        class="chart"
+        role="application"
+        aria-label={label}
+        // biome-ignore lint/a11y/noNoninteractiveTabindex: the arrow keys move the chart
+        tabIndex={0}
+        ref={surface}
+        onPointerLeave={() => setPointer(undefined)}
+      />
+      {pointed && pointed.id !== desk.selection?.id && <Tip vessel={pointed} />}
+      <div class="zoom">
+        <IconButton icon="plus" label="Zoom in (+)" onClick={() => camera.zoomBy(1)} />
+        <IconButton icon="minus" label="Zoom out (−)" onClick={() => camera.zoomBy(-1)} />
+        <IconButton icon="whole" label="Whole coast (H)" onClick={() => camera.showCoast()} />
+      </div>
+      <div class="margin-notes">
+        <ScaleBar camera={camera} />
+        <span>{words.position(pointer?.position ?? camera.centre)}</span>
+        <Tally desk={desk} />
+      </div>
+    </>
+  );
+}
+
+function Tip({ vessel }: { vessel: Vessel }) {
+  return (
+    <p class="tip" style={{ left: `${vessel.xPx}px`, top: `${vessel.yPx}px` }}>
+      <strong>{vessel.label}</strong>
+      {words.course(vessel)} · {words.speed(vessel)} · ±{words.ellipse(vessel)}
+    </p>
+  );
+}
+
+const scaleMiles = [0.01, 0.02, 0.05, 0.1, 0.2, 0.5, 1, 2, 5, 10, 20, 50, 100, 200, 500, 1000];
+
+function ScaleBar({ camera }: { camera: Camera }) {
+  const milePx = words.nauticalMileM * camera.pxPerM(camera.centre.lat);
+  const miles = scaleMiles.findLast((count) => count * milePx <= 140) ?? scaleMiles[0];
+  return (
+    <span class="scale">
+      <i style={{ width: `${miles * milePx}px` }} /> {miles} NM
+    </span>
+  );
+}
+
+/** A filter that has been forgotten is a danger, so what it hides is always counted. */
+function Tally({ desk }: { desk: Desk }) {
+  const filtering = Object.values(desk.filters).includes(false);
+  const hidden = filtering ? desk.inView.filter((vessel) => !passes(vessel, desk.filters)).length : 0;
+  return (
+    <>
+      <span data-testid="tally">{words.count(desk.inView.length - hidden)} vessels</span>
+      {filtering && (
+        <button type="button" class="link" onClick={() => desk.set({ filters: usualFilters })}>
+          {words.count(hidden)} hidden: show all
+        </button>
+      )}
+    </>
+  );
+}

@@ -1,0 +1,64 @@
+import { useEffect, useState } from "preact/hooks";
+import { readAddress } from "../address";
+import type { Desk } from "../desk";
+import { ChartView } from "./chart-view";
+import { ReplayBar } from "./replay-bar";
+import { RulerCard, toggleRuler } from "./ruler-card";
+import { Sidebar } from "./sidebar";
+import { SiteCard } from "./site-card";
+import { TopBar } from "./top-bar";
+import { VesselCard } from "./vessel-card";
+
+// The picture grows old precisely when nothing arrives, so the page is also drawn on a timer.
+const tickMs = 250;
+
+function useKeys(desk: Desk) {
+  useEffect(() => {
+    const actions: Record<string, () => void> = {
+      "/": () => document.querySelector<HTMLElement>("input[type=search]")?.focus(),
+      "+": () => desk.camera.zoomBy(0.5),
+      "=": () => desk.camera.zoomBy(0.5),
+      "-": () => desk.camera.zoomBy(-0.5),
+      h: () => desk.camera.showCoast(),
+      r: () => toggleRuler(desk),
+      Escape: () => (desk.ruler ? toggleRuler(desk) : desk.select()),
+    };
+    window.onkeydown = (event) => {
+      const typing = event.target instanceof HTMLInputElement && ["search", "text"].includes(event.target.type);
+      if (typing || event.ctrlKey || event.metaKey || event.altKey || !Object.hasOwn(actions, event.key)) return;
+      event.preventDefault();
+      actions[event.key]();
+    };
+    window.onhashchange = () => desk.goTo(readAddress());
+    return () => {
+      window.onkeydown = window.onhashchange = null;
+    };
+  }, [desk]);
+}
+
+export function Console({ desk, signOut }: { desk: Desk; signOut: () => void }) {
+  const [, setChanges] = useState(0);
+  useEffect(() => {
+    const changed = () => setChanges((changes) => changes + 1);
+    const timer = setInterval(() => desk.set(), tickMs);
+    desk.watchers.add(changed);
+    document.title = `${desk.coast.name} · coastpic`;
+    return () => clearInterval(timer);
+  }, [desk]);
+  useKeys(desk);
+
+  const site = desk.sites.sites.find(({ id }) => id === desk.selectedSite);
+  return (
+    <div class={desk.replay ? "console replaying" : "console"}>
+      <TopBar desk={desk} signOut={signOut} />
+      <Sidebar desk={desk} />
+      <main>
+        <ChartView desk={desk} />
+        {desk.ruler && <RulerCard desk={desk} ruler={desk.ruler} />}
+        {desk.selection && <VesselCard desk={desk} selection={desk.selection} />}
+        {site && <SiteCard desk={desk} site={site} />}
+      </main>
+      {desk.replay && <ReplayBar desk={desk} replay={desk.replay} />}
+    </div>
+  );
+}

@@ -1,0 +1,83 @@
+import { useState } from "preact/hooks";
+import type { Explanation, Source } from "../cluster/messages";
+import type { Desk } from "../desk";
+import { ellipseOf } from "../picture/navigation";
+import * as words from "../picture/words";
+import { CloseUp } from "./close-up";
+import { Switch } from "./controls";
+
+export const sourceKey = ({ site, label }: Source) => `${site}/${label}`;
+
+/** Why a vessel is where it is: the reports behind it, drawn and listed. */
+export function Evidence({ desk, explanation }: { desk: Desk; explanation: Explanation }) {
+  const [pointed, setPointed] = useState<string>();
+  const { track, inputs, naive } = explanation;
+  const revision = explanation.final ? "final" : `revision ${explanation.revision}`;
+  return (
+    <>
+      <h3>
+        Why it is there
+        <span>
+          {words.clockTime(explanation.time_ms)} · {revision}
+        </span>
+      </h3>
+      <CloseUp key={track.id} explanation={explanation} withNaive={desk.layers.naive} pointed={pointed} />
+      <Switch on={desk.layers.naive} set={(on) => desk.set({ layers: { ...desk.layers, naive: on } })}>
+        What the naive product would claim
+        {desk.layers.naive && naive && (
+          <small>±{words.ellipse(ellipseOf(naive.cov))}, by counting every echo as news</small>
+        )}
+      </Switch>
+      <table aria-label="Sources" onPointerLeave={() => setPointed(undefined)}>
+        <thead>
+          <tr>
+            <th>Site</th>
+            <th>Age</th>
+            <th>95% within</th>
+            <th>Weight</th>
+          </tr>
+        </thead>
+        <tbody>
+          {track.sources.map((source) => {
+            const input = inputs.find((candidate) => sourceKey(candidate) === sourceKey(source));
+            return (
+              <tr
+                key={sourceKey(source)}
+                class={source.weight > 0 ? undefined : "faint"}
+                onPointerEnter={() => setPointed(sourceKey(source))}
+              >
+                <td>
+                  <button
+                    type="button"
+                    class="link"
+                    title={`Its label there is ${source.label}`}
+                    onClick={() => desk.selectSite(source.site)}
+                  >
+                    {source.site}
+                  </button>
+                  <small>{correction(source)}</small>
+                </td>
+                <td>{words.duration(explanation.time_ms - source.time_ms)}</td>
+                <td>{input ? words.ellipse(ellipseOf(input.predicted.cov)) : "not kept"}</td>
+                <td>
+                  <span class="weight">
+                    <i style={{ width: `${100 * source.weight}%` }} />
+                  </span>
+                  <span class="figure">{Math.round(100 * source.weight)}%</span>
+                </td>
+              </tr>
+            );
+          })}
+        </tbody>
+      </table>
+    </>
+  );
+}
+
+/** Inflation multiplies a variance, so the ellipse that the operator sees grows by its root. */
+function correction({ inflation = 1, shift_m = [0, 0] }: Source): string {
+  const [widening, shiftM] = [Math.sqrt(inflation), Math.hypot(...shift_m)];
+  return [widening >= 1.05 && `widened ×${widening.toFixed(1)}`, shiftM >= 0.5 && `moved ${shiftM.toFixed(0)} m`]
+    .filter(Boolean)
+    .join(", ");
+}

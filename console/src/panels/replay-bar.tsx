@@ -1,0 +1,72 @@
+import type { Hindsight, Replay } from "../cluster/replay";
+import type { Desk } from "../desk";
+import { clockTime, date } from "../picture/words";
+import { Choice, IconButton } from "./controls";
+
+const speeds = [1, 5, 15, 60];
+const hindsights: [Hindsight, string][] = [
+  ["shown", "As shown then"],
+  ["final", "As finally revised"],
+];
+
+export function ReplayBar({ desk, replay }: { desk: Desk; replay: Replay }) {
+  const change = (changes: Partial<Pick<Replay, "playing" | "speed" | "hindsight">>) => {
+    Object.assign(replay, changes);
+    desk.set();
+  };
+  const seek = (timeMs: number) => {
+    if (Number.isFinite(timeMs)) replay.seek(timeMs);
+    desk.set();
+  };
+  return (
+    <section class="replay-bar" aria-label="Replay">
+      <IconButton icon="back" label="Back one second" onClick={() => seek(replay.timeMs - 1000)} />
+      <IconButton
+        icon={replay.playing ? "pause" : "play"}
+        label={replay.playing ? "Pause" : "Play"}
+        onClick={() => change({ playing: !replay.playing })}
+      />
+      <IconButton icon="forward" label="Forward one second" onClick={() => seek(replay.timeMs + 1000)} />
+      <input
+        type="text"
+        class="when"
+        aria-label="Date and time, UTC"
+        title="Type a date and time, UTC"
+        defaultValue={`${date(replay.timeMs)} ${clockTime(replay.timeMs)}`}
+        key={replay.timeMs}
+        onFocus={() => replay.playing && change({ playing: false })}
+        onChange={(event) => seek(Date.parse(`${event.currentTarget.value.trim().replace(" ", "T")}Z`))}
+      />
+      <label class="timeline">
+        <input
+          type="range"
+          aria-label="Time"
+          min={Math.ceil(replay.earliestMs / 1000)}
+          max={Math.floor(replay.latestMs / 1000)}
+          value={replay.timeMs / 1000}
+          onInput={(event) => seek(1000 * event.currentTarget.valueAsNumber)}
+        />
+        <span>
+          {date(replay.earliestMs)} {clockTime(replay.earliestMs)}
+        </span>
+        <span class="alarm">{replay.trouble}</span>
+        <span>{clockTime(replay.latestMs)}</span>
+      </label>
+      <Choice
+        label="Speed"
+        options={speeds.map((speed) => [speed, `${speed}×`])}
+        chosen={replay.speed}
+        choose={(speed) => change({ speed })}
+      />
+      <Choice
+        label="Revision"
+        options={hindsights}
+        chosen={replay.hindsight}
+        choose={(hindsight) => change({ hindsight })}
+      />
+      <button type="button" class="primary" onClick={() => desk.goLive()}>
+        Back to live
+      </button>
+    </section>
+  );
+}

@@ -1,0 +1,63 @@
+import type { Site } from "../cluster/messages";
+import type { Desk } from "../desk";
+import * as words from "../picture/words";
+import { Fact, IconButton, SiteGlyph } from "./controls";
+import { SiteLinks } from "./site-list";
+
+export function SiteCard({ desk, site }: { desk: Desk; site: Site }) {
+  const { counts } = site;
+  return (
+    <section class="card" aria-label="Selected site">
+      <header>
+        <SiteGlyph site={site} />
+        <h2>
+          {site.id}
+          <small>
+            {words.siteKinds[site.kind]}
+            {desk.replay && " · as it is now, not as replayed"}
+          </small>
+        </h2>
+        <IconButton icon="centre" label="Centre the chart on it" onClick={() => desk.camera.lookAt(site)} />
+        <IconButton icon="close" label="Close (Esc)" onClick={() => desk.select()} />
+      </header>
+      {site.reason && (
+        <p class={site.state === "ok" ? "notice" : "notice warning"}>
+          <strong>{{ ok: "Corrected", silent: "Silent", suspect: "Suspect" }[site.state]}</strong> {site.reason}
+        </p>
+      )}
+      <dl>
+        <Fact name="Position" wide>
+          {words.position(site)}
+        </Fact>
+        <Fact name="Nominal range">{words.miles(site.range_m)}</Fact>
+        <Fact name="Last heard">{site.last_heard_ms ? words.clockTime(site.last_heard_ms) : "never"}</Fact>
+        <Fact name="Delay">{words.duration(site.delay_ms)}</Fact>
+        <Fact name="Accepted">{words.count(counts.accepted)}</Fact>
+      </dl>
+      <h3>Refused reports</h3>
+      <dl>
+        <Fact name="Late">{words.count(counts.late)}</Fact>
+        <Fact name="Invalid">{words.count(counts.invalid)}</Fact>
+        <Fact name="Conflicting">{words.count(counts.conflict)}</Fact>
+      </dl>
+      {site.last_refusal && <p class="note">Most recently: {site.last_refusal}</p>}
+      <h3>Against the other sites</h3>
+      <dl>
+        <Fact name="Bearing error">{words.signed(site.bearing_offset_deg, 2)}°</Fact>
+        <Fact name="Range error">{words.signed(site.range_offset_m, 0)} m</Fact>
+        <Fact name="Clock error">{words.signed(site.clock_offset_ms / 1000, 1)} s</Fact>
+        <Fact name="Its ellipses are widened" wide>
+          {site.inflation > 1 ? `${Math.sqrt(site.inflation).toFixed(1)} times` : "not at all"}
+        </Fact>
+      </dl>
+      {site.shares_with.length > 0 && (
+        <>
+          <h3>Shares inputs with</h3>
+          <p class="group">
+            <SiteLinks desk={desk} ids={site.shares_with} />
+          </p>
+        </>
+      )}
+    </section>
+  );
+}

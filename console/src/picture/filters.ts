@@ -1,0 +1,21 @@
+import { flagBits } from "../cluster/frames";
+import type { Vessel } from "./fleet";
+import { underWayMps } from "./navigation";
+
+/** Which vessels the chart draws. */
+export const usualFilters = { broadcasting: true, dark: true, stopped: true, coasting: true };
+export type Filters = typeof usualFilters;
+
+/** What it draws of each. */
+export const usualLayers = { labels: true, vectors: true, trails: true, ellipses: true, naive: false };
+export type Layers = typeof usualLayers;
+
+const warnings = flagBits.disputed | flagBits.mmsi_conflict;
+
+/** No filter hides a warning. */
+export function passes({ flags, ve, vn }: Vessel, filters: Filters): boolean {
+  if (flags & warnings) return true;
+  if (!(flags & flagBits.dark ? filters.dark : filters.broadcasting)) return false;
+  if (flags & flagBits.coasting && !filters.coasting) return false;
+  return filters.stopped || Math.hypot(ve, vn) >= underWayMps;
+}

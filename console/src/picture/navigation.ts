@@ -1,0 +1,59 @@
+import type { Ellipse } from "../cluster/frames";
+import type { Motion, Position } from "../cluster/messages";
+import { wrapLon } from "./area";
+
+export const radiansPerDegree = Math.PI / 180;
+
+/** An ellipse of this many sigmas holds the truth 95 times in 100: √(−2 ln 0.05). */
+export const sigmas95 = 2.4478;
+
+/** Below half a knot, a course is noise. */
+export const underWayMps = 0.26;
+
+/** The length of a degree on the WGS84 ellipsoid. */
+export function degreeM(lat: number): { eastM: number; northM: number } {
+  const eccentricity2 = 6.69437999014e-3;
+  const w2 = 1 - eccentricity2 * Math.sin(lat * radiansPerDegree) ** 2;
+  const primeVerticalM = (6378137 * radiansPerDegree) / Math.sqrt(w2);
+  return {
+    eastM: primeVerticalM * Math.cos(lat * radiansPerDegree),
+    northM: (primeVerticalM * (1 - eccentricity2)) / w2,
+  };
+}
+
+/** Mid-latitude sailing, which follows the rhumb line that the chart draws straight. */
+export function offset(from: Position, to: Position): { eastM: number; northM: number } {
+  const degree = degreeM((from.lat + to.lat) / 2);
+  return { eastM: wrapLon(to.lon - from.lon) * degree.eastM, northM: (to.lat - from.lat) * degree.northM };
+}
+
+export function distanceM(from: Position, to: Position): number {
+  const { eastM, northM } = offset(from, to);
+  return Math.hypot(eastM, northM);
+}
+
+export const bearingDeg = (east: number, north: number) => (Math.atan2(east, north) / radiansPerDegree + 360) % 360;
+
+/** Where a vessel will be if it holds its course and speed. */
+export function deadReckon(vessel: Motion, seconds: number): Position {
+  const { eastM, northM } = degreeM(vessel.lat);
+  return { lat: vessel.lat + (vessel.vn * seconds) / northM, lon: vessel.lon + (vessel.ve * seconds) / eastM };
+}
+
+/** The closest point of approach, unless the two are not closing. */
+export function closestApproach(a: Motion, b: Motion): { inS: number; rangeM: number } | undefined {
+  const { eastM, northM } = offset(a, b);
+  const [ve, vn] = [b.ve - a.ve, b.vn - a.vn];
+  const inS = -(eastM * ve + northM * vn) / (ve * ve + vn * vn);
+  if (Math.hypot(ve, vn) < underWayMps || inS <= 0) return undefined;
+  return { inS, rangeM: Math.hypot(eastM + ve * inS, northM + vn * inS) };
+}
+
+export function ellipseOf([ee, en, , , nn]: number[]): Ellipse {
+  const [mean, spread] = [(ee + nn) / 2, Math.hypot((ee - nn) / 2, en)];
+  return {
+    majorM: Math.sqrt(mean + spread),
+    minorM: Math.sqrt(Math.max(0, mean - spread)),
+    angleRad: Math.atan2(2 * en, ee - nn) / 2,
+  };
+}

@@ -1,0 +1,73 @@
+// Quantities as a watch officer writes them.
+import type { Ellipse } from "../cluster/frames";
+import type { FlagName, Motion, Position, Site } from "../cluster/messages";
+import { wrapLon } from "./area";
+import { bearingDeg, sigmas95, underWayMps } from "./navigation";
+
+export const nauticalMileM = 1852;
+
+function degreesAndMinutes(deg: number, digits: number, decimals: number, hemispheres: string): string {
+  const steps = 10 ** decimals;
+  const minutes = Math.round(Math.abs(deg) * 60 * steps) / steps;
+  const whole = String(Math.floor(minutes / 60)).padStart(digits, "0");
+  const rest = (minutes % 60).toFixed(decimals).padStart(decimals ? decimals + 3 : 2, "0");
+  return `${whole}°${rest}′${hemispheres[deg < 0 ? 1 : 0]}`;
+}
+
+export const latitude = (lat: number, decimals = 3) => degreesAndMinutes(lat, 2, decimals, "NS");
+export const longitude = (lon: number, decimals = 3) => degreesAndMinutes(wrapLon(lon), 3, decimals, "EW");
+export const position = ({ lat, lon }: Position) => `${latitude(lat)}  ${longitude(lon)}`;
+
+export const bearing = (deg: number) => `${String(Math.round(deg) % 360).padStart(3, "0")}°`;
+export const speed = ({ ve, vn }: Motion) => `${((Math.hypot(ve, vn) * 3600) / nauticalMileM).toFixed(1)} kn`;
+export const course = ({ ve, vn }: Motion) => (Math.hypot(ve, vn) < underWayMps ? "—" : bearing(bearingDeg(ve, vn)));
+
+export function miles(metres: number): string {
+  const count = metres / nauticalMileM;
+  return `${count.toFixed(count < 10 ? 2 : 1)} NM`;
+}
+
+/** The half-axes of the 95% ellipse, rounded up. */
+export const ellipse = ({ majorM, minorM }: Ellipse) =>
+  `${Math.ceil(sigmas95 * majorM)} × ${Math.ceil(sigmas95 * minorM)} m`;
+
+export const clockTime = (ms: number) => new Date(ms).toISOString().slice(11, 19);
+export const date = (ms: number) => new Date(ms).toISOString().slice(0, 10);
+export const count = (n: number) => n.toLocaleString("en");
+export const mmsi = (n: number) => String(n).padStart(9, "0");
+export const signed = (n: number, decimals: number) => `${n < 0 ? "−" : "+"}${Math.abs(n).toFixed(decimals)}`;
+
+export function duration(ms: number, decimals = 1): string {
+  const seconds = Math.floor(ms / 1000);
+  if (seconds < 10) return `${(Math.max(0, ms) / 1000).toFixed(decimals)} s`;
+  if (seconds < 120) return `${seconds} s`;
+  if (seconds < 3600) return `${Math.floor(seconds / 60)} min ${seconds % 60} s`;
+  return `${Math.floor(seconds / 3600)} h ${Math.floor(seconds / 60) % 60} min`;
+}
+
+export const flags: Record<FlagName, { name: string; meaning: string }> = {
+  mmsi_conflict: { name: "Conflict", meaning: "Its MMSI is being broadcast from two places." },
+  disputed: { name: "Disputed", meaning: "Its sources disagree, such as its broadcast and the radars." },
+  dark: { name: "Dark", meaning: "Sensors see it, but it does not broadcast." },
+  ambiguous: { name: "Ambiguous", meaning: "Some of its reports could be a neighbour’s." },
+  coasting: { name: "Coasting", meaning: "No site reports it now: this is dead reckoning." },
+};
+
+export const siteKinds: Record<Site["kind"], string> = { radar: "Radar", camera: "Camera", ais: "AIS receiver" };
+
+const shipTypes: Record<number, string> = {
+  30: "Fishing",
+  31: "Towing",
+  32: "Towing",
+  33: "Dredging",
+  35: "Military",
+  36: "Sailing",
+  37: "Pleasure craft",
+  50: "Pilot",
+  51: "Search and rescue",
+  52: "Tug",
+  55: "Law enforcement",
+};
+const shipClasses: Record<number, string> = { 4: "High-speed craft", 6: "Passenger", 7: "Cargo", 8: "Tanker" };
+
+export const shipType = (code = 0): string | undefined => shipTypes[code] ?? shipClasses[Math.floor(code / 10)];

@@ -1,0 +1,268 @@
+// The built page, in a real browser, against three real nodes. The failures come last.
+import { join } from "node:path";
+import { test as base, expect, type Page } from "@playwright/test";
+import { decodeTracks, flagBits, readFrames } from "../src/cluster/frames";
+import type { Coast, Sites, Track } from "../src/cluster/messages";
+import { Vessel } from "../src/picture/fleet";
+import { distanceM, ellipseOf } from "../src/picture/navigation";
+import * as words from "../src/picture/words";
+import { Cluster } from "./cluster";
+
+const test = base.extend<object, { cluster: Cluster }>({
+  cluster: [
+    // biome-ignore lint/correctness/noEmptyPattern: Playwright reads a fixture's needs from this pattern
+    async ({}, use) => {
+      const cluster = await Cluster.start(join(import.meta.dirname, "small-coast.yaml"));
+      await expect.poll(async () => (await cluster.tracks()).length).toBeGreaterThan(30);
+      await use(cluster);
+      await cluster.stop();
+    },
+    { scope: "worker", timeout: 180_000 },
+  ],
+  page: async ({ page }, use) => {
+    const complaints: string[] = [];
+    page.on("pageerror", (error) => complaints.push(String(error)));
+    page.on("console", (message) => /Content Security|Trusted/.test(message.text()) && complaints.push(message.text()));
+    await use(page);
+    expect(complaints).toEqual([]);
+  },
+});
+
+const freshness = (page: Page) => page.getByTestId("freshness");
+const shownMs = async (page: Page) => Number(await freshness(page).getAttribute("data-time-ms"));
+const vesselCard = (page: Page) => page.getByRole("region", { name: "Selected vessel" });
+const near = ({ lat, lon }: Track) => `at=${lat},${lon},12`;
+
+/** Named vessels that several sites report, the loneliest first, so that a click finds no other. */
+async function plainVessels(cluster: Cluster): Promise<Track[]> {
+  let [all, plain]: Track[][] = [[], []];
+  await expect(async () => {
+    all = await cluster.tracks();
+    plain = all.filter(
+      ({ particulars, sources, flags }) => particulars?.name && sources.length > 1 && flags.length === 0,
+    );
+    expect(plain.length).toBeGreaterThan(5);
+  }).toPass();
+  const roomM = (track: Track) =>
+    Math.min(...all.map((other) => (other === track ? Infinity : distanceM(track, other))));
+  return plain.sort((a, b) => roomM(b) - roomM(a));
+}
+
+test("only a console's token signs in, and only until it is revoked", async ({ page, cluster }) => {
+  const { admin_token, site_tokens } = cluster.manifest;
+  const signIn = async (token: string) => {
+    await page.getByLabel("Console token").fill(token);
+    await page.getByRole("button", { name: "Sign in" }).click();
+  };
+  await page.goto(cluster.url);
+  await signIn("guess");
+  await expect(page.getByRole("alert")).toContainText("unknown or revoked");
+  await signIn(Object.values(site_tokens)[0]);
+  await expect(page.getByRole("alert")).toContainText("site's token");
+
+  const issued = await (await cluster.request("/v1/credentials", admin_token, "POST", { role: "console" })).json();
+  await signIn(issued.token);
+  await expect(freshness(page)).toContainText("Live");
+  await page.reload();
+  await expect(freshness(page)).toContainText("Live");
+  await cluster.request(`/v1/credentials/${issued.id}`, admin_token, "DELETE");
+  await expect(page.getByRole("alert")).toContainText("revoked");
+});
+
+test("the page's decoder reads the same picture as the JSON holds", async ({ cluster }) => {
+  const timeMs = Math.min(...(await cluster.pictures()).map((picture) => picture.time_ms));
+  const tracks = (await cluster.pictures(timeMs, "?revision=0")).flatMap((picture) => picture.tracks);
+  const { body } = await cluster.request(`/v1/view/${timeMs}?revision=0`);
+  const vessels: Vessel[] = [];
+  for await (const frame of body ? readFrames(body) : []) vessels.push(...decodeTracks(frame, (id) => new Vessel(id)));
+  expect(vessels.map(({ id }) => id).sort()).toEqual(tracks.map(({ id }) => id).sort());
+  for (const vessel of vessels) {
+    const track = tracks.find(({ id }) => id === vessel.id) as Track;
+    const exact = ellipseOf(track.cov);
+    expect(distanceM(track, vessel)).toBeLessThan(0.01);
+    expect(Math.hypot(track.ve - vessel.ve, track.vn - vessel.vn)).toBeLessThan(0.01);
+    expect(Math.abs(Math.sin(vessel.angleRad - exact.angleRad))).toBeLessThan(0.001);
+    for (const growth of [vessel.majorM / exact.majorM, vessel.minorM / exact.minorM]) {
+      expect(growth).toBeGreaterThanOrEqual(1);
+      expect(growth).toBeLessThan(1.03);
+    }
+    expect([vessel.mmsi, vessel.flags]).toEqual([
+      track.mmsi ?? 0,
+      track.flags.reduce((all, flag) => all | flagBits[flag], 0),
+    ]);
+  }
+});
+
+test("a click on a vessel says why it is there, and the address keeps it", async ({ page, cluster }) => {
+  const [vessel] = await plainVessels(cluster);
+  await cluster.open(page, near(vessel));
+  expect(page.url()).not.toContain("token");
+  await page.getByRole("application").click();
+  await expect(vesselCard(page)).toContainText(words.mmsi(vessel.mmsi ?? 0));
+  await expect(page.getByRole("table", { name: "Sources" })).toContainText(/radar-\d+.*\d s\d+ × \d+ m\d+%/);
+  await page.getByText("What the naive product would claim").click();
+  await expect(vesselCard(page).locator("svg .naive")).toBeVisible();
+  await expect(async () => {
+    await page.getByRole("button", { name: "Update" }).click();
+    await expect(page.getByRole("table", { name: "Revisions" })).toContainText("Final", { timeout: 3000 });
+  }).toPass();
+
+  await expect(page).toHaveURL(/at=[\d.]+,-[\d.]+,12.00&vessel=\w+/);
+  await page.reload();
+  await expect(vesselCard(page)).toContainText(words.mmsi(vessel.mmsi ?? 0));
+});
+
+test("search finds a vessel out of view, by MMSI, id or name", async ({ page, cluster }) => {
+  const [here, ...others] = await plainVessels(cluster);
+  const [first, second, third] = others.sort((a, b) => distanceM(here, b) - distanceM(here, a));
+  await cluster.open(page, near(here));
+  for (const [vessel, text] of [
+    [first, words.mmsi(first.mmsi ?? 0)],
+    [second, second.id.toLowerCase()],
+    [third, third.particulars?.name ?? ""],
+  ] as const) {
+    await page.getByRole("searchbox").fill(text);
+    await page
+      .locator(".matches")
+      .getByText(words.mmsi(vessel.mmsi ?? 0))
+      .click();
+    await expect(vesselCard(page)).toContainText(words.mmsi(vessel.mmsi ?? 0));
+  }
+  await page.getByRole("searchbox").fill("no such ship");
+  await expect(page.getByText("No such vessel")).toBeVisible();
+});
+
+test("the ruler gives range and bearing, and a filter owns up to what it hides", async ({ page, cluster }) => {
+  await cluster.open(page, "at=56.4,-14.2,9");
+  await page.getByRole("button", { name: "Ruler" }).click();
+  // At zoom 9, 200 pixels are 0.549° of longitude, which this far north is 18.0 NM.
+  await page.getByRole("application").click({ position: { x: 500, y: 50 } });
+  await page.getByRole("application").click({ position: { x: 700, y: 50 } });
+  await expect(page.getByRole("region", { name: "Ruler" })).toContainText("Bearing090°Range18.0 NM");
+
+  await page.getByRole("tab", { name: "Display" }).click();
+  await page.getByRole("checkbox", { name: "Broadcasting" }).click();
+  await page.getByRole("button", { name: /^[1-9]\d* hidden/ }).click();
+  await expect(page.getByRole("checkbox", { name: "Broadcasting" })).toBeChecked();
+});
+
+test("what a site sends is shown as text, never as markup", async ({ page, cluster }) => {
+  const markup = "<img src=x><b>HI";
+  const [{ bounds }, { sites }] = [await cluster.json<Coast>("/v1/coast"), await cluster.json<Sites>("/v1/sites")];
+  const site = sites.find(({ kind }) => kind === "ais")?.id ?? "";
+  const state = {
+    lat: bounds.south + 0.01,
+    lon: bounds.west + 0.01,
+    ve: 0,
+    vn: 0,
+    cov: [100, 0, 0, 0, 100, 0, 0, 1, 0, 1],
+  };
+  const tracks = [{ label: markup, ...state, existence: 1, mmsi: 999000111, particulars: { name: markup } }];
+  await cluster.open(page);
+  await expect(async () => {
+    await cluster.request("/v1/scans", cluster.manifest.site_tokens[site], "POST", {
+      site,
+      time_ms: Date.now(),
+      tracks,
+    });
+    await page.getByRole("searchbox").fill("");
+    await page.getByRole("searchbox").fill("999000111");
+    await page.locator(".matches button").click({ timeout: 1000 });
+  }).toPass();
+  await expect(vesselCard(page).getByRole("heading", { level: 2 })).toContainText(markup);
+  await expect(page.locator("img[src=x]")).toHaveCount(0);
+  // Nor could a bug make it so.
+  await expect(page.locator("noscript").evaluate((node) => node.insertAdjacentHTML("afterend", "<b>"))).rejects.toThrow(
+    /TrustedHTML/,
+  );
+});
+
+test("replay shows a past second as it was shown, or as it ended", async ({ page, cluster }) => {
+  const [vessel] = await plainVessels(cluster);
+  const timeMs = Math.max(...(await cluster.pictures()).map((picture) => picture.time_ms));
+  await cluster.open(page, `vessel=${vessel.id}`);
+  await expect.poll(() => shownMs(page)).toBeGreaterThan(timeMs + 13_000);
+  await page.getByRole("button", { name: "Replay" }).click();
+  await expect(page.getByRole("slider")).not.toHaveAttribute("max", "0");
+  await page.getByLabel("Date and time").fill(`${words.date(timeMs)} ${words.clockTime(timeMs)}`);
+  await page.getByLabel("Date and time").press("Enter");
+  await expect(freshness(page)).toContainText(`Replayof ${words.clockTime(timeMs)}`);
+
+  for (const [button, query, caption] of [
+    ["As shown then", "?revision=0", "revision 0"],
+    ["As finally revised", "", "final"],
+  ]) {
+    await page.getByRole("button", { name: button }).click();
+    const tracks = (await cluster.pictures(timeMs, query)).flatMap((picture) => picture.tracks);
+    await expect(vesselCard(page)).toContainText(`${words.clockTime(timeMs)} · ${caption}`);
+    await expect(vesselCard(page)).toContainText(words.position(tracks.find(({ id }) => id === vessel.id) as Track));
+    await expect(page.getByTestId("tally")).toHaveText(`${tracks.length} vessels`);
+  }
+  await expect(page).toHaveURL(/time=.*&as=final/);
+  await page.getByRole("button", { name: "Play", exact: true }).click();
+  await expect.poll(() => shownMs(page)).toBeGreaterThan(timeMs);
+  await page.getByRole("button", { name: "Back to live" }).click();
+  await expect(freshness(page)).toContainText("Live");
+});
+
+interface Sample {
+  atMs: number;
+  shownMs: number;
+  live: boolean;
+}
+
+/** Notes what the page says, on the same beat as its own timer, so that the page has had a turn between any two. */
+const sample = (page: Page) =>
+  freshness(page).evaluateHandle((element) => {
+    const samples: Sample[] = [];
+    const live = () => element.classList.contains("live");
+    setInterval(() => samples.push({ atMs: Date.now(), shownMs: Number(element.dataset.timeMs), live: live() }), 250);
+    return samples;
+  });
+
+test("the console outlives a frozen node and a killed one, and owns up to a lost majority", async ({
+  page,
+  cluster,
+}) => {
+  const node = page.getByTestId("node");
+  const carriesOn = async () => {
+    const sinceMs = Date.now();
+    await expect.poll(() => shownMs(page)).toBeGreaterThan(sinceMs + 1000);
+    await expect(freshness(page)).toContainText("Live");
+  };
+  await cluster.open(page);
+  const sampling = await sample(page);
+
+  await test.step("frozen", async () => {
+    const frozen = await node.innerText();
+    cluster.signal(frozen, "SIGSTOP");
+    await carriesOn();
+    await expect(node).not.toHaveText(frozen);
+    cluster.signal(frozen, "SIGCONT");
+    await carriesOn();
+  });
+  const killed = await node.innerText();
+  await test.step("killed", async () => {
+    cluster.signal(killed, "SIGKILL");
+    await carriesOn();
+    await expect(node).not.toHaveText(killed);
+    await page.getByRole("list", { name: "Vessels that need attention" }).locator(".row:not(.cleared)").first().click();
+    await expect(page.getByRole("table", { name: "Sources" })).toBeVisible();
+  });
+  await test.step("no majority", async () => {
+    const second = killed === "n3" ? "n1" : "n3";
+    cluster.signal(second, "SIGSTOP");
+    await expect(freshness(page)).toContainText("Stale");
+    await expect(page.getByRole("application")).toHaveAccessibleName(/r0\d · stale \d+ s/);
+    await expect(vesselCard(page)).toContainText("This is how it stood at");
+    await expect(freshness(page)).toContainText(/Stale[5-9]\.\d s old|Stale\d\d s old/);
+    cluster.signal(second, "SIGCONT");
+    await carriesOn();
+  });
+
+  const samples = await sampling.jsonValue();
+  for (const [i, now] of samples.slice(1).entries()) {
+    expect(now.shownMs, "the picture went back").toBeGreaterThanOrEqual(samples[i].shownMs);
+    if (now.live) expect(samples[i].atMs - now.shownMs, "a stale picture was called live").toBeLessThan(2750);
+  }
+});

@@ -1,0 +1,90 @@
+// The parts of the console that need no browser.
+import { expect, test } from "@playwright/test";
+import { Camera } from "../src/chart/camera";
+import { flagBits } from "../src/cluster/frames";
+import type { Link } from "../src/cluster/link";
+import { Live } from "../src/cluster/live";
+import { areaAround, contains, suits } from "../src/picture/area";
+import { Attention } from "../src/picture/attention";
+import { Vessel } from "../src/picture/fleet";
+import { closestApproach, degreeM } from "../src/picture/navigation";
+import * as words from "../src/picture/words";
+
+function emptyFrame(version: number): number[] {
+  const bytes = new DataView(new ArrayBuffer(22));
+  bytes.setUint32(0, 22, true);
+  bytes.setBigInt64(12, BigInt(version), true);
+  return [...new Uint8Array(bytes.buffer), 3, ...new TextEncoder().encode("r01")];
+}
+
+test("a version never goes back, even if a node sends an old one", async () => {
+  const nodes = [[5, 6], [4, 7], [8]];
+  const [asked, shown]: [string[], number[]] = [[], []];
+  const link = {
+    moveOn() {},
+    async open(_: string, { after }: { after: string }) {
+      asked.push(after);
+      const bytes = nodes[asked.length - 1].flatMap(emptyFrame);
+      const byteByByte = new ReadableStream({
+        pull: (stream) => (bytes.length > 0 ? stream.enqueue(Uint8Array.from(bytes.splice(0, 1))) : stream.close()),
+      });
+      return new Response(byteByByte);
+    },
+  };
+  const live: Live = new Live(link as unknown as Link, ({ version }) => {
+    shown.push(version);
+    if (version === 8) live.stop();
+  });
+  const box = { west: 0, south: 0, east: 1, north: 1 };
+  await live.follow({ box, regions: [{ id: "r01", bounds: box }] });
+  expect(shown).toEqual([5, 6, 7, 8]);
+  expect(asked).toEqual(["r01:0", "r01:5", "r01:6"]);
+});
+
+test("the closest approach of two vessels that cross", () => {
+  const { eastM, northM } = degreeM(0);
+  const eastbound = { lat: 0, lon: 180 - 1000 / eastM, ve: 10, vn: 0 };
+  const northbound = { lat: -2000 / northM, lon: -180, ve: 0, vn: 10 };
+  const approach = closestApproach(eastbound, northbound);
+  expect(approach?.inS).toBeCloseTo(150, 1);
+  expect(approach?.rangeM).toBeCloseTo(500 * Math.SQRT2, 1);
+  expect(closestApproach(eastbound, { ...northbound, vn: -10 })).toBeUndefined();
+  expect(closestApproach(eastbound, { ...northbound, ve: 10, vn: 0 })).toBeUndefined();
+});
+
+test("a view may cross the antimeridian", () => {
+  const bounds = { west: 179, south: -18, east: -179.5, north: -17 };
+  const camera = new Camera(bounds, () => {});
+  camera.resize(1000, 800);
+  expect(camera.xPx(-179.9)).toBeGreaterThan(camera.xPx(179.9));
+  const far = { id: "r02", bounds: { ...bounds, west: 10, east: 11 } };
+  const area = areaAround(camera.bounds(), [{ id: "r01", bounds }, far]);
+  expect(area.regions.map(({ id }) => id)).toEqual(["r01"]);
+  expect([180, -179.6, 0].map((lon) => contains(area.box, { lat: -17.5, lon }))).toEqual([true, true, false]);
+  expect(suits(area, camera.bounds())).toBe(true);
+  camera.pan(400, 0);
+  expect(suits(area, camera.bounds())).toBe(false);
+});
+
+test("rows of the attention list stay where they are", () => {
+  const [a, b, c] = ["A", "B", "C"].map((id) => Object.assign(new Vessel(id), { flags: flagBits.dark }));
+  const attention = new Attention();
+  const rowsAfter = (inView: Vessel[], seconds: number) => {
+    attention.update(inView, 1000 * seconds);
+    return [...attention.lists.dark.keys()].join("");
+  };
+  expect(rowsAfter([c, b], 1)).toBe("CB");
+  expect(rowsAfter([a, b], 2)).toBe("CBA");
+  expect(attention.count("dark")).toBe(2);
+  attention.held = true;
+  expect(rowsAfter([a, b], 100)).toBe("CBA");
+  attention.held = false;
+  expect(rowsAfter([a, b], 101)).toBe("BA");
+});
+
+test("quantities are written as at sea", () => {
+  expect(words.position({ lat: 50.9999999, lon: -1.2204 })).toBe("51°00.000′N  001°13.224′W");
+  expect(words.course({ lat: 0, lon: 0, ve: -0.001, vn: 5 })).toBe("000°");
+  expect(words.speed({ lat: 0, lon: 0, ve: 3, vn: 4 })).toBe("9.7 kn");
+  expect(words.ellipse({ majorM: 10, minorM: 1, angleRad: 0 })).toBe("25 × 3 m");
+});

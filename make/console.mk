@@ -1,0 +1,36 @@
+.PHONY: lint-console format-console test-console bench-console screenshots
+
+CONSOLE_PACKAGES := console/node_modules/.package-lock.json
+CONSOLE_PAGE := console/built/page/index.html
+# The tests drive the machine's own browser: this one, or else chromium or Chrome on the PATH.
+export CHROMIUM ?=
+
+ifneq ($(shell command -v npm),)
+build: $(CONSOLE_PAGE)
+else
+$(warning npm is missing, so the program will have no console: install Node.js 20.19 or later)
+endif
+test: test-console
+lint: lint-console
+format: format-console
+
+$(CONSOLE_PACKAGES): console/package-lock.json
+	cd console && npm ci
+
+$(CONSOLE_PAGE): $(CONSOLE_PACKAGES) $(shell find console/src console/public console/index.html console/vite.config.ts)
+	cd console && npm run --silent build -- --logLevel warn
+
+lint-console: $(CONSOLE_PACKAGES)
+	cd console && npm run --silent lint
+
+format-console: $(CONSOLE_PACKAGES)
+	cd console && npm run --silent format
+
+test-console: build ## Test the console in a browser, against three nodes
+	cd console && npm test
+
+bench-console: build ## Time the console on the whole coast, for MINUTES=10
+	cd console && npm run --silent benchmark
+
+screenshots: build ## Photograph the console, into console/test-results
+	cd console && npm run --silent screenshots
