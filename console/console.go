@@ -15,8 +15,8 @@ var built embed.FS
 
 // Options is what the page must know of its cluster before anybody signs in.
 type Options struct {
-	NodeURLs []string // where it may turn when its own node fails
-	Tiles    string   // optional: the address of chart tiles, with {z}, {x} and {y}
+	NodeURLs func() []string // where it may turn when its own node fails
+	Tiles    string          // optional: the address of chart tiles, with {z}, {x} and {y}
 }
 
 // Handler serves the page. It needs no credential, since the page holds no data.
@@ -26,10 +26,10 @@ func Handler(options Options) http.Handler {
 }
 
 func serve(page fs.FS, options Options) http.Handler {
-	files, policy := http.FileServerFS(page), securityPolicy(options)
+	files := http.FileServerFS(page)
 	_, unbuilt := fs.Stat(page, "index.html")
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		w.Header().Set("Content-Security-Policy", policy)
+		w.Header().Set("Content-Security-Policy", securityPolicy(options))
 		w.Header().Set("Referrer-Policy", "no-referrer")
 		w.Header().Set("Cache-Control", "no-cache")
 		switch {
@@ -52,7 +52,7 @@ func serve(page fs.FS, options Options) http.Handler {
 func securityPolicy(options Options) string {
 	return strings.Join([]string{
 		"default-src 'none'", "script-src 'self'", "style-src 'self'", "font-src 'self'",
-		"img-src " + sources(options.Tiles), "connect-src " + sources(options.NodeURLs...),
+		"img-src " + sources(options.Tiles), "connect-src " + sources(options.NodeURLs()...),
 		"base-uri 'none'", "form-action 'none'", "frame-ancestors 'none'",
 		"require-trusted-types-for 'script'", "trusted-types 'none'",
 	}, "; ")

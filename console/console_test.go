@@ -8,17 +8,15 @@ import (
 	"testing/fstest"
 )
 
-func get(page fstest.MapFS, options Options) *httptest.ResponseRecorder {
+func get(page fstest.MapFS, tiles string) *httptest.ResponseRecorder {
 	answer := httptest.NewRecorder()
-	serve(page, options).ServeHTTP(answer, httptest.NewRequest(http.MethodGet, "/", nil))
+	nodes := func() []string { return []string{"https://a.example:8401", "https://b.example:8401"} }
+	serve(page, Options{NodeURLs: nodes, Tiles: tiles}).ServeHTTP(answer, httptest.NewRequest(http.MethodGet, "/", nil))
 	return answer
 }
 
 func TestThePageMayReachOnlyItsClusterAndItsTiles(t *testing.T) {
-	answer := get(fstest.MapFS{"index.html": {}}, Options{
-		NodeURLs: []string{"https://a.example:8401", "https://b.example:8401"},
-		Tiles:    "https://charts.example/{z}/{x}/{y}.png",
-	})
+	answer := get(fstest.MapFS{"index.html": {}}, "https://charts.example/{z}/{x}/{y}.png")
 	policy := answer.Header().Get("Content-Security-Policy")
 	for _, want := range []string{
 		"default-src 'none';", "script-src 'self';", "img-src 'self' https://charts.example;",
@@ -31,7 +29,7 @@ func TestThePageMayReachOnlyItsClusterAndItsTiles(t *testing.T) {
 }
 
 func TestAProgramWithoutThePageSaysHowToBuildIt(t *testing.T) {
-	if answer := get(fstest.MapFS{}, Options{}); !strings.Contains(answer.Body.String(), "make build") {
+	if answer := get(fstest.MapFS{}, ""); !strings.Contains(answer.Body.String(), "make build") {
 		t.Errorf("got %q", answer.Body)
 	}
 }

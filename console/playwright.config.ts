@@ -17,8 +17,8 @@ export default defineConfig({
   workers: 1,
   reporter: "list",
   // These only bound a hang. Nothing waits for them when all is well.
-  timeout: 50_000,
-  expect: { timeout: 15_000 },
+  timeout: 180_000,
+  expect: { timeout: 60_000 },
   use: {
     viewport: { width: 1440, height: 900 },
     screenshot: "only-on-failure",

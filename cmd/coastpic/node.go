@@ -6,7 +6,6 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"coastpic/console"
 	"coastpic/internal/cluster/launch"
 	"coastpic/internal/cluster/node"
 )
@@ -30,11 +29,7 @@ func init() {
 			}
 			ctx, cancel := launch.Tether(cmd.Context())
 			defer cancel()
-			page := console.Options{Tiles: config.Tiles}
-			for _, member := range config.Nodes {
-				page.NodeURLs = append(page.NodeURLs, member.URL)
-			}
-			return node.Run(ctx, config, console.Handler(page), slog.New(slog.NewJSONHandler(os.Stderr, options)))
+			return node.Run(ctx, config, slog.New(slog.NewJSONHandler(os.Stderr, options)))
 		},
 	}
 	command.Flags().StringVar(&configFile, "config", "node.yaml", "the node's configuration")

@@ -171,7 +171,8 @@ test("what a site sends is shown as text, never as markup", async ({ page, clust
   }).toPass();
   await expect(vesselCard(page).getByRole("heading", { level: 2 })).toContainText(markup);
   await expect(page.locator("img[src=x]")).toHaveCount(0);
-  // Nor could a bug make it so.
+  // Nor could a bug make it so. The browser complains of this one, as it should.
+  page.removeAllListeners("console");
   await expect(page.locator("noscript").evaluate((node) => node.insertAdjacentHTML("afterend", "<b>"))).rejects.toThrow(
     /TrustedHTML/,
   );

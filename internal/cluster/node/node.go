@@ -27,7 +27,6 @@ import (
 type node struct {
 	config Config
 	*inputs
-	console  http.Handler
 	logger   *slog.Logger
 	registry *prometheus.Registry
 
@@ -41,9 +40,9 @@ type node struct {
 	peers    http.RoundTripper
 }
 
-// Run serves until ctx ends. console serves the browser console's files, and may be nil.
-func Run(ctx context.Context, config Config, console http.Handler, logger *slog.Logger) error {
-	n := &node{config: config, console: console, logger: logger.With("node", config.Name), registry: prometheus.NewRegistry()}
+// Run serves until ctx ends.
+func Run(ctx context.Context, config Config, logger *slog.Logger) error {
+	n := &node{config: config, logger: logger.With("node", config.Name), registry: prometheus.NewRegistry()}
 	var err error
 	if n.inputs, err = readInputs(config); err != nil {
 		return err

@@ -7,7 +7,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
-	"coastpic/internal/cluster/answer"
+	"coastpic/console"
 )
 
 // routes returns the whole HTTP interface, by pattern. api/openapi.yaml describes each route.
@@ -47,7 +47,7 @@ func (n *node) routes() map[string]http.HandlerFunc {
 }
 
 func (n *node) handler() http.Handler {
-	mux := http.NewServeMux()
+	mux, page := http.NewServeMux(), console.Handler(console.Options{NodeURLs: n.urls, Tiles: n.config.Tiles})
 	for pattern, handler := range n.routes() {
 		mux.HandleFunc(pattern, handler)
 	}
@@ -62,12 +62,17 @@ func (n *node) handler() http.Handler {
 		}
 		if _, pattern := mux.Handler(r); pattern != "" || strings.HasPrefix(r.URL.Path, "/v1/") {
 			mux.ServeHTTP(w, r)
-		} else if n.console != nil {
-			n.console.ServeHTTP(w, r)
 		} else {
-			answer.Errorf(w, http.StatusNotFound, "nothing is served at %.200s: the interface is under /v1/", r.URL.Path)
+			page.ServeHTTP(w, r)
 		}
 	})
+}
+
+func (n *node) urls() (urls []string) {
+	for _, address := range n.addresses() {
+		urls = append(urls, address.URL)
+	}
+	return urls
 }
 
 // allowOtherOrigins lets a console that one node served carry on at another, and reports whether the
