@@ -136,6 +136,16 @@ func (f *Flags) UnmarshalJSON(data []byte) error {
 	return j.finish("list of flags")
 }
 
+// Names lists the flags that are set.
+func (f Flags) Names() (names []string) {
+	for bit, name := range flagNames {
+		if f&(1<<bit) != 0 {
+			names = append(names, name)
+		}
+	}
+	return names
+}
+
 func (f Flags) write(b []byte) []byte {
 	b = append(b, '[')
 	separator := ""

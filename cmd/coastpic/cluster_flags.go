@@ -9,6 +9,7 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
+	"coastpic/client"
 	"coastpic/internal/cluster/admin"
 	"coastpic/internal/cluster/launch"
 )
@@ -16,7 +17,7 @@ import (
 // A token on the command line would show in the list of processes.
 const tokenVariable = "COASTPIC_TOKEN"
 
-// clusterFlags name the cluster that an administrator's command is about.
+// clusterFlags name the cluster that a command is about.
 type clusterFlags struct {
 	manifest, caFile string
 	urls             []string
@@ -28,27 +29,36 @@ func (c *clusterFlags) addTo(flags *pflag.FlagSet) {
 	flags.StringVar(&c.caFile, "ca", "", "the certificate authority to trust")
 }
 
-func (c *clusterFlags) client() (*admin.Client, error) {
-	urls, token, caFile := c.urls, os.Getenv(tokenVariable), c.caFile
+// connection says how to reach the cluster. The token is the environment's, or else the one chosen from the manifest.
+func (c *clusterFlags) connection(choose func(launch.Manifest) string) (client.Config, error) {
+	config := client.Config{URLs: c.urls, Token: os.Getenv(tokenVariable), CAFile: c.caFile}
 	if c.manifest != "" {
 		m, err := launch.ReadManifest(c.manifest)
 		if err != nil {
-			return nil, err
+			return config, err
 		}
-		if len(urls) == 0 {
+		if len(c.urls) == 0 {
 			for _, n := range m.Nodes {
-				urls = append(urls, n.URL)
+				config.URLs = append(config.URLs, n.URL)
 			}
 		}
 		if m.CAFile != nil {
-			caFile = cmp.Or(caFile, *m.CAFile)
+			config.CAFile = cmp.Or(config.CAFile, *m.CAFile)
 		}
-		token = cmp.Or(token, m.AdminToken, m.ConsoleToken)
+		config.Token = cmp.Or(config.Token, choose(m))
 	}
-	if len(urls) == 0 || token == "" {
-		return nil, errors.New("name the cluster with --cluster DIR, or with --url and a token in $" + tokenVariable)
+	if len(config.URLs) == 0 || config.Token == "" {
+		return config, errors.New("name the cluster with --cluster DIR, or with --url and a token in $" + tokenVariable)
 	}
-	return admin.NewClient(urls, token, caFile)
+	return config, nil
+}
+
+func (c *clusterFlags) client() (*admin.Client, error) {
+	config, err := c.connection(func(m launch.Manifest) string { return cmp.Or(m.AdminToken, m.ConsoleToken) })
+	if err != nil {
+		return nil, err
+	}
+	return admin.NewClient(config.URLs, config.Token, config.CAFile)
 }
 
 // ask puts one question to the cluster.

@@ -9,6 +9,7 @@ type plane struct{ xx, xy, yy float64 }
 func positionOf(m *gaussian.Matrix) plane {
 	return plane{m[gaussian.EE], m[gaussian.EN], m[gaussian.NN]}
 }
+
 func speedOf(m *gaussian.Matrix) plane { return plane{m[gaussian.UU], m[gaussian.UV], m[gaussian.VV]} }
 
 // plus returns p + k·other.

@@ -1,0 +1,57 @@
+package main
+
+import (
+	"errors"
+	"log/slog"
+
+	"github.com/spf13/cobra"
+
+	"coastpic/client"
+	"coastpic/internal/cluster/launch"
+	"coastpic/internal/coast"
+	"coastpic/internal/feed"
+)
+
+func init() {
+	var cluster clusterFlags
+	var config feed.Config
+	var box []float64
+	command := &cobra.Command{
+		Use:   "feed (--cluster DIR | --url URL,...) OUTPUT...",
+		Short: "Send the live picture to other displays, as CAT062, NMEA, GeoJSON or Cursor-on-Target",
+		Long: "Send the live picture to other displays. It watches the cluster as a console, and fails over between its nodes.\n" +
+			"Each output is off until it is given an address. None asks for credentials or encrypts: keep them on a trusted network.",
+		Example: "  coastpic feed --cluster cluster --nmea 127.0.0.1:10110 --cat062-to 10.1.0.7:8600 --sac 52 --sic 9",
+		Args:    cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			if len(box) == 4 {
+				config.Box = &coast.Bounds{West: box[0], South: box[1], East: box[2], North: box[3]}
+			} else if len(box) > 0 {
+				return errors.New("give --bbox as west,south,east,north")
+			}
+			connection, err := cluster.connection(func(m launch.Manifest) string { return m.ConsoleToken })
+			if err != nil {
+				return err
+			}
+			logger := slog.New(slog.NewJSONHandler(cmd.ErrOrStderr(), nil))
+			connection.OnFailure = func(err error) { logger.Warn("trying the next node", "error", err) }
+			console, err := client.New(connection)
+			if err != nil {
+				return err
+			}
+			return feed.Run(cmd.Context(), console, config, logger)
+		},
+	}
+	flags := command.Flags()
+	cluster.addTo(flags)
+	flags.Float64SliceVar(&box, "bbox", nil, "send only the tracks within `west,south,east,north`")
+	flags.StringSliceVar(&config.CAT062To, "cat062-to", nil, "send ASTERIX CAT062 over UDP to `HOST:PORT`, which may be a multicast group")
+	flags.Uint8Var(&config.Identity.Area, "sac", 0, "CAT062's system area code")
+	flags.Uint8Var(&config.Identity.System, "sic", 1, "CAT062's system identification code")
+	flags.StringVar(&config.NMEAAt, "nmea", "", "serve NMEA for chart plotters over TCP at `HOST:PORT`")
+	flags.StringVar(&config.GeoJSONAt, "geojson", "", "serve GeoJSON over HTTP at `HOST:PORT`")
+	flags.StringVar(&config.CoTAt, "cot", "", "serve Cursor-on-Target over TCP at `HOST:PORT`")
+	flags.StringSliceVar(&config.CoTTo, "cot-to", nil, "send Cursor-on-Target over UDP to `HOST:PORT`, which may be a multicast group")
+	flags.StringVar(&config.MetricsAt, "metrics", "", "serve Prometheus metrics at `HOST:PORT`")
+	root.AddCommand(command)
+}

@@ -1,0 +1,118 @@
+// Package feed sends the live picture to displays that do not speak our interface.
+//
+// It watches the cluster as any console does, so it fails over between nodes, and nothing that a
+// display does can reach a node. Its own outputs carry no credentials.
+package feed
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"slices"
+	"sync"
+
+	"coastpic/api"
+	"coastpic/client"
+	"coastpic/internal/coast"
+	"coastpic/internal/formats/asterix"
+)
+
+// Config says what to send, and where. An output with no address is off.
+type Config struct {
+	Box *coast.Bounds // nil for the whole coast
+
+	CAT062To []string // UDP receivers
+	Identity asterix.Identity
+	CoTTo    []string // UDP receivers
+
+	// Addresses to listen at.
+	NMEAAt, CoTAt, GeoJSONAt, MetricsAt string
+}
+
+// Check says what is wrong with the configuration, if anything.
+func (c Config) Check() error {
+	if len(c.CAT062To)+len(c.CoTTo) == 0 && cmp.Or(c.NMEAAt, c.CoTAt, c.GeoJSONAt) == "" {
+		return errors.New("every output is off: give at least one an address")
+	}
+	if c.Box != nil {
+		return c.Box.Check()
+	}
+	return nil
+}
+
+type feed struct {
+	Config
+	logger  *slog.Logger
+	metrics metrics
+	scenes  *latest[*scene]
+	tasks   sync.WaitGroup
+}
+
+// Run sends the cluster's picture until its context ends, or the cluster refuses its token.
+func Run(ctx context.Context, console *client.Client, config Config, logger *slog.Logger) error {
+	if err := config.Check(); err != nil {
+		return err
+	}
+	f := &feed{Config: config, logger: logger, metrics: newMetrics(), scenes: newLatest[*scene]()}
+	f.scenes.set(&scene{blind: true})
+	defer f.tasks.Wait()
+	running, stop := context.WithCancel(ctx)
+	defer stop()
+	if err := f.startOutputs(running); err != nil {
+		return err
+	}
+	if err := f.watch(running, console); ctx.Err() == nil {
+		return fmt.Errorf("watching the cluster: %w", err)
+	}
+	return nil
+}
+
+// watch takes whole pictures. The compact stream lacks the uncertainty of speed, former ids and names.
+func (f *feed) watch(ctx context.Context, console *client.Client) error {
+	regions, err := f.regions(ctx, console)
+	if err != nil {
+		return err
+	}
+	f.logger.Info("watching", "regions", regions)
+	pictures := make(chan *api.Picture)
+	f.tasks.Go(func() { newStage(regions, f.Box).run(ctx, pictures, f.show) })
+	return console.Watch(ctx, client.Selection{Box: (*client.Box)(f.Box)}, false, func(e client.Event) {
+		picture, err := e.Picture()
+		if err != nil {
+			f.logger.Error("a picture cannot be read", "region", e.Region, "version", e.Version, "error", err)
+			return
+		}
+		select {
+		case pictures <- picture:
+		case <-ctx.Done():
+		}
+	})
+}
+
+func (f *feed) regions(ctx context.Context, console *client.Client) (ids []string, err error) {
+	regions, err := console.Regions(ctx)
+	for _, r := range regions {
+		if f.Box == nil || f.Box.Overlaps(coast.Bounds(r.Bounds)) {
+			ids = append(ids, r.ID)
+		}
+	}
+	if err == nil && len(ids) == 0 {
+		err = errors.New("the box is off the coast: give it as west,south,east,north")
+	}
+	return ids, err
+}
+
+func (f *feed) show(s *scene) {
+	if before, _ := f.scenes.get(); !slices.Equal(before.missing, s.missing) {
+		if len(s.missing) == 0 {
+			f.logger.Info("every region has a current picture")
+		} else {
+			f.logger.Warn("regions have no current picture, so their tracks are not sent: check the cluster, and this machine's clock", "regions", s.missing)
+		}
+	}
+	f.metrics.tracks.Set(float64(len(s.sightings)))
+	f.metrics.missingRegions.Set(float64(len(s.missing)))
+	f.scenes.set(s)
+}

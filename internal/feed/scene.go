@@ -1,0 +1,103 @@
+package feed
+
+import (
+	"cmp"
+	"context"
+	"maps"
+	"slices"
+	"time"
+
+	"coastpic/api"
+	"coastpic/internal/coast"
+)
+
+const (
+	// stragglerWait is how long the regions that have a new second wait for those that have not.
+	stragglerWait = 400 * time.Millisecond
+	// A picture is not sent on once it is this old, since most displays would show it as live.
+	// It is well over the 2 s that the loss of a node may cost.
+	staleAfterMs = 5000
+)
+
+// scene is the regions' newest pictures put together, with each vessel once. It is never changed.
+type scene struct {
+	sightings []sighting // in order of id
+	missing   []string   // the regions with no current picture
+	blind     bool       // all of them are missing
+}
+
+// sighting is a track, and the time of its picture. A region that straggles is a second behind the rest.
+type sighting struct {
+	*api.Track
+	timeMs int64
+}
+
+// stage puts scenes together.
+type stage struct {
+	box    *coast.Bounds           // nil for everywhere
+	newest map[string]*api.Picture // by region; an empty picture until its first comes
+}
+
+func newStage(regions []string, box *coast.Bounds) *stage {
+	s := &stage{box: box, newest: map[string]*api.Picture{}}
+	for _, region := range regions {
+		s.newest[region] = &api.Picture{}
+	}
+	return s
+}
+
+// run shows a scene each second, until its context ends. If no picture comes, the scenes go on, and soon are empty.
+func (s *stage) run(ctx context.Context, pictures <-chan *api.Picture, show func(*scene)) {
+	const silence = 1500 * time.Millisecond
+	due, waiting := time.NewTimer(silence), false
+	defer due.Stop()
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case picture := <-pictures:
+			if !waiting {
+				waiting = true
+				due.Reset(stragglerWait)
+			}
+			if s.newest[picture.Region] = picture; !s.level(picture.TimeMs) {
+				continue
+			}
+		case <-due.C:
+		}
+		show(s.scene(time.Now().UnixMilli()))
+		waiting = false
+		due.Reset(silence)
+	}
+}
+
+// level reports whether every region that is worth waiting for has reached a time.
+func (s *stage) level(timeMs int64) bool {
+	for _, picture := range s.newest {
+		if picture.TimeMs < timeMs && picture.TimeMs > timeMs-staleAfterMs {
+			return false
+		}
+	}
+	return true
+}
+
+func (s *stage) scene(nowMs int64) *scene {
+	made := &scene{}
+	for _, region := range slices.Sorted(maps.Keys(s.newest)) {
+		picture := s.newest[region]
+		if nowMs-picture.TimeMs > staleAfterMs {
+			made.missing = append(made.missing, region)
+			continue
+		}
+		for i := range picture.Tracks {
+			if t := &picture.Tracks[i]; s.box == nil || s.box.Contains(t.Lat, t.Lon) {
+				made.sightings = append(made.sightings, sighting{t, picture.TimeMs})
+			}
+		}
+	}
+	// A vessel that has just crossed a seam is also in the older picture of a straggler.
+	slices.SortStableFunc(made.sightings, func(a, b sighting) int { return cmp.Or(cmp.Compare(a.ID, b.ID), cmp.Compare(b.timeMs, a.timeMs)) })
+	made.sightings = slices.CompactFunc(made.sightings, func(a, b sighting) bool { return a.ID == b.ID })
+	made.blind = len(made.missing) == len(s.newest)
+	return made
+}

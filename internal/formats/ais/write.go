@@ -1,0 +1,146 @@
+package ais
+
+import (
+	"math"
+	"slices"
+	"strconv"
+	"strings"
+
+	"coastpic/api"
+	"coastpic/internal/formats/display"
+	"coastpic/internal/formats/nmea"
+)
+
+// IsMMSI reports whether a number can be sent as an MMSI. A longer one would be cut down to another vessel's.
+func IsMMSI(mmsi uint32) bool { return mmsi > 0 && mmsi <= 999_999_999 }
+
+// Writer writes tracks as AIVDM sentences. Whatever the picture does not know is sent as "not available".
+type Writer struct {
+	series int // tells the parts of one message from those of the next
+}
+
+// AppendPosition appends a message of type 1, for a track of the picture for timeMs.
+func (w *Writer) AppendPosition(b []byte, t *api.Track, timeMs int64) []byte {
+	const (
+		stepsPerDegree, accurateM         = 600_000, 10
+		noStatus, noTurn, noHeading       = 15, -128, 511
+		fastestDeciknots, byDeadReckoning = 1022, 62
+	)
+	lat, lon := math.Round(t.Lat*stepsPerDegree), math.Round(t.Lon*stepsPerDegree)
+	// One bit is all that the message says about uncertainty: whether the position is within 10 m.
+	accurate, second := 0, int(timeMs/1000%60)
+	if sigmaM, _, _ := display.PositionSpread(&t.State, lat/stepsPerDegree, lon/stepsPerDegree).Axes(); display.Sigmas95*sigmaM <= accurateM {
+		accurate = 1
+	}
+	if t.Flags&api.Coasting != 0 {
+		second = byDeadReckoning
+	}
+	speed, courseDeg := display.Motion(&t.State)
+
+	d := newDraft(1, t.MMSI)
+	d.put(4, noStatus)
+	d.put(8, noTurn)
+	d.put(10, int(min(fastestDeciknots, math.Round(10*speed/nmea.MetresPerSecondPerKnot))))
+	d.put(1, accurate)
+	d.put(28, int(lon))
+	d.put(27, int(lat))
+	d.put(12, int(math.Round(10*courseDeg))%3600)
+	d.put(9, noHeading)
+	d.put(6, second)
+	d.put(25, 0) // manoeuvre, spare, integrity monitoring and the radio's state
+	return w.appendSentences(b, d)
+}
+
+// AppendParticulars appends a message of type 5.
+func (w *Writer) AppendParticulars(b []byte, mmsi uint32, p *api.Particulars) []byte {
+	const noHour, noMinute, lastShipType, longestM, widestM = 24, 60, 99, 511, 63
+	shipType := p.ShipType
+	if shipType > lastShipType {
+		shipType = 0
+	}
+	d := newDraft(5, mmsi)
+	d.put(32, 0) // version and IMO number
+	d.putText(7, p.CallSign)
+	d.putText(20, p.Name)
+	d.put(8, int(shipType))
+	// No distance to the bow or to port means that the size is known, but not where the antenna is.
+	d.put(9, 0)
+	d.put(9, int(min(p.LengthM, longestM)))
+	d.put(6, 0)
+	d.put(6, int(min(p.BeamM, widestM)))
+	d.put(13, 0) // kind of receiver, and month and day of arrival
+	d.put(5, noHour)
+	d.put(6, noMinute)
+	d.put(8, 0)       // draught
+	d.putText(20, "") // destination
+	d.put(2, 0b10)    // no terminal, and a spare
+	return w.appendSentences(b, d)
+}
+
+func (w *Writer) appendSentences(b []byte, d *draft) []byte {
+	const mostCharacters = 60 // keeps a sentence within its 82
+	characters, fill := d.armour()
+	parts, series := slices.Collect(slices.Chunk(characters, mostCharacters)), ""
+	if len(parts) > 1 {
+		w.series = (w.series + 1) % 10
+		series = strconv.Itoa(w.series)
+	}
+	for i, part := range parts {
+		padding := "0"
+		if i == len(parts)-1 {
+			padding = strconv.Itoa(fill)
+		}
+		b = nmea.Append(b, "!AIVDM", strconv.Itoa(len(parts)), strconv.Itoa(i+1), series, "A", string(part), padding)
+	}
+	return b
+}
+
+// draft is a message being written, in groups of six bits.
+type draft struct {
+	sixes []byte
+	bits  int
+}
+
+func newDraft(messageType int, mmsi uint32) *draft {
+	const doNotRepeat = 3 // it is not the vessel's own word, and must never go on the air
+	d := &draft{sixes: make([]byte, 0, 72)}
+	d.put(6, messageType)
+	d.put(2, doNotRepeat)
+	d.put(30, int(mmsi))
+	return d
+}
+
+// put appends the low bits of a number, which for a negative one are its two's complement.
+func (d *draft) put(bits, value int) {
+	for i := bits - 1; i >= 0; i-- {
+		if d.bits%6 == 0 {
+			d.sixes = append(d.sixes, 0)
+		}
+		d.sixes[d.bits/6] |= byte(value>>i&1) << (5 - d.bits%6)
+		d.bits++
+	}
+}
+
+// putText appends text, cut or padded to a length. The alphabet is ASCII's 32 to 95, and @ ends the text.
+func (d *draft) putText(length int, text string) {
+	letters := []rune(strings.ToUpper(text))
+	for i := range length {
+		switch {
+		case i >= len(letters):
+			d.put(6, '@')
+		case letters[i] < ' ' || letters[i] > '_' || letters[i] == '@':
+			d.put(6, '?')
+		default:
+			d.put(6, int(letters[i]))
+		}
+	}
+}
+
+// armour turns each six bits into a printable character, and says how many bits fill out the last.
+func (d *draft) armour() (characters []byte, fill int) {
+	const alphabet = "0123456789:;<=>?@ABCDEFGHIJKLMNOPQRSTUVW`abcdefghijklmnopqrstuvw"
+	for _, six := range d.sixes {
+		characters = append(characters, alphabet[six])
+	}
+	return characters, 6*len(d.sixes) - d.bits
+}
