@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"coastpic/api"
+	"coastpic/internal/tracking/associate"
 	"coastpic/internal/tracking/fuse"
 	"coastpic/internal/tracking/gaussian"
 	"coastpic/internal/tracking/geo"
@@ -42,7 +43,7 @@ type painter struct {
 	fused     []fusedSource // beside estimates
 }
 
-type fusedSource struct{ source, listed int32 }
+type fusedSource struct{ source, site, listed int32 }
 
 func (p *painter) draw(s *step, g int32, track *api.Track) {
 	v, group := &s.vessels[g], &s.scene.Groups[g]
@@ -55,6 +56,7 @@ func (p *painter) draw(s *step, g int32, track *api.Track) {
 	}
 	p.list(s, g, track)
 
+	p.appraise(s.scene)
 	weights, _ := p.weigher.Weights(p.estimates)
 	doubtful := 0.0
 	for k, f := range p.fused {
@@ -97,7 +99,7 @@ func (p *painter) list(s *step, g int32, track *api.Track) {
 		source, report := &s.scene.Sources[i], s.sources[i].Report
 		if k < len(group.Members) && (!source.Stray || onlyStrays) {
 			p.estimates = append(p.estimates, fuse.Estimate{Mean: source.From(&group.Point, group.Scale), Info: &source.Info})
-			p.fused = append(p.fused, fusedSource{i, int32(len(track.Sources))})
+			p.fused = append(p.fused, fusedSource{i, source.Site, int32(len(track.Sources))})
 		} else if source.Current {
 			track.Flags |= api.Disputed
 		}
@@ -114,6 +116,19 @@ func (p *painter) list(s *step, g int32, track *api.Track) {
 				track.Particulars = report.Particulars
 			}
 		}
+	}
+}
+
+// appraise sets each estimate's worth.
+func (p *painter) appraise(scene *associate.Scene) {
+	const compared = 64
+	for k, f := range p.fused {
+		source := &scene.Sources[f.source]
+		likeness, copies := scene.Likeness(source.Site), float32(0)
+		for _, other := range p.fused[:min(len(p.fused), compared)] {
+			copies += likeness[other.site]
+		}
+		p.estimates[k].Worth = 1 / max(1, float64(copies))
 	}
 }
 

@@ -40,14 +40,14 @@ func (s *SiteMemory) newestPositions() (hash uint64, underWay int) {
 	return hash, underWay
 }
 
-// tellSharing tells association which sites seem to have one feed.
-func (s *step) tellSharing() {
-	s.scene.ResetSharing()
+// tellLikeness tells association how alike the sites are.
+func (s *step) tellLikeness() {
+	s.scene.ResetLikeness()
 	for place := range s.sites {
 		for _, peer := range s.sites[place].Audit.Peers {
-			if peer.Shares() {
+			if likeness := peer.Likeness(); likeness > 0 {
 				other, _ := findSite(s.sites, peer.Number)
-				s.scene.SetSharing(place, other)
+				s.scene.NoteLikeness(place, other, likeness)
 			}
 		}
 	}

@@ -59,7 +59,9 @@ func (s *step) checkBroadcasts() {
 		v.MMSI = group.MMSI
 		sender, found := silenced[group.MMSI]
 		if !found || !s.movesLike(group, &s.scene.Groups[sender]) && s.witnesses(sender, &group.Point) < 2 {
-			sender, found = s.findShadow(g)
+			if found = false; !s.isMasked(g, unseen) {
+				sender, found = s.findShadow(g)
+			}
 		}
 		if found {
 			host := &s.vessels[sender]
@@ -67,6 +69,18 @@ func (s *step) checkBroadcasts() {
 			v.Shown = false
 		}
 	}
+}
+
+// isMasked reports whether another broadcast close by is unseen too, as where land hides a harbour.
+func (s *step) isMasked(g int32, unseen []int32) bool {
+	const nearM = 400
+	group := &s.scene.Groups[g]
+	for other := range s.scene.Around(&group.Point, group.Scale, nearM) {
+		if _, found := slices.BinarySearch(unseen, other); found && other != g {
+			return true
+		}
+	}
+	return false
 }
 
 // isSighting reports whether a source rests on a sensor's own view of the vessel.

@@ -63,8 +63,12 @@ func (s *step) listen(v *vessel, members []int32, probabilities []float64) []flo
 		if v.coasting || s.scene.Sources[i].Current {
 			report := s.sources[i].Report
 			probabilities = append(probabilities, report.Existence)
-			if det := (*gaussian.Matrix)(&report.Cov).PositionDet(); det < sharpest {
-				v.anchor, sharpest = i, det
+			rank := (*gaussian.Matrix)(&report.Cov).PositionDet()
+			if v.coasting { // two regions may have kept different old labels, but both have the last
+				rank = float64(v.newestMs - s.sources[i].TimeMs)
+			}
+			if rank < sharpest {
+				v.anchor, sharpest = i, rank
 			}
 		}
 	}
@@ -74,12 +78,12 @@ func (s *step) listen(v *vessel, members []int32, probabilities []float64) []flo
 func (s *step) confirm(v *vessel) {
 	trusted := v.existence >= sureExistence && s.sites[s.scene.Sources[v.anchor].Site].Clutter < cleanClutter
 	switch {
-	case v.Confirmed && !v.Lone:
+	case v.Confirmed && !v.Lone && !v.coasting:
 		v.Confirmed = v.existence >= withdrawExistence
 	case v.existence < confirmExistence:
 		v.Confirmed = false
 	case !v.Lone:
-		v.Confirmed = true
+		v.Confirmed = v.Confirmed || !v.coasting
 	case v.Wanderer && !v.Confirmed:
 		v.Confirmed = v.newestMs-v.BornMs >= wandererMs
 	default:

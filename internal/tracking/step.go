@@ -69,7 +69,7 @@ func begin(memory *Memory, second Second, final bool) *step {
 	}
 	s.muteFrozen()
 	s.predict()
-	s.tellSharing()
+	s.tellLikeness()
 	s.scene.Associate(len(memory.Tracks))
 	s.vessels = make([]vessel, len(s.scene.Groups))
 	s.name()

@@ -54,7 +54,7 @@ type Scene struct {
 	Sites   []Site
 	Groups  []Group // some may be empty
 
-	sharing  []bool // for each pair of sites
+	likeness []float32 // for each pair of sites
 	index    index
 	assigner assigner
 	twins    []int32 // for each site, the labels seen this second that have an indistinguishable twin

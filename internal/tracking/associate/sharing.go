@@ -1,35 +1,60 @@
 package associate
 
-// ResetSharing forgets which sites have one feed. The scene's sites must be in place.
-func (s *Scene) ResetSharing() {
-	s.sharing = append(s.sharing[:0], make([]bool, len(s.Sites)*len(s.Sites))...)
+// The likeness of two sites is 1 if they say the same, and 0 if they differ as independent ones do.
+// It keeps copies from outvoting originals, and steers weights. No covariance ever depends on it.
+const (
+	// SameFeed is the likeness of sites that have one input, or nearly.
+	SameFeed = 0.65
+	// From this likeness on, one site may be passing on some of another's tracks.
+	relatedFeed = 0.25
+)
+
+// ResetLikeness takes all sites to be unlike. The scene's sites must be in place.
+func (s *Scene) ResetLikeness() {
+	s.likeness = append(s.likeness[:0], make([]float32, len(s.Sites)*len(s.Sites))...)
 	for site := range s.Sites {
-		s.SetSharing(site, site)
+		s.NoteLikeness(site, site, 1)
 	}
 }
 
-// SetSharing notes that two sites seem to have one feed, so that they count once in a vote.
-func (s *Scene) SetSharing(a, b int) {
-	s.sharing[a*len(s.Sites)+b], s.sharing[b*len(s.Sites)+a] = true, true
+// NoteLikeness raises the likeness of two sites.
+func (s *Scene) NoteLikeness(a, b int, likeness float64) {
+	ab, ba := &s.likeness[a*len(s.Sites)+b], &s.likeness[b*len(s.Sites)+a]
+	*ab = max(*ab, float32(likeness))
+	*ba = *ab
+}
+
+// Likeness returns a site's likeness to each site.
+func (s *Scene) Likeness(site int32) []float32 {
+	return s.likeness[int(site)*len(s.Sites):][:len(s.Sites)]
 }
 
 // SitesShare reports whether two sites are the same, or seem to have one feed.
-func (s *Scene) SitesShare(a, b int32) bool { return s.sharing[int(a)*len(s.Sites)+int(b)] }
+func (s *Scene) SitesShare(a, b int32) bool { return s.Likeness(a)[b] >= SameFeed }
 
 // Shares reports whether two sources are likely to rest on the same evidence.
 func (s *Scene) Shares(a, b *Source) bool {
 	return s.SitesShare(a.Site, b.Site) || a.Broadcast && b.Broadcast
 }
 
-// Corroborated reports whether some current sources come from two feeds. Copies of a false track agree perfectly.
+// Corroborated reports whether one of some current sources is unrelated to most of the others. A
+// false track is relayed as readily as a true one.
 func (s *Scene) Corroborated(members []int32) bool {
-	first := int32(None)
+	counts := func(i int32) bool { return s.Sources[i].Current && !s.Sources[i].Stray }
+	members = members[:min(len(members), maxVoters)]
 	for _, i := range members {
-		switch source := &s.Sources[i]; {
-		case !source.Current || source.Stray:
-		case first == None:
-			first = i
-		case !s.Shares(source, &s.Sources[first]) && s.distance(i, first) > copyDistance:
+		related, unrelated := 0, 0
+		for _, j := range members {
+			a, b := &s.Sources[i], &s.Sources[j]
+			switch {
+			case i == j || !counts(i) || !counts(j):
+			case s.Likeness(a.Site)[b.Site] >= relatedFeed || a.Broadcast && b.Broadcast || s.distance(i, j) < copyDistance:
+				related++
+			default:
+				unrelated++
+			}
+		}
+		if unrelated > 2*related {
 			return true
 		}
 	}

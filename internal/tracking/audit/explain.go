@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"coastpic/api"
+	"coastpic/internal/tracking/associate"
 	"coastpic/internal/tracking/geo"
 )
 
@@ -23,7 +24,7 @@ func (r *Record) Explain(site string, name func(number int) string) api.SiteAudi
 		SharesWith: []string{},
 	}
 	for _, peer := range r.Peers {
-		if peer.Shares() {
+		if peer.Likeness() >= associate.SameFeed {
 			a.SharesWith = append(a.SharesWith, name(peer.Number))
 		}
 	}

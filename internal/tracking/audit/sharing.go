@@ -15,11 +15,14 @@ type Peer struct {
 	Boast Boast
 }
 
-// Shares reports whether the two agree far better than independent sites could. It stops a feed's
-// copies from vouching for each other. Its absence proves nothing, and no covariance depends on it.
-func (p Peer) Shares() bool {
-	const alike, enough = 0.22, 8
-	return p.Difference < alike && p.Count >= enough
+// Likeness is 1 if the two sites say the same, and 0 if they differ as independent ones do, or if too
+// little is known.
+func (p *Peer) Likeness() float64 {
+	const independent, enough = 0.62, 8
+	if p.Count < enough {
+		return 0
+	}
+	return max(0, 1-p.Difference/independent)
 }
 
 func (e *examination) findSharing() {

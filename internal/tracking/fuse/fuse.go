@@ -13,6 +13,9 @@ import (
 type Estimate struct {
 	Mean gaussian.Vector  // from an origin that all the estimates share
 	Info *gaussian.Matrix // the inverse of its covariance
+	// Worth is the weight that it would deserve if only accuracy mattered: 1 for a report of its own,
+	// less for one of several copies.
+	Worth float64
 }
 
 // Intersect returns the covariance intersection of the estimates: Y = Σ wᵢYᵢ, x = Y⁻¹ Σ wᵢYᵢxᵢ.

@@ -25,11 +25,14 @@ type Weigher struct {
 func (w *Weigher) Weights(estimates []Estimate) (weights []float64, certificate float64) {
 	n := len(estimates)
 	w.path = w.path[:0]
-	for range n {
-		w.path = append(w.path, 1/float64(n))
+	total := 0.0
+	for i := range estimates {
+		w.path = append(w.path, estimates[i].Worth)
+		total += estimates[i].Worth
 	}
+	scale(w.path, 1/total)
 	if n == 1 {
-		return w.path, 1
+		return append(w.path[:0], 1), 1
 	}
 	least, bound, last := math.Inf(1), 0.0, 0
 	for step := 0; step <= steps; step++ {
