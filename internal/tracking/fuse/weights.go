@@ -34,9 +34,6 @@ func (w *Weigher) Weights(estimates []Estimate) (weights []float64, certificate 
 	if n == 1 {
 		return append(w.path[:0], 1), 1
 	}
-	if n > 1 {
-		return exact(estimates), 1
-	}
 	least, bound, last := math.Inf(1), 0.0, 0
 	for step := 0; step <= steps; step++ {
 		now := w.path[step*n:]
