@@ -12,8 +12,9 @@ const (
 	confirmExistence, withdrawExistence = 0.5, 0.2
 	// One feed's word is taken at once if it is this sure and its site has seldom been wrong.
 	sureExistence, cleanClutter = 0.9, 0.3
-	// Otherwise its track must last this long.
-	probationMs = 4000
+	// Otherwise its track must last this long; or the second, if it stands still, as breaking water
+	// does, and most of the site's new tracks come to nothing.
+	probationMs, stillProbationMs, heavyClutter = 4000, 15_000, 0.5
 	// A label that wanders off from a vessel which other feeds still hold is most likely a tracker's
 	// mistake, or a site going wrong. This gives the audit time to find out.
 	wandererMs = 20_000
@@ -32,6 +33,7 @@ func (s *step) judge() {
 				probabilities = s.listen(v, members, probabilities[:0])
 				v.existence = fuse.Existence(probabilities)
 				s.confirm(v)
+				v.Shown = v.Shown && !s.scene.Groups[g].Eclipsed
 			}
 		}
 	})
@@ -56,11 +58,13 @@ func (v *vessel) established() bool {
 	return v.newestMs-v.BornMs >= establishedMs
 }
 
-// listen appends the probabilities that the vessel's sources give it, and finds its anchor.
+// listen appends the probabilities that the vessel's sources give it, and finds its anchor and
+// the worst of their sites' records for clutter.
 func (s *step) listen(v *vessel, members []int32, probabilities []float64) []float64 {
 	sharpest := math.Inf(1)
 	for _, i := range members {
 		if v.coasting || s.scene.Sources[i].Current {
+			v.clutter = max(v.clutter, s.sites[s.scene.Sources[i].Site].Clutter)
 			report := s.sources[i].Report
 			probabilities = append(probabilities, report.Existence)
 			rank := (*gaussian.Matrix)(&report.Cov).PositionDet()
@@ -76,7 +80,7 @@ func (s *step) listen(v *vessel, members []int32, probabilities []float64) []flo
 }
 
 func (s *step) confirm(v *vessel) {
-	trusted := v.existence >= sureExistence && s.sites[s.scene.Sources[v.anchor].Site].Clutter < cleanClutter
+	trusted := v.existence >= sureExistence && v.clutter < cleanClutter
 	switch {
 	case v.Confirmed && !v.Lone && !v.coasting:
 		v.Confirmed = v.existence >= withdrawExistence
@@ -87,11 +91,21 @@ func (s *step) confirm(v *vessel) {
 	case v.Wanderer && !v.Confirmed:
 		v.Confirmed = v.newestMs-v.BornMs >= wandererMs
 	default:
-		v.Confirmed = trusted || (v.Confirmed || v.newestMs-v.BornMs >= probationMs) && (!v.coasting || v.established())
+		v.Confirmed = trusted || (v.Confirmed || v.newestMs-v.BornMs >= s.probationMs(v)) && (!v.coasting || v.established())
 	}
 	// Both sides of a seam hear the same reports, so both know where the sharpest one lies.
 	anchor := s.sources[v.anchor].Report
 	v.Shown = v.Confirmed && s.Layout.Home(anchor.Lat, anchor.Lon) == s.Region
+}
+
+func (s *step) probationMs(v *vessel) int64 {
+	const sigmas = 3
+	source := &s.scene.Sources[v.anchor]
+	moves := float64(source.Ve*source.Ve)+float64(source.Vn*source.Vn) > sigmas*sigmas*(source.Cov[gaussian.UU]+source.Cov[gaussian.VV])/2
+	if moves || source.MMSI != 0 || v.clutter < heavyClutter {
+		return probationMs
+	}
+	return stillProbationMs
 }
 
 // counts reports whether a source is still one of its vessel's. An ended label is dropped, unless

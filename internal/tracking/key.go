@@ -30,9 +30,25 @@ const idLetters = 8
 // newID derives an id from the label that founds a track, so that every replica, every revision and
 // both sides of a seam choose the same one without asking each other.
 func newID(site string, label *LabelMemory) ID {
-	seed := binary.BigEndian.AppendUint64(make([]byte, 0, 64), uint64(label.Key))
-	seed = binary.BigEndian.AppendUint64(seed, uint64(label.SinceMs))
-	sum := sha256.Sum256(append(seed, site...))
+	return hashID(site, uint64(label.Key), uint64(label.SinceMs))
+}
+
+// broadcastID derives an id from what all receivers agree on, so that it does not change when a slow
+// one is heard. The square that the vessel is in, about 5 km across, tells apart two with one MMSI.
+func broadcastID(label *LabelMemory) ID {
+	const squaresPerDegree = 20
+	r := label.Report
+	return hashID("", uint64(r.MMSI), uint64(label.firstSecond()), uint64((r.Lat+90)*squaresPerDegree), uint64((r.Lon+180)*squaresPerDegree))
+}
+
+func (l *LabelMemory) firstSecond() int64 { return (l.SinceMs + 999) / 1000 }
+
+func hashID(text string, numbers ...uint64) ID {
+	seed := make([]byte, 0, 64)
+	for _, number := range numbers {
+		seed = binary.BigEndian.AppendUint64(seed, number)
+	}
+	sum := sha256.Sum256(append(seed, text...))
 	return ID(binary.BigEndian.Uint64(sum[:]) >> (64 - 5*idLetters))
 }
 

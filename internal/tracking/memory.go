@@ -51,12 +51,12 @@ type TrackMemory struct {
 	Shown     bool // by this region
 	Lone      bool // only one feed has ever reported it
 	Wanderer  bool // it began as a label that left another vessel
+	Unproven  bool // it is not yet known whether it is clutter
 	Identity
 	// Where it was, and how roughly. These only ever decide who inherits its name.
-	Point       gaussian.Point
-	SigmaM      float64
-	SigmaSpeed  float64
-	FoundedSite int
+	Point      gaussian.Point
+	SigmaM     float64
+	SigmaSpeed float64
 }
 
 // Name is a vessel's id, and when it was given. Where two meet, the older stands.

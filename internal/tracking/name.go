@@ -5,6 +5,7 @@ import (
 	"math"
 	"slices"
 
+	"coastpic/internal/coast"
 	"coastpic/internal/tracking/associate"
 	"coastpic/internal/tracking/gaussian"
 	"coastpic/internal/tracking/geo"
@@ -18,6 +19,7 @@ type vessel struct {
 	coasting bool
 	dead     bool
 	newestMs int64
+	clutter  float64
 	dispute
 	// existence is the fused probability that it is there.
 	existence float64
@@ -52,9 +54,10 @@ func (s *step) name() {
 		}
 	}
 	s.grant(s.claimsByPlace(inherited), inherited)
+	taken := map[ID]bool{}
 	for g := range s.vessels {
 		if v := &s.vessels[g]; !v.named && len(s.scene.Groups[g].Members) > 0 {
-			s.found(v, s.scene.Groups[g].Members)
+			s.found(v, s.scene.Groups[g].Members, taken)
 		}
 	}
 }
@@ -160,12 +163,20 @@ func (s *step) merit(c claim) float64 {
 	return float64(standing*(c.strength+1)) - min(c.offset, 1)
 }
 
-// found names a new vessel after its earliest label.
-func (s *step) found(v *vessel, members []int32) {
-	founder := slices.MinFunc(members, func(i, j int32) int { return cmp.Compare(s.sources[i].SinceMs, s.sources[j].SinceMs) })
+// found names a new vessel after one of the labels of its first second, so that the pictures before
+// and after that second is final agree.
+func (s *step) found(v *vessel, members []int32, taken map[ID]bool) {
+	founder := slices.MinFunc(members, func(i, j int32) int {
+		return cmp.Or(cmp.Compare(s.sources[i].firstSecond(), s.sources[j].firstSecond()), s.vagueness(i)-s.vagueness(j))
+	})
 	label, place := s.sources[founder].LabelMemory, s.scene.Sources[founder].Site
 	v.Name = Name{ID: newID(s.site(place).ID, label), BornMs: label.SinceMs}
-	v.named, v.founded, v.Lone, v.FoundedSite = true, true, true, s.sites[place].Site
+	if label.Group == associate.None && label.Report.MMSI != 0 {
+		if id := broadcastID(label); !taken[id] {
+			v.ID, taken[id] = id, true
+		}
+	}
+	v.named, v.founded, v.Lone, v.Unproven = true, true, true, true
 	if label.Group != associate.None {
 		v.BornMs = s.before.TimeMs
 		if parent := &s.before.Tracks[label.Group]; parent.Confirmed {
@@ -173,6 +184,17 @@ func (s *step) found(v *vessel, members []int32) {
 			v.Wanderer = !parent.Lone && s.offset(label.Group, s.scene.Sources[founder].Group) < wanderedOffset
 		}
 	}
+}
+
+// vagueness ranks sources by how easily their kind is taken for the wrong vessel.
+func (s *step) vagueness(i int32) int {
+	switch source := &s.scene.Sources[i]; {
+	case source.MMSI != 0:
+		return 0
+	case s.site(source.Site).Kind == coast.Radar:
+		return 1
+	}
+	return 2
 }
 
 func (t *TrackMemory) addFormer(id ID, nowMs int64) {

@@ -113,12 +113,11 @@ func applyFloors(cov *gaussian.Matrix, site *coast.Site) (inflation float64) {
 	return inflation
 }
 
-var Q0, QTurn = 0.01, 0.001
-
 // manoeuvres is the process noise of a vessel. It can change speed a little whatever it is doing,
 // and a turn pushes it sideways in proportion to its speed.
 func manoeuvres(ve, vn float64) gaussian.Acceleration {
-	return gaussian.Acceleration{EE: Q0 + float64(QTurn*vn*vn), EN: -QTurn * ve * vn, NN: Q0 + float64(QTurn*ve*ve)}
+	const anyWay, sideways = 0.025, 0.003 // in m²/s³, and in 1/s
+	return gaussian.Acceleration{EE: anyWay + float64(sideways*vn*vn), EN: -sideways * ve * vn, NN: anyWay + float64(sideways*ve*ve)}
 }
 
 // Predicted returns a report as fusion saw it at a picture's time, given its entry among the sources.

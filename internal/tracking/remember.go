@@ -60,21 +60,27 @@ func (s *step) rememberLabels(place int, places []int32) []LabelMemory {
 	return kept
 }
 
-// learnClutter follows the fate of each track that one site began: it is real once another site
-// reports it or it has lasted, and was clutter if it dies before that.
+// learnClutter follows the fate of each track that begins with one feed: it is real once another
+// reports it or it has lasted, and was clutter if it dies before that. Every site that reported it
+// takes the blame or the credit, since a relay passes clutter on.
 func (s *step) learnClutter() {
 	const rate = 0.1
 	for g := range s.vessels {
 		v := &s.vessels[g]
-		if !v.named || v.FoundedSite == associate.None || !v.dead && v.Lone && s.TimeMs-v.BornMs < 2*establishedMs {
+		if !v.Unproven || !v.dead && v.Lone && s.TimeMs-v.BornMs < loneEstablishedMs {
 			continue
 		}
-		place, _ := findSite(s.sites, v.FoundedSite)
-		if site := &s.sites[place]; v.dead {
-			site.Clutter += float64(rate * (1 - site.Clutter))
-		} else {
-			site.Clutter -= float64(rate * site.Clutter)
+		v.Unproven = false
+		if v.founded && !v.dead {
+			continue // it was never one feed's alone
 		}
-		v.FoundedSite = associate.None
+		for _, i := range s.scene.Groups[g].Members {
+			site := &s.sites[s.scene.Sources[i].Site]
+			if v.dead {
+				site.Clutter += float64(rate * (1 - site.Clutter))
+			} else if s.sources[i].SinceMs < v.BornMs+probationMs {
+				site.Clutter -= float64(rate * site.Clutter)
+			}
+		}
 	}
 }

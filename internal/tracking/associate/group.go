@@ -12,6 +12,9 @@ import (
 type Group struct {
 	Members []int32 // in rising order, so site by site
 	Consensus
+	// Eclipsed marks one feed's track that does not fit the vessel beside it, though the sites' vote says
+	// that there is only one: most likely a tracker has lost its hold on that vessel.
+	Eclipsed bool
 
 	info    gaussian.Matrix // the sum over the members that are not strays
 	founded bool

@@ -19,6 +19,9 @@ const (
 	// Geometry counts for this much for each unit of squared distance beyond neutralDistance.
 	perDistance, neutralDistance = 0.35, 5
 
+	// A group of few sources and one feed is held against its neighbours up to this squared distance.
+	fewSources, eclipseDistance = 8, 120
+
 	// InitialDoubling is what is assumed of a site before anything is known of it.
 	InitialDoubling = 0.03
 )
@@ -41,33 +44,43 @@ func (s *Scene) apart(a, b *Group) (odds, distance float64) {
 			odds += twoMMSIs
 		}
 	}
-	s.poll(a, b, func(voter *Source, both bool) {
-		if both {
-			odds += portable.Log(0.9 / s.Sites[voter.Site].Doubling)
-		} else if !voter.Broadcast { // a receiver misses a dark neighbour anyway
-			odds += seesOne
-		}
-	})
-	return odds, distance
+	return odds + s.poll(a, b), distance
 }
 
-// poll calls vote once for each site with a current label in either group.
-func (s *Scene) poll(a, b *Group, vote func(voter *Source, both bool)) {
-	last := int32(None)
-	for _, i := range a.Members {
-		if voter := &s.Sources[i]; voter.Current && voter.Site != last {
-			last = voter.Site
-			vote(voter, s.Reports(b, last))
-		}
+// poll returns what the sites that report either group say for their being two. A doubled track is
+// relayed like any other, so sites that are alike share a vote.
+func (s *Scene) poll(a, b *Group) (odds float64) {
+	type ballot struct {
+		site int32
+		odds float64
 	}
-	last = None
-	for _, i := range b.Members {
-		if voter := &s.Sources[i]; voter.Current && voter.Site != last {
-			if last = voter.Site; !s.Reports(a, last) {
-				vote(voter, false)
+	ballots := make([]ballot, 0, 2*maxVoters)
+	for side, group := range [...]*Group{a, b} {
+		last := int32(None)
+		for _, i := range group.Members[:min(len(group.Members), maxVoters)] {
+			voter := &s.Sources[i]
+			if !voter.Current || voter.Site == last {
+				continue
+			}
+			last = voter.Site
+			switch both := s.Reports([...]*Group{b, a}[side], last); {
+			case both && side == 0:
+				ballots = append(ballots, ballot{last, portable.Log(0.9 / s.Sites[last].Doubling)})
+			case !both && !voter.Broadcast: // a receiver misses a dark neighbour anyway
+				ballots = append(ballots, ballot{last, seesOne})
 			}
 		}
 	}
+	for _, own := range ballots {
+		likeness, copies := s.Likeness(own.site), 0.0
+		for _, other := range ballots {
+			if (own.odds > 0) == (other.odds > 0) {
+				copies += min(1, float64(likeness[other.site])/relatedFeed)
+			}
+		}
+		odds += own.odds / copies
+	}
+	return odds
 }
 
 // Reports reports whether a site has a current label in a group.
@@ -159,7 +172,11 @@ func (s *Scene) mergeGroups() {
 		if group.fused == 0 {
 			continue
 		}
-		near = s.index.near(near[:0], &group.Point, group.Scale, &group.Cov, Gate)
+		reach := float64(Gate)
+		if group.fused <= fewSources && !s.Corroborated(group.Members) {
+			reach = eclipseDistance
+		}
+		near = s.index.near(near[:0], &group.Point, group.Scale, &group.Cov, reach)
 		best, least := int32(None), mergeBelow
 		for _, other := range near[:min(len(near), maxVoters)] {
 			if int(other) == g || s.Groups[other].fused == 0 {
@@ -168,6 +185,9 @@ func (s *Scene) mergeGroups() {
 			odds, distance := s.apart(group, &s.Groups[other])
 			if distance <= Gate && odds < least {
 				best, least = other, odds
+			}
+			if reach > Gate && distance <= reach && odds-float64(perDistance*max(0, distance-neutralDistance)) < 0 && s.Corroborated(s.Groups[other].Members) {
+				group.Eclipsed = true
 			}
 		}
 		if best != None {

@@ -7,7 +7,7 @@ import (
 )
 
 // AreaBudget is how much larger than the least possible an ellipse may be, for the sake of accuracy.
-var AreaBudget = 1.14
+const AreaBudget = 1.14
 
 const (
 	steps      = 8
