@@ -95,6 +95,9 @@ func (l *Log) publish(ctx context.Context, s *store, region, id string, data []b
 	if err != nil {
 		return nil, err
 	}
+	if l.roster.cutOff() { // if this node leads, it would only log entries that it must drop again
+		return nil, errors.New("this node cannot hear a majority")
+	}
 	body := binary.BigEndian.AppendUint64(make([]byte, 0, stampBytes+len(data)), uint64(nowMs))
 	return s.broker.Conn.RequestMsgWithContext(ctx, identified(recordSubject(region), id, append(body, data...)))
 }

@@ -22,6 +22,8 @@ type beat struct {
 	Name, URL     string
 	HoldsLogs     bool
 	Storing       bool              `json:",omitempty"`
+	SlowDisk      bool              `json:",omitempty"`
+	Unheard       int               `json:",omitempty"` // how many voters it cannot hear
 	NotReady      string            `json:",omitempty"`
 	ClockOffsetMs int64             `json:",omitempty"`
 	Counters      map[string]uint64 `json:",omitempty"` // the highest known of every node's seal
@@ -73,19 +75,42 @@ func (l *Log) ownBeat() beat {
 	if l.disk == nil {
 		return b
 	}
+	_, absent := l.roster.attendance()
+	b.Unheard = len(absent)
 	b.Counters = l.roster.counters()
 	b.Counters[b.Name] = max(b.Counters[b.Name], l.disk.announced.Load())
 	s := l.store.Load()
 	if s == nil {
 		return b
 	}
-	b.Storing, b.Metadata = true, new(l.viewOf(s.broker.Metadata()))
-	for region, r := range s.replicas() {
-		_, last, _ := r.stream.Span()
-		bytesPerS := int64(r.load.update(r.received.Load()))
-		b.Replicas = append(b.Replicas, replicaBeat{region, l.viewOf(r.stream.Group()), r.current(), last, bytesPerS})
+	b.Storing, b.Metadata, b.SlowDisk = true, s.metadata.Load(), l.disk.slow()
+	for _, r := range s.replicas() {
+		if view := r.view.Load(); view != nil {
+			b.Replicas = append(b.Replicas, *view)
+		}
 	}
 	return b
+}
+
+// The groups are looked at apart from the beat, each by its own goroutine. A group is locked while
+// it syncs, and a slow disk must not make the node seem dead.
+
+func (l *Log) observeMetadata(s *store) {
+	var escort escort
+	every(s.ctx, surveyInterval, func() {
+		escort.step(l.roster, s.broker.Metadata())
+		s.metadata.Store(new(l.viewOf(s.broker.Metadata())))
+	})
+}
+
+func (l *Log) observeReplica(r *replica) {
+	var load meter
+	escort := escort{region: r.region}
+	every(r.ctx, surveyInterval, func() {
+		escort.step(l.roster, r.stream.Group())
+		_, last, _ := r.stream.Span()
+		r.view.Store(&replicaBeat{r.region, l.viewOf(r.stream.Group()), r.current(), last, int64(load.update(r.received.Load()))})
+	})
 }
 
 // viewOf takes nil for a group of this node alone.

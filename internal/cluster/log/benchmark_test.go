@@ -3,6 +3,7 @@ package log
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"math/rand/v2"
 	"os"
 	"slices"
@@ -22,9 +23,10 @@ const (
 
 // Load is what a node has seen of its own traffic since it was last asked.
 type Load struct {
-	Delays []time.Duration // from each append until its record is read from the local replica
-	Failed int
-	CPU    time.Duration
+	Delays  []time.Duration // from each append until its record is read from the local replica
+	Failed  int
+	Failure string // the last
+	CPU     time.Duration
 }
 
 type loader struct {
@@ -71,6 +73,7 @@ func (n *Node) acknowledge(region string, record []byte) {
 	n.loader.load.Delays = append(n.loader.load.Delays, time.Since(began))
 	if err != nil {
 		n.loader.load.Failed++
+		n.loader.load.Failure = err.Error()
 	}
 }
 
@@ -100,7 +103,7 @@ func takeLoad(nodes ...*process) (total Load) {
 	for _, p := range nodes {
 		var load Load
 		must(p.c.t, p.call("TakeLoad", Order{}, &load))
-		total = Load{append(total.Delays, load.Delays...), total.Failed + load.Failed, total.CPU + load.CPU}
+		total = Load{append(total.Delays, load.Delays...), total.Failed + load.Failed, cmp.Or(total.Failure, load.Failure), total.CPU + load.CPU}
 	}
 	slices.Sort(total.Delays)
 	return total
@@ -148,12 +151,12 @@ func BenchmarkFailover(b *testing.B) {
 				time.Sleep(4 * time.Second)
 				failing, began := takeLoad(others...), time.Now()
 				fault.undo(victim)
-				awaitReady(victim)
-				stalls["ready"] = append(stalls["ready"], time.Since(began))
-				time.Sleep(7 * time.Second) // leadership spreads again
+				others[0].awaitHearingCaughtUp(victim)
+				stalls["caught-up"] = append(stalls["caught-up"], time.Since(began))
+				time.Sleep(6 * time.Second) // leadership spreads again
 				returning := takeLoad(others...)
-				if failed := cmp.Or(failing.Failed, returning.Failed); failed > 0 {
-					b.Errorf("%d records were not acknowledged", failed)
+				if failure := cmp.Or(failing.Failure, returning.Failure); failure != "" {
+					b.Errorf("%d and then %d records were not acknowledged: %s", failing.Failed, returning.Failed, failure)
 				}
 				stalls["fail"] = append(stalls["fail"], slices.Max(failing.Delays))
 				stalls["return"] = append(stalls["return"], slices.Max(returning.Delays))
@@ -165,4 +168,15 @@ func BenchmarkFailover(b *testing.B) {
 			}
 		})
 	}
+}
+
+func (p *process) awaitHearingCaughtUp(other *process) {
+	eventually(p.c.t, func() error {
+		for _, region := range p.status().Regions {
+			if lag, current := region.Lag[other.spec.Name]; !current || lag > 40 || region.Leader == "" {
+				return fmt.Errorf("%s is behind in %s", other.spec.Name, region.ID)
+			}
+		}
+		return nil
+	})
 }

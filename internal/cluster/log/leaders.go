@@ -2,26 +2,29 @@ package log
 
 import "coastpic/internal/cluster/log/broker"
 
-// shareLeadership hands one region to another replica, if that node leads at least two fewer. It
-// never chooses one that is catching up: such a leader stalls the log.
+// shareLeadership hands one region to another replica, if that node leads at least two fewer. A node
+// with a slow disk hands over all that it can, since every record waits for its leader's disk.
 func (l *Log) shareLeadership(s *store) {
-	regions, led, ready := l.Regions(), map[string]int{}, map[string]bool{}
+	regions, led, fit := l.Regions(), map[string]int{}, map[string]bool{}
 	for _, region := range regions {
 		led[region.Leader]++
 	}
-	for _, node := range l.Nodes() {
-		ready[node.Name] = node.NotReady == ""
+	_, absent := l.roster.attendance()
+	for _, b := range l.roster.beats() {
+		// A leader that some follower cannot hear would be unseated again and again.
+		fit[b.Name] = b.fresh() && b.NotReady == "" && !b.SlowDisk && b.Unheard <= len(absent)
 	}
+	slow := l.disk.slow()
 	for _, region := range regions {
-		r := s.replicas()[region.ID]
-		if r == nil || region.Leader != l.config.Name || region.moving(l.config.Replicas) {
+		if region.Leader != l.config.Name || region.moving(l.config.Replicas) {
 			continue
 		}
-		group := r.stream.Group()
 		for node := range region.Lag {
-			if ready[node] && led[node]+2 <= led[l.config.Name] && group != nil && keepsUp(group, node) {
-				_ = group.StepDown(broker.ID(node)) // it fails only if this node no longer leads
-				return
+			if fit[node] && node != l.config.Name && (slow || led[node]+2 <= led[l.config.Name]) && s.handOver(region.ID, node) {
+				if !slow {
+					return
+				}
+				break
 			}
 		}
 	}
@@ -29,10 +32,15 @@ func (l *Log) shareLeadership(s *store) {
 
 func (r RegionState) moving(replicas int) bool { return len(r.Replicas) > replicas }
 
-func keepsUp(group broker.Group, node string) bool {
+// handOver refuses a node that is behind: such a leader stalls the log.
+func (s *store) handOver(region, node string) bool {
+	group := s.groups()[region]
+	if group == nil {
+		return false
+	}
 	for _, peer := range group.Peers() {
-		if peer.ID == broker.ID(node) {
-			return peer.Lag == 0 && group.IsFollowerCaughtUp(peer.ID)
+		if peer.ID == broker.ID(node) && peer.Lag == 0 && group.IsFollowerCaughtUp(peer.ID) {
+			return group.StepDown(peer.ID) == nil
 		}
 	}
 	return false

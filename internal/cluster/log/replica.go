@@ -26,7 +26,7 @@ type replica struct {
 	barrier  atomic.Uint64                 // a record logged since the replica started, or zero
 	hasher   scrub.Hasher
 	received atomic.Uint64 // bytes, the measure of the region's load
-	load     meter
+	view     atomic.Pointer[replicaBeat]
 }
 
 // unreadableFor is how long a record may be unreadable before that counts as damage, and not as
@@ -40,6 +40,7 @@ func (l *Log) startReplica(s *store, region string, stream broker.Stream) *repli
 	stream.OnChange(func() { close(*r.grew.Swap(new(make(chan struct{})))) })
 	l.serve(r.ctx, relaySubject(region), "replicas", func(m *nats.Msg) { go l.relay(r.ctx, s, region, m) })
 	l.serve(r.ctx, hashesSubject(l.config.Name, region), "", r.answerHashes)
+	s.running.Go(func() { l.observeReplica(r) })
 	s.running.Go(func() {
 		for r.barrier.Load() == 0 && sleep(r.ctx, retryPause) {
 			if sequence, err := l.Append(r.ctx, region, l.config.Tick); err == nil {

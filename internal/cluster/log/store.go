@@ -26,7 +26,8 @@ type store struct {
 	running sync.WaitGroup
 
 	held     atomic.Pointer[map[string]*replica] // replaced, never changed
-	caughtUp atomic.Bool                         // every replica placed here has been current
+	metadata atomic.Pointer[groupBeat]
+	caughtUp atomic.Bool // every replica placed here has been current
 }
 
 // faultError ends a store whose files must not be used again.
@@ -86,6 +87,7 @@ func (l *Log) startDuties(s *store) {
 			s.end(faultError{err})
 		}
 	})
+	s.running.Go(func() { l.observeMetadata(s) })
 	l.serveMetadata(s)
 }
 

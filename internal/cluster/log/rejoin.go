@@ -1,0 +1,88 @@
+package log
+
+import (
+	"slices"
+	"time"
+
+	"coastpic/internal/cluster/log/broker"
+)
+
+// cutOffAfter is short enough that a node knows itself cut off before its election timers fire.
+const cutOffAfter = 300 * time.Millisecond
+
+// escort sees one Raft group of this node through a partition and back. It only ever costs or saves
+// time: it changes no entry, term or vote. One goroutine uses it.
+type escort struct {
+	region string // empty for the metadata
+
+	group   broker.Group
+	muted   bool
+	index   uint64
+	rewound bool
+}
+
+func (e *escort) step(r *roster, group broker.Group) {
+	if group == nil {
+		return
+	}
+	if group != e.group {
+		*e = escort{region: e.region, group: group}
+	}
+	e.mute(r)
+	e.hurry()
+}
+
+// mute stands in for the pre-vote that JetStream lacks. A node that campaigns while it is cut off
+// comes back with a higher term, and unseats every leader.
+func (e *escort) mute(r *roster) {
+	muted := r.cutOff() || e.muted && r.anotherLeads(e.region) && !hearsLeader(e.group)
+	if muted != e.muted {
+		e.muted = muted
+		e.group.SetObserver(muted)
+	}
+}
+
+// hurry helps a former leader shed the entries that it never committed. JetStream drops them one at
+// a time, and after every other one waits 2 s for an answer that will not come.
+func (e *escort) hurry() {
+	index, _, _ := e.group.Progress()
+	if e.rewound && index == e.index {
+		broker.RestartCatchUp(e.group)
+	}
+	e.rewound, e.index = index < e.index, index
+}
+
+func hearsLeader(group broker.Group) bool {
+	leader := group.GroupLeader()
+	for _, peer := range group.Peers() {
+		if peer.ID == leader {
+			return peer.Current
+		}
+	}
+	return false
+}
+
+// cutOff reports whether this node has just lost touch with the majority.
+func (r *roster) cutOff() bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	heard := 0
+	for _, name := range r.voters {
+		if name == r.self || time.Since(r.heard[name].at) < cutOffAfter {
+			heard++
+		}
+	}
+	return heard <= len(r.voters)/2
+}
+
+func (r *roster) anotherLeads(region string) bool {
+	return slices.ContainsFunc(r.beats(), func(b heardBeat) bool {
+		if b.Name == r.self || time.Since(b.at) > cutOffAfter {
+			return false
+		}
+		if region == "" {
+			return b.Metadata != nil && b.Metadata.Leads
+		}
+		return slices.ContainsFunc(b.Replicas, func(v replicaBeat) bool { return v.Region == region && v.Leads })
+	})
+}
