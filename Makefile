@@ -36,8 +36,8 @@ format: $(GOLANGCI_LINT) $(BUF) ## Format the sources
 	$(BUF) format --write
 
 test-go: ## Run the Go tests alone
-	$(GO_TEST) $$(go list ./... | grep -vE '$(RACY)')
-	$(GO_TEST) -race $$(go list ./... | grep -E '$(RACY)')
+	$(GO_TEST) $$(go list ./... | grep -vE '$(RACY)'); plain=$$?; \
+	$(GO_TEST) -race $$(go list ./... | grep -E '$(RACY)') && exit $$plain
 
 fuzz: ## Run each fuzz test for FUZZ_TIME
 	@grep -rE --include='*_test.go' -o '^func Fuzz\w+' . | while IFS=': ' read -r file _ name; do \

@@ -1,0 +1,17 @@
+# How long a client waits
+
+A machine that loses power sends no reset, so only silence tells a client to move on. To keep a picture within 2 s, the
+client gives a node 1.5 s. At first that was fixed (`7bd7281`), and it worked against a frozen node: with one of three
+stopped for 6 s under the demo scenario, the worst picture took 616 ms and the worst acknowledgement 1,519 ms.
+
+It was wrong for a slow cluster. We ran the full coast with JSON sites, one console on every revision and a score, on a
+machine whose 32 cores had a load average of 67. Once answers took over 1.5 s, every request was abandoned and sent again:
+99,984 failed attempts for 14,627 scans, of which 3 were answered. Each attempt may be logged, so the client multiplied the
+load that had made the cluster slow.
+
+Now (`3603287`) a client waits twice as long as its last answer took, or went unanswered, between 1.5 and 12 s, and pauses
+after each failure but the first. Silence in the middle of a stream still gets 1.5 s, since the next picture is always due.
+
+**That did not cure the collapse.** A second run, without the console on every revision and at a load average of 52 to 107,
+had 40,191 failed attempts and 2,074 scans answered, and its nodes still grew to 7 to 9 GiB. The two runs had different
+shares of the machine, so they do not measure the change. They do show that a starved cluster must shed load itself.
