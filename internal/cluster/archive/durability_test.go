@@ -73,9 +73,10 @@ func TestARestartReadsOnlyRecentHistory(t *testing.T) {
 	r.start()
 	w.run(15)
 	err := r.Reports(t.Context(), 0, endOfTime, func(*api.LoggedReport) error { return nil })
-	if !errors.Is(err, ErrNotKept) {
+	if !errors.Is(err, errMissing) {
 		t.Errorf("an export over a lost stretch gives %v, and must not pass over it in silence", err)
 	}
+	r.requireExport(beginMs+100_000, endOfTime)
 	r.scrub(t.Context())
 	if lost := r.Status().Regions[0].LostMs; !slices.Equal(lost, []int64{beginMs + stretchMs}) {
 		t.Errorf("the status lists %v as lost", lost)
@@ -98,6 +99,22 @@ func TestAnEmptyDiskIsFilledFromThePeersAfterATrim(t *testing.T) {
 	r.scrub(t.Context())
 	r.requireWhole(10)
 	r.requireExport(0, endOfTime)
+}
+
+func TestANodeThatLacksHistoryAndIsCutOffSaysSo(t *testing.T) {
+	w := newWorld(t, 3)
+	w.run(125)
+	w.trim()
+	r := w.replicas[0]
+	w.must(r.shelf.Remove(beginMs))
+	w.replicas[1].stop()
+	w.replicas[2].stop()
+	if err := r.Reports(t.Context(), 0, endOfTime, func(*api.LoggedReport) error { return nil }); !errors.Is(err, errMissing) {
+		t.Errorf("an export gives %v", err)
+	}
+	if _, err := r.Cut(t.Context(), beginMs+5000, 0); !errors.Is(err, errMissing) {
+		t.Errorf("a picture gives %v", err)
+	}
 }
 
 func TestDamageIsRepairedFromAPeer(t *testing.T) {

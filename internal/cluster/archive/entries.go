@@ -92,9 +92,10 @@ func (e *entries) openStretch(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if seal == nil || seal.FirstSequence > e.next {
-		return fmt.Errorf("record %d of region %s is on no node that answers: %w", e.next, e.id, ErrNotKept)
+	if seal == nil || seal.FirstSequence > e.next && !e.mayPassGap(seal) {
+		return fmt.Errorf("record %d of region %s: %w", e.next, e.id, errMissing)
 	}
+	e.next = max(e.next, seal.FirstSequence)
 	e.stretchMs, e.group = seal.StartMs, 0
 	if e.only != nil && !e.only.Meets(seal.Times) {
 		seal = e.lastUnwanted(seal)
@@ -103,6 +104,13 @@ func (e *entries) openStretch(ctx context.Context) error {
 	}
 	e.file, err = e.openTable(ctx, seal.StartMs)
 	return err
+}
+
+// mayPassGap reports whether the missing stretches before one are too far from the wanted times to
+// hold any report of them that counts. One loss must not put an end to all exports.
+func (e *entries) mayPassGap(after *shelf.Seal) bool {
+	gap := shelf.Times{MinMs: e.stretchMs + stretchMs - region.LateAfterMs, MaxMs: after.StartMs + region.FutureMs}
+	return e.only != nil && !e.only.Meets(gap)
 }
 
 // lastUnwanted returns the last stretch of a stretch's hour if none from it to there is wanted.

@@ -94,6 +94,7 @@ type revisionOf struct {
 // world is a log, its replicas, and a witness that has followed it from the start without a break.
 type world struct {
 	*testing.T
+	layout   *coast.Layout
 	log      *memoryLog
 	bus      *server.Server
 	replicas []*testReplica
@@ -117,7 +118,7 @@ func newWorld(t *testing.T, replicas int) *world {
 		t.Fatal("the bus did not start")
 	}
 	w := &world{
-		T: t, log: &memoryLog{first: 1}, bus: bus, random: rand.New(rand.NewPCG(3, 4)), nowMs: beginMs,
+		T: t, layout: testLayout, log: &memoryLog{first: 1}, bus: bus, random: rand.New(rand.NewPCG(3, 4)), nowMs: beginMs,
 		witness: region.New(testLayout, 0), served: map[revisionOf]*region.Cut{},
 	}
 	for i := range replicas {
@@ -227,7 +228,7 @@ func (r *testReplica) start() {
 		names = append(names, other.name)
 	}
 	history := Open(Config{
-		Dir: r.dir, Layout: testLayout, Log: w.log, Logger: slog.New(slog.DiscardHandler), Node: r.name, Bus: conn,
+		Dir: r.dir, Layout: w.layout, Log: w.log, Logger: slog.New(slog.DiscardHandler), Node: r.name, Bus: conn,
 		Peers: func() []string {
 			return slices.DeleteFunc(slices.Clone(names), func(name string) bool { return name == r.name })
 		},

@@ -33,6 +33,14 @@ func (a *Archive) Cut(ctx context.Context, timeMs int64, revision int) (*region.
 		return nil, err
 	}
 	defer done()
+	cut, err := a.recompute(ctx, want)
+	if errors.Is(err, errMissing) && timeMs < a.keptFromMs()+expiryMarginMs {
+		return nil, ErrNotKept
+	}
+	return cut, err
+}
+
+func (a *Archive) recompute(ctx context.Context, want wanted) (_ *region.Cut, err error) {
 	c := a.cursors.take(a.region, want)
 	if c == nil {
 		if c, err = a.newCursor(ctx, want); err != nil {

@@ -14,6 +14,9 @@ import (
 // ErrNotKept says that what was asked for is not in the history: too old, too new, or never made.
 var ErrNotKept = errors.New("it is not kept")
 
+// errMissing says that records which should be kept cannot be had just now.
+var errMissing = errors.New("no node that answers has that part of the history: try again, and see coastpic status")
+
 // verdictMemoryMs is how far back a new region reads to give the verdicts of one that had run on.
 const verdictMemoryMs = 135_000
 
@@ -48,7 +51,7 @@ func (a *Archive) resume(ctx context.Context, seal *shelf.Seal, byMs int64, d de
 		}
 		var err error
 		if seal, err = a.seal(ctx, seal.PreviousMs); err != nil {
-			return nil, fmt.Errorf("%w: %w", ErrNotKept, err)
+			return nil, fmt.Errorf("%w: %w", errMissing, err)
 		}
 	}
 	return &replay{entries: &entries{Archive: a, next: 1}, state: region.New(a.config.Layout, a.region), founding: true}, nil

@@ -3,16 +3,19 @@ package archive
 import (
 	"context"
 	"errors"
+	"fmt"
+	"slices"
 
 	"coastpic/api"
 	"coastpic/internal/cluster/archive/shelf"
 	"coastpic/internal/cluster/archive/table"
+	"coastpic/internal/region"
 )
 
 const concurrentExports = 2
 
 // Reports calls each for every report logged in its home region with fromMs ≤ time ≤ toMs,
-// whatever its verdict, in the order of the log. It fails rather than leave any kept one out.
+// whatever its verdict, in the order of the log. It fails rather than leave out one that counts.
 func (a *Archive) Reports(ctx context.Context, fromMs, toMs int64, each func(*api.LoggedReport) error) error {
 	done, err := a.exporting.take(ctx)
 	if err != nil {
@@ -20,11 +23,10 @@ func (a *Archive) Reports(ctx context.Context, fromMs, toMs int64, each func(*ap
 	}
 	defer done()
 	last := a.applied.Load()
-	e, err := a.entriesFromOldest(ctx)
+	e, err := a.entriesOf(ctx, shelf.Times{MinMs: fromMs, MaxMs: toMs})
 	if err != nil {
 		return err
 	}
-	e.only = &shelf.Times{MinMs: fromMs, MaxMs: toMs}
 	for e.next <= last {
 		entry, err := e.readWithVerdicts(ctx)
 		if errors.Is(err, errEnd) {
@@ -42,16 +44,28 @@ func (a *Archive) Reports(ctx context.Context, fromMs, toMs int64, each func(*ap
 	return nil
 }
 
-// entriesFromOldest starts at the oldest record that is kept. An export must look that far back,
-// and to the end, since a report may be logged at any distance from its time.
-func (a *Archive) entriesFromOldest(ctx context.Context) (*entries, error) {
-	e := &entries{Archive: a, next: 1}
-	// One stretch on from the oldest that must be kept, which may expire at any moment.
-	oldest, err := a.atOrAfter(ctx, a.keptFromMs()+stretchMs)
-	if oldest != nil {
-		e.next, e.stretchMs = oldest.FirstSequence, oldest.StartMs-stretchMs
+// entriesOf reads the stretches that have reports of some times. It looks through all that are
+// kept, since a report may be logged at any distance from its time.
+func (a *Archive) entriesOf(ctx context.Context, times shelf.Times) (*entries, error) {
+	e := &entries{Archive: a, next: 1, only: &times}
+	fromMs := a.keptFromMs() + stretchMs // the one before may expire at any moment
+	oldest, err := a.atOrAfter(ctx, fromMs)
+	if oldest == nil {
+		return e, err
 	}
-	return e, err
+	if oldest.PreviousMs >= fromMs && times.MinMs <= oldest.StartMs+region.FutureMs && !a.allLack(ctx, oldest.PreviousMs) {
+		return nil, fmt.Errorf("region %s before %d: %w", a.id, oldest.StartMs, errMissing)
+	}
+	e.next, e.stretchMs = oldest.FirstSequence, oldest.StartMs-stretchMs
+	return e, nil
+}
+
+// allLack reports whether every peer says that it has nothing from a time or before. Then that
+// expired under a shorter retention, or was not restored.
+func (a *Archive) allLack(ctx context.Context, ms int64) bool {
+	peers := a.config.Peers()
+	answers := a.askAll(ctx, peers, request{Ask: askAtOrBefore, Ms: ms}, searchTimeout)
+	return !slices.ContainsFunc(peers, func(peer string) bool { return string(answers[peer]) != "null" })
 }
 
 func (e *entries) readWithVerdicts(ctx context.Context) (table.Entry, error) {
@@ -62,7 +76,7 @@ func (e *entries) readWithVerdicts(ctx context.Context) (table.Entry, error) {
 	if entry.Verdicts = e.unsealed.verdicts(entry.Sequence, len(entry.Reports())); entry.Verdicts != nil {
 		return entry, nil
 	}
-	// Its stretch has closed since it was read from the log.
+	// Its stretch has closed since it was read from the log, or else this fails.
 	e.next, e.waiting = entry.Sequence, nil
 	if err := e.openStretch(ctx); err != nil {
 		return entry, err

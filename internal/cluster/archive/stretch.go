@@ -3,11 +3,7 @@ package archive
 import (
 	"cmp"
 	"fmt"
-	"maps"
-	"slices"
-	"sync"
 
-	"coastpic/api"
 	"coastpic/internal/cluster/archive/shelf"
 	"coastpic/internal/cluster/archive/table"
 	"coastpic/internal/region"
@@ -72,6 +68,7 @@ func (w *writer) add(item *applied) error {
 	for _, cut := range item.cuts {
 		w.addCut(cut)
 	}
+	w.unsealed.noteVerdicts(item.Sequence, item.Verdicts)
 	w.next++
 	defer w.encoding.await()()
 	return w.open.table.Add(item.Entry)
@@ -123,57 +120,4 @@ func (w *writer) close() error {
 	w.health.update(func(s *RegionStatus) { s.Problem = "" })
 	w.follow(&open.seal)
 	return nil
-}
-
-// unsealed is what the log does not say about the records that are in no file yet.
-type unsealed struct {
-	mutex       sync.Mutex
-	from        uint64                   // verdicts are known from this sequence on
-	refusals    map[uint64][]api.Verdict // of the records that were not accepted whole
-	checkpoints []shelf.Checkpoint
-}
-
-func (u *unsealed) noteVerdicts(sequence uint64, verdicts []api.Verdict) {
-	if slices.ContainsFunc(verdicts, func(v api.Verdict) bool { return v != api.Accepted }) {
-		u.mutex.Lock()
-		defer u.mutex.Unlock()
-		if u.refusals == nil {
-			u.refusals = map[uint64][]api.Verdict{}
-		}
-		u.refusals[sequence] = verdicts
-	}
-}
-
-// verdicts returns nil if the record has been sealed meanwhile.
-func (u *unsealed) verdicts(sequence uint64, reports int) []api.Verdict {
-	u.mutex.Lock()
-	defer u.mutex.Unlock()
-	if verdicts := u.refusals[sequence]; verdicts != nil || sequence < u.from {
-		return verdicts
-	}
-	return slices.Repeat([]api.Verdict{api.Accepted}, reports)
-}
-
-func (u *unsealed) forgetBefore(sequence uint64) {
-	u.mutex.Lock()
-	defer u.mutex.Unlock()
-	u.from, u.checkpoints = max(u.from, sequence), nil
-	maps.DeleteFunc(u.refusals, func(s uint64, _ []api.Verdict) bool { return s < sequence })
-}
-
-func (u *unsealed) setCheckpoints(checkpoints []shelf.Checkpoint) {
-	u.mutex.Lock()
-	defer u.mutex.Unlock()
-	u.checkpoints = checkpoints
-}
-
-func (u *unsealed) checkpointBy(timeMs int64) (shelf.Checkpoint, bool) {
-	u.mutex.Lock()
-	defer u.mutex.Unlock()
-	for _, c := range slices.Backward(u.checkpoints) {
-		if c.TimeMs <= timeMs {
-			return c, true
-		}
-	}
-	return shelf.Checkpoint{}, false
 }
