@@ -55,6 +55,14 @@ func Resume(layout *coast.Layout, region int, data []byte) (*Region, error) {
 	return r, nil
 }
 
+// Restart returns a region that has forgotten its tracks at a time. Fed its log from ReplayFromMs
+// on, it still knows which reports were accepted.
+func Restart(layout *coast.Layout, region int, clockMs int64) *Region {
+	r := New(layout, region)
+	r.skipTo(clockMs)
+	return r
+}
+
 // ReplayFromMs says where a resumed region needs its log from: the first record at which the log's
 // clock reaches one of these times. The later is enough for pictures, and the earlier for verdicts too.
 func (r *Region) ReplayFromMs() (pictures, verdicts int64) {

@@ -19,12 +19,8 @@ type Record struct {
 	Rules    string // the fingerprint of the rules in force from here on
 }
 
-// Rules that begin with RestartPrefix ask whoever feeds the region to begin it anew, and to feed it
-// first the WarmUpMs of log before them, which hold every report that can still count.
-const (
-	RestartPrefix = "restart "
-	WarmUpMs      = 15_000
-)
+// RestartPrefix, before a record's rules, asks whoever feeds the region to Restart it there.
+const RestartPrefix = "restart "
 
 // Handover carries ids across a seam.
 type Handover = tracking.Handover

@@ -19,7 +19,8 @@ var errEnd = errors.New("the end of the log")
 const logBatchReports = 20_000
 
 // entries reads a region's records in order, from the files and then from the log. It gives
-// consecutive sequences or an error, never a gap. Entries from the log have no verdicts.
+// consecutive sequences or an error, and a gap only where records are lost on every node.
+// Entries from the log have no verdicts.
 type entries struct {
 	*Archive
 	next      uint64 // the sequence that is due
@@ -28,6 +29,9 @@ type entries struct {
 	file      *table.Reader
 	group     int // the next one of file
 	waiting   []table.Entry
+
+	logged     uint64 // the log is known to reach here, though the replica may not have
+	passedLoss bool   // see acceptLoss
 
 	only *shelf.Times // if set, stretches without reports of these times are passed over
 }
@@ -92,7 +96,12 @@ func (e *entries) openStretch(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if seal == nil || seal.FirstSequence > e.next && !e.mayPassGap(seal) {
+	if seal == nil && e.acceptLoss(ctx) {
+		return nil
+	}
+	if seal != nil && seal.FirstSequence > e.next && seal.AfterLoss && seal.PreviousMs == e.stretchMs && e.only == nil {
+		e.passedLoss = true
+	} else if seal == nil || seal.FirstSequence > e.next && !e.mayPassGap(seal) {
 		return fmt.Errorf("record %d of region %s: %w", e.next, e.id, errMissing)
 	}
 	e.next = max(e.next, seal.FirstSequence)
@@ -104,6 +113,21 @@ func (e *entries) openStretch(ctx context.Context) error {
 	}
 	e.file, err = e.openTable(ctx, seal.StartMs)
 	return err
+}
+
+// acceptLoss goes on from the start of the log if every node says that it has no file of the records
+// before that. Only then: they have been deleted everywhere, and waiting would stop the region for good.
+func (e *entries) acceptLoss(ctx context.Context) bool {
+	if e.config.Log == nil || e.only != nil { // an export says what it lacks
+		return false
+	}
+	first, _, err := e.config.Log.Span(e.id)
+	after := request{Ask: askAtOrAfter, Ms: e.stretchMs + 1}
+	if err != nil || first <= e.next || !e.allLack(ctx, after) || firstOf(e.shelf.From(after.Ms)) != nil {
+		return false
+	}
+	e.next, e.passedLoss = first, true
+	return true
 }
 
 // mayPassGap reports whether the missing stretches before one are too far from the wanted times to
@@ -133,7 +157,7 @@ func (a *Archive) openTable(ctx context.Context, startMs int64) (*table.Reader, 
 
 // readLog reads no further than the replica has applied.
 func (e *entries) readLog(ctx context.Context) error {
-	last, reports := e.applied.Load(), 0
+	last, reports := max(e.applied.Load(), e.logged), 0
 	if e.next > last {
 		return errEnd
 	}

@@ -146,6 +146,13 @@ func (a *Archive) askForStarts(ctx context.Context, r request) (starts []int64) 
 	return starts
 }
 
+// allLack reports whether every peer answers a search, and finds nothing.
+func (a *Archive) allLack(ctx context.Context, search request) bool {
+	peers := a.config.Peers()
+	answers := a.askAll(ctx, peers, search, searchTimeout)
+	return !slices.ContainsFunc(peers, func(peer string) bool { return string(answers[peer]) != "null" })
+}
+
 // fetch replaces a stretch with a peer's copy, trying first the peers that say promptly that they have one.
 func (a *Archive) fetch(ctx context.Context, startMs int64) error {
 	if err := a.checkRoom(); err != nil {

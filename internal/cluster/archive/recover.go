@@ -41,6 +41,23 @@ func (a *Archive) Recover(ctx context.Context) (state *region.Region, next uint6
 	return r.state, r.next, nil
 }
 
+// Restart returns a region that begins anew at a record, and is ready for it. It has forgotten the
+// tracks, and still recognises a repeat of any report that was accepted before.
+func (a *Archive) Restart(ctx context.Context, sequence uint64, stampMs int64) (*region.Region, error) {
+	state := region.Restart(a.config.Layout, a.region, stampMs)
+	before, err := a.entriesFor(ctx, state, forVerdicts)
+	if err != nil {
+		return nil, err
+	}
+	for before.logged = sequence; ; {
+		entry, err := before.read(ctx)
+		if err != nil || entry.Sequence >= sequence {
+			return state, err
+		}
+		state.Apply(entry.StampMs, entry.Record)
+	}
+}
+
 // Distrust makes the next Recover replace this node's recent stretches with its peers'.
 func (a *Archive) Distrust() {
 	a.run.Add(1)

@@ -17,14 +17,11 @@ var ErrNotKept = errors.New("it is not kept")
 // errMissing says that records which should be kept cannot be had just now.
 var errMissing = errors.New("no node that answers has that part of the history: try again, and see coastpic status")
 
-// verdictMemoryMs is how far back a new region reads to give the verdicts of one that had run on.
-const verdictMemoryMs = 135_000
-
 // replay is a region that is fed from the history, and does as the replicas did.
 type replay struct {
 	*entries
 	state *region.Region
-	// foreign is set while the log is under other rules than this program's. The region then
+	// foreign is set while the log is under other rules than this program's, or since a loss. The region then
 	// gives only verdicts: its pictures would not be those that were served.
 	foreign  bool
 	founding bool // the log has not yet said which rules it began with
@@ -67,8 +64,9 @@ func checkpointBy(seal *shelf.Seal, byMs int64) int {
 
 func (a *Archive) resumeIn(ctx context.Context, seal *shelf.Seal, byMs int64, d depth) (*replay, error) {
 	if seal.Rules != a.rules {
-		entries, err := a.entriesFrom(ctx, seal.StartMs-verdictMemoryMs)
-		return &replay{entries: entries, state: region.New(a.config.Layout, a.region), foreign: true}, err
+		state := region.Restart(a.config.Layout, a.region, seal.StartMs)
+		entries, err := a.entriesFor(ctx, state, d)
+		return &replay{entries: entries, state: state, foreign: true}, err
 	}
 	checkpoint, err := readWhole(ctx, a, seal.StartMs, func(seal *shelf.Seal) (shelf.Checkpoint, error) {
 		index := checkpointBy(seal, byMs)
@@ -92,12 +90,16 @@ func (a *Archive) resumeFrom(ctx context.Context, checkpoint shelf.Checkpoint, d
 	if err != nil {
 		return nil, fmt.Errorf("the checkpoint of %d: %w", checkpoint.TimeMs, err)
 	}
+	entries, err := a.entriesFor(ctx, state, d)
+	return &replay{entries: entries, state: state, checkpointCutMs: region.CutMs(checkpoint.TimeMs, region.FinalRevision)}, err
+}
+
+func (a *Archive) entriesFor(ctx context.Context, state *region.Region, d depth) (*entries, error) {
 	fromMs, verdictsFromMs := state.ReplayFromMs()
 	if d == forVerdicts {
 		fromMs = verdictsFromMs
 	}
-	entries, err := a.entriesFrom(ctx, fromMs)
-	return &replay{entries: entries, state: state, checkpointCutMs: region.CutMs(checkpoint.TimeMs, region.FinalRevision)}, err
+	return a.entriesFrom(ctx, fromMs)
 }
 
 // resumeAfter returns a replay that has applied a stretch to its end, or a new one if that is nil.
@@ -115,36 +117,24 @@ func (r *replay) step(ctx context.Context) (*applied, error) {
 	if err != nil {
 		return nil, err
 	}
-	item := &applied{Entry: entry, keptVerdicts: entry.Verdicts}
-	item.Verdicts, item.cuts = r.state.Apply(entry.StampMs, entry.Record)
-	// A checkpoint has taken account of the rules records before it.
-	if rules, restart := strings.CutPrefix(entry.Record.Rules, region.RestartPrefix); rules != "" &&
-		(r.founding || restart && entry.StampMs >= r.checkpointCutMs) {
+	// A checkpoint has taken account of the losses and the rules records before it.
+	news := entry.StampMs >= r.checkpointCutMs
+	if r.passedLoss && news {
+		r.foreign, r.founding = true, false
+	}
+	r.passedLoss = false
+	if rules, restart := strings.CutPrefix(entry.Record.Rules, region.RestartPrefix); rules != "" && (r.founding || restart && news) {
 		r.foreign, r.founding = rules != r.rules, false
 		if restart && !r.foreign {
-			item.cuts = nil
-			return item, r.restart(ctx, item)
+			if r.state, err = r.Restart(ctx, entry.Sequence, entry.StampMs); err != nil {
+				return nil, err
+			}
 		}
 	}
+	item := &applied{Entry: entry, keptVerdicts: entry.Verdicts}
+	item.Verdicts, item.cuts = r.state.Apply(entry.StampMs, entry.Record)
 	if r.foreign {
 		item.cuts = nil
 	}
 	return item, nil
-}
-
-// restart begins the region anew at a record that says so.
-func (r *replay) restart(ctx context.Context, at *applied) error {
-	warmUp, err := r.entriesFrom(ctx, at.StampMs-region.WarmUpMs)
-	if err != nil {
-		return err
-	}
-	r.state = region.New(r.config.Layout, r.region)
-	for warmUp.next <= at.Sequence {
-		entry, err := warmUp.read(ctx)
-		if err != nil {
-			return err
-		}
-		r.state.Apply(entry.StampMs, entry.Record)
-	}
-	return nil
 }

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 
 	"coastpic/api"
 	"coastpic/internal/cluster/archive/shelf"
@@ -53,19 +52,13 @@ func (a *Archive) entriesOf(ctx context.Context, times shelf.Times) (*entries, e
 	if oldest == nil {
 		return e, err
 	}
-	if oldest.PreviousMs >= fromMs && times.MinMs <= oldest.StartMs+region.FutureMs && !a.allLack(ctx, oldest.PreviousMs) {
+	// What all lack has expired under a shorter retention, or was not restored.
+	if oldest.PreviousMs >= fromMs && times.MinMs <= oldest.StartMs+region.FutureMs &&
+		!a.allLack(ctx, request{Ask: askAtOrBefore, Ms: oldest.PreviousMs}) {
 		return nil, fmt.Errorf("region %s before %d: %w", a.id, oldest.StartMs, errMissing)
 	}
 	e.next, e.stretchMs = oldest.FirstSequence, oldest.StartMs-stretchMs
 	return e, nil
-}
-
-// allLack reports whether every peer says that it has nothing from a time or before. Then that
-// expired under a shorter retention, or was not restored.
-func (a *Archive) allLack(ctx context.Context, ms int64) bool {
-	peers := a.config.Peers()
-	answers := a.askAll(ctx, peers, request{Ask: askAtOrBefore, Ms: ms}, searchTimeout)
-	return !slices.ContainsFunc(peers, func(peer string) bool { return string(answers[peer]) != "null" })
 }
 
 func (e *entries) readWithVerdicts(ctx context.Context) (table.Entry, error) {

@@ -2,10 +2,12 @@ package archive
 
 import (
 	"errors"
+	"os"
 	"slices"
 	"testing"
 
-	"coastpic/internal/cluster/log"
+	"coastpic/api"
+	"coastpic/internal/cluster/archive/shelf"
 	"coastpic/internal/coast"
 	"coastpic/internal/region"
 )
@@ -13,19 +15,14 @@ import (
 // restartUnder logs new rules, and begins the witness and a lone replica anew as a node would.
 func (w *world) restartUnder(layout *coast.Layout) {
 	w.log.append(w.nowMs, region.Record{Rules: region.RestartPrefix + region.Rules(layout)})
-	first, last, _ := w.log.Span("")
-	warmed := func() *region.Region {
-		state := region.New(layout, 0)
-		w.must(w.log.Follow(w.Context(), "", first, func(entry log.Entry) error {
-			record, err := region.DecodeRecord(entry.Data)
-			if state.ClockMs() > 0 || entry.StampMs >= w.nowMs-region.WarmUpMs {
-				state.Apply(entry.StampMs, record)
-			}
-			return err
-		}))
-		return state
-	}
-	w.witness, w.replicas[0].state, w.replicas[0].next = warmed(), warmed(), last+1
+	_, last, _ := w.log.Span("")
+	r := w.replicas[0]
+	var err error
+	w.witness, err = r.Restart(w.Context(), last, w.nowMs)
+	w.must(err)
+	r.state, err = r.Restart(w.Context(), last, w.nowMs)
+	w.must(err)
+	r.next = last
 }
 
 func TestHistoryGoesOnUnderNewRules(t *testing.T) {
@@ -44,6 +41,10 @@ func TestHistoryGoesOnUnderNewRules(t *testing.T) {
 	}
 	changeMs := w.nowMs
 	w.restartUnder(w.layout)
+	w.append(w.nowMs, scan("a", changeMs-70_000))
+	if verdict := w.logged[len(w.logged)-1].Verdict; verdict != api.Duplicate {
+		t.Errorf("a report that was accepted under the old rules is now %s", verdict)
+	}
 	w.run(2)
 	w.eventually("the records that the replica passed over have verdicts", func() bool {
 		return r.unsealed.verdicts(r.next-1, 1) != nil
@@ -62,5 +63,33 @@ func TestHistoryGoesOnUnderNewRules(t *testing.T) {
 	}
 	if _, err := r.Cut(t.Context(), changeMs-20_000, Newest); !errors.Is(err, ErrNotKept) {
 		t.Errorf("a picture of the old rules gives %v, and must not be recomputed under the new", err)
+	}
+}
+
+func TestARegionGoesOnWhenItsHistoryIsDeletedEverywhere(t *testing.T) {
+	for name, keptStretches := range map[string]int64{"all of it": 0, "the end of it": 1} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorld(t, 1)
+			r := w.replicas[0]
+			w.run(145)
+			first := w.trim()
+			for startMs := range r.shelf.From(beginMs + keptStretches*stretchMs) {
+				w.must(os.Remove(r.shelf.Path(startMs, shelf.SealFile)))
+			}
+			r.stop()
+			r.start()
+			if r.next >= first {
+				t.Fatal("it claims to have recovered")
+			}
+			w.restartUnder(testLayout)
+			w.run(40)
+			if w.trim() == first {
+				t.Error("the log is no longer trimmed")
+			}
+			r.stop()
+			r.start()
+			w.run(20)
+			r.requireExport(beginMs+150_000, endOfTime)
+		})
 	}
 }

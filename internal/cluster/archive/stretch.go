@@ -54,7 +54,11 @@ func (w *writer) add(item *applied) error {
 			return fmt.Errorf("closing a stretch: %w", err)
 		}
 	}
+	if w.open != nil && item.Sequence != w.next {
+		return fmt.Errorf("record %d follows record %d", item.Sequence, w.next-1)
+	}
 	if w.open == nil {
+		w.next = item.Sequence
 		if err := w.begin(max(w.previous.ClockMs, item.StampMs)); err != nil {
 			return fmt.Errorf("beginning a stretch: %w", err)
 		}
@@ -99,6 +103,10 @@ func (w *writer) begin(clockMs int64) error {
 		Region: w.id, Rules: w.rules, StartMs: stretchOf(clockMs), PreviousMs: w.previous.StartMs,
 		BeginMs: clockMs, ClockMs: clockMs, FirstSequence: w.next, Times: shelf.NoTimes, HourTimes: w.previous.HourTimes,
 	}}
+	if w.open.seal.AfterLoss = w.next != w.previous.LastSequence+1; w.open.seal.AfterLoss {
+		w.logger.Error("history has been deleted on every node, and goes on after a gap", "from_ms", w.previous.ClockMs, "to_ms", clockMs)
+		w.unsealed.forgetBefore(w.next)
+	}
 	if shelf.EndOfHour(clockMs) != shelf.EndOfHour(w.previous.StartMs) {
 		w.open.seal.HourTimes = shelf.NoTimes
 	}

@@ -2,7 +2,6 @@ package log
 
 import (
 	"context"
-	"errors"
 )
 
 // Entry is a committed record. Stamps may step back a little from one to the next; the region's
@@ -39,33 +38,6 @@ func (l *Log) Span(region string) (first, last uint64, err error) {
 	}
 	first, last, _ = r.stream.Span()
 	return first, last, nil
-}
-
-// Seek returns the first kept record at which the region's clock reaches a time, or the sequence
-// after the last. It reads from the start: stamps are not in order, and the log is short.
-func (l *Log) Seek(region string, clockMs int64) (uint64, error) {
-	found := errors.New("found")
-	for {
-		sequence, last, err := l.Span(region)
-		if err != nil || sequence > last {
-			return sequence, err
-		}
-		err = l.Follow(context.Background(), region, sequence, func(e Entry) error {
-			if e.StampMs >= clockMs {
-				return found
-			}
-			if sequence++; sequence > last {
-				return found
-			}
-			return nil
-		})
-		if errors.Is(err, found) {
-			return sequence, nil
-		}
-		if !errors.Is(err, ErrTrimmed) {
-			return 0, err
-		}
-	}
 }
 
 func (l *Log) replica(region string) (*replica, error) {

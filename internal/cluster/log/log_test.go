@@ -97,7 +97,7 @@ func TestAStrangerCannotJoin(t *testing.T) {
 	}
 }
 
-func TestSeekAndTrim(t *testing.T) {
+func TestTrim(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 3, 1, 3)
 	p := c.nodes[0]
@@ -107,14 +107,6 @@ func TestSeekAndTrim(t *testing.T) {
 	}
 	records := p.readAcknowledged("r01")
 	middle := records[len(records)-3]
-	for _, stampMs := range []int64{0, middle.StampMs, middle.StampMs + 1} {
-		want := slices.IndexFunc(records, func(r Record) bool { return r.StampMs >= stampMs })
-		var got uint64
-		if must(t, p.call("Seek", Order{Region: "r01", TimeMs: stampMs}, &got)); want >= 0 && got != records[want].Sequence {
-			t.Errorf("Seek(%d) = %d, want %d", stampMs, got, records[want].Sequence)
-		}
-	}
-
 	must(t, p.call("Trim", Order{Region: "r01"}, nil))
 	eventually(t, func() error { return p.call("Trim", Order{Region: "r01", Sequence: middle.Sequence}, nil) })
 	kill(c.nodes...)

@@ -164,11 +164,6 @@ func (n *Node) Read(o Order, records *[]Record) error {
 	}))
 }
 
-func (n *Node) Seek(o Order, sequence *uint64) (err error) {
-	*sequence, err = n.log.Seek(o.Region, o.TimeMs)
-	return err
-}
-
 func (n *Node) Trim(o Order, _ *bool) error {
 	return n.log.Trim(context.Background(), o.Region, o.Sequence)
 }

@@ -18,12 +18,6 @@ func newWorkers() workers {
 	return workers{firsts: make(chan struct{}, cores), finals: make(chan struct{}, (cores+1)/2)}
 }
 
-// final is a final cut that waits to be computed.
-type final struct {
-	cut   *region.Cut
-	shown bool
-}
-
 // compute returns a cut's picture once a worker is free, or nil if ctx ends first.
 func (r *replica) compute(ctx context.Context, pool chan struct{}, cut *region.Cut, kind string) *api.Picture {
 	select {
@@ -55,15 +49,15 @@ func (r *replica) computeFirsts(ctx context.Context, cuts <-chan *region.Cut) {
 }
 
 // computeFinals computes finals in turn, as each is the base of the next.
-func (r *replica) computeFinals(ctx context.Context, finals <-chan final) {
+func (r *replica) computeFinals(ctx context.Context, finals <-chan *region.Cut) {
 	for {
 		select {
-		case f := <-finals:
-			if picture := r.compute(ctx, r.workers.finals, f.cut, "final"); picture != nil && f.shown {
-				r.finalMs.Store(f.cut.TimeMs)
-				r.digests.add(Digest{TimeMs: f.cut.TimeMs, Digest: picture.Digest})
-				r.keepAudit(f.cut)
-				r.handOver(ctx, f.cut)
+		case cut := <-finals:
+			if picture := r.compute(ctx, r.workers.finals, cut, "final"); picture != nil {
+				r.finalMs.Store(cut.TimeMs)
+				r.digests.add(Digest{TimeMs: cut.TimeMs, Digest: picture.Digest})
+				r.keepAudit(cut)
+				r.handOver(ctx, cut)
 			}
 		case <-ctx.Done():
 			return

@@ -2,7 +2,6 @@ package replica
 
 import (
 	"context"
-	"errors"
 	"fmt"
 
 	"coastpic/internal/cluster/log"
@@ -13,44 +12,35 @@ import (
 // admission wait for it, and then gateways get their verdicts from the other replicas.
 const finalsQueued = 60
 
-var errRewind = errors.New("the log must be read again from an earlier record")
-
 // follower is the state of the one goroutine that reads a replica's log.
 type follower struct {
 	*replica
 	state *region.Region // nil while the log is under other rules
 	next  uint64
-	// Records up to here only warm a new region up: their verdicts and pictures were given under the old rules.
-	warmUntil uint64
 
 	firsts chan *region.Cut // the newest revision 0 that is not yet computed
-	finals chan final
+	finals chan *region.Cut
 }
 
 func newFollower(r *replica, state *region.Region, next uint64) *follower {
 	r.clockMs.Store(0)
-	return &follower{replica: r, state: state, next: next, firsts: make(chan *region.Cut, 1), finals: make(chan final, finalsQueued)}
+	return &follower{replica: r, state: state, next: next, firsts: make(chan *region.Cut, 1), finals: make(chan *region.Cut, finalsQueued)}
 }
 
 // follow applies records until that fails or ctx ends.
 func (f *follower) follow(ctx context.Context) error {
-	for {
-		err := f.Log.Follow(ctx, f.id, f.next, func(entry log.Entry) error { return f.apply(ctx, entry) })
-		if !errors.Is(err, errRewind) {
-			return fmt.Errorf("following the log: %w", err)
-		}
-	}
+	err := f.Log.Follow(ctx, f.id, f.next, func(entry log.Entry) error { return f.apply(ctx, entry) })
+	return fmt.Errorf("following the log: %w", err)
 }
 
 func (f *follower) apply(ctx context.Context, entry log.Entry) error {
 	record, err := region.DecodeRecord(entry.Data)
-	warming := entry.Sequence <= f.warmUntil
-	if err != nil && f.state != nil && !warming {
+	if err != nil && f.state != nil {
 		// To skip it would give other pictures than a replica that can read it.
 		return fmt.Errorf("record %d cannot be read: %w", entry.Sequence, err)
 	}
-	if record.Rules != "" && !warming {
-		if err := f.obey(entry, record.Rules); err != nil {
+	if record.Rules != "" {
+		if err := f.obey(ctx, entry, record.Rules); err != nil {
 			return err
 		}
 	}
@@ -61,12 +51,10 @@ func (f *follower) apply(ctx context.Context, entry log.Entry) error {
 	}
 	verdicts, cuts := f.state.Apply(entry.StampMs, record)
 	f.clockMs.Store(f.state.ClockMs())
-	if !warming {
-		f.verdicts.add(entry.Sequence, verdicts)
-		f.memory.Add(entry.Sequence, entry.StampMs, record, verdicts, cuts)
-	}
+	f.verdicts.add(entry.Sequence, verdicts)
+	f.memory.Add(entry.Sequence, entry.StampMs, record, verdicts, cuts)
 	for _, cut := range cuts {
-		if err := f.schedule(ctx, cut, !warming); err != nil {
+		if err := f.schedule(ctx, cut); err != nil {
 			return err
 		}
 	}
@@ -74,17 +62,15 @@ func (f *follower) apply(ctx context.Context, entry log.Entry) error {
 }
 
 // schedule offers a cut to readers, and queues it if it is one that is always computed.
-func (f *follower) schedule(ctx context.Context, cut *region.Cut, shown bool) error {
-	if shown {
-		f.Show.Publish(f.index, cut)
-	}
+func (f *follower) schedule(ctx context.Context, cut *region.Cut) error {
+	f.Show.Publish(f.index, cut)
 	if cut.Final {
 		select {
-		case f.finals <- final{cut, shown}:
+		case f.finals <- cut:
 		case <-ctx.Done():
 			return context.Cause(ctx)
 		}
-	} else if shown && cut.Revision == 0 && f.Log.NowMs()-cut.TimeMs < staleAfterMs {
+	} else if cut.Revision == 0 && f.Log.NowMs()-cut.TimeMs < staleAfterMs {
 		select {
 		case <-f.firsts: // nobody wants it now that there is a newer one
 		default:

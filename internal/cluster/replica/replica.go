@@ -23,6 +23,8 @@ type Memory interface {
 	// Recover returns a region that is ready for the log's record next. With nothing to recover
 	// from, that is a new region and 1.
 	Recover(ctx context.Context) (state *region.Region, next uint64, err error)
+	// Restart returns a region that begins anew at a record, and is ready for it.
+	Restart(ctx context.Context, sequence uint64, stampMs int64) (*region.Region, error)
 	// Add takes every record once it is applied. It must not block.
 	Add(sequence uint64, stampMs int64, record region.Record, verdicts []api.Verdict, cuts []*region.Cut)
 	// Distrust makes the next Recover ignore what this node computed, and ask the other replicas.
@@ -128,7 +130,7 @@ func (r *replica) recover(ctx context.Context) (*follower, error) {
 }
 
 // supervise moves the replica in and out of service as it keeps up or falls behind.
-func (r *replica) supervise(ctx context.Context, abort context.CancelCauseFunc, backlog chan final) {
+func (r *replica) supervise(ctx context.Context, abort context.CancelCauseFunc, backlog chan *region.Cut) {
 	rules := ruling{replica: r, since: time.Now()}
 	for sleep(ctx, 50*time.Millisecond) {
 		switch phase := r.status().Phase; phase {

@@ -46,6 +46,10 @@ func (w *witness) Recover(context.Context) (*region.Region, uint64, error) {
 	return state, 1, nil
 }
 
+func (*witness) Restart(_ context.Context, _ uint64, stampMs int64) (*region.Region, error) {
+	return region.Restart(bay, 0, stampMs), nil
+}
+
 func (*witness) Add(uint64, int64, region.Record, []api.Verdict, []*region.Cut) {}
 func (w *witness) Distrust()                                                    { w.corrupt.Store(false) }
 func (*witness) Publish(int, *region.Cut)                                       {}

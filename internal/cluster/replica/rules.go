@@ -29,7 +29,7 @@ const (
 var errLookAgain = errors.New("time to look for a checkpoint again")
 
 // obey acts on a rules record.
-func (f *follower) obey(entry log.Entry, text string) error {
+func (f *follower) obey(ctx context.Context, entry log.Entry, text string) error {
 	rules, restart := strings.CutPrefix(text, region.RestartPrefix)
 	switch {
 	case !restart && f.status().Phase != Founding:
@@ -42,24 +42,10 @@ func (f *follower) obey(entry log.Entry, text string) error {
 		f.rule(rules, CatchingUp, "replaying the log")
 		return nil
 	}
-	return f.restart(entry)
-}
-
-// restart begins the region anew, from a little before the record that asks for it.
-func (f *follower) restart(entry log.Entry) error {
-	from, err := f.Log.Seek(f.id, entry.StampMs-region.WarmUpMs)
-	if err != nil {
-		return err
-	}
-	if first, _, err := f.Log.Span(f.id); err != nil || from <= first && first > 1 {
-		// With less to warm up on than the other replicas had, it would give other pictures.
-		f.state = nil
-		f.rule(f.rules, Waiting, "the log has been trimmed since the region was restarted, so it needs a checkpoint")
-		return err
-	}
-	f.state, f.next, f.warmUntil = region.New(f.Layout, f.index), from, entry.Sequence
-	f.rule(f.rules, CatchingUp, "starting the region anew under this node's rules")
-	return errRewind
+	f.rule(rules, CatchingUp, "starting the region anew under this node's rules")
+	var err error
+	f.state, err = f.memory.Restart(ctx, entry.Sequence, entry.StampMs)
+	return err
 }
 
 func differentRules(inForce, own string) error {

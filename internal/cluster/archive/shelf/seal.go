@@ -26,11 +26,12 @@ var ErrDamaged = errors.New("missing or damaged")
 // Seal describes one closed stretch of a region's log.
 type Seal struct {
 	Region        string `json:"region"`
-	Rules         string `json:"rules"`       // the coast and algorithm that made its checkpoints
-	StartMs       int64  `json:"start_ms"`    // names the stretch
-	PreviousMs    int64  `json:"previous_ms"` // the stretch before it; 0 at the start of the log
-	BeginMs       int64  `json:"begin_ms"`    // the log's clock at its first record
-	ClockMs       int64  `json:"clock_ms"`    // and at its last
+	Rules         string `json:"rules"`                // the coast and algorithm that made its checkpoints
+	StartMs       int64  `json:"start_ms"`             // names the stretch
+	PreviousMs    int64  `json:"previous_ms"`          // the stretch before it; 0 at the start of the log
+	AfterLoss     bool   `json:"after_loss,omitempty"` // the records between the two were lost on every node
+	BeginMs       int64  `json:"begin_ms"`             // the log's clock at its first record
+	ClockMs       int64  `json:"clock_ms"`             // and at its last
 	FirstSequence uint64 `json:"first_sequence"`
 	LastSequence  uint64 `json:"last_sequence"`
 	Reports       int64  `json:"reports"` // margin copies too
