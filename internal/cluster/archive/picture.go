@@ -13,7 +13,7 @@ import (
 // Newest asks for the last revision of a second.
 const Newest = -1
 
-// concurrentPictures is how many cores old pictures may take from the present ones.
+// concurrentPictures bounds the work that old pictures may take from the present ones.
 const concurrentPictures = 2
 
 // Cut recomputes one revision of a kept second. Its picture has the bytes that were served live.

@@ -94,7 +94,6 @@ type Order struct {
 	Region, Text string
 	Bytes        int // of padding
 	Sequence     uint64
-	TimeMs       int64
 	Duration     time.Duration
 }
 

@@ -23,8 +23,7 @@ type Reader struct {
 
 // NewReader opens a file's content.
 func NewReader(content []byte) (*Reader, error) {
-	file, err := parquet.OpenFile(bytes.NewReader(content), int64(len(content)),
-		parquet.SkipPageIndex(true), parquet.SkipBloomFilters(true))
+	file, err := parquet.OpenFile(bytes.NewReader(content), int64(len(content)), parquet.SkipBloomFilters(true))
 	if err != nil {
 		return nil, err
 	}
@@ -53,21 +52,33 @@ func (r *Reader) Entries(group int) ([]Entry, error) {
 	if group >= len(r.file.RowGroups()) || r.file.RowGroups()[group].NumRows() != int64(rows) {
 		return nil, errors.New("the file's rows do not match its list of groups")
 	}
-	columns := newColumnReaders(r.file.RowGroups()[group])
+	// Somebody is waiting, so each half gets a core.
+	rowGroup, half := r.file.RowGroups()[group], rows/2
+	second := make(chan error, 1)
+	go func() { second <- readRows(rowGroup, half, rows, entries) }()
+	return entries, errors.Join(readRows(rowGroup, 0, half, entries), <-second)
+}
+
+func readRows(group parquet.RowGroup, from, to int, entries []Entry) error {
+	columns := newColumnReaders(group)
 	defer columns.close()
-	batch := make([]row, min(rows, batchRows))
-	for ; rows > 0; rows -= len(batch) {
-		batch = batch[:min(rows, len(batch))]
+	for _, reader := range columns.readers {
+		if err := reader.SeekToRow(int64(from)); err != nil {
+			return err
+		}
+	}
+	for batch := make([]row, min(to-from, batchRows)); from < to; from += len(batch) {
+		batch = batch[:min(to-from, len(batch))]
 		if err := columns.read(batch); err != nil {
-			return nil, err
+			return err
 		}
 		for i := range batch {
 			if err := batch[i].putInto(entries); err != nil {
-				return nil, err
+				return err
 			}
 		}
 	}
-	return entries, nil
+	return nil
 }
 
 // emptyEntries returns the group's entries, with room for their reports.
@@ -100,8 +111,10 @@ func (r *row) putInto(entries []Entry) error {
 	}
 	entry := &entries[index]
 	scan := entry.Record.Scan
-	entry.StampMs, entry.Record.Copy = r.integers[loggedColumn], r.integers[copyColumn] != 0
-	scan.Site, scan.TimeMs = r.texts[siteColumn], r.integers[timeColumn]
+	if place == 0 { // one row alone, since the halves are read at once
+		entry.StampMs, entry.Record.Copy = r.integers[loggedColumn], r.integers[copyColumn] != 0
+		scan.Site, scan.TimeMs = r.texts[siteColumn], r.integers[timeColumn]
+	}
 	entry.Verdicts[place] = api.Verdict(r.texts[verdictColumn])
 	return r.report(&scan.Tracks[place])
 }
