@@ -106,6 +106,12 @@ paths:
         - $ref: "#/components/parameters/Region"
         - {name: from_ms, in: query, description: The earliest `time_ms`., schema: {type: integer}}
         - {name: to_ms, in: query, description: The latest `time_ms`., schema: {type: integer}}
+        - name: margins
+          in: query
+          schema: {type: boolean}
+          description: |
+            Adds the rest of what the region's finals depend on, so that they can be recomputed: the copies from
+            its margin, with `"copy": true`, and the ids that neighbours handed over, as `{"handover": …, "logged_ms": …}`.
       responses:
         "200":
           description: JSON Lines, one report to a line.

@@ -17,6 +17,8 @@ import (
 	"strings"
 	"sync/atomic"
 	"time"
+
+	"coastpic/api"
 )
 
 const (
@@ -43,6 +45,8 @@ type Config struct {
 	Patience time.Duration
 	// OnFailure, if set, hears of each failed attempt, on the goroutine that made it.
 	OnFailure func(error)
+	// OnRetry, if set, hears of each answer that asked for a scan again. Some of its reports may have had other verdicts.
+	OnRetry func(*api.Scan, *api.Acknowledgement)
 }
 
 // Client is one site's or one console's connection. It may be used by many goroutines.

@@ -83,23 +83,32 @@ func (c *Client) Picture(ctx context.Context, region string, timeMs int64, revis
 // Reports fetches the reports that a region logged with times in a range. If a node fails part of
 // the way through, it starts again on another, so it holds them all in memory: ask for seconds, not hours.
 func (c *Client) Reports(ctx context.Context, region string, fromMs, toMs int64) (reports []Report, err error) {
-	path := fmt.Sprintf("/v1/regions/%s/reports?from_ms=%d&to_ms=%d", url.PathEscape(region), fromMs, toMs)
-	err = c.persist(ctx, func(node string) error {
+	err = c.Export(ctx, region, fromMs, toMs, false, func(body io.Reader) error {
 		reports = nil
-		return c.send(ctx, request{url: node + path, patience: historyPatience}, func(body io.Reader) error {
-			for lines := json.NewDecoder(body); ; {
-				var report Report
-				if err := lines.Decode(&report); errors.Is(err, io.EOF) {
-					return nil
-				} else if err != nil {
-					return err
-				}
-				reports = append(reports, report)
+		for lines := json.NewDecoder(body); ; {
+			var report Report
+			if err := lines.Decode(&report); errors.Is(err, io.EOF) {
+				return nil
+			} else if err != nil {
+				return err
 			}
-		})
+			reports = append(reports, report)
+		}
 	})
 	if err != nil {
 		return nil, err
 	}
 	return reports, nil
+}
+
+// Export is [Client.Reports] for a caller that reads the JSON Lines itself, from the start on each call
+// of read. With margins, they include what the region was told by its neighbours.
+func (c *Client) Export(ctx context.Context, region string, fromMs, toMs int64, margins bool, read func(io.Reader) error) error {
+	path := fmt.Sprintf("/v1/regions/%s/reports?from_ms=%d&to_ms=%d", url.PathEscape(region), fromMs, toMs)
+	if margins {
+		path += "&margins=true"
+	}
+	return c.persist(ctx, func(node string) error {
+		return c.send(ctx, request{url: node + path, patience: historyPatience}, read)
+	})
 }

@@ -1,9 +1,11 @@
 package client
 
 import (
+	"bytes"
 	"context"
 	"encoding"
 	"encoding/json"
+	"errors"
 	"io"
 
 	"coastpic/api"
@@ -23,7 +25,13 @@ func (c *Client) Post(ctx context.Context, scan *api.Scan) (*api.Acknowledgement
 	ack := new(api.Acknowledgement)
 	err := c.persist(ctx, func(node string) error {
 		r.url = node + "/v1/scans"
-		return c.send(ctx, r, func(body io.Reader) error { return decode(body, r.form, ack) })
+		err := c.send(ctx, r, func(body io.Reader) error { return decode(body, r.form, ack) })
+		if refusal, ok := errors.AsType[*StatusError](err); ok && c.config.OnRetry != nil {
+			if partial := new(api.Acknowledgement); decode(bytes.NewReader(refusal.Body), r.form, partial) == nil && partial.Counts.Retry > 0 {
+				c.config.OnRetry(scan, partial)
+			}
+		}
+		return err
 	})
 	if err != nil {
 		return nil, err

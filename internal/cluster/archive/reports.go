@@ -16,6 +16,16 @@ const concurrentExports = 2
 // Reports calls each for every report logged in its home region with fromMs ≤ time ≤ toMs,
 // whatever its verdict, in the order of the log. It fails rather than leave out one that counts.
 func (a *Archive) Reports(ctx context.Context, fromMs, toMs int64, each func(*api.LoggedReport) error) error {
+	return a.export(ctx, fromMs, toMs, func(entry *table.Entry) error {
+		if entry.Record.Scan == nil || entry.Record.Copy {
+			return nil
+		}
+		return eachReport(entry, each)
+	})
+}
+
+// export calls each for every scan, copy and handover with a time in the range.
+func (a *Archive) export(ctx context.Context, fromMs, toMs int64, each func(*table.Entry) error) error {
 	done, err := a.exporting.take(ctx)
 	if err != nil {
 		return err
@@ -34,8 +44,9 @@ func (a *Archive) Reports(ctx context.Context, fromMs, toMs int64, each func(*ap
 		if err != nil {
 			return err
 		}
-		if scan := entry.Record.Scan; scan != nil && !entry.Record.Copy && scan.TimeMs >= fromMs && scan.TimeMs <= toMs {
-			if err := eachReport(&entry, each); err != nil {
+		scan, handover := entry.Record.Scan, entry.Record.Handover
+		if scan != nil && e.only.Holds(scan.TimeMs) || handover != nil && e.only.Holds(handover.TimeMs) {
+			if err := each(&entry); err != nil {
 				return err
 			}
 		}
@@ -79,7 +90,7 @@ func (e *entries) readWithVerdicts(ctx context.Context) (table.Entry, error) {
 
 func eachReport(entry *table.Entry, each func(*api.LoggedReport) error) error {
 	scan := entry.Record.Scan
-	logged := api.LoggedReport{Site: scan.Site, TimeMs: scan.TimeMs, LoggedMs: entry.StampMs}
+	logged := api.LoggedReport{Site: scan.Site, TimeMs: scan.TimeMs, LoggedMs: entry.StampMs, Copy: entry.Record.Copy}
 	for i := range scan.Tracks {
 		logged.Report, logged.Verdict = scan.Tracks[i], entry.Verdicts[i]
 		if err := each(&logged); err != nil {

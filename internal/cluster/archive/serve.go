@@ -2,6 +2,8 @@ package archive
 
 import (
 	"bufio"
+	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"math"
@@ -11,6 +13,8 @@ import (
 
 	"coastpic/api"
 	"coastpic/internal/cluster/answer"
+	"coastpic/internal/cluster/archive/table"
+	"coastpic/internal/region"
 )
 
 // A reader that takes nothing for this long loses its turn.
@@ -28,10 +32,7 @@ func (h *History) ServeReports(w http.ResponseWriter, r *http.Request) {
 	w.Header().Set("Content-Type", "application/x-ndjson")
 	client := &exportClient{ResponseWriter: w}
 	lines := bufio.NewWriterSize(client, 256<<10)
-	err := h.archives[index].Reports(r.Context(), fromMs, toMs, func(report *api.LoggedReport) error {
-		_, err := lines.Write(append(report.AppendJSON(lines.AvailableBuffer()), '\n'))
-		return err
-	})
+	err := h.archives[index].writeLines(r.Context(), fromMs, toMs, r.URL.Query().Get("margins") == "true", lines)
 	switch {
 	case err == nil:
 		_ = lines.Flush() // fails only if the client has gone
@@ -41,6 +42,26 @@ func (h *History) ServeReports(w http.ResponseWriter, r *http.Request) {
 	default:
 		answer.Errorf(w, http.StatusServiceUnavailable, "%v", err)
 	}
+}
+
+// writeLines writes an export. With margins it holds all that the region's finals are a function of.
+func (a *Archive) writeLines(ctx context.Context, fromMs, toMs int64, margins bool, lines *bufio.Writer) error {
+	writeReport := func(report *api.LoggedReport) error {
+		_, err := lines.Write(append(report.AppendJSON(lines.AvailableBuffer()), '\n'))
+		return err
+	}
+	if !margins {
+		return a.Reports(ctx, fromMs, toMs, writeReport)
+	}
+	return a.export(ctx, fromMs, toMs, func(entry *table.Entry) error {
+		if entry.Record.Scan != nil {
+			return eachReport(entry, writeReport)
+		}
+		return json.NewEncoder(lines).Encode(struct {
+			Handover *region.Handover `json:"handover"`
+			LoggedMs int64            `json:"logged_ms"`
+		}{entry.Record.Handover, entry.StampMs})
+	})
 }
 
 type exportClient struct {

@@ -69,6 +69,9 @@ func (w *writer) add(item *applied) error {
 		seal.Reports += int64(n)
 		seal.Times, seal.HourTimes = seal.Times.With(item.Record.Scan.TimeMs), seal.HourTimes.With(item.Record.Scan.TimeMs)
 	}
+	if h := item.Record.Handover; h != nil {
+		seal.Times, seal.HourTimes = seal.Times.With(h.TimeMs), seal.HourTimes.With(h.TimeMs)
+	}
 	for _, cut := range item.cuts {
 		w.addCut(cut)
 	}

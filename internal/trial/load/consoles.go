@@ -18,6 +18,7 @@ const pictureWithinMs = 2000
 type console struct {
 	view
 	run      *run
+	number   int
 	regions  int              // that its view touches
 	versions map[string]int64 // by region: the last received
 	newestMs map[string]int64 // by region: the newest second received
@@ -44,7 +45,7 @@ func (r *run) startConsoles(ctx context.Context, vessels []truth.Vessel) error {
 			return err
 		}
 		c := newConsole(r, r.Consoles.view(i, described, r.simulator.Strait(), vessels))
-		r.consoles = append(r.consoles, c)
+		c.number, r.consoles = i, append(r.consoles, c)
 		r.tasks.Go(func() { r.stopIfRefused(ctx, c.watch(ctx, connection)) })
 	}
 	r.result.Consoles = len(r.consoles)
@@ -61,9 +62,15 @@ func (r *run) stopIfRefused(ctx context.Context, err error) {
 func (c *console) watch(ctx context.Context, connection *client.Client) error {
 	selection := client.Selection{Box: (*client.Box)(&c.box)}
 	if c.revisions || c.run.JSONViews {
-		return connection.Watch(ctx, selection, c.revisions, func(e client.Event) { c.receive(e.Header, len(e.JSON), nowMs()) })
+		return connection.Watch(ctx, selection, c.revisions, func(e client.Event) {
+			c.receive(e.Header, len(e.JSON), nowMs())
+			c.run.Witness.Shown(c.number, e)
+		})
 	}
-	return connection.View(ctx, selection, func(h compact.Header, tracks []byte) { c.receive(h, len(tracks), nowMs()) })
+	return connection.View(ctx, selection, func(h compact.Header, tracks []byte) {
+		c.receive(h, len(tracks), nowMs())
+		c.run.Witness.Shown(c.number, client.Event{Header: h})
+	})
 }
 
 func (c *console) receive(h compact.Header, bytes int, atMs int64) {

@@ -37,6 +37,7 @@ type Options struct {
 	JSONSites  bool
 	JSONViews  bool // consoles read whole pictures in place of the compact stream
 	Score      bool
+	Witness    Witness // optional
 	// Progress, if set, is called each second with the seconds run and a line about them.
 	Progress func(seconds int, line string)
 }
@@ -60,6 +61,9 @@ type run struct {
 // Run drives the cluster until the scenario or the context ends, and returns what it measured until then.
 func Run(ctx context.Context, options Options) (*Result, error) {
 	r := &run{Options: options}
+	if r.Witness == nil {
+		r.Witness = noWitness{}
+	}
 	if err := r.prepare(ctx); err != nil {
 		return nil, err
 	}
@@ -122,6 +126,7 @@ func (r *run) drive(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	r.Witness.Begin(r.simulator.Coast(), r.simulator.Truth())
 	first, _ := r.simulator.Next() // a scenario lasts at least a second
 	if err := errors.Join(r.startJudge(ctx), r.startConsoles(ctx, first.Truth.Vessels), r.startFinals(ctx)); err != nil {
 		return err
@@ -161,7 +166,7 @@ func (r *run) record(change func(*Result)) {
 // connect makes a client whose failed attempts during the measured seconds are added to a count of the result.
 func (r *run) connect(token string, first int, asJSON bool, failures *int) (*client.Client, error) {
 	config := r.Cluster.Config(token)
-	config.First, config.JSON = first, asJSON
+	config.First, config.JSON, config.OnRetry = first, asJSON, r.Witness.Answered
 	config.OnFailure = func(err error) {
 		if r.measured(nowMs()) {
 			r.record(func(result *Result) {

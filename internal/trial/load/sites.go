@@ -51,6 +51,7 @@ func (r *run) sendAll(ctx context.Context, sites map[string]*client.Client, firs
 	var posts sync.WaitGroup
 	for step := range steps {
 		r.judge.truth(&step.Truth)
+		r.Witness.Truth(&step.Truth)
 		for i := range step.Arrivals {
 			if arrival := &step.Arrivals[i]; sleepUntil(ctx, arrival.ReceivedMs) {
 				posts.Go(func() { r.post(ctx, sites[arrival.Scan.Site], arrival) })
@@ -67,10 +68,12 @@ func (r *run) post(ctx context.Context, site *client.Client, arrival *api.Arriva
 	scan, dueMs, sentMs := &arrival.Scan, arrival.ReceivedMs, nowMs()
 	trying, cancel := context.WithDeadline(ctx, time.UnixMilli(dueMs+giveUpMs))
 	defer cancel()
+	r.Witness.Sending(scan)
 	ack, err := site.Post(trying, scan)
 	answeredMs := nowMs()
 	switch {
 	case err == nil:
+		r.Witness.Answered(scan, ack)
 		r.judge.arrival(&api.Arrival{ReceivedMs: answeredMs, Scan: *scan}, ack)
 	case ctx.Err() != nil:
 		return

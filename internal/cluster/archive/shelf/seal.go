@@ -58,6 +58,9 @@ var NoTimes = Times{math.MaxInt64, math.MinInt64}
 // With widens the range to take in a time.
 func (t Times) With(ms int64) Times { return Times{min(t.MinMs, ms), max(t.MaxMs, ms)} }
 
+// Holds reports whether a time is in the range.
+func (t Times) Holds(ms int64) bool { return t.MinMs <= ms && ms <= t.MaxMs }
+
 // Meets reports whether two ranges have a time in common.
 func (t Times) Meets(other Times) bool { return max(t.MinMs, other.MinMs) <= min(t.MaxMs, other.MaxMs) }
 

@@ -1,0 +1,28 @@
+package load
+
+import (
+	"coastpic/api"
+	"coastpic/client"
+	"coastpic/internal/coast"
+	"coastpic/internal/trial/truth"
+)
+
+// Witness is told everything that a run's sites and consoles send and get, as it happens and from many goroutines.
+type Witness interface {
+	// Begin comes before all the rest.
+	Begin(coast.Coast, truth.Run)
+	Truth(*truth.Second)
+	// Sending comes before the first attempt to send a scan, and Answered after each that got verdicts.
+	Sending(*api.Scan)
+	Answered(*api.Scan, *api.Acknowledgement)
+	// Shown gives what a console received. The event has no JSON if the console reads the compact stream.
+	Shown(console int, event client.Event)
+}
+
+type noWitness struct{}
+
+func (noWitness) Begin(coast.Coast, truth.Run)             {}
+func (noWitness) Truth(*truth.Second)                      {}
+func (noWitness) Sending(*api.Scan)                        {}
+func (noWitness) Answered(*api.Scan, *api.Acknowledgement) {}
+func (noWitness) Shown(int, client.Event)                  {}
