@@ -18,10 +18,7 @@ const (
 	maxRecordBytes = 7 << 20
 	stampBytes     = 8
 
-	// A dead leader answers nothing, so an attempt is short. It grows in case the leader is only slow.
-	firstAttempt   = 150 * time.Millisecond
-	longestAttempt = 300 * time.Millisecond
-	retryPause     = 20 * time.Millisecond
+	retryPause = 20 * time.Millisecond
 )
 
 func recordSubject(region string) string { return "record." + region }
@@ -30,7 +27,7 @@ func relaySubject(region string) string  { return "log.append." + region }
 // Append returns a record's sequence once a majority of the region's replicas have synced it. It
 // tries until the context ends. After an error, the record may or may not be in the log.
 func (l *Log) Append(ctx context.Context, region string, data []byte) (uint64, error) {
-	tokens, known := l.inFlight[region]
+	flow, known := l.flows[region]
 	switch {
 	case !known:
 		return 0, fmt.Errorf("there is no region %q", region)
@@ -38,33 +35,33 @@ func (l *Log) Append(ctx context.Context, region string, data []byte) (uint64, e
 		return 0, fmt.Errorf("a record of %d bytes is too large: send at most %d at a time", len(data), maxRecordBytes)
 	}
 	select {
-	case tokens <- struct{}{}:
-		defer func() { <-tokens }()
+	case flow.tokens <- struct{}{}:
+		defer func() { <-flow.tokens }()
 	default:
 		return 0, ErrBusy
 	}
-	id := l.idPrefix + strconv.FormatUint(l.ids.Add(1), 36)
-	for patience := firstAttempt; ; {
-		began := time.Now()
-		sequence, err := l.attempt(ctx, patience, region, id, data)
-		if err == nil {
-			return sequence, nil
-		}
-		if errors.Is(err, context.DeadlineExceeded) {
-			patience = patienceAfter(patience)
-		}
-		if !sleep(ctx, retryPause-time.Since(began)) || ctx.Err() != nil {
-			return 0, fmt.Errorf("no majority of %s's replicas confirmed the record (%v): %w", region, err, ctx.Err())
-		}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	id := l.newID()
+	sequence, err := flow.send(ctx, func() (uint64, error) { return l.attempt(ctx, region, id, data) })
+	if err != nil {
+		return 0, fmt.Errorf("no majority of %s's replicas confirmed the record: %w", region, err)
 	}
+	return sequence, nil
 }
 
-func patienceAfter(patience time.Duration) time.Duration { return min(patience*5/4, longestAttempt) }
+func (l *Log) newID() string { return l.idPrefix + strconv.FormatUint(l.ids.Add(1), 36) }
+
+// probe logs a tick, to find out whether a region's log is moving.
+func (l *Log) probe(region string) error {
+	ctx, cancel := context.WithTimeout(context.Background(), longestAnswer)
+	defer cancel()
+	_, err := l.attempt(ctx, region, l.newID(), l.config.Tick)
+	return err
+}
 
 // attempt sends a record once. The id makes JetStream answer a repeat with the first one's sequence.
-func (l *Log) attempt(ctx context.Context, patience time.Duration, region, id string, data []byte) (uint64, error) {
-	ctx, cancel := context.WithTimeout(ctx, patience)
-	defer cancel()
+func (l *Log) attempt(ctx context.Context, region, id string, data []byte) (uint64, error) {
 	var reply *nats.Msg
 	var err error
 	if s := l.store.Load(); s != nil {
@@ -104,7 +101,7 @@ func (l *Log) publish(ctx context.Context, s *store, region, id string, data []b
 
 // relay makes one attempt for a node that has no store running. On failure it is silent, and that node tries again.
 func (l *Log) relay(ctx context.Context, s *store, region string, request *nats.Msg) {
-	ctx, cancel := context.WithTimeout(ctx, longestAttempt)
+	ctx, cancel := context.WithTimeout(ctx, longestAnswer)
 	defer cancel()
 	if reply, err := l.publish(ctx, s, region, request.Header.Get(jetstream.MsgIDHeader), request.Data); err == nil {
 		_ = request.Respond(reply.Data)

@@ -41,7 +41,7 @@ type Log struct {
 	store   atomic.Pointer[store] // nil until the gate is passed
 	waiting atomic.Pointer[error] // why there is no store
 
-	inFlight map[string]chan struct{} // for each region, a token for each append
+	flows    map[string]*flow // by region
 	idPrefix string
 	ids      atomic.Uint64
 
@@ -56,10 +56,10 @@ func Open(config Config) (*Log, error) {
 	}
 	l := &Log{
 		config: config, clock: clock.New(config.WallClock), roster: newRoster(&config),
-		inFlight: map[string]chan struct{}{}, idPrefix: rand.Text(),
+		flows: map[string]*flow{}, idPrefix: rand.Text(),
 	}
 	for _, region := range config.Regions {
-		l.inFlight[region] = make(chan struct{}, maxInFlight)
+		l.flows[region] = newFlow(func() error { return l.probe(region) })
 	}
 	l.wait(errors.New("it is starting"))
 	var ctx context.Context

@@ -40,7 +40,7 @@ func (n *StockNode) Append(o Order, sequence *uint64) error {
 	body := append(make([]byte, stampBytes), o.record()...)
 	for began := time.Now(); time.Since(began) < o.Duration; time.Sleep(retryPause) {
 		var answer struct{ Seq uint64 }
-		reply, err := n.store.broker.Conn.RequestMsg(identified(recordSubject(o.Region), o.Text, body), longestAttempt)
+		reply, err := n.store.broker.Conn.RequestMsg(identified(recordSubject(o.Region), o.Text, body), 300*time.Millisecond)
 		if err == nil && json.Unmarshal(reply.Data, &answer) == nil && answer.Seq > 0 {
 			*sequence = answer.Seq
 			return nil

@@ -9,23 +9,36 @@ import (
 	"coastpic/internal/region"
 )
 
-// workers bounds the pictures that a node computes at once. Finals get only half of the cores, so
-// that revision 0, for which consoles are waiting, never queues behind them.
-type workers struct{ firsts, finals chan struct{} }
+// workers bounds what a node computes at once. Finals get only half of the cores, so that revision 0,
+// for which consoles are waiting, never queues behind them. So do recoveries: a node that has just
+// returned also votes, and must not be too busy to.
+type workers struct{ firsts, finals, recoveries pool }
 
 func newWorkers() workers {
 	cores := runtime.GOMAXPROCS(0)
-	return workers{firsts: make(chan struct{}, cores), finals: make(chan struct{}, (cores+1)/2)}
+	return workers{firsts: make(pool, cores), finals: make(pool, (cores+1)/2), recoveries: make(pool, (cores+1)/2)}
 }
 
-// compute returns a cut's picture once a worker is free, or nil if ctx ends first.
-func (r *replica) compute(ctx context.Context, pool chan struct{}, cut *region.Cut, kind string) *api.Picture {
+type pool chan struct{}
+
+// take waits for a worker, and reports whether one was free before ctx ended.
+func (p pool) take(ctx context.Context) bool {
 	select {
-	case pool <- struct{}{}:
-		defer func() { <-pool }()
+	case p <- struct{}{}:
+		return true
 	case <-ctx.Done():
+		return false
+	}
+}
+
+func (p pool) release() { <-p }
+
+// compute returns a cut's picture once a worker is free, or nil if ctx ends first.
+func (r *replica) compute(ctx context.Context, p pool, cut *region.Cut, kind string) *api.Picture {
+	if !p.take(ctx) {
 		return nil
 	}
+	defer p.release()
 	began := time.Now()
 	picture, _ := cut.Picture()
 	r.metrics.fusion.WithLabelValues(r.id, kind).Add(time.Since(began).Seconds())

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"context"
+	"errors"
 	"fmt"
 
 	"coastpic/internal/cluster/log"
@@ -29,8 +30,13 @@ func newFollower(r *replica, state *region.Region, next uint64) *follower {
 
 // follow applies records until that fails or ctx ends.
 func (f *follower) follow(ctx context.Context) error {
-	err := f.Log.Follow(ctx, f.id, f.next, func(entry log.Entry) error { return f.apply(ctx, entry) })
-	return fmt.Errorf("following the log: %w", err)
+	for {
+		err := f.Log.Follow(ctx, f.id, f.next, func(entry log.Entry) error { return f.apply(ctx, entry) })
+		// Committed records never change, so what has been applied stays good while the log catches up again.
+		if !errors.Is(err, log.ErrNotHeld) || !sleep(ctx, surveyEvery) {
+			return fmt.Errorf("following the log: %w", err)
+		}
+	}
 }
 
 func (f *follower) apply(ctx context.Context, entry log.Entry) error {
@@ -44,6 +50,7 @@ func (f *follower) apply(ctx context.Context, entry log.Entry) error {
 			return err
 		}
 	}
+	f.next = entry.Sequence + 1
 	defer f.applied.Store(entry.Sequence)
 	if f.state == nil {
 		f.clockMs.Store(max(f.clockMs.Load(), entry.StampMs))

@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"coastpic/api"
+	"coastpic/internal/cluster/log"
 	"coastpic/internal/region"
 )
 
@@ -108,7 +109,14 @@ func (r *replica) runOnce(ctx context.Context) error {
 
 // recover returns a follower that starts from what is remembered.
 func (r *replica) recover(ctx context.Context) (*follower, error) {
+	if !r.Log.Holds(r.id) {
+		return nil, log.ErrNotHeld
+	}
+	if !r.workers.recoveries.take(ctx) {
+		return nil, ctx.Err()
+	}
 	state, next, err := r.memory.Recover(ctx)
+	r.workers.recoveries.release()
 	if err != nil {
 		return nil, fmt.Errorf("recovering from a checkpoint: %w", err)
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -96,7 +97,7 @@ func (s *Set) keep(ctx context.Context, index int) {
 		}
 		held, release := context.WithCancel(ctx)
 		go func() {
-			for sleep(held, surveyEvery) && s.Log.Holds(id) {
+			for sleep(held, surveyEvery) && s.belongsHere(index) {
 				continue
 			}
 			release()
@@ -107,6 +108,12 @@ func (s *Set) keep(ctx context.Context, index int) {
 		}
 		release()
 	}
+}
+
+// belongsHere is still true while this node's copy of the log is out of use for a time.
+func (s *Set) belongsHere(index int) bool {
+	replicas := s.placement(index).Replicas
+	return s.Log.Holds(s.Layout.Regions[index].ID) || len(replicas) == 0 || slices.Contains(replicas, s.Node)
 }
 
 func (s *Set) serve(ctx context.Context, index int) error {

@@ -11,9 +11,8 @@ import (
 const (
 	// Each replica waits this much longer than the one before it, so that one tick is usually enough.
 	tickStaggerMs = 30
-	// A tick that a dying leader swallowed is given up soon, and written again.
-	tickLimit = 300 * time.Millisecond
-	tickAgain = 20 * time.Millisecond
+	tickLimit     = time.Second
+	tickAgain     = 20 * time.Millisecond
 )
 
 // tick moves the log's clock past each cut's time, unless a report has already done so.
