@@ -342,6 +342,18 @@ paths:
         "200": {$ref: "#/components/responses/Moves"}
         default: {$ref: "#/components/responses/Problem"}
 
+  /debug/pprof/{profile}:
+    get:
+      tags: [administration]
+      operationId: profile
+      summary: One of Go's profiles of this node
+      parameters:
+        - {name: profile, in: path, required: true, schema: {enum: [profile, trace, heap, allocs, goroutine]}}
+        - {name: seconds, in: query, schema: {type: integer}}
+      responses:
+        "200": {description: "For `go tool pprof` or `go tool trace`."}
+        default: {$ref: "#/components/responses/Problem"}
+
   /healthz:
     get:
       tags: [monitoring]

@@ -33,6 +33,8 @@ func (n *node) routes() map[string]http.HandlerFunc {
 		"POST /v1/rebalance":          g.admin(n.rebalance),
 		"POST /v1/nodes/{node}/drain": g.admin(n.drain),
 
+		"GET /debug/pprof/{profile}": g.admin(profile),
+
 		"GET /healthz": healthz,
 		"GET /readyz":  n.readyz,
 		"GET /metrics": promhttp.HandlerFor(n.registry, promhttp.HandlerOpts{}).ServeHTTP,
