@@ -21,7 +21,12 @@ type outcome struct {
 }
 
 // deliver logs a scan's parts, all regions at once, and adds every report's verdict to ack.
-func (g *Gateway) deliver(ctx context.Context, parts []region.Part, ack *api.Acknowledgement) {
+func (g *Gateway) deliver(request context.Context, parts []region.Part, ack *api.Acknowledgement) {
+	waiting, stopWaiting := context.WithTimeout(request, enterWithin)
+	defer stopWaiting()
+	// A site that hangs up must not leave its reports logged at home but not copied to the neighbours.
+	logging, stopLogging := context.WithTimeout(context.WithoutCancel(request), answerWithin)
+	defer stopLogging()
 	outcomes := make([][]outcome, len(parts))
 	var tasks sync.WaitGroup
 	for i, part := range parts {
@@ -30,7 +35,7 @@ func (g *Gateway) deliver(ctx context.Context, parts []region.Part, ack *api.Ack
 			for reports := range slices.Chunk(part.Record.Scan.Tracks, reportsPerRecord) {
 				scan, piece := *part.Record.Scan, part
 				scan.Tracks, piece.Record.Scan = reports, &scan
-				outcomes[i] = append(outcomes[i], g.deliverRecord(ctx, piece))
+				outcomes[i] = append(outcomes[i], g.deliverInTurn(waiting, logging, piece))
 			}
 		})
 	}
@@ -40,13 +45,24 @@ func (g *Gateway) deliver(ctx context.Context, parts []region.Part, ack *api.Ack
 	}
 }
 
-// deliverRecord logs a record at home, and then copies the reports that count to the neighbours that
-// hear them. A report whose copy may be missing reads retry: sent again, it is a duplicate, and is copied again.
-func (g *Gateway) deliverRecord(ctx context.Context, home region.Part) outcome {
-	verdicts, err := g.judge(ctx, home)
+// deliverInTurn delivers a record if there is room in its region's window before waiting ends.
+func (g *Gateway) deliverInTurn(waiting, logging context.Context, home region.Part) outcome {
+	scan, w := home.Record.Scan, &g.windows[home.Region]
+	c := &claim{site: scan.Site, timeMs: scan.TimeMs, reports: max(len(scan.Tracks), leastReportsPerScan)}
+	if err := w.enter(waiting, c); err != nil {
+		return unknown(home, g.inRegion(home, err))
+	}
+	verdicts, err := g.judge(logging, home)
+	w.leave(c)
 	if err != nil {
 		return unknown(home, g.inRegion(home, err))
 	}
+	return g.copyToNeighbours(logging, home, verdicts)
+}
+
+// copyToNeighbours logs the reports that count in the neighbours that hear them. A report whose copy
+// may be missing reads retry: sent again, it is a duplicate, and is copied again.
+func (g *Gateway) copyToNeighbours(ctx context.Context, home region.Part, verdicts []api.Verdict) outcome {
 	o := outcome{reports: home.Record.Scan.Tracks, verdicts: verdicts}
 	copies := region.Copies(g.layout, home, verdicts)
 	failures := make([]error, len(copies))

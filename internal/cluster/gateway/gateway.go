@@ -18,8 +18,12 @@ import (
 	"coastpic/internal/region"
 )
 
-// answerWithin outlasts a change of leader, yet leaves a site time to try another node.
-const answerWithin = 1500 * time.Millisecond
+const (
+	// answerWithin outlasts a change of leader, yet leaves a site time to try another node.
+	answerWithin = 1500 * time.Millisecond
+	// A record that finds no room in its region's window by then would not get its verdict in time.
+	enterWithin = answerWithin - slowVerdict
+)
 
 // Logs is the regions' logs, as a gateway sees them.
 type Logs interface {
@@ -34,7 +38,8 @@ type Gateway struct {
 	layout  *coast.Layout
 	logs    Logs
 	limits  Limits
-	sites   []*site // as in layout.Coast.Sites
+	sites   []*site  // as in layout.Coast.Sites
+	windows []window // as in layout.Regions
 	metrics metrics
 
 	heldBytes atomic.Int64 // of all the scans being read or logged
@@ -42,7 +47,7 @@ type Gateway struct {
 
 // New returns a gateway.
 func New(layout *coast.Layout, logs Logs, limits Limits, registry prometheus.Registerer) *Gateway {
-	g := &Gateway{layout: layout, logs: logs, limits: limits.orDefaults()}
+	g := &Gateway{layout: layout, logs: logs, limits: limits.orDefaults(), windows: make([]window, len(layout.Regions))}
 	for _, s := range layout.Coast.Sites {
 		g.sites = append(g.sites, &site{id: s.ID, lane: newLane(g.limits)})
 	}
@@ -104,10 +109,7 @@ func (g *Gateway) take(w http.ResponseWriter, r *http.Request, siteID string, ac
 	if err := s.pay(r.Context(), len(scan.Tracks), body.bytes, waited); err != nil {
 		retryAll(parts, err, ack)
 	} else {
-		// A site that hangs up must not leave its reports logged at home but not copied to the neighbours.
-		ctx, cancel := context.WithTimeout(context.WithoutCancel(r.Context()), answerWithin)
-		defer cancel()
-		g.deliver(ctx, parts, ack)
+		g.deliver(r.Context(), parts, ack)
 	}
 	s.count(delayMs, ack)
 	return nil
