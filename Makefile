@@ -9,7 +9,7 @@ BUF := .tools/buf-v1.75.0
 
 # Packages that share memory between goroutines run under the race detector. It slows arithmetic
 # tenfold, so the rest run without it.
-RACY := ^coastpic/(client|internal/(cluster|feed|offline|recording|trial/load))
+RACY := ^coastpic/(client|internal/(cluster|feed|offline|recording|site|trial/load))
 GO_TEST := go test -count=1 -timeout 9m
 FUZZ_TIME ?= 20s
 

@@ -39,6 +39,8 @@ type Config struct {
 	Token  string   // a site's or a console's
 	CAFile string   // the cluster's certificate authority, in PEM; empty for the system's
 	JSON   bool     // send scans and fetch pictures as JSON, in place of Protocol Buffers
+	// Compress packs scans with zstd, which is worth it on a thin link.
+	Compress bool
 	// Patience is how long a node may be silent before the next is tried. A dead machine sends no
 	// reset, so only this finds it out. The default, 1.5 s, is just over the time between pictures.
 	// While answers are slow the client waits up to eight times as long for them to begin.
@@ -117,6 +119,9 @@ func (c *Client) persist(ctx context.Context, attempt func(node string) error) e
 			return err
 		}
 		if err = fmt.Errorf("%s: %w", node, err); ctx.Err() != nil {
+			if errors.Is(ctx.Err(), context.DeadlineExceeded) { // or callers with short deadlines would never leave a dead node
+				c.current.CompareAndSwap(index, index+1)
+			}
 			return errors.Join(ctx.Err(), err)
 		}
 		if c.config.OnFailure != nil {
@@ -144,6 +149,7 @@ type request struct {
 	url      string
 	form     string // the media type of the body, and of the answer wanted
 	body     []byte
+	packed   bool // with zstd
 	lastID   string
 	patience time.Duration // if not the client's
 }
@@ -187,6 +193,9 @@ func (c *Client) header(r request) http.Header {
 	}
 	if r.body != nil {
 		header.Set("Content-Type", r.form)
+	}
+	if r.packed {
+		header.Set("Content-Encoding", "zstd")
 	}
 	if r.lastID != "" {
 		header.Set("Last-Event-ID", r.lastID)

@@ -7,6 +7,9 @@ import (
 	"encoding/json"
 	"errors"
 	"io"
+	"sync"
+
+	"github.com/klauspost/compress/zstd"
 
 	"coastpic/api"
 )
@@ -21,6 +24,9 @@ func (c *Client) Post(ctx context.Context, scan *api.Scan) (*api.Acknowledgement
 		r.body = scan.AppendJSON(make([]byte, 0, typicalJSONReportBytes*len(scan.Tracks)))
 	} else {
 		r.body, _ = scan.AppendBinary([]byte{}) // it cannot fail
+	}
+	if r.packed = c.config.Compress; r.packed {
+		r.body = packer().EncodeAll(r.body, nil)
 	}
 	ack := new(api.Acknowledgement)
 	err := c.persist(ctx, func(node string) error {
@@ -40,6 +46,11 @@ func (c *Client) Post(ctx context.Context, scan *api.Scan) (*api.Acknowledgement
 }
 
 const typicalJSONReportBytes = 300
+
+var packer = sync.OnceValue(func() *zstd.Encoder {
+	encoder, _ := zstd.NewWriter(nil) // only options can be wrong
+	return encoder
+})
 
 func (c *Client) form() string {
 	if c.config.JSON {

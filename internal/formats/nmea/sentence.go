@@ -45,7 +45,7 @@ func Parse(line []byte) (s Sentence, err error) {
 		}
 	}
 	if len(line) == 0 || line[0] != '$' && line[0] != '!' {
-		return Sentence{}, errors.New("it is not an NMEA sentence, which starts with $ or !")
+		return Sentence{}, errors.New("it is not an NMEA sentence, which has $ or ! at its start")
 	}
 	body, trailer, err := checked(line[1:])
 	if err != nil {

@@ -1,0 +1,128 @@
+package main
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math"
+	"net"
+	"net/http"
+	"os"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
+
+	"coastpic/internal/cluster/launch"
+	"coastpic/internal/formats/asterix"
+	"coastpic/internal/formats/radar"
+	"coastpic/internal/site"
+)
+
+type siteFlags struct {
+	site.Config
+	cluster        clusterFlags
+	sensor         sensorFlags
+	spoolMiB       int64
+	metricsAddress string
+	patience       time.Duration
+}
+
+func init() {
+	var f siteFlags
+	command := &cobra.Command{
+		Use:   "site --site ID --format FORMAT --from FEED --dir DIR",
+		Short: "Send a sensor's AIS, radar targets or ASTERIX to a cluster",
+		Long: "Read a sensor's feed, make a scan of it every second, and keep each scan on disk until it has its verdicts.\n" +
+			"A file is replayed at its own pace, with its times shifted to now. docs/site-agent.md says more.",
+		Example: "  coastpic site --site ais-003 --format ais --from tcp://10.0.0.7:10110 --dir spool --cluster cluster.json\n" +
+			"  " + tokenVariable + "=… coastpic site --site radar-017 --format radar --antenna 50.77,-1.30 --from udp://:10110 \\\n" +
+			"    --dir spool --url https://n1:8401,https://n2:8401,https://n3:8401 --ca ca.pem",
+		Args: cobra.NoArgs,
+		RunE: f.run,
+	}
+	flags := command.Flags()
+	flags.StringVar(&f.Site, "site", "", "the site's id in the coast file")
+	flags.StringVar(&f.From, "from", "", "tcp://HOST:PORT, udp://[ADDRESS]:PORT, a serial device, - for standard input, or a recording")
+	flags.StringVar(&f.Dir, "dir", "", "the folder in which scans wait for their verdicts")
+	flags.Int64Var(&f.spoolMiB, "spool-mib", 1024, "the most that they may take; beyond it the oldest are dropped")
+	flags.BoolVar(&f.OwnClock, "own-clock", false, "time a live feed by its arrival, because its own clock is wrong")
+	flags.TimeVar(&f.Start, "start", time.Time{}, []string{time.RFC3339}, "when a recording begins, as 2027-01-31T12:00:00Z, so that agents agree (default now)")
+	flags.DurationVar(&f.patience, "patience", 2*time.Second, "how long a node may take over a scan before the next is tried")
+	flags.StringVar(&f.metricsAddress, "metrics", "", "HOST:PORT at which to serve /metrics, without a credential")
+	f.cluster.addTo(flags)
+	f.sensor.addTo(flags)
+	for _, name := range []string{"site", "format", "from", "dir"} {
+		_ = command.MarkFlagRequired(name) // each is defined above
+	}
+	root.AddCommand(command)
+}
+
+func (f *siteFlags) run(cmd *cobra.Command, _ []string) (err error) {
+	if f.spoolMiB <= 0 || f.patience <= 0 {
+		return errors.New("--spool-mib and --patience must be above zero")
+	}
+	if f.Format, err = f.sensor.format(); err != nil {
+		return err
+	}
+	if f.Cluster, err = f.cluster.connection(func(m launch.Manifest) string { return m.SiteTokens[f.Site] }); err != nil {
+		return fmt.Errorf("site %s: %w", f.Site, err)
+	}
+	f.Cluster.Patience, f.Cluster.First = f.patience, os.Getpid() // sites spread themselves over the nodes
+	f.LimitBytes, f.Start = f.spoolMiB<<20, cmp.Or(f.Start, time.Now())
+	registry := prometheus.NewRegistry()
+	f.Metrics, f.Logger = registry, slog.New(slog.NewJSONHandler(os.Stderr, nil))
+	if f.metricsAddress != "" {
+		listener, err := net.Listen("tcp", f.metricsAddress)
+		if err != nil {
+			return fmt.Errorf("--metrics: %w", err)
+		}
+		server := &http.Server{Handler: promhttp.HandlerFor(registry, promhttp.HandlerOpts{}), ReadHeaderTimeout: 5 * time.Second}
+		defer server.Close()
+		go func() { _ = server.Serve(listener) }() // it ends when it is closed
+	}
+	return site.Run(cmd.Context(), f.Config)
+}
+
+// sensorFlags say what a feed's own format does not.
+type sensorFlags struct {
+	name       string
+	antenna    []float64
+	radar      radar.Sensor
+	asterix    asterix.Sensor
+	speedSigma float64
+}
+
+func (s *sensorFlags) addTo(flags *pflag.FlagSet) {
+	flags.StringVar(&s.name, "format", "", "ais, radar (TTM and TLL) or asterix (CAT062)")
+	flags.Float64SliceVar(&s.antenna, "antenna", nil, "radar: its LAT,LON")
+	flags.Float64Var(&s.radar.Heading, "heading", radar.Typical.Heading, "radar: the true bearing from which relative ones count")
+	flags.Float64Var(&s.radar.RangeSigmaM, "range-sigma", radar.Typical.RangeSigmaM, "radar: its error in range, in metres")
+	flags.Float64Var(&s.radar.BearingSigmaDegrees, "bearing-sigma", radar.Typical.BearingSigmaDegrees, "radar: its error in bearing, in degrees")
+	flags.Float64Var(&s.asterix.PositionSigmaM, "position-sigma", asterix.Typical.PositionSigmaM, "asterix: the error of a track that states none, in metres")
+	flags.Float64Var(&s.speedSigma, "speed-sigma", 0,
+		fmt.Sprintf("the error in speed, in m/s (default %g for radar, %g for asterix)", radar.Typical.SpeedSigma, asterix.Typical.SpeedSigma))
+}
+
+func (s *sensorFlags) format() (site.Format, error) {
+	s.radar.SpeedSigma, s.asterix.SpeedSigma = cmp.Or(s.speedSigma, radar.Typical.SpeedSigma), cmp.Or(s.speedSigma, asterix.Typical.SpeedSigma)
+	if !(min(s.radar.RangeSigmaM, s.radar.BearingSigmaDegrees, s.radar.SpeedSigma, s.asterix.PositionSigmaM) > 0) {
+		return site.Format{}, errors.New("no sensor is exact: each sigma must be above zero")
+	}
+	switch s.name {
+	case "ais":
+		return site.AIS(), nil
+	case "asterix":
+		return site.ASTERIX(s.asterix), nil
+	case "radar":
+		if len(s.antenna) != 2 || !(math.Abs(s.antenna[0]) <= 90 && math.Abs(s.antenna[1]) <= 180) {
+			return site.Format{}, errors.New("a radar's targets are measured from its antenna: give --antenna LAT,LON")
+		}
+		s.radar.Lat, s.radar.Lon = s.antenna[0], s.antenna[1]
+		return site.Radar(s.radar), nil
+	}
+	return site.Format{}, fmt.Errorf("the format is %q: use ais, radar or asterix", s.name)
+}

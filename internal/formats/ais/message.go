@@ -1,0 +1,127 @@
+package ais
+
+import (
+	"cmp"
+	"fmt"
+	"math"
+
+	"coastpic/api"
+	"coastpic/internal/formats/nmea"
+)
+
+// The layouts here are those of ITU-R M.1371-5, annex 8. Offsets and widths are in bits.
+
+// neededBits has an entry for each type of message that tells of a vessel. It stops at the last field
+// that is read, since many transponders leave off the end.
+var neededBits = map[uint32]int{1: 143, 2: 143, 3: 143, 5: 270, 18: 139, 19: 301, 24: 160, 27: 95}
+
+// position is a position report. What the transponder does not know is NaN.
+type position struct {
+	lat, lon        float64
+	speed           float64 // m/s
+	course, heading float64
+	second          uint32 // of the minute, UTC; 60 if unknown, and above that if the fix is not a satellite's
+	accurate        bool   // better than 10 m, it claims
+	classB          bool
+	longRange       bool
+	berthed         bool // its status is "at anchor" or "moored"
+}
+
+// hull is what a vessel says about itself, and where on board its positions are taken.
+type hull struct {
+	api.Particulars
+	forwardM, starboardM float64 // from the antenna to the middle of the vessel
+}
+
+func (b bits) kind() uint32 { return b.unsigned(0, 6) }
+func (b bits) mmsi() uint32 { return b.unsigned(8, 30) }
+
+// tellsOfVessel is false for base stations, buoys, aircraft, and the system's own housekeeping.
+func (b bits) tellsOfVessel() (bool, error) {
+	const headerBits = 38
+	if b.length < headerBits {
+		return false, fmt.Errorf("the message has only %d bits", max(b.length, 0))
+	}
+	needed, wanted := neededBits[b.kind()]
+	if b.length < needed {
+		return false, fmt.Errorf("a message of type %d has only %d bits", b.kind(), b.length)
+	}
+	return wanted, nil
+}
+
+// position returns the position in a message, if it has one and the transponder knows it.
+func (b bits) position() (p position, known bool) {
+	switch b.kind() {
+	case 1, 2, 3:
+		p = b.motion(50)
+		p.berthed = isBerthed(b.unsigned(38, 4))
+	case 18, 19:
+		p = b.motion(46)
+		p.classB = true
+	case 27:
+		p = position{
+			lon: float64(b.signed(44, 18)) / 600, lat: float64(b.signed(62, 17)) / 600,
+			speed: b.below(63, 79, 6) * nmea.MetresPerSecondPerKnot, course: b.below(360, 85, 9), heading: math.NaN(),
+			second: 60, longRange: true, berthed: isBerthed(b.unsigned(40, 4)),
+		}
+	default:
+		return position{}, false
+	}
+	// 91 and 181 mean "not available", and some transponders without a fix send zeros.
+	return p, math.Abs(p.lat) <= 90 && math.Abs(p.lon) <= 180 && (p.lat != 0 || p.lon != 0)
+}
+
+// motion reads the run of fields that classes A and B share.
+func (b bits) motion(start int) position {
+	return position{
+		speed:    b.below(1023, start, 10) / 10 * nmea.MetresPerSecondPerKnot,
+		accurate: b.unsigned(start+10, 1) == 1,
+		lon:      float64(b.signed(start+11, 28)) / 600_000,
+		lat:      float64(b.signed(start+39, 27)) / 600_000,
+		course:   b.below(3600, start+66, 12) / 10,
+		heading:  b.below(360, start+78, 9),
+		second:   b.unsigned(start+87, 6),
+	}
+}
+
+// below reads a field in which limit and above mean "not available".
+func (b bits) below(limit uint32, start, width int) float64 {
+	if value := b.unsigned(start, width); value < limit {
+		return float64(value)
+	}
+	return math.NaN()
+}
+
+func isBerthed(status uint32) bool {
+	const atAnchor, moored = 1, 5
+	return status == atAnchor || status == moored
+}
+
+// describe adds what a message says of the vessel to what was known.
+func (b bits) describe(h *hull) {
+	switch b.kind() {
+	case 5:
+		h.CallSign, h.Name, h.ShipType = b.text(70, 7), b.text(112, 20), b.unsigned(232, 8)
+		b.measure(240, h)
+	case 19:
+		h.Name, h.ShipType = cmp.Or(b.text(143, 20), h.Name), b.unsigned(263, 8)
+		b.measure(271, h)
+	case 24:
+		const tenders, partBBits = 98, 162 // a tender gives its mother ship's MMSI in place of its size
+		if part := b.unsigned(38, 2); part == 0 {
+			h.Name = b.text(40, 20)
+		} else if part == 1 && b.length >= partBBits {
+			h.ShipType, h.CallSign = b.unsigned(40, 8), b.text(90, 7)
+			if b.mmsi()/10_000_000 != tenders {
+				b.measure(132, h)
+			}
+		}
+	}
+}
+
+func (b bits) measure(start int, h *hull) {
+	bow, stern := b.unsigned(start, 9), b.unsigned(start+9, 9)
+	port, starboard := b.unsigned(start+18, 6), b.unsigned(start+24, 6)
+	h.LengthM, h.BeamM = bow+stern, port+starboard
+	h.forwardM, h.starboardM = (float64(bow)-float64(stern))/2, (float64(starboard)-float64(port))/2
+}

@@ -1,0 +1,52 @@
+// Package ais speaks the Automatic Identification System, as the VDM and VDO sentences of NMEA 0183 carry it.
+package ais
+
+import (
+	"cmp"
+
+	"coastpic/internal/formats/fix"
+	"coastpic/internal/formats/nmea"
+)
+
+// Reader reads one feed, which may join many receivers.
+type Reader struct {
+	assembler assembler
+	register  register
+	nextMs    int64 // from a $PGHP, for the message that follows it
+}
+
+// NewReader returns a reader that has heard nothing.
+func NewReader() *Reader {
+	return &Reader{assembler: assembler{partial: map[string]*partial{}}, register: register{vessels: map[uint32]*vessel{}}}
+}
+
+// Read takes one line. A message that changes a vessel's particulars gives its last fix again, with them.
+func (r *Reader) Read(line []byte, arrivedMs int64) ([]fix.Fix, error) {
+	announcedMs := r.nextMs
+	r.nextMs = 0
+	s, err := nmea.Parse(line)
+	switch {
+	case err != nil:
+		return nil, err
+	case s.Talker == "P" && s.Type == "GHP" && s.Field(0) == "1":
+		r.nextMs, err = gatehouseMs(&s)
+		return nil, err
+	case s.Type != "VDM" && s.Type != "VDO":
+		return nil, nil
+	}
+	stampedMs, err := stampMs(&s)
+	if err != nil {
+		return nil, err
+	}
+	message, sentMs, err := r.assembler.add(&s, cmp.Or(stampedMs, announcedMs, arrivedMs))
+	if message == nil || err != nil {
+		return nil, err
+	}
+	if wanted, err := message.tellsOfVessel(); !wanted {
+		return nil, err
+	}
+	if sentMs == fix.Untimed {
+		return nil, fix.ErrUntimed
+	}
+	return r.register.hear(*message, sentMs), nil
+}

@@ -1,0 +1,100 @@
+package asterix
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"math"
+
+	"coastpic/internal/formats/fix"
+)
+
+// Reader reads one feed, which may carry the tracks of several systems.
+type Reader struct {
+	sensor   Sensor
+	calendar fix.Calendar
+}
+
+// NewReader returns a reader that falls back on the sensor's errors where a track states none.
+func NewReader(sensor Sensor) *Reader { return &Reader{sensor: sensor} }
+
+// ScanBlocks is a [bufio.SplitFunc] that cuts a stream or a datagram into data blocks.
+func ScanBlocks(data []byte, atEOF bool) (advance int, block []byte, err error) {
+	if len(data) >= headerBytes && blockLength(data) <= len(data) {
+		length := max(blockLength(data), headerBytes) // Read refuses one that is shorter than its header
+		return length, data[:length], nil
+	}
+	if atEOF && len(data) > 0 {
+		return len(data), data, nil
+	}
+	return 0, nil, nil
+}
+
+// Read takes one data block. Those of other categories, which often share a feed, give nothing.
+// A track that lacks what a report needs is an error, but the block's other tracks are returned with it.
+func (r *Reader) Read(block []byte, arrivedMs int64) (fixes []fix.Fix, err error) {
+	if len(block) >= headerBytes && block[0] != Category && blockLength(block) == len(block) {
+		return nil, nil
+	}
+	records, err := Split(block)
+	for _, record := range records {
+		f, trackErr := r.track(record, arrivedMs)
+		if trackErr != nil {
+			err = trackErr
+		} else if !simulated.in(record) && math.Hypot(f.Ve, f.Vn) <= fastestVessel {
+			fixes = append(fixes, f)
+		}
+	}
+	return fixes, err
+}
+
+func (r *Reader) track(record Record, arrivedMs int64) (fix.Fix, error) {
+	source, clock, number := record[Source], record[TimeOfTrack], record[TrackNumber]
+	if source == nil || clock == nil || number == nil {
+		return fix.Fix{}, errors.New("a track lacks I062/010, I062/040 or I062/070, which are mandatory")
+	}
+	f := fix.Fix{HoldMs: holdMs, Begins: first.in(record), Ends: last.in(record)}
+	f.Label = fmt.Sprintf("%d.%d.%d", source[0], source[1], binary.BigEndian.Uint16(number))
+	sinceMidnightMs := (int64(clock[0])<<16 | int64(binary.BigEndian.Uint16(clock[1:]))) * 1000 / TicksPerSecond
+	if sinceMidnightMs > fix.DayMs+1000 { // a leap second is allowed
+		return f, fmt.Errorf("track %s has a time after the end of the day", f.Label)
+	}
+	f.TimeMs = r.calendar.Date(sinceMidnightMs, arrivedMs)
+	if f.SentMs = f.TimeMs; f.Ends {
+		return f, nil
+	}
+	position := record[Position]
+	if position == nil {
+		return f, fmt.Errorf("track %s has no I062/105: set the tracker to send WGS84 positions", f.Label)
+	}
+	f.Lat = float64(int32(binary.BigEndian.Uint32(position))) * DegreesPerUnit
+	f.Lon = float64(int32(binary.BigEndian.Uint32(position[4:]))) * DegreesPerUnit
+	if math.Abs(f.Lat) > 90 || math.Abs(f.Lon) > 180 {
+		return f, fmt.Errorf("track %s is at %.4f, %.4f, which is not on the Earth", f.Label, f.Lat, f.Lon)
+	}
+	if velocity := record[Velocity]; velocity != nil {
+		f.Ve, f.Vn = signed16(velocity)*VelocityPerUnit, signed16(velocity[2:])*VelocityPerUnit
+	}
+	r.sensor.assess(&f, record)
+	return f, nil
+}
+
+// A statusFlag is one bit of I062/080.
+type statusFlag struct {
+	part int
+	mask byte
+}
+
+var (
+	tentative = statusFlag{0, 0x02} // CNF
+	simulated = statusFlag{1, 0x80} // SIM
+	last      = statusFlag{1, 0x40} // TSE
+	first     = statusFlag{1, 0x20} // TSB
+	coasting  = statusFlag{3, 0x80} // CST
+)
+
+func (f statusFlag) in(record Record) bool {
+	return f.part < len(record[Status]) && record[Status][f.part]&f.mask != 0
+}
+
+func signed16(data []byte) float64 { return float64(int16(binary.BigEndian.Uint16(data))) }

@@ -1,0 +1,92 @@
+// Package fix is what the readers of all sensors' formats produce: one word about one target, with
+// its own time and an uncertainty that errs on the large side.
+package fix
+
+import (
+	"errors"
+	"math"
+
+	"coastpic/api"
+	"coastpic/internal/tracking/gaussian"
+	"coastpic/internal/tracking/geo"
+)
+
+// Reader turns a feed into fixes, one frame (a line, or a data block) at a time. A frame that is sound
+// but tells of no vessel gives nothing. After an error the reader goes on with the next frame.
+type Reader interface {
+	// Read takes the time at which the frame arrived, or Untimed.
+	Read(frame []byte, arrivedMs int64) ([]Fix, error)
+}
+
+// Untimed stands for an arrival time that nobody knows, as in a recording. The frame must carry its own.
+const Untimed = 0
+
+// ErrUntimed is the answer to an Untimed frame that does not.
+var ErrUntimed = errors.New("it carries no time, and when it came is not known: it was recorded, or held up")
+
+// Fix is what a sensor said of one target.
+type Fix struct {
+	api.Report       // as at TimeMs; its label is the sensor's own name for the target
+	TimeMs     int64 // when the target was there
+	SentMs     int64 // when the feed passed it on, by the feed's own clock if it has one
+	// HoldMs is how long after TimeMs the next fix is overdue. Until then this one is reckoned on.
+	HoldMs int64
+	// Still says that the target lies at a berth or at anchor, so that it is not expected to manoeuvre.
+	Still bool
+	// Begins and Ends say that the sensor has given the label to a new target, or has given it up.
+	Begins, Ends bool
+}
+
+// Shift moves a fix to another clock.
+func (f *Fix) Shift(byMs int64) {
+	f.TimeMs += byMs
+	f.SentMs += byMs
+}
+
+// Reckon returns the fix as a report for another time, by dead reckoning.
+func (f *Fix) Reckon(timeMs int64) api.Report {
+	report, seconds := f.Report, float64(timeMs-f.TimeMs)/1000
+	point := gaussian.Point{Lat: f.Lat, Lon: f.Lon, Ve: f.Ve, Vn: f.Vn}
+	point.Advance(seconds, geo.ScaleAt(f.Lat))
+	report.Lat, report.Lon = max(-90, min(90, point.Lat)), geo.WrapLon(point.Lon)
+
+	cov := (*gaussian.Matrix)(&report.Cov)
+	if seconds < 0 { // uncertainty grows towards the past too
+		reverse(cov)
+		cov.Predict(-seconds, f.manoeuvres(-seconds))
+		reverse(cov)
+	} else {
+		cov.Predict(seconds, f.manoeuvres(seconds))
+	}
+	return report
+}
+
+// manoeuvres is the process noise. A turn pushes a vessel sideways in proportion to its speed, and is
+// sustained, so its error outgrows that of white noise. journal/sensor-models.md has the figures.
+func (f *Fix) manoeuvres(seconds float64) gaussian.Acceleration {
+	const stillM2PerS3, movingM2PerS3, turnPerS, sustainedAfterS = 0.0005, 0.02, 0.001, 10
+	if f.Still {
+		return gaussian.Acceleration{EE: stillM2PerS3, NN: stillM2PerS3}
+	}
+	turn := turnPerS * (1 + seconds/sustainedAfterS)
+	return gaussian.Acceleration{EE: movingM2PerS3 + turn*f.Vn*f.Vn, EN: -turn * f.Ve * f.Vn, NN: movingM2PerS3 + turn*f.Ve*f.Ve}
+}
+
+// reverse makes time run the other way.
+func reverse(cov *gaussian.Matrix) {
+	for _, entry := range []int{gaussian.EU, gaussian.EV, gaussian.NU, gaussian.NV} {
+		cov[entry] = -cov[entry]
+	}
+}
+
+// Offset returns how far east and north a place lies from another that is near it, in metres.
+func Offset(from, to *api.State) (eastM, northM float64) {
+	scale := geo.ScaleAt((from.Lat + to.Lat) / 2)
+	return geo.WrapLon(to.Lon-from.Lon) * scale.EastM, (to.Lat - from.Lat) * scale.NorthM
+}
+
+// Toward returns the east and north parts of a length in a direction, given clockwise from north.
+func Toward(degrees, length float64) (east, north float64) {
+	sin, cos := math.Sincos(degrees * geo.RadiansPerDegree)
+	return length * sin, length * cos
+}

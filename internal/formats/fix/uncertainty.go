@@ -1,0 +1,57 @@
+package fix
+
+import (
+	"math"
+
+	"coastpic/internal/tracking/gaussian"
+)
+
+// UnknownSpeed is the sigma, in m/s, of a velocity that nobody has measured.
+const UnknownSpeed = 10
+
+// AddPositionError adds an independent error with one sigma along a direction and another across it.
+func (f *Fix) AddPositionError(degrees, alongM, acrossM float64) {
+	f.addError(0, degrees, alongM, acrossM)
+}
+
+// AddVelocityError does the same for the velocity, in m/s.
+func (f *Fix) AddVelocityError(degrees, along, across float64) {
+	f.addError(2, degrees, along, across)
+}
+
+func (f *Fix) addError(axis int, degrees, along, across float64) {
+	var first, second gaussian.Vector
+	first[axis], first[axis+1] = Toward(degrees, along)
+	second[axis], second[axis+1] = Toward(degrees+90, across)
+	cov := (*gaussian.Matrix)(&f.Cov)
+	cov.AddOuter(1, &first)
+	cov.AddOuter(1, &second)
+}
+
+// AddTimeError allows for a fix that was taken earlier or later than it says: the target is then
+// somewhere else along its course.
+func (f *Fix) AddTimeError(sigmaS float64) {
+	cov := (*gaussian.Matrix)(&f.Cov)
+	cov.AddOuter(sigmaS*sigmaS, &gaussian.Vector{f.Ve, f.Vn})
+	cov[gaussian.EE] += sigmaS * sigmaS * cov[gaussian.UU]
+	cov[gaussian.EN] += sigmaS * sigmaS * cov[gaussian.UV]
+	cov[gaussian.NN] += sigmaS * sigmaS * cov[gaussian.VV]
+}
+
+// AllowForAnyCorrelation is for a tracker's output that gives the errors of position and velocity but
+// not how they go together. Whatever B is, [A B; B' C] is no larger than [2A 0; 0 2C].
+func (f *Fix) AllowForAnyCorrelation() { (*gaussian.Matrix)(&f.Cov).Scale(2) }
+
+// SetMotion sets the velocity from a speed in m/s and a course, either of which may be NaN for
+// "not known". What is known has the error sigma, in m/s, and courseSigma, in degrees.
+func (f *Fix) SetMotion(speed, course, sigma, courseSigma float64) {
+	switch {
+	case math.IsNaN(speed):
+		f.AddVelocityError(0, UnknownSpeed, UnknownSpeed)
+	case math.IsNaN(course):
+		f.AddVelocityError(0, math.Hypot(sigma, speed), math.Hypot(sigma, speed))
+	default:
+		f.Ve, f.Vn = Toward(course, speed)
+		f.AddVelocityError(course, sigma, math.Hypot(sigma, speed*courseSigma*math.Pi/180))
+	}
+}

@@ -1,0 +1,89 @@
+package radar
+
+import (
+	"math"
+
+	"coastpic/api"
+	"coastpic/internal/formats/fix"
+	"coastpic/internal/tracking/gaussian"
+	"coastpic/internal/tracking/geo"
+)
+
+// Sensor is where a radar stands and how well it measures. Its sentences say neither.
+type Sensor struct {
+	Lat, Lon float64
+	Heading  float64 // where relative bearings count from, in degrees true; NaN if unknown
+
+	RangeSigmaM         float64
+	BearingSigmaDegrees float64
+	SpeedSigma          float64 // m/s
+}
+
+// Typical has the errors of an ordinary ship's radar. IMO resolution MSC.192(79) asks for 30 m or 1% of
+// the range scale, 1 degree, and half a knot, 95% of the time; here that is one sigma or less.
+var Typical = Sensor{Heading: math.NaN(), RangeSigmaM: 30, BearingSigmaDegrees: 1, SpeedSigma: 0.75}
+
+const (
+	// Two turns of a slow antenna, and some slack.
+	holdMs = 15_000
+
+	rangeScaleError    = 0.005
+	courseSigmaDegrees = 5
+
+	trackedExistence, acquiringExistence = 0.95, 0.4
+	// Without a time, a target was seen at some moment of the antenna's last turn.
+	statedTimeSigmaS, unstatedTimeSigmaS = 0.5, 3.0
+)
+
+// locate follows a bearing from the antenna over the ellipsoid, by Gauss's mid-latitude formulas.
+func (s *Sensor) locate(rangeM, bearing float64) (lat, lon float64) {
+	const passes = 4
+	var northward, eastward float64 // degrees
+	for range passes {
+		middle := s.Lat + northward/2
+		convergence := eastward / 2 * math.Sin(middle*geo.RadiansPerDegree)
+		eastM, northM := fix.Toward(bearing+convergence, rangeM)
+		scale := geo.ScaleAt(middle)
+		northward, eastward = northM/scale.NorthM, eastM/scale.EastM
+	}
+	return max(-90, min(90, s.Lat+northward)), geo.WrapLon(s.Lon + eastward)
+}
+
+// addPositionError adds the radar's error at the fix's place, and that of rounding to the given steps.
+func (s *Sensor) addPositionError(f *fix.Fix, rangeStepM, bearingStep float64) {
+	eastM, northM := fix.Offset(&api.State{Lat: s.Lat, Lon: s.Lon}, &f.State)
+	rangeM, bearing := math.Hypot(eastM, northM), math.Atan2(eastM, northM)/geo.RadiansPerDegree
+	bearing += geo.WrapLon(f.Lon-s.Lon) / 2 * math.Sin(f.Lat*geo.RadiansPerDegree) // as it is at the target
+	alongM := math.Hypot(max(s.RangeSigmaM, rangeScaleError*rangeM), rangeStepM/2)
+	acrossM := rangeM * math.Hypot(s.BearingSigmaDegrees, bearingStep/2) * geo.RadiansPerDegree
+	// Close in, an echo is as wide as it is deep.
+	f.AddPositionError(bearing, alongM, max(acrossM, s.RangeSigmaM))
+}
+
+// estimateVelocity gives a TLL the velocity that it lacks: the way made in the last 20 to 40 s.
+func (t *target) estimateVelocity(f *fix.Fix) {
+	const shortestMs, baselineMs, manoeuvreSigma = 10_000, 20_000, 1.0
+	switch sinceMs := f.TimeMs - t.recent.TimeMs; {
+	case sinceMs > baselineMs+holdMs || sinceMs < 0:
+		t.earlier, t.recent = *f, *f
+	case sinceMs >= baselineMs:
+		t.earlier, t.recent = t.recent, *f
+	}
+	if f.TimeMs-t.earlier.TimeMs < shortestMs {
+		f.AddVelocityError(0, fix.UnknownSpeed, fix.UnknownSpeed)
+		return
+	}
+	seconds := float64(f.TimeMs-t.earlier.TimeMs) / 1000
+	eastM, northM := fix.Offset(&t.earlier.State, &f.State)
+	if math.Hypot(eastM, northM) > 5*fix.UnknownSpeed*seconds { // the number has gone to another target
+		t.earlier, t.recent = *f, *f
+		f.AddVelocityError(0, fix.UnknownSpeed, fix.UnknownSpeed)
+		return
+	}
+	f.Ve, f.Vn = eastM/seconds, northM/seconds
+	for position, velocity := range map[int]int{gaussian.EE: gaussian.UU, gaussian.EN: gaussian.UV, gaussian.NN: gaussian.VV} {
+		f.Cov[velocity] = (f.Cov[position] + t.earlier.Cov[position]) / (seconds * seconds)
+	}
+	f.AddVelocityError(0, manoeuvreSigma, manoeuvreSigma)
+	f.AllowForAnyCorrelation()
+}

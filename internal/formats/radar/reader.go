@@ -1,0 +1,122 @@
+// Package radar speaks the sentences in which a marine radar tells of its targets: TTM, by range and
+// bearing, and TLL, by latitude and longitude (IEC 61162-1).
+package radar
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"math"
+
+	"coastpic/internal/formats/fix"
+	"coastpic/internal/formats/nmea"
+)
+
+// Reader reads the feed of one radar that does not move.
+type Reader struct {
+	sensor   Sensor
+	calendar fix.Calendar
+	targets  map[string]*target // by number, so at most 1,000
+}
+
+type target struct {
+	trackedMs int64   // of its last TTM
+	earlier   fix.Fix // TLLs: the fix that velocities are measured from,
+	recent    fix.Fix // and the one that will be next
+}
+
+// NewReader returns a reader for a radar.
+func NewReader(sensor Sensor) *Reader { return &Reader{sensor: sensor, targets: map[string]*target{}} }
+
+// Where the fields that both sentences have are.
+var layouts = map[string]struct{ status, time int }{"TTM": {11, 13}, "TLL": {7, 6}}
+
+// Read takes one line.
+func (r *Reader) Read(line []byte, arrivedMs int64) ([]fix.Fix, error) {
+	s, err := nmea.Parse(line)
+	layout, wanted := layouts[s.Type]
+	if !wanted {
+		return nil, err
+	}
+	in := &fields{Sentence: &s}
+	f := fix.Fix{HoldMs: holdMs}
+	f.Label = fmt.Sprint(int(in.required(0, "the target's number", 999)))
+	if sinceMidnightMs, stated := in.timeOfDay(layout.time); stated {
+		f.TimeMs = r.calendar.Date(sinceMidnightMs, arrivedMs)
+	}
+	timeSigmaS := statedTimeSigmaS
+	if f.TimeMs == 0 {
+		f.TimeMs, timeSigmaS = arrivedMs, unstatedTimeSigmaS
+	}
+	if f.SentMs = f.TimeMs; f.TimeMs == fix.Untimed {
+		in.fail(fix.ErrUntimed)
+	}
+	t := cmp.Or(r.targets[f.Label], &target{})
+	r.targets[f.Label] = t
+
+	status := s.Field(layout.status)
+	switch {
+	case status == "L":
+		f.Ends, *t = true, target{}
+	case s.Type == "TTM":
+		if r.readTracked(in, &f, status == "Q"); in.err == nil {
+			t.trackedMs = f.TimeMs
+		}
+	case f.TimeMs-t.trackedMs < holdMs:
+		return nil, in.err // its TTM says the same, and the velocity too
+	default:
+		if r.readPlace(in, &f); in.err == nil {
+			t.estimateVelocity(&f)
+		}
+	}
+	if in.err != nil {
+		return nil, in.err
+	}
+	f.AddTimeError(timeSigmaS)
+	if f.Existence = trackedExistence; status == "Q" {
+		f.Existence = acquiringExistence
+	}
+	return []fix.Fix{f}, nil
+}
+
+var metresPer = map[string]float64{"N": nmea.MetresPerMile, "K": 1000, "S": 1609.344}
+
+// readTracked reads a TTM: number, distance, bearing, T or R, speed, course, T or R, two fields about
+// collisions, and the unit.
+func (r *Reader) readTracked(in *fields, f *fix.Fix, acquiring bool) {
+	const farthest, fastest = 500, 200 // in any of the units
+	unitM, known := metresPer[cmp.Or(in.Field(9), "N")]
+	if !known {
+		in.fail(fmt.Errorf("the unit is %q, not N, K or S", in.Field(9)))
+	}
+	rangeM, bearing := in.required(1, "the distance", farthest)*unitM, in.required(2, "the bearing", 360)
+	speed, course := in.optional(4, "the speed", fastest)*unitM/3600, in.optional(5, "the course", 360)
+	if in.Field(3) == "R" {
+		if bearing += r.sensor.Heading; math.IsNaN(r.sensor.Heading) {
+			in.fail(errors.New("the bearing is relative: say where the radar's zero points"))
+		}
+	}
+	if in.Field(6) == "R" && r.sensor.Heading != 0 {
+		course = math.NaN() // makers differ on whether it is measured from north or from the heading
+	}
+	if acquiring {
+		speed = math.NaN() // the tracker has not settled, and many send zero meanwhile
+	}
+	if in.err != nil {
+		return
+	}
+	f.Lat, f.Lon = r.sensor.locate(rangeM, bearing)
+	r.sensor.addPositionError(f, in.step(1)*unitM, in.step(2))
+	f.SetMotion(speed, course, r.sensor.SpeedSigma, courseSigmaDegrees)
+	f.AllowForAnyCorrelation()
+}
+
+// readPlace reads a TLL: number, latitude, N or S, longitude, E or W.
+func (r *Reader) readPlace(in *fields, f *fix.Fix) {
+	f.Lat, f.Lon = in.angle(1, 90, "N", "S"), in.angle(3, 180, "E", "W")
+	if in.err == nil {
+		r.sensor.addPositionError(f, 0, 0)
+		stepM := max(in.step(1), in.step(3)) * nmea.MetresPerMile // a minute of arc
+		f.AddPositionError(0, stepM/2, stepM/2)
+	}
+}

@@ -1,0 +1,145 @@
+// Package site is the agent that runs beside a sensor, and speaks to the cluster for it.
+//
+//	feed ─► reader ─► plot ─► spool ─► cluster
+//	frames   fixes    scans   on disk, until each has its verdicts
+//
+// A sensor's feed has no acknowledgements and does not wait, so the agent does the waiting.
+package site
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"os"
+	"slices"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"coastpic/api"
+	"coastpic/client"
+	"coastpic/internal/formats/fix"
+	"coastpic/internal/region"
+	"coastpic/internal/site/spool"
+)
+
+// Config says what an agent reads, and where its scans go.
+type Config struct {
+	Site string
+	// From is tcp://HOST:PORT, udp://[ADDRESS]:PORT, a device or pipe, "-", or a file, which is replayed.
+	From   string
+	Format Format
+	// OwnClock times a live feed by when it arrives, whatever it says.
+	OwnClock bool
+	// Start is when a recording begins. It is rounded down to a whole second.
+	Start time.Time
+
+	Dir        string
+	LimitBytes int64
+	Cluster    client.Config // with a Patience
+
+	Logger  *slog.Logger
+	Metrics prometheus.Registerer
+}
+
+type agent struct {
+	Config
+	plot   *plot
+	spool  *spool.Spool
+	client *client.Client
+	tally  *tally
+	stored chan struct{} // tells the sender of a new scan
+}
+
+// Run runs an agent until the context ends, or until its feed does and every scan has its verdicts.
+func Run(ctx context.Context, config Config) (err error) {
+	a := &agent{Config: config, plot: newPlot(config.Format), tally: newTally(config.Logger), stored: make(chan struct{}, 1)}
+	if err := a.connect(); err != nil {
+		return err
+	}
+	defer a.client.Close()
+	if a.spool, err = spool.Open(a.Dir, a.LimitBytes); err != nil {
+		return err
+	}
+	defer a.spool.Close()
+
+	figures := a.tally.figures(a.spool)
+	for _, f := range figures {
+		a.Metrics.MustRegister(f.collector(a.Site))
+	}
+	a.Logger.Info("started", "site", a.Site, "feed", a.From, "stored_scans", a.spool.Status().Scans)
+	defer logFigures(a.Logger, "stopped", figures)
+
+	running, stop := context.WithCancel(ctx)
+	defer stop()
+	go func() {
+		for sleep(running, time.Minute); running.Err() == nil; sleep(running, time.Minute) {
+			logFigures(a.Logger, "running", figures)
+		}
+	}()
+	finished := make(chan struct{})
+	go func() {
+		defer close(finished)
+		if failure := a.take(running); failure != nil && ctx.Err() == nil {
+			err = fmt.Errorf("%s: %w", a.From, failure)
+			stop()
+		}
+	}()
+	a.send(running, finished)
+	<-finished
+	return err
+}
+
+// take makes scans of the feed.
+func (a *agent) take(ctx context.Context) error {
+	if info, err := os.Stat(a.From); err == nil && info.Mode().IsRegular() {
+		recording, err := os.Open(a.From)
+		if err != nil {
+			return err
+		}
+		return a.replay(ctx, recording, a.Start.Unix()*1000)
+	}
+	read, err := a.openFeed()
+	if err != nil {
+		return err
+	}
+	return a.follow(ctx, read)
+}
+
+func (a *agent) read(frame []byte, arrivedMs int64) []fix.Fix {
+	a.tally.frames.Add(1)
+	fixes, err := a.Format.reader.Read(frame, arrivedMs)
+	if err != nil {
+		a.tally.badFrames.note("the feed sent something that cannot be used", "error", err, "frame", fmt.Sprintf("%+.120q", frame))
+	}
+	return fixes
+}
+
+func (a *agent) hear(f fix.Fix, nowMs int64) {
+	if err := a.plot.hear(f, nowMs); err != nil {
+		a.tally.unusedFixes.note("a fix is not used", "error", err)
+	}
+}
+
+// scan stores the reports that are due. With none, and a feed that is alive, it says so with an empty scan.
+func (a *agent) scan(timeMs int64, alive bool) {
+	const mostReportsInPart = 1000 // some 50 kB, which a thin link can carry within the client's patience
+	parts := slices.Collect(slices.Chunk(a.plot.reports(timeMs), mostReportsInPart))
+	if len(parts) == 0 && alive {
+		parts = [][]api.Report{nil}
+	}
+	dropped := a.spool.Status().Dropped
+	for _, part := range parts {
+		if err := a.spool.Put(&api.Scan{Site: a.Site, TimeMs: timeMs, Tracks: part}); err != nil {
+			a.tally.diskFailures.note("a scan cannot be stored, and is lost unless it is sent in time", "error", err)
+		}
+		select {
+		case a.stored <- struct{}{}:
+		default:
+		}
+	}
+	a.spool.Expire(time.Now().UnixMilli() - region.LateAfterMs)
+	if a.spool.Status().Dropped > dropped {
+		a.tally.drops.note("scans are dropped without a verdict: the spool is full, or its disk fails")
+	}
+}

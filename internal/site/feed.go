@@ -1,0 +1,121 @@
+package site
+
+import (
+	"bufio"
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"os"
+	"strings"
+	"time"
+)
+
+const (
+	redialPause = time.Second
+	// The longest ASTERIX block, and the longest datagram.
+	mostFrameBytes = 1 << 16
+)
+
+// A feed reads a live sensor and hands over each frame, until its context ends or it has no more.
+type feed func(ctx context.Context, deliver func(frame []byte)) error
+
+// openFeed fails at once on what waiting cannot mend, such as a port that is taken.
+func (a *agent) openFeed() (feed, error) {
+	scheme, address, isURL := strings.Cut(a.From, "://")
+	switch {
+	case !isURL:
+		return a.device, nil
+	case scheme == "udp":
+		return a.listen(address)
+	case scheme == "tcp":
+		_, _, err := net.SplitHostPort(address)
+		return func(ctx context.Context, deliver func([]byte)) error { return a.dial(ctx, address, deliver) }, err
+	}
+	return nil, errors.New("give tcp://HOST:PORT, udp://[ADDRESS]:PORT, or a path")
+}
+
+// dial connects to a sensor, and again whenever it hangs up. Keep-alives find out one that vanishes.
+func (a *agent) dial(ctx context.Context, address string, deliver func([]byte)) error {
+	const interval = 5 * time.Second
+	dialer := net.Dialer{Timeout: interval, KeepAliveConfig: net.KeepAliveConfig{Enable: true, Idle: interval, Interval: interval, Count: 3}}
+	for ctx.Err() == nil {
+		connection, err := dialer.DialContext(ctx, "tcp", address)
+		if err == nil {
+			err = a.readAll(ctx, connection, deliver)
+		}
+		if ctx.Err() == nil {
+			a.tally.feedFailures.note("the feed is not connected; trying again", "feed", a.From, "error", err)
+		}
+		sleep(ctx, redialPause)
+	}
+	return nil
+}
+
+// listen takes datagrams, and joins the group if the address is one of multicast.
+func (a *agent) listen(address string) (feed, error) {
+	local, err := net.ResolveUDPAddr("udp", address)
+	if err != nil {
+		return nil, err
+	}
+	var socket *net.UDPConn
+	if local.IP.IsMulticast() {
+		socket, err = net.ListenMulticastUDP("udp", nil, local)
+	} else {
+		socket, err = net.ListenUDP("udp", local)
+	}
+	if err != nil {
+		return nil, err
+	}
+	_ = socket.SetReadBuffer(4 << 20) // a tracker sends all its tracks in one burst; the system may allow less
+	return func(ctx context.Context, deliver func([]byte)) error {
+		defer context.AfterFunc(ctx, func() { socket.Close() })()
+		for datagram := make([]byte, mostFrameBytes); ; {
+			length, err := socket.Read(datagram)
+			if err != nil {
+				return err
+			}
+			_ = a.cut(bytes.NewReader(datagram[:length]), deliver) // memory cannot fail to be read
+		}
+	}, nil
+}
+
+// device reads a serial port or a pipe, or standard input for "-".
+func (a *agent) device(ctx context.Context, deliver func([]byte)) (err error) {
+	file := os.Stdin
+	if a.From != "-" {
+		if file, err = os.Open(a.From); err != nil {
+			return err
+		}
+	}
+	return a.readAll(ctx, file, deliver)
+}
+
+func (a *agent) readAll(ctx context.Context, source io.ReadCloser, deliver func([]byte)) error {
+	defer source.Close()
+	defer context.AfterFunc(ctx, func() { source.Close() })()
+	return a.cut(source, deliver)
+}
+
+// cut hands over the frames of a stream, each in its own memory.
+func (a *agent) cut(source io.Reader, deliver func([]byte)) error {
+	frames := bufio.NewScanner(source)
+	frames.Buffer(nil, 2*mostFrameBytes)
+	frames.Split(a.Format.split)
+	for frames.Scan() {
+		deliver(bytes.Clone(frames.Bytes()))
+	}
+	if err := frames.Err(); err != nil {
+		return fmt.Errorf("reading the feed: %w", err)
+	}
+	return nil
+}
+
+func sleep(ctx context.Context, pause time.Duration) {
+	select {
+	case <-time.After(pause):
+	case <-ctx.Done():
+	}
+}

@@ -1,0 +1,53 @@
+package site
+
+import (
+	"bufio"
+	"bytes"
+
+	"coastpic/internal/formats/ais"
+	"coastpic/internal/formats/asterix"
+	"coastpic/internal/formats/fix"
+	"coastpic/internal/formats/radar"
+)
+
+// Format is how one kind of sensor is read, and how often its targets are reported.
+type Format struct {
+	reader fix.Reader
+	split  bufio.SplitFunc
+	// A target is reported when it has a new fix, but no sooner than leastGapMs after its last report,
+	// and otherwise every repeatMs. journal/making-scans.md compares the choices.
+	leastGapMs, repeatMs int64
+	// numbered is true if the sensor gives a lost target's name to a new one.
+	numbered bool
+}
+
+// AIS reads AIS sentences. Reports are two seconds apart at least, since the cluster expects a
+// label that came in two seconds running to come in every second.
+func AIS() Format {
+	return Format{reader: ais.NewReader(), split: scanLines, leastGapMs: 2000, repeatMs: 5000}
+}
+
+// Radar reads TTM and TLL sentences.
+func Radar(sensor radar.Sensor) Format {
+	return Format{reader: radar.NewReader(sensor), split: scanLines, repeatMs: 1000, numbered: true}
+}
+
+// ASTERIX reads data blocks of category 062.
+func ASTERIX(sensor asterix.Sensor) Format {
+	return Format{reader: asterix.NewReader(sensor), split: asterix.ScanBlocks, repeatMs: 1000, numbered: true}
+}
+
+// scanLines cuts at either line ending, passes over empty lines, and cuts noise that has no ending
+// into pieces, so that nothing that a feed sends can stop it.
+func scanLines(data []byte, atEOF bool) (advance int, line []byte, err error) {
+	const endings, longestBytes = "\r\n", 2048
+	start := len(data) - len(bytes.TrimLeft(data, endings))
+	rest := data[start:min(len(data), start+longestBytes)]
+	if end := bytes.IndexAny(rest, endings); end >= 0 {
+		return start + end + 1, rest[:end], nil
+	}
+	if len(rest) == longestBytes || atEOF && len(rest) > 0 {
+		return start + len(rest), rest, nil
+	}
+	return start, nil, nil
+}

@@ -1,0 +1,114 @@
+package site
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+	"strconv"
+	"time"
+
+	"coastpic/api"
+	"coastpic/internal/formats/fix"
+	"coastpic/internal/tracking/gaussian"
+)
+
+const (
+	// Trackers may state a track for a moment just ahead. Further than this, a clock is wrong.
+	aheadMs = 5000
+	// This bounds memory under a flood of forgeries.
+	mostTargets = 100_000
+)
+
+var errCrowded = errors.New("the feed has more targets at once than any sensor can see")
+
+// plot holds each target's newest fix. Sensors speak of one target at a time, each at its own
+// moment, while a scan has one time: the plot reckons them all to it. It reads no clock.
+type plot struct {
+	format  Format
+	targets map[string]*target // by the sensor's name for them
+}
+
+type target struct {
+	fix.Fix
+	label      string
+	news       bool // the fix has not been reported
+	reportedMs int64
+}
+
+func newPlot(format Format) *plot { return &plot{format: format, targets: map[string]*target{}} }
+
+// hear takes in a fix. One that is older than the target's newest, or is the same again from a
+// second receiver, changes nothing.
+func (p *plot) hear(f fix.Fix, nowMs int64) error {
+	if age := time.Duration(nowMs-f.TimeMs) * time.Millisecond; f.TimeMs > nowMs+aheadMs || f.TimeMs < nowMs-f.HoldMs {
+		return fmt.Errorf("target %s is stated for %v ago: if the feed's clock is wrong, use --own-clock", f.Label, age)
+	}
+	t := p.targets[f.Label]
+	switch {
+	case t == nil && len(p.targets) >= mostTargets:
+		return errCrowded
+	case t != nil && f.TimeMs < t.TimeMs:
+		return nil
+	case t != nil && f.TimeMs == t.TimeMs && !f.Ends && samePointee(f.Particulars, t.Particulars):
+		return nil
+	case t == nil || t.Ends || f.Begins:
+		t = &target{label: f.Label}
+		if p.format.numbered { // the time of birth tells a number's holders apart, across restarts too
+			t.label += "@" + strconv.FormatInt(f.TimeMs, 36)
+		}
+		p.targets[f.Label] = t
+	}
+	t.Fix, t.news = f, !f.Ends
+	return nil
+}
+
+func samePointee(a, b *api.Particulars) bool { return a == b || a != nil && b != nil && *a == *b }
+
+// reports returns those that are due at a time, in order of label, and forgets the targets that are overdue.
+func (p *plot) reports(timeMs int64) (reports []api.Report) {
+	for name, t := range p.targets {
+		// A report from the future was made before the clock was set back.
+		sinceMs := max(timeMs-t.reportedMs, t.reportedMs-timeMs)
+		switch {
+		case !t.news && max(timeMs-t.TimeMs, t.TimeMs-timeMs) > t.HoldMs:
+			delete(p.targets, name)
+		case t.Ends: // it is remembered only so that a fix that comes out of order cannot revive it
+		case sinceMs >= p.format.repeatMs || t.news && sinceMs >= p.format.leastGapMs:
+			report := t.Reckon(timeMs)
+			report.Label, t.reportedMs, t.news = t.label, timeMs, false
+			shorten(&report.State)
+			reports = append(reports, report)
+		}
+	}
+	slices.SortFunc(reports, func(a, b api.Report) int { return cmp.Compare(a.Label, b.Label) })
+	return reports
+}
+
+func (p *plot) hasNews() bool {
+	for _, t := range p.targets {
+		if t.news {
+			return true
+		}
+	}
+	return false
+}
+
+// shorten drops the digits that mean nothing, which no compressor could. An error of ε in each entry
+// of a 4x4 covariance is covered by raising its diagonal by 4ε, so the result is never more certain.
+func shorten(s *api.State) {
+	const keptBits, degreeBits = 12, 24 // 2⁻²⁴ degrees is 7 mm
+	round := func(x float64) float64 {
+		fraction, exponent := math.Frexp(x)
+		return math.Ldexp(math.Round(fraction*(1<<keptBits)), exponent-keptBits)
+	}
+	for _, diagonal := range []int{gaussian.EE, gaussian.NN, gaussian.UU, gaussian.VV} {
+		s.Cov[diagonal] *= 1 + 5.0/(1<<keptBits)
+	}
+	for i := range s.Cov {
+		s.Cov[i] = round(s.Cov[i])
+	}
+	s.Ve, s.Vn = round(s.Ve), round(s.Vn)
+	s.Lat, s.Lon = math.Round(s.Lat*(1<<degreeBits))/(1<<degreeBits), math.Round(s.Lon*(1<<degreeBits))/(1<<degreeBits)
+}

@@ -1,0 +1,98 @@
+package site
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"coastpic/client"
+	"coastpic/internal/region"
+	"coastpic/internal/site/spool"
+)
+
+const (
+	// With several under way, a link whose round trip is over a second still keeps up.
+	liveAtOnce = 4
+	// A scan that is refused, or cannot be read, is not followed by the next at once.
+	failurePause = time.Second
+	// The spool is looked at this often even if nothing happens, as scans grow old or are due again.
+	lookAgain = 250 * time.Millisecond
+)
+
+type outcome struct{ live, answered bool }
+
+// send posts what the spool holds, until the context ends, or until finished is closed and the spool
+// is empty. Scans that can still count go first, the newest foremost. The backlog goes one scan at
+// a time, and only while the link has shown that it works and no live scan waits.
+func (a *agent) send(ctx context.Context, finished <-chan struct{}) {
+	outcomes := make(chan outcome, liveAtOnce+1)
+	live, backlog, flowing, last := 0, 0, false, false
+	start := func(entry *spool.Entry, isLive bool) { go func() { outcomes <- outcome{isLive, a.post(ctx, entry)} }() }
+	for live+backlog > 0 || ctx.Err() == nil && (!last || a.spool.Status().Scans > 0) {
+		lateMs := time.Now().UnixMilli() - region.LateAfterMs
+		for ; ctx.Err() == nil && live < liveAtOnce; live++ {
+			entry := a.spool.TakeLive(lateMs)
+			if entry == nil {
+				break
+			}
+			start(entry, true)
+		}
+		if ctx.Err() == nil && backlog == 0 && (live == 0 || flowing && live < liveAtOnce) {
+			if entry := a.spool.TakeBacklog(lateMs); entry != nil {
+				start(entry, false)
+				backlog++
+			}
+		}
+		select {
+		case o := <-outcomes:
+			if flowing = o.answered; o.live {
+				live--
+			} else {
+				backlog--
+			}
+		case <-finished:
+			last, finished = true, nil
+		case <-a.stored:
+		case <-time.After(lookAgain):
+		}
+	}
+}
+
+// post tries one scan on a few nodes, and reports whether it got its verdicts. It does not try for
+// long, since by then a newer scan matters more.
+func (a *agent) post(ctx context.Context, entry *spool.Entry) (answered bool) {
+	scan, err := a.spool.Read(entry)
+	if err != nil {
+		a.tally.diskFailures.note("a stored scan cannot be read", "error", err)
+		if !errors.Is(err, spool.ErrDamaged) {
+			a.spool.Return(entry, true)
+		}
+		return false
+	}
+	attempt, cancel := context.WithTimeout(ctx, a.Cluster.Patience*5/2)
+	defer cancel()
+	ack, err := a.client.Post(attempt, scan)
+	if err != nil {
+		// A wrong token or certificate is mended by a person, so the scan is kept for then.
+		refused := attempt.Err() == nil
+		if refused {
+			a.tally.linkFailures.note("the cluster refuses a scan, which is kept", "error", err)
+			sleep(ctx, failurePause)
+		}
+		a.spool.Return(entry, refused)
+		return false
+	}
+	a.tally.count(ack)
+	if err := a.spool.Remove(entry); err != nil {
+		a.tally.diskFailures.note("a scan that has its verdicts cannot be removed", "error", err)
+	}
+	return true
+}
+
+func (a *agent) connect() (err error) {
+	config := a.Cluster
+	config.Compress = true
+	config.OnFailure = func(err error) { a.tally.linkFailures.note("a node gave no verdicts; trying the next", "error", err) }
+	a.client, err = client.New(config)
+	return err
+}

@@ -1,0 +1,123 @@
+package spool
+
+import (
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strconv"
+	"strings"
+
+	"github.com/klauspost/compress/zstd"
+	"golang.org/x/sys/unix"
+
+	"coastpic/api"
+)
+
+// A file is named TIME-DIGEST.scan, and holds the scan's binary form, packed with zstd.
+const (
+	suffix        = ".scan"
+	damagedSuffix = ".damaged"
+	draftName     = "draft"
+	blockBytes    = 4096 // what a file costs is a multiple of this
+)
+
+// Only options can make these fail.
+var (
+	packer, _   = zstd.NewWriter(nil, zstd.WithEncoderConcurrency(1))
+	unpacker, _ = zstd.NewReader(nil, zstd.WithDecoderConcurrency(1), zstd.WithDecoderMaxMemory(64<<20))
+)
+
+// ErrDamaged means that a scan's file no longer holds what was written.
+var ErrDamaged = errors.New("a stored scan is damaged")
+
+// Open takes over a folder, and the scans that an earlier run left in it.
+func Open(dir string, limitBytes int64) (*Spool, error) {
+	if err := os.MkdirAll(dir, 0o700); err != nil {
+		return nil, fmt.Errorf("making the folder for scans: %w", err)
+	}
+	folder, err := os.Open(dir)
+	if err != nil {
+		return nil, err
+	}
+	s := &Spool{folder: folder, limitBytes: limitBytes}
+	if err := s.load(); err != nil {
+		return nil, errors.Join(err, s.Close())
+	}
+	return s, nil
+}
+
+// Close lets go of the folder.
+func (s *Spool) Close() error { return s.folder.Close() }
+
+func (s *Spool) load() error {
+	if err := unix.Flock(int(s.folder.Fd()), unix.LOCK_EX|unix.LOCK_NB); err != nil {
+		return fmt.Errorf("another agent is using %s: give each its own folder (%w)", s.folder.Name(), err)
+	}
+	parent, err := os.Open(s.path(".."))
+	if err == nil { // the folder may be new; one whose parent is closed to us is not
+		err = errors.Join(parent.Sync(), parent.Close())
+	}
+	if err != nil && !errors.Is(err, os.ErrPermission) {
+		return err
+	}
+	files, err := os.ReadDir(s.folder.Name())
+	for _, file := range files {
+		stamp, _, _ := strings.Cut(file.Name(), "-")
+		timeMs, nameErr := strconv.ParseInt(stamp, 10, 64)
+		if info, infoErr := file.Info(); nameErr == nil && infoErr == nil && strings.HasSuffix(file.Name(), suffix) {
+			s.insert(&Entry{TimeMs: timeMs, name: file.Name(), bytes: inBlocks(info.Size())})
+		}
+	}
+	return err
+}
+
+func (s *Spool) write(entry *Entry, scan *api.Scan) error {
+	plain, _ := scan.AppendBinary(nil) // it cannot fail
+	packed := packer.EncodeAll(plain, nil)
+	entry.name, entry.bytes = nameOf(scan.TimeMs, plain), inBlocks(int64(len(packed)))
+	draft, err := os.OpenFile(s.path(draftName), os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
+	if err != nil {
+		return err
+	}
+	_, err = draft.Write(packed)
+	if err := errors.Join(err, draft.Sync(), draft.Close()); err != nil {
+		return err
+	}
+	if err := os.Rename(s.path(draftName), s.path(entry.name)); err != nil {
+		return err
+	}
+	return s.folder.Sync()
+}
+
+// Read returns a scan that is lent out. A damaged one is set aside under another name, for a person
+// to look at, and is no longer the spool's.
+func (s *Spool) Read(e *Entry) (*api.Scan, error) {
+	if e.memory != nil {
+		return e.memory, nil
+	}
+	packed, err := os.ReadFile(s.path(e.name))
+	if err != nil && !errors.Is(err, os.ErrNotExist) {
+		return nil, err
+	}
+	scan := new(api.Scan)
+	if plain, err := unpacker.DecodeAll(packed, nil); err == nil && nameOf(e.TimeMs, plain) == e.name && scan.UnmarshalBinary(plain) == nil {
+		return scan, nil
+	}
+	aside := s.path(e.name + damagedSuffix)
+	err = errors.Join(fmt.Errorf("%w: see %s", ErrDamaged, aside), os.Rename(s.path(e.name), aside), s.Remove(e))
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.status.Dropped++
+	return nil, err
+}
+
+func nameOf(timeMs int64, plain []byte) string {
+	digest := sha256.Sum256(plain)
+	return fmt.Sprintf("%013d-%x%s", timeMs, digest[:8], suffix)
+}
+
+func (s *Spool) path(name string) string { return filepath.Join(s.folder.Name(), name) }
+
+func inBlocks(bytes int64) int64 { return (bytes + blockBytes - 1) / blockBytes * blockBytes }

@@ -1,0 +1,172 @@
+// Package spool keeps a site's scans on its disk until they have a verdict.
+//
+// Each scan is one file, which appears whole or not at all, so there is no log to repair after a
+// crash. Removing a file is not synced: at worst a scan is sent again, and that can never count twice.
+package spool
+
+import (
+	"cmp"
+	"errors"
+	"os"
+	"slices"
+	"sync"
+	"time"
+
+	"coastpic/api"
+)
+
+// Spool is a folder of scans that one process owns. It may be used by many goroutines.
+type Spool struct {
+	folder     *os.File // open for as long as it is locked
+	limitBytes int64
+
+	mutex   sync.Mutex
+	entries []*Entry // in order of time and name
+	status  Status
+}
+
+// Entry is one scan that awaits its verdict.
+type Entry struct {
+	TimeMs int64
+
+	name   string
+	bytes  int64     // of disk
+	memory *api.Scan // set if the scan is not on the disk
+
+	taken     bool
+	refusals  int
+	notBefore time.Time
+}
+
+// Status says how full a spool is, and how many scans it has had to give up.
+type Status struct {
+	Scans, Bytes int64
+	Dropped      int64
+}
+
+// Put stores a scan durably. If the spool is full, the oldest scans make room for it, since a
+// picture needs the newest most. If the disk fails, the scan is still offered, from memory, for as
+// long as it can count; the error is returned. A scan without tracks is only a sign of life, and is
+// kept that way too.
+func (s *Spool) Put(scan *api.Scan) (err error) {
+	entry := &Entry{TimeMs: scan.TimeMs}
+	if len(scan.Tracks) > 0 {
+		err = s.write(entry, scan)
+	}
+	if len(scan.Tracks) == 0 || err != nil {
+		entry.memory, entry.bytes = scan, 0
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.insert(entry)
+	for s.status.Bytes > s.limitBytes {
+		oldest := slices.IndexFunc(s.entries, func(e *Entry) bool { return !e.taken && e.memory == nil && e != entry })
+		if oldest < 0 {
+			break
+		}
+		err = errors.Join(err, s.remove(oldest))
+		s.status.Dropped++
+	}
+	return err
+}
+
+// TakeLive lends out the newest scan from sinceMs on, or returns nil.
+func (s *Spool) TakeLive(sinceMs int64) *Entry {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, e := range slices.Backward(s.entries) {
+		if e.TimeMs < sinceMs {
+			break
+		} else if e.take() {
+			return e
+		}
+	}
+	return nil
+}
+
+// TakeBacklog lends out the oldest scan from before beforeMs, or returns nil.
+func (s *Spool) TakeBacklog(beforeMs int64) *Entry {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, e := range s.entries {
+		if e.TimeMs >= beforeMs {
+			break
+		} else if e.take() {
+			return e
+		}
+	}
+	return nil
+}
+
+func (e *Entry) take() bool {
+	if e.taken || time.Now().Before(e.notBefore) {
+		return false
+	}
+	e.taken = true
+	return true
+}
+
+// Expire forgets the scans from before beforeMs that are only in memory, so that memory is bounded.
+func (s *Spool) Expire(beforeMs int64) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.entries = slices.DeleteFunc(s.entries, func(e *Entry) bool {
+		expired := e.memory != nil && !e.taken && e.TimeMs < beforeMs
+		if expired && len(e.memory.Tracks) > 0 {
+			s.status.Dropped++
+		}
+		return expired
+	})
+}
+
+// Return takes back a scan that got no verdict. One that was refused waits longer each time, so
+// that it cannot hold up the rest.
+func (s *Spool) Return(e *Entry, refused bool) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if e.taken = false; refused {
+		const mostDoublings = 8
+		e.notBefore = time.Now().Add(time.Second << min(e.refusals, mostDoublings))
+		e.refusals++
+	}
+}
+
+// Remove forgets a scan that was lent out, and has its verdict.
+func (s *Spool) Remove(e *Entry) error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.remove(slices.Index(s.entries, e))
+}
+
+// Status returns the spool's figures.
+func (s *Spool) Status() Status {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	status := s.status
+	status.Scans = int64(len(s.entries))
+	return status
+}
+
+// insert does nothing for a scan that is there already, as one from a replay that is run again may be.
+func (s *Spool) insert(entry *Entry) {
+	at, found := slices.BinarySearchFunc(s.entries, entry, func(a, b *Entry) int {
+		return cmp.Or(cmp.Compare(a.TimeMs, b.TimeMs), cmp.Compare(a.name, b.name))
+	})
+	if !found {
+		s.entries = slices.Insert(s.entries, at, entry)
+		s.status.Bytes += entry.bytes
+	}
+}
+
+func (s *Spool) remove(at int) error {
+	e := s.entries[at]
+	s.entries = slices.Delete(s.entries, at, at+1)
+	s.status.Bytes -= e.bytes
+	if e.memory != nil {
+		return nil
+	}
+	if err := os.Remove(s.path(e.name)); !errors.Is(err, os.ErrNotExist) {
+		return err
+	}
+	return nil
+}

@@ -1,0 +1,96 @@
+package site
+
+import (
+	"log/slog"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/time/rate"
+
+	"coastpic/api"
+	"coastpic/internal/site/spool"
+)
+
+// tally counts what happens. The same figures go to the log and to Prometheus.
+type tally struct {
+	frames, accepted, duplicate, late        atomic.Int64
+	badFrames, unusedFixes, refusedReports   trouble
+	feedFailures, linkFailures, diskFailures trouble
+	drops                                    trouble
+}
+
+// trouble counts every case of something, and logs a few, so that a broken feed cannot fill the disk.
+type trouble struct {
+	atomic.Int64
+	logger *slog.Logger
+	budget *rate.Limiter
+}
+
+func newTally(logger *slog.Logger) *tally {
+	const atOnce, thenEvery = 10, 10 * time.Second
+	t := &tally{}
+	for _, kind := range []*trouble{&t.badFrames, &t.unusedFixes, &t.refusedReports, &t.feedFailures, &t.linkFailures, &t.diskFailures, &t.drops} {
+		kind.logger, kind.budget = logger, rate.NewLimiter(rate.Every(thenEvery), atOnce)
+	}
+	return t
+}
+
+func (t *trouble) note(message string, details ...any) {
+	if count := t.Add(1); t.budget.Allow() {
+		t.logger.Warn(message, append(details, "so_far", count)...)
+	}
+}
+
+func (t *tally) count(ack *api.Acknowledgement) {
+	t.accepted.Add(int64(ack.Counts.Accepted))
+	t.duplicate.Add(int64(ack.Counts.Duplicate))
+	t.late.Add(int64(ack.Counts.Late))
+	for _, r := range ack.Refused {
+		if r.Verdict != api.Late {
+			t.refusedReports.note("a report is refused", "label", r.Label, "verdict", r.Verdict, "reason", r.Reason)
+		}
+	}
+}
+
+type figure struct {
+	name, help string
+	value      func() int64
+	gauge      bool
+}
+
+func (t *tally) figures(store *spool.Spool) []figure {
+	return []figure{
+		{name: "frames", help: "Sentences or data blocks read.", value: t.frames.Load},
+		{name: "bad_frames", help: "Those that could not be understood.", value: t.badFrames.Load},
+		{name: "unused_fixes", help: "Fixes that were too old, or from the future.", value: t.unusedFixes.Load},
+		{name: "accepted_reports", help: "Reports that the cluster accepted.", value: t.accepted.Load},
+		{name: "duplicate_reports", help: "Reports that it had accepted before.", value: t.duplicate.Load},
+		{name: "late_reports", help: "Reports that it logged as late.", value: t.late.Load},
+		{name: "refused_reports", help: "Reports that it called invalid or in conflict.", value: t.refusedReports.Load},
+		{name: "feed_failures", help: "Connections to the sensor that failed or ended.", value: t.feedFailures.Load},
+		{name: "link_failures", help: "Attempts to post that got no verdicts.", value: t.linkFailures.Load},
+		{name: "disk_failures", help: "Scans that could not be written, read or removed.", value: t.diskFailures.Load},
+		{name: "dropped_scans", help: "Scans given up without a verdict.", value: func() int64 { return store.Status().Dropped }},
+		{name: "stored_scans", help: "Scans that await a verdict.", value: func() int64 { return store.Status().Scans }, gauge: true},
+		{name: "stored_bytes", help: "The disk that they take.", value: func() int64 { return store.Status().Bytes }, gauge: true},
+	}
+}
+
+func (f figure) collector(site string) prometheus.Collector {
+	options := prometheus.Opts{Namespace: "coastpic_agent", Name: f.name, Help: f.help, ConstLabels: prometheus.Labels{"site": site}}
+	value := func() float64 { return float64(f.value()) }
+	if f.gauge {
+		return prometheus.NewGaugeFunc(prometheus.GaugeOpts(options), value)
+	}
+	options.Name += "_total"
+	return prometheus.NewCounterFunc(prometheus.CounterOpts(options), value)
+}
+
+func logFigures(logger *slog.Logger, message string, figures []figure) {
+	var details []any
+	for _, f := range figures {
+		details = append(details, f.name, f.value())
+	}
+	logger.Info(message, details...)
+}
