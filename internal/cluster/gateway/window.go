@@ -14,8 +14,9 @@ import (
 // way to a verdict. It narrows when verdicts are slow, and the rest wait here, where the freshest can
 // go first and a refusal costs the log nothing.
 const (
-	widestWindow, narrowestWindow = 32_768, 1024
-	slowVerdict                   = 500 * time.Millisecond
+	widestWindow, narrowestWindow = 32_768, 2048
+	// As near to the deadline as it can be: a log that is slow for another reason needs a wide window.
+	slowVerdict = time.Second
 	// The window falls to a quarter at a slow verdict, and regains an eighth of each quick record.
 	narrowing, widening = 4, 8
 )

@@ -4,9 +4,16 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"coastpic/api"
+	"coastpic/internal/region"
 )
 
 func TestAFullWindowTakesTheLeastServedSiteAndThenTheFreshest(t *testing.T) {
@@ -57,6 +64,27 @@ func TestAWindowNarrowsWhileVerdictsAreSlowAndThenRecovers(t *testing.T) {
 		}
 		if w.width != widestWindow || w.used != 0 {
 			t.Errorf("the window is %d wide, with %d inside", w.width, w.used)
+		}
+	})
+}
+
+// A slow disk delays every record alike, however many there are, so to narrow for it would only lose reports.
+func TestALogThatIsSlowButKeepsUpLosesNothing(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		logs := &memoryLogs{before: func(region.Part) error { time.Sleep(700 * time.Millisecond); return nil }}
+		g := New(sound, logs, Limits{}, prometheus.NewRegistry())
+		var refused atomic.Int64
+		var scans sync.WaitGroup
+		for range 100 { // 20,000 reports a second: one node's share of a strait
+			time.Sleep(25 * time.Millisecond)
+			scans.Go(func() {
+				var ack api.Acknowledgement
+				g.deliver(t.Context(), []region.Part{{Record: region.Record{Scan: crowd("west", 500)}}}, &ack)
+				refused.Add(int64(ack.Counts.Retry))
+			})
+		}
+		if scans.Wait(); refused.Load() != 0 {
+			t.Errorf("%d of 50,000 reports were refused", refused.Load())
 		}
 	})
 }
