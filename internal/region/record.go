@@ -19,7 +19,7 @@ type Record struct {
 	Rules    string // the fingerprint of the rules in force from here on
 }
 
-// RestartPrefix, before a record's rules, asks whoever feeds the region to Restart it there.
+// RestartPrefix before a record's rules asks whoever feeds the region to Restart it there.
 const RestartPrefix = "restart "
 
 // Handover carries ids across a seam.

@@ -1,0 +1,20 @@
+# Bugs found
+
+Each bug that could have lost data or given a wrong answer, how it showed, and what now guards against it.
+
+## History
+
+- **No checkpoint that held a report could be read back.** `Report` had `UnmarshalBinary` but no `MarshalBinary`, so gob
+  wrote it one way and read it the other. Found by the first run of the archive's tests.
+- **A replica could skip stretches, and nothing fetched them until the next scrub.** Its writer went on from a peer's newer
+  file. With a month of history a scrub takes days, and two such replicas would have stopped the trim. Found by a test
+  that missed a file. The trim now fetches what it needs, and a recovery starts the scrub afresh.
+- **After a change of rules, a repeat over 15 s old was `late` and not `duplicate`,** but only on replicas that had not
+  restarted since. The region was begun anew from 15 s of log. It now reads two minutes of history.
+  `TestHistoryGoesOnUnderNewRules` found it.
+- **In the half minute after a change of rules, an export called every report from just before it `accepted`.** The replica
+  had passed over them, and no refusal was on record. Found by reading; the same test guards it.
+- **A node with an empty disk and silent peers gave a short export with status 200, and 404 for kept pictures.** Both are
+  503 now. Found by reading; `TestANodeThatLacksHistoryAndIsCutOffSaysSo`.
+- **Deleting the history on every node stopped the trim for good,** until the disks filled. Found by reading;
+  `TestARegionGoesOnWhenItsHistoryIsDeletedEverywhere`.
