@@ -28,9 +28,9 @@ func address(dir string, o Options) ([]node.Member, error) {
 		taken[o.Port+i] = true
 	}
 	for i := len(members); i < o.Nodes+o.GatewayNodes; i++ {
-		m := node.Member{Name: "n" + strconv.Itoa(i+1), URL: "http://" + freeAddress(taken), Bus: freeAddress(taken)}
+		m := node.Member{Name: "n" + strconv.Itoa(i+1), URL: "http://" + FreeAddress(taken), Bus: FreeAddress(taken)}
 		if i < o.Nodes {
-			m.Log = freeAddress(taken)
+			m.Log = FreeAddress(taken)
 		}
 		members = append(members, m)
 	}
@@ -67,8 +67,8 @@ func formerMembers(dir string, o Options) ([]node.Member, error) {
 	return config.Nodes[:min(len(config.Nodes), o.Nodes+o.GatewayNodes)], nil
 }
 
-// freeAddress draws a free port. If it finds none, the node that gets the last one tried will say so.
-func freeAddress(taken map[int]bool) string {
+// FreeAddress draws a free port. If it finds none, the node that gets the last one tried will say so.
+func FreeAddress(taken map[int]bool) string {
 	var port int
 	for range 1000 {
 		if port = lowestPort + rand.IntN(highestPort-lowestPort); !taken[port] && isFree(loopback(port)) {

@@ -1,0 +1,102 @@
+package main
+
+import (
+	"cmp"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+
+	"github.com/spf13/cobra"
+
+	"coastpic/client"
+	"coastpic/internal/trial/promises"
+)
+
+func init() {
+	var f loadFlags
+	var options promises.Options
+	var clusterFile string
+	cmd := &cobra.Command{
+		Use:   "check --cluster CLUSTER.JSON --scenario NAME",
+		Short: "Load a fresh cluster while you break it, and hold all that happens against the promises",
+		Long: `Drive a cluster as load does, record what its sites and consoles send and get, and hold the record
+against each promise in docs/promises.md. The cluster must have had no reports before. Make whatever
+faults you like meanwhile, and bring every node back before the end.`,
+		Example: `  coastpic check --cluster cluster.json --scenario coast --seconds 300 --one-export --out result.json
+  coastpic check explain result.json faults.json`,
+		Args: cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) (err error) {
+			if f.options.Cluster, err = client.ReadCluster(clusterFile); err != nil {
+				return err
+			}
+			if err := f.resolve(); err != nil {
+				return err
+			}
+			options.Load = f.options
+			options.Load.Progress = func(seconds int, line string) {
+				if seconds%10 == 0 {
+					fmt.Fprintf(cmd.ErrOrStderr(), "%d s: %s\n", seconds, line)
+				}
+			}
+			result, err := promises.Check(cmd.Context(), options)
+			if err != nil {
+				return err
+			}
+			fmt.Fprintln(cmd.OutOrStdout(), result.Load)
+			return errors.Join(saveFindings(f.out, result), showFindings(cmd, result))
+		},
+	}
+	f.addTo(cmd)
+	flags := cmd.Flags()
+	flags.StringVar(&clusterFile, "cluster", "", "the cluster.json `file` that up or init wrote")
+	flags.BoolVar(&options.OneExport, "one-export", false, "read each stretch of reports from one node in turn, and not from all")
+	flags.Int64Var(&f.options.Simulation.StartMs, "start-ms", 0, "when the sites start, in Unix milliseconds (default: as soon as possible)")
+	cobra.CheckErr(cmd.MarkFlagRequired("cluster"))
+	cmd.AddCommand(explainCommand())
+	root.AddCommand(cmd)
+}
+
+func explainCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:   "explain RESULT FAULTS",
+		Short: "Show what each kind of fault cost, given a list of when they struck",
+		Long: `FAULTS is a JSON list such as [{"kind": "power loss", "from_ms": 1798761600000, "until_ms": 1798761605000}].
+Add "no_majority": true to one that should have stopped all acknowledgements, and that is checked too.`,
+		Args: cobra.ExactArgs(2),
+		RunE: func(cmd *cobra.Command, paths []string) error {
+			var result promises.Result
+			var faults []promises.Fault
+			for i, into := range []any{&result, &faults} {
+				text, err := os.ReadFile(paths[i])
+				if err = cmp.Or(err, json.Unmarshal(text, into)); err != nil {
+					return fmt.Errorf("%s: %w", paths[i], err)
+				}
+			}
+			if len(result.Findings) == 0 {
+				return fmt.Errorf("%s has no findings: give what check --out wrote", paths[0])
+			}
+			result.AddFaults(faults)
+			return showFindings(cmd, &result)
+		},
+	}
+}
+
+func saveFindings(path string, result *promises.Result) error {
+	if path == "" {
+		return nil
+	}
+	text, err := json.Marshal(result)
+	return cmp.Or(err, os.WriteFile(path, append(text, '\n'), 0o644))
+}
+
+// showFindings fails if a promise of safety was broken. A missed deadline is only shown.
+func showFindings(cmd *cobra.Command, results ...*promises.Result) error {
+	fmt.Fprint(cmd.OutOrStdout(), promises.Text(results...))
+	for _, result := range results {
+		if !result.Safe() {
+			return errors.New("a promise was not kept")
+		}
+	}
+	return nil
+}

@@ -1,0 +1,91 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+
+	"github.com/spf13/cobra"
+
+	"coastpic/internal/trial/faults"
+	"coastpic/internal/trial/promises"
+)
+
+func init() {
+	var o faults.Options
+	var chosen scenarioFlags
+	var clusters int
+	cmd := &cobra.Command{
+		Use:   "faults --dir DIR",
+		Short: "Break clusters on this machine in every way, under load, and check the promises",
+		Long: `Run clusters of three nodes side by side, each with its own seed, and strike them with every kind of
+fault in docs/promises.md. A cluster that breaks a promise leaves its nodes' disks and logs in DIR.
+Power loss and slow or full disks need the right to mount a loop device, and are left out without it.`,
+		Args: cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) (err error) {
+			if clusters < 1 || o.Faults < 1 {
+				return errors.New("give at least one cluster and one fault")
+			}
+			if o.Scenario, err = chosen.load(); err != nil {
+				return err
+			}
+			if o.Program, err = os.Executable(); err != nil {
+				return err
+			}
+			if err := os.MkdirAll(o.Dir, 0o700); err != nil {
+				return err
+			}
+			if err := faults.CanMount(o.Dir); err != nil {
+				fmt.Fprintf(cmd.OutOrStdout(), "LEFT OUT: power loss, slow disks and full disks, for %v\n", err)
+			} else {
+				o.Volumes = true
+			}
+			return runFaults(cmd, o, clusters)
+		},
+	}
+	chosen.addTo(cmd, "faults")
+	flags := cmd.Flags()
+	flags.StringVar(&o.Dir, "dir", "", "the `folder` to work in")
+	flags.Uint64Var(&o.Seed, "seed", 1, "the first cluster's; the others take the next ones")
+	flags.IntVar(&clusters, "clusters", 6, "how many run side by side")
+	flags.IntVar(&o.Faults, "faults", 40, "how many strike each cluster")
+	cobra.CheckErr(cmd.MarkFlagRequired("dir"))
+	root.AddCommand(cmd)
+}
+
+func runFaults(cmd *cobra.Command, o faults.Options, clusters int) error {
+	bar := newProgressBar("faults", int64(clusters*o.Faults))
+	o.Progress = func(faults int) { _ = bar.Add(faults) } // the last episodes may overshoot
+	results, failures := make([]*promises.Result, clusters), make([]error, clusters)
+	var tasks sync.WaitGroup
+	for i := range clusters {
+		tasks.Go(func() {
+			own := o
+			own.Seed += uint64(i)
+			if results[i], failures[i] = runOneCluster(cmd, own); failures[i] != nil {
+				failures[i] = fmt.Errorf("seed %d: %w", own.Seed, failures[i])
+			}
+		})
+	}
+	tasks.Wait()
+	bar.Finish()
+	results = slices.DeleteFunc(results, func(r *promises.Result) bool { return r == nil })
+	return errors.Join(append(failures, showFindings(cmd, results...))...)
+}
+
+func runOneCluster(cmd *cobra.Command, o faults.Options) (_ *promises.Result, err error) {
+	if o.Dir, err = os.MkdirTemp(o.Dir, fmt.Sprintf("seed-%d-", o.Seed)); err != nil {
+		return nil, err
+	}
+	result, err := faults.Run(cmd.Context(), o)
+	if err != nil {
+		return nil, err
+	}
+	if result.Notes = slices.Insert(result.Notes, 0, fmt.Sprintf("seed %d", o.Seed)); result.Safe() {
+		err = os.RemoveAll(o.Dir)
+	}
+	return result, errors.Join(err, saveFindings(filepath.Clean(o.Dir)+".json", result))
+}

@@ -1,0 +1,26 @@
+package faults
+
+import (
+	"testing"
+
+	"coastpic/internal/trial/promises"
+	"coastpic/internal/trial/rig"
+	"coastpic/internal/trial/scenario"
+)
+
+func TestMain(m *testing.M) { rig.Main(m) }
+
+// The deadlines are shown but not held to, since a busy machine misses them without any fault.
+func TestTheShortSetBreaksNoPromise(t *testing.T) {
+	small, err := scenario.Load("faults")
+	if err != nil {
+		t.Fatal(err)
+	}
+	result, err := Run(t.Context(), Options{Program: rig.Program, Dir: t.TempDir(), Scenario: small, Seed: 1})
+	if err != nil {
+		t.Fatal(err)
+	}
+	if t.Log("\n" + promises.Text(result)); !result.Safe() {
+		t.Error("a promise was not kept")
+	}
+}

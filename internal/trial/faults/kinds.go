@@ -1,0 +1,217 @@
+package faults
+
+import (
+	"errors"
+	"io/fs"
+	"maps"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"slices"
+	"syscall"
+	"time"
+)
+
+// target is what a fault strikes.
+type target struct {
+	*cluster
+	*machine
+	index  int
+	chance *rand.Rand
+}
+
+// mend ends a fault.
+type mend func() error
+
+// kind is one thing that can happen to one machine.
+type kind struct {
+	name   string
+	strike func(target) (mend, error)
+	// forgets marks the loss of what was durable. Only a minority may have forgotten at any time.
+	forgets     bool
+	needsVolume bool
+}
+
+var (
+	killed     = kind{name: "kill", strike: kill}
+	restarted  = kind{name: "restart", strike: restart}
+	frozen     = kind{name: "freeze", strike: freeze}
+	powerLost  = kind{name: "power loss", strike: losePower, needsVolume: true}
+	cutOff     = kind{name: "partition", strike: links(condition{cut: true}, condition{cut: true})}
+	emptyDisk  = kind{name: "empty disk", strike: whileDown(emptyTheDisk), forgets: true}
+	oldDisk    = kind{name: "old disk", strike: restoreOldDisk, forgets: true}
+	flippedBit = kind{name: "flipped bit", strike: whileDown(flipBit), forgets: true}
+	clockAhead = kind{name: "clock ahead", strike: stepClock(+1)}
+
+	kinds = []kind{
+		killed, frozen, powerLost, cutOff, emptyDisk, oldDisk, flippedBit, clockAhead,
+		{name: "cut file", strike: whileDown(cutFile), forgets: true},
+		{name: "clock behind", strike: stepClock(-1)},
+		{name: "partition, unheard", strike: links(condition{cut: true}, condition{})},
+		{name: "partition, deaf", strike: links(condition{}, condition{cut: true})},
+		{name: "partition of one link", strike: cutOneLink},
+		{name: "partition, flapping", strike: flap},
+		{name: "delay and loss", strike: links(poorLink, poorLink)},
+		{name: "slow disk", strike: slowDisk, needsVolume: true},
+		{name: "full disk", strike: fillDisk, needsVolume: true},
+	}
+	poorLink = condition{delay: 80 * time.Millisecond, loss: 0.05}
+)
+
+func kill(t target) (mend, error) {
+	t.kill()
+	return t.machine.start, nil
+}
+
+func restart(t target) (mend, error) {
+	t.running().Stop()
+	return t.machine.start, nil
+}
+
+func freeze(t target) (mend, error) {
+	child := t.running()
+	return func() error { return child.Signal(syscall.SIGCONT) }, child.Signal(syscall.SIGSTOP)
+}
+
+func losePower(t target) (mend, error) {
+	t.kill()
+	return t.machine.start, t.volume.losePower()
+}
+
+func (t target) setLinks(others []int, out, in condition) {
+	for _, other := range others {
+		t.network.set(t.index, other, out)
+		t.network.set(other, t.index, in)
+	}
+}
+
+func (t target) heal() error {
+	t.setLinks(t.others(t.index), condition{}, condition{})
+	return nil
+}
+
+func links(out, in condition) func(target) (mend, error) {
+	return func(t target) (mend, error) {
+		t.setLinks(t.others(t.index), out, in)
+		return t.heal, nil
+	}
+}
+
+func cutOneLink(t target) (mend, error) {
+	t.setLinks(t.others(t.index)[t.chance.IntN(nodeCount-1):][:1], condition{cut: true}, condition{cut: true})
+	return t.heal, nil
+}
+
+func flap(t target) (mend, error) {
+	period := time.Duration(300+t.chance.IntN(900)) * time.Millisecond // about as long as an election
+	return repeat(func() error {
+		t.setLinks(t.others(t.index), condition{cut: true}, condition{cut: true})
+		time.Sleep(period)
+		defer time.Sleep(period / 2)
+		return t.heal()
+	}), nil
+}
+
+// slowDisk lets writes through for a tenth of the time.
+func slowDisk(t target) (mend, error) {
+	return repeat(func() error {
+		err := t.volume.request(freezeRequest, 0)
+		time.Sleep(450 * time.Millisecond)
+		defer time.Sleep(50 * time.Millisecond)
+		return errors.Join(err, t.volume.request(thawRequest, 0))
+	}), nil
+}
+
+// fillDisk also takes whatever room the node makes.
+func fillDisk(t target) (mend, error) {
+	stop := repeat(func() error {
+		defer time.Sleep(100 * time.Millisecond)
+		return t.volume.fill()
+	})
+	return func() error { return errors.Join(stop(), os.Remove(t.volume.filler())) }, nil
+}
+
+// repeat does something at least once, and until it fails or is mended.
+func repeat(do func() error) mend {
+	stop, ended := make(chan struct{}), make(chan error)
+	go func() {
+		for {
+			err := do()
+			select {
+			case <-stop:
+			default:
+				if err == nil {
+					continue
+				}
+			}
+			ended <- err
+			return
+		}
+	}()
+	return func() error { close(stop); return <-ended }
+}
+
+func stepClock(sign time.Duration) func(target) (mend, error) {
+	steps := []time.Duration{400 * time.Millisecond, 3 * time.Second, 30 * time.Second, time.Hour}
+	return func(t target) (mend, error) {
+		step := sign * steps[t.chance.IntN(len(steps))]
+		return func() error { return os.Remove(t.clockFile()) }, os.WriteFile(t.clockFile(), []byte(step.String()), 0o600)
+	}
+}
+
+func whileDown(change func(target) error) func(target) (mend, error) {
+	return func(t target) (mend, error) {
+		t.kill()
+		return t.machine.start, change(t)
+	}
+}
+
+func emptyTheDisk(t target) error { return os.RemoveAll(t.dataDir()) }
+
+// restoreOldDisk takes a snapshot, lets the node go on voting, and then puts the snapshot back.
+func restoreOldDisk(t target) (mend, error) {
+	const age = 2 * time.Second
+	snapshot := filepath.Join(t.dir, "snapshot")
+	thaw, err := freeze(t)
+	time.Sleep(100 * time.Millisecond) // for calls under way to end
+	if err := errors.Join(err, os.CopyFS(snapshot, os.DirFS(t.dataDir())), thaw()); err != nil {
+		return nil, err
+	}
+	time.Sleep(age)
+	t.kill()
+	return t.machine.start, errors.Join(emptyTheDisk(t), os.CopyFS(t.dataDir(), os.DirFS(snapshot)), os.RemoveAll(snapshot))
+}
+
+func flipBit(t target) error {
+	return t.damage(func(content []byte) []byte {
+		content[t.chance.IntN(len(content))] ^= 1 << t.chance.IntN(8)
+		return content
+	})
+}
+
+func cutFile(t target) error {
+	return t.damage(func(content []byte) []byte { return content[:t.chance.IntN(len(content))] })
+}
+
+// damage changes one file of each of two sorts, as told by the ends of their names, so that rare sorts get their turn.
+func (t target) damage(change func([]byte) []byte) error {
+	bySort := map[string][]string{}
+	err := filepath.WalkDir(t.dataDir(), func(path string, entry fs.DirEntry, err error) error {
+		if info, _ := os.Stat(path); err == nil && !entry.IsDir() && info != nil && info.Size() > 0 {
+			bySort[filepath.Ext(path)] = append(bySort[filepath.Ext(path)], path)
+		}
+		return err
+	})
+	const logBlocks = ".blk"
+	sorts := slices.Sorted(maps.Keys(bySort))
+	for _, sort := range slices.Compact([]string{logBlocks, sorts[t.chance.IntN(len(sorts))]}) {
+		path := bySort[sort][t.chance.IntN(len(bySort[sort]))]
+		content, readErr := os.ReadFile(path)
+		if readErr != nil {
+			return readErr
+		}
+		t.remark("damaging " + path)
+		err = errors.Join(err, os.WriteFile(path, change(content), 0o600))
+	}
+	return err
+}

@@ -1,0 +1,121 @@
+package faults
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"coastpic/client"
+	"coastpic/internal/cluster/launch"
+	"coastpic/internal/trial/load"
+	"coastpic/internal/trial/promises"
+	"coastpic/internal/trial/scenario"
+	"coastpic/internal/trial/simulate"
+)
+
+const (
+	// warmUp lets the load start, and tracks form.
+	warmUp = 7 * time.Second
+	// coolDown lets the seconds of the last fault become final.
+	coolDown = 13 * time.Second
+)
+
+// Options describes one cluster's ordeal.
+type Options struct {
+	Program  string // the coastpic executable
+	Dir      string // for the nodes' files, which are left there
+	Scenario scenario.Scenario
+	Seed     uint64
+	Faults   int  // at least this many of the long set; 0 for the short set
+	Volumes  bool // give each node a file system of its own, without which some kinds are left out
+	// Progress, if set, is told how many more faults are over.
+	Progress func(faults int)
+}
+
+// CanMount says why nodes cannot have file systems of their own under a folder, if they cannot.
+func CanMount(dir string) error {
+	probe, err := os.MkdirTemp(dir, "probe")
+	if err != nil {
+		return err
+	}
+	defer os.Remove(probe)
+	defer os.Remove((&volume{probe}).image())
+	v, err := newVolume(probe)
+	if err != nil {
+		return err
+	}
+	return v.unmount()
+}
+
+// Run returns an error only if it could not do its part. What the cluster did wrong is in the result.
+func Run(ctx context.Context, o Options) (result *promises.Result, err error) {
+	described, err := simulate.New(o.Scenario, simulate.Options{})
+	if err != nil {
+		return nil, err
+	}
+	if o.Dir, err = filepath.Abs(o.Dir); err != nil {
+		return nil, err
+	}
+	c := &cluster{}
+	defer func() { err = errors.Join(err, c.stop()) }()
+	if err := c.start(ctx, o, described.Coast()); err != nil {
+		return nil, fmt.Errorf("starting the cluster: %w", err)
+	}
+	manifest, err := client.ReadCluster(launch.ManifestFile(o.Dir))
+	if err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	d := &director{cluster: c, ctx: ctx, chance: rand.New(rand.NewPCG(o.Seed, 0))}
+	d.kinds = slices.DeleteFunc(slices.Clone(kinds), func(k kind) bool { return k.needsVolume && !o.Volumes })
+	if d.console, err = client.New(manifest.Config(manifest.ConsoleToken)); err != nil {
+		return nil, err
+	}
+	defer d.console.Close()
+	enough := make(chan struct{})
+	go func() {
+		defer close(enough)
+		d.direct(o)
+	}()
+	result, err = promises.Check(ctx, promises.Options{Enough: enough, Load: load.Options{
+		Cluster: manifest, Scenario: o.Scenario, Simulation: simulate.Options{Seed: o.Seed, Endless: true, Workers: 1},
+		Consoles: load.Mix{Coast: nodeCount, Revisions: nodeCount},
+	}})
+	cancel()
+	if <-enough; err != nil || d.err != nil {
+		return nil, cmp.Or(d.err, err)
+	}
+	if result.AddFaults(d.faults); d.stuck != nil {
+		result.Break(promises.Recovers, d.stuck.Error())
+	}
+	return result, nil
+}
+
+func (d *director) direct(o Options) {
+	d.sleep(warmUp)
+	var episodes []episode
+	if o.Faults == 0 {
+		episodes = shortSet()
+	}
+	for !d.over() && (len(d.faults) < o.Faults || o.Faults == 0 && len(episodes) > 0) {
+		if len(episodes) == 0 {
+			episodes = d.longSet()
+		}
+		before := len(d.faults)
+		episodes[0](d)
+		episodes = episodes[1:]
+		d.recover()
+		d.wait(0.5, 2)
+		if o.Progress != nil {
+			o.Progress(len(d.faults) - before)
+		}
+	}
+	d.sleep(coolDown)
+}

@@ -1,0 +1,166 @@
+package promises
+
+import (
+	"cmp"
+	"context"
+	"io"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"coastpic/api"
+	"coastpic/internal/trial/load"
+)
+
+const (
+	// stretchMs is how much of a region's history is exported at once.
+	stretchMs = 30_000
+	// earlyMs covers the scans that were made before the start, and delivered after it.
+	earlyMs = 60_000
+	// RecoverWithin is how long a node has to answer, once the faults are over. It is no deadline: it
+	// only tells slow from stuck.
+	RecoverWithin = 90 * time.Second
+	// revisited is how many of the pictures that were seen are fetched again, for each node and region.
+	revisited = 12
+)
+
+// Options describes a check.
+type Options struct {
+	Load load.Options // on a cluster that has had no reports before
+	// Enough, if set, ends the load when it is closed.
+	Enough <-chan struct{}
+	// OneExport has each stretch exported by one node, in turn, and not by all of them.
+	OneExport bool
+}
+
+// keeper is what the audit needs of a node. Each call keeps trying until its context ends.
+type keeper interface {
+	Export(ctx context.Context, region string, fromMs, toMs int64, margins bool, read func(io.Reader) error) error
+	Picture(ctx context.Context, region string, timeMs int64, revision int) (*api.Picture, error)
+}
+
+// audit is the part of a check that comes after the load, when every node should be back.
+type audit struct {
+	*record
+	nodes     map[string]keeper
+	oneExport bool
+	findings  *findings
+}
+
+// Check loads a cluster, records what happens, and holds the record against the promises.
+func Check(ctx context.Context, options Options) (*Result, error) {
+	loading, stop := context.WithCancel(ctx)
+	defer stop()
+	go func() {
+		select {
+		case <-options.Enough:
+			stop()
+		case <-loading.Done():
+		}
+	}()
+	o, measured, err := observe(loading, options.Load)
+	if err != nil {
+		return nil, err
+	}
+	a := audit{record: o.record, nodes: map[string]keeper{}, oneExport: options.OneExport, findings: newFindings()}
+	for _, n := range o.nodes {
+		a.nodes[n.name] = n
+		defer n.Close()
+	}
+	// A scan that was under way at the end must not be logged between two regions' exports.
+	sleepUntil(ctx, o.record.endMs+2000)
+	result := a.run(ctx, o.grader)
+	result.Load = measured
+	return result, ctx.Err()
+}
+
+func (a audit) run(ctx context.Context, g *grader) *Result {
+	timeline := a.pictureDelays() // before history is added to what came live
+	recomputed := make([]*recomputation, len(a.layout.Regions))
+	seen := slices.Collect(maps.Keys(a.pictures))
+	var tasks sync.WaitGroup
+	tasks.Go(func() { g.check(a.findings) })
+	for index, tile := range a.layout.Regions {
+		tasks.Go(func() { recomputed[index] = a.readRegion(ctx, index) })
+		own := slices.DeleteFunc(slices.Clone(seen), func(name pictureName) bool { return name.region != tile.ID })
+		tasks.Go(func() { a.revisit(ctx, own) })
+	}
+	tasks.Wait()
+	for index, tile := range a.layout.Regions {
+		recomputed[index].check(tile.ID, a.findings)
+	}
+	a.checkReports(a.findings)
+	a.checkSources(a.findings)
+	a.checkContents(a.findings)
+	a.checkOrder(a.findings)
+	a.addReports(timeline)
+	return &Result{Findings: a.findings.all, Notes: a.findings.notes, Timeline: timeline}
+}
+
+// readRegion enters all of a region's exports in the record, and recomputes its finals from them.
+func (a audit) readRegion(ctx context.Context, index int) *recomputation {
+	fromMs := (a.startMs - earlyMs) / stretchMs * stretchMs
+	recomputed := newRecomputation(a.record, index, fromMs)
+	names := slices.Sorted(maps.Keys(a.nodes))
+	for turn := index; fromMs <= a.endMs+clockSlackMs && len(names) > 0; turn, fromMs = turn+1, fromMs+stretchMs {
+		first := turn % len(names)
+		var e *export
+		e, names = a.exportStretch(ctx, a.layout.Regions[index].ID, fromMs, slices.Concat(names[first:], names[:first]))
+		for _, lines := range e.runs {
+			a.enter(index, lines, a.findings)
+		}
+		recomputed.feed(e, fromMs+stretchMs-1)
+	}
+	return recomputed
+}
+
+// exportStretch reads the first node that answers, and compares the others with it. It returns the
+// nodes that are worth asking again.
+func (a audit) exportStretch(ctx context.Context, id string, fromMs int64, names []string) (e *export, answering []string) {
+	var first string
+	for _, name := range names {
+		if first != "" && a.oneExport {
+			answering = append(answering, name)
+			continue
+		}
+		var hash uint64
+		asking, cancel := context.WithTimeout(ctx, RecoverWithin)
+		err := a.nodes[name].Export(asking, id, fromMs, fromMs+stretchMs-1, true, func(body io.Reader) (err error) {
+			if first != "" {
+				hash, err = hashExport(body)
+			} else {
+				e, err = readExport(body)
+			}
+			return err
+		})
+		cancel()
+		if a.findings.examined(Recovers, 1); err != nil {
+			a.findings.broken(Recovers, "%s did not export %s from %d: %v", name, id, fromMs, err)
+			continue
+		}
+		if first != "" && hash != e.hash {
+			a.findings.broken(OneContent, "%s and %s export different reports for %s from %d", first, name, id, fromMs)
+		}
+		first, answering = cmp.Or(first, name), append(answering, name)
+	}
+	slices.Sort(answering)
+	return cmp.Or(e, &export{}), answering
+}
+
+// revisit asks every node for some of the pictures that were served while the faults struck.
+func (a audit) revisit(ctx context.Context, seen []pictureName) {
+	for name, n := range a.nodes {
+		for _, i := range rand.Perm(len(seen))[:min(len(seen), revisited)] {
+			asking, cancel := context.WithTimeout(ctx, RecoverWithin)
+			got, err := n.Picture(asking, seen[i].region, seen[i].timeMs, seen[i].revision)
+			cancel()
+			if a.findings.examined(Recovers, 1); err != nil {
+				a.findings.broken(Recovers, "%s no longer gives %v: %v", name, seen[i], err)
+				break
+			}
+			a.served(got, name+"'s history, afterwards", nowMs())
+		}
+	}
+}

@@ -1,0 +1,75 @@
+package promises
+
+import (
+	"fmt"
+
+	"coastpic/api"
+	"coastpic/internal/coast"
+	"coastpic/internal/trial/score"
+	"coastpic/internal/trial/truth"
+)
+
+// The limits of docs/scoring.md for honest sites.
+const highestANEES, lowestCoverage = 1.0, 0.985
+
+// grader holds the pictures against the truth as they come, so that they need not be kept. It works
+// on a goroutine of its own, and so holds up no site or console.
+type grader struct {
+	scorer *score.Scorer
+	work   chan func()
+	done   chan struct{}
+}
+
+func newGrader(layout *coast.Layout, run truth.Run) *grader {
+	const backlog = 1 << 18
+	g := &grader{score.New(layout, run, score.Options{UntilMs: run.EndMs, Examples: 3}), make(chan func(), backlog), make(chan struct{})}
+	go func() {
+		defer close(g.done)
+		for work := range g.work {
+			work()
+		}
+	}()
+	return g
+}
+
+func (g *grader) truth(second *truth.Second) { g.work <- func() { g.scorer.Truth(second) } }
+func (g *grader) scoreThrough(timeMs int64)  { g.work <- func() { g.scorer.ScoreThrough(timeMs) } }
+
+// sending calls every report saved, since one whose answer is lost may still be used. Which reports a
+// picture may and must use is checked against the exports, not here.
+func (g *grader) sending(sent *api.Scan, atMs int64) {
+	saved := &api.Acknowledgement{Counts: api.Counts{Accepted: len(sent.Tracks)}}
+	g.work <- func() { g.scorer.Arrival(&api.Arrival{ReceivedMs: atMs, Scan: *sent}, saved) }
+}
+
+func (g *grader) picture(got *api.Picture) {
+	g.work <- func() { _ = g.scorer.Picture(got) } // its second may have been scored without it
+}
+
+// check is called once nothing more can be given.
+func (g *grader) check(f *findings) {
+	close(g.work)
+	<-g.done
+	for _, revision := range g.scorer.Finish().Revisions {
+		tracks := &revision.Strata[score.All].Tracks
+		if tracks.Count == 0 {
+			continue
+		}
+		f.examined(Consistent, tracks.Count)
+		f.examined(AboveTheFloor, tracks.Count)
+		figures := fmt.Sprintf("%s: ANEES %.2f in position and %.2f in 4-D, with %.2f%% inside the 99%% ellipse",
+			revision.Name, tracks.PositionANEES(), tracks.StateANEES(), 100*tracks.Coverage())
+		f.note(figures)
+		if honest := max(tracks.PositionANEES(), tracks.StateANEES()) <= highestANEES && tracks.Coverage() >= lowestCoverage; !honest {
+			f.broken(Consistent, "%s", figures)
+		}
+		for _, defect := range []score.Defect{score.BelowFloor, score.BadWeights} {
+			if count := revision.Breaches[defect]; count > 0 {
+				f.broken(AboveTheFloor, "%s: %d tracks with %q, such as %v", revision.Name, count, defect, revision.Examples[defect])
+			}
+		}
+		if count := revision.Breaches[score.RepeatedID]; count > 0 {
+			f.note(fmt.Sprintf("%s: an id was shown twice in one second %d times", revision.Name, count))
+		}
+	}
+}

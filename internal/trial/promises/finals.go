@@ -1,0 +1,71 @@
+package promises
+
+import (
+	"cmp"
+	"slices"
+
+	"coastpic/api"
+	"coastpic/internal/region"
+)
+
+// recomputation makes a region's finals again from the set of records that it accepted. It feeds them
+// in order of their own times, as if none had been delayed, so that neither the log's order nor its
+// stamps, repeats and refusals can play a part.
+type recomputation struct {
+	record *record
+	region *region.Region
+	// finals has the digest of each second's final.
+	finals map[int64]string
+}
+
+func newRecomputation(r *record, index int, fromMs int64) *recomputation {
+	c := &recomputation{record: r, region: region.New(r.layout, index), finals: map[int64]string{}}
+	c.apply(fromMs, region.Record{})
+	return c
+}
+
+// feed takes the export of the next stretch of time.
+func (c *recomputation) feed(e *export, toMs int64) {
+	type timed struct {
+		timeMs int64
+		region.Record
+	}
+	var records []timed
+	for _, lines := range e.runs {
+		if lines.Verdict == api.Accepted {
+			accepted := &api.Scan{Site: lines.Site, TimeMs: lines.TimeMs, Tracks: lines.reports}
+			records = append(records, timed{lines.TimeMs, region.Record{Scan: accepted, Copy: lines.Copy}})
+		}
+	}
+	for _, h := range e.handovers {
+		if h.LoggedMs < region.CutMs(h.Handover.TimeMs, region.FinalRevision) {
+			records = append(records, timed{h.Handover.TimeMs, region.Record{Handover: h.Handover}})
+		}
+	}
+	slices.SortStableFunc(records, func(a, b timed) int { return cmp.Compare(a.timeMs, b.timeMs) })
+	for _, next := range records {
+		c.apply(next.timeMs, next.Record)
+	}
+	c.apply(toMs, region.Record{})
+}
+
+func (c *recomputation) apply(stampMs int64, record region.Record) {
+	_, cuts := c.region.Apply(stampMs, record)
+	for _, cut := range cuts {
+		if cut.Final {
+			made, _ := cut.Picture()
+			c.finals[cut.TimeMs] = made.Digest
+		}
+	}
+}
+
+// check compares the finals that were served, in order of time, since the first that differs says most.
+func (c *recomputation) check(id string, f *findings) {
+	for timeMs := c.record.startMs; timeMs <= c.record.endMs; timeMs += 1000 {
+		for _, p := range c.record.pictures[pictureName{id, timeMs, region.FinalRevision}] {
+			if f.examined(FinalsRecompute, 1); p.digest != c.finals[timeMs] {
+				f.broken(FinalsRecompute, "%v came from %s as %.12s, and recomputes to %.12q", p.pictureName, p.from, p.digest, c.finals[timeMs])
+			}
+		}
+	}
+}

@@ -1,0 +1,86 @@
+package promises
+
+import (
+	"fmt"
+	"slices"
+	"sync"
+)
+
+// Promise is one thing that the record is held to. docs/promises.md gives each one's limits.
+type Promise string
+
+// The promises of safety, which no fault excuses.
+const (
+	NoneLost          Promise = "no acknowledged report is lost"
+	NoneWithoutQuorum Promise = "nothing is acknowledged without a majority"
+	NoneTwice         Promise = "no report counts twice"
+	NoneRefusedMerged Promise = "no refused report is merged"
+	TrueVerdicts      Promise = "late means late, and is logged"
+	OneContent        Promise = "a version has one content everywhere"
+	NeverBack         Promise = "no console goes back"
+	NothingLeftOut    Promise = "revision 0 holds what was acknowledged"
+	FinalsRecompute   Promise = "finals equal an offline recomputation"
+	Consistent        Promise = "the uncertainty is consistent"
+	AboveTheFloor     Promise = "no track is below the floor"
+	Recovers          Promise = "every node recovers, with its history"
+)
+
+var allPromises = []Promise{
+	NoneLost, NoneWithoutQuorum, NoneTwice, NoneRefusedMerged, TrueVerdicts, OneContent,
+	NeverBack, NothingLeftOut, FinalsRecompute, Consistent, AboveTheFloor, Recovers,
+}
+
+// Finding is how one promise fared.
+type Finding struct {
+	Promise  Promise  `json:"promise"`
+	Examined int      `json:"examined"`
+	Broken   int      `json:"broken"`
+	Examples []string `json:"examples,omitempty"`
+}
+
+// Kept is false too if there was nothing to examine, so that an empty run cannot pass. The one
+// exception is a promise about a fault that a run need not have.
+func (f Finding) Kept() bool {
+	return f.Broken == 0 && (f.Examined > 0 || f.Promise == NoneWithoutQuorum)
+}
+
+func (f *Finding) breach(format string, values ...any) {
+	const mostExamples = 5
+	if f.Broken++; len(f.Examples) < mostExamples {
+		f.Examples = append(f.Examples, fmt.Sprintf(format, values...))
+	}
+}
+
+// findings collects from many goroutines.
+type findings struct {
+	mutex sync.Mutex
+	all   []Finding // in the order of allPromises
+	notes []string
+}
+
+func newFindings() *findings {
+	f := &findings{}
+	for _, promise := range allPromises {
+		f.all = append(f.all, Finding{Promise: promise})
+	}
+	return f
+}
+
+func (f *findings) examined(promise Promise, count int) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	f.all[slices.Index(allPromises, promise)].Examined += count
+}
+
+func (f *findings) broken(promise Promise, format string, values ...any) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	f.all[slices.Index(allPromises, promise)].breach(format, values...)
+}
+
+// note keeps what is worth knowing, but breaks no promise.
+func (f *findings) note(text string) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	f.notes = append(f.notes, text)
+}

@@ -1,0 +1,189 @@
+package promises
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"coastpic/api"
+	"coastpic/client"
+	"coastpic/internal/coast"
+	"coastpic/internal/region"
+	"coastpic/internal/trial/load"
+	"coastpic/internal/trial/truth"
+)
+
+const (
+	// One saved scan in replayEvery is sent again, within the two minutes for which it must be recognised.
+	replayEvery, replayWithin = 40, 100 * time.Second
+	attemptsFor               = 10 * time.Second
+	// overdueMs after a cut, the observer stops asking for its picture.
+	overdueMs = 4000
+)
+
+// observer is a load's witness. It adds the requests that an ordinary load lacks: it reads every
+// second from every node, reads history, and sends old scans again, some of them altered.
+type observer struct {
+	ctx   context.Context
+	nodes []node
+	sites map[string]*client.Client
+	tasks sync.WaitGroup
+
+	record *record
+	grader *grader
+}
+
+// node is a console's connection to one node alone.
+type node struct {
+	name string
+	*client.Client
+}
+
+// observe runs a load until it or its context ends.
+func observe(ctx context.Context, options load.Options) (*observer, *load.Result, error) {
+	running, stop := context.WithCancel(ctx)
+	defer stop()
+	o := &observer{ctx: running, sites: map[string]*client.Client{}}
+	if err := o.connect(options.Cluster); err != nil {
+		return nil, nil, err
+	}
+	options.Witness = o
+	measured, err := load.Run(running, options)
+	if o.record != nil {
+		o.record.endMs = nowMs()
+	}
+	stop()
+	o.tasks.Wait()
+	return o, measured, err
+}
+
+func (o *observer) connect(cluster *client.Cluster) error {
+	for _, n := range cluster.Nodes {
+		connection, err := client.New(client.Config{URLs: []string{n.URL}, Token: cluster.ConsoleToken, CAFile: cluster.CAFile})
+		if err != nil {
+			return err
+		}
+		o.nodes = append(o.nodes, node{n.Name, connection})
+	}
+	for site, token := range cluster.SiteTokens {
+		config := cluster.Config(token)
+		config.First, config.OnRetry = len(o.sites), func(s *api.Scan, ack *api.Acknowledgement) { o.record.answered(s, ack, nowMs()) }
+		var err error
+		if o.sites[site], err = client.New(config); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (o *observer) Begin(c coast.Coast, run truth.Run) {
+	layout := coast.NewLayout(c)
+	o.record, o.grader = newRecord(layout, run.StartMs), newGrader(layout, run)
+	o.eachSecond(0, func(timeMs int64) {
+		o.grader.scoreThrough(timeMs - region.CutMs(0, region.FinalRevision) - overdueMs - 1000)
+	})
+	for _, n := range o.nodes {
+		for _, tile := range layout.Regions {
+			for _, revision := range []int{0, region.FinalRevision} {
+				const afterConsolesMs = 250
+				o.eachSecond(region.CutMs(0, revision)+afterConsolesMs, func(timeMs int64) { o.fetchLive(n, pictureName{tile.ID, timeMs, revision}) })
+			}
+		}
+		o.tasks.Go(func() { o.browse(n) })
+	}
+}
+
+func (o *observer) Truth(second *truth.Second) { o.grader.truth(second) }
+
+func (o *observer) Sending(sent *api.Scan) {
+	o.record.sending(sent, nowMs())
+	o.grader.sending(sent, nowMs())
+}
+
+func (o *observer) Answered(sent *api.Scan, ack *api.Acknowledgement) {
+	o.record.answered(sent, ack, nowMs())
+	if len(ack.Refused) == 0 && rand.IntN(replayEvery) == 0 {
+		o.tasks.Go(func() { o.replay(*sent) })
+	}
+}
+
+func (o *observer) Shown(console int, event client.Event) {
+	o.record.shown(console, event.Header, nowMs())
+	if event.JSON == nil {
+		return
+	}
+	// What cannot be read is recorded as far as it could be, and then fails on its digest.
+	got, _ := event.Picture()
+	o.served(got, fmt.Sprintf("console %d", console))
+}
+
+func (o *observer) served(got *api.Picture, from string) {
+	if o.record.served(got, from, nowMs()) {
+		o.grader.picture(got)
+	}
+}
+
+func (o *observer) replay(again api.Scan) {
+	soon := rand.Float64() // cubed, so that half come while the scan could still be accepted
+	if !sleepUntil(o.ctx, again.TimeMs+int64(soon*soon*soon*float64(replayWithin.Milliseconds()))) {
+		return
+	}
+	again.Tracks = slices.Clone(again.Tracks)
+	for i := 0; i < len(again.Tracks); i += 5 {
+		again.Tracks[i].Ve++
+	}
+	ctx, cancel := context.WithTimeout(o.ctx, attemptsFor)
+	defer cancel()
+	o.record.sending(&again, nowMs())
+	if ack, err := o.sites[again.Site].Post(ctx, &again); err == nil {
+		o.record.answered(&again, ack, nowMs())
+	}
+}
+
+// eachSecond starts some work at a fixed time after each second of the run.
+func (o *observer) eachSecond(afterMs int64, work func(timeMs int64)) {
+	o.tasks.Go(func() {
+		for timeMs := o.record.startMs + 1000; sleepUntil(o.ctx, timeMs+afterMs); timeMs += 1000 {
+			o.tasks.Go(func() { work(timeMs) })
+		}
+	})
+}
+
+func (o *observer) fetchLive(n node, name pictureName) {
+	const askAgainMs = 150
+	ctx, cancel := context.WithDeadline(o.ctx, time.UnixMilli(region.CutMs(name.timeMs, name.revision)+overdueMs))
+	defer cancel()
+	for more := true; more; more = sleepUntil(ctx, nowMs()+askAgainMs) {
+		if got, err := n.Picture(ctx, name.region, name.timeMs, name.revision); err == nil {
+			o.served(got, n.name)
+			return
+		}
+	}
+}
+
+// browse reads one past second after another, as an operator might.
+func (o *observer) browse(n node) {
+	const pauseMs = 3000
+	for regions := o.record.layout.Regions; sleepUntil(o.ctx, max(nowMs(), o.record.startMs)+pauseMs); {
+		timeMs := (o.record.startMs + rand.Int64N(nowMs()-o.record.startMs)) / 1000 * 1000
+		ctx, cancel := context.WithTimeout(o.ctx, attemptsFor)
+		if got, err := n.Picture(ctx, regions[rand.IntN(len(regions))].ID, timeMs, []int{0, client.Newest}[rand.IntN(2)]); err == nil {
+			o.served(got, n.name+"'s history")
+		}
+		cancel()
+	}
+}
+
+func nowMs() int64 { return time.Now().UnixMilli() }
+
+// sleepUntil reports whether the time came before the context ended.
+func sleepUntil(ctx context.Context, timeMs int64) bool {
+	select {
+	case <-time.After(time.Until(time.UnixMilli(timeMs))):
+	case <-ctx.Done():
+	}
+	return ctx.Err() == nil
+}

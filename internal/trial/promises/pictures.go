@@ -1,0 +1,122 @@
+package promises
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"runtime"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"coastpic/internal/region"
+)
+
+func (n pictureName) String() string {
+	return fmt.Sprintf("%s at %d, revision %d", n.region, n.timeMs, n.revision)
+}
+
+// checkContents holds that a version names one revision of one second, and the same bytes from every node.
+func (r *record) checkContents(f *findings) {
+	type version struct {
+		region string
+		number int64
+	}
+	names := map[version]pictureName{}
+	checkName := func(number int64, name pictureName) {
+		if first, seen := names[version{name.region, number}]; seen && first != name {
+			f.broken(OneContent, "version %d is both %v and %v", number, first, name)
+		}
+		names[version{name.region, number}] = name
+	}
+	for name, contents := range r.pictures {
+		for i, p := range contents {
+			f.examined(OneContent, p.sightings)
+			checkName(p.version, name)
+			if p.claimed != p.digest {
+				f.broken(OneContent, "%v came from %s with the digest %.12s, but hashes to %.12s", name, p.from, p.claimed, p.digest)
+			} else if first := contents[0]; i > 0 {
+				f.broken(OneContent, "%v is %.12s from %s at %d, and %.12s from %s at %d", name, first.digest, first.from, first.atMs, p.digest, p.from, p.atMs)
+			}
+		}
+	}
+	for _, frames := range r.frames {
+		for _, got := range frames {
+			checkName(got.Version, pictureName{got.Region, got.TimeMs, got.Revision})
+		}
+	}
+}
+
+func (r *record) checkOrder(f *findings) {
+	for console, frames := range r.frames {
+		f.examined(NeverBack, len(frames))
+		held := map[string]int64{}
+		for _, got := range frames {
+			if got.Version <= held[got.Region] {
+				f.broken(NeverBack, "console %d held version %d of %s, and at %d got %d", console, held[got.Region], got.Region, got.atMs, got.Version)
+			}
+			held[got.Region] = got.Version
+		}
+	}
+}
+
+// checkSources holds each picture's sources against the exports, once all of those have been entered.
+func (r *record) checkSources(f *findings) {
+	scans := make([][]*scan, len(r.scans))
+	for site, byTime := range r.scans {
+		scans[site] = slices.SortedFunc(maps.Values(byTime), func(a, b *scan) int { return cmp.Compare(a.timeMs, b.timeMs) })
+	}
+	var workers errgroup.Group
+	workers.SetLimit(runtime.GOMAXPROCS(0))
+	for name, contents := range r.pictures {
+		home, _ := r.layout.RegionIndex(name.region)
+		for _, p := range contents {
+			workers.Go(func() error { p.checkSources(home, scans, f); return nil })
+		}
+	}
+	_ = workers.Wait() // none fails
+}
+
+func (p *picture) checkSources(home int, scans [][]*scan, f *findings) {
+	f.examined(NoneRefusedMerged, len(p.sources))
+	if p.revision == 0 {
+		f.examined(NothingLeftOut, len(p.sources))
+	}
+	listed := make(map[source]bool, len(p.sources))
+	for _, one := range p.sources {
+		if one.site < 0 {
+			f.broken(NoneRefusedMerged, "%v lists a site that the coast lacks", p.pictureName)
+			continue
+		}
+		own, timeMs := scans[one.site], p.timeMs-int64(one.ageMs)
+		at, sent := slices.BinarySearchFunc(own, timeMs, func(s *scan, timeMs int64) int { return cmp.Compare(s.timeMs, timeMs) })
+		if !sent || !own[at].counts(one.label) {
+			f.broken(NoneRefusedMerged, "%v lists a report of %d that was not accepted", p.pictureName, timeMs)
+			continue
+		}
+		if listed[one] {
+			f.broken(NoneTwice, "%v lists a report of %v twice", p.pictureName, own[at])
+		}
+		listed[one] = true
+		if newer := p.passedOver(home, one.label, own[at+1:]); newer != nil {
+			f.broken(NothingLeftOut, "%v lists a report of %v, though that label's report of %d was saved", p.pictureName, own[at], newer.timeMs)
+		}
+	}
+}
+
+// passedOver returns a scan with a report that the picture had to prefer: any that was accepted, for a
+// final, and otherwise one that was acknowledged before the picture's time.
+func (p *picture) passedOver(home int, label uint64, later []*scan) *scan {
+	for _, s := range later {
+		if s.timeMs > p.timeMs {
+			break
+		}
+		for _, one := range s.labelled(label) {
+			due := s.timeMs+int64(one.savedMs) < p.timeMs || p.revision == region.FinalRevision && one.accepted > 0
+			if due && int(one.home) == home {
+				return s
+			}
+		}
+	}
+	return nil
+}

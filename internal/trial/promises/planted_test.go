@@ -1,0 +1,203 @@
+package promises
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"io"
+	"slices"
+	"testing"
+
+	"coastpic/api"
+	"coastpic/client"
+	"coastpic/internal/region"
+)
+
+// Each break is planted in what a perfect cluster would have said, and must be caught by its own promise.
+var breaks = []struct {
+	name    string
+	promise Promise
+	plant   func(*story)
+}{
+	{"an acknowledged report is missing", NoneLost, func(s *story) { s.line(atHome).TimeMs = 0 }},
+	{"a margin's copy is missing", NoneLost, func(s *story) { s.line(copied).TimeMs = 0 }},
+	{"a report is acknowledged in an outage", NoneWithoutQuorum, func(s *story) {
+		s.faults = []Fault{{Kind: "kill", FromMs: s.run.StartMs + 3000, UntilMs: s.run.StartMs + 5000, NoMajority: true}}
+	}},
+	{"a repeat is accepted", NoneTwice, func(s *story) { s.line(withVerdict(api.Duplicate)).Verdict = api.Accepted }},
+	{"a repeat is called accepted", NoneTwice, func(s *story) {
+		counts := &s.post(func(p *post) bool { return p.ack.Counts.Duplicate > 0 }).ack.Counts
+		counts.Accepted, counts.Duplicate = counts.Accepted+counts.Duplicate, 0
+	}},
+	{"a report feeds two tracks", NoneTwice, alter(0, func(p *api.Picture) { p.Tracks[1].Sources = p.Tracks[0].Sources })},
+	{"a late report is accepted", NoneRefusedMerged, func(s *story) { s.line(withVerdict(api.Late)).Verdict = api.Accepted }},
+	{"a late report is a source", NoneRefusedMerged, func(s *story) {
+		late := s.line(withVerdict(api.Late))
+		alter(0, func(p *api.Picture) {
+			p.Tracks[0].Sources[0] = api.Source{Site: late.Site, Label: late.Label, TimeMs: late.TimeMs}
+		})(s)
+	}},
+	{"a report's values change", NoneRefusedMerged, func(s *story) { s.line(atHome).Ve += 1e-9 }},
+	{"a report in time is called late", TrueVerdicts, func(s *story) {
+		p := s.post(func(p *post) bool { return p.ack.Counts.Late > 0 })
+		p.atMs = p.scan.TimeMs + 8000
+	}},
+	{"a late report is not logged", TrueVerdicts, func(s *story) { s.line(withVerdict(api.Late)).TimeMs = 0 }},
+	{"a report is accepted after 10 s", TrueVerdicts, func(s *story) { s.line(atHome).LoggedMs += 10_001 }},
+	{"a replica has another picture", OneContent, func(s *story) {
+		s.pictures = append(s.pictures, altered(s.picture(0), func(p *api.Picture) { p.Tracks[0].Existence /= 2 }))
+	}},
+	{"a digest is not of its picture", OneContent, func(s *story) {
+		p := s.picture(0)
+		alter(0, func(*api.Picture) {})(s)
+		s.picture(0).Digest = p.Digest[1:] + "0"
+	}},
+	{"history has another picture", OneContent, func(s *story) {
+		s.recall = func(p *api.Picture) (*api.Picture, error) {
+			return altered(p, func(p *api.Picture) { p.Tracks = nil }), nil
+		}
+	}},
+	{"a replica exports other reports", OneContent, func(s *story) { s.secondNodeSkips = 1 }},
+	{"a console goes back", NeverBack, func(s *story) { s.pictures = append(s.pictures, s.picture(0)) }},
+	{"revision 0 is behind", NothingLeftOut, func(s *story) {
+		p := s.picture(0)
+		before := s.find(p.Region, p.TimeMs-3000, 0)
+		alter(0, func(p *api.Picture) { p.Tracks = before.Tracks })(s)
+	}},
+	{"every replica has the same wrong final", FinalsRecompute, alter(region.FinalRevision, func(p *api.Picture) { p.Tracks[0].Lat += 1e-9 })},
+	{"the tracks are 300 m off", Consistent, func(s *story) {
+		for i, p := range s.pictures {
+			s.pictures[i] = altered(p, func(p *api.Picture) {
+				for k := range p.Tracks {
+					p.Tracks[k].Lat += 0.0027
+				}
+			})
+		}
+	}},
+	{"one track claims too much", AboveTheFloor, alter(0, func(p *api.Picture) {
+		for k := range p.Tracks[0].Cov {
+			p.Tracks[0].Cov[k] /= 10
+		}
+	})},
+	{"history is gone", Recovers, func(s *story) {
+		s.recall = func(*api.Picture) (*api.Picture, error) { return nil, errors.New("404") }
+	}},
+}
+
+func TestEachPlantedBreakIsCaught(t *testing.T) {
+	perfect := perfectStory(t)
+	if result := perfect.clone().check(t); !result.Safe() || !costOf(result).OnTime() {
+		t.Fatalf("a perfect cluster fails:\n%s", Text(result))
+	}
+	unplanted := slices.Clone(allPromises)
+	for _, b := range breaks {
+		unplanted = slices.DeleteFunc(unplanted, func(p Promise) bool { return p == b.promise })
+		t.Run(b.name, func(t *testing.T) {
+			s := perfect.clone()
+			b.plant(s)
+			if result := s.check(t); result.finding(b.promise).Broken == 0 || result.Safe() {
+				t.Errorf("%q was not found broken:\n%s", b.promise, Text(result))
+			}
+		})
+	}
+	if len(unplanted) > 0 {
+		t.Errorf("plant a break of %q", unplanted)
+	}
+}
+
+func TestEachMissedDeadlineIsShownApartFromSafety(t *testing.T) {
+	perfect := perfectStory(t)
+	for name, plant := range map[string]func(*story){
+		"a picture is 2 s late": func(s *story) { s.held = s.picture(0) },
+		"a final is 2 s late":   func(s *story) { s.held = s.picture(region.FinalRevision) },
+		"a second is skipped": func(s *story) {
+			skipped := s.picture(0)
+			s.pictures = slices.DeleteFunc(s.pictures, func(p *api.Picture) bool { return p == skipped })
+		},
+		"a scan sent in time is never taken": func(s *story) {
+			lost := api.Scan{Site: s.posts[0].scan.Site, TimeMs: s.run.StartMs + 2001, Tracks: s.posts[0].scan.Tracks[:1]}
+			ack := api.Acknowledgement{}
+			ack.Add(lost.Tracks[0].Label, api.Retry, "")
+			s.posts = append(s.posts, post{&lost, ack, lost.TimeMs + 100})
+		},
+	} {
+		s := perfect.clone()
+		plant(s)
+		if result := s.check(t); !result.Safe() || costOf(result).OnTime() {
+			t.Errorf("%s:\n%s", name, Text(result))
+		}
+	}
+}
+
+func TestARunInWhichNothingHappensFails(t *testing.T) {
+	perfect := perfectStory(t)
+	silent := &story{layout: perfect.layout, run: perfect.run, lines: make([][]api.LoggedReport, len(perfect.lines))}
+	if result := silent.check(t); result.Safe() {
+		t.Errorf("it passed:\n%s", Text(result))
+	}
+}
+
+func costOf(r *Result) Cost {
+	costs := map[string]Cost{}
+	r.addCosts(costs)
+	return costs[r.blame(0)]
+}
+
+func atHome(l *api.LoggedReport) bool { return withVerdict(api.Accepted)(l) }
+func copied(l *api.LoggedReport) bool {
+	return l.Copy && l.Verdict == api.Accepted && l.LoggedMs < l.TimeMs+5000
+}
+
+func withVerdict(v api.Verdict) func(*api.LoggedReport) bool {
+	return func(l *api.LoggedReport) bool { return !l.Copy && l.Verdict == v }
+}
+
+// alter changes one picture, on every node.
+func alter(revision int, change func(*api.Picture)) func(*story) {
+	return func(s *story) {
+		p := s.picture(revision)
+		s.pictures[slices.Index(s.pictures, p)] = altered(p, change)
+	}
+}
+
+func altered(p *api.Picture, change func(*api.Picture)) *api.Picture {
+	binary, _ := p.AppendBinary(nil)
+	other := new(api.Picture)
+	_ = other.UnmarshalBinary(binary)
+	change(other)
+	other.Seal()
+	return other
+}
+
+// teller is a node that answers from a story.
+type teller struct {
+	*story
+	skips int // lines at the start of each region's log
+}
+
+func (n teller) Export(_ context.Context, id string, fromMs, toMs int64, _ bool, read func(io.Reader) error) error {
+	index, _ := n.layout.RegionIndex(id)
+	var text []byte
+	for _, line := range n.lines[index][n.skips:] {
+		if fromMs <= line.TimeMs && line.TimeMs <= toMs {
+			text = append(line.AppendJSON(text), '\n')
+		}
+	}
+	for _, h := range n.handovers {
+		if line, _ := json.Marshal(h); h.Handover.To == index && fromMs <= h.Handover.TimeMs && h.Handover.TimeMs <= toMs {
+			text = append(append(text, line...), '\n')
+		}
+	}
+	return read(bytes.NewReader(text))
+}
+
+func (n teller) Picture(_ context.Context, id string, timeMs int64, revision int) (*api.Picture, error) {
+	p := n.find(id, timeMs, revision)
+	if p == nil {
+		return nil, &client.StatusError{Status: 404}
+	} else if n.recall != nil {
+		return n.recall(p)
+	}
+	return p, nil
+}

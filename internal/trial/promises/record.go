@@ -1,0 +1,233 @@
+// Package promises records what a cluster's sites and consoles send and get, and holds the record
+// against each promise in docs/promises.md. It knows the cluster only through its public interface,
+// and nothing of the faults that strike it.
+//
+// The full coast sends 7 million reports a minute, so the record keeps hashes where they suffice.
+package promises
+
+import (
+	"cmp"
+	"hash/maphash"
+	"math"
+	"slices"
+	"sync"
+
+	"coastpic/api"
+	"coastpic/api/compact"
+	"coastpic/internal/coast"
+)
+
+// never is the time of what has not happened.
+const never = math.MaxInt32
+
+var hashSeed = maphash.MakeSeed()
+
+// record is the evidence of one run. Its methods are for any goroutine.
+type record struct {
+	layout         *coast.Layout
+	startMs, endMs int64
+
+	mutex    sync.Mutex
+	scans    []map[int64]*scan // by site, then by time
+	frames   map[int][]frame   // by console, in the order received
+	pictures map[pictureName][]*picture
+}
+
+// scan is all that was sent for one site and time, in however many parts and attempts.
+type scan struct {
+	site   string
+	timeMs int64
+
+	mutex          sync.Mutex
+	reports        []report // in order of label, then of value
+	calledAccepted int      // summed over the answers
+}
+
+// report is one identity with one set of values. Its times run from its scan's.
+type report struct {
+	label uint64
+	value uint32
+
+	sentMs    int32 // first
+	savedMs   int32 // the first answer that said so
+	refusedMs int32 // the first answer that said so
+	refusal   refusal
+
+	home       uint16
+	neighbours uint8 // how many regions have it in their margin
+
+	// How many lines of the exports give it as accepted at home, as late at home, and as an accepted copy.
+	accepted, late, copies uint8
+}
+
+type refusal uint8
+
+const (
+	notRefused refusal = iota
+	refusedInvalid
+	refusedConflict
+	refusedLate
+)
+
+var refusals = map[api.Verdict]refusal{api.Invalid: refusedInvalid, api.Conflict: refusedConflict, api.Late: refusedLate}
+
+// frame is one picture's arrival at a console.
+type frame struct {
+	compact.Header
+	atMs int64
+}
+
+type pictureName struct {
+	region   string
+	timeMs   int64
+	revision int
+}
+
+// picture is one content that was served under a name.
+type picture struct {
+	pictureName
+	version         int64
+	digest, claimed string // as computed here, and as it came
+	from            string // where it first came from
+	atMs            int64  // when
+	sightings       int
+	sources         []source
+}
+
+type source struct {
+	label uint64
+	ageMs int32 // before the picture's time
+	site  int32 // -1 if the coast has none of that name
+}
+
+func newRecord(layout *coast.Layout, startMs int64) *record {
+	r := &record{layout: layout, startMs: startMs, frames: map[int][]frame{}, pictures: map[pictureName][]*picture{}}
+	for range layout.Coast.Sites {
+		r.scans = append(r.scans, map[int64]*scan{})
+	}
+	return r
+}
+
+func identify(sent *api.Report) report {
+	var room [256]byte
+	values, _ := sent.AppendBinary(room[:0]) // it cannot fail
+	return report{label: maphash.String(hashSeed, sent.Label), value: uint32(maphash.Bytes(hashSeed, values))}
+}
+
+func inOrder(a, b report) int {
+	return cmp.Or(cmp.Compare(a.label, b.label), cmp.Compare(a.value, b.value))
+}
+
+// find returns the report that has this one's label and values, or nil.
+func (s *scan) find(sent *api.Report) *report {
+	if at, found := slices.BinarySearchFunc(s.reports, identify(sent), inOrder); found {
+		return &s.reports[at]
+	}
+	return nil
+}
+
+// labelled returns the reports with a label: one, unless it was sent again with other values.
+func (s *scan) labelled(label uint64) []report {
+	from, _ := slices.BinarySearchFunc(s.reports, report{label: label}, inOrder)
+	to := from
+	for to < len(s.reports) && s.reports[to].label == label {
+		to++
+	}
+	return s.reports[from:to]
+}
+
+// scanOf returns nil for a site that is not the coast's.
+func (r *record) scanOf(site string, timeMs int64) *scan {
+	index, known := r.layout.SiteIndex(site)
+	if !known {
+		return nil
+	}
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.scans[index][timeMs] == nil {
+		r.scans[index][timeMs] = &scan{site: site, timeMs: timeMs}
+	}
+	return r.scans[index][timeMs]
+}
+
+func (r *record) sending(sent *api.Scan, atMs int64) {
+	s := r.scanOf(sent.Site, sent.TimeMs)
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	var fresh []report
+	for i := range sent.Tracks {
+		track := &sent.Tracks[i]
+		if s.find(track) != nil {
+			continue
+		}
+		one, home := identify(track), r.layout.Home(track.Lat, track.Lon)
+		one.sentMs, one.savedMs, one.refusedMs, one.home = int32(atMs-s.timeMs), never, never, uint16(home)
+		for _, neighbour := range r.layout.Regions[home].Neighbours() {
+			if r.layout.Regions[neighbour].Hears(track.Lat, track.Lon) {
+				one.neighbours++
+			}
+		}
+		fresh = append(fresh, one)
+	}
+	s.reports = slices.Concat(s.reports, fresh)
+	slices.SortFunc(s.reports, inOrder)
+}
+
+func (r *record) answered(sent *api.Scan, ack *api.Acknowledgement, atMs int64) {
+	unsaved := make(map[string]api.Verdict, len(ack.Refused))
+	for _, refused := range ack.Refused {
+		unsaved[refused.Label] = refused.Verdict
+	}
+	s := r.scanOf(sent.Site, sent.TimeMs)
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.calledAccepted += ack.Counts.Accepted
+	afterMs := int32(atMs - s.timeMs)
+	for i := range sent.Tracks {
+		one := s.find(&sent.Tracks[i])
+		if verdict, listed := unsaved[sent.Tracks[i].Label]; !listed {
+			one.savedMs = min(one.savedMs, afterMs)
+		} else if refusals[verdict] > one.refusal {
+			one.refusal, one.refusedMs = refusals[verdict], afterMs
+		}
+	}
+}
+
+func (r *record) shown(console int, header compact.Header, atMs int64) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.frames[console] = append(r.frames[console], frame{header, atMs})
+}
+
+// served notes a whole picture, and reports whether its content is new.
+func (r *record) served(got *api.Picture, from string, atMs int64) bool {
+	sealed := *got
+	sealed.Seal()
+	name := pictureName{got.Region, got.TimeMs, got.Revision}
+	p := &picture{pictureName: name, version: got.Version, digest: sealed.Digest, claimed: got.Digest, from: from, atMs: atMs, sightings: 1}
+	r.mutex.Lock()
+	for _, known := range r.pictures[name] {
+		if known.digest == p.digest && known.claimed == p.claimed {
+			known.sightings++
+			r.mutex.Unlock()
+			return false
+		}
+	}
+	r.pictures[name] = append(r.pictures[name], p)
+	r.mutex.Unlock()
+	p.sources = r.sourcesOf(got)
+	return true
+}
+
+func (r *record) sourcesOf(got *api.Picture) (sources []source) {
+	for i := range got.Tracks {
+		for _, listed := range got.Tracks[i].Sources {
+			site, known := r.layout.SiteIndex(listed.Site)
+			if !known {
+				site = -1
+			}
+			sources = append(sources, source{maphash.String(hashSeed, listed.Label), int32(got.TimeMs - listed.TimeMs), int32(site)})
+		}
+	}
+	return slices.Clone(sources) // without the spare room
+}

@@ -1,0 +1,120 @@
+package promises
+
+import (
+	"fmt"
+	"slices"
+
+	"coastpic/api"
+	"coastpic/internal/region"
+)
+
+// clockSlackMs is how far the logs' clock may be from the observer's: as far as nodes' clocks may be from each other.
+const clockSlackMs = 500
+
+// enter marks the reports that a region's export lists, and checks what a line can show by itself.
+func (r *record) enter(regionIndex int, lines *run, f *findings) {
+	id, s := r.layout.Regions[regionIndex].ID, r.scanOf(lines.Site, lines.TimeMs)
+	if s == nil {
+		f.broken(NoneRefusedMerged, "%s logged a scan of the unknown site %q", id, lines.Site)
+		return
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for i := range lines.reports {
+		one, label := s.find(&lines.reports[i]), lines.reports[i].Label
+		switch {
+		case one == nil:
+			f.broken(NoneRefusedMerged, "%s logged label %s of %v with values that were never sent", id, label, s)
+		case lines.Verdict == api.Late && !lines.Copy:
+			one.late = 1
+		case lines.Verdict != api.Accepted:
+		case lines.Copy:
+			one.copies++
+		case lines.LoggedMs-s.timeMs > region.LateAfterMs || one.sentMs > region.LateAfterMs+clockSlackMs:
+			f.broken(TrueVerdicts, "%s accepted label %s of %v, sent after %d ms and logged after %d", id, label, s, one.sentMs, lines.LoggedMs-s.timeMs)
+			fallthrough
+		default:
+			one.accepted++
+		}
+	}
+}
+
+func (s *scan) String() string { return fmt.Sprintf("%s at %d", s.site, s.timeMs) }
+
+// checkReports holds the answers against the exports, once all of those have been entered.
+func (r *record) checkReports(f *findings) {
+	uncopied := 0
+	for _, scans := range r.scans {
+		for _, s := range scans {
+			s.checkSaved(f)
+			s.checkCountedOnce(f)
+			s.checkRefused(f)
+			for _, one := range s.reports {
+				uncopied += int(one.accepted) * max(0, int(one.neighbours)-int(one.copies))
+			}
+		}
+	}
+	if uncopied > 0 {
+		f.note(fmt.Sprintf("%d copies of accepted reports did not reach a neighbour in time", uncopied))
+	}
+}
+
+func (s *scan) checkSaved(f *findings) {
+	saved := 0
+	for _, one := range s.reports {
+		if one.savedMs == never {
+			continue
+		}
+		if saved++; one.accepted == 0 {
+			f.broken(NoneLost, "a report of %v was acknowledged after %d ms, and the export lacks it", s, one.savedMs)
+		} else if one.copies < one.neighbours && one.savedMs < region.LateAfterMs-clockSlackMs {
+			f.broken(NoneLost, "a report of %v was acknowledged after %d ms, and a neighbour that hears it lacks it", s, one.savedMs)
+		}
+	}
+	f.examined(NoneLost, saved)
+	if s.calledAccepted > saved {
+		f.broken(NoneTwice, "the answers to %v said accepted %d times, of %d reports", s, s.calledAccepted, saved)
+	}
+}
+
+func (s *scan) checkCountedOnce(f *findings) {
+	f.examined(NoneTwice, len(s.reports))
+	accepted := 0 // under the present label
+	for i, one := range s.reports {
+		if i > 0 && one.label != s.reports[i-1].label {
+			accepted = 0
+		}
+		if accepted += int(one.accepted); accepted > 1 || one.copies > one.neighbours {
+			f.broken(NoneTwice, "a report of %v was accepted %d times, and %d times by its %d neighbours", s, accepted, one.copies, one.neighbours)
+		}
+	}
+}
+
+func (s *scan) checkRefused(f *findings) {
+	for _, one := range s.reports {
+		if one.copies > 0 && one.accepted == 0 {
+			f.broken(NoneRefusedMerged, "a report of %v counts in a neighbour, but not at home", s)
+		}
+		if one.refusal == notRefused {
+			continue
+		}
+		// A report from the future is invalid only until its time comes.
+		if one.accepted > 0 && (one.refusal != refusedInvalid || one.savedMs == never) {
+			f.broken(NoneRefusedMerged, "a report of %v was refused after %d ms, and the export has it as accepted", s, one.refusedMs)
+		}
+		f.examined(TrueVerdicts, 1)
+		switch {
+		case one.refusal == refusedLate && one.refusedMs < region.LateAfterMs-clockSlackMs:
+			f.broken(TrueVerdicts, "a report of %v was called late after only %d ms", s, one.refusedMs)
+		case one.refusal == refusedLate && one.late == 0:
+			f.broken(TrueVerdicts, "a report of %v was called late, and the export lacks it", s)
+		case one.refusal == refusedConflict && !s.counts(one.label):
+			f.broken(TrueVerdicts, "a report of %v was called a conflict, and none with its label was accepted", s)
+		}
+	}
+}
+
+// counts reports whether a report with a label was accepted.
+func (s *scan) counts(label uint64) bool {
+	return slices.ContainsFunc(s.labelled(label), func(one report) bool { return one.accepted > 0 })
+}

@@ -1,0 +1,152 @@
+package promises
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"text/tabwriter"
+
+	"coastpic/internal/trial/load"
+)
+
+// aftermathMs is how long after its end a fault is still blamed for a delay, unless another has begun.
+const aftermathMs = 20_000
+
+// Result is what a check found.
+type Result struct {
+	Findings []Finding    `json:"findings"`
+	Notes    []string     `json:"notes"`
+	Faults   []Fault      `json:"faults"`
+	Timeline Timeline     `json:"timeline"`
+	Load     *load.Result `json:"load,omitempty"`
+}
+
+// Fault is something that was done to the cluster, as told by whoever did it.
+type Fault struct {
+	Kind    string `json:"kind"`
+	Where   string `json:"where,omitempty"`
+	FromMs  int64  `json:"from_ms"`
+	UntilMs int64  `json:"until_ms"`
+	// NoMajority says that no two of three replicas could reach each other at any time in between.
+	NoMajority bool `json:"no_majority,omitempty"`
+}
+
+// AddFaults tells the result what struck, and checks that nothing was acknowledged without a majority.
+func (r *Result) AddFaults(faults []Fault) {
+	r.Faults = append(r.Faults, faults...)
+	finding := r.finding(NoneWithoutQuorum)
+	for _, fault := range faults {
+		for _, second := range r.Timeline {
+			if !fault.NoMajority || second.TimeMs < fault.FromMs || second.TimeMs >= fault.UntilMs {
+				continue
+			}
+			if finding.Examined++; second.FirstSavedMs != 0 && second.FirstSavedMs < fault.UntilMs {
+				finding.breach("a report sent after %d was acknowledged at %d, during %s", second.TimeMs, second.FirstSavedMs, fault.Kind)
+			}
+		}
+	}
+}
+
+// Break records a breach that only whoever made the faults can see.
+func (r *Result) Break(promise Promise, example string) { r.finding(promise).breach("%s", example) }
+
+func (r *Result) finding(promise Promise) *Finding {
+	return &r.Findings[slices.IndexFunc(r.Findings, func(f Finding) bool { return f.Promise == promise })]
+}
+
+// Safe reports whether every promise of safety was examined and kept.
+func (r *Result) Safe() bool {
+	return !slices.ContainsFunc(r.Findings, func(f Finding) bool { return !f.Kept() })
+}
+
+// Cost is the time that the faults of one kind cost, at worst.
+type Cost struct {
+	Faults             int
+	PictureMs, FinalMs int64
+	Skipped            int // seconds
+	TurnedAway         int // reports
+}
+
+// OnTime reports whether the deadlines were met.
+func (c Cost) OnTime() bool {
+	return c.PictureMs <= pictureWithinMs && c.FinalMs <= finalWithinMs && c.Skipped+c.TurnedAway == 0
+}
+
+// addCosts blames each second on the fault that began last, if that was recent.
+func (r *Result) addCosts(costs map[string]Cost) {
+	for _, fault := range r.Faults {
+		cost := costs[fault.Kind]
+		cost.Faults++
+		costs[fault.Kind] = cost
+	}
+	for _, second := range r.Timeline {
+		// A second's picture and reports are under way for a while, so a fault just after it can still hit them.
+		kind := r.blame(second.TimeMs + 1000)
+		cost := costs[kind]
+		cost.PictureMs, cost.TurnedAway = max(cost.PictureMs, second.PictureMs), cost.TurnedAway+second.TurnedAway
+		if second.Skipped {
+			cost.Skipped++
+		}
+		costs[kind] = cost
+		kind = r.blame(second.TimeMs + min(second.FinalMs, finalWithinMs))
+		cost = costs[kind]
+		cost.FinalMs = max(cost.FinalMs, second.FinalMs)
+		costs[kind] = cost
+	}
+}
+
+func (r *Result) blame(timeMs int64) string {
+	blamed := Fault{Kind: "(no fault)"}
+	for _, fault := range r.Faults {
+		if fault.FromMs <= timeMs && timeMs <= fault.UntilMs+aftermathMs && fault.FromMs >= blamed.FromMs {
+			blamed = fault
+		}
+	}
+	return blamed.Kind
+}
+
+// Text puts the results of some runs together: safety first, and apart from it the deadlines.
+func Text(results ...*Result) string {
+	var text strings.Builder
+	table := tabwriter.NewWriter(&text, 0, 0, 2, ' ', 0)
+	fmt.Fprintln(table, "safety\texamined\tbroken\t")
+	for _, promise := range allPromises {
+		var sum Finding
+		word := "kept"
+		for _, r := range results {
+			f := r.finding(promise)
+			if sum.Examined, sum.Broken = sum.Examined+f.Examined, sum.Broken+f.Broken; !f.Kept() {
+				word = "NOT KEPT"
+			}
+		}
+		fmt.Fprintf(table, "%s\t%d\t%d\t%s\n", promise, sum.Examined, sum.Broken, word)
+	}
+	costs, faults := map[string]Cost{}, 0
+	for _, r := range results {
+		r.addCosts(costs)
+		faults += len(r.Faults)
+	}
+	fmt.Fprintf(table, "\ndeadlines, in %d faults\tfaults\tworst picture\tseconds skipped\tworst final\tsent within 8 s, not accepted\t\n", faults)
+	for _, kind := range slices.SortedFunc(maps.Keys(costs), cmp.Compare) {
+		c, word := costs[kind], "missed"
+		if c.OnTime() {
+			word = "met"
+		}
+		fmt.Fprintf(table, "%s\t%d\t%d ms\t%d\t%d ms\t%d\t%s\n", kind, c.Faults, c.PictureMs, c.Skipped, c.FinalMs, c.TurnedAway, word)
+	}
+	_ = table.Flush() // into memory
+	for i, r := range results {
+		fmt.Fprintf(&text, "\nrun %d\n", i+1)
+		for _, note := range r.Notes {
+			fmt.Fprintf(&text, "  %s\n", note)
+		}
+		for _, f := range r.Findings {
+			for _, example := range f.Examples {
+				fmt.Fprintf(&text, "  BROKEN, %s: %s\n", f.Promise, example)
+			}
+		}
+	}
+	return text.String()
+}

@@ -1,0 +1,89 @@
+package promises
+
+import "coastpic/internal/region"
+
+// The deadlines. Unlike the promises of safety, they hold only while at most one machine has failed.
+const (
+	pictureWithinMs = 2000
+	finalWithinMs   = 12_000
+	// inTimeMs is the longest delay on a site's link that leaves a failover enough time.
+	inTimeMs = 8000
+)
+
+// Second is the worst that anybody saw of one second.
+type Second struct {
+	TimeMs int64 `json:"time_ms"`
+	// PictureMs is how long the last console waited for this second or a later one.
+	PictureMs int64 `json:"picture_ms"`
+	Skipped   bool  `json:"skipped,omitempty"`
+	// FinalMs is when the last region's final could be had from some node.
+	FinalMs int64 `json:"final_ms"`
+	// The rest is about the reports that were first sent in the second that starts at TimeMs.
+	TurnedAway   int   `json:"turned_away,omitempty"` // sent in time, and yet not accepted
+	FirstSavedMs int64 `json:"first_saved_ms,omitempty"`
+}
+
+// Timeline is a run's seconds, in order.
+type Timeline []Second
+
+// at returns nil for a time outside the run.
+func (t Timeline) at(timeMs int64) *Second {
+	if len(t) == 0 || timeMs < t[0].TimeMs || timeMs >= t[len(t)-1].TimeMs+1000 {
+		return nil
+	}
+	return &t[(timeMs-t[0].TimeMs)/1000]
+}
+
+// pictureDelays returns the seconds whose finals fell due before the end.
+func (r *record) pictureDelays() (t Timeline) {
+	for timeMs := r.startMs + 1000; timeMs+finalWithinMs < r.endMs; timeMs += 1000 {
+		second := Second{TimeMs: timeMs}
+		for _, tile := range r.layout.Regions {
+			atMs := region.CutMs(timeMs, region.FinalRevision) + overdueMs
+			if contents := r.pictures[pictureName{tile.ID, timeMs, region.FinalRevision}]; len(contents) > 0 {
+				atMs = min(atMs, contents[0].atMs)
+			}
+			second.FinalMs = max(second.FinalMs, atMs-timeMs)
+		}
+		t = append(t, second)
+	}
+	for _, frames := range r.frames {
+		heldMs := map[string]int64{}
+		for _, got := range frames {
+			t.await(max(heldMs[got.Region], r.startMs), got.TimeMs, got.atMs)
+			heldMs[got.Region] = max(heldMs[got.Region], got.TimeMs)
+		}
+		for _, lastMs := range heldMs {
+			t.await(lastMs, r.endMs, r.endMs)
+		}
+	}
+	return t
+}
+
+// await notes that a console went from holding one second to holding a later one.
+func (t Timeline) await(heldMs, nextMs, atMs int64) {
+	for timeMs := heldMs + 1000; timeMs <= nextMs; timeMs += 1000 {
+		if second := t.at(timeMs); second != nil {
+			second.PictureMs, second.Skipped = max(second.PictureMs, atMs-timeMs), second.Skipped || timeMs < nextMs
+		}
+	}
+}
+
+func (r *record) addReports(t Timeline) {
+	for _, scans := range r.scans {
+		for _, s := range scans {
+			for _, one := range s.reports {
+				second := t.at(s.timeMs + int64(one.sentMs))
+				if second == nil {
+					continue
+				}
+				if one.accepted == 0 && one.sentMs <= inTimeMs && one.refusal != refusedInvalid && !s.counts(one.label) {
+					second.TurnedAway++
+				}
+				if savedMs := s.timeMs + int64(one.savedMs); one.savedMs != never && (second.FirstSavedMs == 0 || savedMs < second.FirstSavedMs) {
+					second.FirstSavedMs = savedMs
+				}
+			}
+		}
+	}
+}

@@ -1,0 +1,4 @@
+.PHONY: faults
+
+faults: build ## Strike six small clusters with 240 faults, and check the promises (FAULTS_FLAGS="--seed 7")
+	bin/coastpic faults --dir out/faults $(FAULTS_FLAGS)
