@@ -52,7 +52,7 @@ func serve(page fs.FS, options Options) http.Handler {
 func securityPolicy(options Options) string {
 	return strings.Join([]string{
 		"default-src 'none'", "script-src 'self'", "style-src 'self'", "font-src 'self'",
-		"img-src " + sources(options.Tiles), "connect-src " + sources(options.NodeURLs()...),
+		"img-src data: " + sources(options.Tiles), "connect-src " + sources(options.NodeURLs()...),
 		"base-uri 'none'", "form-action 'none'", "frame-ancestors 'none'",
 		"require-trusted-types-for 'script'", "trusted-types 'none'",
 	}, "; ")

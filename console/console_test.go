@@ -19,7 +19,7 @@ func TestThePageMayReachOnlyItsClusterAndItsTiles(t *testing.T) {
 	answer := get(fstest.MapFS{"index.html": {}}, "https://charts.example/{z}/{x}/{y}.png")
 	policy := answer.Header().Get("Content-Security-Policy")
 	for _, want := range []string{
-		"default-src 'none';", "script-src 'self';", "img-src 'self' https://charts.example;",
+		"default-src 'none';", "script-src 'self';", "img-src data: 'self' https://charts.example;",
 		"connect-src 'self' https://a.example:8401 https://b.example:8401;",
 	} {
 		if answer.Code != http.StatusOK || !strings.Contains(policy, want) {

@@ -4,7 +4,7 @@ import { defineConfig } from "vite";
 const node = process.env.COASTPIC_NODE ?? "http://127.0.0.1:8401";
 
 export default defineConfig({
-  // The content security policy allows no data: addresses, so nothing is inlined.
+  // The content security policy allows data: addresses for images alone, so nothing is inlined.
   build: { outDir: "built/page", assetsInlineLimit: 0, license: { fileName: "licenses.txt" } },
   server: { proxy: { "/v1": node, "/settings.json": node } },
 });

@@ -256,7 +256,7 @@ test("the console outlives a frozen node and a killed one, and owns up to a lost
     await expect(freshness(page)).toContainText("Stale");
     await expect(page.getByRole("application")).toHaveAccessibleName(/r0\d · stale \d+ s/);
     await expect(vesselCard(page)).toContainText("This is how it stood at");
-    await expect(freshness(page)).toContainText(/Stale[5-9]\.\d s old|Stale\d\d s old/);
+    await expect(freshness(page)).toContainText(/Stale([5-9]|\d\d) s old/);
     cluster.signal(second, "SIGCONT");
     await carriesOn();
   });

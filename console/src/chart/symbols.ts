@@ -36,7 +36,7 @@ export function drawWarnings(context: Context, colours: Palette, flags: number, 
   if (flags & flagBits.ambiguous && sizePx === fullSizePx) {
     context.font = font(10, 700);
     context.fillStyle = colours.ink;
-    context.fillText("?", x - 12, y - 6);
+    context.fillText("?", x - 13, y - 5);
   }
   if (!(flags & (flagBits.disputed | flagBits.mmsi_conflict))) return;
   context.beginPath();

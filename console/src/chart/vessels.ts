@@ -1,3 +1,4 @@
+import { flagBits } from "../cluster/frames";
 import type { Layers } from "../picture/filters";
 import type { Vessel } from "../picture/fleet";
 import { sigmas95, underWayMps } from "../picture/navigation";
@@ -7,6 +8,7 @@ import { colourOf, drawHull, drawWarnings, fullSizePx } from "./symbols";
 export const vectorMinutes = 1;
 // Beyond this many vessels, trails hide more than they show.
 const mostTrails = 1500;
+const leastShapePx = 2.5;
 
 /** Symbols shrink as the chart takes in more sea. */
 export const symbolSizePx = (zoom: number) => Math.max(2, Math.min(fullSizePx, 0.5 * Math.round(2 * (zoom - 7))));
@@ -14,6 +16,7 @@ export const symbolSizePx = (zoom: number) => Math.max(2, Math.min(fullSizePx, 0
 export function drawVessels(pen: Pen, vessels: Vessel[], layers: Layers) {
   const { context, camera, colours } = pen;
   const sizePx = symbolSizePx(camera.zoom);
+  if (sizePx < leastShapePx) return drawSpecks(pen, vessels, sizePx);
   for (const vessel of vessels) {
     const pxPerM = camera.pxPerM(vessel.lat);
     const minutePx = 60 * pxPerM * Math.hypot(vessel.ve, vessel.vn);
@@ -23,6 +26,23 @@ export function drawVessels(pen: Pen, vessels: Vessel[], layers: Layers) {
     if (layers.vectors && vectorMinutes * minutePx > 2 * sizePx) drawVector(pen, vessel, pxPerM);
   }
   for (const vessel of vessels) drawHull(context, colours, vessel, vessel.xPx, vessel.yPx, sizePx);
+  for (const { flags, xPx, yPx } of vessels) drawWarnings(context, colours, flags, xPx, yPx, sizePx);
+}
+
+/** In a view so wide that no shape could be made out, a vessel is a speck, larger if it is dark. Most fall on another. */
+function drawSpecks({ context, camera, colours }: Pen, vessels: Vessel[], sizePx: number) {
+  for (const [dark, colour, sidePx] of [
+    [0, colours.broadcast, 1],
+    [flagBits.dark, colours.dark, 2],
+  ] as const) {
+    const drawn = new Set<number>();
+    context.fillStyle = colour;
+    for (const { flags, xPx, yPx } of vessels) {
+      if ((flags & flagBits.dark) !== dark) continue;
+      const [x, y] = [Math.round(xPx - sidePx / 2), Math.round(yPx - sidePx / 2)];
+      if (drawn.size < drawn.add(y * 2 * camera.widthPx + x).size) context.fillRect(x, y, sidePx, sidePx);
+    }
+  }
   for (const { flags, xPx, yPx } of vessels) drawWarnings(context, colours, flags, xPx, yPx, sizePx);
 }
 

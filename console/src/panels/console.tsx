@@ -1,12 +1,13 @@
 import { useEffect, useState } from "preact/hooks";
 import { readAddress } from "../address";
 import type { Desk } from "../desk";
+import { clockTime } from "../picture/words";
 import { ChartView } from "./chart-view";
 import { ReplayBar } from "./replay-bar";
 import { RulerCard, toggleRuler } from "./ruler-card";
 import { Sidebar } from "./sidebar";
 import { SiteCard } from "./site-card";
-import { TopBar } from "./top-bar";
+import { describeAge, TopBar } from "./top-bar";
 import { VesselCard } from "./vessel-card";
 
 // The picture grows old precisely when nothing arrives, so the page is also drawn on a timer.
@@ -40,7 +41,17 @@ export function Console({ desk, signOut }: { desk: Desk; signOut: () => void }) 
   const [, setChanges] = useState(0);
   useEffect(() => {
     const changed = () => setChanges((changes) => changes + 1);
-    const timer = setInterval(() => desk.set(), tickMs);
+    let shown = "";
+    const timer = setInterval(() => {
+      const due = [
+        clockTime(desk.link.clock.nowMs()),
+        describeAge(desk.ageMs),
+        desk.gaps.length,
+        desk.link.node.name,
+      ].join();
+      if (due !== shown) desk.set();
+      shown = due;
+    }, tickMs);
     desk.watchers.add(changed);
     document.title = `${desk.coast.name} · coastpic`;
     return () => clearInterval(timer);

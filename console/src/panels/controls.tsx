@@ -1,5 +1,4 @@
 import type { ComponentChildren } from "preact";
-import { useLayoutEffect, useRef } from "preact/hooks";
 import { palette } from "../chart/palette";
 import type { Context } from "../chart/pen";
 import { drawHull, drawSite, drawWarnings, fullSizePx } from "../chart/symbols";
@@ -76,19 +75,23 @@ export function Fact({ name, wide, children }: { name: string; wide?: boolean; c
 }
 
 const glyphPx = 28;
+const glyphs = new Map<string, string>();
 
-/** A symbol drawn by the chart's own code, so that a list and the chart cannot differ. */
+/**
+ * A symbol drawn by the chart's own code, so that a list and the chart cannot differ. It is shown as
+ * an image, because the browser pays for every canvas on the page in every frame.
+ */
 function Glyph({ of, draw }: { of: string; draw: (context: Context, centrePx: number) => void }) {
-  const canvas = useRef<HTMLCanvasElement>(null);
-  useLayoutEffect(() => {
-    const context = canvas.current?.getContext("2d");
-    if (!context) return;
-    context.reset();
+  const key = `${of} ${palette().ink}`;
+  if (!glyphs.has(key)) {
+    const canvas = Object.assign(document.createElement("canvas"), { width: 2 * glyphPx, height: 2 * glyphPx });
+    const context = canvas.getContext("2d") as Context;
     context.scale(2, 2);
     Object.assign(context, { lineJoin: "round", textBaseline: "middle" });
     draw(context, glyphPx / 2);
-  }, [of, palette()]);
-  return <canvas class="glyph" ref={canvas} width={2 * glyphPx} height={2 * glyphPx} />;
+    glyphs.set(key, canvas.toDataURL());
+  }
+  return <img class="glyph" src={glyphs.get(key)} alt="" />;
 }
 
 export function VesselGlyph({ flags }: { flags: number | FlagName[] }) {

@@ -43,10 +43,16 @@ export function TopBar({ desk, signOut }: { desk: Desk; signOut: () => void }) {
   );
 }
 
+/** A healthy picture's age runs from 0.2 to 1.2 s every second. Figures that flicker like that would only draw the eye. */
+export function describeAge(ageMs?: number): string {
+  if (ageMs === undefined) return "no picture";
+  return ageMs < 2000 ? "under 2 s old" : `${duration(ageMs, 0)} old`;
+}
+
 /** How old the picture is. It is always in view, and says the worst that is true of any region on the chart. */
 function Freshness({ desk }: { desk: Desk }) {
   const { ageMs, gaps, replay, moment } = desk;
-  const age = ageMs === undefined ? "no picture" : `${duration(ageMs)} old`;
+  const age = describeAge(ageMs);
   let [state, detail] = ["Live", age];
   if (replay) [state, detail] = ["Replay", moment.timeMs ? `of ${clockTime(moment.timeMs)}` : "loading"];
   else if (gaps.length > 0) [state, detail] = ["Stale", gaps.every((gap) => gap.ageMs) ? age : "no picture"];

@@ -39,7 +39,7 @@ export const signed = (n: number, decimals: number) => `${n < 0 ? "−" : "+"}${
 
 export function duration(ms: number, decimals = 1): string {
   const seconds = Math.floor(ms / 1000);
-  if (seconds < 10) return `${(Math.max(0, ms) / 1000).toFixed(decimals)} s`;
+  if (seconds < 10 && decimals > 0) return `${(Math.max(0, ms) / 1000).toFixed(decimals)} s`;
   if (seconds < 120) return `${seconds} s`;
   if (seconds < 3600) return `${Math.floor(seconds / 60)} min ${seconds % 60} s`;
   return `${Math.floor(seconds / 3600)} h ${Math.floor(seconds / 60) % 60} min`;
