@@ -52,9 +52,9 @@ func serve(page fs.FS, options Options) http.Handler {
 func securityPolicy(options Options) string {
 	return strings.Join([]string{
 		"default-src 'none'", "script-src 'self'", "style-src 'self'", "font-src 'self'",
-		"img-src data: " + sources(options.Tiles), "connect-src " + sources(options.NodeURLs()...),
+		"img-src 'self' data:", "connect-src " + sources(append(options.NodeURLs(), options.Tiles)...),
 		"base-uri 'none'", "form-action 'none'", "frame-ancestors 'none'",
-		"require-trusted-types-for 'script'", "trusted-types 'none'",
+		"require-trusted-types-for 'script'", "trusted-types painter",
 	}, "; ")
 }
 

@@ -19,8 +19,8 @@ func TestThePageMayReachOnlyItsClusterAndItsTiles(t *testing.T) {
 	answer := get(fstest.MapFS{"index.html": {}}, "https://charts.example/{z}/{x}/{y}.png")
 	policy := answer.Header().Get("Content-Security-Policy")
 	for _, want := range []string{
-		"default-src 'none';", "script-src 'self';", "img-src data: 'self' https://charts.example;",
-		"connect-src 'self' https://a.example:8401 https://b.example:8401;",
+		"default-src 'none';", "script-src 'self';",
+		"connect-src 'self' https://a.example:8401 https://b.example:8401 https://charts.example;",
 	} {
 		if answer.Code != http.StatusOK || !strings.Contains(policy, want) {
 			t.Errorf("status %d, and policy %q, which should hold %q", answer.Code, policy, want)

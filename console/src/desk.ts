@@ -6,7 +6,7 @@ import { Live } from "./cluster/live";
 import type { Coast, Matches, Position, Region, Sites } from "./cluster/messages";
 import { type Hindsight, Replay, revisionFor } from "./cluster/replay";
 import { type Area, areaAround, boxText, contains, overlaps, suits } from "./picture/area";
-import { Attention } from "./picture/attention";
+import { AttentionList, concerns } from "./picture/attention";
 import { usualFilters, usualLayers } from "./picture/filters";
 import { Fleet, type Vessel } from "./picture/fleet";
 import type { Ruler } from "./picture/ruler";
@@ -29,7 +29,7 @@ export class Desk {
   readonly camera: Camera;
   fleet = new Fleet();
   inView: Vessel[] = [];
-  attention = new Attention();
+  readonly attention = concerns.map((concern) => new AttentionList(concern));
   sites: Sites = { sites: [], groups: [] };
   replay?: Replay;
   selection?: Selection;
@@ -44,6 +44,7 @@ export class Desk {
   private readonly live: Live;
   private area?: Area;
   private areaSinceMs = 0;
+  private areaShown = false;
   private replayedMs = 0;
   private waiting?: number;
   private settling?: number;
@@ -160,8 +161,7 @@ export class Desk {
     this.replay = undefined;
     this.replayedMs = this.namedMs = 0;
     this.fleet = new Fleet();
-    this.attention = new Attention();
-    this.inView = [];
+    this.takeStock(true);
     if (this.selection) this.select(this.selection.id);
     this.set();
   }
@@ -171,8 +171,7 @@ export class Desk {
     this.settling ??= window.setTimeout(() => {
       this.settling = undefined;
       if (!this.area || !suits(this.area, this.camera.bounds())) this.subscribe();
-      this.takeStock();
-      this.attention.dropCleared();
+      this.takeStock(true);
       this.set();
     }, 200);
   }
@@ -184,6 +183,7 @@ export class Desk {
       this.areaSinceMs = this.link.clock.nowMs();
     }
     this.area = area;
+    this.areaShown = false;
     this.namedMs = 0;
     this.fleet.keepOnly(area.regions);
     (this.replay ?? this.live).follow(area);
@@ -200,16 +200,17 @@ export class Desk {
 
   private pictureChanged() {
     this.waiting = undefined;
-    this.takeStock();
+    this.takeStock(!this.areaShown || this.replay?.playing === false);
+    this.areaShown = true;
     this.explain();
     this.loadNames();
     this.set();
   }
 
-  private takeStock() {
+  private takeStock(atOnce = false) {
     const view = this.camera.bounds();
     this.inView = this.fleet.vessels.filter((vessel) => contains(view, vessel));
-    this.attention.update(this.inView, this.moment.timeMs);
+    for (const list of this.attention) list.update(this.inView, this.moment.timeMs, atOnce);
   }
 
   private explain() {
@@ -227,6 +228,7 @@ export class Desk {
       const vessel = fleet.find(id);
       if (vessel) vessel.name = particulars?.name ?? "";
     }
+    this.takeStock();
     this.set();
   }
 

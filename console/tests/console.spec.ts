@@ -33,6 +33,26 @@ const shownMs = async (page: Page) => Number(await freshness(page).getAttribute(
 const vesselCard = (page: Page) => page.getByRole("region", { name: "Selected vessel" });
 const near = ({ lat, lon }: Track) => `at=${lat},${lon},12`;
 
+/** Counts the pixels of the chart that have one of the palette's colours. */
+async function pixelsOf(page: Page, colour: string): Promise<number> {
+  const chart = page.getByRole("application");
+  const png = await chart.screenshot({ mask: [page.locator(".card")] });
+  return chart.evaluate(
+    async (element, { bytes, colour }) => {
+      const image = await createImageBitmap(new Blob([Uint8Array.from(atob(bytes), (letter) => letter.charCodeAt(0))]));
+      const context = new OffscreenCanvas(image.width, image.height).getContext(
+        "2d",
+      ) as OffscreenCanvasRenderingContext2D;
+      context.drawImage(image, 0, 0);
+      context.fillStyle = getComputedStyle(element).getPropertyValue(`--${colour}`);
+      context.fillRect(0, 0, 1, 1);
+      const [wanted, ...pixels] = new Uint32Array(context.getImageData(0, 0, image.width, image.height).data.buffer);
+      return pixels.filter((pixel) => pixel === wanted).length;
+    },
+    { bytes: png.toString("base64"), colour },
+  );
+}
+
 /** Named vessels that several sites report, the loneliest first, so that a click finds no other. */
 async function plainVessels(cluster: Cluster): Promise<Track[]> {
   let [all, plain]: Track[][] = [[], []];
@@ -132,16 +152,22 @@ test("search finds a vessel out of view, by MMSI, id or name", async ({ page, cl
   await expect(page.getByText("No such vessel")).toBeVisible();
 });
 
-test("the ruler gives range and bearing, and a filter owns up to what it hides", async ({ page, cluster }) => {
+test("the ruler gives range and bearing", async ({ page, cluster }) => {
   await cluster.open(page, "at=56.4,-14.2,9");
   await page.getByRole("button", { name: "Ruler" }).click();
   // At zoom 9, 200 pixels are 0.549° of longitude, which this far north is 18.0 NM.
   await page.getByRole("application").click({ position: { x: 500, y: 50 } });
   await page.getByRole("application").click({ position: { x: 700, y: 50 } });
   await expect(page.getByRole("region", { name: "Ruler" })).toContainText("Bearing090°Range18.0 NM");
+});
 
+test("the chart is painted, and a filter owns up to what it hides", async ({ page, cluster }) => {
+  await cluster.open(page, "at=56.4,-14.2,11");
+  await expect.poll(() => pixelsOf(page, "land")).toBeGreaterThan(10_000);
+  await expect.poll(() => pixelsOf(page, "broadcast-fill")).toBeGreaterThan(50);
   await page.getByRole("tab", { name: "Display" }).click();
   await page.getByRole("checkbox", { name: "Broadcasting" }).click();
+  await expect.poll(() => pixelsOf(page, "broadcast-fill")).toBeLessThan(30);
   await page.getByRole("button", { name: /^[1-9]\d* hidden/ }).click();
   await expect(page.getByRole("checkbox", { name: "Broadcasting" })).toBeChecked();
 });
@@ -247,6 +273,7 @@ test("the console outlives a frozen node and a killed one, and owns up to a lost
     cluster.signal(killed, "SIGKILL");
     await carriesOn();
     await expect(node).not.toHaveText(killed);
+    await page.getByRole("button", { name: "Dark" }).click();
     await page.getByRole("list", { name: "Vessels that need attention" }).locator(".row:not(.cleared)").first().click();
     await expect(page.getByRole("table", { name: "Sources" })).toBeVisible();
   });
@@ -255,6 +282,7 @@ test("the console outlives a frozen node and a killed one, and owns up to a lost
     cluster.signal(second, "SIGSTOP");
     await expect(freshness(page)).toContainText("Stale");
     await expect(page.getByRole("application")).toHaveAccessibleName(/r0\d · stale \d+ s/);
+    await expect.poll(() => pixelsOf(page, "alarm")).toBeGreaterThan(2000);
     await expect(vesselCard(page)).toContainText("This is how it stood at");
     await expect(freshness(page)).toContainText(/Stale([5-9]|\d\d) s old/);
     cluster.signal(second, "SIGCONT");

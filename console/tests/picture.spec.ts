@@ -5,7 +5,7 @@ import { flagBits } from "../src/cluster/frames";
 import type { Link } from "../src/cluster/link";
 import { Live } from "../src/cluster/live";
 import { areaAround, contains, suits } from "../src/picture/area";
-import { Attention } from "../src/picture/attention";
+import { AttentionList } from "../src/picture/attention";
 import { Vessel } from "../src/picture/fleet";
 import { closestApproach, degreeM } from "../src/picture/navigation";
 import * as words from "../src/picture/words";
@@ -68,17 +68,20 @@ test("a view may cross the antimeridian", () => {
 
 test("rows of the attention list stay where they are", () => {
   const [a, b, c] = ["A", "B", "C"].map((id) => Object.assign(new Vessel(id), { flags: flagBits.dark }));
-  const attention = new Attention();
+  const list = new AttentionList("dark");
   const rowsAfter = (inView: Vessel[], seconds: number) => {
-    attention.update(inView, 1000 * seconds);
-    return [...attention.lists.dark.keys()].join("");
+    list.update(inView, 1000 * seconds, seconds === 1);
+    return [...list.rows.keys()].join("");
   };
   expect(rowsAfter([c, b], 1)).toBe("CB");
-  expect(rowsAfter([a, b], 2)).toBe("CBA");
-  expect(attention.count("dark")).toBe(2);
-  attention.held = true;
+  expect(rowsAfter([a, b], 2), "a new flag waits, and a lost one lingers").toBe("CB");
+  expect(rowsAfter([b], 3)).toBe("CB");
+  expect(rowsAfter([a, b], 5), "a flag that blinks starts its wait again").toBe("CB");
+  expect(rowsAfter([a, b], 8)).toBe("CBA");
+  expect(list.count).toBe(2);
+  list.held = true;
   expect(rowsAfter([a, b], 100)).toBe("CBA");
-  attention.held = false;
+  list.held = false;
   expect(rowsAfter([a, b], 101)).toBe("BA");
 });
 

@@ -1,75 +1,22 @@
 import type { Bounds, Position } from "../cluster/messages";
 import { widthDeg, wrapLon } from "../picture/area";
-import { degreeM, radiansPerDegree } from "../picture/navigation";
+import { northing, Projection } from "./projection";
 
 const leastZoom = 2.5;
 const mostZoom = 19;
 const closeZoom = 12.5;
-const polarLat = 85.05;
 
-/** Mercator's northing, in degrees of longitude. */
-export function northing(lat: number): number {
-  const clamped = Math.max(-polarLat, Math.min(polarLat, lat));
-  return Math.asinh(Math.tan(clamped * radiansPerDegree)) / radiansPerDegree;
-}
-
-const latitudeAt = (northingDeg: number) => Math.atan(Math.sinh(northingDeg * radiansPerDegree)) / radiansPerDegree;
-
-/** What the chart looks at, on Mercator's projection, north up. Zoom is as for web map tiles. */
-export class Camera {
-  lon = 0;
-  northing = 0;
-  zoom = Number.NaN;
-  pxPerDeg = 1;
-  widthPx = 0;
-  heightPx = 0;
-
+/** The view that the operator moves. */
+export class Camera extends Projection {
   constructor(
     private readonly coast: Bounds,
     private readonly moved: () => void,
-  ) {}
+  ) {
+    super();
+  }
 
   get placed(): boolean {
     return this.widthPx > 0 && !Number.isNaN(this.zoom);
-  }
-
-  get centre(): Position {
-    return { lat: latitudeAt(this.northing), lon: this.lon };
-  }
-
-  /** Longitudes are taken the short way round from the centre, so the antimeridian is nothing special. */
-  xPx(lon: number): number {
-    return this.widthPx / 2 + wrapLon(lon - this.lon) * this.pxPerDeg;
-  }
-
-  yPx(lat: number): number {
-    return this.heightPx / 2 - (northing(lat) - this.northing) * this.pxPerDeg;
-  }
-
-  point({ lat, lon }: Position): [number, number] {
-    return [this.xPx(lon), this.yPx(lat)];
-  }
-
-  pxPerM(lat: number): number {
-    return this.pxPerDeg / degreeM(lat).eastM;
-  }
-
-  positionAt(xPx: number, yPx: number): Position {
-    return {
-      lat: latitudeAt(this.northing - (yPx - this.heightPx / 2) / this.pxPerDeg),
-      lon: wrapLon(this.lon + (xPx - this.widthPx / 2) / this.pxPerDeg),
-    };
-  }
-
-  bounds(): Bounds {
-    const [topLeft, bottomRight] = [this.positionAt(0, 0), this.positionAt(this.widthPx, this.heightPx)];
-    const whole = this.widthPx / this.pxPerDeg >= 360;
-    return {
-      west: whole ? -180 : topLeft.lon,
-      east: whole ? 180 : bottomRight.lon,
-      north: topLeft.lat,
-      south: bottomRight.lat,
-    };
   }
 
   resize(widthPx: number, heightPx: number) {
@@ -109,10 +56,7 @@ export class Camera {
   }
 
   private move(lon: number, northingDeg: number, zoom: number) {
-    this.lon = wrapLon(lon);
-    this.northing = Math.max(-180, Math.min(180, northingDeg));
-    this.zoom = clampZoom(zoom);
-    this.pxPerDeg = (256 * 2 ** this.zoom) / 360;
+    this.take({ lon: wrapLon(lon), northing: Math.max(-180, Math.min(180, northingDeg)), zoom: clampZoom(zoom) });
     if (this.placed) this.moved();
   }
 }

@@ -18,6 +18,7 @@ const colours = [
   "alarm",
   "accent",
   "site",
+  "tile-opacity",
 ] as const;
 
 /** The chart's colours. They are defined with the panels', in style/palettes.css. */

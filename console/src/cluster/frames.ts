@@ -9,6 +9,9 @@ export const flagBits: Record<FlagName, number> = {
   mmsi_conflict: 16,
 };
 
+/** The flags that may mean deceit. */
+export const warningBits = flagBits.disputed | flagBits.mmsi_conflict;
+
 /** One sigma along each axis. The angle is the major axis's, from east towards north. */
 export interface Ellipse {
   majorM: number;

@@ -1,9 +1,9 @@
 import { useLayoutEffect, useRef, useState } from "preact/hooks";
 import type { Camera } from "../chart/camera";
 import { Chart } from "../chart/chart";
-import { describeGap } from "../chart/gaps";
 import type { Position } from "../cluster/messages";
 import type { Desk } from "../desk";
+import { describeGap } from "../paint/gaps";
 import { passes, usualFilters } from "../picture/filters";
 import type { Vessel } from "../picture/fleet";
 import * as words from "../picture/words";
@@ -11,11 +11,12 @@ import { IconButton } from "./controls";
 
 export function ChartView({ desk }: { desk: Desk }) {
   const surface = useRef<HTMLDivElement>(null);
+  const chart = useRef<Chart | null>(null);
   const [pointer, setPointer] = useState<{ position: Position; vessel?: Vessel }>();
   useLayoutEffect(() => {
-    const chart =
+    chart.current =
       surface.current && new Chart(surface.current, desk, (position, vessel) => setPointer({ position, vessel }));
-    return () => chart?.close();
+    return () => chart.current?.close();
   }, [desk]);
   const { camera } = desk;
   const label = ["Chart", ...desk.gaps.map(describeGap)].join(", ");
@@ -31,7 +32,12 @@ export function ChartView({ desk }: { desk: Desk }) {
         ref={surface}
         onPointerLeave={() => setPointer(undefined)}
       />
-      {pointed && pointed.id !== desk.selection?.id && <Tip vessel={pointed} />}
+      {pointed && pointed.id !== desk.selection?.id && <Tip vessel={pointed} at={camera.point(pointed)} />}
+      {chart.current?.stuck && (
+        <p class="stuck" role="alert">
+          The chart has stopped drawing. Reload the page.
+        </p>
+      )}
       <div class="zoom">
         <IconButton icon="plus" label="Zoom in (+)" onClick={() => camera.zoomBy(1)} />
         <IconButton icon="minus" label="Zoom out (−)" onClick={() => camera.zoomBy(-1)} />
@@ -46,9 +52,9 @@ export function ChartView({ desk }: { desk: Desk }) {
   );
 }
 
-function Tip({ vessel }: { vessel: Vessel }) {
+function Tip({ vessel, at: [xPx, yPx] }: { vessel: Vessel; at: [number, number] }) {
   return (
-    <p class="tip" style={{ left: `${vessel.xPx}px`, top: `${vessel.yPx}px` }}>
+    <p class="tip" style={{ left: `${xPx}px`, top: `${yPx}px` }}>
       <strong>{vessel.label}</strong>
       {words.course(vessel)} · {words.speed(vessel)} · ±{words.ellipse(vessel)}
     </p>

@@ -1,9 +1,9 @@
 import type { ComponentChildren } from "preact";
 import { palette } from "../chart/palette";
-import type { Context } from "../chart/pen";
-import { drawHull, drawSite, drawWarnings, fullSizePx } from "../chart/symbols";
 import { flagBits } from "../cluster/frames";
 import type { FlagName, Site } from "../cluster/messages";
+import type { Context } from "../paint/pen";
+import { drawHull, drawSite, drawWarnings, fullSizePx } from "../paint/symbols";
 
 const icons = {
   search: "M11.5 11.5 15 15M13 8A5 5 0 1 1 3 8a5 5 0 0 1 10 0",

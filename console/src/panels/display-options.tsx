@@ -1,6 +1,6 @@
-import { vectorMinutes } from "../chart/vessels";
 import type { FlagName } from "../cluster/messages";
 import type { Desk } from "../desk";
+import { vectorMinutes } from "../paint/vessels";
 import type { Filters, Layers } from "../picture/filters";
 import { flags } from "../picture/words";
 import { SiteGlyph, Switch, VesselGlyph } from "./controls";

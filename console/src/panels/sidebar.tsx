@@ -1,10 +1,10 @@
 import type { Desk } from "../desk";
-import { AttentionList } from "./attention-list";
+import { AttentionTab } from "./attention-tab";
 import { DisplayOptions } from "./display-options";
 import { SiteList } from "./site-list";
 
 export function Sidebar({ desk }: { desk: Desk }) {
-  const warnings = desk.attention.count("mmsi_conflict") + desk.attention.count("disputed");
+  const warnings = desk.attention.reduce((sum, { concern, count }) => sum + (concern === "dark" ? 0 : count), 0);
   const troubled = desk.sites.sites.filter(({ state }) => state !== "ok").length;
   const tab = (id: Desk["tab"], name: string, count = 0) => (
     <button type="button" role="tab" aria-selected={desk.tab === id} onClick={() => desk.set({ tab: id })}>
@@ -18,7 +18,7 @@ export function Sidebar({ desk }: { desk: Desk }) {
         {tab("sites", "Sites", troubled)}
         {tab("display", "Display")}
       </div>
-      {desk.tab === "attention" && <AttentionList desk={desk} />}
+      {desk.tab === "attention" && <AttentionTab desk={desk} />}
       {desk.tab === "sites" && <SiteList desk={desk} />}
       {desk.tab === "display" && <DisplayOptions desk={desk} />}
     </aside>

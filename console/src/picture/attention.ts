@@ -6,56 +6,53 @@ export type Concern = (typeof concerns)[number];
 
 export interface Entry {
   vessel: Vessel;
-  /** The time of the last picture in which it had the flag. */
+  /** The times of the first and last pictures in which it had the flag. */
+  firstMs: number;
   lastMs: number;
+  /** It has lost the flag, or left the view. */
   cleared: boolean;
 }
 
-const lingerMs = 20_000;
+const steadyAfterMs = 3000;
+const lingerMs = 15_000;
 
 /**
- * The vessels in view that need attention. A row must stay where the operator saw it, so the lists are
- * in order of arrival, a cleared row lingers in case its flag returns, and none leaves under the pointer.
+ * The vessels in view that have one flag. A row must stay where the operator saw it, so rows are in order
+ * of arrival, a flag must hold before it gets one, and a cleared row lingers in case its flag returns.
  */
-export class Attention {
-  readonly lists: Record<Concern, Map<string, Entry>> = {
-    mmsi_conflict: new Map(),
-    disputed: new Map(),
-    dark: new Map(),
-  };
+export class AttentionList {
+  readonly rows = new Map<string, Entry>();
+  /** The rows that are not cleared. */
+  count = 0;
+  /** While the pointer is over the list, no row leaves. */
   held = false;
+  private readonly waiting = new Map<string, Entry>();
 
-  update(inView: Vessel[], timeMs: number) {
-    for (const concern of concerns) {
-      const list = this.lists[concern];
-      for (const entry of list.values()) entry.cleared = true;
-      for (const vessel of inView) {
-        if (!(vessel.flags & flagBits[concern])) continue;
-        const entry = list.get(vessel.id);
-        if (entry) [entry.vessel, entry.lastMs, entry.cleared] = [vessel, timeMs, false];
-        else list.set(vessel.id, { vessel, lastMs: timeMs, cleared: false });
-      }
+  constructor(readonly concern: Concern) {}
+
+  /** When the operator has changed the view or the time, the list follows at once. */
+  update(inView: Vessel[], timeMs: number, atOnce: boolean) {
+    for (const entry of this.rows.values()) entry.cleared = true;
+    for (const vessel of inView) {
+      if (vessel.flags & flagBits[this.concern]) this.see(vessel, timeMs);
     }
-    this.drop((entry) => Math.abs(timeMs - entry.lastMs) > lingerMs);
-  }
-
-  /** When the operator moves the chart, what has left the view has no reason to linger. */
-  dropCleared() {
-    this.drop(() => true);
-  }
-
-  count(concern: Concern): number {
-    let count = 0;
-    for (const entry of this.lists[concern].values()) count += entry.cleared ? 0 : 1;
-    return count;
-  }
-
-  private drop(due: (entry: Entry) => boolean) {
-    if (this.held) return;
-    for (const list of Object.values(this.lists)) {
-      for (const [id, entry] of list) {
-        if (entry.cleared && due(entry)) list.delete(id);
-      }
+    for (const [id, entry] of this.waiting) {
+      const steady = entry.lastMs === timeMs && (atOnce || timeMs - entry.firstMs >= steadyAfterMs);
+      if (steady) this.rows.set(id, entry);
+      if (steady || entry.lastMs !== timeMs) this.waiting.delete(id);
     }
+    this.count = 0;
+    for (const entry of this.rows.values()) {
+      if (!entry.cleared) this.count++;
+      else if (!this.held && (atOnce || timeMs - entry.lastMs > lingerMs)) this.rows.delete(entry.vessel.id);
+    }
+  }
+
+  private see(vessel: Vessel, timeMs: number) {
+    const entry = this.rows.get(vessel.id) ?? this.waiting.get(vessel.id);
+    if (!entry) return this.waiting.set(vessel.id, { vessel, firstMs: timeMs, lastMs: timeMs, cleared: false });
+    entry.vessel = vessel;
+    entry.lastMs = timeMs;
+    entry.cleared = false;
   }
 }

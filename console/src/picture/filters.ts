@@ -1,4 +1,4 @@
-import { flagBits } from "../cluster/frames";
+import { flagBits, warningBits } from "../cluster/frames";
 import type { Vessel } from "./fleet";
 import { underWayMps } from "./navigation";
 
@@ -10,11 +10,9 @@ export type Filters = typeof usualFilters;
 export const usualLayers = { labels: true, vectors: true, trails: true, ellipses: true, naive: false };
 export type Layers = typeof usualLayers;
 
-const warnings = flagBits.disputed | flagBits.mmsi_conflict;
-
 /** No filter hides a warning. */
 export function passes({ flags, ve, vn }: Vessel, filters: Filters): boolean {
-  if (flags & warnings) return true;
+  if (flags & warningBits) return true;
   if (!(flags & flagBits.dark ? filters.dark : filters.broadcasting)) return false;
   if (flags & flagBits.coasting && !filters.coasting) return false;
   return filters.stopped || Math.hypot(ve, vn) >= underWayMps;

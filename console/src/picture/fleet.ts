@@ -19,9 +19,6 @@ export class Vessel implements CompactTrack {
   name = "";
   /** The picture that last showed it. */
   picture?: RegionPicture;
-  /** Where the chart last drew it. */
-  xPx = Number.NaN;
-  yPx = Number.NaN;
   /** Latitude and longitude in turn, oldest first. */
   readonly trail: number[] = [];
   private trailMs = 0;

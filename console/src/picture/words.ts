@@ -47,7 +47,7 @@ export function duration(ms: number, decimals = 1): string {
 
 export const flags: Record<FlagName, { name: string; meaning: string }> = {
   mmsi_conflict: { name: "Conflict", meaning: "Its MMSI is being broadcast from two places." },
-  disputed: { name: "Disputed", meaning: "Its sources disagree, such as its broadcast and the radars." },
+  disputed: { name: "Disputed", meaning: "Its sources disagree about where it is." },
   dark: { name: "Dark", meaning: "Sensors see it, but it does not broadcast." },
   ambiguous: { name: "Ambiguous", meaning: "Some of its reports could be a neighbour’s." },
   coasting: { name: "Coasting", meaning: "No site reports it now: this is dead reckoning." },

@@ -1,8 +1,9 @@
 // The marine symbols. Shape carries each meaning, and colour only repeats it.
-import { type CompactTrack, flagBits } from "../cluster/frames";
+
+import type { Palette } from "../chart/palette";
+import { type CompactTrack, flagBits, warningBits } from "../cluster/frames";
 import type { Site } from "../cluster/messages";
 import { underWayMps } from "../picture/navigation";
-import type { Palette } from "./palette";
 import { type Context, fill, font, stroke, traceCircle } from "./pen";
 
 type Look = Pick<CompactTrack, "flags" | "ve" | "vn">;
@@ -33,12 +34,12 @@ export function drawHull(context: Context, colours: Palette, look: Look, x: numb
 
 /** A diamond round a disputed vessel, a square round one in conflict, and a question mark by one in doubt. */
 export function drawWarnings(context: Context, colours: Palette, flags: number, x: number, y: number, sizePx: number) {
-  if (flags & flagBits.ambiguous && sizePx === fullSizePx) {
+  if (flags & flagBits.ambiguous && !(flags & warningBits) && sizePx === fullSizePx) {
     context.font = font(10, 700);
     context.fillStyle = colours.ink;
-    context.fillText("?", x - 13, y - 5);
+    context.fillText("?", x - 11, y - 4);
   }
-  if (!(flags & (flagBits.disputed | flagBits.mmsi_conflict))) return;
+  if (!(flags & warningBits)) return;
   context.beginPath();
   if (flags & flagBits.disputed) {
     const reach = 2.1 * sizePx;

@@ -1,40 +1,39 @@
-import { flagBits } from "../cluster/frames";
-import type { Vessel } from "../picture/fleet";
+import { warningBits } from "../cluster/frames";
 import { font, type Pen, write } from "./pen";
+import type { Plot } from "./scene";
 
 const cellPx = 7;
 const mostLabels = 120;
-const warnings = flagBits.disputed | flagBits.mmsi_conflict;
 
 /** Labels vessels where there is room. One that had a label keeps it if it can, so that they do not flicker. */
 export class Labels {
-  private labelled = new Set<Vessel>();
+  private labelled = new Set<string>();
 
-  draw(pen: Pen, vessels: Vessel[], sizePx: number, selected?: string) {
-    const { context, camera, colours } = pen;
-    const room = new Room(camera.widthPx, camera.heightPx);
+  draw(pen: Pen, vessels: Plot[], sizePx: number) {
+    const { context, projection, colours } = pen;
+    const room = new Room(projection.widthPx, projection.heightPx);
     for (const { xPx, yPx } of vessels) room.take(xPx - 2, yPx - 2, 4, 4);
-    const ranks: Vessel[][] = [[], [], []];
+    const ranks: Plot[][] = [[], [], []];
     for (const vessel of vessels) {
       // In a wide view only warnings are named.
-      if (vessel.id === selected || (sizePx < 4 && !(vessel.flags & warnings))) continue;
-      ranks[vessel.flags & warnings ? 0 : this.labelled.has(vessel) ? 1 : 2].push(vessel);
+      if (!vessel.label || (sizePx < 4 && !(vessel.flags & warningBits))) continue;
+      ranks[vessel.flags & warningBits ? 0 : this.labelled.has(vessel.label) ? 1 : 2].push(vessel);
     }
     this.labelled = new Set();
     context.font = font(10.5);
     for (const vessel of ranks.flat()) {
       if (this.labelled.size === mostLabels) break;
       const widthPx = 6.6 * vessel.label.length;
-      const gapPx = sizePx + (vessel.flags & warnings ? 11 : 7);
+      const gapPx = sizePx + (vessel.flags & warningBits ? 11 : 7);
       // Below and to the side, away from the course vector if it can be.
       const sides = [vessel.xPx + gapPx, vessel.xPx - gapPx - widthPx];
       const y = vessel.yPx + (vessel.vn >= 0 ? 8 : -8);
       const x = sides.find((left) => room.isFree(left, y - 5, widthPx, 10));
       if (x === undefined) continue;
       room.take(x - 12, y - 12, widthPx + 24, 24);
-      this.labelled.add(vessel);
+      this.labelled.add(vessel.label);
       const slackPx = x < vessel.xPx ? widthPx - context.measureText(vessel.label).width : 0;
-      write(pen, vessel.label, x + slackPx, y, vessel.flags & warnings ? colours.alarm : colours.faint);
+      write(pen, vessel.label, x + slackPx, y, vessel.flags & warningBits ? colours.alarm : colours.faint);
     }
   }
 }

@@ -10,13 +10,16 @@ export const describeGap = ({ region, ageMs }: Gap) =>
 
 /** Veils and hatches each region whose picture is stale or missing, and says so on it. */
 export function drawGaps(pen: Pen, gaps: Gap[]) {
-  const { context, camera, colours } = pen;
+  const { context, projection, colours } = pen;
   for (const gap of gaps) {
     const { bounds } = gap.region;
-    const halfWidthPx = (widthDeg(bounds) / 2) * camera.pxPerDeg;
-    const middlePx = camera.xPx(bounds.west + widthDeg(bounds) / 2);
-    const [left, right] = [Math.max(0, middlePx - halfWidthPx), Math.min(camera.widthPx, middlePx + halfWidthPx)];
-    const [top, bottom] = [Math.max(0, camera.yPx(bounds.north)), Math.min(camera.heightPx, camera.yPx(bounds.south))];
+    const halfWidthPx = (widthDeg(bounds) / 2) * projection.pxPerDeg;
+    const middlePx = projection.xPx(bounds.west + widthDeg(bounds) / 2);
+    const [left, right] = [Math.max(0, middlePx - halfWidthPx), Math.min(projection.widthPx, middlePx + halfWidthPx)];
+    const [top, bottom] = [
+      Math.max(0, projection.yPx(bounds.north)),
+      Math.min(projection.heightPx, projection.yPx(bounds.south)),
+    ];
     context.save();
     context.beginPath();
     context.rect(left, top, right - left, bottom - top);
@@ -24,8 +27,8 @@ export function drawGaps(pen: Pen, gaps: Gap[]) {
     stroke(context, colours.alarm, { widthPx: 1.5 });
     context.clip();
     context.beginPath();
-    for (let x = -camera.heightPx; x < camera.widthPx; x += hatchPx) {
-      traceLine(context, [x, camera.heightPx], [x + camera.heightPx, 0]);
+    for (let x = -projection.heightPx; x < projection.widthPx; x += hatchPx) {
+      traceLine(context, [x, projection.heightPx], [x + projection.heightPx, 0]);
     }
     stroke(context, colours.alarm, { opacity: 0.3 });
     context.restore();

@@ -1,20 +1,19 @@
-import type { Explanation, Position, Site, State } from "../cluster/messages";
-import type { Vessel } from "../picture/fleet";
+import type { Explanation, Motion, Position, Site, State } from "../cluster/messages";
 import { ellipseOf } from "../picture/navigation";
 import { type Pen, plate, stroke, traceEllipse, traceLine } from "./pen";
 
 /** Draws a line to each site that reports the vessel, heavier for more weight, and the ellipse of each report. */
 export function drawEvidence(pen: Pen, { track, inputs, naive }: Explanation, sites: Site[], withNaive: boolean) {
-  const { context, camera, colours } = pen;
+  const { context, projection, colours } = pen;
   const ellipse = (state: State) => {
     context.beginPath();
-    traceEllipse(context, ...camera.point(state), ellipseOf(state.cov), camera.pxPerM(state.lat));
+    traceEllipse(context, ...projection.point(state), ellipseOf(state.cov), projection.pxPerM(state.lat));
   };
   for (const source of track.sources) {
     const site = sites.find(({ id }) => id === source.site);
     if (!site) continue;
     context.beginPath();
-    traceLine(context, camera.point(site), camera.point(track));
+    traceLine(context, projection.point(site), projection.point(track));
     stroke(context, colours.site, { widthPx: 0.75 + 1.5 * source.weight, opacity: 0.25 + 0.5 * source.weight });
   }
   for (const input of inputs) {
@@ -28,8 +27,8 @@ export function drawEvidence(pen: Pen, { track, inputs, naive }: Explanation, si
 }
 
 /** The broken square that marks the selected target on a ship's displays. */
-export function drawBrackets({ context, camera, colours }: Pen, position: Position) {
-  const [x, y] = camera.point(position);
+function drawBrackets({ context, projection, colours }: Pen, position: Position) {
+  const [x, y] = projection.point(position);
   const [reach, arm] = [16, 7];
   context.beginPath();
   for (const right of [-1, 1]) {
@@ -42,8 +41,8 @@ export function drawBrackets({ context, camera, colours }: Pen, position: Positi
   stroke(context, colours.accent, { widthPx: 2 });
 }
 
-export function drawSelected(pen: Pen, vessel: Vessel) {
+export function drawSelected(pen: Pen, vessel: Motion & { label: string }) {
   drawBrackets(pen, vessel);
-  const [x, y] = pen.camera.point(vessel);
+  const [x, y] = pen.projection.point(vessel);
   plate(pen, vessel.label, x, y + (vessel.vn >= 0 ? 33 : -33), pen.colours.accent);
 }

@@ -1,38 +1,37 @@
 import { useState } from "preact/hooks";
 import type { Desk } from "../desk";
-import { type Concern, concerns, type Entry } from "../picture/attention";
+import { contains } from "../picture/area";
+import type { AttentionList, Entry } from "../picture/attention";
 import * as words from "../picture/words";
 import { Choice, VesselGlyph } from "./controls";
 
 const rowsAtFirst = 40;
 
 /** One concern at a time, so that a new row of one kind never pushes down the rows of another. */
-export function AttentionList({ desk }: { desk: Desk }) {
+export function AttentionTab({ desk }: { desk: Desk }) {
   const { attention } = desk;
-  const [chosen, choose] = useState<Concern>();
+  const [chosen, choose] = useState<AttentionList>();
   const [rows, setRows] = useState(rowsAtFirst);
-  const concern = chosen ?? concerns.find((kind) => attention.lists[kind].size > 0) ?? "dark";
-  if (!chosen && desk.inView.length > 0) choose(concern);
-  const entries = [...attention.lists[concern].values()];
-  const name = (kind: Concern) => (
+  const list = chosen ?? attention.find(({ count }) => count > 0) ?? attention[0];
+  if (!chosen && desk.inView.length > 0) choose(list);
+  const entries = [...list.rows.values()];
+  const name = ({ concern, count }: AttentionList) => (
     <>
-      <b class={kind !== "dark" && attention.count(kind) > 0 ? "alarm" : undefined}>
-        {words.count(attention.count(kind))}
-      </b>
-      {words.flags[kind].name}
+      <b class={concern !== "dark" && count > 0 ? "alarm" : undefined}>{words.count(count)}</b>
+      {words.flags[concern].name}
     </>
   );
   return (
     <>
       <div class="tiles">
-        <Choice label="Concern" options={concerns.map((kind) => [kind, name(kind)])} chosen={concern} choose={choose} />
-        <p class="note">{words.flags[concern].meaning}</p>
+        <Choice label="Concern" options={attention.map((each) => [each, name(each)])} chosen={list} choose={choose} />
+        <p class="note">{words.flags[list.concern].meaning}</p>
       </div>
       <ul
         class="list"
         aria-label="Vessels that need attention"
-        onPointerEnter={() => (attention.held = true)}
-        onPointerLeave={() => (attention.held = false)}
+        onPointerEnter={() => (list.held = true)}
+        onPointerLeave={() => (list.held = false)}
       >
         {entries.slice(0, rows).map((entry) => (
           <Row key={entry.vessel.id} desk={desk} entry={entry} />
@@ -51,6 +50,7 @@ export function AttentionList({ desk }: { desk: Desk }) {
 }
 
 function Row({ desk, entry: { vessel, cleared } }: { desk: Desk; entry: Entry }) {
+  const why = desk.fleet.find(vessel.id) && contains(desk.camera.bounds(), vessel) ? "cleared" : "gone";
   return (
     <li>
       <button
@@ -62,7 +62,7 @@ function Row({ desk, entry: { vessel, cleared } }: { desk: Desk; entry: Entry })
         <VesselGlyph flags={vessel.flags} />
         <strong>{vessel.label}</strong>
         <span class="faint figure">{cleared ? "" : words.course(vessel)}</span>
-        <span class="faint figure">{cleared ? "cleared" : words.speed(vessel)}</span>
+        <span class="faint figure">{cleared ? why : words.speed(vessel)}</span>
       </button>
     </li>
   );

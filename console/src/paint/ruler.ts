@@ -7,20 +7,20 @@ import { type Pen, plate, stroke, traceCircle, traceLine } from "./pen";
 const furthestApproachS = 3600;
 
 export function drawRuler(pen: Pen, reading: Reading) {
-  const { context, camera, colours } = pen;
+  const { context, projection, colours } = pen;
   const { vessels, approach } = reading;
   if (vessels && approach && approach.inS < furthestApproachS) {
-    const [first, second] = vessels.map((vessel) => camera.point(deadReckon(vessel, approach.inS)));
+    const [first, second] = vessels.map((vessel) => projection.point(deadReckon(vessel, approach.inS)));
     context.beginPath();
-    traceLine(context, camera.point(vessels[0]), first);
-    traceLine(context, camera.point(vessels[1]), second);
+    traceLine(context, projection.point(vessels[0]), first);
+    traceLine(context, projection.point(vessels[1]), second);
     stroke(context, colours.ink, { opacity: 0.7, dashes: [5, 4] });
     context.beginPath();
     traceLine(context, first, second);
     for (const point of [first, second]) traceCircle(context, ...point, 2.5);
     stroke(context, colours.accent, { widthPx: 2 });
   }
-  const [from, to] = [camera.point(reading.from), camera.point(reading.to)];
+  const [from, to] = [projection.point(reading.from), projection.point(reading.to)];
   context.beginPath();
   traceLine(context, from, to);
   for (const point of [from, to]) traceCircle(context, ...point, 11);

@@ -1,14 +1,14 @@
+import type { Palette } from "../chart/palette";
+import type { Projection } from "../chart/projection";
 import type { Ellipse } from "../cluster/frames";
 import { sigmas95 } from "../picture/navigation";
-import type { Camera } from "./camera";
-import type { Palette } from "./palette";
 
-export type Context = CanvasRenderingContext2D;
+export type Context = CanvasRenderingContext2D | OffscreenCanvasRenderingContext2D;
 
 /** What every layer of the chart draws with. */
 export interface Pen {
   context: Context;
-  camera: Camera;
+  projection: Projection;
   colours: Palette;
 }
 

@@ -1,9 +1,8 @@
 import type { GeoJSON, Position as Point } from "geojson";
 import { feature } from "topojson-client";
 import worldAddress from "world-atlas/land-10m.json?url";
-import type { Link } from "../cluster/link";
+import { northing } from "../chart/projection";
 import { wrapLon } from "../picture/area";
-import { northing } from "./camera";
 import { type Pen, stroke } from "./pen";
 
 /** A shore, in degrees of longitude and of northing. Its longitudes run on past 180 rather than jump. */
@@ -16,8 +15,8 @@ export interface Ring {
 }
 
 /** Returns the land that the cluster was configured with, or else the world's. */
-export async function loadLand(link: Link): Promise<Ring[]> {
-  const configured = ringsOf(await link.json<GeoJSON>("/v1/land"));
+export async function landOrWorld(land: GeoJSON): Promise<Ring[]> {
+  const configured = ringsOf(land);
   if (configured.length > 0) return configured.map(project);
   const world = await (await fetch(worldAddress)).json();
   return ringsOf(feature(world, world.objects.land)).map(project);
@@ -60,14 +59,14 @@ function project(shore: Point[]): Ring {
 const beyondEdgePx = 40;
 
 export function drawLand(pen: Pen, rings: Ring[]) {
-  const { context, camera, colours } = pen;
-  const halfWidth = (camera.widthPx / 2 + beyondEdgePx) / camera.pxPerDeg;
-  const halfHeight = (camera.heightPx / 2 + beyondEdgePx) / camera.pxPerDeg;
+  const { context, projection, colours } = pen;
+  const halfWidth = (projection.widthPx / 2 + beyondEdgePx) / projection.pxPerDeg;
+  const halfHeight = (projection.heightPx / 2 + beyondEdgePx) / projection.pxPerDeg;
   context.beginPath();
   for (const ring of rings) {
-    if (ring.bottom > camera.northing + halfHeight || ring.top < camera.northing - halfHeight) continue;
-    if ((ring.east - ring.west + ring.top - ring.bottom) * camera.pxPerDeg < 1.5) continue;
-    for (const lon of [camera.lon - 360, camera.lon, camera.lon + 360]) {
+    if (ring.bottom > projection.northing + halfHeight || ring.top < projection.northing - halfHeight) continue;
+    if ((ring.east - ring.west + ring.top - ring.bottom) * projection.pxPerDeg < 1.5) continue;
+    for (const lon of [projection.lon - 360, projection.lon, projection.lon + 360]) {
       if (ring.west <= lon + halfWidth && ring.east >= lon - halfWidth) traceRing(pen, ring, lon);
     }
   }
@@ -79,10 +78,10 @@ export function drawLand(pen: Pen, rings: Ring[]) {
 }
 
 /** Leaves out points less than a pixel apart, and those in the middle of a run beyond one edge of the chart. */
-function traceRing({ context, camera }: Pen, { points }: Ring, centreLon: number) {
-  const { widthPx, heightPx, pxPerDeg } = camera;
+function traceRing({ context, projection }: Pen, { points }: Ring, centreLon: number) {
+  const { widthPx, heightPx, pxPerDeg } = projection;
   const xAt = (i: number) => widthPx / 2 + (points[i] - centreLon) * pxPerDeg;
-  const yAt = (i: number) => heightPx / 2 - (points[i + 1] - camera.northing) * pxPerDeg;
+  const yAt = (i: number) => heightPx / 2 - (points[i + 1] - projection.northing) * pxPerDeg;
   const sidesAt = (i: number) => beyond(xAt(i), widthPx) | (beyond(yAt(i), heightPx) << 2);
   let [x, y, sides] = [xAt(0), yAt(0), sidesAt(0)];
   context.moveTo(x, y);

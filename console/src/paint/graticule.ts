@@ -6,19 +6,19 @@ const stepsMinutes = [0.02, 0.05, 0.1, 0.2, 0.5, 1, 2, 5, 10, 20, 30, 60, 120, 3
 const leastGapPx = 170;
 
 /** Draws meridians and parallels at round minutes, named along the top and left edges. */
-export function drawGraticule({ context, camera, colours }: Pen) {
-  const view = camera.bounds();
+export function drawGraticule({ context, projection, colours }: Pen) {
+  const view = projection.bounds();
   context.font = font(10.5);
   context.fillStyle = colours.faint;
   context.beginPath();
-  for (const [lon, decimals] of lines(view.west, widthDeg(view), camera.widthPx)) {
-    const x = Math.round(camera.xPx(lon)) + 0.5;
-    traceLine(context, [x, 0], [x, camera.heightPx]);
+  for (const [lon, decimals] of lines(view.west, widthDeg(view), projection.widthPx)) {
+    const x = Math.round(projection.xPx(lon)) + 0.5;
+    traceLine(context, [x, 0], [x, projection.heightPx]);
     if (x > 70) context.fillText(longitude(lon, decimals), x + 5, 11);
   }
-  for (const [lat, decimals] of lines(view.south, view.north - view.south, camera.heightPx)) {
-    const y = Math.round(camera.yPx(lat)) + 0.5;
-    traceLine(context, [0, y], [camera.widthPx, y]);
+  for (const [lat, decimals] of lines(view.south, view.north - view.south, projection.heightPx)) {
+    const y = Math.round(projection.yPx(lat)) + 0.5;
+    traceLine(context, [0, y], [projection.widthPx, y]);
     if (y > 30) context.fillText(latitude(lat, decimals), 6, y - 8);
   }
   stroke(context, colours.grid);

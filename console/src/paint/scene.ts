@@ -1,0 +1,67 @@
+// What the page tells the painter to draw.
+import type { GeoJSON } from "geojson";
+import type { Palette } from "../chart/palette";
+import type { View } from "../chart/projection";
+import { type CompactTrack, warningBits } from "../cluster/frames";
+import type { Explanation, Motion, Site } from "../cluster/messages";
+import type { Gap } from "../desk";
+import type { Layers } from "../picture/filters";
+import type { Vessel } from "../picture/fleet";
+import type { Reading } from "../picture/ruler";
+
+export interface Scene {
+  canvases: Record<"land" | "sites" | "vessels" | "marks", OffscreenCanvas>;
+  view: View & { pixelRatio: number };
+  colours: Palette;
+  /** The configured land, which may be empty, and the address of tiles, which may be too. */
+  geography?: { land: GeoJSON; tiles: string };
+  sites: { all: Site[]; detailed: boolean; selected?: string };
+  fleet: PackedFleet;
+  layers: Layers;
+  marks: { gaps: Gap[]; evidence?: Explanation; selected?: Motion & { label: string }; reading?: Reading };
+}
+
+/** Copying 12,000 objects to another thread would cost more than decoding them did. */
+export interface PackedFleet {
+  numbers: Float64Array;
+  labels: string[];
+  trails: number[][];
+}
+
+/** A vessel as the painter has it. */
+export interface Plot extends Omit<CompactTrack, "id" | "mmsi"> {
+  label: string;
+  trail: number[];
+  xPx: number;
+  yPx: number;
+}
+
+const numbersEach = 8;
+
+/** Without detail there are no trails, and only vessels with warnings have labels. */
+export function packFleet(vessels: Vessel[], detailed: boolean, selected?: string): PackedFleet {
+  const numbers = new Float64Array(numbersEach * vessels.length);
+  vessels.forEach((vessel, i) => {
+    const at = numbersEach * i;
+    numbers[at] = vessel.lat;
+    numbers[at + 1] = vessel.lon;
+    numbers[at + 2] = vessel.ve;
+    numbers[at + 3] = vessel.vn;
+    numbers[at + 4] = vessel.majorM;
+    numbers[at + 5] = vessel.minorM;
+    numbers[at + 6] = vessel.angleRad;
+    numbers[at + 7] = vessel.flags;
+  });
+  // The selected vessel's label is on a plate of its own.
+  const labels = vessels.map((vessel) =>
+    vessel.id !== selected && (detailed || vessel.flags & warningBits) ? vessel.label : "",
+  );
+  return { numbers, labels, trails: detailed ? vessels.map(({ trail }) => trail) : [] };
+}
+
+export function unpackFleet({ numbers, labels, trails }: PackedFleet): Plot[] {
+  return labels.map((label, i) => {
+    const [lat, lon, ve, vn, majorM, minorM, angleRad, flags] = numbers.subarray(numbersEach * i);
+    return { lat, lon, ve, vn, majorM, minorM, angleRad, flags, label, trail: trails[i] ?? [], xPx: 0, yPx: 0 };
+  });
+}
