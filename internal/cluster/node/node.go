@@ -61,7 +61,7 @@ func Run(ctx context.Context, config Config, logger *slog.Logger) error {
 	if n.log, err = log.Open(logConfig); err != nil {
 		return fmt.Errorf("opening the logs: %w", err)
 	}
-	return errors.Join(n.serve(ctx, listener), n.log.Close())
+	return errors.Join(n.serve(ctx, watch.ShortQueues(listener)), n.log.Close())
 }
 
 func (n *node) logConfig() log.Config {

@@ -71,7 +71,9 @@ func startClusterOn(t testing.TB, history History, layout *coast.Layout) *testCl
 		for pattern, handler := range n.Routes() {
 			mux.Handle(pattern, handler)
 		}
-		web := httptest.NewServer(mux)
+		web := httptest.NewUnstartedServer(mux)
+		web.Listener = ShortQueues(web.Listener)
+		web.Start()
 		t.Cleanup(func() { n.Close(); web.CloseClientConnections(); web.Close(); n.bus.Close() })
 		n.url, c.nodes = web.URL, append(c.nodes, n)
 	}

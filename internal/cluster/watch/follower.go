@@ -139,7 +139,7 @@ func (f *follower) chooseNext(region int, p *progress) {
 }
 
 func (f *follower) deliver(out *http.ResponseController, v *version, e *encoding) error {
-	if e.err != nil && v.revision == 0 {
+	if e.err != nil && v.eager() {
 		return fmt.Errorf("%w: %w", errOutOfReach, e.err)
 	}
 	f.cursor[v.region] = v.version

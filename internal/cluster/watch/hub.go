@@ -66,7 +66,9 @@ type Hub struct {
 	metrics metrics
 
 	// Revisions after the first share half of the cores, so that they never crowd out revision 0.
-	revising      chan struct{}
+	revising chan struct{}
+	// Old pictures are not shared between readers, so only so many are in memory at once.
+	unshared      chan struct{}
 	announcements chan announcement
 
 	subscriptions []*nats.Subscription
@@ -81,6 +83,7 @@ func New(config Config) (*Hub, error) {
 		config:        config,
 		metrics:       newMetrics(config.Metrics),
 		revising:      make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/2)),
+		unshared:      make(chan struct{}, 32),
 		announcements: make(chan announcement, 1024),
 	}
 	h.running, h.stop = context.WithCancel(context.Background())

@@ -2,6 +2,7 @@ package watch
 
 import (
 	"context"
+	"errors"
 	"math"
 	"net/http"
 	"strconv"
@@ -17,6 +18,14 @@ func (h *Hub) servePicture(w http.ResponseWriter, r *http.Request) error {
 	q, v, err := h.locateRequest(ctx, r)
 	if err != nil {
 		return err
+	}
+	if v == nil {
+		select {
+		case h.unshared <- struct{}{}:
+			defer func() { <-h.unshared }()
+		case <-ctx.Done():
+			return errors.New("this node is sending too many old pictures: try again, or another node")
+		}
 	}
 	f, contentType := jsonForm, jsonType
 	if strings.Contains(r.Header.Get("Accept"), "protobuf") {

@@ -130,11 +130,11 @@ func TestAReplicaThatIsCatchingUpIsNotHeard(t *testing.T) {
 
 func TestASlowReaderSkipsAndSlowsNobody(t *testing.T) {
 	c := startCluster(t, nil)
-	tracks := grid(c.layout.Regions[west], 60) // a megabyte of JSON, so that the sockets fill
+	tracks := grid(c.layout.Regions[west], 10) // 25 kB of JSON: the kernel would gladly queue them all
 	c.tracks = func(int) []api.Track { return tracks }
 	c.publish(c.replicas(), west, 0, 0)
 	slow, quick := c.watch(c.nodes[0], "regions=r01", ""), c.watch(c.nodes[0], "regions=r01", "")
-	const seconds = 60
+	const seconds = 100
 	for second := range seconds {
 		c.publish(c.replicas(), west, second, 0)
 		quick.expect("r01", second, 0)
@@ -148,8 +148,8 @@ func TestASlowReaderSkipsAndSlowsNobody(t *testing.T) {
 		}
 		version = picture.Version
 	}
-	if received == seconds {
-		t.Error("the slow reader was sent every picture")
+	if t.Logf("the slow reader was sent %d pictures of %d", received, seconds); received > seconds/2 {
+		t.Error("that is too many")
 	}
 }
 
