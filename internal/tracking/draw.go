@@ -152,18 +152,3 @@ func dropNegativeZeros(state *api.State) {
 		}
 	}
 }
-
-// flagConflicts marks the tracks whose MMSI another vessel that this region hears has too.
-func (s *step) flagConflicts(tracks []api.Track) {
-	holders := make(map[uint32]int, len(tracks))
-	for g := range s.vessels {
-		if v, mmsi := &s.vessels[g], s.scene.Groups[g].MMSI; mmsi != 0 && !v.dead && v.Confirmed && !v.coasting {
-			holders[mmsi]++
-		}
-	}
-	for k := range tracks {
-		if holders[tracks[k].MMSI] > 1 {
-			tracks[k].Flags |= api.MMSIConflict
-		}
-	}
-}

@@ -62,6 +62,7 @@ func (s *step) examine() {
 	second.Uncorrected = func(i int32) (point gaussian.Point, cov gaussian.Matrix) {
 		source := &s.scene.Sources[i]
 		s.bringForward(s.sources[i].LabelMemory, s.site(source.Site), source.Scale, &point, &cov)
+		cov.Load()
 		return point, cov
 	}
 	for place := range s.sites {

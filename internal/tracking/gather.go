@@ -17,9 +17,13 @@ type Batch struct {
 	Reports []*api.Report
 }
 
+// firstSharpestM2 is the least position variance that each kind of site is believed to have, until the
+// audit has seen what it usually claims. A good radar or satellite fix is within a few metres.
+var firstSharpestM2 = map[coast.Kind]float64{coast.Radar: 2.5 * 2.5, coast.Camera: 1.5 * 1.5, coast.AIS: 2 * 2}
+
 // gather returns the sites of a memory, with each label's newest report among the batches. The
 // result is the caller's to change, and does not depend on how the reports were batched or ordered.
-func gather(memory *Memory, batches []*Batch) []SiteMemory {
+func gather(layout *coast.Layout, memory *Memory, batches []*Batch) []SiteMemory {
 	batches = slices.Clone(batches)
 	slices.SortFunc(batches, func(a, b *Batch) int { return cmp.Or(a.Site-b.Site, cmp.Compare(a.TimeMs, b.TimeMs)) })
 	var sites []SiteMemory
@@ -29,6 +33,7 @@ func gather(memory *Memory, batches []*Batch) []SiteMemory {
 			site, known = known[0], known[1:]
 		} else {
 			site = SiteMemory{Site: batches[0].Site, Doubling: associate.InitialDoubling}
+			site.Audit.SharpestM2 = firstSharpestM2[layout.Coast.Sites[site.Site].Kind]
 		}
 		own := 0
 		for own < len(batches) && batches[own].Site == site.Site {
@@ -110,11 +115,11 @@ const (
 // expectedGapMs is how long the label may go between reports. A receiver that passes on each message
 // as it comes is slow to repeat itself; one that reports every second is held to that.
 func (l *LabelMemory) expectedGapMs(site *SiteMemory, kind coast.Kind) int64 {
-	gapMs := int64(l.GapMs)
-	if kind != coast.AIS && gapMs == 0 {
+	gapMs, broadcast := int64(l.GapMs), kind == coast.AIS && l.Report.MMSI != 0
+	if !broadcast && gapMs == 0 {
 		gapMs = int64(site.GapMs)
 	}
-	if kind != coast.AIS || gapMs > 0 && gapMs < 3*usualGapMs/2 {
+	if !broadcast || gapMs > 0 && gapMs < 3*usualGapMs/2 {
 		return max(gapMs, usualGapMs)
 	}
 	if r := l.Report; float64(r.Ve*r.Ve)+float64(r.Vn*r.Vn) < mooredSpeed2 {

@@ -13,6 +13,8 @@ type Handover struct {
 	From, To int // regions
 	TimeMs   int64
 	Tracks   []HandedTrack
+	// MMSIs are those of the vessels that it shows and the other region cannot hear.
+	MMSIs []uint32 `json:",omitempty"`
 }
 
 // HandedTrack is a name, and labels by which the other region can recognise its vessel.
@@ -31,24 +33,36 @@ const (
 	handoverEveryMs = 3000
 	handoverDelayMs = 10_000
 	handedLabels    = 3
+	// MMSIs go to this many regions on each side in the layout's order, which follows the coast.
+	// The bound keeps a region's work the same however long the coast is.
+	mmsisEveryMs, mmsiRegions = 2 * handoverEveryMs, 16
 )
 
-// handovers lists, for each neighbour, the vessels shown here that it can hear.
+// handovers lists, for each region near this one, the vessels shown here that it can hear, and now and
+// then the MMSIs of those that it cannot.
 func (s *step) handovers() []*Handover {
 	if s.TimeMs%handoverEveryMs != 0 {
 		return nil
 	}
 	var all []*Handover
-	for _, to := range s.Layout.Regions[s.Region].Neighbours() {
+	for to := range s.Layout.Regions {
+		tellMMSIs := s.TimeMs%mmsisEveryMs == 0 && max(to-s.Region, s.Region-to) <= mmsiRegions
+		if to == s.Region || !tellMMSIs && !slices.Contains(s.Layout.Regions[s.Region].Neighbours(), to) {
+			continue
+		}
 		h := &Handover{From: s.Region, To: to, TimeMs: s.TimeMs + handoverDelayMs}
 		for g := range s.vessels {
-			if v := &s.vessels[g]; !v.dead && v.Shown {
-				if anchor := s.sources[v.anchor].Report; s.Layout.Regions[to].Hears(anchor.Lat, anchor.Lon) {
-					h.Tracks = append(h.Tracks, HandedTrack{Name: v.Name, Labels: s.sharpestLabels(g)})
-				}
+			v, mmsi := &s.vessels[g], s.scene.Groups[g].MMSI
+			if v.dead || !v.Shown {
+				continue
+			}
+			if anchor := s.sources[v.anchor].Report; s.Layout.Regions[to].Hears(anchor.Lat, anchor.Lon) {
+				h.Tracks = append(h.Tracks, HandedTrack{Name: v.Name, Labels: s.sharpestLabels(g)})
+			} else if tellMMSIs && mmsi != 0 && !v.coasting {
+				h.MMSIs = append(h.MMSIs, mmsi)
 			}
 		}
-		if len(h.Tracks) > 0 {
+		if len(h.Tracks)+len(h.MMSIs) > 0 {
 			all = append(all, h)
 		}
 	}

@@ -1,9 +1,11 @@
 package tracking
 
 import (
+	"cmp"
 	"math"
 	"slices"
 
+	"coastpic/api"
 	"coastpic/internal/coast"
 	"coastpic/internal/tracking/associate"
 	"coastpic/internal/tracking/gaussian"
@@ -45,8 +47,8 @@ func (s *step) checkBroadcasts() {
 	for g := range s.vessels {
 		v, group := &s.vessels[g], &s.scene.Groups[g]
 		switch {
-		case v.dead || !v.Confirmed || v.coasting:
-		case group.MMSI == 0 && v.MMSI != 0:
+		case v.dead || !v.Confirmed:
+		case group.MMSI == 0 && v.MMSI != 0 && !v.coasting:
 			silenced[v.MMSI] = int32(g)
 		case group.MMSI != 0 && !slices.ContainsFunc(group.Members, s.isSighting):
 			unseen = append(unseen, int32(g))
@@ -90,10 +92,10 @@ func (s *step) isSighting(i int32) bool {
 }
 
 func (s *step) movesLike(a, b *associate.Group) bool {
-	const gate = 9
+	const gate, slackSpeed2 = 9, 0.05
 	de, dn := a.Ve-b.Ve, a.Vn-b.Vn
-	variance := (a.Cov[gaussian.UU] + a.Cov[gaussian.VV] + b.Cov[gaussian.UU] + b.Cov[gaussian.VV]) / 2
-	return float64(de*de)+float64(dn*dn) < gate*variance
+	variance := float64((a.Cov[gaussian.UU] + a.Cov[gaussian.VV] + b.Cov[gaussian.UU] + b.Cov[gaussian.VV]) / 2)
+	return float64(de*de)+float64(dn*dn) < gate*(variance+slackSpeed2)
 }
 
 // witnesses counts, up to two, the separate radars that see a group and should also see a place.
@@ -125,7 +127,7 @@ func (s *step) findShadow(g int32) (sender int32, sure bool) {
 	var offset gaussian.Vector
 	for other := range s.scene.Around(&group.Point, group.Scale, spoofReachM) {
 		dark := &s.scene.Groups[other]
-		if o := &s.vessels[other]; dark.MMSI != 0 || o.dead || !o.Confirmed || !s.movesLike(group, dark) || s.witnesses(other, &group.Point) < 2 {
+		if o := &s.vessels[other]; other == g || dark.MMSI != 0 && dark.MMSI != group.MMSI || o.dead || !o.Confirmed || !s.movesLike(group, dark) || s.witnesses(other, &group.Point) < 2 {
 			continue
 		}
 		const sigmas = 2.5
@@ -133,7 +135,7 @@ func (s *step) findShadow(g int32) (sender int32, sure bool) {
 		v.doubtM2 = max(v.doubtM2, (float64(offset[0]*offset[0])+float64(offset[1]*offset[1]))/(sigmas*sigmas))
 		candidates++
 	}
-	if candidates != 1 || float64(group.Ve*group.Ve)+float64(group.Vn*group.Vn) < mooredSpeed2 {
+	if candidates != 1 || s.scene.Groups[sender].MMSI != 0 || float64(group.Ve*group.Ve)+float64(group.Vn*group.Vn) < mooredSpeed2 {
 		return sender, false
 	}
 	const stationM2 = 40 * 40
@@ -142,4 +144,35 @@ func (s *step) findShadow(g int32) (sender int32, sure bool) {
 		v.Shadow, v.ShadowSinceMs, v.ShadowM = id, s.TimeMs, [2]float64{offset[0], offset[1]}
 	}
 	return sender, s.TimeMs-v.ShadowSinceMs >= shadowMs
+}
+
+// flagConflicts marks the tracks whose MMSI another vessel has too, here or in another region.
+func (s *step) flagConflicts(tracks []api.Track) {
+	holders := make(map[uint32]int, len(tracks))
+	for g := range s.vessels {
+		if v, mmsi := &s.vessels[g], s.scene.Groups[g].MMSI; mmsi != 0 && !v.dead && v.Confirmed && !v.coasting {
+			holders[mmsi]++
+		}
+	}
+	for _, h := range s.elsewhere() {
+		for _, mmsi := range h.MMSIs {
+			if holders[mmsi] > 0 {
+				holders[mmsi]++
+			}
+		}
+	}
+	for k := range tracks {
+		if holders[tracks[k].MMSI] > 1 {
+			tracks[k].Flags |= api.MMSIConflict
+		}
+	}
+}
+
+// elsewhere returns the lists of other regions' MMSIs that are in force, in order of region.
+func (s *step) elsewhere() []*Handover {
+	lists := slices.DeleteFunc(slices.Concat(s.before.Elsewhere, s.Handovers), func(h *Handover) bool {
+		return len(h.MMSIs) == 0 || s.TimeMs-h.TimeMs >= 2*mmsisEveryMs
+	})
+	slices.SortFunc(lists, func(a, b *Handover) int { return cmp.Or(a.From-b.From, cmp.Compare(b.TimeMs, a.TimeMs)) })
+	return slices.CompactFunc(lists, func(a, b *Handover) bool { return a.From == b.From })
 }

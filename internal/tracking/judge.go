@@ -63,12 +63,15 @@ func (v *vessel) established() bool {
 func (s *step) listen(v *vessel, members []int32, probabilities []float64) []float64 {
 	sharpest := math.Inf(1)
 	for _, i := range members {
-		if v.coasting || s.scene.Sources[i].Current {
+		if v.Lone && v.newestMs-s.sources[i].TimeMs > scanSlackMs {
+			continue // a slow copy of a track says nothing against the original's having faded since
+		}
+		if v.coasting || v.Lone || s.scene.Sources[i].Current {
 			v.clutter = max(v.clutter, s.sites[s.scene.Sources[i].Site].Clutter)
 			report := s.sources[i].Report
 			probabilities = append(probabilities, report.Existence)
 			rank := (*gaussian.Matrix)(&report.Cov).PositionDet()
-			if v.coasting { // two regions may have kept different old labels, but both have the last
+			if v.coasting || v.Lone { // two regions may have kept different old labels, but both have the last
 				rank = float64(v.newestMs - s.sources[i].TimeMs)
 			}
 			if rank < sharpest {
@@ -88,6 +91,8 @@ func (s *step) confirm(v *vessel) {
 		v.Confirmed = false
 	case !v.Lone:
 		v.Confirmed = v.Confirmed || !v.coasting
+	case v.clutter >= cleanClutter && v.existence < sureExistence && !v.established():
+		v.Confirmed = false
 	case v.Wanderer && !v.Confirmed:
 		v.Confirmed = v.newestMs-v.BornMs >= wandererMs
 	default:

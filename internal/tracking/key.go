@@ -3,6 +3,10 @@ package tracking
 import (
 	"crypto/sha256"
 	"encoding/binary"
+	"math"
+
+	"coastpic/internal/tracking/gaussian"
+	"coastpic/internal/tracking/geo"
 )
 
 // Key stands for a label within its site.
@@ -34,11 +38,14 @@ func newID(site string, label *LabelMemory) ID {
 }
 
 // broadcastID derives an id from what all receivers agree on, so that it does not change when a slow
-// one is heard. The square that the vessel is in, about 5 km across, tells apart two with one MMSI.
+// one is heard. The square where the vessel began, about 5 km across, tells apart two with one MMSI.
 func broadcastID(label *LabelMemory) ID {
 	const squaresPerDegree = 20
 	r := label.Report
-	return hashID("", uint64(r.MMSI), uint64(label.firstSecond()), uint64((r.Lat+90)*squaresPerDegree), uint64((r.Lon+180)*squaresPerDegree))
+	first := gaussian.Point{Lat: r.Lat, Lon: r.Lon, Ve: r.Ve, Vn: r.Vn}
+	first.Advance(float64(1000*label.firstSecond()-label.TimeMs)/1000, geo.ScaleAt(r.Lat))
+	square := func(degrees float64) uint64 { return uint64(int64(math.Floor(degrees * squaresPerDegree))) }
+	return hashID("", uint64(r.MMSI), uint64(label.firstSecond()), square(first.Lat), square(first.Lon))
 }
 
 func (l *LabelMemory) firstSecond() int64 { return (l.SinceMs + 999) / 1000 }

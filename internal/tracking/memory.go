@@ -17,6 +17,8 @@ type Memory struct {
 	TimeMs int64
 	Sites  []SiteMemory // in order of Site, and only those heard here
 	Tracks []TrackMemory
+	// Elsewhere is the other regions' latest handovers that list MMSIs.
+	Elsewhere []*Handover
 }
 
 // SiteMemory is what is remembered about one site.

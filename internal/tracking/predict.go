@@ -75,6 +75,7 @@ func (s *step) predictSite(place int32) {
 		if audited := memory.Audit.Inflation; audited > 0 {
 			beside.inflation = max(1, beside.inflation) * audited
 		}
+		to.Cov.Load()
 		to.Info.SetInverse(&to.Cov)
 	}
 }
@@ -94,22 +95,17 @@ func (s *step) bringForward(label *LabelMemory, site *coast.Site, scale geo.Scal
 // applyFloors widens a covariance that claims more than its site can know. It returns the factor by
 // which the whole was inflated, or 0.
 func applyFloors(cov *gaussian.Matrix, site *coast.Site) (inflation float64) {
-	const (
-		leastM2, leastSpeed2 = 0.5 * 0.5, 0.02 * 0.02
-		// Loading the diagonal keeps a nearly singular covariance safe to invert.
-		loading = 1 + 1e-6
-	)
-	least := cov.LeastPositionVariance()
-	if floor := site.MinSigmaM * site.MinSigmaM; least < floor {
-		inflation = min(floor/least, 1e4)
-		cov.Scale(inflation)
-		least *= inflation
+	const leastSpeed2 = 0.02 * 0.02
+	if floor := float64(site.MinSigmaM * site.MinSigmaM); floor > 0 {
+		if least := max(0, cov.LeastPositionVariance()); least < floor {
+			// A claim that is far out says little about the rest of the covariance.
+			const most = 1e4
+			inflation = min(floor/least, most)
+			cov.Scale(inflation)
+			cov.AddRound(max(0, floor-float64(least*inflation)), 0)
+		}
 	}
-	cov.AddRound(max(0, max(leastM2, site.MinSigmaM*site.MinSigmaM)-least), 0)
-	cov[gaussian.EE] *= loading
-	cov[gaussian.NN] *= loading
-	cov[gaussian.UU] = max(cov[gaussian.UU]*loading, leastSpeed2)
-	cov[gaussian.VV] = max(cov[gaussian.VV]*loading, leastSpeed2)
+	cov[gaussian.UU], cov[gaussian.VV] = max(cov[gaussian.UU], leastSpeed2), max(cov[gaussian.VV], leastSpeed2)
 	return inflation
 }
 

@@ -11,7 +11,7 @@ import (
 // remember returns the memory that follows a final second. It uses up the step's labels.
 func (s *step) remember() *Memory {
 	s.learnClutter()
-	next := &Memory{TimeMs: s.TimeMs, Tracks: make([]TrackMemory, 0, len(s.vessels))}
+	next := &Memory{TimeMs: s.TimeMs, Tracks: make([]TrackMemory, 0, len(s.vessels)), Elsewhere: s.elsewhere()}
 	places := make([]int32, len(s.vessels))
 	for g := range s.vessels {
 		v, group := &s.vessels[g], &s.scene.Groups[g]
@@ -64,7 +64,7 @@ func (s *step) rememberLabels(place int, places []int32) []LabelMemory {
 // reports it or it has lasted, and was clutter if it dies before that. Every site that reported it
 // takes the blame or the credit, since a relay passes clutter on.
 func (s *step) learnClutter() {
-	const rate = 0.1
+	const rate = 0.2
 	for g := range s.vessels {
 		v := &s.vessels[g]
 		if !v.Unproven || !v.dead && v.Lone && s.TimeMs-v.BornMs < loneEstablishedMs {

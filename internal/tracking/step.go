@@ -64,7 +64,7 @@ func begin(memory *Memory, second Second, final bool) *step {
 	s := &step{
 		Second: second, before: memory, final: final,
 		meridian: geo.WrapLon(bounds.West + float64(bounds.WidthDeg()/2)),
-		sites:    gather(memory, second.Batches),
+		sites:    gather(second.Layout, memory, second.Batches),
 		scene:    scenes.Get().(*associate.Scene),
 	}
 	s.muteFrozen()

@@ -132,4 +132,5 @@ func (e *examination) weigh(mayRegister bool) {
 		e.next.Correction = e.site.Correction
 	}
 	e.inflate(keep, independent)
+	e.followClaims()
 }

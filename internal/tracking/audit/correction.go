@@ -22,10 +22,12 @@ type Mast struct{ Lat, Lon float64 }
 
 // Correction is what is done to a site's reports before they are used.
 type Correction struct {
-	Inflation float64    // the factor on its covariances; 0 for none
-	Floor     [2]float64 // variances of position and of speed that are added to an inflated covariance
-	Offsets   Offsets
-	Unknown   Offsets // the variances of what the offsets leave
+	// SharpestM2 is the least position variance that is believed, as the mean of an ellipse's two axes.
+	SharpestM2 float64
+	Inflation  float64    // the factor on its covariances; 0 for none
+	Floor      [2]float64 // variances of position and of speed that are added to an inflated covariance
+	Offsets    Offsets
+	Unknown    Offsets // the variances of what the offsets leave
 	// Mast is its own, or that of the site whose feed it repeats.
 	Mast Mast
 }
@@ -39,6 +41,10 @@ func (c *Correction) Apply(p *gaussian.Point, cov *gaussian.Matrix, scale geo.Sc
 		cov.Scale(c.Inflation)
 		cov.AddRound(c.Floor[0], c.Floor[1])
 	}
+	if det := max(0, cov.PositionDet()); det < c.SharpestM2*c.SharpestM2 {
+		mean := float64((cov[gaussian.EE] + cov[gaussian.NN]) / 2)
+		cov.AddRound(math.Sqrt(float64(mean*mean)+float64(c.SharpestM2*c.SharpestM2)-det)-mean, 0)
+	}
 	if !c.registered() {
 		return shiftM
 	}
@@ -48,11 +54,14 @@ func (c *Correction) Apply(p *gaussian.Point, cov *gaussian.Matrix, scale geo.Sc
 	shift.AddScaled(-1, &added)
 	p.Move(&shift, scale)
 
-	// A report whose clock was off is carried over that time too, at a speed that is not quite known.
-	carried := 2 * c.Offsets[clock] * c.Offsets[clock]
-	cov[gaussian.EE] += float64(carried * cov[gaussian.UU])
-	cov[gaussian.EN] += float64(carried * cov[gaussian.UV])
-	cov[gaussian.NN] += float64(carried * cov[gaussian.VV])
+	// A report from a fast clock is older than it says, and its position has had longer to spread.
+	if older := c.Offsets[clock]; older > 0 {
+		aged := *cov
+		aged.Predict(older, gaussian.Acceleration{})
+		if growth := positionOf(&aged).plus(-1, positionOf(cov)); growth.xx > 0 && growth.xx*growth.yy > growth.xy*growth.xy {
+			cov.AddScaled(1, &gaussian.Matrix{gaussian.EE: growth.xx, gaussian.EN: growth.xy, gaussian.NN: growth.yy})
+		}
+	}
 	for k := range effects {
 		cov.AddOuter(c.Unknown[k], &effects[k])
 	}

@@ -53,11 +53,13 @@ func (e *examination) inflate(keep, independent float64) {
 	limit := suspectRatio + sigmas/math.Sqrt(independent)
 	if e.site.Inflation > 0 {
 		limit = trustedRatio
+	} else if e.sharesWithInflated() {
+		limit = suspectRatio
 	}
 	next.Inflation = 0
 	if next.Spread.ratio(0) > limit {
 		// The more wrong a site is, the less one factor describes it, so the further it is set back.
-		const distrust = 1.4
+		const distrust = 1.25
 		next.Inflation = portable.Exp(distrust * next.Spread.logInflationFor(honestRatio))
 	}
 	next.Inflation = max(next.Inflation, 2*e.boast())
@@ -65,6 +67,17 @@ func (e *examination) inflate(keep, independent float64) {
 	if next.Inflation > 0 {
 		e.setFloor()
 	}
+}
+
+// sharesWithInflated reports whether a site with the same feed has been found overconfident, after
+// which it takes less evidence to believe that this one is.
+func (e *examination) sharesWithInflated() bool {
+	for place, shares := range e.sharing {
+		if shares && e.Sites[place].Inflation > 0 {
+			return true
+		}
+	}
+	return false
 }
 
 // setFloor keeps an overconfident site from claiming more than the check that caught it. A loop of
@@ -121,3 +134,22 @@ func (s *spread) logInflationFor(target float64) float64 {
 	}
 	return portable.Log(ladder[len(ladder)-1])
 }
+
+// followClaims moves the sharpest claim that is believed towards what the site usually claims. It
+// comes down slowly, so a site that suddenly claims far more than it used to is not believed at once.
+func (e *examination) followClaims() {
+	const allowance, rate, least = 0.5, 1.05, 0.25
+	if e.next.Inflation > 0 {
+		return
+	}
+	sharpest := math.Inf(1)
+	for k := range e.samples {
+		sharpest = min(sharpest, e.samples[k].cov.PositionDet())
+	}
+	const rise = 1.25
+	before := e.site.SharpestM2
+	e.next.SharpestM2 = max(least, before/rate, min(allowance*math.Sqrt(sharpest), before*rise, highestSharpestM2))
+}
+
+// A vessel close to a vague sensor is seen far better than the others, so the limit stays modest.
+const highestSharpestM2 = 4 * 4

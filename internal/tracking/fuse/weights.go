@@ -6,76 +6,94 @@ import (
 	"coastpic/internal/tracking/gaussian"
 )
 
-// AreaBudget is how much larger than the least possible an ellipse may be, for the sake of accuracy.
-const AreaBudget = 1.14
-
+// Any weights that sum to 1 are safe. Those that give the least area rest on two or three reports and
+// throw the others away, although spreading the weight averages their errors. So the search starts
+// from even weights, heads for the least area, and stops as soon as it is within a budget of it.
 const (
-	steps      = 8
+	// AreaBudget is how much larger than the least possible an ellipse may be, for the sake of accuracy.
+	AreaBudget = 1.14
+
+	maxSteps = 8
+	// The search ends early once its certificate is this good.
+	closeEnough = 1.02
+	// The least area is taken to be no further than this below the best that the search found.
+	likelyGap = 1.05
+	// A weight below this share of an even one is dropped.
 	negligible = 0.004
 )
 
 // Weigher chooses weights. It keeps its scratch space between calls.
 type Weigher struct {
-	path  []float64 // the weights after each step, end to end
-	areas [steps + 1]float64
+	path  []float64 // the weights before the first step and after each, end to end
+	areas []float64 // beside them
 }
 
 // Weights returns weights for the estimates, valid until the next call, and a certificate: a bound
 // on their ellipse's area over the least that any weights give.
 func (w *Weigher) Weights(estimates []Estimate) (weights []float64, certificate float64) {
 	n := len(estimates)
-	w.path = w.path[:0]
-	total := 0.0
-	for i := range estimates {
-		w.path = append(w.path, estimates[i].Worth)
-		total += estimates[i].Worth
-	}
-	scale(w.path, 1/total)
 	if n == 1 {
-		return append(w.path[:0], 1), 1
+		w.path = append(w.path[:0], 1)
+		return w.path, 1
 	}
-	least, bound, last := math.Inf(1), 0.0, 0
-	for step := 0; step <= steps; step++ {
-		now := w.path[step*n:]
-		area, gradient := areaAndGradient(estimates, now)
-		w.areas[step], last = area, step
-		sum, steepest := 0.0, 0.0
-		for i := range estimates {
-			g := gradient.TraceWith(estimates[i].Info)
-			steepest = max(steepest, g)
-			next := float64(now[i] * g * g)
-			sum += next
-			w.path = append(w.path, next)
-		}
-		scale(w.path[(step+1)*n:], 1/sum)
-		least, bound = min(least, area), max(bound, 2*area/steepest)
-		if least <= 1.02*bound {
-			break
-		}
-	}
-	target := float64(AreaBudget * math.Sqrt(least*max(bound, least/1.05)))
+	least, bound := w.search(estimates)
+	target := float64(AreaBudget * math.Sqrt(least*max(bound, least/likelyGap)))
 	step := 0
-	for step < last && w.areas[step] > target {
+	for step < len(w.areas)-1 && w.areas[step] > target {
 		step++
 	}
 	weights = w.path[step*n:][:n]
-	if step > 0 {
-		back := (target - w.areas[step]) / (w.areas[step-1] - w.areas[step])
+	area := w.areas[step]
+	if step > 0 && area < target {
+		// The area is convex in the weights, so it stays within the target on the way back.
+		back := (target - area) / (w.areas[step-1] - area)
 		for i := range weights {
 			weights[i] += float64(back * (w.path[(step-1)*n+i] - weights[i]))
 		}
+		area = target
 	}
-	sum := 0.0
 	for i := range weights {
 		if weights[i] < negligible/float64(n) {
 			weights[i] = 0
 		}
-		sum += weights[i]
 	}
-	scale(weights, 1/sum)
-	return weights, target / bound
+	normalise(weights)
+	return weights, area / bound
 }
 
+// search follows wᵢ ← wᵢ gᵢ, where gᵢ is how fast weight on report i shrinks the ellipse: the
+// multiplicative algorithm of optimal design (Silvey, Titterington and Torsney 1978). Every other step
+// is twice as long; if all were, two crossing ellipses would pass the weight to and fro for ever.
+// It returns the least area that it met, and a bound that no weights can beat, area·2/max gᵢ (Kiefer and Wolfowitz 1960).
+func (w *Weigher) search(estimates []Estimate) (least, bound float64) {
+	w.path, w.areas = w.path[:0], w.areas[:0]
+	for i := range estimates {
+		w.path = append(w.path, estimates[i].Worth)
+	}
+	least = math.Inf(1)
+	for step := 0; step <= maxSteps && least > closeEnough*bound; step++ {
+		weights := w.path[step*len(estimates):]
+		normalise(weights)
+		area, gradient := areaAndGradient(estimates, weights)
+		steepest := 0.0
+		for i := range estimates {
+			g := gradient.TraceWith(estimates[i].Info)
+			if g > steepest {
+				steepest = g
+			}
+			if step%2 == 1 {
+				g *= g
+			}
+			w.path = append(w.path, weights[i]*g)
+		}
+		w.areas = append(w.areas, area)
+		least, bound = min(least, area), max(bound, 2*area/steepest)
+	}
+	return least, bound
+}
+
+// areaAndGradient returns the area of the intersection's position ellipse, over π, and the matrix G
+// for which gᵢ = tr(G Yᵢ). With P = Y⁻¹, G is P less the inverse of Y's speed block, and Σ wᵢgᵢ = 2.
 func areaAndGradient(estimates []Estimate, weights []float64) (area float64, gradient gaussian.Matrix) {
 	var info gaussian.Matrix
 	for i := range estimates {
@@ -90,8 +108,13 @@ func areaAndGradient(estimates []Estimate, weights []float64) (area float64, gra
 	return area, gradient
 }
 
-func scale(weights []float64, k float64) {
+func normalise(weights []float64) {
+	sum := 0.0
+	for _, weight := range weights {
+		sum += weight
+	}
+	r := 1 / sum
 	for i := range weights {
-		weights[i] = float64(weights[i] * k)
+		weights[i] = float64(weights[i] * r)
 	}
 }

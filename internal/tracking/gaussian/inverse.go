@@ -23,11 +23,22 @@ func (b *blocks) factor(m *Matrix) {
 	b.detS = float64(b.sUU*b.sVV) - float64(b.sUV*b.sUV)
 }
 
-// PositiveDefinite reports whether m is a covariance that can be inverted.
+// PositiveDefinite reports whether m is a covariance that can be inverted. It eliminates one variable
+// at a time, which unlike the blocks is sound for a matrix that is all but singular.
 func (m *Matrix) PositiveDefinite() bool {
-	var b blocks
-	b.factor(m)
-	return m[EE] > 0 && b.detA > 0 && b.sUU > 0 && b.detS > 0
+	e := 1 / m[EE]
+	nn, nu, nv := m[NN]-float64(e*m[EN]*m[EN]), m[NU]-float64(e*m[EN]*m[EU]), m[NV]-float64(e*m[EN]*m[EV])
+	n := 1 / nn
+	uu := m[UU] - float64(e*m[EU]*m[EU]) - float64(n*nu*nu)
+	uv := m[UV] - float64(e*m[EU]*m[EV]) - float64(n*nu*nv)
+	vv := m[VV] - float64(e*m[EV]*m[EV]) - float64(n*nv*nv)
+	return m[EE] > 0 && nn > 0 && uu > 0 && vv > uv/uu*uv
+}
+
+// Load widens each variance by a millionth, which makes any covariance safe to invert.
+func (m *Matrix) Load() {
+	const loading = 1 + 1e-6
+	m[EE], m[NN], m[UU], m[VV] = float64(m[EE]*loading), float64(m[NN]*loading), float64(m[UU]*loading), float64(m[VV]*loading)
 }
 
 // SetInverse sets m to the inverse of a positive definite matrix.

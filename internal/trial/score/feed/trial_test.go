@@ -9,7 +9,7 @@ import (
 )
 
 // notYetMet lists the limits that the service is known to miss. They are logged here, and fail `make trial`.
-var notYetMet = []string{"doubled", "false", "id changes per vessel-hour"}
+var notYetMet = []string{"id changes per vessel-hour"}
 
 // TestShortTrial is `make trial` in small: the same limits, on runs that two cores finish in seconds.
 // Each run is a function of its seed, so a failure here is never chance.
@@ -21,6 +21,11 @@ func TestShortTrial(t *testing.T) {
 		{"echo", 60},
 		{"bay", 60},
 		{"antimeridian", 60},
+		{"wrong-relay", 60},
+		{"wrong-feed", 60},
+		{"wrong-bearing", 45},
+		{"wrong-frozen", 45},
+		{"wrong-understated", 45},
 	} {
 		t.Run(trial.scenario, func(t *testing.T) {
 			t.Parallel()

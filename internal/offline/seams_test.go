@@ -1,0 +1,64 @@
+package offline_test
+
+import (
+	"testing"
+
+	"coastpic/api"
+	"coastpic/internal/coast"
+	"coastpic/internal/offline"
+	"coastpic/internal/tracking/geo"
+)
+
+// Three regions lie across the antimeridian at 80° north, with seams at 179° and at -179°.
+func TestAVesselCrossesASeamAsOneAndMMSIsClashAcrossRegions(t *testing.T) {
+	const lat, startMs, speed, seconds = 80.0, 1_800_000_000_000, 20.0, 300
+	c := coast.Coast{Bounds: coast.Bounds{West: 176, South: 79.9, East: -176, North: 80.1}, SitesPerRegion: 1}
+	for id, lon := range map[string]float64{"west": 178, "middle": 180, "east": -178} {
+		c.Sites = append(c.Sites, coast.Site{ID: id, Kind: coast.Radar, Lat: lat, Lon: lon, RangeM: 60_000})
+	}
+	report := func(label string, lon, ve float64, mmsi uint32) api.Report {
+		return api.Report{Label: label, Existence: 0.99, MMSI: mmsi, State: api.State{Lat: lat, Lon: geo.WrapLon(lon), Ve: ve, Cov: [10]float64{0: 100, 4: 100, 7: 1, 9: 1}}}
+	}
+	type sighting struct {
+		timeMs int64
+		final  bool
+	}
+	shown, ids, regions := map[sighting]int{}, map[string]bool{}, map[string]bool{}
+	run := offline.New(coast.NewLayout(c), offline.Options{OnPicture: func(r offline.Result) error {
+		p := r.Picture
+		for _, track := range p.Tracks {
+			if track.MMSI == 1 {
+				shown[sighting{p.TimeMs, p.Final}]++
+				ids[track.ID], regions[p.Region] = true, true
+			}
+			second := (p.TimeMs - startMs) / 1000
+			if flagged := track.Flags&api.MMSIConflict != 0; second >= 20 && second < seconds && flagged != (track.MMSI == 2) {
+				t.Fatalf("second %d, %s: MMSI %d has the flags %b", second, p.Region, track.MMSI, track.Flags)
+			}
+		}
+		return nil
+	}})
+	for second := range int64(seconds) {
+		timeMs, lon := startMs+1000*second, 179+(speed*float64(second)-3000)/geo.ScaleAt(lat).EastM
+		// The second site finds the vessel late, so the region that it enters has a different first label.
+		scans := []api.Scan{{Site: "west", TimeMs: timeMs, Tracks: []api.Report{report("1", lon, speed, 1), report("2", 177, 0, 2)}},
+			{Site: "east", TimeMs: timeMs, Tracks: []api.Report{report("1", -177, 0, 2)}}}
+		if second > 100 {
+			scans = append(scans, api.Scan{Site: "middle", TimeMs: timeMs, Tracks: []api.Report{report("9", lon+0.0003, speed, 0)}})
+		}
+		for _, scan := range scans {
+			must(run.Feed(&api.Arrival{ReceivedMs: timeMs, Scan: scan}))
+		}
+	}
+	if err := run.Finish(); err != nil {
+		t.Fatal(err)
+	}
+	if len(ids) != 1 || len(regions) != 2 {
+		t.Errorf("the vessel had the ids %v in the regions %v", ids, regions)
+	}
+	for second := range int64(seconds) {
+		if timeMs := startMs + 1000*second; shown[sighting{timeMs, false}] != 1 || shown[sighting{timeMs, true}] != 1 {
+			t.Errorf("in second %d it was shown %d times, and %d in the final", second, shown[sighting{timeMs, false}], shown[sighting{timeMs, true}])
+		}
+	}
+}
