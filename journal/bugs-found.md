@@ -18,3 +18,10 @@ Each bug that could have lost data or given a wrong answer, how it showed, and w
   503 now. Found by reading; `TestANodeThatLacksHistoryAndIsCutOffSaysSo`.
 - **Deleting the history on every node stopped the trim for good,** until the disks filled. Found by reading;
   `TestARegionGoesOnWhenItsHistoryIsDeletedEverywhere`.
+
+## Nodes
+
+- **A cluster that had been overloaded for some seconds did not recover,** and reports that could have counted became late.
+  Found by accident under the full coast: see [overload.md](overload.md). `flow_test.go` and `window_test.go` guard it.
+- **An export from a replica that lagged a little could leave out an acknowledged report.** It now waits for a tick of its
+  own. Found by reading; no test makes a replica lag for it.
