@@ -2,6 +2,7 @@ package launch
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -49,18 +50,21 @@ func StartChild(command []string, logFile string) (Child, error) {
 	if err != nil {
 		return Child{}, err
 	}
-	defer output.Close()
 	cmd := exec.Command(command[0], command[1:]...)
 	cmd.Stdout, cmd.Stderr, cmd.Env = output, output, append(os.Environ(), tetherVariable+"=1")
-	if _, err := cmd.StdinPipe(); err != nil {
-		return Child{}, err
+	if _, err = cmd.StdinPipe(); err == nil {
+		err = cmd.Start()
 	}
-	if err := cmd.Start(); err != nil {
-		return Child{}, fmt.Errorf("starting %s: %w", command[0], err)
+	if err != nil {
+		return Child{}, errors.Join(fmt.Errorf("starting %s: %w", command[0], err), output.Close())
 	}
 	ended := make(chan struct{})
 	go func() {
-		_ = cmd.Wait() // why it ended is in its log
+		defer output.Close()
+		// A process can say why it ended, unless a signal ended it.
+		if err := cmd.Wait(); err != nil && !cmd.ProcessState.Exited() {
+			fmt.Fprintln(output, err)
+		}
 		close(ended)
 	}()
 	return Child{cmd.Process, ended}, nil

@@ -113,10 +113,8 @@ func (c *cluster) awaitReady(ctx context.Context) error {
 	for deadline := time.Now().Add(promises.RecoverWithin); ctx.Err() == nil; time.Sleep(100 * time.Millisecond) {
 		var notReady error
 		for _, m := range c.machines {
-			select {
-			case <-m.running().Ended:
-				return fmt.Errorf("%s ended by itself: see %s", m.Name, m.logFile())
-			default:
+			if err := m.crashed(); err != nil {
+				return err
 			}
 			if err := launch.Ready(ctx, m.URL); err != nil {
 				notReady = errors.Join(notReady, fmt.Errorf("%s is not ready after %v: %w", m.Name, promises.RecoverWithin, err))
@@ -142,6 +140,20 @@ func (m *machine) running() *launch.Child {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	return m.child
+}
+
+// crashed is an error if a node that should be running has ended.
+func (m *machine) crashed() error {
+	child := m.running()
+	if child == nil {
+		return nil
+	}
+	select {
+	case <-child.Ended:
+		return fmt.Errorf("%s ended by itself: see %s", m.Name, m.logFile())
+	default:
+		return nil
+	}
 }
 
 func (m *machine) start() error {

@@ -147,6 +147,9 @@ func rollingRestart(d *director) {
 
 // strike begins a fault on some nodes at once, and returns what ends it.
 func (d *director) strike(k kind, circumstance string, nodes ...int) (end func()) {
+	for _, index := range nodes {
+		d.stuck = cmp.Or(d.stuck, d.machines[index].crashed()) // the fault would hide it
+	}
 	if d.over() {
 		return func() {}
 	}

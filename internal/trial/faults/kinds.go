@@ -151,10 +151,10 @@ func repeat(do func() error) mend {
 	return func() error { close(stop); return <-ended }
 }
 
-func stepClock(sign time.Duration) func(target) (mend, error) {
+func stepClock(sign int64) func(target) (mend, error) {
 	steps := []time.Duration{400 * time.Millisecond, 3 * time.Second, 30 * time.Second, time.Hour}
 	return func(t target) (mend, error) {
-		step := sign * steps[t.chance.IntN(len(steps))]
+		step := time.Duration(sign * int64(steps[t.chance.IntN(len(steps))]))
 		return func() error { return os.Remove(t.clockFile()) }, os.WriteFile(t.clockFile(), []byte(step.String()), 0o600)
 	}
 }
