@@ -49,8 +49,8 @@ func (e *examination) inflate(keep, independent float64) {
 		next.Spread.add(&d, &s.cov, &cov)
 	}
 
-	const sigmas = 3
-	limit := suspectRatio + sigmas/math.Sqrt(independent)
+	const sigmas, usualRange = 3, 0.3
+	limit := max(1, min(suspectRatio, e.typicalRatio()+usualRange)) + sigmas/math.Sqrt(independent)
 	if e.site.Inflation > 0 {
 		limit = trustedRatio
 	} else if e.sharesWithInflated() {
@@ -67,6 +67,16 @@ func (e *examination) inflate(keep, independent float64) {
 	if next.Inflation > 0 {
 		e.setFloor()
 	}
+}
+
+// typicalRatio is the middle site's. Where sites are timid on the whole, one that is not stands out sooner.
+func (e *examination) typicalRatio() float64 {
+	levels := make([]float64, len(e.Sites))
+	for place := range levels {
+		levels[place] = e.Sites[place].level()
+	}
+	slices.Sort(levels)
+	return levels[len(levels)/2]
 }
 
 // sharesWithInflated reports whether a site with the same feed has been found overconfident, after

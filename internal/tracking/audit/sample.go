@@ -26,7 +26,9 @@ type reference struct {
 
 const (
 	samplesPerSecond = 48
-	maxWitnesses     = 16
+	// A site that may be overconfident is sampled this many times as much, to find out soon.
+	closerLook   = 4
+	maxWitnesses = 16
 	// Variances that are allowed between any two sensors, which see different parts of a vessel.
 	slackM2, slackSpeed2 = 2, 0.02
 )
@@ -35,8 +37,12 @@ const (
 func (e *examination) sample() {
 	e.reliance = make([]float64, len(e.Sites))
 	span := e.Scene.Sites[e.place]
-	stride := (span.End-span.First)/samplesPerSecond + 1
-	e.samples = make([]sample, 0, min(samplesPerSecond, span.End-span.First))
+	wanted := int32(samplesPerSecond)
+	if e.site.Inflation == 0 && e.site.Evidence > 0 && e.site.Spread.ratio(0) > 1 {
+		wanted *= closerLook
+	}
+	stride := (span.End-span.First)/wanted + 1
+	e.samples = make([]sample, 0, min(wanted, span.End-span.First))
 	for i := span.First + int32(e.TimeMs/1000%int64(stride)); i < span.End; i += stride {
 		if source := &e.Scene.Sources[i]; source.Current {
 			s := sample{source: i}

@@ -11,7 +11,7 @@ import (
 // from even weights, heads for the least area, and stops as soon as it is within a budget of it.
 const (
 	// AreaBudget is how much larger than the least possible an ellipse may be, for the sake of accuracy.
-	AreaBudget = 1.14
+	AreaBudget = 1.13
 
 	maxSteps = 8
 	// The search ends early once its certificate is this good.
