@@ -57,6 +57,12 @@ test("the demonstration, by day and by night", async ({ page }) => {
     await photograph(page, "close", `at=${lat},${lon + 0.005},15&vessel=${id}`);
 
     await page.keyboard.press("h");
+    await page.getByRole("button", { name: "Disputed" }).click();
+    await page.locator(".list .row").first().click();
+    await photograph(page, "disputed");
+
+    await page.keyboard.press("Escape");
+    await page.keyboard.press("h");
     await expect(page.getByTestId("tally")).toHaveText(/^\d\d\d /);
     for (const node of ["n2", "n3"]) cluster.signal(node, "SIGKILL");
     await page.waitForTimeout(3000);

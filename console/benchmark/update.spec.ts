@@ -1,4 +1,5 @@
 // How much of the page's main thread one second of the whole coast takes, and whether its memory grows.
+import { execFileSync } from "node:child_process";
 import { expect, type Page, test } from "@playwright/test";
 import { Cluster } from "../tests/cluster";
 
@@ -10,9 +11,18 @@ const limitMs = 50;
 const quantile = (values: number[], share: number) =>
   values.toSorted((a, b) => a - b)[Math.floor(share * (values.length - 1))];
 
+/** The processor time and resident memory of the page's whole process, which the painter's thread is in. */
+async function measureProcess(page: Page) {
+  const browser = await page.context().browser()?.newBrowserCDPSession();
+  const processes = (await browser?.send("SystemInfo.getProcessInfo"))?.processInfo ?? [];
+  await browser?.detach();
+  const [{ id, cpuTime }] = processes.filter(({ type }) => type === "renderer").sort((a, b) => b.cpuTime - a.cpuTime);
+  return { cpuS: cpuTime, residentMB: Number(execFileSync("ps", ["-o", "rss=", "-p", `${id}`]).toString()) / 1000 };
+}
+
 /**
  * Returns the browser's own count of processor time on the main thread, for each second of a minute.
- * It holds everything: reading, decoding, the panels, layout, drawing, and collecting garbage.
+ * It holds everything: reading, decoding, the panels, layout, briefing the painter, and collecting garbage.
  */
 async function measureMinute(page: Page) {
   const browser = await page.context().newCDPSession(page);
@@ -44,13 +54,18 @@ test("a whole coast of 12,000 vessels", async ({ page }) => {
     await page.waitForTimeout(20_000);
     const [busyMs, heapsMB]: number[][] = [[], []];
     for (let minute = 1; minute <= minutes; minute++) {
-      const measured = await measureMinute(page);
+      const [before, measured, after] = [
+        await measureProcess(page),
+        await measureMinute(page),
+        await measureProcess(page),
+      ];
       busyMs.push(...measured.busyMs);
       heapsMB.push(measured.heapMB);
       const [tally, state] = [await page.getByTestId("tally").innerText(), await page.getByRole("status").innerText()];
       console.log(
         `minute ${minute}: ${tally}, ${state}; main thread ${quantile(measured.busyMs, 0.5).toFixed(1)} ms a second, ` +
-          `worst ${quantile(measured.busyMs, 1).toFixed(1)}; heap ${measured.heapMB.toFixed(2)} MB; ${measured.nodes} nodes`,
+          `worst ${quantile(measured.busyMs, 1).toFixed(1)}; heap ${measured.heapMB.toFixed(2)} MB; ${measured.nodes} nodes; ` +
+          `process ${((after.cpuS - before.cpuS) / 0.061).toFixed(0)} ms a second, ${after.residentMB.toFixed(0)} MB`,
       );
       if (!process.env.VIEW) expect(Number(tally.replace(/\D/g, "")), "vessels on the chart").toBeGreaterThan(11_500);
     }

@@ -19,7 +19,7 @@ export function drawGraticule({ context, projection, colours }: Pen) {
   for (const [lat, decimals] of lines(view.south, view.north - view.south, projection.heightPx)) {
     const y = Math.round(projection.yPx(lat)) + 0.5;
     traceLine(context, [0, y], [projection.widthPx, y]);
-    if (y > 30) context.fillText(latitude(lat, decimals), 6, y - 8);
+    if (y > 30 && y < projection.heightPx - 150) context.fillText(latitude(lat, decimals), 6, y - 8);
   }
   stroke(context, colours.grid);
 }

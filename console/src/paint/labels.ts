@@ -1,18 +1,20 @@
 import { warningBits } from "../cluster/frames";
+import type { Position } from "../cluster/messages";
 import { font, type Pen, write } from "./pen";
+import { Room } from "./room";
 import type { Plot } from "./scene";
 
-const cellPx = 7;
 const mostLabels = 120;
 
 /** Labels vessels where there is room. One that had a label keeps it if it can, so that they do not flicker. */
 export class Labels {
   private labelled = new Set<string>();
 
-  draw(pen: Pen, vessels: Plot[], sizePx: number) {
+  draw(pen: Pen, vessels: Plot[], sizePx: number, selected?: Position) {
     const { context, projection, colours } = pen;
     const room = new Room(projection.widthPx, projection.heightPx);
     for (const { xPx, yPx } of vessels) room.take(xPx - 2, yPx - 2, 4, 4);
+    if (selected) room.take(projection.xPx(selected.lon) - 55, projection.yPx(selected.lat) - 45, 110, 90);
     const ranks: Plot[][] = [[], [], []];
     for (const vessel of vessels) {
       // In a wide view only warnings are named.
@@ -37,36 +39,3 @@ export class Labels {
     }
   }
 }
-
-/** A coarse grid of the parts of the chart that are in use. */
-class Room {
-  private readonly columns: number;
-  private readonly taken: Uint8Array;
-
-  constructor(
-    private readonly widthPx: number,
-    private readonly heightPx: number,
-  ) {
-    this.columns = Math.ceil(widthPx / cellPx) + 1;
-    this.taken = new Uint8Array(this.columns * (Math.ceil(heightPx / cellPx) + 1));
-  }
-
-  isFree(x: number, y: number, widthPx: number, heightPx: number): boolean {
-    if (x < 0 || y < 20 || x + widthPx > this.widthPx || y + heightPx > this.heightPx) return false;
-    for (let row = cell(y); row <= cell(y + heightPx); row++) {
-      for (let column = cell(x); column <= cell(x + widthPx); column++) {
-        if (this.taken[row * this.columns + column]) return false;
-      }
-    }
-    return true;
-  }
-
-  take(x: number, y: number, widthPx: number, heightPx: number) {
-    const [first, last] = [cell(x), Math.min(this.columns - 1, cell(x + widthPx))];
-    for (let row = cell(y); row <= cell(y + heightPx); row++) {
-      this.taken.fill(1, row * this.columns + first, row * this.columns + last + 1);
-    }
-  }
-}
-
-const cell = (px: number) => Math.max(0, Math.floor(px / cellPx));

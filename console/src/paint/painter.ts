@@ -44,7 +44,7 @@ function drawFleet(pen: Pen) {
   });
   const sizePx = symbolSizePx(projection.zoom, near.length);
   drawVessels(pen, near, scene.layers, sizePx);
-  if (scene.layers.labels) labels.draw(pen, near, sizePx);
+  if (scene.layers.labels) labels.draw(pen, near, sizePx, scene.marks.selected);
 }
 
 function drawMarks(pen: Pen) {

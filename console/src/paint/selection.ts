@@ -5,15 +5,20 @@ import { type Pen, plate, stroke, traceEllipse, traceLine } from "./pen";
 /** Draws a line to each site that reports the vessel, heavier for more weight, and the ellipse of each report. */
 export function drawEvidence(pen: Pen, { track, inputs, naive }: Explanation, sites: Site[], withNaive: boolean) {
   const { context, projection, colours } = pen;
+  const [x, y] = projection.point(track);
+  // In a wider view the ellipses would only blot out the symbol.
+  const close = ellipseOf(track.cov).majorM * projection.pxPerM(track.lat) > 3;
   const ellipse = (state: State) => {
     context.beginPath();
-    traceEllipse(context, ...projection.point(state), ellipseOf(state.cov), projection.pxPerM(state.lat));
+    if (close) traceEllipse(context, ...projection.point(state), ellipseOf(state.cov), projection.pxPerM(state.lat));
   };
   for (const source of track.sources) {
     const site = sites.find(({ id }) => id === source.site);
     if (!site) continue;
+    const [siteX, siteY] = projection.point(site);
+    const clear = Math.min(1, 26 / Math.hypot(siteX - x, siteY - y));
     context.beginPath();
-    traceLine(context, projection.point(site), projection.point(track));
+    traceLine(context, [siteX, siteY], [x + clear * (siteX - x), y + clear * (siteY - y)]);
     stroke(context, colours.site, { widthPx: 0.75 + 1.5 * source.weight, opacity: 0.25 + 0.5 * source.weight });
   }
   for (const input of inputs) {

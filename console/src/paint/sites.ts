@@ -1,5 +1,6 @@
 import type { Site } from "../cluster/messages";
 import { fill, font, type Pen, stroke, traceCircle, traceLine, write } from "./pen";
+import { Room } from "./room";
 import type { Scene } from "./scene";
 import { drawSite } from "./symbols";
 
@@ -17,20 +18,27 @@ export function drawSites(pen: Pen, { all: sites, detailed, selected }: Scene["s
     }
   }
   stroke(context, colours.site, { widthPx: 1.5, opacity: 0.8, dashes: [1, 4] });
+  const rank = ({ id, state }: Site) => (id === selected ? 2 : state !== "ok" ? 1 : 0);
+  const ranked = sites.toSorted((a, b) => rank(a) - rank(b));
+  const close = projection.zoom >= 10;
+  for (const site of ranked)
+    drawSite(context, colours, site, ...projection.point(site), rank(site) > 0 || close ? 7 : 2.5);
+  nameSites(pen, ranked.filter((site) => rank(site) > 0 || (detailed && close)).reverse());
+}
+
+/** Names the first sites first, as far as there is room. */
+function nameSites(pen: Pen, sites: Site[]) {
+  const { context, projection, colours } = pen;
+  const room = new Room(projection.widthPx, projection.heightPx);
+  context.font = font(10.5, 600);
   for (const site of sites) {
+    const name = site.state === "ok" ? site.id : `${site.id} ${site.state}`;
     const [x, y] = projection.point(site);
-    const prominent = site.state !== "ok" || site.id === selected;
-    drawSite(context, colours, site, x, y, prominent || projection.zoom >= 10 ? 7 : 3);
-    context.font = font(10.5, 600);
-    if (prominent || (detailed && projection.zoom >= 10)) {
-      write(
-        pen,
-        site.state === "ok" ? site.id : `${site.id} ${site.state}`,
-        x + 11,
-        y,
-        site.state === "ok" ? colours.site : colours.alarm,
-      );
-    }
+    const { width } = context.measureText(name);
+    const top = [y - 21, y - 42].find((above) => room.isFree(x - width / 2, above, width, 10));
+    if (top === undefined) continue;
+    room.take(x - width / 2, top, width, 10);
+    write(pen, name, x - width / 2, top + 5, site.state === "ok" ? colours.site : colours.alarm);
   }
 }
 
@@ -38,6 +46,6 @@ function drawCoverage({ context, projection, colours }: Pen, site: Site, selecte
   const colour = site.state === "ok" ? colours.site : colours.alarm;
   context.beginPath();
   traceCircle(context, ...projection.point(site), site.range_m * projection.pxPerM(site.lat));
-  if (site.state !== "silent") fill(context, colour, selected ? 0.08 : 0.02);
+  if (site.state !== "silent") fill(context, colour, selected ? 0.05 : 0.02);
   stroke(context, colour, { opacity: selected ? 0.9 : 0.35, dashes: site.state === "silent" ? [6, 6] : [] });
 }

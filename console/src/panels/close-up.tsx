@@ -1,14 +1,14 @@
 import { useRef } from "preact/hooks";
-import type { Explanation, State } from "../cluster/messages";
-import { distanceM, ellipseOf, offset, radiansPerDegree, sigmas95 } from "../picture/navigation";
-import { sourceKey } from "./evidence";
+import type { Explanation, Input, State } from "../cluster/messages";
+import { bearingDeg, distanceM, ellipseOf, offset, radiansPerDegree, sigmas95 } from "../picture/navigation";
+import { isStray, sourceKey } from "../picture/selection";
 
 const [widthPx, heightPx] = [348, 190];
 const scaleBarsM = [1, 2, 5, 10, 20, 50, 100, 200, 500, 1000, 2000, 5000];
 
 /** How far from the vessel the drawing should reach: past its own ellipse, and to every report that carries weight. */
 function reachM({ track, inputs }: Explanation): number {
-  const weighty = inputs.filter(({ weight }) => weight >= 0.05 || track.flags.includes("disputed"));
+  const weighty = inputs.filter(({ weight }) => weight >= 0.05);
   const reaches = weighty.map(
     ({ predicted }) => distanceM(track, predicted) + sigmas95 * ellipseOf(predicted.cov).minorM,
   );
@@ -32,6 +32,8 @@ export function CloseUp({
   if (wantedM > 1.4 * shownM.current || wantedM < 0.6 * shownM.current) shownM.current = wantedM;
   const pxPerM = heightPx / 2 / shownM.current;
   const barM = scaleBarsM.findLast((metres) => metres * pxPerM <= 80) ?? 1;
+
+  const stray = inputs.find((input) => isStray(track, input) && distanceM(track, input.predicted) > shownM.current);
 
   const shape = (state: State, kind: string, key = kind) => {
     const { eastM, northM } = offset(track, state);
@@ -59,6 +61,7 @@ export function CloseUp({
           return shape(input.predicted, `report ${kind}`, sourceKey(input));
         })}
         {shape(track, "fused")}
+        {stray && <Pointer track={track} stray={stray} />}
         {withNaive && naive && shape(naive, "naive")}
         <g class="bar" transform={`translate(${10 - widthPx / 2} ${heightPx / 2 - 10})`}>
           <path d={`M0 -4V0H${barM * pxPerM}V-4`} />
@@ -73,5 +76,20 @@ export function CloseUp({
         {withNaive && <span class="naive">Naive product</span>}
       </figcaption>
     </figure>
+  );
+}
+
+/** Points from the edge of the drawing to a report that lies beyond it. */
+function Pointer({ track, stray }: { track: State; stray: Input }) {
+  const { eastM, northM } = offset(track, stray.predicted);
+  const toEdge = Math.min((widthPx / 2 - 8) / Math.abs(eastM), (heightPx / 2 - 8) / Math.abs(northM));
+  const [x, y] = [eastM * toEdge, -northM * toEdge];
+  return (
+    <g class="stray">
+      <path d="M0 0 5 11H-5z" transform={`translate(${x} ${y}) rotate(${bearingDeg(eastM, northM)})`} />
+      <text x={x - 16 * Math.sign(x)} y={y - 8 * Math.sign(y) + 4} text-anchor={x > 0 ? "end" : "start"}>
+        {stray.site} says {distanceM(track, stray.predicted).toFixed(0)} m away
+      </text>
+    </g>
   );
 }

@@ -1,12 +1,11 @@
 import { useState } from "preact/hooks";
 import type { Explanation, Source } from "../cluster/messages";
 import type { Desk } from "../desk";
-import { ellipseOf } from "../picture/navigation";
+import { distanceM, ellipseOf } from "../picture/navigation";
+import { isStray, sourceKey } from "../picture/selection";
 import * as words from "../picture/words";
 import { CloseUp } from "./close-up";
 import { Switch } from "./controls";
-
-export const sourceKey = ({ site, label }: Source) => `${site}/${label}`;
 
 /** Why a vessel is where it is: the reports behind it, drawn and listed. */
 export function Evidence({ desk, explanation }: { desk: Desk; explanation: Explanation }) {
@@ -56,6 +55,9 @@ export function Evidence({ desk, explanation }: { desk: Desk; explanation: Expla
                     {source.site}
                   </button>
                   <small>{correction(source)}</small>
+                  {input && isStray(track, input) && (
+                    <small class="alarm">{distanceM(track, input.predicted).toFixed(0)} m away</small>
+                  )}
                 </td>
                 <td>{words.duration(explanation.time_ms - source.time_ms)}</td>
                 <td>{input ? words.ellipse(ellipseOf(input.predicted.cov)) : "not kept"}</td>

@@ -46,8 +46,8 @@ export function SiteCard({ desk, site }: { desk: Desk; site: Site }) {
         <Fact name="Bearing error">{words.signed(site.bearing_offset_deg, 2)}°</Fact>
         <Fact name="Range error">{words.signed(site.range_offset_m, 0)} m</Fact>
         <Fact name="Clock error">{words.signed(site.clock_offset_ms / 1000, 1)} s</Fact>
-        <Fact name="Its ellipses are widened" wide>
-          {site.inflation > 1 ? `${Math.sqrt(site.inflation).toFixed(1)} times` : "not at all"}
+        <Fact name="Ellipses widened" wide>
+          {site.inflation > 1 ? `${Math.sqrt(site.inflation).toFixed(1)} times` : "no"}
         </Fact>
       </dl>
       {site.shares_with.length > 0 && (

@@ -62,6 +62,7 @@ function Freshness({ desk }: { desk: Desk }) {
       <strong role="status">{state}</strong>
       <span>{detail}</span>
       <span class="node" title="The node that this console is reading from" data-testid="node">
+        {state === "Stale" && "trying "}
         {desk.link.node.name}
       </span>
     </p>

@@ -1,13 +1,20 @@
 import { isMissing, type Link } from "../cluster/link";
-import type { Explanation, Matches, TrackRevision } from "../cluster/messages";
+import type { Explanation, Input, Matches, Source, State, TrackRevision } from "../cluster/messages";
 import { finalAfterMs } from "../cluster/replay";
 import type { Fleet } from "./fleet";
+import { distanceM, ellipseOf, sigmas95 } from "./navigation";
 
 /** The second, and revision of it, that the chart shows. Without a revision, the newest. */
 export interface Moment {
   timeMs: number;
   revision?: number;
 }
+
+export const sourceKey = ({ site, label }: Source) => `${site}/${label}`;
+
+/** Whether a report is so far from the track that their ellipses could not touch, however they were turned. */
+export const isStray = (track: State, { predicted }: Input) =>
+  distanceM(track, predicted) > sigmas95 * (ellipseOf(track.cov).majorM + ellipseOf(predicted.cov).majorM);
 
 /** The selected vessel, and why it is where it is. */
 export class Selection {
