@@ -277,6 +277,8 @@ test("the console outlives a frozen node and a killed one, and owns up to a lost
     await page.getByRole("list", { name: "Vessels that need attention" }).locator(".row:not(.cleared)").first().click();
     await expect(page.getByRole("table", { name: "Sources" })).toBeVisible();
   });
+  const oldestMs = Math.max(...(await sampling.jsonValue()).map(({ atMs, shownMs }) => atMs - shownMs));
+  console.log(`with one node down, the picture on the screen was at most ${oldestMs} ms old (1200 is usual)`);
   await test.step("no majority", async () => {
     const second = killed === "n3" ? "n1" : "n3";
     cluster.signal(second, "SIGSTOP");

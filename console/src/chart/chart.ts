@@ -143,7 +143,8 @@ export class Chart {
     while (!this.closing.signal.aborted) {
       try {
         const { tiles } = await (await fetch("/settings.json")).json();
-        this.unsent.geography = { land: await this.desk.link.json<GeoJSON>("/v1/land"), tiles };
+        const land = await this.desk.link.json<GeoJSON>("/v1/land");
+        this.unsent.geography = { land, tiles, bounds: this.desk.coast.bounds };
         return this.update();
       } catch {
         await pause(3000, this.closing.signal);

@@ -1,3 +1,4 @@
+import type { Bounds } from "../cluster/messages";
 import type { Gap } from "../desk";
 import { widthDeg } from "../picture/area";
 import { duration } from "../picture/words";
@@ -12,14 +13,7 @@ export const describeGap = ({ region, ageMs }: Gap) =>
 export function drawGaps(pen: Pen, gaps: Gap[]) {
   const { context, projection, colours } = pen;
   for (const gap of gaps) {
-    const { bounds } = gap.region;
-    const halfWidthPx = (widthDeg(bounds) / 2) * projection.pxPerDeg;
-    const middlePx = projection.xPx(bounds.west + widthDeg(bounds) / 2);
-    const [left, right] = [Math.max(0, middlePx - halfWidthPx), Math.min(projection.widthPx, middlePx + halfWidthPx)];
-    const [top, bottom] = [
-      Math.max(0, projection.yPx(bounds.north)),
-      Math.min(projection.heightPx, projection.yPx(bounds.south)),
-    ];
+    const { left, top, right, bottom } = edgesOf(pen, gap.region.bounds);
     context.save();
     context.beginPath();
     context.rect(left, top, right - left, bottom - top);
@@ -40,4 +34,28 @@ export function drawGaps(pen: Pen, gaps: Gap[]) {
       colours.alarm,
     );
   }
+}
+
+/** Shades what lies beyond the coast's bounds, where an empty sea means only that nobody is looking. */
+export function drawLimit(pen: Pen, bounds: Bounds) {
+  const { context, projection, colours } = pen;
+  const { left, top, right, bottom } = edgesOf(pen, bounds);
+  context.beginPath();
+  context.rect(left, top, right - left, bottom - top);
+  stroke(context, colours.faint, { opacity: 0.45, dashes: [6, 5] });
+  context.rect(0, 0, projection.widthPx, projection.heightPx);
+  context.fillStyle = colours.faint;
+  context.globalAlpha = 0.06;
+  context.fill("evenodd");
+  context.globalAlpha = 1;
+}
+
+/** A box in pixels, cut off just beyond the edges of the chart. */
+function edgesOf({ projection }: Pen, bounds: Bounds) {
+  const within = (px: number, sizePx: number) => Math.max(-2, Math.min(sizePx + 2, px));
+  const halfWidthPx = (widthDeg(bounds) / 2) * projection.pxPerDeg;
+  const middlePx = projection.xPx(bounds.west + widthDeg(bounds) / 2);
+  const [left, right] = [middlePx - halfWidthPx, middlePx + halfWidthPx].map((x) => within(x, projection.widthPx));
+  const [top, bottom] = [bounds.north, bounds.south].map((lat) => within(projection.yPx(lat), projection.heightPx));
+  return { left, top, right, bottom };
 }

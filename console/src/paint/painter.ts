@@ -2,7 +2,7 @@
 // milliseconds to paint, and on the page's thread that would hold up every click and the warning of staleness.
 import fontAddress from "@fontsource-variable/inter/files/inter-latin-wght-normal.woff2?url";
 import { Projection } from "../chart/projection";
-import { drawGaps } from "./gaps";
+import { drawGaps, drawLimit } from "./gaps";
 import { drawGraticule } from "./graticule";
 import { Labels } from "./labels";
 import { drawLand, landOrWorld, type Ring } from "./land";
@@ -34,6 +34,7 @@ function drawBackground(pen: Pen) {
   drawLand(pen, land);
   tiles?.draw(pen);
   drawGraticule(pen);
+  if (scene.geography) drawLimit(pen, scene.geography.bounds);
 }
 
 function drawFleet(pen: Pen) {

@@ -3,7 +3,7 @@ import type { GeoJSON } from "geojson";
 import type { Palette } from "../chart/palette";
 import type { View } from "../chart/projection";
 import { type CompactTrack, warningBits } from "../cluster/frames";
-import type { Explanation, Motion, Site } from "../cluster/messages";
+import type { Bounds, Explanation, Motion, Site } from "../cluster/messages";
 import type { Gap } from "../desk";
 import type { Layers } from "../picture/filters";
 import type { Vessel } from "../picture/fleet";
@@ -13,8 +13,8 @@ export interface Scene {
   canvases: Record<"land" | "sites" | "vessels" | "marks", OffscreenCanvas>;
   view: View & { pixelRatio: number };
   colours: Palette;
-  /** The configured land, which may be empty, and the address of tiles, which may be too. */
-  geography?: { land: GeoJSON; tiles: string };
+  /** The configured land, which may be empty, the address of tiles, which may be too, and the coast's bounds. */
+  geography?: { land: GeoJSON; tiles: string; bounds: Bounds };
   sites: { all: Site[]; detailed: boolean; selected?: string };
   fleet: PackedFleet;
   layers: Layers;

@@ -1,5 +1,6 @@
 import { applyPalette, savedPalette } from "../chart/palette";
 import type { Desk } from "../desk";
+import { overlaps } from "../picture/area";
 import { clockTime, date, duration } from "../picture/words";
 import { Icon, IconButton } from "./controls";
 import { toggleRuler } from "./ruler-card";
@@ -56,6 +57,7 @@ function Freshness({ desk }: { desk: Desk }) {
   let [state, detail] = ["Live", age];
   if (replay) [state, detail] = ["Replay", moment.timeMs ? `of ${clockTime(moment.timeMs)}` : "loading"];
   else if (gaps.length > 0) [state, detail] = ["Stale", gaps.every((gap) => gap.ageMs) ? age : "no picture"];
+  else if (!overlaps(desk.coast.bounds, desk.camera.bounds())) [state, detail] = ["Outside", "the coast: press H"];
   else if (ageMs === undefined) state = "Waiting";
   return (
     <p class={`freshness ${state.toLowerCase()}`} data-testid="freshness" data-time-ms={moment.timeMs}>

@@ -64,15 +64,22 @@ export class Selection {
   private async explain(fleet: Fleet, moment: Moment) {
     const picture = fleet.find(this.id)?.picture;
     const { timeMs, revision } = picture ?? moment;
-    const region = picture?.region ?? (await this.search(moment));
-    this.lost = region === undefined;
-    if (region === undefined) return;
-    this.explanation = await this.link.json<Explanation>(this.path(region, timeMs), { revision });
+    const askIn = async (region?: string) =>
+      region === undefined
+        ? undefined
+        : this.link
+            .json<Explanation>(this.path(region, timeMs), { revision })
+            .catch((error) => (isMissing(error) ? undefined : Promise.reject(error)));
+    const found =
+      (await askIn(picture?.region ?? this.explanation?.region)) ?? (await askIn(await this.search(moment)));
+    this.lost = !found;
+    if (!found) return;
+    this.explanation = found;
     this.id = this.explanation.track.id; // another, after a merge or a split
     if (!this.revisions) this.loadRevisions();
   }
 
-  /** Finds the region of a vessel that is out of view, or has a new id. */
+  /** Finds the region of a vessel that is not where it was last seen. */
   private async search({ timeMs, revision }: Moment): Promise<string | undefined> {
     const { tracks, unsearched } = await this.link.json<Matches>("/v1/tracks", {
       id: this.id,
