@@ -48,3 +48,26 @@ goroutines as there are regions. The writer now runs 0.7 s behind, encodes on a 
 An export's range is of `time_ms`, and a late report may be logged days after that. So every stretch might hold one, and 30
 days are 86,400 stretches. Each seal carries the range of times in its hour so far, which makes it 720 seals.
 A test finds a report that was logged two hours late. Thirty days of files were not tried.
+
+## On real nodes
+
+**The full coast** at `9bc1c2d`, three nodes of four threads, for 330 s. The machine's 32 cores had a load of 36 to 77
+from other work, so the times are pessimistic by an unknown amount.
+
+| | |
+| --- | --- |
+| 20 old pictures of the busiest region (2,572 tracks), newest first, through HTTP as JSON | median 1.4 s, **worst 2.3 s** |
+| a killed node, until ready | 17 s |
+| a node with an emptied disk, until ready | 18 s |
+
+The worst fetch misses the 2 s. That was before groups were read on two cores, and has not been measured on a quiet machine.
+Towards the end the cluster fell into a congestion collapse, in which the same 20 fetches from the refilled node took up to
+14 s. All 40 answers had the bytes that were served live, each of the 188 Parquet files was the same on every node that
+had it, and `verify` recomputed 572 pictures from 11.8 million reports on the refilled node without a difference.
+
+The whole writer, checkpoints included, took 1.26 µs a report in the benchmark, which is 0.15 of a core for the full coast.
+A profile of a loaded node gave it 21% of the process, nearer 0.3. The gap is not explained.
+
+**A full disk,** by hand: each node's history on a small file system of its own, filled for 70 s under the `echo`
+scenario. `status` said so, no scan went unanswered, and the trim stopped. Once there was room, all three nodes wrote the
+missing stretches from the log, and verified. With the history then deleted on every node, the cluster was ready again in 6 s.
