@@ -41,8 +41,10 @@ func TestAVesselCrossesASeamAsOneAndMMSIsClashAcrossRegions(t *testing.T) {
 	for second := range int64(seconds) {
 		timeMs, lon := startMs+1000*second, 179+(speed*float64(second)-3000)/geo.ScaleAt(lat).EastM
 		// The second site finds the vessel late, so the region that it enters has a different first label.
-		scans := []api.Scan{{Site: "west", TimeMs: timeMs, Tracks: []api.Report{report("1", lon, speed, 1), report("2", 177, 0, 2)}},
-			{Site: "east", TimeMs: timeMs, Tracks: []api.Report{report("1", -177, 0, 2)}}}
+		scans := []api.Scan{
+			{Site: "west", TimeMs: timeMs, Tracks: []api.Report{report("1", lon, speed, 1), report("2", 177, 0, 2)}},
+			{Site: "east", TimeMs: timeMs, Tracks: []api.Report{report("1", -177, 0, 2)}},
+		}
 		if second > 100 {
 			scans = append(scans, api.Scan{Site: "middle", TimeMs: timeMs, Tracks: []api.Report{report("9", lon+0.0003, speed, 0)}})
 		}

@@ -50,7 +50,7 @@ func (s *Scene) reassign(site int) {
 	if len(a.rows) == 0 {
 		return
 	}
-	for r := 0; r < len(a.rows); r++ { // listing options can add rows
+	for r := 0; r < len(a.rows); r++ { //nolint:intrange // listing options can add rows
 		s.listOptions(r)
 	}
 	a.solve(len(s.Groups))

@@ -1,0 +1,53 @@
+# The audit: finding wrong sites with no truth to check against
+
+## The problem
+Before there was an audit, one radar 0.9° out gave `wrong-bearing` an ANEES of 50 and doubled 53% of the vessels. Relays that multiply
+their neighbours' tracks claim the smallest ellipses on the coast, so the weights go to them.
+
+## The design
+Each final second, up to 48 of each site's tracks are compared with a reference made of the *other feeds* in their groups. From that come,
+in order: which sites are alike; offsets of bearing, range and clock, by robust least squares; and an inflation for what is left. A site
+whose tracks have no partners is searched for, by letting each plausible pairing propose offsets and the samples vote. The site that quarrels
+most is judged first, and those that were mainly compared with it wait a second.
+
+Offsets, frozen trackers and a misaligned feed with four copies were all caught by the first version (b3d9412). The hard case was the one that
+matters: a site that is overconfident *and* the sharpest on the coast, so that no reference is sharp enough to contradict it.
+
+## The sharpest site
+Seed 1 of `wrong-relay`, revision 0. The last column is the test statistic of the nine wrong sites against the honest ones'.
+
+| | ANEES | in the 99% ellipse | honest sites accused | wrong / honest |
+| --- | --- | --- | --- | --- |
+| Helmert's equation, samples weighted by leverage | 17.1 | 70.7% | none | 0.9–1.7 / up to 0.9 |
+| and "boasting" against any peer (5bae6b5) | 7.0 | 90.9% | **57%** | |
+| the same equation, **samples weighted equally**; boasting only against twins | **0.39** | **99.85%** | none | 1.8–2.2 / up to 1.1 |
+
+(The simulator's loops were made harsher between the first row and the second.)
+
+Weighting by leverage is the efficient estimator if one factor describes the site. A loop is not like that. It passes on honest tracks of the
+vessels that only one member sees, and those vague tracks have all the leverage; the sharp, multiplied ones, which capture the picture, had
+almost none. Efficiency was the wrong aim: the audit should look where the harm is.
+
+**Boasting** is the idea that an estimate which is really better than another must differ from it, by the variance that it claims to have
+removed. It sounded general, and it was a disaster. Honest receivers are timid about old fixes of vessels that in fact hold their course, so
+every site seemed to boast; each one that we inflated made the rest look sharper still, and within seconds the whole coast was suspect. It
+survives in a narrow form (on 70% of common vessels, against a peer that is neither timid nor corrected), because it is the only thing that
+catches a receiver that understates the very fix that its neighbours report properly: 69% of `wrong-understated`'s wrong site-seconds were
+caught without it, and all of them with it.
+
+## Other things that went wrong
+- **All clocks drifted to −7 s** on a coast of three sites, with ANEES 3.8. Comparisons fix only differences, so corrected sites followed each
+  other. The middle site's clock is now the anchor.
+- **Honest radars seemed 0.9 s slow.** A track's errors of position and speed are correlated, and we had regressed one on the other. The speed
+  now comes from the better side, and vessels that may be still are left out.
+- **The end of a fault is a fault too.** Revision 0 stands on a memory 11 s old, so for 11 s it "corrects" a radar that has been repaired, and
+  drew a ghost beside each vessel (2.97% doubled on `wrong-bearing`). A label that leaves a vessel which other feeds still hold now waits 20 s
+  before it is shown (0.20%). This covers the start of a fault as well.
+- **Detection took up to 19 s** for the mildest loop. A site that reads above 1 is now sampled four times as much, and is judged beside the
+  coast's usual level.
+
+## What it still gets wrong
+- Loops that overcount only a little (`wrong-relay-mild`, whose sites' own ANEES is 1.0–1.5) are mostly not called suspect.
+- A false broadcast that cannot be tied to one dark track is shown, flagged, with an ellipse that reaches the candidates. Our scorer counts it as
+  a double. When a multiplying loop also mixes it with radar tracks, a few seconds escape the flag, and one such track a kilometre out outweighs
+  all others in the mean. `wrong-all` misses its limits for that reason; [results.md](results.md) has the figures.
