@@ -32,7 +32,7 @@ func (s *step) shown() []api.Track {
 			p.draw(s, groups[k], &tracks[k])
 		}
 	})
-	s.flagConflicts(tracks)
+	s.flagConflicts(tracks, groups)
 	return tracks
 }
 

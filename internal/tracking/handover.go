@@ -44,6 +44,10 @@ func (s *step) handovers() []*Handover {
 	if s.TimeMs%handoverEveryMs != 0 {
 		return nil
 	}
+	mmsis := make([]uint32, len(s.vessels))
+	for g := range mmsis {
+		mmsis[g] = s.broadcastMMSI(g)
+	}
 	var all []*Handover
 	for to := range s.Layout.Regions {
 		tellMMSIs := s.TimeMs%mmsisEveryMs == 0 && max(to-s.Region, s.Region-to) <= mmsiRegions
@@ -52,14 +56,14 @@ func (s *step) handovers() []*Handover {
 		}
 		h := &Handover{From: s.Region, To: to, TimeMs: s.TimeMs + handoverDelayMs}
 		for g := range s.vessels {
-			v, mmsi := &s.vessels[g], s.scene.Groups[g].MMSI
+			v := &s.vessels[g]
 			if v.dead || !v.Shown {
 				continue
 			}
 			if anchor := s.sources[v.anchor].Report; s.Layout.Regions[to].Hears(anchor.Lat, anchor.Lon) {
 				h.Tracks = append(h.Tracks, HandedTrack{Name: v.Name, Labels: s.sharpestLabels(g)})
-			} else if tellMMSIs && mmsi != 0 && !v.coasting {
-				h.MMSIs = append(h.MMSIs, mmsi)
+			} else if tellMMSIs && mmsis[g] != 0 {
+				h.MMSIs = append(h.MMSIs, mmsis[g])
 			}
 		}
 		if len(h.Tracks)+len(h.MMSIs) > 0 {

@@ -60,7 +60,7 @@ func (s *step) checkBroadcasts() {
 		v, group := &s.vessels[g], &s.scene.Groups[g]
 		v.MMSI = group.MMSI
 		sender, found := silenced[group.MMSI]
-		if !found || !s.movesLike(group, &s.scene.Groups[sender]) && s.witnesses(sender, &group.Point) < 2 {
+		if !found || v.Shadow != s.vessels[sender].ID && !s.movesLike(group, &s.scene.Groups[sender]) && s.witnesses(sender, &group.Point) < 2 {
 			if found = false; !s.isMasked(g, unseen) {
 				sender, found = s.findShadow(g)
 			}
@@ -68,7 +68,7 @@ func (s *step) checkBroadcasts() {
 		if found {
 			host := &s.vessels[sender]
 			host.MMSI, host.disowned = group.MMSI, append(host.disowned, group.Members...)
-			v.Shown = false
+			v.Shown, v.Shadow = false, host.ID
 		}
 	}
 }
@@ -146,26 +146,64 @@ func (s *step) findShadow(g int32) (sender int32, sure bool) {
 	return sender, s.TimeMs-v.ShadowSinceMs >= shadowMs
 }
 
-// flagConflicts marks the tracks whose MMSI another vessel has too, here or in another region.
-func (s *step) flagConflicts(tracks []api.Track) {
-	holders := make(map[uint32]int, len(tracks))
+// flagConflicts marks the tracks whose MMSI another vessel has too, here or in another region. They
+// are beside their groups.
+func (s *step) flagConflicts(tracks []api.Track, groups []int32) {
+	type holders struct {
+		first    int32
+		conflict bool
+	}
+	byMMSI := make(map[uint32]holders, len(tracks))
 	for g := range s.vessels {
-		if v, mmsi := &s.vessels[g], s.scene.Groups[g].MMSI; mmsi != 0 && !v.dead && v.Confirmed && !v.coasting {
-			holders[mmsi]++
+		if mmsi := s.broadcastMMSI(g); mmsi != 0 {
+			known, found := byMMSI[mmsi]
+			if !found {
+				known.first = int32(g)
+			}
+			// Between close neighbours it is far more often a relay that has mixed them up.
+			const neighbourM2 = 150 * 150
+			d := s.scene.Groups[g].From(&s.scene.Groups[known.first].Point, s.scene.Groups[g].Scale)
+			known.conflict = known.conflict || float64(d[0]*d[0])+float64(d[1]*d[1]) > neighbourM2
+			byMMSI[mmsi] = known
 		}
 	}
 	for _, h := range s.elsewhere() {
 		for _, mmsi := range h.MMSIs {
-			if holders[mmsi] > 0 {
-				holders[mmsi]++
+			if _, found := byMMSI[mmsi]; found {
+				byMMSI[mmsi] = holders{conflict: true}
 			}
 		}
 	}
-	for k := range tracks {
-		if holders[tracks[k].MMSI] > 1 {
+	for k, g := range groups {
+		if byMMSI[s.scene.Groups[g].MMSI].conflict {
 			tracks[k].Flags |= api.MMSIConflict
 		}
 	}
+}
+
+// broadcastMMSI returns the MMSI that a vessel in the picture is being heard to send, or 0. One that
+// is only repeated by a few of its radars is hearsay.
+func (s *step) broadcastMMSI(g int) uint32 {
+	v, group := &s.vessels[g], &s.scene.Groups[g]
+	if group.MMSI == 0 || v.dead || !v.Confirmed || group.Eclipsed {
+		return 0
+	}
+	lead := 0
+	for _, i := range group.Members {
+		switch source := &s.scene.Sources[i]; {
+		case !source.Current || source.Stray:
+		case source.MMSI != group.MMSI:
+			lead--
+		case source.Broadcast:
+			return group.MMSI
+		default:
+			lead++
+		}
+	}
+	if lead > 0 {
+		return group.MMSI
+	}
+	return 0
 }
 
 // elsewhere returns the lists of other regions' MMSIs that are in force, in order of region.
