@@ -15,3 +15,7 @@ after each failure but the first. Silence in the middle of a stream still gets 1
 **That did not cure the collapse.** A second run, without the console on every revision and at a load average of 52 to 107,
 had 40,191 failed attempts and 2,074 scans answered, and its nodes still grew to 7 to 9 GiB. The two runs had different
 shares of the machine, so they do not measure the change. They do show that a starved cluster must shed load itself.
+
+A third run, at `1bedd78`, came after the log stopped resending and the gateway began to shed. The load average was about
+250, and the load itself sent up to 1.7 s late. Memory stayed under 5 GiB and 78% of pictures came, but only 4,316 scans
+were answered. None of the three says how JSON sites fare on a quiet machine.
