@@ -54,7 +54,8 @@ type agent struct {
 // Run runs an agent until the context ends, or until its feed does and every scan has its verdicts.
 func Run(ctx context.Context, config Config) (err error) {
 	a := &agent{Config: config, plot: newPlot(config.Format), tally: newTally(config.Logger), stored: make(chan struct{}, 1)}
-	if err := a.connect(); err != nil {
+	a.Cluster.Compress = true
+	if a.client, err = client.New(a.Cluster); err != nil {
 		return err
 	}
 	defer a.client.Close()

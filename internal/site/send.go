@@ -5,7 +5,6 @@ import (
 	"errors"
 	"time"
 
-	"coastpic/client"
 	"coastpic/internal/region"
 	"coastpic/internal/site/spool"
 )
@@ -58,8 +57,8 @@ func (a *agent) send(ctx context.Context, finished <-chan struct{}) {
 	}
 }
 
-// post tries one scan on a few nodes, and reports whether it got its verdicts. It does not try for
-// long, since by then a newer scan matters more.
+// post reports whether a scan got its verdicts. It gives up on the first node that is silent, since by
+// then a newer scan matters more, and the client has moved on to the next node.
 func (a *agent) post(ctx context.Context, entry *spool.Entry) (answered bool) {
 	scan, err := a.spool.Read(entry)
 	if err != nil {
@@ -69,7 +68,7 @@ func (a *agent) post(ctx context.Context, entry *spool.Entry) (answered bool) {
 		}
 		return false
 	}
-	attempt, cancel := context.WithTimeout(ctx, a.Cluster.Patience*5/2)
+	attempt, cancel := context.WithTimeout(ctx, a.Cluster.Patience)
 	defer cancel()
 	ack, err := a.client.Post(attempt, scan)
 	if err != nil {
@@ -78,6 +77,8 @@ func (a *agent) post(ctx context.Context, entry *spool.Entry) (answered bool) {
 		if refused {
 			a.tally.linkFailures.note("the cluster refuses a scan, which is kept", "error", err)
 			sleep(ctx, failurePause)
+		} else if ctx.Err() == nil {
+			a.tally.linkFailures.note("a scan got no verdicts in time, and is kept", "error", err)
 		}
 		a.spool.Return(entry, refused)
 		return false
@@ -87,12 +88,4 @@ func (a *agent) post(ctx context.Context, entry *spool.Entry) (answered bool) {
 		a.tally.diskFailures.note("a scan that has its verdicts cannot be removed", "error", err)
 	}
 	return true
-}
-
-func (a *agent) connect() (err error) {
-	config := a.Cluster
-	config.Compress = true
-	config.OnFailure = func(err error) { a.tally.linkFailures.note("a node gave no verdicts; trying the next", "error", err) }
-	a.client, err = client.New(config)
-	return err
 }
