@@ -82,16 +82,17 @@ func (p *position) coverHull(f *fix.Fix, h *hull) {
 	f.AddPositionError(p.heading, h.forwardM, h.starboardM)
 }
 
-// holdMs allows for one lost message, at the slowest rate that the transponder may be using.
+// holdMs is how long a vessel is reckoned on. Under way a transponder sends every 10 s at the slowest,
+// or every 30 s in class B, but messages collide, and networks thin them out. A slow vessel sends
+// every three minutes, and the cluster keeps it for two more intervals by itself.
 func (p *position) holdMs() int64 {
-	const slowIntervalMs, classBIntervalMs, classAIntervalMs = 180_000, 30_000, 10_000
+	const slowMs, classBMs, classAMs = 180_000, 90_000, 60_000
 	knots := p.speed / nmea.MetresPerSecondPerKnot
 	switch {
 	case p.longRange, p.classB && knots <= 2, p.berthed && knots <= 3, p.speed < stillSpeed:
-		// The cluster keeps a slow vessel for two more intervals by itself.
-		return slowIntervalMs
+		return slowMs
 	case p.classB:
-		return 2 * classBIntervalMs
+		return classBMs
 	}
-	return 2 * classAIntervalMs
+	return classAMs
 }

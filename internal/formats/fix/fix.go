@@ -61,15 +61,16 @@ func (f *Fix) Reckon(timeMs int64) api.Report {
 	return report
 }
 
-// manoeuvres is the process noise. A turn pushes a vessel sideways in proportion to its speed, and is
-// sustained, so its error outgrows that of white noise. journal/sensor-models.md has the figures.
+// manoeuvres is the process noise. A turn pushes a vessel sideways in proportion to its speed. A manoeuvre
+// is sustained, so its error outgrows that of white noise. journal/sensor-models.md has the figures.
 func (f *Fix) manoeuvres(seconds float64) gaussian.Acceleration {
-	const stillM2PerS3, movingM2PerS3, turnPerS, sustainedAfterS = 0.0005, 0.02, 0.001, 10
+	const stillM2PerS3, movingM2PerS3, turnPerS, sustainedAfterS = 0.0003, 0.02, 0.001, 10
+	sustained := 1 + seconds/sustainedAfterS
 	if f.Still {
-		return gaussian.Acceleration{EE: stillM2PerS3, NN: stillM2PerS3}
+		return gaussian.Acceleration{EE: sustained * stillM2PerS3, NN: sustained * stillM2PerS3}
 	}
-	turn := turnPerS * (1 + seconds/sustainedAfterS)
-	return gaussian.Acceleration{EE: movingM2PerS3 + turn*f.Vn*f.Vn, EN: -turn * f.Ve * f.Vn, NN: movingM2PerS3 + turn*f.Ve*f.Ve}
+	round, turn := sustained*movingM2PerS3, sustained*turnPerS
+	return gaussian.Acceleration{EE: round + turn*f.Vn*f.Vn, EN: -turn * f.Ve * f.Vn, NN: round + turn*f.Ve*f.Ve}
 }
 
 // reverse makes time run the other way.

@@ -1,0 +1,180 @@
+package ais
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"os"
+	"strings"
+	"testing"
+
+	"coastpic/api"
+	"coastpic/internal/formats/fix"
+	"coastpic/internal/formats/fix/fixtest"
+	"coastpic/internal/formats/nmea"
+	"coastpic/internal/tracking/gaussian"
+)
+
+// pyais encoded these. The vessel is 235000001, at 33.5 S 71.25 W, making 10 knots due east at second 20.
+const (
+	classA       = "AIVDM,1,1,,A,13P7@hOP1TrqmvQdm<H3Q2laP000,0"
+	classB       = "AIVDM,1,1,,A,B3P7@h@0I6fMO`K=C60pCwb00000,0"
+	classBNamed  = "AIVDM,1,1,,A,C3P7@h@0I6fMO`K=C60pCwb0>T:k0@:TNL0000000000BPP21100,0"
+	longRange    = "AIVDM,1,1,,A,K3P7@hCuI0eRv55`,0"
+	voyageFirst  = "AIVDM,2,1,0,A,53P7@h@00003848?<00M8EV0PE8tp00000000016O@jDD000000000000000,0"
+	voyageSecond = "AIVDM,2,2,0,A,00000000000,2"
+	staticName   = "AIVDM,1,1,,A,H3P7@h@M8EV0PE8tp00000000000,0"
+	staticRest   = "AIVDM,1,1,,A,H3P7@hDU0000000j123k00104220,0"
+	noPosition   = "AIVDM,1,1,,A,13P7@hOP00<tSF0l4Q@00001P000,0"
+	baseStation  = "AIVDM,1,1,,A,43P7@hAs8@P00JqmvQdm<H000000,0"
+	elsewhere    = "AIVDM,1,1,,A,13P7@hOP?w04Tv0LW3P>400aP000,0" // the same MMSI at 50 N 1 E, speed and course unknown
+
+	minuteMs = 1_800_000_000_000 // 2027-01-15 08:00
+	fixMs    = minuteMs + 20_000
+)
+
+func summed(start, body string) string {
+	return fmt.Sprintf("%s%s*%02X", start, body, nmea.Checksum([]byte(body)))
+}
+
+func line(body string) []byte { return []byte(summed("!", body)) }
+
+func tagged(tags, body string) []byte { return []byte(summed(`\`, tags) + summed(`\!`, body)) }
+
+func nothing(t *testing.T, r *Reader, frame []byte, arrivedMs int64) {
+	t.Helper()
+	if fixes, err := r.Read(frame, arrivedMs); fixes != nil || err != nil {
+		t.Errorf("%s gives %v and %v, want nothing", frame, fixes, err)
+	}
+}
+
+func TestEachKindOfPositionReport(t *testing.T) {
+	for _, body := range []string{classA, classB, classBNamed, longRange} {
+		f := fixtest.One(t, NewReader(), line(body), fixMs+1000)
+		if f.Lat != -33.5 || f.Lon != -71.25 || f.MMSI != 235000001 || f.Label != "235000001" || f.TimeMs != fixMs {
+			t.Errorf("%s is read as %+v", body, f)
+		}
+		fixtest.Near(t, "east speed", f.Ve, 5.1444, 1e-4)
+		fixtest.Near(t, "north speed", f.Vn, 0, 1e-9)
+	}
+	for _, body := range []string{noPosition, baseStation, "GPGGA,1"} {
+		nothing(t, NewReader(), line(body), fixMs)
+	}
+}
+
+func TestADoubtfulTimeStretchesTheEllipseAlongTheCourse(t *testing.T) {
+	for _, delayMs := range []int64{15_000, -15_000} {
+		f := fixtest.One(t, NewReader(), line(classA), fixMs+delayMs)
+		if reachM := math.Sqrt(f.Cov[gaussian.EE]); f.TimeMs != fixMs+delayMs-1000 || reachM < 15*f.Ve || f.Cov[gaussian.NN] > 15*15 {
+			t.Errorf("a message %d ms after its second is read as %+v", delayMs, f)
+		}
+	}
+}
+
+func TestTheNetworksTimeGoesBeforeTheArrivals(t *testing.T) {
+	const anHourLaterMs = minuteMs + 3_600_000
+	reader := NewReader()
+	nothing(t, reader, []byte(summed("$", "PGHP,1,2027,1,15,8,0,21,5,219,,2190064,1,5D")), anHourLaterMs)
+	for i, frame := range [][]byte{line(classA), tagged("s:x,c:1800000021005", classA), append(line(classA), ",r3,1800000021.005"...)} {
+		if f := fixtest.One(t, reader, frame, anHourLaterMs); f.TimeMs != fixMs || f.SentMs/10 != (fixMs+1005)/10 {
+			t.Errorf("way %d gives the times %d and %d", i, f.TimeMs, f.SentMs)
+		}
+	}
+	if _, err := reader.Read(line(classA), fix.Untimed); !errors.Is(err, fix.ErrUntimed) {
+		t.Errorf("a $PGHP is used twice: %v", err)
+	}
+}
+
+func TestParticularsJoinThePosition(t *testing.T) {
+	reader := NewReader()
+	bare := fixtest.One(t, reader, line(classA), fixMs)
+	nothing(t, reader, tagged("g:1-2-7,s:north,c:1800000025", voyageFirst), fix.Untimed)
+	nothing(t, reader, tagged("g:1-2-8,s:south,c:1800000025", "AIVDM,2,1,0,A,5000,0"), fix.Untimed)
+	named := fixtest.One(t, reader, tagged("g:2-2-7", voyageSecond), fix.Untimed)
+	if want := (api.Particulars{Name: "GREY HERON", CallSign: "2ABC3", ShipType: 70, LengthM: 300, BeamM: 40}); *named.Particulars != want || named.TimeMs != fixMs {
+		t.Errorf("read %+v at %d", named.Particulars, named.TimeMs)
+	}
+	fixtest.Near(t, "the variance for an antenna 100 m aft", named.Cov[gaussian.EE]-bare.Cov[gaussian.EE], 100*100, 1e-6)
+
+	reader = NewReader()
+	nothing(t, reader, line(staticName), fixMs)
+	nothing(t, reader, line(staticRest), fixMs)
+	want := api.Particulars{Name: "GREY HERON", CallSign: "2ABC3", ShipType: 37, LengthM: 12, BeamM: 4}
+	if f := fixtest.One(t, reader, line(classB), fixMs); *f.Particulars != want {
+		t.Errorf("class B is read as %+v", f.Particulars)
+	}
+	want.CallSign = ""
+	if f := fixtest.One(t, NewReader(), line(classBNamed), fixMs); *f.Particulars != want {
+		t.Errorf("the extended report is read as %+v", f.Particulars)
+	}
+}
+
+func TestTwoVesselsWithOneMMSIKeepTheirOwnLabels(t *testing.T) {
+	reader := NewReader()
+	for i, body := range []string{classA, elsewhere, classA, elsewhere} {
+		if f := fixtest.One(t, reader, line(body), fixMs); f.Label != []string{"235000001", "235000001-2"}[i%2] {
+			t.Errorf("message %d has the label %s", i, f.Label)
+		}
+	}
+}
+
+func TestBadSentencesAreRefused(t *testing.T) {
+	for body, complaint := range map[string]string{
+		voyageSecond:                  "missing",
+		"AIVDM,1,1,,A,13P7@hOP1Trq,0": "only 72 bits",
+		"AIVDM,1,1,,A,,5":             "only 0 bits",
+		"AIVDM,1,1,,A,13P7~,0":        "character",
+		"AIVDM,1,2,,A,13P7,0":         "no sense",
+		"PGHP,1,2027,13,1,0,0,0,0":    "not a time",
+	} {
+		if _, err := NewReader().Read(line(body), fixMs); err == nil || !strings.Contains(err.Error(), complaint) {
+			t.Errorf("%s gives %v, want a complaint about %q", body, err, complaint)
+		}
+	}
+	reader := NewReader()
+	nothing(t, reader, line(voyageFirst), fixMs)
+	for range partsWithinSentences {
+		nothing(t, reader, line(baseStation), fixMs)
+	}
+	if _, err := reader.Read(line(voyageSecond), fixMs); !errors.Is(err, errLostPart) {
+		t.Errorf("a part is joined to one from long before: %v", err)
+	}
+}
+
+func TestRecordedSamplesOfTagBlocksAndEveryType(t *testing.T) {
+	for name, want := range map[string]int{"tagblock.nmea": 3, "typeexamples.nmea": 3} {
+		text, err := os.ReadFile("../../../../shared/data/ais-types/" + name)
+		if err != nil {
+			t.Skipf("libais's samples are not part of this repository: %v", err)
+		}
+		reader, found := NewReader(), 0
+		for frame := range strings.Lines(string(text)) {
+			fixes, err := reader.Read([]byte(frame), fix.Untimed)
+			if err != nil {
+				t.Errorf("%s: %v", frame, err)
+			}
+			fixtest.Sound(t, fixes)
+			found += len(fixes)
+		}
+		if found != want {
+			t.Errorf("%s gives %d fixes, want %d", name, found, want)
+		}
+	}
+}
+
+// The checksums are added here, or the fuzzer would seldom get past them. A tab ends a tag block.
+func FuzzRead(f *testing.F) {
+	f.Add(strings.Join([]string{classA, "g:1-2-7,c:1800000025\t" + voyageFirst, "g:2-2-7\t" + voyageSecond, elsewhere}, "\n"))
+	f.Add(strings.Join([]string{"PGHP,1,2027,1,15,8,0,21,5", classB, staticName, staticRest, classBNamed, longRange}, "\n"))
+	f.Fuzz(func(t *testing.T, bodies string) {
+		reader := NewReader()
+		for body := range strings.SplitSeq(bodies, "\n") {
+			frame := line(body)
+			if tags, rest, found := strings.Cut(body, "\t"); found {
+				frame = tagged(tags, rest)
+			}
+			fixes, _ := reader.Read(frame, fixMs)
+			fixtest.Sound(t, fixes)
+		}
+	})
+}

@@ -1,0 +1,87 @@
+package asterix
+
+import (
+	"bufio"
+	"bytes"
+	"encoding/hex"
+	"math"
+	"testing"
+
+	"pgregory.net/rapid"
+
+	"coastpic/internal/formats/fix"
+	"coastpic/internal/formats/fix/fixtest"
+	"coastpic/internal/tracking/gaussian"
+)
+
+// libasterix encoded this: the first, tentative message of track 7 of system 1.2, 100.5 s after midnight,
+// at 50.5 N 1.2 W, with sigmas of 10 m and 20 m and a covariance of −25 m², among I062/380, 270, 510 and SP.
+var outsideBlock, _ = hex.DecodeString("3e004d991d018d020102003240008fa4fafffc963001400200000000000000000000000000000000" +
+	"0000000000000000000000000000000703200504000003000004c000140028fff604616263")
+
+const arrivalMs = 20_000*fix.DayMs + 101_000
+
+func TestABlockFromAnotherEncoder(t *testing.T) {
+	f := fixtest.One(t, NewReader(Typical), outsideBlock, arrivalMs)
+	if f.Label != "1.2.7" || f.TimeMs != arrivalMs-500 || !f.Begins || f.Ends || f.Existence != tentativeExistence || f.Cov[gaussian.EN] != -50 {
+		t.Errorf("read %+v", f)
+	}
+	fixtest.Near(t, "latitude", f.Lat, 50.5, DegreesPerUnit)
+	fixtest.Near(t, "longitude", f.Lon, -1.2, DegreesPerUnit)
+	fixtest.Near(t, "north sigma", math.Sqrt(f.Cov[gaussian.NN]/2), 21, 0.5)
+}
+
+func TestABlockThatIsCutShortGivesNoTrack(t *testing.T) {
+	for length := headerBytes + 1; length < len(outsideBlock); length++ {
+		short := bytes.Clone(outsideBlock[:length])
+		short[2] = byte(length)
+		if fixes, err := NewReader(Typical).Read(short, arrivalMs); fixes != nil || err == nil {
+			t.Errorf("its first %d bytes give %v and %v", length, fixes, err)
+		}
+	}
+}
+
+// A sender that rounds every figure towards zero, and keeps quiet about what it cannot send, has
+// still not made us more certain than it was.
+func TestTheCovarianceCoversTheSendersWhateverItsCorrelations(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		var sender gaussian.Matrix
+		for range rapid.IntRange(1, 4).Draw(t, "rank") {
+			x := rapid.SliceOfN(rapid.Float64Range(-1, 1), 4, 4).Draw(t, "error")
+			sender.AddOuter(1, &gaussian.Vector{300 * x[0], 300 * x[1], 5 * x[2], 5 * x[3]})
+		}
+		units := func(entry int, unit float64) int {
+			return int(math.Copysign(math.Sqrt(math.Abs(sender[entry])), sender[entry]) / unit)
+		}
+		east, north, cross := units(gaussian.EE, MetresPerUnit), units(gaussian.NN, MetresPerUnit), units(gaussian.EN, MetresPerUnit)
+		stated := Record{
+			PositionSigmas: {byte(east >> 8), byte(east), byte(north >> 8), byte(north)},
+			VelocitySigmas: {byte(units(gaussian.UU, VelocityPerUnit)), byte(units(gaussian.VV, VelocityPerUnit))},
+		}
+		if rapid.Bool().Draw(t, "states the covariance") {
+			stated[PositionCross] = []byte{byte(cross >> 8), byte(cross)}
+		}
+		var f fix.Fix
+		Typical.assess(&f, Record{Velocity: make([]byte, 4), Accuracies: stated.join()})
+		spare := gaussian.Matrix(f.Cov)
+		if spare.AddScaled(-(1 - 1e-9), &sender); !spare.PositiveDefinite() {
+			t.Fatalf("%v is read as %v", sender, f.Cov)
+		}
+	})
+}
+
+func FuzzRead(f *testing.F) {
+	f.Add(outsideBlock)
+	f.Add(append([]byte{65, 0, 4, 0}, outsideBlock...))
+	f.Fuzz(func(t *testing.T, stream []byte) {
+		reader, blocks, read := NewReader(Typical), bufio.NewScanner(bytes.NewReader(stream)), 0
+		blocks.Buffer(nil, 1<<17)
+		for blocks.Split(ScanBlocks); blocks.Scan(); read += len(blocks.Bytes()) {
+			fixes, _ := reader.Read(blocks.Bytes(), arrivalMs)
+			fixtest.Sound(t, fixes)
+		}
+		if read != len(stream) {
+			t.Errorf("the feed stops after %d of %d bytes: %v", read, len(stream), blocks.Err())
+		}
+	})
+}
