@@ -39,7 +39,9 @@ func init() {
 			if err != nil {
 				return err
 			}
-			return feed.Run(cmd.Context(), console, config, logger)
+			ctx, cancel := launch.Tether(cmd.Context())
+			defer cancel()
+			return feed.Run(ctx, console, config, logger)
 		},
 	}
 	flags := command.Flags()

@@ -71,10 +71,10 @@ func (s *stage) run(ctx context.Context, pictures <-chan *api.Picture, show func
 	}
 }
 
-// level reports whether every region that is worth waiting for has reached a time.
+// level reports whether every region has reached a time.
 func (s *stage) level(timeMs int64) bool {
 	for _, picture := range s.newest {
-		if picture.TimeMs < timeMs && picture.TimeMs > timeMs-staleAfterMs {
+		if picture.TimeMs < timeMs {
 			return false
 		}
 	}

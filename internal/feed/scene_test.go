@@ -15,6 +15,7 @@ import (
 func TestScenesThroughAStraggleAndAnOutage(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		start, pictures, scenes := time.Now(), make(chan *api.Picture), newLatest[*scene]()
+		scenes.set(&scene{blind: true})
 		go newStage([]string{"r01", "r02"}, &coast.Bounds{West: 179, South: -1, East: -179, North: 1}).run(t.Context(), pictures, scenes.set)
 		cut := func(region string, second int64, ids ...string) {
 			time.Sleep(time.Until(start.Add(time.Duration(second) * time.Second)))
@@ -40,13 +41,14 @@ func TestScenesThroughAStraggleAndAnOutage(t *testing.T) {
 			}
 		}
 		cut("r01", 1, "A")
+		expect(0, "[] 503") // not a scene for each region as it first arrives
 		cut("r02", 1, "B", "C")
 		expect(0, "A1 B1 C1 [] 200")
 		cut("r01", 2, "A", "B") // B has crossed the seam, and r02 is late
 		expect(0, "A1 B1 C1 [] 200")
 		expect(stragglerWait, "A2 B2 C1 [] 200")
 		cut("r01", 7, "A")
-		expect(0, "A7 [r02] 200")
+		expect(stragglerWait, "A7 [r02] 200")
 		expect(7*time.Second, "[r01 r02] 503")
 	})
 }

@@ -14,13 +14,14 @@ type Item int
 
 // The items that this package gives a meaning to.
 const (
-	Source      Item = 1  // I062/010: system area code and system identification code
-	TimeOfTrack Item = 4  // I062/070: since midnight, UTC
-	Position    Item = 5  // I062/105: latitude and longitude
-	Velocity    Item = 7  // I062/185: east and north
-	TrackNumber Item = 12 // I062/040
-	Status      Item = 13 // I062/080
-	Accuracies  Item = 27 // I062/500, made of the subitems below
+	Source         Item = 1  // I062/010: system area code and system identification code
+	TimeOfTrack    Item = 4  // I062/070: since midnight, UTC
+	Position       Item = 5  // I062/105: latitude and longitude
+	Velocity       Item = 7  // I062/185: east and north
+	Identification Item = 10 // I062/245: eight characters to write beside the track
+	TrackNumber    Item = 12 // I062/040
+	Status         Item = 13 // I062/080
+	Accuracies     Item = 27 // I062/500, made of the subitems below
 )
 
 // The subitems of Accuracies. Each is a standard deviation.

@@ -14,9 +14,6 @@ import (
 // TrackNumbers is how many tracks one system can tell apart, from 1.
 const TrackNumbers = math.MaxUint16
 
-// identification is I062/245: eight characters that a display writes beside the track.
-const identification Item = 10
-
 // Identity names the system that sends the tracks.
 type Identity struct{ Area, System uint8 }
 
@@ -69,7 +66,7 @@ func (u Update) record(sender Identity) Record {
 		TimeOfTrack:    wholeNumbers(3, float64(u.TimeMs%msPerDay*TicksPerSecond/1000)),
 		Position:       wholeNumbers(4, lat/DegreesPerUnit, lon/DegreesPerUnit),
 		Velocity:       wholeNumbers(2, ve/VelocityPerUnit, vn/VelocityPerUnit),
-		identification: label(u.ID),
+		Identification: label(u.ID),
 		TrackNumber:    wholeNumbers(2, float64(u.Number)),
 		Status:         u.status(),
 		Accuracies:     roundOutward(position, velocity, geo.ScaleAt(u.Lat)).join(),

@@ -6,6 +6,7 @@ import (
 	"encoding/xml"
 	"fmt"
 	"math"
+	"strings"
 	"time"
 
 	"coastpic/api"
@@ -49,14 +50,11 @@ func how(t *api.Track) string {
 }
 
 func remarks(t *api.Track) string {
-	text := "Track " + t.ID
+	phrases := []string{"Track " + t.ID}
 	if t.MMSI != 0 {
-		text += fmt.Sprintf(", MMSI %09d", t.MMSI)
+		phrases = append(phrases, fmt.Sprintf("MMSI %09d", t.MMSI))
 	}
-	for _, flag := range t.Flags.Names() {
-		text += ", " + flag
-	}
-	return text
+	return strings.Join(append(phrases, t.Flags.Names()...), ", ")
 }
 
 // escaped makes safe what may have come from anybody with a radio.

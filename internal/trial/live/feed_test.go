@@ -26,7 +26,7 @@ func TestAFeedOutlivesItsNodeAndKeepsItsTrackNumbers(t *testing.T) {
 
 	// numbers waits until every vessel has come with a time later than now, and returns their numbers by id.
 	numbers := func() map[string]string {
-		const dayMs, identification = 86_400_000, 10
+		const dayMs = 86_400_000
 		fromMs, found, block := time.Now().UnixMilli()+1000, map[string]string{}, make([]byte, 1500)
 		_ = display.SetDeadline(time.Now().Add(rig.Patience))
 		for len(found) < vessels {
@@ -40,7 +40,7 @@ func TestAFeedOutlivesItsNodeAndKeepsItsTrackNumbers(t *testing.T) {
 				at := r[asterix.TimeOfTrack]
 				ofDayMs := (int64(at[0])<<16 | int64(at[1])<<8 | int64(at[2])) * 1000 / asterix.TicksPerSecond
 				if (ofDayMs-fromMs%dayMs+dayMs)%dayMs < dayMs/2 {
-					found[fmt.Sprintf("%x", r[identification])] = fmt.Sprintf("%x", r[asterix.TrackNumber])
+					found[fmt.Sprintf("%x", r[asterix.Identification])] = fmt.Sprintf("%x", r[asterix.TrackNumber])
 				}
 			}
 		}
