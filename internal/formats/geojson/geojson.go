@@ -2,6 +2,8 @@
 package geojson
 
 import (
+	"strings"
+
 	"coastpic/api"
 	"coastpic/internal/formats/display"
 )
@@ -44,7 +46,7 @@ type properties struct {
 	MajorBearingDeg float64     `json:"major_bearing_deg"`
 	Cov             [10]float64 `json:"cov"`
 	Existence       float64     `json:"existence"`
-	Flags           api.Flags   `json:"flags"`
+	Flags           string      `json:"flags"` // as a list, its type in GDAL changes from one second to the next
 	Was             []string    `json:"was,omitempty"`
 }
 
@@ -57,7 +59,7 @@ func NewCollection(missingRegions []string) *Collection {
 func (c *Collection) Add(t *api.Track, timeMs int64) {
 	p := properties{
 		Track: t.ID, TimeMs: timeMs, MMSI: t.MMSI, Particulars: t.Particulars,
-		Ve: t.Ve, Vn: t.Vn, Cov: t.Cov, Existence: t.Existence, Flags: t.Flags, Was: t.Was,
+		Ve: t.Ve, Vn: t.Vn, Cov: t.Cov, Existence: t.Existence, Flags: strings.Join(t.Flags.Names(), ","), Was: t.Was,
 	}
 	p.Speed, p.CourseDeg = display.Motion(&t.State)
 	p.SigmaMajorM, p.SigmaMinorM, p.MajorBearingDeg = display.PositionSpread(&t.State, t.Lat, t.Lon).Axes()
