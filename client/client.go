@@ -8,12 +8,15 @@ import (
 	"context"
 	"crypto/tls"
 	"crypto/x509"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
 	"math/rand/v2"
 	"net/http"
+	"net/url"
 	"os"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"time"
@@ -68,7 +71,20 @@ type StatusError struct {
 }
 
 func (e *StatusError) Error() string {
-	return fmt.Sprintf("%d %s: %.300q", e.Status, http.StatusText(e.Status), bytes.TrimSpace(e.Body))
+	return fmt.Sprintf("%d %s: %.300s", e.Status, http.StatusText(e.Status), e.reason())
+}
+
+// reason finds the words in an answer of either form.
+func (e *StatusError) reason() string {
+	var ack api.Acknowledgement
+	if json.Unmarshal(e.Body, &ack) == nil || ack.UnmarshalBinary(e.Body) == nil {
+		if ack.Error != "" {
+			return ack.Error
+		} else if i := slices.IndexFunc(ack.Refused, func(r api.Refusal) bool { return r.Verdict == api.Retry }); i >= 0 {
+			return ack.Refused[i].Reason
+		}
+	}
+	return fmt.Sprintf("%q", bytes.TrimSpace(e.Body))
 }
 
 // lasting reports whether every node would give the same answer, however often asked.
@@ -84,6 +100,12 @@ func lasting(err error) bool {
 func New(config Config) (*Client, error) {
 	if len(config.URLs) == 0 {
 		return nil, errors.New("the client has no nodes: give the URL of at least one")
+	}
+	for _, node := range config.URLs {
+		// Or it would be tried for ever, like a node that is down.
+		if u, err := url.Parse(node); err != nil || u.Host == "" || u.Scheme != "http" && u.Scheme != "https" {
+			return nil, fmt.Errorf("%q is not a node's URL: write it as https://HOST:PORT", node)
+		}
 	}
 	config.Patience = cmp.Or(config.Patience, defaultPatience)
 	transport := http.DefaultTransport.(*http.Transport).Clone()

@@ -92,6 +92,22 @@ func TestARefusalIsNotTriedAgain(t *testing.T) {
 	}
 }
 
+func TestARefusalSaysWhyInWords(t *testing.T) {
+	ack := api.Acknowledgement{Error: "it is not your site"}
+	binary, _ := ack.AppendBinary(nil)
+	for _, body := range [][]byte{binary, ack.AppendJSON(nil), []byte(`{"error":"it is not your site"}`)} {
+		if got := (&client.StatusError{Status: http.StatusForbidden, Body: body}).Error(); got != "403 Forbidden: it is not your site" {
+			t.Errorf("got %s", got)
+		}
+	}
+}
+
+func TestAnAddressThatIsNoURLIsRefusedAtOnce(t *testing.T) {
+	if _, err := client.New(client.Config{URLs: []string{"n1.example:8401"}}); err == nil {
+		t.Error("it was taken")
+	}
+}
+
 func TestPostGivesUpWithItsContext(t *testing.T) {
 	ctx, cancel := context.WithTimeout(t.Context(), 100*time.Millisecond)
 	defer cancel()

@@ -117,7 +117,8 @@ func readHeader(data []byte) (compact.Header, error) {
 }
 
 // View is [Client.Watch] for a console that only draws: it hands over each new second's tracks in
-// and near the selection, in the compact form. Their bytes are good until the callback returns.
+// and near the selection, in the compact form, which [compact.Tracks] decodes.
+// Their bytes are good until the callback returns.
 func (c *Client) View(ctx context.Context, selection Selection, receive func(header compact.Header, tracks []byte)) error {
 	query, held := selection.query(), map[string]int64{}
 	return c.persist(ctx, func(node string) error {

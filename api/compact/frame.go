@@ -72,16 +72,24 @@ func NewReader(body io.Reader) *Reader { return &Reader{body: body} }
 // Next waits for a frame and decodes it. It returns io.EOF if the stream ends between frames.
 func (r *Reader) Next() (Frame, error) {
 	header, rest, err := r.NextUndecoded()
-	frame := Frame{Header: header, Tracks: make([]Track, 0, len(rest)/fixedBytes)}
-	for err == nil && len(rest) > 0 {
-		var track Track
-		rest, err = track.take(rest)
-		frame.Tracks = append(frame.Tracks, track)
-	}
 	if err != nil {
 		return Frame{}, err
 	}
-	return frame, nil
+	tracks, err := Tracks(rest)
+	return Frame{Header: header, Tracks: tracks}, err
+}
+
+// Tracks decodes the tracks of a frame.
+func Tracks(b []byte) (tracks []Track, err error) {
+	tracks = make([]Track, 0, len(b)/fixedBytes)
+	for len(b) > 0 {
+		var track Track
+		if b, err = track.take(b); err != nil {
+			return nil, err
+		}
+		tracks = append(tracks, track)
+	}
+	return tracks, nil
 }
 
 // NextUndecoded is Next for those who need no tracks. The bytes are good until the next call.
