@@ -27,6 +27,7 @@ func (m metrics) observe(status int, took time.Duration) {
 
 var (
 	reportsCounter = prometheus.NewDesc("coastpic_reports_total", "Reports that this node answered, by site and verdict.", []string{"site", "verdict"}, nil)
+	lastHeardGauge = prometheus.NewDesc("coastpic_site_heard_timestamp_seconds", "When a site's last usable scan reached this node.", []string{"site"}, nil)
 	siteDelayGauge = prometheus.NewDesc("coastpic_site_delay_seconds", "How old a site's scans are when they reach this node.", []string{"site"}, nil)
 )
 
@@ -36,11 +37,13 @@ type trafficCollector struct{ gateway *Gateway }
 func (trafficCollector) Describe(out chan<- *prometheus.Desc) {
 	out <- reportsCounter
 	out <- siteDelayGauge
+	out <- lastHeardGauge
 }
 
 func (c trafficCollector) Collect(out chan<- prometheus.Metric) {
 	for site, t := range c.gateway.Traffic() {
 		out <- prometheus.MustNewConstMetric(siteDelayGauge, prometheus.GaugeValue, float64(t.DelayMs)/1000, site)
+		out <- prometheus.MustNewConstMetric(lastHeardGauge, prometheus.GaugeValue, float64(t.LastHeardMs)/1000, site)
 		for verdict, count := range map[api.Verdict]int{
 			api.Accepted: t.Counts.Accepted, api.Duplicate: t.Counts.Duplicate, api.Conflict: t.Counts.Conflict,
 			api.Late: t.Counts.Late, api.Invalid: t.Counts.Invalid, api.Retry: t.Counts.Retry,

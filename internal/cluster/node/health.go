@@ -42,3 +42,23 @@ func profile(w http.ResponseWriter, r *http.Request) {
 		pprof.Handler(name).ServeHTTP(w, r)
 	}
 }
+
+func (n *node) expiryGauge() prometheus.Collector {
+	expiry := n.mutualTLS.Certificates[0].Leaf.NotAfter
+	options := prometheus.GaugeOpts{Name: "coastpic_certificate_expiry_timestamp_seconds", Help: "When the other nodes will stop trusting this one."}
+	return prometheus.NewGaugeFunc(options, func() float64 { return float64(expiry.Unix()) })
+}
+
+// suspectGauges gives this node's own view of the sites, so that a scrape waits for no other node.
+func (n *node) suspectGauges() prometheus.Collector {
+	gauge := prometheus.NewDesc("coastpic_site_suspect", "1 while the regions on this node find a site's reports wrong or overconfident.", []string{"site"}, nil)
+	return prometheus.CollectorFunc(func(out chan<- prometheus.Metric) {
+		for _, site := range describeSites(n.layout.Coast, []censusReturn{{Audits: n.replicas.Audits()}}, 0).Sites {
+			suspect := 0.0
+			if site.Suspect {
+				suspect = 1
+			}
+			out <- prometheus.MustNewConstMetric(gauge, prometheus.GaugeValue, suspect, site.ID)
+		}
+	})
+}

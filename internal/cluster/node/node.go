@@ -110,11 +110,12 @@ func (n *node) assemble() (err error) {
 	n.peers = peerTransport(n.authority)
 	n.ledger = credential.NewLedger(n.log, n.credentials)
 	n.history = archive.Open(n.historyConfig())
-	n.registry.MustRegister(n.history.Metrics())
+	n.registry.MustRegister(n.history.Metrics(), n.expiryGauge())
 	n.replicas = replica.NewSet(replica.Config{
 		Node: n.config.Name, Layout: n.layout, Log: n.log, Show: show{n}, Metrics: n.registry, Logger: n.logger,
 		Memory: func(index int) replica.Memory { return n.history.Region(index) },
 	})
+	n.registry.MustRegister(n.suspectGauges())
 	n.gateway = gateway.New(n.layout, n.replicas, n.config.Limits.Site, n.registry)
 	n.census = &census{bus: n.log.Conn(), own: n.censusReturn, reachable: n.reachable}
 	if _, err := n.log.Conn().Subscribe(censusSubject, n.census.answer); err != nil {
