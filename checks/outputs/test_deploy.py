@@ -1,0 +1,57 @@
+"""The files in deploy/, as far as they can be checked without systemd or Docker running."""
+
+import re
+import shutil
+
+import pytest
+
+from running import COASTPIC, ROOT, eventually, fetch, free_port, run, started
+
+PROMETHEUS = ROOT / "deploy/prometheus"
+
+
+def test_the_alerts_fire_when_they_should_and_only_then():
+    run("promtool", "test", "rules", PROMETHEUS / "alerts_test.yaml")
+    for alert in re.findall(r"alert: (\w+)", (PROMETHEUS / "alerts.yaml").read_text()):
+        assert alert in (PROMETHEUS / "alerts_test.yaml").read_text()
+
+
+def test_the_example_configuration_loads(tmp_path):
+    shutil.copytree(PROMETHEUS, tmp_path, dirs_exist_ok=True)
+    (tmp_path / "token").touch()
+    (tmp_path / "ca.pem").touch()
+    run("promtool", "check", "config", tmp_path / "prometheus.yaml")
+
+
+@pytest.fixture
+def agent_metrics(busy, tmp_path):
+    site, address = next(iter(busy.manifest["site_tokens"])), f"127.0.0.1:{free_port()}"
+    with started("site", "--cluster", busy.file, "--site", site, "--format", "ais", "--from", f"udp://127.0.0.1:{free_port()}",
+                 "--dir", tmp_path, "--metrics", address):
+        eventually(lambda: "coastpic_agent" in fetch(f"http://{address}/metrics"))
+        return fetch(f"http://{address}/metrics")
+
+
+def test_every_series_that_the_alerts_name_is_served(busy, feed, agent_metrics):
+    def unserved():
+        series = (busy.get("/metrics") + feed.metrics + agent_metrics).splitlines()
+        return [(name, matchers) for name, matchers in selectors if not any(selects(name, matchers, line) for line in series)]
+
+    def selects(name, matchers, line):
+        return re.match(name + "[{ ]", line) and all(re.search(f'{label}="({value})"', line) for label, value in re.findall(r'(\w+)=~?"(.*?)"', matchers))
+
+    selectors = set(re.findall(r"(coastpic_\w+)(\{.*?\})?", (PROMETHEUS / "alerts.yaml").read_text()))
+    eventually(lambda: "coastpic_final_age_seconds" in busy.get("/metrics"))
+    assert len(selectors) > 15 and unserved() == []
+
+
+def test_the_metrics_follow_the_conventions(busy, feed):
+    for text in (busy.get("/metrics"), feed.metrics):
+        run("promtool", "check", "metrics", input="".join(line for line in text.splitlines(True) if "coastpic_" in line))
+
+
+@pytest.mark.parametrize("unit", sorted((ROOT / "deploy/systemd").iterdir()), ids=lambda unit: unit.name)
+def test_systemd_finds_nothing_wrong_with_a_unit(unit, tmp_path, capfd):
+    copy = tmp_path / unit.name.replace("@", "@example")
+    copy.write_text(unit.read_text().replace("/usr/local/bin/coastpic", str(COASTPIC)))
+    assert run("systemd-analyze", "verify", copy) + capfd.readouterr().err == ""

@@ -1,0 +1,77 @@
+"""NMEA, read by gpsd's gpsdecode, pyais and pynmea2."""
+
+import json
+import math
+from collections import Counter
+
+import pyais
+import pynmea2
+import pytest
+
+from running import holds, offset_m, position_cov, run, velocity_error
+
+KNOT = 1852 / 3600
+
+
+@pytest.fixture
+def lines(feed):
+    return b"".join(feed.nmea).decode("ascii").split("\r\n")[:-1]
+
+
+def by_gpsdecode(lines):
+    for text in run("gpsdecode", "--unscaled", input="\n".join(lines) + "\n").splitlines():
+        m = json.loads(text)
+        if m["type"] == 1:
+            m.update(lat=m["lat"] / 600_000, lon=m["lon"] / 600_000, speed=m["speed"] / 10, course=m["course"] / 10)
+        yield m
+
+
+def by_pyais(lines):
+    for message in pyais.stream.IterMessages(line.encode() for line in lines):
+        assert message.is_valid
+        m = message.decode().asdict()
+        yield {**m, "type": m["msg_type"], "shiptype": m.get("ship_type")}
+
+
+def broadcasting(tracks):
+    holders = Counter(track.get("mmsi") for track in tracks.values())
+    return {t["mmsi"]: t for t in tracks.values() if "mmsi" in t and holders[t["mmsi"]] == 1 and "mmsi_conflict" not in t["flags"]}
+
+
+@pytest.fixture(params=[by_gpsdecode, by_pyais])
+def messages(request, lines):
+    return list(request.param([line for line in lines if line.startswith("!")]))
+
+
+def test_ais_has_exactly_the_vessels_with_an_mmsi_of_their_own(busy, feed, messages):
+    for time_ms in feed.times_ms:
+        tracks = broadcasting(busy.tracks(time_ms))
+        live = {mmsi for mmsi, track in tracks.items() if "coasting" not in track["flags"]}  # the rest are sent without their second
+        sent = [m for m in messages if m["type"] == 1 and m["second"] == time_ms // 1000 % 60]
+        assert sorted(m["mmsi"] for m in sent) == sorted(live) and len(live) > 150
+        for m in sent:
+            track = tracks[m["mmsi"]]
+            offset = offset_m(track, m["lat"], m["lon"])
+            assert math.hypot(*offset) < 0.2 and velocity_error(track, m["speed"] * KNOT, m["course"]) < 0.06
+            assert not m["accuracy"] or holds((16.7, 0, 16.7), position_cov(track), offset)  # 95% within 10 m
+
+
+def test_particulars(busy, feed, messages):
+    known = {t["mmsi"]: t["particulars"] for time_ms in feed.times_ms for t in broadcasting(busy.tracks(time_ms)).values() if "particulars" in t}
+    sent = [m for m in messages if m["type"] == 5 and m["mmsi"] in known]
+    assert len(sent) > 100
+    for m in sent:
+        p = known[m["mmsi"]]
+        assert (m["shipname"], m["callsign"]) == (p["name"].upper()[:20].strip(), p.get("call_sign", ""))
+        assert (m["shiptype"], m["to_bow"] + m["to_stern"], m["to_port"] + m["to_starboard"]) == (p["ship_type"], p["length_m"], p["beam_m"])
+
+
+def test_every_other_track_is_a_radar_target(busy, feed, lines):
+    targets = [pynmea2.parse(line, check=True) for line in lines if line.startswith("$RATLL")]
+    for time_ms in feed.times_ms:
+        tracks = busy.tracks(time_ms)
+        sent = [t for t in targets if t.timestamp.second == time_ms // 1000 % 60 and t.target_status != "L"]
+        others = tracks.keys() - {track["id"] for track in broadcasting(tracks).values()}
+        assert sorted(t.target_name for t in sent) == sorted(others) and len({t.target_number for t in sent}) == len(others) > 20
+        for t in sent:
+            assert math.hypot(*offset_m(tracks[t.target_name], t.latitude, t.longitude)) < 0.14
