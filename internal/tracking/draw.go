@@ -61,7 +61,7 @@ func (p *painter) draw(s *step, g int32, track *api.Track) {
 	doubtful := 0.0
 	for k, f := range p.fused {
 		track.Sources[f.listed].Weight = weights[k]
-		if s.scene.Sources[f.source].Doubtful {
+		if s.sources[f.source].Doubtful {
 			doubtful += weights[k]
 		}
 	}
@@ -87,7 +87,7 @@ func (p *painter) list(s *step, g int32, track *api.Track) {
 	v, group := &s.vessels[g], &s.scene.Groups[g]
 	p.estimates, p.fused = p.estimates[:0], p.fused[:0]
 	// Where only strays are left, the labels that they strayed from have ended, and they stand in.
-	onlyStrays := !slices.ContainsFunc(group.Members, func(i int32) bool { return s.counts(v, i) && !s.scene.Sources[i].Stray })
+	onlyStrays := !slices.ContainsFunc(group.Members, func(i int32) bool { return s.counts(v, i) && !s.sources[i].Stray })
 	members := group.Members
 	if len(v.disowned) > 0 {
 		members = slices.Concat(members, v.disowned)
@@ -96,24 +96,21 @@ func (p *painter) list(s *step, g int32, track *api.Track) {
 		if !s.counts(v, i) {
 			continue
 		}
-		source, report := &s.scene.Sources[i], s.sources[i].Report
+		source := s.sources[i]
 		if k < len(group.Members) && (!source.Stray || onlyStrays) {
 			p.estimates = append(p.estimates, fuse.Estimate{Mean: source.From(&group.Point, group.Scale), Info: &source.Info})
 			p.fused = append(p.fused, fusedSource{i, source.Site, int32(len(track.Sources))})
 		} else if source.Current {
 			track.Flags |= api.Disputed
 		}
-		track.Sources = append(track.Sources, api.Source{
-			Site: s.site(source.Site).ID, Label: report.Label, TimeMs: s.sources[i].TimeMs,
-			Inflation: s.sources[i].inflation, ShiftM: s.sources[i].shiftM,
-		})
+		track.Sources = append(track.Sources, source.listing)
 		if source.Broadcast || source.MMSI != 0 {
 			track.Flags &^= api.Dark
 		}
 		if source.MMSI != 0 && (source.MMSI == group.MMSI || group.MMSI == 0 && track.MMSI == 0) {
 			track.MMSI = source.MMSI
-			if track.Particulars == nil && report.Particulars != nil && *report.Particulars != (api.Particulars{}) {
-				track.Particulars = report.Particulars
+			if track.Particulars == nil && source.described && *source.label.Report.Particulars != (api.Particulars{}) {
+				track.Particulars = source.label.Report.Particulars
 			}
 		}
 	}
@@ -123,7 +120,7 @@ func (p *painter) list(s *step, g int32, track *api.Track) {
 func (p *painter) appraise(scene *associate.Scene) {
 	const compared = 64
 	for k, f := range p.fused {
-		source := &scene.Sources[f.source]
+		source := scene.Sources[f.source]
 		likeness, copies := scene.Likeness(source.Site), float32(0)
 		for _, other := range p.fused[:min(len(p.fused), compared)] {
 			copies += likeness[other.site]

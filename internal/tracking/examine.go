@@ -60,8 +60,8 @@ func (s *step) examine() {
 	}
 	second := audit.Second{TimeMs: s.TimeMs, Scene: s.scene, Sites: make([]audit.Site, len(s.sites))}
 	second.Uncorrected = func(i int32) (point gaussian.Point, cov gaussian.Matrix) {
-		source := &s.scene.Sources[i]
-		s.bringForward(s.sources[i].LabelMemory, s.site(source.Site), source.Scale, &point, &cov)
+		source := s.sources[i]
+		s.bringForward(s.sources[i].label, s.site(source.Site), source.Scale, &point, &cov)
 		cov.Load()
 		return point, cov
 	}

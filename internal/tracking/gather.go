@@ -21,43 +21,49 @@ type Batch struct {
 // audit has seen what it usually claims. A good radar or satellite fix is within a few metres.
 var firstSharpestM2 = map[coast.Kind]float64{coast.Radar: 2.5 * 2.5, coast.Camera: 1.5 * 1.5, coast.AIS: 2 * 2}
 
-// gather returns the sites of a memory, with each label's newest report among the batches. The
-// result is the caller's to change, and does not depend on how the reports were batched or ordered.
-func gather(layout *coast.Layout, memory *Memory, batches []*Batch) []SiteMemory {
-	batches = slices.Clone(batches)
+// gather sets the step's sites to the memory's, with each label's newest report among the batches.
+// The result does not depend on how the reports were batched or ordered.
+func (s *step) gather() {
+	batches := slices.Clone(s.Batches)
 	slices.SortFunc(batches, func(a, b *Batch) int { return cmp.Or(a.Site-b.Site, cmp.Compare(a.TimeMs, b.TimeMs)) })
-	var sites []SiteMemory
-	for known := memory.Sites; len(known) > 0 || len(batches) > 0; {
+	s.labels = s.labels[:0]
+	for known := s.before.Sites; len(known) > 0 || len(batches) > 0; {
 		var site SiteMemory
 		if len(known) > 0 && (len(batches) == 0 || known[0].Site <= batches[0].Site) {
 			site, known = known[0], known[1:]
 		} else {
 			site = SiteMemory{Site: batches[0].Site, Doubling: associate.InitialDoubling}
-			site.Audit.SharpestM2 = firstSharpestM2[layout.Coast.Sites[site.Site].Kind]
+			site.Audit.SharpestM2 = firstSharpestM2[s.Layout.Coast.Sites[site.Site].Kind]
 		}
 		own := 0
 		for own < len(batches) && batches[own].Site == site.Site {
 			own++
 		}
+		// A memory's labels are never changed, so the site works on a copy at the end of the step's.
+		const room = 2
+		s.labels = slices.Grow(s.labels, room*len(site.Labels))
+		site.Labels = append(s.labels[len(s.labels):], site.Labels...)
 		site.hear(batches[:own])
-		sites, batches = append(sites, site), batches[own:]
+		s.labels = s.labels[:min(len(s.labels)+len(site.Labels), cap(s.labels))]
+		s.sites, batches = append(s.sites, site), batches[own:]
 	}
-	return sites
 }
 
-// hear replaces the site's labels with a copy that has heard the batches, which are in order of time.
+// hear brings the site's labels up to date with some batches, which are in order of time.
 func (s *SiteMemory) hear(batches []*Batch) {
-	s.Labels = append(make([]LabelMemory, 0, len(s.Labels)+len(s.Labels)/8), s.Labels...)
 	var fresh []LabelMemory
 	for b, batch := range batches {
 		if s.NewestMs != 0 && s.NewestMs != batch.TimeMs {
 			s.GapMs = usualGap(s.GapMs, min(batch.TimeMs-s.NewestMs, slowestScanMs))
 		}
 		s.NewestMs = batch.TimeMs
-		at := 0
+		labels, at := s.Labels, 0
 		for k, key := range batch.Keys {
-			if at = seek(s.Labels, at, key); at < len(s.Labels) && s.Labels[at].Key == key {
-				s.Labels[at].hear(batch.Reports[k], batch.TimeMs)
+			if at < len(labels) && labels[at].Key < key {
+				at = seek(labels, at+1, key)
+			}
+			if at < len(labels) && labels[at].Key == key {
+				labels[at].hear(batch.Reports[k], batch.TimeMs)
 				at++
 			} else {
 				fresh = append(fresh, LabelMemory{

@@ -60,7 +60,7 @@ func (s *step) handovers() []*Handover {
 			if v.dead || !v.Shown {
 				continue
 			}
-			if anchor := s.sources[v.anchor].Report; s.Layout.Regions[to].Hears(anchor.Lat, anchor.Lon) {
+			if anchor := s.sources[v.anchor].label.Report; s.Layout.Regions[to].Hears(anchor.Lat, anchor.Lon) {
 				h.Tracks = append(h.Tracks, HandedTrack{Name: v.Name, Labels: s.sharpestLabels(g)})
 			} else if tellMMSIs && mmsis[g] != 0 {
 				h.MMSIs = append(h.MMSIs, mmsis[g])
@@ -75,14 +75,14 @@ func (s *step) handovers() []*Handover {
 
 func (s *step) sharpestLabels(g int) []SiteLabel {
 	members := slices.DeleteFunc(slices.Clone(s.scene.Groups[g].Members), func(i int32) bool {
-		return s.scene.Sources[i].Stray || !s.counts(&s.vessels[g], i)
+		return s.sources[i].Stray || !s.counts(&s.vessels[g], i)
 	})
 	slices.SortStableFunc(members, func(i, j int32) int {
-		return cmp.Compare(s.scene.Sources[i].Cov.PositionDet(), s.scene.Sources[j].Cov.PositionDet())
+		return cmp.Compare(s.sources[i].Cov.PositionDet(), s.sources[j].Cov.PositionDet())
 	})
 	var labels []SiteLabel
 	for _, i := range members[:min(len(members), handedLabels)] {
-		labels = append(labels, SiteLabel{s.sites[s.scene.Sources[i].Site].Site, s.sources[i].Key})
+		labels = append(labels, SiteLabel{s.sites[s.sources[i].Site].Site, s.sources[i].label.Key})
 	}
 	return labels
 }
@@ -126,7 +126,7 @@ func (s *step) recognise(labels []SiteLabel) int32 {
 	groups := make([]int32, 0, handedLabels)
 	for _, label := range labels {
 		if place, at, found := findLabel(s.sites, label); found {
-			groups = append(groups, s.scene.Sources[int(s.scene.Sites[place].First)+at].Group)
+			groups = append(groups, s.sources[int(s.scene.Sites[place].First)+at].Group)
 		}
 	}
 	slices.Sort(groups)

@@ -87,7 +87,7 @@ func (s *step) isMasked(g int32, unseen []int32) bool {
 
 // isSighting reports whether a source rests on a sensor's own view of the vessel.
 func (s *step) isSighting(i int32) bool {
-	source := &s.scene.Sources[i]
+	source := s.sources[i]
 	return source.Current && !source.Stray && source.MMSI == 0 && !source.Broadcast
 }
 
@@ -102,7 +102,7 @@ func (s *step) movesLike(a, b *associate.Group) bool {
 func (s *step) witnesses(g int32, place *gaussian.Point) int {
 	first := int32(associate.None)
 	for _, i := range s.scene.Groups[g].Members {
-		source := &s.scene.Sources[i]
+		source := s.sources[i]
 		site := s.site(source.Site)
 		d := place.From(&gaussian.Point{Lat: site.Lat, Lon: geo.WrapLon(site.Lon - s.meridian)}, source.Scale)
 		if site.Kind != coast.Radar || !s.isSighting(i) || math.Sqrt(float64(d[0]*d[0])+float64(d[1]*d[1])) > surelyInRange*site.RangeM {
@@ -190,7 +190,7 @@ func (s *step) broadcastMMSI(g int) uint32 {
 	}
 	lead := 0
 	for _, i := range group.Members {
-		switch source := &s.scene.Sources[i]; {
+		switch source := s.sources[i]; {
 		case !source.Current || source.Stray:
 		case source.MMSI != group.MMSI:
 			lead--

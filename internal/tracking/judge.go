@@ -43,9 +43,9 @@ func (s *step) judgeLife(v *vessel, members []int32) {
 	live := false
 	v.coasting = true
 	for _, i := range members {
-		v.newestMs = max(v.newestMs, s.sources[i].TimeMs)
+		v.newestMs = max(v.newestMs, s.sources[i].listing.TimeMs)
 		live = live || !s.sources[i].ended
-		v.coasting = v.coasting && !s.scene.Sources[i].Current
+		v.coasting = v.coasting && !s.sources[i].Current
 	}
 	v.dead = !live && (len(members) == 0 || !v.Confirmed || !v.established() || s.TimeMs-v.newestMs > coastMs)
 	v.Lone = v.Lone && !s.scene.Corroborated(members)
@@ -63,16 +63,15 @@ func (v *vessel) established() bool {
 func (s *step) listen(v *vessel, members []int32, probabilities []float64) []float64 {
 	sharpest := math.Inf(1)
 	for _, i := range members {
-		if v.Lone && v.newestMs-s.sources[i].TimeMs > scanSlackMs {
+		if v.Lone && v.newestMs-s.sources[i].listing.TimeMs > scanSlackMs {
 			continue // a slow copy of a track says nothing against the original's having faded since
 		}
-		if v.coasting || v.Lone || s.scene.Sources[i].Current {
-			v.clutter = max(v.clutter, s.sites[s.scene.Sources[i].Site].Clutter)
-			report := s.sources[i].Report
-			probabilities = append(probabilities, report.Existence)
-			rank := (*gaussian.Matrix)(&report.Cov).PositionDet()
+		if v.coasting || v.Lone || s.sources[i].Current {
+			v.clutter = max(v.clutter, s.sites[s.sources[i].Site].Clutter)
+			probabilities = append(probabilities, s.sources[i].existence)
+			rank := s.sources[i].rawDet
 			if v.coasting || v.Lone { // two regions may have kept different old labels, but both have the last
-				rank = float64(v.newestMs - s.sources[i].TimeMs)
+				rank = float64(v.newestMs - s.sources[i].listing.TimeMs)
 			}
 			if rank < sharpest {
 				v.anchor, sharpest = i, rank
@@ -99,13 +98,13 @@ func (s *step) confirm(v *vessel) {
 		v.Confirmed = trusted || (v.Confirmed || v.newestMs-v.BornMs >= s.probationMs(v)) && (!v.coasting || v.established())
 	}
 	// Both sides of a seam hear the same reports, so both know where the sharpest one lies.
-	anchor := s.sources[v.anchor].Report
+	anchor := s.sources[v.anchor].label.Report
 	v.Shown = v.Confirmed && s.Layout.Home(anchor.Lat, anchor.Lon) == s.Region
 }
 
 func (s *step) probationMs(v *vessel) int64 {
 	const sigmas = 3
-	source := &s.scene.Sources[v.anchor]
+	source := s.sources[v.anchor]
 	moves := float64(source.Ve*source.Ve)+float64(source.Vn*source.Vn) > sigmas*sigmas*(source.Cov[gaussian.UU]+source.Cov[gaussian.VV])/2
 	if moves || source.MMSI != 0 || v.clutter < heavyClutter {
 		return probationMs

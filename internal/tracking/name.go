@@ -67,7 +67,7 @@ func (s *step) claimsBySources() []claim {
 	for g := range s.scene.Groups {
 		first := len(claims)
 		for _, i := range s.scene.Groups[g].Members {
-			track := s.sources[i].Group
+			track := s.sources[i].track
 			if track == associate.None {
 				continue
 			}
@@ -167,9 +167,9 @@ func (s *step) merit(c claim) float64 {
 // and after that second is final agree.
 func (s *step) found(v *vessel, members []int32, taken map[ID]bool) {
 	founder := slices.MinFunc(members, func(i, j int32) int {
-		return cmp.Or(cmp.Compare(s.sources[i].firstSecond(), s.sources[j].firstSecond()), s.vagueness(i)-s.vagueness(j))
+		return cmp.Or(cmp.Compare(s.sources[i].label.firstSecond(), s.sources[j].label.firstSecond()), s.vagueness(i)-s.vagueness(j))
 	})
-	label, place := s.sources[founder].LabelMemory, s.scene.Sources[founder].Site
+	label, place := s.sources[founder].label, s.sources[founder].Site
 	v.Name = Name{ID: newID(s.site(place).ID, label), BornMs: label.SinceMs}
 	if label.Group == associate.None && label.Report.MMSI != 0 {
 		if id := broadcastID(label); !taken[id] {
@@ -181,14 +181,14 @@ func (s *step) found(v *vessel, members []int32, taken map[ID]bool) {
 		v.BornMs = s.before.TimeMs
 		if parent := &s.before.Tracks[label.Group]; parent.Confirmed {
 			v.addFormer(parent.ID, s.TimeMs)
-			v.Wanderer = !parent.Lone && s.offset(label.Group, s.scene.Sources[founder].Group) < wanderedOffset
+			v.Wanderer = !parent.Lone && s.offset(label.Group, s.sources[founder].Group) < wanderedOffset
 		}
 	}
 }
 
 // vagueness ranks sources by how easily their kind is taken for the wrong vessel.
 func (s *step) vagueness(i int32) int {
-	switch source := &s.scene.Sources[i]; {
+	switch source := s.sources[i]; {
 	case source.MMSI != 0:
 		return 0
 	case s.site(source.Site).Kind == coast.Radar:

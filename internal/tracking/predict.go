@@ -10,18 +10,24 @@ import (
 	"coastpic/internal/tracking/geo"
 )
 
-// source is what the step knows about a source, beyond what association needs.
+// source is a label at the picture's time. It repeats what the later stages need of the label and its
+// report, because following those pointers, vessel by vessel, missed the cache every time.
 type source struct {
-	*LabelMemory      // with its link of the last final second
-	ended        bool // its site has stopped reporting it
-	inflation    float64
-	shiftM       [2]float64
+	associate.Source
+	label *LabelMemory // with its link of the last final second
+
+	listing   api.Source
+	existence float64
+	rawDet    float64 // of its position, as it was reported
+	track     int32   // that it was in at the last final second
+	ended     bool    // its site has stopped reporting it
+	described bool    // its report has particulars
 }
 
 const (
 	// A site's links are all reviewed once in this many final seconds. Errors change slowly, so
 	// looking more often would learn little.
-	reviewEvery = 2
+	reviewEvery = 3
 	// A scan can be this much older than the second that it is the newest for.
 	scanSlackMs = 1500
 	// ForgetAfterMs is the longest that a report can go on being a source.
@@ -40,13 +46,35 @@ func (s *step) predict() {
 		})
 		count += len(site.Labels)
 	}
-	scene.Sources = slices.Grow(scene.Sources[:0], count)[:count]
-	s.sources = make([]source, count)
+	s.layOut(count)
 	inParallel(len(s.sites), max(1, 2000*len(s.sites)/(count+1)), func(first, end int) {
 		for place := first; place < end; place++ {
 			s.predictSite(int32(place))
 		}
 	})
+}
+
+// layOut finds room for the sources. They are numbered site by site, but lie in memory vessel by vessel,
+// as they were at the last final second, since that is how nearly every later stage reads them.
+func (s *step) layOut(count int) {
+	next := make([]int32, len(s.before.Tracks)+2) // sources with no track come first
+	for place := range s.sites {
+		for k := range s.sites[place].Labels {
+			next[s.sites[place].Labels[k].Group+2]++
+		}
+	}
+	for track := 1; track < len(next); track++ {
+		next[track] += next[track-1]
+	}
+	s.store = slices.Grow(s.store[:0], count)[:count]
+	s.sources, s.scene.Sources = s.sources[:0], s.scene.Sources[:0]
+	for place := range s.sites {
+		for k := range s.sites[place].Labels {
+			at := &next[s.sites[place].Labels[k].Group+1]
+			s.sources, s.scene.Sources = append(s.sources, &s.store[*at]), append(s.scene.Sources, &s.store[*at].Source)
+			*at++
+		}
+	}
 }
 
 func (s *step) predictSite(place int32) {
@@ -65,16 +93,19 @@ func (s *step) predictSite(place int32) {
 		report := label.Report
 		silenceMs, gapMs := heardMs-label.TimeMs, label.expectedGapMs(memory, site.Kind)
 
-		to, beside := &s.scene.Sources[first+k], &s.sources[first+k]
+		to := s.sources[first+k]
 		to.Scale, to.Link, to.Site, to.MMSI = geo.ScaleAt(report.Lat), label.Link, place, report.MMSI
 		to.Broadcast = site.Kind == coast.AIS && (report.MMSI != 0 || anonymous)
-		to.Current, to.Stray = 10*silenceMs < 9*gapMs, false
-		beside.LabelMemory, beside.ended = label, silenceMs > 2*gapMs+usualGapMs
-		beside.inflation = s.bringForward(label, site, to.Scale, &to.Point, &to.Cov)
-		beside.shiftM = memory.Audit.Apply(&to.Point, &to.Cov, to.Scale)
+		to.Current, to.Stray, to.ended = 10*silenceMs < 9*gapMs, false, silenceMs > 2*gapMs+usualGapMs
+		to.label, to.track, to.described = label, label.Group, report.Particulars != nil
+		to.existence, to.rawDet = report.Existence, (*gaussian.Matrix)(&report.Cov).PositionDet()
+
+		inflation := s.bringForward(label, site, to.Scale, &to.Point, &to.Cov)
 		if audited := memory.Audit.Inflation; audited > 0 {
-			beside.inflation = max(1, beside.inflation) * audited
+			inflation = max(1, inflation) * audited
 		}
+		shiftM := memory.Audit.Apply(&to.Point, &to.Cov, to.Scale)
+		to.listing = api.Source{Site: site.ID, Label: report.Label, TimeMs: label.TimeMs, Inflation: inflation, ShiftM: shiftM}
 		to.Cov.Load()
 		to.Info.SetInverse(&to.Cov)
 	}

@@ -8,7 +8,7 @@ import (
 	"coastpic/internal/tracking/gaussian"
 )
 
-// remember returns the memory that follows a final second. It uses up the step's labels.
+// remember returns the memory that follows a final second.
 func (s *step) remember() *Memory {
 	s.learnClutter()
 	next := &Memory{TimeMs: s.TimeMs, Tracks: make([]TrackMemory, 0, len(s.vessels)), Elsewhere: s.elsewhere()}
@@ -27,8 +27,8 @@ func (s *step) remember() *Memory {
 	for place, site := range s.sites {
 		if len(site.Labels) > 0 {
 			site.Doubling = s.scene.Doubling(place)
-			site.Labels = s.rememberLabels(place, places)
 		}
+		site.Labels = s.rememberLabels(place, places)
 		next.Sites = append(next.Sites, site)
 	}
 	return next
@@ -36,10 +36,10 @@ func (s *step) remember() *Memory {
 
 func (s *step) rememberLabels(place int, places []int32) []LabelMemory {
 	labels, first := s.sites[place].Labels, s.scene.Sites[place].First
-	kept := labels[:0]
+	kept := make([]LabelMemory, 0, len(labels))
 	for k, label := range labels {
 		i := first + int32(k)
-		label.Link = s.scene.Sources[i].Link
+		label.Link = s.sources[i].Link
 		v := &s.vessels[label.Group]
 		if v.dead || !s.counts(v, i) {
 			continue
@@ -56,7 +56,6 @@ func (s *step) rememberLabels(place int, places []int32) []LabelMemory {
 		}
 		kept = append(kept, label)
 	}
-	clear(labels[len(kept):])
 	return kept
 }
 
@@ -75,10 +74,10 @@ func (s *step) learnClutter() {
 			continue // it was never one feed's alone
 		}
 		for _, i := range s.scene.Groups[g].Members {
-			site := &s.sites[s.scene.Sources[i].Site]
+			site := &s.sites[s.sources[i].Site]
 			if v.dead {
 				site.Clutter += float64(rate * (1 - site.Clutter))
-			} else if s.sources[i].SinceMs < v.BornMs+probationMs {
+			} else if s.sources[i].label.SinceMs < v.BornMs+probationMs {
 				site.Clutter -= float64(rate * site.Clutter)
 			}
 		}

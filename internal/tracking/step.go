@@ -50,28 +50,34 @@ type step struct {
 	final    bool
 	meridian float64 // longitudes are measured from here
 
-	sites   []SiteMemory
-	scene   *associate.Scene
-	sources []source // beside the scene's
-	vessels []vessel // beside the scene's groups
+	sites []SiteMemory
+	*workspace
 }
 
-// scenes saves allocating and clearing megabytes for each picture.
-var scenes = sync.Pool{New: func() any { return new(associate.Scene) }}
+// workspace is the part of a step that is used again, to save allocating and clearing megabytes.
+type workspace struct {
+	scene   *associate.Scene
+	store   []source
+	sources []*source // beside the scene's
+	vessels []vessel  // beside the scene's groups
+	labels  []LabelMemory
+}
+
+var workspaces = sync.Pool{New: func() any { return &workspace{scene: new(associate.Scene)} }}
 
 func begin(memory *Memory, second Second, final bool) *step {
 	bounds := second.Layout.Regions[second.Region].Bounds
 	s := &step{
 		Second: second, before: memory, final: final,
-		meridian: geo.WrapLon(bounds.West + float64(bounds.WidthDeg()/2)),
-		sites:    gather(second.Layout, memory, second.Batches),
-		scene:    scenes.Get().(*associate.Scene),
+		meridian:  geo.WrapLon(bounds.West + float64(bounds.WidthDeg()/2)),
+		workspace: workspaces.Get().(*workspace),
 	}
+	s.gather()
 	s.muteFrozen()
 	s.predict()
 	s.tellLikeness()
 	s.scene.Associate(len(memory.Tracks))
-	s.vessels = make([]vessel, len(s.scene.Groups))
+	s.vessels = append(s.vessels[:0], make([]vessel, len(s.scene.Groups))...)
 	s.name()
 	s.adopt()
 	s.judge()
@@ -79,7 +85,7 @@ func begin(memory *Memory, second Second, final bool) *step {
 	return s
 }
 
-func (s *step) end() { scenes.Put(s.scene) }
+func (s *step) end() { workspaces.Put(s.workspace) }
 
 // site returns the coast's entry for one of the step's sites.
 func (s *step) site(place int32) *coast.Site { return &s.Layout.Coast.Sites[s.sites[place].Site] }

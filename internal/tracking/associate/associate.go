@@ -50,7 +50,7 @@ type Site struct {
 
 // Scene is the sources of one second, and the groups that they form.
 type Scene struct {
-	Sources []Source // site by site
+	Sources []*Source // site by site
 	Sites   []Site
 	Groups  []Group // some may be empty
 
@@ -68,16 +68,21 @@ const maxRounds = 3
 func (s *Scene) Associate(groups int) {
 	s.regroup(groups)
 	s.queueUnsettled()
+	s.index.rebuild(s.Groups)
 	for range maxRounds {
-		s.index.rebuild(s.Groups)
+		known := len(s.Groups)
 		for site := range s.Sites {
 			s.reassign(site)
 		}
-		if split := s.splitGroups(); !s.queueShaken() && !split {
+		s.splitGroups()
+		// A new group is indexed where its first source put it, which matters only if there are many.
+		if founded := len(s.Groups) - known; 8*founded > known {
+			s.index.rebuild(s.Groups)
+		}
+		if !s.queueShaken() {
 			break
 		}
 	}
-	s.index.rebuild(s.Groups)
 	s.mergeGroups()
 }
 
@@ -107,7 +112,7 @@ func (s *Scene) regroup(groups int) {
 // queueUnsettled queues the sources that have no group, or a poor one, or are due for review.
 func (s *Scene) queueUnsettled() {
 	for i := range s.Sources {
-		source := &s.Sources[i]
+		source := s.Sources[i]
 		source.queued = source.Group == None || source.Current &&
 			(source.Stray || s.Sites[source.Site].Review || s.Groups[source.Group].fused == 1)
 	}

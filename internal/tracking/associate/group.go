@@ -71,7 +71,7 @@ func (s *Scene) average(g *Group) {
 	var pull gaussian.Vector
 	var mmsi majority
 	for _, i := range g.Members {
-		source := &s.Sources[i]
+		source := s.Sources[i]
 		if source.Stray {
 			continue
 		}
@@ -106,7 +106,7 @@ func (s *Scene) Without(g *Group, site int32) (Consensus, bool) {
 	var pull gaussian.Vector
 	var mmsi majority
 	for _, i := range g.Members {
-		source := &s.Sources[i]
+		source := s.Sources[i]
 		if i < s.Sites[site].First || i >= s.Sites[site].End {
 			if g.MMSI != 0 && !source.Stray {
 				mmsi.vote(source.MMSI)
@@ -144,7 +144,7 @@ func (s *Scene) markStrays(g *Group) {
 	var votes [maxVoters]float64
 	for a, i := range voters {
 		for b, j := range voters {
-			if distances[a][b] < copyDistance || distances[a][b] < Gate && s.Shares(&s.Sources[i], &s.Sources[j]) {
+			if distances[a][b] < copyDistance || distances[a][b] < Gate && s.Shares(s.Sources[i], s.Sources[j]) {
 				votes[a]++
 			}
 		}
@@ -171,7 +171,7 @@ func (s *Scene) markStrays(g *Group) {
 // them is outside its gate. Between equals, a lapsed label gives way, then a broadcast, which
 // anybody can forge, and then the one with less evidence.
 func (s *Scene) quarrels(i int32, voters []int32, distances *[maxVoters]float32, votes *[maxVoters]float64) float64 {
-	source := &s.Sources[i]
+	source := s.Sources[i]
 	sum, furthest := 0.0, 0.0
 	for b, j := range voters {
 		if !s.Sources[j].Stray {
@@ -193,7 +193,7 @@ func (s *Scene) quarrels(i int32, voters []int32, distances *[maxVoters]float32,
 
 // distance is the squared distance between two sources.
 func (s *Scene) distance(i, j int32) float64 {
-	a, b := &s.Sources[i], &s.Sources[j]
+	a, b := s.Sources[i], s.Sources[j]
 	sum := a.Cov
 	sum.AddScaled(1, &b.Cov)
 	sum.AddRound(slackM2, slackSpeed2)

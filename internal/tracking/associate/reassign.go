@@ -73,7 +73,7 @@ func (s *Scene) reassign(site int) {
 func (s *Scene) listOptions(r int) {
 	a := &s.assigner
 	i := a.rows[r].source
-	source := &s.Sources[i]
+	source := s.Sources[i]
 	_, det := source.Cov.Distance(&gaussian.Vector{})
 	result := row{source: i, first: int32(len(a.options)), fallbackGroup: None}
 	result.fallback = max(aloneCost, portable.Log(det)+misfit(Gate))
@@ -122,7 +122,7 @@ func (s *Scene) queueHolders(g, site int32) {
 		if i < s.Sites[site].First || i >= s.Sites[site].End {
 			continue
 		}
-		if holder := &s.Sources[i]; holder.Current && !holder.queued {
+		if holder := s.Sources[i]; holder.Current && !holder.queued {
 			holder.queued = true
 			s.assigner.rows = append(s.assigner.rows, row{source: i})
 		}
@@ -157,7 +157,7 @@ func misfit(distance float64) float64 {
 
 // carryOut moves a row's source to the group that it was given, or adds to its evidence if it stays.
 func (s *Scene) carryOut(r *row) {
-	a, source := &s.assigner, &s.Sources[r.source]
+	a, source := &s.assigner, s.Sources[r.source]
 	source.queued = false
 	to, cost, rival := r.fallbackGroup, r.fallback, r.fallback
 	if r.chosen != None {

@@ -45,7 +45,7 @@ func (s *Scene) Corroborated(members []int32) bool {
 	for _, i := range members {
 		related, unrelated := 0, 0
 		for _, j := range members {
-			a, b := &s.Sources[i], &s.Sources[j]
+			a, b := s.Sources[i], s.Sources[j]
 			switch {
 			case i == j || !counts(i) || !counts(j):
 			case s.Likeness(a.Site)[b.Site] >= relatedFeed || a.Broadcast && b.Broadcast || s.distance(i, j) < copyDistance:

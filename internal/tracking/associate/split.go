@@ -58,7 +58,7 @@ func (s *Scene) poll(a, b *Group) (odds float64) {
 	for side, group := range [...]*Group{a, b} {
 		last := int32(None)
 		for _, i := range group.Members[:min(len(group.Members), maxVoters)] {
-			voter := &s.Sources[i]
+			voter := s.Sources[i]
 			if !voter.Current || voter.Site == last {
 				continue
 			}
@@ -107,8 +107,8 @@ func (s *Scene) doubles(g *Group, visit func(i, j int32)) {
 	}
 }
 
-// splitGroups splits the groups that hold two vessels, and reports whether there were any.
-func (s *Scene) splitGroups() bool {
+// splitGroups splits the groups that hold two vessels.
+func (s *Scene) splitGroups() {
 	groups := len(s.Groups)
 	var stay, leave Group
 	for g := range groups {
@@ -126,7 +126,9 @@ func (s *Scene) splitGroups() bool {
 		s.settle(&s.Groups[g])
 		s.settle(&s.Groups[to])
 	}
-	return len(s.Groups) > groups
+	if len(s.Groups) > groups {
+		s.index.add(s.Groups, groups)
+	}
 }
 
 // divide proposes two halves for a group in which a site has two labels, around the two that lie

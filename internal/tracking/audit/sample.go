@@ -44,10 +44,10 @@ func (e *examination) sample() {
 	stride := (span.End-span.First)/wanted + 1
 	e.samples = make([]sample, 0, min(wanted, span.End-span.First))
 	for i := span.First + int32(e.TimeMs/1000%int64(stride)); i < span.End; i += stride {
-		if source := &e.Scene.Sources[i]; source.Current {
+		if source := e.Scene.Sources[i]; source.Current {
 			s := sample{source: i}
 			s.point, s.cov = e.Uncorrected(i)
-			s.reference, s.found = e.refer(&s, source.Group, nil)
+			s.reference, s.found = e.refer(&s, source.Group, e.reliance)
 			e.samples = append(e.samples, s)
 		}
 	}
@@ -81,7 +81,7 @@ func (e *examination) refer(s *sample, g int32, reliance []float64) (reference, 
 	var votes [maxWitnesses]float64
 	total, level, scale := 0.0, 0.0, e.Scene.Sources[s.source].Scale
 	for k, w := range witnesses {
-		source := &e.Scene.Sources[w.source]
+		source := e.Scene.Sources[w.source]
 		tempering := min(1, w.area/middle)
 		weight := tempering / e.copiesAmong(source, witnesses)
 		d := s.point.From(&source.Point, scale)
@@ -107,7 +107,7 @@ func (e *examination) refer(s *sample, g int32, reliance []float64) (reference, 
 
 func (e *examination) witnesses(list []witness, g int32, strays bool) []witness {
 	for _, i := range e.Scene.Groups[g].Members {
-		if source := &e.Scene.Sources[i]; source.Current && source.Stray == strays && !e.sharing[source.Site] && len(list) < cap(list) {
+		if source := e.Scene.Sources[i]; source.Current && source.Stray == strays && !e.sharing[source.Site] && len(list) < cap(list) {
 			list = append(list, witness{i, math.Sqrt(source.Cov.PositionDet())})
 		}
 	}
@@ -118,7 +118,7 @@ func (e *examination) witnesses(list []witness, g int32, strays bool) []witness 
 func (e *examination) copiesAmong(source *associate.Source, witnesses []witness) float64 {
 	copies := 0.0
 	for _, w := range witnesses {
-		if e.Scene.Shares(source, &e.Scene.Sources[w.source]) {
+		if e.Scene.Shares(source, e.Scene.Sources[w.source]) {
 			copies++
 		}
 	}
@@ -131,8 +131,7 @@ func (e *examination) measureQuarrel() {
 	e.samples = slices.DeleteFunc(e.samples, func(s sample) bool { return !s.found })
 	for k := range e.samples {
 		s := &e.samples[k]
-		e.refer(s, s.group, e.reliance)
-		source := &e.Scene.Sources[s.source]
+		source := e.Scene.Sources[s.source]
 		d, sum := source.From(&s.point, source.Scale), source.Cov
 		d.AddScaled(1, &s.offset)
 		sum.AddScaled(1, &s.reference.cov)

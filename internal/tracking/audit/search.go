@@ -52,7 +52,7 @@ func (e *examination) recoverLost() {
 func (e *examination) candidates() (all []candidate) {
 	for k := range e.samples {
 		s, first := &e.samples[k], len(all)
-		source := &e.Scene.Sources[s.source]
+		source := e.Scene.Sources[s.source]
 		add := func(r reference) {
 			drift := plane{s.point.Ve * s.point.Ve, s.point.Ve * s.point.Vn, s.point.Vn * s.point.Vn}
 			within := positionOf(&r.cov).plus(2, positionOf(&s.cov)).plus(clockAllowance*clockAllowance, drift).plus(1, plane{xx: 100, yy: 100})
@@ -116,6 +116,7 @@ func (e *examination) displace(candidates []candidate) bool {
 		for k := range e.samples {
 			e.samples[k].found = false
 		}
+		clear(e.reliance)
 		e.support(e.effects(best.Mast), candidates, &best.Offsets, e.pair)
 		e.next.Offsets, e.next.Mast = best.Offsets, best.Mast
 	}
@@ -123,7 +124,8 @@ func (e *examination) displace(candidates []candidate) bool {
 }
 
 func (e *examination) pair(c *candidate) {
-	e.samples[c.sample].reference, e.samples[c.sample].found = c.reference, true
+	s := &e.samples[c.sample]
+	s.reference, s.found = e.refer(s, c.group, e.reliance)
 }
 
 func (e *examination) masts() []Mast {

@@ -37,11 +37,11 @@ func (e *examination) comparePeers() {
 	const capped, remembered = 2, 120
 	now := make([]Peer, len(e.Sites))
 	for k := range e.samples {
-		own := &e.Scene.Sources[e.samples[k].source]
+		own := e.Scene.Sources[e.samples[k].source]
 		sharpness := positionOf(&own.Cov).inverse()
 		members := e.Scene.Groups[own.Group].Members
 		for _, i := range members[:min(len(members), 4*maxWitnesses)] {
-			if other := &e.Scene.Sources[i]; other.Current && other.Site != e.place {
+			if other := e.Scene.Sources[i]; other.Current && other.Site != e.place {
 				d := own.From(&other.Point, own.Scale)
 				squared := max(sharpness.quadratic(d[0], d[1]), positionOf(&other.Cov).inverse().quadratic(d[0], d[1]))
 				now[other.Site].Difference += min(squared/4, capped)

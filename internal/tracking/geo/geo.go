@@ -20,8 +20,27 @@ const (
 // Scale is the length of a degree at one latitude.
 type Scale struct{ EastM, NorthM float64 }
 
-// ScaleAt returns the length of a degree of longitude and of latitude.
+// ScaleAt returns the length of a degree of longitude and of latitude, to about a part in a million.
 func ScaleAt(lat float64) Scale {
+	place := float64(math.Abs(lat) * rowsPerDegree)
+	if !(place < 90*rowsPerDegree) {
+		return scales[90*rowsPerDegree]
+	}
+	row := int(place)
+	below, above, share := &scales[row], &scales[row+1], place-float64(row)
+	return Scale{below.EastM + float64(share*(above.EastM-below.EastM)), below.NorthM + float64(share*(above.NorthM-below.NorthM))}
+}
+
+const rowsPerDegree = 16
+
+var scales = func() (table [90*rowsPerDegree + 1]Scale) {
+	for row := range table {
+		table[row] = exactScaleAt(float64(row) / rowsPerDegree)
+	}
+	return table
+}()
+
+func exactScaleAt(lat float64) Scale {
 	sin, cos := portable.SinCos(lat * RadiansPerDegree)
 	w2 := 1 - float64(eccentricity2*sin*sin)
 	primeVertical := equatorM * RadiansPerDegree / math.Sqrt(w2)

@@ -16,7 +16,10 @@ func Log(x float64) float64 {
 	m := math.Float64frombits(bits - uint64(exponent)<<mantissaBits)
 	// ln m = 2 artanh z, with m in [1/√2, √2).
 	z := (m - 1) / (m + 1)
-	return float64(float64(exponent)*math.Ln2) + float64(2*z*series(z*z, artanhSeries[:]))
+	z2 := z * z
+	z4 := z2 * z2
+	low, high := 1+float64(z2*(1./3))+float64(z4*(1./5+float64(z2*(1./7)))), 1./9+float64(z2*(1./11))+float64(z4*(1./13))
+	return float64(float64(exponent)*math.Ln2) + float64(2*z*(low+float64(z4*z4*high)))
 }
 
 // Exp returns e to the power x, to about 1e-12 of its value.
@@ -42,8 +45,7 @@ func series(x float64, coefficients []float64) float64 {
 }
 
 var (
-	artanhSeries = [...]float64{1, 1. / 3, 1. / 5, 1. / 7, 1. / 9, 1. / 11, 1. / 13}
-	expSeries    = [...]float64{1, 1, 1. / 2, 1. / 6, 1. / 24, 1. / 120, 1. / 720, 1. / 5040, 1. / 40320, 1. / 362880, 1. / 3628800}
-	sinSeries    = [...]float64{1, -1. / 6, 1. / 120, -1. / 5040, 1. / 362880, -1. / 39916800, 1. / 6227020800, -1. / 1307674368000, 1. / 355687428096000}
-	cosSeries    = [...]float64{1, -1. / 2, 1. / 24, -1. / 720, 1. / 40320, -1. / 3628800, 1. / 479001600, -1. / 87178291200, 1. / 20922789888000}
+	expSeries = [...]float64{1, 1, 1. / 2, 1. / 6, 1. / 24, 1. / 120, 1. / 720, 1. / 5040, 1. / 40320, 1. / 362880, 1. / 3628800}
+	sinSeries = [...]float64{1, -1. / 6, 1. / 120, -1. / 5040, 1. / 362880, -1. / 39916800, 1. / 6227020800, -1. / 1307674368000, 1. / 355687428096000}
+	cosSeries = [...]float64{1, -1. / 2, 1. / 24, -1. / 720, 1. / 40320, -1. / 3628800, 1. / 479001600, -1. / 87178291200, 1. / 20922789888000}
 )
