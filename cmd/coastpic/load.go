@@ -107,6 +107,8 @@ docs/load.md defines each figure.`,
 	flags.IntVar(&share.Share, "share", 0, "which of them this is, from 0")
 	flags.StringVar(&site, "site", "", "be the share of the site with this `id`, where each site is a share")
 	flags.Int64Var(&share.StartMs, "start-ms", 0, "when all shares start, in Unix milliseconds (default: as soon as possible)")
+	flags.BoolVar(&f.options.NoSites, "no-sites", false, "run only the consoles, while other processes run the sites with --consoles 0")
+	cmd.MarkFlagsMutuallyExclusive("site", "no-sites")
 	cmd.MarkFlagsMutuallyExclusive("site", "shares")
 	cobra.CheckErr(cmd.MarkFlagRequired("cluster"))
 	cmd.AddCommand(mergeCommand())

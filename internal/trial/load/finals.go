@@ -10,22 +10,22 @@ import (
 
 const askAgainMs = 25
 
-// readsFinals reports whether this share is the one that measures the finals.
+// readsFinals reports whether this share measures any region's finals. They are dealt out like the consoles.
 func (r *run) readsFinals() bool {
-	return r.simulator.Share == 0 && (r.Consoles.total() > 0 || r.Score)
+	return r.simulator.Share < len(r.regions) && (r.Consoles.total() > 0 || r.Score)
 }
 
 func (r *run) startFinals(ctx context.Context) error {
 	if !r.readsFinals() {
 		return nil
 	}
-	for i, tile := range r.regions {
+	for i := r.simulator.Share; i < len(r.regions); i += r.simulator.Shares {
 		connection, err := r.connect(r.Cluster.ConsoleToken, i, false, &r.result.Reconnects)
 		if err != nil {
 			return err
 		}
 		context.AfterFunc(ctx, connection.Close)
-		r.tasks.Go(func() { r.fetchFinals(ctx, connection, tile.ID) })
+		r.tasks.Go(func() { r.fetchFinals(ctx, connection, r.regions[i].ID) })
 	}
 	return nil
 }

@@ -32,8 +32,9 @@ type Options struct {
 	Scenario scenario.Scenario
 	// Simulation chooses the seed and the share. A StartMs of 0 means as soon as possible.
 	Simulation simulate.Options
-	WarmUpS    int // at the start, not measured
-	Consoles   Mix // over all shares
+	WarmUpS    int  // at the start, not measured
+	Consoles   Mix  // over all shares
+	NoSites    bool // other processes run them
 	JSONSites  bool
 	JSONViews  bool // consoles read whole pictures in place of the compact stream
 	Score      bool
@@ -133,7 +134,9 @@ func (r *run) drive(ctx context.Context) error {
 	}
 	r.tasks.Go(func() { r.measureCosts(ctx) })
 	r.tasks.Go(func() { r.reportProgress(ctx) })
-	r.sendAll(ctx, sites, first)
+	if !r.NoSites {
+		r.sendAll(ctx, sites, first)
+	}
 	if r.readsFinals() || len(r.consoles) > 0 {
 		sleepUntil(ctx, r.untilMs+settleMs)
 	}
