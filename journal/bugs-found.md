@@ -25,3 +25,14 @@ Each bug that could have lost data or given a wrong answer, how it showed, and w
   Found by accident under the full coast: see [overload.md](overload.md). `flow_test.go` and `window_test.go` guard it.
 - **An export from a replica that lagged a little could leave out an acknowledged report.** It now waits for a tick of its
   own. Found by reading; no test makes a replica lag for it.
+
+## Under faults
+
+These were found by the checker ([fault-checking.md](fault-checking.md)).
+
+- **After a power cut on all three nodes, two or three called their logs damaged, and the cluster waited for ever.** Nothing was
+  lost. In a quiet region all that the last snapshot had synced was trimmed, so the stream's one block held only a mark of that
+  sequence and an unsynced, torn tail. The scrub looked for a message that reached the snapshot, and found none. It struck 3 of
+  14 clusters, and only on a real file system: the block ended in zeros up to a page. The mark now counts, but only the
+  first, and only if it is the snapshot's own sequence, since a truncation leaves marks above live messages.
+  `TestAPowerCutIsNotDamageWhenAllThatWasSyncedHasBeenTrimmed`.

@@ -27,6 +27,8 @@ type block struct {
 	size        int
 	torn        error // it ends in something other than a message, as a write cut short does
 	afterTrim   bool  // it has a mark of deleted messages, so a gap before it may be meant
+	// opening is the sequence of the mark that it begins with, if it does. That is how an emptied stream keeps its place.
+	opening uint64
 }
 
 // readBlock returns an error for damage that a crash cannot explain.
@@ -61,6 +63,9 @@ func newChecksum(name string) hash.Hash64 {
 
 func (b *block) note(sequence uint64) {
 	if sequence&(erasedBit|tombstoneBit) != 0 || sequence == 0 {
+		if !b.afterTrim && b.first == 0 {
+			b.opening = sequence &^ (erasedBit | tombstoneBit)
+		}
 		b.afterTrim = true
 		return
 	}

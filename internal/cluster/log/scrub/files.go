@@ -27,9 +27,10 @@ type Progress struct {
 
 // reading is how far a folder's blocks are sound, and what is wrong after that.
 type reading struct {
-	last   uint64
-	torn   error // at the very end, as a crash leaves it
-	damage error
+	last    uint64
+	opening uint64 // of the first block that has one
+	torn    error  // at the very end, as a crash leaves it
+	damage  error
 }
 
 // Inspect reads all of a store that is not running, and returns damage that no crash explains.
@@ -46,7 +47,8 @@ func Inspect(storeDir string, groups map[string]Progress) error {
 		}
 		// A stream is synced only up to its group's snapshot. JetStream makes the rest anew from the group's log.
 		stream := filepath.Join(storeDir, streamsDir, progress.Stream)
-		if r := readings[stream]; r.last >= synced {
+		// If all that was synced has been trimmed, only a mark of its end need be left.
+		if r := readings[stream]; r.last >= synced || r.last == 0 && r.opening == synced {
 			delete(readings, stream)
 		} else if r.torn != nil {
 			return r.torn
@@ -88,7 +90,7 @@ func readFolder(folder string) (r reading) {
 		case b.first > r.last+1 && r.last > 0 && !b.afterTrim:
 			return reading{last: r.last, damage: fmt.Errorf("%s lacks sequences %d to %d", folder, r.last+1, b.first-1)}
 		}
-		r = reading{max(r.last, b.last), b.torn, err}
+		r = reading{max(r.last, b.last), cmp.Or(r.opening, b.opening), b.torn, err}
 		if err != nil {
 			break
 		}
