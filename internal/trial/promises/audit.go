@@ -19,6 +19,9 @@ const (
 	stretchMs = 30_000
 	// earlyMs covers the scans that were made before the start, and delivered after it.
 	earlyMs = 60_000
+	// closedAfterMs after the end, nothing more is logged for the times before it, and so exports can be
+	// compared. Handovers come last: they may be logged for 5.5 s after their time.
+	closedAfterMs = 7000
 	// RecoverWithin is how long a node has to answer, once the faults are over. It is no deadline: it
 	// only tells slow from stuck.
 	RecoverWithin = 90 * time.Second
@@ -69,8 +72,7 @@ func Check(ctx context.Context, options Options) (*Result, error) {
 		a.nodes[n.name] = n
 		defer n.Close()
 	}
-	// A scan that was under way at the end must not be logged between two regions' exports.
-	sleepUntil(ctx, o.record.endMs+2000)
+	sleepUntil(ctx, o.record.endMs+closedAfterMs)
 	result := a.run(ctx, o.grader)
 	result.Load = measured
 	return result, ctx.Err()
@@ -127,7 +129,7 @@ func (a audit) exportStretch(ctx context.Context, id string, fromMs int64, names
 		}
 		var hash uint64
 		asking, cancel := context.WithTimeout(ctx, RecoverWithin)
-		err := a.nodes[name].Export(asking, id, fromMs, fromMs+stretchMs-1, true, func(body io.Reader) (err error) {
+		err := a.nodes[name].Export(asking, id, fromMs, min(fromMs+stretchMs-1, a.endMs+clockSlackMs), true, func(body io.Reader) (err error) {
 			if first != "" {
 				hash, err = hashExport(body)
 			} else {

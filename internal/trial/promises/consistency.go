@@ -35,11 +35,19 @@ func newGrader(layout *coast.Layout, run truth.Run) *grader {
 func (g *grader) truth(second *truth.Second) { g.work <- func() { g.scorer.Truth(second) } }
 func (g *grader) scoreThrough(timeMs int64)  { g.work <- func() { g.scorer.ScoreThrough(timeMs) } }
 
-// sending calls every report saved, since one whose answer is lost may still be used. Which reports a
-// picture may and must use is checked against the exports, not here.
+// sending tells the scorer of reports that a picture may use from now on, whether or not an answer comes.
 func (g *grader) sending(sent *api.Scan, atMs int64) {
-	saved := &api.Acknowledgement{Counts: api.Counts{Accepted: len(sent.Tracks)}}
-	g.work <- func() { g.scorer.Arrival(&api.Arrival{ReceivedMs: atMs, Scan: *sent}, saved) }
+	g.work <- func() {
+		unknown := &api.Acknowledgement{}
+		for i := range sent.Tracks {
+			unknown.Add(sent.Tracks[i].Label, api.Retry, "")
+		}
+		g.scorer.Arrival(&api.Arrival{ReceivedMs: atMs, Scan: *sent}, unknown)
+	}
+}
+
+func (g *grader) answered(sent *api.Scan, ack *api.Acknowledgement, atMs int64) {
+	g.work <- func() { g.scorer.Arrival(&api.Arrival{ReceivedMs: atMs, Scan: *sent}, ack) }
 }
 
 func (g *grader) picture(got *api.Picture) {
@@ -61,15 +69,25 @@ func (g *grader) check(f *findings) {
 			revision.Name, tracks.PositionANEES(), tracks.StateANEES(), 100*tracks.Coverage())
 		f.note(figures)
 		if honest := max(tracks.PositionANEES(), tracks.StateANEES()) <= highestANEES && tracks.Coverage() >= lowestCoverage; !honest {
-			f.broken(Consistent, "%s", figures)
+			f.broken(Consistent, "%s, and at worst%s", figures, examples(revision, score.Overconfident))
 		}
 		for _, defect := range []score.Defect{score.BelowFloor, score.BadWeights} {
 			if count := revision.Breaches[defect]; count > 0 {
-				f.broken(AboveTheFloor, "%s: %d tracks with %q, such as %v", revision.Name, count, defect, revision.Examples[defect])
+				f.broken(AboveTheFloor, "%s: %d tracks with %q, such as%s", revision.Name, count, defect, examples(revision, defect))
 			}
+		}
+		if count := revision.Breaches[score.UnknownSource]; count > 0 {
+			f.note(fmt.Sprintf("%s: %d tracks were not held to the floor, as the scorer had let go of a source", revision.Name, count))
 		}
 		if count := revision.Breaches[score.RepeatedID]; count > 0 {
 			f.note(fmt.Sprintf("%s: an id was shown twice in one second %d times", revision.Name, count))
 		}
 	}
+}
+
+func examples(revision *score.Revision, defect score.Defect) (text string) {
+	for _, example := range revision.Examples[defect] {
+		text += "\n" + example.Text
+	}
+	return text
 }

@@ -105,6 +105,7 @@ func (o *observer) Sending(sent *api.Scan) {
 
 func (o *observer) Answered(sent *api.Scan, ack *api.Acknowledgement) {
 	o.record.answered(sent, ack, nowMs())
+	o.grader.answered(sent, ack, nowMs())
 	if len(ack.Refused) == 0 && rand.IntN(replayEvery) == 0 {
 		o.tasks.Go(func() { o.replay(*sent) })
 	}

@@ -124,6 +124,7 @@ func (s *story) check(t *testing.T) *Result {
 		r.sending(p.scan, p.atMs)
 		g.sending(p.scan, p.atMs)
 		r.answered(p.scan, &p.ack, p.atMs)
+		g.answered(p.scan, &p.ack, p.atMs)
 	}
 	for _, p := range s.pictures {
 		atMs := region.CutMs(p.TimeMs, p.Revision)
