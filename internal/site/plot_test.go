@@ -82,10 +82,10 @@ func TestWhatPiledUpDuringAPauseIsNotTimedByItsArrival(t *testing.T) {
 	var watch stallWatch
 	began := time.Now()
 	for _, step := range []struct {
-		afterMs time.Duration
+		afterMs int
 		prompt  bool
 	}{{0, true}, {1000, true}, {61_000, false}, {61_900, false}, {62_100, true}} {
-		if watch.wake(began.Add(step.afterMs*time.Millisecond)) != step.prompt {
+		if watch.wake(began.Add(time.Duration(step.afterMs)*time.Millisecond)) != step.prompt {
 			t.Errorf("after %d ms, prompt is not %v", step.afterMs, step.prompt)
 		}
 	}
