@@ -19,8 +19,7 @@ type Sensor struct {
 	SpeedSigma          float64 // m/s
 }
 
-// Typical has the errors of an ordinary ship's radar. IMO resolution MSC.192(79) asks for 30 m or 1% of
-// the range scale, 1 degree, and half a knot, 95% of the time; here that is one sigma or less.
+// Typical takes for one sigma about the most that IMO resolution MSC.192(79) lets a ship's radar err.
 var Typical = Sensor{Heading: math.NaN(), RangeSigmaM: 30, BearingSigmaDegrees: 1, SpeedSigma: 0.75}
 
 const (

@@ -65,7 +65,7 @@ func TestAgentLosesNoStoredScanAndCountsNoneTwice(t *testing.T) {
 		totals[r.Verdict]++
 		if r.TimeMs == oldestMs && r.LoggedMs >= mended.UnixMilli() {
 			firstBacklogMs = min(firstBacklogMs, r.LoggedMs)
-		} else if r.TimeMs > oldestMs && r.LoggedMs >= mended.UnixMilli() {
+		} else if r.Verdict == api.Accepted && r.LoggedMs >= mended.UnixMilli() {
 			firstLiveMs = min(firstLiveMs, r.LoggedMs)
 		}
 	}
