@@ -36,6 +36,9 @@ var routeConnect time.Duration
 //go:linkname routeReconnect github.com/nats-io/nats-server/v2/server.routeReconnectDelay
 var routeReconnect time.Duration
 
+//go:linkname catchUpStart github.com/nats-io/nats-server/v2/server.streamCatchupStartInterval
+var catchUpStart time.Duration
+
 const redialDelay = 250 * time.Millisecond
 
 // shortenTimers checks each stock value first, since a misspelt link builds and does nothing.
@@ -52,6 +55,7 @@ var shortenTimers = sync.OnceValue(func() error {
 		{&maxCampaign, 800 * ms, 200 * ms},
 		{&lostQuorum, 10000 * ms, 1000 * ms},
 		{&lostQuorumCheck, 10000 * ms, 500 * ms},
+		{&catchUpStart, 5000 * ms, 1000 * ms},
 		{&routeConnect, 1000 * ms, redialDelay},
 		{&routeReconnect, 1000 * ms, redialDelay},
 	} {
