@@ -82,11 +82,11 @@ func TestAMajorityRestartsWithoutTheRest(t *testing.T) {
 	c.check(c.nodes[:2]...)
 }
 
-// A copy of a disk is as doubtful as a disk after a reboot, so copies stand in for a power cut.
+// A copy of a disk is as doubtful as a disk after a reboot, so copies stand in for one.
 func TestDoubtfulDisksRestartTogetherOrByOverride(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 3, 2, 3)
-	cutPower := func() {
+	reboot := func() {
 		kill(c.nodes...)
 		for _, p := range c.nodes {
 			p.restoreDisk(p.copyDisk())
@@ -94,12 +94,12 @@ func TestDoubtfulDisksRestartTogetherOrByOverride(t *testing.T) {
 	}
 	stop := writeMeanwhile(c.nodes...)
 	c.nodes[0].write(10)
-	cutPower()
+	reboot()
 	stop()
 	start(c.nodes...)
 	c.check(c.nodes...)
 
-	cutPower()
+	reboot()
 	start(c.nodes[:2]...)
 	for _, p := range c.nodes[:2] {
 		p.awaitRefusal("only n3 can say")
@@ -167,4 +167,25 @@ func TestAFullDiskLosesNothingAndRecovers(t *testing.T) {
 	stop()
 	kill(c.nodes[1])
 	c.check(full, c.nodes[2])
+}
+
+// Only an override can give replicas different histories, so one stands in for any cause.
+func TestAReplicaWithAnotherHistoryIsReplaced(t *testing.T) {
+	t.Parallel()
+	cl := startCluster(t, 3, 1, 3)
+	a, b, c := cl.nodes[0], cl.nodes[1], cl.nodes[2]
+	kill(c)
+	old := b.copyDisk()
+	a.write(200)
+	kill(a, b)
+	b.restoreDisk(old)
+	must(t, gate.Override(b.spec.Dir))
+	clear(cl.acknowledged["r01"])
+	start(b, c)
+	c.write(300)
+
+	start(a)
+	a.awaitSaying("differs from the other replicas")
+	a.awaitSaying("sets its logs aside")
+	cl.check(a, b, c)
 }

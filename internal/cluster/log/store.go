@@ -78,6 +78,7 @@ func (l *Log) startDuties(s *store) {
 		{surveyInterval, l.survey},
 		{4 * surveyInterval, l.createLogs},
 		{time.Second, l.shareLeadership},
+		{time.Second, l.newWatchdog()},
 		{2 * time.Second, l.compareReplicas},
 	} {
 		s.running.Go(func() { every(s.ctx, duty.interval, func() { duty.do(s) }) })

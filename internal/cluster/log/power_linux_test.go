@@ -1,0 +1,79 @@
+package log
+
+import (
+	"errors"
+	"os"
+	"os/exec"
+	"testing"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// ownDisk gives a node a file system of its own, which can lose what was never synced.
+type ownDisk struct {
+	p     *process
+	image string
+}
+
+func newOwnDisk(p *process) ownDisk {
+	d, t := ownDisk{p, p.spec.Dir + ".image"}, p.c.t
+	must(t, errors.Join(os.Mkdir(p.spec.Dir, 0o700), os.WriteFile(d.image, nil, 0o600), os.Truncate(d.image, 2<<30)))
+	if err := errors.Join(exec.Command("mkfs.ext4", "-q", d.image).Run(), d.mount()); err != nil {
+		t.Skipf("a power cut needs mkfs.ext4 and the right to mount: %v", err)
+	}
+	t.Cleanup(func() { kill(p); must(t, exec.Command("umount", p.spec.Dir).Run()) })
+	return d
+}
+
+func (d ownDisk) mount() error {
+	return exec.Command("mount", "-o", "loop", d.image, d.p.spec.Dir).Run()
+}
+
+// cutPower stops the file systems dead, without writing their caches or journals, and mounts them again.
+func cutPower(disks ...ownDisk) {
+	const shutDown, withoutFlushing = 0x8004587d, 2
+	for _, d := range disks {
+		d.p.signal(unix.SIGKILL)
+	}
+	for _, d := range disks {
+		dir, err := os.Open(d.p.spec.Dir)
+		must(d.p.c.t, err)
+		must(d.p.c.t, errors.Join(unix.IoctlSetPointerInt(int(dir.Fd()), shutDown, withoutFlushing), dir.Close()))
+	}
+	for _, d := range disks {
+		kill(d.p)
+		eventually(d.p.c.t, func() error { return exec.Command("umount", d.p.spec.Dir).Run() })
+		must(d.p.c.t, d.mount())
+	}
+}
+
+func TestPowerCutsLoseNothingAndNeedNoAdministrator(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3, 2, 3)
+	c.recordBytes = 40_000
+	disks := []ownDisk{newOwnDisk(c.nodes[0]), newOwnDisk(c.nodes[1]), newOwnDisk(c.nodes[2])}
+	start(c.nodes...)
+	awaitReady(c.nodes...)
+	must(t, os.WriteFile(c.nodes[0].spec.Dir+"/unsynced", []byte("lost"), 0o600))
+	stop := writeMeanwhile(c.nodes...)
+	for round := range max(2, *stormFaults) {
+		time.Sleep(time.Duration(1000+round*370%1500) * time.Millisecond)
+		struck := disks[round%3 : 3] // all of them, then two, then one
+		cutPower(struck...)
+		for _, d := range struck {
+			start(d.p)
+		}
+		awaitReady(c.nodes...)
+	}
+	stop()
+	c.check(c.nodes...)
+	if kept, _ := os.ReadFile(c.nodes[0].spec.Dir + "/unsynced"); len(kept) > 0 {
+		t.Log("an unsynced write outlived the cut: the system must have written it by itself")
+	}
+	for _, p := range c.nodes {
+		if _, err := os.Stat(p.spec.Dir + "/set-aside"); err == nil {
+			t.Errorf("%s took a power cut for damage", p.spec.Name)
+		}
+	}
+}
