@@ -32,9 +32,6 @@ func TestABadDiskIsReplacedUnaided(t *testing.T) {
 			eventually(p.c.t, func() error { return hasBlockWith(p.spec.Dir, "record 30\x00") })
 			p.damage("record 5\x00", flipBit)
 		},
-		"its digests differ": func(p *process) {
-			must(p.c.t, p.call("StandDown", Order{Text: "its digests differ"}, nil))
-		},
 	} {
 		t.Run(words, func(t *testing.T) {
 			t.Parallel()

@@ -133,14 +133,6 @@ func (l *Log) Ready() error {
 	return err
 }
 
-// StandDown declares this node's logs untrustworthy. It stops voting, and once the other replicas
-// have shown that they hold everything, sets its logs aside and copies theirs.
-func (l *Log) StandDown(reason string) {
-	if s := l.store.Load(); s != nil {
-		s.end(faultError{errors.New(reason)})
-	}
-}
-
 // every calls do now and then at each interval, until the context ends.
 func every(ctx context.Context, interval time.Duration, do func()) {
 	for ok := ctx.Err() == nil; ok; ok = sleep(ctx, interval) {

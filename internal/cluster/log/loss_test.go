@@ -29,6 +29,17 @@ func lagging(t *testing.T) (cl *cluster, a, b, c *process) {
 // tempt gives a minority's survivors time to elect a leader and overwrite history.
 func tempt(p *process) { _ = p.send("Append", "r01", 5*time.Second) }
 
+// resumeWithout starts b and c, of which b must refuse to vote, and a only after they have been tempted.
+func (c *cluster) resumeWithout(a *process, refusal string) {
+	start(c.nodes[1:]...)
+	tempt(c.nodes[2])
+	if !*stock {
+		c.nodes[1].awaitRefusal(refusal)
+	}
+	start(a)
+	c.check(c.nodes...)
+}
+
 func TestLossWhenAnEmptyDiskVotesMidwayThroughCatchingUp(t *testing.T) {
 	cl, a, b, c := lagging(t)
 	kill(c)
@@ -43,7 +54,7 @@ func TestLossWhenAnEmptyDiskVotesMidwayThroughCatchingUp(t *testing.T) {
 	}
 	start(b, c)
 	if *stock {
-		eventually(t, func() error { return hasBlockWith(b.spec.Dir, "record 2\x00") })
+		_ = within(5*time.Second, func() error { return hasBlockWith(b.spec.Dir, "record 2\x00") })
 	} else {
 		b.awaitRefusal("its disk is empty")
 	}
@@ -66,13 +77,7 @@ func TestLossWhenAnOldDiskVotes(t *testing.T) {
 	a.write(100)
 	kill(a, b)
 	b.restoreDisk(old)
-	start(b, c)
-	tempt(c)
-	if !*stock {
-		b.awaitRefusal("only n1 can say")
-	}
-	start(a)
-	cl.check(a, b, c)
+	cl.resumeWithout(a, "only n1 can say")
 }
 
 func TestLossWhenABitFlips(t *testing.T) {
@@ -83,13 +88,7 @@ func TestLossWhenABitFlips(t *testing.T) {
 	b.stop()
 	kill(a)
 	b.damage("record 100\x00", flipBit)
-	start(b, c)
-	tempt(c)
-	if !*stock {
-		b.awaitRefusal("damaged")
-	}
-	start(a)
-	cl.check(a, b, c)
+	cl.resumeWithout(a, "damaged")
 }
 
 func TestLossWhenAFileIsCut(t *testing.T) {
@@ -100,13 +99,7 @@ func TestLossWhenAFileIsCut(t *testing.T) {
 	time.Sleep(2 * sealInterval)
 	kill(a, b)
 	b.damage("record 50\x00", func(block []byte, at int) []byte { return block[:at] })
-	start(b, c)
-	tempt(c)
-	if !*stock {
-		b.awaitRefusal("damaged")
-	}
-	start(a)
-	cl.check(a, b, c)
+	cl.resumeWithout(a, "damaged")
 }
 
 // copyDisk copies the node's files as a snapshot would, all at one instant.

@@ -172,11 +172,6 @@ func (n *Node) StepClock(o Order, _ *bool) error {
 	return nil
 }
 
-func (n *Node) StandDown(o Order, _ *bool) error {
-	n.log.StandDown(o.Text)
-	return nil
-}
-
 func (n *Node) Close(Order, *bool) error { return n.log.Close() }
 
 // Move drains the node that the order names, or rebalances if it names none.

@@ -1,6 +1,7 @@
 package log
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -42,17 +43,21 @@ func (l *Log) startReplica(s *store, region string, stream broker.Stream) *repli
 	l.serve(r.ctx, hashesSubject(l.config.Name, region), "", r.answerHashes)
 	s.running.Go(func() { l.observeReplica(r) })
 	s.running.Go(func() {
-		for r.barrier.Load() == 0 && sleep(r.ctx, retryPause) {
-			if sequence, err := l.Append(r.ctx, region, l.config.Tick); err == nil {
-				r.barrier.Store(sequence)
-			}
-		}
 		// Until it is current, JetStream may be cutting the stream back to make it anew.
-		for !r.current() && sleep(r.ctx, retryPause) {
-		}
+		l.catchUp(r)
 		r.tail()
 	})
 	return r
+}
+
+// catchUp logs a barrier, and returns once the replica holds it or has ended.
+func (l *Log) catchUp(r *replica) {
+	for !r.current() && sleep(r.ctx, retryPause) {
+		if r.barrier.Load() == 0 {
+			sequence, _ := l.Append(r.ctx, r.region, l.config.Tick) // zero if it failed
+			r.barrier.Store(sequence)
+		}
+	}
 }
 
 // current reports whether the replica holds everything that was committed before it started.
@@ -97,7 +102,7 @@ func (r *replica) read(sequence uint64, buffer *broker.Buffer) (Entry, error) {
 			return Entry{}, ErrTrimmed
 		}
 		if waited > unreadableFor && sequence <= last {
-			r.store.end(faultError{fmt.Errorf("record %d of %s cannot be read (%v)", sequence, r.region, err)})
+			r.store.end(faultError{fmt.Errorf("record %d of %s cannot be read: %w", sequence, r.region, cmp.Or(err, errors.New("it has no stamp")))})
 		}
 		sleep(r.ctx, retryPause)
 	}
