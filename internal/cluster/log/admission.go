@@ -6,15 +6,16 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"sync"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"coastpic/internal/cluster/log/gate"
 )
 
 const (
 	gateInterval   = 50 * time.Millisecond
-	barrierTimeout = 2 * time.Second
+	barrierTimeout = 3 * time.Second
 )
 
 // passGate returns true once the node may start JetStream, and false if the context ends first.
@@ -60,7 +61,24 @@ func (l *Log) tryGate(ctx context.Context) error {
 func (l *Log) evidence() gate.Evidence {
 	// Attendance comes first: a voter counts as present only once what it remembers is known.
 	voters, absent := l.roster.attendance()
-	return gate.Evidence{Seal: l.disk.current(), Remembered: l.roster.counters()[l.config.Name], Voters: len(voters), Absent: absent}
+	e := gate.Evidence{Seal: l.disk.current(), Remembered: l.roster.counters()[l.config.Name], Voters: len(voters), Absent: absent}
+	if l.replicaCount() < 3 {
+		e.Others = gate.Unusable
+	}
+	for _, b := range l.roster.beats() {
+		if b.Name != l.config.Name && slices.Contains(voters, b.Name) {
+			e.Others = max(e.Others, b.Suspicion)
+		}
+	}
+	return e
+}
+
+// suspicion is what a node at the gate tells the others of its disk.
+func (l *Log) suspicion() gate.Suspicion {
+	if e := l.evidence(); e.Fault() == nil && l.disk.hasRoom() {
+		return e.Seal.Suspicion
+	}
+	return gate.Unusable
 }
 
 // admit makes the disk as it now is the one that counts, newer than any that a peer may remember.
@@ -72,28 +90,36 @@ func (l *Log) admit() error {
 			seal.Groups = nil
 		}
 		seal.Counter = max(seal.Counter, seal.Remembers[l.config.Name]) + leap
-		seal.Fault, seal.Doubt = "", ""
+		seal.Fault, seal.Suspicion = "", gate.Untouched
 	})
 }
 
-// barrier has the other nodes commit a fresh write in every group that this one may belong to.
-// JetStream is not running here, so this node cannot be a part of the majority.
+// barrier has the other nodes commit a fresh write in every group. JetStream is not running here, so
+// this node cannot be a part of the majority. It does not trust hearsay about which groups are its own.
 func (l *Log) barrier(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, barrierTimeout)
 	defer cancel()
 	if err := l.askMetadataLeader(ctx, confirmSubject, l.config.Name); err != nil {
 		return err
 	}
-	regions := l.Regions()
-	failures := make([]error, len(regions))
-	var appends sync.WaitGroup
-	for i, region := range regions {
-		if region.Leader == "" || slices.Contains(region.Replicas, l.config.Name) {
-			appends.Go(func() { _, failures[i] = l.Append(ctx, region.ID, l.config.Tick) })
-		}
+	var regions errgroup.Group
+	for _, region := range l.config.Regions {
+		regions.Go(func() error {
+			sequence, err := l.Append(ctx, region, l.config.Tick)
+			// A replica that is catching up acknowledges entries before it has the records that precede them.
+			for err == nil && l.roster.holders(region, sequence) <= l.replicaCount()/2 {
+				sleep(ctx, retryPause)
+				err = ctx.Err()
+			}
+			return err
+		})
 	}
-	appends.Wait()
-	return errors.Join(failures...)
+	return regions.Wait()
+}
+
+func (l *Log) replicaCount() int {
+	voters, _ := l.roster.attendance()
+	return min(len(voters), l.config.Replicas)
 }
 
 // wait records why the node has no store, and logs it if that is news.

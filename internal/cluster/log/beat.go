@@ -9,6 +9,7 @@ import (
 	"github.com/nats-io/nats.go"
 
 	"coastpic/internal/cluster/log/broker"
+	"coastpic/internal/cluster/log/gate"
 )
 
 const (
@@ -24,6 +25,7 @@ type beat struct {
 	Storing       bool              `json:",omitempty"`
 	SlowDisk      bool              `json:",omitempty"`
 	Unheard       int               `json:",omitempty"` // how many voters it cannot hear
+	Suspicion     gate.Suspicion    `json:",omitempty"`
 	NotReady      string            `json:",omitempty"`
 	ClockOffsetMs int64             `json:",omitempty"`
 	Counters      map[string]uint64 `json:",omitempty"` // the highest known of every node's seal
@@ -81,6 +83,7 @@ func (l *Log) ownBeat() beat {
 	b.Counters[b.Name] = max(b.Counters[b.Name], l.disk.announced.Load())
 	s := l.store.Load()
 	if s == nil {
+		b.Suspicion = l.suspicion()
 		return b
 	}
 	b.Storing, b.Metadata, b.SlowDisk = true, s.metadata.Load(), l.disk.slow()
@@ -99,7 +102,9 @@ func (l *Log) observeMetadata(s *store) {
 	var escort escort
 	every(s.ctx, surveyInterval, func() {
 		escort.step(l.roster, s.broker.Metadata())
-		s.metadata.Store(new(l.viewOf(s.broker.Metadata())))
+		if group := s.broker.Metadata(); group != nil {
+			s.metadata.Store(new(l.viewOf(group)))
+		}
 	})
 }
 
@@ -113,10 +118,13 @@ func (l *Log) observeReplica(r *replica) {
 	})
 }
 
-// viewOf takes nil for a group of this node alone.
+// viewOf takes nil for a group of this node alone, or one that JetStream has yet to start or has dropped.
 func (l *Log) viewOf(group broker.Group) groupBeat {
-	if group == nil {
+	if group == nil && l.replicaCount() == 1 {
 		return groupBeat{Leads: true, Members: []string{l.config.Name}}
+	}
+	if group == nil {
+		return groupBeat{}
 	}
 	view := groupBeat{Leads: group.Leader(), Term: group.Term()}
 	for _, id := range group.PeerNames() {

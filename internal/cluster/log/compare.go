@@ -21,8 +21,9 @@ func (l *Log) compareReplicas(s *store) {
 		if r == nil || !r.current() {
 			continue
 		}
-		if first, last, count := r.stream.Span(); count != last+1-first {
-			s.end(faultError{fmt.Errorf("its log of %s has %d records from %d to %d", r.region, count, first, last)})
+		// A replica that is moving away is emptied just before it ends.
+		if r.hasHole() && sleep(r.ctx, unreadableFor) && r.hasHole() {
+			s.end(faultError{fmt.Errorf("its log of %s has a hole", r.region)})
 		}
 		var others []scrub.Hashes
 		for node := range region.Lag {
@@ -34,6 +35,11 @@ func (l *Log) compareReplicas(s *store) {
 			s.end(faultError{fmt.Errorf("its log of %s differs from the other replicas' after record %d", r.region, start-1)})
 		}
 	}
+}
+
+func (r *replica) hasHole() bool {
+	first, last, count := r.stream.Span()
+	return count != last+1-first
 }
 
 // askHashes returns none if the node does not answer.

@@ -98,15 +98,16 @@ func (d *disk) setAside() error {
 	return os.Rename(d.config.storeDir(), d.config.asideDir())
 }
 
-func (d *disk) checkRoom() error {
+func (d *disk) hasRoom() bool {
 	var stat unix.Statfs_t
-	if err := unix.Statfs(d.config.Dir, &stat); err != nil {
-		return fmt.Errorf("its disk cannot be read: %w", err)
-	}
-	if stat.Bavail*uint64(stat.Bsize) >= roomBytes {
+	return unix.Statfs(d.config.Dir, &stat) == nil && stat.Bavail*uint64(stat.Bsize) >= roomBytes
+}
+
+func (d *disk) checkRoom() error {
+	if d.hasRoom() {
 		return nil
 	}
-	full := fmt.Errorf("its disk is full: free %d MiB or more under %s, and it resumes by itself", roomBytes>>20, d.config.Dir)
+	full := fmt.Errorf("its disk is full or gone: free %d MiB or more under %s, and it resumes by itself", roomBytes>>20, d.config.Dir)
 	return errors.Join(full, os.RemoveAll(d.config.asideDir()))
 }
 
@@ -133,7 +134,6 @@ func (l *Log) renewSeal() {
 	err := l.disk.amend(func(seal *gate.Seal) {
 		if l.store.Load() == s {
 			seal.Counter++
-			seal.Joined = seal.Joined || s.caughtUp.Load()
 			seal.Remembers, seal.Voters, seal.Groups = l.roster.counters(), voters, groups
 		}
 	})

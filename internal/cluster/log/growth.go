@@ -13,7 +13,7 @@ import (
 const (
 	// idleBytesPerS is the load of a region that gets no reports: it still has ticks and pictures.
 	idleBytesPerS = 10_000
-	// newsTakes is time enough to hear of a node that the administrator has just seen become ready.
+	// newsTakes is time enough for every node to hear of a change, such as a node becoming ready.
 	newsTakes = 10 * beatInterval
 )
 
@@ -61,6 +61,7 @@ func (m Mover) Drain(ctx context.Context, node string) error {
 	}
 	return m.await(ctx, func() error {
 		if voters, _ := m.Log.roster.attendance(); !slices.Contains(voters, node) {
+			sleep(ctx, newsTakes) // until their seals say so, the others would wait for it after a restart
 			return nil
 		}
 		return errors.Join(fmt.Errorf("%s still votes", node), m.Log.askMetadataLeader(ctx, removeSubject, node))

@@ -166,7 +166,8 @@ func TestAFullDiskLosesNothingAndRecovers(t *testing.T) {
 	c.check(full, c.nodes[2])
 }
 
-// Only an override can give replicas different histories, so one stands in for any cause.
+// Only an override can give replicas different histories, so one stands in for any cause. The odd
+// replica is outvoted on its hashes if Raft lets it go on, and is found stuck if not.
 func TestAReplicaWithAnotherHistoryIsReplaced(t *testing.T) {
 	t.Parallel()
 	cl := startCluster(t, 3, 1, 3)
@@ -182,7 +183,6 @@ func TestAReplicaWithAnotherHistoryIsReplaced(t *testing.T) {
 	c.write(300)
 
 	start(a)
-	a.awaitSaying("differs from the other replicas")
 	a.awaitSaying("sets its logs aside")
 	cl.check(a, b, c)
 }

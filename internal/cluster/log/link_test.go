@@ -57,10 +57,10 @@ func (l *link) carry(from, to net.Conn) {
 
 var portsGiven sync.Map
 
-// freeAddress picks below the ephemeral range, so that no connection takes the port while its node is down.
+// freeAddress picks below the ephemeral range and that of other tests, so that nothing takes the port while its node is down.
 func freeAddress(t testing.TB) string {
 	for {
-		address := fmt.Sprintf("127.0.0.1:%d", 10000+rand.IntN(10000))
+		address := fmt.Sprintf("127.0.0.1:%d", 3000+rand.IntN(7000))
 		if _, given := portsGiven.LoadOrStore(address, true); given {
 			continue
 		}

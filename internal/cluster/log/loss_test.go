@@ -27,7 +27,10 @@ func lagging(t *testing.T) (cl *cluster, a, b, c *process) {
 }
 
 // tempt gives a minority's survivors time to elect a leader and overwrite history.
-func tempt(p *process) { _ = p.send("Append", "r01", 5*time.Second) }
+func tempt(p *process) {
+	eventually(p.c.t, func() error { return p.call("Status", Order{}, new(Status)) }) // or the append would fail at once
+	_ = p.send("Append", "r01", 5*time.Second)
+}
 
 // resumeWithout starts b and c, of which b must refuse to vote, and a only after they have been tempted.
 func (c *cluster) resumeWithout(a *process, refusal string) {

@@ -132,3 +132,13 @@ func (r *roster) beats() []heardBeat {
 func (r *roster) anyStoring() bool {
 	return slices.ContainsFunc(r.beats(), func(b heardBeat) bool { return b.Name != r.self && b.Storing && b.fresh() })
 }
+
+// holders counts the other nodes whose replica of a region reaches a sequence.
+func (r *roster) holders(region string, sequence uint64) (count int) {
+	for _, b := range r.beats() {
+		if b.Name != r.self && b.fresh() && slices.ContainsFunc(b.Replicas, func(v replicaBeat) bool { return v.Region == region && v.Last >= sequence }) {
+			count++
+		}
+	}
+	return count
+}

@@ -42,7 +42,7 @@ func (l *Log) Regions() []RegionState {
 			state.Last, state.BytesPerS = max(state.Last, w.Last), max(state.BytesPerS, w.BytesPerS)
 			if w.Leads && w.fresh && (state.Leader == "" || w.Term > term) {
 				state.Leader, state.Replicas, term = w.node, w.Members, w.Term
-			} else if state.Leader == "" && w.Current && w.Term >= term {
+			} else if state.Leader == "" && w.Current && len(w.Members) > 0 && w.Term >= term {
 				state.Replicas, term = w.Members, w.Term
 			}
 		}

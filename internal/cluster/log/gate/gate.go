@@ -13,12 +13,26 @@ import (
 	"strings"
 )
 
+// Suspicion ranks how likely a disk is to have forgotten something.
+type Suspicion int
+
+// The ranks, from the least suspect.
+const (
+	Untouched Suspicion = iota // the very files that the node last wrote
+	Rebooted                   // the same files, but the disk could have been restored from an image
+	Copied                     // other files, or changed by another program
+	Unusable
+)
+
 // Evidence is what a node knows at the gate.
 type Evidence struct {
 	Seal       Seal     // from its own disk
 	Remembered uint64   // the highest counter that any peer has heard from it
 	Voters     int      // how many nodes vote, itself included
 	Absent     []string // the voters that it cannot hear
+	// Others is the most suspect of the other voters' disks, or Unusable if a log's other replicas
+	// are too few to be a majority.
+	Others Suspicion
 }
 
 // New reports whether the node has never voted, so far as anybody knows.
@@ -44,6 +58,9 @@ func (e Evidence) Hold() error {
 	}
 	absent := strings.Join(e.Absent, ", ")
 	switch {
+	case len(e.Absent) == 0 && e.Seal.Suspicion > e.Others:
+		// Counters miss a copy made just before everybody stopped. Letting the others go first does not.
+		return errors.New("its disk is the likeliest to be old, so it waits until the other replicas run without it")
 	case len(e.Absent) == 0:
 		// Whoever shared a majority with this node is here, and remembers nothing newer.
 		return nil
@@ -51,8 +68,8 @@ func (e Evidence) Hold() error {
 		return fmt.Errorf("its disk is empty, and only %s can say whether it has voted before: start them", absent)
 	case e.Voters-len(e.Absent) <= e.Voters/2:
 		return fmt.Errorf("it cannot hear a majority: start %s", absent)
-	case e.Seal.Doubt != "":
-		return fmt.Errorf("%s, and only %s can say whether it is up to date: start them, or if they are lost for good see `coastpic admit --help`", e.Seal.Doubt, absent)
+	case e.Seal.Suspicion != Untouched:
+		return fmt.Errorf("its machine has restarted or its files were copied, and only %s can say whether it is up to date: start them, or if they are lost for good see `coastpic admit --help`", absent)
 	}
 	return nil
 }

@@ -23,10 +23,11 @@ func TestWhoMayStartWithoutABarrier(t *testing.T) {
 		{"a damaged disk", Seal{Counter: 7, Fault: "damaged"}, 7, nil, "damaged"},
 		{"a restarted process, with a majority", Seal{Counter: 7}, 7, one, ""},
 		{"a restarted process, alone", Seal{Counter: 7}, 7, two, "majority"},
-		{"a rebooted machine, with all the others", Seal{Counter: 8, Doubt: "rebooted"}, 7, nil, ""},
-		{"a rebooted machine, with a majority", Seal{Counter: 7, Doubt: "rebooted"}, 7, one, "only n3 can say"},
+		{"a rebooted machine, with all the others", Seal{Counter: 8, Suspicion: Rebooted}, 7, nil, ""},
+		{"a copy, among rebooted machines", Seal{Counter: 7, Suspicion: Copied}, 7, nil, "likeliest"},
+		{"a rebooted machine, with a majority", Seal{Counter: 7, Suspicion: Rebooted}, 7, one, "only n3 can say"},
 	} {
-		err := Evidence{Seal: c.seal, Remembered: c.remembered, Voters: 3, Absent: c.absent}.Hold()
+		err := Evidence{Seal: c.seal, Remembered: c.remembered, Voters: 3, Absent: c.absent, Others: Rebooted}.Hold()
 		if (err == nil) != (c.held == "") || err != nil && !strings.Contains(err.Error(), c.held) {
 			t.Errorf("%s: got %v, want %q", c.name, err, c.held)
 		}
@@ -50,7 +51,7 @@ func TestATornSealLeavesTheOneBefore(t *testing.T) {
 		}
 	}
 	sealer, seal, err := OpenSealer(dir)
-	if err != nil || seal.Counter != 1 || seal.Doubt == "" || sealer.Close() != nil {
+	if err != nil || seal.Counter != 1 || seal.Suspicion != Copied || sealer.Close() != nil {
 		t.Errorf("got %+v, %v", seal, err)
 	}
 }

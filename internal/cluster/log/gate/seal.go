@@ -26,8 +26,9 @@ type Seal struct {
 	Joined bool
 	// Groups says how far each Raft group's files must reach.
 	Groups map[string]scrub.Progress
-	// Fault says why the logs are unusable, and Doubt why they might be old. Both stay until the gate is passed.
-	Fault, Doubt string
+	// Fault says why the logs are unusable, and Suspicion why they might be old. Both stay until the gate is passed.
+	Fault     string
+	Suspicion Suspicion
 }
 
 // sealFile is a seal and the circumstances of its writing, which a copy of the file cannot share.
@@ -72,9 +73,8 @@ func OpenSealer(dir string) (*Sealer, Seal, error) {
 	if err := unix.Flock(int(s.files[0].Fd()), unix.LOCK_EX|unix.LOCK_NB); err != nil {
 		return nil, Seal{}, errors.Join(fmt.Errorf("%s is in use: stop the node that runs there, or choose another directory", dir), s.Close())
 	}
-	other := identify(s.files[(newest.Generation+1)%2])
-	if newest.Counter > 0 && (other.Boot == "" || other != newest.Other) {
-		newest.Doubt = "its machine has restarted or its files were copied"
+	if newest.Counter > 0 {
+		newest.Suspicion = max(newest.Suspicion, identify(s.files[(newest.Generation+1)%2]).against(newest.Other))
 	}
 	s.generation = newest.Generation
 	return s, newest.Seal, errors.Join(syncDir(dir), syncDir(filepath.Dir(dir)))
@@ -110,14 +110,23 @@ func readSeal(file *os.File) (found sealFile, ok bool) {
 	return found, ok
 }
 
-// identify returns zero on a system that does not say which boot this is.
+func (now identity) against(then identity) Suspicion {
+	switch {
+	case now.Inode != then.Inode || now.ChangedNs != then.ChangedNs:
+		return Copied
+	case now.Boot == "" || now != then:
+		return Rebooted
+	}
+	return Untouched
+}
+
 func identify(file *os.File) identity {
 	var stat unix.Stat_t
-	boot, err := os.ReadFile("/proc/sys/kernel/random/boot_id")
-	if err != nil || unix.Fstat(int(file.Fd()), &stat) != nil {
+	if unix.Fstat(int(file.Fd()), &stat) != nil {
 		return identity{}
 	}
-	device := uint64(stat.Dev) //nolint:unconvert // it is narrower on some systems
+	boot, _ := os.ReadFile("/proc/sys/kernel/random/boot_id") // without it, every start counts as a reboot
+	device := uint64(stat.Dev)                                //nolint:unconvert // it is narrower on some systems
 	return identity{string(bytes.TrimSpace(boot)), device, stat.Ino, stat.Ctim.Nano()}
 }
 
