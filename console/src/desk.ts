@@ -15,7 +15,7 @@ import { type Moment, Selection } from "./picture/selection";
 /** A picture is usually between 0.2 and 1.2 s old. At this age it is marked, with time in hand to do so by 3 s. */
 const staleAfterMs = 2500;
 // The regions' frames for one second come close together, and are drawn together unless one is this late.
-const stragglerMs = 120;
+const stragglerMs = 250;
 const mostNames = 5000;
 
 /** A region in view whose picture cannot be relied on. Without an age, it has no picture at all. */

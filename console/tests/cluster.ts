@@ -19,6 +19,8 @@ export interface Picture {
   tracks: Track[];
 }
 
+const startWithinMs = 170_000;
+
 /** Three real nodes under a simulated coast, as `make run` starts them. */
 export class Cluster {
   private constructor(
@@ -34,10 +36,12 @@ export class Cluster {
       stdio: ["ignore", "pipe", "inherit"],
     });
     process.once("exit", () => demo.kill());
-    await Promise.race([once(demo.stdout, "data"), once(demo, "exit")]);
-    if (demo.exitCode !== null) throw new Error("the cluster did not start");
-    const manifest = readFileSync(join(folder, readdirSync(folder)[0], "cluster.json"), "utf8");
-    return new Cluster(demo, folder, JSON.parse(manifest));
+    const read = (file: string) => readFileSync(join(folder, readdirSync(folder)[0], file), "utf8");
+    await once(demo.stdout, "data", { signal: AbortSignal.timeout(startWithinMs) }).catch(() => {
+      const logs = ["n1", "n2", "n3"].map((node) => read(`${node}/node.log`).slice(-3000));
+      throw new Error(`the cluster did not start:\n${logs.join("\n")}`);
+    });
+    return new Cluster(demo, folder, JSON.parse(read("cluster.json")));
   }
 
   async stop() {

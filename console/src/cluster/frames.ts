@@ -94,11 +94,11 @@ export function decodeTracks<T extends CompactTrack>({ tracks }: Frame, into: (i
   return decoded;
 }
 
-const sigmaM = (code: number) => 0.01 * 2 ** (code / 2048);
+const sigmaM = (code: number) => 0.01 * Math.exp((code * Math.LN2) / 2048);
 
 /** Reads one of the service's own ids, which are ASCII after a byte of length. */
 function textAt(bytes: DataView, at: number): string {
-  let text = "";
-  for (let i = 1; i <= bytes.getUint8(at); i++) text += String.fromCharCode(bytes.getUint8(at + i));
-  return text;
+  const codes = new Array<number>(bytes.getUint8(at));
+  for (let i = 0; i < codes.length; i++) codes[i] = bytes.getUint8(at + 1 + i);
+  return String.fromCharCode(...codes);
 }

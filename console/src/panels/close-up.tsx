@@ -6,13 +6,14 @@ import { isStray, sourceKey } from "../picture/selection";
 const [widthPx, heightPx] = [348, 190];
 const scaleBarsM = [1, 2, 5, 10, 20, 50, 100, 200, 500, 1000, 2000, 5000];
 
-/** How far from the vessel the drawing should reach: past its own ellipse, and to every report that carries weight. */
+/** How far from the vessel the drawing should reach: past its own ellipse, and towards the reports that carry weight. */
 function reachM({ track, inputs }: Explanation): number {
   const weighty = inputs.filter(({ weight }) => weight >= 0.05);
   const reaches = weighty.map(
     ({ predicted }) => distanceM(track, predicted) + sigmas95 * ellipseOf(predicted.cov).minorM,
   );
-  return Math.max(1.7 * sigmas95 * ellipseOf(track.cov).majorM, 1.1 * Math.max(0, ...reaches));
+  const ownM = sigmas95 * ellipseOf(track.cov).majorM;
+  return Math.min(2.6 * ownM, Math.max(1.7 * ownM, ...reaches));
 }
 
 /** The reports' ellipses about the vessel, north up. On the chart they are mostly smaller than its symbol. */

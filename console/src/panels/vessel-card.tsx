@@ -45,7 +45,8 @@ function identity({ id, mmsi, particulars, was }: Track): string {
     was?.length && `was ${was.join(", ")}`,
   ]
     .filter(Boolean)
-    .join(" · ");
+    .map((part) => String(part).replaceAll(" ", "\u00a0"))
+    .join("\u00a0· ");
 }
 
 function Notices({ desk, explanation, lost }: { desk: Desk; explanation: Explanation; lost: boolean }) {

@@ -33,7 +33,7 @@ export const ellipse = ({ majorM, minorM }: Ellipse) =>
 
 export const clockTime = (ms: number) => new Date(ms).toISOString().slice(11, 19);
 export const date = (ms: number) => new Date(ms).toISOString().slice(0, 10);
-export const count = (n: number) => n.toLocaleString("en");
+export const count = new Intl.NumberFormat("en").format;
 export const mmsi = (n: number) => String(n).padStart(9, "0");
 export const signed = (n: number, decimals: number) => `${n < 0 ? "−" : "+"}${Math.abs(n).toFixed(decimals)}`;
 
