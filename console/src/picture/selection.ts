@@ -12,8 +12,9 @@ export interface Moment {
 
 export const sourceKey = ({ site, label }: Source) => `${site}/${label}`;
 
-/** Whether a report is so far from the track that their ellipses could not touch, however they were turned. */
-export const isStray = (track: State, { predicted }: Input) =>
+/** Whether a report was left out, and is so far from the track that their ellipses could not touch. */
+export const isStray = (track: State, { predicted, weight }: Input) =>
+  weight === 0 &&
   distanceM(track, predicted) > sigmas95 * (ellipseOf(track.cov).majorM + ellipseOf(predicted.cov).majorM);
 
 /** The selected vessel, and why it is where it is. */
