@@ -5,6 +5,7 @@ import (
 	"math"
 	"math/bits"
 	"slices"
+	"strings"
 
 	"coastpic/api"
 	"coastpic/internal/tracking"
@@ -47,18 +48,17 @@ func (r *Region) admit(scan *api.Scan, isCopy bool) []api.Verdict {
 		return verdicts
 	}
 	before := r.ledger.accepted(site, scan.TimeMs)
-	var now accepted
-	batch := &tracking.Batch{Site: site, TimeMs: scan.TimeMs}
+	room := 0
 	if fresh == api.Accepted {
-		now = accepted{make([]tracking.Key, 0, len(verdicts)), make([]uint32, 0, len(verdicts))}
-		batch.Reports = make([]*api.Report, 0, len(verdicts))
+		room = len(verdicts)
 	}
+	batch, values := tracking.NewBatch(site, scan.TimeMs, room), make([]uint32, 0, room)
 	for _, k := range inOrderOfKey(scan.Tracks) {
 		report := &scan.Tracks[k.place]
 		value := fingerprint(report)
 		first, repeated := before.find(k.key)
-		if last := len(now.keys) - 1; last >= 0 && now.keys[last] == k.key {
-			first, repeated = now.values[last], true
+		if last := len(values) - 1; last >= 0 && batch.Keys[last] == k.key {
+			first, repeated = values[last], true
 		}
 		switch {
 		case repeated && first == value:
@@ -66,12 +66,12 @@ func (r *Region) admit(scan *api.Scan, isCopy bool) []api.Verdict {
 		case repeated:
 			verdicts[k.place] = api.Conflict
 		case fresh == api.Accepted:
-			now.keys, now.values = append(now.keys, k.key), append(now.values, value)
-			batch.Reports = append(batch.Reports, report)
+			batch.Add(k.key, report, r.share(report))
+			values = append(values, value)
 		}
 	}
-	if batch.Keys = now.keys; len(now.keys) > 0 {
-		r.ledger.set(site, scan.TimeMs, before.with(now))
+	if len(values) > 0 {
+		r.ledger.set(site, scan.TimeMs, before.with(accepted{batch.Keys, values}))
 		r.newestMs = max(r.newestMs, scan.TimeMs)
 		// A replay passes over seconds that its checkpoint holds. The last of them can still call for revisions.
 		if scan.TimeMs > r.finalMs-1000 {
@@ -79,6 +79,25 @@ func (r *Region) admit(scan *api.Scan, isCopy bool) []api.Verdict {
 		}
 	}
 	return verdicts
+}
+
+// share returns a report's particulars, or nil. A vessel's are the same in every report, so one copy serves.
+func (r *Region) share(report *api.Report) *api.Particulars {
+	const most = 1 << 16
+	given := report.Particulars
+	if given == nil || *given == (api.Particulars{}) {
+		return nil
+	}
+	if known := r.particulars[report.MMSI]; known != nil && *known == *given {
+		return known
+	}
+	if r.particulars == nil || len(r.particulars) >= most {
+		r.particulars = map[uint32]*api.Particulars{}
+	}
+	own := *given
+	own.Name, own.CallSign = strings.Clone(own.Name), strings.Clone(own.CallSign)
+	r.particulars[report.MMSI] = &own
+	return &own
 }
 
 // verdictOnTime is the verdict on a report that has not been seen before. A copy was judged by its

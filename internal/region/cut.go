@@ -87,8 +87,5 @@ func (c *Cut) Report(source api.Source) (api.Report, bool) {
 		return api.Report{}, false
 	}
 	memory, second := c.inputs()
-	if report := tracking.Find(memory, second.Batches, site, source.Label, source.TimeMs); report != nil {
-		return *report, true
-	}
-	return api.Report{}, false
+	return tracking.Find(memory, second.Batches, site, source.Label, source.TimeMs)
 }

@@ -23,7 +23,8 @@ type Region struct {
 	nextCutMs int64 // every cut before this time has been made; 0 before the first record
 	ledger    ledger
 	// newestMs is the time of the newest report that has been accepted.
-	newestMs int64
+	newestMs    int64
+	particulars map[uint32]*api.Particulars // by MMSI
 
 	// The memory of the last final second, and what has been accepted for the seconds after it.
 	// Cuts share the lists, so these are only ever appended to or replaced.
@@ -47,8 +48,8 @@ func New(layout *coast.Layout, region int) *Region {
 func (r *Region) ClockMs() int64 { return r.clockMs }
 
 // Apply takes the log's next record. It returns a verdict for each report of the record's scan, and
-// the cuts that fell due before the record, in order of version. The region keeps the record's
-// contents, which must not be changed afterwards.
+// the cuts that fell due before the record, in order of version. The region keeps a handover,
+// which must not be changed afterwards.
 func (r *Region) Apply(stampMs int64, record Record) (verdicts []api.Verdict, cuts []*Cut) {
 	r.clockMs = max(r.clockMs, min(stampMs, maxTimeMs))
 	cuts = r.cutDue()

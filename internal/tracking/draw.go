@@ -109,8 +109,8 @@ func (p *painter) list(s *step, g int32, track *api.Track) {
 		}
 		if source.MMSI != 0 && (source.MMSI == group.MMSI || group.MMSI == 0 && track.MMSI == 0) {
 			track.MMSI = source.MMSI
-			if track.Particulars == nil && source.described && *source.label.Report.Particulars != (api.Particulars{}) {
-				track.Particulars = source.label.Report.Particulars
+			if track.Particulars == nil && source.described {
+				track.Particulars = source.label.Particulars
 			}
 		}
 	}

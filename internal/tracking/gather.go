@@ -4,18 +4,9 @@ import (
 	"cmp"
 	"slices"
 
-	"coastpic/api"
 	"coastpic/internal/coast"
 	"coastpic/internal/tracking/associate"
 )
-
-// Batch is accepted reports of one site at one time, in order of key. It is never changed once made.
-type Batch struct {
-	Site    int
-	TimeMs  int64
-	Keys    []Key
-	Reports []*api.Report
-}
 
 // firstSharpestM2 is the least position variance that each kind of site is believed to have, until the
 // audit has seen what it usually claims. A good radar or satellite fix is within a few metres.
@@ -63,11 +54,12 @@ func (s *SiteMemory) hear(batches []*Batch) {
 				at = seek(labels, at+1, key)
 			}
 			if at < len(labels) && labels[at].Key == key {
-				labels[at].hear(batch.Reports[k], batch.TimeMs)
+				labels[at].hear(batch, k)
 				at++
 			} else {
 				fresh = append(fresh, LabelMemory{
-					Key: key, Report: batch.Reports[k], TimeMs: batch.TimeMs, SinceMs: batch.TimeMs,
+					Key: key, Label: batch.label(k), Report: &batch.readings[k], Particulars: batch.particularsOf(k),
+					TimeMs: batch.TimeMs, SinceMs: batch.TimeMs,
 					Link: associate.Link{Group: associate.None},
 				})
 			}
@@ -103,9 +95,12 @@ func seek(labels []LabelMemory, at int, key Key) int {
 	return at + further
 }
 
-func (l *LabelMemory) hear(report *api.Report, timeMs int64) {
-	l.GapMs = usualGap(l.GapMs, min(timeMs-l.TimeMs, mooredBroadcastMs))
-	l.Report, l.TimeMs = report, timeMs
+func (l *LabelMemory) hear(batch *Batch, k int) {
+	l.GapMs = usualGap(l.GapMs, min(batch.TimeMs-l.TimeMs, mooredBroadcastMs))
+	l.Report, l.TimeMs = &batch.readings[k], batch.TimeMs
+	if particulars := batch.particularsOf(k); particulars != l.Particulars {
+		l.Particulars = particulars
+	}
 }
 
 // usualGap follows a longer gap at once, and a shorter one slowly.
@@ -113,41 +108,34 @@ func usualGap(beforeMs int32, nowMs int64) int32 { return max(int32(nowMs), befo
 
 const (
 	usualGapMs, slowestScanMs = 1000, 12_000
-	// A transponder sends every 10 s or sooner under way, and every 3 minutes when moored (ITU-R M.1371).
-	movingBroadcastMs, mooredBroadcastMs = 10_000, 180_000
+	// A transponder sends every 30 s or sooner under way, and every 3 minutes when moored (ITU-R M.1371).
+	movingBroadcastMs, mooredBroadcastMs = 30_000, 180_000
 	mooredSpeed2                         = 1.5 * 1.5
 )
 
-// expectedGapMs is how long the label may go between reports. A receiver that passes on each message
-// as it comes is slow to repeat itself; one that reports every second is held to that.
-func (l *LabelMemory) expectedGapMs(site *SiteMemory, kind coast.Kind) int64 {
-	gapMs, broadcast := int64(l.GapMs), kind == coast.AIS && l.Report.MMSI != 0
-	if !broadcast && gapMs == 0 {
-		gapMs = int64(site.GapMs)
+// mostlySteady reports whether a fair share of the site's labels have been coming every second for a while.
+func (s *SiteMemory) mostlySteady() bool {
+	const whileMs = 4000
+	steady := 0
+	for k := range s.Labels {
+		if l := &s.Labels[k]; l.GapMs < 3*usualGapMs/2 && l.TimeMs-l.SinceMs >= whileMs {
+			steady++
+		}
 	}
-	if !broadcast || gapMs > 0 && gapMs < 3*usualGapMs/2 {
-		return max(gapMs, usualGapMs)
+	return 3*steady > len(s.Labels)
+}
+
+// expectedGapMs is how long the label may go between reports. A receiver that passes on each message
+// as it comes is as slow as the transponders; one that reports every second is held to that.
+func (l *LabelMemory) expectedGapMs(site *SiteMemory, passesMessages bool) int64 {
+	gapMs := int64(l.GapMs)
+	if !passesMessages || l.Report.MMSI == 0 {
+		return max(cmp.Or(gapMs, int64(site.GapMs)), usualGapMs)
 	}
 	if r := l.Report; float64(r.Ve*r.Ve)+float64(r.Vn*r.Vn) < mooredSpeed2 {
 		return mooredBroadcastMs
 	}
 	return max(gapMs, movingBroadcastMs)
-}
-
-// Find returns a site's report with a label and a time, from a memory or the batches after it, or nil.
-func Find(memory *Memory, batches []*Batch, site int, label string, timeMs int64) *api.Report {
-	key := KeyOf(label)
-	for _, b := range batches {
-		if b.Site == site && b.TimeMs == timeMs {
-			if at, found := slices.BinarySearch(b.Keys, key); found {
-				return b.Reports[at]
-			}
-		}
-	}
-	if place, at, found := findLabel(memory.Sites, SiteLabel{site, key}); found && memory.Sites[place].Labels[at].TimeMs == timeMs {
-		return memory.Sites[place].Labels[at].Report
-	}
-	return nil
 }
 
 func findSite(sites []SiteMemory, site int) (place int, found bool) {

@@ -26,6 +26,11 @@ func KeyOf(label string) Key {
 	return key | Key(len(label))<<56
 }
 
+func (k Key) hashed() bool { return k>>63 == 1 }
+
+// label undoes KeyOf, for a key that is not hashed.
+func (k Key) label() string { return string(binary.BigEndian.AppendUint64(nil, uint64(k))[8-k>>56:]) }
+
 // ID names a vessel. It has 40 bits, so 120,000 vessels are unlikely to hold one clash.
 type ID uint64
 

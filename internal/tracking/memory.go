@@ -35,11 +35,13 @@ type SiteMemory struct {
 
 // LabelMemory is what is remembered about one site's track. A site's labels are in order of Key.
 type LabelMemory struct {
-	Key     Key
-	Report  *api.Report // the newest
-	TimeMs  int64       // of that report
-	SinceMs int64       // when it appeared, or last founded a track: with Key, the seed of an id
-	GapMs   int32       // how long it usually goes between reports; 0 until it has had two
+	Key         Key
+	Label       string
+	Report      *Reading         // the newest
+	Particulars *api.Particulars // of that report
+	TimeMs      int64            // of that report
+	SinceMs     int64            // when it appeared, or last founded a track: with Key, the seed of an id
+	GapMs       int32            // how long it usually goes between reports; 0 until it has had two
 	// Link.Group is its place in Memory.Tracks.
 	associate.Link
 }

@@ -25,7 +25,7 @@ type source struct {
 }
 
 const (
-	// A site's links are all reviewed once in this many final seconds. Errors change slowly, so
+	// Each site's links, and each track, are reviewed once in this many final seconds. Errors change slowly, so
 	// looking more often would learn little.
 	reviewEvery = 3
 	// A scan can be this much older than the second that it is the newest for.
@@ -42,7 +42,7 @@ func (s *step) predict() {
 	for _, site := range s.sites {
 		scene.Sites = append(scene.Sites, associate.Site{
 			First: int32(count), End: int32(count + len(site.Labels)), Doubling: site.Doubling,
-			Review: s.final && (s.TimeMs/1000+int64(site.Site))%reviewEvery == 0,
+			Review: s.reviews(int64(site.Site)),
 		})
 		count += len(site.Labels)
 	}
@@ -53,6 +53,9 @@ func (s *step) predict() {
 		}
 	})
 }
+
+// reviews reports whether it is the turn of the site or track with this number.
+func (s *step) reviews(number int64) bool { return s.final && (s.TimeMs/1000+number)%reviewEvery == 0 }
 
 // layOut finds room for the sources. They are numbered site by site, but lie in memory vessel by vessel,
 // as they were at the last final second, since that is how nearly every later stage reads them.
@@ -87,17 +90,18 @@ func (s *step) predictSite(place int32) {
 	heardMs := max(memory.NewestMs, closedMs-scanSlackMs)
 	// A receiver that gives MMSIs has its other tracks from somewhere else.
 	anonymous := site.Kind == coast.AIS && !slices.ContainsFunc(memory.Labels, func(l LabelMemory) bool { return l.Report.MMSI != 0 })
+	passesMessages := site.Kind == coast.AIS && !memory.mostlySteady()
 	first := int(s.scene.Sites[place].First)
 	for k := range memory.Labels {
 		label := &memory.Labels[k]
 		report := label.Report
-		silenceMs, gapMs := heardMs-label.TimeMs, label.expectedGapMs(memory, site.Kind)
+		silenceMs, gapMs := heardMs-label.TimeMs, label.expectedGapMs(memory, passesMessages)
 
 		to := s.sources[first+k]
 		to.Scale, to.Link, to.Site, to.MMSI = geo.ScaleAt(report.Lat), label.Link, place, report.MMSI
 		to.Broadcast = site.Kind == coast.AIS && (report.MMSI != 0 || anonymous)
 		to.Current, to.Stray, to.ended = 10*silenceMs < 9*gapMs, false, silenceMs > 2*gapMs+usualGapMs
-		to.label, to.track, to.described = label, label.Group, report.Particulars != nil
+		to.label, to.track, to.described = label, label.Group, label.Particulars != nil
 		to.existence, to.rawDet = report.Existence, (*gaussian.Matrix)(&report.Cov).PositionDet()
 
 		inflation := s.bringForward(label, site, to.Scale, &to.Point, &to.Cov)
@@ -105,7 +109,7 @@ func (s *step) predictSite(place int32) {
 			inflation = max(1, inflation) * audited
 		}
 		shiftM := memory.Audit.Apply(&to.Point, &to.Cov, to.Scale)
-		to.listing = api.Source{Site: site.ID, Label: report.Label, TimeMs: label.TimeMs, Inflation: inflation, ShiftM: shiftM}
+		to.listing = api.Source{Site: site.ID, Label: label.Label, TimeMs: label.TimeMs, Inflation: inflation, ShiftM: shiftM}
 		to.Cov.Load()
 		to.Info.SetInverse(&to.Cov)
 	}

@@ -2,7 +2,6 @@ package tracking
 
 import (
 	"math"
-	"strings"
 
 	"coastpic/internal/tracking/associate"
 	"coastpic/internal/tracking/gaussian"
@@ -51,7 +50,6 @@ func (s *step) rememberLabels(place int, places []int32) []LabelMemory {
 		// A report shares its memory with its whole scan, which should not outlive its second or two.
 		if (s.TimeMs-label.TimeMs)/1000 == 2 {
 			report := *label.Report
-			report.Label = strings.Clone(report.Label)
 			label.Report = &report
 		}
 		kept = append(kept, label)

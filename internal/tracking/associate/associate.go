@@ -64,9 +64,12 @@ type Scene struct {
 const maxRounds = 3
 
 // Associate gives every source a group. On entry, sources have their groups of the last final
-// second, numbered below groups, or None.
-func (s *Scene) Associate(groups int) {
+// second, numbered below groups, or None. Groups that are due are looked over even if nothing disturbs them.
+func (s *Scene) Associate(groups int, due func(group int) bool) {
 	s.regroup(groups)
+	for g := range s.Groups {
+		s.Groups[g].restless = s.Groups[g].fused < len(s.Groups[g].Members) || due(g)
+	}
 	s.queueUnsettled()
 	s.index.rebuild(s.Groups)
 	for range maxRounds {

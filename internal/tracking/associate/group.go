@@ -18,6 +18,8 @@ type Group struct {
 
 	info    gaussian.Matrix // the sum over the members that are not strays
 	founded bool
+	// restless marks a group that has changed, or is due to be looked over, so may need a split or a merge.
+	restless bool
 }
 
 // Consensus is where some sources, taken together, put a vessel. It serves association only: it
@@ -36,7 +38,7 @@ const (
 	// of χ² with four degrees of freedom, since 2(Pa + Pb) bounds a difference under any correlation.
 	Gate = 30
 	// A group is looked over for strays when a member is this far from its consensus.
-	restlessDistance = 16
+	scatteredDistance = 16
 	// The product of n sources is widened by n, up to this, for what they may share.
 	sharing = 2.5
 	// Vessels are not points, and trackers lag in a turn: variances added to every comparison.
@@ -55,11 +57,11 @@ func (s *Scene) settle(g *Group) {
 	if s.average(g); g.fused < 2 {
 		return
 	}
-	restless := slices.ContainsFunc(g.Members, func(i int32) bool {
+	scattered := slices.ContainsFunc(g.Members, func(i int32) bool {
 		d := s.Sources[i].From(&g.Point, g.Scale)
-		return s.Sources[i].Info.Quadratic(&d) > restlessDistance
+		return s.Sources[i].Info.Quadratic(&d) > scatteredDistance
 	})
-	if restless {
+	if scattered {
 		s.markStrays(g)
 		s.average(g)
 	}
@@ -206,11 +208,11 @@ func (s *Scene) distance(i, j int32) float64 {
 func (s *Scene) move(i, to int32) {
 	if from := s.Sources[i].Group; from != None {
 		at, _ := slices.BinarySearch(s.Groups[from].Members, i)
-		s.Groups[from].Members = slices.Delete(s.Groups[from].Members, at, at+1)
+		s.Groups[from].Members, s.Groups[from].restless = slices.Delete(s.Groups[from].Members, at, at+1), true
 	}
 	at, _ := slices.BinarySearch(s.Groups[to].Members, i)
 	s.Groups[to].Members = slices.Insert(s.Groups[to].Members, at, i)
-	s.Sources[i].Link = Link{Group: to}
+	s.Sources[i].Link, s.Groups[to].restless = Link{Group: to}, true
 }
 
 // found adds an empty group.

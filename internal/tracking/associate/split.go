@@ -112,7 +112,7 @@ func (s *Scene) splitGroups() {
 	groups := len(s.Groups)
 	var stay, leave Group
 	for g := range groups {
-		if !s.divide(&s.Groups[g], &stay, &leave) {
+		if !s.Groups[g].restless || !s.divide(&s.Groups[g], &stay, &leave) {
 			continue
 		}
 		if odds, _ := s.apart(&stay, &leave); odds <= splitAbove {
@@ -177,6 +177,8 @@ func (s *Scene) mergeGroups() {
 		reach := float64(Gate)
 		if group.fused <= fewSources && !s.Corroborated(group.Members) {
 			reach = eclipseDistance
+		} else if !group.restless {
+			continue
 		}
 		near = s.index.near(near[:0], &group.Point, group.Scale, &group.Cov, reach)
 		best, least := int32(None), mergeBelow
