@@ -35,7 +35,7 @@ func (l *Log) tryGate(ctx context.Context) error {
 	if err := cmp.Or(l.checkDrained(), l.disk.checkRoom()); err != nil {
 		return err
 	}
-	if gate.TakeOverride(l.config.Dir) {
+	if l.overridden.Store(gate.TakeOverride(l.config.Dir)); l.overridden.Load() {
 		l.config.Logger.Warn("an administrator has overridden the gate", "held", l.evidence().Hold())
 		return l.admit()
 	}

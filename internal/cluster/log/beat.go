@@ -26,6 +26,7 @@ type beat struct {
 	SlowDisk      bool              `json:",omitempty"`
 	Unheard       int               `json:",omitempty"` // how many voters it cannot hear
 	Suspicion     gate.Suspicion    `json:",omitempty"`
+	Overridden    bool              `json:",omitempty"` // let in by an administrator, and not caught up yet
 	NotReady      string            `json:",omitempty"`
 	ClockOffsetMs int64             `json:",omitempty"`
 	Counters      map[string]uint64 `json:",omitempty"` // the highest known of every node's seal
@@ -87,6 +88,7 @@ func (l *Log) ownBeat() beat {
 		return b
 	}
 	b.Storing, b.Metadata, b.SlowDisk = true, s.metadata.Load(), l.disk.slow()
+	b.Overridden = l.overridden.Load() && !s.caughtUp.Load()
 	for _, r := range s.replicas() {
 		if view := r.view.Load(); view != nil {
 			b.Replicas = append(b.Replicas, *view)

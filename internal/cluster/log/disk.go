@@ -120,13 +120,17 @@ func (l *Log) renewSeal() {
 	groups := map[string]scrub.Progress{}
 	for region, group := range s.groups() {
 		if index, commit, _ := group.Progress(); !group.IsDeleted() {
-			groups[group.Group()] = scrub.Progress{Committed: min(index, commit), Stream: region}
+			progress := scrub.Progress{Committed: min(index, commit), Stream: region}
+			if r := s.replicas()[region]; r != nil {
+				progress.First, _, _ = r.stream.Span()
+			}
+			groups[group.Group()] = progress
 		}
 	}
 	if !s.caughtUp.Load() { // JetStream may not have started every group yet
 		for name, progress := range l.disk.current().Groups {
 			if _, started := groups[name]; !started {
-				groups[name] = scrub.Progress{Stream: progress.Stream}
+				groups[name] = scrub.Progress{Stream: progress.Stream, First: progress.First}
 			}
 		}
 	}

@@ -110,6 +110,19 @@ func TestDoubtfulDisksRestartTogetherOrByOverride(t *testing.T) {
 	c.check(c.nodes[:2]...)
 }
 
+func TestAnOverrideRevivesAnEmptyDiskBesideOneSurvivor(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 3, 2, 3)
+	c.check(c.nodes...) // so the survivor has everything
+	emptied := c.nodes[1]
+	kill(c.nodes[0], emptied)
+	must(t, os.RemoveAll(emptied.spec.Dir))
+	start(emptied)
+	emptied.awaitRefusal("its disk is empty")
+	must(t, gate.Override(emptied.spec.Dir))
+	c.check(c.nodes[1:]...)
+}
+
 func TestAClockThatStepsNeverReachesTheStamps(t *testing.T) {
 	t.Parallel()
 	began := time.Now()

@@ -38,8 +38,9 @@ type Log struct {
 	roster *roster
 	disk   *disk // nil on a node that holds no logs
 
-	store   atomic.Pointer[store] // nil until the gate is passed
-	waiting atomic.Pointer[error] // why there is no store
+	store      atomic.Pointer[store] // nil until the gate is passed
+	overridden atomic.Bool           // an administrator let the store start
+	waiting    atomic.Pointer[error] // why there is no store
 
 	flows    map[string]*flow // by region
 	idPrefix string

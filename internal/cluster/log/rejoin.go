@@ -10,8 +10,8 @@ import (
 // cutOffAfter is short enough that a node knows itself cut off before its election timers fire.
 const cutOffAfter = 300 * time.Millisecond
 
-// escort sees one Raft group of this node through a partition and back. It only ever costs or saves
-// time: it changes no entry, term or vote. One goroutine uses it.
+// escort sees one Raft group of this node through a partition and back. It changes no entry, term or
+// vote. One goroutine uses it.
 type escort struct {
 	region string // empty for the metadata
 
@@ -30,6 +30,19 @@ func (e *escort) step(r *roster, group broker.Group) {
 	}
 	e.mute(r)
 	e.hurry()
+	e.honourOverride(r)
+}
+
+// honourOverride makes the vote of an empty log count, if an administrator has let its node in.
+// JetStream would ignore it unless every member voted. The size of a majority stays as it is.
+func (e *escort) honourOverride(r *roster) {
+	switch rescuing := e.group.InRescue(); {
+	case !rescuing && e.group.Leaderless() && r.anotherOverridden():
+		_, _, _ = e.group.RescueQuorum(e.group.QuorumNeeded()) // it refuses if this log is empty too
+	case rescuing && e.group.Leader():
+		// This ends the rescue, which would keep the majority from growing with the group.
+		_ = e.group.AdjustClusterSize(e.group.ClusterSize())
+	}
 }
 
 // mute stands in for the pre-vote that JetStream lacks. A node that campaigns while it is cut off
@@ -85,4 +98,8 @@ func (r *roster) anotherLeads(region string) bool {
 		}
 		return slices.ContainsFunc(b.Replicas, func(v replicaBeat) bool { return v.Region == region && v.Leads })
 	})
+}
+
+func (r *roster) anotherOverridden() bool {
+	return slices.ContainsFunc(r.beats(), func(b heardBeat) bool { return b.Name != r.self && b.fresh() && b.Overridden })
 }

@@ -23,6 +23,7 @@ const (
 type Progress struct {
 	Committed uint64
 	Stream    string `json:",omitempty"`
+	First     uint64 `json:",omitempty"` // the stream's first kept sequence
 }
 
 // reading is how far a folder's blocks are sound, and what is wrong after that.
@@ -48,7 +49,7 @@ func Inspect(storeDir string, groups map[string]Progress) error {
 		// A stream is synced only up to its group's snapshot. JetStream makes the rest anew from the group's log.
 		stream := filepath.Join(storeDir, streamsDir, progress.Stream)
 		// If all that was synced has been trimmed, only a mark of its end need be left.
-		if r := readings[stream]; r.last >= synced || r.last == 0 && r.opening == synced {
+		if r := readings[stream]; r.last >= synced || progress.First > synced || r.last == 0 && r.opening == synced {
 			delete(readings, stream)
 		} else if r.torn != nil {
 			return r.torn
