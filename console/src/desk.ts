@@ -15,7 +15,7 @@ import { type Moment, Selection } from "./picture/selection";
 /** A picture is usually between 0.2 and 1.2 s old. At this age it is marked, with time in hand to do so by 3 s. */
 const staleAfterMs = 2500;
 // The regions' frames for one second come close together, and are drawn together unless one is this late.
-const stragglerMs = 250;
+const stragglerMs = 400;
 const mostNames = 5000;
 
 /** A region in view whose picture cannot be relied on. Without an age, it has no picture at all. */
@@ -191,7 +191,9 @@ export class Desk {
 
   private receive(frame: Frame) {
     this.fleet.apply(frame);
-    const complete = this.area?.regions.every(({ id }) => this.fleet.pictures.get(id)?.timeMs === frame.timeMs);
+    // A region that is further behind than one second is not worth waiting for.
+    const awaited = ({ id }: Region) => [undefined, frame.timeMs - 1000].includes(this.fleet.pictures.get(id)?.timeMs);
+    const complete = !this.area?.regions.some(awaited);
     if (complete) clearTimeout(this.waiting);
     if (complete || this.waiting === undefined) {
       this.waiting = window.setTimeout(() => this.pictureChanged(), complete ? 0 : stragglerMs);
@@ -210,7 +212,8 @@ export class Desk {
   private takeStock(atOnce = false) {
     const view = this.camera.bounds();
     this.inView = this.fleet.vessels.filter((vessel) => contains(view, vessel));
-    for (const list of this.attention) list.update(this.inView, this.moment.timeMs, atOnce);
+    const flagged = this.inView.filter(({ flags }) => flags !== 0);
+    for (const list of this.attention) list.update(flagged, this.moment.timeMs, atOnce);
   }
 
   private explain() {

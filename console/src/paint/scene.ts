@@ -24,7 +24,8 @@ export interface Scene {
 /** Copying 12,000 objects to another thread would cost more than decoding them did. */
 export interface PackedFleet {
   numbers: Float64Array;
-  labels: string[];
+  /** By a vessel's place in the fleet. */
+  labels: Map<number, string>;
   trails: number[][];
 }
 
@@ -41,6 +42,7 @@ const numbersEach = 8;
 /** Without detail there are no trails, and only vessels with warnings have labels. */
 export function packFleet(vessels: Vessel[], detailed: boolean, selected?: string): PackedFleet {
   const numbers = new Float64Array(numbersEach * vessels.length);
+  const labels = new Map<number, string>();
   vessels.forEach((vessel, i) => {
     const at = numbersEach * i;
     numbers[at] = vessel.lat;
@@ -51,17 +53,28 @@ export function packFleet(vessels: Vessel[], detailed: boolean, selected?: strin
     numbers[at + 5] = vessel.minorM;
     numbers[at + 6] = vessel.angleRad;
     numbers[at + 7] = vessel.flags;
+    // The selected vessel's label is on a plate of its own.
+    if ((detailed || vessel.flags & warningBits) && vessel.id !== selected) labels.set(i, vessel.label);
   });
-  // The selected vessel's label is on a plate of its own.
-  const labels = vessels.map((vessel) =>
-    vessel.id !== selected && (detailed || vessel.flags & warningBits) ? vessel.label : "",
-  );
   return { numbers, labels, trails: detailed ? vessels.map(({ trail }) => trail) : [] };
 }
 
 export function unpackFleet({ numbers, labels, trails }: PackedFleet): Plot[] {
-  return labels.map((label, i) => {
+  return Array.from({ length: numbers.length / numbersEach }, (_, i) => {
     const [lat, lon, ve, vn, majorM, minorM, angleRad, flags] = numbers.subarray(numbersEach * i);
-    return { lat, lon, ve, vn, majorM, minorM, angleRad, flags, label, trail: trails[i] ?? [], xPx: 0, yPx: 0 };
+    return {
+      lat,
+      lon,
+      ve,
+      vn,
+      majorM,
+      minorM,
+      angleRad,
+      flags,
+      label: labels.get(i) ?? "",
+      trail: trails[i] ?? [],
+      xPx: 0,
+      yPx: 0,
+    };
   });
 }

@@ -14,7 +14,10 @@ export function AttentionTab({ desk }: { desk: Desk }) {
   const [rows, setRows] = useState(rowsAtFirst);
   const list = chosen ?? attention.find(({ count }) => count > 0) ?? attention[0];
   if (!chosen && desk.inView.length > 0) choose(list);
-  const entries = [...list.rows.values()];
+  const entries: Entry[] = [];
+  for (const entry of list.rows.values()) {
+    if (entries.push(entry) === rows) break;
+  }
   const name = ({ concern, count }: AttentionList) => (
     <>
       <b class={concern !== "dark" && count > 0 ? "alarm" : undefined}>{words.count(count)}</b>
@@ -33,14 +36,14 @@ export function AttentionTab({ desk }: { desk: Desk }) {
         onPointerEnter={() => (list.held = true)}
         onPointerLeave={() => (list.held = false)}
       >
-        {entries.slice(0, rows).map((entry) => (
+        {entries.map((entry) => (
           <Row key={entry.vessel.id} desk={desk} entry={entry} />
         ))}
         {entries.length === 0 && <li class="note empty">None in this view.</li>}
-        {entries.length > rows && (
+        {list.rows.size > rows && (
           <li class="note">
             <button type="button" class="link" onClick={() => setRows(2 * rows)}>
-              Show more of the other {words.count(entries.length - rows)}
+              Show more of the other {words.count(list.rows.size - rows)}
             </button>
           </li>
         )}

@@ -11,7 +11,7 @@ export const wrapLon = (lon: number) => lon - 360 * Math.round(lon / 360);
 /** A box whose west is greater than its east crosses the antimeridian. */
 export const widthDeg = (box: Bounds) => box.east - box.west + (box.west > box.east ? 360 : 0);
 
-const eastOfWest = (box: Bounds, lon: number) => (lon - box.west + 360) % 360;
+const eastOfWest = (box: Bounds, lon: number) => (lon < box.west ? lon - box.west + 360 : lon - box.west);
 
 export const contains = (box: Bounds, { lat, lon }: Position) =>
   lat >= box.south && lat <= box.north && eastOfWest(box, lon) <= widthDeg(box);

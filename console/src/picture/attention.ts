@@ -33,8 +33,9 @@ export class AttentionList {
   /** When the operator has changed the view or the time, the list follows at once. */
   update(inView: Vessel[], timeMs: number, atOnce: boolean) {
     for (const entry of this.rows.values()) entry.cleared = true;
+    const bit = flagBits[this.concern];
     for (const vessel of inView) {
-      if (vessel.flags & flagBits[this.concern]) this.see(vessel, timeMs);
+      if (vessel.flags & bit) this.see(vessel, timeMs);
     }
     for (const [id, entry] of this.waiting) {
       const steady = entry.lastMs === timeMs && (atOnce || timeMs - entry.firstMs >= steadyAfterMs);

@@ -45,6 +45,7 @@ export interface RegionPicture {
   timeMs: number;
   version: number;
   revision: number;
+  onChart: boolean;
 }
 
 /** The vessels on the chart, from the last frame of each region. */
@@ -55,11 +56,12 @@ export class Fleet {
 
   apply(frame: Frame) {
     const { region, timeMs, version, revision } = frame;
-    const picture = { region, timeMs, version, revision };
+    const picture = { region, timeMs, version, revision, onChart: true };
     for (const vessel of decodeTracks(frame, (id) => this.known.get(id) ?? this.add(id))) {
       vessel.picture = picture;
       vessel.extendTrail(timeMs);
     }
+    this.drop(region);
     this.pictures.set(region, picture);
     this.shown = undefined;
   }
@@ -67,7 +69,7 @@ export class Fleet {
   /** Drops the pictures of all other regions. */
   keepOnly(regions: Pick<Region, "id">[]) {
     for (const id of this.pictures.keys()) {
-      if (!regions.some((region) => region.id === id)) this.pictures.delete(id);
+      if (!regions.some((region) => region.id === id)) this.drop(id);
     }
     this.shown = undefined;
   }
@@ -80,15 +82,17 @@ export class Fleet {
 
   find(id: string): Vessel | undefined {
     const vessel = this.known.get(id);
-    return vessel && this.shows(vessel) ? vessel : undefined;
+    return vessel?.picture?.onChart ? vessel : undefined;
   }
 
   get newestMs(): number {
     return Math.max(0, ...[...this.pictures.values()].map(({ timeMs }) => timeMs));
   }
 
-  private shows({ picture }: Vessel): boolean {
-    return picture !== undefined && this.pictures.get(picture.region) === picture;
+  private drop(region: string) {
+    const picture = this.pictures.get(region);
+    if (picture) picture.onChart = false;
+    this.pictures.delete(region);
   }
 
   private add(id: string): Vessel {
@@ -101,7 +105,7 @@ export class Fleet {
     const shown: Vessel[] = [];
     const { newestMs } = this;
     for (const vessel of this.known.values()) {
-      if (this.shows(vessel)) shown.push(vessel);
+      if (vessel.picture?.onChart) shown.push(vessel);
       else if (Math.abs(newestMs - (vessel.picture?.timeMs ?? 0)) > rememberedMs) this.known.delete(vessel.id);
     }
     return shown;
