@@ -36,3 +36,27 @@ These were found by the checker ([fault-checking.md](fault-checking.md)).
   14 clusters, and only on a real file system: the block ended in zeros up to a page. The mark now counts, but only the
   first, and only if it is the snapshot's own sequence, since a truncation leaves marks above live messages.
   `TestAPowerCutIsNotDamageWhenAllThatWasSyncedHasBeenTrimmed`.
+
+## The log
+
+- **An emptied node could skip a region's barrier, and acknowledged records were lost.** For a moment after a restart
+  JetStream has a stream but not yet its group. We took that for a log with one replica, and the node told its peers that
+  it led the region alone. The emptied node concluded that the region was not its own. The test of the empty disk failed
+  once on a busy machine, and reading the logs gave the cause. Such a replica now claims nothing
+  (`TestAReplicaWithoutItsGroupClaimsNothing`), and barriers go to every region. The same claim let a node say that it
+  was ready too soon.
+- **A copy of a disk made just before all the nodes stopped passed the gate, and records were lost.** No peer's seal
+  remembered a newer counter. `TestLossWhenAnOldDiskVotes` found it; the most suspect disk now waits for the others.
+- **A barrier counted once it was committed,** though a replica that is catching up from a snapshot acknowledges entries
+  before it has the records. Found by reading. It now counts once a majority has stored it.
+- **A folder restored within half a second looked untouched.** Found by a test that expected a refusal; see [old-disks.md](old-disks.md).
+- **After a partition, a former leader's replicas stood still for 10 s and more.** Found by the failover benchmark; see
+  [log-failover.md](log-failover.md).
+- **A region that was moving away looked like a hole, and its node set all its logs aside.** Nothing was lost. Found by the
+  test of draining. A hole now counts only if it stays.
+- **A node that was killed just after it joined, and then drained, did not know it;** and nodes restarted just after a
+  drain waited for the drained one. Both facts now reach the seal first. Found by the same tests.
+- **`coastpic admit` on an empty disk beside one survivor elected nobody.** Found by the checker;
+  `TestAnOverrideRevivesAnEmptyDiskBesideOneSurvivor`.
+- **One step of the tests of losses sometimes did nothing:** the append that tempts the survivors went to a connection
+  that was already closed. Found because bare JetStream passed. It now waits until the node answers.
