@@ -28,7 +28,14 @@ The longest that any record through the two sound nodes waited, in ms, as median
 | cut off, at first | hundreds of records unread after 10 s | | 10 s and more |
 | cut off, with `rejoin.go` | 870 / 890 | 81 / 166 | 692 / 1,255 |
 
-These were taken before repeats went by probes ([overload.md](overload.md)). FINAL
+These were taken before repeats went by probes ([overload.md](overload.md)). At commit 292dd6e, with everything below, 5 faults each:
+
+| | while it fails | while it returns | until it has caught up |
+| --- | --- | --- | --- |
+| killed | 708 / 761 | 54 / 102 | 927 / 1,343 |
+| emptied | 614 / 762 | 88 / 160 | 1,345 / 1,691 |
+| frozen | 758 / 762 | 709 / 770 | 816 / 2,425 |
+| cut off | 710 / 757 | 85 / 217 | 1,351 / 1,738 |
 
 **The partition was the surprise.** Nothing was lost, but the returning node's replicas stood still, so one more failure
 would have stopped those regions. A leader that is cut off logs entries that it cannot commit. JetStream drops them one

@@ -54,7 +54,10 @@ tell that from a cold image restored on one of them, and waiting costs only time
 
 ## Under storms
 `TestStorm` strikes up to three nodes at once under load: kills, freezes, partitions, doubtful restarts, and one empty,
-old, flipped or cut disk. STORMS `TestPowerCuts` drops unsynced writes on ext4, on one, two or all three nodes: 78 rounds in three runs, nothing lost, no administrator.
+old, flipped or cut disk. Seeds 1 to 20, on three and five nodes, struck 1,304 faults, and 232 of them at commit 292dd6e.
+`TestPowerCuts` drops unsynced writes on ext4, on one, two or all three nodes: 102 rounds, 24 of them at that commit.
+Nothing was lost in either, and no administrator was needed. Neither trims the log, so both missed the false alarm in a
+quiet region that the checker found.
 
 The storms missed both losses above. Those showed only when the short tests ran many times over on a busy machine,
 which varies the timing more than our random pauses do.
