@@ -105,7 +105,11 @@ func (l *Log) observeMetadata(s *store) {
 	every(s.ctx, surveyInterval, func() {
 		escort.step(l.roster, s.broker.Metadata())
 		if group := s.broker.Metadata(); group != nil {
-			s.metadata.Store(new(l.viewOf(group)))
+			view := l.viewOf(group)
+			if !view.Leads {
+				view.Members = nil // only the leader's word counts, and the list grows with the cluster
+			}
+			s.metadata.Store(&view)
 		}
 	})
 }

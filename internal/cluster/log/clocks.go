@@ -13,6 +13,9 @@ const (
 	clockSubject = "log.clock"
 	// clockRound is how long answers are awaited. Half of it bounds the error of a reading.
 	clockRound = 400 * time.Millisecond
+	// Every voter answers, so a node whose clock agrees waits this long for each before it asks again.
+	// Its own clock's leaps need no asking: they show against its monotonic clock.
+	clockRestPerVoter = 60 * time.Millisecond
 )
 
 type clockReading struct {
@@ -37,9 +40,13 @@ func (l *Log) compareClocks(ctx context.Context) error {
 		return err
 	}
 	l.running.Go(func() {
+		var asked time.Time
 		every(ctx, 200*time.Millisecond, func() {
 			voters, _ := l.roster.attendance()
-			l.clock.Adjust(l.readClocks(answers, voters), len(voters))
+			if _, err := l.clock.Error(); err != nil || time.Since(asked) > time.Duration(len(voters))*clockRestPerVoter {
+				asked = time.Now()
+				l.clock.Adjust(l.readClocks(answers, voters), len(voters))
+			}
 		})
 	})
 	return nil

@@ -13,6 +13,8 @@ const (
 	announcementSubject = "watch.announcement"
 	heartbeat           = 250 * time.Millisecond
 	announcedMs         = 1000
+	// Each message goes to every node, so all news but that of a new second waits this long for company.
+	lingerFor = 20 * time.Millisecond
 )
 
 type announcement struct {
@@ -35,26 +37,46 @@ func (h *Hub) announce(region int) {
 }
 
 func (h *Hub) sendAnnouncements() {
+	unsent, secondsMs := map[int]announcement{}, map[int]int64{} // by region
+	var due <-chan time.Time
 	for {
 		select {
 		case <-h.running.Done():
 			return
 		case a := <-h.announcements:
-			_ = h.config.Peers.Publish(announcementSubject, a.encode()) // the next one makes up for it
+			unsent[a.region] = a
+			if last(a.stamps).timeMs <= secondsMs[a.region] {
+				if due == nil {
+					due = time.After(lingerFor)
+				}
+				continue
+			}
+			secondsMs[a.region] = last(a.stamps).timeMs
+		case <-due:
 		}
+		var message []byte
+		for _, a := range unsent {
+			message = a.append(message)
+		}
+		_ = h.config.Peers.Publish(announcementSubject, message) // the next one makes up for it
+		clear(unsent)
+		due = nil
 	}
 }
 
 func (h *Hub) hearAnnouncement(message *nats.Msg) {
-	if a, ok := decodeAnnouncement(message.Data); ok && a.node != h.config.Node && a.region < len(h.feeds) {
-		h.feeds[a.region].hear(a, time.Now())
+	for a, rest, ok := cutAnnouncement(message.Data); ok; a, rest, ok = cutAnnouncement(rest) {
+		if a.node != h.config.Node && a.region < len(h.feeds) {
+			h.feeds[a.region].hear(a, time.Now())
+		}
 	}
 }
 
-const stampBytes = 18
+const announcementHeadBytes, stampBytes = 5, 18
 
-func (a announcement) encode() []byte {
-	b := binary.LittleEndian.AppendUint16(make([]byte, 0, 64+stampBytes*len(a.stamps)), uint16(a.region))
+func (a announcement) append(b []byte) []byte {
+	b = binary.LittleEndian.AppendUint16(b, uint16(a.region))
+	b = binary.LittleEndian.AppendUint16(b, uint16(len(a.stamps)))
 	b = append(append(b, byte(len(a.node))), a.node...)
 	for _, s := range a.stamps {
 		b = binary.LittleEndian.AppendUint64(b, uint64(s.timeMs))
@@ -67,13 +89,18 @@ func (a announcement) encode() []byte {
 	return b
 }
 
-func decodeAnnouncement(b []byte) (a announcement, ok bool) {
-	if len(b) < 3 || len(b) < 3+int(b[2]) {
-		return a, false
+// cutAnnouncement reads the first announcement of a message.
+func cutAnnouncement(b []byte) (a announcement, rest []byte, ok bool) {
+	if len(b) < announcementHeadBytes {
+		return a, nil, false
 	}
-	stampsAt := 3 + int(b[2])
-	a.region, a.node = int(binary.LittleEndian.Uint16(b)), string(b[3:stampsAt])
-	for b = b[stampsAt:]; len(b) >= stampBytes; b = b[stampBytes:] {
+	stampsAt := announcementHeadBytes + int(b[4])
+	end := stampsAt + stampBytes*int(binary.LittleEndian.Uint16(b[2:]))
+	if len(b) < end {
+		return a, nil, false
+	}
+	a.region, a.node, rest = int(binary.LittleEndian.Uint16(b)), string(b[announcementHeadBytes:stampsAt]), b[end:]
+	for b = b[stampsAt:end]; len(b) > 0; b = b[stampBytes:] {
 		a.stamps = append(a.stamps, stamp{
 			timeMs:   int64(binary.LittleEndian.Uint64(b)),
 			version:  int64(binary.LittleEndian.Uint64(b[8:])),
@@ -81,5 +108,5 @@ func decodeAnnouncement(b []byte) (a announcement, ok bool) {
 			final:    b[17] != 0,
 		})
 	}
-	return a, len(b) == 0
+	return a, rest, true
 }

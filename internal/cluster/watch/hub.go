@@ -70,6 +70,7 @@ type Hub struct {
 	// Old pictures are not shared between readers, so only so many are in memory at once.
 	unshared      chan struct{}
 	announcements chan announcement
+	inbox         inbox
 
 	subscriptions []*nats.Subscription
 	running       context.Context
@@ -85,6 +86,7 @@ func New(config Config) (*Hub, error) {
 		revising:      make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/2)),
 		unshared:      make(chan struct{}, 32),
 		announcements: make(chan announcement, 1024),
+		inbox:         inbox{prefix: nats.NewInbox() + "."},
 	}
 	h.running, h.stop = context.WithCancel(context.Background())
 	for range config.Layout.Regions {
@@ -93,6 +95,7 @@ func New(config Config) (*Hub, error) {
 	for subject, handler := range map[string]nats.MsgHandler{
 		announcementSubject:          h.hearAnnouncement,
 		questionSubject(config.Node): h.hearQuestion,
+		h.inbox.prefix + "*":         h.inbox.hear,
 	} {
 		subscription, err := config.Peers.Subscribe(subject, handler)
 		if err != nil {

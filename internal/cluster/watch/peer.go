@@ -4,8 +4,10 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
-	"fmt"
+	"slices"
 	"strconv"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/nats-io/nats.go"
@@ -28,37 +30,61 @@ func (h *Hub) askPeer(ctx context.Context, node string, q question) ([]byte, err
 	if err != nil {
 		return nil, err
 	}
-	inbox, err := h.config.Peers.SubscribeSync(h.config.Peers.NewInbox())
-	if err != nil {
+	reply, awaited := h.inbox.expect()
+	defer h.inbox.awaited.Delete(reply)
+	if err := h.config.Peers.PublishRequest(questionSubject(node), reply, text); err != nil {
 		return nil, err
 	}
-	defer func() { _ = inbox.Unsubscribe() }()
-	if err := h.config.Peers.PublishRequest(questionSubject(node), inbox.Subject, text); err != nil {
-		return nil, err
+	select {
+	case err := <-awaited.done:
+		return awaited.answer, err
+	case <-ctx.Done():
+		return nil, ctx.Err()
 	}
-	return gather(ctx, inbox)
 }
 
-func gather(ctx context.Context, inbox *nats.Subscription) (answer []byte, err error) {
-	for {
-		piece, err := inbox.NextMsgWithContext(ctx)
-		if err != nil {
-			return nil, err
-		}
-		if failure := piece.Header.Get(failureHeader); failure != "" {
-			return nil, knownFailure(failure)
-		}
-		length, err := strconv.Atoi(piece.Header.Get(lengthHeader))
-		if err != nil || piece.Header.Get(offsetHeader) != strconv.Itoa(len(answer)) {
-			return nil, fmt.Errorf("the piece of an answer at byte %d was lost", len(answer))
-		}
-		if answer == nil {
-			answer = make([]byte, 0, length)
-		}
-		if answer = append(answer, piece.Data...); len(answer) >= length {
-			return answer, nil
-		}
+// inbox takes the answers to all of a node's questions. Every node is told of every subscription, so
+// one for each question would cost the cluster its regions times the square of its nodes, each second.
+type inbox struct {
+	prefix  string
+	asked   atomic.Uint64
+	awaited sync.Map // of *awaitedAnswer, by subject
+}
+
+type awaitedAnswer struct {
+	answer []byte // the asker may read it once done
+	done   chan error
+}
+
+func (i *inbox) expect() (subject string, a *awaitedAnswer) {
+	subject, a = i.prefix+strconv.FormatUint(i.asked.Add(1), 36), &awaitedAnswer{done: make(chan error, 1)}
+	i.awaited.Store(subject, a)
+	return subject, a
+}
+
+func (i *inbox) hear(piece *nats.Msg) {
+	found, wanted := i.awaited.Load(piece.Subject)
+	if !wanted {
+		return
 	}
+	a := found.(*awaitedAnswer)
+	if whole, err := a.add(piece); whole || err != nil {
+		i.awaited.Delete(piece.Subject)
+		a.done <- err
+	}
+}
+
+func (a *awaitedAnswer) add(piece *nats.Msg) (whole bool, err error) {
+	if failure := piece.Header.Get(failureHeader); failure != "" {
+		return false, knownFailure(failure)
+	}
+	length, err := strconv.Atoi(piece.Header.Get(lengthHeader))
+	if err != nil || piece.Header.Get(offsetHeader) != strconv.Itoa(len(a.answer)) {
+		a.answer = nil
+		return false, errors.New("the replica cannot be reached, or a piece of its answer was lost")
+	}
+	a.answer = append(slices.Grow(a.answer, max(0, length-len(a.answer))), piece.Data...)
+	return len(a.answer) >= length, nil
 }
 
 func knownFailure(text string) error {
