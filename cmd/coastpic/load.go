@@ -14,6 +14,7 @@ import (
 	"coastpic/client"
 	"coastpic/internal/coast"
 	"coastpic/internal/trial/load"
+	"coastpic/internal/trial/promises"
 	"coastpic/internal/trial/scenario"
 	"coastpic/internal/trial/simulate"
 )
@@ -76,7 +77,7 @@ func showLoad(cmd *cobra.Command, result *load.Result, out string) error {
 
 func init() {
 	var f loadFlags
-	var clusterFile, site string
+	var clusterFile, site, answersFile string
 	share := &f.options.Simulation
 	cmd := &cobra.Command{
 		Use:   "load --cluster CLUSTER.JSON --scenario NAME",
@@ -97,7 +98,12 @@ docs/load.md defines each figure.`,
 					return err
 				}
 			}
-			return f.run(cmd, clusterFile)
+			if answersFile == "" {
+				return f.run(cmd, clusterFile)
+			}
+			var book promises.AnswerBook
+			f.options.Witness = &book
+			return errors.Join(f.run(cmd, clusterFile), os.WriteFile(answersFile, book.Lines.Bytes(), 0o644))
 		},
 	}
 	f.addTo(cmd)
@@ -107,6 +113,7 @@ docs/load.md defines each figure.`,
 	flags.IntVar(&share.Share, "share", 0, "which of them this is, from 0")
 	flags.StringVar(&site, "site", "", "be the share of the site with this `id`, where each site is a share")
 	flags.Int64Var(&share.StartMs, "start-ms", 0, "when all shares start, in Unix milliseconds (default: as soon as possible)")
+	flags.StringVar(&answersFile, "answers", "", "write every answer that the sites got to this `file`, for check --answers")
 	flags.BoolVar(&f.options.NoSites, "no-sites", false, "run only the consoles, while other processes run the sites with --consoles 0")
 	cmd.MarkFlagsMutuallyExclusive("site", "no-sites")
 	cmd.MarkFlagsMutuallyExclusive("site", "shares")

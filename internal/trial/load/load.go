@@ -34,7 +34,7 @@ type Options struct {
 	Simulation simulate.Options
 	WarmUpS    int  // at the start, not measured
 	Consoles   Mix  // over all shares
-	NoSites    bool // other processes run them
+	NoSites    bool // other processes run them; a witness still hears what they are due to send
 	JSONSites  bool
 	JSONViews  bool // consoles read whole pictures in place of the compact stream
 	Score      bool
@@ -63,7 +63,7 @@ type run struct {
 func Run(ctx context.Context, options Options) (*Result, error) {
 	r := &run{Options: options}
 	if r.Witness == nil {
-		r.Witness = noWitness{}
+		r.Witness = NoWitness{}
 	}
 	if err := r.prepare(ctx); err != nil {
 		return nil, err
@@ -134,7 +134,7 @@ func (r *run) drive(ctx context.Context) error {
 	}
 	r.tasks.Go(func() { r.measureCosts(ctx) })
 	r.tasks.Go(func() { r.reportProgress(ctx) })
-	if !r.NoSites {
+	if !r.NoSites || r.Witness != (NoWitness{}) {
 		r.sendAll(ctx, sites, first)
 	}
 	if r.readsFinals() || len(r.consoles) > 0 {

@@ -68,7 +68,9 @@ func (r *run) post(ctx context.Context, site *client.Client, arrival *api.Arriva
 	scan, dueMs, sentMs := &arrival.Scan, arrival.ReceivedMs, nowMs()
 	trying, cancel := context.WithDeadline(ctx, time.UnixMilli(dueMs+giveUpMs))
 	defer cancel()
-	r.Witness.Sending(scan)
+	if r.Witness.Sending(scan); r.NoSites {
+		return
+	}
 	ack, err := site.Post(trying, scan)
 	answeredMs := nowMs()
 	switch {

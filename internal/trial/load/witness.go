@@ -19,10 +19,11 @@ type Witness interface {
 	Shown(console int, event client.Event)
 }
 
-type noWitness struct{}
+// NoWitness hears nothing. Embed it to hear only some things.
+type NoWitness struct{}
 
-func (noWitness) Begin(coast.Coast, truth.Run)             {}
-func (noWitness) Truth(*truth.Second)                      {}
-func (noWitness) Sending(*api.Scan)                        {}
-func (noWitness) Answered(*api.Scan, *api.Acknowledgement) {}
-func (noWitness) Shown(int, client.Event)                  {}
+func (NoWitness) Begin(coast.Coast, truth.Run)             {}
+func (NoWitness) Truth(*truth.Second)                      {}
+func (NoWitness) Sending(*api.Scan)                        {}
+func (NoWitness) Answered(*api.Scan, *api.Acknowledgement) {}
+func (NoWitness) Shown(int, client.Event)                  {}

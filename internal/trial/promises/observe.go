@@ -34,6 +34,7 @@ type observer struct {
 
 	record *record
 	grader *grader
+	remote *remoteScans // nil unless other processes run the sites
 }
 
 // node is a console's connection to one node alone.
@@ -47,6 +48,9 @@ func observe(ctx context.Context, options load.Options) (*observer, *load.Result
 	running, stop := context.WithCancel(ctx)
 	defer stop()
 	o := &observer{ctx: running, sites: map[string]*client.Client{}}
+	if options.NoSites {
+		o.remote = &remoteScans{}
+	}
 	if err := o.connect(options.Cluster); err != nil {
 		return nil, nil, err
 	}
@@ -101,6 +105,9 @@ func (o *observer) Truth(second *truth.Second) { o.grader.truth(second) }
 func (o *observer) Sending(sent *api.Scan) {
 	o.record.sending(sent, nowMs())
 	o.grader.sending(sent, nowMs())
+	if o.remote != nil {
+		o.remote.Store(nameOf(sent), sent)
+	}
 }
 
 func (o *observer) Answered(sent *api.Scan, ack *api.Acknowledgement) {
