@@ -9,6 +9,9 @@ import (
 	"github.com/shirou/gopsutil/v4/process"
 )
 
+// OwnName names the cost of the load itself.
+const OwnName = "this load"
+
 // Cost is what one process used during the measured seconds.
 type Cost struct {
 	Name      string  `json:"name"`
@@ -34,7 +37,7 @@ func (r *run) measureCosts(ctx context.Context) {
 			follow(node.Name, node.PID)
 		}
 	}
-	follow("this load", os.Getpid())
+	follow(OwnName, os.Getpid())
 	for timeMs := r.fromMs - 1000; timeMs <= r.untilMs && sleepUntil(ctx, timeMs); timeMs += 1000 {
 		costs := make([]Cost, len(meters))
 		for i, m := range meters {

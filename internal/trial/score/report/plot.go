@@ -1,6 +1,7 @@
 package report
 
 import (
+	"cmp"
 	"fmt"
 	"html"
 	"math"
@@ -14,17 +15,19 @@ const (
 	plotTop, plotBottom   = 58, plotHeight - 38
 )
 
-// plot is a chart of lines against the seconds of a run.
+// plot is a chart of lines, by default against the seconds of a run.
 type plot struct {
 	title       string
 	logarithmic bool
 	lines       []line
+	across      string    // what the horizontal axis shows
+	at          []float64 // where along it each line's values lie, rising
 }
 
 type line struct {
 	name, colour string
 	dashed       bool
-	values       []float64 // one a second; NaN leaves a gap
+	values       []float64 // NaN leaves a gap
 }
 
 // axis maps values to pixels.
@@ -67,11 +70,18 @@ func (p *plot) shows(value float64) bool {
 	return value < math.Inf(1) && (value > 0 || value == 0 && !p.logarithmic)
 }
 
+func (p *plot) position(i int) float64 {
+	if p.at == nil {
+		return float64(i)
+	}
+	return p.at[i]
+}
+
 func (p *plot) axes() (x, y axis) {
-	seconds, low, high := 1, math.Inf(1), 0.0
+	right, low, high := 1.0, math.Inf(1), 0.0
 	for _, l := range p.lines {
-		seconds = max(seconds, len(l.values)-1)
-		for _, value := range l.values {
+		for i, value := range l.values {
+			right = max(right, p.position(i))
 			if p.shows(value) {
 				low, high = min(low, value), max(high, value)
 			}
@@ -80,7 +90,7 @@ func (p *plot) axes() (x, y axis) {
 	if high == 0 {
 		low, high = 1, 1
 	}
-	x = axis{evenTicks(float64(seconds)), straight, plotLeft, plotRight}
+	x = axis{evenTicks(right), straight, plotLeft, plotRight}
 	if p.logarithmic {
 		return x, axis{decadeTicks(low, high), math.Log, plotBottom, plotTop}
 	}
@@ -99,7 +109,7 @@ func (p *plot) draw() string {
 	for _, tick := range x.ticks {
 		fmt.Fprintf(&out, `<text x="%.1f" y="%d" text-anchor="middle">%.6g</text>`+"\n", x.place(tick), plotBottom+16, tick)
 	}
-	fmt.Fprintf(&out, `<text x="%d" y="%d" text-anchor="middle">seconds</text>`+"\n", (plotLeft+plotRight)/2, plotBottom+31)
+	fmt.Fprintf(&out, `<text x="%d" y="%d" text-anchor="middle">%s</text>`+"\n", (plotLeft+plotRight)/2, plotBottom+31, cmp.Or(p.across, "seconds"))
 	const letterWidth, keyWidth = 7, 36
 	keyAt := 12
 	for _, l := range p.lines {
@@ -116,15 +126,15 @@ func (p *plot) draw() string {
 
 func (p *plot) path(values []float64, x, y *axis) string {
 	var out strings.Builder
-	for second, value := range values {
+	for i, value := range values {
 		if !p.shows(value) {
 			continue
 		}
 		pen := 'L'
-		if second == 0 || !p.shows(values[second-1]) {
+		if i == 0 || !p.shows(values[i-1]) {
 			pen = 'M'
 		}
-		fmt.Fprintf(&out, "%c%.1f %.1f", pen, x.place(float64(second)), y.place(value))
+		fmt.Fprintf(&out, "%c%.1f %.1f", pen, x.place(p.position(i)), y.place(value))
 	}
 	return out.String()
 }
