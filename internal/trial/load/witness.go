@@ -19,11 +19,13 @@ type Witness interface {
 	Shown(console int, event client.Event)
 }
 
-// NoWitness hears nothing. Embed it to hear only some things.
-type NoWitness struct{}
+// NoWitness is a witness that hears nothing. Embed it to hear only some things.
+type NoWitness = noWitness
 
-func (NoWitness) Begin(coast.Coast, truth.Run)             {}
-func (NoWitness) Truth(*truth.Second)                      {}
-func (NoWitness) Sending(*api.Scan)                        {}
-func (NoWitness) Answered(*api.Scan, *api.Acknowledgement) {}
-func (NoWitness) Shown(int, client.Event)                  {}
+type noWitness struct{}
+
+func (noWitness) Begin(coast.Coast, truth.Run)             {}
+func (noWitness) Truth(*truth.Second)                      {}
+func (noWitness) Sending(*api.Scan)                        {}
+func (noWitness) Answered(*api.Scan, *api.Acknowledgement) {}
+func (noWitness) Shown(int, client.Event)                  {}
