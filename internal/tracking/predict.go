@@ -46,10 +46,25 @@ func (s *step) predict() {
 		})
 		count += len(site.Labels)
 	}
-	s.layOut(count)
-	inParallel(len(s.sites), max(1, 2000*len(s.sites)/(count+1)), func(first, end int) {
-		for place := first; place < end; place++ {
-			s.predictSite(int32(place))
+	habits := make([]habits, len(s.sites))
+	for place := range habits {
+		habits[place] = s.habitsOf(int32(place))
+	}
+	order := s.layOut(count)
+	inParallel(count, 2048, func(first, end int) {
+		// Reading a few labels and reports ahead of their use lets their cache misses overlap.
+		const ahead = 32
+		var labels [ahead]*LabelMemory
+		var reports [ahead]Reading
+		for ; first < end; first += ahead {
+			next := order[first:min(first+ahead, end)]
+			for k, at := range next {
+				labels[k] = &s.sites[at.place].Labels[at.label]
+				reports[k] = *labels[k].Report
+			}
+			for k, at := range next {
+				s.predictOne(&s.store[first+k], labels[k], &reports[k], &habits[at.place])
+			}
 		}
 	})
 }
@@ -59,7 +74,7 @@ func (s *step) reviews(number int64) bool { return s.final && (s.TimeMs/1000+num
 
 // layOut finds room for the sources. They are numbered site by site, but lie in memory vessel by vessel,
 // as they were at the last final second, since that is how nearly every later stage reads them.
-func (s *step) layOut(count int) {
+func (s *step) layOut(count int) []labelPlace {
 	next := make([]int32, len(s.before.Tracks)+2) // sources with no track come first
 	for place := range s.sites {
 		for k := range s.sites[place].Labels {
@@ -69,50 +84,63 @@ func (s *step) layOut(count int) {
 	for track := 1; track < len(next); track++ {
 		next[track] += next[track-1]
 	}
-	s.store = slices.Grow(s.store[:0], count)[:count]
+	s.store, s.order = slices.Grow(s.store[:0], count)[:count], slices.Grow(s.order[:0], count)[:count]
 	s.sources, s.scene.Sources = s.sources[:0], s.scene.Sources[:0]
 	for place := range s.sites {
 		for k := range s.sites[place].Labels {
 			at := &next[s.sites[place].Labels[k].Group+1]
+			s.order[*at] = labelPlace{int32(place), int32(k)}
 			s.sources, s.scene.Sources = append(s.sources, &s.store[*at]), append(s.scene.Sources, &s.store[*at].Source)
 			*at++
 		}
 	}
+	return s.order
 }
 
-func (s *step) predictSite(place int32) {
-	memory, site := &s.sites[place], s.site(place)
-	// The site has said all that it will about times up to here.
-	closedMs := s.before.TimeMs
+// labelPlace finds a label among the step's sites.
+type labelPlace struct{ place, label int32 }
+
+// habits is what predicting a label needs to know of its site.
+type habits struct {
+	*coast.Site
+	place int32
+	// The site has said all that it will about times up to heardMs.
+	heardMs int64
+	// A receiver that gives any MMSIs has its other tracks from somewhere else; an anonymous one gives none.
+	anonymous      bool
+	passesMessages bool
+}
+
+func (s *step) habitsOf(place int32) habits {
+	memory, closedMs := &s.sites[place], s.before.TimeMs
 	if s.final {
 		closedMs = s.TimeMs
 	}
-	heardMs := max(memory.NewestMs, closedMs-scanSlackMs)
-	// A receiver that gives MMSIs has its other tracks from somewhere else.
-	anonymous := site.Kind == coast.AIS && !slices.ContainsFunc(memory.Labels, func(l LabelMemory) bool { return l.Report.MMSI != 0 })
-	passesMessages := site.Kind == coast.AIS && !memory.mostlySteady()
-	first := int(s.scene.Sites[place].First)
-	for k := range memory.Labels {
-		label := &memory.Labels[k]
-		report := label.Report
-		silenceMs, gapMs := heardMs-label.TimeMs, label.expectedGapMs(memory, passesMessages)
-
-		to := s.sources[first+k]
-		to.Scale, to.Link, to.Site, to.MMSI = geo.ScaleAt(report.Lat), label.Link, place, report.MMSI
-		to.Broadcast = site.Kind == coast.AIS && (report.MMSI != 0 || anonymous)
-		to.Current, to.Stray, to.ended = 10*silenceMs < 9*gapMs, false, silenceMs > 2*gapMs+usualGapMs
-		to.label, to.track, to.described = label, label.Group, label.Particulars != nil
-		to.existence, to.rawDet = report.Existence, (*gaussian.Matrix)(&report.Cov).PositionDet()
-
-		inflation := s.bringForward(label, site, to.Scale, &to.Point, &to.Cov)
-		if audited := memory.Audit.Inflation; audited > 0 {
-			inflation = max(1, inflation) * audited
-		}
-		shiftM := memory.Audit.Apply(&to.Point, &to.Cov, to.Scale)
-		to.listing = api.Source{Site: site.ID, Label: label.Label, TimeMs: label.TimeMs, Inflation: inflation, ShiftM: shiftM}
-		to.Cov.Load()
-		to.Info.SetInverse(&to.Cov)
+	h := habits{Site: s.site(place), place: place, heardMs: max(memory.NewestMs, closedMs-scanSlackMs)}
+	if h.Kind == coast.AIS {
+		h.anonymous = !slices.ContainsFunc(memory.Labels, func(l LabelMemory) bool { return l.Report.MMSI != 0 })
+		h.passesMessages = !memory.mostlySteady()
 	}
+	return h
+}
+
+func (s *step) predictOne(to *source, label *LabelMemory, report *Reading, site *habits) {
+	memory := &s.sites[site.place]
+	silenceMs, gapMs := site.heardMs-label.TimeMs, label.expectedGapMs(memory, site.passesMessages)
+	to.Scale, to.Link, to.Site, to.MMSI = geo.ScaleAt(report.Lat), label.Link, site.place, report.MMSI
+	to.Broadcast = (report.MMSI != 0 || site.anonymous) && site.Kind == coast.AIS
+	to.Current, to.Stray, to.ended = 10*silenceMs < 9*gapMs, false, silenceMs > 2*gapMs+usualGapMs
+	to.label, to.track, to.described = label, label.Group, label.Particulars != nil
+	to.existence, to.rawDet = report.Existence, (*gaussian.Matrix)(&report.Cov).PositionDet()
+
+	inflation := s.bringForward(label, site.Site, to.Scale, &to.Point, &to.Cov)
+	if audited := memory.Audit.Inflation; audited > 0 {
+		inflation = max(1, inflation) * audited
+	}
+	shiftM := memory.Audit.Apply(&to.Point, &to.Cov, to.Scale)
+	to.listing = api.Source{Site: site.ID, Label: label.Label, TimeMs: label.TimeMs, Inflation: inflation, ShiftM: shiftM}
+	to.Cov.Load()
+	to.Info.SetInverse(&to.Cov)
 }
 
 // bringForward predicts a label's report to the picture's time. It returns the inflation that the

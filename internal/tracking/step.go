@@ -58,8 +58,9 @@ type step struct {
 type workspace struct {
 	scene   *associate.Scene
 	store   []source
-	sources []*source // beside the scene's
-	vessels []vessel  // beside the scene's groups
+	order   []labelPlace // beside the store
+	sources []*source    // beside the scene's
+	vessels []vessel     // beside the scene's groups
 	labels  []LabelMemory
 }
 
