@@ -31,6 +31,7 @@ type record struct {
 	scans    []map[int64]*scan // by site, then by time
 	frames   map[int][]frame   // by console, in the order received
 	pictures map[pictureName][]*picture
+	retries  map[retry]int // reports
 }
 
 // scan is all that was sent for one site and time, in however many parts and attempts.
@@ -71,6 +72,12 @@ const (
 
 var refusals = map[api.Verdict]refusal{api.Invalid: refusedInvalid, api.Conflict: refusedConflict, api.Late: refusedLate}
 
+// retry is a reason for which a node asked for reports again, in one second.
+type retry struct {
+	timeMs int64
+	reason string
+}
+
 // frame is one picture's arrival at a console.
 type frame struct {
 	compact.Header
@@ -101,7 +108,7 @@ type source struct {
 }
 
 func newRecord(layout *coast.Layout, startMs int64) *record {
-	r := &record{layout: layout, startMs: startMs, frames: map[int][]frame{}, pictures: map[pictureName][]*picture{}}
+	r := &record{layout: layout, startMs: startMs, frames: map[int][]frame{}, pictures: map[pictureName][]*picture{}, retries: map[retry]int{}}
 	for range layout.Coast.Sites {
 		r.scans = append(r.scans, map[int64]*scan{})
 	}
@@ -175,9 +182,13 @@ func (r *record) sending(sent *api.Scan, atMs int64) {
 
 func (r *record) answered(sent *api.Scan, ack *api.Acknowledgement, atMs int64) {
 	unsaved := make(map[string]api.Verdict, len(ack.Refused))
+	r.mutex.Lock()
 	for _, refused := range ack.Refused {
-		unsaved[refused.Label] = refused.Verdict
+		if unsaved[refused.Label] = refused.Verdict; refused.Verdict == api.Retry {
+			r.retries[retry{atMs / 1000 * 1000, refused.Reason}]++
+		}
 	}
+	r.mutex.Unlock()
 	s := r.scanOf(sent.Site, sent.TimeMs)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()

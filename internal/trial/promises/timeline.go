@@ -18,6 +18,8 @@ type Second struct {
 	Skipped   bool  `json:"skipped,omitempty"`
 	// FinalMs is when the last region's final could be had from some node.
 	FinalMs int64 `json:"final_ms"`
+	// Retries counts the reports that were asked for again in this second, by the reason given.
+	Retries map[string]int `json:"retries,omitempty"`
 	// The rest is about the reports that were first sent in the second that starts at TimeMs.
 	TurnedAway   int   `json:"turned_away,omitempty"` // sent in time, and yet not accepted
 	FirstSavedMs int64 `json:"first_saved_ms,omitempty"`
@@ -37,7 +39,7 @@ func (t Timeline) at(timeMs int64) *Second {
 // pictureDelays returns the seconds whose finals fell due before the end.
 func (r *record) pictureDelays() (t Timeline) {
 	for timeMs := r.startMs + 1000; timeMs+finalWithinMs < r.endMs; timeMs += 1000 {
-		second := Second{TimeMs: timeMs}
+		second := Second{TimeMs: timeMs, Retries: map[string]int{}}
 		for _, tile := range r.layout.Regions {
 			atMs := region.CutMs(timeMs, region.FinalRevision) + overdueMs
 			if contents := r.pictures[pictureName{tile.ID, timeMs, region.FinalRevision}]; len(contents) > 0 {
@@ -70,6 +72,11 @@ func (t Timeline) await(heldMs, nextMs, atMs int64) {
 }
 
 func (r *record) addReports(t Timeline) {
+	for asked, reports := range r.retries {
+		if second := t.at(asked.timeMs); second != nil {
+			second.Retries[asked.reason] = reports
+		}
+	}
 	for _, scans := range r.scans {
 		for _, s := range scans {
 			for _, one := range s.reports {
