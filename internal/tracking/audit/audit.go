@@ -117,15 +117,15 @@ func (e *examination) outranked(cases []examination, margin float64) bool {
 func (e *examination) weigh(mayRegister bool) {
 	// The pool holds about this many samples, and never more than a dozen seconds.
 	const pooled, shortest, longest = 100, 0.4, 0.92
-	// The same vessels are sampled again and again, and their errors change slowly.
-	const independentSeconds = 3
 	count := float64(len(e.samples))
 	keep := max(shortest, min(longest, 1-count/pooled))
 	if e.moved && mayRegister {
 		keep = 0
 	}
 	e.next.Evidence = float64(keep*e.next.Evidence) + count
-	independent := min(e.next.Evidence, independentSeconds*count)
+	// A vessel's error changes slowly, so sampling it again tells little.
+	span := e.Scene.Sites[e.place]
+	independent := min(e.next.Evidence, float64(span.End-span.First))
 	if mayRegister {
 		e.register(keep, independent)
 	} else {

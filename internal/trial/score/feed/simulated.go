@@ -10,14 +10,22 @@ import (
 	"coastpic/internal/offline"
 	"coastpic/internal/trial/score"
 	"coastpic/internal/trial/simulate"
+	"coastpic/internal/trial/truth"
 )
 
 // queuedCalls lets the fusion run some seconds ahead of the scorer.
 const queuedCalls = 1024
 
+// Simulation is a coast whose truth is known.
+type Simulation interface {
+	Coast() coast.Coast
+	Truth() truth.Run
+	Next() (*simulate.Step, bool)
+}
+
 // Simulated fuses and scores a simulation, with the three stages side by side and no files.
 // It calls onSecond after each simulated second.
-func Simulated(ctx context.Context, simulator *simulate.Simulator, options score.Options, onSecond func()) (*score.Result, error) {
+func Simulated(ctx context.Context, simulator Simulation, options score.Options, onSecond func()) (*score.Result, error) {
 	layout := coast.NewLayout(simulator.Coast())
 	scorer := score.New(layout, simulator.Truth(), options)
 	steps, calls := make(chan *simulate.Step, 1), make(chan func() error, queuedCalls)
