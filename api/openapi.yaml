@@ -331,6 +331,22 @@ paths:
         "200": {$ref: "#/components/responses/Moves"}
         default: {$ref: "#/components/responses/Problem"}
 
+  /v1/regions/{region}/split:
+    post:
+      tags: [administration]
+      operationId: split
+      summary: Give half of a region's load to a new region
+      description: Answers once the split is logged. It then goes on by itself, and takes effect at the new region's `from_ms`.
+      parameters:
+        - $ref: "#/components/parameters/Region"
+      responses:
+        "200":
+          description: The new region.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Region"}
+        default: {$ref: "#/components/responses/Problem"}
+
   /v1/nodes/{node}/drain:
     post:
       tags: [administration]
@@ -580,6 +596,8 @@ components:
         bounds: {$ref: "#/components/schemas/Bounds"}
         replicas: {type: array, items: {type: string}}
         leader: {type: string, description: Empty during an election.}
+        from_ms: {type: integer, description: "Only if a split made it: its first second. Until then its pictures are empty, and its bounds lie within another's."}
+        first_bounds: {$ref: "#/components/schemas/Bounds", description: "Only if it has been split: the bounds of its oldest pictures."}
     Site:
       type: object
       properties:

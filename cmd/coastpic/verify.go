@@ -43,20 +43,20 @@ func init() {
 func verify(cmd *cobra.Command, layout *coast.Layout, dir, only string, fromMs, toMs int64) error {
 	history := archive.Open(archive.Config{Dir: archive.In(dir), Layout: layout})
 	var stretches, problems int
-	for index, r := range layout.Regions {
-		a := history.Region(index)
+	for index := range layout.Slots() {
+		id, a := coast.RegionID(index), history.Region(index)
 		starts := a.Stretches(fromMs, toMs)
-		if len(starts) == 0 || only != "" && only != r.ID {
+		if len(starts) == 0 || only != "" && only != id {
 			continue
 		}
-		bar := newProgressBar("verifying "+r.ID, int64(len(starts)))
+		bar := newProgressBar("verifying "+id, int64(len(starts)))
 		v := a.Verify(cmd.Context(), starts, func() { _ = bar.Add(1) })
 		bar.Finish()
 		if err := cmd.Context().Err(); err != nil {
 			return err
 		}
 		fmt.Fprintf(cmd.OutOrStdout(), "%s: %d stretches from %s, %d reports, %d pictures recomputed, %d problems\n",
-			r.ID, len(starts), time.UnixMilli(starts[0]).UTC().Format(time.RFC3339), v.Reports, v.Pictures, len(v.Problems))
+			id, len(starts), time.UnixMilli(starts[0]).UTC().Format(time.RFC3339), v.Reports, v.Pictures, len(v.Problems))
 		for _, problem := range v.Problems {
 			fmt.Fprintln(cmd.OutOrStdout(), problem)
 		}

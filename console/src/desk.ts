@@ -54,13 +54,14 @@ export class Desk {
   constructor(
     readonly link: Link,
     readonly coast: Coast,
-    readonly regions: Region[],
+    public regions: Region[],
   ) {
     this.camera = new Camera(coast.bounds, () => this.moved());
     this.live = new Live(link, (frame) => this.receive(frame));
     this.timers = [
       window.setInterval(() => writeAddress(this.address()), 500),
       window.setInterval(() => this.loadSites(), 5000),
+      window.setInterval(() => this.loadRegions(), 5000),
       window.setInterval(() => link.survey().catch(() => {}), 20_000),
     ];
     this.loadSites();
@@ -146,7 +147,8 @@ export class Desk {
 
   private regionsInView(): Region[] {
     const view = this.camera.bounds();
-    return this.area?.regions.filter(({ bounds }) => overlaps(bounds, view)) ?? [];
+    const timeMs = this.replay ? this.replayedMs : this.link.clock.nowMs();
+    return this.area?.regions.filter(({ bounds, from_ms = 0 }) => from_ms <= timeMs && overlaps(bounds, view)) ?? [];
   }
 
   private address(): Address {
@@ -178,8 +180,11 @@ export class Desk {
 
   private subscribe() {
     if (!this.camera.placed) return;
-    const area = areaAround(this.camera.bounds(), this.regions);
-    if (area.regions.some((region) => !this.area?.regions.includes(region)) || this.fleet.pictures.size === 0) {
+    // In the past, a region may have shown what has since been split off it.
+    const asFirst = (region: Region) => ({ ...region, bounds: region.first_bounds ?? region.bounds });
+    const area = areaAround(this.camera.bounds(), this.replay ? this.regions.map(asFirst) : this.regions);
+    const isNew = (region: Region) => !this.area?.regions.some(({ id }) => id === region.id);
+    if (area.regions.some(isNew) || this.fleet.pictures.size === 0) {
       this.areaSinceMs = this.link.clock.nowMs();
     }
     this.area = area;
@@ -233,6 +238,15 @@ export class Desk {
     }
     this.takeStock();
     this.set();
+  }
+
+  /** A split is listed well before it takes effect, so the new region is followed by then. */
+  private async loadRegions() {
+    const { regions } = await this.link.json<{ regions: Region[] }>("/v1/regions").catch(() => this);
+    const tiling = (all: Region[]) => JSON.stringify(all.map(({ bounds, from_ms }) => [bounds, from_ms]));
+    if (regions.length < this.regions.length || tiling(regions) === tiling(this.regions)) return;
+    this.regions = regions;
+    this.subscribe();
   }
 
   private async loadSites() {

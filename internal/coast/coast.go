@@ -2,6 +2,8 @@
 package coast
 
 import (
+	"crypto/sha256"
+	"encoding/json"
 	"errors"
 	"fmt"
 
@@ -45,6 +47,12 @@ func Parse(text []byte) (Coast, error) {
 		return Coast{}, fmt.Errorf("the coast file is neither JSON nor YAML of the right shape: %w", err)
 	}
 	return c, c.check()
+}
+
+func (c Coast) fingerprint() string {
+	text, _ := json.Marshal(c) // a checked coast holds nothing that JSON cannot
+	sum := sha256.Sum256(text)
+	return fmt.Sprintf("%x", sum[:8])
 }
 
 func (c Coast) check() error {

@@ -56,7 +56,7 @@ type Run struct {
 func New(layout *coast.Layout, options Options) *Run {
 	r := &Run{
 		layout:      layout,
-		pipeline:    newPipeline(len(layout.Regions), cmp.Or(options.Workers, runtime.GOMAXPROCS(0))),
+		pipeline:    newPipeline(layout.Slots(), cmp.Or(options.Workers, runtime.GOMAXPROCS(0))),
 		onPicture:   options.OnPicture,
 		firstScanMs: latestMs,
 	}

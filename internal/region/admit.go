@@ -30,7 +30,7 @@ func Reason(verdict api.Verdict) string {
 	case api.Invalid:
 		return "its time is more than 2 s in the future: check the site's clock"
 	case api.Retry:
-		return "the outcome is unknown: send it again"
+		return "its region has just been split: send it again"
 	case api.Accepted, api.Duplicate:
 	}
 	return ""
@@ -61,6 +61,8 @@ func (r *Region) admit(scan *api.Scan, isCopy bool) []api.Verdict {
 			first, repeated = values[last], true
 		}
 		switch {
+		case !isCopy && r.gaveAway(scan.TimeMs, report):
+			verdicts[k.place] = api.Retry
 		case repeated && first == value:
 			verdicts[k.place] = api.Duplicate
 		case repeated:

@@ -2,9 +2,7 @@ package region
 
 import (
 	"bytes"
-	"crypto/sha256"
 	"encoding/gob"
-	"encoding/json"
 	"fmt"
 
 	"coastpic/internal/coast"
@@ -16,9 +14,7 @@ const algorithm = 3
 
 // Rules is a fingerprint of all that a region's output depends on besides its log.
 func Rules(layout *coast.Layout) string {
-	text, _ := json.Marshal(layout.Coast) // a checked coast holds nothing that JSON cannot
-	sum := sha256.Sum256(text)
-	return fmt.Sprintf("fusion-%d/coast-%x", algorithm, sum[:8])
+	return fmt.Sprintf("fusion-%d/coast-%s", algorithm, layout.Splits.Coast)
 }
 
 // checkpoint holds what the log's recent past cannot give back. The ledger is not in it: a replay
@@ -26,6 +22,7 @@ func Rules(layout *coast.Layout) string {
 type checkpoint struct {
 	Rules    string
 	Region   int
+	Splits   coast.Splits
 	NewestMs int64
 	Memory   *tracking.Memory
 }
@@ -33,7 +30,7 @@ type checkpoint struct {
 // Checkpoint returns the state after a final, for Resume.
 func (c *Cut) Checkpoint() []byte {
 	var b bytes.Buffer
-	if err := gob.NewEncoder(&b).Encode(checkpoint{Rules(c.layout), c.region, c.newestMs, c.outcome().Memory}); err != nil {
+	if err := gob.NewEncoder(&b).Encode(checkpoint{Rules(c.layout), c.region, c.layout.Splits, c.newestMs, c.outcome().Memory}); err != nil {
 		panic(err) // only a type that gob cannot encode
 	}
 	return b.Bytes()
@@ -50,6 +47,7 @@ func Resume(layout *coast.Layout, region int, data []byte) (*Region, error) {
 		return nil, fmt.Errorf("the checkpoint is of region %d under %s, not of region %d under %s", saved.Region+1, saved.Rules, region+1, Rules(layout))
 	}
 	r := New(layout, region)
+	r.learn(saved.Splits)
 	r.finalMs, r.nextCutMs, r.newestMs = saved.Memory.TimeMs, CutMs(saved.Memory.TimeMs, FinalRevision), saved.NewestMs
 	r.memory = func() *tracking.Memory { return saved.Memory }
 	return r, nil

@@ -28,7 +28,7 @@ type Cut struct {
 func (r *Region) cut(timeMs int64, revision int) *Cut {
 	c := &Cut{
 		TimeMs: timeMs, Version: Version(timeMs, revision), Revision: revision, Final: revision == FinalRevision,
-		layout: r.layout, region: r.index, newestMs: r.newestMs,
+		layout: r.layout.At(timeMs), region: r.index, newestMs: r.newestMs,
 	}
 	finalMs, memory, batches, handovers := r.finalMs, r.memory, r.batches, r.handovers
 	c.inputs = sync.OnceValues(func() (*tracking.Memory, tracking.Second) {

@@ -6,17 +6,21 @@ import (
 	"fmt"
 
 	"coastpic/api"
+	"coastpic/internal/coast"
 	"coastpic/internal/tracking"
 )
 
-// Record is one entry of a region's log. At most one of Scan, Handover and Rules is set; with none
-// it is a tick, which only moves the clock.
+// Record is one entry of a region's log. It holds a scan, a handover, or else rules, splits or both;
+// with none it is a tick, which only moves the clock.
 type Record struct {
 	Scan *api.Scan
 	// Copy marks a scan whose reports were accepted by a neighbour, and lie in this region's margin.
 	Copy     bool
 	Handover *Handover
 	Rules    string // the fingerprint of the rules in force from here on
+	Splits   *coast.Splits
+	// Start asks the parent of the planned split to give it its time.
+	Start bool
 }
 
 // RestartPrefix before a record's rules asks whoever feeds the region to Restart it there.
@@ -32,7 +36,14 @@ const (
 	copyRecord     = 'c'
 	handoverRecord = 'h'
 	rulesRecord    = 'r'
+	splitsRecord   = 'p'
 )
+
+type splitsBody struct {
+	Rules  string        `json:"rules,omitempty"`
+	Splits *coast.Splits `json:"splits"`
+	Start  bool          `json:"start,omitempty"`
+}
 
 // Append appends the record's bytes in the log.
 func (r Record) Append(b []byte) []byte {
@@ -47,6 +58,9 @@ func (r Record) Append(b []byte) []byte {
 	case r.Handover != nil:
 		text, _ := json.Marshal(r.Handover) // integers only
 		return append(append(b, handoverRecord), text...)
+	case r.Splits != nil:
+		text, _ := json.Marshal(splitsBody{r.Rules, r.Splits, r.Start}) // a checked seam is finite
+		return append(append(b, splitsRecord), text...)
 	case r.Rules != "":
 		return append(append(b, rulesRecord), r.Rules...)
 	}
@@ -69,6 +83,10 @@ func DecodeRecord(b []byte) (Record, error) {
 		return Record{Handover: handover}, json.Unmarshal(body, handover)
 	case rulesRecord:
 		return Record{Rules: string(body)}, nil
+	case splitsRecord:
+		var s splitsBody
+		err := json.Unmarshal(body, &s)
+		return Record{Rules: s.Rules, Splits: s.Splits, Start: s.Start}, err
 	default:
 		return Record{}, fmt.Errorf("the record is of the unknown kind %q: a newer version wrote it, so upgrade this node", kind)
 	}

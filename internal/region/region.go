@@ -16,7 +16,7 @@ import (
 
 // Region applies a log's records. It is for one goroutine; its cuts are for any.
 type Region struct {
-	layout *coast.Layout
+	layout *coast.Layout // with the splits that the log has told of
 	index  int
 
 	clockMs   int64
@@ -39,7 +39,8 @@ type acceptedBatch struct {
 	acceptedMs int64
 }
 
-// New returns a region whose log is empty.
+// New returns a region whose log is empty. Here, as in Resume and Restart, the layout is the coast's
+// before any split, and the region may be one that a split is yet to make.
 func New(layout *coast.Layout, region int) *Region {
 	return &Region{layout: layout, index: region, memory: func() *tracking.Memory { return &tracking.Memory{} }}
 }
@@ -58,6 +59,8 @@ func (r *Region) Apply(stampMs int64, record Record) (verdicts []api.Verdict, cu
 		verdicts = r.admit(record.Scan, record.Copy)
 	case record.Handover != nil:
 		r.takeHandover(record.Handover)
+	case record.Splits != nil:
+		r.takeSplits(record)
 	}
 	return verdicts, cuts
 }

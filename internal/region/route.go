@@ -25,6 +25,7 @@ func Route(layout *coast.Layout, scan *api.Scan, ack *api.Acknowledgement) ([]Pa
 	if scan.TimeMs <= 0 || scan.TimeMs >= maxTimeMs {
 		return nil, fmt.Errorf("time_ms is %d: give Unix milliseconds", scan.TimeMs)
 	}
+	layout = layout.At(scan.TimeMs)
 	const refused = -1
 	homes, sizes := make([]int, len(scan.Tracks)), make([]int, len(layout.Regions))
 	for i := range scan.Tracks {
@@ -56,6 +57,7 @@ func Route(layout *coast.Layout, scan *api.Scan, ack *api.Acknowledgement) ([]Pa
 func Copies(layout *coast.Layout, home Part, verdicts []api.Verdict) []Part {
 	var parts []Part
 	scan := home.Record.Scan
+	layout = layout.At(scan.TimeMs)
 	for _, neighbour := range layout.Regions[home.Region].Neighbours() {
 		heard := pick(scan, 0, func(i int) bool {
 			return layout.Regions[neighbour].Hears(scan.Tracks[i].Lat, scan.Tracks[i].Lon) && verdicts[i].Saved()

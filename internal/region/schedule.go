@@ -59,7 +59,8 @@ func lastFinalMs(clockMs int64) int64 {
 
 // cutDue makes the cuts up to the clock.
 func (r *Region) cutDue() (cuts []*Cut) {
-	if r.nextCutMs == 0 {
+	// A region whose log does not yet say where it lies has no pictures.
+	if r.nextCutMs == 0 || r.nextCutMs <= r.clockMs && r.index >= len(r.layout.Regions) {
 		r.skipTo(r.clockMs)
 	}
 	for ; r.nextCutMs <= r.clockMs; r.nextCutMs = NextCutMs(r.nextCutMs) {

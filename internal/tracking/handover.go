@@ -33,7 +33,7 @@ const (
 	handoverEveryMs = 3000
 	handoverDelayMs = 10_000
 	handedLabels    = 3
-	// MMSIs go to this many regions on each side in the layout's order, which follows the coast.
+	// MMSIs go to this many regions on each side along the coast.
 	// The bound keeps a region's work the same however long the coast is.
 	mmsisEveryMs, mmsiRegions = 2 * handoverEveryMs, 16
 )
@@ -50,7 +50,8 @@ func (s *step) handovers() []*Handover {
 	}
 	var all []*Handover
 	for to := range s.Layout.Regions {
-		tellMMSIs := s.TimeMs%mmsisEveryMs == 0 && max(to-s.Region, s.Region-to) <= mmsiRegions
+		apart := s.Layout.Regions[to].Place - s.Layout.Regions[s.Region].Place
+		tellMMSIs := s.TimeMs%mmsisEveryMs == 0 && max(apart, -apart) <= mmsiRegions
 		if to == s.Region || !tellMMSIs && !slices.Contains(s.Layout.Regions[s.Region].Neighbours(), to) {
 			continue
 		}

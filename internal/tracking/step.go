@@ -67,7 +67,7 @@ type workspace struct {
 var workspaces = sync.Pool{New: func() any { return &workspace{scene: new(associate.Scene)} }}
 
 func begin(memory *Memory, second Second, final bool) *step {
-	bounds := second.Layout.Regions[second.Region].Bounds
+	bounds := second.Layout.Regions[second.Region].FirstBounds // a memory's longitudes must outlast a split
 	s := &step{
 		Second: second, before: memory, final: final,
 		meridian:  geo.WrapLon(bounds.West + float64(bounds.WidthDeg()/2)),

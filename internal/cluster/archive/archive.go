@@ -49,7 +49,7 @@ type Log interface {
 // Config says where history is kept. With Dir and Layout alone, it can be read but not added to.
 type Config struct {
 	Dir    string
-	Layout *coast.Layout
+	Layout *coast.Layout // before any split: each region's own records tell of those
 
 	Retention time.Duration // 0 for DefaultRetention
 	Log       Log
@@ -110,16 +110,17 @@ func Open(config Config) *History {
 		config: config, rules: region.Rules(config.Layout),
 		encoding: newTurns(max(1, runtime.GOMAXPROCS(0)/4)), reading: newTurns(concurrentPictures), exporting: newTurns(concurrentExports),
 	}
-	for i, r := range config.Layout.Regions {
+	for i := range config.Layout.Slots() {
+		id := coast.RegionID(i)
 		h.archives = append(h.archives, &Archive{
-			History: h, region: i, id: r.ID, shelf: shelf.At(filepath.Join(config.Dir, r.ID)),
-			logger: config.Logger.With("region", r.ID), queue: newQueue(),
+			History: h, region: i, id: id, shelf: shelf.At(filepath.Join(config.Dir, id)),
+			logger: config.Logger.With("region", id), queue: newQueue(),
 		})
 	}
 	return h
 }
 
-// Region returns the archive of the region at that place in the layout.
+// Region returns the archive of the region in one of the layout's slots.
 func (h *History) Region(index int) *Archive { return h.archives[index] }
 
 // Start begins to write, trim, scrub and expire the archives, and to answer the peers.

@@ -72,7 +72,7 @@ func (h *History) answer(question []byte) ([]byte, error) {
 	if err := json.Unmarshal(question, &r); err != nil {
 		return nil, err
 	}
-	index, known := h.config.Layout.RegionIndex(r.Region)
+	index, known := h.config.Layout.Slot(r.Region)
 	if !known {
 		return nil, fmt.Errorf("no region %q in this node's coast", r.Region)
 	}

@@ -22,7 +22,7 @@ const exportStallLimit = 20 * time.Second
 
 // ServeReports answers GET /v1/regions/{region}/reports from this node's replica.
 func (h *History) ServeReports(w http.ResponseWriter, r *http.Request) {
-	index, _ := h.config.Layout.RegionIndex(r.PathValue("region")) // the node has found its replica
+	index, _ := h.config.Layout.Slot(r.PathValue("region")) // the node has found its replica
 	fromMs, fromErr := timeParameter(r, "from_ms", math.MinInt64)
 	toMs, toErr := timeParameter(r, "to_ms", math.MaxInt64)
 	if err := errors.Join(fromErr, toErr); err != nil {

@@ -7,6 +7,7 @@ import (
 	"sync"
 
 	"coastpic/api"
+	"coastpic/internal/coast"
 	"coastpic/internal/region"
 )
 
@@ -50,12 +51,12 @@ func (g *Gateway) deliverInTurn(waiting, logging context.Context, home region.Pa
 	scan, w := home.Record.Scan, &g.windows[home.Region]
 	c := &claim{site: scan.Site, timeMs: scan.TimeMs, reports: max(len(scan.Tracks), leastReportsPerScan)}
 	if err := w.enter(waiting, c); err != nil {
-		return unknown(home, g.inRegion(home, err))
+		return unknown(home, inRegion(home, err))
 	}
 	verdicts, err := g.judge(logging, home)
 	w.leave(c)
 	if err != nil {
-		return unknown(home, g.inRegion(home, err))
+		return unknown(home, inRegion(home, err))
 	}
 	return g.copyToNeighbours(logging, home, verdicts)
 }
@@ -64,7 +65,7 @@ func (g *Gateway) deliverInTurn(waiting, logging context.Context, home region.Pa
 // may be missing reads retry: sent again, it is a duplicate, and is copied again.
 func (g *Gateway) copyToNeighbours(ctx context.Context, home region.Part, verdicts []api.Verdict) outcome {
 	o := outcome{reports: home.Record.Scan.Tracks, verdicts: verdicts}
-	copies := region.Copies(g.layout, home, verdicts)
+	copies := region.Copies(g.logs.Layout(), home, verdicts)
 	failures := make([]error, len(copies))
 	var tasks sync.WaitGroup
 	for i, part := range copies {
@@ -73,7 +74,7 @@ func (g *Gateway) copyToNeighbours(ctx context.Context, home region.Part, verdic
 	tasks.Wait()
 	for i, err := range failures {
 		if err != nil {
-			o.retry(copies[i].Record.Scan.Tracks, g.inRegion(copies[i], err))
+			o.retry(copies[i].Record.Scan.Tracks, inRegion(copies[i], err))
 		}
 	}
 	return o
@@ -91,8 +92,8 @@ func (g *Gateway) judge(ctx context.Context, home region.Part) ([]api.Verdict, e
 	return verdicts, err
 }
 
-func (g *Gateway) inRegion(part region.Part, err error) error {
-	return fmt.Errorf("region %s: %w", g.layout.Regions[part.Region].ID, err)
+func inRegion(part region.Part, err error) error {
+	return fmt.Errorf("region %s: %w", coast.RegionID(part.Region), err)
 }
 
 func unknown(part region.Part, why error) outcome {
@@ -127,7 +128,7 @@ func (o outcome) addTo(ack *api.Acknowledgement) {
 	}
 	for i, verdict := range o.verdicts {
 		reason := whyRetry
-		if verdict != api.Retry {
+		if verdict != api.Retry || o.failure == nil {
 			reason = region.Reason(verdict)
 		}
 		ack.Add(o.reports[i].Label, verdict, reason)

@@ -27,6 +27,9 @@ const (
 
 // Logs is the regions' logs, as a gateway sees them.
 type Logs interface {
+	// Layout returns the newest layout that is known. After Verdicts, it has every split that the
+	// record's region knew of.
+	Layout() *coast.Layout
 	// Append returns once the part is durable. After an error it may or may not be in the log.
 	Append(ctx context.Context, part region.Part) (sequence uint64, err error)
 	// Verdicts returns one verdict for each report of a logged part.
@@ -35,19 +38,19 @@ type Logs interface {
 
 // Gateway answers POST /v1/scans.
 type Gateway struct {
-	layout  *coast.Layout
 	logs    Logs
 	limits  Limits
 	sites   []*site  // as in layout.Coast.Sites
-	windows []window // as in layout.Regions
+	windows []window // by region
 	metrics metrics
 
 	heldBytes atomic.Int64 // of all the scans being read or logged
 }
 
 // New returns a gateway.
-func New(layout *coast.Layout, logs Logs, limits Limits, registry prometheus.Registerer) *Gateway {
-	g := &Gateway{layout: layout, logs: logs, limits: limits.orDefaults(), windows: make([]window, len(layout.Regions))}
+func New(logs Logs, limits Limits, registry prometheus.Registerer) *Gateway {
+	layout := logs.Layout()
+	g := &Gateway{logs: logs, limits: limits.orDefaults(), windows: make([]window, layout.Slots())}
 	for _, s := range layout.Coast.Sites {
 		g.sites = append(g.sites, &site{id: s.ID, lane: newLane(g.limits)})
 	}
@@ -82,7 +85,7 @@ func (g *Gateway) Post(w http.ResponseWriter, r *http.Request, siteID string) {
 }
 
 func (g *Gateway) take(w http.ResponseWriter, r *http.Request, siteID string, ack *api.Acknowledgement) *unusable {
-	index, known := g.layout.SiteIndex(siteID)
+	index, known := g.logs.Layout().SiteIndex(siteID)
 	if !known {
 		return &unusable{http.StatusForbidden, fmt.Errorf("site %q is not in the coast file: ask the administrator to add it", siteID)}
 	}
@@ -100,7 +103,7 @@ func (g *Gateway) take(w http.ResponseWriter, r *http.Request, siteID string, ac
 		s.countUnusable(refusal.Error())
 		return refusal
 	}
-	parts, err := region.Route(g.layout, scan, ack)
+	parts, err := region.Route(g.logs.Layout(), scan, ack)
 	if err != nil {
 		s.countUnusable(err.Error())
 		return &unusable{http.StatusBadRequest, err}

@@ -59,6 +59,8 @@ func (m *memoryLogs) Append(_ context.Context, part region.Part) (uint64, error)
 	return uint64(len(m.verdicts)), nil
 }
 
+func (*memoryLogs) Layout() *coast.Layout { return sound }
+
 func (m *memoryLogs) Verdicts(_ context.Context, _ int, sequence uint64) ([]api.Verdict, error) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
@@ -109,7 +111,7 @@ func gzipped(text []byte) []byte {
 }
 
 func TestEveryFormOfAScanIsTheSameScan(t *testing.T) {
-	g := New(sound, &memoryLogs{}, Limits{}, prometheus.NewRegistry())
+	g := New(&memoryLogs{}, Limits{}, prometheus.NewRegistry())
 	scan := scanOf("west", -0.5, 0.5, 7)
 	text := scan.AppendJSON(nil)
 	binary, _ := scan.AppendBinary(nil)
@@ -134,7 +136,7 @@ func TestEveryFormOfAScanIsTheSameScan(t *testing.T) {
 
 func TestUnusableScansLogNothing(t *testing.T) {
 	logs := &memoryLogs{}
-	g := New(sound, logs, Limits{ScanBytes: 10_000}, prometheus.NewRegistry())
+	g := New(logs, Limits{ScanBytes: 10_000}, prometheus.NewRegistry())
 	for name, test := range map[string]struct {
 		body     []byte
 		encoding string
@@ -165,7 +167,7 @@ func TestAReportIsNotAcknowledgedUntilItsCopyIsLogged(t *testing.T) {
 		}
 		return nil
 	}}
-	g := New(sound, logs, Limits{}, prometheus.NewRegistry())
+	g := New(logs, Limits{}, prometheus.NewRegistry())
 	body := scanOf("west", -0.5, -0.001, 0.5).AppendJSON(nil) // inland, in the margin, and beyond the seam
 	if status, ack := send(t, g, "west", body); status != http.StatusServiceUnavailable || ack.Counts != (api.Counts{Accepted: 1, Retry: 2}) {
 		t.Fatalf("%d %+v", status, ack)
@@ -177,7 +179,7 @@ func TestAReportIsNotAcknowledgedUntilItsCopyIsLogged(t *testing.T) {
 }
 
 func TestAHugeScanIsLoggedInOrder(t *testing.T) {
-	g := New(sound, &memoryLogs{}, Limits{}, prometheus.NewRegistry())
+	g := New(&memoryLogs{}, Limits{}, prometheus.NewRegistry())
 	scan := crowd("west", 10_000)
 	scan.Tracks[9999].Label, scan.Tracks[9999].Lat = "0", 50.6
 	if _, ack := send(t, g, "west", scan.AppendJSON(nil)); ack.Counts != (api.Counts{Accepted: 9999, Conflict: 1}) {
@@ -196,7 +198,7 @@ func TestTheDefaultBudgetCoversAMinuteOfTheLargestSiteAtOnce(t *testing.T) {
 
 func TestASiteOverItsRateIsToldToRetry(t *testing.T) {
 	logs := &memoryLogs{}
-	g := New(sound, logs, Limits{ReportsPerSecond: 10}, prometheus.NewRegistry())
+	g := New(logs, Limits{ReportsPerSecond: 10}, prometheus.NewRegistry())
 	body := crowd("west", 10*burstSeconds).AppendJSON(nil)
 	send(t, g, "west", body)
 	if status, ack := send(t, g, "west", body); status != http.StatusServiceUnavailable || ack.Counts != (api.Counts{Retry: 10 * burstSeconds}) || len(logs.verdicts) != 1 {
@@ -209,7 +211,7 @@ func TestASiteOverItsRateIsToldToRetry(t *testing.T) {
 
 func TestAFloodingSiteWaitsOnlyBehindItself(t *testing.T) {
 	stuck := make(chan struct{})
-	g := New(sound, &memoryLogs{before: func(part region.Part) error {
+	g := New(&memoryLogs{before: func(part region.Part) error {
 		if part.Record.Scan.Site == "west" {
 			<-stuck
 		}

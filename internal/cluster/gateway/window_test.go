@@ -72,7 +72,7 @@ func TestAWindowNarrowsWhileVerdictsAreSlowAndThenRecovers(t *testing.T) {
 func TestALogThatIsSlowButKeepsUpLosesNothing(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		logs := &memoryLogs{before: func(region.Part) error { time.Sleep(700 * time.Millisecond); return nil }}
-		g := New(sound, logs, Limits{}, prometheus.NewRegistry())
+		g := New(logs, Limits{}, prometheus.NewRegistry())
 		var refused atomic.Int64
 		var scans sync.WaitGroup
 		for range 100 { // 20,000 reports a second: one node's share of a strait

@@ -30,6 +30,7 @@ type beat struct {
 	NotReady      string            `json:",omitempty"`
 	ClockOffsetMs int64             `json:",omitempty"`
 	Counters      map[string]uint64 `json:",omitempty"` // the highest known of every node's seal
+	Created       int               `json:",omitempty"` // how many of the spare logs are known to exist
 	Metadata      *groupBeat        `json:",omitempty"`
 	Replicas      []replicaBeat     `json:",omitempty"`
 }
@@ -69,7 +70,7 @@ func (l *Log) exchangeBeats(ctx context.Context) error {
 }
 
 func (l *Log) ownBeat() beat {
-	b := beat{Name: l.config.Name, URL: l.config.self().URL, HoldsLogs: l.disk != nil}
+	b := beat{Name: l.config.Name, URL: l.config.self().URL, HoldsLogs: l.disk != nil, Created: l.roster.sparesCreated()}
 	if err := l.Ready(); err != nil {
 		b.NotReady = err.Error()
 	}

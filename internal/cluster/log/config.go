@@ -28,11 +28,14 @@ type Peer struct {
 
 // Config describes this node and the cluster that it starts in. Nodes that join later need not be listed.
 type Config struct {
-	Name     string
-	Dir      string
-	Peers    []Peer // this node too
-	Listen   Peer   // addresses to bind, where they are not those that the others dial
-	Regions  []string
+	Name    string
+	Dir     string
+	Peers   []Peer // this node too
+	Listen  Peer   // addresses to bind, where they are not those that the others dial
+	Regions []string
+	// Spares are the logs that Create may add, in this order. The first Created of them are known to have been.
+	Spares   []string
+	Created  int
 	Replicas int // of each new log; 3 if zero, and never more than the nodes that hold logs
 	// FirstSequence says where a region's log begins if it has to be made, as after a restore; 1 if absent.
 	FirstSequence map[string]uint64
@@ -63,6 +66,9 @@ func (c *Config) complete() error {
 	}
 	return nil
 }
+
+// all lists every log that there can be.
+func (c *Config) all() []string { return slices.Concat(c.Regions, c.Spares) }
 
 func (c *Config) self() Peer {
 	if i := slices.IndexFunc(c.Peers, func(p Peer) bool { return p.Name == c.Name }); i >= 0 {

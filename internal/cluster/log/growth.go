@@ -31,11 +31,11 @@ type Mover struct {
 // Rebalance moves regions from the busier nodes to the others, by the bytes that they log.
 func (m Mover) Rebalance(ctx context.Context) error {
 	sleep(ctx, newsTakes)
-	if voters, _ := m.Log.roster.attendance(); len(m.targets("")) < len(voters) {
-		return fmt.Errorf("of %v only %v are ready: wait for the others, or drain them", voters, m.targets(""))
+	if voters, _ := m.Log.roster.attendance(); len(m.Log.targets("")) < len(voters) {
+		return fmt.Errorf("of %v only %v are ready: wait for the others, or drain them", voters, m.Log.targets(""))
 	}
 	return m.moveAll(ctx, func(regions []placement.Region) (placement.Move, bool) {
-		return placement.Level(regions, m.targets(""))
+		return placement.Level(regions, m.Log.targets(""))
 	})
 }
 
@@ -46,7 +46,7 @@ func (m Mover) Drain(ctx context.Context, node string) error {
 		return fmt.Errorf("%q is not another of the nodes that hold logs, which are %v", node, voters)
 	}
 	err := m.moveAll(ctx, func(regions []placement.Region) (placement.Move, bool) {
-		return placement.Vacate(regions, node, m.targets(node))
+		return placement.Vacate(regions, node, m.Log.targets(node))
 	})
 	if err != nil {
 		return err
@@ -77,15 +77,19 @@ func (m Mover) moveAll(ctx context.Context, next func([]placement.Region) (place
 			if r.Leader == "" || r.moving(m.Log.config.Replicas) {
 				return fmt.Errorf("%s has no leader, or is still moving among %v", r.ID, r.Replicas)
 			}
-			regions = append(regions, placement.Region{ID: r.ID, Load: float64(idleBytesPerS + r.BytesPerS), Replicas: r.Replicas})
+			regions = append(regions, r.weighed())
 		}
 		return nil
 	})
 	for move, more := next(regions); more && err == nil; move, more = next(regions) {
-		i := slices.Index(m.Log.config.Regions, move.Region)
+		i := slices.Index(m.Log.config.all(), move.Region)
 		regions[i].Replicas, err = m.move(ctx, i, regions[i].Replicas, move)
 	}
 	return err
+}
+
+func (r RegionState) weighed() placement.Region {
+	return placement.Region{ID: r.ID, Load: float64(idleBytesPerS + r.BytesPerS), Replicas: r.Replicas}
 }
 
 // move returns the region's new replicas, once all of them are whole and the old one is gone.
@@ -112,9 +116,9 @@ func (m Mover) move(ctx context.Context, index int, replicas []string, move plac
 }
 
 // targets returns the nodes that can take a region.
-func (m Mover) targets(except string) (names []string) {
-	voters, _ := m.Log.roster.attendance()
-	for _, node := range m.Log.Nodes() {
+func (l *Log) targets(except string) (names []string) {
+	voters, _ := l.roster.attendance()
+	for _, node := range l.Nodes() {
 		if node.NotReady == "" && node.Name != except && slices.Contains(voters, node.Name) {
 			names = append(names, node.Name)
 		}

@@ -59,7 +59,7 @@ func Open(config Config) (*Log, error) {
 		config: config, clock: clock.New(config.WallClock), roster: newRoster(&config),
 		flows: map[string]*flow{}, idPrefix: rand.Text(),
 	}
-	for _, region := range config.Regions {
+	for _, region := range config.all() {
 		l.flows[region] = newFlow(func() error { return l.probe(region) })
 	}
 	l.wait(errors.New("it is starting"))

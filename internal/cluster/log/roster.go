@@ -16,11 +16,13 @@ const silentAfter = 1500 * time.Millisecond
 
 // roster is what this node knows of all the nodes, from their beats.
 type roster struct {
-	self string
+	self   string
+	spares []string
 
 	mu       sync.Mutex
 	voters   []string // replaced, never changed
 	term     uint64   // of the metadata leader that named the voters
+	created  int      // how many of the spares exist
 	names    map[string]string
 	heard    map[string]heardBeat
 	remember map[string]uint64
@@ -35,7 +37,7 @@ func (b heardBeat) fresh() bool { return time.Since(b.at) < silentAfter }
 
 func newRoster(config *Config) *roster {
 	r := &roster{
-		self: config.Name, voters: config.voters(),
+		self: config.Name, spares: config.Spares, created: config.Created, voters: config.voters(),
 		names: map[string]string{}, heard: map[string]heardBeat{}, remember: map[string]uint64{},
 	}
 	for _, p := range config.Peers {
@@ -64,6 +66,7 @@ func (r *roster) hear(b beat) {
 	}
 	r.heard[b.Name] = heardBeat{b, time.Now()}
 	r.noteCounters(b.Counters)
+	r.noteSpares(b)
 	// Until a log exists, the metadata's leader may not have met all the founders.
 	if m := b.Metadata; m != nil && m.Leads && m.Term >= r.term && r.anyLog() {
 		r.term, r.voters = m.Term, m.Members

@@ -21,7 +21,8 @@ type NodeState struct {
 	ClockOffsetMs int64  // its wall clock minus the agreed time
 }
 
-// Regions describes every region's log, in the order of the configuration. Any node knows them all.
+// Regions describes every region's log, in the order of the configuration, with the spares that have been
+// created. Any node knows them all.
 func (l *Log) Regions() []RegionState {
 	type witness struct {
 		replicaBeat
@@ -34,8 +35,9 @@ func (l *Log) Regions() []RegionState {
 			witnesses[r.Region] = append(witnesses[r.Region], witness{r, b.Name, b.fresh()})
 		}
 	}
-	states := make([]RegionState, len(l.config.Regions))
-	for i, id := range l.config.Regions {
+	ids := l.config.all()[:len(l.config.Regions)+l.roster.sparesCreated()]
+	states := make([]RegionState, len(ids))
+	for i, id := range ids {
 		state := RegionState{ID: id, Lag: map[string]uint64{}}
 		var term uint64
 		for _, w := range witnesses[id] {

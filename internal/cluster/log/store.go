@@ -108,7 +108,7 @@ func (s *store) groups() map[string]broker.Group {
 // survey keeps up with the replicas that JetStream starts and drops, and notices if it has failed.
 func (l *Log) survey(s *store) {
 	before, now := s.replicas(), map[string]*replica{}
-	for _, region := range l.config.Regions {
+	for _, region := range l.config.all() {
 		stream, exists := s.broker.Stream(region)
 		r := before[region]
 		if r != nil && r.stream == stream {

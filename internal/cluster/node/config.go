@@ -26,7 +26,8 @@ type Config struct {
 	Tiles         string  `json:"tiles,omitempty"` // the address of chart tiles, with {z}, {x} and {y}
 	Credentials   string  `json:"credentials"`     // the hashes of those that the cluster was set up with
 	Replicas      int     `json:"replicas,omitempty"`
-	RetentionDays float64 `json:"retention_days,omitempty"` // of history; 30 if zero
+	RetentionDays float64 `json:"retention_days,omitempty"`                 // of history; 30 if zero
+	SplitAbove    int     `json:"split_above_reports_per_second,omitempty"` // defaultSplitAbove if zero; never if negative
 
 	Nodes  []Member `json:"nodes"` // every node of the cluster, this one too
 	Listen Listen   `json:"listen,omitzero"`
@@ -193,6 +194,8 @@ func IsLoopback(host string) bool { return host == "localhost" || net.ParseIP(ho
 
 // LogDir is where the node keeps its logs.
 func (c Config) LogDir() string { return filepath.Join(c.DataDir, "log") }
+
+func (c Config) splitsFile() string { return filepath.Join(c.DataDir, "splits.json") }
 
 // HistoryDir is where the node keeps its archives.
 func (c Config) HistoryDir() string { return archive.In(c.DataDir) }

@@ -21,6 +21,10 @@ type Region struct {
 	Bounds   coast.Bounds `json:"bounds"`
 	Replicas []string     `json:"replicas"`
 	Leader   string       `json:"leader"` // empty during an election
+	// FromMs is the first second of a region that a split made. Until then its pictures are empty.
+	FromMs int64 `json:"from_ms,omitempty"`
+	// FirstBounds are those that a region had before it was split.
+	FirstBounds *coast.Bounds `json:"first_bounds,omitempty"`
 }
 
 // Nodes is the answer to GET /v1/nodes.
@@ -62,14 +66,22 @@ type RegionStatus struct {
 }
 
 func (n *node) region(index int) Region {
-	r := Region{ID: n.layout.Regions[index].ID, Bounds: n.layout.Regions[index].Bounds}
+	layout := n.replicas.Layout().At(n.log.NowMs() - 1000) // the newest picture may be that old
+	tile := layout.Regions[index]
+	r := Region{ID: tile.ID, Bounds: tile.Bounds}
+	if origin, _ := layout.Origin(index); origin.AfterMs != 0 {
+		r.FromMs = origin.AfterMs + 1000
+	}
+	if tile.FirstBounds != tile.Bounds {
+		r.FirstBounds = &tile.FirstBounds
+	}
 	r.Replicas, r.Leader = n.replicas.Placement(index)
 	return r
 }
 
 func (n *node) regions(w http.ResponseWriter, _ *http.Request) {
 	var all Regions
-	for index := range n.layout.Regions {
+	for index := range n.replicas.Layout().Regions {
 		all.Regions = append(all.Regions, n.region(index))
 	}
 	answer.JSON(w, http.StatusOK, all)
@@ -99,7 +111,7 @@ func (n *node) status(w http.ResponseWriter, r *http.Request) {
 		}
 		status.Nodes = append(status.Nodes, s)
 	}
-	for index := range n.layout.Regions {
+	for index := range n.replicas.Layout().Regions {
 		heard := n.replicas.Statuses(index)
 		for i := range heard {
 			heard[i].Digests = nil

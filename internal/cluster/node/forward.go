@@ -26,7 +26,7 @@ const barrierWithin = 3 * time.Second
 func (n *node) atReplica(next http.HandlerFunc) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
 		id := r.PathValue("region")
-		index, known := n.layout.RegionIndex(id)
+		index, known := n.replicas.Layout().RegionIndex(id)
 		if !known {
 			answer.Errorf(w, http.StatusNotFound, "there is no region %.40q: GET /v1/regions lists them", id)
 			return

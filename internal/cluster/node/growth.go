@@ -57,7 +57,7 @@ func (n *node) moveRegions(w http.ResponseWriter, r *http.Request, move func(log
 
 // whole returns nil if each of these nodes shows a region's pictures and has its history.
 func (n *node) whole(ctx context.Context, region string, nodes []string) error {
-	index, known := n.layout.RegionIndex(region)
+	index, known := n.layout.Slot(region)
 	if !known { // the credentials are all in their log
 		return nil
 	}

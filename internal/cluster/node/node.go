@@ -58,6 +58,7 @@ func Run(ctx context.Context, config Config, logger *slog.Logger) error {
 	if logConfig.FirstSequence, err = archive.FirstSequences(config.HistoryDir()); err != nil {
 		return fmt.Errorf("reading the history: %w", err)
 	}
+	n.nameLogs(&logConfig)
 	if n.log, err = log.Open(logConfig); err != nil {
 		return fmt.Errorf("opening the logs: %w", err)
 	}
@@ -74,10 +75,6 @@ func (n *node) logConfig() log.Config {
 	for _, m := range n.config.Nodes {
 		c.Peers = append(c.Peers, log.Peer{Name: m.Name, URL: m.URL, BusAddress: m.Bus, LogAddress: m.Log})
 	}
-	for _, r := range n.layout.Regions {
-		c.Regions = append(c.Regions, r.ID)
-	}
-	c.Regions = append(c.Regions, credential.LogName)
 	return c
 }
 
@@ -91,7 +88,7 @@ func (n *node) serve(ctx context.Context, listener net.Listener) error {
 		return fmt.Errorf("opening the history: %w", err)
 	}
 	defer stopHistory()
-	n.logger.Info("node started", "url", n.config.url().String(), "regions", len(n.layout.Regions), "rules", region.Rules(n.layout))
+	n.logger.Info("node started", "url", n.config.url().String(), "regions", len(n.replicas.Layout().Regions), "rules", region.Rules(n.layout))
 
 	// The replicas outlive the server, so that scans under way still get their verdicts.
 	parts, stopParts := context.WithCancel(context.Background())
@@ -112,17 +109,18 @@ func (n *node) assemble() (err error) {
 	n.history = archive.Open(n.historyConfig())
 	n.registry.MustRegister(n.history.Metrics(), n.expiryGauge())
 	n.replicas = replica.NewSet(replica.Config{
-		Node: n.config.Name, Layout: n.layout, Log: n.log, Show: show{n}, Metrics: n.registry, Logger: n.logger,
+		Node: n.config.Name, Log: n.log, Show: show{n}, Metrics: n.registry, Logger: n.logger,
+		FirstLayout: n.layout, SplitsFile: n.config.splitsFile(), SplitAbove: max(0, cmp.Or(n.config.SplitAbove, defaultSplitAbove)),
 		Memory: func(index int) replica.Memory { return n.history.Region(index) },
 	})
 	n.registry.MustRegister(n.suspectGauges())
-	n.gateway = gateway.New(n.layout, n.replicas, n.config.Limits.Site, n.registry)
+	n.gateway = gateway.New(n.replicas, n.config.Limits.Site, n.registry)
 	n.census = &census{bus: n.log.Conn(), own: n.censusReturn, reachable: n.reachable}
 	if _, err := n.log.Conn().Subscribe(censusSubject, n.census.answer); err != nil {
 		return fmt.Errorf("listening to the other nodes: %w", err)
 	}
 	n.hub, err = watch.New(watch.Config{
-		Layout: n.layout, Node: n.config.Name, Peers: n.log.Conn(), Replicas: n.replicasOf, History: n.pastCut, Metrics: n.registry,
+		Layout: n.replicas.Layout, Node: n.config.Name, Peers: n.log.Conn(), Replicas: n.replicasOf, History: n.pastCut, Metrics: n.registry,
 	})
 	return err
 }

@@ -69,7 +69,7 @@ func (r *replica) computeFinals(ctx context.Context, finals <-chan *region.Cut) 
 			if picture := r.compute(ctx, r.workers.finals, cut, "final"); picture != nil {
 				r.finalMs.Store(cut.TimeMs)
 				r.digests.add(Digest{TimeMs: cut.TimeMs, Digest: picture.Digest})
-				r.keepAudit(cut)
+				r.finals[r.index].Store(cut)
 				r.handOver(ctx, cut)
 			}
 		case <-ctx.Done():

@@ -58,6 +58,9 @@ func (f *follower) apply(ctx context.Context, entry log.Entry) error {
 	}
 	verdicts, cuts := f.state.Apply(entry.StampMs, record)
 	f.clockMs.Store(f.state.ClockMs())
+	splits := f.state.Splits()
+	f.learn(splits) // before the verdicts, whose reader relies on it
+	f.epoch.Store(int64(splits.Epoch()))
 	f.verdicts.add(entry.Sequence, verdicts)
 	f.memory.Add(entry.Sequence, entry.StampMs, record, verdicts, cuts)
 	for _, cut := range cuts {

@@ -36,7 +36,7 @@ func newMetrics(s *Set) metrics {
 			Name: "coastpic_handovers_unlogged_total", Help: "Handovers that this node could not log in time. Another replica may have.",
 		}),
 	}
-	for _, r := range s.Layout.Regions {
+	for _, r := range s.Layout().Regions {
 		m.mismatches.WithLabelValues(r.ID) // an alert needs to see the zero
 	}
 	s.Metrics.MustRegister(statusCollector{s})

@@ -16,6 +16,7 @@ import (
 
 	"coastpic/api"
 	"coastpic/internal/cluster/log"
+	"coastpic/internal/coast"
 	"coastpic/internal/region"
 )
 
@@ -55,6 +56,7 @@ type replica struct {
 
 	barrier sync.Mutex // one at a time, so that readers cannot flood the log
 	applied atomic.Uint64
+	epoch   atomic.Int64 // of the splits that its log has told of
 	clockMs atomic.Int64
 	finalMs atomic.Int64 // the time of the newest final that has been computed
 
@@ -92,6 +94,7 @@ func (r *replica) runOnce(ctx context.Context) error {
 	r.mu.Unlock()
 	r.digests.forget()
 	r.applied.Store(0)
+	r.epoch.Store(0)
 
 	f, err := r.recover(ctx)
 	if err != nil {
@@ -101,6 +104,8 @@ func (r *replica) runOnce(ctx context.Context) error {
 	tasks.Go(func() { r.computeFirsts(ctx, f.firsts) })
 	tasks.Go(func() { r.computeFinals(ctx, f.finals) })
 	tasks.Go(func() { r.tick(ctx) })
+	tasks.Go(func() { r.logSplits(ctx) })
+	tasks.Go(func() { r.splitWhenHot(ctx) })
 	tasks.Go(func() { r.supervise(ctx, abort, f.finals) })
 	abort(f.follow(ctx))
 	tasks.Wait()
@@ -179,7 +184,7 @@ func (r *replica) current() bool {
 func (r *replica) append(ctx context.Context, part region.Part, limit time.Duration) error {
 	ctx, cancel := context.WithTimeout(ctx, limit)
 	defer cancel()
-	_, err := r.Log.Append(ctx, r.Layout.Regions[part.Region].ID, part.Record.Append(nil))
+	_, err := r.Log.Append(ctx, coast.RegionID(part.Region), part.Record.Append(nil))
 	return err
 }
 

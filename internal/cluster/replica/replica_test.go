@@ -79,7 +79,7 @@ func startSets(t *testing.T, witnesses []*witness) (sets []*Set) {
 			t.Fatal(err)
 		}
 		set := NewSet(Config{
-			Node: config.Name, Layout: bay, Log: l, Show: w, Memory: func(int) Memory { return w },
+			Node: config.Name, FirstLayout: bay, Log: l, Show: w, Memory: func(int) Memory { return w },
 			Metrics: prometheus.NewRegistry(), Logger: config.Logger,
 		})
 		var running sync.WaitGroup

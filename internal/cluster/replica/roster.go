@@ -10,6 +10,8 @@ import (
 	"time"
 
 	"github.com/nats-io/nats.go"
+
+	"coastpic/internal/coast"
 )
 
 const (
@@ -30,11 +32,21 @@ type word struct {
 	heard time.Time
 }
 
-func (r *roster) hear(message *nats.Msg) {
-	var statuses []Status
-	if json.Unmarshal(message.Data, &statuses) != nil {
-		return
+// news is what a node with replicas tells all the others.
+type news struct {
+	Statuses []Status     `json:"statuses"`
+	Splits   coast.Splits `json:"splits"`
+}
+
+func (s *Set) hear(message *nats.Msg) {
+	var n news
+	if json.Unmarshal(message.Data, &n) == nil {
+		s.learn(n.Splits)
+		s.roster.note(n.Statuses)
 	}
+}
+
+func (r *roster) note(statuses []Status) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if r.byRegion == nil {
@@ -60,7 +72,7 @@ func (s *Set) gossip(ctx context.Context) {
 				statuses = append(statuses, status)
 			}
 		}
-		if text, err := json.Marshal(statuses); err == nil && len(statuses) > 0 {
+		if text, err := json.Marshal(news{statuses, s.Layout().Splits}); err == nil && len(statuses) > 0 {
 			_ = s.Log.Conn().Publish(rosterSubject, text) // the next one follows in a moment
 		}
 	}
@@ -74,7 +86,7 @@ func (s *Set) Statuses(index int) []Status {
 	}
 	s.roster.mu.RLock()
 	defer s.roster.mu.RUnlock()
-	for node, w := range s.roster.byRegion[s.Layout.Regions[index].ID] {
+	for node, w := range s.roster.byRegion[coast.RegionID(index)] {
 		if node != s.Node && time.Since(w.heard) < forgetAfter {
 			statuses = append(statuses, w.Status)
 		}
@@ -83,20 +95,25 @@ func (s *Set) Statuses(index int) []Status {
 	return statuses
 }
 
-// agrees says why this node must not write to a region, if it must not. A node with another coast
-// file would send reports to the wrong regions, so the rules in force must be known to be its own.
-func (s *Set) agrees(index int) error {
-	var newest Status
+// furthest returns the status of the replica that has read the most of a region's log.
+func (s *Set) furthest(index int) (newest Status) {
 	for _, status := range s.Statuses(index) {
 		if status.InForce != "" && status.Applied >= newest.Applied {
 			newest = status
 		}
 	}
+	return newest
+}
+
+// agrees says why this node must not write to a region, if it must not. A node with another coast
+// file would send reports to the wrong regions, so the rules in force must be known to be its own.
+func (s *Set) agrees(index int) error {
+	newest := s.furthest(index)
 	switch newest.InForce {
 	case s.rules:
 		return nil
 	case "":
-		return fmt.Errorf("no replica of region %s can be heard from node %s", s.Layout.Regions[index].ID, s.Node)
+		return fmt.Errorf("no replica of region %s can be heard from node %s", coast.RegionID(index), s.Node)
 	}
 	return differentRules(newest.InForce, s.rules)
 }
@@ -104,7 +121,7 @@ func (s *Set) agrees(index int) error {
 // Ready says why the node should not be sent requests, if it should not: each of its own replicas must
 // be current, and each other region must have one that is.
 func (s *Set) Ready() error {
-	for index, r := range s.Layout.Regions {
+	for index, r := range s.Layout().Regions {
 		if err := s.agrees(index); err != nil {
 			return err
 		}

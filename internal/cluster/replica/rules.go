@@ -77,7 +77,11 @@ func (r *ruling) advance(ctx context.Context, phase Phase) error {
 }
 
 func (r *ruling) propose(ctx context.Context, text string) {
-	if err := r.append(ctx, region.Part{Region: r.index, Record: region.Record{Rules: text}}, time.Second); err != nil {
+	record := region.Record{Rules: text}
+	if splits := r.Layout().Splits; len(splits.List) > 0 {
+		record.Splits = &splits // a region that begins anew would forget them
+	}
+	if err := r.append(ctx, region.Part{Region: r.index, Record: record}, time.Second); err != nil {
 		r.logger.Warn("could not log the rules", "error", err)
 	}
 	sleep(ctx, 200*time.Millisecond) // for the follower to read it

@@ -27,13 +27,17 @@ type Show interface {
 
 // Config is what a Set needs.
 type Config struct {
-	Node    string
-	Layout  *coast.Layout
-	Log     *log.Log
-	Show    Show
-	Memory  func(index int) Memory
-	Metrics prometheus.Registerer
-	Logger  *slog.Logger
+	Node string
+	// FirstLayout is the coast's before any split. SplitsFile is where the splits are kept.
+	FirstLayout *coast.Layout
+	SplitsFile  string
+	// SplitAbove is the load, in reports a second, at which a region is split unasked. Zero is never.
+	SplitAbove int
+	Log        *log.Log
+	Show       Show
+	Memory     func(index int) Memory
+	Metrics    prometheus.Registerer
+	Logger     *slog.Logger
 }
 
 // Set is a node's replicas, which may be none, and what it knows of all the others.
@@ -45,8 +49,9 @@ type Set struct {
 	metrics   metrics
 	roster    roster
 
+	layout     atomic.Pointer[coast.Layout] // the newest that any replica has told of
 	replicas   []atomic.Pointer[replica]    // by region; nil where this node has none
-	audits     []atomic.Pointer[region.Cut] // by region: the newest final
+	finals     []atomic.Pointer[region.Cut] // by region: the newest final
 	placements atomic.Pointer[map[string]log.RegionState]
 }
 
@@ -54,28 +59,32 @@ const surveyEvery = 100 * time.Millisecond
 
 // NewSet returns a set whose replicas start with Run.
 func NewSet(config Config) *Set {
-	regions := len(config.Layout.Regions)
+	regions := config.FirstLayout.Slots()
 	s := &Set{
-		Config: config, rules: region.Rules(config.Layout),
+		Config: config, rules: region.Rules(config.FirstLayout),
 		workers: newWorkers(), questions: make(chan struct{}, questionsAtOnce),
-		replicas: make([]atomic.Pointer[replica], regions), audits: make([]atomic.Pointer[region.Cut], regions),
+		replicas: make([]atomic.Pointer[replica], regions), finals: make([]atomic.Pointer[region.Cut], regions),
 	}
 	s.placements.Store(&map[string]log.RegionState{})
+	s.layout.Store(config.FirstLayout)
+	s.learn(ReadSplits(config.SplitsFile, config.Logger))
 	s.metrics = newMetrics(s)
 	return s
 }
 
 // Run starts and stops replicas as the logs come and go, until ctx ends.
 func (s *Set) Run(ctx context.Context) error {
-	subscription, err := s.Log.Conn().Subscribe(rosterSubject, s.roster.hear)
+	subscription, err := s.Log.Conn().Subscribe(rosterSubject, s.hear)
 	if err != nil {
 		return fmt.Errorf("listening to the other replicas: %w", err)
 	}
+	defer subscription.Unsubscribe() //nolint:errcheck // it fails only if the connection is closed
 	var tasks sync.WaitGroup
 	for index := range s.replicas {
 		tasks.Go(func() { s.keep(ctx, index) })
 	}
 	tasks.Go(func() { s.gossip(ctx) })
+	tasks.Go(func() { s.saveSplits(ctx) })
 	for sleep(ctx, surveyEvery) {
 		placements := map[string]log.RegionState{}
 		for _, state := range s.Log.Regions() {
@@ -84,13 +93,12 @@ func (s *Set) Run(ctx context.Context) error {
 		s.placements.Store(&placements)
 	}
 	tasks.Wait()
-	_ = subscription.Unsubscribe() // it fails only if the connection is closed
 	return nil
 }
 
 // keep runs a region's replica whenever this node holds its log.
 func (s *Set) keep(ctx context.Context, index int) {
-	id := s.Layout.Regions[index].ID
+	id := coast.RegionID(index)
 	for sleep(ctx, surveyEvery) {
 		if !s.Log.Holds(id) {
 			continue
@@ -113,11 +121,11 @@ func (s *Set) keep(ctx context.Context, index int) {
 // belongsHere is still true while this node's copy of the log is out of use for a time.
 func (s *Set) belongsHere(index int) bool {
 	replicas := s.placement(index).Replicas
-	return s.Log.Holds(s.Layout.Regions[index].ID) || len(replicas) == 0 || slices.Contains(replicas, s.Node)
+	return s.Log.Holds(coast.RegionID(index)) || len(replicas) == 0 || slices.Contains(replicas, s.Node)
 }
 
 func (s *Set) serve(ctx context.Context, index int) error {
-	id := s.Layout.Regions[index].ID
+	id := coast.RegionID(index)
 	r := &replica{Set: s, index: index, id: id, memory: s.Memory(index), logger: s.Logger.With("region", id), phase: Recovering}
 	subscription, err := s.Log.Conn().Subscribe(s.verdictSubject(index), r.answerQuestion)
 	if err != nil {
@@ -133,7 +141,7 @@ func (s *Set) serve(ctx context.Context, index int) error {
 func (s *Set) local(index int) *replica { return s.replicas[index].Load() }
 
 func (s *Set) placement(index int) log.RegionState {
-	return (*s.placements.Load())[s.Layout.Regions[index].ID]
+	return (*s.placements.Load())[coast.RegionID(index)]
 }
 
 // Placement returns the nodes that hold a region's log, and the one that leads it, if any does.
@@ -148,13 +156,11 @@ func (s *Set) Current(index int) bool {
 	return r != nil && r.current()
 }
 
-func (r *replica) keepAudit(final *region.Cut) { r.audits[r.index].Store(final) }
-
 // Audits returns what each of this node's current replicas has learned about the sites.
 func (s *Set) Audits() []api.SiteAudit {
 	var audits []api.SiteAudit
-	for index := range s.audits {
-		if final := s.audits[index].Load(); final != nil && s.Current(index) {
+	for index := range s.finals {
+		if final := s.finals[index].Load(); final != nil && s.Current(index) {
 			audits = append(audits, final.Audit()...)
 		}
 	}

@@ -28,6 +28,7 @@ type Status struct {
 	InForce string `json:"in_force"` // its log's; empty while unknown
 	Applied uint64 `json:"applied"`  // the sequence of the newest record that it has read
 	LagMs   int64  `json:"lag_ms"`   // the age of that record
+	Epoch   int    `json:"epoch"`    // of the splits that its log has told of
 	FinalMs int64  `json:"final_ms"` // the time of the newest final that it has computed
 
 	Digests []Digest `json:"digests,omitempty"`
@@ -38,7 +39,7 @@ func (r *replica) status() Status {
 	defer r.mu.Unlock()
 	s := Status{
 		Node: r.Node, Region: r.id, Phase: r.phase, Reason: r.reason, Rules: r.rules, InForce: r.inForce,
-		Applied: r.applied.Load(), FinalMs: r.finalMs.Load(),
+		Applied: r.applied.Load(), FinalMs: r.finalMs.Load(), Epoch: int(r.epoch.Load()),
 	}
 	if clockMs := r.clockMs.Load(); clockMs != 0 {
 		s.LagMs = r.Log.NowMs() - clockMs

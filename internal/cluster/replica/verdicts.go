@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -12,6 +13,7 @@ import (
 	"github.com/nats-io/nats.go"
 
 	"coastpic/api"
+	"coastpic/internal/coast"
 	"coastpic/internal/region"
 )
 
@@ -26,7 +28,7 @@ const (
 )
 
 // A verdict is kept and sent as its place in this list.
-var verdictCodes = []api.Verdict{api.Accepted, api.Duplicate, api.Conflict, api.Late, api.Invalid}
+var verdictCodes = []api.Verdict{api.Accepted, api.Duplicate, api.Conflict, api.Late, api.Invalid, api.Retry}
 
 // verdictWindow holds the verdicts on a log's newest records. The gateway that appended a record
 // may come for them before or after the replica has applied it.
@@ -89,10 +91,10 @@ func (w *verdictWindow) await(ctx context.Context, sequence uint64) []byte {
 // Append logs a part, and returns once a majority of its region's replicas have it on disk.
 // After an error it may or may not be in the log.
 func (s *Set) Append(ctx context.Context, part region.Part) (sequence uint64, err error) {
-	if err := s.agrees(part.Region); err != nil {
+	if err := cmp.Or(s.agrees(part.Region), s.hasOpened(part)); err != nil {
 		return 0, err
 	}
-	return s.Log.Append(ctx, s.Layout.Regions[part.Region].ID, part.Record.Append(nil))
+	return s.Log.Append(ctx, coast.RegionID(part.Region), part.Record.Append(nil))
 }
 
 // Verdicts returns the verdicts on the reports of a logged record, from whichever replica has them first.
@@ -122,14 +124,15 @@ func (s *Set) Verdicts(ctx context.Context, index int, sequence uint64) ([]api.V
 
 // verdictSubject names the rules too, so that a replica under other rules is not asked.
 func (s *Set) verdictSubject(index int) string {
-	return "replica.verdicts." + s.Layout.Regions[index].ID + "." + s.rules
+	return "replica.verdicts." + coast.RegionID(index) + "." + s.rules
 }
 
 // askReplicas puts the question to all of a region's replicas, this node's too, and takes the first answer.
 func (s *Set) askReplicas(ctx context.Context, index int, sequence uint64) []byte {
 	ctx, cancel := context.WithTimeout(ctx, askAgainAfter)
 	defer cancel()
-	answer, err := s.Log.Conn().RequestWithContext(ctx, s.verdictSubject(index), binary.BigEndian.AppendUint64(nil, sequence))
+	question := append(binary.BigEndian.AppendUint64(nil, sequence), byte(s.Layout().Splits.Epoch()))
+	answer, err := s.Log.Conn().RequestWithContext(ctx, s.verdictSubject(index), question)
 	if err != nil {
 		<-ctx.Done() // "no responders" comes at once
 		return nil
@@ -138,8 +141,9 @@ func (s *Set) askReplicas(ctx context.Context, index int, sequence uint64) []byt
 }
 
 // answerQuestion gives another gateway the verdicts that it asks for. A replica without them stays silent.
+// So does one that knows of a split which the gateway does not: that would copy the reports to too few regions.
 func (r *replica) answerQuestion(question *nats.Msg) {
-	if len(question.Data) != 8 {
+	if len(question.Data) != 9 {
 		return
 	}
 	select {
@@ -151,7 +155,8 @@ func (r *replica) answerQuestion(question *nats.Msg) {
 		defer func() { <-r.questions }()
 		ctx, cancel := context.WithTimeout(context.Background(), askAgainAfter)
 		defer cancel()
-		if codes := r.verdicts.await(ctx, binary.BigEndian.Uint64(question.Data)); codes != nil {
+		sequence, epoch := binary.BigEndian.Uint64(question.Data), int(question.Data[8])
+		if codes := r.verdicts.await(ctx, sequence); codes != nil && epoch >= r.Layout().Splits.Epoch() {
 			_ = question.Respond(codes) // the gateway asks again
 		}
 	}()

@@ -75,8 +75,8 @@ func benchmarkConsoles(b *testing.B, path string, reader func(*bufio.Reader) fun
 		query := "bbox=" + consoleView(i)
 		selected, err := c.nodes[0].parseSelection(map[string][]string{"bbox": {consoleView(i)}})
 		check(b, err)
-		due.Add(len(selected.regions))
-		pictures += len(selected.regions)
+		due.Add(len(selected.since(c.layout, 0)))
+		pictures += len(selected.since(c.layout, 0))
 		body := c.open(http.StatusOK, c.nodes[i%4].url+path+"?"+query)
 		next := reader(bufio.NewReaderSize(body, 64<<10))
 		go func() {

@@ -15,6 +15,9 @@ type cursor []int64
 var errBadCursor = errors.New("the Last-Event-ID is not from this cluster: leave it out to start at the newest pictures")
 
 func (c cursor) appendID(b []byte) []byte {
+	for len(c) > 1 && c[len(c)-1] == 0 {
+		c = c[:len(c)-1]
+	}
 	var runs []byte
 	previous := int64(0)
 	for start, end := 0, 0; start < len(c); start = end {

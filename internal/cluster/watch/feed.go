@@ -79,15 +79,16 @@ func (f *feed) wakeLocked(newSecond bool) {
 	}
 }
 
-func (f *feed) join(follower *follower) (leave func()) {
+func (f *feed) join(follower *follower) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	f.followers[follower] = struct{}{}
-	return func() {
-		f.mu.Lock()
-		defer f.mu.Unlock()
-		delete(f.followers, follower)
-	}
+}
+
+func (f *feed) leave(follower *follower) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	delete(f.followers, follower)
 }
 
 // alive tells an election, which consoles should sit out, from being cut off, when they should move:

@@ -7,6 +7,8 @@ import (
 	"net/http"
 	"slices"
 	"time"
+
+	"coastpic/internal/coast"
 )
 
 const (
@@ -20,13 +22,15 @@ const (
 // holds on to nothing but the one picture that it is being sent.
 type follower struct {
 	hub       *Hub
-	regions   []int
+	selected  selection
 	revisions bool // of earlier seconds, as well as each new second
 	form      form
 	cursor    cursor
 	// send writes one picture. The cursor already includes it.
 	send func(*encoding) error
 
+	layout   *coast.Layout // by which it last chose its regions
+	regions  []int
 	woken    chan struct{}
 	progress []progress // by region
 }
@@ -50,13 +54,12 @@ func (f *follower) wake() {
 // follow streams pictures until the reader leaves, or would be better served by another node.
 func (f *follower) follow(w http.ResponseWriter, r *http.Request, contentType string) error {
 	h := f.hub
+	f.woken, f.progress = make(chan struct{}, 1), make([]progress, len(h.feeds))
+	f.joinFeeds()
+	defer f.leaveFeeds()
 	h.awaitFirstPicture(r.Context(), f.regions)
 	if len(f.regions) > 0 && !slices.ContainsFunc(f.regions, h.alive) {
 		return errOutOfReach
-	}
-	f.woken, f.progress = make(chan struct{}, 1), make([]progress, len(h.feeds))
-	for _, region := range f.regions {
-		defer h.feeds[region].join(f)()
 	}
 	h.metrics.streams.Inc()
 	defer h.metrics.streams.Dec()
@@ -72,12 +75,33 @@ func (f *follower) follow(w http.ResponseWriter, r *http.Request, contentType st
 	return nil
 }
 
+// joinFeeds follows the selection's regions, and any that a split has added since the last call.
+func (f *follower) joinFeeds() {
+	layout := f.hub.config.Layout()
+	if layout == f.layout {
+		return
+	}
+	f.layout = layout
+	for _, region := range f.selected.since(layout, oldestOpenMs()) {
+		if !slices.Contains(f.regions, region) {
+			f.regions = append(f.regions, region)
+			f.hub.feeds[region].join(f)
+		}
+	}
+}
+
+func (f *follower) leaveFeeds() {
+	for _, region := range f.regions {
+		f.hub.feeds[region].leave(f)
+	}
+}
+
 // run returns why the stream ended.
 func (f *follower) run(ctx context.Context, out *http.ResponseController) string {
 	check := time.NewTicker(heartbeat)
 	defer check.Stop()
 	for {
-		if f.lostRegion() {
+		if f.joinFeeds(); f.lostRegion() {
 			return "out_of_reach"
 		}
 		if err := f.sendWhatIsReady(out); errors.Is(err, errOutOfReach) {

@@ -50,7 +50,7 @@ type History func(ctx context.Context, region int, timeMs int64, revision int) (
 
 // Config is what a hub needs from its node.
 type Config struct {
-	Layout   *coast.Layout
+	Layout   func() *coast.Layout // the newest; must be cheap
 	Node     string
 	Peers    *nats.Conn
 	Replicas func(region int) []string // must be cheap
@@ -89,7 +89,7 @@ func New(config Config) (*Hub, error) {
 		inbox:         inbox{prefix: nats.NewInbox() + "."},
 	}
 	h.running, h.stop = context.WithCancel(context.Background())
-	for range config.Layout.Regions {
+	for range config.Layout().Slots() {
 		h.windows, h.feeds = append(h.windows, newWindow()), append(h.feeds, newFeed())
 	}
 	for subject, handler := range map[string]nats.MsgHandler{

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 
 	"coastpic/internal/coast"
 )
@@ -42,8 +43,8 @@ var wholeEarth = coast.Bounds{West: -180, South: -90, East: 180, North: 90}
 
 // selection is the part of the coast that a reader asks for.
 type selection struct {
-	regions []int
-	view    coast.Bounds
+	named []int // nil for all regions
+	view  coast.Bounds
 }
 
 // parseSelection reads regions and bbox. Given both, a region must satisfy both.
@@ -51,26 +52,44 @@ func (h *Hub) parseSelection(query url.Values) (s selection, err error) {
 	if s.view, err = parseBox(query.Get("bbox")); err != nil {
 		return s, err
 	}
-	var named []int
 	for id := range strings.FieldsFuncSeq(strings.Join(query["regions"], ","), isComma) {
 		region, err := h.regionIndex(id)
 		if err != nil {
 			return s, err
 		}
-		named = append(named, region)
-	}
-	for i, region := range h.config.Layout.Regions {
-		if (named == nil || slices.Contains(named, i)) && s.view.Overlaps(region.Bounds) {
-			s.regions = append(s.regions, i)
-		}
+		s.named = append(s.named, region)
 	}
 	return s, nil
 }
 
+// since returns the regions that show a part of the selection at a time, or will after a split.
+func (s selection) since(layout *coast.Layout, timeMs int64) (regions []int) {
+	for i, region := range layout.At(timeMs).Regions {
+		if (s.named == nil || slices.Contains(s.named, i)) && s.view.Overlaps(region.Bounds) {
+			regions = append(regions, i)
+		}
+	}
+	return regions
+}
+
+// showing leaves out the regions that a split had not yet made at a moment.
+func (s selection) showing(layout *coast.Layout, m moment) []int {
+	if m.latest {
+		return s.since(layout, oldestOpenMs())
+	}
+	return slices.DeleteFunc(s.since(layout, m.timeMs), func(region int) bool {
+		origin, _ := layout.Origin(region)
+		return origin.AfterMs >= m.timeMs
+	})
+}
+
+// oldestOpenMs is before any second that can still be revised.
+func oldestOpenMs() int64 { return time.Now().UnixMilli() - feedMs }
+
 func isComma(r rune) bool { return r == ',' }
 
 func (h *Hub) regionIndex(id string) (int, error) {
-	region, ok := h.config.Layout.RegionIndex(id)
+	region, ok := h.config.Layout().RegionIndex(id)
 	if !ok {
 		return 0, fmt.Errorf("there is no region %q: %w", id, errNoSuchRegion)
 	}
@@ -106,11 +125,11 @@ type moment struct {
 	revision int
 }
 
-func parseMoment(time, revision string) (m moment, err error) {
-	m = moment{latest: time == "latest", revision: Newest}
+func parseMoment(second, revision string) (m moment, err error) {
+	m = moment{latest: second == "latest", revision: Newest}
 	if !m.latest {
-		if m.timeMs, err = strconv.ParseInt(time, 10, 64); err != nil {
-			return m, badRequest{fmt.Errorf("the time is %q: give Unix milliseconds, or latest", time)}
+		if m.timeMs, err = strconv.ParseInt(second, 10, 64); err != nil {
+			return m, badRequest{fmt.Errorf("the time is %q: give Unix milliseconds, or latest", second)}
 		}
 		if m.timeMs <= 0 || m.timeMs%1000 != 0 {
 			return m, fmt.Errorf("%w: pictures are of whole seconds", ErrNotKept)

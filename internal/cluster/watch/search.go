@@ -48,7 +48,8 @@ func (h *Hub) serveSearch(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
-	answers, failures := eachRegion(r.Context(), selected.regions, func(ctx context.Context, region int) ([]byte, error) {
+	regions := selected.showing(h.config.Layout(), m)
+	answers, failures := eachRegion(r.Context(), regions, func(ctx context.Context, region int) ([]byte, error) {
 		q, _, err := h.locate(ctx, region, m)
 		if err != nil {
 			return nil, err
@@ -57,10 +58,10 @@ func (h *Hub) serveSearch(w http.ResponseWriter, r *http.Request) error {
 		return h.ask(ctx, q)
 	})
 	matches := api.Matches{Tracks: []api.Match{}, Unsearched: []string{}}
-	for i, region := range selected.regions {
+	for i, region := range regions {
 		var found []api.Match
 		if failures[i] != nil || json.Unmarshal(answers[i], &found) != nil {
-			matches.Unsearched = append(matches.Unsearched, h.config.Layout.Regions[region].ID)
+			matches.Unsearched = append(matches.Unsearched, coast.RegionID(region))
 		}
 		matches.Tracks = append(matches.Tracks, found...)
 	}

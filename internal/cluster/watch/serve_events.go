@@ -21,7 +21,7 @@ func (h *Hub) serveEvents(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return badRequest{err}
 	}
-	f := follower{hub: h, regions: selected.regions, revisions: revisions, form: jsonForm, cursor: held}
+	f := follower{hub: h, selected: selected, revisions: revisions, form: jsonForm, cursor: held}
 	f.send = func(e *encoding) error { return writeEvent(w, held, e.bytes) }
 	return f.follow(w, r, "text/event-stream")
 }

@@ -130,10 +130,10 @@ func export(t *testing.T, c *rig.Cluster, node int) (reports []client.Report) {
 	t.Helper()
 	ctx, cancel := context.WithTimeout(t.Context(), rig.Patience)
 	defer cancel()
-	for _, region := range regions {
-		more, err := c.Client(c.ConsoleToken, node).Reports(ctx, region, sailedMs-60_000, time.Now().UnixMilli()+5000)
+	for _, region := range listRegions(t, c, node) {
+		more, err := c.Client(c.ConsoleToken, node).Reports(ctx, region.ID, sailedMs-60_000, time.Now().UnixMilli()+5000)
 		if err != nil {
-			t.Fatalf("exporting %s through %s: %v", region, c.Nodes[node].Name, err)
+			t.Fatalf("exporting %s through %s: %v", region.ID, c.Nodes[node].Name, err)
 		}
 		reports = append(reports, more...)
 	}

@@ -99,7 +99,7 @@ func (c *console) hold(timeMs, atMs int64) {
 	if !c.run.measured(timeMs) || timeMs <= c.doneMs {
 		return
 	}
-	if c.partial[timeMs]++; c.partial[timeMs] < c.regions {
+	if c.partial[timeMs]++; c.partial[timeMs] < max(c.regions, c.sending(timeMs)) {
 		return
 	}
 	c.giveUpThrough(timeMs - 1000) // every region has moved on, so those seconds were skipped
@@ -108,6 +108,16 @@ func (c *console) hold(timeMs, atMs int64) {
 	for _, tally := range c.tallies() {
 		tally.add(atMs-timeMs, 1)
 	}
+}
+
+// sending counts the regions that have lately sent a picture, which after a split are more than at first.
+func (c *console) sending(timeMs int64) (regions int) {
+	for _, newestMs := range c.newestMs {
+		if newestMs >= timeMs-pictureWithinMs {
+			regions++
+		}
+	}
+	return regions
 }
 
 // giveUpThrough counts as missed each second up to a time that is not yet held.

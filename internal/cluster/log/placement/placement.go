@@ -22,6 +22,11 @@ type Region struct {
 	Replicas []string
 }
 
+// Lightest returns the replicas of a region that is added to a cluster: the least loaded nodes.
+func Lightest(regions []Region, nodes []string, replicas int) []string {
+	return byLoad(regions, nodes)[:min(replicas, len(nodes))]
+}
+
 // Move replaces one replica of a region.
 type Move struct{ Region, From, To string }
 
@@ -32,8 +37,7 @@ const worthwhile = 0.05
 // Vacate returns the move that takes the heaviest region off a node, to the least loaded of the
 // targets that lacks it. It returns false if no region on that node has anywhere to go.
 func Vacate(regions []Region, node string, targets []string) (Move, bool) {
-	load := loads(regions)
-	targets = slices.SortedStableFunc(slices.Values(targets), func(a, b string) int { return cmp.Compare(load[a], load[b]) })
+	targets = byLoad(regions, targets)
 	for _, r := range slices.SortedStableFunc(slices.Values(regions), func(a, b Region) int { return cmp.Compare(b.Load, a.Load) }) {
 		for _, target := range targets {
 			if slices.Contains(r.Replicas, node) && !slices.Contains(r.Replicas, target) {
@@ -62,6 +66,11 @@ func Level(regions []Region, nodes []string) (Move, bool) {
 		}
 	}
 	return best, bestGain > 0
+}
+
+func byLoad(regions []Region, nodes []string) []string {
+	load := loads(regions)
+	return slices.SortedStableFunc(slices.Values(nodes), func(a, b string) int { return cmp.Compare(load[a], load[b]) })
 }
 
 func loads(regions []Region) map[string]float64 {

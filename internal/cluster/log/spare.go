@@ -1,0 +1,48 @@
+package log
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"coastpic/internal/cluster/log/placement"
+)
+
+// Create asks for the log of the next spare, on the least loaded nodes, unless it exists.
+func (l *Log) Create(ctx context.Context, spare string) error {
+	s := l.store.Load()
+	if s == nil {
+		return errors.New("this node is not voting")
+	}
+	var regions []placement.Region
+	for _, r := range l.Regions() {
+		if r.ID == spare {
+			return nil
+		}
+		regions = append(regions, r.weighed())
+	}
+	voters, _ := l.roster.attendance()
+	replicas := placement.Lightest(regions, l.targets(""), l.config.Replicas)
+	if wanted := min(l.config.Replicas, len(voters)); len(replicas) < wanted {
+		return fmt.Errorf("a new log needs %d ready nodes, and there are only %v", wanted, replicas)
+	}
+	return s.ask(ctx, "STREAM.CREATE."+spare, streamConfig(spare, replicas, voters), nil)
+}
+
+// noteSpares counts a spare only once it has committed a record. The gate waits for a write in every
+// log that is counted, and would wait for ever for one that was never made.
+func (r *roster) noteSpares(b beat) {
+	r.created = max(r.created, min(b.Created, len(r.spares)))
+	for _, replica := range b.Replicas {
+		if replica.Current {
+			r.created = max(r.created, slices.Index(r.spares, replica.Region)+1)
+		}
+	}
+}
+
+func (r *roster) sparesCreated() int {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.created
+}

@@ -1,0 +1,51 @@
+package region
+
+import (
+	"fmt"
+
+	"coastpic/api"
+	"coastpic/internal/coast"
+)
+
+const (
+	// warmUpMs gives a new region 30 final seconds, for several handovers and for its audit of the sites.
+	warmUpMs = 40_000
+	// A moored vessel's transponder sends every 3 minutes, and some receivers pass on nothing between.
+	slowWarmUpMs = warmUpMs + 180_000
+	slowReportMs = 15_000
+)
+
+// Load returns the places of the reports that a picture's last second brought.
+func Load(picture *api.Picture) (reports []coast.Point) {
+	for i := range picture.Tracks {
+		track := &picture.Tracks[i]
+		for _, source := range track.Sources {
+			if source.TimeMs > picture.TimeMs-1000 {
+				reports = append(reports, coast.Point{Lat: track.Lat, Lon: track.Lon})
+			}
+		}
+	}
+	return reports
+}
+
+// PlanSplit returns the split that best shares the load of a region's picture, and the busier half's share.
+func PlanSplit(layout *coast.Layout, region int, picture *api.Picture) (split coast.Split, share float64, err error) {
+	seam, share, found := layout.LoadSeam(region, Load(picture))
+	if !found {
+		return split, 0, fmt.Errorf("region %s is too small to split: its halves would be mostly margin", picture.Region)
+	}
+	split = coast.Split{Parent: region, Seam: seam, WarmUpMs: warmUpMs}
+	for i := range picture.Tracks {
+		if picture.TimeMs-newestMs(&picture.Tracks[i]) > slowReportMs {
+			split.WarmUpMs = slowWarmUpMs
+		}
+	}
+	return split, share, nil
+}
+
+func newestMs(track *api.Track) (ms int64) {
+	for _, source := range track.Sources {
+		ms = max(ms, source.TimeMs)
+	}
+	return ms
+}
