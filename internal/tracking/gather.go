@@ -150,3 +150,16 @@ func findLabel(sites []SiteMemory, label SiteLabel) (place, at int, found bool) 
 	at = seek(labels, 0, label.Key)
 	return place, at, at < len(labels) && labels[at].Key == label.Key
 }
+
+// forgetUnheard drops the labels that were last heard beyond the margin, as half of them are once a
+// region has been split. Left to coast, they would be shown again here if one of them were reused.
+func (s *step) forgetUnheard() {
+	region := &s.Layout.Regions[s.Region]
+	if region.Bounds == region.FirstBounds {
+		return
+	}
+	for place := range s.sites {
+		site := &s.sites[place]
+		site.Labels = slices.DeleteFunc(site.Labels, func(l LabelMemory) bool { return !region.Hears(l.Report.Lat, l.Report.Lon) })
+	}
+}

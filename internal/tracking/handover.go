@@ -108,7 +108,7 @@ func (s *step) adopt() {
 				continue
 			}
 			v, bearer := &s.vessels[g], bearers[handed.ID]
-			if bearer == v || bearer != nil && bearer.Shown || v.Shown && !handed.olderThan(v.Name) {
+			if bearer == v || bearer != nil && (bearer.Shown || s.holdsAny(bearer, handed.Labels)) || v.Shown && !handed.olderThan(v.Name) {
 				continue
 			}
 			if v.Shown {
@@ -120,6 +120,15 @@ func (s *step) adopt() {
 			v.Name, v.Confirmed, bearers[handed.ID] = handed.Name, true, v
 		}
 	}
+}
+
+// holdsAny reports whether one of the labels is still a vessel's. A handover is many seconds old, and
+// its other labels may have gone over to a vessel that was passing.
+func (s *step) holdsAny(v *vessel, labels []SiteLabel) bool {
+	return slices.ContainsFunc(labels, func(label SiteLabel) bool {
+		g := s.recognise([]SiteLabel{label})
+		return g != associate.None && &s.vessels[g] == v
+	})
 }
 
 // recognise returns the group that holds most of those labels that are known here, or None.

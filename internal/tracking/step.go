@@ -74,6 +74,7 @@ func begin(memory *Memory, second Second, final bool) *step {
 		workspace: workspaces.Get().(*workspace),
 	}
 	s.gather()
+	s.forgetUnheard()
 	s.muteFrozen()
 	s.predict()
 	s.tellLikeness()

@@ -103,7 +103,7 @@ func (l *Log) barrier(ctx context.Context) error {
 		return err
 	}
 	var regions errgroup.Group
-	for _, region := range l.config.Regions {
+	for _, region := range l.existing() {
 		regions.Go(func() error {
 			sequence, err := l.Append(ctx, region, l.config.Tick)
 			// A replica that is catching up acknowledges entries before it has the records that precede them.

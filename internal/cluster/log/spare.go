@@ -30,6 +30,11 @@ func (l *Log) Create(ctx context.Context, spare string) error {
 	return s.ask(ctx, "STREAM.CREATE."+spare, streamConfig(spare, replicas, voters), nil)
 }
 
+// existing lists the configured logs, and the spares that have been created.
+func (l *Log) existing() []string {
+	return l.config.all()[:len(l.config.Regions)+l.roster.sparesCreated()]
+}
+
 // noteSpares counts a spare only once it has committed a record. The gate waits for a write in every
 // log that is counted, and would wait for ever for one that was never made.
 func (r *roster) noteSpares(b beat) {

@@ -35,7 +35,7 @@ func (l *Log) Regions() []RegionState {
 			witnesses[r.Region] = append(witnesses[r.Region], witness{r, b.Name, b.fresh()})
 		}
 	}
-	ids := l.config.all()[:len(l.config.Regions)+l.roster.sparesCreated()]
+	ids := l.existing()
 	states := make([]RegionState, len(ids))
 	for i, id := range ids {
 		state := RegionState{ID: id, Lag: map[string]uint64{}}
