@@ -73,7 +73,7 @@ func TestAHotRegionSplitsUnasked(t *testing.T) {
 		t.Fatal(err)
 	}
 	c.Restart(0)
-	startTraffic(t, c)
+	defer startTraffic(t, c).stop()
 	awaitThirdRegion(t, c)
 }
 
