@@ -1,0 +1,43 @@
+# Splitting a region while live
+
+A region is fused whole on each replica, so one strait is bounded by one machine however many there are. [splitting.md](../docs/splitting.md)
+says how a split works. This says why it has that shape, and what went wrong on the way.
+
+## Designs
+These were decided by argument. Only the last was built.
+
+| option | what was wrong with it |
+| --- | --- |
+| change the coast file, and restart the regions | new ids, and a gap |
+| copy the parent's checkpoint into the new region | it would depend on something that is not in its log, and a large state would have to cross against a deadline |
+| two new regions, and the parent retires | twice the logs and handovers; streams and history must learn of regions that end |
+| a log of layouts, which names the time | a parent that hears late goes on accepting reports that other gateways send to the child: they count twice |
+| a lease on the layout | every gateway would depend on one more log, in clusters that never split |
+| **the parent shrinks, and its own log names the time** | kept |
+
+Two logs cannot commit to one deadline, so only the parent has one, and it sets that itself. Everything else may be late at the cost
+of a `retry`. Arrays have a slot for each of 32 possible splits from the start, which spared the gateway, the streams and the archive any
+locking, and the archive any knowledge of splits.
+
+## Ids
+We expected the seams' handovers to be enough. Offline, on the strait of 3,000 vessels, split through its middle, over the 30 s from
+just before the split (seeds 7, 8 and 9, changes of id in revision 0):
+
+| | 7 | 8 | 9 |
+| --- | --- | --- | --- |
+| no split | 8 | 30 | 23 |
+| handovers as they were | 42 | 34 | 22 |
+| recognise a vessel by where its labels were at the last final | 26 | 30 | 22 |
+| **never take a name from a vessel that still has one of its labels** | 14 | 30 | 22 |
+| both | 14 | 30 | 22 |
+
+A handover is 10 to 20 s old when revision 0 uses it. Two vessels that had passed each other since were made to swap ids, and swapped
+back 11 s later. Every seam had this fault, but seams lie in quiet water. Never swapping at all gave 16 on seed 7, and doubled the finals' changes.
+
+Seed 7 also showed one id in both regions, 8 times. The parent let the vessels that it had given away coast, and when a site reused one
+of their labels in the parent's water, it showed them again. It now forgets them at once.
+
+## How long to listen
+With wrong sites (`wrong-all`, seed 8), the error after the split was 1.66 times the informed oracle's after 20 s of listening, and 0.86
+after 40 s, 80 s or no split: the new region's audit needs that long. Seed 7 showed no difference, and ANEES stayed below 0.4 in all.
+A moored vessel that is heard every 3 minutes vanished at the split, so a region that holds any such listens for 220 s.
