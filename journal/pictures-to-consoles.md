@@ -46,7 +46,7 @@ quickest replica, so there is nothing to fail over. The picture itself is fetche
 wanted, once a node: from the node's own replica if that gets there within 40 ms, else from another, and from one more
 whenever 200 ms pass without an answer. The same path serves revisions that nobody has computed, history, search and explanations.
 In the browser's test, which freezes the console's own node and then kills the next, the picture on the screen was at most
-1,965 ms old (one run); in health it reaches 1,200 ms.
+1,965 and 2,215 ms old, in two runs; in health it reaches 1,200 ms.
 
 The price is that announcements go to all nodes, wanted or not: about 16 a second from each replica when every revision is
 cut. For 100 regions that would be some 5,000 tiny messages a second at each node. It has not been measured. If it shows, batch
