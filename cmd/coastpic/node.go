@@ -8,6 +8,7 @@ import (
 
 	"coastpic/internal/cluster/launch"
 	"coastpic/internal/cluster/node"
+	"coastpic/internal/cluster/process"
 )
 
 func init() {
@@ -29,6 +30,8 @@ func init() {
 			}
 			ctx, cancel := launch.Tether(cmd.Context())
 			defer cancel()
+			process.SpareThreads()
+			go process.PaceCollector(ctx)
 			return node.Run(ctx, config, slog.New(slog.NewJSONHandler(os.Stderr, options)))
 		},
 	}

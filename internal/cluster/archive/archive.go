@@ -11,7 +11,6 @@ import (
 	"log/slog"
 	"math"
 	"path/filepath"
-	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -20,6 +19,7 @@ import (
 
 	"coastpic/internal/cluster/archive/shelf"
 	"coastpic/internal/cluster/log"
+	"coastpic/internal/cluster/process"
 	"coastpic/internal/coast"
 	"coastpic/internal/region"
 )
@@ -108,7 +108,7 @@ func Open(config Config) *History {
 	config.Logger = cmp.Or(config.Logger, slog.Default())
 	h := &History{
 		config: config, rules: region.Rules(config.Layout),
-		encoding: newTurns(max(1, runtime.GOMAXPROCS(0)/4)), reading: newTurns(concurrentPictures), exporting: newTurns(concurrentExports),
+		encoding: newTurns(max(1, process.Cores/4)), reading: newTurns(concurrentPictures), exporting: newTurns(concurrentExports),
 	}
 	for i := range config.Layout.Slots() {
 		id := coast.RegionID(i)

@@ -2,10 +2,10 @@ package replica
 
 import (
 	"context"
-	"runtime"
 	"time"
 
 	"coastpic/api"
+	"coastpic/internal/cluster/process"
 	"coastpic/internal/region"
 )
 
@@ -15,7 +15,7 @@ import (
 type workers struct{ firsts, finals, recoveries pool }
 
 func newWorkers() workers {
-	cores := runtime.GOMAXPROCS(0)
+	cores := process.Cores
 	return workers{firsts: make(pool, cores), finals: make(pool, (cores+1)/2), recoveries: make(pool, (cores+1)/2)}
 }
 

@@ -15,7 +15,6 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
-	"runtime"
 	"slices"
 	"sync"
 	"time"
@@ -24,6 +23,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"coastpic/api"
+	"coastpic/internal/cluster/process"
 	"coastpic/internal/coast"
 )
 
@@ -83,7 +83,7 @@ func New(config Config) (*Hub, error) {
 	h := &Hub{
 		config:        config,
 		metrics:       newMetrics(config.Metrics),
-		revising:      make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/2)),
+		revising:      make(chan struct{}, max(1, process.Cores/2)),
 		unshared:      make(chan struct{}, 32),
 		announcements: make(chan announcement, 1024),
 		inbox:         inbox{prefix: nats.NewInbox() + "."},

@@ -146,12 +146,18 @@ func (w *window) sweep(now time.Time, keepMs int64) {
 	w.keepMs = keepMs
 	holdMs := keepMs / cutsPartOfWindow
 	oldestMs := last(w.cuts).dueMs() - max(shortestWindowMs, holdMs)
+	newest := map[int64]*held{} // by time
+	for _, c := range w.cuts {
+		newest[c.timeMs] = c
+	}
 	for _, c := range w.cuts {
 		cut, binary := c.parts()
+		// An unread revision pins ten seconds of reports from before it was cut.
+		passedOver := c != newest[c.timeMs] && now.Sub(c.added) > time.Duration(max(backlogMs, holdMs))*time.Millisecond
 		read := now.Sub(c.added) > max(shortestHold, time.Duration(holdMs)*time.Millisecond)
 		switch {
 		case cut == nil:
-		case binary != nil && read, !c.eager() && c.timeMs < oldestMs:
+		case binary != nil && read, !c.eager() && (passedOver || c.timeMs < oldestMs):
 			c.release()
 		case binary == nil && c.eager() && w.current && !c.settling && now.Sub(c.added) > shortestHold:
 			c.settling = true
