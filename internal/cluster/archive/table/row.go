@@ -29,45 +29,63 @@ func fixedFields(r *api.Report) [len(fixed)]*float64 {
 // remainders has one for each fixed column and then each element of the covariance.
 type remainders [len(fixed) + len(covNames)]int64
 
-// set fills the row with the report at one place of an entry's scan.
-func (r *row) set(entry *Entry, place int) {
-	scan := entry.Record.Scan
-	report := &scan.Tracks[place]
-	*r = row{}
-	r.integers[sequenceColumn], r.integers[placeColumn] = int64(entry.Sequence), int64(place)
-	r.integers[loggedColumn], r.integers[timeColumn] = entry.StampMs, scan.TimeMs
-	r.integers[mmsiColumn] = int64(report.MMSI)
-	r.texts[siteColumn], r.texts[labelColumn] = scan.Site, report.Label
-	r.texts[verdictColumn] = string(entry.Verdicts[place])
-	if entry.Record.Copy {
-		r.integers[copyColumn] = 1
-	}
-	if p := report.Particulars; p != nil {
-		r.integers[hasParticularsColumn], r.integers[shipTypeColumn] = 1, int64(p.ShipType)
-		r.integers[lengthColumn], r.integers[beamColumn] = int64(p.LengthM), int64(p.BeamM)
-		r.texts[nameColumn], r.texts[callSignColumn] = p.Name, p.CallSign
-	}
-	r.setNumbers(report)
+// rounded is a report's numbers in decimal. They fit, since roundAt gives zero for any that would not.
+type rounded struct {
+	fixed     [len(fixed)]int32
+	digits    [len(covNames)]int32
+	exponents [len(covNames)]int8
 }
 
-func (r *row) setNumbers(report *api.Report) {
+// round takes a report's numbers, and appends their remainders unless all are zero.
+func (r *rounded) round(report *api.Report, packed []byte) []byte {
 	var rest remainders
 	for i, field := range fixedFields(report) {
 		d := roundAt(*field, -fixed[i].places)
-		r.integers[fixed[i].column], rest[i] = d.digits, d.remainder(*field)
+		r.fixed[i], rest[i] = int32(d.digits), d.remainder(*field)
 	}
 	for i, x := range report.Cov {
 		var d decimal
 		d, rest[len(fixed)+i] = roundSignificant(x)
-		r.integers[digitsColumns+i], r.integers[exponentColumns+i] = d.digits, int64(d.exponent)
+		r.digits[i], r.exponents[i] = int32(d.digits), int8(d.exponent)
 	}
 	if rest != (remainders{}) {
-		packed := make([]byte, 0, len(rest)*binary.MaxVarintLen64)
 		for _, remainder := range rest {
 			packed = binary.AppendVarint(packed, remainder)
 		}
-		r.texts[remaindersColumn] = string(packed)
 	}
+	return packed
+}
+
+// set fills the row with one of a gathering's reports.
+func (r *row) set(g *gathering, at position) {
+	scan := &g.scans[at.scan]
+	report := &scan.reports[at.place]
+	*r = row{}
+	r.integers[sequenceColumn], r.integers[placeColumn] = int64(scan.sequence), int64(at.place)
+	r.integers[loggedColumn], r.integers[timeColumn] = scan.stampMs, scan.timeMs
+	r.integers[mmsiColumn] = int64(report.mmsi)
+	r.texts[siteColumn], r.texts[labelColumn] = scan.site.name, scan.site.labels[report.label].text
+	r.texts[verdictColumn] = string(g.verdicts[report.verdict])
+	if scan.copy {
+		r.integers[copyColumn] = 1
+	}
+	if report.particulars > 0 {
+		p := &g.particulars[report.particulars-1]
+		r.integers[hasParticularsColumn], r.integers[shipTypeColumn] = 1, int64(p.ShipType)
+		r.integers[lengthColumn], r.integers[beamColumn] = int64(p.LengthM), int64(p.BeamM)
+		r.texts[nameColumn], r.texts[callSignColumn] = p.Name, p.CallSign
+	}
+	for i, digits := range report.fixed {
+		r.integers[fixed[i].column] = int64(digits)
+	}
+	for i, digits := range report.digits {
+		r.integers[digitsColumns+i], r.integers[exponentColumns+i] = int64(digits), int64(report.exponents[i])
+	}
+	remainders := scan.remainders[:report.remaindersEnd]
+	if at.place > 0 {
+		remainders = remainders[scan.reports[at.place-1].remaindersEnd:]
+	}
+	r.texts[remaindersColumn] = string(remainders)
 }
 
 // report is the inverse of set, for the fields of the report itself.

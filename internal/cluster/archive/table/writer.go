@@ -62,10 +62,9 @@ const (
 
 // Writer writes one file. Its bytes are a function of the entries alone.
 type Writer struct {
-	file    *parquet.GenericWriter[any]
-	groups  []Group
-	waiting []Entry
-	rows    int // of the waiting entries
+	file   *parquet.GenericWriter[any]
+	groups []Group
+	open   gathering
 }
 
 // NewWriter starts a file.
@@ -74,15 +73,14 @@ func NewWriter(to io.Writer) *Writer {
 		parquet.WriteBufferSize(0), parquet.DataPageStatistics(false), parquet.PageBufferSize(128<<10))}
 }
 
-// Add takes the next entry of the log, which must not change afterwards.
+// Add takes the next entry of the log.
 func (w *Writer) Add(entry Entry) error {
-	if w.rows >= maxGroupRows || w.rows >= minGroupRows && entry.StampMs/groupMs > w.waiting[0].StampMs/groupMs {
+	if w.open.rows >= maxGroupRows || w.open.rows >= minGroupRows && entry.StampMs/groupMs > w.open.firstStampMs/groupMs {
 		if err := w.writeGroup(); err != nil {
 			return err
 		}
 	}
-	w.waiting = append(w.waiting, entry)
-	w.rows += len(entry.Reports())
+	w.open.add(&entry)
 	return nil
 }
 
@@ -103,30 +101,18 @@ func (w *Writer) Close() error {
 }
 
 func (w *Writer) writeGroup() error {
-	w.groups = append(w.groups, describeGroup(w.waiting))
-	rows, values := make([]row, min(w.rows, batchRows)), make([]parquet.Value, min(w.rows, batchRows))
-	for batch := range slices.Chunk(byLabel(w.waiting, w.rows), batchRows) {
+	w.groups = append(w.groups, w.open.Group)
+	rows, values := make([]row, min(w.open.rows, batchRows)), make([]parquet.Value, min(w.open.rows, batchRows))
+	for batch := range slices.Chunk(w.open.byLabel(), batchRows) {
 		for i, at := range batch {
-			rows[i].set(&w.waiting[at.entry], int(at.place))
+			rows[i].set(&w.open, at)
 		}
 		if err := w.writeRows(rows[:len(batch)], values[:len(batch)]); err != nil {
 			return err
 		}
 	}
-	w.waiting, w.rows = nil, 0
+	w.open = gathering{}
 	return w.file.Flush()
-}
-
-func describeGroup(entries []Entry) Group {
-	group := Group{FirstSequence: entries[0].Sequence, LastSequence: entries[len(entries)-1].Sequence}
-	for _, entry := range entries {
-		group.MaxStampMs = max(group.MaxStampMs, entry.StampMs)
-		group.Sizes = append(group.Sizes, len(entry.Reports()))
-		if len(entry.Reports()) == 0 {
-			group.Others = append(group.Others, other{entry.StampMs, entry.Record.Append(nil)})
-		}
-	}
-	return group
 }
 
 func (w *Writer) writeRows(rows []row, values []parquet.Value) error {

@@ -1,0 +1,145 @@
+package table
+
+import (
+	"slices"
+	"strings"
+
+	"coastpic/api"
+)
+
+// gathering is a group that is not yet written. Its rows must wait to be put in order, and a coast
+// has a million of them. So they are rounded as they come, to half the size and without pointers for
+// the garbage collector to follow, which also spreads a third of the work over the group's ten seconds.
+type gathering struct {
+	Group
+	firstStampMs int64
+	rows         int
+
+	scans       []gatheredScan
+	sites       []*gatheredSite // in the order that they were first seen
+	bySite      map[string]*gatheredSite
+	verdicts    []api.Verdict
+	particulars []api.Particulars
+}
+
+type gatheredScan struct {
+	site            *gatheredSite
+	sequence        uint64
+	stampMs, timeMs int64
+	copy            bool
+	reports         []gatheredReport
+	remainders      []byte // of all its reports
+}
+
+type gatheredSite struct {
+	name    string
+	labels  []gatheredLabel // in the order that they were first seen
+	byLabel map[string]int32
+}
+
+type gatheredLabel struct {
+	text        string
+	rows        int32 // and once they are being ordered, where its next one goes
+	particulars int32 // its newest
+}
+
+type gatheredReport struct {
+	rounded
+	verdict       uint8 // a place in the gathering's list
+	label         int32 // a place in the site's list
+	particulars   int32 // a place in the gathering's list, from 1
+	mmsi          uint32
+	remaindersEnd int32
+}
+
+func (g *gathering) add(entry *Entry) {
+	if len(g.Sizes) == 0 {
+		g.FirstSequence, g.firstStampMs, g.bySite = entry.Sequence, entry.StampMs, map[string]*gatheredSite{}
+	}
+	g.LastSequence, g.MaxStampMs = entry.Sequence, max(g.MaxStampMs, entry.StampMs)
+	g.Sizes = append(g.Sizes, len(entry.Reports()))
+	if g.rows += len(entry.Reports()); len(entry.Reports()) == 0 {
+		g.Others = append(g.Others, other{entry.StampMs, entry.Record.Append(nil)})
+	} else {
+		g.addScan(entry)
+	}
+}
+
+func (g *gathering) addScan(entry *Entry) {
+	sent := entry.Record.Scan
+	scan := gatheredScan{
+		site: g.site(sent.Site), sequence: entry.Sequence, stampMs: entry.StampMs, timeMs: sent.TimeMs, copy: entry.Record.Copy,
+		reports: make([]gatheredReport, len(sent.Tracks)),
+	}
+	for i := range sent.Tracks {
+		report, kept := &sent.Tracks[i], &scan.reports[i]
+		scan.remainders = kept.round(report, scan.remainders)
+		kept.remaindersEnd, kept.mmsi = int32(len(scan.remainders)), report.MMSI
+		kept.verdict, kept.label = g.verdict(entry.Verdicts[i]), scan.site.count(report.Label)
+		if report.Particulars != nil {
+			kept.particulars = g.share(report.Particulars, &scan.site.labels[kept.label])
+		}
+	}
+	g.scans = append(g.scans, scan)
+}
+
+// Strings are cloned here and below, since each is a slice of all the text of its scan.
+func (g *gathering) site(name string) *gatheredSite {
+	if g.bySite[name] == nil {
+		site := &gatheredSite{name: strings.Clone(name), byLabel: map[string]int32{}}
+		g.bySite[site.name], g.sites = site, append(g.sites, site)
+	}
+	return g.bySite[name]
+}
+
+func (s *gatheredSite) count(label string) (place int32) {
+	place, seen := s.byLabel[label]
+	if !seen {
+		place, label = int32(len(s.labels)), strings.Clone(label)
+		s.byLabel[label], s.labels = place, append(s.labels, gatheredLabel{text: label})
+	}
+	s.labels[place].rows++
+	return place
+}
+
+func (g *gathering) verdict(verdict api.Verdict) uint8 {
+	if place := slices.Index(g.verdicts, verdict); place >= 0 {
+		return uint8(place)
+	}
+	g.verdicts = append(g.verdicts, verdict)
+	return uint8(len(g.verdicts) - 1)
+}
+
+// share keeps one copy of a label's particulars for as long as they stay the same.
+func (g *gathering) share(p *api.Particulars, label *gatheredLabel) int32 {
+	if label.particulars == 0 || g.particulars[label.particulars-1] != *p {
+		own := *p
+		own.Name, own.CallSign = strings.Clone(p.Name), strings.Clone(p.CallSign)
+		g.particulars = append(g.particulars, own)
+		label.particulars = int32(len(g.particulars))
+	}
+	return label.particulars
+}
+
+// position names one report among a gathering's scans.
+type position struct{ scan, place int32 }
+
+// byLabel orders the reports so that those of one site's label, which are much alike, lie together.
+// It is a counting sort, and uses the counts up.
+func (g *gathering) byLabel() []position {
+	var end int32
+	for _, site := range g.sites {
+		for i := range site.labels {
+			site.labels[i].rows, end = end, end+site.labels[i].rows
+		}
+	}
+	order := make([]position, end)
+	for s, scan := range g.scans {
+		for place := range scan.reports {
+			next := &scan.site.labels[scan.reports[place].label].rows
+			order[*next] = position{int32(s), int32(place)}
+			*next++
+		}
+	}
+	return order
+}
