@@ -68,7 +68,7 @@ func (s *step) examine() {
 	for place := range s.sites {
 		site := s.site(int32(place))
 		second.Sites[place] = audit.Site{
-			Number: s.sites[place].Site, Record: s.sites[place].Audit, Rotates: site.Kind != coast.AIS,
+			Number: s.sites[place].Site, Record: s.sites[place].Audit, Kind: site.Kind,
 			Mast: audit.Mast{Lat: site.Lat, Lon: geo.WrapLon(site.Lon - s.meridian)},
 		}
 	}

@@ -42,7 +42,7 @@ func (s *step) predict() {
 	for _, site := range s.sites {
 		scene.Sites = append(scene.Sites, associate.Site{
 			First: int32(count), End: int32(count + len(site.Labels)), Doubling: site.Doubling,
-			Review: s.reviews(int64(site.Site)),
+			Stranger: len(site.Audit.Peers) == 0, Review: s.reviews(int64(site.Site)),
 		})
 		count += len(site.Labels)
 	}

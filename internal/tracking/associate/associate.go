@@ -46,6 +46,8 @@ type Site struct {
 	Doubling float64
 	// Review asks for all of its links to be weighed against their rivals, not only the broken ones.
 	Review bool
+	// Stranger means that it has not yet been compared with any other site.
+	Stranger bool
 }
 
 // Scene is the sources of one second, and the groups that they form.

@@ -22,6 +22,9 @@ const (
 	// A group of few sources and one feed is held against its neighbours up to this squared distance.
 	fewSources, eclipseDistance = 8, 120
 
+	// Until it is known which sites are alike, two labels this close are taken for copies.
+	strangerDistance = 1
+
 	// InitialDoubling is what is assumed of a site before anything is known of it.
 	InitialDoubling = 0.03
 )
@@ -50,9 +53,12 @@ func (s *Scene) apart(a, b *Group) (odds, distance float64) {
 // poll returns what the sites that report either group say for their being two. A doubled track is
 // relayed like any other, so sites that are alike share a vote.
 func (s *Scene) poll(a, b *Group) (odds float64) {
+	if len(b.Members) < len(a.Members) {
+		a, b = b, a // a double is the smaller group, and its labels the ones to compare
+	}
 	type ballot struct {
-		site int32
-		odds float64
+		source, site int32
+		odds         float64
 	}
 	ballots := make([]ballot, 0, 2*maxVoters)
 	for side, group := range [...]*Group{a, b} {
@@ -65,16 +71,18 @@ func (s *Scene) poll(a, b *Group) (odds float64) {
 			last = voter.Site
 			switch both := s.Reports([...]*Group{b, a}[side], last); {
 			case both && side == 0:
-				ballots = append(ballots, ballot{last, portable.Log(0.9 / s.Sites[last].Doubling)})
+				ballots = append(ballots, ballot{i, last, portable.Log(0.9 / s.Sites[last].Doubling)})
 			case !both && !voter.Broadcast: // a receiver misses a dark neighbour anyway
-				ballots = append(ballots, ballot{last, seesOne})
+				ballots = append(ballots, ballot{i, last, seesOne})
 			}
 		}
 	}
 	for _, own := range ballots {
 		likeness, copies := s.Likeness(own.site), 0.0
 		for _, other := range ballots {
-			if (own.odds > 0) == (other.odds > 0) {
+			if own.odds > 0 && other.odds > 0 && s.Sites[own.site].Stranger && s.distance(own.source, other.source) < strangerDistance {
+				copies++
+			} else if (own.odds > 0) == (other.odds > 0) {
 				copies += min(1, float64(likeness[other.site])/relatedFeed)
 			}
 		}

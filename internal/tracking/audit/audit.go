@@ -10,6 +10,7 @@
 package audit
 
 import (
+	"coastpic/internal/coast"
 	"coastpic/internal/tracking/associate"
 	"coastpic/internal/tracking/gaussian"
 )
@@ -22,6 +23,8 @@ type Record struct {
 	Evidence float64
 	// WrongFor is the number of final seconds for which it has needed a correction, without a break.
 	WrongFor int
+	// UsualM2 is the least position variance that it usually claims among its tracks.
+	UsualM2 float64
 	// Peers are the sites that it has been compared with, in order of number.
 	Peers []Peer
 
@@ -43,10 +46,12 @@ type Second struct {
 type Site struct {
 	Number int // in the coast, rising
 	Mast   Mast
-	// Rotates is whether it measures bearing and range from its mast, which a receiver does not.
-	Rotates bool
+	Kind   coast.Kind
 	Record
 }
+
+// rotates reports whether it measures bearing and range from its mast, which a receiver does not.
+func (s *Site) rotates() bool { return s.Kind != coast.AIS }
 
 // examination is one site's case in one second.
 type examination struct {

@@ -42,7 +42,7 @@ func (b *Boast) pool(now Boast) {
 // It must do so on most of the vessels that they have in common, and the peer must not be one that
 // is merely timid.
 func (e *examination) boast() float64 {
-	const enough, mostly, hollow, timid = 12, 0.7, 0.15, 0.45
+	const enough, mostly, hollow, timid = 40, 0.7, 0.15, 0.45
 	peers, logRatio := 0.0, 0.0
 	for _, peer := range e.next.Peers {
 		place, _ := slices.BinarySearchFunc(e.Sites, peer.Number, func(s Site, number int) int { return s.Number - number })

@@ -1,6 +1,7 @@
 package audit
 
 import (
+	"cmp"
 	"math"
 	"slices"
 
@@ -145,21 +146,30 @@ func (s *spread) logInflationFor(target float64) float64 {
 	return portable.Log(ladder[len(ladder)-1])
 }
 
-// followClaims moves the sharpest claim that is believed towards what the site usually claims. It
-// comes down slowly, so a site that suddenly claims far more than it used to is not believed at once.
+// followClaims moves the sharpest claim that is believed towards what the site, or failing that its
+// kind, usually claims. An error of a metre or two is beneath what any reference can see, so a claim
+// that stands alone is not believed in full; and since the limit comes down slowly, nor is a sudden one.
 func (e *examination) followClaims() {
-	const allowance, rate, least = 0.5, 1.05, 0.25
+	const allowance, fall, rise, smoothing = 0.5, 1.05, 1.25, 0.2
+	// A vessel close to a vague sensor is seen far better than the others, so the limit stays modest.
+	const leastM2, mostForKindM2, mostM2 = 0.25, 3 * 3, 4 * 4
 	if e.next.Inflation > 0 {
 		return
 	}
 	sharpest := math.Inf(1)
 	for k := range e.samples {
-		sharpest = min(sharpest, e.samples[k].cov.PositionDet())
+		sharpest = min(sharpest, math.Sqrt(max(0, e.samples[k].cov.PositionDet())))
 	}
-	const rise = 1.25
-	before := e.site.SharpestM2
-	e.next.SharpestM2 = max(least, before/rate, min(allowance*math.Sqrt(sharpest), before*rise, highestSharpestM2))
-}
+	usual := cmp.Or(e.site.UsualM2, sharpest)
+	e.next.UsualM2 = usual + float64(smoothing*(min(sharpest, 2*usual)-usual))
 
-// A vessel close to a vague sensor is seen far better than the others, so the limit stays modest.
-const highestSharpestM2 = 4 * 4
+	kind := []float64{e.next.UsualM2}
+	for place := range e.Sites {
+		if other := &e.Sites[place]; place != int(e.place) && other.Kind == e.site.Kind && other.UsualM2 > 0 {
+			kind = append(kind, other.UsualM2)
+		}
+	}
+	slices.Sort(kind)
+	target := max(min(allowance*e.next.UsualM2, mostM2), min(allowance*kind[len(kind)/2], mostForKindM2), leastM2)
+	e.next.SharpestM2 = max(e.site.SharpestM2/fall, min(target, e.site.SharpestM2*rise))
+}

@@ -41,9 +41,9 @@ func (e *examination) register(keep, independent float64) {
 
 	// To be taken up an offset must be this many sigmas, and a visible share of the site's own error.
 	// One that is in use is held to less, so that it does not come and go.
-	sigmas, share, size := 5.0, 0.12, 1.0
+	sigmas, share, size := 5.0, 0.06, 1.0
 	if e.site.registered() {
-		sigmas, share, size = 3, 0.05, 0.7
+		sigmas, share, size = 3, 0.03, 0.7
 	}
 	next.Offsets, next.Unknown = Offsets{}, Offsets{}
 	stands := false
@@ -72,13 +72,13 @@ func (e *examination) accumulate(n *normalEquations, effects []effects, offsets 
 		explained := effect.of(offsets)
 		weight := 1 / (1 + precision.quadratic(s.offset[0]-explained[0], s.offset[1]-explained[1])/cauchy)
 		for row := range effect {
-			if row != clock && !e.site.Rotates {
+			if row != clock && !e.site.rotates() {
 				continue
 			}
 			x, y := precision.times(weight*effect[row][0], weight*effect[row][1])
 			n.B[row] += float64(x*s.offset[0]) + float64(y*s.offset[1])
 			for column := range effect {
-				if column == clock || e.site.Rotates {
+				if column == clock || e.site.rotates() {
 					n.A[row][column] += float64(x*effect[column][0]) + float64(y*effect[column][1])
 				}
 			}

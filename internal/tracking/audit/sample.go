@@ -1,6 +1,7 @@
 package audit
 
 import (
+	"cmp"
 	"math"
 	"slices"
 
@@ -69,12 +70,7 @@ func (e *examination) refer(s *sample, g int32, reliance []float64) (reference, 
 			return reference{}, false
 		}
 	}
-	var areas [maxWitnesses]float64
-	for k, w := range witnesses {
-		areas[k] = w.area
-	}
-	slices.Sort(areas[:len(witnesses)])
-	middle := areas[(len(witnesses)-1)/2]
+	witnesses, middle := withoutRivals(witnesses, math.Sqrt(s.cov.PositionDet()))
 
 	var info gaussian.Matrix
 	var pull gaussian.Vector
@@ -103,6 +99,19 @@ func (e *examination) refer(s *sample, g int32, reliance []float64) (reference, 
 	r.cov.Scale(level / total)
 	r.cov.AddRound(slackM2, slackSpeed2)
 	return r, true
+}
+
+// withoutRivals returns the witnesses that can check a claim of some area, and the middle one's area.
+// Relays in a loop all claim to be far sharper than the ordinary sensors, and by their own claims do
+// not look alike; so a claim of that kind is checked against the ordinary sensors alone.
+func withoutRivals(witnesses []witness, claimed float64) (kept []witness, middle float64) {
+	const farSharper = 3
+	slices.SortFunc(witnesses, func(a, b witness) int { return cmp.Or(cmp.Compare(a.area, b.area), int(a.source-b.source)) })
+	sharp := witnesses[2*(len(witnesses)-1)/3].area / farSharper
+	for claimed < sharp && witnesses[0].area < sharp {
+		witnesses = witnesses[1:]
+	}
+	return witnesses, witnesses[(len(witnesses)-1)/2].area
 }
 
 func (e *examination) witnesses(list []witness, g int32, strays bool) []witness {

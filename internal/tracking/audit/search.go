@@ -42,7 +42,7 @@ func (e *examination) recoverLost() {
 		return
 	}
 	candidates := e.candidates()
-	if e.site.Rotates && e.displace(candidates) {
+	if e.site.rotates() && e.displace(candidates) {
 		return
 	}
 	e.takeNearest(candidates)
@@ -131,7 +131,7 @@ func (e *examination) pair(c *candidate) {
 func (e *examination) masts() []Mast {
 	masts := []Mast{e.site.Mast}
 	for place, shares := range e.sharing {
-		if other := &e.Sites[place]; shares && other.Rotates && len(masts) < maxMasts && !slices.Contains(masts, other.Mast) {
+		if other := &e.Sites[place]; shares && other.rotates() && len(masts) < maxMasts && !slices.Contains(masts, other.Mast) {
 			masts = append(masts, other.Mast)
 		}
 	}
