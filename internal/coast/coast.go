@@ -42,7 +42,11 @@ type Site struct {
 
 // Parse reads a coast file, in JSON or YAML, and checks it.
 func Parse(text []byte) (Coast, error) {
+	// YAML lacks some of JSON's escapes, such as \/, so JSON is not left to it.
 	var c Coast
+	if json.Unmarshal(text, &c) == nil {
+		return c, c.check()
+	}
 	if err := yaml.Unmarshal(text, &c); err != nil {
 		return Coast{}, fmt.Errorf("the coast file is neither JSON nor YAML of the right shape: %w", err)
 	}
