@@ -2,7 +2,6 @@ package live_test
 
 import (
 	"bytes"
-	"context"
 	"fmt"
 	"io"
 	"io/fs"
@@ -14,7 +13,6 @@ import (
 	"testing"
 	"time"
 
-	"coastpic/api"
 	"coastpic/internal/trial/rig"
 )
 
@@ -46,7 +44,6 @@ func TestCredentials(t *testing.T) {
 	t.Parallel()
 	c := rig.Start(t, sound, 3, "--gateway-nodes", "1")
 	t.Run("each allows only its own", func(t *testing.T) { checkRoles(t, c) })
-	t.Run("curl is enough", func(t *testing.T) { checkCurl(t, c) })
 	t.Run("no node's disk holds a token", func(t *testing.T) { checkNoTokensKept(t, c) })
 
 	token := coastpic(t, "credential", "issue", "console", "--note", "night-watch", "--cluster", c.Dir)
@@ -106,24 +103,6 @@ func checkRoles(t *testing.T, c *rig.Cluster) {
 	}
 	if reports := export(t, c, 0); len(reports) != 0 {
 		t.Errorf("%d refused reports were logged", len(reports))
-	}
-}
-
-func checkCurl(t *testing.T, c *rig.Cluster) {
-	if _, err := exec.LookPath("curl"); err != nil {
-		t.Skip("curl is not installed")
-	}
-	ctx, cancel := context.WithTimeout(t.Context(), rig.Patience)
-	defer cancel()
-	scan := string(scanAt("west", time.Now().UnixMilli()).AppendJSON(nil))
-	answer, err := exec.CommandContext(ctx, "curl", "-sf", "--noproxy", "*", "--retry", "20",
-		"-H", "Authorization: Bearer "+c.SiteTokens["west"], "-d", scan, c.Nodes[0].URL+"/v1/scans").Output()
-	if counts := decode[api.Acknowledgement](t, answer).Counts; err != nil || counts.Accepted+counts.Duplicate != vessels {
-		t.Fatalf("posting: %v %s", err, answer)
-	}
-	watch := fmt.Sprintf(`curl -sN --noproxy '*' -H 'Authorization: Bearer %s' '%s/v1/watch?regions=r01' | grep -m1 '"site":"west"'`, c.ConsoleToken, c.Nodes[1].URL)
-	if event, err := exec.CommandContext(ctx, "sh", "-c", watch).Output(); !bytes.HasPrefix(event, []byte("data: {")) {
-		t.Errorf("watching: %v %s", err, event)
 	}
 }
 

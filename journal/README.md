@@ -1,0 +1,51 @@
+# Journal
+
+One entry for each decision that mattered: the problem, the options with their numbers, and what we guessed wrong.
+An entry's figures are those of its day and its commit. For how things work now, see [the guides](../README.md#guides).
+
+## Fusion
+
+| entry | the question |
+| --- | --- |
+| [weights](weights.md) | Any weights are honest, so which are the most accurate? |
+| [association](association.md) | Which sites' tracks are one vessel, and which are clutter? |
+| [audit](audit.md) | How is a wrong site found, with no truth to check it against? |
+| [versions](versions.md) | How can a final have the same bytes under any order of arrival, on any processor, across a seam? |
+| [offline](offline.md) | How does a recording use every core, and still give one result? |
+
+## The cluster
+
+| entry | the question |
+| --- | --- |
+| [old-disks](old-disks.md) | JetStream can lose acknowledged records when a disk is empty, old or damaged. What stops it? |
+| [log-failover](log-failover.md) | How long does the log stand still when a node is killed, frozen or cut off? |
+| [log-clock](log-clock.md) | Where do stamps come from, if one wrong clock must not make every report late? |
+| [replicas](replicas.md) | When may a replica answer, and what if it dissents or its rules change? |
+| [overload](overload.md) | Why did the cluster not come back after a few seconds of overload? |
+| [client-patience](client-patience.md) | How long should a client wait for a silent node? |
+| [pictures-to-consoles](pictures-to-consoles.md) | How does a picture reach 400 consoles, and never go back? |
+| [codecs](codecs.md) | How are 120,000 reports a second read cheaply, even as JSON? |
+| [credentials](credentials.md) | How does a token stay revoked on a node that was down? |
+| [growth](growth.md) | Who moves regions between nodes, and how does their history follow? |
+| [history-encoding](history-encoding.md) | How does a report fit in thirty bytes without losing a bit? |
+| [history-replay](history-replay.md) | Should old pictures be kept, or recomputed? |
+
+## Sensors and displays
+
+| entry | the question |
+| --- | --- |
+| [making-scans](making-scans.md) | A sensor speaks of one target at a time. What goes in a scan? |
+| [sensor-models](sensor-models.md) | What is the uncertainty of a format that states none? |
+| [agent-outages](agent-outages.md) | How does a site lose nothing in an outage, and yet be live again at once? |
+| [feeds](feeds.md) | How is the picture rounded into other formats without looking surer than it is? |
+
+## Evidence
+
+| entry | the question |
+| --- | --- |
+| [simulated-trackers](simulated-trackers.md) | How are simulated sites made honest, without making them easy? |
+| [multiplying-relays](multiplying-relays.md) | What does it take for a loop of relays to grow truly overconfident? |
+| [scoring](scoring.md) | Which choices in a yardstick could flatter us? |
+| [fault-checking](fault-checking.md) | Do the promises hold while nodes fail under load, and would the checker notice if not? |
+| [bugs-found](bugs-found.md) | Which bugs could have lost data or given a wrong answer, and what guards against each now? |
+| [baseline](baseline.md) | What did the first run of the full coast cost? |
