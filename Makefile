@@ -1,5 +1,5 @@
-# `make help` lists the targets. Each does its own set-up, and needs only Go, Node.js, a C compiler for
-# the race detector, and Chromium for the console's tests. The files in make/ add the targets of single parts.
+# `make help` lists the targets. Each needs only Go and Node.js, and does the rest of its own set-up.
+# The files in make/ add the targets of single parts.
 
 .DEFAULT_GOAL := build
 .PHONY: help build test lint lint-go lint-proto format test-go fuzz clean
@@ -36,6 +36,7 @@ format: $(GOLANGCI_LINT) $(BUF) ## Format the sources
 	$(BUF) format --write
 
 test-go: ## Run the Go tests alone
+	@make/install-missing cc:build-essential curl:curl ps:procps
 	$(GO_TEST) $$(go list ./... | grep -vE '$(RACY)'); plain=$$?; \
 	$(GO_TEST) -race $$(go list ./... | grep -E '$(RACY)') && exit $$plain
 

@@ -1,9 +1,9 @@
-.PHONY: lint-console format-console test-console bench-console screenshots
+.PHONY: lint-console format-console browser test-console bench-console screenshots
 
 CONSOLE_PACKAGES := console/node_modules/.package-lock.json
 CONSOLE_PAGE := console/built/page/index.html
 # The tests drive the machine's own browser: this one, or else chromium or Chrome on the PATH.
-export CHROMIUM ?=
+export CHROMIUM ?= $(shell command -v chromium || command -v chromium-browser || command -v google-chrome)
 
 ifneq ($(shell command -v npm),)
 build: $(CONSOLE_PAGE)
@@ -26,11 +26,14 @@ lint-console: $(CONSOLE_PACKAGES)
 format-console: $(CONSOLE_PACKAGES)
 	cd console && npm run --silent format
 
-test-console: build ## Test the console in a browser, against three nodes
+browser:
+	@[ -n "$(CHROMIUM)" ] || make/install-missing chromium:chromium
+
+test-console: build browser ## Test the console in a browser, against three nodes
 	cd console && npm test
 
-bench-console: build ## Time the console on the whole coast, for MINUTES=10
+bench-console: build browser ## Time the console on the whole coast, for MINUTES=10
 	cd console && npm run --silent benchmark
 
-screenshots: build ## Photograph the console, into console/test-results
+screenshots: build browser ## Photograph the console, into console/test-results
 	cd console && npm run --silent screenshots

@@ -6,9 +6,8 @@ check-outputs: build outside-readers $(READERS)/ready ## Read the feeds with oth
 	$(READERS)/bin/pytest -q -p no:cacheprovider checks/outputs
 
 outside-readers:
-	@for program in tshark text2pcap gpsdecode ogrinfo promtool systemd-analyze curl jq; do command -v $$program >/dev/null || missing=1; done; \
-	[ -z "$$missing" ] || { sudo=$$([ "$$(id -u)" = 0 ] || echo sudo); $$sudo apt-get update && $$sudo env DEBIAN_FRONTEND=noninteractive \
-		apt-get install --yes --no-install-recommends tshark gpsd-clients gdal-bin prometheus systemd curl jq; }
+	@make/install-missing tshark:tshark text2pcap:wireshark-common gpsdecode:gpsd-clients ogrinfo:gdal-bin \
+		promtool:prometheus systemd-analyze:systemd curl:curl jq:jq
 
 $(READERS)/ready: checks/outputs/requirements.txt
 	python3 -m venv $(READERS)
