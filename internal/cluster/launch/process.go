@@ -73,6 +73,7 @@ func StartChild(command []string, logFile string) (Child, error) {
 // Stop asks the process to end, kills it if it does not, and returns when it is gone.
 func (c Child) Stop() {
 	_ = c.Signal(syscall.SIGTERM) // it may have ended already
+	_ = c.Signal(syscall.SIGCONT) // or be paused
 	select {
 	case <-c.Ended:
 	case <-time.After(stopWithin):

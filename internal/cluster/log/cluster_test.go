@@ -20,6 +20,8 @@ import (
 	"syscall"
 	"testing"
 	"time"
+
+	"coastpic/internal/cluster/ports"
 )
 
 // patience is how long anything that must happen may take. These tests check safety, not speed.
@@ -83,11 +85,11 @@ func (c *cluster) join(holdsLogs bool) *process {
 func (c *cluster) declare(holdsLogs bool) *process {
 	name := fmt.Sprintf("n%d", len(c.nodes)+1)
 	p := &process{c: c, links: map[string][]*link{}, spec: NodeSpec{
-		Name: name, Dir: filepath.Join(c.t.TempDir(), name), Orders: freeAddress(c.t), Listen: Peer{BusAddress: freeAddress(c.t)},
+		Name: name, Dir: filepath.Join(c.t.TempDir(), name), Orders: ports.ReserveAddress(), Listen: Peer{BusAddress: ports.ReserveAddress()},
 		Regions: c.regions, Replicas: c.replicas, CertificatePEM: c.certificate, Stock: *stock,
 	}}
 	if holdsLogs {
-		p.spec.Listen.LogAddress = freeAddress(c.t)
+		p.spec.Listen.LogAddress = ports.ReserveAddress()
 	}
 	c.nodes = append(c.nodes, p)
 	c.t.Cleanup(func() {

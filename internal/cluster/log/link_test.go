@@ -1,10 +1,7 @@
 package log
 
 import (
-	"fmt"
-	"math/rand/v2"
 	"net"
-	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -51,22 +48,6 @@ func (l *link) carry(from, to net.Conn) {
 		}
 		if _, err := to.Write(buffer[:n]); err != nil || readErr != nil {
 			return
-		}
-	}
-}
-
-var portsGiven sync.Map
-
-// freeAddress picks below the ephemeral range and that of other tests, so that nothing takes the port while its node is down.
-func freeAddress(t testing.TB) string {
-	for {
-		address := fmt.Sprintf("127.0.0.1:%d", 3000+rand.IntN(7000))
-		if _, given := portsGiven.LoadOrStore(address, true); given {
-			continue
-		}
-		if listener, err := net.Listen("tcp", address); err == nil {
-			must(t, listener.Close())
-			return address
 		}
 	}
 }

@@ -6,8 +6,6 @@ import (
 	"crypto/x509"
 	"fmt"
 	"log/slog"
-	"math/rand/v2"
-	"net"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -20,6 +18,7 @@ import (
 	"coastpic/api"
 	"coastpic/internal/cluster/log"
 	"coastpic/internal/cluster/pki"
+	"coastpic/internal/cluster/ports"
 	"coastpic/internal/coast"
 	"coastpic/internal/region"
 )
@@ -55,14 +54,6 @@ func (w *witness) Distrust()                                                    
 func (*witness) Publish(int, *region.Cut)                                       {}
 func (w *witness) SetCurrent(_ int, current bool)                               { w.current.Store(current) }
 
-func freeAddress() string {
-	for {
-		if listener, err := net.Listen("tcp", fmt.Sprint("127.0.0.1:", 10_000+rand.IntN(20_000))); err == nil && listener.Close() == nil {
-			return listener.Addr().String()
-		}
-	}
-}
-
 func startSets(t *testing.T, witnesses []*witness) (sets []*Set) {
 	authority, _ := pki.NewAuthority("test")
 	pair, _ := pki.IssueNode(authority, "node", "127.0.0.1")
@@ -70,7 +61,7 @@ func startSets(t *testing.T, witnesses []*witness) (sets []*Set) {
 	config.Authority.AppendCertsFromPEM(authority.Certificate)
 	config.Certificate, _ = tls.X509KeyPair(pair.Certificate, pair.Key)
 	for i := range witnesses {
-		config.Peers = append(config.Peers, log.Peer{Name: fmt.Sprint("n", i), BusAddress: freeAddress(), LogAddress: freeAddress()})
+		config.Peers = append(config.Peers, log.Peer{Name: fmt.Sprint("n", i), BusAddress: ports.ReserveAddress(), LogAddress: ports.ReserveAddress()})
 	}
 	for i, w := range witnesses {
 		config.Name, config.Dir = config.Peers[i].Name, t.TempDir()

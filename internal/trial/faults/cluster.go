@@ -14,6 +14,7 @@ import (
 
 	"coastpic/internal/cluster/launch"
 	"coastpic/internal/cluster/node"
+	"coastpic/internal/cluster/ports"
 	"coastpic/internal/cluster/setup"
 	"coastpic/internal/coast"
 	"coastpic/internal/trial/promises"
@@ -37,24 +38,12 @@ type machine struct {
 	child *launch.Child // nil while it is meant to be down
 }
 
-// ports are those given to any cluster of this process.
-var ports = struct {
-	sync.Mutex
-	taken map[int]bool
-}{taken: map[int]bool{}}
-
-func freeAddress() string {
-	ports.Lock()
-	defer ports.Unlock()
-	return launch.FreeAddress(ports.taken)
-}
-
 // start leaves the cluster to be stopped, even if it fails.
 func (c *cluster) start(ctx context.Context, o Options, described coast.Coast) error {
 	c.network = &network{pids: c.pids, links: map[[2]int]condition{}}
 	plan := setup.Plan{Dir: o.Dir, CoastFile: filepath.Join(o.Dir, "coast.json")}
 	for i := range nodeCount {
-		m := &machine{Member: node.Member{Name: fmt.Sprintf("n%d", i+1), URL: "http://" + freeAddress()}, program: o.Program}
+		m := &machine{Member: node.Member{Name: fmt.Sprintf("n%d", i+1), URL: "http://" + ports.ReserveAddress()}, program: o.Program}
 		m.dir, c.machines = filepath.Join(o.Dir, m.Name), append(c.machines, m)
 		if err := c.install(i, o.Volumes); err != nil {
 			return err
@@ -74,7 +63,7 @@ func (c *cluster) start(ctx context.Context, o Options, described coast.Coast) e
 
 // install gives a node its disk, and the settings that put it behind the network's proxies.
 func (c *cluster) install(index int, withVolume bool) (err error) {
-	m, listen := c.machines[index], node.Listen{Bus: freeAddress(), Log: freeAddress()}
+	m, listen := c.machines[index], node.Listen{Bus: ports.ReserveAddress(), Log: ports.ReserveAddress()}
 	if m.Bus, err = c.network.proxy(index, listen.Bus); err != nil {
 		return err
 	}

@@ -2,8 +2,6 @@ package live_test
 
 import (
 	"fmt"
-	"math/rand/v2"
-	"net"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -11,6 +9,7 @@ import (
 
 	"coastpic/client"
 	"coastpic/internal/cluster/launch"
+	"coastpic/internal/cluster/ports"
 	"coastpic/internal/trial/rig"
 )
 
@@ -50,7 +49,7 @@ func TestEveryNodeIsReplacedWhileSitesReport(t *testing.T) {
 
 func addNode(t *testing.T, c *rig.Cluster, name string) {
 	t.Helper()
-	coastpic(t, "add", "--cluster", c.Dir, fmt.Sprintf("%s=127.0.0.1:%d", name, threeFreePorts()))
+	coastpic(t, "add", "--cluster", c.Dir, fmt.Sprintf("%s=127.0.0.1:%d", name, ports.Reserve(3)))
 	manifest, err := launch.ReadManifest(c.Dir)
 	if err != nil {
 		t.Fatal(err)
@@ -60,18 +59,4 @@ func addNode(t *testing.T, c *rig.Cluster, name string) {
 	c.Nodes = append(c.Nodes, added)
 	c.Restart(len(c.Nodes) - 1)
 	c.AwaitReady(len(c.Nodes) - 1)
-}
-
-func threeFreePorts() int {
-	for {
-		first, free := 10_000+rand.IntN(20_000), 0
-		for port := first; port < first+3; port++ {
-			if listener, err := net.Listen("tcp", fmt.Sprintf("127.0.0.1:%d", port)); err == nil && listener.Close() == nil {
-				free++
-			}
-		}
-		if free == 3 {
-			return first
-		}
-	}
 }

@@ -3,8 +3,6 @@ package live_test
 import (
 	"bytes"
 	"fmt"
-	"math/rand/v2"
-	"net"
 	"net/http"
 	"os/exec"
 	"path/filepath"
@@ -15,6 +13,7 @@ import (
 
 	"coastpic/api"
 	"coastpic/client"
+	"coastpic/internal/cluster/ports"
 	"coastpic/internal/trial/rig"
 )
 
@@ -104,12 +103,12 @@ func TestInitMakesAClusterThatSpeaksOnlyTLS(t *testing.T) {
 	dir, names := t.TempDir(), []string{"a", "b", "c", "front"}
 	rig.WriteCoast(t, filepath.Join(dir, "sound.json"), sound)
 	arguments := []string{"init", "--coast", filepath.Join(dir, "sound.json"), "--dir", dir}
-	for i, port := range freePortTriples(len(names)) {
+	for _, name := range names {
 		flag := "--node"
-		if names[i] == "front" {
+		if name == "front" {
 			flag = "--gateway-node"
 		}
-		arguments = append(arguments, flag, fmt.Sprintf("%s=127.0.0.1:%d", names[i], port))
+		arguments = append(arguments, flag, fmt.Sprintf("%s=127.0.0.1:%d", name, ports.Reserve(3)))
 	}
 	coastpic(t, arguments...)
 	for _, name := range names {
@@ -150,20 +149,4 @@ func TestInitMakesAClusterThatSpeaksOnlyTLS(t *testing.T) {
 			t.Error("a node answered in the clear")
 		}
 	}
-}
-
-// freePortTriples returns the first ports of runs of three that are free.
-func freePortTriples(count int) (firsts []int) {
-	for len(firsts) < count {
-		first, free := 3*(1000+rand.IntN(2000)), 0
-		for port := first; port < first+3; port++ {
-			if listener, err := net.Listen("tcp", fmt.Sprint("127.0.0.1:", port)); err == nil && listener.Close() == nil {
-				free++
-			}
-		}
-		if free == 3 && !slices.Contains(firsts, first) {
-			firsts = append(firsts, first)
-		}
-	}
-	return firsts
 }
