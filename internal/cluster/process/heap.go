@@ -11,26 +11,26 @@ import (
 // Left alone, Go lets the heap grow to twice what is alive. A fixed limit would hold it down, but a
 // node that needed more than the limit would do little but collect. So the room for garbage shrinks
 // as the heap nears its budget, and never below a share of what is alive.
-const (
-	heapBudgetBytes                   = 1700 << 20
-	leastRoomPercent, mostRoomPercent = 30, 100
-)
+const leastRoomPercent, mostRoomPercent = 30, 100
 
-// PaceCollector holds the heap near its budget until ctx ends, unless GOGC or GOMEMLIMIT say otherwise.
-func PaceCollector(ctx context.Context) {
+// The heaps that a node and `coastpic fuse` aim for.
+const NodeHeapBytes, FuseHeapBytes = 1700 << 20, 880 << 20
+
+// PaceCollector holds the heap near a budget until ctx ends, unless GOGC or GOMEMLIMIT say otherwise.
+func PaceCollector(ctx context.Context, budgetBytes int64) {
 	if os.Getenv("GOGC") != "" || os.Getenv("GOMEMLIMIT") != "" {
 		return
 	}
 	live, inForce := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}, mostRoomPercent
 	for ticks := time.Tick(100 * time.Millisecond); ctx.Err() == nil; <-ticks {
 		metrics.Read(live)
-		if percent := roomPercent(int64(live[0].Value.Uint64())); percent != inForce {
+		if percent := roomPercent(budgetBytes, int64(live[0].Value.Uint64())); percent != inForce {
 			debug.SetGCPercent(percent)
 			inForce = percent
 		}
 	}
 }
 
-func roomPercent(liveBytes int64) int {
-	return int(min(max(100*(heapBudgetBytes-liveBytes)/max(liveBytes, 1), leastRoomPercent), mostRoomPercent))
+func roomPercent(budgetBytes, liveBytes int64) int {
+	return int(min(max(100*(budgetBytes-liveBytes)/max(liveBytes, 1), leastRoomPercent), mostRoomPercent))
 }

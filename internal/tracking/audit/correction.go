@@ -46,7 +46,7 @@ func (c *Correction) Apply(p *gaussian.Point, cov *gaussian.Matrix, scale geo.Sc
 		cov.AddRound(math.Sqrt(float64(mean*mean)+float64(c.SharpestM2*c.SharpestM2)-det)-mean, 0)
 	}
 	// A speed that good would hold the position that well for this many seconds, and no vessel is so steady.
-	const steadyS = 15
+	const steadyS = 20
 	leastSpeed2 := c.SharpestM2 / (steadyS * steadyS)
 	cov[gaussian.UU], cov[gaussian.VV] = max(cov[gaussian.UU], leastSpeed2), max(cov[gaussian.VV], leastSpeed2)
 	if !c.registered() {

@@ -152,7 +152,7 @@ func (s *spread) logInflationFor(target float64) float64 {
 func (e *examination) followClaims() {
 	const allowance, fall, rise, smoothing = 0.5, 1.05, 1.25, 0.2
 	// A vessel close to a vague sensor is seen far better than the others, so the limit stays modest.
-	const leastM2, mostForKindM2, mostM2 = 0.25, 3 * 3, 4 * 4
+	const leastM2, mostForKindM2, mostM2 = 0.25, 7, 16
 	if e.next.Inflation > 0 {
 		return
 	}
