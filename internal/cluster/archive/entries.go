@@ -9,6 +9,7 @@ import (
 	"coastpic/internal/cluster/archive/shelf"
 	"coastpic/internal/cluster/archive/table"
 	"coastpic/internal/cluster/log"
+	"coastpic/internal/cluster/packed"
 	"coastpic/internal/region"
 )
 
@@ -166,7 +167,7 @@ func (e *entries) readLog(ctx context.Context) error {
 		entry := table.Entry{Sequence: logged.Sequence, StampMs: logged.StampMs}
 		if len(e.waiting) == 0 && logged.StampMs < e.skipMs {
 			e.next++
-		} else if entry.Record, err = region.DecodeRecord(logged.Data); err == nil {
+		} else if entry.Record, err = packed.Decode(logged.Data); err == nil {
 			e.waiting = append(e.waiting, entry)
 		}
 		if reports += len(entry.Reports()) + 1; err == nil && (logged.Sequence == last || reports >= logBatchReports) {

@@ -6,6 +6,7 @@ import (
 	"fmt"
 
 	"coastpic/internal/cluster/log"
+	"coastpic/internal/cluster/packed"
 	"coastpic/internal/region"
 )
 
@@ -40,7 +41,7 @@ func (f *follower) follow(ctx context.Context) error {
 }
 
 func (f *follower) apply(ctx context.Context, entry log.Entry) error {
-	record, err := region.DecodeRecord(entry.Data)
+	record, err := packed.Decode(entry.Data)
 	if err != nil && f.state != nil {
 		// To skip it would give other pictures than a replica that can read it.
 		return fmt.Errorf("record %d cannot be read: %w", entry.Sequence, err)

@@ -16,6 +16,7 @@ import (
 
 	"coastpic/api"
 	"coastpic/internal/cluster/log"
+	"coastpic/internal/cluster/packed"
 	"coastpic/internal/coast"
 	"coastpic/internal/region"
 )
@@ -184,7 +185,7 @@ func (r *replica) current() bool {
 func (r *replica) append(ctx context.Context, part region.Part, limit time.Duration) error {
 	ctx, cancel := context.WithTimeout(ctx, limit)
 	defer cancel()
-	_, err := r.Log.Append(ctx, coast.RegionID(part.Region), part.Record.Append(nil))
+	_, err := r.Log.Append(ctx, coast.RegionID(part.Region), packed.Append(nil, part.Record))
 	return err
 }
 

@@ -13,6 +13,7 @@ import (
 	"github.com/nats-io/nats.go"
 
 	"coastpic/api"
+	"coastpic/internal/cluster/packed"
 	"coastpic/internal/coast"
 	"coastpic/internal/region"
 )
@@ -94,7 +95,7 @@ func (s *Set) Append(ctx context.Context, part region.Part) (sequence uint64, er
 	if err := cmp.Or(s.agrees(part.Region), s.hasOpened(part)); err != nil {
 		return 0, err
 	}
-	return s.Log.Append(ctx, coast.RegionID(part.Region), part.Record.Append(nil))
+	return s.Log.Append(ctx, coast.RegionID(part.Region), packed.Append(nil, part.Record))
 }
 
 // Verdicts returns the verdicts on the reports of a logged record, from whichever replica has them first.

@@ -1,0 +1,140 @@
+package packed
+
+import (
+	"bytes"
+	"math"
+	"testing"
+
+	"pgregory.net/rapid"
+
+	"coastpic/api"
+	"coastpic/internal/region"
+	"coastpic/internal/trial/scenario"
+	"coastpic/internal/trial/simulate"
+)
+
+// anyNumber gives short decimals, their neighbours, and any bits at all.
+var anyNumber = rapid.OneOf(
+	rapid.Map(rapid.Uint64(), math.Float64frombits),
+	rapid.SampledFrom([]float64{0, math.Copysign(0, -1), math.NaN(), math.Inf(-1), math.MaxFloat64, 5e-324, 1 << 40, 1 - 1<<40}),
+	rapid.Custom(func(t *rapid.T) float64 {
+		short := float64(rapid.Int32().Draw(t, "digits")) / math.Pow10(rapid.IntRange(-6, 30).Draw(t, "places"))
+		return math.Float64frombits(math.Float64bits(short) + uint64(rapid.IntRange(-1, 1).Draw(t, "off")))
+	}),
+)
+
+var anyReport = rapid.Custom(func(t *rapid.T) api.Report {
+	x := rapid.SliceOfN(anyNumber, 15, 15).Draw(t, "numbers")
+	return api.Report{
+		Label: rapid.String().Draw(t, "label"), MMSI: rapid.Uint32().Draw(t, "mmsi"), Existence: x[0],
+		State:       api.State{Lat: x[1], Lon: x[2], Ve: x[3], Vn: x[4], Cov: [10]float64(x[5:])},
+		Particulars: rapid.Make[*api.Particulars]().Draw(t, "particulars"),
+	}
+})
+
+func anyScan(t *rapid.T) region.Record {
+	return region.Record{Copy: rapid.Bool().Draw(t, "copy"), Scan: &api.Scan{
+		Site: rapid.String().Draw(t, "site"), TimeMs: rapid.Int64().Draw(t, "time"), Tracks: rapid.SliceOfN(anyReport, 0, 6).Draw(t, "reports"),
+	}}
+}
+
+// requireRoundTrip compares by the region's own form, which holds every bit.
+func requireRoundTrip(t rapid.TB, record region.Record) {
+	t.Helper()
+	got, err := Decode(Append(nil, record))
+	if err != nil || !bytes.Equal(got.Append(nil), record.Append(nil)) {
+		t.Fatalf("packed %+v, and got %+v, %v", record.Scan, got.Scan, err)
+	}
+}
+
+func TestAnyScanComesBackBitForBit(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) { requireRoundTrip(t, anyScan(t)) })
+}
+
+func TestOtherRecordsComeBack(t *testing.T) {
+	for _, record := range []region.Record{{}, {Rules: "these"}, {Handover: &region.Handover{TimeMs: 1000}}} {
+		requireRoundTrip(t, record)
+	}
+}
+
+func TestAScanThatIsCutShortIsRefused(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		b := Append(nil, anyScan(t))
+		for length := range len(b) {
+			if _, err := Decode(b[:length]); err == nil {
+				t.Fatalf("%d of %d bytes were read as a record", length, len(b))
+			}
+		}
+	})
+}
+
+func FuzzAnyNumberComesBack(f *testing.F) {
+	f.Add(412.7)
+	f.Fuzz(func(t *testing.T, x float64) {
+		r := reader{rest: appendNumber(nil, x)}
+		if got := r.number(); math.Float64bits(got) != math.Float64bits(x) || r.failed {
+			t.Fatalf("%v came back as %v", x, got)
+		}
+	})
+}
+
+func FuzzNoBytesMakeDecodePanic(f *testing.F) {
+	f.Add(Append(nil, region.Record{Scan: &api.Scan{Site: "a", Tracks: []api.Report{{Label: "1", Particulars: &api.Particulars{Name: "N"}}}}}))
+	f.Fuzz(func(_ *testing.T, b []byte) { _, _ = Decode(b) })
+}
+
+func oneSecondOf(t testing.TB, name string) (records []region.Record, reports int) {
+	s, err := scenario.Load(name)
+	if err != nil {
+		t.Fatal(err)
+	}
+	simulator, err := simulate.New(s, simulate.Options{Seed: 1, NoTruth: true})
+	if err != nil {
+		t.Fatal(err)
+	}
+	for reports == 0 {
+		step, _ := simulator.Next()
+		for _, arrival := range step.Arrivals {
+			records, reports = append(records, region.Record{Scan: &arrival.Scan}), reports+len(arrival.Scan.Tracks)
+		}
+	}
+	return records, reports
+}
+
+func TestUsualReportsTakeUnderHalfTheRoom(t *testing.T) {
+	records, _ := oneSecondOf(t, "bay")
+	var packed, plain []byte
+	for _, record := range records {
+		requireRoundTrip(t, record)
+		packed, plain = Append(packed, record), record.Append(plain)
+	}
+	if 2*len(packed) > len(plain) {
+		t.Errorf("they take %d bytes, against %d", len(packed), len(plain))
+	}
+}
+
+// BenchmarkThreeReplicas writes each record once and reads it three times.
+func BenchmarkThreeReplicas(b *testing.B) {
+	for _, name := range []string{"strait", "strait+exact"} {
+		records, reports := oneSecondOf(b, name)
+		for form, write := range map[string]func(region.Record) []byte{
+			"packed":   func(r region.Record) []byte { return Append(nil, r) },
+			"protobuf": func(r region.Record) []byte { return r.Append(nil) },
+		} {
+			b.Run(name+"/"+form, func(b *testing.B) {
+				size := 0
+				for b.Loop() {
+					for _, record := range records {
+						logged := write(record)
+						size += len(logged)
+						for range 3 {
+							_, _ = Decode(logged)
+						}
+					}
+				}
+				b.ReportMetric(float64(size)/float64(b.N*reports), "bytes/report")
+				b.ReportMetric(float64(b.Elapsed())/float64(b.N*reports), "ns/report")
+			})
+		}
+	}
+}

@@ -1,0 +1,47 @@
+package packed
+
+import "encoding/binary"
+
+// reader steps through a record. After a fault it gives zeros.
+type reader struct {
+	rest    []byte
+	letters string // the strings that are still to come
+	failed  bool
+}
+
+func (r *reader) fail() { r.rest, r.failed = nil, true }
+
+func (r *reader) unsigned() uint64 {
+	value, n := binary.Uvarint(r.rest)
+	if n <= 0 {
+		r.fail()
+		return 0
+	}
+	r.rest = r.rest[n:]
+	return value
+}
+
+func (r *reader) signed() int64 {
+	zigzag := r.unsigned()
+	return int64(zigzag>>1) ^ -int64(zigzag&1)
+}
+
+// count reads how many things follow, each of at least one byte.
+func (r *reader) count() int {
+	count := r.unsigned()
+	if count > uint64(len(r.rest)) {
+		r.fail()
+		return 0
+	}
+	return int(count)
+}
+
+func (r *reader) text() (text string) {
+	length := r.unsigned()
+	if length > uint64(len(r.letters)) {
+		r.fail()
+		return ""
+	}
+	text, r.letters = r.letters[:length], r.letters[length:]
+	return text
+}
