@@ -82,12 +82,16 @@ func (h *Hub) recall(ctx context.Context, region int, timeMs int64, revision int
 	return hold(cut), nil
 }
 
-// compute is held.compute, with revisions waiting their turn.
+// compute is held.compute, once it is the cut's turn.
 func (h *Hub) compute(ctx context.Context, c *held) (*api.Picture, []byte, error) {
-	if _, binary := c.parts(); binary == nil && !c.eager() {
+	if _, binary := c.parts(); binary == nil {
+		turns := h.revising
+		if c.eager() {
+			turns = h.drawing
+		}
 		select {
-		case h.revising <- struct{}{}:
-			defer func() { <-h.revising }()
+		case turns <- struct{}{}:
+			defer func() { <-turns }()
 		case <-ctx.Done():
 			return nil, nil, ctx.Err()
 		}
@@ -116,6 +120,8 @@ func (h *Hub) toJSON(q question, binary []byte) ([]byte, error) {
 			picture, _ = c.compute()
 		}
 	}
+	h.drawing <- struct{}{}
+	defer func() { <-h.drawing }()
 	if picture == nil {
 		picture = new(api.Picture)
 		if err := picture.UnmarshalBinary(binary); err != nil {

@@ -32,9 +32,9 @@ type block struct {
 }
 
 // readBlock returns an error for damage that a crash cannot explain.
-func readBlock(folder string, number int) (block, error) {
+func readBlock(folder string, number int, buffer *bytes.Buffer) (block, error) {
 	path := filepath.Join(folder, "msgs", fmt.Sprintf("%d.blk", number))
-	data, err := os.ReadFile(path)
+	data, err := readInto(buffer, path)
 	if err != nil {
 		return block{}, err
 	}
@@ -53,6 +53,18 @@ func readBlock(folder string, number int) (block, error) {
 		data = data[length:]
 	}
 	return b, nil
+}
+
+// readInto is os.ReadFile without the garbage, of which a patrol would make megabytes a second.
+func readInto(buffer *bytes.Buffer, path string) ([]byte, error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	buffer.Reset()
+	_, err = buffer.ReadFrom(file)
+	return buffer.Bytes(), err
 }
 
 func newChecksum(name string) hash.Hash64 {

@@ -5,6 +5,7 @@
 package scrub
 
 import (
+	"bytes"
 	"cmp"
 	"fmt"
 	"os"
@@ -84,7 +85,7 @@ func readFolders(folders []string) map[string]reading {
 
 func readFolder(folder string) (r reading) {
 	for _, number := range blocksOf(folder) {
-		b, err := readBlock(folder, number)
+		b, err := readBlock(folder, number, new(bytes.Buffer))
 		switch {
 		case r.torn != nil:
 			return reading{last: r.last, damage: r.torn}

@@ -1,6 +1,7 @@
 package scrub
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"os"
@@ -11,14 +12,15 @@ import (
 // or the context ends.
 func Patrol(ctx context.Context, storeDir string) error {
 	const bytesPerS, rest = 16 << 20, 2 * time.Second
+	var buffer bytes.Buffer
 	for pause(ctx, rest) {
 		for _, folder := range foldersOf(storeDir) {
 			numbers := blocksOf(folder)
 			for i, number := range numbers {
-				size, err := patrolBlock(folder, number, i == len(numbers)-1)
+				size, err := patrolBlock(folder, number, i == len(numbers)-1, &buffer)
 				// JetStream may have been rewriting the block: only damage that stays counts.
 				if err != nil && pause(ctx, time.Second) {
-					if _, err = patrolBlock(folder, number, i == len(numbers)-1); err != nil {
+					if _, err = patrolBlock(folder, number, i == len(numbers)-1, &buffer); err != nil {
 						return err
 					}
 				}
@@ -31,8 +33,8 @@ func Patrol(ctx context.Context, storeDir string) error {
 	return nil
 }
 
-func patrolBlock(folder string, number int, growing bool) (size int, err error) {
-	b, err := readBlock(folder, number)
+func patrolBlock(folder string, number int, growing bool, buffer *bytes.Buffer) (size int, err error) {
+	b, err := readBlock(folder, number, buffer)
 	switch {
 	case errors.Is(err, os.ErrNotExist): // trimmed meanwhile
 		return 0, nil
