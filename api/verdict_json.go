@@ -1,8 +1,15 @@
 package api
 
+import "slices"
+
 // AppendJSON appends the acknowledgement's JSON form, on one line.
 func (a *Acknowledgement) AppendJSON(b []byte) []byte {
-	b = writeAny(b, `{"counts":`, a.Counts)
+	// An overloaded node refuses whole scans, and must not spend its time on growing the answer.
+	size := 0
+	for _, r := range a.Refused {
+		size += len(`{"label":"","verdict":"","reason":""},`) + len(r.Label) + len(r.Verdict) + len(r.Reason)
+	}
+	b = writeAny(slices.Grow(b, size+typicalHeaderBytes), `{"counts":`, a.Counts)
 	b = writeList(b, `,"refused":`, a.Refused, (*Refusal).write)
 	if a.Error != "" {
 		b = writeString(b, `,"error":`, a.Error)

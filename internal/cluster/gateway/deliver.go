@@ -124,6 +124,7 @@ func (o *outcome) retry(reports []api.Report, why error) {
 func (o outcome) addTo(ack *api.Acknowledgement) {
 	var whyRetry string
 	if o.failure != nil {
+		ack.Refused = slices.Grow(ack.Refused, len(o.reports))
 		whyRetry = "send it again, to another node if you can: " + o.failure.Error()
 	}
 	for i, verdict := range o.verdicts {
