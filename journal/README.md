@@ -27,6 +27,7 @@ An entry's figures are those of its day and its commit. For how things work now,
 | [codecs](codecs.md) | How are 120,000 reports a second read cheaply, even as JSON? |
 | [credentials](credentials.md) | How does a token stay revoked on a node that was down? |
 | [growth](growth.md) | Who moves regions between nodes, and how does their history follow? |
+| [live-split](live-split.md) | How is a hot region cut in two while sites report, with vessels keeping their ids? |
 | [history-encoding](history-encoding.md) | How does a report fit in thirty bytes without losing a bit? |
 | [history-replay](history-replay.md) | Should old pictures be kept, or recomputed? |
 
@@ -34,6 +35,7 @@ An entry's figures are those of its day and its commit. For how things work now,
 
 | entry | the question |
 | --- | --- |
+| [console](console.md) | How are 12,000 vessels drawn without a graphics card, and how does a stale picture own up? |
 | [making-scans](making-scans.md) | A sensor speaks of one target at a time. What goes in a scan? |
 | [sensor-models](sensor-models.md) | What is the uncertainty of a format that states none? |
 | [agent-outages](agent-outages.md) | How does a site lose nothing in an outage, and yet be live again at once? |

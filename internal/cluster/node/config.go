@@ -200,18 +200,17 @@ func (c Config) splitsFile() string { return filepath.Join(c.DataDir, "splits.js
 // HistoryDir is where the node keeps its archives.
 func (c Config) HistoryDir() string { return archive.In(c.DataDir) }
 
-func (c Config) member(name string) (Member, bool) {
-	i := slices.IndexFunc(c.Nodes, func(m Member) bool { return m.Name == name })
-	if i < 0 {
-		return Member{}, false
+// own is this node's entry, or an empty one if the configuration is wrong.
+func (c Config) own() Member {
+	if i := slices.IndexFunc(c.Nodes, func(m Member) bool { return m.Name == c.Name }); i >= 0 {
+		return c.Nodes[i]
 	}
-	return c.Nodes[i], true
+	return Member{}
 }
 
 // url is this node's own, or an empty one if the configuration is wrong.
 func (c Config) url() *url.URL {
-	own, _ := c.member(c.Name)
-	if u, err := url.Parse(own.URL); err == nil {
+	if u, err := url.Parse(c.own().URL); err == nil {
 		return u
 	}
 	return &url.URL{}

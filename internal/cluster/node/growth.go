@@ -34,7 +34,7 @@ func (n *node) drain(w http.ResponseWriter, r *http.Request) {
 
 // moveRegions streams its progress, and begins no more moves once the administrator has gone.
 func (n *node) moveRegions(w http.ResponseWriter, r *http.Request, move func(log.Mover) error) {
-	if own, _ := n.config.member(n.config.Name); own.Log == "" || n.log.Ready() != nil {
+	if n.config.own().Log == "" || n.log.Ready() != nil {
 		answer.Errorf(w, http.StatusServiceUnavailable, "node %s holds no logs or is not ready: ask another", n.config.Name)
 		return
 	}

@@ -60,7 +60,7 @@ func TestOtherRecordsComeBack(t *testing.T) {
 func TestAScanThatIsCutShortIsRefused(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		b := Append(nil, anyScan(t))
-		for length := range len(b) {
+		for length := range b {
 			if _, err := Decode(b[:length]); err == nil {
 				t.Fatalf("%d of %d bytes were read as a record", length, len(b))
 			}

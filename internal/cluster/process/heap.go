@@ -14,7 +14,10 @@ import (
 const leastRoomPercent, mostRoomPercent = 30, 100
 
 // The heaps that a node and `coastpic fuse` aim for.
-const NodeHeapBytes, FuseHeapBytes = 1700 << 20, 880 << 20
+const (
+	NodeHeapBytes = 1700 << 20
+	FuseHeapBytes = 880 << 20
+)
 
 // PaceCollector holds the heap near a budget until ctx ends, unless GOGC or GOMEMLIMIT say otherwise.
 func PaceCollector(ctx context.Context, budgetBytes int64) {
