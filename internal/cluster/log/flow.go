@@ -14,6 +14,8 @@ import (
 const (
 	overdueAfter = 100 * time.Millisecond
 	probeEvery   = 50 * time.Millisecond
+	// Every node probes a slow log, so in a cluster of more than this many each does so less often.
+	fullRateNodes = 3
 	// While probes take this long, new records wait here, where they cost nothing once their senders give up.
 	stalledAfter  = 500 * time.Millisecond
 	longestAnswer = 5 * time.Second
@@ -23,17 +25,21 @@ const (
 type flow struct {
 	tokens chan struct{} // one for each append
 	probe  func() error
+	// outlook returns the size of the cluster, and the term of the region's newest known leader.
+	outlook func() (nodes int, term uint64)
 
 	mu       sync.Mutex
 	waiters  int // probes are sent while there are any
 	probing  bool
 	began    time.Time     // the present run of probes
+	probed   time.Time     // when the last was sent
+	term     uint64        // as it was then
 	proven   time.Time     // when the newest confirmed probe was sent
 	advanced chan struct{} // closed when proven moves
 }
 
-func newFlow(probe func() error) *flow {
-	return &flow{tokens: make(chan struct{}, maxInFlight), probe: probe, advanced: make(chan struct{})}
+func newFlow(probe func() error, outlook func() (int, uint64)) *flow {
+	return &flow{tokens: make(chan struct{}, maxInFlight), probe: probe, outlook: outlook, advanced: make(chan struct{})}
 }
 
 type answer struct {
@@ -106,13 +112,27 @@ func (f *flow) addWaiters(n int) {
 
 func (f *flow) keepProbing() {
 	for wanted := true; wanted; {
-		go f.probeOnce()
+		if f.takeTurn() {
+			go f.probeOnce()
+		}
 		time.Sleep(probeEvery)
 		f.mu.Lock()
 		wanted = f.waiters > 0
 		f.probing = wanted
 		f.mu.Unlock()
 	}
+}
+
+// takeTurn reports whether to probe now. News of a new leader never waits: that is when records are lost.
+func (f *flow) takeTurn() bool {
+	nodes, term := f.outlook()
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if nodes > fullRateNodes && term == f.term && time.Since(f.probed) < probeEvery*time.Duration(nodes)/fullRateNodes {
+		return false
+	}
+	f.probed, f.term = time.Now(), term
+	return true
 }
 
 func (f *flow) probeOnce() {

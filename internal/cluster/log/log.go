@@ -60,7 +60,7 @@ func Open(config Config) (*Log, error) {
 		flows: map[string]*flow{}, idPrefix: rand.Text(),
 	}
 	for _, region := range config.all() {
-		l.flows[region] = newFlow(func() error { return l.probe(region) })
+		l.flows[region] = newFlow(func() error { return l.probe(region) }, func() (int, uint64) { return l.roster.outlook(region) })
 	}
 	l.wait(errors.New("it is starting"))
 	var ctx context.Context

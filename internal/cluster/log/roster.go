@@ -26,6 +26,7 @@ type roster struct {
 	names    map[string]string
 	heard    map[string]heardBeat
 	remember map[string]uint64
+	terms    map[string]uint64 // by region: its newest leader's
 }
 
 type heardBeat struct {
@@ -38,7 +39,7 @@ func (b heardBeat) fresh() bool { return time.Since(b.at) < silentAfter }
 func newRoster(config *Config) *roster {
 	r := &roster{
 		self: config.Name, spares: config.Spares, created: config.Created, voters: config.voters(),
-		names: map[string]string{}, heard: map[string]heardBeat{}, remember: map[string]uint64{},
+		names: map[string]string{}, heard: map[string]heardBeat{}, remember: map[string]uint64{}, terms: map[string]uint64{},
 	}
 	for _, p := range config.Peers {
 		r.names[broker.ID(p.Name)] = p.Name
@@ -66,6 +67,11 @@ func (r *roster) hear(b beat) {
 	}
 	r.heard[b.Name] = heardBeat{b, time.Now()}
 	r.noteCounters(b.Counters)
+	for _, view := range b.Replicas {
+		if view.Leads {
+			r.terms[view.Region] = max(r.terms[view.Region], view.Term)
+		}
+	}
 	r.noteSpares(b)
 	// Until a log exists, the metadata's leader may not have met all the founders.
 	if m := b.Metadata; m != nil && m.Leads && m.Term >= r.term && r.anyLog() {
@@ -105,6 +111,12 @@ func (r *roster) counters() map[string]uint64 {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	return maps.Clone(r.remember)
+}
+
+func (r *roster) outlook(region string) (nodes int, term uint64) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return len(r.heard), r.terms[region]
 }
 
 func (r *roster) nameOf(id string) string {
