@@ -36,6 +36,9 @@ radars (0.16% to 0.51%). We kept −1.2: a missed vessel is worse than a doubled
 A bonus against merging two tracks that had long been apart changed nothing, and was removed. The id changes that it was meant to stop
 were not merges. They were pairs of vessels moored closer than any sensor can resolve, whose labels are shared between the two tracks.
 
+Cutting the information of anonymous sources whose link is in doubt to 0.4, in favour of the broadcast, cut id changes between rafted vessels in
+the Solent, but took the median area to 1.2–1.8 times the oracle's. Dropped.
+
 ## Clutter
 False tracks on `bay`, seed 1, revision 0, against a limit of 1%:
 
@@ -49,6 +52,8 @@ False tracks on `bay`, seed 1, revision 0, against a limit of 1%:
 | a lone track's existence comes from its newest copy | 0.44% |
 
 The same lesson: a relayed false track looks corroborated. A site with a clean record still has its sure tracks shown at once.
+Tracks that a site was sure of to the end count against it only slowly, or two brief sightings of real craft would hide the third. That costs us on
+trackers that never lower their existence: `foreign-trackers` went from about 1.4% false to 2.8%.
 
 ## Ids in the first seconds
 A final's ids may depend only on the set of reports, so they cannot come from whichever report arrived first. An id is a hash of a label

@@ -46,7 +46,26 @@ caught without it, and all of them with it.
 - **Detection took up to 19 s** for the mildest loop. A site that reads above 1 is now sampled four times as much, and is judged beside the
   coast's usual level.
 
+## Errors too small to see
+In the strait (`wrong-strait`) a loop of four claims 2 or 3 m, and gives the picture an ANEES above 4. Yet beside a reference that is
+itself uncertain by several metres, its statistic reads 1.0 to 1.2, against 0.8 to 1.0 for honest radars. Seed 3, revision 0:
+
+| | ANEES | in the 99% ellipse |
+| --- | --- | --- |
+| the audit as above | 4.63 | 79.5% |
+| sharp claims are checked against the ordinary sensors alone, not against each other | 3.70 | 82.7% |
+| and no site is believed far below what its kind usually claims, up to 3 m | 1.29 | 94.8% |
+| the same, up to 2.6 m (kept) | 1.51 | 93.1% |
+| and a statistic of its own for the sharpest claims (dropped) | 2.47 | 86.7% |
+
+A floor did more than any test. We stopped at 2.6 m because 3 m took the honest Solent, where cameras and receivers really are that good, to 1.22
+times the oracle's area. We did not find out why the last row is worse.
+
+Sites whose errors have *exactly* the stated covariance and change slowly were accused (one in ten, with 50 vessels), because we had counted three
+samples of one vessel as three. Our simulator's sites are a little timid, and had hidden it; a test with textbook errors now guards against that.
+
 ## What it still gets wrong
+- `wrong-strait` misses the limits of the other wrong-site scenarios: such a loop can take 45 s or more to catch.
 - Loops that overcount only a little (`wrong-relay-mild`, whose sites' own ANEES is 1.0–1.5) are mostly not called suspect.
 - A false broadcast that cannot be tied to one dark track is shown, flagged, with an ellipse that reaches the candidates. Our scorer counts it as
   a double. When a multiplying loop also mixes it with radar tracks, a few seconds escape the flag, and one such track a kilometre out outweighs

@@ -8,10 +8,11 @@ import (
 	"runtime/pprof"
 	"time"
 
-	"github.com/shirou/gopsutil/v4/process"
+	processes "github.com/shirou/gopsutil/v4/process"
 	"github.com/spf13/cobra"
 
 	"coastpic/api"
+	"coastpic/internal/cluster/process"
 	"coastpic/internal/offline"
 	"coastpic/internal/recording"
 )
@@ -50,6 +51,7 @@ and the final revision of every second from the first scan to the last, for each
 }
 
 func (f *fuseCommand) run(cmd *cobra.Command) error {
+	go process.PaceCollector(cmd.Context(), process.FuseHeapBytes)
 	if f.cpuProfile != "" {
 		profile, err := os.Create(f.cpuProfile)
 		if err != nil {
@@ -114,7 +116,7 @@ func (f *fuseCommand) fuse(cmd *cobra.Command) (err error) {
 
 // cost puts in words the processor time used so far, if the system tells it.
 func cost(reports int) string {
-	times, err := (&process.Process{Pid: int32(os.Getpid())}).Times()
+	times, err := (&processes.Process{Pid: int32(os.Getpid())}).Times()
 	if err != nil || times.User+times.System == 0 {
 		return ""
 	}

@@ -32,6 +32,8 @@ type Region struct {
 	memory    func() *tracking.Memory
 	batches   []acceptedBatch
 	handovers []*Handover
+
+	spares *tracking.Spares
 }
 
 type acceptedBatch struct {
@@ -42,7 +44,7 @@ type acceptedBatch struct {
 // New returns a region whose log is empty. Here, as in Resume and Restart, the layout is the coast's
 // before any split, and the region may be one that a split is yet to make.
 func New(layout *coast.Layout, region int) *Region {
-	return &Region{layout: layout, index: region, memory: func() *tracking.Memory { return &tracking.Memory{} }}
+	return &Region{spares: new(tracking.Spares), layout: layout, index: region, memory: func() *tracking.Memory { return &tracking.Memory{} }}
 }
 
 // ClockMs is the log's clock.

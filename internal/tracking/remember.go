@@ -60,8 +60,12 @@ func (s *step) rememberLabels(place int, places []int32) []LabelMemory {
 // learnClutter follows the fate of each track that begins with one feed: it is real once another
 // reports it or it has lasted, and was clutter if it dies before that. Every site that reported it
 // takes the blame or the credit, since a relay passes clutter on.
+//
+// A track that its site was sure of to the end may have been a real glimpse, so those count against a
+// site only when they go on second after second.
 func (s *step) learnClutter() {
-	const rate = 0.2
+	const rate, glimpseRate = 0.2, 0.02
+	glimpsed := make([]bool, len(s.sites))
 	for g := range s.vessels {
 		v := &s.vessels[g]
 		if !v.Unproven || !v.dead && v.Lone && s.TimeMs-v.BornMs < loneEstablishedMs {
@@ -72,11 +76,14 @@ func (s *step) learnClutter() {
 			continue // it was never one feed's alone
 		}
 		for _, i := range s.scene.Groups[g].Members {
-			site := &s.sites[s.sources[i].Site]
-			if v.dead {
-				site.Clutter += float64(rate * (1 - site.Clutter))
-			} else if s.sources[i].label.SinceMs < v.BornMs+probationMs {
+			source := s.sources[i]
+			switch site := &s.sites[source.Site]; {
+			case !v.dead && source.label.SinceMs < v.BornMs+probationMs:
 				site.Clutter -= float64(rate * site.Clutter)
+			case v.dead && source.existence < sureExistence:
+				site.Clutter += float64(rate * (1 - site.Clutter))
+			case v.dead && !glimpsed[source.Site]:
+				site.Clutter, glimpsed[source.Site] = site.Clutter+float64(glimpseRate*(1-site.Clutter)), true
 			}
 		}
 	}

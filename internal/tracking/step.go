@@ -1,11 +1,8 @@
 package tracking
 
 import (
-	"sync"
-
 	"coastpic/api"
 	"coastpic/internal/coast"
-	"coastpic/internal/tracking/associate"
 	"coastpic/internal/tracking/geo"
 )
 
@@ -17,6 +14,7 @@ type Second struct {
 	// Batches and Handovers are those with times after the memory's, up to TimeMs, in any order.
 	Batches   []*Batch
 	Handovers []*Handover
+	Spares    *Spares
 }
 
 // Outcome is a final second.
@@ -54,24 +52,12 @@ type step struct {
 	*workspace
 }
 
-// workspace is the part of a step that is used again, to save allocating and clearing megabytes.
-type workspace struct {
-	scene   *associate.Scene
-	store   []source
-	order   []labelPlace // beside the store
-	sources []*source    // beside the scene's
-	vessels []vessel     // beside the scene's groups
-	labels  []LabelMemory
-}
-
-var workspaces = sync.Pool{New: func() any { return &workspace{scene: new(associate.Scene)} }}
-
 func begin(memory *Memory, second Second, final bool) *step {
 	bounds := second.Layout.Regions[second.Region].FirstBounds // a memory's longitudes must outlast a split
 	s := &step{
 		Second: second, before: memory, final: final,
 		meridian:  geo.WrapLon(bounds.West + float64(bounds.WidthDeg()/2)),
-		workspace: workspaces.Get().(*workspace),
+		workspace: second.Spares.take(),
 	}
 	s.gather()
 	s.forgetUnheard()
@@ -87,7 +73,7 @@ func begin(memory *Memory, second Second, final bool) *step {
 	return s
 }
 
-func (s *step) end() { workspaces.Put(s.workspace) }
+func (s *step) end() { s.Spares.leave(s.workspace) }
 
 // site returns the coast's entry for one of the step's sites.
 func (s *step) site(place int32) *coast.Site { return &s.Layout.Coast.Sites[s.sites[place].Site] }
