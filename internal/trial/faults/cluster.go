@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"syscall"
 	"time"
 
 	"coastpic/internal/cluster/launch"
@@ -84,6 +85,15 @@ func (c *cluster) stop() (err error) {
 	}
 	c.network.close()
 	return err
+}
+
+// dumpStacks ends the nodes in a way that leaves, in their logs, what each was waiting for.
+func (c *cluster) dumpStacks() {
+	for _, m := range c.machines {
+		if child := m.running(); child != nil && child.Signal(syscall.SIGQUIT) == nil {
+			<-child.Ended
+		}
+	}
 }
 
 func (c *cluster) pids() (pids []int) {

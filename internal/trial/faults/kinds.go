@@ -197,6 +197,9 @@ func cutFile(t target) error {
 func (t target) damage(change func([]byte) []byte) error {
 	bySort := map[string][]string{}
 	err := filepath.WalkDir(t.dataDir(), func(path string, entry fs.DirEntry, err error) error {
+		if filepath.Base(path) == "set-aside" {
+			return fs.SkipDir // nothing reads those, so damage there would be no fault
+		}
 		if info, _ := os.Stat(path); err == nil && !entry.IsDir() && info != nil && info.Size() > 0 {
 			bySort[filepath.Ext(path)] = append(bySort[filepath.Ext(path)], path)
 		}

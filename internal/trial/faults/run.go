@@ -94,6 +94,7 @@ func Run(ctx context.Context, o Options) (result *promises.Result, err error) {
 	}
 	if result.AddFaults(d.faults); d.stuck != nil {
 		result.Break(promises.Recovers, d.stuck.Error())
+		c.dumpStacks()
 	}
 	return result, nil
 }
