@@ -36,6 +36,10 @@ These were found by the checker ([fault-checking.md](fault-checking.md)).
   14 clusters, and only on a real file system: the block ended in zeros up to a page. The mark now counts, but only the
   first, and only if it is the snapshot's own sequence, since a truncation leaves marks above live messages.
   `TestAPowerCutIsNotDamageWhenAllThatWasSyncedHasBeenTrimmed`.
+- **After a full disk, a node could stay `standing down` for good.** Nothing was lost, but the cluster was left without a spare. It showed once in 300 mixed faults,
+  and again within 370 that were mostly full disks, this time with stacks. nats-server 2.15.3 deadlocks with itself: `compactLocked` holds the store's lock, its flush
+  fails, and `rebuildState` takes that lock again. Nothing in the process can undo that, so a node whose JetStream has not answered for 20 s now logs its stacks and
+  starts itself again, under the same process id. `TestOnlyWhatNeverEndsIsCalledHung` guards the alarm; only `make faults` can meet the deadlock itself.
 
 ## The log
 

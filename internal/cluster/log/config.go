@@ -46,6 +46,8 @@ type Config struct {
 	Tick      []byte           // a record that does no harm, logged as a barrier
 	WallClock func() time.Time // time.Now if nil
 	Logger    *slog.Logger     // slog.Default if nil
+	// Hung, if set, is called when JetStream has deadlocked. Only a new process can get the node voting again.
+	Hung func()
 }
 
 func (c *Config) complete() error {

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -34,7 +35,11 @@ type store struct {
 // faultError ends a store whose files must not be used again.
 type faultError struct{ error }
 
-const surveyInterval = 50 * time.Millisecond
+const (
+	surveyInterval = 50 * time.Millisecond
+	// hungAfter is twice what JetStream itself waits for its slowest part.
+	hungAfter = 20 * time.Second
+)
 
 // keepStore takes the node through the gate, and again each time that its store ends.
 func (l *Log) keepStore(ctx context.Context) {
@@ -66,9 +71,25 @@ func (l *Log) runStore(ctx context.Context) error {
 	if errors.As(cause, &faultError{}) {
 		l.disk.condemn(cause)
 	}
-	s.running.Wait()
-	b.Stop()
+	l.mayHang(func() {
+		s.running.Wait()
+		b.Stop()
+	})
 	return cause
+}
+
+// mayHang does something that takes JetStream's locks, and calls Config.Hung if that never ends. On a full
+// disk, nats-server 2.15 can deadlock while it compacts a Raft log, and it then keeps its port and files for good.
+func (l *Log) mayHang(do func()) {
+	alarm := time.AfterFunc(hungAfter, func() {
+		stacks := make([]byte, 4<<20)
+		l.config.Logger.Error("JetStream hangs", "stacks", string(stacks[:runtime.Stack(stacks, true)]))
+		if l.config.Hung != nil {
+			l.config.Hung()
+		}
+	})
+	defer alarm.Stop()
+	do()
 }
 
 func (l *Log) startDuties(s *store) {
@@ -76,7 +97,7 @@ func (l *Log) startDuties(s *store) {
 		interval time.Duration
 		do       func(*store)
 	}{
-		{surveyInterval, l.survey},
+		{surveyInterval, func(s *store) { l.mayHang(func() { l.survey(s) }) }},
 		{4 * surveyInterval, l.createLogs},
 		{time.Second, l.shareLeadership},
 		{time.Second, l.newWatchdog()},

@@ -54,7 +54,7 @@ func Run(ctx context.Context, config Config, logger *slog.Logger) error {
 		return fmt.Errorf(`cannot listen at %s: is the node running already, or should "listen.http" name another address? %w`, address, err)
 	}
 	defer listener.Close()
-	logConfig := n.logConfig()
+	logConfig := n.logConfig(ctx)
 	if logConfig.FirstSequence, err = archive.FirstSequences(config.HistoryDir()); err != nil {
 		return fmt.Errorf("reading the history: %w", err)
 	}
@@ -65,12 +65,12 @@ func Run(ctx context.Context, config Config, logger *slog.Logger) error {
 	return errors.Join(n.serve(ctx, watch.ShortQueues(listener)), n.log.Close())
 }
 
-func (n *node) logConfig() log.Config {
+func (n *node) logConfig(ctx context.Context) log.Config {
 	c := log.Config{
 		Name: n.config.Name, Dir: n.config.LogDir(), Replicas: n.config.Replicas,
 		Listen:      log.Peer{BusAddress: n.config.Listen.Bus, LogAddress: n.config.Listen.Log},
 		Certificate: n.mutualTLS.Certificates[0], Authority: n.mutualTLS.RootCAs,
-		Tick: region.Record{}.Append(nil), WallClock: wallClock(), Logger: n.logger,
+		Tick: region.Record{}.Append(nil), Hung: func() { n.startAgain(ctx) }, WallClock: wallClock(), Logger: n.logger,
 	}
 	for _, m := range n.config.Nodes {
 		c.Peers = append(c.Peers, log.Peer{Name: m.Name, URL: m.URL, BusAddress: m.Bus, LogAddress: m.Log})

@@ -1,0 +1,19 @@
+package node
+
+import (
+	"context"
+	"os"
+	"syscall"
+)
+
+// startAgain puts a fresh process in this one's place, with the same id, so that it needs no supervisor.
+// To the logs that is a kill and a restart. A node that was told to stop just ends.
+func (n *node) startAgain(ctx context.Context) {
+	program, err := os.Executable()
+	if err == nil && ctx.Err() == nil {
+		n.logger.Warn("the node is starting itself again")
+		err = syscall.Exec(program, os.Args, os.Environ())
+	}
+	n.logger.Error("the node ends, since JetStream hangs", "error", err)
+	os.Exit(1)
+}
