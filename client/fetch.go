@@ -36,6 +36,8 @@ type Region struct {
 	Bounds   Box      `json:"bounds"`
 	Replicas []string `json:"replicas"`
 	Leader   string   `json:"leader"`
+	// FromMs is the first second of a region that a split made, and otherwise 0.
+	FromMs int64 `json:"from_ms"`
 }
 
 // Report is a report as its region logged it.

@@ -32,9 +32,7 @@ func TestARegionSplitsWhileNodesDie(t *testing.T) {
 		t.Errorf("a second split was started during the first: %s", said)
 	}
 	fromMs := awaitThirdRegion(t, c).FromMs
-	if err := os.RemoveAll(c.Nodes[0].DataDir); err != nil {
-		t.Fatal(err)
-	}
+	removeData(t, c, 0)
 	c.Restart(0)
 	c.AwaitReady(0)
 	time.Sleep(time.Until(time.UnixMilli(fromMs - 2000)))
@@ -57,6 +55,27 @@ func TestARegionSplitsWhileNodesDie(t *testing.T) {
 	checkFinals(t, c, fromMs-3000, untilMs)
 	if said := coastpic(t, "verify", "--coast", c.CoastFile, "--dir", c.Nodes[2].DataDir); !strings.Contains(said, "r03: ") {
 		t.Errorf("verify said:\n%s", said)
+	}
+	checkRestored(t, c, fromMs)
+}
+
+// checkRestored checks that a backup, which holds history alone, brings the split back with it.
+func checkRestored(t *testing.T, c *rig.Cluster, fromMs int64) {
+	t.Helper()
+	backup := t.TempDir()
+	coastpic(t, "backup", "--dir", c.Nodes[2].DataDir, "--to", backup)
+	c.Kill(0, 1, 2, 3)
+	for node := range c.Nodes {
+		removeData(t, c, node)
+		coastpic(t, "restore", "--from", backup, "--dir", c.Nodes[node].DataDir)
+	}
+	c.Restart(0, 1, 2, 3)
+	c.AwaitReady(0, 1, 2, 3)
+	if third := awaitThirdRegion(t, c); third.FromMs != fromMs {
+		t.Errorf("after a restore the new region is %+v", third)
+	}
+	if counts := post(t, c.Client(c.SiteTokens["west"]), scanAt("west", thisSecondMs())); counts.Accepted+counts.Duplicate != vessels {
+		t.Errorf("after a restore a scan got %+v", counts)
 	}
 }
 
@@ -166,7 +185,7 @@ func checkEachOnce(t *testing.T, pictures []*api.Picture, ids map[string]bool) {
 // checkDuplicates sends again the scans of the last minute, from both sides of the split.
 func checkDuplicates(t *testing.T, c *rig.Cluster, scans []*api.Scan) {
 	t.Helper()
-	sites := map[string]*client.Client{"west": c.Client(c.SiteTokens["west"], 3), "east": c.Client(c.SiteTokens["east"], 0)}
+	sites := map[string]*client.Client{"west": c.Client(c.SiteTokens["west"], len(c.Nodes)-1), "east": c.Client(c.SiteTokens["east"], 0)}
 	for _, scan := range scans {
 		if scan.TimeMs < thisSecondMs()-60_000 {
 			continue

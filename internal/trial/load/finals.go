@@ -8,7 +8,7 @@ import (
 	"coastpic/internal/region"
 )
 
-const askAgainMs = 25
+const askAgainMs, listAgainMs = 25, 10_000
 
 // readsFinals reports whether this share measures any region's finals. They are dealt out like the consoles.
 func (r *run) readsFinals() bool {
@@ -19,22 +19,43 @@ func (r *run) startFinals(ctx context.Context) error {
 	if !r.readsFinals() {
 		return nil
 	}
-	for i := r.simulator.Share; i < len(r.regions); i += r.simulator.Shares {
+	r.tasks.Go(func() { r.followSplits(ctx) })
+	return r.followFinals(ctx, r.regions, 0)
+}
+
+// followSplits takes up the finals of the regions that are made during the run.
+func (r *run) followSplits(ctx context.Context) {
+	for known := len(r.regions); sleepUntil(ctx, nowMs()+listAgainMs); {
+		if regions, err := r.listRegions(ctx); err == nil && len(regions) > known && regions[len(regions)-1].FromMs != 0 {
+			if err := r.followFinals(ctx, regions, known); err != nil {
+				r.stop(err)
+			}
+			known = len(regions)
+		}
+	}
+}
+
+// followFinals starts on this share's regions, from a place in their list on.
+func (r *run) followFinals(ctx context.Context, regions []client.Region, first int) error {
+	for i := first; i < len(regions); i++ {
+		if i%r.simulator.Shares != r.simulator.Share {
+			continue
+		}
 		connection, err := r.connect(r.Cluster.ConsoleToken, i, false, &r.result.Reconnects)
 		if err != nil {
 			return err
 		}
 		context.AfterFunc(ctx, connection.Close)
-		r.tasks.Go(func() { r.fetchFinals(ctx, connection, r.regions[i].ID) })
+		r.tasks.Go(func() { r.fetchFinals(ctx, connection, regions[i]) })
 	}
 	return nil
 }
 
 // fetchFinals asks for each of a region's finals from the moment that it is cut. Watching for them
 // would make the cluster compute every revision in between, which is a load of its own.
-func (r *run) fetchFinals(ctx context.Context, connection *client.Client, id string) {
-	for timeMs := r.fromMs; timeMs <= r.untilMs && sleepUntil(ctx, region.CutMs(timeMs, region.FinalRevision)); timeMs += 1000 {
-		r.tasks.Go(func() { r.fetchFinal(ctx, connection, id, timeMs) })
+func (r *run) fetchFinals(ctx context.Context, connection *client.Client, tile client.Region) {
+	for timeMs := max(r.fromMs, tile.FromMs); timeMs <= r.untilMs && sleepUntil(ctx, region.CutMs(timeMs, region.FinalRevision)); timeMs += 1000 {
+		r.tasks.Go(func() { r.fetchFinal(ctx, connection, tile.ID, timeMs) })
 	}
 }
 
