@@ -41,3 +41,32 @@ of their labels in the parent's water, it showed them again. It now forgets them
 With wrong sites (`wrong-all`, seed 8), the error after the split was 1.66 times the informed oracle's after 20 s of listening, and 0.86
 after 40 s, 80 s or no split: the new region's audit needs that long. Seed 7 showed no difference, and ANEES stayed below 0.4 in all.
 A moored vessel that is heard every 3 minutes vanished at the split, so a region that holds any such listens for 220 s.
+
+## Does it relieve the strait of 10,000 vessels?
+It halves the fusion on each machine. Processor time for one picture, offline on one thread, median over 15 to 20 s (seeds 7, 8, 9):
+
+| | revision 0, ms | final, ms |
+| --- | --- | --- |
+| the parent, in the 20 s before | 184, 187, 197 | 222, 229, 227 |
+| the parent, after | 91, 93, 94 | 101, 113, 107 |
+| the new region, after | 105, 93, 110 | 129, 114, 115 |
+
+The busier half hears 58% of the reports. Live, on six nodes, that strait (105,000 reports a second) cost each of the parent's three about
+1.1 cores, and each of the new region's 0.6 while it listened. **We have no live delays for it after the split.** Both runs shared a
+machine whose load average rose past 140, and fell into a storm of retries: one during the warm-up, the other before the split was asked for.
+They do show that a split is no cure for overload. The warm-up adds half as many records again, before it takes any away.
+
+So the default for an unasked split, 150,000 reports a second, is a cautious guess and not a measurement. It leaves that strait whole.
+
+A strait of 1,500 vessels ran cleanly on the same six nodes, with a replica of the parent killed in the warm-up and one of the new region
+at the split. Twenty consoles missed none of 2,700 seconds (p99 189 ms, worst 296 ms), no version went back, no `retry` was seen, and
+revision 0 met every limit: 0.05% missed, 0.06% doubled, 0.28 changes of id per vessel-hour. The finals' score was void, since the load
+did not yet fetch those of a new region. Once each, we also split under a browser, upgraded after a split, and changed the coast file
+after one and split again.
+
+## What is left
+- A seam in a crowd is still worse than none. At 10,000 vessels, seed 9 showed one id on two vessels 11 km apart, one in each region,
+  for 3 s. We did not find the cause. Seeds 7 and 8 showed none.
+- `coastpic check` and the scorer's rule for stale sources know only the first layout, and so raise false alarms after a split.
+- A feed whose box lies wholly in the new region warns of the parent as missing once it has reconnected, until it is restarted.
+- Regions never merge again.
