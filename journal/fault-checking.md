@@ -17,7 +17,7 @@ in time must have its copies, and a copy must be of a report that counts at home
 **Proxies, not namespaces,** so that partitions work in `make test` without root. There is one for each port, which finds its caller in `/proc`, because
 NATS passes addresses on and would get round a proxy for each pair. They delay and hold bytes; real packet loss was tried only on separate machines.
 
-**A real ext4 for each node.** Its shutdown request drops what was not synced, as a power cut does. That found the one bug below, which depends on how a file system leaves a torn page.
+**A real ext4 for each node.** Its shutdown request drops what was not synced, as a power cut does. That found the first bug below, which depends on how a file system leaves a torn page.
 
 ## On one machine
 
@@ -28,8 +28,10 @@ Scenario `faults`: 12 sites and 100 vessels in five regions. The machine was sha
 | just before `fc66cd7` | 1 to 8 | about 100 | seed 5 never came back from a power cut on all nodes. In seed 4 a node vanished without a word in its log; see the doubts |
 | `b58fd37` | 1 to 6 | 199 | seeds 2 and 5 never came back, in the same way. Seeds 3 and 6 failed by faults of the checker |
 | `0ea5114` | 1 to 6 | 242 | nothing: 1.9 million acknowledged reports, 8,862 finals |
+| `77869b8`, with the change of run C | 11 to 16 | 300 | in seed 12 a node never came back from a full disk |
+| `75164eb`, with the same change | 11 to 16 | 300 | nothing: 2.1 million acknowledged reports, 10,330 finals |
 
-The bug is in [bugs-found.md](bugs-found.md). The checker was wrong twice, and both fixes are in `0ea5114`:
+The two bugs are in [bugs-found.md](bugs-found.md). The checker was wrong twice, and both fixes are in `0ea5114`:
 
 - **Two nodes exported different bytes** for the last half minute. That range reached past the end of the load, and the cluster was still logging handovers
   in it between the two requests. The range now ends with the load, and is read once it is closed. Every byte is still compared.
@@ -69,6 +71,17 @@ The limits are 2 s for a picture, 12 s for a final, and no report refused that i
 | full disk | 1 | 1.11 s | 11.2 s | 0 |
 | clock 30 s ahead, or behind | 2 | 0.80 s | 10.9 s | 0 |
 
+**So the deadlines are not met.** A client leaves a silent node after 1.5 s, and an election takes up to a second more. Why reports were refused after a partition had healed we do not know:
+the guess is that the gateways' windows had narrowed, and let fresh scans go before those that were nearly late. An empty or damaged disk has no valid figure yet.
+
+### A run that failed, and says nothing of safety
+
+Run C repeated the kinds that had missed, on a fresh set of machines, with a change aimed at that guess: a node that is cut off refuses at once, a window widens faster, and every third place in it goes to the scan nearest to
+being late. It went far worse. From the third fault on, one node never caught up (its catch-ups stalled, and single reads of its sockets took seconds), so each later fault took the majority; the last two then spoiled two disks at once, and the cluster
+stopped. The checker ran out of 32 GiB and gave no findings. We cannot tell whether the cause was a slow machine, that change, or other changes since run B, so **the change was not kept**. The checker had been queueing every `retry` answer, reasons and all, for the scorer. It no longer does; that has not been tried at full load.
+
+In that run the lagging node once condemned its own logs, for `record N cannot be read: deleted message`, while JetStream was resetting its stream. That looks like a false alarm. It loses nothing, but uses up the one disk that may be lost.
+
 ### What the loss of the majority costs
 
 Run B was safe but slow. After all three nodes were down for 3 to 5 s, they were voting again 2 s after they started, yet the last console waited 17 to 39 s for a picture (the longer waits had
@@ -81,4 +94,6 @@ A site sends a whole scan again if any part of it says `retry`, so about half of
   came too late for a neighbour are the likely cause. The checker reports the count and does not fail on it.
 - **The node that vanished** did so within seconds of the end of the shell that had started the run, with no panic. We think that something outside killed it. A node's log now says so when a signal ends it, and it has not happened since.
 - A turning vessel that nobody has heard of for 13 s is overconfident (NEES 22 in 4-D, seen once, in an outage). Such seconds are too few to move the mean.
+- Twelve clusters that were meant to meet the full-disk deadlock again all missed the 90 s after their first fault, together, while other work had stalled the machine's disk. Two nodes started themselves again in that
+  stall, so a very slow disk can set that alarm off too. The restart has been seen to work, but not yet on the deadlock itself.
 - Only clusters of three were struck, and only with honest sites.

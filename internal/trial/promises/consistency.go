@@ -2,6 +2,7 @@ package promises
 
 import (
 	"fmt"
+	"slices"
 
 	"coastpic/api"
 	"coastpic/internal/coast"
@@ -46,8 +47,16 @@ func (g *grader) sending(sent *api.Scan, atMs int64) {
 	}
 }
 
+// answered passes on no more than it must: a cluster in trouble answers each scan many times, at length.
 func (g *grader) answered(sent *api.Scan, ack *api.Acknowledgement, atMs int64) {
-	g.work <- func() { g.scorer.Arrival(&api.Arrival{ReceivedMs: atMs, Scan: *sent}, ack) }
+	if ack.Counts.Accepted+ack.Counts.Duplicate == 0 {
+		return
+	}
+	brief := &api.Acknowledgement{Counts: ack.Counts, Refused: slices.Clone(ack.Refused)}
+	for i := range brief.Refused {
+		brief.Refused[i].Reason = ""
+	}
+	g.work <- func() { g.scorer.Arrival(&api.Arrival{ReceivedMs: atMs, Scan: *sent}, brief) }
 }
 
 func (g *grader) picture(got *api.Picture) {
