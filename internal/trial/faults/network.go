@@ -83,8 +83,7 @@ func (n *network) connect(near net.Conn, to int, address string) {
 // for each pair of them could be got round.
 func (n *network) caller(near net.Conn) (node int, known bool) {
 	ports := fmt.Appendf(nil, ":%04X 0100007F:%04X 01", near.RemoteAddr().(*net.TCPAddr).Port, near.LocalAddr().(*net.TCPAddr).Port)
-	sockets, _ := os.ReadFile("/proc/net/tcp") // an unknown caller is turned away, and calls again
-	_, rest, _ := bytes.Cut(sockets, ports)
+	_, rest, _ := bytes.Cut(sockets.list(), ports)
 	line, _, _ := bytes.Cut(rest, []byte("\n"))
 	const inodeField = 5
 	fields := bytes.Fields(line)
@@ -100,6 +99,28 @@ func (n *network) caller(near net.Conn) (node int, known bool) {
 		}
 	}
 	return 0, false
+}
+
+// sockets is the machine's list of TCP sockets. Reading it takes so long that a read for each connection
+// can make handshakes time out, which brings more connections. So those that wait together share a read.
+var sockets socketList
+
+type socketList struct {
+	mutex sync.Mutex
+	begun time.Time
+	text  []byte
+}
+
+// list returns a list that is no older than the call.
+func (s *socketList) list() []byte {
+	asked := time.Now()
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if !s.begun.After(asked) {
+		s.begun = time.Now()
+		s.text, _ = os.ReadFile("/proc/net/tcp") // an unknown caller is turned away, and calls again
+	}
+	return s.text
 }
 
 // carry passes bytes one way, in order, until either end fails.
