@@ -62,7 +62,9 @@ func post(t *testing.T, site *client.Client, scan *api.Scan) api.Counts {
 	defer cancel()
 	ack, err := site.Post(ctx, scan)
 	if err != nil {
-		t.Errorf("posting %s's scan of %d: %v", scan.Site, scan.TimeMs, err)
+		if t.Context().Err() == nil { // otherwise the test is over, and has itself cut the request short
+			t.Errorf("posting %s's scan of %d: %v", scan.Site, scan.TimeMs, err)
+		}
 		return api.Counts{}
 	}
 	return ack.Counts
