@@ -280,6 +280,8 @@ test("the console outlives a frozen node and a killed one, and owns up to a lost
   const oldestMs = Math.max(...(await sampling.jsonValue()).map(({ atMs, shownMs }) => atMs - shownMs));
   console.log(`with one node down, the picture on the screen was at most ${oldestMs} ms old (1200 is usual)`);
   await test.step("no majority", async () => {
+    // How many regions are in view, and so how much is red, must not depend on which vessel was chosen.
+    await page.getByRole("button", { name: "Whole coast" }).click();
     const second = killed === "n3" ? "n1" : "n3";
     cluster.signal(second, "SIGSTOP");
     await expect(freshness(page)).toContainText("Stale");
