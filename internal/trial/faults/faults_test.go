@@ -16,7 +16,9 @@ func TestTheShortSetBreaksNoPromise(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	result, err := Run(t.Context(), Options{Program: rig.Program, Dir: t.TempDir(), Scenario: small, Seed: 1})
+	dir := t.TempDir()
+	rig.ShowLogsOnFailure(t, dir)
+	result, err := Run(t.Context(), Options{Program: rig.Program, Dir: dir, Scenario: small, Seed: 1})
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -64,7 +64,7 @@ func Start(t testing.TB, c coast.Coast, nodes int, flags ...string) *Cluster {
 	cluster := &Cluster{t: t, Dir: filepath.Join(dir, "cluster"), CoastFile: filepath.Join(dir, "coast.json")}
 	WriteCoast(t, cluster.CoastFile, c)
 	cluster.upCommand = append([]string{Program, "up", "--coast", cluster.CoastFile, "--nodes", strconv.Itoa(nodes), "--dir", cluster.Dir}, flags...)
-	t.Cleanup(cluster.showLogs)
+	ShowLogsOnFailure(t, cluster.Dir)
 	cluster.RunUp()
 	return cluster
 }
@@ -216,17 +216,20 @@ func (c *Cluster) logFile(node int) string {
 	return filepath.Join(c.Dir, c.Nodes[node].Name, "node.log")
 }
 
-func (c *Cluster) showLogs() {
-	if !c.t.Failed() {
-		return
-	}
-	const shownLines = 40
-	paths, _ := filepath.Glob(filepath.Join(c.Dir, "*", "node.log"))
-	for _, path := range paths {
-		text, _ := os.ReadFile(path)
-		lines := strings.Split(string(text), "\n")
-		c.t.Logf("the end of %s:\n%s", path, strings.Join(lines[max(0, len(lines)-shownLines):], "\n"))
-	}
+// ShowLogsOnFailure ends a test that has failed with the last lines of each node's log under a folder.
+func ShowLogsOnFailure(t testing.TB, dir string) {
+	t.Cleanup(func() {
+		if !t.Failed() {
+			return
+		}
+		const shownLines = 40
+		paths, _ := filepath.Glob(filepath.Join(dir, "*", "node.log"))
+		for _, path := range paths {
+			text, _ := os.ReadFile(path)
+			lines := strings.Split(string(text), "\n")
+			t.Logf("the end of %s:\n%s", path, strings.Join(lines[max(0, len(lines)-shownLines):], "\n"))
+		}
+	})
 }
 
 func must(t testing.TB, err error) {
