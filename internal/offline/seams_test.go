@@ -64,3 +64,34 @@ func TestAVesselCrossesASeamAsOneAndMMSIsClashAcrossRegions(t *testing.T) {
 		}
 	}
 }
+
+// A handover names its vessel by labels, and takes effect ten seconds later.
+func TestAReusedLabelDoesNotCarryAnIDToAnotherVessel(t *testing.T) {
+	const startMs = 1_800_000_000_000
+	c := coast.Coast{Bounds: coast.Bounds{West: 0, South: 0, East: 1, North: 0.2}, SitesPerRegion: 1, Sites: []coast.Site{
+		{ID: "west", Kind: coast.Radar, Lat: 0.1, Lon: 0.4}, {ID: "east", Kind: coast.Radar, Lat: 0.1, Lon: 0.6},
+	}}
+	at := func(label string, lon float64) api.Report {
+		return api.Report{Label: label, Existence: 0.99, State: api.State{Lat: 0.1, Lon: lon, Cov: [10]float64{0: 100, 4: 100, 7: 1, 9: 1}}}
+	}
+	homes := map[string]string{}
+	run := offline.New(coast.NewLayout(c), offline.Options{OnPicture: func(r offline.Result) error {
+		for _, track := range r.Picture.Tracks {
+			if home, known := homes[track.ID]; known && home != r.Picture.Region {
+				t.Fatalf("%s is in both regions, though no vessel moves", track.ID)
+			}
+			homes[track.ID] = r.Picture.Region
+		}
+		return nil
+	}})
+	for second := range int64(60) {
+		reports := []api.Report{at("1", 0.495)}
+		if second >= 20 {
+			reports = []api.Report{at("2", 0.495), at("1", 0.58)}
+		}
+		must(run.Feed(&api.Arrival{ReceivedMs: startMs + 1000*second, Scan: api.Scan{Site: "west", TimeMs: startMs + 1000*second, Tracks: reports}}))
+	}
+	if err := run.Finish(); err != nil || len(homes) != 2 {
+		t.Fatalf("the ids were %v, with the error %v", homes, err)
+	}
+}

@@ -56,7 +56,7 @@ func (r Record) Append(b []byte) []byte {
 		b, _ = r.Scan.AppendBinary(append(b, kind)) // it cannot fail
 		return b
 	case r.Handover != nil:
-		text, _ := json.Marshal(r.Handover) // integers only
+		text, _ := json.Marshal(r.Handover) // its numbers are finite
 		return append(append(b, handoverRecord), text...)
 	case r.Splits != nil:
 		text, _ := json.Marshal(splitsBody{r.Rules, r.Splits, r.Start}) // a checked seam is finite

@@ -2,9 +2,12 @@ package tracking
 
 import (
 	"cmp"
+	"math"
 	"slices"
 
 	"coastpic/internal/tracking/associate"
+	"coastpic/internal/tracking/gaussian"
+	"coastpic/internal/tracking/geo"
 )
 
 // Handover tells a region the names of the vessels that a neighbour shows in its margin. It takes
@@ -21,6 +24,8 @@ type Handover struct {
 type HandedTrack struct {
 	Name
 	Labels []SiteLabel
+	// Where it should be when the handover takes effect.
+	Lat, Lon float64
 }
 
 // SiteLabel is one site's track.
@@ -62,7 +67,7 @@ func (s *step) handovers() []*Handover {
 				continue
 			}
 			if anchor := s.sources[v.anchor].label.Report; s.Layout.Regions[to].Hears(anchor.Lat, anchor.Lon) {
-				h.Tracks = append(h.Tracks, HandedTrack{Name: v.Name, Labels: s.sharpestLabels(g)})
+				h.Tracks = append(h.Tracks, s.handed(g))
 			} else if tellMMSIs && mmsis[g] != 0 {
 				h.MMSIs = append(h.MMSIs, mmsis[g])
 			}
@@ -72,6 +77,27 @@ func (s *step) handovers() []*Handover {
 		}
 	}
 	return all
+}
+
+func (s *step) handed(g int) HandedTrack {
+	group := &s.scene.Groups[g]
+	p := group.Point
+	p.Advance(handoverDelayMs/1000, group.Scale)
+	// Five decimals are a metre, and keep the record short.
+	round := func(degrees float64) float64 { return math.Round(degrees*1e5)/1e5 + 0 }
+	return HandedTrack{Name: s.vessels[g].Name, Labels: s.sharpestLabels(g), Lat: round(p.Lat), Lon: round(geo.WrapLon(p.Lon + s.meridian))}
+}
+
+// couldBe reports whether a group is near enough to be a handed vessel, which may have gone on or
+// turned since. A label alone is not enough: it may have been given to another vessel by now.
+func (s *step) couldBe(g int32, handed *HandedTrack, effectMs int64) bool {
+	const reachM, hardestTurn = 150, 1.0 // the turn is in m/s²
+	group, seconds := &s.scene.Groups[g], float64(s.TimeMs-effectMs)/1000
+	then := group.Point
+	then.Advance(-seconds, group.Scale)
+	d := then.From(&gaussian.Point{Lat: handed.Lat, Lon: geo.WrapLon(handed.Lon - s.meridian)}, group.Scale)
+	unknownS := seconds + handoverDelayMs/1000
+	return math.Sqrt(float64(d[0]*d[0])+float64(d[1]*d[1])) < reachM+float64(hardestTurn*unknownS*unknownS/2)+float64(3*math.Sqrt(group.Cov[gaussian.EE]+group.Cov[gaussian.NN]))
 }
 
 func (s *step) sharpestLabels(g int) []SiteLabel {
@@ -104,7 +130,7 @@ func (s *step) adopt() {
 	for _, h := range slices.SortedFunc(slices.Values(s.Handovers), inOrder) {
 		for _, handed := range h.Tracks {
 			g := s.recognise(handed.Labels)
-			if g == associate.None {
+			if g == associate.None || !s.couldBe(g, &handed, h.TimeMs) {
 				continue
 			}
 			v, bearer := &s.vessels[g], bearers[handed.ID]
