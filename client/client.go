@@ -192,7 +192,9 @@ func (c *Client) send(ctx context.Context, r request, read func(io.Reader) error
 	start := time.Now()
 	alarm := time.AfterFunc(cmp.Or(r.patience, time.Duration(c.wait.Load())), func() { cancel(errSilent) })
 	defer alarm.Stop()
+	stopChecking := c.checkPulse(ctx, r, cancel)
 	answer, err := c.http.Do(out)
+	stopChecking()
 	if r.patience == 0 && (err == nil || errors.Is(context.Cause(ctx), errSilent)) {
 		c.expect(time.Since(start))
 	}
@@ -206,6 +208,23 @@ func (c *Client) send(ctx context.Context, r request, read func(io.Reader) error
 		return &StatusError{Status: answer.StatusCode, Body: text}
 	}
 	return read(body)
+}
+
+// checkPulse gives up on a post early if its node is not even alive. A report that is 8 s old has only
+// two more, and an election may need one of them. While answers are slow it does nothing, since a
+// request abandoned at a busy node would only be sent again.
+func (c *Client) checkPulse(ctx context.Context, r request, giveUp context.CancelCauseFunc) (stop func()) {
+	if r.body == nil || time.Duration(c.wait.Load()) > c.config.Patience {
+		return func() {}
+	}
+	ctx, stopAsking := context.WithCancel(ctx)
+	timer := time.AfterFunc(c.config.Patience/5, func() {
+		pulse := request{url: strings.TrimSuffix(r.url, "/v1/scans") + "/healthz", patience: c.config.Patience / 3}
+		if err := c.send(ctx, pulse, func(io.Reader) error { return nil }); errors.Is(err, errSilent) && ctx.Err() == nil {
+			giveUp(errSilent)
+		}
+	})
+	return func() { timer.Stop(); stopAsking() }
 }
 
 func (c *Client) header(r request) http.Header {

@@ -209,3 +209,20 @@ func TestOnlyTheClustersAuthorityIsTrusted(t *testing.T) {
 		}
 	}
 }
+
+func TestADeadNodeIsLeftBeforePatienceRunsOut(t *testing.T) {
+	t.Parallel()
+	const long = 9 * time.Second
+	dead, alive := httptest.NewServer(http.HandlerFunc(frozen)), httptest.NewServer(status(http.StatusOK))
+	defer dead.Close()
+	defer alive.Close()
+	c, err := client.New(client.Config{URLs: []string{dead.URL, alive.URL}, Patience: long})
+	if err != nil {
+		t.Fatal(err)
+	}
+	ctx, cancel := context.WithTimeout(t.Context(), long-time.Second/2)
+	defer cancel()
+	if _, err := c.Post(ctx, scan); err != nil {
+		t.Error(err)
+	}
+}

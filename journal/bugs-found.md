@@ -64,3 +64,14 @@ These were found by the checker ([fault-checking.md](fault-checking.md)).
   `TestAnOverrideRevivesAnEmptyDiskBesideOneSurvivor`.
 - **One step of the tests of losses sometimes did nothing:** the append that tempts the survivors went to a connection
   that was already closed. Found because bare JetStream passed. It now waits until the node answers.
+
+## Fusion
+
+- **A reused label carried an id across a seam to a vessel 7 km away,** and two regions then showed that id for good. Found by the first
+  acceptance run. `TestAReusedLabelDoesNotCarryAnIDToAnotherVessel`.
+- **Both sides of a seam showed a coasting track,** since each had kept different old labels. Found by the scorer's count of repeated ids.
+- **Accepted but nearly singular covariances gave pictures that were not positive definite.** Found by `FuzzHostileReports`.
+- **The search for weights could circle for ever** between two crossing ellipses, and end at 1.65 times the least area or more. Found by
+  comparing it with brute force.
+- **Corrected clocks drifted together to −7 s** on a coast of three sites. Found by the `foreign-few` scenario.
+- **A receiver that passes on each message lost its slow transponders** between messages. Found with the Danish recording; `testdata/messages.txt`.

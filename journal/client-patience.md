@@ -19,3 +19,8 @@ shares of the machine, so they do not measure the change. They do show that a st
 A third run, at `1bedd78`, came after the log stopped resending and the gateway began to shed. The load average was about
 250, and the load itself sent up to 1.7 s late. Memory stayed under 5 GiB and 78% of pictures came, but only 4,316 scans
 were answered. None of the three says how JSON sites fare on a quiet machine.
+
+## Dead, or only slow?
+Under faults on separate machines, reports that were sent 8 s late were refused, because leaving a silent node took 1.5 s of the two that they had.
+A shorter patience would bring the storm back. So after 0.3 s of silence the client asks that node's `/healthz`, and leaves only if that is silent
+for 0.5 s too. [fault-checking.md](fault-checking.md) has the runs before and after.
