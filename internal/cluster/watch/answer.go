@@ -120,8 +120,8 @@ func (h *Hub) toJSON(q question, binary []byte) ([]byte, error) {
 			picture, _ = c.compute()
 		}
 	}
-	h.drawing <- struct{}{}
-	defer func() { <-h.drawing }()
+	h.writing <- struct{}{}
+	defer func() { <-h.writing }()
 	if picture == nil {
 		picture = new(api.Picture)
 		if err := picture.UnmarshalBinary(binary); err != nil {

@@ -68,6 +68,8 @@ type Hub struct {
 	// Every region is wanted at the same moment. To work on all at once would finish no sooner, and
 	// would leave no thread for the log.
 	drawing chan struct{}
+	// JSON has turns of its own, or a peer's picture would wait behind the stalled ones that it stands in for.
+	writing chan struct{}
 	// Revisions after the first share half of the cores, so that they never crowd out revision 0.
 	revising chan struct{}
 	// Old pictures are not shared between readers, so only so many are in memory at once.
@@ -87,6 +89,7 @@ func New(config Config) (*Hub, error) {
 		config:        config,
 		metrics:       newMetrics(config.Metrics),
 		drawing:       make(chan struct{}, process.Cores),
+		writing:       make(chan struct{}, process.Cores),
 		revising:      make(chan struct{}, max(1, process.Cores/2)),
 		unshared:      make(chan struct{}, 32),
 		announcements: make(chan announcement, 1024),
