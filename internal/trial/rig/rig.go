@@ -117,6 +117,19 @@ func (c *Cluster) Signal(signal syscall.Signal, nodes ...int) {
 	for _, i := range nodes {
 		must(c.t, syscall.Kill(c.Nodes[i].PID, signal))
 	}
+	if signal == syscall.SIGSTOP {
+		for _, i := range nodes {
+			Await(c.t, c.Nodes[i].Name+" to pause", func() error { return checkPaused(c.Nodes[i].PID) })
+		}
+	}
+}
+
+// checkPaused is needed because a process runs on until the thread that takes the signal has had a turn.
+func checkPaused(pid int) error {
+	if state, err := exec.Command("ps", "-o", "stat=", "-p", strconv.Itoa(pid)).Output(); !bytes.Contains(state, []byte("T")) {
+		return errors.Join(fmt.Errorf("its state is %q", state), err)
+	}
+	return nil
 }
 
 // AwaitGone waits until nothing listens at the nodes' addresses.
