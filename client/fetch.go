@@ -38,6 +38,8 @@ type Region struct {
 	Leader   string   `json:"leader"`
 	// FromMs is the first second of a region that a split made, and otherwise 0.
 	FromMs int64 `json:"from_ms"`
+	// FirstBounds are those that a region had before it was split, and nil if it never was.
+	FirstBounds *Box `json:"first_bounds"`
 }
 
 // Report is a report as its region logged it.

@@ -68,5 +68,4 @@ after one and split again.
 - A seam in a crowd is still worse than none. At 10,000 vessels, seed 9 showed one id on two vessels 11 km apart, one in each region,
   for 3 s. We did not find the cause. Seeds 7 and 8 showed none.
 - `coastpic check` and the scorer's rule for stale sources know only the first layout, and so raise false alarms after a split.
-- A feed whose box lies wholly in the new region warns of the parent as missing once it has reconnected, until it is restarted.
 - Regions never merge again.

@@ -52,6 +52,7 @@ Power loss and slow or full disks need the right to mount a loop device, and are
 	flags.Uint64Var(&o.Seed, "seed", 1, "the first cluster's; the others take the next ones")
 	flags.IntVar(&clusters, "clusters", 6, "how many run side by side")
 	flags.IntVar(&o.Faults, "faults", 40, "how many strike each cluster")
+	flags.BoolVar(&o.Splits, "splits", false, "keep splitting regions as the faults strike")
 	cobra.CheckErr(cmd.MarkFlagRequired("dir"))
 	root.AddCommand(cmd)
 }

@@ -12,6 +12,7 @@ import (
 	"log/slog"
 	"slices"
 	"sync"
+	"time"
 
 	"coastpic/api"
 	"coastpic/client"
@@ -76,8 +77,9 @@ func (f *feed) watch(ctx context.Context, console *client.Client) error {
 		return err
 	}
 	f.logger.Info("watching", "regions", regions)
-	pictures := make(chan *api.Picture)
-	f.tasks.Go(func() { newStage(regions, f.Box).run(ctx, pictures, f.show) })
+	pictures, lists := make(chan *api.Picture), make(chan []string)
+	f.tasks.Go(func() { newStage(regions, f.Box).run(ctx, pictures, lists, f.show) })
+	f.tasks.Go(func() { f.followRegions(ctx, console, lists) })
 	return console.Watch(ctx, client.Selection{Box: (*client.Box)(f.Box)}, false, func(e client.Event) {
 		picture, err := e.Picture()
 		if err != nil {
@@ -89,6 +91,24 @@ func (f *feed) watch(ctx context.Context, console *client.Client) error {
 		case <-ctx.Done():
 		}
 	})
+}
+
+// followRegions keeps listing the box's regions, since a split can add one, or take the box from one.
+func (f *feed) followRegions(ctx context.Context, console *client.Client, lists chan<- []string) {
+	const listEvery = 3 * time.Second
+	for ticks := time.Tick(listEvery); ; {
+		select {
+		case <-ticks:
+		case <-ctx.Done():
+			return
+		}
+		if regions, err := f.regions(ctx, console); err == nil {
+			select {
+			case lists <- regions:
+			case <-ctx.Done():
+			}
+		}
+	}
 }
 
 func (f *feed) regions(ctx context.Context, console *client.Client) (ids []string, err error) {

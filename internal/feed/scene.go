@@ -39,15 +39,22 @@ type stage struct {
 }
 
 func newStage(regions []string, box *coast.Bounds) *stage {
-	s := &stage{box: box, newest: map[string]*api.Picture{}}
-	for _, region := range regions {
-		s.newest[region] = &api.Picture{}
-	}
+	s := &stage{box: box}
+	s.expect(regions)
 	return s
 }
 
+// expect sets the regions whose pictures must come.
+func (s *stage) expect(regions []string) {
+	known := s.newest
+	s.newest = map[string]*api.Picture{}
+	for _, region := range regions {
+		s.newest[region] = cmp.Or(known[region], &api.Picture{})
+	}
+}
+
 // run shows a scene each second, until its context ends. If no picture comes, the scenes go on, and soon are empty.
-func (s *stage) run(ctx context.Context, pictures <-chan *api.Picture, show func(*scene)) {
+func (s *stage) run(ctx context.Context, pictures <-chan *api.Picture, lists <-chan []string, show func(*scene)) {
 	const silence = 1500 * time.Millisecond
 	due, waiting := time.NewTimer(silence), false
 	defer due.Stop()
@@ -55,6 +62,9 @@ func (s *stage) run(ctx context.Context, pictures <-chan *api.Picture, show func
 		select {
 		case <-ctx.Done():
 			return
+		case regions := <-lists:
+			s.expect(regions)
+			continue
 		case picture := <-pictures:
 			if !waiting {
 				waiting = true

@@ -15,8 +15,9 @@ import (
 func TestScenesThroughAStraggleAndAnOutage(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		start, pictures, scenes := time.Now(), make(chan *api.Picture), newLatest[*scene]()
+		lists := make(chan []string)
 		scenes.set(&scene{blind: true})
-		go newStage([]string{"r01", "r02"}, &coast.Bounds{West: 179, South: -1, East: -179, North: 1}).run(t.Context(), pictures, scenes.set)
+		go newStage([]string{"r01", "r02"}, &coast.Bounds{West: 179, South: -1, East: -179, North: 1}).run(t.Context(), pictures, lists, scenes.set)
 		cut := func(region string, second int64, ids ...string) {
 			time.Sleep(time.Until(start.Add(time.Duration(second) * time.Second)))
 			picture := &api.Picture{Region: region, TimeMs: start.UnixMilli() + 1000*second, Tracks: []api.Track{{ID: "outside"}}}
@@ -50,5 +51,10 @@ func TestScenesThroughAStraggleAndAnOutage(t *testing.T) {
 		cut("r01", 7, "A")
 		expect(stragglerWait, "A7 [r02] 200")
 		expect(7*time.Second, "[r01 r02] 503")
+		lists <- []string{"r01", "r03"} // a split has given r02's part of the box to r03
+		cut("r01", 16, "A")
+		expect(stragglerWait, "A16 [r03] 200")
+		cut("r03", 16, "B")
+		expect(0, "A16 B16 [] 200")
 	})
 }

@@ -28,6 +28,21 @@ func Load(picture *api.Picture) (reports []coast.Point) {
 	return reports
 }
 
+// SharedLoad counts the reports that a picture's last second brought, without those of the busiest site.
+// One site's flood, however large, adds no more to it than that site's ordinary load.
+func SharedLoad(picture *api.Picture) int {
+	all, busiest, bySite := 0, 0, map[string]int{}
+	for i := range picture.Tracks {
+		for _, source := range picture.Tracks[i].Sources {
+			if source.TimeMs > picture.TimeMs-1000 {
+				bySite[source.Site]++
+				all, busiest = all+1, max(busiest, bySite[source.Site])
+			}
+		}
+	}
+	return all - busiest
+}
+
 // PlanSplit returns the split that best shares the load of a region's picture, and the busier half's share.
 func PlanSplit(layout *coast.Layout, region int, picture *api.Picture) (split coast.Split, share float64, err error) {
 	seam, share, found := layout.LoadSeam(region, Load(picture))

@@ -199,3 +199,16 @@ func TestAReplicaWithAnotherHistoryIsReplaced(t *testing.T) {
 	a.awaitSaying("sets its logs aside")
 	cl.check(a, b, c)
 }
+
+// Raft is content here, so nothing but the hashes can find the odd replica.
+func TestAReplicaIsOutvotedOnItsHashesAlone(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 3, 1, 3)
+	odd := c.nodes[0]
+	odd.write(100)
+	c.check(c.nodes...)
+	must(t, odd.call("Mishash", Order{Region: "r01"}, nil))
+	odd.awaitSaying("differs from the other replicas")
+	odd.awaitSaying("sets its logs aside")
+	c.check(c.nodes...)
+}

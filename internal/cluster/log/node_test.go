@@ -17,6 +17,8 @@ import (
 	"sync/atomic"
 	"testing"
 	"time"
+
+	"coastpic/internal/cluster/log/scrub"
 )
 
 // The tests run real processes, so that they can kill and freeze them. Each is this test program,
@@ -169,6 +171,14 @@ func (n *Node) Trim(o Order, _ *bool) error {
 
 func (n *Node) StepClock(o Order, _ *bool) error {
 	n.step.Store(int64(o.Duration))
+	return nil
+}
+
+// Mishash has the node believe that its first records of a region are other than they are.
+func (n *Node) Mishash(o Order, _ *bool) error {
+	for sequence := range uint64(scrub.StretchRecords) {
+		n.log.store.Load().replicas()[o.Region].hasher.Add(sequence+1, 0, nil)
+	}
 	return nil
 }
 

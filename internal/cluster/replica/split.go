@@ -104,9 +104,10 @@ func (r *replica) splitWhenHot(ctx context.Context) {
 	}
 }
 
-// tooHot reports whether the region has too much load, and a split would help.
+// tooHot reports whether the region has too much load, and a split would help. A split cannot be undone,
+// so no one site may cause it.
 func (r *replica) tooHot() bool {
-	if picture := r.newestFinal(r.index); picture == nil || len(region.Load(picture)) <= r.SplitAbove {
+	if picture := r.newestFinal(r.index); picture == nil || region.SharedLoad(picture) <= r.SplitAbove {
 		return false
 	}
 	_, share, err := r.plan(r.Layout(), r.index)

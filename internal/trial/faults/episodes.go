@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"coastpic/client"
+	"coastpic/internal/cluster/admin"
 	"coastpic/internal/trial/promises"
 )
 
@@ -19,7 +20,8 @@ type director struct {
 	ctx     context.Context
 	chance  *rand.Rand
 	console *client.Client
-	kinds   []kind // those that this machine permits
+	admin   *admin.Client // nil unless regions are to be split
+	kinds   []kind        // those that this machine permits
 
 	faults []promises.Fault
 	err    error // the first fault that could not be made or mended
@@ -152,6 +154,9 @@ func (d *director) strike(k kind, circumstance string, nodes ...int) (end func()
 	}
 	if d.over() {
 		return func() {}
+	}
+	if d.admin != nil {
+		d.askForSplit()
 	}
 	fault := promises.Fault{Kind: k.name, FromMs: time.Now().UnixMilli(), NoMajority: len(nodes) > nodeCount/2}
 	if circumstance != "" {

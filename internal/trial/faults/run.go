@@ -34,6 +34,7 @@ type Options struct {
 	Seed     uint64
 	Faults   int  // at least this many of the long set; 0 for the short set
 	Volumes  bool // give each node a file system of its own, without which some kinds are left out
+	Splits   bool // keep asking for splits, each just as a fault strikes
 	// Progress, if set, is told how many more faults are over.
 	Progress func(faults int)
 }
@@ -79,6 +80,11 @@ func Run(ctx context.Context, o Options) (result *promises.Result, err error) {
 		return nil, err
 	}
 	defer d.console.Close()
+	if o.Splits {
+		if d.admin, err = newAdmin(o.Dir); err != nil {
+			return nil, err
+		}
+	}
 	enough := make(chan struct{})
 	go func() {
 		defer close(enough)

@@ -80,6 +80,9 @@ func Check(ctx context.Context, options Options) (*Result, error) {
 		defer n.Close()
 	}
 	sleepUntil(ctx, o.record.endMs+closedAfterMs)
+	if err := o.enterSplits(ctx); err != nil {
+		return nil, err
+	}
 	result := a.run(ctx, o.grader)
 	result.Load = measured
 	return result, ctx.Err()
@@ -100,6 +103,7 @@ func (a audit) run(ctx context.Context, g *grader) *Result {
 	for index, tile := range a.layout.Regions {
 		recomputed[index].check(tile.ID, a.findings)
 	}
+	a.noteSplits(a.findings)
 	a.checkReports(a.findings)
 	a.checkSources(a.findings)
 	a.checkContents(a.findings)

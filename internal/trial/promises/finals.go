@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"coastpic/api"
+	"coastpic/internal/coast"
 	"coastpic/internal/region"
 )
 
@@ -19,8 +20,8 @@ type recomputation struct {
 }
 
 func newRecomputation(r *record, index int, fromMs int64) *recomputation {
-	c := &recomputation{record: r, region: region.New(r.layout, index), finals: map[int64]string{}}
-	c.apply(fromMs, region.Record{})
+	c := &recomputation{record: r, region: region.New(coast.NewLayout(r.layout.Coast), index), finals: map[int64]string{}}
+	c.apply(fromMs, region.Record{Splits: &r.layout.Splits})
 	return c
 }
 

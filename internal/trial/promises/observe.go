@@ -86,17 +86,25 @@ func (o *observer) connect(cluster *client.Cluster) error {
 func (o *observer) Begin(c coast.Coast, run truth.Run) {
 	layout := coast.NewLayout(c)
 	o.record, o.grader = newRecord(layout, run.StartMs), newGrader(layout, run)
-	o.eachSecond(0, func(timeMs int64) {
+	o.eachSecond(run.StartMs+1000, 0, func(timeMs int64) {
 		o.grader.scoreThrough(timeMs - region.CutMs(0, region.FinalRevision) - overdueMs - 1000)
 	})
+	for _, tile := range layout.Regions {
+		o.follow(tile.ID, run.StartMs+1000)
+	}
 	for _, n := range o.nodes {
-		for _, tile := range layout.Regions {
-			for _, revision := range []int{0, region.FinalRevision} {
-				const afterConsolesMs = 250
-				o.eachSecond(region.CutMs(0, revision)+afterConsolesMs, func(timeMs int64) { o.fetchLive(n, pictureName{tile.ID, timeMs, revision}) })
-			}
-		}
 		o.tasks.Go(func() { o.browse(n) })
+	}
+	o.tasks.Go(o.followSplits)
+}
+
+// follow reads each second of a region from every node.
+func (o *observer) follow(id string, fromMs int64) {
+	const afterConsolesMs = 250
+	for _, n := range o.nodes {
+		for _, revision := range []int{0, region.FinalRevision} {
+			o.eachSecond(fromMs, region.CutMs(0, revision)+afterConsolesMs, func(timeMs int64) { o.fetchLive(n, pictureName{id, timeMs, revision}) })
+		}
 	}
 }
 
@@ -151,10 +159,10 @@ func (o *observer) replay(again api.Scan) {
 	}
 }
 
-// eachSecond starts some work at a fixed time after each second of the run.
-func (o *observer) eachSecond(afterMs int64, work func(timeMs int64)) {
+// eachSecond starts some work at a fixed time after each second, from one on.
+func (o *observer) eachSecond(fromMs, afterMs int64, work func(timeMs int64)) {
 	o.tasks.Go(func() {
-		for timeMs := o.record.startMs + 1000; sleepUntil(o.ctx, timeMs+afterMs); timeMs += 1000 {
+		for timeMs := fromMs; sleepUntil(o.ctx, timeMs+afterMs); timeMs += 1000 {
 			o.tasks.Go(func() { work(timeMs) })
 		}
 	})

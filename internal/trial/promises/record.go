@@ -24,7 +24,7 @@ var hashSeed = maphash.MakeSeed()
 
 // record is the evidence of one run. Its methods are for any goroutine.
 type record struct {
-	layout         *coast.Layout
+	layout         *coast.Layout // with the run's splits, once it is over
 	startMs, endMs int64
 
 	mutex    sync.Mutex
@@ -54,11 +54,13 @@ type report struct {
 	refusedMs int32 // the first answer that said so
 	refusal   refusal
 
+	// These are set once an export has it as accepted.
 	home       uint16
-	neighbours uint8 // how many regions have it in their margin
+	neighbours uint8 // how many regions must have it in their margin
 
 	// How many lines of the exports give it as accepted at home, as late at home, and as an accepted copy.
 	accepted, late, copies uint8
+	copiedEarly            bool // to a new region, before that was sure to be sent it
 }
 
 type refusal uint8
@@ -167,13 +169,8 @@ func (r *record) sending(sent *api.Scan, atMs int64) {
 		if s.find(track) != nil {
 			continue
 		}
-		one, home := identify(track), r.layout.Home(track.Lat, track.Lon)
-		one.sentMs, one.savedMs, one.refusedMs, one.home = int32(atMs-s.timeMs), never, never, uint16(home)
-		for _, neighbour := range r.layout.Regions[home].Neighbours() {
-			if r.layout.Regions[neighbour].Hears(track.Lat, track.Lon) {
-				one.neighbours++
-			}
-		}
+		one := identify(track)
+		one.sentMs, one.savedMs, one.refusedMs = int32(atMs-s.timeMs), never, never
 		fresh = append(fresh, one)
 	}
 	s.reports = slices.Concat(s.reports, fresh)

@@ -28,6 +28,8 @@ func (r *record) enter(regionIndex int, lines *run, f *findings) {
 		case lines.Verdict == api.Late && !lines.Copy:
 			one.late = 1
 		case lines.Verdict != api.Accepted:
+		case lines.Copy && !r.listens(regionIndex, s.timeMs):
+			one.copiedEarly = true
 		case lines.Copy:
 			one.copies++
 		case lines.LoggedMs-s.timeMs > region.LateAfterMs || one.sentMs > region.LateAfterMs+clockSlackMs:
@@ -35,6 +37,21 @@ func (r *record) enter(regionIndex int, lines *run, f *findings) {
 			fallthrough
 		default:
 			one.accepted++
+			if r.place(one, s.timeMs, &lines.reports[i]); int(one.home) != regionIndex {
+				f.broken(TrueVerdicts, "%s accepted label %s of %v, whose home is %s", id, label, s, r.layout.Regions[one.home].ID)
+			}
+		}
+	}
+}
+
+// place finds the regions that must have a report.
+func (r *record) place(one *report, timeMs int64, sent *api.Report) {
+	layout := r.layout.At(timeMs)
+	home := layout.Home(sent.Lat, sent.Lon)
+	one.home, one.neighbours = uint16(home), 0
+	for _, neighbour := range layout.Regions[home].Neighbours() {
+		if layout.Regions[neighbour].Hears(sent.Lat, sent.Lon) && r.listens(neighbour, timeMs) {
+			one.neighbours++
 		}
 	}
 }
@@ -92,7 +109,7 @@ func (s *scan) checkCountedOnce(f *findings) {
 
 func (s *scan) checkRefused(f *findings) {
 	for _, one := range s.reports {
-		if one.copies > 0 && one.accepted == 0 {
+		if (one.copies > 0 || one.copiedEarly) && one.accepted == 0 {
 			f.broken(NoneRefusedMerged, "a report of %v counts in a neighbour, but not at home", s)
 		}
 		if one.refusal == notRefused {

@@ -40,7 +40,10 @@ func (t Timeline) at(timeMs int64) *Second {
 func (r *record) pictureDelays() (t Timeline) {
 	for timeMs := r.startMs + 1000; timeMs+finalWithinMs < r.endMs; timeMs += 1000 {
 		second := Second{TimeMs: timeMs, Retries: map[string]int{}}
-		for _, tile := range r.layout.Regions {
+		for index, tile := range r.layout.Regions {
+			if origin, _ := r.layout.Origin(index); timeMs <= origin.AfterMs {
+				continue
+			}
 			atMs := region.CutMs(timeMs, region.FinalRevision) + overdueMs
 			if contents := r.pictures[pictureName{tile.ID, timeMs, region.FinalRevision}]; len(contents) > 0 {
 				atMs = min(atMs, contents[0].atMs)
@@ -52,7 +55,9 @@ func (r *record) pictureDelays() (t Timeline) {
 	for _, frames := range r.frames {
 		heldMs := map[string]int64{}
 		for _, got := range frames {
-			t.await(max(heldMs[got.Region], r.startMs), got.TimeMs, got.atMs)
+			index, _ := r.layout.RegionIndex(got.Region)
+			origin, _ := r.layout.Origin(index)
+			t.await(max(heldMs[got.Region], r.startMs, origin.AfterMs), got.TimeMs, got.atMs)
 			heldMs[got.Region] = max(heldMs[got.Region], got.TimeMs)
 		}
 		for _, lastMs := range heldMs {

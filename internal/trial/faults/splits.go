@@ -1,0 +1,34 @@
+package faults
+
+import (
+	"context"
+	"math/rand/v2"
+	"time"
+
+	"coastpic/internal/cluster/admin"
+	"coastpic/internal/cluster/launch"
+)
+
+func newAdmin(dir string) (*admin.Client, error) {
+	manifest, err := launch.ReadManifest(dir)
+	if err != nil {
+		return nil, err
+	}
+	var urls []string
+	for _, n := range manifest.Nodes {
+		urls = append(urls, n.URL)
+	}
+	return admin.NewClient(urls, manifest.AdminToken, "")
+}
+
+// askForSplit returns at some point in the split's first steps, for a fault to land there. Most asks are
+// refused, as a split is under way or the region is too small. The seed's own draws are left alone.
+func (d *director) askForSplit() {
+	ctx, cancel := context.WithTimeout(d.ctx, time.Second)
+	defer cancel()
+	regions, _ := d.console.Regions(ctx)
+	for _, i := range rand.Perm(len(regions)) {
+		go func() { _, _ = d.admin.Split(d.ctx, regions[i].ID) }() // they race, and the first plan must stand
+	}
+	d.sleep(rand.N(1500 * time.Millisecond))
+}
