@@ -18,6 +18,9 @@ import (
 const (
 	maxPayloadBytes = 64 << 20
 	maxPendingBytes = 256 << 20
+	// maxCatchUpBytes may be on their way to lagging replicas at once. They queue with the votes and with
+	// each other, and a catch-up that hears nothing for a second asks for everything again.
+	maxCatchUpBytes = 2 << 20
 	startTimeout    = 5 * time.Minute // JetStream reads its whole store after a crash
 )
 
@@ -93,7 +96,7 @@ func (c Config) options() (*server.Options, error) {
 		NoFastProducerStall:   true, // a frozen peer must not slow what is sent to the others
 		ReconnectErrorReports: 3600,
 		JetStream:             c.StoreDir != "", StoreDir: c.StoreDir, SyncAlways: true,
-		JetStreamMaxStore: 1 << 60, JetStreamMaxMemory: 1 << 20,
+		JetStreamMaxStore: 1 << 60, JetStreamMaxMemory: 1 << 20, JetStreamMaxCatchup: maxCatchUpBytes,
 	}
 	if len(c.Routes) < 2 {
 		return options, nil
