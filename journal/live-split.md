@@ -67,5 +67,5 @@ after one and split again.
 ## What is left
 - A seam in a crowd is still worse than none. At 10,000 vessels, seed 9 showed one id on two vessels 11 km apart, one in each region,
   for 3 s. We did not find the cause. Seeds 7 and 8 showed none.
-- `coastpic check` and the scorer's rule for stale sources know only the first layout, and so raise false alarms after a split.
+- The scorer's rule for stale sources knows only the first layout, and so raises false alarms after a split.
 - Regions never merge again.

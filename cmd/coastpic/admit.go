@@ -19,7 +19,8 @@ func init() {
 		Long: "A node whose disk may be empty, old or damaged does not vote until the others can vouch for it.\n" +
 			"If they are lost for good, run this on the node's own machine. It works once, within ten minutes.\n\n" +
 			"If the disk does lack acknowledged reports that only the missing nodes hold, those reports are lost,\n" +
-			"and such a node must never return with its old disk: empty its data folder first, or drain it.\n" +
+			"and a missing node that returns sets its logs aside and copies the others'. If more than one is missing,\n" +
+			"they must never return with their old disks: empty their data folders first, or drain them.\n" +
 			"If the node then finds its logs damaged again, delete the log folder in its data folder, and admit it once more.\n" +
 			"After a power cut that one machine did not survive, with the others' disks untouched, nothing is lost.",
 		Args: cobra.NoArgs,

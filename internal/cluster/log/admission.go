@@ -94,6 +94,19 @@ func (l *Log) admit() error {
 	})
 }
 
+// sealCaughtUp records that the node has caught up. If an administrator admitted it, history may have begun
+// anew without the missing voter, which could win an election with the old one. So that voter's disk is
+// remembered as newer than it can be, and is set aside if it returns. Two missing voters are left alone,
+// since they may be the majority of another region.
+func (l *Log) sealCaughtUp(seal *gate.Seal) {
+	const beyondAnyCounter = 1 << 48
+	seal.Joined = true
+	if _, absent := l.roster.attendance(); l.overridden.Load() && len(absent) == 1 {
+		l.roster.outdate(absent[0], beyondAnyCounter)
+		seal.Remembers = l.roster.counters()
+	}
+}
+
 // barrier has the other nodes commit a fresh write in every group. JetStream is not running here, so
 // this node cannot be a part of the majority. It does not trust hearsay about which groups are its own.
 func (l *Log) barrier(ctx context.Context) error {

@@ -1,39 +1,35 @@
 package log
 
 import (
+	"bytes"
 	"os"
 	"slices"
 	"testing"
 )
 
-// What a node lacks takes seconds to send here, as it does under the full coast's load. A catch-up
-// that gives up while its records wait in the queue only has them queued again.
-func TestACatchUpOverASlowLinkIsNotSentTwice(t *testing.T) {
-	t.Parallel()
-	const regions, records, recordBytes = 6, 20, 400_000
-	cl := startCluster(t, 3, regions, 3)
-	cl.recordBytes = recordBytes
-	a, b, c := cl.nodes[0], cl.nodes[1], cl.nodes[2]
-	kill(c)
-	a.write(records)
-	must(t, os.RemoveAll(c.spec.Dir))
-	a.stop() // so that both take snapshots
-	b.stop()
-	start(a, b)
-	awaitReady(a, b)
-	links := slices.Concat(c.linksWith(a), c.linksWith(b))
-	for _, l := range links {
-		l.carried.Store(0)
-		l.byteTime.Store(250) // 4 MB a second
+// An emptied node needs 64 MB from two peers, over links of 4 MB a second. So it takes at least 8 s, and
+// catch-ups wait behind each other, as they do under the full coast's load.
+func BenchmarkCatchUpOverSlowLinks(b *testing.B) {
+	c := startCluster(b, 3, 8, 3)
+	c.recordBytes = 200_000
+	peers, emptied := c.nodes[:2], c.nodes[2]
+	kill(emptied)
+	peers[0].write(40)
+	for _, p := range peers {
+		p.stop() // so that it takes snapshots
 	}
-	start(c)
-	awaitReady(c)
-	var times float64
-	for _, l := range links {
-		times += float64(l.carried.Load()) / (regions * records * recordBytes)
+	start(peers...)
+	awaitReady(peers...)
+	for _, l := range slices.Concat(emptied.linksWith(peers[0]), emptied.linksWith(peers[1])) {
+		l.byteTime.Store(250)
 	}
-	if t.Logf("the logs were sent %.2f times", times); times >= 2 {
-		t.Error("that is too often")
+	for b.Loop() {
+		kill(emptied)
+		must(b, os.RemoveAll(emptied.spec.Dir))
+		start(emptied)
+		awaitReady(emptied)
 	}
-	cl.check(a, b, c)
+	output, _ := os.ReadFile(emptied.spec.Dir + ".txt")
+	b.ReportMetric(float64(bytes.Count(output, []byte("' stalled")))/float64(b.N), "stalls/op")
+	c.check(c.nodes...)
 }

@@ -179,8 +179,8 @@ func TestAFullDiskLosesNothingAndRecovers(t *testing.T) {
 	c.check(full, c.nodes[2])
 }
 
-// Only an override can give replicas different histories, so one stands in for any cause. The odd
-// replica is outvoted on its hashes if Raft lets it go on, and is found stuck if not.
+// Only an override can give replicas different histories. The node with the old one must not vote with it,
+// as its term may be the higher.
 func TestAReplicaWithAnotherHistoryIsReplaced(t *testing.T) {
 	t.Parallel()
 	cl := startCluster(t, 3, 1, 3)
@@ -188,16 +188,23 @@ func TestAReplicaWithAnotherHistoryIsReplaced(t *testing.T) {
 	kill(c)
 	old := b.copyDisk()
 	a.write(200)
+	for range 4 { // each election raises the term
+		kill(a, b)
+		start(a, b)
+		a.write(1)
+	}
 	kill(a, b)
 	b.restoreDisk(old)
 	must(t, gate.Override(b.spec.Dir))
 	clear(cl.acknowledged["r01"])
 	start(b, c)
 	c.write(300)
+	awaitReady(b)
 
 	start(a)
 	a.awaitSaying("sets its logs aside")
 	cl.check(a, b, c)
+	a.awaitSaying("its disk is older")
 }
 
 // Raft is content here, so nothing but the hashes can find the odd replica.

@@ -12,7 +12,6 @@ type link struct {
 	listener net.Listener
 	cut      atomic.Bool
 	cutAfter atomic.Int64 // bytes, if positive
-	carried  atomic.Int64 // bytes
 	byteTime atomic.Int64 // the nanoseconds that each byte takes
 }
 
@@ -45,7 +44,6 @@ func (l *link) carry(from, to net.Conn) {
 		if left := l.cutAfter.Add(int64(-n)); left <= 0 && left+int64(n) > 0 {
 			l.cut.Store(true)
 		}
-		l.carried.Add(int64(n))
 		time.Sleep(time.Duration(int64(n) * l.byteTime.Load()))
 		for l.cut.Load() {
 			time.Sleep(5 * time.Millisecond)

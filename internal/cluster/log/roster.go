@@ -113,6 +113,13 @@ func (r *roster) counters() map[string]uint64 {
 	return maps.Clone(r.remember)
 }
 
+// outdate remembers a higher counter of a node than was heard.
+func (r *roster) outdate(name string, by uint64) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.remember[name] += by
+}
+
 func (r *roster) outlook(region string) (nodes int, term uint64) {
 	r.mu.Lock()
 	defer r.mu.Unlock()

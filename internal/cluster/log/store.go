@@ -16,7 +16,6 @@ import (
 	"github.com/nats-io/nats.go/jetstream"
 
 	"coastpic/internal/cluster/log/broker"
-	"coastpic/internal/cluster/log/gate"
 	"coastpic/internal/cluster/log/scrub"
 )
 
@@ -147,7 +146,7 @@ func (l *Log) survey(s *store) {
 	if err := cmp.Or(l.checkDrained(), s.failure()); err != nil {
 		s.end(err)
 	}
-	if !s.caughtUp.Load() && l.hasCaughtUp(s) && l.disk.amend(func(seal *gate.Seal) { seal.Joined = true }) == nil {
+	if !s.caughtUp.Load() && l.hasCaughtUp(s) && l.disk.amend(l.sealCaughtUp) == nil {
 		s.caughtUp.Store(true)
 		l.config.Logger.Info("the node has caught up with its regions' logs", "regions", len(now))
 	}

@@ -65,6 +65,11 @@ func (r *record) listens(regionIndex int, timeMs int64) bool {
 	return epoch == 0 || origin.AfterMs != 0 && timeMs > origin.AfterMs-listensMs
 }
 
+func (r *record) splitBefore(id string, timeMs int64) bool {
+	index, known := r.layout.RegionIndex(id)
+	return known && r.layout.At(timeMs).Regions[index].Bounds != r.layout.Regions[index].FirstBounds
+}
+
 func (r *record) noteSplits(f *findings) {
 	done := slices.DeleteFunc(slices.Clone(r.layout.Splits.List), func(s coast.Split) bool { return s.AfterMs == 0 || s.AfterMs > r.endMs })
 	if len(done) > 0 {

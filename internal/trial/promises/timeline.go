@@ -60,8 +60,10 @@ func (r *record) pictureDelays() (t Timeline) {
 			t.await(max(heldMs[got.Region], r.startMs, origin.AfterMs), got.TimeMs, got.atMs)
 			heldMs[got.Region] = max(heldMs[got.Region], got.TimeMs)
 		}
-		for _, lastMs := range heldMs {
-			t.await(lastMs, r.endMs, r.endMs)
+		for id, lastMs := range heldMs {
+			if !r.splitBefore(id, lastMs) { // or it may have given all of the console's view away
+				t.await(lastMs, r.endMs, r.endMs)
+			}
 		}
 	}
 	return t

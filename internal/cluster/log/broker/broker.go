@@ -19,7 +19,7 @@ const (
 	maxPayloadBytes = 64 << 20
 	maxPendingBytes = 256 << 20
 	// maxCatchUpBytes may be on their way to lagging replicas at once. They queue with the votes and with
-	// each other, and a catch-up that hears nothing for a second asks for everything again.
+	// each other, and a catch-up that hears nothing for a second gives up and starts again.
 	maxCatchUpBytes = 2 << 20
 	startTimeout    = 5 * time.Minute // JetStream reads its whole store after a crash
 )
