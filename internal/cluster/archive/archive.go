@@ -59,6 +59,7 @@ type Config struct {
 	Bus      *nats.Conn
 	Peers    func() []string           // the other nodes that may hold history
 	Replicas func(region int) []string // the nodes whose majority must hold what is trimmed
+	Standby  func(region int) bool     // another node computes revision 0, and records its digests; optional
 }
 
 // History is one node's archives.

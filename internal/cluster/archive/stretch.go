@@ -82,7 +82,8 @@ func (w *writer) add(item *applied) error {
 }
 
 func (w *writer) addCut(cut *region.Cut) {
-	if cut.Final || cut.Revision == 0 && w.config.Log.NowMs()-cut.TimeMs < liveWithinMs {
+	standby := w.config.Standby != nil && w.config.Standby(w.region)
+	if cut.Final || cut.Revision == 0 && !standby && w.config.Log.NowMs()-cut.TimeMs < liveWithinMs {
 		picture, _ := cut.Picture()
 		w.open.digests = append(w.open.digests, shelf.Digest{TimeMs: cut.TimeMs, Revision: cut.Revision, Digest: picture.Digest})
 	}

@@ -120,7 +120,8 @@ func (n *node) assemble() (err error) {
 		return fmt.Errorf("listening to the other nodes: %w", err)
 	}
 	n.hub, err = watch.New(watch.Config{
-		Layout: n.replicas.Layout, Node: n.config.Name, Peers: n.log.Conn(), Replicas: n.replicasOf, History: n.pastCut, Metrics: n.registry,
+		Layout: n.replicas.Layout, Node: n.config.Name, Peers: n.log.Conn(), Replicas: n.replicasOf, Drawer: n.replicas.Drawer,
+		History: n.pastCut, Metrics: n.registry,
 	})
 	return err
 }
@@ -133,7 +134,12 @@ func (n *node) replicasOf(index int) []string {
 // show hands the replicas' cuts to the hub.
 type show struct{ *node }
 
-func (s show) Publish(index int, cut *region.Cut) { s.hub.Publish(index, watchable(cut)) }
+func (s show) Publish(index int, cut *region.Cut) {
+	shown := watchable(cut)
+	shown.Standby = cut.Revision == 0 && !s.replicas.Draws(index)
+	s.hub.Publish(index, shown)
+}
+
 func (s show) SetCurrent(index int, current bool) { s.hub.SetCurrent(index, current) }
 
 func watchable(cut *region.Cut) watch.Cut {

@@ -52,9 +52,7 @@ func (r *replica) computeFirsts(ctx context.Context, cuts <-chan *region.Cut) {
 	for {
 		select {
 		case cut := <-cuts:
-			if picture := r.compute(ctx, r.workers.firsts, cut, "first"); picture != nil {
-				r.metrics.tracks.WithLabelValues(r.id).Set(float64(len(picture.Tracks)))
-			}
+			r.compute(ctx, r.workers.firsts, cut, "first")
 		case <-ctx.Done():
 			return
 		}
@@ -68,6 +66,7 @@ func (r *replica) computeFinals(ctx context.Context, finals <-chan *region.Cut) 
 		case cut := <-finals:
 			if picture := r.compute(ctx, r.workers.finals, cut, "final"); picture != nil {
 				r.finalMs.Store(cut.TimeMs)
+				r.metrics.tracks.WithLabelValues(r.id).Set(float64(len(picture.Tracks)))
 				r.digests.add(Digest{TimeMs: cut.TimeMs, Digest: picture.Digest})
 				r.finals[r.index].Store(cut)
 				r.handOver(ctx, cut)

@@ -72,7 +72,7 @@ func (f *follower) apply(ctx context.Context, entry log.Entry) error {
 	return nil
 }
 
-// schedule offers a cut to readers, and queues it if it is one that is always computed.
+// schedule offers a cut to readers, and queues it if this node computes it unasked.
 func (f *follower) schedule(ctx context.Context, cut *region.Cut) error {
 	f.Show.Publish(f.index, cut)
 	if cut.Final {
@@ -81,7 +81,7 @@ func (f *follower) schedule(ctx context.Context, cut *region.Cut) error {
 		case <-ctx.Done():
 			return context.Cause(ctx)
 		}
-	} else if cut.Revision == 0 && f.Log.NowMs()-cut.TimeMs < staleAfterMs {
+	} else if cut.Revision == 0 && f.Draws(f.index) && f.Log.NowMs()-cut.TimeMs < staleAfterMs {
 		select {
 		case <-f.firsts: // nobody wants it now that there is a newer one
 		default:

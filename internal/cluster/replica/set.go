@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"log/slog"
@@ -149,6 +150,13 @@ func (s *Set) Placement(index int) (replicas []string, leader string) {
 	p := s.placement(index)
 	return append([]string{}, p.Replicas...), p.Leader
 }
+
+// Drawer returns the node that computes a region's revision 0 for all: its log's leader, which is the
+// first to see each cut. The others hold all that it is made from, and compute it if they are asked.
+func (s *Set) Drawer(index int) string { return cmp.Or(s.placement(index).Leader, s.Node) }
+
+// Draws reports whether this node is a region's Drawer.
+func (s *Set) Draws(index int) bool { return s.Drawer(index) == s.Node }
 
 // Current reports whether this node has a replica of the region that may answer.
 func (s *Set) Current(index int) bool {

@@ -32,8 +32,8 @@ const (
 
 var errOutOfReach = errors.New("this node can reach no replica of the region that is up to date: ask another node")
 
-// patience is how long one replica has before the next is asked as well. Every replica computes
-// revision 0 anyway, so asking twice costs only bytes; for anything else it may double the work.
+// patience is how long one replica has before the next is asked as well. That may double the work,
+// which is soon worth it only for a revision 0 that consoles are waiting for.
 func (q question) patience(newest stamp) time.Duration {
 	if q.Revision == 0 && q.TimeMs >= newest.dueMs()-backlogMs {
 		return 200 * time.Millisecond
@@ -41,13 +41,14 @@ func (q question) patience(newest stamp) time.Duration {
 	return time.Second
 }
 
-// ask puts a question to the region's replicas, this node's first, and returns the first answer.
+// ask puts a question to the region's replicas, and returns the first answer. It begins with this
+// node's, or for revision 0 with the one that computes it anyway.
 func (h *Hub) ask(ctx context.Context, q question) ([]byte, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	nodes := h.feeds[q.Region].inReach(time.Now())
-	if i := slices.Index(nodes, h.config.Node); i > 0 {
-		nodes = slices.Insert(slices.Delete(nodes, i, i+1), 0, h.config.Node)
+	nodes := putFirst(h.feeds[q.Region].inReach(time.Now()), h.config.Node)
+	if q.Revision == 0 && h.config.Drawer != nil {
+		nodes = putFirst(nodes, h.config.Drawer(q.Region))
 	}
 	type outcome struct {
 		answer []byte
@@ -80,6 +81,13 @@ func (h *Hub) ask(ctx context.Context, q question) ([]byte, error) {
 		}
 	}
 	return nil, failure
+}
+
+func putFirst(nodes []string, node string) []string {
+	if i := slices.Index(nodes, node); i > 0 {
+		return slices.Insert(slices.Delete(nodes, i, i+1), 0, node)
+	}
+	return nodes
 }
 
 func (h *Hub) askNode(ctx context.Context, node string, q question) ([]byte, error) {

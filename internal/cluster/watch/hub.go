@@ -4,7 +4,7 @@
 // stalled. All three are one case here. Every replica tells every node which versions it has cut
 // (a few bytes each), so a node's feed of a region moves with its quickest replica and there is
 // nothing to fail over. A picture itself is computed, encoded or fetched only when a reader wants it,
-// once for the node, from whichever replica answers first; the node's own is asked first.
+// once for the node, from whichever replica answers first.
 //
 //	replica ─► window ─► announcement ─► feed, on every node ─► follower ─► console
 //	             └───────◄ question ◄──────┘
@@ -33,6 +33,8 @@ type Cut struct {
 	Version  int64
 	Revision int
 	Final    bool
+	// Standby marks a revision 0 that another replica computes. Here it is computed only if asked for.
+	Standby bool
 	// Picture returns the picture and its binary form. Only the first call is expensive.
 	Picture func() (*api.Picture, []byte)
 	// Report returns the report, as its site sent it, that a source of the picture names. It may be nil.
@@ -54,6 +56,7 @@ type Config struct {
 	Node     string
 	Peers    *nats.Conn
 	Replicas func(region int) []string // must be cheap
+	Drawer   func(region int) string   // the replica that computes revision 0 unasked; optional
 	History  History                   // optional
 	Metrics  prometheus.Registerer     // optional
 }

@@ -16,7 +16,7 @@ type stamp struct {
 // dueMs is when the version was cut, to within the second: revision k comes k seconds after its time.
 func (s stamp) dueMs() int64 { return s.timeMs + int64(s.revision)*1000 }
 
-// eager reports whether every replica computes this version, read or not.
+// eager reports whether some replica computes this version, read or not.
 func (s stamp) eager() bool { return s.revision == 0 || s.final }
 
 func (s stamp) stamped() stamp { return s }

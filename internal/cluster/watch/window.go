@@ -153,12 +153,17 @@ func (w *window) sweep(now time.Time, keepMs int64) {
 	for _, c := range w.cuts {
 		cut, binary := c.parts()
 		// An unread revision pins ten seconds of reports from before it was cut.
-		passedOver := c != newest[c.timeMs] && now.Sub(c.added) > time.Duration(max(backlogMs, holdMs))*time.Millisecond
+		unwanted := now.Sub(c.added) > time.Duration(max(backlogMs, holdMs))*time.Millisecond
+		passedOver := unwanted && c != newest[c.timeMs]
 		read := now.Sub(c.added) > max(shortestHold, time.Duration(holdMs)*time.Millisecond)
 		switch {
 		case cut == nil:
 		case binary != nil && read, !c.eager() && (passedOver || c.timeMs < oldestMs):
 			c.release()
+		case cut.Standby:
+			if unwanted {
+				c.release()
+			}
 		case binary == nil && c.eager() && w.current && !c.settling && now.Sub(c.added) > shortestHold:
 			c.settling = true
 			go c.compute() // only to take the binary form, but the replica may still be busy with it
