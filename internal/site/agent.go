@@ -21,6 +21,7 @@ import (
 	"coastpic/internal/formats/fix"
 	"coastpic/internal/region"
 	"coastpic/internal/site/spool"
+	"coastpic/internal/sleep"
 )
 
 // Config says what an agent reads, and where its scans go.
@@ -74,7 +75,7 @@ func Run(ctx context.Context, config Config) (err error) {
 	running, stop := context.WithCancel(ctx)
 	defer stop()
 	go func() {
-		for sleep(running, time.Minute); running.Err() == nil; sleep(running, time.Minute) {
+		for sleep.For(running, time.Minute) {
 			logFigures(a.Logger, "running", figures)
 		}
 	}()

@@ -11,6 +11,8 @@ import (
 	"os"
 	"strings"
 	"time"
+
+	"coastpic/internal/sleep"
 )
 
 const (
@@ -49,7 +51,7 @@ func (a *agent) dial(ctx context.Context, address string, deliver func([]byte)) 
 		if ctx.Err() == nil {
 			a.tally.feedFailures.note("the feed is not connected; trying again", "feed", a.From, "error", err)
 		}
-		sleep(ctx, redialPause)
+		sleep.For(ctx, redialPause)
 	}
 	return nil
 }
@@ -111,11 +113,4 @@ func (a *agent) cut(source io.Reader, deliver func([]byte)) error {
 		return fmt.Errorf("reading the feed: %w", err)
 	}
 	return nil
-}
-
-func sleep(ctx context.Context, pause time.Duration) {
-	select {
-	case <-time.After(pause):
-	case <-ctx.Done():
-	}
 }

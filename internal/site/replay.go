@@ -4,9 +4,9 @@ import (
 	"context"
 	"errors"
 	"io"
-	"time"
 
 	"coastpic/internal/formats/fix"
+	"coastpic/internal/sleep"
 )
 
 // replay plays a recording at its own pace, shifted so that its first whole second falls on startMs.
@@ -14,7 +14,7 @@ import (
 // let out. So agents with the same start agree, and one that is run again repeats itself exactly.
 func (a *agent) replay(ctx context.Context, recording io.ReadCloser, startMs int64) error {
 	return a.play(ctx, recording, startMs, func(timeMs int64) {
-		if sleep(ctx, time.Until(time.UnixMilli(timeMs))); ctx.Err() == nil {
+		if sleep.Until(ctx, timeMs) {
 			a.scan(timeMs, true)
 		}
 	})

@@ -7,6 +7,7 @@ import (
 
 	"coastpic/internal/region"
 	"coastpic/internal/site/spool"
+	"coastpic/internal/sleep"
 )
 
 const (
@@ -76,7 +77,7 @@ func (a *agent) post(ctx context.Context, entry *spool.Entry) (answered bool) {
 		refused := attempt.Err() == nil
 		if refused {
 			a.tally.linkFailures.note("the cluster refuses a scan, which is kept", "error", err)
-			sleep(ctx, failurePause)
+			sleep.For(ctx, failurePause)
 		} else if ctx.Err() == nil {
 			a.tally.linkFailures.note("a scan got no verdicts in time, and is kept", "error", err)
 		}

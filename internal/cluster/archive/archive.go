@@ -22,6 +22,7 @@ import (
 	"coastpic/internal/cluster/process"
 	"coastpic/internal/coast"
 	"coastpic/internal/region"
+	"coastpic/internal/sleep"
 )
 
 const (
@@ -153,18 +154,8 @@ func (h *History) Start() (stop func(), err error) {
 }
 
 func repeat(ctx context.Context, rest time.Duration, do func(context.Context)) {
-	for pause(ctx, rest) {
+	for sleep.For(ctx, rest) {
 		do(ctx)
-	}
-}
-
-// pause reports whether it slept to the end.
-func pause(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-ctx.Done():
-		return false
-	case <-time.After(d):
-		return true
 	}
 }
 

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"coastpic/internal/cluster/archive/shelf"
+	"coastpic/internal/sleep"
 )
 
 const (
@@ -60,7 +61,7 @@ func (a *Archive) scrubStretch(ctx context.Context, startMs int64) (*shelf.Seal,
 		factor = 1 // history with a copy missing is at risk
 	}
 	seal, err := a.checkWhole(ctx, startMs)
-	pause(ctx, min(time.Duration(factor*time.Since(began).Nanoseconds()), maxScrubIdle))
+	sleep.For(ctx, min(time.Duration(factor*time.Since(began).Nanoseconds()), maxScrubIdle))
 	return seal, err
 }
 

@@ -10,6 +10,7 @@ import (
 	"coastpic/api"
 	"coastpic/internal/cluster/archive/table"
 	"coastpic/internal/region"
+	"coastpic/internal/sleep"
 )
 
 // The replica hands its entries over through a queue, and never waits: acknowledgements must not
@@ -98,7 +99,7 @@ func (a *Archive) keepWriting(ctx context.Context) {
 			backoff = time.Second
 		}
 		a.queue.drop()
-		pause(ctx, backoff)
+		sleep.For(ctx, backoff)
 	}
 }
 
@@ -112,7 +113,7 @@ func (a *Archive) write(ctx context.Context) error {
 			return err
 		}
 		if wait := time.Until(time.UnixMilli(item.StampMs).Add(writeLag)); wait > 0 {
-			pause(ctx, min(wait, writeLag))
+			sleep.For(ctx, min(wait, writeLag))
 		}
 		if item.run != a.run.Load() {
 			continue

@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"coastpic/internal/cluster/log/gate"
+	"coastpic/internal/sleep"
 )
 
 const (
@@ -21,7 +22,7 @@ const (
 // passGate returns true once the node may start JetStream, and false if the context ends first.
 func (l *Log) passGate(ctx context.Context) bool {
 	l.disk.inspect()
-	for sleep(ctx, gateInterval) {
+	for sleep.For(ctx, gateInterval) {
 		err := l.tryGate(ctx)
 		if err == nil {
 			return true
@@ -121,7 +122,7 @@ func (l *Log) barrier(ctx context.Context) error {
 			sequence, err := l.Append(ctx, region, l.config.Tick)
 			// A replica that is catching up acknowledges entries before it has the records that precede them.
 			for err == nil && l.roster.holders(region, sequence) <= l.replicaCount()/2 {
-				sleep(ctx, retryPause)
+				sleep.For(ctx, retryPause)
 				err = ctx.Err()
 			}
 			return err

@@ -10,6 +10,7 @@ import (
 
 	"coastpic/internal/cluster/log/broker"
 	"coastpic/internal/cluster/log/scrub"
+	"coastpic/internal/sleep"
 )
 
 func hashesSubject(node, region string) string { return "log.hashes." + broker.ID(node) + "." + region }
@@ -22,7 +23,7 @@ func (l *Log) compareReplicas(s *store) {
 			continue
 		}
 		// A replica that is moving away is emptied just before it ends.
-		if r.hasHole() && sleep(r.ctx, unreadableFor) && r.hasHole() {
+		if r.hasHole() && sleep.For(r.ctx, unreadableFor) && r.hasHole() {
 			s.end(faultError{fmt.Errorf("its log of %s has a hole", r.region)})
 		}
 		var others []scrub.Hashes

@@ -7,6 +7,8 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"coastpic/internal/sleep"
 )
 
 // leader stands for a region's log: it loses what comes before it is elected, and then answers slowly.
@@ -22,7 +24,7 @@ func (l *leader) answer(ctx context.Context) error {
 		<-ctx.Done()
 		return ctx.Err()
 	}
-	sleep(ctx, l.takes)
+	sleep.For(ctx, l.takes)
 	return ctx.Err()
 }
 

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"coastpic/internal/cluster/log/placement"
+	"coastpic/internal/sleep"
 )
 
 const (
@@ -30,7 +31,7 @@ type Mover struct {
 
 // Rebalance moves regions from the busier nodes to the others, by the bytes that they log.
 func (m Mover) Rebalance(ctx context.Context) error {
-	sleep(ctx, newsTakes)
+	sleep.For(ctx, newsTakes)
 	if voters, _ := m.Log.roster.attendance(); len(m.Log.targets("")) < len(voters) {
 		return fmt.Errorf("of %v only %v are ready: wait for the others, or drain them", voters, m.Log.targets(""))
 	}
@@ -41,7 +42,7 @@ func (m Mover) Rebalance(ctx context.Context) error {
 
 // Drain moves every region off another node, whether that runs or is dead, and takes away its vote.
 func (m Mover) Drain(ctx context.Context, node string) error {
-	sleep(ctx, newsTakes)
+	sleep.For(ctx, newsTakes)
 	if voters, _ := m.Log.roster.attendance(); !slices.Contains(voters, node) || node == m.Log.config.Name {
 		return fmt.Errorf("%q is not another of the nodes that hold logs, which are %v", node, voters)
 	}
@@ -61,7 +62,7 @@ func (m Mover) Drain(ctx context.Context, node string) error {
 	}
 	return m.await(ctx, func() error {
 		if voters, _ := m.Log.roster.attendance(); !slices.Contains(voters, node) {
-			sleep(ctx, newsTakes) // until their seals say so, the others would wait for it after a restart
+			sleep.For(ctx, newsTakes) // until their seals say so, the others would wait for it after a restart
 			return nil
 		}
 		return errors.Join(fmt.Errorf("%s still votes", node), m.Log.askMetadataLeader(ctx, removeSubject, node))
@@ -130,7 +131,7 @@ func (l *Log) targets(except string) (names []string) {
 func (m Mover) await(ctx context.Context, step func() error) error {
 	for said := time.Now(); ; {
 		err := step()
-		if err == nil || !sleep(ctx, 2*beatInterval) {
+		if err == nil || !sleep.For(ctx, 2*beatInterval) {
 			return err
 		}
 		if time.Since(said) > 5*time.Second {

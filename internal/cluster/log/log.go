@@ -19,6 +19,7 @@ import (
 
 	"coastpic/internal/cluster/log/broker"
 	"coastpic/internal/cluster/log/clock"
+	"coastpic/internal/sleep"
 )
 
 var (
@@ -136,17 +137,7 @@ func (l *Log) Ready() error {
 
 // every calls do now and then at each interval, until the context ends.
 func every(ctx context.Context, interval time.Duration, do func()) {
-	for ok := ctx.Err() == nil; ok; ok = sleep(ctx, interval) {
+	for ok := ctx.Err() == nil; ok; ok = sleep.For(ctx, interval) {
 		do()
-	}
-}
-
-// sleep returns false if the context ends first.
-func sleep(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-ctx.Done():
-		return false
-	case <-time.After(d):
-		return true
 	}
 }

@@ -11,6 +11,7 @@ import (
 
 	"coastpic/internal/cluster/log/broker"
 	"coastpic/internal/cluster/log/placement"
+	"coastpic/internal/sleep"
 )
 
 // All the voters form one more Raft group, JetStream's metadata, which says where each log lives.
@@ -82,7 +83,7 @@ func (l *Log) serveMetadata(s *store) {
 
 // askMetadataLeader puts a request about a node to whoever leads, until one answers.
 func (l *Log) askMetadataLeader(ctx context.Context, subject, node string) error {
-	for sleep(ctx, retryPause) {
+	for sleep.For(ctx, retryPause) {
 		attempt, cancel := context.WithTimeout(ctx, 600*time.Millisecond)
 		reply, err := l.bus.Conn.RequestWithContext(attempt, subject, []byte(node))
 		cancel()
@@ -101,7 +102,7 @@ func (l *Log) askMetadataLeader(ctx context.Context, subject, node string) error
 func confirmWithout(ctx context.Context, group broker.Group, node string) error {
 	asked, term := time.Now(), group.Term()
 	group.SendHeartbeat()
-	for time.Since(asked) < 500*time.Millisecond && sleep(ctx, retryPause) {
+	for time.Since(asked) < 500*time.Millisecond && sleep.For(ctx, retryPause) {
 		index, commit, _ := group.Progress()
 		holders := 1
 		for _, peer := range group.Peers() {

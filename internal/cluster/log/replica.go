@@ -13,6 +13,7 @@ import (
 
 	"coastpic/internal/cluster/log/broker"
 	"coastpic/internal/cluster/log/scrub"
+	"coastpic/internal/sleep"
 )
 
 // replica is this node's copy of one region's log, for as long as JetStream keeps the same files.
@@ -52,7 +53,7 @@ func (l *Log) startReplica(s *store, region string, stream broker.Stream) *repli
 
 // catchUp logs a barrier, and returns once the replica holds it or has ended.
 func (l *Log) catchUp(r *replica) {
-	for !r.current() && sleep(r.ctx, retryPause) {
+	for !r.current() && sleep.For(r.ctx, retryPause) {
 		if r.barrier.Load() == 0 {
 			sequence, _ := l.Append(r.ctx, r.region, l.config.Tick) // zero if it failed
 			r.barrier.Store(sequence)
@@ -104,7 +105,7 @@ func (r *replica) read(sequence uint64, buffer *broker.Buffer) (Entry, error) {
 		if waited > unreadableFor && sequence <= last {
 			r.store.end(faultError{fmt.Errorf("record %d of %s cannot be read: %w", sequence, r.region, cmp.Or(err, errors.New("it has no stamp")))})
 		}
-		sleep(r.ctx, retryPause)
+		sleep.For(r.ctx, retryPause)
 	}
 	return Entry{}, ErrNotHeld
 }

@@ -17,6 +17,7 @@ import (
 
 	"coastpic/internal/cluster/log/broker"
 	"coastpic/internal/cluster/log/scrub"
+	"coastpic/internal/sleep"
 )
 
 // store is one run of JetStream, from passing the gate until the node stops or stands down.
@@ -48,7 +49,7 @@ func (l *Log) keepStore(ctx context.Context) {
 			return
 		}
 		l.wait(fmt.Errorf("it stood down: %w", err))
-		sleep(ctx, time.Second)
+		sleep.For(ctx, time.Second)
 	}
 }
 

@@ -6,6 +6,7 @@ import (
 
 	"coastpic/internal/cluster/log"
 	"coastpic/internal/region"
+	"coastpic/internal/sleep"
 )
 
 // CatchUp returns once this node's replica has applied every record that was committed before the
@@ -19,7 +20,7 @@ func (s *Set) CatchUp(ctx context.Context, index int) error {
 	sequence, err := s.Append(ctx, region.Part{Region: index})
 	r.barrier.Unlock()
 	for err == nil && r.applied.Load() < sequence {
-		if !sleep(ctx, time.Millisecond) {
+		if !sleep.For(ctx, time.Millisecond) {
 			err = ctx.Err()
 		}
 	}

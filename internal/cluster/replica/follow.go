@@ -8,6 +8,7 @@ import (
 	"coastpic/internal/cluster/log"
 	"coastpic/internal/cluster/packed"
 	"coastpic/internal/region"
+	"coastpic/internal/sleep"
 )
 
 // finalsQueued bounds the seconds that wait for fusion. Only when fusion is this far behind does
@@ -34,7 +35,7 @@ func (f *follower) follow(ctx context.Context) error {
 	for {
 		err := f.Log.Follow(ctx, f.id, f.next, func(entry log.Entry) error { return f.apply(ctx, entry) })
 		// Committed records never change, so what has been applied stays good while the log catches up again.
-		if !errors.Is(err, log.ErrNotHeld) || !sleep(ctx, surveyEvery) {
+		if !errors.Is(err, log.ErrNotHeld) || !sleep.For(ctx, surveyEvery) {
 			return fmt.Errorf("following the log: %w", err)
 		}
 	}

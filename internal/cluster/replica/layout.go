@@ -13,6 +13,7 @@ import (
 
 	"coastpic/internal/coast"
 	"coastpic/internal/region"
+	"coastpic/internal/sleep"
 )
 
 // A split that a log has decided is a fact for ever, and of two lists of splits the later holds the
@@ -37,7 +38,7 @@ func (s *Set) learn(splits coast.Splits) {
 
 // logSplits tells the replica's own log of the splits that the node knows, and starts its own.
 func (r *replica) logSplits(ctx context.Context) {
-	for sleep(ctx, surveyEvery) {
+	for sleep.For(ctx, surveyEvery) {
 		splits := r.Layout().Splits
 		planned, waiting := splits.Planned()
 		start := waiting && planned.Parent == r.index && r.allKnow(splits)
@@ -83,14 +84,14 @@ func ReadSplits(path string, logger *slog.Logger) (splits coast.Splits) {
 }
 
 func (s *Set) saveSplits(ctx context.Context) {
-	for saved := s.Layout().Splits; sleep(ctx, surveyEvery); {
+	for saved := s.Layout().Splits; sleep.For(ctx, surveyEvery); {
 		splits := s.Layout().Splits
 		if slices.Equal(splits.List, saved.List) {
 			continue
 		}
 		if err := writeSplits(s.SplitsFile, splits); err != nil {
 			s.Logger.Warn("could not save the splits", "error", err)
-			sleep(ctx, 10*time.Second)
+			sleep.For(ctx, 10*time.Second)
 			continue
 		}
 		saved = splits

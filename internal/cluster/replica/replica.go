@@ -19,6 +19,7 @@ import (
 	"coastpic/internal/cluster/packed"
 	"coastpic/internal/coast"
 	"coastpic/internal/region"
+	"coastpic/internal/sleep"
 )
 
 // Memory is what outlasts one run of a replica: its checkpoints and history.
@@ -82,7 +83,7 @@ func (r *replica) run(ctx context.Context) {
 		case ctx.Err() == nil && !errors.Is(err, errLookAgain):
 			r.enter(Recovering, err.Error())
 		}
-		sleep(ctx, pause)
+		sleep.For(ctx, pause)
 	}
 	r.enter(Recovering, "stopped")
 }
@@ -146,7 +147,7 @@ func (r *replica) recover(ctx context.Context) (*follower, error) {
 // supervise moves the replica in and out of service as it keeps up or falls behind.
 func (r *replica) supervise(ctx context.Context, abort context.CancelCauseFunc, backlog chan *region.Cut) {
 	rules := ruling{replica: r, since: time.Now()}
-	for sleep(ctx, 50*time.Millisecond) {
+	for sleep.For(ctx, 50*time.Millisecond) {
 		switch phase := r.status().Phase; phase {
 		case Founding, Waiting:
 			if err := rules.advance(ctx, phase); err != nil {
@@ -187,16 +188,4 @@ func (r *replica) append(ctx context.Context, part region.Part, limit time.Durat
 	defer cancel()
 	_, err := r.Log.Append(ctx, coast.RegionID(part.Region), packed.Append(nil, part.Record))
 	return err
-}
-
-// sleep waits for d, and reports whether ctx is still alive.
-func sleep(ctx context.Context, d time.Duration) bool {
-	timer := time.NewTimer(d)
-	defer timer.Stop()
-	select {
-	case <-timer.C:
-		return ctx.Err() == nil
-	case <-ctx.Done():
-		return false
-	}
 }

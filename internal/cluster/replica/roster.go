@@ -12,6 +12,7 @@ import (
 	"github.com/nats-io/nats.go"
 
 	"coastpic/internal/coast"
+	"coastpic/internal/sleep"
 )
 
 const (
@@ -62,7 +63,7 @@ func (r *roster) note(statuses []Status) {
 
 // gossip tells every node how this one's replicas are, and checks their digests against the others'.
 func (s *Set) gossip(ctx context.Context) {
-	for sleep(ctx, gossipEvery) {
+	for sleep.For(ctx, gossipEvery) {
 		var statuses []Status
 		for index := range s.replicas {
 			if r := s.local(index); r != nil {

@@ -9,6 +9,7 @@ import (
 
 	"coastpic/internal/cluster/log"
 	"coastpic/internal/region"
+	"coastpic/internal/sleep"
 )
 
 // Replicas give the same bytes only if they run the same algorithm on the same coast, so the log says
@@ -84,7 +85,7 @@ func (r *ruling) propose(ctx context.Context, text string) {
 	if err := r.append(ctx, region.Part{Region: r.index, Record: record}, time.Second); err != nil {
 		r.logger.Warn("could not log the rules", "error", err)
 	}
-	sleep(ctx, 200*time.Millisecond) // for the follower to read it
+	sleep.For(ctx, 200*time.Millisecond) // for the follower to read it
 }
 
 // majority reports whether most replicas are in this phase under this node's rules, and none under

@@ -16,6 +16,7 @@ import (
 	"coastpic/internal/cluster/log"
 	"coastpic/internal/coast"
 	"coastpic/internal/region"
+	"coastpic/internal/sleep"
 )
 
 // Show takes the pictures to their readers. Neither method may block.
@@ -86,7 +87,7 @@ func (s *Set) Run(ctx context.Context) error {
 	}
 	tasks.Go(func() { s.gossip(ctx) })
 	tasks.Go(func() { s.saveSplits(ctx) })
-	for sleep(ctx, surveyEvery) {
+	for sleep.For(ctx, surveyEvery) {
 		placements := map[string]log.RegionState{}
 		for _, state := range s.Log.Regions() {
 			placements[state.ID] = state
@@ -100,20 +101,20 @@ func (s *Set) Run(ctx context.Context) error {
 // keep runs a region's replica whenever this node holds its log.
 func (s *Set) keep(ctx context.Context, index int) {
 	id := coast.RegionID(index)
-	for sleep(ctx, surveyEvery) {
+	for sleep.For(ctx, surveyEvery) {
 		if !s.Log.Holds(id) {
 			continue
 		}
 		held, release := context.WithCancel(ctx)
 		go func() {
-			for sleep(held, surveyEvery) && s.belongsHere(index) {
+			for sleep.For(held, surveyEvery) && s.belongsHere(index) {
 				continue
 			}
 			release()
 		}()
 		if err := s.serve(held, index); err != nil {
 			s.Logger.Error("could not start a replica", "region", id, "error", err)
-			sleep(held, time.Second)
+			sleep.For(held, time.Second)
 		}
 		release()
 	}

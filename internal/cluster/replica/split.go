@@ -11,6 +11,7 @@ import (
 	"coastpic/internal/cluster/log"
 	"coastpic/internal/coast"
 	"coastpic/internal/region"
+	"coastpic/internal/sleep"
 )
 
 const (
@@ -42,7 +43,7 @@ func (s *Set) Split(ctx context.Context, index int) (child int, err error) {
 		return 0, fmt.Errorf("logging the plan: %w", err)
 	}
 	for s.Layout().Splits.Epoch() <= plan.Epoch() {
-		if !sleep(ctx, surveyEvery) {
+		if !sleep.For(ctx, surveyEvery) {
 			return 0, fmt.Errorf("%w: it is planned, and will start by itself once every region has a majority", ErrCannotSplit)
 		}
 	}
@@ -82,17 +83,17 @@ func (s *Set) newestFinal(index int) (picture *api.Picture) {
 func (s *Set) found(ctx context.Context, slot int) error {
 	err := s.Log.Create(ctx, coast.RegionID(slot))
 	for err == nil && !slices.ContainsFunc(s.Statuses(slot), func(status Status) bool { return status.Phase == Current }) {
-		if !sleep(ctx, surveyEvery) {
+		if !sleep.For(ctx, surveyEvery) {
 			err = log.ErrNotHeld
 		}
 	}
-	sleep(ctx, 2*gossipEvery) // for every gateway to hear of it too
+	sleep.For(ctx, 2*gossipEvery) // for every gateway to hear of it too
 	return err
 }
 
 // splitWhenHot runs on every replica, and acts on the one that leads the log.
 func (r *replica) splitWhenHot(ctx context.Context) {
-	for looks := 0; r.SplitAbove > 0 && sleep(ctx, lookEvery); {
+	for looks := 0; r.SplitAbove > 0 && sleep.For(ctx, lookEvery); {
 		if looks++; r.placement(r.index).Leader != r.Node || !r.tooHot() {
 			looks = 0
 		} else if looks == hotLooks {

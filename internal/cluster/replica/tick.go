@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"coastpic/internal/region"
+	"coastpic/internal/sleep"
 )
 
 const (
@@ -19,13 +20,13 @@ const (
 func (r *replica) tick(ctx context.Context) {
 	for ctx.Err() == nil {
 		cutMs := region.NextCutMs(r.Log.NowMs())
-		sleep(ctx, time.Duration(cutMs+r.rank()*tickStaggerMs-r.Log.NowMs()+1)*time.Millisecond)
+		sleep.For(ctx, time.Duration(cutMs+r.rank()*tickStaggerMs-r.Log.NowMs()+1)*time.Millisecond)
 		for ctx.Err() == nil && r.clockMs.Load() < cutMs && r.Log.NowMs() >= cutMs {
 			if r.append(ctx, region.Part{Region: r.index}, tickLimit) == nil {
 				r.metrics.ticks.Inc()
 				break
 			}
-			sleep(ctx, tickAgain)
+			sleep.For(ctx, tickAgain)
 		}
 	}
 }

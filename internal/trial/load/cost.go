@@ -6,6 +6,8 @@ import (
 	"os"
 	"time"
 
+	"coastpic/internal/sleep"
+
 	"github.com/shirou/gopsutil/v4/process"
 )
 
@@ -38,7 +40,7 @@ func (r *run) measureCosts(ctx context.Context) {
 		}
 	}
 	follow(OwnName, os.Getpid())
-	for timeMs := r.fromMs - 1000; timeMs <= r.untilMs && sleepUntil(ctx, timeMs); timeMs += 1000 {
+	for timeMs := r.fromMs - 1000; timeMs <= r.untilMs && sleep.Until(ctx, timeMs); timeMs += 1000 {
 		costs := make([]Cost, len(meters))
 		for i, m := range meters {
 			m.sample()

@@ -6,6 +6,7 @@ import (
 
 	"coastpic/client"
 	"coastpic/internal/region"
+	"coastpic/internal/sleep"
 )
 
 const askAgainMs, listAgainMs = 25, 10_000
@@ -25,7 +26,7 @@ func (r *run) startFinals(ctx context.Context) error {
 
 // followSplits takes up the finals of the regions that are made during the run.
 func (r *run) followSplits(ctx context.Context) {
-	for known := len(r.regions); sleepUntil(ctx, nowMs()+listAgainMs); {
+	for known := len(r.regions); sleep.Until(ctx, nowMs()+listAgainMs); {
 		if regions, err := r.listRegions(ctx); err == nil && len(regions) > known && regions[len(regions)-1].FromMs != 0 {
 			if err := r.followFinals(ctx, regions, known); err != nil {
 				r.stop(err)
@@ -54,7 +55,7 @@ func (r *run) followFinals(ctx context.Context, regions []client.Region, first i
 // fetchFinals asks for each of a region's finals from the moment that it is cut. Watching for them
 // would make the cluster compute every revision in between, which is a load of its own.
 func (r *run) fetchFinals(ctx context.Context, connection *client.Client, tile client.Region) {
-	for timeMs := max(r.fromMs, tile.FromMs); timeMs <= r.untilMs && sleepUntil(ctx, region.CutMs(timeMs, region.FinalRevision)); timeMs += 1000 {
+	for timeMs := max(r.fromMs, tile.FromMs); timeMs <= r.untilMs && sleep.Until(ctx, region.CutMs(timeMs, region.FinalRevision)); timeMs += 1000 {
 		r.tasks.Go(func() { r.fetchFinal(ctx, connection, tile.ID, timeMs) })
 	}
 }
@@ -62,7 +63,7 @@ func (r *run) fetchFinals(ctx context.Context, connection *client.Client, tile c
 func (r *run) fetchFinal(ctx context.Context, connection *client.Client, id string, timeMs int64) {
 	trying, cancel := context.WithDeadline(ctx, time.UnixMilli(timeMs+settleMs))
 	defer cancel()
-	for sleepUntil(trying, nowMs()+askAgainMs) {
+	for sleep.Until(trying, nowMs()+askAgainMs) {
 		if final, err := connection.Picture(trying, id, timeMs, region.FinalRevision); err == nil {
 			r.record(func(result *Result) { result.Final.add(nowMs()-timeMs, 1) })
 			r.judge.picture(final)

@@ -6,6 +6,7 @@ import (
 	"coastpic/api"
 	"coastpic/client"
 	"coastpic/internal/coast"
+	"coastpic/internal/sleep"
 	"coastpic/internal/trial/score"
 	"coastpic/internal/trial/truth"
 )
@@ -52,7 +53,7 @@ func (r *run) startJudge(ctx context.Context) error {
 		}))
 	})
 	r.tasks.Go(func() {
-		for timeMs := r.result.StartMs; sleepUntil(ctx, timeMs+settleMs); timeMs += 1000 {
+		for timeMs := r.result.StartMs; sleep.Until(ctx, timeMs+settleMs); timeMs += 1000 {
 			j.work <- func() { j.scorer.ScoreThrough(timeMs) }
 		}
 	})

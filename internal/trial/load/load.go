@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"coastpic/client"
+	"coastpic/internal/sleep"
 	"coastpic/internal/trial/scenario"
 	"coastpic/internal/trial/simulate"
 )
@@ -138,7 +139,7 @@ func (r *run) drive(ctx context.Context) error {
 		r.sendAll(ctx, sites, first)
 	}
 	if r.readsFinals() || len(r.consoles) > 0 {
-		sleepUntil(ctx, r.untilMs+settleMs)
+		sleep.Until(ctx, r.untilMs+settleMs)
 	}
 	return nil
 }
@@ -182,7 +183,7 @@ func (r *run) connect(token string, first int, asJSON bool, failures *int) (*cli
 }
 
 func (r *run) reportProgress(ctx context.Context) {
-	for second := 1; r.Progress != nil && sleepUntil(ctx, r.result.StartMs+int64(second)*1000); second++ {
+	for second := 1; r.Progress != nil && sleep.Until(ctx, r.result.StartMs+int64(second)*1000); second++ {
 		line := "warming up"
 		r.record(func(result *Result) {
 			if result.Acknowledgement.Count() > 0 {
@@ -197,14 +198,3 @@ func (r *run) reportProgress(ctx context.Context) {
 }
 
 func nowMs() int64 { return time.Now().UnixMilli() }
-
-// sleepUntil reports whether the time came before the context ended.
-func sleepUntil(ctx context.Context, timeMs int64) bool {
-	if wait := time.Until(time.UnixMilli(timeMs)); wait > 0 {
-		select {
-		case <-time.After(wait):
-		case <-ctx.Done():
-		}
-	}
-	return ctx.Err() == nil
-}

@@ -10,6 +10,7 @@ import (
 	"coastpic/api"
 	"coastpic/client"
 	"coastpic/internal/region"
+	"coastpic/internal/sleep"
 	"coastpic/internal/trial/simulate"
 )
 
@@ -53,7 +54,7 @@ func (r *run) sendAll(ctx context.Context, sites map[string]*client.Client, firs
 		r.judge.truth(&step.Truth)
 		r.Witness.Truth(&step.Truth)
 		for i := range step.Arrivals {
-			if arrival := &step.Arrivals[i]; sleepUntil(ctx, arrival.ReceivedMs) {
+			if arrival := &step.Arrivals[i]; sleep.Until(ctx, arrival.ReceivedMs) {
 				posts.Go(func() { r.post(ctx, sites[arrival.Scan.Site], arrival) })
 			}
 		}

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"coastpic/api"
+	"coastpic/internal/sleep"
 	"coastpic/internal/trial/load"
 )
 
@@ -79,7 +80,7 @@ func Check(ctx context.Context, options Options) (*Result, error) {
 		a.nodes[n.name] = n
 		defer n.Close()
 	}
-	sleepUntil(ctx, o.record.endMs+closedAfterMs)
+	sleep.Until(ctx, o.record.endMs+closedAfterMs)
 	if err := o.enterSplits(ctx); err != nil {
 		return nil, err
 	}

@@ -12,6 +12,7 @@ import (
 	"coastpic/client"
 	"coastpic/internal/coast"
 	"coastpic/internal/region"
+	"coastpic/internal/sleep"
 	"coastpic/internal/trial/load"
 	"coastpic/internal/trial/truth"
 )
@@ -144,7 +145,7 @@ func (o *observer) served(got *api.Picture, from string) {
 
 func (o *observer) replay(again api.Scan) {
 	soon := rand.Float64() // cubed, so that half come while the scan could still be accepted
-	if !sleepUntil(o.ctx, again.TimeMs+int64(soon*soon*soon*float64(replayWithin.Milliseconds()))) {
+	if !sleep.Until(o.ctx, again.TimeMs+int64(soon*soon*soon*float64(replayWithin.Milliseconds()))) {
 		return
 	}
 	again.Tracks = slices.Clone(again.Tracks)
@@ -162,7 +163,7 @@ func (o *observer) replay(again api.Scan) {
 // eachSecond starts some work at a fixed time after each second, from one on.
 func (o *observer) eachSecond(fromMs, afterMs int64, work func(timeMs int64)) {
 	o.tasks.Go(func() {
-		for timeMs := fromMs; sleepUntil(o.ctx, timeMs+afterMs); timeMs += 1000 {
+		for timeMs := fromMs; sleep.Until(o.ctx, timeMs+afterMs); timeMs += 1000 {
 			o.tasks.Go(func() { work(timeMs) })
 		}
 	})
@@ -172,7 +173,7 @@ func (o *observer) fetchLive(n node, name pictureName) {
 	const askAgainMs = 150
 	ctx, cancel := context.WithDeadline(o.ctx, time.UnixMilli(region.CutMs(name.timeMs, name.revision)+overdueMs))
 	defer cancel()
-	for more := true; more; more = sleepUntil(ctx, nowMs()+askAgainMs) {
+	for more := true; more; more = sleep.Until(ctx, nowMs()+askAgainMs) {
 		if got, err := n.Picture(ctx, name.region, name.timeMs, name.revision); err == nil {
 			o.served(got, n.name)
 			return
@@ -183,7 +184,7 @@ func (o *observer) fetchLive(n node, name pictureName) {
 // browse reads one past second after another, as an operator might.
 func (o *observer) browse(n node) {
 	const pauseMs = 3000
-	for regions := o.record.layout.Regions; sleepUntil(o.ctx, max(nowMs(), o.record.startMs)+pauseMs); {
+	for regions := o.record.layout.Regions; sleep.Until(o.ctx, max(nowMs(), o.record.startMs)+pauseMs); {
 		timeMs := (o.record.startMs + rand.Int64N(nowMs()-o.record.startMs)) / 1000 * 1000
 		ctx, cancel := context.WithTimeout(o.ctx, attemptsFor)
 		if got, err := n.Picture(ctx, regions[rand.IntN(len(regions))].ID, timeMs, []int{0, client.Newest}[rand.IntN(2)]); err == nil {
@@ -194,12 +195,3 @@ func (o *observer) browse(n node) {
 }
 
 func nowMs() int64 { return time.Now().UnixMilli() }
-
-// sleepUntil reports whether the time came before the context ended.
-func sleepUntil(ctx context.Context, timeMs int64) bool {
-	select {
-	case <-time.After(time.Until(time.UnixMilli(timeMs))):
-	case <-ctx.Done():
-	}
-	return ctx.Err() == nil
-}

@@ -9,6 +9,7 @@ import (
 
 	"coastpic/client"
 	"coastpic/internal/coast"
+	"coastpic/internal/sleep"
 )
 
 // listensMs before it takes over, a new region must be sent all that it hears. That is the shortest
@@ -18,7 +19,7 @@ const listensMs = 37_000
 // followSplits takes up the pictures of the regions that are made during the run.
 func (o *observer) followSplits() {
 	const listAgainMs = 3000
-	for known := len(o.record.layout.Regions); sleepUntil(o.ctx, nowMs()+listAgainMs); {
+	for known := len(o.record.layout.Regions); sleep.Until(o.ctx, nowMs()+listAgainMs); {
 		for regions := o.listRegions(o.ctx); known < len(regions) && regions[known].FromMs != 0; known++ {
 			o.follow(regions[known].ID, regions[known].FromMs)
 		}

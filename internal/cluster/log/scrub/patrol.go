@@ -6,6 +6,8 @@ import (
 	"errors"
 	"os"
 	"time"
+
+	"coastpic/internal/sleep"
 )
 
 // Patrol reads the blocks of a running store over and over, at a gentle pace, until it finds damage
@@ -13,18 +15,18 @@ import (
 func Patrol(ctx context.Context, storeDir string) error {
 	const bytesPerS, rest = 16 << 20, 2 * time.Second
 	var buffer bytes.Buffer
-	for pause(ctx, rest) {
+	for sleep.For(ctx, rest) {
 		for _, folder := range foldersOf(storeDir) {
 			numbers := blocksOf(folder)
 			for i, number := range numbers {
 				size, err := patrolBlock(folder, number, i == len(numbers)-1, &buffer)
 				// JetStream may have been rewriting the block: only damage that stays counts.
-				if err != nil && pause(ctx, time.Second) {
+				if err != nil && sleep.For(ctx, time.Second) {
 					if _, err = patrolBlock(folder, number, i == len(numbers)-1, &buffer); err != nil {
 						return err
 					}
 				}
-				if !pause(ctx, time.Duration(size)*time.Second/bytesPerS) {
+				if !sleep.For(ctx, time.Duration(size)*time.Second/bytesPerS) {
 					return nil
 				}
 			}
@@ -42,13 +44,4 @@ func patrolBlock(folder string, number int, growing bool, buffer *bytes.Buffer) 
 		err = b.torn
 	}
 	return b.size, err
-}
-
-func pause(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-ctx.Done():
-		return false
-	case <-time.After(d):
-		return true
-	}
 }
