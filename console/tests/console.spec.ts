@@ -282,6 +282,8 @@ test("the console outlives a frozen node and a killed one, and owns up to a lost
   await test.step("no majority", async () => {
     // How many regions are in view, and so how much is red, must not depend on which vessel was chosen.
     await page.getByRole("button", { name: "Whole coast" }).click();
+    await carriesOn(); // until the wider view's stream has begun
+    await carriesOn(); // and has brought a second of every region
     const second = killed === "n3" ? "n1" : "n3";
     cluster.signal(second, "SIGSTOP");
     await expect(freshness(page)).toContainText("Stale");
