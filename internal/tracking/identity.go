@@ -73,10 +73,13 @@ func (s *step) checkBroadcasts() {
 	}
 }
 
-// isMasked reports whether another broadcast close by is unseen too, as where land hides a harbour.
+// isMasked reports whether a broadcast lies still beside another that is unseen too, as where land hides a harbour.
 func (s *step) isMasked(g int32, unseen []int32) bool {
 	const nearM = 400
 	group := &s.scene.Groups[g]
+	if float64(group.Ve*group.Ve)+float64(group.Vn*group.Vn) > mooredSpeed2 {
+		return false
+	}
 	for other := range s.scene.Around(&group.Point, group.Scale, nearM) {
 		if _, found := slices.BinarySearch(unseen, other); found && other != g {
 			return true
