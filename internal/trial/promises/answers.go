@@ -71,6 +71,7 @@ func (o *observer) enterAnswers(books func() ([]byte, error)) error {
 			return fmt.Errorf("%s answered for a scan of time %d that is not of this run: give all the same scenario, seed, seconds and start", line.Site, line.TimeMs)
 		}
 		o.record.answered(sent.(*api.Scan), line.Answer, line.AtMs)
+		o.grader.answered(sent.(*api.Scan), line.Answer, line.AtMs)
 	}
 	return nil
 }

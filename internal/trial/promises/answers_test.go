@@ -10,7 +10,7 @@ import (
 
 func TestAnswersFromOtherMachinesEnterTheRecord(t *testing.T) {
 	layout := coast.NewLayout(coast.Coast{Bounds: coast.Bounds{East: 1, North: 1}, Sites: []coast.Site{{ID: "radar"}}})
-	o := &observer{record: newRecord(layout, 0), remote: &remoteScans{}}
+	o := &observer{record: newRecord(layout, 0), remote: &remoteScans{}, grader: &grader{work: make(chan func(), 10)}}
 	part := func(timeMs int64, label string) *api.Scan {
 		return &api.Scan{Site: "radar", TimeMs: timeMs, Tracks: []api.Report{{Label: label}}}
 	}
@@ -36,6 +36,10 @@ func TestAnswersFromOtherMachinesEnterTheRecord(t *testing.T) {
 	entered := func(scan *api.Scan) *report { return o.record.scanOf("radar", timeMs).find(&scan.Tracks[0]) }
 	if entered(saved).savedMs == never || entered(late).refusal != refusedLate || entered(unanswered).savedMs != never {
 		t.Errorf("the record has %+v as saved, %+v as late and %+v as unanswered", entered(saved), entered(late), entered(unanswered))
+	}
+
+	if told := len(o.grader.work); told != 1 {
+		t.Errorf("the scorer is told of %d answers, want the one that saved a report: without it no second is scored", told)
 	}
 
 	answer(part(timeMs+1, "1"), api.Accepted)
