@@ -52,3 +52,4 @@ An entry's figures are those of its day and its commit. For how things work now,
 | [busy-machines](busy-machines.md) | Which tests passed only on a large, quiet machine, and was it the test or the system? |
 | [bugs-found](bugs-found.md) | Which bugs could have lost data or given a wrong answer, and what guards against each now? |
 | [baseline](baseline.md) | What did the first run of the full coast cost? |
+| [scale](scale.md) | Do ten coasts fit on 32 small machines, and what grows with the cluster? |
