@@ -51,7 +51,7 @@ func (s *suite) headlines() string {
 	}
 	return fmt.Sprintf(`Headlines (medians)
   error on dark vessels in the strait: %s of the oracle's, with %s of the scorer's limits missed
-  picture delay p99: %s ms, on three nodes of at most %s cores and %s MiB
+  picture delay p99, in ms: %s, on three nodes of at most %s cores and %s MiB
   against Stone Soup: %s
   offline: %s reports per core-second, in %s MiB
 `, median(darkError), median(missedChecks), median(pictureDelay), median(nodeCores), median(nodeMemory),
