@@ -41,6 +41,30 @@ These were found by the checker ([fault-checking.md](fault-checking.md)).
   fails, and `rebuildState` takes that lock again. Nothing in the process can undo that, so a node whose JetStream has not answered for 20 s now logs its stacks and
   starts itself again, under the same process id. `TestOnlyWhatNeverEndsIsCalledHung` guards the alarm; only `make faults` can meet the deadlock itself.
 
+## In the second check
+
+- **After `coastpic admit`, the missing node could come back, lead, and keep its old history.** The help said that it must not return, and
+  nothing stopped it. `TestAReplicaWithAnotherHistoryIsReplaced` failed once in ten runs of the log's tests: the node won an election with a higher term,
+  was outvoted on its hashes, copied the logs afresh, and was ready while it lacked 300 of 301 acknowledged records. The other two kept them. It seems to have copied
+  back its own Raft entries. Raising its term on purpose did not bring that back in three tries, so the cause is read from one set of logs.
+  The admitted node now remembers the missing one's disk as old, and the test demands that the gate catch it.
+- **Catch-ups starved each other.** A leader queued up to 64 MB for a lagging node, on the connection that also carries votes. We had cut one of JetStream's
+  timers from 5 s to 1 s, to shorten a sleep. It is also how long a catch-up waits for its first record, so those behind the queue gave up, again and again.
+  Found in the logs of run C, where one node had 164 such stalls. `BenchmarkCatchUpOverSlowLinks` needs 8 s at the least:
+
+  | on its way at once | patience | runs | time | stalls |
+  | --- | --- | --- | --- | --- |
+  | 64 MB | 1 s | 4 | 20 to 27 s | 8 to 17 |
+  | 64 MB | 3 s | 1 | 24 s | 10 |
+  | **2 MB** | **1 s** | 4 | 9.2 to 9.5 s | 0 |
+  | 2 MB | 3 s | 1 | 9.8 s | 1 |
+
+  We first guessed that the time went on sending everything again. It does not: the links carried only 1.06 to 1.86 times the logs.
+- **One site's flood could have split a region, which cannot be undone.** A site may send a node 900,000 reports in a burst, and the region's load counted them all.
+  The busiest site no longer counts. Repeats never did. Found by reading; `TestNeitherRepeatsNorOneSitesFloodAddToTheSharedLoad`.
+- **After a split, a feed could warn for ever of a region that no longer touched its box.** It now lists the regions every 3 s. Found by reading;
+  `TestScenesThroughAStraggleAndAnOutage`.
+
 ## The log
 
 - **An emptied node could skip a region's barrier, and acknowledged records were lost.** For a moment after a restart
