@@ -11,7 +11,7 @@ import (
 
 const (
 	clockSubject = "log.clock"
-	// clockRound is how long answers are awaited. Half of it bounds the error of a reading.
+	// clockRound is how long answers are awaited, and so bounds the error of a reading.
 	clockRound = 400 * time.Millisecond
 	// Every voter answers, so a node whose clock agrees waits this long for each before it asks again.
 	// Its own clock's leaps need no asking: they show against its monotonic clock.
@@ -68,7 +68,7 @@ func (l *Log) readClocks(answers *nats.Subscription, voters []string) (offsets [
 		}
 		var reading clockReading
 		if json.Unmarshal(m.Data, &reading) == nil && reading.Asked == asked && slices.Contains(voters, reading.Node) {
-			offsets = append(offsets, reading.Wall-asked-roundTrip/2)
+			offsets = append(offsets, l.clock.Offset(reading.Wall, asked, asked+roundTrip))
 		}
 	}
 	return offsets

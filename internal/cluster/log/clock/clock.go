@@ -50,6 +50,18 @@ func (c *Clock) NowMs() (int64, error) {
 	return c.lastMs, nil
 }
 
+// Offset returns a voter's wall clock minus Elapsed, given a reading made at some time between two. Of the
+// offsets that fit, it is the nearest to the present one, or at first the lowest. To take the middle would
+// put the clock ahead whenever a question is held up, and one stamp that is ahead cuts a picture early.
+func (c *Clock) Offset(wall, asked, answered time.Duration) time.Duration {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if !c.set {
+		return wall - answered
+	}
+	return min(max(c.offset, wall-answered), wall-asked)
+}
+
 // Adjust takes each answering voter's wall clock minus Elapsed, and follows the median of a majority
 // that agrees. Once set, the clock leaps only if no voter objects; otherwise it runs on as it was.
 func (c *Clock) Adjust(offsets []time.Duration, voters int) {

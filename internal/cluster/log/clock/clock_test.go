@@ -40,3 +40,22 @@ func TestASmallCorrectionNeverTurnsTheClockBack(t *testing.T) {
 		t.Errorf("it read %d and then %d", before, after)
 	}
 }
+
+func TestASlowAnswerDoesNotMoveTheClock(t *testing.T) {
+	const truth, asked, roundTrip = time.Hour, time.Minute, 390 * time.Millisecond
+	for _, readAfter := range []time.Duration{0, roundTrip / 2, roundTrip} {
+		c, wall := New(time.Now), truth+asked+readAfter
+		if got := c.Offset(wall, asked, asked+roundTrip); got > truth {
+			t.Errorf("read after %v, the first offset is %v ahead", readAfter, got-truth)
+		}
+		c.Adjust([]time.Duration{truth}, 1)
+		if got := c.Offset(wall, asked, asked+roundTrip); got != truth {
+			t.Errorf("read after %v, the offset moved by %v", readAfter, got-truth)
+		}
+		for _, step := range []time.Duration{-time.Second, time.Second} {
+			if got := c.Offset(wall+step, asked, asked+roundTrip); (got - truth - step).Abs() > roundTrip {
+				t.Errorf("a step of %v reads as %v", step, got-truth)
+			}
+		}
+	}
+}
