@@ -16,6 +16,8 @@ const (
 	underWaySpeed2             = 1.5 * 1.5
 	seesOne                    = -1.2
 	twoMMSIs, oneMMSI          = 12, -6
+	// Two vessels' errors would hardly ever let them agree this well.
+	identicalDistance, identical = 0.03, -4
 	// Geometry counts for this much for each unit of squared distance beyond neutralDistance.
 	perDistance, neutralDistance = 0.35, 5
 
@@ -40,6 +42,9 @@ func (s *Scene) apart(a, b *Group) (odds, distance float64) {
 		odds = priorUnderWay
 	}
 	odds += float64(perDistance * (distance - neutralDistance))
+	if distance < identicalDistance {
+		odds += identical
+	}
 	if a.MMSI != 0 && b.MMSI != 0 {
 		if a.MMSI == b.MMSI {
 			odds += oneMMSI
