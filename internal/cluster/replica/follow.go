@@ -88,8 +88,6 @@ func (f *follower) schedule(ctx context.Context, cut *region.Cut) error {
 		default:
 		}
 		f.firsts <- cut
-	} else if f.current() {
-		go f.compute(ctx, f.workers.finals, cut, "revision")
 	}
 	return nil
 }
