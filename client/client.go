@@ -61,7 +61,8 @@ type Client struct {
 	current atomic.Int64 // the node in use, modulo their number
 	// wait is how long an answer may take to begin. Were it fixed, a cluster that fell that far behind
 	// would see every request abandoned and sent again, and would never catch up.
-	wait atomic.Int64
+	wait      atomic.Int64
+	repeating chan struct{} // full while a refused scan is being sent again
 }
 
 // StatusError is a node's answer that a request failed.
@@ -120,7 +121,7 @@ func New(config Config) (*Client, error) {
 			return nil, fmt.Errorf("%s holds no certificate in PEM form", config.CAFile)
 		}
 	}
-	c := &Client{config: config, http: &http.Client{Transport: transport}}
+	c := &Client{config: config, http: &http.Client{Transport: transport}, repeating: make(chan struct{}, 1)}
 	c.current.Store(int64(max(config.First, 0)))
 	c.expect(0)
 	return c, nil

@@ -29,13 +29,20 @@ func (c *Client) Post(ctx context.Context, scan *api.Scan) (*api.Acknowledgement
 		r.body = packer().EncodeAll(r.body, nil)
 	}
 	ack := new(api.Acknowledgement)
+	leaveTurn := func() {}
+	defer func() { leaveTurn() }()
 	err := c.persist(ctx, func(node string) error {
 		r.url = node + "/v1/scans"
 		err := c.send(ctx, r, func(body io.Reader) error { return decode(body, r.form, ack) })
-		if refusal, ok := errors.AsType[*StatusError](err); ok && c.config.OnRetry != nil {
+		leaveTurn()
+		refusal, refused := errors.AsType[*StatusError](err)
+		if refused && c.config.OnRetry != nil {
 			if partial := new(api.Acknowledgement); decode(bytes.NewReader(refusal.Body), r.form, partial) == nil && partial.Counts.Retry > 0 {
 				c.config.OnRetry(scan, partial)
 			}
+		}
+		if refused && !lasting(err) {
+			leaveTurn = c.awaitTurn(ctx)
 		}
 		return err
 	})
@@ -43,6 +50,17 @@ func (c *Client) Post(ctx context.Context, scan *api.Scan) (*api.Acknowledgement
 		return nil, err
 	}
 	return ack, nil
+}
+
+// awaitTurn lets one refused scan be sent again at a time. A node must read a scan to refuse it, so if all
+// of a backlog came again at once, refusing would take the cores that the logs need to catch up.
+func (c *Client) awaitTurn(ctx context.Context) (leave func()) {
+	select {
+	case c.repeating <- struct{}{}:
+		return sync.OnceFunc(func() { <-c.repeating })
+	case <-ctx.Done():
+		return func() {}
+	}
 }
 
 const typicalJSONReportBytes = 300
