@@ -11,6 +11,8 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -225,4 +227,38 @@ func TestADeadNodeIsLeftBeforePatienceRunsOut(t *testing.T) {
 	if _, err := c.Post(ctx, scan); err != nil {
 		t.Error(err)
 	}
+}
+
+func TestRefusedScansAreSentAgainOneAtATime(t *testing.T) {
+	const scans = 8
+	var asked, repeating atomic.Int64
+	var first sync.WaitGroup
+	first.Add(scans)
+	node := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		if asked.Add(1) <= scans {
+			first.Done()
+			first.Wait()
+			w.WriteHeader(http.StatusServiceUnavailable)
+			return
+		}
+		defer repeating.Add(-1)
+		if repeating.Add(1) > 1 {
+			t.Error("two scans were sent again at once")
+		}
+		time.Sleep(20 * time.Millisecond)
+	}))
+	defer node.Close()
+	c, err := client.New(client.Config{URLs: []string{node.URL}, Patience: time.Minute})
+	if err != nil {
+		t.Fatal(err)
+	}
+	var posts sync.WaitGroup
+	for range scans {
+		posts.Go(func() {
+			if _, err := c.Post(t.Context(), scan); err != nil {
+				t.Error(err)
+			}
+		})
+	}
+	posts.Wait()
 }
