@@ -1,3 +1,3 @@
 // Package architecture has only tests, of rules that hold across the tree: who may import whom,
-// and what arithmetic gives the same bits on every replica.
+// what arithmetic gives the same bits on every replica, and that the documents' links lead somewhere.
 package architecture
