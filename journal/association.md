@@ -9,7 +9,7 @@ one vessel, so "one label a site" is evidence and not a law.
 The groups of the last final second are the start. Three moves improve them.
 1. **Reassign** one site's labels at once, each against the consensus of the *other* sites, by a sparse assignment. The cost has a heavy
    tail, and the group that a label is in gets a credit for how much better it has fitted so far. One number for each link holds all the
-   evidence over time. Only broken, new and lone links are looked at in an open second; each site's are all reviewed every other final.
+   evidence over time. Only broken, new and lone links are looked at in an open second; each site's are all reviewed every third final.
 2. **Split** a group in which sites have two labels, and
 3. **merge** two that are close, both by one vote: most sites that see two vessels report two, and few double one.
 
