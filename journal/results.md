@@ -128,7 +128,7 @@ The final:
 | `baseline` | 197,000, 196,000, 235,000 | 1,719 to 1,739 |
 | now | **197,000, 171,000, 208,000** | **1,133 to 1,167** |
 
-Both limits are missed. `baseline` has no audit; with it the cost is 13% higher in the mean of these runs, within the quarter allowed, though the runs differ by more than that.
+Both limits are missed. `baseline` has no audit; with it the cost is 9% higher in the mean of these runs, within the quarter allowed, though the runs differ by more than that.
 Straits of 1,000, 3,000 and 10,000 vessels gave medians of 169,000, 179,000 and 137,000 over 35 s, so the cost grows a little faster than the vessels.
 
 The profile is flat: no function has a tenth. A coast that fits in the cache (`bay`) ran at 339,000 on one thread, so we take memory to be the bound. Laying sources
