@@ -43,6 +43,12 @@ These were found by the checker ([fault-checking.md](fault-checking.md)).
 
 ## In the second check
 
+- **With every clock right, a partition could cut a revision 0 early, without reports that had been acknowledged.** `make faults` found it on seed 1, in a flapping
+  partition. A node took a peer's clock to have been read halfway through the round trip. A question that is held up breaks that by up to 0.2 s, which is twice a picture's grace.
+  We found that by reading, as no offset is logged. A reading now moves the clock only as far as it proves. `TestASlowAnswerDoesNotMoveTheClock`.
+- **One machine's failure could stop a cluster of 4-core machines for as long as the load lasted.** Each site sent its whole backlog again at once. One node was refusing
+  1,060 scans a second, where it usually takes 80, and the cluster accepted 2% of the reports. The client now sends one refused scan at a time:
+  `TestRefusedScansAreSentAgainOneAtATime`. **The nodes are unchanged, so other clients that repeat as eagerly can still do this.**
 - **After `coastpic admit`, the missing node could come back, lead, and keep its old history.** The help said that it must not return, and
   nothing stopped it. `TestAReplicaWithAnotherHistoryIsReplaced` failed once in ten runs of the log's tests: the node won an election with a higher term,
   was outvoted on its hashes, copied the logs afresh, and was ready while it lacked 300 of 301 acknowledged records. The other two kept them. It seems to have copied
@@ -59,7 +65,7 @@ These were found by the checker ([fault-checking.md](fault-checking.md)).
   | **2 MB** | **1 s** | 4 | 9.2 to 9.5 s | 0 |
   | 2 MB | 3 s | 1 | 9.8 s | 1 |
 
-  We first guessed that the time went on sending everything again. It does not: the links carried only 1.06 to 1.86 times the logs.
+  Run C's collapse was probably the storm of repeats above, and not this. We first guessed that the time went on sending everything again. It does not: the links carried only 1.06 to 1.86 times the logs.
 - **One site's flood could have split a region, which cannot be undone.** A site may send a node 900,000 reports in a burst, and the region's load counted them all.
   The busiest site no longer counts. Repeats never did. Found by reading; `TestNeitherRepeatsNorOneSitesFloodAddToTheSharedLoad`.
 - **After a split, a feed could warn for ever of a region that no longer touched its box.** It now lists the regions every 3 s. Found by reading;
