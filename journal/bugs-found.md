@@ -48,7 +48,7 @@ These were found by the checker ([fault-checking.md](fault-checking.md)).
   We found that by reading, as no offset is logged. A reading now moves the clock only as far as it proves. `TestASlowAnswerDoesNotMoveTheClock`.
 - **One machine's failure could stop a cluster of 4-core machines for as long as the load lasted.** Each site sent its whole backlog again at once. One node was refusing
   1,060 scans a second, where it usually takes 80, and the cluster accepted 2% of the reports. The client now sends one refused scan at a time:
-  `TestRefusedScansAreSentAgainOneAtATime`. **The nodes are unchanged, so other clients that repeat as eagerly can still do this.**
+  `TestRefusedScansAreSentAgainOneAtATime`. That is a relief, not a cure: one of two such clusters still stayed overloaded. **The nodes are unchanged, so other clients that repeat as eagerly can still do this.**
 - **After `coastpic admit`, the missing node could come back, lead, and keep its old history.** The help said that it must not return, and
   nothing stopped it. `TestAReplicaWithAnotherHistoryIsReplaced` failed once in ten runs of the log's tests: the node won an election with a higher term,
   was outvoted on its hashes, copied the logs afresh, and was ready while it lacked 300 of 301 acknowledged records. The other two kept them. It seems to have copied

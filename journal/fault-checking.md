@@ -97,3 +97,79 @@ A site sends a whole scan again if any part of it says `retry`, so about half of
 - Twelve clusters that were meant to meet the full-disk deadlock again all missed the 90 s after their first fault, together, while other work had stalled the machine's disk. Two nodes started themselves again in that
   stall, so a very slow disk can set that alarm off too. The restart has been seen to work, but not yet on the deadlock itself.
 - Only clusters of three were struck, and only with honest sites.
+
+## The second check
+
+This was done after the last planned change to the cluster, apart from both the service and the checker. Its bugs are in [bugs-found.md](bugs-found.md).
+
+### On one machine
+
+| commit | seeds | faults | splits | what broke |
+| --- | --- | --- | --- | --- |
+| `e67ab8d` | 1 to 6 | 242 | | seed 1: a revision 0 was cut early, in a flapping partition |
+| `2af0a5b`, with the fix | 1 to 6 | 242 | | nothing |
+| **`0e12c35`** | 1 to 6 | 242 | | nothing: 1.65 million acknowledged reports, 7,640 finals |
+| just before `1548034`, and `7c1e452` | 21 to 24, twice | 162 | 20 | seed 24, both times: a revision 0 was cut early while **two** clocks were 0.4 s ahead |
+| `e67ab8d` | 25 to 27 | 90 | 11 | nothing |
+
+The early cut of seed 1 depends on timing, and earlier runs had passed without the fix, so two clean runs are weak evidence for it. **Seed 24 is not fixed.** Two wrong clocks of three are
+outside the promise, but the checker cannot know that, and we left it strict. Slewing the clock would pass a fault of 3 s, and keep no more of a promise.
+
+Splits are asked for in every region at once, up to 1.5 s before each fault. The checker works the seams out from `/v1/regions`, and holds each accepted report to its home. No report was lost or counted twice,
+no version went back or had two contents, and every final recomputed. So unasked splits stay on. No split was struck at the full coast's load.
+
+### On separate machines
+
+Four clusters of three virtual machines ran side by side, each with its own checker, under the faults of runs A and B. All but one had 4 cores a node.
+
+**All three clusters of 4 cores collapsed at `2af0a5b`,** two of them under single faults. They accepted about 2% of the reports, with their cores full, until we stopped them 1.5 to 3 minutes later, so those runs
+have no findings. `fc66cd7`, which had come through run A, collapsed too on the same machines: the weakness is old, and run A was lucky. We then changed the client, and began those three afresh, partway through the faults.
+They ran `f9c17ad` as it was before a rebase. `internal/cluster` differs by one comment between `2af0a5b` and `0e12c35`.
+
+| run | cores | commit | faults | acknowledged reports | finals recomputed | safety |
+| --- | --- | --- | --- | --- | --- | --- |
+| D | 8 | `2af0a5b` | 21, one machine at a time | 66.8 million | 9,027 | all kept |
+| E | 4 | `f9c17ad` | the last 8 of those | 28.0 million | 3,825 | all kept |
+| F | 4 | `f9c17ad` | those 8, and 8 more | 44.4 million | 6,847 | all kept |
+| G | 4 | `f9c17ad` | 29, overlapping, as in run B: power lost on all three times, all killed, a three-way partition | 33.6 million | 5,233 | all kept |
+
+Worst picture, and in brackets the reports that were sent within 8 s and not accepted:
+
+| fault | D, 8 cores | E, 4 cores | F, 4 cores |
+| --- | --- | --- | --- |
+| kill | 0.85 s | | **7.3 s (524,962)** † |
+| orderly restart | 0.50 s | | **9.8 s (239,368)** † |
+| power loss | 1.74 s | 1.93 s | 1.67 s **(61,243)** |
+| freeze | 0.95 s | | **11.0 s (519,190)** † |
+| cut off from everybody | 1.69 s | **2.23 s** | **12.2 s (526,516)** † |
+| cut off from its peers | 0.93 s | **2.26 s** | 0.98 s |
+| unheard by its peers | 1.24 s | | **8.8 s (493,279)** † |
+| deaf to its peers | 0.98 s | **2.09 s** | 1.79 s |
+| 50 ms of delay and 2% loss | 0.68 s | | **5.8 s (478,350)** † |
+| slow disk, 100 operations a second | **6.49 s (8,433)** | | **13.2 s (599,560)** † |
+| full disk | 0.87 s | 1.62 s | 1.09 s |
+| damaged file | 0.78 s | 1.21 s | 1.41 s |
+| empty disk | 0.60 s | 1.93 s | **16.6 s (481,893)** |
+| clock 30 s behind | 0.49 s | 0.80 s | 0.63 s |
+| clock 30 s ahead | 0.51 s | | **3.1 s (217,078)** † |
+
+† After the empty disk, F stayed overloaded for the last four minutes, as these faults kept coming. So they struck a cluster that had not recovered.
+
+Finals missed their 12 s in run D: 12.3 s after a freeze, a power loss and a partition from peers, and 13.0 s with the slow disk. **So the deadlines are still not met.**
+**Four cores a node are too few to lose one.** With the client's change an overloaded cluster accepts about half of the reports and not 2%, and E came through. But F did not recover while the load lasted.
+We do not know why the slow disk cost D so much more than it cost run A. Run G, whose faults came too close together for it to recover between them, left a console 106 s without a picture, and refused 15 million reports.
+
+One id was still shown twice in a second: 13 and 9 times in revision 0 of D and E, and never in their finals; 277 and 263 times in F and G, and 98 and 204 times in their finals.
+
+### Tests that had been replaced
+
+| change | finding |
+| --- | --- |
+| `tempt` waits for its node | stricter. On stock JetStream three of the four tests lost records; the flipped bit failed by never becoming ready |
+| the test of another history stopped naming the hashes | looser, and right: either finder will do. `TestAReplicaIsOutvotedOnItsHashesAlone` restores the demand, and fails if the comparison is switched off |
+| fewer of the log's tests at once | no commit ever had more. The 90 s and the workloads are unchanged |
+| the slow reader's smaller pictures | stricter: it allows 50 of 100, not 59 of 60. It gets 10, and 100 without the short queues |
+| exports compared once closed; the scorer told real answers; no damage to files set aside | sound, by reading. The floor is not checked for a track whose source the scorer has dropped: that was 64 tracks in runs F and G, and at most one in any other |
+| waiting for a pause to take hold; shared reads of the socket list; posts cut off by a test's end; the console's wider view | set-up only, by reading |
+
+The second check changed two of these itself, and nobody else has reviewed that: the test of another history now demands that the gate catch the node, and the checker follows splits.
