@@ -133,3 +133,23 @@ Straits of 1,000, 3,000 and 10,000 vessels gave medians of 169,000, 179,000 and 
 
 The profile is flat: no function has a tenth. A coast that fits in the cache (`bay`) ran at 339,000 on one thread, so we take memory to be the bound. Laying sources
 out vessel by vessel, keeping reports free of pointers, and reviewing links every third second paid for the audit and no more. Huge pages saved about 6% of user time and lost it again in the kernel.
+
+Stone Soup, with a spatial pre-gate, fused 712 reports a core-second where we fused 115,000 of the same 81,729: **161 times**, against a target of 200. That was one
+run on a busy machine, and so short that our start-up counts. An earlier one, before the audit, gave 223 to 243.
+
+## An hour at full load
+
+Three nodes of four cores on one machine, the full coast and 400 consoles, with history kept for 15 minutes. The commit is `6729ebf`, from before the log's
+records were packed. **The machine was not quiet:** fault runs shared its cores and its disk, so this is an hour of repeated overload and not a clean soak.
+
+| minutes | a node's memory, MiB: median | greatest | log on disk, MB: greatest | history, MB | the machine's greatest load average |
+| --- | --- | --- | --- | --- | --- |
+| 0–10 | 2,233 | 2,582 | 658 | 1,999 | 766 |
+| 10–20 | 2,464 | 3,425 | 828 | 5,204 | 297 |
+| 20–30 | 2,580 | 5,182 | 1,015 | 6,375 | 347 |
+| 30–40 | 2,569 | 9,086 | 1,071 | 6,174 | 279 |
+| 40–50 | 2,385 | 2,640 | 593 | 6,162 | 116 |
+| 50–60 | 2,334 | 2,479 | 605 | 6,331 | 74 |
+
+Memory did not grow with time, and the log and the history stayed bounded. But memory is **over 2 GiB throughout, and reached 9 GiB under overload.**
+7% of pictures were missed and 12% of scans went unanswered. The cluster came back by itself each time, and no version went back. The run must be repeated on a quiet machine.

@@ -35,5 +35,5 @@ files, which changes what a loss of power leaves behind. We did not try it.
 A fixed limit would make a node that needs more do little but collect. So the room for garbage shrinks as the heap nears 1,700 MiB, to no less than 30% of what is alive.
 `GOGC` or `GOMEMLIMIT` turn this off. It is paid for in processor time: the collector took 6% of a node before, 16% at first, and about 8% once less was allocated.
 
-At first the room stayed at 30% however large the heap. An overloaded node, whose queues are full, then spent a fifth of its time collecting, just when it
-had none to spare. Past about 1.8 GB alive the room now grows again (`2109ae5`).
+The room stays at 30% however large the heap. An overloaded node, whose queues are full, then spends a fifth of its time collecting, just when it
+has none to spare. We meant to let the room grow again past about 1.8 GB alive, but only the comment was changed (`2109ae5`).
