@@ -173,3 +173,13 @@ One id was still shown twice in a second: 13 and 9 times in revision 0 of D and 
 | waiting for a pause to take hold; shared reads of the socket list; posts cut off by a test's end; the console's wider view | set-up only, by reading |
 
 The second check changed two of these itself, and nobody else has reviewed that: the test of another history now demands that the gate catch the node, and the checker follows splits.
+
+## A review of the last changes to the tests
+
+Somebody who had written none of them read the last changes to the fault tests, and found three that were less strict.
+
+- The test of a catch-up over a slow link had become a benchmark with no limit. The test is back as it was, beside the benchmark.
+- The test of another history, having failed once, had gained a wait for the admitted node. So the fix covers only a node that returns after that. The test
+  with its first timing is back, and `make faults` repeats it. It then passed ten runs of ten, but **nothing fences an early return.**
+- With splits, the checker does not notice a split region's stream falling silent for good, nor a repeat among a new region's early copies. `--splits` would pass
+  if no split happened, and its timing is not seeded. These stand as they are.

@@ -207,6 +207,29 @@ func TestAReplicaWithAnotherHistoryIsReplaced(t *testing.T) {
 	a.awaitSaying("its disk is older")
 }
 
+// The same, with no wait for the admitted node to catch up. Until it has, nothing fences the old history.
+func TestAnotherHistoryIsReplacedHoweverEarlyItReturns(t *testing.T) {
+	if os.Getenv("COASTPIC_LONG_FAULTS") == "" {
+		t.Skip("this race is rare, so `make faults` repeats it")
+	}
+	t.Parallel()
+	cl := startCluster(t, 3, 1, 3)
+	a, b, c := cl.nodes[0], cl.nodes[1], cl.nodes[2]
+	kill(c)
+	old := b.copyDisk()
+	a.write(200)
+	kill(a, b)
+	b.restoreDisk(old)
+	must(t, gate.Override(b.spec.Dir))
+	clear(cl.acknowledged["r01"])
+	start(b, c)
+	c.write(300)
+
+	start(a)
+	a.awaitSaying("sets its logs aside")
+	cl.check(a, b, c)
+}
+
 // Raft is content here, so nothing but the hashes can find the odd replica.
 func TestAReplicaIsOutvotedOnItsHashesAlone(t *testing.T) {
 	t.Parallel()

@@ -13,6 +13,7 @@ type link struct {
 	cut      atomic.Bool
 	cutAfter atomic.Int64 // bytes, if positive
 	byteTime atomic.Int64 // the nanoseconds that each byte takes
+	carried  atomic.Int64 // bytes
 }
 
 func newLink(t testing.TB, target string) *link {
@@ -44,6 +45,7 @@ func (l *link) carry(from, to net.Conn) {
 		if left := l.cutAfter.Add(int64(-n)); left <= 0 && left+int64(n) > 0 {
 			l.cut.Store(true)
 		}
+		l.carried.Add(int64(n))
 		time.Sleep(time.Duration(int64(n) * l.byteTime.Load()))
 		for l.cut.Load() {
 			time.Sleep(5 * time.Millisecond)
