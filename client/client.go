@@ -52,6 +52,8 @@ type Config struct {
 	OnFailure func(error)
 	// OnRetry, if set, hears of each answer that asked for a scan again. Some of its reports may have had other verdicts.
 	OnRetry func(*api.Scan, *api.Acknowledgement)
+	// OnUnanswered, if set, hears of each attempt to post a scan that got no verdicts at all.
+	OnUnanswered func(*api.Scan)
 }
 
 // Client is one site's or one console's connection. It may be used by many goroutines.
@@ -109,6 +111,18 @@ func New(config Config) (*Client, error) {
 		}
 	}
 	config.Patience = cmp.Or(config.Patience, defaultPatience)
+	transport, err := config.Transport()
+	if err != nil {
+		return nil, err
+	}
+	c := &Client{config: config, http: &http.Client{Transport: transport}, repeating: make(chan struct{}, 1)}
+	c.current.Store(int64(max(config.First, 0)))
+	c.expect(0)
+	return c, nil
+}
+
+// Transport makes connections that trust the cluster's certificate authority, for requests of your own.
+func (config Config) Transport() (*http.Transport, error) {
 	transport := http.DefaultTransport.(*http.Transport).Clone()
 	transport.MaxIdleConnsPerHost, transport.WriteBufferSize, transport.ReadBufferSize = 16, 32<<10, 32<<10
 	if config.CAFile != "" {
@@ -121,10 +135,7 @@ func New(config Config) (*Client, error) {
 			return nil, fmt.Errorf("%s holds no certificate in PEM form", config.CAFile)
 		}
 	}
-	c := &Client{config: config, http: &http.Client{Transport: transport}, repeating: make(chan struct{}, 1)}
-	c.current.Store(int64(max(config.First, 0)))
-	c.expect(0)
-	return c, nil
+	return transport, nil
 }
 
 // Close releases the connections that are not in use.

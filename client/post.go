@@ -36,10 +36,8 @@ func (c *Client) Post(ctx context.Context, scan *api.Scan) (*api.Acknowledgement
 		err := c.send(ctx, r, func(body io.Reader) error { return decode(body, r.form, ack) })
 		leaveTurn()
 		refusal, refused := errors.AsType[*StatusError](err)
-		if refused && c.config.OnRetry != nil {
-			if partial := new(api.Acknowledgement); decode(bytes.NewReader(refusal.Body), r.form, partial) == nil && partial.Counts.Retry > 0 {
-				c.config.OnRetry(scan, partial)
-			}
+		if err != nil {
+			c.tellFailure(scan, refusal)
 		}
 		if refused && !lasting(err) {
 			leaveTurn = c.awaitTurn(ctx)
@@ -50,6 +48,18 @@ func (c *Client) Post(ctx context.Context, scan *api.Scan) (*api.Acknowledgement
 		return nil, err
 	}
 	return ack, nil
+}
+
+// tellFailure tells the hooks of a failed attempt. Its refusal is nil if no answer came.
+func (c *Client) tellFailure(scan *api.Scan, refusal *StatusError) {
+	partial := new(api.Acknowledgement)
+	if refusal == nil || decode(bytes.NewReader(refusal.Body), c.form(), partial) != nil || partial.Counts.Retry == 0 {
+		if c.config.OnUnanswered != nil {
+			c.config.OnUnanswered(scan)
+		}
+	} else if c.config.OnRetry != nil {
+		c.config.OnRetry(scan, partial)
+	}
 }
 
 // awaitTurn lets one refused scan be sent again at a time. A node must read a scan to refuse it, so if all

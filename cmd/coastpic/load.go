@@ -35,6 +35,7 @@ func (f *loadFlags) addTo(cmd *cobra.Command) {
 	flags.IntSliceVar(&f.consoles, "consoles", []int{10, 100, 290}, "how many consoles watch 12,000 vessels, the strait, and about 500 vessels")
 	flags.IntVar(&f.options.Consoles.Revisions, "revision-consoles", 0, "how many more consoles read every revision of the strait, as whole pictures")
 	flags.BoolVar(&f.options.JSONSites, "json-sites", false, "sites send JSON in place of Protocol Buffers")
+	flags.DurationVar(&f.options.PlainTimeout, "plain-sites", 0, "sites are plain JSON clients with this `timeout`, such as 2s, that resend every failed scan at once")
 	flags.BoolVar(&f.options.JSONViews, "json-consoles", false, "consoles watch whole pictures in JSON in place of the compact stream")
 	flags.BoolVar(&f.options.Score, "score", false, "score the pictures received against the truth, with one more console that reads them whole")
 	flags.StringVar(&f.out, "out", "", "also write the result, as JSON, to this `file`")

@@ -23,6 +23,7 @@ var (
 	worstPicture    = figure{name: "live: latest picture, ms", limit: 2000}
 	worstFinal      = figure{name: "live: latest final, ms", limit: 12_000}
 	acknowledgement = figure{name: "live: acknowledgement p99, ms", limit: 100}
+	retried         = figure{name: "live: retry, %", decimals: 4, limit: 0.01}
 	unanswered      = figure{name: "live: reports unanswered, %", decimals: 3, limit: 0.01}
 	nodeCores       = figure{name: "live: busiest node's cores", decimals: 2, limit: 2}
 	nodeMemory      = figure{name: "live: largest node's memory, MiB", limit: 2048}

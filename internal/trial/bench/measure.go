@@ -111,6 +111,7 @@ func (s *subject) addLive(r *load.Result) {
 	s.add(worstPicture, r.Picture.QuantileMs(1))
 	s.add(worstFinal, r.Final.QuantileMs(1))
 	s.add(acknowledgement, r.Acknowledgement.QuantileMs(0.99))
+	s.add(retried, r.RetryPercent())
 	s.add(unanswered, 100*float64(r.Verdicts.Retry)/float64(r.Verdicts.Total()))
 	var cores, peakMiB float64
 	for _, node := range r.Nodes {

@@ -16,7 +16,7 @@ func (s *suite) table() string {
 	for _, vessels := range s.StraitVessels {
 		figures = append(figures, straitCost(vessels))
 	}
-	figures = append(figures, pictureDelay, straitDelay, worstPicture, worstFinal, acknowledgement, unanswered,
+	figures = append(figures, pictureDelay, straitDelay, worstPicture, worstFinal, acknowledgement, retried, unanswered,
 		nodeCores, nodeMemory, darkError, honesty, missedChecks)
 
 	var text strings.Builder

@@ -40,7 +40,7 @@ func newConsole(r *run, v view) *console {
 func (r *run) startConsoles(ctx context.Context, vessels []truth.Vessel) error {
 	described, shares := r.simulator.Coast(), r.simulator.Shares
 	for i := r.simulator.Share; i < r.Consoles.total(); i += shares {
-		connection, err := r.connect(r.Cluster.ConsoleToken, i, false, &r.result.Reconnects)
+		connection, err := r.connectConsole(i)
 		if err != nil {
 			return err
 		}

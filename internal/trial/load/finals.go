@@ -42,7 +42,7 @@ func (r *run) followFinals(ctx context.Context, regions []client.Region, first i
 		if i%r.simulator.Shares != r.simulator.Share {
 			continue
 		}
-		connection, err := r.connect(r.Cluster.ConsoleToken, i, false, &r.result.Reconnects)
+		connection, err := r.connectConsole(i)
 		if err != nil {
 			return err
 		}

@@ -27,7 +27,7 @@ func (r *run) startJudge(ctx context.Context) error {
 	if !r.Score {
 		return nil
 	}
-	connection, err := r.connect(r.Cluster.ConsoleToken, 0, false, &r.result.Reconnects)
+	connection, err := r.connectConsole(0)
 	if err != nil {
 		return err
 	}

@@ -37,9 +37,11 @@ type Options struct {
 	Consoles   Mix  // over all shares
 	NoSites    bool // other processes run them; a witness still hears what they are due to send
 	JSONSites  bool
-	JSONViews  bool // consoles read whole pictures in place of the compact stream
-	Score      bool
-	Witness    Witness // optional
+	// PlainTimeout, if set, makes each site a plain client that waits this long for every answer.
+	PlainTimeout time.Duration
+	JSONViews    bool // consoles read whole pictures in place of the compact stream
+	Score        bool
+	Witness      Witness // optional
 	// Progress, if set, is called each second with the seconds run and a line about them.
 	Progress func(seconds int, line string)
 }
@@ -167,10 +169,14 @@ func (r *run) record(change func(*Result)) {
 	change(&r.result)
 }
 
-// connect makes a client whose failed attempts during the measured seconds are added to a count of the result.
-func (r *run) connect(token string, first int, asJSON bool, failures *int) (*client.Client, error) {
+func (r *run) connectConsole(first int) (*client.Client, error) {
+	return client.New(r.config(r.Cluster.ConsoleToken, first, &r.result.Reconnects))
+}
+
+// config is for a client whose failed attempts during the measured seconds are added to a count of the result.
+func (r *run) config(token string, first int, failures *int) client.Config {
 	config := r.Cluster.Config(token)
-	config.First, config.JSON, config.OnRetry = first, asJSON, r.Witness.Answered
+	config.First = first
 	config.OnFailure = func(err error) {
 		if r.measured(nowMs()) {
 			r.record(func(result *Result) {
@@ -179,7 +185,7 @@ func (r *run) connect(token string, first int, asJSON bool, failures *int) (*cli
 			})
 		}
 	}
-	return client.New(config)
+	return config
 }
 
 func (r *run) reportProgress(ctx context.Context) {

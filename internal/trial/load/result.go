@@ -32,6 +32,8 @@ type Result struct {
 
 	Verdicts     api.Counts `json:"verdicts"` // a report that was given up on counts as retry
 	DueLate      int        `json:"due_late"` // reports that the scenario itself delays by over 10 s
+	Sent         int        `json:"sent"`     // reports, counted again for each attempt
+	Retried      int        `json:"retried"`  // those of them that were answered retry, or not at all
 	Failovers    int        `json:"failovers"`
 	Reconnects   int        `json:"reconnects"`
 	WentBack     int        `json:"went_back"` // pictures whose version did not rise
@@ -61,6 +63,8 @@ func (r *Result) Merge(other *Result) error {
 	}
 	r.Verdicts.Add(other.Verdicts)
 	r.DueLate += other.DueLate
+	r.Sent += other.Sent
+	r.Retried += other.Retried
 	r.Failovers += other.Failovers
 	r.Reconnects += other.Reconnects
 	r.WentBack += other.WentBack
@@ -71,6 +75,9 @@ func (r *Result) Merge(other *Result) error {
 	}
 	return nil
 }
+
+// RetryPercent is the share of reports sent that got no verdict but retry. It is NaN if none was sent.
+func (r *Result) RetryPercent() float64 { return 100 * float64(r.Retried) / float64(r.Sent) }
 
 type namedDelays struct {
 	name string
@@ -110,6 +117,9 @@ func (r *Result) String() string {
 	_ = table.Flush() // a strings.Builder cannot fail
 	fmt.Fprintf(&text, "\nverdicts: %d accepted, %d duplicate, %d conflict, %d late, %d invalid, %d unanswered; %d were due over 10 s late\n",
 		v.Accepted, v.Duplicate, v.Conflict, v.Late, v.Invalid, v.Retry, r.DueLate)
+	if r.Sent > 0 {
+		fmt.Fprintf(&text, "retry: %.4f%%, or %d of %d reports sent, counting each attempt\n", r.RetryPercent(), r.Retried, r.Sent)
+	}
 	fmt.Fprintf(&text, "sites failed over %d times, consoles %d times; %d versions went back\n", r.Failovers, r.Reconnects, r.WentBack)
 	if r.FirstFailure != "" {
 		fmt.Fprintf(&text, "the first failure: %s\n", r.FirstFailure)

@@ -21,9 +21,15 @@ const (
 	giveUpMs = region.LateAfterMs + 2000
 )
 
+// sender is one site's connection.
+type sender interface {
+	Post(context.Context, *api.Scan) (*api.Acknowledgement, error)
+	Close()
+}
+
 // connectSites gives each site of this share its own connections, spread over the nodes.
-func (r *run) connectSites() (map[string]*client.Client, error) {
-	sites := map[string]*client.Client{}
+func (r *run) connectSites() (map[string]sender, error) {
+	sites := map[string]sender{}
 	for i, site := range r.simulator.Coast().Sites {
 		if i%r.simulator.Shares != r.simulator.Share {
 			continue
@@ -33,15 +39,47 @@ func (r *run) connectSites() (map[string]*client.Client, error) {
 			return nil, fmt.Errorf("the cluster has no token for site %s: start it on the coast.json of scenario %s", site.ID, r.Scenario.Name)
 		}
 		var err error
-		if sites[site.ID], err = r.connect(token, i, r.JSONSites, &r.result.Failovers); err != nil {
+		if sites[site.ID], err = r.connectSite(token, i); err != nil {
 			return nil, err
 		}
 	}
 	return sites, nil
 }
 
+func (r *run) connectSite(token string, first int) (sender, error) {
+	config := r.config(token, first, &r.result.Failovers)
+	config.JSON = r.JSONSites
+	config.OnUnanswered = func(scan *api.Scan) { r.countAttempt(scan, len(scan.Tracks)) }
+	config.OnRetry = func(scan *api.Scan, ack *api.Acknowledgement) {
+		r.countAttempt(scan, ack.Counts.Retry)
+		r.Witness.Answered(scan, ack)
+	}
+	if r.PlainTimeout > 0 {
+		return newPlainSite(config, r.PlainTimeout)
+	}
+	return client.New(config)
+}
+
+// countAttempt notes one sending of a scan, which left some of its reports without a verdict. The
+// attempts that end after the last second count too, or a failure at the end would be hidden.
+func (r *run) countAttempt(scan *api.Scan, retried int) {
+	if nowMs() > r.fromMs-1000 {
+		r.record(func(result *Result) {
+			result.Sent, result.Retried = result.Sent+len(scan.Tracks), result.Retried+retried
+		})
+	}
+}
+
+// giveUpAtMs is when a site stops trying. A plain one goes on until it has a verdict, or the run has settled.
+func (r *run) giveUpAtMs(dueMs int64) int64 {
+	if r.PlainTimeout > 0 {
+		return max(dueMs+giveUpMs, min(r.untilMs+settleMs, dueMs+time.Hour.Milliseconds()))
+	}
+	return dueMs + giveUpMs
+}
+
 // sendAll sends each scan when it is due, and returns once each is answered or given up on.
-func (r *run) sendAll(ctx context.Context, sites map[string]*client.Client, first *simulate.Step) {
+func (r *run) sendAll(ctx context.Context, sites map[string]sender, first *simulate.Step) {
 	steps := make(chan *simulate.Step, stepsAhead)
 	go func() {
 		defer close(steps)
@@ -65,9 +103,9 @@ func (r *run) sendAll(ctx context.Context, sites map[string]*client.Client, firs
 	}
 }
 
-func (r *run) post(ctx context.Context, site *client.Client, arrival *api.Arrival) {
+func (r *run) post(ctx context.Context, site sender, arrival *api.Arrival) {
 	scan, dueMs, sentMs := &arrival.Scan, arrival.ReceivedMs, nowMs()
-	trying, cancel := context.WithDeadline(ctx, time.UnixMilli(dueMs+giveUpMs))
+	trying, cancel := context.WithDeadline(ctx, time.UnixMilli(r.giveUpAtMs(dueMs)))
 	defer cancel()
 	if r.Witness.Sending(scan); r.NoSites {
 		return
@@ -76,6 +114,7 @@ func (r *run) post(ctx context.Context, site *client.Client, arrival *api.Arriva
 	answeredMs := nowMs()
 	switch {
 	case err == nil:
+		r.countAttempt(scan, 0)
 		r.Witness.Answered(scan, ack)
 		r.judge.arrival(&api.Arrival{ReceivedMs: answeredMs, Scan: *scan}, ack)
 	case ctx.Err() != nil:
