@@ -73,6 +73,11 @@ These were found by the checker ([fault-checking.md](fault-checking.md)).
 
 ## The log
 
+- **After `coastpic admit`, an old history could still come back:** early, or on two nodes, or on a node that had never stopped. See
+  [old-disks.md](old-disks.md); `TestAnOldHistoryThatKeptRunningIsFenced` and `TestTwoMissingNodesAreFencedAndKeepWhatOnlyTheyHold` lose records without the fence.
+- **A lagging node took a trim for damage, and set all its logs aside.** Nothing was lost. We had blamed a reset of the stream. In fact the leader trimmed records that it
+  had yet to send, and sent "deleted" in their place; the trim itself comes only after the catch-up. A record that a peer has trimmed now reads as trimmed.
+  `TestATrimDuringACatchUpIsNotDamage` fails without that.
 - **An emptied node could skip a region's barrier, and acknowledged records were lost.** For a moment after a restart
   JetStream has a stream but not yet its group. We took that for a log with one replica, and the node told its peers that
   it led the region alone. The emptied node concluded that the region was not its own. The test of the empty disk failed

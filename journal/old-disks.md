@@ -40,6 +40,21 @@ and change time of the other. A restored copy cannot match, and a restored disk 
 The price: after a power cut that one machine does not survive, the other two wait for `coastpic admit`. We could not
 tell that from a cold image restored on one of them, and waiting costs only time.
 
+## After an override
+`coastpic admit` can start a second history, and the absent nodes hold the first. Raft cannot merge them: JetStream takes
+any entry below its commit as matching.
+
+| option | |
+| --- | --- |
+| once the admitted node has caught up, remember the absent one's counter as far higher | our first fix. It missed an early return, two missing nodes, and a node that never stopped, since only the gate looks at counters |
+| raise the Raft terms of the new history | not built: the old node could not lead, but would follow with its wrong records |
+| a new name for the NATS cluster | not built: JetStream stores that name in each stream's placement |
+| **a count of overrides for each absent node, whose hash both ends must name in the TLS handshake** | chosen: no Raft message can cross from one history to the other |
+
+`fence_test.go` has the two cases that need no luck. Before the fence, the node that kept running behind a partition led again, and was
+ready without 5 of 6 acknowledged records; of two missing nodes, one lacked 6 of 6. The price: the present nodes restart their stores once, and if the missing nodes were a
+region's majority, one of them needs an override too.
+
 ## Wrong guesses
 - **"Inode plus a change time within 0.5 s of the write tells a copy."** A test deleted and restored a folder in less than
   that, and ext4 gave out the same inodes. Hence the exact comparison.

@@ -17,10 +17,11 @@ func init() {
 		Use:   "admit --config FILE --accept-loss",
 		Short: "Let a node that is held at the gate vote with its disk as it is",
 		Long: "A node whose disk may be empty, old or damaged does not vote until the others can vouch for it.\n" +
-			"If they are lost for good, run this on the node's own machine. It works once, within ten minutes.\n\n" +
+			"If they are lost for good, run this on the node's own machine. It works once, within ten minutes,\n" +
+			"as soon as the node hears a majority of the nodes.\n\n" +
 			"If the disk does lack acknowledged reports that only the missing nodes hold, those reports are lost,\n" +
-			"and a missing node that returns sets its logs aside and copies the others'. If more than one is missing,\n" +
-			"they must never return with their old disks: empty their data folders first, or drain them.\n" +
+			"and a missing node that returns sets its logs aside and copies the others'. If the missing nodes were the\n" +
+			"majority of some region, they wait when they return: admit one of them, and it keeps that region's log.\n" +
 			"If the node then finds its logs damaged again, delete the log folder in its data folder, and admit it once more.\n" +
 			"After a power cut that one machine did not survive, with the others' disks untouched, nothing is lost.",
 		Args: cobra.NoArgs,

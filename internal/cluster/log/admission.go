@@ -5,10 +5,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
+	"sync"
 	"time"
-
-	"golang.org/x/sync/errgroup"
 
 	"coastpic/internal/cluster/log/gate"
 	"coastpic/internal/sleep"
@@ -36,33 +36,55 @@ func (l *Log) tryGate(ctx context.Context) error {
 	if err := cmp.Or(l.checkDrained(), l.disk.checkRoom()); err != nil {
 		return err
 	}
-	if l.overridden.Store(gate.TakeOverride(l.config.Dir)); l.overridden.Load() {
-		l.config.Logger.Warn("an administrator has overridden the gate", "held", l.evidence().Hold())
-		return l.admit()
-	}
 	if e := l.evidence(); e.New() && e.Hold() == nil {
-		return l.admit()
+		return l.admit(e.Fences)
 	}
 	// A barrier is safe whatever the disk holds, so it goes before any judgement of the disk.
-	passed := l.roster.anyStoring() && l.barrier(ctx) == nil
-	e := l.evidence()
-	if !passed {
-		if err := errors.Join(e.Hold(), ctx.Err()); err != nil {
-			return err
-		}
-	} else if fault := e.Fault(); fault != nil {
-		l.config.Logger.Warn("the node sets its logs aside and copies the other replicas'", "why", fault, "to", l.config.asideDir())
+	passed, passedAll := l.barrier(ctx)
+	switch e := l.evidence(); {
+	case ctx.Err() != nil:
+		return ctx.Err()
+	case passedAll && e.Fault() != nil:
+		l.config.Logger.Warn("the node sets its logs aside and copies the other replicas'", "why", e.Fault(), "to", l.config.asideDir())
 		if err := l.disk.setAside(); err != nil {
 			return err
 		}
+		return l.admit(e.Fences)
+	case passedAll || e.Hold() == nil:
+		return l.admit(e.Fences)
+	case l.knowsWhoIsMissing(e) && gate.TakeOverride(l.config.Dir):
+		return l.override(e, passed)
+	default:
+		return e.Hold()
 	}
-	return l.admit()
+}
+
+// knowsWhoIsMissing keeps an override from fencing a node that has merely not been heard yet, or so
+// many that no majority is left.
+func (l *Log) knowsWhoIsMissing(e gate.Evidence) bool {
+	return len(e.Absent) == 0 || e.Voters-len(e.Absent) > e.Voters/2 && time.Since(l.opened) > 2*silentAfter
+}
+
+// override lets the node in on an administrator's word, and fences the absent nodes. Of a bad disk it
+// keeps only the groups that cannot run without it: the others may have gone another way.
+func (l *Log) override(e gate.Evidence, passed []string) error {
+	l.config.Logger.Warn("an administrator has overridden the gate", "held", e.Hold(), "fenced", e.Absent)
+	if e.Fault() != nil {
+		if err := l.disk.setGroupsAside(passed); err != nil {
+			return err
+		}
+	}
+	l.overridden.Store(true)
+	return l.admit(e.Fences.Raised(e.Absent))
 }
 
 func (l *Log) evidence() gate.Evidence {
 	// Attendance comes first: a voter counts as present only once what it remembers is known.
 	voters, absent := l.roster.attendance()
-	e := gate.Evidence{Seal: l.disk.current(), Remembered: l.roster.counters()[l.config.Name], Voters: len(voters), Absent: absent}
+	e := gate.Evidence{
+		Node: l.config.Name, Seal: l.disk.current(), Fences: l.roster.knownFences(),
+		Remembered: l.roster.counters()[l.config.Name], Voters: len(voters), Absent: absent,
+	}
 	if l.replicaCount() < 3 {
 		e.Others = gate.Unusable
 	}
@@ -83,52 +105,66 @@ func (l *Log) suspicion() gate.Suspicion {
 }
 
 // admit makes the disk as it now is the one that counts, newer than any that a peer may remember.
-func (l *Log) admit() error {
+// The fences must be those by which the disk was judged, not any that have been heard since.
+func (l *Log) admit(fences gate.Fences) error {
 	const leap = 1 << 32
-	return l.disk.amend(func(seal *gate.Seal) {
+	gate.TakeOverride(l.config.Dir) // one that was not needed must not open the gate next time
+	err := l.disk.amend(func(seal *gate.Seal) {
 		seal.Remembers = l.roster.counters()
-		if seal.Fault != "" || seal.Counter < seal.Remembers[l.config.Name] {
+		if seal.Fault != "" || seal.Counter < seal.Remembers[l.config.Name] || seal.Fences[l.config.Name] < fences[l.config.Name] {
 			seal.Groups = nil
 		}
 		seal.Counter = max(seal.Counter, seal.Remembers[l.config.Name]) + leap
-		seal.Fault, seal.Suspicion = "", gate.Untouched
+		seal.Fences, seal.Fault, seal.Suspicion = fences, "", gate.Untouched
 	})
+	l.roster.noteFences(fences)
+	return err
 }
 
-// sealCaughtUp records that the node has caught up. If an administrator admitted it, history may have begun
-// anew without the missing voter, which could win an election with the old one. So that voter's disk is
-// remembered as newer than it can be, and is set aside if it returns. Two missing voters are left alone,
-// since they may be the majority of another region.
-func (l *Log) sealCaughtUp(seal *gate.Seal) {
-	const beyondAnyCounter = 1 << 48
-	seal.Joined = true
-	if _, absent := l.roster.attendance(); l.overridden.Load() && len(absent) == 1 {
-		l.roster.outdate(absent[0], beyondAnyCounter)
-		seal.Remembers = l.roster.counters()
+// checkHistory ends a store that the others no longer speak to. If this is the node that they left out,
+// what its readers hold in memory is of the old history too.
+func (l *Log) checkHistory() error {
+	if maps.Equal(l.disk.current().Fences, l.roster.knownFences()) {
+		return nil
 	}
+	if l.evidence().Fenced() {
+		l.config.StartAgain("`coastpic admit` has begun another history without this node")
+	}
+	return errors.New("`coastpic admit` has been used on another node")
 }
 
-// barrier has the other nodes commit a fresh write in every group. JetStream is not running here, so
-// this node cannot be a part of the majority. It does not trust hearsay about which groups are its own.
-func (l *Log) barrier(ctx context.Context) error {
+// barrier has the other nodes commit a fresh write in every group, and returns those in which they did,
+// by region; the metadata's has none. JetStream is not running here, so this node cannot be a part of
+// the majority. It does not trust hearsay about which groups are its own.
+func (l *Log) barrier(ctx context.Context) (passed []string, all bool) {
 	ctx, cancel := context.WithTimeout(ctx, barrierTimeout)
 	defer cancel()
-	if err := l.askMetadataLeader(ctx, confirmSubject, l.config.Name); err != nil {
-		return err
+	if !l.roster.anyStoring() || l.askMetadataLeader(ctx, confirmSubject, l.config.Name) != nil {
+		return nil, false
 	}
-	var regions errgroup.Group
-	for _, region := range l.existing() {
-		regions.Go(func() error {
-			sequence, err := l.Append(ctx, region, l.config.Tick)
-			// A replica that is catching up acknowledges entries before it has the records that precede them.
-			for err == nil && l.roster.holders(region, sequence) <= l.replicaCount()/2 {
-				sleep.For(ctx, retryPause)
-				err = ctx.Err()
-			}
-			return err
-		})
+	regions := l.existing()
+	failures := make([]error, len(regions))
+	var writers sync.WaitGroup
+	for i, region := range regions {
+		writers.Go(func() { failures[i] = l.barrierIn(ctx, region) })
 	}
-	return regions.Wait()
+	writers.Wait()
+	for i, region := range regions {
+		if failures[i] == nil {
+			passed = append(passed, region)
+		}
+	}
+	return append(passed, ""), len(passed) == len(regions)
+}
+
+func (l *Log) barrierIn(ctx context.Context, region string) error {
+	sequence, err := l.Append(ctx, region, l.config.Tick)
+	// A replica that is catching up acknowledges entries before it has the records that precede them.
+	for err == nil && l.roster.holders(region, sequence) <= l.replicaCount()/2 {
+		sleep.For(ctx, retryPause)
+		err = ctx.Err()
+	}
+	return err
 }
 
 func (l *Log) replicaCount() int {

@@ -30,6 +30,7 @@ type beat struct {
 	NotReady      string            `json:",omitempty"`
 	ClockOffsetMs int64             `json:",omitempty"`
 	Counters      map[string]uint64 `json:",omitempty"` // the highest known of every node's seal
+	Fences        gate.Fences       `json:",omitempty"`
 	Created       int               `json:",omitempty"` // how many of the spare logs are known to exist
 	Metadata      *groupBeat        `json:",omitempty"`
 	Replicas      []replicaBeat     `json:",omitempty"`
@@ -45,9 +46,9 @@ type groupBeat struct {
 type replicaBeat struct {
 	Region string
 	groupBeat
-	Current   bool
-	Last      uint64
-	BytesPerS int64
+	Current     bool
+	First, Last uint64
+	BytesPerS   int64
 }
 
 func (l *Log) exchangeBeats(ctx context.Context) error {
@@ -81,7 +82,7 @@ func (l *Log) ownBeat() beat {
 	}
 	_, absent := l.roster.attendance()
 	b.Unheard = len(absent)
-	b.Counters = l.roster.counters()
+	b.Counters, b.Fences = l.roster.counters(), l.roster.knownFences()
 	b.Counters[b.Name] = max(b.Counters[b.Name], l.disk.announced.Load())
 	s := l.store.Load()
 	if s == nil {
@@ -89,7 +90,7 @@ func (l *Log) ownBeat() beat {
 		return b
 	}
 	b.Storing, b.Metadata, b.SlowDisk = true, s.metadata.Load(), l.disk.slow()
-	b.Overridden = l.overridden.Load() && !s.caughtUp.Load()
+	b.Overridden = l.overridden.Load()
 	for _, r := range s.replicas() {
 		if view := r.view.Load(); view != nil {
 			b.Replicas = append(b.Replicas, *view)
@@ -120,8 +121,8 @@ func (l *Log) observeReplica(r *replica) {
 	escort := escort{region: r.region}
 	every(r.ctx, surveyInterval, func() {
 		escort.step(l.roster, r.stream.Group())
-		_, last, _ := r.stream.Span()
-		r.view.Store(&replicaBeat{r.region, l.viewOf(r.stream.Group()), r.current(), last, int64(load.update(r.received.Load()))})
+		first, last, _ := r.stream.Span()
+		r.view.Store(&replicaBeat{r.region, l.viewOf(r.stream.Group()), r.current(), first, last, int64(load.update(r.received.Load()))})
 	})
 }
 

@@ -2,8 +2,10 @@ package log
 
 import (
 	"bytes"
+	"maps"
 	"os"
 	"slices"
+	"syscall"
 	"testing"
 )
 
@@ -64,4 +66,31 @@ func TestACatchUpOverASlowLinkIsNotSentTwice(t *testing.T) {
 		t.Error("that is too often")
 	}
 	cl.check(a, b, c)
+}
+
+// The leader trims records that it has yet to send, so the replica gets a hole, and only later the trim.
+func TestATrimDuringACatchUpIsNotDamage(t *testing.T) {
+	t.Parallel()
+	cl := startCluster(t, 3, 1, 3)
+	cl.recordBytes = 200_000
+	a, b, c := cl.nodes[0], cl.nodes[1], cl.nodes[2]
+	cl.check(a, b, c)
+	c.signal(syscall.SIGSTOP)
+	a.write(200)
+	a.stop() // so that both take snapshots
+	b.stop()
+	start(a, b)
+	awaitReady(a, b)
+	for _, l := range slices.Concat(c.linksWith(a), c.linksWith(b)) {
+		l.byteTime.Store(250) // 4 MB a second
+	}
+	c.signal(syscall.SIGCONT)
+	eventually(t, func() error { return hasBlockWith(c.spec.Dir+"/store/jetstream/$G", "record 30\x00") })
+	eventually(t, func() error { return a.call("Trim", Order{Region: "r01", Sequence: 100}, nil) })
+	maps.DeleteFunc(cl.acknowledged["r01"], func(sequence uint64, _ string) bool { return sequence < 100 })
+	a.write(1)
+	c.readAcknowledged("r01")
+	if output, _ := os.ReadFile(c.spec.Dir + ".txt"); bytes.Contains(output, []byte("stood down")) {
+		t.Error("the node took the trim for damage")
+	}
 }

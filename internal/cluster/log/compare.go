@@ -40,7 +40,7 @@ func (l *Log) compareReplicas(s *store) {
 
 func (r *replica) hasHole() bool {
 	first, last, count := r.stream.Span()
-	return count != last+1-first
+	return count != last+1-first && first >= r.keptFrom() && !r.roster.cutOff()
 }
 
 // askHashes returns none if the node does not answer.

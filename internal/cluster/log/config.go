@@ -9,9 +9,11 @@ import (
 	"log/slog"
 	"path/filepath"
 	"slices"
+	"strings"
 	"time"
 
 	"coastpic/internal/cluster/log/broker"
+	"coastpic/internal/cluster/log/gate"
 )
 
 // Peer is a node and its two addresses, each host:port. A lone node needs neither.
@@ -46,14 +48,17 @@ type Config struct {
 	Tick      []byte           // a record that does no harm, logged as a barrier
 	WallClock func() time.Time // time.Now if nil
 	Logger    *slog.Logger     // slog.Default if nil
-	// Hung, if set, is called when JetStream has deadlocked. Only a new process can get the node voting again.
-	Hung func()
+	// StartAgain, if set, is called when only a new process can get the node voting again.
+	StartAgain func(why string)
 }
 
 func (c *Config) complete() error {
 	c.Replicas, c.Logger = cmp.Or(c.Replicas, 3), cmp.Or(c.Logger, slog.Default())
 	if c.WallClock == nil {
 		c.WallClock = time.Now
+	}
+	if c.StartAgain == nil {
+		c.StartAgain = func(string) {}
 	}
 	if len(c.Peers) == 0 {
 		c.Peers = []Peer{{Name: c.Name}}
@@ -97,9 +102,16 @@ func (c *Config) busBroker() broker.Config {
 	return c.broker("coastpic-bus", func(p Peer) string { return p.BusAddress })
 }
 
-func (c *Config) storeBroker() broker.Config {
-	b := c.broker("coastpic-log", func(p Peer) string { return p.LogAddress })
-	b.StoreDir = c.storeDir()
+// storeBroker connects only to stores of the same history, which both ends name in the TLS handshake.
+func (c *Config) storeBroker(fences gate.Fences) broker.Config {
+	b, history := c.broker("coastpic-log", func(p Peer) string { return p.LogAddress }), fences.History()
+	b.StoreDir, b.TLS.NextProtos = c.storeDir(), strings.Fields(history)
+	b.TLS.VerifyConnection = func(state tls.ConnectionState) error {
+		if state.NegotiatedProtocol != history {
+			return errors.New("the other node's logs are of another history")
+		}
+		return nil
+	}
 	return b
 }
 

@@ -3,7 +3,10 @@ package log
 import (
 	"errors"
 	"fmt"
+	"maps"
 	"os"
+	"path/filepath"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -95,7 +98,27 @@ func (d *disk) setAside() error {
 	if err := os.RemoveAll(d.config.asideDir()); err != nil {
 		return err
 	}
-	return os.Rename(d.config.storeDir(), d.config.asideDir())
+	// The seal that follows must not outlive the move.
+	return errors.Join(os.Rename(d.config.storeDir(), d.config.asideDir()), gate.SyncDir(d.config.Dir))
+}
+
+// setGroupsAside does the same for some regions' groups, and the metadata's if one name is empty.
+func (d *disk) setGroupsAside(regions []string) error {
+	groups := maps.Clone(d.current().Groups)
+	maps.DeleteFunc(groups, func(_ string, p scrub.Progress) bool { return !slices.Contains(regions, p.Stream) })
+	if len(groups) == 0 {
+		return nil
+	}
+	err := os.RemoveAll(d.config.asideDir())
+	for group, progress := range groups {
+		for _, folder := range progress.Folders(group) {
+			from, to := filepath.Join(d.config.storeDir(), folder), filepath.Join(d.config.asideDir(), folder)
+			if _, missing := os.Stat(from); missing == nil {
+				err = errors.Join(err, os.MkdirAll(filepath.Dir(to), 0o700), os.Rename(from, to), gate.SyncDir(filepath.Dir(from)))
+			}
+		}
+	}
+	return err
 }
 
 func (d *disk) hasRoom() bool {

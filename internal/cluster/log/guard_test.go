@@ -207,7 +207,7 @@ func TestAReplicaWithAnotherHistoryIsReplaced(t *testing.T) {
 	a.awaitSaying("its disk is older")
 }
 
-// The same, with no wait for the admitted node to catch up. Until it has, nothing fences the old history.
+// The same, with no wait for the admitted node to catch up.
 func TestAnotherHistoryIsReplacedHoweverEarlyItReturns(t *testing.T) {
 	if os.Getenv("COASTPIC_LONG_FAULTS") == "" {
 		t.Skip("this race is rare, so `make faults` repeats it")

@@ -38,9 +38,10 @@ type Log struct {
 	clock  *clock.Clock
 	roster *roster
 	disk   *disk // nil on a node that holds no logs
+	opened time.Time
 
 	store      atomic.Pointer[store] // nil until the gate is passed
-	overridden atomic.Bool           // an administrator let the store start
+	overridden atomic.Bool           // an administrator let the store start, and it has yet to catch up
 	waiting    atomic.Pointer[error] // why there is no store
 
 	flows    map[string]*flow // by region
@@ -58,7 +59,7 @@ func Open(config Config) (*Log, error) {
 	}
 	l := &Log{
 		config: config, clock: clock.New(config.WallClock), roster: newRoster(&config),
-		flows: map[string]*flow{}, idPrefix: rand.Text(),
+		flows: map[string]*flow{}, idPrefix: rand.Text(), opened: time.Now(),
 	}
 	for _, region := range config.all() {
 		l.flows[region] = newFlow(func() error { return l.probe(region) }, func() (int, uint64) { return l.roster.outlook(region) })

@@ -20,6 +20,7 @@ import (
 type replica struct {
 	region string
 	store  *store
+	roster *roster
 	stream broker.Stream
 	ctx    context.Context
 	end    context.CancelFunc
@@ -36,7 +37,7 @@ type replica struct {
 const unreadableFor = 2 * time.Second
 
 func (l *Log) startReplica(s *store, region string, stream broker.Stream) *replica {
-	r := &replica{region: region, store: s, stream: stream}
+	r := &replica{region: region, store: s, roster: l.roster, stream: stream}
 	r.ctx, r.end = context.WithCancel(s.ctx)
 	r.grew.Store(new(make(chan struct{})))
 	stream.OnChange(func() { close(*r.grew.Swap(new(make(chan struct{})))) })
@@ -98,11 +99,13 @@ func (r *replica) read(sequence uint64, buffer *broker.Buffer) (Entry, error) {
 		if err == nil && len(body) >= stampBytes {
 			return Entry{sequence, int64(binary.BigEndian.Uint64(body)), body[stampBytes:]}, nil
 		}
-		first, last, _ := r.stream.Span()
-		if sequence < first {
+		if sequence < r.keptFrom() {
 			return Entry{}, ErrTrimmed
 		}
-		if waited > unreadableFor && sequence <= last {
+		if r.roster.cutOff() {
+			waited = 0 // it would not hear of a trim
+		}
+		if _, last, _ := r.stream.Span(); waited > unreadableFor && sequence <= last {
 			r.store.end(faultError{fmt.Errorf("record %d of %s cannot be read: %w", sequence, r.region, cmp.Or(err, errors.New("it has no stamp")))})
 		}
 		sleep.For(r.ctx, retryPause)
@@ -110,11 +113,17 @@ func (r *replica) read(sequence uint64, buffer *broker.Buffer) (Entry, error) {
 	return Entry{}, ErrNotHeld
 }
 
+// keptFrom returns the first record that no replica has trimmed. If a leader trims records while it is
+// sending them to this replica, they are a hole here until the catch-up reaches the trim itself.
+func (r *replica) keptFrom() uint64 {
+	first, _, _ := r.stream.Span()
+	return max(first, r.roster.trimmedBefore(r.region))
+}
+
 // tail hashes and weighs every record, and tells the followers when the leader has committed one.
 func (r *replica) tail() {
 	for err := ErrTrimmed; errors.Is(err, ErrTrimmed); {
-		first, _, _ := r.stream.Span()
-		err = r.follow(r.ctx, first, func(e Entry) error {
+		err = r.follow(r.ctx, r.keptFrom(), func(e Entry) error {
 			r.hasher.Add(e.Sequence, e.StampMs, e.Data)
 			if e.Sequence > r.barrier.Load() {
 				r.received.Add(uint64(len(e.Data)))

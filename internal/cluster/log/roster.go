@@ -26,6 +26,7 @@ type roster struct {
 	names    map[string]string
 	heard    map[string]heardBeat
 	remember map[string]uint64
+	fences   gate.Fences
 	terms    map[string]uint64 // by region: its newest leader's
 }
 
@@ -56,6 +57,7 @@ func (r *roster) recall(seal gate.Seal) {
 		r.voters = seal.Voters
 	}
 	r.noteCounters(seal.Remembers)
+	r.fences = seal.Fences
 	r.noteVoters()
 }
 
@@ -67,6 +69,7 @@ func (r *roster) hear(b beat) {
 	}
 	r.heard[b.Name] = heardBeat{b, time.Now()}
 	r.noteCounters(b.Counters)
+	r.fences = r.fences.Merged(b.Fences)
 	for _, view := range b.Replicas {
 		if view.Leads {
 			r.terms[view.Region] = max(r.terms[view.Region], view.Term)
@@ -113,11 +116,16 @@ func (r *roster) counters() map[string]uint64 {
 	return maps.Clone(r.remember)
 }
 
-// outdate remembers a higher counter of a node than was heard.
-func (r *roster) outdate(name string, by uint64) {
+func (r *roster) knownFences() gate.Fences {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.remember[name] += by
+	return r.fences
+}
+
+func (r *roster) noteFences(fences gate.Fences) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.fences = r.fences.Merged(fences)
 }
 
 func (r *roster) outlook(region string) (nodes int, term uint64) {
@@ -163,4 +171,16 @@ func (r *roster) holders(region string, sequence uint64) (count int) {
 		}
 	}
 	return count
+}
+
+// trimmedBefore returns how far the other nodes are known to have trimmed a region's log.
+func (r *roster) trimmedBefore(region string) (sequence uint64) {
+	for _, b := range r.beats() {
+		for _, v := range b.Replicas {
+			if v.Region == region && v.Current && b.Name != r.self && b.fresh() {
+				sequence = max(sequence, v.First)
+			}
+		}
+	}
+	return sequence
 }

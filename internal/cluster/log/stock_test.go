@@ -18,7 +18,7 @@ type StockNode struct {
 }
 
 func startStockNode(config Config) (*StockNode, error) {
-	b, err := broker.Start(config.storeBroker())
+	b, err := broker.Start(config.storeBroker(nil))
 	return &StockNode{config, &store{broker: b}}, err
 }
 

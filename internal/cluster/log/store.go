@@ -16,6 +16,7 @@ import (
 	"github.com/nats-io/nats.go/jetstream"
 
 	"coastpic/internal/cluster/log/broker"
+	"coastpic/internal/cluster/log/gate"
 	"coastpic/internal/cluster/log/scrub"
 	"coastpic/internal/sleep"
 )
@@ -54,7 +55,7 @@ func (l *Log) keepStore(ctx context.Context) {
 }
 
 func (l *Log) runStore(ctx context.Context) error {
-	b, err := broker.Start(l.config.storeBroker())
+	b, err := broker.Start(l.config.storeBroker(l.disk.current().Fences))
 	if err != nil {
 		return err
 	}
@@ -78,15 +79,13 @@ func (l *Log) runStore(ctx context.Context) error {
 	return cause
 }
 
-// mayHang does something that takes JetStream's locks, and calls Config.Hung if that never ends. On a full
+// mayHang does something that takes JetStream's locks, and has the node start again if that never ends. On a full
 // disk, nats-server 2.15 can deadlock while it compacts a Raft log, and it then keeps its port and files for good.
 func (l *Log) mayHang(do func()) {
 	alarm := time.AfterFunc(hungAfter, func() {
 		stacks := make([]byte, 4<<20)
 		l.config.Logger.Error("JetStream hangs", "stacks", string(stacks[:runtime.Stack(stacks, true)]))
-		if l.config.Hung != nil {
-			l.config.Hung()
-		}
+		l.config.StartAgain("JetStream hangs")
 	})
 	defer alarm.Stop()
 	do()
@@ -144,10 +143,11 @@ func (l *Log) survey(s *store) {
 		}
 	}
 	s.held.Store(&now)
-	if err := cmp.Or(l.checkDrained(), s.failure()); err != nil {
+	if err := cmp.Or(l.checkDrained(), l.checkHistory(), s.failure()); err != nil {
 		s.end(err)
 	}
-	if !s.caughtUp.Load() && l.hasCaughtUp(s) && l.disk.amend(l.sealCaughtUp) == nil {
+	if !s.caughtUp.Load() && l.hasCaughtUp(s) && l.disk.amend(func(seal *gate.Seal) { seal.Joined = true }) == nil {
+		l.overridden.Store(false)
 		s.caughtUp.Store(true)
 		l.config.Logger.Info("the node has caught up with its regions' logs", "regions", len(now))
 	}

@@ -10,7 +10,7 @@ import (
 func TestOnlyWhatNeverEndsIsCalledHung(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		hung := make(chan struct{}, 2)
-		l := &Log{config: Config{Logger: slog.New(slog.DiscardHandler), Hung: func() { hung <- struct{}{} }}}
+		l := &Log{config: Config{Logger: slog.New(slog.DiscardHandler), StartAgain: func(string) { hung <- struct{}{} }}}
 		l.mayHang(func() { time.Sleep(hungAfter / 2) })
 		if time.Sleep(hungAfter); len(hung) > 0 {
 			t.Error("one that was slow was called hung")

@@ -70,7 +70,7 @@ func (n *node) logConfig(ctx context.Context) log.Config {
 		Name: n.config.Name, Dir: n.config.LogDir(), Replicas: n.config.Replicas,
 		Listen:      log.Peer{BusAddress: n.config.Listen.Bus, LogAddress: n.config.Listen.Log},
 		Certificate: n.mutualTLS.Certificates[0], Authority: n.mutualTLS.RootCAs,
-		Tick: region.Record{}.Append(nil), Hung: func() { n.startAgain(ctx) }, WallClock: wallClock(), Logger: n.logger,
+		Tick: region.Record{}.Append(nil), StartAgain: func(why string) { n.startAgain(ctx, why) }, WallClock: wallClock(), Logger: n.logger,
 	}
 	for _, m := range n.config.Nodes {
 		c.Peers = append(c.Peers, log.Peer{Name: m.Name, URL: m.URL, BusAddress: m.Bus, LogAddress: m.Log})

@@ -26,7 +26,9 @@ const (
 
 // Evidence is what a node knows at the gate.
 type Evidence struct {
+	Node       string
 	Seal       Seal     // from its own disk
+	Fences     Fences   // all that it has heard of
 	Remembered uint64   // the highest counter that any peer has heard from it
 	Voters     int      // how many nodes vote, itself included
 	Absent     []string // the voters that it cannot hear
@@ -47,8 +49,15 @@ func (e Evidence) Fault() error {
 		return errors.New("its disk is empty, yet it has voted before")
 	case e.Seal.Counter < e.Remembered:
 		return errors.New("its disk is older than the other nodes remember")
+	case e.Fenced():
+		return errors.New("its disk is older than the history that `coastpic admit` began without it")
 	}
 	return nil
+}
+
+// Fenced reports whether the disk is from before an override that left this node out.
+func (e Evidence) Fenced() bool {
+	return e.Seal.Counter > 0 && e.Seal.Fences[e.Node] < e.Fences[e.Node]
 }
 
 // Hold says why the node may not start without a barrier, or returns nil if it may.

@@ -1,8 +1,10 @@
 package gate
 
 import (
+	"maps"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 )
@@ -20,6 +22,7 @@ func TestWhoMayStartWithoutABarrier(t *testing.T) {
 		{"a founder, or an emptied disk", Seal{}, 0, one, "only n3 can say"},
 		{"an emptied disk", Seal{}, 7, nil, "empty"},
 		{"an old disk", Seal{Counter: 6}, 7, nil, "older"},
+		{"a disk that an override left out", Seal{Counter: 7, Fences: Fences{"n1": 1}}, 7, nil, "began without it"},
 		{"a damaged disk", Seal{Counter: 7, Fault: "damaged"}, 7, nil, "damaged"},
 		{"a restarted process, with a majority", Seal{Counter: 7}, 7, one, ""},
 		{"a restarted process, alone", Seal{Counter: 7}, 7, two, "majority"},
@@ -27,7 +30,8 @@ func TestWhoMayStartWithoutABarrier(t *testing.T) {
 		{"a copy, among rebooted machines", Seal{Counter: 7, Suspicion: Copied}, 7, nil, "likeliest"},
 		{"a rebooted machine, with a majority", Seal{Counter: 7, Suspicion: Rebooted}, 7, one, "only n3 can say"},
 	} {
-		err := Evidence{Seal: c.seal, Remembered: c.remembered, Voters: 3, Absent: c.absent, Others: Rebooted}.Hold()
+		fences := c.seal.Fences.Raised(slices.Collect(maps.Keys(c.seal.Fences)))
+		err := Evidence{Node: "n1", Fences: fences, Seal: c.seal, Remembered: c.remembered, Voters: 3, Absent: c.absent, Others: Rebooted}.Hold()
 		if (err == nil) != (c.held == "") || err != nil && !strings.Contains(err.Error(), c.held) {
 			t.Errorf("%s: got %v, want %q", c.name, err, c.held)
 		}

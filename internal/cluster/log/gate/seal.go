@@ -20,6 +20,8 @@ type Seal struct {
 	Counter uint64
 	// Remembers holds the highest counter heard of each node.
 	Remembers map[string]uint64
+	// Fences are those with which the store last started.
+	Fences Fences `json:",omitempty"`
 	// Voters are the nodes that vote, as last known.
 	Voters []string
 	// Joined is set once the node has been among the voters. If it no longer is, it has been drained.
@@ -77,7 +79,7 @@ func OpenSealer(dir string) (*Sealer, Seal, error) {
 		newest.Suspicion = max(newest.Suspicion, identify(s.files[(newest.Generation+1)%2]).against(newest.Other))
 	}
 	s.generation = newest.Generation
-	return s, newest.Seal, errors.Join(syncDir(dir), syncDir(filepath.Dir(dir)))
+	return s, newest.Seal, errors.Join(SyncDir(dir), SyncDir(filepath.Dir(dir)))
 }
 
 // Write returns once the seal is durable.
@@ -130,7 +132,8 @@ func identify(file *os.File) identity {
 	return identity{string(bytes.TrimSpace(boot)), device, stat.Ino, stat.Ctim.Nano()}
 }
 
-func syncDir(dir string) error {
+// SyncDir makes the names in a directory durable.
+func SyncDir(dir string) error {
 	file, err := os.Open(dir)
 	if err != nil {
 		return err

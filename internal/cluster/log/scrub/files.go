@@ -27,6 +27,15 @@ type Progress struct {
 	First     uint64 `json:",omitempty"` // the stream's first kept sequence
 }
 
+// Folders lists where in a store a group and its stream are kept.
+func (p Progress) Folders(group string) []string {
+	folders := []string{filepath.Join(groupsDir, group)}
+	if p.Stream != "" {
+		folders = append(folders, filepath.Join(streamsDir, p.Stream))
+	}
+	return folders
+}
+
 // reading is how far a folder's blocks are sound, and what is wrong after that.
 type reading struct {
 	last    uint64
