@@ -17,9 +17,10 @@ type Cluster struct {
 
 // Node is one node of a cluster.
 type Node struct {
-	Name string `json:"name"`
-	URL  string `json:"url"`
-	PID  int    `json:"pid"` // on its own machine; 0 if unknown
+	Name    string `json:"name"`
+	URL     string `json:"url"`
+	PID     int    `json:"pid"`      // on its own machine; 0 if unknown
+	DataDir string `json:"data_dir"` // on its own machine
 }
 
 // ReadCluster reads a cluster.json. A relative ca_file is taken from the file's own directory.

@@ -58,7 +58,7 @@ faults you like meanwhile, and bring every node back before the end.`,
 	flags.BoolVar(&options.OneExport, "one-export", false, "read each stretch of reports from one node in turn, and not from all")
 	flags.Int64Var(&f.options.Simulation.StartMs, "start-ms", 0, "when the sites start, in Unix milliseconds (default: as soon as possible)")
 	cobra.CheckErr(cmd.MarkFlagRequired("cluster"))
-	cmd.AddCommand(explainCommand())
+	cmd.AddCommand(explainCommand(), checkHistoryCommand())
 	root.AddCommand(cmd)
 }
 

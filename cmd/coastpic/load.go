@@ -8,6 +8,7 @@ import (
 	"math"
 	"os"
 	"slices"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -38,7 +39,7 @@ func (f *loadFlags) addTo(cmd *cobra.Command) {
 	flags.DurationVar(&f.options.PlainTimeout, "plain-sites", 0, "sites are plain JSON clients with this `timeout`, such as 2s, that resend every failed scan at once")
 	flags.BoolVar(&f.options.JSONViews, "json-consoles", false, "consoles watch whole pictures in JSON in place of the compact stream")
 	flags.BoolVar(&f.options.Score, "score", false, "score the pictures received against the truth, with one more console that reads them whole")
-	flags.StringVar(&f.out, "out", "", "also write the result, as JSON, to this `file`")
+	flags.StringVar(&f.out, "out", "", "also write the result, as JSON, to this `file`, and a long run's plots beside it")
 }
 
 func (f *loadFlags) resolve() (err error) {
@@ -73,7 +74,13 @@ func showLoad(cmd *cobra.Command, result *load.Result, out string) error {
 		return nil
 	}
 	text, err := json.Marshal(result)
-	return cmp.Or(err, os.WriteFile(out, append(text, '\n'), 0o644))
+	if err = cmp.Or(err, os.WriteFile(out, append(text, '\n'), 0o644)); len(result.Trend) == 0 {
+		return err
+	}
+	for name, chart := range result.Trend.Charts() {
+		err = errors.Join(err, os.WriteFile(strings.TrimSuffix(out, ".json")+"-"+name+".svg", []byte(chart.SVG()), 0o644))
+	}
+	return err
 }
 
 func init() {

@@ -17,11 +17,12 @@ import (
 // their lengths. Which node leads, and what is under way when a fault lands, is up to the machine.
 type director struct {
 	*cluster
-	ctx     context.Context
-	chance  *rand.Rand
-	console *client.Client
-	admin   *admin.Client // nil unless regions are to be split
-	kinds   []kind        // those that this machine permits
+	ctx         context.Context
+	chance      *rand.Rand
+	splitChance *rand.Rand
+	console     *client.Client
+	admin       *admin.Client // nil unless regions are to be split
+	kinds       []kind        // those that this machine permits
 
 	faults []promises.Fault
 	err    error // the first fault that could not be made or mended

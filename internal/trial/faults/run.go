@@ -74,7 +74,7 @@ func Run(ctx context.Context, o Options) (result *promises.Result, err error) {
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	d := &director{cluster: c, ctx: ctx, chance: rand.New(rand.NewPCG(o.Seed, 0))}
+	d := &director{cluster: c, ctx: ctx, chance: rand.New(rand.NewPCG(o.Seed, 0)), splitChance: rand.New(rand.NewPCG(o.Seed, 1))}
 	d.kinds = slices.DeleteFunc(slices.Clone(kinds), func(k kind) bool { return k.needsVolume && !o.Volumes })
 	if d.console, err = client.New(manifest.Config(manifest.ConsoleToken)); err != nil {
 		return nil, err
@@ -101,6 +101,9 @@ func Run(ctx context.Context, o Options) (result *promises.Result, err error) {
 	if result.AddFaults(d.faults); d.stuck != nil {
 		result.Break(promises.Recovers, d.stuck.Error())
 		c.dumpStacks()
+	}
+	if o.Splits && result.Splits == 0 && result.Safe() {
+		return nil, errors.New("no split took effect, so none was checked: give more faults, since a split takes 40 s or more")
 	}
 	return result, nil
 }

@@ -46,6 +46,7 @@ func (r *run) startConsoles(ctx context.Context, vessels []truth.Vessel) error {
 		}
 		c := newConsole(r, r.Consoles.view(i, described, r.simulator.Strait(), vessels))
 		c.number, r.consoles = i, append(r.consoles, c)
+		r.Witness.Watching(i, c.box, c.revisions)
 		r.tasks.Go(func() { r.stopIfRefused(ctx, c.watch(ctx, connection)) })
 	}
 	r.result.Consoles = len(r.consoles)

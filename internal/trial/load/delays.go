@@ -34,6 +34,16 @@ func (d *Delays) merge(other Delays) {
 	d.Missed += other.Missed
 }
 
+// remove undoes a merge.
+func (d *Delays) remove(other Delays) {
+	for delayMs, count := range other.CountByMs {
+		if d.CountByMs[delayMs] -= count; d.CountByMs[delayMs] == 0 {
+			delete(d.CountByMs, delayMs)
+		}
+	}
+	d.Missed -= other.Missed
+}
+
 // Count is the number of delays, the missed included.
 func (d Delays) Count() int {
 	total := d.Missed

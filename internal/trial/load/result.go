@@ -41,6 +41,7 @@ type Result struct {
 	ConsoleBytes int64      `json:"console_bytes"`
 
 	Nodes []Cost        `json:"nodes,omitempty"`
+	Trend Trend         `json:"trend,omitempty"` // of a long run in one share
 	Score *score.Result `json:"-"`
 }
 
@@ -70,7 +71,7 @@ func (r *Result) Merge(other *Result) error {
 	r.WentBack += other.WentBack
 	r.FirstFailure = cmp.Or(r.FirstFailure, other.FirstFailure)
 	r.ConsoleBytes += other.ConsoleBytes
-	if r.Nodes == nil {
+	if r.Trend = nil; r.Nodes == nil {
 		r.Nodes = other.Nodes
 	}
 	return nil
@@ -113,6 +114,9 @@ func (r *Result) String() string {
 	}
 	for _, node := range r.Nodes {
 		fmt.Fprintf(table, "%s\t%.2f\t%d MiB\n", node.Name, node.Cores, node.PeakBytes>>20)
+	}
+	if len(r.Trend) > 0 {
+		r.Trend.write(table)
 	}
 	_ = table.Flush() // a strings.Builder cannot fail
 	fmt.Fprintf(&text, "\nverdicts: %d accepted, %d duplicate, %d conflict, %d late, %d invalid, %d unanswered; %d were due over 10 s late\n",

@@ -114,7 +114,7 @@ func (r *run) post(ctx context.Context, site sender, arrival *api.Arrival) {
 	answeredMs := nowMs()
 	switch {
 	case err == nil:
-		r.countAttempt(scan, 0)
+		r.countAttempt(scan, ack.Counts.Retry)
 		r.Witness.Answered(scan, ack)
 		r.judge.arrival(&api.Arrival{ReceivedMs: answeredMs, Scan: *scan}, ack)
 	case ctx.Err() != nil:

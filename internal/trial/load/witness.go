@@ -15,6 +15,8 @@ type Witness interface {
 	// Sending comes before the first attempt to send a scan, and Answered after each that got verdicts.
 	Sending(*api.Scan)
 	Answered(*api.Scan, *api.Acknowledgement)
+	// Watching comes before a console's first picture.
+	Watching(console int, box coast.Bounds, revisions bool)
 	// Shown gives what a console received. The event has no JSON if the console reads the compact stream.
 	Shown(console int, event client.Event)
 }
@@ -28,4 +30,5 @@ func (noWitness) Begin(coast.Coast, truth.Run)             {}
 func (noWitness) Truth(*truth.Second)                      {}
 func (noWitness) Sending(*api.Scan)                        {}
 func (noWitness) Answered(*api.Scan, *api.Acknowledgement) {}
+func (noWitness) Watching(int, coast.Bounds, bool)         {}
 func (noWitness) Shown(int, client.Event)                  {}

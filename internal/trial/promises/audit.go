@@ -90,7 +90,8 @@ func Check(ctx context.Context, options Options) (*Result, error) {
 }
 
 func (a audit) run(ctx context.Context, g *grader) *Result {
-	timeline := a.pictureDelays() // before history is added to what came live
+	timeline := a.finalDelays() // before history is added to what came live
+	a.addStreams(timeline, a.findings)
 	recomputed := make([]*recomputation, len(a.layout.Regions))
 	seen := slices.Collect(maps.Keys(a.pictures))
 	var tasks sync.WaitGroup
@@ -104,13 +105,13 @@ func (a audit) run(ctx context.Context, g *grader) *Result {
 	for index, tile := range a.layout.Regions {
 		recomputed[index].check(tile.ID, a.findings)
 	}
-	a.noteSplits(a.findings)
 	a.checkReports(a.findings)
 	a.checkSources(a.findings)
 	a.checkContents(a.findings)
 	a.checkOrder(a.findings)
 	a.addReports(timeline)
-	return &Result{Findings: a.findings.all, Notes: a.findings.notes, Timeline: timeline}
+	a.addRevisions(timeline)
+	return &Result{Findings: a.findings.all, Notes: a.findings.notes, Splits: a.splitsDone(), Timeline: timeline}
 }
 
 // readRegion enters all of a region's exports in the record, and recomputes its finals from them.
@@ -125,6 +126,7 @@ func (a audit) readRegion(ctx context.Context, index int) *recomputation {
 		for _, lines := range e.runs {
 			a.enter(index, lines, a.findings)
 		}
+		e.checkRepeats(a.layout.Regions[index].ID, a.findings)
 		recomputed.feed(e, fromMs+stretchMs-1)
 	}
 	return recomputed

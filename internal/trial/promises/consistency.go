@@ -67,7 +67,11 @@ func (g *grader) picture(got *api.Picture) {
 func (g *grader) check(f *findings) {
 	close(g.work)
 	<-g.done
-	for _, revision := range g.scorer.Finish().Revisions {
+	checkScore(g.scorer.Finish(), f)
+}
+
+func checkScore(scored *score.Result, f *findings) {
+	for i, revision := range scored.Revisions {
 		tracks := &revision.Strata[score.All].Tracks
 		if tracks.Count == 0 {
 			continue
@@ -88,9 +92,23 @@ func (g *grader) check(f *findings) {
 		if count := revision.Breaches[score.UnknownSource]; count > 0 {
 			f.note(fmt.Sprintf("%s: %d tracks were not held to the floor, as the scorer had let go of a source", revision.Name, count))
 		}
-		if count := revision.Breaches[score.RepeatedID]; count > 0 {
+		if final := i == len(scored.Revisions)-1; final {
+			checkIDs(revision, f)
+		} else if count := revision.Breaches[score.RepeatedID]; count > 0 {
 			f.note(fmt.Sprintf("%s: an id was shown twice in one second %d times", revision.Name, count))
 		}
+	}
+}
+
+func checkIDs(final *score.Revision, f *findings) {
+	all := &final.Strata[score.All]
+	f.examined(EachIDOnce, all.Tracks.Count+all.False)
+	for repeat := range final.Breaches[score.RepeatedID] {
+		described := ""
+		if repeat < len(final.Examples[score.RepeatedID]) {
+			described = final.Examples[score.RepeatedID][repeat].Text
+		}
+		f.broken(EachIDOnce, "an id was shown twice in one second\n%s", described)
 	}
 }
 

@@ -84,6 +84,29 @@ func (e *export) addRun(shared, reports []byte) error {
 	return err
 }
 
+// checkRepeats holds that the region accepted each identity once, whether as its own or as a copy.
+func (e *export) checkRepeats(id string, f *findings) {
+	byScan := map[scanName][]*run{}
+	for _, lines := range e.runs {
+		if name := (scanName{Site: lines.Site, TimeMs: lines.TimeMs}); lines.Verdict == api.Accepted {
+			byScan[name] = append(byScan[name], lines)
+		}
+	}
+	seen := map[string]bool{}
+	for name, runs := range byScan {
+		clear(seen)
+		for _, lines := range runs {
+			for i := range lines.reports {
+				label := lines.reports[i].Label
+				if seen[label] {
+					f.broken(NoneTwice, "%s accepted label %s of %s at %d twice", id, label, name.Site, name.TimeMs)
+				}
+				seen[label] = true
+			}
+		}
+	}
+}
+
 func hashExport(body io.Reader) (uint64, error) {
 	var hash maphash.Hash
 	hash.SetSeed(hashSeed)

@@ -15,11 +15,12 @@ const (
 	NoneWithoutQuorum Promise = "nothing is acknowledged without a majority"
 	NoneTwice         Promise = "no report counts twice"
 	NoneRefusedMerged Promise = "no refused report is merged"
-	TrueVerdicts      Promise = "late means late, and is logged"
+	TrueVerdicts      Promise = "each verdict is deserved, and late ones are logged"
 	OneContent        Promise = "a version has one content everywhere"
 	NeverBack         Promise = "no console goes back"
-	NothingLeftOut    Promise = "revision 0 holds what was acknowledged"
+	NothingLeftOut    Promise = "each revision holds what was acknowledged"
 	FinalsRecompute   Promise = "finals equal an offline recomputation"
+	EachIDOnce        Promise = "a final shows each id once"
 	Consistent        Promise = "the uncertainty is consistent"
 	AboveTheFloor     Promise = "no track is below the floor"
 	Recovers          Promise = "every node recovers, with its history"
@@ -27,7 +28,7 @@ const (
 
 var allPromises = []Promise{
 	NoneLost, NoneWithoutQuorum, NoneTwice, NoneRefusedMerged, TrueVerdicts, OneContent,
-	NeverBack, NothingLeftOut, FinalsRecompute, Consistent, AboveTheFloor, Recovers,
+	NeverBack, NothingLeftOut, FinalsRecompute, EachIDOnce, Consistent, AboveTheFloor, Recovers,
 }
 
 // Finding is how one promise fared.

@@ -127,6 +127,10 @@ func (o *observer) Answered(sent *api.Scan, ack *api.Acknowledgement) {
 	}
 }
 
+func (o *observer) Watching(console int, box coast.Bounds, revisions bool) {
+	o.record.watching(console, box, revisions)
+}
+
 func (o *observer) Shown(console int, event client.Event) {
 	o.record.shown(console, event.Header, nowMs())
 	if event.JSON == nil {
@@ -151,6 +155,9 @@ func (o *observer) replay(again api.Scan) {
 	again.Tracks = slices.Clone(again.Tracks)
 	for i := 0; i < len(again.Tracks); i += 5 {
 		again.Tracks[i].Ve++
+	}
+	for i := 1; i < len(again.Tracks); i += 50 {
+		again.Tracks[i].Cov[0] = -1 // invalid, which must not spoil the rest
 	}
 	ctx, cancel := context.WithTimeout(o.ctx, attemptsFor)
 	defer cancel()

@@ -40,18 +40,23 @@ func (r *record) checkContents(f *findings) {
 			}
 		}
 	}
-	for _, frames := range r.frames {
-		for _, got := range frames {
+	for _, s := range r.streams {
+		for _, got := range s.frames {
 			checkName(got.Version, pictureName{got.Region, got.TimeMs, got.Revision})
 		}
 	}
 }
 
 func (r *record) checkOrder(f *findings) {
-	for console, frames := range r.frames {
-		f.examined(NeverBack, len(frames))
-		held := map[string]int64{}
-		for _, got := range frames {
+	for console, s := range r.streams {
+		f.examined(NeverBack, len(s.frames))
+		held, revisions := map[string]int64{}, map[pictureName]int{}
+		for _, got := range s.frames {
+			second := pictureName{region: got.Region, timeMs: got.TimeMs}
+			if before, seen := revisions[second]; seen && got.Revision <= before {
+				f.broken(NeverBack, "console %d held revision %d of %s at %d, and got revision %d", console, before, got.Region, got.TimeMs, got.Revision)
+			}
+			revisions[second] = got.Revision
 			if got.Version <= held[got.Region] {
 				f.broken(NeverBack, "console %d held version %d of %s, and at %d got %d", console, held[got.Region], got.Region, got.atMs, got.Version)
 			}
@@ -79,13 +84,11 @@ func (r *record) checkSources(f *findings) {
 
 func (p *picture) checkSources(home int, scans [][]*scan, f *findings) {
 	f.examined(NoneRefusedMerged, len(p.sources))
-	if p.revision == 0 {
-		f.examined(NothingLeftOut, len(p.sources))
-	}
+	f.examined(NothingLeftOut, len(p.sources))
 	listed := make(map[source]bool, len(p.sources))
 	for _, one := range p.sources {
-		if one.site < 0 {
-			f.broken(NoneRefusedMerged, "%v lists a site that the coast lacks", p.pictureName)
+		if one.site < 0 || one.ageMs < 0 {
+			f.broken(NoneRefusedMerged, "%v lists a site that the coast lacks, or a report from after its time", p.pictureName)
 			continue
 		}
 		own, timeMs := scans[one.site], p.timeMs-int64(one.ageMs)
@@ -105,14 +108,14 @@ func (p *picture) checkSources(home int, scans [][]*scan, f *findings) {
 }
 
 // passedOver returns a scan with a report that the picture had to prefer: any that was accepted, for a
-// final, and otherwise one that was acknowledged before the picture's time.
+// final, and otherwise one that was acknowledged before the second in which the picture was cut.
 func (p *picture) passedOver(home int, label uint64, later []*scan) *scan {
 	for _, s := range later {
 		if s.timeMs > p.timeMs {
 			break
 		}
 		for _, one := range s.labelled(label) {
-			due := s.timeMs+int64(one.savedMs) < p.timeMs || p.revision == region.FinalRevision && one.accepted > 0
+			due := s.timeMs+int64(one.savedMs) < p.timeMs+1000*int64(p.revision) || p.revision == region.FinalRevision && one.accepted > 0
 			if due && int(one.home) == home {
 				return s
 			}

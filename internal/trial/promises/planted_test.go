@@ -14,12 +14,14 @@ import (
 	"coastpic/internal/region"
 )
 
-// Each break is planted in what a perfect cluster would have said, and must be caught by its own promise.
-var breaks = []struct {
+// planted is a break in what a perfect cluster would have said, which its own promise must catch.
+type planted struct {
 	name    string
 	promise Promise
 	plant   func(*story)
-}{
+}
+
+var breaks = []planted{
 	{"an acknowledged report is missing", NoneLost, func(s *story) { s.line(atHome).TimeMs = 0 }},
 	{"a margin's copy is missing", NoneLost, func(s *story) { s.line(copied).TimeMs = 0 }},
 	{"a report is acknowledged in an outage", NoneWithoutQuorum, func(s *story) {
@@ -29,6 +31,14 @@ var breaks = []struct {
 	{"a repeat is called accepted", NoneTwice, func(s *story) {
 		counts := &s.post(func(p *post) bool { return p.ack.Counts.Duplicate > 0 }).ack.Counts
 		counts.Accepted, counts.Duplicate = counts.Accepted+counts.Duplicate, 0
+	}},
+	{"a repeat is accepted in another region", NoneTwice, func(s *story) {
+		line := *s.line(atHome)
+		b := s.layout.Regions[len(s.lines)-1].Bounds
+		line.Lat, line.Lon = (b.South+b.North)/2, (b.West+b.East)/2
+		moved := post{scan: &api.Scan{Site: line.Site, TimeMs: line.TimeMs, Tracks: []api.Report{line.Report}}, atMs: line.LoggedMs}
+		moved.ack.Add(line.Label, api.Accepted, "")
+		s.posts, s.lines[len(s.lines)-1] = append(s.posts, moved), append(s.lines[len(s.lines)-1], line)
 	}},
 	{"a report feeds two tracks", NoneTwice, alter(0, func(p *api.Picture) { p.Tracks[1].Sources = p.Tracks[0].Sources })},
 	{"a late report is accepted", NoneRefusedMerged, func(s *story) { s.line(withVerdict(api.Late)).Verdict = api.Accepted }},
@@ -45,6 +55,15 @@ var breaks = []struct {
 	}},
 	{"a late report is not logged", TrueVerdicts, func(s *story) { s.line(withVerdict(api.Late)).TimeMs = 0 }},
 	{"a report is accepted after 10 s", TrueVerdicts, func(s *story) { s.line(atHome).LoggedMs += 10_001 }},
+	{"a sound report is called invalid", TrueVerdicts, func(s *story) {
+		sound := api.Scan{Site: s.posts[0].scan.Site, TimeMs: s.run.StartMs + 2001, Tracks: s.posts[0].scan.Tracks[:1]}
+		ack := api.Acknowledgement{}
+		ack.Add(sound.Tracks[0].Label, api.Invalid, "")
+		s.posts = append(s.posts, post{&sound, ack, sound.TimeMs + 100})
+	}},
+	{"an answer leaves a report out", TrueVerdicts, func(s *story) {
+		s.post(func(p *post) bool { return p.ack.Counts.Accepted > 0 }).ack.Counts.Accepted--
+	}},
 	{"a replica has another picture", OneContent, func(s *story) {
 		s.pictures = append(s.pictures, altered(s.picture(0), func(p *api.Picture) { p.Tracks[0].Existence /= 2 }))
 	}},
@@ -64,6 +83,14 @@ var breaks = []struct {
 		p := s.picture(0)
 		before := s.find(p.Region, p.TimeMs-3000, 0)
 		alter(0, func(p *api.Picture) { p.Tracks = before.Tracks })(s)
+	}},
+	{"a later revision is behind", NothingLeftOut, func(s *story) {
+		first := s.picture(0)
+		alter(3, func(p *api.Picture) { p.Tracks = first.Tracks })(s)
+	}},
+	{"two regions' finals have one id", EachIDOnce, func(s *story) {
+		other := s.find(s.layout.Regions[1].ID, s.picture(0).TimeMs, region.FinalRevision)
+		alter(region.FinalRevision, func(p *api.Picture) { p.Tracks[0].ID = other.Tracks[0].ID })(s)
 	}},
 	{"every replica has the same wrong final", FinalsRecompute, alter(region.FinalRevision, func(p *api.Picture) { p.Tracks[0].Lat += 1e-9 })},
 	{"the tracks are 300 m off", Consistent, func(s *story) {
@@ -85,14 +112,47 @@ var breaks = []struct {
 	}},
 }
 
+// These are planted in a run in which the first region is split, and the last is made.
+var breaksOfASplit = []planted{
+	{"an early copy counts twice", NoneTwice, func(s *story) {
+		made := &s.lines[len(s.lines)-1]
+		*made = append(*made, (*made)[slices.IndexFunc(*made, func(l api.LoggedReport) bool { return copied(&l) })])
+	}},
+	{"the new region lacks a copy", NoneLost, func(s *story) {
+		made := s.lines[len(s.lines)-1]
+		made[slices.IndexFunc(made, func(l api.LoggedReport) bool { return copied(&l) && l.TimeMs > s.layout.Splits.LastMs()-5000 })].TimeMs = 0
+	}},
+	{"the parent accepts what it gave away", TrueVerdicts, func(s *story) {
+		made := s.lines[len(s.lines)-1]
+		line := &made[slices.IndexFunc(made, func(l api.LoggedReport) bool { return atHome(&l) })]
+		s.lines[0], line.TimeMs = append(s.lines[0], *line), 0
+	}},
+	{"the parent falls silent", Recovers, func(s *story) {
+		s.unsent = func(p *api.Picture) bool {
+			return p.Region == s.layout.Regions[0].ID && p.TimeMs > s.layout.Splits.LastMs()+1000
+		}
+	}},
+	{"the new region is never sent", Recovers, func(s *story) {
+		s.unsent = func(p *api.Picture) bool { return p.Region == s.layout.Regions[len(s.lines)-1].ID }
+	}},
+}
+
 func TestEachPlantedBreakIsCaught(t *testing.T) {
-	perfect := perfectStory(t)
+	for _, promise := range allPromises {
+		if !slices.ContainsFunc(breaks, func(b planted) bool { return b.promise == promise }) {
+			t.Errorf("plant a break of %q", promise)
+		}
+	}
+	plantEach(t, perfectStory(t), breaks)
+}
+
+func TestEachPlantedBreakOfASplitIsCaught(t *testing.T) { plantEach(t, splitStory(t), breaksOfASplit) }
+
+func plantEach(t *testing.T, perfect *story, breaks []planted) {
 	if result := perfect.clone().check(t); !result.Safe() || !costOf(result).OnTime() {
 		t.Fatalf("a perfect cluster fails:\n%s", Text(result))
 	}
-	unplanted := slices.Clone(allPromises)
 	for _, b := range breaks {
-		unplanted = slices.DeleteFunc(unplanted, func(p Promise) bool { return p == b.promise })
 		t.Run(b.name, func(t *testing.T) {
 			s := perfect.clone()
 			b.plant(s)
@@ -101,9 +161,6 @@ func TestEachPlantedBreakIsCaught(t *testing.T) {
 			}
 		})
 	}
-	if len(unplanted) > 0 {
-		t.Errorf("plant a break of %q", unplanted)
-	}
 }
 
 func TestEachMissedDeadlineIsShownApartFromSafety(t *testing.T) {
@@ -111,6 +168,15 @@ func TestEachMissedDeadlineIsShownApartFromSafety(t *testing.T) {
 	for name, plant := range map[string]func(*story){
 		"a picture is 2 s late": func(s *story) { s.held = s.picture(0) },
 		"a final is 2 s late":   func(s *story) { s.held = s.picture(region.FinalRevision) },
+		"late reports show only in the final": func(s *story) {
+			s.unsent = func(p *api.Picture) bool { return p.TimeMs == s.picture(0).TimeMs && p.Revision > 0 && !p.Final }
+		},
+		"a second is never revised": func(s *story) {
+			s.unsent = func(p *api.Picture) bool { return p.TimeMs == s.picture(0).TimeMs && p.Revision > 0 }
+		},
+		"a region is never sent": func(s *story) {
+			s.unsent = func(p *api.Picture) bool { return p.Region == s.picture(0).Region }
+		},
 		"a second is skipped": func(s *story) {
 			skipped := s.picture(0)
 			s.pictures = slices.DeleteFunc(s.pictures, func(p *api.Picture) bool { return p == skipped })

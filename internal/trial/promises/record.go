@@ -29,9 +29,11 @@ type record struct {
 
 	mutex    sync.Mutex
 	scans    []map[int64]*scan // by site, then by time
-	frames   map[int][]frame   // by console, in the order received
+	streams  map[int]*stream   // by console
 	pictures map[pictureName][]*picture
 	retries  map[retry]int // reports
+	// revisionsDue has, for each revision that late reports call for, when the first of them was acknowledged.
+	revisionsDue map[pictureName]int64
 }
 
 // scan is all that was sent for one site and time, in however many parts and attempts.
@@ -42,6 +44,7 @@ type scan struct {
 	mutex          sync.Mutex
 	reports        []report // in order of label, then of value
 	calledAccepted int      // summed over the answers
+	wrongAnswer    string   // the last that could be seen to be wrong at once
 }
 
 // report is one identity with one set of values. Its times run from its scan's.
@@ -110,7 +113,11 @@ type source struct {
 }
 
 func newRecord(layout *coast.Layout, startMs int64) *record {
-	r := &record{layout: layout, startMs: startMs, frames: map[int][]frame{}, pictures: map[pictureName][]*picture{}, retries: map[retry]int{}}
+	r := &record{
+		layout: layout, startMs: startMs,
+		streams: map[int]*stream{}, pictures: map[pictureName][]*picture{},
+		retries: map[retry]int{}, revisionsDue: map[pictureName]int64{},
+	}
 	for range layout.Coast.Sites {
 		r.scans = append(r.scans, map[int64]*scan{})
 	}
@@ -189,6 +196,7 @@ func (r *record) answered(sent *api.Scan, ack *api.Acknowledgement, atMs int64) 
 	s := r.scanOf(sent.Site, sent.TimeMs)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	r.checkAnswer(s, sent, ack, unsaved)
 	s.calledAccepted += ack.Counts.Accepted
 	afterMs := int32(atMs - s.timeMs)
 	for i := range sent.Tracks {
@@ -201,10 +209,16 @@ func (r *record) answered(sent *api.Scan, ack *api.Acknowledgement, atMs int64) 
 	}
 }
 
+func (r *record) watching(console int, box coast.Bounds, revisions bool) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.streams[console] = &stream{box: box, revisions: revisions}
+}
+
 func (r *record) shown(console int, header compact.Header, atMs int64) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	r.frames[console] = append(r.frames[console], frame{header, atMs})
+	r.streams[console].frames = append(r.streams[console].frames, frame{header, atMs})
 }
 
 // served notes a whole picture, and reports whether its content is new.

@@ -20,6 +20,12 @@ func (r *record) enter(regionIndex int, lines *run, f *findings) {
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	savedMs := int32(never)
+	defer func() {
+		if savedMs != never {
+			r.noteRevisionDue(id, lines, s.timeMs+int64(savedMs))
+		}
+	}()
 	for i := range lines.reports {
 		one, label := s.find(&lines.reports[i]), lines.reports[i].Label
 		switch {
@@ -36,7 +42,7 @@ func (r *record) enter(regionIndex int, lines *run, f *findings) {
 			f.broken(TrueVerdicts, "%s accepted label %s of %v, sent after %d ms and logged after %d", id, label, s, one.sentMs, lines.LoggedMs-s.timeMs)
 			fallthrough
 		default:
-			one.accepted++
+			one.accepted, savedMs = one.accepted+1, min(savedMs, one.savedMs)
 			if r.place(one, s.timeMs, &lines.reports[i]); int(one.home) != regionIndex {
 				f.broken(TrueVerdicts, "%s accepted label %s of %v, whose home is %s", id, label, s, r.layout.Regions[one.home].ID)
 			}
@@ -108,6 +114,9 @@ func (s *scan) checkCountedOnce(f *findings) {
 }
 
 func (s *scan) checkRefused(f *findings) {
+	if s.wrongAnswer != "" {
+		f.broken(TrueVerdicts, "%s", s.wrongAnswer)
+	}
 	for _, one := range s.reports {
 		if (one.copies > 0 || one.copiedEarly) && one.accepted == 0 {
 			f.broken(NoneRefusedMerged, "a report of %v counts in a neighbour, but not at home", s)

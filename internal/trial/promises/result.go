@@ -1,12 +1,7 @@
 package promises
 
 import (
-	"cmp"
-	"fmt"
-	"maps"
 	"slices"
-	"strings"
-	"text/tabwriter"
 
 	"coastpic/internal/trial/load"
 )
@@ -19,6 +14,7 @@ type Result struct {
 	Findings []Finding    `json:"findings"`
 	Notes    []string     `json:"notes"`
 	Faults   []Fault      `json:"faults"`
+	Splits   int          `json:"splits"` // that took effect
 	Timeline Timeline     `json:"timeline"`
 	Load     *load.Result `json:"load,omitempty"`
 }
@@ -63,15 +59,15 @@ func (r *Result) Safe() bool {
 
 // Cost is the time that the faults of one kind cost, at worst.
 type Cost struct {
-	Faults             int
-	PictureMs, FinalMs int64
-	Skipped            int // seconds
-	TurnedAway         int // reports
+	Faults                         int
+	PictureMs, RevisionMs, FinalMs int64
+	Skipped                        int // seconds that a console never got, or whose late reports it never got
+	TurnedAway                     int // reports
 }
 
 // OnTime reports whether the deadlines were met.
 func (c Cost) OnTime() bool {
-	return c.PictureMs <= pictureWithinMs && c.FinalMs <= finalWithinMs && c.Skipped+c.TurnedAway == 0
+	return c.PictureMs <= pictureWithinMs && c.RevisionMs <= revisionWithinMs && c.FinalMs <= finalWithinMs && c.Skipped+c.TurnedAway == 0
 }
 
 // addCosts blames each second on the fault that began last, if that was recent.
@@ -86,7 +82,7 @@ func (r *Result) addCosts(costs map[string]Cost) {
 		kind := r.blame(second.TimeMs + 1000)
 		cost := costs[kind]
 		cost.PictureMs, cost.TurnedAway = max(cost.PictureMs, second.PictureMs), cost.TurnedAway+second.TurnedAway
-		if second.Skipped {
+		if cost.RevisionMs = max(cost.RevisionMs, second.RevisionMs); second.Skipped || second.Unrevised {
 			cost.Skipped++
 		}
 		costs[kind] = cost
@@ -105,48 +101,4 @@ func (r *Result) blame(timeMs int64) string {
 		}
 	}
 	return blamed.Kind
-}
-
-// Text puts the results of some runs together: safety first, and apart from it the deadlines.
-func Text(results ...*Result) string {
-	var text strings.Builder
-	table := tabwriter.NewWriter(&text, 0, 0, 2, ' ', 0)
-	fmt.Fprintln(table, "safety\texamined\tbroken\t")
-	for _, promise := range allPromises {
-		var sum Finding
-		word := "kept"
-		for _, r := range results {
-			f := r.finding(promise)
-			if sum.Examined, sum.Broken = sum.Examined+f.Examined, sum.Broken+f.Broken; !f.Kept() {
-				word = "NOT KEPT"
-			}
-		}
-		fmt.Fprintf(table, "%s\t%d\t%d\t%s\n", promise, sum.Examined, sum.Broken, word)
-	}
-	costs, faults := map[string]Cost{}, 0
-	for _, r := range results {
-		r.addCosts(costs)
-		faults += len(r.Faults)
-	}
-	fmt.Fprintf(table, "\ndeadlines, in %d faults\tfaults\tworst picture\tseconds skipped\tworst final\tsent within 8 s, not accepted\t\n", faults)
-	for _, kind := range slices.SortedFunc(maps.Keys(costs), cmp.Compare) {
-		c, word := costs[kind], "missed"
-		if c.OnTime() {
-			word = "met"
-		}
-		fmt.Fprintf(table, "%s\t%d\t%d ms\t%d\t%d ms\t%d\t%s\n", kind, c.Faults, c.PictureMs, c.Skipped, c.FinalMs, c.TurnedAway, word)
-	}
-	_ = table.Flush() // into memory
-	for i, r := range results {
-		fmt.Fprintf(&text, "\nrun %d\n", i+1)
-		for _, note := range r.Notes {
-			fmt.Fprintf(&text, "  %s\n", note)
-		}
-		for _, f := range r.Findings {
-			for _, example := range f.Examples {
-				fmt.Fprintf(&text, "  BROKEN, %s: %s\n", f.Promise, example)
-			}
-		}
-	}
-	return text.String()
 }

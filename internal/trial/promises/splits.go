@@ -66,14 +66,13 @@ func (r *record) listens(regionIndex int, timeMs int64) bool {
 	return epoch == 0 || origin.AfterMs != 0 && timeMs > origin.AfterMs-listensMs
 }
 
-func (r *record) splitBefore(id string, timeMs int64) bool {
-	index, known := r.layout.RegionIndex(id)
-	return known && r.layout.At(timeMs).Regions[index].Bounds != r.layout.Regions[index].FirstBounds
+// shows reports whether a region has a picture of its own for a second.
+func (r *record) shows(regionIndex int, timeMs int64) bool {
+	origin, epoch := r.layout.Origin(regionIndex)
+	return epoch == 0 || origin.AfterMs != 0 && timeMs > origin.AfterMs
 }
 
-func (r *record) noteSplits(f *findings) {
-	done := slices.DeleteFunc(slices.Clone(r.layout.Splits.List), func(s coast.Split) bool { return s.AfterMs == 0 || s.AfterMs > r.endMs })
-	if len(done) > 0 {
-		f.note(fmt.Sprintf("%d splits took effect", len(done)))
-	}
+// splitsDone counts the splits that took effect during the run.
+func (r *record) splitsDone() int {
+	return len(slices.DeleteFunc(slices.Clone(r.layout.Splits.List), func(s coast.Split) bool { return s.AfterMs == 0 || s.AfterMs > r.endMs }))
 }

@@ -23,7 +23,8 @@ type story struct {
 	lines     [][]api.LoggedReport // by region
 	handovers []loggedHandover
 
-	held            *api.Picture // comes 2 s after its cut
+	held            *api.Picture            // comes 2 s after its cut
+	unsent          func(*api.Picture) bool // to the console
 	recall          func(*api.Picture) (*api.Picture, error)
 	secondNodeSkips int
 	faults          []Fault
@@ -36,22 +37,32 @@ type post struct {
 }
 
 // perfectStory runs the regions of a small coast without a network.
-func perfectStory(t *testing.T) *story {
+func perfectStory(t *testing.T) *story { return tell(t, 24, 0) }
+
+// splitStory has the first region split, late enough for the new one to get early copies, and goes on for
+// longer than a console may be left waiting.
+func splitStory(t *testing.T) *story { return tell(t, 145, 45) }
+
+func tell(t *testing.T, seconds int, splitAtS int64) *story {
 	small, err := scenario.Load("faults")
 	if err != nil {
 		t.Fatal(err)
 	}
-	small.DurationS = 24
+	small.DurationS = seconds
 	sim, err := simulate.New(small, simulate.Options{Seed: 1})
 	if err != nil {
 		t.Fatal(err)
 	}
 	s := &story{layout: coast.NewLayout(sim.Coast()), run: sim.Truth()}
-	var regions []*region.Region
-	for i := range s.layout.Regions {
-		regions, s.lines = append(regions, region.New(s.layout, i)), append(s.lines, nil)
+	if splitAtS > 0 {
+		s.split(t, s.run.StartMs+1000*splitAtS)
 	}
+	var regions []*region.Region
 	tickMs := s.run.StartMs - 2000
+	for i := range s.layout.Regions {
+		regions, s.lines = append(regions, region.New(coast.NewLayout(sim.Coast()), i)), append(s.lines, nil)
+		regions[i].Apply(tickMs, region.Record{Splits: &s.layout.Splits})
+	}
 	tickUntil := func(untilMs int64) {
 		for ; tickMs <= untilMs; tickMs = region.NextCutMs(tickMs) {
 			for i := range regions {
@@ -81,6 +92,16 @@ func perfectStory(t *testing.T) *story {
 	return s
 }
 
+// split halves the first region.
+func (s *story) split(t *testing.T, afterMs int64) {
+	b := s.layout.Regions[0].Bounds
+	seam := coast.Seam{ByLat: true, At: (b.South + b.North) / 2}
+	var err error
+	if s.layout, err = s.layout.With(s.layout.Splits.Plan(coast.Split{Seam: seam, AfterMs: afterMs})); err != nil {
+		t.Fatal(err)
+	}
+}
+
 func (s *story) apply(regions []*region.Region, atMs int64, part region.Part) []api.Verdict {
 	verdicts, cuts := regions[part.Region].Apply(atMs, part.Record)
 	for i, verdict := range verdicts {
@@ -90,7 +111,7 @@ func (s *story) apply(regions []*region.Region, atMs int64, part region.Part) []
 		})
 	}
 	for _, cut := range cuts {
-		if cut.TimeMs > s.run.StartMs && (cut.Final || cut.Revision == 0) {
+		if cut.TimeMs > s.run.StartMs && (cut.Final || cut.Revision == 0 || len(s.layout.Splits.List) == 0) {
 			p, _ := cut.Picture()
 			s.pictures = append(s.pictures, p)
 		}
@@ -117,6 +138,7 @@ func (s *story) clone() *story {
 func (s *story) check(t *testing.T) *Result {
 	r, g := newRecord(s.layout, s.run.StartMs), newGrader(s.layout, s.run)
 	r.endMs = s.run.EndMs
+	r.watching(0, s.layout.Coast.Bounds, len(s.layout.Splits.List) == 0) // a split's story is long, and has no revisions
 	for _, second := range s.truths {
 		g.truth(second)
 	}
@@ -131,7 +153,9 @@ func (s *story) check(t *testing.T) *Result {
 		if p == s.held {
 			atMs += 2000
 		}
-		r.shown(0, compact.Header{Region: p.Region, TimeMs: p.TimeMs, Version: p.Version, Revision: p.Revision}, atMs)
+		if s.unsent == nil || !s.unsent(p) {
+			r.shown(0, compact.Header{Region: p.Region, TimeMs: p.TimeMs, Version: p.Version, Revision: p.Revision}, atMs)
+		}
 		r.served(p, "n1", atMs)
 		g.picture(p)
 	}

@@ -4,8 +4,9 @@ import "coastpic/internal/region"
 
 // The deadlines. Unlike the promises of safety, they hold only while at most one machine has failed.
 const (
-	pictureWithinMs = 2000
-	finalWithinMs   = 12_000
+	pictureWithinMs  = 2000
+	revisionWithinMs = 2000
+	finalWithinMs    = 12_000
 	// inTimeMs is the longest delay on a site's link that leaves a failover enough time.
 	inTimeMs = 8000
 )
@@ -18,6 +19,10 @@ type Second struct {
 	Skipped   bool  `json:"skipped,omitempty"`
 	// FinalMs is when the last region's final could be had from some node.
 	FinalMs int64 `json:"final_ms"`
+	// RevisionMs is the longest that a late report, acknowledged in this second, took to reach a console
+	// that reads revisions. Unrevised says that one never did.
+	RevisionMs int64 `json:"revision_ms,omitempty"`
+	Unrevised  bool  `json:"unrevised,omitempty"`
 	// Retries counts the reports that were asked for again in this second, by the reason given.
 	Retries map[string]int `json:"retries,omitempty"`
 	// The rest is about the reports that were first sent in the second that starts at TimeMs.
@@ -36,12 +41,12 @@ func (t Timeline) at(timeMs int64) *Second {
 	return &t[(timeMs-t[0].TimeMs)/1000]
 }
 
-// pictureDelays returns the seconds whose finals fell due before the end.
-func (r *record) pictureDelays() (t Timeline) {
+// finalDelays returns the seconds whose finals fell due before the end.
+func (r *record) finalDelays() (t Timeline) {
 	for timeMs := r.startMs + 1000; timeMs+finalWithinMs < r.endMs; timeMs += 1000 {
 		second := Second{TimeMs: timeMs, Retries: map[string]int{}}
 		for index, tile := range r.layout.Regions {
-			if origin, _ := r.layout.Origin(index); timeMs <= origin.AfterMs {
+			if !r.shows(index, timeMs) {
 				continue
 			}
 			atMs := region.CutMs(timeMs, region.FinalRevision) + overdueMs
@@ -51,20 +56,6 @@ func (r *record) pictureDelays() (t Timeline) {
 			second.FinalMs = max(second.FinalMs, atMs-timeMs)
 		}
 		t = append(t, second)
-	}
-	for _, frames := range r.frames {
-		heldMs := map[string]int64{}
-		for _, got := range frames {
-			index, _ := r.layout.RegionIndex(got.Region)
-			origin, _ := r.layout.Origin(index)
-			t.await(max(heldMs[got.Region], r.startMs, origin.AfterMs), got.TimeMs, got.atMs)
-			heldMs[got.Region] = max(heldMs[got.Region], got.TimeMs)
-		}
-		for id, lastMs := range heldMs {
-			if !r.splitBefore(id, lastMs) { // or it may have given all of the console's view away
-				t.await(lastMs, r.endMs, r.endMs)
-			}
-		}
 	}
 	return t
 }
