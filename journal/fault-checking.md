@@ -183,3 +183,31 @@ Somebody who had written none of them read the last changes to the fault tests, 
   with its first timing is back, and `make faults` repeats it. It then passed ten runs of ten, but **nothing fences an early return.**
 - With splits, the checker does not notice a split region's stream falling silent for good, nor a repeat among a new region's early copies. `--splits` would pass
   if no split happened, and its timing is not seeded. These stand as they are.
+
+## The third check
+
+### The two restored tests
+
+Somebody who had not written it read `76388d2` against the commits that had loosened those tests.
+
+| test | finding |
+| --- | --- |
+| a catch-up over a slow link | **As strict as before.** Its body is that of `99ad26e`, line for line: the same workload, link speed and limit of twice. It runs in `make test` |
+| another history, however early it returns | **The same steps and demands, but run less often.** Its body is that of `1548034`, without the wait. But it was in `make test`, and it came back skipped there, to be run ten times by `make faults` |
+
+Ten passes say little of a race that was seen once. The commit also moved the case into the list of what the log does not cover, which is honest, but is no fix.
+
+### What the checker did not see
+
+We listed afresh what the contract and the documents promise, and held the list against the checker. Each change has a planted break.
+
+| promise | what got through | now |
+| --- | --- | --- |
+| A console gets every second of its view | silence of a region after its split; and of any region, or a whole stream, that had never been sent | the checker knows each console's view, and what it is owed |
+| A report counts once | a repeat among a new region's early copies; two copies in one neighbour while another had none | each region's export is searched for repeats by itself |
+| A late report shows within 2 s | any delay under faults; a revision from 1 to 9 that passed a report over | a deadline of its own, and the rule of revision 0 holds for every revision |
+| A second shows each vessel once | one id in two regions' finals was only counted | a row of safety. In revision 0 it is still only counted |
+| `invalid` has a cause | a sound report called invalid was not even counted as turned away | it breaks the row of verdicts, as do counts that do not add up |
+| One bad report spoils no other | none was ever sent | one in fifty of a repeated scan is invalid |
+| Sources are no newer than their picture; revisions rise | the first was only noted, the second not looked at | both break a row |
+| Splits were struck | `--splits` passed with none, and drew its timing unseeded | it fails, and is seeded |
