@@ -77,19 +77,21 @@ func (r *Result) addCosts(costs map[string]Cost) {
 		cost.Faults++
 		costs[fault.Kind] = cost
 	}
+	charge := func(timeMs int64, more Cost) {
+		kind := r.blame(timeMs)
+		c := costs[kind]
+		c.PictureMs, c.RevisionMs, c.FinalMs = max(c.PictureMs, more.PictureMs), max(c.RevisionMs, more.RevisionMs), max(c.FinalMs, more.FinalMs)
+		c.Skipped, c.TurnedAway = c.Skipped+more.Skipped, c.TurnedAway+more.TurnedAway
+		costs[kind] = c
+	}
+	// What belongs to a second is under way for a while, so a fault just after it can still hit that.
 	for _, second := range r.Timeline {
-		// A second's picture and reports are under way for a while, so a fault just after it can still hit them.
-		kind := r.blame(second.TimeMs + 1000)
-		cost := costs[kind]
-		cost.PictureMs, cost.TurnedAway = max(cost.PictureMs, second.PictureMs), cost.TurnedAway+second.TurnedAway
-		if cost.RevisionMs = max(cost.RevisionMs, second.RevisionMs); second.Skipped || second.Unrevised {
-			cost.Skipped++
+		charge(second.TimeMs+1000, Cost{PictureMs: second.PictureMs, TurnedAway: second.TurnedAway})
+		if second.Skipped || second.Unrevised {
+			charge(second.TimeMs+1000, Cost{Skipped: 1})
 		}
-		costs[kind] = cost
-		kind = r.blame(second.TimeMs + min(second.FinalMs, finalWithinMs))
-		cost = costs[kind]
-		cost.FinalMs = max(cost.FinalMs, second.FinalMs)
-		costs[kind] = cost
+		charge(second.TimeMs+1000+min(second.RevisionMs, revisionWithinMs), Cost{RevisionMs: second.RevisionMs})
+		charge(second.TimeMs+min(second.FinalMs, finalWithinMs), Cost{FinalMs: second.FinalMs})
 	}
 }
 
