@@ -32,6 +32,9 @@ func (s *Scene) Likeness(site int32) []float32 {
 // SitesShare reports whether two sites are the same, or seem to have one feed.
 func (s *Scene) SitesShare(a, b int32) bool { return s.Likeness(a)[b] >= SameFeed }
 
+// SitesRelate reports whether two sites are the same, or one may be passing on some of the other's tracks.
+func (s *Scene) SitesRelate(a, b int32) bool { return s.Likeness(a)[b] >= relatedFeed }
+
 // Shares reports whether two sources are likely to rest on the same evidence.
 func (s *Scene) Shares(a, b *Source) bool {
 	return s.SitesShare(a.Site, b.Site) || a.Broadcast && b.Broadcast
@@ -48,7 +51,7 @@ func (s *Scene) Corroborated(members []int32) bool {
 			a, b := s.Sources[i], s.Sources[j]
 			switch {
 			case i == j || !counts(i) || !counts(j):
-			case s.Likeness(a.Site)[b.Site] >= relatedFeed || a.Broadcast && b.Broadcast || s.distance(i, j) < copyDistance:
+			case s.SitesRelate(a.Site, b.Site) || a.Broadcast && b.Broadcast || s.distance(i, j) < copyDistance:
 				related++
 			default:
 				unrelated++

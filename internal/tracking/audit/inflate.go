@@ -37,6 +37,7 @@ func (e *examination) inflate(keep, independent float64) {
 			sums.Seen, sums.Expected = float64(keep*sums.Seen), float64(keep*sums.Expected)
 		}
 	}
+	e.weighBoldClaims()
 	registration := Correction{Offsets: next.Offsets, Unknown: next.Unknown, Mast: next.Mast}
 	for k := range e.samples {
 		s := &e.samples[k]
@@ -47,14 +48,14 @@ func (e *examination) inflate(keep, independent float64) {
 		// What the correction adds is not the site's own claim, so it is not multiplied.
 		cov.AddScaled(-1, &s.cov)
 		cov.AddScaled(1, &s.reference.cov)
-		next.Spread.add(&d, &s.cov, &cov)
+		next.Spread.add(&d, &s.cov, &cov, s.weight)
 	}
 
 	const sigmas, usualRange = 3, 0.3
 	limit := max(1, min(suspectRatio, e.typicalRatio()+usualRange)) + sigmas/math.Sqrt(independent)
 	if e.site.Inflation > 0 {
 		limit = trustedRatio
-	} else if e.sharesWithInflated() {
+	} else if e.relatesToInflated() {
 		limit = suspectRatio
 	}
 	next.Inflation = 0
@@ -80,11 +81,11 @@ func (e *examination) typicalRatio() float64 {
 	return levels[len(levels)/2]
 }
 
-// sharesWithInflated reports whether a site with the same feed has been found overconfident, after
+// relatesToInflated reports whether a site with a related feed has been found overconfident, after
 // which it takes less evidence to believe that this one is.
-func (e *examination) sharesWithInflated() bool {
-	for place, shares := range e.sharing {
-		if shares && e.Sites[place].Inflation > 0 {
+func (e *examination) relatesToInflated() bool {
+	for place := range e.Sites {
+		if e.Scene.SitesRelate(e.place, int32(place)) && e.Sites[place].Inflation > 0 {
 			return true
 		}
 	}
@@ -117,21 +118,23 @@ func (r *Record) level() float64 {
 	return max(least, min(1, r.Spread[0][0].Seen/r.Spread[0][0].Expected))
 }
 
-func (s *spread) add(d *gaussian.Vector, claimed, others *gaussian.Matrix) {
+func (s *spread) add(d *gaussian.Vector, claimed, others *gaussian.Matrix, weight float64) {
 	for part, block := range parts {
 		own, rest := block(claimed), block(others)
 		for rung, k := range ladder {
 			precision := rest.plus(k, own).inverse()
 			seen := own.quadratic(precision.times(d[2*part], d[2*part+1]))
-			s[part][rung].Seen += min(seen/precision.traceWith(own), cappedRatio)
-			s[part][rung].Expected++
+			s[part][rung].Seen += float64(weight * min(seen/precision.traceWith(own), cappedRatio))
+			s[part][rung].Expected += weight
 		}
 	}
 }
 
-// ratio is the worse of position's and speed's.
+// ratio is the worse of position's and speed's. Speeds are allowed more, since on a weaving vessel the
+// trackers of the reference all lag together.
 func (s *spread) ratio(rung int) float64 {
-	return max(s[0][rung].Seen/s[0][rung].Expected, s[1][rung].Seen/s[1][rung].Expected)
+	const speedAllowance = 1.5
+	return max(s[0][rung].Seen/s[0][rung].Expected, s[1][rung].Seen/s[1][rung].Expected/speedAllowance)
 }
 
 // logInflationFor returns the logarithm of the inflation that brings the ratio down to a target,

@@ -15,14 +15,16 @@ type sample struct {
 	source int32
 	point  gaussian.Point
 	cov    gaussian.Matrix
-	found  bool // it has a reference
+	found  bool    // it has a reference
+	weight float64 // in the site's spread
 	reference
 }
 
 type reference struct {
-	group  int32
-	offset gaussian.Vector // of the sample from it
-	cov    gaussian.Matrix
+	group     int32
+	witnesses int
+	offset    gaussian.Vector // of the sample from it
+	cov       gaussian.Matrix
 }
 
 const (
@@ -70,7 +72,8 @@ func (e *examination) refer(s *sample, g int32, reliance []float64) (reference, 
 			return reference{}, false
 		}
 	}
-	witnesses, middle := withoutRivals(witnesses, math.Sqrt(s.cov.PositionDet()))
+	claimed := math.Sqrt(s.cov.PositionDet())
+	witnesses, middle := withoutRivals(e.withoutKin(witnesses, e.Scene.Sources[s.source], claimed), claimed)
 
 	var info gaussian.Matrix
 	var pull gaussian.Vector
@@ -93,12 +96,26 @@ func (e *examination) refer(s *sample, g int32, reliance []float64) (reference, 
 			reliance[e.Scene.Sources[w.source].Site] += votes[k] / total
 		}
 	}
-	r := reference{group: g}
+	r := reference{group: g, witnesses: len(witnesses)}
 	r.cov.SetInverse(&info)
 	r.offset = r.cov.Times(&pull)
 	r.cov.Scale(level / total)
 	r.cov.AddRound(slackM2, slackSpeed2)
 	return r, true
+}
+
+// withoutKin leaves out the witnesses that a claim of some area may have been made from, if there are
+// others. They share its error, and so would hide it.
+func (e *examination) withoutKin(witnesses []witness, own *associate.Source, claimed float64) []witness {
+	const aboutAsSharp = 1.5
+	isKin := func(w witness) bool {
+		other := e.Scene.Sources[w.source]
+		return claimed < aboutAsSharp*w.area && (own.MMSI != 0 && other.Broadcast || e.Scene.SitesRelate(e.place, other.Site))
+	}
+	if slices.ContainsFunc(witnesses, func(w witness) bool { return !isKin(w) }) {
+		return slices.DeleteFunc(witnesses, isKin)
+	}
+	return witnesses
 }
 
 // withoutRivals returns the witnesses that can check a claim of some area, and the middle one's area.
