@@ -16,6 +16,7 @@ type Handover struct {
 	From, To int // regions
 	TimeMs   int64
 	Tracks   []HandedTrack
+	Courses  []Course `json:",omitempty"`
 	// MMSIs are those of the vessels that it shows and the other region cannot hear.
 	MMSIs []uint32 `json:",omitempty"`
 }
@@ -44,23 +45,29 @@ const (
 )
 
 // handovers lists, for each region near this one, the vessels shown here that it can hear, and now and
-// then the MMSIs of those that it cannot.
-func (s *step) handovers() []*Handover {
+// then the MMSIs of those that it cannot. This region's own has every course that it lays down.
+func (s *step) handovers() (own *Handover, others []*Handover) {
+	own = &Handover{From: s.Region, To: s.Region, TimeMs: s.TimeMs + handoverDelayMs}
 	if s.TimeMs%handoverEveryMs != 0 {
-		return nil
+		return own, nil
 	}
 	mmsis := make([]uint32, len(s.vessels))
-	for g := range mmsis {
-		mmsis[g] = s.broadcastMMSI(g)
+	for g := range s.vessels {
+		if v := &s.vessels[g]; !v.dead && v.Shown {
+			mmsis[g] = s.broadcastMMSI(g)
+			if course, nearSeam := s.course(g); nearSeam {
+				own.Courses = append(own.Courses, course)
+			}
+		}
 	}
-	var all []*Handover
 	for to := range s.Layout.Regions {
 		apart := s.Layout.Regions[to].Place - s.Layout.Regions[s.Region].Place
 		tellMMSIs := s.TimeMs%mmsisEveryMs == 0 && max(apart, -apart) <= mmsiRegions
 		if to == s.Region || !tellMMSIs && !slices.Contains(s.Layout.Regions[s.Region].Neighbours(), to) {
 			continue
 		}
-		h := &Handover{From: s.Region, To: to, TimeMs: s.TimeMs + handoverDelayMs}
+		h := &Handover{From: s.Region, To: to, TimeMs: own.TimeMs}
+		h.Courses = slices.DeleteFunc(slices.Clone(own.Courses), func(c Course) bool { return !s.Layout.Regions[to].Hears(c.Lat, c.Lon) })
 		for g := range s.vessels {
 			v := &s.vessels[g]
 			if v.dead || !v.Shown {
@@ -72,11 +79,11 @@ func (s *step) handovers() []*Handover {
 				h.MMSIs = append(h.MMSIs, mmsis[g])
 			}
 		}
-		if len(h.Tracks)+len(h.MMSIs) > 0 {
-			all = append(all, h)
+		if len(h.Tracks)+len(h.Courses)+len(h.MMSIs) > 0 {
+			others = append(others, h)
 		}
 	}
-	return all
+	return own, others
 }
 
 func (s *step) handed(g int) HandedTrack {
@@ -84,8 +91,7 @@ func (s *step) handed(g int) HandedTrack {
 	p := group.Point
 	p.Advance(handoverDelayMs/1000, group.Scale)
 	// Five decimals are a metre, and keep the record short.
-	round := func(degrees float64) float64 { return math.Round(degrees*1e5)/1e5 + 0 }
-	return HandedTrack{Name: s.vessels[g].Name, Labels: s.sharpestLabels(g), Lat: round(p.Lat), Lon: round(geo.WrapLon(p.Lon + s.meridian))}
+	return HandedTrack{Name: s.vessels[g].Name, Labels: s.sharpestLabels(g), Lat: rounded(p.Lat, 1e5), Lon: rounded(geo.WrapLon(p.Lon+s.meridian), 1e5)}
 }
 
 // couldBe reports whether a group is near enough to be a handed vessel, which may have gone on or

@@ -3,10 +3,8 @@ package tracking
 import (
 	"math"
 
-	"coastpic/internal/coast"
 	"coastpic/internal/tracking/fuse"
 	"coastpic/internal/tracking/gaussian"
-	"coastpic/internal/tracking/geo"
 )
 
 const (
@@ -99,22 +97,7 @@ func (s *step) confirm(v *vessel) {
 	default:
 		v.Confirmed = trusted || (v.Confirmed || v.newestMs-v.BornMs >= s.probationMs(v)) && (!v.coasting || v.established())
 	}
-	// Both sides of a seam hear the same reports, so both know where the sharpest one lies.
-	v.Shown = v.Confirmed && s.Layout.Home(s.placeOf(v)) == s.Region
-}
-
-// placeOf is where a vessel's anchor says that it is now, with none of this region's corrections. If a
-// fault has left two regions with different reports, they still put it in much the same place.
-func (s *step) placeOf(v *vessel) (lat, lon float64) {
-	anchor := s.sources[v.anchor]
-	report := anchor.label.Report
-	p := gaussian.Point{Lat: report.Lat, Lon: report.Lon, Ve: report.Ve, Vn: report.Vn}
-	p.Advance(float64(s.TimeMs-anchor.label.TimeMs)/1000, anchor.Scale)
-	// No region hears beyond its margin, so a report is not carried anywhere near that far.
-	if d := p.From(&gaussian.Point{Lat: report.Lat, Lon: report.Lon}, anchor.Scale); float64(d[0]*d[0])+float64(d[1]*d[1]) > coast.MarginM*coast.MarginM/4 {
-		return report.Lat, report.Lon
-	}
-	return p.Lat, geo.WrapLon(p.Lon)
+	v.Shown = v.Confirmed && s.owner(v) == s.Region
 }
 
 func (s *step) probationMs(v *vessel) int64 {

@@ -19,6 +19,8 @@ type Memory struct {
 	Tracks []TrackMemory
 	// Elsewhere is the other regions' latest handovers that list MMSIs.
 	Elsewhere []*Handover
+	// Charts is the courses of recent handovers, this region's own too.
+	Charts []*Handover
 }
 
 // SiteMemory is what is remembered about one site.

@@ -79,8 +79,18 @@ func (s *step) claimsBySources() []claim {
 			claims[first+at].strength++
 		}
 	}
-	// One label that leaps away has been swapped or reused, and does not take the name with it.
-	return slices.DeleteFunc(claims, func(c claim) bool { return c.strength < 2 && c.offset > 1 })
+	// One label that leaps away has been swapped or reused, and does not take the name with it. Nor do
+	// several that leap far: others may have leapt into the next region, which remembers the name too.
+	return slices.DeleteFunc(claims, func(c claim) bool {
+		return c.offset > 1 && (c.strength < 2 || leapt(&s.before.Tracks[c.track].Point, &s.scene.Groups[c.group].Point))
+	})
+}
+
+// leapt reports whether two places are further apart than a vessel goes while a second is open. It is
+// half the margin, so any two places that are not so far from a third are heard by both their regions.
+func leapt(from, to *gaussian.Point) bool {
+	d := to.From(from, geo.ScaleAt(from.Lat))
+	return float64(d[0]*d[0])+float64(d[1]*d[1]) > coast.MarginM*coast.MarginM/4
 }
 
 func (s *step) claimsByPlace(inherited []bool) []claim {
@@ -171,7 +181,10 @@ func (s *step) found(v *vessel, members []int32, taken map[ID]bool) {
 	})
 	label, place := s.sources[founder].label, s.sources[founder].Site
 	v.Name = Name{ID: newID(s.site(place).ID, label), BornMs: label.SinceMs}
-	if label.Group == associate.None && label.Report.MMSI != 0 {
+	if origin, found := s.origin(founder); found && leapt(&origin, &s.sources[founder].Point) {
+		// A region that has not heard of the leap would found another vessel under the same id.
+		v.ID = hashID("", uint64(v.ID), uint64(s.Layout.Home(label.Report.Lat, label.Report.Lon)))
+	} else if label.Group == associate.None && label.Report.MMSI != 0 {
 		if id := broadcastID(label); !taken[id] {
 			v.ID, taken[id] = id, true
 		}
@@ -184,6 +197,16 @@ func (s *step) found(v *vessel, members []int32, taken map[ID]bool) {
 			v.Wanderer = !parent.Lone && s.offset(label.Group, s.sources[founder].Group) < wanderedOffset
 		}
 	}
+}
+
+// origin returns where a source's label was at the last final second, or else where it first appeared.
+func (s *step) origin(i int32) (p gaussian.Point, found bool) {
+	label, site := s.sources[i].label, s.sites[s.sources[i].Site].Site
+	if label.Group != associate.None {
+		return s.before.Tracks[label.Group].Point, true
+	}
+	first, found := Find(s.before, s.Batches, site, label.Label, label.SinceMs)
+	return gaussian.Point{Lat: first.Lat, Lon: geo.WrapLon(first.Lon - s.meridian)}, found
 }
 
 // vagueness ranks sources by how easily their kind is taken for the wrong vessel.

@@ -35,9 +35,11 @@ func Draw(memory *Memory, second Second) []api.Track {
 func Close(memory *Memory, second Second) Outcome {
 	s := begin(memory, second, true)
 	defer s.end()
-	outcome := Outcome{Tracks: s.shown(), Handovers: s.handovers()}
+	own, others := s.handovers()
+	outcome := Outcome{Tracks: s.shown(), Handovers: others}
 	s.examine()
 	outcome.Memory = s.remember()
+	outcome.Memory.Charts = s.charted(own)
 	return outcome
 }
 
@@ -48,7 +50,8 @@ type step struct {
 	final    bool
 	meridian float64 // longitudes are measured from here
 
-	sites []SiteMemory
+	sites  []SiteMemory
+	owners map[ID]int // of the ids that have a course
 	*workspace
 }
 
@@ -68,6 +71,7 @@ func begin(memory *Memory, second Second, final bool) *step {
 	s.vessels = append(s.vessels[:0], make([]vessel, len(s.scene.Groups))...)
 	s.name()
 	s.adopt()
+	s.followCourses()
 	s.judge()
 	s.checkBroadcasts()
 	return s

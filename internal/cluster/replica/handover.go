@@ -7,8 +7,8 @@ import (
 	"coastpic/internal/region"
 )
 
-// A handover is of use for about 5 s after its final is cut, which is 10.5 s after its time.
-const handoverUsefulMs = 15_500
+// A handover is of use until the final of the second at which it takes effect is cut.
+const handoverUsefulMs = 20_500
 
 // handOver logs a final's handovers in the neighbours. Every replica does: they are few and small,
 // repeats do no harm, and so no failure of one node can lose one.
