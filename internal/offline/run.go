@@ -42,6 +42,7 @@ type Result struct {
 type Run struct {
 	layout    *coast.Layout
 	regions   []*region.Region
+	register  region.Register
 	pipeline  *pipeline
 	onPicture func(Result) error
 
@@ -84,6 +85,9 @@ func (r *Run) Feed(arrival *api.Arrival) (*api.Acknowledgement, error) {
 		return nil, err
 	}
 	r.busyMs = r.clockMs
+	if len(parts) > 0 && len(r.regions) > 1 {
+		parts = r.register.Enter(region.ClaimOf(parts), r.clockMs, r.regions).Redirect(parts)
+	}
 	for _, home := range parts {
 		verdicts := r.apply(home)
 		for i, verdict := range verdicts {

@@ -1,6 +1,7 @@
 package offline_test
 
 import (
+	"fmt"
 	"testing"
 
 	"coastpic/api"
@@ -65,17 +66,98 @@ func TestAVesselCrossesASeamAsOneAndMMSIsClashAcrossRegions(t *testing.T) {
 	}
 }
 
+// halved has its seam at longitude 0.5.
+var halved = coast.Coast{Bounds: coast.Bounds{West: 0, South: 0, East: 1, North: 0.2}, SitesPerRegion: 1, Sites: []coast.Site{
+	{ID: "west", Kind: coast.Radar, Lat: 0.1, Lon: 0.4}, {ID: "east", Kind: coast.Radar, Lat: 0.1, Lon: 0.6},
+}}
+
+func at(label string, lon float64) api.Report {
+	return api.Report{Label: label, Existence: 0.99, State: api.State{Lat: 0.1, Lon: lon, Cov: [10]float64{0: 100, 4: 100, 7: 1, 9: 1}}}
+}
+
+func TestAnIdentitySentAgainFromAnotherRegionIsAConflict(t *testing.T) {
+	const timeMs = 1_800_000_000_000
+	run := offline.New(coast.NewLayout(halved), offline.Options{OnPicture: func(r offline.Result) error {
+		for _, track := range r.Picture.Tracks {
+			if track.Lon > 0.75 {
+				t.Fatalf("a conflict is shown: %+v", track)
+			}
+		}
+		return nil
+	}})
+	for i, step := range []struct {
+		afterMs int64
+		reports []api.Report
+		want    api.Counts
+	}{
+		{-3000, []api.Report{at("1", 0.9)}, api.Counts{Invalid: 1}},
+		{0, []api.Report{at("1", 0.1), at("2", 0.2), at("2", 0.8)}, api.Counts{Accepted: 2, Conflict: 1}},
+		{0, []api.Report{at("1", 0.9), at("3", 0.7)}, api.Counts{Accepted: 1, Conflict: 1}},
+		{9000, []api.Report{at("1", 0.1), at("3", 0.3)}, api.Counts{Duplicate: 1, Conflict: 1}},
+		{10_100, []api.Report{at("4", 0.1)}, api.Counts{Late: 1}},
+		{10_100, []api.Report{at("4", 0.9)}, api.Counts{Late: 1}},
+		{100_000, []api.Report{at("1", 0.9), at("3", 0.7)}, api.Counts{Duplicate: 1, Conflict: 1}},
+	} {
+		ack := must(run.Feed(&api.Arrival{ReceivedMs: timeMs + step.afterMs, Scan: api.Scan{Site: "west", TimeMs: timeMs, Tracks: step.reports}}))
+		if ack.Counts != step.want {
+			t.Errorf("scan %d got %+v, not %+v", i, ack.Counts, step.want)
+		}
+	}
+}
+
+// showOnce fuses a minute of scans that arrive at once, and fails if an id is in two regions' pictures.
+func showOnce(t *testing.T, scansAt func(second int64) []api.Scan) {
+	t.Helper()
+	const startMs = 1_800_000_000_000
+	seen := map[string]bool{}
+	run := offline.New(coast.NewLayout(halved), offline.Options{OnPicture: func(r offline.Result) error {
+		p, second := r.Picture, (r.Picture.TimeMs-startMs)/1000
+		for _, track := range p.Tracks {
+			name := fmt.Sprintf("%s in revision %d of second %d", track.ID, p.Revision, second)
+			if seen[name] {
+				t.Errorf("%s is in both regions", name)
+			}
+			seen[name] = true
+		}
+		return nil
+	}})
+	for second := range int64(60) {
+		for _, scan := range scansAt(second) {
+			scan.TimeMs = startMs + 1000*second
+			must(run.Feed(&api.Arrival{ReceivedMs: scan.TimeMs, Scan: scan}))
+		}
+	}
+	if err := run.Finish(); err != nil {
+		t.Fatal(err)
+	}
+}
+
+// Both regions remember a vessel in the margin. Two of its labels are then given to a vessel in each.
+func TestReusedLabelsDoNotTakeOneIDIntoTwoRegions(t *testing.T) {
+	showOnce(t, func(second int64) []api.Scan {
+		reports := []api.Report{at("1", 0.495), at("2", 0.495)}
+		if second >= 30 {
+			reports = []api.Report{at("1", 0.4), at("2", 0.6)}
+		}
+		return []api.Scan{{Site: "west", Tracks: reports}, {Site: "east", Tracks: reports}}
+	})
+}
+
+// The label is reused before its first second is final, and where the western region cannot hear it.
+func TestAReusedLabelDoesNotFoundOneIDTwice(t *testing.T) {
+	showOnce(t, func(second int64) []api.Scan {
+		if second < 3 {
+			return []api.Scan{{Site: "west", Tracks: []api.Report{at("1", 0.495)}}}
+		}
+		return []api.Scan{{Site: "west", Tracks: []api.Report{at("1", 0.6)}}}
+	})
+}
+
 // A handover names its vessel by labels, and takes effect ten seconds later.
 func TestAReusedLabelDoesNotCarryAnIDToAnotherVessel(t *testing.T) {
 	const startMs = 1_800_000_000_000
-	c := coast.Coast{Bounds: coast.Bounds{West: 0, South: 0, East: 1, North: 0.2}, SitesPerRegion: 1, Sites: []coast.Site{
-		{ID: "west", Kind: coast.Radar, Lat: 0.1, Lon: 0.4}, {ID: "east", Kind: coast.Radar, Lat: 0.1, Lon: 0.6},
-	}}
-	at := func(label string, lon float64) api.Report {
-		return api.Report{Label: label, Existence: 0.99, State: api.State{Lat: 0.1, Lon: lon, Cov: [10]float64{0: 100, 4: 100, 7: 1, 9: 1}}}
-	}
 	homes := map[string]string{}
-	run := offline.New(coast.NewLayout(c), offline.Options{OnPicture: func(r offline.Result) error {
+	run := offline.New(coast.NewLayout(halved), offline.Options{OnPicture: func(r offline.Result) error {
 		for _, track := range r.Picture.Tracks {
 			if home, known := homes[track.ID]; known && home != r.Picture.Region {
 				t.Fatalf("%s is in both regions, though no vessel moves", track.ID)

@@ -30,7 +30,7 @@ func Reason(verdict api.Verdict) string {
 	case api.Invalid:
 		return "its time is more than 2 s in the future: check the site's clock"
 	case api.Retry:
-		return "its region has just been split: send it again"
+		return "its region has just been split, or its site, time and label are on their way with other values: send it again"
 	case api.Accepted, api.Duplicate:
 	}
 	return ""
@@ -47,13 +47,14 @@ func (r *Region) admit(scan *api.Scan, isCopy bool) []api.Verdict {
 	if fresh == api.Invalid {
 		return verdicts
 	}
-	before := r.ledger.accepted(site, scan.TimeMs)
+	siteID := r.layout.Coast.Sites[site].ID // the scan's own shares its memory with the labels
+	before := r.ledger.accepted(siteID, scan.TimeMs)
 	room := 0
 	if fresh == api.Accepted {
 		room = len(verdicts)
 	}
 	batch, values := tracking.NewBatch(site, scan.TimeMs, room), make([]uint32, 0, room)
-	for _, k := range inOrderOfKey(scan.Tracks) {
+	for _, k := range inOrderOfKey(len(verdicts), func(i int) tracking.Key { return tracking.KeyOf(scan.Tracks[i].Label) }) {
 		report := &scan.Tracks[k.place]
 		value := fingerprint(report)
 		first, repeated := before.find(k.key)
@@ -61,19 +62,19 @@ func (r *Region) admit(scan *api.Scan, isCopy bool) []api.Verdict {
 			first, repeated = values[last], true
 		}
 		switch {
-		case !isCopy && r.gaveAway(scan.TimeMs, report):
-			verdicts[k.place] = api.Retry
-		case repeated && first == value:
-			verdicts[k.place] = api.Duplicate
-		case repeated:
+		case repeated && first != value:
 			verdicts[k.place] = api.Conflict
+		case !isCopy && r.isAway(scan.TimeMs, report):
+			verdicts[k.place] = api.Retry
+		case repeated:
+			verdicts[k.place] = api.Duplicate
 		case fresh == api.Accepted:
 			batch.Add(k.key, report, r.share(report))
 			values = append(values, value)
 		}
 	}
 	if len(values) > 0 {
-		r.ledger.set(site, scan.TimeMs, before.with(accepted{batch.Keys, values}))
+		r.ledger.set(siteID, scan.TimeMs, before.with(accepted{batch.Keys, values}))
 		r.newestMs = max(r.newestMs, scan.TimeMs)
 		// A replay passes over seconds that its checkpoint holds. The last of them can still call for revisions.
 		if scan.TimeMs > r.finalMs-1000 {
@@ -81,6 +82,16 @@ func (r *Region) admit(scan *api.Scan, isCopy bool) []api.Verdict {
 		}
 	}
 	return verdicts
+}
+
+// isAway reports whether a report's home is another region. Either its gateway has not heard of a split,
+// whose new region comes later in the layout, or it is the rival of a report that is not yet logged.
+func (r *Region) isAway(timeMs int64, report *api.Report) bool {
+	home := r.layout.At(timeMs).Home(report.Lat, report.Lon)
+	if r.Foreign {
+		return home > r.index && len(r.layout.Splits.List) > 0
+	}
+	return home != r.index
 }
 
 // share returns a report's particulars, or nil. A vessel's are the same in every report, so one copy serves.
@@ -121,10 +132,10 @@ type keyed struct {
 	place int
 }
 
-func inOrderOfKey(reports []api.Report) []keyed {
-	order := make([]keyed, len(reports))
-	for i := range reports {
-		order[i] = keyed{tracking.KeyOf(reports[i].Label), i}
+func inOrderOfKey(count int, keyOf func(place int) tracking.Key) []keyed {
+	order := make([]keyed, count)
+	for i := range order {
+		order[i] = keyed{keyOf(i), i}
 	}
 	slices.SortFunc(order, func(a, b keyed) int { return cmp.Or(cmp.Compare(a.key, b.key), a.place-b.place) })
 	return order

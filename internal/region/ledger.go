@@ -3,17 +3,20 @@ package region
 import (
 	"maps"
 	"slices"
+	"sync"
 
 	"coastpic/internal/tracking"
 )
 
 // ledger remembers which reports have been accepted in the last two minutes, in 12 bytes each.
+// It can be read from any goroutine.
 type ledger struct {
+	mutex   sync.Mutex
 	seconds map[int64]map[scanID]accepted
 }
 
 type scanID struct {
-	site   int
+	site   string
 	timeMs int64
 }
 
@@ -23,11 +26,15 @@ type accepted struct {
 	values []uint32
 }
 
-func (l *ledger) accepted(site int, timeMs int64) accepted {
+func (l *ledger) accepted(site string, timeMs int64) accepted {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
 	return l.seconds[timeMs/1000][scanID{site, timeMs}]
 }
 
-func (l *ledger) set(site int, timeMs int64, reports accepted) {
+func (l *ledger) set(site string, timeMs int64, reports accepted) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
 	if l.seconds == nil {
 		l.seconds = map[int64]map[scanID]accepted{}
 	}
@@ -38,6 +45,8 @@ func (l *ledger) set(site int, timeMs int64, reports accepted) {
 }
 
 func (l *ledger) forgetBefore(timeMs int64) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
 	maps.DeleteFunc(l.seconds, func(second int64, _ map[scanID]accepted) bool { return second < timeMs/1000 })
 }
 

@@ -16,6 +16,9 @@ import (
 
 // Region applies a log's records. It is for one goroutine; its cuts are for any.
 type Region struct {
+	// Foreign is set by a replay of records that were logged under other rules, and so perhaps other seams.
+	Foreign bool
+
 	layout *coast.Layout // with the splits that the log has told of
 	index  int
 

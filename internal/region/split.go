@@ -1,9 +1,6 @@
 package region
 
-import (
-	"coastpic/api"
-	"coastpic/internal/coast"
-)
+import "coastpic/internal/coast"
 
 // A region knows of splits only from its own log, so its output stays a function of that. Two logs
 // decide, and the others are merely told:
@@ -33,10 +30,4 @@ func (r *Region) learn(splits coast.Splits) {
 	if layout, err := r.layout.With(splits); err == nil {
 		r.layout = layout
 	}
-}
-
-// gaveAway reports whether a report's home is a region that was split off this one, in which case its
-// gateway has not heard of the split. Those regions all come later in the layout.
-func (r *Region) gaveAway(timeMs int64, report *api.Report) bool {
-	return len(r.layout.Splits.List) > 0 && r.layout.At(timeMs).Home(report.Lat, report.Lon) > r.index
 }

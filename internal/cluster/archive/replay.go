@@ -132,6 +132,7 @@ func (r *replay) step(ctx context.Context) (*applied, error) {
 		}
 	}
 	item := &applied{Entry: entry, keptVerdicts: entry.Verdicts}
+	r.state.Foreign = r.foreign
 	item.Verdicts, item.cuts = r.state.Apply(entry.StampMs, entry.Record)
 	if r.foreign {
 		item.cuts = nil

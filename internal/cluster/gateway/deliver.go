@@ -28,6 +28,11 @@ func (g *Gateway) deliver(request context.Context, parts []region.Part, ack *api
 	// A site that hangs up must not leave its reports logged at home but not copied to the neighbours.
 	logging, stopLogging := context.WithTimeout(context.WithoutCancel(request), answerWithin)
 	defer stopLogging()
+	parts, err := g.logs.Claim(waiting, parts)
+	if err != nil {
+		retryAll(parts, err, ack)
+		return
+	}
 	outcomes := make([][]outcome, len(parts))
 	var tasks sync.WaitGroup
 	for i, part := range parts {

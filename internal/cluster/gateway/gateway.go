@@ -30,6 +30,9 @@ type Logs interface {
 	// Layout returns the newest layout that is known. After Verdicts, it has every split that the
 	// record's region knew of.
 	Layout() *coast.Layout
+	// Claim returns the parts of one scan as they must be logged, so that no identity is accepted in two regions.
+	// With an error they are unchanged, and must not be logged.
+	Claim(ctx context.Context, parts []region.Part) ([]region.Part, error)
 	// Append returns once the part is durable. After an error it may or may not be in the log.
 	Append(ctx context.Context, part region.Part) (sequence uint64, err error)
 	// Verdicts returns one verdict for each report of a logged part.

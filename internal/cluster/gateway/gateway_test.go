@@ -59,6 +59,10 @@ func (m *memoryLogs) Append(_ context.Context, part region.Part) (uint64, error)
 	return uint64(len(m.verdicts)), nil
 }
 
+func (*memoryLogs) Claim(_ context.Context, parts []region.Part) ([]region.Part, error) {
+	return parts, nil
+}
+
 func (*memoryLogs) Layout() *coast.Layout { return sound }
 
 func (m *memoryLogs) Verdicts(_ context.Context, _ int, sequence uint64) ([]api.Verdict, error) {

@@ -54,7 +54,7 @@ func (f *follower) apply(ctx context.Context, entry log.Entry) error {
 	}
 	f.next = entry.Sequence + 1
 	defer f.applied.Store(entry.Sequence)
-	if f.state == nil {
+	if f.region.Store(f.state); f.state == nil {
 		f.clockMs.Store(max(f.clockMs.Load(), entry.StampMs))
 		return nil
 	}

@@ -53,6 +53,7 @@ type replica struct {
 	memory Memory
 	logger *slog.Logger
 
+	region   atomic.Pointer[region.Region] // the follower's, for its ledger alone; nil while it has none
 	verdicts verdictWindow
 	digests  digestWindow
 

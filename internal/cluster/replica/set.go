@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/nats-io/nats.go"
 	"github.com/prometheus/client_golang/prometheus"
 
 	"coastpic/api"
@@ -50,6 +51,8 @@ type Set struct {
 	questions chan struct{}
 	metrics   metrics
 	roster    roster
+	register  region.Register
+	started   time.Time
 
 	layout     atomic.Pointer[coast.Layout] // the newest that any replica has told of
 	replicas   []atomic.Pointer[replica]    // by region; nil where this node has none
@@ -64,6 +67,7 @@ func NewSet(config Config) *Set {
 	regions := config.FirstLayout.Slots()
 	s := &Set{
 		Config: config, rules: region.Rules(config.FirstLayout),
+		register: region.Register{SlackMs: clockSlackMs}, started: time.Now(),
 		workers: newWorkers(), questions: make(chan struct{}, questionsAtOnce),
 		replicas: make([]atomic.Pointer[replica], regions), finals: make([]atomic.Pointer[region.Cut], regions),
 	}
@@ -76,11 +80,13 @@ func NewSet(config Config) *Set {
 
 // Run starts and stops replicas as the logs come and go, until ctx ends.
 func (s *Set) Run(ctx context.Context) error {
-	subscription, err := s.Log.Conn().Subscribe(rosterSubject, s.hear)
-	if err != nil {
-		return fmt.Errorf("listening to the other replicas: %w", err)
+	for subject, handle := range map[string]nats.MsgHandler{rosterSubject: s.hear, claimSubject(s.Node): s.answerClaim} {
+		subscription, err := s.Log.Conn().Subscribe(subject, handle)
+		if err != nil {
+			return fmt.Errorf("listening to the other replicas: %w", err)
+		}
+		defer subscription.Unsubscribe() //nolint:errcheck // it fails only if the connection is closed
 	}
-	defer subscription.Unsubscribe() //nolint:errcheck // it fails only if the connection is closed
 	var tasks sync.WaitGroup
 	for index := range s.replicas {
 		tasks.Go(func() { s.keep(ctx, index) })

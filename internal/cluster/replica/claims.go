@@ -1,0 +1,166 @@
+package replica
+
+import (
+	"context"
+	"encoding/binary"
+	"encoding/json"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/nats-io/nats.go"
+
+	"coastpic/internal/region"
+	"coastpic/internal/sleep"
+	"coastpic/internal/tracking"
+)
+
+// A site's claims are voted on by the nodes that hold the log of the region where it stands. Each keeps
+// the first claim that it sees, so no two rivals can both get a majority. The votes are kept in memory
+// only, since a third write to disk would slow every acknowledgement; a node that restarts falls back on
+// its replicas' ledgers, and does not vote until those have caught up.
+
+const (
+	clockSlackMs = 500
+	// stakesPerQuestion keeps a huge scan's claim under the limit on a message.
+	stakesPerQuestion = 1 << 14
+	stakeBytes        = 16
+	voteAgainAfter    = 20 * time.Millisecond
+)
+
+var errNoVotes = errors.New("no majority of the nodes that hold the site's region has answered")
+
+func claimSubject(node string) string { return "replica.claims." + node }
+
+// Claim claims the identities of a scan's parts, and returns the parts as they must be logged.
+func (s *Set) Claim(ctx context.Context, parts []region.Part) ([]region.Part, error) {
+	layout := s.Layout()
+	if len(parts) == 0 || len(layout.Regions) == 1 {
+		return parts, nil
+	}
+	claim, objections, before := region.ClaimOf(parts), region.Objections{}, 0
+	index, _ := layout.SiteIndex(claim.Site)
+	arbiter := s.FirstLayout.Home(layout.Coast.Sites[index].Lat, layout.Coast.Sites[index].Lon)
+	for stakes := range slices.Chunk(claim.Stakes, stakesPerQuestion) {
+		claim.Stakes = stakes
+		upheld, decided := s.poll(ctx, s.placement(arbiter).Replicas, claim)
+		for ; !decided; upheld, decided = s.poll(ctx, s.placement(arbiter).Replicas, claim) {
+			if !sleep.For(ctx, voteAgainAfter) {
+				return parts, errNoVotes
+			}
+		}
+		for place, judge := range upheld {
+			if judge >= 0 && judge < len(s.Layout().Regions) { // a voter may have another coast file
+				objections[before+place] = judge
+			}
+		}
+		before += len(stakes)
+	}
+	return objections.Redirect(parts), nil
+}
+
+// poll returns the objections to those reports that no majority has let pass. It waits for more than a
+// majority only if there are some.
+func (s *Set) poll(ctx context.Context, voters []string, claim region.Claim) (upheld region.Objections, decided bool) {
+	question, answers := appendClaim(nil, claim), make(chan region.Objections, len(voters))
+	for _, node := range voters {
+		go func() { answers <- s.ask(node, claim, question) }()
+	}
+	majority := len(voters)/2 + 1
+	var votes []region.Objections
+	for range voters {
+		select {
+		case vote := <-answers:
+			if vote != nil {
+				votes = append(votes, vote)
+			}
+		case <-ctx.Done():
+			return nil, false
+		}
+		if upheld = uphold(votes, majority); len(votes) >= majority && len(upheld) == 0 {
+			break
+		}
+	}
+	return upheld, len(votes) >= majority
+}
+
+func uphold(votes []region.Objections, majority int) region.Objections {
+	upheld, against := region.Objections{}, map[int]int{}
+	for _, vote := range votes {
+		for place, judge := range vote {
+			if against[place]++; len(votes)-against[place] < majority {
+				upheld[place] = judge
+			}
+		}
+	}
+	return upheld
+}
+
+// ask returns a node's vote, or nil. It outlasts the poll, so that the slowest voter is told too.
+func (s *Set) ask(node string, claim region.Claim, question []byte) (vote region.Objections) {
+	if node == s.Node {
+		return s.vote(claim)
+	}
+	answer, err := s.Log.Conn().Request(claimSubject(node), question, askAgainAfter)
+	if err != nil || json.Unmarshal(answer.Data, &vote) != nil {
+		return nil
+	}
+	return vote
+}
+
+func (s *Set) answerClaim(question *nats.Msg) {
+	if claim, ok := decodeClaim(question.Data); ok {
+		answer, _ := json.Marshal(s.vote(claim)) // it cannot fail
+		_ = question.Respond(answer)             // the gateway asks again
+	}
+}
+
+// vote returns nil if this node may have voted on the scan before it started, and cannot yet tell.
+func (s *Set) vote(claim region.Claim) region.Objections {
+	nowMs := s.Log.NowMs()
+	startMs := nowMs - time.Since(s.started).Milliseconds()
+	if s.register.Open(claim.TimeMs, startMs) && s.register.Open(claim.TimeMs, nowMs) && !s.recalls() {
+		return nil
+	}
+	regions := make([]*region.Region, len(s.Layout().Regions))
+	for index := range regions {
+		if r := s.local(index); r != nil {
+			regions[index] = r.region.Load()
+		}
+	}
+	return s.register.Enter(claim, nowMs, regions)
+}
+
+// recalls reports whether this node has caught up with every log that it holds.
+func (s *Set) recalls() bool {
+	for index := range s.Layout().Regions {
+		if holders := s.placement(index).Replicas; len(holders) == 0 || slices.Contains(holders, s.Node) && !s.Current(index) {
+			return false
+		}
+	}
+	return true
+}
+
+func appendClaim(b []byte, claim region.Claim) []byte {
+	order := binary.LittleEndian
+	b = slices.Grow(b, stakeBytes*(1+len(claim.Stakes))+len(claim.Site))
+	b = order.AppendUint64(order.AppendUint64(b, uint64(claim.TimeMs)), uint64(len(claim.Stakes)))
+	for _, stake := range claim.Stakes {
+		b = order.AppendUint32(order.AppendUint32(order.AppendUint64(b, uint64(stake.Key)), stake.Value), stake.Home)
+	}
+	return append(b, claim.Site...)
+}
+
+func decodeClaim(b []byte) (claim region.Claim, ok bool) {
+	order := binary.LittleEndian
+	if len(b) < stakeBytes || order.Uint64(b[8:]) >= uint64(len(b)/stakeBytes) {
+		return claim, false
+	}
+	claim.TimeMs, claim.Stakes = int64(order.Uint64(b)), make([]region.Stake, order.Uint64(b[8:]))
+	for i := range claim.Stakes {
+		b = b[stakeBytes:]
+		claim.Stakes[i] = region.Stake{Key: tracking.Key(order.Uint64(b)), Value: order.Uint32(b[8:]), Home: order.Uint32(b[12:])}
+	}
+	claim.Site = string(b[stakeBytes:])
+	return claim, true
+}
