@@ -7,13 +7,11 @@ import (
 	"os/signal"
 	"path/filepath"
 	"syscall"
-	"time"
 
 	"github.com/spf13/cobra"
 
 	"coastpic/client"
 	"coastpic/internal/cluster/launch"
-	"coastpic/internal/cluster/setup"
 	"coastpic/internal/trial/load"
 	"coastpic/internal/trial/scenario"
 	"coastpic/internal/trial/simulate"
@@ -68,14 +66,13 @@ Ctrl-C stops everything and removes its data.
 // localCluster is a cluster on this machine that lasts for one scenario.
 type localCluster struct {
 	launch.Options
-	parent    string
-	retention time.Duration
+	parent string
 }
 
 func (l *localCluster) addTo(cmd *cobra.Command) {
 	cmd.Flags().IntVar(&l.Nodes, "nodes", 3, "how many nodes to start")
 	cmd.Flags().StringVar(&l.parent, "in", os.TempDir(), "the `folder` in which the nodes keep their data until the end")
-	cmd.Flags().DurationVar(&l.retention, "retention", 0, "keep history only for this `long`, such as 10m: the full coast writes 1 GB a minute")
+	cmd.Flags().DurationVar(&l.Retention, "retention", 0, "keep history only for this `long`, such as 10m: the full coast writes 1 GB a minute")
 }
 
 // run starts the nodes, uses them, and leaves neither processes nor files.
@@ -95,9 +92,6 @@ func (l *localCluster) run(cmd *cobra.Command, s scenario.Scenario, use func(clu
 	if err := writeGeography(described, geography); err != nil {
 		return err
 	}
-	if err := l.setRetention(); err != nil {
-		return err
-	}
 	l.CoastFile, l.LandFile = filepath.Join(geography, "coast.json"), filepath.Join(geography, "land.geojson")
 	cmd.PrintErrf("starting %d nodes for the %d sites of %s\n", l.Nodes, len(described.Coast().Sites), s.Name)
 	cluster, err := launch.Start(ctx, l.Options)
@@ -106,13 +100,4 @@ func (l *localCluster) run(cmd *cobra.Command, s scenario.Scenario, use func(clu
 	}
 	defer cluster.Stop()
 	return use(cluster, launch.ManifestFile(l.Dir))
-}
-
-// setRetention writes the one setting ahead of the nodes' set-up, which keeps what it finds.
-func (l *localCluster) setRetention() (err error) {
-	for i := 1; i <= l.Nodes && l.retention > 0 && err == nil; i++ {
-		path := setup.ConfigFile(l.Dir, fmt.Sprintf("n%d", i))
-		err = cmp.Or(os.MkdirAll(filepath.Dir(path), 0o700), setup.WriteJSON(path, map[string]float64{"retention_days": l.retention.Hours() / 24}))
-	}
-	return err
 }

@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"sync"
+	"time"
 
 	"coastpic/internal/cluster/setup"
 )
@@ -17,11 +18,12 @@ type Options struct {
 	Program      string // the coastpic executable; empty for this one
 	Dir          string
 	CoastFile    string
-	LandFile     string // optional
-	Nodes        int    // that hold logs
-	GatewayNodes int    // that hold none
-	Replicas     int    // 0 for the default
-	Port         int    // the first node's, which the others follow; 0 for any free ones
+	LandFile     string        // optional
+	Nodes        int           // that hold logs
+	GatewayNodes int           // that hold none
+	Replicas     int           // 0 for the default
+	Port         int           // the first node's, which the others follow; 0 for any free ones
+	Retention    time.Duration // of history; 0 for the default
 }
 
 // Cluster is the running nodes.
@@ -53,7 +55,7 @@ func Start(ctx context.Context, o Options) (*Cluster, error) {
 		return nil, err
 	}
 	c := &Cluster{dir: dir}
-	c.Tokens, err = setup.Write(setup.Plan{Dir: dir, CoastFile: o.CoastFile, LandFile: o.LandFile, Nodes: members, Replicas: o.Replicas})
+	c.Tokens, err = setup.Write(setup.Plan{Dir: dir, CoastFile: o.CoastFile, LandFile: o.LandFile, Nodes: members, Replicas: o.Replicas, Retention: o.Retention})
 	if err != nil {
 		return nil, err
 	}

@@ -15,6 +15,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"time"
 
 	"sigs.k8s.io/yaml"
 
@@ -30,7 +31,8 @@ type Plan struct {
 	CoastFile string
 	LandFile  string // optional
 	Nodes     []node.Member
-	Replicas  int // 0 for the default
+	Replicas  int           // 0 for the default
+	Retention time.Duration // of history; 0 for the default
 }
 
 // ConfigFile is the path of a node's configuration.
@@ -93,6 +95,9 @@ func (plan Plan) configs() ([]node.Config, error) {
 		c.Nodes = plan.Nodes
 		if plan.Replicas != 0 {
 			c.Replicas = plan.Replicas
+		}
+		if plan.Retention != 0 {
+			c.RetentionDays = plan.Retention.Hours() / 24
 		}
 		if plan.LandFile != "" {
 			c.Land = "land.geojson"
