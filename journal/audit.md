@@ -64,9 +64,42 @@ times the oracle's area. We did not find out why the last row is worse.
 Sites whose errors have *exactly* the stated covariance and change slowly were accused (one in ten, with 50 vessels), because we had counted three
 samples of one vessel as three. Our simulator's sites are a little timid, and had hidden it; a test with textbook errors now guards against that.
 
+## The errors were not too small: the witnesses were accomplices
+We had concluded that such a loop lay beneath what any reference could see. The arithmetic did not agree. Its true variance was about 20 m² and the
+reference's 11, against 16 claimed in all, so the statistic should have read 2 and not 1.1. The rest of the error was *in the reference*. A loop's
+members differ by more than they claim, so their likeness is only 0.3 to 0.5, and they had been allowed to vouch for each other.
+
+Revision 0 of `wrong-strait`, seeds 1 to 3, from 20 to 45 s. Each row adds to the one above, but for the first two, which were run to 40 s on seeds 2 and 3.
+
+| | ANEES | in the 99% ellipse, % | the price on honest coasts |
+| --- | --- | --- | --- |
+| as it was | 2.2, 2.7 | 90.6, 86.4 | |
+| widen each track towards what its vaguer sources say (dropped) | 1.4, 1.6 | 96.5, 95.6 | the strait's area rose from 1.13 to 1.22–1.30 |
+| no broadcast as witness for a sharp claim that has an MMSI | 2.5, 2.0, 2.6 | 86.9, 91.2, 86.2 | |
+| **nor any related site** | 0.9, 1.3, 1.5 | 96.6, 94.8, 93.3 | none |
+| claims sharper than the whole reference count ten times (and a sample may count 9, not 6) | 0.4, 0.4, 1.0 | 99.9, 100, 96.4 | 17 to 27% of foreign trackers accused |
+| **only for a site that makes them often, and where no broadcast explains them** | 0.4, 0.4, 0.6 | 99.9, 100, 98.5 | none |
+
+Two ideas got no further than the data. We hoped to know a loop by its claims alone, since overcounting shrinks the process noise that a covariance
+implies, where a better sensor does not. But loops read 1.2 to 4.7 on that measure and honest trackers of other makes as little as 1.2. And a filter's own jumps from scan to scan
+show how sure it may be, with no witness at all; but only if it is a Kalman filter, which the contract does not say.
+
+Receivers on weaving vessels had been accused for their speeds, because the radars that checked them all lag together. Speeds are now allowed half as much again.
+
+## Our own correction drew ghosts
+The worst errors left in `wrong-all` were ours. Revision 0 stands on a memory 11 s old, so it went on shifting a repaired radar by 190 m, onto other vessels in a harbour.
+Each picture now asks first whether a shifted site's newest reports fit their vessels better unshifted.
+
+The others were false broadcasts that lost their wide ellipse for one second, when clutter passed by or their shadow turned. One such second, a kilometre
+out, outweighs a whole run in the mean. A doubt now stands for 25 s, unless two radars see the vessel.
+
+| `wrong-all`, ANEES of revision 0 | seed 1 | seed 2 | seed 5 |
+| --- | --- | --- | --- |
+| before all of the above | 16.8 | 0.95 | 7.0 |
+| kin left out, and doubts held | 2.1 | 0.73 | 1.9 |
+| and repairs noticed | 1.8 | 0.61 | 0.35 |
+
 ## What it still gets wrong
-- `wrong-strait` misses the limits of the other wrong-site scenarios: such a loop can take 45 s or more to catch.
-- Loops that overcount only a little (`wrong-relay-mild`, whose sites' own ANEES is 1.0–1.5) are mostly not called suspect.
+- Loops that overcount only a little (`wrong-relay-mild`, whose sites' own ANEES is 1.0–1.5) are mostly not called suspect. The picture's ANEES stays near 1.
 - A false broadcast that cannot be tied to one dark track is shown, flagged, with an ellipse that reaches the candidates. Our scorer counts it as
-  a double. When a multiplying loop also mixes it with radar tracks, a few seconds escape the flag, and one such track a kilometre out outweighs
-  all others in the mean. `wrong-all` misses its limits for that reason; [results.md](results.md) has the figures.
+  a double. [results.md](results.md) has the figures.

@@ -24,6 +24,10 @@ type Identity struct {
 	Shadow        ID
 	ShadowSinceMs int64
 	ShadowM       [2]float64
+	// When it was last found to be in doubt, and by how much. One second in which its shadow turns, or
+	// clutter passes by, does not clear it.
+	DoubtedMs int64
+	DoubtedM2 float64
 }
 
 // dispute is what the step makes of a contradicted broadcast.
@@ -36,6 +40,8 @@ const (
 	spoofReachM = 2500
 	// A dark track is taken for the sender once it has kept station with the broadcast for this long.
 	shadowMs = 6000
+	// A doubt stands this long, unless two radars see the vessel.
+	doubtMs = 25_000
 	// Radars are expected to see a vessel within this share of their nominal range.
 	surelyInRange = 0.85
 )
@@ -50,7 +56,7 @@ func (s *step) checkBroadcasts() {
 		case v.dead || !v.Confirmed:
 		case group.MMSI == 0 && v.MMSI != 0 && !v.coasting:
 			silenced[v.MMSI] = int32(g)
-		case group.MMSI != 0 && !slices.ContainsFunc(group.Members, s.isSighting):
+		case group.MMSI != 0 && s.isUnseen(int32(g)):
 			unseen = append(unseen, int32(g))
 		default:
 			v.Identity = Identity{MMSI: group.MMSI}
@@ -65,12 +71,38 @@ func (s *step) checkBroadcasts() {
 				sender, found = s.findShadow(g)
 			}
 		}
+		s.holdDoubt(v)
 		if found {
 			host := &s.vessels[sender]
 			host.MMSI, host.disowned = group.MMSI, append(host.disowned, group.Members...)
 			v.Shown, v.Shadow = false, host.ID
+			v.DoubtedMs, v.DoubtedM2 = s.TimeMs, reachM2(s.scene.Groups[sender].From(&group.Point, group.Scale))
 		}
 	}
+}
+
+// isUnseen reports whether a broadcast lacks the support of a sensor; or of two radars, if it has been in doubt.
+func (s *step) isUnseen(g int32) bool {
+	group := &s.scene.Groups[g]
+	if s.TimeMs-s.vessels[g].DoubtedMs < doubtMs {
+		return s.witnesses(g, &group.Point) < 2
+	}
+	return !slices.ContainsFunc(group.Members, s.isSighting)
+}
+
+// holdDoubt remembers a doubt that has just been raised, or renews a recent one.
+func (s *step) holdDoubt(v *vessel) {
+	if v.doubtM2 > 0 {
+		v.DoubtedMs, v.DoubtedM2 = s.TimeMs, v.doubtM2
+	} else if s.TimeMs-v.DoubtedMs < doubtMs {
+		v.doubtM2 = v.DoubtedM2
+	}
+}
+
+// reachM2 is the variance of an ellipse that reaches an offset.
+func reachM2(offset gaussian.Vector) float64 {
+	const sigmas = 2.5
+	return (float64(offset[0]*offset[0]) + float64(offset[1]*offset[1])) / (sigmas * sigmas)
 }
 
 // isMasked reports whether a broadcast lies still beside another that is unseen too, as where land hides a harbour.
@@ -133,12 +165,11 @@ func (s *step) findShadow(g int32) (sender int32, sure bool) {
 		if o := &s.vessels[other]; other == g || dark.MMSI != 0 && dark.MMSI != group.MMSI || o.dead || !o.Confirmed || !s.movesLike(group, dark) || s.witnesses(other, &group.Point) < 2 {
 			continue
 		}
-		const sigmas = 2.5
 		sender, offset = other, dark.From(&group.Point, group.Scale)
-		v.doubtM2 = max(v.doubtM2, (float64(offset[0]*offset[0])+float64(offset[1]*offset[1]))/(sigmas*sigmas))
+		v.doubtM2 = max(v.doubtM2, reachM2(offset))
 		candidates++
 	}
-	if candidates != 1 || s.scene.Groups[sender].MMSI != 0 || float64(group.Ve*group.Ve)+float64(group.Vn*group.Vn) < mooredSpeed2 {
+	if candidates != 1 || float64(group.Ve*group.Ve)+float64(group.Vn*group.Vn) < mooredSpeed2 {
 		return sender, false
 	}
 	const stationM2 = 40 * 40

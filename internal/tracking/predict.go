@@ -6,6 +6,7 @@ import (
 	"coastpic/api"
 	"coastpic/internal/coast"
 	"coastpic/internal/tracking/associate"
+	"coastpic/internal/tracking/audit"
 	"coastpic/internal/tracking/gaussian"
 	"coastpic/internal/tracking/geo"
 )
@@ -103,7 +104,8 @@ type labelPlace struct{ place, label int32 }
 // habits is what predicting a label needs to know of its site.
 type habits struct {
 	*coast.Site
-	place int32
+	place      int32
+	correction audit.Correction
 	// The site has said all that it will about times up to heardMs.
 	heardMs int64
 	// A receiver that gives any MMSIs has its other tracks from somewhere else; an anonymous one gives none.
@@ -116,7 +118,7 @@ func (s *step) habitsOf(place int32) habits {
 	if s.final {
 		closedMs = s.TimeMs
 	}
-	h := habits{Site: s.site(place), place: place, heardMs: max(memory.NewestMs, closedMs-scanSlackMs)}
+	h := habits{Site: s.site(place), place: place, correction: s.correctionOf(place), heardMs: max(memory.NewestMs, closedMs-scanSlackMs)}
 	if h.Kind == coast.AIS {
 		h.anonymous = !slices.ContainsFunc(memory.Labels, func(l LabelMemory) bool { return l.Report.MMSI != 0 })
 		h.passesMessages = !memory.mostlySteady()
@@ -134,10 +136,10 @@ func (s *step) predictOne(to *source, label *LabelMemory, report *Reading, site 
 	to.existence, to.rawDet = report.Existence, (*gaussian.Matrix)(&report.Cov).PositionDet()
 
 	inflation := s.bringForward(label, site.Site, to.Scale, &to.Point, &to.Cov)
-	if audited := memory.Audit.Inflation; audited > 0 {
+	if audited := site.correction.Inflation; audited > 0 {
 		inflation = max(1, inflation) * audited
 	}
-	shiftM := memory.Audit.Apply(&to.Point, &to.Cov, to.Scale)
+	shiftM := site.correction.Apply(&to.Point, &to.Cov, to.Scale)
 	to.listing = api.Source{Site: site.ID, Label: label.Label, TimeMs: label.TimeMs, Inflation: inflation, ShiftM: shiftM}
 	to.Cov.Load()
 	to.Info.SetInverse(&to.Cov)

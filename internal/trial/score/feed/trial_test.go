@@ -26,6 +26,7 @@ func TestShortTrial(t *testing.T) {
 		{"wrong-bearing", 45},
 		{"wrong-frozen", 45},
 		{"wrong-understated", 45},
+		{"wrong-strait", 35},
 	} {
 		t.Run(trial.scenario, func(t *testing.T) {
 			t.Parallel()
