@@ -8,6 +8,7 @@ import (
 	"io"
 	"net/http"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -17,8 +18,11 @@ import (
 const (
 	// A scan that takes longer than this to arrive is late anyway.
 	readWithin = 12 * time.Second
-	// mostHeldBytes bounds the bodies of all sites together. With the default limits one site can hold a quarter of it.
+	// mostHeldBytes bounds the bodies of all sites together.
 	mostHeldBytes = 512 << 20
+	// A scan may wait only while its site holds less than this. A late one also needs the whole node to, and
+	// so the longest backlog leaves room for scans that can still count. It is about a second's work.
+	mostWaitingBytes = mostHeldBytes / 8
 	// A client's word about its length is believed only this far, before the bytes have come.
 	mostBytesAhead = 1 << 20
 	zstdWindow     = 8 << 20 // the most that HTTP allows (RFC 9659)
@@ -26,23 +30,36 @@ const (
 
 var errNoRoom = errors.New("this node holds as many scans as it can: send it again, to another node if you can")
 
-// meteredBody reads one request's body, and counts it against the node's memory until it is released.
+// texts are used again: under overload most scans are received several times, and read once.
+var texts = sync.Pool{New: func() any { return new(bytes.Buffer) }}
+
+// meteredBody reads one request's body, and counts it against the node's memory and its site's until it is released.
 type meteredBody struct {
-	source io.Reader
-	held   *atomic.Int64
-	bytes  int64
+	source     io.Reader
+	node, site *atomic.Int64
+	text       *bytes.Buffer
+	bytes      int64
 }
 
 func (b *meteredBody) Read(p []byte) (int, error) {
 	n, err := b.source.Read(p)
 	b.bytes += int64(n)
-	if b.held.Add(int64(n)) > mostHeldBytes {
+	if b.site.Add(int64(n)); b.node.Add(int64(n)) > mostHeldBytes {
 		return n, errNoRoom
 	}
 	return n, err
 }
 
-func (b *meteredBody) release() { b.held.Add(-b.bytes) }
+// release ends the use of what read returned. It may be called again.
+func (b *meteredBody) release() {
+	b.node.Add(-b.bytes)
+	b.site.Add(-b.bytes)
+	if b.text != nil && b.text.Cap() <= 2*mostBytesAhead {
+		b.text.Reset()
+		texts.Put(b.text)
+	}
+	b.text, b.bytes = nil, 0
+}
 
 // read returns the unpacked body. The limit holds for it both packed and unpacked.
 func (b *meteredBody) read(w http.ResponseWriter, r *http.Request, limitBytes int64) ([]byte, *unusable) {
@@ -55,9 +72,9 @@ func (b *meteredBody) read(w http.ResponseWriter, r *http.Request, limitBytes in
 	defer unpacked.Close()
 	b.source = http.MaxBytesReader(w, unpacked, limitBytes)
 
-	var text bytes.Buffer
-	text.Grow(int(min(max(r.ContentLength, 0), mostBytesAhead)) + bytes.MinRead)
-	_, err := text.ReadFrom(b)
+	b.text = texts.Get().(*bytes.Buffer)
+	b.text.Grow(int(min(max(r.ContentLength, 0), mostBytesAhead)) + bytes.MinRead)
+	_, err := b.text.ReadFrom(b)
 	if _, tooLarge := errors.AsType[*http.MaxBytesError](err); tooLarge {
 		return nil, &unusable{http.StatusRequestEntityTooLarge, fmt.Errorf("the scan is larger than %d bytes: send it in parts", limitBytes)}
 	} else if errors.Is(err, errNoRoom) {
@@ -66,7 +83,7 @@ func (b *meteredBody) read(w http.ResponseWriter, r *http.Request, limitBytes in
 		return nil, &unusable{http.StatusBadRequest, fmt.Errorf("reading the body: %w", err)}
 	}
 	_ = control.SetReadDeadline(time.Time{})
-	return text.Bytes(), nil
+	return b.text.Bytes(), nil
 }
 
 func unpack(body io.ReadCloser, encoding string) (io.ReadCloser, *unusable) {

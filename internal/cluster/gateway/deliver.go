@@ -22,15 +22,15 @@ type outcome struct {
 }
 
 // deliver logs a scan's parts, all regions at once, and adds every report's verdict to ack.
-func (g *Gateway) deliver(request context.Context, parts []region.Part, ack *api.Acknowledgement) {
-	waiting, stopWaiting := context.WithTimeout(request, enterWithin)
-	defer stopWaiting()
-	// A site that hangs up must not leave its reports logged at home but not copied to the neighbours.
-	logging, stopLogging := context.WithTimeout(context.WithoutCancel(request), answerWithin)
+// It goes on if the site hangs up, which must not leave reports logged at home but not copied to the neighbours.
+func (g *Gateway) deliver(parts []region.Part, ack *api.Acknowledgement) {
+	logging, stopLogging := context.WithTimeout(g.logs.Reach(), answerWithin)
 	defer stopLogging()
-	parts, err := g.logs.Claim(waiting, parts)
+	parts, err := g.logs.Claim(logging, parts)
 	if err != nil {
-		retryAll(parts, err, ack)
+		for _, part := range parts {
+			unknown(part, err).addTo(ack)
+		}
 		return
 	}
 	outcomes := make([][]outcome, len(parts))
@@ -41,7 +41,7 @@ func (g *Gateway) deliver(request context.Context, parts []region.Part, ack *api
 			for reports := range slices.Chunk(part.Record.Scan.Tracks, reportsPerRecord) {
 				scan, piece := *part.Record.Scan, part
 				scan.Tracks, piece.Record.Scan = reports, &scan
-				outcomes[i] = append(outcomes[i], g.deliverInTurn(waiting, logging, piece))
+				outcomes[i] = append(outcomes[i], g.deliverRecord(logging, piece))
 			}
 		})
 	}
@@ -51,15 +51,8 @@ func (g *Gateway) deliver(request context.Context, parts []region.Part, ack *api
 	}
 }
 
-// deliverInTurn delivers a record if there is room in its region's window before waiting ends.
-func (g *Gateway) deliverInTurn(waiting, logging context.Context, home region.Part) outcome {
-	scan, w := home.Record.Scan, &g.windows[home.Region]
-	c := &claim{site: scan.Site, timeMs: scan.TimeMs, reports: max(len(scan.Tracks), leastReportsPerScan)}
-	if err := w.enter(waiting, c); err != nil {
-		return unknown(home, inRegion(home, err))
-	}
+func (g *Gateway) deliverRecord(logging context.Context, home region.Part) outcome {
 	verdicts, err := g.judge(logging, home)
-	w.leave(c)
 	if err != nil {
 		return unknown(home, inRegion(home, err))
 	}
@@ -106,9 +99,11 @@ func unknown(part region.Part, why error) outcome {
 	return outcome{reports: reports, verdicts: slices.Repeat([]api.Verdict{api.Retry}, len(reports)), failure: why}
 }
 
-func retryAll(parts []region.Part, why error, ack *api.Acknowledgement) {
-	for _, part := range parts {
-		unknown(part, why).addTo(ack)
+func retryAll(labels []string, why error, ack *api.Acknowledgement) {
+	ack.Refused = slices.Grow(ack.Refused, len(labels))
+	reason := why.Error()
+	for _, label := range labels {
+		ack.Add(label, api.Retry, reason)
 	}
 }
 

@@ -3,6 +3,7 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -19,10 +20,10 @@ import (
 )
 
 const (
-	// answerWithin outlasts a change of leader, yet leaves a site time to try another node.
+	// waitWithin is how long a scan waits in the queue, and answerWithin how long for its verdicts.
+	// That outlasts a change of leader, yet leaves a site time to try another node.
+	waitWithin   = time.Second
 	answerWithin = 1500 * time.Millisecond
-	// A record that finds no room in its region's window by then would not get its verdict in time.
-	enterWithin = answerWithin - slowVerdict
 )
 
 // Logs is the regions' logs, as a gateway sees them.
@@ -33,6 +34,8 @@ type Logs interface {
 	// Claim returns the parts of one scan as they must be logged, so that no identity is accepted in two regions.
 	// With an error they are unchanged, and must not be logged.
 	Claim(ctx context.Context, parts []region.Part) ([]region.Part, error)
+	// Reach returns a context that has ended, or will, if this node is cut off from most others.
+	Reach() context.Context
 	// Append returns once the part is durable. After an error it may or may not be in the log.
 	Append(ctx context.Context, part region.Part) (sequence uint64, err error)
 	// Verdicts returns one verdict for each report of a logged part.
@@ -43,17 +46,19 @@ type Logs interface {
 type Gateway struct {
 	logs    Logs
 	limits  Limits
-	sites   []*site  // as in layout.Coast.Sites
-	windows []window // by region
+	sites   []*site // as in layout.Coast.Sites
+	queue   queue
+	storm   *storm
 	metrics metrics
 
-	heldBytes atomic.Int64 // of all the scans being read or logged
+	heldBytes atomic.Int64 // of all the scans that are not yet decoded
 }
 
 // New returns a gateway.
 func New(logs Logs, limits Limits, registry prometheus.Registerer) *Gateway {
 	layout := logs.Layout()
-	g := &Gateway{logs: logs, limits: limits.orDefaults(), windows: make([]window, layout.Slots())}
+	g := &Gateway{logs: logs, limits: limits.orDefaults(), storm: newStorm()}
+	g.queue.perSite = g.limits.ScansAtOnce
 	for _, s := range layout.Coast.Sites {
 		g.sites = append(g.sites, &site{id: s.ID, lane: newLane(g.limits)})
 	}
@@ -64,6 +69,7 @@ func New(logs Logs, limits Limits, registry prometheus.Registerer) *Gateway {
 type site struct {
 	id string
 	*lane
+	share
 	tally
 }
 
@@ -92,46 +98,83 @@ func (g *Gateway) take(w http.ResponseWriter, r *http.Request, siteID string, ac
 	if !known {
 		return &unusable{http.StatusForbidden, fmt.Errorf("site %q is not in the coast file: ask the administrator to add it", siteID)}
 	}
-	s := g.sites[index]
-	waited, err := s.enter(r.Context())
-	if err != nil {
-		return &unusable{http.StatusServiceUnavailable, err}
-	}
+	s, arrived := g.sites[index], time.Now()
 	defer s.leave()
-
-	body := &meteredBody{held: &g.heldBytes}
+	if !s.enter() || !s.awaitTurn(r.Context()) {
+		return &unusable{http.StatusServiceUnavailable, errLaneFull}
+	}
+	body := &meteredBody{node: &g.heldBytes, site: &s.heldBytes}
 	defer body.release()
-	scan, refusal := g.read(w, r, body, siteID)
-	if refusal != nil {
+	text, refusal := body.read(w, r, g.limits.ScanBytes)
+	if s.endTurn(); refusal == nil {
+		refusal = g.takeInTurn(r.Context(), s, body, api.Skim{Data: text, Binary: isProtobuf(r.Header.Get("Content-Type"))}, ack)
+	}
+	if body.release(); refusal != nil {
 		s.countUnusable(refusal.Error())
+	} else if ack.Counts.Retry > 0 {
+		if g.storm.countRefusal(); g.InStorm() && s.underWay.Load() > connectionsKept && r.ProtoMajor == 1 {
+			w.Header().Set("Connection", "close")
+		}
+		s.pace(r.Context(), arrived)
+	}
+	return refusal
+}
+
+// takeInTurn reads and delivers a scan if the queue has room for it soon, and otherwise refuses it unread.
+func (g *Gateway) takeInTurn(ctx context.Context, s *site, body *meteredBody, skim api.Skim, ack *api.Acknowledgement) *unusable {
+	c := &claim{share: &s.share, timeMs: skim.TimeMs(), reports: max(skim.Reports(), leastReportsPerScan, len(skim.Data)/bytesPerReport)}
+	delayMs := time.Now().UnixMilli() - c.timeMs
+	if err := g.admit(ctx, s, c); err != nil {
+		if retryAll(skim.Labels(), err, ack); ack.Counts.Retry == 0 {
+			return &unusable{http.StatusServiceUnavailable, err}
+		}
+		s.count(delayMs, ack)
+		return nil
+	}
+	defer func() { g.queue.leave(c, ack.Counts.Retry > 0) }()
+	scan, refusal := decode(skim, s.id)
+	if body.release(); refusal != nil {
 		return refusal
 	}
 	parts, err := region.Route(g.logs.Layout(), scan, ack)
 	if err != nil {
-		s.countUnusable(err.Error())
 		return &unusable{http.StatusBadRequest, err}
 	}
-	delayMs := time.Now().UnixMilli() - scan.TimeMs
-	if err := s.pay(r.Context(), len(scan.Tracks), body.bytes, waited); err != nil {
-		retryAll(parts, err, ack)
-	} else {
-		g.deliver(r.Context(), parts, ack)
-	}
+	g.deliver(parts, ack)
 	s.count(delayMs, ack)
 	return nil
 }
 
-func (g *Gateway) read(w http.ResponseWriter, r *http.Request, body *meteredBody, siteID string) (*api.Scan, *unusable) {
-	text, refusal := body.read(w, r, g.limits.ScanBytes)
-	if refusal != nil {
-		return nil, refusal
+// admit waits for a place in the queue, or says why the scan must be sent again.
+func (g *Gateway) admit(request context.Context, s *site, c *claim) error {
+	reach, patience := g.logs.Reach(), waitWithin
+	if reach.Err() != nil {
+		return context.Cause(reach)
 	}
+	if s.heldBytes.Load() > mostWaitingBytes || isLate(c.timeMs) && g.heldBytes.Load() > mostWaitingBytes {
+		patience = 0
+	}
+	waiting, stopWaiting := context.WithTimeout(reach, patience)
+	defer stopWaiting()
+	defer context.AfterFunc(request, stopWaiting)()
+	if err := g.queue.enter(waiting, c); err != nil {
+		return cmp.Or(context.Cause(reach), err)
+	}
+	// Only now, or a site's budget would go on scans that it had to send again.
+	err := s.pay(c.reports)
+	if err != nil {
+		g.queue.leave(c, true)
+	}
+	return err
+}
+
+func decode(skim api.Skim, siteID string) (*api.Scan, *unusable) {
 	scan := new(api.Scan)
-	decode := scan.UnmarshalJSON // whatever else the type says: curl calls everything a form
-	if isProtobuf(r.Header.Get("Content-Type")) {
-		decode = scan.UnmarshalBinary
+	read := scan.UnmarshalJSON // whatever else the type says: curl calls everything a form
+	if skim.Binary {
+		read = scan.UnmarshalBinary
 	}
-	switch err := decode(text); {
+	switch err := read(skim.Data); {
 	case err != nil:
 		return nil, &unusable{http.StatusBadRequest, fmt.Errorf("the body is not a scan: %w", err)}
 	case scan.Site == "":

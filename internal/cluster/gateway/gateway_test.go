@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"bytes"
+	"cmp"
 	"compress/gzip"
 	"context"
 	"encoding/json"
@@ -33,6 +34,7 @@ const nowMs = 1_800_000_000_000
 // memoryLogs applies each record to a real region at once.
 type memoryLogs struct {
 	before func(region.Part) error // may hold up or fail an append
+	reach  context.Context
 
 	mu       sync.Mutex
 	regions  [2]*region.Region
@@ -62,6 +64,8 @@ func (m *memoryLogs) Append(_ context.Context, part region.Part) (uint64, error)
 func (*memoryLogs) Claim(_ context.Context, parts []region.Part) ([]region.Part, error) {
 	return parts, nil
 }
+
+func (m *memoryLogs) Reach() context.Context { return cmp.Or(m.reach, context.Background()) }
 
 func (*memoryLogs) Layout() *coast.Layout { return sound }
 
@@ -194,7 +198,7 @@ func TestAHugeScanIsLoggedInOrder(t *testing.T) {
 func TestTheDefaultBudgetCoversAMinuteOfTheLargestSiteAtOnce(t *testing.T) {
 	l := newLane(Limits{}.orDefaults())
 	for second := range 80 {
-		if err := l.pay(t.Context(), 10_000, 3<<20, 0); err != nil {
+		if err := l.pay(10_000); err != nil {
 			t.Fatalf("scan %d: %v", second, err)
 		}
 	}

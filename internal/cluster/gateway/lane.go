@@ -8,13 +8,15 @@ import (
 	"time"
 
 	"golang.org/x/time/rate"
+
+	"coastpic/internal/sleep"
 )
 
 // Limits bound what one site may ask of one node. A zero stands for the default.
 type Limits struct {
 	ScanBytes        int64 `json:"scan_bytes,omitempty"`         // of one body, unpacked
 	ReportsPerSecond int   `json:"reports_per_second,omitempty"` // sustained; a site may save up burstSeconds of it
-	ScansAtOnce      int   `json:"scans_at_once,omitempty"`      // being read or logged
+	ScansAtOnce      int   `json:"scans_at_once,omitempty"`      // being received, and as many being logged
 	ScansWaiting     int   `json:"scans_waiting,omitempty"`      // for their turn
 }
 
@@ -34,8 +36,10 @@ const (
 	// and padding costs as much as the reports that would fill it.
 	leastReportsPerScan = 50
 	bytesPerReport      = 1024
-	// A scan that has waited longer than this for its turn is not logged: its site has given up on it.
-	longestWait = 2 * time.Second
+	// longestTurn is how long a scan waits to be received. By then its site has given up on it.
+	longestTurn = 4 * time.Second
+	// So many of a site's refusals a second are answered at once, so that it can try another node.
+	promptRefusals = 2
 )
 
 var (
@@ -45,55 +49,55 @@ var (
 
 // lane is one site's share of a gateway. A site that floods only ever waits behind itself.
 type lane struct {
-	turns   chan struct{}
-	waiting atomic.Int64
-	budget  *rate.Limiter
-	limits  Limits
+	limits    Limits
+	underWay  atomic.Int64
+	heldBytes atomic.Int64
+	receiving chan struct{}
+	budget    *rate.Limiter
+	refusals  *rate.Limiter
 }
 
 func newLane(limits Limits) *lane {
 	return &lane{
-		turns:  make(chan struct{}, limits.ScansAtOnce),
-		budget: rate.NewLimiter(rate.Limit(limits.ReportsPerSecond), limits.ReportsPerSecond*burstSeconds),
-		limits: limits,
+		limits:    limits,
+		receiving: make(chan struct{}, limits.ScansAtOnce),
+		budget:    rate.NewLimiter(rate.Limit(limits.ReportsPerSecond), limits.ReportsPerSecond*burstSeconds),
+		refusals:  rate.NewLimiter(promptRefusals, 2*promptRefusals),
 	}
 }
 
-// enter waits for a turn, which leave gives back. It says how long that took.
-func (l *lane) enter(ctx context.Context) (time.Duration, error) {
-	defer l.waiting.Add(-1)
-	if l.waiting.Add(1) > int64(l.limits.ScansWaiting) {
-		return 0, errLaneFull
-	}
-	began := time.Now()
-	ctx, cancel := context.WithTimeout(ctx, 2*longestWait)
-	defer cancel()
-	select {
-	case l.turns <- struct{}{}:
-		return time.Since(began), nil
-	case <-ctx.Done():
-		return 0, errLaneFull
-	}
+// enter reports whether the site may have one more scan under way. Either way, the caller must leave.
+func (l *lane) enter() bool {
+	return l.underWay.Add(1) <= int64(l.limits.ScansAtOnce+l.limits.ScansWaiting)
 }
 
-func (l *lane) leave() { <-l.turns }
+func (l *lane) leave() { l.underWay.Add(-1) }
 
-// pay takes a scan's cost from the site's budget, or says why the scan must be sent again. To refuse
-// a scan report by report it must be decoded, so a refused scan keeps its turn for a while:
-// otherwise a flood of them would cost more than the scans that are logged.
-func (l *lane) pay(ctx context.Context, reports int, bytes int64, waited time.Duration) error {
-	cost := max(reports, leastReportsPerScan, int(bytes/bytesPerReport))
-	refusal := errLaneFull
-	if waited <= longestWait {
-		if l.budget.AllowN(time.Now(), min(cost, l.budget.Burst())) {
-			return nil
-		}
-		refusal = errTooFast
-	}
-	pause := time.Duration(cost*l.limits.ScansAtOnce) * time.Second / time.Duration(l.limits.ReportsPerSecond)
+// awaitTurn waits until a scan may be received, and reports whether it may.
+func (l *lane) awaitTurn(ctx context.Context) bool {
 	select {
-	case <-time.After(min(pause, answerWithin)):
+	case l.receiving <- struct{}{}:
+		return true
+	case <-time.After(longestTurn):
 	case <-ctx.Done():
 	}
-	return refusal
+	return false
+}
+
+func (l *lane) endTurn() { <-l.receiving }
+
+// pay takes a scan's cost from the site's budget, or says why the scan must be sent again.
+func (l *lane) pay(cost int) error {
+	if !l.budget.AllowN(time.Now(), min(cost, l.budget.Burst())) {
+		return errTooFast
+	}
+	return nil
+}
+
+// pace holds a refusal back. Many clients send again the moment that they are refused, whatever
+// Retry-After says, and to keep them waiting is the only way to slow them that costs nothing.
+func (l *lane) pace(ctx context.Context, arrived time.Time) {
+	if left := waitWithin - time.Since(arrived); left > 0 && !l.refusals.Allow() {
+		sleep.For(ctx, left)
+	}
 }

@@ -45,12 +45,18 @@ func (l *Log) compareClocks(ctx context.Context) error {
 			voters, _ := l.roster.attendance()
 			if _, err := l.clock.Error(); err != nil || time.Since(asked) > time.Duration(len(voters))*clockRestPerVoter {
 				asked = time.Now()
-				l.clock.Adjust(l.readClocks(answers, voters), len(voters))
+				offsets := l.readClocks(answers, voters)
+				l.unanswered.Store(len(offsets) <= len(voters)/2)
+				l.clock.Adjust(offsets, len(voters))
 			}
 		})
 	})
 	return nil
 }
+
+// Unanswered reports whether most voters failed to answer this node's last question about the time. That is
+// the first sign of being cut off, in either direction, but a very busy node or link shows it too.
+func (l *Log) Unanswered() bool { return l.unanswered.Load() }
 
 // readClocks returns the offset of each voter that answers promptly. A late answer, such as one that
 // waited while this process was frozen, says little about the time.
@@ -69,6 +75,9 @@ func (l *Log) readClocks(answers *nats.Subscription, voters []string) (offsets [
 		var reading clockReading
 		if json.Unmarshal(m.Data, &reading) == nil && reading.Asked == asked && slices.Contains(voters, reading.Node) {
 			offsets = append(offsets, l.clock.Offset(reading.Wall, asked, asked+roundTrip))
+		}
+		if len(offsets) > len(voters)/2 {
+			l.unanswered.Store(false)
 		}
 	}
 	return offsets

@@ -20,7 +20,7 @@ const (
 func (n *node) serveHTTP(ctx context.Context, listener net.Listener) error {
 	server := &http.Server{
 		Handler:           n.handler(),
-		TLSConfig:         n.servingTLS,
+		TLSConfig:         rationHandshakes(n.servingTLS, func() bool { return n.gateway.InStorm() || n.ledger.Ready() != nil }),
 		ReadHeaderTimeout: headersWithin,
 		IdleTimeout:       idleFor,
 		MaxHeaderBytes:    headerBytes,

@@ -53,6 +53,7 @@ type Set struct {
 	roster    roster
 	register  region.Register
 	started   time.Time
+	reach     reach
 
 	layout     atomic.Pointer[coast.Layout] // the newest that any replica has told of
 	replicas   []atomic.Pointer[replica]    // by region; nil where this node has none
@@ -72,6 +73,7 @@ func NewSet(config Config) *Set {
 		replicas: make([]atomic.Pointer[replica], regions), finals: make([]atomic.Pointer[region.Cut], regions),
 	}
 	s.placements.Store(&map[string]log.RegionState{})
+	s.reach.set(true)
 	s.layout.Store(config.FirstLayout)
 	s.learn(ReadSplits(config.SplitsFile, config.Logger))
 	s.metrics = newMetrics(s)
@@ -92,6 +94,7 @@ func (s *Set) Run(ctx context.Context) error {
 		tasks.Go(func() { s.keep(ctx, index) })
 	}
 	tasks.Go(func() { s.gossip(ctx) })
+	tasks.Go(func() { s.watchReach(ctx) })
 	tasks.Go(func() { s.saveSplits(ctx) })
 	for sleep.For(ctx, surveyEvery) {
 		placements := map[string]log.RegionState{}

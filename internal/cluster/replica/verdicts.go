@@ -95,7 +95,11 @@ func (s *Set) Append(ctx context.Context, part region.Part) (sequence uint64, er
 	if err := cmp.Or(s.agrees(part.Region), s.hasOpened(part)); err != nil {
 		return 0, err
 	}
-	return s.Log.Append(ctx, coast.RegionID(part.Region), packed.Append(nil, part.Record))
+	sequence, err = s.Log.Append(ctx, coast.RegionID(part.Region), packed.Append(nil, part.Record))
+	if err == nil {
+		s.reach.confirmed.Add(1)
+	}
+	return sequence, err
 }
 
 // Verdicts returns the verdicts on the reports of a logged record, from whichever replica has them first.

@@ -1,0 +1,36 @@
+package node
+
+import (
+	"crypto/tls"
+	"errors"
+	"net"
+	"testing"
+	"testing/synctest"
+)
+
+func TestHandshakesAreRationedOnlyWhileBusy(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		busy := false
+		config := rationHandshakes(&tls.Config{}, func() bool { return busy })
+		turnedAway := func() bool {
+			near, far := net.Pipe()
+			defer near.Close()
+			hello := &tls.Config{ServerName: "node", CurvePreferences: []tls.CurveID{tls.X25519}}
+			go func() { _ = tls.Client(far, hello).Handshake() }()
+			return errors.Is(tls.Server(near, config).Handshake(), errTurnedAway) // the others fail for want of a certificate
+		}
+		for range 2 * handshakesAtOnce {
+			if turnedAway() {
+				t.Fatal("a node that is not busy turned a client away")
+			}
+		}
+		busy = true
+		answered := 0
+		for answered < 2*handshakesAtOnce && !turnedAway() {
+			answered++
+		}
+		if answered != handshakesAtOnce || turnedAway() {
+			t.Errorf("a busy node answered %d at once, or none a second later", answered)
+		}
+	})
+}
