@@ -23,6 +23,7 @@ type beat struct {
 	Name, URL     string
 	HoldsLogs     bool
 	Storing       bool              `json:",omitempty"`
+	WriteTime     time.Duration     `json:",omitempty"` // of its disk, lately
 	SlowDisk      bool              `json:",omitempty"`
 	Unheard       int               `json:",omitempty"` // how many voters it cannot hear
 	Suspicion     gate.Suspicion    `json:",omitempty"`
@@ -89,7 +90,8 @@ func (l *Log) ownBeat() beat {
 		b.Suspicion = l.suspicion()
 		return b
 	}
-	b.Storing, b.Metadata, b.SlowDisk = true, s.metadata.Load(), l.disk.slow()
+	b.Storing, b.Metadata, b.WriteTime = true, s.metadata.Load(), l.disk.pace.writeTime()
+	b.SlowDisk = l.disk.pace.slow(b.WriteTime, l.roster.usualWriteTime())
 	b.Overridden = l.overridden.Load()
 	for _, r := range s.replicas() {
 		if view := r.view.Load(); view != nil {

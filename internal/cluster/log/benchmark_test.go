@@ -3,9 +3,7 @@ package log
 import (
 	"cmp"
 	"context"
-	"fmt"
 	"math/rand/v2"
-	"os"
 	"slices"
 	"sync"
 	"syscall"
@@ -88,15 +86,15 @@ func (n *Node) TakeLoad(_ Order, load *Load) error {
 	return err
 }
 
-func startLoadedCluster(b *testing.B) *cluster {
+func (c *cluster) startLoaded(b *testing.B) {
 	b.Setenv("GOMAXPROCS", "4")
-	c := startCluster(b, 3, loadRegions, 3)
+	start(c.nodes...)
+	awaitReady(c.nodes...)
 	for _, p := range c.nodes {
 		must(b, p.call("StartLoad", Order{}, nil))
 	}
 	time.Sleep(5 * time.Second)
 	takeLoad(c.nodes...)
-	return c
 }
 
 func takeLoad(nodes ...*process) (total Load) {
@@ -115,7 +113,8 @@ func quantileMs(sorted []time.Duration, q float64) float64 {
 
 // BenchmarkFullLoad runs for a second in each iteration.
 func BenchmarkFullLoad(b *testing.B) {
-	c := startLoadedCluster(b)
+	c := newCluster(b, 3, loadRegions, 3)
+	c.startLoaded(b)
 	for b.Loop() {
 		time.Sleep(time.Second)
 	}
@@ -125,58 +124,4 @@ func BenchmarkFullLoad(b *testing.B) {
 	b.ReportMetric(quantileMs(load.Delays, 0.5), "p50-ms")
 	b.ReportMetric(quantileMs(load.Delays, 0.99), "p99-ms")
 	b.ReportMetric(quantileMs(load.Delays, 1), "worst-ms")
-}
-
-// BenchmarkFailover fails one node in each iteration. It reports the longest that any record sent
-// through the other two waited, while the node failed and while it came back.
-func BenchmarkFailover(b *testing.B) {
-	restart := func(p *process) {
-		start(p)
-		awaitReady(p)
-		must(p.c.t, p.call("StartLoad", Order{}, nil))
-	}
-	for name, fault := range map[string]struct{ strike, undo func(*process) }{
-		"killed":  {func(p *process) { kill(p) }, restart},
-		"emptied": {func(p *process) { kill(p); must(p.c.t, os.RemoveAll(p.spec.Dir)) }, restart},
-		"frozen":  {func(p *process) { p.signal(syscall.SIGSTOP) }, func(p *process) { p.signal(syscall.SIGCONT) }},
-		"cut off": {func(p *process) { p.cutOff(true) }, func(p *process) { p.cutOff(false) }},
-	} {
-		b.Run(name, func(b *testing.B) {
-			c := startLoadedCluster(b)
-			stalls := map[string][]time.Duration{}
-			for i := 0; b.Loop(); i++ {
-				victim, others := c.nodes[i%3], []*process{c.nodes[(i+1)%3], c.nodes[(i+2)%3]}
-				takeLoad(others...)
-				fault.strike(victim)
-				time.Sleep(4 * time.Second)
-				failing, began := takeLoad(others...), time.Now()
-				fault.undo(victim)
-				others[0].awaitHearingCaughtUp(victim)
-				stalls["caught-up"] = append(stalls["caught-up"], time.Since(began))
-				time.Sleep(6 * time.Second) // leadership spreads again
-				returning := takeLoad(others...)
-				if failure := cmp.Or(failing.Failure, returning.Failure); failure != "" {
-					b.Errorf("%d and then %d records were not acknowledged: %s", failing.Failed, returning.Failed, failure)
-				}
-				stalls["fail"] = append(stalls["fail"], slices.Max(failing.Delays))
-				stalls["return"] = append(stalls["return"], slices.Max(returning.Delays))
-			}
-			for phase, delays := range stalls {
-				slices.Sort(delays)
-				b.ReportMetric(quantileMs(delays, 0.5), phase+"-median-ms")
-				b.ReportMetric(quantileMs(delays, 1), phase+"-worst-ms")
-			}
-		})
-	}
-}
-
-func (p *process) awaitHearingCaughtUp(other *process) {
-	eventually(p.c.t, func() error {
-		for _, region := range p.status().Regions {
-			if lag, current := region.Lag[other.spec.Name]; !current || lag > 40 || region.Leader == "" {
-				return fmt.Errorf("%s is behind in %s", other.spec.Name, region.ID)
-			}
-		}
-		return nil
-	})
 }

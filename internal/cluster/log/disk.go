@@ -19,8 +19,6 @@ import (
 
 const (
 	sealInterval = 200 * time.Millisecond
-	// A node whose synced writes take longer than slowWrite leaves the leading to others.
-	slowWrite = 60 * time.Millisecond
 	// roomBytes must be free before JetStream starts, or it would only stop again.
 	roomBytes = 32 << 20
 )
@@ -29,10 +27,10 @@ const (
 type disk struct {
 	config *Config
 	sealer *gate.Sealer
+	pace   pace
 
 	mu        sync.Mutex // held while writing
 	seal      atomic.Pointer[gate.Seal]
-	writeTime atomic.Int64  // what a seal has taken lately, as a time.Duration
 	announced atomic.Uint64 // the highest counter known to be durable
 }
 
@@ -63,17 +61,12 @@ func (d *disk) amend(change func(*gate.Seal)) error {
 	seal := d.current()
 	change(&seal)
 	d.seal.Store(&seal)
-	began := time.Now()
 	if err := d.sealer.Write(seal); err != nil {
 		return fmt.Errorf("its disk refused a write: %w", err)
 	}
 	d.announced.Store(seal.Counter)
-	// One long stall counts for no more than a few slow writes.
-	d.writeTime.Store((7*d.writeTime.Load() + int64(min(time.Since(began), 3*slowWrite))) / 8)
 	return nil
 }
-
-func (d *disk) slow() bool { return time.Duration(d.writeTime.Load()) > slowWrite }
 
 // condemn records a fault, so that a restart does not forget it.
 func (d *disk) condemn(fault error) {

@@ -209,9 +209,6 @@ func TestAReplicaWithAnotherHistoryIsReplaced(t *testing.T) {
 
 // The same, with no wait for the admitted node to catch up.
 func TestAnotherHistoryIsReplacedHoweverEarlyItReturns(t *testing.T) {
-	if os.Getenv("COASTPIC_LONG_FAULTS") == "" {
-		t.Skip("this race is rare, so `make faults` repeats it")
-	}
 	t.Parallel()
 	cl := startCluster(t, 3, 1, 3)
 	a, b, c := cl.nodes[0], cl.nodes[1], cl.nodes[2]

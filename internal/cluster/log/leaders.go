@@ -2,8 +2,7 @@ package log
 
 import "coastpic/internal/cluster/log/broker"
 
-// shareLeadership hands one region to another replica, if that node leads at least two fewer. A node
-// with a slow disk hands over all that it can, since every record waits for its leader's disk.
+// shareLeadership hands one region to another replica, if that node leads at least two fewer.
 func (l *Log) shareLeadership(s *store) {
 	regions, led, fit := l.Regions(), map[string]int{}, map[string]bool{}
 	for _, region := range regions {
@@ -14,17 +13,13 @@ func (l *Log) shareLeadership(s *store) {
 		// A leader that some follower cannot hear would be unseated again and again.
 		fit[b.Name] = b.fresh() && b.NotReady == "" && !b.SlowDisk && b.Unheard <= len(absent)
 	}
-	slow := l.disk.slow()
 	for _, region := range regions {
 		if region.Leader != l.config.Name || region.moving(l.config.Replicas) {
 			continue
 		}
 		for node := range region.Lag {
-			if fit[node] && node != l.config.Name && (slow || led[node]+2 <= led[l.config.Name]) && s.handOver(region.ID, node) {
-				if !slow {
-					return
-				}
-				break
+			if fit[node] && led[node]+2 <= led[l.config.Name] && s.handOver(region.ID, node) {
+				return
 			}
 		}
 	}

@@ -93,6 +93,7 @@ func (l *Log) start(ctx context.Context) (err error) {
 	}
 	if l.disk != nil {
 		l.running.Go(func() { l.keepStore(ctx) })
+		l.running.Go(func() { l.disk.pace.measure(ctx, l.config.Dir) })
 		l.running.Go(func() { every(ctx, sealInterval, l.renewSeal) })
 	}
 	return nil

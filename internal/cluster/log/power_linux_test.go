@@ -1,9 +1,11 @@
 package log
 
 import (
+	"context"
 	"errors"
 	"os"
 	"os/exec"
+	"sync"
 	"testing"
 	"time"
 
@@ -46,6 +48,25 @@ func cutPower(disks ...ownDisk) {
 		eventually(d.p.c.t, func() error { return exec.Command("umount", d.p.spec.Dir).Run() })
 		must(d.p.c.t, d.mount())
 	}
+}
+
+// slowDisk holds all writes to a node's own disk, and lets them through, in turn.
+func slowDisk(p *process, held, free time.Duration) (mend func()) {
+	const freeze, thaw = 0xc0045877, 0xc0045878
+	dir, err := os.Open(p.spec.Dir)
+	must(p.c.t, err)
+	ctx, cancel := context.WithCancel(context.Background())
+	var holder sync.WaitGroup
+	holder.Go(func() {
+		every(ctx, free, func() {
+			_ = unix.IoctlSetInt(int(dir.Fd()), freeze, 0)
+			time.Sleep(held)
+			_ = unix.IoctlSetInt(int(dir.Fd()), thaw, 0)
+		})
+	})
+	mend = func() { cancel(); holder.Wait(); _ = dir.Close() }
+	p.c.t.Cleanup(mend)
+	return mend
 }
 
 func TestPowerCutsLoseNothingAndNeedNoAdministrator(t *testing.T) {

@@ -10,8 +10,8 @@ import (
 // cutOffAfter is short enough that a node knows itself cut off before its election timers fire.
 const cutOffAfter = 300 * time.Millisecond
 
-// escort sees one Raft group of this node through a partition and back. It changes no entry, term or
-// vote. One goroutine uses it.
+// escort sees one Raft group of this node through faults, its own and its leader's. It changes no entry,
+// term or vote. One goroutine uses it.
 type escort struct {
 	region string // empty for the metadata
 
@@ -19,6 +19,7 @@ type escort struct {
 	muted   bool
 	index   uint64
 	rewound bool
+	ledIn   uint64 // the term in which this node led at the last step, or zero
 }
 
 func (e *escort) step(r *roster, group broker.Group) {
@@ -29,6 +30,8 @@ func (e *escort) step(r *roster, group broker.Group) {
 		*e = escort{region: e.region, group: group}
 	}
 	e.mute(r)
+	e.succeed(r)
+	e.reclaim()
 	e.hurry()
 	e.honourOverride(r)
 }
@@ -46,9 +49,10 @@ func (e *escort) honourOverride(r *roster) {
 }
 
 // mute stands in for the pre-vote that JetStream lacks. A node that campaigns while it is cut off
-// comes back with a higher term, and unseats every leader.
+// comes back with a higher term, and unseats every leader. So does one whose timers run out while it waits for its disk.
 func (e *escort) mute(r *roster) {
-	muted := r.cutOff() || e.muted && r.anotherLeads(e.region) && !hearsLeader(e.group)
+	unfit := r.beatOf(e.group.ID()).SlowDisk || e.muted && !hearsLeader(e.group)
+	muted := r.cutOff() || unfit && r.anotherLeads(e.region)
 	if muted != e.muted {
 		e.muted = muted
 		e.group.SetObserver(muted)

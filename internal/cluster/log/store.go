@@ -100,6 +100,7 @@ func (l *Log) startDuties(s *store) {
 		{4 * surveyInterval, l.createLogs},
 		{time.Second, l.shareLeadership},
 		{time.Second, l.newWatchdog()},
+		{time.Second, l.newLagWatch()},
 		{2 * time.Second, l.compareReplicas},
 	} {
 		s.running.Go(func() { every(s.ctx, duty.interval, func() { duty.do(s) }) })
