@@ -78,7 +78,8 @@ func (r *Region) admit(scan *api.Scan, isCopy bool) []api.Verdict {
 		r.newestMs = max(r.newestMs, scan.TimeMs)
 		// A replay passes over seconds that its checkpoint holds. The last of them can still call for revisions.
 		if scan.TimeMs > r.finalMs-1000 {
-			r.batches = append(r.batches, acceptedBatch{batch, r.clockMs})
+			r.serial++
+			r.batches = append(r.batches, acceptedBatch{batch, r.clockMs, r.serial, isCopy})
 		}
 	}
 	return verdicts

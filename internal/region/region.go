@@ -34,6 +34,7 @@ type Region struct {
 	finalMs   int64
 	memory    func() *tracking.Memory
 	batches   []acceptedBatch
+	serial    int64
 	handovers []*Handover
 
 	spares *tracking.Spares
@@ -42,6 +43,8 @@ type Region struct {
 type acceptedBatch struct {
 	*tracking.Batch
 	acceptedMs int64
+	serial     int64 // counts the batches since the Region was made
+	isCopy     bool
 }
 
 // New returns a region whose log is empty. Here, as in Resume and Restart, the layout is the coast's

@@ -62,22 +62,42 @@ func (b *Batch) particularsOf(k int) *api.Particulars {
 	return nil
 }
 
+// KeysWhere returns the keys of the reports that lie in some area.
+func (b *Batch) KeysWhere(within func(lat, lon float64) bool) (keys []Key) {
+	for k := range b.readings {
+		if within(b.readings[k].Lat, b.readings[k].Lon) {
+			keys = append(keys, b.Keys[k])
+		}
+	}
+	return keys
+}
+
+// Report returns the report with a key, as it was sent.
+func (b *Batch) Report(key Key) (api.Report, bool) {
+	k, found := slices.BinarySearch(b.Keys, key)
+	if !found {
+		return api.Report{}, false
+	}
+	return b.readings[k].report(b.label(k), b.particularsOf(k)), true
+}
+
+func (r *Reading) report(label string, particulars *api.Particulars) api.Report {
+	return api.Report{Label: label, State: r.State, Existence: r.Existence, MMSI: r.MMSI, Particulars: particulars}
+}
+
 // Find returns a site's report with a label and a time, from a memory or the batches after it.
 func Find(memory *Memory, batches []*Batch, site int, label string, timeMs int64) (api.Report, bool) {
 	key := KeyOf(label)
-	report := func(r *Reading, particulars *api.Particulars) (api.Report, bool) {
-		return api.Report{Label: label, State: r.State, Existence: r.Existence, MMSI: r.MMSI, Particulars: particulars}, true
-	}
 	for _, b := range batches {
 		if b.Site == site && b.TimeMs == timeMs {
-			if k, found := slices.BinarySearch(b.Keys, key); found {
-				return report(&b.readings[k], b.particularsOf(k))
+			if report, found := b.Report(key); found {
+				return report, true
 			}
 		}
 	}
 	if place, at, found := findLabel(memory.Sites, SiteLabel{site, key}); found {
 		if known := &memory.Sites[place].Labels[at]; known.TimeMs == timeMs {
-			return report(known.Report, known.Particulars)
+			return known.Report.report(label, known.Particulars), true
 		}
 	}
 	return api.Report{}, false

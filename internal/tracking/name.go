@@ -181,7 +181,9 @@ func (s *step) found(v *vessel, members []int32, taken map[ID]bool) {
 	})
 	label, place := s.sources[founder].label, s.sources[founder].Site
 	v.Name = Name{ID: newID(s.site(place).ID, label), BornMs: label.SinceMs}
-	if origin, found := s.origin(founder); found && leapt(&origin, &s.sources[founder].Point) {
+	origin, known := s.origin(founder)
+	reused := known && leapt(&origin, &s.sources[founder].Point)
+	if reused {
 		// A region that has not heard of the leap would found another vessel under the same id.
 		v.ID = hashID("", uint64(v.ID), uint64(s.Layout.Home(label.Report.Lat, label.Report.Lon)))
 	} else if label.Group == associate.None && label.Report.MMSI != 0 {
@@ -192,7 +194,7 @@ func (s *step) found(v *vessel, members []int32, taken map[ID]bool) {
 	v.named, v.founded, v.Lone, v.Unproven = true, true, true, true
 	if label.Group != associate.None {
 		v.BornMs = s.before.TimeMs
-		if parent := &s.before.Tracks[label.Group]; parent.Confirmed {
+		if parent := &s.before.Tracks[label.Group]; parent.Confirmed && !reused {
 			v.addFormer(parent.ID, s.TimeMs)
 			v.Wanderer = !parent.Lone && s.offset(label.Group, s.sources[founder].Group) < wanderedOffset
 		}

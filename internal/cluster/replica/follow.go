@@ -60,6 +60,7 @@ func (f *follower) apply(ctx context.Context, entry log.Entry) error {
 	}
 	verdicts, cuts := f.state.Apply(entry.StampMs, record)
 	f.clockMs.Store(f.state.ClockMs())
+	f.accepted.Store(f.state.Accepted())
 	splits := f.state.Splits()
 	f.learn(splits) // before the verdicts, whose reader relies on it
 	f.epoch.Store(int64(splits.Epoch()))

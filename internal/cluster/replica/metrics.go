@@ -6,10 +6,10 @@ import (
 )
 
 type metrics struct {
-	delay                *prometheus.HistogramVec
-	fusion, mismatches   *prometheus.CounterVec
-	tracks               *prometheus.GaugeVec
-	ticks, handoversLost prometheus.Counter
+	delay                                *prometheus.HistogramVec
+	fusion, mismatches                   *prometheus.CounterVec
+	tracks                               *prometheus.GaugeVec
+	ticks, handoversLost, copiesRepaired prometheus.Counter
 }
 
 func newMetrics(s *Set) metrics {
@@ -31,6 +31,9 @@ func newMetrics(s *Set) metrics {
 		}, []string{"region"}),
 		ticks: f.NewCounter(prometheus.CounterOpts{
 			Name: "coastpic_ticks_total", Help: "Ticks that this node logged.",
+		}),
+		copiesRepaired: f.NewCounter(prometheus.CounterOpts{
+			Name: "coastpic_copies_repaired_total", Help: "Records that this node sent to a neighbouring region because a gateway's copy had not reached it.",
 		}),
 		handoversLost: f.NewCounter(prometheus.CounterOpts{
 			Name: "coastpic_handovers_unlogged_total", Help: "Handovers that this node could not log in time. Another replica may have.",

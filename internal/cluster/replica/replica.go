@@ -54,6 +54,7 @@ type replica struct {
 	logger *slog.Logger
 
 	region   atomic.Pointer[region.Region] // the follower's, for its ledger alone; nil while it has none
+	accepted atomic.Pointer[region.Accepted]
 	verdicts verdictWindow
 	digests  digestWindow
 
@@ -98,6 +99,7 @@ func (r *replica) runOnce(ctx context.Context) error {
 	r.digests.forget()
 	r.applied.Store(0)
 	r.epoch.Store(0)
+	r.accepted.Store(nil)
 
 	f, err := r.recover(ctx)
 	if err != nil {
@@ -107,6 +109,7 @@ func (r *replica) runOnce(ctx context.Context) error {
 	tasks.Go(func() { r.computeFirsts(ctx, f.firsts) })
 	tasks.Go(func() { r.computeFinals(ctx, f.finals) })
 	tasks.Go(func() { r.tick(ctx) })
+	tasks.Go(func() { r.repairCopies(ctx) })
 	tasks.Go(func() { r.logSplits(ctx) })
 	tasks.Go(func() { r.splitWhenHot(ctx) })
 	tasks.Go(func() { r.supervise(ctx, abort, f.finals) })

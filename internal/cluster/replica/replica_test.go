@@ -37,16 +37,23 @@ func scanNow(label string) region.Record {
 // holds a report which was never logged.
 type witness struct{ corrupt, current atomic.Bool }
 
-func (w *witness) Recover(context.Context) (*region.Region, uint64, error) {
-	state := region.New(bay, 0)
+// regionWitness is the witness as one region's memory.
+type regionWitness struct {
+	*witness
+	layout *coast.Layout
+	index  int
+}
+
+func (w regionWitness) Recover(context.Context) (*region.Region, uint64, error) {
+	state := region.New(w.layout, w.index)
 	if w.corrupt.Load() {
 		state.Apply(time.Now().UnixMilli(), scanNow("ghost"))
 	}
 	return state, 1, nil
 }
 
-func (*witness) Restart(_ context.Context, _ uint64, stampMs int64) (*region.Region, error) {
-	return region.Restart(bay, 0, stampMs), nil
+func (w regionWitness) Restart(_ context.Context, _ uint64, stampMs int64) (*region.Region, error) {
+	return region.Restart(w.layout, w.index, stampMs), nil
 }
 
 func (*witness) Add(uint64, int64, region.Record, []api.Verdict, []*region.Cut) {}
@@ -54,10 +61,13 @@ func (w *witness) Distrust()                                                    
 func (*witness) Publish(int, *region.Cut)                                       {}
 func (w *witness) SetCurrent(_ int, current bool)                               { w.current.Store(current) }
 
-func startSets(t *testing.T, witnesses []*witness) (sets []*Set) {
+func startSets(t *testing.T, layout *coast.Layout, witnesses []*witness) (sets []*Set) {
 	authority, _ := pki.NewAuthority("test")
 	pair, _ := pki.IssueNode(authority, "node", "127.0.0.1")
-	config := log.Config{Regions: []string{"r01"}, Authority: x509.NewCertPool(), Tick: region.Record{}.Append(nil), Logger: slog.New(slog.DiscardHandler)}
+	config := log.Config{Authority: x509.NewCertPool(), Tick: region.Record{}.Append(nil), Logger: slog.New(slog.DiscardHandler)}
+	for _, r := range layout.Regions {
+		config.Regions = append(config.Regions, r.ID)
+	}
 	config.Authority.AppendCertsFromPEM(authority.Certificate)
 	config.Certificate, _ = tls.X509KeyPair(pair.Certificate, pair.Key)
 	for i := range witnesses {
@@ -70,7 +80,7 @@ func startSets(t *testing.T, witnesses []*witness) (sets []*Set) {
 			t.Fatal(err)
 		}
 		set := NewSet(Config{
-			Node: config.Name, FirstLayout: bay, Log: l, Show: w, Memory: func(int) Memory { return w },
+			Node: config.Name, FirstLayout: layout, Log: l, Show: w, Memory: func(index int) Memory { return regionWitness{w, layout, index} },
 			Metrics: prometheus.NewRegistry(), Logger: config.Logger,
 		})
 		var running sync.WaitGroup
@@ -93,7 +103,7 @@ func await(t *testing.T, what string, done func() bool) {
 func TestTheReplicaWithTheOddPictureStandsDownAndRecovers(t *testing.T) {
 	witnesses := []*witness{{}, {}, {}}
 	witnesses[1].corrupt.Store(true)
-	sets := startSets(t, witnesses)
+	sets := startSets(t, bay, witnesses)
 	await(t, "the corrupt replica to stand down", func() bool {
 		return slices.ContainsFunc(sets[0].Statuses(0), func(s Status) bool { return s.Phase == StoodDown })
 	})

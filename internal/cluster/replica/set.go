@@ -82,13 +82,11 @@ func NewSet(config Config) *Set {
 
 // Run starts and stops replicas as the logs come and go, until ctx ends.
 func (s *Set) Run(ctx context.Context) error {
-	for subject, handle := range map[string]nats.MsgHandler{rosterSubject: s.hear, claimSubject(s.Node): s.answerClaim} {
-		subscription, err := s.Log.Conn().Subscribe(subject, handle)
-		if err != nil {
-			return fmt.Errorf("listening to the other replicas: %w", err)
-		}
-		defer subscription.Unsubscribe() //nolint:errcheck // it fails only if the connection is closed
+	stop, err := s.listen(map[string]nats.MsgHandler{rosterSubject: s.hear, claimSubject(s.Node): s.answerClaim})
+	if err != nil {
+		return fmt.Errorf("listening to the other replicas: %w", err)
 	}
+	defer stop()
 	var tasks sync.WaitGroup
 	for index := range s.replicas {
 		tasks.Go(func() { s.keep(ctx, index) })
@@ -138,15 +136,34 @@ func (s *Set) belongsHere(index int) bool {
 func (s *Set) serve(ctx context.Context, index int) error {
 	id := coast.RegionID(index)
 	r := &replica{Set: s, index: index, id: id, memory: s.Memory(index), logger: s.Logger.With("region", id), phase: Recovering}
-	subscription, err := s.Log.Conn().Subscribe(s.verdictSubject(index), r.answerQuestion)
+	stop, err := s.listen(map[string]nats.MsgHandler{s.verdictSubject(index): r.answerQuestion, debtSubject(index): r.answerDebts})
 	if err != nil {
 		return err
 	}
+	defer stop()
 	s.replicas[index].Store(r)
 	r.run(ctx)
 	s.replicas[index].Store(nil)
-	_ = subscription.Unsubscribe() // it fails only if the connection is closed
 	return nil
+}
+
+// listen hands the messages on some subjects to their handlers, until stop is called.
+func (s *Set) listen(handlers map[string]nats.MsgHandler) (stop func(), err error) {
+	var subscriptions []*nats.Subscription
+	stop = func() {
+		for _, subscription := range subscriptions {
+			_ = subscription.Unsubscribe() // it fails only if the connection is closed
+		}
+	}
+	for subject, handle := range handlers {
+		subscription, err := s.Log.Conn().Subscribe(subject, handle)
+		if err != nil {
+			stop()
+			return nil, err
+		}
+		subscriptions = append(subscriptions, subscription)
+	}
+	return stop, nil
 }
 
 func (s *Set) local(index int) *replica { return s.replicas[index].Load() }
