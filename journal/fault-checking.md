@@ -208,6 +208,7 @@ We listed afresh what the contract and the documents promise, and held the list 
 | A late report shows within 2 s | any delay under faults; a revision from 1 to 9 that passed a report over | a deadline of its own, and the rule of revision 0 holds for every revision |
 | A second shows each vessel once | one id in two regions' finals was only counted | a row of safety. In revision 0 it is still only counted |
 | `invalid` has a cause | a sound report called invalid was not even counted as turned away | it breaks the row of verdicts, as do counts that do not add up |
+| A repeat with other values is a `conflict` | only small changes were tried, which stay in one region | one in fifty of a repeated scan moves to any region |
 | One bad report spoils no other | none was ever sent | one in fifty of a repeated scan is invalid |
 | Sources are no newer than their picture; revisions rise | the first was only noted, the second not looked at | both break a row |
 | Splits were struck | `--splits` passed with none, and drew its timing unseeded | it fails, and is seeded |

@@ -3,6 +3,7 @@ package promises
 import (
 	"context"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -152,19 +153,31 @@ func (o *observer) replay(again api.Scan) {
 	if !sleep.Until(o.ctx, again.TimeMs+int64(soon*soon*soon*float64(replayWithin.Milliseconds()))) {
 		return
 	}
-	again.Tracks = slices.Clone(again.Tracks)
-	for i := 0; i < len(again.Tracks); i += 5 {
-		again.Tracks[i].Ve++
-	}
-	for i := 1; i < len(again.Tracks); i += 50 {
-		again.Tracks[i].Cov[0] = -1 // invalid, which must not spoil the rest
-	}
+	again.Tracks = o.alter(again.Tracks)
 	ctx, cancel := context.WithTimeout(o.ctx, attemptsFor)
 	defer cancel()
 	o.record.sending(&again, nowMs())
 	if ack, err := o.sites[again.Site].Post(ctx, &again); err == nil {
 		o.record.answered(&again, ack, nowMs())
 	}
+}
+
+// alter leaves most reports as they were. Of the rest some change a little, some turn invalid, and some
+// move to the middle of any region, whose log has never heard of them.
+func (o *observer) alter(reports []api.Report) []api.Report {
+	reports, regions := slices.Clone(reports), o.record.layout.Regions
+	for i := range reports {
+		switch {
+		case i%5 == 0:
+			reports[i].Ve++
+		case i%50 == 1:
+			reports[i].Cov[0] = -1
+		case i%50 == 2:
+			b := regions[rand.IntN(len(regions))].Bounds
+			reports[i].Lat, reports[i].Lon = (b.South+b.North)/2, math.Remainder(b.West+b.WidthDeg()/2, 360)
+		}
+	}
+	return reports
 }
 
 // eachSecond starts some work at a fixed time after each second, from one on.
