@@ -5,15 +5,11 @@ import (
 	"testing"
 
 	"coastpic/api"
-	"coastpic/internal/coast"
 	"coastpic/internal/region"
 )
 
 func TestADebtIsPaidByWhatTheGatewayWouldHaveCopied(t *testing.T) {
-	layout := coast.NewLayout(coast.Coast{
-		Bounds: coast.Bounds{West: -2, South: 49, East: 0, North: 51}, SitesPerRegion: 1,
-		Sites: []coast.Site{{ID: "a", Kind: coast.Radar, Lat: originLat, Lon: -1.5}, {ID: "b", Kind: coast.Radar, Lat: originLat, Lon: -0.5}},
-	})
+	layout := halvedCoast()
 	scan := &api.Scan{Site: "a", TimeMs: epochMs}
 	for _, text := range []string{"1,e=-9000", "2,e=-500", "a-long-label,e=-1500,mmsi=7"} {
 		scan.Tracks = append(scan.Tracks, parseReport(text, 0))
