@@ -2,6 +2,7 @@ package offline_test
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"testing"
 
 	"coastpic/api"
@@ -175,5 +176,41 @@ func TestAReusedLabelDoesNotCarryAnIDToAnotherVessel(t *testing.T) {
 	}
 	if err := run.Finish(); err != nil || len(homes) != 2 {
 		t.Fatalf("the ids were %v, with the error %v", homes, err)
+	}
+}
+
+// A dark vessel follows 2.4 km behind one that broadcasts, and is still west of the seam as that leaves the margin.
+func TestABroadcastThatLeavesTheMarginDisputesNothing(t *testing.T) {
+	const startMs, speed = 1_800_000_000_000, 4.0
+	c := halved
+	c.SitesPerRegion, c.Sites = 2, []coast.Site{
+		{ID: "west", Kind: coast.Radar, Lat: 0.1, Lon: 0.4, RangeM: 50_000}, {ID: "east", Kind: coast.Radar, Lat: 0.1, Lon: 0.6, RangeM: 50_000},
+		{ID: "ais", Kind: coast.AIS, Lat: 0.1, Lon: 0.61},
+	}
+	run := offline.New(coast.NewLayout(c), offline.Options{OnPicture: func(r offline.Result) error {
+		for _, track := range r.Picture.Tracks {
+			if track.Flags&api.Disputed != 0 {
+				t.Fatalf("second %d, %s: %+v is disputed", (r.Picture.TimeMs-startMs)/1000, r.Picture.Region, track)
+			}
+		}
+		return nil
+	}})
+	noise := rand.New(rand.NewPCG(1, 1))
+	for second := range int64(120) {
+		for _, site := range c.Sites {
+			sail := func(label string, fromM float64) api.Report {
+				report := at(label, 0.5+(fromM+speed*float64(second)+8*noise.NormFloat64())/geo.ScaleAt(0.1).EastM)
+				report.Lat += 8 * noise.NormFloat64() / geo.ScaleAt(0.1).NorthM
+				report.Ve, report.Vn = speed+0.8*noise.NormFloat64(), 0.8*noise.NormFloat64()
+				return report
+			}
+			reports := []api.Report{sail("1", 1750), sail("2", -650)}
+			if site.Kind == coast.AIS {
+				if reports[0].MMSI, reports = 7, reports[:1]; second%10 != 0 {
+					continue
+				}
+			}
+			must(run.Feed(&api.Arrival{ReceivedMs: startMs + 1000*second, Scan: api.Scan{Site: site.ID, TimeMs: startMs + 1000*second, Tracks: reports}}))
+		}
 	}
 }

@@ -54,6 +54,8 @@ func (s *step) checkBroadcasts() {
 		v, group := &s.vessels[g], &s.scene.Groups[g]
 		switch {
 		case v.dead || !v.Confirmed:
+		case !s.Layout.Regions[s.Region].Hears(group.Lat, geo.WrapLon(group.Lon+s.meridian)):
+			// It has sailed out of the margin. Its last broadcast outlasts its radar tracks, which is no contradiction.
 		case group.MMSI == 0 && v.MMSI != 0 && !v.coasting:
 			silenced[v.MMSI] = int32(g)
 		case group.MMSI != 0 && s.isUnseen(int32(g)):
