@@ -26,6 +26,7 @@ alternative, a second memory that follows revision 0, would be fresher, but its 
 - A handover takes effect 10 s after the final that made it, which is the slack for logging it. Without faults the handovers are a function of
   the reports, so a recomputation from the reports alone gives the same ids.
 - A conflict is seen only by a region that hears both reports. Judging identities by site would need every report logged twice.
+  That was wrong, and the rule for who shows a vessel has changed too: see [seams.md](seams.md).
 
 ## The same bits everywhere
 Go fuses a·b + c into one instruction on arm64 and with GOAMD64=v3, and the result differs in the last bit. A compiler flag can forbid it, but

@@ -27,6 +27,8 @@ const (
 	courseDelayMs, courseLastsMs = 5000, 3 * handoverEveryMs
 	// A course is laid down if it comes this near to a seam.
 	nearSeamM = 400
+	// A vessel that leaves its course is shown no further than this outside a region, where a console may not look for it.
+	strayM = 100
 )
 
 // course returns a shown vessel's course, and whether it needs one.
@@ -39,12 +41,16 @@ func (s *step) course(g int) (c Course, nearSeam bool) {
 		Lat: rounded(p.Lat, 1e6), Lon: rounded(geo.WrapLon(p.Lon+s.meridian), 1e6), Ve: rounded(p.Ve, 100), Vn: rounded(p.Vn, 100),
 	}}
 	reachM := nearSeamM + float64(math.Sqrt(float64(p.Ve*p.Ve)+float64(p.Vn*p.Vn))*courseLastsMs/1000)
-	lat, lon := reachM/group.Scale.NorthM, reachM/group.Scale.EastM
-	home := s.Layout.Home(c.Lat, c.Lon)
-	for _, corner := range [][2]float64{{-lat, -lon}, {-lat, lon}, {lat, -lon}, {lat, lon}} {
-		nearSeam = nearSeam || s.Layout.Home(c.Lat+corner[0], geo.WrapLon(c.Lon+corner[1])) != home
-	}
-	return c, nearSeam
+	homes := s.homesAround(c.Lat, c.Lon, reachM)
+	return c, slices.Min(homes[:]) != slices.Max(homes[:])
+}
+
+// homesAround returns the regions at the corners of a square about a point.
+func (s *step) homesAround(lat, lon, reachM float64) [4]int {
+	scale := geo.ScaleAt(lat)
+	south, north := lat-reachM/scale.NorthM, lat+reachM/scale.NorthM
+	west, east := geo.WrapLon(lon-reachM/scale.EastM), geo.WrapLon(lon+reachM/scale.EastM)
+	return [4]int{s.Layout.Home(south, west), s.Layout.Home(south, east), s.Layout.Home(north, west), s.Layout.Home(north, east)}
 }
 
 func rounded(x, perUnit float64) float64 { return math.Round(x*perUnit)/perUnit + 0 }
@@ -80,8 +86,10 @@ func (s *step) followCourses() {
 // sharpest report: both sides of a seam hear that, whatever else they make of it.
 func (s *step) owner(v *vessel) int {
 	lat, lon := s.placeOf(v)
-	if owner, found := s.owners[v.ID]; found && s.Layout.Regions[owner].Hears(lat, lon) {
-		return owner
+	if owner, found := s.owners[v.ID]; found {
+		if homes := s.homesAround(lat, lon, strayM); slices.Contains(homes[:], owner) {
+			return owner
+		}
 	}
 	return s.Layout.Home(lat, lon)
 }
