@@ -98,10 +98,11 @@ func (g *Register) Enter(claim Claim, nowMs int64, regions []*Region) Objections
 		if last := len(fresh) - 1; last >= 0 && fresh[last].Key == k.key {
 			first = &fresh[last]
 		}
-		judge := int(stake.Home)
-		if first != nil {
+		// A ledger goes first, since it may have been catching up when the claim was entered.
+		judge, logged := ledgers.judge(stake)
+		if !logged && first != nil {
 			judge = first.meet(stake)
-		} else if judge = ledgers.judge(stake); judge == int(stake.Home) {
+		} else if !logged {
 			fresh = append(slices.Grow(fresh, len(claim.Stakes)-len(fresh)), stake)
 		}
 		if judge != int(stake.Home) {
@@ -176,14 +177,14 @@ func ledgersOf(claim Claim, regions []*Region) (ledgers scanLedgers) {
 }
 
 // judge returns a report's home, unless only another region knows that it is a conflict.
-func (ledgers scanLedgers) judge(stake Stake) int {
-	judge := int(stake.Home)
+func (ledgers scanLedgers) judge(stake Stake) (judge int, logged bool) {
+	judge = int(stake.Home)
 	for _, l := range ledgers {
 		if value, found := l.find(stake.Key); found && (value == stake.Value || l.region == int(stake.Home)) {
-			return int(stake.Home)
+			return int(stake.Home), true
 		} else if found {
-			judge = l.region
+			judge, logged = l.region, true
 		}
 	}
-	return judge
+	return judge, logged
 }

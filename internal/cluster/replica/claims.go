@@ -17,8 +17,8 @@ import (
 
 // A site's claims are voted on by the nodes that hold the log of the region where it stands. Each keeps
 // the first claim that it sees, so no two rivals can both get a majority. The votes are kept in memory
-// only, since a third write to disk would slow every acknowledgement; a node that restarts falls back on
-// its replicas' ledgers, and does not vote until those have caught up.
+// only, since a third write to disk would slow every acknowledgement. What a node has forgotten in a
+// restart is made up for by the ledgers of a voter that has read its logs as far as that restart.
 
 const (
 	clockSlackMs = 500
@@ -59,53 +59,66 @@ func (s *Set) Claim(ctx context.Context, parts []region.Part) ([]region.Part, er
 	return objections.Redirect(parts), nil
 }
 
+// vote is one node's answer to a claim.
+type vote struct {
+	Objections region.Objections `json:",omitempty"`
+	// StartMs is when the node started, if it may have voted on the same scan before that.
+	StartMs int64 `json:",omitempty"`
+	// ReadMs is how far it has read every log that it holds.
+	ReadMs int64
+}
+
 // poll returns the objections to those reports that no majority has let pass. It waits for more than a
 // majority only if there are some.
 func (s *Set) poll(ctx context.Context, voters []string, claim region.Claim) (upheld region.Objections, decided bool) {
-	question, answers := appendClaim(nil, claim), make(chan region.Objections, len(voters))
+	question, answers := appendClaim(nil, claim), make(chan *vote, len(voters))
 	for _, node := range voters {
 		go func() { answers <- s.ask(node, claim, question) }()
 	}
-	majority := len(voters)/2 + 1
-	var votes []region.Objections
+	var votes []vote
 	for range voters {
 		select {
-		case vote := <-answers:
-			if vote != nil {
-				votes = append(votes, vote)
+		case v := <-answers:
+			if v != nil {
+				votes = append(votes, *v)
 			}
 		case <-ctx.Done():
 			return nil, false
 		}
-		if upheld = uphold(votes, majority); len(votes) >= majority && len(upheld) == 0 {
+		if upheld, decided = count(votes, len(voters)/2+1); decided && len(upheld) == 0 {
 			break
 		}
 	}
-	return upheld, len(votes) >= majority
+	return upheld, decided
 }
 
-func uphold(votes []region.Objections, majority int) region.Objections {
+func count(votes []vote, majority int) (upheld region.Objections, decided bool) {
 	upheld, against := region.Objections{}, map[int]int{}
-	for _, vote := range votes {
-		for place, judge := range vote {
-			if against[place]++; len(votes)-against[place] < majority {
+	var startMs, readMs int64
+	for _, v := range votes {
+		startMs, readMs = max(startMs, v.StartMs), max(readMs, v.ReadMs)
+	}
+	for _, v := range votes {
+		for place, judge := range v.Objections {
+			// A node that has forgotten cannot outvote one that remembers.
+			if against[place]++; len(votes)-against[place] < majority || startMs > 0 {
 				upheld[place] = judge
 			}
 		}
 	}
-	return upheld
+	return upheld, len(votes) >= majority && readMs >= startMs
 }
 
 // ask returns a node's vote, or nil. It outlasts the poll, so that the slowest voter is told too.
-func (s *Set) ask(node string, claim region.Claim, question []byte) (vote region.Objections) {
+func (s *Set) ask(node string, claim region.Claim, question []byte) (v *vote) {
 	if node == s.Node {
 		return s.vote(claim)
 	}
 	answer, err := s.Log.Conn().Request(claimSubject(node), question, askAgainAfter)
-	if err != nil || json.Unmarshal(answer.Data, &vote) != nil {
+	if err != nil || json.Unmarshal(answer.Data, &v) != nil {
 		return nil
 	}
-	return vote
+	return v
 }
 
 func (s *Set) answerClaim(question *nats.Msg) {
@@ -115,30 +128,22 @@ func (s *Set) answerClaim(question *nats.Msg) {
 	}
 }
 
-// vote returns nil if this node may have voted on the scan before it started, and cannot yet tell.
-func (s *Set) vote(claim region.Claim) region.Objections {
+func (s *Set) vote(claim region.Claim) *vote {
 	nowMs := s.Log.NowMs()
-	startMs := nowMs - time.Since(s.started).Milliseconds()
-	if s.register.Open(claim.TimeMs, startMs) && s.register.Open(claim.TimeMs, nowMs) && !s.recalls() {
-		return nil
+	v := &vote{ReadMs: nowMs}
+	if startMs := nowMs - time.Since(s.started).Milliseconds(); s.register.Open(claim.TimeMs, startMs) && s.register.Open(claim.TimeMs, nowMs) {
+		v.StartMs = startMs
 	}
 	regions := make([]*region.Region, len(s.Layout().Regions))
 	for index := range regions {
 		if r := s.local(index); r != nil {
-			regions[index] = r.region.Load()
+			v.ReadMs, regions[index] = min(v.ReadMs, r.clockMs.Load()), r.region.Load()
+		} else if holders := s.placement(index).Replicas; len(holders) == 0 || slices.Contains(holders, s.Node) {
+			v.ReadMs = 0
 		}
 	}
-	return s.register.Enter(claim, nowMs, regions)
-}
-
-// recalls reports whether this node has caught up with every log that it holds.
-func (s *Set) recalls() bool {
-	for index := range s.Layout().Regions {
-		if holders := s.placement(index).Replicas; len(holders) == 0 || slices.Contains(holders, s.Node) && !s.Current(index) {
-			return false
-		}
-	}
-	return true
+	v.Objections = s.register.Enter(claim, nowMs, regions)
+	return v
 }
 
 func appendClaim(b []byte, claim region.Claim) []byte {
