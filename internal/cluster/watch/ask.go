@@ -3,7 +3,6 @@ package watch
 import (
 	"context"
 	"errors"
-	"slices"
 	"time"
 )
 
@@ -32,38 +31,25 @@ const (
 
 var errOutOfReach = errors.New("this node can reach no replica of the region that is up to date: ask another node")
 
-// patience is how long one replica has before the next is asked as well. That may double the work,
-// which is soon worth it only for a revision 0 that consoles are waiting for.
-func (q question) patience(newest stamp) time.Duration {
-	if q.Revision == 0 && q.TimeMs >= newest.dueMs()-backlogMs {
-		return 200 * time.Millisecond
-	}
-	return time.Second
-}
-
-// ask puts a question to the region's replicas, and returns the first answer. It begins with this
-// node's, or for revision 0 with the one that computes it anyway.
+// ask puts a question to the region's replicas, and returns the first answer.
 func (h *Hub) ask(ctx context.Context, q question) ([]byte, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	nodes := putFirst(h.feeds[q.Region].inReach(time.Now()), h.config.Node)
-	if q.Revision == 0 && h.config.Drawer != nil {
-		nodes = putFirst(nodes, h.config.Drawer(q.Region))
-	}
+	unasked := h.candidates(q)
 	type outcome struct {
 		answer []byte
 		err    error
 	}
-	outcomes := make(chan outcome, len(nodes))
+	outcomes := make(chan outcome, len(unasked))
 	failure := errOutOfReach
-	for waiting := 0; waiting > 0 || len(nodes) > 0; {
+	for waiting := 0; waiting > 0 || len(unasked) > 0; {
 		var impatient <-chan time.Time
-		if len(nodes) > 0 {
-			node := nodes[0]
-			nodes, waiting = nodes[1:], waiting+1
-			impatient = time.After(q.patience(h.feeds[q.Region].newest()))
+		if len(unasked) > 0 {
+			next := unasked[0]
+			unasked, waiting = unasked[1:], waiting+1
+			impatient = time.After(next.patience)
 			go func() {
-				answer, err := h.askNode(ctx, node, q)
+				answer, err := h.askNode(ctx, next.node, q)
 				outcomes <- outcome{answer, err}
 			}()
 		}
@@ -81,13 +67,6 @@ func (h *Hub) ask(ctx context.Context, q question) ([]byte, error) {
 		}
 	}
 	return nil, failure
-}
-
-func putFirst(nodes []string, node string) []string {
-	if i := slices.Index(nodes, node); i > 0 {
-		return slices.Insert(slices.Delete(nodes, i, i+1), 0, node)
-	}
-	return nodes
 }
 
 func (h *Hub) askNode(ctx context.Context, node string, q question) ([]byte, error) {

@@ -4,8 +4,10 @@ import (
 	"bytes"
 	"context"
 	"fmt"
+	"maps"
 	"net/http"
 	"testing"
+	"time"
 
 	"coastpic/api"
 )
@@ -107,4 +109,46 @@ func TestAStalledReplicaNeverPassesAnOldRevisionOffAsNewest(t *testing.T) {
 	// The others have forgotten second 0 and have no history, so the only honest answer is none.
 	c.get(http.StatusNotFound, c.nodes[0].url+picturePath(0))
 	c.expectVersion(c.nodes[0].url+picturePath(0)+"?revision=0", 0, 0)
+}
+
+func TestTheReplicasShareOutAWaveOfRevisions(t *testing.T) {
+	c := startCluster(t, nil)
+	c.publish(c.replicas(), west, 9, 0)
+	for _, n := range c.nodes {
+		eventually(t, "word from every replica", func() bool { return len(n.feeds[west].inReach(time.Now())) == 3 })
+	}
+	shares := map[string]int{}
+	for revision := 1; revision <= 9; revision++ {
+		c.publish(c.replicas(), west, 10-revision, revision)
+		q := question{Region: west, TimeMs: firstMs + int64(10-revision)*1000, Revision: revision}
+		chosen := map[string]bool{}
+		for _, n := range c.nodes {
+			eventually(t, "word from every replica", func() bool {
+				list := n.candidates(q)
+				chosen[list[0].node] = chosen[list[0].node] || len(list) == 3
+				return len(list) == 3
+			})
+		}
+		for node, first := range chosen {
+			if first {
+				shares[node]++
+			}
+		}
+	}
+	if want := map[string]int{"n1": 3, "n2": 3, "n3": 3}; !maps.Equal(shares, want) {
+		t.Errorf("the replicas are asked first for %v of nine revisions, want %v", shares, want)
+	}
+}
+
+func TestRevisionsOutliveTheReplicaWhoseTurnItIs(t *testing.T) {
+	c := startCluster(t, nil)
+	c.publish(c.replicas(), west, 3, 0)
+	c.nodes[1].frozen.Lock()
+	defer c.nodes[1].frozen.Unlock()
+	for revision := 1; revision <= 3; revision++ {
+		c.publish(c.replicas(), west, 4-revision, revision)
+		for _, n := range c.nodes {
+			c.expectVersion(fmt.Sprint(n.url, picturePath(4-revision), "?revision=", revision), 4-revision, revision)
+		}
+	}
 }

@@ -1,0 +1,57 @@
+package watch
+
+import (
+	"slices"
+	"time"
+)
+
+// A replica has this long to answer before the next is asked as well. That may double the work, which
+// is soon worth it only for a picture that streams are waiting for.
+const shortPatience, longPatience = 200 * time.Millisecond, time.Second
+
+// candidate is a replica to ask, and how long to wait for it alone.
+type candidate struct {
+	node     string
+	patience time.Duration
+}
+
+// candidates returns the replicas in reach, in the order of asking. That begins with this node's own,
+// unless another computes the picture for all.
+func (h *Hub) candidates(q question) []candidate {
+	feed := h.feeds[q.Region]
+	nodes := putFirst(feed.inReach(time.Now()), h.config.Node)
+	v, known := feed.find(q.TimeMs, q.Revision)
+	awaitedMs := feed.newest().dueMs() - backlogMs // streams have skipped what is older
+	hurried := 0 // how many are given short patience
+	switch {
+	case q.Revision == 0:
+		if h.config.Drawer != nil {
+			nodes = putFirst(nodes, h.config.Drawer(q.Region))
+		}
+		if q.TimeMs >= awaitedMs {
+			hurried = len(nodes)
+		}
+	case known && !v.eager() && len(nodes) > 0:
+		// Late reports revise up to nine seconds at once, and the replicas take one each in turn.
+		// The next to be asked is this node, which can stop if the answer comes after all.
+		turn := (q.TimeMs/1000 + int64(q.Region)) % int64(len(nodes))
+		nodes = putFirst(nodes, slices.Sorted(slices.Values(nodes))[turn])
+		if nodes[0] != h.config.Node && v.dueMs() >= awaitedMs {
+			hurried = 1
+		}
+	}
+	list := make([]candidate, len(nodes))
+	for i, node := range nodes {
+		if list[i] = (candidate{node, longPatience}); i < hurried {
+			list[i].patience = shortPatience
+		}
+	}
+	return list
+}
+
+func putFirst(nodes []string, node string) []string {
+	if i := slices.Index(nodes, node); i > 0 {
+		return slices.Insert(slices.Delete(nodes, i, i+1), 0, node)
+	}
+	return nodes
+}
