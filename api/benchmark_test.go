@@ -51,3 +51,31 @@ func BenchmarkScan(b *testing.B) {
 		})
 	}
 }
+
+// BenchmarkPicture writes 500 tracks of ten sources, of which three have weight.
+func BenchmarkPicture(b *testing.B) {
+	picture := &api.Picture{Region: "r07"}
+	for _, r := range typicalScan().Tracks {
+		track := api.Track{ID: "7K2M9Q0A", State: r.State, Existence: r.Existence}
+		for i := range 10 {
+			track.Sources = append(track.Sources, api.Source{Site: "radar-017", Label: r.Label, TimeMs: 1798761600420, Weight: r.Existence * float64(i/7)})
+		}
+		picture.Tracks = append(picture.Tracks, track)
+	}
+	pieces, _ := api.NewJSONPieces(picture.Seal())
+	var text []byte
+	measure := func(name string, run func()) {
+		b.Run(name, func(b *testing.B) {
+			for b.Loop() {
+				run()
+			}
+			b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N*len(picture.Tracks)), "ns/track")
+		})
+	}
+	measure("write JSON", func() { text = picture.AppendJSON(text[:0]) })
+	measure("binary to JSON", func() {
+		for i := range pieces.Count() {
+			text, _ = pieces.Append(text[:0], i)
+		}
+	})
+}

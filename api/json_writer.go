@@ -16,10 +16,17 @@ func writeInteger[T int | int64 | uint32](b []byte, before string, value T) []by
 // writeDouble writes the fewest digits that read back as the same number, or null if it is not finite.
 func writeDouble(b []byte, before string, value float64) []byte {
 	b = append(b, before...)
-	if !finite(value) {
+	switch size := math.Abs(value); {
+	case size >= leastPlain && size < mostQuick:
+		if value < 0 {
+			b = append(b, '-')
+		}
+		return appendQuick(b, size)
+	case math.Float64bits(value) == 0:
+		return append(b, '0')
+	case !finite(value):
 		return append(b, "null"...)
-	}
-	if size := math.Abs(value); size != 0 && (size < 1e-6 || size >= 1e21) {
+	case size != 0 && (size < leastPlain || size >= 1e21):
 		return strconv.AppendFloat(b, value, 'e', -1, 64)
 	}
 	return strconv.AppendFloat(b, value, 'f', -1, 64)
@@ -56,6 +63,6 @@ func writeList[T any](b []byte, before string, items []T, write func(*T, []byte)
 
 // writeAny leaves rare values to the standard encoder.
 func writeAny(b []byte, before string, value any) []byte {
-	text, _ := json.Marshal(value) // only strings and whole numbers come here, and they cannot fail
+	text, _ := json.Marshal(value) // only strings come here, and they cannot fail
 	return append(append(b, before...), text...)
 }

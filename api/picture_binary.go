@@ -11,6 +11,7 @@ import (
 )
 
 const (
+	tracksField        = 6
 	digestField        = 15
 	typicalHeaderBytes = 128
 	typicalTrackBytes  = 160
@@ -44,7 +45,7 @@ func (p *Picture) putContent(b []byte) []byte {
 	}
 	for i := range p.Tracks {
 		var start int
-		b, start = openNested(b, 6)
+		b, start = openNested(b, tracksField)
 		b = closeNested(p.Tracks[i].put(b), start)
 	}
 	return b
@@ -53,7 +54,7 @@ func (p *Picture) putContent(b []byte) []byte {
 // UnmarshalBinary reads a picture's Protocol Buffers form. It does not check the digest.
 func (p *Picture) UnmarshalBinary(data []byte) error {
 	*p = Picture{}
-	count := countField(data, 6)
+	count := countField(data, tracksField)
 	if count > MaxTracks {
 		return fmt.Errorf("the picture: %w", errTooManyTracks)
 	}
@@ -61,28 +62,35 @@ func (p *Picture) UnmarshalBinary(data []byte) error {
 	var parts arena
 	w := wireReader{rest: data}
 	for w.next() {
-		switch w.field {
-		case 1:
-			p.Region = w.text(&parts, "region")
-		case 2:
-			p.TimeMs = w.integer()
-		case 3:
-			p.Version = w.integer()
-		case 4:
-			p.Revision = int(int32(w.integer()))
-		case 5:
-			p.Final = w.integer() != 0
-		case 6:
+		if w.field == tracksField {
 			p.Tracks = p.Tracks[:len(p.Tracks)+1]
 			w.fail(p.Tracks[len(p.Tracks)-1].take(w.bytes(), &parts))
-		case digestField:
-			p.Digest = w.text(&parts, "digest")
+		} else {
+			p.takeHeader(&w, &parts)
 		}
 	}
 	if w.err != nil {
 		return fmt.Errorf("the picture: %w", w.err)
 	}
 	return nil
+}
+
+// takeHeader reads the current field, unless it is a track.
+func (p *Picture) takeHeader(w *wireReader, parts *arena) {
+	switch w.field {
+	case 1:
+		p.Region = w.text(parts, "region")
+	case 2:
+		p.TimeMs = w.integer()
+	case 3:
+		p.Version = w.integer()
+	case 4:
+		p.Revision = int(int32(w.integer()))
+	case 5:
+		p.Final = w.integer() != 0
+	case digestField:
+		p.Digest = w.text(parts, "digest")
+	}
 }
 
 func (t *Track) put(b []byte) []byte {

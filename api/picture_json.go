@@ -10,13 +10,16 @@ var flagNames = []string{"dark", "coasting", "ambiguous", "disputed", "mmsi_conf
 
 // AppendJSON appends the picture's JSON form, on one line.
 func (p *Picture) AppendJSON(b []byte) []byte {
+	return append(writeList(p.writeHeader(b), `,"tracks":`, p.Tracks, (*Track).AppendJSON), '}')
+}
+
+func (p *Picture) writeHeader(b []byte) []byte {
 	b = writeString(b, `{"region":`, p.Region)
 	b = writeInteger(b, `,"time_ms":`, p.TimeMs)
 	b = writeInteger(b, `,"version":`, p.Version)
 	b = writeInteger(b, `,"revision":`, p.Revision)
 	b = strconv.AppendBool(append(b, `,"final":`...), p.Final)
-	b = writeString(b, `,"digest":`, p.Digest)
-	return append(writeList(b, `,"tracks":`, p.Tracks, (*Track).AppendJSON), '}')
+	return writeString(b, `,"digest":`, p.Digest)
 }
 
 // MarshalJSON gives encoding/json the same form as [Picture.AppendJSON].

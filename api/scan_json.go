@@ -173,9 +173,34 @@ func writeVessel(b []byte, s *State, existence float64, mmsi uint32, p *Particul
 		b = writeInteger(b, `,"mmsi":`, mmsi)
 	}
 	if p != nil {
-		b = writeAny(b, `,"particulars":`, p)
+		b = p.write(append(b, `,"particulars":`...))
 	}
 	return b
+}
+
+// write leaves out what is not known.
+func (p *Particulars) write(b []byte) []byte {
+	start := len(b)
+	if p.Name != "" {
+		b = writeString(b, `,"name":`, p.Name)
+	}
+	if p.CallSign != "" {
+		b = writeString(b, `,"call_sign":`, p.CallSign)
+	}
+	if p.ShipType != 0 {
+		b = writeInteger(b, `,"ship_type":`, p.ShipType)
+	}
+	if p.LengthM != 0 {
+		b = writeInteger(b, `,"length_m":`, p.LengthM)
+	}
+	if p.BeamM != 0 {
+		b = writeInteger(b, `,"beam_m":`, p.BeamM)
+	}
+	if len(b) == start {
+		return append(b, "{}"...)
+	}
+	b[start] = '{' // in place of the first comma
+	return append(b, '}')
 }
 
 func readParticulars(j *jsonReader) *Particulars {

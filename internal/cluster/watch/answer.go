@@ -111,22 +111,3 @@ func (h *Hub) picture(ctx context.Context, c *held) (*api.Picture, error) {
 	picture = new(api.Picture)
 	return picture, picture.UnmarshalBinary(binary)
 }
-
-// toJSON turns a binary form into JSON. It spares the decoding if this node's replica has the picture at hand.
-func (h *Hub) toJSON(q question, binary []byte) ([]byte, error) {
-	var picture *api.Picture
-	if c, _ := h.windows[q.Region].find(q.TimeMs, q.Revision); c != nil && q.Revision != Newest {
-		if _, computed := c.parts(); computed != nil {
-			picture, _ = c.compute()
-		}
-	}
-	h.writing <- struct{}{}
-	defer func() { <-h.writing }()
-	if picture == nil {
-		picture = new(api.Picture)
-		if err := picture.UnmarshalBinary(binary); err != nil {
-			return nil, err
-		}
-	}
-	return picture.AppendJSON(make([]byte, 0, 3*len(binary))), nil
-}

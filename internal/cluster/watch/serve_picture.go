@@ -84,7 +84,7 @@ func (h *Hub) obtain(ctx context.Context, q question, v *version, f form) (*enco
 	}
 	e := new(encoding)
 	if e.bytes, e.tiles, e.err = h.fetch(ctx, q, f); e.err == nil && f == jsonForm {
-		e.bytes, e.err = h.toJSON(q, e.bytes)
+		e.bytes, e.err = h.toJSON(e.bytes)
 	}
 	return e, e.err
 }

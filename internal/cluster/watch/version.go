@@ -77,13 +77,13 @@ func (h *Hub) encode(v *version, f form) *encoding {
 func (h *Hub) fill(e *encoding, v *version, f form) {
 	ctx, cancel := context.WithTimeout(h.running, encodingTimeout)
 	defer cancel()
-	q := question{Region: v.region, TimeMs: v.timeMs, Revision: v.revision, Version: v.version}
 	if f == jsonForm {
 		binary := h.encode(v, binaryForm)
 		if e.err = binary.wait(ctx); e.err == nil {
-			e.bytes, e.err = h.toJSON(q, binary.bytes)
+			e.bytes, e.err = h.toJSON(binary.bytes)
 		}
 	} else {
+		q := question{Region: v.region, TimeMs: v.timeMs, Revision: v.revision, Version: v.version}
 		e.bytes, e.tiles, e.err = h.fetch(ctx, q, f)
 	}
 	close(e.done)
