@@ -61,6 +61,7 @@ type Client struct {
 	config  Config
 	http    *http.Client
 	current atomic.Int64 // the node in use, modulo their number
+	step    int64        // to the next
 	// wait is how long an answer may take to begin. Were it fixed, a cluster that fell that far behind
 	// would see every request abandoned and sent again, and would never catch up.
 	wait      atomic.Int64
@@ -117,6 +118,10 @@ func New(config Config) (*Client, error) {
 	}
 	c := &Client{config: config, http: &http.Client{Transport: transport}, repeating: make(chan struct{}, 1)}
 	c.current.Store(int64(max(config.First, 0)))
+	// Half go round the other way, or all of a failed node's clients would land on one other.
+	if c.step = 1; config.First/len(config.URLs)%2 == 1 {
+		c.step = int64(len(config.URLs) - 1)
+	}
 	c.expect(0)
 	return c, nil
 }
@@ -148,20 +153,21 @@ func (c *Client) persist(ctx context.Context, attempt func(node string) error) e
 	for pause := time.Duration(0); ; pause = min(max(2*pause, firstPause), longestPause) {
 		index, start := c.current.Load(), time.Now()
 		node := strings.TrimSuffix(c.config.URLs[index%nodes], "/")
+		next := index + c.step
 		err := attempt(node)
 		if err == nil || lasting(err) {
 			return err
 		}
 		if err = fmt.Errorf("%s: %w", node, err); ctx.Err() != nil {
 			if errors.Is(ctx.Err(), context.DeadlineExceeded) { // or callers with short deadlines would never leave a dead node
-				c.current.CompareAndSwap(index, index+1)
+				c.current.CompareAndSwap(index, next)
 			}
 			return errors.Join(ctx.Err(), err)
 		}
 		if c.config.OnFailure != nil {
 			c.config.OnFailure(err)
 		}
-		c.current.CompareAndSwap(index, index+1) // requests that fail together move on by one node, not by one each
+		c.current.CompareAndSwap(index, next) // requests that fail together move on by one node, not by one each
 		if time.Since(start) > longestPause {
 			pause = 0 // a long attempt, such as a stream that ran, was pause enough
 		}
@@ -180,12 +186,13 @@ func (c *Client) expect(took time.Duration) {
 
 // request is one exchange with one node. It is a POST if it has a body.
 type request struct {
-	url      string
-	form     string // the media type of the body, and of the answer wanted
-	body     []byte
-	packed   bool // with zstd
-	lastID   string
-	patience time.Duration // if not the client's
+	node, path string
+	form       string // the media type of the body, and of the answer wanted
+	body       []byte
+	packed     bool // with zstd
+	lastID     string
+	patience   time.Duration // if not the client's
+	overdue    *overdue      // of a stream
 }
 
 // send makes a request and, unless the status is an error, hands its answer to read.
@@ -196,7 +203,7 @@ func (c *Client) send(ctx context.Context, r request, read func(io.Reader) error
 	if r.body != nil {
 		method = http.MethodPost
 	}
-	out, err := http.NewRequestWithContext(ctx, method, r.url, bytes.NewReader(r.body))
+	out, err := http.NewRequestWithContext(ctx, method, r.node+r.path, bytes.NewReader(r.body))
 	if err != nil {
 		return err
 	}
@@ -204,9 +211,8 @@ func (c *Client) send(ctx context.Context, r request, read func(io.Reader) error
 	start := time.Now()
 	alarm := time.AfterFunc(cmp.Or(r.patience, time.Duration(c.wait.Load())), func() { cancel(errSilent) })
 	defer alarm.Stop()
-	stopChecking := c.checkPulse(ctx, r, cancel)
-	answer, err := c.http.Do(out)
-	stopChecking()
+	p := &pulse{client: c, node: r.node, ctx: ctx, giveUp: cancel}
+	answer, err := c.begin(out, r, p)
 	if r.patience == 0 && (err == nil || errors.Is(context.Cause(ctx), errSilent)) {
 		c.expect(time.Since(start))
 	}
@@ -214,7 +220,7 @@ func (c *Client) send(ctx context.Context, r request, read func(io.Reader) error
 		return err
 	}
 	defer answer.Body.Close()
-	body := &watchedReader{answer.Body, alarm, cmp.Or(r.patience, c.config.Patience)}
+	body := &watchedReader{answer.Body, alarm, cmp.Or(r.patience, c.config.Patience), p}
 	if answer.StatusCode != http.StatusOK {
 		text, _ := io.ReadAll(io.LimitReader(body, 16<<20)) // the status is the answer, even if its text is cut short
 		return &StatusError{Status: answer.StatusCode, Body: text}
@@ -222,21 +228,16 @@ func (c *Client) send(ctx context.Context, r request, read func(io.Reader) error
 	return read(body)
 }
 
-// checkPulse gives up on a post early if its node is not even alive. A report that is 8 s old has only
-// two more, and an election may need one of them. While answers are slow it does nothing, since a
-// request abandoned at a busy node would only be sent again.
-func (c *Client) checkPulse(ctx context.Context, r request, giveUp context.CancelCauseFunc) (stop func()) {
-	if r.body == nil || time.Duration(c.wait.Load()) > c.config.Patience {
-		return func() {}
+// begin waits for an answer to begin. It takes no pulse while answers are slow, since a busy node's is weak.
+func (c *Client) begin(out *http.Request, r request, p *pulse) (*http.Response, error) {
+	if r.overdue != nil {
+		r.overdue.pulse.Store(p)
 	}
-	ctx, stopAsking := context.WithCancel(ctx)
-	timer := time.AfterFunc(c.config.Patience/5, func() {
-		pulse := request{url: strings.TrimSuffix(r.url, "/v1/scans") + "/healthz", patience: c.config.Patience / 3}
-		if err := c.send(ctx, pulse, func(io.Reader) error { return nil }); errors.Is(err, errSilent) && ctx.Err() == nil {
-			giveUp(errSilent)
-		}
-	})
-	return func() { timer.Stop(); stopAsking() }
+	if r.patience == 0 && time.Duration(c.wait.Load()) <= c.config.Patience {
+		defer time.AfterFunc(c.config.Patience/5, p.take).Stop()
+	}
+	defer p.signs.Add(1)
+	return c.http.Do(out)
 }
 
 func (c *Client) header(r request) http.Header {
@@ -261,10 +262,13 @@ type watchedReader struct {
 	io.Reader
 	alarm    *time.Timer
 	patience time.Duration
+	pulse    *pulse
 }
 
 func (w *watchedReader) Read(b []byte) (int, error) {
 	w.alarm.Reset(w.patience)
 	defer w.alarm.Stop()
+	w.pulse.signs.Add(1)
+	defer w.pulse.signs.Add(1)
 	return w.Reader.Read(b)
 }

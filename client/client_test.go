@@ -262,3 +262,48 @@ func TestRefusedScansAreSentAgainOneAtATime(t *testing.T) {
 	}
 	posts.Wait()
 }
+
+func TestAStreamIsLeftWhenOneRegionIsOverdueAndItsNodeIsDead(t *testing.T) {
+	t.Parallel()
+	const long = 6 * time.Second
+	// It sends one region, and the other much later. So the stream itself is never silent for long enough.
+	dying := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		for _, region := range []string{"r01", "r02"} {
+			if r.URL.Path != "/healthz" {
+				_, _ = w.Write(compact.AppendHeader(nil, compact.Header{Region: region, Version: 1}, 0))
+				w.(http.Flusher).Flush()
+				time.Sleep(long * 7 / 10)
+			}
+		}
+		<-r.Context().Done()
+	}))
+	alive := httptest.NewServer(status(http.StatusTeapot))
+	defer dying.Close()
+	defer alive.Close()
+	c, err := client.New(client.Config{URLs: []string{dying.URL, alive.URL}, Patience: long})
+	if err != nil {
+		t.Fatal(err)
+	}
+	ctx, cancel := context.WithTimeout(t.Context(), long*16/10)
+	defer cancel()
+	if err := c.View(ctx, client.Selection{}, func(compact.Header, []byte) {}); ctx.Err() != nil {
+		t.Errorf("it never came to the other node: %v", err)
+	}
+}
+
+func TestAFailedNodesClientsGoToBothOthers(t *testing.T) {
+	var taken [2]atomic.Int64
+	var urls []string
+	for _, node := range []http.HandlerFunc{crashed, func(http.ResponseWriter, *http.Request) { taken[0].Add(1) }, func(http.ResponseWriter, *http.Request) { taken[1].Add(1) }} {
+		server := httptest.NewServer(node)
+		defer server.Close()
+		urls = append(urls, server.URL)
+	}
+	for _, first := range []int{0, 3} {
+		c, _ := client.New(client.Config{URLs: urls, First: first})
+		_, _ = c.Post(t.Context(), scan)
+	}
+	if taken[0].Load() != 1 || taken[1].Load() != 1 {
+		t.Errorf("the others got %d and %d", taken[0].Load(), taken[1].Load())
+	}
+}

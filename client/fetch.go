@@ -57,7 +57,7 @@ func (c *Client) Regions(ctx context.Context) ([]Region, error) {
 		Regions []Region `json:"regions"`
 	}
 	err := c.persist(ctx, func(node string) error {
-		return c.send(ctx, request{url: node + "/v1/regions"}, func(body io.Reader) error { return decode(body, jsonType, &answer) })
+		return c.send(ctx, request{node: node, path: "/v1/regions"}, func(body io.Reader) error { return decode(body, jsonType, &answer) })
 	})
 	return answer.Regions, err
 }
@@ -75,7 +75,7 @@ func (c *Client) Picture(ctx context.Context, region string, timeMs int64, revis
 	}
 	picture := new(api.Picture)
 	err := c.persist(ctx, func(node string) error {
-		r.url = node + path
+		r.node, r.path = node, path
 		return c.send(ctx, r, func(body io.Reader) error { return decode(body, r.form, picture) })
 	})
 	if err != nil {
@@ -113,6 +113,6 @@ func (c *Client) Export(ctx context.Context, region string, fromMs, toMs int64, 
 		path += "&margins=true"
 	}
 	return c.persist(ctx, func(node string) error {
-		return c.send(ctx, request{url: node + path, patience: historyPatience}, read)
+		return c.send(ctx, request{node: node, path: path, patience: historyPatience}, read)
 	})
 }

@@ -19,7 +19,7 @@ import (
 //
 // After an error any of the reports may be saved or not, unless it is a [StatusError] below 500.
 func (c *Client) Post(ctx context.Context, scan *api.Scan) (*api.Acknowledgement, error) {
-	r := request{form: c.form()}
+	r := request{path: "/v1/scans", form: c.form()}
 	if c.config.JSON {
 		r.body = scan.AppendJSON(make([]byte, 0, typicalJSONReportBytes*len(scan.Tracks)))
 	} else {
@@ -32,7 +32,7 @@ func (c *Client) Post(ctx context.Context, scan *api.Scan) (*api.Acknowledgement
 	leaveTurn := func() {}
 	defer func() { leaveTurn() }()
 	err := c.persist(ctx, func(node string) error {
-		r.url = node + "/v1/scans"
+		r.node = node
 		err := c.send(ctx, r, func(body io.Reader) error { return decode(body, r.form, ack) })
 		leaveTurn()
 		refusal, refused := errors.AsType[*StatusError](err)

@@ -50,17 +50,18 @@ func (e Event) Picture() (*api.Picture, error) {
 // seconds too. If its node fails it resumes on another, and no region's version goes back. It
 // returns when its context ends or the request is refused.
 func (c *Client) Watch(ctx context.Context, selection Selection, allRevisions bool, receive func(Event)) error {
-	query, lastID := selection.query(), ""
+	query, lastID, due := selection.query(), "", c.newOverdue()
 	if allRevisions {
 		query.Set("revisions", "all")
 	}
 	return c.persist(ctx, func(node string) error {
-		r := request{url: node + "/v1/watch?" + query.Encode(), form: "text/event-stream", lastID: lastID}
+		r := request{node: node, path: "/v1/watch?" + query.Encode(), form: "text/event-stream", lastID: lastID, overdue: due}
 		return c.send(ctx, r, func(body io.Reader) error {
 			return readEvents(body, func(id string, data []byte) error {
 				header, err := readHeader(data)
 				if err == nil {
 					lastID = id
+					due.hear(header)
 					receive(Event{header, data})
 				}
 				return err
@@ -120,20 +121,21 @@ func readHeader(data []byte) (compact.Header, error) {
 // and near the selection, in the compact form, which [compact.Tracks] decodes.
 // Their bytes are good until the callback returns.
 func (c *Client) View(ctx context.Context, selection Selection, receive func(header compact.Header, tracks []byte)) error {
-	query, held := selection.query(), map[string]int64{}
+	query, held, due := selection.query(), map[string]int64{}, c.newOverdue()
 	return c.persist(ctx, func(node string) error {
 		var after []string
 		for region, version := range held {
 			after = append(after, fmt.Sprintf("%s:%d", region, version))
 		}
 		query.Set("after", strings.Join(after, ","))
-		return c.send(ctx, request{url: node + "/v1/view?" + query.Encode()}, func(body io.Reader) error {
+		return c.send(ctx, request{node: node, path: "/v1/view?" + query.Encode(), overdue: due}, func(body io.Reader) error {
 			for frames := compact.NewReader(body); ; {
 				header, tracks, err := frames.NextUndecoded()
 				if err != nil {
 					return err
 				}
 				held[header.Region] = header.Version
+				due.hear(header)
 				receive(header, tracks)
 			}
 		})

@@ -25,6 +25,7 @@ type beat struct {
 	Storing       bool              `json:",omitempty"`
 	WriteTime     time.Duration     `json:",omitempty"` // of its disk, lately
 	SlowDisk      bool              `json:",omitempty"`
+	Busy          bool              `json:",omitempty"`
 	Unheard       int               `json:",omitempty"` // how many voters it cannot hear
 	Suspicion     gate.Suspicion    `json:",omitempty"`
 	Overridden    bool              `json:",omitempty"` // let in by an administrator, and not caught up yet
@@ -82,7 +83,7 @@ func (l *Log) ownBeat() beat {
 		return b
 	}
 	_, absent := l.roster.attendance()
-	b.Unheard = len(absent)
+	b.Unheard, b.Busy = len(absent), l.busy.Load()
 	b.Counters, b.Fences = l.roster.counters(), l.roster.knownFences()
 	b.Counters[b.Name] = max(b.Counters[b.Name], l.disk.announced.Load())
 	s := l.store.Load()

@@ -11,7 +11,7 @@ func (l *Log) shareLeadership(s *store) {
 	_, absent := l.roster.attendance()
 	for _, b := range l.roster.beats() {
 		// A leader that some follower cannot hear would be unseated again and again.
-		fit[b.Name] = b.fresh() && b.NotReady == "" && !b.SlowDisk && b.Unheard <= len(absent)
+		fit[b.Name] = b.fresh() && b.NotReady == "" && !b.Busy && !b.SlowDisk && b.Unheard <= len(absent)
 	}
 	for _, region := range regions {
 		if region.Leader != l.config.Name || region.moving(l.config.Replicas) {
@@ -24,6 +24,9 @@ func (l *Log) shareLeadership(s *store) {
 		}
 	}
 }
+
+// SetBusy says whether this node has too much to do to be handed more regions to lead. It may still be elected.
+func (l *Log) SetBusy(busy bool) { l.busy.Store(busy) }
 
 func (r RegionState) moving(replicas int) bool { return len(r.Replicas) > replicas }
 

@@ -44,7 +44,7 @@ type Log struct {
 	overridden atomic.Bool           // an administrator let the store start, and it has yet to catch up
 	waiting    atomic.Pointer[error] // why there is no store
 
-	unanswered atomic.Bool
+	unanswered, busy atomic.Bool
 
 	flows    map[string]*flow // by region
 	idPrefix string

@@ -121,7 +121,7 @@ func (n *node) assemble() (err error) {
 	}
 	n.hub, err = watch.New(watch.Config{
 		Layout: n.replicas.Layout, Node: n.config.Name, Peers: n.log.Conn(), Replicas: n.replicasOf, Drawer: n.replicas.Drawer,
-		History: n.pastCut, Metrics: n.registry,
+		Reach: n.replicas.Reach, History: n.pastCut, Metrics: n.registry,
 	})
 	return err
 }

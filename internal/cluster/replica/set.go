@@ -100,6 +100,7 @@ func (s *Set) Run(ctx context.Context) error {
 			placements[state.ID] = state
 		}
 		s.placements.Store(&placements)
+		s.Log.SetBusy(s.catchingUp())
 	}
 	tasks.Wait()
 	return nil
@@ -164,6 +165,17 @@ func (s *Set) listen(handlers map[string]nats.MsgHandler) (stop func(), err erro
 		subscriptions = append(subscriptions, subscription)
 	}
 	return stop, nil
+}
+
+// catchingUp reports whether any replica here is behind. A leader draws its region's pictures for all,
+// so a node that has just returned must not be handed regions until its recoveries are over.
+func (s *Set) catchingUp() bool {
+	for index := range s.replicas {
+		if r := s.local(index); r != nil && !r.current() {
+			return true
+		}
+	}
+	return false
 }
 
 func (s *Set) local(index int) *replica { return s.replicas[index].Load() }

@@ -14,8 +14,9 @@ const (
 	backlogMs = 3000
 	// A replica that has missed four heartbeats is not asked for anything.
 	silentReplica = 4 * heartbeat
-	// Cuts are at most 600 ms apart. After twice that, a region is electing a leader or is out of reach.
-	silentRegion = 1200 * time.Millisecond
+	// Cuts are at most this far apart. After twice that, a region is electing a leader or is out of reach.
+	longestGap   = 600 * time.Millisecond
+	silentRegion = 2 * longestGap
 	// No election takes this long, even with a majority in reach.
 	deadRegion = 8 * time.Second
 )
@@ -93,12 +94,15 @@ func (f *feed) leave(follower *follower) {
 
 // alive tells an election, which consoles should sit out, from being cut off, when they should move:
 // both are silent, but during an election most replicas can still be heard.
-func (f *feed) alive(now time.Time, replicas int) bool {
+func (f *feed) alive(now time.Time, replicas int, cutOff bool) bool {
 	silence := func() time.Duration {
 		f.mu.Lock()
 		defer f.mu.Unlock()
 		return now.Sub(f.grew)
 	}()
+	if cutOff { // it may still hear them, and be unable to ask them for anything
+		return silence < longestGap
+	}
 	return silence < silentRegion || silence < deadRegion && len(f.inReach(now)) > replicas/2
 }
 

@@ -57,6 +57,7 @@ type Config struct {
 	Peers    *nats.Conn
 	Replicas func(region int) []string // must be cheap
 	Drawer   func(region int) string   // the replica that computes revision 0 unasked; optional
+	Reach    func() context.Context    // ends when this node is cut off from most others; optional
 	History  History                   // optional
 	Metrics  prometheus.Registerer     // optional
 }
@@ -88,6 +89,9 @@ type Hub struct {
 
 // New starts a hub.
 func New(config Config) (*Hub, error) {
+	if config.Reach == nil {
+		config.Reach = context.Background
+	}
 	h := &Hub{
 		config:        config,
 		metrics:       newMetrics(config.Metrics),
@@ -173,7 +177,7 @@ func (h *Hub) keepHouse() {
 
 // alive reports whether this node can expect to go on hearing of the region's newest pictures.
 func (h *Hub) alive(region int) bool {
-	return h.feeds[region].alive(time.Now(), len(h.config.Replicas(region)))
+	return h.feeds[region].alive(time.Now(), len(h.config.Replicas(region)), h.config.Reach().Err() != nil)
 }
 
 // awaitFirstPicture spares a reader an error from a node that has only just started.

@@ -38,6 +38,8 @@ func (h *Hub) askPeer(ctx context.Context, node string, q question) ([]byte, err
 	select {
 	case err := <-awaited.done:
 		return awaited.answer, err
+	case <-h.config.Reach().Done():
+		return nil, errOutOfReach
 	case <-ctx.Done():
 		return nil, ctx.Err()
 	}
