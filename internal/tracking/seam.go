@@ -85,13 +85,13 @@ func (s *step) followCourses() {
 // owner returns the region that shows a vessel. One without a course, such as a new one, goes by its
 // sharpest report: both sides of a seam hear that, whatever else they make of it.
 func (s *step) owner(v *vessel) int {
-	lat, lon := s.placeOf(v)
 	if owner, found := s.owners[v.ID]; found {
-		if homes := s.homesAround(lat, lon, strayM); slices.Contains(homes[:], owner) {
+		group := &s.scene.Groups[s.sources[v.anchor].Group]
+		if homes := s.homesAround(group.Lat, group.Lon+s.meridian, strayM); slices.Contains(homes[:], owner) {
 			return owner
 		}
 	}
-	return s.Layout.Home(lat, lon)
+	return s.Layout.Home(s.placeOf(v))
 }
 
 // placeOf is where a vessel's anchor says that it is now, with none of this region's corrections. If a
