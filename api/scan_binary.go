@@ -1,9 +1,13 @@
 package api
 
 import (
+	"encoding/binary"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
+
+	"google.golang.org/protobuf/encoding/protowire"
 )
 
 // The numbers of the fields, in this file and its like, are those of coastpic.proto.
@@ -107,7 +111,9 @@ func (r *Report) take(data []byte, names *arena) {
 	for w.next() {
 		switch w.field {
 		case 1:
-			r.Label = w.text(names, "label")
+			if r.Label = w.text(names, "label"); covCount == 0 {
+				covCount = r.takeAtOnce(&w)
+			}
 		case 7:
 			r.Existence = w.double()
 		case 8:
@@ -142,6 +148,25 @@ func putVessel(b []byte, s *State, existence float64, mmsi uint32, p *Particular
 	b = putInteger(b, 4, p.LengthM)
 	b = putInteger(b, 5, p.BeamM)
 	return closeNested(b, start)
+}
+
+// takeAtOnce reads the next five fields if they are the state, laid out as every encoder does when no
+// number is zero. It returns how many numbers of the covariance it has read.
+func (s *State) takeAtOnce(w *wireReader) int {
+	const double, packed, size = byte(protowire.Fixed64Type), byte(protowire.BytesType), 4*9 + 2 + 8*len(s.Cov)
+	if len(w.rest) < size {
+		return 0
+	}
+	b := (*[size]byte)(w.rest)
+	if [...]byte{b[0], b[9], b[18], b[27], b[36], b[37]} != [...]byte{2<<3 | double, 3<<3 | double, 4<<3 | double, 5<<3 | double, 6<<3 | packed, byte(8 * len(s.Cov))} {
+		return 0
+	}
+	at := func(offset int) float64 { return math.Float64frombits(binary.LittleEndian.Uint64(b[offset:])) }
+	s.Lat, s.Lon, s.Ve, s.Vn, w.rest = at(1), at(10), at(19), at(28), w.rest[size:]
+	for k := range s.Cov {
+		s.Cov[k] = at(38 + 8*k)
+	}
+	return len(s.Cov)
 }
 
 // takeField reads the current field if it is a part of the state.

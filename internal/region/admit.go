@@ -135,33 +135,48 @@ type keyed struct {
 
 func inOrderOfKey(count int, keyOf func(place int) tracking.Key) []keyed {
 	order := make([]keyed, count)
+	sorted := true
 	for i := range order {
 		order[i] = keyed{keyOf(i), i}
+		sorted = sorted && (i == 0 || order[i-1].key <= order[i].key)
 	}
-	slices.SortFunc(order, func(a, b keyed) int { return cmp.Or(cmp.Compare(a.key, b.key), a.place-b.place) })
+	if !sorted {
+		slices.SortFunc(order, func(a, b keyed) int {
+			if a.key == b.key {
+				return a.place - b.place
+			}
+			return cmp.Compare(a.key, b.key)
+		})
+	}
 	return order
 }
 
 // fingerprint tells a repeat from a conflict. One conflict in four thousand million would be called a
 // duplicate; the first report stands either way.
 func fingerprint(report *api.Report) uint32 {
-	sum := uint64(report.MMSI)
-	mix := func(word uint64) {
-		const odd = 0x9e3779b97f4a7c15
-		sum = bits.RotateLeft64((sum^word)*odd, 29) * odd
-	}
-	mixNumbers := func(numbers []float64) {
-		for _, x := range numbers {
-			mix(math.Float64bits(x + 0)) // −0 and 0 are the same value
-		}
-	}
-	mixNumbers([]float64{report.Lat, report.Lon, report.Ve, report.Vn, report.Existence})
-	mixNumbers(report.Cov[:])
+	c := &report.Cov
+	sum := fold(uint64(report.MMSI), report.Existence, 0) + fold(bitsOf(report.Lat), report.Lon, 1) + fold(bitsOf(report.Ve), report.Vn, 2) +
+		fold(bitsOf(c[0]), c[1], 3) + fold(bitsOf(c[2]), c[3], 4) + fold(bitsOf(c[4]), c[5], 5) + fold(bitsOf(c[6]), c[7], 6) + fold(bitsOf(c[8]), c[9], 7)
 	if p := report.Particulars; p != nil && *p != (api.Particulars{}) {
-		for _, letter := range p.Name + "\x00" + p.CallSign {
-			mix(uint64(letter))
+		for _, text := range [...]string{p.Name, p.CallSign} {
+			for i := range len(text) {
+				sum = (sum ^ uint64(text[i])) * golden
+			}
+			sum = fold(sum, float64(len(text)), 8)
 		}
-		mixNumbers([]float64{float64(p.ShipType), float64(p.LengthM), float64(p.BeamM)})
+		sum = fold(fold(fold(sum, float64(p.ShipType), 9), float64(p.LengthM), 10), float64(p.BeamM), 11)
 	}
-	return uint32(sum >> 32)
+	return uint32(fold(sum, 0, 12))
 }
+
+const golden = 0x9e3779b97f4a7c15
+
+// fold mixes two values by the two halves of their product. Pairs in different lanes mix differently,
+// and need not wait for each other.
+func fold(a uint64, b float64, lane uint64) uint64 {
+	high, low := bits.Mul64(a^(2*lane+1)*golden, bitsOf(b)^(2*lane+2)*golden)
+	return high ^ low
+}
+
+// bitsOf takes −0 and 0 for the same value.
+func bitsOf(x float64) uint64 { return math.Float64bits(x + 0) }

@@ -31,9 +31,8 @@ func (r *Region) cut(timeMs int64, revision int) *Cut {
 		layout: r.layout.At(timeMs), region: r.index, newestMs: r.newestMs,
 	}
 	finalMs, memory, batches, handovers := r.finalMs, r.memory, r.batches, r.handovers
-	spares := r.spares
 	c.inputs = sync.OnceValues(func() (*tracking.Memory, tracking.Second) {
-		second := tracking.Second{Spares: spares, Layout: c.layout, Region: c.region, TimeMs: timeMs}
+		second := tracking.Second{Layout: c.layout, Region: c.region, TimeMs: timeMs}
 		for _, b := range batches {
 			if b.TimeMs <= timeMs {
 				second.Batches = append(second.Batches, b.Batch)

@@ -36,8 +36,6 @@ type Region struct {
 	batches   []acceptedBatch
 	serial    int64
 	handovers []*Handover
-
-	spares *tracking.Spares
 }
 
 type acceptedBatch struct {
@@ -50,7 +48,7 @@ type acceptedBatch struct {
 // New returns a region whose log is empty. Here, as in Resume and Restart, the layout is the coast's
 // before any split, and the region may be one that a split is yet to make.
 func New(layout *coast.Layout, region int) *Region {
-	return &Region{spares: new(tracking.Spares), layout: layout, index: region, memory: func() *tracking.Memory { return &tracking.Memory{} }}
+	return &Region{layout: layout, index: region, memory: func() *tracking.Memory { return &tracking.Memory{} }}
 }
 
 // ClockMs is the log's clock.

@@ -56,7 +56,7 @@ func (p *painter) draw(s *step, g int32, track *api.Track) {
 	}
 	p.list(s, g, track)
 
-	p.appraise(s.scene)
+	p.appraise(&s.scene)
 	weights, _ := p.weigher.Weights(p.estimates)
 	doubtful := 0.0
 	for k, f := range p.fused {

@@ -58,7 +58,7 @@ func (s *step) examine() {
 	if len(s.sources) == 0 {
 		return // or the outcome would depend on whether the seconds of a silence were cut
 	}
-	second := audit.Second{TimeMs: s.TimeMs, Scene: s.scene, Sites: make([]audit.Site, len(s.sites))}
+	second := audit.Second{TimeMs: s.TimeMs, Scene: &s.scene, Sites: make([]audit.Site, len(s.sites))}
 	second.Uncorrected = func(i int32) (point gaussian.Point, cov gaussian.Matrix) {
 		source := s.sources[i]
 		s.bringForward(s.sources[i].label, s.site(source.Site), source.Scale, &point, &cov)

@@ -3,6 +3,7 @@ package tracking
 import (
 	"cmp"
 	"slices"
+	"sort"
 
 	"coastpic/internal/coast"
 	"coastpic/internal/tracking/associate"
@@ -30,76 +31,11 @@ func (s *step) gather() {
 		for own < len(batches) && batches[own].Site == site.Site {
 			own++
 		}
-		// A memory's labels are never changed, so the site works on a copy at the end of the step's.
-		const room = 2
-		s.labels = slices.Grow(s.labels, room*len(site.Labels))
-		site.Labels = append(s.labels[len(s.labels):], site.Labels...)
-		site.hear(batches[:own])
-		s.labels = s.labels[:min(len(s.labels)+len(site.Labels), cap(s.labels))]
+		// A memory's labels are never changed, so the site's new ones go at the end of the step's.
+		first := len(s.labels)
+		s.labels = s.hearing.hear(s.labels, &site, batches[:own])
+		site.Labels = slices.Clip(s.labels[first:])
 		s.sites, batches = append(s.sites, site), batches[own:]
-	}
-}
-
-// hear brings the site's labels up to date with some batches, which are in order of time.
-func (s *SiteMemory) hear(batches []*Batch) {
-	var fresh []LabelMemory
-	for b, batch := range batches {
-		if s.NewestMs != 0 && s.NewestMs != batch.TimeMs {
-			s.GapMs = usualGap(s.GapMs, min(batch.TimeMs-s.NewestMs, slowestScanMs))
-		}
-		s.NewestMs = batch.TimeMs
-		labels, at := s.Labels, 0
-		for k, key := range batch.Keys {
-			if at < len(labels) && labels[at].Key < key {
-				at = seek(labels, at+1, key)
-			}
-			if at < len(labels) && labels[at].Key == key {
-				labels[at].hear(batch, k)
-				at++
-			} else {
-				fresh = append(fresh, LabelMemory{
-					Key: key, Label: batch.label(k), Report: &batch.readings[k], Particulars: batch.particularsOf(k),
-					TimeMs: batch.TimeMs, SinceMs: batch.TimeMs,
-					Link: associate.Link{Group: associate.None},
-				})
-			}
-		}
-		// The parts of one scan are taken in together, or a scan in many parts would be quadratic.
-		if len(fresh) > 0 && (b+1 == len(batches) || batches[b+1].TimeMs != batch.TimeMs) {
-			s.insert(fresh)
-			fresh = fresh[:0]
-		}
-	}
-}
-
-func (s *SiteMemory) insert(fresh []LabelMemory) {
-	slices.SortFunc(fresh, func(a, b LabelMemory) int { return cmp.Compare(a.Key, b.Key) })
-	old := len(s.Labels)
-	s.Labels = append(s.Labels, fresh...)
-	for to := len(s.Labels) - 1; len(fresh) > 0; to-- {
-		if last := len(fresh) - 1; old > 0 && s.Labels[old-1].Key > fresh[last].Key {
-			old--
-			s.Labels[to] = s.Labels[old]
-		} else {
-			s.Labels[to], fresh = fresh[last], fresh[:last]
-		}
-	}
-}
-
-// seek returns the first place, from at on, whose key is not below the given one.
-func seek(labels []LabelMemory, at int, key Key) int {
-	if at >= len(labels) || labels[at].Key >= key {
-		return at
-	}
-	further, _ := slices.BinarySearchFunc(labels[at:], key, func(l LabelMemory, key Key) int { return cmp.Compare(l.Key, key) })
-	return at + further
-}
-
-func (l *LabelMemory) hear(batch *Batch, k int) {
-	l.GapMs = usualGap(l.GapMs, min(batch.TimeMs-l.TimeMs, mooredBroadcastMs))
-	l.Report, l.TimeMs = &batch.readings[k], batch.TimeMs
-	if particulars := batch.particularsOf(k); particulars != l.Particulars {
-		l.Particulars = particulars
 	}
 }
 
@@ -147,8 +83,8 @@ func findLabel(sites []SiteMemory, label SiteLabel) (place, at int, found bool) 
 		return 0, 0, false
 	}
 	labels := sites[place].Labels
-	at = seek(labels, 0, label.Key)
-	return place, at, at < len(labels) && labels[at].Key == label.Key
+	at, found = sort.Find(len(labels), func(k int) int { return cmp.Compare(label.Key, labels[k].Key) })
+	return place, at, found
 }
 
 // forgetUnheard drops the labels that were last heard beyond the margin, as half of them are once a

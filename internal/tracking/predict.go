@@ -37,7 +37,7 @@ const (
 
 // predict makes a source of each label, at the picture's time.
 func (s *step) predict() {
-	scene := s.scene
+	scene := &s.scene
 	scene.Sites = scene.Sites[:0]
 	count := 0
 	for _, site := range s.sites {

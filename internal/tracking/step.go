@@ -14,7 +14,6 @@ type Second struct {
 	// Batches and Handovers are those with times after the memory's, up to TimeMs, in any order.
 	Batches   []*Batch
 	Handovers []*Handover
-	Spares    *Spares
 }
 
 // Outcome is a final second.
@@ -53,15 +52,17 @@ type step struct {
 	sites  []SiteMemory
 	owners map[ID]int // of the ids that have a course
 	*workspace
+	size int // of the workspace
 }
 
 func begin(memory *Memory, second Second, final bool) *step {
 	bounds := second.Layout.Regions[second.Region].FirstBounds // a memory's longitudes must outlast a split
 	s := &step{
 		Second: second, before: memory, final: final,
-		meridian:  geo.WrapLon(bounds.West + float64(bounds.WidthDeg()/2)),
-		workspace: second.Spares.take(),
+		meridian: geo.WrapLon(bounds.West + float64(bounds.WidthDeg()/2)),
+		size:     sizeOf(memory, &second),
 	}
+	s.workspace = takeWorkspace(s.size)
 	s.gather()
 	s.forgetUnheard()
 	s.muteFrozen()
@@ -77,7 +78,7 @@ func begin(memory *Memory, second Second, final bool) *step {
 	return s
 }
 
-func (s *step) end() { s.Spares.leave(s.workspace) }
+func (s *step) end() { s.leave(s.size) }
 
 // site returns the coast's entry for one of the step's sites.
 func (s *step) site(place int32) *coast.Site { return &s.Layout.Coast.Sites[s.sites[place].Site] }

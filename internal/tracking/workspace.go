@@ -1,6 +1,7 @@
 package tracking
 
 import (
+	"math/bits"
 	"sync"
 
 	"coastpic/internal/tracking/associate"
@@ -8,38 +9,52 @@ import (
 
 // workspace is the part of a step that is used again, to save allocating and clearing megabytes.
 type workspace struct {
-	scene   *associate.Scene
+	scene   associate.Scene
 	store   []source
 	order   []labelPlace // beside the store
 	sources []*source    // beside the scene's
 	vessels []vessel     // beside the scene's groups
 	labels  []LabelMemory
+	hearing hearing
 }
 
-// Spares holds one region's workspaces between steps. They change no result. In a pool shared by all
-// regions, there came to be one for each core, and each grew to the size of the strait.
-type Spares struct {
-	mutex sync.Mutex
-	idle  []*workspace
+// spares holds workspaces between steps. They change no result. All regions share them, so that a step
+// mostly finds one still in the cache; but by size, or each would grow to the size of the strait.
+var spares struct {
+	sync.Mutex
+	bySize [bits.UintSize][]*workspace
 }
 
-func (s *Spares) take() *workspace {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if len(s.idle) == 0 {
-		return &workspace{scene: new(associate.Scene)}
+// sizeOf ranks a step by its sources, in powers of four.
+func sizeOf(memory *Memory, second *Second) int {
+	labels, newest := 0, 0
+	for place := range memory.Sites {
+		labels += len(memory.Sites[place].Labels)
 	}
-	w := s.idle[len(s.idle)-1]
-	s.idle = s.idle[:len(s.idle)-1]
-	return w
+	for _, batch := range second.Batches {
+		if batch.TimeMs > second.TimeMs-usualGapMs {
+			newest += len(batch.Keys)
+		}
+	}
+	return bits.Len(uint(max(labels, newest))) / 2
 }
 
-func (s *Spares) leave(w *workspace) {
-	const most = 4
+func takeWorkspace(size int) *workspace {
+	spares.Lock()
+	defer spares.Unlock()
+	idle := spares.bySize[size]
+	if len(idle) == 0 {
+		return new(workspace)
+	}
+	spares.bySize[size] = idle[:len(idle)-1]
+	return idle[len(idle)-1]
+}
+
+func (w *workspace) leave(size int) {
 	clear(w.labels) // or they would keep their reports alive
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if len(s.idle) < most {
-		s.idle = append(s.idle, w)
+	spares.Lock()
+	defer spares.Unlock()
+	if len(spares.bySize[size]) < cores {
+		spares.bySize[size] = append(spares.bySize[size], w)
 	}
 }
