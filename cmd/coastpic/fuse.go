@@ -97,7 +97,7 @@ func (f *fuseCommand) fuse(cmd *cobra.Command) (err error) {
 		defer func() { err = cmp.Or(err, verdicts.Close()) }()
 	}
 	return offline.Fuse(cmd.Context(), layout, withProgress("fusing", in), int(f.workers), offline.Output{
-		Picture: func(p *api.Picture) error {
+		Picture: func(p offline.Sealed) error {
 			f.pictures++
 			return pictures.Write(p)
 		},

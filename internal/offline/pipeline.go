@@ -41,7 +41,7 @@ func (p *pipeline) start(index int, cut *region.Cut, cutMs int64) {
 			<-base // every cut builds on the final before it, and must not hold a worker while it waits
 		}
 		p.workers <- struct{}{}
-		if j.Picture, _ = cut.Picture(); cut.Final {
+		if j.Picture, j.Binary = cut.Picture(); cut.Final {
 			j.handovers = cut.Handovers()
 		}
 		<-p.workers

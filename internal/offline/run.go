@@ -27,7 +27,8 @@ type Options struct {
 	Workers int
 	// OnPicture gets revision 0 and the final of every second of every region, empty or not, in the
 	// order of their cuts and then of the regions. It is called from within Feed and Finish, one
-	// second of the log's time after the cut. Seconds in a long silence without tracks are left out.
+	// second of the log's time after the cut. Seconds in a long silence without tracks are left out, and so
+	// is revision 0 of those that Finish runs through.
 	OnPicture func(Result) error
 }
 
@@ -36,17 +37,18 @@ type Result struct {
 	Region  int
 	Cut     *region.Cut
 	Picture *api.Picture
+	Binary  []byte // the picture's binary form
 }
 
 // Run is a coast being fused. It is for one goroutine, and is of no use after an error.
 type Run struct {
 	layout    *coast.Layout
 	regions   []*region.Region
-	register  region.Register
 	pipeline  *pipeline
 	onPicture func(Result) error
 
 	started     bool
+	finishing   bool
 	clockMs     int64 // the running maximum of received_ms
 	firstScanMs int64
 	lastScanMs  int64
@@ -85,8 +87,8 @@ func (r *Run) Feed(arrival *api.Arrival) (*api.Acknowledgement, error) {
 		return nil, err
 	}
 	r.busyMs = r.clockMs
-	if len(parts) > 0 && len(r.regions) > 1 {
-		parts = r.register.Enter(region.ClaimOf(parts), r.clockMs, r.regions).Redirect(parts)
+	if region.MayHaveRivals(parts, r.regions) {
+		parts = new(region.Register).Enter(region.ClaimOf(parts), r.clockMs, r.regions).Redirect(parts)
 	}
 	for _, home := range parts {
 		verdicts := r.apply(home)
@@ -116,6 +118,7 @@ func (r *Run) Finish() error {
 	if !r.started {
 		return nil
 	}
+	r.finishing = true
 	if err := r.advance(r.LastSecondMs() + openMs); err != nil {
 		return err
 	}
@@ -148,7 +151,7 @@ func (r *Run) idle() bool { return r.clockMs-r.busyMs > futureMs+openMs+2*pipeli
 func (r *Run) apply(part region.Part) []api.Verdict {
 	verdicts, cuts := r.regions[part.Region].Apply(r.clockMs, part.Record)
 	for _, cut := range cuts {
-		if cut.Final || cut.Revision == 0 {
+		if cut.Final || cut.Revision == 0 && (!r.finishing || cut.TimeMs <= r.LastSecondMs()) {
 			r.pipeline.start(part.Region, cut, r.clockMs)
 		}
 	}

@@ -2,8 +2,6 @@ package offline
 
 import (
 	"slices"
-
-	"coastpic/api"
 )
 
 // selection passes on, in the order of their cuts, the pictures that `coastpic fuse` writes: those
@@ -14,12 +12,12 @@ import (
 // last scan waits for a later scan, which at worst takes until its tracks have died.
 type selection struct {
 	run       *Run
-	write     func(*api.Picture) error
+	write     func(Sealed) error
 	hasTracks map[string]bool // by region: in any picture so far
-	waiting   []*api.Picture
+	waiting   []Sealed
 }
 
-func (s *selection) add(p *api.Picture) error {
+func (s *selection) add(p Sealed) error {
 	if len(p.Tracks) > 0 {
 		s.hasTracks[p.Region] = true
 	}
@@ -27,23 +25,23 @@ func (s *selection) add(p *api.Picture) error {
 	if p.Final {
 		// Judging these here, and not when their turn comes, keeps a final with its revision 0.
 		if !s.started(p) {
-			s.waiting = slices.DeleteFunc(s.waiting, func(q *api.Picture) bool { return q.Region == p.Region && q.TimeMs <= p.TimeMs })
+			s.waiting = slices.DeleteFunc(s.waiting, func(q Sealed) bool { return q.Region == p.Region && q.TimeMs <= p.TimeMs })
 		}
 	}
 	for len(s.waiting) > 0 && s.wanted(s.waiting[0]) {
 		if err := s.write(s.waiting[0]); err != nil {
 			return err
 		}
-		s.waiting[0], s.waiting = nil, s.waiting[1:]
+		s.waiting[0], s.waiting = Sealed{}, s.waiting[1:]
 	}
 	return nil
 }
 
-func (s *selection) started(p *api.Picture) bool {
+func (s *selection) started(p Sealed) bool {
 	return s.hasTracks[p.Region] && p.TimeMs >= s.run.firstScanMs
 }
 
-func (s *selection) wanted(p *api.Picture) bool {
+func (s *selection) wanted(p Sealed) bool {
 	return s.started(p) && p.TimeMs <= s.run.LastSecondMs()
 }
 

@@ -44,6 +44,29 @@ func ClaimOf(parts []Part) Claim {
 	return claim
 }
 
+// MayHaveRivals reports whether a claim for some parts of one scan could meet an objection, where the
+// regions given have logged all that was claimed before.
+func MayHaveRivals(parts []Part, regions []*Region) bool {
+	if len(parts) == 0 {
+		return false
+	}
+	if scan := parts[0].Record.Scan; len(ledgersOf(Claim{Site: scan.Site, TimeMs: scan.TimeMs}, regions)) > 0 {
+		return true
+	}
+	if len(parts) == 1 {
+		return false
+	}
+	var keys []tracking.Key
+	for _, part := range parts {
+		keys = slices.Grow(keys, len(part.Record.Scan.Tracks))
+		for i := range part.Record.Scan.Tracks {
+			keys = append(keys, tracking.KeyOf(part.Record.Scan.Tracks[i].Label))
+		}
+	}
+	slices.Sort(keys)
+	return len(slices.Compact(keys)) < len(keys)
+}
+
 // Redirect returns the parts with each report that was objected to moved to the region that must judge it.
 func (o Objections) Redirect(parts []Part) []Part {
 	if len(o) == 0 {

@@ -53,7 +53,9 @@ func hostileReport(random *rand.Rand, powers, spreadDeg float64) api.Report {
 	report.Ve, report.Vn = min(size(), 999)*random.Float64(), random.NormFloat64()
 	cov, overall := (*gaussian.Matrix)(&report.Cov), size()
 	for range 3 + random.IntN(3) {
-		cov.AddOuter(overall, &gaussian.Vector{10 * size() * random.NormFloat64(), 10 * size() * random.NormFloat64(), size() * random.NormFloat64(), random.NormFloat64()})
+		cov.AddOuter(overall, &gaussian.Vector{
+			E: 10 * size() * random.NormFloat64(), N: 10 * size() * random.NormFloat64(), U: size() * random.NormFloat64(), V: random.NormFloat64(),
+		})
 	}
 	if random.IntN(50) == 0 {
 		report.Cov[random.IntN(10)] = math.Float64frombits(random.Uint64())

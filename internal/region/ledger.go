@@ -1,6 +1,7 @@
 package region
 
 import (
+	"encoding/binary"
 	"maps"
 	"slices"
 	"sync"
@@ -8,11 +9,11 @@ import (
 	"coastpic/internal/tracking"
 )
 
-// ledger remembers which reports have been accepted in the last two minutes, in 12 bytes each.
+// ledger remembers which reports have been accepted in the last two minutes, in about 6 bytes each.
 // It can be read from any goroutine.
 type ledger struct {
 	mutex   sync.Mutex
-	seconds map[int64]map[scanID]accepted
+	seconds map[int64]map[scanID]packed
 }
 
 type scanID struct {
@@ -26,28 +27,54 @@ type accepted struct {
 	values []uint32
 }
 
+// packed is accepted, with each key as a varint of its step from the one before. Few scans come twice,
+// so few are ever unpacked.
+type packed struct {
+	steps  []byte
+	values []uint32
+}
+
+func (a accepted) pack() packed {
+	steps, last := make([]byte, 0, 3*len(a.keys)/2+2*binary.MaxVarintLen64), tracking.Key(0)
+	for _, key := range a.keys {
+		steps, last = binary.AppendUvarint(steps, uint64(key-last)), key
+	}
+	return packed{steps, a.values}
+}
+
+func (p packed) unpack() accepted {
+	keys, last := make([]tracking.Key, len(p.values)), tracking.Key(0)
+	for k := range keys {
+		step, size := binary.Uvarint(p.steps)
+		last, p.steps = last+tracking.Key(step), p.steps[size:]
+		keys[k] = last
+	}
+	return accepted{keys, p.values}
+}
+
 func (l *ledger) accepted(site string, timeMs int64) accepted {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	return l.seconds[timeMs/1000][scanID{site, timeMs}]
+	return l.seconds[timeMs/1000][scanID{site, timeMs}].unpack()
 }
 
 func (l *ledger) set(site string, timeMs int64, reports accepted) {
+	kept := reports.pack()
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	if l.seconds == nil {
-		l.seconds = map[int64]map[scanID]accepted{}
+		l.seconds = map[int64]map[scanID]packed{}
 	}
 	if l.seconds[timeMs/1000] == nil {
-		l.seconds[timeMs/1000] = map[scanID]accepted{}
+		l.seconds[timeMs/1000] = map[scanID]packed{}
 	}
-	l.seconds[timeMs/1000][scanID{site, timeMs}] = reports
+	l.seconds[timeMs/1000][scanID{site, timeMs}] = kept
 }
 
 func (l *ledger) forgetBefore(timeMs int64) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	maps.DeleteFunc(l.seconds, func(second int64, _ map[scanID]accepted) bool { return second < timeMs/1000 })
+	maps.DeleteFunc(l.seconds, func(second int64, _ map[scanID]packed) bool { return second < timeMs/1000 })
 }
 
 func (a accepted) find(key tracking.Key) (value uint32, found bool) {

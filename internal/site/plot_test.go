@@ -67,7 +67,8 @@ func TestShorteningNeverAddsCertainty(t *testing.T) {
 		var cov gaussian.Matrix
 		cov.AddRound(1e-3, 1e-6)
 		for i := range 3 {
-			cov.AddOuter(1, (*gaussian.Vector)(rapid.SliceOfN(rapid.Float64Range(-300, 300), 4, 4).Draw(t, fmt.Sprint(i))))
+			v := rapid.SliceOfN(rapid.Float64Range(-300, 300), 4, 4).Draw(t, fmt.Sprint(i))
+			cov.AddOuter(1, &gaussian.Vector{E: v[0], N: v[1], U: v[2], V: v[3]})
 		}
 		state := api.State{Cov: cov}
 		shorten(&state)

@@ -41,9 +41,11 @@ func (b *Batch) Add(key Key, report *api.Report, particulars *api.Particulars) {
 		b.longLabels = append(padded(b.longLabels, len(b.Keys)), strings.Clone(report.Label))
 	}
 	if particulars != nil {
-		b.particulars = append(padded(b.particulars, len(b.Keys)), particulars)
+		b.particulars = append(padded(slices.Grow(b.particulars, cap(b.Keys)-len(b.particulars)), len(b.Keys)), particulars)
 	}
-	b.Keys, b.readings = append(b.Keys, key), append(b.readings, Reading{report.State, report.Existence, report.MMSI})
+	b.Keys, b.readings = append(b.Keys, key), slices.Grow(b.readings, 1)[:len(b.readings)+1]
+	reading := &b.readings[len(b.readings)-1]
+	reading.State, reading.Existence, reading.MMSI = report.State, report.Existence, report.MMSI
 }
 
 func padded[T any](list []T, length int) []T { return append(list, make([]T, length-len(list))...) }

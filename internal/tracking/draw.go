@@ -9,6 +9,7 @@ import (
 	"coastpic/internal/tracking/fuse"
 	"coastpic/internal/tracking/gaussian"
 	"coastpic/internal/tracking/geo"
+	"coastpic/internal/tracking/parallel"
 )
 
 // shown fuses the vessels that this region shows.
@@ -26,7 +27,7 @@ func (s *step) shown() []api.Track {
 		n := len(s.scene.Groups[g].Members) + len(s.vessels[g].disowned)
 		tracks[k].Sources, store = store[:0:n], store[n:]
 	}
-	inParallel(len(groups), 128, func(first, end int) {
+	parallel.Ranges(len(groups), 128, func(first, end int) {
 		var p painter
 		for k := first; k < end; k++ {
 			p.draw(s, groups[k], &tracks[k])
@@ -98,7 +99,9 @@ func (p *painter) list(s *step, g int32, track *api.Track) {
 		}
 		source := s.sources[i]
 		if k < len(group.Members) && (!source.Stray || onlyStrays) {
-			p.estimates = append(p.estimates, fuse.Estimate{Mean: source.From(&group.Point, group.Scale), Info: &source.Info})
+			p.estimates = append(p.estimates, fuse.Estimate{})
+			estimate := &p.estimates[len(p.estimates)-1]
+			estimate.Mean, estimate.Info = source.From(&group.Point, group.Scale), &source.Info
 			p.fused = append(p.fused, fusedSource{i, source.Site, int32(len(track.Sources))})
 		} else if source.Current {
 			track.Flags |= api.Disputed

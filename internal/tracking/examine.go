@@ -72,14 +72,7 @@ func (s *step) examine() {
 			Mast: audit.Mast{Lat: site.Lat, Lon: geo.WrapLon(site.Lon - s.meridian)},
 		}
 	}
-	each := func(n int, work func(i int)) {
-		inParallel(n, 8, func(first, end int) {
-			for i := first; i < end; i++ {
-				work(i)
-			}
-		})
-	}
-	for place, record := range audit.Examine(&second, each) {
+	for place, record := range audit.Examine(&second) {
 		s.sites[place].Audit = record
 	}
 }

@@ -7,6 +7,7 @@ import (
 
 	"coastpic/internal/coast"
 	"coastpic/internal/tracking/associate"
+	"coastpic/internal/tracking/parallel"
 )
 
 // firstSharpestM2 is the least position variance that each kind of site is believed to have, until the
@@ -18,7 +19,7 @@ var firstSharpestM2 = map[coast.Kind]float64{coast.Radar: 2.5 * 2.5, coast.Camer
 func (s *step) gather() {
 	batches := slices.Clone(s.Batches)
 	slices.SortFunc(batches, func(a, b *Batch) int { return cmp.Or(a.Site-b.Site, cmp.Compare(a.TimeMs, b.TimeMs)) })
-	s.labels = s.labels[:0]
+	var own [][]*Batch // beside the sites
 	for known := s.before.Sites; len(known) > 0 || len(batches) > 0; {
 		var site SiteMemory
 		if len(known) > 0 && (len(batches) == 0 || known[0].Site <= batches[0].Site) {
@@ -27,17 +28,31 @@ func (s *step) gather() {
 			site = SiteMemory{Site: batches[0].Site, Doubling: associate.InitialDoubling}
 			site.Audit.SharpestM2 = firstSharpestM2[s.Layout.Coast.Sites[site.Site].Kind]
 		}
-		own := 0
-		for own < len(batches) && batches[own].Site == site.Site {
-			own++
+		count := 0
+		for count < len(batches) && batches[count].Site == site.Site {
+			count++
 		}
-		// A memory's labels are never changed, so the site's new ones go at the end of the step's.
-		first := len(s.labels)
-		s.labels = s.hearing.hear(s.labels, &site, batches[:own])
-		site.Labels = slices.Clip(s.labels[first:])
-		s.sites, batches = append(s.sites, site), batches[own:]
+		s.sites, own, batches = append(s.sites, site), append(own, batches[:count]), batches[count:]
 	}
+	s.hearings = padded(s.hearings, max(len(s.hearings), len(s.sites)))
+	parallel.Each(len(s.sites), sitesPerTask, func(place int) { s.hearings[place].hear(&s.sites[place], own[place]) })
+
+	// A memory's labels are never changed, so each site gets new ones from the step's.
+	ends := make([]int, len(s.sites)+1)
+	for place := range s.sites {
+		ends[place+1] = ends[place] + len(s.hearings[place].heard)
+	}
+	s.labels = slices.Grow(s.labels[:0], ends[len(s.sites)])[:ends[len(s.sites)]]
+	parallel.Each(len(s.sites), sitesPerTask, func(place int) {
+		labels := slices.Clip(s.labels[ends[place]:ends[place+1]])
+		for k := range labels {
+			s.hearings[place].heard[k].write(&labels[k], s.sites[place].Labels, own[place])
+		}
+		s.sites[place].Labels = labels
+	})
 }
+
+const sitesPerTask = 4
 
 // usualGap follows a longer gap at once, and a shorter one slowly.
 func usualGap(beforeMs int32, nowMs int64) int32 { return max(int32(nowMs), beforeMs*3/4) }

@@ -13,21 +13,22 @@ type hearing struct{ heard, spare []heard }
 
 // heard is one label, so far.
 type heard struct {
-	key             Key
-	timeMs, sinceMs int64
-	gapMs           int32
-	known           int32 // its place among the memory's labels, or none
-	batch, report   int32 // its newest; batch is none if that is the memory's
+	key           Key
+	timeMs        int64
+	since         int32 // for a new label, the batch of its first report
+	gapMs         int32
+	known         int32 // its place among the memory's labels, or none
+	batch, report int32 // its newest; batch is none if that is the memory's
 }
 
 const none = -1
 
-// hear appends the site's labels, brought up to date with some batches, which are in order of time.
-func (h *hearing) hear(labels []LabelMemory, site *SiteMemory, batches []*Batch) []LabelMemory {
-	h.heard = h.heard[:0]
+// hear brings the site's labels up to date with some batches, which are in order of time.
+func (h *hearing) hear(site *SiteMemory, batches []*Batch) {
+	h.heard = slices.Grow(h.heard[:0], len(site.Labels))[:len(site.Labels)]
 	for k := range site.Labels {
-		l := &site.Labels[k]
-		h.heard = append(h.heard, heard{key: l.Key, timeMs: l.TimeMs, sinceMs: l.SinceMs, gapMs: l.GapMs, known: int32(k), batch: none})
+		from, to := &site.Labels[k], &h.heard[k]
+		to.key, to.timeMs, to.gapMs, to.known, to.batch = from.Key, from.TimeMs, from.GapMs, int32(k), none
 	}
 	for b, batch := range batches {
 		if site.NewestMs != 0 && site.NewestMs != batch.TimeMs {
@@ -40,12 +41,6 @@ func (h *hearing) hear(labels []LabelMemory, site *SiteMemory, batches []*Batch)
 			h.insertFresh()
 		}
 	}
-	first := len(labels)
-	labels = slices.Grow(labels, len(h.heard))[:first+len(h.heard)]
-	for k := range h.heard {
-		h.heard[k].write(&labels[first+k], site.Labels, batches)
-	}
-	return labels
 }
 
 // take notes a batch's reports, and puts its new labels aside.
@@ -56,7 +51,7 @@ func (h *hearing) take(batch *Batch, b int32) {
 			rest = skipTo(rest, key)
 		}
 		if len(rest) == 0 || rest[0].key != key {
-			h.spare = append(h.spare, heard{key: key, timeMs: timeMs, sinceMs: timeMs, known: none, batch: b, report: int32(k)})
+			h.spare = append(h.spare, heard{key: key, timeMs: timeMs, since: b, known: none, batch: b, report: int32(k)})
 			continue
 		}
 		l := &rest[0]
@@ -95,7 +90,7 @@ func (h *heard) write(to *LabelMemory, known []LabelMemory, batches []*Batch) {
 	if h.known != none {
 		*to = known[h.known]
 	} else {
-		*to = LabelMemory{Key: h.key, Label: batches[h.batch].label(int(h.report)), SinceMs: h.sinceMs, Link: associate.Link{Group: associate.None}}
+		*to = LabelMemory{Key: h.key, Label: batches[h.batch].label(int(h.report)), SinceMs: batches[h.since].TimeMs, Link: associate.Link{Group: associate.None}}
 	}
 	if h.batch != none {
 		batch := batches[h.batch]

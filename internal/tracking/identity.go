@@ -104,7 +104,7 @@ func (s *step) holdDoubt(v *vessel) {
 // reachM2 is the variance of an ellipse that reaches an offset.
 func reachM2(offset gaussian.Vector) float64 {
 	const sigmas = 2.5
-	return (float64(offset[0]*offset[0]) + float64(offset[1]*offset[1])) / (sigmas * sigmas)
+	return (float64(offset.E*offset.E) + float64(offset.N*offset.N)) / (sigmas * sigmas)
 }
 
 // isMasked reports whether a broadcast lies still beside another that is unseen too, as where land hides a harbour.
@@ -142,7 +142,7 @@ func (s *step) witnesses(g int32, place *gaussian.Point) int {
 		source := s.sources[i]
 		site := s.site(source.Site)
 		d := place.From(&gaussian.Point{Lat: site.Lat, Lon: geo.WrapLon(site.Lon - s.meridian)}, source.Scale)
-		if site.Kind != coast.Radar || !s.isSighting(i) || math.Sqrt(float64(d[0]*d[0])+float64(d[1]*d[1])) > surelyInRange*site.RangeM {
+		if site.Kind != coast.Radar || !s.isSighting(i) || math.Sqrt(float64(d.E*d.E)+float64(d.N*d.N)) > surelyInRange*site.RangeM {
 			continue
 		}
 		if first == associate.None {
@@ -175,9 +175,9 @@ func (s *step) findShadow(g int32) (sender int32, sure bool) {
 		return sender, false
 	}
 	const stationM2 = 40 * 40
-	de, dn := offset[0]-v.ShadowM[0], offset[1]-v.ShadowM[1]
+	de, dn := offset.E-v.ShadowM[0], offset.N-v.ShadowM[1]
 	if id := s.vessels[sender].ID; id != v.Shadow || float64(de*de)+float64(dn*dn) > stationM2 {
-		v.Shadow, v.ShadowSinceMs, v.ShadowM = id, s.TimeMs, [2]float64{offset[0], offset[1]}
+		v.Shadow, v.ShadowSinceMs, v.ShadowM = id, s.TimeMs, [2]float64{offset.E, offset.N}
 	}
 	return sender, s.TimeMs-v.ShadowSinceMs >= shadowMs
 }
@@ -199,7 +199,7 @@ func (s *step) flagConflicts(tracks []api.Track, groups []int32) {
 			// Between close neighbours it is far more often a relay that has mixed them up.
 			const neighbourM2 = 150 * 150
 			d := s.scene.Groups[g].From(&s.scene.Groups[known.first].Point, s.scene.Groups[g].Scale)
-			known.conflict = known.conflict || float64(d[0]*d[0])+float64(d[1]*d[1]) > neighbourM2
+			known.conflict = known.conflict || float64(d.E*d.E)+float64(d.N*d.N) > neighbourM2
 			byMMSI[mmsi] = known
 		}
 	}

@@ -5,6 +5,7 @@ import (
 
 	"coastpic/internal/tracking/fuse"
 	"coastpic/internal/tracking/gaussian"
+	"coastpic/internal/tracking/parallel"
 )
 
 const (
@@ -25,7 +26,7 @@ const (
 // judge decides which vessels are alive, which have earned a place in the picture, and which of
 // those this region shows.
 func (s *step) judge() {
-	inParallel(len(s.vessels), 512, func(first, end int) {
+	parallel.Ranges(len(s.vessels), 512, func(first, end int) {
 		var probabilities []float64
 		for g := first; g < end; g++ {
 			v, members := &s.vessels[g], s.scene.Groups[g].Members

@@ -9,6 +9,7 @@ import (
 	"coastpic/internal/tracking/audit"
 	"coastpic/internal/tracking/gaussian"
 	"coastpic/internal/tracking/geo"
+	"coastpic/internal/tracking/parallel"
 )
 
 // source is a label at the picture's time. It repeats what the later stages need of the label and its
@@ -29,6 +30,8 @@ const (
 	// Each site's links, and each track, are reviewed once in this many final seconds. Errors change slowly, so
 	// looking more often would learn little.
 	reviewEvery = 3
+	// A link that has long had no rival is reviewed only once in this many.
+	reviewSureEvery = 4 * reviewEvery
 	// A scan can be this much older than the second that it is the newest for.
 	scanSlackMs = 1500
 	// ForgetAfterMs is the longest that a report can go on being a source.
@@ -43,7 +46,7 @@ func (s *step) predict() {
 	for _, site := range s.sites {
 		scene.Sites = append(scene.Sites, associate.Site{
 			First: int32(count), End: int32(count + len(site.Labels)), Doubling: site.Doubling,
-			Stranger: len(site.Audit.Peers) == 0, Review: s.reviews(int64(site.Site)),
+			Stranger: len(site.Audit.Peers) == 0, ReviewBelow: s.reviewBelow(int64(site.Site)),
 		})
 		count += len(site.Labels)
 	}
@@ -52,7 +55,7 @@ func (s *step) predict() {
 		habits[place] = s.habitsOf(int32(place))
 	}
 	order := s.layOut(count)
-	inParallel(count, 2048, func(first, end int) {
+	parallel.Ranges(count, 2048, func(first, end int) {
 		// Reading a few labels and reports ahead of their use lets their cache misses overlap.
 		const ahead = 32
 		var labels [ahead]*LabelMemory
@@ -72,6 +75,16 @@ func (s *step) predict() {
 
 // reviews reports whether it is the turn of the site or track with this number.
 func (s *step) reviews(number int64) bool { return s.final && (s.TimeMs/1000+number)%reviewEvery == 0 }
+
+func (s *step) reviewBelow(site int64) float32 {
+	switch {
+	case !s.reviews(site):
+		return 0
+	case (s.TimeMs/1000+site)%reviewSureEvery == 0:
+		return associate.ReviewAll
+	}
+	return associate.ReviewUnsure
+}
 
 // layOut finds room for the sources. They are numbered site by site, but lie in memory vessel by vessel,
 // as they were at the last final second, since that is how nearly every later stage reads them.
@@ -139,8 +152,10 @@ func (s *step) predictOne(to *source, label *LabelMemory, report *Reading, site 
 	if audited := site.correction.Inflation; audited > 0 {
 		inflation = max(1, inflation) * audited
 	}
-	shiftM := site.correction.Apply(&to.Point, &to.Cov, to.Scale)
-	to.listing = api.Source{Site: site.ID, Label: label.Label, TimeMs: label.TimeMs, Inflation: inflation, ShiftM: shiftM}
+	shift := site.correction.Apply(&to.Point, &to.Cov, to.Scale)
+	listing := &to.listing
+	listing.Site, listing.Label, listing.TimeMs, listing.Inflation = site.ID, label.Label, label.TimeMs, inflation
+	listing.ShiftM[0], listing.ShiftM[1] = shift.E, shift.N
 	to.Cov.Load()
 	to.Info.SetInverse(&to.Cov)
 }
@@ -149,7 +164,8 @@ func (s *step) predictOne(to *source, label *LabelMemory, report *Reading, site 
 // site's floor called for, or 0.
 func (s *step) bringForward(label *LabelMemory, site *coast.Site, scale geo.Scale, point *gaussian.Point, cov *gaussian.Matrix) float64 {
 	report := label.Report
-	*point, *cov = gaussian.Point{Lat: report.Lat, Lon: geo.WrapLon(report.Lon - s.meridian), Ve: report.Ve, Vn: report.Vn}, report.Cov
+	*cov = report.Cov
+	*point = gaussian.Point{Lat: report.Lat, Lon: geo.WrapLon(report.Lon - s.meridian), Ve: report.Ve, Vn: report.Vn}
 	inflation := applyFloors(cov, site)
 	seconds := float64(s.TimeMs-label.TimeMs) / 1000
 	point.Advance(seconds, scale)
@@ -186,7 +202,7 @@ func Predicted(report *api.Report, source api.Source, timeMs int64) api.State {
 	point, scale := gaussian.Point{Lat: report.Lat, Lon: report.Lon, Ve: report.Ve, Vn: report.Vn}, geo.ScaleAt(report.Lat)
 	seconds := float64(timeMs-source.TimeMs) / 1000
 	point.Advance(seconds, scale)
-	point.Move(&gaussian.Vector{source.ShiftM[0], source.ShiftM[1]}, scale)
+	point.Move(&gaussian.Vector{E: source.ShiftM[0], N: source.ShiftM[1]}, scale)
 	cov := gaussian.Matrix(report.Cov)
 	cov.Scale(max(1, source.Inflation))
 	cov.Predict(seconds, manoeuvres(report.Ve, report.Vn))

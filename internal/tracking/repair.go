@@ -23,7 +23,7 @@ func (s *step) correctionOf(place int32) audit.Correction {
 func (s *step) seemsRepaired(place int32) bool {
 	const sampled, enough, telling, mostly = 32, 5, 30 * 30, 0.8 // a shift is telling in m²
 	site, asked, repaired := &s.sites[place], 0.0, 0.0
-	squared := func(d gaussian.Vector) float64 { return float64(d[0]*d[0]) + float64(d[1]*d[1]) }
+	squared := func(d gaussian.Vector) float64 { return float64(d.E*d.E) + float64(d.N*d.N) }
 	for k := 0; k < len(site.Labels); k += len(site.Labels)/sampled + 1 {
 		label := &site.Labels[k]
 		if label.Group == associate.None || label.TimeMs != site.NewestMs || s.before.Tracks[label.Group].Lone {

@@ -102,7 +102,7 @@ func (s *step) placeOf(v *vessel) (lat, lon float64) {
 	p := gaussian.Point{Lat: report.Lat, Lon: report.Lon, Ve: report.Ve, Vn: report.Vn}
 	p.Advance(float64(s.TimeMs-anchor.label.TimeMs)/1000, anchor.Scale)
 	// No region hears beyond its margin, so a report is not carried anywhere near that far.
-	if d := p.From(&gaussian.Point{Lat: report.Lat, Lon: report.Lon}, anchor.Scale); float64(d[0]*d[0])+float64(d[1]*d[1]) > coast.MarginM*coast.MarginM/4 {
+	if d := p.From(&gaussian.Point{Lat: report.Lat, Lon: report.Lon}, anchor.Scale); float64(d.E*d.E)+float64(d.N*d.N) > coast.MarginM*coast.MarginM/4 {
 		return report.Lat, report.Lon
 	}
 	return p.Lat, geo.WrapLon(p.Lon)

@@ -5,17 +5,18 @@ import (
 	"sync"
 
 	"coastpic/internal/tracking/associate"
+	"coastpic/internal/tracking/parallel"
 )
 
 // workspace is the part of a step that is used again, to save allocating and clearing megabytes.
 type workspace struct {
-	scene   associate.Scene
-	store   []source
-	order   []labelPlace // beside the store
-	sources []*source    // beside the scene's
-	vessels []vessel     // beside the scene's groups
-	labels  []LabelMemory
-	hearing hearing
+	scene    associate.Scene
+	store    []source
+	order    []labelPlace // beside the store
+	sources  []*source    // beside the scene's
+	vessels  []vessel     // beside the scene's groups
+	labels   []LabelMemory
+	hearings []hearing // beside the sites
 }
 
 // spares holds workspaces between steps. They change no result. All regions share them, so that a step
@@ -54,7 +55,7 @@ func (w *workspace) leave(size int) {
 	clear(w.labels) // or they would keep their reports alive
 	spares.Lock()
 	defer spares.Unlock()
-	if len(spares.bySize[size]) < cores {
+	if len(spares.bySize[size]) < parallel.Cores {
 		spares.bySize[size] = append(spares.bySize[size], w)
 	}
 }

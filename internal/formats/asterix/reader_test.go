@@ -48,7 +48,7 @@ func TestTheCovarianceCoversTheSendersWhateverItsCorrelations(t *testing.T) {
 		var sender gaussian.Matrix
 		for range rapid.IntRange(1, 4).Draw(t, "rank") {
 			x := rapid.SliceOfN(rapid.Float64Range(-1, 1), 4, 4).Draw(t, "error")
-			sender.AddOuter(1, &gaussian.Vector{300 * x[0], 300 * x[1], 5 * x[2], 5 * x[3]})
+			sender.AddOuter(1, &gaussian.Vector{E: 300 * x[0], N: 300 * x[1], U: 5 * x[2], V: 5 * x[3]})
 		}
 		units := func(entry int, unit float64) int {
 			return int(math.Copysign(math.Sqrt(math.Abs(sender[entry])), sender[entry]) / unit)

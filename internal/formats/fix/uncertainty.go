@@ -11,18 +11,21 @@ const UnknownSpeed = 10
 
 // AddPositionError adds an independent error with one sigma along a direction and another across it.
 func (f *Fix) AddPositionError(degrees, alongM, acrossM float64) {
-	f.addError(0, degrees, alongM, acrossM)
+	var first, second gaussian.Vector
+	first.E, first.N = Toward(degrees, alongM)
+	second.E, second.N = Toward(degrees+90, acrossM)
+	f.addError(first, second)
 }
 
 // AddVelocityError does the same for the velocity, in m/s.
 func (f *Fix) AddVelocityError(degrees, along, across float64) {
-	f.addError(2, degrees, along, across)
+	var first, second gaussian.Vector
+	first.U, first.V = Toward(degrees, along)
+	second.U, second.V = Toward(degrees+90, across)
+	f.addError(first, second)
 }
 
-func (f *Fix) addError(axis int, degrees, along, across float64) {
-	var first, second gaussian.Vector
-	first[axis], first[axis+1] = Toward(degrees, along)
-	second[axis], second[axis+1] = Toward(degrees+90, across)
+func (f *Fix) addError(first, second gaussian.Vector) {
 	cov := (*gaussian.Matrix)(&f.Cov)
 	cov.AddOuter(1, &first)
 	cov.AddOuter(1, &second)
@@ -32,7 +35,7 @@ func (f *Fix) addError(axis int, degrees, along, across float64) {
 // somewhere else along its course.
 func (f *Fix) AddTimeError(sigmaS float64) {
 	cov := (*gaussian.Matrix)(&f.Cov)
-	cov.AddOuter(sigmaS*sigmaS, &gaussian.Vector{f.Ve, f.Vn})
+	cov.AddOuter(sigmaS*sigmaS, &gaussian.Vector{E: f.Ve, N: f.Vn})
 	cov[gaussian.EE] += sigmaS * sigmaS * cov[gaussian.UU]
 	cov[gaussian.EN] += sigmaS * sigmaS * cov[gaussian.UV]
 	cov[gaussian.NN] += sigmaS * sigmaS * cov[gaussian.VV]

@@ -9,6 +9,7 @@ package associate
 import (
 	"coastpic/internal/tracking/gaussian"
 	"coastpic/internal/tracking/geo"
+	"coastpic/internal/tracking/parallel"
 )
 
 // None is the group of a source that has none.
@@ -44,8 +45,8 @@ type Site struct {
 	First, End int32 // its sources are [First, End)
 	// Doubling is how often it has two labels where other sites have one, as a relay does.
 	Doubling float64
-	// Review asks for all of its links to be weighed against their rivals, not only the broken ones.
-	Review bool
+	// Its links with less evidence than ReviewBelow are weighed against their rivals, as broken ones always are.
+	ReviewBelow float32
 	// Stranger means that it has not yet been compared with any other site.
 	Stranger bool
 }
@@ -61,6 +62,9 @@ type Scene struct {
 	assigner assigner
 	twins    []int32 // for each site, the labels seen this second that have an indistinguishable twin
 }
+
+// Values for ReviewBelow.
+const ReviewUnsure, ReviewAll = maxEvidence / 2, maxEvidence + 1
 
 // Each round takes one more vessel out of a raft that began as one group.
 const maxRounds = 3
@@ -109,9 +113,7 @@ func (s *Scene) regroup(groups int) {
 			s.Groups[g].Members = append(s.Groups[g].Members, int32(i))
 		}
 	}
-	for g := range s.Groups {
-		s.settle(&s.Groups[g])
-	}
+	parallel.Each(len(s.Groups), 256, func(g int) { s.settle(&s.Groups[g]) })
 }
 
 // queueUnsettled queues the sources that have no group, or a poor one, or are due for review.
@@ -119,7 +121,7 @@ func (s *Scene) queueUnsettled() {
 	for i := range s.Sources {
 		source := s.Sources[i]
 		source.queued = source.Group == None || source.Current &&
-			(source.Stray || s.Sites[source.Site].Review || s.Groups[source.Group].fused == 1)
+			(source.Stray || source.Evidence < s.Sites[source.Site].ReviewBelow || s.Groups[source.Group].fused == 1)
 	}
 }
 

@@ -204,6 +204,14 @@ func (s *Scene) distance(i, j int32) float64 {
 	return squared
 }
 
+// closerThan reports whether two sources are within a squared distance. Most are not, by their positions alone.
+func (s *Scene) closerThan(i, j int32, squared float64) bool {
+	a, b := s.Sources[i], s.Sources[j]
+	d := a.From(&b.Point, a.Scale)
+	spreadM2 := a.Cov[gaussian.EE] + a.Cov[gaussian.NN] + b.Cov[gaussian.EE] + b.Cov[gaussian.NN] + slackM2
+	return float64(d.E*d.E)+float64(d.N*d.N) < squared*spreadM2 && s.distance(i, j) < squared
+}
+
 // move takes a source from its group to another, leaving both to be settled.
 func (s *Scene) move(i, to int32) {
 	if from := s.Sources[i].Group; from != None {

@@ -118,11 +118,11 @@ func (x *index) near(found []int32, p *gaussian.Point, scale geo.Scale, cov *gau
 	speed := cov[gaussian.UU] + cov[gaussian.VV]
 	for e := range x.within(p, scale, eastM, northM) {
 		d := e.From(p, scale)
-		if float64(d[2]*d[2])+float64(d[3]*d[3]) > squared*(speed+float64(e.speed)) {
+		if float64(d.U*d.U)+float64(d.V*d.V) > squared*(speed+float64(e.speed)) {
 			continue
 		}
 		ee, en, nn := cov[gaussian.EE]+float64(e.ee), cov[gaussian.EN]+float64(e.en), cov[gaussian.NN]+float64(e.nn)
-		if float64(d[0]*(float64(nn*d[0])-float64(2*en*d[1])))+float64(d[1]*ee*d[1]) <= squared*(float64(ee*nn)-float64(en*en)) {
+		if float64(d.E*(float64(nn*d.E)-float64(2*en*d.N)))+float64(d.N*ee*d.N) <= squared*(float64(ee*nn)-float64(en*en)) {
 			found = append(found, e.group)
 		}
 	}

@@ -51,7 +51,7 @@ func (s *Scene) Corroborated(members []int32) bool {
 			a, b := s.Sources[i], s.Sources[j]
 			switch {
 			case i == j || !counts(i) || !counts(j):
-			case s.SitesRelate(a.Site, b.Site) || a.Broadcast && b.Broadcast || s.distance(i, j) < copyDistance:
+			case s.SitesRelate(a.Site, b.Site) || a.Broadcast && b.Broadcast || s.closerThan(i, j, copyDistance):
 				related++
 			default:
 				unrelated++

@@ -13,6 +13,7 @@ import (
 	"coastpic/internal/coast"
 	"coastpic/internal/tracking/associate"
 	"coastpic/internal/tracking/gaussian"
+	"coastpic/internal/tracking/parallel"
 )
 
 // Record is what is known about one site. The zero Record knows nothing, and corrects nothing.
@@ -68,11 +69,11 @@ type examination struct {
 	next    Record
 }
 
-// Examine returns each site's record after a final second. each must call its function once for
-// every number below n, and may do so in parallel.
-func Examine(second *Second, each func(n int, work func(i int))) []Record {
+// Examine returns each site's record after a final second.
+func Examine(second *Second) []Record {
+	const grain = 4
 	cases := make([]examination, len(second.Sites))
-	each(len(cases), func(place int) {
+	parallel.Each(len(cases), grain, func(place int) {
 		e := &cases[place]
 		*e = examination{Second: second, place: int32(place), site: &second.Sites[place], next: second.Sites[place].Record}
 		e.findSharing()
@@ -82,7 +83,7 @@ func Examine(second *Second, each func(n int, work func(i int))) []Record {
 		e.measureQuarrel()
 	})
 	records := make([]Record, len(cases))
-	each(len(cases), func(place int) {
+	parallel.Each(len(cases), grain, func(place int) {
 		e := &cases[place]
 		if len(e.samples) > 0 && !e.outranked(cases, tieMargin) {
 			e.weigh(!e.outranked(cases, 1))

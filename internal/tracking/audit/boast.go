@@ -28,7 +28,7 @@ func (b *Boast) add(s *sample, other *associate.Source, d *gaussian.Vector) {
 	if ratio := float64(precision.traceWith(positionOf(&s.cov)) / 2); ratio < sharper {
 		b.Count++
 		b.Claimed += 1 - ratio
-		b.Shown += min(precision.quadratic(d[0], d[1])/2, capped)
+		b.Shown += min(precision.quadratic(d.E, d.N)/2, capped)
 		b.LogRatio -= portable.Log(ratio)
 	}
 }

@@ -34,9 +34,9 @@ type Correction struct {
 
 func (c *Correction) registered() bool { return c.Offsets != Offsets{} }
 
-// Apply corrects a predicted report, and returns how far that moved it, east and north.
+// Apply corrects a predicted report, and returns how far that moved it.
 // The covariance only ever gains, so it stays above the floor that the report itself sets.
-func (c *Correction) Apply(p *gaussian.Point, cov *gaussian.Matrix, scale geo.Scale) (shiftM [2]float64) {
+func (c *Correction) Apply(p *gaussian.Point, cov *gaussian.Matrix, scale geo.Scale) (shift gaussian.Vector) {
 	if c.Inflation > 0 {
 		cov.Scale(c.Inflation)
 		cov.AddRound(c.Floor[0], c.Floor[1])
@@ -50,11 +50,10 @@ func (c *Correction) Apply(p *gaussian.Point, cov *gaussian.Matrix, scale geo.Sc
 	leastSpeed2 := c.SharpestM2 / (steadyS * steadyS)
 	cov[gaussian.UU], cov[gaussian.VV] = max(cov[gaussian.UU], leastSpeed2), max(cov[gaussian.VV], leastSpeed2)
 	if !c.registered() {
-		return shiftM
+		return shift
 	}
 	effects := effectsAt(p, c.Mast, scale)
 	added := effects.of(&c.Offsets)
-	var shift gaussian.Vector
 	shift.AddScaled(-1, &added)
 	p.Move(&shift, scale)
 
@@ -69,7 +68,7 @@ func (c *Correction) Apply(p *gaussian.Point, cov *gaussian.Matrix, scale geo.Sc
 	for k := range effects {
 		cov.AddOuter(c.Unknown[k], &effects[k])
 	}
-	return [2]float64{shift[0], shift[1]}
+	return shift
 }
 
 // effects is the error that one unit of each offset puts into a predicted report.
@@ -77,12 +76,12 @@ type effects [3]gaussian.Vector
 
 func effectsAt(p *gaussian.Point, mast Mast, scale geo.Scale) effects {
 	sight := p.From(&gaussian.Point{Lat: mast.Lat, Lon: mast.Lon}, scale)
-	east, north := sight[0], sight[1]
+	east, north := sight.E, sight.N
 	rangeM := max(1, math.Sqrt(float64(east*east)+float64(north*north)))
 	return effects{
-		bearing:  {north, -east, p.Vn, -p.Ve},
-		distance: {east / rangeM, north / rangeM},
-		clock:    {-p.Ve, -p.Vn},
+		bearing:  {E: north, N: -east, U: p.Vn, V: -p.Ve},
+		distance: {E: east / rangeM, N: north / rangeM},
+		clock:    {E: -p.Ve, N: -p.Vn},
 	}
 }
 

@@ -119,11 +119,12 @@ func (r *Record) level() float64 {
 }
 
 func (s *spread) add(d *gaussian.Vector, claimed, others *gaussian.Matrix, weight float64) {
+	offsets := [...]struct{ x, y float64 }{{d.E, d.N}, {d.U, d.V}}
 	for part, block := range parts {
 		own, rest := block(claimed), block(others)
 		for rung, k := range ladder {
 			precision := rest.plus(k, own).inverse()
-			seen := own.quadratic(precision.times(d[2*part], d[2*part+1]))
+			seen := own.quadratic(precision.times(offsets[part].x, offsets[part].y))
 			s[part][rung].Seen += float64(weight * min(seen/precision.traceWith(own), cappedRatio))
 			s[part][rung].Expected += weight
 		}

@@ -70,16 +70,16 @@ func (e *examination) accumulate(n *normalEquations, effects []effects, offsets 
 		effect[clock] = s.clockEffect()
 		precision := positionOf(&s.reference.cov).plus(max(1, e.site.Inflation), positionOf(&s.cov)).inverse()
 		explained := effect.of(offsets)
-		weight := 1 / (1 + precision.quadratic(s.offset[0]-explained[0], s.offset[1]-explained[1])/cauchy)
+		weight := 1 / (1 + precision.quadratic(s.offset.E-explained.E, s.offset.N-explained.N)/cauchy)
 		for row := range effect {
 			if row != clock && !e.site.rotates() {
 				continue
 			}
-			x, y := precision.times(weight*effect[row][0], weight*effect[row][1])
-			n.B[row] += float64(x*s.offset[0]) + float64(y*s.offset[1])
+			x, y := precision.times(weight*effect[row].E, weight*effect[row].N)
+			n.B[row] += float64(x*s.offset.E) + float64(y*s.offset.N)
 			for column := range effect {
 				if column == clock || e.site.rotates() {
-					n.A[row][column] += float64(x*effect[column][0]) + float64(y*effect[column][1])
+					n.A[row][column] += float64(x*effect[column].E) + float64(y*effect[column].N)
 				}
 			}
 		}
@@ -152,10 +152,10 @@ func (s *sample) clockEffect() gaussian.Vector {
 	const sigmas = 2.5
 	ve, vn, variance := s.point.Ve, s.point.Vn, s.cov[gaussian.UU]+s.cov[gaussian.VV]
 	if theirs := s.reference.cov[gaussian.UU] + s.reference.cov[gaussian.VV]; theirs < variance {
-		ve, vn, variance = ve-s.offset[2], vn-s.offset[3], theirs
+		ve, vn, variance = ve-s.offset.U, vn-s.offset.V, theirs
 	}
 	if float64(ve*ve)+float64(vn*vn) < sigmas*sigmas*variance {
 		return gaussian.Vector{}
 	}
-	return gaussian.Vector{-ve, -vn}
+	return gaussian.Vector{E: -ve, N: -vn}
 }

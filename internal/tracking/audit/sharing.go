@@ -43,7 +43,7 @@ func (e *examination) comparePeers() {
 		for _, i := range members[:min(len(members), 4*maxWitnesses)] {
 			if other := e.Scene.Sources[i]; other.Current && other.Site != e.place {
 				d := own.From(&other.Point, own.Scale)
-				squared := max(sharpness.quadratic(d[0], d[1]), positionOf(&other.Cov).inverse().quadratic(d[0], d[1]))
+				squared := max(sharpness.quadratic(d.E, d.N), positionOf(&other.Cov).inverse().quadratic(d.E, d.N))
 				now[other.Site].Difference += min(squared/4, capped)
 				now[other.Site].Count++
 				if !e.Sites[other.Site].corrects() {

@@ -31,7 +31,7 @@ func plainly(estimates []fuse.Estimate, weights []float64) (*mat.VecDense, *mat.
 		var weighted mat.Dense
 		var term mat.VecDense
 		weighted.Scale(weights[i], twin.Dense(*e.Info))
-		term.MulVec(&weighted, mat.NewVecDense(4, e.Mean[:]))
+		term.MulVec(&weighted, twin.Column(e.Mean))
 		info.Add(info, &weighted)
 		pull.AddVec(pull, &term)
 	}
@@ -51,7 +51,7 @@ func TestIntersectionAgreesWithItsSlowTwin(t *testing.T) {
 		}
 		mean, cov := fuse.Intersect(estimates, weights)
 		wantMean, wantCov := plainly(estimates, weights)
-		if !mat.EqualApprox(mat.NewVecDense(4, mean[:]), wantMean, 1e-7) || !mat.EqualApprox(twin.Dense(cov), wantCov, 1e-7) {
+		if !mat.EqualApprox(twin.Column(mean), wantMean, 1e-7) || !mat.EqualApprox(twin.Dense(cov), wantCov, 1e-7) {
 			t.Fatalf("got %v %v, want %v %v", mean, cov, mat.Formatted(wantMean), mat.Formatted(wantCov))
 		}
 

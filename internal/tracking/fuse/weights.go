@@ -14,10 +14,10 @@ const (
 	AreaBudget = 1.13
 
 	maxSteps = 8
-	// The search ends early once its certificate is this good.
-	closeEnough = 1.02
+	// The search ends early once its certificate is this good, or when a step gains less than the second.
+	closeEnough, littleGain = 1.02, 1.04
 	// The least area is taken to be no further than this below the best that the search found.
-	likelyGap = 1.05
+	likelyGap = 1.08
 	// A weight below this share of an even one is dropped.
 	negligible = 0.004
 )
@@ -71,7 +71,7 @@ func (w *Weigher) search(estimates []Estimate) (least, bound float64) {
 		w.path = append(w.path, estimates[i].Worth)
 	}
 	least = math.Inf(1)
-	for step := 0; step <= maxSteps && least > closeEnough*bound; step++ {
+	for step := 0; step <= maxSteps && least > closeEnough*bound && !w.hasStalled(); step++ {
 		weights := w.path[step*len(estimates):]
 		normalise(weights)
 		area, gradient := areaAndGradient(estimates, weights)
@@ -81,7 +81,7 @@ func (w *Weigher) search(estimates []Estimate) (least, bound float64) {
 			if g > steepest {
 				steepest = g
 			}
-			if step%2 == 1 {
+			if step%2 == 0 {
 				g *= g
 			}
 			w.path = append(w.path, weights[i]*g)
@@ -92,13 +92,16 @@ func (w *Weigher) search(estimates []Estimate) (least, bound float64) {
 	return least, bound
 }
 
+// hasStalled reports whether the last long step gained little. The first is always taken, with the short one after it.
+func (w *Weigher) hasStalled() bool {
+	n := len(w.areas)
+	return n >= 4 && n%2 == 0 && w.areas[n-2] < littleGain*w.areas[n-1]
+}
+
 // areaAndGradient returns the area of the intersection's position ellipse, over π, and the matrix G
 // for which gᵢ = tr(G Yᵢ). With P = Y⁻¹, G is P less the inverse of Y's speed block, and Σ wᵢgᵢ = 2.
 func areaAndGradient(estimates []Estimate, weights []float64) (area float64, gradient gaussian.Matrix) {
-	var info gaussian.Matrix
-	for i := range estimates {
-		info.AddScaled(weights[i], estimates[i].Info)
-	}
+	info := information(estimates, weights)
 	gradient.SetInverse(&info)
 	area = math.Sqrt(gradient.PositionDet())
 	r := 1 / (float64(info[gaussian.UU]*info[gaussian.VV]) - float64(info[gaussian.UV]*info[gaussian.UV]))

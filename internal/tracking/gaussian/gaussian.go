@@ -5,7 +5,8 @@
 package gaussian
 
 // Vector is a difference of states: metres east and north, and metres a second east and north.
-type Vector [4]float64
+// Go keeps a small struct in registers, and an array never.
+type Vector struct{ E, N, U, V float64 }
 
 // Matrix is a symmetric 4x4 matrix, held as its upper triangle, row by row.
 type Matrix [10]float64
@@ -26,10 +27,10 @@ const (
 
 // AddScaled adds k·other to v.
 func (v *Vector) AddScaled(k float64, other *Vector) {
-	v[0] += float64(k * other[0])
-	v[1] += float64(k * other[1])
-	v[2] += float64(k * other[2])
-	v[3] += float64(k * other[3])
+	v.E += float64(k * other.E)
+	v.N += float64(k * other.N)
+	v.U += float64(k * other.U)
+	v.V += float64(k * other.V)
 }
 
 // AddScaled adds k·other to m.
@@ -49,10 +50,10 @@ func (m *Matrix) AddScaled(k float64, other *Matrix) {
 // AddOuter adds k·vv' to m.
 func (m *Matrix) AddOuter(k float64, v *Vector) {
 	m.AddScaled(k, &Matrix{
-		v[0] * v[0], v[0] * v[1], v[0] * v[2], v[0] * v[3],
-		v[1] * v[1], v[1] * v[2], v[1] * v[3],
-		v[2] * v[2], v[2] * v[3],
-		v[3] * v[3],
+		v.E * v.E, v.E * v.N, v.E * v.U, v.E * v.V,
+		v.N * v.N, v.N * v.U, v.N * v.V,
+		v.U * v.U, v.U * v.V,
+		v.V * v.V,
 	})
 }
 
@@ -74,19 +75,19 @@ func (m *Matrix) Scale(k float64) {
 // Times returns m·v.
 func (m *Matrix) Times(v *Vector) Vector {
 	return Vector{
-		float64(m[EE]*v[0]) + float64(m[EN]*v[1]) + float64(m[EU]*v[2]) + float64(m[EV]*v[3]),
-		float64(m[EN]*v[0]) + float64(m[NN]*v[1]) + float64(m[NU]*v[2]) + float64(m[NV]*v[3]),
-		float64(m[EU]*v[0]) + float64(m[NU]*v[1]) + float64(m[UU]*v[2]) + float64(m[UV]*v[3]),
-		float64(m[EV]*v[0]) + float64(m[NV]*v[1]) + float64(m[UV]*v[2]) + float64(m[VV]*v[3]),
+		float64(m[EE]*v.E) + float64(m[EN]*v.N) + float64(m[EU]*v.U) + float64(m[EV]*v.V),
+		float64(m[EN]*v.E) + float64(m[NN]*v.N) + float64(m[NU]*v.U) + float64(m[NV]*v.V),
+		float64(m[EU]*v.E) + float64(m[NU]*v.N) + float64(m[UU]*v.U) + float64(m[UV]*v.V),
+		float64(m[EV]*v.E) + float64(m[NV]*v.N) + float64(m[UV]*v.U) + float64(m[VV]*v.V),
 	}
 }
 
 // Quadratic returns v'·m·v.
 func (m *Matrix) Quadratic(v *Vector) float64 {
-	return float64(v[0]*(float64(m[EE]*v[0])+float64(2*(float64(m[EN]*v[1])+float64(m[EU]*v[2])+float64(m[EV]*v[3]))))) +
-		float64(v[1]*(float64(m[NN]*v[1])+float64(2*(float64(m[NU]*v[2])+float64(m[NV]*v[3]))))) +
-		float64(v[2]*(float64(m[UU]*v[2])+float64(2*m[UV]*v[3]))) +
-		float64(v[3]*m[VV]*v[3])
+	return float64(v.E*(float64(m[EE]*v.E)+float64(2*(float64(m[EN]*v.N)+float64(m[EU]*v.U)+float64(m[EV]*v.V))))) +
+		float64(v.N*(float64(m[NN]*v.N)+float64(2*(float64(m[NU]*v.U)+float64(m[NV]*v.V))))) +
+		float64(v.U*(float64(m[UU]*v.U)+float64(2*m[UV]*v.V))) +
+		float64(v.V*m[VV]*v.V)
 }
 
 // TraceWith returns the trace of m·other.

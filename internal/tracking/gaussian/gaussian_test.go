@@ -21,7 +21,7 @@ func TestAgreesWithGonum(t *testing.T) {
 	}
 	for range 1000 {
 		m, other, v := twin.Covariance(random), twin.Covariance(random), twin.Vector(random)
-		dense, column := twin.Dense(m), mat.NewVecDense(4, v[:])
+		dense, column := twin.Dense(m), twin.Column(v)
 
 		var inverse gaussian.Matrix
 		if inverse.SetInverse(&m); !mat.EqualApprox(twin.Dense(inverse), twin.Inverse(dense), 1e-8) {

@@ -60,9 +60,9 @@ func (m *Matrix) SetInverse(of *Matrix) {
 func (m *Matrix) Distance(d *Vector) (squared, det float64) {
 	var b blocks
 	b.factor(m)
-	u := d[2] - (float64(b.kEU*d[0]) + float64(b.kNU*d[1]))
-	v := d[3] - (float64(b.kEV*d[0]) + float64(b.kNV*d[1]))
-	position := float64(d[0]*(float64(b.aEE*d[0])+float64(2*b.aEN*d[1]))) + float64(d[1]*b.aNN*d[1])
+	u := d.U - (float64(b.kEU*d.E) + float64(b.kNU*d.N))
+	v := d.V - (float64(b.kEV*d.E) + float64(b.kNV*d.N))
+	position := float64(d.E*(float64(b.aEE*d.E)+float64(2*b.aEN*d.N))) + float64(d.N*b.aNN*d.N)
 	speed := (float64(u*(float64(b.sVV*u)-float64(2*b.sUV*v))) + float64(v*b.sUU*v)) / b.detS
 	return position + speed, float64(b.detA * b.detS)
 }

@@ -13,15 +13,15 @@ func (p *Point) From(origin *Point, scale geo.Scale) Vector {
 
 // Move adds d to p.
 func (p *Point) Move(d *Vector, scale geo.Scale) {
-	p.Lon += d[0] / scale.EastM
-	p.Lat += d[1] / scale.NorthM
-	p.Ve += d[2]
-	p.Vn += d[3]
+	p.Lon += d.E / scale.EastM
+	p.Lat += d.N / scale.NorthM
+	p.Ve += d.U
+	p.Vn += d.V
 }
 
 // Advance moves p along its course.
 func (p *Point) Advance(seconds float64, scale geo.Scale) {
-	p.Move(&Vector{p.Ve * seconds, p.Vn * seconds}, scale)
+	p.Move(&Vector{E: p.Ve * seconds, N: p.Vn * seconds}, scale)
 }
 
 // Acceleration is the power spectral density of white acceleration, east and north, in m²/s³.

@@ -42,7 +42,10 @@ func Covariance(random *rand.Rand) gaussian.Matrix {
 	return m
 }
 
+// Column returns a vector as gonum has it.
+func Column(v gaussian.Vector) *mat.VecDense { return mat.NewVecDense(4, []float64{v.E, v.N, v.U, v.V}) }
+
 // Vector returns a random difference of states.
 func Vector(random *rand.Rand) gaussian.Vector {
-	return gaussian.Vector{20 * random.NormFloat64(), 20 * random.NormFloat64(), random.NormFloat64(), random.NormFloat64()}
+	return gaussian.Vector{E: 20 * random.NormFloat64(), N: 20 * random.NormFloat64(), U: random.NormFloat64(), V: random.NormFloat64()}
 }

@@ -53,7 +53,7 @@ func writeRun(t *testing.T, layout *coast.Layout, from *simulate.Simulator) Path
 		}
 	}
 	err := offline.Fuse(t.Context(), layout, written, 0, offline.Output{
-		Picture:         func(p *api.Picture) error { return pictures.Write(p) },
+		Picture:         func(p offline.Sealed) error { return pictures.Write(p) },
 		Acknowledgement: func(_ int, ack *api.Acknowledgement) error { return verdicts.Write(ack) },
 	})
 	if err := errors.Join(err, truths.Close(), arrivals.Close(), verdicts.Close(), pictures.Close()); err != nil {
