@@ -197,6 +197,10 @@ Somebody who had not written it read `76388d2` against the commits that had loos
 
 Ten passes say little of a race that was seen once. The commit also moved the case into the list of what the log does not cover, which is honest, but is no fix.
 
+`171e5f7` replaced the gateway's windows with a queue, and their three tests with six. They are as strict. The slow log has the same rate and delay, 60,000 reports for 50,000,
+and now goes through HTTP; it lifts the limits for one site, which the old one went round. The test of order still puts a site that has a scan inside behind the others.
+Nothing narrows any more, so that test has become two: a full queue refuses, and nothing is refused once an outage is over.
+
 ### What the checker did not see
 
 We listed afresh what the contract and the documents promise, and held the list against the checker. Each change has a planted break.
