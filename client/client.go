@@ -228,13 +228,13 @@ func (c *Client) send(ctx context.Context, r request, read func(io.Reader) error
 	return read(body)
 }
 
-// begin waits for an answer to begin. It takes no pulse while answers are slow, since a busy node's is weak.
+// begin waits for an answer to begin.
 func (c *Client) begin(out *http.Request, r request, p *pulse) (*http.Response, error) {
 	if r.overdue != nil {
 		r.overdue.pulse.Store(p)
 	}
-	if r.patience == 0 && time.Duration(c.wait.Load()) <= c.config.Patience {
-		defer time.AfterFunc(c.config.Patience/5, p.take).Stop()
+	if r.patience == 0 {
+		defer time.AfterFunc(time.Duration(c.wait.Load())/5, p.take).Stop()
 	}
 	defer p.signs.Add(1)
 	return c.http.Do(out)

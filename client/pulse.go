@@ -14,7 +14,7 @@ import (
 // is 8 s old. To be less patient would abandon requests at a node that is only busy, and make it busier.
 // So when something is overdue the client asks whether the node is alive at all, and leaves if it is not.
 
-// pulse watches over one request.
+// pulse watches over one request. A busy node's is weak, so it is given longer while answers are slow.
 type pulse struct {
 	client *Client
 	node   string
@@ -30,7 +30,7 @@ func (p *pulse) take() {
 		return
 	}
 	defer p.taking.Store(false)
-	signs, alive := p.signs.Load(), request{node: p.node, path: "/healthz", patience: p.client.config.Patience / 3}
+	signs, alive := p.signs.Load(), request{node: p.node, path: "/healthz", patience: time.Duration(p.client.wait.Load()) / 3}
 	err := p.client.send(p.ctx, alive, func(io.Reader) error { return nil })
 	if errors.Is(err, errSilent) && p.signs.Load() == signs && signs%2 == 0 {
 		p.giveUp(errSilent)

@@ -34,6 +34,8 @@ type Logs interface {
 	// Claim returns the parts of one scan as they must be logged, so that no identity is accepted in two regions.
 	// With an error they are unchanged, and must not be logged.
 	Claim(ctx context.Context, parts []region.Part) ([]region.Part, error)
+	// NowMs is the logs' clock, which this machine's may be far from.
+	NowMs() int64
 	// Reach returns a context that has ended, or will, if this node is cut off from most others.
 	Reach() context.Context
 	// Append returns once the part is durable. After an error it may or may not be in the log.
@@ -58,7 +60,7 @@ type Gateway struct {
 func New(logs Logs, limits Limits, registry prometheus.Registerer) *Gateway {
 	layout := logs.Layout()
 	g := &Gateway{logs: logs, limits: limits.orDefaults(), storm: newStorm()}
-	g.queue.perSite = g.limits.ScansAtOnce
+	g.queue.perSite, g.queue.nowMs = g.limits.ScansAtOnce, logs.NowMs
 	for _, s := range layout.Coast.Sites {
 		g.sites = append(g.sites, &site{id: s.ID, lane: newLane(g.limits)})
 	}
@@ -123,7 +125,7 @@ func (g *Gateway) take(w http.ResponseWriter, r *http.Request, siteID string, ac
 // takeInTurn reads and delivers a scan if the queue has room for it soon, and otherwise refuses it unread.
 func (g *Gateway) takeInTurn(ctx context.Context, s *site, body *meteredBody, skim api.Skim, ack *api.Acknowledgement) *unusable {
 	c := &claim{share: &s.share, timeMs: skim.TimeMs(), reports: max(skim.Reports(), leastReportsPerScan, len(skim.Data)/bytesPerReport)}
-	delayMs := time.Now().UnixMilli() - c.timeMs
+	delayMs := g.logs.NowMs() - c.timeMs
 	if err := g.admit(ctx, s, c); err != nil {
 		if retryAll(skim.Labels(), err, ack); ack.Counts.Retry == 0 {
 			return &unusable{http.StatusServiceUnavailable, err}
@@ -151,7 +153,7 @@ func (g *Gateway) admit(request context.Context, s *site, c *claim) error {
 	if reach.Err() != nil {
 		return context.Cause(reach)
 	}
-	if s.heldBytes.Load() > mostWaitingBytes || isLate(c.timeMs) && g.heldBytes.Load() > mostWaitingBytes {
+	if s.heldBytes.Load() > mostWaitingBytes || c.timeMs < g.logs.NowMs()-region.LateAfterMs && g.heldBytes.Load() > mostWaitingBytes {
 		patience = 0
 	}
 	waiting, stopWaiting := context.WithTimeout(reach, patience)

@@ -67,6 +67,8 @@ func (*memoryLogs) Claim(_ context.Context, parts []region.Part) ([]region.Part,
 
 func (m *memoryLogs) Reach() context.Context { return cmp.Or(m.reach, context.Background()) }
 
+func (*memoryLogs) NowMs() int64 { return time.Now().UnixMilli() }
+
 func (*memoryLogs) Layout() *coast.Layout { return sound }
 
 func (m *memoryLogs) Verdicts(_ context.Context, _ int, sequence uint64) ([]api.Verdict, error) {

@@ -6,7 +6,6 @@ import (
 	"slices"
 	"sort"
 	"sync"
-	"time"
 
 	"coastpic/internal/region"
 )
@@ -33,6 +32,7 @@ type load struct{ all, troubled, late int }
 
 type queue struct {
 	perSite int // the most scans of one site inside
+	nowMs   func() int64
 
 	mu      sync.Mutex
 	inside  load
@@ -55,8 +55,6 @@ type claim struct {
 	granted chan struct{}
 	counted load
 }
-
-func isLate(timeMs int64) bool { return timeMs < time.Now().UnixMilli()-region.LateAfterMs }
 
 // enter waits for room. After nil, the caller must leave.
 func (q *queue) enter(ctx context.Context, c *claim) error {
@@ -102,7 +100,7 @@ func (q *queue) firstAfter(timeMs int64) int {
 // keeps half of the logs however long the backlog, and a short stall loses nothing. Late scans go last.
 func (q *queue) grant() {
 	for len(q.waiting) > 0 && q.inside.all < mostInside {
-		late := q.firstAfter(time.Now().UnixMilli() - region.LateAfterMs - 1)
+		late := q.firstAfter(q.nowMs() - region.LateAfterMs - 1)
 		next := q.choose(late, len(q.waiting), q.oldest)
 		if next < 0 && q.inside.late < mostLate {
 			next = q.choose(0, late, false)

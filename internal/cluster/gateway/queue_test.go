@@ -30,7 +30,7 @@ func admitted(t *testing.T, q *queue, c *claim) bool {
 
 func TestAFullQueueTakesTheFreshestAndTheNearlyLateByTurns(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		q, flood := &queue{perSite: 8}, &share{}
+		q, flood := &queue{perSite: 8, nowMs: new(memoryLogs).NowMs}, &share{}
 		blocks := aged(flood, 0, mostInside)
 		_, _ = q.enter(t.Context(), aged(flood, 0, 1)), q.enter(t.Context(), blocks)
 		var order []int64
@@ -55,7 +55,7 @@ func TestAFullQueueTakesTheFreshestAndTheNearlyLateByTurns(t *testing.T) {
 
 func TestNeitherLateScansNorTroubledSitesCanFillTheQueue(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		q := &queue{perSite: 8}
+		q := &queue{perSite: 8, nowMs: new(memoryLogs).NowMs}
 		for admitted(t, q, aged(&share{}, 60, 500)) || admitted(t, q, aged(&share{troubled: true}, 0, 500)) {
 			continue
 		}

@@ -178,6 +178,9 @@ func (s *Set) catchingUp() bool {
 	return false
 }
 
+// NowMs is the time that the nodes agree on.
+func (s *Set) NowMs() int64 { return s.Log.NowMs() }
+
 func (s *Set) local(index int) *replica { return s.replicas[index].Load() }
 
 func (s *Set) placement(index int) log.RegionState {

@@ -31,6 +31,10 @@ const (
 
 var errOutOfReach = errors.New("this node can reach no replica of the region that is up to date: ask another node")
 
+// confirmWithin is how long the other replicas have to offer a version that none has announced, once one has said that
+// there is none. To wait for them all would hold a reader at a dead one, long after the version has come.
+const confirmWithin = 100 * time.Millisecond
+
 // ask puts a question to the region's replicas, and returns the first answer.
 func (h *Hub) ask(ctx context.Context, q question) ([]byte, error) {
 	ctx, cancel := context.WithCancel(ctx)
@@ -42,6 +46,7 @@ func (h *Hub) ask(ctx context.Context, q question) ([]byte, error) {
 	}
 	outcomes := make(chan outcome, len(unasked))
 	failure := errOutOfReach
+	var confirmed <-chan time.Time
 	for waiting := 0; waiting > 0 || len(unasked) > 0; {
 		var impatient <-chan time.Time
 		if len(unasked) > 0 {
@@ -60,8 +65,13 @@ func (h *Hub) ask(ctx context.Context, q question) ([]byte, error) {
 			}
 			if waiting--; errors.Is(o.err, ErrNotKept) {
 				failure = ErrNotKept // but another replica may have kept more
+				if confirmed == nil && q.TimeMs+int64(max(0, q.Revision))*1000 >= h.feeds[q.Region].newest().dueMs()-1000 {
+					confirmed = time.After(confirmWithin)
+				}
 			}
 		case <-impatient:
+		case <-confirmed:
+			return nil, ErrNotKept
 		case <-ctx.Done():
 			return nil, errOutOfReach
 		}

@@ -22,7 +22,7 @@ func (h *Hub) candidates(q question) []candidate {
 	nodes := putFirst(feed.inReach(time.Now()), h.config.Node)
 	v, known := feed.find(q.TimeMs, q.Revision)
 	awaitedMs := feed.newest().dueMs() - backlogMs // streams have skipped what is older
-	hurried := 0 // how many are given short patience
+	hurried := 0                                   // how many are given short patience
 	switch {
 	case q.Revision == 0:
 		if h.config.Drawer != nil {
