@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"time"
 
 	"coastpic/api"
 	"coastpic/internal/coast"
@@ -23,8 +24,8 @@ type outcome struct {
 
 // deliver logs a scan's parts, all regions at once, and adds every report's verdict to ack.
 // It goes on if the site hangs up, which must not leave reports logged at home but not copied to the neighbours.
-func (g *Gateway) deliver(parts []region.Part, ack *api.Acknowledgement) {
-	logging, stopLogging := context.WithTimeout(g.logs.Reach(), answerWithin)
+func (g *Gateway) deliver(parts []region.Part, limit time.Duration, ack *api.Acknowledgement) {
+	logging, stopLogging := context.WithTimeout(g.logs.Reach(), limit)
 	defer stopLogging()
 	parts, err := g.logs.Claim(logging, parts)
 	if err != nil {

@@ -142,7 +142,12 @@ func (g *Gateway) takeInTurn(ctx context.Context, s *site, body *meteredBody, sk
 	if err != nil {
 		return &unusable{http.StatusBadRequest, err}
 	}
-	g.deliver(parts, ack)
+	limit := answerWithin
+	if c.waited {
+		// The logs are working through a full queue. To give up on them would only have this logged twice.
+		limit *= 2
+	}
+	g.deliver(parts, limit, ack)
 	s.count(delayMs, ack)
 	return nil
 }

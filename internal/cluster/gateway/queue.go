@@ -54,6 +54,7 @@ type claim struct {
 
 	granted chan struct{}
 	counted load
+	waited  bool
 }
 
 // enter waits for room. After nil, the caller must leave.
@@ -62,6 +63,7 @@ func (q *queue) enter(ctx context.Context, c *claim) error {
 	q.mu.Lock()
 	q.waiting = slices.Insert(q.waiting, q.firstAfter(c.timeMs), c)
 	q.grant()
+	c.waited = c.counted == load{}
 	q.mu.Unlock()
 	select {
 	case <-c.granted:

@@ -3,6 +3,8 @@ package node
 import (
 	"crypto/tls"
 	"errors"
+	"net"
+	"sync"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -16,6 +18,8 @@ const (
 	handshakesPerSecond = 50
 	handshakesAtOnce    = 300 // a failed node's consoles
 	turnAwayAfter       = time.Second
+	// Each address has one more this often, so that sites cannot shut out a monitor or an administrator.
+	newcomerAfter = 10 * time.Second
 )
 
 var errTurnedAway = errors.New("this node is too busy for more connections")
@@ -26,12 +30,33 @@ func rationHandshakes(config *tls.Config, busy func() bool) *tls.Config {
 		return nil
 	}
 	rationed, ration := config.Clone(), rate.NewLimiter(handshakesPerSecond, handshakesAtOnce)
+	var lately addresses
 	rationed.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
-		if !busy() || ration.Allow() {
+		if !busy() || lately.add(hello.Conn.RemoteAddr()) || ration.Allow() {
 			return nil, nil //nolint:nilnil // which means this configuration
 		}
 		sleep.For(hello.Context(), turnAwayAfter)
 		return nil, errTurnedAway
 	}
 	return rationed
+}
+
+// addresses are the hosts that have been seen lately.
+type addresses struct {
+	mu    sync.Mutex
+	hosts map[string]bool
+	since time.Time
+}
+
+// add reports whether an address is new.
+func (a *addresses) add(address net.Addr) bool {
+	host, _, _ := net.SplitHostPort(address.String())
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if time.Since(a.since) > newcomerAfter {
+		a.hosts, a.since = map[string]bool{}, time.Now()
+	}
+	seen := a.hosts[host]
+	a.hosts[host] = true
+	return !seen
 }

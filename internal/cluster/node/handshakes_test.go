@@ -29,7 +29,7 @@ func TestHandshakesAreRationedOnlyWhileBusy(t *testing.T) {
 		for answered < 2*handshakesAtOnce && !turnedAway() {
 			answered++
 		}
-		if answered != handshakesAtOnce || turnedAway() {
+		if answered != 1+handshakesAtOnce || turnedAway() {
 			t.Errorf("a busy node answered %d at once, or none a second later", answered)
 		}
 	})

@@ -5,6 +5,7 @@ import (
 	"os"
 	"runtime/debug"
 	"runtime/metrics"
+	"sync/atomic"
 	"time"
 )
 
@@ -19,6 +20,17 @@ const (
 	FuseHeapBytes = 880 << 20
 )
 
+// Overload makes the heap grow, and collecting it in so little room then takes the cores that would end the overload.
+const (
+	hurriedRoomPercent = 80
+	hurryFor           = 5 * time.Second
+)
+
+var hurried atomic.Pointer[time.Time]
+
+// Hurry says that, for the next few seconds, time matters more than memory.
+func Hurry() { hurried.Store(new(time.Now())) }
+
 // PaceCollector holds the heap near a budget until ctx ends, unless GOGC or GOMEMLIMIT say otherwise.
 func PaceCollector(ctx context.Context, budgetBytes int64) {
 	if os.Getenv("GOGC") != "" || os.Getenv("GOMEMLIMIT") != "" {
@@ -27,7 +39,11 @@ func PaceCollector(ctx context.Context, budgetBytes int64) {
 	live, inForce := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}, mostRoomPercent
 	for ticks := time.Tick(100 * time.Millisecond); ctx.Err() == nil; <-ticks {
 		metrics.Read(live)
-		if percent := roomPercent(budgetBytes, int64(live[0].Value.Uint64())); percent != inForce {
+		percent := roomPercent(budgetBytes, int64(live[0].Value.Uint64()))
+		if since := hurried.Load(); since != nil && time.Since(*since) < hurryFor {
+			percent = max(percent, hurriedRoomPercent)
+		}
+		if percent != inForce {
 			debug.SetGCPercent(percent)
 			inForce = percent
 		}

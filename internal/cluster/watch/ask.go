@@ -65,7 +65,7 @@ func (h *Hub) ask(ctx context.Context, q question) ([]byte, error) {
 			}
 			if waiting--; errors.Is(o.err, ErrNotKept) {
 				failure = ErrNotKept // but another replica may have kept more
-				if confirmed == nil && q.TimeMs+int64(max(0, q.Revision))*1000 >= h.feeds[q.Region].newest().dueMs()-1000 {
+				if confirmed == nil && h.feeds[q.Region].upcoming(q.TimeMs, q.Revision) {
 					confirmed = time.After(confirmWithin)
 				}
 			}

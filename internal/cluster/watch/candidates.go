@@ -9,6 +9,9 @@ import (
 // is soon worth it only for a picture that streams are waiting for.
 const shortPatience, longPatience = 200 * time.Millisecond, time.Second
 
+// A replica that has announced a revision 0 is at work on it, and to join in would only slow a busy cluster further.
+const workingPatience = 500 * time.Millisecond
+
 // candidate is a replica to ask, and how long to wait for it alone.
 type candidate struct {
 	node     string
@@ -44,6 +47,9 @@ func (h *Hub) candidates(q question) []candidate {
 	for i, node := range nodes {
 		if list[i] = (candidate{node, longPatience}); i < hurried {
 			list[i].patience = shortPatience
+			if q.Revision == 0 && feed.announced(node, q.Version) {
+				list[i].patience = workingPatience
+			}
 		}
 	}
 	return list

@@ -122,6 +122,21 @@ func (f *feed) inReach(now time.Time) (nodes []string) {
 	return nodes
 }
 
+// announced reports whether a replica has said that it has come as far as a version.
+func (f *feed) announced(node string, version int64) bool {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return f.replicas[node].newest.version >= version
+}
+
+// upcoming reports whether a version is unheard of, and would be among the newest or later still.
+func (f *feed) upcoming(timeMs int64, revision int) bool {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	_, known := find(f.versions, timeMs, revision)
+	return !known && stamp{timeMs: timeMs, revision: max(0, revision)}.dueMs() >= last(f.versions).dueMs()
+}
+
 // newest returns the highest version's stamp.
 func (f *feed) newest() stamp {
 	f.mu.Lock()

@@ -9,6 +9,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/nats-io/nats.go"
+
 	"coastpic/api"
 )
 
@@ -151,4 +153,21 @@ func TestRevisionsOutliveTheReplicaWhoseTurnItIs(t *testing.T) {
 			c.expectVersion(fmt.Sprint(n.url, picturePath(4-revision), "?revision=", revision), 4-revision, revision)
 		}
 	}
+}
+
+// freeze leaves a node's connection open, and its questions unanswered.
+func (c *testCluster) freeze(n *testNode) {
+	_, err := n.bus.Subscribe(questionSubject(n.config.Node), func(*nats.Msg) {})
+	check(c, err)
+	for _, subscription := range n.subscriptions {
+		check(c, subscription.Unsubscribe())
+	}
+	check(c, n.bus.Flush())
+}
+
+func TestADeadReplicaDoesNotHoldUpAReaderWhoAsksEarly(t *testing.T) {
+	c := startCluster(t, nil)
+	c.publish(c.replicas(), west, 0, 0)
+	c.freeze(c.nodes[2])
+	c.get(http.StatusNotFound, c.nodes[0].url+picturePath(0)+"?revision=10")
 }
