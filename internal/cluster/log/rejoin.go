@@ -28,6 +28,7 @@ func (e *escort) step(r *roster, group broker.Group) {
 	}
 	if group != e.group {
 		*e = escort{region: e.region, group: group}
+		broker.UseSmallBlocks(group)
 	}
 	e.mute(r)
 	e.succeed(r)

@@ -40,10 +40,12 @@ func (l *Log) startReplica(s *store, region string, stream broker.Stream) *repli
 	r := &replica{region: region, store: s, roster: l.roster, stream: stream}
 	r.ctx, r.end = context.WithCancel(s.ctx)
 	r.grew.Store(new(make(chan struct{})))
+	stream.UseSmallBlocks()
 	stream.OnChange(func() { close(*r.grew.Swap(new(make(chan struct{})))) })
 	l.serve(r.ctx, relaySubject(region), "replicas", func(m *nats.Msg) { go l.relay(r.ctx, s, region, m) })
 	l.serve(r.ctx, hashesSubject(l.config.Name, region), "", r.answerHashes)
 	s.running.Go(func() { l.observeReplica(r) })
+	s.running.Go(func() { r.syncAhead(l.config.storeDir()) })
 	s.running.Go(func() {
 		// Until it is current, JetStream may be cutting the stream back to make it anew.
 		l.catchUp(r)
@@ -120,7 +122,7 @@ func (r *replica) keptFrom() uint64 {
 	return max(first, r.roster.trimmedBefore(r.region))
 }
 
-// tail hashes and weighs every record, and tells the followers when the leader has committed one.
+// tail hashes and weighs every record.
 func (r *replica) tail() {
 	for err := ErrTrimmed; errors.Is(err, ErrTrimmed); {
 		err = r.follow(r.ctx, r.keptFrom(), func(e Entry) error {
@@ -128,23 +130,22 @@ func (r *replica) tail() {
 			if e.Sequence > r.barrier.Load() {
 				r.received.Add(uint64(len(e.Data)))
 			}
-			r.announceCommit(e.Sequence)
 			return nil
 		})
 	}
 }
 
-// announceCommit saves the followers from learning of a commit only with the next record or
-// heartbeat, up to 100 ms later. Acknowledgements and pictures wait on their reading it.
-func (r *replica) announceCommit(sequence uint64) {
-	group := r.stream.Group()
-	if group == nil || !group.Leader() {
-		return
-	}
-	_, last, _ := r.stream.Span()
-	if sequence == last {
-		group.SendHeartbeat()
-	}
+// syncAhead syncs the stream a block at a time. JetStream would leave 8 MB for its next snapshot, and apply
+// no record until that was on the disk.
+func (r *replica) syncAhead(storeDir string) {
+	var synced int
+	every(r.ctx, 300*time.Millisecond, func() {
+		var err error
+		// The system reports a failed write only once, so JetStream would take the block for sound.
+		if synced, err = scrub.SyncFullBlocks(storeDir, r.region, synced); err != nil {
+			r.store.end(faultError{fmt.Errorf("its disk has lost a write: %w", err)})
+		}
+	})
 }
 
 // meter is a rate in bytes a second, averaged over about ten seconds. One goroutine uses it.
