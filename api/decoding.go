@@ -27,13 +27,15 @@ func checkLength(name string, have, want int) error {
 // arena cuts a message's small strings and lists from a few blocks, in place of an allocation for
 // each. The blocks are small, because whoever keeps one label keeps its whole block.
 type arena struct {
-	letters strings.Builder
-	sources []Source
+	letters     strings.Builder
+	sources     []Source
+	particulars []Particulars
 }
 
 const (
-	lettersPerBlock = 512
-	sourcesPerBlock = 256
+	lettersPerBlock     = 512
+	sourcesPerBlock     = 256
+	particularsPerBlock = 16
 )
 
 func (a *arena) text(b []byte, name string) (string, error) {
@@ -47,6 +49,15 @@ func (a *arena) text(b []byte, name string) (string, error) {
 	start := a.letters.Len()
 	a.letters.Write(b)
 	return a.letters.String()[start:], nil
+}
+
+func (a *arena) newParticulars() *Particulars {
+	if len(a.particulars) == 0 {
+		a.particulars = make([]Particulars, particularsPerBlock)
+	}
+	p := &a.particulars[0]
+	a.particulars = a.particulars[1:]
+	return p
 }
 
 // addSource lengthens by one the list that was last returned, or starts a list if given none.

@@ -186,7 +186,7 @@ func (s *State) takeField(w *wireReader, covCount *int) {
 }
 
 func takeParticulars(outer *wireReader, names *arena) *Particulars {
-	p, w := new(Particulars), wireReader{rest: outer.bytes()}
+	p, w := names.newParticulars(), wireReader{rest: outer.bytes()}
 	for w.next() {
 		switch w.field {
 		case 1:

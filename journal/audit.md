@@ -91,7 +91,8 @@ The worst errors left in `wrong-all` were ours. Revision 0 stands on a memory 11
 Each picture now asks first whether a shifted site's newest reports fit their vessels better unshifted.
 
 The others were false broadcasts that lost their wide ellipse for one second, when clutter passed by or their shadow turned. One such second, a kilometre
-out, outweighs a whole run in the mean. A doubt now stands for 25 s, unless two radars see the vessel.
+out, outweighs a whole run in the mean. A doubt now stands for 25 s, unless two radars see the vessel. Our first version let a doubt renew itself, so
+an honest broadcast that its only radar had lost for 3 s was disowned for good. Only a broadcast that nothing sees renews it now.
 
 | `wrong-all`, ANEES of revision 0 | seed 1 | seed 2 | seed 5 |
 | --- | --- | --- | --- |

@@ -20,20 +20,11 @@ type Output struct {
 	Acknowledgement func(number int, ack *api.Acknowledgement) error
 }
 
-// Sealed is a picture with the binary form that was made for its digest, so that it need not be made again.
-type Sealed struct {
-	*api.Picture
-	binary []byte
-}
-
-// AppendBinary appends the picture's binary form. It never fails.
-func (s Sealed) AppendBinary(b []byte) ([]byte, error) { return append(b, s.binary...), nil }
-
 // Fuse runs a coast over a whole recording. If the recording cannot be read to its end, what was
 // read is still fused before the error is returned.
 func Fuse(ctx context.Context, layout *coast.Layout, arrivals iter.Seq2[*api.Arrival, error], workers int, out Output) error {
 	chosen := &selection{write: out.Picture, hasTracks: map[string]bool{}}
-	run := New(layout, Options{Workers: workers, OnPicture: func(r Result) error { return chosen.add(Sealed{r.Picture, r.Binary}) }})
+	run := New(layout, Options{Workers: workers, OnPicture: chosen.add})
 	chosen.run = run
 	var number int
 	var unreadable error

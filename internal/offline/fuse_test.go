@@ -52,7 +52,7 @@ func tryFuse(t *testing.T, arrivals []*api.Arrival, workers int, lastErr error) 
 		}
 	}
 	err = offline.Fuse(t.Context(), twoRegions, stream, workers, offline.Output{
-		Picture:         func(p offline.Sealed) error { o.pictures = append(o.pictures, p.Picture); return nil },
+		Picture:         func(p offline.Sealed) error { o.pictures = append(o.pictures, p.Picture()); return nil },
 		Acknowledgement: func(_ int, a *api.Acknowledgement) error { o.acks = append(o.acks, a); return nil },
 	})
 	return o, err

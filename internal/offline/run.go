@@ -44,6 +44,7 @@ type Result struct {
 type Run struct {
 	layout    *coast.Layout
 	regions   []*region.Region
+	router    region.Router
 	pipeline  *pipeline
 	onPicture func(Result) error
 
@@ -77,7 +78,7 @@ func (r *Run) Feed(arrival *api.Arrival) (*api.Acknowledgement, error) {
 		return refuse(scan, fmt.Errorf("received_ms is %d: give Unix milliseconds", arrival.ReceivedMs)), nil
 	}
 	ack := new(api.Acknowledgement)
-	parts, unusable := region.Route(r.layout, scan, ack)
+	parts, unusable := r.router.Route(r.layout, scan, ack)
 	if unusable != nil {
 		ack = refuse(scan, unusable)
 	} else if scan.TimeMs <= max(r.clockMs, arrival.ReceivedMs)+futureMs {

@@ -17,15 +17,19 @@ type selection struct {
 	waiting   []Sealed
 }
 
-func (s *selection) add(p Sealed) error {
-	if len(p.Tracks) > 0 {
-		s.hasTracks[p.Region] = true
+func (s *selection) add(r Result) error {
+	p := sealed(r)
+	if len(r.Picture.Tracks) > 0 {
+		s.hasTracks[p.region] = true
 	}
-	s.waiting = append(s.waiting, p)
-	if p.Final {
+	if len(s.waiting) == 0 && s.wanted(p) {
+		return s.write(p)
+	}
+	s.waiting = append(s.waiting, p.shrunk())
+	if r.Picture.Final {
 		// Judging these here, and not when their turn comes, keeps a final with its revision 0.
 		if !s.started(p) {
-			s.waiting = slices.DeleteFunc(s.waiting, func(q Sealed) bool { return q.Region == p.Region && q.TimeMs <= p.TimeMs })
+			s.waiting = slices.DeleteFunc(s.waiting, func(q Sealed) bool { return q.region == p.region && q.timeMs <= p.timeMs })
 		}
 	}
 	for len(s.waiting) > 0 && s.wanted(s.waiting[0]) {
@@ -38,11 +42,11 @@ func (s *selection) add(p Sealed) error {
 }
 
 func (s *selection) started(p Sealed) bool {
-	return s.hasTracks[p.Region] && p.TimeMs >= s.run.firstScanMs
+	return s.hasTracks[p.region] && p.timeMs >= s.run.firstScanMs
 }
 
 func (s *selection) wanted(p Sealed) bool {
-	return s.started(p) && p.TimeMs <= s.run.LastSecondMs()
+	return s.started(p) && p.timeMs <= s.run.LastSecondMs()
 }
 
 func (s *selection) finish() error {

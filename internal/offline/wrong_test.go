@@ -110,3 +110,21 @@ func TestPassingClutterDoesNotClearAFalseBroadcast(t *testing.T) {
 		}
 	}
 }
+
+func TestAnHonestBroadcastIsClearedOnceARadarSeesItAgain(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 1))
+	shown := firstRevisions(t, 70, func(site string, second float64) []api.Report {
+		honest, dark := observed(random, "honest", 5*second, 1000, 5), observed(random, "dark", 5*second, 0, 5)
+		switch {
+		case site == "receiver":
+			honest.MMSI = 235000001
+			return []api.Report{honest}
+		case site == "a" && (second < 20 || second >= 23):
+			return []api.Report{honest, dark}
+		}
+		return []api.Report{dark}
+	})
+	if tracks := shown[69]; len(tracks) != 2 || (tracks[0].Flags|tracks[1].Flags)&api.Disputed != 0 {
+		t.Errorf("long after a gap of 3 s, the picture is %+v", tracks)
+	}
+}

@@ -5,7 +5,6 @@ import (
 	"math"
 	"math/bits"
 	"slices"
-	"strings"
 
 	"coastpic/api"
 	"coastpic/internal/tracking"
@@ -53,6 +52,7 @@ func (r *Region) admit(scan *api.Scan, isCopy bool) []api.Verdict {
 	if fresh == api.Accepted {
 		room = len(verdicts)
 	}
+	r.directory.Trim()
 	batch, values := tracking.NewBatch(site, scan.TimeMs, room), make([]uint32, 0, room)
 	for _, k := range inOrderOfKey(len(verdicts), func(i int) tracking.Key { return tracking.KeyOf(scan.Tracks[i].Label) }) {
 		report := &scan.Tracks[k.place]
@@ -69,7 +69,7 @@ func (r *Region) admit(scan *api.Scan, isCopy bool) []api.Verdict {
 		case repeated:
 			verdicts[k.place] = api.Duplicate
 		case fresh == api.Accepted:
-			batch.Add(k.key, report, r.share(report))
+			batch.Add(k.key, report, &r.directory)
 			values = append(values, value)
 		}
 	}
@@ -93,25 +93,6 @@ func (r *Region) isAway(timeMs int64, report *api.Report) bool {
 		return home > r.index && len(r.layout.Splits.List) > 0
 	}
 	return home != r.index
-}
-
-// share returns a report's particulars, or nil. A vessel's are the same in every report, so one copy serves.
-func (r *Region) share(report *api.Report) *api.Particulars {
-	const most = 1 << 16
-	given := report.Particulars
-	if given == nil || *given == (api.Particulars{}) {
-		return nil
-	}
-	if known := r.particulars[report.MMSI]; known != nil && *known == *given {
-		return known
-	}
-	if r.particulars == nil || len(r.particulars) >= most {
-		r.particulars = map[uint32]*api.Particulars{}
-	}
-	own := *given
-	own.Name, own.CallSign = strings.Clone(own.Name), strings.Clone(own.CallSign)
-	r.particulars[report.MMSI] = &own
-	return &own
 }
 
 // verdictOnTime is the verdict on a report that has not been seen before. A copy was judged by its

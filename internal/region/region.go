@@ -26,8 +26,8 @@ type Region struct {
 	nextCutMs int64 // every cut before this time has been made; 0 before the first record
 	ledger    ledger
 	// newestMs is the time of the newest report that has been accepted.
-	newestMs    int64
-	particulars map[uint32]*api.Particulars // by MMSI
+	newestMs  int64
+	directory tracking.Directory
 
 	// The memory of the last final second, and what has been accepted for the seconds after it.
 	// Cuts share the lists, so these are only ever appended to or replaced.

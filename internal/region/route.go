@@ -19,6 +19,14 @@ type Part struct {
 // Route divides a scan among its reports' home regions, in order of region. Reports that no log needs
 // to see to refuse go into the acknowledgement. An error means that the whole scan is unusable.
 func Route(layout *coast.Layout, scan *api.Scan, ack *api.Acknowledgement) ([]Part, error) {
+	return new(Router).Route(layout, scan, ack)
+}
+
+// Router routes one scan after another in the same memory.
+type Router struct{ reports []api.Report }
+
+// Route is the function of that name, but its parts are valid only until the next call.
+func (r *Router) Route(layout *coast.Layout, scan *api.Scan, ack *api.Acknowledgement) ([]Part, error) {
 	if _, known := layout.SiteIndex(scan.Site); !known {
 		return nil, fmt.Errorf("the site %q is not in the coast file", scan.Site)
 	}
@@ -39,13 +47,21 @@ func Route(layout *coast.Layout, scan *api.Scan, ack *api.Acknowledgement) ([]Pa
 		sizes[homes[i]]++
 	}
 	var parts []Part
+	r.reports = r.reports[:0]
 	for home, size := range sizes {
 		if size == 0 {
 			continue
 		}
 		part := scan
 		if size < len(scan.Tracks) {
-			part = pick(scan, size, func(i int) bool { return homes[i] == home })
+			first := len(r.reports)
+			r.reports = slices.Grow(r.reports, len(scan.Tracks)-first)
+			for i := range scan.Tracks {
+				if homes[i] == home {
+					r.reports = append(r.reports, scan.Tracks[i])
+				}
+			}
+			part = &api.Scan{Site: scan.Site, TimeMs: scan.TimeMs, Tracks: slices.Clip(r.reports[first:])}
 		}
 		parts = append(parts, Part{Region: home, Record: Record{Scan: part}})
 	}
@@ -56,25 +72,26 @@ func Route(layout *coast.Layout, scan *api.Scan, ack *api.Acknowledgement) ([]Pa
 // reports in their margins. Duplicates are included, since their first copies may have been lost.
 func Copies(layout *coast.Layout, home Part, verdicts []api.Verdict) []Part {
 	var parts []Part
-	scan := home.Record.Scan
+	scan, heard := home.Record.Scan, make([]int, 0, 128)
 	layout = layout.At(scan.TimeMs)
 	for _, neighbour := range layout.Regions[home.Region].Neighbours() {
-		heard := pick(scan, 0, func(i int) bool {
-			return layout.Regions[neighbour].Hears(scan.Tracks[i].Lat, scan.Tracks[i].Lon) && verdicts[i].Saved()
-		})
-		if len(heard.Tracks) > 0 {
-			parts = append(parts, Part{Region: neighbour, Record: Record{Scan: heard, Copy: true}})
+		heard = heard[:0]
+		for i := range scan.Tracks {
+			if layout.Regions[neighbour].Hears(scan.Tracks[i].Lat, scan.Tracks[i].Lon) && verdicts[i].Saved() {
+				heard = append(heard, i)
+			}
+		}
+		if len(heard) > 0 {
+			parts = append(parts, Part{Region: neighbour, Record: Record{Scan: pick(scan, heard), Copy: true}})
 		}
 	}
 	return parts
 }
 
-func pick(scan *api.Scan, size int, wanted func(i int) bool) *api.Scan {
-	reports := make([]api.Report, 0, size)
-	for i := range scan.Tracks {
-		if wanted(i) {
-			reports = append(reports, scan.Tracks[i])
-		}
+func pick(scan *api.Scan, places []int) *api.Scan {
+	reports := make([]api.Report, len(places))
+	for k, i := range places {
+		reports[k] = scan.Tracks[i]
 	}
 	return &api.Scan{Site: scan.Site, TimeMs: scan.TimeMs, Tracks: reports}
 }

@@ -16,10 +16,10 @@ type Batch struct {
 	TimeMs int64
 	Keys   []Key
 
-	readings []Reading
-	// These are beside the keys, but only as far as the last report that needs them.
-	longLabels  []string
-	particulars []*api.Particulars
+	readings   []Reading
+	longLabels []string // beside the keys, but only as far as the last report that needs it
+	// directory is as it stood after the last report was added.
+	directory []*api.Particulars
 }
 
 // Reading is the numbers of a report.
@@ -27,6 +27,7 @@ type Reading struct {
 	api.State
 	Existence float64
 	MMSI      uint32
+	entry     uint32 // of its particulars in its batch's directory, from 1
 }
 
 // NewBatch returns an empty batch with room for some reports.
@@ -34,18 +35,17 @@ func NewBatch(site int, timeMs int64, room int) *Batch {
 	return &Batch{Site: site, TimeMs: timeMs, Keys: make([]Key, 0, room), readings: make([]Reading, 0, room)}
 }
 
-// Add appends a report whose key is greater than any so far. Its particulars, which may be nil, are
-// given apart, so that the caller can share one copy among many reports.
-func (b *Batch) Add(key Key, report *api.Report, particulars *api.Particulars) {
+// Add appends a report whose key is greater than any so far. All of a batch's reports need the same directory.
+func (b *Batch) Add(key Key, report *api.Report, directory *Directory) {
 	if key.hashed() {
 		b.longLabels = append(padded(b.longLabels, len(b.Keys)), strings.Clone(report.Label))
-	}
-	if particulars != nil {
-		b.particulars = append(padded(slices.Grow(b.particulars, cap(b.Keys)-len(b.particulars)), len(b.Keys)), particulars)
 	}
 	b.Keys, b.readings = append(b.Keys, key), slices.Grow(b.readings, 1)[:len(b.readings)+1]
 	reading := &b.readings[len(b.readings)-1]
 	reading.State, reading.Existence, reading.MMSI = report.State, report.Existence, report.MMSI
+	if reading.entry = directory.enter(report); reading.entry > 0 {
+		b.directory = directory.entries
+	}
 }
 
 func padded[T any](list []T, length int) []T { return append(list, make([]T, length-len(list))...) }
@@ -58,10 +58,10 @@ func (b *Batch) label(k int) string {
 }
 
 func (b *Batch) particularsOf(k int) *api.Particulars {
-	if k < len(b.particulars) {
-		return b.particulars[k]
+	if b.directory == nil || b.readings[k].entry == 0 {
+		return nil
 	}
-	return nil
+	return b.directory[b.readings[k].entry-1]
 }
 
 // KeysWhere returns the keys of the reports that lie in some area.

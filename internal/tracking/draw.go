@@ -1,7 +1,6 @@
 package tracking
 
 import (
-	"cmp"
 	"slices"
 
 	"coastpic/api"
@@ -20,7 +19,7 @@ func (s *step) shown() []api.Track {
 			groups = append(groups, int32(g))
 		}
 	}
-	slices.SortFunc(groups, func(a, b int32) int { return cmp.Or(cmp.Compare(s.vessels[a].ID, s.vessels[b].ID), int(a-b)) })
+	s.sortByID(groups)
 	tracks := make([]api.Track, len(groups))
 	store := make([]api.Source, len(s.sources)) // no source is listed twice
 	for k, g := range groups {
@@ -35,6 +34,19 @@ func (s *step) shown() []api.Track {
 	})
 	s.flagConflicts(tracks, groups)
 	return tracks
+}
+
+// sortByID sorts groups by their ids, and then by number. Both fit in one word, which sorts fastest.
+func (s *step) sortByID(groups []int32) {
+	const groupBits = 64 - 5*idLetters
+	words := make([]uint64, len(groups))
+	for k, g := range groups {
+		words[k] = uint64(s.vessels[g].ID)<<groupBits | uint64(g)
+	}
+	slices.Sort(words)
+	for k, word := range words {
+		groups[k] = int32(word & (1<<groupBits - 1))
+	}
 }
 
 // painter fuses one vessel after another, with one scratch space.

@@ -58,8 +58,10 @@ func (s *step) checkBroadcasts() {
 			// It has sailed out of the margin. Its last broadcast outlasts its radar tracks, which is no contradiction.
 		case group.MMSI == 0 && v.MMSI != 0 && !v.coasting:
 			silenced[v.MMSI] = int32(g)
-		case group.MMSI != 0 && s.isUnseen(int32(g)):
+		case group.MMSI != 0 && !slices.ContainsFunc(group.Members, s.isSighting):
 			unseen = append(unseen, int32(g))
+		case group.MMSI != 0 && s.TimeMs-v.DoubtedMs < doubtMs && s.witnesses(int32(g), &group.Point) < 2:
+			v.doubtM2 = v.DoubtedM2
 		default:
 			v.Identity = Identity{MMSI: group.MMSI}
 		}
@@ -81,15 +83,6 @@ func (s *step) checkBroadcasts() {
 			v.DoubtedMs, v.DoubtedM2 = s.TimeMs, reachM2(s.scene.Groups[sender].From(&group.Point, group.Scale))
 		}
 	}
-}
-
-// isUnseen reports whether a broadcast lacks the support of a sensor; or of two radars, if it has been in doubt.
-func (s *step) isUnseen(g int32) bool {
-	group := &s.scene.Groups[g]
-	if s.TimeMs-s.vessels[g].DoubtedMs < doubtMs {
-		return s.witnesses(g, &group.Point) < 2
-	}
-	return !slices.ContainsFunc(group.Members, s.isSighting)
 }
 
 // holdDoubt remembers a doubt that has just been raised, or renews a recent one.

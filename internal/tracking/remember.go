@@ -12,7 +12,8 @@ func (s *step) remember() *Memory {
 	s.learnClutter()
 	next := &Memory{TimeMs: s.TimeMs, Tracks: make([]TrackMemory, 0, len(s.vessels)), Elsewhere: s.elsewhere()}
 	places := make([]int32, len(s.vessels))
-	for g := range s.vessels {
+	// Neighbours are kept together, so that the next step's searches stay in the cache.
+	for _, g := range s.scene.ByPlace() {
 		v, group := &s.vessels[g], &s.scene.Groups[g]
 		if places[g] = associate.None; v.dead {
 			continue

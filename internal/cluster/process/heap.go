@@ -17,7 +17,7 @@ const leastRoomPercent, mostRoomPercent = 30, 100
 // The heaps that a node and `coastpic fuse` aim for.
 const (
 	NodeHeapBytes = 1700 << 20
-	FuseHeapBytes = 880 << 20
+	FuseHeapBytes = 800 << 20
 )
 
 // Overload makes the heap grow, and collecting it in so little room then takes the cores that would end the overload.

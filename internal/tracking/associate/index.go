@@ -36,10 +36,15 @@ type entry struct {
 func stripOf(lat float64) int32 { return int32(math.Floor(lat * stripsPerDegree)) }
 
 func compareEntries(a, b entry) int {
-	if a.strip != b.strip {
+	switch {
+	case a.strip != b.strip:
 		return int(a.strip - b.strip)
+	case a.Lon < b.Lon:
+		return -1
+	case a.Lon > b.Lon:
+		return 1
 	}
-	return cmp.Or(cmp.Compare(a.Lon, b.Lon), int(a.group-b.group))
+	return int(a.group - b.group)
 }
 
 func (x *index) rebuild(groups []Group) {
@@ -138,4 +143,19 @@ func (s *Scene) Around(p *gaussian.Point, scale geo.Scale, reachM float64) iter.
 			}
 		}
 	}
+}
+
+// ByPlace returns all the groups, from south to north and then from west to east, as nearly as the index knows.
+func (s *Scene) ByPlace() []int32 {
+	order, listed := make([]int32, 0, len(s.Groups)), make([]bool, len(s.Groups))
+	for k := range s.index.entries {
+		g := s.index.entries[k].group
+		order, listed[g] = append(order, g), true
+	}
+	for g := range listed {
+		if !listed[g] {
+			order = append(order, int32(g))
+		}
+	}
+	return order
 }

@@ -1,0 +1,41 @@
+package tracking
+
+import (
+	"strings"
+
+	"coastpic/api"
+)
+
+// Directory lists the particulars that reports have given. A vessel's are the same in every report, so
+// one copy serves, and a report needs only its number. Batches share the list, so it only ever grows.
+type Directory struct {
+	entries []*api.Particulars
+	newest  map[uint32]uint32 // by MMSI
+}
+
+// Trim forgets everything if the list has grown long. It is for between batches.
+func (d *Directory) Trim() {
+	const most = 1 << 16
+	if len(d.entries) >= most {
+		*d = Directory{}
+	}
+}
+
+// enter returns the number of a report's particulars, from 1, or 0 if it has none.
+func (d *Directory) enter(report *api.Report) uint32 {
+	given := report.Particulars
+	if given == nil || *given == (api.Particulars{}) {
+		return 0
+	}
+	if entry := d.newest[report.MMSI]; entry > 0 && *d.entries[entry-1] == *given {
+		return entry
+	}
+	if d.newest == nil {
+		d.newest = map[uint32]uint32{}
+	}
+	own := *given
+	own.Name, own.CallSign = strings.Clone(own.Name), strings.Clone(own.CallSign)
+	d.entries = append(d.entries, &own)
+	d.newest[report.MMSI] = uint32(len(d.entries))
+	return uint32(len(d.entries))
+}
