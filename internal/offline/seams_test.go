@@ -184,7 +184,8 @@ func TestABroadcastThatLeavesTheMarginDisputesNothing(t *testing.T) {
 	const startMs, speed = 1_800_000_000_000, 4.0
 	c := halved
 	c.SitesPerRegion, c.Sites = 2, []coast.Site{
-		{ID: "west", Kind: coast.Radar, Lat: 0.1, Lon: 0.4, RangeM: 50_000}, {ID: "east", Kind: coast.Radar, Lat: 0.1, Lon: 0.6, RangeM: 50_000},
+		{ID: "west", Kind: coast.Radar, Lat: 0.1, Lon: 0.4, RangeM: 50_000},
+		{ID: "east", Kind: coast.Radar, Lat: 0.1, Lon: 0.6, RangeM: 50_000},
 		{ID: "ais", Kind: coast.AIS, Lat: 0.1, Lon: 0.61},
 	}
 	run := offline.New(coast.NewLayout(c), offline.Options{OnPicture: func(r offline.Result) error {

@@ -43,10 +43,10 @@ func (a accepted) pack() packed {
 }
 
 func (p packed) unpack() accepted {
-	keys, last := make([]tracking.Key, len(p.values)), tracking.Key(0)
+	keys, last, steps := make([]tracking.Key, len(p.values)), tracking.Key(0), p.steps
 	for k := range keys {
-		step, size := binary.Uvarint(p.steps)
-		last, p.steps = last+tracking.Key(step), p.steps[size:]
+		step, size := binary.Uvarint(steps)
+		last, steps = last+tracking.Key(step), steps[size:]
 		keys[k] = last
 	}
 	return accepted{keys, p.values}

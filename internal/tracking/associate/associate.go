@@ -64,7 +64,10 @@ type Scene struct {
 }
 
 // Values for ReviewBelow.
-const ReviewUnsure, ReviewAll = maxEvidence / 2, maxEvidence + 1
+const (
+	ReviewUnsure = maxEvidence / 2
+	ReviewAll    = maxEvidence + 1
+)
 
 // Each round takes one more vessel out of a raft that began as one group.
 const maxRounds = 3

@@ -43,7 +43,9 @@ func Covariance(random *rand.Rand) gaussian.Matrix {
 }
 
 // Column returns a vector as gonum has it.
-func Column(v gaussian.Vector) *mat.VecDense { return mat.NewVecDense(4, []float64{v.E, v.N, v.U, v.V}) }
+func Column(v gaussian.Vector) *mat.VecDense {
+	return mat.NewVecDense(4, []float64{v.E, v.N, v.U, v.V})
+}
 
 // Vector returns a random difference of states.
 func Vector(random *rand.Rand) gaussian.Vector {
