@@ -87,8 +87,10 @@ func (r *Result) addCosts(costs map[string]Cost) {
 	// What belongs to a second is under way for a while, so a fault just after it can still hit that.
 	for _, second := range r.Timeline {
 		charge(second.TimeMs+1000, Cost{PictureMs: second.PictureMs, TurnedAway: second.TurnedAway})
-		if second.Skipped || second.Unrevised {
+		if second.Skipped {
 			charge(second.TimeMs+1000, Cost{Skipped: 1})
+		} else if second.Unrevised {
+			charge(second.TimeMs+1000+revisionWithinMs, Cost{Skipped: 1})
 		}
 		charge(second.TimeMs+1000+min(second.RevisionMs, revisionWithinMs), Cost{RevisionMs: second.RevisionMs})
 		charge(second.TimeMs+min(second.FinalMs, finalWithinMs), Cost{FinalMs: second.FinalMs})
