@@ -213,7 +213,10 @@ func (c *Client) send(ctx context.Context, r request, read func(io.Reader) error
 	defer alarm.Stop()
 	p := &pulse{client: c, node: r.node, ctx: ctx, giveUp: cancel}
 	answer, err := c.begin(out, r, p)
-	if r.patience == 0 && (err == nil || errors.Is(context.Cause(ctx), errSilent)) {
+	if err != nil && errors.Is(context.Cause(ctx), errSilent) {
+		err = errSilent // HTTP/2 says only that the request was cancelled
+	}
+	if r.patience == 0 && (err == nil || errors.Is(err, errSilent)) {
 		c.expect(time.Since(start))
 	}
 	if err != nil {
@@ -228,13 +231,13 @@ func (c *Client) send(ctx context.Context, r request, read func(io.Reader) error
 	return read(body)
 }
 
-// begin waits for an answer to begin.
+// begin waits for an answer to begin. While posts are slow it takes no pulse: on a thin link that would wait behind the scan.
 func (c *Client) begin(out *http.Request, r request, p *pulse) (*http.Response, error) {
 	if r.overdue != nil {
 		r.overdue.pulse.Store(p)
 	}
-	if r.patience == 0 {
-		defer time.AfterFunc(time.Duration(c.wait.Load())/5, p.take).Stop()
+	if wait := time.Duration(c.wait.Load()); r.patience == 0 && (r.body == nil || wait <= c.config.Patience) {
+		defer time.AfterFunc(wait/5, p.take).Stop()
 	}
 	defer p.signs.Add(1)
 	return c.http.Do(out)

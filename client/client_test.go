@@ -229,6 +229,32 @@ func TestADeadNodeIsLeftBeforePatienceRunsOut(t *testing.T) {
 	}
 }
 
+// HTTPS brings HTTP/2, which reports a request that was given up on in another way.
+func TestADeadNodeIsLeftEarlyOverHTTPS(t *testing.T) {
+	t.Parallel()
+	const long = 9 * time.Second
+	config := client.Config{Patience: long, CAFile: filepath.Join(t.TempDir(), "ca.pem")}
+	for _, node := range []http.HandlerFunc{frozen, status(http.StatusTeapot)} {
+		server := httptest.NewUnstartedServer(node)
+		server.EnableHTTP2 = true
+		server.StartTLS()
+		defer server.Close()
+		config.URLs = append(config.URLs, server.URL)
+		if err := os.WriteFile(config.CAFile, pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: server.Certificate().Raw}), 0o600); err != nil {
+			t.Fatal(err)
+		}
+	}
+	c, err := client.New(config)
+	if err != nil {
+		t.Fatal(err)
+	}
+	ctx, cancel := context.WithTimeout(t.Context(), long-time.Second/2)
+	defer cancel()
+	if _, err := c.Regions(ctx); ctx.Err() != nil {
+		t.Errorf("it never came to the other node: %v", err)
+	}
+}
+
 func TestRefusedScansAreSentAgainOneAtATime(t *testing.T) {
 	const scans = 8
 	var asked, repeating atomic.Int64
