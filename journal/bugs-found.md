@@ -104,6 +104,12 @@ These were found by the checker ([fault-checking.md](fault-checking.md)).
 
 - **A reused label carried an id across a seam to a vessel 7 km away,** and two regions then showed that id for good. Found by the first
   acceptance run. `TestAReusedLabelDoesNotCarryAnIDToAnotherVessel`.
+- **Reused labels took one id into two regions, 13 km apart.** Found by printing each repeated id ([seams](seams.md)).
+  `TestReusedLabelsDoNotTakeOneIDIntoTwoRegions`, `TestAReusedLabelDoesNotFoundOneIDTwice`.
+- **Two regions that had different reports both showed a vessel on their seam.** `TestAVesselOnASeamIsShownOnceThoughCopiesAreLost`.
+- **A dark vessel was given the MMSI of one that had sailed out of the margin.** Found by the scorer's unknown sources. `TestABroadcastThatLeavesTheMarginDisputesNothing`.
+- **One identity with positions in two regions was accepted in both.** `TestOneIdentityIsNeverAcceptedInTwoRegions`, and the checker's moved repeats.
+- **A copy was lost for good if its gateway died and its site did not send again.** `TestACopyThatNoGatewaySentReachesTheNeighbour`.
 - **Both sides of a seam showed a coasting track,** since each had kept different old labels. Found by the scorer's count of repeated ids.
 - **Accepted but nearly singular covariances gave pictures that were not positive definite.** Found by `FuzzHostileReports`.
 - **The search for weights could circle for ever** between two crossing ellipses, and end at 1.65 times the least area or more. Found by

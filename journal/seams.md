@@ -1,1 +1,82 @@
-# Seams
+# Seams: one id in two regions, lost copies, and one identity accepted twice
+
+Three wrong answers were known, all where regions meet. Figures are from one shared, busy machine.
+
+## One id in two regions, with no fault
+
+We printed both tracks whenever an id showed twice. We had guessed that it was always one vessel on a seam. On `coast` it never was: in seeds 1 to 6
+it happened three times, and the two tracks were 5 to 16 km apart.
+
+| cause | what was done |
+| --- | --- |
+| A vessel in a margin is remembered by both regions. It ends, and within the 11 s that revision 0 looks back, two of its labels go to a new vessel in each. Two labels carried a name any distance. | No name leaps more than half the margin. Any two heirs are then heard by both regions. |
+| A new id is a hash of a label and its first time. A label born in a margin, and reused out of the neighbour's hearing, founded the same id in both. We reasoned this one out, and a test bore it out. | A label that has leapt founds its id with its new region in the hash. |
+| On a seam, the regions group a vessel's reports differently, and each finds the sharpest on its own side. | Courses, below. |
+
+With these, revision 0's false tracks on `antimeridian` fell from 0.22% to 0.15% (mean of seeds 1 to 8).
+
+The scorer's few *unknown sources* were another bug, though we first blamed the scorer's short memory, and lengthened it to no effect. A vessel sails
+out of the margin, and its last broadcast outlasts its radar tracks. That looked like a false broadcast, so a dark vessel 2 km behind was given its MMSI.
+
+## Who shows a vessel
+
+Any rule that two regions work out apart will differ when their inputs do. So one of them decides, and logs the decision in both: every 3 s, the region
+that shows a vessel near a seam lays down its course from 15 s ahead. That is the soonest at which revision 0 can rely on what a final found.
+
+We ran `antimeridian`, `bay`, `wrong-all` and `bay+foreign` in regions of one or two sites, seeds 1 to 3: 1.26 million track-seconds in revision 0. A
+scratch patch to `offline` delayed every copy by 30 ms, as a live cluster does, or dropped each region's copies for 3 s in every 30.
+
+| ids shown twice, in revision 0 / the final | no fault | copies delayed | copies dropped |
+| --- | --- | --- | --- |
+| the sharpest report decides (`76388d2`) | 13 / 2 | not totalled | 764 / 183 |
+| and no leaps | 11 / 2 | 18 / 2 | 762 / 183 |
+| and courses (`4337fb6`) | 2 / 0 | 3 / 0 | 98 / 40 |
+| and no further than 100 m outside the region, by the sharpest report | 1 / 0 | 2 / 0 | 271 / 45 |
+| the same, by the fused place (`e0d109d`, kept) | not run | not run | 97 / 40 |
+
+The last two rows include other changes to fusion. The 100 m is for consoles: a view asks only the regions that it overlaps.
+
+**It is not impossible yet.** An id has no course for its first 18 s, and every id is that young when a run begins. And a course belongs to an id. Where the regions
+name one vessel differently it can be shown by both or by neither, under the two ids, and courses did not make that rarer. With no fault, track-seconds whose sources
+two regions shared went from 8 / 2 to 7 / 1, and gaps in an id as it changed region from 2 / 0 to 5 / 4. Letting a vessel follow the course of a former id did not help the one case that we tried it on.
+On `coast`, seeds 1 to 8 (12.6 million track-seconds in revision 0), no id now shows twice. One moored vessel showed under two ids for 2 s, and three young tracks
+went missing for 1 or 2 s as they crossed, all in revision 0.
+
+## Lost copies
+
+| option | verdict |
+| --- | --- |
+| The gateway keeps trying after it has answered | It does nothing when the gateway is what died. |
+| Replicas log every copy again | It doubles the margins' share of the log. |
+| The neighbour's final waits for the home region | One region's outage would stop its neighbours' finals. |
+| **The home region's leader asks the neighbour's ledger what it lacks, and sends only that** | No write without a fault. Where the neighbour is on the same node, no message either. |
+
+In `coastpic faults --clusters 2 --faults 30`, seeds 1 and 2, the copies that never reached a neighbour were 270 and 854 before, and in two runs after, 0 and 242, then 11 and 39.
+We expect those that are left to be from outages that last until the final is due, but did not trace them. Ids shown twice went from 3 and 6 to 2 and 0, then 0 and 0, all in revision 0.
+We did not repeat the full coast's fault runs, where there had been hundreds.
+
+## One identity, two regions
+
+| option | why not |
+| --- | --- |
+| Log each identity's claim in one log for its site, before its home | Exact, but a third synced write in a row, where two already take 67 to 80 ms of the 100 allowed at p99. It also needs a new kind of record in history. Not built. |
+| Log the claim beside the report, and withdraw the loser | An `accepted` in the log would no longer be final. |
+| The gateway reads the other regions' ledgers | Two rivals sent at once both find nothing. |
+| Do not wait for the copies, to make room for the claim | Revision 0 could then lack an acknowledged report. |
+| **A majority vote in memory, backed by the ledgers** | Kept. |
+
+The voters are the nodes that hold the site's own region. A claim only routes: a rival goes to the first claimant's region, whose log says `conflict`, or `retry`
+if the first is not there yet. So a claim whose report is lost never makes a false verdict. `coastpic fuse` uses the same register with one voter, and is exact.
+[The promises](../docs/promises.md) list what remains live.
+
+At first a restarted node did not vote on older scans until all its replicas were current. With a second node down, that made reports late: 14,186 against 5,309 in
+the overlapping kills. Now any voter that has read its logs as far as the restart will do, and the same faults gave 6,354 against 4,183 without claims. These runs vary a lot, but we do not claim that it is free.
+
+With the vote and the repair switched off, the checker's moved repeats were accepted twice 61 times in 61 faults; with them, never. On a sixth of the coast
+(16,000 reports a second, three nodes and the load on four cores, seeds 1 to 3, 25 s each):
+
+| | without | with |
+| --- | --- | --- |
+| acknowledgement, median, ms | 8, 7, 8 | 8, 8, 9 |
+| p99 of about 1,000, ms | 134, 40, 45 | 47, 49, 62 |
+| cores, busiest node | 0.36, 0.35, 0.34 | 0.38, 0.35, 0.37 |
