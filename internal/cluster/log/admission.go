@@ -139,7 +139,15 @@ func (l *Log) checkHistory() error {
 func (l *Log) barrier(ctx context.Context) (passed []string, all bool) {
 	ctx, cancel := context.WithTimeout(ctx, barrierTimeout)
 	defer cancel()
-	if !l.roster.anyStoring() || l.askMetadataLeader(ctx, confirmSubject, l.config.Name) != nil {
+	if !l.barrierPossible() {
+		return nil, false
+	}
+	go every(ctx, gateInterval, func() {
+		if !l.barrierPossible() {
+			cancel()
+		}
+	})
+	if l.askMetadataLeader(ctx, confirmSubject, l.config.Name) != nil {
 		return nil, false
 	}
 	regions := l.existing()
@@ -155,6 +163,23 @@ func (l *Log) barrier(ctx context.Context) (passed []string, all bool) {
 		}
 	}
 	return append(passed, ""), len(passed) == len(regions)
+}
+
+// barrierPossible is false once the other running stores are known to be no majority. To wait for a
+// barrier then would only lengthen the outage.
+func (l *Log) barrierPossible() bool {
+	voters, _ := l.roster.attendance()
+	var storing, unknown int
+	for _, b := range l.roster.beats() {
+		switch {
+		case b.Name == l.config.Name || !slices.Contains(voters, b.Name):
+		case b.fresh() && b.Storing:
+			storing++
+		case !b.fresh() && time.Since(l.opened) < silentAfter:
+			unknown++
+		}
+	}
+	return storing > 0 && storing+unknown > len(voters)/2
 }
 
 func (l *Log) barrierIn(ctx context.Context, region string) error {

@@ -26,6 +26,7 @@ type beat struct {
 	WriteTime     time.Duration     `json:",omitempty"` // of its disk, lately
 	SlowDisk      bool              `json:",omitempty"`
 	Busy          bool              `json:",omitempty"`
+	Deaf          bool              `json:",omitempty"` // it has been cut off for two beats, so not merely frozen
 	Unheard       int               `json:",omitempty"` // how many voters it cannot hear
 	Suspicion     gate.Suspicion    `json:",omitempty"`
 	Overridden    bool              `json:",omitempty"` // let in by an administrator, and not caught up yet
@@ -61,8 +62,10 @@ func (l *Log) exchangeBeats(ctx context.Context) error {
 		}
 	})
 	l.running.Go(func() {
+		var wasCutOff bool
 		every(ctx, beatInterval, func() {
-			b := l.ownBeat()
+			b, cutOff := l.ownBeat(), l.roster.cutOff()
+			b.Deaf, wasCutOff = cutOff && wasCutOff, cutOff
 			l.roster.hear(b)
 			if data, err := json.Marshal(b); err == nil {
 				_ = l.bus.Conn.Publish(beatSubject, data) // another follows

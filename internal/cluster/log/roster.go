@@ -159,10 +159,6 @@ func (r *roster) beats() []heardBeat {
 	return slices.SortedFunc(maps.Values(r.heard), func(a, b heardBeat) int { return cmp.Compare(a.Name, b.Name) })
 }
 
-func (r *roster) anyStoring() bool {
-	return slices.ContainsFunc(r.beats(), func(b heardBeat) bool { return b.Name != r.self && b.Storing && b.fresh() })
-}
-
 // holders counts the other nodes whose replica of a region reaches a sequence.
 func (r *roster) holders(region string, sequence uint64) (count int) {
 	for _, b := range r.beats() {

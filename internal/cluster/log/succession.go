@@ -12,7 +12,7 @@ import (
 // never replaces a slow one. The beats know more, so they pick an heir, which campaigns at once. That is
 // only ever an early timer: who may win is still for Raft to say.
 
-// succeed has this node campaign if it is the heir of a leader that is lost or slow.
+// succeed has this node campaign if it is the heir of a leader that is lost, deaf or slow.
 func (e *escort) succeed(r *roster) {
 	leader := e.group.GroupLeader()
 	if e.muted || leader == "" || leader == e.group.ID() {
@@ -20,7 +20,7 @@ func (e *escort) succeed(r *roster) {
 	}
 	b := r.beatOf(leader)
 	lost := time.Since(b.at) > cutOffAfter && silentFor(e.group, leader) > broker.MinElection
-	if (lost || b.SlowDisk) && e.heir(r) == e.group.ID() {
+	if (lost || b.Deaf || b.SlowDisk) && e.heir(r) == e.group.ID() {
 		broker.Campaign(e.group)
 	}
 }
@@ -30,7 +30,7 @@ func (e *escort) succeed(r *roster) {
 func (e *escort) heir(r *roster) string {
 	fit := slices.DeleteFunc(e.group.PeerNames(), func(id string) bool {
 		b := r.beatOf(id)
-		return time.Since(b.at) > cutOffAfter || b.NotReady != "" || b.SlowDisk
+		return time.Since(b.at) > cutOffAfter || b.NotReady != "" || b.Deaf || b.SlowDisk
 	})
 	if len(fit) < e.group.QuorumNeeded() {
 		return ""
