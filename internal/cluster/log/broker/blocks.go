@@ -3,13 +3,19 @@ package broker
 import (
 	"reflect"
 	"sync"
-	"unsafe"
+	"time"
+
+	"github.com/nats-io/nats-server/v2/server"
 )
 
-// blockBytes is the size of the files in which a stream and its Raft log keep their messages. The newest of
-// each is also in memory, and is read again whole whenever the collector has dropped it. JetStream's
-// choice of 8 and 4 MB is for a few large streams, and no option gives less than 4.
-const blockBytes = 1 << 20
+const (
+	// blockBytes is the size of the files in which a stream and its Raft log keep their messages. The newest of
+	// each is also in memory, and is read again whole whenever the collector has dropped it. JetStream's
+	// choice of 8 and 4 MB is for a few large streams, and no option gives less than 4.
+	blockBytes = 1 << 20
+	// blockIdle is how long an unused block stays in memory, in place of 10 s. Records are read as they come.
+	blockIdle = 700 * time.Millisecond
+)
 
 // UseSmallBlocks sets the size of the blocks that a stream begins from now on.
 func (s Stream) UseSmallBlocks() { useSmallBlocks(reflect.ValueOf(s.store)) }
@@ -20,9 +26,15 @@ func UseSmallBlocks(group Group) {
 }
 
 func useSmallBlocks(fileStore reflect.Value) {
-	address := func(field reflect.Value) unsafe.Pointer { return field.Addr().UnsafePointer() }
-	lock := (*sync.RWMutex)(address(fileStore.Elem().FieldByName("mu")))
+	lock := field[sync.RWMutex](fileStore, "mu")
 	lock.Lock()
 	defer lock.Unlock()
-	*(*uint64)(address(fileStore.Elem().FieldByName("fcfg").FieldByName("BlockSize"))) = blockBytes
+	config := field[server.FileStoreConfig](fileStore, "fcfg")
+	config.BlockSize, config.CacheExpire = blockBytes, blockIdle
+}
+
+// field reaches an unexported field. It panics if a new version has changed its name or type.
+func field[T any](object reflect.Value, name string) *T {
+	f := object.Elem().FieldByName(name)
+	return reflect.NewAt(f.Type(), f.Addr().UnsafePointer()).Interface().(*T)
 }
