@@ -100,7 +100,22 @@ an honest broadcast that its only radar had lost for 3 s was disowned for good. 
 | kin left out, and doubts held | 2.1 | 0.73 | 1.9 |
 | and repairs noticed | 1.8 | 0.61 | 0.35 |
 
+## Vague radars accused the receivers
+We tried radars up to five times vaguer (`foreign-vague`), whose own trackers hop between moored vessels. Beside them, honest receivers read 1.1 to 1.2, just as a mild
+loop does. One was inflated, its relatives then needed less evidence, and all stayed so. Others were given a slow clock, because vague trackers lag.
+
+| seeds 1 to 3, the final | area ÷ oracle's | `wrong-strait` seed 3, revision 0, in the 99% ellipse |
+| --- | --- | --- |
+| as it was (a run of 100 s; the others are of 60) | 1.47, 1.24, 1.13 | 98.5% |
+| witnesses that read high count as vaguer (dropped) | 1.67, 1.33, 1.13 | 96.1% |
+| a broadcast's reference is allowed 30% more (dropped) | 1.13, 1.13, 1.13 | 97.3% |
+| but not once any relative is inflated (dropped) | 1.65, 1.83, 1.13 | 98.4% |
+| **but not once a *bold* relative is** | 1.13, 1.23, 1.13 | 98.4% |
+
+An offset must also stand out further where the reference is the vaguer side. On a strait of such radars that took the honest sites ever accused from 13–27% to 0–7%.
+
 ## What it still gets wrong
+- In `foreign-vague` up to a third of the honest sites are still suspect at some time, and 4 to 5% of vessels are doubled. The picture stays consistent.
 - Loops that overcount only a little (`wrong-relay-mild`, whose sites' own ANEES is 1.0–1.5) are mostly not called suspect. The picture's ANEES stays near 1.
 - A false broadcast that cannot be tied to one dark track is shown, flagged, with an ellipse that reaches the candidates. Our scorer counts it as
   a double. [results.md](results.md) has the figures.

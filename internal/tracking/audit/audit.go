@@ -26,6 +26,8 @@ type Record struct {
 	WrongFor int
 	// UsualM2 is the least position variance that it usually claims among its tracks.
 	UsualM2 float64
+	// Bold means that it often claims to be sharper than all the other feeds together.
+	Bold bool
 	// Peers are the sites that it has been compared with, in order of number.
 	Peers []Peer
 

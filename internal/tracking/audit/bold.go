@@ -15,7 +15,7 @@ func (e *examination) weighBoldClaims() {
 			bold++
 		}
 	}
-	if bold < often*float64(len(e.samples)) {
+	if e.next.Bold = bold >= often*float64(len(e.samples)); !e.next.Bold {
 		for k := range e.samples {
 			e.samples[k].weight = 1
 		}

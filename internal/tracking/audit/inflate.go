@@ -26,6 +26,8 @@ const (
 	honestRatio = 0.7
 	// A site is inflated above the first ratio, and trusted again below the second.
 	suspectRatio, trustedRatio = 1.15, 0.95
+	// Where radars quarrel a little with a satellite fix, they are the likelier to be wrong, by this much.
+	broadcastAllowance = 1.3
 )
 
 // inflate pools the disagreement that the site's offsets leave, and sets its inflation.
@@ -38,6 +40,7 @@ func (e *examination) inflate(keep, independent float64) {
 		}
 	}
 	e.weighBoldClaims()
+	inLoop := e.relatesTo(func(r *Record) bool { return r.Inflation > 0 && r.Bold })
 	registration := Correction{Offsets: next.Offsets, Unknown: next.Unknown, Mast: next.Mast}
 	for k := range e.samples {
 		s := &e.samples[k]
@@ -48,6 +51,9 @@ func (e *examination) inflate(keep, independent float64) {
 		// What the correction adds is not the site's own claim, so it is not multiplied.
 		cov.AddScaled(-1, &s.cov)
 		cov.AddScaled(1, &s.reference.cov)
+		if !inLoop && e.restsOnBroadcast(s) {
+			cov.Scale(broadcastAllowance)
+		}
 		next.Spread.add(&d, &s.cov, &cov, s.weight)
 	}
 
@@ -55,8 +61,8 @@ func (e *examination) inflate(keep, independent float64) {
 	limit := max(1, min(suspectRatio, e.typicalRatio()+usualRange)) + sigmas/math.Sqrt(independent)
 	if e.site.Inflation > 0 {
 		limit = trustedRatio
-	} else if e.relatesToInflated() {
-		limit = suspectRatio
+	} else if e.relatesTo(func(r *Record) bool { return r.Inflation > 0 }) {
+		limit = suspectRatio // it takes less evidence, once a related feed has been found overconfident
 	}
 	next.Inflation = 0
 	if next.Spread.ratio(0) > limit {
@@ -71,6 +77,12 @@ func (e *examination) inflate(keep, independent float64) {
 	}
 }
 
+// restsOnBroadcast reports whether a sample seems to be a vessel's own fix, heard or passed on.
+func (e *examination) restsOnBroadcast(s *sample) bool {
+	own := e.Scene.Sources[s.source]
+	return own.Broadcast || own.MMSI != 0 && !e.next.Bold && s.cov.PositionDet() < s.reference.cov.PositionDet()
+}
+
 // typicalRatio is the middle site's. Where sites are timid on the whole, one that is not stands out sooner.
 func (e *examination) typicalRatio() float64 {
 	levels := make([]float64, len(e.Sites))
@@ -81,11 +93,10 @@ func (e *examination) typicalRatio() float64 {
 	return levels[len(levels)/2]
 }
 
-// relatesToInflated reports whether a site with a related feed has been found overconfident, after
-// which it takes less evidence to believe that this one is.
-func (e *examination) relatesToInflated() bool {
+// relatesTo reports whether the site, or one with a related feed, has a record of some sort.
+func (e *examination) relatesTo(matches func(*Record) bool) bool {
 	for place := range e.Sites {
-		if e.Scene.SitesRelate(e.place, int32(place)) && e.Sites[place].Inflation > 0 {
+		if e.Scene.SitesRelate(e.place, int32(place)) && matches(&e.Sites[place].Record) {
 			return true
 		}
 	}

@@ -45,6 +45,9 @@ func (e *examination) register(keep, independent float64) {
 	if e.site.registered() {
 		sigmas, share, size = 3, 0.03, 0.7
 	}
+	// Vague trackers lag a little, which makes any sharp site's clock seem slow beside them.
+	const blurred = 6
+	share *= 1 + float64(blurred*e.blur())
 	next.Offsets, next.Unknown = Offsets{}, Offsets{}
 	stands := false
 	for k, offset := range offsets {
@@ -60,6 +63,15 @@ func (e *examination) register(keep, independent float64) {
 			next.Unknown[k] = margin * variances[k]
 		}
 	}
+}
+
+// blur is the share of the samples' expected disagreement that is their references' own.
+func (e *examination) blur() (share float64) {
+	for k := range e.samples {
+		own, theirs := positionOf(&e.samples[k].cov), positionOf(&e.samples[k].reference.cov)
+		share += own.plus(1, theirs).inverse().traceWith(theirs)
+	}
+	return share / float64(2*len(e.samples))
 }
 
 // accumulate adds the samples' positions to the equations, with Cauchy's weights about some offsets.
