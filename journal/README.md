@@ -22,7 +22,7 @@ An entry's figures are those of its day and its commit. For how things work now,
 | [log-failover](log-failover.md) | How long does the log stand still when a node is killed, frozen or cut off? |
 | [log-clock](log-clock.md) | Where do stamps come from, if one wrong clock must not make every report late? |
 | [replicas](replicas.md) | When may a replica answer, and what if it dissents or its rules change? |
-| [overload](overload.md) | Why did the cluster not come back after a few seconds of overload? |
+| [overload](overload.md) | Why did the cluster not come back after a few seconds of overload, and how is a client slowed that never pauses? |
 | [client-patience](client-patience.md) | How long should a client wait for a silent node? |
 | [pictures-to-consoles](pictures-to-consoles.md) | How does a picture reach 400 consoles, and never go back? |
 | [codecs](codecs.md) | How are 120,000 reports a second read cheaply, even as JSON? |

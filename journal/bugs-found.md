@@ -22,7 +22,7 @@ Each bug that could have lost data or given a wrong answer, how it showed, and w
 ## Nodes
 
 - **A cluster that had been overloaded for some seconds did not recover,** and reports that could have counted became late.
-  Found by accident under the full coast: see [overload.md](overload.md). `flow_test.go` and `window_test.go` guard it.
+  Found by accident under the full coast: see [overload.md](overload.md). `flow_test.go` and `queue_test.go` guard it.
 - **An export from a replica that lagged a little could leave out an acknowledged report.** It now waits for a tick of its
   own. Found by reading; no test makes a replica lag for it.
 
@@ -41,6 +41,14 @@ These were found by the checker ([fault-checking.md](fault-checking.md)).
   fails, and `rebuildState` takes that lock again. Nothing in the process can undo that, so a node whose JetStream has not answered for 20 s now logs its stacks and
   starts itself again, under the same process id. `TestOnlyWhatNeverEndsIsCalledHung` guards the alarm; only `make faults` can meet the deadlock itself.
 
+## In failing over
+
+- **A reader that asked for a picture just before it was cut could wait 20 s.** A node said "not yet" only once every replica in reach agreed, and a dead one
+  stays in reach for a second. Found as finals that came at 13.55 s on two clusters. `TestADeadReplicaDoesNotHoldUpAReaderWhoAsksEarly`.
+- **Over HTTPS the client never left a dead node early.** HTTP/2 reports a cancelled request without its cause, so the client did not know its own pulse for silent, and
+  the test used plain HTTP. Found as finals that came at 12.06 s. `TestADeadNodeIsLeftEarlyOverHTTPS`.
+- **A failed node's clients all went to the same neighbour.** Half now go round the other way. `TestAFailedNodesClientsGoToBothOthers`.
+
 ## In the second check
 
 - **With every clock right, a partition could cut a revision 0 early, without reports that had been acknowledged.** `make faults` found it on seed 1, in a flapping
@@ -48,7 +56,7 @@ These were found by the checker ([fault-checking.md](fault-checking.md)).
   We found that by reading, as no offset is logged. A reading now moves the clock only as far as it proves. `TestASlowAnswerDoesNotMoveTheClock`.
 - **One machine's failure could stop a cluster of 4-core machines for as long as the load lasted.** Each site sent its whole backlog again at once. One node was refusing
   1,060 scans a second, where it usually takes 80, and the cluster accepted 2% of the reports. The client now sends one refused scan at a time:
-  `TestRefusedScansAreSentAgainOneAtATime`. That is a relief, not a cure: one of two such clusters still stayed overloaded. **The nodes are unchanged, so other clients that repeat as eagerly can still do this.**
+  `TestRefusedScansAreSentAgainOneAtATime`. That is a relief, not a cure: one of two such clusters still stayed overloaded. The cure came later, in the nodes: see [overload.md](overload.md#part-two-clients-that-send-everything-again).
 - **After `coastpic admit`, the missing node could come back, lead, and keep its old history.** The help said that it must not return, and
   nothing stopped it. `TestAReplicaWithAnotherHistoryIsReplaced` failed once in ten runs of the log's tests: the node won an election with a higher term,
   was outvoted on its hashes, copied the logs afresh, and was ready while it lacked 300 of 301 acknowledged records. The other two kept them. It seems to have copied

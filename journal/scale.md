@@ -68,7 +68,7 @@ We found these by reading, and from the profile of 32 nodes with almost no repor
 
 **Some of a node's work still depends on the size of the cluster.** Beats (ten a second, with a counter for every node), replicas' statuses and NATS's pings go from each
 node to all. With 2,181 consoles and no reports, a node of 32 used 0.40 core, against 0.1 to 0.3 for an idle node of three. We left them, because the detection of old disks and
-of partitions rests on the beats. Hundreds of nodes would need beats between neighbours only. A gateway's window for a region is also its own, so the sum of the windows grows with the nodes.
+of partitions rests on the beats. Hundreds of nodes would need beats between neighbours only. A gateway's bound on reports under way is also its own, so their sum grows with the nodes.
 
 ## What failed first
 
