@@ -62,7 +62,9 @@ func (p *painter) draw(s *step, g int32, track *api.Track) {
 	v, group := &s.vessels[g], &s.scene.Groups[g]
 	track.ID, track.Existence, track.Flags = v.ID.String(), v.existence, api.Dark
 	for _, id := range v.Was {
-		track.Was = append(track.Was, id.String())
+		if id != v.ID { // a vessel can get a former id back
+			track.Was = append(track.Was, id.String())
+		}
 	}
 	if v.coasting {
 		track.Flags |= api.Coasting
