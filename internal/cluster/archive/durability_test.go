@@ -156,8 +156,10 @@ func TestWhatADiskRefusesStaysInTheLogAndIsWrittenLater(t *testing.T) {
 	r := w.replicas[0]
 	w.run(35)
 	drafts := filepath.Join(r.dir, r.id, "drafts")
-	w.must(os.RemoveAll(drafts))
-	w.must(os.WriteFile(drafts, nil, 0o600))
+	// The writer may make the folder again between the two steps.
+	w.eventually("a file stands in the folder's place", func() bool {
+		return os.RemoveAll(drafts) == nil && os.WriteFile(drafts, nil, 0o600) == nil
+	})
 	r.blocked = true
 	w.run(100)
 	w.eventually("the status tells of it", func() bool { return r.health.read().Problem != "" })
