@@ -19,7 +19,8 @@ An entry's figures are those of its day and its commit. For how things work now,
 | entry | the question |
 | --- | --- |
 | [old-disks](old-disks.md) | JetStream can lose acknowledged records when a disk is empty, old or damaged. What stops it? |
-| [log-failover](log-failover.md) | How long does the log stand still when a node is killed, frozen or cut off? |
+| [log-failover](log-failover.md) | How long does the log stand still when a node is killed, frozen, cut off or has a slow disk? |
+| [log-cost](log-cost.md) | What does the log cost in processor time, delay and memory, and what was worth cutting? |
 | [log-clock](log-clock.md) | Where do stamps come from, if one wrong clock must not make every report late? |
 | [replicas](replicas.md) | When may a replica answer, and what if it dissents or its rules change? |
 | [overload](overload.md) | Why did the cluster not come back after a few seconds of overload, and how is a client slowed that never pauses? |

@@ -81,6 +81,7 @@ These were found by the checker ([fault-checking.md](fault-checking.md)).
 
 ## The log
 
+- **A follower with a slow disk queued entries in memory without limit.** Found by reading; see [log-failover.md](log-failover.md).
 - **After `coastpic admit`, an old history could still come back:** early, or on two nodes, or on a node that had never stopped. See
   [old-disks.md](old-disks.md); `TestAnOldHistoryThatKeptRunningIsFenced` and `TestTwoMissingNodesAreFencedAndKeepWhatOnlyTheyHold` lose records without the fence.
 - **A lagging node took a trim for damage, and set all its logs aside.** Nothing was lost. We had blamed a reset of the stream. In fact the leader trimmed records that it

@@ -180,7 +180,7 @@ Somebody who had written none of them read the last changes to the fault tests, 
 
 - The test of a catch-up over a slow link had become a benchmark with no limit. The test is back as it was, beside the benchmark.
 - The test of another history, having failed once, had gained a wait for the admitted node. So the fix covers only a node that returns after that. The test
-  with its first timing is back, and `make faults` repeats it. It then passed ten runs of ten, but **nothing fences an early return.**
+  with its first timing is back, and `make faults` repeats it. It then passed ten runs of ten, but nothing fenced an early return. That has since been closed ([old-disks.md](old-disks.md)).
 - With splits, the checker does not notice a split region's stream falling silent for good, nor a repeat among a new region's early copies. `--splits` would pass
   if no split happened, and its timing is not seeded. These stand as they are.
 

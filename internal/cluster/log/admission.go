@@ -117,7 +117,7 @@ func (l *Log) admit(fences gate.Fences) error {
 		seal.Counter = max(seal.Counter, seal.Remembers[l.config.Name]) + leap
 		seal.Fences, seal.Fault, seal.Suspicion = fences, "", gate.Untouched
 	})
-	l.roster.noteFences(fences)
+	l.roster.raiseFences(fences)
 	return err
 }
 

@@ -69,7 +69,7 @@ func (r *roster) hear(b beat) {
 	}
 	r.heard[b.Name] = heardBeat{b, time.Now()}
 	r.noteCounters(b.Counters)
-	r.fences = r.fences.Merged(b.Fences)
+	r.noteFences(b.Fences)
 	for _, view := range b.Replicas {
 		if view.Leads {
 			r.terms[view.Region] = max(r.terms[view.Region], view.Term)
@@ -122,9 +122,20 @@ func (r *roster) knownFences() gate.Fences {
 	return r.fences
 }
 
-func (r *roster) noteFences(fences gate.Fences) {
+func (r *roster) raiseFences(fences gate.Fences) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	r.noteFences(fences)
+}
+
+// noteFences also forgets how far a newly fenced node's replicas had got, or the rest would seem to lag.
+func (r *roster) noteFences(fences gate.Fences) {
+	for name, count := range fences {
+		if b, known := r.heard[name]; known && count > r.fences[name] {
+			b.Replicas = nil
+			r.heard[name] = b
+		}
+	}
 	r.fences = r.fences.Merged(fences)
 }
 
