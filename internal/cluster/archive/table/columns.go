@@ -3,10 +3,7 @@
 // docs/history.md describes the columns, and journal/history-encoding.md why they are these.
 package table
 
-import (
-	"github.com/parquet-go/parquet-go"
-	"github.com/parquet-go/parquet-go/compress/zstd"
-)
+import "github.com/parquet-go/parquet-go"
 
 // The columns that hold integers.
 const (
@@ -99,10 +96,7 @@ func describeColumns() (integers [integerColumns]column, texts [stringColumns]co
 	return integers, texts
 }
 
-var (
-	schema      = newSchema()
-	compression = &zstd.Codec{Level: zstd.SpeedFastest}
-)
+var schema = newSchema()
 
 func newSchema() *parquet.Schema {
 	group := parquet.Group{}

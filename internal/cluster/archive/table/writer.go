@@ -70,7 +70,7 @@ type Writer struct {
 // NewWriter starts a file.
 func NewWriter(to io.Writer) *Writer {
 	return &Writer{file: parquet.NewGenericWriter[any](to, schema, parquet.Compression(compression),
-		parquet.WriteBufferSize(0), parquet.DataPageStatistics(false), parquet.PageBufferSize(128<<10))}
+		parquet.WriteBufferSize(0), parquet.DataPageStatistics(false), parquet.PageBufferSize(pageBytes))}
 }
 
 // Add takes the next entry of the log.
