@@ -50,11 +50,10 @@ func (h *Hub) ask(ctx context.Context, q question) ([]byte, error) {
 	for waiting := 0; waiting > 0 || len(unasked) > 0; {
 		var impatient <-chan time.Time
 		if len(unasked) > 0 {
-			next := unasked[0]
-			unasked, waiting = unasked[1:], waiting+1
-			impatient = time.After(next.patience)
+			next, patience := unasked[0], time.NewTimer(unasked[0].patience)
+			unasked, waiting, impatient = unasked[1:], waiting+1, patience.C
 			go func() {
-				answer, err := h.askNode(ctx, next.node, q)
+				answer, err := h.askNode(ctx, next.node, q, func() { patience.Reset(next.patience) })
 				outcomes <- outcome{answer, err}
 			}()
 		}
@@ -79,11 +78,11 @@ func (h *Hub) ask(ctx context.Context, q question) ([]byte, error) {
 	return nil, failure
 }
 
-func (h *Hub) askNode(ctx context.Context, node string, q question) ([]byte, error) {
+func (h *Hub) askNode(ctx context.Context, node string, q question, onWorking func()) ([]byte, error) {
 	if node == h.config.Node {
 		return h.answer(ctx, q)
 	}
-	answer, err := h.askPeer(ctx, node, q)
+	answer, err := h.askPeer(ctx, node, q, onWorking)
 	h.metrics.fetchedBytes.Add(float64(len(answer)))
 	return answer, err
 }

@@ -11,6 +11,8 @@ import (
 	"time"
 
 	"github.com/nats-io/nats.go"
+
+	"coastpic/internal/sleep"
 )
 
 // An answer travels in pieces: a whole picture can be larger than a message may be, and the logs'
@@ -23,14 +25,23 @@ const (
 	answerTimeout = 20 * time.Second
 )
 
+// A wave of revisions takes longer than an asker's patience just when the cores are busy, and to compute
+// them twice would then make it worse. So a replica says that it is at work, but only so many times.
+const (
+	workingHeader = "Working"
+	workingEvery  = shortPatience / 2
+	workingTimes  = 4
+)
+
 func questionSubject(node string) string { return "watch.question." + node }
 
-func (h *Hub) askPeer(ctx context.Context, node string, q question) ([]byte, error) {
+// askPeer calls onWorking whenever the peer asks for more time.
+func (h *Hub) askPeer(ctx context.Context, node string, q question, onWorking func()) ([]byte, error) {
 	text, err := json.Marshal(q)
 	if err != nil {
 		return nil, err
 	}
-	reply, awaited := h.inbox.expect()
+	reply, awaited := h.inbox.expect(onWorking)
 	defer h.inbox.awaited.Delete(reply)
 	if err := h.config.Peers.PublishRequest(questionSubject(node), reply, text); err != nil {
 		return nil, err
@@ -54,12 +65,13 @@ type inbox struct {
 }
 
 type awaitedAnswer struct {
-	answer []byte // the asker may read it once done
-	done   chan error
+	answer    []byte // the asker may read it once done
+	done      chan error
+	onWorking func()
 }
 
-func (i *inbox) expect() (subject string, a *awaitedAnswer) {
-	subject, a = i.prefix+strconv.FormatUint(i.asked.Add(1), 36), &awaitedAnswer{done: make(chan error, 1)}
+func (i *inbox) expect(onWorking func()) (subject string, a *awaitedAnswer) {
+	subject, a = i.prefix+strconv.FormatUint(i.asked.Add(1), 36), &awaitedAnswer{done: make(chan error, 1), onWorking: onWorking}
 	i.awaited.Store(subject, a)
 	return subject, a
 }
@@ -70,7 +82,9 @@ func (i *inbox) hear(piece *nats.Msg) {
 		return
 	}
 	a := found.(*awaitedAnswer)
-	if whole, err := a.add(piece); whole || err != nil {
+	if piece.Header.Get(workingHeader) != "" {
+		a.onWorking()
+	} else if whole, err := a.add(piece); whole || err != nil {
 		i.awaited.Delete(piece.Subject)
 		a.done <- err
 	}
@@ -106,6 +120,9 @@ func (h *Hub) hearQuestion(message *nats.Msg) {
 	go func() {
 		ctx, cancel := context.WithTimeout(h.running, answerTimeout)
 		defer cancel()
+		if q.Revision > 0 {
+			go sayWorking(ctx, message)
+		}
 		answer, err := h.answer(ctx, q)
 		// If a reply is lost, the asker turns to another replica.
 		if err != nil {
@@ -119,4 +136,10 @@ func (h *Hub) hearQuestion(message *nats.Msg) {
 			})
 		}
 	}()
+}
+
+func sayWorking(ctx context.Context, question *nats.Msg) {
+	for said := 0; said < workingTimes && sleep.For(ctx, workingEvery); said++ {
+		_ = question.RespondMsg(&nats.Msg{Header: nats.Header{workingHeader: {"yes"}}})
+	}
 }
