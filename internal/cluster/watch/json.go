@@ -2,11 +2,11 @@ package watch
 
 import (
 	"bytes"
+	"errors"
 	"sync"
 
-	"golang.org/x/sync/errgroup"
-
 	"coastpic/api"
+	"coastpic/internal/tracking/parallel"
 )
 
 // pieces lends the buffers in which JSON is written, before its length is known.
@@ -18,21 +18,13 @@ func (h *Hub) toJSON(binary []byte) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	texts := make([][]byte, picture.Count())
-	var writers errgroup.Group
+	h.writing <- struct{}{}
+	defer func() { <-h.writing }()
+	texts, failures := make([][]byte, picture.Count()), make([]error, picture.Count())
+	parallel.Each(len(texts), 1, func(i int) { texts[i], failures[i] = picture.Append((*pieces.Get().(*[]byte))[:0], i) })
+	whole := bytes.Join(texts, nil)
 	for i := range texts {
-		buffer := pieces.Get().(*[]byte)
-		defer pieces.Put(buffer)
-		h.writing <- struct{}{}
-		writers.Go(func() (err error) {
-			defer func() { <-h.writing }()
-			*buffer, err = picture.Append((*buffer)[:0], i)
-			texts[i] = *buffer
-			return err
-		})
+		pieces.Put(new(texts[i]))
 	}
-	if err := writers.Wait(); err != nil {
-		return nil, err
-	}
-	return bytes.Join(texts, nil), nil
+	return whole, errors.Join(failures...)
 }

@@ -10,25 +10,40 @@ import (
 // Cores is read before a node raises GOMAXPROCS above the number that it really has.
 var Cores = runtime.GOMAXPROCS(0)
 
-// Ranges calls work on ranges that together cover [0, n), on as many cores as there is work for.
+// busy counts the goroutines at work here. Several pictures are often computed at once, and if each
+// took every core they would finish no sooner, and leave a node no thread for its log.
+var busy atomic.Int64
+
+// Ranges calls work on ranges that together cover [0, n), on as many cores as are free and there is work for.
 // Each item must be independent of the others, so that the result is the same on any machine.
 func Ranges(n, grain int, work func(first, end int)) {
 	var next atomic.Int64
-	drain := func() {
-		for {
-			first := int(next.Add(int64(grain))) - grain
-			if first >= n {
-				return
-			}
+	step := func() bool {
+		first := int(next.Add(int64(grain))) - grain
+		if first < n {
 			work(first, min(first+grain, n))
 		}
+		return first < n
 	}
-	var others sync.WaitGroup
-	for range min(Cores, n/grain/2) - 1 {
-		others.Go(drain)
+	var helpers sync.WaitGroup
+	busy.Add(1)
+	for wanted, more := min(Cores, n/grain/2)-1, true; more; more = step() {
+		for ; wanted > 0 && takeCore(); wanted-- {
+			helpers.Go(func() {
+				defer busy.Add(-1)
+				for step() {
+					continue
+				}
+			})
+		}
 	}
-	drain()
-	others.Wait()
+	busy.Add(-1)
+	helpers.Wait()
+}
+
+func takeCore() bool {
+	now := busy.Load()
+	return now < int64(Cores) && busy.CompareAndSwap(now, now+1)
 }
 
 // Each is Ranges, one item at a time.
