@@ -48,12 +48,13 @@ func (h *Hub) ask(ctx context.Context, q question) ([]byte, error) {
 	failure := errOutOfReach
 	var confirmed <-chan time.Time
 	for waiting := 0; waiting > 0 || len(unasked) > 0; {
-		var impatient <-chan time.Time
+		var impatient <-chan struct{}
 		if len(unasked) > 0 {
-			next, patience := unasked[0], time.NewTimer(unasked[0].patience)
-			unasked, waiting, impatient = unasked[1:], waiting+1, patience.C
+			next := unasked[0]
+			unasked, waiting = unasked[1:], waiting+1
+			impatient = h.outwait(ctx, next, q)
 			go func() {
-				answer, err := h.askNode(ctx, next.node, q, func() { patience.Reset(next.patience) })
+				answer, err := h.askNode(ctx, next.node, q)
 				outcomes <- outcome{answer, err}
 			}()
 		}
@@ -78,11 +79,11 @@ func (h *Hub) ask(ctx context.Context, q question) ([]byte, error) {
 	return nil, failure
 }
 
-func (h *Hub) askNode(ctx context.Context, node string, q question, onWorking func()) ([]byte, error) {
+func (h *Hub) askNode(ctx context.Context, node string, q question) ([]byte, error) {
 	if node == h.config.Node {
 		return h.answer(ctx, q)
 	}
-	answer, err := h.askPeer(ctx, node, q, onWorking)
+	answer, err := h.askPeer(ctx, node, q)
 	h.metrics.fetchedBytes.Add(float64(len(answer)))
 	return answer, err
 }

@@ -1,21 +1,38 @@
 package watch
 
 import (
+	"context"
 	"slices"
 	"time"
+
+	"coastpic/internal/sleep"
 )
 
 // A replica has this long to answer before the next is asked as well. That may double the work, which
 // is soon worth it only for a picture that streams are waiting for.
 const shortPatience, longPatience = 200 * time.Millisecond, time.Second
 
-// A replica that has announced a revision 0 is at work on it, and to join in would only slow a busy cluster further.
+// A replica that has announced a version is at work on it, and to join in would only slow a busy cluster further.
 const workingPatience = 500 * time.Millisecond
 
 // candidate is a replica to ask, and how long to wait for it alone.
 type candidate struct {
 	node     string
 	patience time.Duration
+}
+
+// outwait returns a channel that is closed when patience with a candidate has run out.
+func (h *Hub) outwait(ctx context.Context, c candidate, q question) <-chan struct{} {
+	over := make(chan struct{})
+	go func() {
+		if sleep.For(ctx, c.patience) && h.feeds[q.Region].announced(c.node, q.Version) {
+			sleep.For(ctx, max(0, workingPatience-c.patience))
+		}
+		if ctx.Err() == nil {
+			close(over)
+		}
+	}()
+	return over
 }
 
 // candidates returns the replicas in reach, in the order of asking. That begins with this node's own,
@@ -47,9 +64,6 @@ func (h *Hub) candidates(q question) []candidate {
 	for i, node := range nodes {
 		if list[i] = (candidate{node, longPatience}); i < hurried {
 			list[i].patience = shortPatience
-			if q.Revision == 0 && feed.announced(node, q.Version) {
-				list[i].patience = workingPatience
-			}
 		}
 	}
 	return list

@@ -11,8 +11,6 @@ import (
 	"time"
 
 	"github.com/nats-io/nats.go"
-
-	"coastpic/internal/sleep"
 )
 
 // An answer travels in pieces: a whole picture can be larger than a message may be, and the logs'
@@ -25,23 +23,14 @@ const (
 	answerTimeout = 20 * time.Second
 )
 
-// A wave of revisions takes longer than an asker's patience just when the cores are busy, and to compute
-// them twice would then make it worse. So a replica says that it is at work, but only so many times.
-const (
-	workingHeader = "Working"
-	workingEvery  = shortPatience / 2
-	workingTimes  = 4
-)
-
 func questionSubject(node string) string { return "watch.question." + node }
 
-// askPeer calls onWorking whenever the peer asks for more time.
-func (h *Hub) askPeer(ctx context.Context, node string, q question, onWorking func()) ([]byte, error) {
+func (h *Hub) askPeer(ctx context.Context, node string, q question) ([]byte, error) {
 	text, err := json.Marshal(q)
 	if err != nil {
 		return nil, err
 	}
-	reply, awaited := h.inbox.expect(onWorking)
+	reply, awaited := h.inbox.expect()
 	defer h.inbox.awaited.Delete(reply)
 	if err := h.config.Peers.PublishRequest(questionSubject(node), reply, text); err != nil {
 		return nil, err
@@ -65,13 +54,12 @@ type inbox struct {
 }
 
 type awaitedAnswer struct {
-	answer    []byte // the asker may read it once done
-	done      chan error
-	onWorking func()
+	answer []byte // the asker may read it once done
+	done   chan error
 }
 
-func (i *inbox) expect(onWorking func()) (subject string, a *awaitedAnswer) {
-	subject, a = i.prefix+strconv.FormatUint(i.asked.Add(1), 36), &awaitedAnswer{done: make(chan error, 1), onWorking: onWorking}
+func (i *inbox) expect() (subject string, a *awaitedAnswer) {
+	subject, a = i.prefix+strconv.FormatUint(i.asked.Add(1), 36), &awaitedAnswer{done: make(chan error, 1)}
 	i.awaited.Store(subject, a)
 	return subject, a
 }
@@ -82,9 +70,7 @@ func (i *inbox) hear(piece *nats.Msg) {
 		return
 	}
 	a := found.(*awaitedAnswer)
-	if piece.Header.Get(workingHeader) != "" {
-		a.onWorking()
-	} else if whole, err := a.add(piece); whole || err != nil {
+	if whole, err := a.add(piece); whole || err != nil {
 		i.awaited.Delete(piece.Subject)
 		a.done <- err
 	}
@@ -120,9 +106,6 @@ func (h *Hub) hearQuestion(message *nats.Msg) {
 	go func() {
 		ctx, cancel := context.WithTimeout(h.running, answerTimeout)
 		defer cancel()
-		if q.Revision > 0 {
-			go sayWorking(ctx, message)
-		}
 		answer, err := h.answer(ctx, q)
 		// If a reply is lost, the asker turns to another replica.
 		if err != nil {
@@ -136,10 +119,4 @@ func (h *Hub) hearQuestion(message *nats.Msg) {
 			})
 		}
 	}()
-}
-
-func sayWorking(ctx context.Context, question *nats.Msg) {
-	for said := 0; said < workingTimes && sleep.For(ctx, workingEvery); said++ {
-		_ = question.RespondMsg(&nats.Msg{Header: nats.Header{workingHeader: {"yes"}}})
-	}
 }
