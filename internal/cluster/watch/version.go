@@ -18,7 +18,8 @@ const (
 
 const (
 	// An encoding is dropped once nobody has asked for it for this long: JSON is large.
-	encodingIdle = 1500 * time.Millisecond
+	// The readers of a revision all want it at once, and there can be nine a second.
+	encodingIdle, revisionIdle = 1500 * time.Millisecond, 400 * time.Millisecond
 	// A version that is still not to be had after this long is of no use to a stream.
 	encodingTimeout = 5 * time.Second
 )
@@ -106,8 +107,12 @@ func (h *Hub) fetch(ctx context.Context, q question, f form) ([]byte, tiles, err
 func (v *version) sweep(now time.Time) {
 	v.mu.Lock()
 	defer v.mu.Unlock()
+	idle := encodingIdle
+	if !v.eager() {
+		idle = revisionIdle
+	}
 	for f, e := range v.encodings {
-		if e != nil && e.ready() && (e.err != nil || now.Sub(e.wanted) > encodingIdle) {
+		if e != nil && e.ready() && (e.err != nil || now.Sub(e.wanted) > idle) {
 			v.encodings[f] = nil
 		}
 	}

@@ -157,8 +157,10 @@ func (w *window) sweep(now time.Time, keepMs int64) {
 		passedOver := unwanted && c != newest[c.timeMs]
 		read := now.Sub(c.added) > max(shortestHold, time.Duration(holdMs)*time.Millisecond)
 		switch {
+		case passedOver && !c.eager():
+			c.forget()
 		case cut == nil:
-		case binary != nil && read, !c.eager() && (passedOver || c.timeMs < oldestMs):
+		case binary != nil && read, !c.eager() && c.timeMs < oldestMs:
 			c.release()
 		case cut.Standby:
 			if unwanted {
@@ -184,6 +186,13 @@ func (c *held) release() {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.cut = nil
+}
+
+// forget leaves only the stamp. Read or not, a revision that has been passed over comes from history.
+func (c *held) forget() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.cut, c.binary = nil, nil
 }
 
 // compute returns the binary form, and the picture if it is at hand. Both are nil if the cut was released unread.

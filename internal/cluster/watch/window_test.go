@@ -20,6 +20,9 @@ func TestAWindowLetsGoOfCutsAndThenOfPictures(t *testing.T) {
 			first, _ := w.find(int64(second)*1000, 0)
 			first.compute()
 		}
+		if read, _ := w.find(int64(second-1)*1000, 1); read != nil {
+			read.compute()
+		}
 		w.sweep(time.Now().Add(time.Minute), affordableMs([]*window{w}))
 	}
 	if got := affordableMs([]*window{w}); got < 20_000 || got > 20_001 {
@@ -27,6 +30,9 @@ func TestAWindowLetsGoOfCutsAndThenOfPictures(t *testing.T) {
 	}
 	for _, c := range w.cuts {
 		cut, binary := c.parts()
+		if passedOver := !c.eager() && c.dueMs() < 99_000; passedOver && binary != nil {
+			t.Errorf("the picture of %+v is still held", c.stamp)
+		}
 		if c.timeMs < 79_000 || cut != nil && (binary != nil || !c.eager() && c.timeMs < 99_000-shortestWindowMs) {
 			t.Errorf("%+v is still held", c.stamp)
 		}
