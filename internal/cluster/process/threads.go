@@ -16,4 +16,7 @@ const threadsPerCore = 3
 // with all of its threads busy it looks at the network only every 10 ms, so each of a record's dozen
 // hops would queue behind fusion. With threads to spare the kernel decides, and it prefers one that
 // has just woken.
-func SpareThreads() { runtime.GOMAXPROCS(threadsPerCore * Cores) }
+func SpareThreads() {
+	shortenSlices()
+	runtime.GOMAXPROCS(threadsPerCore * Cores)
+}
