@@ -16,7 +16,7 @@ const leastRoomPercent, mostRoomPercent = 30, 100
 
 // The heaps that a node and `coastpic fuse` aim for.
 const (
-	NodeHeapBytes = 1300 << 20
+	NodeHeapBytes = 1500 << 20
 	FuseHeapBytes = 800 << 20
 )
 

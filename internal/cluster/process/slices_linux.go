@@ -9,7 +9,7 @@ import (
 )
 
 // threadSlice is how long a thread may keep a core that another is waiting for. Linux allows about 3 ms.
-var threadSlice = 300 * time.Microsecond
+const threadSlice = 300 * time.Microsecond
 
 // shortenSlices needs no privilege, and takes no time from other programs. Kernels before 6.12 ignore it.
 // New threads inherit it.

@@ -74,7 +74,7 @@ type Hub struct {
 	drawing chan struct{}
 	// JSON has turns of its own, or a peer's picture would wait behind the stalled ones that it stands in for.
 	writing chan struct{}
-	// Revisions after the first share half of the cores, so that they never crowd out revision 0.
+	// Revisions after the first have few turns, so that they never crowd out revision 0. Each spreads over the cores that are free.
 	revising chan struct{}
 	// Old pictures are not shared between readers, so only so many are in memory at once.
 	unshared      chan struct{}
@@ -96,8 +96,8 @@ func New(config Config) (*Hub, error) {
 		config:        config,
 		metrics:       newMetrics(config.Metrics),
 		drawing:       make(chan struct{}, process.Cores),
-		writing:       make(chan struct{}, process.Cores),
-		revising:      make(chan struct{}, max(1, process.Cores/2)),
+		writing:       make(chan struct{}, max(1, process.Cores/2)),
+		revising:      make(chan struct{}, max(1, process.Cores/4)),
 		unshared:      make(chan struct{}, 32),
 		announcements: make(chan announcement, 1024),
 		inbox:         inbox{prefix: nats.NewInbox() + "."},
