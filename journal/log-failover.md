@@ -65,6 +65,20 @@ Two more waits showed in `coastpic faults`, seeds 4 to 6, one fault each. A deaf
 that it is deaf: the worst picture fell from 1,438 to 415 ms. And nodes that returned after the loss of a majority waited 3 s for a barrier that could not come:
 9.2 s fell to 6.1 s, of which the outage itself was 4.7.
 
+### Busy machines
+On virtual machines with full cores, two survivors unseated each other, a dozen regions at a time. We did not reproduce that by pinning nodes to one core, so its cause
+is not proven. But short stalls do the same: `BenchmarkStalls` stops each node in turn for 250 to 650 ms, 20 times.
+
+With heirs, Raft's timers need not be short. They are now 800 to 1,200 ms, and the heirs' patience grows with the longest recent gap between beats. One run each:
+
+| | elections, in 16 regions | longest wait |
+| --- | --- | --- |
+| timers of 400 to 800 ms, and a fixed patience | 131 | 1,319 ms |
+| **now** | 11 | 667 ms |
+
+A kill, a freeze and a partition then cost 471, 457 and 467 ms (medians of 3; the worst 789), a waking 252, and a slow disk 826. The price is that a failure among late beats takes up to
+850 ms, and one for which there is no heir up to 1.2 s.
+
 ## A slow disk
 Run D ([fault-checking.md](fault-checking.md)) lost 6.5 s to one slow disk, though a slow node was meant to hand its regions over. By reading: it timed its seal,
 which first waits for all 17 groups' locks, so the samples grew rare just when the disk was slow. And each handover is several synced writes on that very disk.
@@ -94,5 +108,5 @@ One NATS server could carry both logs and pictures. With two, the gate can talk 
 standing down breaks no console's stream, and pictures never queue ahead of votes. It costs a second port.
 
 ## A limit
-With 400 ms elections, nodes that are starved of CPU elect all the time. Five test clusters under the race detector, on two
+With the first timers, of 400 ms, nodes that were starved of CPU elected all the time. Five test clusters under the race detector, on two
 cores of a machine at load 180, made almost no progress, and a rebalance missed its 90 s. Nothing was lost.

@@ -100,3 +100,30 @@ func (p *process) awaitHearingCaughtUp(other *process) {
 		return nil
 	})
 }
+
+// BenchmarkStalls stops a node for a moment in each iteration, as full cores do, and counts the elections.
+func BenchmarkStalls(b *testing.B) {
+	c := newCluster(b, 3, loadRegions, 3)
+	c.startLoaded(b)
+	terms := func() (sum uint64) {
+		must(b, c.nodes[0].call("Terms", Order{}, &sum))
+		return sum
+	}
+	before := terms()
+	for i := 0; b.Loop(); i++ {
+		c.nodes[i%3].signal(syscall.SIGSTOP)
+		time.Sleep(time.Duration(250+i*130%400) * time.Millisecond)
+		c.nodes[i%3].signal(syscall.SIGCONT)
+		time.Sleep(700 * time.Millisecond)
+	}
+	b.ReportMetric(float64(terms()-before), "elections")
+	b.ReportMetric(quantileMs(takeLoad(c.nodes...).Delays, 1), "worst-ms")
+}
+
+func (n *Node) Terms(_ Order, sum *uint64) error {
+	for _, region := range n.log.config.Regions {
+		_, term := n.log.roster.outlook(region)
+		*sum += term
+	}
+	return nil
+}

@@ -7,9 +7,6 @@ import (
 	"coastpic/internal/cluster/log/broker"
 )
 
-// cutOffAfter is short enough that a node knows itself cut off before its election timers fire.
-const cutOffAfter = 300 * time.Millisecond
-
 // escort sees one Raft group of this node through faults, its own and its leader's. It changes no entry,
 // term or vote. One goroutine uses it.
 type escort struct {
@@ -86,7 +83,7 @@ func (r *roster) cutOff() bool {
 	defer r.mu.Unlock()
 	heard := 0
 	for _, name := range r.voters {
-		if name == r.self || time.Since(r.heard[name].at) < cutOffAfter {
+		if name == r.self || time.Since(r.heard[name].at) < r.lateness.patience() {
 			heard++
 		}
 	}
@@ -94,8 +91,9 @@ func (r *roster) cutOff() bool {
 }
 
 func (r *roster) anotherLeads(region string) bool {
+	patience := r.patience()
 	return slices.ContainsFunc(r.beats(), func(b heardBeat) bool {
-		if b.Name == r.self || time.Since(b.at) > cutOffAfter {
+		if b.Name == r.self || time.Since(b.at) > patience {
 			return false
 		}
 		if region == "" {

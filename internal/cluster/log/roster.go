@@ -25,6 +25,7 @@ type roster struct {
 	created  int      // how many of the spares exist
 	names    map[string]string
 	heard    map[string]heardBeat
+	lateness lateness
 	remember map[string]uint64
 	fences   gate.Fences
 	terms    map[string]uint64 // by region: its newest leader's
@@ -66,6 +67,9 @@ func (r *roster) hear(b beat) {
 	defer r.mu.Unlock()
 	if _, known := r.heard[b.Name]; !known {
 		r.names[broker.ID(b.Name)] = b.Name
+	}
+	if b.Storing {
+		r.lateness.note(time.Since(r.heard[b.Name].at))
 	}
 	r.heard[b.Name] = heardBeat{b, time.Now()}
 	r.noteCounters(b.Counters)

@@ -18,19 +18,19 @@ func (e *escort) succeed(r *roster) {
 	if e.muted || leader == "" || leader == e.group.ID() {
 		return
 	}
-	b := r.beatOf(leader)
-	lost := time.Since(b.at) > cutOffAfter && silentFor(e.group, leader) > broker.MinElection
-	if (lost || b.Deaf || b.SlowDisk) && e.heir(r) == e.group.ID() {
+	b, patience := r.beatOf(leader), r.patience()
+	lost := (time.Since(b.at) > patience || !b.Storing) && silentFor(e.group, leader) > patience+beatInterval
+	if (lost || b.Deaf || b.SlowDisk) && e.heir(r, patience) == e.group.ID() {
 		broker.Campaign(e.group)
 	}
 }
 
 // heir returns the same member on every node, and different ones for different regions. It returns none
 // unless a majority is fit to go on.
-func (e *escort) heir(r *roster) string {
+func (e *escort) heir(r *roster, patience time.Duration) string {
 	fit := slices.DeleteFunc(e.group.PeerNames(), func(id string) bool {
 		b := r.beatOf(id)
-		return time.Since(b.at) > cutOffAfter || b.NotReady != "" || b.Deaf || b.SlowDisk
+		return time.Since(b.at) > patience || b.NotReady != "" || b.Deaf || b.SlowDisk
 	})
 	if len(fit) < e.group.QuorumNeeded() {
 		return ""

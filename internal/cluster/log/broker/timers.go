@@ -39,11 +39,7 @@ var routeReconnect time.Duration
 //go:linkname catchUpStart github.com/nats-io/nats-server/v2/server.streamCatchupStartInterval
 var catchUpStart time.Duration
 
-const (
-	// MinElection is the least time for which a leader must be silent before it is replaced.
-	MinElection = 400 * time.Millisecond
-	redialDelay = 250 * time.Millisecond
-)
+const redialDelay = 250 * time.Millisecond
 
 // shortenTimers checks each stock value first, since a misspelt link builds and does nothing.
 var shortenTimers = sync.OnceValue(func() error {
@@ -53,8 +49,8 @@ var shortenTimers = sync.OnceValue(func() error {
 		stock, ours time.Duration
 	}{
 		{&heartbeat, 1000 * ms, 100 * ms},
-		{&minElection, 4000 * ms, MinElection},
-		{&maxElection, 9000 * ms, 800 * ms},
+		{&minElection, 4000 * ms, 800 * ms},
+		{&maxElection, 9000 * ms, 1200 * ms},
 		{&minCampaign, 100 * ms, 50 * ms},
 		{&maxCampaign, 800 * ms, 200 * ms},
 		{&lostQuorum, 10000 * ms, 1000 * ms},
