@@ -84,7 +84,7 @@ felt, but not by much. The budget has to let an honest site send a minute again 
 
 The second fault check saw one fault take three clusters of 4 cores to 2% of their reports, for good ([fault-checking.md](fault-checking.md)). We had
 relieved that in our own client, but sites will write their own. So we wrote the worst that is still reasonable: JSON over HTTP/1.1 and TLS, a
-fixed timeout of 1.5 s, and every scan sent again, whole, to the next node, 100 ms after each failure, for 30 s. `coastpic load --plain-sites 1.5s` is much the same.
+fixed timeout of 1.5 s, and every scan sent again, whole, to the next node, 100 ms after each failure, for 30 s. That harness was thrown away; `coastpic load --plain-sites 1.5s` is much the same.
 
 Two trios of virtual machines ran the full coast with 400 consoles. In health the **fast** trio used about 2.2 of its 4 cores and the **slow** one 2.6 to 3, counting the tunnels that carried
 their traffic. The fast one had all three nodes killed for 4 s, and the slow one had them put on one core each for 6 s. Each cell is one run: the share of the
@@ -94,10 +94,10 @@ reports that were saved in time, 10 to 20 s after the fault had ended, and how l
 | --- | --- | --- |
 | the windows (`76388d2`) | 20% and, in a second run, 5%; never back | under 1%, twice; never back |
 | a queue in front of decoding | 2%; never back | 3%; never back |
-| and handshakes rationed (`171e5f7`) | 75%; still draining after 36 s | 70%; still draining after 38 s |
-| with cheaper fusion, and fewer needless failovers (`88d9d45`) | 94%; 29 s | 76%; 35 s |
-| and the three changes under "What fed the overload" (`7322e05`) | 99%; 16 s | 71%; still draining after 42 s |
-| `a49c4bc`, with more savings elsewhere | 97%; 21 s | 98%; 28 s |
+| and handshakes rationed (`171e5f7`, before a rebase) | 72%; still draining after 40 s | 72%; still draining after 38 s |
+| with cheaper fusion, and fewer needless failovers (`88d9d45`) | 94%; 29 s | 78%; 35 s |
+| and the three changes under "What fed the overload" (`7322e05`) | 99%; 16 s | 72%; still draining after 42 s |
+| `a49c4bc`, with more savings elsewhere | 98%; 21 s | 98%; 28 s |
 
 "Never" is the 30 to 50 s that the run had left, in which things got steadily worse. The last three rows differ by little more than the machines do from minute to minute.
 
@@ -141,7 +141,7 @@ We made these together, and cannot say what each is worth.
 
 ## One machine at a time
 
-Our own client, unless it says otherwise. Each fault lasted 5 to 8 s, and they were 20 to 40 s apart. The limits are 2 s, 12 s and none.
+Our own client, unless it says otherwise. Each fault lasted 5 to 8 s, and they were 18 to 40 s apart. The limits are 2 s, 12 s and none.
 
 | | commit | faults | worst picture | worst final | sent within 8 s, not accepted |
 | --- | --- | --- | --- | --- | --- |
