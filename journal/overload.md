@@ -101,6 +101,9 @@ reports that were saved in time, 10 to 20 s after the fault had ended, and how l
 
 "Never" is the 30 to 50 s that the run had left, in which things got steadily worse. The last three rows differ by little more than the machines do from minute to minute.
 
+Over plain HTTP on one machine, where no handshake can be rationed and no tunnel costs anything, the queue is enough. With four cores for each node, the last `retry` came 6 s after all three
+had been killed for 4 s, and 6 s after all three had shared one core for 10 s. We did not run the windows there.
+
 ## The wrong guess
 
 A profile of a collapsed node had 45% of its time in the gateway, decoding scans in order to refuse them, and under 1% in the logs. So we decided
@@ -162,6 +165,8 @@ Two bugs were behind the late finals, and each showed as the same delay to the m
 
 - **A node needs about a core to spare.** With less, the survivors of a failure are overloaded until the third node is back, and it recovers slowly.
 - **A client that waits 2 s for a silent machine loses its reports that were 8 s old.** No node can help that.
-- After all three nodes are killed, the last picture is back 8 s after they start. Each replays two minutes of records to recognise repeats, and up to 40 s of finals.
+- **After all three nodes are killed, the last picture is back 20 s after they start.** Each replays two minutes of records to recognise repeats. (The clusters that we killed above were 20 s old, and took 4 to 8 s.)
+  We had each node recover its own third of the regions first, expecting a third of the time. It took 20 s again, so we did not keep that. We suspect the strait's replay, which is one goroutine's work.
+  A checkpoint of the ledger would avoid the replay.
 - Repeats are still logged. In a storm they were 10 to 40% of the reports saved. Answering them from a replica's ledger would save that, but must also prove that their copies reached the neighbours.
 - A client that speaks HTTP/2 needs no new connections, so rationing does not slow it. We did not try a plain client of that kind.
