@@ -75,4 +75,4 @@ for pictures that cannot have changed: finals, and revisions asked for by number
 
 A cut pins its reports and, once computed, its picture. Computed cuts are let go after 2 s at full load, leaving the binary form;
 uncomputed revisions 14 s after their second. Binary forms have a budget of 96 MiB a node, but are kept at least 14 s and at most
-5 min. JSON is dropped 1.5 s after it was last wanted. A stalled reader holds one picture, for at most 60 s.
+5 min. JSON is dropped 1.5 s after it was last wanted. Superseded revisions [go sooner](speed-memory.md). A stalled reader holds one picture, for at most 60 s.

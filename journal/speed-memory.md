@@ -32,8 +32,21 @@ files, which changes what a loss of power leaves behind. It was done later: [log
 
 ## The collector's pace
 
-A fixed limit would make a node that needs more do little but collect. So the room for garbage shrinks as the heap nears 1,700 MiB, to no less than 30% of what is alive.
+A fixed limit would make a node that needs more do little but collect. So the room for garbage shrinks as the heap nears its aim, at first 1,700 MiB, to no less than 30% of what is alive.
 `GOGC` or `GOMEMLIMIT` turn this off. It is paid for in processor time: the collector took 6% of a node before, 16% at first, and about 8% once less was allocated.
 
 The room stays at 30% however large the heap. An overloaded node, whose queues are full, then spends a fifth of its time collecting, just when it
 has none to spare. We meant to let the room grow again past about 1.8 GB alive, but only the comment was changed (`2109ae5`).
+
+## Later: 1.7 GiB
+
+With the log's smaller blocks and the fusion's smaller ledger, we lowered the aim to 1,300 MiB. Nodes then peaked at 1,420 to 1,550 MiB, but cores
+are the nearer limit, and the collector's cost goes with its room. We settled on 1,500 MiB, at which they peak at 1,610 to 1,730.
+
+| alive, with late links and revisions | before | after | what changed |
+| --- | --- | --- | --- |
+| pictures in binary | 212 MB | 81 MB | a superseded revision goes after 3 s, even if it was read |
+| pictures in JSON | 109 MB | 65 MB | a revision's goes 0.4 s after it was last wanted |
+| zstd's windows | up to 72 MB | under 20 MB | Parquet's pool of encoders, 8 MB each, is now one with a window that fits a page |
+
+Each figure is from one heap profile. The history's open groups still take up to 140 MB. Groups of 5 s would halve that, for 1.7 bytes a report, which history cannot spare.

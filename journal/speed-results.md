@@ -32,11 +32,27 @@ A revision's delay counts from the cut before it, so 1,000 or 1,400 ms of it is 
 0.17% doubled and no track below the floor. We kept only the start of the score's table, so this says nothing of its other rows. Meanwhile eight finals of the busiest region,
 27 to 48 s old, were fetched newest first in 0.93 to 1.31 s. With that extra work the run missed two limits: 104 ms for acknowledgements, and 2,241 MiB.
 
+## A second round
+
+`afda3a7` against `47e2ce8`, in turn on one machine like the above: seed 1, **one run** of 23 s after 14 s of warm-up for each cell. It includes the work on the
+[fusion](speed-fusion.md), the [log](log-cost.md) and [bursts](speed-bursts.md).
+
+| before, and after | limit | binary clients | JSON both ways | late links, and revisions |
+| --- | --- | --- | --- | --- |
+| picture p99, ms | 500 | 219, 235 | 372, 371 | 295, 206 |
+| acknowledgement p99, ms | 100 | 69, 47 | **102**, 95 | **186, 133** |
+| cores | 2 | 1.79, 1.60 | **2.16, 2.09** | **2.83, 2.34** |
+| peak MiB | 2048 | 1988, 1728 | 1933, 1710 | 2013, 1633 |
+| latest revision, ms | 2000 | | | **2210**, 1998 |
+
+On the machine that we develop on, `afda3a7` took 1.76 cores with JSON and 1.99 with revisions, and acknowledgements had a p99 of 142 and 101 ms amid other work.
+
 ## What is still in the way
 
-- **Memory has no margin.** The record of accepted reports grows until 122 s, by about 110 MB more than these runs saw.
-- **Late links with revision readers** cost a core more. Every node with such a reader computes and writes every revision of the strait, in one burst
-  at half past the second. Sharing them out among the replicas is the next thing to try.
+- **JSON clients are at the limit of two cores,** over or under it by the machine, and **late links with revision readers** are over it. No one part is large:
+  with JSON, NATS takes 0.39 core, fusion about 0.3, history 0.17, and the kernel's copying to consoles 0.12.
+- **A revision has no margin.** The grid takes up to 1,400 ms of its 2,000, and a stream must wait for the whole wave before revision 1.
+- These runs end before the record of accepted reports is full, at 122 s.
 - **Recovery from overload is slow.** With JSON both ways, and clients that resend after a fixed 1.5 s, we put all three nodes on one core for 8 s
   (`8fd6b53`). Acknowledgements were back to normal only some 20 s after that ended, and 2,921 of 9,748 scans were given up on. Decoding scans, mostly to refuse them, took
   a quarter of the node, and collecting garbage a fifth. We changed the collector's pace afterwards, but did not repeat the experiment. To refuse a scan unread

@@ -29,3 +29,5 @@ With every link 6 to 8 s late, each second has about eight revisions. Ten consol
 | **when read** | 0 | 345 ms | 2,132 ms | 2.9 | 2.1 GiB |
 
 The eager version is a plain one, with no bound on its queue. A better one would fail more gracefully, but would still need more cores than there are.
+
+Revisions are still computed only when read, but now by [one replica each](speed-bursts.md).
