@@ -23,6 +23,9 @@ we take it that patience ran out and each node did the others' share after all, 
 kept what revision 0 had meanwhile been given, which needs none: a replica that has announced the version has 500 ms, and one that has not has 200.
 So a replica that freezes in the middle of a wave costs that wave 500 ms.
 
+We ran `coastpic check` once on that load (seed 2), freezing one node and later another for 4 s each. Every promise of safety was kept, and no second was skipped.
+**The worst revision took 2.9 s,** against 2. A console on the frozen node waits 1.5 s before it moves, which may be all of that, but we did not trace it or run the older code.
+
 ## Who gets a core
 
 With spare threads ([speed-stalls.md](speed-stalls.md)), every picture under way took four of them, and several at once took all twelve again. Now parallel work
