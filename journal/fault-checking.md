@@ -216,3 +216,20 @@ We listed afresh what the contract and the documents promise, and held the list 
 | One bad report spoils no other | none was ever sent | one in fifty of a repeated scan is invalid |
 | Sources are no newer than their picture; revisions rise | the first was only noted, the second not looked at | both break a row |
 | Splits were struck | `--splits` passed with none, and drew its timing unseeded | it fails, and is seeded |
+
+### What the stricter checker found
+
+These ran on six cores of a shared machine, so their delays say little.
+
+| commit | seeds | faults | splits | safety |
+| --- | --- | --- | --- | --- |
+| `0818e9a` | 31 to 34 | 89 | 9 | all kept |
+| `8dfbdc7`, with repeats moved | 1 | 4 or more | | **three reports were accepted in two regions,** as was expected: the contract's `conflict` reached only one region |
+| `1b628b2`, with repeats moved, after the fix | 1 to 6 | 242 | | all kept: 1.9 million acknowledged reports, 9,402 finals |
+| `2fd60f6` | 31 to 34 | 89 | 9 | all kept |
+| just before `c17810d` | 31 to 34 | the same seeds again | | all kept |
+| the same | 1 to 4 | none | 12 | all kept, and every deadline met |
+
+A late report takes 1.4 to 1.5 s to reach a console at worst without any fault, so a failover has half a second to spare. A node that was deaf to its peers took it to 2.3 to 2.8 s
+in each of the three runs with splits, and a freeze or a partition sometimes just past 2 s. After a longer outage a console skips to the newest second, and is never sent the revisions or finals in between.
+Twice a console skipped one second close to a split while faults were striking. We did not find why, and 12 splits without faults skipped none.
