@@ -88,7 +88,31 @@ spare, and that past the edge the sites' retries keep the cluster there. `rebala
 
 We had also expected a gateway that holds no replica of a site's region to be costly, and planned to steer sites to their replicas. All of a gateway's work was 3% of a node's, so we did not.
 
-## Not measured: 240 sites on machines of their own
+## 240 sites as processes of their own, over bad links
 
-`coastpic load --site ID --answers FILE` and `coastpic check --answers` exist for this ([docs/load.md](../docs/load.md)). They have been run only with the `demo` scenario's 18 sites as
-processes on one machine, with no delay or loss. The run on 240 machines, over bad links, has not been made.
+**Safety held, but the deadlines did not: all three clusters were overloaded.** And the run was not the one that we wanted. We could not get 240 machines,
+so 30 of two cores ran the sites, eight to a machine for each cluster, with one process for each site. **A machine for each site is still not measured.**
+
+Three clusters of three 4-core machines ran side by side at `fad3094`, for 60 s of the full coast and with no fault. Each had its own `coastpic check --answers`: 400 consoles,
+one more reading every revision, and the checker's own fetching of each picture from each node.
+
+| sites | round trip | jitter | loss each way |
+| --- | --- | --- | --- |
+| 120 | 30 ms | 10 ms | 0.5% |
+| 88 | 120 ms | 40 ms | 2% |
+| 32 | 600 ms | 100 ms | 2% |
+
+| seed | safety | `retry` | worst picture | sent within 8 s, not accepted | largest node | `retry` over clean links, in 35 s |
+| --- | --- | --- | --- | --- | --- | --- |
+| 7301 | all kept | **78%** | **8.3 s** | **2.8 million** | 4,842 MiB | **4.1%** |
+| 7302 | all kept | **66%** | **9.5 s** | **1.8 million** | 5,480 MiB | **2.6%** |
+| 7303 | all kept | **86%** | **7.0 s** | **3.8 million** | 4,700 MiB | **73%** |
+
+The answers of only half of the sites reached the checkers, since the others' were too large to copy in time. So *no acknowledged report is lost* covers 1.0 to 2.0 million
+reports a run, and not all. The exports and pictures were checked whole, and revision 0 had an ANEES of 0.39 to 0.42.
+
+The last column is the same machines just afterwards, with no delay or loss. **They were too slow then as well:** a node used 2.3 to 2.7 cores, and its machine 3.1 to 3.6 with up to 0.3 more
+stolen. So the links made an overload worse, and did not cause it. We cannot say how much is due to these machines, to the checker's reading, or to this version, since
+no other version ran beside it. In the two runs whose timelines we read, pictures were 5 s late before the first `retry`. Later, nodes refused scans as *cut off from most others*, though no link between them was cut.
+
+One site of the full coast needs 0.02 core and 75 MiB or less, in the three that we measured, so the smallest machine would do.

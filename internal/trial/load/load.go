@@ -78,7 +78,7 @@ func Run(ctx context.Context, options Options) (*Result, error) {
 	if err := context.Cause(running); ctx.Err() == nil && !errors.Is(err, context.Canceled) {
 		return nil, err
 	}
-	r.conclude()
+	r.conclude(ctx.Err() != nil)
 	return &r.result, nil
 }
 
@@ -147,8 +147,11 @@ func (r *run) drive(ctx context.Context) error {
 }
 
 // conclude counts what never came. If the run was cut short, that is only what is overdue.
-func (r *run) conclude() {
-	lastMs := min(r.untilMs, nowMs()/1000*1000)
+func (r *run) conclude(cutShort bool) {
+	lastMs := r.untilMs // though a share whose sites fell silent ends sooner
+	if cutShort {
+		lastMs = min(lastMs, nowMs()/1000*1000)
+	}
 	r.result.Seconds = r.secondsThrough(lastMs)
 	for _, c := range r.consoles {
 		c.giveUpThrough(min(r.untilMs, nowMs()-pictureWithinMs))
