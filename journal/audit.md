@@ -90,6 +90,14 @@ Receivers on weaving vessels had been accused for their speeds, because the rada
 The worst errors left in `wrong-all` were ours. Revision 0 stands on a memory 11 s old, so it went on shifting a repaired radar by 190 m, onto other vessels in a harbour.
 Each picture now asks first whether a shifted site's newest reports fit their vessels better unshifted.
 
+**That broke something worse, and three seeds did not show it.** When an offset is first found, the site's labels are still with their ghosts, and fit *those* better unshifted.
+So the correction was never applied: on 5 of 15 seeds of `wrong-feed`, ANEES was 22 to 78 and half of the vessels or more were doubled. The acceptance seeds 3001 to 3005 found it, and were spent by that.
+The question is now asked of the shift that the links were made under. Thirty seeds pass, and we have since swept a dozen seeds of each wrong site, old against new.
+
+That sweep found one more. A radar that understated 23 times was never caught, because its neighbours were all loops that we had inflated, and beside so vague a
+reference it read 1.1. An inflated witness is now taken to be twice as good as we make it. Of twelve seeds of `wrong-all+dark`, those under 98% coverage went from three to two, the worst from
+93.7% to 97.1%. The price is that an honest site is accused a little more often.
+
 The others were false broadcasts that lost their wide ellipse for one second, when clutter passed by or their shadow turned. One such second, a kilometre
 out, outweighs a whole run in the mean. A doubt now stands for 25 s, unless two radars see the vessel. Our first version let a doubt renew itself, so
 an honest broadcast that its only radar had lost for 3 s was disowned for good. Only a broadcast that nothing sees renews it now.

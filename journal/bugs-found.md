@@ -125,3 +125,8 @@ These were found by the checker ([fault-checking.md](fault-checking.md)).
   comparing it with brute force.
 - **Corrected clocks drifted together to −7 s** on a coast of three sites. Found by the `foreign-few` scenario.
 - **A receiver that passes on each message lost its slow transponders** between messages. Found with the Danish recording; `testdata/messages.txt`.
+
+## A reused label kept a vessel alive
+On `coast`, seed 3005, a region showed a vessel that had left its margin 20 s before, beside the neighbour's true track. A site had reused one of the vessel's labels for
+clutter 14 km away, and dropped it again. A label that had lapsed was never reassigned, so it stayed among the vessel's sources, as the newest, and placed it. Strays are now
+reassigned even once they have lapsed (`TestAReusedLabelDoesNotOutliveItsVessel`).

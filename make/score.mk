@@ -1,7 +1,7 @@
 .PHONY: trial check-peers bench-peers echo-plot
 
 # These seeds are for acceptance alone. Tune on others.
-TRIAL_SEEDS ?= 2001,2002,2003,2004,2005
+TRIAL_SEEDS ?= 4001,4002,4003,4004,4005
 TRIAL_SCENARIOS ?= echo strait coast wrong-relay wrong-bearing wrong-range wrong-clock wrong-understated \
 	wrong-frozen wrong-strait wrong-feed wrong-identity wrong-all wrong-all+dark
 # The solent scenario replays an AIS CSV that is not in this repository.

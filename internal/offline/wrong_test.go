@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"coastpic/api"
@@ -126,5 +127,27 @@ func TestAnHonestBroadcastIsClearedOnceARadarSeesItAgain(t *testing.T) {
 	})
 	if tracks := shown[69]; len(tracks) != 2 || (tracks[0].Flags|tracks[1].Flags)&api.Disputed != 0 {
 		t.Errorf("long after a gap of 3 s, the picture is %+v", tracks)
+	}
+}
+
+// A label that is reused far away, and then lapses, must not keep the vessel that it left alive.
+func TestAReusedLabelDoesNotOutliveItsVessel(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 1))
+	shown := firstRevisions(t, 45, func(site string, second float64) []api.Report {
+		reports := []api.Report{observed(random, "other", 5*second, -5000, 5)}
+		switch {
+		case site == "receiver":
+			return nil
+		case second < 20:
+			return append(reports, observed(random, "1", 5*second, 0, 5))
+		case site == "a" && second == 28:
+			return append(reports, observed(random, "1", 9000, 9000, 0))
+		}
+		return reports
+	})
+	for second := 31; second < 45; second++ {
+		if slices.ContainsFunc(shown[second], func(track api.Track) bool { return math.Abs(track.Lat)*degreeM < 1000 }) {
+			t.Errorf("in second %d a vessel that was last reported in second 19 is still shown", second)
+		}
 	}
 }

@@ -73,7 +73,7 @@ func (s *step) examine() {
 		}
 	}
 	for place, record := range audit.Examine(&second) {
-		s.sites[place].Audit = record
+		s.sites[place].Earlier, s.sites[place].Audit = s.sites[place].Audit.Correction, record
 	}
 }
 

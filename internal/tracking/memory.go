@@ -33,6 +33,8 @@ type SiteMemory struct {
 	// Clutter is the share of its new, uncorroborated tracks that have come to nothing.
 	Clutter float64
 	Audit   audit.Record
+	// Earlier is the correction before the audit's newest, which is the one that its links were made under.
+	Earlier audit.Correction
 }
 
 // LabelMemory is what is remembered about one site's track. A site's labels are in order of Key.

@@ -19,7 +19,8 @@ func (s *step) correctionOf(place int32) audit.Correction {
 }
 
 // seemsRepaired reports whether most of a site's newest reports lie nearer to where their vessels were
-// heading as they are than once shifted.
+// heading as they are than once shifted. The shift is the earlier one: until a new one has been applied,
+// the site's labels are still with their ghosts, and would always seem to need none.
 func (s *step) seemsRepaired(place int32) bool {
 	const sampled, enough, telling, mostly = 32, 5, 30 * 30, 0.8 // a shift is telling in m²
 	site, asked, repaired := &s.sites[place], 0.0, 0.0
@@ -34,7 +35,7 @@ func (s *step) seemsRepaired(place int32) bool {
 		scale := geo.ScaleAt(label.Report.Lat)
 		s.bringForward(label, s.site(place), scale, &sent, &cov)
 		shifted := sent
-		site.Audit.Apply(&shifted, &cov, scale)
+		site.Earlier.Apply(&shifted, &cov, scale)
 		if heading, _ := s.heading(&s.before.Tracks[label.Group]); squared(shifted.From(&sent, scale)) > telling {
 			if asked++; squared(sent.From(&heading, scale)) < squared(shifted.From(&heading, scale)) {
 				repaired++

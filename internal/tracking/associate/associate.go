@@ -119,12 +119,13 @@ func (s *Scene) regroup(groups int) {
 	parallel.Each(len(s.Groups), 256, func(g int) { s.settle(&s.Groups[g]) })
 }
 
-// queueUnsettled queues the sources that have no group, or a poor one, or are due for review.
+// queueUnsettled queues the sources that have no group, or a poor one, or are due for review. A stray is
+// queued even if it has lapsed: a label that was reused far away would keep its old vessel alive.
 func (s *Scene) queueUnsettled() {
 	for i := range s.Sources {
 		source := s.Sources[i]
-		source.queued = source.Group == None || source.Current &&
-			(source.Stray || source.Evidence < s.Sites[source.Site].ReviewBelow || s.Groups[source.Group].fused == 1)
+		source.queued = source.Group == None || source.Stray || source.Current &&
+			(source.Evidence < s.Sites[source.Site].ReviewBelow || s.Groups[source.Group].fused == 1)
 	}
 }
 

@@ -87,7 +87,9 @@ func (e *examination) restsOnBroadcast(s *sample) bool {
 func (e *examination) typicalRatio() float64 {
 	levels := make([]float64, len(e.Sites))
 	for place := range levels {
-		levels[place] = e.Sites[place].level()
+		if levels[place] = 1; !e.Sites[place].corrects() {
+			levels[place] = e.Sites[place].level()
+		}
 	}
 	slices.Sort(levels)
 	return levels[len(levels)/2]
@@ -122,9 +124,13 @@ var parts = [...]func(*gaussian.Matrix) plane{positionOf, speedOf}
 
 // level is the share of its stated position variance that a site really shows, as far as that is known.
 func (r *Record) level() float64 {
-	const enough, least = 30, 0.3
-	if r.Evidence < enough || r.corrects() {
+	const enough, least, inflatedLevel = 30, 0.3, 0.5
+	switch {
+	case r.Evidence < enough:
 		return 1
+	case r.Inflation > 0:
+		// It is set back far more than its usual track needs. Taken at that word, it would excuse any neighbour.
+		return inflatedLevel
 	}
 	return max(least, min(1, r.Spread[0][0].Seen/r.Spread[0][0].Expected))
 }

@@ -27,10 +27,12 @@ func must[T any](value T, err error) T {
 	return value
 }
 
-func simulator(name string, durationS int) *simulate.Simulator {
+func simulator(name string, durationS int) *simulate.Simulator { return seeded(name, durationS, 1) }
+
+func seeded(name string, durationS int, seed uint64) *simulate.Simulator {
 	s := must(scenario.Load(name))
 	s.DurationS = durationS
-	return must(simulate.New(s, simulate.Options{Seed: 1}))
+	return must(simulate.New(s, simulate.Options{Seed: seed}))
 }
 
 // writeRun writes what `coastpic simulate` and `coastpic fuse` would.

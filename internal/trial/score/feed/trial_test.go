@@ -63,3 +63,13 @@ func TestEchoesCollapseTheNaiveProductAlone(t *testing.T) {
 		t.Errorf("over a minute of echo our sigma fell %.1f times, and the naive product's %.1f times", ours, naive)
 	}
 }
+
+// On these seeds a misaligned feed's ghosts were once taken for proof that it needed no correction.
+func TestAFeedIsCorrectedAwayFromItsOwnGhosts(t *testing.T) {
+	t.Parallel()
+	for _, seed := range []uint64{9, 14} {
+		for _, miss := range must(Simulated(t.Context(), seeded("wrong-feed", 60, seed), score.Options{}, func() {})).Misses() {
+			t.Errorf("seed %d, %s: %s is %.4g, against a limit of %g", seed, miss.Revision, miss.Measure, miss.Value, miss.Limit)
+		}
+	}
+}
