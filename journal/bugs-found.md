@@ -40,6 +40,12 @@ These were found by the checker ([fault-checking.md](fault-checking.md)).
   and again within 370 that were mostly full disks, this time with stacks. nats-server 2.15.3 deadlocks with itself: `compactLocked` holds the store's lock, its flush
   fails, and `rebuildState` takes that lock again. Nothing in the process can undo that, so a node whose JetStream has not answered for 20 s now logs its stacks and
   starts itself again, under the same process id. `TestOnlyWhatNeverEndsIsCalledHung` guards the alarm; only `make faults` can meet the deadlock itself.
+- **A full disk could cost a node its Raft log.** Seen once, by `coastpic faults --splits` on seed 43. Another node had a cut file, so two disks of three were condemned and the
+  cluster waited for an administrator. JetStream skips an entry that it has no room for and shuts down in the background. The next entry came 3 ms later and did not fit, so
+  `resetClusteredState` deleted the log, before our survey (every 50 ms) stood down. It would do the same to a running voter after any other mismatch. Both errors are
+  logged first by the goroutine that applies the entries, and our logger now ends that goroutine, so there is no race left to win. We did not build the other ideas: ballast or
+  a margin loses to a disk that fills at once, and hard links would mend the log only after the node had voted without it. `TestAStreamThatCannotBeWrittenKeepsItsRaftLog`
+  refuses the stream's writes alone. It failed 6 runs of 6 before, and none of 6 after. A mismatch without a full disk is tested only at the logger.
 
 ## In failing over
 

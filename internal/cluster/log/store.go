@@ -155,6 +155,7 @@ func (l *Log) survey(s *store) {
 }
 
 func (s *store) failure() error {
+	halted := s.broker.Halted() // read first, so that a full disk behind it is seen below
 	for _, group := range s.groups() {
 		if err := group.GetWriteErr(); err != nil {
 			return fmt.Errorf("its disk refused a write: %w", err)
@@ -163,7 +164,11 @@ func (s *store) failure() error {
 	if !s.broker.Storing() {
 		return errors.New("JetStream has stopped, as it does when the disk is full")
 	}
-	return nil
+	// A fresh start makes a stream anew from its Raft log. If that has not helped, the files are to blame.
+	if errors.Is(halted, broker.ErrMisfit) && !s.caughtUp.Load() {
+		return faultError{halted}
+	}
+	return halted
 }
 
 func (l *Log) hasCaughtUp(s *store) bool {

@@ -40,6 +40,7 @@ type Config struct {
 type Broker struct {
 	Conn   *nats.Conn
 	server *server.Server
+	logger *logger
 }
 
 // Start returns once the broker has read its store and listens. It does not wait for its peers.
@@ -78,7 +79,7 @@ func Start(c Config) (*Broker, error) {
 		s.Shutdown()
 		return nil, fmt.Errorf("connect to %s: %w", c.Cluster, err)
 	}
-	return &Broker{Conn: conn, server: s}, nil
+	return &Broker{Conn: conn, server: s, logger: logger}, nil
 }
 
 // Stop returns once the broker has let go of its port and its files.
