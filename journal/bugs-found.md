@@ -36,6 +36,13 @@ These were found by the checker ([fault-checking.md](fault-checking.md)).
   14 clusters, and only on a real file system: the block ended in zeros up to a page. The mark now counts, but only the
   first, and only if it is the snapshot's own sequence, since a truncation leaves marks above live messages.
   `TestAPowerCutIsNotDamageWhenAllThatWasSyncedHasBeenTrimmed`.
+- **A power cut on all nodes could stop a quiet region for good.** `coastpic faults --splits` found it on seed 42, though it needs no split. The trim had passed
+  the region's snapshot and deleted every synced block, and the cut emptied the one that was left. Each replica stood at 0, below its snapshot, and waited for a leader
+  to send what was trimmed everywhere. All later records were safe in the Raft logs, but out of reach. The log's own power cuts had never trimmed.
+  Such a stream is now set to its snapshot's last record before the store starts. The proof that nothing is given up is the trim's own entry in the Raft log,
+  which is synced before any block goes. We rejected two other ways without building them. The seal learns of a trim up to 0.2 s too late to be that proof.
+  And never trimming past any replica's snapshot would let one absent node stop the trim, or else fail to protect it.
+  `TestAPowerCutAfterATrimPastTheSnapshotLosesNothing` and `TestPowerCutsAmidTrimsLoseNothingAndNeedNoAdministrator` both hang without the mend.
 - **After a full disk, a node could stay `standing down` for good.** Nothing was lost, but the cluster was left without a spare. It showed once in 300 mixed faults,
   and again within 370 that were mostly full disks, this time with stacks. nats-server 2.15.3 deadlocks with itself: `compactLocked` holds the store's lock, its flush
   fails, and `rebuildState` takes that lock again. Nothing in the process can undo that, so a node whose JetStream has not answered for 20 s now logs its stacks and

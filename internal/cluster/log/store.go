@@ -55,6 +55,9 @@ func (l *Log) keepStore(ctx context.Context) {
 }
 
 func (l *Log) runStore(ctx context.Context) error {
+	if err := scrub.MendTrimmed(l.config.storeDir()); err != nil {
+		return err
+	}
 	b, err := broker.Start(l.config.storeBroker(l.disk.current().Fences))
 	if err != nil {
 		return err

@@ -33,12 +33,12 @@ type block struct {
 
 // readBlock returns an error for damage that a crash cannot explain.
 func readBlock(folder string, number int, buffer *bytes.Buffer) (block, error) {
-	path := filepath.Join(folder, "msgs", fmt.Sprintf("%d.blk", number))
+	path := blockPath(folder, number)
 	data, err := readInto(buffer, path)
 	if err != nil {
 		return block{}, err
 	}
-	checksum := newChecksum(fmt.Sprintf("%s-%d", filepath.Base(folder), number))
+	checksum := blockChecksum(folder, number)
 	b := block{size: len(data)}
 	for len(data) > 0 {
 		length, intact := measure(data, checksum)
@@ -65,6 +65,14 @@ func readInto(buffer *bytes.Buffer, path string) ([]byte, error) {
 	buffer.Reset()
 	_, err = buffer.ReadFrom(file)
 	return buffer.Bytes(), err
+}
+
+func blockPath(folder string, number int) string {
+	return filepath.Join(folder, "msgs", fmt.Sprintf("%d.blk", number))
+}
+
+func blockChecksum(folder string, number int) hash.Hash64 {
+	return newChecksum(fmt.Sprintf("%s-%d", filepath.Base(folder), number))
 }
 
 func newChecksum(name string) hash.Hash64 {

@@ -58,8 +58,9 @@ func Inspect(storeDir string, groups map[string]Progress) error {
 		}
 		// A stream is synced only up to its group's snapshot. JetStream makes the rest anew from the group's log.
 		stream := filepath.Join(storeDir, streamsDir, progress.Stream)
-		// If all that was synced has been trimmed, only a mark of its end need be left.
-		if r := readings[stream]; r.last >= synced || progress.First > synced || r.last == 0 && r.opening == synced {
+		// If all that was synced has been trimmed, only a mark of its end need be left, or nothing: see MendTrimmed.
+		if r := readings[stream]; r.last >= synced || progress.First > synced || r.last == 0 && r.opening == synced ||
+			furthestTrim(folder).Request.Sequence > synced {
 			delete(readings, stream)
 		} else if r.torn != nil {
 			return r.torn

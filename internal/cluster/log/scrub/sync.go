@@ -2,7 +2,6 @@ package scrub
 
 import (
 	"errors"
-	"fmt"
 	"os"
 	"path/filepath"
 )
@@ -16,7 +15,7 @@ func SyncFullBlocks(storeDir, stream string, since int) (last int, err error) {
 			continue
 		}
 		// One that cannot be opened has been trimmed, or is left to JetStream.
-		if file, missing := os.Open(filepath.Join(folder, "msgs", fmt.Sprintf("%d.blk", last))); missing == nil {
+		if file, missing := os.Open(blockPath(folder, last)); missing == nil {
 			err = errors.Join(err, file.Sync(), file.Close())
 		}
 	}
