@@ -1,59 +1,103 @@
 # Scale: from one coast to ten
 
 The question is whether ten coasts fit on 32 machines of four cores, and whether a report costs the same there as on three.
-**They fit, and it does, but the delay misses: p99 is 0.51 to 0.57 s against a limit of 0.5.**
+**A report costs the same, but the delays miss.** Picture p99 was 482, 634 and 1,242 ms against a limit of 500, and failures in the strait
+held its pictures for up to 5.9 s against a limit of 2. One region on three machines is the cause; the average machine is 57% busy.
 
 ## How it was measured
 
-Each node had a virtual machine to itself, with TLS on every connection. Sites and consoles ran on further machines
-(`coastpic load --consoles 0` and `--no-sites`). A run is 40 s after 25 s of warm-up, on a fresh seed. The commit was `1703878`.
+The commit was `2d55cf8`. Each node had a virtual machine of four cores to itself, with TLS on every connection and the regions as first dealt, six to a node.
+Sites and consoles ran on 20 further machines (`coastpic load --consoles 0` and `--no-sites`), none of which used over 0.8 core. The consoles had a few
+more lines, not kept, that noted delays by second and by region. A run is 40 s after 25 s of warm-up, from empty disks, on a fresh seed.
 
-These machines are a poor yardstick. The same region took up to three times as long on one as on another, and which were slow
-changed by the minute. Their network is a tunnel that runs on their own cores, and with the kernel's share it added about 0.7 core to each node's 1.5.
-So most runs of ten coasts were on machines of eight cores with the node pinned to four, which leaves the tunnel outside, as a network card would be.
-**Only one run was on true four-core machines.**
+These machines are a poor yardstick. The same finals took 2.7 times as long on one as on another in the best run. Their network is a tunnel
+that runs on their own cores, and with the kernel's share it added about 0.9 core to each node's 1.4.
 
 The `three-coasts` scenario is ours: 480 sites, 36,000 vessels, 5,000 of them in the strait, and 1,200 consoles.
 
 ## Ten coasts: 1.2 million reports a second, and 4,000 consoles reading 440 MB/s
 
-| 32 nodes | seed | picture p50 / p99 / worst, ms | strait's p99 | acknowledgement p99 | busiest node's cores | largest, MiB |
-| --- | --- | --- | --- | --- | --- | --- |
-| machines of 4 cores, regions as first dealt | 7201 | 217 / **561** / 900 | 644 | 174 | 2.3 | 2,400 |
-| pinned to 4 of 8, while rebalancing | 7201 | 174 / **511** / 850 | 575 | 79 | 2.1 | 2,031 |
-| the same, rebalanced | 7202 | 186 / **506** / 1,247 | 598 | 83 | 1.9 | 2,098 |
-| the same | 7203 | 182 / **573** / 1,683 | 667 | 84 | 2.2 | 2,171 |
-| the same, with two failures | 7204 | 188 / 611 / **1,615** | 736 | 105 | | |
+| seed | picture p50 / p99 / worst, ms | strait's p99 | acknowledgement p99 | `retry` | never answered | busiest node's cores | largest, MiB |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 8101 | 198 / 482 / 1,437 | 542 | 207 | 0 | 0 | 2.3 | 2,439 |
+| 8102 | 201 / **634** / 1,476 | 723 | 234 | 0 | 0 | 2.1 | 2,244 |
+| 8103 | 194 / **1,242** / 1,844 | 1,368 | 1,073 | **3.4%** | **1.3%** | 2.5 | 4,127 |
 
-In none of these was a second skipped, a scan left unanswered or a version sent back, and every final came within 11.7 s.
-The pictures were not scored, since no one process sees a run in shares, and the checker of promises was not run at this size.
+No second was skipped, no version went back, no replicas' digests differed, and every final came within 12 s. A first try of 8102 sent no load,
+because our script started a node before the old one had freed its port.
 
-In the last run the leader of the strait's larger region was frozen for 8 s, and 19 s later the leader of its other region was killed and
-restarted. That meets the limit of 2 s, but it is one run. The `baseline` commit was not tried on ten coasts.
+**Honesty is only partly scored.** `coastpic check history` held two quiet regions of 8103 to the limits for 24 s, and they kept them: ANEES 0.34 and 0.36 in
+revision 0, none of 130,000 tracks below the floor, and each id once. Scoring the strait's two regions did not finish in the minute that we had. The other runs were not
+scored, and the checker of promises was not run at this size.
 
-**The bottleneck is the strait's larger region,** with 7,500 vessels and 88,000 reports a second. Its revision 0 took 150 to 200 ms on average in the pinned runs,
-and 115 to 430 ms on the four-core machines, where most other regions took under 100. That comes after 100 ms of grace, and before a
-fetch by some 29 nodes and 1,000 consoles. The strait's consoles are a quarter of all, so their tail is everyone's p99.
-We did not trace the single seconds that took over 1 s. The next thing to try is to split that region (`split_above_reports_per_second: 80000`).
+**The bottleneck is the strait's larger region,** with 7,500 vessels and 88,000 reports a second. In 8102's median second its first console had it at 330 ms and its
+last at 653, where a typical region's had theirs at 155 and 212. So fusion and handing the picture to 1,077 consoles take about equal parts.
+The strait's consoles are a quarter of all, so their tail is everyone's p99.
 
-`coastpic rebalance` made 14 moves in 28 s under the full load, and took the strait's machines from six regions to between three and five.
+**The slowest of that region's machines decides the run, if it leads.** The same three held it each time:
+
+| seed | leader at the end | seconds that its finals took on n1 | n10 | n11 | picture p99, ms |
+| --- | --- | --- | --- | --- | --- |
+| 8101 | n1 | 12 | 14 | 32 | 482 |
+| 8102 | n1 | 21 | 21 | 29 | 634 |
+| 8103 | n11 | 19 | 12 | 47 | 1,242 |
+
+In 8103, n11 also drew every revision 0, on a machine that was 87% busy with 7% more stolen, while its peers had a core to spare. A leader is deposed for a
+slow disk, and not for a slow processor. Its profile from 8101's warm-up has no one hot spot: fusion 22%, the log and bus 17%, the collector 11%, decoding its own
+pictures to answer peers 10%, history 8%. The votes on claims took 1.5% of a node or less, and the repair of seams 0.6% on the one that we looked at.
+
+## Through failures: missed
+
+One run, seed 8104, measured for 53 s. Each failure hit whichever node then led the strait's larger region. Its pictures already took 0.6 to 1.1 s before the first.
+
+| second | failure | worst picture until the next row |
+| --- | --- | --- |
+| 29 | n1 frozen | 1.9 s, then 1.1 to 1.5 |
+| 37 | n1 woken | **5.5 s** |
+| 48 | n1 killed, and started again 5 s later | **5.9 s**; down to 1.5 by second 64 |
+| 65 | n11 frozen for 6 s, then killed and started again | **5.7 s**; under 0.6 from second 82, but the load had ended at 78 |
+
+The strait's consoles missed **21%** of their seconds, and nine finals never came in time. Of the 11 of 12 site processes whose results we have, `retry` was 9% and 4% of reports
+were never answered. No version went back and no digests differed. We did not check the acknowledged reports against history.
+
+**These are not three separate trials.** n1 was not current in that region from its waking until second 89, so the third failure left one current replica.
+The first alone breaks the limit, and it is the return that does so. Our guess, unprofiled, is that feeding a replica that is behind takes what little the other two have to spare.
+From second 51 both also logged that a subscription on the bus had overflowed. The log does not say which.
 
 ## The cost of a report
 
-Cores are those of the nodes' processes, for each 100,000 reports a second.
+Cores are those of the nodes' processes, for each 100,000 reports a second. The six small clusters ran at the same time, each on its own machines.
 
-| | nodes | runs | cores: median (range) | against one coast | picture p99, ms | acknowledgement p99, ms |
-| --- | --- | --- | --- | --- | --- | --- |
-| one coast | 3 | 6, on 3 seeds | 3.82 (3.48 to 4.52) | | 272 to 365 | 75 to 175 |
-| three coasts | 9 | 3 | 3.97 (3.88 to 4.01) | +4% | 419 to 471 | 136 to 164 |
-| ten coasts | 32 | 1 | 4.03 | +5% | 561 | 174 |
-| ten coasts, pinned | 32 | 3 | 3.95 (3.75 to 4.06) | +3% | 506 to 573 | 79 to 84 |
-| `baseline`, one coast | 3 | 3 | 3.57, 4.50, and one collapse | | 586, 736, never | 575, 1,533, never |
-| `baseline`, three coasts | 9 | 3 | 3.57, 3.69, and one collapse | | 610, 696, never | 614, 753, never |
+| | nodes | seeds | cores | median against one coast | picture p99, ms | acknowledgement p99, ms | `retry` |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| one coast | 3 | 8114 to 8116 | 3.7\*, 3.51, 2.94 | | 354, 449, 232 | 182\*, 181, 93 | 0\*, 0, 0.011% |
+| three coasts | 9 | 8111 to 8113 | 3.49, 3.3\*, 3.72 | −1% | 370, 577, 851 | 204, lost\*, 339 | 0.28%, lost\*, 0.03% |
+| ten coasts | 32 | 8101 to 8103 | 3.71, 3.65, 3.63 | +4% | 482, 634, 1,242 | 207, 234, 1,073 | 0, 0, 3.4% |
 
-The limit is a rise of 25%. The dearest run of ten coasts is 17% above the cheapest of one, which is less than runs of one coast differ among themselves.
-The two versions ran at the same time, and changed machines from seed to seed. `baseline` used no more processor time than we do now:
-what has been gained is the tail, half of the memory, and not collapsing. On one coast, the busiest node took 1.5 to 2.0 cores and 1,949 to 1,986 MiB.
+\* Half of the sites' results for 8114, and all for 8112, were lost when we stopped the cluster before their last late scans. Those costs use the rate of the other two seeds.
+
+The limit is a rise of 25%, and the medians meet it. The dearest run of ten coasts is 26% above the cheapest of one, as is the dearest of one. None of the small runs was scored.
+
+## Not measured
+
+`baseline` has never run on ten coasts. Nor has a live split, which needs 220 s if the region has moored vessels, and there was no rebalance this time.
+The split is the first thing to try, as it [halves that region's fusion](live-split.md). The second is to move leadership to the replica that fuses fastest.
+
+## Earlier, at `1703878`
+
+| | picture p99, ms | cores for 100,000 |
+| --- | --- | --- |
+| ten coasts, one run on machines of four cores | 561 | 4.03 |
+| ten coasts, three runs pinned to four cores of eight, which leaves the tunnel outside | 506 to 573 | 3.75 to 4.06 |
+| one coast; three coasts | 272 to 365; 419 to 471 | 3.48 to 4.52; 3.88 to 4.01 |
+| `baseline` at the same time, on one coast; on three | 586, 736, collapse; 610, 696, collapse | 3.57 to 4.50; 3.57 to 3.69 |
+
+Those were other machines, so we cannot say that the tail has got better or worse. Pinned, and after `coastpic rebalance` had made 14 moves in 28 s under full load,
+one run came through a frozen and a killed leader in the strait with a worst picture of 1.6 s.
+
+Before that, four runs in a row collapsed (`77869b8`, `805be87`), with 26 to 90% of reports never answered. We first blamed the probes below, which were at most a part of it.
+Log records then shrank from 143 to 62 bytes a report, and the machines changed too. Under that overload, `rebalance` never finished its first move.
+We had also expected gateways that hold no replica of a site's region to be costly, but all of a gateway's work was 3% of a node's.
 
 ## What grew with the cluster
 
@@ -69,24 +113,6 @@ We found these by reading, and from the profile of 32 nodes with almost no repor
 **Some of a node's work still depends on the size of the cluster.** Beats (ten a second, with a counter for every node), replicas' statuses and NATS's pings go from each
 node to all. With 2,181 consoles and no reports, a node of 32 used 0.40 core, against 0.1 to 0.3 for an idle node of three. We left them, because the detection of old disks and
 of partitions rests on the beats. Hundreds of nodes would need beats between neighbours only. A gateway's bound on reports under way is also its own, so their sum grows with the nodes.
-
-## What failed first
-
-Twenty minutes before those results, on 32 machines of four cores, every run collapsed.
-
-| commit | reports never answered | pictures missed |
-| --- | --- | --- |
-| `77869b8`, with the load on too few machines | 82% | 25% |
-| the same cluster again | 26% | 6% |
-| `805be87` | 90% | 44% |
-| with fewer probes | 44% | 10% |
-
-Our first guess was that the probes were the whole cause, as they turn slowness into more work. They were at most a part. In the last of these runs most machines
-were 80 to 95% busy, the collector took a fifth of a node's time, and one machine lost 60% of its processor to other tenants. Between that run and the good ones, among other changes, log records
-shrank from 143 to 62 bytes a report, **and the machines were others**. We cannot say how much each mattered. What is certain is that ten coasts on 32 × 4 such cores have little to
-spare, and that past the edge the sites' retries keep the cluster there. `rebalance` is no way out: under that overload its first move never finished.
-
-We had also expected a gateway that holds no replica of a site's region to be costly, and planned to steer sites to their replicas. All of a gateway's work was 3% of a node's, so we did not.
 
 ## 240 sites as processes of their own, over bad links
 
