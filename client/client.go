@@ -225,7 +225,10 @@ func (c *Client) send(ctx context.Context, r request, read func(io.Reader) error
 	defer answer.Body.Close()
 	body := &watchedReader{answer.Body, alarm, cmp.Or(r.patience, c.config.Patience), p}
 	if answer.StatusCode != http.StatusOK {
-		text, _ := io.ReadAll(io.LimitReader(body, 16<<20)) // the status is the answer, even if its text is cut short
+		text, err := io.ReadAll(io.LimitReader(body, 16<<20))
+		if err != nil {
+			text = nil // the status is still the answer, but half a list of refusals would make the rest look saved
+		}
 		return &StatusError{Status: answer.StatusCode, Body: text}
 	}
 	return read(body)

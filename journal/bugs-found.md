@@ -143,3 +143,12 @@ These were found by the checker ([fault-checking.md](fault-checking.md)).
 On `coast`, seed 3005, a region showed a vessel that had left its margin 20 s before, beside the neighbour's true track. A site had reused one of the vessel's labels for
 clutter 14 km away, and dropped it again. A label that had lapsed was never reassigned, so it stayed among the vessel's sources, as the newest, and placed it. Strays are now
 reassigned even once they have lapsed (`TestAReusedLabelDoesNotOutliveItsVessel`).
+
+## The export gave the wrong time
+After a power cut on all nodes at full load, 27 finals of one region did not recompute from its export, though the replicas agreed. The finals were right. A handover had been stamped
+35 ms before a final was cut, and reached the log when its clock stood 82 ms after, so it did not count. But `logged_ms` gave the stamp, by which it should have. In the same two minutes, 4 of 330 `late` records
+read as logged within their 10 s. An export now gives the log's clock. The archive's tests had records that overtook each other all along, and expected the wrong time of them.
+
+## Half a refusal read as good news
+Three times under overload, the checker found "acknowledged" reports missing. The logs had lost nothing. A 503 had broken off, our client ignored the error, and Protocol Buffers cut at the end of
+an entry still decode; so the reports that were no longer listed looked saved. The client still sent the scan again, and only its hooks were misled (`TestARefusalThatIsCutShortIsNoAnswer`).

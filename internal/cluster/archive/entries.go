@@ -30,6 +30,7 @@ type entries struct {
 	file      *table.Reader
 	group     int // the next one of file
 	waiting   []table.Entry
+	clockMs   int64 // the log's, at the entry that was last read
 
 	logged     uint64 // the log is known to reach here, though the replica may not have
 	passedLoss bool   // see acceptLoss
@@ -59,7 +60,7 @@ func (e *entries) read(ctx context.Context) (table.Entry, error) {
 		for len(e.waiting) > 0 {
 			entry := e.waiting[0]
 			e.waiting = e.waiting[1:]
-			e.next++
+			e.next, e.clockMs = e.next+1, max(e.clockMs, entry.StampMs)
 			if entry.StampMs >= e.skipMs {
 				e.skipMs = 0
 				return entry, nil
@@ -109,7 +110,7 @@ func (e *entries) openStretch(ctx context.Context) error {
 	e.stretchMs, e.group = seal.StartMs, 0
 	if e.only != nil && !e.only.Meets(seal.Times) {
 		seal = e.lastUnwanted(seal)
-		e.next, e.stretchMs = max(e.next, seal.LastSequence+1), seal.StartMs
+		e.next, e.stretchMs, e.clockMs = max(e.next, seal.LastSequence+1), seal.StartMs, max(e.clockMs, seal.ClockMs)
 		return nil
 	}
 	e.file, err = e.openTable(ctx, seal.StartMs)

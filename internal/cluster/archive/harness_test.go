@@ -156,7 +156,7 @@ func (w *world) append(stampMs int64, record region.Record) {
 	}
 	for i, verdict := range verdicts {
 		if scan := record.Scan; !record.Copy {
-			w.logged = append(w.logged, api.LoggedReport{Site: scan.Site, TimeMs: scan.TimeMs, Report: scan.Tracks[i], LoggedMs: stampMs, Verdict: verdict})
+			w.logged = append(w.logged, api.LoggedReport{Site: scan.Site, TimeMs: scan.TimeMs, Report: scan.Tracks[i], LoggedMs: w.witness.ClockMs(), Verdict: verdict})
 		}
 	}
 }

@@ -24,7 +24,8 @@ func (a *Archive) Reports(ctx context.Context, fromMs, toMs int64, each func(*ap
 	})
 }
 
-// export calls each for every scan, copy and handover with a time in the range.
+// export calls each for every scan, copy and handover with a time in the range. Each is stamped with
+// the log's clock, which decided its fate: its own stamp is from when it set out, and others may have overtaken it.
 func (a *Archive) export(ctx context.Context, fromMs, toMs int64, each func(*table.Entry) error) error {
 	done, err := a.exporting.take(ctx)
 	if err != nil {
@@ -46,6 +47,7 @@ func (a *Archive) export(ctx context.Context, fromMs, toMs int64, each func(*tab
 		}
 		scan, handover := entry.Record.Scan, entry.Record.Handover
 		if scan != nil && e.only.Holds(scan.TimeMs) || handover != nil && e.only.Holds(handover.TimeMs) {
+			entry.StampMs = e.clockMs
 			if err := each(&entry); err != nil {
 				return err
 			}

@@ -1,0 +1,39 @@
+package client_test
+
+import (
+	"context"
+	"net/http"
+	"net/http/httptest"
+	"testing"
+
+	"coastpic/api"
+	"coastpic/client"
+)
+
+// The binary form, cut where an entry ends, still decodes. The reports that it no longer lists would look saved.
+func TestARefusalThatIsCutShortIsNoAnswer(t *testing.T) {
+	sent := &api.Scan{Site: "a", TimeMs: 1000, Tracks: []api.Report{{Label: "7"}, {Label: "8"}}}
+	node := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		firstHalf := api.Acknowledgement{Counts: api.Counts{Retry: 2}, Refused: []api.Refusal{{Label: "7", Verdict: api.Retry}}}
+		body, _ := firstHalf.AppendBinary(nil)
+		w.WriteHeader(http.StatusServiceUnavailable)
+		_, _ = w.Write(body)
+		_ = http.NewResponseController(w).Flush()
+		panic(http.ErrAbortHandler)
+	}))
+	defer node.Close()
+	ctx, stop := context.WithCancel(t.Context())
+	defer stop()
+	c, err := client.New(client.Config{
+		URLs: []string{node.URL}, Token: "secret",
+		OnUnanswered: func(*api.Scan) { stop() },
+		OnRetry: func(_ *api.Scan, ack *api.Acknowledgement) {
+			t.Errorf("was told of an answer that counts %d retries and lists %d", ack.Counts.Retry, len(ack.Refused))
+			stop()
+		},
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+	_, _ = c.Post(ctx, sent)
+}
