@@ -21,8 +21,9 @@ NATS passes addresses on and would get round a proxy for each pair. They delay a
 
 ## The last check
 
-Somebody who had written neither the service nor the checker ran it on `446813c`, after the last change to the nodes. **No node lost or doubled a report, or served a wrong picture.
-One run broke two rows, through a bug in our client. The deadlines at the full coast's load were missed, on four cores by far.**
+Somebody who had written neither the service nor the checker ran it on `446813c`, after the last change to the nodes. **No log lost or doubled a report, and the replicas always agreed.
+But at the full coast's load five runs of seven broke a row of safety,** in three ways: a bug in our client, a bug in the export, and ids shown on both sides of a seam after outages.
+**The deadlines were missed there too, on four cores by far.**
 
 ### On one machine
 
@@ -51,15 +52,29 @@ So we added the cluster of eight. The checker is itself a heavy reader: it fetch
 | --- | --- | --- | --- | --- | --- | --- |
 | 21, one machine at a time, 22 s apart | 8 | a console of revisions | 65.7 million | 9,026 | all kept | 0 |
 | the same | 4 | | 30.9 million | 8,980 | all kept | **30.8 million** |
-| the same | 4 | a console of revisions | 21.1 million | 8,941 | **two rows broken by one answer** | **40.7 million** |
+| the same | 4 | a console of revisions | 21.1 million | 8,941 | **a cut answer** | **40.7 million** |
 | the same | 4 | plain JSON sites | 3.2 million, in 210 s | | **no findings:** the checker ran out of 32 GiB | most |
+| 29, overlapping: power lost on all three times, all killed, a three-way partition | 8 | a console of revisions | 54.3 million | 7,253 | **13 ids twice** | 4.8 million |
+| the same | 4 | | 26.1 million | 5,746 | **81 ids twice; a cut answer** | 28.4 million |
+| the same | 4 | | 26.6 million | 5,829 | **25 ids twice; 27 finals did not recompute** | 28.5 million |
+| the same | 4 | | 28.3 million | 6,014 | **9 ids twice; a cut answer** | 27.4 million |
 
-**The broken rows.** One answer counted 3,261 reports as `retry`, and listed 2,128. The checker took the other 1,133 as saved, and no log had them. Our client ignored an error in reading
+**A cut answer** broke two rows each time. One counted 3,261 reports as `retry`, and listed 2,128. The checker took the other 1,133 as saved, and no log had them; the two later ones made 40 and 378 reports look lost. Our client ignored an error in reading
 the body of a refusal, and the binary form still decodes if it is cut where an entry ends. We did not see the cut itself, but a test that makes one gets just such an answer. `Post` sends the scan again all the same, so only its hook `OnRetry`
-was misled. It is not fixed at `446813c`.
+was misled.
 
-**Four cores collapsed.** In the first set one cluster was overloaded before any fault, the other two from the first kill, and none recovered while the load lasted. They accepted 13 to 38% of the reports.
-Both that were checked to the end caught up unaided once the load stopped. Meanwhile:
+**The 27 finals were right, and the export was wrong.** It gave a record's own stamp as `logged_ms`, and not the log's clock, which is the highest stamp so far. One handover was stamped 35 ms before a final's cut, and logged 82 ms after it. The region rightly did without it, and the checker did not.
+From that region's history, going by the clock gives the digests that were served, and going by the stamp gives the checker's. `coastpic verify` found nothing wrong on any replica.
+
+Neither bug is fixed at `446813c`.
+
+**Ids shown twice are not fixed.** That is 128 of 17 million track-seconds. The twelve that the checker printed were during or after a loss of the majority, nearly all on the strait's seams. Up to 270,000 copies in a run did not reach a neighbour in time, and handovers
+must have been lost likewise. [docs/promises.md](../docs/promises.md) names this limit, but the contract does not allow it, so the row stays strict.
+
+After all nodes had been down for 3 to 5 s, the last console waited up to 20 s on eight cores, and 76 s on four. Further faults took that to 109 s.
+
+**Four cores collapsed.** Under single faults one cluster was overloaded before any fault, the other two from the first kill, and none recovered while the load lasted. They accepted 13 to 38% of the reports.
+Every cluster that was checked to the end caught up unaided once the load stopped. Meanwhile:
 
 - **Memory had no useful bound.** One node reached 12.6 GiB, and another had 6 GiB of live records and computed pictures after four minutes. We suspect the queue of history's writer, which may hold a million
   reports for each region, and each record's cuts with it. We read that from a heap profile and the code, and did not test it.
@@ -69,7 +84,7 @@ Both that were checked to the end caught up unaided once the load stopped. Meanw
 
 ### What one machine's failure costs
 
-The worst of each kind, in seconds. The limits are 2 for a picture, 2 for a revision and 12 for a final, and no refusal of a report that was sent within 8 s.
+The worst of each kind alone, in seconds. The limits are 2 for a picture, 2 for a revision and 12 for a final, and no refusal of a report that was sent within 8 s.
 The small clusters had 1 to 18 faults of a kind, and the full coast 1 to 3. The last column is the cluster with neither plain sites nor a console of revisions. It was overloaded throughout, so it says little about any one kind.
 
 | fault | small clusters: picture, revision, final | full coast, 8 cores: the same | full coast, 4 cores: picture, final, millions refused |
