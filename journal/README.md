@@ -53,7 +53,7 @@ An entry's figures are those of its day and its commit. For how things work now,
 | [fault-checking](fault-checking.md) | Do the promises hold while nodes fail under load, and would the checker notice if not? |
 | [busy-machines](busy-machines.md) | Which tests passed only on a large, quiet machine, and was it the test or the system? |
 | [bugs-found](bugs-found.md) | Which bugs could have lost data or given a wrong answer, and what guards against each now? |
-| [results](results.md) | Which limits of accuracy and offline speed are met, and which are not? |
+| [results](results.md) | Which limits of accuracy and speed are met, and which are not? |
 | [baseline](baseline.md) | What did the first run of the full coast cost? |
 | [speed-stalls](speed-stalls.md) | Why did acknowledgements stall while cores stood idle? |
 | [speed-memory](speed-memory.md) | Where did 3.9 GiB a node go? |

@@ -1,10 +1,10 @@
-# Results of the first round
+# Results
 
-Commit `51fc363`, seeds 2001 to 2005, by `coastpic score --scenario NAME --seeds …` (`make trial` runs most of them).
+Commit `4f1c449`, seeds 4001 to 4005, run once, by `coastpic score --scenario NAME --seeds …` (`make trial` runs most of them).
 **Each cell is the worst of the five seeds.** Bold is a miss, with the number of seeds that missed. [docs/scoring.md](../docs/scoring.md) defines each measure.
 
-No constant was tuned on these seeds. They were run three times, with two small changes of rule between, one of them prompted by what
-`wrong-identity` showed. Seeds 1001 to 1005 were meant for this, and were given up when one of them was used to find a bug.
+Nothing was tuned on these seeds. Three earlier sets (from 1001, 2001 and 3001) were each given up once one of them had been used to find a bug.
+The worst of five moves a good deal from set to set: in the Solent, missed tracks read 0.41%, 0.85% and now 1.55%. We did not run the older code on these seeds, so that is not known to be chance alone.
 
 ## Honest sites
 
@@ -13,47 +13,48 @@ Revision 0:
 | scenario | ANEES | 4-D | worst stratum | in the 99% ellipse, % | area ÷ oracle's | RMSE ÷ oracle's | the same, dark in the strait | missed, % | doubled, % | false, % | id changes an hour | below the floor | ids twice |
 | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
 | *limit* | 1.0 | 1.0 | 1.1 | 98.5 | 1.2 | 1.0 | 0.92 | 0.5 | 0.2 | 1 | 1 | 0 | 0 |
-| `echo` | 0.37 | 0.32 | 0.57 | 99.95 | 1.16 | 0.86 | 0.86 | 0.33 | **0.35** (1) | **1.32** (2) | **3.21** (4) | 0 | 0 |
-| `strait` | 0.41 | 0.34 | 0.57 | 99.94 | 1.15 | 0.84 | 0.84 | 0.11 | **0.22** (2) | 0.06 | **1.97** (4) | 0 | 0 |
-| `solent` | 0.32 | 0.23 | 0.88 | 99.90 | 1.13 | 0.87 | **0.92** (1) | 0.41 | **0.41** (3) | **2.13** (4) | **2.75** (5) | 0 | 0 |
-| `coast` | 0.39 | 0.31 | 0.53 | 99.95 | 1.14 | 0.86 | 0.87 | 0.13 | **0.20** (1) | 0.24 | **2.52** (5) | 0 | **8** (2) |
-| `bay` | 0.36 | 0.29 | 0.52 | 99.97 | 1.15 | 0.83 | 0.89 | 0.08 | 0.11 | 0.39 | **2.71** (2) | 0 | 0 |
-| `antimeridian` | 0.40 | 0.34 | 0.71 | 99.94 | 1.14 | 0.85 | 0.83 | 0.14 | **0.22** (1) | 0.33 | **1.38** (1) | 0 | **2** (1) |
-| `strait+late` | 0.38 | 0.39 | **1.13** (1) | 99.71 | 1.13 | 0.88 | 0.86 | 0.08 | 0.19 | 0.05 | 0.78 | 0 | 0 |
-| `foreign-trackers` | 0.49 | 0.41 | 0.81 | 99.73 | **1.38** (3) | 0.92 | **0.99** (1) | 0.14 | **0.57** (4) | **3.35** (5) | **4.75** (4) | 0 | 0 |
-| `foreign-motion` | 0.50 | 0.52 | 0.85 | 99.87 | **1.35** (3) | 0.91 | **0.92** (1) | 0.12 | 0.04 | 0.38 | **2.00** (2) | 0 | 0 |
-| `foreign-few` | 0.59 | 0.44 | 0.77 | 99.74 | 1.10 | 0.91 | **1.02** (3) | **0.69** (1) | **0.71** (5) | 0.91 | **15.05** (5) | 0 | 0 |
-| `foreign-dense` | 0.98 | 0.96 | **1.11** (1) | **98.08** (1) | 1.17 | **1.12** (4) | **1.28** (5) | **0.80** (4) | **5.61** (5) | 0.14 | **30** (5) | 0 | 0 |
+| `echo` | 0.40 | 0.33 | 0.64 | 99.95 | 1.16 | 0.92 | 0.92 | 0.24 | **0.63** (3) | **1.53** (3) | **3.57** (3) | 0 | 0 |
+| `strait` | 0.41 | 0.33 | 0.58 | 99.93 | 1.15 | 0.85 | 0.87 | 0.15 | **0.26** (1) | 0.07 | **2.13** (3) | 0 | 0 |
+| `solent` | 0.37 | 0.26 | 0.97 | 99.91 | 1.13 | 0.90 | **0.96** (1) | **1.55** (4) | **1.63** (5) | **2.77** (5) | **10.19** (5) | 0 | 0 |
+| `coast` | 0.39 | 0.31 | 0.54 | 99.94 | 1.15 | 0.86 | 0.89 | 0.11 | **0.22** (1) | 0.21 | **2.58** (5) | 0 | 0 |
+| `bay` | 0.34 | 0.28 | 0.51 | 99.98 | 1.15 | 0.83 | 0.81 | 0.06 | 0.17 | 0.26 | **1.96** (4) | 0 | 0 |
+| `antimeridian` | 0.43 | 0.36 | 0.70 | 99.94 | 1.14 | 0.86 | 0.90 | 0.12 | 0.12 | 0.50 | **3.55** (2) | 0 | 0 |
+| `strait+late` | 0.37 | 0.38 | **1.18** (1) | 99.60 | 1.14 | 0.89 | 0.88 | 0.14 | **0.23** (1) | 0.08 | 0.82 | 0 | 0 |
+| `foreign-trackers` | 0.45 | 0.36 | 0.85 | 99.80 | **1.52** (3) | 0.89 | 0.91 | 0.09 | **0.30** (2) | **3.01** (5) | **5.00** (5) | 0 | 0 |
+| `foreign-motion` | 0.49 | 0.52 | 0.83 | 99.89 | 1.16 | 0.90 | **0.92** (1) | 0.03 | 0.06 | 0.33 | **1.75** (3) | 0 | 0 |
+| `foreign-few` | 0.63 | 0.46 | 0.82 | 99.63 | 1.11 | 0.95 | **1.05** (4) | **0.78** (3) | **0.86** (3) | 0.88 | **15.69** (5) | 0 | 0 |
+| `foreign-dense` | 0.95 | 0.91 | **1.18** (1) | **98.31** (1) | 1.16 | **1.23** (4) | **1.55** (5) | **0.73** (4) | **5.34** (5) | 0.13 | **37** (5) | 0 | 0 |
+| `foreign-vague` | 0.63 | 0.56 | 0.96 | 99.23 | 1.15 | **1.26** (5) | **0.96** (5) | 0.49 | **5.09** (5) | 0.52 | **14.36** (5) | 0 | 0 |
 
 The final:
 
 | scenario | ANEES | 4-D | worst stratum | in the 99% ellipse, % | area ÷ oracle's | RMSE ÷ oracle's | the same, dark in the strait | missed, % | doubled, % | false, % | id changes an hour | below the floor | ids twice |
 | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
 | *limit* | 1.0 | 1.0 | 1.1 | 98.5 | 1.2 | 1.0 | 0.92 | 0.5 | 0.2 | 1 | 1 | 0 | 0 |
-| `echo` | 0.36 | 0.31 | 0.54 | 99.90 | 1.15 | 0.85 | 0.84 | 0.24 | **0.25** (1) | **1.23** (2) | 0.71 | 0 | 0 |
-| `strait` | 0.37 | 0.30 | 0.53 | 99.96 | 1.14 | 0.81 | 0.81 | 0.07 | 0.15 | 0.04 | 0.79 | 0 | 0 |
-| `solent` | 0.31 | 0.23 | 0.71 | 99.87 | 1.15 | 0.86 | **0.92** (1) | 0.44 | **0.44** (1) | **1.79** (4) | **1.80** (2) | 0 | 0 |
-| `coast` | 0.38 | 0.30 | 0.49 | 99.96 | 1.14 | 0.83 | 0.82 | 0.12 | 0.14 | 0.13 | 0.57 | 0 | **8** (1) |
-| `bay` | 0.36 | 0.28 | 0.49 | 99.97 | 1.14 | 0.79 | 0.78 | 0.05 | 0.06 | 0.21 | 0.50 | 0 | 0 |
-| `antimeridian` | 0.37 | 0.32 | 0.65 | 99.96 | 1.14 | 0.83 | 0.83 | 0.11 | 0.15 | 0.27 | **1.22** (1) | 0 | 0 |
-| `strait+late` | 0.37 | 0.30 | 0.53 | 99.96 | 1.14 | 0.81 | 0.81 | 0.07 | 0.15 | 0.04 | 0.75 | 0 | 0 |
-| `foreign-trackers` | 0.48 | 0.39 | 0.80 | 99.73 | **1.43** (4) | 0.90 | **0.94** (1) | 0.09 | **0.47** (4) | **3.09** (5) | **1.04** (1) | 0 | 0 |
-| `foreign-motion` | 0.48 | 0.49 | 0.74 | 99.94 | **1.33** (3) | 0.89 | 0.87 | 0.14 | 0.03 | 0.22 | 0.33 | 0 | 0 |
-| `foreign-few` | 0.58 | 0.43 | 0.74 | 99.69 | 1.06 | 0.90 | **0.97** (1) | 0.49 | **0.52** (4) | 0.91 | **12.26** (5) | 0 | 0 |
-| `foreign-dense` | 0.93 | 0.89 | 1.06 | **98.34** (1) | 1.15 | 1.00 | **1.12** (5) | **0.63** (3) | **4.99** (5) | 0.12 | **5.04** (5) | 0 | 0 |
+| `echo` | 0.38 | 0.31 | 0.60 | 99.94 | 1.16 | 0.89 | 0.89 | 0.26 | **0.92** (3) | **1.74** (3) | **1.76** (2) | 0 | 0 |
+| `strait` | 0.36 | 0.29 | 0.51 | 99.96 | 1.15 | 0.84 | 0.83 | 0.10 | 0.18 | 0.11 | 0.94 | 0 | 0 |
+| `solent` | 0.33 | 0.24 | 0.85 | 99.93 | 1.16 | 0.90 | **0.98** (1) | **1.51** (4) | **1.60** (5) | **2.68** (5) | **7.51** (5) | 0 | 0 |
+| `coast` | 0.37 | 0.29 | 0.48 | 99.96 | 1.15 | 0.83 | 0.84 | 0.08 | 0.15 | 0.13 | 0.61 | 0 | 0 |
+| `bay` | 0.32 | 0.26 | 0.46 | 99.98 | 1.14 | 0.81 | 0.79 | 0.04 | 0.14 | 0.17 | 0.50 | 0 | 0 |
+| `antimeridian` | 0.40 | 0.33 | 0.63 | 99.96 | 1.15 | 0.83 | 0.85 | 0.12 | 0.09 | 0.76 | 0.61 | 0 | 0 |
+| `strait+late` | 0.36 | 0.29 | 0.51 | 99.96 | 1.15 | 0.84 | 0.83 | 0.10 | 0.18 | 0.11 | 0.92 | 0 | 0 |
+| `foreign-trackers` | 0.45 | 0.36 | 0.76 | 99.85 | **1.48** (4) | 0.89 | 0.90 | 0.09 | **0.33** (2) | **2.92** (5) | 0.83 | 0 | 0 |
+| `foreign-motion` | 0.44 | 0.46 | 0.72 | 99.93 | 1.16 | 0.88 | 0.88 | 0.03 | 0.05 | 0.25 | 0.58 | 0 | 0 |
+| `foreign-few` | 0.61 | 0.45 | 0.77 | 99.56 | 1.11 | 0.93 | **1.01** (4) | **0.62** (2) | **0.72** (3) | 0.85 | **12.33** (5) | 0 | 0 |
+| `foreign-dense` | **1.01** (1) | 0.92 | **1.24** (2) | 98.54 | 1.15 | **1.04** (4) | **1.26** (5) | **0.54** (1) | **4.56** (5) | 0.09 | **5.48** (5) | 0 | 0 |
+| `foreign-vague` | 0.62 | 0.57 | 1.04 | 99.20 | 1.14 | **1.20** (5) | **0.98** (3) | 0.41 | **5.14** (5) | 0.48 | **5.11** (5) | 0 | 0 |
 
-The naive product fails on every seed of the first seven scenarios, with an ANEES from 1.3 to 6.6.
+The naive product fails on every seed of the first seven scenarios, with an ANEES from 1.3 to 6.9.
 
-**What is missed, and why**
+**What is missed, and why.** The causes are from cases that we read on other seeds.
 - **Id changes in revision 0** come mostly in a run's first 12 s, when a slow site's earlier report renames a dark vessel ([association.md](association.md)).
 - **Doubles** are likewise commonest in those seconds, before it is known which sites relay each other.
-- **The Solent** has about 70 vessels, so one wrong track is 1.4%. In the cases that we read, the false tracks were clutter, and receivers holding a
-  vessel whose recording had ended; the doubles and id changes were rafted pairs. `echo` is as small, and its false tracks are clutter.
-- **An id in two regions for a few seconds** still happens on some seeds: up to 8 track-seconds in 1.4 million. Two causes are fixed
-  ([bugs-found.md](bugs-found.md)); this one we have not traced. Three sources in all these runs were counted as unknown or stale, also untraced.
-- **Honest sites were at some time suspect** beyond the limit of 2% in `solent` (one site of 13, on two seeds), `coast` (up to 2.9%, on two) and three of the
-  `foreign-` scenarios (up to 18%). In `foreign-motion` they were receivers on weaving vessels, and inflating them is probably what costs the area.
-- **`foreign-dense`,** 3,000 vessels in 30 km², defeats the sites' own trackers, and our picture there misses most limits.
+- **The Solent** has about 70 vessels, so one wrong track is 1.4%. The false tracks were mostly receivers holding a vessel whose recording had ended; the doubles
+  and id changes were rafted pairs. `echo` is as small, and its false tracks are clutter.
+- **Honest sites were at some time suspect** beyond the limit of 2% in `coast` (2.5%, on one seed), `antimeridian` (17%, on one), `foreign-trackers` (up to 10%, on all),
+  `foreign-motion` (7%, on one) and `foreign-vague` (up to 31%, on all).
+- **`foreign-dense`,** 3,000 vessels in 30 km², and the harbours of **`foreign-vague`** defeat the sites' own trackers, and our picture there misses most limits.
+- **The area in `foreign-trackers`** is not explained: it stays at 1.2 or more in the final with the audit, the floors or the noise for turns switched off.
 
 ## Wrong sites
 
@@ -64,92 +65,88 @@ Revision 0:
 | scenario | ANEES | 4-D | in the 99% ellipse, % | area ÷ informed oracle's | RMSE ÷ informed oracle's | missed, % | doubled, % | plain intersection |
 | --- | --- | --- | --- | --- | --- | --- | --- | --- |
 | *limit* | 1.1 | 1.1 | 98 | 1.3 | 1.1 | 1 | 1 | |
-| `wrong-all` | **34** (4) | **17.59** (4) | **97.23** (1) | **1.36** (1) | **3.72** (3) | 0.06 | **1.63** (5) | 3488.6–42797.7 |
-| `wrong-all+dark` | 0.91 | 0.78 | 98.77 | 1.17 | 1.10 | 0.15 | 0.33 | 52.0–431.0 |
-| `wrong-bearing` | 0.38 | 0.30 | 99.97 | 1.16 | 0.83 | 0.11 | 0.11 | 1.7–18.6 |
-| `wrong-bearing+dark` | 0.35 | 0.29 | 99.97 | 1.16 | 0.96 | 0.05 | 0.09 | 2.8–27.0 |
-| `wrong-clock` | 0.37 | 0.30 | 99.93 | 1.20 | 0.88 | 0.10 | 0.13 | 0.5–0.7 |
-| `wrong-clock+dark` | 0.33 | 0.26 | 99.97 | 1.23 | 0.85 | 0.05 | 0.11 | 0.5–0.7 |
-| `wrong-feed` | 0.40 | 0.33 | 99.90 | 1.17 | 0.89 | 0.01 | 0.00 | 2.0–9.5 |
-| `wrong-feed+dark` | 0.37 | 0.31 | 99.89 | 1.23 | 0.91 | 0.02 | 0.01 | 2.5–13.3 |
-| `wrong-frozen` | 0.38 | 0.30 | 99.97 | 1.15 | 0.85 | 0.38 | 0.11 | 29.4–885.2 |
-| `wrong-frozen+dark` | 0.33 | 0.27 | 99.97 | 1.13 | 0.85 | 0.06 | 0.13 | 61.1–994.5 |
-| `wrong-identity` | **37** (1) | **18.59** (1) | 99.92 | 1.15 | **2.27** (3) | 0.08 | **1.54** (3) | 113.2–272.2 |
-| `wrong-range` | 0.44 | 0.36 | 99.96 | 1.16 | 0.84 | 0.09 | 0.13 | 11.1–163.4 |
-| `wrong-range+dark` | 0.36 | 0.32 | 99.96 | 1.16 | 0.86 | 0.05 | 0.09 | 20.3–256.7 |
-| `wrong-relay` | 0.40 | 0.32 | 99.67 | 1.15 | 0.84 | 0.09 | 0.11 | 104.8–561.8 |
-| `wrong-relay+dark` | 0.34 | 0.27 | 99.89 | 1.13 | 0.95 | 0.09 | 0.11 | 76.2–472.2 |
-| `wrong-relay-mild` | 0.86 | 0.96 | **97.79** (1) | 0.58 | 0.94 | 0.23 | 0.47 | 0.9–1.2 |
-| `wrong-relay-spells` | 0.42 | 0.33 | 99.52 | 1.18 | 0.82 | 0.04 | 0.04 | 57.8–341.1 |
-| `wrong-strait` | **2.00** (2) | **1.42** (1) | **88.42** (4) | **1.38** (1) | 1.05 | 0.14 | 0.31 | 14.8–105.9 |
-| `wrong-understated` | 0.38 | 0.30 | 99.97 | 1.21 | 0.86 | 0.09 | 0.10 | 1.8–34.7 |
-| `wrong-understated+dark` | 0.33 | 0.27 | 99.97 | 1.23 | 0.86 | 0.06 | 0.11 | 0.9–34.9 |
+| `wrong-all` | **1.43** (1) | 1.04 | **93.00** (2) | 1.25 | **1.95** (2) | 0.11 | **1.62** (5) | 2369.7–27560.9 |
+| `wrong-all+dark` | 0.90 | 0.67 | **96.83** (2) | 1.14 | 0.94 | 0.09 | 0.19 | 28.0–286.6 |
+| `wrong-bearing` | 0.34 | 0.28 | 99.99 | 1.15 | 0.83 | 0.05 | 0.12 | 0.7–19.6 |
+| `wrong-bearing+dark` | 0.32 | 0.26 | 99.98 | 1.15 | 0.82 | 0.04 | 0.07 | 0.7–36.0 |
+| `wrong-clock` | 0.36 | 0.30 | 99.96 | 1.15 | 0.84 | 0.06 | 0.20 | 0.5–0.7 |
+| `wrong-clock+dark` | 0.32 | 0.27 | 99.97 | 1.14 | 0.83 | 0.03 | 0.07 | 0.5–0.6 |
+| `wrong-feed` | 0.40 | 0.33 | 99.86 | 1.16 | 0.85 | 0.08 | 0.13 | 0.6–28.8 |
+| `wrong-feed+dark` | 0.38 | 0.31 | 99.96 | 1.26 | 0.88 | 0.01 | 0.01 | 0.6–52.5 |
+| `wrong-frozen` | 0.36 | 0.29 | 99.97 | 1.15 | 0.84 | 0.05 | 0.16 | 17.8–377.1 |
+| `wrong-frozen+dark` | 0.32 | 0.27 | 99.98 | 1.14 | 0.82 | 0.03 | 0.08 | 3.9–226.1 |
+| `wrong-identity` | 0.35 | 0.28 | 99.98 | 1.15 | 0.83 | 0.05 | **1.41** (5) | 72.6–245.1 |
+| `wrong-range` | 0.34 | 0.28 | 99.99 | 1.15 | 0.83 | 0.05 | 0.13 | 3.1–38.1 |
+| `wrong-range+dark` | 0.32 | 0.26 | 99.98 | 1.15 | 0.83 | 0.03 | 0.07 | 3.6–61.7 |
+| `wrong-relay` | 0.35 | 0.28 | 99.94 | 1.18 | 0.84 | 0.20 | 0.23 | 73.9–493.4 |
+| `wrong-relay+dark` | 0.33 | 0.27 | 99.90 | 1.17 | 0.83 | 0.11 | 0.21 | 33.9–245.9 |
+| `wrong-relay-mild` | 0.93 | 1.02 | **97.74** (1) | 0.64 | 0.86 | 0.14 | 0.25 | 0.9–1.2 |
+| `wrong-relay-spells` | 0.48 | 0.46 | 98.85 | 1.18 | 0.81 | 0.24 | 0.21 | 31.7–396.6 |
+| `wrong-strait` | 0.53 | 0.44 | 99.29 | 1.19 | 0.90 | 0.18 | 0.23 | 9.2–109.4 |
+| `wrong-understated` | 0.36 | 0.29 | 99.98 | 1.17 | 0.85 | 0.06 | 0.16 | 1.0–33.0 |
+| `wrong-understated+dark` | 0.32 | 0.27 | 99.98 | 1.17 | 0.83 | 0.03 | 0.08 | 0.7–33.7 |
 
 The final:
 
 | scenario | ANEES | 4-D | in the 99% ellipse, % | area ÷ informed oracle's | RMSE ÷ informed oracle's | missed, % | doubled, % | wrong site-seconds suspect, % | honest sites ever suspect, % |
 | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
 | *limit* | 1.1 | 1.1 | 98 | 1.3 | 1.1 | 1 | 1 | 95 | 2 |
-| `wrong-all` | **31** (4) | **15.71** (4) | 98.65 | **1.43** (1) | **4.14** (2) | 0.04 | **1.48** (5) | **93.91** (1) | 0.00 |
-| `wrong-all+dark` | 0.33 | 0.27 | 99.94 | 1.21 | 0.97 | 0.07 | 0.09 | 99.11 | 0.00 |
-| `wrong-bearing` | 0.36 | 0.28 | 99.97 | 1.15 | 0.80 | 0.09 | 0.09 | 100.00 | 0.00 |
-| `wrong-bearing+dark` | 0.30 | 0.25 | 99.98 | 1.16 | 0.81 | 0.03 | 0.03 | 100.00 | 0.00 |
-| `wrong-clock` | 0.36 | 0.28 | 99.97 | 1.26 | 0.82 | 0.06 | 0.08 | **94.64** (1) | 0.00 |
-| `wrong-clock+dark` | 0.30 | 0.25 | 99.98 | **1.41** (1) | 0.81 | 0.03 | 0.04 | **87.10** (1) | 0.00 |
-| `wrong-feed` | 0.37 | 0.32 | 99.96 | 1.15 | 0.85 | 0.00 | 0.00 | 100.00 | 0.00 |
-| `wrong-feed+dark` | 0.41 | 0.34 | 99.93 | 1.18 | 0.88 | 0.00 | 0.00 | 100.00 | 0.00 |
-| `wrong-frozen` | 0.36 | 0.28 | 99.97 | 1.14 | 0.80 | 0.36 | 0.06 | 100.00 | 0.00 |
-| `wrong-frozen+dark` | 0.32 | 0.26 | 99.98 | 1.14 | 0.81 | 0.05 | 0.07 | 100.00 | 0.00 |
-| `wrong-identity` | **37** (1) | **18.47** (1) | 99.93 | 1.14 | **2.28** (2) | 0.05 | **1.42** (2) | – | 0.00 |
-| `wrong-range` | 0.36 | 0.28 | 99.97 | 1.15 | 0.80 | 0.05 | 0.07 | 100.00 | 0.00 |
-| `wrong-range+dark` | 0.31 | 0.25 | 99.98 | 1.16 | 0.80 | 0.04 | 0.03 | 100.00 | 0.00 |
-| `wrong-relay` | 0.35 | 0.28 | 99.97 | 1.17 | 0.80 | 0.04 | 0.04 | 100.00 | 0.00 |
-| `wrong-relay+dark` | 0.31 | 0.26 | 99.97 | 1.14 | 1.00 | 0.04 | 0.04 | 100.00 | 0.00 |
-| `wrong-relay-mild` | 0.83 | 1.07 | **97.88** (1) | 0.64 | 0.99 | 0.17 | 0.38 | **0.00** (5) | 0.00 |
-| `wrong-relay-spells` | 0.35 | 0.28 | 99.86 | 1.17 | 0.76 | 0.02 | 0.02 | 96.67 | 0.00 |
-| `wrong-strait` | **1.35** (1) | 1.03 | **91.86** (1) | **1.41** (1) | 0.92 | 0.10 | 0.16 | **91.56** (3) | 0.00 |
-| `wrong-understated` | 0.36 | 0.29 | 99.97 | 1.19 | 0.84 | 0.05 | 0.05 | 100.00 | 0.00 |
-| `wrong-understated+dark` | 0.32 | 0.26 | 99.98 | 1.23 | 0.84 | 0.05 | 0.05 | 100.00 | 0.00 |
+| `wrong-all` | 0.91 | 0.83 | **96.42** (1) | **1.37** (1) | **1.13** (1) | 0.07 | **1.46** (4) | **82.82** (2) | 0.00 |
+| `wrong-all+dark` | 0.57 | 0.51 | 98.80 | 1.21 | 0.92 | 0.07 | 0.13 | **86.54** (1) | **7.69** (1) |
+| `wrong-bearing` | 0.32 | 0.26 | 99.99 | 1.15 | 0.81 | 0.04 | 0.09 | 100.00 | 0.00 |
+| `wrong-bearing+dark` | 0.30 | 0.24 | 99.99 | 1.16 | 0.81 | 0.02 | 0.04 | 100.00 | 0.00 |
+| `wrong-clock` | 0.32 | 0.26 | 99.98 | 1.15 | 0.83 | 0.04 | 0.15 | **80.77** (2) | 0.00 |
+| `wrong-clock+dark` | 0.30 | 0.25 | 99.99 | 1.19 | 0.83 | 0.03 | 0.04 | **61.54** (2) | 0.00 |
+| `wrong-feed` | 0.36 | 0.30 | 99.90 | 1.17 | 0.85 | 0.07 | 0.08 | 100.00 | 0.00 |
+| `wrong-feed+dark` | 0.36 | 0.29 | 99.95 | 1.21 | 0.86 | 0.00 | 0.00 | 100.00 | 0.00 |
+| `wrong-frozen` | 0.32 | 0.26 | 99.98 | 1.15 | 0.82 | 0.04 | 0.09 | 100.00 | 0.00 |
+| `wrong-frozen+dark` | 0.30 | 0.25 | 99.99 | 1.14 | 0.81 | 0.02 | 0.07 | 100.00 | **3.85** (1) |
+| `wrong-identity` | 0.33 | 0.27 | 99.98 | 1.15 | 0.81 | 0.04 | **1.28** (4) | – | 0.00 |
+| `wrong-range` | 0.32 | 0.26 | 99.99 | 1.15 | 0.81 | 0.04 | 0.09 | 100.00 | 0.00 |
+| `wrong-range+dark` | 0.29 | 0.24 | 99.99 | 1.16 | 0.81 | 0.02 | 0.04 | 100.00 | 0.00 |
+| `wrong-relay` | 0.34 | 0.27 | 99.96 | 1.19 | 0.82 | 0.13 | 0.17 | 100.00 | 0.00 |
+| `wrong-relay+dark` | 0.31 | 0.25 | 99.94 | 1.19 | 0.83 | 0.09 | 0.14 | 100.00 | 0.00 |
+| `wrong-relay-mild` | 0.85 | 0.99 | **97.94** (1) | 0.69 | 0.87 | 0.11 | 0.20 | **0.00** (5) | 0.00 |
+| `wrong-relay-spells` | 0.33 | 0.26 | 99.96 | 1.21 | 0.78 | 0.21 | 0.16 | 99.23 | 0.00 |
+| `wrong-strait` | 0.40 | 0.32 | 99.93 | 1.20 | 0.91 | 0.13 | 0.13 | **92.31** (1) | 0.00 |
+| `wrong-understated` | 0.32 | 0.26 | 99.98 | 1.17 | 0.82 | 0.04 | 0.10 | 100.00 | 0.00 |
+| `wrong-understated+dark` | 0.30 | 0.25 | 99.99 | 1.21 | 0.82 | 0.03 | 0.04 | 100.00 | 0.00 |
 
 **What is missed, and why**
-- **Spoofing** (`wrong-identity`, and `wrong-all`, which without broadcasts meets every limit). A false broadcast that cannot be tied to one dark track
-  is shown and counts as a double. While it escapes the flag, its error of a kilometre outweighs all others in the mean, so ANEES is far out while 99.9% of truths are still inside.
-- **A loop that is wrong by only a few metres** (`wrong-strait`, `wrong-relay-mild`) is caught late or never, and **the picture is overconfident meanwhile.**
-  This is the most serious miss; [audit.md](audit.md) has what was tried.
+- **With half of the sites wrong at once** (`wrong-all`), revision 0 is still overconfident on some seeds, down to 93% coverage. On other seeds the cause was a fault that began beside
+  sites that were already inflated, which make poor witnesses ([audit.md](audit.md)).
+- **`wrong-strait`** keeps its limits of honesty on these seeds. It did not on two of 3001 to 3005 (before the last change), nor on one of 7 to 18: coverage of 94 to 96%.
+- **Mild loops** are never called suspect, and one seed is just under the coverage.
+- **A false broadcast** that cannot be tied to one dark track is shown, with an ellipse that reaches the candidates, and counts as a double.
 - **Small clock offsets** on cameras move a track by less than its error. Plain intersection passes `wrong-clock` too, so that scenario shows little.
 
 ## Offline speed
 
-`coastpic fuse` on 130 s of the full coast in binary, seed 41, four threads of a machine that ran nothing else, in turn with `baseline`.
+`coastpic fuse` on 130 s of the full coast, binary in and out, seeds 8401 to 8403. The machine had 32 AMD EPYC threads and ran nothing else; `446813c` and `baseline` ran in turn.
 
-| | reports per core-second, three runs | peak memory, MiB |
-| --- | --- | --- |
-| *limit* | 300,000 | 1,024 |
-| `baseline` | 197,000, 196,000, 235,000 | 1,719 to 1,739 |
-| now | **197,000, 171,000, 208,000** | **1,133 to 1,167** |
+| | thousands of reports per core-second, on 4 threads | on all 32 | peak memory, MiB |
+| --- | --- | --- | --- |
+| *limit* | 300 | | 1,024 |
+| `baseline`, which has no audit | 175, 203, 209 | 138, 150, 151 | 1,678 to 1,937 |
+| now | **206, 227, 211** | **136, 145, 142** | 901 to 932 |
 
-Both limits are missed. `baseline` has no audit; with it the cost is 9% higher in the mean of these runs, within the quarter allowed, though the runs differ by more than that.
-Straits of 1,000, 3,000 and 10,000 vessels gave medians of 169,000, 179,000 and 137,000 over 35 s, so the cost grows a little faster than the vessels.
+**The speed is missed by 30%,** and more threads make each dearer. [speed-fusion.md](speed-fusion.md) has what was gained, and what we took for a gain.
 
-The profile is flat: no function has a tenth. A coast that fits in the cache (`bay`) ran at 339,000 on one thread, so we take memory to be the bound. Laying sources
-out vessel by vessel, keeping reports free of pointers, and reviewing links every third second paid for the audit and no more. Huge pages saved about 6% of user time and lost it again in the kernel.
+Stone Soup, with a spatial pre-gate, fused 743 to 797 reports a core-second where we fused 154,000 to 178,000 of the same 81,729: **223, 218 and 207 times**, against a target of 200. That was on a busy machine.
 
-Stone Soup, with a spatial pre-gate, fused 712 reports a core-second where we fused 115,000 of the same 81,729: **161 times**, against a target of 200. That was one
-run on a busy machine, and so short that our start-up counts. An earlier one, before the audit, gave 223 to 243.
+## The live coast on one machine
 
-## An hour at full load
+The same machine and seeds. Each node was pinned to four threads, and they shared a disk and spoke over loopback. [speed-results.md](speed-results.md) has separate machines, which did much worse.
+The first two columns measured 135 s, the next two 45 s and the last 95 s. Cores and memory are the busiest node's. These runs were not scored.
 
-Three nodes of four cores on one machine, the full coast and 400 consoles, with history kept for 15 minutes. The commit is `6729ebf`, from before the log's
-records were packed. **The machine was not quiet:** fault runs shared its cores and its disk, so this is an hour of repeated overload and not a clean soak.
+| | limit | `baseline` | now | JSON both ways | late links, and revisions | the strait split midway |
+| --- | --- | --- | --- | --- | --- | --- |
+| picture p99, ms | 500 | **720, 536, 581** | 240, 234, 248 | 380, 418, 407 | 230, 309, 272 | 225, 225, 276 |
+| the strait's consoles | 500 | **793, 586, 608** | 270, 248, 256 | 392, 439, 432 | 283, 324, 290 | 279, 234, 322 |
+| acknowledgement p99, ms | 100 | **906, 522, 564** | 96, 90, 87 | 97, **118, 116** | **115, 102, 139** | 85, **101**, 92 |
+| cores | 2 | **2.02**, 1.81, 1.89 | 2.00, 1.86, 1.99 | **2.30, 2.37, 2.38** | **2.50, 2.50, 2.62** | 1.89, **2.09, 2.10** |
+| peak MiB | 2,048 | **4,369, 4,375, 4,389** | 1,733, 1,763, 1,771 | 1,713, 1,715, 1,708 | 1,680, 1,695, 1,706 | 1,759, 1,753, 1,767 |
+| latest revision, ms | 2,000 | | | | **2,137, 2,220, 2,320** | |
 
-| minutes | a node's memory, MiB: median | greatest | log on disk, MB: greatest | history, MB | the machine's greatest load average |
-| --- | --- | --- | --- | --- | --- |
-| 0–10 | 2,233 | 2,582 | 658 | 1,999 | 766 |
-| 10–20 | 2,464 | 3,425 | 828 | 5,204 | 297 |
-| 20–30 | 2,580 | 5,182 | 1,015 | 6,375 | 347 |
-| 30–40 | 2,569 | 9,086 | 1,071 | 6,174 | 279 |
-| 40–50 | 2,385 | 2,640 | 593 | 6,162 | 116 |
-| 50–60 | 2,334 | 2,479 | 605 | 6,331 | 74 |
+None of ours missed a picture, answered `retry` or sent a version back, and every final came within 10.9 s. A node uses no less processor time than `baseline`'s did, though it now also audits sites and checks identities.
 
-Memory did not grow with time, and the log and the history stayed bounded. But memory is **over 2 GiB throughout, and reached 9 GiB under overload.**
-7% of pictures were missed and 12% of scans went unanswered. The cluster came back by itself each time, and no version went back. The run must be repeated on a quiet machine.

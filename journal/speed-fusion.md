@@ -1,10 +1,10 @@
-# Making the fusion half as fast again
+# Making the fusion faster
 
 `coastpic fuse` took 171,000 to 208,000 reports a core-second, against a target of 300,000, and we had put that down to memory. The
 profile was flat, so there was no one thing to mend.
 
 The machine was shared, and one program ran at 175,000 or 221,000 from one minute to the next. So old and new always ran **at the same moment**, on
-three cores each, and only their ratio is given here. [results.md](results.md) has the figures from a quiet machine.
+three cores each, and only their ratio is given here. They multiply to 1.6, **and a quiet machine did not bear that out.**
 
 | change | ratio to the row above |
 | --- | --- |
@@ -13,8 +13,18 @@ three cores each, and only their ratio is given here. [results.md](results.md) h
 | one buffer for routing; tracks remembered in order of place | 1.06 |
 | a report holds a number for its particulars, and not a pointer | 1.12 |
 
-**It was not mainly memory.** Go never keeps an array in registers. Each `[4]float64` was written as four numbers and read back as two pairs, which stalls the
-processor every time, and the cost was spread over every function that touched one. That is why the profile was flat.
+On an idle machine of another make, `76388d2` and `3849910` ran in turn, on three seeds and two sets of four threads:
+
+| | thousands of reports per core-second | median |
+| --- | --- | --- |
+| before | 180, 210, 171, 185, 184, 180 | 182 |
+| after | 218, 192, 239, 244, 210, 214 | 216 |
+
+So the gain is **about 1.2,** and in one pair of six the new code was the slower. Our pairs always gave the new program the same three cores, which may have had quieter neighbours; and those
+recordings were shorter at first, and written to memory. Take the first table as the order of the changes' worth, and no more. The target of 300,000 is still missed.
+
+**It was not only memory.** Go never keeps an array in registers. Each `[4]float64` was written as four numbers and read back as two pairs, which stalls the
+processor every time, and the cost was spread over every function that touched one. We take that to be why the profile was flat.
 
 ## Work that was not needed
 Seeds 1 and 2 of `strait`, revision 0:
