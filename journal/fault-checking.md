@@ -21,9 +21,9 @@ NATS passes addresses on and would get round a proxy for each pair. They delay a
 
 ## The last check
 
-Somebody who had written neither the service nor the checker ran it on `446813c`, after the last change to the nodes. **No log lost or doubled a report, and the replicas always agreed.
+Somebody who had written neither the service nor the checker ran it on `446813c`, and part of it again on `3849910`, which fixes two things that it found. **No log lost or doubled a report, and the replicas always agreed.
 But at the full coast's load five runs of seven broke a row of safety,** in three ways: a bug in our client, a bug in the export, and ids shown on both sides of a seam after outages.
-**The deadlines were missed there too, on four cores by far.**
+**The last of these remains,** and broke all three runs on `3849910`. **The deadlines were missed there too, on four cores by far.**
 
 ### On one machine
 
@@ -38,13 +38,15 @@ Scenario `faults`: 12 sites and 100 vessels in five regions, on 16 cores of a sh
 | `446813c` | 51 to 54, and 56 | 202 | 18 | all kept |
 | `446813c` | 55 | unfinished | | **no findings:** a hang-up signal ended a frozen node |
 | `446813c` | 55 again | 41 | 3 | all kept |
+| `3849910`, by `make faults` | 1 to 6 | 242 | | all kept |
+| `3849910` | 41 to 44 | 163 | 15 | all kept |
 
 At `446813c` that is 648 faults, 3.7 million acknowledged reports and 21,151 finals recomputed. The signal came as the shell that had started the run ended, and a stopped `sleep` that we
 started in the same way got it too, so we ran that seed again. It probably also explains a node that vanished in our very first runs.
 
 ### On separate machines
 
-Four clusters of three virtual machines ran side by side, under the same faults, each with `coastpic check` on a further machine: the full coast and 400 consoles.
+Four clusters of three virtual machines ran `446813c` side by side, under the same faults, each with `coastpic check` on a further machine: the full coast and 400 consoles.
 **The machines of four cores were nearly full with no fault and no checker:** 2.6 to 3.4 cores were busy, counting the tunnels that carry their traffic, and up to 0.5 more was stolen ([speed-results.md](speed-results.md)).
 So we added the cluster of eight. The checker is itself a heavy reader: it fetches two whole pictures of every region and second from every node.
 
@@ -66,25 +68,31 @@ was misled.
 **The 27 finals were right, and the export was wrong.** It gave a record's own stamp as `logged_ms`, and not the log's clock, which is the highest stamp so far. One handover was stamped 35 ms before a final's cut, and logged 82 ms after it. The region rightly did without it, and the checker did not.
 From that region's history, going by the clock gives the digests that were served, and going by the stamp gives the checker's. `coastpic verify` found nothing wrong on any replica.
 
-Neither bug is fixed at `446813c`.
+`3849910` fixes both. We then repeated the 29 overlapping faults on it, with three of the same seeds and fresh machines. Neither came back, though the export's had shown in only one run of seven.
 
-**Ids shown twice are not fixed.** That is 128 of 17 million track-seconds. The twelve that the checker printed were during or after a loss of the majority, nearly all on the strait's seams. Up to 270,000 copies in a run did not reach a neighbour in time, and handovers
-must have been lost likewise. [docs/promises.md](../docs/promises.md) names this limit, but the contract does not allow it, so the row stays strict.
+| cores | acknowledged reports | finals recomputed | safety | sent within 8 s, not accepted |
+| --- | --- | --- | --- | --- |
+| 8, with a console of revisions | 53.4 million | 7,140 | **4 ids twice;** the other twelve rows kept | 5.8 million |
+| 4 | 32.3 million | 5,944 | **14 ids twice;** the same | 23.7 million |
+| 4 | 36.7 million | 6,249 | **15 ids twice;** the same | 19.6 million |
 
-After all nodes had been down for 3 to 5 s, the last console waited up to 20 s on eight cores, and 76 s on four. Further faults took that to 109 s.
+**Ids shown twice are not fixed.** That is 161 of 31 million track-seconds, in seven runs of seven. Those that the checker printed were during or after a loss of the majority, and most were on the seam inside the strait. Up to 270,000 copies in a run did not reach a neighbour in time, and we
+take lost copies and handovers to be the cause. [docs/promises.md](../docs/promises.md) names this limit, but the contract does not allow it, so the row stays strict.
+
+After all nodes had been down for 3 to 5 s, the last console waited for a picture up to 25 s on eight cores, and 131 s on four, where further faults struck before it had one.
 
 **Four cores collapsed.** Under single faults one cluster was overloaded before any fault, the other two from the first kill, and none recovered while the load lasted. They accepted 13 to 38% of the reports.
 Every cluster that was checked to the end caught up unaided once the load stopped. Meanwhile:
 
-- **Memory had no useful bound.** One node reached 12.6 GiB, and another had 6 GiB of live records and computed pictures after four minutes. We suspect the queue of history's writer, which may hold a million
-  reports for each region, and each record's cuts with it. We read that from a heap profile and the code, and did not test it.
+- **Memory had no useful bound.** One node reached 12.6 GiB, and another had 6 GiB of live records and computed pictures after four minutes. The profiles point to the queue of history's writer, which may hold a million
+  reports for each region, and each record's cuts with it, while the writer waits for its turn to encode. **It is not fixed.**
 - Up to 30% of a node's processor time went on computing pictures that somebody had asked for, and replicas that had restarted were replaying history besides.
 - Nodes logged `a stretch of history cannot be repaired: restore it from a backup` when their peers were only slow to answer.
 - Elections were not the cause. No node lost more than nine regions in a second to a higher term, nor 70 in the run; on eight cores, three.
 
 ### What one machine's failure costs
 
-The worst of each kind alone, in seconds. The limits are 2 for a picture, 2 for a revision and 12 for a final, and no refusal of a report that was sent within 8 s.
+The worst of each kind alone at `446813c`, in seconds. The limits are 2 for a picture, 2 for a revision and 12 for a final, and no refusal of a report that was sent within 8 s.
 The small clusters had 1 to 18 faults of a kind, and the full coast 1 to 3. The last column is the cluster with neither plain sites nor a console of revisions. It was overloaded throughout, so it says little about any one kind.
 
 | fault | small clusters: picture, revision, final | full coast, 8 cores: the same | full coast, 4 cores: picture, final, millions refused |
@@ -203,4 +211,5 @@ Each change to a fault test was read by somebody who had not written it. **Two c
 | `171e5f7`: three tests of the gateway's windows became six of its queue | as strict, by two readers. The slow log has the same rate and delay, and more reports |
 | all else from `76388d2` to `972ea74` | nothing loosened. `47702ae` tries only its set-up again, and the checker only got stricter |
 | `972ea74` to `446813c` | no fault test and no row of the checker changed, and four tests were added. With the two fixes switched off, the three that run clusters fail. The two of power cuts are skipped without the right to mount |
+| `3849910`: the archive's tests expect the log's clock in an export | as strict: every line is still compared, and they fail without the fix. The checker is unchanged. But the client now treats any refusal that lists too few reports as no answer, so the checker would no longer see a node that sent one whole |
 | `4f1c449`: `make trial` moved to seeds 4001 to 4005 | not a fault test, and its limits are the same. Seeds 3001 to 3005 had found two bugs, which were fixed, so they were no longer fresh ([audit.md](audit.md)) |
