@@ -88,7 +88,7 @@ Every cluster that was checked to the end caught up unaided once the load stoppe
   reports for each region, and each record's cuts with it, while the writer waits for its turn to encode. **It is not fixed.**
 - Up to 30% of a node's processor time went on computing pictures that somebody had asked for, and replicas that had restarted were replaying history besides.
 - Nodes logged `a stretch of history cannot be repaired: restore it from a backup` when their peers were only slow to answer.
-- Elections were not the cause. No node lost more than nine regions in a second to a higher term, nor 70 in the run; on eight cores, three.
+- We saw no storm of elections. Under single faults no node lost more than nine regions in a second to a higher term, nor 70 in the run; on eight cores, three.
 
 ### What one machine's failure costs
 
