@@ -225,8 +225,9 @@ func (c *Client) send(ctx context.Context, r request, read func(io.Reader) error
 	defer answer.Body.Close()
 	body := &watchedReader{answer.Body, alarm, cmp.Or(r.patience, c.config.Patience), p}
 	if answer.StatusCode != http.StatusOK {
-		text, err := io.ReadAll(io.LimitReader(body, 16<<20))
-		if err != nil {
+		const mostBytes = 16 << 20
+		text, err := io.ReadAll(io.LimitReader(body, mostBytes))
+		if err != nil || len(text) == mostBytes {
 			text = nil // the status is still the answer, but half a list of refusals would make the rest look saved
 		}
 		return &StatusError{Status: answer.StatusCode, Body: text}

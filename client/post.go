@@ -53,7 +53,7 @@ func (c *Client) Post(ctx context.Context, scan *api.Scan) (*api.Acknowledgement
 // tellFailure tells the hooks of a failed attempt. Its refusal is nil if no answer came.
 func (c *Client) tellFailure(scan *api.Scan, refusal *StatusError) {
 	partial := new(api.Acknowledgement)
-	if refusal == nil || decode(bytes.NewReader(refusal.Body), c.form(), partial) != nil || partial.Counts.Retry == 0 || len(partial.Refused) < partial.Counts.Retry {
+	if refusal == nil || decode(bytes.NewReader(refusal.Body), c.form(), partial) != nil || partial.Counts.Retry == 0 {
 		if c.config.OnUnanswered != nil {
 			c.config.OnUnanswered(scan)
 		}
