@@ -150,3 +150,19 @@ The first two columns measured 135 s, the next two 45 s and the last 95 s. Cores
 
 None of ours missed a picture, answered `retry` or sent a version back, and every final came within 10.9 s. A node uses no less processor time than `baseline`'s did, though it now also audits sites and checks identities.
 
+## An hour at full load
+
+`coastpic bench --seconds 3615 --cores-per-node 4 --retention 5m` at `446813c`, seed 8301: three nodes on one Intel machine, 123,000 reports a second and 400 consoles, with no fault.
+Other work had the machine's other half. It was not scored.
+
+| minutes | largest node's mean memory, MiB | its peak | log on disk, MiB | picture p99, ms | acknowledgement p99, ms |
+| --- | --- | --- | --- | --- | --- |
+| 0–5 | 1,649 | 1,761 | 538 | 254 | 88 |
+| 25–30 | 1,672 | 1,786 | 540 | 230 | 69 |
+| 55–60 | 1,662 | 1,778 | 536 | 234 | 62 |
+| the whole hour | | 1,789 | 548 | 225 | 66 |
+
+Memory is flat and the log bounded. Of 1.44 million pictures none was missed, and the latest took 411 ms. Of 444 million reports none was answered `retry`. A node used 1.53 to 1.58 cores.
+
+**That holds only while a node has cores to spare.** Under lasting overload one grew to 12.6 GiB ([fault-checking.md](fault-checking.md)). An earlier hour, on a machine that was overloaded
+again and again, reached 9 GiB and missed 7% of its pictures.
