@@ -9,7 +9,7 @@ import (
 
 // hearing finds each label's newest report among one site's batches. Revision 0 goes through eleven
 // seconds of them, so this is done on a list that is small enough to stay in the cache.
-type hearing struct{ heard, spare []heard }
+type hearing struct{ heard, fresh []heard }
 
 // heard is one label, so far.
 type heard struct {
@@ -51,7 +51,7 @@ func (h *hearing) take(batch *Batch, b int32) {
 			rest = skipTo(rest, key)
 		}
 		if len(rest) == 0 || rest[0].key != key {
-			h.spare = append(h.spare, heard{key: key, timeMs: timeMs, since: b, known: none, batch: b, report: int32(k)})
+			h.fresh = append(h.fresh, heard{key: key, timeMs: timeMs, since: b, known: none, batch: b, report: int32(k)})
 			continue
 		}
 		l := &rest[0]
@@ -73,9 +73,9 @@ func skipTo(labels []heard, key Key) []heard {
 }
 
 func (h *hearing) insertFresh() {
-	fresh, old := h.spare, len(h.heard)
+	fresh, old := h.fresh, len(h.heard)
 	slices.SortFunc(fresh, func(a, b heard) int { return cmp.Compare(a.key, b.key) })
-	h.heard, h.spare = append(h.heard, fresh...), fresh[:0]
+	h.heard, h.fresh = append(h.heard, fresh...), fresh[:0]
 	for to := len(h.heard) - 1; len(fresh) > 0; to-- {
 		if last := len(fresh) - 1; old > 0 && h.heard[old-1].key > fresh[last].key {
 			old--

@@ -97,14 +97,14 @@ func (s *step) holdDoubt(v *vessel) {
 // reachM2 is the variance of an ellipse that reaches an offset.
 func reachM2(offset gaussian.Vector) float64 {
 	const sigmas = 2.5
-	return (float64(offset.E*offset.E) + float64(offset.N*offset.N)) / (sigmas * sigmas)
+	return offset.LengthM2() / (sigmas * sigmas)
 }
 
 // isMasked reports whether a broadcast lies still beside another that is unseen too, as where land hides a harbour.
 func (s *step) isMasked(g int32, unseen []int32) bool {
 	const nearM = 400
 	group := &s.scene.Groups[g]
-	if float64(group.Ve*group.Ve)+float64(group.Vn*group.Vn) > mooredSpeed2 {
+	if group.Speed2() > mooredSpeed2 {
 		return false
 	}
 	for other := range s.scene.Around(&group.Point, group.Scale, nearM) {
@@ -135,7 +135,7 @@ func (s *step) witnesses(g int32, place *gaussian.Point) int {
 		source := s.sources[i]
 		site := s.site(source.Site)
 		d := place.From(&gaussian.Point{Lat: site.Lat, Lon: geo.WrapLon(site.Lon - s.meridian)}, source.Scale)
-		if site.Kind != coast.Radar || !s.isSighting(i) || math.Sqrt(float64(d.E*d.E)+float64(d.N*d.N)) > surelyInRange*site.RangeM {
+		if site.Kind != coast.Radar || !s.isSighting(i) || math.Sqrt(d.LengthM2()) > surelyInRange*site.RangeM {
 			continue
 		}
 		if first == associate.None {
@@ -164,7 +164,7 @@ func (s *step) findShadow(g int32) (sender int32, sure bool) {
 		v.doubtM2 = max(v.doubtM2, reachM2(offset))
 		candidates++
 	}
-	if candidates != 1 || float64(group.Ve*group.Ve)+float64(group.Vn*group.Vn) < mooredSpeed2 {
+	if candidates != 1 || group.Speed2() < mooredSpeed2 {
 		return sender, false
 	}
 	const stationM2 = 40 * 40
@@ -192,7 +192,7 @@ func (s *step) flagConflicts(tracks []api.Track, groups []int32) {
 			// Between close neighbours it is far more often a relay that has mixed them up.
 			const neighbourM2 = 150 * 150
 			d := s.scene.Groups[g].From(&s.scene.Groups[known.first].Point, s.scene.Groups[g].Scale)
-			known.conflict = known.conflict || float64(d.E*d.E)+float64(d.N*d.N) > neighbourM2
+			known.conflict = known.conflict || d.LengthM2() > neighbourM2
 			byMMSI[mmsi] = known
 		}
 	}

@@ -104,7 +104,7 @@ func (s *step) confirm(v *vessel) {
 func (s *step) probationMs(v *vessel) int64 {
 	const sigmas = 3
 	source := s.sources[v.anchor]
-	moves := float64(source.Ve*source.Ve)+float64(source.Vn*source.Vn) > sigmas*sigmas*(source.Cov[gaussian.UU]+source.Cov[gaussian.VV])/2
+	moves := source.Speed2() > sigmas*sigmas*(source.Cov[gaussian.UU]+source.Cov[gaussian.VV])/2
 	if moves || source.MMSI != 0 || v.clutter < heavyClutter {
 		return probationMs
 	}

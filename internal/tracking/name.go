@@ -90,7 +90,7 @@ func (s *step) claimsBySources() []claim {
 // half the margin, so any two places that are not so far from a third are heard by both their regions.
 func leapt(from, to *gaussian.Point) bool {
 	d := to.From(from, geo.ScaleAt(from.Lat))
-	return float64(d.E*d.E)+float64(d.N*d.N) > coast.MarginM*coast.MarginM/4
+	return d.LengthM2() > coast.MarginM*coast.MarginM/4
 }
 
 func (s *step) claimsByPlace(inherited []bool) []claim {
@@ -123,7 +123,7 @@ func (s *step) offset(track, g int32) float64 {
 	heading, reachM := s.heading(&s.before.Tracks[track])
 	group := &s.scene.Groups[g]
 	d := group.From(&heading, group.Scale)
-	return math.Sqrt(float64(d.E*d.E)+float64(d.N*d.N)) / (reachM + float64(2*math.Sqrt(group.Cov[gaussian.EE]+group.Cov[gaussian.NN])))
+	return math.Sqrt(d.LengthM2()) / (reachM + float64(2*math.Sqrt(group.Cov[gaussian.EE]+group.Cov[gaussian.NN])))
 }
 
 // grant hands over names, the strongest claims first.

@@ -24,7 +24,6 @@ func (s *step) correctionOf(place int32) audit.Correction {
 func (s *step) seemsRepaired(place int32) bool {
 	const sampled, enough, telling, mostly = 32, 5, 30 * 30, 0.8 // a shift is telling in m²
 	site, asked, repaired := &s.sites[place], 0.0, 0.0
-	squared := func(d gaussian.Vector) float64 { return float64(d.E*d.E) + float64(d.N*d.N) }
 	for k := 0; k < len(site.Labels); k += len(site.Labels)/sampled + 1 {
 		label := &site.Labels[k]
 		if label.Group == associate.None || label.TimeMs != site.NewestMs || s.before.Tracks[label.Group].Lone {
@@ -36,8 +35,8 @@ func (s *step) seemsRepaired(place int32) bool {
 		s.bringForward(label, s.site(place), scale, &sent, &cov)
 		shifted := sent
 		site.Earlier.Apply(&shifted, &cov, scale)
-		if heading, _ := s.heading(&s.before.Tracks[label.Group]); squared(shifted.From(&sent, scale)) > telling {
-			if asked++; squared(sent.From(&heading, scale)) < squared(shifted.From(&heading, scale)) {
+		if heading, _ := s.heading(&s.before.Tracks[label.Group]); shifted.From(&sent, scale).LengthM2() > telling {
+			if asked++; sent.From(&heading, scale).LengthM2() < shifted.From(&heading, scale).LengthM2() {
 				repaired++
 			}
 		}

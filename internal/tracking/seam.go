@@ -40,7 +40,7 @@ func (s *step) course(g int) (c Course, nearSeam bool) {
 	c = Course{s.vessels[g].ID, gaussian.Point{
 		Lat: rounded(p.Lat, 1e6), Lon: rounded(geo.WrapLon(p.Lon+s.meridian), 1e6), Ve: rounded(p.Ve, 100), Vn: rounded(p.Vn, 100),
 	}}
-	reachM := nearSeamM + float64(math.Sqrt(float64(p.Ve*p.Ve)+float64(p.Vn*p.Vn))*courseLastsMs/1000)
+	reachM := nearSeamM + float64(math.Sqrt(p.Speed2())*courseLastsMs/1000)
 	homes := s.homesAround(c.Lat, c.Lon, reachM)
 	return c, slices.Min(homes[:]) != slices.Max(homes[:])
 }
@@ -102,7 +102,7 @@ func (s *step) placeOf(v *vessel) (lat, lon float64) {
 	p := gaussian.Point{Lat: report.Lat, Lon: report.Lon, Ve: report.Ve, Vn: report.Vn}
 	p.Advance(float64(s.TimeMs-anchor.label.TimeMs)/1000, anchor.Scale)
 	// No region hears beyond its margin, so a report is not carried anywhere near that far.
-	if d := p.From(&gaussian.Point{Lat: report.Lat, Lon: report.Lon}, anchor.Scale); float64(d.E*d.E)+float64(d.N*d.N) > coast.MarginM*coast.MarginM/4 {
+	if d := p.From(&gaussian.Point{Lat: report.Lat, Lon: report.Lon}, anchor.Scale); d.LengthM2() > coast.MarginM*coast.MarginM/4 {
 		return report.Lat, report.Lon
 	}
 	return p.Lat, geo.WrapLon(p.Lon)

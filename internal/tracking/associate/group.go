@@ -209,7 +209,7 @@ func (s *Scene) closerThan(i, j int32, squared float64) bool {
 	a, b := s.Sources[i], s.Sources[j]
 	d := a.From(&b.Point, a.Scale)
 	spreadM2 := a.Cov[gaussian.EE] + a.Cov[gaussian.NN] + b.Cov[gaussian.EE] + b.Cov[gaussian.NN] + slackM2
-	return float64(d.E*d.E)+float64(d.N*d.N) < squared*spreadM2 && s.distance(i, j) < squared
+	return d.LengthM2() < squared*spreadM2 && s.distance(i, j) < squared
 }
 
 // move takes a source from its group to another, leaving both to be settled.

@@ -38,7 +38,7 @@ func (s *Scene) apart(a, b *Group) (odds, distance float64) {
 	d := a.From(&b.Point, a.Scale)
 	distance, _ = sum.Distance(&d)
 	odds = priorMoored
-	if min(float64(a.Ve*a.Ve)+float64(a.Vn*a.Vn), float64(b.Ve*b.Ve)+float64(b.Vn*b.Vn)) > underWaySpeed2 {
+	if min(a.Speed2(), b.Speed2()) > underWaySpeed2 {
 		odds = priorUnderWay
 	}
 	odds += float64(perDistance * (distance - neutralDistance))

@@ -82,7 +82,7 @@ func (e *examination) candidates() (all []candidate) {
 func (e *examination) reachOf(s *sample) float64 {
 	across := effectsAt(&s.point, e.site.Mast, e.Scene.Sources[s.source].Scale)[bearing]
 	const furthestM = 40_000
-	return min(math.Sqrt(float64(across.E*across.E)+float64(across.N*across.N)), furthestM)
+	return min(math.Sqrt(across.LengthM2()), furthestM)
 }
 
 func moveAlike(s *sample, p *gaussian.Point, cov *gaussian.Matrix) bool {
@@ -150,7 +150,7 @@ func (e *examination) effects(mast Mast) []effects {
 func propose(c *candidate, effect *effects) (offsets Offsets, plausible bool) {
 	for k := range clock {
 		along := &effect[k]
-		offsets[k] = (float64(c.offset.E*along.E) + float64(c.offset.N*along.N)) / (float64(along.E*along.E) + float64(along.N*along.N) + 1e-9)
+		offsets[k] = (float64(c.offset.E*along.E) + float64(c.offset.N*along.N)) / (along.LengthM2() + 1e-9)
 	}
 	return offsets, math.Abs(offsets[bearing]) < maxBearing && math.Abs(offsets[distance]) < maxRangeM
 }
@@ -182,7 +182,7 @@ func (e *examination) support(effects []effects, candidates []candidate, offsets
 func (e *examination) takeNearest(candidates []candidate) {
 	const reachM2 = 250 * 250
 	nearest := make([]*candidate, len(e.samples))
-	squared := func(c *candidate) float64 { return float64(c.offset.E*c.offset.E) + float64(c.offset.N*c.offset.N) }
+	squared := func(c *candidate) float64 { return c.offset.LengthM2() }
 	count := 0
 	for k := range candidates {
 		c := &candidates[k]

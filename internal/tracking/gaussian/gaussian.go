@@ -25,6 +25,9 @@ const (
 	VV
 )
 
+// LengthM2 is the squared length of v's position, whatever its speed.
+func (v Vector) LengthM2() float64 { return float64(v.E*v.E) + float64(v.N*v.N) }
+
 // AddScaled adds k·other to v.
 func (v *Vector) AddScaled(k float64, other *Vector) {
 	v.E += float64(k * other.E)

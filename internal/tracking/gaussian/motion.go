@@ -6,6 +6,9 @@ import "coastpic/internal/tracking/geo"
 // where it wraps, so that longitudes can simply be subtracted.
 type Point struct{ Lat, Lon, Ve, Vn float64 }
 
+// Speed2 is the square of p's speed.
+func (p *Point) Speed2() float64 { return float64(p.Ve*p.Ve) + float64(p.Vn*p.Vn) }
+
 // From returns p − origin, where degrees have the given length.
 func (p *Point) From(origin *Point, scale geo.Scale) Vector {
 	return Vector{float64((p.Lon - origin.Lon) * scale.EastM), float64((p.Lat - origin.Lat) * scale.NorthM), p.Ve - origin.Ve, p.Vn - origin.Vn}
