@@ -3,10 +3,12 @@ package main
 import (
 	"context"
 	"fmt"
+	"math/big"
 	"os"
 	"os/exec"
 	"runtime"
 	"strconv"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -52,22 +54,50 @@ The nodes and the load share this machine's disk and, unless --cores-per-node pa
 	root.AddCommand(cmd)
 }
 
-func pinApart(ctx context.Context, nodes []launch.Node, cores int) error {
-	if cores <= 0 {
+// pinApart deals out the cores that this process may use: some to each node, and the rest to the load.
+func pinApart(ctx context.Context, nodes []launch.Node, coresPerNode int) error {
+	if coresPerNode <= 0 {
 		return nil
 	}
-	for i, node := range nodes {
-		if err := pin(ctx, node.PID, i*cores, (i+1)*cores); err != nil {
+	cores, err := allowedCores(ctx)
+	if err != nil {
+		return err
+	}
+	for _, node := range nodes {
+		if err := pin(ctx, node.PID, cores[:coresPerNode]); err != nil {
 			return err
 		}
+		cores = cores[coresPerNode:]
 	}
-	return pin(ctx, os.Getpid(), len(nodes)*cores, runtime.NumCPU())
+	return pin(ctx, os.Getpid(), cores)
 }
 
-func pin(ctx context.Context, pid, fromCore, toCore int) error {
-	output, err := exec.CommandContext(ctx, "taskset", "--all-tasks", "--cpu-list", "--pid", fmt.Sprintf("%d-%d", fromCore, toCore-1), strconv.Itoa(pid)).CombinedOutput()
+func allowedCores(ctx context.Context) (cores []string, err error) {
+	output, err := taskset(ctx, "--pid", strconv.Itoa(os.Getpid()))
 	if err != nil {
-		return fmt.Errorf("pinning with taskset, without which leave out --cores-per-node: %w: %s", err, output)
+		return nil, err
 	}
-	return nil
+	mask, ok := new(big.Int).SetString(output[strings.LastIndex(output, " ")+1:], 16)
+	if !ok {
+		return nil, fmt.Errorf("taskset gave no mask of cores, so leave out --cores-per-node: %s", output)
+	}
+	for core := range mask.BitLen() {
+		if mask.Bit(core) == 1 {
+			cores = append(cores, strconv.Itoa(core))
+		}
+	}
+	return cores, nil
+}
+
+func pin(ctx context.Context, pid int, cores []string) error {
+	_, err := taskset(ctx, "--all-tasks", "--cpu-list", "--pid", strings.Join(cores, ","), strconv.Itoa(pid))
+	return err
+}
+
+func taskset(ctx context.Context, arguments ...string) (string, error) {
+	output, err := exec.CommandContext(ctx, "taskset", arguments...).CombinedOutput()
+	if err != nil {
+		return "", fmt.Errorf("pinning with taskset, without which leave out --cores-per-node: %w: %s", err, output)
+	}
+	return strings.TrimSpace(string(output)), nil
 }
