@@ -1,6 +1,6 @@
 // The built page, in a real browser, against three real nodes. The failures come last.
 import { join } from "node:path";
-import { test as base, expect, type Page } from "@playwright/test";
+import { test as base, expect, type Page, type Route } from "@playwright/test";
 import { decodeTracks, flagBits, readFrames } from "../src/cluster/frames";
 import type { Coast, Sites, Track } from "../src/cluster/messages";
 import { Vessel } from "../src/picture/fleet";
@@ -231,6 +231,25 @@ test("replay shows a past second as it was shown, or as it ended", async ({ page
   await page.getByRole("button", { name: "Back to live" }).click();
   await expect(freshness(page)).toContainText("Live");
 });
+
+for (const { when, keptMs, typedMs, typedFirst } of [
+  { when: "just as the replay moves to the oldest kept second", keptMs: 20_000, typedMs: 15_000, typedFirst: false },
+  { when: "before it is known how far back history goes", keptMs: 120_000, typedMs: 90_000, typedFirst: true },
+]) {
+  test(`a time is not lost that is typed ${when}`, async ({ page, cluster }) => {
+    await cluster.open(page);
+    const nowMs = await shownMs(page);
+    const asked = new Promise<Route>((resolve) => page.route("**/v1/history", resolve));
+    const type = () => page.keyboard.type(`${words.date(nowMs - typedMs)} ${words.clockTime(nowMs - typedMs)}\n`);
+    await page.getByRole("button", { name: "Replay" }).click();
+    await page.getByLabel("Date and time").selectText();
+    if (typedFirst) await type();
+    await (await asked).fulfill({ json: { from_ms: nowMs - keptMs } });
+    await expect(page.getByRole("slider")).toHaveAttribute("min", String((nowMs - keptMs) / 1000));
+    if (!typedFirst) await type();
+    await expect(freshness(page)).toContainText(`Replayof ${words.clockTime(nowMs - typedMs)}`);
+  });
+}
 
 interface Sample {
   atMs: number;

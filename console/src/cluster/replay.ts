@@ -19,7 +19,7 @@ export class Replay {
   playing = false;
   /** Why the wanted second is not on the chart, if it is not. */
   trouble = "";
-  earliestMs: number;
+  private keptFromMs?: number;
   private wantedMs: number;
   private area?: Area;
   private shown = "";
@@ -32,7 +32,6 @@ export class Replay {
     private readonly show: (frames: Frame[], timeMs: number) => void,
   ) {
     this.wantedMs = Math.min(timeMs, this.latestMs);
-    this.earliestMs = this.wantedMs;
     this.run();
     this.learnRange();
   }
@@ -41,12 +40,16 @@ export class Replay {
     return Math.floor(this.wantedMs / 1000) * 1000;
   }
 
+  get earliestMs() {
+    return this.keptFromMs ?? this.wantedMs;
+  }
+
   get latestMs() {
     return this.link.clock.nowMs() - finalAfterMs;
   }
 
   seek(timeMs: number) {
-    this.wantedMs = Math.max(this.earliestMs, Math.min(timeMs, this.latestMs));
+    this.wantedMs = Math.max(this.keptFromMs ?? 0, Math.min(timeMs, this.latestMs));
   }
 
   follow(area: Area) {
@@ -62,7 +65,7 @@ export class Replay {
     while (!signal.aborted) {
       const kept = await this.link.json<KeptHistory>("/v1/history").catch(() => undefined);
       if (kept?.from_ms) {
-        this.earliestMs = Math.min(kept.from_ms, this.latestMs);
+        this.keptFromMs = Math.min(kept.from_ms, this.latestMs);
         this.seek(this.wantedMs);
       }
       await pause(kept ? 60_000 : 2000, signal);

@@ -1,3 +1,4 @@
+import { useState } from "preact/hooks";
 import type { Hindsight, Replay } from "../cluster/replay";
 import type { Desk } from "../desk";
 import { clockTime, date } from "../picture/words";
@@ -8,6 +9,30 @@ const hindsights: [Hindsight, string][] = [
   ["shown", "As shown then"],
   ["final", "As finally revised"],
 ];
+
+function TimeField({ timeMs, hold, seek }: { timeMs: number; hold: () => void; seek: (timeMs: number) => void }) {
+  // The replay's time can move by itself. That must not touch the text while the operator is at it.
+  const [draft, setDraft] = useState<string>();
+  return (
+    <input
+      type="text"
+      class="when"
+      aria-label="Date and time, UTC"
+      title="Type a date and time, UTC"
+      value={draft ?? `${date(timeMs)} ${clockTime(timeMs)}`}
+      onFocus={({ currentTarget }) => {
+        setDraft(currentTarget.value);
+        hold();
+      }}
+      onInput={({ currentTarget }) => setDraft(currentTarget.value)}
+      onChange={({ currentTarget }) => {
+        setDraft(undefined);
+        seek(Date.parse(`${currentTarget.value.trim().replace(" ", "T")}Z`));
+      }}
+      onBlur={() => setDraft(undefined)}
+    />
+  );
+}
 
 export function ReplayBar({ desk, replay }: { desk: Desk; replay: Replay }) {
   const change = (changes: Partial<Pick<Replay, "playing" | "speed" | "hindsight">>) => {
@@ -27,16 +52,7 @@ export function ReplayBar({ desk, replay }: { desk: Desk; replay: Replay }) {
         onClick={() => change({ playing: !replay.playing })}
       />
       <IconButton icon="forward" label="Forward one second" onClick={() => seek(replay.timeMs + 1000)} />
-      <input
-        type="text"
-        class="when"
-        aria-label="Date and time, UTC"
-        title="Type a date and time, UTC"
-        defaultValue={`${date(replay.timeMs)} ${clockTime(replay.timeMs)}`}
-        key={replay.timeMs}
-        onFocus={() => replay.playing && change({ playing: false })}
-        onChange={(event) => seek(Date.parse(`${event.currentTarget.value.trim().replace(" ", "T")}Z`))}
-      />
+      <TimeField timeMs={replay.timeMs} hold={() => change({ playing: false })} seek={seek} />
       <label class="timeline">
         <input
           type="range"
