@@ -40,14 +40,21 @@ const (
 	surveyInterval = 50 * time.Millisecond
 	// hungAfter is twice what JetStream itself waits for its slowest part.
 	hungAfter = 20 * time.Second
+	// JetStream does not always say that it lacked room or descriptors, so the files are blamed only after this many starts.
+	mostFailedOpenings = 10
 )
 
 // keepStore takes the node through the gate, and again each time that its store ends.
 func (l *Log) keepStore(ctx context.Context) {
-	for l.passGate(ctx) {
+	for failedOpenings := 0; l.passGate(ctx); {
 		err := l.runStore(ctx)
 		if ctx.Err() != nil {
 			return
+		}
+		if !errors.Is(err, broker.ErrUnopened) || !l.disk.hasRoom() {
+			failedOpenings = 0
+		} else if failedOpenings++; failedOpenings >= mostFailedOpenings {
+			l.disk.condemn(err)
 		}
 		l.wait(fmt.Errorf("it stood down: %w", err))
 		sleep.For(ctx, time.Second)

@@ -13,14 +13,20 @@ import (
 
 // When a full disk refuses a record, JetStream goes on to the next. When a record does not fit its stream, as that
 // one then does not, JetStream deletes the replica's Raft log and votes on. No option prevents either. But it first
-// logs one of these, from the goroutine that applies the entries and with the error last.
+// logs one of these, from the goroutine that applies the entries and with the error last. It also deletes the
+// Raft log of a stream that it cannot open, and says so first from the goroutine that applies the metadata's entries.
 const (
 	applyFailed = "Error applying stream entries to '%s > %s': %v"
 	badSnapshot = "Detected bad stream state, resetting '%s > %s'"
+	openFailed  = "Stream create failed for '%s > %s': %v"
 )
 
-// ErrMisfit is why a replica halts if its stream and its Raft log disagree.
-var ErrMisfit = errors.New("a stream does not fit its Raft log")
+var (
+	// ErrMisfit is why a replica halts if its stream and its Raft log disagree.
+	ErrMisfit = errors.New("a stream does not fit its Raft log")
+	// ErrUnopened is why a replica never started, unless that is known to be for want of room.
+	ErrUnopened = errors.New("a stream cannot be opened")
+)
 
 var misfits = []string{"last sequence mismatch", "first sequence mismatch", server.ErrStoreEOF.Error()}
 
@@ -45,12 +51,14 @@ func reasonToHalt(format string, v []any) error {
 	if format == badSnapshot {
 		return fmt.Errorf("%w: the snapshot of %v cannot be read", ErrMisfit, v[1])
 	}
-	if format != applyFailed {
+	if format != applyFailed && format != openFailed {
 		return nil
 	}
 	switch cause := fmt.Sprint(v[2]); {
 	case strings.Contains(cause, syscall.ENOSPC.Error()):
 		return fmt.Errorf("its disk refused a write: %s", cause)
+	case format == openFailed:
+		return fmt.Errorf("%w: %s in %v", ErrUnopened, cause, v[1])
 	case slices.Contains(misfits, cause):
 		return fmt.Errorf("%w: %s in %v", ErrMisfit, cause, v[1])
 	}
