@@ -53,6 +53,10 @@ These were found by the checker ([fault-checking.md](fault-checking.md)).
   logged first by the goroutine that applies the entries, and our logger now ends that goroutine, so there is no race left to win. We did not build the other ideas: ballast or
   a margin loses to a disk that fills at once, and hard links would mend the log only after the node had voted without it. `TestAStreamThatCannotBeWrittenKeepsItsRaftLog`
   refuses the stream's writes alone. It failed 6 runs of 6 before, and none of 6 after. A mismatch without a full disk is tested only at the logger.
+- **So could a disk that filled while JetStream started.** Found by reading: it deletes the Raft log of any stream that it cannot open. And where the Raft log was what failed to open, the
+  replica stayed missing until the watchdog blamed the files. It logs both first, so the same halt serves. `TestADiskThatFillsAsTheStoreStartsKeepsItsRaftLog` lost the log before, and keeps it now.
+  Files that really cannot be opened must still be given up, and the error does not always say which it is, so that takes ten starts in a row (`TestAStreamThatNeverOpensIsSetAsideWithItsRaftLog`).
+  By hand, with the fix, we filled a real ext4 disk at a random moment of each of 40 starts, and no log was lost. 2 of them failed to open the replica.
 
 ## In failing over
 
@@ -152,3 +156,15 @@ read as logged within their 10 s. An export now gives the log's clock. The archi
 ## Half a refusal read as good news
 Three times under overload, the checker found "acknowledged" reports missing. The logs had lost nothing. A 503 had broken off, our client ignored the error, and Protocol Buffers cut at the end of
 an entry still decode; so the reports that were no longer listed looked saved. The client still sent the scan again, and only its hooks were misled (`TestARefusalThatIsCutShortIsNoAnswer`).
+
+## The console lost a time that was being typed
+A browser test failed once: it typed a time, and the replay stayed 22 s earlier. A replay opens a minute back, and moves to the oldest kept second when the cluster says which that is. The field was
+made anew whenever the replay's time changed, so it lost the focus, and the keys went nowhere. Our first test typed the whole time before that move, and passed: Chromium sends `change` as it removes a field.
+Reading found a second way: a time entered before the cluster had answered was held to the minute. The field now keeps its own text while it is being edited, and only a known limit holds a time back.
+Both are browser tests ("a time is not lost...") that hold the answer back, and both failed before.
+
+## A console skipped a second that it could have had
+A stream may fall 3 s behind before it skips, but an announcement named only the last second's versions. So after a silence of between one and three seconds, because a replica was catching up or a node was deaf, the feed
+had a hole, and streams stepped over it. Announcements now repeat revision 0 for the whole 3 s, which is 36 bytes more. A reader that resumed on a node that had only just begun to listen was also sent straight to the newest.
+`TestAStreamSkipsNoSecondOfAShortSilence` and `TestAStreamResumesWithoutAGapOnANodeThatHasJustStarted` each skipped one second before. We found these by reading, in search of the two skips that `coastpic faults --splits`
+had shown. They fit, and we found nothing particular to a split; but those runs were not kept, so it is not proved that they were the cause.

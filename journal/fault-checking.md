@@ -194,7 +194,7 @@ Later we listed afresh what the contract and the documents promise, and held the
 
 - A turning vessel that nobody has heard of for 13 s is overconfident (NEES 22 in 4-D, seen once, in an outage). Such seconds are too few to move the mean.
 - A disk that stalls for long enough sets off the alarm for a hung JetStream, and the node starts itself again. That restart has been seen to work, but not on the deadlock that it is for.
-- Twice a console skipped one second close to a split while faults were striking. We did not find why, and 12 splits without faults skipped none.
+- Twice a console skipped one second close to a split while faults were striking. Twelve splits without faults skipped none. We have since mended two ways in which a short silence skipped a second ([bugs-found.md](bugs-found.md)), and cannot prove that it was those.
 
 ## Reviews of the tests
 

@@ -8,7 +8,8 @@ import (
 )
 
 // A replica announces its recent versions with each cut, and on a heartbeat. An announcement repeats
-// the ones before it, so losing one does no harm.
+// the ones before it, so losing one does no harm: every version of the last announcedMs, and each
+// revision 0 that a reader could still be owed after a longer silence.
 const (
 	announcementSubject = "watch.announcement"
 	heartbeat           = 250 * time.Millisecond
@@ -21,6 +22,16 @@ type announcement struct {
 	node   string
 	region int
 	stamps []stamp // none while the replica is catching up
+}
+
+// wholeFrom returns the version from which the announcement leaves none out, or 0 if it is empty.
+func (a announcement) wholeFrom() int64 {
+	for _, s := range a.stamps {
+		if s.dueMs() >= last(a.stamps).dueMs()-announcedMs {
+			return s.version
+		}
+	}
+	return 0
 }
 
 func (h *Hub) announce(region int) {

@@ -45,8 +45,8 @@ func (f *feed) hear(a announcement, now time.Time) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	f.replicas[a.node] = hearing{at: now, newest: last(a.stamps)}
-	if len(a.stamps) > 0 && a.stamps[0].version > last(f.versions).version {
-		f.unbroken = a.stamps[0].version
+	if from := a.wholeFrom(); from > last(f.versions).version {
+		f.unbroken = from
 	}
 	anyNew, newSecond := false, false
 	for _, s := range a.stamps {
@@ -180,7 +180,7 @@ func (f *feed) after(held int64, revisions, skip bool) (due []*version) {
 	if next == len(f.versions) {
 		return nil
 	}
-	if skip || next == 0 || f.versions[next].dueMs() < last(f.versions).dueMs()-backlogMs {
+	if skip || held == 0 || f.versions[next].dueMs() < last(f.versions).dueMs()-backlogMs {
 		next = max(next, f.latestLocked())
 	}
 	for _, v := range f.versions[next:] {

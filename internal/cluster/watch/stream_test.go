@@ -167,3 +167,34 @@ func TestEventIDsHoldEveryRegionsVersion(t *testing.T) {
 		t.Errorf("the id for 100 regions is %s", id)
 	}
 }
+
+// publishUnheard has replicas cut some seconds while they are catching up, and then speak again.
+func (c *testCluster) publishUnheard(fromSecond, toSecond int) {
+	for _, n := range c.replicas() {
+		n.SetCurrent(west, false)
+		for second := fromSecond; second <= toSecond; second++ {
+			n.Publish(west, c.cutOf(west, second, 0, func() {}))
+		}
+		n.SetCurrent(west, true)
+	}
+	c.publish(nil, west, toSecond, 0)
+}
+
+func TestAStreamSkipsNoSecondOfAShortSilence(t *testing.T) {
+	c := startCluster(t, nil)
+	c.publish(c.replicas(), west, 0, 0)
+	stream := c.watch(c.nodes[3], "regions=r01", "")
+	stream.expect("r01", 0, 0)
+	c.publishUnheard(1, 3)
+	for second := 1; second <= 3; second++ {
+		stream.expect("r01", second, 0)
+	}
+}
+
+func TestAStreamResumesWithoutAGapOnANodeThatHasJustStarted(t *testing.T) {
+	c := startCluster(t, nil)
+	c.publishUnheard(1, 2)
+	stream := c.watch(c.nodes[3], "regions=r01", string(cursor{versionOf(0, 0), 0}.appendID(nil)))
+	stream.expect("r01", 1, 0)
+	stream.expect("r01", 2, 0)
+}

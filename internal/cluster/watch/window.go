@@ -85,12 +85,14 @@ func (w *window) setCurrent(current bool) {
 func (w *window) news() (stamps []stamp, replica bool) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	sinceMs := last(w.cuts).dueMs() - announcedMs
 	for _, c := range slices.Backward(w.cuts) {
-		if !w.current || c.dueMs() < sinceMs {
+		ageMs := last(w.cuts).dueMs() - c.dueMs()
+		if !w.current || ageMs > backlogMs {
 			break
 		}
-		stamps = append(stamps, c.stamp)
+		if ageMs <= announcedMs || c.revision == 0 {
+			stamps = append(stamps, c.stamp)
+		}
 	}
 	slices.Reverse(stamps)
 	return stamps, w.replica
