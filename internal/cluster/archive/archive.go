@@ -19,10 +19,10 @@ import (
 
 	"coastpic/internal/cluster/archive/shelf"
 	"coastpic/internal/cluster/log"
-	"coastpic/internal/cluster/process"
 	"coastpic/internal/coast"
 	"coastpic/internal/region"
 	"coastpic/internal/sleep"
+	"coastpic/internal/tracking/parallel"
 )
 
 const (
@@ -110,7 +110,7 @@ func Open(config Config) *History {
 	config.Logger = cmp.Or(config.Logger, slog.Default())
 	h := &History{
 		config: config, rules: region.Rules(config.Layout),
-		encoding: newTurns(max(1, process.Cores/4)), reading: newTurns(concurrentPictures), exporting: newTurns(concurrentExports),
+		encoding: newTurns(max(1, parallel.Cores/4)), reading: newTurns(concurrentPictures), exporting: newTurns(concurrentExports),
 	}
 	for i := range config.Layout.Slots() {
 		id := coast.RegionID(i)

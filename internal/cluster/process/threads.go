@@ -2,10 +2,11 @@
 // and journal/speed-memory.md have the measurements.
 package process
 
-import "runtime"
+import (
+	"runtime"
 
-// Cores is how many cores the process was given. Size pools of workers by it, and not by GOMAXPROCS.
-var Cores = runtime.GOMAXPROCS(0)
+	"coastpic/internal/tracking/parallel"
+)
 
 // threadsPerCore leaves threads over when every pool is full.
 const threadsPerCore = 3
@@ -18,5 +19,5 @@ const threadsPerCore = 3
 // has just woken.
 func SpareThreads() {
 	shortenSlices()
-	runtime.GOMAXPROCS(threadsPerCore * Cores)
+	runtime.GOMAXPROCS(threadsPerCore * parallel.Cores)
 }

@@ -5,8 +5,8 @@ import (
 	"time"
 
 	"coastpic/api"
-	"coastpic/internal/cluster/process"
 	"coastpic/internal/region"
+	"coastpic/internal/tracking/parallel"
 )
 
 // workers bounds what a node computes at once. Finals get only half of the cores, so that revision 0,
@@ -15,7 +15,7 @@ import (
 type workers struct{ firsts, finals, recoveries pool }
 
 func newWorkers() workers {
-	cores := process.Cores
+	cores := parallel.Cores
 	return workers{firsts: make(pool, cores), finals: make(pool, (cores+1)/2), recoveries: make(pool, (cores+1)/2)}
 }
 

@@ -23,8 +23,8 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"coastpic/api"
-	"coastpic/internal/cluster/process"
 	"coastpic/internal/coast"
+	"coastpic/internal/tracking/parallel"
 )
 
 // Cut is one version of a region's picture, which need not have been computed yet.
@@ -95,9 +95,9 @@ func New(config Config) (*Hub, error) {
 	h := &Hub{
 		config:        config,
 		metrics:       newMetrics(config.Metrics),
-		drawing:       make(chan struct{}, process.Cores),
-		writing:       make(chan struct{}, max(1, process.Cores/2)),
-		revising:      make(chan struct{}, max(1, process.Cores/4)),
+		drawing:       make(chan struct{}, parallel.Cores),
+		writing:       make(chan struct{}, max(1, parallel.Cores/2)),
+		revising:      make(chan struct{}, max(1, parallel.Cores/4)),
 		unshared:      make(chan struct{}, 32),
 		announcements: make(chan announcement, 1024),
 		inbox:         inbox{prefix: nats.NewInbox() + "."},

@@ -7,7 +7,7 @@ import (
 	"sync/atomic"
 )
 
-// Cores is read before a node raises GOMAXPROCS above the number that it really has.
+// Cores is how many cores the process was given. Size pools of workers by it, since a node raises GOMAXPROCS above it.
 var Cores = runtime.GOMAXPROCS(0)
 
 // busy counts the goroutines at work here. Several pictures are often computed at once, and if each
