@@ -17,6 +17,8 @@ const (
 	FutureMs = 2_000
 	// A repeat is recognised for this long after its time.
 	rememberMs = 122_000
+	// A copy is judged by a neighbour's clock, which may be this far ahead.
+	copySlackMs = 2000
 )
 
 // Reason puts into words a verdict that the log gave.
@@ -74,7 +76,7 @@ func (r *Region) admit(scan *api.Scan, isCopy bool) []api.Verdict {
 		}
 	}
 	if len(values) > 0 {
-		r.ledger.set(siteID, scan.TimeMs, before.with(accepted{batch.Keys, values}))
+		r.ledger.add(scanID{siteID, scan.TimeMs}, accepted{batch.Keys, values}.pack())
 		r.newestMs = max(r.newestMs, scan.TimeMs)
 		// A replay passes over seconds that its checkpoint holds. The last of them can still call for revisions.
 		if scan.TimeMs > r.finalMs-1000 {

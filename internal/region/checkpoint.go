@@ -17,8 +17,8 @@ func Rules(layout *coast.Layout) string {
 	return fmt.Sprintf("fusion-%d/coast-%s", algorithm, layout.Splits.Coast)
 }
 
-// checkpoint holds what the log's recent past cannot give back. The ledger is not in it: a replay
-// rebuilds that for less than it would cost to write it every few seconds.
+// checkpoint holds what the log's recent past cannot give back. The ledger is not in it: most of
+// that would be written a dozen times over. A replay rebuilds it, or see Recall.
 type checkpoint struct {
 	Rules    string
 	Region   int
@@ -64,6 +64,5 @@ func Restart(layout *coast.Layout, region int, clockMs int64) *Region {
 // ReplayFromMs says where a resumed region needs its log from: the first record at which the log's
 // clock reaches one of these times. The later is enough for pictures, and the earlier for verdicts too.
 func (r *Region) ReplayFromMs() (pictures, verdicts int64) {
-	const slackMs = 2000 // a copy is judged by a neighbour's clock
-	return r.finalMs - 1000 - FutureMs - slackMs, CutMs(r.finalMs, FinalRevision) - rememberMs - 1000 - FutureMs - slackMs
+	return r.finalMs - 1000 - FutureMs - copySlackMs, LedgerFromMs(CutMs(r.finalMs, FinalRevision))
 }

@@ -14,6 +14,8 @@ import (
 type ledger struct {
 	mutex   sync.Mutex
 	seconds map[int64]map[scanID]packed
+	// oldestSecond is the first that has not been forgotten.
+	oldestSecond int64
 }
 
 type scanID struct {
@@ -58,23 +60,29 @@ func (l *ledger) accepted(site string, timeMs int64) accepted {
 	return l.seconds[timeMs/1000][scanID{site, timeMs}].unpack()
 }
 
-func (l *ledger) set(site string, timeMs int64, reports accepted) {
-	kept := reports.pack()
+// add takes reports that the ledger does not hold yet.
+func (l *ledger) add(id scanID, reports packed) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	if l.seconds == nil {
 		l.seconds = map[int64]map[scanID]packed{}
 	}
-	if l.seconds[timeMs/1000] == nil {
-		l.seconds[timeMs/1000] = map[scanID]packed{}
+	scans := l.seconds[id.timeMs/1000]
+	if scans == nil {
+		scans = map[scanID]packed{}
+		l.seconds[id.timeMs/1000] = scans
 	}
-	l.seconds[timeMs/1000][scanID{site, timeMs}] = kept
+	if before, again := scans[id]; again {
+		reports = before.unpack().with(reports.unpack()).pack()
+	}
+	scans[id] = reports
 }
 
 func (l *ledger) forgetBefore(timeMs int64) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	maps.DeleteFunc(l.seconds, func(second int64, _ map[scanID]packed) bool { return second < timeMs/1000 })
+	l.oldestSecond = timeMs / 1000
+	maps.DeleteFunc(l.seconds, func(second int64, _ map[scanID]packed) bool { return second < l.oldestSecond })
 }
 
 func (a accepted) find(key tracking.Key) (value uint32, found bool) {
@@ -86,9 +94,6 @@ func (a accepted) find(key tracking.Key) (value uint32, found bool) {
 
 // with returns the union of two sets that have no key in common, and changes neither.
 func (a accepted) with(b accepted) accepted {
-	if len(a.keys) == 0 {
-		return b
-	}
 	size := len(a.keys) + len(b.keys)
 	union := accepted{make([]tracking.Key, 0, size), make([]uint32, 0, size)}
 	for k, key := range b.keys {

@@ -86,5 +86,13 @@ func BenchmarkStrait(b *testing.B) {
 		seal := warm.ownNewest()
 		b.ReportMetric(float64(seal.Table.Bytes)/float64(seal.Reports), "table-bytes/report")
 		b.ReportMetric(float64(seal.SealBytes())/float64(seal.Reports), "seal-bytes/report")
+		b.ReportMetric(float64(seal.Ledger.Bytes)/float64(seal.Reports), "ledger-bytes/report")
+	})
+	b.Run("recover-without-ledgers", func(b *testing.B) {
+		for b.Loop() {
+			if _, err := open().resumeAfter(b.Context(), warm.ownNewest(), forVerdicts); err != nil {
+				b.Fatal(err)
+			}
+		}
 	})
 }

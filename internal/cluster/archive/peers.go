@@ -85,7 +85,7 @@ func (h *History) answer(question []byte) ([]byte, error) {
 		return json.Marshal(a.count(r.FromMs, r.Ms))
 	case r.Ask == askHolds:
 		return nil, a.holds(r.Ms, r.Sequence)
-	case r.Ask == askChunk && (r.File == shelf.TableFile || r.File == shelf.SealFile):
+	case r.Ask == askChunk && slices.Contains([]shelf.File{shelf.TableFile, shelf.SealFile, shelf.LedgerFile}, r.File):
 		return readChunk(a.shelf.Path(r.Ms, r.File), r.Offset)
 	}
 	return nil, fmt.Errorf("unknown question %q", r.Ask)
@@ -153,17 +153,27 @@ func (a *Archive) allLack(ctx context.Context, search request) bool {
 	return !slices.ContainsFunc(peers, func(peer string) bool { return string(answers[peer]) != "null" })
 }
 
-// fetch replaces a stretch with a peer's copy, trying first the peers that say promptly that they have one.
+// holders parts the peers into those that say promptly that they have a stretch, and the others.
+func (a *Archive) holders(ctx context.Context, startMs int64) (prompt, others []string) {
+	answers := a.askAll(ctx, a.config.Peers(), request{Ask: askAtOrBefore, Ms: startMs}, searchTimeout)
+	for _, node := range a.config.Peers() {
+		if string(answers[node]) == fmt.Sprintf("[%d]", startMs) {
+			prompt = append(prompt, node)
+		} else {
+			others = append(others, node)
+		}
+	}
+	return prompt, others
+}
+
+// fetch replaces a stretch with a peer's copy, trying first the peers that are sure to have one.
 func (a *Archive) fetch(ctx context.Context, startMs int64) error {
 	if err := a.checkRoom(); err != nil {
 		return err
 	}
-	prompt := a.askAll(ctx, a.config.Peers(), request{Ask: askAtOrBefore, Ms: startMs}, searchTimeout)
-	has := func(node string) bool { return string(prompt[node]) == fmt.Sprintf("[%d]", startMs) }
-	nodes := slices.DeleteFunc(slices.Clone(a.config.Peers()), func(node string) bool { return !has(node) })
-	nodes = append(nodes, slices.DeleteFunc(slices.Clone(a.config.Peers()), has)...)
+	prompt, others := a.holders(ctx, startMs)
 	problems := []error{errors.New("no peer has a whole copy")}
-	for _, node := range nodes {
+	for _, node := range append(prompt, others...) {
 		err := a.shelf.Import(a.id, startMs, func(file shelf.File, to io.Writer) error {
 			return a.download(ctx, node, request{Ask: askChunk, Ms: startMs, File: file}, to)
 		})

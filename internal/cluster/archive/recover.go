@@ -10,7 +10,7 @@ import (
 )
 
 // Recover returns a region that has applied every closed stretch, and the sequence that it needs
-// next. It reads the newest checkpoint and the last few minutes of records, however long the
+// next. It reads the newest checkpoint with the records and ledgers around it, however long the
 // history, and takes from the peers what this disk lacks. If the history is empty, or was made
 // under other rules, it returns a new region and 1.
 func (a *Archive) Recover(ctx context.Context) (state *region.Region, next uint64, err error) {
@@ -28,7 +28,7 @@ func (a *Archive) Recover(ctx context.Context) (state *region.Region, next uint6
 		return nil, 0, fmt.Errorf("the history reaches record %d, and the log only %d: if every copy of the log is lost, "+
 			"back the history up and restore it, as docs/history.md says", newest.LastSequence, last)
 	}
-	r, err := a.resumeAfter(ctx, newest)
+	r, err := a.recallAfter(ctx, newest)
 	if err != nil {
 		return nil, 0, err
 	}

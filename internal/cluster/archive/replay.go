@@ -103,8 +103,8 @@ func (a *Archive) entriesFor(ctx context.Context, state *region.Region, d depth)
 }
 
 // resumeAfter returns a replay that has applied a stretch to its end, or a new one if that is nil.
-func (a *Archive) resumeAfter(ctx context.Context, seal *shelf.Seal) (*replay, error) {
-	r, err := a.resume(ctx, seal, endOfTime, forVerdicts)
+func (a *Archive) resumeAfter(ctx context.Context, seal *shelf.Seal, d depth) (*replay, error) {
+	r, err := a.resume(ctx, seal, endOfTime, d)
 	for err == nil && seal != nil && r.next <= seal.LastSequence {
 		_, err = r.step(ctx)
 	}

@@ -29,6 +29,7 @@ type openStretch struct {
 	seal        shelf.Seal
 	draft       *shelf.Draft
 	table       *table.Writer
+	ledger      openLedger
 	digests     []shelf.Digest
 	checkpoints []shelf.Checkpoint
 }
@@ -44,6 +45,7 @@ func (w *writer) follow(previous *shelf.Seal) {
 func (w *writer) discard() {
 	if w.open != nil {
 		w.open.draft.Discard()
+		w.open.ledger.draft.Discard()
 	}
 	w.open = nil
 }
@@ -78,7 +80,7 @@ func (w *writer) add(item *applied) error {
 	w.unsealed.noteVerdicts(item.Sequence, item.Verdicts)
 	w.next++
 	defer w.encoding.await()()
-	return w.open.table.Add(item.Entry)
+	return cmp.Or(w.open.table.Add(item.Entry), w.open.ledger.add(item))
 }
 
 func (w *writer) addCut(cut *region.Cut) {
@@ -103,7 +105,12 @@ func (w *writer) begin(clockMs int64) error {
 	if err != nil {
 		return err
 	}
-	w.open = &openStretch{draft: draft, table: table.NewWriter(draft), seal: shelf.Seal{
+	ledgerDraft, err := w.shelf.NewDraft()
+	if err != nil {
+		draft.Discard()
+		return err
+	}
+	w.open = &openStretch{draft: draft, table: table.NewWriter(draft), ledger: openLedger{draft: ledgerDraft}, seal: shelf.Seal{
 		Region: w.id, Rules: w.rules, StartMs: stretchOf(clockMs), PreviousMs: w.previous.StartMs,
 		BeginMs: clockMs, ClockMs: clockMs, FirstSequence: w.next, Times: shelf.NoTimes, HourTimes: w.previous.HourTimes,
 	}}
@@ -122,7 +129,7 @@ func (w *writer) close() error {
 	done := w.encoding.await()
 	err := open.table.Close()
 	done()
-	if err != nil {
+	if err := cmp.Or(err, open.ledger.close(w.shelf, &open.seal)); err != nil {
 		return err
 	}
 	if err := w.shelf.Put(&open.seal, open.draft, open.digests, open.checkpoints); err != nil {

@@ -101,7 +101,7 @@ func (a *Archive) resumeBefore(ctx context.Context, seal *shelf.Seal) (_ *replay
 			return nil, err
 		}
 	}
-	return a.resumeAfter(ctx, previous)
+	return a.resumeAfter(ctx, previous, forVerdicts)
 }
 
 // comparison holds one stretch's recomputation against its record.

@@ -147,7 +147,7 @@ func (w *writer) reach(ctx context.Context, sequence uint64) error {
 	if w.follow(newest); w.next >= sequence {
 		return nil
 	}
-	replay, err := w.resumeAfter(ctx, newest)
+	replay, err := w.recallAfter(ctx, newest)
 	if err != nil {
 		return err
 	}

@@ -46,6 +46,8 @@ func (d *Draft) Write(b []byte) (int, error) {
 	return n, err
 }
 
+func (d *Draft) part() Part { return Part{Bytes: d.bytes, SHA256: hex.EncodeToString(d.hash.Sum(nil))} }
+
 // Discard closes the draft, and deletes it unless it was put on the shelf.
 func (d *Draft) Discard() {
 	_ = d.file.Close()
@@ -54,7 +56,7 @@ func (d *Draft) Discard() {
 
 // Put seals a finished Parquet file. When it returns, the stretch survives a loss of power.
 func (s *Shelf) Put(seal *Seal, table *Draft, digests []Digest, checkpoints []Checkpoint) error {
-	seal.Table = Part{Bytes: table.bytes, SHA256: hex.EncodeToString(table.hash.Sum(nil))}
+	seal.Table = table.part()
 	content, err := seal.encode(digests, checkpoints)
 	if err != nil {
 		return err

@@ -41,7 +41,8 @@ type Seal struct {
 
 	Table       Part   `json:"table"` // the whole Parquet file
 	Digests     Part   `json:"digests"`
-	Checkpoints []Part `json:"checkpoints"` // oldest first
+	Checkpoints []Part `json:"checkpoints"`      // oldest first
+	Ledger      *Part  `json:"ledger,omitempty"` // the whole file, which is soon deleted
 
 	headerBytes int64
 }

@@ -22,13 +22,14 @@ import (
 	"time"
 )
 
-// File is one of the two files of a stretch.
+// File is one of the files of a stretch.
 type File string
 
 // The files, by the ends of their names.
 const (
-	TableFile File = ".parquet"
-	SealFile  File = ".seal"
+	TableFile  File = ".parquet"
+	SealFile   File = ".seal"
+	LedgerFile File = ".ledger"
 )
 
 const hourLayout = "2006-01-02T15"
@@ -44,7 +45,11 @@ func At(dir string) *Shelf { return &Shelf{dir: dir} }
 
 // Path is where one file of a stretch belongs.
 func (s *Shelf) Path(startMs int64, file File) string {
-	return filepath.Join(s.dir, hourOf(startMs), strconv.FormatInt(startMs, 10)+string(file))
+	dir := hourOf(startMs)
+	if file == LedgerFile {
+		dir = ledgerDir
+	}
+	return filepath.Join(s.dir, dir, strconv.FormatInt(startMs, 10)+string(file))
 }
 
 // EndOfHour is the last millisecond of the hour that a time is in.

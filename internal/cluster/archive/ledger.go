@@ -1,0 +1,105 @@
+package archive
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"strings"
+
+	"coastpic/internal/cluster/archive/shelf"
+	"coastpic/internal/region"
+)
+
+// A region must recognise repeats for two minutes, and to replay that much takes far longer than the 16 s that its
+// pictures need. So the writer also notes what each stretch adds to the region's ledger, and a restart recalls that.
+
+// ledgerBufferBytes are gathered for each write.
+const ledgerBufferBytes = 64 << 10
+
+// openLedger is the ledger of the open stretch.
+type openLedger struct {
+	draft     *shelf.Draft
+	unwritten []byte
+	// A restart judges the records before it anew, so the verdicts that were kept no longer give its ledger.
+	restarted bool
+}
+
+func (l *openLedger) add(item *applied) error {
+	l.restarted = l.restarted || strings.HasPrefix(item.Record.Rules, region.RestartPrefix)
+	if l.unwritten = region.AppendLedgerLine(l.unwritten, item.Record, item.Verdicts); len(l.unwritten) < ledgerBufferBytes {
+		return nil
+	}
+	return l.flush()
+}
+
+func (l *openLedger) flush() error {
+	_, err := l.draft.Write(l.unwritten)
+	l.unwritten = l.unwritten[:0]
+	return err
+}
+
+// close names the ledger in the seal, if it can be relied on, and deletes those that no restart will want.
+func (l *openLedger) close(to *shelf.Shelf, seal *shelf.Seal) error {
+	// A crash may yet leave the previous stretch as the newest.
+	err := errors.Join(l.flush(), to.RemoveLedgers(stretchOf(region.LedgerFromMs(seal.PreviousMs))))
+	if err != nil || l.restarted || seal.AfterLoss {
+		return err
+	}
+	return to.PutLedger(seal, l.draft)
+}
+
+// recallAfter is resumeAfter for verdicts. It falls back on the long replay if any ledger is not to be had.
+func (a *Archive) recallAfter(ctx context.Context, seal *shelf.Seal) (*replay, error) {
+	lines, err := a.ledgersTo(ctx, seal)
+	if err != nil {
+		a.logger.Info("two minutes of records are replayed, to recognise repeats", "because", err)
+		return a.resumeAfter(ctx, seal, forVerdicts)
+	}
+	r, err := a.resumeAfter(ctx, seal, forPictures)
+	if err != nil || r.foreign {
+		return a.resumeAfter(ctx, seal, forVerdicts)
+	}
+	return r, r.state.Recall(lines)
+}
+
+// ledgersTo returns the ledgers that are in force at the end of a stretch.
+func (a *Archive) ledgersTo(ctx context.Context, newest *shelf.Seal) (lines [][]byte, err error) {
+	for seal := newest; seal != nil; {
+		ledger, err := a.ledger(ctx, seal)
+		if err != nil {
+			return nil, err
+		}
+		if lines = append(lines, ledger); seal.PreviousMs < stretchOf(region.LedgerFromMs(newest.ClockMs)) {
+			break
+		}
+		if seal, err = a.seal(ctx, seal.PreviousMs); err != nil {
+			return nil, err
+		}
+	}
+	return lines, nil
+}
+
+// ledger reads a stretch's ledger. A node that was away, or whose copy is damaged, takes a peer's.
+func (a *Archive) ledger(ctx context.Context, seal *shelf.Seal) ([]byte, error) {
+	if seal.Ledger == nil || seal.Rules != a.rules {
+		return nil, fmt.Errorf("stretch %d has no ledger under this node's rules", seal.StartMs)
+	}
+	lines, err := a.shelf.Ledger(seal)
+	if err == nil || a.checkRoom() != nil {
+		return lines, err
+	}
+	holders, _ := a.holders(ctx, seal.StartMs)
+	for _, node := range holders {
+		err = a.shelf.ImportLedger(seal.StartMs, func(to io.Writer) error {
+			return a.download(ctx, node, request{Ask: askChunk, Ms: seal.StartMs, File: shelf.LedgerFile}, to)
+		})
+		if err != nil {
+			continue
+		}
+		if lines, err = a.shelf.Ledger(seal); err == nil {
+			break
+		}
+	}
+	return lines, err
+}

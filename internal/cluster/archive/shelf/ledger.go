@@ -1,0 +1,54 @@
+package shelf
+
+import (
+	"io"
+	"os"
+	"path/filepath"
+	"strconv"
+	"strings"
+)
+
+// For a few minutes a stretch has a third file, with what it added to the region's ledger. That only makes a
+// restart quick: the stretch is whole without it, and it is neither scrubbed nor backed up.
+
+const ledgerDir = "ledger"
+
+// PutLedger keeps a stretch's ledger, and names it in the seal, which must be Put afterwards.
+func (s *Shelf) PutLedger(seal *Seal, ledger *Draft) error {
+	seal.Ledger = new(ledger.part())
+	if err := os.MkdirAll(filepath.Join(s.dir, ledgerDir), 0o750); err != nil {
+		return err
+	}
+	return ledger.rename(s.Path(seal.StartMs, LedgerFile))
+}
+
+// ImportLedger takes a stretch's ledger from elsewhere. Like any other, it is verified when it is read.
+func (s *Shelf) ImportLedger(startMs int64, fetch func(io.Writer) error) error {
+	draft, err := s.NewDraft()
+	if err != nil {
+		return err
+	}
+	defer draft.Discard()
+	if err := fetch(draft); err != nil {
+		return err
+	}
+	return s.PutLedger(&Seal{StartMs: startMs}, draft)
+}
+
+// Ledger returns the verified ledger of a stretch whose seal names one.
+func (s *Shelf) Ledger(seal *Seal) ([]byte, error) {
+	return readPart(s.Path(seal.StartMs, LedgerFile), 0, *seal.Ledger)
+}
+
+// RemoveLedgers deletes those of the stretches that start before a time.
+func (s *Shelf) RemoveLedgers(beforeMs int64) error {
+	files, _ := os.ReadDir(filepath.Join(s.dir, ledgerDir)) // there may be none yet
+	for _, file := range files {
+		if startMs, err := strconv.ParseInt(strings.TrimSuffix(file.Name(), string(LedgerFile)), 10, 64); err == nil && startMs < beforeMs {
+			if err := os.Remove(s.Path(startMs, LedgerFile)); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
