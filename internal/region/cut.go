@@ -67,6 +67,9 @@ func (c *Cut) memoryAfter() func() *tracking.Memory {
 // Picture returns the picture and its binary form, which callers share and must not change.
 func (c *Cut) Picture() (*api.Picture, []byte) { return c.published() }
 
+// Prepare does now the part of a final's work that later cuts rest on, which they would otherwise do themselves.
+func (c *Cut) Prepare() { c.outcome() }
+
 // Handovers returns the records that a final asks to have logged in neighbouring regions, within a
 // few seconds. Repeats do no harm, so any replica may log them.
 func (c *Cut) Handovers() []Part {

@@ -60,7 +60,6 @@ type Config struct {
 	Bus      *nats.Conn
 	Peers    func() []string           // the other nodes that may hold history
 	Replicas func(region int) []string // the nodes whose majority must hold what is trimmed
-	Standby  func(region int) bool     // another node computes revision 0, and records its digests; optional
 }
 
 // History is one node's archives.
@@ -76,6 +75,8 @@ type History struct {
 	scrubbing sync.Mutex // one region at a time, so that the pace is the node's
 	cursors   cursors
 	growth    growth
+
+	turnedAway atomic.Int64 // requests, with ErrBusy
 }
 
 // Archive is one region's history on one node.
@@ -87,6 +88,8 @@ type Archive struct {
 	logger *slog.Logger
 
 	queue      queue
+	owed       owedProofs
+	writingMs  atomic.Int64  // the stamp of the entry that the writer is at, or 0 if it has none
 	run        atomic.Uint64 // counts the replica's recoveries
 	distrusted atomic.Bool
 	applied    atomic.Uint64 // the last sequence that the replica has added
@@ -112,11 +115,13 @@ func Open(config Config) *History {
 		config: config, rules: region.Rules(config.Layout),
 		encoding: newTurns(max(1, parallel.Cores/4)), reading: newTurns(concurrentPictures), exporting: newTurns(concurrentExports),
 	}
+	queuedReports := new(atomic.Int64)
 	for i := range config.Layout.Slots() {
 		id := coast.RegionID(i)
 		h.archives = append(h.archives, &Archive{
 			History: h, region: i, id: id, shelf: shelf.At(filepath.Join(config.Dir, id)),
-			logger: config.Logger.With("region", id), queue: newQueue(),
+			logger: config.Logger.With("region", id),
+			queue:  queue{make(chan *queued, maxQueuedEntries), queuedReports},
 		})
 	}
 	return h

@@ -28,7 +28,8 @@ func straitHistory(b *testing.B) Config {
 	whole := sim.Coast()
 	whole.SitesPerRegion = len(whole.Sites)
 	config := Config{Dir: filepath.Join(b.TempDir(), "history"), Layout: coast.NewLayout(whole), Log: &memoryLog{nowMs: endOfTime}}
-	w, state := &writer{Archive: Open(config).Region(0), next: 1}, region.New(config.Layout, 0)
+	w, state := newWriter(Open(config).Region(0)), region.New(config.Layout, 0)
+	w.next = 1
 	defer w.discard()
 	for range straitSeconds {
 		step, _ := sim.Next()
@@ -38,7 +39,7 @@ func straitHistory(b *testing.B) Config {
 				item := &applied{}
 				item.Sequence, item.StampMs, item.Record = w.next, arrival.ReceivedMs, part.Record
 				item.Verdicts, item.cuts = state.Apply(item.StampMs, item.Record)
-				if err := w.add(item); err != nil {
+				if err := w.addReplayed(b.Context(), item); err != nil {
 					b.Fatal(err)
 				}
 			}

@@ -16,6 +16,9 @@ import (
 // errEnd says that there are no more entries for now.
 var errEnd = errors.New("the end of the log")
 
+// errEnough stops a read of the log.
+var errEnough = errors.New("enough")
+
 // logBatchReports bounds what is read from the log at a time.
 const logBatchReports = 20_000
 
@@ -163,7 +166,6 @@ func (e *entries) readLog(ctx context.Context) error {
 	if e.next > last {
 		return errEnd
 	}
-	errEnough := errors.New("enough")
 	err := e.config.Log.Follow(ctx, e.id, e.next, func(logged log.Entry) (err error) {
 		entry := table.Entry{Sequence: logged.Sequence, StampMs: logged.StampMs}
 		if len(e.waiting) == 0 && logged.StampMs < e.skipMs {

@@ -216,7 +216,8 @@ type testReplica struct {
 	halt     func()
 	state    *region.Region
 	next     uint64
-	blocked  bool // its disk refuses writes
+	blocked  bool                               // its disk refuses writes
+	onApply  func(region.Record, []*region.Cut) // optional
 }
 
 func (r *testReplica) start() {
@@ -268,9 +269,15 @@ func (r *testReplica) follow() {
 		record, err := region.DecodeRecord(entry.Data)
 		verdicts, cuts := r.state.Apply(entry.StampMs, record)
 		r.Add(entry.Sequence, entry.StampMs, record, verdicts, cuts)
+		if r.onApply != nil {
+			r.onApply(record, cuts)
+		}
 		for _, cut := range cuts {
 			if cut.Final {
 				w.requireServed(cut)
+			}
+			if cut.Final || cut.Revision == 0 {
+				r.Computed(cut)
 			}
 		}
 		r.next++

@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	"coastpic/internal/cluster/archive/shelf"
+	"coastpic/internal/cluster/archive/table"
 	"coastpic/internal/region"
 )
 
@@ -25,7 +26,7 @@ type openLedger struct {
 	restarted bool
 }
 
-func (l *openLedger) add(item *applied) error {
+func (l *openLedger) add(item table.Entry) error {
 	l.restarted = l.restarted || strings.HasPrefix(item.Record.Rules, region.RestartPrefix)
 	if l.unwritten = region.AppendLedgerLine(l.unwritten, item.Record, item.Verdicts); len(l.unwritten) < ledgerBufferBytes {
 		return nil

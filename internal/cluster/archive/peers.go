@@ -46,6 +46,11 @@ type request struct {
 	Offset   int64      `json:"offset,omitempty"`
 }
 
+// errUnanswered says nothing about what a peer has: it may be down, or only slow.
+var errUnanswered = errors.New("did not answer")
+
+var errNoCopy = errors.New("no peer gave a whole copy")
+
 // refusalHeader marks an answer that is an error's text.
 const refusalHeader = "Refusal"
 
@@ -110,7 +115,7 @@ func (a *Archive) ask(ctx context.Context, node string, r request, timeout time.
 	defer cancel()
 	reply, err := a.config.Bus.RequestWithContext(ctx, subjectOf(node), question)
 	if err != nil {
-		return nil, fmt.Errorf("%s: %w", node, err)
+		return nil, fmt.Errorf("%s %w: %w", node, errUnanswered, err)
 	}
 	if refusal := reply.Header.Get(refusalHeader); refusal != "" {
 		return nil, fmt.Errorf("%s: %s", node, refusal)
@@ -172,7 +177,7 @@ func (a *Archive) fetch(ctx context.Context, startMs int64) error {
 		return err
 	}
 	prompt, others := a.holders(ctx, startMs)
-	problems := []error{errors.New("no peer has a whole copy")}
+	problems := []error{errNoCopy}
 	for _, node := range append(prompt, others...) {
 		err := a.shelf.Import(a.id, startMs, func(file shelf.File, to io.Writer) error {
 			return a.download(ctx, node, request{Ask: askChunk, Ms: startMs, File: file}, to)

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"coastpic/internal/cluster/archive/shelf"
+	"coastpic/internal/cluster/process"
 	"coastpic/internal/region"
 )
 
@@ -28,7 +29,7 @@ func (a *Archive) Cut(ctx context.Context, timeMs int64, revision int) (*region.
 	if timeMs <= 0 || timeMs%1000 != 0 || timeMs > a.clockMs.Load() || want.first < 0 || want.last > region.FinalRevision {
 		return nil, ErrNotKept
 	}
-	done, err := a.reading.take(ctx)
+	done, err := a.admit(ctx, a.reading)
 	if err != nil {
 		return nil, err
 	}
@@ -103,7 +104,9 @@ func (c *cursor) advance(ctx context.Context, want wanted) (found *region.Cut, e
 	if c.answer != nil && want.matches(c.answer) {
 		found = c.answer
 	}
+	var pace process.Background
 	for c.reachedMs < region.CutMs(want.timeMs, want.last) {
+		pace.Yield(ctx)
 		item, err := c.step(ctx)
 		if errors.Is(err, errEnd) {
 			break
@@ -115,6 +118,8 @@ func (c *cursor) advance(ctx context.Context, want wanted) (found *region.Cut, e
 		for _, cut := range item.cuts {
 			if want.matches(cut) {
 				found = cut
+			} else if cut.Final && found == nil {
+				cut.Prepare() // or all the finals since the checkpoint would be one step
 			}
 		}
 	}

@@ -79,7 +79,7 @@ func TestReadersBeyondTheBoundAreTurnedAway(t *testing.T) {
 	w.run(15)
 	r := w.replicas[0]
 	for range concurrentPictures {
-		_, err := r.reading.take(t.Context())
+		_, err := r.admit(t.Context(), r.reading)
 		w.must(err)
 	}
 	if _, err := r.Cut(t.Context(), beginMs+1000, 0); !errors.Is(err, ErrBusy) {

@@ -17,7 +17,7 @@ func (a *Archive) Recover(ctx context.Context) (state *region.Region, next uint6
 	if !a.config.Log.Holds(a.id) {
 		return nil, 0, log.ErrNotHeld
 	}
-	a.run.Add(1)
+	a.beginRun()
 	newest, err := a.trustedNewest(ctx)
 	if err != nil {
 		return nil, 0, err
@@ -60,7 +60,7 @@ func (a *Archive) Restart(ctx context.Context, sequence uint64, stampMs int64) (
 
 // Distrust makes the next Recover replace this node's recent stretches with its peers'.
 func (a *Archive) Distrust() {
-	a.run.Add(1)
+	a.beginRun()
 	a.distrusted.Store(true)
 }
 

@@ -7,7 +7,9 @@ import (
 	"slices"
 	"strings"
 
+	"coastpic/api"
 	"coastpic/internal/cluster/archive/shelf"
+	"coastpic/internal/cluster/archive/table"
 	"coastpic/internal/region"
 )
 
@@ -27,6 +29,13 @@ type replay struct {
 	founding bool // the log has not yet said which rules it began with
 
 	checkpointCutMs int64 // when the final that it resumed from was cut
+}
+
+// applied is an entry of the log, and the cuts that it made.
+type applied struct {
+	table.Entry
+	cuts         []*region.Cut
+	keptVerdicts []api.Verdict // if it is from a file
 }
 
 // depth says how much of the past a replay reads before its checkpoint.

@@ -8,6 +8,7 @@ import (
 	"coastpic/api"
 	"coastpic/internal/cluster/archive/shelf"
 	"coastpic/internal/cluster/archive/table"
+	"coastpic/internal/cluster/process"
 	"coastpic/internal/region"
 )
 
@@ -27,7 +28,7 @@ func (a *Archive) Reports(ctx context.Context, fromMs, toMs int64, each func(*ap
 // export calls each for every scan, copy and handover with a time in the range. Each is stamped with
 // the log's clock, which decided its fate: its own stamp is from when it set out, and others may have overtaken it.
 func (a *Archive) export(ctx context.Context, fromMs, toMs int64, each func(*table.Entry) error) error {
-	done, err := a.exporting.take(ctx)
+	done, err := a.admit(ctx, a.exporting)
 	if err != nil {
 		return err
 	}
@@ -37,7 +38,9 @@ func (a *Archive) export(ctx context.Context, fromMs, toMs int64, each func(*tab
 	if err != nil {
 		return err
 	}
+	var pace process.Background
 	for e.next <= last {
+		pace.Yield(ctx)
 		entry, err := e.readWithVerdicts(ctx)
 		if errors.Is(err, errEnd) {
 			break

@@ -2,10 +2,12 @@ package archive
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"time"
 
 	"coastpic/internal/cluster/archive/shelf"
+	"coastpic/internal/cluster/process"
 	"coastpic/internal/sleep"
 )
 
@@ -14,6 +16,7 @@ const (
 	// scrubIdleFactor is how much longer the scrub rests than it reads.
 	scrubIdleFactor = 30
 	maxScrubIdle    = time.Second
+	maxScrubDelay   = 2 * time.Second
 )
 
 // scrub reads every kept stretch, newest first, and takes from the peers those that are damaged or
@@ -34,14 +37,24 @@ func (a *Archive) scrub(ctx context.Context) {
 		default:
 			older := a.startBefore(ctx, startMs)
 			// History that no node has, with none before it, has expired or was not restored.
-			if older > 0 || startMs == slices.Max(append(firstOf(a.shelf.BackFrom(startMs)), 0)) {
-				a.logger.Error("a stretch of history cannot be repaired: restore it from a backup", "start_ms", startMs, "error", err)
+			wanted := older > 0 || startMs == slices.Max(append(firstOf(a.shelf.BackFrom(startMs)), 0))
+			if wanted && a.lostForGood(startMs, err) {
 				lost = append(lost, startMs)
 			}
 			startMs = older
 		}
 	}
 	a.health.update(func(s *RegionStatus) { s.ScrubbedMs, s.LostMs = time.Now().UnixMilli(), lost })
+}
+
+// lostForGood logs a failed repair. A stretch is lost only once every peer has been heard to lack it.
+func (a *Archive) lostForGood(startMs int64, err error) bool {
+	if errors.Is(err, errNoCopy) && !errors.Is(err, errUnanswered) {
+		a.logger.Error("a stretch of history cannot be repaired: restore it from a backup", "start_ms", startMs, "error", err)
+		return true
+	}
+	a.logger.Warn("could not yet repair a stretch of history, and will try again", "start_ms", startMs, "error", err)
+	return slices.Contains(a.health.read().LostMs, startMs)
 }
 
 // startBefore returns the start of the last stretch before a time that any node lists, or 0.
@@ -56,6 +69,9 @@ func (a *Archive) startBefore(ctx context.Context, ms int64) int64 {
 func (a *Archive) scrubStretch(ctx context.Context, startMs int64) (*shelf.Seal, error) {
 	a.scrubbing.Lock()
 	defer a.scrubbing.Unlock()
+	briefly, cancel := context.WithTimeout(ctx, maxScrubDelay)
+	defer cancel()
+	_ = process.AwaitSpare(briefly) // a busy node scrubs slowly, but it does
 	began, factor := time.Now(), int64(scrubIdleFactor)
 	if !a.shelf.Has(startMs) {
 		factor = 1 // history with a copy missing is at risk

@@ -2,19 +2,16 @@ package archive
 
 import (
 	"cmp"
+	"context"
 	"fmt"
 
 	"coastpic/internal/cluster/archive/shelf"
 	"coastpic/internal/cluster/archive/table"
-	"coastpic/internal/region"
+	"coastpic/internal/cluster/process"
 )
 
 // A stretch holds the records during which the log's clock was within one stretchMs. Its ends are
 // a function of the log, so replicas close the same stretches without a word between them.
-
-// liveWithinMs is how fresh a revision 0 must be for its digest to be recorded. An older one is met
-// while catching up: this node never served it, and would compute it only for the digest.
-const liveWithinMs = 5000
 
 // writer turns consecutive entries into stretches.
 type writer struct {
@@ -23,6 +20,13 @@ type writer struct {
 	fedBy    uint64     // the run of the replica that its open stretch comes from
 	previous shelf.Seal // zero at the start of the log
 	open     *openStretch
+
+	pace    process.Background
+	endTurn func() // nil unless it has a turn at encoding
+}
+
+func newWriter(a *Archive) *writer {
+	return &writer{Archive: a, pace: process.Background{Overdue: a.writesOverdue}}
 }
 
 type openStretch struct {
@@ -50,7 +54,8 @@ func (w *writer) discard() {
 	w.open = nil
 }
 
-func (w *writer) add(item *applied) error {
+func (w *writer) add(ctx context.Context, item table.Entry, proofs []*proof) error {
+	defer w.stopEncoding()
 	if w.open != nil && stretchOf(item.StampMs) > w.open.seal.StartMs {
 		if err := w.close(); err != nil {
 			return fmt.Errorf("closing a stretch: %w", err)
@@ -61,7 +66,7 @@ func (w *writer) add(item *applied) error {
 	}
 	if w.open == nil {
 		w.next = item.Sequence
-		if err := w.begin(max(w.previous.ClockMs, item.StampMs)); err != nil {
+		if err := w.begin(ctx, max(w.previous.ClockMs, item.StampMs)); err != nil {
 			return fmt.Errorf("beginning a stretch: %w", err)
 		}
 	}
@@ -74,30 +79,38 @@ func (w *writer) add(item *applied) error {
 	if h := item.Record.Handover; h != nil {
 		seal.Times, seal.HourTimes = seal.Times.With(h.TimeMs), seal.HourTimes.With(h.TimeMs)
 	}
-	for _, cut := range item.cuts {
-		w.addCut(cut)
+	for _, p := range proofs {
+		w.addProof(p)
 	}
-	w.unsealed.noteVerdicts(item.Sequence, item.Verdicts)
+	w.unsealed.noteVerdicts(item.Sequence, runsOf(item.Verdicts))
 	w.next++
-	defer w.encoding.await()()
-	return cmp.Or(w.open.table.Add(item.Entry), w.open.ledger.add(item))
+	return cmp.Or(w.open.table.Add(item), w.open.ledger.add(item))
 }
 
-func (w *writer) addCut(cut *region.Cut) {
-	standby := w.config.Standby != nil && w.config.Standby(w.region)
-	if cut.Final || cut.Revision == 0 && !standby && w.config.Log.NowMs()-cut.TimeMs < liveWithinMs {
-		picture, _ := cut.Picture()
-		w.open.digests = append(w.open.digests, shelf.Digest{TimeMs: cut.TimeMs, Revision: cut.Revision, Digest: picture.Digest})
+func (w *writer) addProof(p *proof) {
+	if p.digest != nil {
+		w.open.digests = append(w.open.digests, *p.digest)
 	}
-	// The final of this second is cut just before a stretch ends, which keeps a restart short.
-	if cut.Final && cut.TimeMs%checkpointEveryMs == checkpointEveryMs-1000 {
-		defer w.encoding.await()()
-		w.open.checkpoints = append(w.open.checkpoints, shelf.NewCheckpoint(cut.TimeMs, cut.Checkpoint()))
-		w.unsealed.setCheckpoints(w.open.checkpoints)
+	w.open.checkpoints = append(w.open.checkpoints, p.checkpoints...)
+	w.unsealed.setCheckpoints(w.open.checkpoints)
+}
+
+// encodeMore comes before each step of encoding a group, and waits for a turn and a spare core.
+func (w *writer) encodeMore(ctx context.Context) {
+	if w.endTurn == nil {
+		w.endTurn = w.encoding.await()
+	}
+	w.pace.Yield(ctx)
+}
+
+func (w *writer) stopEncoding() {
+	if w.endTurn != nil {
+		w.endTurn()
+		w.endTurn = nil
 	}
 }
 
-func (w *writer) begin(clockMs int64) error {
+func (w *writer) begin(ctx context.Context, clockMs int64) error {
 	if err := w.checkRoom(); err != nil {
 		return err
 	}
@@ -114,6 +127,7 @@ func (w *writer) begin(clockMs int64) error {
 		Region: w.id, Rules: w.rules, StartMs: stretchOf(clockMs), PreviousMs: w.previous.StartMs,
 		BeginMs: clockMs, ClockMs: clockMs, FirstSequence: w.next, Times: shelf.NoTimes, HourTimes: w.previous.HourTimes,
 	}}
+	w.open.table.BeforeStep = func() { w.encodeMore(ctx) }
 	if w.open.seal.AfterLoss = w.next != w.previous.LastSequence+1; w.open.seal.AfterLoss {
 		w.logger.Error("history has been deleted on every node, and goes on after a gap", "from_ms", w.previous.ClockMs, "to_ms", clockMs)
 		w.unsealed.forgetBefore(w.next)
@@ -126,9 +140,8 @@ func (w *writer) begin(clockMs int64) error {
 
 func (w *writer) close() error {
 	open := w.open
-	done := w.encoding.await()
 	err := open.table.Close()
-	done()
+	w.stopEncoding()
 	if err := cmp.Or(err, open.ledger.close(w.shelf, &open.seal)); err != nil {
 		return err
 	}

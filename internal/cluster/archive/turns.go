@@ -1,13 +1,16 @@
 package archive
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"time"
+
+	"coastpic/internal/cluster/process"
 )
 
-// ErrBusy says that history is being read by as many as it may be without delaying the present.
-var ErrBusy = errors.New("this node is busy with other requests for history: ask again shortly, or ask another node")
+// ErrBusy says that to read history now would delay the present.
+var ErrBusy = errors.New("this node has no cores to spare for history: ask again shortly, or ask another node")
 
 const maxWaitForTurn = 3 * time.Second
 
@@ -21,14 +24,18 @@ func (t turns) await() (done func()) {
 	return func() { <-t }
 }
 
-// take is await for a request, which gives up.
-func (t turns) take(ctx context.Context) (done func(), err error) {
+// admit is await for a request, which also needs a spare core, and gives up.
+func (h *History) admit(request context.Context, t turns) (done func(), err error) {
+	ctx, cancel := context.WithTimeout(request, maxWaitForTurn)
+	defer cancel()
 	select {
 	case t <- struct{}{}:
-		return func() { <-t }, nil
-	case <-time.After(maxWaitForTurn):
-		return nil, ErrBusy
+		if process.AwaitSpare(ctx) == nil {
+			return func() { <-t }, nil
+		}
+		<-t
 	case <-ctx.Done():
-		return nil, ctx.Err()
 	}
+	h.turnedAway.Add(1)
+	return nil, cmp.Or(request.Err(), ErrBusy)
 }

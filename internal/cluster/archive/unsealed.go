@@ -15,19 +15,19 @@ type unsealed struct {
 	// The verdicts are known of the records from from up to, but not including, next. Under other
 	// rules a replica passes over records, and next then waits for the writer to replay them.
 	from, next  uint64
-	refusals    map[uint64][]api.Verdict // of the records that were not accepted whole
+	refusals    map[uint64]verdictRuns // of the records that were not accepted whole
 	checkpoints []shelf.Checkpoint
 }
 
-func (u *unsealed) noteVerdicts(sequence uint64, verdicts []api.Verdict) {
+func (u *unsealed) noteVerdicts(sequence uint64, verdicts verdictRuns) {
 	u.mutex.Lock()
 	defer u.mutex.Unlock()
 	if sequence == u.next {
 		u.next++
 	}
-	if sequence >= u.from && slices.ContainsFunc(verdicts, func(v api.Verdict) bool { return v != api.Accepted }) {
+	if sequence >= u.from && !verdicts.allAccepted() {
 		if u.refusals == nil {
-			u.refusals = map[uint64][]api.Verdict{}
+			u.refusals = map[uint64]verdictRuns{}
 		}
 		u.refusals[sequence] = verdicts
 	}
@@ -38,7 +38,7 @@ func (u *unsealed) verdicts(sequence uint64, reports int) []api.Verdict {
 	u.mutex.Lock()
 	defer u.mutex.Unlock()
 	if verdicts := u.refusals[sequence]; verdicts != nil || sequence < u.from || sequence >= u.next {
-		return verdicts
+		return verdicts.list()
 	}
 	return slices.Repeat([]api.Verdict{api.Accepted}, reports)
 }
@@ -47,7 +47,7 @@ func (u *unsealed) forgetBefore(sequence uint64) {
 	u.mutex.Lock()
 	defer u.mutex.Unlock()
 	u.from, u.next, u.checkpoints = max(u.from, sequence), max(u.next, sequence), nil
-	maps.DeleteFunc(u.refusals, func(s uint64, _ []api.Verdict) bool { return s < sequence })
+	maps.DeleteFunc(u.refusals, func(s uint64, _ verdictRuns) bool { return s < sequence })
 }
 
 func (u *unsealed) setCheckpoints(checkpoints []shelf.Checkpoint) {

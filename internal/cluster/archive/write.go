@@ -4,87 +4,26 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"sync/atomic"
+	"slices"
 	"time"
 
-	"coastpic/api"
-	"coastpic/internal/cluster/archive/table"
-	"coastpic/internal/region"
+	"coastpic/internal/cluster/log"
 	"coastpic/internal/sleep"
 )
 
-// The replica hands its entries over through a queue, and never waits: acknowledgements must not
-// depend on the archive's disk. When the queue overflows, or a write fails, entries are simply
-// dropped. They are still in the log, which is not trimmed behind them, and the writer fills the
-// gap by replaying it. Nothing needs to be in step but the sequence numbers.
-
 const (
-	maxQueuedEntries = 1 << 15
-	maxQueuedReports = 1 << 20
-
 	// minFreeBytes is the room that is left to the log, without which nothing can be acknowledged.
 	minFreeBytes = 64 << 20
 
-	// writeLag keeps the writer behind the replica, so that the pictures whose digests it needs have
-	// been computed by the node's own workers, and its bursts of work miss revision 0.
+	// writeLag keeps the writer behind the replica, so that its bursts of work miss revision 0.
 	writeLag = 700 * time.Millisecond
+	// Writers use only spare cores until one is this far behind. That outlasts a machine's failure and
+	// return, and any longer would make the next restart slow.
+	writeWithin = 45 * time.Second
 
 	maxWriteBackoff = 30 * time.Second
+	lookAgainAfter  = 100 * time.Millisecond
 )
-
-// applied is an entry of the log, and the cuts that it made.
-type applied struct {
-	table.Entry
-	cuts []*region.Cut
-
-	run          uint64        // of the replica, if it comes from there
-	keptVerdicts []api.Verdict // if it is replayed from a file
-}
-
-type queue struct {
-	items   chan *applied
-	reports *atomic.Int64
-}
-
-func newQueue() queue { return queue{make(chan *applied, maxQueuedEntries), new(atomic.Int64)} }
-
-func (q queue) offer(item *applied) {
-	if q.reports.Load() < maxQueuedReports {
-		select {
-		case q.items <- item:
-			q.reports.Add(int64(len(item.Reports())))
-		default:
-		}
-	}
-}
-
-func (q queue) take(ctx context.Context) (*applied, error) {
-	select {
-	case item := <-q.items:
-		q.reports.Add(-int64(len(item.Reports())))
-		return item, nil
-	case <-ctx.Done():
-		return nil, ctx.Err()
-	}
-}
-
-// drop empties the queue. Only the writer takes from it.
-func (q queue) drop() {
-	for range len(q.items) {
-		q.reports.Add(-int64(len((<-q.items).Reports())))
-	}
-}
-
-// Add takes the next record that the replica has applied. It never blocks. Nothing that it is
-// given may change afterwards.
-func (a *Archive) Add(sequence uint64, stampMs int64, record region.Record, verdicts []api.Verdict, cuts []*region.Cut) {
-	a.unsealed.noteVerdicts(sequence, verdicts)
-	a.applied.Store(sequence)
-	a.firstMs.CompareAndSwap(0, stampMs)
-	a.clockMs.Store(max(a.clockMs.Load(), stampMs))
-	entry := table.Entry{Sequence: sequence, StampMs: stampMs, Record: record, Verdicts: verdicts}
-	a.queue.offer(&applied{Entry: entry, cuts: cuts, run: a.run.Load()})
-}
 
 func (a *Archive) keepWriting(ctx context.Context) {
 	for backoff := time.Second; ; backoff = min(2*backoff, maxWriteBackoff) {
@@ -105,31 +44,50 @@ func (a *Archive) keepWriting(ctx context.Context) {
 
 // write runs until something fails.
 func (a *Archive) write(ctx context.Context) error {
-	w := &writer{Archive: a}
+	w := newWriter(a)
 	defer w.discard()
+	defer a.writingMs.Store(0)
 	for {
+		a.writingMs.Store(0)
 		item, err := a.queue.take(ctx)
 		if err != nil {
 			return err
 		}
-		if wait := time.Until(time.UnixMilli(item.StampMs).Add(writeLag)); wait > 0 {
+		a.writingMs.Store(item.stampMs)
+		if wait := time.Until(time.UnixMilli(item.stampMs).Add(writeLag)); wait > 0 {
 			sleep.For(ctx, min(wait, writeLag))
 		}
-		if item.run != a.run.Load() {
-			continue
-		}
-		if item.Sequence > w.next || item.run != w.fedBy {
-			w.fedBy = item.run
-			if err := w.reach(ctx, item.Sequence); err != nil {
-				return err
-			}
-		}
-		if item.Sequence == w.next {
-			if err := w.add(item); err != nil {
-				return err
-			}
+		if err := w.take(ctx, item); err != nil {
+			return err
 		}
 	}
+}
+
+// take writes a queued entry, and first any that are missing before it.
+func (w *writer) take(ctx context.Context, item *queued) error {
+	proven := awaitProofs(ctx, item.proofs)
+	if item.run != w.run.Load() || ctx.Err() != nil {
+		return ctx.Err()
+	}
+	if item.sequence > w.next || item.run != w.fedBy {
+		w.fedBy = item.run
+		if err := w.reach(ctx, item.sequence); err != nil {
+			return err
+		}
+	}
+	if item.sequence != w.next {
+		return nil
+	}
+	if item.record == nil {
+		w.pace.Yield(ctx)
+	}
+	entry, err := w.entryOf(ctx, item)
+	if !proven || errors.Is(err, log.ErrTrimmed) {
+		return w.reach(ctx, item.sequence+1)
+	} else if err != nil {
+		return err
+	}
+	return w.add(ctx, entry, item.proofs)
 }
 
 // reach starts over from the newest closed stretch, and writes at least up to a sequence.
@@ -151,18 +109,46 @@ func (w *writer) reach(ctx context.Context, sequence uint64) error {
 	if err != nil {
 		return err
 	}
-	for w.queue.drop(); ; w.queue.drop() {
+	// A replay computes every final a second time, so it ends where the queue can take over.
+	w.queue.drop()
+	for last := w.applied.Load(); w.next <= last; {
 		item, err := replay.step(ctx)
 		if errors.Is(err, errEnd) {
-			return nil
+			break
 		}
 		if err == nil {
-			err = w.add(item)
+			err = w.addReplayed(ctx, item)
 		}
 		if err != nil {
 			return fmt.Errorf("catching up with the log: %w", err)
 		}
 	}
+	return nil
+}
+
+func (w *writer) addReplayed(ctx context.Context, item *applied) error {
+	w.writingMs.Store(item.StampMs)
+	w.pace.Yield(ctx)
+	var proofs []*proof
+	for _, cut := range item.cuts {
+		if cut.Final { // a revision 0 was not served from this replay, and would be computed only for its digest
+			proofs = append(proofs, newProof(cut).fill(cut))
+		}
+	}
+	return w.add(ctx, item.Entry, proofs)
+}
+
+// writeDelay is how far the writer is behind its replica.
+func (a *Archive) writeDelay() time.Duration {
+	if writingMs := a.writingMs.Load(); writingMs != 0 {
+		return time.Duration(a.clockMs.Load()-writingMs) * time.Millisecond
+	}
+	return 0
+}
+
+// writesOverdue is the same for all regions, since one that waits for a spare core keeps its turn meanwhile.
+func (h *History) writesOverdue() bool {
+	return slices.ContainsFunc(h.archives, func(a *Archive) bool { return a.writeDelay() > writeWithin })
 }
 
 func (a *Archive) checkRoom() error {

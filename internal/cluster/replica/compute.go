@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"coastpic/api"
+	"coastpic/internal/cluster/process"
 	"coastpic/internal/region"
 	"coastpic/internal/tracking/parallel"
 )
@@ -33,6 +34,17 @@ func (p pool) take(ctx context.Context) bool {
 
 func (p pool) release() { <-p }
 
+// lateAfterMs is when a record that is not yet applied, or a final that is not yet computed, puts the
+// node behind. The next revision 0 is cut 600 ms after a final, and rests on it.
+const lateAfterMs = 600
+
+// mindDelay makes all work that can wait give way, if what was due at a time is late.
+func (r *replica) mindDelay(dueMs int64) {
+	if dueMs != 0 && r.Log.NowMs()-dueMs > lateAfterMs {
+		process.FallBehind()
+	}
+}
+
 // compute returns a cut's picture once a worker is free, or nil if ctx ends first.
 func (r *replica) compute(ctx context.Context, p pool, cut *region.Cut, kind string) *api.Picture {
 	if !p.take(ctx) {
@@ -52,7 +64,9 @@ func (r *replica) computeFirsts(ctx context.Context, cuts <-chan *region.Cut) {
 	for {
 		select {
 		case cut := <-cuts:
-			r.compute(ctx, r.workers.firsts, cut, "first")
+			if r.compute(ctx, r.workers.firsts, cut, "first") != nil {
+				r.memory.Computed(cut)
+			}
 		case <-ctx.Done():
 			return
 		}
@@ -64,12 +78,15 @@ func (r *replica) computeFinals(ctx context.Context, finals <-chan *region.Cut) 
 	for {
 		select {
 		case cut := <-finals:
-			if picture := r.compute(ctx, r.workers.finals, cut, "final"); picture != nil {
+			r.owedMs.Store(region.CutMs(cut.TimeMs, cut.Revision))
+			picture := r.compute(ctx, r.workers.finals, cut, "final")
+			if r.owedMs.Store(0); picture != nil {
 				r.finalMs.Store(cut.TimeMs)
 				r.metrics.tracks.WithLabelValues(r.id).Set(float64(len(picture.Tracks)))
 				r.digests.add(Digest{TimeMs: cut.TimeMs, Digest: picture.Digest})
 				r.finals[r.index].Store(cut)
 				r.handOver(ctx, cut)
+				r.memory.Computed(cut)
 			}
 		case <-ctx.Done():
 			return

@@ -12,8 +12,8 @@ import (
 )
 
 // finalsQueued bounds the seconds that wait for fusion. Only when fusion is this far behind does
-// admission wait for it, and then gateways get their verdicts from the other replicas.
-const finalsQueued = 60
+// admission wait for it, and then gateways get their verdicts from the other replicas. Each pins a second of reports.
+const finalsQueued = 15
 
 // follower is the state of the one goroutine that reads a replica's log.
 type follower struct {
@@ -42,6 +42,7 @@ func (f *follower) follow(ctx context.Context) error {
 }
 
 func (f *follower) apply(ctx context.Context, entry log.Entry) error {
+	f.mindDelay(entry.StampMs)
 	record, err := packed.Decode(entry.Data)
 	if err != nil && f.state != nil {
 		// To skip it would give other pictures than a replica that can read it.

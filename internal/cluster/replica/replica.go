@@ -31,6 +31,8 @@ type Memory interface {
 	Restart(ctx context.Context, sequence uint64, stampMs int64) (*region.Region, error)
 	// Add takes every record once it is applied. It must not block.
 	Add(sequence uint64, stampMs int64, record region.Record, verdicts []api.Verdict, cuts []*region.Cut)
+	// Computed takes the cuts that this node computes unasked, once it has: every final, in order, and some of revision 0.
+	Computed(cut *region.Cut)
 	// Distrust makes the next Recover ignore what this node computed, and ask the other replicas.
 	Distrust()
 }
@@ -63,6 +65,7 @@ type replica struct {
 	epoch   atomic.Int64 // of the splits that its log has told of
 	clockMs atomic.Int64
 	finalMs atomic.Int64 // the time of the newest final that has been computed
+	owedMs  atomic.Int64 // when the final that is being computed was cut, or 0
 
 	mu      sync.Mutex
 	phase   Phase
@@ -152,6 +155,7 @@ func (r *replica) recover(ctx context.Context) (*follower, error) {
 func (r *replica) supervise(ctx context.Context, abort context.CancelCauseFunc, backlog chan *region.Cut) {
 	rules := ruling{replica: r, since: time.Now()}
 	for sleep.For(ctx, 50*time.Millisecond) {
+		r.mindDelay(r.owedMs.Load())
 		switch phase := r.status().Phase; phase {
 		case Founding, Waiting:
 			if err := rules.advance(ctx, phase); err != nil {

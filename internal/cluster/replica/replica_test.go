@@ -58,6 +58,7 @@ func (w regionWitness) Restart(_ context.Context, _ uint64, stampMs int64) (*reg
 
 func (*witness) Add(uint64, int64, region.Record, []api.Verdict, []*region.Cut) {}
 func (w *witness) Distrust()                                                    { w.corrupt.Store(false) }
+func (w *witness) Computed(*region.Cut)                                         {}
 func (*witness) Publish(int, *region.Cut)                                       {}
 func (w *witness) SetCurrent(_ int, current bool)                               { w.current.Store(current) }
 

@@ -33,6 +33,9 @@ func respond(handler func(http.ResponseWriter, *http.Request) error) http.Handle
 		} else if errors.Is(err, ErrNotKept) || errors.Is(err, errNoSuchTrack) || errors.Is(err, errNoSuchRegion) {
 			status = http.StatusNotFound
 		}
+		if status == http.StatusServiceUnavailable {
+			w.Header().Set("Retry-After", "1")
+		}
 		w.Header().Set("Content-Type", jsonType)
 		w.WriteHeader(status)
 		_ = json.NewEncoder(w).Encode(map[string]string{"error": err.Error()})

@@ -62,6 +62,9 @@ const (
 
 // Writer writes one file. Its bytes are a function of the entries alone.
 type Writer struct {
+	// BeforeStep, if set, is called every millisecond or so while a group is encoded, and may wait.
+	BeforeStep func()
+
 	file   *parquet.GenericWriter[any]
 	groups []Group
 	open   gathering
@@ -101,9 +104,11 @@ func (w *Writer) Close() error {
 }
 
 func (w *Writer) writeGroup() error {
+	w.step()
 	w.groups = append(w.groups, w.open.Group)
 	rows, values := make([]row, min(w.open.rows, batchRows)), make([]parquet.Value, min(w.open.rows, batchRows))
 	for batch := range slices.Chunk(w.open.byLabel(), batchRows) {
+		w.step()
 		for i, at := range batch {
 			rows[i].set(&w.open, at)
 		}
@@ -113,6 +118,12 @@ func (w *Writer) writeGroup() error {
 	}
 	w.open = gathering{}
 	return w.file.Flush()
+}
+
+func (w *Writer) step() {
+	if w.BeforeStep != nil {
+		w.BeforeStep()
+	}
 }
 
 func (w *Writer) writeRows(rows []row, values []parquet.Value) error {

@@ -1,0 +1,92 @@
+package archive
+
+import (
+	"errors"
+	"runtime"
+	"testing"
+	"weak"
+
+	"coastpic/api"
+	"coastpic/internal/region"
+)
+
+// starve stops a replica's writer at the end of its stretch, and leaves its queue room for only a few reports.
+func (r *testReplica) starve(roomForReports int64) (relieve func()) {
+	r.blocked = true
+	r.queue.reports.Add(maxQueuedReports - roomForReports)
+	var turns []func()
+	for range cap(r.encoding) {
+		turns = append(turns, r.encoding.await())
+	}
+	return func() {
+		r.blocked = false
+		for _, done := range turns {
+			done()
+		}
+	}
+}
+
+func alive[T any](pointers []weak.Pointer[T]) (n int) {
+	runtime.GC()
+	for _, pointer := range pointers {
+		if pointer.Value() != nil {
+			n++
+		}
+	}
+	return n
+}
+
+func TestAStarvedWriterHoldsNeitherCutsNorRecordsAndLosesNothing(t *testing.T) {
+	w := newWorld(t, 1)
+	r := w.replicas[0]
+	var cuts []weak.Pointer[region.Cut]
+	var scans []weak.Pointer[api.Scan]
+	r.onApply = func(record region.Record, made []*region.Cut) {
+		scans = append(scans, weak.Make(record.Scan))
+		for _, cut := range made {
+			cuts = append(cuts, weak.Make(cut))
+		}
+	}
+	relieve := r.starve(40)
+	w.run(150)
+	w.eventually("the writer is overdue", r.writesOverdue)
+	if heldCuts, heldScans := alive(cuts), alive(scans); heldCuts > 5 || heldScans > 25 {
+		t.Errorf("%d of %d cuts and %d of %d records are held", heldCuts, len(cuts), heldScans, len(scans))
+	}
+	r.requireExport(0, endOfTime)
+	relieve()
+	w.run(5)
+	w.trim()
+	r.requireWhole(5)
+	r.requireExport(0, endOfTime)
+}
+
+func TestAWriterThatTheLogHasLeftBehindTakesItsPeersStretches(t *testing.T) {
+	w := newWorld(t, 3)
+	r := w.replicas[0]
+	relieve := r.starve(0)
+	w.run(150)
+	if w.trim() == 1 {
+		t.Error("the others did not trim the log")
+	}
+	relieve()
+	w.run(35)
+	r.scrub(t.Context())
+	r.requireWhole(6)
+	r.requireExport(0, endOfTime)
+}
+
+func TestAStretchIsNotLostWhileAPeerIsSilent(t *testing.T) {
+	w := newWorld(t, 2)
+	w.run(245)
+	r, peer := w.replicas[0], w.replicas[1]
+	w.must(errors.Join(r.shelf.Remove(beginMs+stretchMs), peer.shelf.Remove(beginMs+stretchMs)))
+	peer.stop()
+	if r.scrub(t.Context()); r.health.read().LostMs != nil {
+		t.Error("a stretch was called lost that the silent peer might have had")
+	}
+	peer.start()
+	if r.scrub(t.Context()); len(r.health.read().LostMs) != 1 {
+		t.Error("a stretch that both lack was not called lost")
+	}
+}

@@ -1,0 +1,103 @@
+package archive
+
+import (
+	"context"
+	"errors"
+	"sync/atomic"
+
+	"coastpic/api"
+	"coastpic/internal/cluster/archive/table"
+	"coastpic/internal/cluster/log"
+	"coastpic/internal/cluster/packed"
+	"coastpic/internal/region"
+	"coastpic/internal/sleep"
+)
+
+// The replica hands its entries over through a queue, and never waits: acknowledgements must not depend
+// on the archive's disk, nor on its getting a core. A writer that is behind must not cost memory either.
+// So the queue keeps only what the log does not say, and the records themselves just while few are waiting.
+// When it overflows, or a write fails, entries are dropped, and the writer fills the gap by replaying the log.
+
+const (
+	maxQueuedEntries = 1 << 15 // of one region
+	maxQueuedReports = 1 << 19 // of all a node's regions
+)
+
+// queued is an entry that waits for the writer.
+type queued struct {
+	sequence uint64
+	stampMs  int64
+	run      uint64 // of the replica
+	verdicts verdictRuns
+	proofs   []*proof
+	record   *region.Record // nil if it must be read from the log
+	reports  int64          // in record
+}
+
+type queue struct {
+	items   chan *queued
+	reports *atomic.Int64 // shared by the node's queues
+}
+
+// Add takes the next record that the replica has applied. It never blocks. Nothing that it is
+// given may change afterwards.
+func (a *Archive) Add(sequence uint64, stampMs int64, record region.Record, verdicts []api.Verdict, cuts []*region.Cut) {
+	item := &queued{sequence: sequence, stampMs: stampMs, run: a.run.Load(), verdicts: runsOf(verdicts)}
+	a.unsealed.noteVerdicts(sequence, item.verdicts)
+	a.applied.Store(sequence)
+	a.firstMs.CompareAndSwap(0, stampMs)
+	a.clockMs.Store(max(a.clockMs.Load(), stampMs))
+	if len(a.queue.items) == cap(a.queue.items) { // only this goroutine adds to it
+		return
+	}
+	for _, cut := range cuts {
+		if cut.Final || cut.Revision == 0 {
+			item.proofs = append(item.proofs, a.owed.add(cut))
+		}
+	}
+	if reports := int64(len(verdicts)); a.queue.reports.Load()+reports <= maxQueuedReports {
+		item.record, item.reports = &record, reports
+		a.queue.reports.Add(reports)
+	}
+	a.queue.items <- item
+}
+
+func (q queue) take(ctx context.Context) (*queued, error) {
+	select {
+	case item := <-q.items:
+		q.reports.Add(-item.reports)
+		return item, nil
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+}
+
+// drop empties the queue. Only the writer takes from it.
+func (q queue) drop() {
+	for range len(q.items) {
+		q.reports.Add(-(<-q.items).reports)
+	}
+}
+
+// entryOf returns a queued entry whole. It fails with log.ErrTrimmed if the other replicas have closed its stretch long ago.
+func (a *Archive) entryOf(ctx context.Context, item *queued) (table.Entry, error) {
+	entry := table.Entry{Sequence: item.sequence, StampMs: item.stampMs, Verdicts: item.verdicts.list()}
+	if item.record != nil {
+		entry.Record = *item.record
+		return entry, nil
+	}
+	for {
+		err := a.config.Log.Follow(ctx, a.id, item.sequence, func(logged log.Entry) (err error) {
+			if entry.Record, err = packed.Decode(logged.Data); err != nil {
+				return err
+			}
+			return errEnough
+		})
+		if errors.Is(err, errEnough) {
+			return entry, nil
+		}
+		if !errors.Is(err, log.ErrNotHeld) || !sleep.For(ctx, lookAgainAfter) {
+			return entry, err
+		}
+	}
+}
