@@ -167,6 +167,9 @@ func (r *Run) collect(cutByMs int64) error {
 		}
 		for _, handover := range job.handovers {
 			r.apply(handover)
+			if receipt, needed := handover.Receipt(); needed {
+				r.apply(receipt)
+			}
 		}
 		if err := r.onPicture(job.Result); err != nil {
 			return err

@@ -70,14 +70,24 @@ func (c *Cut) Picture() (*api.Picture, []byte) { return c.published() }
 // Prepare does now the part of a final's work that later cuts rest on, which they would otherwise do themselves.
 func (c *Cut) Prepare() { c.outcome() }
 
-// Handovers returns the records that a final asks to have logged in neighbouring regions, within a
-// few seconds. Repeats do no harm, so any replica may log them.
+// Handovers returns the records that a final asks to have logged in neighbouring regions, each with
+// its Receipt after it. Repeats do no harm, so any replica may log them.
 func (c *Cut) Handovers() []Part {
 	var parts []Part
 	for _, h := range c.outcome().Handovers {
 		parts = append(parts, Part{Region: h.To, Record: Record{Handover: h}})
 	}
 	return parts
+}
+
+// ClosesMs is when a handover stops being of use to the region whose log it is for.
+func (p Part) ClosesMs() int64 { return CutMs(p.Record.Handover.TimeMs, FinalRevision) }
+
+// Receipt returns the record that tells a handover's sender that it was logged before it closed, if it needs one.
+func (p Part) Receipt() (receipt Part, needed bool) {
+	h := p.Record.Handover
+	receipt = Part{Region: h.From, Record: Record{Handover: h.Receipt()}}
+	return receipt, receipt.Record.Handover != nil
 }
 
 // Audit returns what the region knew about its sites at a final.

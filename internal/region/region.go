@@ -72,7 +72,9 @@ func (r *Region) Apply(stampMs int64, record Record) (verdicts []api.Verdict, cu
 }
 
 func (r *Region) takeHandover(h *Handover) {
-	repeats := func(other *Handover) bool { return other.From == h.From && other.TimeMs == h.TimeMs }
+	repeats := func(other *Handover) bool {
+		return other.From == h.From && other.To == h.To && other.TimeMs == h.TimeMs
+	}
 	if h.TimeMs > r.finalMs && !slices.ContainsFunc(r.handovers, repeats) {
 		r.handovers = append(r.handovers, h)
 	}

@@ -17,38 +17,106 @@ func halvedCoast() *coast.Layout {
 	})
 }
 
-// Two radars put a slow vessel on either side of the seam, and for a while each region hears only one.
-func TestAVesselOnASeamIsShownOnceThoughCopiesAreLost(t *testing.T) {
-	const seconds, lostFrom, lostTo = 80, 40, 48
+// crossing runs a vessel that two radars report along the seam, while some records are lost on their way to
+// the other region. It fails unless every picture shows the vessel once, and under one id.
+type crossing struct {
+	seconds   int64
+	reportsAt func(second int64) []string // one for each radar
+	lost      func(second int64, part region.Part) bool
+}
+
+func (c crossing) run(t *testing.T) {
 	layout := halvedCoast()
 	regions := []*region.Region{region.New(layout, 0), region.New(layout, 1)}
-	shown := map[string]int{}
-	var apply func(clockMs int64, part region.Part) []api.Verdict
-	apply = func(clockMs int64, part region.Part) []api.Verdict {
-		verdicts, cuts := regions[part.Region].Apply(clockMs, part.Record)
+	shown, ids := map[string]int{}, map[string]bool{}
+	var apply func(second int64, part region.Part) []api.Verdict
+	apply = func(second int64, part region.Part) []api.Verdict {
+		verdicts, cuts := regions[part.Region].Apply(epochMs+1000*second, part.Record)
 		for _, cut := range cuts {
 			picture, _ := cut.Picture()
 			shown[fmt.Sprint((cut.TimeMs-epochMs)/1000, cut.Revision)] += len(picture.Tracks)
+			for _, track := range picture.Tracks {
+				ids[track.ID] = true
+			}
 			for _, handover := range cut.Handovers() {
-				apply(clockMs, handover)
+				if c.lost(second, handover) {
+					continue
+				}
+				apply(second, handover)
+				if receipt, needed := handover.Receipt(); needed {
+					apply(second, receipt)
+				}
 			}
 		}
 		return verdicts
 	}
-	for second := range int64(seconds) {
-		for i, text := range []string{"1,e=-15,ve=0.2,sigma=15", "1,e=1,ve=0.2,sigma=16"} {
+	for second := range c.seconds {
+		for i, text := range c.reportsAt(second) {
 			scan := &api.Scan{Site: layout.Coast.Sites[i].ID, TimeMs: epochMs + 1000*second, Tracks: []api.Report{parseReport(text, float64(second))}}
 			home := must(region.Route(layout, scan, &api.Acknowledgement{}))[0]
-			for _, margin := range region.Copies(layout, home, apply(scan.TimeMs, home)) {
-				if second < lostFrom || second >= lostTo {
-					apply(scan.TimeMs, margin)
+			for _, margin := range region.Copies(layout, home, apply(second, home)) {
+				if !c.lost(second, margin) {
+					apply(second, margin)
 				}
 			}
 		}
 	}
-	for second := range seconds - 12 {
+	for second := range c.seconds - 12 {
 		if first, final := shown[fmt.Sprint(second, 0)], shown[fmt.Sprint(second, region.FinalRevision)]; first != 1 || final != 1 {
 			t.Errorf("in second %d it was shown %d times, and %d in the final", second, first, final)
+		}
+	}
+	if len(ids) != 1 {
+		t.Errorf("it had the ids %v", ids)
+	}
+}
+
+// astride puts a slow vessel on either side of the seam.
+func astride(int64) []string { return []string{"1,e=-15,ve=0.2,sigma=15", "1,e=1,ve=0.2,sigma=16"} }
+
+func TestAVesselOnASeamIsShownOnceThoughCopiesAreLost(t *testing.T) {
+	crossing{80, astride, func(second int64, part region.Part) bool { return part.Record.Copy && second >= 40 && second < 48 }}.run(t)
+}
+
+func TestACourseOutlastsTheLossOfHandoversAndCopies(t *testing.T) {
+	crossing{90, astride, func(second int64, part region.Part) bool {
+		return second >= 20 && !part.Record.Copy || second >= 60 && second < 68
+	}}.run(t)
+}
+
+// The vessel is slower than it says, so each course has it cross at another time.
+func TestARegionDoesNotGoByACourseThatItsNeighbourLacks(t *testing.T) {
+	drifting := func(second int64) []string {
+		text := fmt.Sprintf("1,e=%g,ve=1.5,sigma=15", -60-0.5*float64(second))
+		return []string{text, text}
+	}
+	crossing{100, drifting, func(second int64, part region.Part) bool { return second >= 20 && !part.Record.Copy }}.run(t)
+}
+
+// Nothing comes for 40 s. The site then has the same vessel under its label, or has restarted and given it to another.
+func TestAnIDOutlastsASilenceButNotAReusedLabel(t *testing.T) {
+	for after, wantIDs := range map[string]int{"1,e=5000,ve=4": 1, "1,e=5600,ve=4": 2, "2,e=5000,ve=4": 2} {
+		layout, ids := halvedCoast(), map[string]bool{}
+		east := region.New(layout, 1)
+		for second := range int64(100) {
+			var record region.Record
+			if second < 30 || second >= 70 {
+				text := after
+				if second < 30 {
+					text = "1,e=5000,ve=4"
+				}
+				record.Scan = &api.Scan{Site: "b", TimeMs: epochMs + 1000*second, Tracks: []api.Report{parseReport(text, float64(second))}}
+			}
+			_, cuts := east.Apply(epochMs+1000*second, record)
+			for _, cut := range cuts {
+				picture, _ := cut.Picture()
+				for _, track := range picture.Tracks {
+					ids[track.ID] = true
+				}
+			}
+		}
+		if len(ids) != wantIDs {
+			t.Errorf("with %q after the silence, the ids were %v", after, ids)
 		}
 	}
 }

@@ -45,18 +45,18 @@ const (
 )
 
 // handovers lists, for each region near this one, the vessels shown here that it can hear, and now and
-// then the MMSIs of those that it cannot. This region's own has every course that it lays down.
-func (s *step) handovers() (own *Handover, others []*Handover) {
-	own = &Handover{From: s.Region, To: s.Region, TimeMs: s.TimeMs + handoverDelayMs}
+// then the MMSIs of those that it cannot.
+func (s *step) handovers() (handovers []*Handover) {
 	if s.TimeMs%handoverEveryMs != 0 {
-		return own, nil
+		return nil
 	}
+	var courses []Course
 	mmsis := make([]uint32, len(s.vessels))
 	for g := range s.vessels {
 		if v := &s.vessels[g]; !v.dead && v.Shown {
 			mmsis[g] = s.broadcastMMSI(g)
 			if course, nearSeam := s.course(g); nearSeam {
-				own.Courses = append(own.Courses, course)
+				courses = append(courses, course)
 			}
 		}
 	}
@@ -66,8 +66,8 @@ func (s *step) handovers() (own *Handover, others []*Handover) {
 		if to == s.Region || !tellMMSIs && !slices.Contains(s.Layout.Regions[s.Region].Neighbours(), to) {
 			continue
 		}
-		h := &Handover{From: s.Region, To: to, TimeMs: own.TimeMs}
-		h.Courses = slices.DeleteFunc(slices.Clone(own.Courses), func(c Course) bool { return !s.Layout.Regions[to].Hears(c.Lat, c.Lon) })
+		h := &Handover{From: s.Region, To: to, TimeMs: s.TimeMs + handoverDelayMs}
+		h.Courses = slices.DeleteFunc(slices.Clone(courses), func(c Course) bool { return !s.Layout.Regions[to].Hears(c.Lat, c.Lon) })
 		for g := range s.vessels {
 			v := &s.vessels[g]
 			if v.dead || !v.Shown {
@@ -80,10 +80,10 @@ func (s *step) handovers() (own *Handover, others []*Handover) {
 			}
 		}
 		if len(h.Tracks)+len(h.Courses)+len(h.MMSIs) > 0 {
-			others = append(others, h)
+			handovers = append(handovers, h)
 		}
 	}
-	return own, others
+	return handovers
 }
 
 func (s *step) handed(g int) HandedTrack {
@@ -115,9 +115,13 @@ func (s *step) sharpestLabels(g int) []SiteLabel {
 	})
 	var labels []SiteLabel
 	for _, i := range members[:min(len(members), handedLabels)] {
-		labels = append(labels, SiteLabel{s.sites[s.sources[i].Site].Site, s.sources[i].label.Key})
+		labels = append(labels, s.siteLabel(i))
 	}
 	return labels
+}
+
+func (s *step) siteLabel(i int32) SiteLabel {
+	return SiteLabel{s.sites[s.sources[i].Site].Site, s.sources[i].label.Key}
 }
 
 // adopt gives vessels the names that neighbours have handed over. A vessel that this region already
@@ -126,12 +130,7 @@ func (s *step) adopt() {
 	if len(s.Handovers) == 0 {
 		return
 	}
-	bearers := make(map[ID]*vessel, len(s.vessels))
-	for g := range s.vessels {
-		if v := &s.vessels[g]; v.named {
-			bearers[v.ID] = v
-		}
-	}
+	bearers := s.bearers()
 	inOrder := func(a, b *Handover) int { return cmp.Or(cmp.Compare(a.TimeMs, b.TimeMs), a.From-b.From) }
 	for _, h := range slices.SortedFunc(slices.Values(s.Handovers), inOrder) {
 		for _, handed := range h.Tracks {
@@ -152,6 +151,16 @@ func (s *step) adopt() {
 			v.Name, v.Confirmed, bearers[handed.ID] = handed.Name, true, v
 		}
 	}
+}
+
+func (s *step) bearers() map[ID]*vessel {
+	bearers := make(map[ID]*vessel, len(s.vessels))
+	for g := range s.vessels {
+		if v := &s.vessels[g]; v.named {
+			bearers[v.ID] = v
+		}
+	}
+	return bearers
 }
 
 // holdsAny reports whether one of the labels is still a vessel's. A handover is many seconds old, and

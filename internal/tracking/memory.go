@@ -14,13 +14,14 @@ import (
 
 // Memory is all that carries over from one final second to the next. It is never changed once made.
 type Memory struct {
-	TimeMs int64
-	Sites  []SiteMemory // in order of Site, and only those heard here
-	Tracks []TrackMemory
+	TimeMs   int64
+	Sites    []SiteMemory // in order of Site, and only those heard here
+	Tracks   []TrackMemory
+	Silenced []SilencedTrack
 	// Elsewhere is the other regions' latest handovers that list MMSIs.
 	Elsewhere []*Handover
-	// Charts is the courses of recent handovers, this region's own too.
-	Charts []*Handover
+	// Courses are those agreed with neighbours that hold now, or will.
+	Courses []Course
 }
 
 // SiteMemory is what is remembered about one site.

@@ -141,10 +141,10 @@ func (s *step) habitsOf(place int32) habits {
 
 func (s *step) predictOne(to *source, label *LabelMemory, report *Reading, site *habits) {
 	memory := &s.sites[site.place]
-	silenceMs, gapMs := site.heardMs-label.TimeMs, label.expectedGapMs(memory, site.passesMessages)
+	unheardMs, gapMs := site.heardMs-label.TimeMs, label.expectedGapMs(memory, site.passesMessages)
 	to.Scale, to.Link, to.Site, to.MMSI = geo.ScaleAt(report.Lat), label.Link, site.place, report.MMSI
 	to.Broadcast = (report.MMSI != 0 || site.anonymous) && site.Kind == coast.AIS
-	to.Current, to.Stray, to.ended = 10*silenceMs < 9*gapMs, false, silenceMs > 2*gapMs+usualGapMs
+	to.Current, to.Stray, to.ended = 10*unheardMs < 9*gapMs, false, unheardMs > 2*gapMs+usualGapMs
 	to.label, to.track, to.described = label, label.Group, label.Particulars != nil
 	to.existence, to.rawDet = report.Existence, (*gaussian.Matrix)(&report.Cov).PositionDet()
 

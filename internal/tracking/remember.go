@@ -10,12 +10,13 @@ import (
 // remember returns the memory that follows a final second.
 func (s *step) remember() *Memory {
 	s.learnClutter()
-	next := &Memory{TimeMs: s.TimeMs, Tracks: make([]TrackMemory, 0, len(s.vessels)), Elsewhere: s.elsewhere()}
+	next := &Memory{TimeMs: s.TimeMs, Tracks: make([]TrackMemory, 0, len(s.vessels)), Elsewhere: s.elsewhere(), Courses: s.courses}
 	places := make([]int32, len(s.vessels))
 	// Neighbours are kept together, so that the next step's searches stay in the cache.
 	for _, g := range s.scene.ByPlace() {
 		v, group := &s.vessels[g], &s.scene.Groups[g]
 		if places[g] = associate.None; v.dead {
+			s.noteSilenced(g)
 			continue
 		}
 		v.Point = group.Point
@@ -24,6 +25,7 @@ func (s *step) remember() *Memory {
 		places[g] = int32(len(next.Tracks))
 		next.Tracks = append(next.Tracks, v.TrackMemory)
 	}
+	next.Silenced = s.silenced
 	for place, site := range s.sites {
 		if len(site.Labels) > 0 {
 			site.Doubling = s.scene.Doubling(place)

@@ -16,17 +16,18 @@ import (
 
 // Course decides which region shows an id: the one in which the course lies at the picture's time.
 type Course struct {
-	ID ID
+	ID     ID
+	FromMs int64
 	// Point is where the course lies when it takes effect, with a true longitude.
 	gaussian.Point
 }
 
 const (
 	// Courses take effect this long after the rest of their handover, so that they are logged in time
-	// for revision 0 too. They outlast the next two handovers, in case those are lost.
-	courseDelayMs, courseLastsMs = 5000, 3 * handoverEveryMs
-	// A course is laid down if it comes this near to a seam.
-	nearSeamM = 400
+	// for revision 0 too. One that is not renewed still holds through an outage and its aftermath.
+	courseDelayMs, courseLastsMs = 5000, silenceMs
+	// A course is laid down if it comes this near to a seam, or could within so many seconds.
+	nearSeamM, nearSeamS = 400, 30
 	// A vessel that leaves its course is shown no further than this outside a region, where a console may not look for it.
 	strayM = 100
 )
@@ -37,12 +38,20 @@ func (s *step) course(g int) (c Course, nearSeam bool) {
 	p := group.Point
 	p.Advance((handoverDelayMs+courseDelayMs)/1000, group.Scale)
 	// Six decimals are a decimetre. They keep the record short.
-	c = Course{s.vessels[g].ID, gaussian.Point{
+	c = Course{s.vessels[g].ID, s.TimeMs + handoverDelayMs + courseDelayMs, gaussian.Point{
 		Lat: rounded(p.Lat, 1e6), Lon: rounded(geo.WrapLon(p.Lon+s.meridian), 1e6), Ve: rounded(p.Ve, 100), Vn: rounded(p.Vn, 100),
 	}}
-	reachM := nearSeamM + float64(math.Sqrt(p.Speed2())*courseLastsMs/1000)
-	homes := s.homesAround(c.Lat, c.Lon, reachM)
+	homes := s.homesAround(c.Lat, c.Lon, nearSeamM+float64(math.Sqrt(p.Speed2())*nearSeamS))
 	return c, slices.Min(homes[:]) != slices.Max(homes[:])
+}
+
+// Receipt returns what a handover's sender logs for itself once the handover has arrived in time, or nil.
+// A region that went by courses which its neighbour never got would often disagree with it at a crossing.
+func (h *Handover) Receipt() *Handover {
+	if len(h.Courses) == 0 {
+		return nil
+	}
+	return &Handover{From: h.From, To: h.To, TimeMs: h.TimeMs + courseDelayMs, Courses: h.Courses}
 }
 
 // homesAround returns the regions at the corners of a square about a point.
@@ -55,27 +64,23 @@ func (s *step) homesAround(lat, lon, reachM float64) [4]int {
 
 func rounded(x, perUnit float64) float64 { return math.Round(x*perUnit)/perUnit + 0 }
 
-// charted returns the handovers whose courses hold now or will, this region's own too, newest first.
-func (s *step) charted(own ...*Handover) []*Handover {
-	charts := slices.DeleteFunc(slices.Concat(s.before.Charts, s.Handovers, own), func(h *Handover) bool {
-		return len(h.Courses) == 0 || s.TimeMs-h.TimeMs >= courseDelayMs+courseLastsMs
-	})
-	slices.SortFunc(charts, func(a, b *Handover) int { return cmp.Or(cmp.Compare(b.TimeMs, a.TimeMs), a.From-b.From) })
-	for i, h := range charts {
-		charts[i] = &Handover{From: h.From, TimeMs: h.TimeMs, Courses: h.Courses}
-	}
-	return charts
-}
-
-// followCourses finds the region in which each id's newest course lies now.
+// followCourses keeps the courses that hold now or will, and finds the region in which each id's lies now.
 func (s *step) followCourses() {
+	courses := slices.Clone(s.before.Courses)
+	for _, h := range s.Handovers {
+		courses = append(courses, h.Courses...)
+	}
+	slices.SortFunc(courses, func(a, b Course) int {
+		return cmp.Or(cmp.Compare(a.ID, b.ID), cmp.Compare(b.FromMs, a.FromMs),
+			cmp.Compare(a.Lat, b.Lat), cmp.Compare(a.Lon, b.Lon), cmp.Compare(a.Ve, b.Ve), cmp.Compare(a.Vn, b.Vn))
+	})
 	s.owners = map[ID]int{}
-	for _, h := range slices.Backward(s.charted()) {
-		sinceMs := s.TimeMs - h.TimeMs - courseDelayMs
-		if sinceMs < 0 {
-			break
+	for _, c := range slices.Compact(courses) {
+		sinceMs := s.TimeMs - c.FromMs
+		if _, superseded := s.owners[c.ID]; superseded || sinceMs >= courseLastsMs {
+			continue
 		}
-		for _, c := range h.Courses {
+		if s.courses = append(s.courses, c); sinceMs >= 0 {
 			c.Advance(float64(sinceMs)/1000, geo.ScaleAt(c.Lat))
 			s.owners[c.ID] = s.Layout.Home(c.Lat, geo.WrapLon(c.Lon))
 		}

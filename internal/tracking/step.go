@@ -34,11 +34,9 @@ func Draw(memory *Memory, second Second) []api.Track {
 func Close(memory *Memory, second Second) Outcome {
 	s := begin(memory, second, true)
 	defer s.end()
-	own, others := s.handovers()
-	outcome := Outcome{Tracks: s.shown(), Handovers: others}
+	outcome := Outcome{Handovers: s.handovers(), Tracks: s.shown()}
 	s.examine()
 	outcome.Memory = s.remember()
-	outcome.Memory.Charts = s.charted(own)
 	return outcome
 }
 
@@ -49,8 +47,10 @@ type step struct {
 	final    bool
 	meridian float64 // longitudes are measured from here
 
-	sites  []SiteMemory
-	owners map[ID]int // of the ids that have a course
+	sites    []SiteMemory
+	courses  []Course        // those that are kept
+	owners   map[ID]int      // of the ids that have a course
+	silenced []SilencedTrack // those that are kept
 	*workspace
 	size int // of the workspace
 }
@@ -71,6 +71,7 @@ func begin(memory *Memory, second Second, final bool) *step {
 	s.scene.Associate(len(memory.Tracks), func(track int) bool { return s.reviews(int64(memory.Tracks[track].ID)) })
 	s.vessels = append(s.vessels[:0], make([]vessel, len(s.scene.Groups))...)
 	s.name()
+	s.revive()
 	s.adopt()
 	s.followCourses()
 	s.judge()
