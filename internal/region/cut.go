@@ -67,6 +67,9 @@ func (c *Cut) memoryAfter() func() *tracking.Memory {
 // Picture returns the picture and its binary form, which callers share and must not change.
 func (c *Cut) Picture() (*api.Picture, []byte) { return c.published() }
 
+// Tracks returns the picture's tracks, which are ready before its binary form and digest are.
+func (c *Cut) Tracks() []api.Track { return c.outcome().Tracks }
+
 // Prepare does now the part of a final's work that later cuts rest on, which they would otherwise do themselves.
 func (c *Cut) Prepare() { c.outcome() }
 

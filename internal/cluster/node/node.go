@@ -143,5 +143,8 @@ func (s show) Publish(index int, cut *region.Cut) {
 func (s show) SetCurrent(index int, current bool) { s.hub.SetCurrent(index, current) }
 
 func watchable(cut *region.Cut) watch.Cut {
-	return watch.Cut{TimeMs: cut.TimeMs, Version: cut.Version, Revision: cut.Revision, Final: cut.Final, Picture: cut.Picture, Report: cut.Report}
+	return watch.Cut{
+		TimeMs: cut.TimeMs, Version: cut.Version, Revision: cut.Revision, Final: cut.Final,
+		Picture: cut.Picture, Tracks: cut.Tracks, Report: cut.Report,
+	}
 }

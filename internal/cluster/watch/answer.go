@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"coastpic/api"
+	"coastpic/api/compact"
+	"coastpic/internal/coast"
 )
 
 // Replicas cut a version within milliseconds of each other. One that takes longer is behind.
@@ -18,18 +20,18 @@ func (h *Hub) answer(ctx context.Context, q question) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	if q.Kind == wholePicture {
+	switch q.Kind {
+	case wholePicture:
 		_, binary, err := h.compute(ctx, c)
 		return binary, err
+	case compactPicture:
+		return h.frame(ctx, q.Region, c)
 	}
 	picture, err := h.picture(ctx, c)
 	if err != nil {
 		return nil, err
 	}
 	switch q.Kind {
-	case compactPicture:
-		c.tiled.Do(func() { c.frame = encodeTiles(picture) })
-		return c.frame, nil
 	case explanation:
 		return h.explain(ctx, q, c, picture)
 	case matchingTracks:
@@ -82,20 +84,68 @@ func (h *Hub) recall(ctx context.Context, region int, timeMs int64, revision int
 	return hold(cut), nil
 }
 
-// compute is held.compute, once it is the cut's turn.
-func (h *Hub) compute(ctx context.Context, c *held) (*api.Picture, []byte, error) {
-	if _, binary := c.parts(); binary == nil {
-		turns := h.revising
-		if c.eager() {
-			turns = h.drawing
-		}
+// awaitTurn returns once a cut may be computed. Every node asks for the same one at once, and they wait
+// for each other first: side by side they would take all the turns, and hold up the node's other regions.
+func (h *Hub) awaitTurn(ctx context.Context, c *held) (done func(), err error) {
+	c.computing.Lock()
+	if _, binary := c.parts(); binary != nil {
+		return c.computing.Unlock, nil
+	}
+	turns := h.revising
+	if c.eager() {
+		turns = h.drawing
+	}
+	if ctx.Err() == nil {
 		select {
 		case turns <- struct{}{}:
-			defer func() { <-turns }()
+			return func() { <-turns; c.computing.Unlock() }, nil
 		case <-ctx.Done():
-			return nil, nil, ctx.Err()
 		}
 	}
+	c.computing.Unlock()
+	return nil, ctx.Err()
+}
+
+// frame returns a cut's compact form, which is made once for all the nodes.
+func (h *Hub) frame(ctx context.Context, region int, c *held) ([]byte, error) {
+	c.tiling.Lock()
+	defer c.tiling.Unlock()
+	if c.frame == nil {
+		tracks, err := h.tracks(ctx, c)
+		if err != nil {
+			return nil, err
+		}
+		c.frame = encodeTiles(compact.Header{
+			Region: coast.RegionID(region), TimeMs: c.timeMs, Version: c.version, Revision: c.revision, Final: c.final,
+		}, tracks)
+	}
+	return c.frame, nil
+}
+
+// tracks hurries only revision 0. Any other cut is let go once it has its binary form, so it is given one.
+func (h *Hub) tracks(ctx context.Context, c *held) ([]api.Track, error) {
+	if cut, _ := c.parts(); cut != nil && cut.Revision == 0 {
+		done, err := h.awaitTurn(ctx, c)
+		if err != nil {
+			return nil, err
+		}
+		defer done()
+		return cut.Tracks(), nil
+	}
+	picture, err := h.picture(ctx, c)
+	if err != nil {
+		return nil, err
+	}
+	return picture.Tracks, nil
+}
+
+// compute is held.compute, once it is the cut's turn.
+func (h *Hub) compute(ctx context.Context, c *held) (*api.Picture, []byte, error) {
+	done, err := h.awaitTurn(ctx, c)
+	if err != nil {
+		return nil, nil, err
+	}
+	defer done()
 	picture, binary := c.compute()
 	if binary == nil {
 		return nil, nil, errors.New("the revision left the recent window while it waited: ask again")

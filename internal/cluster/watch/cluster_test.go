@@ -120,6 +120,7 @@ func (c *testCluster) cutOf(region, second, revision int, computing func()) Cut 
 		}
 		return picture, picture.Seal()
 	})
+	cut.Tracks = func() []api.Track { picture, _ := cut.Picture(); return picture.Tracks }
 	cut.Report = func(s api.Source) (api.Report, bool) { return api.Report{Label: s.Label, State: tracks[0].State}, true }
 	return cut
 }

@@ -37,6 +37,8 @@ type Cut struct {
 	Standby bool
 	// Picture returns the picture and its binary form. Only the first call is expensive.
 	Picture func() (*api.Picture, []byte)
+	// Tracks returns the picture's tracks a little sooner, as it does not wait for the binary form.
+	Tracks func() []api.Track
 	// Report returns the report, as its site sent it, that a source of the picture names. It may be nil.
 	Report func(api.Source) (api.Report, bool)
 }

@@ -25,19 +25,16 @@ type tile struct {
 }
 
 // encodeTiles returns one frame with all of a picture's tracks, tile by tile.
-func encodeTiles(picture *api.Picture) []byte {
-	order := make([]spot, len(picture.Tracks))
-	for i := range picture.Tracks {
-		track := &picture.Tracks[i]
+func encodeTiles(header compact.Header, all []api.Track) []byte {
+	order := make([]spot, len(all))
+	for i := range all {
+		track := &all[i]
 		order[i] = spot{track.Lat, track.Lon, track}
 	}
 	arrange(order)
 	tracks := make([]byte, 0, 40*len(order))
 	for _, s := range order {
 		tracks = compact.AppendTrack(tracks, s.track)
-	}
-	header := compact.Header{
-		Region: picture.Region, TimeMs: picture.TimeMs, Version: picture.Version, Revision: picture.Revision, Final: picture.Final,
 	}
 	return append(compact.AppendHeader(nil, header, len(tracks)), tracks...)
 }

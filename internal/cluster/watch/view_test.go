@@ -26,7 +26,7 @@ func TestAViewHoldsEveryTrackInIt(t *testing.T) {
 			picture.Tracks[i] = api.Track{ID: fmt.Sprint(i), State: api.State{Lat: lat(), Lon: lon()}}
 		}
 		view := coast.Bounds{West: lon(), South: lat(), East: lon(), North: lat()}
-		indexed, err := indexTiles(encodeTiles(&picture))
+		indexed, err := indexTiles(encodeTiles(compact.Header{}, picture.Tracks))
 		if err != nil {
 			t.Fatal(err)
 		}

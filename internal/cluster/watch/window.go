@@ -44,8 +44,9 @@ type held struct {
 	cut    *Cut   // nil once released
 	binary []byte // nil until computed
 
-	tiled sync.Once
-	frame []byte
+	computing sync.Mutex
+	tiling    sync.Mutex // guards the frame
+	frame     []byte
 }
 
 func newWindow() *window {

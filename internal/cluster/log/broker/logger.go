@@ -41,6 +41,10 @@ func (l *logger) failure() error {
 	return nil
 }
 
-func (l *logger) clientError(_ *nats.Conn, _ *nats.Subscription, err error) {
-	l.to.Warn("messages between nodes were dropped", "error", err)
+func (l *logger) clientError(_ *nats.Conn, subscription *nats.Subscription, err error) {
+	var subject string
+	if subscription != nil {
+		subject = subscription.Subject
+	}
+	l.to.Warn("messages between nodes were dropped", "subject", subject, "error", err)
 }
