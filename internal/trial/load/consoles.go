@@ -109,6 +109,7 @@ func (c *console) hold(timeMs, atMs int64) {
 	for _, tally := range c.tallies() {
 		tally.add(atMs-timeMs, 1)
 	}
+	c.run.result.noteWorst((timeMs-c.run.result.StartMs)/1000, atMs-timeMs)
 }
 
 // sending counts the regions that have lately sent a picture, which after a split are more than at first.

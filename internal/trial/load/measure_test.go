@@ -52,7 +52,7 @@ func TestAConsoleHoldsASecondOnlyWithAllItsRegions(t *testing.T) {
 	}
 	c.giveUpThrough(r.untilMs)
 	pictures := Delays{CountByMs: map[int64]int{450: 1, 1300: 1}, Missed: 3}
-	want := Result{Picture: pictures, StraitPicture: pictures, Revision: Delays{CountByMs: map[int64]int{1600: 1}}, WentBack: 1}
+	want := Result{Picture: pictures, StraitPicture: pictures, Revision: Delays{CountByMs: map[int64]int{1600: 1}}, WorstPictureMs: map[int64]int64{11: 450, 13: 1300}, WentBack: 1}
 	if !reflect.DeepEqual(r.result, want) {
 		t.Errorf("got %#v\nwant %#v", r.result, want)
 	}

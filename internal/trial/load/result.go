@@ -29,6 +29,8 @@ type Result struct {
 	Final           Delays `json:"final"`
 	Acknowledgement Delays `json:"acknowledgement"`
 	Sending         Delays `json:"sending"` // behind schedule, which is the load's own fault
+	// WorstPictureMs is the longest that a console waited for each measured second, unless it missed it.
+	WorstPictureMs map[int64]int64 `json:"worst_picture_ms,omitempty"` // by seconds since the start
 
 	Verdicts     api.Counts `json:"verdicts"` // a report that was given up on counts as retry
 	DueLate      int        `json:"due_late"` // reports that the scenario itself delays by over 10 s
@@ -62,6 +64,9 @@ func (r *Result) Merge(other *Result) error {
 	for i, row := range r.delays() {
 		row.merge(*theirs[i].Delays)
 	}
+	for second, delayMs := range other.WorstPictureMs {
+		r.noteWorst(second, delayMs)
+	}
 	r.Verdicts.Add(other.Verdicts)
 	r.DueLate += other.DueLate
 	r.Sent += other.Sent
@@ -75,6 +80,13 @@ func (r *Result) Merge(other *Result) error {
 		r.Nodes = other.Nodes
 	}
 	return nil
+}
+
+func (r *Result) noteWorst(second, delayMs int64) {
+	if r.WorstPictureMs == nil {
+		r.WorstPictureMs = map[int64]int64{}
+	}
+	r.WorstPictureMs[second] = max(r.WorstPictureMs[second], delayMs)
 }
 
 // RetryPercent is the share of reports sent that got no verdict but retry. It is NaN if none was sent.
