@@ -67,8 +67,8 @@ func TestSplitsShowEachVesselOnceUnderItsID(t *testing.T) {
 		}
 		if parent, due := map[int64]int{30: 0, 270: 1}[second]; due {
 			split, share, err := region.PlanSplit(layout, parent, newest[parent])
-			if err != nil || share > 0.6 {
-				t.Fatalf("the busier half would have %.2f of the load: %v", share, err)
+			if err != nil || share > 0.6 || split.WarmUpMs > 40_000 {
+				t.Fatalf("the busier half would have %.2f of the load, after %d ms: %v", share, split.WarmUpMs, err)
 			}
 			layout = must(run.Split(split))
 		}

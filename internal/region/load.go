@@ -5,14 +5,15 @@ import (
 
 	"coastpic/api"
 	"coastpic/internal/coast"
+	"coastpic/internal/tracking"
 )
 
 const (
 	// warmUpMs gives a new region 30 final seconds, for several handovers and for its audit of the sites.
 	warmUpMs = 40_000
 	// A moored vessel's transponder sends every 3 minutes, and some receivers pass on nothing between.
+	// The new region waits for those reports only if there may be too many to hand over.
 	slowWarmUpMs = warmUpMs + 180_000
-	slowReportMs = 15_000
 )
 
 // Load returns the places of the reports that a picture's last second brought.
@@ -50,17 +51,8 @@ func PlanSplit(layout *coast.Layout, region int, picture *api.Picture) (split co
 		return split, 0, fmt.Errorf("region %s is too small to split: its halves would be mostly margin", picture.Region)
 	}
 	split = coast.Split{Parent: region, Seam: seam, WarmUpMs: warmUpMs}
-	for i := range picture.Tracks {
-		if picture.TimeMs-newestMs(&picture.Tracks[i]) > slowReportMs {
-			split.WarmUpMs = slowWarmUpMs
-		}
+	if !tracking.CanHandOver(picture) {
+		split.WarmUpMs = slowWarmUpMs
 	}
 	return split, share, nil
-}
-
-func newestMs(track *api.Track) (ms int64) {
-	for _, source := range track.Sources {
-		ms = max(ms, source.TimeMs)
-	}
-	return ms
 }

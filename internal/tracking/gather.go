@@ -17,7 +17,7 @@ var firstSharpestM2 = map[coast.Kind]float64{coast.Radar: 2.5 * 2.5, coast.Camer
 // gather sets the step's sites to the memory's, with each label's newest report among the batches.
 // The result does not depend on how the reports were batched or ordered.
 func (s *step) gather() {
-	batches := slices.Clone(s.Batches)
+	batches := append(s.handedBatches(), s.Batches...)
 	slices.SortFunc(batches, func(a, b *Batch) int { return cmp.Or(a.Site-b.Site, cmp.Compare(a.TimeMs, b.TimeMs)) })
 	var own [][]*Batch // beside the sites
 	for known := s.before.Sites; len(known) > 0 || len(batches) > 0; {
@@ -83,7 +83,7 @@ func (l *LabelMemory) expectedGapMs(site *SiteMemory, passesMessages bool) int64
 	if !passesMessages || l.Report.MMSI == 0 {
 		return max(cmp.Or(gapMs, int64(site.GapMs)), usualGapMs)
 	}
-	if r := l.Report; float64(r.Ve*r.Ve)+float64(r.Vn*r.Vn) < mooredSpeed2 {
+	if l.Report.moored() {
 		return mooredBroadcastMs
 	}
 	return max(gapMs, movingBroadcastMs)

@@ -19,6 +19,8 @@ type Handover struct {
 	Courses  []Course `json:",omitempty"`
 	// MMSIs are those of the vessels that it shows and the other region cannot hear.
 	MMSIs []uint32 `json:",omitempty"`
+	// Reports are only for a region that is splitting from the sender.
+	Reports []HandedReport `json:",omitempty"`
 }
 
 // HandedTrack is a name, and labels by which the other region can recognise its vessel.
@@ -66,7 +68,7 @@ func (s *step) handovers() (handovers []*Handover) {
 		if to == s.Region || !tellMMSIs && !slices.Contains(s.Layout.Regions[s.Region].Neighbours(), to) {
 			continue
 		}
-		h := &Handover{From: s.Region, To: to, TimeMs: s.TimeMs + handoverDelayMs}
+		h := &Handover{From: s.Region, To: to, TimeMs: s.TimeMs + handoverDelayMs, Reports: s.unheardBy(to)}
 		h.Courses = slices.DeleteFunc(slices.Clone(courses), func(c Course) bool { return !s.Layout.Regions[to].Hears(c.Lat, c.Lon) })
 		for g := range s.vessels {
 			v := &s.vessels[g]
@@ -79,7 +81,7 @@ func (s *step) handovers() (handovers []*Handover) {
 				h.MMSIs = append(h.MMSIs, mmsis[g])
 			}
 		}
-		if len(h.Tracks)+len(h.Courses)+len(h.MMSIs) > 0 {
+		if len(h.Tracks)+len(h.Courses)+len(h.MMSIs)+len(h.Reports) > 0 {
 			handovers = append(handovers, h)
 		}
 	}

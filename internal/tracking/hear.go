@@ -31,10 +31,10 @@ func (h *hearing) hear(site *SiteMemory, batches []*Batch) {
 		to.key, to.timeMs, to.gapMs, to.known, to.batch = from.Key, from.TimeMs, from.GapMs, int32(k), none
 	}
 	for b, batch := range batches {
-		if site.NewestMs != 0 && site.NewestMs != batch.TimeMs {
+		if site.NewestMs != 0 && site.NewestMs < batch.TimeMs {
 			site.GapMs = usualGap(site.GapMs, min(batch.TimeMs-site.NewestMs, slowestScanMs))
 		}
-		site.NewestMs = batch.TimeMs
+		site.NewestMs = max(site.NewestMs, batch.TimeMs) // a handed report is older
 		h.take(batch, int32(b))
 		// The parts of one scan are taken in together, or a scan in many parts would be quadratic.
 		if b+1 == len(batches) || batches[b+1].TimeMs != batch.TimeMs {
