@@ -26,6 +26,7 @@ type beat struct {
 	WriteTime     time.Duration     `json:",omitempty"` // of its disk, lately
 	SlowDisk      bool              `json:",omitempty"`
 	Busy          bool              `json:",omitempty"`
+	Directing     bool              `json:",omitempty"` // moves that an administrator asked for
 	Deaf          bool              `json:",omitempty"` // it has been cut off for two beats, so not merely frozen
 	Unheard       int               `json:",omitempty"` // how many voters it cannot hear
 	Suspicion     gate.Suspicion    `json:",omitempty"`
@@ -52,6 +53,7 @@ type replicaBeat struct {
 	Current     bool
 	First, Last uint64
 	BytesPerS   int64
+	CostMs      int64 `json:",omitempty"`
 }
 
 func (l *Log) exchangeBeats(ctx context.Context) error {
@@ -86,7 +88,7 @@ func (l *Log) ownBeat() beat {
 		return b
 	}
 	_, absent := l.roster.attendance()
-	b.Unheard, b.Busy = len(absent), l.busy.Load()
+	b.Unheard, b.Busy, b.Directing = len(absent), l.busy.Load(), l.directing.Load() > 0
 	b.Counters, b.Fences = l.roster.counters(), l.roster.knownFences()
 	b.Counters[b.Name] = max(b.Counters[b.Name], l.disk.announced.Load())
 	s := l.store.Load()
@@ -128,7 +130,10 @@ func (l *Log) observeReplica(r *replica) {
 	every(r.ctx, surveyInterval, func() {
 		escort.step(l.roster, r.stream.Group())
 		first, last, _ := r.stream.Span()
-		r.view.Store(&replicaBeat{r.region, l.viewOf(r.stream.Group()), r.current(), first, last, int64(load.update(r.received.Load()))})
+		r.view.Store(&replicaBeat{
+			Region: r.region, groupBeat: l.viewOf(r.stream.Group()), Current: r.current(), First: first, Last: last,
+			BytesPerS: int64(load.update(r.received.Load())), CostMs: r.costMs.Load(),
+		})
 	})
 }
 

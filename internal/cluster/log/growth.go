@@ -31,7 +31,7 @@ type Mover struct {
 
 // Rebalance moves regions from the busier nodes to the others, by the bytes that they log.
 func (m Mover) Rebalance(ctx context.Context) error {
-	sleep.For(ctx, newsTakes)
+	defer m.direct(ctx)()
 	if voters, _ := m.Log.roster.attendance(); len(m.Log.targets("")) < len(voters) {
 		return fmt.Errorf("of %v only %v are ready: wait for the others, or drain them", voters, m.Log.targets(""))
 	}
@@ -42,7 +42,7 @@ func (m Mover) Rebalance(ctx context.Context) error {
 
 // Drain moves every region off another node, whether that runs or is dead, and takes away its vote.
 func (m Mover) Drain(ctx context.Context, node string) error {
-	sleep.For(ctx, newsTakes)
+	defer m.direct(ctx)()
 	if voters, _ := m.Log.roster.attendance(); !slices.Contains(voters, node) || node == m.Log.config.Name {
 		return fmt.Errorf("%q is not another of the nodes that hold logs, which are %v", node, voters)
 	}
@@ -69,18 +69,19 @@ func (m Mover) Drain(ctx context.Context, node string) error {
 	})
 }
 
+// direct stops Relieve on every node, until done is called.
+func (m Mover) direct(ctx context.Context) (done func()) {
+	m.Log.directing.Add(1)
+	sleep.For(ctx, newsTakes)
+	return func() { m.Log.directing.Add(-1) }
+}
+
 func (m Mover) moveAll(ctx context.Context, next func([]placement.Region) (placement.Move, bool)) error {
 	// The loads are taken once, so that moves cannot chase the traffic for ever.
 	var regions []placement.Region
-	err := m.await(ctx, func() error {
-		regions = nil
-		for _, r := range m.Log.Regions() {
-			if r.Leader == "" || r.moving(m.Log.config.Replicas) {
-				return fmt.Errorf("%s has no leader, or is still moving among %v", r.ID, r.Replicas)
-			}
-			regions = append(regions, r.weighed())
-		}
-		return nil
+	err := m.await(ctx, func() (err error) {
+		regions, err = m.Log.settledRegions()
+		return err
 	})
 	for move, more := next(regions); more && err == nil; move, more = next(regions) {
 		i := slices.Index(m.Log.config.all(), move.Region)
@@ -89,8 +90,21 @@ func (m Mover) moveAll(ctx context.Context, next func([]placement.Region) (place
 	return err
 }
 
-func (r RegionState) weighed() placement.Region {
-	return placement.Region{ID: r.ID, Load: float64(idleBytesPerS + r.BytesPerS), Replicas: r.Replicas}
+func (l *Log) settledRegions() ([]placement.Region, error) {
+	states := l.Regions()
+	for _, r := range states {
+		if r.Leader == "" || r.moving(l.config.Replicas) {
+			return nil, fmt.Errorf("%s has no leader, or is still moving among %v", r.ID, r.Replicas)
+		}
+	}
+	return weigh(states), nil
+}
+
+func weigh(states []RegionState) (regions []placement.Region) {
+	for _, r := range states {
+		regions = append(regions, placement.Region{ID: r.ID, Load: float64(idleBytesPerS + r.BytesPerS), Replicas: r.Replicas})
+	}
+	return placement.WithHeadroom(regions)
 }
 
 // move returns the region's new replicas, once all of them are whole and the old one is gone.

@@ -1,26 +1,49 @@
 package log
 
-import "coastpic/internal/cluster/log/broker"
+import (
+	"time"
 
-// shareLeadership hands one region to another replica, if that node leads at least two fewer.
+	"coastpic/internal/cluster/log/broker"
+	"coastpic/internal/cluster/log/placement"
+)
+
+// shareLeadership hands one region to another replica, if that would have pictures drawn sooner.
 func (l *Log) shareLeadership(s *store) {
-	regions, led, fit := l.Regions(), map[string]int{}, map[string]bool{}
-	for _, region := range regions {
-		led[region.Leader]++
-	}
+	costsMs, fit := map[string]map[string]int64{}, map[string]bool{}
 	_, absent := l.roster.attendance()
 	for _, b := range l.roster.beats() {
 		// A leader that some follower cannot hear would be unseated again and again.
 		fit[b.Name] = b.fresh() && b.NotReady == "" && !b.Busy && !b.SlowDisk && b.Unheard <= len(absent)
-	}
-	for _, region := range regions {
-		if region.Leader != l.config.Name || region.moving(l.config.Replicas) {
-			continue
-		}
-		for node := range region.Lag {
-			if fit[node] && led[node]+2 <= led[l.config.Name] && s.handOver(region.ID, node) {
-				return
+		for _, r := range b.Replicas {
+			if costsMs[r.Region] == nil {
+				costsMs[r.Region] = map[string]int64{}
 			}
+			costsMs[r.Region][b.Name] = r.CostMs
+		}
+	}
+	var leads []placement.Lead
+	for _, region := range l.Regions() {
+		lead := placement.Lead{Region: region.ID, Leader: region.Leader, CostsMs: costsMs[region.ID]}
+		for node := range region.Lag {
+			if fit[node] && node != region.Leader && !region.moving(l.config.Replicas) {
+				lead.Heirs = append(lead.Heirs, node)
+			}
+		}
+		leads = append(leads, lead)
+	}
+	for _, move := range placement.Handovers(leads, l.config.Name) {
+		if s.handOver(move.Region, move.To) {
+			l.config.Logger.Info("handed over a region's lead", "region", move.Region, "to", move.To, "costs_ms", costsMs[move.Region])
+			return
+		}
+	}
+}
+
+// SetCost says how long this node takes over a region's picture, whether or not it leads.
+func (l *Log) SetCost(region string, cost time.Duration) {
+	if s := l.store.Load(); s != nil {
+		if r := s.replicas()[region]; r != nil {
+			r.costMs.Store(cost.Milliseconds())
 		}
 	}
 }

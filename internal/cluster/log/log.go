@@ -45,6 +45,7 @@ type Log struct {
 	waiting    atomic.Pointer[error] // why there is no store
 
 	unanswered, busy atomic.Bool
+	directing        atomic.Int32 // how many administrators' commands move regions from here
 
 	flows    map[string]*flow // by region
 	idPrefix string

@@ -29,6 +29,7 @@ type replica struct {
 	barrier  atomic.Uint64                 // a record logged since the replica started, or zero
 	hasher   scrub.Hasher
 	received atomic.Uint64 // bytes, the measure of the region's load
+	costMs   atomic.Int64  // of a picture, on this node
 	view     atomic.Pointer[replicaBeat]
 }
 

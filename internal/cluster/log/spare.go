@@ -15,12 +15,9 @@ func (l *Log) Create(ctx context.Context, spare string) error {
 	if s == nil {
 		return errors.New("this node is not voting")
 	}
-	var regions []placement.Region
-	for _, r := range l.Regions() {
-		if r.ID == spare {
-			return nil
-		}
-		regions = append(regions, r.weighed())
+	regions := weigh(l.Regions())
+	if slices.ContainsFunc(regions, func(r placement.Region) bool { return r.ID == spare }) {
+		return nil
 	}
 	voters, _ := l.roster.attendance()
 	replicas := placement.Lightest(regions, l.targets(""), l.config.Replicas)

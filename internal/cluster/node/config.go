@@ -27,7 +27,8 @@ type Config struct {
 	Credentials   string  `json:"credentials"`     // the hashes of those that the cluster was set up with
 	Replicas      int     `json:"replicas,omitempty"`
 	RetentionDays float64 `json:"retention_days,omitempty"`                 // of history; 30 if zero
-	SplitAbove    int     `json:"split_above_reports_per_second,omitempty"` // defaultSplitAbove if zero; never if negative
+	SplitAbove    int     `json:"split_above_reports_per_second,omitempty"` // by the number of nodes if zero; never if negative
+	StayPut       bool    `json:"move_only_when_asked,omitempty"`           // of regions, off crowded nodes
 
 	Nodes  []Member `json:"nodes"` // every node of the cluster, this one too
 	Listen Listen   `json:"listen,omitzero"`

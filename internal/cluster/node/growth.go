@@ -32,6 +32,14 @@ func (n *node) drain(w http.ResponseWriter, r *http.Request) {
 	n.moveRegions(w, r, func(m log.Mover) error { return m.Drain(r.Context(), name) })
 }
 
+func (n *node) relieve(ctx context.Context) error {
+	if !n.config.StayPut {
+		say := func(message string) { n.logger.Info("relieving a crowded node", "progress", message) }
+		log.Mover{Log: n.log, Whole: n.whole, Say: say}.Relieve(ctx)
+	}
+	return nil
+}
+
 // moveRegions streams its progress, and begins no more moves once the administrator has gone.
 func (n *node) moveRegions(w http.ResponseWriter, r *http.Request, move func(log.Mover) error) {
 	if n.config.own().Log == "" || n.log.Ready() != nil {

@@ -95,6 +95,7 @@ func (n *node) serve(ctx context.Context, listener net.Listener) error {
 	tasks, ctx := errgroup.WithContext(ctx)
 	tasks.Go(func() error { return n.ledger.Run(parts) })
 	tasks.Go(func() error { return n.replicas.Run(parts) })
+	tasks.Go(func() error { return n.relieve(ctx) })
 	tasks.Go(func() error {
 		defer stopParts()
 		return n.serveHTTP(ctx, listener)
@@ -110,7 +111,7 @@ func (n *node) assemble() (err error) {
 	n.registry.MustRegister(n.history.Metrics(), n.expiryGauge())
 	n.replicas = replica.NewSet(replica.Config{
 		Node: n.config.Name, Log: n.log, Show: show{n}, Metrics: n.registry, Logger: n.logger,
-		FirstLayout: n.layout, SplitsFile: n.config.splitsFile(), SplitAbove: max(0, cmp.Or(n.config.SplitAbove, defaultSplitAbove)),
+		FirstLayout: n.layout, SplitsFile: n.config.splitsFile(), SplitAbove: n.config.SplitAbove,
 		Memory: func(index int) replica.Memory { return n.history.Region(index) },
 	})
 	n.registry.MustRegister(n.suspectGauges())

@@ -11,9 +11,6 @@ import (
 	"coastpic/internal/coast"
 )
 
-// defaultSplitAbove is in reports a second. journal/live-split.md says why.
-const defaultSplitAbove = 150_000
-
 func (n *node) split(w http.ResponseWriter, r *http.Request) {
 	index, _ := n.layout.Slot(r.PathValue("region")) // atReplica has found it
 	n.logger.Info("asked to split a region", "region", coast.RegionID(index), "by", r.RemoteAddr)

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"coastpic/api"
@@ -45,6 +46,16 @@ func (r *replica) mindDelay(dueMs int64) {
 	}
 }
 
+// costs holds how long the last finals took, the newest first. It belongs to the goroutine that computes them.
+type costs [9]time.Duration
+
+// add returns the median, which is 0 until most are known.
+func (c *costs) add(took time.Duration) time.Duration {
+	copy(c[1:], c[:])
+	c[0] = took
+	return slices.Sorted(slices.Values(c[:]))[len(c)/2]
+}
+
 // compute returns a cut's picture once a worker is free, or nil if ctx ends first.
 func (r *replica) compute(ctx context.Context, p pool, cut *region.Cut, kind string) *api.Picture {
 	if !p.take(ctx) {
@@ -53,8 +64,12 @@ func (r *replica) compute(ctx context.Context, p pool, cut *region.Cut, kind str
 	defer p.release()
 	began := time.Now()
 	picture, _ := cut.Picture()
-	r.metrics.fusion.WithLabelValues(r.id, kind).Add(time.Since(began).Seconds())
+	took := time.Since(began)
+	r.metrics.fusion.WithLabelValues(r.id, kind).Add(took.Seconds())
 	if r.current() {
+		if cut.Final {
+			r.Log.SetCost(r.id, r.costs.add(took))
+		}
 		r.metrics.delay.WithLabelValues(kind).Observe(float64(r.Log.NowMs()-cut.TimeMs) / 1000)
 	}
 	return picture

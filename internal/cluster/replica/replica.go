@@ -59,6 +59,7 @@ type replica struct {
 	accepted atomic.Pointer[region.Accepted]
 	verdicts verdictWindow
 	digests  digestWindow
+	costs    costs
 
 	barrier sync.Mutex // one at a time, so that readers cannot flood the log
 	applied atomic.Uint64

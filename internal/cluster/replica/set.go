@@ -34,7 +34,8 @@ type Config struct {
 	// FirstLayout is the coast's before any split. SplitsFile is where the splits are kept.
 	FirstLayout *coast.Layout
 	SplitsFile  string
-	// SplitAbove is the load, in reports a second, at which a region is split unasked. Zero is never.
+	// SplitAbove is the load, in reports a second, at which a region is split unasked. Zero leaves it to
+	// the size of the cluster, and less is never.
 	SplitAbove int
 	Log        *log.Log
 	Show       Show

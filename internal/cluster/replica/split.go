@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -20,6 +21,9 @@ const (
 	hotLooks, lookEvery = 5, 2 * time.Second
 	worthwhileShare     = 0.8
 	splitWithin         = 20 * time.Second
+	// In reports a second, if the new region can have nodes of its own, and if it must share the parent's.
+	// journal/hot-regions.md says why.
+	hotAmongMany, hotAmongFew = 45_000, 150_000
 )
 
 // ErrCannotSplit means that asking again at once will not help.
@@ -93,7 +97,7 @@ func (s *Set) found(ctx context.Context, slot int) error {
 
 // splitWhenHot runs on every replica, and acts on the one that leads the log.
 func (r *replica) splitWhenHot(ctx context.Context) {
-	for looks := 0; r.SplitAbove > 0 && sleep.For(ctx, lookEvery); {
+	for looks := 0; r.SplitAbove >= 0 && sleep.For(ctx, lookEvery); {
 		if looks++; r.placement(r.index).Leader != r.Node || !r.tooHot() {
 			looks = 0
 		} else if looks == hotLooks {
@@ -108,9 +112,17 @@ func (r *replica) splitWhenHot(ctx context.Context) {
 // tooHot reports whether the region has too much load, and a split would help. A split cannot be undone,
 // so no one site may cause it.
 func (r *replica) tooHot() bool {
-	if picture := r.newestFinal(r.index); picture == nil || region.SharedLoad(picture) <= r.SplitAbove {
+	if picture := r.newestFinal(r.index); picture == nil || region.SharedLoad(picture) <= r.hotAbove() {
 		return false
 	}
 	_, share, err := r.plan(r.Layout(), r.index)
 	return err == nil && share <= worthwhileShare
+}
+
+func (r *replica) hotAbove() int {
+	holders := slices.DeleteFunc(r.Log.Nodes(), func(node log.NodeState) bool { return !node.HoldsLogs })
+	if len(holders) >= 2*len(r.placement(r.index).Replicas) {
+		return cmp.Or(r.SplitAbove, hotAmongMany)
+	}
+	return cmp.Or(r.SplitAbove, hotAmongFew)
 }

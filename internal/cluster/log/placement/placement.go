@@ -3,6 +3,7 @@ package placement
 
 import (
 	"cmp"
+	"math"
 	"slices"
 )
 
@@ -20,6 +21,20 @@ type Region struct {
 	ID       string
 	Load     float64
 	Replicas []string
+}
+
+// WithHeadroom counts a region for more than its load, the more it exceeds the mean. Its pictures take the
+// longest and have the most readers, so its nodes should have cores to spare.
+func WithHeadroom(regions []Region) []Region {
+	mean := 0.0
+	for _, r := range regions {
+		mean += r.Load / float64(len(regions))
+	}
+	regions = slices.Clone(regions)
+	for i, r := range regions {
+		regions[i].Load *= math.Sqrt(max(1, r.Load/mean))
+	}
+	return regions
 }
 
 // Lightest returns the replicas of a region that is added to a cluster: the least loaded nodes.
@@ -51,15 +66,36 @@ func Vacate(regions []Region, node string, targets []string) (Move, bool) {
 // Level returns the move between nodes that most lowers the sum of their squared loads, or false if
 // none is worth its cost. That sum falls with every move, so levelling ends.
 func Level(regions []Region, nodes []string) (Move, bool) {
+	return level(regions, nodes, func(Region, float64) bool { return true })
+}
+
+// crowded is how far above the mean a node must be for a region to leave it unasked.
+const crowded = 1.15
+
+// Relieve is Level for moves that nobody asked for, each of which copies a region's history. It takes a region
+// only from a node that has more than heavy and well over the mean, and only if that region may move.
+func Relieve(regions []Region, nodes []string, heavy float64, mayMove func(id string) bool) (Move, bool) {
+	mean := 0.0
+	for _, load := range loads(regions) {
+		mean += load / float64(len(nodes))
+	}
+	return level(regions, nodes, func(r Region, fromLoad float64) bool {
+		return fromLoad > max(heavy, crowded*mean) && r.Load > worthwhile*fromLoad && mayMove(r.ID)
+	})
+}
+
+func level(regions []Region, nodes []string, mayLeave func(r Region, fromLoad float64) bool) (Move, bool) {
 	load := loads(regions)
 	var best Move
 	bestGain := 0.0
 	for _, r := range regions {
 		for _, from := range r.Replicas {
+			if !slices.Contains(nodes, from) || !mayLeave(r, load[from]) {
+				continue
+			}
 			for _, to := range nodes {
 				saved := load[from] - load[to] - r.Load
-				allowed := slices.Contains(nodes, from) && !slices.Contains(r.Replicas, to)
-				if gain := r.Load * saved; allowed && saved > worthwhile*load[from] && gain > bestGain {
+				if gain := r.Load * saved; saved > worthwhile*load[from] && gain > bestGain && !slices.Contains(r.Replicas, to) {
 					best, bestGain = Move{r.ID, from, to}, gain
 				}
 			}

@@ -44,3 +44,29 @@ func TestGrowingAndDrainingKeepTheLoadEven(t *testing.T) {
 	carryOut(t, regions, func() (Move, bool) { return Level(regions, nodes[1:]) })
 	checkEven(nodes[1:])
 }
+
+func TestOnlyACrowdedNodeIsRelievedUnasked(t *testing.T) {
+	var nodes []string
+	for i := range 32 {
+		nodes = append(nodes, fmt.Sprint("n", i))
+	}
+	regions := make([]Region, 64)
+	for i := range regions {
+		regions[i] = Region{fmt.Sprint(i), float64(14 + i%7), Initial(i, nodes, 3)}
+	}
+	always := func(string) bool { return true }
+	if move, made := Relieve(WithHeadroom(regions), nodes, 0, always); made {
+		t.Errorf("a nearly even cluster makes the move %+v", move)
+	}
+	regions[32].Load = 89
+	regions = WithHeadroom(regions)
+	if move, made := Relieve(regions, nodes, 1000, always); made {
+		t.Errorf("a light cluster makes the move %+v", move)
+	}
+	carryOut(t, regions, func() (Move, bool) { return Relieve(regions, nodes, 0, always) })
+	for _, node := range regions[32].Replicas {
+		if load := loads(regions)[node]; load != regions[32].Load {
+			t.Errorf("%s has %.0f beside the strait", node, load-regions[32].Load)
+		}
+	}
+}

@@ -1,0 +1,71 @@
+package log
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"coastpic/internal/cluster/log/placement"
+	"coastpic/internal/sleep"
+)
+
+const (
+	// heavyBytesPerS is some 60,000 reports a second. A node with less is not worth relieving.
+	heavyBytesPerS = 3 << 20
+	// Nothing moves until every node has been well for calmFor, and one has been crowded for crowdedFor.
+	calmFor, crowdedFor = 20 * time.Second, 5 * time.Second
+	// A region that has moved stays for this long, so that no two of its replicas are new at once.
+	staysFor = time.Minute
+)
+
+// Relieve moves regions off crowded nodes, unasked, until the context ends. It runs on every node, and
+// acts on the one that leads the metadata. A cluster with a fault is left alone: it has enough to do.
+func (m Mover) Relieve(ctx context.Context) {
+	troubledAt, evenAt, movedAt := time.Now(), time.Now(), map[string]time.Time{}
+	mayMove := func(region string) bool { return time.Since(movedAt[region]) > staysFor }
+	for sleep.For(ctx, 2*beatInterval) {
+		if !m.Log.mayRelieve() {
+			troubledAt = time.Now()
+			continue
+		}
+		regions, err := m.Log.settledRegions()
+		if err != nil || slices.ContainsFunc(m.Log.roster.beats(), func(b heardBeat) bool { return b.Busy && b.fresh() }) {
+			continue
+		}
+		move, crowded := placement.Relieve(regions, m.Log.targets(""), heavyBytesPerS, mayMove)
+		if !crowded {
+			evenAt = time.Now()
+		} else if time.Since(troubledAt) > calmFor && time.Since(evenAt) > crowdedFor {
+			m.moveWhileCalm(ctx, regions, move)
+			movedAt[move.Region] = time.Now()
+		}
+	}
+}
+
+// moveWhileCalm stops waiting for the move at any trouble. If it has begun, it then finishes by itself.
+func (m Mover) moveWhileCalm(ctx context.Context, regions []placement.Region, move placement.Move) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	go func() {
+		for sleep.For(ctx, beatInterval) && m.Log.mayRelieve() {
+			continue
+		}
+		cancel()
+	}()
+	index := slices.Index(m.Log.config.all(), move.Region)
+	if _, err := m.move(ctx, index, regions[index].Replicas, move); err != nil {
+		m.Say("stopped waiting: " + err.Error())
+	}
+}
+
+// mayRelieve reports whether this node leads the metadata, every voter is ready, and no administrator is moving regions.
+func (l *Log) mayRelieve() bool {
+	s := l.store.Load()
+	if s == nil {
+		return false
+	}
+	metadata := s.metadata.Load()
+	voters, _ := l.roster.attendance()
+	return metadata != nil && metadata.Leads && len(voters) > l.config.Replicas && len(l.targets("")) == len(voters) &&
+		!slices.ContainsFunc(l.roster.beats(), func(b heardBeat) bool { return b.Directing && b.fresh() })
+}
