@@ -32,6 +32,7 @@ An entry's figures are those of its day and its commit. For how things work now,
 | [live-split](live-split.md) | How is a hot region cut in two while sites report, with vessels keeping their ids? |
 | [history-encoding](history-encoding.md) | How does a report fit in thirty bytes without losing a bit? |
 | [history-replay](history-replay.md) | Should old pictures be kept, or recomputed? |
+| [restart](restart.md) | How does a replica know two minutes of repeats, without replaying two minutes? |
 
 ## Sensors and displays
 

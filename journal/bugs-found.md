@@ -52,7 +52,7 @@ These were found by the checker ([fault-checking.md](fault-checking.md)).
   `resetClusteredState` deleted the log, before our survey (every 50 ms) stood down. It would do the same to a running voter after any other mismatch. Both errors are
   logged first by the goroutine that applies the entries, and our logger now ends that goroutine, so there is no race left to win. We did not build the other ideas: ballast or
   a margin loses to a disk that fills at once, and hard links would mend the log only after the node had voted without it. `TestAStreamThatCannotBeWrittenKeepsItsRaftLog`
-  refuses the stream's writes alone. It failed 6 runs of 6 before, and none of 6 after. A mismatch without a full disk is tested only at the logger.
+  refuses the stream's writes alone. It failed 6 runs of 6 before, and none of 6 after. A mismatch without a full disk is tested only at the logger, and an unreadable snapshot by `TestASnapshotThatCannotBeReadIsSetAsideWithItsRaftLog`.
 - **So could a disk that filled while JetStream started.** Found by reading: it deletes the Raft log of any stream that it cannot open. And where the Raft log was what failed to open, the
   replica stayed missing until the watchdog blamed the files. It logs both first, so the same halt serves. `TestADiskThatFillsAsTheStoreStartsKeepsItsRaftLog` lost the log before, and keeps it now.
   Files that really cannot be opened must still be given up, and the error does not always say which it is, so that takes ten starts in a row (`TestAStreamThatNeverOpensIsSetAsideWithItsRaftLog`).

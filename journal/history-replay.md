@@ -30,7 +30,7 @@ A new node, a node that was away, and a plain restart are then one case. Under t
 between 570 and 980 MB on disk.
 
 The price is time: 3.7 s of decoding and admission for the strait alone. Keeping the record of accepted reports in
-the checkpoint would remove most of that, at some cost in size. It was not tried.
+the checkpoint would remove most of that, at some cost in size. We later did it another way: see [restart.md](restart.md).
 
 ## The writer never holds up the replica
 

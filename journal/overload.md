@@ -167,6 +167,6 @@ Two bugs were behind the late finals, and each showed as the same delay to the m
 - **A client that waits 2 s for a silent machine loses its reports that were 8 s old.** No node can help that.
 - **After all three nodes are killed, the last picture is back 20 s after they start.** Each replays two minutes of records to recognise repeats. (The clusters that we killed above were 20 s old, and took 4 to 8 s.)
   We had each node recover its own third of the regions first, expecting a third of the time. It took 20 s again, so we did not keep that. We suspect the strait's replay, which is one goroutine's work.
-  A checkpoint of the ledger would avoid the replay.
+  The ledger is now recalled instead ([restart.md](restart.md)).
 - Repeats are still logged. In a storm they were 10 to 40% of the reports saved. Answering them from a replica's ledger would save that, but must also prove that their copies reached the neighbours.
 - A client that speaks HTTP/2 needs no new connections, so rationing does not slow it. We did not try a plain client of that kind.
