@@ -4,7 +4,7 @@
 
 After all three nodes were killed under the full coast, the last picture came back 20 s after they started ([overload.md](overload.md)). A region's pictures need its
 checkpoint and 16 s of records. But it must also call a repeat `duplicate` or `conflict` for two minutes, and the **ledger** that knows those, a key and a 32-bit fingerprint for each
-accepted report, was rebuilt by replaying some 140 s. For the strait, two thirds of that went on decoding Parquet. Every returning node paid it too, on cores that the cluster was short of.
+accepted report, was rebuilt by replaying some 140 s. For the strait, most of that went on decoding Parquet. Every returning node paid it too, on cores that the cluster was short of.
 
 ## The options
 
@@ -17,7 +17,7 @@ We built only the last. The figures of the others are arithmetic, for the full c
 | The ledger in every checkpoint | 74 MB every 10 s | Each report is written twelve times and kept for 30 days, which more than doubles the history. |
 | One file with the whole ledger, replaced every 30 s | 2.5 MB/s | Each report is written four times, and the writer needs the live ledger as it stood 0.7 s before. |
 | Each stretch's additions, in its seal | 0.6 MB/s | The least code. But fingerprints do not compress, so history grows by a tenth for the sake of its last two minutes. |
-| **Each stretch's additions, in a file that is deleted after three minutes** | 0.6 MB/s, and about 110 MB of disk | Kept. |
+| **Each stretch's additions, in a file that is deleted after three minutes** | 0.6 MB/s, and about 130 MB of disk | Kept. |
 
 The writer already has each record and its verdicts, so it can write the additions without touching the region. The seal holds the file's checksum. A node that was away, or whose copy is
 damaged, takes a peer's. If nobody has one, as after a restore, the long replay is still there, and `coastpic verify` always uses it.

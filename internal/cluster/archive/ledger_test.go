@@ -50,11 +50,13 @@ func (w *world) removeOldTables() {
 }
 
 func TestARestartRecallsItsLedgerWithoutTheOldRecords(t *testing.T) {
-	for name, seconds := range map[string]int{"young": 65, "just after a stretch": 241, "late in a stretch": 268} {
+	for name, seconds := range map[string]int{"young": 65, "just after a stretch": 240, "late in a stretch": 268} {
 		t.Run(name, func(t *testing.T) {
 			w := newWorld(t, 1)
 			r := w.replicas[0]
 			w.runInParts(seconds)
+			w.append(w.nowMs, region.Record{}) // which may close a stretch, with no wave to make the ledger forget
+			r.follow()
 			w.trim()
 			if kept, _ := filepath.Glob(r.dir + "/r01/ledger/*"); len(kept) > 7 {
 				t.Errorf("%d ledgers are kept", len(kept))
