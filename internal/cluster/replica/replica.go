@@ -60,6 +60,7 @@ type replica struct {
 	verdicts verdictWindow
 	digests  digestWindow
 	costs    costs
+	handed   handed
 
 	barrier sync.Mutex // one at a time, so that readers cannot flood the log
 	applied atomic.Uint64

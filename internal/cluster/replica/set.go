@@ -138,7 +138,9 @@ func (s *Set) belongsHere(index int) bool {
 func (s *Set) serve(ctx context.Context, index int) error {
 	id := coast.RegionID(index)
 	r := &replica{Set: s, index: index, id: id, memory: s.Memory(index), logger: s.Logger.With("region", id), phase: Recovering}
-	stop, err := s.listen(map[string]nats.MsgHandler{s.verdictSubject(index): r.answerQuestion, debtSubject(index): r.answerDebts})
+	stop, err := s.listen(map[string]nats.MsgHandler{
+		s.verdictSubject(index): r.answerQuestion, debtSubject(index): r.answerDebts, handedSubject(index): r.handed.hear,
+	})
 	if err != nil {
 		return err
 	}
