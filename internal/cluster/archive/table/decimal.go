@@ -19,11 +19,26 @@ const maxExponent = 22
 // usualDigits is the precision that a covariance is first tried at, and is shown at if none fits.
 const usualDigits = 4
 
+// powersOfTen holds math.Pow10 for every exponent that a float64's digits can have, since that divides on each call.
+var powersOfTen = func() (powers [2 * widestExponent]float64) {
+	for i := range powers {
+		powers[i] = math.Pow10(i - widestExponent)
+	}
+	return powers
+}()
+
+const widestExponent = 512
+
+// powerOfTen wraps for an exponent beyond the table, which only a damaged file can hold.
+func powerOfTen(exponent int) float64 {
+	return powersOfTen[uint(exponent+widestExponent)%uint(len(powersOfTen))]
+}
+
 func (d decimal) float() float64 {
 	if d.exponent < 0 {
-		return float64(d.digits) / math.Pow10(-d.exponent)
+		return float64(d.digits) / powerOfTen(-d.exponent)
 	}
-	return float64(d.digits) * math.Pow10(d.exponent)
+	return float64(d.digits) * powerOfTen(d.exponent)
 }
 
 // remainder is how many float64s lie between d and x. It wraps, so it is exact for any x.
@@ -38,7 +53,7 @@ func (d decimal) plus(remainder int64) float64 {
 
 // roundAt rounds x to a multiple of 10^exponent, or gives zero if the digits overflow a column.
 func roundAt(x float64, exponent int) decimal {
-	scaled := x * math.Pow10(-exponent)
+	scaled := x * powerOfTen(-exponent)
 	if !(math.Abs(scaled) < math.MaxInt32) || exponent < -maxExponent || exponent > maxExponent {
 		return decimal{}
 	}
@@ -70,7 +85,7 @@ func near(remainder int64) bool { return -2 <= remainder && remainder <= 2 }
 func magnitude(x float64) int {
 	binary := int(math.Float64bits(x)>>52&0x7ff) - 1023
 	m := binary * 78913 >> 18 // log₁₀2 ≈ 78913 / 2¹⁸
-	if math.Abs(x) >= math.Pow10(m+1) {
+	if math.Abs(x) >= powerOfTen(m+1) {
 		m++
 	}
 	return m

@@ -41,6 +41,7 @@ type gatheredLabel struct {
 	text        string
 	rows        int32 // and once they are being ordered, where its next one goes
 	particulars int32 // its newest
+	follower    int32 // the label that last came after it
 }
 
 type gatheredReport struct {
@@ -71,11 +72,13 @@ func (g *gathering) addScan(entry *Entry) {
 		site: g.site(sent.Site), sequence: entry.Sequence, stampMs: entry.StampMs, timeMs: sent.TimeMs, copy: entry.Record.Copy,
 		reports: make([]gatheredReport, len(sent.Tracks)),
 	}
+	var previous int32
 	for i := range sent.Tracks {
 		report, kept := &sent.Tracks[i], &scan.reports[i]
 		scan.remainders = kept.round(report, scan.remainders)
 		kept.remaindersEnd, kept.mmsi = int32(len(scan.remainders)), report.MMSI
-		kept.verdict, kept.label = g.verdict(entry.Verdicts[i]), scan.site.count(report.Label)
+		kept.verdict, kept.label = g.verdict(entry.Verdicts[i]), scan.site.count(report.Label, previous)
+		previous = kept.label
 		if report.Particulars != nil {
 			kept.particulars = g.share(report.Particulars, &scan.site.labels[kept.label])
 		}
@@ -92,13 +95,26 @@ func (g *gathering) site(name string) *gatheredSite {
 	return g.bySite[name]
 }
 
-func (s *gatheredSite) count(label string) (place int32) {
+// count notes a report of a label, which came after that of another. Most sites list their tracks in the
+// same order every time, so the map is seldom needed.
+func (s *gatheredSite) count(label string, previous int32) (place int32) {
+	if len(s.labels) > 0 {
+		place = s.labels[previous].follower
+	}
+	if len(s.labels) == 0 || s.labels[place].text != label {
+		place = s.find(label)
+		s.labels[previous].follower = place
+	}
+	s.labels[place].rows++
+	return place
+}
+
+func (s *gatheredSite) find(label string) (place int32) {
 	place, seen := s.byLabel[label]
 	if !seen {
 		place, label = int32(len(s.labels)), strings.Clone(label)
 		s.byLabel[label], s.labels = place, append(s.labels, gatheredLabel{text: label})
 	}
-	s.labels[place].rows++
 	return place
 }
 
