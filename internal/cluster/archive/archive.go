@@ -70,6 +70,7 @@ type History struct {
 
 	// All regions close their groups and stretches at the same moment, and must not take every core then.
 	encoding  turns
+	packing   turns // of checkpoints
 	reading   turns // at old pictures
 	exporting turns
 	scrubbing sync.Mutex // one region at a time, so that the pace is the node's
@@ -113,7 +114,8 @@ func Open(config Config) *History {
 	config.Logger = cmp.Or(config.Logger, slog.Default())
 	h := &History{
 		config: config, rules: region.Rules(config.Layout),
-		encoding: newTurns(max(1, parallel.Cores/4)), reading: newTurns(concurrentPictures), exporting: newTurns(concurrentExports),
+		encoding: newTurns(max(1, parallel.Cores/4)), packing: newTurns(max(1, parallel.Cores/4)),
+		reading: newTurns(concurrentPictures), exporting: newTurns(concurrentExports),
 	}
 	queuedReports := new(atomic.Int64)
 	for i := range config.Layout.Slots() {

@@ -28,11 +28,13 @@ func newProof(cut *region.Cut) *proof {
 	return &proof{cutMs: region.CutMs(cut.TimeMs, cut.Revision), final: cut.Final, done: make(chan struct{})}
 }
 
-func (p *proof) fill(cut *region.Cut) *proof {
+// fill takes a turn for a checkpoint, since every region makes one in the same second.
+func (p *proof) fill(cut *region.Cut, packing turns) *proof {
 	picture, _ := cut.Picture()
 	p.digest = &shelf.Digest{TimeMs: cut.TimeMs, Revision: cut.Revision, Digest: picture.Digest}
 	// The final of this second is cut just before a stretch ends, which keeps a restart short.
 	if cut.Final && cut.TimeMs%checkpointEveryMs == checkpointEveryMs-1000 {
+		defer packing.await()()
 		p.checkpoints = append(p.checkpoints, shelf.NewCheckpoint(cut.TimeMs, cut.Checkpoint()))
 	}
 	close(p.done)
@@ -93,7 +95,7 @@ func (o *owedProofs) abandonBefore(cutMs int64) {
 func (a *Archive) Computed(cut *region.Cut) {
 	cutMs := region.CutMs(cut.TimeMs, cut.Revision)
 	if p := a.owed.take(cutMs); p != nil {
-		p.fill(cut)
+		p.fill(cut, a.packing)
 	}
 	if cut.Final {
 		a.owed.abandonBefore(cutMs - firstWithinMs)
