@@ -12,6 +12,7 @@ import (
 
 const (
 	tracksField        = 6
+	sourcesField       = 12 // of a track
 	digestField        = 15
 	typicalHeaderBytes = 128
 	typicalTrackBytes  = 160
@@ -101,7 +102,7 @@ func (t *Track) put(b []byte) []byte {
 	}
 	for i := range t.Sources {
 		var start int
-		b, start = openNested(b, 12)
+		b, start = openNested(b, sourcesField)
 		b = closeNested(t.Sources[i].put(b), start)
 	}
 	return b
@@ -123,7 +124,7 @@ func (t *Track) take(data []byte, parts *arena) error {
 			t.Flags |= takeFlags(&w)
 		case 11:
 			t.Was = append(t.Was, w.text(parts, "was"))
-		case 12:
+		case sourcesField:
 			t.Sources = parts.addSource(t.Sources)
 			w.fail(t.Sources[len(t.Sources)-1].take(w.bytes(), parts))
 		default:

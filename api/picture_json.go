@@ -96,7 +96,11 @@ func (t *Track) read(j *jsonReader) {
 
 func (s *Source) write(b []byte) []byte {
 	b = writeString(b, `{"site":`, s.Site)
-	b = writeString(b, `,"label":`, s.Label)
+	return s.writeUse(writeString(b, `,"label":`, s.Label))
+}
+
+// writeUse writes all that follows the label.
+func (s *Source) writeUse(b []byte) []byte {
 	b = writeInteger(b, `,"time_ms":`, s.TimeMs)
 	b = writeDouble(b, `,"weight":`, s.Weight)
 	if s.Inflation != 0 {

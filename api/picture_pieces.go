@@ -1,6 +1,10 @@
 package api
 
-import "fmt"
+import (
+	"encoding/binary"
+	"fmt"
+	"unicode/utf8"
+)
 
 // pieceBytes of a binary picture take about a millisecond to write as JSON.
 const pieceBytes = 128 << 10
@@ -13,21 +17,21 @@ type JSONPieces struct {
 }
 
 // NewJSONPieces divides a picture's binary form, which must not change while it is in use.
-func NewJSONPieces(binary []byte) (*JSONPieces, error) {
+func NewJSONPieces(encoded []byte) (*JSONPieces, error) {
 	var p JSONPieces
 	var parts arena
-	w, start, tracks := wireReader{rest: binary}, 0, 0
-	for at := 0; w.next(); at = len(binary) - len(w.rest) {
+	w, start, tracks := wireReader{rest: encoded}, 0, 0
+	for at := 0; w.next(); at = len(encoded) - len(w.rest) {
 		if w.field != tracksField {
 			p.header.takeHeader(&w, &parts)
 		} else if tracks++; tracks > 1 && at-start >= pieceBytes {
-			p.runs, start = append(p.runs, binary[start:at]), at
+			p.runs, start = append(p.runs, encoded[start:at]), at
 		}
 	}
 	if w.err != nil {
 		return nil, fmt.Errorf("the picture: %w", w.err)
 	}
-	p.runs = append(p.runs, binary[start:])
+	p.runs = append(p.runs, encoded[start:])
 	return &p, nil
 }
 
@@ -44,11 +48,7 @@ func (p *JSONPieces) Append(b []byte, piece int) ([]byte, error) {
 	w := wireReader{rest: p.runs[piece]}
 	for w.next() {
 		if w.field == tracksField {
-			var track Track
-			clear(parts.sources)
-			parts.sources = parts.sources[:0]
-			w.fail(track.take(w.bytes(), &parts))
-			b, separator = track.AppendJSON(append(b, separator...)), ","
+			b, separator = appendTrackJSON(append(b, separator...), &w, &parts), ","
 		}
 	}
 	if w.err != nil {
@@ -58,4 +58,63 @@ func (p *JSONPieces) Append(b []byte, piece int) ([]byte, error) {
 		b = append(b, "]}"...)
 	}
 	return b, nil
+}
+
+// appendTrackJSON writes the track that is a reader's current field. Its sources come last, as in every
+// picture that is sealed here. They are most of a picture, and go from one form to the other without being decoded.
+func appendTrackJSON(b []byte, picture *wireReader, parts *arena) []byte {
+	data := picture.bytes()
+	w, sourcesAt := wireReader{rest: data}, 0
+	for w.next() && w.field != sourcesField {
+		sourcesAt = len(data) - len(w.rest)
+	}
+	var track Track
+	picture.fail(track.take(data[:sourcesAt], parts))
+	b = track.AppendJSON(b)
+	b = b[:len(b)-len("]}")]
+	w = wireReader{rest: data[sourcesAt:]}
+	for first := true; w.next(); first = false {
+		if w.field != sourcesField {
+			w.fail(fmt.Errorf("field %d of a track comes after its sources", w.field))
+		} else if !first {
+			b = append(b, ',')
+		}
+		b = appendSourceJSON(b, &w, parts)
+	}
+	picture.fail(w.err)
+	return append(b, "]}"...)
+}
+
+func appendSourceJSON(b []byte, track *wireReader, parts *arena) []byte {
+	const siteTag, labelTag, timeTag = 1<<3 | 2, 2<<3 | 2, 3 << 3
+	var source Source
+	site, rest := cutPlainText(track.bytes(), siteTag)
+	label, rest := cutPlainText(rest, labelTag)
+	if len(rest) > 1 && rest[0] == timeTag {
+		if timeMs, n := binary.Uvarint(rest[1:]); n > 0 {
+			if rest = rest[1+n:]; len(rest) > 0 {
+				track.fail(source.take(rest, parts))
+			}
+			source.TimeMs = int64(timeMs)
+			b = append(append(b, `{"site":"`...), site...)
+			b = append(append(b, `","label":"`...), label...)
+			return source.writeUse(append(b, '"'))
+		}
+	}
+	track.fail(source.take(track.bytes(), parts))
+	return source.write(b)
+}
+
+// cutPlainText reads a first field that has some tag, and is short text that JSON need not escape. Otherwise it gives nothing.
+func cutPlainText(b []byte, tag byte) (text, rest []byte) {
+	if len(b) < 2 || b[0] != tag || b[1] >= 0x80 || int(b[1]) > len(b)-2 {
+		return nil, nil
+	}
+	text, rest = b[2:2+b[1]], b[2+b[1]:]
+	for _, c := range text {
+		if c-' ' >= utf8.RuneSelf-' ' || c == '"' || c == '\\' {
+			return nil, nil
+		}
+	}
+	return text, rest
 }
