@@ -51,6 +51,7 @@ and the final revision of every second from the first scan to the last, for each
 }
 
 func (f *fuseCommand) run(cmd *cobra.Command) error {
+	process.UseHugePages(process.FuseHeapBytes*5/4)
 	go process.PaceCollector(cmd.Context(), process.FuseHeapBytes)
 	if f.cpuProfile != "" {
 		profile, err := os.Create(f.cpuProfile)

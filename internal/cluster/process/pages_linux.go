@@ -1,0 +1,25 @@
+package process
+
+import (
+	"runtime"
+	"runtime/debug"
+
+	"golang.org/x/sys/unix"
+)
+
+// UseHugePages asks Linux to back the heap with pages of 2 MiB, which many distributions do only on
+// request. The fusion reads all over hundreds of megabytes, and with small pages most of those reads
+// also miss the processor's table of pages, which is dear in a virtual machine.
+//
+// Go has no way to ask for its heap. So this takes blocks, which cost nothing until they are touched,
+// asks for those, and gives them back to the allocator, which always fills the lowest addresses first.
+func UseHugePages(heapBytes int) {
+	const blockBytes = 16 << 20 // Go clears a whole block if any of it has been used before
+	blocks := make([][]byte, heapBytes/blockBytes)
+	for i := range blocks {
+		blocks[i] = make([]byte, blockBytes)
+		_ = unix.Madvise(blocks[i], unix.MADV_HUGEPAGE) // a refusal costs only speed
+	}
+	runtime.KeepAlive(blocks)
+	debug.FreeOSMemory()
+}

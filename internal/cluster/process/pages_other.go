@@ -1,0 +1,6 @@
+//go:build !linux
+
+package process
+
+// UseHugePages does nothing but on Linux.
+func UseHugePages(int) {}
