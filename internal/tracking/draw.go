@@ -21,14 +21,17 @@ func (s *step) shown() []api.Track {
 	}
 	s.sortByID(groups)
 	tracks := make([]api.Track, len(groups))
-	store := make([]api.Source, len(s.sources)) // no source is listed twice
-	for k, g := range groups {
-		n := len(s.scene.Groups[g].Members) + len(s.vessels[g].disowned)
-		tracks[k].Sources, store = store[:0:n], store[n:]
-	}
+	room := func(g int32) int { return len(s.scene.Groups[g].Members) + len(s.vessels[g].disowned) }
 	parallel.Ranges(len(groups), 128, func(first, end int) {
+		// Go clears what it allocates. A little at a time, that is still in the cache when it is filled.
+		count := 0
+		for _, g := range groups[first:end] {
+			count += room(g)
+		}
+		store := make([]api.Source, count)
 		var p painter
 		for k := first; k < end; k++ {
+			tracks[k].Sources, store = store[:0:room(groups[k])], store[room(groups[k]):]
 			p.draw(s, groups[k], &tracks[k])
 		}
 	})
@@ -92,7 +95,7 @@ func (p *painter) draw(s *step, g int32, track *api.Track) {
 	}
 
 	point := group.Point
-	point.Move(&mean, group.Scale)
+	point.Move(mean, group.Scale)
 	track.State = api.State{Lat: max(-90, min(90, point.Lat)), Lon: geo.WrapLon(point.Lon + s.meridian), Ve: point.Ve, Vn: point.Vn, Cov: cov}
 	dropNegativeZeros(&track.State)
 }

@@ -99,11 +99,15 @@ func (s *step) layOut(count int) []labelPlace {
 		next[track] += next[track-1]
 	}
 	s.store, s.order = slices.Grow(s.store[:0], count)[:count], slices.Grow(s.order[:0], count)[:count]
+	s.numbers, s.groups = slices.Grow(s.numbers[:0], count)[:count], s.groups[:0]
+	for track := range s.before.Tracks {
+		s.groups = append(s.groups, slices.Clip(s.numbers[next[track+1]:next[track+2]]))
+	}
 	s.sources, s.scene.Sources = s.sources[:0], s.scene.Sources[:0]
 	for place := range s.sites {
 		for k := range s.sites[place].Labels {
 			at := &next[s.sites[place].Labels[k].Group+1]
-			s.order[*at] = labelPlace{int32(place), int32(k)}
+			s.order[*at], s.numbers[*at] = labelPlace{int32(place), int32(k)}, int32(len(s.sources))
 			s.sources, s.scene.Sources = append(s.sources, &s.store[*at]), append(s.scene.Sources, &s.store[*at].Source)
 			*at++
 		}
@@ -202,7 +206,7 @@ func Predicted(report *api.Report, source api.Source, timeMs int64) api.State {
 	point, scale := gaussian.Point{Lat: report.Lat, Lon: report.Lon, Ve: report.Ve, Vn: report.Vn}, geo.ScaleAt(report.Lat)
 	seconds := float64(timeMs-source.TimeMs) / 1000
 	point.Advance(seconds, scale)
-	point.Move(&gaussian.Vector{E: source.ShiftM[0], N: source.ShiftM[1]}, scale)
+	point.Move(gaussian.Vector{E: source.ShiftM[0], N: source.ShiftM[1]}, scale)
 	cov := gaussian.Matrix(report.Cov)
 	cov.Scale(max(1, source.Inflation))
 	cov.Predict(seconds, manoeuvres(report.Ve, report.Vn))

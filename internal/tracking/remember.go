@@ -26,9 +26,10 @@ func (s *step) remember() *Memory {
 		next.Tracks = append(next.Tracks, v.TrackMemory)
 	}
 	next.Silenced = s.silenced
+	doublings := s.scene.Doublings()
 	for place, site := range s.sites {
 		if len(site.Labels) > 0 {
-			site.Doubling = s.scene.Doubling(place)
+			site.Doubling = doublings[place]
 		}
 		site.Labels = s.rememberLabels(place, places)
 		next.Sites = append(next.Sites, site)

@@ -68,7 +68,7 @@ func begin(memory *Memory, second Second, final bool) *step {
 	s.muteFrozen()
 	s.predict()
 	s.tellLikeness()
-	s.scene.Associate(len(memory.Tracks), func(track int) bool { return s.reviews(int64(memory.Tracks[track].ID)) })
+	s.scene.Associate(s.groups, func(track int) bool { return s.reviews(int64(memory.Tracks[track].ID)) })
 	s.vessels = append(s.vessels[:0], make([]vessel, len(s.scene.Groups))...)
 	s.name()
 	s.revive()

@@ -13,6 +13,8 @@ type workspace struct {
 	scene    associate.Scene
 	store    []source
 	order    []labelPlace // beside the store
+	numbers  []int32      // beside the store: each one's place among the scene's sources
+	groups   [][]int32    // the numbers, by their tracks of the last final second
 	sources  []*source    // beside the scene's
 	vessels  []vessel     // beside the scene's groups
 	labels   []LabelMemory

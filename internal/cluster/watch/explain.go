@@ -77,7 +77,7 @@ func naiveProduct(near api.State, inputs []api.Input) *api.State {
 		return nil
 	}
 	mean, cov := fuse.Intersect(estimates, slices.Repeat([]float64{1}, len(estimates)))
-	at.Move(&mean, scale)
+	at.Move(mean, scale)
 	return &api.State{Lat: at.Lat, Lon: geo.WrapLon(at.Lon), Ve: at.Ve, Vn: at.Vn, Cov: cov}
 }
 

@@ -7,6 +7,8 @@
 package associate
 
 import (
+	"slices"
+
 	"coastpic/internal/tracking/gaussian"
 	"coastpic/internal/tracking/geo"
 	"coastpic/internal/tracking/parallel"
@@ -28,8 +30,6 @@ type Source struct {
 	// claim to be different vessels from the site's other labels.
 	Current bool
 	Stray   bool // too far from the rest of its group to be fused with it
-
-	queued bool // waiting to be reassigned
 }
 
 // Link is what is remembered about a source from one second to the next.
@@ -57,10 +57,10 @@ type Scene struct {
 	Sites   []Site
 	Groups  []Group // some may be empty
 
+	queued   []bool    // beside the sources: waiting to be reassigned
 	likeness []float32 // for each pair of sites
 	index    index
 	assigner assigner
-	twins    []int32 // for each site, the labels seen this second that have an indistinguishable twin
 }
 
 // Values for ReviewBelow.
@@ -72,14 +72,21 @@ const (
 // Each round takes one more vessel out of a raft that began as one group.
 const maxRounds = 3
 
-// Associate gives every source a group. On entry, sources have their groups of the last final
-// second, numbered below groups, or None. Groups that are due are looked over even if nothing disturbs them.
-func (s *Scene) Associate(groups int, due func(group int) bool) {
-	s.regroup(groups)
-	for g := range s.Groups {
-		s.Groups[g].restless = s.Groups[g].fused < len(s.Groups[g].Members) || due(g)
+// Associate gives every source a group. It starts from the groups of the last final second, which the
+// sources' links give too, and changes their lists of members. Groups that are due are looked over even if nothing disturbs them.
+func (s *Scene) Associate(groups [][]int32, due func(group int) bool) {
+	s.Groups = append(s.Groups[:0], make([]Group, len(groups))...)
+	s.queued = slices.Grow(s.queued[:0], len(s.Sources))[:len(s.Sources)]
+	for i := range s.queued {
+		s.queued[i] = true // unless it is in a group
 	}
-	s.queueUnsettled()
+	parallel.Each(len(groups), 256, func(g int) {
+		group := &s.Groups[g]
+		group.Members = groups[g]
+		s.settle(group)
+		group.restless = group.fused < len(group.Members) || due(g)
+		s.queueUnsettled(group)
+	})
 	s.index.rebuild(s.Groups)
 	for range maxRounds {
 		known := len(s.Groups)
@@ -98,34 +105,12 @@ func (s *Scene) Associate(groups int, due func(group int) bool) {
 	s.mergeGroups()
 }
 
-// regroup builds the groups from the sources' links.
-func (s *Scene) regroup(groups int) {
-	s.Groups = append(s.Groups[:0], make([]Group, groups)...)
-	sizes := make([]int32, groups)
-	for i := range s.Sources {
-		if g := s.Sources[i].Group; g != None {
-			sizes[g]++
-		}
-	}
-	store := make([]int32, len(s.Sources))
-	for g, size := range sizes {
-		s.Groups[g].Members, store = store[:0:size], store[size:]
-	}
-	for i := range s.Sources {
-		if g := s.Sources[i].Group; g != None {
-			s.Groups[g].Members = append(s.Groups[g].Members, int32(i))
-		}
-	}
-	parallel.Each(len(s.Groups), 256, func(g int) { s.settle(&s.Groups[g]) })
-}
-
-// queueUnsettled queues the sources that have no group, or a poor one, or are due for review. A stray is
-// queued even if it has lapsed: a label that was reused far away would keep its old vessel alive.
-func (s *Scene) queueUnsettled() {
-	for i := range s.Sources {
+// queueUnsettled queues the members that fit poorly, or are due for review. A stray is queued even if
+// it has lapsed: a label that was reused far away would keep its old vessel alive.
+func (s *Scene) queueUnsettled(group *Group) {
+	for _, i := range group.Members {
 		source := s.Sources[i]
-		source.queued = source.Group == None || source.Stray || source.Current &&
-			(source.Evidence < s.Sites[source.Site].ReviewBelow || s.Groups[source.Group].fused == 1)
+		s.queued[i] = source.Stray || source.Current && (source.Evidence < s.Sites[source.Site].ReviewBelow || group.fused == 1)
 	}
 }
 
@@ -137,7 +122,7 @@ func (s *Scene) queueShaken() bool {
 		group := &s.Groups[g]
 		if group.founded {
 			for _, i := range group.Members {
-				s.Sources[i].queued = s.Sources[i].Current
+				s.queued[i] = s.Sources[i].Current
 			}
 			group.founded, found = false, true
 		}

@@ -58,8 +58,7 @@ func (s *Scene) settle(g *Group) {
 		return
 	}
 	scattered := slices.ContainsFunc(g.Members, func(i int32) bool {
-		d := s.Sources[i].From(&g.Point, g.Scale)
-		return s.Sources[i].Info.Quadratic(&d) > scatteredDistance
+		return s.Sources[i].Info.Quadratic(s.Sources[i].From(&g.Point, g.Scale)) > scatteredDistance
 	})
 	if scattered {
 		s.markStrays(g)
@@ -80,55 +79,65 @@ func (s *Scene) average(g *Group) {
 		if g.fused++; g.fused == 1 {
 			g.Point, g.Scale = source.Point, source.Scale
 		}
-		d := source.From(&g.Point, g.Scale)
-		term := source.Info.Times(&d)
-		pull.AddScaled(1, &term)
+		pull = pull.Plus(1, source.Info.Times(source.From(&g.Point, g.Scale)))
 		g.info.AddScaled(1, &source.Info)
 		mmsi.vote(source.MMSI)
 	}
 	if g.fused > 0 {
 		g.MMSI = mmsi.leader
-		g.solve(&g.info, &pull)
+		g.solve(&g.info, pull)
 	}
 }
 
 // solve moves the consensus to where the information pulls it, and sets its covariance.
-func (c *Consensus) solve(info *gaussian.Matrix, pull *gaussian.Vector) {
+func (c *Consensus) solve(info *gaussian.Matrix, pull gaussian.Vector) {
 	c.Cov.SetInverse(info)
-	shift := c.Cov.Times(pull)
-	c.Move(&shift, c.Scale)
+	c.Move(c.Cov.Times(pull), c.Scale)
 	c.Cov.Scale(min(float64(c.fused), sharing))
 	c.Cov.AddRound(slackM2, slackSpeed2)
 }
 
-// Without returns the consensus of a group's members from sites other than this one. It reports
-// false if there are none.
-func (s *Scene) Without(g *Group, site int32) (Consensus, bool) {
-	c, info := g.Consensus, g.info
+// without sets c to the consensus of a group's members from sites other than this one, but for its MMSI,
+// which stays the group's. It reports false if there are none.
+func (s *Scene) without(c *Consensus, g *Group, site int32) bool {
+	*c = g.Consensus
+	info := g.info
 	var pull gaussian.Vector
-	var mmsi majority
-	for _, i := range g.Members {
-		source := s.Sources[i]
-		if i < s.Sites[site].First || i >= s.Sites[site].End {
-			if g.MMSI != 0 && !source.Stray {
-				mmsi.vote(source.MMSI)
-			}
-		} else if !source.Stray {
-			d := source.From(&g.Point, g.Scale)
-			term := source.Info.Times(&d)
-			pull.AddScaled(-1, &term)
+	for _, i := range s.ofSite(g, site) {
+		if source := s.Sources[i]; !source.Stray {
+			pull = pull.Plus(-1, source.Info.Times(source.From(&g.Point, g.Scale)))
 			info.AddScaled(-1, &source.Info)
 			c.fused--
 		}
 	}
 	if c.fused == 0 || !info.PositiveDefinite() {
-		return c, false
+		return false
 	}
 	if c.fused < g.fused {
-		c.MMSI = mmsi.leader
-		c.solve(&info, &pull)
+		c.solve(&info, pull)
 	}
-	return c, true
+	return true
+}
+
+// mmsiWithout returns the MMSI that a group has from sites other than this one.
+func (s *Scene) mmsiWithout(g *Group, site int32) uint32 {
+	var mmsi majority
+	for _, i := range g.Members {
+		if source := s.Sources[i]; source.Site != site && !source.Stray {
+			mmsi.vote(source.MMSI)
+		}
+	}
+	return mmsi.leader
+}
+
+// ofSite returns a site's members of a group.
+func (s *Scene) ofSite(g *Group, site int32) []int32 {
+	first, _ := slices.BinarySearch(g.Members, s.Sites[site].First)
+	end := first
+	for end < len(g.Members) && g.Members[end] < s.Sites[site].End {
+		end++
+	}
+	return g.Members[first:end]
 }
 
 // markStrays puts out the member that quarrels most with the others, until no two quarrel. Members
@@ -200,7 +209,7 @@ func (s *Scene) distance(i, j int32) float64 {
 	sum.AddScaled(1, &b.Cov)
 	sum.AddRound(slackM2, slackSpeed2)
 	d := a.From(&b.Point, a.Scale)
-	squared, _ := sum.Distance(&d)
+	squared, _ := sum.Distance(d)
 	return squared
 }
 

@@ -5,7 +5,6 @@ import (
 	"math"
 	"slices"
 
-	"coastpic/internal/tracking/gaussian"
 	"coastpic/internal/tracking/portable"
 )
 
@@ -33,8 +32,9 @@ const (
 // assigner is the scratch space of reassign.
 type assigner struct {
 	assignment
-	near    []int32
-	touched []int32
+	doublingCost float64 // of a second label on one vessel, for the site in hand
+	near         []int32
+	touched      []int32
 }
 
 // reassign gives one site's queued sources the groups that fit them best, all at once, since a site
@@ -43,13 +43,14 @@ func (s *Scene) reassign(site int) {
 	a := &s.assigner
 	a.rows, a.options = a.rows[:0], a.options[:0]
 	for i := s.Sites[site].First; i < s.Sites[site].End; i++ {
-		if s.Sources[i].queued {
+		if s.queued[i] {
 			a.rows = append(a.rows, row{source: i})
 		}
 	}
 	if len(a.rows) == 0 {
 		return
 	}
+	a.doublingCost = -2 * portable.Log(s.Sites[site].Doubling)
 	for r := 0; r < len(a.rows); r++ { //nolint:intrange // listing options can add rows
 		s.listOptions(r)
 	}
@@ -74,18 +75,17 @@ func (s *Scene) listOptions(r int) {
 	a := &s.assigner
 	i := a.rows[r].source
 	source := s.Sources[i]
-	_, det := source.Cov.Distance(&gaussian.Vector{})
 	result := row{source: i, first: int32(len(a.options)), fallbackGroup: None}
-	result.fallback = max(aloneCost, portable.Log(det)+misfit(Gate))
+	result.fallback = max(aloneCost, portable.Log(source.Cov.Det())+misfitAtGate)
 
 	// A second label on one vessel is the fallback, where it beats standing alone.
-	doubling := -2 * portable.Log(s.Sites[source.Site].Doubling)
+	doubling := a.doublingCost
 	if !source.Current {
 		doubling = 0
 	}
 	consider := func(g int32, limit, credit float64) float64 {
-		cost, distance := s.fit(source, g)
-		if cost -= credit; distance > limit || cost >= result.fallback {
+		cost, distance := s.fit(source, g, limit)
+		if cost -= credit; cost >= result.fallback {
 			return math.Inf(1)
 		}
 		if (distance <= Gate || !source.Current) && cost+doubling < result.fallback {
@@ -118,35 +118,42 @@ func (s *Scene) listOptions(r int) {
 
 // queueHolders adds rows for a site's current labels in a group, which may have to make way.
 func (s *Scene) queueHolders(g, site int32) {
-	for _, i := range s.Groups[g].Members {
-		if i < s.Sites[site].First || i >= s.Sites[site].End {
-			continue
-		}
-		if holder := s.Sources[i]; holder.Current && !holder.queued {
-			holder.queued = true
+	for _, i := range s.ofSite(&s.Groups[g], site) {
+		if !s.queued[i] && s.Sources[i].Current {
+			s.queued[i] = true
 			s.assigner.rows = append(s.assigner.rows, row{source: i})
 		}
 	}
 }
 
-// fit returns the cost of putting a source in a group, and its squared distance from the other sites there.
-func (s *Scene) fit(source *Source, g int32) (cost, distance float64) {
-	others, ok := s.Without(&s.Groups[g], source.Site)
-	if !ok {
+// fit returns the cost of putting a source in a group, and its squared distance from the other sites
+// there. Beyond a limit, both are infinite.
+func (s *Scene) fit(source *Source, g int32, limit float64) (cost, distance float64) {
+	var others Consensus
+	if !s.without(&others, &s.Groups[g], source.Site) {
 		return math.Inf(1), math.Inf(1)
 	}
-	d := source.From(&others.Point, source.Scale)
 	others.Cov.AddScaled(1, &source.Cov)
-	distance, det := others.Cov.Distance(&d)
+	distance, det := others.Cov.Distance(source.From(&others.Point, source.Scale))
+	if distance > limit {
+		return math.Inf(1), math.Inf(1)
+	}
 	cost = misfit(distance) + portable.Log(det)
-	if source.MMSI != 0 && others.MMSI != 0 {
-		if source.MMSI == others.MMSI {
-			return cost + sameMMSI, distance
-		}
-		return cost + otherMMSI, distance
+	if source.MMSI == 0 {
+		return cost, distance
+	}
+	if others.MMSI != 0 && others.fused < s.Groups[g].fused {
+		others.MMSI = s.mmsiWithout(&s.Groups[g], source.Site)
+	}
+	if others.MMSI == source.MMSI {
+		cost += sameMMSI
+	} else if others.MMSI != 0 {
+		cost += otherMMSI
 	}
 	return cost, distance
 }
+
+var misfitAtGate = misfit(Gate)
 
 // misfit is the cost of a squared distance under Student's t, whose heavy tail forgives a tracker
 // that is briefly wrong. It is the distance itself when that is small.
@@ -158,7 +165,7 @@ func misfit(distance float64) float64 {
 // carryOut moves a row's source to the group that it was given, or adds to its evidence if it stays.
 func (s *Scene) carryOut(r *row) {
 	a, source := &s.assigner, s.Sources[r.source]
-	source.queued = false
+	s.queued[r.source] = false
 	to, cost, rival := r.fallbackGroup, r.fallback, r.fallback
 	if r.chosen != None {
 		to, cost = a.options[r.chosen].group, a.options[r.chosen].cost

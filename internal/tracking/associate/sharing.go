@@ -43,22 +43,25 @@ func (s *Scene) Shares(a, b *Source) bool {
 // Corroborated reports whether one of some current sources is unrelated to most of the others. A
 // false track is relayed as readily as a true one.
 func (s *Scene) Corroborated(members []int32) bool {
-	counts := func(i int32) bool { return s.Sources[i].Current && !s.Sources[i].Stray }
-	members = members[:min(len(members), maxVoters)]
-	for _, i := range members {
-		related, unrelated := 0, 0
-		for _, j := range members {
-			a, b := s.Sources[i], s.Sources[j]
-			switch {
-			case i == j || !counts(i) || !counts(j):
-			case s.SitesRelate(a.Site, b.Site) || a.Broadcast && b.Broadcast || s.closerThan(i, j, copyDistance):
-				related++
-			default:
-				unrelated++
-			}
+	voters := make([]int32, 0, maxVoters)
+	for _, i := range members[:min(len(members), maxVoters)] {
+		if s.Sources[i].Current && !s.Sources[i].Stray {
+			voters = append(voters, i)
 		}
-		if unrelated > 2*related {
-			return true
+	}
+	for _, i := range voters {
+		// It needs more than two in three of the others, so the count can stop as soon as that is settled.
+		others, related, unrelated, a := len(voters)-1, 0, 0, s.Sources[i]
+		for _, j := range voters {
+			if b := s.Sources[j]; i == j {
+				continue
+			} else if s.SitesRelate(a.Site, b.Site) || a.Broadcast && b.Broadcast || s.closerThan(i, j, copyDistance) {
+				if related++; 3*related >= others {
+					break
+				}
+			} else if unrelated++; 3*unrelated > 2*others {
+				return true
+			}
 		}
 	}
 	return false

@@ -36,7 +36,7 @@ func (s *Scene) apart(a, b *Group) (odds, distance float64) {
 	sum := a.Cov
 	sum.AddScaled(1, &b.Cov)
 	d := a.From(&b.Point, a.Scale)
-	distance, _ = sum.Distance(&d)
+	distance, _ = sum.Distance(d)
 	odds = priorMoored
 	if min(a.Speed2(), b.Speed2()) > underWaySpeed2 {
 		odds = priorUnderWay
@@ -98,13 +98,7 @@ func (s *Scene) poll(a, b *Group) (odds float64) {
 
 // Reports reports whether a site has a current label in a group.
 func (s *Scene) Reports(g *Group, site int32) bool {
-	at, _ := slices.BinarySearch(g.Members, s.Sites[site].First)
-	for _, i := range g.Members[at:] {
-		if i >= s.Sites[site].End || s.Sources[i].Current {
-			return i < s.Sites[site].End
-		}
-	}
-	return false
+	return slices.ContainsFunc(s.ofSite(g, site), func(i int32) bool { return s.Sources[i].Current })
 }
 
 // doubles calls visit for each two successive current labels of one site in a group.
@@ -178,9 +172,8 @@ func (s *Scene) divide(g, a, b *Group) bool {
 	return a.fused > 0 && b.fused > 0
 }
 
-// mergeGroups merges the groups that are one vessel, and counts each site's twins.
+// mergeGroups merges the groups that are one vessel.
 func (s *Scene) mergeGroups() {
-	s.twins = append(s.twins[:0], make([]int32, len(s.Sites))...)
 	near := s.assigner.near
 	for g := range s.Groups {
 		group := &s.Groups[g]
@@ -215,16 +208,20 @@ func (s *Scene) mergeGroups() {
 			s.settle(&s.Groups[best])
 		}
 	}
-	for g := range s.Groups {
-		s.doubles(&s.Groups[g], func(i, _ int32) { s.twins[s.Sources[i].Site]++ })
-	}
 	s.assigner.near = near
 }
 
-// Doubling returns a site's rate of doubling, brought up to date with this second.
-func (s *Scene) Doubling(site int) float64 {
+// Doublings returns each site's rate of doubling, brought up to date with this second.
+func (s *Scene) Doublings() []float64 {
 	const memory, least, most = 200, 0.02, 0.8 // memory is in labels
-	before := s.Sites[site]
-	vessels := float64(before.End - before.First - s.twins[site])
-	return max(least, min(most, (float64(memory*before.Doubling)+float64(s.twins[site]))/(memory+vessels)))
+	twins := make([]float64, len(s.Sites))
+	for g := range s.Groups {
+		s.doubles(&s.Groups[g], func(i, _ int32) { twins[s.Sources[i].Site]++ })
+	}
+	rates := make([]float64, len(s.Sites))
+	for site, before := range s.Sites {
+		vessels := float64(before.End-before.First) - twins[site]
+		rates[site] = max(least, min(most, (float64(memory*before.Doubling)+twins[site])/(memory+vessels)))
+	}
+	return rates
 }

@@ -54,8 +54,8 @@ func (c *Correction) Apply(p *gaussian.Point, cov *gaussian.Matrix, scale geo.Sc
 	}
 	effects := effectsAt(p, c.Mast, scale)
 	added := effects.of(&c.Offsets)
-	shift.AddScaled(-1, &added)
-	p.Move(&shift, scale)
+	shift = shift.Plus(-1, added)
+	p.Move(shift, scale)
 
 	// A report from a fast clock is older than it says, and its position has had longer to spread.
 	if older := c.Offsets[clock]; older > 0 {
@@ -88,7 +88,7 @@ func effectsAt(p *gaussian.Point, mast Mast, scale geo.Scale) effects {
 func (e *effects) of(offsets *Offsets) gaussian.Vector {
 	var sum gaussian.Vector
 	for k := range e {
-		sum.AddScaled(offsets[k], &e[k])
+		sum = sum.Plus(offsets[k], e[k])
 	}
 	return sum
 }

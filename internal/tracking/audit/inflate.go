@@ -47,7 +47,7 @@ func (e *examination) inflate(keep, independent float64) {
 		point, cov, scale := s.point, s.cov, e.Scene.Sources[s.source].Scale
 		registration.Apply(&point, &cov, scale)
 		d := point.From(&s.point, scale)
-		d.AddScaled(1, &s.offset)
+		d = d.Plus(1, s.offset)
 		// What the correction adds is not the site's own claim, so it is not multiplied.
 		cov.AddScaled(-1, &s.cov)
 		cov.AddScaled(1, &s.reference.cov)

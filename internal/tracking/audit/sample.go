@@ -1,7 +1,6 @@
 package audit
 
 import (
-	"cmp"
 	"math"
 	"slices"
 
@@ -57,8 +56,9 @@ func (e *examination) sample() {
 }
 
 type witness struct {
-	source int32
-	area   float64
+	source, site int32
+	broadcast    bool
+	area         float64
 }
 
 // refer combines what the other feeds in a group say. No witness is taken to be sharper than the
@@ -83,9 +83,7 @@ func (e *examination) refer(s *sample, g int32, reliance []float64) (reference, 
 		source := e.Scene.Sources[w.source]
 		tempering := min(1, w.area/middle)
 		weight := tempering / e.copiesAmong(source, witnesses)
-		d := s.point.From(&source.Point, scale)
-		term := source.Info.Times(&d)
-		pull.AddScaled(weight, &term)
+		pull = pull.Plus(weight, source.Info.Times(s.point.From(&source.Point, scale)))
 		info.AddScaled(weight, &source.Info)
 		votes[k] = weight / w.area
 		total += votes[k]
@@ -93,12 +91,12 @@ func (e *examination) refer(s *sample, g int32, reliance []float64) (reference, 
 	}
 	for k, w := range witnesses {
 		if reliance != nil {
-			reliance[e.Scene.Sources[w.source].Site] += votes[k] / total
+			reliance[w.site] += votes[k] / total
 		}
 	}
 	r := reference{group: g, witnesses: len(witnesses)}
 	r.cov.SetInverse(&info)
-	r.offset = r.cov.Times(&pull)
+	r.offset = r.cov.Times(pull)
 	r.cov.Scale(level / total)
 	r.cov.AddRound(slackM2, slackSpeed2)
 	return r, true
@@ -109,8 +107,7 @@ func (e *examination) refer(s *sample, g int32, reliance []float64) (reference, 
 func (e *examination) withoutKin(witnesses []witness, own *associate.Source, claimed float64) []witness {
 	const aboutAsSharp = 1.5
 	isKin := func(w witness) bool {
-		other := e.Scene.Sources[w.source]
-		return claimed < aboutAsSharp*w.area && (own.MMSI != 0 && other.Broadcast || e.Scene.SitesRelate(e.place, other.Site))
+		return claimed < aboutAsSharp*w.area && (own.MMSI != 0 && w.broadcast || e.Scene.SitesRelate(e.place, w.site))
 	}
 	if slices.ContainsFunc(witnesses, func(w witness) bool { return !isKin(w) }) {
 		return slices.DeleteFunc(witnesses, isKin)
@@ -123,7 +120,13 @@ func (e *examination) withoutKin(witnesses []witness, own *associate.Source, cla
 // not look alike; so a claim of that kind is checked against the ordinary sensors alone.
 func withoutRivals(witnesses []witness, claimed float64) (kept []witness, middle float64) {
 	const farSharper = 3
-	slices.SortFunc(witnesses, func(a, b witness) int { return cmp.Or(cmp.Compare(a.area, b.area), int(a.source-b.source)) })
+	// They are in order of source, and so few that this is the fastest way to sort them.
+	for i, w := range witnesses {
+		for ; i > 0 && witnesses[i-1].area > w.area; i-- {
+			witnesses[i] = witnesses[i-1]
+		}
+		witnesses[i] = w
+	}
 	sharp := witnesses[2*(len(witnesses)-1)/3].area / farSharper
 	for claimed < sharp && witnesses[0].area < sharp {
 		witnesses = witnesses[1:]
@@ -134,7 +137,7 @@ func withoutRivals(witnesses []witness, claimed float64) (kept []witness, middle
 func (e *examination) witnesses(list []witness, g int32, strays bool) []witness {
 	for _, i := range e.Scene.Groups[g].Members {
 		if source := e.Scene.Sources[i]; source.Current && source.Stray == strays && !e.sharing[source.Site] && len(list) < cap(list) {
-			list = append(list, witness{i, math.Sqrt(source.Cov.PositionDet())})
+			list = append(list, witness{i, source.Site, source.Broadcast, math.Sqrt(source.Cov.PositionDet())})
 		}
 	}
 	return list
@@ -142,13 +145,13 @@ func (e *examination) witnesses(list []witness, g int32, strays bool) []witness 
 
 // copiesAmong counts the witnesses that have a source's feed, itself included.
 func (e *examination) copiesAmong(source *associate.Source, witnesses []witness) float64 {
-	copies := 0.0
+	copies, likeness := 0, e.Scene.Likeness(source.Site)
 	for _, w := range witnesses {
-		if e.Scene.Shares(source, e.Scene.Sources[w.source]) {
+		if likeness[w.site] >= associate.SameFeed || source.Broadcast && w.broadcast {
 			copies++
 		}
 	}
-	return copies
+	return float64(copies)
 }
 
 // measureQuarrel keeps the samples that have a reference, and measures how far they are from it under
@@ -159,9 +162,9 @@ func (e *examination) measureQuarrel() {
 		s := &e.samples[k]
 		source := e.Scene.Sources[s.source]
 		d, sum := source.From(&s.point, source.Scale), source.Cov
-		d.AddScaled(1, &s.offset)
+		d = d.Plus(1, s.offset)
 		sum.AddScaled(1, &s.reference.cov)
-		distance, _ := sum.Distance(&d)
+		distance, _ := sum.Distance(d)
 		e.quarrel += portable.Log(1+float64(distance/4)) / float64(len(e.samples))
 	}
 }

@@ -21,27 +21,27 @@ type Estimate struct {
 // Intersect returns the covariance intersection of the estimates: Y = Σ wᵢYᵢ, x = Y⁻¹ Σ wᵢYᵢxᵢ.
 // It is consistent under any correlation, provided that the weights sum to 1 (Julier and Uhlmann 1997).
 func Intersect(estimates []Estimate, weights []float64) (mean gaussian.Vector, cov gaussian.Matrix) {
-	info := information(estimates, weights)
+	var info gaussian.Matrix
+	information(&info, estimates, weights)
 	var pull gaussian.Vector
 	for i := range estimates {
 		if e := &estimates[i]; weights[i] > 0 {
-			term := e.Info.Times(&e.Mean)
-			pull.AddScaled(weights[i], &term)
+			pull = pull.Plus(weights[i], e.Info.Times(e.Mean))
 		}
 	}
 	cov.SetInverse(&info)
-	return cov.Times(&pull), cov
+	return cov.Times(pull), cov
 }
 
-// information returns Σ wᵢYᵢ. Its ten sums are separate variables, which Go keeps in registers.
-func information(estimates []Estimate, weights []float64) gaussian.Matrix {
+// information sets sum to Σ wᵢYᵢ. Its ten sums are separate variables, which Go keeps in registers.
+func information(sum *gaussian.Matrix, estimates []Estimate, weights []float64) {
 	var a, b, c, d, e, f, g, h, i, j float64
 	for k, w := range weights[:len(estimates)] {
 		y := estimates[k].Info
 		a, b, c, d, e = a+float64(w*y[0]), b+float64(w*y[1]), c+float64(w*y[2]), d+float64(w*y[3]), e+float64(w*y[4])
 		f, g, h, i, j = f+float64(w*y[5]), g+float64(w*y[6]), h+float64(w*y[7]), i+float64(w*y[8]), j+float64(w*y[9])
 	}
-	return gaussian.Matrix{a, b, c, d, e, f, g, h, i, j}
+	sum[0], sum[1], sum[2], sum[3], sum[4], sum[5], sum[6], sum[7], sum[8], sum[9] = a, b, c, d, e, f, g, h, i, j
 }
 
 // Disagreement returns D = Σ wᵢ (xᵢ − x)' Yᵢ (xᵢ − x). For every sample, the fused error's squared
@@ -50,9 +50,7 @@ func Disagreement(estimates []Estimate, weights []float64, mean *gaussian.Vector
 	sum := 0.0
 	for i := range estimates {
 		if weights[i] > 0 {
-			residual := estimates[i].Mean
-			residual.AddScaled(-1, mean)
-			sum += float64(weights[i] * estimates[i].Info.Quadratic(&residual))
+			sum += float64(weights[i] * estimates[i].Info.Quadratic(estimates[i].Mean.Plus(-1, *mean)))
 		}
 	}
 	return sum

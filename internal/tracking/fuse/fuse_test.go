@@ -60,9 +60,9 @@ func TestIntersectionAgreesWithItsSlowTwin(t *testing.T) {
 		info.SetInverse(&cov)
 		inputs := 0.0
 		for i, e := range estimates {
-			inputs += weights[i] * e.Info.Quadratic(&e.Mean)
+			inputs += weights[i] * e.Info.Quadratic(e.Mean)
 		}
-		if got := info.Quadratic(&mean) + fuse.Disagreement(estimates, weights, &mean); math.Abs(got/inputs-1) > 1e-7 {
+		if got := info.Quadratic(mean) + fuse.Disagreement(estimates, weights, &mean); math.Abs(got/inputs-1) > 1e-7 {
 			t.Fatalf("NEES + D is %v, and the inputs' mean NEES %v", got, inputs)
 		}
 	}

@@ -71,10 +71,11 @@ func (w *Weigher) search(estimates []Estimate) (least, bound float64) {
 		w.path = append(w.path, estimates[i].Worth)
 	}
 	least = math.Inf(1)
+	var gradient gaussian.Matrix
 	for step := 0; step <= maxSteps && least > closeEnough*bound && !w.hasStalled(); step++ {
 		weights := w.path[step*len(estimates):]
 		normalise(weights)
-		area, gradient := areaAndGradient(estimates, weights)
+		area := areaAndGradient(&gradient, estimates, weights)
 		steepest := 0.0
 		for i := range estimates {
 			g := gradient.TraceWith(estimates[i].Info)
@@ -98,17 +99,18 @@ func (w *Weigher) hasStalled() bool {
 	return n >= 4 && n%2 == 0 && w.areas[n-2] < littleGain*w.areas[n-1]
 }
 
-// areaAndGradient returns the area of the intersection's position ellipse, over π, and the matrix G
+// areaAndGradient returns the area of the intersection's position ellipse, over π, and sets the matrix G
 // for which gᵢ = tr(G Yᵢ). With P = Y⁻¹, G is P less the inverse of Y's speed block, and Σ wᵢgᵢ = 2.
-func areaAndGradient(estimates []Estimate, weights []float64) (area float64, gradient gaussian.Matrix) {
-	info := information(estimates, weights)
+func areaAndGradient(gradient *gaussian.Matrix, estimates []Estimate, weights []float64) (area float64) {
+	var info gaussian.Matrix
+	information(&info, estimates, weights)
 	gradient.SetInverse(&info)
 	area = math.Sqrt(gradient.PositionDet())
 	r := 1 / (float64(info[gaussian.UU]*info[gaussian.VV]) - float64(info[gaussian.UV]*info[gaussian.UV]))
 	gradient[gaussian.UU] -= float64(r * info[gaussian.VV])
 	gradient[gaussian.UV] += float64(r * info[gaussian.UV])
 	gradient[gaussian.VV] -= float64(r * info[gaussian.UU])
-	return area, gradient
+	return area
 }
 
 func normalise(weights []float64) {

@@ -5,7 +5,7 @@
 package gaussian
 
 // Vector is a difference of states: metres east and north, and metres a second east and north.
-// Go keeps a small struct in registers, and an array never.
+// Go keeps a small struct in registers, but not an array, nor anything whose address is taken.
 type Vector struct{ E, N, U, V float64 }
 
 // Matrix is a symmetric 4x4 matrix, held as its upper triangle, row by row.
@@ -28,12 +28,9 @@ const (
 // LengthM2 is the squared length of v's position, whatever its speed.
 func (v Vector) LengthM2() float64 { return float64(v.E*v.E) + float64(v.N*v.N) }
 
-// AddScaled adds k·other to v.
-func (v *Vector) AddScaled(k float64, other *Vector) {
-	v.E += float64(k * other.E)
-	v.N += float64(k * other.N)
-	v.U += float64(k * other.U)
-	v.V += float64(k * other.V)
+// Plus returns v + k·other.
+func (v Vector) Plus(k float64, other Vector) Vector {
+	return Vector{v.E + float64(k*other.E), v.N + float64(k*other.N), v.U + float64(k*other.U), v.V + float64(k*other.V)}
 }
 
 // AddScaled adds k·other to m.
@@ -76,7 +73,7 @@ func (m *Matrix) Scale(k float64) {
 }
 
 // Times returns m·v.
-func (m *Matrix) Times(v *Vector) Vector {
+func (m *Matrix) Times(v Vector) Vector {
 	return Vector{
 		float64(m[EE]*v.E) + float64(m[EN]*v.N) + float64(m[EU]*v.U) + float64(m[EV]*v.V),
 		float64(m[EN]*v.E) + float64(m[NN]*v.N) + float64(m[NU]*v.U) + float64(m[NV]*v.V),
@@ -86,7 +83,7 @@ func (m *Matrix) Times(v *Vector) Vector {
 }
 
 // Quadratic returns v'·m·v.
-func (m *Matrix) Quadratic(v *Vector) float64 {
+func (m *Matrix) Quadratic(v Vector) float64 {
 	return float64(v.E*(float64(m[EE]*v.E)+float64(2*(float64(m[EN]*v.N)+float64(m[EU]*v.U)+float64(m[EV]*v.V))))) +
 		float64(v.N*(float64(m[NN]*v.N)+float64(2*(float64(m[NU]*v.U)+float64(m[NV]*v.V))))) +
 		float64(v.U*(float64(m[UU]*v.U)+float64(2*m[UV]*v.V))) +

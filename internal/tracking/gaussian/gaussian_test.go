@@ -27,10 +27,10 @@ func TestAgreesWithGonum(t *testing.T) {
 		if inverse.SetInverse(&m); !mat.EqualApprox(twin.Dense(inverse), twin.Inverse(dense), 1e-8) {
 			t.Fatalf("the inverse of %v is not %v", m, inverse)
 		}
-		distance, det := m.Distance(&v)
+		distance, det := m.Distance(v)
 		same("the distance", distance, mat.Inner(column, twin.Inverse(dense), column))
 		same("the determinant", det, mat.Det(dense))
-		same("the quadratic form", m.Quadratic(&v), mat.Inner(column, dense, column))
+		same("the quadratic form", m.Quadratic(v), mat.Inner(column, dense, column))
 
 		var product mat.Dense
 		product.Mul(dense, twin.Dense(other))

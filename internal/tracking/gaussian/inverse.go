@@ -2,25 +2,31 @@ package gaussian
 
 import "math"
 
-// blocks is a Matrix [A B; B' D] factored by position and speed, with K = A⁻¹B and the Schur
-// complement S = D − B'K. This takes two divisions in a row, where Cholesky's method takes four.
-type blocks struct {
-	aEE, aEN, aNN      float64 // A⁻¹
-	kEU, kEV, kNU, kNV float64
-	sUU, sUV, sVV      float64 // S
-	detA, detS         float64
+// block is a symmetric 2x2 matrix, and gain any 2x2 matrix. Each is small enough for Go to keep in registers.
+type (
+	block struct{ xx, xy, yy float64 }
+	gain  struct{ eu, ev, nu, nv float64 }
+)
+
+// factor divides m = [A B; B' D] by position and speed. It returns A⁻¹, K = A⁻¹B and the Schur complement
+// S = D − B'K. An inverse then takes two divisions in a row, where Cholesky's method takes four.
+func (m *Matrix) factor() (a block, k gain, s block) {
+	r := 1 / m.PositionDet()
+	a = block{float64(m[NN] * r), float64(-m[EN] * r), float64(m[EE] * r)}
+	k.eu, k.ev = float64(a.xx*m[EU])+float64(a.xy*m[NU]), float64(a.xx*m[EV])+float64(a.xy*m[NV])
+	k.nu, k.nv = float64(a.xy*m[EU])+float64(a.yy*m[NU]), float64(a.xy*m[EV])+float64(a.yy*m[NV])
+	s.xx = m[UU] - (float64(m[EU]*k.eu) + float64(m[NU]*k.nu))
+	s.xy = m[UV] - (float64(m[EU]*k.ev) + float64(m[NU]*k.nv))
+	s.yy = m[VV] - (float64(m[EV]*k.ev) + float64(m[NV]*k.nv))
+	return a, k, s
 }
 
-func (b *blocks) factor(m *Matrix) {
-	b.detA = m.PositionDet()
-	r := 1 / b.detA
-	b.aEE, b.aEN, b.aNN = float64(m[NN]*r), float64(-m[EN]*r), float64(m[EE]*r)
-	b.kEU, b.kEV = float64(b.aEE*m[EU])+float64(b.aEN*m[NU]), float64(b.aEE*m[EV])+float64(b.aEN*m[NV])
-	b.kNU, b.kNV = float64(b.aEN*m[EU])+float64(b.aNN*m[NU]), float64(b.aEN*m[EV])+float64(b.aNN*m[NV])
-	b.sUU = m[UU] - (float64(m[EU]*b.kEU) + float64(m[NU]*b.kNU))
-	b.sUV = m[UV] - (float64(m[EU]*b.kEV) + float64(m[NU]*b.kNV))
-	b.sVV = m[VV] - (float64(m[EV]*b.kEV) + float64(m[NV]*b.kNV))
-	b.detS = float64(b.sUU*b.sVV) - float64(b.sUV*b.sUV)
+func (b block) det() float64 { return float64(b.xx*b.yy) - float64(b.xy*b.xy) }
+
+// Det returns the determinant of m.
+func (m *Matrix) Det() float64 {
+	_, _, s := m.factor()
+	return float64(m.PositionDet() * s.det())
 }
 
 // PositiveDefinite reports whether m is a covariance that can be inverted. It eliminates one variable
@@ -43,28 +49,26 @@ func (m *Matrix) Load() {
 
 // SetInverse sets m to the inverse of a positive definite matrix.
 func (m *Matrix) SetInverse(of *Matrix) {
-	var b blocks
-	b.factor(of)
-	r := 1 / b.detS
-	uu, uv, vv := float64(b.sVV*r), float64(-b.sUV*r), float64(b.sUU*r)
-	eu, ev := float64(b.kEU*uu)+float64(b.kEV*uv), float64(b.kEU*uv)+float64(b.kEV*vv)
-	nu, nv := float64(b.kNU*uu)+float64(b.kNV*uv), float64(b.kNU*uv)+float64(b.kNV*vv)
-	m[EE] = b.aEE + float64(eu*b.kEU) + float64(ev*b.kEV)
-	m[EN] = b.aEN + float64(eu*b.kNU) + float64(ev*b.kNV)
-	m[NN] = b.aNN + float64(nu*b.kNU) + float64(nv*b.kNV)
+	a, k, s := of.factor()
+	r := 1 / s.det()
+	uu, uv, vv := float64(s.yy*r), float64(-s.xy*r), float64(s.xx*r)
+	eu, ev := float64(k.eu*uu)+float64(k.ev*uv), float64(k.eu*uv)+float64(k.ev*vv)
+	nu, nv := float64(k.nu*uu)+float64(k.nv*uv), float64(k.nu*uv)+float64(k.nv*vv)
+	m[EE] = a.xx + float64(eu*k.eu) + float64(ev*k.ev)
+	m[EN] = a.xy + float64(eu*k.nu) + float64(ev*k.nv)
+	m[NN] = a.yy + float64(nu*k.nu) + float64(nv*k.nv)
 	m[EU], m[EV], m[NU], m[NV] = -eu, -ev, -nu, -nv
 	m[UU], m[UV], m[VV] = uu, uv, vv
 }
 
 // Distance returns the squared Mahalanobis distance d'm⁻¹d, and the determinant of m.
-func (m *Matrix) Distance(d *Vector) (squared, det float64) {
-	var b blocks
-	b.factor(m)
-	u := d.U - (float64(b.kEU*d.E) + float64(b.kNU*d.N))
-	v := d.V - (float64(b.kEV*d.E) + float64(b.kNV*d.N))
-	position := float64(d.E*(float64(b.aEE*d.E)+float64(2*b.aEN*d.N))) + float64(d.N*b.aNN*d.N)
-	speed := (float64(u*(float64(b.sVV*u)-float64(2*b.sUV*v))) + float64(v*b.sUU*v)) / b.detS
-	return position + speed, float64(b.detA * b.detS)
+func (m *Matrix) Distance(d Vector) (squared, det float64) {
+	a, k, s := m.factor()
+	u := d.U - (float64(k.eu*d.E) + float64(k.nu*d.N))
+	v := d.V - (float64(k.ev*d.E) + float64(k.nv*d.N))
+	position := float64(d.E*(float64(a.xx*d.E)+float64(2*a.xy*d.N))) + float64(d.N*a.yy*d.N)
+	speed := (float64(u*(float64(s.yy*u)-float64(2*s.xy*v))) + float64(v*s.xx*v)) / s.det()
+	return position + speed, float64(m.PositionDet() * s.det())
 }
 
 // LeastPositionVariance is the variance along the short axis of the position ellipse.

@@ -15,7 +15,7 @@ func (p *Point) From(origin *Point, scale geo.Scale) Vector {
 }
 
 // Move adds d to p.
-func (p *Point) Move(d *Vector, scale geo.Scale) {
+func (p *Point) Move(d Vector, scale geo.Scale) {
 	p.Lon += d.E / scale.EastM
 	p.Lat += d.N / scale.NorthM
 	p.Ve += d.U
@@ -24,7 +24,7 @@ func (p *Point) Move(d *Vector, scale geo.Scale) {
 
 // Advance moves p along its course.
 func (p *Point) Advance(seconds float64, scale geo.Scale) {
-	p.Move(&Vector{E: p.Ve * seconds, N: p.Vn * seconds}, scale)
+	p.Move(Vector{E: p.Ve * seconds, N: p.Vn * seconds}, scale)
 }
 
 // Acceleration is the power spectral density of white acceleration, east and north, in m²/s³.
