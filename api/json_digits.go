@@ -4,6 +4,8 @@ import (
 	"encoding/binary"
 	"math"
 	"math/bits"
+	"slices"
+	"strconv"
 )
 
 // A picture is mostly numbers of 17 digits, and strconv, which must be ready for any exponent, took
@@ -26,19 +28,34 @@ func appendQuick(b []byte, x float64) []byte {
 	magnitude := exponent * 78913 >> 18 // ⌊log₁₀x⌋ or one less: log₁₀2 ≈ 78913 / 2¹⁸
 	digits, places := shortest(word&(1<<mantissaBits-1)|1<<mantissaBits, exponent-mantissaBits, 16-magnitude)
 
-	var text [24]byte
-	binary.LittleEndian.PutUint64(text[0:], eightDigits(digits/1e16))
+	// Copies of a fixed size are a few instructions, and others a call. So both parts are copied with
+	// whatever follows them, and then cut to length.
+	const size = 24
+	var text [2 * size]byte
+	binary.LittleEndian.PutUint64(text[0:], digits/1e16%10<<56|digits/1e17<<48|zeros)
 	binary.LittleEndian.PutUint64(text[8:], eightDigits(digits/1e8%1e8))
 	binary.LittleEndian.PutUint64(text[16:], eightDigits(digits%1e8))
-	point := len(text) - places
+	point := size - places
 	start := point - max(1, magnitude+2)
 	if start < point-1 && text[start] == '0' {
 		start++
 	}
-	if b = append(b, text[start:point]...); places > 0 {
-		b = append(append(b, '.'), text[point:]...)
+	room := slices.Grow(b, 2*size)[:len(b)+2*size]
+	whole := len(b) + point - start
+	*(*[size]byte)(room[len(b):]), room[whole] = [size]byte(text[start:]), '.'
+	*(*[size]byte)(room[whole+1:]) = [size]byte(text[point:])
+	return room[:whole+places+min(places, 1)]
+}
+
+const zeros = 0x3030_3030_3030_3030
+
+// appendMilliseconds appends a time, which from 2001 to 2286 has 13 digits.
+func appendMilliseconds(b []byte, timeMs int64) []byte {
+	if timeMs < 1e12 || timeMs >= 1e13 {
+		return strconv.AppendInt(b, timeMs, 10)
 	}
-	return b
+	b = binary.LittleEndian.AppendUint64(b, eightDigits(uint64(timeMs)/1e5))
+	return binary.LittleEndian.AppendUint64(b, eightDigits(uint64(timeMs)%1e5)>>24)[:len(b)+5]
 }
 
 // shortest returns the fewest digits that lie within half a step of mantissa × 2^exponent, and of
@@ -75,5 +92,5 @@ func eightDigits(n uint64) uint64 {
 	hundreds := fours * 10486 >> 20 & 0x7f_0000007f
 	twos := hundreds | (fours-100*hundreds)<<16
 	tens := twos * 103 >> 10 & 0x000f_000f_000f_000f
-	return tens | (twos-10*tens)<<8 | 0x3030_3030_3030_3030
+	return tens | (twos-10*tens)<<8 | zeros
 }

@@ -18,11 +18,11 @@ var powersOfTen = [...]uint64{
 // number reads a number if one is next, correctly rounded. NaN and Infinity are not JSON, but
 // Python writes them, so they are read as numbers that are not finite and spoil only their report.
 func (j *jsonReader) number() (value float64, ok bool) {
-	negative := j.peek() == '-'
-	data, first := j.data, j.at
-	if negative {
-		first++
+	sign := 0
+	if j.peek() == '-' {
+		sign = 1
 	}
+	data, first := j.data, j.at+sign
 	mantissa, point := readDigits(data, first, 0)
 	if point == first {
 		return math.NaN(), j.takeWord("NaN") || j.takeWord("Infinity") || j.takeWord("-Infinity")
@@ -41,17 +41,17 @@ func (j *jsonReader) number() (value float64, ok bool) {
 	if point-first+decimals >= len(powersOfTen) {
 		return j.slowNumber(end)
 	}
-	j.at, value = end, divide(mantissa, powersOfTen[decimals])
-	if negative {
-		value = -value
-	}
-	return value, true
+	j.at = end
+	return math.Float64frombits(math.Float64bits(divide(mantissa, powersOfTen[decimals])) | uint64(sign)<<63), true
 }
 
 // divide returns the float64 nearest to n over a power of ten.
 func divide(n, power uint64) float64 {
-	if n <= maxExact {
-		return float64(n) / float64(power) // both are exact, so this rounds once (Clinger 1990)
+	if n <= maxExact && power <= math.MaxInt64 { // signed numbers convert faster
+		return float64(int64(n)) / float64(int64(power)) // both are exact, so this rounds once (Clinger 1990)
+	}
+	if n == 0 {
+		return 0
 	}
 	// The quotient gets at least 63 bits. Its last records any remainder, which settles ties.
 	nShift, powerShift := bits.LeadingZeros64(n), bits.LeadingZeros64(power)
@@ -97,9 +97,9 @@ func (j *jsonReader) double(name string) float64 {
 
 func (j *jsonReader) doubles(name string, into []float64) {
 	count := 0
-	for i := range j.list(name) {
-		if value := j.double(name); i < len(into) {
-			into[i] = value
+	for ok := j.open('[', ']', name, "a list"); ok; ok = j.take(',') || j.more(']') {
+		if value := j.double(name); count < len(into) {
+			into[count] = value
 		}
 		count++
 	}

@@ -137,6 +137,22 @@ func (j *jsonReader) key() []byte {
 	return key
 }
 
+// takeKey takes a comma and a key, given with its quotes and colon, if they are next as encoders write them.
+func (j *jsonReader) takeKey(key string) bool {
+	at := j.at + 1
+	if at+len(key) >= len(j.data) || j.data[j.at] != ',' {
+		return false
+	}
+	if j.data[at] == ' ' {
+		at++
+	}
+	found := string(j.data[at:at+len(key)]) == key
+	if found {
+		j.at = at + len(key)
+	}
+	return found
+}
+
 func (j *jsonReader) skip() {
 	switch j.peek() {
 	case '{':

@@ -3,6 +3,7 @@ package api
 import (
 	"encoding/json"
 	"math"
+	"slices"
 	"strconv"
 	"unicode/utf8"
 )
@@ -15,7 +16,10 @@ func writeInteger[T int | int64 | uint32](b []byte, before string, value T) []by
 
 // writeDouble writes the fewest digits that read back as the same number, or null if it is not finite.
 func writeDouble(b []byte, before string, value float64) []byte {
-	b = append(b, before...)
+	return appendDouble(append(b, before...), value) // in this form it is inlined, and the text copied as a constant
+}
+
+func appendDouble(b []byte, value float64) []byte {
 	switch size := math.Abs(value); {
 	case size >= leastPlain && size < mostQuick:
 		if value < 0 {
@@ -41,13 +45,20 @@ func writeDoubles(b []byte, before string, values []float64) []byte {
 }
 
 func writeString(b []byte, before, value string) []byte {
-	for i := range len(value) {
-		if c := value[i]; c < ' ' || c == '"' || c == '\\' || c >= utf8.RuneSelf {
-			return writeAny(b, before, value)
+	return appendString(append(b, before...), value)
+}
+
+func appendString(b []byte, value string) []byte {
+	quoted := slices.Grow(b, len(value)+2)[:len(b)+len(value)+2]
+	letters := quoted[len(b)+1:][:len(value)]
+	for i := range letters {
+		c := value[i]
+		if letters[i] = c; c-' ' >= utf8.RuneSelf-' ' || c == '"' || c == '\\' {
+			return writeAny(b, "", value)
 		}
 	}
-	b = append(append(b, before...), '"')
-	return append(append(b, value...), '"')
+	quoted[len(b)], quoted[len(quoted)-1] = '"', '"'
+	return quoted
 }
 
 func writeList[T any](b []byte, before string, items []T, write func(*T, []byte) []byte) []byte {

@@ -45,7 +45,7 @@ func (p *Picture) UnmarshalJSON(data []byte) error {
 		case "digest":
 			p.Digest = j.text("digest")
 		case "tracks":
-			p.Tracks, seen = readTracks(j, (*Track).read), seen|4
+			p.Tracks, seen = readTracks(j, nil, (*Track).read), seen|4
 		default:
 			j.skip()
 		}
@@ -101,7 +101,7 @@ func (s *Source) write(b []byte) []byte {
 
 // writeUse writes all that follows the label.
 func (s *Source) writeUse(b []byte) []byte {
-	b = writeInteger(b, `,"time_ms":`, s.TimeMs)
+	b = appendMilliseconds(append(b, `,"time_ms":`...), s.TimeMs)
 	b = writeDouble(b, `,"weight":`, s.Weight)
 	if s.Inflation != 0 {
 		b = writeDouble(b, `,"inflation":`, s.Inflation)

@@ -20,6 +20,14 @@ type Scan struct {
 	Tracks []Report `json:"tracks"`
 }
 
+// emptied returns a scan to decode into. It has this one's room for tracks, but only if that holds none.
+func (s *Scan) emptied() Scan {
+	if len(s.Tracks) > 0 {
+		return Scan{}
+	}
+	return Scan{Tracks: s.Tracks}
+}
+
 // Report is one track of one scan. Its identity is (site, time, label).
 type Report struct {
 	Label string `json:"label"`
@@ -47,3 +55,6 @@ type Arrival struct {
 	ReceivedMs int64 `json:"received_ms"`
 	Scan       Scan  `json:"scan"`
 }
+
+// Reset gives up the arrival's reports, so that the next one decoded into it can have their memory.
+func (a *Arrival) Reset() { a.Scan.Tracks = a.Scan.Tracks[:0] }

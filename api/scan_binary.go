@@ -22,7 +22,7 @@ func (a *Arrival) AppendBinary(b []byte) ([]byte, error) {
 
 // UnmarshalBinary reads an arrival's Protocol Buffers form.
 func (a *Arrival) UnmarshalBinary(data []byte) error {
-	*a = Arrival{}
+	*a = Arrival{Scan: a.Scan.emptied()}
 	w, hasScan := wireReader{rest: data}, false
 	for w.next() {
 		switch w.field {
@@ -55,9 +55,9 @@ func (s *Scan) put(b []byte) []byte {
 }
 
 // UnmarshalBinary reads a scan's Protocol Buffers form. A report that cannot be read is marked
-// Malformed and is no error. The scan shares no memory with data, nor with its former self.
+// Malformed and is no error. The scan shares no memory with data, nor with any reports that it held.
 func (s *Scan) UnmarshalBinary(data []byte) error {
-	*s = Scan{}
+	*s = s.emptied()
 	count := countField(data, 3)
 	if count > MaxTracks {
 		return fmt.Errorf("the scan: %w", errTooManyTracks)
@@ -72,7 +72,7 @@ func (s *Scan) UnmarshalBinary(data []byte) error {
 		case 2:
 			s.TimeMs = w.integer()
 		case 3:
-			s.Tracks = s.Tracks[:len(s.Tracks)+1]
+			s.Tracks = append(s.Tracks, Report{})
 			s.Tracks[len(s.Tracks)-1].take(w.bytes(), &names)
 		}
 	}

@@ -2,7 +2,6 @@ package api
 
 import (
 	"bytes"
-	"slices"
 )
 
 // AppendJSON appends the arrival's JSON form, on one line.
@@ -13,7 +12,7 @@ func (a *Arrival) AppendJSON(b []byte) []byte {
 
 // UnmarshalJSON reads an arrival, as [Scan.UnmarshalJSON] does a scan.
 func (a *Arrival) UnmarshalJSON(data []byte) error {
-	*a = Arrival{}
+	*a = Arrival{Scan: a.Scan.emptied()}
 	j, seen := &jsonReader{data: data}, presence(0)
 	for key := range j.object("arrival") {
 		switch string(key) {
@@ -49,7 +48,7 @@ func (s *Scan) UnmarshalJSON(data []byte) error {
 }
 
 func (s *Scan) read(j *jsonReader) {
-	*s = Scan{}
+	*s = s.emptied()
 	var seen presence
 	for key := range j.object("scan") {
 		switch string(key) {
@@ -58,7 +57,7 @@ func (s *Scan) read(j *jsonReader) {
 		case "time_ms":
 			s.TimeMs, seen = j.integer("time_ms"), seen|2
 		case "tracks":
-			s.Tracks, seen = readTracks(j, (*Report).read), seen|4
+			s.Tracks, seen = readTracks(j, s.emptied().Tracks, (*Report).read), seen|4
 		default:
 			j.skip()
 		}
@@ -66,8 +65,8 @@ func (s *Scan) read(j *jsonReader) {
 	j.require(seen, "site", "time_ms", "tracks")
 }
 
-// readTracks reads the "tracks" of a scan or a picture.
-func readTracks[T any](j *jsonReader, read func(*T, *jsonReader)) (tracks []T) {
+// readTracks reads the "tracks" of a scan or a picture into an empty list.
+func readTracks[T any](j *jsonReader, tracks []T, read func(*T, *jsonReader)) []T {
 	if j.null() {
 		return nil
 	}
@@ -79,10 +78,10 @@ func readTracks[T any](j *jsonReader, read func(*T, *jsonReader)) (tracks []T) {
 			j.skip()
 			continue
 		}
-		if i == 0 { // each track has one "cov", so this is nearly always the exact size
+		if cap(tracks) == 0 { // each track has one "cov", so this is nearly always the exact size
 			tracks = make([]T, 0, min(bytes.Count(j.data[j.at:], []byte(`cov"`)), MaxTracks))
 		}
-		tracks = slices.Grow(tracks, 1)[:i+1]
+		tracks = append(tracks, make([]T, 1)...)
 		read(&tracks[i], j)
 	}
 	return tracks
@@ -104,7 +103,8 @@ func (r *Report) read(j *jsonReader) {
 	for key := range j.object("report") {
 		switch string(key) {
 		case "label":
-			r.Label, seen = readLabel(j), seen|seenName
+			r.Label = readLabel(j)
+			seen |= seenName | r.readInOrder(j)
 		case "existence":
 			r.Existence, seen = j.double("existence"), seen|seenExistence
 		case "mmsi":
@@ -118,6 +118,31 @@ func (r *Report) read(j *jsonReader) {
 	if j.require(seen, "label", "lat", "lon", "ve", "vn", "cov", "existence"); j.fault != nil {
 		*r, j.fault = Report{Label: r.Label, Malformed: j.fault.Error()}, nil
 	}
+}
+
+// readInOrder reads the fields after the label for as long as they come in the contract's order, which
+// saves looking each one up.
+func (r *Report) readInOrder(j *jsonReader) (seen presence) {
+	if j.takeKey(`"lat":`) {
+		r.Lat, seen = j.double("lat"), seen|seenLat
+	}
+	if j.takeKey(`"lon":`) {
+		r.Lon, seen = j.double("lon"), seen|seenLon
+	}
+	if j.takeKey(`"ve":`) {
+		r.Ve, seen = j.double("ve"), seen|seenVe
+	}
+	if j.takeKey(`"vn":`) {
+		r.Vn, seen = j.double("vn"), seen|seenVn
+	}
+	if j.takeKey(`"cov":`) {
+		j.doubles("cov", r.Cov[:])
+		seen |= seenCov
+	}
+	if j.takeKey(`"existence":`) {
+		r.Existence, seen = j.double("existence"), seen|seenExistence
+	}
+	return seen
 }
 
 // readLabel refuses a label that is a number, but keeps its digits so that the refusal can name it.
@@ -207,7 +232,7 @@ func readParticulars(j *jsonReader) *Particulars {
 	if j.null() {
 		return nil
 	}
-	p := new(Particulars)
+	p := j.newParticulars()
 	for key := range j.object("particulars") {
 		if j.null() {
 			continue

@@ -38,6 +38,10 @@ func (w *wireReader) next() bool {
 	case protowire.VarintType:
 		w.scalar, n = protowire.ConsumeVarint(value)
 	case protowire.BytesType:
+		if length, size := shortLength(value); size > 0 && size+length <= len(value) {
+			w.content, w.rest = value[size:size+length], value[size+length:]
+			return true
+		}
 		w.content, n = protowire.ConsumeBytes(value)
 	default:
 		n = protowire.ConsumeFieldValue(w.field, w.kind, value)
@@ -47,6 +51,17 @@ func (w *wireReader) next() bool {
 	}
 	w.rest = value[n:]
 	return true
+}
+
+// shortLength reads a length of one or two bytes, as nearly all are. Its size is 0 for any other.
+func shortLength(b []byte) (length, size int) {
+	switch {
+	case len(b) > 0 && b[0] < 0x80:
+		return int(b[0]), 1
+	case len(b) > 1 && b[1] < 0x80:
+		return int(b[0]&0x7f) | int(b[1])<<7, 2
+	}
+	return 0, 0
 }
 
 func (w *wireReader) broken(code int) bool {

@@ -41,7 +41,10 @@ func putString(b []byte, field protowire.Number, value string) []byte {
 	if value == "" {
 		return b
 	}
-	return protowire.AppendString(putTag(b, field, protowire.BytesType), value)
+	if b = putTag(b, field, protowire.BytesType); len(value) < 0x80 {
+		return append(append(b, byte(len(value))), value...)
+	}
+	return protowire.AppendString(b, value)
 }
 
 // openNested starts a field whose length is not yet known. Its content begins at start.
@@ -53,10 +56,17 @@ func openNested(b []byte, field protowire.Number) (_ []byte, start int) {
 // closeNested fills in the length. Moving the content up to make room costs less than measuring it first.
 func closeNested(b []byte, start int) []byte {
 	length := len(b) - start
-	if extra := protowire.SizeVarint(uint64(length)) - 1; extra > 0 {
-		b = append(b, make([]byte, extra)...)
-		copy(b[start+extra:], b[start:])
+	if length < 0x80 {
+		b[start-1] = byte(length)
+		return b
 	}
+	return closeLong(b, start, length)
+}
+
+func closeLong(b []byte, start, length int) []byte {
+	extra := protowire.SizeVarint(uint64(length)) - 1
+	b = append(b, make([]byte, extra)...)
+	copy(b[start+extra:], b[start:])
 	binary.PutUvarint(b[start-1:], uint64(length))
 	return b
 }
