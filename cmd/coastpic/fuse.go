@@ -97,7 +97,15 @@ func (f *fuseCommand) fuse(cmd *cobra.Command) (err error) {
 		}
 		defer func() { err = cmp.Or(err, verdicts.Close()) }()
 	}
-	return offline.Fuse(cmd.Context(), layout, withProgress("fusing", in), int(f.workers), offline.Output{
+	arrivals := func(yield func(*api.Arrival, error) bool) {
+		for arrival, err := range withProgress("fusing", in) {
+			if !yield(arrival, err) {
+				return
+			}
+			in.GiveBack(arrival)
+		}
+	}
+	return offline.Fuse(cmd.Context(), layout, arrivals, int(f.workers), offline.Output{
 		Picture: func(p offline.Sealed) error {
 			f.pictures++
 			return pictures.Write(p)

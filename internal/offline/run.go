@@ -70,7 +70,7 @@ func New(layout *coast.Layout, options Options) *Run {
 	return r
 }
 
-// Feed logs one arrival, which must not be changed afterwards. The only errors are OnPicture's: a
+// Feed logs one arrival, and keeps none of its memory. The only errors are OnPicture's: a
 // scan that is unusable gets an acknowledgement that says so.
 func (r *Run) Feed(arrival *api.Arrival) (*api.Acknowledgement, error) {
 	scan := &arrival.Scan
@@ -88,7 +88,7 @@ func (r *Run) Feed(arrival *api.Arrival) (*api.Acknowledgement, error) {
 		return nil, err
 	}
 	r.busyMs = r.clockMs
-	if region.MayHaveRivals(parts, r.regions) {
+	if region.MayHaveRivals(scan, parts, r.regions) {
 		parts = new(region.Register).Enter(region.ClaimOf(parts), r.clockMs, r.regions).Redirect(parts)
 	}
 	for _, home := range parts {

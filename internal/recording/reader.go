@@ -11,6 +11,7 @@ import (
 	"iter"
 	"os"
 	"slices"
+	"sync"
 	"sync/atomic"
 
 	"github.com/klauspost/compress/gzip"
@@ -27,6 +28,7 @@ type Reader[T any] struct {
 	file      *countedFile
 	sizeBytes int64
 	input     *bufio.Reader
+	spare     sync.Pool // of entries that have been given back
 }
 
 type countedFile struct {
@@ -89,6 +91,14 @@ func (r *Reader[T]) All() iter.Seq2[*T, error] {
 	}
 }
 
+// GiveBack lets a later entry have the memory of one that the caller has finished with.
+func (r *Reader[T]) GiveBack(entry *T) {
+	if reusable, ok := any(entry).(interface{ Reset() }); ok && entry != nil {
+		reusable.Reset()
+		r.spare.Put(entry)
+	}
+}
+
 func (r *Reader[T]) readAhead(results chan<- chan decoded[T], stop <-chan struct{}) {
 	defer close(results)
 	next := nextLine
@@ -123,7 +133,10 @@ func (r *Reader[T]) readAhead(results chan<- chan decoded[T], stop <-chan struct
 }
 
 func (r *Reader[T]) decode(number int, data []byte) decoded[T] {
-	entry := new(T)
+	entry, reused := r.spare.Get().(*T)
+	if !reused {
+		entry = new(T)
+	}
 	var err error
 	if isBinary(r.path) {
 		err = any(entry).(encoding.BinaryUnmarshaler).UnmarshalBinary(data)

@@ -124,12 +124,7 @@ func inOrderOfKey(count int, keyOf func(place int) tracking.Key) []keyed {
 		sorted = sorted && (i == 0 || order[i-1].key <= order[i].key)
 	}
 	if !sorted {
-		slices.SortFunc(order, func(a, b keyed) int {
-			if a.key == b.key {
-				return a.place - b.place
-			}
-			return cmp.Compare(a.key, b.key)
-		})
+		slices.SortStableFunc(order, func(a, b keyed) int { return cmp.Compare(a.key, b.key) })
 	}
 	return order
 }

@@ -44,24 +44,21 @@ func ClaimOf(parts []Part) Claim {
 	return claim
 }
 
-// MayHaveRivals reports whether a claim for some parts of one scan could meet an objection, where the
+// MayHaveRivals reports whether a claim for the parts of a scan could meet an objection, where the
 // regions given have logged all that was claimed before.
-func MayHaveRivals(parts []Part, regions []*Region) bool {
+func MayHaveRivals(scan *api.Scan, parts []Part, regions []*Region) bool {
 	if len(parts) == 0 {
 		return false
 	}
-	if scan := parts[0].Record.Scan; len(ledgersOf(Claim{Site: scan.Site, TimeMs: scan.TimeMs}, regions)) > 0 {
+	if len(ledgersOf(Claim{Site: scan.Site, TimeMs: scan.TimeMs}, regions)) > 0 {
 		return true
 	}
 	if len(parts) == 1 {
 		return false
 	}
-	var keys []tracking.Key
-	for _, part := range parts {
-		keys = slices.Grow(keys, len(part.Record.Scan.Tracks))
-		for i := range part.Record.Scan.Tracks {
-			keys = append(keys, tracking.KeyOf(part.Record.Scan.Tracks[i].Label))
-		}
+	keys := make([]tracking.Key, len(scan.Tracks)) // in the scan's order, which is mostly sorted already
+	for i := range keys {
+		keys[i] = tracking.KeyOf(scan.Tracks[i].Label)
 	}
 	slices.Sort(keys)
 	return len(slices.Compact(keys)) < len(keys)
