@@ -15,7 +15,12 @@ import (
 	"coastpic/internal/cluster/process"
 	"coastpic/internal/offline"
 	"coastpic/internal/recording"
+	"coastpic/internal/tracking/parallel"
 )
+
+// One goroutine admits the scans, and keeps about this many cores busy. More would finish hardly
+// sooner, and by working in bursts they would crowd each other out of the caches.
+const usefulCores = 6
 
 // fuseCommand is the flags of `coastpic fuse`, and its tally.
 type fuseCommand struct {
@@ -44,14 +49,15 @@ and the final revision of every second from the first scan to the last, for each
 	flags.StringVar(&f.in, "in", "", "the recording: a `file` of scans in order of arrival")
 	flags.StringVar(&f.out, "out", "", "the `file` of pictures to write")
 	flags.StringVar(&f.verdicts, "verdicts", "", "also write this `file`, with an acknowledgement for each line")
-	flags.UintVar(&f.workers, "workers", 0, "the most pictures to compute at once, which changes no result (default one for each core)")
+	flags.UintVar(&f.workers, "workers", 0, "the most cores to use, which changes no result (default all, up to 6)")
 	flags.StringVar(&f.cpuProfile, "cpuprofile", "", "write a CPU profile, for go tool pprof, to this `file`")
 	cobra.CheckErr(errors.Join(cmd.MarkFlagRequired("coast"), cmd.MarkFlagRequired("in"), cmd.MarkFlagRequired("out")))
 	root.AddCommand(cmd)
 }
 
 func (f *fuseCommand) run(cmd *cobra.Command) error {
-	process.UseHugePages(process.FuseHeapBytes*5/4)
+	process.UseCores(cmp.Or(int(f.workers), usefulCores))
+	process.UseHugePages(process.FuseHeapBytes)
 	go process.PaceCollector(cmd.Context(), process.FuseHeapBytes)
 	if f.cpuProfile != "" {
 		profile, err := os.Create(f.cpuProfile)
@@ -105,7 +111,7 @@ func (f *fuseCommand) fuse(cmd *cobra.Command) (err error) {
 			in.GiveBack(arrival)
 		}
 	}
-	return offline.Fuse(cmd.Context(), layout, arrivals, int(f.workers), offline.Output{
+	return offline.Fuse(cmd.Context(), layout, arrivals, parallel.Cores, offline.Output{
 		Picture: func(p offline.Sealed) error {
 			f.pictures++
 			return pictures.Write(p)

@@ -21,3 +21,9 @@ func SpareThreads() {
 	shortenSlices()
 	runtime.GOMAXPROCS(threadsPerCore * parallel.Cores)
 }
+
+// UseCores holds the process to some of its cores. It must be called before any work begins.
+func UseCores(most int) {
+	parallel.Cores = min(parallel.Cores, most)
+	runtime.GOMAXPROCS(parallel.Cores)
+}
