@@ -58,3 +58,12 @@ func TestJSONPiecesMakeUpThePicture(t *testing.T) {
 		}
 	})
 }
+
+func TestSourcesTimesAreWrittenInFull(t *testing.T) {
+	for _, timeMs := range []int64{-1, 0, 1e12 - 1, 1e12, 1798761600420, 1798761600001, 1e13 - 1, 1e13} {
+		track := api.Track{Sources: []api.Source{{TimeMs: timeMs}}}
+		if got, want := track.AppendJSON(nil), `"time_ms":`+strconv.FormatInt(timeMs, 10)+","; !bytes.Contains(got, []byte(want)) {
+			t.Errorf("%s lacks %s", got, want)
+		}
+	}
+}
