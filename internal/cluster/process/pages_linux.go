@@ -14,7 +14,8 @@ import (
 // Go has no way to ask for its heap. So this takes blocks, which cost nothing until they are touched,
 // asks for those, and gives them back to the allocator, which always fills the lowest addresses first.
 func UseHugePages(budgetBytes int) {
-	const blockBytes = 16 << 20 // Go clears a whole block if any of it has been used before
+	// Go clears a whole block if any of it has been used before, so they are small.
+	const blockBytes = 16 << 20
 	blocks := make([][]byte, (budgetBytes+budgetBytes/4)/blockBytes) // a heap overshoots its budget
 	for i := range blocks {
 		blocks[i] = make([]byte, blockBytes)
