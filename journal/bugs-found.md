@@ -168,3 +168,7 @@ A stream may fall 3 s behind before it skips, but an announcement named only the
 had a hole, and streams stepped over it. Announcements now repeat revision 0 for the whole 3 s, which is 36 bytes more. A reader that resumed on a node that had only just begun to listen was also sent straight to the newest.
 `TestAStreamSkipsNoSecondOfAShortSilence` and `TestAStreamResumesWithoutAGapOnANodeThatHasJustStarted` each skipped one second before. We found these by reading, in search of the two skips that `coastpic faults --splits`
 had shown. They fit, and we found nothing particular to a split; but those runs were not kept, so it is not proved that they were the cause.
+
+## A region went by courses that its neighbour never got
+After outages at full load, finals showed some ids on both sides of a seam, and left as many out. A silence of ten seconds also gave every vessel a new id. [seams.md](seams.md#courses-through-an-outage) has the
+measurements; `TestARegionDoesNotGoByACourseThatItsNeighbourLacks`, `TestACourseOutlastsTheLossOfHandoversAndCopies` and `TestAnIDOutlastsASilenceButNotAReusedLabel` hold it.

@@ -42,6 +42,43 @@ two regions shared went from 8 / 2 to 7 / 1, and gaps in an id as it changed reg
 On `coast`, seeds 1 to 8 (12.6 million track-seconds in revision 0), no id now shows twice. One moored vessel showed under two ids for 2 s, and three young tracks
 went missing for 1 or 2 s as they crossed, all in revision 0.
 
+## Courses through an outage
+
+At the full coast's load, every run with overlapping faults showed some ids twice in a final: 161 in seven runs. We had put that down to lost copies.
+**The courses themselves were the cause.** Small live clusters did not show it at all, so we made a model: real regions fed from a queue of events, with
+1,400 vessels in eight regions and an outage every 70 s. For 25 s after each, 40% of scans are lost and the rest are up to 10 s late, copies are delayed and 15% lost,
+and each region's finals are computed 5 to 25 s late. Switching those losses on one at a time gave, in 1.2 million final track-seconds (seeds 1 to 4):
+
+| what is lost | nothing | copies | handovers | both |
+| --- | --- | --- | --- | --- |
+| ids shown twice | 0 | 0 | 122 | 117 |
+
+A region followed its own courses whether or not its neighbour had got them. The neighbour went by an older course, or by the reports, and so had the vessel cross at another second.
+As many seconds went missing as were doubled, which no check had counted.
+
+We then let regions return at different times, and added *long* outages, of 10 to 25 s with 75% of scans lost afterwards, which end every track.
+
+| in finals | outages of 4 to 16 s: ids twice, vessels twice, seconds missing at a crossing | long outages: the same | and their changes of id |
+| --- | --- | --- | --- |
+| before (`e841624`) | 123, 136, 111 | 133, 151, 344 | 9,415 |
+| a region follows its course only once it has logged a **receipt**, after the neighbour's confirmation | 20, 23, 8 | 30, 45, 270 | 9,418 |
+| and a course that is not renewed holds for 60 s, not 9 | 1, 4, 5 | 16, 37, 271 | 9,415 |
+| and a new id takes a first course from the report that founded it (not kept) | 1, 4, 28 | 20, 103, 309 | 9,416 |
+| instead, **names and courses outlast a silence** of 90 s (`9525cf4`, kept) | 0, 3, 1 | 0, 7, 183 | 2,729 |
+
+With no fault it reads 0, 1, 0 and 625, before and after. Most of the long outages' missing seconds are the outage itself. In revision 0, which cannot wait for a handover that is slow, ids
+twice fell from 162 to 5 and from 184 to 9. Six scenarios on twelve seeds scored the same as before, but for four rows that got slightly better.
+
+The first course was our wrong guess. Regions that have lost copies found one vessel from different reports, under two ids, and each then kept to its own for much longer than the reports would have.
+What helped was to have no new ids: after an outage the sites come back with the same labels, so the vessel takes its old name, and its course with it. Operators want that anyway.
+
+**It is still not impossible.** Two logs cannot be written to together, so a fault must cost a double, a gap or a wait. We weighed two designs that rule doubles out, and built neither:
+
+| design | why not |
+| --- | --- |
+| A final waits until each neighbour has said that it owes nothing more | Exact in the model, where it read 0, 3, 0. But the word takes two synced writes, within the half second between `late` and the final. On busy machines finals would be late with no fault, and one slow region would hold up the coast |
+| Only the holder of an id shows it, until it gives it away | A lost message then leaves a vessel out of the picture, or doubles it under a new id. A double under one id is the only one that a console can mend |
+
 ## Lost copies
 
 | option | verdict |
