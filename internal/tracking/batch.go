@@ -50,11 +50,11 @@ func (b *Batch) Add(key Key, report *api.Report, directory *Directory) {
 
 func padded[T any](list []T, length int) []T { return append(list, make([]T, length-len(list))...) }
 
-func (b *Batch) label(k int) string {
-	if b.Keys[k].hashed() {
-		return b.longLabels[k]
+func (b *Batch) longLabel(k int) string {
+	if k >= len(b.longLabels) {
+		return ""
 	}
-	return b.Keys[k].label()
+	return b.longLabels[k]
 }
 
 func (b *Batch) particularsOf(k int) *api.Particulars {
@@ -80,7 +80,7 @@ func (b *Batch) Report(key Key) (api.Report, bool) {
 	if !found {
 		return api.Report{}, false
 	}
-	return b.readings[k].report(b.label(k), b.particularsOf(k)), true
+	return b.readings[k].report(key.label(b.longLabel(k)), b.particularsOf(k)), true
 }
 
 func (r *Reading) report(label string, particulars *api.Particulars) api.Report {

@@ -2,6 +2,7 @@ package tracking
 
 import (
 	"slices"
+	"strings"
 
 	"coastpic/api"
 	"coastpic/internal/tracking/associate"
@@ -10,6 +11,8 @@ import (
 	"coastpic/internal/tracking/geo"
 	"coastpic/internal/tracking/parallel"
 )
+
+const usualLabelBytes = 4
 
 // shown fuses the vessels that this region shows.
 func (s *step) shown() []api.Track {
@@ -30,6 +33,7 @@ func (s *step) shown() []api.Track {
 		}
 		store := make([]api.Source, count)
 		var p painter
+		p.letters.Grow(usualLabelBytes * count)
 		for k := first; k < end; k++ {
 			tracks[k].Sources, store = store[:0:room(groups[k])], store[room(groups[k]):]
 			p.draw(s, groups[k], &tracks[k])
@@ -54,6 +58,7 @@ func (s *step) sortByID(groups []int32) {
 
 // painter fuses one vessel after another, with one scratch space.
 type painter struct {
+	letters   strings.Builder // of the labels, which lie together for whoever encodes them
 	weigher   fuse.Weigher
 	estimates []fuse.Estimate
 	fused     []fusedSource // beside estimates
@@ -123,16 +128,26 @@ func (p *painter) list(s *step, g int32, track *api.Track) {
 		} else if source.Current {
 			track.Flags |= api.Disputed
 		}
-		track.Sources = append(track.Sources, source.listing)
+		track.Sources = track.Sources[:len(track.Sources)+1]
+		p.describe(s, source, &track.Sources[len(track.Sources)-1])
 		if source.Broadcast || source.MMSI != 0 {
 			track.Flags &^= api.Dark
 		}
 		if source.MMSI != 0 && (source.MMSI == group.MMSI || group.MMSI == 0 && track.MMSI == 0) {
 			track.MMSI = source.MMSI
 			if track.Particulars == nil && source.described {
-				track.Particulars = source.label.Particulars
+				track.Particulars = s.labelOf(source).Particulars
 			}
 		}
+	}
+}
+
+func (p *painter) describe(s *step, source *source, to *api.Source) {
+	to.Site, to.TimeMs, to.Inflation, to.ShiftM = s.site(source.Site).ID, source.timeMs, source.inflation, source.shiftM
+	if source.key.hashed() {
+		to.Label = s.labelOf(source).LongLabel
+	} else {
+		to.Label = source.key.spell(&p.letters)
 	}
 }
 

@@ -61,7 +61,7 @@ func (s *step) examine() {
 	second := audit.Second{TimeMs: s.TimeMs, Scene: &s.scene, Sites: make([]audit.Site, len(s.sites))}
 	second.Uncorrected = func(i int32) (point gaussian.Point, cov gaussian.Matrix) {
 		source := s.sources[i]
-		s.bringForward(s.sources[i].label, s.site(source.Site), source.Scale, &point, &cov)
+		s.bringForward(s.labelOf(s.sources[i]), s.site(source.Site), source.Scale, &point, &cov)
 		cov.Load()
 		return point, cov
 	}

@@ -75,7 +75,7 @@ func (s *step) handovers() (handovers []*Handover) {
 			if v.dead || !v.Shown {
 				continue
 			}
-			if anchor := s.sources[v.anchor].label.Report; s.Layout.Regions[to].Hears(anchor.Lat, anchor.Lon) {
+			if anchor := s.labelOf(s.sources[v.anchor]).Report; s.Layout.Regions[to].Hears(anchor.Lat, anchor.Lon) {
 				h.Tracks = append(h.Tracks, s.handed(g))
 			} else if tellMMSIs && mmsis[g] != 0 {
 				h.MMSIs = append(h.MMSIs, mmsis[g])
@@ -123,7 +123,7 @@ func (s *step) sharpestLabels(g int) []SiteLabel {
 }
 
 func (s *step) siteLabel(i int32) SiteLabel {
-	return SiteLabel{s.sites[s.sources[i].Site].Site, s.sources[i].label.Key}
+	return SiteLabel{s.sites[s.sources[i].Site].Site, s.sources[i].key}
 }
 
 // adopt gives vessels the names that neighbours have handed over. A vessel that this region already

@@ -90,7 +90,7 @@ func (h *heard) write(to *LabelMemory, known []LabelMemory, batches []*Batch) {
 	if h.known != none {
 		*to = known[h.known]
 	} else {
-		*to = LabelMemory{Key: h.key, Label: batches[h.batch].label(int(h.report)), SinceMs: batches[h.since].TimeMs, Link: associate.Link{Group: associate.None}}
+		*to = LabelMemory{Key: h.key, LongLabel: batches[h.batch].longLabel(int(h.report)), SinceMs: batches[h.since].TimeMs, Link: associate.Link{Group: associate.None}}
 	}
 	if h.batch != none {
 		batch := batches[h.batch]

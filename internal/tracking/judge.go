@@ -44,7 +44,7 @@ func (s *step) judgeLife(v *vessel, members []int32) {
 	live := false
 	v.coasting = true
 	for _, i := range members {
-		v.newestMs = max(v.newestMs, s.sources[i].listing.TimeMs)
+		v.newestMs = max(v.newestMs, s.sources[i].timeMs)
 		live = live || !s.sources[i].ended
 		v.coasting = v.coasting && !s.sources[i].Current
 	}
@@ -64,7 +64,7 @@ func (v *vessel) established() bool {
 func (s *step) listen(v *vessel, members []int32, probabilities []float64) []float64 {
 	sharpest := math.Inf(1)
 	for _, i := range members {
-		if v.Lone && v.newestMs-s.sources[i].listing.TimeMs > scanSlackMs {
+		if v.Lone && v.newestMs-s.sources[i].timeMs > scanSlackMs {
 			continue // a slow copy of a track says nothing against the original's having faded since
 		}
 		if v.coasting || v.Lone || s.sources[i].Current {
@@ -72,7 +72,7 @@ func (s *step) listen(v *vessel, members []int32, probabilities []float64) []flo
 			probabilities = append(probabilities, s.sources[i].existence)
 			rank := s.sources[i].rawDet
 			if v.coasting || v.Lone { // two regions may have kept different old labels, but both have the last
-				rank = float64(v.newestMs - s.sources[i].listing.TimeMs)
+				rank = float64(v.newestMs - s.sources[i].timeMs)
 			}
 			if rank < sharpest {
 				v.anchor, sharpest = i, rank

@@ -4,6 +4,7 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"math"
+	"strings"
 
 	"coastpic/internal/tracking/gaussian"
 	"coastpic/internal/tracking/geo"
@@ -28,8 +29,22 @@ func KeyOf(label string) Key {
 
 func (k Key) hashed() bool { return k>>63 == 1 }
 
-// label undoes KeyOf, for a key that is not hashed.
-func (k Key) label() string { return string(binary.BigEndian.AppendUint64(nil, uint64(k))[8-k>>56:]) }
+// spell undoes KeyOf, for a key that is not hashed. The label is written after others, and shares their memory.
+func (k Key) spell(letters *strings.Builder) string {
+	start := letters.Len()
+	for left := k >> 56; left > 0; left-- {
+		letters.WriteByte(byte(k >> (8 * (left - 1))))
+	}
+	return letters.String()[start:]
+}
+
+// label returns the label with this key, given its text if it is too long to be its own key.
+func (k Key) label(long string) string {
+	if k.hashed() {
+		return long
+	}
+	return k.spell(new(strings.Builder))
+}
 
 // ID names a vessel. It has 40 bits, so 120,000 vessels are unlikely to hold one clash.
 type ID uint64

@@ -41,7 +41,7 @@ type SiteMemory struct {
 // LabelMemory is what is remembered about one site's track. A site's labels are in order of Key.
 type LabelMemory struct {
 	Key         Key
-	Label       string
+	LongLabel   string           // empty unless the key is a hash
 	Report      *Reading         // the newest
 	Particulars *api.Particulars // of that report
 	TimeMs      int64            // of that report
@@ -50,6 +50,8 @@ type LabelMemory struct {
 	// Link.Group is its place in Memory.Tracks.
 	associate.Link
 }
+
+func (l *LabelMemory) text() string { return l.Key.label(l.LongLabel) }
 
 // TrackMemory is what is remembered about one vessel, whether or not it is shown.
 type TrackMemory struct {

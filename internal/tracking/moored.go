@@ -45,10 +45,10 @@ func (s *step) unheardBy(to int) (reports []HandedReport) {
 	}
 	missedUntilMs := min(split.AfterMs-split.WarmUpMs+1000+earlyMs, s.TimeMs-quietMs)
 	for _, source := range s.sources {
-		l, v := source.label, &s.vessels[source.Group]
+		l, v := s.labelOf(source), &s.vessels[source.Group]
 		if l.TimeMs <= missedUntilMs && l.Report.moored() && !source.ended && !v.dead && len(reports) < mostHandedReports &&
 			s.Layout.Regions[to].Hears(l.Report.Lat, l.Report.Lon) {
-			reports = append(reports, HandedReport{s.sites[source.Site].Site, l.TimeMs, l.Report.report(l.Label, l.Particulars)})
+			reports = append(reports, HandedReport{s.sites[source.Site].Site, l.TimeMs, l.Report.report(l.text(), l.Particulars)})
 		}
 	}
 	return reports

@@ -177,9 +177,9 @@ func (s *step) merit(c claim) float64 {
 // and after that second is final agree.
 func (s *step) found(v *vessel, members []int32, taken map[ID]bool) {
 	founder := slices.MinFunc(members, func(i, j int32) int {
-		return cmp.Or(cmp.Compare(s.sources[i].label.firstSecond(), s.sources[j].label.firstSecond()), s.vagueness(i)-s.vagueness(j))
+		return cmp.Or(cmp.Compare(s.labelOf(s.sources[i]).firstSecond(), s.labelOf(s.sources[j]).firstSecond()), s.vagueness(i)-s.vagueness(j))
 	})
-	label, place := s.sources[founder].label, s.sources[founder].Site
+	label, place := s.labelOf(s.sources[founder]), s.sources[founder].Site
 	v.Name = Name{ID: newID(s.site(place).ID, label), BornMs: label.SinceMs}
 	origin, known := s.origin(founder)
 	reused := known && leapt(&origin, &s.sources[founder].Point)
@@ -203,11 +203,11 @@ func (s *step) found(v *vessel, members []int32, taken map[ID]bool) {
 
 // origin returns where a source's label was at the last final second, or else where it first appeared.
 func (s *step) origin(i int32) (p gaussian.Point, found bool) {
-	label, site := s.sources[i].label, s.sites[s.sources[i].Site].Site
+	label, site := s.labelOf(s.sources[i]), s.sites[s.sources[i].Site].Site
 	if label.Group != associate.None {
 		return s.before.Tracks[label.Group].Point, true
 	}
-	first, found := Find(s.before, s.Batches, site, label.Label, label.SinceMs)
+	first, found := Find(s.before, s.Batches, site, label.text(), label.SinceMs)
 	return gaussian.Point{Lat: first.Lat, Lon: geo.WrapLon(first.Lon - s.meridian)}, found
 }
 

@@ -14,17 +14,23 @@ import (
 
 // source is a label at the picture's time. It repeats what the later stages need of the label and its
 // report, because following those pointers, vessel by vessel, missed the cache every time.
+// It has no pointers of its own, so the collector passes over the millions of bytes that sources take.
 type source struct {
 	associate.Source
-	label *LabelMemory // with its link of the last final second
-
-	listing   api.Source
+	key       Key
+	timeMs    int64
+	inflation float64
+	shiftM    [2]float64
 	existence float64
 	rawDet    float64 // of its position, as it was reported
+	at        int32   // its place among its site's labels
 	track     int32   // that it was in at the last final second
 	ended     bool    // its site has stopped reporting it
 	described bool    // its report has particulars
 }
+
+// labelOf returns a source's label, with its link of the last final second.
+func (s *step) labelOf(source *source) *LabelMemory { return &s.sites[source.Site].Labels[source.at] }
 
 const (
 	// Each site's links, and each track, are reviewed once in this many final seconds. Errors change slowly, so
@@ -67,6 +73,7 @@ func (s *step) predict() {
 				reports[k] = *labels[k].Report
 			}
 			for k, at := range next {
+				s.store[first+k].at = at.label
 				s.predictOne(&s.store[first+k], labels[k], &reports[k], &habits[at.place])
 			}
 		}
@@ -149,7 +156,7 @@ func (s *step) predictOne(to *source, label *LabelMemory, report *Reading, site 
 	to.Scale, to.Link, to.Site, to.MMSI = geo.ScaleAt(report.Lat), label.Link, site.place, report.MMSI
 	to.Broadcast = (report.MMSI != 0 || site.anonymous) && site.Kind == coast.AIS
 	to.Current, to.Stray, to.ended = 10*unheardMs < 9*gapMs, false, unheardMs > 2*gapMs+usualGapMs
-	to.label, to.track, to.described = label, label.Group, label.Particulars != nil
+	to.key, to.timeMs, to.track, to.described = label.Key, label.TimeMs, label.Group, label.Particulars != nil
 	to.existence, to.rawDet = report.Existence, (*gaussian.Matrix)(&report.Cov).PositionDet()
 
 	inflation := s.bringForward(label, site.Site, to.Scale, &to.Point, &to.Cov)
@@ -157,9 +164,7 @@ func (s *step) predictOne(to *source, label *LabelMemory, report *Reading, site 
 		inflation = max(1, inflation) * audited
 	}
 	shift := site.correction.Apply(&to.Point, &to.Cov, to.Scale)
-	listing := &to.listing
-	listing.Site, listing.Label, listing.TimeMs, listing.Inflation = site.ID, label.Label, label.TimeMs, inflation
-	listing.ShiftM[0], listing.ShiftM[1] = shift.E, shift.N
+	to.inflation, to.shiftM[0], to.shiftM[1] = inflation, shift.E, shift.N
 	to.Cov.Load()
 	to.Info.SetInverse(&to.Cov)
 }

@@ -82,7 +82,7 @@ func (s *step) learnClutter() {
 		for _, i := range s.scene.Groups[g].Members {
 			source := s.sources[i]
 			switch site := &s.sites[source.Site]; {
-			case !v.dead && source.label.SinceMs < v.BornMs+probationMs:
+			case !v.dead && s.labelOf(source).SinceMs < v.BornMs+probationMs:
 				site.Clutter -= float64(rate * site.Clutter)
 			case v.dead && source.existence < sureExistence:
 				site.Clutter += float64(rate * (1 - site.Clutter))

@@ -103,9 +103,9 @@ func (s *step) owner(v *vessel) int {
 // fault has left two regions with different reports, they still put it in much the same place.
 func (s *step) placeOf(v *vessel) (lat, lon float64) {
 	anchor := s.sources[v.anchor]
-	report := anchor.label.Report
+	report := s.labelOf(anchor).Report
 	p := gaussian.Point{Lat: report.Lat, Lon: report.Lon, Ve: report.Ve, Vn: report.Vn}
-	p.Advance(float64(s.TimeMs-anchor.label.TimeMs)/1000, anchor.Scale)
+	p.Advance(float64(s.TimeMs-anchor.timeMs)/1000, anchor.Scale)
 	// No region hears beyond its margin, so a report is not carried anywhere near that far.
 	if d := p.From(&gaussian.Point{Lat: report.Lat, Lon: report.Lon}, anchor.Scale); d.LengthM2() > coast.MarginM*coast.MarginM/4 {
 		return report.Lat, report.Lon

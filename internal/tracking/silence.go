@@ -62,7 +62,7 @@ func (s *step) couldHaveReached(g int32, track *SilencedTrack) bool {
 func (s *step) noteSilenced(g int32) {
 	v, group := &s.vessels[g], &s.scene.Groups[g]
 	silent := func(i int32) bool {
-		return s.sites[s.sources[i].Site].NewestMs-s.sources[i].listing.TimeMs <= scanSlackMs
+		return s.sites[s.sources[i].Site].NewestMs-s.sources[i].timeMs <= scanSlackMs
 	}
 	if !v.Confirmed || !v.established() || !slices.ContainsFunc(group.Members, silent) {
 		return
