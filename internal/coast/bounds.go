@@ -1,6 +1,11 @@
 package coast
 
-import "errors"
+import (
+	"errors"
+	"math"
+
+	"coastpic/internal/tracking/geo"
+)
 
 // Bounds is a box of latitude and longitude. West > East crosses the antimeridian.
 type Bounds struct {
@@ -54,4 +59,15 @@ func (b Bounds) eastOfWest(lon float64) float64 {
 
 func onEarth(lat, lon float64) bool {
 	return lat >= -90 && lat <= 90 && lon >= -180 && lon <= 180
+}
+
+// Widened returns the box with a margin all round.
+func (b Bounds) Widened(marginM float64) Bounds {
+	scale := geo.ScaleAt(max(math.Abs(b.South), math.Abs(b.North)))
+	lat, lon := marginM/scale.NorthM, marginM/scale.EastM
+	wide := Bounds{West: -180, South: b.South - lat, East: 180, North: b.North + lat}
+	if b.WidthDeg()+lon+lon < 360 {
+		wide.West, wide.East = geo.WrapLon(b.West-lon), geo.WrapLon(b.East+lon)
+	}
+	return wide
 }

@@ -2,11 +2,8 @@ package coast
 
 import (
 	"cmp"
-	"math"
 	"slices"
 	"strings"
-
-	"coastpic/internal/tracking/geo"
 )
 
 // MarginM is how far beyond its bounds a region hears reports. It covers a poor sensor's error,
@@ -90,7 +87,7 @@ func (r *Region) Neighbours() []int { return r.neighbours }
 // Hears reports whether a point is in the region or its margin.
 func (r *Region) Hears(lat, lon float64) bool { return r.heard.Contains(lat, lon) }
 
-func (r *Region) setBounds(b Bounds) { r.Bounds, r.heard = b, withMargin(b) }
+func (r *Region) setBounds(b Bounds) { r.Bounds, r.heard = b, b.Widened(MarginM) }
 
 func (l *Layout) divide(b Bounds, sites []Site) *tile {
 	if len(sites) > cmp.Or(l.Coast.SitesPerRegion, defaultSitesPerRegion) {
@@ -122,14 +119,4 @@ func (l *Layout) findNeighbours() {
 			}
 		}
 	}
-}
-
-func withMargin(b Bounds) Bounds {
-	scale := geo.ScaleAt(max(math.Abs(b.South), math.Abs(b.North)))
-	lat, lon := MarginM/scale.NorthM, MarginM/scale.EastM
-	wide := Bounds{West: -180, South: b.South - lat, East: 180, North: b.North + lat}
-	if b.WidthDeg()+lon+lon < 360 {
-		wide.West, wide.East = geo.WrapLon(b.West-lon), geo.WrapLon(b.East+lon)
-	}
-	return wide
 }

@@ -2,9 +2,11 @@ package log
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
+	"time"
 )
 
 func TestNodesAreAddedAndDrainedUnderLoad(t *testing.T) {
@@ -60,4 +62,27 @@ func TestADeadNodeIsReplacedUnderLoad(t *testing.T) {
 		}
 		return nil
 	})
+}
+
+func TestAnUnaskedMoveSurvivesTheDeathOfItsTarget(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 3, 4, 3)
+	first := c.nodes[0]
+	added := c.join(true)
+	stop := writeMeanwhile(first, c.nodes[1])
+	for _, p := range c.nodes {
+		must(t, p.call("Relieve", Order{}, nil))
+	}
+	time.Sleep(calmFor)
+	eventually(t, func() error {
+		if regions := first.status().Regions; !slices.ContainsFunc(regions, func(r RegionState) bool { return slices.Contains(r.Replicas, "n4") }) {
+			return fmt.Errorf("the regions are %+v", regions)
+		}
+		return nil
+	})
+	kill(added)
+	first.write(20)
+	must(t, first.call("Move", Order{Text: "n4"}, new([]string)))
+	stop()
+	c.check(c.nodes[:3]...)
 }

@@ -194,3 +194,9 @@ func (n *Node) Move(o Order, said *[]string) error {
 	}
 	return mover.Drain(ctx, o.Text)
 }
+
+// Relieve starts to move regions unasked, however light they are.
+func (n *Node) Relieve(Order, *struct{}) error {
+	go Mover{n.log, func(context.Context, string, []string) error { return nil }, func(string) {}}.Relieve(context.Background(), 0)
+	return nil
+}

@@ -10,17 +10,15 @@ import (
 )
 
 const (
-	// heavyBytesPerS is some 60,000 reports a second. A node with less is not worth relieving.
-	heavyBytesPerS = 3 << 20
 	// Nothing moves until every node has been well for calmFor, and one has been crowded for crowdedFor.
 	calmFor, crowdedFor = 20 * time.Second, 5 * time.Second
 	// A region that has moved stays for this long, so that no two of its replicas are new at once.
 	staysFor = time.Minute
 )
 
-// Relieve moves regions off crowded nodes, unasked, until the context ends. It runs on every node, and
-// acts on the one that leads the metadata. A cluster with a fault is left alone: it has enough to do.
-func (m Mover) Relieve(ctx context.Context) {
+// Relieve moves regions off crowded nodes that log more than heavyBytesPerS, until the context ends. It runs on
+// every node, and acts on the one that leads the metadata. A cluster with a fault is left alone: it has enough to do.
+func (m Mover) Relieve(ctx context.Context, heavyBytesPerS float64) {
 	troubledAt, evenAt, movedAt := time.Now(), time.Now(), map[string]time.Time{}
 	mayMove := func(region string) bool { return time.Since(movedAt[region]) > staysFor }
 	for sleep.For(ctx, 2*beatInterval) {

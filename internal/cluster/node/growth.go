@@ -32,10 +32,13 @@ func (n *node) drain(w http.ResponseWriter, r *http.Request) {
 	n.moveRegions(w, r, func(m log.Mover) error { return m.Drain(r.Context(), name) })
 }
 
+// heavyBytesPerS is some 60,000 reports a second. A node with less is not worth relieving.
+const heavyBytesPerS = 3 << 20
+
 func (n *node) relieve(ctx context.Context) error {
 	if !n.config.StayPut {
 		say := func(message string) { n.logger.Info("relieving a crowded node", "progress", message) }
-		log.Mover{Log: n.log, Whole: n.whole, Say: say}.Relieve(ctx)
+		log.Mover{Log: n.log, Whole: n.whole, Say: say}.Relieve(ctx, heavyBytesPerS)
 	}
 	return nil
 }

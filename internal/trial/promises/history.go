@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"slices"
 
 	"golang.org/x/sync/errgroup"
@@ -36,15 +35,20 @@ func ScoreHistory(ctx context.Context, console *client.Client, simulator *simula
 	if len(regions) < max(1, len(sample.Regions)) {
 		return nil, errors.New("there are no such regions: name some that /v1/regions lists")
 	}
-	h := &history{console, score.New(coast.NewLayout(simulator.Coast()), simulator.Truth(),
-		score.Options{FromMs: sample.FromMs, UntilMs: sample.UntilMs, Examples: 3}), sample.FromMs}
-	const stepMs = 10_000 // of the strait's reports are a few hundred megabytes
-	for fromMs := simulator.StartMs; fromMs < sample.UntilMs; fromMs += stepMs {
-		toMs := min(fromMs+stepMs, sample.UntilMs)
-		h.simulateThrough(simulator, toMs+region.FutureMs)
+	h := &history{console: console, simulator: simulator, fromMs: sample.FromMs}
+	h.scorer = score.New(coast.NewLayout(simulator.Coast()), simulator.Truth(), score.Options{FromMs: sample.FromMs, UntilMs: sample.UntilMs, Examples: 3})
+	var heard []coast.Bounds
+	for _, tile := range regions {
+		heard = append(heard, coast.Bounds(tile.Bounds).Widened(coast.MarginM))
+	}
+	simulator.Narrow(heard)
+	const stepMs = 5000 // of the strait's pictures are a few hundred megabytes
+	for fromMs := sample.FromMs; fromMs <= sample.UntilMs; fromMs += stepMs {
+		toMs := min(fromMs+stepMs-1000, sample.UntilMs)
+		h.simulateThrough(toMs + region.LateAfterMs + 1000)
 		var tasks errgroup.Group
 		for _, tile := range regions {
-			tasks.Go(func() error { return h.read(ctx, tile, fromMs+1, toMs) })
+			tasks.Go(func() error { return h.read(ctx, tile, fromMs, toMs) })
 		}
 		if err := tasks.Wait(); err != nil {
 			return nil, err
@@ -55,37 +59,36 @@ func ScoreHistory(ctx context.Context, console *client.Client, simulator *simula
 }
 
 type history struct {
-	console *client.Client
-	scorer  *score.Scorer
-	fromMs  int64
+	console     *client.Client
+	simulator   *simulate.Simulator
+	scorer      *score.Scorer
+	fromMs      int64
+	simulatedMs int64
 }
 
-func (h *history) simulateThrough(simulator *simulate.Simulator, timeMs int64) {
-	for step, more := simulator.Next(); more; step, more = simulator.Next() {
-		if h.scorer.Truth(&step.Truth); step.Truth.TimeMs >= timeMs {
+// simulateThrough gives the scorer the truth, and every scan as one that may have counted.
+func (h *history) simulateThrough(timeMs int64) {
+	const sourcesWithinMs = 20_000 // nearly all
+	for h.simulatedMs < timeMs {
+		step, more := h.simulator.Next()
+		if !more {
 			return
+		}
+		if h.simulatedMs = step.Truth.TimeMs; h.simulatedMs < h.fromMs-sourcesWithinMs {
+			continue
+		}
+		h.scorer.Truth(&step.Truth)
+		for i := range step.Arrivals {
+			h.scorer.Arrival(&step.Arrivals[i], &api.Acknowledgement{Counts: api.Counts{Accepted: len(step.Arrivals[i].Scan.Tracks)}})
 		}
 	}
 }
 
-// read gives the scorer a stretch of one region's reports, and of its first and final pictures.
+// read gives the scorer a stretch of one region's first and final pictures.
 func (h *history) read(ctx context.Context, tile client.Region, fromMs, toMs int64) error {
 	ctx, cancel := context.WithTimeout(ctx, RecoverWithin)
 	defer cancel()
-	var e *export
-	if err := h.console.Export(ctx, tile.ID, fromMs, toMs, true, func(body io.Reader) (err error) {
-		e, err = readExport(body)
-		return err
-	}); err != nil {
-		return fmt.Errorf("exporting %s from %d: %w", tile.ID, fromMs, err)
-	}
-	for _, lines := range e.runs {
-		if lines.Verdict == api.Accepted {
-			saved := api.Arrival{ReceivedMs: lines.LoggedMs, Scan: api.Scan{Site: lines.Site, TimeMs: lines.TimeMs, Tracks: lines.reports}}
-			h.scorer.Arrival(&saved, &api.Acknowledgement{Counts: api.Counts{Accepted: len(lines.reports)}})
-		}
-	}
-	for timeMs := max(fromMs+999, h.fromMs, tile.FromMs); timeMs <= toMs; timeMs += 1000 {
+	for timeMs := max(fromMs, tile.FromMs); timeMs <= toMs; timeMs += 1000 {
 		for _, revision := range []int{0, region.FinalRevision} {
 			got, err := h.console.Picture(ctx, tile.ID, timeMs, revision)
 			if err == nil {

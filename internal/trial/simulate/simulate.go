@@ -116,6 +116,16 @@ func (s *Simulator) StartAt(timeMs int64) {
 	}
 }
 
+// Narrow stops the sites that cannot report anything within some bounds, which changes nothing for the rest.
+func (s *Simulator) Narrow(bounds []coast.Bounds) {
+	near := func(i int) bool {
+		site := s.plans[i].listing(s.world.Chart)
+		reach := coast.Bounds{West: site.Lon, South: site.Lat, East: site.Lon, North: site.Lat}.Widened(2 * site.RangeM)
+		return slices.ContainsFunc(bounds, reach.Overlaps)
+	}
+	s.sites = slices.DeleteFunc(s.sites, func(site *site) bool { return !near(site.index) && !slices.ContainsFunc(site.loop, near) })
+}
+
 // Next returns the next second, or false once the duration is over and the links are empty.
 func (s *Simulator) Next() (*Step, bool) {
 	scanning := s.Endless || s.world.NowMs < int64(s.scenario.DurationS)*1000
