@@ -7,8 +7,28 @@ import (
 	"coastpic/internal/cluster/log/placement"
 )
 
-// shareLeadership hands one region to another replica, if that would have pictures drawn sooner.
-func (l *Log) shareLeadership(s *store) {
+// advisedFor is how many looks in a row must find a handover worthwhile, so that a passing burst moves no lead.
+const advisedFor = 4
+
+// newLeadSharing returns a duty that hands one region to another replica, if that would have pictures drawn sooner.
+func (l *Log) newLeadSharing() func(*store) {
+	var before map[placement.Move]int
+	return func(s *store) {
+		moves, looks := placement.Handovers(l.leads(), l.config.Name), map[placement.Move]int{}
+		for _, move := range moves {
+			looks[move] = before[move] + 1
+		}
+		before = looks
+		for _, move := range moves {
+			if looks[move] >= advisedFor && s.handOver(move.Region, move.To) {
+				l.config.Logger.Info("handed over a region's lead", "region", move.Region, "to", move.To)
+				return
+			}
+		}
+	}
+}
+
+func (l *Log) leads() (leads []placement.Lead) {
 	costsMs, fit := map[string]map[string]int64{}, map[string]bool{}
 	_, absent := l.roster.attendance()
 	for _, b := range l.roster.beats() {
@@ -21,7 +41,6 @@ func (l *Log) shareLeadership(s *store) {
 			costsMs[r.Region][b.Name] = r.CostMs
 		}
 	}
-	var leads []placement.Lead
 	for _, region := range l.Regions() {
 		lead := placement.Lead{Region: region.ID, Leader: region.Leader, CostsMs: costsMs[region.ID]}
 		for node := range region.Lag {
@@ -31,12 +50,7 @@ func (l *Log) shareLeadership(s *store) {
 		}
 		leads = append(leads, lead)
 	}
-	for _, move := range placement.Handovers(leads, l.config.Name) {
-		if s.handOver(move.Region, move.To) {
-			l.config.Logger.Info("handed over a region's lead", "region", move.Region, "to", move.To, "costs_ms", costsMs[move.Region])
-			return
-		}
-	}
+	return leads
 }
 
 // SetCost says how long this node takes over a region's picture, whether or not it leads.

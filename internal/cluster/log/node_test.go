@@ -196,7 +196,7 @@ func (n *Node) Move(o Order, said *[]string) error {
 }
 
 // Relieve starts to move regions unasked, however light they are.
-func (n *Node) Relieve(Order, *struct{}) error {
+func (n *Node) Relieve(Order, *bool) error {
 	go Mover{n.log, func(context.Context, string, []string) error { return nil }, func(string) {}}.Relieve(context.Background(), 0)
 	return nil
 }

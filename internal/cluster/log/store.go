@@ -108,7 +108,7 @@ func (l *Log) startDuties(s *store) {
 	}{
 		{surveyInterval, func(s *store) { l.mayHang(func() { l.survey(s) }) }},
 		{4 * surveyInterval, l.createLogs},
-		{time.Second, l.shareLeadership},
+		{time.Second, l.newLeadSharing()},
 		{time.Second, l.newWatchdog()},
 		{time.Second, l.newLagWatch()},
 		{2 * time.Second, l.compareReplicas},

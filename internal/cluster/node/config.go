@@ -28,7 +28,7 @@ type Config struct {
 	Replicas      int     `json:"replicas,omitempty"`
 	RetentionDays float64 `json:"retention_days,omitempty"`                 // of history; 30 if zero
 	SplitAbove    int     `json:"split_above_reports_per_second,omitempty"` // by the number of nodes if zero; never if negative
-	StayPut       bool    `json:"move_only_when_asked,omitempty"`           // of regions, off crowded nodes
+	MoveAbove     int     `json:"move_above_bytes_per_second,omitempty"`    // defaultMoveAbove if zero; never if negative
 
 	Nodes  []Member `json:"nodes"` // every node of the cluster, this one too
 	Listen Listen   `json:"listen,omitzero"`

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -32,13 +33,13 @@ func (n *node) drain(w http.ResponseWriter, r *http.Request) {
 	n.moveRegions(w, r, func(m log.Mover) error { return m.Drain(r.Context(), name) })
 }
 
-// heavyBytesPerS is some 60,000 reports a second. A node with less is not worth relieving.
-const heavyBytesPerS = 3 << 20
+// defaultMoveAbove is in bytes logged a second: some 50,000 reports. A node with less is not worth relieving.
+const defaultMoveAbove = 3 << 20
 
 func (n *node) relieve(ctx context.Context) error {
-	if !n.config.StayPut {
+	if n.config.MoveAbove >= 0 {
 		say := func(message string) { n.logger.Info("relieving a crowded node", "progress", message) }
-		log.Mover{Log: n.log, Whole: n.whole, Say: say}.Relieve(ctx, heavyBytesPerS)
+		log.Mover{Log: n.log, Whole: n.whole, Say: say}.Relieve(ctx, float64(cmp.Or(n.config.MoveAbove, defaultMoveAbove)))
 	}
 	return nil
 }

@@ -17,9 +17,9 @@ type Lead struct {
 const (
 	// idleCostMs is added to every cost, so that idle regions are shared out by their number.
 	idleCostMs = 20
-	// A handover stalls the log for a moment, so it must save this share of the leader's burden. Costs
-	// wander by less, and so move nothing.
-	worthHandingOver = 0.2
+	// A handover stalls the log for a moment, so it must save this share of the leader's burden,
+	// and at least an idle region's cost.
+	worthHandingOver = 0.25
 )
 
 func (l Lead) costMs(node string) int64 {
@@ -40,7 +40,7 @@ func Handovers(leads []Lead, node string) (moves []Move) {
 		}
 		for _, heir := range l.Heirs {
 			takenMs := burdenMs[heir] + l.costMs(heir)
-			if float64(takenMs) <= (1-worthHandingOver)*float64(burdenMs[node]) {
+			if float64(burdenMs[node]-takenMs) >= max(idleCostMs, worthHandingOver*float64(burdenMs[node])) {
 				move := Move{l.Region, node, heir}
 				moves, worseMs[move] = append(moves, move), max(takenMs, burdenMs[node]-l.costMs(node))
 			}

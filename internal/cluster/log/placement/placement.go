@@ -66,36 +66,38 @@ func Vacate(regions []Region, node string, targets []string) (Move, bool) {
 // Level returns the move between nodes that most lowers the sum of their squared loads, or false if
 // none is worth its cost. That sum falls with every move, so levelling ends.
 func Level(regions []Region, nodes []string) (Move, bool) {
-	return level(regions, nodes, func(Region, float64) bool { return true })
+	return level(regions, nodes, func(Region, float64, float64) bool { return true })
 }
 
 // crowded is how far above the mean a node must be for a region to leave it unasked.
 const crowded = 1.15
 
 // Relieve is Level for moves that nobody asked for, each of which copies a region's history. It takes a region
-// only from a node that has more than heavy and well over the mean, and only if that region may move.
+// only from a node that has more than heavy and well over the mean, and only to one that will then have less.
 func Relieve(regions []Region, nodes []string, heavy float64, mayMove func(id string) bool) (Move, bool) {
 	mean := 0.0
 	for _, load := range loads(regions) {
 		mean += load / float64(len(nodes))
 	}
-	return level(regions, nodes, func(r Region, fromLoad float64) bool {
-		return fromLoad > max(heavy, crowded*mean) && r.Load > worthwhile*fromLoad && mayMove(r.ID)
+	most := max(heavy, crowded*mean)
+	return level(regions, nodes, func(r Region, fromLoad, toLoad float64) bool {
+		return fromLoad > most && toLoad+r.Load <= most && r.Load > worthwhile*fromLoad && mayMove(r.ID)
 	})
 }
 
-func level(regions []Region, nodes []string, mayLeave func(r Region, fromLoad float64) bool) (Move, bool) {
+func level(regions []Region, nodes []string, may func(r Region, fromLoad, toLoad float64) bool) (Move, bool) {
 	load := loads(regions)
 	var best Move
 	bestGain := 0.0
 	for _, r := range regions {
 		for _, from := range r.Replicas {
-			if !slices.Contains(nodes, from) || !mayLeave(r, load[from]) {
-				continue
-			}
 			for _, to := range nodes {
 				saved := load[from] - load[to] - r.Load
-				if gain := r.Load * saved; saved > worthwhile*load[from] && gain > bestGain && !slices.Contains(r.Replicas, to) {
+				gain := r.Load * saved
+				if gain <= bestGain || saved <= worthwhile*load[from] {
+					continue
+				}
+				if slices.Contains(nodes, from) && !slices.Contains(r.Replicas, to) && may(r, load[from], load[to]) {
 					best, bestGain = Move{r.ID, from, to}, gain
 				}
 			}
