@@ -25,12 +25,26 @@ type checkpoint struct {
 	Splits   coast.Splits
 	NewestMs int64
 	Memory   *tracking.Memory
+	// Sites is how many more of its sites follow, one at a time. In one piece, gob would copy megabytes over and over as its buffer grew.
+	Sites int
 }
 
 // Checkpoint returns the state after a final, for Resume.
 func (c *Cut) Checkpoint() []byte {
-	var b bytes.Buffer
-	if err := gob.NewEncoder(&b).Encode(checkpoint{Rules(c.layout), c.region, c.layout.Splits, c.newestMs, c.outcome().Memory}); err != nil {
+	const usualLabelBytes = 220
+	memory, labels := *c.outcome().Memory, 0
+	sites := memory.Sites
+	for i := range sites {
+		labels += len(sites[i].Labels)
+	}
+	b := bytes.NewBuffer(make([]byte, 0, labels*usualLabelBytes))
+	memory.Sites = nil
+	encoder := gob.NewEncoder(b)
+	err := encoder.Encode(checkpoint{Rules(c.layout), c.region, c.layout.Splits, c.newestMs, &memory, len(sites)})
+	for i := 0; i < len(sites) && err == nil; i++ {
+		err = encoder.Encode(&sites[i])
+	}
+	if err != nil {
 		panic(err) // only a type that gob cannot encode
 	}
 	return b.Bytes()
@@ -39,8 +53,8 @@ func (c *Cut) Checkpoint() []byte {
 // Resume returns a region that, fed its log from ReplayFromMs on, makes exactly the cuts that
 // followed the checkpoint's.
 func Resume(layout *coast.Layout, region int, data []byte) (*Region, error) {
-	var saved checkpoint
-	if err := gob.NewDecoder(bytes.NewReader(data)).Decode(&saved); err != nil {
+	saved, err := readCheckpoint(data)
+	if err != nil {
 		return nil, fmt.Errorf("the checkpoint is damaged: %w", err)
 	}
 	if saved.Rules != Rules(layout) || saved.Region != region || saved.Memory == nil {
@@ -51,6 +65,17 @@ func Resume(layout *coast.Layout, region int, data []byte) (*Region, error) {
 	r.finalMs, r.nextCutMs, r.newestMs = saved.Memory.TimeMs, CutMs(saved.Memory.TimeMs, FinalRevision), saved.NewestMs
 	r.memory = func() *tracking.Memory { return saved.Memory }
 	return r, nil
+}
+
+func readCheckpoint(data []byte) (saved checkpoint, err error) {
+	decoder := gob.NewDecoder(bytes.NewReader(data))
+	err = decoder.Decode(&saved)
+	for i := 0; i < saved.Sites && saved.Memory != nil && err == nil; i++ {
+		var site tracking.SiteMemory
+		err = decoder.Decode(&site)
+		saved.Memory.Sites = append(saved.Memory.Sites, site)
+	}
+	return saved, err
 }
 
 // Restart returns a region that has forgotten its tracks at a time. Fed its log from ReplayFromMs
