@@ -31,7 +31,7 @@ func init() {
 			ctx, cancel := launch.Tether(cmd.Context())
 			defer cancel()
 			process.SpareThreads()
-			go process.CollectInLulls(ctx, process.NodeHeapBytes)
+			go process.PaceCollector(ctx, process.NodeHeapBytes)
 			return node.Run(ctx, config, slog.New(slog.NewJSONHandler(os.Stderr, options)))
 		},
 	}
