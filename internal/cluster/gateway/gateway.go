@@ -5,7 +5,6 @@ package gateway
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"net/http"
 	"strings"
@@ -134,11 +133,13 @@ func (g *Gateway) takeInTurn(ctx context.Context, s *site, body *meteredBody, sk
 		return nil
 	}
 	defer func() { g.queue.leave(c, ack.Counts.Retry > 0) }()
-	scan, refusal := decode(skim, s.id)
+	room := rooms.Get().(*room)
+	defer room.giveBack()
+	refusal := decode(&room.scan, skim, s.id)
 	if body.release(); refusal != nil {
 		return refusal
 	}
-	parts, err := region.Route(g.logs.Layout(), scan, ack)
+	parts, err := room.router.Route(g.logs.Layout(), &room.scan, ack)
 	if err != nil {
 		return &unusable{http.StatusBadRequest, err}
 	}
@@ -173,23 +174,6 @@ func (g *Gateway) admit(request context.Context, s *site, c *claim) error {
 		g.queue.leave(c, true)
 	}
 	return err
-}
-
-func decode(skim api.Skim, siteID string) (*api.Scan, *unusable) {
-	scan := new(api.Scan)
-	read := scan.UnmarshalJSON // whatever else the type says: curl calls everything a form
-	if skim.Binary {
-		read = scan.UnmarshalBinary
-	}
-	switch err := read(skim.Data); {
-	case err != nil:
-		return nil, &unusable{http.StatusBadRequest, fmt.Errorf("the body is not a scan: %w", err)}
-	case scan.Site == "":
-		return nil, &unusable{http.StatusBadRequest, errors.New(`the scan has no "site"`)}
-	case scan.Site != siteID:
-		return nil, &unusable{http.StatusForbidden, fmt.Errorf("the scan is of site %.80q, but the token is site %q's", scan.Site, siteID)}
-	}
-	return scan, nil
 }
 
 func isProtobuf(contentType string) bool { return strings.Contains(contentType, "protobuf") }

@@ -1,0 +1,44 @@
+package gateway
+
+import (
+	"errors"
+	"fmt"
+	"net/http"
+	"sync"
+
+	"coastpic/api"
+	"coastpic/internal/region"
+)
+
+// room is the memory for one scan's reports, from when it is decoded until it is answered.
+type room struct {
+	scan   api.Scan
+	router region.Router
+}
+
+var rooms = sync.Pool{New: func() any { return new(room) }}
+
+// mostReportsKept keeps one huge scan's memory from being held for good.
+const mostReportsKept = 8192
+
+func (r *room) giveBack() {
+	if r.scan.Tracks = r.scan.Tracks[:0]; cap(r.scan.Tracks) <= mostReportsKept {
+		rooms.Put(r)
+	}
+}
+
+func decode(scan *api.Scan, skim api.Skim, siteID string) *unusable {
+	read := scan.UnmarshalJSON // whatever else the type says: curl calls everything a form
+	if skim.Binary {
+		read = scan.UnmarshalBinary
+	}
+	switch err := read(skim.Data); {
+	case err != nil:
+		return &unusable{http.StatusBadRequest, fmt.Errorf("the body is not a scan: %w", err)}
+	case scan.Site == "":
+		return &unusable{http.StatusBadRequest, errors.New(`the scan has no "site"`)}
+	case scan.Site != siteID:
+		return &unusable{http.StatusForbidden, fmt.Errorf("the scan is of site %.80q, but the token is site %q's", scan.Site, siteID)}
+	}
+	return nil
+}
