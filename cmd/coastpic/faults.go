@@ -21,13 +21,13 @@ func init() {
 	cmd := &cobra.Command{
 		Use:   "faults --dir DIR",
 		Short: "Break clusters on this machine in every way, under load, and check the promises",
-		Long: `Run clusters of three nodes side by side, each with its own seed, and strike them with every kind of
+		Long: `Run clusters side by side, each with its own seed, and strike them with every kind of
 fault in docs/promises.md. A cluster that breaks a promise leaves its nodes' disks and logs in DIR.
 Power loss and slow or full disks need the right to mount a loop device, and are left out without it.`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) (err error) {
-			if clusters < 1 || o.Faults < 1 {
-				return errors.New("give at least one cluster and one fault")
+			if clusters < 1 || o.Faults < 1 || o.Nodes < 3 {
+				return errors.New("give at least one cluster, one fault and three nodes")
 			}
 			if o.Scenario, err = chosen.load(); err != nil {
 				return err
@@ -52,6 +52,8 @@ Power loss and slow or full disks need the right to mount a loop device, and are
 	flags.Uint64Var(&o.Seed, "seed", 1, "the first cluster's; the others take the next ones")
 	flags.IntVar(&clusters, "clusters", 6, "how many run side by side")
 	flags.IntVar(&o.Faults, "faults", 40, "how many strike each cluster")
+	flags.IntVar(&o.Nodes, "nodes", 3, "in each cluster; with more than three, single regions fail too, and replicas move")
+	flags.StringToIntVar(&o.Settings, "set", nil, "numbers for every node's configuration, such as split_above_reports_per_second=50")
 	flags.BoolVar(&o.Splits, "splits", false, "keep splitting regions as the faults strike")
 	cobra.CheckErr(cmd.MarkFlagRequired("dir"))
 	root.AddCommand(cmd)

@@ -1,4 +1,4 @@
-// Package faults runs three real nodes on this machine, under load and under the eye of package
+// Package faults runs real nodes on this machine, under load and under the eye of package
 // promises, and does to them what machines, disks, links and clocks do. It needs Linux.
 package faults
 
@@ -21,7 +21,8 @@ import (
 	"coastpic/internal/trial/promises"
 )
 
-const nodeCount = 3
+// replicaCount is how many nodes hold each region.
+const replicaCount = 3
 
 // cluster is the nodes and all that lies under them.
 type cluster struct {
@@ -43,10 +44,10 @@ type machine struct {
 func (c *cluster) start(ctx context.Context, o Options, described coast.Coast) error {
 	c.network = &network{pids: c.pids, links: map[[2]int]condition{}}
 	plan := setup.Plan{Dir: o.Dir, CoastFile: filepath.Join(o.Dir, "coast.json")}
-	for i := range nodeCount {
+	for i := range o.Nodes {
 		m := &machine{Member: node.Member{Name: fmt.Sprintf("n%d", i+1), URL: "http://" + ports.ReserveAddress()}, program: o.Program}
 		m.dir, c.machines = filepath.Join(o.Dir, m.Name), append(c.machines, m)
-		if err := c.install(i, o.Volumes); err != nil {
+		if err := c.install(i, o); err != nil {
 			return err
 		}
 		plan.Nodes = append(plan.Nodes, m.Member)
@@ -63,7 +64,7 @@ func (c *cluster) start(ctx context.Context, o Options, described coast.Coast) e
 }
 
 // install gives a node its disk, and the settings that put it behind the network's proxies.
-func (c *cluster) install(index int, withVolume bool) (err error) {
+func (c *cluster) install(index int, o Options) (err error) {
 	m, listen := c.machines[index], node.Listen{Bus: ports.ReserveAddress(), Log: ports.ReserveAddress()}
 	if m.Bus, err = c.network.proxy(index, listen.Bus); err != nil {
 		return err
@@ -71,10 +72,14 @@ func (c *cluster) install(index int, withVolume bool) (err error) {
 	if m.Log, err = c.network.proxy(index, listen.Log); err != nil {
 		return err
 	}
-	if err = os.MkdirAll(filepath.Dir(m.dataDir()), 0o700); err == nil && withVolume {
+	if err = os.MkdirAll(filepath.Dir(m.dataDir()), 0o700); err == nil && o.Volumes {
 		m.volume, err = newVolume(filepath.Dir(m.dataDir()))
 	}
-	return errors.Join(err, setup.WriteJSON(m.configFile(), map[string]any{"data_dir": m.dataDir(), "listen": listen}))
+	settings := map[string]any{"data_dir": m.dataDir(), "listen": listen}
+	for name, value := range o.Settings {
+		settings[name] = value
+	}
+	return errors.Join(err, setup.WriteJSON(m.configFile(), settings))
 }
 
 func (c *cluster) stop() (err error) {
@@ -126,9 +131,22 @@ func (c *cluster) awaitReady(ctx context.Context) error {
 	return ctx.Err()
 }
 
-func (c *cluster) others(index int) []int {
-	return slices.DeleteFunc([]int{0, 1, 2}, func(other int) bool { return other == index })
+func (c *cluster) others(nodes ...int) (rest []int) {
+	for index := range c.machines {
+		if !slices.Contains(nodes, index) {
+			rest = append(rest, index)
+		}
+	}
+	return rest
 }
+
+// named returns -1 for a name that no node has.
+func (c *cluster) named(name string) int {
+	return slices.IndexFunc(c.machines, func(m *machine) bool { return m.Name == name })
+}
+
+// wide reports whether some nodes hold no replica of some regions.
+func (c *cluster) wide() bool { return len(c.machines) > replicaCount }
 
 func (m *machine) configFile() string { return setup.ConfigFile(filepath.Dir(m.dir), m.Name) }
 func (m *machine) dataDir() string    { return filepath.Join(m.dir, "disk", "data") }

@@ -21,10 +21,13 @@ type director struct {
 	chance      *rand.Rand
 	splitChance *rand.Rand
 	console     *client.Client
-	admin       *admin.Client // nil unless regions are to be split
-	kinds       []kind        // those that this machine permits
+	admin       *admin.Client
+	splits      bool   // are asked for
+	kinds       []kind // those that this machine permits
 
 	faults []promises.Fault
+	placed map[string][]string // each region's replicas, as last seen at rest
+	moves  int
 	err    error // the first fault that could not be made or mended
 	stuck  error // why the cluster did not recover
 }
@@ -55,8 +58,15 @@ func (d *director) longSet() []episode {
 		}
 	}
 	episodes = append(episodes, whileArchiving(killed), duringCatchUp(killed, killed))
-	d.chance.Shuffle(len(episodes), func(i, j int) { episodes[i], episodes[j] = episodes[j], episodes[i] })
+	d.shuffle(episodes)
+	if d.wide() {
+		return d.widen(episodes, anyPassing)
+	}
 	return episodes
+}
+
+func (d *director) shuffle(episodes []episode) {
+	d.chance.Shuffle(len(episodes), func(i, j int) { episodes[i], episodes[j] = episodes[j], episodes[i] })
 }
 
 func alone(k kind) episode {
@@ -100,10 +110,11 @@ func forgetfulMajority(k kind) episode {
 	return func(d *director) {
 		lagging := d.victim()
 		forgetting := d.another(lagging)
+		remembering := d.third(lagging, forgetting)
 		endLag := d.strike(cutOff, "overlapping", lagging)
 		d.wait(2, 3)
 		endForgetting := d.strike(k, "overlapping", forgetting)
-		endKill := d.strike(killed, "overlapping", nodeCount-lagging-forgetting)
+		endKill := d.strike(killed, "overlapping", remembering)
 		endForgetting()
 		endLag()
 		d.wait(3, 4)
@@ -113,7 +124,7 @@ func forgetfulMajority(k kind) episode {
 
 func loseMajority(k kind) episode {
 	return func(d *director) {
-		end := d.strike(k, "of a majority", d.others(d.chance.IntN(nodeCount))...)
+		end := d.strike(k, "of a majority", d.others(d.chance.IntN(len(d.machines)))...)
 		d.wait(3, 6)
 		end()
 	}
@@ -121,7 +132,7 @@ func loseMajority(k kind) episode {
 
 func everyNode(k kind) episode {
 	return func(d *director) {
-		end := d.strike(k, "of all", d.chance.Perm(nodeCount)...)
+		end := d.strike(k, "of all", d.chance.Perm(len(d.machines))...)
 		d.wait(0, 3)
 		end()
 	}
@@ -133,14 +144,14 @@ func whileArchiving(k kind) episode {
 		const stretch = 30 * time.Second
 		d.sleep(time.Until(time.Now().Truncate(stretch).Add(stretch)))
 		d.wait(0.05, 0.3)
-		end := d.strike(k, "while archiving", d.chance.Perm(nodeCount)[d.chance.IntN(nodeCount):]...)
+		end := d.strike(k, "while archiving", d.chance.Perm(len(d.machines))[d.chance.IntN(len(d.machines)):]...)
 		d.wait(0, 2)
 		end()
 	}
 }
 
 func rollingRestart(d *director) {
-	for _, index := range d.chance.Perm(nodeCount) {
+	for _, index := range d.chance.Perm(len(d.machines)) {
 		d.strike(restarted, "", index)()
 		if d.recover(); d.over() {
 			return
@@ -156,10 +167,14 @@ func (d *director) strike(k kind, circumstance string, nodes ...int) (end func()
 	if d.over() {
 		return func() {}
 	}
-	if d.admin != nil {
+	if d.splits {
 		d.askForSplit()
 	}
-	fault := promises.Fault{Kind: k.name, FromMs: time.Now().UnixMilli(), NoMajority: len(nodes) > nodeCount/2}
+	fault := promises.Fault{Kind: k.name, NoMajority: len(d.others(nodes...)) <= replicaCount/2}
+	if !fault.NoMajority && len(nodes) > replicaCount/2 {
+		fault.NoMajorityIn = d.heldMostlyBy(nodes)
+	}
+	fault.FromMs = time.Now().UnixMilli()
 	if circumstance != "" {
 		fault.Kind += ", " + circumstance
 	}
@@ -172,7 +187,7 @@ func (d *director) strike(k kind, circumstance string, nodes ...int) (end func()
 			mends = append(mends, mend)
 		}
 	}
-	if fault.NoMajority {
+	if fault.NoMajority || fault.NoMajorityIn != nil {
 		const settleMs = 100 // a signal takes a moment to stop a process
 		fault.FromMs = time.Now().UnixMilli() + settleMs
 	}
@@ -190,16 +205,22 @@ func (d *director) strike(k kind, circumstance string, nodes ...int) (end func()
 
 // victim is the leader of a region, more often than not.
 func (d *director) victim() int {
-	index, aimed, pick := d.chance.IntN(nodeCount), d.chance.IntN(3) > 0, d.chance.Int()
-	ctx, cancel := context.WithTimeout(d.ctx, time.Second)
-	defer cancel()
-	if regions, err := d.console.Regions(ctx); aimed && err == nil {
-		return max(0, slices.IndexFunc(d.machines, func(m *machine) bool { return m.Name == regions[pick%len(regions)].Leader }))
+	index, aimed, pick := d.chance.IntN(len(d.machines)), d.chance.IntN(3) > 0, d.chance.Int()
+	if regions := d.regions(); aimed && len(regions) > 0 {
+		return max(0, d.named(regions[pick%len(regions)].Leader))
 	}
 	return index
 }
 
-func (d *director) another(index int) int { return d.others(index)[d.chance.IntN(nodeCount-1)] }
+// regions returns none if no node answers soon.
+func (d *director) regions() []client.Region {
+	ctx, cancel := context.WithTimeout(d.ctx, time.Second)
+	defer cancel()
+	regions, _ := d.console.Regions(ctx)
+	return regions
+}
+
+func (d *director) another(index int) int { return d.others(index)[d.chance.IntN(len(d.machines)-1)] }
 
 func (d *director) recover() {
 	if !d.over() {

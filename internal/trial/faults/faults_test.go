@@ -18,7 +18,7 @@ func TestTheShortSetBreaksNoPromise(t *testing.T) {
 	}
 	dir := t.TempDir()
 	rig.ShowLogsOnFailure(t, dir)
-	result, err := Run(t.Context(), Options{Program: rig.Program, Dir: dir, Scenario: small, Seed: 1})
+	result, err := Run(t.Context(), Options{Program: rig.Program, Dir: dir, Scenario: small, Seed: 1, Nodes: 3})
 	if err != nil {
 		t.Fatal(err)
 	}

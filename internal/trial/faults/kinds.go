@@ -98,7 +98,7 @@ func links(out, in condition) func(target) (mend, error) {
 }
 
 func cutOneLink(t target) (mend, error) {
-	t.setLinks(t.others(t.index)[t.chance.IntN(nodeCount-1):][:1], condition{cut: true}, condition{cut: true})
+	t.setLinks(t.others(t.index)[t.chance.IntN(len(t.machines)-1):][:1], condition{cut: true}, condition{cut: true})
 	return t.heal, nil
 }
 

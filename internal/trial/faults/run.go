@@ -32,9 +32,11 @@ type Options struct {
 	Dir      string // for the nodes' files, which are left there
 	Scenario scenario.Scenario
 	Seed     uint64
-	Faults   int  // at least this many of the long set; 0 for the short set
-	Volumes  bool // give each node a file system of its own, without which some kinds are left out
-	Splits   bool // keep asking for splits, each just as a fault strikes
+	Nodes    int            // three or more
+	Settings map[string]int // for every node's configuration
+	Faults   int            // at least this many of the long set; 0 for the short set
+	Volumes  bool           // give each node a file system of its own, without which some kinds are left out
+	Splits   bool           // keep asking for splits, each just as a fault strikes
 	// Progress, if set, is told how many more faults are over.
 	Progress func(faults int)
 }
@@ -74,16 +76,14 @@ func Run(ctx context.Context, o Options) (result *promises.Result, err error) {
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	d := &director{cluster: c, ctx: ctx, chance: rand.New(rand.NewPCG(o.Seed, 0)), splitChance: rand.New(rand.NewPCG(o.Seed, 1))}
+	d := &director{cluster: c, ctx: ctx, splits: o.Splits, chance: rand.New(rand.NewPCG(o.Seed, 0)), splitChance: rand.New(rand.NewPCG(o.Seed, 1))}
 	d.kinds = slices.DeleteFunc(slices.Clone(kinds), func(k kind) bool { return k.needsVolume && !o.Volumes })
 	if d.console, err = client.New(manifest.Config(manifest.ConsoleToken)); err != nil {
 		return nil, err
 	}
 	defer d.console.Close()
-	if o.Splits {
-		if d.admin, err = newAdmin(o.Dir); err != nil {
-			return nil, err
-		}
+	if d.admin, err = newAdmin(o.Dir); err != nil {
+		return nil, err
 	}
 	enough := make(chan struct{})
 	go func() {
@@ -92,7 +92,7 @@ func Run(ctx context.Context, o Options) (result *promises.Result, err error) {
 	}()
 	result, err = promises.Check(ctx, promises.Options{Enough: enough, Load: load.Options{
 		Cluster: manifest, Scenario: o.Scenario, Simulation: simulate.Options{Seed: o.Seed, Endless: true, Workers: 1},
-		Consoles: load.Mix{Coast: nodeCount, Revisions: nodeCount},
+		Consoles: load.Mix{Coast: o.Nodes, Revisions: o.Nodes},
 	}})
 	cancel()
 	if <-enough; err != nil || d.err != nil {
@@ -102,6 +102,9 @@ func Run(ctx context.Context, o Options) (result *promises.Result, err error) {
 		result.Break(promises.Recovers, d.stuck.Error())
 		c.dumpStacks()
 	}
+	if c.wide() {
+		result.Notes = append(result.Notes, fmt.Sprintf("%d replicas moved", d.moves))
+	}
 	if o.Splits && result.Splits == 0 && result.Safe() {
 		return nil, errors.New("no split took effect, so none was checked: give more faults, since a split takes 40 s or more")
 	}
@@ -110,6 +113,7 @@ func Run(ctx context.Context, o Options) (result *promises.Result, err error) {
 
 func (d *director) direct(o Options) {
 	d.sleep(warmUp)
+	d.countMoves()
 	var episodes []episode
 	if o.Faults == 0 {
 		episodes = shortSet()
@@ -122,6 +126,7 @@ func (d *director) direct(o Options) {
 		episodes[0](d)
 		episodes = episodes[1:]
 		d.recover()
+		d.countMoves()
 		d.wait(0.5, 2)
 		if o.Progress != nil {
 			o.Progress(len(d.faults) - before)

@@ -1,7 +1,6 @@
 package faults
 
 import (
-	"context"
 	"math/rand/v2"
 	"time"
 
@@ -24,11 +23,9 @@ func newAdmin(dir string) (*admin.Client, error) {
 // askForSplit returns at some point in the split's first steps, for a fault to land there. Most asks are
 // refused, as a split is under way or the region is too small. It has draws of its own, so a seed gives the same faults without it.
 func (d *director) askForSplit() {
-	ctx, cancel := context.WithTimeout(d.ctx, time.Second)
-	defer cancel()
 	pause := time.Duration(d.splitChance.IntN(1500)) * time.Millisecond
 	order := rand.New(rand.NewPCG(d.splitChance.Uint64(), 0)) // as the number of regions is not the seed's to fix
-	regions, _ := d.console.Regions(ctx)
+	regions := d.regions()
 	for _, i := range order.Perm(len(regions)) {
 		go func() { _, _ = d.admin.Split(d.ctx, regions[i].ID) }() // they race, and the first plan must stand
 	}

@@ -94,12 +94,14 @@ func (a audit) run(ctx context.Context, g *grader) *Result {
 	a.addStreams(timeline, a.findings)
 	recomputed := make([]*recomputation, len(a.layout.Regions))
 	seen := slices.Collect(maps.Keys(a.pictures))
+	unseen := a.unseenFinals(timeline)
 	var tasks sync.WaitGroup
 	tasks.Go(func() { g.check(a.findings) })
 	for index, tile := range a.layout.Regions {
 		tasks.Go(func() { recomputed[index] = a.readRegion(ctx, index) })
 		own := slices.DeleteFunc(slices.Clone(seen), func(name pictureName) bool { return name.region != tile.ID })
 		tasks.Go(func() { a.revisit(ctx, own) })
+		tasks.Go(func() { a.fetchUnseen(ctx, unseen[index]) })
 	}
 	tasks.Wait()
 	for index, tile := range a.layout.Regions {
@@ -109,6 +111,7 @@ func (a audit) run(ctx context.Context, g *grader) *Result {
 	a.checkSources(a.findings)
 	a.checkContents(a.findings)
 	a.checkOrder(a.findings)
+	a.checkSeams(a.findings)
 	a.addReports(timeline)
 	a.addRevisions(timeline)
 	return &Result{Findings: a.findings.all, Notes: a.findings.notes, Splits: a.splitsDone(), Timeline: timeline}
@@ -167,16 +170,35 @@ func (a audit) exportStretch(ctx context.Context, id string, fromMs int64, names
 
 // revisit asks every node for some of the pictures that were served while the faults struck.
 func (a audit) revisit(ctx context.Context, seen []pictureName) {
-	for name, n := range a.nodes {
+	for name := range a.nodes {
 		for _, i := range rand.Perm(len(seen))[:min(len(seen), revisited)] {
-			asking, cancel := context.WithTimeout(ctx, RecoverWithin)
-			got, err := n.Picture(asking, seen[i].region, seen[i].timeMs, seen[i].revision)
-			cancel()
-			if a.findings.examined(Recovers, 1); err != nil {
-				a.findings.broken(Recovers, "%s no longer gives %v: %v", name, seen[i], err)
+			if !a.fetchPast(ctx, name, seen[i]) {
 				break
 			}
-			a.served(got, name+"'s history, afterwards", nowMs())
 		}
 	}
+}
+
+// fetchUnseen asks the nodes, by turns, for the finals that nobody had in time. Those are the seconds of
+// outages, in which neighbours are the most likely to disagree.
+func (a audit) fetchUnseen(ctx context.Context, unseen []pictureName) {
+	names := slices.Sorted(maps.Keys(a.nodes))
+	for turn, wanted := range unseen {
+		name := names[turn%len(names)]
+		if !a.fetchPast(ctx, name, wanted) {
+			return
+		}
+	}
+}
+
+func (a audit) fetchPast(ctx context.Context, name string, wanted pictureName) (given bool) {
+	ctx, cancel := context.WithTimeout(ctx, RecoverWithin)
+	defer cancel()
+	got, err := a.nodes[name].Picture(ctx, wanted.region, wanted.timeMs, wanted.revision)
+	if a.findings.examined(Recovers, 1); err != nil {
+		a.findings.broken(Recovers, "%s does not give %v: %v", name, wanted, err)
+		return false
+	}
+	a.served(got, name+"'s history, afterwards", nowMs())
+	return true
 }

@@ -92,23 +92,9 @@ func checkScore(scored *score.Result, f *findings) {
 		if count := revision.Breaches[score.UnknownSource]; count > 0 {
 			f.note(fmt.Sprintf("%s: %d tracks were not held to the floor, as the scorer had let go of a source", revision.Name, count))
 		}
-		if final := i == len(scored.Revisions)-1; final {
-			checkIDs(revision, f)
-		} else if count := revision.Breaches[score.RepeatedID]; count > 0 {
+		if count := revision.Breaches[score.RepeatedID]; count > 0 && i < len(scored.Revisions)-1 { // the finals' have a row
 			f.note(fmt.Sprintf("%s: an id was shown twice in one second %d times", revision.Name, count))
 		}
-	}
-}
-
-func checkIDs(final *score.Revision, f *findings) {
-	all := &final.Strata[score.All]
-	f.examined(EachIDOnce, all.Tracks.Count+all.False)
-	for repeat := range final.Breaches[score.RepeatedID] {
-		described := ""
-		if repeat < len(final.Examples[score.RepeatedID]) {
-			described = final.Examples[score.RepeatedID][repeat].Text
-		}
-		f.broken(EachIDOnce, "an id was shown twice in one second\n%s", described)
 	}
 }
 

@@ -109,8 +109,21 @@ func (h *history) result(regions []client.Region) *Result {
 		f.note(fmt.Sprintf("%s was scored for %d s", tile.ID, scored.Seconds))
 	}
 	checkScore(scored, f)
+	checkIDs(scored.Revisions[len(scored.Revisions)-1], f)
 	honesty := slices.DeleteFunc(f.all, func(f Finding) bool {
 		return !slices.Contains([]Promise{Consistent, AboveTheFloor, EachIDOnce}, f.Promise)
 	})
 	return &Result{Findings: honesty, Notes: f.notes}
+}
+
+func checkIDs(final *score.Revision, f *findings) {
+	all := &final.Strata[score.All]
+	f.examined(EachIDOnce, all.Tracks.Count+all.False)
+	for repeat := range final.Breaches[score.RepeatedID] {
+		described := ""
+		if repeat < len(final.Examples[score.RepeatedID]) {
+			described = final.Examples[score.RepeatedID][repeat].Text
+		}
+		f.broken(EachIDOnce, "an id was shown twice in one second\n%s", described)
+	}
 }

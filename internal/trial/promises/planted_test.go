@@ -27,6 +27,9 @@ var breaks = []planted{
 	{"a report is acknowledged in an outage", NoneWithoutQuorum, func(s *story) {
 		s.faults = []Fault{{Kind: "kill", FromMs: s.run.StartMs + 3000, UntilMs: s.run.StartMs + 5000, NoMajority: true}}
 	}},
+	{"a region acknowledges in its own outage", NoneWithoutQuorum, func(s *story) {
+		s.faults = []Fault{{Kind: "kill", FromMs: s.run.StartMs + 3000, UntilMs: s.run.StartMs + 5000, NoMajorityIn: []string{s.layout.Regions[1].ID}}}
+	}},
 	{"a repeat is accepted", NoneTwice, func(s *story) { s.line(withVerdict(api.Duplicate)).Verdict = api.Accepted }},
 	{"a repeat is called accepted", NoneTwice, func(s *story) {
 		counts := &s.post(func(p *post) bool { return p.ack.Counts.Duplicate > 0 }).ack.Counts
@@ -88,9 +91,19 @@ var breaks = []planted{
 		first := s.picture(0)
 		alter(3, func(p *api.Picture) { p.Tracks = first.Tracks })(s)
 	}},
-	{"two regions' finals have one id", EachIDOnce, func(s *story) {
-		other := s.find(s.layout.Regions[1].ID, s.picture(0).TimeMs, region.FinalRevision)
-		alter(region.FinalRevision, func(p *api.Picture) { p.Tracks[0].ID = other.Tracks[0].ID })(s)
+	{"two regions' finals have one id", EachIDOnce, repeatAnID},
+	{"a final that nobody saw has a neighbour's id", EachIDOnce, func(s *story) {
+		repeatAnID(s)
+		s.unseen = s.picture(region.FinalRevision)
+	}},
+	{"two regions show one vessel under two ids", EachVesselOnce, func(s *story) {
+		renamed := neighboursTrack(s)
+		renamed.ID = "ANOTHER"
+		alter(region.FinalRevision, func(p *api.Picture) { p.Tracks = append(p.Tracks, renamed) })(s)
+	}},
+	{"a final is never made", Recovers, func(s *story) {
+		lost := s.picture(region.FinalRevision)
+		s.pictures = slices.DeleteFunc(s.pictures, func(p *api.Picture) bool { return p == lost })
 	}},
 	{"every replica has the same wrong final", FinalsRecompute, alter(region.FinalRevision, func(p *api.Picture) { p.Tracks[0].Lat += 1e-9 })},
 	{"the tracks are 300 m off", Consistent, func(s *story) {
@@ -217,6 +230,15 @@ func copied(l *api.LoggedReport) bool {
 
 func withVerdict(v api.Verdict) func(*api.LoggedReport) bool {
 	return func(l *api.LoggedReport) bool { return !l.Copy && l.Verdict == v }
+}
+
+func neighboursTrack(s *story) api.Track {
+	return s.find(s.layout.Regions[1].ID, s.picture(0).TimeMs, region.FinalRevision).Tracks[0]
+}
+
+func repeatAnID(s *story) {
+	id := neighboursTrack(s).ID
+	alter(region.FinalRevision, func(p *api.Picture) { p.Tracks[0].ID = id })(s)
 }
 
 // alter changes one picture, on every node.

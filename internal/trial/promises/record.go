@@ -104,6 +104,7 @@ type picture struct {
 	atMs            int64  // when
 	sightings       int
 	sources         []source
+	tracks          []track // of a final only
 }
 
 type source struct {
@@ -237,7 +238,9 @@ func (r *record) served(got *api.Picture, from string, atMs int64) bool {
 	}
 	r.pictures[name] = append(r.pictures[name], p)
 	r.mutex.Unlock()
-	p.sources = r.sourcesOf(got)
+	if p.sources = r.sourcesOf(got); got.Final {
+		p.tracks = tracksOf(got)
+	}
 	return true
 }
 

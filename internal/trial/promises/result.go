@@ -27,6 +27,8 @@ type Fault struct {
 	UntilMs int64  `json:"until_ms"`
 	// NoMajority says that no two of three replicas could reach each other at any time in between.
 	NoMajority bool `json:"no_majority,omitempty"`
+	// NoMajorityIn says the same of some regions only.
+	NoMajorityIn []string `json:"no_majority_in,omitempty"`
 }
 
 // AddFaults tells the result what struck, and checks that nothing was acknowledged without a majority.
@@ -35,11 +37,14 @@ func (r *Result) AddFaults(faults []Fault) {
 	finding := r.finding(NoneWithoutQuorum)
 	for _, fault := range faults {
 		for _, second := range r.Timeline {
-			if !fault.NoMajority || second.TimeMs < fault.FromMs || second.TimeMs >= fault.UntilMs {
+			if !fault.NoMajority && fault.NoMajorityIn == nil || second.TimeMs < fault.FromMs || second.TimeMs >= fault.UntilMs {
 				continue
 			}
-			if finding.Examined++; second.FirstSavedMs != 0 && second.FirstSavedMs < fault.UntilMs {
-				finding.breach("a report sent after %d was acknowledged at %d, during %s", second.TimeMs, second.FirstSavedMs, fault.Kind)
+			finding.Examined++
+			for id, savedMs := range second.FirstSavedMs {
+				if savedMs < fault.UntilMs && (fault.NoMajority || slices.Contains(fault.NoMajorityIn, id)) {
+					finding.breach("a report sent to %s after %d was acknowledged at %d, during %s", id, second.TimeMs, savedMs, fault.Kind)
+				}
 			}
 		}
 	}

@@ -25,6 +25,7 @@ type story struct {
 
 	held            *api.Picture            // comes 2 s after its cut
 	unsent          func(*api.Picture) bool // to the console
+	unseen          *api.Picture            // is only in history
 	recall          func(*api.Picture) (*api.Picture, error)
 	secondNodeSkips int
 	faults          []Fault
@@ -150,7 +151,9 @@ func (s *story) check(t *testing.T) *Result {
 	}
 	for _, p := range s.pictures {
 		atMs := region.CutMs(p.TimeMs, p.Revision)
-		if p == s.held {
+		if p == s.unseen {
+			continue
+		} else if p == s.held {
 			atMs += 2000
 		}
 		if s.unsent == nil || !s.unsent(p) {

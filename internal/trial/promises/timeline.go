@@ -1,6 +1,10 @@
 package promises
 
-import "coastpic/internal/region"
+import (
+	"cmp"
+
+	"coastpic/internal/region"
+)
 
 // The deadlines. Unlike the promises of safety, they hold only while at most one machine has failed.
 const (
@@ -26,8 +30,8 @@ type Second struct {
 	// Retries counts the reports that were asked for again in this second, by the reason given.
 	Retries map[string]int `json:"retries,omitempty"`
 	// The rest is about the reports that were first sent in the second that starts at TimeMs.
-	TurnedAway   int   `json:"turned_away,omitempty"` // sent in time, and yet not accepted
-	FirstSavedMs int64 `json:"first_saved_ms,omitempty"`
+	TurnedAway   int              `json:"turned_away,omitempty"`    // sent in time, and yet not accepted
+	FirstSavedMs map[string]int64 `json:"first_saved_ms,omitempty"` // by region
 }
 
 // Timeline is a run's seconds, in order.
@@ -44,7 +48,7 @@ func (t Timeline) at(timeMs int64) *Second {
 // finalDelays returns the seconds whose finals fell due before the end.
 func (r *record) finalDelays() (t Timeline) {
 	for timeMs := r.startMs + 1000; timeMs+finalWithinMs < r.endMs; timeMs += 1000 {
-		second := Second{TimeMs: timeMs, Retries: map[string]int{}}
+		second := Second{TimeMs: timeMs, Retries: map[string]int{}, FirstSavedMs: map[string]int64{}}
 		for index, tile := range r.layout.Regions {
 			if !r.shows(index, timeMs) {
 				continue
@@ -85,8 +89,8 @@ func (r *record) addReports(t Timeline) {
 				if one.accepted == 0 && one.sentMs <= inTimeMs && one.refusal != refusedInvalid && !s.counts(one.label) {
 					second.TurnedAway++
 				}
-				if savedMs := s.timeMs + int64(one.savedMs); one.savedMs != never && (second.FirstSavedMs == 0 || savedMs < second.FirstSavedMs) {
-					second.FirstSavedMs = savedMs
+				if home, savedMs := r.layout.Regions[one.home].ID, s.timeMs+int64(one.savedMs); one.savedMs != never {
+					second.FirstSavedMs[home] = min(savedMs, cmp.Or(second.FirstSavedMs[home], savedMs))
 				}
 			}
 		}
