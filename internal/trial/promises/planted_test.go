@@ -272,8 +272,8 @@ func (n teller) Export(_ context.Context, id string, fromMs, toMs int64, _ bool,
 			text = append(line.AppendJSON(text), '\n')
 		}
 	}
-	for _, h := range n.handovers {
-		if line, _ := json.Marshal(h); h.Handover.To == index && fromMs <= h.Handover.TimeMs && h.Handover.TimeMs <= toMs {
+	for _, h := range n.handovers[index] {
+		if line, _ := json.Marshal(h); fromMs <= h.Handover.TimeMs && h.Handover.TimeMs <= toMs {
 			text = append(append(text, line...), '\n')
 		}
 	}

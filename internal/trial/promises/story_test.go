@@ -19,9 +19,9 @@ type story struct {
 	run       truth.Run
 	truths    []*truth.Second
 	posts     []post
-	pictures  []*api.Picture       // as one console got them, each at the time of its cut
-	lines     [][]api.LoggedReport // by region
-	handovers []loggedHandover
+	pictures  []*api.Picture           // as one console got them, each at the time of its cut
+	lines     [][]api.LoggedReport     // by region
+	handovers map[int][]loggedHandover // by region
 
 	held            *api.Picture            // comes 2 s after its cut
 	unsent          func(*api.Picture) bool // to the console
@@ -54,7 +54,7 @@ func tell(t *testing.T, seconds int, splitAtS int64) *story {
 	if err != nil {
 		t.Fatal(err)
 	}
-	s := &story{layout: coast.NewLayout(sim.Coast()), run: sim.Truth()}
+	s := &story{layout: coast.NewLayout(sim.Coast()), run: sim.Truth(), handovers: map[int][]loggedHandover{}}
 	if splitAtS > 0 {
 		s.split(t, s.run.StartMs+1000*splitAtS)
 	}
@@ -105,6 +105,9 @@ func (s *story) split(t *testing.T, afterMs int64) {
 
 func (s *story) apply(regions []*region.Region, atMs int64, part region.Part) []api.Verdict {
 	verdicts, cuts := regions[part.Region].Apply(atMs, part.Record)
+	if h := part.Record.Handover; h != nil {
+		s.handovers[part.Region] = append(s.handovers[part.Region], loggedHandover{h, atMs})
+	}
 	for i, verdict := range verdicts {
 		scan := part.Record.Scan
 		s.lines[part.Region] = append(s.lines[part.Region], api.LoggedReport{
@@ -118,8 +121,10 @@ func (s *story) apply(regions []*region.Region, atMs int64, part region.Part) []
 		}
 		if cut.Final {
 			for _, handed := range cut.Handovers() {
-				s.handovers = append(s.handovers, loggedHandover{handed.Record.Handover, atMs})
 				s.apply(regions, atMs, handed)
+				if receipt, needed := handed.Receipt(); needed {
+					s.apply(regions, atMs, receipt)
+				}
 			}
 		}
 	}
