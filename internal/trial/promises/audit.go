@@ -21,8 +21,8 @@ const (
 	// earlyMs covers the scans that were made before the start, and delivered after it.
 	earlyMs = 60_000
 	// closedAfterMs after the end, nothing more is logged for the times before it, and so exports can be
-	// compared. Handovers come last: they may be logged for 5.5 s after their time.
-	closedAfterMs = 7000
+	// compared. Handovers come last: they may be logged until the final of their time is cut.
+	closedAfterMs = 12_000
 	// RecoverWithin is how long a node has to answer, once the faults are over. It is no deadline: it
 	// only tells slow from stuck.
 	RecoverWithin = 90 * time.Second
