@@ -11,12 +11,11 @@ import (
 )
 
 const (
-	tracksField        = 6
-	sourcesField       = 12 // of a track
-	digestField        = 15
+	tracksField  = 6
+	sourcesField = 12 // of a track
+	digestField  = 15
+
 	typicalHeaderBytes = 128
-	typicalTrackBytes  = 160
-	typicalSourceBytes = 36
 )
 
 // Seal sets the picture's digest and returns its Protocol Buffers form.
@@ -33,11 +32,7 @@ func (p *Picture) AppendBinary(b []byte) ([]byte, error) {
 }
 
 func (p *Picture) putContent(b []byte) []byte {
-	size := typicalHeaderBytes
-	for i := range p.Tracks {
-		size += typicalTrackBytes + typicalSourceBytes*len(p.Tracks[i].Sources)
-	}
-	b = putString(slices.Grow(b, size), 1, p.Region)
+	b = putString(slices.Grow(b, p.likelyBytes()), 1, p.Region)
 	b = putInteger(b, 2, p.TimeMs)
 	b = putInteger(b, 3, p.Version)
 	b = putInteger(b, 4, p.Revision)
@@ -50,6 +45,24 @@ func (p *Picture) putContent(b []byte) []byte {
 		b = closeNested(p.Tracks[i].put(b), start)
 	}
 	return b
+}
+
+// likelyBytes is a little over the size of the binary form. If it were under, megabytes would be copied.
+func (p *Picture) likelyBytes() int {
+	const track, particulars, source, correction = 160, 48, 22, 27
+	size := typicalHeaderBytes + track*len(p.Tracks)
+	for i := range p.Tracks {
+		if p.Tracks[i].Particulars != nil {
+			size += particulars
+		}
+		for k := range p.Tracks[i].Sources {
+			s := &p.Tracks[i].Sources[k]
+			if size += source + len(s.Site) + len(s.Label); s.Inflation != 0 || s.ShiftM != [2]float64{} {
+				size += correction
+			}
+		}
+	}
+	return size
 }
 
 // UnmarshalBinary reads a picture's Protocol Buffers form. It does not check the digest.

@@ -17,7 +17,8 @@ type Batch struct {
 	Keys   []Key
 
 	readings   []Reading
-	longLabels []string // beside the keys, but only as far as the last report that needs it
+	longLabels []string        // beside the keys, but only as far as the last report that needs it
+	letters    strings.Builder // of the long labels
 	// directory is as it stood after the last report was added.
 	directory []*api.Particulars
 }
@@ -38,7 +39,7 @@ func NewBatch(site int, timeMs int64, room int) *Batch {
 // Add appends a report whose key is greater than any so far. All of a batch's reports need the same directory.
 func (b *Batch) Add(key Key, report *api.Report, directory *Directory) {
 	if key.hashed() {
-		b.longLabels = append(padded(b.longLabels, len(b.Keys)), strings.Clone(report.Label))
+		b.addLongLabel(report.Label)
 	}
 	b.Keys, b.readings = append(b.Keys, key), slices.Grow(b.readings, 1)[:len(b.readings)+1]
 	reading := &b.readings[len(b.readings)-1]
@@ -46,6 +47,16 @@ func (b *Batch) Add(key Key, report *api.Report, directory *Directory) {
 	if reading.entry = directory.enter(report); reading.entry > 0 {
 		b.directory = directory.entries
 	}
+}
+
+func (b *Batch) addLongLabel(label string) {
+	if b.longLabels == nil {
+		b.longLabels = make([]string, 0, cap(b.Keys))
+		b.letters.Grow(len(label) * (cap(b.Keys) - len(b.Keys)))
+	}
+	start := b.letters.Len()
+	b.letters.WriteString(label)
+	b.longLabels = append(padded(b.longLabels, len(b.Keys)), b.letters.String()[start:])
 }
 
 func padded[T any](list []T, length int) []T { return append(list, make([]T, length-len(list))...) }

@@ -3,6 +3,7 @@ package tracking
 import (
 	"cmp"
 	"slices"
+	"strings"
 
 	"coastpic/internal/tracking/associate"
 )
@@ -90,7 +91,8 @@ func (h *heard) write(to *LabelMemory, known []LabelMemory, batches []*Batch) {
 	if h.known != none {
 		*to = known[h.known]
 	} else {
-		*to = LabelMemory{Key: h.key, LongLabel: batches[h.batch].longLabel(int(h.report)), SinceMs: batches[h.since].TimeMs, Link: associate.Link{Group: associate.None}}
+		long := strings.Clone(batches[h.batch].longLabel(int(h.report))) // or it would keep all of its batch's alive
+		*to = LabelMemory{Key: h.key, LongLabel: long, SinceMs: batches[h.since].TimeMs, Link: associate.Link{Group: associate.None}}
 	}
 	if h.batch != none {
 		batch := batches[h.batch]
