@@ -76,7 +76,7 @@ func (r *Region) admit(scan *api.Scan, isCopy bool) []api.Verdict {
 		}
 	}
 	if len(values) > 0 {
-		r.ledger.add(scanID{siteID, scan.TimeMs}, accepted{batch.Keys, values}.pack())
+		r.ledger.add(scanID{siteID, scan.TimeMs}, accepted{batch.Keys, values})
 		r.newestMs = max(r.newestMs, scan.TimeMs)
 		// A replay passes over seconds that its checkpoint holds. The last of them can still call for revisions.
 		if scan.TimeMs > r.finalMs-1000 {
@@ -124,7 +124,12 @@ func inOrderOfKey(count int, keyOf func(place int) tracking.Key) []keyed {
 		sorted = sorted && (i == 0 || order[i-1].key <= order[i].key)
 	}
 	if !sorted {
-		slices.SortStableFunc(order, func(a, b keyed) int { return cmp.Compare(a.key, b.key) })
+		slices.SortFunc(order, func(a, b keyed) int {
+			if a.key == b.key {
+				return a.place - b.place
+			}
+			return cmp.Compare(a.key, b.key)
+		})
 	}
 	return order
 }

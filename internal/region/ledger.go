@@ -14,8 +14,16 @@ import (
 type ledger struct {
 	mutex   sync.Mutex
 	seconds map[int64]map[scanID]packed
+	// open is the scan that each site added to last, with all that has been accepted of it. It stays
+	// unpacked, since a scan can come in dozens of parts and each is held against those before.
+	open map[string]openScan
 	// oldestSecond is the first that has not been forgotten.
 	oldestSecond int64
+}
+
+type openScan struct {
+	timeMs int64
+	accepted
 }
 
 type scanID struct {
@@ -57,25 +65,50 @@ func (p packed) unpack() accepted {
 func (l *ledger) accepted(site string, timeMs int64) accepted {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	return l.seconds[timeMs/1000][scanID{site, timeMs}].unpack()
+	return l.find(scanID{site, timeMs})
 }
 
-// add takes reports that the ledger does not hold yet.
-func (l *ledger) add(id scanID, reports packed) {
+func (l *ledger) find(id scanID) accepted {
+	if open, found := l.open[id.site]; found && open.timeMs == id.timeMs {
+		return open.accepted
+	}
+	return l.seconds[id.timeMs/1000][id].unpack()
+}
+
+// add takes reports that the ledger does not hold yet, and which must not be changed afterwards.
+func (l *ledger) add(id scanID, reports accepted) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if l.seconds == nil {
-		l.seconds = map[int64]map[scanID]packed{}
+	if before := l.find(id); len(before.keys) > 0 {
+		reports = before.with(reports)
 	}
-	scans := l.seconds[id.timeMs/1000]
-	if scans == nil {
-		scans = map[scanID]packed{}
-		l.seconds[id.timeMs/1000] = scans
+	if last, found := l.open[id.site]; found && last.timeMs != id.timeMs {
+		l.scansAt(last.timeMs)[scanID{id.site, last.timeMs}] = last.pack()
+	} else if l.open == nil {
+		l.open = map[string]openScan{}
 	}
+	l.open[id.site] = openScan{id.timeMs, reports}
+}
+
+// file is add for packed reports, while no scan is open.
+func (l *ledger) file(id scanID, reports packed) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	scans := l.scansAt(id.timeMs)
 	if before, again := scans[id]; again {
 		reports = before.unpack().with(reports.unpack()).pack()
 	}
 	scans[id] = reports
+}
+
+func (l *ledger) scansAt(timeMs int64) map[scanID]packed {
+	if l.seconds == nil {
+		l.seconds = map[int64]map[scanID]packed{}
+	}
+	if l.seconds[timeMs/1000] == nil {
+		l.seconds[timeMs/1000] = map[scanID]packed{}
+	}
+	return l.seconds[timeMs/1000]
 }
 
 func (l *ledger) forgetBefore(timeMs int64) {
@@ -83,6 +116,7 @@ func (l *ledger) forgetBefore(timeMs int64) {
 	defer l.mutex.Unlock()
 	l.oldestSecond = timeMs / 1000
 	maps.DeleteFunc(l.seconds, func(second int64, _ map[scanID]packed) bool { return second < l.oldestSecond })
+	maps.DeleteFunc(l.open, func(_ string, scan openScan) bool { return scan.timeMs/1000 < l.oldestSecond })
 }
 
 func (a accepted) find(key tracking.Key) (value uint32, found bool) {

@@ -42,7 +42,7 @@ func LedgerFromMs(clockMs int64) int64 { return clockMs - rememberMs - 1500 - Fu
 // Recall replaces the ledger with the lines of every record from LedgerFromMs to the last that was applied.
 // A resumed region that was fed only enough of its log for pictures is then fit to give verdicts.
 func (r *Region) Recall(lines [][]byte) error {
-	r.ledger.seconds = nil
+	r.ledger.seconds, r.ledger.open = nil, nil
 	for _, b := range lines {
 		for len(b) > 0 {
 			id, reports, rest, err := cutLedgerLine(b)
@@ -50,7 +50,7 @@ func (r *Region) Recall(lines [][]byte) error {
 				return err
 			}
 			if b = rest; id.timeMs/1000 >= r.ledger.oldestSecond {
-				r.ledger.add(id, reports)
+				r.ledger.file(id, reports)
 			}
 		}
 	}
