@@ -1,6 +1,7 @@
 package process
 
 import (
+	"os"
 	"runtime"
 	"runtime/debug"
 
@@ -14,6 +15,9 @@ import (
 // Go has no way to ask for its heap. So this takes blocks, which cost nothing until they are touched,
 // asks for those, and gives them back to the allocator, which always fills the lowest addresses first.
 func UseHugePages(budgetBytes int) {
+	if mode, _ := os.ReadFile("/proc/sys/vm/overcommit_memory"); string(mode) == "2\n" {
+		return // here even untouched memory counts, and there may not be so much
+	}
 	// Go clears a whole block if any of it has been used before, so they are small.
 	const blockBytes = 16 << 20
 	blocks := make([][]byte, (budgetBytes+budgetBytes/4)/blockBytes) // a heap overshoots its budget
