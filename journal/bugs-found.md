@@ -172,3 +172,8 @@ had shown. They fit, and we found nothing particular to a split; but those runs 
 ## A region went by courses that its neighbour never got
 After outages at full load, finals showed some ids on both sides of a seam, and left as many out. A silence of ten seconds also gave every vessel a new id. [seams.md](seams.md#courses-through-an-outage) has the
 measurements; `TestARegionDoesNotGoByACourseThatItsNeighbourLacks`, `TestACourseOutlastsTheLossOfHandoversAndCopies` and `TestAnIDOutlastsASilenceButNotAReusedLabel` hold it.
+
+## `status` missed a node that had been drained and stopped
+For 1.5 s after such a node stopped, its last beat still listed it, and `coastpic status` failed because it did not answer. We came to this when `TestEveryNodeIsReplacedWhileSitesReport` failed once, at most 1.2 s after it had killed two drained nodes.
+We did not keep its message, and some forty more runs passed. But in those that we timed, it asked for the status 1.0 s or more after the kill, and mostly just about 1.5 s. A node without a vote is now listed only if it answers.
+`TestADrainedNodeIsNotMissedOnceItStops` asks at once, and failed before.

@@ -16,6 +16,7 @@ type RegionState struct {
 type NodeState struct {
 	Name, URL     string
 	HoldsLogs     bool
+	Drained       bool // or yet to join: it has no vote, and is listed only while it is heard
 	Reachable     bool
 	NotReady      string // why, or empty if it is ready
 	ClockOffsetMs int64  // its wall clock minus the agreed time
@@ -62,10 +63,10 @@ func (l *Log) Regions() []RegionState {
 func (l *Log) Nodes() (states []NodeState) {
 	voters, _ := l.roster.attendance()
 	for _, b := range l.roster.beats() {
-		state := NodeState{b.Name, b.URL, b.HoldsLogs, b.fresh(), b.NotReady, b.ClockOffsetMs}
+		state := NodeState{b.Name, b.URL, b.HoldsLogs, b.HoldsLogs && !slices.Contains(voters, b.Name), b.fresh(), b.NotReady, b.ClockOffsetMs}
 		if !b.fresh() {
-			if b.HoldsLogs && !slices.Contains(voters, b.Name) {
-				continue // removed from the cluster
+			if state.Drained {
+				continue
 			}
 			state.NotReady = "it cannot be heard"
 		}

@@ -108,6 +108,8 @@ func (n *node) status(w http.ResponseWriter, r *http.Request) {
 		if i := slices.IndexFunc(returns, func(r censusReturn) bool { return r.Node == state.Name }); i >= 0 {
 			s.Reachable, s.Ready, s.Reason, s.ClockOffsetMs = true, returns[i].NotReady == "", returns[i].NotReady, state.ClockOffsetMs
 			s.History = returns[i].History
+		} else if state.Drained {
+			continue // it was stopped a moment ago, as it should be
 		}
 		status.Nodes = append(status.Nodes, s)
 	}

@@ -47,6 +47,15 @@ func TestEveryNodeIsReplacedWhileSitesReport(t *testing.T) {
 	checkKept(t, c, 5, slices.Concat(founders.scans(), successors.scans()))
 }
 
+func TestADrainedNodeIsNotMissedOnceItStops(t *testing.T) {
+	t.Parallel()
+	c := rig.Start(t, sound, 4)
+	coastpic(t, "drain", "--cluster", c.Dir, "n4")
+	c.AwaitReady(0, 1, 2)
+	c.Kill(3)
+	coastpic(t, "status", "--cluster", c.Dir)
+}
+
 func addNode(t *testing.T, c *rig.Cluster, name string) {
 	t.Helper()
 	coastpic(t, "add", "--cluster", c.Dir, fmt.Sprintf("%s=127.0.0.1:%d", name, ports.Reserve(3)))
