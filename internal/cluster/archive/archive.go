@@ -60,6 +60,7 @@ type Config struct {
 	Bus      *nats.Conn
 	Peers    func() []string           // the other nodes that may hold history
 	Replicas func(region int) []string // the nodes whose majority must hold what is trimmed
+	Standby  func(region int) bool     // another node leads the region; optional
 }
 
 // History is one node's archives.

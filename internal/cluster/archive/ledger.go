@@ -42,12 +42,16 @@ func (l *openLedger) flush() error {
 
 // close names the ledger in the seal, if it can be relied on, and deletes those that no restart will want.
 func (l *openLedger) close(to *shelf.Shelf, seal *shelf.Seal) error {
-	// A crash may yet leave the previous stretch as the newest.
-	err := errors.Join(l.flush(), to.RemoveLedgers(stretchOf(region.LedgerFromMs(seal.PreviousMs))))
+	err := errors.Join(l.flush(), removeOldLedgers(to, seal))
 	if err != nil || l.restarted || seal.AfterLoss {
 		return err
 	}
 	return to.PutLedger(seal, l.draft)
+}
+
+// removeOldLedgers keeps those of the previous stretch too, which a crash may yet leave as the newest.
+func removeOldLedgers(from *shelf.Shelf, newest *shelf.Seal) error {
+	return from.RemoveLedgers(stretchOf(region.LedgerFromMs(newest.PreviousMs)))
 }
 
 // recallAfter is resumeAfter for verdicts. It falls back on the long replay if any ledger is not to be had.

@@ -1,10 +1,6 @@
 package archive
 
-import (
-	"time"
-
-	"github.com/prometheus/client_golang/prometheus"
-)
+import "github.com/prometheus/client_golang/prometheus"
 
 // Metrics returns the history's status for Prometheus.
 func (h *History) Metrics() prometheus.Collector {
@@ -16,11 +12,7 @@ func (h *History) Metrics() prometheus.Collector {
 		status := h.Status()
 		send("disk_free_bytes", "Room on the history's disk.", gauge, float64(status.FreeBytes), nil)
 		send("disk_full_timestamp_seconds", "When the disk will fill, or 0 if it will not.", gauge, float64(status.FullAtMs)/1000, nil)
-		var delay time.Duration
-		for _, a := range h.archives {
-			delay = max(delay, a.writeDelay())
-		}
-		send("delay_seconds", "How far the slowest writer is behind its replica. Up to 5 s is normal.", gauge, delay.Seconds(), nil)
+		send("delay_seconds", "How far the slowest writer is behind its replica. Up to 5 s is normal.", gauge, h.longestDelay().Seconds(), nil)
 		send("busy_total", "Requests for history that were turned away for want of cores.", prometheus.CounterValue, float64(h.turnedAway.Load()), nil)
 		for _, r := range status.Regions {
 			region := prometheus.Labels{"region": r.ID}

@@ -53,7 +53,9 @@ func TestAStarvedWriterHoldsNeitherCutsNorRecordsAndLosesNothing(t *testing.T) {
 	if heldCuts, heldScans := alive(cuts), alive(scans); heldCuts > 5 || heldScans > 25 {
 		t.Errorf("%d of %d cuts and %d of %d records are held", heldCuts, len(cuts), heldScans, len(scans))
 	}
-	r.requireExport(0, endOfTime)
+	if _, err := r.Cut(t.Context(), beginMs+1000, 0); !errors.Is(err, ErrBusy) {
+		t.Errorf("a reader got %v while the writer starved", err)
+	}
 	relieve()
 	w.run(5)
 	w.trim()

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"time"
 
 	"coastpic/internal/cluster/archive/shelf"
 	"coastpic/internal/cluster/archive/table"
@@ -13,6 +14,8 @@ import (
 // A stretch holds the records during which the log's clock was within one stretchMs. Its ends are
 // a function of the log, so replicas close the same stretches without a word between them.
 
+const longestTurn = 50 * time.Millisecond
+
 // writer turns consecutive entries into stretches.
 type writer struct {
 	*Archive
@@ -21,8 +24,9 @@ type writer struct {
 	previous shelf.Seal // zero at the start of the log
 	open     *openStretch
 
-	pace    process.Background
-	endTurn func() // nil unless it has a turn at encoding
+	pace                  process.Background
+	endTurn               func() // nil unless it has a turn at encoding
+	turnBegan, askedPeers time.Time
 }
 
 func newWriter(a *Archive) *writer {
@@ -55,7 +59,6 @@ func (w *writer) discard() {
 }
 
 func (w *writer) add(ctx context.Context, item table.Entry, proofs []*proof) error {
-	defer w.stopEncoding()
 	if w.open != nil && stretchOf(item.StampMs) > w.open.seal.StartMs {
 		if err := w.close(); err != nil {
 			return fmt.Errorf("closing a stretch: %w", err)
@@ -99,8 +102,16 @@ func (w *writer) addProof(p *proof) {
 func (w *writer) encodeMore(ctx context.Context) {
 	if w.endTurn == nil {
 		w.endTurn = w.encoding.await()
+		w.turnBegan = time.Now()
 	}
 	w.pace.Yield(ctx)
+}
+
+// passTurn ends a turn after an entry. A writer that is behind keeps it for a few, since to hand it over takes as long as one.
+func (w *writer) passTurn() {
+	if w.writeDelay() <= behindAfter || len(w.queue.items) == 0 || time.Since(w.turnBegan) > longestTurn {
+		w.stopEncoding()
+	}
 }
 
 func (w *writer) stopEncoding() {
@@ -148,8 +159,12 @@ func (w *writer) close() error {
 	if err := w.shelf.Put(&open.seal, open.draft, open.digests, open.checkpoints); err != nil {
 		return err
 	}
-	w.growth.add(open.seal.StartMs, open.seal.Table.Bytes+open.seal.SealBytes())
-	w.health.update(func(s *RegionStatus) { s.Problem = "" })
-	w.follow(&open.seal)
+	w.closed(&open.seal)
 	return nil
+}
+
+func (w *writer) closed(seal *shelf.Seal) {
+	w.growth.add(seal.StartMs, seal.Table.Bytes+seal.SealBytes())
+	w.health.update(func(s *RegionStatus) { s.Problem = "" })
+	w.follow(seal)
 }

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"coastpic/internal/cluster/process"
+	"coastpic/internal/sleep"
 )
 
 // ErrBusy says that to read history now would delay the present.
@@ -24,13 +25,16 @@ func (t turns) await() (done func()) {
 	return func() { <-t }
 }
 
-// admit is await for a request, which also needs a spare core, and gives up.
+// admit is await for a request, which also needs a core that the writers can spare, and gives up.
 func (h *History) admit(request context.Context, t turns) (done func(), err error) {
 	ctx, cancel := context.WithTimeout(request, maxWaitForTurn)
 	defer cancel()
 	select {
 	case t <- struct{}{}:
-		if process.AwaitSpare(ctx) == nil {
+		for h.longestDelay() > behindAfter && sleep.For(ctx, lookAgainAfter) {
+			continue
+		}
+		if ctx.Err() == nil && process.AwaitSpare(ctx) == nil {
 			return func() { <-t }, nil
 		}
 		<-t

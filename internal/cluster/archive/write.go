@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"time"
 
 	"coastpic/internal/cluster/log"
@@ -17,9 +16,6 @@ const (
 
 	// writeLag keeps the writer behind the replica, so that its bursts of work miss revision 0.
 	writeLag = 700 * time.Millisecond
-	// Writers use only spare cores until one is this far behind. That outlasts a machine's failure and
-	// return, and any longer would make the next restart slow.
-	writeWithin = 45 * time.Second
 
 	maxWriteBackoff = 30 * time.Second
 	lookAgainAfter  = 100 * time.Millisecond
@@ -46,6 +42,7 @@ func (a *Archive) keepWriting(ctx context.Context) {
 func (a *Archive) write(ctx context.Context) error {
 	w := newWriter(a)
 	defer w.discard()
+	defer w.stopEncoding()
 	defer a.writingMs.Store(0)
 	for {
 		a.writingMs.Store(0)
@@ -60,6 +57,7 @@ func (a *Archive) write(ctx context.Context) error {
 		if err := w.take(ctx, item); err != nil {
 			return err
 		}
+		w.passTurn()
 	}
 }
 
@@ -75,10 +73,12 @@ func (w *writer) take(ctx context.Context, item *queued) error {
 			return err
 		}
 	}
-	if item.sequence != w.next {
+	if w.leaveToPeers(ctx, item); item.sequence != w.next {
 		return nil
 	}
-	if item.record == nil {
+	if w.writeDelay() > behindAfter {
+		w.encodeMore(ctx) // or all that are overdue would run at once
+	} else if item.record == nil {
 		w.pace.Yield(ctx)
 	}
 	entry, err := w.entryOf(ctx, item)
@@ -92,6 +92,7 @@ func (w *writer) take(ctx context.Context, item *queued) error {
 
 // reach starts over from the newest closed stretch, and writes at least up to a sequence.
 func (w *writer) reach(ctx context.Context, sequence uint64) error {
+	w.stopEncoding()
 	if err := w.checkRoom(); err != nil {
 		return err
 	}
@@ -127,6 +128,7 @@ func (w *writer) reach(ctx context.Context, sequence uint64) error {
 }
 
 func (w *writer) addReplayed(ctx context.Context, item *applied) error {
+	defer w.stopEncoding()
 	w.writingMs.Store(item.StampMs)
 	w.pace.Yield(ctx)
 	var proofs []*proof
@@ -136,19 +138,6 @@ func (w *writer) addReplayed(ctx context.Context, item *applied) error {
 		}
 	}
 	return w.add(ctx, item.Entry, proofs)
-}
-
-// writeDelay is how far the writer is behind its replica.
-func (a *Archive) writeDelay() time.Duration {
-	if writingMs := a.writingMs.Load(); writingMs != 0 {
-		return time.Duration(a.clockMs.Load()-writingMs) * time.Millisecond
-	}
-	return 0
-}
-
-// writesOverdue is the same for all regions, since one that waits for a spare core keeps its turn meanwhile.
-func (h *History) writesOverdue() bool {
-	return slices.ContainsFunc(h.archives, func(a *Archive) bool { return a.writeDelay() > writeWithin })
 }
 
 func (a *Archive) checkRoom() error {

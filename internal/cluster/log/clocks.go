@@ -45,8 +45,8 @@ func (l *Log) compareClocks(ctx context.Context) error {
 			voters, _ := l.roster.attendance()
 			if _, err := l.clock.Error(); err != nil || time.Since(asked) > time.Duration(len(voters))*clockRestPerVoter {
 				asked = time.Now()
-				offsets := l.readClocks(answers, voters)
-				l.unanswered.Store(len(offsets) <= len(voters)/2)
+				offsets, heard := l.readClocks(answers, voters)
+				l.unanswered.Store(len(heard) <= len(voters)/2)
 				l.clock.Adjust(offsets, len(voters))
 			}
 		})
@@ -54,17 +54,18 @@ func (l *Log) compareClocks(ctx context.Context) error {
 	return nil
 }
 
-// Unanswered reports whether most voters failed to answer this node's last question about the time. That is
-// the first sign of being cut off, in either direction, but a very busy node or link shows it too.
+// Unanswered reports whether most voters were silent during this node's last question about the time. That is
+// the first sign of being cut off, in either direction. A busy voter is not silent: it answers an earlier question.
 func (l *Log) Unanswered() bool { return l.unanswered.Load() }
 
 // readClocks returns the offset of each voter that answers promptly. A late answer, such as one that
-// waited while this process was frozen, says little about the time.
-func (l *Log) readClocks(answers *nats.Subscription, voters []string) (offsets []time.Duration) {
+// waited while this process was frozen, says little about the time, but its voter has been heard.
+func (l *Log) readClocks(answers *nats.Subscription, voters []string) (offsets []time.Duration, heard map[string]bool) {
+	heard = map[string]bool{}
 	asked := l.clock.Elapsed()
 	question, _ := json.Marshal(clockReading{Asked: asked})
 	if l.bus.Conn.PublishRequest(clockSubject, answers.Subject, question) != nil {
-		return nil
+		return nil, nil
 	}
 	for len(offsets) < len(voters) {
 		m, err := answers.NextMsg(clockRound - (l.clock.Elapsed() - asked))
@@ -73,12 +74,15 @@ func (l *Log) readClocks(answers *nats.Subscription, voters []string) (offsets [
 			break
 		}
 		var reading clockReading
-		if json.Unmarshal(m.Data, &reading) == nil && reading.Asked == asked && slices.Contains(voters, reading.Node) {
-			offsets = append(offsets, l.clock.Offset(reading.Wall, asked, asked+roundTrip))
+		if json.Unmarshal(m.Data, &reading) != nil || !slices.Contains(voters, reading.Node) {
+			continue
 		}
-		if len(offsets) > len(voters)/2 {
+		if heard[reading.Node] = true; len(heard) > len(voters)/2 {
 			l.unanswered.Store(false)
 		}
+		if reading.Asked == asked {
+			offsets = append(offsets, l.clock.Offset(reading.Wall, asked, asked+roundTrip))
+		}
 	}
-	return offsets
+	return offsets, heard
 }

@@ -15,6 +15,7 @@ func (n *node) historyConfig() archive.Config {
 	return archive.Config{
 		Dir: n.config.HistoryDir(), Layout: n.layout, Retention: time.Duration(n.config.RetentionDays * float64(24*time.Hour)),
 		Log: n.log, Logger: n.logger, Node: n.config.Name, Bus: n.log.Conn(), Peers: n.logPeers, Replicas: n.replicasOf,
+		Standby: func(index int) bool { return !n.replicas.Draws(index) },
 	}
 }
 

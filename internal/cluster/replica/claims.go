@@ -26,6 +26,8 @@ const (
 	stakesPerQuestion = 1 << 14
 	stakeBytes        = 16
 	voteAgainAfter    = 20 * time.Millisecond
+	// A majority is waited for this long. To ask busy voters again any sooner throws their answers away, and makes them busier.
+	votesWithin = time.Second
 )
 
 var errNoVotes = errors.New("no majority of the nodes that hold the site's region has answered")
@@ -76,8 +78,15 @@ func (s *Set) poll(ctx context.Context, voters []string, claim region.Claim) (up
 		go func() { answers <- s.ask(node, claim, question) }()
 	}
 	var votes []vote
+	var stragglers <-chan time.Time
+	overdue := time.After(askAgainAfter)
 	for range voters {
+		if len(votes) > len(voters)/2 {
+			stragglers = overdue
+		}
 		select {
+		case <-stragglers:
+			return upheld, decided
 		case v := <-answers:
 			if v != nil {
 				votes = append(votes, *v)
@@ -114,7 +123,7 @@ func (s *Set) ask(node string, claim region.Claim, question []byte) (v *vote) {
 	if node == s.Node {
 		return s.vote(claim)
 	}
-	answer, err := s.Log.Conn().Request(claimSubject(node), question, askAgainAfter)
+	answer, err := s.Log.Conn().Request(claimSubject(node), question, votesWithin)
 	if err != nil || json.Unmarshal(answer.Data, &v) != nil {
 		return nil
 	}

@@ -6,11 +6,13 @@ import (
 	"sync/atomic"
 	"time"
 
+	"coastpic/internal/cluster/process"
 	"coastpic/internal/sleep"
 )
 
 // A report that arrives 8 s old has two more, and a node that is cut off must not use them up on
-// waiting. It is cut off if its peers do not answer, and no record has been confirmed for this long.
+// waiting. It is cut off if its peers do not answer, and no record has been confirmed for this long,
+// unless it is itself too busy to tell: to give up all its scans would then only have them logged twice.
 const (
 	unconfirmedFor = 500 * time.Millisecond
 	reachEvery     = 50 * time.Millisecond
@@ -42,7 +44,7 @@ func (s *Set) Reach() context.Context { return *s.reach.lasting.Load() }
 func (s *Set) watchReach(ctx context.Context) {
 	seen, moved := uint64(0), time.Now()
 	for sleep.For(ctx, reachEvery) {
-		if confirmed := s.reach.confirmed.Load(); confirmed != seen {
+		if confirmed := s.reach.confirmed.Load(); confirmed != seen || process.Behind() {
 			seen, moved = confirmed, time.Now()
 		}
 		s.reach.set(!s.Log.Unanswered() || time.Since(moved) < unconfirmedFor)

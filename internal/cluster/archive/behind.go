@@ -1,0 +1,83 @@
+package archive
+
+import (
+	"context"
+	"time"
+
+	"coastpic/internal/sleep"
+)
+
+// Writers use only spare cores, so on a busy node they fall behind. History must still be written, or the log
+// grows and restarts get slow. But it need not be encoded three times: a writer that is behind leaves its
+// stretch to the region's leader, and takes a copy.
+
+const (
+	// A writer is behind once it is later than the replica's finals can make it.
+	behindAfter = 20 * time.Second
+	// From then on it no longer waits for a spare core.
+	overdueAfter = 30 * time.Second
+	// A leader that is overdue closes a stretch a minute after its start. One that has not by this time may never.
+	leaderWithin  = 90 * time.Second
+	askPeersEvery = time.Second
+)
+
+// writeDelay is how far the writer is behind its replica, or 0 while it has nothing to do.
+func (a *Archive) writeDelay() time.Duration {
+	if writingMs := a.writingMs.Load(); writingMs != 0 {
+		return a.age(writingMs)
+	}
+	return 0
+}
+
+func (a *Archive) age(stampMs int64) time.Duration {
+	return time.Duration(a.clockMs.Load()-stampMs) * time.Millisecond
+}
+
+// longestDelay stands for all regions, since a writer that waits for a spare core keeps its turn meanwhile.
+func (h *History) longestDelay() (delay time.Duration) {
+	for _, a := range h.archives {
+		delay = max(delay, a.writeDelay())
+	}
+	return delay
+}
+
+func (h *History) writesOverdue() bool { return h.longestDelay() > overdueAfter }
+
+// leaveToPeers spares a writer that is behind from writing an entry, if a peer has closed its stretch or soon will.
+func (w *writer) leaveToPeers(ctx context.Context, item *queued) {
+	for item.sequence == w.next && w.age(item.stampMs) > behindAfter && item.run == w.run.Load() {
+		if time.Since(w.askedPeers) > askPeersEvery {
+			w.stopEncoding()
+			w.adopt(ctx, item.stampMs)
+			w.askedPeers = time.Now()
+			continue
+		}
+		if w.config.Standby == nil || !w.config.Standby(w.region) || w.age(item.stampMs) > leaderWithin {
+			break
+		}
+		if w.writingMs.Store(0); !sleep.For(ctx, askPeersEvery) {
+			break
+		}
+	}
+	w.writingMs.Store(item.stampMs)
+}
+
+// adopt goes on from a peer's copy of the stretch that the writer has open, or is about to, if one is to be had.
+func (w *writer) adopt(ctx context.Context, stampMs int64) {
+	startMs := stretchOf(max(w.previous.ClockMs, stampMs))
+	if w.open != nil {
+		startMs = w.open.seal.StartMs
+	}
+	if !w.shelf.Has(startMs) {
+		if holders, _ := w.holders(ctx, startMs); len(holders) == 0 || w.fetch(ctx, startMs) != nil {
+			return
+		}
+	}
+	seal, err := w.shelf.Seal(startMs)
+	if err != nil || seal.FirstSequence != w.previous.LastSequence+1 {
+		return
+	}
+	_, _ = w.ledger(ctx, seal)          // without it, a restart only takes longer
+	_ = removeOldLedgers(w.shelf, seal) // the next stretch tries again
+	w.closed(seal)
+}
