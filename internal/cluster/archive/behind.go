@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"coastpic/internal/cluster/process"
 	"coastpic/internal/sleep"
 )
 
@@ -14,10 +15,12 @@ import (
 const (
 	// A writer is behind once it is later than the replica's finals can make it.
 	behindAfter = 20 * time.Second
-	// From then on it no longer waits for a spare core.
-	overdueAfter = 30 * time.Second
-	// A leader that is overdue closes a stretch a minute after its start. One that has not by this time may never.
-	leaderWithin  = 90 * time.Second
+	// From then on it takes its share of the cores, unless that makes other work late.
+	pressingAfter = 30 * time.Second
+	// From then on it gives way to nothing, even if sites are then refused.
+	overdueAfter = 2 * time.Minute
+	// A leader that has not closed a stretch this long after its start may never.
+	leaderWithin  = overdueAfter + 2*stretchMs*time.Millisecond
 	askPeersEvery = time.Second
 )
 
@@ -41,11 +44,17 @@ func (h *History) longestDelay() (delay time.Duration) {
 	return delay
 }
 
-func (h *History) writesOverdue() bool { return h.longestDelay() > overdueAfter }
+func (h *History) writesOverdue() bool {
+	delay := h.longestDelay()
+	if delay > behindAfter/2 {
+		process.Hurry()
+	}
+	return delay > overdueAfter || delay > pressingAfter && !process.Behind()
+}
 
 // leaveToPeers spares a writer that is behind from writing an entry, if a peer has closed its stretch or soon will.
 func (w *writer) leaveToPeers(ctx context.Context, item *queued) {
-	for item.sequence == w.next && w.age(item.stampMs) > behindAfter && item.run == w.run.Load() {
+	for item.sequence == w.next && item.run == w.run.Load() && (w.age(item.stampMs) > behindAfter || w.longestDelay() > behindAfter) {
 		if time.Since(w.askedPeers) > askPeersEvery {
 			w.stopEncoding()
 			w.adopt(ctx, item.stampMs)

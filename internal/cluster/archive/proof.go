@@ -5,6 +5,7 @@ import (
 	"sync"
 
 	"coastpic/internal/cluster/archive/shelf"
+	"coastpic/internal/cluster/process"
 	"coastpic/internal/region"
 )
 
@@ -13,6 +14,9 @@ import (
 
 // firstWithinMs is how long after a revision 0 a final must be cut to show that the replica has passed it over.
 const firstWithinMs = 1000
+
+// closingFinalMs into a stretch is the second whose final is cut just before the stretch ends. Its checkpoint keeps a restart short.
+const closingFinalMs = stretchMs - region.LateAfterMs - 1000
 
 // proof is what history keeps of a cut. It may be read once done is closed.
 type proof struct {
@@ -29,12 +33,11 @@ func newProof(cut *region.Cut) *proof {
 }
 
 // fill takes a turn for a checkpoint, since every region makes one in the same second.
-func (p *proof) fill(cut *region.Cut, packing turns) *proof {
+func (h *History) fill(p *proof, cut *region.Cut) *proof {
 	picture, _ := cut.Picture()
 	p.digest = &shelf.Digest{TimeMs: cut.TimeMs, Revision: cut.Revision, Digest: picture.Digest}
-	// The final of this second is cut just before a stretch ends, which keeps a restart short.
-	if cut.Final && cut.TimeMs%checkpointEveryMs == checkpointEveryMs-1000 {
-		defer packing.await()()
+	if everyMs := h.checkpointsEveryMs(); cut.Final && cut.TimeMs%everyMs == closingFinalMs%everyMs {
+		defer h.packing.await()()
 		p.checkpoints = append(p.checkpoints, shelf.NewCheckpoint(cut.TimeMs, cut.Checkpoint()))
 	}
 	close(p.done)
@@ -95,11 +98,19 @@ func (o *owedProofs) abandonBefore(cutMs int64) {
 func (a *Archive) Computed(cut *region.Cut) {
 	cutMs := region.CutMs(cut.TimeMs, cut.Revision)
 	if p := a.owed.take(cutMs); p != nil {
-		p.fill(cut, a.packing)
+		a.fill(p, cut)
 	}
 	if cut.Final {
 		a.owed.abandonBefore(cutMs - firstWithinMs)
 	}
+}
+
+// checkpointsEveryMs leaves out the checkpoints that only make old pictures quicker, on a node that is short of cores.
+func (h *History) checkpointsEveryMs() int64 {
+	if process.Behind() || h.longestDelay() > behindAfter {
+		return stretchMs
+	}
+	return checkpointEveryMs
 }
 
 // beginRun sets aside all that the replica has added so far.

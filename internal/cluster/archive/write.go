@@ -134,7 +134,7 @@ func (w *writer) addReplayed(ctx context.Context, item *applied) error {
 	var proofs []*proof
 	for _, cut := range item.cuts {
 		if cut.Final { // a revision 0 was not served from this replay, and would be computed only for its digest
-			proofs = append(proofs, newProof(cut).fill(cut, w.packing))
+			proofs = append(proofs, w.fill(newProof(cut), cut))
 		}
 	}
 	return w.add(ctx, item.Entry, proofs)

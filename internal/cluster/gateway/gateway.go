@@ -14,6 +14,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"coastpic/api"
+	"coastpic/internal/cluster/process"
 	"coastpic/internal/coast"
 	"coastpic/internal/region"
 )
@@ -23,6 +24,8 @@ const (
 	// That outlasts a change of leader, yet leaves a site time to try another node.
 	waitWithin   = time.Second
 	answerWithin = 1500 * time.Millisecond
+	// Once verdicts take this long, work that can wait gives way.
+	slowAnswer = 600 * time.Millisecond
 )
 
 // Logs is the regions' logs, as a gateway sees them.
@@ -123,6 +126,7 @@ func (g *Gateway) take(w http.ResponseWriter, r *http.Request, siteID string, ac
 
 // takeInTurn reads and delivers a scan if the queue has room for it soon, and otherwise refuses it unread.
 func (g *Gateway) takeInTurn(ctx context.Context, s *site, body *meteredBody, skim api.Skim, ack *api.Acknowledgement) *unusable {
+	began := time.Now()
 	c := &claim{share: &s.share, timeMs: skim.TimeMs(), reports: max(skim.Reports(), leastReportsPerScan, len(skim.Data)/bytesPerReport)}
 	delayMs := g.logs.NowMs() - c.timeMs
 	if err := g.admit(ctx, s, c); err != nil {
@@ -148,7 +152,9 @@ func (g *Gateway) takeInTurn(ctx context.Context, s *site, body *meteredBody, sk
 		// The logs are working through a full queue. To give up on them would only have this logged twice.
 		limit *= 2
 	}
-	g.deliver(parts, limit, ack)
+	if g.deliver(parts, limit, ack); ack.Counts.Retry == 0 && time.Since(began) > slowAnswer {
+		process.FallBehind() // a scan that failed may only have met a region without a majority
+	}
 	s.count(delayMs, ack)
 	return nil
 }

@@ -41,6 +41,8 @@ func (n *node) pastCut(ctx context.Context, index int, timeMs int64, revision in
 	cut, err := n.history.Region(index).Cut(ctx, timeMs, revision)
 	if errors.Is(err, archive.ErrNotKept) {
 		return watch.Cut{}, watch.ErrNotKept
+	} else if errors.Is(err, archive.ErrBusy) {
+		return watch.Cut{}, watch.ErrBusy
 	} else if err != nil {
 		return watch.Cut{}, err
 	}

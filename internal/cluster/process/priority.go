@@ -27,7 +27,10 @@ const (
 var fellBehind atomic.Pointer[time.Time]
 
 // FallBehind says that work with a deadline is late just now.
-func FallBehind() { fellBehind.Store(new(time.Now())) }
+func FallBehind() {
+	fellBehind.Store(new(time.Now()))
+	Hurry()
+}
 
 // Behind reports whether work with a deadline is late.
 func Behind() bool {

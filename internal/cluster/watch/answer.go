@@ -8,11 +8,17 @@ import (
 
 	"coastpic/api"
 	"coastpic/api/compact"
+	"coastpic/internal/cluster/process"
 	"coastpic/internal/coast"
 )
 
 // Replicas cut a version within milliseconds of each other. One that takes longer is behind.
 const catchUpWait = 40 * time.Millisecond
+
+const spareWithin = 2 * time.Second
+
+// ErrBusy says that to answer now would delay the live picture.
+var ErrBusy = errors.New("there are no cores to spare for revisions or old pictures: ask again shortly")
 
 // answer answers a question from this node's own replica.
 func (h *Hub) answer(ctx context.Context, q question) ([]byte, error) {
@@ -51,15 +57,15 @@ func (h *Hub) resolve(ctx context.Context, q question) (*held, error) {
 	if behind && q.TimeMs+int64(max(0, q.Revision))*1000 > newest.dueMs() {
 		return nil, errOutOfReach
 	}
-	c, err := h.lookUp(ctx, q.Region, q.TimeMs, q.Revision)
+	c, err := h.lookUp(ctx, q)
 	if behind && (errors.Is(err, ErrNotKept) || err == nil && q.Revision == Newest && !c.final) {
 		return nil, errOutOfReach
 	}
 	return c, err
 }
 
-func (h *Hub) lookUp(ctx context.Context, region int, timeMs int64, revision int) (*held, error) {
-	c, absent := h.windows[region].find(timeMs, revision)
+func (h *Hub) lookUp(ctx context.Context, q question) (*held, error) {
+	c, absent := h.windows[q.Region].find(q.TimeMs, q.Revision)
 	if absent {
 		return nil, ErrNotKept
 	}
@@ -68,7 +74,10 @@ func (h *Hub) lookUp(ctx context.Context, region int, timeMs int64, revision int
 			return c, nil
 		}
 	}
-	return h.recall(ctx, region, timeMs, revision)
+	if q.RecentOnly {
+		return nil, ErrNotKept
+	}
+	return h.recall(ctx, q.Region, q.TimeMs, q.Revision)
 }
 
 func (h *Hub) recall(ctx context.Context, region int, timeMs int64, revision int) (*held, error) {
@@ -146,11 +155,27 @@ func (h *Hub) compute(ctx context.Context, c *held) (*api.Picture, []byte, error
 		return nil, nil, err
 	}
 	defer done()
+	if _, binary := c.parts(); binary == nil && !c.eager() {
+		if err := h.awaitSpare(ctx); err != nil {
+			return nil, nil, err
+		}
+	}
 	picture, binary := c.compute()
 	if binary == nil {
 		return nil, nil, errors.New("the revision left the recent window while it waited: ask again")
 	}
 	return picture, binary, nil
+}
+
+// awaitSpare comes before work that can wait, and refuses it if the node's cores stay full.
+func (h *Hub) awaitSpare(ctx context.Context) error {
+	briefly, cancel := context.WithTimeout(ctx, spareWithin)
+	defer cancel()
+	if process.AwaitSpare(briefly) == nil || ctx.Err() != nil {
+		return ctx.Err()
+	}
+	h.metrics.turnedAway.Inc()
+	return ErrBusy
 }
 
 func (h *Hub) picture(ctx context.Context, c *held) (*api.Picture, error) {

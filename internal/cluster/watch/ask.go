@@ -14,6 +14,8 @@ type question struct {
 	Revision int // or Newest
 	// Version is how far a replica must have come to know the answer, unless the answer is final.
 	Version int64
+	// RecentOnly keeps a question from history. A stream that lags would otherwise have each revision recomputed, and lag the more.
+	RecentOnly bool
 
 	Track        string // for an explanation
 	AllRevisions bool
@@ -46,6 +48,7 @@ func (h *Hub) ask(ctx context.Context, q question) ([]byte, error) {
 	}
 	outcomes := make(chan outcome, len(unasked))
 	failure := errOutOfReach
+	busy := false
 	var confirmed <-chan time.Time
 	for waiting := 0; waiting > 0 || len(unasked) > 0; {
 		var impatient <-chan struct{}
@@ -68,6 +71,8 @@ func (h *Hub) ask(ctx context.Context, q question) ([]byte, error) {
 				if confirmed == nil && h.feeds[q.Region].upcoming(q.TimeMs, q.Revision) {
 					confirmed = time.After(confirmWithin)
 				}
+			} else if errors.Is(o.err, ErrBusy) {
+				busy = true
 			}
 		case <-impatient:
 		case <-confirmed:
@@ -75,6 +80,9 @@ func (h *Hub) ask(ctx context.Context, q question) ([]byte, error) {
 		case <-ctx.Done():
 			return nil, errOutOfReach
 		}
+	}
+	if busy { // it may well be kept there
+		return nil, ErrBusy
 	}
 	return nil, failure
 }

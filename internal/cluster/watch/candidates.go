@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"coastpic/internal/cluster/process"
 	"coastpic/internal/sleep"
 )
 
@@ -13,7 +14,11 @@ import (
 const shortPatience, longPatience = 200 * time.Millisecond, time.Second
 
 // A replica that has announced a version is at work on it, and to join in would only slow a busy cluster further.
-const workingPatience = 500 * time.Millisecond
+// So it has longer, and longer still if this node is busy too. Old pictures are slow even so, and cost the most.
+const workingPatience, busyPatience, historyPatience = 500 * time.Millisecond, 1200 * time.Millisecond, 5 * time.Second
+
+// A replica that has missed a heartbeat and a half may not be at work after all.
+const quietReplica = 3 * heartbeat / 2
 
 // candidate is a replica to ask, and how long to wait for it alone.
 type candidate struct {
@@ -23,16 +28,30 @@ type candidate struct {
 
 // outwait returns a channel that is closed when patience with a candidate has run out.
 func (h *Hub) outwait(ctx context.Context, c candidate, q question) <-chan struct{} {
-	over := make(chan struct{})
+	over, asked := make(chan struct{}), time.Now()
 	go func() {
-		if sleep.For(ctx, c.patience) && h.feeds[q.Region].announced(c.node, q.Version) {
-			sleep.For(ctx, max(0, workingPatience-c.patience))
-		}
-		if ctx.Err() == nil {
-			close(over)
+		for pause := c.patience; sleep.For(ctx, pause); pause = 20 * time.Millisecond {
+			if time.Since(asked) >= h.patienceWith(c, q) {
+				close(over)
+				return
+			}
 		}
 	}()
 	return over
+}
+
+func (h *Hub) patienceWith(c candidate, q question) time.Duration {
+	feed := h.feeds[q.Region]
+	announced, silence := feed.announced(c.node, q.Version)
+	switch {
+	case !announced:
+		return c.patience
+	case silence < silentReplica && q.TimeMs < feed.newest().dueMs()-shortestWindowMs:
+		return historyPatience
+	case silence < quietReplica && !process.Spare():
+		return busyPatience
+	}
+	return workingPatience
 }
 
 // candidates returns the replicas in reach, in the order of asking. That begins with this node's own,

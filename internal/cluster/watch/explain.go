@@ -110,12 +110,12 @@ func (h *Hub) reports(ctx context.Context, region int, c *held) func(api.Source)
 
 // revisionsOf computes every revision of a second for the sake of one track, so consoles ask only when an operator does.
 func (h *Hub) revisionsOf(ctx context.Context, q question, track *api.Track) (revisions []api.TrackRevision, err error) {
-	newest, err := h.lookUp(ctx, q.Region, q.TimeMs, Newest)
+	newest, err := h.lookUp(ctx, question{Region: q.Region, TimeMs: q.TimeMs, Revision: Newest})
 	if err != nil {
 		return nil, err
 	}
 	for revision := 0; revision <= newest.revision; revision++ {
-		c, err := h.lookUp(ctx, q.Region, q.TimeMs, revision)
+		c, err := h.lookUp(ctx, question{Region: q.Region, TimeMs: q.TimeMs, Revision: revision})
 		if errors.Is(err, ErrNotKept) {
 			continue // no report came for it
 		} else if err != nil {

@@ -122,11 +122,11 @@ func (f *feed) inReach(now time.Time) (nodes []string) {
 	return nodes
 }
 
-// announced reports whether a replica has said that it has come as far as a version.
-func (f *feed) announced(node string, version int64) bool {
+// announced reports whether a replica has said that it has come as far as a version, and how long ago it was last heard.
+func (f *feed) announced(node string, version int64) (announced bool, silence time.Duration) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	return f.replicas[node].newest.version >= version
+	return f.replicas[node].newest.version >= version, time.Since(f.replicas[node].at)
 }
 
 // upcoming reports whether a version is unheard of, and would be among the newest or later still.

@@ -80,11 +80,15 @@ func (h *Hub) locate(ctx context.Context, region int, m moment) (question, *vers
 func (h *Hub) obtain(ctx context.Context, q question, v *version, f form) (*encoding, error) {
 	if v != nil {
 		e := h.encode(v, f)
-		return e, e.wait(ctx)
+		if err := e.wait(ctx); v.eager() || !errors.Is(err, ErrNotKept) {
+			return e, err
+		}
 	}
 	e := new(encoding)
 	if e.bytes, e.tiles, e.err = h.fetch(ctx, q, f); e.err == nil && f == jsonForm {
-		e.bytes, e.err = h.toJSON(e.bytes)
+		if e.err = h.awaitSpare(ctx); e.err == nil {
+			e.bytes, e.err = h.toJSON(e.bytes)
+		}
 	}
 	return e, e.err
 }

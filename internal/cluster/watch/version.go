@@ -84,7 +84,7 @@ func (h *Hub) fill(e *encoding, v *version, f form) {
 			e.bytes, e.err = h.toJSON(binary.bytes)
 		}
 	} else {
-		q := question{Region: v.region, TimeMs: v.timeMs, Revision: v.revision, Version: v.version}
+		q := question{Region: v.region, TimeMs: v.timeMs, Revision: v.revision, Version: v.version, RecentOnly: !v.eager()}
 		e.bytes, e.tiles, e.err = h.fetch(ctx, q, f)
 	}
 	close(e.done)
