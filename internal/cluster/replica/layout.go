@@ -8,6 +8,7 @@ import (
 	"io/fs"
 	"log/slog"
 	"os"
+	"path/filepath"
 	"slices"
 	"time"
 
@@ -99,6 +100,10 @@ func (s *Set) saveSplits(ctx context.Context) {
 }
 
 func writeSplits(path string, splits coast.Splits) error {
+	// A node that holds no log has nothing else in its data directory, and so may have none.
+	if err := os.MkdirAll(filepath.Dir(path), 0o700); err != nil {
+		return err
+	}
 	draft, err := os.Create(path + ".new")
 	if err != nil {
 		return err
