@@ -103,15 +103,8 @@ func (f *fuseCommand) fuse(cmd *cobra.Command) (err error) {
 		}
 		defer func() { err = cmp.Or(err, verdicts.Close()) }()
 	}
-	arrivals := func(yield func(*api.Arrival, error) bool) {
-		for arrival, err := range withProgress("fusing", in) {
-			if !yield(arrival, err) {
-				return
-			}
-			in.GiveBack(arrival)
-		}
-	}
-	return offline.Fuse(cmd.Context(), layout, arrivals, parallel.Cores, offline.Output{
+	return offline.Fuse(cmd.Context(), layout, withProgress("fusing", in), parallel.Cores, offline.Output{
+		Spent: in.GiveBack,
 		Picture: func(p offline.Sealed) error {
 			f.pictures++
 			return pictures.Write(p)

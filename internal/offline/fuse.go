@@ -18,6 +18,8 @@ type Output struct {
 	Picture func(Sealed) error
 	// Acknowledgement gets one for each entry, numbered from 1. Its Error is set if the entry is unusable.
 	Acknowledgement func(number int, ack *api.Acknowledgement) error
+	// Spent, unless it is nil, gets each arrival once its memory is no longer needed.
+	Spent func(*api.Arrival)
 }
 
 // Fuse runs a coast over a whole recording. If the recording cannot be read to its end, what was
@@ -26,23 +28,21 @@ func Fuse(ctx context.Context, layout *coast.Layout, arrivals iter.Seq2[*api.Arr
 	chosen := &selection{write: out.Picture, hasTracks: map[string]bool{}}
 	run := New(layout, Options{Workers: workers, OnPicture: chosen.add})
 	chosen.run = run
-	var number int
+	f := feeder{run: run, out: out}
 	var unreadable error
 	for arrival, err := range arrivals {
-		var ack *api.Acknowledgement
 		if bad, ok := errors.AsType[*recording.BadEntryError](err); ok {
-			ack = &api.Acknowledgement{Error: bad.Err.Error()}
+			err = f.refuse(bad.Err)
 		} else if unreadable = err; unreadable != nil {
 			break
-		} else if ack, err = run.Feed(arrival); err != nil {
-			return err
+		} else {
+			err = f.take(arrival)
 		}
-		number++
-		if err := cmp.Or(ctx.Err(), out.Acknowledgement(number, ack)); err != nil {
+		if err := cmp.Or(err, ctx.Err()); err != nil {
 			return err
 		}
 	}
-	if err := run.Finish(); err != nil {
+	if err := f.finish(); err != nil {
 		return err
 	}
 	return errors.Join(unreadable, chosen.finish())

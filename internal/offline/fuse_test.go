@@ -142,6 +142,20 @@ func TestDelayAndRepeatsChangeNoFinal(t *testing.T) {
 	}
 }
 
+func TestStragglersCountWhetherOrNotANewerScanFollows(t *testing.T) {
+	want := fuse(t, crossing(startMs, 20, 4, 0), 0).digests(true)
+	arrivals := crossing(startMs, 20, 4, 0)
+	arrivals = append(slices.Delete(arrivals, 36, 37), crossing(startMs, 20, 4, 9000)[36], crossing(startMs, 20, 4, 30_000)[39])
+	ended := fuse(t, arrivals, 0)
+	if last := ended.acks[len(arrivals)-2:]; !slices.Equal(ended.digests(true), want) || last[0].Counts.Accepted != 4 || last[1].Counts.Duplicate != 4 {
+		t.Errorf("the stragglers got %+v and %+v, or changed a final", last[0], last[1])
+	}
+	followed := fuse(t, append(arrivals, crossing(startMs+55_000, 1, 4, 0)...), 0)
+	if !slices.ContainsFunc(followed.pictures, func(p *api.Picture) bool { return p.TimeMs == startMs+22_000 && !p.Final && len(p.Tracks) > 0 }) {
+		t.Error("the seconds between the stragglers and a newer scan are missing")
+	}
+}
+
 func TestAWildClockDoesNotHang(t *testing.T) {
 	const centuryMs = 100 * 365 * 24 * 3600 * 1000
 	arrivals := slices.Concat(crossing(startMs, 10, 1, 0), crossing(startMs+centuryMs, 10, 1, 0), crossing(startMs+20_000, 1, 1, 0))

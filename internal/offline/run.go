@@ -49,7 +49,7 @@ type Run struct {
 	onPicture func(Result) error
 
 	started     bool
-	finishing   bool
+	finishing   bool  // no newer scan will come
 	clockMs     int64 // the running maximum of received_ms
 	firstScanMs int64
 	lastScanMs  int64
@@ -152,7 +152,7 @@ func (r *Run) idle() bool { return r.clockMs-r.busyMs > futureMs+openMs+2*pipeli
 func (r *Run) apply(part region.Part) []api.Verdict {
 	verdicts, cuts := r.regions[part.Region].Apply(r.clockMs, part.Record)
 	for _, cut := range cuts {
-		if cut.Final || cut.Revision == 0 && (!r.finishing || cut.TimeMs <= r.LastSecondMs()) {
+		if (cut.Final || cut.Revision == 0) && (!r.finishing || cut.TimeMs <= r.LastSecondMs()) {
 			r.pipeline.start(part.Region, cut, r.clockMs)
 		}
 	}

@@ -93,7 +93,7 @@ func (r *Reader[T]) All() iter.Seq2[*T, error] {
 
 // GiveBack lets a later entry have the memory of one that the caller has finished with.
 func (r *Reader[T]) GiveBack(entry *T) {
-	if reusable, ok := any(entry).(interface{ Reset() }); ok && entry != nil {
+	if reusable, ok := any(entry).(interface{ Reset() }); ok {
 		reusable.Reset()
 		r.spare.Put(entry)
 	}
