@@ -87,7 +87,8 @@ func whileMoving(k kind) episode {
 func (d *director) awaitMove(patience time.Duration) []int {
 	for deadline := time.Now().Add(patience); time.Now().Before(deadline) && !d.over(); d.sleep(30 * time.Millisecond) {
 		for _, r := range d.regions() {
-			if len(r.Replicas) > replicaCount {
+			// A small log is copied between two looks, and its history follows it.
+			if before := d.placed[r.ID]; len(r.Replicas) > replicaCount || before != nil && len(r.Replicas) > 0 && !slices.Equal(before, r.Replicas) {
 				return d.holders(r)
 			}
 		}
