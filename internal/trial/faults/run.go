@@ -37,6 +37,8 @@ type Options struct {
 	Faults   int            // at least this many of the long set; 0 for the short set
 	Volumes  bool           // give each node a file system of its own, without which some kinds are left out
 	Splits   bool           // keep asking for splits, each just as a fault strikes
+	// PlainTimeout, if set, has sites and consoles use only the contract's JSON, and sites wait this long for an answer.
+	PlainTimeout time.Duration
 	// Progress, if set, is told how many more faults are over.
 	Progress func(faults int)
 }
@@ -92,7 +94,7 @@ func Run(ctx context.Context, o Options) (result *promises.Result, err error) {
 	}()
 	result, err = promises.Check(ctx, promises.Options{Enough: enough, Load: load.Options{
 		Cluster: manifest, Scenario: o.Scenario, Simulation: simulate.Options{Seed: o.Seed, Endless: true, Workers: 1},
-		Consoles: load.Mix{Coast: o.Nodes, Revisions: o.Nodes},
+		Consoles: load.Mix{Coast: o.Nodes, Revisions: o.Nodes}, PlainTimeout: o.PlainTimeout, JSONViews: o.PlainTimeout > 0,
 	}})
 	cancel()
 	if <-enough; err != nil || d.err != nil {
