@@ -2,6 +2,7 @@ package fuse
 
 import (
 	"math"
+	"slices"
 
 	"coastpic/internal/tracking/gaussian"
 )
@@ -70,10 +71,11 @@ func (w *Weigher) search(estimates []Estimate) (least, bound float64) {
 	for i := range estimates {
 		w.path = append(w.path, estimates[i].Worth)
 	}
-	least = math.Inf(1)
+	least, n := math.Inf(1), len(estimates)
 	var gradient gaussian.Matrix
 	for step := 0; step <= maxSteps && least > closeEnough*bound && !w.hasStalled(); step++ {
-		weights := w.path[step*len(estimates):]
+		w.path = slices.Grow(w.path, n)[:(step+2)*n]
+		weights, next := w.path[step*n:][:n], w.path[(step+1)*n:][:n]
 		normalise(weights)
 		area := areaAndGradient(&gradient, estimates, weights)
 		steepest := 0.0
@@ -85,7 +87,7 @@ func (w *Weigher) search(estimates []Estimate) (least, bound float64) {
 			if step%2 == 0 {
 				g *= g
 			}
-			w.path = append(w.path, weights[i]*g)
+			next[i] = weights[i] * g
 		}
 		w.areas = append(w.areas, area)
 		least, bound = min(least, area), max(bound, 2*area/steepest)
