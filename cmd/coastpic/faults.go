@@ -55,6 +55,7 @@ Power loss and slow or full disks need the right to mount a loop device, and are
 	flags.IntVar(&o.Nodes, "nodes", 3, "in each cluster; with more than three, single regions fail too, and replicas move")
 	flags.StringToIntVar(&o.Settings, "set", nil, "numbers for every node's configuration, such as split_above_reports_per_second=50")
 	flags.DurationVar(&o.PlainTimeout, "plain-clients", 0, "sites and consoles use only JSON, and sites resend a scan at once after this `timeout`, such as 2s")
+	flags.BoolVar(&o.Outages, "outages", false, "make every fault a loss of the majority for 8 to 35 s")
 	flags.BoolVar(&o.Splits, "splits", false, "keep splitting regions as the faults strike")
 	cobra.CheckErr(cmd.MarkFlagRequired("dir"))
 	root.AddCommand(cmd)

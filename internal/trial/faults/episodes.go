@@ -130,6 +130,16 @@ func loseMajority(k kind) episode {
 	}
 }
 
+// longOutage lasts until tracks coast or end, and is followed by time for them to come back.
+func longOutage(k kind) episode {
+	return func(d *director) {
+		end := d.strike(k, "of a majority, for long", d.others(d.chance.IntN(len(d.machines)))...)
+		d.wait(8, 35)
+		end()
+		d.wait(18, 24)
+	}
+}
+
 func everyNode(k kind) episode {
 	return func(d *director) {
 		end := d.strike(k, "of all", d.chance.Perm(len(d.machines))...)

@@ -36,6 +36,7 @@ type Options struct {
 	Settings map[string]int // for every node's configuration
 	Faults   int            // at least this many of the long set; 0 for the short set
 	Volumes  bool           // give each node a file system of its own, without which some kinds are left out
+	Outages  bool           // strike only with long losses of the majority
 	Splits   bool           // keep asking for splits, each just as a fault strikes
 	// PlainTimeout, if set, has sites and consoles use only the contract's JSON, and sites wait this long for an answer.
 	PlainTimeout time.Duration
@@ -121,7 +122,9 @@ func (d *director) direct(o Options) {
 		episodes = shortSet()
 	}
 	for !d.over() && (len(d.faults) < o.Faults || o.Faults == 0 && len(episodes) > 0) {
-		if len(episodes) == 0 {
+		if len(episodes) == 0 && o.Outages {
+			episodes = []episode{longOutage(killed), longOutage(frozen), longOutage(cutOff)}
+		} else if len(episodes) == 0 {
 			episodes = d.longSet()
 		}
 		before := len(d.faults)
