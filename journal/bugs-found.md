@@ -57,6 +57,8 @@ These were found by the checker ([fault-checking.md](fault-checking.md)).
   replica stayed missing until the watchdog blamed the files. It logs both first, so the same halt serves. `TestADiskThatFillsAsTheStoreStartsKeepsItsRaftLog` lost the log before, and keeps it now.
   Files that really cannot be opened must still be given up, and the error does not always say which it is, so that takes ten starts in a row (`TestAStreamThatNeverOpensIsSetAsideWithItsRaftLog`).
   By hand, with the fix, we filled a real ext4 disk at a random moment of each of 40 starts, and no log was lost. 2 of them failed to open the replica.
+  A third path showed when the test of an unreadable snapshot failed once. If entries follow the snapshot, JetStream first takes the stream back to it, and on any error leaves the replica idle. Nothing was lost, since
+  the watchdog set the files aside after 20 s; but it would have done so for want of room too. That error now halts the store like the others (`TestASnapshotThatCannotBeReadAfterAKillIsSetAsideToo`).
 
 ## In failing over
 

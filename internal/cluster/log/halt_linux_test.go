@@ -66,18 +66,30 @@ func TestAStreamThatNeverOpensIsSetAsideWithItsRaftLog(t *testing.T) {
 	})
 }
 
-// The checksum is right, so that the scrub passes the snapshot, and it is JetStream that meets the nonsense.
 func TestASnapshotThatCannotBeReadIsSetAsideWithItsRaftLog(t *testing.T) {
-	requireSetAsideWhole(t, "the snapshot of r01 cannot be read", func(_ *process, raftDir string) {
-		snapshots, _ := filepath.Glob(raftDir + "/snapshots/snap.*")
-		if len(snapshots) != 1 {
-			t.Fatalf("a node that stopped in good order has the snapshots %v", snapshots)
-		}
-		content, err := os.ReadFile(snapshots[0])
-		must(t, err)
-		const membersAt = 20 // after their length, and before the stream's state
-		content = append(content[:membersAt+binary.LittleEndian.Uint32(content[membersAt-4:])], "nonsense"...)
-		key := sha256.Sum256([]byte(filepath.Base(raftDir)))
-		must(t, os.WriteFile(snapshots[0], binary.LittleEndian.AppendUint64(content, highwayhash.Sum64(content, key[:])), 0o600))
+	requireSetAsideWhole(t, "the snapshot of r01 cannot be read", garbleSnapshot)
+}
+
+// With entries after it, JetStream meets the snapshot on another path.
+func TestASnapshotThatCannotBeReadAfterAKillIsSetAsideToo(t *testing.T) {
+	requireSetAsideWhole(t, "the snapshot of r01 cannot be read or restored", func(p *process, raftDir string) {
+		start(p)
+		p.c.check(p.c.nodes...)
+		kill(p)
+		garbleSnapshot(p, raftDir)
 	})
+}
+
+// garbleSnapshot keeps the checksum right, so that the scrub passes it, and it is JetStream that meets the nonsense.
+func garbleSnapshot(p *process, raftDir string) {
+	snapshots, _ := filepath.Glob(raftDir + "/snapshots/snap.*")
+	if len(snapshots) != 1 {
+		p.c.t.Fatalf("a node that has stopped in good order has the snapshots %v", snapshots)
+	}
+	content, err := os.ReadFile(snapshots[0])
+	must(p.c.t, err)
+	const membersAt = 20 // after their length, and before the stream's state
+	content = append(content[:membersAt+binary.LittleEndian.Uint32(content[membersAt-4:])], "nonsense"...)
+	key := sha256.Sum256([]byte(filepath.Base(raftDir)))
+	must(p.c.t, os.WriteFile(snapshots[0], binary.LittleEndian.AppendUint64(content, highwayhash.Sum64(content, key[:])), 0o600))
 }

@@ -19,6 +19,8 @@ const (
 	applyFailed = "Error applying stream entries to '%s > %s': %v"
 	badSnapshot = "Detected bad stream state, resetting '%s > %s'"
 	openFailed  = "Stream create failed for '%s > %s': %v"
+	// After this one it deletes nothing, but leaves the replica idle, and the watchdog would blame files that may be sound.
+	replayFailed = "Error preparing WAL replay recovery for stream '%s > %s': %v"
 )
 
 var (
@@ -51,7 +53,7 @@ func reasonToHalt(format string, v []any) error {
 	if format == badSnapshot {
 		return fmt.Errorf("%w: the snapshot of %v cannot be read", ErrMisfit, v[1])
 	}
-	if format != applyFailed && format != openFailed {
+	if format != applyFailed && format != openFailed && format != replayFailed {
 		return nil
 	}
 	switch cause := fmt.Sprint(v[2]); {
@@ -59,6 +61,8 @@ func reasonToHalt(format string, v []any) error {
 		return fmt.Errorf("its disk refused a write: %s", cause)
 	case format == openFailed:
 		return fmt.Errorf("%w: %s in %v", ErrUnopened, cause, v[1])
+	case format == replayFailed:
+		return fmt.Errorf("%w: the snapshot of %v cannot be read or restored: %s", ErrUnopened, v[1], cause)
 	case slices.Contains(misfits, cause):
 		return fmt.Errorf("%w: %s in %v", ErrMisfit, cause, v[1])
 	}
