@@ -15,6 +15,8 @@ import (
 // reportsPerRecord keeps a record well under the log's limit, and one huge scan from holding a log up.
 const reportsPerRecord = 2048
 
+const departEveryMs = 25
+
 // outcome is what became of one record's reports.
 type outcome struct {
 	reports  []api.Report
@@ -27,6 +29,7 @@ type outcome struct {
 func (g *Gateway) deliver(parts []region.Part, limit time.Duration, ack *api.Acknowledgement) {
 	logging, stopLogging := context.WithTimeout(g.logs.Reach(), limit)
 	defer stopLogging()
+	g.awaitDeparture()
 	parts, err := g.logs.Claim(logging, parts)
 	if err != nil {
 		for _, part := range parts {
@@ -49,6 +52,14 @@ func (g *Gateway) deliver(parts []region.Part, limit time.Duration, ack *api.Ack
 	tasks.Wait()
 	for _, o := range slices.Concat(outcomes...) {
 		o.addTo(ack)
+	}
+}
+
+// awaitDeparture holds a scan on a busy node until a moment that all nodes agree on. Scans that leave together share
+// packets, syncs and the waking of threads, which saves a tenth of a node's work: see journal/speed-lean.md.
+func (g *Gateway) awaitDeparture() {
+	if g.usage.Busy() {
+		time.Sleep(time.Duration(departEveryMs-g.logs.NowMs()%departEveryMs) * time.Millisecond)
 	}
 }
 

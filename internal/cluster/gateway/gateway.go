@@ -53,6 +53,7 @@ type Gateway struct {
 	sites   []*site // as in layout.Coast.Sites
 	queue   queue
 	storm   *storm
+	usage   process.Usage
 	metrics metrics
 
 	heldBytes atomic.Int64 // of all the scans that are not yet decoded
