@@ -46,11 +46,11 @@ func (r *reader) number() float64 {
 	if places < len(powersOfTen) {
 		return float64(word>>placesBits) / powersOfTen[places]
 	}
-	if word != whole || len(r.rest) < 8 {
+	if word != whole || len(r.rest()) < 8 {
 		r.fail()
 		return 0
 	}
-	bits := binary.LittleEndian.Uint64(r.rest)
-	r.rest = r.rest[8:]
+	bits := binary.LittleEndian.Uint64(r.rest())
+	r.at += 8
 	return math.Float64frombits(bits)
 }

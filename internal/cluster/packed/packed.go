@@ -87,15 +87,15 @@ func Decode(b []byte) (region.Record, error) {
 	if len(b) == 0 || b[0] != scanRecord && b[0] != copyRecord {
 		return region.DecodeRecord(b)
 	}
-	r := reader{rest: b[1:]}
+	r := reader{record: b[1:]}
 	letters := r.count()
-	r.letters, r.rest = string(r.rest[:letters]), r.rest[letters:]
+	r.letters, r.at = string(r.rest()[:letters]), r.at+letters
 	scan := &api.Scan{Site: r.text(), TimeMs: r.signed(), Tracks: make([]api.Report, r.count())}
 	particulars := make([]api.Particulars, 0, r.count())
 	for i := range scan.Tracks {
 		particulars = r.report(&scan.Tracks[i], particulars)
 	}
-	if r.failed || len(r.rest)+len(r.letters) > 0 {
+	if r.failed || len(r.rest())+len(r.letters) > 0 {
 		return region.Record{}, errDamaged
 	}
 	return region.Record{Scan: scan, Copy: b[0] == copyRecord}, nil

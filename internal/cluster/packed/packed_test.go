@@ -71,7 +71,7 @@ func TestAScanThatIsCutShortIsRefused(t *testing.T) {
 func FuzzAnyNumberComesBack(f *testing.F) {
 	f.Add(412.7)
 	f.Fuzz(func(t *testing.T, x float64) {
-		r := reader{rest: appendNumber(nil, x)}
+		r := reader{record: appendNumber(nil, x)}
 		if got := r.number(); math.Float64bits(got) != math.Float64bits(x) || r.failed {
 			t.Fatalf("%v came back as %v", x, got)
 		}

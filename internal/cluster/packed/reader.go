@@ -3,21 +3,25 @@ package packed
 import "encoding/binary"
 
 // reader steps through a record. After a fault it gives zeros.
+// It moves an index and not a slice, since each change of a pointer is reported to the collector while that runs.
 type reader struct {
-	rest    []byte
+	record  []byte
+	at      int
 	letters string // the strings that are still to come
 	failed  bool
 }
 
-func (r *reader) fail() { r.rest, r.failed = nil, true }
+func (r *reader) fail() { r.at, r.failed = len(r.record), true }
+
+func (r *reader) rest() []byte { return r.record[r.at:] }
 
 func (r *reader) unsigned() uint64 {
-	value, n := binary.Uvarint(r.rest)
+	value, n := binary.Uvarint(r.rest())
 	if n <= 0 {
 		r.fail()
 		return 0
 	}
-	r.rest = r.rest[n:]
+	r.at += n
 	return value
 }
 
@@ -29,7 +33,7 @@ func (r *reader) signed() int64 {
 // count reads how many things follow, each of at least one byte.
 func (r *reader) count() int {
 	count := r.unsigned()
-	if count > uint64(len(r.rest)) {
+	if count > uint64(len(r.rest())) {
 		r.fail()
 		return 0
 	}
