@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"strconv"
 )
 
 // MostSplits is how often one coast's regions can be split. The bound lets a node set aside a slot
@@ -137,7 +138,12 @@ func (l *Layout) Slot(id string) (slot int, ok bool) {
 }
 
 // RegionID names the region in a slot.
-func RegionID(slot int) string { return fmt.Sprintf("r%02d", slot+1) }
+func RegionID(slot int) string {
+	if slot >= -1 && slot < 9 { // without fmt, since every stream asks several times a second for each region
+		return "r0" + strconv.Itoa(slot+1)
+	}
+	return "r" + strconv.Itoa(slot+1)
+}
 
 func (l *Layout) after(split Split) (*Layout, error) {
 	if split.Parent < 0 || split.Parent >= len(l.Regions) || !l.hasRoom(l.Regions[split.Parent].Bounds, split.Seam) {
