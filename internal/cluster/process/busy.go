@@ -11,7 +11,7 @@ import (
 // A process is busy from when it uses the larger share of its cores until it uses less than the smaller.
 // Whatever it does to save time while it is busy must save less than the difference, or it would keep changing its mind.
 const (
-	busyAbove, busyDownTo = 0.38, 0.32
+	busyAbove, busyDownTo = 0.42, 0.35
 	busyJudgedOver        = 2 * time.Second
 )
 
