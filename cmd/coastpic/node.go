@@ -31,6 +31,7 @@ func init() {
 			ctx, cancel := launch.Tether(cmd.Context())
 			defer cancel()
 			process.SpareThreads()
+			process.UseHugePages(process.NodeHeapBytes)
 			go process.PaceCollector(ctx, process.NodeHeapBytes)
 			return node.Run(ctx, config, slog.New(slog.NewJSONHandler(os.Stderr, options)))
 		},
