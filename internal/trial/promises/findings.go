@@ -21,7 +21,8 @@ const (
 	NothingLeftOut    Promise = "each revision holds what was acknowledged"
 	FinalsRecompute   Promise = "finals equal an offline recomputation"
 	EachIDOnce        Promise = "a final shows each id once"
-	EachVesselOnce    Promise = "no report is in two regions' finals"
+	EachVesselOnce    Promise = "a final shows each vessel once"
+	EachReportOnce    Promise = "no report is in two regions' finals"
 	Consistent        Promise = "the uncertainty is consistent"
 	AboveTheFloor     Promise = "no track is below the floor"
 	Recovers          Promise = "every node recovers, with its history"
@@ -29,7 +30,7 @@ const (
 
 var allPromises = []Promise{
 	NoneLost, NoneWithoutQuorum, NoneTwice, NoneRefusedMerged, TrueVerdicts, OneContent,
-	NeverBack, NothingLeftOut, FinalsRecompute, EachIDOnce, EachVesselOnce, Consistent, AboveTheFloor, Recovers,
+	NeverBack, NothingLeftOut, FinalsRecompute, EachIDOnce, EachVesselOnce, EachReportOnce, Consistent, AboveTheFloor, Recovers,
 }
 
 // Finding is how one promise fared.

@@ -98,8 +98,15 @@ var breaks = []planted{
 	}},
 	{"two regions show one vessel under two ids", EachVesselOnce, func(s *story) {
 		renamed := neighboursTrack(s)
-		renamed.ID = "ANOTHER"
+		renamed.ID, renamed.Sources = "ANOTHER", slices.Clone(renamed.Sources)
+		for i := range renamed.Sources {
+			renamed.Sources[i].TimeMs -= 1000
+		}
 		alter(region.FinalRevision, func(p *api.Picture) { p.Tracks = append(p.Tracks, renamed) })(s)
+	}},
+	{"one report feeds two regions' vessels", EachReportOnce, func(s *story) {
+		shared := neighboursTrack(s).Sources[0]
+		alter(region.FinalRevision, func(p *api.Picture) { p.Tracks[0].Sources = append(p.Tracks[0].Sources, shared) })(s)
 	}},
 	{"a final is never made", Recovers, func(s *story) {
 		lost := s.picture(region.FinalRevision)

@@ -34,6 +34,12 @@ func (t shownTrack) String() string {
 	return fmt.Sprintf("%s in %s (%.5f, %.5f; %d sources)", t.id, t.in.region, t.lat, t.lon, t.sources)
 }
 
+// listing is the track that lists a label, and the age of the report.
+type listing struct {
+	shownTrack
+	ageMs int32
+}
+
 // unseenFinals returns, for each region, the finals that fell due during the run and were not served in it.
 func (r *record) unseenFinals(due Timeline) [][]pictureName {
 	unseen := make([][]pictureName, len(r.layout.Regions))
@@ -48,16 +54,16 @@ func (r *record) unseenFinals(due Timeline) [][]pictureName {
 }
 
 // checkSeams puts the regions' finals together, second by second. A vessel that two of them show has one id
-// twice, or else two ids that rest on the same report: so a change of name cannot hide it.
+// twice, or else two ids that rest on the same labels: so a change of name cannot hide it.
 func (r *record) checkSeams(f *findings) {
-	byID, bySource := map[string]shownTrack{}, map[source]shownTrack{}
+	byID, byLabel := map[string]shownTrack{}, map[source]listing{}
 	for timeMs := r.startMs; timeMs <= r.endMs; timeMs += 1000 {
 		clear(byID)
-		clear(bySource)
+		clear(byLabel)
 		for _, tile := range r.layout.Regions {
 			if contents := r.pictures[pictureName{tile.ID, timeMs, region.FinalRevision}]; len(contents) > 0 {
 				contents[0].checkIDs(byID, f)
-				contents[0].checkVessels(bySource, f)
+				contents[0].checkVessels(byLabel, f)
 			}
 		}
 	}
@@ -74,19 +80,28 @@ func (p *picture) checkIDs(byID map[string]shownTrack, f *findings) {
 	}
 }
 
-func (p *picture) checkVessels(bySource map[source]shownTrack, f *findings) {
+// checkVessels takes two tracks for one vessel if they share half of the labels of either. Fewer than that
+// are nearly always two vessels side by side, between which the regions have placed a label differently.
+func (p *picture) checkVessels(byLabel map[source]listing, f *findings) {
 	f.examined(EachVesselOnce, len(p.tracks))
+	f.examined(EachReportOnce, len(p.tracks))
 	sources := p.sources
 	for i := range p.tracks {
-		own, rival, shared := shownTrack{&p.tracks[i], p}, shownTrack{}, 0
+		own, rival, labels, reports := shownTrack{&p.tracks[i], p}, shownTrack{}, 0, 0
 		for _, one := range sources[:own.sources] {
-			if other, shown := bySource[one]; shown && other.in != p && other.id != own.id {
-				rival, shared = other, shared+1
+			label := source{label: one.label, site: one.site} // a region that has lost copies lists an older report
+			if other, shown := byLabel[label]; shown && other.in != p && other.id != own.id {
+				if rival, labels = other.shownTrack, labels+1; other.ageMs == one.ageMs {
+					reports++
+				}
 			}
-			bySource[one] = own
+			byLabel[label] = listing{own, one.ageMs}
 		}
-		if sources = sources[own.sources:]; shared > 0 {
-			f.broken(EachVesselOnce, "in the finals of %d, %v shares %d sources with %v", p.timeMs, own, shared, rival)
+		if sources = sources[own.sources:]; labels > 0 && 2*labels >= min(own.sources, rival.sources) {
+			f.broken(EachVesselOnce, "in the finals of %d, %v shares %d labels with %v", p.timeMs, own, labels, rival)
+		}
+		if reports > 0 {
+			f.broken(EachReportOnce, "in the finals of %d, %v shares %d reports with %v", p.timeMs, own, reports, rival)
 		}
 	}
 }
