@@ -125,7 +125,7 @@ func (p *painter) list(s *step, g int32, track *api.Track) {
 			estimate := &p.estimates[len(p.estimates)-1]
 			estimate.Mean, estimate.Info = source.From(&group.Point, group.Scale), &source.Info
 			p.fused = append(p.fused, fusedSource{i, source.Site, int32(len(track.Sources))})
-		} else if source.Current {
+		} else if source.Current || k >= len(group.Members) {
 			track.Flags |= api.Disputed
 		}
 		track.Sources = track.Sources[:len(track.Sources)+1]

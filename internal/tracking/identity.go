@@ -38,7 +38,7 @@ type dispute struct {
 
 const (
 	spoofReachM = 2500
-	// A dark track is taken for the sender once it has kept station with the broadcast for this long.
+	// A dark track is taken for the sender once it has kept station with the broadcast's reports for this long.
 	shadowMs = 6000
 	// A doubt stands this long, unless two radars see the vessel.
 	doubtMs = 25_000
@@ -58,7 +58,7 @@ func (s *step) checkBroadcasts() {
 			// It has sailed out of the margin. Its last broadcast outlasts its radar tracks, which is no contradiction.
 		case group.MMSI == 0 && v.MMSI != 0 && !v.coasting:
 			silenced[v.MMSI] = int32(g)
-		case group.MMSI != 0 && !slices.ContainsFunc(group.Members, s.isSighting):
+		case group.MMSI != 0 && !slices.ContainsFunc(group.Members, s.bearsOut):
 			unseen = append(unseen, int32(g))
 		case group.MMSI != 0 && s.TimeMs-v.DoubtedMs < doubtMs && s.witnesses(int32(g), &group.Point) < 2:
 			v.doubtM2 = v.DoubtedM2
@@ -71,9 +71,7 @@ func (s *step) checkBroadcasts() {
 		v.MMSI = group.MMSI
 		sender, found := silenced[group.MMSI]
 		if !found || v.Shadow != s.vessels[sender].ID && !s.movesLike(group, &s.scene.Groups[sender]) && s.witnesses(sender, &group.Point) < 2 {
-			if found = false; !s.isMasked(g, unseen) {
-				sender, found = s.findShadow(g)
-			}
+			sender, found = s.findShadow(g, s.isMasked(g, unseen))
 		}
 		s.holdDoubt(v)
 		if found {
@@ -121,6 +119,13 @@ func (s *step) isSighting(i int32) bool {
 	return source.Current && !source.Stray && source.MMSI == 0 && !source.Broadcast
 }
 
+// bearsOut reports whether a source is evidence that a broadcast is true. One that has had to be
+// inflated many times over would fit almost anything.
+func (s *step) bearsOut(i int32) bool {
+	const mostInflation = 10
+	return s.isSighting(i) && s.sources[i].inflation < mostInflation
+}
+
 func (s *step) movesLike(a, b *associate.Group) bool {
 	const gate, slackSpeed2 = 9, 0.05
 	de, dn := a.Ve-b.Ve, a.Vn-b.Vn
@@ -151,20 +156,27 @@ func (s *step) witnesses(g int32, place *gaussian.Point) int {
 }
 
 // findShadow looks for dark tracks that could be sending a broadcast, and returns one if it is sure.
-func (s *step) findShadow(g int32) (sender int32, sure bool) {
+// One radar's word is enough for a doubt, unless the broadcast lies still as so many others do.
+func (s *step) findShadow(g int32, masked bool) (sender int32, sure bool) {
 	v, group := &s.vessels[g], &s.scene.Groups[g]
-	candidates := 0
+	if v.coasting && v.Shadow == 0 {
+		return 0, false // an old broadcast is not where radars look for it, and moves like anything
+	}
+	candidates, witnesses, moored := 0, 0, group.Speed2() < mooredSpeed2
 	var offset gaussian.Vector
 	for other := range s.scene.Around(&group.Point, group.Scale, spoofReachM) {
-		dark := &s.scene.Groups[other]
-		if o := &s.vessels[other]; other == g || dark.MMSI != 0 && dark.MMSI != group.MMSI || o.dead || !o.Confirmed || !s.movesLike(group, dark) || s.witnesses(other, &group.Point) < 2 {
+		dark, o := &s.scene.Groups[other], &s.vessels[other]
+		named := dark.MMSI == group.MMSI
+		if other == g || !named && (masked || dark.MMSI != 0) || o.dead || !o.Confirmed || !s.movesLike(group, dark) {
 			continue
 		}
-		sender, offset = other, dark.From(&group.Point, group.Scale)
-		v.doubtM2 = max(v.doubtM2, reachM2(offset))
-		candidates++
+		if seenBy := s.witnesses(other, &group.Point); seenBy == 2 || seenBy == 1 && (named || !moored) {
+			sender, offset, witnesses = other, dark.From(&group.Point, group.Scale), seenBy
+			v.doubtM2 = max(v.doubtM2, reachM2(offset))
+			candidates++
+		}
 	}
-	if candidates != 1 || group.Speed2() < mooredSpeed2 {
+	if candidates != 1 || witnesses < 2 || moored {
 		return sender, false
 	}
 	const stationM2 = 40 * 40
@@ -172,7 +184,7 @@ func (s *step) findShadow(g int32) (sender int32, sure bool) {
 	if id := s.vessels[sender].ID; id != v.Shadow || float64(de*de)+float64(dn*dn) > stationM2 {
 		v.Shadow, v.ShadowSinceMs, v.ShadowM = id, s.TimeMs, [2]float64{offset.E, offset.N}
 	}
-	return sender, s.TimeMs-v.ShadowSinceMs >= shadowMs
+	return sender, v.newestMs-v.ShadowSinceMs >= shadowMs
 }
 
 // flagConflicts marks the tracks whose MMSI another vessel has too, here or in another region. They
