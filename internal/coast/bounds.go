@@ -71,3 +71,6 @@ func (b Bounds) Widened(marginM float64) Bounds {
 	}
 	return wide
 }
+
+// MayShow reports whether a region with these bounds can have tracks in a view.
+func (b Bounds) MayShow(view Bounds) bool { return view.Overlaps(b.Widened(StrayM)) }

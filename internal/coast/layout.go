@@ -10,6 +10,9 @@ import (
 // and the distance that a fast vessel makes while its id is handed over.
 const MarginM = 2000
 
+// StrayM is how far beyond its bounds a region may show a vessel, which it does rather than disagree with its neighbour.
+const StrayM = 300
+
 const defaultSitesPerRegion = 24
 
 // Layout is a coast tiled with regions. It is a function of the coast file, whatever the order of its

@@ -114,7 +114,7 @@ func (f *feed) followRegions(ctx context.Context, console *client.Client, lists 
 func (f *feed) regions(ctx context.Context, console *client.Client) (ids []string, err error) {
 	regions, err := console.Regions(ctx)
 	for _, r := range regions {
-		if f.Box == nil || f.Box.Overlaps(coast.Bounds(r.Bounds)) {
+		if f.Box == nil || coast.Bounds(r.Bounds).MayShow(*f.Box) {
 			ids = append(ids, r.ID)
 		}
 	}

@@ -43,7 +43,7 @@ func (c crossing) run(t *testing.T) {
 					continue
 				}
 				apply(second, handover)
-				if receipt, needed := handover.Receipt(); needed {
+				if receipt, needed := handover.Receipt(); needed && !c.lost(second, receipt) {
 					apply(second, receipt)
 				}
 			}
@@ -84,13 +84,23 @@ func TestACourseOutlastsTheLossOfHandoversAndCopies(t *testing.T) {
 	}}.run(t)
 }
 
-// The vessel is slower than it says, so each course has it cross at another time.
+// drifting is slower than it says, so a course laid down later would have it cross later.
+func drifting(second int64) []string {
+	text := fmt.Sprintf("1,e=%g,ve=1.5,sigma=15", -60-0.5*float64(second))
+	return []string{text, text}
+}
+
 func TestARegionDoesNotGoByACourseThatItsNeighbourLacks(t *testing.T) {
-	drifting := func(second int64) []string {
-		text := fmt.Sprintf("1,e=%g,ve=1.5,sigma=15", -60-0.5*float64(second))
-		return []string{text, text}
+	for _, from := range []int64{0, 20} {
+		crossing{100, drifting, func(second int64, part region.Part) bool { return second >= from && !part.Record.Copy }}.run(t)
 	}
-	crossing{100, drifting, func(second int64, part region.Part) bool { return second >= 20 && !part.Record.Copy }}.run(t)
+}
+
+func TestALostReceiptChangesNothing(t *testing.T) {
+	crossing{100, drifting, func(second int64, part region.Part) bool {
+		h := part.Record.Handover
+		return h != nil && (second >= 29 || second >= 20 && h.From == part.Region)
+	}}.run(t)
 }
 
 // Nothing comes for 40 s. The site then has the same vessel under its label, or has restarted and given it to another.

@@ -69,7 +69,10 @@ func (s *step) handovers() (handovers []*Handover) {
 			continue
 		}
 		h := &Handover{From: s.Region, To: to, TimeMs: s.TimeMs + handoverDelayMs, Reports: s.unheardBy(to)}
-		h.Courses = slices.DeleteFunc(slices.Clone(courses), func(c Course) bool { return !s.Layout.Regions[to].Hears(c.Lat, c.Lon) })
+		h.Courses = slices.DeleteFunc(slices.Clone(courses), func(c Course) bool {
+			place := c.placeAt(c.FromMs)
+			return !s.Layout.Regions[to].Hears(place.Lat, place.Lon)
+		})
 		for g := range s.vessels {
 			v := &s.vessels[g]
 			if v.dead || !v.Shown {

@@ -64,6 +64,7 @@ type TrackMemory struct {
 	Wanderer  bool // it began as a label that left another vessel
 	Unproven  bool // it is not yet known whether it is clutter
 	Identity
+	Course Course // the last that this region laid down, whether or not it arrived
 	// Where it was, and how roughly. These only ever decide who inherits its name.
 	Point      gaussian.Point
 	SigmaM     float64

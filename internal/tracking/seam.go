@@ -17,9 +17,17 @@ import (
 // Course decides which region shows an id: the one in which the course lies at the picture's time.
 type Course struct {
 	ID     ID
-	FromMs int64
-	// Point is where the course lies when it takes effect, with a true longitude.
+	FromMs int64 // when it takes effect
+	// Point is where the course lies at a time, with a true longitude.
+	AtMs int64
 	gaussian.Point
+}
+
+func (c *Course) placeAt(timeMs int64) gaussian.Point {
+	p := c.Point
+	p.Advance(float64(timeMs-c.AtMs)/1000, geo.ScaleAt(p.Lat))
+	p.Lon = geo.WrapLon(p.Lon)
+	return p
 }
 
 const (
@@ -28,21 +36,41 @@ const (
 	courseDelayMs, courseLastsMs = 5000, silenceMs
 	// A course is laid down if it comes this near to a seam, or could within so many seconds.
 	nearSeamM, nearSeamS = 400, 30
-	// A vessel that leaves its course is shown no further than this outside a region, where a console may not look for it.
-	strayM = 100
+	// A vessel gets a new course only when the last would show it this far outside a region. By then its own place decides.
+	offCourseM = coast.StrayM + 50
 )
 
-// course returns a shown vessel's course, and whether it needs one.
+// course returns a shown vessel's course, and whether it needs one. The first is repeated for as long as it
+// will do: an outage can leave one region with a handover more than the other, which must then change nothing.
 func (s *step) course(g int) (c Course, nearSeam bool) {
-	group := &s.scene.Groups[g]
-	p := group.Point
-	p.Advance((handoverDelayMs+courseDelayMs)/1000, group.Scale)
-	// Six decimals are a decimetre. They keep the record short.
-	c = Course{s.vessels[g].ID, s.TimeMs + handoverDelayMs + courseDelayMs, gaussian.Point{
-		Lat: rounded(p.Lat, 1e6), Lon: rounded(geo.WrapLon(p.Lon+s.meridian), 1e6), Ve: rounded(p.Ve, 100), Vn: rounded(p.Vn, 100),
-	}}
-	homes := s.homesAround(c.Lat, c.Lon, nearSeamM+float64(math.Sqrt(p.Speed2())*nearSeamS))
-	return c, slices.Min(homes[:]) != slices.Max(homes[:])
+	v, group := &s.vessels[g], &s.scene.Groups[g]
+	fromMs, ahead := s.TimeMs+handoverDelayMs+courseDelayMs, group.Point
+	ahead.Advance((handoverDelayMs+courseDelayMs)/1000, group.Scale)
+	ahead.Lon = geo.WrapLon(ahead.Lon + s.meridian)
+	homes := s.homesAround(ahead.Lat, ahead.Lon, nearSeamM+float64(math.Sqrt(ahead.Speed2())*nearSeamS))
+	if slices.Min(homes[:]) == slices.Max(homes[:]) {
+		return c, false
+	}
+	c = s.lastCourse(v)
+	place := c.placeAt(fromMs)
+	if near := s.homesAround(ahead.Lat, ahead.Lon, offCourseM); c.ID != v.ID || !slices.Contains(near[:], s.Layout.Home(place.Lat, place.Lon)) {
+		// Six decimals are a decimetre. They keep the record short.
+		c = Course{ID: v.ID, AtMs: fromMs, Point: gaussian.Point{
+			Lat: rounded(ahead.Lat, 1e6), Lon: rounded(ahead.Lon, 1e6), Ve: rounded(ahead.Ve, 100), Vn: rounded(ahead.Vn, 100),
+		}}
+	}
+	c.FromMs = fromMs
+	v.Course = c
+	return c, true
+}
+
+// lastCourse returns the newer of what this region last laid down for a vessel, and what is agreed.
+func (s *step) lastCourse(v *vessel) Course {
+	at, agreed := slices.BinarySearchFunc(s.courses, v.ID, func(c Course, id ID) int { return cmp.Compare(c.ID, id) })
+	if agreed && (v.Course.ID != v.ID || s.courses[at].FromMs > v.Course.FromMs) {
+		return s.courses[at]
+	}
+	return v.Course
 }
 
 // Receipt returns what a handover's sender logs for itself once the handover has arrived in time, or nil.
@@ -71,7 +99,7 @@ func (s *step) followCourses() {
 		courses = append(courses, h.Courses...)
 	}
 	slices.SortFunc(courses, func(a, b Course) int {
-		return cmp.Or(cmp.Compare(a.ID, b.ID), cmp.Compare(b.FromMs, a.FromMs),
+		return cmp.Or(cmp.Compare(a.ID, b.ID), cmp.Compare(b.FromMs, a.FromMs), cmp.Compare(a.AtMs, b.AtMs),
 			cmp.Compare(a.Lat, b.Lat), cmp.Compare(a.Lon, b.Lon), cmp.Compare(a.Ve, b.Ve), cmp.Compare(a.Vn, b.Vn))
 	})
 	s.owners = map[ID]int{}
@@ -81,8 +109,8 @@ func (s *step) followCourses() {
 			continue
 		}
 		if s.courses = append(s.courses, c); sinceMs >= 0 {
-			c.Advance(float64(sinceMs)/1000, geo.ScaleAt(c.Lat))
-			s.owners[c.ID] = s.Layout.Home(c.Lat, geo.WrapLon(c.Lon))
+			place := c.placeAt(s.TimeMs)
+			s.owners[c.ID] = s.Layout.Home(place.Lat, place.Lon)
 		}
 	}
 }
@@ -92,7 +120,7 @@ func (s *step) followCourses() {
 func (s *step) owner(v *vessel) int {
 	if owner, found := s.owners[v.ID]; found {
 		group := &s.scene.Groups[s.sources[v.anchor].Group]
-		if homes := s.homesAround(group.Lat, group.Lon+s.meridian, strayM); slices.Contains(homes[:], owner) {
+		if homes := s.homesAround(group.Lat, group.Lon+s.meridian, coast.StrayM); slices.Contains(homes[:], owner) {
 			return owner
 		}
 	}

@@ -68,7 +68,7 @@ func (h *Hub) parseSelection(query url.Values) (s selection, err error) {
 // since returns the regions that show a part of the selection at a time, or will after a split.
 func (s selection) since(layout *coast.Layout, timeMs int64) (regions []int) {
 	for i, region := range layout.At(timeMs).Regions {
-		if (s.named == nil || slices.Contains(s.named, i)) && s.view.Overlaps(region.Bounds) {
+		if (s.named == nil || slices.Contains(s.named, i)) && region.Bounds.MayShow(s.view) {
 			regions = append(regions, i)
 		}
 	}

@@ -30,7 +30,7 @@ type console struct {
 func newConsole(r *run, v view) *console {
 	c := &console{view: v, run: r, doneMs: r.fromMs - 1000, versions: map[string]int64{}, newestMs: map[string]int64{}, partial: map[int64]int{}}
 	for _, tile := range r.regions {
-		if v.box.Overlaps(coast.Bounds(tile.Bounds)) {
+		if coast.Bounds(tile.Bounds).MayShow(v.box) {
 			c.regions++
 		}
 	}
