@@ -57,7 +57,7 @@ func (f *feed) hear(a announcement, now time.Time) {
 		if i == len(f.versions) {
 			f.grew = now
 		}
-		f.versions = slices.Insert(f.versions, i, &version{stamp: s, region: a.region})
+		f.versions = slices.Insert(f.versions, i, &version{stamp: s, region: a.region, heard: now})
 		anyNew, newSecond = true, newSecond || s.revision == 0
 	}
 	if anyNew {
@@ -184,11 +184,21 @@ func (f *feed) after(held int64, revisions, skip bool) (due []*version) {
 		next = max(next, f.latestLocked())
 	}
 	for _, v := range f.versions[next:] {
-		if revisions || v.revision == 0 {
+		if v.revision == 0 || revisions && !f.supersededLocked(v) {
 			due = append(due, v)
 		}
 	}
 	return due
+}
+
+// supersededLocked spares a reader that lags the revisions that later ones have replaced. To work through
+// them all would leave it so far behind that it skipped whole seconds.
+func (f *feed) supersededLocked(v *version) bool {
+	if v.eager() || time.Since(v.heard) < time.Second {
+		return false
+	}
+	newest, _ := find(f.versions, v.timeMs, Newest)
+	return newest != v
 }
 
 func (f *feed) sweep(now time.Time) {

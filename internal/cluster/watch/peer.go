@@ -104,7 +104,11 @@ func (h *Hub) hearQuestion(message *nats.Msg) {
 		return
 	}
 	go func() {
-		ctx, cancel := context.WithTimeout(h.running, answerTimeout)
+		patience := answerTimeout
+		if q.RecentOnly {
+			patience = revisionWithin
+		}
+		ctx, cancel := context.WithTimeout(h.running, patience)
 		defer cancel()
 		answer, err := h.answer(ctx, q)
 		// If a reply is lost, the asker turns to another replica.

@@ -80,7 +80,7 @@ func (h *Hub) locate(ctx context.Context, region int, m moment) (question, *vers
 func (h *Hub) obtain(ctx context.Context, q question, v *version, f form) (*encoding, error) {
 	if v != nil {
 		e := h.encode(v, f)
-		if err := e.wait(ctx); v.eager() || !errors.Is(err, ErrNotKept) {
+		if err := e.wait(ctx); err == nil || v.eager() || ctx.Err() != nil { // a revision that streams have passed over can still be had
 			return e, err
 		}
 	}

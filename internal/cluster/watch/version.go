@@ -22,12 +22,16 @@ const (
 	encodingIdle, revisionIdle = 1500 * time.Millisecond, 400 * time.Millisecond
 	// A version that is still not to be had after this long is of no use to a stream.
 	encodingTimeout = 5 * time.Second
+	// A stream is in order of version, so a revision that is late holds up the next seconds' first pictures.
+	// It is passed over this long after it was cut, unless it is at hand, and the final makes up for it.
+	revisionWithin, atHandWithin = 2 * time.Second, 200 * time.Millisecond
 )
 
 // version is one entry of a feed, with the encodings that this node's readers share.
 type version struct {
 	stamp
 	region int
+	heard  time.Time
 
 	mu        sync.Mutex
 	encodings [formCount]*encoding
@@ -76,7 +80,7 @@ func (h *Hub) encode(v *version, f form) *encoding {
 
 // fill belongs to no one reader: the first may leave while others wait.
 func (h *Hub) fill(e *encoding, v *version, f form) {
-	ctx, cancel := context.WithTimeout(h.running, encodingTimeout)
+	ctx, cancel := context.WithTimeout(h.running, v.patience())
 	defer cancel()
 	if f == jsonForm {
 		binary := h.encode(v, binaryForm)
@@ -89,6 +93,13 @@ func (h *Hub) fill(e *encoding, v *version, f form) {
 	}
 	close(e.done)
 	h.feeds[v.region].wake(v.revision == 0)
+}
+
+func (v *version) patience() time.Duration {
+	if v.eager() {
+		return encodingTimeout
+	}
+	return max(revisionWithin-time.Since(v.heard), atHandWithin)
 }
 
 // fetch gets the binary or the compact form from a replica.
