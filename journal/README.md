@@ -29,6 +29,7 @@ An entry's figures are those of its day and its commit. For how things work now,
 | [codecs](codecs.md) | How are 120,000 reports a second read cheaply, even as JSON? |
 | [credentials](credentials.md) | How does a token stay revoked on a node that was down? |
 | [growth](growth.md) | Who moves regions between nodes, and how does their history follow? |
+| [hot-regions](hot-regions.md) | How does a cluster keep one strait from deciding its delays, with no operator? |
 | [live-split](live-split.md) | How is a hot region cut in two while sites report, with vessels keeping their ids? |
 | [history-encoding](history-encoding.md) | How does a report fit in thirty bytes without losing a bit? |
 | [history-replay](history-replay.md) | Should old pictures be kept, or recomputed? |

@@ -40,7 +40,7 @@ of their labels in the parent's water, it showed them again. It now forgets them
 ## How long to listen
 With wrong sites (`wrong-all`, seed 8), the error after the split was 1.66 times the informed oracle's after 20 s of listening, and 0.86
 after 40 s, 80 s or no split: the new region's audit needs that long. Seed 7 showed no difference, and ANEES stayed below 0.4 in all.
-A moored vessel that is heard every 3 minutes vanished at the split, so a region that holds any such listens for 220 s.
+A moored vessel that is heard every 3 minutes vanished at the split, so a region that holds any such listened for 220 s, until [the handovers carried those reports](hot-regions.md).
 
 ## Does it relieve the strait of 10,000 vessels?
 It halves the fusion on each machine. Processor time for one picture, offline on one thread, median over 15 to 20 s (seeds 7, 8, 9):
@@ -56,7 +56,7 @@ The busier half hears 58% of the reports. Live, on six nodes, that strait (105,0
 machine whose load average rose past 140, and fell into a storm of retries: one during the warm-up, the other before the split was asked for.
 They do show that a split is no cure for overload. The warm-up adds half as many records again, before it takes any away.
 
-So the default for an unasked split, 150,000 reports a second, is a cautious guess and not a measurement. It leaves that strait whole.
+So the first default for an unasked split, 150,000 reports a second, was a cautious guess that left that strait whole. [Larger clusters now split sooner](hot-regions.md).
 
 A strait of 1,500 vessels ran cleanly on the same six nodes, with a replica of the parent killed in the warm-up and one of the new region
 at the split. Twenty consoles missed none of 2,700 seconds (p99 189 ms, worst 296 ms), no version went back, no `retry` was seen, and
