@@ -179,3 +179,8 @@ measurements; `TestARegionDoesNotGoByACourseThatItsNeighbourLacks`, `TestACourse
 For 1.5 s after such a node stopped, its last beat still listed it, and `coastpic status` failed because it did not answer. We came to this when `TestEveryNodeIsReplacedWhileSitesReport` failed once, at most 1.2 s after it had killed two drained nodes.
 We did not keep its message, and some forty more runs passed. But in those that we timed, it asked for the status 1.0 s or more after the kill, and mostly just about 1.5 s. A node without a vote is now listed only if it answers.
 `TestADrainedNodeIsNotMissedOnceItStops` asks at once, and failed before.
+
+## One picture took all of a node's turns
+Every node asks the leader for the same picture at once. Each question took one of its few turns to draw, and then only waited for the first, so the node's other regions waited too. And once a cut
+had been let go, each question decoded the whole picture again, though its compact form was ready. A profile of ten coasts showed the second, and reading showed the first. Neither gave a wrong answer.
+Questions about one cut now [wait for each other](hot-regions.md) before they take a turn.

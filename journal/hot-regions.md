@@ -5,22 +5,22 @@ the slowest of them decided the run if it led. Three things now happen unasked: 
 
 ## The stand-in, and what it showed
 
-Ten coasts need 32 machines, so we tuned on a piece of them: the same strait of 10,000 vessels, on 480 km with 22,000 other vessels and 130 sites. That is
+Ten coasts need 32 machines, so we tuned on a piece of them: the same strait of 10,000 vessels, on 480 km with 22,000 other vessels and 126 sites. That is
 about 320,000 reports a second, with the strait in two regions of about 80,000 and 70,000, read by 872 consoles. Fourteen nodes had two cores each of one
 32-core machine. A busy loop shared the cores of whichever node first led the larger region, to stand for a slow machine. Each row is one run of 40 s.
 
 | | seed | warm-up, s | picture p50 / p99, ms | strait's p50 / p99 | worst through failures | nodes' cores |
 | --- | --- | --- | --- | --- | --- | --- |
-| before | 2 | 25 | 248 / 984 | 543 / 1,092 | 1,110 | 14.3 |
+| before | 2 | 25 | 248 / 984 | 543 / 1,092 | 1,110 | 14.2 |
 | before | 3 | 25 | 222 / 1,131 | 404 / 1,140 | 1,120 | 13.8 |
 | all three, first version | 2 | 135 | 187 / 375 | 227 / 411 | 910 | 13.2 |
-| `4ece1ec`, with all three turned off | 4 | 60 | 185 / 658 | 355 / 695 | 770 | 12.0 |
-| leads and moves | 4 | 60 | 199 / 485 | 246 / 531 | 840 | 11.4 |
-| **all three** | 4 | 135 | 184 / **427** | 252 / 432 | 940 | 13.5 |
-| **all three** | 5 | 135 | 181 / **331** | 228 / 394 | 740 | 12.6 |
+| `4ece1ec`, with all three turned off | 4 | 60 | 185 / 658 | 355 / 695 | 770 | 11.8 |
+| leads and moves | 4 | 60 | 199 / 485 | 246 / 531 | 840 | 11.2 |
+| **all three** | 4 | 135 | 184 / **427** | 252 / 432 | 940 | 13.3 |
+| **all three** | 5 | 135 | 181 / **331** | 228 / 394 | 740 | 12.2 |
 
 Only the last four share a commit, and the warm-ups differ, so the first two flatter the change. Most of the gain in the strait's median is from leads and moves. Splits take
-another 100 ms off its tail, for 5 to 18% more processor time here, where the strait is nearly half of the coast. The failures were the strait's leader frozen for 8 s, and later
+another 100 ms off its tail, for 18% more processor time here, where the strait is nearly half of the coast. The failures were the strait's leader frozen for 8 s, and later
 killed for 5, as seen by 15 consoles. **The stand-in never reproduced the 5.9 s of ten coasts,** so it does not show that this is mended.
 
 One more run of all three (seed 3) collapsed from about second 150: p99 1,823 ms, and 42% `retry`. Its host kept the cores waiting for 1,158 s in all, against 5 to 96 in the

@@ -82,6 +82,7 @@ The limit is a rise of 25%, and the medians meet it. The dearest run of ten coas
 
 `baseline` has never run on ten coasts. Nor has a live split, which needs 220 s if the region has moored vessels, and there was no rebalance this time.
 The split is the first thing to try, as it [halves that region's fusion](live-split.md). The second is to move leadership to the replica that fuses fastest.
+Both [have since been built](hot-regions.md).
 
 ## Earlier, at `1703878`
 
