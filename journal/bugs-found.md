@@ -184,3 +184,7 @@ We did not keep its message, and some forty more runs passed. But in those that 
 Every node asks the leader for the same picture at once. Each question took one of its few turns to draw, and then only waited for the first, so the node's other regions waited too. And once a cut
 had been let go, each question decoded the whole picture again, though its compact form was ready. A profile of ten coasts showed the second, and reading showed the first. Neither gave a wrong answer.
 Questions about one cut now [wait for each other](hot-regions.md) before they take a turn.
+
+## The load counted seconds as missed that no console lacked
+A load that began while a split was listening saw both the parent's old bounds and the new region's, and waited for two regions where its view came to need one. That showed only once a console had
+reconnected, as 68 missed seconds. The fault was in the measure, and it now counts the parent alone. A repeat still counted 2, which fits its other rule: a region is awaited for 2 s after its last picture, though a console that reconnects after a split may no longer be sent it.

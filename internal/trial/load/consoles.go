@@ -3,11 +3,13 @@ package load
 import (
 	"context"
 	"fmt"
+	"slices"
 
 	"coastpic/api/compact"
 	"coastpic/client"
 	"coastpic/internal/coast"
 	"coastpic/internal/region"
+	"coastpic/internal/tracking/geo"
 	"coastpic/internal/trial/truth"
 )
 
@@ -29,8 +31,13 @@ type console struct {
 
 func newConsole(r *run, v view) *console {
 	c := &console{view: v, run: r, doneMs: r.fromMs - 1000, versions: map[string]int64{}, newestMs: map[string]int64{}, partial: map[int64]int{}}
-	for _, tile := range r.regions {
-		if coast.Bounds(tile.Bounds).MayShow(v.box) {
+	for i, tile := range r.regions {
+		// A region that is yet to split off lies within its parent, and the view may then need only one of them.
+		b := coast.Bounds(tile.Bounds)
+		coming := slices.ContainsFunc(r.regions[:i], func(parent client.Region) bool {
+			return coast.Bounds(parent.Bounds).Contains((b.South+b.North)/2, geo.WrapLon(b.West+b.WidthDeg()/2))
+		})
+		if b.MayShow(v.box) && !coming {
 			c.regions++
 		}
 	}

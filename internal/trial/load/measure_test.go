@@ -86,3 +86,10 @@ func TestOnlyDifferentSharesOfOneRunMerge(t *testing.T) {
 		t.Errorf("got %+v, %v", all.Picture, err)
 	}
 }
+
+func TestAConsoleDoesNotCountARegionThatIsYetToSplitOff(t *testing.T) {
+	r := &run{regions: []client.Region{{Bounds: client.Box{East: 2, North: 1}}, {Bounds: client.Box{West: 1, East: 2, North: 1}}}}
+	if c := newConsole(r, view{box: coast.Bounds{West: 1.5, East: 1.6, North: 1}}); c.regions != 1 {
+		t.Errorf("it waits for %d regions", c.regions)
+	}
+}
