@@ -52,14 +52,10 @@ func (s *step) handovers() (handovers []*Handover) {
 	if s.TimeMs%handoverEveryMs != 0 {
 		return nil
 	}
-	var courses []Course
-	mmsis := make([]uint32, len(s.vessels))
+	mmsis, nearSeam := make([]uint32, len(s.vessels)), make([]bool, len(s.vessels))
 	for g := range s.vessels {
 		if v := &s.vessels[g]; !v.dead && v.Shown {
-			mmsis[g] = s.broadcastMMSI(g)
-			if course, nearSeam := s.course(g); nearSeam {
-				courses = append(courses, course)
-			}
+			mmsis[g], nearSeam[g] = s.broadcastMMSI(g), s.layCourse(g)
 		}
 	}
 	for to := range s.Layout.Regions {
@@ -69,22 +65,20 @@ func (s *step) handovers() (handovers []*Handover) {
 			continue
 		}
 		h := &Handover{From: s.Region, To: to, TimeMs: s.TimeMs + handoverDelayMs, Reports: s.unheardBy(to)}
-		h.Courses = slices.DeleteFunc(slices.Clone(courses), func(c Course) bool {
-			place := c.placeAt(c.FromMs)
-			return !s.Layout.Regions[to].Hears(place.Lat, place.Lon)
-		})
 		for g := range s.vessels {
 			v := &s.vessels[g]
 			if v.dead || !v.Shown {
 				continue
 			}
 			if anchor := s.labelOf(s.sources[v.anchor]).Report; s.Layout.Regions[to].Hears(anchor.Lat, anchor.Lon) {
-				h.Tracks = append(h.Tracks, s.handed(g))
+				if h.Tracks = append(h.Tracks, s.handed(g)); nearSeam[g] {
+					h.Courses = append(h.Courses, v.Course)
+				}
 			} else if tellMMSIs && mmsis[g] != 0 {
 				h.MMSIs = append(h.MMSIs, mmsis[g])
 			}
 		}
-		if len(h.Tracks)+len(h.Courses)+len(h.MMSIs)+len(h.Reports) > 0 {
+		if len(h.Tracks)+len(h.MMSIs)+len(h.Reports) > 0 {
 			handovers = append(handovers, h)
 		}
 	}

@@ -70,7 +70,7 @@ func (s *step) checkBroadcasts() {
 		v, group := &s.vessels[g], &s.scene.Groups[g]
 		v.MMSI = group.MMSI
 		sender, found := silenced[group.MMSI]
-		if !found || v.Shadow != s.vessels[sender].ID && !s.movesLike(group, &s.scene.Groups[sender]) && s.witnesses(sender, &group.Point) < 2 {
+		if !found || v.Shadow != s.vessels[sender].ID && !s.couldSend(sender, g) {
 			sender, found = s.findShadow(g, s.isMasked(g, unseen))
 		}
 		s.holdDoubt(v)
@@ -81,6 +81,15 @@ func (s *step) checkBroadcasts() {
 			v.DoubtedMs, v.DoubtedM2 = s.TimeMs, reachM2(s.scene.Groups[sender].From(&group.Point, group.Scale))
 		}
 	}
+}
+
+// couldSend reports whether a dark track that once had a broadcast's MMSI could be sending it from elsewhere.
+func (s *step) couldSend(sender, g int32) bool {
+	group, dark := &s.scene.Groups[g], &s.scene.Groups[sender]
+	if s.vessels[g].coasting && leapt(&group.Point, &dark.Point) {
+		return false
+	}
+	return s.movesLike(group, dark) || s.witnesses(sender, &group.Point) >= 2
 }
 
 // holdDoubt remembers a doubt that has just been raised, or renews a recent one.

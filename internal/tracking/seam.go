@@ -40,18 +40,18 @@ const (
 	offCourseM = coast.StrayM + 50
 )
 
-// course returns a shown vessel's course, and whether it needs one. The first is repeated for as long as it
+// layCourse sets a shown vessel's course, if it needs one. The first is repeated for as long as it
 // will do: an outage can leave one region with a handover more than the other, which must then change nothing.
-func (s *step) course(g int) (c Course, nearSeam bool) {
+func (s *step) layCourse(g int) (nearSeam bool) {
 	v, group := &s.vessels[g], &s.scene.Groups[g]
 	fromMs, ahead := s.TimeMs+handoverDelayMs+courseDelayMs, group.Point
 	ahead.Advance((handoverDelayMs+courseDelayMs)/1000, group.Scale)
 	ahead.Lon = geo.WrapLon(ahead.Lon + s.meridian)
 	homes := s.homesAround(ahead.Lat, ahead.Lon, nearSeamM+float64(math.Sqrt(ahead.Speed2())*nearSeamS))
 	if slices.Min(homes[:]) == slices.Max(homes[:]) {
-		return c, false
+		return false
 	}
-	c = s.lastCourse(v)
+	c := s.lastCourse(v)
 	place := c.placeAt(fromMs)
 	if near := s.homesAround(ahead.Lat, ahead.Lon, offCourseM); c.ID != v.ID || !slices.Contains(near[:], s.Layout.Home(place.Lat, place.Lon)) {
 		// Six decimals are a decimetre. They keep the record short.
@@ -61,7 +61,7 @@ func (s *step) course(g int) (c Course, nearSeam bool) {
 	}
 	c.FromMs = fromMs
 	v.Course = c
-	return c, true
+	return true
 }
 
 // lastCourse returns the newer of what this region last laid down for a vessel, and what is agreed.
