@@ -108,6 +108,18 @@ an honest broadcast that its only radar had lost for 3 s was disowned for good. 
 | kin left out, and doubts held | 2.1 | 0.73 | 1.9 |
 | and repairs noticed | 1.8 | 0.61 | 0.35 |
 
+## False broadcasts that got through
+Thirty-two seeds of `wrong-all` showed what five had not: on five, revision 0 had an ANEES of 1.4 to 47. Each time it was one or two false broadcasts, shown with no doubt.
+
+| ANEES of revision 0 | seed 9 | 10 | 20 | 25 | 32 |
+| --- | --- | --- | --- | --- | --- |
+| as it was | 1.40 | 46.6 | 2.84 | 46.0 | 24.1 |
+| a source inflated ten times or more no longer bears a broadcast out, and a radar track with its MMSI counts even in a harbour | 0.66 | 7.70 | 2.19 | 46.0 | 16.8 |
+| and one radar is enough to doubt a broadcast that is moving | 0.66 | 0.38 | 0.64 | **46.0** | 1.00 |
+
+A loop that we had inflated a thousand times fitted anything, and so had vouched for the lie. We had asked for two radars for fear of doubting honest vessels behind land: over nine scenarios with few or
+no false broadcasts, doubted track-seconds rose only from 2,866 to 2,889. **Seed 25 remains:** a moored vessel claims a place 1.2 km away, which one radar covers. That is also how an honest vessel behind a headland looks.
+
 ## Vague radars accused the receivers
 We tried radars up to five times vaguer (`foreign-vague`), whose own trackers hop between moored vessels. Beside them, honest receivers read 1.1 to 1.2, just as a mild
 loop does. One was inflated, its relatives then needed less evidence, and all stayed so. Others were given a slow clock, because vague trackers lag.

@@ -188,3 +188,10 @@ Questions about one cut now [wait for each other](hot-regions.md) before they ta
 ## The load counted seconds as missed that no console lacked
 A load that began while a split was listening saw both the parent's old bounds and the new region's, and waited for two regions where its view came to need one. That showed only once a console had
 reconnected, as 68 missed seconds. The fault was in the measure, and it now counts the parent alone. A repeat still counted 2, which fits its other rule: a region is awaited for 2 s after its last picture, though a console that reconnects after a split may no longer be sent it.
+
+## An honest ship's MMSI went to another vessel
+After an outage of 30 s, radars came back before the receivers. Old broadcasts then had no radar's support, and moved like anything, so they were taken for lies and pinned on dark tracks 2 km away, with no flag.
+A broadcast must now keep station with its shadow in new reports, and whatever is pinned is flagged `disputed` (`TestAnOldBroadcastIsNotPinnedOnAnotherVessel`). The checker's row of reports in two regions found it.
+
+## Two mendings of the seams that were wrong
+Receipts for courses left the regions at odds for longer than before when a receipt was lost, and the cure for that doubled vessels at corners with no fault at all. Each was on main for less than an hour ([seams.md](seams.md#the-receipt-that-never-comes)).

@@ -64,13 +64,33 @@ We then let regions return at different times, and added *long* outages, of 10 t
 | a region follows its course only once it has logged a **receipt**, after the neighbour's confirmation | 20, 23, 8 | 30, 45, 270 | 9,418 |
 | and a course that is not renewed holds for 60 s, not 9 | 1, 4, 5 | 16, 37, 271 | 9,415 |
 | and a new id takes a first course from the report that founded it (not kept) | 1, 4, 28 | 20, 103, 309 | 9,416 |
-| instead, **names and courses outlast a silence** of 90 s (`9525cf4`, kept) | 0, 3, 1 | 0, 7, 183 | 2,729 |
+| instead, **names and courses outlast a silence** of 90 s (`9525cf4`) | 0, 3, 1 | 0, 7, 183 | 2,729 |
 
 With no fault it reads 0, 1, 0 and 625, before and after. Most of the long outages' missing seconds are the outage itself. In revision 0, which cannot wait for a handover that is slow, ids
 twice fell from 162 to 5 and from 184 to 9. Six scenarios on twelve seeds scored the same as before, but for four rows that got slightly better.
 
 The first course was our wrong guess. Regions that have lost copies found one vessel from different reports, under two ids, and each then kept to its own for much longer than the reports would have.
 What helped was to have no new ids: after an outage the sites come back with the same labels, so the vessel takes its old name, and its course with it. Operators want that anyway.
+
+### The receipt that never comes
+
+We had reckoned a stall between a handover and its receipt to be rare. The next fault check on a live cluster found it in both of that run's long stalls, and a double that lasted 31 s.
+A record that is under way when a majority is lost can commit long afterwards. So the model now loses the last receipts before **every** outage, which is the worst case.
+
+| in finals, with those receipts lost | 4 to 16 s: ids twice, vessels twice | long outages: the same |
+| --- | --- | --- |
+| `9525cf4`: a fresh course every 3 s | 144, 147 | 167, 172 |
+| a new course only when the vessel is 50 m from the last | 58, 61 | 67, 72 |
+| only when the last would show it 50 m outside a region | 36, 36 | not run |
+| **never while the course decides,** which it does up to 100 m outside a region | 2, 2 | 42, 23 |
+| the same, up to **300 m** (kept) | 1, 1 | 1, 20 |
+| the same, up to 600 m | 0, 0 | 1, 20 |
+
+Changing a course less often helped less than we expected, since each change is then larger. Only not changing it does. The price is that a vessel which turns is shown by the wrong region for longer,
+so a box now also chooses the regions within 300 m of it. The 20 are vessels that the two regions name differently after a long outage; with fresh courses and no lost receipt they were 7.
+
+A sweep without faults then found that we had broken corners: on 3 of 14 seeds of `antimeridian` an id was doubled for 16 s or more. A course that is never changed can run far from its vessel, and was sent only to
+the regions that heard the *course*. It now goes to those that hear the vessel. On seeds 1 to 24 (3.0 million track-seconds) no final doubles an id, and revision 0 does so three times.
 
 **It is still not impossible.** Two logs cannot be written to together, so a fault must cost a double, a gap or a wait. We weighed two designs that rule doubles out, and built neither:
 

@@ -112,6 +112,46 @@ func TestPassingClutterDoesNotClearAFalseBroadcast(t *testing.T) {
 	}
 }
 
+func TestOneRadarIsEnoughToDoubtAMovingBroadcast(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 1))
+	shown := firstRevisions(t, 30, func(site string, second float64) []api.Report {
+		switch site {
+		case "receiver":
+			claimed := observed(random, "claimed", 5*second, 1000, 5)
+			claimed.MMSI = 235000001
+			return []api.Report{claimed}
+		case "a":
+			return []api.Report{observed(random, "1", 5*second, 0, 5)}
+		}
+		return nil
+	})
+	doubted := func(track api.Track) bool { return track.MMSI != 0 && track.Flags&api.Disputed != 0 }
+	if tracks := shown[29]; len(tracks) != 2 || !slices.ContainsFunc(tracks, doubted) {
+		t.Errorf("the picture is %+v", tracks)
+	}
+}
+
+// No radar sees the vessel that broadcasts. Its reports stop just as a dark one that moves alike is found.
+func TestAnOldBroadcastIsNotPinnedOnAnotherVessel(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 1))
+	shown := firstRevisions(t, 45, func(site string, second float64) []api.Report {
+		switch {
+		case site == "receiver" && second < 30:
+			honest := observed(random, "honest", 5*second, 2000, 5)
+			honest.MMSI = 235000001
+			return []api.Report{honest}
+		case site != "receiver" && second >= 30:
+			return []api.Report{observed(random, "dark", 5*second, 0, 5)}
+		}
+		return nil
+	})
+	for second, tracks := range shown {
+		if slices.ContainsFunc(tracks, func(track api.Track) bool { return track.MMSI != 0 && track.Lat < 1000.0/degreeM }) {
+			t.Errorf("in second %d the dark vessel has the MMSI", second)
+		}
+	}
+}
+
 func TestAnHonestBroadcastIsClearedOnceARadarSeesItAgain(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 1))
 	shown := firstRevisions(t, 70, func(site string, second float64) []api.Report {
