@@ -23,6 +23,7 @@ An entry's figures are those of its day and its commit. For how things work now,
 | [log-cost](log-cost.md) | What does the log cost in processor time, delay and memory, and what was worth cutting? |
 | [log-clock](log-clock.md) | Where do stamps come from, if one wrong clock must not make every report late? |
 | [replicas](replicas.md) | When may a replica answer, and what if it dissents or its rules change? |
+| [short-of-cores](short-of-cores.md) | What gives way when a node has too little processor time, and what keeps its memory bounded? |
 | [overload](overload.md) | Why did the cluster not come back after a few seconds of overload, and how is a client slowed that never pauses? |
 | [client-patience](client-patience.md) | How long should a client wait for a silent node? |
 | [pictures-to-consoles](pictures-to-consoles.md) | How does a picture reach 400 consoles, and never go back? |

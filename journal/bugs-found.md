@@ -195,3 +195,10 @@ A broadcast must now keep station with its shadow in new reports, and whatever i
 
 ## Two mendings of the seams that were wrong
 Receipts for courses left the regions at odds for longer than before when a receipt was lost, and the cure for that doubled vessels at corners with no fault at all. Each was on main for less than an hour ([seams.md](seams.md#the-receipt-that-never-comes)).
+
+## A busy node's memory had no bound, and it raised false alarms
+History's queues pinned every cut while their writers waited for a core. A node also told its administrator to restore a backup when its peers had only been slow to answer, and took slow answers for being cut off.
+[short-of-cores.md](short-of-cores.md) has the measurements. `TestAStarvedWriterHoldsNeitherCutsNorRecordsAndLosesNothing` and `TestAStretchIsNotLostWhileAPeerIsSilent` hold the first two; the third has no test of its own.
+
+## A node without logs never saved the splits
+It has no data directory, so it warned every ten seconds, and after a restart knew only the first layout until a replica told it. We saw the warning in a test's log. It now makes the directory.

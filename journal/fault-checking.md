@@ -85,7 +85,7 @@ After all nodes had been down for 3 to 5 s, the last console waited for a pictur
 Every cluster that was checked to the end caught up unaided once the load stopped. Meanwhile:
 
 - **Memory had no useful bound.** One node reached 12.6 GiB, and another had 6 GiB of live records and computed pictures after four minutes. The profiles point to the queue of history's writer, which may hold a million
-  reports for each region, and each record's cuts with it, while the writer waits for its turn to encode. **It is not fixed.**
+  reports for each region, and each record's cuts with it, while the writer waits for its turn to encode. It has since been bounded ([short-of-cores.md](short-of-cores.md)).
 - Up to 30% of a node's processor time went on computing pictures that somebody had asked for, and replicas that had restarted were replaying history besides.
 - Nodes logged `a stretch of history cannot be repaired: restore it from a backup` when their peers were only slow to answer.
 - We saw no storm of elections. Under single faults no node lost more than nine regions in a second to a higher term, nor 70 in the run; on eight cores, three.
