@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -39,6 +40,7 @@ type memoryLog struct {
 	first   uint64
 	entries []log.Entry
 	nowMs   int64
+	moved   atomic.Bool // to other nodes
 }
 
 func (l *memoryLog) Holds(string) bool { return true }
@@ -60,6 +62,9 @@ func (l *memoryLog) Follow(_ context.Context, _ string, from uint64, each func(l
 	l.mutex.Lock()
 	first, entries := l.first, l.entries
 	l.mutex.Unlock()
+	if l.moved.Load() {
+		return log.ErrNotHeld
+	}
 	if from < first {
 		return log.ErrTrimmed
 	}

@@ -78,6 +78,20 @@ func TestAWriterThatTheLogHasLeftBehindTakesItsPeersStretches(t *testing.T) {
 	r.requireExport(0, endOfTime)
 }
 
+func TestAWriterWhoseLogHasMovedAwayHoldsUpNoOther(t *testing.T) {
+	w := newWorld(t, 1)
+	r := w.replicas[0]
+	relieve := r.starve(0)
+	w.run(90)
+	w.eventually("the writer is behind", func() bool { return r.longestDelay() > behindAfter })
+	w.log.moved.Store(true)
+	relieve()
+	w.eventually("it steps aside", func() bool { return r.longestDelay() == 0 && len(r.encoding) == 0 })
+	w.log.moved.Store(false)
+	w.run(5)
+	r.requireWhole(3)
+}
+
 func TestAStretchIsNotLostWhileAPeerIsSilent(t *testing.T) {
 	w := newWorld(t, 2)
 	w.run(245)

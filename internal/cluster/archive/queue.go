@@ -10,7 +10,6 @@ import (
 	"coastpic/internal/cluster/log"
 	"coastpic/internal/cluster/packed"
 	"coastpic/internal/region"
-	"coastpic/internal/sleep"
 )
 
 // The replica hands its entries over through a queue, and never waits: acknowledgements must not depend
@@ -86,18 +85,14 @@ func (a *Archive) entryOf(ctx context.Context, item *queued) (table.Entry, error
 		entry.Record = *item.record
 		return entry, nil
 	}
-	for {
-		err := a.config.Log.Follow(ctx, a.id, item.sequence, func(logged log.Entry) (err error) {
-			if entry.Record, err = packed.Decode(logged.Data); err != nil {
-				return err
-			}
-			return errEnough
-		})
-		if errors.Is(err, errEnough) {
-			return entry, nil
+	err := a.config.Log.Follow(ctx, a.id, item.sequence, func(logged log.Entry) (err error) {
+		if entry.Record, err = packed.Decode(logged.Data); err != nil {
+			return err
 		}
-		if !errors.Is(err, log.ErrNotHeld) || !sleep.For(ctx, lookAgainAfter) {
-			return entry, err
-		}
+		return errEnough
+	})
+	if errors.Is(err, errEnough) {
+		return entry, nil
 	}
+	return entry, err
 }

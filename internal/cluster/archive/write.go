@@ -50,7 +50,6 @@ func (a *Archive) write(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		a.writingMs.Store(item.stampMs)
 		if wait := time.Until(time.UnixMilli(item.stampMs).Add(writeLag)); wait > 0 {
 			sleep.For(ctx, min(wait, writeLag))
 		}
@@ -63,6 +62,9 @@ func (a *Archive) write(ctx context.Context) error {
 
 // take writes a queued entry, and first any that are missing before it.
 func (w *writer) take(ctx context.Context, item *queued) error {
+	if len(item.proofs) > 0 {
+		w.stopEncoding()
+	}
 	proven := awaitProofs(ctx, item.proofs)
 	if item.run != w.run.Load() || ctx.Err() != nil {
 		return ctx.Err()
@@ -82,6 +84,13 @@ func (w *writer) take(ctx context.Context, item *queued) error {
 		w.pace.Yield(ctx)
 	}
 	entry, err := w.entryOf(ctx, item)
+	// The log may have moved to another node for good, and the other regions must not wait with this one.
+	for ; errors.Is(err, log.ErrNotHeld); entry, err = w.entryOf(ctx, item) {
+		w.stopEncoding()
+		if w.writingMs.Store(0); !sleep.For(ctx, lookAgainAfter) || item.run != w.run.Load() {
+			return ctx.Err()
+		}
+	}
 	if !proven || errors.Is(err, log.ErrTrimmed) {
 		return w.reach(ctx, item.sequence+1)
 	} else if err != nil {
