@@ -1,7 +1,7 @@
 # Checking the promises under faults
 
 The checker and the faults were written from the contract and the public interface, apart from the service. [docs/promises.md](../docs/promises.md)
-says what is checked and how to run it. This is what was run, what it found, and where the checker itself was wrong. [The last check](#the-last-check) has the figures that hold now.
+says what is checked and how to run it. This is what was run, what it found, and where the checker itself was wrong. [The last check](#the-last-check) has the figures of the full coast.
 
 ## Choices
 
@@ -18,6 +18,50 @@ in time must have its copies, and a copy must be of a report that counts at home
 NATS passes addresses on and would get round a proxy for each pair. They delay and hold bytes; real packet loss was tried only on separate machines.
 
 **A real ext4 for each node.** Its shutdown request drops what was not synced, as a power cut does. Two of the bugs showed only there.
+
+## Five nodes, and every final
+
+Somebody who had written none of the service listed the promises again, and checked the changes to seams, restarts, history and placement as they were made. Each new check has a planted break.
+
+| what got through | now |
+| --- | --- |
+| Only three nodes were ever struck | `--nodes 5`: single regions lose their majority, the cluster is cut in two, and replicas are struck as they move |
+| The row of ids saw only the finals that were served within 4 s, **and so not those of outages** | the rest are fetched from history, and a final that is missing fails |
+| One vessel under two ids | two rows, [below](#one-vessel-under-two-ids) |
+| An acknowledgement by one region without its majority | the row is kept by region |
+| No outage outlasted a track; small clusters never got JSON scans | `--outages`, `--plain-clients` |
+
+The runs shared four cores, two at a time. *Seamy* is a strait of 250 to 400 vessels among 200 others, with two sites to a region.
+
+| commit | seeds | nodes | besides | faults | safety |
+| --- | --- | --- | --- | --- | --- |
+| `d1edb83` | 61 to 63 | 3 | splits | 74 | **11 ids twice** in seed 63. **None recovered within 90 s,** from the moment that we started two more clusters and some tests on the same cores |
+| just before `9a2f68c` | 64, 65 | 5 | splits | | **no findings:** those two, which we stopped |
+| `3e352c2` to `b8eff64` | 66, 68, 72 | 5 | unasked moves; splits, asked or not; JSON | 86 | all kept, with 7 moves and 10 splits |
+| the same | 67, 69, 71 | 3 | splits; seamy; outages | 68 | all kept |
+| the same, and `388b4db` | 70, 73 | 5 | seamy | 48 | **reports listed by two regions,** twice in each |
+| `9d9355e`, with two fixes, and `6b24135` | 73 again, 76, 78 | 5 | seamy; unasked moves; splits | 73 | all kept, with 7 moves and 5 splits |
+| the same | 74, 75 | 3 | outages; splits; JSON | 42 | all kept |
+| `6b24135` | 77 | 3 | seamy, outages | 6 | **one vessel under two ids for 6 s** |
+
+No run lost or doubled a report in a log, and every final recomputed. The starved clusters' nodes could not finish handshakes through the checker's proxies, and served their history once the load had stopped. We blame the rig, but have not proved it.
+
+- **The ids twice** came from stalls between a handover and its receipt, which left two regions with different courses. `9d9355e` repeats a vessel's first course.
+- **The reports listed twice** were worse than a double. Honest broadcasts that an outage had left old were taken for false ones, and pinned on dark vessels 2 km away, with no flag. We traced that in seeds 63 and 73, and 70 looks the same. `761ad2e` fixes it.
+  A dark track still remembers an MMSI that was once pinned on it, and gets it back whenever its owner coasts.
+- **Seed 77 is not fixed.** Just after a partition of 17 s, one region showed a vessel by its old course. Its neighbour had founded it anew on the same nine labels, and took no name from the first three handovers. We do not know why.
+
+### One vessel under two ids
+
+At first any report that two regions listed under different ids was taken for one vessel shown twice. The full coast then broke that row 46 times in 2.4 million track-seconds, under single faults. So we held faultless offline runs against their truth:
+
+| run | final track-seconds | two vessels, with one label placed differently | one vessel under two ids |
+| --- | --- | --- | --- |
+| `coast`, seeds 1 and 7, before `9d9355e` | 3.6 million | 2 | 6: one dark vessel with one radar label |
+| seamy, 1,200 vessels, seeds 1 to 4, `9d9355e` | 1.2 million | 2 | 0 |
+
+The first sort shared one label of 10 or more, as did the five of the 46 that were printed. It is a wrong source, but no double. So *a final shows each vessel once* now counts tracks that share half of their labels, and we left the first row as it was.
+**Both can fail with no fault.**
 
 ## The last check
 
@@ -122,7 +166,7 @@ which fell behind for a minute at a time; the record does not say which console 
 ### What the checker still does not see
 
 How late a final is beyond 14.5 s. A late report's delay to any second but its own. A stale copy from the margin in a revision before the final. The tracks inside the compact stream, `/v1/sites` and tokens.
-Clusters of more than three nodes, and wrong sites, have not been struck under it.
+Five replicas, nodes that are being added or drained, and wrong sites have not been struck under it.
 
 ## Earlier checks
 
@@ -213,3 +257,7 @@ Each change to a fault test was read by somebody who had not written it. **Two c
 | `972ea74` to `446813c` | no fault test and no row of the checker changed, and four tests were added. With the two fixes switched off, the three that run clusters fail. The two of power cuts are skipped without the right to mount |
 | `3849910`: the archive's tests expect the log's clock in an export | as strict: every line is still compared, and they fail without the fix. The checker is unchanged. But the client now treats any refusal that lists too few reports as no answer, so the checker would no longer see a node that sent one whole |
 | `4f1c449`: `make trial` moved to seeds 4001 to 4005 | not a fault test, and its limits are the same. Seeds 3001 to 3005 had found two bugs, which were fixed, so they were no longer fresh ([audit.md](audit.md)) |
+| `9525cf4`, `9d9355e`: the test of a seam became a family | stricter. The first case has the same reports, losses and length, and must now keep one id too. `9525cf4` left the checker's perfect story without receipts, so that its test failed until it logged them |
+| `d10b61d`: the starved writer's test expects `ErrBusy`, where it read an export | **looser on availability,** on purpose: a node refuses history while any of its writers is 20 s behind. The export is still compared in full afterwards |
+| `5cf7771`: the unreadable snapshot, after it had failed once | the system was fixed. The checks are the same, and a case was added |
+| all else from `3849910` to `d32fb12` | no test was deleted, and no limit, wait or seed changed. The checker waits 12 s, not 7, before it compares exports, since handovers can be logged for that long; that and the story's receipts were written by the reviewer |
