@@ -63,5 +63,6 @@ An entry's figures are those of its day and its commit. For how things work now,
 | [speed-fusion](speed-fusion.md) | Why was the fusion slow, when no function stood out? |
 | [speed-who-computes](speed-who-computes.md) | Should every replica compute revision 0, and every revision? |
 | [speed-bursts](speed-bursts.md) | What makes revisions and JSON dear, and why do acknowledgements wait behind them? |
+| [speed-lean](speed-lean.md) | Where does a whole machine's time go, and which work need not be done? |
 | [speed-results](speed-results.md) | What does one coast cost now, and which limits does it miss? |
 | [scale](scale.md) | Do ten coasts fit on 32 small machines, and what grows with the cluster? |

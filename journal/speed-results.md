@@ -24,7 +24,7 @@ ANEES of 0.37, 0.37 and 0.41, with 99.93% or more inside the 99% ellipse, and no
 
 **The bottleneck is the processor.** The tunnels that carry these machines' traffic, and their host's agent, take most of a further core, so less than one is idle. A node took 1.9 to 2.4 cores for
 what takes 1.6 on one machine, and the same machines differed by a sixth from one run to the next. Earlier ones gave a p99 of 272 to 365 ms ([scale.md](scale.md)). `baseline` was slower here than there too, so we suspect the machines;
-but we did not run that earlier version on these. We use about as much processor time as `baseline`. What we have gained is the tail, and memory.
+but we did not run that earlier version on these. (On others we later did, and [it was no quicker](speed-lean.md).) We use about as much processor time as `baseline`. What we have gained is the tail, and memory.
 
 | one node killed, and started 5 s later | limit | ours, on seeds 8251 to 8253 |
 | --- | --- | --- |
