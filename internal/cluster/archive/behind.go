@@ -64,6 +64,7 @@ func (w *writer) leaveToPeers(ctx context.Context, item *queued) {
 		if w.config.Standby == nil || !w.config.Standby(w.region) || w.age(item.stampMs) > leaderWithin {
 			break
 		}
+		w.stopEncoding()
 		if w.writingMs.Store(0); !sleep.For(ctx, askPeersEvery) {
 			break
 		}

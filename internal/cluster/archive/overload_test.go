@@ -1,9 +1,11 @@
 package archive
 
 import (
+	"context"
 	"errors"
 	"runtime"
 	"testing"
+	"time"
 	"weak"
 
 	"coastpic/api"
@@ -90,6 +92,19 @@ func TestAWriterWhoseLogHasMovedAwayHoldsUpNoOther(t *testing.T) {
 	w.log.moved.Store(false)
 	w.run(5)
 	r.requireWhole(3)
+}
+
+func TestAWriterThatWaitsForItsLeaderGivesUpItsTurn(t *testing.T) {
+	h := Open(Config{Dir: t.TempDir(), Layout: testLayout, Standby: func(int) bool { return true }})
+	w := newWriter(h.Region(0))
+	w.clockMs.Store(beginMs + stretchMs)
+	w.encodeMore(t.Context())
+	w.askedPeers = time.Now().Add(time.Hour)
+	ctx, cancel := context.WithCancel(t.Context())
+	cancel()
+	if w.leaveToPeers(ctx, &queued{stampMs: beginMs}); len(h.encoding) > 0 {
+		t.Error("it kept the other regions from being written")
+	}
 }
 
 func TestAStretchIsNotLostWhileAPeerIsSilent(t *testing.T) {
