@@ -202,3 +202,7 @@ History's queues pinned every cut while their writers waited for a core. A node 
 
 ## A node without logs never saved the splits
 It has no data directory, so it warned every ten seconds, and after a restart knew only the first layout until a replica told it. We saw the warning in a test's log. It now makes the directory.
+
+## One label took a name from its vessel
+Just after an outage, a coasting vessel's only fresh label was a passer-by's, and a handover named the vessel by that alone. Ten seconds later the neighbour moved the name to the passer-by, and showed the
+vessel a second time under the other's id, for 6 s (`coastpic faults --outages`, seed 77). One label no longer moves a name that is in use. Replaying that run's history with the fix shows the vessel once.

@@ -138,7 +138,7 @@ func (s *step) adopt() {
 				continue
 			}
 			v, bearer := &s.vessels[g], bearers[handed.ID]
-			if bearer == v || bearer != nil && (bearer.Shown || s.holdsAny(bearer, handed.Labels)) || v.Shown && !handed.olderThan(v.Name) {
+			if bearer == v || bearer != nil && s.keepsName(bearer, handed.Labels) || v.Shown && !handed.olderThan(v.Name) {
 				continue
 			}
 			if v.Shown {
@@ -162,10 +162,10 @@ func (s *step) bearers() map[ID]*vessel {
 	return bearers
 }
 
-// holdsAny reports whether one of the labels is still a vessel's. A handover is many seconds old, and
-// its other labels may have gone over to a vessel that was passing.
-func (s *step) holdsAny(v *vessel, labels []SiteLabel) bool {
-	return slices.ContainsFunc(labels, func(label SiteLabel) bool {
+// keepsName reports whether a vessel keeps its name though the handed labels are mostly another's. A
+// handover is many seconds old, and they may have gone over to one that was passing. A single label proves nothing.
+func (s *step) keepsName(v *vessel, labels []SiteLabel) bool {
+	return v.Shown || len(labels) == 1 || slices.ContainsFunc(labels, func(label SiteLabel) bool {
 		g := s.recognise([]SiteLabel{label})
 		return g != associate.None && &s.vessels[g] == v
 	})
