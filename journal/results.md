@@ -122,17 +122,24 @@ The final:
 
 ## Offline speed
 
-`coastpic fuse` on 130 s of the full coast, binary in and out, seeds 8401 to 8403. The machine had 32 AMD EPYC threads and ran nothing else; `446813c` and `baseline` ran in turn.
+`coastpic fuse` on 130 s of the full coast, seeds 101 to 103, reading and writing files on disk. The machine had 32 AMD EPYC threads and ran nothing else of ours, though its host had other tenants.
+`baseline`, which has no audit, `e841624` and `9d9355e` ran in turn. The figures are thousands of reports per core-second, and the target is 300.
 
-| | thousands of reports per core-second, on 4 threads | on all 32 | peak memory, MiB |
+| | `baseline` | `e841624` | now |
 | --- | --- | --- | --- |
-| *limit* | 300 | | 1,024 |
-| `baseline`, which has no audit | 175, 203, 209 | 138, 150, 151 | 1,678 to 1,937 |
-| now | **206, 227, 211** | **136, 145, 142** | 901 to 932 |
+| binary, one thread | | | 362, 346, 321 |
+| binary, four threads | **205, 176, 201** | **240, 255, 242** | 325, 319, 303 |
+| binary, all 32 allowed, of which it now takes six | **130, 131, 144** | **142, 143, 145** | **256, 263, 227** |
+| the same: elapsed, s | 17.3, 11.6, 9.9 | 12.3, 12.1, 11.5 | 11.8, 11.5, 12.9 |
+| JSON Lines in and out, four threads | | **160, 157, 188** | **245, 238, 174** |
+| JSON Lines, all 32 allowed | | | **204, 211, 181** |
+| peak memory, MiB (the limit is 1,024) | **1,670 to 1,930** | 904 to 932 | 868 to 917 |
 
-**The speed is missed by 30%,** and more threads make each dearer. [speed-fusion.md](speed-fusion.md) has what was gained, and what we took for a gain.
+**The target is met in binary on up to four threads, narrowly. It is missed by 12 to 24% with the default threads, and by 18 to 42% in JSON.** In one pair of the JSON runs the new code was the slower; all of its runs on that seed were
+slow, and we suspect the host. An earlier run of much the same code as `e841624` gave 206 to 227 on four threads, so machines of this kind differ by 15%. [speed-offline.md](speed-offline.md) has what was gained, and why more threads make each dearer.
 
-Stone Soup, with a spatial pre-gate, fused 743 to 797 reports a core-second where we fused 154,000 to 178,000 of the same 81,729: **223, 218 and 207 times**, against a target of 200. That was on a busy machine.
+Stone Soup, with a spatial pre-gate, fused 480 to 502 reports a core-second where we fused 242,000 to 271,000 of the same 81,729: **539, 509 and 504 times**, against a target of 200. The three ran at once, on a core each.
+Do not read that as a gain on the 207 to 223 that we measured before: Stone Soup was a third slower on this machine, and so short a recording gains most from the pictures that `fuse` now skips.
 
 ## The live coast on one machine
 

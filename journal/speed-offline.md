@@ -1,14 +1,15 @@
 # What `fuse` spent that it did not need to
 
 After [the first round](speed-fusion.md), `coastpic fuse` took 206,000 to 227,000 reports a core-second on four threads, and only 136,000 to 145,000
-when it could use 32. The target is 300,000. **No change here alters a byte of any picture:** old and new were compared with `cmp` on `coast`, `strait`, `wrong-all` and `coast+foreign`.
+when it could use 32. The target is 300,000. **The pictures are the same bytes:** each change was compared with the code before it on 70 s of `coast`, and most also on `strait`, `wrong-all` or `coast+foreign`.
 
-RESULTS
+**Binary files now meet the target on one thread or four. With the default of six threads they miss it, and JSON misses it everywhere.** The figures are in [results.md](results.md#offline-speed).
 
 ## Why many threads cost more
 
-We suspected spinning, the collector, and tasks that were too small. The scheduler was under 1% of the profile, and the collector rose from 3% to 9%.
-All the rest was the same functions running slower. COPIES
+We suspected spinning, the collector, and tasks that were too small. The scheduler was about 1% of the profile, and the collector 9%, against 3% on two threads.
+All the rest was the same functions running slower. That is the machine and not the program: 32 separate processes of one thread, which share nothing,
+got 179,000 to 185,000 each, where one alone got 321,000. Its threads are probably the halves of 16 cores, and they share a cache and their way to memory; the guest is not told.
 
 And the threads bought nothing. One goroutine admits every scan, which took about 3 s of a run of 4.4 s, so the others worked in bursts and then waited.
 50 s of the coast, part of the way through this work, two runs each:
@@ -26,7 +27,7 @@ The first row is from the quiet machine. For the others, old and new ran at the 
 
 | change | gain |
 | --- | --- |
-| the heap in pages of 2 MiB, which this Linux gives only on request | 8 to 16%; but only 1 to 4% on an Intel machine with a far larger cache |
+| the heap in pages of 2 MiB, which this Linux gives only on request | 8 to 16% (one run each, on one to 32 threads); but only 1 to 4% on an Intel machine with a far larger cache |
 | no pictures for the seconds after the last scan | 11% on 70 s of the coast; next to nothing on a day's |
 | vectors passed by value; the groups taken from the sort that lays the sources out; an MMSI vote only where there is one to compare; twins counted only on finals | 6% |
 | scans decoded into the memory of earlier ones, and JSON written without a call for each copy | 6% in binary, 9% in JSON |
