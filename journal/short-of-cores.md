@@ -8,7 +8,7 @@ In [the last fault check](fault-checking.md#the-last-check) one kill took three 
 A shortage of perhaps a fifth had cost two thirds, so something was feeding on it.
 
 To get that on one machine we pinned each node to two cores, and ran beside each core a real-time process that takes a set share of every 2 ms. With 42% taken, `coastpic check` on the
-full coast was well until a node was killed for 8 s. It collapsed 14 s after the node came back, and 110 s later was still refusing more than it accepted, with a node at 6 GiB.
+full coast was well until a node was killed for 8 s. It collapsed about 15 s after the node came back, and 110 s later was still refusing more than it accepted, with a node at 6 GiB.
 The machine was shared, at load averages up to 110, and the checker nearly filled its own two cores. So the local runs only chose what to try. Each is one run.
 
 ## What fed it
@@ -18,7 +18,7 @@ The machine was shared, at load averages up to 110, and the checker nearly fille
 | History's writers fell behind, and their queues pinned every cut with its picture. A larger heap costs more to collect. A queue that overflowed was replaced by a replay, which computes every final again, and went on until it had caught up | the replica hands over a digest as it computes, so no cut waits. At most 524,288 reports wait on a node, and the rest are read from the log. A replay ends where the queue takes over |
 | A picture that came late had left the window, and was recomputed from history, up to ten finals for one request. After a second the next replica was asked as well, and then the third | history waits for a spare core, a replica that is still heard has 5 s, and a stream never has a revision recomputed |
 | Other replicas computed revision 0 too when its leader took 500 ms | a node with no core to spare waits 1.2 s, as long as it still hears the leader |
-| A claim's votes were given up after 250 ms and asked for again, so busy voters answered questions that nobody awaited. That was 808 of the 1,377 scans that failed after they had left the queue, in one run | a majority is awaited for 1 s |
+| A claim's votes were given up after 250 ms and asked for again, so busy voters answered questions that nobody awaited. That was 808 of the 1,380 scans that failed after they had left the queue, in one run | a majority is awaited for 1 s |
 | A node whose peers took 400 ms to tell the time called itself cut off, and gave up every scan under way | a late answer counts as being heard, and a node that is itself behind does not judge |
 | The collector had the least room just when the heap was largest | the wider room of a storm now applies whenever the node is behind |
 | A stream of all revisions is in order, so revisions held up revision 0 until the reader skipped whole seconds | it is spared those that are 2 s late, or replaced |
@@ -68,11 +68,21 @@ The second column has other savings too, of about a tenth of a node's time in he
 - **Late links, and ten consoles of every revision** (265 MB/s), on two cores: those consoles missed 374 of their 600 seconds, if all the misses were theirs. We guessed that revisions were computed too late, and passing over late ones gave 334.
   The streams could not be written fast enough. Sparing them replaced revisions gave 38, with a quarter fewer revisions delivered. Revisions still miss their 2 s there: the median is 1.9 s and the p99 3.4 s.
 
-DEEP
+Both checked runs of the new version kept every row of safety but one, which was new that hour: a report was in two regions' finals 46 and 6 times. The cases listed were the same two neighbouring tracks in both runs ([seams.md](seams.md)).
+
+## Far too few cores, for long
+
+Last, on one machine, we left each node about 0.75 of a core for 200 s, where it needs 0.9. We did that twice. **No node grew past 2.9 GiB.**
+For the first 100 s the cluster accepted from 60% of the reports to all of them, and the rest were answered `retry`. **By the time that history was two minutes behind it had fallen to about a fifth, and pictures took 3 s or more.**
+In the second run that followed the writers' ceasing to give way; in the first it began earlier. Something must be given up there, and we keep the history.
+
+Given 1.2 cores again, both were answering every report within 16 s, while the load went on. But in the first, history stayed 200 s behind with cores idle: a writer that went back to waiting for its leader slept with the
+node's only turn to encode. In the second, with that mended, history had caught up after 56 s.
 
 ## What is left
 
 - Every replica computes every final, however short of cores. That is a fifth of a node, and only the leader's is urgent.
 - Repeats are still logged, and refusing plain sites' backlogs takes the cores that a recovery needs.
 - A returning node starts from the newest closed stretch, so writers that are behind make it slower.
+- While a disk refuses history altogether, the verdicts of refused records are still kept until it is written: tens of bytes for most records, and without a bound.
 - Raft's own judgement that a node is cut off, after at most 700 ms without a beat, is unchanged.
