@@ -206,3 +206,7 @@ It has no data directory, so it warned every ten seconds, and after a restart kn
 ## One label took a name from its vessel
 Just after an outage, a coasting vessel's only fresh label was a passer-by's, and a handover named the vessel by that alone. Ten seconds later the neighbour moved the name to the passer-by, and showed the
 vessel a second time under the other's id, for 6 s (`coastpic faults --outages`, seed 77). One label no longer moves a name that is in use. Replaying that run's history with the fix shows the vessel once.
+
+## A young track lost its name on one side of a seam
+A track was 4 s old when an outage began, and had been handed over with a course. Its own region kept no name for so young a track, and founded it anew, while the neighbour showed it by the old name and course:
+one vessel twice, for 2 s (`coastpic faults --outages --splits`, seed 82). A track with a course now keeps its name (`TestAYoungTrackWithACourseKeepsItsIDThroughASilence`).

@@ -103,6 +103,27 @@ func TestALostReceiptChangesNothing(t *testing.T) {
 	}}.run(t)
 }
 
+// The vessel is three seconds old when its sites fall silent, and has just been handed over with a course.
+func TestAYoungTrackWithACourseKeepsItsIDThroughASilence(t *testing.T) {
+	layout, ids := halvedCoast(), map[string]bool{}
+	east := region.New(layout, 1)
+	for second := range int64(60) {
+		var record region.Record
+		if second < 4 || second >= 30 {
+			record.Scan = &api.Scan{Site: "b", TimeMs: epochMs + 1000*second, Tracks: []api.Report{parseReport("1,e=50", float64(second))}}
+		}
+		_, cuts := east.Apply(epochMs+1000*second, record)
+		for _, cut := range cuts {
+			for _, track := range cut.Tracks() {
+				ids[track.ID] = true
+			}
+		}
+	}
+	if len(ids) != 1 {
+		t.Errorf("it had the ids %v", ids)
+	}
+}
+
 // Nothing comes for 40 s. The site then has the same vessel under its label, or has restarted and given it to another.
 func TestAnIDOutlastsASilenceButNotAReusedLabel(t *testing.T) {
 	for after, wantIDs := range map[string]int{"1,e=5000,ve=4": 1, "1,e=5600,ve=4": 2, "2,e=5000,ve=4": 2} {

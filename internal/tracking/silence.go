@@ -64,7 +64,9 @@ func (s *step) noteSilenced(g int32) {
 	silent := func(i int32) bool {
 		return s.sites[s.sources[i].Site].NewestMs-s.sources[i].timeMs <= scanSlackMs
 	}
-	if !v.Confirmed || !v.established() || !slices.ContainsFunc(group.Members, silent) {
+	// However young it is, a neighbour that has its course will give it this name again.
+	known := v.established() || v.Course.ID == v.ID
+	if !v.Confirmed || !known || !slices.ContainsFunc(group.Members, silent) {
 		return
 	}
 	track := SilencedTrack{Name: v.Name, EndedMs: s.TimeMs, Point: group.Point}
