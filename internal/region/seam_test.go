@@ -7,6 +7,7 @@ import (
 	"coastpic/api"
 	"coastpic/internal/coast"
 	"coastpic/internal/region"
+	"coastpic/internal/tracking"
 )
 
 // halvedCoast has its seam through the origin.
@@ -101,6 +102,30 @@ func TestALostReceiptChangesNothing(t *testing.T) {
 		h := part.Record.Handover
 		return h != nil && (second >= 29 || second >= 20 && h.From == part.Region)
 	}}.run(t)
+}
+
+// A vessel is handed over by its own label, and then by that of one which lies beside it. It crosses later.
+func TestOneLabelDoesNotTakeANameFromItsVessel(t *testing.T) {
+	layout, name := halvedCoast(), tracking.Name{ID: 7, BornMs: 1}
+	east, crossed := region.New(layout, 1), false
+	for second, label := range map[int64]string{5: "1", 15: "2"} {
+		handed := tracking.HandedTrack{Name: name, Labels: []tracking.SiteLabel{{Site: 1, Key: tracking.KeyOf(label)}}, Lat: originLat, Lon: -1}
+		east.Apply(epochMs, region.Record{Handover: &region.Handover{To: 1, TimeMs: epochMs + 1000*second, Tracks: []tracking.HandedTrack{handed}}})
+	}
+	for second := range int64(60) {
+		reports := []api.Report{parseReport("1,e=-100,ve=3", float64(second)), parseReport("2,e=-100,n=100", float64(second))}
+		_, cuts := east.Apply(epochMs+1000*second, region.Record{Scan: &api.Scan{Site: "b", TimeMs: epochMs + 1000*second, Tracks: reports}, Copy: true})
+		for _, cut := range cuts {
+			for _, track := range cut.Tracks() {
+				if crossed = true; track.ID != name.ID.String() {
+					t.Fatalf("it crossed as %s, not as %s", track.ID, name.ID)
+				}
+			}
+		}
+	}
+	if !crossed {
+		t.Error("it was never shown")
+	}
 }
 
 // The vessel is three seconds old when its sites fall silent, and has just been handed over with a course.
