@@ -1,8 +1,38 @@
 # Scale: from one coast to ten
 
 The question is whether ten coasts fit on 32 machines of four cores, and whether a report costs the same there as on three.
-**A report costs the same, but the delays miss.** Picture p99 was 482, 634 and 1,242 ms against a limit of 500, and failures in the strait
-held its pictures for up to 5.9 s against a limit of 2. One region on three machines is the cause; the average machine is 57% busy.
+**They do, once the cluster has had two minutes to find the strait.** Picture p99 was 358 to 408 ms against a limit of 500. Through failures the worst picture took
+1.6 s in one run and **2.1 s** in the other, against a limit of 2.
+
+## Ten coasts now
+
+`887e09f`, with no setting and no command: regions [split, move and change leader by themselves](hot-regions.md). The machines were as [below](#how-it-was-measured), but the load had 16 of its own.
+Each of our runs starts from empty disks and measures 40 s after **135 s** of warm-up, in which the strait split once or twice and 23 to 30 regions moved. We did not time those first two minutes.
+`baseline`, which does not adapt, ran once on the same machines afterwards, for 40 s after 25.
+
+| seed | picture p50 / p99 / worst, ms | missed, of 160,000 | strait's p99 | acknowledgement p99 | `retry` | busiest node's cores | largest, MiB | cores for 100,000 |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 9401 | 170 / 384 / 1,161 | 0 | 403 | 78 | 0 | 1.65 | 2,191 | 3.03 |
+| 9402 | 165 / 358 / 1,187 | 0 | 404 | 84 | **1.6%** | 1.55 | 1,980 | 3.06 |
+| 9403 | 198 / 408 / 1,135 | **2** | 434 | 107 | 0 | 1.77 | 2,146 | 3.34 |
+| `baseline`, 9406 | 281 / **2,252** / missed | **1,200** | 2,250 | 7,659 | **8.4%** | 2.00 | 4,846 | 3.88 |
+
+Every report of ours was answered, every final came within 11.6 s, and no version went back. The last 15 s of 9403 were scored in the strait's four regions: ANEES 0.40 in revision 0,
+99.90% inside the 99% ellipse, none of 370,000 tracks below the floor, and each id once. The other runs were not scored, and the checker of promises has not run at this size.
+
+All of 9402's `retry` fell on one of eight processes of sites, which also had 245,000 reports that were over 10 s late before they were sent. We take it for one large site's backlog, but did not trace it;
+100,000 more than those ended `late`. We did not trace the two missed pictures either. These machines lost little to other tenants, so some of the gain over the earlier runs may be theirs.
+
+Two further loads ran on 9403's cluster, for 50 s each. The leader of the strait's busiest region was frozen for 8 s, and 15 s later it was killed and started again after 5 s.
+
+| seed | worst picture around the freeze | from the kill on | missed | `retry` |
+| --- | --- | --- | --- | --- |
+| 9404 | 1,605 ms | 957 ms | 0 | 0.36% |
+| 9405 | **2,106 ms** | 1,214 ms | 0 | 0.07% |
+
+That is two runs and not three. Three coasts were not run again, so the rise in cost from one coast to ten is that [measured earlier](#the-cost-of-a-report).
+
+The rest of this page is the earlier round, which found the bottleneck: one region on three machines.
 
 ## How it was measured
 
@@ -15,7 +45,7 @@ that runs on their own cores, and with the kernel's share it added about 0.9 cor
 
 The `three-coasts` scenario is ours: 480 sites, 36,000 vessels, 5,000 of them in the strait, and 1,200 consoles.
 
-## Ten coasts: 1.2 million reports a second, and 4,000 consoles reading 440 MB/s
+## Ten coasts at `2d55cf8`: 1.2 million reports a second, and 4,000 consoles reading 440 MB/s
 
 | seed | picture p50 / p99 / worst, ms | strait's p99 | acknowledgement p99 | `retry` | never answered | busiest node's cores | largest, MiB |
 | --- | --- | --- | --- | --- | --- | --- | --- |
@@ -46,7 +76,7 @@ In 8103, n11 also drew every revision 0, on a machine that was 87% busy with 7% 
 slow disk, and not for a slow processor. Its profile from 8101's warm-up has no one hot spot: fusion 22%, the log and bus 17%, the collector 11%, decoding its own
 pictures to answer peers 10%, history 8%. The votes on claims took 1.5% of a node or less, and the repair of seams 0.6% on the one that we looked at.
 
-## Through failures: missed
+## Through failures at `2d55cf8`: missed
 
 One run, seed 8104, measured for 53 s. Each failure hit whichever node then led the strait's larger region. Its pictures already took 0.6 to 1.1 s before the first.
 
@@ -77,12 +107,6 @@ Cores are those of the nodes' processes, for each 100,000 reports a second. The 
 \* Half of the sites' results for 8114, and all for 8112, were lost when we stopped the cluster before their last late scans. Those costs use the rate of the other two seeds.
 
 The limit is a rise of 25%, and the medians meet it. The dearest run of ten coasts is 26% above the cheapest of one, as is the dearest of one. None of the small runs was scored.
-
-## Not measured
-
-`baseline` has never run on ten coasts. Nor has a live split, which needs 220 s if the region has moored vessels, and there was no rebalance this time.
-The split is the first thing to try, as it [halves that region's fusion](live-split.md). The second is to move leadership to the replica that fuses fastest.
-Both [have since been built](hot-regions.md).
 
 ## Earlier, at `1703878`
 
