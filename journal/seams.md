@@ -92,6 +92,10 @@ so a box now also chooses the regions within 300 m of it. The 20 are vessels tha
 A sweep without faults then found that we had broken corners: on 3 of 14 seeds of `antimeridian` an id was doubled for 16 s or more. A course that is never changed can run far from its vessel, and was sent only to
 the regions that heard the *course*. It now goes to those that hear the vessel. On seeds 1 to 24 (3.0 million track-seconds) no final doubles an id, and revision 0 does so three times.
 
+**Long outages still leave doubles.** On `antimeridian`, seeds 1 to 24, the model's 72 long outages leave 11 ids and 59 vessels twice in 2.7 million final track-seconds, and its short ones 3 and 6 (at `64b3b14`).
+Live clusters showed [three ways](bugs-found.md) in which two regions come to name a vessel differently, and two are mended. In the third, names swap while handovers are under way. Three lines in `adopt` cured that run's replay,
+by letting no vessel take back a name that it gave up within 20 s, but took the model's 59 only to 56. They are not in.
+
 **It is still not impossible.** Two logs cannot be written to together, so a fault must cost a double, a gap or a wait. We weighed two designs that rule doubles out, and built neither:
 
 | design | why not |
