@@ -56,6 +56,7 @@ Power loss and slow or full disks need the right to mount a loop device, and are
 	flags.StringToIntVar(&o.Settings, "set", nil, "numbers for every node's configuration, such as split_above_reports_per_second=50")
 	flags.DurationVar(&o.PlainTimeout, "plain-clients", 0, "sites and consoles use only JSON, and sites resend a scan at once after this `timeout`, such as 2s")
 	flags.BoolVar(&o.Outages, "outages", false, "make every fault a loss of the majority for 8 to 35 s")
+	flags.BoolVar(&o.Leaders, "leaders", false, "make every fault strike a leader just as it hands vessels over to its neighbours")
 	flags.BoolVar(&o.Splits, "splits", false, "keep splitting regions as the faults strike")
 	cobra.CheckErr(cmd.MarkFlagRequired("dir"))
 	root.AddCommand(cmd)

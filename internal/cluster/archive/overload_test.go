@@ -121,3 +121,18 @@ func TestAStretchIsNotLostWhileAPeerIsSilent(t *testing.T) {
 		t.Error("a stretch that both lack was not called lost")
 	}
 }
+
+func TestWhileOneWriterStarvesItsPeersExportAndItGivesNoPart(t *testing.T) {
+	w := newWorld(t, 3)
+	r := w.replicas[0]
+	defer r.starve(40)()
+	w.run(150)
+	w.eventually("the writer is overdue", r.writesOverdue)
+	for _, peer := range w.replicas[1:] {
+		peer.requireExport(0, endOfTime)
+	}
+	lines := 0
+	if err := r.Reports(t.Context(), 0, endOfTime, func(*api.LoggedReport) error { lines++; return nil }); lines > 0 || !errors.Is(err, ErrBusy) {
+		t.Errorf("the starved replica exported %d reports, and said %v", lines, err)
+	}
+}

@@ -10,6 +10,7 @@ import (
 
 	"coastpic/client"
 	"coastpic/internal/cluster/admin"
+	"coastpic/internal/region"
 	"coastpic/internal/trial/promises"
 )
 
@@ -156,6 +157,23 @@ func whileArchiving(k kind) episode {
 		d.wait(0.05, 0.3)
 		end := d.strike(k, "while archiving", d.chance.Perm(len(d.machines))[d.chance.IntN(len(d.machines)):]...)
 		d.wait(0, 2)
+		end()
+	}
+}
+
+// whileHandingOver strikes a leader just after a final that has handovers, which it alone sends at first.
+func whileHandingOver(k kind) episode {
+	return func(d *director) {
+		const everyMs = 3000
+		victim, pick := d.chance.IntN(len(d.machines)), d.chance.Int()
+		if regions := d.regions(); len(regions) > 0 {
+			victim = max(0, d.named(regions[pick%len(regions)].Leader))
+		}
+		untilMs := everyMs - (time.Now().UnixMilli()-region.CutMs(0, region.FinalRevision))%everyMs
+		d.sleep(time.Duration(untilMs) * time.Millisecond)
+		d.wait(0, 0.08)
+		end := d.strike(k, "", victim)
+		d.wait(1, 3)
 		end()
 	}
 }

@@ -37,6 +37,7 @@ type Options struct {
 	Faults   int            // at least this many of the long set; 0 for the short set
 	Volumes  bool           // give each node a file system of its own, without which some kinds are left out
 	Outages  bool           // strike only with long losses of the majority
+	Leaders  bool           // strike only leaders, as they hand over
 	Splits   bool           // keep asking for splits, each just as a fault strikes
 	// PlainTimeout, if set, has sites and consoles use only the contract's JSON, and sites wait this long for an answer.
 	PlainTimeout time.Duration
@@ -122,10 +123,8 @@ func (d *director) direct(o Options) {
 		episodes = shortSet()
 	}
 	for !d.over() && (len(d.faults) < o.Faults || o.Faults == 0 && len(episodes) > 0) {
-		if len(episodes) == 0 && o.Outages {
-			episodes = []episode{longOutage(killed), longOutage(frozen), longOutage(cutOff)}
-		} else if len(episodes) == 0 {
-			episodes = d.longSet()
+		if len(episodes) == 0 {
+			episodes = d.nextSet(o)
 		}
 		before := len(d.faults)
 		episodes[0](d)
@@ -138,4 +137,14 @@ func (d *director) direct(o Options) {
 		}
 	}
 	d.sleep(coolDown)
+}
+
+func (d *director) nextSet(o Options) []episode {
+	switch {
+	case o.Outages:
+		return []episode{longOutage(killed), longOutage(frozen), longOutage(cutOff)}
+	case o.Leaders:
+		return []episode{whileHandingOver(killed), whileHandingOver(frozen), whileHandingOver(killed), whileHandingOver(cutOff)}
+	}
+	return d.longSet()
 }
