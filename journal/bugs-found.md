@@ -83,7 +83,7 @@ These were found by the checker ([fault-checking.md](fault-checking.md)).
   The admitted node now remembers the missing one's disk as old, and the test demands that the gate catch it.
 - **Catch-ups starved each other.** A leader queued up to 64 MB for a lagging node, on the connection that also carries votes. We had cut one of JetStream's
   timers from 5 s to 1 s, to shorten a sleep. It is also how long a catch-up waits for its first record, so those behind the queue gave up, again and again.
-  Found in the logs of run C, where one node had 164 such stalls. `BenchmarkCatchUpOverSlowLinks` needs 8 s at the least:
+  Found in the logs of a run of the full coast, where one node had 164 such stalls. `BenchmarkCatchUpOverSlowLinks` needs 8 s at the least:
 
   | on its way at once | patience | runs | time | stalls |
   | --- | --- | --- | --- | --- |
@@ -210,3 +210,7 @@ vessel a second time under the other's id, for 6 s (`coastpic faults --outages`,
 ## A young track lost its name on one side of a seam
 A track was 4 s old when an outage began, and had been handed over with a course. Its own region kept no name for so young a track, and founded it anew, while the neighbour showed it by the old name and course:
 one vessel twice, for 2 s (`coastpic faults --outages --splits`, seed 82). A track with a course now keeps its name (`TestAYoungTrackWithACourseKeepsItsIDThroughASilence`).
+
+## Two regions swapped their names for a vessel (not fixed)
+Its id changed just before it crossed a seam, after an outage of 35 s. Each region then took the other's name from a handover 10 s old, and went by that name's course: the vessel was in no final for 4 s, and in two for 12
+(`coastpic faults --outages`, seed 85). [fault-checking.md](fault-checking.md#the-last-check) has a mending that was tried on that run alone.

@@ -1,7 +1,98 @@
 # Checking the promises under faults
 
 The checker and the faults were written from the contract and the public interface, apart from the service. [docs/promises.md](../docs/promises.md)
-says what is checked and how to run it. This is what was run, what it found, and where the checker itself was wrong. [The last check](#the-last-check) has the figures of the full coast.
+says what is checked and how to run it. This is what was run, what it found, and where the checker itself was wrong. The newest comes first.
+
+## The last check
+
+Somebody who had written neither the service nor the checker ran it on `887e09f`, and again on `f6293fc`, which fixes one of the two bugs that it found.
+**On `f6293fc` all fifteen rows of safety were kept,** under 445 faults, with 8.9 million acknowledged reports and 23,234 finals recomputed.
+**The other bug is not fixed:** it showed a vessel twice for 12 s, once in 42 long outages. And while one machine failed, a late report's revision often took more than its 2 s.
+
+### On one machine
+
+Each cluster had two or three cores of a shared machine, and its nodes' file systems were in memory. *Seamy* is a strait of 250 to 400 vessels among 200 others, with two sites to a region.
+
+| nodes | traffic and faults | `887e09f`: seeds, faults | safety | `f6293fc`: seeds, faults | safety |
+| --- | --- | --- | --- | --- | --- |
+| 3 | `make faults` | 1 to 6, 242 | kept | 1 to 6, 242 | kept |
+| 3 | splits, JSON clients | 81, 36 | kept | 88, 38 | kept |
+| 3 | seamy | 79, 31 | kept | 91, 30 | kept |
+| 3 | seamy, leaders | 84, 40 | kept | 93, 36 | kept |
+| 3 | long outages, splits | 82, 6 | **a vessel twice for 2 s** | 82, 6 | kept |
+| 3 | seamy, long outages | 77 and 85, 12 | **85: a vessel twice for 12 s** | 77, 85 and 94, 18 | kept |
+| 5 | seamy | 80, 22 | kept | 92, 24 | kept |
+| 5 | seamy, leaders | 87, 36 | kept | | |
+| 5 | splits and moves | 83 and 86, 51 | kept | 89 and 90, 51 | kept |
+
+That is every run that was made. On `f6293fc`, 11 splits took effect and 3 replicas moved. ANEES was never above 0.49.
+
+- **Seed 82 is fixed.** A track was 4 s old when the outage began. It had been handed over, but was too young for its own region to keep its name, so the two regions came to show it under different ids and rules.
+  With `f6293fc`, that run's own history shows it once.
+- **Seed 85 is not fixed,** though it passed the second time: a seed does not fix how processes interleave, and the first run's history still shows the vessel twice under `f6293fc`.
+  After an outage of 35 s, a coasting track was merged into a new one just before it crossed. Handovers are 10 s old, and a region that does not show a vessel takes whatever name it is handed, so the two regions **swapped names.**
+  Each went by its own name's course: neither showed the vessel for 4 s, and both for 12, until the older name won.
+  If a vessel never takes back a name that it gave up within 20 s, that history shows it once in every second. We did not keep that change, having tried it on nothing else.
+- **Leaders were struck as they handed over** (`--leaders`): killed, frozen or cut off within 80 ms of a final that has handovers. In seed 87 we also read the logs, four minutes in.
+  None of 1,848 handovers was missing or lacked its receipt. 135 were logged over 0.6 s after their final, as a follower's are, and the latest after 1.6 s of the 10 allowed.
+- **Restarted nodes know repeats.** From 150 s into a run, `TestALateRestartStillKnowsRepeats` kills one node or all, with the ledgers whole, gone or cut short, and at once sends each the last two minutes again, partly altered.
+  On each commit, all of its 5,300 scans got the right `duplicate`, `conflict` and `late`. The checker's own repeats are too few, and never older than 100 s.
+
+The worst delays while one machine alone failed, on either commit, in seconds. The limits are 2, 2 and 12.
+
+| | picture | revision | final |
+| --- | --- | --- | --- |
+| `make faults` | 1.6 | **2.6** | 11.7 |
+| leaders killed, frozen or cut off as they hand over, seamy | 1.1 | **3.0** | 11.4 |
+| all other runs; the worst picture and revision were under delay and loss | **2.1** | **4.7** | 11.3 |
+
+Away from faults they were 0.2, 1.8 and 10.8. The only reports refused outside outages and overlapping faults were sent in the second before an outage.
+
+### On separate machines
+
+The full coast was last struck on `3849910`, [below](#the-full-coast-on-446813c-and-3849910).
+
+### Tests that had failed once
+
+`make test` passed on a fresh clone of `887e09f` in 6 min 7 s, on four cores, with Go's caches warm. Three tests had each failed on a machine at a load of 100, so we ran them again and kept all output.
+
+| test | in memory, on one core or two, with and without busy loops | on a disk, on two cores with 6 or 16 busy loops |
+| --- | --- | --- |
+| `TestASnapshotThatCannotBeReadIsSetAsideWithItsRaftLog`, since its fix | 16 of 16 passed | 24 of 24, under the race detector |
+| `TestEveryNodeIsReplacedWhileSitesReport` | 12 of 12 | 12 of 12 |
+| `TestARegionSplitsWhileNodesDie` | 12 of 12 | **11 of 12** |
+
+That failure was one id twice in revision 0, in the very second in which a node was killed. By the clock, a vessel was then 2 m from the seam, and its id was about 16 s old, so that it had no course yet.
+This is a [known limit](../docs/promises.md#3-one-picture-which-only-moves-forward), and against the contract, so the test stays as it is. Its vessels sail from before the program is built, so a machine's speed decides which seconds they cross in.
+
+### What is promised, and what the checker cannot see
+
+We listed the promises afresh, from the five, the contract and the documents.
+
+| promise | the checker holds it to | it does not see |
+| --- | --- | --- |
+| 1. Saved means durable | every acknowledged report is in the export, and in the margins; none is acknowledged without a majority | a disk that lies about `fsync` |
+| 2. At most once | one accepted line for each identity; a refused report in no picture; `conflict`, `late` and `invalid` have a cause | a repeat over 100 s old; an altered repeat that is called `late` and not `conflict`. The test above sees both |
+| 3. One picture | one content for a version, on every node and in history; finals recompute; no stream goes back | tracks in the compact stream. The recomputation uses the service's own code and the handovers as logged, so a wrong or missing handover passes |
+| The regions show each vessel once | no id, vessel or report in two regions' **finals** | a double in an earlier revision, where an id twice is only counted (up to 3 times in a run); **a vessel that no region shows,** as for 4 s in seed 85; two ids that share no label |
+| An id stays with its vessel | nothing. The scorer counts changes, without faults | changes of id under faults, and whether `was` lists them |
+| 4. On time | revision k lists no report older than one acknowledged in time; the delays of pictures, revisions and finals | a label left out altogether; a stale copy from the margin before the final; a final's delay beyond 14.5 s |
+| 5. Never overconfident | ANEES and coverage over the whole run, and the floor for each track | pictures that came over 4 s late, **so those of outages;** a bad few seconds within a good mean; wrong sites under faults |
+| The rest of the interface | that exports and old pictures are given once the faults are over | `flags`, `/v1/sites`, tokens; how soon history answers meanwhile; nodes being added or drained |
+
+### One vessel under two ids
+
+*A final shows each vessel once* counts tracks that share half of their labels. That is the contract's own sentence, which covers every revision and so asks for more than the row.
+*No report is in two regions' finals* is not in the contract's words, for two regions may each judge a label to be a different vessel's. But that report then weighs in two tracks, against the plain sense of promise 2. Both rows stay.
+
+**Both can fail with no fault.** The full coast broke the second 46 times in 2.4 million track-seconds under single faults, so we held faultless offline runs against their truth:
+
+| run | final track-seconds | two vessels, with one label placed differently | one vessel under two ids |
+| --- | --- | --- | --- |
+| `coast`, seeds 1 and 7, before `9d9355e` | 3.6 million | 2 | 6: one dark vessel with one radar label |
+| seamy, 1,200 vessels, seeds 1 to 4, `9d9355e` | 1.2 million | 2 | 0 |
+
+The first sort shared one label of 10 or more, as did the five of the 46 that were printed.
 
 ## Choices
 
@@ -10,7 +101,7 @@ label and values, and when it was sent and answered. A picture is kept as its di
 and reading the exports back and recomputing the finals took about three minutes. The price is that a record cannot be checked again later.
 
 **Recomputing from a region's own records.** We first meant to feed the exported reports to `coastpic fuse`. That is exact only if no copy to a
-neighbour and no handover was ever too late, and any loss of the majority breaks that: the short set's first run lost 147 copies, and run B lost 389,258. So the export
+neighbour and no handover was ever too late, and any loss of the majority breaks that: the short set's first run lost 147 copies, and one of the full coast 389,258. So the export
 got `margins=true`, and each region is recomputed from what it accepted, in order of the records' own times. The seams are checked apart: a report acknowledged
 in time must have its copies, and a copy must be of a report that counts at home.
 
@@ -19,120 +110,41 @@ NATS passes addresses on and would get round a proxy for each pair. They delay a
 
 **A real ext4 for each node.** Its shutdown request drops what was not synced, as a power cut does. Two of the bugs showed only there.
 
-## Five nodes, and every final
+## Earlier checks
 
-Somebody who had written none of the service listed the promises again, and checked the changes to seams, restarts, history and placement as they were made. Each new check has a planted break.
+The bugs are in [bugs-found.md](bugs-found.md). **A clean run is weak evidence:** nearly all of them came after a clean run of 242 faults. New seeds and new kinds of traffic found them.
 
-| what got through | now |
-| --- | --- |
-| Only three nodes were ever struck | `--nodes 5`: single regions lose their majority, the cluster is cut in two, and replicas are struck as they move |
-| The row of ids saw only the finals that were served within 4 s, **and so not those of outages** | the rest are fetched from history, and a final that is missing fails |
-| One vessel under two ids | two rows, [below](#one-vessel-under-two-ids) |
-| An acknowledgement by one region without its majority | the row is kept by region |
-| No outage outlasted a track; small clusters never got JSON scans | `--outages`, `--plain-clients` |
+### Small clusters
 
-The runs shared four cores, two at a time. *Seamy* is a strait of 250 to 400 vessels among 200 others, with two sites to a region.
-
-| commit | seeds | nodes | besides | faults | safety |
-| --- | --- | --- | --- | --- | --- |
-| `d1edb83` | 61 to 63 | 3 | splits | 74 | **11 ids twice** in seed 63. **None recovered within 90 s,** from the moment that we started two more clusters and some tests on the same cores |
-| just before `9a2f68c` | 64, 65 | 5 | splits | | **no findings:** those two, which we stopped |
-| `3e352c2` to `b8eff64` | 66, 68, 72 | 5 | unasked moves; splits, asked or not; JSON | 86 | all kept, with 7 moves and 10 splits |
-| the same | 67, 69, 71 | 3 | splits; seamy; outages | 68 | all kept |
-| the same, and `388b4db` | 70, 73 | 5 | seamy | 48 | **reports listed by two regions,** twice in each |
-| `9d9355e`, with two fixes, and `6b24135` | 73 again, 76, 78 | 5 | seamy; unasked moves; splits | 73 | all kept, with 7 moves and 5 splits |
-| the same | 74, 75 | 3 | outages; splits; JSON | 42 | all kept |
-| `6b24135` | 77 | 3 | seamy, outages | 6 | **one vessel under two ids for 6 s** |
-
-No run lost or doubled a report in a log, and every final recomputed. The starved clusters' nodes could not finish handshakes through the checker's proxies, and served their history once the load had stopped. We blame the rig, but have not proved it.
-
-- **The ids twice** came from stalls between a handover and its receipt, which left two regions with different courses. `9d9355e` repeats a vessel's first course.
-- **The reports listed twice** were worse than a double. Honest broadcasts that an outage had left old were taken for false ones, and pinned on dark vessels 2 km away, with no flag. We traced that in seeds 63 and 73, and 70 looks the same. `761ad2e` fixes it.
-  A dark track still remembers an MMSI that was once pinned on it, and gets it back whenever its owner coasts.
-- **Seed 77 is not fixed.** Just after a partition of 17 s, one region showed a vessel by its old course. Its neighbour had founded it anew on the same nine labels, and took no name from the first three handovers. We do not know why.
-
-### One vessel under two ids
-
-At first any report that two regions listed under different ids was taken for one vessel shown twice. The full coast then broke that row 46 times in 2.4 million track-seconds, under single faults. So we held faultless offline runs against their truth:
-
-| run | final track-seconds | two vessels, with one label placed differently | one vessel under two ids |
+| commits | seeds | faults | what broke |
 | --- | --- | --- | --- |
-| `coast`, seeds 1 and 7, before `9d9355e` | 3.6 million | 2 | 6: one dark vessel with one radar label |
-| seamy, 1,200 vessels, seeds 1 to 4, `9d9355e` | 1.2 million | 2 | 0 |
+| `fc66cd7` to `1b628b2` | 1 to 34, many more than once | about 2,500 | Three clusters never came back from a power cut on all nodes, and one node from a full disk. A revision 0 was cut early in a flapping partition. Three reports were accepted in two regions |
+| `972ea74` | 31 to 36, 41 to 44 | 380 | Two never recovered: a trim past a quiet region's snapshot and then a power cut; a full disk that let JetStream delete a Raft log |
+| `446813c`, `3849910` | 1 to 6, 41 to 44, 51 to 56 | 1,053 | nothing |
+| `d1edb83` | 61 to 63 | 74 | 11 ids twice, from stalls between a handover and its receipt. None recovered within 90 s once we had starved their cores; we blame the checker's proxies, but have not proved it |
+| `3e352c2` to `388b4db` | 66 to 73, mostly with five nodes | 202 | Twice, honest broadcasts that an outage had left old were pinned on dark vessels 2 km away |
+| `9d9355e`, `6b24135` | 73 to 78 | 121 | Seed 77 showed a vessel under two ids for 6 s, as one label had moved a name |
 
-The first sort shared one label of 10 or more, as did the five of the 46 that were printed. It is a wrong source, but no double. So *a final shows each vessel once* now counts tracks that share half of their labels, and we left the first row as it was.
-**Both can fail with no fault.**
+All of those are fixed. **Seed 24 is not:** a revision 0 was cut early while two clocks of three were 0.4 s ahead. That is outside the promise, but the checker cannot know it, and we left it strict.
 
-## The last check
+### The full coast on `446813c` and `3849910`
 
-Somebody who had written neither the service nor the checker ran it on `446813c`, and part of it again on `3849910`, which fixes two things that it found. **No log lost or doubled a report, and the replicas always agreed.
-But at the full coast's load five runs of seven broke a row of safety,** in three ways: a bug in our client, a bug in the export, and ids shown on both sides of a seam after outages.
-**The last of these remains,** and broke all three runs on `3849910`. **The deadlines were missed there too, on four cores by far.**
+Three virtual machines took the full coast and 400 consoles, with `coastpic check` on a fourth. **No log lost or doubled a report, and the replicas always agreed.**
 
-### On one machine
+| faults | cores | runs | acknowledged reports in each | safety | sent within 8 s, not accepted |
+| --- | --- | --- | --- | --- | --- |
+| 21, one machine at a time | 8 | 1 | 65.7 million | all kept | 0 |
+| the same | 4 | 2, and one in which the checker ran out of memory | 21 and 31 million | **a cut answer** in one | **31 and 41 million** |
+| 29, overlapping, with power lost on all | 8 | 2 | 54 and 53 million | **13 and 4 ids twice** | 5 and 6 million |
+| the same | 4 | 5 | 26 to 37 million | **9 to 81 ids twice;** two cut answers; 27 finals did not recompute | 20 to 29 million |
 
-Scenario `faults`: 12 sites and 100 vessels in five regions, on 16 cores of a shared machine, with the nodes' file systems in memory.
+- **A cut answer** was our client's bug: it took half a refusal for the whole, so that reports looked lost. **The 27 finals were right, and the export was wrong:** it gave a record's own stamp, and not the log's clock. `3849910` fixes both.
+- **The ids twice** were 161 of 31 million track-seconds. We took lost copies for the cause, and were wrong ([seams.md](seams.md#courses-through-an-outage)).
+- **Four cores collapsed.** They were nearly full with no fault, and accepted 13 to 38% of the reports until the load stopped. One node reached 12.6 GiB, and some raised false alarms ([short-of-cores.md](short-of-cores.md)).
+- After all nodes had been down for 3 to 5 s, the last console waited up to 25 s on eight cores, and 131 s on four.
 
-| commit | seeds | faults | splits | safety |
-| --- | --- | --- | --- | --- |
-| `972ea74` | 31 to 36 | 244 | | all kept |
-| `972ea74` | 41 to 44 | 136 | asked for | **42 and 43 never recovered:** a trim past a quiet region's snapshot and then a power cut on all; a full disk that let JetStream delete a Raft log |
-| `446813c`, with both fixes, by `make faults` | 1 to 6 | 242 | | all kept |
-| `446813c` | 41 to 44 | 163 | 15 | all kept |
-| `446813c` | 51 to 54, and 56 | 202 | 18 | all kept |
-| `446813c` | 55 | unfinished | | **no findings:** a hang-up signal ended a frozen node |
-| `446813c` | 55 again | 41 | 3 | all kept |
-| `3849910`, by `make faults` | 1 to 6 | 242 | | all kept |
-| `3849910` | 41 to 44 | 163 | 15 | all kept |
-
-At `446813c` that is 648 faults, 3.7 million acknowledged reports and 21,151 finals recomputed. The signal came as the shell that had started the run ended, and a stopped `sleep` that we
-started in the same way got it too, so we ran that seed again. It probably also explains a node that vanished in our very first runs.
-
-### On separate machines
-
-Four clusters of three virtual machines ran `446813c` side by side, under the same faults, each with `coastpic check` on a further machine: the full coast and 400 consoles.
-**The machines of four cores were nearly full with no fault and no checker:** 2.6 to 3.4 cores were busy, counting the tunnels that carry their traffic, and up to 0.5 more was stolen ([speed-results.md](speed-results.md)).
-So we added the cluster of eight. The checker is itself a heavy reader: it fetches two whole pictures of every region and second from every node.
-
-| faults | cores | besides | acknowledged reports | finals recomputed | safety | sent within 8 s, not accepted |
-| --- | --- | --- | --- | --- | --- | --- |
-| 21, one machine at a time, 22 s apart | 8 | a console of revisions | 65.7 million | 9,026 | all kept | 0 |
-| the same | 4 | | 30.9 million | 8,980 | all kept | **30.8 million** |
-| the same | 4 | a console of revisions | 21.1 million | 8,941 | **a cut answer** | **40.7 million** |
-| the same | 4 | plain JSON sites | 3.2 million, in 210 s | | **no findings:** the checker ran out of 32 GiB | most |
-| 29, overlapping: power lost on all three times, all killed, a three-way partition | 8 | a console of revisions | 54.3 million | 7,253 | **13 ids twice** | 4.8 million |
-| the same | 4 | | 26.1 million | 5,746 | **81 ids twice; a cut answer** | 28.4 million |
-| the same | 4 | | 26.6 million | 5,829 | **25 ids twice; 27 finals did not recompute** | 28.5 million |
-| the same | 4 | | 28.3 million | 6,014 | **9 ids twice; a cut answer** | 27.4 million |
-
-**A cut answer** broke two rows each time. One counted 3,261 reports as `retry`, and listed 2,128. The checker took the other 1,133 as saved, and no log had them; the two later ones made 40 and 378 reports look lost. Our client ignored an error in reading
-the body of a refusal, and the binary form still decodes if it is cut where an entry ends. We did not see the cut itself, but a test that makes one gets just such an answer. `Post` sends the scan again all the same, so only its hook `OnRetry`
-was misled.
-
-**The 27 finals were right, and the export was wrong.** It gave a record's own stamp as `logged_ms`, and not the log's clock, which is the highest stamp so far. One handover was stamped 35 ms before a final's cut, and logged 82 ms after it. The region rightly did without it, and the checker did not.
-From that region's history, going by the clock gives the digests that were served, and going by the stamp gives the checker's. `coastpic verify` found nothing wrong on any replica.
-
-`3849910` fixes both. We then repeated the 29 overlapping faults on it, with three of the same seeds and fresh machines. Neither came back, though the export's had shown in only one run of seven.
-
-| cores | acknowledged reports | finals recomputed | safety | sent within 8 s, not accepted |
-| --- | --- | --- | --- | --- |
-| 8, with a console of revisions | 53.4 million | 7,140 | **4 ids twice;** the other twelve rows kept | 5.8 million |
-| 4 | 32.3 million | 5,944 | **14 ids twice;** the same | 23.7 million |
-| 4 | 36.7 million | 6,249 | **15 ids twice;** the same | 19.6 million |
-
-**Ids shown twice are not fixed.** That is 161 of 31 million track-seconds, in seven runs of seven. Those that the checker printed were during or after a loss of the majority, and most were on the seam inside the strait. Up to 270,000 copies in a run did not reach a neighbour in time, and we
-take lost copies and handovers to be the cause. [docs/promises.md](../docs/promises.md) names this limit, but the contract does not allow it, so the row stays strict.
-
-After all nodes had been down for 3 to 5 s, the last console waited for a picture up to 25 s on eight cores, and 131 s on four, where further faults struck before it had one.
-
-**Four cores collapsed.** Under single faults one cluster was overloaded before any fault, the other two from the first kill, and none recovered while the load lasted. They accepted 13 to 38% of the reports.
-Every cluster that was checked to the end caught up unaided once the load stopped. Meanwhile:
-
-- **Memory had no useful bound.** One node reached 12.6 GiB, and another had 6 GiB of live records and computed pictures after four minutes. The profiles point to the queue of history's writer, which may hold a million
-  reports for each region, and each record's cuts with it, while the writer waits for its turn to encode. It has since been bounded ([short-of-cores.md](short-of-cores.md)).
-- Up to 30% of a node's processor time went on computing pictures that somebody had asked for, and replicas that had restarted were replaying history besides.
-- Nodes logged `a stretch of history cannot be repaired: restore it from a backup` when their peers were only slow to answer.
-- We saw no storm of elections. Under single faults no node lost more than nine regions in a second to a higher term, nor 70 in the run; on eight cores, three.
+Ten runs before those, from `fc66cd7` to `f9c17ad`, kept every promise of safety where they gave findings, and none met the deadlines. Four gave none, because the cluster collapsed or stopped; that led to [overload.md](overload.md), and a slow disk to [log-failover.md](log-failover.md).
+The first was lucky, for its commit collapsed on other machines, so we began to run three clusters side by side. And a script of faults can take the majority by accident, by spoiling a second disk before the first has caught up.
 
 ### What one machine's failure costs
 
@@ -163,56 +175,6 @@ The checker stops waiting for a final at 14.5 s. Eight cores refused nothing. Th
 **On eight cores, the late pictures were probably one console's.** Of 218,545 pictures, 105 took over 2 s and 64 were skipped, all of them the strait's, and they fell in 155 or more different seconds. That fits the one console that read every revision whole,
 which fell behind for a minute at a time; the record does not say which console was late. The p99 of all was 0.77 s. Finals are given as they could first be had from any node; the load's own reader waited up to 12.4 s.
 
-### What the checker still does not see
-
-How late a final is beyond 14.5 s. A late report's delay to any second but its own. A stale copy from the margin in a revision before the final. The tracks inside the compact stream, `/v1/sites` and tokens.
-Five replicas, nodes that are being added or drained, and wrong sites have not been struck under it.
-
-## Earlier checks
-
-### On one machine
-
-The bugs are in [bugs-found.md](bugs-found.md).
-
-| commit | seeds | faults | splits | what broke |
-| --- | --- | --- | --- | --- |
-| just before `fc66cd7`, and `b58fd37` | 1 to 8, 1 to 6 | about 300 | | three clusters never came back from a power cut on all nodes. Two failed by faults of the checker |
-| `0ea5114` | 1 to 6 | 242 | | nothing |
-| `77869b8`, with the change of run C | 11 to 16 | 300 | | a node never came back from a full disk |
-| `75164eb`, with the same change | 11 to 16 | 300 | | nothing |
-| `e67ab8d` | 1 to 6 | 242 | | a revision 0 was cut early, in a flapping partition |
-| `2af0a5b`, with the fix, and `0e12c35` | 1 to 6, twice | 484 | | nothing |
-| just before `1548034`, and `7c1e452` | 21 to 24, twice | 162 | 20 | seed 24, both times: a revision 0 was cut early while **two** clocks were 0.4 s ahead |
-| `e67ab8d` | 25 to 27 | 90 | 11 | nothing |
-| `0818e9a` and `2fd60f6` | 31 to 34, twice | 178 | 18 | nothing |
-| `8dfbdc7`, with repeats moved to another region | 1 | 4 or more | | three reports were accepted in two regions |
-| `1b628b2`, with the fix | 1 to 6 | 242 | | nothing |
-
-**A clean run is weak evidence.** All of these bugs but the first came after a clean run of 242 faults, as did the last check's. New seeds and new kinds of traffic found them.
-**Seed 24 is not fixed.** Two wrong clocks of three are outside the promise, but the checker cannot know that, and we left it strict.
-
-### On separate machines
-
-The full coast on three virtual machines, with `coastpic check` on a fourth. Every run that gave findings kept every promise of safety, and none met the deadlines.
-
-| run | cores | commit | faults | acknowledged reports | worst picture | sent within 8 s, not accepted |
-| --- | --- | --- | --- | --- | --- | --- |
-| A | 4 | `fc66cd7` | 21, one machine at a time | 60.8 million | 2.35 s, without the last two faults | 35,297, likewise |
-| B | 4 | `0ea5114` | 29, overlapping | 44.7 million | 39 s | most, for half a minute after each outage |
-| C | 4 | a change that was not kept | 10, one at a time | **no findings:** it stopped, and the checker ran out of memory | | |
-| three more | 4 | `2af0a5b` | as A and B | **no findings:** all collapsed, to 2% of their reports | | |
-| D | 8 | `2af0a5b` | as A | 66.8 million | 6.49 s, with a slow disk; otherwise 1.74 s | 8,433 |
-| E | 4 | `f9c17ad` | the last 8 of A | 28.0 million | 2.26 s | 0 |
-| F | 4 | `f9c17ad` | those, and 8 more | 44.4 million | 16.6 s: it never recovered from an empty disk | 4.1 million |
-| G | 4 | `f9c17ad` | as B | 33.6 million | 106 s | 15 million |
-
-What they taught:
-
-- **Run A was lucky.** Its commit collapsed too, on the machines of the three that did. Since then we run three clusters side by side. The collapse led to [overload.md](overload.md),
-  and run D's slow disk to [log-failover.md](log-failover.md).
-- **A script of faults can take the majority by accident.** In run A ours restarted a node before its port was free, and in run C a node never caught up. The next fault then spoiled a second disk, and the cluster stopped, as it should.
-- **Run C changed the code and the machines at once,** so it could not say which was to blame.
-
 ### Where the checker was wrong
 
 - **Two nodes exported different bytes** for the last half minute. That range reached past the end of the load, and the cluster was still logging handovers
@@ -233,6 +195,9 @@ Later we listed afresh what the contract and the documents promise, and held the
 | One bad report spoils no other | none was ever sent | one in fifty of a repeated scan is invalid |
 | Sources are no newer than their picture; revisions rise | the first was only noted, the second not looked at | both break a row |
 | Splits were struck | `--splits` passed with none, and drew its timing unseeded | it fails, and is seeded |
+| Any cluster | only three nodes were struck, no outage outlasted a track, and small clusters never got JSON | `--nodes 5`, `--outages`, `--plain-clients` |
+| Each vessel once, in every final | the finals of outages, which nobody had within 4 s; one vessel under two ids | they are fetched from history, and there are [two more rows](#one-vessel-under-two-ids) |
+| Nothing is acknowledged without a majority | one region's acknowledgement without its own | the row is kept by region |
 
 ### Doubts that remain
 
@@ -242,7 +207,7 @@ Later we listed afresh what the contract and the documents promise, and held the
 
 ## Reviews of the tests
 
-Each change to a fault test was read by somebody who had not written it. **Two changes had made a test looser,** and both were undone.
+Each change to a fault test was read by somebody who had not written it. **Two changes had made an older test looser,** and both were undone.
 
 | change | finding |
 | --- | --- |
@@ -251,13 +216,19 @@ Each change to a fault test was read by somebody who had not written it. **Two c
 | the same test stopped naming the hashes | looser, and right: either finder will do. `TestAReplicaIsOutvotedOnItsHashesAlone` restores the demand, and fails if the comparison is switched off |
 | `tempt` waits for its node | stricter. On stock JetStream three of the four tests lost records; the flipped bit failed by never becoming ready |
 | the slow reader's smaller pictures | stricter: it allows 50 of 100, not 59 of 60. It gets 10, and 100 without the short queues |
-| exports compared once closed; the scorer told real answers | sound. The floor is not checked for a track whose source the scorer has dropped: that was 64 tracks in runs F and G |
+| exports compared once closed; the scorer told real answers | sound. The floor is not checked for a track whose source the scorer has dropped: that was 64 tracks in two runs of the full coast |
 | `171e5f7`: three tests of the gateway's windows became six of its queue | as strict, by two readers. The slow log has the same rate and delay, and more reports |
 | all else from `76388d2` to `972ea74` | nothing loosened. `47702ae` tries only its set-up again, and the checker only got stricter |
 | `972ea74` to `446813c` | no fault test and no row of the checker changed, and four tests were added. With the two fixes switched off, the three that run clusters fail. The two of power cuts are skipped without the right to mount |
 | `3849910`: the archive's tests expect the log's clock in an export | as strict: every line is still compared, and they fail without the fix. The checker is unchanged. But the client now treats any refusal that lists too few reports as no answer, so the checker would no longer see a node that sent one whole |
 | `4f1c449`: `make trial` moved to seeds 4001 to 4005 | not a fault test, and its limits are the same. Seeds 3001 to 3005 had found two bugs, which were fixed, so they were no longer fresh ([audit.md](audit.md)) |
 | `9525cf4`, `9d9355e`: the test of a seam became a family | stricter. The first case has the same reports, losses and length, and must now keep one id too. `9525cf4` left the checker's perfect story without receipts, so that its test failed until it logged them |
-| `d10b61d`: the starved writer's test expects `ErrBusy`, where it read an export | **looser on availability,** on purpose: a node refuses history while any of its writers is 20 s behind. The export is still compared in full afterwards |
+| `d10b61d`: the starved writer's test expects `ErrBusy`, where it read an export | **looser on availability,** by two readers. The check was nine minutes old, and the same change made a node refuse history while a writer is 20 s behind: put back, it fails with that refusal. An export is promised to be whole or to fail, so we left it, and added `TestWhileOneWriterStarvesItsPeersExportAndItGivesNoPart` |
 | `5cf7771`: the unreadable snapshot, after it had failed once | the system was fixed. The checks are the same, and a case was added |
-| all else from `3849910` to `d32fb12` | no test was deleted, and no limit, wait or seed changed. The checker waits 12 s, not 7, before it compares exports, since handovers can be logged for that long; that and the story's receipts were written by the reviewer |
+| all else from `3849910` to `d32fb12` | no test was deleted, and no limit, wait or seed changed. |
+| `9a2f68c`: the checker waits 12 s, not 7, before it compares exports | as strict. The range ends 0.5 s after the load, and its handovers may be logged for 10.5 s more. Every byte is still compared, and no deadline is measured in that wait |
+| `571099f`: the row of ids left the scorer | stricter. It still sees a repeat within one region, and now the finals of outages too. With three nodes, a seed gives the same faults as before |
+| `5aa4048`: the perfect story logs receipts | sound, as replicas do the same. Without them it shows 28 ids twice, so the row was right to fail it |
+| `018612c`: a past run is scored from its simulation, not its export | the same limits. It takes every scan for accepted, which none of its three rows depends on. It holds no track to the floor whose source is 20 s older than the sample, and says how many. No fault test uses it |
+| the archive's harness, since `3849910` | it gained two hooks, and tells the writer what was computed, as a replica does. No comparison changed |
+| all else from `d32fb12` to `a68e1bf` | only additions. The reviewer wrote `--leaders` and two tests, which nobody else has read |
