@@ -1,7 +1,11 @@
 # Results
 
-Commit `4f1c449`, seeds 4001 to 4005, run once, by `coastpic score --scenario NAME --seeds …` (`make trial` runs most of them).
+Commit `887e09f`, seeds 4001 to 4005, by `coastpic score --scenario NAME --seeds …` (`make trial` runs most of them).
 **Each cell is the worst of the five seeds.** Bold is a miss, with the number of seeds that missed. [docs/scoring.md](../docs/scoring.md) defines each measure.
+
+These seeds have been run twice, first at `4f1c449`. The changes since, to seams, silences and doubted broadcasts, moved five cells of these tables, each by 0.01, and no miss came or went.
+Three got worse: `foreign-few`'s area in both revisions, and the final's coverage in `wrong-all`. No run showed an id twice, or a track below the floor. One later change to fusion,
+`f6293fc`, which keeps a young track's name through a silence, has not been run on them.
 
 Nothing was tuned on these seeds. Three earlier sets (from 1001, 2001 and 3001) were each given up once one of them had been used to find a bug.
 The worst of five moves a good deal from set to set: in the Solent, missed tracks read 0.41%, 0.85% and now 1.55%. We did not run the older code on these seeds, so that is not known to be chance alone.
@@ -22,7 +26,7 @@ Revision 0:
 | `strait+late` | 0.37 | 0.38 | **1.18** (1) | 99.60 | 1.14 | 0.89 | 0.88 | 0.14 | **0.23** (1) | 0.08 | 0.82 | 0 | 0 |
 | `foreign-trackers` | 0.45 | 0.36 | 0.85 | 99.80 | **1.52** (3) | 0.89 | 0.91 | 0.09 | **0.30** (2) | **3.01** (5) | **5.00** (5) | 0 | 0 |
 | `foreign-motion` | 0.49 | 0.52 | 0.83 | 99.89 | 1.16 | 0.90 | **0.92** (1) | 0.03 | 0.06 | 0.33 | **1.75** (3) | 0 | 0 |
-| `foreign-few` | 0.63 | 0.46 | 0.82 | 99.63 | 1.11 | 0.95 | **1.05** (4) | **0.78** (3) | **0.86** (3) | 0.88 | **15.69** (5) | 0 | 0 |
+| `foreign-few` | 0.63 | 0.46 | 0.81 | 99.63 | 1.12 | 0.95 | **1.05** (4) | **0.78** (3) | **0.86** (3) | 0.88 | **15.69** (5) | 0 | 0 |
 | `foreign-dense` | 0.95 | 0.91 | **1.18** (1) | **98.31** (1) | 1.16 | **1.23** (4) | **1.55** (5) | **0.73** (4) | **5.34** (5) | 0.13 | **37** (5) | 0 | 0 |
 | `foreign-vague` | 0.63 | 0.56 | 0.96 | 99.23 | 1.15 | **1.26** (5) | **0.96** (5) | 0.49 | **5.09** (5) | 0.52 | **14.36** (5) | 0 | 0 |
 
@@ -40,7 +44,7 @@ The final:
 | `strait+late` | 0.36 | 0.29 | 0.51 | 99.96 | 1.15 | 0.84 | 0.83 | 0.10 | 0.18 | 0.11 | 0.92 | 0 | 0 |
 | `foreign-trackers` | 0.45 | 0.36 | 0.76 | 99.85 | **1.48** (4) | 0.89 | 0.90 | 0.09 | **0.33** (2) | **2.92** (5) | 0.83 | 0 | 0 |
 | `foreign-motion` | 0.44 | 0.46 | 0.72 | 99.93 | 1.16 | 0.88 | 0.88 | 0.03 | 0.05 | 0.25 | 0.58 | 0 | 0 |
-| `foreign-few` | 0.61 | 0.45 | 0.77 | 99.56 | 1.11 | 0.93 | **1.01** (4) | **0.62** (2) | **0.72** (3) | 0.85 | **12.33** (5) | 0 | 0 |
+| `foreign-few` | 0.61 | 0.45 | 0.77 | 99.56 | 1.12 | 0.93 | **1.01** (4) | **0.62** (2) | **0.72** (3) | 0.85 | **12.33** (5) | 0 | 0 |
 | `foreign-dense` | **1.01** (1) | 0.92 | **1.24** (2) | 98.54 | 1.15 | **1.04** (4) | **1.26** (5) | **0.54** (1) | **4.56** (5) | 0.09 | **5.48** (5) | 0 | 0 |
 | `foreign-vague` | 0.62 | 0.57 | 1.04 | 99.20 | 1.14 | **1.20** (5) | **0.98** (3) | 0.41 | **5.14** (5) | 0.48 | **5.11** (5) | 0 | 0 |
 
@@ -82,7 +86,7 @@ Revision 0:
 | `wrong-relay+dark` | 0.33 | 0.27 | 99.90 | 1.17 | 0.83 | 0.11 | 0.21 | 33.9–245.9 |
 | `wrong-relay-mild` | 0.93 | 1.02 | **97.74** (1) | 0.64 | 0.86 | 0.14 | 0.25 | 0.9–1.2 |
 | `wrong-relay-spells` | 0.48 | 0.46 | 98.85 | 1.18 | 0.81 | 0.24 | 0.21 | 31.7–396.6 |
-| `wrong-strait` | 0.53 | 0.44 | 99.29 | 1.19 | 0.90 | 0.18 | 0.23 | 9.2–109.4 |
+| `wrong-strait` | 0.53 | 0.44 | 99.30 | 1.19 | 0.90 | 0.18 | 0.23 | 9.2–109.4 |
 | `wrong-understated` | 0.36 | 0.29 | 99.98 | 1.17 | 0.85 | 0.06 | 0.16 | 1.0–33.0 |
 | `wrong-understated+dark` | 0.32 | 0.27 | 99.98 | 1.17 | 0.83 | 0.03 | 0.08 | 0.7–33.7 |
 
@@ -91,7 +95,7 @@ The final:
 | scenario | ANEES | 4-D | in the 99% ellipse, % | area ÷ informed oracle's | RMSE ÷ informed oracle's | missed, % | doubled, % | wrong site-seconds suspect, % | honest sites ever suspect, % |
 | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
 | *limit* | 1.1 | 1.1 | 98 | 1.3 | 1.1 | 1 | 1 | 95 | 2 |
-| `wrong-all` | 0.91 | 0.83 | **96.42** (1) | **1.37** (1) | **1.13** (1) | 0.07 | **1.46** (4) | **82.82** (2) | 0.00 |
+| `wrong-all` | 0.91 | 0.83 | **96.41** (1) | **1.37** (1) | **1.13** (1) | 0.07 | **1.46** (4) | **82.82** (2) | 0.00 |
 | `wrong-all+dark` | 0.57 | 0.51 | 98.80 | 1.21 | 0.92 | 0.07 | 0.13 | **86.54** (1) | **7.69** (1) |
 | `wrong-bearing` | 0.32 | 0.26 | 99.99 | 1.15 | 0.81 | 0.04 | 0.09 | 100.00 | 0.00 |
 | `wrong-bearing+dark` | 0.30 | 0.24 | 99.99 | 1.16 | 0.81 | 0.02 | 0.04 | 100.00 | 0.00 |
@@ -143,19 +147,35 @@ Do not read that as a gain on the 207 to 223 that we measured before: Stone Soup
 
 ## The live coast on one machine
 
-The same machine and seeds. Each node was pinned to four threads, and they shared a disk and spoke over loopback. [speed-results.md](speed-results.md) has separate machines, which did much worse.
-The first two columns measured 135 s, the next two 45 s and the last 95 s. Cores and memory are the busiest node's. These runs were not scored.
+`887e09f` and `baseline` ran in turn on seeds 9601 to 9603, for 30 s after 15 s of warm-up. The machine had 32 AMD EPYC threads and ran nothing else of ours. Each node was pinned to four, and they shared
+a disk and spoke over loopback. Each cell has the three seeds in order, with the busiest node for cores and memory. These runs were not scored.
 
-| | limit | `baseline` | now | JSON both ways | late links, and revisions | the strait split midway |
-| --- | --- | --- | --- | --- | --- | --- |
-| picture p99, ms | 500 | **720, 536, 581** | 240, 234, 248 | 380, 418, 407 | 230, 309, 272 | 225, 225, 276 |
-| the strait's consoles | 500 | **793, 586, 608** | 270, 248, 256 | 392, 439, 432 | 283, 324, 290 | 279, 234, 322 |
-| acknowledgement p99, ms | 100 | **906, 522, 564** | 96, 90, 87 | 97, **118, 116** | **115, 102, 139** | 85, **101**, 92 |
-| cores | 2 | **2.02**, 1.81, 1.89 | 2.00, 1.86, 1.99 | **2.30, 2.37, 2.38** | **2.50, 2.50, 2.62** | 1.89, **2.09, 2.10** |
-| peak MiB | 2,048 | **4,369, 4,375, 4,389** | 1,733, 1,763, 1,771 | 1,713, 1,715, 1,708 | 1,680, 1,695, 1,706 | 1,759, 1,753, 1,767 |
-| latest revision, ms | 2,000 | | | | **2,137, 2,220, 2,320** | |
+| | limit | binary clients | JSON both ways | late links, and revisions |
+| --- | --- | --- | --- | --- |
+| picture p99, ms | 500 | 189, 149, 203 | 326, 319, 342 | 177, 199, 224 |
+| the same for `baseline` | | **558, 522, 633** | **777, 665, 581** | **589, 574, 654** |
+| acknowledgement p99, ms | 100 | 49, 49, 40 | **103,** 94, 96 | 68, 58, 77 |
+| cores | 2 | 1.53, 1.49, 1.51 | **2.01,** 1.87, 1.87 | **2.12,** 1.84, **2.23** |
+| peak MiB | 2,048 | 1,688, 1,664, 1,659 | 1,675, 1,683, 1,669 | 1,633, 1,665, 1,644 |
+| latest revision, ms | 2,000 | | | 1,900, 1,782, **2,099** |
 
-None of ours missed a picture, answered `retry` or sent a version back, and every final came within 10.9 s. A node uses no less processor time than `baseline`'s did, though it now also audits sites and checks identities.
+**Binary clients met every limit. JSON missed two on one seed, narrowly, and late links missed on two seeds.** None of our runs missed a picture, answered `retry` or sent a version back, and every final came within 10.8 s.
+[speed-results.md](speed-results.md#on-one-machine) has every figure of both versions, earlier and longer runs, and separate machines.
+
+### `make bench`, whole
+
+It ran once from a fresh copy of `887e09f`, with `BENCH_FLAGS="--repeats 1 --seconds 20"`, and ended after 11 minutes with its table, both plots and these headlines. Stone Soup took over eight of them.
+We have not run it at its full length, or with `AGAINST`.
+
+| seed 1439516 | measured | limit |
+| --- | --- | --- |
+| error on dark vessels in the strait ÷ the oracle's | **0.932, with five of the scorer's limits missed** | 0.92, none |
+| picture p99 | 149 ms, on 1.58 cores and 1,614 MiB | 500 ms |
+| times as fast as Stone Soup | 406, 546 and 404, the first beside other work | 200 |
+| offline, reports per core-second | **248,000** | 300,000 |
+| core-µs a report, in a strait of 1,000, 3,000, 5,000 and 10,000 | 4.29, 4.34, 4.46, 5.78 | |
+
+That error is worse than on any seed of `coast` above. So short a run is mostly its start, when the picture is at its worst, but we did not run this seed for longer to see whether that is the cause.
 
 ## An hour at full load
 

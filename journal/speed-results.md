@@ -46,62 +46,58 @@ answers when our script started the next cluster, which ended them. Their nodes 
 
 ## On one machine
 
-`e67ab8d` against the tag `baseline`, in turn, on seeds 101 to 103:
+`887e09f` against the tag `baseline`, in turn, on seeds 9601 to 9603:
 
 ```
-coastpic bench --cores-per-node 4 --seed 101 --seconds 45
-coastpic bench --cores-per-node 4 --seed 101 --seconds 40 --json-sites --json-consoles
-coastpic bench --cores-per-node 4 --seed 101 --seconds 40 --scenario coast+late --revision-consoles 10
+coastpic bench --cores-per-node 4 --seed 9601 --seconds 45
+coastpic bench --cores-per-node 4 --seed 9601 --seconds 45 --json-sites --json-consoles
+coastpic bench --cores-per-node 4 --seed 9601 --seconds 45 --scenario coast+late --revision-consoles 10
 ```
 
-**The nodes were on one machine,** an otherwise idle virtual one with 32 AMD EPYC threads. Each was pinned to four, and they shared a
-disk and spoke over loopback. **The runs are short:** 30 or 25 s after 15 s of warm-up.
-Each cell has the three runs in order, with the busiest node for cores and memory. Misses are in bold.
+**The nodes were on one machine,** an otherwise idle virtual one with 32 AMD EPYC threads. Each was pinned to four, and they shared a disk and spoke over loopback.
+**The runs are short:** 30 s after 15 s of warm-up. Every run is here, with the busiest node for cores and memory. Misses are in bold.
 
-| | limit | baseline | now | JSON both ways | late links, and revisions |
-| --- | --- | --- | --- | --- | --- |
-| picture p99, ms | 500 | **687, 654, 619** | 205, 181, 188 | 370, 339, 370 | 263, 227, 230 |
-| the strait's consoles | 500 | **835, 683, 645** | 206, 182, 189 | 377, 348, 397 | 265, 231, 232 |
-| acknowledgement p99, ms | 100 | **1083, 556, 491** | 67, 67, 80 | **107, 104, 101** | **169, 153, 117** |
-| cores | 2 | **2.10**, 1.71, 1.64 | 1.78, 1.66, 1.66 | **2.19**, 2.00, 1.99 | **2.91, 2.69, 2.50** |
-| peak MiB | 2048 | **4106, 3749, 3727** | 1951, 1948, 1968 | 1909, 1908, 1890 | 1991, 1992, 1975 |
-| latest final, s | 12 | 11.2, 10.8, 10.8 | 10.7, 10.7, 10.7 | 10.8, 10.8, 10.7 | 10.9 at worst |
-| latest revision, ms | 2000 | | | | **2241, 2139, 2079** |
+| clients | version | picture p99, ms | the strait's | acknowledgement p99, ms | cores | peak MiB | latest final, s | latest revision, ms |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| *limit* | | 500 | 500 | 100 | 2 | 2048 | 12 | 2000 |
+| binary | ours | 189, 149, 203 | 190, 151, 205 | 49, 49, 40 | 1.53, 1.49, 1.51 | 1688, 1664, 1659 | 10.7, 10.7, 10.7 | |
+| | `baseline` | **558, 522, 633** | **660, 624, 694** | **631, 490, 548** | **2.06,** 1.68, 1.69 | **3828, 3720, 3766** | 10.9, 10.7, 10.8 | |
+| JSON both ways | ours | 326, 319, 342 | 333, 342, 369 | **103,** 94, 96 | **2.01,** 1.87, 1.87 | 1675, 1683, 1669 | 10.7, 10.7, 10.7 | |
+| | `baseline` | **777, 665, 581** | **907, 790, 711** | **1119, 700, 641** | **2.25, 2.01, 2.01** | **3879, 3765, 3880** | 11.5, 10.9, 11.1 | |
+| late links, and revisions | ours | 177, 199, 224 | 179, 207, 225 | 68, 58, 77 | **2.12,** 1.84, **2.23** | 1633, 1665, 1644 | 10.7, 10.7, 10.7 | 1900, 1782, **2099** |
+| | `baseline` | **589, 574, 654** | **591, 652, 742** | **659, 590, 772** | **2.44, 2.40, 2.56** | **3822, 3929, 3953** | 10.9, 10.9, 11.0 | **2645, 2575, 2354** |
 
-No picture was missed and no scan went unanswered. We did not record how many attempts were answered `retry` before they succeeded.
-A revision's delay counts from the cut before it, so 1,000 or 1,400 ms of it is the grid; its p99 was 2066, 2005 and 1909 ms.
+Neither version missed a picture or left a scan unanswered. Ours answered `retry` to none of 37 million reports, and no client left a node. `baseline` does not count `retry`; its consoles
+left a silent node in five runs of the nine. A revision's delay counts from the cut before it, so 1,000 or 1,400 ms of it is the grid; our p99 was 1820, 1736 and 1879 ms.
+The host kept our threads waiting for about 6 s in all in each version's last run, and for 2.2 s in our first with JSON. It was 1.4 s or less in the rest.
 
-**Through failures,** two runs only. One node was frozen for 5 s, and later another was killed and started again after 4 s. The latest picture took
-651 ms (seed 8, `4ce6b0e` and `2109ae5` before they were rebased) and 700 ms (seed 102). None was missed.
+### Earlier rounds
 
-**Scored, with old pictures,** one run of 72 s. Revision 0 had an ANEES of 0.374, 99.95% inside the 99% ellipse, 0.843 of the oracle's error, 0.11% missed,
-0.17% doubled and no track below the floor. We kept only the start of the score's table, so this says nothing of its other rows. Meanwhile eight finals of the busiest region,
-27 to 48 s old, were fetched newest first in 0.93 to 1.31 s. With that extra work the run missed two limits: 104 ms for acknowledgements, and 2,241 MiB.
+Each was on another machine of the same kind, and those differ by 15%, so compare within a round and not between them. The cells are ranges over three seeds, but for `afda3a7`, which ran once.
 
-### A second round
+| version, and seconds measured | clients | picture p99, ms | acknowledgement p99, ms | cores | peak MiB | latest revision, ms |
+| --- | --- | --- | --- | --- | --- | --- |
+| `e67ab8d`, 25 or 30 | binary | 181–205 | 67–80 | 1.66–1.78 | 1948–1968 | |
+| | JSON | 339–370 | **101–107** | 1.99–**2.19** | 1890–1909 | |
+| | late links | 227–263 | **117–169** | **2.50–2.91** | 1975–1992 | **2079–2241** |
+| `afda3a7`, 23 | binary | 235 | 47 | 1.60 | 1728 | |
+| | JSON | 371 | 95 | **2.09** | 1710 | |
+| | late links | 206 | **133** | **2.34** | 1633 | 1998 |
+| `446813c`, 135 | binary | 234–248 | 87–96 | 1.86–2.00 | 1733–1771 | |
+| 45 | JSON | 380–418 | 97–**118** | **2.30–2.38** | 1708–1715 | |
+| 45 | late links | 230–309 | **102–139** | **2.50–2.62** | 1680–1706 | **2137–2320** |
+| 95 | binary, the strait split midway | 225–276 | 85–**101** | 1.89–**2.10** | 1753–1767 | |
+| `baseline` beside it, 135 | binary | **536–720** | **522–906** | 1.81–**2.02** | **4369–4389** | |
 
-`afda3a7` against `47e2ce8`, in turn on one machine like the above: seed 1, **one run** of 23 s after 14 s of warm-up for each cell. It includes the work on the
-[fusion](speed-fusion.md), the [log](log-cost.md) and [bursts](speed-bursts.md).
-
-| before, and after | limit | binary clients | JSON both ways | late links, and revisions |
-| --- | --- | --- | --- | --- |
-| picture p99, ms | 500 | 219, 235 | 372, 371 | 295, 206 |
-| acknowledgement p99, ms | 100 | 69, 47 | **102**, 95 | **186, 133** |
-| cores | 2 | 1.79, 1.60 | **2.16, 2.09** | **2.83, 2.34** |
-| peak MiB | 2048 | 1988, 1728 | 1933, 1710 | 2013, 1633 |
-| latest revision, ms | 2000 | | | **2210**, 1998 |
-
-On the machine that we develop on, `afda3a7` took 1.76 cores with JSON and 1.99 with revisions, and acknowledgements had a p99 of 142 and 101 ms amid other work.
+In the first round, one run was scored: revision 0 had an ANEES of 0.374, with 99.95% inside the 99% ellipse and no track below the floor. Meanwhile eight finals of the busiest region, 27 to 48 s old,
+were fetched in 0.93 to 1.31 s. With that extra work it missed two limits: 104 ms for acknowledgements, and 2,241 MiB. In two more, one node was frozen and later another killed, and the latest picture took 651 and 700 ms.
 
 ## What is still in the way
 
-- **JSON clients are at the limit of two cores,** over or under it by the machine, and **late links with revision readers** are over it. No one part is large:
-  with JSON, NATS takes 0.39 core, fusion about 0.3, history 0.17, and the kernel's copying to consoles 0.12.
-- **A revision has no margin.** The grid takes up to 1,400 ms of its 2,000, and a stream must wait for the whole wave before revision 1.
-- These runs end before the record of accepted reports is full, at 122 s.
-- **Recovery from overload is slow.** With JSON both ways, and clients that resend after a fixed 1.5 s, we put all three nodes on one core for 8 s
-  (`8fd6b53`). Acknowledgements were back to normal only some 20 s after that ended, and 2,921 of 9,748 scans were given up on. Decoding scans, mostly to refuse them, took
-  a quarter of the node, and collecting garbage a fifth. We changed the collector's pace afterwards, but did not repeat the experiment. To refuse a scan unread
-  would be cheaper, but could not name its reports.
+- **JSON clients are at the limits** of two cores and of 100 ms for acknowledgements, over or under them by the run, and **late links with revision readers** are over two cores more often than not.
+  No one part is large ([speed-lean.md](speed-lean.md)). We take 11 to 26% less processor time than `baseline` with binary clients or late links, and 7 to 11% less with JSON.
+- **A revision has no margin.** The grid takes up to 1,400 ms of its 2,000, and a stream must wait for the whole wave before revision 1. One run in three was late, with no fault.
+- **These runs end before the record of accepted reports is full,** at 122 s. [The hour](results.md#an-hour-at-full-load) shows what binary clients cost after that; nothing as long was run with JSON.
+- **These figures need cores to spare.** [short-of-cores.md](short-of-cores.md) and [overload.md](overload.md) have what happens without them, and after an outage.
 
 The changes are in [speed-stalls.md](speed-stalls.md), [speed-memory.md](speed-memory.md) and [speed-who-computes.md](speed-who-computes.md).
