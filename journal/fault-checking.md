@@ -50,7 +50,66 @@ Away from faults they were 0.2, 1.8 and 10.8. The only reports refused outside o
 
 ### On separate machines
 
-The full coast was last struck on `3849910`, [below](#the-full-coast-on-446813c-and-3849910).
+Somebody else again ran `a68e1bf`, whose service is that of `f6293fc`, on three clusters side by side. Each had three virtual machines of 4 cores, and `coastpic check` on a fourth: the full coast, 400 consoles and one of revisions.
+**Twelve rows of safety were kept in all six runs:** no report was lost or logged twice, the replicas agreed, and every final recomputed. **The three rows about seams were not: four runs broke one or more, and two showed a vessel twice after an outage.**
+No cluster collapsed, as those of four cores had [before](#the-full-coast-on-446813c-and-3849910). But these machines were also quicker ([speed-results.md](speed-results.md#on-three-separate-machines)).
+
+| faults | seed | acknowledged reports | finals recomputed | an id twice | a vessel twice | a report in two regions | sent within 8 s, not accepted |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 21, one machine at a time | 9511 | 67.1 million | 9,028 | 0 | 0 | 0 | 0 |
+| | 9512 | 67.7 million | 9,027 | 0 | 0 | **2** | 0 |
+| | 9513 | 67.2 million | 9,028 | 0 | 0 | 0 | 0 |
+| 29, overlapping | 9521 | 53.4 million | 7,907 | 0 | **9** | **9** | 4.3 million |
+| | 9522 | 54.9 million | 7,907 | 0 | 0 | **21** | 4.1 million |
+| | 9523 | 53.3 million | 7,907 | **1** | **7** | **244** | 3.8 million |
+
+The breaks are counted in track-seconds, of 6.8 million in each of the first three runs and 5.9 million in each of the others. The checker prints five for each row. **None is fixed, and we have not traced their causes.**
+
+- **One vessel under two ids,** at one position and on the same 8 or 9 labels: in seed 9521 from the second in which all nodes were started again, and in 9523 from 5 s after another such start. One more of 9523's was two tracks 200 m apart that shared one label of two, and may be two vessels.
+- **The id twice** was in a second whose final fell due during the first power cut. The run had only just begun, so the vessel probably had no course yet.
+- **A report in two regions** was that same double in seed 9521. All that were printed from the other runs were [the other sort](#one-vessel-under-two-ids): two vessels about 20 to 45 m apart, which shared one report of ten or more.
+
+#### One machine at a time
+
+Each cluster had 21 faults, 22 s or more apart, and none lasted over 6 s. This is the worst of each kind in each cluster, in seconds. The limits are 2 for a picture, 2 for a revision and 12 for a final.
+
+| fault | picture | revision | final, of all three |
+| --- | --- | --- | --- |
+| none in the last 20 s | 1.56, 1.61, 1.61 | **8.0, 8.4, 8.3** | 11.0 |
+| kill | 1.24, 1.41, 1.41 | **5.2, 5.9, 5.9** | 10.9 |
+| orderly restart | 1.07, 0.89, 1.15 | **5.2, 4.0, 4.8** | 10.9 |
+| power loss | 1.18, 1.68, 1.71 | **6.4, 6.5, 8.3** | 11.8 |
+| freeze | **2.74**, 1.50, 1.48 | **6.7, 6.1, 3.3** | 10.9 |
+| cut off from everybody | **2.04**, 1.46, 1.56 | **9.4, 4.3, 7.7** | 11.3 |
+| cut off from its peers | 1.42, 1.40, **2.05** | **5.0, 6.0, 9.2** | 11.1 |
+| unheard by its peers | 0.73, 0.72, 0.87 | **3.1, 3.1, 3.0** | 10.9 |
+| deaf to its peers | 1.64, 1.69, 1.76 | **6.9, 8.5, 9.3** | 11.0 |
+| delay and loss | 1.10, 1.46, 0.68 | **5.9, 6.3, 2.9** | 10.9 |
+| slow disk | 1.17, 0.99, 1.04 | **5.2, 5.2, 2.4** | 11.0 |
+| full disk | 0.92, 1.31, 0.61 | **4.2, 6.3, 2.3** | 10.9 |
+| damaged file | **2.02**, 1.59, 1.84 | **11.2, 7.1, 8.4** | 11.0 |
+| empty disk | 1.99, 1.07, 1.96 | **10.6, 5.3, 8.9** | 11.0 |
+| clock ahead or behind | 1.33, 1.78, 1.60 | **6.7, 8.8, 8.8** | 10.9 |
+
+- **No second was skipped, and every report that was sent within 8 s was accepted,** though 1.6% of attempts got `retry` first.
+- **Pictures: 7 of 655,635 took over 2 s,** all the strait's, and each in a different second. Their p99 was 0.69 s at most. We take them for the one console that read every revision, but the record does not say which it was.
+- **Revisions missed their 2 s in 1,257 of 1,689 seconds,** and took up to 2.25 s even before the first fault. A node that is short of cores spares a stream the revisions that are already late ([short-of-cores.md](short-of-cores.md)), so a report can wait for a much later one.
+  We think that this is the cause. The delays outlasted each fault, so the column says little about any one kind.
+- **Finals** are given as they could first be had from any node. The load's own reader waited **over 12 s for 4 of 26,160,** and 13.0 s at most.
+- **Memory passed its 2 GiB** on eight nodes of nine, and reached 3.4 GiB. That is each node's peak since its last restart.
+
+#### Overlapping faults
+
+These took power from all nodes three times, killed them all once, cut them three ways, and struck one node while another was down or catching up. Nothing was acknowledged in the 14 seconds of each run that certainly had no majority.
+Every node recovered unaided, under the load. The reports that were not accepted were all sent during or just after faults that overlapped, came seconds apart, or struck every node. From 3,600 to 4,600 copies in each run did not reach a neighbour in time.
+
+| outage | the last console's longest wait for a picture, in each cluster, in seconds |
+| --- | --- |
+| power lost on all for 4 s, early in the run | 9.4, 8.9, 9.6 |
+| the same for 3 s, and one node killed 5 s later | 19.3, 13.6, 15.0 |
+| all killed for 5 s | 12.8, 14.3, 15.9 |
+| power lost on all for 5 s, during a partition | 15.1, 16.5, 18.3 |
+| cut three ways for 7 s | 9.9, 10.4, 9.4 |
 
 ### Tests that had failed once
 

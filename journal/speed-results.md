@@ -2,47 +2,59 @@
 
 ## On three separate machines
 
-**On these machines every run missed at least one limit.** `446813c` ran on three clusters side by side, each of three virtual machines with 4 AMD EPYC cores, and with its load on a fourth.
-Each run is 60 s after 20 s of warm-up, from empty disks. The first three columns ran in that order over 40 minutes, the first two on seeds 8201 to 8203 and the third on 8204 to 8206.
-Each cell has the three clusters in order, with the busiest node for cores and memory. Misses are in bold.
+**Pictures, cores and memory are within their limits. Acknowledgements missed theirs in two runs of three.** `a68e1bf` ran on three clusters side by side, each of three virtual machines with 4 AMD EPYC cores, and with its load on a fourth.
+Each run is 60 s after 20 s of warm-up, from empty disks, on seeds 9501 to 9503. Each cell has the three clusters in order, with the busiest node for cores and memory. Misses are in bold.
 
-| the coast, with 400 consoles | limit | ours | `baseline` | ours again | ours, plain JSON sites |
-| --- | --- | --- | --- | --- | --- |
-| picture p99, ms | 500 | **802, 802, 691** | **collapsed, 1053, 1030** | 478, 499, **992** | 481, **881, 985** |
-| the strait's consoles | 500 | **722, 985, 782** | **collapsed, 1098, 1039** | 499, **508, 1044** | 391, **927, 1099** |
-| worst picture, ms | 2000 | 1105, 1042, 816 | **44% missed,** 1413, 1728 | 552, 569, 1191 | 953, 1103, 1271 |
-| acknowledgement p99, ms | 100 | **1364, 848, 415** | **never, 2078, 2626** | **302, 245, 643** | **447, 655, 898** |
-| `retry`, % | 0.01 | **0.67, 0.04,** 0 | **83, 2.2, 2.6** | 0, 0, 0 | **3.5,** 0, **0.60** |
-| latest final, s | 12 | **12.02,** 12.00, 11.3 | **missed,** 11.7, 11.7 | 11.0, 11.0, 11.7 | 11.1, 11.7, 11.6 |
-| cores | 2 | **2.39, 2.31, 2.24** | **2.41, 2.02, 2.11** | 1.88, **2.02, 2.33** | **2.12, 2.29, 2.40** |
-| peak MiB | 2048 | **3893, 3383,** 1753 | **5936, 4466, 4410** | 1744, 1761, **2757** | 1737, **2327, 3110** |
-| cores busy on the whole machine | | 3.4, 3.1, 3.1 | 3.2, 2.8, 2.9 | 2.8, 2.9, 3.3 | 3.0, 3.3, 3.5 |
-| and stolen by other tenants, at most | | 0.2, 0.5, 0.2 | 0.2, 0.2, 0.1 | 0.2, 0.1, 0.1 | 0.6, 0.1, 0.2 |
-
-The plain sites (`--plain-sites 2s`, seeds 8241 to 8243) resend every failed scan at once. The third column was scored from history, in the strait's two regions: revision 0 had an
-ANEES of 0.37, 0.37 and 0.41, with 99.93% or more inside the 99% ellipse, and no track was below the floor. The other runs were not scored.
-
-**The bottleneck is the processor.** The tunnels that carry these machines' traffic, and their host's agent, take most of a further core, so less than one is idle. A node took 1.9 to 2.4 cores for
-what takes 1.6 on one machine, and the same machines differed by a sixth from one run to the next. Earlier ones gave a p99 of 272 to 365 ms ([scale.md](scale.md)). `baseline` was slower here than there too, so we suspect the machines;
-but we did not run that earlier version on these. (On others we later did, and [it was no quicker](speed-lean.md).) We use about as much processor time as `baseline`. What we have gained is the tail, and memory.
-
-| one node killed, and started 5 s later | limit | ours, on seeds 8251 to 8253 |
-| --- | --- | --- |
-| worst picture, ms | 2000 | **2473,** 940, 1003 |
-| latest final, s | 12 | **12.7,** 11.0, 10.9 |
-| reports never answered | 0 | **8,355,** 0, 0 |
-
-Half an hour before, with the checker reading as well, the same machines had collapsed at the first failure or sooner ([fault-checking.md](fault-checking.md#what-one-machines-failure-costs)).
-
-**Late links with ten readers of revisions overloaded every cluster, in both versions.** Only the third cluster gave figures, on seed 8233. The other two loads were still waiting for
-answers when our script started the next cluster, which ended them. Their nodes took 2.7 to 2.9 cores and up to 7.3 GiB, against 2.0 to 2.5 cores and 6.0 GiB for `baseline`.
-
-| `coast+late`, one run | limit | ours | `baseline` |
+| the coast, with 400 consoles | limit | ours | `baseline` |
 | --- | --- | --- | --- |
-| median picture, ms; pictures missed | 500 at p99; none | **545; 2.2%** | **1451; 24%** |
-| latest revision, s | 2 | **6.0** | **7.8** |
-| latest final, s | 12 | **12.8** | **19 of 960 missed** |
-| `retry`; reports never answered | 0.01%; none | **46%; 17%** | **85%; 93%** |
+| picture p99, ms | 500 | 282, 305, 256 | **603, 573, 516** |
+| the strait's consoles | 500 | 308, 252, 284 | **622, 764, 521** |
+| worst picture, ms | 2000 | 454, 426, 293 | 731, 814, 633 |
+| acknowledgement p99, ms | 100 | **127, 153,** 78 | **534, 596, 483** |
+| `retry`, % | 0.01 | 0, 0, 0 | 0, 0, **0.63** |
+| latest final, s | 12 | 10.8, 11.0, 10.8 | 11.0, 11.1, 10.9 |
+| cores | 2 | 1.65, 1.92, 1.49 | 1.59, 1.45, 1.43 |
+| cores of all three, for 100,000 reports a second | | 3.4, 3.4, 3.2 | 3.6, 3.3, 3.4 |
+| peak MiB | 2048 | 1754, 1800, 1744 | **4027, 4092, 4018** |
+| cores busy on the whole machine | | 2.6, 2.9, 2.4 | 2.4, 2.2, 2.1 |
+| and stolen by other tenants, at most | | 0.02, 0.17, 0.03 | 0.01, 0.01, 0.01 |
+
+**We use as much processor time as `baseline`, and more on the busiest node.** What we have gained is the tail, and memory. Our runs were scored from history, in the strait's two regions: revision 0 had an
+ANEES of 0.37, 0.39 and 0.37, with 99.97% or more inside the 99% ellipse, and no track was below the floor.
+
+`baseline`'s pictures are those that came. The load also counted 60, 480 and 300 as missed, which is the whole minute of 1, 8 and 5 consoles. We think that this is the load's doing: it now expects every region within 300 m of a view, and `baseline` never promised that.
+
+**Late links with ten readers of every revision miss most limits,** though no cluster collapsed and every scan was answered. The consoles read 330 to 460 MB/s, and less than one core of the busiest machine was idle.
+
+| `coast+late`, the same seeds and machines | limit | ours |
+| --- | --- | --- |
+| picture p99, ms | 500 | **750, 712, 1122** |
+| pictures missed, of 24,600 | 0 | **6,** 0, 0 |
+| latest revision, s | 2 | **4.2, 2.9, 3.3** |
+| latest final, s | 12 | 11.9, 11.6, 11.2 |
+| acknowledgement p99, ms | 100 | **409, 325, 351** |
+| `retry`, % | 0.01 | **0.26, 0.015, 0.14** |
+| cores | 2 | **2.07,** 1.98, **2.12** |
+| peak MiB | 2048 | 1719, **2252, 2305** |
+
+A first attempt sent nothing, because we gave it a start that had passed. These runs were not scored, and we did not run `baseline` on this load, or plain JSON sites. [fault-checking.md](fault-checking.md#on-separate-machines) has what failures cost on the same machines.
+
+**These machines vary, by up to a factor of two.** The tunnels that carry their traffic take 0.6 to 1 core besides the node's. So compare columns, and not this table with the [earlier one](#earlier-on-slower-machines).
+
+### Earlier, on slower machines
+
+`446813c` missed at least one limit in every run, on machines that had less than one core idle and up to 0.6 stolen. Most of the difference from the table above is the machines, for `baseline` was far slower there too.
+
+| the coast, with 400 consoles | limit | ours, six runs | ours, plain JSON sites, three | `baseline`, three |
+| --- | --- | --- | --- | --- |
+| picture p99, ms | 500 | 478 to **992** | 481 to **985** | **1030, 1053, collapsed** |
+| acknowledgement p99, ms | 100 | **245 to 1364** | **447 to 898** | **2078, 2626, never** |
+| `retry`, % | 0.01 | 0 to **0.67** | 0 to **3.5** | **2.2 to 83** |
+| cores | 2 | 1.88 to **2.39** | **2.12 to 2.40** | **2.02 to 2.41** |
+| peak MiB | 2048 | 1744 to **3893** | 1737 to **3110** | **4410 to 5936** |
+
+With one node killed, the worst picture took 0.9, 1.0 and **2.5 s,** and the last of those runs left 8,355 reports unanswered. Late links with ten readers of revisions overloaded every cluster, in both versions:
+in the one run that gave figures, ours missed 2.2% of pictures and never answered 17% of reports, and `baseline` 24% and 93%. [short-of-cores.md](short-of-cores.md) and [speed-lean.md](speed-lean.md) came of that.
 
 ## On one machine
 
