@@ -6,8 +6,9 @@ says what is checked and how to run it. This is what was run, what it found, and
 ## The last check
 
 Somebody who had written neither the service nor the checker ran it on `887e09f`, and again on `f6293fc`, which fixes one of the two bugs that it found.
-**On `f6293fc` all fifteen rows of safety were kept,** under 445 faults, with 8.9 million acknowledged reports and 23,234 finals recomputed.
+**On one machine, at `f6293fc`, all fifteen rows of safety were kept,** under 445 faults, with 8.9 million acknowledged reports and 23,234 finals recomputed.
 **The other bug is not fixed:** it showed a vessel twice for 12 s, once in 42 long outages. And while one machine failed, a late report's revision often took more than its 2 s.
+[On separate machines](#on-separate-machines), at the full coast's load, the rows about seams were **not** kept.
 
 ### On one machine
 

@@ -179,17 +179,18 @@ That error is worse than on any seed of `coast` above. So short a run is mostly 
 
 ## An hour at full load
 
-`coastpic bench --seconds 3615 --cores-per-node 4 --retention 5m` at `446813c`, seed 8301: three nodes on one Intel machine, 123,000 reports a second and 400 consoles, with no fault.
+`coastpic bench --seconds 3615 --cores-per-node 4 --retention 5m` at `887e09f`, seed 9301: three nodes on one Intel machine, 121,000 reports a second and 400 consoles, with no fault.
 Other work had the machine's other half. It was not scored.
 
 | minutes | largest node's mean memory, MiB | its peak | log on disk, MiB | picture p99, ms | acknowledgement p99, ms |
 | --- | --- | --- | --- | --- | --- |
-| 0–5 | 1,649 | 1,761 | 538 | 254 | 88 |
-| 25–30 | 1,672 | 1,786 | 540 | 230 | 69 |
-| 55–60 | 1,662 | 1,778 | 536 | 234 | 62 |
-| the whole hour | | 1,789 | 548 | 225 | 66 |
+| 0–5 | 1,651 | 1,748 | 507 | 158 | 43 |
+| 25–30 | 1,684 | 1,773 | 511 | 171 | 46 |
+| 55–60 | 1,700 | 1,765 | 514 | 152 | 42 |
+| the whole hour | | 1,790 | 516 | 165 | 45 |
 
-Memory is flat and the log bounded. Of 1.44 million pictures none was missed, and the latest took 411 ms. Of 444 million reports none was answered `retry`. A node used 1.53 to 1.58 cores.
+Memory is flat and the log bounded. Of 1.44 million pictures none was missed, and the latest took 241 ms. Of 434 million reports none was answered `retry`. A node used 1.27 to 1.31 cores.
+The same hour at `446813c` read 225 and 66 ms, on 1.53 to 1.58 cores.
 
-**That holds only while a node has cores to spare.** Under lasting overload one grew to 12.6 GiB ([fault-checking.md](fault-checking.md)). An earlier hour, on a machine that was overloaded
+**That holds only while a node has cores to spare.** Short of them, nodes have reached 2.9 GiB ([short-of-cores.md](short-of-cores.md)), and 3.4 GiB under faults. Before that work one grew to 12.6 GiB. An earlier hour, on a machine that was overloaded
 again and again, reached 9 GiB and missed 7% of its pictures.

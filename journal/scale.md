@@ -15,7 +15,9 @@ Each of our runs starts from empty disks and measures 40 s after **135 s** of wa
 | 9401 | 170 / 384 / 1,161 | 0 | 403 | 78 | 0 | 1.65 | 2,191 | 3.03 |
 | 9402 | 165 / 358 / 1,187 | 0 | 404 | 84 | **1.6%** | 1.55 | 1,980 | 3.06 |
 | 9403 | 198 / 408 / 1,135 | **2** | 434 | 107 | 0 | 1.77 | 2,146 | 3.34 |
-| `baseline`, 9406 | 281 / **2,252** / missed | **1,200** | 2,250 | 7,659 | **8.4%** | 2.00 | 4,846 | 3.88 |
+| `baseline`, 9406 | 281 / **2,252** / missed | 1,200\* | 2,250 | 7,659 | **8.4%** | 2.00 | 4,846 | 3.88 |
+
+\* Probably 30 whole consoles, which the load held to a region just outside their view that `baseline` does not send. They are a fault of the measure.
 
 Every report of ours was answered, every final came within 11.6 s, and no version went back. The last 15 s of 9403 were scored in the strait's four regions: ANEES 0.40 in revision 0,
 99.90% inside the 99% ellipse, none of 370,000 tracks below the floor, and each id once. The other runs were not scored, and the checker of promises has not run at this size.
