@@ -53,13 +53,16 @@ func appendString(b []byte, value string) []byte {
 	letters := quoted[len(b)+1:][:len(value)]
 	for i := range letters {
 		c := value[i]
-		if letters[i] = c; c-' ' >= utf8.RuneSelf-' ' || c == '"' || c == '\\' {
+		if letters[i] = c; !isPlain(c) {
 			return writeAny(b, "", value)
 		}
 	}
 	quoted[len(b)], quoted[len(quoted)-1] = '"', '"'
 	return quoted
 }
+
+// isPlain reports whether a byte is ASCII that JSON need not escape.
+func isPlain(c byte) bool { return c-' ' < utf8.RuneSelf-' ' && c != '"' && c != '\\' }
 
 func writeList[T any](b []byte, before string, items []T, write func(*T, []byte) []byte) []byte {
 	b = append(append(b, before...), '[')

@@ -3,7 +3,6 @@ package api
 import (
 	"encoding/binary"
 	"fmt"
-	"unicode/utf8"
 )
 
 // pieceBytes of a binary picture take about a millisecond to write as JSON.
@@ -112,7 +111,7 @@ func cutPlainText(b []byte, tag byte) (text, rest []byte) {
 	}
 	text, rest = b[2:2+b[1]], b[2+b[1]:]
 	for _, c := range text {
-		if c-' ' >= utf8.RuneSelf-' ' || c == '"' || c == '\\' {
+		if !isPlain(c) {
 			return nil, nil
 		}
 	}

@@ -102,7 +102,7 @@ func (s *step) couldBe(g int32, handed *HandedTrack, effectMs int64) bool {
 	then.Advance(-seconds, group.Scale)
 	d := then.From(&gaussian.Point{Lat: handed.Lat, Lon: geo.WrapLon(handed.Lon - s.meridian)}, group.Scale)
 	unknownS := seconds + handoverDelayMs/1000
-	return math.Sqrt(d.LengthM2()) < reachM+float64(hardestTurn*unknownS*unknownS/2)+float64(3*math.Sqrt(group.Cov[gaussian.EE]+group.Cov[gaussian.NN]))
+	return math.Sqrt(d.LengthM2()) < reachM+float64(hardestTurn*unknownS*unknownS/2)+float64(3*group.Cov.SigmaM())
 }
 
 func (s *step) sharpestLabels(g int) []SiteLabel {

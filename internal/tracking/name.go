@@ -123,7 +123,7 @@ func (s *step) offset(track, g int32) float64 {
 	heading, reachM := s.heading(&s.before.Tracks[track])
 	group := &s.scene.Groups[g]
 	d := group.From(&heading, group.Scale)
-	return math.Sqrt(d.LengthM2()) / (reachM + float64(2*math.Sqrt(group.Cov[gaussian.EE]+group.Cov[gaussian.NN])))
+	return math.Sqrt(d.LengthM2()) / (reachM + float64(2*group.Cov.SigmaM()))
 }
 
 // grant hands over names, the strongest claims first.

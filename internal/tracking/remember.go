@@ -20,7 +20,7 @@ func (s *step) remember() *Memory {
 			continue
 		}
 		v.Point = group.Point
-		v.SigmaM = math.Sqrt(group.Cov[gaussian.EE] + group.Cov[gaussian.NN])
+		v.SigmaM = group.Cov.SigmaM()
 		v.SigmaSpeed = math.Sqrt(group.Cov[gaussian.UU] + group.Cov[gaussian.VV])
 		places[g] = int32(len(next.Tracks))
 		next.Tracks = append(next.Tracks, v.TrackMemory)

@@ -55,7 +55,7 @@ func (s *step) couldHaveReached(g int32, track *SilencedTrack) bool {
 	heading.Advance(seconds, geo.ScaleAt(heading.Lat))
 	offCourseM := float64((driftSpeed + float64(math.Sqrt(heading.Speed2())/2)) * (seconds + coastMs/1000))
 	d := group.From(&heading, group.Scale)
-	return !leapt(&heading, &group.Point) && math.Sqrt(d.LengthM2()) < reachM+offCourseM+float64(3*math.Sqrt(group.Cov[gaussian.EE]+group.Cov[gaussian.NN]))
+	return !leapt(&heading, &group.Point) && math.Sqrt(d.LengthM2()) < reachM+offCourseM+float64(3*group.Cov.SigmaM())
 }
 
 // noteSilenced keeps the name of a vessel that has just ended, if any of its sites has been silent since it last reported it.

@@ -4,6 +4,8 @@
 // are written out. The tests hold each against gonum.
 package gaussian
 
+import "math"
+
 // Vector is a difference of states: metres east and north, and metres a second east and north.
 // Go keeps a small struct in registers, but not an array, nor anything whose address is taken.
 type Vector struct{ E, N, U, V float64 }
@@ -71,6 +73,9 @@ func (m *Matrix) Scale(k float64) {
 		m[i] = float64(m[i] * k)
 	}
 }
+
+// SigmaM is the root mean square of a covariance's error in position.
+func (m *Matrix) SigmaM() float64 { return math.Sqrt(m[EE] + m[NN]) }
 
 // Times returns m·v.
 func (m *Matrix) Times(v Vector) Vector {
