@@ -47,7 +47,7 @@ func (r *Region) cut(timeMs int64, revision int) *Cut {
 		if c.Final {
 			return tracking.Close(c.inputs())
 		}
-		return tracking.Outcome{Tracks: tracking.Draw(c.inputs())}
+		return tracking.Draw(c.inputs())
 	})
 	c.published = sync.OnceValues(func() (*api.Picture, []byte) {
 		picture := &api.Picture{
@@ -69,6 +69,9 @@ func (c *Cut) Picture() (*api.Picture, []byte) { return c.published() }
 
 // Tracks returns the picture's tracks, which are ready before its binary form and digest are.
 func (c *Cut) Tracks() []api.Track { return c.outcome().Tracks }
+
+// Withheld returns the confirmed vessels that the picture leaves to a neighbour.
+func (c *Cut) Withheld() []tracking.Withheld { return c.outcome().Withheld }
 
 // Prepare does now the part of a final's work that later cuts rest on, which they would otherwise do themselves.
 func (c *Cut) Prepare() { c.outcome() }

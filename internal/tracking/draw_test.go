@@ -27,7 +27,7 @@ func TestATrackThatGetsAFormerIDBackDoesNotListIt(t *testing.T) {
 	remembered := &memory.Tracks[0]
 	remembered.addFormer(remembered.ID, memory.TimeMs)
 	remembered.addFormer(other, memory.TimeMs)
-	tracks := Draw(memory, next())
+	tracks := Draw(memory, next()).Tracks
 	if len(tracks) != 1 || tracks[0].ID != remembered.ID.String() || !slices.Equal(tracks[0].Was, []string{other.String()}) {
 		t.Errorf("want %v, which was only %v, and got %+v", remembered.ID, other, tracks)
 	}

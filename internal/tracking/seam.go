@@ -5,6 +5,7 @@ import (
 	"math"
 	"slices"
 
+	"coastpic/api"
 	"coastpic/internal/coast"
 	"coastpic/internal/tracking/gaussian"
 	"coastpic/internal/tracking/geo"
@@ -125,6 +126,23 @@ func (s *step) owner(v *vessel) int {
 		}
 	}
 	return s.Layout.Home(s.placeOf(v))
+}
+
+// Withheld is a confirmed vessel that is left to another region to show.
+type Withheld struct {
+	Anchor api.Source
+	Owner  int
+}
+
+func (s *step) withheld() (vessels []Withheld) {
+	var p painter
+	for g := range s.vessels {
+		if v := &s.vessels[g]; !v.dead && v.Confirmed && !v.Shown && !s.scene.Groups[g].Eclipsed {
+			vessels = append(vessels, Withheld{Owner: s.owner(v)})
+			p.describe(s, s.sources[v.anchor], &vessels[len(vessels)-1].Anchor)
+		}
+	}
+	return vessels
 }
 
 // placeOf is where a vessel's anchor says that it is now, with none of this region's corrections. If a

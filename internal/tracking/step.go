@@ -16,25 +16,26 @@ type Second struct {
 	Handovers []*Handover
 }
 
-// Outcome is a final second.
+// Outcome is one second. Only a final one has a memory and handovers.
 type Outcome struct {
-	Tracks    []api.Track
+	Tracks    []api.Track // in order of id
+	Withheld  []Withheld
 	Memory    *Memory
 	Handovers []*Handover // for neighbouring regions
 }
 
-// Draw returns the tracks of a second that is still open, in order of id.
-func Draw(memory *Memory, second Second) []api.Track {
+// Draw returns the tracks of a second that is still open.
+func Draw(memory *Memory, second Second) Outcome {
 	s := begin(memory, second, false)
 	defer s.end()
-	return s.shown()
+	return Outcome{Tracks: s.shown(), Withheld: s.withheld()}
 }
 
 // Close returns the tracks of a final second, and the memory that follows it.
 func Close(memory *Memory, second Second) Outcome {
 	s := begin(memory, second, true)
 	defer s.end()
-	outcome := Outcome{Handovers: s.handovers(), Tracks: s.shown()}
+	outcome := Outcome{Handovers: s.handovers(), Tracks: s.shown(), Withheld: s.withheld()}
 	s.examine()
 	outcome.Memory = s.remember()
 	return outcome
