@@ -92,6 +92,7 @@ func Check(ctx context.Context, options Options) (*Result, error) {
 func (a audit) run(ctx context.Context, g *grader) *Result {
 	timeline := a.finalDelays() // before history is added to what came live
 	a.addStreams(timeline, a.findings)
+	a.noteLateConsoles(a.findings)
 	recomputed := make([]*recomputation, len(a.layout.Regions))
 	seen := slices.Collect(maps.Keys(a.pictures))
 	unseen := a.unseenFinals(timeline)
@@ -111,10 +112,10 @@ func (a audit) run(ctx context.Context, g *grader) *Result {
 	a.checkSources(a.findings)
 	a.checkContents(a.findings)
 	a.checkOrder(a.findings)
-	a.checkSeams(a.findings)
+	counted := a.checkSeams(a.findings)
 	a.addReports(timeline)
 	a.addRevisions(timeline)
-	return &Result{Findings: a.findings.all, Notes: a.findings.notes, Splits: a.splitsDone(), Timeline: timeline}
+	return &Result{Findings: a.findings.all, Counted: counted, Notes: a.findings.notes, Splits: a.splitsDone(), Timeline: timeline}
 }
 
 // readRegion enters all of a region's exports in the record, and recomputes its finals from them.

@@ -71,7 +71,7 @@ func (g *grader) check(f *findings) {
 }
 
 func checkScore(scored *score.Result, f *findings) {
-	for i, revision := range scored.Revisions {
+	for _, revision := range scored.Revisions {
 		tracks := &revision.Strata[score.All].Tracks
 		if tracks.Count == 0 {
 			continue
@@ -91,9 +91,6 @@ func checkScore(scored *score.Result, f *findings) {
 		}
 		if count := revision.Breaches[score.UnknownSource]; count > 0 {
 			f.note(fmt.Sprintf("%s: %d tracks were not held to the floor, as the scorer had let go of a source", revision.Name, count))
-		}
-		if count := revision.Breaches[score.RepeatedID]; count > 0 && i < len(scored.Revisions)-1 { // the finals' have a row
-			f.note(fmt.Sprintf("%s: an id was shown twice in one second %d times", revision.Name, count))
 		}
 	}
 }

@@ -23,14 +23,25 @@ const (
 	EachIDOnce        Promise = "a final shows each id once"
 	EachVesselOnce    Promise = "a final shows each vessel once"
 	EachReportOnce    Promise = "no report is in two regions' finals"
+	NoneMissing       Promise = "no vessel is missing at a seam in a final"
 	Consistent        Promise = "the uncertainty is consistent"
 	AboveTheFloor     Promise = "no track is below the floor"
 	Recovers          Promise = "every node recovers, with its history"
 )
 
+// What is counted, and fails no run.
+const (
+	firstEachIDOnce     Promise = "revision 0 shows each id once"
+	firstEachVesselOnce Promise = "revision 0 shows each vessel once"
+	firstNoneMissing    Promise = "no vessel is missing at a seam in revision 0"
+	firstRenamesOpenly  Promise = "a new id lists the former in revision 0"
+	finalRenamesOpenly  Promise = "a new id lists the former in a final"
+	finalLosesNone      Promise = "no final drops a vessel elsewhere"
+)
+
 var allPromises = []Promise{
 	NoneLost, NoneWithoutQuorum, NoneTwice, NoneRefusedMerged, TrueVerdicts, OneContent,
-	NeverBack, NothingLeftOut, FinalsRecompute, EachIDOnce, EachVesselOnce, EachReportOnce, Consistent, AboveTheFloor, Recovers,
+	NeverBack, NothingLeftOut, FinalsRecompute, EachIDOnce, EachVesselOnce, EachReportOnce, NoneMissing, Consistent, AboveTheFloor, Recovers,
 }
 
 // Finding is how one promise fared.
@@ -79,6 +90,15 @@ func (f *findings) broken(promise Promise, format string, values ...any) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	f.all[slices.Index(allPromises, promise)].breach(format, values...)
+}
+
+// replace takes rows that were worked out whole.
+func (f *findings) replace(rows ...Finding) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	for _, row := range rows {
+		f.all[slices.Index(allPromises, row.Promise)] = row
+	}
 }
 
 // note keeps what is worth knowing, but breaks no promise.

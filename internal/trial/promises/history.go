@@ -109,6 +109,9 @@ func (h *history) result(regions []client.Region) *Result {
 		f.note(fmt.Sprintf("%s was scored for %d s", tile.ID, scored.Seconds))
 	}
 	checkScore(scored, f)
+	if count := scored.Revisions[0].Breaches[score.RepeatedID]; count > 0 {
+		f.note(fmt.Sprintf("revision 0: an id was shown twice in one second %d times", count))
+	}
 	checkIDs(scored.Revisions[len(scored.Revisions)-1], f)
 	honesty := slices.DeleteFunc(f.all, func(f Finding) bool {
 		return !slices.Contains([]Promise{Consistent, AboveTheFloor, EachIDOnce}, f.Promise)

@@ -65,12 +65,18 @@ func (r *record) checkOrder(f *findings) {
 	}
 }
 
-// checkSources holds each picture's sources against the exports, once all of those have been entered.
-func (r *record) checkSources(f *findings) {
+// scansInOrder returns each site's, in order of time.
+func (r *record) scansInOrder() [][]*scan {
 	scans := make([][]*scan, len(r.scans))
 	for site, byTime := range r.scans {
 		scans[site] = slices.SortedFunc(maps.Values(byTime), func(a, b *scan) int { return cmp.Compare(a.timeMs, b.timeMs) })
 	}
+	return scans
+}
+
+// checkSources holds each picture's sources against the exports, once all of those have been entered.
+func (r *record) checkSources(f *findings) {
+	scans := r.scansInOrder()
 	var workers errgroup.Group
 	workers.SetLimit(runtime.GOMAXPROCS(0))
 	for name, contents := range r.pictures {

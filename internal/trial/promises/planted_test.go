@@ -108,6 +108,9 @@ var breaks = []planted{
 		shared := neighboursTrack(s).Sources[0]
 		alter(region.FinalRevision, func(p *api.Picture) { p.Tracks[0].Sources = append(p.Tracks[0].Sources, shared) })(s)
 	}},
+	{"a vessel crosses a seam unseen", NoneMissing, cross(region.FinalRevision, sameID)},
+	{"a vessel crosses unseen, and changes its id", NoneMissing, cross(region.FinalRevision, otherID)},
+	{"a vessel vanishes beside a seam", NoneMissing, vanishAtSeam},
 	{"a final is never made", Recovers, func(s *story) {
 		lost := s.picture(region.FinalRevision)
 		s.pictures = slices.DeleteFunc(s.pictures, func(p *api.Picture) bool { return p == lost })

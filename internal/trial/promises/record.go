@@ -56,6 +56,7 @@ type report struct {
 	savedMs   int32 // the first answer that said so
 	refusedMs int32 // the first answer that said so
 	refusal   refusal
+	sure      bool // that its vessel exists
 
 	// These are set once an export has it as accepted.
 	home       uint16
@@ -104,7 +105,9 @@ type picture struct {
 	atMs            int64  // when
 	sightings       int
 	sources         []source
-	tracks          []track // of a final only
+	// These are kept of revision 0 and the final only.
+	tracks    []track
+	renamings []renaming
 }
 
 type source struct {
@@ -179,6 +182,7 @@ func (r *record) sending(sent *api.Scan, atMs int64) {
 		}
 		one := identify(track)
 		one.sentMs, one.savedMs, one.refusedMs = int32(atMs-s.timeMs), never, never
+		one.sure = track.Existence >= sureExistence
 		fresh = append(fresh, one)
 	}
 	s.reports = slices.Concat(s.reports, fresh)
@@ -238,8 +242,8 @@ func (r *record) served(got *api.Picture, from string, atMs int64) bool {
 	}
 	r.pictures[name] = append(r.pictures[name], p)
 	r.mutex.Unlock()
-	if p.sources = r.sourcesOf(got); got.Final {
-		p.tracks = tracksOf(got)
+	if p.sources = r.sourcesOf(got); got.Final || got.Revision == 0 {
+		p.tracks, p.renamings = tracksOf(got)
 	}
 	return true
 }

@@ -12,6 +12,7 @@ const aftermathMs = 20_000
 // Result is what a check found.
 type Result struct {
 	Findings []Finding    `json:"findings"`
+	Counted  []Finding    `json:"counted,omitempty"` // these fail no run
 	Notes    []string     `json:"notes"`
 	Faults   []Fault      `json:"faults"`
 	Splits   int          `json:"splits"` // that took effect
@@ -66,8 +67,9 @@ func (r *Result) Safe() bool {
 type Cost struct {
 	Faults                         int
 	PictureMs, RevisionMs, FinalMs int64
-	Skipped                        int // seconds that a console never got, or whose late reports it never got
-	TurnedAway                     int // reports
+	OrdinaryMs                     int64 // the worst picture, leaving out the consoles that read every revision
+	Skipped                        int   // seconds that a console never got, or whose late reports it never got
+	TurnedAway                     int   // reports
 }
 
 // OnTime reports whether the deadlines were met.
@@ -86,12 +88,13 @@ func (r *Result) addCosts(costs map[string]Cost) {
 		kind := r.blame(timeMs)
 		c := costs[kind]
 		c.PictureMs, c.RevisionMs, c.FinalMs = max(c.PictureMs, more.PictureMs), max(c.RevisionMs, more.RevisionMs), max(c.FinalMs, more.FinalMs)
+		c.OrdinaryMs = max(c.OrdinaryMs, more.OrdinaryMs)
 		c.Skipped, c.TurnedAway = c.Skipped+more.Skipped, c.TurnedAway+more.TurnedAway
 		costs[kind] = c
 	}
 	// What belongs to a second is under way for a while, so a fault just after it can still hit that.
 	for _, second := range r.Timeline {
-		charge(second.TimeMs+1000, Cost{PictureMs: second.PictureMs, TurnedAway: second.TurnedAway})
+		charge(second.TimeMs+1000, Cost{PictureMs: second.PictureMs, OrdinaryMs: second.OrdinaryMs, TurnedAway: second.TurnedAway})
 		if second.Skipped {
 			charge(second.TimeMs+1000, Cost{Skipped: 1})
 		} else if second.Unrevised {

@@ -1,27 +1,37 @@
 package promises
 
 import (
+	"cmp"
 	"fmt"
-	"strings"
+	"unique"
 
 	"coastpic/api"
 	"coastpic/internal/region"
 )
 
-// track is what is kept of one in a final: enough to find it in another region's, and to say where.
+// trackID takes one word: a run has millions of tracks, and few ids.
+type trackID = unique.Handle[string]
+
+// track is what is kept of one in a picture: enough to find it in another region's or second's, and to say where.
 type track struct {
-	id       string
+	id       trackID
 	lat, lon float32
-	sources  int // how many of its picture's are its own, after those of the tracks before it
+	sources  int32 // how many of its picture's are its own, after those of the tracks before it
 }
 
-func tracksOf(got *api.Picture) []track {
-	tracks := make([]track, len(got.Tracks))
+// renaming is one entry of a track's `was`.
+type renaming struct{ was, is trackID }
+
+func tracksOf(got *api.Picture) (tracks []track, renamings []renaming) {
+	tracks = make([]track, len(got.Tracks))
 	for i := range got.Tracks {
 		t := &got.Tracks[i]
-		tracks[i] = track{strings.Clone(t.ID), float32(t.Lat), float32(t.Lon), len(t.Sources)}
+		tracks[i] = track{unique.Make(t.ID), float32(t.Lat), float32(t.Lon), int32(len(t.Sources))}
+		for _, was := range t.Was {
+			renamings = append(renamings, renaming{unique.Make(was), tracks[i].id})
+		}
 	}
-	return tracks
+	return tracks, renamings
 }
 
 // shownTrack is a track in its picture.
@@ -31,7 +41,7 @@ type shownTrack struct {
 }
 
 func (t shownTrack) String() string {
-	return fmt.Sprintf("%s in %s (%.5f, %.5f; %d sources)", t.id, t.in.region, t.lat, t.lon, t.sources)
+	return fmt.Sprintf("%s in %s (%.5f, %.5f; %d sources)", t.id.Value(), t.in.region, t.lat, t.lon, t.sources)
 }
 
 // listing is the track that lists a label, and the age of the report.
@@ -53,55 +63,117 @@ func (r *record) unseenFinals(due Timeline) [][]pictureName {
 	return unseen
 }
 
-// checkSeams puts the regions' finals together, second by second. A vessel that two of them show has one id
-// twice, or else two ids that rest on the same labels: so a change of name cannot hide it.
-func (r *record) checkSeams(f *findings) {
-	byID, byLabel := map[string]shownTrack{}, map[source]listing{}
+// chart puts the regions' pictures of one revision together, second by second.
+type chart struct {
+	*record
+	revision int
+	scans    [][]*scan // by site, in order of time
+	// These go back through all earlier seconds.
+	byID    map[trackID]career
+	byLabel map[source]listing // the last
+	whole   map[int64]bool     // the seconds of which every region's picture was had
+
+	tracks                                                                      int
+	idTwice, vesselTwice, reportTwice, missingAtSeam, missingElsewhere, renamed Finding
+}
+
+// career is an id's last showing, and the time of its first.
+type career struct {
+	shownTrack
+	firstMs int64
+}
+
+// checkSeams holds the finals to showing each vessel once. It returns what is only counted: revision 0 cannot
+// wait for a neighbour, and any tracker now and then loses a vessel or its name.
+func (r *record) checkSeams(f *findings) (counted []Finding) {
+	first, final := r.chart(0), r.chart(region.FinalRevision)
+	f.replace(
+		final.row(EachIDOnce, final.idTwice), final.row(EachVesselOnce, final.vesselTwice),
+		final.row(EachReportOnce, final.reportTwice), final.row(NoneMissing, final.missingAtSeam),
+	)
+	return []Finding{
+		first.row(firstEachIDOnce, first.idTwice), first.row(firstEachVesselOnce, first.vesselTwice),
+		first.row(firstNoneMissing, first.missingAtSeam), first.row(firstRenamesOpenly, first.renamed),
+		final.row(finalRenamesOpenly, final.renamed), final.row(finalLosesNone, final.missingElsewhere),
+	}
+}
+
+func (c *chart) row(promise Promise, breaches Finding) Finding {
+	breaches.Promise, breaches.Examined = promise, c.tracks
+	return breaches
+}
+
+func (r *record) chart(revision int) *chart {
+	c := &chart{
+		record: r, revision: revision, scans: r.scansInOrder(),
+		byID: map[trackID]career{}, byLabel: map[source]listing{}, whole: map[int64]bool{},
+	}
 	for timeMs := r.startMs; timeMs <= r.endMs; timeMs += 1000 {
-		clear(byID)
-		clear(byLabel)
-		for _, tile := range r.layout.Regions {
-			if contents := r.pictures[pictureName{tile.ID, timeMs, region.FinalRevision}]; len(contents) > 0 {
-				contents[0].checkIDs(byID, f)
-				contents[0].checkVessels(byLabel, f)
+		var pictures []*picture
+		c.whole[timeMs] = true
+		for index, tile := range r.layout.Regions {
+			if contents := r.pictures[pictureName{tile.ID, timeMs, revision}]; len(contents) > 0 {
+				pictures = append(pictures, contents[0])
+			} else if r.shows(index, timeMs) {
+				c.whole[timeMs] = false
 			}
 		}
+		c.enterSecond(pictures)
 	}
+	return c
 }
 
-func (p *picture) checkIDs(byID map[string]shownTrack, f *findings) {
-	f.examined(EachIDOnce, len(p.tracks))
-	for i := range p.tracks {
-		own := shownTrack{&p.tracks[i], p}
-		if other, shown := byID[own.id]; shown {
-			f.broken(EachIDOnce, "the finals of %d have %v and %v", p.timeMs, other, own)
-		}
-		byID[own.id] = own
-	}
-}
-
-// checkVessels takes two tracks for one vessel if they share half of the labels of either. Fewer than that
-// are nearly always two vessels side by side, between which the regions have placed a label differently.
-func (p *picture) checkVessels(byLabel map[source]listing, f *findings) {
-	f.examined(EachVesselOnce, len(p.tracks))
-	f.examined(EachReportOnce, len(p.tracks))
-	sources := p.sources
-	for i := range p.tracks {
-		own, rival, labels, reports := shownTrack{&p.tracks[i], p}, shownTrack{}, 0, 0
-		for _, one := range sources[:own.sources] {
-			label := source{label: one.label, site: one.site} // a region that has lost copies lists an older report
-			if other, shown := byLabel[label]; shown && other.in != p && other.id != own.id {
-				if rival, labels = other.shownTrack, labels+1; other.ageMs == one.ageMs {
-					reports++
+func (c *chart) enterSecond(pictures []*picture) {
+	var successions []succession
+	for _, p := range pictures {
+		c.tracks += len(p.tracks)
+		sources := p.sources
+		for i := range p.tracks {
+			own := shownTrack{&p.tracks[i], p}
+			if former, found := c.predecessor(own, sources[:own.sources]); found {
+				c.checkGap(former, own, sources[:own.sources])
+				if former.id != own.id {
+					successions = append(successions, succession{former, own})
 				}
 			}
-			byLabel[label] = listing{own, one.ageMs}
-		}
-		if sources = sources[own.sources:]; labels > 0 && 2*labels >= min(own.sources, rival.sources) {
-			f.broken(EachVesselOnce, "in the finals of %d, %v shares %d labels with %v", p.timeMs, own, labels, rival)
-		}
-		if reports > 0 {
-			f.broken(EachReportOnce, "in the finals of %d, %v shares %d reports with %v", p.timeMs, own, reports, rival)
+			c.enterID(own)
+			c.enterLabels(own, sources[:own.sources])
+			sources = sources[own.sources:]
 		}
 	}
+	for _, s := range successions {
+		c.checkRenaming(s)
+	}
 }
+
+func (c *chart) enterID(own shownTrack) {
+	last, shown := c.byID[own.id]
+	if shown && last.in.timeMs == own.in.timeMs {
+		c.idTwice.breach("the pictures of %d have %v and %v", own.in.timeMs, last.shownTrack, own)
+	}
+	c.byID[own.id] = career{own, cmp.Or(last.firstMs, own.in.timeMs)}
+}
+
+// enterLabels takes two tracks for one vessel if they share half of the labels of either, so that a change of name cannot hide
+// a double. Fewer are nearly always two vessels side by side, between which the regions have placed a label differently.
+func (c *chart) enterLabels(own shownTrack, sources []source) {
+	var rival shownTrack
+	var labels, reports int32
+	for _, one := range sources {
+		other, listed := c.byLabel[one.ageless()] // a region that has lost copies lists an older report
+		if listed && other.in.timeMs == own.in.timeMs && other.in != own.in && other.id != own.id {
+			if rival, labels = other.shownTrack, labels+1; other.ageMs == one.ageMs {
+				reports++
+			}
+		}
+		c.byLabel[one.ageless()] = listing{own, one.ageMs}
+	}
+	if labels > 0 && 2*labels >= min(own.sources, rival.sources) {
+		c.vesselTwice.breach("in the pictures of %d, %v shares %d labels with %v", own.in.timeMs, own, labels, rival)
+	}
+	if reports > 0 {
+		c.reportTwice.breach("in the pictures of %d, %v shares %d reports with %v", own.in.timeMs, own, reports, rival)
+	}
+}
+
+func (s source) ageless() source { return source{label: s.label, site: s.site} }

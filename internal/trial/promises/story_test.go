@@ -23,6 +23,7 @@ type story struct {
 	lines     [][]api.LoggedReport     // by region
 	handovers map[int][]loggedHandover // by region
 
+	ordinary        bool                    // the console reads no revisions
 	held            *api.Picture            // comes 2 s after its cut
 	unsent          func(*api.Picture) bool // to the console
 	unseen          *api.Picture            // is only in history
@@ -144,7 +145,7 @@ func (s *story) clone() *story {
 func (s *story) check(t *testing.T) *Result {
 	r, g := newRecord(s.layout, s.run.StartMs), newGrader(s.layout, s.run)
 	r.endMs = s.run.EndMs
-	r.watching(0, s.layout.Coast.Bounds, len(s.layout.Splits.List) == 0) // a split's story is long, and has no revisions
+	r.watching(0, s.layout.Coast.Bounds, !s.ordinary && len(s.layout.Splits.List) == 0) // a split's story is long, and has no revisions
 	for _, second := range s.truths {
 		g.truth(second)
 	}

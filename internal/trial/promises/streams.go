@@ -1,6 +1,7 @@
 package promises
 
 import (
+	"fmt"
 	"slices"
 
 	"coastpic/internal/coast"
@@ -12,6 +13,8 @@ type stream struct {
 	box       coast.Bounds
 	revisions bool
 	frames    []frame // in the order received
+	// These count the regions' seconds, once the run is over.
+	late, skipped int
 }
 
 // byRegion parts the frames, in the order of a layout's regions.
@@ -39,16 +42,31 @@ func (r *record) addStreams(t Timeline, f *findings) {
 			origin, _ := r.layout.Origin(index)
 			heldMs := max(r.startMs, origin.AfterMs)
 			for _, got := range frames {
-				t.await(heldMs, got.TimeMs, got.atMs)
+				t.await(s, heldMs, got.TimeMs, got.atMs)
 				heldMs = max(heldMs, got.TimeMs)
 			}
 			untilMs := heldMs
 			for untilMs < r.endMs && r.owed(s, index, untilMs+1000, len(frames) > 0) {
 				untilMs += 1000
 			}
-			if t.await(heldMs, untilMs, r.endMs); untilMs-heldMs > RecoverWithin.Milliseconds() {
+			if t.await(s, heldMs, untilMs, r.endMs); untilMs-heldMs > RecoverWithin.Milliseconds() {
 				f.broken(Recovers, "console %d got nothing of %s after %d", console, r.layout.Regions[index].ID, heldMs)
 			}
+		}
+	}
+}
+
+// noteLateConsoles says whose the late and skipped pictures were, once the streams have been added.
+func (r *record) noteLateConsoles(f *findings) {
+	for i, kind := range []string{"ordinary consoles", "consoles that read every revision"} {
+		var consoles, missing, late, skipped int
+		for _, s := range r.streams {
+			if s.revisions == (i == 1) {
+				consoles, missing, late, skipped = consoles+1, missing+min(1, s.late+s.skipped), late+s.late, skipped+s.skipped
+			}
+		}
+		if missing > 0 {
+			f.note(fmt.Sprintf("%d of %d %s missed pictures: %d came late, and %d were skipped", missing, consoles, kind, late, skipped))
 		}
 	}
 }

@@ -14,6 +14,7 @@ func Text(results ...*Result) string {
 	var text strings.Builder
 	table := tabwriter.NewWriter(&text, 0, 0, 2, ' ', 0)
 	writeSafety(table, results)
+	writeCounted(table, results)
 	writeDeadlines(table, results)
 	_ = table.Flush() // into memory
 	for i, r := range results {
@@ -51,6 +52,19 @@ func writeSafety(table io.Writer, results []*Result) {
 	}
 }
 
+func writeCounted(table io.Writer, results []*Result) {
+	if len(results) == 0 || results[0].Counted == nil {
+		return
+	}
+	fmt.Fprintln(table, "\nonly counted\texamined\tbroken\t")
+	for i, row := range results[0].Counted {
+		for _, r := range results[1:] {
+			row.Examined, row.Broken = row.Examined+r.Counted[i].Examined, row.Broken+r.Counted[i].Broken
+		}
+		fmt.Fprintf(table, "%s\t%d\t%d\t\n", row.Promise, row.Examined, row.Broken)
+	}
+}
+
 func writeDeadlines(table io.Writer, results []*Result) {
 	costs, faults := map[string]Cost{}, 0
 	for _, r := range results {
@@ -60,7 +74,7 @@ func writeDeadlines(table io.Writer, results []*Result) {
 	if len(costs) == 0 {
 		return
 	}
-	fmt.Fprintf(table, "\ndeadlines, in %d faults\tfaults\tworst picture\tseconds skipped\tworst revision\tworst final\tsent within 8 s, not accepted\t\n", faults)
+	fmt.Fprintf(table, "\ndeadlines, in %d faults\tfaults\tworst picture\tat an ordinary console\tseconds skipped\tworst revision\tworst final\tsent within 8 s, not accepted\t\n", faults)
 	for _, kind := range slices.Sorted(maps.Keys(costs)) {
 		c, revision, word := costs[kind], "not watched", "missed"
 		if c.RevisionMs > 0 {
@@ -69,6 +83,6 @@ func writeDeadlines(table io.Writer, results []*Result) {
 		if c.OnTime() {
 			word = "met"
 		}
-		fmt.Fprintf(table, "%s\t%d\t%d ms\t%d\t%s\t%d ms\t%d\t%s\n", kind, c.Faults, c.PictureMs, c.Skipped, revision, c.FinalMs, c.TurnedAway, word)
+		fmt.Fprintf(table, "%s\t%d\t%d ms\t%d ms\t%d\t%s\t%d ms\t%d\t%s\n", kind, c.Faults, c.PictureMs, c.OrdinaryMs, c.Skipped, revision, c.FinalMs, c.TurnedAway, word)
 	}
 }

@@ -21,6 +21,8 @@ type Second struct {
 	// PictureMs is how long the last console waited for this second or a later one.
 	PictureMs int64 `json:"picture_ms"`
 	Skipped   bool  `json:"skipped,omitempty"`
+	// OrdinaryMs is the same, leaving out the consoles that read every revision.
+	OrdinaryMs int64 `json:"ordinary_ms"`
 	// FinalMs is when the last region's final could be had from some node.
 	FinalMs int64 `json:"final_ms"`
 	// RevisionMs is the longest that a late report, acknowledged in this second, took to reach a console
@@ -65,10 +67,20 @@ func (r *record) finalDelays() (t Timeline) {
 }
 
 // await notes that a console went from holding one second to holding a later one.
-func (t Timeline) await(heldMs, nextMs, atMs int64) {
+func (t Timeline) await(s *stream, heldMs, nextMs, atMs int64) {
 	for timeMs := heldMs + 1000; timeMs <= nextMs; timeMs += 1000 {
-		if second := t.at(timeMs); second != nil {
-			second.PictureMs, second.Skipped = max(second.PictureMs, atMs-timeMs), second.Skipped || timeMs < nextMs
+		second := t.at(timeMs)
+		if second == nil {
+			continue
+		}
+		second.PictureMs, second.Skipped = max(second.PictureMs, atMs-timeMs), second.Skipped || timeMs < nextMs
+		if !s.revisions {
+			second.OrdinaryMs = max(second.OrdinaryMs, atMs-timeMs)
+		}
+		if timeMs < nextMs {
+			s.skipped++
+		} else if atMs-timeMs > pictureWithinMs {
+			s.late++
 		}
 	}
 }

@@ -1,0 +1,129 @@
+package promises
+
+import (
+	"cmp"
+	"slices"
+
+	"coastpic/internal/coast"
+	"coastpic/internal/region"
+)
+
+// A vessel is followed from second to second by its labels, since its id is among the things to be checked.
+
+const (
+	// followedMs and followedM are how long and how far a label still stands for one vessel.
+	followedMs, followedM = 120_000, coast.MarginM
+	// seamM is how near to another region a vessel must be for that to have a say in showing it.
+	seamM = coast.StrayM + 100
+	// A region may take a vessel for another within crowdedM, and hide it for a while. It does so far from any seam too.
+	crowdedM = 300
+	// A vessel is owed a place once it has been reported for dueAfterMs, with no silence over silentAfterMs, by
+	// a site that is sure of it. So it is not owed one in an outage, or while its track forms again.
+	dueAfterMs, silentAfterMs = 5000, 3000
+	sureExistence             = 0.9
+)
+
+// succession is a track, and an earlier one of the same vessel.
+type succession struct{ former, own shownTrack }
+
+// predecessor returns the earlier track that last listed most of a track's labels, and half of its own.
+func (c *chart) predecessor(own shownTrack, sources []source) (shownTrack, bool) {
+	var room [64]shownTrack
+	formers := room[:0]
+	for _, one := range sources {
+		if last, listed := c.byLabel[one.ageless()]; listed {
+			formers = append(formers, last.shownTrack)
+		}
+	}
+	for i, former := range formers[:(len(formers)+1)/2] {
+		var shared int32
+		for _, other := range formers[i:] {
+			if other == former {
+				shared++
+			}
+		}
+		if 2*shared > int32(len(formers)) {
+			sinceMs := own.in.timeMs - former.in.timeMs
+			unchanged := former.id == own.id && sinceMs == 1000
+			return former, !unchanged && 2*shared >= former.sources && sinceMs > 0 && sinceMs <= followedMs &&
+				own.lies(around(former.track, followedM))
+		}
+	}
+	return shownTrack{}, false
+}
+
+func (t *track) lies(in coast.Bounds) bool { return in.Contains(float64(t.lat), float64(t.lon)) }
+
+func around(t *track, reachM float64) coast.Bounds {
+	lat, lon := float64(t.lat), float64(t.lon)
+	return coast.Bounds{West: lon, South: lat, East: lon, North: lat}.Widened(reachM)
+}
+
+// checkGap looks at the seconds between two showings of a vessel, in which no region had its id or its labels.
+func (c *chart) checkGap(former, own shownTrack, sources []source) {
+	fromMs := former.in.timeMs
+	for _, id := range []trackID{former.id, own.id} {
+		if last, shown := c.byID[id]; shown {
+			fromMs = max(fromMs, last.in.timeMs)
+		}
+	}
+	for timeMs := fromMs + 1000; timeMs < own.in.timeMs; timeMs += 1000 {
+		owed := c.whole[timeMs] && slices.ContainsFunc(sources, func(one source) bool {
+			return c.byLabel[one.ageless()].shownTrack == former && c.reportedSteadily(one, timeMs)
+		})
+		if !owed {
+			continue
+		}
+		missing := &c.missingElsewhere
+		if former.in.region != own.in.region || (c.nearSeam(former) || c.nearSeam(own)) && !c.crowded(former, timeMs) {
+			missing = &c.missingAtSeam
+		}
+		missing.breach("no picture of %d shows %v of %d, which is %v of %d", timeMs, former, former.in.timeMs, own, own.in.timeMs)
+	}
+}
+
+func (c *chart) crowded(former shownTrack, timeMs int64) bool {
+	reach := around(former.track, crowdedM)
+	return slices.ContainsFunc(c.pictures[pictureName{former.in.region, timeMs, c.revision}][0].tracks, func(other track) bool {
+		return other.lies(reach)
+	})
+}
+
+func (c *chart) nearSeam(t shownTrack) bool {
+	layout, reach := c.layout.At(t.in.timeMs), around(t.track, seamM)
+	home := layout.Home(reach.South, reach.West)
+	return home != layout.Home(reach.North, reach.East) || home != layout.Home(reach.South, reach.East) || home != layout.Home(reach.North, reach.West)
+}
+
+// reportedSteadily goes by the reports that a second's picture had to take account of.
+func (c *chart) reportedSteadily(label source, timeMs int64) bool {
+	if label.site < 0 {
+		return false
+	}
+	scans, heardMs := c.scans[label.site], timeMs
+	end, _ := slices.BinarySearchFunc(scans, timeMs+1, func(s *scan, timeMs int64) int { return cmp.Compare(s.timeMs, timeMs) })
+	for _, s := range slices.Backward(scans[:end]) {
+		if heardMs-s.timeMs > silentAfterMs {
+			break
+		}
+		for _, one := range s.labelled(label.label) {
+			if one.accepted == 0 || c.revision != region.FinalRevision && s.timeMs+int64(one.savedMs) >= timeMs {
+				continue
+			}
+			if heardMs = s.timeMs; !one.sure || timeMs-heardMs >= dueAfterMs {
+				return one.sure
+			}
+		}
+	}
+	return false
+}
+
+// checkRenaming is called once a second has been entered whole. An id that goes on has only given up its
+// labels, and a young one may change while its vessel's first reports can still come.
+func (c *chart) checkRenaming(s succession) {
+	last := c.byID[s.former.id]
+	ended, known := last.in.timeMs == s.former.in.timeMs, last.in.timeMs-last.firstMs >= region.LateAfterMs
+	if ended && known && c.whole[s.own.in.timeMs] && !slices.Contains(s.own.in.renamings, renaming{s.former.id, s.own.id}) {
+		c.renamed.breach("%v of %d is %v of %d", s.former, s.former.in.timeMs, s.own, s.own.in.timeMs)
+	}
+}
