@@ -121,8 +121,7 @@ func TestARegionResumesFromAnyCheckpoint(t *testing.T) {
 	}
 	describe := func(cuts []*region.Cut) (all []string) {
 		for _, cut := range cuts[:min(len(cuts), 24)] {
-			picture, _ := cut.Picture()
-			all = append(all, fmt.Sprint(picture.Version, picture.Digest))
+			all = append(all, fmt.Sprint(cut.Proposed().Version, cut.Proposed().Digest, cut.Proposal()))
 		}
 		return all
 	}

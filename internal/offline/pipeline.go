@@ -41,7 +41,7 @@ func (p *pipeline) start(index int, cut *region.Cut, cutMs int64) {
 			<-base // every cut builds on the final before it, and must not hold a worker while it waits
 		}
 		p.workers <- struct{}{}
-		if j.Picture, j.Binary = cut.Picture(); cut.Final {
+		if cut.Proposed(); cut.Final {
 			j.handovers = cut.Handovers()
 		}
 		<-p.workers
@@ -49,13 +49,16 @@ func (p *pipeline) start(index int, cut *region.Cut, cutMs int64) {
 	}()
 }
 
-// finished waits for, and yields, each job that was cut by a time.
-func (p *pipeline) finished(cutByMs int64) iter.Seq[*job] {
-	return func(yield func(*job) bool) {
+// finished waits for, and yields, the jobs that were cut by a time: together, those of one version of all regions.
+func (p *pipeline) finished(cutByMs int64) iter.Seq[[]*job] {
+	return func(yield func([]*job) bool) {
 		for len(p.jobs) > 0 && p.jobs[0].cutMs <= cutByMs {
-			j := p.jobs[0]
-			p.jobs[0], p.jobs = nil, p.jobs[1:]
-			if <-j.done; !yield(j) {
+			var alike []*job
+			for version := p.jobs[0].Cut.Version; len(p.jobs) > 0 && p.jobs[0].Cut.Version == version; p.jobs = p.jobs[1:] {
+				<-p.jobs[0].done
+				alike, p.jobs[0] = append(alike, p.jobs[0]), nil
+			}
+			if !yield(alike) {
 				return
 			}
 		}

@@ -159,21 +159,34 @@ func (r *Run) apply(part region.Part) []api.Verdict {
 	return verdicts
 }
 
-// collect waits for the pictures that were cut by a time, logs their handovers and hands them out.
+// collect waits for the pictures that were cut by a time, settles the finals and hands them out.
 func (r *Run) collect(cutByMs int64) error {
-	for job := range r.pipeline.finished(cutByMs) {
-		if len(job.Picture.Tracks) > 0 {
-			r.busyMs = r.clockMs
-		}
-		for _, handover := range job.handovers {
-			r.apply(handover)
-			if receipt, needed := handover.Receipt(); needed {
-				r.apply(receipt)
+	for jobs := range r.pipeline.finished(cutByMs) {
+		var finals []*region.Cut
+		for _, j := range jobs {
+			if j.Cut.Final {
+				finals = append(finals, j.Cut)
 			}
 		}
-		if err := r.onPicture(job.Result); err != nil {
-			return err
+		region.Settle(finals, func(settlement region.Part) { r.apply(settlement) })
+		for _, j := range jobs {
+			if err := r.handOut(j); err != nil {
+				return err
+			}
 		}
 	}
 	return nil
+}
+
+func (r *Run) handOut(j *job) error {
+	if j.Picture, j.Binary = j.Cut.Picture(); len(j.Picture.Tracks) > 0 {
+		r.busyMs = r.clockMs
+	}
+	for _, handover := range j.handovers {
+		r.apply(handover)
+		if receipt, needed := handover.Receipt(); needed {
+			r.apply(receipt)
+		}
+	}
+	return r.onPicture(j.Result)
 }

@@ -16,13 +16,15 @@ type Cut struct {
 	Version  int64
 	Revision int
 	Final    bool
+	// Fate is nil but for a final, whose picture and tracks must not be asked for until it is settled.
+	Fate *Fate
 
-	layout    *coast.Layout
-	region    int
-	newestMs  int64
-	inputs    func() (*tracking.Memory, tracking.Second)
-	outcome   func() tracking.Outcome
-	published func() (*api.Picture, []byte)
+	layout            *coast.Layout
+	region            int
+	newestMs          int64
+	inputs            func() (*tracking.Memory, tracking.Second)
+	outcome           func() tracking.Outcome
+	proposed, amended func() (*api.Picture, []byte)
 }
 
 func (r *Region) cut(timeMs int64, revision int) *Cut {
@@ -49,14 +51,22 @@ func (r *Region) cut(timeMs int64, revision int) *Cut {
 		}
 		return tracking.Draw(c.inputs())
 	})
-	c.published = sync.OnceValues(func() (*api.Picture, []byte) {
-		picture := &api.Picture{
-			Region: c.layout.Regions[c.region].ID, TimeMs: c.TimeMs, Version: c.Version, Revision: c.Revision, Final: c.Final,
-			Tracks: c.outcome().Tracks,
-		}
-		return picture, picture.Seal()
-	})
+	c.proposed = sync.OnceValues(func() (*api.Picture, []byte) { return c.seal(c.outcome().Tracks) })
+	if c.Final {
+		c.Fate = r.newFate(c)
+		c.amended = sync.OnceValues(func() (*api.Picture, []byte) {
+			before, second := c.inputs()
+			return c.seal(tracking.Amend(before, second, c.Fate.Settlement()))
+		})
+	}
 	return c
+}
+
+func (c *Cut) seal(tracks []api.Track) (*api.Picture, []byte) {
+	picture := &api.Picture{
+		Region: c.layout.Regions[c.region].ID, TimeMs: c.TimeMs, Version: c.Version, Revision: c.Revision, Final: c.Final, Tracks: tracks,
+	}
+	return picture, picture.Seal()
 }
 
 // memoryAfter returns a way to get a final's memory, which lets go of the cut once it has been used.
@@ -65,10 +75,45 @@ func (c *Cut) memoryAfter() func() *tracking.Memory {
 }
 
 // Picture returns the picture and its binary form, which callers share and must not change.
-func (c *Cut) Picture() (*api.Picture, []byte) { return c.published() }
+func (c *Cut) Picture() (*api.Picture, []byte) {
+	if c.isAmended() {
+		return c.amended()
+	}
+	return c.proposed()
+}
 
 // Tracks returns the picture's tracks, which are ready before its binary form and digest are.
-func (c *Cut) Tracks() []api.Track { return c.outcome().Tracks }
+func (c *Cut) Tracks() []api.Track {
+	if c.isAmended() {
+		picture, _ := c.amended()
+		return picture.Tracks
+	}
+	return c.outcome().Tracks
+}
+
+func (c *Cut) isAmended() bool {
+	if c.Final && !c.Settled() {
+		panic("a final was asked for before it was settled") // and the wrong one might be published
+	}
+	return c.Final && c.Fate.Settlement().Amends()
+}
+
+// Settled reports whether a final may be asked for. One with nothing near a seam always may.
+func (c *Cut) Settled() bool {
+	if c.Fate.Settlement() == nil && len(c.Proposal().Vessels) == 0 {
+		c.Fate.Stand()
+	}
+	return c.Fate.Settlement() != nil
+}
+
+// Proposed returns the picture as it is before any settlement. For a final that is not for publishing.
+func (c *Cut) Proposed() *api.Picture {
+	picture, _ := c.proposed()
+	return picture
+}
+
+// Proposal returns what a final's neighbours need to know of it.
+func (c *Cut) Proposal() *Proposal { return c.outcome().Proposal }
 
 // Withheld returns the confirmed vessels that the picture leaves to a neighbour.
 func (c *Cut) Withheld() []tracking.Withheld { return c.outcome().Withheld }

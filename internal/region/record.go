@@ -10,17 +10,31 @@ import (
 	"coastpic/internal/tracking"
 )
 
-// Record is one entry of a region's log. It holds a scan, a handover, or else rules, splits or both;
+// Record is one entry of a region's log. It holds a scan, a handover, a settlement, or else rules, splits or both;
 // with none it is a tick, which only moves the clock.
 type Record struct {
 	Scan *api.Scan
 	// Copy marks a scan whose reports were accepted by a neighbour, and lie in this region's margin.
-	Copy     bool
-	Handover *Handover
-	Rules    string // the fingerprint of the rules in force from here on
-	Splits   *coast.Splits
+	Copy       bool
+	Handover   *Handover
+	Settlement *Settlement
+	Rules      string // the fingerprint of the rules in force from here on
+	Splits     *coast.Splits
 	// Start asks the parent of the planned split to give it its time.
 	Start bool
+}
+
+// TimeMs returns the time that a record is about, if it has reports, a handover or a settlement.
+func (r Record) TimeMs() (timeMs int64, timed bool) {
+	switch {
+	case r.Scan != nil:
+		return r.Scan.TimeMs, len(r.Scan.Tracks) > 0
+	case r.Handover != nil:
+		return r.Handover.TimeMs, true
+	case r.Settlement != nil:
+		return r.Settlement.TimeMs, true
+	}
+	return 0, false
 }
 
 // RestartPrefix before a record's rules asks whoever feeds the region to Restart it there.
@@ -31,12 +45,13 @@ type Handover = tracking.Handover
 
 // A record's first byte is its kind.
 const (
-	tickRecord     = 't'
-	scanRecord     = 's'
-	copyRecord     = 'c'
-	handoverRecord = 'h'
-	rulesRecord    = 'r'
-	splitsRecord   = 'p'
+	tickRecord       = 't'
+	scanRecord       = 's'
+	copyRecord       = 'c'
+	handoverRecord   = 'h'
+	settlementRecord = 'e'
+	rulesRecord      = 'r'
+	splitsRecord     = 'p'
 )
 
 type splitsBody struct {
@@ -58,6 +73,9 @@ func (r Record) Append(b []byte) []byte {
 	case r.Handover != nil:
 		text, _ := json.Marshal(r.Handover) // its numbers are finite
 		return append(append(b, handoverRecord), text...)
+	case r.Settlement != nil:
+		text, _ := json.Marshal(r.Settlement) // it cannot fail
+		return append(append(b, settlementRecord), text...)
 	case r.Splits != nil:
 		text, _ := json.Marshal(splitsBody{r.Rules, r.Splits, r.Start}) // a checked seam is finite
 		return append(append(b, splitsRecord), text...)
@@ -81,6 +99,9 @@ func DecodeRecord(b []byte) (Record, error) {
 	case handoverRecord:
 		handover := new(Handover)
 		return Record{Handover: handover}, json.Unmarshal(body, handover)
+	case settlementRecord:
+		settlement := new(Settlement)
+		return Record{Settlement: settlement}, json.Unmarshal(body, settlement)
 	case rulesRecord:
 		return Record{Rules: string(body)}, nil
 	case splitsRecord:

@@ -36,6 +36,8 @@ type Region struct {
 	batches   []acceptedBatch
 	serial    int64
 	handovers []*Handover
+
+	open []*Fate // of the finals that the log has yet to settle, oldest first
 }
 
 type acceptedBatch struct {
@@ -65,6 +67,8 @@ func (r *Region) Apply(stampMs int64, record Record) (verdicts []api.Verdict, cu
 		verdicts = r.admit(record.Scan, record.Copy)
 	case record.Handover != nil:
 		r.takeHandover(record.Handover)
+	case record.Settlement != nil:
+		r.takeSettlement(record.Settlement)
 	case record.Splits != nil:
 		r.takeSplits(record)
 	}

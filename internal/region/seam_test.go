@@ -34,7 +34,7 @@ func (c crossing) run(t *testing.T) {
 	apply = func(second int64, part region.Part) []api.Verdict {
 		verdicts, cuts := regions[part.Region].Apply(epochMs+1000*second, part.Record)
 		for _, cut := range cuts {
-			picture, _ := cut.Picture()
+			picture := cut.Proposed() // courses alone must get it right
 			shown[fmt.Sprint((cut.TimeMs-epochMs)/1000, cut.Revision)] += len(picture.Tracks)
 			for _, track := range picture.Tracks {
 				ids[track.ID] = true
@@ -116,7 +116,7 @@ func TestOneLabelDoesNotTakeANameFromItsVessel(t *testing.T) {
 		reports := []api.Report{parseReport("1,e=-100,ve=3", float64(second)), parseReport("2,e=-100,n=100", float64(second))}
 		_, cuts := east.Apply(epochMs+1000*second, region.Record{Scan: &api.Scan{Site: "b", TimeMs: epochMs + 1000*second, Tracks: reports}, Copy: true})
 		for _, cut := range cuts {
-			for _, track := range cut.Tracks() {
+			for _, track := range cut.Proposed().Tracks {
 				if crossed = true; track.ID != name.ID.String() {
 					t.Fatalf("it crossed as %s, not as %s", track.ID, name.ID)
 				}
@@ -139,7 +139,7 @@ func TestAYoungTrackWithACourseKeepsItsIDThroughASilence(t *testing.T) {
 		}
 		_, cuts := east.Apply(epochMs+1000*second, record)
 		for _, cut := range cuts {
-			for _, track := range cut.Tracks() {
+			for _, track := range cut.Proposed().Tracks {
 				ids[track.ID] = true
 			}
 		}
@@ -165,7 +165,7 @@ func TestAnIDOutlastsASilenceButNotAReusedLabel(t *testing.T) {
 			}
 			_, cuts := east.Apply(epochMs+1000*second, record)
 			for _, cut := range cuts {
-				picture, _ := cut.Picture()
+				picture := cut.Proposed()
 				for _, track := range picture.Tracks {
 					ids[track.ID] = true
 				}

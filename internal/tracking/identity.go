@@ -33,6 +33,7 @@ type Identity struct {
 // dispute is what the step makes of a contradicted broadcast.
 type dispute struct {
 	disowned []int32 // sources that this vessel is taken to send, from a place where it is not
+	disguise bool    // it is those sources, and another vessel lists them
 	doubtM2  float64 // the variance to add to a broadcast that may come from somewhere else
 }
 
@@ -77,7 +78,7 @@ func (s *step) checkBroadcasts() {
 		if found {
 			host := &s.vessels[sender]
 			host.MMSI, host.disowned = group.MMSI, append(host.disowned, group.Members...)
-			v.Shown, v.Shadow = false, host.ID
+			v.Shown, v.disguise, v.Shadow = false, true, host.ID
 			v.DoubtedMs, v.DoubtedM2 = s.TimeMs, reachM2(s.scene.Groups[sender].From(&group.Point, group.Scale))
 		}
 	}

@@ -113,4 +113,6 @@ func (s *step) probationMs(v *vessel) int64 {
 
 // counts reports whether a source is still one of its vessel's. An ended label is dropped, unless
 // the vessel has nothing newer.
-func (s *step) counts(v *vessel, i int32) bool { return v.coasting || !s.sources[i].ended }
+func (s *step) counts(v *vessel, i int32) bool {
+	return (v.coasting || !s.sources[i].ended) && !s.sources[i].yielded
+}

@@ -16,12 +16,13 @@ type Second struct {
 	Handovers []*Handover
 }
 
-// Outcome is one second. Only a final one has a memory and handovers.
+// Outcome is one second. Only a final one has a memory, handovers and a proposal.
 type Outcome struct {
 	Tracks    []api.Track // in order of id
 	Withheld  []Withheld
 	Memory    *Memory
 	Handovers []*Handover // for neighbouring regions
+	Proposal  *Proposal
 }
 
 // Draw returns the tracks of a second that is still open.
@@ -35,7 +36,7 @@ func Draw(memory *Memory, second Second) Outcome {
 func Close(memory *Memory, second Second) Outcome {
 	s := begin(memory, second, true)
 	defer s.end()
-	outcome := Outcome{Handovers: s.handovers(), Tracks: s.shown(), Withheld: s.withheld()}
+	outcome := Outcome{Handovers: s.handovers(), Tracks: s.shown(), Withheld: s.withheld(), Proposal: s.propose()}
 	s.examine()
 	outcome.Memory = s.remember()
 	return outcome

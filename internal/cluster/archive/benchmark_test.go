@@ -39,7 +39,7 @@ func straitHistory(b *testing.B) Config {
 				item := &applied{}
 				item.Sequence, item.StampMs, item.Record = w.next, arrival.ReceivedMs, part.Record
 				item.Verdicts, item.cuts = state.Apply(item.StampMs, item.Record)
-				if err := w.addReplayed(b.Context(), item); err != nil {
+				if err := w.addReplayed(b.Context(), nil, item); err != nil {
 					b.Fatal(err)
 				}
 			}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"coastpic/internal/cluster/archive/shelf"
 	"coastpic/internal/cluster/process"
@@ -16,6 +17,9 @@ const Newest = -1
 
 // concurrentPictures bounds the work that old pictures may take from the present ones.
 const concurrentPictures = 2
+
+// settledWithin is how long a reader waits for the record that settles a final.
+const settledWithin = 3 * time.Second
 
 // Cut recomputes one revision of a kept second. Its picture has the bytes that were served live.
 func (a *Archive) Cut(ctx context.Context, timeMs int64, revision int) (*region.Cut, error) {
@@ -123,6 +127,13 @@ func (c *cursor) advance(ctx context.Context, want wanted) (found *region.Cut, e
 			}
 		}
 	}
-	c.answer = found
-	return found, nil
+	if c.answer = found; found == nil {
+		return nil, nil
+	}
+	briefly, cancel := context.WithTimeout(ctx, settledWithin)
+	defer cancel()
+	if err = c.awaitSettled(briefly, found); err != nil && briefly.Err() != nil {
+		err = fmt.Errorf("the final of %d is not settled yet: %w", found.TimeMs, ErrBusy)
+	}
+	return found, err
 }

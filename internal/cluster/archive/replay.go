@@ -11,6 +11,7 @@ import (
 	"coastpic/internal/cluster/archive/shelf"
 	"coastpic/internal/cluster/archive/table"
 	"coastpic/internal/region"
+	"coastpic/internal/sleep"
 )
 
 // ErrNotKept says that what was asked for is not in the history: too old, too new, or never made.
@@ -28,7 +29,8 @@ type replay struct {
 	foreign  bool
 	founding bool // the log has not yet said which rules it began with
 
-	checkpointCutMs int64 // when the final that it resumed from was cut
+	checkpointCutMs int64      // when the final that it resumed from was cut
+	ahead           []*applied // what settle has applied, and step has yet to return
 }
 
 // applied is an entry of the log, and the cuts that it made.
@@ -36,6 +38,7 @@ type applied struct {
 	table.Entry
 	cuts         []*region.Cut
 	keptVerdicts []api.Verdict // if it is from a file
+	foreign      bool
 }
 
 // depth says how much of the past a replay reads before its checkpoint.
@@ -120,8 +123,46 @@ func (a *Archive) resumeAfter(ctx context.Context, seal *shelf.Seal, d depth) (*
 	return r, err
 }
 
-// step applies the next record.
-func (r *replay) step(ctx context.Context) (*applied, error) {
+// step returns the next record, applied.
+func (r *replay) step(ctx context.Context) (item *applied, err error) {
+	if len(r.ahead) == 0 {
+		return r.apply(ctx)
+	}
+	item, r.ahead[0] = r.ahead[0], nil
+	r.ahead = r.ahead[1:]
+	return item, nil
+}
+
+// due is the sequence of the record that step returns next.
+func (r *replay) due() uint64 {
+	if len(r.ahead) > 0 {
+		return r.ahead[0].Sequence
+	}
+	return r.next
+}
+
+// settle reads on until a cut has a picture. For a final that is mostly a fraction of a second of the log.
+func (r *replay) settle(ctx context.Context, cut *region.Cut) error {
+	for cut.Final && !cut.Settled() {
+		item, err := r.apply(ctx)
+		if err != nil {
+			return err
+		}
+		r.ahead = append(r.ahead, item)
+	}
+	return nil
+}
+
+// awaitSettled is settle, but at the end of the log it waits for more.
+func (r *replay) awaitSettled(ctx context.Context, cut *region.Cut) error {
+	err := r.settle(ctx, cut)
+	for errors.Is(err, errEnd) && sleep.For(ctx, lookAgainAfter) {
+		err = r.settle(ctx, cut)
+	}
+	return err
+}
+
+func (r *replay) apply(ctx context.Context) (*applied, error) {
 	entry, err := r.read(ctx)
 	if err != nil {
 		return nil, err
@@ -130,17 +171,21 @@ func (r *replay) step(ctx context.Context) (*applied, error) {
 	news := entry.StampMs >= r.checkpointCutMs
 	if r.passedLoss && news {
 		r.foreign, r.founding = true, false
+		r.state.End()
 	}
 	r.passedLoss = false
 	if rules, restart := strings.CutPrefix(entry.Record.Rules, region.RestartPrefix); rules != "" && (r.founding || restart && news) {
 		r.foreign, r.founding = rules != r.rules, false
+		if restart || r.foreign {
+			r.state.End()
+		}
 		if restart && !r.foreign {
 			if r.state, err = r.Restart(ctx, entry.Sequence, entry.StampMs); err != nil {
 				return nil, err
 			}
 		}
 	}
-	item := &applied{Entry: entry, keptVerdicts: entry.Verdicts}
+	item := &applied{Entry: entry, keptVerdicts: entry.Verdicts, foreign: r.foreign}
 	r.state.Foreign = r.foreign
 	item.Verdicts, item.cuts = r.state.Apply(entry.StampMs, entry.Record)
 	if r.foreign {

@@ -25,7 +25,7 @@ func (a *Archive) Reports(ctx context.Context, fromMs, toMs int64, each func(*ap
 	})
 }
 
-// export calls each for every scan, copy and handover with a time in the range. Each is stamped with
+// export calls each for every scan, copy, handover and settlement with a time in the range. Each is stamped with
 // the log's clock, which decided its fate: its own stamp is from when it set out, and others may have overtaken it.
 func (a *Archive) export(ctx context.Context, fromMs, toMs int64, each func(*table.Entry) error) error {
 	done, err := a.admit(ctx, a.exporting)
@@ -48,8 +48,7 @@ func (a *Archive) export(ctx context.Context, fromMs, toMs int64, each func(*tab
 		if err != nil {
 			return err
 		}
-		scan, handover := entry.Record.Scan, entry.Record.Handover
-		if scan != nil && e.only.Holds(scan.TimeMs) || handover != nil && e.only.Holds(handover.TimeMs) {
+		if timeMs, timed := entry.Record.TimeMs(); timed && e.only.Holds(timeMs) {
 			entry.StampMs = e.clockMs
 			if err := each(&entry); err != nil {
 				return err

@@ -44,7 +44,8 @@ func (h *History) ServeReports(w http.ResponseWriter, r *http.Request) {
 	}
 }
 
-// writeLines writes an export. With margins it holds all that the region's finals are a function of.
+// writeLines writes an export. With margins it holds all that the region's finals are a function of, so
+// of the settlements only those that changed one.
 func (a *Archive) writeLines(ctx context.Context, fromMs, toMs int64, margins bool, lines *bufio.Writer) error {
 	writeReport := func(report *api.LoggedReport) error {
 		_, err := lines.Write(append(report.AppendJSON(lines.AvailableBuffer()), '\n'))
@@ -53,14 +54,22 @@ func (a *Archive) writeLines(ctx context.Context, fromMs, toMs int64, margins bo
 	if !margins {
 		return a.Reports(ctx, fromMs, toMs, writeReport)
 	}
+	var settledMs int64
 	return a.export(ctx, fromMs, toMs, func(entry *table.Entry) error {
 		if entry.Record.Scan != nil {
 			return eachReport(entry, writeReport)
 		}
+		if s := entry.Record.Settlement; s != nil {
+			stands := s.TimeMs > settledMs
+			if settledMs = max(settledMs, s.TimeMs); !stands || !s.Amends() {
+				return nil
+			}
+		}
 		return json.NewEncoder(lines).Encode(struct {
-			Handover *region.Handover `json:"handover"`
-			LoggedMs int64            `json:"logged_ms"`
-		}{entry.Record.Handover, entry.StampMs})
+			Handover   *region.Handover   `json:"handover,omitempty"`
+			Settlement *region.Settlement `json:"settlement,omitempty"`
+			LoggedMs   int64              `json:"logged_ms"`
+		}{entry.Record.Handover, entry.Record.Settlement, entry.StampMs})
 	})
 }
 

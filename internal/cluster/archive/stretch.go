@@ -75,12 +75,9 @@ func (w *writer) add(ctx context.Context, item table.Entry, proofs []*proof) err
 	}
 	seal := &w.open.seal
 	seal.LastSequence, seal.ClockMs = item.Sequence, max(seal.ClockMs, item.StampMs)
-	if n := len(item.Reports()); n > 0 {
-		seal.Reports += int64(n)
-		seal.Times, seal.HourTimes = seal.Times.With(item.Record.Scan.TimeMs), seal.HourTimes.With(item.Record.Scan.TimeMs)
-	}
-	if h := item.Record.Handover; h != nil {
-		seal.Times, seal.HourTimes = seal.Times.With(h.TimeMs), seal.HourTimes.With(h.TimeMs)
+	seal.Reports += int64(len(item.Reports()))
+	if timeMs, timed := item.Record.TimeMs(); timed {
+		seal.Times, seal.HourTimes = seal.Times.With(timeMs), seal.HourTimes.With(timeMs)
 	}
 	for _, p := range proofs {
 		w.addProof(p)

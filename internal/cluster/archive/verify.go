@@ -75,20 +75,18 @@ func (a *Archive) verifyStretch(ctx context.Context, r *replay, startMs int64, v
 	if err != nil {
 		return nil, err
 	}
-	if r == nil || r.next != seal.FirstSequence {
+	if r == nil || r.due() != seal.FirstSequence {
 		if r, err = a.resumeBefore(ctx, seal); err != nil {
 			return nil, fmt.Errorf("it cannot be recomputed: %w", err)
 		}
 	}
 	check := comparison{v: v, unseen: digests}
-	for r.next <= seal.LastSequence {
-		item, err := r.step(ctx)
-		if err != nil {
+	for r.due() <= seal.LastSequence {
+		if err := check.compareNext(ctx, r); err != nil {
 			return nil, err
 		}
-		check.compare(item)
 	}
-	if r.foreign {
+	if check.foreign {
 		return nil, errors.New("it was made under other rules: verify it with the version and coast file of its time")
 	}
 	return r, check.result()
@@ -109,16 +107,26 @@ type comparison struct {
 	v        *Verification
 	unseen   []shelf.Digest
 	problems []error
+	foreign  bool // at the last record
 }
 
-func (c *comparison) compare(item *applied) {
+func (c *comparison) compareNext(ctx context.Context, r *replay) error {
+	item, err := r.step(ctx)
+	if err != nil {
+		return err
+	}
+	c.foreign = item.foreign
 	c.v.Reports += int64(len(item.Verdicts))
 	if !slices.Equal(item.Verdicts, item.keptVerdicts) {
 		c.problems = append(c.problems, fmt.Errorf("record %d gets other verdicts than were given", item.Sequence))
 	}
 	for _, cut := range item.cuts {
+		if err := r.settle(ctx, cut); err != nil && !errors.Is(err, errEnd) {
+			return err
+		}
 		c.compareCut(cut)
 	}
+	return nil
 }
 
 func (c *comparison) compareCut(cut *region.Cut) {
@@ -129,12 +137,15 @@ func (c *comparison) compareCut(cut *region.Cut) {
 		}
 		return
 	}
-	c.v.Pictures++
-	if picture, _ := cut.Picture(); picture.Digest != c.unseen[index].Digest {
-		c.problems = append(c.problems, fmt.Errorf("revision %d of %d was served as %.12s and recomputes as %.12s",
-			cut.Revision, cut.TimeMs, c.unseen[index].Digest, picture.Digest))
+	served := c.unseen[index].Digest
+	if c.unseen = slices.Delete(c.unseen, index, index+1); cut.Final && !cut.Settled() {
+		return // its settlement is in a stretch that is still open
 	}
-	c.unseen = slices.Delete(c.unseen, index, index+1)
+	c.v.Pictures++
+	if picture, _ := cut.Picture(); picture.Digest != served {
+		c.problems = append(c.problems, fmt.Errorf("revision %d of %d was served as %.12s and recomputes as %.12s",
+			cut.Revision, cut.TimeMs, served, picture.Digest))
+	}
 }
 
 func (c *comparison) result() error {

@@ -127,7 +127,7 @@ func (w *writer) reach(ctx context.Context, sequence uint64) error {
 			break
 		}
 		if err == nil {
-			err = w.addReplayed(ctx, item)
+			err = w.addReplayed(ctx, replay, item)
 		}
 		if err != nil {
 			return fmt.Errorf("catching up with the log: %w", err)
@@ -136,13 +136,16 @@ func (w *writer) reach(ctx context.Context, sequence uint64) error {
 	return nil
 }
 
-func (w *writer) addReplayed(ctx context.Context, item *applied) error {
+func (w *writer) addReplayed(ctx context.Context, from *replay, item *applied) error {
 	defer w.stopEncoding()
 	w.writingMs.Store(item.StampMs)
 	w.pace.Yield(ctx)
 	var proofs []*proof
 	for _, cut := range item.cuts {
 		if cut.Final { // a revision 0 was not served from this replay, and would be computed only for its digest
+			if err := from.awaitSettled(ctx, cut); err != nil {
+				return err
+			}
 			proofs = append(proofs, w.fill(newProof(cut), cut))
 		}
 	}

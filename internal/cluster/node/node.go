@@ -138,7 +138,22 @@ type show struct{ *node }
 func (s show) Publish(index int, cut *region.Cut) {
 	shown := watchable(cut)
 	shown.Standby = cut.Revision == 0 && !s.replicas.Draws(index)
+	if cut.Final {
+		shown.Settle = func(ctx context.Context) error { return awaitSettled(ctx, cut.Fate) }
+	}
 	s.hub.Publish(index, shown)
+}
+
+func awaitSettled(ctx context.Context, fate *region.Fate) error {
+	select {
+	case <-fate.Decided():
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+	if fate.Abandoned() {
+		return watch.ErrNotKept
+	}
+	return nil
 }
 
 func (s show) SetCurrent(index int, current bool) { s.hub.SetCurrent(index, current) }

@@ -3,9 +3,9 @@ package replica
 import (
 	"context"
 	"slices"
+	"sync"
 	"time"
 
-	"coastpic/api"
 	"coastpic/internal/cluster/process"
 	"coastpic/internal/region"
 	"coastpic/internal/tracking/parallel"
@@ -56,30 +56,31 @@ func (c *costs) add(took time.Duration) time.Duration {
 	return slices.Sorted(slices.Values(c[:]))[len(c)/2]
 }
 
-// compute returns a cut's picture once a worker is free, or nil if ctx ends first.
-func (r *replica) compute(ctx context.Context, p pool, cut *region.Cut, kind string) *api.Picture {
+// compute computes a cut's picture once a worker is free, and reports whether that was before ctx ended.
+func (r *replica) compute(ctx context.Context, p pool, cut *region.Cut, kind string) bool {
 	if !p.take(ctx) {
-		return nil
+		return false
 	}
 	defer p.release()
 	began := time.Now()
-	picture, _ := cut.Picture()
+	if cut.Final {
+		r.proposals.add(cut) // the neighbours need not wait for its binary form
+	}
+	cut.Proposed()
 	took := time.Since(began)
 	r.metrics.fusion.WithLabelValues(r.id, kind).Add(took.Seconds())
-	if r.current() {
-		if cut.Final {
-			r.Log.SetCost(r.id, r.costs.add(took))
-		}
-		r.metrics.delay.WithLabelValues(kind).Observe(float64(r.Log.NowMs()-cut.TimeMs) / 1000)
+	if cut.Final && r.current() {
+		r.Log.SetCost(r.id, r.costs.add(took))
 	}
-	return picture
+	return true
 }
 
 func (r *replica) computeFirsts(ctx context.Context, cuts <-chan *region.Cut) {
 	for {
 		select {
 		case cut := <-cuts:
-			if r.compute(ctx, r.workers.firsts, cut, "first") != nil {
+			if r.compute(ctx, r.workers.firsts, cut, "first") {
+				r.observeDelay(cut, "first")
 				r.memory.Computed(cut)
 			}
 		case <-ctx.Done():
@@ -88,21 +89,28 @@ func (r *replica) computeFirsts(ctx context.Context, cuts <-chan *region.Cut) {
 	}
 }
 
-// computeFinals computes finals in turn, as each is the base of the next.
+// computeFinals computes finals in turn, as each is the base of the next. It never waits for one to be
+// settled: revision 0 rests on them, and the record that settles it may lie behind many more.
 func (r *replica) computeFinals(ctx context.Context, finals <-chan *region.Cut) {
+	var settling sync.WaitGroup
+	defer settling.Wait()
+	toLog, previous := make(chan unlogged, 1), make(chan struct{})
+	settling.Go(func() { r.logSettlements(ctx, toLog) })
+	close(previous)
 	for {
 		select {
 		case cut := <-finals:
 			r.owedMs.Store(region.CutMs(cut.TimeMs, cut.Revision))
-			picture := r.compute(ctx, r.workers.finals, cut, "final")
-			if r.owedMs.Store(0); picture != nil {
-				r.finalMs.Store(cut.TimeMs)
-				r.metrics.tracks.WithLabelValues(r.id).Set(float64(len(picture.Tracks)))
-				r.digests.add(Digest{TimeMs: cut.TimeMs, Digest: picture.Digest})
-				r.finals[r.index].Store(cut)
-				r.handOver(ctx, cut)
-				r.memory.Computed(cut)
+			computed := r.compute(ctx, r.workers.finals, cut, "final")
+			if r.owedMs.Store(0); !computed {
+				return
 			}
+			r.finalMs.Store(cut.TimeMs)
+			r.finals[r.index].Store(cut)
+			r.handOver(ctx, cut)
+			before, done := previous, make(chan struct{})
+			previous = done
+			settling.Go(func() { defer close(done); r.settle(ctx, cut, before, toLog) })
 		case <-ctx.Done():
 			return
 		}

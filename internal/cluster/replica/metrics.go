@@ -3,6 +3,9 @@ package replica
 import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"coastpic/api"
+	"coastpic/internal/region"
 )
 
 type metrics struct {
@@ -10,6 +13,7 @@ type metrics struct {
 	fusion, mismatches                   *prometheus.CounterVec
 	tracks                               *prometheus.GaugeVec
 	ticks, handoversLost, copiesRepaired prometheus.Counter
+	amended, settledAlone                prometheus.Counter
 }
 
 func newMetrics(s *Set) metrics {
@@ -17,7 +21,7 @@ func newMetrics(s *Set) metrics {
 	m := metrics{
 		delay: f.NewHistogramVec(prometheus.HistogramOpts{
 			Name:    "coastpic_picture_delay_seconds",
-			Help:    "From a picture's time until it is computed. Promised: 2 s for the first revision, 12 s for the final.",
+			Help:    "From a picture's time until it is computed and, if final, settled. Promised: 2 s for the first revision, 12 s for the final.",
 			Buckets: []float64{0.125, 0.15, 0.2, 0.25, 0.3, 0.4, 0.5, 0.75, 1, 1.5, 2, 5, 10.6, 10.75, 11, 11.5, 12, 15},
 		}, []string{"revision"}),
 		fusion: f.NewCounterVec(prometheus.CounterOpts{
@@ -35,6 +39,12 @@ func newMetrics(s *Set) metrics {
 		copiesRepaired: f.NewCounter(prometheus.CounterOpts{
 			Name: "coastpic_copies_repaired_total", Help: "Records that this node sent to a neighbouring region because a gateway's copy had not reached it.",
 		}),
+		amended: f.NewCounter(prometheus.CounterOpts{
+			Name: "coastpic_finals_amended_total", Help: "Finals that were changed to agree with a neighbouring region's.",
+		}),
+		settledAlone: f.NewCounter(prometheus.CounterOpts{
+			Name: "coastpic_finals_settled_alone_total", Help: "Finals for which this node gave up waiting for a neighbouring region.",
+		}),
 		handoversLost: f.NewCounter(prometheus.CounterOpts{
 			Name: "coastpic_handovers_unlogged_total", Help: "Handovers that this node could not log in time. Another replica may have.",
 		}),
@@ -44,6 +54,20 @@ func newMetrics(s *Set) metrics {
 	}
 	s.Metrics.MustRegister(statusCollector{s})
 	return m
+}
+
+func (r *replica) observeDelay(cut *region.Cut, kind string) {
+	if r.current() {
+		r.metrics.delay.WithLabelValues(kind).Observe(float64(r.Log.NowMs()-cut.TimeMs) / 1000)
+	}
+}
+
+func (r *replica) observeSettled(final *region.Cut, picture *api.Picture) {
+	r.observeDelay(final, "final")
+	r.metrics.tracks.WithLabelValues(r.id).Set(float64(len(picture.Tracks)))
+	if final.Fate.Settlement().Amends() {
+		r.metrics.amended.Inc()
+	}
 }
 
 var (

@@ -31,7 +31,7 @@ type Memory interface {
 	Restart(ctx context.Context, sequence uint64, stampMs int64) (*region.Region, error)
 	// Add takes every record once it is applied. It must not block.
 	Add(sequence uint64, stampMs int64, record region.Record, verdicts []api.Verdict, cuts []*region.Cut)
-	// Computed takes the cuts that this node computes unasked, once it has: every final, in order, and some of revision 0.
+	// Computed takes the cuts that this node computes unasked, once it has: every final, in order and settled, and some of revision 0.
 	Computed(cut *region.Cut)
 	// Distrust makes the next Recover ignore what this node computed, and ask the other replicas.
 	Distrust()
@@ -55,12 +55,13 @@ type replica struct {
 	memory Memory
 	logger *slog.Logger
 
-	region   atomic.Pointer[region.Region] // the follower's, for its ledger alone; nil while it has none
-	accepted atomic.Pointer[region.Accepted]
-	verdicts verdictWindow
-	digests  digestWindow
-	costs    costs
-	handed   handed
+	region    atomic.Pointer[region.Region] // the follower's, for its ledger alone; nil while it has none
+	accepted  atomic.Pointer[region.Accepted]
+	verdicts  verdictWindow
+	digests   digestWindow
+	proposals proposalWindow
+	costs     costs
+	handed    handed
 
 	barrier sync.Mutex // one at a time, so that readers cannot flood the log
 	applied atomic.Uint64
@@ -85,6 +86,7 @@ func (r *replica) run(ctx context.Context) {
 		switch {
 		case errors.Is(err, errDissent):
 			r.enter(StoodDown, err.Error())
+			r.proposals.forget()
 			r.memory.Distrust()
 			pause = rerunAfterDissent
 		case ctx.Err() == nil && !errors.Is(err, errLookAgain):
@@ -118,7 +120,9 @@ func (r *replica) runOnce(ctx context.Context) error {
 	tasks.Go(func() { r.logSplits(ctx) })
 	tasks.Go(func() { r.splitWhenHot(ctx) })
 	tasks.Go(func() { r.supervise(ctx, abort, f.finals) })
-	abort(f.follow(ctx))
+	if abort(f.follow(ctx)); f.state != nil {
+		f.state.Abandon()
+	}
 	tasks.Wait()
 	return context.Cause(ctx)
 }

@@ -32,9 +32,13 @@ var errLookAgain = errors.New("time to look for a checkpoint again")
 // obey acts on a rules record.
 func (f *follower) obey(ctx context.Context, entry log.Entry, text string) error {
 	rules, restart := strings.CutPrefix(text, region.RestartPrefix)
-	switch {
-	case !restart && f.status().Phase != Founding:
+	if !restart && f.status().Phase != Founding {
 		return nil
+	}
+	if f.state != nil && (restart || rules != f.rules) {
+		f.state.End()
+	}
+	switch {
 	case rules != f.rules:
 		f.state = nil
 		f.rule(rules, Waiting, differentRules(rules, f.rules).Error())

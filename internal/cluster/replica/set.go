@@ -22,7 +22,7 @@ import (
 
 // Show takes the pictures to their readers. Neither method may block.
 type Show interface {
-	// Publish takes every cut in order, before it is computed. After a recovery, cuts may come again.
+	// Publish takes every cut in order, before it is computed or settled. After a recovery, cuts may come again.
 	Publish(index int, cut *region.Cut)
 	// SetCurrent says whether this node's cuts of a region are the newest there are.
 	SetCurrent(index int, current bool)
@@ -140,6 +140,7 @@ func (s *Set) serve(ctx context.Context, index int) error {
 	r := &replica{Set: s, index: index, id: id, memory: s.Memory(index), logger: s.Logger.With("region", id), phase: Recovering}
 	stop, err := s.listen(map[string]nats.MsgHandler{
 		s.verdictSubject(index): r.answerQuestion, debtSubject(index): r.answerDebts, handedSubject(index): r.handed.hear,
+		s.proposalSubject(index): r.answerProposal,
 	})
 	if err != nil {
 		return err

@@ -77,7 +77,7 @@ func (s *Set) plan(layout *coast.Layout, index int) (plan coast.Splits, share fl
 
 func (s *Set) newestFinal(index int) (picture *api.Picture) {
 	if final := s.finals[index].Load(); final != nil {
-		picture, _ = final.Picture()
+		picture = final.Proposed()
 	}
 	return picture
 }

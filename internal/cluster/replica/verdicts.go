@@ -151,18 +151,28 @@ func (r *replica) answerQuestion(question *nats.Msg) {
 	if len(question.Data) != 9 {
 		return
 	}
+	sequence, epoch := binary.BigEndian.Uint64(question.Data), int(question.Data[8])
+	r.answerSoon(question, func(ctx context.Context) []byte {
+		if codes := r.verdicts.await(ctx, sequence); epoch >= r.Layout().Splits.Epoch() {
+			return codes
+		}
+		return nil
+	})
+}
+
+// answerSoon waits for an answer until the question would be asked again, and sends it unless it is empty.
+func (s *Set) answerSoon(question *nats.Msg, await func(context.Context) []byte) {
 	select {
-	case r.questions <- struct{}{}:
+	case s.questions <- struct{}{}:
 	default:
 		return
 	}
 	go func() {
-		defer func() { <-r.questions }()
+		defer func() { <-s.questions }()
 		ctx, cancel := context.WithTimeout(context.Background(), askAgainAfter)
 		defer cancel()
-		sequence, epoch := binary.BigEndian.Uint64(question.Data), int(question.Data[8])
-		if codes := r.verdicts.await(ctx, sequence); codes != nil && epoch >= r.Layout().Splits.Epoch() {
-			_ = question.Respond(codes) // the gateway asks again
+		if answer := await(ctx); len(answer) > 0 {
+			_ = question.Respond(answer) // it is asked again
 		}
 	}()
 }

@@ -70,6 +70,9 @@ func (h *Hub) lookUp(ctx context.Context, q question) (*held, error) {
 		return nil, ErrNotKept
 	}
 	if c != nil {
+		if err := c.settle(ctx); err != nil {
+			return nil, err
+		}
 		if cut, binary := c.parts(); cut != nil || binary != nil {
 			return c, nil
 		}

@@ -35,6 +35,8 @@ type Cut struct {
 	Final    bool
 	// Standby marks a revision 0 that another replica computes. Here it is computed only if asked for.
 	Standby bool
+	// Settle, if it is set, must succeed before Picture or Tracks is called. It fails with ErrNotKept if this cut never will have them.
+	Settle func(context.Context) error
 	// Picture returns the picture and its binary form. Only the first call is expensive.
 	Picture func() (*api.Picture, []byte)
 	// Tracks returns the picture's tracks a little sooner, as it does not wait for the binary form.

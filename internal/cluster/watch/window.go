@@ -2,6 +2,7 @@ package watch
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -37,8 +38,8 @@ type window struct {
 // held is a cut, or what is left of it.
 type held struct {
 	stamp
-	added    time.Time
-	settling bool // belongs to the sweep
+	added  time.Time
+	taking bool // belongs to the sweep
 
 	mu     sync.Mutex
 	cut    *Cut   // nil once released
@@ -169,9 +170,9 @@ func (w *window) sweep(now time.Time, keepMs int64) {
 			if unwanted {
 				c.release()
 			}
-		case binary == nil && c.eager() && w.current && !c.settling && now.Sub(c.added) > shortestHold:
-			c.settling = true
-			go c.compute() // only to take the binary form, but the replica may still be busy with it
+		case binary == nil && c.eager() && w.current && !c.taking && now.Sub(c.added) > shortestHold:
+			c.taking = true
+			go c.takeBinary()
 		}
 		if binary != nil && c.eager() {
 			w.pictureBytes.Store(int64(len(binary)))
@@ -196,6 +197,27 @@ func (c *held) forget() {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.cut, c.binary = nil, nil
+}
+
+// settle waits until the cut may be computed, or releases it if it never may.
+func (c *held) settle(ctx context.Context) error {
+	cut, _ := c.parts()
+	if cut == nil || cut.Settle == nil {
+		return nil
+	}
+	err := cut.Settle(ctx)
+	if errors.Is(err, ErrNotKept) {
+		c.release()
+		return nil
+	}
+	return err
+}
+
+// takeBinary keeps what the replica computes anyway, though it may still be busy with it.
+func (c *held) takeBinary() {
+	if c.settle(context.Background()) == nil {
+		c.compute()
+	}
 }
 
 // compute returns the binary form, and the picture if it is at hand. Both are nil if the cut was released unread.

@@ -1,6 +1,8 @@
 package outage
 
 import (
+	"slices"
+
 	"coastpic/api"
 	"coastpic/internal/coast"
 	"coastpic/internal/region"
@@ -16,10 +18,11 @@ type cluster struct {
 	regions []*region.Region
 	plan    *plan
 	tally   *tally
+	finals  map[int64][]*region.Cut // by time and region, until all have cut theirs
 }
 
 func newCluster(layout *coast.Layout, startMs int64, plan *plan, tally *tally) *cluster {
-	c := &cluster{layout: layout, plan: plan, tally: tally}
+	c := &cluster{layout: layout, plan: plan, tally: tally, finals: map[int64][]*region.Cut{}}
 	for i := range layout.Regions {
 		c.regions = append(c.regions, region.New(layout, i))
 		c.tickAt(i, startMs)
@@ -56,14 +59,32 @@ func (c *cluster) deliver(h hazard, from, to int, sentMs int64, arrive func()) {
 func (c *cluster) log(part region.Part) []api.Verdict {
 	verdicts, cuts := c.regions[part.Region].Apply(c.nowMs, part.Record)
 	for _, cut := range cuts {
-		if cut.Final || cut.Revision == 0 {
+		if cut.Revision == 0 {
 			c.tally.take(moment{cut.TimeMs, cut.Revision}, part.Region, &picture{cut.Tracks(), cut.Withheld()})
 		}
 		if cut.Final {
+			c.tally.take(moment{cut.TimeMs, unsettled}, part.Region, &picture{cut.Proposed().Tracks, cut.Withheld()})
+			c.settle(part.Region, cut)
 			c.at(c.plan.computedMs(part.Region, c.nowMs), func() { c.handOver(part.Region, cut) })
 		}
 	}
 	return verdicts
+}
+
+// settle waits for every region's final, as replicas do only for a time.
+func (c *cluster) settle(index int, final *region.Cut) {
+	if c.finals[final.TimeMs] == nil {
+		c.finals[final.TimeMs] = make([]*region.Cut, len(c.regions))
+	}
+	finals := c.finals[final.TimeMs]
+	if finals[index] = final; slices.Contains(finals, nil) {
+		return
+	}
+	delete(c.finals, final.TimeMs)
+	region.Settle(finals, func(settlement region.Part) { c.log(settlement) })
+	for i, cut := range finals {
+		c.tally.take(moment{cut.TimeMs, cut.Revision}, i, &picture{cut.Tracks(), cut.Withheld()})
+	}
 }
 
 // handOver logs a final's handovers in the other regions, and the receipts of those that were in time at home.

@@ -13,8 +13,8 @@ import (
 
 // Result is what one run showed.
 type Result struct {
-	First, Final Counts // in revision 0, and in the finals
-	Mistakes     []Mistake
+	First, Proposed, Final Counts // in revision 0, and in the finals before and after they are settled
+	Mistakes               []Mistake
 }
 
 // Run puts one run of a scenario through each of some kinds of trouble, and returns a result for each.

@@ -32,9 +32,9 @@ func TestASeedReplaysARunAndTroubleLeavesItsMark(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	calm, long := results[0].Final, results[1].Final
+	calm, long := results[0].Proposed, results[1].Proposed
 	if !reflect.DeepEqual(results[1], results[2]) {
-		t.Errorf("one run counted %v, and the next %v", long, results[2].Final)
+		t.Errorf("one run counted %v, and the next %v", long, results[2].Proposed)
 	}
 	if calm[Tracks] < 350*s.DurationS || calm[IDsTwice]+calm[VesselsTwice]+calm[Disowned] > 0 {
 		t.Errorf("with no trouble the finals had %v", calm)
@@ -62,15 +62,16 @@ func BenchmarkSweep(b *testing.B) {
 	for name := range strings.SplitSeq(*scenarios, ",") {
 		runs := sweep(b, load(b, name), chosen)
 		for i, trouble := range chosen {
-			var first, final Counts
+			var first, proposed, final Counts
 			for k, results := range runs {
 				for m := range measures {
+					proposed[m] += results[i].Proposed[m]
 					first[m], final[m] = first[m]+results[i].First[m], final[m]+results[i].Final[m]
 				}
 				printMistakes(fmt.Sprint(name, " ", trouble.Name, " seed ", *firstSeed+k), results[i].Mistakes)
 			}
 			row := strings.NewReplacer(" ", "\t", "[", "", "]", "\t").Replace
-			fmt.Fprint(table, row(fmt.Sprintln()+fmt.Sprintln(name, trouble.Name, "first", first)+fmt.Sprint("  final ", final)))
+			fmt.Fprint(table, row(fmt.Sprintln()+fmt.Sprintln(name, trouble.Name, "first", first)+fmt.Sprintln("  proposed", proposed)+fmt.Sprint("  final ", final)))
 		}
 	}
 	fmt.Fprintln(table)

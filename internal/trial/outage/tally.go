@@ -60,6 +60,9 @@ type moment struct {
 	revision int
 }
 
+// unsettled stands for the revision of a final as it was proposed.
+const unsettled = -1
+
 type picture struct {
 	tracks   []api.Track
 	withheld []tracking.Withheld
@@ -201,8 +204,11 @@ func (t *tally) judgeGaps(now moment, pictures []*picture, byVessel map[int32][]
 }
 
 func (t *tally) counts(now moment) *Counts {
-	if now.revision == region.FinalRevision {
+	switch now.revision {
+	case region.FinalRevision:
 		return &t.result.Final
+	case unsettled:
+		return &t.result.Proposed
 	}
 	return &t.result.First
 }

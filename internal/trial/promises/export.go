@@ -14,9 +14,9 @@ import (
 
 // export is a region's account of a stretch of time.
 type export struct {
-	hash      uint64 // of its bytes
-	runs      []*run
-	handovers []loggedHandover
+	hash  uint64 // of its bytes
+	runs  []*run
+	seams []seamLine
 }
 
 // run is neighbouring lines that differ only in their reports.
@@ -29,9 +29,11 @@ type run struct {
 	reports  []api.Report
 }
 
-type loggedHandover struct {
-	Handover *region.Handover `json:"handover"`
-	LoggedMs int64            `json:"logged_ms"`
+// seamLine is a handover, or a settlement that changed a final.
+type seamLine struct {
+	Handover   *region.Handover   `json:"handover,omitempty"`
+	Settlement *region.Settlement `json:"settlement,omitempty"`
+	LoggedMs   int64              `json:"logged_ms"`
 }
 
 // readExport reads a run at a time, with the scans' own decoder: line by line, encoding/json would take
@@ -47,11 +49,11 @@ func readExport(body io.Reader) (*export, error) {
 		line := lines.Bytes()
 		at := bytes.LastIndex(line, []byte(`,"site":`))
 		if at < 0 {
-			var h loggedHandover
-			if err := json.Unmarshal(line, &h); err != nil || h.Handover == nil {
-				return nil, fmt.Errorf("the line %.200q is neither a report nor a handover", line)
+			var s seamLine
+			if err := json.Unmarshal(line, &s); err != nil || (s.Handover == nil) == (s.Settlement == nil) {
+				return nil, fmt.Errorf("the line %.200q is no report, handover or settlement", line)
 			}
-			e.handovers = append(e.handovers, h)
+			e.seams = append(e.seams, s)
 			continue
 		}
 		if !bytes.Equal(line[at:], shared) {

@@ -16,11 +16,13 @@ type recomputation struct {
 	record *record
 	region *region.Region
 	// finals has the digest of each second's final.
-	finals map[int64]string
+	finals      map[int64]string
+	settlements map[int64]*region.Settlement
 }
 
 func newRecomputation(r *record, index int, fromMs int64) *recomputation {
 	c := &recomputation{record: r, region: region.New(coast.NewLayout(r.layout.Coast), index), finals: map[int64]string{}}
+	c.settlements = map[int64]*region.Settlement{}
 	c.apply(fromMs, region.Record{Splits: &r.layout.Splits})
 	return c
 }
@@ -38,9 +40,11 @@ func (c *recomputation) feed(e *export, toMs int64) {
 			records = append(records, timed{lines.TimeMs, region.Record{Scan: accepted, Copy: lines.Copy}})
 		}
 	}
-	for _, h := range e.handovers {
-		if h.LoggedMs < region.CutMs(h.Handover.TimeMs, region.FinalRevision) {
-			records = append(records, timed{h.Handover.TimeMs, region.Record{Handover: h.Handover}})
+	for _, line := range e.seams {
+		if s := line.Settlement; s != nil {
+			c.settlements[s.TimeMs] = s
+		} else if line.LoggedMs < region.CutMs(line.Handover.TimeMs, region.FinalRevision) {
+			records = append(records, timed{line.Handover.TimeMs, region.Record{Handover: line.Handover}})
 		}
 	}
 	slices.SortStableFunc(records, func(a, b timed) int { return cmp.Compare(a.timeMs, b.timeMs) })
@@ -54,6 +58,7 @@ func (c *recomputation) apply(stampMs int64, record region.Record) {
 	_, cuts := c.region.Apply(stampMs, record)
 	for _, cut := range cuts {
 		if cut.Final {
+			c.region.Apply(stampMs, region.Record{Settlement: cmp.Or(c.settlements[cut.TimeMs], &region.Settlement{TimeMs: cut.TimeMs})})
 			made, _ := cut.Picture()
 			c.finals[cut.TimeMs] = made.Digest
 		}

@@ -282,8 +282,9 @@ func (n teller) Export(_ context.Context, id string, fromMs, toMs int64, _ bool,
 			text = append(line.AppendJSON(text), '\n')
 		}
 	}
-	for _, h := range n.handovers[index] {
-		if line, _ := json.Marshal(h); fromMs <= h.Handover.TimeMs && h.Handover.TimeMs <= toMs {
+	for _, seam := range n.seams[index] {
+		timeMs, _ := region.Record{Handover: seam.Handover, Settlement: seam.Settlement}.TimeMs()
+		if line, _ := json.Marshal(seam); fromMs <= timeMs && timeMs <= toMs {
 			text = append(append(text, line...), '\n')
 		}
 	}

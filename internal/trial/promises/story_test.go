@@ -15,13 +15,14 @@ import (
 
 // story is all that a cluster said in one run, in a form that a test can falsify.
 type story struct {
-	layout    *coast.Layout
-	run       truth.Run
-	truths    []*truth.Second
-	posts     []post
-	pictures  []*api.Picture           // as one console got them, each at the time of its cut
-	lines     [][]api.LoggedReport     // by region
-	handovers map[int][]loggedHandover // by region
+	layout   *coast.Layout
+	run      truth.Run
+	truths   []*truth.Second
+	posts    []post
+	pictures []*api.Picture       // as one console got them, each at the time of its cut
+	lines    [][]api.LoggedReport // by region
+	seams    map[int][]seamLine   // by region
+	cuts     []*region.Cut        // that are not yet among the pictures
 
 	ordinary        bool                    // the console reads no revisions
 	held            *api.Picture            // comes 2 s after its cut
@@ -55,7 +56,7 @@ func tell(t *testing.T, seconds int, splitAtS int64) *story {
 	if err != nil {
 		t.Fatal(err)
 	}
-	s := &story{layout: coast.NewLayout(sim.Coast()), run: sim.Truth(), handovers: map[int][]loggedHandover{}}
+	s := &story{layout: coast.NewLayout(sim.Coast()), run: sim.Truth(), seams: map[int][]seamLine{}}
 	if splitAtS > 0 {
 		s.split(t, s.run.StartMs+1000*splitAtS)
 	}
@@ -70,6 +71,7 @@ func tell(t *testing.T, seconds int, splitAtS int64) *story {
 			for i := range regions {
 				s.apply(regions, tickMs, region.Part{Region: i})
 			}
+			s.publish(regions, tickMs)
 		}
 	}
 	for step, more := sim.Next(); more && step.Truth.TimeMs <= s.run.EndMs; step, more = sim.Next() {
@@ -106,8 +108,8 @@ func (s *story) split(t *testing.T, afterMs int64) {
 
 func (s *story) apply(regions []*region.Region, atMs int64, part region.Part) []api.Verdict {
 	verdicts, cuts := regions[part.Region].Apply(atMs, part.Record)
-	if h := part.Record.Handover; h != nil {
-		s.handovers[part.Region] = append(s.handovers[part.Region], loggedHandover{h, atMs})
+	if h, settled := part.Record.Handover, part.Record.Settlement; h != nil || settled != nil && settled.Amends() {
+		s.seams[part.Region] = append(s.seams[part.Region], seamLine{h, settled, atMs})
 	}
 	for i, verdict := range verdicts {
 		scan := part.Record.Scan
@@ -115,6 +117,16 @@ func (s *story) apply(regions []*region.Region, atMs int64, part region.Part) []
 			Site: scan.Site, TimeMs: scan.TimeMs, Report: scan.Tracks[i], LoggedMs: atMs, Verdict: verdict, Copy: part.Record.Copy,
 		})
 	}
+	s.cuts = append(s.cuts, cuts...)
+	return verdicts
+}
+
+// publish takes the cuts that all regions have made at one time.
+func (s *story) publish(regions []*region.Region, atMs int64) {
+	cuts := s.cuts
+	s.cuts = nil
+	finals := slices.DeleteFunc(slices.Clone(cuts), func(cut *region.Cut) bool { return !cut.Final })
+	region.Settle(finals, func(settlement region.Part) { s.apply(regions, atMs, settlement) })
 	for _, cut := range cuts {
 		if cut.TimeMs > s.run.StartMs && (cut.Final || cut.Revision == 0 || len(s.layout.Splits.List) == 0) {
 			p, _ := cut.Picture()
@@ -129,7 +141,6 @@ func (s *story) apply(regions []*region.Region, atMs int64, part region.Part) []
 			}
 		}
 	}
-	return verdicts
 }
 
 func (s *story) clone() *story {
