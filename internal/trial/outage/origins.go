@@ -7,7 +7,8 @@ import (
 	"coastpic/internal/trial/truth"
 )
 
-// origins is which vessel has fed each label, and from when. A false broadcast is no vessel's.
+// origins is which vessel has fed each label, and from when. A vessel that broadcasts a false position is
+// left out: it is rightly in two places, and whether it is found out is no matter of seams.
 type origins map[siteLabel][]spell
 
 type siteLabel struct{ site, label string }
@@ -17,10 +18,14 @@ type spell struct {
 	vessel int32
 }
 
-func (o origins) learn(scans []truth.Scan) {
-	for _, scan := range scans {
+func (o origins) learn(second truth.Second) {
+	spoofing := map[int32]bool{}
+	for _, v := range second.Vessels {
+		spoofing[v.ID] = v.Strata.Has(truth.Spoofing)
+	}
+	for _, scan := range second.Scans {
 		for _, origin := range scan.Origins {
-			if origin.Spoofed {
+			if spoofing[origin.Vessel] {
 				origin.Vessel = truth.Clutter
 			}
 			label := siteLabel{scan.Site, origin.Label}

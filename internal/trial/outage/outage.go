@@ -29,7 +29,7 @@ func Run(s scenario.Scenario, seed uint64, troubles ...Trouble) ([]Result, error
 		clusters[i] = newCluster(layout, whole.StartMs, trouble.plan(seed, len(layout.Regions), whole), newTally(layout, whole, known, &results[i]))
 	}
 	for step, more := sim.Next(); more; step, more = sim.Next() {
-		known.learn(step.Truth.Scans)
+		known.learn(step.Truth)
 		for _, c := range clusters {
 			for k := range step.Arrivals {
 				c.send(&step.Arrivals[k])

@@ -14,7 +14,8 @@ func TestEachPlantedMistakeIsCounted(t *testing.T) {
 		Bounds: coast.Bounds{East: 1, North: 0.2}, SitesPerRegion: 1, Sites: []coast.Site{{ID: "a", Lon: 0.4}, {ID: "b", Lon: 0.6}},
 	})
 	known := origins{}
-	known.learn([]truth.Scan{{Site: "a", Origins: []truth.Origin{{Label: "1", Vessel: 1}, {Label: "2", Vessel: 1}, {Label: "3", Vessel: 2}}}})
+	fed := []truth.Origin{{Label: "1", Vessel: 1}, {Label: "2", Vessel: 1}, {Label: "3", Vessel: 2}}
+	known.learn(truth.Second{Scans: []truth.Scan{{Site: "a", Origins: fed}}})
 	shows := func(id, label string, reportMs int64) *picture {
 		return &picture{tracks: []api.Track{{ID: id, State: api.State{Lat: 0.1, Lon: 0.5}, Sources: []api.Source{{Site: "a", Label: label, TimeMs: reportMs}}}}}
 	}
