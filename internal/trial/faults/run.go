@@ -106,6 +106,9 @@ func Run(ctx context.Context, o Options) (result *promises.Result, err error) {
 		result.Break(promises.Recovers, d.stuck.Error())
 		c.dumpStacks()
 	}
+	if o.Leaders && !o.Outages {
+		result.Require(promises.HandoversArrive)
+	}
 	if c.wide() {
 		result.Notes = append(result.Notes, fmt.Sprintf("%d replicas moved", d.moves))
 	}

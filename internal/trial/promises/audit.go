@@ -112,7 +112,7 @@ func (a audit) run(ctx context.Context, g *grader) *Result {
 	a.checkSources(a.findings)
 	a.checkContents(a.findings)
 	a.checkOrder(a.findings)
-	counted := a.checkSeams(a.findings)
+	counted := append(a.checkSeams(a.findings), a.checkSettlements(recomputed, timeline, a.findings), a.countHandovers(recomputed))
 	a.addReports(timeline)
 	a.addRevisions(timeline)
 	return &Result{Findings: a.findings.all, Counted: counted, Notes: a.findings.notes, Splits: a.splitsDone(), Timeline: timeline}

@@ -15,14 +15,20 @@ import (
 type recomputation struct {
 	record *record
 	region *region.Region
-	// finals has the digest of each second's final.
-	finals      map[int64]string
-	settlements map[int64]*region.Settlement
+	// These are by the final's time.
+	digests     map[int64]string
+	proposals   map[int64]*region.Proposal
+	settlements map[int64]*region.Settlement // those that changed one
+
+	handed   []handoverName // by the run's finals
+	received map[handoverName]bool
 }
 
 func newRecomputation(r *record, index int, fromMs int64) *recomputation {
-	c := &recomputation{record: r, region: region.New(coast.NewLayout(r.layout.Coast), index), finals: map[int64]string{}}
-	c.settlements = map[int64]*region.Settlement{}
+	c := &recomputation{
+		record: r, region: region.New(coast.NewLayout(r.layout.Coast), index), received: map[handoverName]bool{},
+		digests: map[int64]string{}, proposals: map[int64]*region.Proposal{}, settlements: map[int64]*region.Settlement{},
+	}
 	c.apply(fromMs, region.Record{Splits: &r.layout.Splits})
 	return c
 }
@@ -44,6 +50,7 @@ func (c *recomputation) feed(e *export, toMs int64) {
 		if s := line.Settlement; s != nil {
 			c.settlements[s.TimeMs] = s
 		} else if line.LoggedMs < region.CutMs(line.Handover.TimeMs, region.FinalRevision) {
+			c.received[nameOfHandover(line.Handover)] = true
 			records = append(records, timed{line.Handover.TimeMs, region.Record{Handover: line.Handover}})
 		}
 	}
@@ -58,9 +65,19 @@ func (c *recomputation) apply(stampMs int64, record region.Record) {
 	_, cuts := c.region.Apply(stampMs, record)
 	for _, cut := range cuts {
 		if cut.Final {
-			c.region.Apply(stampMs, region.Record{Settlement: cmp.Or(c.settlements[cut.TimeMs], &region.Settlement{TimeMs: cut.TimeMs})})
-			made, _ := cut.Picture()
-			c.finals[cut.TimeMs] = made.Digest
+			c.region.Apply(stampMs, region.Record{Settlement: c.settlement(cut.TimeMs)})
+			c.keep(cut)
+		}
+	}
+}
+
+func (c *recomputation) keep(final *region.Cut) {
+	made, _ := final.Picture()
+	c.digests[final.TimeMs], c.proposals[final.TimeMs] = made.Digest, final.Proposal()
+	for _, part := range final.Handovers() {
+		// Unlike the replicas, a recomputation knows of a region before its split was planned.
+		if final.TimeMs > c.record.startMs && c.record.shows(part.Region, final.TimeMs) {
+			c.handed = append(c.handed, nameOfHandover(part.Record.Handover))
 		}
 	}
 }
@@ -69,8 +86,8 @@ func (c *recomputation) apply(stampMs int64, record region.Record) {
 func (c *recomputation) check(id string, f *findings) {
 	for timeMs := c.record.startMs; timeMs <= c.record.endMs; timeMs += 1000 {
 		for _, p := range c.record.pictures[pictureName{id, timeMs, region.FinalRevision}] {
-			if f.examined(FinalsRecompute, 1); p.digest != c.finals[timeMs] {
-				f.broken(FinalsRecompute, "%v came from %s as %.12s, and recomputes to %.12q", p.pictureName, p.from, p.digest, c.finals[timeMs])
+			if f.examined(FinalsRecompute, 1); p.digest != c.digests[timeMs] {
+				f.broken(FinalsRecompute, "%v came from %s as %.12s, and recomputes to %.12q", p.pictureName, p.from, p.digest, c.digests[timeMs])
 			}
 		}
 	}

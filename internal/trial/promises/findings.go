@@ -37,6 +37,8 @@ const (
 	firstRenamesOpenly  Promise = "a new id lists the former in revision 0"
 	finalRenamesOpenly  Promise = "a new id lists the former in a final"
 	finalLosesNone      Promise = "no final drops a vessel elsewhere"
+	settledWithAll      Promise = "a final is as all its neighbours would have it"
+	HandoversArrive     Promise = "each handover reaches its region"
 )
 
 var allPromises = []Promise{

@@ -116,6 +116,7 @@ var breaks = []planted{
 		s.pictures = slices.DeleteFunc(s.pictures, func(p *api.Picture) bool { return p == lost })
 	}},
 	{"every replica has the same wrong final", FinalsRecompute, alter(region.FinalRevision, func(p *api.Picture) { p.Tracks[0].Lat += 1e-9 })},
+	{"a settlement withdraws a vessel that no neighbour shows", FinalsRecompute, withdrawWithoutCause},
 	{"the tracks are 300 m off", Consistent, func(s *story) {
 		for i, p := range s.pictures {
 			s.pictures[i] = altered(p, func(p *api.Picture) {

@@ -7,6 +7,7 @@ import (
 
 	"coastpic/api"
 	"coastpic/internal/region"
+	"coastpic/internal/tracking"
 )
 
 // traveller is a well reported vessel that the first region shows throughout, and which a test can move about.
@@ -66,10 +67,11 @@ func vanishAtSeam(s *story) {
 	s.remove(id, 11, region.FinalRevision)
 }
 
-func vanishInland(s *story) {
-	inner := s.layout.Regions[0].Bounds.Widened(-2 * seamM)
-	s.remove(s.traveller(func(t *api.Track) bool { return inner.Contains(t.Lat, t.Lon) }), 11, region.FinalRevision)
+func (s *story) liesInland(t *api.Track) bool {
+	return s.layout.Regions[0].Bounds.Widened(-2*seamM).Contains(t.Lat, t.Lon)
 }
+
+func vanishInland(s *story) { s.remove(s.traveller(s.liesInland), 11, region.FinalRevision) }
 
 func rename(revision int, listed bool) func(*story) {
 	return func(s *story) {
@@ -96,12 +98,35 @@ func double(rename func(*api.Track)) func(*story) {
 	}
 }
 
+// withdrawWithoutCause leaves a vessel out of a final, and logs the settlement that does so.
+func withdrawWithoutCause(s *story) {
+	ids := map[string]tracking.ID{}
+	for _, line := range s.seams[1] {
+		for k := 0; line.Handover != nil && k < len(line.Handover.Tracks); k++ {
+			ids[line.Handover.Tracks[k].ID.String()] = line.Handover.Tracks[k].ID
+		}
+	}
+	id := s.traveller(func(t *api.Track) bool { return ids[t.ID] != 0 && s.liesInland(t) })
+	s.remove(id, 11, region.FinalRevision)
+	withdrawal := &region.Settlement{TimeMs: s.run.StartMs + 11_000, Withdrawn: []tracking.ID{ids[id]}}
+	s.seams[0] = append(slices.Clone(s.seams[0]), seamLine{Settlement: withdrawal})
+}
+
+func loseAHandover(s *story) {
+	s.seams[1] = slices.Clone(s.seams[1])
+	at := slices.IndexFunc(s.seams[1], func(l seamLine) bool {
+		return l.Handover != nil && l.Handover.To == 1 && l.Handover.TimeMs > s.run.StartMs+10_000
+	})
+	s.seams[1] = slices.Delete(s.seams[1], at, at+1)
+}
+
 func TestEachPlantedFlawIsCounted(t *testing.T) {
 	perfect := perfectStory(t)
 	before := perfect.clone().check(t).Counted
 	flaws := map[Promise]func(*story){
 		firstEachIDOnce: double(sameID), firstEachVesselOnce: double(otherID), firstNoneMissing: cross(0, sameID),
 		firstRenamesOpenly: rename(0, false), finalRenamesOpenly: rename(region.FinalRevision, false), finalLosesNone: vanishInland,
+		settledWithAll: withdrawWithoutCause, HandoversArrive: loseAHandover,
 	}
 	for i, row := range before {
 		s := perfect.clone()

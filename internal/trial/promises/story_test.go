@@ -1,6 +1,7 @@
 package promises
 
 import (
+	"maps"
 	"slices"
 	"testing"
 
@@ -146,6 +147,7 @@ func (s *story) publish(regions []*region.Region, atMs int64) {
 func (s *story) clone() *story {
 	other := *s
 	other.posts, other.pictures, other.lines = slices.Clone(s.posts), slices.Clone(s.pictures), nil
+	other.seams = maps.Clone(s.seams)
 	for _, lines := range s.lines {
 		other.lines = append(other.lines, slices.Clone(lines))
 	}
