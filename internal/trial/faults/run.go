@@ -144,6 +144,8 @@ func (d *director) direct(o Options) {
 
 func (d *director) nextSet(o Options) []episode {
 	switch {
+	case o.Outages && d.wide():
+		return []episode{loseRegion(killed), loseRegion(cutOff), longOutage(killed), loseRegion(frozen), alone(cutInTwo), loseMostNodes(killed)}
 	case o.Outages:
 		return []episode{longOutage(killed), longOutage(frozen), longOutage(cutOff)}
 	case o.Leaders:
