@@ -1,6 +1,7 @@
 package region
 
 import (
+	"slices"
 	"sync"
 
 	"coastpic/internal/tracking"
@@ -100,16 +101,14 @@ func (c *Cut) Neighbours() []int { return c.layout.Regions[c.region].Neighbours(
 // Settle settles the finals that a coast's regions have cut for one second, where they are all at hand.
 // They are in order of region, and each settlement is logged before the next is made.
 func Settle(finals []*Cut, log func(Part)) {
-	proposals := map[int]*Proposal{}
 	for _, c := range finals {
-		proposals[c.region] = c.Proposal()
-	}
-	for _, c := range finals {
-		neighbours := make([]*Proposal, len(c.Neighbours()))
-		for k, index := range c.Neighbours() {
-			neighbours[k] = proposals[index]
+		talks, questions := c.Talks()
+		for ; len(questions) > 0; questions = questions[1:] {
+			q := questions[0]
+			if at := slices.IndexFunc(finals, func(other *Cut) bool { return other.region == q.Region }); at >= 0 {
+				questions = append(questions, talks.Hear(q, q.Answer(finals[at].Proposal(), finals[at].Fate))...)
+			}
 		}
-		log(Part{Region: c.region, Record: Record{Settlement: c.Proposal().Settle(neighbours)}})
-		proposals[c.region] = c.Proposal().After(c.Fate.Settlement())
+		log(Part{Region: c.region, Record: Record{Settlement: talks.Settlement()}})
 	}
 }

@@ -20,6 +20,7 @@ type ProposedVessel struct {
 	ID       ID
 	Role     Role
 	Lat, Lon float64
+	SigmaM   float64
 	// Labels are those of its sources. The last of them, from Fused on, are broadcasts that it sends from a false place.
 	Labels []SiteLabel
 	Fused  int
@@ -45,7 +46,7 @@ func (s *step) propose() *Proposal {
 		if role := s.roleOf(g); role != 0 {
 			labels := s.appendLabels(make([]SiteLabel, 0, len(group.Members)), v, group.Members)
 			p.Vessels = append(p.Vessels, ProposedVessel{
-				ID: v.ID, Role: role, Lat: group.Lat, Lon: geo.WrapLon(group.Lon + s.meridian),
+				ID: v.ID, Role: role, Lat: group.Lat, Lon: geo.WrapLon(group.Lon + s.meridian), SigmaM: group.Cov.SigmaM(),
 				Labels: s.appendLabels(labels, v, v.disowned), Fused: len(labels),
 			})
 		}

@@ -1,6 +1,7 @@
 package tracking
 
 import (
+	"math"
 	"slices"
 
 	"coastpic/api"
@@ -40,7 +41,7 @@ func (p *Proposal) Settle(neighbours []*Proposal) *Settlement {
 			settlement.Withdrawn = append(settlement.Withdrawn, v.ID)
 		case v.Role == Shown:
 			settlement.Yielded = append(settlement.Yielded, taken...)
-		case twin == 0:
+		case twin == 0 && !slices.ContainsFunc(rivals.all, v.mayBe):
 			settlement.Restored, settlement.Yielded = append(settlement.Restored, v.ID), append(settlement.Yielded, taken...)
 		}
 	}
@@ -85,16 +86,17 @@ func Amend(memory *Memory, second Second, settlement *Settlement) []api.Track {
 
 // rivals are the vessels that a region's neighbours take for their own.
 type rivals struct {
+	all     []*ProposedVessel
 	byLabel map[SiteLabel][]*ProposedVessel
 	byID    map[ID][]*ProposedVessel
 }
 
 func rivalsAmong(neighbours []*Proposal) rivals {
-	r := rivals{map[SiteLabel][]*ProposedVessel{}, map[ID][]*ProposedVessel{}}
+	r := rivals{byLabel: map[SiteLabel][]*ProposedVessel{}, byID: map[ID][]*ProposedVessel{}}
 	for _, p := range neighbours {
 		for k := 0; p != nil && k < len(p.Vessels); k++ {
 			if v := &p.Vessels[k]; v.Role != Ceded {
-				r.byID[v.ID] = append(r.byID[v.ID], v)
+				r.all, r.byID[v.ID] = append(r.all, v), append(r.byID[v.ID], v)
 				for _, label := range v.Labels {
 					r.byLabel[label] = append(r.byLabel[label], v)
 				}
@@ -131,8 +133,7 @@ func (r rivals) compare(v *ProposedVessel) (twin Role, taken []SiteLabel) {
 // labels that either gives it. With fewer, they are two vessels, and a label between them is in doubt.
 func (v *ProposedVessel) isSame(other *ProposedVessel) bool {
 	const nearM = 2 * coast.StrayM
-	here, there := gaussian.Point{Lat: v.Lat}, gaussian.Point{Lat: other.Lat, Lon: geo.WrapLon(other.Lon - v.Lon)}
-	if d := there.From(&here, geo.ScaleAt(v.Lat)); d.LengthM2() > nearM*nearM {
+	if v.distanceM(other) > nearM {
 		return false
 	}
 	shared := 0
@@ -142,4 +143,18 @@ func (v *ProposedVessel) isSame(other *ProposedVessel) bool {
 		}
 	}
 	return v.ID == other.ID || 2*shared >= min(v.Fused, other.Fused)
+}
+
+// mayBe reports whether two regions could have one vessel from different sites, as when copies are lost.
+func (v *ProposedVessel) mayBe(other *ProposedVessel) bool {
+	const sigmas = 3
+	toldApart := func(own SiteLabel) bool {
+		return slices.ContainsFunc(other.Labels, func(label SiteLabel) bool { return label.Site == own.Site && label.Key != own.Key })
+	}
+	return v.distanceM(other) < sigmas*(v.SigmaM+other.SigmaM) && !slices.ContainsFunc(v.Labels, toldApart)
+}
+
+func (v *ProposedVessel) distanceM(other *ProposedVessel) float64 {
+	here, there := gaussian.Point{Lat: v.Lat}, gaussian.Point{Lat: other.Lat, Lon: geo.WrapLon(other.Lon - v.Lon)}
+	return math.Sqrt(there.From(&here, geo.ScaleAt(v.Lat)).LengthM2())
 }

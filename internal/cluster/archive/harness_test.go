@@ -106,12 +106,15 @@ type world struct {
 	random   *rand.Rand
 	nowMs    int64
 
-	witness *region.Region
-	served  map[revisionOf]*region.Cut
-	logged  []api.LoggedReport
+	witness    *region.Region
+	served     map[revisionOf]*region.Cut
+	logged     []api.LoggedReport
+	eachSecond func() // optional
 }
 
-func newWorld(t *testing.T, replicas int) *world {
+func newWorld(t *testing.T, replicas int) *world { return newWorldOn(t, testLayout, replicas) }
+
+func newWorldOn(t *testing.T, layout *coast.Layout, replicas int) *world {
 	t.Parallel()
 	bus, err := server.NewServer(&server.Options{DontListen: true, NoSigs: true})
 	if err != nil {
@@ -123,8 +126,8 @@ func newWorld(t *testing.T, replicas int) *world {
 		t.Fatal("the bus did not start")
 	}
 	w := &world{
-		T: t, layout: testLayout, log: &memoryLog{first: 1}, bus: bus, random: rand.New(rand.NewPCG(3, 4)), nowMs: beginMs,
-		witness: region.New(testLayout, 0), served: map[revisionOf]*region.Cut{},
+		T: t, layout: layout, log: &memoryLog{first: 1}, bus: bus, random: rand.New(rand.NewPCG(3, 4)), nowMs: beginMs,
+		witness: region.New(layout, 0), served: map[revisionOf]*region.Cut{},
 	}
 	for i := range replicas {
 		w.replicas = append(w.replicas, &testReplica{world: w, name: fmt.Sprint("n", i), dir: filepath.Join(t.TempDir(), "history")})
@@ -133,7 +136,7 @@ func newWorld(t *testing.T, replicas int) *world {
 		r.start()
 		t.Cleanup(r.stop)
 	}
-	w.append(w.nowMs, region.Record{Rules: region.Rules(testLayout)})
+	w.append(w.nowMs, region.Record{Rules: region.Rules(layout)})
 	return w
 }
 
@@ -194,6 +197,9 @@ func (w *world) run(seconds int) {
 		margin := scan("b", t+300)
 		margin.Copy = true
 		w.append(t+700, margin)
+		if w.eachSecond != nil {
+			w.eachSecond()
+		}
 		w.nowMs += 1000
 	}
 	for _, r := range w.replicas {
@@ -214,15 +220,16 @@ func (w *world) trim() uint64 {
 
 // testReplica does what a node does with its archive, but only when the test says so.
 type testReplica struct {
-	*Archive // nil while it is stopped
-	world    *world
-	name     string
-	dir      string
-	halt     func()
-	state    *region.Region
-	next     uint64
-	blocked  bool                               // its disk refuses writes
-	onApply  func(region.Record, []*region.Cut) // optional
+	*Archive  // nil while it is stopped
+	world     *world
+	name      string
+	dir       string
+	halt      func()
+	state     *region.Region
+	next      uint64
+	unsettled []*region.Cut
+	blocked   bool                               // its disk refuses writes
+	onApply   func(region.Record, []*region.Cut) // optional
 }
 
 func (r *testReplica) start() {
@@ -253,6 +260,7 @@ func (r *testReplica) start() {
 		_, _ = subscription.Unsubscribe(), conn.Flush()
 		conn.Close()
 	}
+	r.unsettled = nil
 	r.state, r.next, err = r.Recover(ctx)
 	w.must(err)
 }
@@ -279,17 +287,25 @@ func (r *testReplica) follow() {
 		}
 		for _, cut := range cuts {
 			if cut.Final {
-				w.requireServed(cut)
-			}
-			if cut.Final || cut.Revision == 0 {
+				r.unsettled = append(r.unsettled, cut)
+			} else if cut.Revision == 0 {
 				r.Computed(cut)
 			}
+			r.computeSettled()
 		}
+		r.computeSettled()
 		r.next++
 		return err
 	}))
 	if closedMs := stretchOf(r.state.ClockMs()) - stretchMs; !r.blocked && closedMs >= beginMs {
 		w.eventually(r.name+" closes its stretches", func() bool { return r.shelf.Has(closedMs) })
+	}
+}
+
+func (r *testReplica) computeSettled() {
+	for ; len(r.unsettled) > 0 && r.unsettled[0].Settled(); r.unsettled = r.unsettled[1:] {
+		r.world.requireServed(r.unsettled[0])
+		r.Computed(r.unsettled[0])
 	}
 }
 

@@ -143,9 +143,11 @@ func (w *writer) addReplayed(ctx context.Context, from *replay, item *applied) e
 	var proofs []*proof
 	for _, cut := range item.cuts {
 		if cut.Final { // a revision 0 was not served from this replay, and would be computed only for its digest
+			w.writingMs.Store(0) // its region may be without a majority, and the others must not wait with it
 			if err := from.awaitSettled(ctx, cut); err != nil {
 				return err
 			}
+			w.writingMs.Store(item.StampMs)
 			proofs = append(proofs, w.fill(newProof(cut), cut))
 		}
 	}

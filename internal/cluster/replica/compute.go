@@ -94,8 +94,8 @@ func (r *replica) computeFirsts(ctx context.Context, cuts <-chan *region.Cut) {
 func (r *replica) computeFinals(ctx context.Context, finals <-chan *region.Cut) {
 	var settling sync.WaitGroup
 	defer settling.Wait()
-	toLog, previous := make(chan unlogged, 1), make(chan struct{})
-	settling.Go(func() { r.logSettlements(ctx, toLog) })
+	standing, previous := make(chan *region.Fate, 1), make(chan struct{})
+	settling.Go(func() { r.logStanding(ctx, standing) })
 	close(previous)
 	for {
 		select {
@@ -110,7 +110,7 @@ func (r *replica) computeFinals(ctx context.Context, finals <-chan *region.Cut) 
 			r.handOver(ctx, cut)
 			before, done := previous, make(chan struct{})
 			previous = done
-			settling.Go(func() { defer close(done); r.settle(ctx, cut, before, toLog) })
+			settling.Go(func() { defer close(done); r.settle(ctx, cut, before, standing) })
 		case <-ctx.Done():
 			return
 		}

@@ -23,12 +23,6 @@ const (
 	ownNodeWithin = 300 * time.Millisecond
 )
 
-// proposalQuestion asks for a region's proposal: as it was made, or else as it was settled.
-type proposalQuestion struct {
-	TimeMs  int64
-	Settled bool
-}
-
 // proposalWindow holds a replica's recent proposals for its neighbours, who may come for one before it is made.
 type proposalWindow struct {
 	mu     sync.Mutex
@@ -37,7 +31,7 @@ type proposalWindow struct {
 }
 
 type proposed struct {
-	*region.Proposal
+	made  *region.Proposal
 	fate  *region.Fate
 	added time.Time
 }
@@ -63,7 +57,7 @@ func (w *proposalWindow) forget() {
 }
 
 // await returns the answer to a question, or nil if ctx ends first.
-func (w *proposalWindow) await(ctx context.Context, q proposalQuestion) *region.Proposal {
+func (w *proposalWindow) await(ctx context.Context, q region.Question) *region.Proposal {
 	for {
 		w.mu.Lock()
 		p, found := w.byTime[q.TimeMs]
@@ -73,14 +67,12 @@ func (w *proposalWindow) await(ctx context.Context, q proposalQuestion) *region.
 		grown := w.grown
 		w.mu.Unlock()
 		var decided <-chan struct{}
-		switch {
-		case !found:
-		case !q.Settled:
-			return p.Proposal
-		case p.fate.Settlement() != nil:
-			return p.After(p.fate.Settlement())
-		case !p.fate.Abandoned():
-			decided = p.fate.Decided()
+		if found {
+			if answer := q.Answer(p.made, p.fate); answer != nil {
+				return answer
+			} else if !p.fate.Abandoned() {
+				decided = p.fate.Decided()
+			}
 		}
 		select {
 		case <-grown:
@@ -98,9 +90,9 @@ func (s *Set) proposalSubject(index int) string {
 
 // proposalOf returns another region's proposal, from whichever replica has it first, or nil if ctx ends.
 // A follower spares the network for a moment, in which its leader will often have settled the final.
-func (r *replica) proposalOf(ctx context.Context, index int, q proposalQuestion) *region.Proposal {
+func (r *replica) proposalOf(ctx context.Context, q region.Question) *region.Proposal {
 	wait := r.stagger()
-	if local := r.local(index); local != nil {
+	if local := r.local(q.Region); local != nil {
 		if local.current() {
 			wait = max(wait, ownNodeWithin)
 		}
@@ -112,11 +104,11 @@ func (r *replica) proposalOf(ctx context.Context, index int, q proposalQuestion)
 	} else {
 		sleep.For(ctx, wait)
 	}
-	return r.askForProposal(ctx, index, q)
+	return r.askForProposal(ctx, q)
 }
 
 // askForProposal asks again and again, and takes the answer to any of its questions: in a busy cluster they come late.
-func (s *Set) askForProposal(ctx context.Context, index int, q proposalQuestion) *region.Proposal {
+func (s *Set) askForProposal(ctx context.Context, q region.Question) *region.Proposal {
 	if ctx.Err() != nil {
 		return nil
 	}
@@ -130,7 +122,7 @@ func (s *Set) askForProposal(ctx context.Context, index int, q proposalQuestion)
 	for again := time.After(0); ; {
 		select {
 		case <-again:
-			_ = s.Log.Conn().PublishRequest(s.proposalSubject(index), inbox, question) // it is asked again
+			_ = s.Log.Conn().PublishRequest(s.proposalSubject(q.Region), inbox, question) // it is asked again
 			again = time.After(askAgainAfter)
 		case answer := <-answers:
 			if p := new(region.Proposal); gob.NewDecoder(bytes.NewReader(answer.Data)).Decode(p) == nil {
@@ -144,7 +136,7 @@ func (s *Set) askForProposal(ctx context.Context, index int, q proposalQuestion)
 
 // answerProposal gives a neighbour what it asks for. A replica without it stays silent.
 func (r *replica) answerProposal(message *nats.Msg) {
-	var q proposalQuestion
+	var q region.Question
 	if json.Unmarshal(message.Data, &q) != nil {
 		return
 	}

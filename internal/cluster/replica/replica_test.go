@@ -34,8 +34,11 @@ func scanNow(label string) region.Record {
 }
 
 // witness is a replica's memory and its readers. While it is corrupt, it recovers a region that
-// holds a report which was never logged.
-type witness struct{ corrupt, current atomic.Bool }
+// holds a report which was never logged. While eastAway is set, it does not recover the second region.
+type witness struct {
+	corrupt, current, eastAway atomic.Bool
+	finals                     sync.Map // by finalOf
+}
 
 // regionWitness is the witness as one region's memory.
 type regionWitness struct {
@@ -45,6 +48,9 @@ type regionWitness struct {
 }
 
 func (w regionWitness) Recover(context.Context) (*region.Region, uint64, error) {
+	if w.index == 1 && w.eastAway.Load() {
+		return nil, 0, log.ErrNotHeld
+	}
 	state := region.New(w.layout, w.index)
 	if w.corrupt.Load() {
 		state.Apply(time.Now().UnixMilli(), scanNow("ghost"))
@@ -58,7 +64,6 @@ func (w regionWitness) Restart(_ context.Context, _ uint64, stampMs int64) (*reg
 
 func (*witness) Add(uint64, int64, region.Record, []api.Verdict, []*region.Cut) {}
 func (w *witness) Distrust()                                                    { w.corrupt.Store(false) }
-func (w *witness) Computed(*region.Cut)                                         {}
 func (*witness) Publish(int, *region.Cut)                                       {}
 func (w *witness) SetCurrent(_ int, current bool)                               { w.current.Store(current) }
 

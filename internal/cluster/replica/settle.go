@@ -2,8 +2,6 @@ package replica
 
 import (
 	"context"
-	"slices"
-	"sync"
 	"time"
 
 	"coastpic/internal/region"
@@ -16,113 +14,118 @@ import (
 const (
 	// A final is due this long after its time. It waits for proposals until it has just time to be logged, but always for a moment.
 	finalDueMs, timeToLogMs, leastPatienceMs = 12_000, 600, 350
-	// It waits this long if it is late already, or is known to be at odds with a neighbour's.
-	longPatience = 2500 * time.Millisecond
+	// It waits longer if it is late already, and longer still if it is known to be at odds with a neighbour's.
+	latePatience, disputedPatience = 2500 * time.Millisecond, 10 * time.Second
 	// Each replica waits this much longer than the one before it, so that one record is usually enough.
 	settleStagger = 150 * time.Millisecond
 )
 
 func (r *replica) stagger() time.Duration { return time.Duration(r.rank()) * settleStagger }
 
-// unlogged is a settlement that the log may lack.
-type unlogged struct {
-	*region.Settlement
-	fate *region.Fate
-}
-
-// settle publishes a final that has been computed. It may negotiate at once, but does the rest
-// only after the one before it: a settlement in the log lets all earlier finals stand.
-func (r *replica) settle(ctx context.Context, final *region.Cut, previous <-chan struct{}, toLog chan unlogged) {
-	settlement := r.negotiate(ctx, final)
-	if <-previous; ctx.Err() != nil {
+// settle publishes a final that has been computed, once the one before it is done.
+func (r *replica) settle(ctx context.Context, final *region.Cut, previous <-chan struct{}, standing chan *region.Fate) {
+	if !final.Settled() {
+		r.negotiate(ctx, final, previous)
+	}
+	if <-previous; ctx.Err() != nil || final.Fate.Settlement() == nil {
 		return
 	}
 	select {
-	case <-toLog: // that final is settled, so this one's record will do for both
+	case <-standing: // this one's record will do for both
 	default:
 	}
-	toLog <- unlogged{settlement, final.Fate}
-	select {
-	case <-final.Fate.Decided():
-	case <-ctx.Done():
-	}
-	if final.Fate.Settlement() == nil {
-		return
-	}
+	standing <- final.Fate
 	picture, _ := final.Picture()
 	r.digests.add(Digest{TimeMs: final.TimeMs, Digest: picture.Digest})
 	r.observeSettled(final, picture)
 	r.memory.Computed(final)
 }
 
-// negotiate returns the settlement that this replica would log, and lets the final stand at once if it can.
-func (r *replica) negotiate(ctx context.Context, final *region.Cut) *region.Settlement {
-	if final.Settled() {
-		return final.Fate.Settlement()
-	}
+// negotiate returns once a final is decided. It logs nothing until the one before it is, since a settlement
+// in the log lets all earlier finals stand. It goes on listening meanwhile, so it never logs a stale one.
+func (r *replica) negotiate(ctx context.Context, final *region.Cut, previous <-chan struct{}) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	go func() {
-		select {
-		case <-final.Fate.Decided():
-			cancel()
-		case <-ctx.Done():
+	talks, questions := final.Talks()
+	answers := make(chan answer, 2*len(questions))
+	impatient := time.After(r.patience(final.TimeMs) + r.stagger())
+	var again <-chan time.Time
+	for {
+		for _, q := range questions {
+			go func() {
+				if p := r.proposalOf(ctx, q); p != nil {
+					answers <- answer{q, p}
+				}
+			}()
 		}
-	}()
-	own, neighbours := final.Proposal(), final.Neighbours()
-	proposals := r.proposalsOf(ctx, neighbours, proposalQuestion{TimeMs: final.TimeMs}, r.patience(final.TimeMs))
-	settlement := own.Settle(proposals)
-	if settlement.Amends() {
-		// The regions before this one have their turn first.
-		earlier, _ := slices.BinarySearch(neighbours, r.index)
-		copy(proposals, r.proposalsOf(ctx, neighbours[:earlier], proposalQuestion{final.TimeMs, true}, longPatience))
-		settlement = own.Settle(proposals)
-	} else if !slices.Contains(proposals, nil) {
-		final.Fate.Stand()
+		questions = nil
+		select {
+		case a := <-answers:
+			if questions = talks.Hear(a.Question, a.proposal); len(questions) > 0 {
+				impatient = time.After(disputedPatience)
+			}
+		case <-previous:
+			previous = nil
+		case <-impatient:
+			impatient = nil
+		case <-again:
+			again = nil
+		case <-final.Fate.Decided():
+			return
+		case <-ctx.Done():
+			return
+		}
+		if talks.Complete() && !talks.Disputed() {
+			final.Fate.Stand()
+			return
+		}
+		if previous == nil && again == nil && len(answers) == 0 && (talks.Complete() || impatient == nil) {
+			if r.logSettlement(ctx, talks.Settlement(), final.Fate) && !talks.Complete() {
+				r.metrics.settledAlone.Inc()
+			}
+			again = time.After(settleStagger)
+		}
 	}
-	if slices.Contains(proposals, nil) && ctx.Err() == nil {
-		r.metrics.settledAlone.Inc()
-	}
-	if decided := final.Fate.Settlement(); decided != nil {
-		return decided
-	}
-	return settlement
+}
+
+type answer struct {
+	region.Question
+	proposal *region.Proposal
 }
 
 func (r *replica) patience(timeMs int64) time.Duration {
 	leftMs := timeMs + finalDueMs - r.Log.NowMs()
 	if leftMs < leastPatienceMs {
-		return longPatience
+		return latePatience
 	}
 	return time.Duration(max(leftMs-timeToLogMs, leastPatienceMs)) * time.Millisecond
 }
 
-// proposalsOf returns some regions' proposals, with nil for each that has not come in time.
-func (r *replica) proposalsOf(ctx context.Context, regions []int, q proposalQuestion, patience time.Duration) []*region.Proposal {
-	ctx, cancel := context.WithTimeout(ctx, patience+r.stagger())
-	defer cancel()
-	proposals := make([]*region.Proposal, len(regions))
-	var asking sync.WaitGroup
-	for k, index := range regions {
-		asking.Go(func() { proposals[k] = r.proposalOf(ctx, index, q) })
-	}
-	asking.Wait()
-	return proposals
-}
-
-// logSettlements logs each settlement unless another replica does first. One of a final that already
-// stands changes nothing, but tells history and later replays so.
-func (r *replica) logSettlements(ctx context.Context, toLog <-chan unlogged) {
+// logStanding logs the settlement of each final that stands, unless another replica does first. That
+// changes nothing, but tells history and later replays so.
+func (r *replica) logStanding(ctx context.Context, standing <-chan *region.Fate) {
 	for {
 		select {
-		case next := <-toLog:
-			for wait := r.stagger(); !isLoggedWithin(ctx, next.fate, wait); wait = settleStagger {
-				_ = r.append(ctx, region.Part{Region: r.index, Record: region.Record{Settlement: next.Settlement}}, tickLimit) // it is tried again
+		case fate := <-standing:
+			for wait := r.stagger(); !isLoggedWithin(ctx, fate, wait); wait = settleStagger {
+				r.logSettlement(ctx, fate.Settlement(), fate)
 			}
 		case <-ctx.Done():
 			return
 		}
 	}
+}
+
+// logSettlement makes one attempt. If that succeeds, it returns only once this replica has read as far.
+func (r *replica) logSettlement(ctx context.Context, s *region.Settlement, fate *region.Fate) (logged bool) {
+	if r.append(ctx, region.Part{Region: r.index, Record: region.Record{Settlement: s}}, tickLimit) != nil {
+		return false
+	}
+	select {
+	case <-fate.Logged():
+	case <-ctx.Done():
+	}
+	return true
 }
 
 // isLoggedWithin is true also if ctx ends, as there is then no more to do.
