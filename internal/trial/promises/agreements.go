@@ -2,6 +2,7 @@ package promises
 
 import (
 	"cmp"
+	"fmt"
 	"reflect"
 	"slices"
 
@@ -37,7 +38,11 @@ func (r *record) countHandovers(regions []*recomputation) Finding {
 // checkSettlements holds that each change to a final is what its neighbours called for, or some of them.
 // It counts the finals that would have been different if they had heard from all.
 func (r *record) checkSettlements(regions []*recomputation, due Timeline, f *findings) Finding {
-	row := Finding{Promise: settledWithAll}
+	row, amended := Finding{Promise: settledWithAll}, 0
+	for _, c := range regions {
+		amended += len(c.settlements)
+	}
+	f.note(fmt.Sprintf("%d finals were changed by their settlements", amended))
 	for _, second := range due {
 		for index, c := range regions {
 			own, id := c.proposals[second.TimeMs], r.layout.Regions[index].ID
