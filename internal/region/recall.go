@@ -36,7 +36,7 @@ func AppendLedgerLine(b []byte, record Record, verdicts []api.Verdict) []byte {
 }
 
 // LedgerFromMs is the log's clock at the first record that can still be in the ledger at a later clock.
-// The ledger forgets whole seconds, in a wave, which can make it 1.5 s late.
+// The ledger forgets whole seconds, with each final, which can make it 1.5 s late.
 func LedgerFromMs(clockMs int64) int64 { return clockMs - rememberMs - 1500 - FutureMs - copySlackMs }
 
 // Recall replaces the ledger with the lines of every record from LedgerFromMs to the last that was applied.

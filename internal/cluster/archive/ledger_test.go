@@ -55,7 +55,7 @@ func TestARestartRecallsItsLedgerWithoutTheOldRecords(t *testing.T) {
 			w := newWorld(t, 1)
 			r := w.replicas[0]
 			w.runInParts(seconds)
-			w.append(w.nowMs, region.Record{}) // which may close a stretch, with no wave to make the ledger forget
+			w.append(w.nowMs, region.Record{}) // which may close a stretch, with no final to make the ledger forget
 			r.follow()
 			w.trim()
 			if kept, _ := filepath.Glob(r.dir + "/r01/ledger/*"); len(kept) > 7 {

@@ -116,6 +116,7 @@ func (r *replica) runOnce(ctx context.Context) error {
 	tasks.Go(func() { r.computeFirsts(ctx, f.firsts) })
 	tasks.Go(func() { r.computeFinals(ctx, f.finals) })
 	tasks.Go(func() { r.tick(ctx) })
+	tasks.Go(func() { r.tickForRevisions(ctx) })
 	tasks.Go(func() { r.repairCopies(ctx) })
 	tasks.Go(func() { r.logSplits(ctx) })
 	tasks.Go(func() { r.splitWhenHot(ctx) })

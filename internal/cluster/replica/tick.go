@@ -14,6 +14,8 @@ const (
 	tickStaggerMs = 30
 	tickLimit     = time.Second
 	tickAgain     = 20 * time.Millisecond
+	// A revision gets a tick only once it is this overdue: where reports are many, one of them comes first.
+	revisionOverdueMs = 50
 )
 
 // tick moves the log's clock past each cut's time, unless a report has already done so.
@@ -27,6 +29,19 @@ func (r *replica) tick(ctx context.Context) {
 				break
 			}
 			sleep.For(ctx, tickAgain)
+		}
+	}
+}
+
+// tickForRevisions keeps a quiet region's revisions from waiting for the next final's tick.
+func (r *replica) tickForRevisions(ctx context.Context) {
+	for sleep.For(ctx, revisionOverdueMs*time.Millisecond) {
+		accepted := r.accepted.Load()
+		if accepted == nil || !r.Draws(r.index) || !r.current() {
+			continue
+		}
+		if accepted.AwaitsRevision(r.clockMs.Load(), r.Log.NowMs()-revisionOverdueMs) && r.append(ctx, region.Part{Region: r.index}, tickLimit) == nil {
+			r.metrics.ticks.Inc()
 		}
 	}
 }
