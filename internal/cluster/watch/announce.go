@@ -15,7 +15,7 @@ const (
 	heartbeat           = 250 * time.Millisecond
 	announcedMs         = 1000
 	// Each message goes to every node, so all news but that of a new second waits this long for company.
-	lingerFor = 20 * time.Millisecond
+	lingerFor = 60 * time.Millisecond
 )
 
 type announcement struct {

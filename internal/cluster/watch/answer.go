@@ -8,17 +8,11 @@ import (
 
 	"coastpic/api"
 	"coastpic/api/compact"
-	"coastpic/internal/cluster/process"
 	"coastpic/internal/coast"
 )
 
 // Replicas cut a version within milliseconds of each other. One that takes longer is behind.
 const catchUpWait = 40 * time.Millisecond
-
-const spareWithin = 2 * time.Second
-
-// ErrBusy says that to answer now would delay the live picture.
-var ErrBusy = errors.New("there are no cores to spare for revisions or old pictures: ask again shortly")
 
 // answer answers a question from this node's own replica.
 func (h *Hub) answer(ctx context.Context, q question) ([]byte, error) {
@@ -93,29 +87,9 @@ func (h *Hub) recall(ctx context.Context, region int, timeMs int64, revision int
 	} else if err != nil {
 		return nil, err
 	}
-	return hold(cut), nil
-}
-
-// awaitTurn returns once a cut may be computed. Every node asks for the same one at once, and they wait
-// for each other first: side by side they would take all the turns, and hold up the node's other regions.
-func (h *Hub) awaitTurn(ctx context.Context, c *held) (done func(), err error) {
-	c.computing.Lock()
-	if _, binary := c.parts(); binary != nil {
-		return c.computing.Unlock, nil
-	}
-	turns := h.revising
-	if c.eager() {
-		turns = h.drawing
-	}
-	if ctx.Err() == nil {
-		select {
-		case turns <- struct{}{}:
-			return func() { <-turns; c.computing.Unlock() }, nil
-		case <-ctx.Done():
-		}
-	}
-	c.computing.Unlock()
-	return nil, ctx.Err()
+	c := hold(cut)
+	c.recalled = true
+	return c, nil
 }
 
 // frame returns a cut's compact form, which is made once for all the nodes.
@@ -158,27 +132,11 @@ func (h *Hub) compute(ctx context.Context, c *held) (*api.Picture, []byte, error
 		return nil, nil, err
 	}
 	defer done()
-	if _, binary := c.parts(); binary == nil && !c.eager() {
-		if err := h.awaitSpare(ctx); err != nil {
-			return nil, nil, err
-		}
-	}
 	picture, binary := c.compute()
 	if binary == nil {
 		return nil, nil, errors.New("the revision left the recent window while it waited: ask again")
 	}
 	return picture, binary, nil
-}
-
-// awaitSpare comes before work that can wait, and refuses it if the node's cores stay full.
-func (h *Hub) awaitSpare(ctx context.Context) error {
-	briefly, cancel := context.WithTimeout(ctx, spareWithin)
-	defer cancel()
-	if process.AwaitSpare(briefly) == nil || ctx.Err() != nil {
-		return ctx.Err()
-	}
-	h.metrics.turnedAway.Inc()
-	return ErrBusy
 }
 
 func (h *Hub) picture(ctx context.Context, c *held) (*api.Picture, error) {

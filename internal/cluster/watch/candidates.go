@@ -71,10 +71,13 @@ func (h *Hub) candidates(q question) []candidate {
 			hurried = len(nodes)
 		}
 	case known && !v.eager() && len(nodes) > 0:
-		// Late reports revise up to nine seconds at once, and the replicas take one each in turn.
+		// Late reports revise up to nine seconds, and the replicas take one each in turn.
 		// The next to be asked is this node, which can stop if the answer comes after all.
 		turn := (q.TimeMs/1000 + int64(q.Region)) % int64(len(nodes))
-		nodes = putFirst(nodes, slices.Sorted(slices.Values(nodes))[turn])
+		node := slices.Sorted(slices.Values(nodes))[turn]
+		if _, silence := feed.announced(node, q.Version); silence < quietReplica {
+			nodes = putFirst(nodes, node)
+		}
 		if nodes[0] != h.config.Node && v.dueMs() >= awaitedMs {
 			hurried = 1
 		}

@@ -163,6 +163,19 @@ func (f *feed) latestLocked() int {
 	return -1
 }
 
+// firstAfter returns the first revision 0 above a version, or nil.
+func (f *feed) firstAfter(held int64) *version {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	next, _ := place(f.versions, held+1)
+	for _, v := range f.versions[next:] {
+		if v.revision == 0 {
+			return v
+		}
+	}
+	return nil
+}
+
 // find returns a version, unless the newest is wanted and a newer one may have been missed.
 func (f *feed) find(timeMs int64, revision int) (*version, bool) {
 	f.mu.Lock()

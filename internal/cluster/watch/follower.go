@@ -16,6 +16,9 @@ const (
 	slowWrite = 500 * time.Millisecond
 	// A reader that holds one up for this long is gone.
 	writeTimeout = 60 * time.Second
+	// A stream is in order of version, so a new second's first picture either waits for the revisions before it or
+	// leaves them out. It waits until the last of them would be late, and then later revisions make up for them.
+	holdUpFor = 400 * time.Millisecond
 )
 
 // follower is one console's stream. It has no queue, only a cursor into the feeds, so a slow reader
@@ -29,6 +32,7 @@ type follower struct {
 	// send writes one picture. The cursor already includes it.
 	send func(*encoding) error
 
+	began    time.Time
 	layout   *coast.Layout // by which it last chose its regions
 	regions  []int
 	woken    chan struct{}
@@ -54,7 +58,7 @@ func (f *follower) wake() {
 // follow streams pictures until the reader leaves, or would be better served by another node.
 func (f *follower) follow(w http.ResponseWriter, r *http.Request, contentType string) error {
 	h := f.hub
-	f.woken, f.progress = make(chan struct{}, 1), make([]progress, len(h.feeds))
+	f.began, f.woken, f.progress = time.Now(), make(chan struct{}, 1), make([]progress, len(h.feeds))
 	f.joinFeeds()
 	defer f.leaveFeeds()
 	h.awaitFirstPicture(r.Context(), f.regions)
@@ -98,7 +102,7 @@ func (f *follower) leaveFeeds() {
 
 // run returns why the stream ended.
 func (f *follower) run(ctx context.Context, out *http.ResponseController) string {
-	check := time.NewTicker(heartbeat)
+	check := time.NewTicker(f.checkEvery())
 	defer check.Stop()
 	for {
 		if f.joinFeeds(); f.lostRegion() {
@@ -120,6 +124,14 @@ func (f *follower) run(ctx context.Context, out *http.ResponseController) string
 	}
 }
 
+// checkEvery is how often the stream looks for what no version would wake it for.
+func (f *follower) checkEvery() time.Duration {
+	if f.revisions {
+		return holdUpFor / 8
+	}
+	return heartbeat
+}
+
 // lostRegion reports whether a region has died during this stream. One that was dead from the start
 // does not count, or it would cost a console all the others.
 func (f *follower) lostRegion() bool {
@@ -137,10 +149,17 @@ func (f *follower) lostRegion() bool {
 func (f *follower) sendWhatIsReady(out *http.ResponseController) error {
 	for _, region := range f.regions {
 		p := &f.progress[region]
-		if p.awaited == nil && p.alive {
-			f.chooseNext(region, p)
+		if p.alive && (p.awaited == nil || f.revisions) {
+			f.prepare(region, p)
 		}
-		if p.awaited == nil || !p.encoding.ready() {
+		if p.awaited == nil {
+			continue
+		}
+		if !p.encoding.ready() {
+			if f.overtaken(p.awaited) {
+				f.cursor[region], p.awaited, p.encoding = p.awaited.version, nil, nil
+				f.wake()
+			}
 			continue
 		}
 		v, e := p.awaited, p.encoding
@@ -153,13 +172,22 @@ func (f *follower) sendWhatIsReady(out *http.ResponseController) error {
 	return nil
 }
 
-// chooseNext starts on all that is due, so that revisions are computed side by side, and awaits the first.
-func (f *follower) chooseNext(region int, p *progress) {
-	for i, v := range f.hub.feeds[region].after(f.cursor[region], f.revisions, p.skip) {
-		if e := f.hub.encode(v, f.form); i == 0 {
+// prepare starts on all that is due, so that revisions are computed side by side, and awaits the first.
+func (f *follower) prepare(region int, p *progress) {
+	for _, v := range f.hub.feeds[region].after(f.cursor[region], f.revisions, p.skip) {
+		if e := f.hub.encode(v, f.form); p.awaited == nil {
 			p.awaited, p.encoding, p.skip = v, e, false
 		}
 	}
+}
+
+// overtaken reports whether a revision has held up a later second for as long as it may.
+func (f *follower) overtaken(v *version) bool {
+	if v.eager() || time.Since(f.began) < resumedWithin {
+		return false
+	}
+	next := f.hub.feeds[v.region].firstAfter(v.version)
+	return next != nil && time.Since(next.heard) >= holdUpFor
 }
 
 func (f *follower) deliver(out *http.ResponseController, v *version, e *encoding) error {

@@ -73,13 +73,9 @@ type Hub struct {
 	feeds   []*feed   // by region: what any replica has cut
 	metrics metrics
 
-	// Every region is wanted at the same moment. To work on all at once would finish no sooner, and
-	// would leave no thread for the log.
-	drawing chan struct{}
+	turns *turns
 	// JSON has turns of its own, or a peer's picture would wait behind the stalled ones that it stands in for.
 	writing chan struct{}
-	// Revisions after the first have few turns, so that they never crowd out revision 0. Each spreads over the cores that are free.
-	revising chan struct{}
 	// Old pictures are not shared between readers, so only so many are in memory at once.
 	unshared      chan struct{}
 	announcements chan announcement
@@ -99,9 +95,8 @@ func New(config Config) (*Hub, error) {
 	h := &Hub{
 		config:        config,
 		metrics:       newMetrics(config.Metrics),
-		drawing:       make(chan struct{}, parallel.Cores),
+		turns:         newTurns(),
 		writing:       make(chan struct{}, max(1, parallel.Cores/2)),
-		revising:      make(chan struct{}, max(1, parallel.Cores/4)),
 		unshared:      make(chan struct{}, 32),
 		announcements: make(chan announcement, 1024),
 		inbox:         inbox{prefix: nats.NewInbox() + "."},

@@ -22,9 +22,9 @@ const (
 	encodingIdle, revisionIdle = 1500 * time.Millisecond, 400 * time.Millisecond
 	// A version that is still not to be had after this long is of no use to a stream.
 	encodingTimeout = 5 * time.Second
-	// A stream is in order of version, so a revision that is late holds up the next seconds' first pictures.
-	// It is passed over this long after it was cut, unless it is at hand, and the final makes up for it.
-	revisionWithin, atHandWithin = 2 * time.Second, 200 * time.Millisecond
+	// By this long after it was cut, streams have passed over a revision, and it is not worth beginning.
+	// A reader that has only just resumed gives it a little time all the same.
+	revisionWithin, resumedWithin = 1400 * time.Millisecond, 250 * time.Millisecond
 )
 
 // version is one entry of a feed, with the encodings that this node's readers share.
@@ -99,7 +99,7 @@ func (v *version) patience() time.Duration {
 	if v.eager() {
 		return encodingTimeout
 	}
-	return max(revisionWithin-time.Since(v.heard), atHandWithin)
+	return max(revisionWithin-time.Since(v.heard), resumedWithin)
 }
 
 // fetch gets the binary or the compact form from a replica.

@@ -38,8 +38,9 @@ type window struct {
 // held is a cut, or what is left of it.
 type held struct {
 	stamp
-	added  time.Time
-	taking bool // belongs to the sweep
+	added    time.Time
+	recalled bool // from history
+	taking   bool // belongs to the sweep
 
 	mu     sync.Mutex
 	cut    *Cut   // nil once released

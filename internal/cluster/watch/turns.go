@@ -1,0 +1,114 @@
+package watch
+
+import (
+	"context"
+	"errors"
+	"sync/atomic"
+	"time"
+
+	"coastpic/internal/cluster/process"
+	"coastpic/internal/tracking/parallel"
+)
+
+// spareWithin is how long an old picture waits for a core.
+const spareWithin = 2 * time.Second
+
+// A recent revision has a deadline too. It waits for a core only this long after it was cut, which lets revision 0 go first.
+const revisionYieldsFor = 80 * time.Millisecond
+
+// ErrBusy says that to answer now would delay the live picture.
+var ErrBusy = errors.New("there are no cores to spare for old pictures: ask again shortly")
+
+// turns bounds how many pictures a node computes at once.
+type turns struct {
+	// Every region is wanted at the same moment. To work on all at once would finish no sooner, and
+	// would leave no thread for the log.
+	drawing chan struct{}
+	// Revisions after the first have few turns, so that they never crowd out revision 0. Each spreads over the cores that are free.
+	revising chan struct{}
+	// Those that no stream awaits have their own, in which they may wait for long.
+	recalling    chan struct{}
+	revisionTook atomic.Int64 // a time.Duration
+}
+
+func newTurns() *turns {
+	few := max(1, parallel.Cores/4)
+	return &turns{drawing: make(chan struct{}, parallel.Cores), revising: make(chan struct{}, few), recalling: make(chan struct{}, few)}
+}
+
+// awaitTurn returns once a cut may be computed. Every node asks for the same one at once, and they wait
+// for each other first: side by side they would take all the turns, and hold up the node's other regions.
+func (h *Hub) awaitTurn(ctx context.Context, c *held) (done func(), err error) {
+	c.computing.Lock()
+	if _, binary := c.parts(); binary != nil {
+		return c.computing.Unlock, nil
+	}
+	var end func()
+	switch {
+	case c.eager():
+		end, err = takeTurn(ctx, h.turns.drawing)
+	case c.recalled || time.Since(c.added) > backlogMs*time.Millisecond:
+		end, err = h.takeSpareTurn(ctx)
+	default:
+		end, err = h.turns.takeRevising(ctx, c.added)
+	}
+	if err != nil {
+		c.computing.Unlock()
+		return nil, err
+	}
+	return func() { end(); c.computing.Unlock() }, nil
+}
+
+func takeTurn(ctx context.Context, turns chan struct{}) (end func(), err error) {
+	if ctx.Err() == nil {
+		select {
+		case turns <- struct{}{}:
+			return func() { <-turns }, nil
+		case <-ctx.Done():
+		}
+	}
+	return nil, ctx.Err()
+}
+
+// takeRevising also rests, on a node that is behind, for as long as the last revision took.
+// So revisions get at most half of one thread's time there, however many are asked for.
+func (t *turns) takeRevising(ctx context.Context, cutAt time.Time) (end func(), err error) {
+	release, err := takeTurn(ctx, t.revising)
+	if err != nil {
+		return nil, err
+	}
+	rest := revisionYieldsFor - time.Since(cutAt)
+	if process.Behind() {
+		rest = max(rest, time.Duration(t.revisionTook.Load()))
+	}
+	resting, cancel := context.WithTimeout(ctx, rest)
+	defer cancel()
+	if process.AwaitSpare(resting) != nil && ctx.Err() != nil {
+		release()
+		return nil, ctx.Err()
+	}
+	began := time.Now()
+	return func() { t.revisionTook.Store(int64(time.Since(began))); release() }, nil
+}
+
+func (h *Hub) takeSpareTurn(ctx context.Context) (end func(), err error) {
+	if end, err = takeTurn(ctx, h.turns.recalling); err != nil {
+		return nil, err
+	}
+	if err := h.awaitSpare(ctx); err != nil {
+		end()
+		return nil, err
+	}
+	return end, nil
+}
+
+// awaitSpare comes before work that can wait, and refuses it if the node's cores stay full.
+func (h *Hub) awaitSpare(ctx context.Context) error {
+	briefly, cancel := context.WithTimeout(ctx, spareWithin)
+	defer cancel()
+	if process.AwaitSpare(briefly) == nil || ctx.Err() != nil {
+		return ctx.Err()
+	}
+	h.metrics.turnedAway.Inc()
+	return ErrBusy
+}
