@@ -56,3 +56,16 @@ func (o *overdue) hear(header compact.Header) {
 		timer.Reset(o.after)
 	}
 }
+
+// takeWhileSilent takes a stream's pulse whenever it has been silent for a while, until ctx ends. A late
+// report has spent half of its 2 s before its revision is even cut, so a reader of revisions cannot wait to miss a picture.
+func (o *overdue) takeWhileSilent(ctx context.Context, every time.Duration) {
+	for signs, ticks := int64(0), time.Tick(every); ctx.Err() == nil; <-ticks {
+		if p := o.pulse.Load(); p != nil {
+			if p.signs.Load() == signs {
+				p.take()
+			}
+			signs = p.signs.Load()
+		}
+	}
+}

@@ -53,6 +53,9 @@ func (c *Client) Watch(ctx context.Context, selection Selection, allRevisions bo
 	query, lastID, due := selection.query(), "", c.newOverdue()
 	if allRevisions {
 		query.Set("revisions", "all")
+		watching, stop := context.WithCancel(ctx)
+		defer stop()
+		go due.takeWhileSilent(watching, c.config.Patience/12)
 	}
 	return c.persist(ctx, func(node string) error {
 		r := request{node: node, path: "/v1/watch?" + query.Encode(), form: "text/event-stream", lastID: lastID, overdue: due}
