@@ -20,7 +20,7 @@ import (
 // Identity is what is remembered about a vessel's broadcasts.
 type Identity struct {
 	MMSI uint32 // the last that it had
-	// For a broadcast that no radar sees: the only dark track that moves like it, since when, and where.
+	// For a broadcast that no radar sees: the dark track that moves most like it, since when it has kept station, and where.
 	Shadow        ID
 	ShadowSinceMs int64
 	ShadowM       [2]float64
@@ -39,8 +39,9 @@ type dispute struct {
 
 const (
 	spoofReachM = 2500
-	// A dark track is taken for the sender once it has kept station with the broadcast's reports for this long.
-	shadowMs = 6000
+	// A dark track is taken for the sender once it has kept station with the broadcast's reports for this long; or for the
+	// second, if others move like it too. A mistake hides an honest vessel that land keeps from the radars, and in a lane many go alike.
+	shadowMs, rivalledShadowMs, stationM = 20_000, 70_000, 25
 	// A doubt stands this long, unless two radars see the vessel.
 	doubtMs = 25_000
 	// Radars are expected to see a vessel within this share of their nominal range.
@@ -71,6 +72,9 @@ func (s *step) checkBroadcasts() {
 		v, group := &s.vessels[g], &s.scene.Groups[g]
 		v.MMSI = group.MMSI
 		sender, found := silenced[group.MMSI]
+		if found && s.hasLeftStation(sender, g) {
+			s.vessels[sender].MMSI, v.Shadow, v.ShadowSinceMs, found = 0, 0, 0, false
+		}
 		if !found || v.Shadow != s.vessels[sender].ID && !s.couldSend(sender, g) {
 			sender, found = s.findShadow(g, s.isMasked(g, unseen))
 		}
@@ -78,10 +82,25 @@ func (s *step) checkBroadcasts() {
 		if found {
 			host := &s.vessels[sender]
 			host.MMSI, host.disowned = group.MMSI, append(host.disowned, group.Members...)
-			v.Shown, v.disguise, v.Shadow = false, true, host.ID
+			if v.Shadow != host.ID {
+				v.Shadow, v.ShadowSinceMs = host.ID, 0 // it was that vessel's own broadcast, and need keep no station
+			}
+			v.Shown, v.disguise = false, true
 			v.DoubtedMs, v.DoubtedM2 = s.TimeMs, reachM2(s.scene.Groups[sender].From(&group.Point, group.Scale))
 		}
 	}
+}
+
+// hasLeftStation reports whether a dark track that was taken for the sender only because it kept station no longer does.
+func (s *step) hasLeftStation(sender, g int32) bool {
+	const slackM, sigmas = 10, 2
+	v, group, dark := &s.vessels[g], &s.scene.Groups[g], &s.scene.Groups[sender]
+	return v.Shadow == s.vessels[sender].ID && v.ShadowSinceMs != 0 &&
+		v.offStationM(dark.From(&group.Point, group.Scale)) > slackM+float64(sigmas*(group.Cov.SigmaM()+dark.Cov.SigmaM()))
+}
+
+func (i *Identity) offStationM(offset gaussian.Vector) float64 {
+	return math.Sqrt(offset.Plus(-1, gaussian.Vector{E: i.ShadowM[0], N: i.ShadowM[1]}).LengthM2())
 }
 
 // couldSend reports whether a dark track that once had a broadcast's MMSI could be sending it from elsewhere.
@@ -138,9 +157,12 @@ func (s *step) bearsOut(i int32) bool {
 
 func (s *step) movesLike(a, b *associate.Group) bool {
 	const gate, slackSpeed2 = 9, 0.05
-	de, dn := a.Ve-b.Ve, a.Vn-b.Vn
 	variance := float64((a.Cov[gaussian.UU] + a.Cov[gaussian.VV] + b.Cov[gaussian.UU] + b.Cov[gaussian.VV]) / 2)
-	return float64(de*de)+float64(dn*dn) < gate*(variance+slackSpeed2)
+	return relativeSpeed2(a, b) < gate*(variance+slackSpeed2)
+}
+
+func relativeSpeed2(a, b *associate.Group) float64 {
+	return gaussian.Vector{E: a.Ve - b.Ve, N: a.Vn - b.Vn}.LengthM2()
 }
 
 // witnesses counts, up to two, the separate radars that see a group and should also see a place.
@@ -173,7 +195,7 @@ func (s *step) findShadow(g int32, masked bool) (sender int32, sure bool) {
 		return 0, false // an old broadcast is not where radars look for it, and moves like anything
 	}
 	candidates, witnesses, moored := 0, 0, group.Speed2() < mooredSpeed2
-	var offset gaussian.Vector
+	offset, leastSpeed2 := gaussian.Vector{}, math.Inf(1)
 	for other := range s.scene.Around(&group.Point, group.Scale, spoofReachM) {
 		dark, o := &s.scene.Groups[other], &s.vessels[other]
 		named := dark.MMSI == group.MMSI
@@ -181,20 +203,25 @@ func (s *step) findShadow(g int32, masked bool) (sender int32, sure bool) {
 			continue
 		}
 		if seenBy := s.witnesses(other, &group.Point); seenBy == 2 || seenBy == 1 && (named || !moored) {
-			sender, offset, witnesses = other, dark.From(&group.Point, group.Scale), seenBy
-			v.doubtM2 = max(v.doubtM2, reachM2(offset))
+			d, speed2 := dark.From(&group.Point, group.Scale), relativeSpeed2(group, dark)
+			if o.ID == v.Shadow && v.offStationM(d) < stationM {
+				speed2 = -1
+			}
+			if speed2 < leastSpeed2 {
+				sender, offset, witnesses, leastSpeed2 = other, d, seenBy, speed2
+			}
+			v.doubtM2 = max(v.doubtM2, reachM2(d))
 			candidates++
 		}
 	}
-	if candidates != 1 || witnesses < 2 || moored {
+	if witnesses < 2 || moored {
 		return sender, false
 	}
-	const stationM2 = 40 * 40
-	de, dn := offset.E-v.ShadowM[0], offset.N-v.ShadowM[1]
-	if id := s.vessels[sender].ID; id != v.Shadow || float64(de*de)+float64(dn*dn) > stationM2 {
-		v.Shadow, v.ShadowSinceMs, v.ShadowM = id, s.TimeMs, [2]float64{offset.E, offset.N}
+	if leastSpeed2 >= 0 || v.ShadowSinceMs == 0 {
+		v.Shadow, v.ShadowSinceMs, v.ShadowM = s.vessels[sender].ID, s.TimeMs, [2]float64{offset.E, offset.N}
 	}
-	return sender, v.newestMs-v.ShadowSinceMs >= shadowMs
+	keptMs := v.newestMs - v.ShadowSinceMs
+	return sender, keptMs >= rivalledShadowMs || keptMs >= shadowMs && candidates == 1
 }
 
 // flagConflicts marks the tracks whose MMSI another vessel has too, here or in another region. They
