@@ -8,6 +8,7 @@ import (
 	"coastpic/internal/coast"
 	"coastpic/internal/region"
 	"coastpic/internal/tracking"
+	"coastpic/internal/tracking/gaussian"
 )
 
 // halvedCoast has its seam through the origin.
@@ -109,7 +110,10 @@ func TestOneLabelDoesNotTakeANameFromItsVessel(t *testing.T) {
 	layout, name := halvedCoast(), tracking.Name{ID: 7, BornMs: 1}
 	east, crossed := region.New(layout, 1), false
 	for second, label := range map[int64]string{5: "1", 15: "2"} {
-		handed := tracking.HandedTrack{Name: name, Labels: []tracking.SiteLabel{{Site: 1, Key: tracking.KeyOf(label)}}, Lat: originLat, Lon: -1}
+		handed := tracking.HandedTrack{Trace: tracking.Trace{
+			Name: name, Labels: []tracking.SiteLabel{{Site: 1, Key: tracking.KeyOf(label)}},
+			SeenMs: epochMs + 1000*(second-10), Point: gaussian.Point{Lat: originLat, Lon: -1.001},
+		}}
 		east.Apply(epochMs, region.Record{Handover: &region.Handover{To: 1, TimeMs: epochMs + 1000*second, Tracks: []tracking.HandedTrack{handed}}})
 	}
 	for second := range int64(60) {

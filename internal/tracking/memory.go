@@ -17,11 +17,11 @@ type Memory struct {
 	TimeMs   int64
 	Sites    []SiteMemory // in order of Site, and only those heard here
 	Tracks   []TrackMemory
-	Silenced []SilencedTrack
+	Silenced []Trace // of vessels whose tracks ended because nothing came from their sites
 	// Elsewhere is the other regions' latest handovers that list MMSIs.
 	Elsewhere []*Handover
 	// Courses are those agreed with neighbours that hold now, or will.
-	Courses []Course
+	Courses []*HandedTrack
 }
 
 // SiteMemory is what is remembered about one site.
@@ -64,7 +64,9 @@ type TrackMemory struct {
 	Wanderer  bool // it began as a label that left another vessel
 	Unproven  bool // it is not yet known whether it is clutter
 	Identity
-	Course Course // the last that this region laid down, whether or not it arrived
+	FirstHome  int    // the region in which it was founded
+	Course     Course // the newest that it is known to have been given, whether or not that is agreed
+	RestoredMs int64  // when it last took its name from a course
 	// Where it was, and how roughly. These only ever decide who inherits its name.
 	Point      gaussian.Point
 	SigmaM     float64

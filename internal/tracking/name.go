@@ -23,7 +23,8 @@ type vessel struct {
 	dispute
 	// existence is the fused probability that it is there.
 	existence float64
-	anchor    int32 // the source that decides which region shows it
+	agreed    *HandedTrack // with the course that it follows, if any
+	anchor    int32        // the source that decides which region shows it
 }
 
 const (
@@ -183,9 +184,12 @@ func (s *step) found(v *vessel, members []int32, taken map[ID]bool) {
 	v.Name = Name{ID: newID(s.site(place).ID, label), BornMs: label.SinceMs}
 	origin, known := s.origin(founder)
 	reused := known && leapt(&origin, &s.sources[founder].Point)
+	if v.FirstHome = s.Layout.Home(label.Report.Lat, label.Report.Lon); known && !reused {
+		v.FirstHome = s.Layout.Home(origin.Lat, geo.WrapLon(origin.Lon+s.meridian))
+	}
 	if reused {
 		// A region that has not heard of the leap would found another vessel under the same id.
-		v.ID = hashID("", uint64(v.ID), uint64(s.Layout.Home(label.Report.Lat, label.Report.Lon)))
+		v.ID = hashID("", uint64(v.ID), uint64(v.FirstHome))
 	} else if label.Group == associate.None && label.Report.MMSI != 0 {
 		if id := broadcastID(label); !taken[id] {
 			v.ID, taken[id] = id, true

@@ -3,7 +3,6 @@ package tracking
 import (
 	"slices"
 
-	"coastpic/internal/coast"
 	"coastpic/internal/tracking/geo"
 )
 
@@ -71,7 +70,7 @@ func (s *step) roleOf(g int) Role {
 	case !v.Confirmed || group.Eclipsed || v.disguise:
 		return 0
 	}
-	if homes := s.homesAround(group.Lat, group.Lon+s.meridian, coast.StrayM); slices.Contains(homes[:], s.Region) {
+	if s.mayShow(s.Region, &group.Point) {
 		return Ceded
 	}
 	return 0

@@ -77,8 +77,8 @@ func Amend(memory *Memory, second Second, settlement *Settlement) []api.Track {
 		v.Shown = (v.Shown || slices.Contains(settlement.Restored, v.ID)) && !slices.Contains(settlement.Withdrawn, v.ID)
 	}
 	for _, label := range settlement.Yielded {
-		if place, at, found := findLabel(s.sites, label); found {
-			s.sources[int(s.scene.Sites[place].First)+at].yielded = true
+		if source := s.sourceOf(label); source != nil {
+			source.yielded = true
 		}
 	}
 	return s.shown()

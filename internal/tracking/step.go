@@ -50,9 +50,9 @@ type step struct {
 	meridian float64 // longitudes are measured from here
 
 	sites    []SiteMemory
-	courses  []Course        // those that are kept
-	owners   map[ID]int      // of the ids that have a course
-	silenced []SilencedTrack // those that are kept
+	courses  []*HandedTrack // those that are kept
+	silenced []Trace        // likewise
+	bearers  map[ID]*vessel // made when first needed
 	*workspace
 	size int // of the workspace
 }
@@ -75,7 +75,7 @@ func begin(memory *Memory, second Second, final bool) *step {
 	s.name()
 	s.revive()
 	s.adopt()
-	s.followCourses()
+	s.restoreNames(s.followCourses())
 	s.judge()
 	s.checkBroadcasts()
 	return s

@@ -33,7 +33,7 @@ func handedSubject(index int) string { return "replica.handed." + coast.RegionID
 func (r *replica) handOver(ctx context.Context, cut *region.Cut) {
 	for i, part := range cut.Handovers() {
 		leftMs, waitMs := part.ClosesMs()-handoverMarginMs-r.Log.NowMs(), r.rank()*handoverStaggerMs
-		if h := part.Record.Handover; len(h.Tracks)+len(h.Courses)+len(h.Reports) == 0 {
+		if h := part.Record.Handover; len(h.Tracks)+len(h.Reports) == 0 {
 			waitMs += mmsisAfterMs + int64(i)*mmsisApartMs
 		}
 		if leftMs > 0 {
