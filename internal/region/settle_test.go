@@ -173,3 +173,34 @@ func (v views) settleInAnyOrder(t *rapid.T) {
 		v.log(region.Part{Region: index, Record: region.Record{Settlement: talks[index].Settlement()}})
 	}
 }
+
+// A label founds one id in both regions, which then have it on vessels far apart.
+func TestOfTwoVesselsWithOneIDTheOneWithFewerSourcesIsRenamed(t *testing.T) {
+	for lone, heard := range [][]string{{"a:1,e=-700 b:1,e=-700", "a:1,e=700 c:1,e=700 d:1,e=700"}, {"a:1,e=-700 c:1,e=-700 d:1,e=-700", "a:1,e=700 b:1,e=700"}} {
+		v := hear(sharedCoast(), heard...)
+		id := v.finals[0].Proposed().Tracks[0].ID
+		if v.finals[1].Proposed().Tracks[0].ID != id {
+			t.Fatal("the regions proposed different ids")
+		}
+		region.Settle(v.finals, v.log)
+		if renamed, kept := v.finals[lone].Tracks()[0], v.finals[1-lone].Tracks()[0]; kept.ID != id || renamed.ID == id || !slices.Equal(renamed.Was, []string{id}) {
+			t.Errorf("%s is now %s, and %s which was %v", id, kept.ID, renamed.ID, renamed.Was)
+		}
+	}
+}
+
+func TestAVesselIsRestoredWithoutANeighbourThatCannotHearIt(t *testing.T) {
+	home := quarteredCoast().Home(originLat-0.1, originLon-0.001)
+	heard := make([]string, 4)
+	heard[home] = "a:1,e=5,n=-9000"
+	v := hear(quarteredCoast(), heard...)
+	talks, questions := v.finals[home].Talks()
+	for ; len(questions) > 0; questions = questions[1:] {
+		if q := questions[0]; q.Region == quarteredCoast().Home(originLat-0.1, originLon+0.001) {
+			questions = append(questions, talks.Hear(q, v.finals[q.Region].Proposal())...)
+		}
+	}
+	if talks.Complete() || len(talks.Settlement().Restored) != 1 {
+		t.Errorf("it awaits %v, and would settle as %+v", talks.Awaited(), talks.Settlement())
+	}
+}

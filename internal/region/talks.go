@@ -61,7 +61,17 @@ func (t *Talks) Hear(q Question, answer *Proposal) []Question {
 func (t *Talks) Disputed() bool { return t.disputed }
 
 // Complete reports whether there is no more to learn.
-func (t *Talks) Complete() bool { return !slices.Contains(t.known(), nil) }
+func (t *Talks) Complete() bool { return len(t.Awaited()) == 0 }
+
+// Awaited returns the regions that there is more to learn of.
+func (t *Talks) Awaited() (regions []int) {
+	for k, p := range t.known() {
+		if p == nil {
+			regions = append(regions, t.neighbours[k])
+		}
+	}
+	return regions
+}
 
 // Settlement returns the best that can be logged now.
 func (t *Talks) Settlement() *Settlement { return t.own.Settle(t.known()) }

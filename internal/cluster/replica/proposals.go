@@ -18,7 +18,7 @@ import (
 
 const (
 	// A neighbour that is later than this with a final settles it without the proposal.
-	proposalsKept = 45 * time.Second
+	proposalsKept = 2 * time.Minute
 	// Every node computes its finals at the same moment, so another seldom has one much before this one.
 	ownNodeWithin = 300 * time.Millisecond
 )

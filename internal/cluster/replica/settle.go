@@ -2,12 +2,13 @@ package replica
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"coastpic/internal/region"
 )
 
-// A region does not wait long for a neighbour that is down: it logs that its final stands. The neighbour
+// A region waits for a neighbour that is slow, but not long for one that is down: it logs that its final stands. The neighbour
 // sees that when it returns, and is then the one to give way. So only two regions that both run, and cannot
 // reach each other, can both show a vessel.
 
@@ -16,6 +17,8 @@ const (
 	finalDueMs, timeToLogMs, leastPatienceMs = 12_000, 600, 350
 	// It waits longer if it is late already, and longer still if it is known to be at odds with a neighbour's.
 	latePatience, disputedPatience = 2500 * time.Millisecond, 10 * time.Second
+	// For a neighbour that is on its way it waits this long, holding its reports and its picture meanwhile.
+	longestPatience = 30 * time.Second
 	// Each replica waits this much longer than the one before it, so that one record is usually enough.
 	settleStagger = 150 * time.Millisecond
 )
@@ -50,6 +53,7 @@ func (r *replica) negotiate(ctx context.Context, final *region.Cut, previous <-c
 	answers := make(chan answer, 2*len(questions))
 	impatient := time.After(r.patience(final.TimeMs) + r.stagger())
 	var again <-chan time.Time
+	since := time.Now()
 	for {
 		for _, q := range questions {
 			go func() {
@@ -67,7 +71,7 @@ func (r *replica) negotiate(ctx context.Context, final *region.Cut, previous <-c
 		case <-previous:
 			previous = nil
 		case <-impatient:
-			impatient = nil
+			impatient, since = r.waitOn(talks.Awaited(), final.TimeMs, since)
 		case <-again:
 			again = nil
 		case <-final.Fate.Decided():
@@ -80,7 +84,9 @@ func (r *replica) negotiate(ctx context.Context, final *region.Cut, previous <-c
 			return
 		}
 		if previous == nil && again == nil && len(answers) == 0 && (talks.Complete() || impatient == nil) {
-			if r.logSettlement(ctx, talks.Settlement(), final.Fate) && !talks.Complete() {
+			if !r.logSettlement(ctx, talks.Settlement(), final.Fate) {
+				impatient = time.After(leastPatienceMs * time.Millisecond)
+			} else if !talks.Complete() {
 				r.metrics.settledAlone.Inc()
 			}
 			again = time.After(settleStagger)
@@ -91,6 +97,26 @@ func (r *replica) negotiate(ctx context.Context, final *region.Cut, previous <-c
 type answer struct {
 	region.Question
 	proposal *region.Proposal
+}
+
+// waitOn returns when to think again about going on without some neighbours, or nil if it is time to; and since when it has waited.
+// A wait in which this region could not have logged anything does not count: its neighbours were probably down with it.
+func (r *replica) waitOn(neighbours []int, timeMs int64, since time.Time) (<-chan time.Time, time.Time) {
+	switch {
+	case r.behind(staleAfterMs) != nil:
+		return time.After(latePatience), time.Now()
+	case time.Since(since) < longestPatience && slices.ContainsFunc(neighbours, func(index int) bool { return r.isOnItsWay(index, timeMs) }):
+		return time.After(leastPatienceMs * time.Millisecond), since
+	}
+	return nil, since
+}
+
+// isOnItsWay reports whether a region's log runs, and a replica of it has yet to compute a final or has only just.
+func (s *Set) isOnItsWay(index int, timeMs int64) bool {
+	const justMs = 5000
+	return s.placement(index).Leader != "" && slices.ContainsFunc(s.Statuses(index), func(status Status) bool {
+		return status.Rules == s.rules && (status.Phase == Current || status.Phase == CatchingUp) && status.FinalMs < timeMs+justMs
+	})
 }
 
 func (r *replica) patience(timeMs int64) time.Duration {
