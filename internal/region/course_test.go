@@ -130,6 +130,18 @@ func TestTheLaterRegionGivesUpAnIDThatBothShow(t *testing.T) {
 	}
 }
 
+// The west's last handover is at second 20. A vessel in its waters shows that it is only busy.
+func TestAFinalLeavesNoVesselOfItsOwnToARegionThatIsDown(t *testing.T) {
+	for reports, want := range map[string]int{"1,e=50": 1, "1,e=50 2,e=-900": 0} {
+		east := eastHearing(reports)
+		east.final(6)
+		east.handOver(0, 20, charted(east.handed()[0], "-50", 20, 20))
+		if before, after := east.final(26), east.final(29); len(before) != 0 || len(after) != want {
+			t.Errorf("hearing %q, it showed %v, and then %v", reports, before, after)
+		}
+	}
+}
+
 func TestCoursesAreLaidDownAheadOfASplit(t *testing.T) {
 	layout := smallCoast()
 	parent := &oneSide{Region: region.New(layout, 0), reports: "1,e=-50"}

@@ -2,6 +2,7 @@ package region_test
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 
 	"coastpic/api"
@@ -20,7 +21,8 @@ func halvedCoast() *coast.Layout {
 }
 
 // crossing runs a vessel that two radars report along the seam, while some records are lost on their way to
-// the other region. It fails unless every picture shows the vessel once, and under one id.
+// the other region. It fails unless every picture shows the vessel once, and under one id. Courses alone must
+// see to that, except in the finals after 8 s without a handover: a region may then take the other for down.
 type crossing struct {
 	seconds   int64
 	reportsAt func(second int64) []string // one for each radar
@@ -31,20 +33,25 @@ func (c crossing) run(t *testing.T) {
 	layout := halvedCoast()
 	regions := []*region.Region{region.New(layout, 0), region.New(layout, 1)}
 	shown, ids := map[string]int{}, map[string]bool{}
+	finals, settled, handedMs := map[int64][]*region.Cut{}, map[int64]int{}, []int64{0, 0}
 	var apply func(second int64, part region.Part) []api.Verdict
 	apply = func(second int64, part region.Part) []api.Verdict {
 		verdicts, cuts := regions[part.Region].Apply(epochMs+1000*second, part.Record)
 		for _, cut := range cuts {
-			picture := cut.Proposed() // courses alone must get it right
+			picture := cut.Proposed()
 			shown[fmt.Sprint((cut.TimeMs-epochMs)/1000, cut.Revision)] += len(picture.Tracks)
 			for _, track := range picture.Tracks {
 				ids[track.ID] = true
+			}
+			if cut.Final {
+				finals[cut.TimeMs] = append(finals[cut.TimeMs], cut)
 			}
 			for _, handover := range cut.Handovers() {
 				if c.lost(second, handover) {
 					continue
 				}
 				apply(second, handover)
+				handedMs[handover.Region] = handover.Record.Handover.TimeMs
 				if receipt, needed := handover.Receipt(); needed && !c.lost(second, receipt) {
 					apply(second, receipt)
 				}
@@ -64,8 +71,16 @@ func (c crossing) run(t *testing.T) {
 		}
 	}
 	for second := range c.seconds - 12 {
-		if first, final := shown[fmt.Sprint(second, 0)], shown[fmt.Sprint(second, region.FinalRevision)]; first != 1 || final != 1 {
-			t.Errorf("in second %d it was shown %d times, and %d in the final", second, first, final)
+		timeMs := epochMs + 1000*second
+		slices.SortFunc(finals[timeMs], func(a, b *region.Cut) int { return a.Proposal().Region - b.Proposal().Region })
+		region.Settle(finals[timeMs], func(part region.Part) { regions[part.Region].Apply(0, part.Record) })
+		for _, final := range finals[timeMs] {
+			settled[second] += len(final.Tracks())
+		}
+		silent := slices.Min(handedMs) != 0 && timeMs >= slices.Min(handedMs)+8000
+		first, proposed := shown[fmt.Sprint(second, 0)], shown[fmt.Sprint(second, region.FinalRevision)]
+		if first != 1 || settled[second] != 1 || proposed != 1 && (proposed != 2 || !silent) {
+			t.Errorf("in second %d it was shown %d times, and %d in the final, as %d proposed", second, first, settled[second], proposed)
 		}
 	}
 	if len(ids) != 1 {

@@ -62,7 +62,7 @@ func (s *step) handovers() (handovers []*Handover) {
 				h.MMSIs = append(h.MMSIs, mmsis[g])
 			}
 		}
-		if len(h.Tracks)+len(h.MMSIs)+len(h.Reports) > 0 {
+		if neighbour || len(h.MMSIs) > 0 { // an empty one tells a neighbour that this region runs
 			handovers = append(handovers, h)
 		}
 	}

@@ -22,6 +22,8 @@ type Memory struct {
 	Elsewhere []*Handover
 	// Courses are those agreed with neighbours that hold now, or will.
 	Courses []*HandedTrack
+	// HeardMs is when each neighbour was last known to run, by region; or 0.
+	HeardMs []int64
 }
 
 // SiteMemory is what is remembered about one site.

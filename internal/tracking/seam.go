@@ -21,7 +21,7 @@ func (s *step) owner(v *vessel) int {
 	} else if s.TimeMs-v.BornMs < youngMs {
 		agreed = v.FirstHome
 	}
-	if agreed != none && s.mayShow(agreed, &s.scene.Groups[s.sources[v.anchor].Group].Point) {
+	if agreed != none && s.mayShow(agreed, &s.scene.Groups[s.sources[v.anchor].Group].Point) && !s.hasLost(agreed, v) {
 		return agreed
 	}
 	return s.Layout.Home(s.placeOf(v))

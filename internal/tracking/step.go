@@ -53,6 +53,7 @@ type step struct {
 	courses  []*HandedTrack // those that are kept
 	silenced []Trace        // likewise
 	bearers  map[ID]*vessel // made when first needed
+	heardMs  []int64        // by region
 	*workspace
 	size int // of the workspace
 }
@@ -76,6 +77,7 @@ func begin(memory *Memory, second Second, final bool) *step {
 	s.revive()
 	s.adopt()
 	s.restoreNames(s.followCourses())
+	s.hearNeighbours()
 	s.judge()
 	s.checkBroadcasts()
 	return s
