@@ -20,6 +20,9 @@ func (h *Hub) answer(ctx context.Context, q question) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
+	if h.turns.declines(c, q.MayDecline) {
+		return nil, ErrBusy
+	}
 	switch q.Kind {
 	case wholePicture:
 		_, binary, err := h.compute(ctx, c)

@@ -16,6 +16,8 @@ type question struct {
 	Version int64
 	// RecentOnly keeps a question from history. A stream that lags would otherwise have each revision recomputed, and lag the more.
 	RecentOnly bool
+	// MayDecline says that another replica will be asked if this one is too busy.
+	MayDecline bool
 
 	Track        string // for an explanation
 	AllRevisions bool
@@ -53,8 +55,8 @@ func (h *Hub) ask(ctx context.Context, q question) ([]byte, error) {
 	for waiting := 0; waiting > 0 || len(unasked) > 0; {
 		var impatient <-chan struct{}
 		if len(unasked) > 0 {
-			next := unasked[0]
-			unasked, waiting = unasked[1:], waiting+1
+			next, q := unasked[0], q
+			unasked, waiting, q.MayDecline = unasked[1:], waiting+1, next.mayDecline
 			impatient = h.outwait(ctx, next, q)
 			go func() {
 				answer, err := h.askNode(ctx, next.node, q)

@@ -22,8 +22,9 @@ const quietReplica = 3 * heartbeat / 2
 
 // candidate is a replica to ask, and how long to wait for it alone.
 type candidate struct {
-	node     string
-	patience time.Duration
+	node       string
+	patience   time.Duration
+	mayDecline bool
 }
 
 // outwait returns a channel that is closed when patience with a candidate has run out.
@@ -44,7 +45,7 @@ func (h *Hub) patienceWith(c candidate, q question) time.Duration {
 	feed := h.feeds[q.Region]
 	announced, silence := feed.announced(c.node, q.Version)
 	switch {
-	case !announced:
+	case !announced, q.RecentOnly && silence >= quietReplica:
 		return c.patience
 	case silence < silentReplica && q.TimeMs < feed.newest().dueMs()-shortestWindowMs:
 		return historyPatience
@@ -61,7 +62,7 @@ func (h *Hub) candidates(q question) []candidate {
 	nodes := putFirst(feed.inReach(time.Now()), h.config.Node)
 	v, known := feed.find(q.TimeMs, q.Revision)
 	awaitedMs := feed.newest().dueMs() - backlogMs // streams have skipped what is older
-	hurried := 0                                   // how many are given short patience
+	hurried, declining := 0, 0                     // how many are given short patience, and how many may decline
 	switch {
 	case q.Revision == 0:
 		if h.config.Drawer != nil {
@@ -70,25 +71,36 @@ func (h *Hub) candidates(q question) []candidate {
 		if q.TimeMs >= awaitedMs {
 			hurried = len(nodes)
 		}
-	case known && !v.eager() && len(nodes) > 0:
-		// Late reports revise up to nine seconds, and the replicas take one each in turn.
-		// The next to be asked is this node, which can stop if the answer comes after all.
-		turn := (q.TimeMs/1000 + int64(q.Region)) % int64(len(nodes))
-		node := slices.Sorted(slices.Values(nodes))[turn]
-		if _, silence := feed.announced(node, q.Version); silence < quietReplica {
-			nodes = putFirst(nodes, node)
-		}
-		if nodes[0] != h.config.Node && v.dueMs() >= awaitedMs {
-			hurried = 1
+	case known && !v.eager():
+		if nodes, declining = h.inTurn(q, nodes); v.dueMs() >= awaitedMs {
+			hurried = declining
 		}
 	}
 	list := make([]candidate, len(nodes))
 	for i, node := range nodes {
-		if list[i] = (candidate{node, longPatience}); i < hurried {
+		if list[i] = (candidate{node, longPatience, i < declining}); i < hurried {
 			list[i].patience = shortPatience
 		}
 	}
 	return list
+}
+
+// inTurn shares out the revisions, of which late reports call for up to nine a second. Every node puts the replicas
+// in the same order, so that one computes for all. Quiet ones come last, and the last of the rest may not decline.
+func (h *Hub) inTurn(q question, nodes []string) (order []string, declining int) {
+	var lively, quiet []string
+	for _, node := range slices.Sorted(slices.Values(nodes)) {
+		if _, silence := h.feeds[q.Region].announced(node, q.Version); silence < quietReplica {
+			lively = append(lively, node)
+		} else {
+			quiet = append(quiet, node)
+		}
+	}
+	if len(lively) == 0 {
+		return nodes, 0
+	}
+	turn := (q.TimeMs/1000 + int64(q.Region)) % int64(len(lively))
+	return slices.Concat(lively[turn:], lively[:turn], quiet), len(lively) - 1
 }
 
 func putFirst(nodes []string, node string) []string {

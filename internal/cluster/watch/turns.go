@@ -16,6 +16,10 @@ const spareWithin = 2 * time.Second
 // A recent revision has a deadline too. It waits for a core only this long after it was cut, which lets revision 0 go first.
 const revisionYieldsFor = 80 * time.Millisecond
 
+// A replica that is still at a revision this long after its cut leaves further ones to the others.
+// Equal shares would all wait for the busiest, which is often the one that serves the reader.
+const declineAfter = 150 * time.Millisecond
+
 // ErrBusy says that to answer now would delay the live picture.
 var ErrBusy = errors.New("there are no cores to spare for old pictures: ask again shortly")
 
@@ -27,13 +31,26 @@ type turns struct {
 	// Revisions after the first have few turns, so that they never crowd out revision 0. Each spreads over the cores that are free.
 	revising chan struct{}
 	// Those that no stream awaits have their own, in which they may wait for long.
-	recalling    chan struct{}
-	revisionTook atomic.Int64 // a time.Duration
+	recalling chan struct{}
+
+	// Of the last revision to have had a turn: when it was cut, and how long it took.
+	revisionCut  atomic.Pointer[time.Time]
+	revisionTook atomic.Int64
 }
 
 func newTurns() *turns {
 	few := max(1, parallel.Cores/4)
 	return &turns{drawing: make(chan struct{}, parallel.Cores), revising: make(chan struct{}, few), recalling: make(chan struct{}, few)}
+}
+
+// declines decides once for each revision, so that all the nodes that want it go on to the same replica.
+func (t *turns) declines(c *held, may bool) bool {
+	c.offered.Do(func() {
+		cutAt := t.revisionCut.Load()
+		c.declined = may && len(t.revising) == cap(t.revising) && cutAt != nil && time.Since(*cutAt) > declineAfter
+	})
+	_, binary := c.parts()
+	return may && c.declined && binary == nil
 }
 
 // awaitTurn returns once a cut may be computed. Every node asks for the same one at once, and they wait
@@ -77,6 +94,7 @@ func (t *turns) takeRevising(ctx context.Context, cutAt time.Time) (end func(), 
 	if err != nil {
 		return nil, err
 	}
+	t.revisionCut.Store(&cutAt)
 	rest := revisionYieldsFor - time.Since(cutAt)
 	if process.Behind() {
 		rest = max(rest, time.Duration(t.revisionTook.Load()))

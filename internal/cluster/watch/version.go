@@ -22,9 +22,9 @@ const (
 	encodingIdle, revisionIdle = 1500 * time.Millisecond, 400 * time.Millisecond
 	// A version that is still not to be had after this long is of no use to a stream.
 	encodingTimeout = 5 * time.Second
-	// By this long after it was cut, streams have passed over a revision, and it is not worth beginning.
+	// By this long after it was cut, a revision is late and the next has been cut, so it is not worth beginning.
 	// A reader that has only just resumed gives it a little time all the same.
-	revisionWithin, resumedWithin = 1400 * time.Millisecond, 250 * time.Millisecond
+	revisionWithin, resumedWithin = 1100 * time.Millisecond, 250 * time.Millisecond
 )
 
 // version is one entry of a feed, with the encodings that this node's readers share.

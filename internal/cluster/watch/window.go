@@ -46,6 +46,9 @@ type held struct {
 	cut    *Cut   // nil once released
 	binary []byte // nil until computed
 
+	offered  sync.Once // guards declined
+	declined bool
+
 	computing sync.Mutex
 	tiling    sync.Mutex // guards the frame
 	frame     []byte
