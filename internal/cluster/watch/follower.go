@@ -16,9 +16,6 @@ const (
 	slowWrite = 500 * time.Millisecond
 	// A reader that holds one up for this long is gone.
 	writeTimeout = 60 * time.Second
-	// A stream is in order of version, so a new second's first picture either waits for the revisions before it or
-	// leaves them out. It waits until the last of them would be late, and then later revisions make up for them.
-	holdUpFor = 400 * time.Millisecond
 )
 
 // follower is one console's stream. It has no queue, only a cursor into the feeds, so a slow reader
@@ -32,11 +29,12 @@ type follower struct {
 	// send writes one picture. The cursor already includes it.
 	send func(*encoding) error
 
-	began    time.Time
-	layout   *coast.Layout // by which it last chose its regions
-	regions  []int
-	woken    chan struct{}
-	progress []progress // by region
+	began     time.Time
+	thinUntil time.Time
+	layout    *coast.Layout // by which it last chose its regions
+	regions   []int
+	woken     chan struct{}
+	progress  []progress // by region
 }
 
 type progress struct {
@@ -157,6 +155,7 @@ func (f *follower) sendWhatIsReady(out *http.ResponseController) error {
 		}
 		if !p.encoding.ready() {
 			if f.overtaken(p.awaited) {
+				f.noteDelay(p.awaited)
 				f.cursor[region], p.awaited, p.encoding = p.awaited.version, nil, nil
 				f.wake()
 			}
@@ -167,6 +166,7 @@ func (f *follower) sendWhatIsReady(out *http.ResponseController) error {
 		if err := f.deliver(out, v, e); err != nil {
 			return err
 		}
+		f.noteDelay(v)
 		f.wake()
 	}
 	return nil
@@ -174,20 +174,12 @@ func (f *follower) sendWhatIsReady(out *http.ResponseController) error {
 
 // prepare starts on all that is due, so that revisions are computed side by side, and awaits the first.
 func (f *follower) prepare(region int, p *progress) {
-	for _, v := range f.hub.feeds[region].after(f.cursor[region], f.revisions, p.skip) {
+	due := f.hub.feeds[region].after(f.cursor[region], f.revisions, p.skip)
+	for _, v := range slices.DeleteFunc(due, f.thinsOut) {
 		if e := f.hub.encode(v, f.form); p.awaited == nil {
 			p.awaited, p.encoding, p.skip = v, e, false
 		}
 	}
-}
-
-// overtaken reports whether a revision has held up a later second for as long as it may.
-func (f *follower) overtaken(v *version) bool {
-	if v.eager() || time.Since(f.began) < resumedWithin {
-		return false
-	}
-	next := f.hub.feeds[v.region].firstAfter(v.version)
-	return next != nil && time.Since(next.heard) >= holdUpFor
 }
 
 func (f *follower) deliver(out *http.ResponseController, v *version, e *encoding) error {
