@@ -33,9 +33,12 @@ func FallBehind() {
 }
 
 // Behind reports whether work with a deadline is late.
-func Behind() bool {
+func Behind() bool { return BehindWithin(behindFor) }
+
+// BehindWithin reports whether work with a deadline has been late within some time.
+func BehindWithin(period time.Duration) bool {
 	since := fellBehind.Load()
-	return since != nil && time.Since(*since) < behindFor
+	return since != nil && time.Since(*since) < period
 }
 
 // Spare reports whether the caller has a core that nothing else in the process wants. Other programs may

@@ -13,8 +13,16 @@ import (
 // spareWithin is how long an old picture waits for a core.
 const spareWithin = 2 * time.Second
 
-// A recent revision has a deadline too. It waits for a core only this long after it was cut, which lets revision 0 go first.
-const revisionYieldsFor = 80 * time.Millisecond
+// A recent revision has a deadline too, so it waits for a spare core only for so long: until revision 0 should be out, or
+// for as long as the last revision took. If acknowledgements or finals have just been late, it waits several times that.
+// So however many are asked for, they get half of one thread's time on a full node, and a tenth on one that is behind.
+const (
+	revisionYieldsFor = 80 * time.Millisecond
+	behindLately      = time.Second
+	behindRestFactor  = 9
+	// One that took longer was waiting for something else, and a rest in proportion would outlast every revision.
+	longestRevision = 100 * time.Millisecond
+)
 
 // A replica that is still at a revision this long after its cut leaves further ones to the others.
 // Equal shares would all wait for the busiest, which is often the one that serves the reader.
@@ -87,26 +95,24 @@ func takeTurn(ctx context.Context, turns chan struct{}) (end func(), err error) 
 	return nil, ctx.Err()
 }
 
-// takeRevising also rests, on a node that is behind, for as long as the last revision took.
-// So revisions get at most half of one thread's time there, however many are asked for.
 func (t *turns) takeRevising(ctx context.Context, cutAt time.Time) (end func(), err error) {
 	release, err := takeTurn(ctx, t.revising)
 	if err != nil {
 		return nil, err
 	}
 	t.revisionCut.Store(&cutAt)
-	rest := revisionYieldsFor - time.Since(cutAt)
-	if process.Behind() {
-		rest = max(rest, time.Duration(t.revisionTook.Load()))
+	rest := time.Duration(t.revisionTook.Load())
+	if process.BehindWithin(behindLately) {
+		rest *= behindRestFactor
 	}
-	resting, cancel := context.WithTimeout(ctx, rest)
+	resting, cancel := context.WithTimeout(ctx, max(rest, revisionYieldsFor-time.Since(cutAt)))
 	defer cancel()
 	if process.AwaitSpare(resting) != nil && ctx.Err() != nil {
 		release()
 		return nil, ctx.Err()
 	}
 	began := time.Now()
-	return func() { t.revisionTook.Store(int64(time.Since(began))); release() }, nil
+	return func() { t.revisionTook.Store(int64(min(time.Since(began), longestRevision))); release() }, nil
 }
 
 func (h *Hub) takeSpareTurn(ctx context.Context) (end func(), err error) {
