@@ -133,6 +133,9 @@ func (h *Hub) Close() {
 
 // Publish takes the next cut of this node's replica of a region. It does not wait for anything.
 func (h *Hub) Publish(region int, cut Cut) {
+	if cut.Revision == 0 && cut.TimeMs > oldestOpenMs() { // and not one that a returning replica replays
+		h.turns.firstCut.Store(new(time.Now()))
+	}
 	h.windows[region].add(cut)
 	h.announce(region)
 }

@@ -17,9 +17,9 @@ const spareWithin = 2 * time.Second
 // for as long as the last revision took. If acknowledgements or finals have just been late, it waits several times that.
 // So however many are asked for, they get half of one thread's time on a full node, and a tenth on one that is behind.
 const (
-	revisionYieldsFor = 80 * time.Millisecond
-	behindLately      = time.Second
-	behindRestFactor  = 9
+	firstTakes       = 250 * time.Millisecond
+	behindLately     = time.Second
+	behindRestFactor = 9
 	// One that took longer was waiting for something else, and a rest in proportion would outlast every revision.
 	longestRevision = 100 * time.Millisecond
 )
@@ -41,6 +41,7 @@ type turns struct {
 	// Those that no stream awaits have their own, in which they may wait for long.
 	recalling chan struct{}
 
+	firstCut atomic.Pointer[time.Time] // when the newest revision 0 was cut
 	// Of the last revision to have had a turn: when it was cut, and how long it took.
 	revisionCut  atomic.Pointer[time.Time]
 	revisionTook atomic.Int64
@@ -48,14 +49,16 @@ type turns struct {
 
 func newTurns() *turns {
 	few := max(1, parallel.Cores/4)
-	return &turns{drawing: make(chan struct{}, parallel.Cores), revising: make(chan struct{}, few), recalling: make(chan struct{}, few)}
+	t := &turns{drawing: make(chan struct{}, parallel.Cores), revising: make(chan struct{}, few), recalling: make(chan struct{}, few)}
+	t.firstCut.Store(new(time.Time))
+	t.revisionCut.Store(new(time.Time))
+	return t
 }
 
 // declines decides once for each revision, so that all the nodes that want it go on to the same replica.
 func (t *turns) declines(c *held, may bool) bool {
 	c.offered.Do(func() {
-		cutAt := t.revisionCut.Load()
-		c.declined = may && len(t.revising) == cap(t.revising) && cutAt != nil && time.Since(*cutAt) > declineAfter
+		c.declined = may && len(t.revising) == cap(t.revising) && time.Since(*t.revisionCut.Load()) > declineAfter
 	})
 	_, binary := c.parts()
 	return may && c.declined && binary == nil
@@ -105,7 +108,7 @@ func (t *turns) takeRevising(ctx context.Context, cutAt time.Time) (end func(), 
 	if process.BehindWithin(behindLately) {
 		rest *= behindRestFactor
 	}
-	resting, cancel := context.WithTimeout(ctx, max(rest, revisionYieldsFor-time.Since(cutAt)))
+	resting, cancel := context.WithTimeout(ctx, max(rest, firstTakes-time.Since(*t.firstCut.Load())))
 	defer cancel()
 	if process.AwaitSpare(resting) != nil && ctx.Err() != nil {
 		release()
