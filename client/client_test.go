@@ -317,6 +317,29 @@ func TestAStreamIsLeftWhenOneRegionIsOverdueAndItsNodeIsDead(t *testing.T) {
 	}
 }
 
+func TestAReaderOfRevisionsLeavesADeadNodeBeforeAPictureIsOverdue(t *testing.T) {
+	t.Parallel()
+	const long = 8 * time.Second
+	dead := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.URL.Path != "/healthz" {
+			w.(http.Flusher).Flush()
+		}
+		<-r.Context().Done()
+	}))
+	alive := httptest.NewServer(status(http.StatusTeapot))
+	defer dead.Close()
+	defer alive.Close()
+	c, err := client.New(client.Config{URLs: []string{dead.URL, alive.URL}, Patience: long})
+	if err != nil {
+		t.Fatal(err)
+	}
+	ctx, cancel := context.WithTimeout(t.Context(), long*9/10)
+	defer cancel()
+	if err := c.Watch(ctx, client.Selection{}, true, func(client.Event) {}); ctx.Err() != nil {
+		t.Errorf("it never came to the other node: %v", err)
+	}
+}
+
 func TestAFailedNodesClientsGoToBothOthers(t *testing.T) {
 	var taken [2]atomic.Int64
 	var urls []string

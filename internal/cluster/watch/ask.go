@@ -45,10 +45,11 @@ func (h *Hub) ask(ctx context.Context, q question) ([]byte, error) {
 	defer cancel()
 	unasked := h.candidates(q)
 	type outcome struct {
+		from   candidate
 		answer []byte
 		err    error
 	}
-	outcomes := make(chan outcome, len(unasked))
+	outcomes := make(chan outcome, 2*len(unasked))
 	failure := errOutOfReach
 	busy := false
 	var confirmed <-chan time.Time
@@ -60,7 +61,7 @@ func (h *Hub) ask(ctx context.Context, q question) ([]byte, error) {
 			impatient = h.outwait(ctx, next, q)
 			go func() {
 				answer, err := h.askNode(ctx, next.node, q)
-				outcomes <- outcome{answer, err}
+				outcomes <- outcome{next, answer, err}
 			}()
 		}
 		select {
@@ -73,6 +74,8 @@ func (h *Hub) ask(ctx context.Context, q question) ([]byte, error) {
 				if confirmed == nil && h.feeds[q.Region].upcoming(q.TimeMs, q.Revision) {
 					confirmed = time.After(confirmWithin)
 				}
+			} else if errors.Is(o.err, ErrBusy) && o.from.mayDecline {
+				unasked = append(unasked, candidate{node: o.from.node, patience: longPatience}) // in case the others fail
 			} else if errors.Is(o.err, ErrBusy) {
 				busy = true
 			}

@@ -73,7 +73,7 @@ func (h *Hub) candidates(q question) []candidate {
 		}
 	case known && !v.eager():
 		if nodes, declining = h.inTurn(q, nodes); v.dueMs() >= awaitedMs {
-			hurried = declining
+			hurried = declining + 1
 		}
 	}
 	list := make([]candidate, len(nodes))

@@ -2,6 +2,7 @@ package watch
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net/http"
 	"slices"
@@ -22,6 +23,53 @@ func TestARevisionThatIsNotComputedHoldsUpNoLaterSecond(t *testing.T) {
 	}
 	c.publish(c.replicas(), west, 11, 0)
 	all.expect("r01", 11, 0)
+}
+
+func TestARevisionIsLeftToAnotherReplicaAndTakenBackIfThatFails(t *testing.T) {
+	c := startCluster(t, nil)
+	c.publish(c.replicas(), west, 10, 0)
+	for _, n := range c.replicas() {
+		for range cap(n.turns.revising) {
+			n.turns.revising <- struct{}{}
+		}
+	}
+	c.publish(c.replicas(), west, 9, 1)
+	q := question{Kind: wholePicture, Region: west, TimeMs: firstMs + 9000, Revision: 1, MayDecline: true}
+	for _, n := range c.replicas() {
+		for range 2 { // the second time with a turn free, as for a node that asks a little later
+			if _, err := n.answer(t.Context(), q); !errors.Is(err, ErrBusy) {
+				t.Fatalf("%s did not decline: %v", n.config.Node, err)
+			}
+			for len(n.turns.revising) > 0 {
+				<-n.turns.revising
+			}
+		}
+	}
+	order := c.nodes[3].candidates(q)
+	c.freeze(c.nodes[order[len(order)-1].node[1]-'1'])
+	c.expectVersion(c.nodes[3].url+picturePath(9)+"?revision=1", 9, 1)
+}
+
+func TestAStreamThatIsLateLeavesOutOnlyRevisionsThatWillBeReplaced(t *testing.T) {
+	f := follower{hub: &Hub{feeds: []*feed{newFeed()}}}
+	var stamps []stamp
+	for _, cut := range [][2]int{{9, 1}, {8, 2}, {7, 3}, {10, 1}, {9, 2}, {8, 3}} {
+		stamps = append(stamps, stamp{timeMs: firstMs + int64(cut[0])*1000, revision: cut[1], version: versionOf(cut[0], cut[1])})
+	}
+	feed := f.hub.feeds[west]
+	feed.hear(announcement{stamps: stamps}, time.Now().Add(-revisionLateAfter))
+	newest := feed.versions[3:]
+	if slices.ContainsFunc(newest, f.thinsOut) {
+		t.Error("a stream that has sent nothing late is thinned")
+	}
+	for range longestThinning / thinFor {
+		f.noteDelay(feed.versions[0])
+	}
+	for i, want := range []bool{true, false, false} {
+		if f.thinsOut(newest[i]) != want {
+			t.Errorf("leaving out revision %d is %v", newest[i].revision, !want)
+		}
+	}
 }
 
 func TestAReaderThatLagsIsSparedReplacedRevisions(t *testing.T) {

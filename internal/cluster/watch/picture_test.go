@@ -113,7 +113,7 @@ func TestAStalledReplicaNeverPassesAnOldRevisionOffAsNewest(t *testing.T) {
 	c.expectVersion(c.nodes[0].url+picturePath(0)+"?revision=0", 0, 0)
 }
 
-func TestTheReplicasShareOutAWaveOfRevisions(t *testing.T) {
+func TestTheReplicasShareOutTheRevisions(t *testing.T) {
 	c := startCluster(t, nil)
 	c.publish(c.replicas(), west, 9, 0)
 	for _, n := range c.nodes {
