@@ -112,6 +112,7 @@ paths:
           description: |
             Adds the rest of what the region's finals depend on, so that they can be recomputed: the copies from
             its margin, with `"copy": true`, and the ids that neighbours handed over, as `{"handover": …, "logged_ms": …}`.
+            Each final that was changed to agree with a neighbour's has a line `{"settlement": …, "logged_ms": …}`.
       responses:
         "200":
           description: JSON Lines, one report to a line.

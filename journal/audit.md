@@ -120,6 +120,24 @@ Thirty-two seeds of `wrong-all` showed what five had not: on five, revision 0 ha
 A loop that we had inflated a thousand times fitted anything, and so had vouched for the lie. We had asked for two radars for fear of doubting honest vessels behind land: over nine scenarios with few or
 no false broadcasts, doubted track-seconds rose only from 2,866 to 2,889. **Seed 25 remains:** a moored vessel claims a place 1.2 km away, which one radar covers. That is also how an honest vessel behind a headland looks.
 
+## Honest broadcasts that were taken for false
+A broadcast that no radar sees was pinned on the only dark track that had kept station with it, within 40 m for 6 s. But land hides honest vessels from radars too, and 40 m in 6 s is no test at all in a lane.
+Worse, once pinned it stayed so, while the two drifted 300 m apart. No limit caught it, since one vessel is a tenth of a percent. We counted the pins in 16 runs that have no spoofer (`antimeridian` and `seams`, seeds 1 to 8).
+
+| a broadcast is pinned after | honest vessels hidden, and their final seconds | `wrong-identity`, doubled in revision 0 (mean of seeds 1 to 8) |
+| --- | --- | --- |
+| 6 s within 40 m, for good | 7, 749 | 1.02% |
+| the same, until it leaves its station | 6, 352 | 1.03% |
+| 20 s within 25 m, until then | 1, 10 | 1.09% |
+| never | 0 | 1.42% |
+| 20 s, even if other dark tracks move like it too | 7, 438 | 0.78% |
+| 20 s, or 45 s if others do | 5, 209 | 0.89% |
+| 25 s, or 70 s if others do | 3, 50 | 0.98% |
+| **20 s, or 70 s if others do** (kept) | 3, 55 | 0.96% |
+
+Following the likeliest of several candidates was the surprise: it is worth more than the quick pin ever was. On eight other seeds of `wrong-identity` and twelve of `wrong-all`, doubles fell in 16, and the ANEES moved by 0.01 at most.
+On seed 10 of both, the RMSE rose past its limit; one second of a ghost 1.4 km out, inside its wide ellipse, is enough for that.
+
 ## Vague radars accused the receivers
 We tried radars up to five times vaguer (`foreign-vague`), whose own trackers hop between moored vessels. Beside them, honest receivers read 1.1 to 1.2, just as a mild
 loop does. One was inflated, its relatives then needed less evidence, and all stayed so. Others were given a slow clock, because vague trackers lag.

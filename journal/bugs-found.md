@@ -211,6 +211,17 @@ vessel a second time under the other's id, for 6 s (`coastpic faults --outages`,
 A track was 4 s old when an outage began, and had been handed over with a course. Its own region kept no name for so young a track, and founded it anew, while the neighbour showed it by the old name and course:
 one vessel twice, for 2 s (`coastpic faults --outages --splits`, seed 82). A track with a course now keeps its name (`TestAYoungTrackWithACourseKeepsItsIDThroughASilence`).
 
-## Two regions swapped their names for a vessel (not fixed)
+## Two regions swapped their names for a vessel
 Its id changed just before it crossed a seam, after an outage of 35 s. Each region then took the other's name from a handover 10 s old, and went by that name's course: the vessel was in no final for 4 s, and in two for 12
 (`coastpic faults --outages`, seed 85). [fault-checking.md](fault-checking.md#the-last-check) has a mending that was tried on that run alone.
+
+## Neighbouring finals showed one vessel, or listed one report, twice
+It happened after outages, and now and then with no fault. Finals are now settled with the neighbours' ([settlement.md](settlement.md), which also lists the five faults of the first version).
+
+## An honest vessel was hidden for minutes, with no fault
+A broadcast that no radar saw was pinned on a dark vessel 1 to 2 km away that had gone the same way for 6 s, and it was never looked at again. It then had no track, and the other vessel had its MMSI.
+We took these for gaps after outages, until the same runs without outages had them too ([audit.md](audit.md#honest-broadcasts-that-were-taken-for-false), `testdata/false-broadcasts.txt`).
+
+## Two whole disks could not elect a leader
+A node was cut off while a split made a new log. Then a second node lost its disk. JetStream ignores the vote of an empty log unless every member votes, and the emptied node waited at the gate for a write in that very log,
+so the region never came back (`coastpic faults --splits`, seed 103). A node now vouches for a log that it has never had entries of. `TestANodeThatMissedTheMakingOfALogHelpsToElectItsLeader` hung in 2 runs of 3 before, and in none of 11 after.
