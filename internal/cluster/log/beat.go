@@ -111,7 +111,7 @@ func (l *Log) ownBeat() beat {
 // it syncs, and a slow disk must not make the node seem dead.
 
 func (l *Log) observeMetadata(s *store) {
-	escort := escort{store: s}
+	var escort escort
 	every(s.ctx, surveyInterval, func() {
 		escort.step(l.roster, s.broker.Metadata())
 		if group := s.broker.Metadata(); group != nil {
@@ -126,7 +126,7 @@ func (l *Log) observeMetadata(s *store) {
 
 func (l *Log) observeReplica(r *replica) {
 	var load meter
-	escort := escort{region: r.region, store: r.store}
+	escort := escort{region: r.region}
 	every(r.ctx, surveyInterval, func() {
 		escort.step(l.roster, r.stream.Group())
 		first, last, _ := r.stream.Span()

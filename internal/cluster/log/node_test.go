@@ -24,7 +24,7 @@ import (
 // The tests run real processes, so that they can kill and freeze them. Each is this test program,
 // started again as a node that takes orders by RPC.
 
-const nodeVariable, spare = "COASTPIC_LOG_TEST_NODE", "r99"
+const nodeVariable = "COASTPIC_LOG_TEST_NODE"
 
 var stock = flag.Bool("stock", false, "run the tests of losses on JetStream without our guards, where they fail")
 
@@ -79,7 +79,7 @@ func (spec NodeSpec) config(wallClock func() time.Time) (Config, error) {
 	authority := x509.NewCertPool()
 	authority.AppendCertsFromPEM(spec.CertificatePEM)
 	return Config{
-		Name: spec.Name, Dir: spec.Dir, Peers: spec.Peers, Listen: spec.Listen, Regions: spec.Regions, Spares: []string{spare}, Replicas: spec.Replicas,
+		Name: spec.Name, Dir: spec.Dir, Peers: spec.Peers, Listen: spec.Listen, Regions: spec.Regions, Replicas: spec.Replicas,
 		Certificate: certificate, Authority: authority, WallClock: wallClock,
 		Logger: slog.New(slog.NewTextHandler(os.Stderr, nil)),
 	}, err
@@ -181,8 +181,6 @@ func (n *Node) Mishash(o Order, _ *bool) error {
 	}
 	return nil
 }
-
-func (n *Node) Create(o Order, _ *bool) error { return n.log.Create(context.Background(), o.Region) }
 
 func (n *Node) Close(Order, *bool) error { return n.log.Close() }
 

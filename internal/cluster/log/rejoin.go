@@ -11,7 +11,6 @@ import (
 // term or vote. One goroutine uses it.
 type escort struct {
 	region string // empty for the metadata
-	store  *store
 
 	group   broker.Group
 	muted   bool
@@ -25,25 +24,14 @@ func (e *escort) step(r *roster, group broker.Group) {
 		return
 	}
 	if group != e.group {
-		*e = escort{region: e.region, store: e.store, group: group}
+		*e = escort{region: e.region, group: group}
 		broker.UseSmallBlocks(group)
 	}
 	e.mute(r)
 	e.succeed(r)
 	e.reclaim()
 	e.hurry()
-	e.vouch()
 	e.honourOverride(r)
-}
-
-// vouch makes the vote of an empty log count, if it is empty only because this node was away when it was made.
-// The gate has dealt with disks that forget. Otherwise the loss of a third disk would leave two whole ones without a leader.
-func (e *escort) vouch() {
-	if e.index > 0 {
-		e.store.written.Store(e.region, true)
-	} else if _, written := e.store.written.Load(e.region); !written && e.region != "" {
-		broker.VouchForEmptyLog(e.group)
-	}
 }
 
 // honourOverride makes the vote of an empty log count, if an administrator has let its node in.

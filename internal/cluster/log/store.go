@@ -31,7 +31,6 @@ type store struct {
 	held     atomic.Pointer[map[string]*replica] // replaced, never changed
 	metadata atomic.Pointer[groupBeat]
 	caughtUp atomic.Bool // every replica placed here has been current
-	written  sync.Map    // the regions whose Raft logs here are known to have had entries
 }
 
 // faultError ends a store whose files must not be used again.
@@ -71,11 +70,6 @@ func (l *Log) runStore(ctx context.Context) error {
 		return err
 	}
 	s := &store{broker: b}
-	for _, progress := range l.disk.current().Groups {
-		if progress.Committed > 0 {
-			s.written.Store(progress.Stream, true)
-		}
-	}
 	s.held.Store(new(map[string]*replica{}))
 	s.ctx, s.end = context.WithCancelCause(ctx)
 	l.store.Store(s)

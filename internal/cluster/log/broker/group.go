@@ -22,16 +22,6 @@ func Campaign(group Group) {
 	locked(group, func(raft unsafe.Pointer) { _ = campaign(raft, time.Millisecond) }) // it fails if this node leads
 }
 
-// VouchForEmptyLog makes this member's vote count as any other, until it gets its first entry. JetStream
-// takes an empty log for a lost one, and ignores its vote unless every member has voted.
-func VouchForEmptyLog(group Group) {
-	locked(group, func(unsafe.Pointer) {
-		if *field[uint64](reflect.ValueOf(group), "pindex") == 0 {
-			*field[bool](reflect.ValueOf(group), "initializing") = true
-		}
-	})
-}
-
 func locked(group Group, do func(raft unsafe.Pointer)) {
 	lock := group.(sync.Locker)
 	lock.Lock()
