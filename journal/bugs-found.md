@@ -224,4 +224,7 @@ We took these for gaps after outages, until the same runs without outages had th
 
 ## Two whole disks could not elect a leader
 A node was cut off while a split made a new log. Then a second node lost its disk. JetStream ignores the vote of an empty log unless every member votes, and the emptied node waited at the gate for a write in that very log,
-so the region never came back (`coastpic faults --splits`, seed 103). A node now vouches for a log that it has never had entries of. `TestANodeThatMissedTheMakingOfALogHelpsToElectItsLeader` hung in 2 runs of 3 before, and in none of 11 after.
+so the region never came back (`coastpic faults --splits`, seed 103). A split now waits until all replicas have the new log, and until then the gate passes over it (`TestALogThatAReplicaHasMissedIsNotFoundedAndHoldsNobodyAtTheGate`).
+
+**Our first mending lost acknowledged records,** and was on main for twenty minutes (`170c0ea`). It made a node vouch for a log that it had never had entries of, trusting the gate to deal with disks that forget. But the gate knew
+of new logs only by hearsay. An emptied node could pass without one, and then it and the node that had been away both vouched, and elected an empty leader: 4 runs of 24, in a test by the reviewer. JetStream's rule had been a second lock on that door.

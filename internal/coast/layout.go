@@ -38,6 +38,8 @@ type Region struct {
 
 	heard      Bounds // Bounds and the margin
 	neighbours []int  // the other regions that hear a part of this one
+	rivals     []int  // the neighbours, without any pair of which one is yet to come
+	toCome     bool
 }
 
 // tile is a region, or is cut in two at a latitude or a longitude.
@@ -87,6 +89,9 @@ func (l *Layout) Home(lat, lon float64) int {
 // Neighbours returns the other regions whose margins reach into this one.
 func (r *Region) Neighbours() []int { return r.neighbours }
 
+// Rivals returns the neighbours that could show a vessel which this region shows.
+func (r *Region) Rivals() []int { return r.rivals }
+
 // Hears reports whether a point is in the region or its margin.
 func (r *Region) Hears(lat, lon float64) bool { return r.heard.Contains(lat, lon) }
 
@@ -115,10 +120,13 @@ func (l *Layout) add(b Bounds, place int) *tile {
 
 func (l *Layout) findNeighbours() {
 	for i := range l.Regions {
-		l.Regions[i].neighbours = nil
+		l.Regions[i].neighbours, l.Regions[i].rivals = nil, nil
 		for j, other := range l.Regions {
 			if i != j && other.heard.Overlaps(l.Regions[i].Bounds) {
 				l.Regions[i].neighbours = append(l.Regions[i].neighbours, j)
+				if !other.toCome && !l.Regions[i].toCome {
+					l.Regions[i].rivals = append(l.Regions[i].rivals, j)
+				}
 			}
 		}
 	}

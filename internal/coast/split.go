@@ -94,6 +94,7 @@ func (l *Layout) With(splits Splits) (*Layout, error) {
 		// A region that is yet to come is home to nothing, but hears all that it will.
 		for _, coming := range last.Regions[len(stage.Regions):] {
 			coming.setBounds(coming.FirstBounds)
+			coming.toCome = true
 			stage.Regions = append(stage.Regions, coming)
 		}
 		stage.Splits, stage.stages = splits, stages

@@ -13,11 +13,11 @@ import (
 // Nearly all do, and need not wait for the log to say so. Proposals are functions of their regions' logs, so
 // whoever has all the neighbours', and finds nothing to change, knows that nobody can log a change.
 
-// Proposal and Settlement are what regions settle a final by.
-type (
-	Proposal   = tracking.Proposal
-	Settlement = tracking.Settlement
-)
+// Proposal is what a region tells its neighbours of a final.
+type Proposal = tracking.Proposal
+
+// Settlement is how a final differs from its proposal.
+type Settlement = tracking.Settlement
 
 // Fate is what becomes of a final. It holds on to none of the final's reports, and is safe on any goroutine.
 type Fate struct {
@@ -96,7 +96,7 @@ func (r *Region) Abandon() {
 }
 
 // Neighbours returns the regions that a final is settled with.
-func (c *Cut) Neighbours() []int { return c.layout.Regions[c.region].Neighbours() }
+func (c *Cut) Neighbours() []int { return c.layout.Regions[c.region].Rivals() }
 
 // Settle settles the finals that a coast's regions have cut for one second, where they are all at hand.
 // They are in order of region, and each settlement is logged before the next is made.

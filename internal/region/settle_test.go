@@ -128,7 +128,7 @@ func TestTheFirstSettlementStandsAndLetsEarlierFinalsStand(t *testing.T) {
 func TestNoOrderOfAnswersAndTimeoutsShowsALabelTwice(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		heard := make([]string, 4)
-		for _, site := range strings.Fields("a b c d e f") {
+		for site := range strings.FieldsSeq("a b c d e f") {
 			for label := range 2 {
 				metres := rapid.IntRange(-12, 12)
 				report := fmt.Sprintf(" %s:%d,e=%d,n=%d,sigma=%d", site, label, 40*label-20+metres.Draw(t, "e"), metres.Draw(t, "n"), rapid.IntRange(8, 30).Draw(t, "sigma"))

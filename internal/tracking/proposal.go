@@ -61,7 +61,7 @@ func (s *step) propose() *Proposal {
 func (s *step) appendHearers(regions []int, sources []int32) []int {
 	for _, i := range sources {
 		report := s.labelOf(s.sources[i]).Report
-		for _, other := range s.Layout.Regions[s.Region].Neighbours() {
+		for _, other := range s.Layout.Regions[s.Region].Rivals() {
 			if s.Layout.Regions[other].Hears(report.Lat, report.Lon) && !slices.Contains(regions, other) {
 				regions = append(regions, other)
 			}

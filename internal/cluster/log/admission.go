@@ -150,7 +150,7 @@ func (l *Log) barrier(ctx context.Context) (passed []string, all bool) {
 	if l.askMetadataLeader(ctx, confirmSubject, l.config.Name) != nil {
 		return nil, false
 	}
-	regions := l.existing()
+	regions := l.founded()
 	failures := make([]error, len(regions))
 	var writers sync.WaitGroup
 	for i, region := range regions {

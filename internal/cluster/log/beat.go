@@ -36,6 +36,7 @@ type beat struct {
 	Counters      map[string]uint64 `json:",omitempty"` // the highest known of every node's seal
 	Fences        gate.Fences       `json:",omitempty"`
 	Created       int               `json:",omitempty"` // how many of the spare logs are known to exist
+	Founded       int               `json:",omitempty"` // and to have reached all their replicas
 	Metadata      *groupBeat        `json:",omitempty"`
 	Replicas      []replicaBeat     `json:",omitempty"`
 }
@@ -78,7 +79,8 @@ func (l *Log) exchangeBeats(ctx context.Context) error {
 }
 
 func (l *Log) ownBeat() beat {
-	b := beat{Name: l.config.Name, URL: l.config.self().URL, HoldsLogs: l.disk != nil, Created: l.roster.sparesCreated()}
+	b := beat{Name: l.config.Name, URL: l.config.self().URL, HoldsLogs: l.disk != nil}
+	b.Created, b.Founded = l.roster.sparesCounted()
 	if err := l.Ready(); err != nil {
 		b.NotReady = err.Error()
 	}

@@ -35,7 +35,7 @@ type Config struct {
 	Peers   []Peer // this node too
 	Listen  Peer   // addresses to bind, where they are not those that the others dial
 	Regions []string
-	// Spares are the logs that Create may add, in this order. The first Created of them are known to have been.
+	// Spares are the logs that Create may add, in this order. The first Created of them are known to be Founded.
 	Spares   []string
 	Created  int
 	Replicas int // of each new log; 3 if zero, and never more than the nodes that hold logs

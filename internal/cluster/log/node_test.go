@@ -24,7 +24,7 @@ import (
 // The tests run real processes, so that they can kill and freeze them. Each is this test program,
 // started again as a node that takes orders by RPC.
 
-const nodeVariable = "COASTPIC_LOG_TEST_NODE"
+const nodeVariable, spare = "COASTPIC_LOG_TEST_NODE", "r99"
 
 var stock = flag.Bool("stock", false, "run the tests of losses on JetStream without our guards, where they fail")
 
@@ -79,7 +79,7 @@ func (spec NodeSpec) config(wallClock func() time.Time) (Config, error) {
 	authority := x509.NewCertPool()
 	authority.AppendCertsFromPEM(spec.CertificatePEM)
 	return Config{
-		Name: spec.Name, Dir: spec.Dir, Peers: spec.Peers, Listen: spec.Listen, Regions: spec.Regions, Replicas: spec.Replicas,
+		Name: spec.Name, Dir: spec.Dir, Peers: spec.Peers, Listen: spec.Listen, Regions: spec.Regions, Spares: []string{spare}, Replicas: spec.Replicas,
 		Certificate: certificate, Authority: authority, WallClock: wallClock,
 		Logger: slog.New(slog.NewTextHandler(os.Stderr, nil)),
 	}, err
@@ -179,6 +179,13 @@ func (n *Node) Mishash(o Order, _ *bool) error {
 	for sequence := range uint64(scrub.StretchRecords) {
 		n.log.store.Load().replicas()[o.Region].hasher.Add(sequence+1, 0, nil)
 	}
+	return nil
+}
+
+func (n *Node) Create(o Order, _ *bool) error { return n.log.Create(context.Background(), o.Region) }
+
+func (n *Node) Founded(o Order, founded *bool) error {
+	*founded = n.log.Founded(o.Region)
 	return nil
 }
 

@@ -23,6 +23,8 @@ type roster struct {
 	voters   []string // replaced, never changed
 	term     uint64   // of the metadata leader that named the voters
 	created  int      // how many of the spares exist
+	founded  int      // how many of those all their replicas have had
+	replicas int
 	names    map[string]string
 	heard    map[string]heardBeat
 	lateness lateness
@@ -40,7 +42,7 @@ func (b heardBeat) fresh() bool { return time.Since(b.at) < silentAfter }
 
 func newRoster(config *Config) *roster {
 	r := &roster{
-		self: config.Name, spares: config.Spares, created: config.Created, voters: config.voters(),
+		self: config.Name, spares: config.Spares, created: config.Created, founded: config.Created, replicas: config.Replicas, voters: config.voters(),
 		names: map[string]string{}, heard: map[string]heardBeat{}, remember: map[string]uint64{}, terms: map[string]uint64{},
 	}
 	for _, p := range config.Peers {

@@ -100,12 +100,16 @@ type answer struct {
 }
 
 // waitOn returns when to think again about going on without some neighbours, or nil if it is time to; and since when it has waited.
-// A wait in which this region could not have logged anything does not count: its neighbours were probably down with it.
+// A wait in which this region's log stood still does not count: its neighbours were probably down with it.
 func (r *replica) waitOn(neighbours []int, timeMs int64, since time.Time) (<-chan time.Time, time.Time) {
+	behind := r.behind(staleAfterMs) != nil
 	switch {
-	case r.behind(staleAfterMs) != nil:
+	case behind && (r.Log.Ready() != nil || r.placement(r.index).Leader == ""):
 		return time.After(latePatience), time.Now()
-	case time.Since(since) < longestPatience && slices.ContainsFunc(neighbours, func(index int) bool { return r.isOnItsWay(index, timeMs) }):
+	case time.Since(since) > longestPatience:
+	case behind:
+		return time.After(latePatience), since
+	case slices.ContainsFunc(neighbours, func(index int) bool { return r.isOnItsWay(index, timeMs) }):
 		return time.After(leastPatienceMs * time.Millisecond), since
 	}
 	return nil, since

@@ -82,11 +82,12 @@ func (s *Set) newestFinal(index int) (picture *api.Picture) {
 	return picture
 }
 
-// found returns once a slot has a log and a running replica. It comes before the plan, which makes
+// found returns once a slot has a log on all its replicas, and one of them runs. It comes before the plan, which makes
 // gateways copy reports there. A log that no plan follows waits, idle, for the next.
 func (s *Set) found(ctx context.Context, slot int) error {
 	err := s.Log.Create(ctx, coast.RegionID(slot))
-	for err == nil && !slices.ContainsFunc(s.Statuses(slot), func(status Status) bool { return status.Phase == Current }) {
+	current := func(status Status) bool { return status.Phase == Current }
+	for err == nil && (!s.Log.Founded(coast.RegionID(slot)) || !slices.ContainsFunc(s.Statuses(slot), current)) {
 		if !sleep.For(ctx, surveyEvery) {
 			err = log.ErrNotHeld
 		}
