@@ -167,8 +167,8 @@ func (v views) settleInAnyOrder(t *rapid.T) {
 				k--
 			}
 		}
-		if talks[index].Complete() && !talks[index].Disputed() && talks[index].Settlement().Amends() {
-			t.Fatal("a final that may stand ahead of the log is amended")
+		if talks[index].Settlement().Amends() && !v.isDisputed(index) {
+			t.Fatal("a final is amended that a replica with all the proposals would have let stand")
 		}
 		v.log(region.Part{Region: index, Record: region.Record{Settlement: talks[index].Settlement()}})
 	}
@@ -203,4 +203,12 @@ func TestAVesselIsRestoredWithoutANeighbourThatCannotHearIt(t *testing.T) {
 	if talks.Complete() || len(talks.Settlement().Restored) != 1 {
 		t.Errorf("it awaits %v, and would settle as %+v", talks.Awaited(), talks.Settlement())
 	}
+}
+
+func (v views) isDisputed(index int) bool {
+	var all []*region.Proposal
+	for _, other := range v.finals[index].Neighbours() {
+		all = append(all, v.finals[other].Proposal())
+	}
+	return v.finals[index].Proposal().Settle(all).Amends()
 }

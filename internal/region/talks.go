@@ -74,7 +74,12 @@ func (t *Talks) Awaited() (regions []int) {
 }
 
 // Settlement returns the best that can be logged now.
-func (t *Talks) Settlement() *Settlement { return t.own.Settle(t.known()) }
+func (t *Talks) Settlement() *Settlement {
+	if !t.disputed {
+		return &Settlement{TimeMs: t.own.TimeMs}
+	}
+	return t.own.Settle(t.known())
+}
 
 func (t *Talks) known() []*Proposal {
 	if !t.disputed {
