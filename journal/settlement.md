@@ -36,7 +36,7 @@ The memory does not take part, so revision 0 never waits, and a region waits onl
 | of 10 to 25 s | 20 → 0 | 86 → 0 | 171 → 0 | 411 → 71 | 0 → 1 |
 | of half the regions | 5 → 0 | 218 → 0 | 287 → 0 | 2,027 → 44 | 0 → 0 |
 
-Those that were still left to each other were nearly all no matter of seams, but [honest vessels taken for spoofers](audit.md#honest-broadcasts-that-were-taken-for-false). The last column was our own doing: where each region had a vessel
+Those that were still left to each other were mostly no matter of seams, but [honest vessels taken for spoofers](audit.md#honest-broadcasts-that-were-taken-for-false). The last column was our own doing: where each region had a vessel
 from different sites, both restored it. A vessel is no longer restored beside a neighbour's that could be the same.
 
 An independent reviewer made a build whose regions pick owners at random near seams, so that nearly every final is amended, and struck it with faults. Its 2,657 amended finals never had two contents, or a double.
@@ -50,13 +50,13 @@ An independent reviewer made a build whose regions pick owners at random near se
 | --- | --- | --- |
 | A replica that gave up logged that decision, and tried again and again until it could | Through an outage it would log a stale one, though the neighbour had answered meanwhile (found by reading) | It listens until the moment that it writes |
 | Patience ran by the clock | It ran out during a freeze of the majority, and at the thaw four regions settled at once, without each other | Time without a leader does not count |
-| A neighbour got 2.5 s at most | At the full coast the strait fell a minute behind after a power cut. Its neighbours settled 207 finals without it, and lost vessels that they had ceded to it | One that is on its way gets 30 s |
+| A neighbour got 2.5 s at most | At the full coast the strait fell a minute behind after a power cut. Its neighbours gave up on it, 207 finals were settled otherwise than all the proposals called for, and vessels were lost | One that is on its way gets 30 s |
 | A vessel was restored only if **all** neighbours had answered | The strait's delay left gaps at its neighbours' other seams | Only those that hear the vessel must |
 | One id 600 m apart was left alone | A stray label kept a vessel's id in the next region for 25 s | The track with fewer sources is renamed |
 
 ## What is left
 
-- Two regions that both run, and cannot reach each other, both keep what they proposed. That takes more than three nodes.
+- Two regions that both run, and cannot reach each other, both keep what they proposed. That takes more than three nodes, or a cluster too busy to answer for 30 s.
 - A region that gives up on a neighbour cannot restore what it ceded to it. Another replica may have heard that neighbour, found nothing to change, and published.
 - A settlement does not change the memory. So the final can have another id than revision 0 had, and a vessel that is restored for a few seconds changes its id without `was`.
 - A replica whose memory is corrupt gives wrong proposals until it is outvoted. Its neighbours' replicas could then differ about a final, and would stand down in turn.

@@ -142,6 +142,18 @@ func TestAFinalLeavesNoVesselOfItsOwnToARegionThatIsDown(t *testing.T) {
 	}
 }
 
+// Its last report lies on this side, and puts it just over the seam by the picture's time.
+func TestAFinalKeepsAVesselThatSailsIntoARegionThatIsDown(t *testing.T) {
+	east := eastHearing("")
+	east.handOver(0, 1)
+	for ; east.second < 50; east.second++ {
+		east.log(region.Record{Scan: &api.Scan{Site: "b", TimeMs: secondMs(east.second) - 900, Tracks: []api.Report{parseReport("1,e=1,ve=-3", 0)}}})
+	}
+	if tracks := east.finals[len(east.finals)-1].Proposed().Tracks; len(tracks) != 1 {
+		t.Errorf("it showed %v", tracks)
+	}
+}
+
 func TestCoursesAreLaidDownAheadOfASplit(t *testing.T) {
 	layout := smallCoast()
 	parent := &oneSide{Region: region.New(layout, 0), reports: "1,e=-50"}

@@ -3,7 +3,7 @@ package tracking
 import "slices"
 
 // A region that is down for longer than a vessel coasts loses the vessel, and cannot be asked to settle. So
-// a final does not leave it one that lies in this region's own waters. If it has the vessel after all, the
+// a final does not leave it one that this region could show. If it has the vessel after all, the
 // settlement finds that out. Earlier revisions are not settled, and would gain as many doubles as they lost gaps.
 
 // downMs allows for the vessel's last report being a little older than the last word from the neighbour.

@@ -21,10 +21,15 @@ func (s *step) owner(v *vessel) int {
 	} else if s.TimeMs-v.BornMs < youngMs {
 		agreed = v.FirstHome
 	}
-	if agreed != none && s.mayShow(agreed, &s.scene.Groups[s.sources[v.anchor].Group].Point) && !s.hasLost(agreed, v) {
+	place := &s.scene.Groups[s.sources[v.anchor].Group].Point
+	if agreed != none && s.mayShow(agreed, place) && !s.hasLost(agreed, v) {
 		return agreed
 	}
-	return s.Layout.Home(s.placeOf(v))
+	home := s.Layout.Home(s.placeOf(v))
+	if s.hasLost(home, v) && s.mayShow(s.Region, place) {
+		return s.Region
+	}
+	return home
 }
 
 // mayShow reports whether one of the step's points is near enough to a region for that to show it.
