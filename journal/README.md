@@ -63,6 +63,7 @@ An entry's figures are those of its day and its commit. For how things work now,
 | [speed-memory](speed-memory.md) | Where did 3.9 GiB a node go? |
 | [speed-fusion](speed-fusion.md) | Why was the fusion slow, when no function stood out? |
 | [speed-offline](speed-offline.md) | Why did more threads make each dearer, and what did `fuse` do that it need not? |
+| [revisions](revisions.md) | Why did revisions miss their 2 s, even on idle machines? |
 | [speed-revisions](speed-revisions.md) | Can the revisions of late reports share their work? |
 | [speed-who-computes](speed-who-computes.md) | Should every replica compute revision 0, and every revision? |
 | [speed-bursts](speed-bursts.md) | What makes revisions and JSON dear, and why do acknowledgements wait behind them? |

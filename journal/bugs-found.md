@@ -228,3 +228,7 @@ so the region never came back (`coastpic faults --splits`, seed 103). A split no
 
 **Our first mending lost acknowledged records,** and was on main for twenty minutes (`170c0ea`). It made a node vouch for a log that it had never had entries of, trusting the gate to deal with disks that forget. But the gate knew
 of new logs only by hearsay. An emptied node could pass without one, and then it and the node that had been away both vouched, and elected an empty leader: 4 runs of 24, in a test by the reviewer. JetStream's rule had been a second lock on that door.
+
+## Revision 1 had 0.6 s, and came last
+A report that just missed revision 0 waited 1.4 s for revision 1 to be cut, which then queued behind a final and up to eight other revisions. So revisions took over 2 s with no fault near.
+A revision could also hold up the next revision 0 on its stream for 2 s, and one of history could keep the node's only turn for revisions while it waited for a core ([revisions.md](revisions.md)).

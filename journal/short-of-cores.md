@@ -11,6 +11,8 @@ To get that on one machine we pinned each node to two cores, and ran beside each
 full coast was well until a node was killed for 8 s. It collapsed about 15 s after the node came back, and 110 s later was still refusing more than it accepted, with a node at 6 GiB.
 The machine was shared, at load averages up to 110, and the checker nearly filled its own two cores. So the local runs only chose what to try. Each is one run.
 
+Revisions have since been given a share that does not give way: see [revisions.md](revisions.md).
+
 ## What fed it
 
 | loop | what we did |

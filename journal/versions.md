@@ -6,7 +6,7 @@ These were decided by argument before any code, and then held by tests. Nothing 
 The digest covers `version` and `revision`. If they counted cuts, a final's digest would depend on how its reports arrived, and "the same
 digests under any order" could not hold. So cuts lie on a grid of log time, and both numbers are functions of the place in the grid. Revision 0
 is cut at t + 0.1 s, revision k at t + k + 0.5 s if anything new has come, and the final is always revision 10. The price is gaps in both
-sequences. Whether a revision is due is worked out from the last second's records, so a checkpoint needs no flags for it.
+sequences. (Revision k is now cut at t + 0.1 + 1.04 k s: see [revisions.md](revisions.md).) Whether a revision is due is worked out from the last second's records, so a checkpoint needs no flags for it.
 
 ## One step from the last final
 Memory advances on finals only, and any open picture is one step from it. A cut therefore holds only immutable things, and can be computed
