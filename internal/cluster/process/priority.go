@@ -33,10 +33,12 @@ func FallBehind() {
 }
 
 // Behind reports whether work with a deadline is late.
-func Behind() bool { return BehindWithin(behindFor) }
+func Behind() bool { return behindWithin(behindFor) }
 
-// BehindWithin reports whether work with a deadline has been late within some time.
-func BehindWithin(period time.Duration) bool {
+// BehindLately is Behind with a longer memory, which spans the lulls of an overload.
+func BehindLately() bool { return behindWithin(time.Second) }
+
+func behindWithin(period time.Duration) bool {
 	since := fellBehind.Load()
 	return since != nil && time.Since(*since) < period
 }

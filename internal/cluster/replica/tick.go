@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"coastpic/internal/cluster/process"
 	"coastpic/internal/region"
 	"coastpic/internal/sleep"
 )
@@ -37,13 +38,19 @@ func (r *replica) tick(ctx context.Context) {
 func (r *replica) tickForRevisions(ctx context.Context) {
 	for sleep.For(ctx, revisionOverdueMs*time.Millisecond) {
 		accepted := r.accepted.Load()
-		if accepted == nil || !r.Draws(r.index) || !r.current() {
+		if accepted == nil || !r.Draws(r.index) || !r.current() || !r.quiet() {
 			continue
 		}
 		if accepted.AwaitsRevision(r.clockMs.Load(), r.Log.NowMs()-revisionOverdueMs) && r.append(ctx, region.Part{Region: r.index}, tickLimit) == nil {
 			r.metrics.ticks.Inc()
 		}
 	}
+}
+
+// quiet tells a log whose clock lags for want of records from one that is slow, which more ticks would only slow further.
+func (r *replica) quiet() bool {
+	_, last, err := r.Log.Span(r.id)
+	return err == nil && last <= r.applied.Load() && !process.BehindLately()
 }
 
 // rank is 0 on the log's leader, whose tick travels least, and 1, 2, … on the other replicas.

@@ -18,10 +18,9 @@ const spareWithin = 2 * time.Second
 // So however many are asked for, they get half of one thread's time on a full node, and a tenth on one that is behind.
 const (
 	firstTakes       = 250 * time.Millisecond
-	behindLately     = time.Second
 	behindRestFactor = 9
-	// One that took longer was waiting for something else, and a rest in proportion would outlast every revision.
-	longestRevision = 100 * time.Millisecond
+	// One that took longer was waiting for something else, as when the node was frozen.
+	longestRevision = 300 * time.Millisecond
 )
 
 // A replica that is still at a revision this long after its cut leaves further ones to the others.
@@ -105,7 +104,7 @@ func (t *turns) takeRevising(ctx context.Context, cutAt time.Time) (end func(), 
 	}
 	t.revisionCut.Store(&cutAt)
 	rest := time.Duration(t.revisionTook.Load())
-	if process.BehindWithin(behindLately) {
+	if process.BehindLately() {
 		rest *= behindRestFactor
 	}
 	resting, cancel := context.WithTimeout(ctx, max(rest, firstTakes-time.Since(*t.firstCut.Load())))
