@@ -24,10 +24,16 @@ const (
 	restFactor = 9
 )
 
-var fellBehind atomic.Pointer[time.Time]
+// A spell of being behind ends after a lull of spellFor. A change of leader makes a shorter spell than that, and an overload a longer.
+const spellFor = 2 * time.Second
+
+var fellBehind, spellBegan atomic.Pointer[time.Time]
 
 // FallBehind says that work with a deadline is late just now.
 func FallBehind() {
+	if !behindWithin(spellFor) {
+		spellBegan.Store(new(time.Now()))
+	}
 	fellBehind.Store(new(time.Now()))
 	Hurry()
 }
@@ -37,6 +43,11 @@ func Behind() bool { return behindWithin(behindFor) }
 
 // BehindLately is Behind with a longer memory, which spans the lulls of an overload.
 func BehindLately() bool { return behindWithin(time.Second) }
+
+// Overloaded reports whether work with a deadline has been late again and again, for longer than one fault would make it.
+func Overloaded() bool {
+	return behindWithin(spellFor) && fellBehind.Load().Sub(*spellBegan.Load()) > spellFor
+}
 
 func behindWithin(period time.Duration) bool {
 	since := fellBehind.Load()

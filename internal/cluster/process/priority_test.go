@@ -50,3 +50,17 @@ func TestWorkThatCanWaitGoesOnInTheEndHoweverFarBehindTheNodeIs(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyALongSpellOfBeingBehindIsAnOverload(t *testing.T) {
+	defer fellBehind.Store(nil)
+	longAgo := time.Now().Add(-time.Hour)
+	spellBegan.Store(&longAgo)
+	fellBehind.Store(&longAgo)
+	if FallBehind(); Overloaded() {
+		t.Error("a new spell was taken for the old one")
+	}
+	spellBegan.Store(&longAgo)
+	if fellBehind.Store(new(time.Now().Add(time.Hour))); !Overloaded() {
+		t.Error("a long spell is no overload")
+	}
+}

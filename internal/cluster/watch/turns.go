@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"coastpic/internal/cluster/process"
+	"coastpic/internal/sleep"
 	"coastpic/internal/tracking/parallel"
 )
 
@@ -103,18 +104,26 @@ func (t *turns) takeRevising(ctx context.Context, cutAt time.Time) (end func(), 
 		return nil, err
 	}
 	t.revisionCut.Store(&cutAt)
-	rest := time.Duration(t.revisionTook.Load())
-	if process.BehindLately() {
-		rest *= behindRestFactor
-	}
-	resting, cancel := context.WithTimeout(ctx, max(rest, firstTakes-time.Since(*t.firstCut.Load())))
-	defer cancel()
-	if process.AwaitSpare(resting) != nil && ctx.Err() != nil {
+	if t.giveWay(ctx); ctx.Err() != nil {
 		release()
 		return nil, ctx.Err()
 	}
 	began := time.Now()
 	return func() { t.revisionTook.Store(int64(min(time.Since(began), longestRevision))); release() }, nil
+}
+
+func (t *turns) giveWay(ctx context.Context) {
+	rest := time.Duration(t.revisionTook.Load())
+	if process.Overloaded() { // a core that is free for a moment is not to spare then
+		sleep.For(ctx, behindRestFactor*rest)
+		return
+	}
+	if process.BehindLately() {
+		rest *= behindRestFactor
+	}
+	resting, cancel := context.WithTimeout(ctx, max(rest, firstTakes-time.Since(*t.firstCut.Load())))
+	defer cancel()
+	_ = process.AwaitSpare(resting) // either way its time has come
 }
 
 func (h *Hub) takeSpareTurn(ctx context.Context) (end func(), err error) {
