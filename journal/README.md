@@ -13,6 +13,7 @@ An entry's figures are those of its day and its commit. For how things work now,
 | [versions](versions.md) | How can a final have the same bytes under any order of arrival, on any processor, across a seam? |
 | [seams](seams.md) | Why did one id show in two regions, and how is one identity kept from being accepted in two? |
 | [settlement](settlement.md) | Two logs cannot be written together. How can two regions' finals still never show one vessel, and be on time? |
+| [courses](courses.md) | How do two regions agree on who shows a vessel in revision 0, when they do not even agree on its name? |
 | [offline](offline.md) | How does a recording use every core, and still give one result? |
 
 ## The cluster

@@ -232,3 +232,8 @@ of new logs only by hearsay. An emptied node could pass without one, and then it
 ## Revision 1 had 0.6 s, and came last
 A report that just missed revision 0 waited 1.4 s for revision 1 to be cut, which then queued behind a final and up to eight other revisions. So revisions took over 2 s with no fault near.
 A revision could also hold up the next revision 0 on its stream for 2 s, and one of history could keep the node's only turn for revisions while it waited for a core ([revisions.md](revisions.md)).
+
+## Two regions each left a vessel to the other, for up to 90 s
+They named it differently after an outage, so went by different courses, and neither handed it over. The outage model found it once it struck only some regions, and counted gaps.
+It also found that two courses for one vessel took turns for ever. Reading the code showed that a split began with no courses ([courses.md](courses.md)).
+`TestACourseHoldsWhateverTheOtherRegionCallsTheVessel`, `TestTwoCoursesForOneVesselBecomeOne`, `TestCoursesAreLaidDownAheadOfASplit`.

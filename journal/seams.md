@@ -94,7 +94,7 @@ the regions that heard the *course*. It now goes to those that hear the vessel. 
 
 **Long outages still leave doubles.** On `antimeridian`, seeds 1 to 24, the model's 72 long outages leave 11 ids and 59 vessels twice in 2.7 million final track-seconds, and its short ones 3 and 6 (at `64b3b14`).
 Live clusters showed [three ways](bugs-found.md) in which two regions come to name a vessel differently, and two are mended. In the third, names swap while handovers are under way. Three lines in `adopt` cured that run's replay,
-by letting no vessel take back a name that it gave up within 20 s, but took the model's 59 only to 56. They are not in.
+by letting no vessel take back a name that it gave up within 20 s, but took the model's 59 only to 56. They are not in. [Courses now belong to labels](courses.md), not to ids.
 
 **It is still not impossible.** Two logs cannot be written to together, so a fault must cost a double, a gap or a wait. We weighed two designs that rule doubles out, and built neither:
 
