@@ -3,6 +3,61 @@
 The checker and the faults were written from the contract and the public interface, apart from the service. [docs/promises.md](../docs/promises.md)
 says what is checked and how to run it. This is what was run, what it found, and where the checker itself was wrong. The newest comes first.
 
+## While the settlement was built
+
+Somebody who wrote none of the service closed some blind spots of the checker, and then struck the [settlement](../docs/settlement.md), the new courses and the new schedule of revisions as each came in.
+**No version had two contents, no final showed a vessel twice, and no acknowledged report was lost in a whole cluster.** But a split could leave a cluster stuck for good, the first fix for that lost records, and finals had gaps beside a region that was down.
+
+### A row for gaps
+
+The difficulty is to tell a gap at a seam from an outage, and from the tracker's own misses. We follow a vessel by its labels, not by the simulator's truth, which would have cost memory for every report.
+In twelve offline runs of *seamy* with 1,200 vessels (3.8 million final track-seconds; eight runs had silences of 2 to 30 s), vessels were left out for 257 s while a sure site reported them steadily.
+For 7 s that was at a crossing, once with no silence at all. The other 250 were far from any seam, and each had another track within 250 m: the tracker had taken two vessels for one.
+A harbour on a seam would have failed every run, so a gap within one region counts only if nothing else is within 300 m. At the full coast the new rows take 5 s for 3 million track-seconds.
+
+In revision 0, a quarter of a small run's first ids changed at 8 s of age, with no `was`, probably as the slowest site's first scan came. The contract allows a change in a track's first seconds, so only ids over 10 s old are counted.
+
+### Every run
+
+Each cluster had two cores. In ordinary runs a settlement hardly ever changes a final, so they would say little about it. So we also made a **quarrelling** build, in which a region picks a random owner for every vessel
+within 150 m of a seam, in two seconds of three. From 15 to 50% of its finals are amended.
+
+| commit | seed | nodes | traffic and faults | faults | finals amended | safety |
+| --- | --- | --- | --- | --- | --- | --- |
+| `c286462` | 95 | 3 | seamy, long outages | 6 | | kept |
+| about `7169f34` | 97 | 5 | seamy | 17 | | kept |
+| `ac33440` | 98 | 3 | seamy, leaders | 30 | | kept |
+| | 99 | 3 | seamy, long outages | 6 | | kept |
+| `900681c` | 101 | 5 | seamy, outages | 12 | | **a gap of 4 s** |
+| `3ff497d`, quarrelling | 102 | 3 | seamy | 36 | 830 | a gap of 1 s |
+| | 103 | 3 | splits, JSON clients | 13 | 228 | **never recovered,** and so gaps, and settlements that could not be checked |
+| | 104 | 5 | seamy, outages | 12 | 751 | 37 s of gaps |
+| | 105 | 3 | seamy, long outages | 6 | 848 | 4 s of gaps |
+| `d4ea3ee` | 106 | 3 | seamy | 36 | 0 | kept |
+| | 108 | 3 | seamy, leaders | 11; 30 | 0 | **not ready in 90 s;** kept |
+| `d4ea3ee`, quarrelling | 107 | 3 | splits, JSON clients | 18; 30 | 348; 389 | **not ready in 90 s,** and 17 s of gaps; kept |
+| | 109 | 5 | moves | 24 | 394 | 10 s of gaps |
+| `170c0ea` | 103 | 3 | splits, JSON clients | 26 | 0 | kept |
+| `089db2f` | 110 | 3 | seamy, long outages | 6 | 5 | kept |
+| | 101 | 5 | seamy, outages | 12 | 74 | **a gap of 3 s** |
+| `f26c0e5` | 103 | 3 | splits, JSON clients | | | **never recovered,** as before. We stopped it after three minutes without a leader |
+| `f26c0e5`, quarrelling | 111 | 3 | splits | 26 | 200 | kept |
+| `7e87294` | 103 | 3 | splits, JSON clients | 26 | 13 | kept |
+| | 112 | 3 | splits | 28 | 12 | kept |
+
+Seeds 107 and 108 ran twice, because we had first put both clusters on the same two cores by mistake. Two more runs, of seed 96, had a planted bug ([below](#reviews-of-the-tests)).
+
+- **A region was left a vessel while it was down** (seed 101). A course crossed into a region that had had no majority for 10 s, and so had lost the track. Its neighbour could not restore the vessel without its word.
+  `0dc9908` mends that for a vessel in the neighbour's own waters. The second run found one that had sailed into the other's, which `a2b98a0` is for. We did not run that.
+- **A new log could not elect a leader** (seed 103). It was made while one node was cut off, and another then lost its disk. JetStream ignores the vote of an empty log, and the emptied node waited at the gate for a write in it.
+  Since `37163bd` a split waits until all replicas have its log.
+- **The first fix for that lost acknowledged records.** `170c0ea` let an empty log's vote count. But an emptied node can pass the gate without knowing of a new log, and two empty logs then outvote the whole one.
+  We froze that one at the right moment, and lost all 20 records in 4 runs of 24, on the log alone. `f26c0e5` took it back. The cluster's own run had passed.
+- **Patience ran out during an outage** (seed 105), so regions settled without each other as soon as they could log. And a vessel that its owner had not confirmed was not restored (seeds 102 and 105). `5e2aca8` addresses both.
+  We did not trace the gaps of seeds 104 and 109, in which single regions were down for up to 25 s.
+- **The count of handovers was wrong under splits** in the last three runs: it took in the empty ones of a region that did not exist yet. It fails only `--leaders`, which had no splits, and now leaves those out.
+- In seed 106 and the second run of 108, with the new schedule, each of the faults that struck one machine alone met every deadline. With the old one, seed 98's revisions took 2.8 s.
+
 ## The last check
 
 Somebody who had written neither the service nor the checker ran it on `887e09f`, and again on `f6293fc`, which fixes one of the two bugs that it found.
@@ -133,9 +188,9 @@ We listed the promises afresh, from the five, the contract and the documents.
 | --- | --- | --- |
 | 1. Saved means durable | every acknowledged report is in the export, and in the margins; none is acknowledged without a majority | a disk that lies about `fsync` |
 | 2. At most once | one accepted line for each identity; a refused report in no picture; `conflict`, `late` and `invalid` have a cause | a repeat over 100 s old; an altered repeat that is called `late` and not `conflict`. The test above sees both |
-| 3. One picture | one content for a version, on every node and in history; finals recompute; no stream goes back | tracks in the compact stream. The recomputation uses the service's own code and the handovers as logged, so a wrong or missing handover passes |
-| The regions show each vessel once | no id, vessel or report in two regions' **finals** | a double in an earlier revision, where an id twice is only counted (up to 3 times in a run); **a vessel that no region shows,** as for 4 s in seed 85; two ids that share no label |
-| An id stays with its vessel | nothing. The scorer counts changes, without faults | changes of id under faults, and whether `was` lists them |
+| 3. One picture | one content for a version, on every node and in history; finals recompute; no stream goes back | tracks in the compact stream. The recomputation uses the service's own code and the handovers as logged, so a handover with the wrong content passes; a missing one is counted |
+| The regions show each vessel once | no id, vessel or report in two regions' **finals**, and since `c286462` none missing at a seam | doubles and gaps in revision 0, which are only counted, and in later ones; a vessel that is never shown again; two ids that share no label |
+| An id stays with its vessel | nothing. Since `c286462` it counts the changes that `was` does not list | two vessels that swap their ids |
 | 4. On time | revision k lists no report older than one acknowledged in time; the delays of pictures, revisions and finals | a label left out altogether; a stale copy from the margin before the final; a final's delay beyond 14.5 s |
 | 5. Never overconfident | ANEES and coverage over the whole run, and the floor for each track | pictures that came over 4 s late, **so those of outages;** a bad few seconds within a good mean; wrong sites under faults |
 | The rest of the interface | that exports and old pictures are given once the faults are over | `flags`, `/v1/sites`, tokens; how soon history answers meanwhile; nodes being added or drained |
@@ -261,6 +316,7 @@ Later we listed afresh what the contract and the documents promise, and held the
 
 ### Doubts that remain
 
+- *A final shows each vessel once* takes a label for a vessel at any distance. Offline it once failed on a label that a site had reused 18 km away, while its first vessel coasted. We left the row strict.
 - A turning vessel that nobody has heard of for 13 s is overconfident (NEES 22 in 4-D, seen once, in an outage). Such seconds are too few to move the mean.
 - A disk that stalls for long enough sets off the alarm for a hung JetStream, and the node starts itself again. That restart has been seen to work, but not on the deadlock that it is for.
 - Twice a console skipped one second close to a split while faults were striking. Twelve splits without faults skipped none. We have since mended two ways in which a short silence skipped a second ([bugs-found.md](bugs-found.md)), and cannot prove that it was those.
@@ -291,4 +347,14 @@ Each change to a fault test was read by somebody who had not written it. **Two c
 | `5aa4048`: the perfect story logs receipts | sound, as replicas do the same. Without them it shows 28 ids twice, so the row was right to fail it |
 | `018612c`: a past run is scored from its simulation, not its export | the same limits. It takes every scan for accepted, which none of its three rows depends on. It holds no track to the floor whose source is 20 s older than the sample, and says how many. No fault test uses it |
 | the archive's harness, since `3849910` | it gained two hooks, and tells the writer what was computed, as a replica does. No comparison changed |
-| all else from `d32fb12` to `a68e1bf` | only additions. The reviewer wrote `--leaders` and two tests, which nobody else has read |
+| all else from `d32fb12` to `a68e1bf` | only additions. The reviewer wrote `--leaders` and two tests, which the next one read |
+| `56dd73a`: `--leaders` | its timing is right, but **it could not fail for a lost handover:** a build whose followers never send one passed 36 faults. Since `ac33440` the checker finds them, and that build lost 113 of 1,512 in 16 faults. The real one lost none |
+| `56dd73a`: the late restart, and the starved writer | both can fail: the first if a ledger is recalled 30 s short, the second if a starved node exports |
+| `f6293fc`, `a68e1bf`, `6bfc21c`: the young track, the single label, the writer's turn | each fails with its fix taken out |
+| `7169f34`: the checker recomputes a final with its logged settlement | **looser:** any settlement would have passed. Since `ac33440` it must follow from the recomputed proposals |
+| `7169f34`, `bb5ff1e`: other tests take a final as proposed, or wait for its settlement | as strict |
+| `170c0ea`: the node that missed the making of a log | **it did not show the bug.** Without the fix all three nodes became ready, and the test then panicked, as it also did now and then with the fix. It went with the fix |
+| `0dc9908`: a crossing may be proposed twice after 8 s without a handover | **looser on proposals,** and as strict on what is shown: once in revision 0, and once in the settled final. But it settles perfectly while every handover is lost, which two regions that cannot reach each other would not |
+| `089db2f`: `TestRevisionsComeOnlyOnRequest` awaits each cut before the next | **looser:** three at once no longer have to arrive. It is no fault test, and streams now leave revisions out on purpose |
+| `37163bd`: a log that a replica has missed is not founded | it fails if the gate waits for that log, and passed 3 times of 3 as it is |
+| `c286462`, `ac33440`, `900681c`: the row of gaps, the checks of settlements and handovers, the outages of single regions | written by this reviewer, and **read by nobody else yet.** Each row has a planted break |

@@ -76,8 +76,9 @@ func (c *recomputation) keep(final *region.Cut) {
 	c.digests[final.TimeMs], c.proposals[final.TimeMs] = made.Digest, final.Proposal()
 	for _, part := range final.Handovers() {
 		// Unlike the replicas, a recomputation knows of a region before its split was planned.
-		if final.TimeMs > c.record.startMs && c.record.shows(part.Region, final.TimeMs) {
-			c.handed = append(c.handed, nameOfHandover(part.Record.Handover))
+		h := nameOfHandover(part.Record.Handover)
+		if final.TimeMs > c.record.startMs && c.record.shows(h.from, final.TimeMs) && c.record.shows(h.to, final.TimeMs) {
+			c.handed = append(c.handed, h)
 		}
 	}
 }
