@@ -216,7 +216,7 @@ Its id changed just before it crossed a seam, after an outage of 35 s. Each regi
 (`coastpic faults --outages`, seed 85). [fault-checking.md](fault-checking.md#the-last-check) has a mending that was tried on that run alone.
 
 ## Neighbouring finals showed one vessel, or listed one report, twice
-It happened after outages, and now and then with no fault. Finals are now settled with the neighbours' ([settlement.md](settlement.md), which also lists the five faults of the first version).
+It happened after outages, and now and then with no fault. Finals are now settled with the neighbours' ([settlement.md](settlement.md), which also lists the faults of its first versions).
 
 ## An honest vessel was hidden for minutes, with no fault
 A broadcast that no radar saw was pinned on a dark vessel 1 to 2 km away that had gone the same way for 6 s, and it was never looked at again. It then had no track, and the other vessel had its MMSI.

@@ -53,6 +53,7 @@ An independent reviewer made a build whose regions pick owners at random near se
 | A neighbour got 2.5 s at most | At the full coast the strait fell a minute behind after a power cut. Its neighbours gave up on it, 207 finals were settled otherwise than all the proposals called for, and vessels were lost | One that is on its way gets 30 s |
 | A vessel was restored only if **all** neighbours had answered | The strait's delay left gaps at its neighbours' other seams | Only those that hear the vessel must |
 | One id 600 m apart was left alone | A stray label kept a vessel's id in the next region for 25 s | The track with fewer sources is renamed |
+| One id within 600 m was one vessel | After an outage two regions had that id on different vessels, and one of them was withdrawn: 15 track-seconds missing at the full coast | They must also be within their errors of each other. If not, one is renamed |
 
 ## What is left
 

@@ -212,3 +212,15 @@ func (v views) isDisputed(index int) bool {
 	}
 	return v.finals[index].Proposal().Settle(all).Amends()
 }
+
+func TestOneIDDoesNotMakeOneVesselOfTwoThatAreNear(t *testing.T) {
+	for eastM, twoVessels := range map[string]bool{"5": false, "300": true} {
+		v := hear(sharedCoast(), "a:1,e=-5", "b:1,e="+eastM)
+		west, east := v.finals[0].Proposal(), *v.finals[1].Proposal()
+		east.Vessels = slices.Clone(east.Vessels)
+		east.Vessels[0].ID = west.Vessels[0].ID
+		if s := west.Settle([]*region.Proposal{&east}); (len(s.Renamed) == 1) != twoVessels || (len(s.Withdrawn) == 1) == twoVessels {
+			t.Errorf("with the other %s m east, it settles as %+v", eastM, s)
+		}
+	}
+}

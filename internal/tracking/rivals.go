@@ -82,8 +82,8 @@ func (r *rivals) haveBetterClaimToID(v *ProposedVessel, region int) bool {
 	})
 }
 
-// isSame reports whether two regions mean one vessel: it is in one place, and has one id or half of the
-// labels that either gives it. With fewer, they are two vessels, and a label between them is in doubt.
+// isSame reports whether two regions mean one vessel: it has half of the labels that either gives it, or one id and
+// one place. With fewer labels they are two vessels, and a label between them is in doubt.
 func (v *ProposedVessel) isSame(other *ProposedVessel) bool {
 	const nearM = 2 * coast.StrayM
 	if v.distanceM(other) > nearM {
@@ -95,7 +95,7 @@ func (v *ProposedVessel) isSame(other *ProposedVessel) bool {
 			shared++
 		}
 	}
-	return v.ID == other.ID || 2*shared >= min(v.Fused, other.Fused)
+	return v.ID == other.ID && v.mayBe(other) || 2*shared >= min(v.Fused, other.Fused)
 }
 
 // mayBe reports whether two regions could have one vessel from different sites, as when copies are lost.
