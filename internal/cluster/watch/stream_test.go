@@ -18,11 +18,14 @@ func TestRevisionsComeOnlyOnRequest(t *testing.T) {
 	plain, all := c.watch(c.nodes[3], "regions=r01", ""), c.watch(c.nodes[3], "regions=r01&revisions=all", "")
 	plain.expect("r01", 10, 0)
 	all.expect("r01", 10, 0)
-	for _, cut := range [][2]int{{9, 1}, {0, 10}, {11, 0}} {
+	cuts := [][2]int{{9, 1}, {0, 10}, {11, 0}}
+	for _, cut := range cuts {
 		c.publish(c.replicas(), west, cut[0], cut[1])
-		all.expect("r01", cut[0], cut[1])
 	}
 	plain.expect("r01", 11, 0)
+	for _, cut := range cuts {
+		all.expect("r01", cut[0], cut[1])
+	}
 }
 
 func TestABoxChoosesRegionsAcrossTheAntimeridian(t *testing.T) {
