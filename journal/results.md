@@ -4,8 +4,8 @@ Commit `887e09f`, seeds 4001 to 4005, by `coastpic score --scenario NAME --seeds
 **Each cell is the worst of the five seeds.** Bold is a miss, with the number of seeds that missed. [docs/scoring.md](../docs/scoring.md) defines each measure.
 
 These seeds have been run twice, first at `4f1c449`. The changes since, to seams, silences and doubted broadcasts, moved five cells of these tables, each by 0.01, and no miss came or went.
-Three got worse: `foreign-few`'s area in both revisions, and the final's coverage in `wrong-all`. No run showed an id twice, or a track below the floor. One later change to fusion,
-`f6293fc`, which keeps a young track's name through a silence, has not been run on them.
+Three got worse: `foreign-few`'s area in both revisions, and the final's coverage in `wrong-all`. No run showed an id twice, or a track below the floor. Seven of the scenarios were run a third time at `5c0c82f`, after the settlement of finals and the new rules for courses and false broadcasts: `echo`, `strait`, `coast`, `bay`, `antimeridian`, `wrong-identity` and `wrong-all`.
+No cell moved by more than 0.03, except the doubles of false broadcasts. In `wrong-identity` they are now 1.23% in revision 0 and 1.12% in the final, and in `wrong-all` 1.57% and 1.50%. Those are still misses.
 
 Nothing was tuned on these seeds. Three earlier sets (from 1001, 2001 and 3001) were each given up once one of them had been used to find a bug.
 The worst of five moves a good deal from set to set: in the Solent, missed tracks read 0.41%, 0.85% and now 1.55%. We did not run the older code on these seeds, so that is not known to be chance alone.
@@ -161,6 +161,19 @@ a disk and spoke over loopback. Each cell has the three seeds in order, with the
 
 **Binary clients met every limit. JSON missed two on one seed, narrowly, and late links missed on two seeds.** None of our runs missed a picture, answered `retry` or sent a version back, and every final came within 10.8 s.
 [speed-results.md](speed-results.md#on-one-machine) has every figure of both versions, earlier and longer runs, and separate machines.
+
+After the new schedule of revisions and the settlement of finals, `b1ce4d7` and `5c0c82f` ran in turn in the same way, with late links and ten readers of every revision (seeds 9801 to 9803).
+
+| | limit | `b1ce4d7` | `5c0c82f` |
+| --- | --- | --- | --- |
+| picture p99, ms | 500 | 222, 204, 183 | 176, 193, 165 |
+| latest revision, ms | 2,000 | 1,914, 1,883, 1,890 | 1,313, 1,275, 1,258 |
+| final, median and latest, ms | 12,000 | 10,555 to 10,561; 10,738 | 10,601 to 10,617; 10,752 |
+| acknowledgement p99, ms | 100 | **108,** 67, 72 | 65, 60, 55 |
+| cores | 2 | **2.21, 2.20, 2.18** | 1.99, **2.23, 2.01** |
+| peak MiB | 2,048 | 1,630, 1,637, 1,637 | 1,691, 1,677, 1,690 |
+
+So settling costs a final about 50 ms. The offline figures above are older: three pairs on a busy machine had `fuse` take up to 6% more processor time with the settlement, before a small saving in it.
 
 ### `make bench`, whole
 
