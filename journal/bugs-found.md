@@ -237,3 +237,7 @@ A revision could also hold up the next revision 0 on its stream for 2 s, and one
 They named it differently after an outage, so went by different courses, and neither handed it over. The outage model found it once it struck only some regions, and counted gaps.
 It also found that two courses for one vessel took turns for ever. Reading the code showed that a split began with no courses ([courses.md](courses.md)).
 `TestACourseHoldsWhateverTheOtherRegionCallsTheVessel`, `TestTwoCoursesForOneVesselBecomeOne`, `TestCoursesAreLaidDownAheadOfASplit`.
+
+## One export could lose its turn for ever
+A request waited 3 s for one of two turns, and its next attempt joined the back of the queue. With 16 readers on a slow machine, one got nothing from that node in 90 s (the full coast, seed 9722). We found the cause by reading, and did not reproduce it.
+An export now keeps its place for 20 s while the node keeps up (`TestAnExportKeepsItsPlaceBehindLongOnes`).

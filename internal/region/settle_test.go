@@ -224,3 +224,11 @@ func TestOneIDDoesNotMakeOneVesselOfTwoThatAreNear(t *testing.T) {
 		}
 	}
 }
+
+func TestASettlementThatLeavesAVesselNoSourceWithdrawsIt(t *testing.T) {
+	v := hear(sharedCoast(), "a:1,e=-5", "")
+	own := v.finals[0].Proposal()
+	if v.log(region.Part{Record: region.Record{Settlement: &region.Settlement{TimeMs: own.TimeMs, Yielded: own.Vessels[0].Labels}}}); len(v.finals[0].Tracks()) > 0 {
+		t.Errorf("it shows %+v", v.finals[0].Tracks())
+	}
+}

@@ -96,5 +96,10 @@ func Amend(memory *Memory, second Second, settlement *Settlement) []api.Track {
 			source.yielded = true
 		}
 	}
+	// Only a replica with a corrupt memory could log a settlement that leaves a vessel no source, but every other would have to draw it.
+	for g := range s.vessels {
+		v := &s.vessels[g]
+		v.Shown = v.Shown && slices.ContainsFunc(s.scene.Groups[g].Members, func(i int32) bool { return s.counts(v, i) })
+	}
 	return s.shown()
 }

@@ -3,6 +3,7 @@ package archive
 import (
 	"errors"
 	"testing"
+	"time"
 
 	"coastpic/internal/region"
 )
@@ -85,6 +86,16 @@ func TestReadersBeyondTheBoundAreTurnedAway(t *testing.T) {
 	if _, err := r.Cut(t.Context(), beginMs+1000, 0); !errors.Is(err, ErrBusy) {
 		t.Errorf("got %v, want ErrBusy", err)
 	}
+}
+
+func TestAnExportKeepsItsPlaceBehindLongOnes(t *testing.T) {
+	w := newWorld(t, 1)
+	w.run(15)
+	r := w.replicas[0]
+	for range concurrentExports {
+		time.AfterFunc(maxWaitForTurn+time.Second, r.exporting.await())
+	}
+	r.requireExport(0, endOfTime)
 }
 
 func TestAnExportFindsAReportThatWasLoggedHoursLater(t *testing.T) {

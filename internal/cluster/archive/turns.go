@@ -13,7 +13,9 @@ import (
 // ErrBusy says that to read history now would delay the present.
 var ErrBusy = errors.New("this node has no cores to spare for history: ask again shortly, or ask another node")
 
-const maxWaitForTurn = 3 * time.Second
+// A request waits this long for a turn, and as long again for a core. An export keeps its place in the queue for longer while
+// the node keeps up: those before it take seconds each, and one that was sent to the back again and again might never be served.
+const maxWaitForTurn, maxWaitToExport = 3 * time.Second, 20 * time.Second
 
 // turns bounds how many requests work at once.
 type turns chan struct{}
@@ -27,10 +29,9 @@ func (t turns) await() (done func()) {
 
 // admit is await for a request, which also needs a core that the writers can spare, and gives up.
 func (h *History) admit(request context.Context, t turns) (done func(), err error) {
-	ctx, cancel := context.WithTimeout(request, maxWaitForTurn)
-	defer cancel()
-	select {
-	case t <- struct{}{}:
+	if h.queueFor(request, t) {
+		ctx, cancel := context.WithTimeout(request, maxWaitForTurn)
+		defer cancel()
 		for h.longestDelay() > behindAfter && sleep.For(ctx, lookAgainAfter) {
 			continue
 		}
@@ -38,8 +39,23 @@ func (h *History) admit(request context.Context, t turns) (done func(), err erro
 			return func() { <-t }, nil
 		}
 		<-t
-	case <-ctx.Done():
 	}
 	h.turnedAway.Add(1)
 	return nil, cmp.Or(request.Err(), ErrBusy)
+}
+
+func (h *History) queueFor(request context.Context, t turns) (hasTurn bool) {
+	ctx, giveUp := context.WithTimeout(request, maxWaitToExport)
+	defer giveUp()
+	defer time.AfterFunc(maxWaitForTurn, func() {
+		if t != h.exporting || process.Behind() || h.longestDelay() > behindAfter {
+			giveUp()
+		}
+	}).Stop()
+	select {
+	case t <- struct{}{}:
+		return true
+	case <-ctx.Done():
+		return false
+	}
 }
