@@ -63,7 +63,7 @@ Seeds 107 and 108 ran twice, because we had first put both clusters on the same 
 Somebody who had written neither the service nor the checker ran it on `887e09f`, and again on `f6293fc`, which fixes one of the two bugs that it found.
 **On one machine, at `f6293fc`, all fifteen rows of safety were kept,** under 445 faults, with 8.9 million acknowledged reports and 23,234 finals recomputed.
 **The other bug is not fixed:** it showed a vessel twice for 12 s, once in 42 long outages. And while one machine failed, a late report's revision often took more than its 2 s.
-[On separate machines](#on-separate-machines), at the full coast's load, the rows about seams were **not** kept.
+[On separate machines](#on-separate-machines), at the full coast's load, two runs of four each broke one row.
 
 ### On one machine
 
@@ -106,66 +106,83 @@ Away from faults they were 0.2, 1.8 and 10.8. The only reports refused outside o
 
 ### On separate machines
 
-Somebody else again ran `a68e1bf`, whose service is that of `f6293fc`, on three clusters side by side. Each had three virtual machines of 4 cores, and `coastpic check` on a fourth: the full coast, 400 consoles and one of revisions.
-**Twelve rows of safety were kept in all six runs:** no report was lost or logged twice, the replicas agreed, and every final recomputed. **The three rows about seams were not: four runs broke one or more, and two showed a vessel twice after an outage.**
-No cluster collapsed, as those of four cores had [before](#the-full-coast-on-446813c-and-3849910). But these machines were also quicker ([speed-results.md](speed-results.md#on-three-separate-machines)).
+Somebody else again ran `5c0c82f` on two clusters side by side. Each had three virtual machines of 4 cores, and `coastpic check` on a fourth: the full coast, 400 consoles and one of revisions.
+The hosts stole 0.03 to 0.11 of a core from each node. Such machines differ in speed by up to two times, so comparisons between days are rough.
 
-| faults | seed | acknowledged reports | finals recomputed | an id twice | a vessel twice | a report in two regions | sent within 8 s, not accepted |
-| --- | --- | --- | --- | --- | --- | --- | --- |
-| 21, one machine at a time | 9511 | 67.1 million | 9,028 | 0 | 0 | 0 | 0 |
-| | 9512 | 67.7 million | 9,027 | 0 | 0 | **2** | 0 |
-| | 9513 | 67.2 million | 9,028 | 0 | 0 | 0 | 0 |
-| 29, overlapping | 9521 | 53.4 million | 7,907 | 0 | **9** | **9** | 4.3 million |
-| | 9522 | 54.9 million | 7,907 | 0 | 0 | **21** | 4.1 million |
-| | 9523 | 53.3 million | 7,907 | **1** | **7** | **244** | 3.8 million |
+**Fourteen rows of safety were kept in all four runs:** no report was lost or logged twice, the replicas agreed, every final recomputed, and none showed an id, a vessel or a report twice.
+**Two runs each broke one other row.** No later commit has been run on separate machines.
 
-The breaks are counted in track-seconds, of 6.8 million in each of the first three runs and 5.9 million in each of the others. The checker prints five for each row. **None is fixed, and we have not traced their causes.**
+| faults | seed | acknowledged reports | finals recomputed | of those, amended | sent within 8 s, not accepted | safety |
+| --- | --- | --- | --- | --- | --- | --- |
+| 21, one machine at a time | 9711 | 66.7 million | 9,075 | 116 | 0 | kept |
+| | 9712 | 66.4 million | 9,026 | 224 | 0 | **a vessel missing at a seam for 8 s** |
+| 29, overlapping | 9721 | 54.6 million | 7,908 | 35 | 4.6 million | kept |
+| | 9722 | 54.7 million | 7,906 | 27 | 4.5 million | **one node did not give one export in 90 s** |
 
-- **One vessel under two ids,** at one position and on the same 8 or 9 labels: in seed 9521 from the second in which all nodes were started again, and in 9523 from 5 s after another such start. One more of 9523's was two tracks 200 m apart that shared one label of two, and may be two vessels.
-- **The id twice** was in a second whose final fell due during the first power cut. The run had only just begun, so the vessel probably had no course yet.
-- **A report in two regions** was that same double in seed 9521. All that were printed from the other runs were [the other sort](#one-vessel-under-two-ids): two vessels about 20 to 45 m apart, which shared one report of ten or more.
+- **The missing vessel was taken for a disguise, by one region of two.** We replayed both regions' history. Its owner took its broadcast for the false position of a dark track 1.9 km away, and so hid it and listed its labels with that track.
+  But the dark track was the neighbour's to show, and the neighbour drew no such conclusion. It had ceded the vessel, and a settlement does not restore one that its owner hides. So nobody showed it, for 3 s and then for 5.
+  The owner gave that dark track a second broadcast too, with another MMSI, so it was wrong about one at least. No report or copy had been lost, so this probably needs no fault. **It was not fixed when we ran it, nor in `6fb78dd`.**
+- **The export was whole, and its reader was probably starved.** Asked again after the run, that node gave it in 0.6 s, with the same bytes as its peers. It had turned away 430 requests for history as the checker read 16 regions at once.
+  A request waited 3 s for one of two turns, and then went to the back of the queue. We found that by reading. In the next runs nodes turned away up to 4 requests a second while their writers were not behind at all, which fits.
+  `6fb78dd` lets an export keep its place.
+
+Before the settlement, `a68e1bf` had the same faults on three clusters. Four of its six runs broke a row about doubles: an id twice in 1 track-second, a vessel twice in 16, and a report in two regions in 276, of 38 million.
+These four had none in 25 million. The row of gaps did not exist then.
 
 #### One machine at a time
 
 Each cluster had 21 faults, 22 s or more apart, and none lasted over 6 s. This is the worst of each kind in each cluster, in seconds. The limits are 2 for a picture, 2 for a revision and 12 for a final.
 
-| fault | picture | revision | final, of all three |
-| --- | --- | --- | --- |
-| none in the last 20 s | 1.56, 1.61, 1.61 | **8.0, 8.4, 8.3** | 11.0 |
-| kill | 1.24, 1.41, 1.41 | **5.2, 5.9, 5.9** | 10.9 |
-| orderly restart | 1.07, 0.89, 1.15 | **5.2, 4.0, 4.8** | 10.9 |
-| power loss | 1.18, 1.68, 1.71 | **6.4, 6.5, 8.3** | 11.8 |
-| freeze | **2.74**, 1.50, 1.48 | **6.7, 6.1, 3.3** | 10.9 |
-| cut off from everybody | **2.04**, 1.46, 1.56 | **9.4, 4.3, 7.7** | 11.3 |
-| cut off from its peers | 1.42, 1.40, **2.05** | **5.0, 6.0, 9.2** | 11.1 |
-| unheard by its peers | 0.73, 0.72, 0.87 | **3.1, 3.1, 3.0** | 10.9 |
-| deaf to its peers | 1.64, 1.69, 1.76 | **6.9, 8.5, 9.3** | 11.0 |
-| delay and loss | 1.10, 1.46, 0.68 | **5.9, 6.3, 2.9** | 10.9 |
-| slow disk | 1.17, 0.99, 1.04 | **5.2, 5.2, 2.4** | 11.0 |
-| full disk | 0.92, 1.31, 0.61 | **4.2, 6.3, 2.3** | 10.9 |
-| damaged file | **2.02**, 1.59, 1.84 | **11.2, 7.1, 8.4** | 11.0 |
-| empty disk | 1.99, 1.07, 1.96 | **10.6, 5.3, 8.9** | 11.0 |
-| clock ahead or behind | 1.33, 1.78, 1.60 | **6.7, 8.8, 8.8** | 10.9 |
+| fault | picture | picture, at an ordinary console | revision | final |
+| --- | --- | --- | --- | --- |
+| none in the last 20 s | 1.10, 1.18 | 0.97, 0.63 | **5.0**, **5.5** | 10.99, 10.94 |
+| kill | 1.03, 1.23 | 1.03, 0.68 | **6.1**, **4.8** | 11.09, 10.87 |
+| orderly restart | 0.98, 1.03 | 0.75, 0.63 | **4.9**, **4.5** | 10.93, 10.99 |
+| power loss | 1.45, 1.12 | 1.40, 1.12 | **5.7**, **6.7** | 11.02, 11.22 |
+| freeze | 0.90, 1.78 | 0.88, 1.55 | **4.8**, **4.6** | 10.99, 11.33 |
+| cut off from everybody | 1.71, 1.54 | 1.71, 1.54 | **5.1**, **4.1** | 11.00, 10.98 |
+| cut off from its peers | 1.44, 1.41 | 1.09, 1.03 | **6.8**, **6.9** | 11.27, 11.02 |
+| unheard by its peers | 1.65, 0.87 | 1.65, 0.71 | **3.1**, **4.8** | 11.71, 10.87 |
+| deaf to its peers | 1.24, 1.59 | 1.24, 1.21 | **6.6**, **6.5** | **12.01**, 11.04 |
+| delay and loss | 1.06, 1.08 | 1.01, 0.69 | **4.5**, **6.2** | 11.00, 10.98 |
+| slow disk | 1.56, 1.68 | 1.00, 0.69 | **5.4**, **10.6** | 10.85, 10.99 |
+| full disk | 1.05, 1.12 | 0.86, 0.93 | **5.1**, **4.1** | 10.97, 11.11 |
+| damaged file | 0.94, 0.74 | 0.68, 0.74 | **5.1**, **4.6** | 11.05, 11.00 |
+| empty disk | 0.98, 1.19 | 0.98, 0.97 | **4.9**, **4.8** | 11.01, 10.95 |
+| clock ahead | 0.52, 0.85 | 0.52, 0.59 | 1.7, **4.4** | 10.93, 10.93 |
+| clock behind | 1.86, 1.56 | 0.92, 0.55 | **7.2**, **5.4** | 10.95, 10.83 |
 
-- **No second was skipped, and every report that was sent within 8 s was accepted,** though 1.6% of attempts got `retry` first.
-- **Pictures: 7 of 655,635 took over 2 s,** all the strait's, and each in a different second. Their p99 was 0.69 s at most. We take them for the one console that read every revision, but the record does not say which it was.
-- **Revisions missed their 2 s in 1,257 of 1,689 seconds,** and took up to 2.25 s even before the first fault. A node that is short of cores spares a stream the revisions that are already late ([short-of-cores.md](short-of-cores.md)), so a report can wait for a much later one.
-  We think that this is the cause. The delays outlasted each fault, so the column says little about any one kind.
-- **Finals** are given as they could first be had from any node. The load's own reader waited **over 12 s for 4 of 26,160,** and 13.0 s at most.
-- **Memory passed its 2 GiB** on eight nodes of nine, and reached 3.4 GiB. That is each node's peak since its last restart.
+- **No second was skipped, and every report that was sent within 8 s was accepted,** though 1.8% of attempts got `retry` first. Every handover reached its region.
+- **All 437,090 pictures came within 2 s,** with a p99 of 0.74 s. On `a68e1bf`, 7 of 655,635 did not, and the worst took 2.7 s.
+- **Revisions missed their 2 s in 549 of 1,129 seconds,** or 49%, and in one cluster took 5.5 s before the first fault. On `a68e1bf` it was 74%, and up to 11.2 s.
+  The nodes were about 80% busy, and a busy node leaves revisions out ([revisions.md](revisions.md)). So the column says little about any one kind of fault.
+- **One final was 13 ms late.** They are given as they could first be had from any node. The load's own reader waited **over 12 s for 7 of 17,440,** and 12.4 s at most.
+- **Memory passed its 2 GiB** on four nodes of six under the load, and reached 3.4 GiB, as before. The other two had been restarted a minute earlier, and passed it while the checker read their history.
+  That is each node's peak since its last restart. After the overlapping faults and that reading it was 3.0 to 3.1 GiB on all six.
 
 #### Overlapping faults
 
 These took power from all nodes three times, killed them all once, cut them three ways, and struck one node while another was down or catching up. Nothing was acknowledged in the 14 seconds of each run that certainly had no majority.
-Every node recovered unaided, under the load. The reports that were not accepted were all sent during or just after faults that overlapped, came seconds apart, or struck every node. From 3,600 to 4,600 copies in each run did not reach a neighbour in time.
+Every node came back unaided, under the load. A restarted node's replica of the strait was current after 3 to 22 s, or 44 s with an empty disk. Some 3,500 and 2,400 copies did not reach a neighbour in time, nor 3% of the handovers.
 
 | outage | the last console's longest wait for a picture, in each cluster, in seconds |
 | --- | --- |
-| power lost on all for 4 s, early in the run | 9.4, 8.9, 9.6 |
-| the same for 3 s, and one node killed 5 s later | 19.3, 13.6, 15.0 |
-| all killed for 5 s | 12.8, 14.3, 15.9 |
-| power lost on all for 5 s, during a partition | 15.1, 16.5, 18.3 |
-| cut three ways for 7 s | 9.9, 10.4, 9.4 |
+| power lost on all for 4 s, early in the run | 9.9, 11.6 |
+| the same for 3 s, and one node killed 5 s later | 13.8, 17.5 |
+| all killed for 5 s | 12.3, 14.1 |
+| power lost on all for 5 s, during a partition | 14.1, 15.3 |
+| cut three ways for 7 s | 10.7, 10.8 |
+
+On `a68e1bf` those waits were 9 to 19 s. **Slower machines do far worse.** The developer of the settlement had run these same faults three times, with seed 9621, on one slow cluster:
+
+| commit | accepted reports | safety |
+| --- | --- | --- |
+| `b1ce4d7`, before the settlement | 37.7 million | not known: it was stopped before its audit |
+| `d4ea3ee` | 30.3 million | **an id twice in 25 track-seconds, and 23 s of gaps at a seam** |
+| `089db2f` | 37.7 million | no double, but **15 s of gaps,** from two vessels that were given one id. `9f710a5` mends that |
+
+The two clusters above accepted 51.8 million each. On the slow one, old and new builds alike needed **up to two minutes** to recover when outages of all nodes came close together,
+since a restart replays all that history's writer had not yet closed. `5c0c82f` has not been run on machines that slow.
 
 ### Tests that had failed once
 
