@@ -241,3 +241,7 @@ It also found that two courses for one vessel took turns for ever. Reading the c
 ## One export could lose its turn for ever
 A request waited 3 s for one of two turns, and its next attempt joined the back of the queue. With 16 readers on a slow machine, one got nothing from that node in 90 s (the full coast, seed 9722). We found the cause by reading, and did not reproduce it.
 An export now keeps its place for 20 s while the node keeps up (`TestAnExportKeepsItsPlaceBehindLongOnes`).
+
+## A broadcast was hidden behind a vessel that another region showed
+One region took it for the disguise of a dark vessel 1.9 km off, in its neighbour's waters. The neighbour did not, so nobody listed it, for 8 s (the full coast, seed 9712; it needs no fault).
+It is now hidden only by a region that shows the sender too (`TestABroadcastIsNotHiddenBehindAVesselThatAnotherRegionShows`).

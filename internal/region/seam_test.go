@@ -195,3 +195,23 @@ func TestAnIDOutlastsASilenceButNotAReusedLabel(t *testing.T) {
 		}
 	}
 }
+
+// The eastern region takes a broadcast in its waters for the disguise of a dark vessel in the western's, which may think otherwise.
+func TestABroadcastIsNotHiddenBehindAVesselThatAnotherRegionShows(t *testing.T) {
+	c := coast.Coast{Bounds: coast.Bounds{West: -2, South: 49, East: 0, North: 51}, SitesPerRegion: 2, Sites: []coast.Site{
+		{ID: "a", Kind: coast.Radar, Lat: originLat, Lon: -1.1, RangeM: 30_000}, {ID: "b", Kind: coast.Radar, Lat: originLat, Lon: -0.9, RangeM: 30_000},
+		{ID: "ais", Kind: coast.AIS, Lat: originLat, Lon: -0.8, RangeM: 50_000}, {ID: "idle", Kind: coast.AIS, Lat: originLat, Lon: -1.2},
+	}}
+	east := region.New(coast.NewLayout(c), 1)
+	for second := range int64(60) {
+		for _, heard := range [][2]string{{"a", "1,e=-900,vn=5"}, {"b", "1,e=-880,n=15,vn=5,sigma=14"}, {"ais", "1,e=700,vn=5,mmsi=1"}} {
+			scan := &api.Scan{Site: heard[0], TimeMs: epochMs + 1000*second, Tracks: []api.Report{parseReport(heard[1], float64(second))}}
+			_, cuts := east.Apply(scan.TimeMs, region.Record{Scan: scan, Copy: true})
+			for _, cut := range cuts {
+				if tracks := cut.Proposed().Tracks; cut.TimeMs > epochMs+10_000 && (len(tracks) != 1 || tracks[0].Flags&api.Disputed == 0 || tracks[0].Cov[0] < 500*500) {
+					t.Fatalf("revision %d of second %d shows %+v", cut.Revision, (cut.TimeMs-epochMs)/1000, tracks)
+				}
+			}
+		}
+	}
+}

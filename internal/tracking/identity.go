@@ -80,15 +80,25 @@ func (s *step) checkBroadcasts() {
 		}
 		s.holdDoubt(v)
 		if found {
-			host := &s.vessels[sender]
-			host.MMSI, host.disowned = group.MMSI, append(host.disowned, group.Members...)
-			if v.Shadow != host.ID {
-				v.Shadow, v.ShadowSinceMs = host.ID, 0 // it was that vessel's own broadcast, and need keep no station
-			}
-			v.Shown, v.disguise = false, true
-			v.DoubtedMs, v.DoubtedM2 = s.TimeMs, reachM2(s.scene.Groups[sender].From(&group.Point, group.Scale))
+			s.pin(g, sender)
 		}
 	}
+}
+
+// pin lists a broadcast with the vessel that sends it. If that is another region's to show, which may not think
+// so, the broadcast stays in the picture, with an ellipse that reaches the sender.
+func (s *step) pin(g, sender int32) {
+	v, host, group := &s.vessels[g], &s.vessels[sender], &s.scene.Groups[g]
+	if host.MMSI = group.MMSI; v.Shadow != host.ID {
+		v.Shadow, v.ShadowSinceMs = host.ID, 0 // it was that vessel's own broadcast, and need keep no station
+	}
+	v.DoubtedMs, v.DoubtedM2 = s.TimeMs, reachM2(s.scene.Groups[sender].From(&group.Point, group.Scale))
+	if v.Shown && !host.Shown {
+		v.doubtM2 = max(v.doubtM2, v.DoubtedM2)
+		return
+	}
+	host.disowned = append(host.disowned, group.Members...)
+	v.Shown, v.disguise = false, true
 }
 
 // hasLeftStation reports whether a dark track that was taken for the sender only because it kept station no longer does.
