@@ -199,8 +199,10 @@ func TestAnIDOutlastsASilenceButNotAReusedLabel(t *testing.T) {
 // The eastern region takes a broadcast in its waters for the disguise of a dark vessel in the western's, which may think otherwise.
 func TestABroadcastIsNotHiddenBehindAVesselThatAnotherRegionShows(t *testing.T) {
 	c := coast.Coast{Bounds: coast.Bounds{West: -2, South: 49, East: 0, North: 51}, SitesPerRegion: 2, Sites: []coast.Site{
-		{ID: "a", Kind: coast.Radar, Lat: originLat, Lon: -1.1, RangeM: 30_000}, {ID: "b", Kind: coast.Radar, Lat: originLat, Lon: -0.9, RangeM: 30_000},
-		{ID: "ais", Kind: coast.AIS, Lat: originLat, Lon: -0.8, RangeM: 50_000}, {ID: "idle", Kind: coast.AIS, Lat: originLat, Lon: -1.2},
+		{ID: "a", Kind: coast.Radar, Lat: originLat, Lon: -1.1, RangeM: 30_000},
+		{ID: "b", Kind: coast.Radar, Lat: originLat, Lon: -0.9, RangeM: 30_000},
+		{ID: "ais", Kind: coast.AIS, Lat: originLat, Lon: -0.8, RangeM: 50_000},
+		{ID: "idle", Kind: coast.AIS, Lat: originLat, Lon: -1.2},
 	}}
 	east := region.New(coast.NewLayout(c), 1)
 	for second := range int64(60) {
