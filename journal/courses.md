@@ -93,3 +93,5 @@ Handovers, silences and courses now recognise and rename a vessel by one piece o
 - A lost receipt for a first or changed course can still leave two regions at odds. We take that to be why one vessel in `seams`, seed 11, was disowned for 47 s, but did not trace it.
 - An id can be on two vessels until a handover gets through: for 19 s at the longest.
 - Where a vessel passes 300 m outside its course's region, two regions with different reports may differ for a second or two.
+
+A later sweep without faults, of `wrong-identity` in regions of three sites, found one id twice in revision 0 for 6 s on one seed of sixteen (seed 2). It was one vessel, on a seam, and its finals were right. The older courses did not double it. We have not traced it.
