@@ -213,7 +213,7 @@ one vessel twice, for 2 s (`coastpic faults --outages --splits`, seed 82). A tra
 
 ## Two regions swapped their names for a vessel
 Its id changed just before it crossed a seam, after an outage of 35 s. Each region then took the other's name from a handover 10 s old, and went by that name's course: the vessel was in no final for 4 s, and in two for 12
-(`coastpic faults --outages`, seed 85). [fault-checking.md](fault-checking.md#the-last-check) has a mending that was tried on that run alone.
+(`coastpic faults --outages`, seed 85). Finals are now [settled](settlement.md), and [courses](courses.md) go by labels.
 
 ## Neighbouring finals showed one vessel, or listed one report, twice
 It happened after outages, and now and then with no fault. Finals are now settled with the neighbours' ([settlement.md](settlement.md), which also lists the faults of its first versions).

@@ -3,106 +3,56 @@
 The checker and the faults were written from the contract and the public interface, apart from the service. [docs/promises.md](../docs/promises.md)
 says what is checked and how to run it. This is what was run, what it found, and where the checker itself was wrong. The newest comes first.
 
-## While the settlement was built
-
-Somebody who wrote none of the service closed some blind spots of the checker, and then struck the [settlement](../docs/settlement.md), the new courses and the new schedule of revisions as each came in.
-**No version had two contents, no final showed a vessel twice, and no acknowledged report was lost in a whole cluster.** But a split could leave a cluster stuck for good, the first fix for that lost records, and finals had gaps beside a region that was down.
-
-### A row for gaps
-
-The difficulty is to tell a gap at a seam from an outage, and from the tracker's own misses. We follow a vessel by its labels, not by the simulator's truth, which would have cost memory for every report.
-In twelve offline runs of *seamy* with 1,200 vessels (3.8 million final track-seconds; eight runs had silences of 2 to 30 s), vessels were left out for 257 s while a sure site reported them steadily.
-For 7 s that was at a crossing, once with no silence at all. The other 250 were far from any seam, and each had another track within 250 m: the tracker had taken two vessels for one.
-A harbour on a seam would have failed every run, so a gap within one region counts only if nothing else is within 300 m. At the full coast the new rows take 5 s for 3 million track-seconds.
-
-In revision 0, a quarter of a small run's first ids changed at 8 s of age, with no `was`, probably as the slowest site's first scan came. The contract allows a change in a track's first seconds, so only ids over 10 s old are counted.
-
-### Every run
-
-Each cluster had two cores. In ordinary runs a settlement hardly ever changes a final, so they would say little about it. So we also made a **quarrelling** build, in which a region picks a random owner for every vessel
-within 150 m of a seam, in two seconds of three. From 15 to 50% of its finals are amended.
-
-| commit | seed | nodes | traffic and faults | faults | finals amended | safety |
-| --- | --- | --- | --- | --- | --- | --- |
-| `c286462` | 95 | 3 | seamy, long outages | 6 | | kept |
-| about `7169f34` | 97 | 5 | seamy | 17 | | kept |
-| `ac33440` | 98 | 3 | seamy, leaders | 30 | | kept |
-| | 99 | 3 | seamy, long outages | 6 | | kept |
-| `900681c` | 101 | 5 | seamy, outages | 12 | | **a gap of 4 s** |
-| `3ff497d`, quarrelling | 102 | 3 | seamy | 36 | 830 | a gap of 1 s |
-| | 103 | 3 | splits, JSON clients | 13 | 228 | **never recovered,** and so gaps, and settlements that could not be checked |
-| | 104 | 5 | seamy, outages | 12 | 751 | 37 s of gaps |
-| | 105 | 3 | seamy, long outages | 6 | 848 | 4 s of gaps |
-| `d4ea3ee` | 106 | 3 | seamy | 36 | 0 | kept |
-| | 108 | 3 | seamy, leaders | 11; 30 | 0 | **not ready in 90 s;** kept |
-| `d4ea3ee`, quarrelling | 107 | 3 | splits, JSON clients | 18; 30 | 348; 389 | **not ready in 90 s,** and 17 s of gaps; kept |
-| | 109 | 5 | moves | 24 | 394 | 10 s of gaps |
-| `170c0ea` | 103 | 3 | splits, JSON clients | 26 | 0 | kept |
-| `089db2f` | 110 | 3 | seamy, long outages | 6 | 5 | kept |
-| | 101 | 5 | seamy, outages | 12 | 74 | **a gap of 3 s** |
-| `f26c0e5` | 103 | 3 | splits, JSON clients | | | **never recovered,** as before. We stopped it after three minutes without a leader |
-| `f26c0e5`, quarrelling | 111 | 3 | splits | 26 | 200 | kept |
-| `7e87294` | 103 | 3 | splits, JSON clients | 26 | 13 | kept |
-| | 112 | 3 | splits | 28 | 12 | kept |
-
-Seeds 107 and 108 ran twice, because we had first put both clusters on the same two cores by mistake. Two more runs, of seed 96, had a planted bug ([below](#reviews-of-the-tests)).
-
-- **A region was left a vessel while it was down** (seed 101). A course crossed into a region that had had no majority for 10 s, and so had lost the track. Its neighbour could not restore the vessel without its word.
-  `0dc9908` mends that for a vessel in the neighbour's own waters. The second run found one that had sailed into the other's, which `a2b98a0` is for. We did not run that.
-- **A new log could not elect a leader** (seed 103). It was made while one node was cut off, and another then lost its disk. JetStream ignores the vote of an empty log, and the emptied node waited at the gate for a write in it.
-  Since `37163bd` a split waits until all replicas have its log.
-- **The first fix for that lost acknowledged records.** `170c0ea` let an empty log's vote count. But an emptied node can pass the gate without knowing of a new log, and two empty logs then outvote the whole one.
-  We froze that one at the right moment, and lost all 20 records in 4 runs of 24, on the log alone. `f26c0e5` took it back. The cluster's own run had passed.
-- **Patience ran out during an outage** (seed 105), so regions settled without each other as soon as they could log. And a vessel that its owner had not confirmed was not restored (seeds 102 and 105). `5e2aca8` addresses both.
-  We did not trace the gaps of seeds 104 and 109, in which single regions were down for up to 25 s.
-- **The count of handovers was wrong under splits** in the last three runs: it took in the empty ones of a region that did not exist yet. It fails only `--leaders`, which had no splits, and now leaves those out.
-- In seed 106 and the second run of 108, with the new schedule, each of the faults that struck one machine alone met every deadline. With the old one, seed 98's revisions took 2.8 s.
-
 ## The last check
 
-Somebody who had written neither the service nor the checker ran it on `887e09f`, and again on `f6293fc`, which fixes one of the two bugs that it found.
-**On one machine, at `f6293fc`, all fifteen rows of safety were kept,** under 445 faults, with 8.9 million acknowledged reports and 23,234 finals recomputed.
-**The other bug is not fixed:** it showed a vessel twice for 12 s, once in 42 long outages. And while one machine failed, a late report's revision often took more than its 2 s.
+Somebody who had written neither the service nor the checker ran it on `5c0c82f`, and again after each of two later fixes.
+**On one machine, at `07c490e`, all sixteen rows of safety were kept,** under 336 faults, with 4.1 million acknowledged reports and 13,662 finals recomputed. ANEES was never above 0.42.
+The two commits before it had 828 faults more, and broke a row only in a run in which most clocks were wrong. A build made to quarrel had gaps in long partitions. Revision 0 is still not exact at seams, and revisions are sometimes late.
 [On separate machines](#on-separate-machines), at the full coast's load, two runs of four each broke one row.
 
 ### On one machine
 
-Each cluster had two or three cores of a shared machine, and its nodes' file systems were in memory. *Seamy* is a strait of 250 to 400 vessels among 200 others, with two sites to a region.
+Each cluster had two or three cores of a shared machine. *Seamy* is a strait of 250 to 400 vessels among 200 others, with two sites to a region.
+In ordinary runs a settlement seldom changes a final, so they say little about it. In the **quarrelling** build a region picks a random owner for every vessel within 150 m of a seam, in two seconds of three, and 40 to 60% of the finals are amended.
+Each cell gives the seed and the number of faults, and every row of safety was kept unless it says otherwise.
 
-| nodes | traffic and faults | `887e09f`: seeds, faults | safety | `f6293fc`: seeds, faults | safety |
-| --- | --- | --- | --- | --- | --- |
-| 3 | `make faults` | 1 to 6, 242 | kept | 1 to 6, 242 | kept |
-| 3 | splits, JSON clients | 81, 36 | kept | 88, 38 | kept |
-| 3 | seamy | 79, 31 | kept | 91, 30 | kept |
-| 3 | seamy, leaders | 84, 40 | kept | 93, 36 | kept |
-| 3 | long outages, splits | 82, 6 | **a vessel twice for 2 s** | 82, 6 | kept |
-| 3 | seamy, long outages | 77 and 85, 12 | **85: a vessel twice for 12 s** | 77, 85 and 94, 18 | kept |
-| 5 | seamy | 80, 22 | kept | 92, 24 | kept |
-| 5 | seamy, leaders | 87, 36 | kept | | |
-| 5 | splits and moves | 83 and 86, 51 | kept | 89 and 90, 51 | kept |
+| nodes | traffic and faults | `5c0c82f` | `6fb78dd` | `07c490e` |
+| --- | --- | --- | --- | --- |
+| 3 | `make faults` | 1 to 6, 242 | 1 to 6, 242 | 1 to 6, 242 |
+| 3 | as one cluster of those | 24, 38: **revisions cut early** | | |
+| 3 | splits, JSON clients | 103, 26; 121, 26 | 103, 26 | 103, 26 |
+| 3 | seamy | 115, 36 | 126, 37 | |
+| 3 | seamy, leaders | 114, 30 | 122, 30 | 129, 30 |
+| 3 | seamy, long outages | 116, 6 | 123, 6 | |
+| 5 | seamy, outages | 101, 12 | 101, 12 | 101, 12 |
+| 5 | splits and moves | 113, 26 | | 127, 26 |
+| 5 | moves; no split took effect unasked | 119, 26 | | |
+| 5 | seamy, cut in two for 12 to 30 s | 120, 7 | | |
+| 3 | quarrelling, seamy | 117, 36 | 125, 36 | 128, 36 |
+| 3 | quarrelling, seamy, long outages | 118, 6 | | |
+| 5 | quarrelling, seamy, cut in two for 12 to 30 s | | 124, 7: **14 s of gaps** | |
 
-That is every run that was made. On `f6293fc`, 11 splits took effect and 3 replicas moved. ANEES was never above 0.49.
+That is every run, but for two that we stopped after 19 s, having started six clusters on the cores of one. The long cuts in two are not among the checker's own faults: we lengthened its partition for those two runs.
 
-- **Seed 82 is fixed.** A track was 4 s old when the outage began. It had been handed over, but was too young for its own region to keep its name, so the two regions came to show it under different ids and rules.
-  With `f6293fc`, that run's own history shows it once.
-- **Seed 85 is not fixed,** though it passed the second time: a seed does not fix how processes interleave, and the first run's history still shows the vessel twice under `f6293fc`.
-  After an outage of 35 s, a coasting track was merged into a new one just before it crossed. Handovers are 10 s old, and a region that does not show a vessel takes whatever name it is handed, so the two regions **swapped names.**
-  Each went by its own name's course: neither showed the vessel for 4 s, and both for 12, until the older name won.
-  If a vessel never takes back a name that it gave up within 20 s, that history shows it once in every second. We did not keep that change, having tried it on nothing else.
-- **Leaders were struck as they handed over** (`--leaders`): killed, frozen or cut off within 80 ms of a final that has handovers. In seed 87 we also read the logs, four minutes in.
-  None of 1,848 handovers was missing or lacked its receipt. 135 were logged over 0.6 s after their final, as a follower's are, and the latest after 1.6 s of the 10 allowed.
-- **Restarted nodes know repeats.** From 150 s into a run, `TestALateRestartStillKnowsRepeats` kills one node or all, with the ledgers whole, gone or cut short, and at once sends each the last two minutes again, partly altered.
-  On each commit, all of its 5,300 scans got the right `duplicate`, `conflict` and `late`. The checker's own repeats are too few, and never older than 100 s.
+- **Seeds 101 and 103 had failed** [before](#while-the-settlement-was-built), and now passed each time.
+- **Seed 24 fails, as it always has,** with 1,637 breaches. The one that is printed was cut while two clocks of three were 0.4 s ahead. We agree that this cannot be promised: the contract goes by the log's clock,
+  and two clocks that step together look just like two that have been put right. The checker goes by its own, and we left it strict.
+- **Seed 124 shows a known limit.** All five gaps that are printed fell due during a partition. In the first, a region gave up on its neighbour, and so could not restore a vessel that each had left to the other.
+  Neither long partition doubled a vessel in a final, but [nothing rules that out](../docs/promises.md#3-one-picture-which-only-moves-forward).
+- **Revision 0 is not exact,** though the contract asks it to be. In the real build it showed a vessel or an id twice only with five nodes, under outages or long cuts, for up to 8 track-seconds of 84,000. It left one out at a seam for up to 9 of 97,000.
+- **Ids change without `was` after long outages:** up to 128 times in a run in revision 0, and 59 times in finals (seed 123). The contract does not allow that either, and the checker only counts it.
 
-The worst delays while one machine alone failed, on either commit, in seconds. The limits are 2, 2 and 12.
+The worst delays while one machine alone failed, in the real build, in seconds. The limits are 2, 2 and 12.
 
 | | picture | revision | final |
 | --- | --- | --- | --- |
-| `make faults` | 1.6 | **2.6** | 11.7 |
-| leaders killed, frozen or cut off as they hand over, seamy | 1.1 | **3.0** | 11.4 |
-| all other runs; the worst picture and revision were under delay and loss | **2.1** | **4.7** | 11.3 |
+| `make faults`: the best of the three runs | 1.2 | 1.9 | 11.7 |
+| and the worst | 1.5 | **2.8** | **12.1** |
+| leaders struck as they hand over; splits | 1.1 | 1.7 | 11.4 |
+| seamy, 500 vessels | 1.1 | **7.5** | 11.1 |
 
-Away from faults they were 0.2, 1.8 and 10.8. The only reports refused outside outages and overlapping faults were sent in the second before an outage.
+Faults follow each other within seconds, and a delay is charged to the one in force when it becomes a miss. Most of the late revisions were left over from an outage or a slow disk just before. One of 7.5 s was not: it came in a flapping partition (seed 115).
+The only reports refused while one machine alone failed had been sent in the two seconds before an outage.
 
 ### On separate machines
 
@@ -186,16 +136,9 @@ since a restart replays all that history's writer had not yet closed. `5c0c82f` 
 
 ### Tests that had failed once
 
-`make test` passed on a fresh clone of `887e09f` in 6 min 7 s, on four cores, with Go's caches warm. Three tests had each failed on a machine at a load of 100, so we ran them again and kept all output.
-
-| test | in memory, on one core or two, with and without busy loops | on a disk, on two cores with 6 or 16 busy loops |
-| --- | --- | --- |
-| `TestASnapshotThatCannotBeReadIsSetAsideWithItsRaftLog`, since its fix | 16 of 16 passed | 24 of 24, under the race detector |
-| `TestEveryNodeIsReplacedWhileSitesReport` | 12 of 12 | 12 of 12 |
-| `TestARegionSplitsWhileNodesDie` | 12 of 12 | **11 of 12** |
-
-That failure was one id twice in revision 0, in the very second in which a node was killed. By the clock, a vessel was then 2 m from the seam, and its id was about 16 s old, so that it had no course yet.
-This is a [known limit](../docs/promises.md#3-one-picture-which-only-moves-forward), and against the contract, so the test stays as it is. Its vessels sail from before the program is built, so a machine's speed decides which seconds they cross in.
+`TestARegionSplitsWhileNodesDie` had failed once in 24 runs on starved cores, at `887e09f`: a vessel 2 m from the seam, which had no course yet, was twice in revision 0. The test stayed as it was, and [courses](courses.md) changed.
+At `5c0c82f` it passed 12 times of 12, two at a time on two cores with six busy loops. That is too few to show that it is cured.
+Two other tests, of an unreadable snapshot and of replacing every node, had each failed once at a load of 100, and then passed 40 and 24 times on starved cores at `887e09f`.
 
 ### What is promised, and what the checker cannot see
 
@@ -205,8 +148,8 @@ We listed the promises afresh, from the five, the contract and the documents.
 | --- | --- | --- |
 | 1. Saved means durable | every acknowledged report is in the export, and in the margins; none is acknowledged without a majority | a disk that lies about `fsync` |
 | 2. At most once | one accepted line for each identity; a refused report in no picture; `conflict`, `late` and `invalid` have a cause | a repeat over 100 s old; an altered repeat that is called `late` and not `conflict`. The test above sees both |
-| 3. One picture | one content for a version, on every node and in history; finals recompute; no stream goes back | tracks in the compact stream. The recomputation uses the service's own code and the handovers as logged, so a handover with the wrong content passes; a missing one is counted |
-| The regions show each vessel once | no id, vessel or report in two regions' **finals**, and since `c286462` none missing at a seam | doubles and gaps in revision 0, which are only counted, and in later ones; a vessel that is never shown again; two ids that share no label |
+| 3. One picture | one content for a version, on every node and in history; finals recompute; no stream goes back | tracks in the compact stream. The recomputation uses the service's own code and the handovers as logged, so a handover with the wrong content passes; a missing one is counted. So is a settlement that did not hear every neighbour |
+| The regions show each vessel once | no id, vessel or report in two regions' **finals**, and since `c286462` none missing at a seam | doubles and gaps in revision 0, which are only counted, and in later ones; a vessel that is never shown again; two ids that share no label, which is what a settlement makes of a double that it takes for two vessels |
 | An id stays with its vessel | nothing. Since `c286462` it counts the changes that `was` does not list | two vessels that swap their ids |
 | 4. On time | revision k lists no report older than one acknowledged in time; the delays of pictures, revisions and finals | a label left out altogether; a stale copy from the margin before the final; a final's delay beyond 14.5 s |
 | 5. Never overconfident | ANEES and coverage over the whole run, and the floor for each track | pictures that came over 4 s late, **so those of outages;** a bad few seconds within a good mean; wrong sites under faults |
@@ -217,7 +160,7 @@ We listed the promises afresh, from the five, the contract and the documents.
 *A final shows each vessel once* counts tracks that share half of their labels. That is the contract's own sentence, which covers every revision and so asks for more than the row.
 *No report is in two regions' finals* is not in the contract's words, for two regions may each judge a label to be a different vessel's. But that report then weighs in two tracks, against the plain sense of promise 2. Both rows stay.
 
-**Both can fail with no fault.** The full coast broke the second 46 times in 2.4 million track-seconds under single faults, so we held faultless offline runs against their truth:
+**Before finals were settled, both could fail with no fault.** The full coast broke the second 46 times in 2.4 million track-seconds under single faults, so we held faultless offline runs against their truth:
 
 | run | final track-seconds | two vessels, with one label placed differently | one vessel under two ids |
 | --- | --- | --- | --- |
@@ -242,6 +185,9 @@ NATS passes addresses on and would get round a proxy for each pair. They delay a
 
 **A real ext4 for each node.** Its shutdown request drops what was not synced, as a power cut does. Two of the bugs showed only there.
 
+**Gaps are found by labels,** not by the simulator's truth, which would have cost memory for every report. In twelve offline runs of *seamy* (3.8 million final track-seconds), vessels were left out for 257 s while a sure site reported them.
+Only 7 s were at a crossing. The rest were far from any seam, each with another track within 250 m, so a gap within one region counts only if nothing else is within 300 m.
+
 ## Earlier checks
 
 The bugs are in [bugs-found.md](bugs-found.md). **A clean run is weak evidence:** nearly all of them came after a clean run of 242 faults. New seeds and new kinds of traffic found them.
@@ -256,8 +202,20 @@ The bugs are in [bugs-found.md](bugs-found.md). **A clean run is weak evidence:*
 | `d1edb83` | 61 to 63 | 74 | 11 ids twice, from stalls between a handover and its receipt. None recovered within 90 s once we had starved their cores; we blame the checker's proxies, but have not proved it |
 | `3e352c2` to `388b4db` | 66 to 73, mostly with five nodes | 202 | Twice, honest broadcasts that an outage had left old were pinned on dark vessels 2 km away |
 | `9d9355e`, `6b24135` | 73 to 78 | 121 | Seed 77 showed a vessel under two ids for 6 s, as one label had moved a name |
+| `887e09f`, `f6293fc` | 1 to 6, 77 to 94 | 921 | After long outages a vessel was twice in the finals, for 2 s (seed 82) and for 12 s (seed 85) |
 
-All of those are fixed. **Seed 24 is not:** a revision 0 was cut early while two clocks of three were 0.4 s ahead. That is outside the promise, but the checker cannot know it, and we left it strict.
+All of those have been mended, but for [seed 24](#on-one-machine). Seed 85's was left to the settlement and the new courses.
+
+### While the settlement was built
+
+Another checker added the row of gaps, and made some twenty runs as the work came in, from `c286462` to `7e87294`. Their table is in this file at `49749bf`. **No version had two contents, and no final showed a vessel twice,** in the quarrelling build either.
+
+- **A region was left a vessel while it was down** (seed 101, twice, for 4 and 3 s). Its neighbour could not restore the vessel without its word. `0dc9908` and `a2b98a0` mend that.
+- **A new log could not elect a leader** (seed 103, twice). It was made while one node was cut off, and another then lost its disk. JetStream ignores the vote of an empty log, and the emptied node waited at the gate for a write in it.
+  Since `37163bd` a split waits until all replicas have its log.
+- **The first fix for that lost acknowledged records.** `170c0ea` let an empty log's vote count, and two empty logs could then outvote the whole one. On the log alone, all 20 records were lost in 4 runs of 24, though the cluster's own run had passed. `f26c0e5` took it back.
+- **Patience ran out during an outage** (seed 105), and a vessel that its owner had not confirmed was not restored (102 and 105). `5e2aca8` addresses both. The quarrelling build's gaps of 37 and 10 s with five nodes (104 and 109) were not traced.
+- Seeds 107 and 108 did not recover in 90 s when both were put on the same two cores by mistake, and passed on their own.
 
 ### The full coast on `446813c` and `3849910`
 
@@ -374,4 +332,8 @@ Each change to a fault test was read by somebody who had not written it. **Two c
 | `0dc9908`: a crossing may be proposed twice after 8 s without a handover | **looser on proposals,** and as strict on what is shown: once in revision 0, and once in the settled final. But it settles perfectly while every handover is lost, which two regions that cannot reach each other would not |
 | `089db2f`: `TestRevisionsComeOnlyOnRequest` awaits each cut before the next | **looser:** three at once no longer have to arrive. It is no fault test, and streams now leave revisions out on purpose |
 | `37163bd`: a log that a replica has missed is not founded | it fails if the gate waits for that log, and passed 3 times of 3 as it is |
-| `c286462`, `ac33440`, `900681c`: the row of gaps, the checks of settlements and handovers, the outages of single regions | written by this reviewer, and **read by nobody else yet.** Each row has a planted break |
+| `c286462` to `49749bf`: the row of gaps, the checks of settlements and handovers, the outages of single regions | stricter, and the three older rows of seams are the same. Two things are lenient: an empty settlement always passes as one that heard nobody, so only the rows of seams can fail it; and handovers to a new region before it takes over are not counted at all |
+| `bb5ff1e`: the archive's harness compares a final once it is settled | as strict. Made to fail on any final that is not settled at once, every older test passes, so none is passed over. With ids spoiled in a checkpoint it fails |
+| `7169f34`: `TestARegionResumesFromAnyCheckpoint` compares finals as proposed | stricter: the same digests, and the proposals too. It fails with ids spoiled. But it has never logged a handover, and passes if a checkpoint loses its courses, or when its neighbours were last heard |
+| `5c0c82f`: `TestRevisionsComeOnlyOnRequest` | put back line for line |
+| `9f710a5`, `6fb78dd`, `07c490e`: four new tests | only additions, and each fails with its fix taken out |
