@@ -8,7 +8,7 @@ says what is checked and how to run it. This is what was run, what it found, and
 Somebody who had written neither the service nor the checker ran it on `5c0c82f`, and again after each of two later fixes.
 **On one machine, at `07c490e`, all sixteen rows of safety were kept,** under 336 faults, with 4.1 million acknowledged reports and 13,662 finals recomputed. ANEES was never above 0.42.
 The two commits before it had 828 faults more, and broke a row only in a run in which most clocks were wrong. A build made to quarrel had gaps in long partitions. Revision 0 is still not exact at seams, and revisions are sometimes late.
-[On separate machines](#on-separate-machines), at the full coast's load, two runs of four each broke one row.
+[On separate machines](#on-separate-machines), at the full coast's load, two runs of four each broke one row on `5c0c82f`. [The same four on `07c490e`](#the-same-runs-after-the-fixes) kept every row.
 
 ### On one machine
 
@@ -60,7 +60,7 @@ Somebody else again ran `5c0c82f` on two clusters side by side. Each had three v
 The hosts stole 0.03 to 0.11 of a core from each node. Such machines differ in speed by up to two times, so comparisons between days are rough.
 
 **Fourteen rows of safety were kept in all four runs:** no report was lost or logged twice, the replicas agreed, every final recomputed, and none showed an id, a vessel or a report twice.
-**Two runs each broke one other row.** No later commit has been run on separate machines.
+**Two runs each broke one other row.** We [repeated all four](#the-same-runs-after-the-fixes) after the fixes.
 
 | faults | seed | acknowledged reports | finals recomputed | of those, amended | sent within 8 s, not accepted | safety |
 | --- | --- | --- | --- | --- | --- | --- |
@@ -132,7 +132,27 @@ On `a68e1bf` those waits were 9 to 19 s. **Slower machines do far worse.** The d
 | `089db2f` | 37.7 million | no double, but **15 s of gaps,** from two vessels that were given one id. `9f710a5` mends that |
 
 The two clusters above accepted 51.8 million each. On the slow one, old and new builds alike needed **up to two minutes** to recover when outages of all nodes came close together,
-since a restart replays all that history's writer had not yet closed. `5c0c82f` has not been run on machines that slow.
+since a restart replays all that history's writer had not yet closed. Neither `5c0c82f` nor `07c490e` has been run on machines that slow.
+
+#### The same runs after the fixes
+
+`6fb78dd` was meant to mend the export, and `07c490e` the missing vessel. Somebody who had written neither ran `07c490e` once, with the same faults, load and seeds, on fresh machines of the same sizes.
+The hosts stole 0.02 to 0.04 of a core from each node. **All sixteen rows of safety were kept in all four runs.**
+
+| faults | seed | acknowledged reports | finals recomputed | of those, amended | sent within 8 s, not accepted | worst picture, revision and final, in seconds |
+| --- | --- | --- | --- | --- | --- | --- |
+| 21, one machine at a time | 9711 | 66.7 million | 9,075 | 176 | 0 | 1.17, **4.6**, 11.68 |
+| | 9712 | 66.4 million | 9,028 | 182 | 0 | 1.94, **6.1**, 11.54 |
+| 29, overlapping | 9721 | 55.3 million | 7,907 | 31 | 4.0 million | |
+| | 9722 | 55.2 million | 7,907 | 17 | 4.0 million | |
+
+- **Neither break came back.** That fits the fixes, and does not prove them: a seed does not fix how processes interleave, and we did not look whether the disguise, or so long a queue, arose again.
+- **While one machine failed,** no second was skipped, and all 437,090 pictures came within 2 s. The slowest came 20 s or more from any fault. The load's own reader still waited **up to 12.3 s** for a final.
+- **Revisions missed their 2 s in 128 of 1,129 seconds,** or 11%, against 49%. Neither fix is about revisions, so we put that down to the machines.
+- **Revision 0 showed a vessel twice in 10 track-seconds** of seed 9711, under two ids at a seam, from a second after a node that had been cut off came back. That is only counted, and no final did so. We did not trace it.
+- **After the outages of all nodes,** the last console waited 11.2 to 15.5 s for a picture, and 9.8 and 10.3 s after the cut three ways. Nothing was acknowledged without a majority.
+  A restarted node's replica of the strait was current after 3 to 24 s, or 35 s with an empty disk. Some 1,900 and 4,300 copies did not reach a neighbour in time, nor 2.4% of the handovers.
+- **Memory passed its 2 GiB** on five nodes of six under the load, and reached 3.2 GiB. Once the checker had read their history, all six had peaked at 2.5 to 3.2 GiB, and at 3.0 to 3.2 after the overlapping faults.
 
 ### Tests that had failed once
 
