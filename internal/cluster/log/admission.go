@@ -112,8 +112,9 @@ func (l *Log) admit(fences gate.Fences) error {
 	err := l.disk.amend(func(seal *gate.Seal) {
 		seal.Remembers = l.roster.counters()
 		if seal.Fault != "" || seal.Counter < seal.Remembers[l.config.Name] || seal.Fences[l.config.Name] < fences[l.config.Name] {
-			seal.Groups = nil
+			seal.Groups, seal.Doubted = nil, true
 		}
+		seal.Doubted = seal.Doubted || l.overridden.Load()
 		seal.Counter = max(seal.Counter, seal.Remembers[l.config.Name]) + leap
 		seal.Fences, seal.Fault, seal.Suspicion = fences, "", gate.Untouched
 	})
@@ -135,7 +136,7 @@ func (l *Log) checkHistory() error {
 
 // barrier has the other nodes commit a fresh write in every group, and returns those in which they did,
 // by region; the metadata's has none. JetStream is not running here, so this node cannot be a part of
-// the majority. It does not trust hearsay about which groups are its own.
+// the majority. It does not trust hearsay about which groups exist, or which are its own.
 func (l *Log) barrier(ctx context.Context) (passed []string, all bool) {
 	ctx, cancel := context.WithTimeout(ctx, barrierTimeout)
 	defer cancel()
@@ -147,10 +148,11 @@ func (l *Log) barrier(ctx context.Context) (passed []string, all bool) {
 			cancel()
 		}
 	})
-	if l.askMetadataLeader(ctx, confirmSubject, l.config.Name) != nil {
+	assigned, err := l.askMetadataLeader(ctx, confirmSubject, l.config.Name)
+	if err != nil {
 		return nil, false
 	}
-	regions := l.founded()
+	regions := slices.Compact(slices.Sorted(slices.Values(append(assigned, l.existing()...))))
 	failures := make([]error, len(regions))
 	var writers sync.WaitGroup
 	for i, region := range regions {

@@ -131,6 +131,9 @@ func (l *Log) observeReplica(r *replica) {
 	escort := escort{region: r.region}
 	every(r.ctx, surveyInterval, func() {
 		escort.step(l.roster, r.stream.Group())
+		if !r.current() {
+			l.vouch(r.region, r.stream.Group())
+		}
 		first, last, _ := r.stream.Span()
 		r.view.Store(&replicaBeat{
 			Region: r.region, groupBeat: l.viewOf(r.stream.Group()), Current: r.current(), First: first, Last: last,

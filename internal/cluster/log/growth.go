@@ -65,7 +65,8 @@ func (m Mover) Drain(ctx context.Context, node string) error {
 			sleep.For(ctx, newsTakes) // until their seals say so, the others would wait for it after a restart
 			return nil
 		}
-		return errors.Join(fmt.Errorf("%s still votes", node), m.Log.askMetadataLeader(ctx, removeSubject, node))
+		_, err := m.Log.askMetadataLeader(ctx, removeSubject, node)
+		return errors.Join(fmt.Errorf("%s still votes", node), err)
 	})
 }
 

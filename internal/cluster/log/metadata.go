@@ -2,6 +2,7 @@ package log
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"slices"
 	"time"
@@ -60,21 +61,28 @@ func streamConfig(region string, replicas, voters []string) jetstream.StreamConf
 	return config
 }
 
+// metadataAnswer is the leader's answer to a request about a node.
+type metadataAnswer struct {
+	Complaint string   `json:",omitempty"`
+	Logs      []string `json:",omitempty"`
+}
+
 func (l *Log) serveMetadata(s *store) {
-	for subject, do := range map[string]func(context.Context, broker.Group, string) error{
-		confirmSubject: confirmWithout,
-		removeSubject: func(_ context.Context, g broker.Group, node string) error {
-			return g.ProposeRemovePeer(broker.ID(node))
-		},
+	for subject, do := range map[string]func(broker.Group, string) ([]string, error){
+		confirmSubject: func(g broker.Group, node string) ([]string, error) { return l.confirmWithout(s, g, node) },
+		removeSubject:  func(g broker.Group, node string) ([]string, error) { return nil, g.ProposeRemovePeer(broker.ID(node)) },
 	} {
 		l.serve(s.ctx, subject, "", func(request *nats.Msg) {
 			if metadata := s.broker.Metadata(); metadata != nil && metadata.Leader() {
 				go func() {
-					var complaint []byte
-					if err := do(s.ctx, metadata, string(request.Data)); err != nil {
-						complaint = []byte(err.Error())
+					logs, err := do(metadata, string(request.Data))
+					answer := metadataAnswer{Logs: logs}
+					if err != nil {
+						answer.Complaint = err.Error()
 					}
-					_ = request.Respond(complaint) // the asker tries again
+					if data, err := json.Marshal(answer); err == nil {
+						_ = request.Respond(data) // the asker tries again
+					}
 				}()
 			}
 		})
@@ -82,37 +90,41 @@ func (l *Log) serveMetadata(s *store) {
 }
 
 // askMetadataLeader puts a request about a node to whoever leads, until one answers.
-func (l *Log) askMetadataLeader(ctx context.Context, subject, node string) error {
+func (l *Log) askMetadataLeader(ctx context.Context, subject, node string) (logs []string, err error) {
 	for sleep.For(ctx, retryPause) {
 		attempt, cancel := context.WithTimeout(ctx, 600*time.Millisecond)
 		reply, err := l.bus.Conn.RequestWithContext(attempt, subject, []byte(node))
 		cancel()
-		if err == nil && len(reply.Data) > 0 {
-			return errors.New(string(reply.Data))
+		var answer metadataAnswer
+		if err != nil || json.Unmarshal(reply.Data, &answer) != nil {
+			continue
 		}
-		if err == nil {
-			return nil
+		if answer.Complaint != "" {
+			return nil, errors.New(answer.Complaint)
 		}
+		return answer.Logs, nil
 	}
-	return errors.New("no majority of the nodes has a leader")
+	return nil, errors.New("no majority of the nodes has a leader")
 }
 
-// confirmWithout is the metadata's barrier: it returns nil once a majority that leaves out one node
-// has answered this leader afresh, and holds all that it has written.
-func confirmWithout(ctx context.Context, group broker.Group, node string) error {
+// confirmWithout is the metadata's barrier: it succeeds once a majority that leaves out one node has answered
+// this leader afresh, and holds all that it has written. It returns the logs that exist, and so every one
+// in which that node can have voted.
+func (l *Log) confirmWithout(s *store, group broker.Group, node string) (logs []string, err error) {
 	asked, term := time.Now(), group.Term()
 	group.SendHeartbeat()
-	for time.Since(asked) < 500*time.Millisecond && sleep.For(ctx, retryPause) {
-		index, commit, _ := group.Progress()
+	for time.Since(asked) < 500*time.Millisecond && sleep.For(s.ctx, retryPause) {
+		index, _, applied := group.Progress()
 		holders := 1
 		for _, peer := range group.Peers() {
 			if peer.ID != group.ID() && peer.ID != broker.ID(node) && peer.Lag == 0 && group.LastHeardFromFollower(peer.ID).After(asked) {
 				holders++
 			}
 		}
-		if index == commit && holders >= group.QuorumNeeded() && group.Leader() && group.Term() == term {
-			return nil
+		logs = slices.DeleteFunc(l.config.all(), func(region string) bool { return !s.broker.Assigned(region) })
+		if index == applied && holders >= group.QuorumNeeded() && s.broker.Storing() && group.Leader() && group.Term() == term {
+			return logs, nil
 		}
 	}
-	return errors.New("the other nodes are no majority")
+	return nil, errors.New("the other nodes are no majority")
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 
+	"coastpic/internal/cluster/log/broker"
 	"coastpic/internal/cluster/log/placement"
 )
 
@@ -27,20 +28,28 @@ func (l *Log) Create(ctx context.Context, spare string) error {
 	return s.ask(ctx, "STREAM.CREATE."+spare, streamConfig(spare, replicas, voters), nil)
 }
 
-// Founded reports whether all the replicas of a spare have had records of it. Until then nothing that matters may
-// be logged there: JetStream ignores the vote of an empty log, so the loss of another disk would leave two whole ones without a leader.
-func (l *Log) Founded(spare string) bool { return slices.Contains(l.founded(), spare) }
+// Founded reports whether all the replicas of a log have had records of it, as the configured ones are taken to.
+// Until then it has fewer copies than it should, and JetStream may yet give up making it.
+func (l *Log) Founded(region string) bool {
+	_, founded := l.roster.sparesCounted()
+	return slices.Contains(l.config.all()[:len(l.config.Regions)+founded], region)
+}
 
-// existing lists the configured logs, and the spares that have been created.
+// existing lists the configured logs, and the spares that are known to have been created.
 func (l *Log) existing() []string {
 	created, _ := l.roster.sparesCounted()
 	return l.config.all()[:len(l.config.Regions)+created]
 }
 
-// founded lists the logs in which the gate waits for a write. Any other may need the vote of the node that is waiting.
-func (l *Log) founded() []string {
-	_, founded := l.roster.sparesCounted()
-	return l.config.all()[:len(l.config.Regions)+founded]
+// vouch makes the vote of an empty log count, if it is empty only because this node was away when it was made.
+// Otherwise two sound disks could not elect a leader, and a third that waits at the gate would wait for good.
+func (l *Log) vouch(region string, group broker.Group) {
+	if group == nil || group.IsObserver() {
+		return
+	}
+	if seal := l.disk.current(); !seal.Doubted && (!seal.Joined || !l.Founded(region)) {
+		broker.VouchForEmptyLog(group)
+	}
 }
 
 // noteSpares counts a spare as created once it has committed a record.

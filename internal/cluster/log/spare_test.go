@@ -17,7 +17,7 @@ func (p *process) awaitFounded() {
 	})
 }
 
-// A log is made while c is away, and then b loses its disk. Only all three together can elect that log's leader.
+// A log is made while c is away, and then b loses its disk.
 func TestALogThatAReplicaHasMissedIsNotFoundedAndHoldsNobodyAtTheGate(t *testing.T) {
 	cl, a, b, c := lagging(t)
 	eventually(t, func() error {

@@ -157,7 +157,7 @@ func (l *Log) survey(s *store) {
 	if err := cmp.Or(l.checkDrained(), l.checkHistory(), s.failure()); err != nil {
 		s.end(err)
 	}
-	if !s.caughtUp.Load() && l.hasCaughtUp(s) && l.disk.amend(func(seal *gate.Seal) { seal.Joined = true }) == nil {
+	if !s.caughtUp.Load() && l.hasCaughtUp(s) && l.disk.amend(func(seal *gate.Seal) { seal.Joined, seal.Doubted = true, false }) == nil {
 		l.overridden.Store(false)
 		s.caughtUp.Store(true)
 		l.config.Logger.Info("the node has caught up with its regions' logs", "regions", len(now))

@@ -22,6 +22,16 @@ func Campaign(group Group) {
 	locked(group, func(raft unsafe.Pointer) { _ = campaign(raft, time.Millisecond) }) // it fails if this node leads
 }
 
+// VouchForEmptyLog makes this member's vote count as any other, until it gets its first entry. Of an empty log
+// that was there at a start, JetStream ignores the vote unless every member has voted.
+func VouchForEmptyLog(group Group) {
+	locked(group, func(unsafe.Pointer) {
+		if raft := reflect.ValueOf(group); *field[uint64](raft, "pindex") == 0 {
+			*field[bool](raft, "initializing") = true
+		}
+	})
+}
+
 func locked(group Group, do func(raft unsafe.Pointer)) {
 	lock := group.(sync.Locker)
 	lock.Lock()

@@ -2,6 +2,7 @@ package broker
 
 import (
 	"reflect"
+	"sync"
 	"unsafe"
 
 	"github.com/nats-io/nats-server/v2/server"
@@ -22,6 +23,9 @@ func groupOf(stream unsafe.Pointer) server.RaftNode
 //go:linkname jetStreamOf github.com/nats-io/nats-server/v2/server.(*Server).getJetStream
 func jetStreamOf(*server.Server) unsafe.Pointer
 
+//go:linkname assignmentOf github.com/nats-io/nats-server/v2/server.(*jetStream).streamAssignment
+func assignmentOf(jetStream unsafe.Pointer, account, stream string) unsafe.Pointer
+
 //go:linkname metadataGroupOf github.com/nats-io/nats-server/v2/server.(*jetStream).getMetaGroup
 func metadataGroupOf(jetStream unsafe.Pointer) server.RaftNode
 
@@ -40,6 +44,25 @@ func (b *Broker) Metadata() Group {
 	}
 	return nil
 }
+
+// Assigned reports whether a stream exists on any node, by the metadata that this one has applied. It is false
+// once JetStream has stopped. JetStream's own list of streams could come from a leader that has been replaced.
+func (b *Broker) Assigned(stream string) bool {
+	jetStream := jetStreamOf(b.server)
+	if jetStream == nil {
+		return false
+	}
+	lock := field[sync.RWMutex](reflect.NewAt(jetStreamType, jetStream), "mu")
+	lock.RLock()
+	defer lock.RUnlock()
+	return assignmentOf(jetStream, server.DEFAULT_GLOBAL_ACCOUNT, stream) != nil
+}
+
+var jetStreamType = func() reflect.Type {
+	pointer, _ := reflect.TypeFor[server.Server]().FieldByName("js") // an atomic.Pointer
+	load, _ := reflect.PointerTo(pointer.Type).MethodByName("Load")
+	return load.Type.Out(0).Elem()
+}()
 
 // Storing reports whether JetStream still runs. It stops itself when the disk is full.
 func (b *Broker) Storing() bool { return b.server.JetStreamEnabled() }

@@ -26,6 +26,8 @@ type Seal struct {
 	Voters []string
 	// Joined is set once the node has been among the voters. If it no longer is, it has been drained.
 	Joined bool
+	// Doubted is set from when the node is let in with a bad disk, or by an override, until it has caught up.
+	Doubted bool `json:",omitempty"`
 	// Groups says how far each Raft group's files must reach.
 	Groups map[string]scrub.Progress
 	// Fault says why the logs are unusable, and Suspicion why they might be old. Both stay until the gate is passed.
