@@ -245,3 +245,8 @@ An export now keeps its place for 20 s while the node keeps up (`TestAnExportKee
 ## A broadcast was hidden behind a vessel that another region showed
 One region took it for the disguise of a dark vessel 1.9 km off, in its neighbour's waters. The neighbour did not, so nobody listed it, for 8 s (the full coast, seed 9712; it needs no fault).
 It is now hidden only by a region that shows the sender too (`TestABroadcastIsNotHiddenBehindAVesselThatAnotherRegionShows`).
+
+## A restore refused an amended final, or served it as proposed
+A final is cut in one stretch, and its settlement may be logged in the next, which a backup lacks. We had documented that such a final is refused, but never tried it. A test showed that it is, and worse:
+history looked for a digest in the stretch in which the cut was *due*. After an outage it is made in a later one, so the final was served unchecked, with the vessel that had been withdrawn.
+A digest now carries a settlement that its stretch lacks, and is looked for where the cut was made (`TestARestoreKeepsFinalsThatWereSettledAfterItsEnd`).

@@ -53,13 +53,23 @@ func (r *Region) cut(timeMs int64, revision int) *Cut {
 	})
 	c.proposed = sync.OnceValues(func() (*api.Picture, []byte) { return c.seal(c.outcome().Tracks) })
 	if c.Final {
-		c.Fate = r.newFate(c)
-		c.amended = sync.OnceValues(func() (*api.Picture, []byte) {
-			before, second := c.inputs()
-			return c.seal(tracking.Amend(before, second, c.Fate.Settlement()))
-		})
+		c.Fate, c.amended = r.newFate(c), sync.OnceValues(c.amend)
 	}
 	return c
+}
+
+func (c *Cut) amend() (*api.Picture, []byte) {
+	before, second := c.inputs()
+	return c.seal(tracking.Amend(before, second, c.Fate.Settlement()))
+}
+
+// SettledAs returns a copy of a final that has another settlement than its log gives it. It is for a log that has lost the record.
+func (c *Cut) SettledAs(s *Settlement) *Cut {
+	settled := *c
+	settled.Fate, settled.amended = openFate(c.TimeMs), sync.OnceValues(settled.amend)
+	settled.Fate.become(s)
+	close(settled.Fate.logged)
+	return &settled
 }
 
 func (c *Cut) seal(tracks []api.Track) (*api.Picture, []byte) {

@@ -63,9 +63,13 @@ func (f *Fate) become(s *Settlement) {
 	})
 }
 
+func openFate(timeMs int64) *Fate {
+	return &Fate{timeMs: timeMs, decided: make(chan struct{}), logged: make(chan struct{})}
+}
+
 // newFate returns the fate of the next final. Without neighbours there is nothing to settle.
 func (r *Region) newFate(c *Cut) *Fate {
-	f := &Fate{timeMs: c.TimeMs, decided: make(chan struct{}), logged: make(chan struct{})}
+	f := openFate(c.TimeMs)
 	if len(c.Neighbours()) > 0 {
 		r.open = append(r.open, f)
 	} else {

@@ -24,7 +24,9 @@ type cursor struct {
 	*replay
 	reachedMs int64 // the newest stamp that it has applied
 	answer    *region.Cut
-	used      time.Time
+	// answerCutMs is the log's clock when it made that cut, which after an outage is later than the cut was due.
+	answerCutMs int64
+	used        time.Time
 }
 
 type cursors struct {

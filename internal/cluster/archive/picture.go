@@ -4,10 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"time"
 
-	"coastpic/internal/cluster/archive/shelf"
 	"coastpic/internal/cluster/process"
 	"coastpic/internal/region"
 )
@@ -60,7 +58,7 @@ func (a *Archive) recompute(ctx context.Context, want wanted) (_ *region.Cut, er
 	if cut == nil {
 		return nil, ErrNotKept
 	}
-	return cut, a.checkDigest(cut)
+	return a.checkServed(ctx, cut, stretchOf(c.answerCutMs))
 }
 
 // wanted is the newest of a range of revisions of one second.
@@ -88,21 +86,6 @@ func (a *Archive) newCursor(ctx context.Context, want wanted) (*cursor, error) {
 	return &cursor{replay: r}, err
 }
 
-// checkDigest computes the cut's picture, and refuses one that differs from what was served.
-func (a *Archive) checkDigest(cut *region.Cut) error {
-	picture, _ := cut.Picture()
-	var digests []shelf.Digest // stays empty if the stretch is open or needs repair
-	if seal, err := a.shelf.Seal(stretchOf(region.CutMs(cut.TimeMs, cut.Revision))); err == nil {
-		digests, _ = a.shelf.Digests(seal)
-	}
-	if slices.ContainsFunc(digests, func(d shelf.Digest) bool {
-		return d.TimeMs == cut.TimeMs && d.Revision == cut.Revision && d.Digest != picture.Digest
-	}) {
-		return fmt.Errorf("revision %d of %d does not recompute to what was served: run coastpic verify", cut.Revision, cut.TimeMs)
-	}
-	return nil
-}
-
 // advance feeds the cursor until the wanted cut has been made, or can no longer be. It may return nil.
 func (c *cursor) advance(ctx context.Context, want wanted) (found *region.Cut, err error) {
 	if c.answer != nil && want.matches(c.answer) {
@@ -121,7 +104,7 @@ func (c *cursor) advance(ctx context.Context, want wanted) (found *region.Cut, e
 		c.reachedMs = max(c.reachedMs, item.StampMs)
 		for _, cut := range item.cuts {
 			if want.matches(cut) {
-				found = cut
+				found, c.answerCutMs = cut, c.reachedMs
 			} else if cut.Final && found == nil {
 				cut.Prepare() // or all the finals since the checkpoint would be one step
 			}

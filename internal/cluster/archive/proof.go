@@ -36,6 +36,9 @@ func newProof(cut *region.Cut) *proof {
 func (h *History) fill(p *proof, cut *region.Cut) *proof {
 	picture, _ := cut.Picture()
 	p.digest = &shelf.Digest{TimeMs: cut.TimeMs, Revision: cut.Revision, Digest: picture.Digest}
+	if cut.Final && cut.Fate.Settlement().Amends() {
+		p.digest.Settlement = cut.Fate.Settlement()
+	}
 	if everyMs := h.checkpointsEveryMs(); cut.Final && cut.TimeMs%everyMs == closingFinalMs%everyMs {
 		defer h.packing.await()()
 		p.checkpoints = append(p.checkpoints, shelf.NewCheckpoint(cut.TimeMs, cut.Checkpoint()))

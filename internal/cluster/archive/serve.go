@@ -13,6 +13,7 @@ import (
 
 	"coastpic/api"
 	"coastpic/internal/cluster/answer"
+	"coastpic/internal/cluster/archive/shelf"
 	"coastpic/internal/cluster/archive/table"
 	"coastpic/internal/region"
 )
@@ -45,7 +46,7 @@ func (h *History) ServeReports(w http.ResponseWriter, r *http.Request) {
 }
 
 // writeLines writes an export. With margins it holds all that the region's finals are a function of, so
-// of the settlements only those that changed one.
+// of the settlements only those that changed one. Any whose record a restore has lost come last.
 func (a *Archive) writeLines(ctx context.Context, fromMs, toMs int64, margins bool, lines *bufio.Writer) error {
 	writeReport := func(report *api.LoggedReport) error {
 		_, err := lines.Write(append(report.AppendJSON(lines.AvailableBuffer()), '\n'))
@@ -55,7 +56,8 @@ func (a *Archive) writeLines(ctx context.Context, fromMs, toMs int64, margins bo
 		return a.Reports(ctx, fromMs, toMs, writeReport)
 	}
 	var settledMs int64
-	return a.export(ctx, fromMs, toMs, func(entry *table.Entry) error {
+	listed := map[int64]bool{}
+	err := a.export(ctx, fromMs, toMs, func(entry *table.Entry) error {
 		if entry.Record.Scan != nil {
 			return eachReport(entry, writeReport)
 		}
@@ -64,13 +66,25 @@ func (a *Archive) writeLines(ctx context.Context, fromMs, toMs int64, margins bo
 			if settledMs = max(settledMs, s.TimeMs); !stands || !s.Amends() {
 				return nil
 			}
+			listed[s.TimeMs] = true
 		}
-		return json.NewEncoder(lines).Encode(struct {
-			Handover   *region.Handover   `json:"handover,omitempty"`
-			Settlement *region.Settlement `json:"settlement,omitempty"`
-			LoggedMs   int64              `json:"logged_ms"`
-		}{entry.Record.Handover, entry.Record.Settlement, entry.StampMs})
+		return json.NewEncoder(lines).Encode(seamLine{entry.Record.Handover, entry.Record.Settlement, entry.StampMs})
 	})
+	if err != nil {
+		return err
+	}
+	return a.settledAfterTheirStretch(ctx, shelf.Times{MinMs: fromMs, MaxMs: toMs}, func(s *region.Settlement, seal *shelf.Seal) error {
+		if listed[s.TimeMs] {
+			return nil
+		}
+		return json.NewEncoder(lines).Encode(seamLine{Settlement: s, LoggedMs: seal.StartMs + stretchMs})
+	})
+}
+
+type seamLine struct {
+	Handover   *region.Handover   `json:"handover,omitempty"`
+	Settlement *region.Settlement `json:"settlement,omitempty"`
+	LoggedMs   int64              `json:"logged_ms"`
 }
 
 type exportClient struct {

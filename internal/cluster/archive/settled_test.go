@@ -58,11 +58,63 @@ func TestHistoryKeepsFinalsAsTheyWereSettled(t *testing.T) {
 	}
 	r.requireWhole(3)
 
+	if got := r.exportedSettlements(0, endOfTime); got != *amended {
+		t.Errorf("the export has %d settlements, and %d finals were amended", got, *amended)
+	}
+}
+
+func (r *testReplica) exportedSettlements(fromMs, toMs int64) int {
 	var export strings.Builder
 	lines := bufio.NewWriter(&export)
-	w.must(errors.Join(r.writeLines(t.Context(), 0, endOfTime, true, lines), lines.Flush()))
-	if got := strings.Count(export.String(), `"settlement"`); got != *amended {
-		t.Errorf("the export has %d settlements, and %d finals were amended", got, *amended)
+	r.world.must(errors.Join(r.writeLines(r.world.Context(), fromMs, toMs, true, lines), lines.Flush()))
+	return strings.Count(export.String(), `"settlement"`)
+}
+
+// The backup ends at 60 s. Its last finals are amended just after that, by records which are then lost.
+func TestARestoreKeepsFinalsThatWereSettledAfterItsEnd(t *testing.T) {
+	const lastFinalMs = beginMs + stretchMs + closingFinalMs
+	// An outage has finals cut in a later stretch than they were due in.
+	for name, outageS := range map[string]int{"in calm": 0, "after an outage": 33} {
+		t.Run(name, func(t *testing.T) {
+			w, _ := settlingWorld(t)
+			r, backup := w.replicas[0], t.TempDir()
+			w.run(59 - outageS)
+			w.nowMs += 1000 * int64(outageS)
+			w.append(w.nowMs+500, tick)
+			w.nowMs += 1000
+			w.withdrawFromOpenFinals()
+			w.run(0)
+			_, err := Backup(t.Context(), []string{r.dir}, backup, func() {})
+			w.must(err)
+			w.restore(backup)
+			w.append(w.nowMs+700, region.Record{Settlement: &region.Settlement{TimeMs: lastFinalMs + 1000}})
+			w.run(0)
+
+			for timeMs := int64(beginMs); timeMs <= lastFinalMs; timeMs += 1000 {
+				cut, err := r.Cut(t.Context(), timeMs, Newest)
+				w.must(err)
+				w.requireServed(cut)
+				if amends := cut.Fate.Settlement().Amends(); amends != (r.exportedSettlements(timeMs, timeMs) == 1) {
+					t.Errorf("second %d was amended: %v, but not so by its export", (timeMs-beginMs)/1000, amends)
+				}
+			}
+			r.requireWhole(2)
+		})
+	}
+}
+
+// withdrawFromOpenFinals settles them all now, each without a vessel if it shows any.
+func (w *world) withdrawFromOpenFinals() {
+	amended := 0
+	for timeMs := int64(beginMs); timeMs < w.nowMs; timeMs += 1000 {
+		if final := w.served[revisionOf{timeMs, region.FinalRevision}]; final != nil && !final.Settled() {
+			withdrawn := []tracking.ID{final.Proposal().Vessels[0].ID}
+			w.append(w.nowMs, region.Record{Settlement: &region.Settlement{TimeMs: timeMs, Withdrawn: withdrawn}})
+			amended += len(final.Proposed().Tracks) - len(final.Tracks())
+		}
+	}
+	if amended == 0 {
+		w.Fatal("no final was amended")
 	}
 }
 

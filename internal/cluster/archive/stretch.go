@@ -9,6 +9,7 @@ import (
 	"coastpic/internal/cluster/archive/shelf"
 	"coastpic/internal/cluster/archive/table"
 	"coastpic/internal/cluster/process"
+	"coastpic/internal/region"
 )
 
 // A stretch holds the records during which the log's clock was within one stretchMs. Its ends are
@@ -82,6 +83,9 @@ func (w *writer) add(ctx context.Context, item table.Entry, proofs []*proof) err
 	for _, p := range proofs {
 		w.addProof(p)
 	}
+	if s := item.Record.Settlement; s != nil {
+		w.open.noteLogged(s)
+	}
 	w.unsealed.noteVerdicts(item.Sequence, runsOf(item.Verdicts))
 	w.next++
 	return cmp.Or(w.open.table.Add(item), w.open.ledger.add(item))
@@ -93,6 +97,15 @@ func (w *writer) addProof(p *proof) {
 	}
 	w.open.checkpoints = append(w.open.checkpoints, p.checkpoints...)
 	w.unsealed.setCheckpoints(w.open.checkpoints)
+}
+
+// noteLogged takes from the digests the settlements that the stretch now has among its records.
+func (o *openStretch) noteLogged(s *region.Settlement) {
+	for i := range o.digests {
+		if o.digests[i].TimeMs <= s.TimeMs {
+			o.digests[i].Settlement = nil
+		}
+	}
 }
 
 // encodeMore comes before each step of encoding a group, and waits for a turn and a spare core.

@@ -130,14 +130,14 @@ func (c *comparison) compareNext(ctx context.Context, r *replay) error {
 }
 
 func (c *comparison) compareCut(cut *region.Cut) {
-	index := slices.IndexFunc(c.unseen, func(d shelf.Digest) bool { return d.TimeMs == cut.TimeMs && d.Revision == cut.Revision })
+	index := findDigest(c.unseen, cut)
 	if index < 0 {
 		if cut.Final {
 			c.problems = append(c.problems, fmt.Errorf("the final of %d has no recorded digest", cut.TimeMs))
 		}
 		return
 	}
-	served := c.unseen[index].Digest
+	cut, served := asServed(cut, c.unseen[index]), c.unseen[index].Digest
 	if c.unseen = slices.Delete(c.unseen, index, index+1); cut.Final && !cut.Settled() {
 		return // its settlement is in a stretch that is still open
 	}

@@ -104,19 +104,24 @@ func TestARestoredBackupGoesOnWhereItEnded(t *testing.T) {
 		t.Fatalf("the second backup gives %+v, %v", copied, err)
 	}
 
-	for _, r := range w.replicas {
-		r.stop()
-		w.must(os.RemoveAll(r.dir))
-		_, err := Restore(t.Context(), backup, r.dir, progress)
-		w.must(err)
-	}
-	firsts, err := FirstSequences(sources[0])
-	w.must(err)
-	w.log = &memoryLog{first: firsts[testLayout.Regions[0].ID]}
-	for _, r := range w.replicas {
-		r.start()
-	}
+	w.restore(backup)
 	w.run(35)
 	w.replicas[0].requireWhole(4)
 	w.replicas[0].requireExport(0, endOfTime)
+}
+
+// restore loses the log and every disk, and starts again from a backup.
+func (w *world) restore(backup string) {
+	for _, r := range w.replicas {
+		r.stop()
+		w.must(os.RemoveAll(r.dir))
+		_, err := Restore(w.Context(), backup, r.dir, func() {})
+		w.must(err)
+	}
+	firsts, err := FirstSequences(w.replicas[0].dir)
+	w.must(err)
+	w.log = &memoryLog{first: firsts[w.layout.Regions[0].ID]}
+	for _, r := range w.replicas {
+		r.start()
+	}
 }

@@ -14,6 +14,8 @@ import (
 	"strings"
 
 	"github.com/klauspost/compress/zstd"
+
+	"coastpic/internal/region"
 )
 
 // A seal file is a line with the SHA-256 of the next line, a line with the Seal in JSON, and then
@@ -78,6 +80,8 @@ type Digest struct {
 	TimeMs   int64  `json:"time_ms"`
 	Revision int    `json:"revision"`
 	Digest   string `json:"digest"`
+	// Settlement is what amended a final, if it was logged only after the stretch's end. A backup may end there.
+	Settlement *region.Settlement `json:"settlement,omitempty"`
 }
 
 // Checkpoint is a region's memory after a final second, compressed.
