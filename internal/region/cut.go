@@ -125,8 +125,11 @@ func (c *Cut) Proposed() *api.Picture {
 // Proposal returns what a final's neighbours need to know of it.
 func (c *Cut) Proposal() *Proposal { return c.outcome().Proposal }
 
-// Withheld returns the confirmed vessels that the picture leaves to a neighbour.
-func (c *Cut) Withheld() []tracking.Withheld { return c.outcome().Withheld }
+// Withheld returns the confirmed vessels that the picture leaves to a neighbour. Each call costs nearly as much as the picture.
+func (c *Cut) Withheld() []tracking.Withheld {
+	before, second := c.inputs()
+	return tracking.ListWithheld(before, second, c.Final)
+}
 
 // Prepare does now the part of a final's work that later cuts rest on, which they would otherwise do themselves.
 func (c *Cut) Prepare() { c.outcome() }

@@ -1,13 +1,18 @@
 package region
 
-import "slices"
+import (
+	"slices"
+
+	"coastpic/internal/tracking"
+)
 
 // Talks is what one replica has learned so far of the proposals that a final is settled with. The regions
 // before its own have their turn first, so if anything is to be changed it needs theirs as they were settled.
 type Talks struct {
 	own           *Proposal
 	neighbours    []int
-	made, settled []*Proposal // beside the neighbours, and the second only for those before this region
+	made, settled []*Proposal      // beside the neighbours, and the second only for those before this region
+	rivals        *tracking.Rivals // in those that were made, until there is a dispute
 	disputed      bool
 }
 
@@ -32,7 +37,10 @@ func (q Question) Answer(made *Proposal, fate *Fate) *Proposal {
 // Talks begins to settle a final, and returns the first questions.
 func (c *Cut) Talks() (*Talks, []Question) {
 	earlier, _ := slices.BinarySearch(c.Neighbours(), c.region)
-	t := &Talks{own: c.Proposal(), neighbours: c.Neighbours(), made: make([]*Proposal, len(c.Neighbours())), settled: make([]*Proposal, earlier)}
+	t := &Talks{
+		own: c.Proposal(), neighbours: c.Neighbours(), rivals: tracking.NewRivals(),
+		made: make([]*Proposal, len(c.Neighbours())), settled: make([]*Proposal, earlier),
+	}
 	return t, t.questions(len(t.made), false)
 }
 
@@ -50,7 +58,10 @@ func (t *Talks) Hear(q Question, answer *Proposal) []Question {
 		t.settled[k] = answer
 		return nil
 	}
-	if t.made[k] = answer; t.disputed || !t.own.Settle(t.made).Amends() {
+	if t.made[k] = answer; t.disputed {
+		return nil
+	}
+	if t.rivals.Add(answer); !t.own.SettleWith(t.rivals).Amends() {
 		return nil
 	}
 	t.disputed = true

@@ -9,8 +9,8 @@ import (
 	"coastpic/internal/tracking/geo"
 )
 
-// rivals are the vessels that a region's neighbours take for their own, as far as their proposals are known.
-type rivals struct {
+// Rivals are the vessels that a region's neighbours take for their own, as far as their proposals are known.
+type Rivals struct {
 	regions []int
 	all     []rival
 	byLabel map[SiteLabel][]rival
@@ -22,23 +22,29 @@ type rival struct {
 	region int
 }
 
-func rivalsAmong(neighbours []*Proposal) *rivals {
-	r := &rivals{byLabel: map[SiteLabel][]rival{}, byID: map[ID][]rival{}}
+// NewRivals returns those of some proposals, passing over any that is nil.
+func NewRivals(neighbours ...*Proposal) *Rivals {
+	r := &Rivals{byLabel: map[SiteLabel][]rival{}, byID: map[ID][]rival{}}
 	for _, p := range neighbours {
-		if p == nil {
-			continue
-		}
-		r.regions = append(r.regions, p.Region)
-		for k := range p.Vessels {
-			if v := (rival{&p.Vessels[k], p.Region}); v.Role != Ceded {
-				r.all, r.byID[v.ID] = append(r.all, v), append(r.byID[v.ID], v)
-				for _, label := range v.Labels {
-					r.byLabel[label] = append(r.byLabel[label], v)
-				}
+		r.Add(p)
+	}
+	return r
+}
+
+// Add takes one more neighbour's proposal, unless it is nil. Their order changes nothing.
+func (r *Rivals) Add(p *Proposal) {
+	if p == nil {
+		return
+	}
+	r.regions = append(r.regions, p.Region)
+	for k := range p.Vessels {
+		if v := (rival{&p.Vessels[k], p.Region}); v.Role != Ceded {
+			r.all, r.byID[v.ID] = append(r.all, v), append(r.byID[v.ID], v)
+			for _, label := range v.Labels {
+				r.byLabel[label] = append(r.byLabel[label], v)
 			}
 		}
 	}
-	return r
 }
 
 // bearsOn reports whether a rival has a say about a vessel. Only those that hear one can keep it from being restored, so that need not wait for the rest.
@@ -48,7 +54,7 @@ func (other rival) bearsOn(v *ProposedVessel) bool {
 
 // compare returns the role that a neighbour gives the same vessel, Shown before any other, or 0;
 // and those of its labels that a neighbour shows.
-func (r *rivals) compare(v *ProposedVessel) (twin Role, taken []SiteLabel) {
+func (r *Rivals) compare(v *ProposedVessel) (twin Role, taken []SiteLabel) {
 	met, left := slices.Clone(r.byID[v.ID]), v.Fused
 	for k, label := range v.Labels {
 		met = append(met, r.byLabel[label]...)
@@ -70,13 +76,13 @@ func (r *rivals) compare(v *ProposedVessel) (twin Role, taken []SiteLabel) {
 }
 
 // leaveOut reports whether all the regions that hear a vessel are known to have nothing that could be it.
-func (r *rivals) leaveOut(v *ProposedVessel) bool {
+func (r *Rivals) leaveOut(v *ProposedVessel) bool {
 	return !slices.ContainsFunc(v.HeardBy, func(region int) bool { return !slices.Contains(r.regions, region) }) &&
 		!slices.ContainsFunc(r.all, func(other rival) bool { return other.bearsOn(v) && v.mayBe(other.ProposedVessel) })
 }
 
 // haveBetterClaimToID reports whether another vessel is to keep an id: it has more sources, or its region has had its turn.
-func (r *rivals) haveBetterClaimToID(v *ProposedVessel, region int) bool {
+func (r *Rivals) haveBetterClaimToID(v *ProposedVessel, region int) bool {
 	return slices.ContainsFunc(r.byID[v.ID], func(other rival) bool {
 		return other.Role == Shown && (other.Fused >= v.Fused || other.region < region || v.Role == Ceded)
 	})

@@ -52,7 +52,10 @@ type Withheld struct {
 	Owner  int
 }
 
-func (s *step) withheld() (vessels []Withheld) {
+// ListWithheld goes through a second again, since only trials ask what it withholds.
+func ListWithheld(memory *Memory, second Second, final bool) (vessels []Withheld) {
+	s := begin(memory, second, final)
+	defer s.end()
 	var p painter
 	for g := range s.vessels {
 		if v := &s.vessels[g]; !v.dead && v.Confirmed && !v.Shown && s.owner(v) != s.Region {

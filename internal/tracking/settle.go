@@ -34,7 +34,12 @@ func (s *Settlement) idOf(id ID, region int) ID {
 // Settle returns what a region must change, given its neighbours' proposals. Any that is not known
 // is nil, and might show anything. If all of them call for no change, then neither do some of them.
 func (p *Proposal) Settle(neighbours []*Proposal) *Settlement {
-	s, known := &Settlement{TimeMs: p.TimeMs}, rivalsAmong(neighbours)
+	return p.SettleWith(NewRivals(neighbours...))
+}
+
+// SettleWith is Settle for whoever learns of the neighbours one at a time.
+func (p *Proposal) SettleWith(known *Rivals) *Settlement {
+	s := &Settlement{TimeMs: p.TimeMs}
 	for k := range p.Vessels {
 		v := &p.Vessels[k]
 		if v.Role == Hidden {

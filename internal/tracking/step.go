@@ -19,7 +19,6 @@ type Second struct {
 // Outcome is one second. Only a final one has a memory, handovers and a proposal.
 type Outcome struct {
 	Tracks    []api.Track // in order of id
-	Withheld  []Withheld
 	Memory    *Memory
 	Handovers []*Handover // for neighbouring regions
 	Proposal  *Proposal
@@ -29,14 +28,14 @@ type Outcome struct {
 func Draw(memory *Memory, second Second) Outcome {
 	s := begin(memory, second, false)
 	defer s.end()
-	return Outcome{Tracks: s.shown(), Withheld: s.withheld()}
+	return Outcome{Tracks: s.shown()}
 }
 
 // Close returns the tracks of a final second, and the memory that follows it.
 func Close(memory *Memory, second Second) Outcome {
 	s := begin(memory, second, true)
 	defer s.end()
-	outcome := Outcome{Handovers: s.handovers(), Tracks: s.shown(), Withheld: s.withheld(), Proposal: s.propose()}
+	outcome := Outcome{Handovers: s.handovers(), Tracks: s.shown(), Proposal: s.propose()}
 	s.examine()
 	outcome.Memory = s.remember()
 	return outcome

@@ -25,9 +25,9 @@ const (
 
 // proposalWindow holds a replica's recent proposals for its neighbours, who may come for one before it is made.
 type proposalWindow struct {
-	mu     sync.Mutex
-	byTime map[int64]proposed
-	grown  chan struct{} // closed by the next add; nil while nobody waits
+	mu      sync.Mutex
+	byTime  map[int64]proposed
+	waiters waiters
 }
 
 type proposed struct {
@@ -44,10 +44,7 @@ func (w *proposalWindow) add(final *region.Cut) {
 	}
 	maps.DeleteFunc(w.byTime, func(_ int64, p proposed) bool { return time.Since(p.added) > proposalsKept })
 	w.byTime[final.TimeMs] = proposed{final.Proposal(), final.Fate, time.Now()}
-	if w.grown != nil {
-		close(w.grown)
-		w.grown = nil
-	}
+	w.waiters.wake()
 }
 
 func (w *proposalWindow) forget() {
@@ -61,10 +58,7 @@ func (w *proposalWindow) await(ctx context.Context, q region.Question) *region.P
 	for {
 		w.mu.Lock()
 		p, found := w.byTime[q.TimeMs]
-		if w.grown == nil {
-			w.grown = make(chan struct{})
-		}
-		grown := w.grown
+		grown := w.waiters.join()
 		w.mu.Unlock()
 		var decided <-chan struct{}
 		if found {

@@ -39,7 +39,7 @@ type verdictWindow struct {
 		sequence uint64
 		codes    []byte
 	}
-	grown chan struct{} // closed by the next add; nil while nobody waits
+	waiters waiters
 }
 
 func (w *verdictWindow) add(sequence uint64, verdicts []api.Verdict) {
@@ -54,10 +54,7 @@ func (w *verdictWindow) add(sequence uint64, verdicts []api.Verdict) {
 	defer w.mu.Unlock()
 	slot := &w.slots[sequence%verdictsKept]
 	slot.sequence, slot.codes = sequence, codes
-	if w.grown != nil {
-		close(w.grown)
-		w.grown = nil
-	}
+	w.waiters.wake()
 }
 
 func (w *verdictWindow) forget() {
@@ -71,10 +68,10 @@ func (w *verdictWindow) await(ctx context.Context, sequence uint64) []byte {
 	for {
 		w.mu.Lock()
 		slot := w.slots[sequence%verdictsKept]
-		if slot.sequence < sequence && w.grown == nil {
-			w.grown = make(chan struct{})
+		var grown <-chan struct{}
+		if slot.sequence < sequence {
+			grown = w.waiters.join()
 		}
-		grown := w.grown
 		w.mu.Unlock()
 		if slot.sequence == sequence {
 			return slot.codes

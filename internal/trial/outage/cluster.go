@@ -6,6 +6,7 @@ import (
 	"coastpic/api"
 	"coastpic/internal/coast"
 	"coastpic/internal/region"
+	"coastpic/internal/tracking"
 )
 
 // A replica does not send a handover that has less than this long to get there.
@@ -14,15 +15,16 @@ const handoverMarginMs = 2000
 // cluster does for its regions what gateways, logs and replicas do, as far as the plan lets it.
 type cluster struct {
 	queue
-	layout  *coast.Layout
-	regions []*region.Region
-	plan    *plan
-	tally   *tally
-	finals  map[int64][]*region.Cut // by time and region, until all have cut theirs
+	layout   *coast.Layout
+	regions  []*region.Region
+	plan     *plan
+	tally    *tally
+	finals   map[int64][]*region.Cut             // by time and region, until all have cut theirs
+	withheld map[*region.Cut][]tracking.Withheld // by those finals
 }
 
 func newCluster(layout *coast.Layout, startMs int64, plan *plan, tally *tally) *cluster {
-	c := &cluster{layout: layout, plan: plan, tally: tally, finals: map[int64][]*region.Cut{}}
+	c := &cluster{layout: layout, plan: plan, tally: tally, finals: map[int64][]*region.Cut{}, withheld: map[*region.Cut][]tracking.Withheld{}}
 	for i := range layout.Regions {
 		c.regions = append(c.regions, region.New(layout, i))
 		c.tickAt(i, startMs)
@@ -63,7 +65,8 @@ func (c *cluster) log(part region.Part) []api.Verdict {
 			c.tally.take(moment{cut.TimeMs, cut.Revision}, part.Region, &picture{cut.Tracks(), cut.Withheld()})
 		}
 		if cut.Final {
-			c.tally.take(moment{cut.TimeMs, unsettled}, part.Region, &picture{cut.Proposed().Tracks, cut.Withheld()})
+			c.withheld[cut] = cut.Withheld()
+			c.tally.take(moment{cut.TimeMs, unsettled}, part.Region, &picture{cut.Proposed().Tracks, c.withheld[cut]})
 			c.settle(part.Region, cut)
 			c.at(c.plan.computedMs(part.Region, c.nowMs), func() { c.handOver(part.Region, cut) })
 		}
@@ -83,7 +86,8 @@ func (c *cluster) settle(index int, final *region.Cut) {
 	delete(c.finals, final.TimeMs)
 	region.Settle(finals, func(settlement region.Part) { c.log(settlement) })
 	for i, cut := range finals {
-		c.tally.take(moment{cut.TimeMs, cut.Revision}, i, &picture{cut.Tracks(), cut.Withheld()})
+		c.tally.take(moment{cut.TimeMs, cut.Revision}, i, &picture{cut.Tracks(), c.withheld[cut]})
+		delete(c.withheld, cut)
 	}
 }
 
