@@ -354,6 +354,6 @@ Each change to a fault test was read by somebody who had not written it. **Two c
 | `37163bd`: a log that a replica has missed is not founded | it fails if the gate waits for that log, and passed 3 times of 3 as it is |
 | `c286462` to `49749bf`: the row of gaps, the checks of settlements and handovers, the outages of single regions | stricter, and the three older rows of seams are the same. Two things are lenient: an empty settlement always passes as one that heard nobody, so only the rows of seams can fail it; and handovers to a new region before it takes over are not counted at all |
 | `bb5ff1e`: the archive's harness compares a final once it is settled | as strict. Made to fail on any final that is not settled at once, every older test passes, so none is passed over. With ids spoiled in a checkpoint it fails |
-| `7169f34`: `TestARegionResumesFromAnyCheckpoint` compares finals as proposed | stricter: the same digests, and the proposals too. It fails with ids spoiled. But it has never logged a handover, and passes if a checkpoint loses its courses, or when its neighbours were last heard |
+| `7169f34`: `TestARegionResumesFromAnyCheckpoint` compares finals as proposed | stricter: the same digests, and the proposals too. It fails with ids spoiled. But it has never logged a handover, and passes if a checkpoint loses its courses, or when its neighbours were last heard. `TestARegionResumesWithWhatItKnewOfItsNeighbour` was added for those, and fails with either loss. It found no fault, nor did 588 resumptions in the outage model, compared once |
 | `5c0c82f`: `TestRevisionsComeOnlyOnRequest` | put back line for line |
 | `9f710a5`, `6fb78dd`, `07c490e`: four new tests | only additions, and each fails with its fix taken out |
