@@ -22,8 +22,8 @@ const (
 // passGate returns true once the node may start JetStream, and false if the context ends first.
 func (l *Log) passGate(ctx context.Context) bool {
 	l.disk.inspect()
-	for sleep.For(ctx, gateInterval) {
-		err := l.tryGate(ctx)
+	for resort := (lastResort{log: l}); sleep.For(ctx, gateInterval); {
+		err := l.tryGate(ctx, &resort)
 		if err == nil {
 			return true
 		}
@@ -32,7 +32,7 @@ func (l *Log) passGate(ctx context.Context) bool {
 	return false
 }
 
-func (l *Log) tryGate(ctx context.Context) error {
+func (l *Log) tryGate(ctx context.Context, resort *lastResort) error {
 	if err := cmp.Or(l.checkDrained(), l.disk.checkRoom()); err != nil {
 		return err
 	}
@@ -52,30 +52,11 @@ func (l *Log) tryGate(ctx context.Context) error {
 		return l.admit(e.Fences)
 	case passedAll || e.Hold() == nil:
 		return l.admit(e.Fences)
-	case l.knowsWhoIsMissing(e) && gate.TakeOverride(l.config.Dir):
+	case resort.reached(e) && gate.TakeOverride(l.config.Dir):
 		return l.override(e, passed)
 	default:
 		return e.Hold()
 	}
-}
-
-// knowsWhoIsMissing keeps an override from fencing a node that has merely not been heard yet, or so
-// many that no majority is left.
-func (l *Log) knowsWhoIsMissing(e gate.Evidence) bool {
-	return len(e.Absent) == 0 || e.Voters-len(e.Absent) > e.Voters/2 && time.Since(l.opened) > 2*silentAfter
-}
-
-// override lets the node in on an administrator's word, and fences the absent nodes. Of a bad disk it
-// keeps only the groups that cannot run without it: the others may have gone another way.
-func (l *Log) override(e gate.Evidence, passed []string) error {
-	l.config.Logger.Warn("an administrator has overridden the gate", "held", e.Hold(), "fenced", e.Absent)
-	if e.Fault() != nil {
-		if err := l.disk.setGroupsAside(passed); err != nil {
-			return err
-		}
-	}
-	l.overridden.Store(true)
-	return l.admit(e.Fences.Raised(e.Absent))
 }
 
 func (l *Log) evidence() gate.Evidence {

@@ -30,6 +30,7 @@ type beat struct {
 	Deaf          bool              `json:",omitempty"` // it has been cut off for two beats, so not merely frozen
 	Unheard       int               `json:",omitempty"` // how many voters it cannot hear
 	Suspicion     gate.Suspicion    `json:",omitempty"`
+	Doubted       bool              `json:",omitempty"` // as in its seal
 	Overridden    bool              `json:",omitempty"` // let in by an administrator, and not caught up yet
 	NotReady      string            `json:",omitempty"`
 	ClockOffsetMs int64             `json:",omitempty"`
@@ -93,6 +94,7 @@ func (l *Log) ownBeat() beat {
 	b.Unheard, b.Busy, b.Directing = len(absent), l.busy.Load(), l.directing.Load() > 0
 	b.Counters, b.Fences = l.roster.counters(), l.roster.knownFences()
 	b.Counters[b.Name] = max(b.Counters[b.Name], l.disk.announced.Load())
+	b.Doubted = l.disk.current().Doubted
 	s := l.store.Load()
 	if s == nil {
 		b.Suspicion = l.suspicion()
@@ -132,7 +134,7 @@ func (l *Log) observeReplica(r *replica) {
 	every(r.ctx, surveyInterval, func() {
 		escort.step(l.roster, r.stream.Group())
 		if !r.current() {
-			l.vouch(r.region, r.stream.Group())
+			l.vouch(r)
 		}
 		first, last, _ := r.stream.Span()
 		r.view.Store(&replicaBeat{

@@ -156,7 +156,8 @@ func (m Mover) await(ctx context.Context, step func() error) error {
 	}
 }
 
-// place asks JetStream to move a log. It copies to the new node, and only then drops the old one.
+// place asks JetStream to move a log. It adds the new node and then drops the old, which may be before the copy
+// is complete: the replicas that stay are a majority, and have it all.
 func (l *Log) place(ctx context.Context, region string, replicas []string) error {
 	s := l.store.Load()
 	if s == nil {

@@ -34,6 +34,19 @@ func (e *escort) step(r *roster, group broker.Group) {
 	e.honourOverride(r)
 }
 
+// vouch makes the vote of an empty log count, if it is empty only because this node was away when the log was made
+// or moved here. Otherwise two sound replicas could not elect a leader, and a third at the gate would wait for good.
+// A node in doubt vouches only for a log that was never put to use, and of which nobody present has anything.
+func (l *Log) vouch(r *replica) {
+	group := r.stream.Group()
+	if _, _, records := r.stream.Span(); group == nil || records > 0 {
+		return
+	}
+	if !l.disk.current().Doubted || !l.Founded(r.region) && l.roster.holders(r.region, 1) == 0 {
+		broker.VouchForEmptyLog(group)
+	}
+}
+
 // honourOverride makes the vote of an empty log count, if an administrator has let its node in.
 // JetStream would ignore it unless every member voted. The size of a majority stays as it is.
 func (e *escort) honourOverride(r *roster) {

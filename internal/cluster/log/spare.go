@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"slices"
 
-	"coastpic/internal/cluster/log/broker"
 	"coastpic/internal/cluster/log/placement"
 )
 
@@ -39,17 +38,6 @@ func (l *Log) Founded(region string) bool {
 func (l *Log) existing() []string {
 	created, _ := l.roster.sparesCounted()
 	return l.config.all()[:len(l.config.Regions)+created]
-}
-
-// vouch makes the vote of an empty log count, if it is empty only because this node was away when it was made.
-// Otherwise two sound disks could not elect a leader, and a third that waits at the gate would wait for good.
-func (l *Log) vouch(region string, group broker.Group) {
-	if group == nil || group.IsObserver() {
-		return
-	}
-	if seal := l.disk.current(); !seal.Doubted && (!seal.Joined || !l.Founded(region)) {
-		broker.VouchForEmptyLog(group)
-	}
 }
 
 // noteSpares counts a spare as created once it has committed a record.
