@@ -250,3 +250,7 @@ It is now hidden only by a region that shows the sender too (`TestABroadcastIsNo
 A final is cut in one stretch, and its settlement may be logged in the next, which a backup lacks. We had documented that such a final is refused, but never tried it. A test showed that it is, and worse:
 history looked for a digest in the stretch in which the cut was *due*. After an outage it is made in a later one, so the final was served unchecked, with the vessel that had been withdrawn.
 A digest now carries a settlement that its stretch lacks, and is looked for where the cut was made (`TestARestoreKeepsFinalsThatWereSettledAfterItsEnd`).
+
+## A reused label brought a course from another seam
+Only one of the two regions had that course, so with no fault both showed a vessel in revision 0, for 9 s. A course now decides only where all that may show the vessel were told of it
+([courses.md](courses.md#a-course-from-another-seam), `TestAReusedLabelDoesNotBringACourseThatTheNeighbourLacks`).

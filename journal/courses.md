@@ -87,11 +87,25 @@ and vessels twice rose from 407 and 317 to 858 and 656, by the rule above. No se
 `antimeridian`, `bay`, `wrong-all` and `bay+foreign` scored the same to two decimals on seeds 1 to 3. `fuse` took 14.9 s of CPU for 40 s of the coast before, and 15.0 s after (medians of five, which ranged over 1 s).
 Handovers, silences and courses now recognise and rename a vessel by one piece of code, `trace.go`.
 
+## A course from another seam
+
+A later sweep without faults, of `wrong-identity` in regions of three sites, found one vessel twice in revision 0 for 9 s, and under one id for 6 of them (seed 2). A camera had given a label to a new track on one seam, that had been
+on a vessel at the region's other seam, 9 km away. The region had the receipt for that vessel's course, and went by it. Its neighbour had never been told, since it did not hear that vessel, and went by the first report.
+
+| a course is ignored | that scenario, seeds 1 to 16, in revision 0: ids, vessels and reports twice | `make outages` |
+| --- | --- | --- |
+| never, as before | 6, 88, 1,035 | |
+| by a label that is 1 km from where the course's vessel was heading | 0, 79, **1,051** | 10 more vessels twice in revision 0 of `seams` |
+| for all purposes, unless every region that may show the vessel heard the course's | 0, 79, 1,026 | 2 more changes of id |
+| **likewise, but only in deciding who shows it** | 0, 79, 1,026 | the same in every count |
+
+With the last, `wrong-all` in regions of three sites went from 15, 99 and 703 to 10, 91 and 695, on seeds 1 to 12.
+The settled finals doubled no id or label in any of them. The 79 that are left in the table are five pairs of tracks 1 to 2 km apart that share a label, for up to 34 s. All begin just as some spoofers turn honest,
+so we take them for a false broadcast and its sender on two sides of a seam, but did not trace them.
+
 ## What is left
 
 - **Unclaimed vessels did not improve.** They come dozens at once, so we take most to be in the margin of a region whose own tracks have ended in the outage.
 - A lost receipt for a first or changed course can still leave two regions at odds. We take that to be why one vessel in `seams`, seed 11, was disowned for 47 s, but did not trace it.
 - An id can be on two vessels until a handover gets through: for 19 s at the longest.
 - Where a vessel passes 300 m outside its course's region, two regions with different reports may differ for a second or two.
-
-A later sweep without faults, of `wrong-identity` in regions of three sites, found one id twice in revision 0 for 6 s on one seed of sixteen (seed 2). It was one vessel, on a seam, and its finals were right. The older courses did not double it. We have not traced it.

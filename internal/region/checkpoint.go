@@ -10,7 +10,7 @@ import (
 )
 
 // algorithm must be raised by any change that can alter a verdict or a bit of a picture.
-const algorithm = 36
+const algorithm = 37
 
 // Rules is a fingerprint of all that a region's output depends on besides its log.
 func Rules(layout *coast.Layout) string {

@@ -163,3 +163,15 @@ func TestCoursesAreLaidDownAheadOfASplit(t *testing.T) {
 		t.Errorf("for a split at %d it handed over %+v", parent.Splits().LastMs(), tracks)
 	}
 }
+
+// The label was on a vessel far to the east, which the west never heard. Its site has since given it to one in the west's waters.
+func TestAReusedLabelDoesNotBringACourseThatTheNeighbourLacks(t *testing.T) {
+	east, far := eastHearing("1,e=-50"), parseReport("1,e=9000", 0)
+	east.handOver(1, 20, charted(tracking.HandedTrack{Trace: tracking.Trace{
+		Name: tracking.Name{ID: 7, BornMs: 1}, Labels: []tracking.SiteLabel{{Site: 1, Key: tracking.KeyOf("1")}},
+		SeenMs: secondMs(5), Point: gaussian.Point{Lat: far.Lat, Lon: far.Lon},
+	}}, "9000", 20, 20))
+	if shown := east.final(20); len(shown) != 0 {
+		t.Errorf("it showed %v, as the west does", shown)
+	}
+}

@@ -15,13 +15,12 @@ const youngMs = 2*handoverEveryMs + handoverDelayMs + courseDelayMs
 // owner returns the region that shows a vessel. Until its first course, that is where its first report lay:
 // unlike its newest, both sides of a seam have had time to hear that. Where neither will do, its sharpest report decides.
 func (s *step) owner(v *vessel) int {
-	agreed := none
-	if v.agreed != nil {
+	agreed, place := none, &s.scene.Groups[s.sources[v.anchor].Group].Point
+	if v.agreed != nil && s.isKnownAround(v.agreed, place) {
 		agreed = v.agreed.Course.homeAt(s.Layout, s.TimeMs)
 	} else if s.TimeMs-v.BornMs < youngMs {
 		agreed = v.FirstHome
 	}
-	place := &s.scene.Groups[s.sources[v.anchor].Group].Point
 	if agreed != none && s.mayShow(agreed, place) && !s.hasLost(agreed, v) {
 		return agreed
 	}
@@ -30,6 +29,13 @@ func (s *step) owner(v *vessel) int {
 		return s.Region
 	}
 	return home
+}
+
+// isKnownAround reports whether all the regions that may show one of the step's points were told of a course. They were if
+// they heard its vessel. But a site may since have given one of that vessel's labels to another, at another seam.
+func (s *step) isKnownAround(t *HandedTrack, p *gaussian.Point) bool {
+	homes := homesAround(s.Layout, p.Lat, p.Lon+s.meridian, coast.StrayM)
+	return !slices.ContainsFunc(homes[:], func(home int) bool { return !s.Layout.Regions[home].Hears(t.Lat, t.Lon) })
 }
 
 // mayShow reports whether one of the step's points is near enough to a region for that to show it.
