@@ -96,6 +96,7 @@ func (l *Log) admit(fences gate.Fences) error {
 			seal.Groups, seal.Doubted = nil, true
 		}
 		seal.Doubted = seal.Doubted || l.overridden.Load()
+		seal.Tenure = seal.Tenure.Without(func(_, voter string) bool { return seal.Fences[voter] < fences[voter] })
 		seal.Counter = max(seal.Counter, seal.Remembers[l.config.Name]) + leap
 		seal.Fences, seal.Fault, seal.Suspicion = fences, "", gate.Untouched
 	})
@@ -110,9 +111,9 @@ func (l *Log) checkHistory() error {
 		return nil
 	}
 	if l.evidence().Fenced() {
-		l.config.StartAgain("`coastpic admit` has begun another history without this node")
+		l.config.StartAgain("the others have fenced this node off, and gone on without it")
 	}
-	return errors.New("`coastpic admit` has been used on another node")
+	return errors.New("another node has been fenced off, by `coastpic admit` or a drain")
 }
 
 // barrier has the other nodes commit a fresh write in every group, and returns those in which they did,

@@ -154,7 +154,7 @@ func (l *Log) renewSeal() {
 	err := l.disk.amend(func(seal *gate.Seal) {
 		if l.store.Load() == s {
 			seal.Counter++
-			seal.Remembers, seal.Voters, seal.Groups = l.roster.counters(), voters, groups
+			seal.Remembers, seal.Voters, seal.Groups, seal.Tenure = l.roster.counters(), voters, groups, l.tenure(s, *seal)
 		}
 	})
 	if err != nil {

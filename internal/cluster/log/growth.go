@@ -163,6 +163,9 @@ func (l *Log) place(ctx context.Context, region string, replicas []string) error
 	if s == nil {
 		return errors.New("this node is not voting")
 	}
+	if err := l.clearWayFor(region, replicas); err != nil {
+		return err
+	}
 	var info struct{ Config map[string]any }
 	if err := s.ask(ctx, "STREAM.INFO."+region, struct{}{}, &info); err != nil {
 		return err

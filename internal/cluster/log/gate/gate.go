@@ -50,12 +50,12 @@ func (e Evidence) Fault() error {
 	case e.Seal.Counter < e.Remembered:
 		return errors.New("its disk is older than the other nodes remember")
 	case e.Fenced():
-		return errors.New("its disk is older than the history that `coastpic admit` began without it")
+		return errors.New("its disk is older than the history that `coastpic admit` or a drain began without it")
 	}
 	return nil
 }
 
-// Fenced reports whether the disk is from before an override that left this node out.
+// Fenced reports whether the disk is from before a fence that left this node out.
 func (e Evidence) Fenced() bool {
 	return e.Seal.Counter > 0 && e.Seal.Fences[e.Node] < e.Fences[e.Node]
 }

@@ -28,6 +28,7 @@ type Seal struct {
 	Joined bool
 	// Doubted is set from when the node is let in with a bad disk, or by an override, until it has caught up.
 	Doubted bool `json:",omitempty"`
+	Tenure  Tenure
 	// Groups says how far each Raft group's files must reach.
 	Groups map[string]scrub.Progress
 	// Fault says why the logs are unusable, and Suspicion why they might be old. Both stay until the gate is passed.
