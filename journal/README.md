@@ -21,6 +21,7 @@ An entry's figures are those of its day and its commit. For how things work now,
 | entry | the question |
 | --- | --- |
 | [old-disks](old-disks.md) | JetStream can lose acknowledged records when a disk is empty, old or damaged. What stops it? |
+| [empty-logs](empty-logs.md) | A replica is empty, because its log is new or has moved. When may its vote count? |
 | [log-failover](log-failover.md) | How long does the log stand still when a node is killed, frozen, cut off or has a slow disk? |
 | [log-cost](log-cost.md) | What does the log cost in processor time, delay and memory, and what was worth cutting? |
 | [log-clock](log-clock.md) | Where do stamps come from, if one wrong clock must not make every report late? |

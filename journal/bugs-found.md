@@ -224,10 +224,19 @@ We took these for gaps after outages, until the same runs without outages had th
 
 ## Two whole disks could not elect a leader
 A node was cut off while a split made a new log. Then a second node lost its disk. JetStream ignores the vote of an empty log unless every member votes, and the emptied node waited at the gate for a write in that very log,
-so the region never came back (`coastpic faults --splits`, seed 103). A split now waits until all replicas have the new log, and until then the gate passes over it (`TestALogThatAReplicaHasMissedIsNotFoundedAndHoldsNobodyAtTheGate`).
+so the region never came back (`coastpic faults --splits`, seed 103). A move whose target had got nothing could do the same, with no disk lost.
+A sound node now vouches for a log that has not reached it (`TestAMoveWhoseTargetGotNothingOutlivesAnotherReplica`).
 
-**Our first mending lost acknowledged records,** and was on main for twenty minutes (`170c0ea`). It made a node vouch for a log that it had never had entries of, trusting the gate to deal with disks that forget. But the gate knew
-of new logs only by hearsay. An emptied node could pass without one, and then it and the node that had been away both vouched, and elected an empty leader: 4 runs of 24, in a test by the reviewer. JetStream's rule had been a second lock on that door.
+## The gate passed over a new log, and an empty leader was elected
+**Two mendings of the last bug lost acknowledged records** (`170c0ea`, and `37163bd` until `73092c8`). In both, an emptied node could pass the gate with no barrier in a log that a split had just made.
+The metadata's leader now names the logs ([empty-logs.md](empty-logs.md), `TestALogThatAReplicaHasMissedIsNotFoundedAndHoldsNobodyAtTheGate`).
+
+## A node that missed a move was elected by one that had dropped the log
+It lost the 40 newest records. It needs a log to move away from a node and back, while a third is cut off; `bdf6456` made it likelier
+([empty-logs.md](empty-logs.md#a-member-that-missed-a-move), `TestAReplicaThatIsMovedBackElectsNobodyWhoMissedItsAbsence`).
+
+## `admit` lost records that a present node held
+The admitted empty disk voted for a replica that lagged. An override is now the last resort ([empty-logs.md](empty-logs.md#admit-could-beat-a-sound-node)).
 
 ## Revision 1 had 0.6 s, and came last
 A report that just missed revision 0 waited 1.4 s for revision 1 to be cut, which then queued behind a final and up to eight other revisions. So revisions took over 2 s with no fault near.

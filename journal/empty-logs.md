@@ -1,0 +1,51 @@
+# Whose vote counts, when its log is empty?
+
+Raft needs voters that never forget. The [gate](old-disks.md) deals with a node that has lost its disk, for the logs that it knows of. But logs are also
+made by splits, and moved between nodes, and each of those leaves some replica empty with no disk at fault. JetStream cannot tell the two apart, so it
+ignores an empty log's vote unless every member has voted. That rule was wrong for us in both directions, and it took five attempts to see how.
+
+## How we knew
+`coastpic faults --splits`, seed 103, never recovered. Node c was away while a split made a log, and then b lost its disk. b waited at the gate for a write
+in that log, and a could not be elected with c's empty vote.
+
+## Attempts
+
+| | the idea | what happened |
+| --- | --- | --- |
+| `170c0ea` | a node *vouches* for a log of which it never had an entry, so that its vote counts | **lost records,** in 4 runs of 24. The gate knew of new logs only from beats, so b could pass without that one, and b and c elected an empty leader |
+| `37163bd` | nobody vouches. The gate passes over a new log until all its replicas have had it, and a split waits for that | **lost records,** in 4 runs of 64 of its own test. We had run that test three times, and CI found it |
+| `73092c8` | the metadata's leader tells the gate which logs exist, and the barrier covers them all. A sound node vouches for a new log | 96 runs of 96. But a move could still leave two running replicas without a leader, in 9 runs of 10 |
+| `bdf6456` | a sound node vouches for any empty log | **lost records,** in 8 runs of 8 of a new test. A node that has dropped a log has forgotten it, though its disk is sound |
+| `9133359` | and a log returns to a node only once nobody can take that node for an old member | kept |
+
+The second was our worst guess. We took JetStream's rule for a second lock, without reading when it applies. It lapses in any group whose making a node sees
+as it happens, and for the member that the metadata prefers as first leader. An emptied node replays the metadata, and so sees every group being made.
+That loss could touch only a log that held no reports yet, since the split was still waiting. But its replicas then differed, and it could go on to be used.
+
+## A member that missed a move
+The fourth attempt's hole was older than vouching. With a part of the log copied back, the returning node's vote is not empty, and `55aa94b` lost
+40 acknowledged records in 8 runs of 8:
+
+1. n2 is cut off, and believes in n1, n2 and n3.
+2. The log moves from n3 to n4, and n3 deletes it.
+3. n2 is drained, and the log moves back to n3, which begins to copy it.
+4. n2 returns, meets n3, and has two votes of the three that it knows.
+
+| option | |
+| --- | --- |
+| the returning node refuses to vote for a log shorter than the one that it had | the right repair of Raft, but JetStream has no place to hook it in. Not built |
+| nodes tell each other how far each log has committed, and one that is short of that does not campaign | `admit` can take a log back, and an old figure would then silence every candidate. Not built |
+| refuse the move until every voter has been heard to know that the node left | built. `TestAnUnaskedMoveSurvivesTheDeathOfItsTarget` failed: of four nodes one is dead, and the log has nowhere else to go. Not committed |
+| the same, but fence the absent node that is being replaced | kept. It restarts every store once, and only when a node died during one move and the next undoes it |
+
+A member that lost its disk has forgotten too, and can meet a node that was moved out while away. So a node that has been out of touch does not campaign
+until it has applied as much of the metadata as those it hears. This rests on beats and timers, so it is weaker than a proof.
+
+## `admit` could beat a sound node
+With every node present, an override was taken at the first barrier that failed, as one does while the others are still starting. The empty disk then voted for a replica that lagged,
+and acknowledged records were lost in 5 runs of 10, though the node that had them was there. Our first thought was a delay. But a delay only moves the race, and with one bad disk and nobody missing
+a barrier is sure to come, so the override now does nothing then. The delay, 20 s, is left for when a second node is missing or in doubt.
+
+## What we take from it
+- Three passes say little of a test with an election in it. Run it forty times; they mostly sleep.
+- Three of our five mendings lost records. CI found one. The others were found by somebody who had not written them, and aimed a test at the mending itself.
