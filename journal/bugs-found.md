@@ -263,3 +263,7 @@ A digest now carries a settlement that its stretch lacks, and is looked for wher
 ## A reused label brought a course from another seam
 Only one of the two regions had that course, so with no fault both showed a vessel in revision 0, for 9 s. A course now decides only where all that may show the vessel were told of it
 ([courses.md](courses.md#a-course-from-another-seam), `TestAReusedLabelDoesNotBringACourseThatTheNeighbourLacks`).
+
+## A node with another coast file served as if it were in force
+A new cluster's first ticks can fall in one stretch, and the record that names its rules in the next. A node that restarted before a second stretch had closed resumed from the first, and took its own rules for the log's.
+`TestAChangedCoastTakesEffectOnceMostNodesHaveIt` met it once in 26 runs of the whole suite. Such a history is now replayed from the start (`TestAStretchThatClosedBeforeTheLogNamedItsRulesIsNotResumedFrom`).

@@ -115,6 +115,13 @@ type world struct {
 func newWorld(t *testing.T, replicas int) *world { return newWorldOn(t, testLayout, replicas) }
 
 func newWorldOn(t *testing.T, layout *coast.Layout, replicas int) *world {
+	w := newEmptyWorld(t, layout, replicas)
+	w.append(w.nowMs, region.Record{Rules: region.Rules(layout)})
+	return w
+}
+
+// newEmptyWorld has a log that does not yet say which rules are in force.
+func newEmptyWorld(t *testing.T, layout *coast.Layout, replicas int) *world {
 	t.Parallel()
 	bus, err := server.NewServer(&server.Options{DontListen: true, NoSigs: true})
 	if err != nil {
@@ -136,7 +143,6 @@ func newWorldOn(t *testing.T, layout *coast.Layout, replicas int) *world {
 		r.start()
 		t.Cleanup(r.stop)
 	}
-	w.append(w.nowMs, region.Record{Rules: region.Rules(layout)})
 	return w
 }
 

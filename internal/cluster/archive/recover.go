@@ -11,8 +11,8 @@ import (
 
 // Recover returns a region that has applied every closed stretch, and the sequence that it needs
 // next. It reads the newest checkpoint with the records and ledgers around it, however long the
-// history, and takes from the peers what this disk lacks. If the history is empty, or was made
-// under other rules, it returns a new region and 1.
+// history, and takes from the peers what this disk lacks. If the history is empty, was made
+// under other rules, or ends before the log names any, it returns a new region and 1.
 func (a *Archive) Recover(ctx context.Context) (state *region.Region, next uint64, err error) {
 	if !a.config.Log.Holds(a.id) {
 		return nil, 0, log.ErrNotHeld
@@ -32,7 +32,7 @@ func (a *Archive) Recover(ctx context.Context) (state *region.Region, next uint6
 	if err != nil {
 		return nil, 0, err
 	}
-	if r.foreign {
+	if r.foreign || r.founding && newest != nil {
 		return region.New(a.config.Layout, a.region), 1, nil
 	}
 	a.unsealed.forgetBefore(r.next)

@@ -25,6 +25,24 @@ func (w *world) restartUnder(layout *coast.Layout) {
 	r.next = last
 }
 
+func TestAStretchThatClosedBeforeTheLogNamedItsRulesIsNotResumedFrom(t *testing.T) {
+	w := newEmptyWorld(t, testLayout, 1)
+	r := w.replicas[0]
+	endMs := stretchOf(beginMs) + stretchMs
+	w.append(endMs-100, region.Record{})
+	w.append(endMs, region.Record{Rules: region.Rules(testLayout)})
+	w.append(endMs+100, region.Record{})
+	r.follow()
+	w.eventually("the first stretch closes", func() bool { return r.shelf.Has(stretchOf(beginMs)) })
+	r.stop()
+	if r.start(); r.next != 1 {
+		t.Fatalf("it resumes at record %d, and would take its own rules to be in force", r.next)
+	}
+	w.nowMs = endMs + 1000
+	w.run(70)
+	r.requireExport(endMs, endMs+30_000)
+}
+
 func TestHistoryGoesOnUnderNewRules(t *testing.T) {
 	w := newWorld(t, 1)
 	r := w.replicas[0]
