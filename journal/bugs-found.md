@@ -235,6 +235,9 @@ The metadata's leader now names the logs ([empty-logs.md](empty-logs.md), `TestA
 It lost the 40 newest records. It needs a log to move away from a node and back, while a third is cut off; `bdf6456` made it likelier
 ([empty-logs.md](empty-logs.md#a-member-that-missed-a-move), `TestAReplicaThatIsMovedBackElectsNobodyWhoMissedItsAbsence`).
 
+## A node that missed a move made a majority with one that had lost its disk
+While the emptied node copied the log, both believed in the old members. It now fences such a node at the gate (`TestALostDiskMakesNoMajorityWithANodeThatMissedAMove`).
+
 ## `admit` lost records that a present node held
 The admitted empty disk voted for a replica that lagged. An override is now the last resort ([empty-logs.md](empty-logs.md#admit-could-beat-a-sound-node)).
 

@@ -2,7 +2,7 @@
 
 Raft needs voters that never forget. The [gate](old-disks.md) deals with a node that has lost its disk, for the logs that it knows of. But logs are also
 made by splits, and moved between nodes, and each of those leaves some replica empty with no disk at fault. JetStream cannot tell the two apart, so it
-ignores an empty log's vote unless every member has voted. That rule was wrong for us in both directions, and it took five attempts to see how.
+ignores an empty log's vote unless every member has voted. That rule was wrong for us in both directions, and it took six attempts to see how.
 
 ## How we knew
 `coastpic faults --splits`, seed 103, never recovered. Node c was away while a split made a log, and then b lost its disk. b waited at the gate for a write
@@ -16,7 +16,8 @@ in that log, and a could not be elected with c's empty vote.
 | `37163bd` | nobody vouches. The gate passes over a new log until all its replicas have had it, and a split waits for that | **lost records,** in 4 runs of 64 of its own test. We had run that test three times, and CI found it |
 | `73092c8` | the metadata's leader tells the gate which logs exist, and the barrier covers them all. A sound node vouches for a new log | 96 runs of 96. But a move could still leave two running replicas without a leader, in 9 runs of 10 |
 | `bdf6456` | a sound node vouches for any empty log | **lost records,** in 8 runs of 8 of a new test. A node that has dropped a log has forgotten it, though its disk is sound |
-| `9133359` | and a log returns to a node only once nobody can take that node for an old member | kept |
+| `9133359` | and a log returns to a node only once nobody can take that node for an old member | **still lost records,** in 4 runs of 20: it took the members from beats, which were a move behind. And a lost disk could do the same as a dropped log |
+| now | the members come from the log's leader, and a node that has lost its disk fences whoever missed a move | kept |
 
 The second was our worst guess. We took JetStream's rule for a second lock, without reading when it applies. It lapses in any group whose making a node sees
 as it happens, and for the member that the metadata prefers as first leader. An emptied node replays the metadata, and so sees every group being made.
@@ -38,8 +39,15 @@ The fourth attempt's hole was older than vouching. With a part of the log copied
 | refuse the move until every voter has been heard to know that the node left | built. `TestAnUnaskedMoveSurvivesTheDeathOfItsTarget` failed: of four nodes one is dead, and the log has nowhere else to go. Not committed |
 | the same, but fence the absent node that is being replaced | kept. It restarts every store once, and only when a node died during one move and the next undoes it |
 
-A member that lost its disk has forgotten too, and can meet a node that was moved out while away. So a node that has been out of touch does not campaign
-until it has applied as much of the metadata as those it hears. This rests on beats and timers, so it is weaker than a proof.
+A member that lost its disk has forgotten too. As it copies the log, it replays old entries, and so for a moment believes in the old members itself.
+A node that was moved out while away can then elect it, or be elected.
+
+| option | |
+| --- | --- |
+| a node that was out of touch does not campaign until it is level with the metadata (`9133359`) | lost records in 14 runs of 16. A candidate that is muted goes on asking, and a muted node still votes |
+| a Raft snapshot after each move, so that a copy starts beyond it | it needs no timing, but only JetStream's own goroutine can take one safely. Not built |
+| fence every absent node that a move drops | it would restart every store at each such move, when a machine has just failed. Not built |
+| the members note whom they saw dropped, and a node with a bad disk fences those that have not been heard to know | kept. The stores restart only if a disk is lost as well |
 
 ## `admit` could beat a sound node
 With every node present, an override was taken at the first barrier that failed, as one does while the others are still starting. The empty disk then voted for a replica that lagged,
@@ -48,4 +56,4 @@ a barrier is sure to come, so the override now does nothing then. The delay, 20 
 
 ## What we take from it
 - Three passes say little of a test with an election in it. Run it forty times; they mostly sleep.
-- Three of our five mendings lost records. CI found one. The others were found by somebody who had not written them, and aimed a test at the mending itself.
+- Four of our six mendings lost records. CI found one. The others were found by somebody who had not written them, and aimed a test at the mending itself.

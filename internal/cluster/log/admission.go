@@ -45,11 +45,7 @@ func (l *Log) tryGate(ctx context.Context, resort *lastResort) error {
 	case ctx.Err() != nil:
 		return ctx.Err()
 	case passedAll && e.Fault() != nil:
-		l.config.Logger.Warn("the node sets its logs aside and copies the other replicas'", "why", e.Fault(), "to", l.config.asideDir())
-		if err := l.disk.setAside(); err != nil {
-			return err
-		}
-		return l.admit(e.Fences)
+		return l.startEmpty(e)
 	case passedAll || e.Hold() == nil:
 		return l.admit(e.Fences)
 	case resort.reached(e) && gate.TakeOverride(l.config.Dir):
@@ -57,6 +53,19 @@ func (l *Log) tryGate(ctx context.Context, resort *lastResort) error {
 	default:
 		return e.Hold()
 	}
+}
+
+// startEmpty lets in a node whose disk is bad, once the others have passed a barrier.
+func (l *Log) startEmpty(e gate.Evidence) error {
+	ousted, err := l.ousted()
+	if err != nil {
+		return err
+	}
+	l.config.Logger.Warn("the node sets its logs aside and copies the other replicas'", "why", e.Fault(), "to", l.config.asideDir(), "fenced", ousted)
+	if err := l.disk.setAside(); err != nil {
+		return err
+	}
+	return l.admit(e.Fences.Raised(ousted))
 }
 
 func (l *Log) evidence() gate.Evidence {
@@ -96,7 +105,7 @@ func (l *Log) admit(fences gate.Fences) error {
 			seal.Groups, seal.Doubted = nil, true
 		}
 		seal.Doubted = seal.Doubted || l.overridden.Load()
-		seal.Tenure = seal.Tenure.Without(func(_, voter string) bool { return seal.Fences[voter] < fences[voter] })
+		seal.Tenure = seal.Tenure.Without(func(u gate.Unaware) bool { return seal.Fences[u.Node] < fences[u.Node] })
 		seal.Counter = max(seal.Counter, seal.Remembers[l.config.Name]) + leap
 		seal.Fences, seal.Fault, seal.Suspicion = fences, "", gate.Untouched
 	})
@@ -113,7 +122,7 @@ func (l *Log) checkHistory() error {
 	if l.evidence().Fenced() {
 		l.config.StartAgain("the others have fenced this node off, and gone on without it")
 	}
-	return errors.New("another node has been fenced off, by `coastpic admit` or a drain")
+	return errors.New("another node has been fenced off")
 }
 
 // barrier has the other nodes commit a fresh write in every group, and returns those in which they did,

@@ -22,25 +22,25 @@ const (
 type beat struct {
 	Name, URL     string
 	HoldsLogs     bool
-	Storing       bool                `json:",omitempty"`
-	WriteTime     time.Duration       `json:",omitempty"` // of its disk, lately
-	SlowDisk      bool                `json:",omitempty"`
-	Busy          bool                `json:",omitempty"`
-	Directing     bool                `json:",omitempty"` // moves that an administrator asked for
-	Deaf          bool                `json:",omitempty"` // it has been cut off for two beats, so not merely frozen
-	Unheard       int                 `json:",omitempty"` // how many voters it cannot hear
-	Suspicion     gate.Suspicion      `json:",omitempty"`
-	Doubted       bool                `json:",omitempty"` // its seal says so, or it has never caught up
-	Overridden    bool                `json:",omitempty"` // let in by an administrator, and not caught up yet
-	NotReady      string              `json:",omitempty"`
-	ClockOffsetMs int64               `json:",omitempty"`
-	Counters      map[string]uint64   `json:",omitempty"` // the highest known of every node's seal
-	Fences        gate.Fences         `json:",omitempty"`
-	Created       int                 `json:",omitempty"` // how many of the spare logs are known to exist
-	Founded       int                 `json:",omitempty"` // and to have reached all their replicas
-	Unaware       map[string][]string `json:",omitempty"` // as in its tenure
-	Metadata      *metadataBeat       `json:",omitempty"`
-	Replicas      []replicaBeat       `json:",omitempty"`
+	Storing       bool              `json:",omitempty"`
+	WriteTime     time.Duration     `json:",omitempty"` // of its disk, lately
+	SlowDisk      bool              `json:",omitempty"`
+	Busy          bool              `json:",omitempty"`
+	Directing     bool              `json:",omitempty"` // moves that an administrator asked for
+	Deaf          bool              `json:",omitempty"` // it has been cut off for two beats, so not merely frozen
+	Unheard       int               `json:",omitempty"` // how many voters it cannot hear
+	Suspicion     gate.Suspicion    `json:",omitempty"`
+	Doubted       bool              `json:",omitempty"` // its seal says so, or it has never caught up
+	Overridden    bool              `json:",omitempty"` // let in by an administrator, and not caught up yet
+	NotReady      string            `json:",omitempty"`
+	ClockOffsetMs int64             `json:",omitempty"`
+	Counters      map[string]uint64 `json:",omitempty"` // the highest known of every node's seal
+	Fences        gate.Fences       `json:",omitempty"`
+	Created       int               `json:",omitempty"` // how many of the spare logs are known to exist
+	Founded       int               `json:",omitempty"` // and to have reached all their replicas
+	Unaware       []gate.Unaware    `json:",omitempty"`
+	Metadata      *groupBeat        `json:",omitempty"`
+	Replicas      []replicaBeat     `json:",omitempty"`
 }
 
 // groupBeat is one member's view of a Raft group.
@@ -50,10 +50,13 @@ type groupBeat struct {
 	Members []string
 }
 
-type metadataBeat struct {
-	groupBeat
-	Led     bool `json:",omitempty"` // it leads, or hears the leader
-	Applied uint64
+func (b beat) replica(region string) (view replicaBeat, holds bool) {
+	for _, view := range b.Replicas {
+		if view.Region == region {
+			return view, true
+		}
+	}
+	return view, false
 }
 
 type replicaBeat struct {
@@ -128,8 +131,7 @@ func (l *Log) observeMetadata(s *store) {
 	every(s.ctx, surveyInterval, func() {
 		escort.step(l.roster, s.broker.Metadata())
 		if group := s.broker.Metadata(); group != nil {
-			view := metadataBeat{groupBeat: l.viewOf(group), Led: group.Leader() || hearsLeader(group)}
-			_, _, view.Applied = group.Progress()
+			view := l.viewOf(group)
 			if !view.Leads {
 				view.Members = nil // only the leader's word counts, and the list grows with the cluster
 			}

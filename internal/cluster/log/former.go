@@ -2,55 +2,70 @@ package log
 
 import (
 	"fmt"
-	"maps"
 	"slices"
 
+	"coastpic/internal/cluster/log/broker"
 	"coastpic/internal/cluster/log/gate"
 )
 
-// A node that misses a move still believes in the old members of a log, and could be elected by those of them that
-// have forgotten it: one that dropped it and is given it again, or one that lost its disk. This file keeps them apart.
+// A node that misses a move still believes in the old members of a log, and could make a majority with one of them that
+// has forgotten it: one that dropped it and is given it again, or one that lost its disk. This file keeps them apart.
 
 // tenure brings the seal's record up to date with the replicas that this node has now.
 func (l *Log) tenure(s *store, seal gate.Seal) gate.Tenure {
-	held := slices.Collect(maps.Keys(s.replicas()))
-	if !s.caughtUp.Load() { // JetStream may not have started every replica yet
-		held = append(held, seal.Tenure.Held...)
-	}
 	voters, _ := l.roster.attendance()
-	return seal.Tenure.Holding(held, voters).Without(func(region, voter string) bool {
-		return voter == l.config.Name || !slices.Contains(voters, voter) || l.roster.knowsItHasLeft(voter, region)
+	tenure, replicas := seal.Tenure, s.replicas()
+	for region, r := range replicas {
+		if view := r.view.Load(); view != nil && view.Current && len(view.Members) > 0 {
+			tenure = tenure.Holding(region, view.Members, view.Last)
+		} else if _, held := tenure.Members[region]; !held {
+			tenure = tenure.Holding(region, nil, 0)
+		}
+	}
+	for region := range tenure.Members {
+		if replicas[region] == nil && s.caughtUp.Load() { // before that, JetStream may not have started it yet
+			tenure = tenure.Dropping(region, voters)
+		}
+	}
+	return tenure.Without(func(u gate.Unaware) bool {
+		return u.Node == l.config.Name || !u.Ousted && !slices.Contains(voters, u.Node) || l.roster.hasLearnt(u)
 	})
 }
 
-// knowsItHasLeft reports whether a voter is known not to count this node among a log's members.
-func (r *roster) knowsItHasLeft(voter, region string) bool {
+func (r *roster) hasLearnt(u gate.Unaware) bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	b := r.heard[voter]
-	return b.fresh() && b.NotReady == "" && !slices.ContainsFunc(b.Replicas, func(view replicaBeat) bool {
-		return view.Region == region && (len(view.Members) == 0 || slices.Contains(view.Members, r.self))
-	})
+	b := r.heard[u.Node]
+	if !b.fresh() || b.NotReady != "" {
+		return false
+	}
+	view, holds := b.replica(u.Region)
+	if u.Ousted {
+		return !holds || view.Last > u.Last // if so, it has been given the log again
+	}
+	return !holds || len(view.Members) > 0 && !slices.Contains(view.Members, r.self)
 }
 
-// clearWayFor returns nil if a log may be given to these replicas. If a newcomer waits only for the absent node
-// that it is to replace, that node is fenced: it may never return.
-func (l *Log) clearWayFor(region string, replicas []string) error {
-	var members []string
-	for _, state := range l.Regions() {
-		if state.ID == region {
-			members = state.Replicas
-		}
+// clearWayFor returns nil if a log may pass from its members to other replicas. If a newcomer waits only for
+// the absent node that it is to replace, that node is fenced: it may never return.
+func (l *Log) clearWayFor(region string, members, replicas []string) error {
+	if len(members) > len(replicas) {
+		return fmt.Errorf("%s is still moving among %v", region, members)
 	}
 	_, absent := l.roster.attendance()
 	for _, b := range l.roster.beats() {
 		if !slices.Contains(replicas, b.Name) || slices.Contains(members, b.Name) {
 			continue
 		}
-		if !b.fresh() || b.NotReady != "" || slices.ContainsFunc(b.Replicas, func(view replicaBeat) bool { return view.Region == region }) {
+		if _, holds := b.replica(region); holds || !b.fresh() || b.NotReady != "" {
 			return fmt.Errorf("%s is not ready to take %s", b.Name, region)
 		}
-		unaware := b.Unaware[region]
+		var unaware []string
+		for _, u := range b.Unaware {
+			if u.Region == region && !u.Ousted {
+				unaware = append(unaware, u.Node)
+			}
+		}
 		if len(unaware) == 0 {
 			continue
 		}
@@ -63,22 +78,19 @@ func (l *Log) clearWayFor(region string, replicas []string) error {
 	return nil
 }
 
-// mayHaveMissedMoves reports whether another node has applied more of the metadata than this one. That is so for a
-// moment after each entry, so it counts only if this node has been out of touch.
-func (r *roster) mayHaveMissedMoves(outOfTouch bool) bool {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	var own metadataBeat
-	if m := r.heard[r.self].Metadata; m != nil {
-		own = *m
-	}
-	if own.Led && !outOfTouch {
-		return false
-	}
-	for _, b := range r.heard {
-		if b.fresh() && b.Metadata != nil && b.Metadata.Applied > own.Applied {
-			return true
+// ousted returns the other nodes that may not know that a log was moved away from them. A node that has lost its
+// disk must fence them. It fails while one of them is running, since that one may be needed, and will soon know.
+func (l *Log) ousted() (names []string, err error) {
+	for _, witness := range l.roster.beats() {
+		for _, u := range witness.Unaware {
+			if !u.Ousted || u.Node == l.config.Name || !witness.fresh() {
+				continue
+			}
+			if b := l.roster.beatOf(broker.ID(u.Node)); b.fresh() && b.Storing {
+				return nil, fmt.Errorf("%s has yet to learn that %s has moved: let it reach the others, or stop it", u.Node, u.Region)
+			}
+			names = append(names, u.Node)
 		}
 	}
-	return false
+	return names, nil
 }

@@ -163,11 +163,21 @@ func (l *Log) place(ctx context.Context, region string, replicas []string) error
 	if s == nil {
 		return errors.New("this node is not voting")
 	}
-	if err := l.clearWayFor(region, replicas); err != nil {
+	var info struct {
+		Config  map[string]any
+		Cluster struct {
+			Leader   string
+			Replicas []struct{ Peer string } // JetStream may not know the name of an absent one
+		}
+	}
+	if err := s.ask(ctx, "STREAM.INFO."+region, struct{}{}, &info); err != nil {
 		return err
 	}
-	var info struct{ Config map[string]any }
-	if err := s.ask(ctx, "STREAM.INFO."+region, struct{}{}, &info); err != nil {
+	members := []string{info.Cluster.Leader} // the beats could be a move behind
+	for _, follower := range info.Cluster.Replicas {
+		members = append(members, l.roster.nameOf(follower.Peer))
+	}
+	if err := l.clearWayFor(region, members, replicas); err != nil {
 		return err
 	}
 	voters, _ := l.roster.attendance()

@@ -63,7 +63,7 @@ func (e *escort) honourOverride(r *roster) {
 // comes back with a higher term, and unseats every leader. So does one whose timers run out while it waits for its disk.
 func (e *escort) mute(r *roster) {
 	unfit := r.beatOf(e.group.ID()).SlowDisk || e.muted && !hearsLeader(e.group)
-	muted := r.cutOff() || unfit && r.anotherLeads(e.region) || e.region != "" && r.mayHaveMissedMoves(e.muted)
+	muted := r.cutOff() || unfit && r.anotherLeads(e.region)
 	if muted != e.muted {
 		e.muted = muted
 		e.group.SetObserver(muted)

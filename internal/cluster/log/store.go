@@ -29,7 +29,7 @@ type store struct {
 	running sync.WaitGroup
 
 	held     atomic.Pointer[map[string]*replica] // replaced, never changed
-	metadata atomic.Pointer[metadataBeat]
+	metadata atomic.Pointer[groupBeat]
 	caughtUp atomic.Bool // every replica placed here has been current
 }
 

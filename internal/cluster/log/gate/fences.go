@@ -7,8 +7,8 @@ import (
 )
 
 // Fences counts, for each node, the overrides that were given in its absence. After each, the logs may
-// have gone on without records that the node holds, so its disk belongs to another history. A move that
-// replaces an absent node may fence it too.
+// have gone on without records that the node holds, so its disk belongs to another history. A node that
+// has missed a move may be fenced too.
 //
 // Counts only rise, and spread to every node. Two stores speak only if they started with the same
 // Fences, and a node takes up its own count only as it gives up its old logs. So an old history

@@ -50,7 +50,7 @@ func (e Evidence) Fault() error {
 	case e.Seal.Counter < e.Remembered:
 		return errors.New("its disk is older than the other nodes remember")
 	case e.Fenced():
-		return errors.New("its disk is older than the history that `coastpic admit` or a drain began without it")
+		return errors.New("its disk is older than the history that the others began without it, after `coastpic admit` or a move")
 	}
 	return nil
 }
