@@ -14,6 +14,7 @@ import (
 	"net"
 	"net/rpc"
 	"os"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -200,6 +201,11 @@ func (n *Node) Move(o Order, said *[]string) error {
 		return mover.Rebalance(ctx)
 	}
 	return mover.Drain(ctx, o.Text)
+}
+
+// Place asks for a region to be on the nodes that the order names, with none of a Mover's waits.
+func (n *Node) Place(o Order, _ *bool) error {
+	return n.log.place(context.Background(), o.Region, strings.Fields(o.Text))
 }
 
 // Relieve starts to move regions unasked, however light they are.
