@@ -18,7 +18,7 @@ func TestALostDiskWaitsForALogThatNobodyPresentHasHad(t *testing.T) {
 	t.Parallel()
 	cl, emptied, holder, missed := spareWithout(t, "n1")
 	emptied.write(20)
-	if emptied.status().Regions[1].Leader == holder.spec.Name {
+	if emptied.awaitSparesLeader() == holder.spec.Name {
 		emptied, holder = holder, emptied // JetStream would let its first leader win again on empty votes
 	}
 	kill(cl.nodes...) // so that nobody remembers the spare from the beats
@@ -84,6 +84,19 @@ func spareWithout(t *testing.T, away ...string) (cl *cluster, n4, n5, n1 *proces
 	})
 	cl.regions, cl.acknowledged[spare] = append(cl.regions, spare), map[uint64]string{}
 	return cl, n4, n5, n1
+}
+
+// awaitSparesLeader waits for the beats, which can be slower than the first records.
+func (p *process) awaitSparesLeader() (leader string) {
+	eventually(p.c.t, func() error {
+		for _, region := range p.status().Regions {
+			if leader = region.Leader; region.ID == spare && leader != "" {
+				return nil
+			}
+		}
+		return fmt.Errorf("%s knows of no leader of the spare", p.spec.Name)
+	})
+	return leader
 }
 
 // cutStoreOff leaves the node's beats alone, so that it is still chosen for a new log.
