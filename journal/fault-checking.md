@@ -3,6 +3,37 @@
 The checker and the faults were written from the contract and the public interface, apart from the service. [docs/promises.md](../docs/promises.md)
 says what is checked and how to run it. This is what was run, what it found, and where the checker itself was wrong. The newest comes first.
 
+## After the changes to the gate
+
+Somebody who had written none of it ran the check again on `b04cbb1`, on one machine, with two cores to a cluster. **Twenty runs of 21 kept every row of safety, and one did not recover.**
+They had 541 faults and 16 million acknowledged reports, of which none was lost. Three runs of the [quarrelling build](#on-one-machine) amended 2,826 finals under 73 faults more, and kept every row.
+
+| nodes | traffic and faults | seed, and number of faults |
+| --- | --- | --- |
+| 3 | seamy; seed 169 with JSON clients | 162, 37; 169, 36; 174, 36; 181, 36 |
+| 3 | seamy, leaders | 163, 30; 173, 30; 183, 30 |
+| 3 | seamy, long outages | 164, 6; 176, 6 |
+| 3 | splits; seeds 161 and 179 with JSON clients | 161, 28; 170, 26; 179, 28 |
+| 5 | seamy | 175, 37 |
+| 5 | seamy, outages | 160, 12; 180, 12 |
+| 5 | unasked moves | 165, 24; 172, 24; 182, 24 |
+| 5 | splits and moves | 166, 27; 171, 26; 178, 26: **did not recover** |
+| 3 | quarrelling: seamy, long outages, leaders | 167, 37; 168, 6; 177, 30 |
+
+- **Seed 178 was a deadlock at the gate.** n4 lost its disk and passed its barrier, and n1 lost power before n4 had any entry of the logs that they share. n1 then had the most suspect disk, and waited for a barrier.
+  That needed the empty vote of n4, which was doubted. Three regions stood still until we used `admit` on n1. A small test of the same steps stuck in 3 runs of 3, as it did on `55aa94b`.
+- **`admit` did not revive a cluster whose list of nodes had changed.** An empty disk takes the voters from its configuration. It did nothing in 4 runs of 4 in which a joining node had died too early, and in 4 of 4 after nodes were added or replaced.
+  With that list brought up to date, eight such runs came back whole ([docs/log.md](../docs/log.md#what-is-not-covered)).
+- **Only counted,** at worst in one run of the real build: revision 0 doubled a vessel for 3 track-seconds, and left one out at a seam for 3. After long outages, ids changed without `was` 125 times in revision 0, and 7 times in finals.
+- **Deadlines.** One killed leader cost a picture 2.4 s and a final 12.4 s (seed 163). Revisions took up to 6.5 s while one machine alone failed.
+- **Starved runs.** We first started twelve runs with six clusters on the cores of one, by mistake, and began again with the same seeds. Pictures there came minutes late, and many clusters never started. One had a gap of 4 s at a seam.
+  In another, **four finals did not recompute,** and we had deleted its disks before we saw that. An export does not wait for settlements, so it was probably read before they were logged, but that is unproven.
+  Twelve more starved clusters did not repeat it. In one of those the checker got no export of six regions in time, and so called their reports lost. Asked again, the nodes gave them, and their finals recomputed.
+
+Of the tests changed since `55aa94b`, none is looser. We took out each of thirteen mendings in turn, and eleven made a test fail, though that of the moved-back replica only in one run of three.
+**No test fails if a doubted node vouches,** and none of the archive's tests of settlements does if a seal keeps one that it need not.
+`TestALostDiskWaitsForALogThatNobodyPresentHasHad` panicked in 6 runs of 30, by asking for a leader before any beat had named one. It now waits for that. It passed 40 runs of 40, and fails 4 of 4 without its mending.
+
 ## The last check
 
 Somebody who had written neither the service nor the checker ran it on `5c0c82f`, and again after each of two later fixes.
