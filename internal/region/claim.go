@@ -111,6 +111,9 @@ func (g *Register) Enter(claim Claim, nowMs int64, regions []*Region) Objections
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	id, second := scanID{claim.Site, claim.TimeMs}, claim.TimeMs/1000
+	if second < g.oldestSecond(nowMs) {
+		delete(g.seconds, second) // no newer claim may come to do it
+	}
 	known := g.seconds[second][id]
 	var fresh []Stake
 	for _, k := range inOrderOfKey(len(claim.Stakes), func(i int) tracking.Key { return claim.Stakes[i].Key }) {
@@ -141,11 +144,13 @@ func (g *Register) second(second, nowMs int64) map[scanID][]Stake {
 		g.seconds = map[int64]map[scanID][]Stake{}
 	}
 	if g.seconds[second] == nil {
-		maps.DeleteFunc(g.seconds, func(old int64, _ map[scanID][]Stake) bool { return old < (nowMs-LateAfterMs-g.SlackMs)/1000 })
+		maps.DeleteFunc(g.seconds, func(old int64, _ map[scanID][]Stake) bool { return old < g.oldestSecond(nowMs) })
 		g.seconds[second] = map[scanID][]Stake{}
 	}
 	return g.seconds[second]
 }
+
+func (g *Register) oldestSecond(nowMs int64) int64 { return (nowMs - LateAfterMs - g.SlackMs) / 1000 }
 
 // meet returns the region that must judge a later claim of the same identity.
 func (first *Stake) meet(later Stake) (judge int) {

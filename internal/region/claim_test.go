@@ -37,3 +37,18 @@ func TestARivalIsJudgedByTheRegionOfTheFirstClaim(t *testing.T) {
 	expect("once it is replayed", &restarted, rival, toWest)
 	expect("the first again", &restarted, first, nil)
 }
+
+// Sent to another region, it would get retry for as long as no other claim came.
+func TestARivalThatIsTooLateForAnyLogIsJudgedAtHome(t *testing.T) {
+	claim := func(value, home uint32) region.Claim {
+		return region.Claim{Site: "a", TimeMs: epochMs, Stakes: []region.Stake{{Value: value, Home: home}}}
+	}
+	var voter region.Register
+	voter.Enter(claim(1, 0), epochMs, nil)
+	if got := voter.Enter(claim(2, 1), epochMs+region.LateAfterMs, nil); len(got) != 1 {
+		t.Errorf("while it could be accepted, the objections are %v", got)
+	}
+	if got := voter.Enter(claim(2, 1), epochMs+region.LateAfterMs+1000, nil); len(got) != 0 {
+		t.Errorf("once it is late, the objections are %v", got)
+	}
+}
