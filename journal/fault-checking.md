@@ -3,6 +3,24 @@
 The checker and the faults were written from the contract and the public interface, apart from the service. [docs/promises.md](../docs/promises.md)
 says what is checked and how to run it. This is what was run, what it found, and where the checker itself was wrong. The newest comes first.
 
+## After the mending of the deadlock
+
+Somebody who had written none of it repeated the 21 runs of the real build [below](#after-the-changes-to-the-gate) on `7fc5381`, once each, with the same seeds and flags.
+**Twenty kept every row of safety, seed 178 among them, and one broke a row.** They had 541 faults and 17 million acknowledged reports, of which none was lost. **But a test aimed at the mending loses acknowledged records.**
+
+- **The mending lets in a disk that used to wait.** Of three nodes, b is being refilled and has some entries. Then a returns from an image of its last 0.3 s, which no counter shows to be old, while c is sound and heard, but its store is cut off.
+  As b is doubted, a no longer waits for a barrier, and the two elect a leader without c. Two records of 228 were lost, and c's log differed, in 4 runs of 4. Without the mending a waits, and 4 of 4 lost nothing.
+  It takes two bad disks of three, but [the promise](../docs/promises.md#1-saved-means-durable) is that the cluster then waits.
+- **We sketched another cure:** a node that came in empty by a barrier vouches for its empty logs and the metadata. That passed both tests 3 times of 3, and the log's other tests and seed 178 once. Nobody has reviewed it.
+- **Seed 160 had a vessel missing at a seam in two finals, by the checker's mistake.** A radar used one label for a track, then for one 13 km away, and then for a third 800 m from the first. The checker took the first and third for one vessel,
+  and the far one's reports for theirs. Neither region had logged a report within 500 m of the place in those seconds. We left the checker as it is, and the run as failed.
+- **Deadlines were much worse than on `b04cbb1`.** While one machine alone failed, a picture took 10 s (seed 175), a revision 13.7 s and a final 13.8 s, and up to 2,752 reports that were sent in time were not accepted. Seed 180 had 8,496 such between its outages.
+  Twelve pairs of cores were busy on a shared machine, which is the likely cause, but that is unproven.
+- **Only counted,** at worst in one run: revision 0 doubled a vessel for 3 track-seconds, and left one out at a seam for 13. Ids changed without `was` 149 times in revision 0, and 5 times in finals.
+
+The other mending forgets a claim only once no log could accept its report, by the same limit as before, and we found no way for it to let an identity in twice.
+No test is looser, and each of the two new ones fails without its mending.
+
 ## After the changes to the gate
 
 Somebody who had written none of it ran the check again on `b04cbb1`, on one machine, with two cores to a cluster. **Twenty runs of 21 kept every row of safety, and one did not recover.**
