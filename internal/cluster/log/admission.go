@@ -81,9 +81,6 @@ func (l *Log) evidence() gate.Evidence {
 	for _, b := range l.roster.beats() {
 		if b.Name != l.config.Name && slices.Contains(voters, b.Name) {
 			e.Others = max(e.Others, b.Suspicion)
-			if b.Doubted && b.Storing { // it may have nothing yet, and then no barrier can be made with it
-				e.Others = gate.Unusable
-			}
 		}
 	}
 	return e

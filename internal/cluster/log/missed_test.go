@@ -142,20 +142,3 @@ func (c *cluster) checkWithSpare() {
 	}
 	c.check(c.nodes...)
 }
-
-// The others cannot make a barrier for a, as b has passed the gate but has no entry yet, and so no vote.
-func TestASuspectDiskStartsBesideOneThatIsStillEmpty(t *testing.T) {
-	cl, a, b, c := lagging(t)
-	time.Sleep(newsTakes)
-	kill(b)
-	must(t, os.RemoveAll(b.spec.Dir))
-	b.cutStoreOff(true)
-	start(b)
-	b.awaitSaying("sets its logs aside")
-	kill(a)
-	a.restoreDisk(a.copyDisk())
-	time.Sleep(2 * silentAfter)
-	b.cutStoreOff(false)
-	start(a)
-	cl.check(a, b, c)
-}

@@ -32,8 +32,8 @@ type Evidence struct {
 	Remembered uint64   // the highest counter that any peer has heard from it
 	Voters     int      // how many nodes vote, itself included
 	Absent     []string // the voters that it cannot hear
-	// Others is the most suspect of the other voters' disks. It is Unusable if one is still being
-	// refilled, or if a log's other replicas are too few to be a majority.
+	// Others is the most suspect of the other voters' disks, or Unusable if a log's other replicas
+	// are too few to be a majority.
 	Others Suspicion
 }
 
