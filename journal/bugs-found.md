@@ -269,12 +269,13 @@ Only one of the two regions had that course, so with no fault both showed a vess
 
 ## A node with another coast file served as if it were in force
 A new cluster's first ticks can fall in one stretch, and the record that names its rules in the next. A node that restarted before a second stretch had closed resumed from the first, and took its own rules for the log's.
-`TestAChangedCoastTakesEffectOnceMostNodesHaveIt` met it once in 26 runs of the whole suite. Such a history is now replayed from the start (`TestAStretchThatClosedBeforeTheLogNamedItsRulesIsNotResumedFrom`).
+`TestAChangedCoastTakesEffectOnceMostNodesHaveIt` met it once in 37 runs of the whole suite. Such a history is now replayed from the start (`TestAStretchThatClosedBeforeTheLogNamedItsRulesIsNotResumedFrom`).
 
 ## A rebooted node and an emptied one waited for each other
 One passed the gate with an empty disk, and another lost power before the first had any entry. The second was now the most suspect, and waited for a barrier that needed the first's vote (`coastpic faults --nodes 5 --splits`, seed 178).
-A doubted node now counts as the more suspect, as it did while it was at the gate (`TestASuspectDiskStartsBesideOneThatIsStillEmpty`).
+**It is not mended,** and needs `coastpic admit`. Our mending (`7fc5381`, which also has a test of the stall) could lose acknowledged records, and we took it back ([empty-logs.md](empty-logs.md#the-stall-that-is-left)).
 
 ## In a quiet cluster, a rival got `retry` for ever
 Just after a start, two rivals for one identity can each be sent to the other's region, so that neither is logged. They should be called late after 10 s. But a voter forgot a claim only when a newer one came.
-`TestOneIdentityIsNeverAcceptedInTwoRegions` met it once in 37 runs of the whole suite (`TestARivalThatIsTooLateForAnyLogIsJudgedAtHome`).
+`TestOneIdentityIsNeverAcceptedInTwoRegions` hung once in 37 runs of the whole suite, and not in 400 more alone. So we know this cause from reading, and from a test of the voter
+(`TestARivalThatIsTooLateForAnyLogIsJudgedAtHome`).

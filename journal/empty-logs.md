@@ -54,6 +54,18 @@ With every node present, an override was taken at the first barrier that failed,
 and acknowledged records were lost in 5 runs of 10, though the node that had them was there. Our first thought was a delay. But a delay only moves the race, and with one bad disk and nobody missing
 a barrier is sure to come, so the override now does nothing then. The delay, 20 s, is left for when a second node is missing or in doubt.
 
+## The stall that is left
+b passes the gate with an empty disk, and a loses power before b has any entry. a is now the most suspect disk, and waits for a barrier. That needs the vote of b, which is doubted.
+One run of 21 under random faults met it (seed 178), and it is as old as the gate.
+
+| option | |
+| --- | --- |
+| a doubted node counts as more suspect than any, so that a starts (`7fc5381`) | no stall in 40 runs. But if a is an image of its last 0.3 s and b has a part of the log, they outvote c: **records lost in 4 runs of 4.** Taken back (`5980241`) |
+| a node that came in by a barrier vouches for its empty logs and the metadata | a sketch passed the tests of both the stall and the loss, 3 times of 3. But an empty disk takes the metadata's members from its configuration, so in a cluster that has grown two such nodes might elect an empty leader. Not committed |
+| leave it to `coastpic admit` | kept for now: it costs time, and no answer |
+
+The second is the way forward, once an empty node learns the voters from its peers. `TestAnImageOfTheLastMomentWaitsBesideADiskThatIsBeingRefilled` guards against the first.
+
 ## What we take from it
 - Three passes say little of a test with an election in it. Run it forty times; they mostly sleep.
-- Four of our six mendings lost records. CI found one. The others were found by somebody who had not written them, and aimed a test at the mending itself.
+- Five of our seven mendings could lose records. CI found one. The others were found by somebody who had not written them, and aimed a test at the mending itself.

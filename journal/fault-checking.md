@@ -3,6 +3,14 @@
 The checker and the faults were written from the contract and the public interface, apart from the service. [docs/promises.md](../docs/promises.md)
 says what is checked and how to run it. This is what was run, what it found, and where the checker itself was wrong. The newest comes first.
 
+## Fifty faults in five minutes, on virtual machines
+
+On `7fc5381`, three machines of 4 cores took the full coast (seed 9801) under 50 faults, one every 6 s, so that each struck during the last one's recovery. Eight were losses of power, two of them on all machines,
+and 18 were partitions. One node's disk was emptied twice and damaged once. **All 16 rows of safety were kept,** over 34.7 million acknowledged reports.
+
+It says nothing of single faults' deadlines, as the cluster never had time to recover. The worst picture took 28 s, 175 seconds were skipped, and 4.2 million reports sent within 8 s were not accepted.
+Revision 0 showed one id twice for a second. Ids changed without `was` 112 times in revision 0, and 30 in finals. It was not repeated after `5980241` took back that commit's three lines at the gate.
+
 ## After the mending of the deadlock
 
 Somebody who had written none of it repeated the 21 runs of the real build [below](#after-the-changes-to-the-gate) on `7fc5381`, once each, with the same seeds and flags.

@@ -142,3 +142,39 @@ func (c *cluster) checkWithSpare() {
 	}
 	c.check(c.nodes...)
 }
+
+// No counter shows that a's disk is old, and b has only a part of the log. Together they could outvote c.
+func TestAnImageOfTheLastMomentWaitsBesideADiskThatIsBeingRefilled(t *testing.T) {
+	cl, a, b, c := lagging(t)
+	time.Sleep(newsTakes)
+	kill(b)
+	a.write(200)
+	must(t, os.RemoveAll(b.spec.Dir))
+	b.cutStoreOff(true)
+	start(b)
+	b.awaitSaying("sets its logs aside")
+	links := b.storeLinksWith(a, c)
+	for _, l := range links {
+		l.cutAfter.Store(1_000_000)
+	}
+	b.cutStoreOff(false)
+	_ = within(10*time.Second, func() error { return hasBlockWith(b.spec.Dir, "record 2\x00") })
+	time.Sleep(time.Second)
+	b.cutStoreOff(true)
+	a.write(3)
+	old := a.copyDisk()
+	c.write(2)
+	kill(a)
+	a.restoreDisk(old)
+	time.Sleep(2 * silentAfter)
+	for _, l := range links {
+		l.cutAfter.Store(0)
+	}
+	b.cutStoreOff(false)
+	c.cutStoreOff(true)
+	start(a)
+	time.Sleep(8 * time.Second)
+	_ = a.send("Append", "r01", 8*time.Second)
+	c.cutStoreOff(false)
+	cl.check(a, b, c)
+}
