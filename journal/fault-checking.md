@@ -3,6 +3,14 @@
 The checker and the faults were written from the contract and the public interface, apart from the service. [docs/promises.md](../docs/promises.md)
 says what is checked and how to run it. This is what was run, what it found, and where the checker itself was wrong. The newest comes first.
 
+## After that mending was taken back
+
+Somebody who had written none of it repeated the [21 runs](#after-the-changes-to-the-gate) on `5980241`, once each. **All kept every row of safety:** 541 faults, and 15.2 million acknowledged reports.
+Seeds 178 and 160 passed by their timing. Neither [the stall](empty-logs.md#the-stall-that-is-left) nor the checker's mistake with a reused label is mended.
+
+While one machine alone failed, on a busy host, the worst picture took 1.2 s and 3 seconds were skipped. A revision took **7.0 s,** and a full disk cost **1,004** reports that were sent in time (seed 169).
+At worst in one run, revision 0 doubled a vessel for 3 track-seconds and left one out at a seam for 5. Ids changed without `was` 214 times in revision 0, and 5 times in finals.
+
 ## Fifty faults in five minutes, on virtual machines
 
 On `7fc5381`, three machines of 4 cores took the full coast (seed 9801) under 50 faults, one every 6 s, so that each struck during the last one's recovery. Eight were losses of power, two of them on all machines,
