@@ -17,7 +17,7 @@ in that log, and a could not be elected with c's empty vote.
 | `73092c8` | the metadata's leader tells the gate which logs exist, and the barrier covers them all. A sound node vouches for a new log | 96 runs of 96. But a move could still leave two running replicas without a leader, in 9 runs of 10 |
 | `bdf6456` | a sound node vouches for any empty log | **lost records,** in 8 runs of 8 of a new test. A node that has dropped a log has forgotten it, though its disk is sound |
 | `9133359` | and a log returns to a node only once nobody can take that node for an old member | **still lost records,** in 4 runs of 20: it took the members from beats, which were a move behind. And a lost disk could do the same as a dropped log |
-| now | the members come from the log's leader, and a node that has lost its disk fences whoever missed a move | kept |
+| `5115b83` | the members come from the log's leader, and a node that has lost its disk fences whoever missed a move | kept |
 
 The second was our worst guess. We took JetStream's rule for a second lock, without reading when it applies. It lapses in any group whose making a node sees
 as it happens, and for the member that the metadata prefers as first leader. An emptied node replays the metadata, and so sees every group being made.
@@ -56,7 +56,7 @@ a barrier is sure to come, so the override now does nothing then. The delay, 20 
 
 ## The stall that is left
 b passes the gate with an empty disk, and a loses power before b has any entry. a is now the most suspect disk, and waits for a barrier. That needs the vote of b, which is doubted.
-One run of 21 under random faults met it (seed 178), and it is as old as the gate.
+One run of 21 under random faults met it (seed 178), and a small test of it sticks on `55aa94b` too.
 
 | option | |
 | --- | --- |
