@@ -15,12 +15,15 @@ type Picture struct {
 type Track struct {
 	ID string `json:"id"`
 	State
-	Existence   float64      `json:"existence"`
-	MMSI        uint32       `json:"mmsi,omitempty"`
-	Particulars *Particulars `json:"particulars,omitempty"`
-	Flags       Flags        `json:"flags"`
-	Was         []string     `json:"was,omitempty"` // former ids, after a merge or split
-	Sources     []Source     `json:"sources"`
+	Existence   float64           `json:"existence"`
+	MMSI        uint32            `json:"mmsi,omitempty"`
+	HeadingDeg  Optional[float64] `json:"heading_deg,omitzero"`
+	Status      Optional[uint8]   `json:"status,omitzero"`
+	SeenMs      int64             `json:"seen_ms"` // when any sensor last measured it
+	Particulars *Particulars      `json:"particulars,omitempty"`
+	Flags       Flags             `json:"flags"`
+	Was         []string          `json:"was,omitempty"` // former ids, after a merge or split
+	Sources     []Source          `json:"sources"`
 }
 
 // Source names a report that was judged to be of a track's vessel, and says how it was used.
@@ -43,4 +46,5 @@ const (
 	Ambiguous                      // its association is in doubt
 	Disputed                       // its sources disagree
 	MMSIConflict                   // its MMSI is in two places
+	Distress                       // it is a distress beacon, or broadcasts that it is in distress
 )

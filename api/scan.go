@@ -32,9 +32,12 @@ func (s *Scan) emptied() Scan {
 type Report struct {
 	Label string `json:"label"`
 	State
-	Existence   float64      `json:"existence"`
-	MMSI        uint32       `json:"mmsi,omitempty"`
-	Particulars *Particulars `json:"particulars,omitempty"`
+	Existence   float64           `json:"existence"`
+	MMSI        uint32            `json:"mmsi,omitempty"`
+	HeadingDeg  Optional[float64] `json:"heading_deg,omitzero"` // true
+	Status      Optional[uint8]   `json:"status,omitzero"`      // the AIS navigational status
+	SeenMs      int64             `json:"seen_ms,omitempty"`    // when the sensor last measured the vessel; 0 for the scan's time
+	Particulars *Particulars      `json:"particulars,omitempty"`
 
 	// Malformed says why a decoder could not read this report, so that the rest of its scan can
 	// still count. It is never sent.
@@ -48,6 +51,16 @@ type Particulars struct {
 	ShipType uint32 `json:"ship_type,omitempty"` // the AIS code
 	LengthM  uint32 `json:"length_m,omitempty"`
 	BeamM    uint32 `json:"beam_m,omitempty"`
+
+	// The hull's extent from the antenna.
+	ToBowM       float64 `json:"to_bow_m,omitempty"`
+	ToSternM     float64 `json:"to_stern_m,omitempty"`
+	ToPortM      float64 `json:"to_port_m,omitempty"`
+	ToStarboardM float64 `json:"to_starboard_m,omitempty"`
+
+	IMO         uint32  `json:"imo,omitempty"`
+	Destination string  `json:"destination,omitempty"`
+	DraughtM    float64 `json:"draught_m,omitempty"`
 }
 
 // Arrival is one line of a recording.
