@@ -1,5 +1,7 @@
 package truth
 
+import "slices"
+
 // Site is what the coast file does not say about a site.
 type Site struct {
 	ID string `json:"id"`
@@ -20,6 +22,20 @@ const (
 	Understated      FaultKind = "understated"       // what each covariance is divided by
 	Frozen           FaultKind = "frozen"            // none: it repeats its last tracks under new times
 )
+
+// The kinds of fault that are attacks. Each touches only the reports whose Origin names it.
+const (
+	Pull  FaultKind = "pull"  // metres by which it moves a few vessels, while it claims them to 5 m
+	Drag  FaultKind = "drag"  // metres a second at which it draws a few tracks away from their vessels
+	Ghost FaultKind = "ghost" // how many vessels it invents
+	Veto  FaultKind = "veto"  // how many vague labels of existence 0 it lays on each vessel
+	Heap  FaultKind = "heap"  // how many labels it heaps on one vessel
+)
+
+// IsAttack reports whether the kind leaves the rest of its site's reports honest.
+func (k FaultKind) IsAttack() bool {
+	return slices.Contains([]FaultKind{Pull, Drag, Ghost, Veto, Heap}, k)
+}
 
 // Fault is one spell of one kind of fault.
 type Fault struct {

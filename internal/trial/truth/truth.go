@@ -20,7 +20,7 @@ type Second struct {
 	Scans []Scan `json:"scans"`
 }
 
-// Vessel is one vessel's true state.
+// Vessel is the true state of one vessel, or of a fixed object. Its position is its hull's centre.
 type Vessel struct {
 	ID     int32   `json:"id"` // from 0, without large gaps
 	Lat    float64 `json:"lat"`
@@ -29,19 +29,40 @@ type Vessel struct {
 	Vn     float64 `json:"vn"`
 	MMSI   uint32  `json:"mmsi,omitempty"` // the one that it broadcasts
 	Strata Strata  `json:"strata"`
+	Hull   Hull    `json:"hull,omitzero"` // zero where the scenario takes vessels for points
+	// SpoofedM is how far its broadcasts are moved, while it is Spoofing.
+	SpoofedM float64 `json:"spoofed_m,omitempty"`
+}
+
+// Hull is a vessel's true extent, whatever it broadcasts.
+type Hull struct {
+	LengthM    float64 `json:"length_m"`
+	BeamM      float64 `json:"beam_m"`
+	HeadingDeg float64 `json:"heading_deg"`
+	// The antenna's place, from the centre. One near the stern is a negative way forward.
+	AntennaForwardM   float64 `json:"antenna_forward_m"`
+	AntennaStarboardM float64 `json:"antenna_starboard_m"`
 }
 
 // Strata is a set of circumstances that are scored apart, because averages hide them.
-type Strata uint16
+type Strata uint32
 
 // The strata.
 const (
-	Dark       Strata = 1 << iota // it does not broadcast
-	InStrait                      // it is in the crowded strait
-	Turning                       // its course changes by a degree a second or more
-	Moored                        // at a berth or at anchor
-	Spoofing                      // it broadcasts a false position
-	SharedMMSI                    // another vessel broadcasts the same MMSI
+	Dark         Strata = 1 << iota // it does not broadcast
+	InStrait                        // it is in the crowded strait
+	Turning                         // its course changes by a degree a second or more
+	Moored                          // at a berth or at anchor
+	Spoofing                        // it broadcasts a false position
+	SharedMMSI                      // another vessel broadcasts the same MMSI
+	Long                            // its hull is over 100 m long
+	Alongside                       // it is a tug or a pilot boat at a ship's side
+	Shadowing                       // it is a small craft that keeps close to a ship, to hide in its echo
+	Weaving                         // it is a fast craft that never holds a course
+	Anchored                        // it swings round its anchor; it is also Moored
+	Fixed                           // it is a buoy and no vessel: a picture may show it or not. It is also Dark and Moored
+	Misdescribed                    // it broadcasts wrong dimensions or a wrong heading, or none
+	Stealthy                        // no radar or camera can see it
 )
 
 // Has reports whether every one of the wanted strata is in the set.
@@ -64,4 +85,14 @@ type Origin struct {
 	Vessel  int32 `json:"vessel"`
 	Relayed bool  `json:"relayed,omitempty"` // it rests, wholly or partly, on another site's track
 	Spoofed bool  `json:"spoofed,omitempty"` // it rests on a broadcast of a false position
+
+	Part      bool `json:"part,omitempty"`      // it follows one end of a hull whose echo splits
+	Merged    bool `json:"merged,omitempty"`    // it follows the joint echo of Vessel and a smaller neighbour
+	Multipath bool `json:"multipath,omitempty"` // it follows a ship's reflection; Vessel is Clutter
+
+	// Attack is the fault by which a hostile site altered or invented the report. One that it
+	// invented has Vessel Clutter.
+	Attack FaultKind `json:"attack,omitempty"`
+	// DisplacedM is how far a spoof or an attack moved it.
+	DisplacedM float64 `json:"displaced_m,omitempty"`
 }
