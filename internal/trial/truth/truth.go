@@ -32,6 +32,8 @@ type Vessel struct {
 	Hull   Hull    `json:"hull,omitzero"` // zero where the scenario takes vessels for points
 	// SpoofedM is how far its broadcasts are moved, while it is Spoofing.
 	SpoofedM float64 `json:"spoofed_m,omitempty"`
+	// DraggedM is how far a hostile site has now drawn its track away.
+	DraggedM float64 `json:"dragged_m,omitempty"`
 }
 
 // Hull is a vessel's true extent, whatever it broadcasts.
@@ -63,6 +65,8 @@ const (
 	Fixed                           // it is a buoy and no vessel: a picture may show it or not. It is also Dark and Moored
 	Misdescribed                    // it broadcasts wrong dimensions or a wrong heading, or none
 	Stealthy                        // no radar or camera can see it
+	Pulled                          // a hostile site reports it a little way off, and claims great accuracy
+	Odd                             // it is a quiet coast's odd object, and no bystander
 )
 
 // Has reports whether every one of the wanted strata is in the set.
@@ -85,6 +89,10 @@ type Origin struct {
 	Vessel  int32 `json:"vessel"`
 	Relayed bool  `json:"relayed,omitempty"` // it rests, wholly or partly, on another site's track
 	Spoofed bool  `json:"spoofed,omitempty"` // it rests on a broadcast of a false position
+
+	// OffsetM is where the point that it follows lies, east and north of the hull's centre: an
+	// antenna, the side that faces the sensor, one end, or the middle of a joint echo.
+	OffsetM [2]float64 `json:"offset_m,omitzero"`
 
 	Part      bool `json:"part,omitempty"`      // it follows one end of a hull whose echo splits
 	Merged    bool `json:"merged,omitempty"`    // it follows the joint echo of Vessel and a smaller neighbour
