@@ -1,0 +1,23 @@
+package api
+
+// Operation is the content of an operator's act. Each kind of act uses the fields named beside it.
+type Operation struct {
+	Zone   *Zone      `json:"zone,omitempty"`   // put_zone; remove_zone, with only the id
+	Alert  string     `json:"alert,omitempty"`  // acknowledge
+	Text   string     `json:"text,omitempty"`   // note; empty removes it
+	Tracks []Sighting `json:"tracks,omitempty"` // note: the vessel; merge: the two tracks; split: the two parts
+	Undoes string     `json:"undoes,omitempty"` // undo: an act's id
+}
+
+// Sighting is a track as an operator saw it. An act holds the reports, because an id may change.
+type Sighting struct {
+	ID      string     `json:"id"`
+	Reports []ReportID `json:"reports,omitempty"`
+}
+
+// ReportID is a report's identity.
+type ReportID struct {
+	Site   string `json:"site"`
+	Label  string `json:"label"`
+	TimeMs int64  `json:"time_ms"`
+}

@@ -1,0 +1,31 @@
+package api
+
+// Note is what an operator wrote about a vessel. It follows the vessel through changes of id.
+type Note struct {
+	Track string `json:"track"` // the vessel's id now, or its last if it is lost
+	Text  string `json:"text"`
+	Signature
+}
+
+// LostVessel is a vessel that has left the picture.
+type LostVessel struct {
+	ID  string   `json:"id"`
+	Was []string `json:"was,omitempty"`
+	// State is as it was last shown while a sensor still measured it, at about SeenMs.
+	State
+	SeenMs      int64        `json:"seen_ms"`
+	LostMs      int64        `json:"lost_ms"` // the first second whose picture lacked it
+	MMSI        uint32       `json:"mmsi,omitempty"`
+	Particulars *Particulars `json:"particulars,omitempty"`
+	Dark        bool         `json:"dark"`
+	// ReturnedAs is the track that appeared where this one was expected, and is taken for the same vessel.
+	ReturnedAs string `json:"returned_as,omitempty"`
+}
+
+// TrailPoint is where a vessel was shown at one second.
+type TrailPoint struct {
+	TimeMs int64   `json:"time_ms"`
+	SeenMs int64   `json:"seen_ms"`
+	Lat    float64 `json:"lat"`
+	Lon    float64 `json:"lon"`
+}
