@@ -277,6 +277,18 @@ paths:
             application/json: {schema: {$ref: "#/components/schemas/Status"}}
         default: {$ref: "#/components/responses/Problem"}
 
+  /v1/me:
+    get:
+      tags: [consoles]
+      operationId: me
+      summary: The caller's own credential, with its role and name
+      responses:
+        "200":
+          description: The credential.
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/Credential"}}
+        default: {$ref: "#/components/responses/Problem"}
+
   /v1/credentials:
     get:
       tags: [administration]
@@ -695,7 +707,8 @@ components:
       required: [role]
       properties:
         id: {type: string, readOnly: true}
-        role: {enum: [site, console, admin]}
+        role: {enum: [site, console, operator, admin]}
+        name: {type: string, description: "The holder's, shown beside what the holder does."}
         site: {type: string, description: For the role `site` alone.}
         note: {type: string}
         issued_ms: {type: integer, readOnly: true}

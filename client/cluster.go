@@ -9,10 +9,11 @@ import (
 
 // Cluster is the content of cluster.json, which `coastpic up` writes.
 type Cluster struct {
-	Nodes        []Node            `json:"nodes"`
-	CAFile       string            `json:"ca_file"`
-	SiteTokens   map[string]string `json:"site_tokens"`
-	ConsoleToken string            `json:"console_token"`
+	Nodes         []Node            `json:"nodes"`
+	CAFile        string            `json:"ca_file"`
+	SiteTokens    map[string]string `json:"site_tokens"`
+	ConsoleToken  string            `json:"console_token"`
+	OperatorToken string            `json:"operator_token"`
 }
 
 // Node is one node of a cluster.

@@ -39,7 +39,7 @@ func listCredentials(cluster *clusterFlags) *cobra.Command {
 func issueCredential(cluster *clusterFlags) *cobra.Command {
 	var wanted credential.Credential
 	command := &cobra.Command{
-		Use:   "issue (site SITE | console | admin)",
+		Use:   "issue (site SITE | console | operator | admin)",
 		Short: "Issue a credential and print its token, which cannot be shown again",
 		Args:  cobra.RangeArgs(1, 2),
 		RunE: func(cmd *cobra.Command, args []string) error {
@@ -56,7 +56,8 @@ func issueCredential(cluster *clusterFlags) *cobra.Command {
 			return nil
 		},
 	}
-	command.Flags().StringVar(&wanted.Note, "note", "", "whom it is for")
+	command.Flags().StringVar(&wanted.Name, "name", "", "the holder's name, which is shown beside what the holder does")
+	command.Flags().StringVar(&wanted.Note, "note", "", "what it is for")
 	return command
 }
 

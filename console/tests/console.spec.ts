@@ -78,7 +78,7 @@ test("only a console's token signs in, and only until it is revoked", async ({ p
   await signIn("guess");
   await expect(page.getByRole("alert")).toContainText("unknown or revoked");
   await signIn(Object.values(site_tokens)[0]);
-  await expect(page.getByRole("alert")).toContainText("site's token");
+  await expect(page.getByRole("alert")).toContainText("role is site");
 
   const issued = await (await cluster.request("/v1/credentials", admin_token, "POST", { role: "console" })).json();
   await signIn(issued.token);

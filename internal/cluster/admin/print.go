@@ -95,9 +95,9 @@ func PrintCredentials(out io.Writer, credentials []credential.Credential) {
 		if c.IssuedMs != 0 {
 			issued = clock(c.IssuedMs)
 		}
-		rows = append(rows, strings.Join([]string{c.ID, string(c.Role), cmp.Or(c.Site, "-"), state, issued, c.Note}, "\t"))
+		rows = append(rows, strings.Join([]string{c.ID, string(c.Role), cmp.Or(c.Site, c.Name, "-"), state, issued, c.Note}, "\t"))
 	}
-	printTable(out, "ID\tROLE\tSITE\tSTATE\tISSUED\tNOTE", rows)
+	printTable(out, "ID\tROLE\tHOLDER\tSTATE\tISSUED\tNOTE", rows)
 }
 
 func clock(ms int64) string { return time.UnixMilli(ms).UTC().Format(time.RFC3339) }

@@ -9,6 +9,7 @@ import (
 	"encoding/hex"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 )
 
@@ -17,9 +18,10 @@ type Role string
 
 // The roles.
 const (
-	Site    Role = "site"    // writes one site's reports, and reads nothing
-	Console Role = "console" // reads, and writes nothing
-	Admin   Role = "admin"   // reads, and issues and revokes credentials
+	Site     Role = "site"     // writes one site's reports, and reads nothing
+	Console  Role = "console"  // reads, and writes nothing
+	Operator Role = "operator" // reads, and acts on alerts, notes, zones and tracks
+	Admin    Role = "admin"    // does all that an operator does, and changes sites, nodes and credentials
 )
 
 // Credential is what the cluster knows about a token. It never holds the token itself.
@@ -27,6 +29,7 @@ type Credential struct {
 	ID       string `json:"id"`
 	Role     Role   `json:"role"`
 	Site     string `json:"site,omitempty"`
+	Name     string `json:"name,omitempty"` // the holder's, as others see it beside what the holder did
 	Note     string `json:"note,omitempty"`
 	IssuedMs int64  `json:"issued_ms,omitempty"` // absent for those of set-up
 	Revoked  bool   `json:"revoked"`
@@ -39,7 +42,10 @@ type Issued struct {
 	Token string `json:"token"`
 }
 
-const idDigits = 12
+const (
+	idDigits  = 12
+	nameBytes = 128
+)
 
 // NewToken makes a secret.
 func NewToken() string {
@@ -48,25 +54,28 @@ func NewToken() string {
 	return "cp_" + base64.RawURLEncoding.EncodeToString(secret[:])
 }
 
-// Of returns the credential that gives a token a role. site is empty unless the role is Site.
-func Of(token string, role Role, site, note string) Credential {
+// Of returns the credential that gives a token what is wanted.
+func Of(token string, wanted Credential) Credential {
 	sum := hash(token)
-	return Credential{ID: sum[:idDigits], Role: role, Site: site, Note: note, SHA256: sum}
+	wanted.ID, wanted.SHA256, wanted.Revoked = sum[:idDigits], sum, false
+	return wanted
 }
 
 // Issue makes a token and its credential.
-func Issue(role Role, site, note string) Issued {
+func Issue(wanted Credential) Issued {
 	token := NewToken()
-	c := Of(token, role, site, note)
+	c := Of(token, wanted)
 	c.IssuedMs = time.Now().UnixMilli()
 	return Issued{c, token}
 }
 
-// Check says what is wrong with the credential's role and site, if anything.
+// Check says what is wrong with the credential's role, site or name, if anything.
 func (c Credential) Check() error {
 	switch {
-	case c.Role != Site && c.Role != Console && c.Role != Admin:
-		return fmt.Errorf("the role is %q: use site, console or admin", c.Role)
+	case !slices.Contains([]Role{Site, Console, Operator, Admin}, c.Role):
+		return fmt.Errorf("the role is %q: use site, console, operator or admin", c.Role)
+	case len(c.Name) > nameBytes:
+		return fmt.Errorf("the name has %d bytes: use at most %d", len(c.Name), nameBytes)
 	case c.Role == Site && c.Site == "":
 		return errors.New("a site's credential must name its site")
 	case c.Role != Site && c.Site != "":

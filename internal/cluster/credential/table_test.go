@@ -3,7 +3,7 @@ package credential
 import "testing"
 
 func TestARevokedTokenNeverReturns(t *testing.T) {
-	issued := Issue(Site, "radar", "")
+	issued := Issue(Credential{Role: Site, Site: "radar"})
 	revoked := issued.Credential
 	revoked.Revoked = true
 

@@ -29,6 +29,13 @@ func (n *node) listCredentials(w http.ResponseWriter, _ *http.Request) {
 	answer.JSON(w, http.StatusOK, Credentials{all})
 }
 
+// me tells callers who they are, so that a console offers only what its user may do.
+func me(w http.ResponseWriter, r *http.Request) {
+	c := credential.Caller(r.Context())
+	c.Name, c.SHA256 = c.Who(), ""
+	answer.JSON(w, http.StatusOK, c)
+}
+
 func (n *node) issueCredential(w http.ResponseWriter, r *http.Request) {
 	var wanted credential.Credential
 	err := json.NewDecoder(http.MaxBytesReader(w, r.Body, credentialBytes)).Decode(&wanted)
@@ -43,7 +50,7 @@ func (n *node) issueCredential(w http.ResponseWriter, r *http.Request) {
 		answer.Errorf(w, http.StatusBadRequest, "site %q is not in the coast file", wanted.Site)
 		return
 	}
-	if issued := credential.Issue(wanted.Role, wanted.Site, wanted.Note); n.record(w, r, issued.Credential) {
+	if issued := credential.Issue(wanted); n.record(w, r, issued.Credential) {
 		issued.SHA256 = ""
 		answer.JSON(w, http.StatusCreated, issued)
 	}

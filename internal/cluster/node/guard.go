@@ -52,7 +52,7 @@ func (g *guard) admit(w http.ResponseWriter, r *http.Request, roles ...credentia
 		w.Header().Set("WWW-Authenticate", `Bearer error="invalid_token"`)
 		answer.Errorf(w, http.StatusUnauthorized, "the token is unknown or revoked: ask the administrator for a new one")
 	} else if ok = slices.Contains(roles, c.Role); !ok {
-		answer.Errorf(w, http.StatusForbidden, "this is a %s's token, and the request needs a %s's", c.Role, roles[0])
+		answer.Errorf(w, http.StatusForbidden, "this token's role is %s, and the request needs the role %s", c.Role, roles[0])
 	}
 	return c, valid, ok
 }
@@ -66,10 +66,17 @@ func (g *guard) site(next func(w http.ResponseWriter, r *http.Request, site stri
 	}
 }
 
-func (g *guard) admin(next http.HandlerFunc) http.HandlerFunc {
+func (g *guard) admin(next http.HandlerFunc) http.HandlerFunc { return g.only(next, credential.Admin) }
+
+// operator guards what people do to the picture.
+func (g *guard) operator(next http.HandlerFunc) http.HandlerFunc {
+	return g.only(next, credential.Operator, credential.Admin)
+}
+
+func (g *guard) only(next http.HandlerFunc, roles ...credential.Role) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
-		if _, _, ok := g.admit(w, r, credential.Admin); ok {
-			next(w, r)
+		if c, _, ok := g.admit(w, r, roles...); ok {
+			next(w, r.WithContext(credential.WithCaller(r.Context(), c)))
 		}
 	}
 }
@@ -77,7 +84,7 @@ func (g *guard) admin(next http.HandlerFunc) http.HandlerFunc {
 // console guards reading. A stream ends when its credential is revoked.
 func (g *guard) console(next http.HandlerFunc) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
-		c, valid, ok := g.admit(w, r, credential.Console, credential.Admin)
+		c, valid, ok := g.admit(w, r, credential.Console, credential.Operator, credential.Admin)
 		if !ok {
 			return
 		}
@@ -87,7 +94,7 @@ func (g *guard) console(next http.HandlerFunc) http.HandlerFunc {
 			answer.Errorf(w, http.StatusTooManyRequests, "this credential has too many requests at this node: slow down, or use another node")
 			return
 		}
-		ctx, cancel := context.WithCancel(r.Context())
+		ctx, cancel := context.WithCancel(credential.WithCaller(r.Context(), c))
 		defer cancel()
 		defer context.AfterFunc(valid, cancel)()
 		next(w, r.WithContext(ctx))

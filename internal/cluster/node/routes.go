@@ -26,6 +26,7 @@ func (n *node) routes() map[string]http.HandlerFunc {
 
 		"GET /v1/regions/{region}/reports": g.console(n.atReplica(n.history.ServeReports)),
 
+		"GET /v1/me":                  g.console(me),
 		"GET /v1/credentials":         g.admin(n.listCredentials),
 		"POST /v1/credentials":        g.admin(n.issueCredential),
 		"DELETE /v1/credentials/{id}": g.admin(n.revokeCredential),
@@ -90,6 +91,7 @@ func allowOtherOrigins(w http.ResponseWriter, r *http.Request) (answered bool) {
 		return false
 	}
 	w.Header().Set("Access-Control-Allow-Headers", "Authorization, Last-Event-ID, Content-Type, Cache-Control")
+	w.Header().Set("Access-Control-Allow-Methods", "GET, POST, PUT, DELETE")
 	w.Header().Set("Access-Control-Max-Age", "7200")
 	w.WriteHeader(http.StatusNoContent)
 	return true

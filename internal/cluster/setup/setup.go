@@ -6,6 +6,7 @@
 package setup
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -152,9 +153,10 @@ func keepAuthority(dir, name string) (pki.Pair, error) {
 
 // Tokens are the secrets that a cluster was set up with.
 type Tokens struct {
-	SiteTokens   map[string]string `json:"site_tokens"`
-	ConsoleToken string            `json:"console_token"`
-	AdminToken   string            `json:"admin_token"`
+	SiteTokens    map[string]string `json:"site_tokens"`
+	ConsoleToken  string            `json:"console_token"`
+	OperatorToken string            `json:"operator_token"`
+	AdminToken    string            `json:"admin_token"`
 }
 
 // keepTokens issues the tokens that are missing, and returns them all with their credentials.
@@ -173,10 +175,11 @@ func keepTokens(dir string, c coast.Coast) (Tokens, []credential.Credential, err
 		if token == "" {
 			token = credential.NewToken()
 		}
-		credentials = append(credentials, credential.Of(token, role, site, "from set-up"))
+		credentials = append(credentials, credential.Of(token, credential.Credential{Role: role, Site: site, Name: cmp.Or(site, string(role)), Note: "from set-up"}))
 		return token
 	}
 	tokens.AdminToken = keep(tokens.AdminToken, credential.Admin, "")
+	tokens.OperatorToken = keep(tokens.OperatorToken, credential.Operator, "")
 	tokens.ConsoleToken = keep(tokens.ConsoleToken, credential.Console, "")
 	for _, site := range c.Sites {
 		tokens.SiteTokens[site.ID] = keep(tokens.SiteTokens[site.ID], credential.Site, site.ID)

@@ -96,6 +96,8 @@ func checkRoles(t *testing.T, c *rig.Cluster) {
 		{"an administrator", http.MethodPost, "/v1/scans", c.AdminToken, http.StatusForbidden},
 		{"a site", http.MethodGet, "/v1/regions/r01/pictures/latest", c.SiteTokens["west"], http.StatusForbidden},
 		{"a console", http.MethodPost, "/v1/credentials", c.ConsoleToken, http.StatusForbidden},
+		{"an operator", http.MethodPost, "/v1/credentials", c.OperatorToken, http.StatusForbidden},
+		{"an operator", http.MethodGet, "/v1/me", c.OperatorToken, http.StatusOK},
 	} {
 		if status, answer := c.Request(0, test.method, test.path, test.token, scan); status != test.wanted {
 			t.Errorf("%s %s by %s: %d %s, want %d", test.method, test.path, test.who, status, answer, test.wanted)
