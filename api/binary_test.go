@@ -122,7 +122,7 @@ func TestABadBinaryReportSpoilsOnlyItself(t *testing.T) {
 		`not Protocol Buffers`:               good[:20],
 	} {
 		var data []byte
-		for _, report := range [][]byte{good, bad, with(13<<3, 1)} {
+		for _, report := range [][]byte{good, bad, with(12<<3, 1)} {
 			data = protowire.AppendBytes(append(data, 3<<3|2), report)
 		}
 		var scan api.Scan

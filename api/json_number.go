@@ -90,7 +90,7 @@ func (j *jsonReader) double(name string) float64 {
 	if !ok {
 		j.unwanted(name, "a number")
 	} else if !finite(value) {
-		j.fail(fmt.Errorf("%q is not finite", name))
+		j.fail(errNotFinite(name))
 	}
 	return value
 }
@@ -119,6 +119,13 @@ func (j *jsonReader) integer(name string) int64 {
 		j.fail(fmt.Errorf("%q must be a whole number that fits in 64 bits", name))
 	}
 	return exact
+}
+
+func (j *jsonReader) optional(name string) Optional[float64] {
+	if j.null() {
+		return Optional[float64]{}
+	}
+	return Some(j.double(name))
 }
 
 // unsigned reads an optional field, in which null stands for none.

@@ -16,7 +16,7 @@ const (
 	scanText    = `{"site":"radar-017","time_ms":1798761600420,"tracks":[` + reportText + `]}`
 	pictureText = `{"region":"r07","time_ms":1798761601000,"version":5120,"revision":0,"final":false,"digest":"9f2c",` +
 		`"tracks":[{"id":"7K2M9Q","lat":50.7512,"lon":-1.2203,"ve":0,"vn":-0.7,"cov":[210,20,25,2,380,3,41,6,0.1,9],` +
-		`"existence":0.97,"flags":["dark","mmsi_conflict"],"was":["A"],"sources":[` +
+		`"existence":0.97,"heading_deg":0,"status":0,"seen_ms":1798761600420,"flags":["dark","mmsi_conflict","distress"],"was":["A"],"sources":[` +
 		`{"site":"radar-017","label":"812","time_ms":1798761600420,"weight":1,"inflation":2,"shift_m":[0,-4]},` +
 		`{"site":"radar-018","label":"77","time_ms":1798761598100,"weight":0}]}]}`
 )
@@ -37,7 +37,7 @@ func TestEmptyFieldsAreStillWritten(t *testing.T) {
 		`{"received_ms":0,"scan":{"site":"","time_ms":0,"tracks":[]}}`:                                     api.Arrival{},
 		`{"region":"","time_ms":0,"version":0,"revision":0,"final":false,"digest":"","tracks":[]}`:         api.Picture{},
 		`{"counts":{"accepted":0,"duplicate":0,"conflict":0,"late":0,"invalid":0,"retry":0},"refused":[]}`: api.Acknowledgement{},
-		`"existence":0,"flags":[],"sources":[]}]}`:                                                         api.Picture{Tracks: []api.Track{{}}},
+		`"existence":0,"seen_ms":0,"flags":[],"sources":[]}]}`:                                             api.Picture{Tracks: []api.Track{{}}},
 	} {
 		if got, _ := json.Marshal(message); !strings.HasSuffix(string(got), want) {
 			t.Errorf("got %s, want %s", got, want)
@@ -67,6 +67,9 @@ func TestABadJSONReportSpoilsOnlyItself(t *testing.T) {
 		{`235000001`, `-1`, `"mmsi" must be a whole number`},
 		{`235000001`, `4294967296`, `"mmsi" must be a whole number`},
 		{`235000001`, `2.5`, `"mmsi" must be a whole number`},
+		{`235000001`, `1,"heading_deg":NaN`, `"heading_deg" is not finite`},
+		{`235000001`, `1,"status":"moored"`, `"status" must be a number`},
+		{`235000001`, `1,"particulars":{"destination":"` + strings.Repeat("é", 129) + `"}`, `over 256 bytes`},
 		{reportText, `null`, `"report" must be an object`},
 	} {
 		var scan api.Scan

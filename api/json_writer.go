@@ -64,6 +64,15 @@ func appendString(b []byte, value string) []byte {
 // isPlain reports whether a byte is ASCII that JSON need not escape.
 func isPlain(c byte) bool { return c-' ' < utf8.RuneSelf-' ' && c != '"' && c != '\\' }
 
+// writeKnown writes an optional field, unless it is zero.
+func writeKnown[T comparable](b []byte, before string, value T, write func([]byte, string, T) []byte) []byte {
+	var unknown T
+	if value == unknown {
+		return b
+	}
+	return write(b, before, value)
+}
+
 func writeList[T any](b []byte, before string, items []T, write func(*T, []byte) []byte) []byte {
 	b = append(append(b, before...), '[')
 	for i := range items {

@@ -23,16 +23,36 @@ func drawReport(t *rapid.T) api.Report {
 	for i := range r.Cov {
 		r.Cov[i] = anyDouble.Draw(t, "cov")
 	}
-	r.Particulars = rapid.Make[*api.Particulars]().Draw(t, "particulars")
+	r.HeadingDeg = rapid.OneOf(rapid.Just(api.Optional[float64]{}), rapid.Map(rapid.Float64Range(0, 359.9), api.Some)).Draw(t, "heading")
+	r.Status = rapid.OneOf(rapid.Just(api.Optional[uint8]{}), rapid.Map(rapid.Uint8Max(15), api.Some)).Draw(t, "status")
+	r.Particulars = rapid.Ptr(rapid.Custom(drawParticulars), true).Draw(t, "particulars")
 	return r
 }
 
+func drawParticulars(t *rapid.T) (p api.Particulars) {
+	for _, text := range []*string{&p.Name, &p.CallSign, &p.Destination} {
+		*text = rapid.StringN(0, -1, api.MaxTextBytes).Draw(t, "text")
+	}
+	for _, sizeM := range []*float64{&p.ToBowM, &p.ToSternM, &p.ToPortM, &p.ToStarboardM, &p.DraughtM} {
+		*sizeM = rapid.Float64Range(0, 511).Draw(t, "size")
+	}
+	p.LengthM, p.BeamM = rapid.Uint32Max(1022).Draw(t, "length"), rapid.Uint32Max(126).Draw(t, "beam")
+	p.ShipType, p.IMO = rapid.Uint32().Draw(t, "type"), rapid.Uint32().Draw(t, "imo")
+	return p
+}
+
 func drawArrival(t *rapid.T) *api.Arrival {
-	return &api.Arrival{ReceivedMs: rapid.Int64().Draw(t, "received"), Scan: api.Scan{
+	a := &api.Arrival{ReceivedMs: rapid.Int64().Draw(t, "received"), Scan: api.Scan{
 		Site:   anyText.Draw(t, "site"),
 		TimeMs: rapid.Int64().Draw(t, "time"),
 		Tracks: rapid.SliceOf(rapid.Custom(drawReport)).Draw(t, "tracks"),
 	}}
+	for i := range a.Scan.Tracks {
+		if a.Scan.TimeMs > 1000 && a.Scan.TimeMs < 1<<53 && rapid.Bool().Draw(t, "seen earlier") {
+			a.Scan.Tracks[i].SeenMs = a.Scan.TimeMs - rapid.Int64Range(0, 1000).Draw(t, "age")
+		}
+	}
+	return a
 }
 
 func drawSource(t *rapid.T) api.Source {
@@ -48,7 +68,8 @@ func drawTrack(t *rapid.T) api.Track {
 	r := drawReport(t)
 	return api.Track{
 		ID: r.Label, State: r.State, Existence: r.Existence, MMSI: r.MMSI, Particulars: r.Particulars,
-		Flags:   api.Flags(rapid.IntRange(0, int(2*api.MMSIConflict-1)).Draw(t, "flags")),
+		HeadingDeg: r.HeadingDeg, Status: r.Status, SeenMs: rapid.Int64().Draw(t, "seen"),
+		Flags:   api.Flags(rapid.IntRange(0, int(2*api.Distress-1)).Draw(t, "flags")),
 		Was:     rapid.SliceOf(anyText).Draw(t, "was"),
 		Sources: rapid.SliceOf(rapid.Custom(drawSource)).Draw(t, "sources"),
 	}

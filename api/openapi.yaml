@@ -463,16 +463,23 @@ components:
           minItems: 10
           maxItems: 10
     Particulars:
-      description: What a vessel broadcasts about itself. Nobody has checked it.
+      description: What a vessel broadcasts about itself. Nobody has checked it. A size below 0 or over 1,022 m is dropped.
       type: object
       properties:
-        name: {type: string}
-        call_sign: {type: string}
-        ship_type: {type: integer}
-        length_m: {type: integer}
-        beam_m: {type: integer}
+        name: {type: string, maxLength: 256}
+        call_sign: {type: string, maxLength: 256}
+        ship_type: {type: integer, description: The AIS code.}
+        length_m: {type: number, description: Rounded to a whole metre.}
+        beam_m: {type: number, description: Rounded to a whole metre.}
+        to_bow_m: {type: number, description: "From the antenna, like the next three."}
+        to_stern_m: {type: number}
+        to_port_m: {type: number}
+        to_starboard_m: {type: number}
+        imo: {type: integer}
+        destination: {type: string, maxLength: 256}
+        draught_m: {type: number}
     Report:
-      description: It is identified by its scan's site and time, and its label.
+      description: It is identified by its scan's site and time, and its label. An optional field may be null.
       allOf:
         - $ref: "#/components/schemas/State"
         - required: [label, existence]
@@ -480,6 +487,9 @@ components:
             label: {type: string, description: The site's own name for the track.}
             existence: {type: number, minimum: 0, maximum: 1}
             mmsi: {type: integer}
+            heading_deg: {type: number, description: "True. 360 is read as 0, and a value outside 0 to 360 is dropped."}
+            status: {type: integer, description: "The AIS navigational status. A value outside 0 to 15 is dropped."}
+            seen_ms: {type: integer, description: "When the sensor last measured the vessel. Dropped if after `time_ms`, or over a day before it."}
             particulars: {$ref: "#/components/schemas/Particulars"}
     Scan:
       type: object
@@ -494,7 +504,7 @@ components:
         - `duplicate`: accepted before. It is saved, and does not count again.
         - `conflict`: its identity was accepted with other values, which stand.
         - `late`: logged more than 10 s after its time. It is kept, and never merged.
-        - `invalid`: malformed, outside the coast, or more than 2 s in the future.
+        - `invalid`: malformed, with a text of over 256 bytes, outside the coast, or more than 2 s in the future.
         - `retry`: the outcome is unknown. Send it again.
       enum: [accepted, duplicate, conflict, late, invalid, retry]
     Counts:
@@ -535,7 +545,7 @@ components:
         shift_m: {type: array, items: {type: number}, minItems: 2, maxItems: 2, description: "East and north, if it was corrected."}
     Flags:
       type: array
-      items: {enum: [dark, coasting, ambiguous, disputed, mmsi_conflict]}
+      items: {enum: [dark, coasting, ambiguous, disputed, mmsi_conflict, distress]}
     Track:
       allOf:
         - $ref: "#/components/schemas/State"
@@ -543,6 +553,9 @@ components:
             id: {type: string, description: "It stays with the vessel over time, revisions and regions."}
             existence: {type: number}
             mmsi: {type: integer}
+            heading_deg: {type: number, description: True.}
+            status: {type: integer, description: The AIS navigational status.}
+            seen_ms: {type: integer, description: When any sensor last measured the vessel.}
             particulars: {$ref: "#/components/schemas/Particulars"}
             flags: {$ref: "#/components/schemas/Flags"}
             was: {type: array, items: {type: string}, description: "Former ids, after a merge or split."}

@@ -49,7 +49,7 @@ func (p *Picture) putContent(b []byte) []byte {
 
 // likelyBytes is a little over the size of the binary form. If it were under, megabytes would be copied.
 func (p *Picture) likelyBytes() int {
-	const track, particulars, source, correction = 160, 48, 22, 27
+	const track, particulars, source, correction = 180, 120, 22, 27
 	size := typicalHeaderBytes + track*len(p.Tracks)
 	for i := range p.Tracks {
 		if p.Tracks[i].Particulars != nil {
@@ -78,7 +78,7 @@ func (p *Picture) UnmarshalBinary(data []byte) error {
 	for w.next() {
 		if w.field == tracksField {
 			p.Tracks = p.Tracks[:len(p.Tracks)+1]
-			w.fail(p.Tracks[len(p.Tracks)-1].take(w.bytes(), &parts))
+			w.fail(p.Tracks[len(p.Tracks)-1].take(w.bytes(), &parts, true))
 		} else {
 			p.takeHeader(&w, &parts)
 		}
@@ -118,10 +118,10 @@ func (t *Track) put(b []byte) []byte {
 		b, start = openNested(b, sourcesField)
 		b = closeNested(t.Sources[i].put(b), start)
 	}
-	return b
+	return putLatest(b, t.HeadingDeg, t.Status, t.SeenMs)
 }
 
-func (t *Track) take(data []byte, parts *arena) error {
+func (t *Track) take(data []byte, parts *arena, withSources bool) error {
 	w, covCount := wireReader{rest: data}, 0
 	for w.next() {
 		switch w.field {
@@ -138,8 +138,16 @@ func (t *Track) take(data []byte, parts *arena) error {
 		case 11:
 			t.Was = append(t.Was, w.text(parts, "was"))
 		case sourcesField:
-			t.Sources = parts.addSource(t.Sources)
-			w.fail(t.Sources[len(t.Sources)-1].take(w.bytes(), parts))
+			if withSources {
+				t.Sources = parts.addSource(t.Sources)
+				w.fail(t.Sources[len(t.Sources)-1].take(w.bytes(), parts))
+			}
+		case 13:
+			t.HeadingDeg = Some(w.double())
+		case 14:
+			t.Status = statusOf(float64(w.integer()))
+		case 15:
+			t.SeenMs = w.integer()
 		default:
 			t.takeField(&w, &covCount)
 		}

@@ -6,7 +6,7 @@ import (
 )
 
 // flagNames is in the order of the flags' bits.
-var flagNames = []string{"dark", "coasting", "ambiguous", "disputed", "mmsi_conflict"}
+var flagNames = []string{"dark", "coasting", "ambiguous", "disputed", "mmsi_conflict", "distress"}
 
 // AppendJSON appends the picture's JSON form, on one line.
 func (p *Picture) AppendJSON(b []byte) []byte {
@@ -56,7 +56,8 @@ func (p *Picture) UnmarshalJSON(data []byte) error {
 
 // AppendJSON appends the track's JSON form.
 func (t *Track) AppendJSON(b []byte) []byte {
-	b = writeVessel(writeString(b, `{"id":`, t.ID), &t.State, t.Existence, t.MMSI, t.Particulars)
+	b = writeVessel(writeString(b, `{"id":`, t.ID), &t.State, t.Existence, t.MMSI, t.HeadingDeg, t.Status)
+	b = t.Particulars.write(writeInteger(b, `,"seen_ms":`, t.SeenMs))
 	b = t.Flags.write(append(b, `,"flags":`...))
 	if len(t.Was) > 0 {
 		b = writeAny(b, `,"was":`, t.Was)
@@ -74,6 +75,12 @@ func (t *Track) read(j *jsonReader) {
 			t.Existence, seen = j.double("existence"), seen|seenExistence
 		case "mmsi":
 			t.MMSI = j.unsigned("mmsi")
+		case "heading_deg":
+			t.HeadingDeg = j.optional("heading_deg")
+		case "status":
+			t.Status = readStatus(j)
+		case "seen_ms":
+			t.SeenMs = j.integer("seen_ms")
 		case "particulars":
 			t.Particulars = readParticulars(j)
 		case "flags":

@@ -59,26 +59,18 @@ func (p *JSONPieces) Append(b []byte, piece int) ([]byte, error) {
 	return b, nil
 }
 
-// appendTrackJSON writes the track that is a reader's current field. Its sources come last, as in every
-// picture that is sealed here. They are most of a picture, and go from one form to the other without being decoded.
+// appendTrackJSON writes the track that is a reader's current field. Its sources are most of a picture,
+// and go from one form to the other without being decoded.
 func appendTrackJSON(b []byte, picture *wireReader, parts *arena) []byte {
-	data := picture.bytes()
-	w, sourcesAt := wireReader{rest: data}, 0
-	for w.next() && w.field != sourcesField {
-		sourcesAt = len(data) - len(w.rest)
-	}
 	var track Track
-	picture.fail(track.take(data[:sourcesAt], parts))
+	picture.fail(track.take(picture.bytes(), parts, false))
 	b = track.AppendJSON(b)
 	b = b[:len(b)-len("]}")]
-	w = wireReader{rest: data[sourcesAt:]}
-	for first := true; w.next(); first = false {
-		if w.field != sourcesField {
-			w.fail(fmt.Errorf("field %d of a track comes after its sources", w.field))
-		} else if !first {
-			b = append(b, ',')
+	w, separator := wireReader{rest: picture.bytes()}, ""
+	for w.next() {
+		if w.field == sourcesField {
+			b, separator = appendSourceJSON(append(b, separator...), &w, parts), ","
 		}
-		b = appendSourceJSON(b, &w, parts)
 	}
 	picture.fail(w.err)
 	return append(b, "]}"...)

@@ -44,25 +44,6 @@ type Report struct {
 	Malformed string `json:"-"`
 }
 
-// Particulars is what a vessel broadcasts about itself. Nobody has checked it.
-type Particulars struct {
-	Name     string `json:"name,omitempty"`
-	CallSign string `json:"call_sign,omitempty"`
-	ShipType uint32 `json:"ship_type,omitempty"` // the AIS code
-	LengthM  uint32 `json:"length_m,omitempty"`
-	BeamM    uint32 `json:"beam_m,omitempty"`
-
-	// The hull's extent from the antenna.
-	ToBowM       float64 `json:"to_bow_m,omitempty"`
-	ToSternM     float64 `json:"to_stern_m,omitempty"`
-	ToPortM      float64 `json:"to_port_m,omitempty"`
-	ToStarboardM float64 `json:"to_starboard_m,omitempty"`
-
-	IMO         uint32  `json:"imo,omitempty"`
-	Destination string  `json:"destination,omitempty"`
-	DraughtM    float64 `json:"draught_m,omitempty"`
-}
-
 // Arrival is one line of a recording.
 type Arrival struct {
 	ReceivedMs int64 `json:"received_ms"`

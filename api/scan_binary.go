@@ -79,6 +79,7 @@ func (s *Scan) UnmarshalBinary(data []byte) error {
 	if w.err != nil {
 		return fmt.Errorf("the scan: %w", w.err)
 	}
+	s.tidy()
 	return nil
 }
 
@@ -94,7 +95,8 @@ func (r *Report) put(b []byte) []byte {
 	if r.Malformed != "" {
 		return b
 	}
-	return putVessel(b, &r.State, r.Existence, r.MMSI, r.Particulars)
+	b = putVessel(b, &r.State, r.Existence, r.MMSI, r.Particulars)
+	return putLatest(b, r.HeadingDeg, r.Status, r.SeenMs)
 }
 
 // UnmarshalBinary reads one report's Protocol Buffers form. Here, a malformed report is an error too.
@@ -120,6 +122,12 @@ func (r *Report) take(data []byte, names *arena) {
 			r.MMSI = w.unsigned("mmsi")
 		case 9:
 			r.Particulars = takeParticulars(&w, names)
+		case 13:
+			r.HeadingDeg = Some(w.double())
+		case 14:
+			r.Status = statusOf(float64(w.integer()))
+		case 15:
+			r.SeenMs = w.integer()
 		default:
 			r.takeField(&w, &covCount)
 		}
@@ -129,7 +137,7 @@ func (r *Report) take(data []byte, names *arena) {
 	}
 }
 
-// putVessel appends the fields that a report and a track have in common.
+// putVessel appends the first fields that a report and a track have in common.
 func putVessel(b []byte, s *State, existence float64, mmsi uint32, p *Particulars) []byte {
 	b = putDouble(b, 2, s.Lat)
 	b = putDouble(b, 3, s.Lon)
@@ -137,17 +145,18 @@ func putVessel(b []byte, s *State, existence float64, mmsi uint32, p *Particular
 	b = putDouble(b, 5, s.Vn)
 	b = putDoubles(b, 6, s.Cov[:])
 	b = putDouble(b, 7, existence)
-	b = putInteger(b, 8, mmsi)
-	if p == nil {
-		return b
+	return p.put(putInteger(b, 8, mmsi))
+}
+
+// putLatest appends the other fields that they have in common, whose numbers come after a track's own.
+func putLatest(b []byte, headingDeg Optional[float64], status Optional[uint8], seenMs int64) []byte {
+	if headingDeg.Given {
+		b = binary.LittleEndian.AppendUint64(putTag(b, 13, protowire.Fixed64Type), math.Float64bits(headingDeg.Value))
 	}
-	b, start := openNested(b, 9)
-	b = putString(b, 1, p.Name)
-	b = putString(b, 2, p.CallSign)
-	b = putInteger(b, 3, p.ShipType)
-	b = putInteger(b, 4, p.LengthM)
-	b = putInteger(b, 5, p.BeamM)
-	return closeNested(b, start)
+	if status.Given {
+		b = protowire.AppendVarint(putTag(b, 14, protowire.VarintType), uint64(status.Value))
+	}
+	return putInteger(b, 15, seenMs)
 }
 
 // takeAtOnce reads the next five fields if they are the state, laid out as every encoder does when no
@@ -183,24 +192,4 @@ func (s *State) takeField(w *wireReader, covCount *int) {
 	case 6:
 		*covCount = w.doubles(s.Cov[:], *covCount)
 	}
-}
-
-func takeParticulars(outer *wireReader, names *arena) *Particulars {
-	p, w := names.newParticulars(), wireReader{rest: outer.bytes()}
-	for w.next() {
-		switch w.field {
-		case 1:
-			p.Name = w.text(names, "name")
-		case 2:
-			p.CallSign = w.text(names, "call_sign")
-		case 3:
-			p.ShipType = w.unsigned("ship_type")
-		case 4:
-			p.LengthM = w.unsigned("length_m")
-		case 5:
-			p.BeamM = w.unsigned("beam_m")
-		}
-	}
-	outer.fail(w.err)
-	return p
 }

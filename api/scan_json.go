@@ -63,6 +63,7 @@ func (s *Scan) read(j *jsonReader) {
 		}
 	}
 	j.require(seen, "site", "time_ms", "tracks")
+	s.tidy()
 }
 
 // readTracks reads the "tracks" of a scan or a picture into an empty list.
@@ -92,7 +93,8 @@ func readTracks[T any](j *jsonReader, tracks []T, read func(*T, *jsonReader)) []
 func (r *Report) AppendJSON(b []byte) []byte {
 	b = writeString(b, `{"label":`, r.Label)
 	if r.Malformed == "" {
-		b = writeVessel(b, &r.State, r.Existence, r.MMSI, r.Particulars)
+		b = writeVessel(b, &r.State, r.Existence, r.MMSI, r.HeadingDeg, r.Status)
+		b = r.Particulars.write(writeKnown(b, `,"seen_ms":`, r.SeenMs, writeInteger))
 	}
 	return append(b, '}')
 }
@@ -109,6 +111,12 @@ func (r *Report) read(j *jsonReader) {
 			r.Existence, seen = j.double("existence"), seen|seenExistence
 		case "mmsi":
 			r.MMSI = j.unsigned("mmsi")
+		case "heading_deg":
+			r.HeadingDeg = j.optional("heading_deg")
+		case "status":
+			r.Status = readStatus(j)
+		case "seen_ms":
+			r.SeenMs = int64(min(max(j.optional("seen_ms").Value, 0), maxExact))
 		case "particulars":
 			r.Particulars = readParticulars(j)
 		default:
@@ -187,70 +195,26 @@ func (s *State) readField(j *jsonReader, key []byte) (seen presence) {
 }
 
 // writeVessel appends the fields that a report and a track have in common.
-func writeVessel(b []byte, s *State, existence float64, mmsi uint32, p *Particulars) []byte {
+func writeVessel(b []byte, s *State, existence float64, mmsi uint32, headingDeg Optional[float64], status Optional[uint8]) []byte {
 	b = writeDouble(b, `,"lat":`, s.Lat)
 	b = writeDouble(b, `,"lon":`, s.Lon)
 	b = writeDouble(b, `,"ve":`, s.Ve)
 	b = writeDouble(b, `,"vn":`, s.Vn)
 	b = writeDoubles(b, `,"cov":`, s.Cov[:])
 	b = writeDouble(b, `,"existence":`, existence)
-	if mmsi != 0 {
-		b = writeInteger(b, `,"mmsi":`, mmsi)
+	b = writeKnown(b, `,"mmsi":`, mmsi, writeInteger)
+	if headingDeg.Given {
+		b = writeDouble(b, `,"heading_deg":`, headingDeg.Value)
 	}
-	if p != nil {
-		b = p.write(append(b, `,"particulars":`...))
+	if status.Given {
+		b = writeInteger(b, `,"status":`, int(status.Value))
 	}
 	return b
 }
 
-// write leaves out what is not known.
-func (p *Particulars) write(b []byte) []byte {
-	start := len(b)
-	if p.Name != "" {
-		b = writeString(b, `,"name":`, p.Name)
-	}
-	if p.CallSign != "" {
-		b = writeString(b, `,"call_sign":`, p.CallSign)
-	}
-	if p.ShipType != 0 {
-		b = writeInteger(b, `,"ship_type":`, p.ShipType)
-	}
-	if p.LengthM != 0 {
-		b = writeInteger(b, `,"length_m":`, p.LengthM)
-	}
-	if p.BeamM != 0 {
-		b = writeInteger(b, `,"beam_m":`, p.BeamM)
-	}
-	if len(b) == start {
-		return append(b, "{}"...)
-	}
-	b[start] = '{' // in place of the first comma
-	return append(b, '}')
-}
-
-func readParticulars(j *jsonReader) *Particulars {
+func readStatus(j *jsonReader) Optional[uint8] {
 	if j.null() {
-		return nil
+		return Optional[uint8]{}
 	}
-	p := j.newParticulars()
-	for key := range j.object("particulars") {
-		if j.null() {
-			continue
-		}
-		switch string(key) {
-		case "name":
-			p.Name = j.text("name")
-		case "call_sign":
-			p.CallSign = j.text("call_sign")
-		case "ship_type":
-			p.ShipType = j.unsigned("ship_type")
-		case "length_m":
-			p.LengthM = j.unsigned("length_m")
-		case "beam_m":
-			p.BeamM = j.unsigned("beam_m")
-		default:
-			j.skip()
-		}
-	}
-	return p
+	return statusOf(j.double("status"))
 }
