@@ -1,6 +1,9 @@
 package api
 
-import "math"
+import (
+	"cmp"
+	"math"
+)
 
 // Particulars is what a vessel broadcasts about itself. Nobody has checked it. Zero or empty is unknown.
 type Particulars struct {
@@ -19,6 +22,14 @@ type Particulars struct {
 	IMO         uint32  `json:"imo,omitempty"`
 	Destination string  `json:"destination,omitempty"`
 	DraughtM    float64 `json:"draught_m,omitempty"`
+}
+
+// SizeM returns the hull's length and beam, from whichever fields state them, or 0. The particulars may be nil.
+func (p *Particulars) SizeM() (length, beam float64) {
+	if p == nil {
+		return 0, 0
+	}
+	return cmp.Or(float64(p.LengthM), p.ToBowM+p.ToSternM), cmp.Or(float64(p.BeamM), p.ToPortM+p.ToStarboardM)
 }
 
 func (p *Particulars) put(b []byte) []byte {

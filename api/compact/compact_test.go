@@ -28,7 +28,7 @@ func anyTrack(t *rapid.T) (api.Track, Ellipse) {
 
 func rounded(t rapid.TB, track api.Track) Track {
 	var got Track
-	if _, err := got.take(AppendTrack(nil, &track)); err != nil {
+	if _, err := got.take(AppendTrack(nil, &track, 0)); err != nil {
 		t.Fatal(err)
 	}
 	return got
@@ -65,13 +65,21 @@ func TestRoundingCostsLittleSharpness(t *testing.T) {
 	})
 }
 
+func TestWhatIsUnknownStaysUnknown(t *testing.T) {
+	got := rounded(t, api.Track{})
+	if want := (Track{Ellipse: got.Ellipse}); got != want {
+		t.Errorf("read %+v", got)
+	}
+}
+
 func TestFrameKeepsWhatAConsoleDraws(t *testing.T) {
 	track := api.Track{
-		ID: "7K2M9Q", Existence: 1, MMSI: 235000001, Flags: api.Dark | api.MMSIConflict,
+		ID: "7K2M9Q", Existence: 1, MMSI: 235000001, Flags: api.Dark | api.Distress,
+		SeenMs: 1798761598900, HeadingDeg: api.Some(359.999), Status: api.Some[uint8](0), Particulars: &api.Particulars{ToBowM: 300, ToSternM: 99, BeamM: 59},
 		State: api.State{Lat: -50.7512, Lon: -179.2203, Ve: 4.1, Vn: -0.7, Cov: [10]float64{0: 210, 1: 20, 4: 380}},
 	}
 	header := Header{Region: "r07", TimeMs: 1798761601000, Version: 1 << 40, Revision: 10, Final: true}
-	body := AppendTrack(nil, &track)
+	body := AppendTrack(nil, &track, header.TimeMs)
 	if len(body) > 40 {
 		t.Errorf("a track takes %d bytes", len(body))
 	}
@@ -83,6 +91,7 @@ func TestFrameKeepsWhatAConsoleDraws(t *testing.T) {
 		t.Fatalf("read %+v, %v", frame, err)
 	}
 	want := Track{ID: "7K2M9Q", Lat: -50.7512, Lon: -179.2203, Ve: 4.1, Vn: -0.7, Existence: 1, MMSI: 235000001, Flags: track.Flags}
+	want.AgeS, want.HeadingDeg, want.Status, want.LengthM, want.BeamM = api.Some(3.0), api.Some(0.0), track.Status, 399, 59
 	if want.Ellipse = frame.Tracks[0].Ellipse; frame.Tracks[0] != want {
 		t.Errorf("read %+v, want %+v", frame.Tracks[0], want)
 	}

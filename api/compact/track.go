@@ -1,4 +1,4 @@
-// Package compact is the form in which consoles receive pictures: about 32 bytes a track, against
+// Package compact is the form in which consoles receive pictures: about 40 bytes a track, against
 // some 500 in the whole picture. It leaves out sources and the uncertainty of speed, and rounds the
 // rest, but never in a way that claims more than the picture did. docs/compact-stream.md gives the layout.
 package compact
@@ -20,18 +20,25 @@ type Track struct {
 	Existence float64
 	MMSI      uint32
 	Flags     api.Flags
+
+	AgeS           api.Optional[float64] // since any sensor measured it, at the frame's time; rounded up
+	HeadingDeg     api.Optional[float64]
+	Status         api.Optional[uint8]
+	LengthM, BeamM float64 // 0 if unknown
 }
 
 const (
-	fixedBytes        = 25 // of a track, before the characters of its id
-	stepsPerDegree    = 1e7
-	stepsPerMetrePerS = 100
+	fixedBytes            = 33 // of a track, before the characters of its id
+	stepsPerDegree        = 1e7
+	stepsPerMetrePerS     = 100
+	headingStepsPerDegree = 100
+	none16, none8         = math.MaxUint16, math.MaxUint8
 	// positionErrorM bounds how far rounding moves a position: half a step on each axis.
 	positionErrorM = 0.008
 )
 
-// AppendTrack appends the compact form of a track.
-func AppendTrack(b []byte, t *api.Track) []byte {
+// AppendTrack appends the compact form of a track of the picture for timeMs.
+func AppendTrack(b []byte, t *api.Track, timeMs int64) []byte {
 	major, minor, angle := roundOutward(t.Cov[0], t.Cov[1], t.Cov[4])
 	le := binary.LittleEndian
 	b = le.AppendUint32(b, uint32(int32(math.Round(t.Lat*stepsPerDegree))))
@@ -43,7 +50,39 @@ func AppendTrack(b []byte, t *api.Track) []byte {
 	b = le.AppendUint16(b, angle)
 	b = le.AppendUint32(b, t.MMSI)
 	b = append(b, byte(t.Flags), byte(t.Existence*math.MaxUint8))
-	return appendText(b, t.ID)
+	return appendText(appendOptional(b, t, timeMs), t.ID)
+}
+
+func appendOptional(b []byte, t *api.Track, timeMs int64) []byte {
+	age, heading, status := uint16(none16), uint16(none16), byte(none8)
+	if t.SeenMs != 0 {
+		age = uint16(min(max(timeMs-t.SeenMs+999, 0)/1000, none16-1))
+	}
+	if t.HeadingDeg.Given {
+		heading = uint16(t.HeadingDeg.Value*headingStepsPerDegree+0.5) % (360 * headingStepsPerDegree)
+	}
+	if t.Status.Given {
+		status = t.Status.Value
+	}
+	lengthM, beamM := t.Particulars.SizeM()
+	for _, code := range [...]uint16{age, heading, uint16(min(math.Ceil(lengthM), math.MaxUint16))} {
+		b = binary.LittleEndian.AppendUint16(b, code)
+	}
+	return append(b, byte(min(math.Ceil(beamM), math.MaxUint8)), status)
+}
+
+func (t *Track) takeOptional(b []byte) {
+	le := binary.LittleEndian
+	if age := le.Uint16(b); age != none16 {
+		t.AgeS = api.Some(float64(age))
+	}
+	if heading := le.Uint16(b[2:]); heading != none16 {
+		t.HeadingDeg = api.Some(float64(heading) / headingStepsPerDegree)
+	}
+	t.LengthM, t.BeamM = float64(le.Uint16(b[4:])), float64(b[6])
+	if status := b[7]; status != none8 {
+		t.Status = api.Some(status)
+	}
 }
 
 // Locate returns the position and size of the compact track with which b starts.
@@ -74,6 +113,7 @@ func (t *Track) take(b []byte) (rest []byte, err error) {
 		Flags:     api.Flags(b[22]),
 		Existence: float64(b[23]) / math.MaxUint8,
 	}
+	t.takeOptional(b[24:])
 	return b[size:], nil
 }
 

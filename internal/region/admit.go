@@ -2,8 +2,6 @@ package region
 
 import (
 	"cmp"
-	"math"
-	"math/bits"
 	"slices"
 
 	"coastpic/api"
@@ -58,7 +56,7 @@ func (r *Region) admit(scan *api.Scan, isCopy bool) []api.Verdict {
 	batch, values := tracking.NewBatch(site, scan.TimeMs, room), make([]uint32, 0, room)
 	for _, k := range inOrderOfKey(len(verdicts), func(i int) tracking.Key { return tracking.KeyOf(scan.Tracks[i].Label) }) {
 		report := &scan.Tracks[k.place]
-		value := fingerprint(report)
+		value := report.Fingerprint()
 		first, repeated := before.find(k.key)
 		if last := len(values) - 1; last >= 0 && batch.Keys[last] == k.key {
 			first, repeated = values[last], true
@@ -133,33 +131,3 @@ func inOrderOfKey(count int, keyOf func(place int) tracking.Key) []keyed {
 	}
 	return order
 }
-
-// fingerprint tells a repeat from a conflict. One conflict in four thousand million would be called a
-// duplicate; the first report stands either way.
-func fingerprint(report *api.Report) uint32 {
-	c := &report.Cov
-	sum := fold(uint64(report.MMSI), report.Existence, 0) + fold(bitsOf(report.Lat), report.Lon, 1) + fold(bitsOf(report.Ve), report.Vn, 2) +
-		fold(bitsOf(c[0]), c[1], 3) + fold(bitsOf(c[2]), c[3], 4) + fold(bitsOf(c[4]), c[5], 5) + fold(bitsOf(c[6]), c[7], 6) + fold(bitsOf(c[8]), c[9], 7)
-	if p := report.Particulars; p != nil && *p != (api.Particulars{}) {
-		for _, text := range [...]string{p.Name, p.CallSign} {
-			for i := range len(text) {
-				sum = (sum ^ uint64(text[i])) * golden
-			}
-			sum = fold(sum, float64(len(text)), 8)
-		}
-		sum = fold(fold(fold(sum, float64(p.ShipType), 9), float64(p.LengthM), 10), float64(p.BeamM), 11)
-	}
-	return uint32(fold(sum, 0, 12))
-}
-
-const golden = 0x9e3779b97f4a7c15
-
-// fold mixes two values by the two halves of their product. Pairs in different lanes mix differently,
-// and need not wait for each other.
-func fold(a uint64, b float64, lane uint64) uint64 {
-	high, low := bits.Mul64(a^(2*lane+1)*golden, bitsOf(b)^(2*lane+2)*golden)
-	return high ^ low
-}
-
-// bitsOf takes −0 and 0 for the same value.
-func bitsOf(x float64) uint64 { return math.Float64bits(x + 0) }

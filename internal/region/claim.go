@@ -38,7 +38,7 @@ func ClaimOf(parts []Part) Claim {
 		reports := part.Record.Scan.Tracks
 		claim.Stakes = slices.Grow(claim.Stakes, len(reports))
 		for i := range reports {
-			claim.Stakes = append(claim.Stakes, Stake{tracking.KeyOf(reports[i].Label), fingerprint(&reports[i]), uint32(part.Region)})
+			claim.Stakes = append(claim.Stakes, Stake{tracking.KeyOf(reports[i].Label), reports[i].Fingerprint(), uint32(part.Region)})
 		}
 	}
 	return claim

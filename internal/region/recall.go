@@ -25,7 +25,7 @@ func AppendLedgerLine(b []byte, record Record, verdicts []api.Verdict) []byte {
 	keys, values := make([]tracking.Key, 0, len(verdicts)), make([]byte, 0, 4*len(verdicts))
 	for _, k := range inOrderOfKey(len(verdicts), func(i int) tracking.Key { return tracking.KeyOf(scan.Tracks[i].Label) }) {
 		if verdicts[k.place] == api.Accepted {
-			keys, values = append(keys, k.key), binary.LittleEndian.AppendUint32(values, fingerprint(&scan.Tracks[k.place]))
+			keys, values = append(keys, k.key), binary.LittleEndian.AppendUint32(values, scan.Tracks[k.place].Fingerprint())
 		}
 	}
 	b = binary.LittleEndian.AppendUint64(b, uint64(scan.TimeMs))

@@ -7,6 +7,7 @@ export const flagBits: Record<FlagName, number> = {
   ambiguous: 4,
   disputed: 8,
   mmsi_conflict: 16,
+  distress: 32,
 };
 
 /** The flags that may mean deceit. */
@@ -23,6 +24,14 @@ export interface CompactTrack extends Motion, Ellipse {
   id: string;
   mmsi: number;
   flags: number;
+  /** When any sensor last measured it, up to a second early. */
+  seenMs?: number | undefined;
+  headingDeg?: number | undefined;
+  /** The AIS navigational status. */
+  status?: number | undefined;
+  /** The hull's size, or 0. The position is its centre. */
+  lengthM?: number;
+  beamM?: number;
 }
 
 export interface Frame {
@@ -35,7 +44,9 @@ export interface Frame {
 
 const lengthBytes = 4;
 const headerBytes = 23;
-const trackBytes = 25;
+const trackBytes = 33;
+const none16 = 0xffff;
+const none8 = 0xff;
 
 /** Yields each frame of a body as it completes. */
 export async function* readFrames(body: ReadableStream<Uint8Array>): AsyncGenerator<Frame> {
@@ -74,7 +85,7 @@ function parseFrame(bytes: DataView, size: number): Frame {
 }
 
 /** Decodes each track into the object that `into` gives for its id, so that an update allocates almost nothing. */
-export function decodeTracks<T extends CompactTrack>({ tracks }: Frame, into: (id: string) => T): T[] {
+export function decodeTracks<T extends CompactTrack>({ tracks, timeMs }: Frame, into: (id: string) => T): T[] {
   const decoded: T[] = [];
   for (let at = 0; at < tracks.byteLength; ) {
     const id = textAt(tracks, at + trackBytes - 1);
@@ -88,6 +99,14 @@ export function decodeTracks<T extends CompactTrack>({ tracks }: Frame, into: (i
     track.angleRad = (tracks.getUint16(at + 16, true) * Math.PI) / 65536;
     track.mmsi = tracks.getUint32(at + 18, true);
     track.flags = tracks.getUint8(at + 22);
+    const ageS = tracks.getUint16(at + 24, true);
+    track.seenMs = ageS === none16 ? undefined : timeMs - 1000 * ageS;
+    const heading = tracks.getUint16(at + 26, true);
+    track.headingDeg = heading === none16 ? undefined : heading / 100;
+    track.lengthM = tracks.getUint16(at + 28, true);
+    track.beamM = tracks.getUint8(at + 30);
+    const status = tracks.getUint8(at + 31);
+    track.status = status === none8 ? undefined : status;
     decoded.push(track);
     at += trackBytes + id.length;
   }

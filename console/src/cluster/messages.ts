@@ -68,9 +68,16 @@ export interface Particulars {
   ship_type?: number;
   length_m?: number;
   beam_m?: number;
+  to_bow_m?: number;
+  to_stern_m?: number;
+  to_port_m?: number;
+  to_starboard_m?: number;
+  imo?: number;
+  destination?: string;
+  draught_m?: number;
 }
 
-export type FlagName = "dark" | "coasting" | "ambiguous" | "disputed" | "mmsi_conflict";
+export type FlagName = "dark" | "coasting" | "ambiguous" | "disputed" | "mmsi_conflict" | "distress";
 
 export interface Source {
   site: string;
@@ -85,6 +92,9 @@ export interface Track extends State {
   id: string;
   existence: number;
   mmsi?: number;
+  heading_deg?: number;
+  status?: number;
+  seen_ms: number;
   particulars?: Particulars;
   flags: FlagName[];
   was?: string[];

@@ -16,6 +16,11 @@ export class Vessel implements CompactTrack {
   angleRad = Number.NaN;
   mmsi = 0;
   flags = 0;
+  seenMs: number | undefined;
+  headingDeg: number | undefined;
+  status: number | undefined;
+  lengthM = 0;
+  beamM = 0;
   name = "";
   /** The picture that last showed it. */
   picture?: RegionPicture;

@@ -46,6 +46,7 @@ export function duration(ms: number, decimals = 1): string {
 }
 
 export const flags: Record<FlagName, { name: string; meaning: string }> = {
+  distress: { name: "Distress", meaning: "It is a distress beacon, or broadcasts that it is in distress." },
   mmsi_conflict: { name: "Conflict", meaning: "Its MMSI is being broadcast from two places." },
   disputed: { name: "Disputed", meaning: "Its sources disagree about where it is." },
   dark: { name: "Dark", meaning: "Sensors see it, but it does not broadcast." },

@@ -42,7 +42,7 @@ func Append(b []byte, record region.Record) []byte {
 	b = binary.AppendVarint(appendUnsigned(b, len(scan.Site)), scan.TimeMs)
 	b = appendUnsigned(b, len(scan.Tracks), described)
 	for i := range scan.Tracks {
-		b = appendReport(b, &scan.Tracks[i])
+		b = appendReport(b, &scan.Tracks[i], scan.TimeMs)
 	}
 	return b
 }
@@ -53,26 +53,10 @@ func lettersOf(scan *api.Scan) (letters []byte, described int) {
 	for i := range scan.Tracks {
 		letters = append(letters, scan.Tracks[i].Label...)
 		if p := scan.Tracks[i].Particulars; p != nil {
-			letters, described = append(append(letters, p.Name...), p.CallSign...), described+1
+			letters, described = append(append(append(letters, p.Name...), p.CallSign...), p.Destination...), described+1
 		}
 	}
 	return letters, described
-}
-
-func appendReport(b []byte, r *api.Report) []byte {
-	b = appendUnsigned(b, len(r.Label))
-	for _, x := range [...]float64{r.Lat, r.Lon, r.Ve, r.Vn, r.Existence} {
-		b = appendNumber(b, x)
-	}
-	for _, x := range r.Cov {
-		b = appendNumber(b, x)
-	}
-	p := r.Particulars
-	if p == nil {
-		return appendUnsigned(b, r.MMSI, 0)
-	}
-	b = appendUnsigned(b, r.MMSI, 1, p.ShipType, p.LengthM, p.BeamM)
-	return appendUnsigned(b, len(p.Name), len(p.CallSign))
 }
 
 func appendUnsigned[T int | uint32](b []byte, values ...T) []byte {
@@ -93,27 +77,10 @@ func Decode(b []byte) (region.Record, error) {
 	scan := &api.Scan{Site: r.text(), TimeMs: r.signed(), Tracks: make([]api.Report, r.count())}
 	particulars := make([]api.Particulars, 0, r.count())
 	for i := range scan.Tracks {
-		particulars = r.report(&scan.Tracks[i], particulars)
+		particulars = r.report(&scan.Tracks[i], scan.TimeMs, particulars)
 	}
 	if r.failed || len(r.rest())+len(r.letters) > 0 {
 		return region.Record{}, errDamaged
 	}
 	return region.Record{Scan: scan, Copy: b[0] == copyRecord}, nil
-}
-
-// report reads one report, whose particulars it appends to the scan's.
-func (r *reader) report(to *api.Report, particulars []api.Particulars) []api.Particulars {
-	to.Label = r.text()
-	to.Lat, to.Lon, to.Ve, to.Vn, to.Existence = r.number(), r.number(), r.number(), r.number(), r.number()
-	for i := range to.Cov {
-		to.Cov[i] = r.number()
-	}
-	if to.MMSI = uint32(r.unsigned()); r.unsigned() == 0 {
-		return particulars
-	}
-	particulars = append(particulars, api.Particulars{
-		ShipType: uint32(r.unsigned()), LengthM: uint32(r.unsigned()), BeamM: uint32(r.unsigned()), Name: r.text(), CallSign: r.text(),
-	})
-	to.Particulars = &particulars[len(particulars)-1]
-	return particulars
 }

@@ -3,6 +3,7 @@ package packed
 import (
 	"bytes"
 	"math"
+	"strings"
 	"testing"
 
 	"pgregory.net/rapid"
@@ -29,6 +30,9 @@ var anyReport = rapid.Custom(func(t *rapid.T) api.Report {
 		Label: rapid.String().Draw(t, "label"), MMSI: rapid.Uint32().Draw(t, "mmsi"), Existence: x[0],
 		State:       api.State{Lat: x[1], Lon: x[2], Ve: x[3], Vn: x[4], Cov: [10]float64(x[5:])},
 		Particulars: rapid.Make[*api.Particulars]().Draw(t, "particulars"),
+		HeadingDeg:  rapid.Make[api.Optional[float64]]().Draw(t, "heading"),
+		Status:      rapid.Make[api.Optional[uint8]]().Draw(t, "status"),
+		SeenMs:      rapid.Int64().Draw(t, "seen"),
 	}
 })
 
@@ -49,6 +53,15 @@ func requireRoundTrip(t rapid.TB, record region.Record) {
 
 func TestAnyScanComesBackBitForBit(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) { requireRoundTrip(t, anyScan(t)) })
+}
+
+func TestAScanFromTheFirstVersionIsRead(t *testing.T) {
+	logged := "S\x05a7NCS\x01\x02\x01\x01\x01" + strings.Repeat("\x00", 15) + "\x09\x01\x46\x64\x0c\x01\x02"
+	want := api.Particulars{Name: "N", CallSign: "CS", ShipType: 70, LengthM: 100, BeamM: 12}
+	got, err := Decode([]byte(logged))
+	if err != nil || *got.Scan.Tracks[0].Particulars != want {
+		t.Fatalf("read %+v, %v", got.Scan, err)
+	}
 }
 
 func TestOtherRecordsComeBack(t *testing.T) {

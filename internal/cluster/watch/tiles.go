@@ -34,7 +34,7 @@ func encodeTiles(header compact.Header, all []api.Track) []byte {
 	arrange(order)
 	tracks := make([]byte, 0, 40*len(order))
 	for _, s := range order {
-		tracks = compact.AppendTrack(tracks, s.track)
+		tracks = compact.AppendTrack(tracks, s.track, header.TimeMs)
 	}
 	return append(compact.AppendHeader(nil, header, len(tracks)), tracks...)
 }

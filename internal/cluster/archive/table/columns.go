@@ -22,7 +22,14 @@ const (
 	shipTypeColumn
 	lengthColumn
 	beamColumn
-	digitsColumns
+	imoColumn
+	hasHeadingColumn
+	headingColumn
+	hasStatusColumn
+	statusColumn
+	seenColumn
+	sizeColumns     // each holds the bits of a float64
+	digitsColumns   = sizeColumns + len(sizeNames)
 	exponentColumns = digitsColumns + len(covNames)
 	integerColumns  = exponentColumns + len(covNames)
 )
@@ -34,17 +41,21 @@ const (
 	verdictColumn
 	nameColumn
 	callSignColumn
+	destinationColumn
 	remaindersColumn
 	stringColumns
 )
 
 var covNames = [...]string{"ee", "en", "eve", "evn", "nn", "nve", "nvn", "veve", "vevn", "vnvn"}
 
+var sizeNames = [...]string{"to_bow_m", "to_stern_m", "to_port_m", "to_starboard_m", "draught_m"}
+
 // Decimal places of the columns that have a fixed number.
 const (
 	degreePlaces    = 7
 	speedPlaces     = 3
 	existencePlaces = 4
+	headingPlaces   = 2
 )
 
 type column struct {
@@ -80,18 +91,28 @@ func describeColumns() (integers [integerColumns]column, texts [stringColumns]co
 		shipTypeColumn:       plain("ship_type", parquet.Uint(32)),
 		lengthColumn:         plain("length_m", parquet.Uint(32)),
 		beamColumn:           plain("beam_m", parquet.Uint(32)),
+		imoColumn:            plain("imo", parquet.Uint(32)),
+		hasHeadingColumn:     plain("has_heading", parquet.Leaf(parquet.BooleanType)),
+		headingColumn:        delta("heading_deg", parquet.Decimal(headingPlaces, 10, parquet.Int64Type)),
+		hasStatusColumn:      plain("has_status", parquet.Leaf(parquet.BooleanType)),
+		statusColumn:         plain("status", parquet.Uint(32)),
+		seenColumn:           delta("seen_ms", parquet.Int(64)),
+	}
+	for i, name := range sizeNames {
+		integers[sizeColumns+i] = plain(name, parquet.Leaf(parquet.DoubleType))
 	}
 	for i, name := range covNames {
 		integers[digitsColumns+i] = delta("cov_"+name+"_digits", parquet.Int(32))
 		integers[exponentColumns+i] = delta("cov_"+name+"_exponent", parquet.Int(32))
 	}
 	texts = [stringColumns]column{
-		siteColumn:       listed("site", parquet.String()),
-		labelColumn:      listed("label", parquet.String()),
-		verdictColumn:    listed("verdict", parquet.String()),
-		nameColumn:       listed("name", parquet.String()),
-		callSignColumn:   listed("call_sign", parquet.String()),
-		remaindersColumn: {"remainders", parquet.Leaf(parquet.ByteArrayType)},
+		siteColumn:        listed("site", parquet.String()),
+		labelColumn:       listed("label", parquet.String()),
+		verdictColumn:     listed("verdict", parquet.String()),
+		nameColumn:        listed("name", parquet.String()),
+		callSignColumn:    listed("call_sign", parquet.String()),
+		destinationColumn: listed("destination", parquet.String()),
+		remaindersColumn:  {"remainders", parquet.Leaf(parquet.ByteArrayType)},
 	}
 	return integers, texts
 }

@@ -46,11 +46,14 @@ type gatheredLabel struct {
 
 type gatheredReport struct {
 	rounded
+	hasHeading    bool
+	status        api.Optional[uint8]
 	verdict       uint8 // a place in the gathering's list
 	label         int32 // a place in the site's list
 	particulars   int32 // a place in the gathering's list, from 1
 	mmsi          uint32
 	remaindersEnd int32
+	seenMs        int64
 }
 
 func (g *gathering) add(entry *Entry) {
@@ -77,6 +80,7 @@ func (g *gathering) addScan(entry *Entry) {
 		report, kept := &sent.Tracks[i], &scan.reports[i]
 		scan.remainders = kept.round(report, scan.remainders)
 		kept.remaindersEnd, kept.mmsi = int32(len(scan.remainders)), report.MMSI
+		kept.hasHeading, kept.status, kept.seenMs = report.HeadingDeg.Given, report.Status, report.SeenMs
 		kept.verdict, kept.label = g.verdict(entry.Verdicts[i]), scan.site.count(report.Label, previous)
 		previous = kept.label
 		if report.Particulars != nil {
@@ -130,7 +134,7 @@ func (g *gathering) verdict(verdict api.Verdict) uint8 {
 func (g *gathering) share(p *api.Particulars, label *gatheredLabel) int32 {
 	if label.particulars == 0 || g.particulars[label.particulars-1] != *p {
 		own := *p
-		own.Name, own.CallSign = strings.Clone(p.Name), strings.Clone(p.CallSign)
+		own.Name, own.CallSign, own.Destination = strings.Clone(p.Name), strings.Clone(p.CallSign), strings.Clone(p.Destination)
 		g.particulars = append(g.particulars, own)
 		label.particulars = int32(len(g.particulars))
 	}

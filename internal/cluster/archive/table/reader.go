@@ -121,12 +121,13 @@ func (r *row) putInto(entries []Entry) error {
 
 // columnReaders reads all the columns of a row group in step.
 type columnReaders struct {
+	schema  *parquet.Schema // the file's own: an older one lacks some columns, which are read as zero
 	readers []parquet.ColumnChunkValueReader
 	values  []parquet.Value
 }
 
 func newColumnReaders(group parquet.RowGroup) *columnReaders {
-	c := &columnReaders{values: make([]parquet.Value, batchRows)}
+	c := &columnReaders{schema: group.Schema(), values: make([]parquet.Value, batchRows)}
 	for _, chunk := range group.ColumnChunks() {
 		c.readers = append(c.readers, parquet.NewColumnChunkValueReader(chunk))
 	}
@@ -169,8 +170,8 @@ func (c *columnReaders) read(rows []row) error {
 
 // readColumn hands over values a page at a time, since the next page reuses their memory.
 func (c *columnReaders) readColumn(column column, rows []row, take func([]row, []parquet.Value)) error {
-	leaf, _ := schema.Lookup(column.name)
-	for len(rows) > 0 {
+	leaf, found := c.schema.Lookup(column.name)
+	for found && len(rows) > 0 {
 		n, err := c.readers[leaf.ColumnIndex].ReadValues(c.values[:len(rows)])
 		take(rows, c.values[:n])
 		rows = rows[n:]

@@ -8,6 +8,8 @@ import (
 	"strconv"
 	"testing"
 
+	"github.com/parquet-go/parquet-go"
+
 	"coastpic/api"
 	"coastpic/internal/region"
 )
@@ -88,7 +90,12 @@ func awkwardEntry(random *rand.Rand) (entry Entry) {
 		for i := range report.Cov {
 			report.Cov[i] = awkwardNumber(random)
 		}
-		report.Particulars = []*api.Particulars{nil, {}, {Name: "AURORA", CallSign: "2ABC", ShipType: 70, LengthM: math.MaxUint32, BeamM: 9}}[random.IntN(3)]
+		report.Particulars = []*api.Particulars{nil, {}, {Name: "AURORA", CallSign: "2ABC", ShipType: 70, LengthM: math.MaxUint32, BeamM: 9}, {
+			ToBowM: 1, ToSternM: 2.5, ToPortM: 3, ToStarboardM: awkwardNumber(random), DraughtM: 5.1, IMO: random.Uint32(), Destination: "GBSOU",
+		}}[random.IntN(4)]
+		report.HeadingDeg = []api.Optional[float64]{{}, api.Some(0.0), api.Some(awkwardNumber(random))}[random.IntN(3)]
+		report.Status = []api.Optional[uint8]{{}, api.Some(uint8(random.IntN(16)))}[random.IntN(2)]
+		report.SeenMs = int64(random.Uint64()) * random.Int64N(2)
 		scan.Tracks, entry.Verdicts = append(scan.Tracks, report), append(entry.Verdicts, verdicts[random.IntN(len(verdicts))])
 	}
 	entry.Record = region.Record{Scan: scan, Copy: random.IntN(2) == 0}
@@ -111,6 +118,26 @@ func TestAnyRecordsComeBackBitForBit(t *testing.T) {
 	if !bytes.Equal(content, write(t, entries)) {
 		t.Error("the same entries gave another file")
 	}
+}
+
+func TestAFileWithoutTheNewerColumnsIsRead(t *testing.T) {
+	report := api.Report{Label: "7", MMSI: 235000001, Existence: 1.0 / 3, Particulars: &api.Particulars{Name: "AURORA", LengthM: 90}}
+	entries := []Entry{{Record: region.Record{Scan: &api.Scan{Site: "a", Tracks: []api.Report{report}}}, Verdicts: []api.Verdict{api.Accepted}}}
+	current, _ := NewReader(write(t, entries))
+	newer := append(sizeNames[:], "imo", "destination", "has_heading", "heading_deg", "has_status", "status", "seen_ms")
+	older := parquet.Group{}
+	for _, field := range schema.Fields() {
+		if !slices.Contains(newer, field.Name()) {
+			older[field.Name()] = field
+		}
+	}
+	var file bytes.Buffer
+	groups, _ := current.file.Lookup(groupsKey)
+	w := parquet.NewWriter(&file, parquet.NewSchema("reports", older), parquet.KeyValueMetadata(groupsKey, groups))
+	if _, err := parquet.CopyRows(w, current.file.RowGroups()[0].Rows()); err != nil || w.Close() != nil {
+		t.Fatal(err)
+	}
+	requireSame(t, read(t, file.Bytes()), entries)
 }
 
 func TestAFileOfTicksAloneComesBack(t *testing.T) {

@@ -1,0 +1,54 @@
+package api
+
+import (
+	"math"
+	"math/bits"
+)
+
+// Fingerprint tells a repeat from a conflict. One conflict in four thousand million would be called a
+// duplicate; the first report stands either way.
+func (r *Report) Fingerprint() uint32 {
+	c := &r.Cov
+	sum := fold(uint64(r.MMSI), r.Existence, 0) + fold(bitsOf(r.Lat), r.Lon, 1) + fold(bitsOf(r.Ve), r.Vn, 2) +
+		fold(bitsOf(c[0]), c[1], 3) + fold(bitsOf(c[2]), c[3], 4) + fold(bitsOf(c[4]), c[5], 5) + fold(bitsOf(c[6]), c[7], 6) + fold(bitsOf(c[8]), c[9], 7)
+	if r.HeadingDeg.Given {
+		sum = fold(sum, r.HeadingDeg.Value, 13)
+	}
+	if r.Status.Given {
+		sum = fold(sum, float64(r.Status.Value), 14)
+	}
+	if r.SeenMs != 0 {
+		sum = fold(sum, float64(r.SeenMs), 15)
+	}
+	if p := r.Particulars; p != nil && *p != (Particulars{}) {
+		sum = p.foldInto(sum)
+	}
+	return uint32(fold(sum, 0, 12))
+}
+
+func (p *Particulars) foldInto(sum uint64) uint64 {
+	for _, text := range [...]string{p.Name, p.CallSign, p.Destination} {
+		for i := range len(text) {
+			sum = (sum ^ uint64(text[i])) * golden
+		}
+		sum = fold(sum, float64(len(text)), 8)
+	}
+	for _, x := range [...]float64{
+		float64(p.ShipType), float64(p.LengthM), float64(p.BeamM), float64(p.IMO), p.ToBowM, p.ToSternM, p.ToPortM, p.ToStarboardM, p.DraughtM,
+	} {
+		sum = fold(sum, x, 9)
+	}
+	return sum
+}
+
+const golden = 0x9e3779b97f4a7c15
+
+// fold mixes two values by the two halves of their product. Pairs in different lanes mix differently,
+// and need not wait for each other.
+func fold(a uint64, b float64, lane uint64) uint64 {
+	high, low := bits.Mul64(a^(2*lane+1)*golden, bitsOf(b)^(2*lane+2)*golden)
+	return high ^ low
+}
+
+// bitsOf takes −0 and 0 for the same value.
+func bitsOf(x float64) uint64 { return math.Float64bits(x + 0) }
