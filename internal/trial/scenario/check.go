@@ -67,8 +67,11 @@ func (s Scenario) checkHabits() error {
 		return errors.New(`"habits" is empty: leave it out for the usual ones`)
 	}
 	for _, habit := range s.Habits {
-		if !slices.Contains([]Labels{"", Numbered, Reused, UUIDs}, habit.Labels) {
-			return fmt.Errorf(`"labels" is %q: use numbered, reused or uuid`, habit.Labels)
+		if !slices.Contains([]Labels{"", Numbered, Reused, Pooled, UUIDs}, habit.Labels) {
+			return fmt.Errorf(`"labels" is %q: use numbered, reused, pooled or uuid`, habit.Labels)
+		}
+		if min(float64(habit.ScanMs), habit.CovFactor) < 0 {
+			return errors.New(`"scan_ms" and "cov_factor" must not be negative`)
 		}
 		if habit.RotationMs != (Span{}) && min(habit.RotationMs[0], habit.RotationMs[1]) < 100 {
 			return errors.New(`"rotation_ms" must be at least 100`)

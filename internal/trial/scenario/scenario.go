@@ -23,6 +23,7 @@ type Scenario struct {
 	Cameras        Sensors  `json:"cameras"`
 	Receivers      Sensors  `json:"receivers"`
 	Habits         []Habit  `json:"habits"` // dealt out in turn to the sites of each kind
+	Muddle         Muddle   `json:"muddle"`
 	Feeds          Feeds    `json:"feeds"`
 	Relays         Relays   `json:"relays"`
 	Links          Links    `json:"links"`
@@ -98,6 +99,22 @@ type Habit struct {
 	RelabelsPerHour float64 `json:"relabels_per_hour"` // for each track, besides those of lost tracks
 	SwapsPerHour    float64 `json:"swaps_per_hour"`    // likewise, with the nearest other track
 	PartTracks      int     `json:"part_tracks"`       // if set, the most tracks in one part of a scan
+
+	ScanMs     int64   `json:"scan_ms"`     // between scans, unless ScanEachLook; a second if unset
+	CoastLooks int     `json:"coast_looks"` // more missed looks than usual that a track survives
+	Hasty      bool    `json:"hasty"`       // it reports a track after two detections, and expects fast craft
+	CovFactor  float64 `json:"cov_factor"`  // on every covariance of a radar or camera; 1 if unset
+	NominalCov bool    `json:"nominal_cov"` // it adds one detection's error to its filter's, as a margin
+	SaysSeen   bool    `json:"says_seen"`   // it gives seen_ms
+}
+
+// Muddle makes labels untrustworthy, on top of any habits. The seed gives each site its own rates.
+type Muddle struct {
+	RelabelsPerHour   Span    `json:"relabels_per_hour"`
+	CloseSwapsPerHour Span    `json:"close_swaps_per_hour"` // for each track, while another is within 200 m
+	PooledShare       float64 `json:"pooled_share"`         // of sites, whose labels are Pooled
+	ReceiverShare     float64 `json:"receiver_share"`       // of receivers, which muddle as radars do
+	MMSIShare         float64 `json:"mmsi_share"`           // of radars, which pin the nearest broadcast's MMSI to a label
 }
 
 // Labels is a way of naming tracks.
@@ -107,6 +124,7 @@ type Labels string
 const (
 	Numbered Labels = "numbered"
 	Reused   Labels = "reused" // a dead track's number soon goes to a new one
+	Pooled   Labels = "pooled" // a number that is given up goes to the very next track
 	UUIDs    Labels = "uuid"
 )
 

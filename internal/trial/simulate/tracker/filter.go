@@ -8,6 +8,8 @@ type filter struct {
 	id        uint64
 	score     float64
 	confirmed bool
+	seenMs    int64
+	misses    int     // in a row
 	hits      float64 // counted up to the length of its memory for size
 	size      float64
 
@@ -34,7 +36,7 @@ const (
 )
 
 // take updates the filter with a detection.
-func (f *filter) take(d Detection) {
+func (f *filter) take(d Detection, timeMs int64) {
 	const sizeMemory = 10
 	innovation := d.Position.Minus(f.Position)
 	f.Update(innovation, f.inverse)
@@ -43,7 +45,15 @@ func (f *filter) take(d Detection) {
 	f.size += (d.Size - f.size) / f.hits
 	f.score = min(f.score+hitScore, topScore)
 	f.confirmed = f.confirmed || f.score > confirmScore
+	f.seenMs, f.misses = timeMs, 0
 	f.credit(d.Vessel)
+}
+
+// miss notes a look without a detection. A confirmed track loses nothing by the first few.
+func (f *filter) miss(coastLooks int) {
+	if f.misses++; f.misses > coastLooks || !f.confirmed {
+		f.score += missScore
+	}
 }
 
 // adapt raises the process noise while the innovations lean one way.

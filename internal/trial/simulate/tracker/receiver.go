@@ -90,7 +90,7 @@ func (r *Receiver) reckon(c *contact, timeMs int64) Track {
 		e.Predict(ageS, processNoise(e.Velocity).Times(r.ProcessNoise*reckoning(ageS)))
 	}
 	return Track{
-		Estimate: e, ID: c.id, Existence: existence, MMSI: c.message.MMSI, Particulars: c.vessel.Particulars,
+		Estimate: e, ID: c.id, Existence: existence, SeenMs: c.message.AtMs, MMSI: c.message.MMSI, Particulars: c.vessel.Particulars,
 		Origin: truth.Origin{Vessel: c.vessel.ID, Spoofed: c.message.Spoofed},
 	}
 }

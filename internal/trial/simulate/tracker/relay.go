@@ -119,6 +119,7 @@ func (r *Relay) combine(mine, other *Track, overcount float64) {
 		return
 	}
 	inherit(mine, other, weight)
+	mine.SeenMs = max(mine.SeenMs, other.SeenMs)
 	if mine.MMSI == 0 {
 		mine.MMSI, mine.Particulars = other.MMSI, other.Particulars
 	}

@@ -17,6 +17,7 @@ type Track struct {
 	plane.Estimate
 	ID          uint64 // stays with the track; its label may not
 	Existence   float64
+	SeenMs      int64 // when a sensor last measured it
 	MMSI        uint32
 	Particulars *api.Particulars
 	Origin      truth.Origin // without its label

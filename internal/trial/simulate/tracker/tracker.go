@@ -1,9 +1,11 @@
 package tracker
 
 import (
+	"cmp"
 	"math"
 	"slices"
 
+	"coastpic/internal/trial/scenario"
 	"coastpic/internal/trial/simulate/plane"
 	"coastpic/internal/trial/truth"
 )
@@ -21,7 +23,7 @@ type Tuning struct {
 	SizeSigma    float64
 	CellM        float64 // about the width of a gate
 	ProcessNoise float64 // a factor on the usual
-	AlphaBeta    bool
+	Habit        scenario.Habit
 }
 
 // Tracker follows many vessels through a sensor's detections, each with a Kalman filter.
@@ -41,8 +43,10 @@ const (
 	hitScore, missScore                = 1.2, -1.5
 	lostScore, stillbornScore          = -1.5, -3.0
 
-	gate          = 16.0 // squared sigmas, which hold all but 0.03% of a track's own detections
-	birthSigmaMps = 5.0
+	hastyScore = -0.8 // at birth, so that a second detection confirms it
+
+	gate                         = 16.0 // squared sigmas, which hold all but 0.03% of a track's own detections
+	birthSigmaMps, hastySigmaMps = 5.0, 10.0
 )
 
 // New returns a tracker without tracks.
@@ -65,9 +69,9 @@ func (t *Tracker) Look(timeMs int64, detections []Detection) {
 	t.weighRivals(detections)
 	for i, d := range t.matching.otherOf {
 		if d == unmatched {
-			t.filters[i].score += missScore
+			t.filters[i].miss(t.tuning.Habit.CoastLooks)
 		} else {
-			t.filters[i].take(detections[d])
+			t.filters[i].take(detections[d], timeMs)
 		}
 	}
 	t.filters = slices.DeleteFunc(t.filters, func(f filter) bool {
@@ -81,7 +85,7 @@ func (t *Tracker) Look(timeMs int64, detections []Detection) {
 }
 
 func (t *Tracker) processNoise(f *filter) plane.Matrix {
-	if t.tuning.AlphaBeta {
+	if t.tuning.Habit.AlphaBeta {
 		const fixed = 0.4
 		return plane.Round(fixed * t.tuning.ProcessNoise)
 	}
@@ -91,7 +95,7 @@ func (t *Tracker) processNoise(f *filter) plane.Matrix {
 // noise is taken at the predicted position: at the measured one, it would favour the nearer errors.
 func (t *Tracker) noise(at plane.Vector) plane.Matrix {
 	noise := t.tuning.Noise(at)
-	if t.tuning.AlphaBeta {
+	if t.tuning.Habit.AlphaBeta {
 		return plane.Round(0.7 * (noise.XX + noise.YY))
 	}
 	return noise
@@ -138,12 +142,16 @@ func (t *Tracker) weighRivals(detections []Detection) {
 
 func (t *Tracker) start(d Detection) {
 	t.lastID++
+	score, sigmaMps := birthScore, birthSigmaMps
+	if t.tuning.Habit.Hasty {
+		score, sigmaMps = hastyScore, hastySigmaMps
+	}
 	t.filters = append(t.filters, filter{
 		Estimate: plane.Estimate{
 			Motion: plane.Motion{Position: d.Position},
-			Cov:    plane.Blocks{PP: t.noise(d.Position), VV: plane.Round(birthSigmaMps * birthSigmaMps)},
+			Cov:    plane.Blocks{PP: t.noise(d.Position), VV: plane.Round(sigmaMps * sigmaMps)},
 		},
-		id: t.lastID, score: birthScore, hits: 1, size: d.Size, manoeuvre: 1,
+		id: t.lastID, score: score, seenMs: t.timeMs, hits: 1, size: d.Size, manoeuvre: 1,
 		feeders: [2]feeder{{d.Vessel, feederGain}, {truth.Clutter, 0}},
 	})
 }
@@ -158,13 +166,23 @@ func (t *Tracker) Tracks(tracks []Track, timeMs int64) []Track {
 		e := f.Estimate
 		e.Predict(seconds(timeMs-t.timeMs), t.processNoise(f))
 		e.Cov.PP = e.Cov.PP.Plus(f.doubt)
-		if t.tuning.AlphaBeta {
-			e.Cov = plane.Blocks{PP: plane.Matrix{XX: e.Cov.PP.XX, YY: e.Cov.PP.YY}, VV: plane.Round(e.Cov.VV.XX)}
-		}
+		e.Cov = t.stated(e)
 		tracks = append(tracks, Track{
-			Estimate: e, ID: f.id, Existence: 1 / (1 + math.Exp(-f.score)),
+			Estimate: e, ID: f.id, SeenMs: f.seenMs, Existence: 1 / (1 + math.Exp(-f.score)),
 			Origin: truth.Origin{Vessel: f.feeders[0].vessel},
 		})
 	}
 	return tracks
+}
+
+// stated returns the covariance that this make of tracker gives out for an estimate.
+func (t *Tracker) stated(e plane.Estimate) plane.Blocks {
+	habit, cov := &t.tuning.Habit, e.Cov
+	if habit.NominalCov {
+		cov.PP = cov.PP.Plus(t.tuning.Noise(e.Position))
+	}
+	if habit.AlphaBeta {
+		cov = plane.Blocks{PP: plane.Matrix{XX: cov.PP.XX, YY: cov.PP.YY}, VV: plane.Round(cov.VV.XX)}
+	}
+	return cov.Times(cmp.Or(habit.CovFactor, 1))
 }
