@@ -22,6 +22,8 @@ func (s Scenario) checkWorld() error {
 	switch {
 	case s.DurationS < 1:
 		return errors.New(`"duration_s" must be at least 1`)
+	case s.Traffic != Traffic{} && !s.Hulls.Real:
+		return errors.New(`"traffic" needs real hulls: add +hulls`)
 	case s.Recorded.Bounds != nil && s.Recorded.File == "":
 		return errors.New(`its vessels come from an AIS recording: name the CSV file with --ais, or as "file" under "recorded"`)
 	case s.Recorded.Bounds != nil:

@@ -18,6 +18,8 @@ type Scenario struct {
 	Sea            Sea      `json:"sea"`
 	Strait         Strait   `json:"strait"`
 	Fleet          Fleet    `json:"fleet"`
+	Hulls          Hulls    `json:"hulls"`
+	Traffic        Traffic  `json:"traffic"`
 	Recorded       Recorded `json:"recorded"`
 	Radars         Sensors  `json:"radars"`
 	Cameras        Sensors  `json:"cameras"`
@@ -62,6 +64,23 @@ type Fleet struct {
 	WeavingShare float64 `json:"weaving_share"` // and the share that never hold a course
 }
 
+// Hulls gives the vessels extent. Without it they are points, and broadcast no heading or status.
+type Hulls struct {
+	Real              bool    `json:"real"`
+	MisdescribedShare float64 `json:"misdescribed_share"` // whose broadcasts omit or mistake their hull
+}
+
+// Traffic adds the things that are hardest to track. It needs real hulls.
+type Traffic struct {
+	// Shares of the ships over 100 m that are under way.
+	AlongsideShare float64 `json:"alongside_share"` // with a tug or a pilot boat
+	ShadowedShare  float64 `json:"shadowed_share"`  // with a dark craft close by
+	// Numbers added, as shares of the fleet.
+	WeavingShare  float64 `json:"weaving_share"` // craft that weave at 40 knots
+	AnchoredShare float64 `json:"anchored_share"`
+	BuoyShare     float64 `json:"buoy_share"`
+}
+
 // Recorded takes the vessels' motion from an AIS recording, in place of Sea, Strait and Fleet's counts.
 type Recorded struct {
 	File   string        `json:"file"`
@@ -85,6 +104,15 @@ type Sensors struct {
 	Shadows         int     `json:"shadows"`      // blind sectors
 	FalseAlarms     int     `json:"false_alarms"` // scattered detections of nothing, in each look
 	Patches         int     `json:"patches"`      // spots of breaking water, which last long enough to be tracked
+
+	ShadowDeg    Span    `json:"shadow_deg"`   // half the width of a blind sector
+	Misalignment float64 `json:"misalignment"` // the sigma of an honest sensor's bias, as a share of a detection's
+
+	// With real hulls, those closer than a cell of this size give one echo.
+	BeamDeg        Span    `json:"beam_deg"`
+	ResolutionM    Span    `json:"resolution_m"`
+	SplitShare     float64 `json:"split_share"`     // of the time that a hull of 250 m or more gives two echoes
+	MultipathShare float64 `json:"multipath_share"` // of the time that a near ship has a reflection
 }
 
 // Habit is how one make of tracker behaves.

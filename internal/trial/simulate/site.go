@@ -41,7 +41,7 @@ type snapshot struct {
 
 func newSite(p plan, r *run) *site {
 	random := chance.New(r.Seed, "site", p.index)
-	s := &site{plan: p, run: r, sensor: newSensor(p.mast, r.Seed), lastLookMs: math.MinInt64}
+	s := &site{plan: p, run: r, sensor: newSensor(p.mast, r), lastLookMs: math.MinInt64}
 	s.nextLookMs = 1 - warmUpMs + p.mast.phaseMs
 	s.nextScanMs, s.scanMs = 1-warmUpMs+random.Int64N(1000), cmp.Or(p.habit.ScanMs, 1000)
 	if p.habit.ScanEachLook {

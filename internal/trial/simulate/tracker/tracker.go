@@ -15,6 +15,14 @@ type Detection struct {
 	Position plane.Vector
 	Size     float64 // the logarithm of its apparent length
 	Vessel   int32   // or truth.Clutter
+	SpreadM  float64 // how far its extent makes its position uncertain, besides the sensor's noise
+	Echo
+}
+
+// Echo is the truth of what part of a hull a detection or a track is of.
+type Echo struct {
+	Offset                  plane.Vector // from the hull's centre
+	Part, Merged, Multipath bool
 }
 
 // Tuning is what a tracker is told about its sensor, and how it is set up.
@@ -105,7 +113,7 @@ func (t *Tracker) noise(at plane.Vector) plane.Matrix {
 func (t *Tracker) offerDetections(track int, detections []Detection) {
 	const tentativeCost = 4 // so that a newborn does not take an established track's detection
 	f := &t.filters[track]
-	spread := f.Cov.PP.Plus(t.noise(f.Position))
+	spread := f.Cov.PP.Plus(t.noise(f.Position)).Plus(plane.Round(f.spreadM * f.spreadM))
 	f.inverse = spread.Inverse()
 	base := math.Log(spread.Det())
 	if !f.confirmed {
@@ -149,10 +157,10 @@ func (t *Tracker) start(d Detection) {
 	t.filters = append(t.filters, filter{
 		Estimate: plane.Estimate{
 			Motion: plane.Motion{Position: d.Position},
-			Cov:    plane.Blocks{PP: t.noise(d.Position), VV: plane.Round(sigmaMps * sigmaMps)},
+			Cov:    plane.Blocks{PP: t.noise(d.Position).Plus(plane.Round(d.SpreadM * d.SpreadM)), VV: plane.Round(sigmaMps * sigmaMps)},
 		},
-		id: t.lastID, score: score, seenMs: t.timeMs, hits: 1, size: d.Size, manoeuvre: 1,
-		feeders: [2]feeder{{d.Vessel, feederGain}, {truth.Clutter, 0}},
+		id: t.lastID, score: score, seenMs: t.timeMs, hits: 1, size: d.Size, spreadM: d.SpreadM, manoeuvre: 1,
+		feeders: [2]feeder{{d.Vessel, feederGain, d.Echo}, {vessel: truth.Clutter}},
 	})
 }
 
@@ -169,7 +177,7 @@ func (t *Tracker) Tracks(tracks []Track, timeMs int64) []Track {
 		e.Cov = t.stated(e)
 		tracks = append(tracks, Track{
 			Estimate: e, ID: f.id, SeenMs: f.seenMs, Existence: 1 / (1 + math.Exp(-f.score)),
-			Origin: truth.Origin{Vessel: f.feeders[0].vessel},
+			Origin: f.feeders[0].origin(),
 		})
 	}
 	return tracks
