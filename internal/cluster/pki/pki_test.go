@@ -1,0 +1,44 @@
+package pki
+
+import (
+	"crypto/tls"
+	"errors"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+)
+
+func TestSitesAndConsolesGetOnlyAuthenticatedCiphers(t *testing.T) {
+	authority, err := NewAuthority("test")
+	own, issueErr := IssueNode(authority, "n1", "127.0.0.1")
+	file := filepath.Join(t.TempDir(), "node.pem")
+	if err := errors.Join(err, issueErr, os.WriteFile(file, slices.Concat(own.Certificate, own.Key), 0o600)); err != nil {
+		t.Fatal(err)
+	}
+	server := httptest.NewUnstartedServer(http.NotFoundHandler())
+	if server.TLS, err = Serving(file, file); err != nil {
+		t.Fatal(err)
+	}
+	server.StartTLS()
+	defer server.Close()
+	accepted := 0
+	for _, suite := range slices.Concat(tls.CipherSuites(), tls.InsecureCipherSuites()) {
+		only := &tls.Config{InsecureSkipVerify: true, MaxVersion: tls.VersionTLS12, CipherSuites: []uint16{suite.ID}}
+		conn, err := tls.Dial("tcp", server.Listener.Addr().String(), only)
+		if err != nil {
+			continue
+		}
+		conn.Close()
+		accepted++
+		if strings.Contains(suite.Name, "CBC") {
+			t.Errorf("%s was accepted", suite.Name)
+		}
+	}
+	if accepted == 0 {
+		t.Error("no client of TLS 1.2 can connect")
+	}
+}
