@@ -16,8 +16,9 @@ security:
   - token: []
 tags:
   - {name: sites, description: Needs the site's own token.}
-  - {name: consoles, description: Needs a console's or an administrator's token.}
+  - {name: consoles, description: Needs a console's, an operator's or an administrator's token.}
   - {name: administration, description: Needs an administrator's token.}
+  - {name: people, description: Signing in and out.}
   - {name: monitoring}
 
 paths:
@@ -235,6 +236,20 @@ paths:
             application/geo+json: {}
         default: {$ref: "#/components/responses/Problem"}
 
+  /v1/chart:
+    get:
+      tags: [consoles]
+      operationId: getChart
+      summary: The authority's chart, as a PMTiles file
+      parameters:
+        - {name: Range, in: header, schema: {type: string}}
+      responses:
+        "206":
+          description: The bytes asked for. The `ETag` changes with the file.
+          content:
+            application/vnd.pmtiles: {}
+        default: {$ref: "#/components/responses/Problem"}
+
   /v1/history:
     get:
       tags: [consoles]
@@ -262,6 +277,7 @@ paths:
                 type: object
                 properties:
                   nodes: {type: array, items: {$ref: "#/components/schemas/Address"}}
+                  down: {type: array, items: {type: string}, description: The names of those that this node cannot hear.}
                   now_ms: {type: integer, description: The cluster's clock.}
         default: {$ref: "#/components/responses/Problem"}
 
@@ -275,6 +291,45 @@ paths:
           description: Nodes, regions, leaders and lag.
           content:
             application/json: {schema: {$ref: "#/components/schemas/Status"}}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /v1/sign-in:
+    get:
+      tags: [people]
+      operationId: beginSignIn
+      summary: Where to send a browser, to sign in at the authority's OpenID Connect provider
+      description: Add `redirect_uri`, `state`, and a PKCE challenge (S256), both as `code_challenge` and as `nonce`.
+      security: []
+      responses:
+        "200":
+          description: The provider's address, with the client's id and the scopes.
+          content:
+            application/json: {schema: {type: object, properties: {url: {type: string}}}}
+        default: {$ref: "#/components/responses/Problem"}
+    post:
+      tags: [people]
+      operationId: finishSignIn
+      summary: Exchange the provider's code for a token that every node honours
+      security: []
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              properties: {code: {type: string}, code_verifier: {type: string}, redirect_uri: {type: string}}
+      responses:
+        "201":
+          description: The credential, with its `token`.
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/Credential"}}
+        default: {$ref: "#/components/responses/Problem"}
+    delete:
+      tags: [people]
+      operationId: signOut
+      summary: Revoke the caller's own sign-in
+      responses:
+        "200": {description: The revoked credential.}
         default: {$ref: "#/components/responses/Problem"}
 
   /v1/me:
@@ -725,4 +780,6 @@ components:
         site: {type: string, description: For the role `site` alone.}
         note: {type: string}
         issued_ms: {type: integer, readOnly: true}
+        expires_ms: {type: integer, description: A year from its issue unless given.}
+        subject: {type: string, readOnly: true, description: "For a sign-in, the provider's id of the person."}
         revoked: {type: boolean, readOnly: true}

@@ -16,7 +16,8 @@ var built embed.FS
 // Options is what the page must know of its cluster before anybody signs in.
 type Options struct {
 	NodeURLs func() []string // where it may turn when its own node fails
-	Tiles    string          // optional: the address of chart tiles, with {z}, {x} and {y}
+	SignIn   bool            // people can sign in through a provider
+	Chart    bool            // the node has a chart to serve
 }
 
 // Handler serves the page. It needs no credential, since the page holds no data.
@@ -37,7 +38,7 @@ func serve(page fs.FS, options Options) http.Handler {
 			http.Error(w, "This program was built without its console. Build it with `make build`.", http.StatusNotFound)
 		case r.URL.Path == "/settings.json":
 			w.Header().Set("Content-Type", "application/json")
-			_ = json.NewEncoder(w).Encode(map[string]string{"tiles": options.Tiles}) // fails only if the browser has gone
+			_ = json.NewEncoder(w).Encode(map[string]bool{"sign_in": options.SignIn, "chart": options.Chart}) // fails only if the browser has gone
 		case strings.HasPrefix(r.URL.Path, "/assets/"):
 			w.Header().Set("Cache-Control", "max-age=31536000, immutable") // their names hold their hashes
 			fallthrough
@@ -52,13 +53,13 @@ func serve(page fs.FS, options Options) http.Handler {
 func securityPolicy(options Options) string {
 	return strings.Join([]string{
 		"default-src 'none'", "script-src 'self'", "style-src 'self'", "font-src 'self'",
-		"img-src 'self' data:", "connect-src " + sources(append(options.NodeURLs(), options.Tiles)...),
+		"img-src 'self' data:", "connect-src " + sources(options.NodeURLs()),
 		"base-uri 'none'", "form-action 'none'", "frame-ancestors 'none'",
 		"require-trusted-types-for 'script'", "trusted-types painter",
 	}, "; ")
 }
 
-func sources(addresses ...string) string {
+func sources(addresses []string) string {
 	list := []string{"'self'"}
 	for _, address := range addresses {
 		if u, err := url.Parse(address); err == nil && u.Host != "" {

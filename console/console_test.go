@@ -8,19 +8,19 @@ import (
 	"testing/fstest"
 )
 
-func get(page fstest.MapFS, tiles string) *httptest.ResponseRecorder {
+func get(page fstest.MapFS) *httptest.ResponseRecorder {
 	answer := httptest.NewRecorder()
 	nodes := func() []string { return []string{"https://a.example:8401", "https://b.example:8401"} }
-	serve(page, Options{NodeURLs: nodes, Tiles: tiles}).ServeHTTP(answer, httptest.NewRequest(http.MethodGet, "/", nil))
+	serve(page, Options{NodeURLs: nodes}).ServeHTTP(answer, httptest.NewRequest(http.MethodGet, "/", nil))
 	return answer
 }
 
-func TestThePageMayReachOnlyItsClusterAndItsTiles(t *testing.T) {
-	answer := get(fstest.MapFS{"index.html": {}}, "https://charts.example/{z}/{x}/{y}.png")
+func TestThePageMayReachOnlyItsCluster(t *testing.T) {
+	answer := get(fstest.MapFS{"index.html": {}})
 	policy := answer.Header().Get("Content-Security-Policy")
 	for _, want := range []string{
 		"default-src 'none';", "script-src 'self';",
-		"connect-src 'self' https://a.example:8401 https://b.example:8401 https://charts.example;",
+		"connect-src 'self' https://a.example:8401 https://b.example:8401;",
 	} {
 		if answer.Code != http.StatusOK || !strings.Contains(policy, want) {
 			t.Errorf("status %d, and policy %q, which should hold %q", answer.Code, policy, want)
@@ -29,7 +29,7 @@ func TestThePageMayReachOnlyItsClusterAndItsTiles(t *testing.T) {
 }
 
 func TestAProgramWithoutThePageSaysHowToBuildIt(t *testing.T) {
-	if answer := get(fstest.MapFS{}, ""); !strings.Contains(answer.Body.String(), "make build") {
+	if answer := get(fstest.MapFS{}); !strings.Contains(answer.Body.String(), "make build") {
 		t.Errorf("got %q", answer.Body)
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"net/http"
 	"net/url"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -30,7 +31,7 @@ func listCredentials(cluster *clusterFlags) *cobra.Command {
 			if err := cluster.ask(cmd.Context(), http.MethodGet, "/v1/credentials", nil, &all); err != nil {
 				return err
 			}
-			admin.PrintCredentials(cmd.OutOrStdout(), all.Credentials)
+			admin.PrintCredentials(cmd.OutOrStdout(), all.Credentials, time.Now().UnixMilli())
 			return nil
 		},
 	}
@@ -38,6 +39,7 @@ func listCredentials(cluster *clusterFlags) *cobra.Command {
 
 func issueCredential(cluster *clusterFlags) *cobra.Command {
 	var wanted credential.Credential
+	var days int
 	command := &cobra.Command{
 		Use:   "issue (site SITE | console | operator | admin)",
 		Short: "Issue a credential and print its token, which cannot be shown again",
@@ -47,6 +49,7 @@ func issueCredential(cluster *clusterFlags) *cobra.Command {
 			if len(args) == 2 {
 				wanted.Site = args[1]
 			}
+			wanted.ExpiresMs = time.Now().AddDate(0, 0, days).UnixMilli()
 			var issued credential.Issued
 			if err := cluster.ask(cmd.Context(), http.MethodPost, "/v1/credentials", wanted, &issued); err != nil {
 				return err
@@ -58,6 +61,7 @@ func issueCredential(cluster *clusterFlags) *cobra.Command {
 	}
 	command.Flags().StringVar(&wanted.Name, "name", "", "the holder's name, which is shown beside what the holder does")
 	command.Flags().StringVar(&wanted.Note, "note", "", "what it is for")
+	command.Flags().IntVar(&days, "days", int(credential.Lifetime.Hours()/24), "how long it lasts")
 	return command
 }
 
@@ -71,7 +75,7 @@ func revokeCredential(cluster *clusterFlags) *cobra.Command {
 			if err := cluster.ask(cmd.Context(), http.MethodDelete, "/v1/credentials/"+url.PathEscape(args[0]), nil, &revoked); err != nil {
 				return err
 			}
-			admin.PrintCredentials(cmd.OutOrStdout(), []credential.Credential{revoked})
+			admin.PrintCredentials(cmd.OutOrStdout(), []credential.Credential{revoked}, time.Now().UnixMilli())
 			return nil
 		},
 	}

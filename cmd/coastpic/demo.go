@@ -34,7 +34,7 @@ func init() {
 				if err != nil {
 					return err
 				}
-				fmt.Fprintf(cmd.OutOrStdout(), demoHelp, cluster.Nodes[0].URL, cluster.ConsoleToken, clusterFile, cluster.Nodes[0].PID, os.Args[0])
+				fmt.Fprintf(cmd.OutOrStdout(), demoHelp, cluster.Nodes[0].URL, cluster.OperatorToken, clusterFile, cluster.Nodes[0].PID, os.Args[0])
 				_, err = load.Run(cmd.Context(), load.Options{Cluster: nodes, Scenario: s, Simulation: simulate.Options{Seed: 1, Endless: true}})
 				if cmd.Context().Err() != nil {
 					return nil
@@ -45,12 +45,13 @@ func init() {
 	}
 	cmd.Flags().StringVar(&name, "scenario", "demo", "a scenario's `name` or path")
 	cmd.Flags().IntVar(&local.Port, "port", 0, "the first node's port, which the others follow (default any free ones)")
+	cmd.Flags().StringVar(&local.SettingsFile, "settings", "", settingsHelp)
 	local.addTo(cmd)
 	root.AddCommand(cmd)
 }
 
 const demoHelp = `
-The coast is running. Open the console, already signed in:
+The coast is running. Open the console, already signed in as an operator:
 
     %[1]s/#token=%[2]s
 

@@ -40,6 +40,7 @@ func init() {
 	flags.StringSliceVar(&gatewayNodes, "gateway-node", nil, "a node that only serves sites and consoles, in the same form")
 	flags.IntVar(&plan.Replicas, "replicas", 0, "replicas of each region: 1, 3 or 5 (default 3, or all the nodes if there are fewer)")
 	flags.StringVar(&plan.LandFile, "land", "", "GeoJSON of the land, for consoles to draw")
+	flags.StringVar(&plan.SettingsFile, "settings", "", settingsHelp)
 	for _, name := range []string{"coast", "dir", "node"} {
 		cobra.CheckErr(command.MarkFlagRequired(name))
 	}

@@ -40,6 +40,9 @@ func init() {
 			} else {
 				admin.PrintStatus(cmd.OutOrStdout(), whole.Status)
 				admin.PrintSites(cmd.OutOrStdout(), whole.Sites, allSites)
+				var all node.Credentials
+				_ = client.Ask(cmd.Context(), http.MethodGet, "/v1/credentials", nil, &all) // only an administrator is told
+				admin.PrintExpiring(cmd.OutOrStdout(), all.Credentials, whole.NowMs)
 			}
 			if slices.ContainsFunc(whole.Nodes, func(n node.NodeStatus) bool { return !n.Ready }) {
 				return errors.New("not every node is ready")

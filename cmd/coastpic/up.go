@@ -10,6 +10,8 @@ import (
 	"coastpic/internal/cluster/launch"
 )
 
+const settingsHelp = "a YAML `file` of settings for every node, such as chart and sign_in"
+
 func init() {
 	var options launch.Options
 	command := &cobra.Command{
@@ -45,6 +47,7 @@ func init() {
 	flags.IntVar(&options.Replicas, "replicas", 0, "replicas of each region: 1, 3 or 5 (default 3, or all the nodes if there are fewer)")
 	flags.IntVar(&options.Port, "port", 0, "the first node's HTTP port, which the others follow (default any free ones)")
 	flags.StringVar(&options.LandFile, "land", "", "GeoJSON of the land, for consoles to draw")
+	flags.StringVar(&options.SettingsFile, "settings", "", settingsHelp)
 	cobra.CheckErr(command.MarkFlagRequired("coast"))
 	cobra.CheckErr(command.MarkFlagRequired("dir"))
 	root.AddCommand(command)

@@ -54,6 +54,11 @@ groups:
         labels: {severity: warn}
         annotations:
           summary: "The certificate of {{ $labels.instance }} ends within 60 days. Run coastpic init again to renew it."
+      - alert: CoastpicTokenExpires
+        expr: min by (id, holder) (coastpic_credential_expiry_timestamp_seconds) - time() < 30 * 86400
+        labels: {severity: warn}
+        annotations:
+          summary: "The token of {{ $labels.holder }} ends within 30 days. Issue another, and then revoke {{ $labels.id }}."
 
   - name: each report counts once
     rules:

@@ -27,6 +27,7 @@ tests:
       - {series: 'coastpic_history_closed_timestamp_seconds{region="r01"}', values: 0+10x95}
       - {series: coastpic_history_disk_full_timestamp_seconds, values: 0x95}
       - {series: coastpic_certificate_expiry_timestamp_seconds, values: 100000000x95}
+      - {series: coastpic_credential_expiry_timestamp_seconds, values: 100000000x95}
     promql_expr_test:
       - {expr: 'count_over_time(ALERTS{alertstate="firing"}[15m])', eval_time: 15m, exp_samples: []}
 
@@ -55,6 +56,7 @@ tests:
       - {series: 'coastpic_history_closed_timestamp_seconds{region="r01"}', values: 30x95}
       - {series: coastpic_history_disk_full_timestamp_seconds, values: 86400x95}
       - {series: coastpic_certificate_expiry_timestamp_seconds, values: 86400x95}
+      - {series: coastpic_credential_expiry_timestamp_seconds, values: 86400x95}
       - {series: 'coastpic_agent_dropped_scans_total{site="a"}', values: 0+1x95}
       - {series: 'coastpic_feed_missing_regions{instance="f1"}', values: 1x95}
       - {series: 'coastpic_feed_unnumbered_tracks{instance="f2"}', values: 7x95}
@@ -71,6 +73,7 @@ tests:
           - {labels: '{alertname="CoastpicHistoryNotWritten"}', value: 1}
           - {labels: '{alertname="CoastpicDiskWillFill"}', value: 1}
           - {labels: '{alertname="CoastpicCertificateExpires"}', value: 1}
+          - {labels: '{alertname="CoastpicTokenExpires"}', value: 1}
           - {labels: '{alertname="CoastpicSiteContradictsItself"}', value: 1}
           - {labels: '{alertname="CoastpicReplicasDisagree"}', value: 1}
           - {labels: '{alertname="CoastpicPicturesStopped"}', value: 1}

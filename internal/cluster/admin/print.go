@@ -9,7 +9,6 @@ import (
 	"text/tabwriter"
 	"time"
 
-	"coastpic/internal/cluster/credential"
 	"coastpic/internal/cluster/node"
 	"coastpic/internal/cluster/replica"
 )
@@ -82,22 +81,6 @@ func PrintSites(out io.Writer, sites node.Sites, all bool) {
 	for _, group := range sites.Groups {
 		fmt.Fprintf(out, "These appear to share inputs: %s\n", strings.Join(group, ", "))
 	}
-}
-
-// PrintCredentials prints a list of credentials.
-func PrintCredentials(out io.Writer, credentials []credential.Credential) {
-	var rows []string
-	for _, c := range credentials {
-		state, issued := "valid", "-"
-		if c.Revoked {
-			state = "revoked"
-		}
-		if c.IssuedMs != 0 {
-			issued = clock(c.IssuedMs)
-		}
-		rows = append(rows, strings.Join([]string{c.ID, string(c.Role), cmp.Or(c.Site, c.Name, "-"), state, issued, c.Note}, "\t"))
-	}
-	printTable(out, "ID\tROLE\tHOLDER\tSTATE\tISSUED\tNOTE", rows)
 }
 
 func clock(ms int64) string { return time.UnixMilli(ms).UTC().Format(time.RFC3339) }

@@ -3,6 +3,7 @@
 package credential
 
 import (
+	"cmp"
 	"crypto/rand"
 	"crypto/sha256"
 	"encoding/base64"
@@ -10,7 +11,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"time"
 )
 
 // Role is what a credential allows.
@@ -26,14 +26,16 @@ const (
 
 // Credential is what the cluster knows about a token. It never holds the token itself.
 type Credential struct {
-	ID       string `json:"id"`
-	Role     Role   `json:"role"`
-	Site     string `json:"site,omitempty"`
-	Name     string `json:"name,omitempty"` // the holder's, as others see it beside what the holder did
-	Note     string `json:"note,omitempty"`
-	IssuedMs int64  `json:"issued_ms,omitempty"` // absent for those of set-up
-	Revoked  bool   `json:"revoked"`
-	SHA256   string `json:"sha256,omitempty"`
+	ID        string `json:"id"`
+	Role      Role   `json:"role"`
+	Site      string `json:"site,omitempty"`
+	Name      string `json:"name,omitempty"`    // the holder's, as others see it beside what the holder did
+	Subject   string `json:"subject,omitempty"` // the provider's id of the person, for a sign-in alone
+	Note      string `json:"note,omitempty"`
+	IssuedMs  int64  `json:"issued_ms,omitempty"`  // absent for those of set-up
+	ExpiresMs int64  `json:"expires_ms,omitempty"` // never, if a hand-written file leaves it out
+	Revoked   bool   `json:"revoked"`
+	SHA256    string `json:"sha256,omitempty"`
 }
 
 // Issued is a new credential with its token, which is shown this once.
@@ -62,12 +64,15 @@ func Of(token string, wanted Credential) Credential {
 }
 
 // Issue makes a token and its credential.
-func Issue(wanted Credential) Issued {
+func Issue(wanted Credential, nowMs int64) Issued {
 	token := NewToken()
 	c := Of(token, wanted)
-	c.IssuedMs = time.Now().UnixMilli()
+	c.IssuedMs, c.ExpiresMs = nowMs, cmp.Or(wanted.ExpiresMs, nowMs+Lifetime.Milliseconds())
 	return Issued{c, token}
 }
+
+// IsSignIn reports whether a person got the credential through the sign-in provider.
+func (c Credential) IsSignIn() bool { return c.Subject != "" }
 
 // Check says what is wrong with the credential's role, site or name, if anything.
 func (c Credential) Check() error {

@@ -3,15 +3,20 @@ package credential
 import (
 	"cmp"
 	"context"
+	"errors"
+	"fmt"
+	"maps"
 	"slices"
 	"sync"
+	"time"
 )
 
 // Table holds the credentials that a node knows. Entries are only added or revoked, and a revoked
-// one never returns, so the same entries in any order, with any repeats, give the same table.
+// one never returns, so the same entries in any order, with any repeats, admit the same tokens.
 type Table struct {
-	mu     sync.RWMutex
-	byHash map[string]*entry
+	mu      sync.RWMutex
+	byHash  map[string]*entry
+	sweptMs int64 // sign-ins that had expired by then have been forgotten
 }
 
 type entry struct {
@@ -19,6 +24,10 @@ type entry struct {
 	valid  context.Context
 	revoke context.CancelFunc
 }
+
+const sweepEvery = time.Hour
+
+var errUnknown = errors.New("the token is unknown or revoked: ask the administrator for a new one")
 
 // NewTable returns a table of the credentials that the cluster was set up with.
 func NewTable(first []Credential) *Table {
@@ -43,19 +52,32 @@ func (t *Table) Enter(c Credential) {
 		e.Revoked = true
 		e.revoke()
 	}
+	if c.IssuedMs > t.sweptMs+sweepEvery.Milliseconds() {
+		t.sweep(c.IssuedMs)
+	}
+}
+
+// sweep forgets expired sign-ins, of which every watch leaves hundreds.
+func (t *Table) sweep(nowMs int64) {
+	maps.DeleteFunc(t.byHash, func(_ string, e *entry) bool { return e.IsSignIn() && e.Expired(nowMs) })
+	t.sweptMs = nowMs
 }
 
 // Identify returns a token's credential, and a context that ends when it is revoked, so that open
-// streams can be closed. ok is false for an unknown or revoked token.
-func (t *Table) Identify(token string) (c Credential, valid context.Context, ok bool) {
+// streams can be closed. It fails for a token that is unknown, revoked or expired.
+func (t *Table) Identify(token string, nowMs int64) (c Credential, valid context.Context, err error) {
 	sum := hash(token)
 	t.mu.RLock()
 	defer t.mu.RUnlock()
-	e := t.byHash[sum]
-	if e == nil || e.Revoked {
-		return Credential{}, nil, false
+	switch e := t.byHash[sum]; {
+	case e == nil, e.Revoked:
+		return c, nil, errUnknown
+	case e.Expired(nowMs):
+		return c, nil, fmt.Errorf("the token expired at %s: sign in again, or ask the administrator for a new one",
+			time.UnixMilli(e.ExpiresMs).UTC().Format(time.RFC3339))
+	default:
+		return e.Credential, e.valid, nil
 	}
-	return e.Credential, e.valid, true
 }
 
 // List returns every credential, the revoked too, in order of role, site and age.

@@ -19,6 +19,7 @@ type Options struct {
 	Dir          string
 	CoastFile    string
 	LandFile     string        // optional
+	SettingsFile string        // optional
 	Nodes        int           // that hold logs
 	GatewayNodes int           // that hold none
 	Replicas     int           // 0 for the default
@@ -55,7 +56,10 @@ func Start(ctx context.Context, o Options) (*Cluster, error) {
 		return nil, err
 	}
 	c := &Cluster{dir: dir}
-	c.Tokens, err = setup.Write(setup.Plan{Dir: dir, CoastFile: o.CoastFile, LandFile: o.LandFile, Nodes: members, Replicas: o.Replicas, Retention: o.Retention})
+	c.Tokens, err = setup.Write(setup.Plan{
+		Dir: dir, CoastFile: o.CoastFile, LandFile: o.LandFile, SettingsFile: o.SettingsFile,
+		Nodes: members, Replicas: o.Replicas, Retention: o.Retention,
+	})
 	if err != nil {
 		return nil, err
 	}

@@ -15,6 +15,7 @@ import (
 
 	"coastpic/internal/cluster/archive"
 	"coastpic/internal/cluster/gateway"
+	"coastpic/internal/cluster/signin"
 )
 
 // Config is the content of a node's configuration file. Paths in the file are relative to it.
@@ -23,17 +24,18 @@ type Config struct {
 	DataDir       string  `json:"data_dir"`
 	Coast         string  `json:"coast"`
 	Land          string  `json:"land,omitempty"`  // GeoJSON, which consoles draw
-	Tiles         string  `json:"tiles,omitempty"` // the address of chart tiles, with {z}, {x} and {y}
+	Chart         string  `json:"chart,omitempty"` // PMTiles, which consoles draw over the land
 	Credentials   string  `json:"credentials"`     // the hashes of those that the cluster was set up with
 	Replicas      int     `json:"replicas,omitempty"`
 	RetentionDays float64 `json:"retention_days,omitempty"`                 // of history; 30 if zero
 	SplitAbove    int     `json:"split_above_reports_per_second,omitempty"` // by the number of nodes if zero; never if negative
 	MoveAbove     int     `json:"move_above_bytes_per_second,omitempty"`    // defaultMoveAbove if zero; never if negative
 
-	Nodes  []Member `json:"nodes"` // every node of the cluster, this one too
-	Listen Listen   `json:"listen,omitzero"`
-	TLS    TLS      `json:"tls"`
-	Limits Limits   `json:"limits,omitzero"`
+	Nodes  []Member       `json:"nodes"` // every node of the cluster, this one too
+	Listen Listen         `json:"listen,omitzero"`
+	TLS    TLS            `json:"tls"`
+	Limits Limits         `json:"limits,omitzero"`
+	SignIn *signin.Config `json:"sign_in,omitempty"` // without it, people use tokens
 }
 
 // Member is where one node can be reached.
@@ -83,10 +85,14 @@ func ReadConfig(path string) (Config, error) {
 	if err := c.Check(); err != nil {
 		return c, fmt.Errorf("%s: %w", path, err)
 	}
-	for _, p := range []*string{
-		&c.DataDir, &c.Coast, &c.Land, &c.Credentials,
+	paths := []*string{
+		&c.DataDir, &c.Coast, &c.Land, &c.Chart, &c.Credentials,
 		&c.TLS.Authority, &c.TLS.Certificate, &c.TLS.Key, &c.TLS.PublicCertificate, &c.TLS.PublicKey,
-	} {
+	}
+	if c.SignIn != nil {
+		paths = append(paths, &c.SignIn.ClientSecretFile, &c.SignIn.Authority)
+	}
+	for _, p := range paths {
 		if *p != "" && !filepath.IsAbs(*p) {
 			*p = filepath.Join(filepath.Dir(path), *p)
 		}
@@ -114,6 +120,11 @@ func (c Config) Check() error {
 	}
 	if c.RetentionDays < 0 {
 		return errors.New(`"retention_days" is negative: leave it out for 30 days`)
+	}
+	if c.SignIn != nil {
+		if err := c.SignIn.Check(); err != nil {
+			return fmt.Errorf(`"sign_in": %w`, err)
+		}
 	}
 	return cmp.Or(c.checkNodes(), c.checkListen(), c.Limits.check())
 }

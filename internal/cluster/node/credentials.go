@@ -50,7 +50,16 @@ func (n *node) issueCredential(w http.ResponseWriter, r *http.Request) {
 		answer.Errorf(w, http.StatusBadRequest, "site %q is not in the coast file", wanted.Site)
 		return
 	}
-	if issued := credential.Issue(wanted); n.record(w, r, issued.Credential) {
+	if wanted.Expired(n.log.NowMs()) {
+		answer.Errorf(w, http.StatusBadRequest, `"expires_ms" has passed already: leave it out for a year`)
+		return
+	}
+	wanted.Subject = "" // only the provider can name one
+	n.issue(w, r, wanted)
+}
+
+func (n *node) issue(w http.ResponseWriter, r *http.Request, wanted credential.Credential) {
+	if issued := credential.Issue(wanted, n.log.NowMs()); n.record(w, r, issued.Credential) {
 		issued.SHA256 = ""
 		answer.JSON(w, http.StatusCreated, issued)
 	}
@@ -63,13 +72,17 @@ func (n *node) revokeCredential(w http.ResponseWriter, r *http.Request) {
 		answer.Errorf(w, http.StatusNotFound, "there is no credential %.40q: `coastpic credential list` shows their ids", r.PathValue("id"))
 		return
 	}
-	c := all[i]
-	if c.Role == credential.Admin && !slices.ContainsFunc(all, func(other credential.Credential) bool {
-		return other.Role == credential.Admin && !other.Revoked && other.ID != c.ID
+	c, nowMs := all[i], n.log.NowMs()
+	if c.Administers(nowMs) && !slices.ContainsFunc(all, func(other credential.Credential) bool {
+		return other.Administers(nowMs) && other.ID != c.ID
 	}) {
 		answer.Errorf(w, http.StatusConflict, "this is the last administrator's credential: issue another first")
 		return
 	}
+	n.revoke(w, r, c)
+}
+
+func (n *node) revoke(w http.ResponseWriter, r *http.Request, c credential.Credential) {
 	if c.Revoked = true; n.record(w, r, c) {
 		c.SHA256 = ""
 		answer.JSON(w, http.StatusOK, c)
@@ -84,6 +97,6 @@ func (n *node) record(w http.ResponseWriter, r *http.Request, c credential.Crede
 		answer.Errorf(w, http.StatusServiceUnavailable, "%v: try again when a majority of the nodes is up", err)
 		return false
 	}
-	n.logger.Info("credential changed", "id", c.ID, "role", c.Role, "site", c.Site, "revoked", c.Revoked, "by", r.RemoteAddr)
+	n.logger.Info("credential changed", "id", c.ID, "role", c.Role, "holder", c.Who(), "revoked", c.Revoked, "by", r.RemoteAddr)
 	return true
 }

@@ -30,6 +30,7 @@ type Region struct {
 // Nodes is the answer to GET /v1/nodes.
 type Nodes struct {
 	Nodes []Address `json:"nodes"`
+	Down  []string  `json:"down"`   // the names of those that this node cannot hear
 	NowMs int64     `json:"now_ms"` // by the cluster's clock, from which a console tells a picture's age
 }
 
@@ -88,7 +89,13 @@ func (n *node) regions(w http.ResponseWriter, _ *http.Request) {
 }
 
 func (n *node) nodes(w http.ResponseWriter, _ *http.Request) {
-	answer.JSON(w, http.StatusOK, Nodes{n.addresses(), n.log.NowMs()})
+	all := Nodes{Nodes: n.addresses(), Down: []string{}, NowMs: n.log.NowMs()}
+	for _, state := range n.log.Nodes() {
+		if !state.Reachable && !state.Drained {
+			all.Down = append(all.Down, state.Name)
+		}
+	}
+	answer.JSON(w, http.StatusOK, all)
 }
 
 func (n *node) coast(w http.ResponseWriter, _ *http.Request) {

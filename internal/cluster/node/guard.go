@@ -8,6 +8,7 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/time/rate"
 
@@ -25,6 +26,7 @@ const (
 // guard lets a request through only with a credential that allows it.
 type guard struct {
 	ledger  *credential.Ledger
+	nowMs   func() int64 // the cluster's time, so that one wrong clock expires nothing
 	limits  Limits
 	readers sync.Map // of *reader, by credential id
 }
@@ -47,11 +49,14 @@ func (g *guard) admit(w http.ResponseWriter, r *http.Request, roles ...credentia
 		answer.Errorf(w, http.StatusServiceUnavailable, "%v: try again, or another node", err)
 		return c, nil, false
 	}
-	c, valid, ok = g.ledger.Identify(strings.TrimSpace(token))
-	if !ok {
+	c, valid, err := g.ledger.Identify(strings.TrimSpace(token), g.nowMs())
+	if err != nil {
 		w.Header().Set("WWW-Authenticate", `Bearer error="invalid_token"`)
-		answer.Errorf(w, http.StatusUnauthorized, "the token is unknown or revoked: ask the administrator for a new one")
-	} else if ok = slices.Contains(roles, c.Role); !ok {
+		answer.Errorf(w, http.StatusUnauthorized, "%v", err)
+		return c, nil, false
+	}
+	vouchFor(r)
+	if ok = slices.Contains(roles, c.Role); !ok {
 		answer.Errorf(w, http.StatusForbidden, "this token's role is %s, and the request needs the role %s", c.Role, roles[0])
 	}
 	return c, valid, ok
@@ -81,7 +86,7 @@ func (g *guard) only(next http.HandlerFunc, roles ...credential.Role) http.Handl
 	}
 }
 
-// console guards reading. A stream ends when its credential is revoked.
+// console guards reading. A stream ends when its credential is revoked, or expires.
 func (g *guard) console(next http.HandlerFunc) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
 		c, valid, ok := g.admit(w, r, credential.Console, credential.Operator, credential.Admin)
@@ -97,6 +102,9 @@ func (g *guard) console(next http.HandlerFunc) http.HandlerFunc {
 		ctx, cancel := context.WithCancel(credential.WithCaller(r.Context(), c))
 		defer cancel()
 		defer context.AfterFunc(valid, cancel)()
+		if c.ExpiresMs != 0 {
+			defer time.AfterFunc(time.UnixMilli(c.ExpiresMs).Sub(time.UnixMilli(g.nowMs())), cancel).Stop()
+		}
 		next(w, r.WithContext(ctx))
 	}
 }

@@ -8,6 +8,7 @@ import (
 
 	"coastpic/internal/cluster/credential"
 	"coastpic/internal/cluster/pki"
+	"coastpic/internal/cluster/signin"
 	"coastpic/internal/coast"
 )
 
@@ -18,7 +19,8 @@ type inputs struct {
 	credentials []credential.Credential
 	authority   []byte // PEM
 	mutualTLS   *tls.Config
-	servingTLS  *tls.Config // nil on loopback without TLS
+	servingTLS  *tls.Config      // nil on loopback without TLS
+	provider    *signin.Provider // nil without "sign_in"
 }
 
 func readInputs(c Config) (*inputs, error) {
@@ -34,6 +36,16 @@ func readInputs(c Config) (*inputs, error) {
 	in.layout = coast.NewLayout(parsed)
 	if c.Land != "" {
 		if in.land, err = ReadLand(c.Land); err != nil {
+			return nil, err
+		}
+	}
+	if c.Chart != "" {
+		if err := checkChart(c.Chart); err != nil {
+			return nil, err
+		}
+	}
+	if c.SignIn != nil {
+		if in.provider, err = signin.New(*c.SignIn); err != nil {
 			return nil, err
 		}
 	}

@@ -108,7 +108,7 @@ func (n *node) assemble() (err error) {
 	n.peers = peerTransport(n.authority)
 	n.ledger = credential.NewLedger(n.log, n.credentials)
 	n.history = archive.Open(n.historyConfig())
-	n.registry.MustRegister(n.history.Metrics(), n.expiryGauge())
+	n.registry.MustRegister(n.history.Metrics(), n.expiryGauge(), n.ledger.Expiries())
 	n.replicas = replica.NewSet(replica.Config{
 		Node: n.config.Name, Log: n.log, Show: show{n}, Metrics: n.registry, Logger: n.logger,
 		FirstLayout: n.layout, SplitsFile: n.config.splitsFile(), SplitAbove: n.config.SplitAbove,

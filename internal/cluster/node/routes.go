@@ -12,7 +12,7 @@ import (
 
 // routes returns the whole HTTP interface, by pattern. api/openapi.yaml describes each route.
 func (n *node) routes() map[string]http.HandlerFunc {
-	g := &guard{ledger: n.ledger, limits: n.config.Limits}
+	g := &guard{ledger: n.ledger, nowMs: n.log.NowMs, limits: n.config.Limits}
 	routes := map[string]http.HandlerFunc{
 		"POST /v1/scans": g.site(n.gateway.Post),
 
@@ -23,9 +23,13 @@ func (n *node) routes() map[string]http.HandlerFunc {
 		"GET /v1/history": g.console(n.kept),
 		"GET /v1/coast":   g.console(n.coast),
 		"GET /v1/land":    g.console(n.serveLand),
+		"GET /v1/chart":   g.console(n.serveChart),
 
 		"GET /v1/regions/{region}/reports": g.console(n.atReplica(n.history.ServeReports)),
 
+		"GET /v1/sign-in":             n.withProvider(n.beginSignIn),
+		"POST /v1/sign-in":            n.withProvider(n.finishSignIn),
+		"DELETE /v1/sign-in":          g.console(n.signOut),
 		"GET /v1/me":                  g.console(me),
 		"GET /v1/credentials":         g.admin(n.listCredentials),
 		"POST /v1/credentials":        g.admin(n.issueCredential),
@@ -51,12 +55,15 @@ func (n *node) routes() map[string]http.HandlerFunc {
 }
 
 func (n *node) handler() http.Handler {
-	mux, page := http.NewServeMux(), console.Handler(console.Options{NodeURLs: n.urls, Tiles: n.config.Tiles})
+	mux, page := http.NewServeMux(), console.Handler(console.Options{NodeURLs: n.urls, SignIn: n.config.SignIn != nil, Chart: n.config.Chart != ""})
 	for pattern, handler := range n.routes() {
 		mux.HandleFunc(pattern, handler)
 	}
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		w.Header().Set("X-Content-Type-Options", "nosniff")
+		if r.TLS != nil {
+			w.Header().Set("Strict-Transport-Security", "max-age=31536000")
+		}
 		if r.ContentLength != 0 {
 			// Even a refused request's body is read, so one that never ends would hold its connection.
 			_ = http.NewResponseController(w).SetReadDeadline(time.Now().Add(bodyWithin))
@@ -90,7 +97,7 @@ func allowOtherOrigins(w http.ResponseWriter, r *http.Request) (answered bool) {
 	if r.Method != http.MethodOptions {
 		return false
 	}
-	w.Header().Set("Access-Control-Allow-Headers", "Authorization, Last-Event-ID, Content-Type, Cache-Control")
+	w.Header().Set("Access-Control-Allow-Headers", "Authorization, Last-Event-ID, Content-Type, Cache-Control, Range, If-None-Match, Idempotency-Key")
 	w.Header().Set("Access-Control-Allow-Methods", "GET, POST, PUT, DELETE")
 	w.Header().Set("Access-Control-Max-Age", "7200")
 	w.WriteHeader(http.StatusNoContent)

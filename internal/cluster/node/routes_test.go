@@ -1,10 +1,10 @@
 package node
 
 import (
-	"net"
 	"net/http"
 	"net/http/httptest"
 	"os"
+	"slices"
 	"strings"
 	"testing"
 
@@ -41,17 +41,25 @@ func TestRoutesAndTheirDescriptionAgree(t *testing.T) {
 	}
 }
 
-func TestEveryRouteButHealthNeedsAToken(t *testing.T) {
+func TestEveryRouteButHealthAndSigningInNeedsAToken(t *testing.T) {
 	handler := bare().handler()
 	for pattern := range bare().routes() {
 		method, path, _ := strings.Cut(pattern, " ")
-		if path == "/healthz" || path == "/readyz" {
+		if slices.Contains([]string{"GET /healthz", "GET /readyz", "GET /v1/sign-in", "POST /v1/sign-in"}, pattern) {
 			continue
 		}
 		recorder := httptest.NewRecorder()
 		if handler.ServeHTTP(recorder, httptest.NewRequest(method, path, nil)); recorder.Code != http.StatusUnauthorized {
 			t.Errorf("%s without a token gave %d", pattern, recorder.Code)
 		}
+	}
+}
+
+func TestABrowserIsToldToKeepToHTTPS(t *testing.T) {
+	recorder := httptest.NewRecorder()
+	bare().handler().ServeHTTP(recorder, httptest.NewRequest(http.MethodGet, "https://n1:8401/healthz", nil))
+	if policy := recorder.Header().Get("Strict-Transport-Security"); policy != "max-age=31536000" {
+		t.Errorf("the policy is %q", policy)
 	}
 }
 
@@ -62,21 +70,5 @@ func TestABrowserMayCallAnotherNode(t *testing.T) {
 	if h := recorder.Header(); recorder.Code != http.StatusNoContent || h.Get("Access-Control-Allow-Origin") != "*" ||
 		!strings.Contains(h.Get("Access-Control-Allow-Headers"), "Authorization") {
 		t.Errorf("the preflight got %d %v", recorder.Code, h)
-	}
-}
-
-func TestAnAddressGetsOnlyItsShareOfConnections(t *testing.T) {
-	server := httptest.NewUnstartedServer(http.HandlerFunc(healthz))
-	server.Config.ConnState = (&connections{limits: Limits{ConnectionsPerAddress: 1}, byAddress: map[string]int{}}).track
-	server.Start()
-	defer server.Close()
-	first, err := net.Dial("tcp", server.Listener.Addr().String())
-	if err != nil {
-		t.Fatal(err)
-	}
-	defer first.Close()
-	if response, err := http.Get(server.URL); err == nil {
-		response.Body.Close()
-		t.Error("a second connection was served")
 	}
 }

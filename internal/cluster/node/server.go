@@ -24,10 +24,10 @@ func (n *node) serveHTTP(ctx context.Context, listener net.Listener) error {
 		ReadHeaderTimeout: headersWithin,
 		IdleTimeout:       idleFor,
 		MaxHeaderBytes:    headerBytes,
-		ConnState:         (&connections{limits: n.config.Limits, byAddress: map[string]int{}}).track,
 		BaseContext:       func(net.Listener) context.Context { return ctx }, // which ends the streams
 		ErrorLog:          slog.NewLogLogger(n.logger.Handler(), slog.LevelDebug),
 	}
+	newConnections(n.config.Limits).attach(server)
 	failed := make(chan error, 1)
 	go func() {
 		if n.servingTLS != nil {

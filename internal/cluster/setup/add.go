@@ -28,6 +28,7 @@ func Add(dir, model string, member node.Member) error {
 	}
 	if err == nil {
 		added.RetentionDays, added.Limits = existing.RetentionDays, existing.Limits
+		added.Chart, added.SignIn = existing.Chart, existing.SignIn
 		text, err = yaml.Marshal(added)
 	}
 	if err != nil {

@@ -6,8 +6,6 @@
 package setup
 
 import (
-	"cmp"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -20,7 +18,6 @@ import (
 
 	"sigs.k8s.io/yaml"
 
-	"coastpic/internal/cluster/credential"
 	"coastpic/internal/cluster/node"
 	"coastpic/internal/cluster/pki"
 	"coastpic/internal/coast"
@@ -28,12 +25,13 @@ import (
 
 // Plan describes a cluster.
 type Plan struct {
-	Dir       string
-	CoastFile string
-	LandFile  string // optional
-	Nodes     []node.Member
-	Replicas  int           // 0 for the default
-	Retention time.Duration // of history; 0 for the default
+	Dir          string
+	CoastFile    string
+	LandFile     string // optional
+	SettingsFile string // optional: YAML that is laid over each node's configuration
+	Nodes        []node.Member
+	Replicas     int           // 0 for the default
+	Retention    time.Duration // of history; 0 for the default
 }
 
 // ConfigFile is the path of a node's configuration.
@@ -67,7 +65,7 @@ func Write(plan Plan) (Tokens, error) {
 	if err != nil {
 		return Tokens{}, err
 	}
-	tokens, credentials, err := keepTokens(plan.Dir, c)
+	tokens, credentials, err := keepTokens(plan.Dir, c, time.Now())
 	if err != nil {
 		return Tokens{}, err
 	}
@@ -93,6 +91,9 @@ func (plan Plan) configs() ([]node.Config, error) {
 				return nil, fmt.Errorf("%s: %w", ConfigFile(plan.Dir, m.Name), err)
 			}
 		}
+		if err := plan.applySettings(&c); err != nil {
+			return nil, err
+		}
 		c.Nodes = plan.Nodes
 		if plan.Replicas != 0 {
 			c.Replicas = plan.Replicas
@@ -109,6 +110,20 @@ func (plan Plan) configs() ([]node.Config, error) {
 		configs = append(configs, c)
 	}
 	return configs, nil
+}
+
+func (plan Plan) applySettings(c *node.Config) error {
+	if plan.SettingsFile == "" {
+		return nil
+	}
+	text, err := os.ReadFile(plan.SettingsFile)
+	if err == nil {
+		err = yaml.UnmarshalStrict(text, c)
+	}
+	if err != nil {
+		return fmt.Errorf("reading the settings in %s: %w", plan.SettingsFile, err)
+	}
+	return nil
 }
 
 func writeNode(dir string, config node.Config, m node.Member, authority pki.Pair, shared files) error {
@@ -149,40 +164,4 @@ func keepAuthority(dir, name string) (pki.Pair, error) {
 		return pki.Pair{}, fmt.Errorf("reading the certificate authority: %w", err)
 	}
 	return pki.Pair{Certificate: certificate, Key: key}, nil
-}
-
-// Tokens are the secrets that a cluster was set up with.
-type Tokens struct {
-	SiteTokens    map[string]string `json:"site_tokens"`
-	ConsoleToken  string            `json:"console_token"`
-	OperatorToken string            `json:"operator_token"`
-	AdminToken    string            `json:"admin_token"`
-}
-
-// keepTokens issues the tokens that are missing, and returns them all with their credentials.
-func keepTokens(dir string, c coast.Coast) (Tokens, []credential.Credential, error) {
-	tokens := Tokens{SiteTokens: map[string]string{}}
-	path := filepath.Join(dir, "tokens.json")
-	text, err := os.ReadFile(path)
-	if err == nil {
-		err = json.Unmarshal(text, &tokens)
-	}
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return tokens, nil, fmt.Errorf("reading %s: %w", path, err)
-	}
-	var credentials []credential.Credential
-	keep := func(token string, role credential.Role, site string) string {
-		if token == "" {
-			token = credential.NewToken()
-		}
-		credentials = append(credentials, credential.Of(token, credential.Credential{Role: role, Site: site, Name: cmp.Or(site, string(role)), Note: "from set-up"}))
-		return token
-	}
-	tokens.AdminToken = keep(tokens.AdminToken, credential.Admin, "")
-	tokens.OperatorToken = keep(tokens.OperatorToken, credential.Operator, "")
-	tokens.ConsoleToken = keep(tokens.ConsoleToken, credential.Console, "")
-	for _, site := range c.Sites {
-		tokens.SiteTokens[site.ID] = keep(tokens.SiteTokens[site.ID], credential.Site, site.ID)
-	}
-	return tokens, credentials, WriteJSON(path, tokens)
 }

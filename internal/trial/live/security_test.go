@@ -2,6 +2,7 @@ package live_test
 
 import (
 	"bytes"
+	"encoding/json"
 	"fmt"
 	"io"
 	"io/fs"
@@ -45,6 +46,7 @@ func TestCredentials(t *testing.T) {
 	c := rig.Start(t, sound, 3, "--gateway-nodes", "1")
 	t.Run("each allows only its own", func(t *testing.T) { checkRoles(t, c) })
 	t.Run("no node's disk holds a token", func(t *testing.T) { checkNoTokensKept(t, c) })
+	t.Run("a token expires, with warning", func(t *testing.T) { checkExpiry(t, c) })
 
 	token := coastpic(t, "credential", "issue", "console", "--note", "night-watch", "--cluster", c.Dir)
 	for node := range c.Nodes {
@@ -80,6 +82,33 @@ func TestCredentials(t *testing.T) {
 	for node := range c.Nodes {
 		awaitStatus(t, c, node, http.MethodGet, "/v1/regions", token, nil, http.StatusUnauthorized)
 	}
+}
+
+func checkExpiry(t *testing.T, c *rig.Cluster) {
+	if status := coastpic(t, "status", "--cluster", c.Dir); strings.Contains(status, "tokens to replace") {
+		t.Errorf("a new cluster warns:\n%s", status)
+	}
+	coastpic(t, "credential", "issue", "console", "--days", "29", "--cluster", c.Dir)
+	if status := coastpic(t, "status", "--cluster", c.Dir); !strings.Contains(status, "tokens to replace and revoke: 1") {
+		t.Errorf("no warning of a token with 29 days left:\n%s", status)
+	}
+
+	var brief struct{ Token string }
+	wanted := fmt.Appendf(nil, `{"role": "console", "expires_ms": %d}`, time.Now().Add(4*time.Second).UnixMilli())
+	if status, answer := c.Request(0, http.MethodPost, "/v1/credentials", c.AdminToken, wanted); status != http.StatusCreated || json.Unmarshal(answer, &brief) != nil {
+		t.Fatalf("%d %s", status, answer)
+	}
+	request, _ := http.NewRequest(http.MethodGet, c.Nodes[0].URL+"/v1/watch", nil)
+	request.Header.Set("Authorization", "Bearer "+brief.Token)
+	stream, err := (&http.Client{Timeout: rig.Patience}).Do(request)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer stream.Body.Close()
+	if _, err := io.Copy(io.Discard, stream.Body); err != nil {
+		t.Errorf("the stream outlived its token: %v", err)
+	}
+	awaitStatus(t, c, 0, http.MethodGet, "/v1/regions", brief.Token, nil, http.StatusUnauthorized)
 }
 
 func checkRoles(t *testing.T, c *rig.Cluster) {

@@ -1,9 +1,6 @@
 package tracker
 
-import (
-	"coastpic/internal/trial/simulate/plane"
-	"coastpic/internal/trial/truth"
-)
+import "coastpic/internal/trial/simulate/plane"
 
 // filter is one track inside a Tracker.
 type filter struct {
@@ -11,11 +8,8 @@ type filter struct {
 	id        uint64
 	score     float64
 	confirmed bool
-	seenMs    int64
-	misses    int     // in a row
 	hits      float64 // counted up to the length of its memory for size
 	size      float64
-	spreadM   float64
 
 	trend     plane.Vector // a fading mean of its innovations, which a turn pulls away from zero
 	manoeuvre float64      // a factor on its process noise
@@ -32,19 +26,6 @@ type filter struct {
 type feeder struct {
 	vessel int32
 	share  float64
-	Echo   // that of its last detection, but with a fading mean of their offsets
-}
-
-func (f *feeder) feed(d Detection) {
-	const offsetGain = 0.4 // about a filter's own
-	d.Offset = f.Offset.Plus(d.Offset.Minus(f.Offset).Times(offsetGain))
-	f.share, f.Echo = f.share+feederGain, d.Echo
-}
-
-func (f *feeder) origin() truth.Origin {
-	return truth.Origin{
-		Vessel: f.vessel, OffsetM: [2]float64{f.Offset.X, f.Offset.Y}, Part: f.Part, Merged: f.Merged, Multipath: f.Multipath,
-	}
 }
 
 const (
@@ -53,25 +34,16 @@ const (
 )
 
 // take updates the filter with a detection.
-func (f *filter) take(d Detection, timeMs int64) {
+func (f *filter) take(d Detection) {
 	const sizeMemory = 10
 	innovation := d.Position.Minus(f.Position)
 	f.Update(innovation, f.inverse)
 	f.adapt(innovation)
 	f.hits = min(f.hits+1, sizeMemory)
 	f.size += (d.Size - f.size) / f.hits
-	f.spreadM += (d.SpreadM - f.spreadM) / f.hits
 	f.score = min(f.score+hitScore, topScore)
 	f.confirmed = f.confirmed || f.score > confirmScore
-	f.seenMs, f.misses = timeMs, 0
-	f.credit(d)
-}
-
-// miss notes a look without a detection. A confirmed track loses nothing by the first few.
-func (f *filter) miss(coastLooks int) {
-	if f.misses++; f.misses > coastLooks || !f.confirmed {
-		f.score += missScore
-	}
+	f.credit(d.Vessel)
 }
 
 // adapt raises the process noise while the innovations lean one way.
@@ -82,18 +54,18 @@ func (f *filter) adapt(innovation plane.Vector) {
 	f.manoeuvre = min(max(1+lean-usual, 1), most)
 }
 
-func (f *filter) credit(d Detection) {
+func (f *filter) credit(vessel int32) {
 	first, second := &f.feeders[0], &f.feeders[1]
 	first.share *= 1 - feederGain
 	second.share *= 1 - feederGain
-	switch d.Vessel {
+	switch vessel {
 	case first.vessel:
-		first.feed(d)
+		first.share += feederGain
 	case second.vessel:
-		second.feed(d)
+		second.share += feederGain
 	default:
 		if second.share < feederGain {
-			*second = feeder{d.Vessel, feederGain, d.Echo}
+			*second = feeder{vessel, feederGain}
 		}
 	}
 	if second.share > first.share {

@@ -1,0 +1,57 @@
+package admin
+
+import (
+	"cmp"
+	"fmt"
+	"io"
+	"slices"
+	"strings"
+
+	"coastpic/internal/cluster/credential"
+)
+
+// PrintCredentials prints a list of credentials.
+func PrintCredentials(out io.Writer, credentials []credential.Credential, nowMs int64) {
+	var rows []string
+	for _, c := range credentials {
+		rows = append(rows, strings.Join([]string{
+			c.ID, string(c.Role), cmp.Or(c.Site, c.Name, "-"), stateOf(c, nowMs), clockOrDash(c.IssuedMs), clockOrDash(c.ExpiresMs), c.Note,
+		}, "\t"))
+	}
+	printTable(out, "ID\tROLE\tHOLDER\tSTATE\tISSUED\tEXPIRES\tNOTE", rows)
+}
+
+// PrintExpiring warns of tokens that have expired, or soon will.
+func PrintExpiring(out io.Writer, credentials []credential.Credential, nowMs int64) {
+	var expiriesMs []int64
+	for _, c := range credentials {
+		if c.NeedsReplacing(nowMs) {
+			expiriesMs = append(expiriesMs, c.ExpiresMs)
+		}
+	}
+	if len(expiriesMs) > 0 {
+		fmt.Fprintf(out, "WARNING: tokens to replace and revoke: %d, the first by %s. `coastpic credential list` names them.\n",
+			len(expiriesMs), clock(slices.Min(expiriesMs)))
+	}
+}
+
+func stateOf(c credential.Credential, nowMs int64) string {
+	switch {
+	case c.Revoked:
+		return "revoked"
+	case c.Expired(nowMs):
+		return "expired"
+	case c.NeedsReplacing(nowMs):
+		return "EXPIRING"
+	case c.IsSignIn():
+		return "signed in"
+	}
+	return "valid"
+}
+
+func clockOrDash(ms int64) string {
+	if ms == 0 {
+		return "-"
+	}
+	return clock(ms)
+}

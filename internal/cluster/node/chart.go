@@ -1,0 +1,53 @@
+package node
+
+import (
+	"fmt"
+	"io"
+	"net/http"
+	"os"
+
+	"coastpic/internal/cluster/answer"
+)
+
+// What a PMTiles file begins with, and where its header says what kind of tile it holds.
+const (
+	chartMagic      = "PMTiles\x03"
+	chartTileKindAt = 99
+	firstTileKind   = 1 // vector; then PNG, JPEG and WebP
+	lastTileKind    = 5 // AVIF
+)
+
+// checkChart says why consoles could not draw a file, if they could not.
+func checkChart(path string) error {
+	file, err := os.Open(path)
+	if err != nil {
+		return fmt.Errorf(`reading the file that "chart" names: %w`, err)
+	}
+	defer file.Close()
+	header := make([]byte, chartTileKindAt+1)
+	if _, err := io.ReadFull(file, header); err != nil || string(header[:len(chartMagic)]) != chartMagic {
+		return fmt.Errorf("%s is not a PMTiles file of version 3: `pmtiles convert` makes one from MBTiles", path)
+	}
+	if kind := header[chartTileKindAt]; kind < firstTileKind || kind > lastTileKind {
+		return fmt.Errorf("%s holds tiles of kind %d: consoles draw MVT, PNG, JPEG, WebP and AVIF", path, kind)
+	}
+	return nil
+}
+
+// serveChart answers for ranges of the chart's file, in which a console finds its own tiles.
+// The file is opened each time, so that a new edition can be moved into place without a restart.
+func (n *node) serveChart(w http.ResponseWriter, r *http.Request) {
+	if n.config.Chart == "" {
+		answer.Errorf(w, http.StatusNotFound, `this node has no chart: name a PMTiles file under "chart" in its configuration`)
+		return
+	}
+	info, err := os.Stat(n.config.Chart)
+	if err != nil {
+		answer.Errorf(w, http.StatusServiceUnavailable, "node %s cannot read its chart: try another node", n.config.Name)
+		return
+	}
+	w.Header().Set("Content-Type", "application/vnd.pmtiles")
+	w.Header().Set("Cache-Control", "private, no-cache")
+	w.Header().Set("ETag", fmt.Sprintf(`"%x-%x"`, info.Size(), info.ModTime().UnixNano()))
+	http.ServeFile(w, r, n.config.Chart)
+}

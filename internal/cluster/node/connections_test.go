@@ -1,0 +1,66 @@
+package node
+
+import (
+	"bufio"
+	"fmt"
+	"net"
+	"net/http"
+	"net/http/httptest"
+	"testing"
+)
+
+// limited serves within limits, and takes every request for one with a good token.
+func limited(t *testing.T, limits Limits) (dial func() net.Conn) {
+	server := httptest.NewUnstartedServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) { vouchFor(r) }))
+	newConnections(limits).attach(server.Config)
+	server.Start()
+	t.Cleanup(server.Close)
+	return func() net.Conn {
+		conn, err := net.Dial("tcp", server.Listener.Addr().String())
+		if err != nil {
+			t.Fatal(err)
+		}
+		t.Cleanup(func() { conn.Close() })
+		return conn
+	}
+}
+
+func served(conn net.Conn) bool {
+	fmt.Fprint(conn, "GET / HTTP/1.1\r\nHost: node\r\n\r\n")
+	response, err := http.ReadResponse(bufio.NewReader(conn), nil)
+	if err != nil {
+		return false
+	}
+	return response.Body.Close() == nil
+}
+
+func TestIdleStrangersShutNobodyOut(t *testing.T) {
+	for _, limits := range []Limits{{Connections: 5}, {ConnectionsPerAddress: 5}} {
+		dial := limited(t, limits)
+		earlier := dial()
+		served(earlier)
+		stranger := dial()
+		for range 20 {
+			dial()
+		}
+		if !served(dial()) {
+			t.Errorf("%+v: a newcomer was shut out", limits)
+		}
+		if !served(earlier) {
+			t.Errorf("%+v: a connection that had shown a token was closed", limits)
+		}
+		if served(stranger) {
+			t.Errorf("%+v: the oldest stranger was kept, beyond the limit", limits)
+		}
+	}
+}
+
+func TestAnAddressGetsOnlyItsShareOfConnections(t *testing.T) {
+	dial := limited(t, Limits{ConnectionsPerAddress: 1})
+	if !served(dial()) {
+		t.Error("the first connection was not served")
+	}
+	if served(dial()) {
+		t.Error("a second connection was served")
+	}
+}

@@ -1,0 +1,83 @@
+package node
+
+import (
+	"encoding/json"
+	"errors"
+	"net/http"
+
+	"golang.org/x/time/rate"
+
+	"coastpic/internal/cluster/answer"
+	"coastpic/internal/cluster/credential"
+	"coastpic/internal/cluster/signin"
+)
+
+const (
+	proofBytes = 16 << 10
+	// Anyone may ask, and each request is passed to the provider. A whole watch may change at once.
+	signInsPerSecond = 50
+	signInsAtOnce    = 1000
+)
+
+// withProvider guards the two routes that need no token, since they are how a person gets one.
+func (n *node) withProvider(next http.HandlerFunc) http.HandlerFunc {
+	ration := rate.NewLimiter(signInsPerSecond, signInsAtOnce)
+	return func(w http.ResponseWriter, r *http.Request) {
+		w.Header().Set("Cache-Control", "no-store")
+		switch {
+		case n.config.SignIn == nil:
+			answer.Errorf(w, http.StatusNotFound, "this cluster has no sign-in provider: use a token")
+		case !ration.Allow():
+			answer.Errorf(w, http.StatusTooManyRequests, "too many are signing in at this node: try again, or another node")
+		default:
+			next(w, r)
+		}
+	}
+}
+
+func (n *node) beginSignIn(w http.ResponseWriter, r *http.Request) {
+	address, err := n.provider.Address(r.Context())
+	if err != nil {
+		n.refuseSignIn(w, r, err)
+		return
+	}
+	answer.JSON(w, http.StatusOK, map[string]string{"url": address})
+}
+
+// finishSignIn gives a person a credential that is logged like any other, so every node honours it.
+func (n *node) finishSignIn(w http.ResponseWriter, r *http.Request) {
+	var proof signin.Proof
+	if err := json.NewDecoder(http.MaxBytesReader(w, r.Body, proofBytes)).Decode(&proof); err != nil {
+		answer.Errorf(w, http.StatusBadRequest, "send code, code_verifier and redirect_uri as JSON: %v", err)
+		return
+	}
+	person, err := n.provider.Identify(r.Context(), proof)
+	if err != nil {
+		n.refuseSignIn(w, r, err)
+		return
+	}
+	person.ExpiresMs = n.log.NowMs() + n.config.SignIn.Lifetime().Milliseconds()
+	n.issue(w, r, person)
+}
+
+func (n *node) refuseSignIn(w http.ResponseWriter, r *http.Request, err error) {
+	n.logger.Warn("sign-in failed", "from", r.RemoteAddr, "error", err)
+	switch {
+	case errors.Is(err, signin.ErrUnproven):
+		answer.Errorf(w, http.StatusUnauthorized, "%v", err)
+	case errors.Is(err, signin.ErrNoRole):
+		answer.Errorf(w, http.StatusForbidden, "%v", err)
+	default:
+		answer.Errorf(w, http.StatusServiceUnavailable, "%v", err)
+	}
+}
+
+// signOut revokes the caller's sign-in. A token that an administrator issued may be shared, and is left alone.
+func (n *node) signOut(w http.ResponseWriter, r *http.Request) {
+	c := credential.Caller(r.Context())
+	if !c.IsSignIn() {
+		answer.Errorf(w, http.StatusConflict, "this token is not a sign-in: only an administrator can revoke it")
+		return
+	}
+	n.revoke(w, r, c)
+}

@@ -1,0 +1,63 @@
+package setup
+
+import (
+	"cmp"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"time"
+
+	"coastpic/internal/cluster/credential"
+	"coastpic/internal/coast"
+)
+
+// Tokens are the secrets that a cluster was set up with.
+type Tokens struct {
+	SiteTokens    map[string]string `json:"site_tokens"`
+	ConsoleToken  string            `json:"console_token"`
+	OperatorToken string            `json:"operator_token"`
+	AdminToken    string            `json:"admin_token"`
+}
+
+// tokensFile is the content of tokens.json.
+type tokensFile struct {
+	Tokens
+	ExpiresMs map[string]int64 `json:"expires_ms"` // by the credential's id
+}
+
+// keepTokens issues the tokens that are missing or expired, and returns them all with their credentials.
+func keepTokens(dir string, c coast.Coast, now time.Time) (Tokens, []credential.Credential, error) {
+	file := tokensFile{Tokens{SiteTokens: map[string]string{}}, map[string]int64{}}
+	path := filepath.Join(dir, "tokens.json")
+	text, err := os.ReadFile(path)
+	if err == nil {
+		err = json.Unmarshal(text, &file)
+	}
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return Tokens{}, nil, fmt.Errorf("reading %s: %w", path, err)
+	}
+	var credentials []credential.Credential
+	keep := func(token string, role credential.Role, site string) string {
+		wanted := credential.Credential{Role: role, Site: site, Name: cmp.Or(site, string(role)), Note: "from set-up"}
+		kept := credential.Of(token, wanted)
+		kept.ExpiresMs = file.ExpiresMs[kept.ID]
+		if token == "" || kept.Expired(now.UnixMilli()) {
+			token = credential.NewToken()
+			kept = credential.Of(token, wanted)
+		}
+		kept.ExpiresMs = cmp.Or(kept.ExpiresMs, now.Add(credential.Lifetime).UnixMilli())
+		file.ExpiresMs[kept.ID] = kept.ExpiresMs
+		credentials = append(credentials, kept)
+		return token
+	}
+	file.AdminToken = keep(file.AdminToken, credential.Admin, "")
+	file.OperatorToken = keep(file.OperatorToken, credential.Operator, "")
+	file.ConsoleToken = keep(file.ConsoleToken, credential.Console, "")
+	for _, site := range c.Sites {
+		file.SiteTokens[site.ID] = keep(file.SiteTokens[site.ID], credential.Site, site.ID)
+	}
+	return file.Tokens, credentials, WriteJSON(path, file)
+}

@@ -1,0 +1,101 @@
+package signin
+
+import (
+	"crypto/rand"
+	"crypto/rsa"
+	"encoding/json"
+	"errors"
+	"maps"
+	"net/http"
+	"net/http/httptest"
+	"testing"
+	"time"
+
+	"github.com/coreos/go-oidc/v3/oidc"
+	"github.com/coreos/go-oidc/v3/oidc/oidctest"
+	"golang.org/x/oauth2"
+
+	"coastpic/internal/cluster/answer"
+	"coastpic/internal/cluster/credential"
+)
+
+func newKey(t *testing.T) *rsa.PrivateKey {
+	key, err := rsa.GenerateKey(rand.Reader, 2048)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return key
+}
+
+// lenientProvider redeems any code for the ID token that the code is, so that only our own checks stand in the way.
+func lenientProvider(t *testing.T, key *rsa.PrivateKey) *httptest.Server {
+	discovery := &oidctest.Server{PublicKeys: []oidctest.PublicKey{{PublicKey: key.Public(), KeyID: "k", Algorithm: oidc.RS256}}}
+	mux := http.NewServeMux()
+	mux.Handle("/", discovery)
+	mux.HandleFunc("/token", func(w http.ResponseWriter, r *http.Request) {
+		answer.JSON(w, http.StatusOK, map[string]string{"access_token": "unused", "id_token": r.FormValue("code")})
+	})
+	server := httptest.NewServer(mux)
+	t.Cleanup(server.Close)
+	discovery.SetIssuer(server.URL)
+	return server
+}
+
+func TestOnlyATokenForThisClientAndBrowserSignsIn(t *testing.T) {
+	key, verifier := newKey(t), oauth2.GenerateVerifier()
+	server := lenientProvider(t, key)
+	provider, err := New(Config{Issuer: server.URL, ClientID: "coastpic", Roles: Roles{Operators: []string{"watch"}}})
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, test := range []struct {
+		name    string
+		changes claims
+		signer  *rsa.PrivateKey
+		want    error
+	}{
+		{"a good token", nil, key, nil},
+		{"another's signature", nil, newKey(t), ErrUnproven},
+		{"another client's", claims{"aud": "payroll"}, key, ErrUnproven},
+		{"another issuer's", claims{"iss": "https://elsewhere.example"}, key, ErrUnproven},
+		{"another browser's", claims{"nonce": "theirs"}, key, ErrUnproven},
+		{"an old one", claims{"exp": time.Now().Add(-time.Minute).Unix()}, key, ErrUnproven},
+		{"nobody's", claims{"sub": ""}, key, ErrUnproven},
+		{"a cook's", claims{"groups": []string{"galley"}}, key, ErrNoRole},
+	} {
+		c := claims{
+			"iss": server.URL, "aud": "coastpic", "sub": "17", "exp": time.Now().Add(time.Hour).Unix(),
+			"nonce": oauth2.S256ChallengeFromVerifier(verifier), "groups": []string{"watch"},
+		}
+		maps.Copy(c, test.changes)
+		text, _ := json.Marshal(c)
+		proof := Proof{Code: oidctest.SignIDToken(test.signer, "k", oidc.RS256, string(text)), Verifier: verifier}
+		if _, err := provider.Identify(t.Context(), proof); !errors.Is(err, test.want) {
+			t.Errorf("%s: got %v, want %v", test.name, err, test.want)
+		}
+	}
+}
+
+func TestClaimsGiveTheHighestRole(t *testing.T) {
+	for _, test := range []struct {
+		rolesClaim, claims, name string
+		role                     credential.Role
+	}{
+		{"", `{"groups": ["staff"], "preferred_username": "ana"}`, "ana", credential.Console},
+		{"", `{"groups": ["staff", 7, "watch"]}`, "subject", credential.Operator},
+		{"", `{"groups": ["watch", "it"]}`, "subject", credential.Admin},
+		{"department", `{"department": "watch", "groups": ["it"]}`, "subject", credential.Operator},
+		{"realm.roles", `{"realm": {"roles": ["it"]}}`, "subject", credential.Admin},
+		{"https://a.example/roles", `{"https://a.example/roles": ["watch"]}`, "subject", credential.Operator},
+		{"", `{"groups": "watchful"}`, "subject", ""},
+	} {
+		var c claims
+		if err := json.Unmarshal([]byte(test.claims), &c); err != nil {
+			t.Fatal(err)
+		}
+		roles := Roles{RolesClaim: test.rolesClaim, Viewers: []string{"staff"}, Operators: []string{"watch"}, Administrators: []string{"it"}}
+		if got, _ := roles.credentialFor("subject", c); got.Role != test.role || got.Name != test.name {
+			t.Errorf("%s: got %s, a %q", test.claims, got.Name, got.Role)
+		}
+	}
+}

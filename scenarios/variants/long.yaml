@@ -1,2 +1,0 @@
-about: The run lasts ten minutes.
-duration_s: 600

@@ -1,2 +1,0 @@
-about: Every trouble that honest sites and real ships bring, together.
-extends: traffic+labels+shadows
