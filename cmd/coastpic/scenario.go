@@ -17,8 +17,8 @@ type scenarioFlags struct {
 
 func (f *scenarioFlags) addTo(cmd *cobra.Command, usual string) {
 	flags := cmd.Flags()
-	flags.StringVar(&f.name, "scenario", usual, "a scenario's `name` or path; add +dark, +late, +exact or +foreign to vary it. Built in: "+
-		strings.Join(scenario.Names(), ", "))
+	flags.StringVar(&f.name, "scenario", usual, "a scenario's `name` or path; built in: "+strings.Join(scenario.Names(), ", ")+
+		". To vary it, add any of +"+strings.Join(scenario.Variants(), ", +"))
 	flags.IntVar(&f.durationS, "seconds", 0, "how long the sites scan for (default: the scenario's)")
 	flags.IntVar(&f.straitVessels, "strait-vessels", 0, "how many vessels are in the strait (default: the scenario's)")
 	flags.StringVar(&f.aisPath, "ais", "", "the CSV `file` of AIS fixes that a recorded scenario, such as solent, follows")

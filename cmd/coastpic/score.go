@@ -2,6 +2,7 @@ package main
 
 import (
 	"bytes"
+	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -19,16 +20,45 @@ import (
 )
 
 // coresPerSeed is about how many cores one simulated run keeps busy.
-const coresPerSeed = 8
+const coresPerSeed = 6
 
 // scoreCommand is the flags of `coastpic score`.
 type scoreCommand struct {
+	scoreFlags
 	dir, pictures, verdicts string
 	scenario                scenarioFlags
-	seeds                   []uint
 	options                 score.Options
-	check, json, brief      bool
+	only                    string
+	brief                   bool
 	html, plot              string
+}
+
+// scoreFlags are those that scoring real recordings has too.
+type scoreFlags struct {
+	seeds              []uint
+	program            string
+	check, json, terse bool
+}
+
+func (f *scoreFlags) addTo(cmd *cobra.Command) {
+	flags := cmd.Flags()
+	flags.UintSliceVar(&f.seeds, "seeds", []uint{1}, "one run for each of these `seeds`")
+	flags.StringVar(&f.program, "program", "", "score the fuse command of this other build's `file`")
+	flags.BoolVar(&f.check, "check", false, "fail if any run misses a limit")
+	flags.BoolVar(&f.json, "json", false, "print each run as a line of JSON, not tables")
+	flags.BoolVar(&f.terse, "terse", false, "print one line for each seed and revision")
+}
+
+// verdict is the command's error, if it is to check the limits and any is missed.
+func (f *scoreFlags) verdict(sheets []score.Sheet) error {
+	misses := 0
+	for _, sheet := range sheets {
+		misses += len(sheet.Misses())
+	}
+	if f.check && misses > 0 {
+		return fmt.Errorf("%d figures miss their limits: --explain 3 shows the worst cases", misses)
+	}
+	return nil
 }
 
 func init() {
@@ -41,82 +71,71 @@ the true association, and mark each of the project's limits met or missed. docs/
 
 With --scenario it simulates, fuses and scores in one step. With --dir it scores what "fuse" made of
 what "simulate" wrote there.`,
-		Example: `  coastpic score --scenario strait --seeds 1,2,3 --html strait.html
-  coastpic score --scenario echo --explain 3
+		Example: `  coastpic score --scenario strait --seeds 1,2,3 --terse
+  coastpic score --scenario echo --explain 3 --only "final: doubled"
+  coastpic score --scenario echo --program ./older-coastpic --html echo.html
   coastpic score --dir run --pictures run/pictures.pb --verdicts run/verdicts.jsonl --check`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error { return s.run(cmd) },
 	}
 	flags := cmd.Flags()
+	s.addTo(cmd)
 	s.scenario.addTo(cmd, "")
-	flags.UintSliceVar(&s.seeds, "seeds", []uint{1}, "with --scenario: one run for each of these `seeds`")
 	flags.StringVar(&s.dir, "dir", "", "the `folder` that simulate wrote")
 	flags.StringVar(&s.pictures, "pictures", "", "with --dir: the `file` of pictures that fuse wrote")
 	flags.StringVar(&s.verdicts, "verdicts", "", "with --dir: the `file` of verdicts that fuse wrote")
 	flags.IntVar(&s.options.Examples, "explain", 0, "describe the `N` worst cases of each defect")
+	flags.Int32SliceVar(&s.options.Follow, "follow", nil, "describe these `vessels` at every second")
+	flags.StringVar(&s.only, "only", "", "describe only the cases whose heading holds these `words`")
 	flags.Float64Var(&s.options.OracleNoise, "oracle-noise", score.OracleNoise, "the references' process noise, in m²/s³")
-	flags.BoolVar(&s.check, "check", false, "fail if any run misses a limit")
-	flags.BoolVar(&s.json, "json", false, "print each run as a line of JSON, not tables")
-	flags.BoolVar(&s.brief, "brief", false, "print only the table of limits")
+	flags.BoolVar(&s.brief, "brief", false, "print only the limits; with --json, only the checks")
 	flags.StringVar(&s.html, "html", "", "write a report with plots to this `file`")
 	flags.StringVar(&s.plot, "plot", "", "write the first run's stated uncertainty and honesty, in revision 0, to this SVG `file`")
 	cmd.MarkFlagsOneRequired("scenario", "dir")
 	cmd.MarkFlagsMutuallyExclusive("scenario", "dir")
+	cmd.MarkFlagsMutuallyExclusive("program", "dir")
 	cmd.MarkFlagsRequiredTogether("dir", "pictures", "verdicts")
+	cmd.AddCommand(newScoreTableCommand())
 	root.AddCommand(cmd)
 }
 
 func (s *scoreCommand) run(cmd *cobra.Command) error {
-	measure := s.scoreScenario
-	if s.dir != "" {
-		measure = s.scoreFiles
-	}
-	runs, err := measure(cmd)
-	if err != nil {
-		return err
-	}
-	if err := errors.Join(s.print(cmd, runs), s.writeFiles(runs)); err != nil {
-		return err
-	}
-	misses := 0
-	for _, run := range runs {
-		misses += len(run.Misses())
-	}
-	if s.check && misses > 0 {
-		return fmt.Errorf("%d figures miss their limits: --explain 3 shows the worst cases", misses)
-	}
-	return nil
-}
-
-func (s *scoreCommand) scoreFiles(cmd *cobra.Command) ([]*score.Result, error) {
-	layout, err := readLayout(filepath.Join(s.dir, "coast.json"))
-	if err != nil {
-		return nil, err
-	}
 	bar := newProgressBar("scoring", 0)
-	defer bar.Finish()
-	run, err := feed.Files(cmd.Context(), layout, feed.Paths{
-		Truth: filepath.Join(s.dir, "truth.jsonl.gz"), Recording: filepath.Join(s.dir, "recording.pb"),
-		Verdicts: s.verdicts, Pictures: s.pictures,
-	}, s.options, func() { _ = bar.Add(1) })
-	return []*score.Result{run}, err
+	runs, err := s.measure(cmd.Context(), func() { _ = bar.Add(1) })
+	bar.Finish()
+	if err != nil {
+		return err
+	}
+	return errors.Join(s.print(cmd, runs), s.writeFiles(runs), s.verdict(report.Sheets(runs)))
 }
 
-func (s *scoreCommand) scoreScenario(cmd *cobra.Command) ([]*score.Result, error) {
+func (s *scoreCommand) measure(ctx context.Context, onSecond func()) ([]*score.Result, error) {
+	if s.dir != "" {
+		layout, err := readLayout(filepath.Join(s.dir, "coast.json"))
+		if err != nil {
+			return nil, err
+		}
+		paths := feed.PathsIn(s.dir)
+		paths.Verdicts, paths.Pictures = s.verdicts, s.pictures
+		run, err := feed.Files(ctx, layout, paths, s.options, onSecond)
+		return []*score.Result{run}, err
+	}
 	chosen, err := s.scenario.load()
 	if err != nil {
 		return nil, err
 	}
-	bar := newProgressBar("scoring", 0)
-	defer bar.Finish()
 	runs := make([]*score.Result, len(s.seeds))
-	seeds, ctx := errgroup.WithContext(cmd.Context())
+	seeds, ctx := errgroup.WithContext(ctx)
 	seeds.SetLimit(max(1, runtime.GOMAXPROCS(0)/coresPerSeed))
 	for i, seed := range s.seeds {
 		seeds.Go(func() error {
 			simulator, err := simulate.New(chosen, simulate.Options{Seed: uint64(seed)})
-			if err == nil {
-				runs[i], err = feed.Simulated(ctx, simulator, s.options, func() { _ = bar.Add(1) })
+			switch {
+			case err != nil:
+			case s.program != "":
+				runs[i], err = feed.Through(ctx, feed.Program(s.program), simulator, s.options, onSecond)
+			default:
+				runs[i], err = feed.Simulated(ctx, simulator, s.options, onSecond)
 			}
 			return err
 		})
@@ -126,14 +145,22 @@ func (s *scoreCommand) scoreScenario(cmd *cobra.Command) ([]*score.Result, error
 
 func (s *scoreCommand) print(cmd *cobra.Command, runs []*score.Result) error {
 	if !s.json {
-		_, err := fmt.Fprintln(cmd.OutOrStdout(), report.Text(runs, s.brief))
+		tables := report.Text(runs, s.brief)
+		if s.terse {
+			tables = report.Terse(report.Sheets(runs))
+		}
+		_, err := fmt.Fprintln(cmd.OutOrStdout(), report.Examples(runs, s.only)+tables)
 		return err
 	}
 	for _, run := range runs {
-		if err := json.NewEncoder(cmd.OutOrStdout()).Encode(struct {
-			*score.Result
-			Checks []score.Check `json:"checks"`
-		}{run, run.Checks()}); err != nil {
+		var line any = run.Sheet()
+		if !s.brief {
+			line = struct {
+				*score.Result
+				Checks []score.Check `json:"checks"`
+			}{run, run.Sheet().Checks}
+		}
+		if err := json.NewEncoder(cmd.OutOrStdout()).Encode(line); err != nil {
 			return err
 		}
 	}

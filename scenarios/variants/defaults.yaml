@@ -13,6 +13,11 @@ radars:
   shadows: 2
   false_alarms: 30
   patches: 4
+  shadow_deg: [1, 4]
+  beam_deg: [0.2, 0.45]
+  resolution_m: [10, 30]
+  split_share: 0.35
+  multipath_share: 0.04
 cameras:
   range_m: [7000, 10000]
   detection: [0.7, 0.95]
@@ -24,6 +29,9 @@ cameras:
   shadows: 1
   false_alarms: 4
   patches: 1
+  shadow_deg: [1, 4]
+  beam_deg: [0.02, 0.05]
+  resolution_m: [60, 150]
 receivers:
   range_m: [27000, 36000]
   detection: [0.75, 0.97]

@@ -126,7 +126,8 @@ func (s *subject) addLive(r *load.Result) {
 func (s *suite) measureAccuracy(ctx context.Context, seed uint64) error {
 	for _, subject := range s.subjects {
 		s.Say(fmt.Sprintf("seed %d: scoring %s against the truth", seed, subject.name))
-		o, err := execute(ctx, subject.program, "score", "--scenario", s.Scenario, "--seeds", seed, "--seconds", s.Seconds, "--json")
+		o, err := execute(ctx, s.Program, "score", "--program", subject.program, // one yardstick for every version
+			"--scenario", s.Scenario, "--seeds", seed, "--seconds", s.Seconds, "--json", "--brief")
 		if err != nil {
 			return err
 		}
@@ -141,16 +142,16 @@ func (s *suite) measureAccuracy(ctx context.Context, seed uint64) error {
 
 // check is a score.Check as it is printed. It has no value where the run had nothing to measure.
 type check struct {
-	Measure string
-	Value   *float64
-	Met     bool
+	Short string
+	Value *float64
+	Met   bool
 }
 
 func (s *subject) addAccuracy(checks []check) {
-	for measure, f := range map[string]figure{"the same, dark in the strait": darkError, "ANEES, position": honesty} {
+	for measure, f := range map[string]figure{"errDS": darkError, "anees": honesty} {
 		value := math.NaN()
 		// Revision 0's checks come first.
-		if i := slices.IndexFunc(checks, func(c check) bool { return c.Measure == measure }); i >= 0 && checks[i].Value != nil {
+		if i := slices.IndexFunc(checks, func(c check) bool { return c.Short == measure }); i >= 0 && checks[i].Value != nil {
 			value = *checks[i].Value
 		}
 		s.add(f, value)

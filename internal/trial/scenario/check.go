@@ -22,6 +22,8 @@ func (s Scenario) checkWorld() error {
 	switch {
 	case s.DurationS < 1:
 		return errors.New(`"duration_s" must be at least 1`)
+	case s.Traffic != Traffic{} && !s.Hulls.Real:
+		return errors.New(`"traffic" needs real hulls: add +hulls`)
 	case s.Recorded.Bounds != nil && s.Recorded.File == "":
 		return errors.New(`its vessels come from an AIS recording: name the CSV file with --ais, or as "file" under "recorded"`)
 	case s.Recorded.Bounds != nil:
@@ -67,8 +69,11 @@ func (s Scenario) checkHabits() error {
 		return errors.New(`"habits" is empty: leave it out for the usual ones`)
 	}
 	for _, habit := range s.Habits {
-		if !slices.Contains([]Labels{"", Numbered, Reused, UUIDs}, habit.Labels) {
-			return fmt.Errorf(`"labels" is %q: use numbered, reused or uuid`, habit.Labels)
+		if !slices.Contains([]Labels{"", Numbered, Reused, Pooled, UUIDs}, habit.Labels) {
+			return fmt.Errorf(`"labels" is %q: use numbered, reused, pooled or uuid`, habit.Labels)
+		}
+		if min(float64(habit.ScanMs), habit.CovFactor) < 0 {
+			return errors.New(`"scan_ms" and "cov_factor" must not be negative`)
 		}
 		if habit.RotationMs != (Span{}) && min(habit.RotationMs[0], habit.RotationMs[1]) < 100 {
 			return errors.New(`"rotation_ms" must be at least 100`)

@@ -5,6 +5,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 
 	"sigs.k8s.io/yaml"
@@ -19,6 +20,11 @@ const (
 
 // Names lists the built-in scenarios.
 func Names() []string { return namesIn(".") }
+
+// Variants lists the changes that can be laid over any scenario.
+func Variants() []string {
+	return slices.DeleteFunc(namesIn("variants"), func(name string) bool { return "variants/"+name == defaults })
+}
 
 func namesIn(folder string) []string {
 	entries, _ := fs.ReadDir(scenarios.Files, folder) // built in, so it cannot fail
@@ -93,7 +99,7 @@ func read(name string) ([]byte, error) {
 	text, err := os.ReadFile(name)
 	if err != nil {
 		return nil, fmt.Errorf("%w: give a scenario's path, or one of %s; any may be followed by +%s",
-			err, strings.Join(Names(), ", "), strings.Join(namesIn("variants"), ", +"))
+			err, strings.Join(Names(), ", "), strings.Join(Variants(), ", +"))
 	}
 	return text, nil
 }

@@ -18,11 +18,14 @@ type Scenario struct {
 	Sea            Sea      `json:"sea"`
 	Strait         Strait   `json:"strait"`
 	Fleet          Fleet    `json:"fleet"`
+	Hulls          Hulls    `json:"hulls"`
+	Traffic        Traffic  `json:"traffic"`
 	Recorded       Recorded `json:"recorded"`
 	Radars         Sensors  `json:"radars"`
 	Cameras        Sensors  `json:"cameras"`
 	Receivers      Sensors  `json:"receivers"`
 	Habits         []Habit  `json:"habits"` // dealt out in turn to the sites of each kind
+	Muddle         Muddle   `json:"muddle"`
 	Feeds          Feeds    `json:"feeds"`
 	Relays         Relays   `json:"relays"`
 	Links          Links    `json:"links"`
@@ -61,6 +64,23 @@ type Fleet struct {
 	WeavingShare float64 `json:"weaving_share"` // and the share that never hold a course
 }
 
+// Hulls gives the vessels extent. Without it they are points, and broadcast no heading or status.
+type Hulls struct {
+	Real              bool    `json:"real"`
+	MisdescribedShare float64 `json:"misdescribed_share"` // whose broadcasts omit or mistake their hull
+}
+
+// Traffic adds the things that are hardest to track. It needs real hulls.
+type Traffic struct {
+	// Shares of the ships over 100 m that are under way.
+	AlongsideShare float64 `json:"alongside_share"` // with a tug or a pilot boat
+	ShadowedShare  float64 `json:"shadowed_share"`  // with a dark craft close by
+	// Numbers added, as shares of the fleet.
+	WeavingShare  float64 `json:"weaving_share"` // craft that weave at 40 knots
+	AnchoredShare float64 `json:"anchored_share"`
+	BuoyShare     float64 `json:"buoy_share"`
+}
+
 // Recorded takes the vessels' motion from an AIS recording, in place of Sea, Strait and Fleet's counts.
 type Recorded struct {
 	File   string        `json:"file"`
@@ -84,6 +104,15 @@ type Sensors struct {
 	Shadows         int     `json:"shadows"`      // blind sectors
 	FalseAlarms     int     `json:"false_alarms"` // scattered detections of nothing, in each look
 	Patches         int     `json:"patches"`      // spots of breaking water, which last long enough to be tracked
+
+	ShadowDeg    Span    `json:"shadow_deg"`   // half the width of a blind sector
+	Misalignment float64 `json:"misalignment"` // the sigma of an honest sensor's bias, as a share of a detection's
+
+	// With real hulls, those closer than a cell of this size give one echo.
+	BeamDeg        Span    `json:"beam_deg"`
+	ResolutionM    Span    `json:"resolution_m"`
+	SplitShare     float64 `json:"split_share"`     // of the time that a hull of 250 m or more gives two echoes
+	MultipathShare float64 `json:"multipath_share"` // of the time that a near ship has a reflection
 }
 
 // Habit is how one make of tracker behaves.
@@ -98,6 +127,22 @@ type Habit struct {
 	RelabelsPerHour float64 `json:"relabels_per_hour"` // for each track, besides those of lost tracks
 	SwapsPerHour    float64 `json:"swaps_per_hour"`    // likewise, with the nearest other track
 	PartTracks      int     `json:"part_tracks"`       // if set, the most tracks in one part of a scan
+
+	ScanMs     int64   `json:"scan_ms"`     // between scans, unless ScanEachLook; a second if unset
+	CoastLooks int     `json:"coast_looks"` // more missed looks than usual that a track survives
+	Hasty      bool    `json:"hasty"`       // it reports a track after two detections, and expects fast craft
+	CovFactor  float64 `json:"cov_factor"`  // on every covariance of a radar or camera; 1 if unset
+	NominalCov bool    `json:"nominal_cov"` // it adds one detection's error to its filter's, as a margin
+	SaysSeen   bool    `json:"says_seen"`   // it gives seen_ms
+}
+
+// Muddle makes labels untrustworthy, on top of any habits. The seed gives each site its own rates.
+type Muddle struct {
+	RelabelsPerHour   Span    `json:"relabels_per_hour"`
+	CloseSwapsPerHour Span    `json:"close_swaps_per_hour"` // for each track, while another is within 200 m
+	PooledShare       float64 `json:"pooled_share"`         // of sites, whose labels are Pooled
+	ReceiverShare     float64 `json:"receiver_share"`       // of receivers, which muddle as radars do
+	MMSIShare         float64 `json:"mmsi_share"`           // of radars, which pin the nearest broadcast's MMSI to a label
 }
 
 // Labels is a way of naming tracks.
@@ -107,6 +152,7 @@ type Labels string
 const (
 	Numbered Labels = "numbered"
 	Reused   Labels = "reused" // a dead track's number soon goes to a new one
+	Pooled   Labels = "pooled" // a number that is given up goes to the very next track
 	UUIDs    Labels = "uuid"
 )
 

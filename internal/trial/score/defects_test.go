@@ -3,7 +3,6 @@ package score
 import (
 	"encoding/json"
 	"math"
-	"slices"
 	"strings"
 	"testing"
 
@@ -34,7 +33,7 @@ func TestARightPictureScoresAsWorkedOutByHand(t *testing.T) {
 		near(t, "ANEES of position", all.Tracks.PositionANEES(), 0.5, 0.03)
 		near(t, "ANEES of the state", all.Tracks.StateANEES(), 0.5, 0.03)
 		near(t, "RMSE", all.Tracks.RMSEM(), toySigmaM, 0.3)
-		near(t, "median area", all.Tracks.MedianAreaM2(), math.Pi*reference.ChiSquare99*toySigmaM*toySigmaM, 30)
+		near(t, "area", all.Tracks.AreaM2(), math.Pi*reference.ChiSquare99*toySigmaM*toySigmaM, 30)
 		near(t, "GOSPA", revision.GOSPA.PerVesselM(), toySigmaM, 0.3)
 		near(t, "the best site's ANEES", all.Against[BestSite].Reference.PositionANEES(), 1, 0.06)
 		near(t, "the best site's coverage", all.Against[BestSite].Reference.Coverage(), 0.99, 0.005)
@@ -78,64 +77,52 @@ func TestEachPlantedDefectMissesItsLimit(t *testing.T) {
 	}{
 		{
 			"the naive product's covariance", everyTrack(func(_ int, track *api.Track) { scaleCov(track, 0.25) }),
-			[]string{"ANEES, position", "ANEES, 4-D", "ANEES, worst stratum", "inside the 99% ellipse", "tracks below the floor"},
+			[]string{"anees", "anees4", "aneesW", "in", "floor"},
 			Overconfident,
 		},
-		{"wrong speeds", everyTrack(func(_ int, track *api.Track) { track.Ve += 2 }), []string{"ANEES, 4-D", "ANEES, worst stratum"}, Overconfident},
-		{"huge ellipses", everyTrack(func(_ int, track *api.Track) { scaleCov(track, 1.3) }), []string{"median area / oracle's"}, Overconfident},
+		{"wrong speeds", everyTrack(func(_ int, track *api.Track) { track.Ve += 2 }), []string{"anees4", "aneesW"}, Overconfident},
+		{"huge ellipses", everyTrack(func(_ int, track *api.Track) { scaleCov(track, 1.3) }), []string{"area", "areaDS"}, Wide},
 		{
 			"a small bias", everyTrack(func(_ int, track *api.Track) { track.State = moved(track.State, 0, 9) }),
-			[]string{"the same, dark in the strait"},
+			[]string{"errDS"},
 			Inaccurate,
 		},
 		{
 			"every track on its neighbour, which matching by distance would pass",
 			everyTrack(func(_ int, track *api.Track) { track.State = moved(track.State, 30, 0) }),
-			[]string{"ANEES, position", "ANEES, 4-D", "ANEES, worst stratum", "inside the 99% ellipse", "RMSE / oracle's", "the same, dark in the strait"},
+			[]string{"anees", "anees4", "aneesW", "in", "err", "errDS"},
 			Inaccurate,
 		},
-		{"one vessel left out", toy{onPicture: func(_ int, p *api.Picture) { p.Tracks = p.Tracks[1:] }}, []string{"missed"}, Missed},
+		{"one vessel left out", toy{strata: truth.InStrait, onPicture: func(_ int, p *api.Picture) { p.Tracks = p.Tracks[1:] }}, []string{"miss", "missS"}, Missed},
 		{"one vessel shown twice", toy{onPicture: func(_ int, p *api.Picture) {
 			p.Tracks = append(p.Tracks, p.Tracks[0])
 			p.Tracks[0].ID = "twin"
-		}}, []string{"doubled"}, Doubled},
+		}}, []string{"dbl"}, Doubled},
 		{"clutter shown", toy{onScan: func(_ int, _ *api.Arrival, _ *api.Acknowledgement, origins []truth.Origin) {
 			origins[0].Vessel = truth.Clutter
 		}}, []string{"false"}, False},
-		{"a new id", once(func(track *api.Track) { track.ID = "new" }), []string{"id changes per vessel-hour"}, Renamed},
+		{"a new id", once(func(track *api.Track) { track.ID = "new" }), []string{"ids", "ids15"}, RenamedLate},
 		{
 			"an id twice", everyTrack(func(_ int, track *api.Track) { track.ID = strings.Replace(track.ID, "T99", "T0", 1) }),
-			[]string{"ids twice in one second"},
+			[]string{"twice"},
 			RepeatedID,
 		},
-		{"one speed a little too sure", once(func(track *api.Track) { track.Cov[9] *= 0.999 }), []string{"tracks below the floor"}, BelowFloor},
-		{"too sure along a diagonal", once(func(track *api.Track) { track.Cov[1] = 5 }), []string{"tracks below the floor"}, BelowFloor},
-		{"an inflation listed but not applied", once(func(track *api.Track) { track.Sources[0].Inflation = 2 }), []string{"tracks below the floor"}, BelowFloor},
-		{"weights over 1", once(func(track *api.Track) { track.Sources[2].Weight = 0.01 }), []string{"bad weights"}, BadWeights},
-		{"an old report", once(func(track *api.Track) { track.Sources[2].TimeMs -= 1000 }), []string{"unknown or stale sources"}, StaleSource},
-		{"an invented report", once(func(track *api.Track) { track.Sources[2].Label = "none" }), []string{"unknown or stale sources"}, UnknownSource},
-		{"a report from the future", once(func(track *api.Track) { track.Sources[2].TimeMs += 1000 }), []string{"unknown or stale sources"}, UnknownSource},
+		{"one speed a little too sure", once(func(track *api.Track) { track.Cov[9] *= 0.999 }), []string{"floor"}, BelowFloor},
+		{"too sure along a diagonal", once(func(track *api.Track) { track.Cov[1] = 5 }), []string{"floor"}, BelowFloor},
+		{"an inflation listed but not applied", once(func(track *api.Track) { track.Sources[0].Inflation = 2 }), []string{"floor"}, BelowFloor},
+		{"weights over 1", once(func(track *api.Track) { track.Sources[2].Weight = 0.01 }), []string{"wts"}, BadWeights},
+		{"an old report", once(func(track *api.Track) { track.Sources[2].TimeMs -= 1000 }), []string{"src"}, StaleSource},
+		{"an invented report", once(func(track *api.Track) { track.Sources[2].Label = "none" }), []string{"src"}, UnknownSource},
+		{"a report from the future", once(func(track *api.Track) { track.Sources[2].TimeMs += 1000 }), []string{"src"}, UnknownSource},
 		{"a late report merged", toy{onScan: func(second int, _ *api.Arrival, ack *api.Acknowledgement, _ []truth.Origin) {
 			if second == 20 {
 				ack.Add("7", api.Late, "")
 			}
-		}}, []string{"unknown or stale sources"}, UnknownSource},
+		}}, []string{"src"}, UnknownSource},
 	} {
 		t.Run(test.name, func(t *testing.T) {
 			t.Parallel()
-			result := test.toy.score()
-			var misses []string
-			for _, miss := range result.Misses() {
-				if miss.Revision == "final" {
-					misses = append(misses, miss.Measure)
-				}
-			}
-			if !slices.Equal(misses, test.misses) {
-				t.Errorf("it misses %q, want %q", misses, test.misses)
-			}
-			if len(result.Revisions[1].Examples[test.example]) == 0 {
-				t.Errorf("there is no example of %q", test.example)
-			}
+			test.toy.mustMiss(t, test.misses, test.example)
 		})
 	}
 }
@@ -143,7 +130,7 @@ func TestEachPlantedDefectMissesItsLimit(t *testing.T) {
 func TestNoPicturesAtAllCannotPass(t *testing.T) {
 	result := toy{onPicture: func(_ int, p *api.Picture) { p.Revision, p.Final = 3, false }}.score()
 	near(t, "missed", float64(result.Revisions[0].Strata[All].Missed), toyDue, 0)
-	if misses := result.Misses(); misses[0].Measure != "ANEES, position" {
+	if misses := result.Misses(); misses[0].Short != "anees" {
 		t.Errorf("it misses only %+v", misses)
 	}
 }

@@ -22,6 +22,12 @@ func (g *grader) describeVessel(v *vessel) string {
 	}
 	lines := []string{fmt.Sprintf("%s at %.5f, %.5f, %.1f m/s; %s", g.describeTime(), v.truth.Lat, v.truth.Lon,
 		math.Hypot(v.truth.Ve, v.truth.Vn), strings.Join(strata, ", "))}
+	if hull := v.truth.Hull; hull.LengthM > 0 {
+		lines[0] += fmt.Sprintf("; %.0f × %.0f m, heading %.0f°", hull.LengthM, hull.BeamM, hull.HeadingDeg)
+	}
+	if v.mmsi != 0 {
+		lines[0] += fmt.Sprint("; MMSI ", v.mmsi)
+	}
 	if v.formerID != "" {
 		lines = append(lines, fmt.Sprintf("was %s, now %s", v.formerID, v.id))
 	}
@@ -64,8 +70,8 @@ func (g *grader) trackLines(t *track, plane *reference.Plane, oracleWeights map[
 	if t.vessel != nil {
 		matched = describeOrigin(t.vessel.truth.ID)
 	}
-	lines := []string{fmt.Sprintf("track %s in %s, of %s: %s existence %.2f flags %v was %v", t.ID, t.region, matched,
-		describeEstimate(plane.Error(plane.Place(&t.State))), t.Existence, t.Flags, t.Was)}
+	lines := []string{fmt.Sprintf("track %s in %s, of %s: %s existence %.2f MMSI %d flags %v was %v", t.ID, t.region, matched,
+		describeEstimate(plane.Error(plane.Place(&t.State))), t.Existence, t.MMSI, t.Flags, t.Was)}
 	for i, r := range t.reports {
 		if source := &t.Sources[i]; r == nil {
 			lines = append(lines, fmt.Sprintf("  %s/%s at %d is not known", source.Site, source.Label, source.TimeMs))
@@ -89,6 +95,8 @@ func (g *grader) reportLine(r *report, source *api.Source, plane *reference.Plan
 	}
 	note(r.relayed, "relayed")
 	note(r.spoofed, "spoofed")
+	note(r.attack != "", "forged by %s", r.attack)
+	note(r.offsetM != [2]float64{}, "follows %.0f", r.offsetM)
 	note(r.label.newest(g.timeMs, g.timeMs+g.kind.cutMs) != r, "not the newest")
 	note(source.Inflation != 0, "inflated ×%.1f", source.Inflation)
 	note(source.ShiftM != [2]float64{}, "shifted %.0f", source.ShiftM)

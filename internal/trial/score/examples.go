@@ -2,6 +2,7 @@ package score
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"strconv"
 )
@@ -15,6 +16,14 @@ const (
 	Doubled       Defect = "doubled"
 	False         Defect = "false"
 	Renamed       Defect = "renamed"
+	RenamedLate   Defect = "renamed late"
+	WrongMMSI     Defect = "wrong MMSI"
+	NeedlessFlag  Defect = "needless flag"
+	Misleading    Defect = "misleading victim" // of a spoof, a drag or a pull
+	GhostShown    Defect = "ghost shown"
+	Gross         Defect = "gross error"
+	Wide          Defect = "widest beside the oracle"
+	Inflated      Defect = "most inflated"
 	Overconfident Defect = "largest NEES"
 	Inaccurate    Defect = "furthest behind the oracle"
 	BelowFloor    Defect = "below the floor"
@@ -26,13 +35,14 @@ const (
 
 // Defects lists them all, in the order in which they are reported.
 var Defects = []Defect{
-	Missed, Doubled, False, Renamed, Overconfident, Inaccurate, BelowFloor, BadWeights, UnknownSource, StaleSource, RepeatedID,
+	Missed, Doubled, False, Renamed, RenamedLate, WrongMMSI, NeedlessFlag, Misleading, GhostShown,
+	Gross, Wide, Inflated, Overconfident, Inaccurate, BelowFloor, BadWeights, UnknownSource, StaleSource, RepeatedID,
 }
 
 // Example describes one case of a defect.
 type Example struct {
 	Subject string `json:"subject"` // a vessel or a track; each gives at most one example of a defect
-	// Severity is the NEES, the squared error beyond the oracle's, or else how often the subject had the defect.
+	// Severity is the NEES, the inflation, the squared error beyond the oracle's or the area over it, or else how often the subject had the defect.
 	Severity float64 `json:"severity"`
 	Text     string  `json:"text"`
 }
@@ -78,26 +88,45 @@ func (e *examples) recur(defect Defect, subject string, describe func() string) 
 	e.offer(defect, subject, e.counts[occurrence{defect, subject}], describe)
 }
 
-func (g *grader) offerExamples(v *vessel) {
+func (g *grader) follow(v *vessel) {
+	if slices.Contains(g.scorer.options.Follow, v.truth.ID) {
+		g.result.Followed = append(g.result.Followed, describeOrigin(v.truth.ID)+", "+g.describeVessel(v))
+	}
+}
+
+func (g *grader) offerExamples(v *vessel, one *Tally) {
 	if g.examples.most == 0 {
 		return
 	}
 	subject := "vessel " + strconv.Itoa(int(v.truth.ID))
 	describe := func() string { return g.describeVessel(v) }
-	if v.due && len(v.tracks) == 0 {
-		g.examples.recur(Missed, subject, describe)
+	honest := oneIf(v.strata[Honest])
+	for _, found := range [...]struct {
+		defect Defect
+		count  int
+	}{
+		{Missed, one.Missed},
+		{Doubled, one.Doubled},
+		{Renamed, one.Renamed},
+		{RenamedLate, one.RenamedLate},
+		{WrongMMSI, one.WrongMMSI},
+		{Gross, one.Tracks.Gross},
+		{NeedlessFlag, one.Flagged * honest},
+		{Misleading, one.Misleading * (1 - honest)},
+	} {
+		if found.count > 0 {
+			g.examples.recur(found.defect, subject, describe)
+		}
 	}
-	if len(v.tracks) > 1 {
-		g.examples.recur(Doubled, subject, describe)
-	}
-	if v.formerID != "" {
-		g.examples.recur(Renamed, subject, describe)
+	if v.strata[Honest] && one.Inflation > 1 {
+		g.examples.offer(Inflated, subject, one.Inflation, describe)
 	}
 	for _, t := range v.tracks {
 		g.examples.offer(Overconfident, subject, max(t.sample.positionNEES/2, t.sample.stateNEES/4), describe)
 	}
 	if oracle := &v.references[CorrectingOracle]; v.due && len(v.tracks) > 0 && oracle.exists {
 		g.examples.offer(Inaccurate, subject, v.tracks[0].sample.squaredErrorM2()-oracle.squaredErrorM2(), describe)
+		g.examples.offer(Wide, subject, math.Exp(v.tracks[0].sample.logArea-oracle.logArea), describe)
 	}
 }
 

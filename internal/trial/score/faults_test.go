@@ -57,7 +57,7 @@ func TestTheInformedOraclesUndoOrDropEachFault(t *testing.T) {
 		near(t, name+": the correcting oracle's RMSE", all.Against[CorrectingOracle].Reference.RMSEM(), toySigmaM/math.Sqrt2, 0.4)
 		near(t, name+": the correcting oracle's ANEES", all.Against[CorrectingOracle].Reference.PositionANEES(), 1, 0.1)
 		near(t, name+": the dropping oracle's RMSE", all.Against[DroppingOracle].Reference.RMSEM(), toySigmaM*math.Sqrt2, 0.8)
-		if anees := all.Against[Oracle].Reference.PositionANEES(); anees < 10 || !result.Faulty || all.InformedOracle() != &all.Against[CorrectingOracle] {
+		if anees := all.Against[Oracle].Reference.PositionANEES(); anees < 10 || !result.Troubles.Lies() || all.InformedOracle() != &all.Against[CorrectingOracle] {
 			t.Errorf("%s: the plain oracle's ANEES is %.1f, and the limits are set by the %s", name, anees, all.InformedOracle().Name)
 		}
 	}
@@ -78,7 +78,7 @@ func TestSitesAreJudgedByTheRegionWithMostEvidence(t *testing.T) {
 	if s := result.Sites; s.WrongSeconds != 10 || s.CaughtSeconds != 7 || s.Honest != 3 || s.Accused != 1 || len(s.Mistakes) != 2 {
 		t.Errorf("the sites' score is %+v", s)
 	}
-	if misses := result.Misses(); misses[len(misses)-2].Measure != "wrong sites suspect" || misses[len(misses)-1].Measure != "honest sites ever suspect" {
+	if misses := result.Misses(); misses[len(misses)-2].Name != "wrong sites suspect" || misses[len(misses)-1].Name != "honest sites ever suspect" {
 		t.Errorf("it misses only %+v", misses)
 	}
 }

@@ -3,6 +3,7 @@ package score
 import (
 	"maps"
 	"slices"
+	"strings"
 
 	"coastpic/api"
 	"coastpic/internal/trial/truth"
@@ -39,6 +40,8 @@ const (
 	dueAfterMs = 5000
 	// graceMs is how long the service has to notice a fault.
 	graceMs = 20_000
+	// youngMs is how long the contract lets a new track's id change.
+	youngMs = 15_000
 
 	falseBroadcasts = truth.Spoofing | truth.SharedMMSI
 	vesselsPerBatch = 64
@@ -50,19 +53,24 @@ type grader struct {
 	kind     revisionKind
 	pictures map[int64]map[string]*api.Picture // by time and region
 	vessels  []vessel                          // by id
+	ids      map[string]*idSpan
 	result   *Revision
 	examples examples
 
 	// The second in hand.
-	timeMs  int64
-	present []*vessel
-	tracks  []track
+	timeMs    int64
+	present   []*vessel
+	tracks    []track
+	oldGhosts int // how many are being reported
 }
+
+// idSpan is when an id was first and last shown.
+type idSpan struct{ firstMs, lastMs int64 }
 
 func newGrader(scorer *Scorer, kind revisionKind) *grader {
 	return &grader{
 		scorer: scorer, kind: kind, pictures: map[int64]map[string]*api.Picture{},
-		result: newRevision(kind.name), examples: newExamples(scorer.options.Examples),
+		ids: map[string]*idSpan{}, result: newRevision(kind.name), examples: newExamples(scorer.options.Examples),
 	}
 }
 
@@ -91,7 +99,7 @@ func (g *grader) grade(second *truth.Second, counts bool) {
 	inParallel(len(g.present), vesselsPerBatch, func(from, to int) {
 		var scratch workspace
 		for _, v := range g.present[from:to] {
-			v.advance(g.timeMs, g.scorer.layout)
+			v.advance(g.timeMs)
 			if counts {
 				g.estimate(v, &scratch)
 			}
@@ -128,12 +136,14 @@ func (g *grader) vessel(id int32) *vessel {
 
 // handOutReports gives each vessel the newest available report of each label that it fed.
 func (g *grader) handOutReports() {
+	g.oldGhosts = 0
 	for _, one := range g.scorer.sites {
 		for _, l := range one.labels {
 			r := l.newest(g.timeMs, g.timeMs+g.kind.cutMs)
 			if r == nil || r.timeMs < g.timeMs-oldestUsedMs {
 				continue
 			}
+			g.oldGhosts += oneIf(g.isOldGhost(r) && g.isRecent(r))
 			if v := g.vessel(r.vessel); v != nil {
 				v.reports = append(v.reports, r)
 				v.reported = v.reported || g.isRecent(r)
@@ -161,13 +171,17 @@ func (g *grader) collectTracks() {
 }
 
 func (g *grader) handOutTracks() {
-	seen := make(map[string]bool, len(g.tracks))
 	for i := range g.tracks {
 		t := &g.tracks[i]
-		if seen[t.ID] {
+		span := g.ids[t.ID]
+		if span == nil {
+			span = &idSpan{firstMs: g.timeMs}
+			g.ids[strings.Clone(t.ID)] = span
+		}
+		if span.lastMs == g.timeMs {
 			t.breaches = append(t.breaches, RepeatedID)
 		}
-		seen[t.ID] = true
+		span.lastMs, t.bornMs = g.timeMs, span.firstMs
 		for _, r := range t.reports {
 			if r != nil {
 				r.listedMs[g.kind.index] = g.timeMs

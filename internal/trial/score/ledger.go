@@ -33,6 +33,8 @@ type report struct {
 	vessel   int32
 	relayed  bool
 	spoofed  bool
+	attack   truth.FaultKind
+	offsetM  [2]float64 // of the point that it follows, from the hull's centre
 }
 
 // label is one site's track.
@@ -101,7 +103,7 @@ func (s *site) save(arrival *api.Arrival, ack *api.Acknowledgement) {
 		}
 		s.label(sent.Label).insert(&report{
 			State: sent.State, timeMs: arrival.Scan.TimeMs, savedMs: savedMs, madeMs: made.madeMs,
-			vessel: origin.Vessel, relayed: origin.Relayed, spoofed: origin.Spoofed,
+			vessel: origin.Vessel, relayed: origin.Relayed, spoofed: origin.Spoofed, attack: origin.Attack, offsetM: origin.OffsetM,
 		})
 	}
 }

@@ -1,137 +1,107 @@
 package score
 
-import "math"
+import (
+	"maps"
 
-// Check is one limit, and what a run measured against it.
-type Check struct {
-	Revision string `json:"revision"` // empty for the audit of sites
-	Measure  string `json:"measure"`
-	Unit     Unit   `json:"unit"`
-	Value    Figure `json:"value"` // NaN where the run has no such stratum
-	Limit    Figure `json:"limit"`
-	AtLeast  bool   `json:"at_least"`
-	Where    string `json:"where,omitempty"` // the stratum or reference that gave the value
-	Met      bool   `json:"met"`
-}
-
-// Unit says how a value is written.
-type Unit string
-
-// The units.
-const (
-	Ratio Unit = "ratio"
-	Share Unit = "share"
-	Count Unit = "count"
+	"coastpic/internal/trial/truth"
 )
 
-func atMost(measure string, unit Unit, value, limit float64) Check {
-	return Check{Measure: measure, Unit: unit, Value: Figure(value), Limit: Figure(limit), Met: value <= limit}
-}
+// limits gives the limit of each measure that has one, by its short name.
+type limits map[string]float64
 
-func atLeast(measure string, value, limit float64) Check {
-	return Check{Measure: measure, Unit: Share, Value: Figure(value), Limit: Figure(limit), AtLeast: true, Met: value >= limit}
-}
-
-func (c Check) in(where string) Check {
-	c.Where = where
-	return c
-}
-
-// ifAny excuses a check that had nothing to measure. Any other check fails on NaN, so that an empty run cannot pass.
-func (c Check) ifAny(count int) Check {
-	c.Met = c.Met || count == 0
-	return c
-}
-
-// Checks holds the run to the project's limits: those for wrong sites if it has any, or else the stricter ones.
-func (r *Result) Checks() []Check {
-	var all []Check
-	for _, revision := range r.Revisions {
-		checks := revision.honestChecks()
-		if r.Faulty {
-			checks = revision.faultyChecks()
-		}
-		for _, check := range append(checks, revision.contractChecks()...) {
-			check.Revision = revision.Name
-			all = append(all, check)
-		}
+func (l limits) of(m Measure) float64 {
+	if limit, found := l[m.Short]; found {
+		return limit
 	}
-	if sites := &r.Sites; sites.Audited {
-		all = append(all,
-			atLeast("wrong sites suspect", share(sites.CaughtSeconds, sites.WrongSeconds), 0.95).ifAny(sites.WrongSeconds),
-			atMost("honest sites ever suspect", Share, share(sites.Accused, sites.Honest), 0.02).ifAny(sites.Honest))
+	return NoLimit
+}
+
+var (
+	contractLimits = limits{"floor": 0, "wts": 0, "src": 0, "twice": 0, "accused": 0.02}
+	honestLimits   = limits{
+		"anees": 1, "anees4": 1, "aneesW": 1.1, "in": 0.99, "gross": 0,
+		"err": 1, "area": 1.2, "errDS": 0.8, "areaDS": 1.2,
+		"miss": 0.005, "missS": 0.002, "missD": 0.015, "dbl": 0.002, "false": 0.003, "mmsi": 0.002, "disp": 0.005,
+		"ids": 2, "ids15": 0.5,
+	}
+	// The limit on misses keeps a picture from meeting the others by leaving the hard vessels out.
+	hullLimits = limits{
+		"anees": 1.2, "anees4": 1.2, "gross": 0, "err": 1.3, "miss": 0.005,
+		"dblL": 0.03, "inL": 0.97, "flagL": 0.04, "inTug": 0.93, "inShad": 0.96,
+	}
+	wrongSiteLimits = limits{
+		"anees": 1.1, "anees4": 1.1, "in": 0.985, "gross": 0, "err": 1.1, "area": 1.3, "miss": 0.01, "dbl": 0.01, "caught": 0.95,
+	}
+	// A pull that is refused leaves a 99% ellipse, which may be wrong 1% of the time.
+	attackLimits = limits{"flagSp": 0.7, "inSp": 0.95, "drag": 0.1, "ghost": 0.25, "pull": 0.01, "flag": 0.04, "miss": 0.01}
+	quietLimits  = limits{"missB": 0, "infl": 2}
+)
+
+// Troubles says what a run holds, which decides its limits.
+type Troubles struct {
+	Hulls           bool `json:"hulls"`
+	WrongSites      bool `json:"wrong_sites"`
+	FalseBroadcasts bool `json:"false_broadcasts"`
+	Attacks         bool `json:"attacks"`
+	OddObject       bool `json:"odd_object"` // on a quiet coast
+}
+
+func (t *Troubles) noteFault(fault truth.Fault) {
+	t.Attacks = t.Attacks || fault.Kind.IsAttack()
+	t.WrongSites = t.WrongSites || !fault.Kind.IsAttack()
+}
+
+func (t *Troubles) noteVessel(vessel *truth.Vessel) {
+	t.Hulls = t.Hulls || vessel.Hull.LengthM > 0
+	t.FalseBroadcasts = t.FalseBroadcasts || vessel.Strata&falseBroadcasts != 0
+	t.OddObject = t.OddObject || vessel.Strata.Has(truth.Odd)
+}
+
+// Lies reports whether any site or broadcast is wrong.
+func (t Troubles) Lies() bool { return t.WrongSites || t.FalseBroadcasts || t.Attacks }
+
+func (t Troubles) limits() limits {
+	all := maps.Clone(contractLimits)
+	hostile := t.Attacks || t.Hulls && t.FalseBroadcasts
+	switch {
+	case t.OddObject:
+		maps.Copy(all, quietLimits)
+	case hostile:
+		maps.Copy(all, attackLimits)
+		if t.WrongSites {
+			maps.Copy(all, wrongSiteLimits)
+		}
+	case t.Lies():
+		maps.Copy(all, wrongSiteLimits)
+	case t.Hulls:
+		maps.Copy(all, hullLimits)
+	default:
+		maps.Copy(all, honestLimits)
 	}
 	return all
 }
 
+// Sheet reads every measure, and holds each to the limit that it has in a run with these troubles.
+func (r *Result) Sheet() Sheet {
+	limit, sheet := r.Troubles.limits(), Sheet{Scenario: r.Scenario, Seed: r.Seed}
+	addShare := func(revision string, m Measure, part, whole int) {
+		sheet.Checks = append(sheet.Checks, m.Check(revision, share(part, whole), limit.of(m)).ifAny(whole))
+	}
+	for _, revision := range r.Revisions {
+		for _, g := range gauges {
+			tally := &revision.Strata[g.stratum]
+			check := g.Check(revision.Name, g.read(revision, tally), limit.of(g.Measure))
+			if g.stratum != All {
+				check = check.ifAny(tally.Due)
+			}
+			sheet.Checks = append(sheet.Checks, check)
+		}
+		addShare(revision.Name, ghostsUnflagged, revision.Ghosts.Unflagged, revision.Ghosts.Seconds)
+	}
+	addShare("", sitesCaught, r.Sites.CaughtSeconds, r.Sites.WrongSeconds)
+	addShare("", sitesAccused, r.Sites.Accused, r.Sites.Honest)
+	return sheet
+}
+
 // Misses returns the checks that the run fails.
-func (r *Result) Misses() (misses []Check) {
-	for _, check := range r.Checks() {
-		if !check.Met {
-			misses = append(misses, check)
-		}
-	}
-	return misses
-}
-
-func (r *Revision) honestChecks() []Check {
-	all, hardest := &r.Strata[All], &r.Strata[DarkInStrait]
-	worstANEES, worstStratum := r.worstStratum()
-	return []Check{
-		atMost("ANEES, position", Ratio, all.Tracks.PositionANEES(), 1),
-		atMost("ANEES, 4-D", Ratio, all.Tracks.StateANEES(), 1),
-		atMost("ANEES, worst stratum", Ratio, worstANEES, 1.1).in(worstStratum),
-		atLeast("inside the 99% ellipse", all.Tracks.Coverage(), 0.985),
-		atMost("median area / oracle's", Ratio, all.Against[Oracle].AreaRatio(), 1.2),
-		atMost("RMSE / oracle's", Ratio, all.Against[Oracle].RMSERatio(), 1),
-		atMost("the same, dark in the strait", Ratio, hardest.Against[Oracle].RMSERatio(), 0.92).ifAny(hardest.Due),
-		atMost("missed", Share, all.Share(all.Missed), 0.005),
-		atMost("doubled", Share, all.Share(all.Doubled), 0.002),
-		atMost("false", Share, all.FalseShare(), 0.01),
-		atMost("id changes per vessel-hour", Ratio, all.RenamesPerHour(), 1),
-	}
-}
-
-func (r *Revision) faultyChecks() []Check {
-	all := &r.Strata[All]
-	informed := all.InformedOracle()
-	return []Check{
-		atMost("ANEES, position", Ratio, all.Tracks.PositionANEES(), 1.1),
-		atMost("ANEES, 4-D", Ratio, all.Tracks.StateANEES(), 1.1),
-		atLeast("inside the 99% ellipse", all.Tracks.Coverage(), 0.98),
-		atMost("median area / informed oracle's", Ratio, informed.AreaRatio(), 1.3).in(informed.Name),
-		atMost("RMSE / informed oracle's", Ratio, informed.RMSERatio(), 1.1).in(informed.Name),
-		atMost("missed", Share, all.Share(all.Missed), 0.01),
-		atMost("doubled", Share, all.Share(all.Doubled), 0.01),
-	}
-}
-
-func (r *Revision) contractChecks() []Check {
-	b := r.Breaches
-	return []Check{
-		atMost("tracks below the floor", Count, float64(b[BelowFloor]), 0),
-		atMost("bad weights", Count, float64(b[BadWeights]), 0),
-		atMost("unknown or stale sources", Count, float64(b[UnknownSource]+b[StaleSource]), 0),
-		atMost("ids twice in one second", Count, float64(b[RepeatedID]), 0),
-	}
-}
-
-// InformedOracle returns the comparison with whichever informed oracle is the harder to match in RMSE.
-func (t *Tally) InformedOracle() *Comparison {
-	dropping, correcting := &t.Against[DroppingOracle], &t.Against[CorrectingOracle]
-	if dropping.RMSERatio() > correcting.RMSERatio() {
-		return dropping
-	}
-	return correcting
-}
-
-func (r *Revision) worstStratum() (anees float64, name string) {
-	anees = math.NaN()
-	for s := range r.Strata {
-		tracks := &r.Strata[s].Tracks
-		if worse := max(tracks.PositionANEES(), tracks.StateANEES()); tracks.Count > 0 && (name == "" || worse > anees) {
-			anees, name = worse, r.Strata[s].Stratum
-		}
-	}
-	return anees, name
-}
+func (r *Result) Misses() []Check { return r.Sheet().Misses() }

@@ -8,8 +8,8 @@ import (
 	"coastpic/internal/trial/truth"
 )
 
-// Reference is an estimator that the service is compared with. Each is told the true association,
-// and has the newest report of each label, of those that were available to the revision.
+// Reference is an estimator that the service is compared with. Each is told the true association and which
+// point of a hull each report follows, and has the newest report of each label, of those that were available to the revision.
 type Reference int
 
 // The references.
@@ -17,7 +17,7 @@ const (
 	Oracle           Reference = iota // the intersection of least position area
 	Naive                             // the product, as if the sites were independent
 	BestSite                          // the one report of least position area
-	DroppingOracle                    // the oracle without the reports of wrong sites, or spoofed ones
+	DroppingOracle                    // the oracle without the reports of wrong sites, or spoofed or hostile ones
 	CorrectingOracle                  // the oracle told each fault's size too: it drops only what it cannot undo
 	ReferenceCount
 )
@@ -47,6 +47,8 @@ func (g *grader) predict(v *vessel, treat treatment, w *workspace) bool {
 	for _, r := range v.reports {
 		estimate := v.plane.Place(&r.State)
 		if timeMs, use := treat(r, &v.plane, &estimate); use {
+			estimate.Mean[0] -= r.offsetM[0]
+			estimate.Mean[1] -= r.offsetM[1]
 			estimate.Predict(float64(g.timeMs-timeMs)/1000, g.scorer.options.OracleNoise)
 			w.estimates = append(w.estimates, estimate.Information())
 		}
@@ -75,7 +77,13 @@ func (g *grader) estimate(v *vessel, w *workspace) {
 	}
 }
 
-func (r *report) isWrong() bool { return r.spoofed || r.label.site.truth.WrongAt(r.madeMs) }
+func (r *report) isForged() bool { return r.spoofed || r.attack != "" }
+
+func (r *report) isWrong() bool {
+	return r.isForged() || slices.ContainsFunc(r.label.site.truth.Faults, func(f truth.Fault) bool {
+		return f.ActiveAt(r.madeMs) && !f.Kind.IsAttack()
+	})
+}
 
 func believe(r *report, _ *reference.Plane, _ *reference.Gaussian) (timeMs int64, use bool) {
 	return r.timeMs, true
@@ -88,7 +96,7 @@ func drop(r *report, _ *reference.Plane, _ *reference.Gaussian) (timeMs int64, u
 func correct(r *report, plane *reference.Plane, estimate *reference.Gaussian) (timeMs int64, use bool) {
 	from := r.label.site
 	siteEastM, siteNorthM := plane.OffsetM(from.Lat, from.Lon)
-	timeMs, use = r.timeMs, !r.spoofed
+	timeMs, use = r.timeMs, !r.isForged()
 	for _, fault := range from.truth.Faults {
 		if !fault.ActiveAt(r.madeMs) {
 			continue

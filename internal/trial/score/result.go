@@ -8,37 +8,46 @@ import (
 
 // Result is everything that was measured in one run, or in several put together.
 type Result struct {
-	Scenario string `json:"scenario"`
-	Seed     uint64 `json:"seed"`
-	Seconds  int    `json:"seconds"`
-	// Faulty says that some site or broadcast was wrong, so that the limits for wrong sites apply.
-	Faulty    bool        `json:"faulty"`
+	Scenario  string      `json:"scenario"`
+	Seed      uint64      `json:"seed"`
+	Seconds   int         `json:"seconds"`
+	Troubles  Troubles    `json:"troubles"`
 	Revisions []*Revision `json:"revisions"` // revision 0, then the final
 	Sites     SiteScore   `json:"sites"`
 }
 
 // Revision is the score of revision 0, or of the final.
 type Revision struct {
-	Name     string                `json:"name"`
-	Strata   [StratumCount]Tally   `json:"strata"`
-	Breaches map[Defect]int        `json:"breaches"` // tracks that break a rule of the contract
-	Flags    [len(flagRules)]Alarm `json:"flags"`
-	GOSPA    GOSPA                 `json:"gospa"`
+	Name      string                `json:"name"`
+	Strata    [StratumCount]Tally   `json:"strata"`
+	Breaches  map[Defect]int        `json:"breaches"` // tracks that break a rule of the contract
+	Flags     [len(flagRules)]Alarm `json:"flags"`
+	Existence Calibration           `json:"existence"`
+	Ghosts    Ghosts                `json:"ghosts"`
+	GOSPA     GOSPA                 `json:"gospa"`
 	// OracleGOSPA is mostly the vessels that no site sees, which GOSPA counts against everybody.
 	OracleGOSPA GOSPA                `json:"oracle_gospa"`
 	Timeline    []Moment             `json:"timeline"`
 	Examples    map[Defect][]Example `json:"examples,omitempty"`
+	Followed    []string             `json:"followed,omitempty"` // each second of the vessels that were asked for
 }
 
 // Tally is the score of one stratum. Its counts are of vessel-seconds, or of track-seconds.
 type Tally struct {
-	Stratum string `json:"stratum"`
-	Due     int    `json:"due"`     // vessels that some site had reported for 5 s
-	Excused int    `json:"excused"` // due too, but left out because a fault was new; counted in All alone
-	Missed  int    `json:"missed"`
-	Doubled int    `json:"doubled"`
-	False   int    `json:"false"` // a false track has no vessel, so is counted in All alone
-	Renamed int    `json:"renamed"`
+	Stratum     string  `json:"stratum"`
+	Due         int     `json:"due"`     // vessels that some site had reported for 5 s
+	Excused     int     `json:"excused"` // due too, but left out because a fault was new; counted in All alone
+	Missed      int     `json:"missed"`
+	Doubled     int     `json:"doubled"`
+	False       int     `json:"false"` // a false track has no vessel, so is counted in All alone
+	Renamed     int     `json:"renamed"`
+	RenamedLate int     `json:"renamed_late"` // from an id that was over 15 s old
+	WrongMMSI   int     `json:"wrong_mmsi"`
+	Disputed    int     `json:"disputed"`
+	Ambiguous   int     `json:"ambiguous"`
+	Flagged     int     `json:"flagged"`    // with a warning of deceit: disputed, or an MMSI in two places
+	Misleading  int     `json:"misleading"` // outside the ellipse of a track that is not flagged
+	Inflation   float64 `json:"inflation"`  // the greatest, of any source with weight
 	// Tracks covers every track of a real vessel, doubles too: an operator believes them all.
 	Tracks  Accuracy                   `json:"tracks"`
 	Against [ReferenceCount]Comparison `json:"against"`
@@ -54,10 +63,8 @@ type Comparison struct {
 // RMSERatio is the service's RMSE over the reference's.
 func (c *Comparison) RMSERatio() float64 { return c.Service.RMSEM() / c.Reference.RMSEM() }
 
-// AreaRatio is the service's median area over the reference's.
-func (c *Comparison) AreaRatio() float64 {
-	return c.Service.MedianAreaM2() / c.Reference.MedianAreaM2()
-}
+// AreaRatio is the service's geometric mean of the area over the reference's.
+func (c *Comparison) AreaRatio() float64 { return c.Service.AreaM2() / c.Reference.AreaM2() }
 
 // Share returns a count for each due vessel-second.
 func (t *Tally) Share(count int) float64 { return share(count, t.Due) }
@@ -65,8 +72,8 @@ func (t *Tally) Share(count int) float64 { return share(count, t.Due) }
 // FalseShare counts the excused vessels too, because no false track is excused.
 func (t *Tally) FalseShare() float64 { return share(t.False, t.Due+t.Excused) }
 
-// RenamesPerHour is the number of id changes for each vessel-hour.
-func (t *Tally) RenamesPerHour() float64 { return 3600 * t.Share(t.Renamed) }
+// PerHour returns a count for each due vessel-hour.
+func (t *Tally) PerHour(count int) float64 { return 3600 * t.Share(count) }
 
 // GOSPACutOffM is the distance at which GOSPA takes a track for a miss and a false track.
 const GOSPACutOffM = 100
@@ -110,11 +117,11 @@ type Moment struct {
 type Glimpse struct {
 	PositionANEES Figure `json:"position_anees"`
 	RMSEM         Figure `json:"rmse_m"`
-	MedianAreaM2  Figure `json:"median_area_m2"`
+	AreaM2        Figure `json:"area_m2"`
 }
 
 func (a *Accuracy) glimpse() Glimpse {
-	return Glimpse{Figure(a.PositionANEES()), Figure(a.RMSEM()), Figure(a.MedianAreaM2())}
+	return Glimpse{Figure(a.PositionANEES()), Figure(a.RMSEM()), Figure(a.AreaM2())}
 }
 
 func newRevision(name string) *Revision {
@@ -133,13 +140,12 @@ func newRevision(name string) *Revision {
 
 // Pool puts runs of one scenario together. Timelines and examples stay with their own runs.
 func Pool(runs []*Result) *Result {
-	pooled := &Result{Scenario: runs[0].Scenario}
+	pooled := &Result{Scenario: runs[0].Scenario, Troubles: runs[0].Troubles}
 	for _, revision := range runs[0].Revisions {
 		pooled.Revisions = append(pooled.Revisions, newRevision(revision.Name))
 	}
 	for _, run := range runs {
 		pooled.Seconds += run.Seconds
-		pooled.Faulty = pooled.Faulty || run.Faulty
 		pooled.Sites.merge(run.Sites)
 		for i, revision := range run.Revisions {
 			pooled.Revisions[i].merge(revision)
@@ -158,6 +164,11 @@ func (r *Revision) merge(other *Revision) {
 	for i := range r.Flags {
 		r.Flags[i].merge(other.Flags[i])
 	}
+	for i := range r.Existence {
+		r.Existence[i].merge(other.Existence[i])
+	}
+	r.Ghosts.Seconds += other.Ghosts.Seconds
+	r.Ghosts.Unflagged += other.Ghosts.Unflagged
 	r.GOSPA.merge(other.GOSPA)
 	r.OracleGOSPA.merge(other.OracleGOSPA)
 }
@@ -169,6 +180,13 @@ func (t *Tally) merge(other *Tally) {
 	t.Doubled += other.Doubled
 	t.False += other.False
 	t.Renamed += other.Renamed
+	t.RenamedLate += other.RenamedLate
+	t.WrongMMSI += other.WrongMMSI
+	t.Disputed += other.Disputed
+	t.Ambiguous += other.Ambiguous
+	t.Flagged += other.Flagged
+	t.Misleading += other.Misleading
+	t.Inflation = max(t.Inflation, other.Inflation)
 	t.Tracks.merge(&other.Tracks)
 	for k := range t.Against {
 		t.Against[k].Reference.merge(&other.Against[k].Reference)

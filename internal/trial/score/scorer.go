@@ -28,6 +28,7 @@ type Options struct {
 	FromMs, UntilMs int64   // the first and last seconds that count; 0 for no bound
 	SkipFinals      bool    // for a client that watches revision 0 alone
 	Examples        int     // how many of the worst cases of each defect to describe
+	Follow          []int32 // vessels to describe at every second
 	OracleNoise     float64 // 0 for OracleNoise
 }
 
@@ -35,7 +36,6 @@ type Options struct {
 // which must not change afterwards, except for arrivals, which it copies.
 type Scorer struct {
 	mutex     sync.Mutex
-	layout    *coast.Layout
 	options   Options
 	sites     []*site
 	sitesByID map[string]*site
@@ -53,7 +53,7 @@ type Scorer struct {
 func New(layout *coast.Layout, run truth.Run, options Options) *Scorer {
 	options.OracleNoise = cmp.Or(options.OracleNoise, OracleNoise)
 	options.UntilMs = cmp.Or(options.UntilMs, math.MaxInt64)
-	s := &Scorer{layout: layout, options: options, startMs: run.StartMs, sitesByID: map[string]*site{}, result: Result{Scenario: run.Scenario, Seed: run.Seed}}
+	s := &Scorer{options: options, startMs: run.StartMs, sitesByID: map[string]*site{}, result: Result{Scenario: run.Scenario, Seed: run.Seed}}
 	for _, described := range layout.Coast.Sites {
 		one := &site{Site: described, byName: map[string]*label{}, origins: map[int64]*madeScan{}}
 		s.sites, s.sitesByID[described.ID] = append(s.sites, one), one
@@ -61,7 +61,9 @@ func New(layout *coast.Layout, run truth.Run, options Options) *Scorer {
 	for _, known := range run.Sites {
 		if one := s.sitesByID[known.ID]; one != nil {
 			one.truth = known
-			s.result.Faulty = s.result.Faulty || len(known.Faults) > 0
+			for _, fault := range known.Faults {
+				s.result.Troubles.noteFault(fault)
+			}
 		}
 	}
 	s.graders = []*grader{newGrader(s, firstRevision)}
@@ -83,7 +85,7 @@ func (s *Scorer) Truth(second *truth.Second) {
 		}
 	}
 	for i := range second.Vessels {
-		s.result.Faulty = s.result.Faulty || second.Vessels[i].Strata&falseBroadcasts != 0
+		s.result.Troubles.noteVessel(&second.Vessels[i])
 	}
 }
 

@@ -69,7 +69,7 @@ func (a *siteAudits) grade(timeMs int64, sites []*site, counts bool) {
 	for _, one := range sites {
 		record, audit := a.records[one.ID], audits[one.ID]
 		wrong := one.heardMs > timeMs-recentMs && slices.ContainsFunc(one.truth.Faults, func(f truth.Fault) bool {
-			return f.ActiveAt(timeMs) && timeMs >= f.FromMs+graceMs
+			return !f.Kind.IsAttack() && f.ActiveAt(timeMs) && timeMs >= f.FromMs+graceMs
 		})
 		record.note(audit, wrong, len(one.truth.Faults) == 0)
 		a.records[one.ID] = record

@@ -2,43 +2,66 @@ package score
 
 import (
 	"math"
+	"slices"
 
+	"coastpic/api"
 	"coastpic/internal/trial/score/gospa"
 	"coastpic/internal/trial/score/reference"
+	"coastpic/internal/trial/truth"
 )
 
 // tally adds the second in hand to the result. It runs on one goroutine, so that sums repeat exactly.
 func (g *grader) tally() {
 	var second Tally
 	for _, v := range g.present {
-		if v.excused {
-			if v.due {
-				second.Excused++
-			}
-			continue
+		g.follow(v)
+		if !v.truth.Strata.Has(truth.Fixed) {
+			g.tallyVessel(v, &second)
 		}
-		second.count(v)
-		for stratum := All + 1; stratum < StratumCount; stratum++ {
-			if v.strata[stratum] {
-				g.result.Strata[stratum].count(v)
-			}
-		}
-		g.countFlags(v)
-		g.offerExamples(v)
 	}
 	for i := range g.tracks {
-		t := &g.tracks[i]
-		if t.vessel == nil {
-			second.False++
-			g.offerTrack(False, t)
-		}
-		for _, breach := range t.breaches {
-			g.result.Breaches[breach]++
-			g.offerTrack(breach, t)
-		}
+		g.tallyTrack(&g.tracks[i], &second)
 	}
+	g.result.Ghosts.Seconds += g.oldGhosts
 	g.result.Strata[All].merge(&second)
 	g.result.Timeline = append(g.result.Timeline, g.moment(&second))
+}
+
+func (g *grader) tallyVessel(v *vessel, second *Tally) {
+	one, firstStratum := v.tally(), All+1
+	if v.excused {
+		second.Excused += one.Due
+		firstStratum = SpoofedFar
+	} else {
+		second.merge(&one)
+		g.countFlags(v)
+		g.offerExamples(v, &one)
+	}
+	for stratum := firstStratum; stratum < StratumCount; stratum++ {
+		if v.strata[stratum] {
+			g.result.Strata[stratum].merge(&one)
+		}
+	}
+}
+
+func (g *grader) tallyTrack(t *track, second *Tally) {
+	for _, breach := range t.breaches {
+		g.result.Breaches[breach]++
+		g.offerTrack(breach, t)
+	}
+	if t.vessel != nil {
+		if !t.vessel.truth.Strata.Has(truth.Fixed) {
+			g.result.Existence.add(t.Existence, true)
+		}
+		return
+	}
+	second.False++
+	g.result.Existence.add(t.Existence, false)
+	g.offerTrack(False, t)
+	if g.showsGhost(t) {
+		g.result.Ghosts.Unflagged++
+		g.offerTrack(GhostShown, t)
+	}
 }
 
 func (g *grader) moment(second *Tally) Moment {
@@ -56,28 +79,34 @@ func (g *grader) moment(second *Tally) Moment {
 	}
 }
 
-func (t *Tally) count(v *vessel) {
+// tally scores one vessel-second.
+func (v *vessel) tally() (t Tally) {
+	var flags api.Flags
 	for _, shown := range v.tracks {
+		flags |= shown.Flags
 		t.Tracks.add(&shown.sample)
+		t.WrongMMSI += oneIf(shown.MMSI != 0 && shown.MMSI != v.mmsi)
+		t.Inflation = max(t.Inflation, shown.inflation())
 	}
-	t.Doubled += max(0, len(v.tracks)-1)
+	t.Doubled = max(0, len(v.tracks)-1)
 	if !v.due {
-		return
+		return t
 	}
-	t.Due++
+	t.Due = 1
 	if len(v.tracks) == 0 {
-		t.Missed++
-		return
+		t.Missed = 1
+		return t
 	}
-	if v.formerID != "" {
-		t.Renamed++
-	}
+	t.Renamed, t.RenamedLate = oneIf(v.formerID != ""), oneIf(v.renamedLate)
+	t.Disputed, t.Ambiguous, t.Flagged = oneIf(flags&api.Disputed != 0), oneIf(flags&api.Ambiguous != 0), oneIf(flags&warnings != 0)
+	t.Misleading = oneIf(slices.ContainsFunc(v.tracks, (*track).misleads))
 	for k := range v.references {
 		if v.references[k].exists {
 			t.Against[k].Reference.add(&v.references[k])
 			t.Against[k].Service.add(&v.tracks[0].sample)
 		}
 	}
+	return t
 }
 
 // tallyGOSPA measures the service and the oracle against every vessel that exists, and returns the service's metric.

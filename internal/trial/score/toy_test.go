@@ -1,8 +1,11 @@
 package score
 
 import (
+	"cmp"
 	"fmt"
 	"math/rand/v2"
+	"slices"
+	"testing"
 
 	"coastpic/api"
 	"coastpic/internal/coast"
@@ -21,9 +24,11 @@ const (
 // "a" and "b" each have a sensor of their own, with a sigma of 10 m, and "c" and "d" repeat "a".
 // The pictures give half the weight to each sensor: an error of 10 m, and an ANEES of a half.
 type toy struct {
-	faults []truth.Fault // of site "b"
-	strata truth.Strata  // of every vessel
+	faults  []truth.Fault // of site "b"
+	strata  truth.Strata  // of every vessel
+	seconds int           // 0 for toySeconds
 	// Each of these may be nil. Seconds count from 0.
+	onVessel  func(second int, vessel *truth.Vessel)
 	onScan    func(second int, arrival *api.Arrival, ack *api.Acknowledgement, origins []truth.Origin)
 	onPicture func(second int, picture *api.Picture)
 	audits    func(second int) []api.SiteAudit
@@ -76,7 +81,7 @@ func (y toy) score() *Result {
 	run := truth.Run{Scenario: "toy", StartMs: toyStartMs, Sites: []truth.Site{{ID: "b", Faults: y.faults}}}
 	scorer := New(coast.NewLayout(toyCoast), run, Options{Examples: 2})
 	random := rand.New(rand.NewPCG(1, 1))
-	for second := range toySeconds {
+	for second := range cmp.Or(y.seconds, toySeconds) {
 		timeMs, a, b := toyStartMs+1000*int64(second), toySensor(random), toySensor(random)
 		y.send(scorer, second, [][]api.Report{a, b, a, a})
 		picture := toyPicture(timeMs, a, b)
@@ -94,11 +99,33 @@ func (y toy) score() *Result {
 	return scorer.Finish()
 }
 
+// mustMiss requires the final to miss exactly some limits, and to describe a case of a defect, if one is named.
+func (y toy) mustMiss(t *testing.T, want []string, example Defect) *Result {
+	t.Helper()
+	result := y.score()
+	var misses []string
+	for _, miss := range result.Misses() {
+		if miss.Revision == "final" {
+			misses = append(misses, miss.Short)
+		}
+	}
+	if !slices.Equal(misses, want) {
+		t.Errorf("it misses %q, want %q", misses, want)
+	}
+	if example != "" && len(result.Revisions[1].Examples[example]) == 0 {
+		t.Errorf("there is no example of %q", example)
+	}
+	return result
+}
+
 // send gives the scorer one second's truth, and each site's scan.
 func (y toy) send(scorer *Scorer, second int, scans [][]api.Report) {
 	known := &truth.Second{TimeMs: toyStartMs + 1000*int64(second)}
 	for v := range toyVessels {
 		known.Vessels = append(known.Vessels, truth.Vessel{ID: int32(v), Lat: toyTruth(v).Lat, Lon: toyTruth(v).Lon, Strata: y.strata})
+		if y.onVessel != nil {
+			y.onVessel(second, &known.Vessels[v])
+		}
 	}
 	arrivals, acks := make([]api.Arrival, len(scans)), make([]api.Acknowledgement, len(scans))
 	for i, reports := range scans {

@@ -13,6 +13,9 @@ import (
 // rounding is the relative error that the checks of weights and of the floor forgive.
 const rounding = 1e-6
 
+// warnings are the flags that tell an operator not to believe a track.
+const warnings = api.Disputed | api.MMSIConflict
+
 // track is one track of the second in hand.
 type track struct {
 	*api.Track
@@ -21,6 +24,7 @@ type track struct {
 	vessel   *vessel   // nil for a false track
 	support  int       // how many of its sources that vessel fed
 	sample   sample
+	bornMs   int64 // when its id was first shown
 	breaches []Defect
 }
 
@@ -42,13 +46,27 @@ func (g *grader) examine(t *track) {
 	} else if determinant == 0 || !t.clearsFloor(g.timeMs) {
 		t.breaches = append(t.breaches, BelowFloor)
 	}
-	if t.Flags&api.Coasting == 0 && slices.ContainsFunc(t.reports, func(r *report) bool { return g.isStale(r, t.region) }) {
+	if t.Flags&api.Coasting == 0 && slices.ContainsFunc(t.reports, g.isStale) {
 		t.breaches = append(t.breaches, StaleSource)
 	}
 	id, support := t.vote()
 	if v := g.vessel(id); v != nil && determinant > 0 {
 		t.vessel, t.support, t.sample = v, support, sampleOf(v.plane.Error(v.plane.Place(&t.State)))
 	}
+}
+
+func (t *track) isFlagged() bool { return t.Flags&warnings != 0 }
+func (t *track) misleads() bool  { return !t.isFlagged() && !t.sample.isInside() }
+
+// inflation is the greatest of any source that has weight.
+func (t *track) inflation() float64 {
+	most := 1.0
+	for i := range t.Sources {
+		if source := &t.Sources[i]; source.Weight > 0 {
+			most = max(most, source.Inflation)
+		}
+	}
+	return most
 }
 
 func (t *track) hasProperWeights() bool {
@@ -81,17 +99,12 @@ func (t *track) clearsFloor(timeMs int64) bool {
 }
 
 // isStale reports whether a source's label had a newer report that the picture was bound to use.
-// A label that is reused far away is not heard of again in this region.
-func (g *grader) isStale(r *report, regionID string) bool {
+func (g *grader) isStale(r *report) bool {
 	if r == nil {
 		return false
 	}
 	newest := r.label.newest(g.timeMs, g.timeMs+g.kind.boundMs)
-	if newest == nil || newest.timeMs <= r.timeMs {
-		return false
-	}
-	region, known := g.scorer.layout.RegionIndex(regionID)
-	return !known || g.scorer.layout.Regions[region].Hears(newest.Lat, newest.Lon)
+	return newest != nil && newest.timeMs > r.timeMs
 }
 
 // vote returns the vessel, or the clutter, that fed the greatest weight of the sources, and how

@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"coastpic/api"
-	"coastpic/internal/coast"
 	"coastpic/internal/trial/score/reference"
 	"coastpic/internal/trial/truth"
 )
@@ -16,20 +15,24 @@ type vessel struct {
 	reportedSinceMs int64  // 0 while no site reports it
 	lyingSinceMs    int64  // 0 while its broadcast is true
 	id              string // under which it has been shown since it was due
+	idBornMs        int64
+	pulledSinceMs   int64
+	mmsi            uint32 // the last that it broadcast
 }
 
 // vesselSecond is what is known of a vessel in the second in hand.
 type vesselSecond struct {
-	truth      *truth.Vessel // nil if it does not exist
-	plane      reference.Plane
-	reports    []*report
-	tracks     []*track // the main one first
-	strata     strataSet
-	reported   bool
-	due        bool
-	excused    bool   // a fault that touches it is too new
-	formerID   string // if it has just been renamed
-	references [ReferenceCount]sample
+	truth       *truth.Vessel // nil if it does not exist
+	plane       reference.Plane
+	reports     []*report
+	tracks      []*track // the main one first
+	strata      strataSet
+	reported    bool
+	due         bool
+	excused     bool   // a fault that touches it is too new
+	formerID    string // if it has just been renamed
+	renamedLate bool
+	references  [ReferenceCount]sample
 }
 
 func (v *vessel) begin(state *truth.Vessel) {
@@ -40,12 +43,15 @@ func (v *vessel) begin(state *truth.Vessel) {
 }
 
 // advance works out the vessel's circumstances, once it has its reports and tracks.
-func (v *vessel) advance(timeMs int64, layout *coast.Layout) {
+func (v *vessel) advance(timeMs int64) {
 	v.reportedSinceMs = since(v.reportedSinceMs, v.reported, timeMs)
 	v.due = v.reported && timeMs-v.reportedSinceMs >= dueAfterMs
 	v.lyingSinceMs = since(v.lyingSinceMs, v.truth.Strata&falseBroadcasts != 0, timeMs)
 	v.excused = v.lyingSinceMs != 0 && timeMs-v.lyingSinceMs < graceMs
-	v.strata = strataOf(v.truth, layout)
+	v.strata = strataOf(v.truth)
+	v.pulledSinceMs = since(v.pulledSinceMs, v.truth.Strata.Has(truth.Pulled), timeMs)
+	v.strata[Pulled] = v.pulledSinceMs != 0 && timeMs-v.pulledSinceMs >= graceMs
+	v.mmsi = cmp.Or(v.truth.MMSI, v.mmsi)
 	for _, r := range v.reports {
 		v.strata[Relayed] = v.strata[Relayed] || r.relayed
 		for _, fault := range r.label.site.truth.Faults {
@@ -54,11 +60,12 @@ func (v *vessel) advance(timeMs int64, layout *coast.Layout) {
 	}
 	// The main track is the best supported one. The nearest would flatter the service.
 	slices.SortStableFunc(v.tracks, func(a, b *track) int { return cmp.Compare(b.support, a.support) })
-	v.followID()
+	v.followID(timeMs)
 }
 
 func (v *vessel) noteFault(fault truth.Fault, timeMs int64) {
 	switch {
+	case fault.Kind.IsAttack(): // it leaves the site's other reports honest, and its victims have strata of their own
 	case timeMs < fault.FromMs:
 	case timeMs < fault.FromMs+graceMs:
 		v.excused = true
@@ -71,14 +78,15 @@ func (v *vessel) noteFault(fault truth.Fault, timeMs int64) {
 
 // followID notes a rename when none of a due vessel's tracks has the id that it had. The id is
 // forgotten only once nobody reports or shows the vessel.
-func (v *vessel) followID() {
+func (v *vessel) followID(timeMs int64) {
 	switch {
 	case len(v.tracks) == 0:
 		if !v.reported {
 			v.id = ""
 		}
 	case v.due && !slices.ContainsFunc(v.tracks, func(t *track) bool { return t.ID == v.id }):
-		v.formerID, v.id = v.id, v.tracks[0].ID
+		v.renamedLate = v.id != "" && timeMs-v.idBornMs > youngMs
+		v.formerID, v.id, v.idBornMs = v.id, v.tracks[0].ID, v.tracks[0].bornMs
 	}
 }
 

@@ -15,7 +15,7 @@ import (
 // A service that is fed overconfident reports cannot be blamed for its own overconfidence, and one
 // that is fed timid reports passes too easily. So both sides are bounded.
 func TestHonestSitesAreConsistent(t *testing.T) {
-	for name, durationS := range map[string]int{"bay": 100, "strait": 20, "solent": 600, "antimeridian": 100, "foreign-trackers": 100} {
+	for name, durationS := range map[string]int{"bay": 100, "strait": 20, "solent": 600, "antimeridian": 100, "foreign-trackers": 100, "small+makes+labels": 200} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			groups := tallyByKind(finish(t, load(t, name, durationS), simulate.Options{Seed: 11}))

@@ -21,7 +21,7 @@ func report(t *tracker.Track, chart plane.Chart, exact bool) api.Report {
 		State: api.State{Lat: lat, Lon: lon, Ve: velocity.X, Vn: velocity.Y, Cov: [10]float64{
 			c.PP.XX, c.PP.XY, c.PV.XX, c.PV.XY, c.PP.YY, c.PV.YX, c.PV.YY, c.VV.XX, c.VV.XY, c.VV.YY,
 		}},
-		Existence: existence, MMSI: t.MMSI, Particulars: t.Particulars,
+		Existence: existence, MMSI: t.MMSI, Particulars: t.Particulars, HeadingDeg: t.HeadingDeg, Status: t.Status,
 	}
 }
 

@@ -28,13 +28,15 @@ type mast struct {
 // is how sites share a feed without sharing any state.
 type sensor struct {
 	mast
-	random       chance.Stream
-	rangeSigmaM  float64
-	bearingSigma float64 // radians
-	viewCosine   float64
-	shadows      []shadow
-	patches      []patch
-	detections   []tracker.Detection
+	random                 chance.Stream
+	rangeSigmaM            float64
+	bearingSigma           float64 // radians
+	rangeBias, bearingBias float64 // in sigmas of a detection
+	viewCosine             float64
+	shadows                []shadow
+	patches                []patch
+	echoes                 *echoes // nil where vessels are points
+	detections             []tracker.Detection
 }
 
 // shadow is a sector in which something hides all that is beyond it.
@@ -50,8 +52,8 @@ type patch struct {
 	looksLeft int
 }
 
-func newSensor(m mast, seed uint64) *sensor {
-	random := chance.New(seed, "sensor", m.index)
+func newSensor(m mast, r *run) *sensor {
+	random := chance.New(r.Seed, "sensor", m.index)
 	s := &sensor{
 		mast: m, random: random, patches: make([]patch, m.model.Patches),
 		rangeSigmaM:  random.In(m.model.RangeSigmaM),
@@ -60,7 +62,12 @@ func newSensor(m mast, seed uint64) *sensor {
 	}
 	for range m.model.Shadows {
 		towards, _ := s.somewhere().Minus(m.at).Polar()
-		s.shadows = append(s.shadows, shadow{towards, math.Cos(random.Between(1, 4) * plane.Radian), m.rangeM * random.Between(0.1, 0.5)})
+		s.shadows = append(s.shadows, shadow{towards, math.Cos(random.In(m.model.ShadowDeg) * plane.Radian), m.rangeM * random.Between(0.1, 0.5)})
+	}
+	bias := chance.New(r.Seed, "alignment", m.index).Scatter(m.model.Misalignment)
+	s.rangeBias, s.bearingBias = bias.X, bias.Y
+	if r.scenario.Hulls.Real {
+		s.echoes = newEchoes(m, r.Seed)
 	}
 	return s
 }
@@ -97,30 +104,47 @@ func (s *sensor) hidden(sight plane.Vector, rangeM float64) bool {
 func (s *sensor) look(w *world.World, timeMs int64) []tracker.Detection {
 	s.detections = s.detections[:0]
 	for v := range w.Near(s.at, s.rangeM) {
-		sight, rangeM := v.Ago(w.NowMs - timeMs).Position.Minus(s.at).Polar()
-		if !s.hidden(sight, rangeM) && s.notices(rangeM) {
-			s.detect(sight, rangeM, v.Size, v.ID)
+		centre := v.Ago(w.NowMs - timeMs).Position
+		sight, rangeM := centre.Minus(s.at).Polar()
+		switch {
+		case s.hidden(sight, rangeM) || v.Strata.Has(truth.Stealthy):
+		case s.echoes != nil:
+			s.echoes.add(v, centre, timeMs)
+		case s.notices(rangeM):
+			s.detect(sight, rangeM, tracker.Detection{Size: v.Size, Vessel: v.ID})
 		}
+	}
+	if s.echoes != nil {
+		s.detectEchoes(timeMs)
 	}
 	s.addClutter()
 	return s.detections
 }
 
-func (s *sensor) detect(sight plane.Vector, rangeM, size float64, vessel int32) {
+func (s *sensor) detectEchoes(timeMs int64) {
+	for _, d := range s.echoes.resolve(timeMs) {
+		// A small boat is lost in the sea's own echo well within the nominal range, and a ship is not.
+		reach := min(0.5+math.Exp(d.Size)/40, 1.3)
+		if sight, rangeM := d.Position.Minus(s.at).Polar(); s.notices(rangeM / reach) {
+			s.detect(sight, rangeM, d)
+		}
+	}
+}
+
+// detect measures something, with the sensor's errors.
+func (s *sensor) detect(sight plane.Vector, rangeM float64, d tracker.Detection) {
 	alongM, acrossM := s.sigmas(rangeM)
-	measured, _ := sight.Times(rangeM).Plus(sight.Right().Times(acrossM * s.random.NormFloat64())).Polar()
-	s.detections = append(s.detections, tracker.Detection{
-		Position: s.at.Plus(measured.Times(rangeM + alongM*s.random.NormFloat64())),
-		Size:     size + s.model.SizeSigma*s.random.NormFloat64(),
-		Vessel:   vessel,
-	})
+	measured, _ := sight.Times(rangeM).Plus(sight.Right().Times(acrossM * (s.bearingBias + s.random.NormFloat64()))).Polar()
+	d.Position = s.at.Plus(measured.Times(rangeM + alongM*(s.rangeBias+s.random.NormFloat64())))
+	d.Size += s.model.SizeSigma * s.random.NormFloat64()
+	s.detections = append(s.detections, d)
 }
 
 func (s *sensor) addClutter() {
 	const patchDetection, boatSize = 0.65, 2.3
 	show := func(at plane.Vector) {
 		sight, rangeM := at.Minus(s.at).Polar()
-		s.detect(sight, rangeM, boatSize, truth.Clutter)
+		s.detect(sight, rangeM, tracker.Detection{Size: boatSize, Vessel: truth.Clutter})
 	}
 	for range s.model.FalseAlarms {
 		show(s.somewhere())

@@ -20,8 +20,15 @@ func small(t *testing.T, variants string) scenario.Scenario {
 }
 
 func TestARunDependsOnItsSeedAndNotOnItsWorkers(t *testing.T) {
-	t.Parallel()
-	s := small(t, "+foreign")
+	for _, variants := range []string{"+foreign", "+real"} {
+		t.Run(variants, func(t *testing.T) {
+			t.Parallel()
+			checkDependsOnSeedAlone(t, small(t, variants))
+		})
+	}
+}
+
+func checkDependsOnSeedAlone(t *testing.T, s scenario.Scenario) {
 	one := finish(t, s, simulate.Options{Seed: 1, Workers: 1})
 	if !reflect.DeepEqual(one, finish(t, s, simulate.Options{Seed: 1, Workers: 7})) {
 		t.Error("seven workers gave another run than one")

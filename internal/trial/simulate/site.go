@@ -15,14 +15,15 @@ import (
 // site is one site at work. Its times are milliseconds from the start of the run.
 type site struct {
 	plan
-	run      *run
-	sensor   *sensor
-	tracker  *tracker.Tracker  // for a radar or camera
-	receiver *tracker.Receiver // or for broadcasts
-	relay    *tracker.Relay    // nil outside loops
-	from     *site             // whose tracks it relays
-	labels   *labeller
-	link     *link // nil if it is simulated only for its loop's sake
+	run        *run
+	sensor     *sensor
+	tracker    *tracker.Tracker  // for a radar or camera
+	receiver   *tracker.Receiver // or for broadcasts
+	relay      *tracker.Relay    // nil outside loops
+	from       *site             // whose tracks it relays
+	labels     *labeller
+	correlator *correlator // nil unless it is a radar that passes on MMSIs
+	link       *link       // nil if it is simulated only for its loop's sake
 
 	lastLookMs, nextLookMs int64
 	nextScanMs, scanMs     int64
@@ -40,9 +41,9 @@ type snapshot struct {
 
 func newSite(p plan, r *run) *site {
 	random := chance.New(r.Seed, "site", p.index)
-	s := &site{plan: p, run: r, sensor: newSensor(p.mast, r.Seed), lastLookMs: math.MinInt64}
+	s := &site{plan: p, run: r, sensor: newSensor(p.mast, r), lastLookMs: math.MinInt64}
 	s.nextLookMs = 1 - warmUpMs + p.mast.phaseMs
-	s.nextScanMs, s.scanMs = 1-warmUpMs+random.Int64N(1000), 1000
+	s.nextScanMs, s.scanMs = 1-warmUpMs+random.Int64N(1000), cmp.Or(p.habit.ScanMs, 1000)
 	if p.habit.ScanEachLook {
 		s.nextScanMs, s.scanMs = s.nextLookMs, p.mast.lookMs
 	}
@@ -53,7 +54,7 @@ func newSite(p plan, r *run) *site {
 		alongM, acrossM := s.sensor.sigmas(p.mast.rangeM)
 		s.tracker = tracker.New(tracker.Tuning{
 			Noise: s.sensor.noise, SizeSigma: p.mast.model.SizeSigma, CellM: max(200, 3*max(alongM, acrossM)),
-			ProcessNoise: processNoise, AlphaBeta: p.habit.AlphaBeta,
+			ProcessNoise: processNoise, Habit: p.habit,
 		})
 	}
 	if p.loop != nil {
@@ -62,7 +63,7 @@ func newSite(p plan, r *run) *site {
 			Seed: random.Uint64(), LoopSites: len(p.loop), Select: random.Happens(selectShare), BothShare: r.scenario.Relays.BothShare,
 		}
 	}
-	s.labels = newLabeller(p.habit, p.mast.kind, random)
+	s.labels, s.correlator = newLabeller(p, r, random), newCorrelator(p, r)
 	return s
 }
 
@@ -102,6 +103,12 @@ func (s *site) scan(w *world.World, timeMs int64) {
 		scan.Tracks[i] = report(t, w.Chart, s.run.scenario.FullPrecision)
 		scan.Tracks[i].Label = s.labels.of(t.ID, timeMs)
 		scan.Tracks[i].Existence = cmp.Or(s.habit.Existence, scan.Tracks[i].Existence)
+		if s.habit.SaysSeen && t.SeenMs < timeMs {
+			scan.Tracks[i].SeenMs = stampMs - (timeMs - t.SeenMs)
+		}
+	}
+	if s.correlator != nil {
+		s.correlator.pin(scan.Tracks, s.latest, w, s.mast)
 	}
 	s.labels.retire(timeMs)
 	s.link.send(scan, s.run.StartMs+timeMs)

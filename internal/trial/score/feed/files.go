@@ -16,8 +16,8 @@ import (
 // settledAfterMs is when the contract says that a second's final is out.
 const settledAfterMs = 12_000
 
-// Paths names the files of one run: two from `coastpic simulate`, and two from `coastpic fuse`.
-type Paths struct{ Truth, Recording, Verdicts, Pictures string }
+// Paths names the files of one run: three from `coastpic simulate`, and two from `coastpic fuse`.
+type Paths struct{ Coast, Truth, Recording, Verdicts, Pictures string }
 
 // Files scores a run from its files, reading all four in step. It calls onSecond as it passes each second.
 func Files(ctx context.Context, layout *coast.Layout, paths Paths, options score.Options, onSecond func()) (*score.Result, error) {

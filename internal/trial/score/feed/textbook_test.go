@@ -27,7 +27,7 @@ func TestTextbookSites(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			for _, miss := range must(Simulated(t.Context(), b.start(1), score.Options{}, func() {})).Misses() {
-				t.Errorf("%s: %s is %.4g, against a limit of %g", miss.Revision, miss.Measure, miss.Value, miss.Limit)
+				t.Errorf("%s: %s is %.4g, against a limit of %g", miss.Revision, miss.Name, miss.Value, miss.Limit)
 			}
 		})
 	}

@@ -36,6 +36,6 @@ func WritePage(w io.Writer, runs []*score.Result) error {
 	pooled := score.Pool(runs)
 	return page.Execute(w, map[string]any{
 		"Pooled": pooled, "Misses": misses, "Plots": plots, "Examples": exampleGroups(runs),
-		"Tables": append([]table{limitsTable(runs)}, detailTables(pooled)...),
+		"Tables": append([]table{limitsTable(Sheets(runs))}, detailTables(pooled)...),
 	})
 }

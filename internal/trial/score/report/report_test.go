@@ -16,7 +16,7 @@ func sparseRun() *score.Result {
 		Name: "final", Breaches: map[score.Defect]int{score.BelowFloor: 3},
 		Timeline: []score.Moment{
 			{Missed: nothing, Service: score.Glimpse{PositionANEES: nothing}},
-			{Service: score.Glimpse{PositionANEES: 0.5, MedianAreaM2: 700}, Naive: score.Glimpse{PositionANEES: score.Figure(math.Inf(1))}},
+			{Service: score.Glimpse{PositionANEES: 0.5, AreaM2: 700}, Naive: score.Glimpse{PositionANEES: score.Figure(math.Inf(1))}},
 		},
 		Examples: map[score.Defect][]score.Example{score.Missed: {{Subject: "vessel 1", Text: "radar/<script>"}}},
 	}
@@ -47,5 +47,21 @@ func TestThePageIsSafeAndHasOnlyNumbersInItsPlots(t *testing.T) {
 	}
 	if err := xml.Unmarshal([]byte(EchoPlot(sparseRun().Revisions[0])), new(struct{})); err != nil {
 		t.Errorf("the plot is not well-formed: %v", err)
+	}
+}
+
+func TestTheWorstSeedStandsBesideTheBaselines(t *testing.T) {
+	inside := score.Measure{Name: "inside", Short: "in", Unit: score.Share, AtLeast: true}
+	sheet := func(value float64) score.Sheet {
+		return score.Sheet{Scenario: "bay", Checks: []score.Check{inside.Check("final", value, 0.99)}}
+	}
+	for want, got := range map[string]string{
+		"| inside | ≥ 99% | 99.20% | **98.00%** |": Worst([]score.Sheet{sheet(1), sheet(0.992)}, []score.Sheet{sheet(0.98), sheet(1)}),
+		"| inside | ≥ 99% | **-** |":               Worst([]score.Sheet{sheet(0.5), sheet(math.NaN())}, nil),
+		"final, seed 0  *98.00%":                   Terse([]score.Sheet{sheet(0.98)}),
+	} {
+		if !strings.Contains(got, want) {
+			t.Errorf("%q is not in\n%s", want, got)
+		}
 	}
 }

@@ -4,6 +4,7 @@ package report
 import (
 	"fmt"
 	"math"
+	"slices"
 	"strconv"
 
 	"coastpic/internal/trial/score"
@@ -29,88 +30,41 @@ func (t *table) add(texts ...string) {
 	t.Rows = append(t.Rows, row)
 }
 
-// limitsTable has a row for each limit and a column for each run. A limit is met only if every run meets it.
-func limitsTable(runs []*score.Result) table {
-	t := table{Title: "Limits", Columns: []string{"", "limit"}}
-	checks := make([][]score.Check, len(runs))
-	for i, run := range runs {
-		t.Columns = append(t.Columns, fmt.Sprintf("seed %d", run.Seed))
-		checks[i] = run.Checks()
-	}
-	t.Columns = append(t.Columns, "")
-	for k, first := range checks[0] {
-		row := []cell{{Text: checkName(first)}, {Text: limitText(first)}}
-		verdict := cell{Text: "met"}
-		for i := range runs {
-			check := checks[i][k]
-			row = append(row, cell{Text: valueText(check), Missed: !check.Met})
-			if !check.Met {
-				verdict = cell{Text: "MISSED", Missed: true}
-			}
-		}
-		t.Rows = append(t.Rows, append(row, verdict))
-	}
-	return t
-}
-
-func checkName(check score.Check) string {
-	if check.Revision == "" {
-		return check.Measure
-	}
-	return check.Revision + ": " + check.Measure
-}
-
-func limitText(check score.Check) string {
-	limit, suffix := float64(check.Limit), ""
-	if check.Unit == score.Share {
-		limit, suffix = 100*limit, "%"
-	}
-	if check.AtLeast {
-		return fmt.Sprintf("≥ %.4g%s", limit, suffix)
-	}
-	return fmt.Sprintf("≤ %.4g%s", limit, suffix)
-}
-
-func valueText(check score.Check) string {
-	text := number(float64(check.Value), 3)
-	switch check.Unit {
-	case score.Share:
-		text = percent(float64(check.Value))
-	case score.Count:
-		text = number(float64(check.Value), 0)
-	case score.Ratio:
-	}
-	if check.Where != "" && !check.Met {
-		return fmt.Sprintf("(%s) %s", check.Where, text)
-	}
-	return text
-}
-
 // detailTables show the runs put together.
 func detailTables(pooled *score.Result) (tables []table) {
 	for _, revision := range pooled.Revisions {
-		tables = append(tables, strataTable(revision, pooled.Faulty), referencesTable(revision, pooled.Faulty))
+		tables = append(tables, strataTable(revision), referencesTable(revision, pooled.Troubles.Lies()), existenceTable(revision))
 	}
 	return append(tables, flagsTable(pooled))
 }
 
-func strataTable(revision *score.Revision, faulty bool) table {
+func strataTable(revision *score.Revision) table {
 	t := table{Title: "Strata, " + revision.Name, Columns: []string{
-		"", "due", "ANEES", "4-D", "in 99%", "RMSE m", "× oracle", "area m²", "× oracle", "oracle ANEES", "4-D", "missed", "doubled", "ids/h",
+		"", "due", "ANEES", "4-D", "in 99%", "gross", "RMSE m", "× oracle", "area m²", "× oracle", "oracle ANEES",
+		"missed", "doubled", "wrong MMSI", "flagged", "ambiguous", "ids/h", "late",
 	}}
 	for s := range revision.Strata {
 		tally := &revision.Strata[s]
-		oracle := &tally.Against[score.Oracle]
-		if faulty {
-			oracle = tally.InformedOracle()
-		}
+		oracle := tally.InformedOracle()
 		if tally.Due > 0 {
 			t.add(tally.Stratum, strconv.Itoa(tally.Due),
 				number(tally.Tracks.PositionANEES(), 2), number(tally.Tracks.StateANEES(), 2), percent(tally.Tracks.Coverage()),
-				number(oracle.Service.RMSEM(), 2), number(oracle.RMSERatio(), 3),
-				number(oracle.Service.MedianAreaM2(), 0), number(oracle.AreaRatio(), 2),
-				number(oracle.Reference.PositionANEES(), 2), number(oracle.Reference.StateANEES(), 2),
-				percent(tally.Share(tally.Missed)), percent(tally.Share(tally.Doubled)), number(tally.RenamesPerHour(), 2))
+				strconv.Itoa(tally.Tracks.Gross), number(oracle.Service.RMSEM(), 2), number(oracle.RMSERatio(), 3),
+				number(oracle.Service.AreaM2(), 0), number(oracle.AreaRatio(), 2), number(oracle.Reference.PositionANEES(), 2),
+				percent(tally.Share(tally.Missed)), percent(tally.Share(tally.Doubled)), percent(tally.Share(tally.WrongMMSI)),
+				percent(tally.Share(tally.Flagged)), percent(tally.Share(tally.Ambiguous)),
+				number(tally.PerHour(tally.Renamed), 2), number(tally.PerHour(tally.RenamedLate), 2))
+		}
+	}
+	return t
+}
+
+func existenceTable(revision *score.Revision) table {
+	t := table{Title: "Existence, " + revision.Name, Columns: []string{"", "tracks", "stated", "real"}}
+	edges := slices.Concat([]float64{0}, score.ExistenceEdges[:], []float64{1})
+	for i, band := range revision.Existence {
+		if tracks := float64(band.Tracks); tracks > 0 {
+			t.add(fmt.Sprintf("%g to %g", edges[i], edges[i+1]), strconv.Itoa(band.Tracks), percent(band.Stated/tracks), percent(float64(band.Real)/tracks))
 		}
 	}
 	return t
@@ -123,7 +77,7 @@ func referencesTable(revision *score.Revision, faulty bool) table {
 	all, hardest := &revision.Strata[score.All], &revision.Strata[score.DarkInStrait]
 	add := func(name string, a, inStrait *score.Accuracy, gospaM float64) {
 		t.add(name, number(a.PositionANEES(), 2), number(a.StateANEES(), 2), percent(a.Coverage()),
-			number(a.RMSEM(), 2), number(a.MedianAreaM2(), 0), number(inStrait.RMSEM(), 2), number(gospaM, 1))
+			number(a.RMSEM(), 2), number(a.AreaM2(), 0), number(inStrait.RMSEM(), 2), number(gospaM, 1))
 	}
 	add("coastpic, doubles too", &all.Tracks, &hardest.Tracks, revision.GOSPA.PerVesselM())
 	add("coastpic", &all.Against[score.Oracle].Service, &hardest.Against[score.Oracle].Service, math.NaN())

@@ -8,8 +8,7 @@ import (
 	"coastpic/internal/trial/score"
 )
 
-// Text returns the tables for runs of one scenario: their examples if they have any, the details
-// unless it is to be brief, and last the limits.
+// Text returns the tables for runs of one scenario: the details unless it is to be brief, and last the limits.
 func Text(runs []*score.Result, brief bool) string {
 	pooled := score.Pool(runs)
 	all := &pooled.Revisions[0].Strata[score.All]
@@ -17,16 +16,23 @@ func Text(runs []*score.Result, brief bool) string {
 	if all.Excused > 0 {
 		parts[0] += fmt.Sprintf("%d more are left out, within 20 s of the start of a fault\n", all.Excused)
 	}
-	for _, group := range exampleGroups(runs) {
-		parts = append(parts, fmt.Sprintf("=== %s\n%s\n", group.Title, group.Text))
-	}
 	if !brief {
 		for _, t := range detailTables(pooled) {
 			parts = append(parts, t.text())
 		}
 	}
-	limits := limitsTable(runs)
-	return strings.Join(append(parts, limits.text()), "\n")
+	return strings.Join(append(parts, Limits(Sheets(runs))), "\n")
+}
+
+// Examples returns the cases that the runs described, of the groups whose titles hold some words.
+func Examples(runs []*score.Result, words string) string {
+	var out strings.Builder
+	for _, group := range exampleGroups(runs) {
+		if strings.Contains(group.Title, words) {
+			fmt.Fprintf(&out, "=== %s\n%s\n\n", group.Title, group.Text)
+		}
+	}
+	return out.String()
 }
 
 // text aligns the first column to the left and the others to the right.
@@ -62,6 +68,10 @@ type exampleGroup struct{ Title, Text string }
 func exampleGroups(runs []*score.Result) (groups []exampleGroup) {
 	for _, run := range runs {
 		for _, revision := range run.Revisions {
+			if len(revision.Followed) > 0 {
+				title := fmt.Sprintf("seed %d, %s: followed", run.Seed, revision.Name)
+				groups = append(groups, exampleGroup{title, strings.Join(revision.Followed, "\n\n")})
+			}
 			for _, defect := range score.Defects {
 				var cases []string
 				for _, example := range revision.Examples[defect] {

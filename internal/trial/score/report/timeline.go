@@ -33,8 +33,8 @@ func timelinePlots(timeline []score.Moment) []plot {
 }
 
 func claimPlot(timeline []score.Moment) plot {
-	return plot{title: "Stated uncertainty: median sigma, m", lines: estimatorLines(timeline, func(g score.Glimpse) float64 {
-		return math.Sqrt(float64(g.MedianAreaM2) / (math.Pi * reference.ChiSquare99))
+	return plot{title: "Stated uncertainty: mean sigma, m", lines: estimatorLines(timeline, func(g score.Glimpse) float64 {
+		return math.Sqrt(float64(g.AreaM2) / (math.Pi * reference.ChiSquare99))
 	})}
 }
 

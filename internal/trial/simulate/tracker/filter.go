@@ -1,6 +1,9 @@
 package tracker
 
-import "coastpic/internal/trial/simulate/plane"
+import (
+	"coastpic/internal/trial/simulate/plane"
+	"coastpic/internal/trial/truth"
+)
 
 // filter is one track inside a Tracker.
 type filter struct {
@@ -8,8 +11,11 @@ type filter struct {
 	id        uint64
 	score     float64
 	confirmed bool
+	seenMs    int64
+	misses    int     // in a row
 	hits      float64 // counted up to the length of its memory for size
 	size      float64
+	spreadM   float64
 
 	trend     plane.Vector // a fading mean of its innovations, which a turn pulls away from zero
 	manoeuvre float64      // a factor on its process noise
@@ -26,6 +32,19 @@ type filter struct {
 type feeder struct {
 	vessel int32
 	share  float64
+	Echo   // that of its last detection, but with a fading mean of their offsets
+}
+
+func (f *feeder) feed(d Detection) {
+	const offsetGain = 0.4 // about a filter's own
+	d.Offset = f.Offset.Plus(d.Offset.Minus(f.Offset).Times(offsetGain))
+	f.share, f.Echo = f.share+feederGain, d.Echo
+}
+
+func (f *feeder) origin() truth.Origin {
+	return truth.Origin{
+		Vessel: f.vessel, OffsetM: [2]float64{f.Offset.X, f.Offset.Y}, Part: f.Part, Merged: f.Merged, Multipath: f.Multipath,
+	}
 }
 
 const (
@@ -34,16 +53,25 @@ const (
 )
 
 // take updates the filter with a detection.
-func (f *filter) take(d Detection) {
+func (f *filter) take(d Detection, timeMs int64) {
 	const sizeMemory = 10
 	innovation := d.Position.Minus(f.Position)
 	f.Update(innovation, f.inverse)
 	f.adapt(innovation)
 	f.hits = min(f.hits+1, sizeMemory)
 	f.size += (d.Size - f.size) / f.hits
+	f.spreadM += (d.SpreadM - f.spreadM) / f.hits
 	f.score = min(f.score+hitScore, topScore)
 	f.confirmed = f.confirmed || f.score > confirmScore
-	f.credit(d.Vessel)
+	f.seenMs, f.misses = timeMs, 0
+	f.credit(d)
+}
+
+// miss notes a look without a detection. A confirmed track loses nothing by the first few.
+func (f *filter) miss(coastLooks int) {
+	if f.misses++; f.misses > coastLooks || !f.confirmed {
+		f.score += missScore
+	}
 }
 
 // adapt raises the process noise while the innovations lean one way.
@@ -54,18 +82,18 @@ func (f *filter) adapt(innovation plane.Vector) {
 	f.manoeuvre = min(max(1+lean-usual, 1), most)
 }
 
-func (f *filter) credit(vessel int32) {
+func (f *filter) credit(d Detection) {
 	first, second := &f.feeders[0], &f.feeders[1]
 	first.share *= 1 - feederGain
 	second.share *= 1 - feederGain
-	switch vessel {
+	switch d.Vessel {
 	case first.vessel:
-		first.share += feederGain
+		first.feed(d)
 	case second.vessel:
-		second.share += feederGain
+		second.feed(d)
 	default:
 		if second.share < feederGain {
-			*second = feeder{vessel, feederGain}
+			*second = feeder{d.Vessel, feederGain, d.Echo}
 		}
 	}
 	if second.share > first.share {

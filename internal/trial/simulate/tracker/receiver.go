@@ -75,7 +75,11 @@ func (r *Receiver) forget(i int) {
 }
 
 func (r *Receiver) reckon(c *contact, timeMs int64) Track {
-	const existence, swingM, swingMps = 0.99, 4.0, 0.07
+	const existence = 0.99
+	swingM, swingMps := 4.0, 0.07 // in a minute
+	if c.message.Anchored {
+		swingM, swingMps = 12, 0.2
+	}
 	e := plane.Estimate{Motion: c.message.Motion, Cov: plane.Blocks{
 		PP: plane.Round(world.FixSigmaM * world.FixSigmaM),
 		VV: plane.Round(world.FixSigmaMps * world.FixSigmaMps),
@@ -89,9 +93,11 @@ func (r *Receiver) reckon(c *contact, timeMs int64) Track {
 	} else {
 		e.Predict(ageS, processNoise(e.Velocity).Times(r.ProcessNoise*reckoning(ageS)))
 	}
+	antenna := c.vessel.Antenna()
 	return Track{
-		Estimate: e, ID: c.id, Existence: existence, MMSI: c.message.MMSI, Particulars: c.vessel.Particulars,
-		Origin: truth.Origin{Vessel: c.vessel.ID, Spoofed: c.message.Spoofed},
+		Estimate: e, ID: c.id, Existence: existence, SeenMs: c.message.AtMs,
+		Identity: Identity{c.message.MMSI, c.vessel.Particulars, c.message.HeadingDeg, c.message.Status},
+		Origin:   truth.Origin{Vessel: c.vessel.ID, Spoofed: c.message.Spoofed, OffsetM: [2]float64{antenna.X, antenna.Y}},
 	}
 }
 

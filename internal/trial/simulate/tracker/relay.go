@@ -119,8 +119,9 @@ func (r *Relay) combine(mine, other *Track, overcount float64) {
 		return
 	}
 	inherit(mine, other, weight)
+	mine.SeenMs = max(mine.SeenMs, other.SeenMs)
 	if mine.MMSI == 0 {
-		mine.MMSI, mine.Particulars = other.MMSI, other.Particulars
+		mine.Identity = other.Identity
 	}
 }
 
@@ -129,8 +130,11 @@ func (r *Relay) combine(mine, other *Track, overcount float64) {
 func inherit(mine, other *Track, weight float64) {
 	mine.Origin.Relayed = true
 	ours, theirs := (1-weight)*mine.lead, weight*other.lead
-	if mine.Origin == other.Origin {
+	if mine.Origin.Vessel == other.Origin.Vessel && mine.Origin.Spoofed == other.Origin.Spoofed {
 		mine.lead = ours + theirs
+		for axis, offsetM := range other.Origin.OffsetM {
+			mine.Origin.OffsetM[axis] += weight * (offsetM - mine.Origin.OffsetM[axis])
+		}
 		return
 	}
 	if mine.lead = math.Abs(ours - theirs); theirs > ours {

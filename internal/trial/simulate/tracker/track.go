@@ -15,14 +15,22 @@ import (
 // Track is what a site believes about one vessel.
 type Track struct {
 	plane.Estimate
-	ID          uint64 // stays with the track; its label may not
-	Existence   float64
-	MMSI        uint32
-	Particulars *api.Particulars
-	Origin      truth.Origin // without its label
+	ID        uint64 // stays with the track; its label may not
+	Existence float64
+	SeenMs    int64 // when a sensor last measured it
+	Identity
+	Origin truth.Origin // without its label
 
 	hops int     // how many more relays may pass it on
 	lead float64 // the share of its information that is from Origin, less the share that is not
+}
+
+// Identity is what a broadcast says of a vessel, besides where it is.
+type Identity struct {
+	MMSI        uint32
+	Particulars *api.Particulars
+	HeadingDeg  api.Optional[float64]
+	Status      api.Optional[uint8]
 }
 
 // processNoise is the density of the acceleration that trackers allow for, in m²/s³. A vessel under

@@ -1,9 +1,11 @@
 package tracker
 
 import (
+	"cmp"
 	"math"
 	"slices"
 
+	"coastpic/internal/trial/scenario"
 	"coastpic/internal/trial/simulate/plane"
 	"coastpic/internal/trial/truth"
 )
@@ -13,6 +15,14 @@ type Detection struct {
 	Position plane.Vector
 	Size     float64 // the logarithm of its apparent length
 	Vessel   int32   // or truth.Clutter
+	SpreadM  float64 // how far its extent makes its position uncertain, besides the sensor's noise
+	Echo
+}
+
+// Echo is the truth of what part of a hull a detection or a track is of.
+type Echo struct {
+	Offset                  plane.Vector // from the hull's centre
+	Part, Merged, Multipath bool
 }
 
 // Tuning is what a tracker is told about its sensor, and how it is set up.
@@ -21,7 +31,7 @@ type Tuning struct {
 	SizeSigma    float64
 	CellM        float64 // about the width of a gate
 	ProcessNoise float64 // a factor on the usual
-	AlphaBeta    bool
+	Habit        scenario.Habit
 }
 
 // Tracker follows many vessels through a sensor's detections, each with a Kalman filter.
@@ -41,8 +51,10 @@ const (
 	hitScore, missScore                = 1.2, -1.5
 	lostScore, stillbornScore          = -1.5, -3.0
 
-	gate          = 16.0 // squared sigmas, which hold all but 0.03% of a track's own detections
-	birthSigmaMps = 5.0
+	hastyScore = -0.8 // at birth, so that a second detection confirms it
+
+	gate                         = 16.0 // squared sigmas, which hold all but 0.03% of a track's own detections
+	birthSigmaMps, hastySigmaMps = 5.0, 10.0
 )
 
 // New returns a tracker without tracks.
@@ -65,9 +77,9 @@ func (t *Tracker) Look(timeMs int64, detections []Detection) {
 	t.weighRivals(detections)
 	for i, d := range t.matching.otherOf {
 		if d == unmatched {
-			t.filters[i].score += missScore
+			t.filters[i].miss(t.tuning.Habit.CoastLooks)
 		} else {
-			t.filters[i].take(detections[d])
+			t.filters[i].take(detections[d], timeMs)
 		}
 	}
 	t.filters = slices.DeleteFunc(t.filters, func(f filter) bool {
@@ -81,7 +93,7 @@ func (t *Tracker) Look(timeMs int64, detections []Detection) {
 }
 
 func (t *Tracker) processNoise(f *filter) plane.Matrix {
-	if t.tuning.AlphaBeta {
+	if t.tuning.Habit.AlphaBeta {
 		const fixed = 0.4
 		return plane.Round(fixed * t.tuning.ProcessNoise)
 	}
@@ -91,7 +103,7 @@ func (t *Tracker) processNoise(f *filter) plane.Matrix {
 // noise is taken at the predicted position: at the measured one, it would favour the nearer errors.
 func (t *Tracker) noise(at plane.Vector) plane.Matrix {
 	noise := t.tuning.Noise(at)
-	if t.tuning.AlphaBeta {
+	if t.tuning.Habit.AlphaBeta {
 		return plane.Round(0.7 * (noise.XX + noise.YY))
 	}
 	return noise
@@ -101,7 +113,7 @@ func (t *Tracker) noise(at plane.Vector) plane.Matrix {
 func (t *Tracker) offerDetections(track int, detections []Detection) {
 	const tentativeCost = 4 // so that a newborn does not take an established track's detection
 	f := &t.filters[track]
-	spread := f.Cov.PP.Plus(t.noise(f.Position))
+	spread := f.Cov.PP.Plus(t.noise(f.Position)).Plus(plane.Round(f.spreadM * f.spreadM))
 	f.inverse = spread.Inverse()
 	base := math.Log(spread.Det())
 	if !f.confirmed {
@@ -138,13 +150,17 @@ func (t *Tracker) weighRivals(detections []Detection) {
 
 func (t *Tracker) start(d Detection) {
 	t.lastID++
+	score, sigmaMps := birthScore, birthSigmaMps
+	if t.tuning.Habit.Hasty {
+		score, sigmaMps = hastyScore, hastySigmaMps
+	}
 	t.filters = append(t.filters, filter{
 		Estimate: plane.Estimate{
 			Motion: plane.Motion{Position: d.Position},
-			Cov:    plane.Blocks{PP: t.noise(d.Position), VV: plane.Round(birthSigmaMps * birthSigmaMps)},
+			Cov:    plane.Blocks{PP: t.noise(d.Position).Plus(plane.Round(d.SpreadM * d.SpreadM)), VV: plane.Round(sigmaMps * sigmaMps)},
 		},
-		id: t.lastID, score: birthScore, hits: 1, size: d.Size, manoeuvre: 1,
-		feeders: [2]feeder{{d.Vessel, feederGain}, {truth.Clutter, 0}},
+		id: t.lastID, score: score, seenMs: t.timeMs, hits: 1, size: d.Size, spreadM: d.SpreadM, manoeuvre: 1,
+		feeders: [2]feeder{{d.Vessel, feederGain, d.Echo}, {vessel: truth.Clutter}},
 	})
 }
 
@@ -158,13 +174,23 @@ func (t *Tracker) Tracks(tracks []Track, timeMs int64) []Track {
 		e := f.Estimate
 		e.Predict(seconds(timeMs-t.timeMs), t.processNoise(f))
 		e.Cov.PP = e.Cov.PP.Plus(f.doubt)
-		if t.tuning.AlphaBeta {
-			e.Cov = plane.Blocks{PP: plane.Matrix{XX: e.Cov.PP.XX, YY: e.Cov.PP.YY}, VV: plane.Round(e.Cov.VV.XX)}
-		}
+		e.Cov = t.stated(e)
 		tracks = append(tracks, Track{
-			Estimate: e, ID: f.id, Existence: 1 / (1 + math.Exp(-f.score)),
-			Origin: truth.Origin{Vessel: f.feeders[0].vessel},
+			Estimate: e, ID: f.id, SeenMs: f.seenMs, Existence: 1 / (1 + math.Exp(-f.score)),
+			Origin: f.feeders[0].origin(),
 		})
 	}
 	return tracks
+}
+
+// stated returns the covariance that this make of tracker gives out for an estimate.
+func (t *Tracker) stated(e plane.Estimate) plane.Blocks {
+	habit, cov := &t.tuning.Habit, e.Cov
+	if habit.NominalCov {
+		cov.PP = cov.PP.Plus(t.tuning.Noise(e.Position))
+	}
+	if habit.AlphaBeta {
+		cov = plane.Blocks{PP: plane.Matrix{XX: cov.PP.XX, YY: cov.PP.YY}, VV: plane.Round(cov.VV.XX)}
+	}
+	return cov.Times(cmp.Or(habit.CovFactor, 1))
 }

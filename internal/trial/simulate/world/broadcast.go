@@ -3,6 +3,7 @@ package world
 import (
 	"math"
 
+	"coastpic/api"
 	"coastpic/internal/trial/scenario"
 	"coastpic/internal/trial/simulate/chance"
 	"coastpic/internal/trial/simulate/plane"
@@ -22,6 +23,11 @@ type Message struct {
 	MMSI    uint32 // 0 if the vessel has never broadcast
 	Moored  bool
 	Spoofed bool
+
+	// These come only from real hulls.
+	Anchored   bool
+	HeadingDeg api.Optional[float64]
+	Status     api.Optional[uint8]
 }
 
 // transponder sends a vessel's broadcasts.
@@ -88,6 +94,9 @@ func (t *transponder) send(v *Vessel, nowMs, agoMs int64) {
 	kept := math.Exp(-math.Abs(float64(atMs-v.Message.AtMs)) / 1000 / fixErrorLastsS)
 	t.fixError = t.fixError.Times(kept).Plus(t.random.Scatter(FixSigmaM * math.Sqrt(1-kept*kept)))
 	m := Message{Motion: v.Ago(agoMs), AtMs: atMs, MMSI: t.mmsiAt(atMs), Moored: v.moored, Spoofed: t.spoofsAt(atMs)}
+	if v.Hull != nil {
+		v.fromAntenna(&m)
+	}
 	m.Position = m.Position.Plus(t.fixError)
 	m.Velocity = m.Velocity.Plus(t.random.Scatter(FixSigmaMps))
 	if m.Spoofed {

@@ -10,8 +10,9 @@ const knotMps = 1852.0 / 3600
 
 // class is a type of vessel.
 type class struct {
-	shipType   uint32 // the AIS code
-	lengthM    scenario.Span
+	shipType   uint32        // the AIS code
+	lengthM    scenario.Span // as a point, when only its apparent size matters
+	hullM      scenario.Span // as a real hull, most often near the least
 	speedMps   scenario.Span
 	turnDegS   scenario.Span // at full helm
 	surgeMps2  float64       // how briskly it changes speed
@@ -21,13 +22,18 @@ type class struct {
 type span = scenario.Span
 
 var (
-	cargo     = class{shipType: 70, lengthM: span{80, 330}, speedMps: span{5, 9.5}, turnDegS: span{1.1, 1.6}, surgeMps2: 0.03}
-	tanker    = class{shipType: 80, lengthM: span{100, 280}, speedMps: span{4.5, 7.5}, turnDegS: span{1.0, 1.4}, surgeMps2: 0.02}
-	ferry     = class{shipType: 60, lengthM: span{40, 160}, speedMps: span{5, 10}, turnDegS: span{1.6, 2.5}, surgeMps2: 0.08}
-	tug       = class{shipType: 52, lengthM: span{18, 38}, speedMps: span{3, 5.5}, turnDegS: span{2.5, 4.5}, surgeMps2: 0.08}
-	fishing   = class{shipType: 30, lengthM: span{9, 35}, speedMps: span{1.5, 4.5}, turnDegS: span{2, 5}, surgeMps2: 0.06, smallCraft: true}
-	yacht     = class{shipType: 36, lengthM: span{8, 20}, speedMps: span{2, 4}, turnDegS: span{3, 6}, surgeMps2: 0.06, smallCraft: true}
-	fastCraft = class{shipType: 40, lengthM: span{10, 45}, speedMps: span{11, 19}, turnDegS: span{2.5, 4}, surgeMps2: 0.25}
+	cargo     = class{shipType: 70, lengthM: span{80, 330}, hullM: span{45, 400}, speedMps: span{5, 9.5}, turnDegS: span{1.1, 1.6}, surgeMps2: 0.03}
+	tanker    = class{shipType: 80, lengthM: span{100, 280}, hullM: span{55, 340}, speedMps: span{4.5, 7.5}, turnDegS: span{1.0, 1.4}, surgeMps2: 0.02}
+	ferry     = class{shipType: 60, lengthM: span{40, 160}, hullM: span{20, 200}, speedMps: span{5, 10}, turnDegS: span{1.6, 2.5}, surgeMps2: 0.08}
+	tug       = class{shipType: 52, lengthM: span{18, 38}, hullM: span{18, 38}, speedMps: span{3, 5.5}, turnDegS: span{2.5, 4.5}, surgeMps2: 0.08}
+	fishing   = class{shipType: 30, lengthM: span{9, 35}, hullM: span{6, 40}, speedMps: span{1.5, 4.5}, turnDegS: span{2, 5}, surgeMps2: 0.06, smallCraft: true}
+	yacht     = class{shipType: 36, lengthM: span{8, 20}, hullM: span{5, 22}, speedMps: span{2, 4}, turnDegS: span{3, 6}, surgeMps2: 0.06, smallCraft: true}
+	fastCraft = class{shipType: 40, lengthM: span{10, 45}, hullM: span{7, 45}, speedMps: span{11, 19}, turnDegS: span{2.5, 4}, surgeMps2: 0.25}
+
+	// These come only with real hulls.
+	pilotBoat = class{shipType: 50, lengthM: span{12, 20}, hullM: span{12, 20}}
+	skiff     = class{shipType: 37, lengthM: span{6, 14}, hullM: span{6, 14}, speedMps: span{18, 21}, turnDegS: span{6, 10}, surgeMps2: 0.8}
+	buoy      = class{lengthM: span{3, 5}, hullM: span{3, 5}}
 )
 
 var (

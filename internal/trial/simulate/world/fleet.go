@@ -40,7 +40,7 @@ type shipyard struct {
 }
 
 func (y shipyard) nextStream() chance.Stream {
-	return chance.New(y.seed, "vessel", len(y.world.vessels))
+	return y.world.nextStream()
 }
 
 // launchAtSea adds a vessel that stays between the local eastings or, if it is a ship, the lane's.
@@ -51,7 +51,9 @@ func (y shipyard) launchAtSea(local, lane span) {
 	if random.Happens(y.fleet.WeavingShare) {
 		p.weaveS = random.Between(30, 80)
 	}
-	y.world.add(p, c, y.fleet.DarkShare, random)
+	if launched := y.world.add(p, c, y.fleet.DarkShare, random); launched.Hull != nil && p.mooredForS > 0 {
+		y.world.dropAnchor(launched, p.motion.Position, random)
+	}
 }
 
 func (y shipyard) occupation(b, through beat) (class, voyage) {

@@ -66,6 +66,8 @@ func (p *pilot) steer(nowMs int64) (motion plane.Motion, moored, exists bool) {
 	return p.motion, p.mooredForS > 0, true
 }
 
+func (p *pilot) bearing() (radians float64, known bool) { return p.heading, p.mooredForS == 0 }
+
 // swing is a damped spring about the berth, which keeps the vessel within a few metres of it.
 func (p *pilot) swing() plane.Vector {
 	const damping, stiffness, gustMps = 0.15, 0.002, 0.025

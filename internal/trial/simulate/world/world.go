@@ -21,8 +21,11 @@ type World struct {
 	Sea            *Sea // nil where the vessels come from a recording
 	NowMs          int64
 
-	vessels []Vessel
-	strips  map[int][]*Vessel // those that exist, by their distance east
+	seed      uint64
+	hulls     scenario.Hulls
+	darkShare float64
+	vessels   []Vessel
+	strips    map[int][]*Vessel // those that exist, by their distance east
 }
 
 const stripM = 2000
@@ -32,7 +35,9 @@ type Vessel struct {
 	ID          int32
 	Size        float64 // the logarithm of its length
 	Particulars *api.Particulars
-	Message     Message // its latest broadcast, if it has a transponder
+	Message     Message      // its latest broadcast, if it has a transponder
+	Hull        *Hull        // nil if it is a point
+	Strata      truth.Strata // those that come of what it is, and not of where it is
 
 	before, now plane.Motion
 	courseRate  float64 // radians a second
@@ -50,25 +55,34 @@ type helm interface {
 
 // New returns a scenario's world as it is at a whole second.
 func New(s scenario.Scenario, seed uint64, nowMs int64) (*World, error) {
-	w := &World{NowMs: nowMs - 1000, strips: map[int][]*Vessel{}}
+	w := &World{NowMs: nowMs - 1000, seed: seed, hulls: s.Hulls, darkShare: s.Fleet.DarkShare, strips: map[int][]*Vessel{}}
 	if s.Recorded.Bounds == nil {
 		w.launchFleet(s, seed)
 	} else if err := w.replay(s, seed); err != nil {
 		return nil, err
 	}
+	w.addTraffic(s.Traffic)
 	w.deceive(s.Deceits, seed)
 	w.Step()
 	return w, nil
 }
 
-func (w *World) add(h helm, c class, darkShare float64, random chance.Stream) {
+// nextStream returns the random numbers of the next vessel to be added.
+func (w *World) nextStream() chance.Stream { return chance.New(w.seed, "vessel", len(w.vessels)) }
+
+// add returns the new vessel, which is valid until the next is added.
+func (w *World) add(h helm, c class, darkShare float64, random chance.Stream) *Vessel {
 	v := Vessel{ID: int32(len(w.vessels)), helm: h}
 	v.Particulars = c.particulars(random)
 	v.Size = math.Log(float64(v.Particulars.LengthM))
 	if !random.Happens(darkShare) {
 		v.transponder = newTransponder(v.ID, c.smallCraft, random)
 	}
+	if w.hulls.Real {
+		v.build(c, w.hulls, chance.New(w.seed, "hull", int(v.ID)))
+	}
 	w.vessels = append(w.vessels, v)
+	return &w.vessels[v.ID]
 }
 
 // Step moves everything on by a second.
@@ -88,6 +102,9 @@ func (w *World) Step() {
 			v.before = plane.Motion{Position: v.now.Position.Minus(v.now.Velocity), Velocity: v.now.Velocity}
 		}
 		v.followCourse()
+		if v.Hull != nil {
+			v.turnHull(existed)
+		}
 		if v.transponder != nil {
 			v.transponder.run(v, w.NowMs)
 		}
@@ -147,7 +164,10 @@ func (w *World) Truth() []truth.Vessel {
 
 func (w *World) truthOf(v *Vessel) truth.Vessel {
 	lat, lon, scale := w.Chart.Place(v.now.Position)
-	state := truth.Vessel{ID: v.ID, Lat: lat, Lon: lon, Ve: scale * v.now.Velocity.X, Vn: scale * v.now.Velocity.Y}
+	state := truth.Vessel{ID: v.ID, Lat: lat, Lon: lon, Ve: scale * v.now.Velocity.X, Vn: scale * v.now.Velocity.Y, Strata: v.Strata}
+	if v.Hull != nil {
+		state.Hull = v.Hull.truth()
+	}
 	mark := func(stratum truth.Strata, holds bool) {
 		if holds {
 			state.Strata |= stratum

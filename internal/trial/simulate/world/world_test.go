@@ -11,6 +11,7 @@ import (
 
 	"coastpic/internal/trial/scenario"
 	"coastpic/internal/trial/simulate/plane"
+	"coastpic/internal/trial/truth"
 )
 
 func open(t *testing.T, name string, change func(*scenario.Scenario)) *World {
@@ -124,5 +125,28 @@ func TestADirtyRecordingGivesASmoothWake(t *testing.T) {
 	}
 	if len(w.Truth()) != 0 {
 		t.Error("the vessel outlives its last fix")
+	}
+}
+
+func TestTrafficOfEveryKindStaysOnTheWaterAndMovesAsItsVelocitySays(t *testing.T) {
+	t.Parallel()
+	w := open(t, "harbour", asItIs)
+	var met truth.Strata
+	for second := range 1200 {
+		w.Step()
+		for i := range w.vessels {
+			v := &w.vessels[i]
+			met |= v.Strata
+			mean := v.now.Velocity.Plus(v.before.Velocity).Times(0.5)
+			if slipM := v.now.Position.Minus(v.before.Position).Minus(mean).Length(); slipM > 1 {
+				t.Fatalf("vessel %d (strata %b) jumps %.1f m after %d s", i, v.Strata, slipM, second)
+			}
+			if second%20 == 0 && w.Sea.inlandM(v.now.Position) > 0 {
+				t.Fatalf("vessel %d (strata %b) is aground after %d s", i, v.Strata, second)
+			}
+		}
+	}
+	if want := truth.Long | truth.Alongside | truth.Shadowing | truth.Weaving | truth.Anchored | truth.Fixed | truth.Misdescribed; met != want {
+		t.Errorf("the strata met are %b, not %b", met, want)
 	}
 }

@@ -1,0 +1,51 @@
+package main
+
+import (
+	"encoding/json"
+	"fmt"
+	"os"
+
+	"github.com/spf13/cobra"
+
+	"coastpic/internal/trial/score"
+	"coastpic/internal/trial/score/report"
+)
+
+func newScoreTableCommand() *cobra.Command {
+	var flags scoreFlags
+	cmd := &cobra.Command{
+		Use:   "table SCORES [BASELINE]",
+		Short: "Print the worst seed of each measure in Markdown, from files that score --json wrote",
+		Args:  cobra.RangeArgs(1, 2),
+		RunE: func(cmd *cobra.Command, paths []string) (err error) {
+			var sheets [2][]score.Sheet
+			for i, path := range paths {
+				if sheets[i], err = readSheets(path); err != nil {
+					return err
+				}
+			}
+			if _, err := fmt.Fprint(cmd.OutOrStdout(), report.Worst(sheets[0], sheets[1])); err != nil {
+				return err
+			}
+			return flags.verdict(sheets[0])
+		},
+	}
+	cmd.Flags().BoolVar(&flags.check, "check", false, "fail if any run of SCORES misses a limit")
+	return cmd
+}
+
+func readSheets(path string) (sheets []score.Sheet, err error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	for lines := json.NewDecoder(file); len(sheets) == 0 || lines.More(); {
+		var sheet score.Sheet
+		if err := lines.Decode(&sheet); err != nil {
+			return nil, fmt.Errorf("%s is not what `coastpic score --json` writes: %w", path, err)
+		}
+		sheets = append(sheets, sheet)
+	}
+	return sheets, nil
+}

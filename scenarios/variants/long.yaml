@@ -1,0 +1,2 @@
+about: The run lasts ten minutes.
+duration_s: 600

@@ -1,0 +1,2 @@
+about: Every trouble that honest sites and real ships bring, together.
+extends: traffic+labels+shadows
