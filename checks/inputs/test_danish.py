@@ -17,8 +17,8 @@ import pytest
 from pyais.constants import ShipType
 from running import Cluster, offset_m
 
-RECORDING = Path(os.environ.get("DANISH_AIS", "absent"))
-pytestmark = pytest.mark.skipif(not RECORDING.is_file(), reason="set DANISH_AIS to the recording")
+RECORDING = Path(os.environ.get("COASTPIC_RECORDINGS", "absent")) / "danish-ais/stream_example.txt"
+pytestmark = pytest.mark.skipif(not RECORDING.is_file(), reason="set COASTPIC_RECORDINGS to the folder of real recordings")
 
 KNOT = 1852 / 3600
 SITES = [f"ais-{n}" for n in range(5)]

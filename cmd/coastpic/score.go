@@ -28,16 +28,16 @@ type scoreCommand struct {
 	dir, pictures, verdicts string
 	scenario                scenarioFlags
 	options                 score.Options
-	only                    string
-	brief                   bool
+	brief, terse            bool
 	html, plot              string
 }
 
 // scoreFlags are those that scoring real recordings has too.
 type scoreFlags struct {
-	seeds              []uint
-	program            string
-	check, json, terse bool
+	seeds         []uint
+	program, only string
+	examples      int
+	check, json   bool
 }
 
 func (f *scoreFlags) addTo(cmd *cobra.Command) {
@@ -46,7 +46,8 @@ func (f *scoreFlags) addTo(cmd *cobra.Command) {
 	flags.StringVar(&f.program, "program", "", "score the fuse command of this other build's `file`")
 	flags.BoolVar(&f.check, "check", false, "fail if any run misses a limit")
 	flags.BoolVar(&f.json, "json", false, "print each run as a line of JSON, not tables")
-	flags.BoolVar(&f.terse, "terse", false, "print one line for each seed and revision")
+	flags.IntVar(&f.examples, "explain", 0, "describe `N` cases of each defect")
+	flags.StringVar(&f.only, "only", "", "describe only the cases whose heading holds these `words`")
 }
 
 // verdict is the command's error, if it is to check the limits and any is missed.
@@ -84,9 +85,8 @@ what "simulate" wrote there.`,
 	flags.StringVar(&s.dir, "dir", "", "the `folder` that simulate wrote")
 	flags.StringVar(&s.pictures, "pictures", "", "with --dir: the `file` of pictures that fuse wrote")
 	flags.StringVar(&s.verdicts, "verdicts", "", "with --dir: the `file` of verdicts that fuse wrote")
-	flags.IntVar(&s.options.Examples, "explain", 0, "describe the `N` worst cases of each defect")
 	flags.Int32SliceVar(&s.options.Follow, "follow", nil, "describe these `vessels` at every second")
-	flags.StringVar(&s.only, "only", "", "describe only the cases whose heading holds these `words`")
+	flags.BoolVar(&s.terse, "terse", false, "print one line for each seed and revision")
 	flags.Float64Var(&s.options.OracleNoise, "oracle-noise", score.OracleNoise, "the references' process noise, in m²/s³")
 	flags.BoolVar(&s.brief, "brief", false, "print only the limits; with --json, only the checks")
 	flags.StringVar(&s.html, "html", "", "write a report with plots to this `file`")
@@ -95,11 +95,12 @@ what "simulate" wrote there.`,
 	cmd.MarkFlagsMutuallyExclusive("scenario", "dir")
 	cmd.MarkFlagsMutuallyExclusive("program", "dir")
 	cmd.MarkFlagsRequiredTogether("dir", "pictures", "verdicts")
-	cmd.AddCommand(newScoreTableCommand())
+	cmd.AddCommand(newScoreRecordedCommand(), newScoreTableCommand())
 	root.AddCommand(cmd)
 }
 
 func (s *scoreCommand) run(cmd *cobra.Command) error {
+	s.options.Examples = s.examples
 	bar := newProgressBar("scoring", 0)
 	runs, err := s.measure(cmd.Context(), func() { _ = bar.Add(1) })
 	bar.Finish()

@@ -14,12 +14,10 @@ import (
 	"coastpic/api"
 	"coastpic/internal/coast"
 	"coastpic/internal/offline"
+	"coastpic/internal/trial/realdata"
 )
 
-const (
-	danishFile = "../../../shared/data/danish-ais/stream_example.txt"
-	startMs    = 1_800_000_000_000
-)
+const startMs = 1_800_000_000_000
 
 // scansOf replays a recording without waiting for the clock.
 func scansOf(t *testing.T, format Format, recording string) (scans []api.Scan, counts *tally) {
@@ -35,9 +33,9 @@ func scansOf(t *testing.T, format Format, recording string) (scans []api.Scan, c
 }
 
 func danishRecording(t *testing.T) string {
-	text, err := os.ReadFile(danishFile)
+	text, err := os.ReadFile(realdata.Need(t, realdata.Danish))
 	if err != nil {
-		t.Skipf("the Danish recording is not part of this repository: %v", err)
+		t.Fatal(err)
 	}
 	return string(text)
 }

@@ -4,7 +4,9 @@ import (
 	"context"
 	"errors"
 	"io"
+	"log/slog"
 
+	"coastpic/api"
 	"coastpic/internal/formats/fix"
 	"coastpic/internal/sleep"
 )
@@ -43,4 +45,13 @@ func (a *agent) play(ctx context.Context, recording io.ReadCloser, startMs int64
 		return errors.New("the recording holds no position with a time: check --format, and see the warnings above")
 	}
 	return err
+}
+
+// Scans returns the scans that an agent would make of a recording, without waiting for the clock.
+func Scans(ctx context.Context, site string, format Format, recording io.Reader, startMs int64) (scans []api.Scan, err error) {
+	a := &agent{Config: Config{Format: format}, plot: newPlot(format), tally: newTally(slog.New(slog.DiscardHandler))}
+	err = a.play(ctx, io.NopCloser(recording), startMs, func(timeMs int64) {
+		scans = append(scans, api.Scan{Site: site, TimeMs: timeMs, Tracks: a.plot.reports(timeMs)})
+	})
+	return scans, err
 }

@@ -13,6 +13,7 @@ import (
 	"coastpic/internal/formats/fix"
 	"coastpic/internal/formats/nmea"
 	"coastpic/internal/tracking/gaussian"
+	"coastpic/internal/trial/realdata"
 )
 
 // Each real fix is reckoned on to the same vessel's later ones, for as long as the agent would hold it.
@@ -61,9 +62,9 @@ func ageBand(ageMs int64) string {
 // solentFixes reads rows of time, MMSI, latitude, longitude, course and knots. All are taken for the
 // most accurate kind of fix, since the file does not say.
 func solentFixes(t *testing.T) map[string][]fix.Fix {
-	file, err := os.Open("../../../../shared/data/solent/SolentAIS_20160112_130211.csv")
+	file, err := os.Open(realdata.Need(t, realdata.Solent))
 	if err != nil {
-		t.Skipf("the Solent recording is not part of this repository: %v", err)
+		t.Fatal(err)
 	}
 	defer file.Close()
 	rows, err := csv.NewReader(file).ReadAll()

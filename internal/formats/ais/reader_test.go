@@ -13,6 +13,7 @@ import (
 	"coastpic/internal/formats/fix/fixtest"
 	"coastpic/internal/formats/nmea"
 	"coastpic/internal/tracking/gaussian"
+	"coastpic/internal/trial/realdata"
 )
 
 // pyais encoded these. The vessel is 235000001, at 33.5 S 71.25 W, making 10 knots due east at second 20.
@@ -143,9 +144,9 @@ func TestBadSentencesAreRefused(t *testing.T) {
 
 func TestRecordedSamplesOfTagBlocksAndEveryType(t *testing.T) {
 	for name, want := range map[string]int{"tagblock.nmea": 3, "typeexamples.nmea": 3} {
-		text, err := os.ReadFile("../../../../shared/data/ais-types/" + name)
+		text, err := os.ReadFile(realdata.Need(t, realdata.AISTypes+"/"+name))
 		if err != nil {
-			t.Skipf("libais's samples are not part of this repository: %v", err)
+			t.Fatal(err)
 		}
 		reader, found := NewReader(), 0
 		for frame := range strings.Lines(string(text)) {

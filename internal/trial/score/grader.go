@@ -40,8 +40,8 @@ const (
 	dueAfterMs = 5000
 	// graceMs is how long the service has to notice a fault.
 	graceMs = 20_000
-	// youngMs is how long the contract lets a new track's id change.
-	youngMs = 15_000
+	// YoungMs is how long the contract lets a new track's id change.
+	YoungMs = 15_000
 
 	falseBroadcasts = truth.Spoofing | truth.SharedMMSI
 	vesselsPerBatch = 64
@@ -139,24 +139,25 @@ func (g *grader) handOutReports() {
 	g.oldGhosts = 0
 	for _, one := range g.scorer.sites {
 		for _, l := range one.labels {
-			r := l.newest(g.timeMs, g.timeMs+g.kind.cutMs)
-			if r == nil || r.timeMs < g.timeMs-oldestUsedMs {
+			newest := l.newest(g.timeMs, g.timeMs+g.kind.cutMs)
+			if newest.timeMs < g.timeMs-oldestUsedMs {
 				continue
 			}
-			g.oldGhosts += oneIf(g.isOldGhost(r) && g.isRecent(r))
+			r := newest.report
+			g.oldGhosts += oneIf(g.isOldGhost(r) && g.isRecent(newest))
 			if v := g.vessel(r.vessel); v != nil {
 				v.reports = append(v.reports, r)
-				v.reported = v.reported || g.isRecent(r)
+				v.reported = v.reported || g.isRecent(newest)
 			}
 		}
 	}
 }
 
-func (g *grader) isRecent(r *report) bool {
+func (g *grader) isRecent(e entry) bool {
 	if g.kind.index == firstRevision.index {
-		return r.savedMs > g.timeMs-recentMs
+		return e.savedMs > g.timeMs-recentMs
 	}
-	return r.timeMs > g.timeMs-recentMs
+	return e.timeMs > g.timeMs-recentMs
 }
 
 func (g *grader) collectTracks() {

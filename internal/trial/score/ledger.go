@@ -1,7 +1,6 @@
 package score
 
 import (
-	"cmp"
 	"math"
 	"slices"
 
@@ -18,6 +17,8 @@ const (
 	listedKeptMs = 15_000
 	// silentKeptMs is how long a label's last report is kept if no picture lists it.
 	silentKeptMs = 60_000
+	// forgetEveryMs spaces out the sweeps, since each touches every report.
+	forgetEveryMs = 8000
 	// neverMs is when a report was saved whose outcome is unknown: a picture may use it, but need not.
 	neverMs = math.MaxInt64
 )
@@ -26,7 +27,6 @@ const (
 type report struct {
 	api.State
 	timeMs   int64
-	savedMs  int64
 	madeMs   int64    // true time, to the nearest half second: what a site's faults are looked up by
 	listedMs [2]int64 // the last second at which revision 0, and the final, had it as a source
 	label    *label
@@ -41,7 +41,13 @@ type report struct {
 type label struct {
 	site    *site
 	name    string
-	reports []*report // in order of time
+	reports []entry // in order of time
+}
+
+// entry holds a report's times beside those of its neighbours, so that a search follows no pointer.
+type entry struct {
+	timeMs, savedMs int64
+	report          *report
 }
 
 // site holds the recent reports of one site.
@@ -101,8 +107,8 @@ func (s *site) save(arrival *api.Arrival, ack *api.Acknowledgement) {
 		} else if isRefused {
 			savedMs = neverMs
 		}
-		s.label(sent.Label).insert(&report{
-			State: sent.State, timeMs: arrival.Scan.TimeMs, savedMs: savedMs, madeMs: made.madeMs,
+		s.label(sent.Label).insert(savedMs, &report{
+			State: sent.State, timeMs: arrival.Scan.TimeMs, madeMs: made.madeMs,
 			vessel: origin.Vessel, relayed: origin.Relayed, spoofed: origin.Spoofed, attack: origin.Attack, offsetM: origin.OffsetM,
 		})
 	}
@@ -118,39 +124,39 @@ func (s *site) label(name string) *label {
 	return l
 }
 
-func (l *label) insert(r *report) {
+func (l *label) insert(savedMs int64, r *report) {
 	r.label = l
-	if len(l.reports) == 0 || l.reports[len(l.reports)-1].timeMs < r.timeMs {
-		l.reports = append(l.reports, r)
-	} else if at, found := l.search(r.timeMs); found {
-		l.reports[at].savedMs = min(l.reports[at].savedMs, r.savedMs)
+	if at, found := l.search(r.timeMs); found {
+		l.reports[at].savedMs = min(l.reports[at].savedMs, savedMs)
 	} else {
-		l.reports = slices.Insert(l.reports, at, r)
+		l.reports = slices.Insert(l.reports, at, entry{r.timeMs, savedMs, r})
 	}
 }
 
-func (l *label) search(timeMs int64) (int, bool) {
-	return slices.BinarySearchFunc(l.reports, timeMs, func(r *report, timeMs int64) int { return cmp.Compare(r.timeMs, timeMs) })
+// search returns the place of the first report that is no older than a time, and whether it is of that time.
+func (l *label) search(timeMs int64) (at int, found bool) {
+	at = len(l.reports)
+	for at > 0 && l.reports[at-1].timeMs >= timeMs {
+		at--
+	}
+	return at, at < len(l.reports) && l.reports[at].timeMs == timeMs
 }
 
-// newest returns the label's newest report up to a time, of those saved by another. It may be nil.
-func (l *label) newest(timeMs, savedByMs int64) (newest *report) {
-	for _, r := range l.reports {
-		if r.timeMs > timeMs {
-			break
-		}
-		if r.savedMs <= savedByMs {
-			newest = r
+// newest returns the label's newest report up to a time, of those saved by another. It is zero if there is none.
+func (l *label) newest(timeMs, savedByMs int64) entry {
+	for i := len(l.reports) - 1; i >= 0; i-- {
+		if e := &l.reports[i]; e.timeMs <= timeMs && e.savedMs <= savedByMs {
+			return *e
 		}
 	}
-	return newest
+	return entry{}
 }
 
 // find returns the report that a source names, or nil.
 func (s *site) find(source *api.Source) *report {
 	if l := s.byName[source.Label]; l != nil {
 		if at, found := l.search(source.TimeMs); found {
-			return l.reports[at]
+			return l.reports[at].report
 		}
 	}
 	return nil
@@ -164,12 +170,9 @@ func (s *site) forget(scoredMs int64) {
 		}
 	}
 	s.labels = slices.DeleteFunc(s.labels, func(l *label) bool {
-		keptFromMs := scoredMs - silentKeptMs
-		if newest := l.newest(scoredMs, scoredMs); newest != nil {
-			keptFromMs = max(keptFromMs, newest.timeMs)
-		}
-		l.reports = slices.DeleteFunc(l.reports, func(r *report) bool {
-			return r.timeMs < keptFromMs && max(r.listedMs[0], r.listedMs[1]) < scoredMs-listedKeptMs
+		keptFromMs := max(scoredMs-silentKeptMs, l.newest(scoredMs, scoredMs).timeMs)
+		l.reports = slices.DeleteFunc(l.reports, func(e entry) bool {
+			return e.timeMs < keptFromMs && max(e.report.listedMs[0], e.report.listedMs[1]) < scoredMs-listedKeptMs
 		})
 		if len(l.reports) == 0 {
 			delete(s.byName, l.name)

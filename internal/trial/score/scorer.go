@@ -155,7 +155,9 @@ func (s *Scorer) scoreThrough(timeMs int64) {
 		counts := second.TimeMs >= s.options.FromMs && second.TimeMs <= s.options.UntilMs
 		inParallel(len(s.graders), 1, func(from, _ int) { s.graders[from].grade(second, counts) })
 		s.audits.grade(second.TimeMs, s.sites, counts)
-		inParallel(len(s.sites), 1, func(from, _ int) { s.sites[from].forget(second.TimeMs) })
+		if (second.TimeMs-s.startMs)%forgetEveryMs == 0 {
+			inParallel(len(s.sites), 1, func(from, _ int) { s.sites[from].forget(second.TimeMs) })
+		}
 		s.scoredMs = second.TimeMs
 		if counts {
 			s.result.Seconds++

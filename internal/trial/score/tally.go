@@ -98,7 +98,7 @@ func (v *vessel) tally() (t Tally) {
 		return t
 	}
 	t.Renamed, t.RenamedLate = oneIf(v.formerID != ""), oneIf(v.renamedLate)
-	t.Disputed, t.Ambiguous, t.Flagged = oneIf(flags&api.Disputed != 0), oneIf(flags&api.Ambiguous != 0), oneIf(flags&warnings != 0)
+	t.Disputed, t.Ambiguous, t.Flagged = oneIf(flags&api.Disputed != 0), oneIf(flags&api.Ambiguous != 0), oneIf(flags&Warnings != 0)
 	t.Misleading = oneIf(slices.ContainsFunc(v.tracks, (*track).misleads))
 	for k := range v.references {
 		if v.references[k].exists {

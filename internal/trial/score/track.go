@@ -13,8 +13,8 @@ import (
 // rounding is the relative error that the checks of weights and of the floor forgive.
 const rounding = 1e-6
 
-// warnings are the flags that tell an operator not to believe a track.
-const warnings = api.Disputed | api.MMSIConflict
+// Warnings are the flags that tell an operator not to believe a track.
+const Warnings = api.Disputed | api.MMSIConflict
 
 // track is one track of the second in hand.
 type track struct {
@@ -55,7 +55,7 @@ func (g *grader) examine(t *track) {
 	}
 }
 
-func (t *track) isFlagged() bool { return t.Flags&warnings != 0 }
+func (t *track) isFlagged() bool { return t.Flags&Warnings != 0 }
 func (t *track) misleads() bool  { return !t.isFlagged() && !t.sample.isInside() }
 
 // inflation is the greatest of any source that has weight.
@@ -103,8 +103,7 @@ func (g *grader) isStale(r *report) bool {
 	if r == nil {
 		return false
 	}
-	newest := r.label.newest(g.timeMs, g.timeMs+g.kind.boundMs)
-	return newest != nil && newest.timeMs > r.timeMs
+	return r.label.newest(g.timeMs, g.timeMs+g.kind.boundMs).timeMs > r.timeMs
 }
 
 // vote returns the vessel, or the clutter, that fed the greatest weight of the sources, and how

@@ -85,7 +85,7 @@ func (v *vessel) followID(timeMs int64) {
 			v.id = ""
 		}
 	case v.due && !slices.ContainsFunc(v.tracks, func(t *track) bool { return t.ID == v.id }):
-		v.renamedLate = v.id != "" && timeMs-v.idBornMs > youngMs
+		v.renamedLate = v.id != "" && timeMs-v.idBornMs > YoungMs
 		v.formerID, v.id, v.idBornMs = v.id, v.tracks[0].ID, v.tracks[0].bornMs
 	}
 }

@@ -2,18 +2,16 @@ package simulate_test
 
 import (
 	"math"
-	"os"
 	"testing"
 
 	"coastpic/api"
 	"coastpic/internal/coast"
+	"coastpic/internal/trial/realdata"
 	"coastpic/internal/trial/scenario"
 	"coastpic/internal/trial/simulate"
 	"coastpic/internal/trial/simulate/plane"
 	"coastpic/internal/trial/truth"
 )
-
-const solentFile = "../../../../shared/data/solent/SolentAIS_20160112_130211.csv"
 
 func load(t testing.TB, name string, durationS int) scenario.Scenario {
 	t.Helper()
@@ -22,10 +20,7 @@ func load(t testing.TB, name string, durationS int) scenario.Scenario {
 		t.Fatal(err)
 	}
 	if s.Recorded.Bounds != nil {
-		if _, err := os.Stat(solentFile); err != nil {
-			t.Skip("the Solent recording is other people's data, and is not beside this repository")
-		}
-		s.Recorded.File = solentFile
+		s.Recorded.File = realdata.Need(t, realdata.Solent)
 	}
 	s.DurationS = durationS
 	return s
