@@ -21,3 +21,19 @@ type ReportID struct {
 	Label  string `json:"label"`
 	TimeMs int64  `json:"time_ms"`
 }
+
+// SameLabel reports whether two reports are of one site's one label.
+func (r ReportID) SameLabel(other ReportID) bool {
+	return r.Site == other.Site && r.Label == other.Label
+}
+
+// The kinds of an operator's act.
+const (
+	PutZone     ActKind = "put_zone"
+	RemoveZone  ActKind = "remove_zone"
+	Acknowledge ActKind = "acknowledge"
+	PutNote     ActKind = "note"
+	Merge       ActKind = "merge"
+	Split       ActKind = "split"
+	Undo        ActKind = "undo"
+)

@@ -29,3 +29,10 @@ type TrailPoint struct {
 	Lat    float64 `json:"lat"`
 	Lon    float64 `json:"lon"`
 }
+
+// Identity says what became of a track's id.
+type Identity struct {
+	ID   string      `json:"id"`  // the vessel's id now, or its last
+	Was  []string    `json:"was"` // its former ids, oldest first
+	Lost *LostVessel `json:"lost,omitempty"`
+}

@@ -8,6 +8,8 @@ import (
 	"fmt"
 
 	"sigs.k8s.io/yaml"
+
+	"coastpic/api"
 )
 
 // Coast is the content of a coast file.
@@ -15,6 +17,8 @@ type Coast struct {
 	Name   string `json:"name"`
 	Bounds Bounds `json:"bounds"`
 	Sites  []Site `json:"sites"`
+	// Zones are those in force until an operator changes them. They are optional.
+	Zones []api.Zone `json:"zones,omitempty"`
 	// SitesPerRegion is the most sites that stand in one region. It is optional.
 	SitesPerRegion int `json:"sites_per_region,omitempty"`
 }
@@ -79,7 +83,7 @@ func (c Coast) check() error {
 		}
 		seen[site.ID] = true
 	}
-	return nil
+	return checkZones(c.Zones)
 }
 
 func (s Site) check() error {

@@ -1,0 +1,67 @@
+// Package alerts keeps watch over a sector. Each second it takes the live tracks, the state of the
+// sites and what operators did, and says which alerts are raised and which end.
+//
+// It is pure, so every replica and every replay has the same alerts. A detector only says what is
+// amiss in this second. Whether that has lasted long enough to raise an alert, or has been over for
+// long enough to end one, is decided in one place, in conditions.go.
+package alerts
+
+import (
+	"coastpic/api"
+	"coastpic/internal/coast"
+)
+
+// Second is what one step reads, besides a memory.
+type Second struct {
+	TimeMs int64
+	Tracks []api.Track // the live picture of the whole sector, in order of id
+	Sites  []Site
+	Acts   []api.Act // those that take effect now, in the log's order. Others' kinds are passed over
+}
+
+// Site is a site, and when it last spoke.
+type Site struct {
+	coast.Site
+	HeardMs  int64 // the time of its newest accepted scan, empty or not; 0 if there is none
+	Excluded bool  // an administrator removed or quarantined it
+}
+
+// Memory is all that the watch knows after one second. It never changes once it is made.
+type Memory struct {
+	TimeMs     int64
+	Vessels    []vessel // one for each track, in the same order
+	Lost       []*lost  // oldest first
+	Sensors    []sensor // one for each site, in the same order
+	Conditions []condition
+	Book
+}
+
+// New returns the memory of a watch that has seen nothing yet.
+func New(zones []api.Zone) *Memory {
+	return &Memory{Book: Book{CoastZones: zones}}
+}
+
+// Advance takes the step of one second, which may follow a gap. It returns the alerts that were
+// raised or that ended, as they now stand.
+func (m *Memory) Advance(second Second) (next *Memory, changed []api.Alert) {
+	sensors := watchSensors(m.Sensors, second)
+	fleet := followVessels(m, second, sensors)
+	book := m.withActs(second.Acts, fleet).followingNotes(fleet)
+
+	s := newScene(fleet, sensors, book.Zones(Now))
+	s.conditions = resume(m.Conditions, fleet.renamed, second.TimeMs)
+	for _, detect := range detectors {
+		detect(s)
+	}
+	changed = s.conditions.conclude()
+
+	return &Memory{
+		TimeMs: second.TimeMs, Vessels: fleet.vessels, Lost: fleet.lost, Sensors: sensors.all,
+		Conditions: s.conditions.all, Book: book.withAlerts(changed),
+	}, changed
+}
+
+var detectors = []func(*scene){
+	detectDistress, detectCollisions, detectEntries, detectSwitchOffs, detectSpoofs,
+	detectRendezvous, detectDragging, detectLosses, detectBlindness,
+}

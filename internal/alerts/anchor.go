@@ -1,0 +1,43 @@
+package alerts
+
+import "coastpic/api"
+
+// settleMs is how long a vessel must lie still, stating that it is at anchor, before its place is taken as its own.
+const settleMs = 30_000
+
+// anchorage is where a vessel brought up. It is zero unless the vessel says that it is at anchor.
+type anchorage struct {
+	At      point
+	SinceMs int64
+}
+
+func (a *anchorage) observe(t *api.Track, timeMs int64) {
+	speed := speedOf(&t.State)
+	settled := a.SinceMs != 0 && timeMs-a.SinceMs >= settleMs
+	switch {
+	case !hasStatus(t, statusAtAnchor), speed > underWayMps+sigmaMps(&t.State): // crews forget to change their status
+		*a = anchorage{}
+	case settled:
+	case a.SinceMs == 0, speed > stoppedMps:
+		*a = anchorage{positionOf(&t.State), timeMs}
+	}
+}
+
+// detectDragging finds anchored vessels that have drifted further than a swing can take them.
+func detectDragging(s *scene) {
+	const cableM = 75
+	for i := range s.vessels {
+		t, v := &s.tracks[i], &s.vessels[i]
+		if v.Anchorage.SinceMs == 0 || s.isDoubtful(i) {
+			continue
+		}
+		// When the tide turns, the hull's centre crosses the whole circle round the anchor.
+		swingM := cableM + cableM + lengthM(t)
+		driftM := v.Anchorage.At.distanceM(s.position(i))
+		if driftM > swingM+float64(2*sigmaM(&t.State)) {
+			s.hold(about(api.AlertAnchor, t.ID), s.position(i), func() api.Alert {
+				return reason(api.Warning, "%s says that it is at anchor, but has drifted %.0f m. Its swing allows %.0f m.", v.name(), driftM, swingM)
+			})
+		}
+	}
+}

@@ -1,0 +1,70 @@
+package alerts
+
+import (
+	"slices"
+
+	"coastpic/api"
+)
+
+const (
+	// outageMs of silence is more than a link's usual hiccup.
+	outageMs = 30_000
+	// leastUnseen is the share of a silent site's waters that must be out of every other's range.
+	leastUnseen = 0.25
+)
+
+// detectBlindness finds water that only silent sites watched. When most of the sites are silent the
+// cause is common, and there is one alert for them all.
+func detectBlindness(s *scene) {
+	var silent, out []int
+	heard := 0
+	for i := range s.sensors.sites {
+		site := &s.sensors.sites[i]
+		if site.HeardMs == 0 {
+			continue
+		}
+		heard++
+		if s.sensors.all[i].WorkingMs == 0 {
+			silent = append(silent, i)
+		}
+		if s.timeMs-site.HeardMs >= outageMs {
+			out = append(out, i)
+		}
+	}
+	switch {
+	case len(out) == 0:
+	case len(silent) > 1 && 2*len(silent) > heard:
+		s.holdBlackout(silent, heard)
+	default:
+		for _, i := range out {
+			s.checkWaters(i)
+		}
+	}
+}
+
+func (s *scene) holdBlackout(silent []int, heard int) {
+	s.hold(subject{Kind: api.AlertBlind}, s.sensors.sites[silent[0]].mast(), func() api.Alert {
+		alert := reason(api.Warning, "%d of %d sites are silent. The picture cannot be relied on.", len(silent), heard)
+		for _, i := range silent {
+			alert.Sites = append(alert.Sites, s.sensors.sites[i].ID)
+		}
+		return alert
+	})
+}
+
+func (s *scene) checkWaters(place int) {
+	site := &s.sensors.sites[place]
+	waters := s.sensors.waters(place)
+	known := len(waters)
+	unseen := slices.DeleteFunc(waters, func(p point) bool { return s.sensors.covers(p, site.Kind) })
+	share := float64(len(unseen)) / float64(known)
+	if share < leastUnseen {
+		return
+	}
+	s.hold(subject{Kind: api.AlertBlind, Place: site.ID}, site.mast(), func() api.Alert {
+		alert := reason(api.Caution, "%s has been silent for %d s. About %.0f%% of its waters are out of the range of any site like it.",
+			site.ID, (s.timeMs-site.HeardMs)/1000, 100*share)
+		alert.Sites = []string{site.ID}
+		return alert
+	})
+}

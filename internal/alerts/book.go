@@ -1,0 +1,102 @@
+package alerts
+
+import (
+	"cmp"
+	"math"
+	"slices"
+
+	"coastpic/api"
+	"coastpic/internal/coast"
+)
+
+// Now stands for a time after every other, to ask how things stand.
+const Now = math.MaxInt64
+
+// mostEnded alerts of each kind stay in the book, so that a flood of one kind pushes out no other.
+const mostEnded = 8192
+
+// Book is the record of the watch: its alerts, and what operators did. Zones, notes and
+// acknowledgements are all read off the acts, so it can say how they stood at an earlier time, and
+// undoing an act only strikes it out.
+type Book struct {
+	CoastZones []api.Zone   `json:"coast_zones"`
+	Raised     []*api.Alert `json:"alerts"` // oldest first, without acknowledgements
+	Entries    []entry      `json:"acts"`   // oldest first
+	// DroppedMs is the last time of which the book has lost something. An older book has it.
+	DroppedMs int64 `json:"dropped_ms"`
+}
+
+func (b Book) withAlerts(changed []api.Alert) Book {
+	if len(changed) == 0 {
+		return b
+	}
+	ended := map[string]*api.Alert{}
+	b.Raised = slices.Clone(b.Raised)
+	for _, alert := range changed {
+		if alert.EndedMs == 0 {
+			b.Raised = append(b.Raised, &alert)
+		} else {
+			ended[alert.ID] = &alert
+		}
+	}
+	excess := map[api.AlertKind]int{}
+	for i, alert := range b.Raised {
+		if b.Raised[i] = cmp.Or(ended[alert.ID], alert); b.Raised[i].EndedMs != 0 {
+			excess[alert.Kind]++
+		}
+	}
+	b.Raised = slices.DeleteFunc(b.Raised, func(alert *api.Alert) bool {
+		if alert.EndedMs == 0 || excess[alert.Kind] <= mostEnded {
+			return false
+		}
+		excess[alert.Kind]--
+		b.DroppedMs = max(b.DroppedMs, alert.EndedMs)
+		return true
+	})
+	return b
+}
+
+// Alerts returns those raised by a time, oldest first, as they stood then.
+func (b *Book) Alerts(atMs int64) []api.Alert {
+	acknowledged := b.acknowledgements(atMs)
+	alerts := make([]api.Alert, 0, len(b.Raised))
+	for _, raised := range b.Raised {
+		if raised.RaisedMs > atMs {
+			break
+		}
+		alert := *raised
+		if alert.EndedMs > atMs {
+			alert.EndedMs = 0
+		}
+		alert.Tracks = append([]string{}, alert.Tracks...) // a checkpoint does not tell none from nil
+		alert.Acknowledged = acknowledged[alert.ID]
+		alerts = append(alerts, alert)
+	}
+	return alerts
+}
+
+// acknowledgements gives the first for each alert.
+func (b *Book) acknowledgements(atMs int64) map[string]*api.Signature {
+	first := map[string]*api.Signature{}
+	for e := range b.inForce(atMs, api.Acknowledge) {
+		if first[e.Alert] == nil {
+			first[e.Alert] = e.signature()
+		}
+	}
+	return first
+}
+
+// Zones returns those in force at a time, in order of id.
+func (b *Book) Zones(atMs int64) []api.Zone {
+	zones := append([]api.Zone{}, b.CoastZones...)
+	for e := range b.inForce(atMs, api.PutZone, api.RemoveZone) {
+		zones = slices.DeleteFunc(zones, func(z api.Zone) bool { return z.ID == e.Zone.ID })
+		if e.Kind == api.PutZone && len(zones) < coast.MostZones {
+			drawn := *e.Zone
+			drawn.Drawn = e.signature()
+			zones = append(zones, drawn)
+		}
+	}
+	slices.SortFunc(zones, func(a, b api.Zone) int { return cmp.Compare(a.ID, b.ID) })
+	return zones
+}

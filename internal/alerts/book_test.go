@@ -1,0 +1,127 @@
+package alerts
+
+import (
+	"fmt"
+	"testing"
+
+	"coastpic/api"
+)
+
+func (s *stage) write(id, text string) string {
+	return s.do(api.PutNote, api.Operation{Text: text, Tracks: []api.Sighting{{ID: id}}})
+}
+
+func (s *stage) expectNote(id string, atMs int64, track, text string) {
+	s.Helper()
+	for _, m := range []*Memory{s.memory, s.twin} {
+		if note, _ := m.NoteOn(id, atMs); note.Track != track || note.Text != text {
+			s.Fatalf("the note on %s is %q on %q, want %q on %q", id, note.Text, note.Track, text, track)
+		}
+	}
+}
+
+func TestANoteFollowsItsVessel(t *testing.T) {
+	s := newStage(t)
+	s.add("A", 235_000_001, vector{}, vector{4, 0})
+	s.run(20)
+	s.write("A", "boarded")
+	writtenMs := s.nowMs
+	s.rename("A", "B")
+	s.run(1)
+	s.expectNote("A", Now, "B", "boarded")
+	s.expectNote("B", writtenMs, "A", "boarded")
+	s.expectNote("B", writtenMs-1000, "", "")
+	delete(s.tracks, "B")
+	s.run(5)
+	s.expectNote("A", Now, "B", "boarded")
+	s.add("C", 235_000_001, vector{90_000, 0}, vector{})
+	s.run(1)
+	s.expectNote("C", Now, "C", "boarded")
+}
+
+func TestANoteGoesByTheReportsThatTheOperatorSaw(t *testing.T) {
+	s := newStage(t)
+	s.add("A", 0, vector{}, vector{})
+	s.add("B", 0, vector{900, 0}, vector{})
+	s.do(api.PutNote, api.Operation{Text: "this one", Tracks: []api.Sighting{{ID: "A", Reports: []api.ReportID{{Site: "radar-1", Label: "B"}}}}})
+	s.expectNote("B", Now, "B", "this one")
+	s.expectNote("A", Now, "", "")
+}
+
+func TestAMergeKeepsBothNotesUntilOneIsWrittenOverThem(t *testing.T) {
+	s := newStage(t)
+	s.add("A", 0, vector{}, vector{})
+	s.add("B", 0, vector{20, 0}, vector{})
+	s.write("A", "draft")
+	s.write("A", "one")
+	s.write("B", "two")
+	s.rename("B", "A")
+	s.run(1)
+	s.expectNote("B", Now, "A", "one\ntwo")
+	last := s.write("A", "")
+	s.expectNote("A", Now, "", "")
+	s.do(api.Undo, api.Operation{Undoes: last})
+	s.expectNote("A", Now, "A", "one\ntwo")
+}
+
+func TestTheBookSaysHowThingsStood(t *testing.T) {
+	s := newStage(t, square("old", 10))
+	s.add("A", 235_000_001, vector{100, 0}, vector{})
+	standing := map[int64]string{}
+	mark := func(want string) { standing[s.nowMs] = want }
+	s.run(1)
+	mark("[old] []")
+	drawn := s.do(api.PutZone, api.Operation{Zone: new(square("new", 1000))})
+	mark("[new old] [open]")
+	acknowledged := s.do(api.Acknowledge, api.Operation{Alert: s.memory.Raised[0].ID})
+	mark("[new old] [open jo]")
+	s.do(api.RemoveZone, api.Operation{Zone: &api.Zone{ID: "old"}})
+	s.do(api.Undo, api.Operation{Undoes: acknowledged})
+	mark("[new] [open]")
+	s.do(api.Undo, api.Operation{Undoes: drawn})
+	s.run(20)
+	mark("[] [ended]")
+	for atMs, want := range standing {
+		var zones, states []string
+		for _, zone := range s.twin.Zones(atMs) {
+			zones = append(zones, zone.ID)
+		}
+		for _, a := range s.twin.Alerts(atMs) {
+			if states = append(states, map[bool]string{true: "open", false: "ended"}[a.EndedMs == 0]); a.Acknowledged != nil {
+				states = append(states, a.Acknowledged.By)
+			}
+		}
+		if got := fmt.Sprint(zones, states); got != want {
+			t.Errorf("after %d ms: %s, want %s", atMs-startMs, got, want)
+		}
+	}
+}
+
+func TestTheBookDropsOnlyWhatNothingRestsOn(t *testing.T) {
+	s := newStage(t)
+	s.add("A", 970_000_001, vector{}, vector{})
+	s.write("A", "kept")
+	s.do(api.PutZone, api.Operation{Zone: new(square("kept", 10))})
+	s.do(api.Acknowledge, api.Operation{Alert: s.memory.Raised[0].ID})
+	for i := range mostSpent + 10 {
+		s.acts = append(s.acts, api.Act{ID: fmt.Sprint(i), Kind: api.Undo, EffectMs: s.nowMs, Operation: api.Operation{Undoes: "none"}})
+	}
+	s.run(1)
+	s.expectNote("A", Now, "A", "kept")
+	m := s.memory
+	if len(m.Entries) != mostSpent+3 || len(m.Zones(Now)) != 1 || m.Alerts(Now)[0].Acknowledged == nil || m.DroppedMs == 0 {
+		t.Errorf("%d acts, zones %v, alerts %v, dropped to %d", len(m.Entries), m.Zones(Now), m.Alerts(Now), m.DroppedMs)
+	}
+
+	flood := make([]api.Alert, mostEnded+10)
+	for i := range flood {
+		flood[i] = api.Alert{ID: fmt.Sprint(i), Kind: api.AlertCollision}
+	}
+	book := m.withAlerts(flood)
+	for i := range flood {
+		flood[i].EndedMs = s.nowMs + int64(i)
+	}
+	if book = book.withAlerts(flood); len(book.Raised) != len(m.Raised)+mostEnded || book.DroppedMs != s.nowMs+9 {
+		t.Errorf("%d alerts, dropped to %d", len(book.Raised), book.DroppedMs-s.nowMs)
+	}
+}

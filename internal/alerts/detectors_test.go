@@ -1,0 +1,194 @@
+package alerts
+
+import (
+	"testing"
+
+	"coastpic/api"
+)
+
+func TestDistressIsRaisedAtOnceButNotForATest(t *testing.T) {
+	s := newStage(t)
+	s.add("SART", 970_010_001, vector{}, vector{}).Status = api.Some[uint8](statusBeaconActive)
+	s.add("TEST", 972_010_001, vector{3000, 0}, vector{}).Status = api.Some[uint8](statusBeaconTest)
+	s.add("SHIP", 235_000_001, vector{-3000, 0}, vector{}).Status = api.Some[uint8](statusAground)
+	s.run(1)
+	s.expect("distress [SART]", "distress [SHIP]")
+	s.tracks["SHIP"].Status = api.Some[uint8](0)
+	s.run(90)
+	s.expect("distress [SART]", "distress [SHIP] ended")
+}
+
+// headOn stages two vessels that will pass some way apart after 100 s.
+func headOn(s *stage, apartM float64) (a, b *api.Track) {
+	return s.add("A", 235_000_001, vector{-600, 0}, vector{6, 0}), s.add("B", 235_000_002, vector{600, apartM}, vector{-6, 0})
+}
+
+func TestACollisionIsRaisedOnceAndEndsAfterThePass(t *testing.T) {
+	s := newStage(t)
+	headOn(s, 20)
+	s.run(70)
+	s.expect("collision [A B]")
+	s.rename("A", "C")
+	s.run(60)
+	s.expect("collision [A B] ended")
+}
+
+func TestWhatMakesAPassTooClose(t *testing.T) {
+	wide, muted := square("lane", 4000), square("port", 4000)
+	wide.Entry, wide.CollisionM, muted.Entry, muted.Mute = api.EntryNone, 200, api.EntryNone, []api.AlertKind{api.AlertCollision}
+	asIs := func(_, _ *api.Track) {}
+	for name, c := range map[string]struct {
+		apartM float64
+		zones  []api.Zone
+		alter  func(a, b *api.Track)
+		raised bool
+	}{
+		"clear":              {150, nil, asIs, false},
+		"by a zone's limit":  {150, []api.Zone{wide}, asIs, true},
+		"muted":              {20, []api.Zone{muted}, asIs, false},
+		"a tug":              {20, nil, func(a, _ *api.Track) { a.Particulars = &api.Particulars{ShipType: 52} }, false},
+		"too vague to tell":  {20, nil, func(a, _ *api.Track) { a.Cov[4] = 1e6 }, false},
+		"keeping company":    {20, nil, func(a, b *api.Track) { b.Lon, b.Ve = a.Lon+0.0003, 5.5 }, false},
+		"a long hull across": {150, nil, func(_, b *api.Track) { lieAcross(b) }, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newStage(t, c.zones...)
+			c.alter(headOn(s, c.apartM))
+			s.run(80)
+			if raised := len(s.memory.Raised) > 0; raised != c.raised {
+				t.Errorf("raised is %v", raised)
+			}
+		})
+	}
+}
+
+func lieAcross(t *api.Track) {
+	t.Lon, t.Ve, t.HeadingDeg, t.Particulars = origin.Lon, 0, api.Some(180.0), &api.Particulars{LengthM: 300}
+}
+
+func TestAVesselOnAZonesEdgeRaisesOneAlert(t *testing.T) {
+	s := newStage(t, square("range", 1000))
+	boat := s.add("A", 0, vector{-599, 0}, vector{5, 0})
+	s.run(19)
+	s.expect()
+	s.run(1)
+	if zone := s.expect("zone [A]")[0].Zone; zone != "range" {
+		t.Errorf("the zone is %q", zone)
+	}
+	for _, ve := range []float64{-0.3, 0.3, -0.3, 0.3} {
+		boat.Ve = ve
+		s.run(30)
+	}
+	s.expect("zone [A]")
+	boat.Ve = -5
+	s.run(30)
+	s.expect("zone [A] ended")
+}
+
+func TestAZoneCanAdmitSomeVessels(t *testing.T) {
+	exempting, forDark := square("a", 1000), square("b", 1000)
+	exempting.ExemptMMSI, forDark.Entry = []uint32{235_000_001}, api.EntryDark
+	s := newStage(t, exempting, forDark)
+	s.add("GUARD", 235_000_001, vector{}, vector{})
+	s.run(10)
+	s.expect()
+	switchOff(s.tracks["GUARD"])
+	s.run(1)
+	s.expect("zone [GUARD]", "zone [GUARD]")
+}
+
+func TestASwitchOffIsRaisedUnlessTheReceiverFailed(t *testing.T) {
+	for _, receiverFails := range []bool{false, true} {
+		s := newStage(t)
+		ship := s.add("A", 235_000_001, vector{}, vector{4, 0})
+		s.run(30)
+		switchOff(ship)
+		s.silent["ais"] = receiverFails
+		s.run(60)
+		if receiverFails {
+			s.expect("blind []")
+		} else {
+			s.expect("ais_off [A]")
+		}
+	}
+}
+
+func TestOnlyALastingDisputeIsASpoof(t *testing.T) {
+	s := newStage(t)
+	ship := s.add("A", 235_000_001, vector{}, vector{4, 0})
+	for range 5 {
+		ship.Flags = api.Disputed
+		s.run(5)
+		ship.Flags = 0
+		s.run(10)
+	}
+	s.expect()
+	ship.Flags = api.MMSIConflict
+	s.run(40)
+	s.expect("spoof [A]")
+}
+
+func TestARendezvousIsAMeetingAwayFromOthers(t *testing.T) {
+	for _, inAnchorage := range []bool{false, true} {
+		s := newStage(t)
+		a, b := s.add("A", 235_000_001, vector{-60, 0}, vector{3, 0}), s.add("B", 0, vector{-60, 40}, vector{3, 0})
+		if inAnchorage {
+			s.add("C", 0, vector{300, 0}, vector{})
+		}
+		s.run(20)
+		a.Ve, b.Ve = 0, 0
+		s.run(200)
+		if inAnchorage {
+			s.expect()
+		} else {
+			s.expect("rendezvous [A B]")
+		}
+	}
+}
+
+func TestAnAnchorDragsOnlyBeyondItsSwingAndBelowSteerageWay(t *testing.T) {
+	s := newStage(t)
+	dragging, leaving := s.add("A", 235_000_001, vector{}, vector{}), s.add("B", 235_000_002, vector{0, 2000}, vector{})
+	dragging.Status, leaving.Status = api.Some[uint8](statusAtAnchor), api.Some[uint8](statusAtAnchor)
+	s.run(60)
+	dragging.Ve, leaving.Ve = 1, 4
+	s.run(150)
+	s.expect()
+	s.run(60)
+	s.expect("anchor [A]")
+}
+
+func TestAVesselIsLostOnlyInsideWorkingCover(t *testing.T) {
+	s := newStage(t)
+	s.add("SUNK", 235_000_001, vector{}, vector{4, 0})
+	s.add("LEFT", 235_000_002, vector{0, -15_000}, vector{0, -4})
+	s.add("TWIN", 0, vector{3000, 0}, vector{4, 0})
+	s.add("REAL", 0, vector{3010, 0}, vector{4, 0})
+	s.run(70)
+	for _, id := range []string{"SUNK", "LEFT", "TWIN"} {
+		delete(s.tracks, id)
+	}
+	s.run(70)
+	s.expect("lost [SUNK]")
+	s.add("BACK", 235_000_001, vector{400, 0}, vector{4, 0})
+	s.run(10)
+	s.expect("lost [SUNK] ended")
+}
+
+func TestWaterIsBlindOnlyIfNoOtherSiteCoversIt(t *testing.T) {
+	s := newStage(t)
+	s.add("A", 0, vector{}, vector{})
+	s.run(10)
+	s.silent["radar-1"] = true
+	s.run(60)
+	s.expect()
+	clear(s.tracks)
+	s.silent["radar-2"], s.silent["ais"] = true, true
+	s.run(90)
+	if all := s.expect("blind []"); len(all[0].Sites) != 3 {
+		t.Errorf("the silent sites are %q", all[0].Sites)
+	}
+	clear(s.silent)
+	s.run(10)
+	s.expect("blind [] ended")
+}

@@ -1,0 +1,67 @@
+package alerts
+
+import "coastpic/api"
+
+const (
+	alongsideM = 60 // between hulls
+	// A stopped vessel this near makes the place a harbour or an anchorage.
+	lonelyM = 600
+	// One of the two must have been under way this recently, when they are first found together.
+	arrivedMs = 300_000
+)
+
+// detectRendezvous finds two vessels that have met and stopped together, away from all others.
+func detectRendezvous(s *scene) {
+	for i := range s.tracks {
+		if !s.liesInWait(i) {
+			continue
+		}
+		j, alone := s.onlyCompany(i)
+		if !alone || j < i || !s.liesInWait(j) {
+			continue
+		}
+		a, b := &s.tracks[i], &s.tracks[j]
+		meeting := between(api.AlertRendezvous, a.ID, b.ID)
+		apartM, withinM := s.position(i).distanceM(s.position(j)), alongsideM+float64((lengthM(a)+lengthM(b))/4)
+		if s.conditions.raised(meeting) {
+			withinM += alongsideM + sigmaM(&a.State) + sigmaM(&b.State)
+		} else if !s.haveArrived(i, j) {
+			continue
+		}
+		if apartM <= withinM {
+			s.hold(meeting, s.position(i), func() api.Alert {
+				return reason(api.Caution, "%s and %s have met, and have lain together for %d minutes, away from other vessels.",
+					s.vessels[i].name(), s.vessels[j].name(), hystereses[api.AlertRendezvous].raiseMs/60_000)
+			})
+		}
+	}
+}
+
+func (s *scene) isStopped(i int) bool {
+	t := &s.tracks[i]
+	return speedOf(&t.State) < min(stoppedMps+sigmaMps(&t.State), underWayMps)
+}
+
+// liesInWait reports whether a vessel is stopped, with no berth or duty to explain it.
+func (s *scene) liesInWait(i int) bool {
+	t := &s.tracks[i]
+	return s.vessels[i].UnderWayMs != 0 && s.isStopped(i) && !s.isDoubtful(i) && !hasStatus(t, statusMoored) && !comesAlongside(t)
+}
+
+func (s *scene) haveArrived(i, j int) bool {
+	return s.timeMs-max(s.vessels[i].UnderWayMs, s.vessels[j].UnderWayMs) <= arrivedMs
+}
+
+// onlyCompany returns the stopped vessel near one, if there is exactly one.
+func (s *scene) onlyCompany(i int) (place int, found bool) {
+	for j := range s.grid.near(s.position(i), lonelyM) {
+		if j == i || !s.isStopped(j) || s.position(i).distanceM(s.position(j)) > lonelyM {
+			continue
+		}
+		if found {
+			return 0, false
+		}
+		place, found = j, true
+	}
+	return place, found
+}

@@ -1,0 +1,74 @@
+package alerts
+
+import (
+	"fmt"
+	"slices"
+
+	"coastpic/api"
+	"coastpic/internal/coast"
+)
+
+// scene is what the detectors look at in one second. They know a vessel by its place among the tracks.
+type scene struct {
+	*fleet
+	sensors    *sensors
+	zones      []zone
+	grid       *grid
+	conditions *conditions
+}
+
+type zone struct {
+	api.Zone
+	ring coast.Ring
+}
+
+func newScene(f *fleet, sensors *sensors, zones []api.Zone) *scene {
+	s := &scene{fleet: f, sensors: sensors, grid: newGrid(f.tracks)}
+	for _, z := range zones {
+		s.zones = append(s.zones, zone{z, coast.NewRing(z.Polygon)})
+	}
+	return s
+}
+
+// hold notes that a condition holds at a place, unless a zone mutes its kind there.
+func (s *scene) hold(subject subject, at point, describe func() api.Alert) {
+	for i := range s.zones {
+		if z := &s.zones[i]; slices.Contains(z.Mute, subject.Kind) && z.ring.Contains(at.Lat, at.Lon) {
+			return
+		}
+	}
+	s.conditions.hold(subject, func() api.Alert {
+		alert := describe()
+		alert.Lat, alert.Lon = at.Lat, at.Lon
+		if alert.Tracks == nil {
+			alert.Tracks = slices.DeleteFunc(subject.Tracks[:], func(id string) bool { return id == "" })
+		}
+		return alert
+	})
+}
+
+func (s *scene) position(i int) point { return positionOf(&s.tracks[i].State) }
+
+// ageMs is how long the vessel has been followed.
+func (s *scene) ageMs(i int) int64 { return s.timeMs - s.vessels[i].BornMs }
+
+// isDoubtful reports whether a track may well be no vessel, or a second track of one.
+func (s *scene) isDoubtful(i int) bool {
+	const youngMs, leastExistence = 5000, 0.5
+	t := &s.tracks[i]
+	switch {
+	case t.Flags&api.Coasting != 0, t.Existence < leastExistence, isAid(t):
+		return true
+	case broadcasts(t):
+		return false
+	}
+	return s.ageMs(i) < youngMs
+}
+
+func reason(rank api.Rank, format string, values ...any) api.Alert {
+	return api.Alert{Rank: rank, Reason: fmt.Sprintf(format, values...)}
+}
+
+func secondsOf(ms int64) float64 { return float64(ms) / 1000 }
+
+func formatMMSI(mmsi uint32) string { return fmt.Sprintf("%09d", mmsi) }

@@ -1,0 +1,157 @@
+package alerts
+
+import (
+	"slices"
+
+	"coastpic/api"
+	"coastpic/internal/coast"
+)
+
+const (
+	// silentMs without a scan is more than any lateness that is accepted, and a turn of an antenna.
+	silentMs = 15_000
+	// currentMs is the age up to which a source shows that its site still holds the vessel.
+	currentMs = 12_000
+	// bearings is how many directions a site's waters are sampled in.
+	bearings = 8
+)
+
+// sensor is what the watch remembers of a site.
+type sensor struct {
+	WorkingMs int64 // since when it has worked without a break; 0 while it does not
+	// Waters is the way to the furthest vessel that it has held in each direction. Nothing else tells sea from land.
+	Waters [bearings]vector
+}
+
+// sensors are the sites in one step.
+type sensors struct {
+	timeMs int64
+	sites  []Site
+	all    []sensor
+	places map[string]int32
+}
+
+func watchSensors(before []sensor, second Second) *sensors {
+	s := &sensors{timeMs: second.TimeMs, sites: second.Sites, places: make(map[string]int32, len(second.Sites))}
+	s.all = make([]sensor, len(second.Sites))
+	copy(s.all, before)
+	for i, site := range second.Sites {
+		s.places[site.ID] = int32(i)
+		switch {
+		case site.Excluded, second.TimeMs-site.HeardMs > silentMs:
+			s.all[i].WorkingMs = 0
+		case s.all[i].WorkingMs == 0:
+			s.all[i].WorkingMs = second.TimeMs
+		}
+	}
+	return s
+}
+
+// witness is a site that held a vessel.
+type witness struct {
+	Site   int32
+	TimeMs int64   // of its report; 0 if there is no witness
+	Depth  float64 // how far inside its nominal range the vessel lay, as a share of that range
+}
+
+// testimony is who holds a vessel now: the radar or camera, and the receiver, in whose range it lies deepest.
+type testimony struct {
+	sighted, heard witness
+	masts          int // the different places from which it is sighted, up to two
+}
+
+// testify reads a track's sources, and learns their sites' waters from it.
+func (s *sensors) testify(t *api.Track) (said testimony) {
+	var firstMast point
+	for i := range t.Sources {
+		source := &t.Sources[i]
+		place, known := s.places[source.Site]
+		if !known || s.timeMs-source.TimeMs > currentMs {
+			continue
+		}
+		site := &s.sites[place]
+		way := site.mast().to(positionOf(&t.State))
+		w := witness{Site: place, TimeMs: source.TimeMs, Depth: 1 - way.length()/max(site.RangeM, 1)}
+		if w.Depth > 0 {
+			s.all[place].learn(way)
+		}
+		if site.Kind == coast.AIS {
+			said.heard = deeper(said.heard, w)
+			continue
+		}
+		said.sighted = deeper(said.sighted, w)
+		if said.masts == 0 {
+			firstMast, said.masts = site.mast(), 1
+		} else if site.mast() != firstMast {
+			said.masts = 2
+		}
+	}
+	return said
+}
+
+func deeper(a, b witness) witness {
+	if a.TimeMs == 0 || b.Depth > a.Depth {
+		return b
+	}
+	return a
+}
+
+func (s *sensor) learn(way vector) {
+	furthest := &s.Waters[octant(way)]
+	if way.dot(way) > furthest.dot(*furthest) {
+		*furthest = way
+	}
+}
+
+// octant numbers the eighths of the circle, in no useful order.
+func octant(way vector) (n int) {
+	if way.East < 0 {
+		n += 4
+	}
+	if way.North < 0 {
+		n += 2
+	}
+	if way.East*way.East < way.North*way.North {
+		n++
+	}
+	return n
+}
+
+func (s *Site) mast() point { return point{s.Lat, s.Lon} }
+
+// wouldStillHold reports whether a witness had the vessel well inside its range, and has worked
+// ever since. Only then does its silence about the vessel mean something.
+func (s *sensors) wouldStillHold(w witness) bool {
+	const leastDepth = 0.15
+	if w.TimeMs == 0 || w.Depth < leastDepth {
+		return false
+	}
+	sinceMs := s.all[w.Site].WorkingMs
+	return sinceMs != 0 && sinceMs <= w.TimeMs
+}
+
+// covers reports whether a working site that can stand in for the kind has a place within its range.
+func (s *sensors) covers(place point, kind coast.Kind) bool {
+	for i := range s.sites {
+		site := &s.sites[i]
+		alike := (site.Kind == coast.AIS) == (kind == coast.AIS)
+		if alike && s.all[i].WorkingMs != 0 && site.mast().distanceM(place) <= site.RangeM {
+			return true
+		}
+	}
+	return false
+}
+
+// waters returns the places that a site is known to watch: halfway to each of its furthest
+// vessels, and most of the way. Its mast stands for them until it has held one.
+func (s *sensors) waters(place int) []point {
+	mast := s.sites[place].mast()
+	var places []point
+	for _, way := range s.all[place].Waters {
+		places = append(places, mast.moved(way.times(0.5)), mast.moved(way.times(0.8)))
+	}
+	if seen := slices.DeleteFunc(places, func(p point) bool { return p == mast }); len(seen) > 0 {
+		return seen
+	}
+	return []point{mast}
+}

@@ -1,0 +1,151 @@
+package alerts
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"testing"
+
+	"github.com/google/go-cmp/cmp"
+	"github.com/google/go-cmp/cmp/cmpopts"
+
+	"coastpic/api"
+	"coastpic/internal/coast"
+)
+
+const startMs = 1_800_000_000_000
+
+// origin is on the antimeridian, so that every test crosses it.
+var origin = point{50, 180}
+
+// stage moves made-up tracks past a watch. A twin is put through a checkpoint at every step, and must agree.
+type stage struct {
+	*testing.T
+	memory, twin *Memory
+	nowMs        int64
+	tracks       map[string]*api.Track
+	sites        []Site
+	silent       map[string]bool
+	acts         []api.Act
+	actCount     int
+}
+
+func newStage(t *testing.T, zones ...api.Zone) *stage {
+	s := &stage{T: t, memory: New(zones), twin: New(zones), nowMs: startMs, tracks: map[string]*api.Track{}, silent: map[string]bool{}}
+	for id, eastM := range map[string]float64{"radar-1": -5000, "radar-2": 5000, "ais": 0} {
+		mast, kind := origin.moved(vector{eastM, 3000}), coast.Radar
+		if id == "ais" {
+			kind = coast.AIS
+		}
+		s.sites = append(s.sites, Site{Site: coast.Site{ID: id, Kind: kind, Lat: mast.Lat, Lon: mast.Lon, RangeM: 20_000}})
+	}
+	return s
+}
+
+// add puts a vessel some way from the origin. Both radars hold it, and the receiver too if it has an MMSI.
+func (s *stage) add(id string, mmsi uint32, at, velocity vector) *api.Track {
+	p := origin.moved(at)
+	t := &api.Track{ID: id, MMSI: mmsi, Existence: 0.99, State: api.State{
+		Lat: p.Lat, Lon: p.Lon, Ve: velocity.East, Vn: velocity.North, Cov: [10]float64{0: 25, 4: 25, 7: 0.04, 9: 0.04},
+	}}
+	t.Sources = []api.Source{{Site: "radar-1", Label: id}, {Site: "radar-2", Label: id}}
+	if mmsi == 0 {
+		t.Flags = api.Dark
+	} else {
+		t.Sources = append(t.Sources, api.Source{Site: "ais", Label: id})
+	}
+	s.tracks[id] = t
+	return t
+}
+
+func (s *stage) rename(from, to string) {
+	t := s.tracks[from]
+	delete(s.tracks, from)
+	t.ID, t.Was, s.tracks[to] = to, []string{from}, t
+}
+
+// do has an operator act, and returns the act's id a second later.
+func (s *stage) do(kind api.ActKind, operation api.Operation) string {
+	s.actCount++
+	act := api.Act{ID: fmt.Sprint("act-", s.actCount), Kind: kind, By: "jo", EffectMs: s.nowMs + 1000, Operation: operation}
+	if err := Check(&act); err != nil {
+		s.Fatal(err)
+	}
+	s.acts = append(s.acts, act)
+	s.run(1)
+	return act.ID
+}
+
+func (s *stage) run(seconds int) {
+	s.Helper()
+	for range seconds {
+		second := s.next()
+		var changed, twins []api.Alert
+		s.memory, changed = s.memory.Advance(second)
+		saved, _ := s.twin.MarshalBinary()
+		s.twin = new(Memory)
+		if err := s.twin.UnmarshalBinary(saved); err != nil {
+			s.Fatal(err)
+		}
+		s.twin, twins = s.twin.Advance(second)
+		if difference := cmp.Diff(changed, twins, cmpopts.EquateEmpty()); difference != "" {
+			s.Fatalf("a checkpoint changed the alerts: %s", difference)
+		}
+	}
+}
+
+func (s *stage) next() Second {
+	s.nowMs += 1000
+	for i := range s.sites {
+		if !s.silent[s.sites[i].ID] {
+			s.sites[i].HeardMs = s.nowMs
+		}
+	}
+	second := Second{TimeMs: s.nowMs, Sites: s.sites, Acts: s.acts}
+	s.acts = nil
+	for _, id := range slices.Sorted(maps.Keys(s.tracks)) {
+		t := s.tracks[id]
+		p := positionOf(&t.State).moved(velocityOf(&t.State))
+		t.Lat, t.Lon, t.SeenMs, t.Sources = p.Lat, p.Lon, s.nowMs, slices.Clone(t.Sources)
+		for i := range t.Sources {
+			t.Sources[i].TimeMs = s.nowMs
+		}
+		second.Tracks = append(second.Tracks, *t)
+	}
+	return second
+}
+
+// expect holds every alert so far against a list such as "collision [A B] ended".
+func (s *stage) expect(want ...string) []api.Alert {
+	s.Helper()
+	all := s.memory.Alerts(Now)
+	var got []string
+	for _, a := range all {
+		line := fmt.Sprint(a.Kind, " ", a.Tracks)
+		if a.EndedMs != 0 {
+			line += " ended"
+		}
+		if got = append(got, line); a.Reason == "" || a.Rank == 0 {
+			s.Errorf("%+v lacks a reason or a rank", a)
+		}
+	}
+	if !slices.Equal(got, want) {
+		s.Fatalf("after %d s the alerts are %q, want %q", (s.nowMs-startMs)/1000, got, want)
+	}
+	return all
+}
+
+// square is a zone about the origin.
+func square(id string, sideM float64) api.Zone {
+	zone := api.Zone{ID: id}
+	for _, corner := range []vector{{-1, -1}, {1, -1}, {1, 1}, {-1, 1}} {
+		p := origin.moved(corner.times(sideM / 2))
+		zone.Polygon = append(zone.Polygon, [2]float64{p.Lon, p.Lat})
+	}
+	return zone
+}
+
+func switchOff(t *api.Track) {
+	t.Flags |= api.Dark
+	t.Sources = t.Sources[:2]
+}
