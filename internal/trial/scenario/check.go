@@ -10,7 +10,7 @@ import (
 
 // Check says what is wrong with the scenario, if anything.
 func (s Scenario) Check() error {
-	err := errors.Join(s.checkWorld(), s.checkSites(), s.checkHabits(), s.checkFaults())
+	err := errors.Join(s.checkWorld(), s.checkSites(), s.checkHabits(), s.checkFaults(), s.checkIncidents())
 	if err != nil {
 		return fmt.Errorf("scenario %s: %w", s.Name, err)
 	}

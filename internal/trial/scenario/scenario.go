@@ -31,6 +31,9 @@ type Scenario struct {
 	Links          Links    `json:"links"`
 	Faults         []Fault  `json:"faults"`
 	Deceits        []Deceit `json:"deceits"`
+
+	Incidents []Incident `json:"incidents"`
+	Zones     Zones      `json:"zones"`
 }
 
 // Span is a least and a greatest value, between which the seed chooses.

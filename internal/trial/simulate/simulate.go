@@ -169,6 +169,7 @@ func (s *Simulator) stepSites() {
 // Coast returns the coast file's content, with the sites of every share. It is the same for any seed.
 func (s *Simulator) Coast() coast.Coast {
 	c := coast.Coast{Name: s.scenario.Name, Bounds: s.world.Bounds, SitesPerRegion: s.scenario.SitesPerRegion}
+	c.Zones = s.world.Zones(s.scenario.Zones)
 	for i := range s.plans {
 		c.Sites = append(c.Sites, s.plans[i].listing(s.world.Chart))
 	}
@@ -190,6 +191,10 @@ func (s *Simulator) Truth() truth.Run {
 			}
 		}
 		r.Sites = append(r.Sites, p.Site)
+	}
+	for _, incident := range s.world.Incidents {
+		incident.AtMs += s.StartMs
+		r.Incidents = append(r.Incidents, incident)
 	}
 	return r
 }

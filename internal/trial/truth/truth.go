@@ -9,6 +9,8 @@ type Run struct {
 	StartMs  int64  `json:"start_ms"`
 	EndMs    int64  `json:"end_ms"` // when the sites stop scanning, though links still deliver; 0 if never
 	Sites    []Site `json:"sites"`  // in the order of the coast file
+
+	Incidents []Incident `json:"incidents,omitempty"`
 }
 
 // Second is the truth at one whole second.

@@ -41,6 +41,7 @@ type transponder struct {
 	lie        scenario.Spell
 	spoofM     plane.Vector
 	sharedMMSI uint32
+	mishap     mishap
 }
 
 func newTransponder(vessel int32, smallCraft bool, random chance.Stream) *transponder {
@@ -61,6 +62,7 @@ func (t *transponder) run(v *Vessel, nowMs int64) {
 	const shortestGapMs = 2000
 	intervalMs := t.intervalMs(v)
 	switch {
+	case t.mishap.silences(nowMs):
 	case v.Message.MMSI == 0: // as if it had been on the air for long, at some phase of its interval
 		t.send(v, nowMs, 0)
 		t.lastMs -= t.random.Int64N(intervalMs)
@@ -102,6 +104,7 @@ func (t *transponder) send(v *Vessel, nowMs, agoMs int64) {
 	if m.Spoofed {
 		m.Position = m.Position.Plus(t.spoofM)
 	}
+	t.mishap.alter(&m)
 	v.Message, t.lastMs = m, atMs
 }
 

@@ -20,6 +20,7 @@ type World struct {
 	Bounds, Strait coast.Bounds
 	Sea            *Sea // nil where the vessels come from a recording
 	NowMs          int64
+	Incidents      []truth.Incident
 
 	seed      uint64
 	hulls     scenario.Hulls
@@ -63,6 +64,7 @@ func New(s scenario.Scenario, seed uint64, nowMs int64) (*World, error) {
 	}
 	w.addTraffic(s.Traffic)
 	w.deceive(s.Deceits, seed)
+	w.stage(s.Incidents)
 	w.Step()
 	return w, nil
 }
@@ -176,7 +178,7 @@ func (w *World) truthOf(v *Vessel) truth.Vessel {
 	mark(truth.InStrait, w.Strait.Contains(lat, lon))
 	mark(truth.Turning, v.turning())
 	mark(truth.Moored, v.moored)
-	mark(truth.Dark, v.transponder == nil)
+	mark(truth.Dark, v.transponder == nil || v.transponder.mishap.silences(w.NowMs))
 	if t := v.transponder; t != nil {
 		state.MMSI = t.mmsiAt(w.NowMs)
 		mark(truth.Spoofing, t.spoofsAt(w.NowMs))

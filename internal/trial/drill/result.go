@@ -1,0 +1,178 @@
+package drill
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"text/tabwriter"
+
+	"coastpic/api"
+	"coastpic/internal/trial/truth"
+)
+
+// Row is something that should raise an alert in time.
+type Row string
+
+// The rows.
+const (
+	Distress       Row = "distress, within 2 s of its report"
+	Entries        Row = "zone entries, within 10 s"
+	ClosePasses    Row = "passes within 50 m, 30 s ahead"
+	MovingPasses   Row = "  of those, with both under way"
+	SwitchOffs     Row = "AIS switched off, within 3 minutes"
+	SwitchOffsAway Row = "  of those, under way"
+	Spoofers       Row = "spoofers"
+	Sinkings       Row = "sinkings, within 2 minutes"
+	Draggings      Row = "dragging anchors"
+	Meetings       Row = "rendezvous"
+)
+
+var rows = []Row{Distress, Entries, ClosePasses, MovingPasses, SwitchOffs, SwitchOffsAway, Spoofers, Sinkings, Draggings, Meetings}
+
+var targets = map[Row]string{Distress: "100%", Entries: "95%", ClosePasses: "80%", SwitchOffs: "90%", Spoofers: "70%"}
+
+// Result is what came of one run, or of several added together.
+type Result struct {
+	Owed, Met       map[Row]int
+	NearPasses      int // within 100 m
+	CollisionAlerts int
+	// Needless holds the alerts, other than for collisions and zones, that nothing true accounts for.
+	Needless []api.Alert
+	VesselS  float64
+}
+
+// Add takes in another run's result.
+func (r *Result) Add(other Result) {
+	if r.Owed == nil {
+		r.Owed, r.Met = map[Row]int{}, map[Row]int{}
+	}
+	for _, row := range rows {
+		r.Owed[row] += other.Owed[row]
+		r.Met[row] += other.Met[row]
+	}
+	r.NearPasses += other.NearPasses
+	r.CollisionAlerts += other.CollisionAlerts
+	r.Needless = append(r.Needless, other.Needless...)
+	r.VesselS += other.VesselS
+}
+
+// NeedlessRate is the number of needless alerts in ten minutes for each 500 vessels.
+func (r *Result) NeedlessRate() float64 { return float64(len(r.Needless)) / (r.VesselS / 600 / 500) }
+
+func (r *Result) String() string {
+	var text strings.Builder
+	table := tabwriter.NewWriter(&text, 0, 0, 2, ' ', 0)
+	fmt.Fprintln(table, "\tfound\t\ttarget")
+	for _, row := range rows {
+		if owed := r.Owed[row]; owed > 0 {
+			fmt.Fprintf(table, "%s\t%.1f%%\t%d of %d\t%s\n", row, 100*float64(r.Met[row])/float64(owed), r.Met[row], owed, targets[row])
+		}
+	}
+	fmt.Fprintf(table, "collision alerts for each pass within 100 m\t%.2f\t%d for %d\t3\n",
+		float64(r.CollisionAlerts)/float64(max(r.NearPasses, 1)), r.CollisionAlerts, r.NearPasses)
+	kinds := map[api.AlertKind]int{}
+	for _, a := range r.Needless {
+		kinds[a.Kind]++
+	}
+	fmt.Fprintf(table, "needless, in 10 minutes for 500 vessels\t%.2f\t%s\t1\n", r.NeedlessRate(), strings.TrimPrefix(fmt.Sprint(kinds), "map"))
+	table.Flush()
+	return text.String()
+}
+
+// Result judges what has been collected.
+func (j *Judge) Result() Result {
+	r := Result{Owed: map[Row]int{}, Met: map[Row]int{}, VesselS: j.vesselS}
+	j.judgeIncidents(&r)
+	j.judgePasses(&r)
+	for vessel, fromMs := range j.spoofers {
+		r.count(Spoofers, j.alerted(api.AlertSpoof, fromMs, j.run.EndMs, vessel))
+	}
+	const entryMs = 10_000
+	for _, e := range j.entries {
+		if e.timeMs > j.run.StartMs+entryMs && e.timeMs < j.run.EndMs-entryMs {
+			r.count(Entries, slices.ContainsFunc(j.alerts, func(a *alert) bool {
+				return a.Zone == e.zone && a.concerns(api.AlertZone, e.vessel) && a.openBetween(e.timeMs, e.timeMs+entryMs)
+			}))
+		}
+	}
+	for _, a := range j.alerts {
+		if a.Kind == api.AlertCollision {
+			r.CollisionAlerts++
+		} else if a.Kind != api.AlertZone && !j.accountsFor(a) {
+			r.Needless = append(r.Needless, a.Alert)
+		}
+	}
+	return r
+}
+
+func (r *Result) count(row Row, met bool) {
+	r.Owed[row]++
+	if met {
+		r.Met[row]++
+	}
+}
+
+func (j *Judge) alerted(kind api.AlertKind, fromMs, toMs int64, vessels ...int32) bool {
+	return slices.ContainsFunc(j.alerts, func(a *alert) bool { return a.concerns(kind, vessels...) && a.openBetween(fromMs, toMs) })
+}
+
+func (j *Judge) judgeIncidents(r *Result) {
+	for _, incident := range j.run.Incidents {
+		vessel, atMs := incident.Vessels[0], incident.AtMs
+		switch incident.Kind {
+		case truth.Beacon, truth.Grounding:
+			if reportMs := j.distressMs[vessel]; reportMs != 0 {
+				r.count(Distress, j.alerted(api.AlertDistress, atMs, reportMs+2000, vessel))
+			}
+		case truth.SwitchOff:
+			met := j.alerted(api.AlertAISOff, atMs, atMs+180_000, vessel)
+			if r.count(SwitchOffs, met); !j.moored[vessel] {
+				r.count(SwitchOffsAway, met)
+			}
+		case truth.Sinking:
+			r.count(Sinkings, j.alerted(api.AlertLost, atMs, atMs+120_000, vessel))
+		case truth.Dragging:
+			r.count(Draggings, j.alerted(api.AlertAnchor, atMs, j.run.EndMs, vessel))
+		case truth.Rendezvous:
+			r.count(Meetings, j.alerted(api.AlertRendezvous, atMs, j.run.EndMs, incident.Vessels...))
+		}
+	}
+}
+
+// judgePasses leaves out neighbours that merely lie together, and passes too early in the run to be foreseen.
+func (j *Judge) judgePasses(r *Result) {
+	const aheadMs, warmUpMs, movingMps = 30_000, 15_000, 1
+	for _, p := range j.passes.all {
+		if p.closingMps < movingMps {
+			continue
+		}
+		r.NearPasses++
+		if p.closestM > closeM || p.closestMs < j.run.StartMs+warmUpMs+aheadMs {
+			continue
+		}
+		met := j.alerted(api.AlertCollision, p.closestMs-2*aheadMs, p.closestMs-aheadMs, p.vessels[:]...)
+		if r.count(ClosePasses, met); p.slowerMps >= movingMps {
+			r.count(MovingPasses, met)
+		}
+	}
+}
+
+// causes says which incidents make each kind of alert a fair one.
+var causes = map[api.AlertKind][]truth.IncidentKind{
+	api.AlertDistress:   {truth.Beacon, truth.Grounding},
+	api.AlertAISOff:     {truth.SwitchOff},
+	api.AlertLost:       {truth.Sinking},
+	api.AlertAnchor:     {truth.Dragging},
+	api.AlertRendezvous: {truth.Rendezvous},
+}
+
+func (j *Judge) accountsFor(a *alert) bool {
+	for vessel := range j.spoofers {
+		if slices.Contains(a.vessels, vessel) {
+			return true // its broadcast has left it, whatever the alert calls that
+		}
+	}
+	return slices.ContainsFunc(j.run.Incidents, func(incident truth.Incident) bool {
+		return slices.Contains(causes[a.Kind], incident.Kind) && a.concerns(a.Kind, incident.Vessels[0])
+	})
+}
