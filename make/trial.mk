@@ -1,0 +1,46 @@
+.PHONY: trial check-peers bench-peers echo-plot
+
+# Seeds from 7001 are for acceptance alone. Tune on others.
+TRIAL_SEEDS ?= 7001,7002,7003,7004,7005
+TRIAL_WRONG_SEEDS ?= $(shell seq -s , 7001 7032)
+TRIAL_HONEST ?= echo bay strait coast antimeridian foreign-dense foreign-few foreign-motion foreign-trackers foreign-vague \
+	strait+labels+makes bay+labels+makes+long bay+traffic harbour harbour+long
+TRIAL_HOSTILE ?= $(basename $(notdir $(wildcard scenarios/attack*.yaml scenarios/quiet*.yaml)))
+TRIAL_WRONG ?= $(basename $(notdir $(wildcard scenarios/wrong-*.yaml))) wrong-all+dark
+TRIAL_REAL ?= $(if $(COASTPIC_RECORDINGS),solent recorded)
+
+# To compare with another build: score it into a folder of its own, then name that folder as the baseline.
+TRIAL_DIR ?= out/trial
+TRIAL_PROGRAM ?=
+TRIAL_BASELINE ?=
+
+TRIAL_RUNS = $(foreach name,$(TRIAL_HONEST) $(TRIAL_HOSTILE) $(TRIAL_WRONG) $(TRIAL_REAL),$(TRIAL_DIR)/$(name).jsonl)
+TRIAL_SCORE = --scenario $* --brief
+TRIAL_RUN_SEEDS = $(if $(filter $*,$(TRIAL_WRONG)),$(TRIAL_WRONG_SEEDS),$(TRIAL_SEEDS))
+$(TRIAL_DIR)/solent.jsonl: TRIAL_SCORE += --ais "$(COASTPIC_RECORDINGS)/solent/SolentAIS_20160112_130211.csv"
+$(TRIAL_DIR)/recorded.jsonl: TRIAL_SCORE = recorded
+
+PEERS := .tools/stonesoup
+
+trial: $(TRIAL_RUNS) ## Hold every scenario to the limits on the acceptance seeds, and print the worst seed of each
+	@cat $^ > $(TRIAL_DIR)/scores.json
+	@$(if $(COASTPIC_RECORDINGS),,echo "The real recordings were not scored: set COASTPIC_RECORDINGS to their folder.")
+	@bin/coastpic score table --check $(TRIAL_DIR)/scores.json $(if $(TRIAL_BASELINE),$(TRIAL_BASELINE)/scores.json)
+
+$(TRIAL_DIR)/%.jsonl: build
+	@mkdir -p $(@D)
+	bin/coastpic score $(TRIAL_SCORE) --seeds $(TRIAL_RUN_SEEDS) $(if $(TRIAL_PROGRAM),--program "$(TRIAL_PROGRAM)") --json > $@
+
+echo-plot: build ## Draw docs/echo.svg again
+	bin/coastpic score --scenario echo-chamber --brief --plot docs/echo.svg
+
+check-peers: build $(PEERS)/ready ## Check the intersection and GOSPA against Stone Soup (needs Python 3)
+	$(PEERS)/bin/pytest -q -p no:cacheprovider checks/stonesoup
+
+bench-peers: build $(PEERS)/ready ## Time fuse and Stone Soup on the same reports
+	$(PEERS)/bin/python checks/stonesoup/benchmark.py
+
+$(PEERS)/ready: checks/stonesoup/requirements.txt
+	python3 -m venv $(PEERS)
+	$(PEERS)/bin/pip install --quiet -r $<
+	touch $@
