@@ -26,6 +26,27 @@ The kept figures were chosen on the same recording that tests them. Pairs favour
 often, which are those that manoeuvre, so the test leans strict. An error that two fixes share, such as
 a GPS offset, is invisible to it.
 
+## A vessel at rest
+**A moored boat now states 25 m before its next fix, where it stated 111 m.** Its median error is 1.3 m. One noise served every
+still vessel, and it had been sized for ferries that cast off. But those send every few seconds, and a transponder that sends
+every three minutes speeds up as soon as it moves. So the gap between two fixes tells the two kinds apart.
+
+| a vessel is given the low noise if | noise | pairs | ANEES | outside 95% | error; stated (both axes) |
+| --- | --- | --- | --- | --- | --- |
+| never (before), on the pairs of the last row | 3e-4 | 846 | 0.05 | 0.7% | 25 m; 154 m |
+| it has kept within 10 m for 150 s; judged on its next fix, at 60–180 s | 2e-6 | 732 | 0.12 | 0.4% | 7 m; 21 m |
+| the same, judged on every later fix | 2e-6 | 60,375 | **23.9** | **11.9%** | 94 m; 18 m |
+| two still fixes came 150 s or more apart; every later fix | 2e-6 | 846 | **1.44** | 2.7% | 25 m; 25 m |
+| **the same (kept)** | 1e-5 | 846 | 0.80 | 2.6% | 25 m; 35 m |
+
+The second row was our first design, and looked good until we asked what happens if the receiver fails just as a ferry leaves:
+that is the third row. The kept rule needs no such luck. Its sigma of speed is 0.04 m/s plus the way made between the two fixes, so a
+ship that swings at anchor gets more. It cannot come down to 1.3 m: a few boats do leave, and the 10 or 15 m for the receiver's own
+offset cannot be measured by comparing fixes. The noise was chosen on this recording, the only long one with times. A first fix from
+class B, or with a moored status, is taken for resting at 0.2 m/s; the recording has no class or status, so that is not measured.
+
+The agent used to widen a large ship's ellipse to reach from the antenna to the middle. It now sends the dimensions and heading instead.
+
 ## When was an AIS fix taken?
 A message states only the second of the minute. Of the Danish recording's 2,937 position reports that
 state one, 2,688 came from 1 s before it to 5 s after. The other 8% are spread from 23 s before to 29 s after.

@@ -93,7 +93,9 @@ def test_a_recording_crosses_midnight_and_uses_a_number_again(cluster, tmp_path)
     blocks = []
     for after_s in range(12):
         time_s = DAY_S - 6 + after_s
-        records = [track(1, time_s, 50.9, -1.5 + after_s * 5 / 70_340, ve=5.0)]
+        size = (("LENGTH", (84.0, "m")), None), (("ORIENTATION", (90.0, "°")), None), (("WIDTH", (13.0, "m")), None)
+        ages = {"TRK": (0.25, "s"), "PSR": (2.5, "s"), "ADS": (100.0, "s")}
+        records = [track(1, time_s, 50.9, -1.5 + after_s * 5 / 70_340, ve=5.0, **{"270": size, "290": ages})]
         if after_s <= 5:
             records.append(track(2, time_s, 50.92, -1.0, last=int(after_s == 5)))
         elif after_s >= 7:
@@ -107,6 +109,9 @@ def test_a_recording_crosses_midnight_and_uses_a_number_again(cluster, tmp_path)
     for report in cluster.reports(start, start + 20):
         if report["site"] == "recorded":
             assert report["verdict"] == "accepted", json.dumps(report)
+            if round(report["lat"], 3) == 50.9:
+                assert (report["heading_deg"], report["particulars"]) == (90, {"length_m": 84, "beam_m": 13})
+                assert report["time_ms"] - report["seen_ms"] in (2500, 3500)
             labels.setdefault((report["label"], round(report["lat"], 3)), []).append(report["time_ms"] // 1000 - start)
     assert len({label for label, _ in labels}) == 3
     assert {lat: sorted(seconds) for (_, lat), seconds in labels.items()} == {

@@ -138,6 +138,19 @@ def test_a_vessel_at_rest_is_logged_with_exactly_its_position(run):
     print(f"{len(at_rest)} vessels at rest")
 
 
+def test_each_report_has_the_heading_status_and_age_of_a_message(run):
+    ages_s = []
+    for report in run.cluster.reports(run.start, run.end + 1):
+        seen_s = report.get("seen_ms", report["time_ms"]) / 1000 - run.start
+        # A fix's own second is believed from 5 s before its reception to 1.5 s after.
+        messages = [heard.message for fixes in run.vessels[report["mmsi"]] for heard in fixes if -1.5 <= heard.after_s - seen_s <= 5]
+        stated = [(m.heading if getattr(m, "heading", 511) < 360 else None, getattr(m, "status", None)) for m in messages]
+        assert (report.get("heading_deg"), report.get("status")) in stated, report
+        ages_s.append(report["time_ms"] / 1000 - run.start - seen_s)
+    print(f"{len(ages_s)} reports, up to {max(ages_s):.0f} s after their fixes")
+    assert max(ages_s) > 10
+
+
 def test_particulars_reach_the_picture_and_the_search(run):
     stated = {heard.message.mmsi: heard.message for heard in run.messages if heard.message.msg_type == 5}
     shown = by_mmsi(run.one[run.end])
@@ -145,7 +158,10 @@ def test_particulars_reach_the_picture_and_the_search(run):
     print(f"{len(named)} vessels with particulars")
     assert len(named) > 100
     for track, m in named:
-        expected = {"name": m.shipname, "call_sign": m.callsign, "length_m": m.to_bow + m.to_stern, "beam_m": m.to_port + m.to_starboard}
+        expected = {"name": m.shipname, "call_sign": m.callsign, "length_m": m.to_bow + m.to_stern, "beam_m": m.to_port + m.to_starboard,
+                    "imo": m.imo, "destination": m.destination.partition("@")[0].strip(), "draught_m": m.draught}
+        if m.to_bow or m.to_port:  # otherwise the antenna's place is unknown
+            expected |= {"to_bow_m": m.to_bow, "to_stern_m": m.to_stern, "to_port_m": m.to_port, "to_starboard_m": m.to_starboard}
         got = dict(track.get("particulars", {}))
         ship_type = got.pop("ship_type", 0)
         assert got == {name: value for name, value in expected.items() if value}

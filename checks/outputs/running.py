@@ -89,3 +89,7 @@ def position_cov(track):
 def velocity_error(track, speed, course_deg):
     course = math.radians(course_deg)
     return math.hypot(speed * math.sin(course) - track["ve"], speed * math.cos(course) - track["vn"])
+
+
+def turn(from_deg, to_deg):
+    return (to_deg - from_deg + 180) % 360 - 180

@@ -21,7 +21,8 @@ def check(event, track):
     assert event.ce < math.sqrt(track["cov"][0] + track["cov"][4]) + 0.02
     assert velocity_error(track, event.detail.track.speed, event.detail.track.course) < 0.04
     assert (event.type, event.staleTime - event.startTime) == ("a-u-S", 10_000)
-    assert event.detail.contact.callsign == track.get("particulars", {}).get("name", track["id"])
+    assert event.detail.contact.callsign == "DISTRESS " * ("distress" in track["flags"]) + track.get("particulars", {}).get("name", track["id"])
+    assert ("heading" in event.detail.xmlDetail, "AIS status" in event.detail.xmlDetail) == ("heading_deg" in track, "status" in track)
     assert ("MMSI" in event.detail.xmlDetail) == ("mmsi" in track) and all(flag in event.detail.xmlDetail for flag in track["flags"])
 
 

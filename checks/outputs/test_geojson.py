@@ -26,6 +26,8 @@ def test_every_track_is_read_back_with_its_ellipse(busy, feed):
         assert (float(row["X"]), float(row["Y"])) == approx((track["lon"], track["lat"]), abs=1e-12)
         assert (row["mmsi"], row["name"]) == (str(track.get("mmsi", "")), track.get("particulars", {}).get("name", ""))
         assert row["flags"] == ",".join(track["flags"])
+        for name in ("seen_ms", "heading_deg", "status"):
+            assert float(row[name]) == approx(track[name], abs=1e-6) if name in track else not row.get(name)
         major, minor, bearing = float(row["sigma_major_m"]) ** 2, float(row["sigma_minor_m"]) ** 2, math.radians(float(row["major_bearing_deg"]))
         sin, cos = math.sin(bearing), math.cos(bearing)
         stated = major * sin * sin + minor * cos * cos, (major - minor) * sin * cos, major * cos * cos + minor * sin * sin

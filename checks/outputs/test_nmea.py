@@ -8,7 +8,7 @@ import pyais
 import pynmea2
 import pytest
 
-from running import holds, offset_m, position_cov, run, velocity_error
+from running import holds, offset_m, position_cov, run, turn, velocity_error
 
 KNOT = 1852 / 3600
 
@@ -21,6 +21,8 @@ def lines(feed):
 def by_gpsdecode(lines):
     for text in run("gpsdecode", "--unscaled", input="\n".join(lines) + "\n").splitlines():
         m = json.loads(text)
+        if m["type"] == 5:
+            m.update(draught=m["draught"] / 10)
         if m["type"] == 1:
             m.update(lat=m["lat"] / 600_000, lon=m["lon"] / 600_000, speed=m["speed"] / 10, course=m["course"] / 10)
         yield m
@@ -54,6 +56,8 @@ def test_ais_has_exactly_the_vessels_with_an_mmsi_of_their_own(busy, feed, messa
             offset = offset_m(track, m["lat"], m["lon"])
             assert math.hypot(*offset) < 0.2 and velocity_error(track, m["speed"] * KNOT, m["course"]) < 0.06
             assert not m["accuracy"] or holds((16.7, 0, 16.7), position_cov(track), offset)  # 95% within 10 m
+            assert m["status"] == track.get("status", 15)
+            assert abs(turn(m["heading"], track["heading_deg"])) <= 0.5 if "heading_deg" in track else m["heading"] == 511
 
 
 def test_particulars(busy, feed, messages):
@@ -64,6 +68,8 @@ def test_particulars(busy, feed, messages):
         p = known[m["mmsi"]]
         assert (m["shipname"], m["callsign"]) == (p["name"].upper()[:20].strip(), p.get("call_sign", ""))
         assert (m["shiptype"], m["to_bow"] + m["to_stern"], m["to_port"] + m["to_starboard"]) == (p["ship_type"], p["length_m"], p["beam_m"])
+        assert m["to_bow"] - m["to_stern"] in (0, 1), "the position is the hull's centre"
+        assert (m["imo"], m["destination"], m["draught"]) == (p.get("imo", 0), p.get("destination", ""), round(p.get("draught_m", 0), 1))
 
 
 def test_every_other_track_is_a_radar_target(busy, feed, lines):

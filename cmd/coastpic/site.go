@@ -90,6 +90,7 @@ func (f *siteFlags) run(cmd *cobra.Command, _ []string) (err error) {
 // sensorFlags say what a feed's own format does not.
 type sensorFlags struct {
 	name       string
+	aids       bool
 	antenna    []float64
 	radar      radar.Sensor
 	asterix    asterix.Sensor
@@ -98,6 +99,7 @@ type sensorFlags struct {
 
 func (s *sensorFlags) addTo(flags *pflag.FlagSet) {
 	flags.StringVar(&s.name, "format", "", "ais, radar (TTM and TLL) or asterix (CAT062)")
+	flags.BoolVar(&s.aids, "aids", false, "ais: report buoys and other real aids to navigation, so that their echoes are not taken for dark vessels")
 	flags.Float64SliceVar(&s.antenna, "antenna", nil, "radar: its LAT,LON")
 	flags.Float64Var(&s.radar.Heading, "heading", radar.Typical.Heading, "radar: the true bearing from which relative ones count")
 	flags.Float64Var(&s.radar.RangeSigmaM, "range-sigma", radar.Typical.RangeSigmaM, "radar: its error in range, in metres")
@@ -114,7 +116,7 @@ func (s *sensorFlags) format() (site.Format, error) {
 	}
 	switch s.name {
 	case "ais":
-		return site.AIS(), nil
+		return site.AIS(s.aids), nil
 	case "asterix":
 		return site.ASTERIX(s.asterix), nil
 	case "radar":

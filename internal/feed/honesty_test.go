@@ -189,6 +189,29 @@ func TestNoTrackIsGivenAnMMSIThatIsNotItsAlone(t *testing.T) {
 	})
 }
 
+func TestAPlotterIsGivenStatusHeadingAndDistress(t *testing.T) {
+	for _, c := range []struct {
+		track           api.Track
+		status, heading int
+	}{
+		{api.Track{MMSI: 970123456, Flags: api.Distress, Status: api.Some[uint8](14)}, 14, 511},
+		{api.Track{MMSI: 972123456, Flags: api.Distress}, 14, 511},
+		{api.Track{MMSI: 970123456, Status: api.Some[uint8](15)}, 15, 511},
+		{api.Track{MMSI: 235000001, Flags: api.Distress, Status: api.Some[uint8](6), HeadingDeg: api.Some(270.2)}, 6, 270},
+		{api.Track{MMSI: 235000001, Status: api.Some[uint8](0), HeadingDeg: api.Some(359.8)}, 0, 0},
+		{api.Track{MMSI: 235000001}, 15, 511},
+	} {
+		sentences := sentencesOf(t, sceneOf(&c.track))
+		if warned := sentences[0].Type == "TXT"; warned != (c.track.Flags == api.Distress) {
+			t.Errorf("%+v is sent as %v", c.track, sentences)
+		}
+		s := sentences[len(sentences)-1]
+		if status, heading := field(s, 38, 4)&15, field(s, 128, 9)&511; status != c.status || heading != c.heading {
+			t.Errorf("%+v is sent with status %d and heading %d", c.track, status, heading)
+		}
+	}
+}
+
 func TestAPlotterIsToldWhatItIsNotShown(t *testing.T) {
 	s := &scene{missing: []string{"r01", "r02"}}
 	for i := range 1003 {

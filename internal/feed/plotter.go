@@ -29,10 +29,13 @@ func (p *plotter) sentences(s *scene) (b []byte) {
 	holders := make(map[uint32]int, len(s.sightings))
 	for _, t := range s.sightings {
 		holders[t.MMSI]++
+		if t.Flags&api.Distress != 0 { // a radar target has no other way to say so
+			b = nmea.AppendText(b, "DISTRESS TRACK "+t.ID)
+		}
 	}
 	var targets []sighting
 	for _, t := range s.sightings {
-		if !ais.IsMMSI(t.MMSI) || holders[t.MMSI] > 1 || t.Flags&api.MMSIConflict != 0 {
+		if !ais.CanSend(t.MMSI) || holders[t.MMSI] > 1 || t.Flags&api.MMSIConflict != 0 {
 			targets = append(targets, t)
 			continue
 		}

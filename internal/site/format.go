@@ -23,8 +23,8 @@ type Format struct {
 
 // AIS reads AIS sentences. Reports are two seconds apart at least, since the cluster expects a
 // label that came in two seconds running to come in every second.
-func AIS() Format {
-	return Format{reader: ais.NewReader(), split: scanLines, leastGapMs: 2000, repeatMs: 5000}
+func AIS(withAids bool) Format {
+	return Format{reader: ais.NewReader(withAids), split: scanLines, leastGapMs: 2000, repeatMs: 5000}
 }
 
 // Radar reads TTM and TLL sentences.

@@ -60,6 +60,9 @@ func (p *plot) hear(f fix.Fix, nowMs int64) error {
 		}
 		p.targets[f.Label] = t
 	}
+	if f.Coasting && t.TimeMs != 0 {
+		f.UnseenMs = f.TimeMs - (t.TimeMs - t.UnseenMs)
+	}
 	t.Fix, t.news = f, !f.Ends
 	return nil
 }

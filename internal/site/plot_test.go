@@ -46,11 +46,11 @@ func TestWhenATargetIsReported(t *testing.T) {
 		fixes  map[int]fix.Fix
 		want   string
 	}{
-		"a broadcast is repeated until it is overdue": {AIS(), map[int]fix.Fix{0: {}}, "a....a....a......."},
-		"never in two seconds running":                {AIS(), map[int]fix.Fix{0: {}, 1: {TimeMs: 1000}}, "a.a....a"},
-		"a second receiver adds nothing":              {AIS(), map[int]fix.Fix{0: {}, 2: {}, 3: {TimeMs: -1000}}, "a....a"},
-		"a name is news":                              {AIS(), map[int]fix.Fix{0: {}, 3: {Report: named}}, "a..a..."},
-		"an MMSI is the same after a silence":         {AIS(), map[int]fix.Fix{0: {}, 15: {TimeMs: 15_000}}, "a....a....a....a"},
+		"a broadcast is repeated until it is overdue": {AIS(false), map[int]fix.Fix{0: {}}, "a....a....a......."},
+		"never in two seconds running":                {AIS(false), map[int]fix.Fix{0: {}, 1: {TimeMs: 1000}}, "a.a....a"},
+		"a second receiver adds nothing":              {AIS(false), map[int]fix.Fix{0: {}, 2: {}, 3: {TimeMs: -1000}}, "a....a"},
+		"a name is news":                              {AIS(false), map[int]fix.Fix{0: {}, 3: {Report: named}}, "a..a..."},
+		"an MMSI is the same after a silence":         {AIS(false), map[int]fix.Fix{0: {}, 15: {TimeMs: 15_000}}, "a....a....a....a"},
 		"a track number is not":                       {tracker, map[int]fix.Fix{0: {}, 15: {TimeMs: 15_000}}, "aaaaaaaaaaaaa..b"},
 		"nor after it begins again":                   {tracker, map[int]fix.Fix{0: {}, 2: {TimeMs: 2000, Begins: true}, 3: {TimeMs: 2000, Begins: true}}, "aabbb"},
 		"an old fix does not revive an ended track":   {tracker, map[int]fix.Fix{0: {}, 2: {TimeMs: 2000, Ends: true}, 3: {TimeMs: 1000}, 5: {TimeMs: 5000}}, "aa...bb"},
@@ -58,6 +58,22 @@ func TestWhenATargetIsReported(t *testing.T) {
 	} {
 		if got := chart(c.format, len(strings.ReplaceAll(c.want, "!", "")), c.fixes); got != c.want {
 			t.Errorf("%s: got %s, want %s", why, got, c.want)
+		}
+	}
+}
+
+func TestAReportSaysWhenItsTargetWasLastMeasured(t *testing.T) {
+	p := newPlot(ASTERIX(asterix.Typical))
+	for second, c := range []struct {
+		fix    fix.Fix
+		wantMs int64
+	}{{fix.Fix{}, 0}, {fix.Fix{Coasting: true}, 0}, {fix.Fix{Coasting: true}, 0}, {fix.Fix{UnseenMs: 250}, 2750}, {fix.Fix{}, 4000}} {
+		c.fix.Label, c.fix.TimeMs, c.fix.HoldMs = "7", startMs+int64(second)*1000, 12_000
+		if err := p.hear(c.fix, c.fix.TimeMs); err != nil {
+			t.Fatal(err)
+		}
+		if gotMs := p.reports(c.fix.TimeMs + 500)[0].SeenMs - startMs; gotMs != c.wantMs {
+			t.Errorf("in second %d it was seen at %d ms, want %d", second, gotMs, c.wantMs)
 		}
 	}
 }
@@ -99,7 +115,7 @@ func FuzzNothingStopsAFeedOfLines(f *testing.F) {
 	f.Fuzz(func(t *testing.T, piece string, times int) {
 		text := strings.Repeat(piece, max(0, min(times, 300_000/(len(piece)+1))))
 		var read strings.Builder
-		a := &agent{Config: Config{Format: AIS()}}
+		a := &agent{Config: Config{Format: AIS(false)}}
 		err := a.cut(strings.NewReader(text), func(line []byte) { read.Write(line) })
 		if want := strings.NewReplacer("\r", "", "\n", "").Replace(text); err != nil || read.String() != want {
 			t.Errorf("%d of %d bytes are read: %v", read.Len(), len(want), err)

@@ -42,9 +42,9 @@ func danishRecording(t *testing.T) string {
 
 func TestAReplayIsTheSameEachTimeAndNoiseChangesNothing(t *testing.T) {
 	recording := danishRecording(t)
-	clean, cleanCounts := scansOf(t, AIS(), recording)
+	clean, cleanCounts := scansOf(t, AIS(false), recording)
 	noise := "!AIVDM,1,1,,A,broken,0*00\n\n" + strings.Repeat("\xff", 3000) + "\r"
-	noisy, noisyCounts := scansOf(t, AIS(), strings.Replace(recording, "$PGHP", noise+"$PGHP", 100))
+	noisy, noisyCounts := scansOf(t, AIS(false), strings.Replace(recording, "$PGHP", noise+"$PGHP", 100))
 	if difference := cmp.Diff(clean, noisy); difference != "" {
 		t.Error(difference)
 	}
@@ -57,13 +57,13 @@ func TestAReplayIsTheSameEachTimeAndNoiseChangesNothing(t *testing.T) {
 func TestTheDanishVesselsStayInThePicture(t *testing.T) {
 	const vessels = 1391 // as pyais finds them: see checks/inputs
 	recording := danishRecording(t)
-	for _, way := range []struct{ leastGapMs, repeatMs int64 }{{AIS().leastGapMs, AIS().repeatMs}, {0, 1000}, {0, startMs}, {2000, startMs}} {
-		format := AIS()
+	for _, way := range []struct{ leastGapMs, repeatMs int64 }{{AIS(false).leastGapMs, AIS(false).repeatMs}, {0, 1000}, {0, startMs}, {2000, startMs}} {
+		format := AIS(false)
 		format.leastGapMs, format.repeatMs = way.leastGapMs, way.repeatMs
 		scans, _ := scansOf(t, format, recording)
 		shown, coasting := fuseScans(t, scans)
 		t.Logf("%+v: %d vessels, %d of them coasting; %s", way, shown, coasting, cost(scans))
-		if format.repeatMs == AIS().repeatMs && shown != vessels {
+		if format.repeatMs == AIS(false).repeatMs && shown != vessels {
 			t.Errorf("%d vessels are shown, want %d", shown, vessels)
 		}
 	}

@@ -11,9 +11,11 @@ import (
 
 // The layouts here are those of ITU-R M.1371-5, annex 8. Offsets and widths are in bits.
 
-// neededBits has an entry for each type of message that tells of a vessel. It stops at the last field
+const aidToNavigation = 21
+
+// neededBits has an entry for each type of message that tells of something afloat. It stops at the last field
 // that is read, since many transponders leave off the end.
-var neededBits = map[uint32]int{1: 143, 2: 143, 3: 143, 5: 270, 18: 139, 19: 301, 24: 160, 27: 95}
+var neededBits = map[uint32]int{1: 143, 2: 143, 3: 143, 5: 270, 18: 139, 19: 301, aidToNavigation: 270, 24: 160, 27: 95}
 
 // position is a position report. What the transponder does not know is NaN.
 type position struct {
@@ -24,20 +26,15 @@ type position struct {
 	accurate        bool   // better than 10 m, it claims
 	classB          bool
 	longRange       bool
-	berthed         bool // its status is "at anchor" or "moored"
-}
-
-// hull is what a vessel says about itself, and where on board its positions are taken.
-type hull struct {
-	api.Particulars
-	forwardM, starboardM float64 // from the antenna to the middle of the vessel
+	status          api.Optional[uint8]
+	beacon          bool
 }
 
 func (b bits) kind() uint32 { return b.unsigned(0, 6) }
 func (b bits) mmsi() uint32 { return b.unsigned(8, 30) }
 
-// tellsOfVessel is false for base stations, buoys, aircraft, and the system's own housekeeping.
-func (b bits) tellsOfVessel() (bool, error) {
+// wanted is false for base stations, aircraft, and the system's own housekeeping.
+func (b bits) wanted(withAids bool) (bool, error) {
 	const headerBits = 38
 	if b.length < headerBits {
 		return false, fmt.Errorf("the message has only %d bits", max(b.length, 0))
@@ -46,23 +43,40 @@ func (b bits) tellsOfVessel() (bool, error) {
 	if b.length < needed {
 		return false, fmt.Errorf("a message of type %d has only %d bits", b.kind(), b.length)
 	}
+	if b.kind() == aidToNavigation {
+		return withAids && b.isRealAid(), nil
+	}
 	return wanted, nil
 }
+
+// isRealAid is false for a virtual aid, which marks empty water, and for one whose MMSI would pass for a ship's.
+func (b bits) isRealAid() bool { return b.unsigned(269, 1) == 0 && isAid(b.mmsi()) }
+
+// isAid reports whether an MMSI is that of an aid to navigation, such as a buoy.
+func isAid(mmsi uint32) bool { return mmsi/10_000_000 == 99 }
+
+// isBeacon reports whether an MMSI is that of a SART, a man-overboard device or an EPIRB.
+func isBeacon(mmsi uint32) bool { return mmsi/10_000_000 == 97 }
 
 // position returns the position in a message, if it has one and the transponder knows it.
 func (b bits) position() (p position, known bool) {
 	switch b.kind() {
 	case 1, 2, 3:
 		p = b.motion(50)
-		p.berthed = isBerthed(b.unsigned(38, 4))
+		p.status, p.beacon = api.Some(uint8(b.unsigned(38, 4))), isBeacon(b.mmsi())
 	case 18, 19:
 		p = b.motion(46)
 		p.classB = true
+	case aidToNavigation:
+		p = position{
+			lon: float64(b.signed(164, 28)) / 600_000, lat: float64(b.signed(192, 27)) / 600_000, heading: math.NaN(),
+			accurate: b.unsigned(163, 1) == 1, second: b.unsigned(253, 6),
+		}
 	case 27:
 		p = position{
 			lon: float64(b.signed(44, 18)) / 600, lat: float64(b.signed(62, 17)) / 600,
 			speed: b.below(63, 79, 6) * nmea.MetresPerSecondPerKnot, course: b.below(360, 85, 9), heading: math.NaN(),
-			second: 60, longRange: true, berthed: isBerthed(b.unsigned(40, 4)),
+			second: 60, longRange: true, status: api.Some(uint8(b.unsigned(40, 4))),
 		}
 	default:
 		return position{}, false
@@ -92,17 +106,23 @@ func (b bits) below(limit uint32, start, width int) float64 {
 	return math.NaN()
 }
 
-func isBerthed(status uint32) bool {
+func (p *position) berthed() bool {
 	const atAnchor, moored = 1, 5
-	return status == atAnchor || status == moored
+	return p.status.Value == atAnchor || p.status.Value == moored
 }
 
 // describe adds what a message says of the vessel to what was known.
-func (b bits) describe(h *hull) {
+func (b bits) describe(h *api.Particulars) {
 	switch b.kind() {
 	case 5:
 		h.CallSign, h.Name, h.ShipType = b.text(70, 7), b.text(112, 20), b.unsigned(232, 8)
 		b.measure(240, h)
+		if h.IMO = b.unsigned(40, 30); b.length >= 302 {
+			h.DraughtM, h.Destination = float64(b.unsigned(294, 8))/10, b.text(302, min(20, (b.length-302)/6))
+		}
+	case aidToNavigation:
+		h.Name = b.text(43, 20)
+		b.measure(219, h)
 	case 19:
 		h.Name, h.ShipType = cmp.Or(b.text(143, 20), h.Name), b.unsigned(263, 8)
 		b.measure(271, h)
@@ -119,9 +139,12 @@ func (b bits) describe(h *hull) {
 	}
 }
 
-func (b bits) measure(start int, h *hull) {
+func (b bits) measure(start int, h *api.Particulars) {
 	bow, stern := b.unsigned(start, 9), b.unsigned(start+9, 9)
 	port, starboard := b.unsigned(start+18, 6), b.unsigned(start+24, 6)
 	h.LengthM, h.BeamM = bow+stern, port+starboard
-	h.forwardM, h.starboardM = (float64(bow)-float64(stern))/2, (float64(starboard)-float64(port))/2
+	if bow+port == 0 { // the size is known, but not where the antenna is
+		stern, starboard = 0, 0
+	}
+	h.ToBowM, h.ToSternM, h.ToPortM, h.ToStarboardM = float64(bow), float64(stern), float64(port), float64(starboard)
 }

@@ -21,27 +21,44 @@ const (
 	// Below this the speed and course are mostly the receiver's noise.
 	stillSpeed      = 0.5 * nmea.MetresPerSecondPerKnot
 	stillSpeedSigma = 0.2
+	// The process noise of a vessel that lies still but may leave at any moment, and of one that is resting.
+	stillM2PerS3, restingM2PerS3 = 3e-4, 1e-5
 )
 
-// fix applies the model to a position that was received at sentMs.
-func (p *position) fix(sentMs int64, h *hull) fix.Fix {
-	timeMs, timeSigmaS := p.time(sentMs)
-	f := fix.Fix{TimeMs: timeMs, SentMs: sentMs, HoldMs: p.holdMs(), Still: p.speed < stillSpeed}
-	f.Lat, f.Lon, f.Existence = p.lat, p.lon, existence
+func (p *position) still() bool { return p.speed < stillSpeed }
+
+// sendsSeldom reports whether the rules let the transponder wait three minutes.
+func (p *position) sendsSeldom() bool {
+	knots := p.speed / nmea.MetresPerSecondPerKnot
+	if p.classB {
+		return knots <= 2
+	}
+	return p.berthed() && knots <= 3
+}
+
+// fix applies the model to the newest position, which is the antenna's: the cluster allows for the hull.
+func (h *holder) fix() fix.Fix {
+	p := &h.position
+	timeMs, timeSigmaS := p.time(h.sentMs)
+	f := fix.Fix{TimeMs: timeMs, SentMs: h.sentMs, HoldMs: p.holdMs()}
+	f.Lat, f.Lon, f.Existence, f.Status = p.lat, p.lon, existence, p.status
+	if !math.IsNaN(p.heading) {
+		f.HeadingDeg = api.Some(p.heading)
+	}
 	switch {
 	case p.longRange:
 		f.SetMotion(p.speed, p.course, longRangeSpeedSigma, courseSigmaDegrees)
-	case f.Still:
+	case h.drift > 0:
+		f.WanderM2PerS3 = restingM2PerS3
+		f.AddVelocityError(0, h.drift, h.drift)
+	case p.still():
+		f.WanderM2PerS3 = stillM2PerS3
 		f.AddVelocityError(0, stillSpeedSigma, stillSpeedSigma)
 	default:
 		f.SetMotion(p.speed, p.course, speedSigma, courseSigmaDegrees)
 	}
 	f.AddPositionError(0, p.sigmaM(), p.sigmaM())
 	f.AddTimeError(timeSigmaS)
-	p.coverHull(&f, h)
-	if particulars := h.Particulars; particulars != (api.Particulars{}) {
-		f.Particulars = &particulars
-	}
 	return f
 }
 
@@ -71,25 +88,13 @@ func (p *position) time(sentMs int64) (timeMs int64, sigmaS float64) {
 	return sentMs - usualDelayMs, math.Abs(float64(delayMs)) / 1000
 }
 
-// coverHull widens the error to reach the middle of the vessel, which is where a radar sees it.
-// On a large ship that is over 100 m from the antenna.
-func (p *position) coverHull(f *fix.Fix, h *hull) {
-	if math.IsNaN(p.heading) {
-		anywhereM := math.Hypot(h.forwardM, h.starboardM) / math.Sqrt2
-		f.AddPositionError(0, anywhereM, anywhereM)
-		return
-	}
-	f.AddPositionError(p.heading, h.forwardM, h.starboardM)
-}
-
 // holdMs is how long a vessel is reckoned on. Under way a transponder sends every 10 s at the slowest,
 // or every 30 s in class B, but messages collide, and networks thin them out. A slow vessel sends
-// every three minutes, and the cluster keeps it for two more intervals by itself.
+// every three minutes, and the cluster keeps it for two more intervals by itself. A beacon sends once a minute, from among the waves.
 func (p *position) holdMs() int64 {
 	const slowMs, classBMs, classAMs = 180_000, 90_000, 60_000
-	knots := p.speed / nmea.MetresPerSecondPerKnot
 	switch {
-	case p.longRange, p.classB && knots <= 2, p.berthed && knots <= 3, p.speed < stillSpeed:
+	case p.longRange, p.beacon, p.sendsSeldom(), p.still():
 		return slowMs
 	case p.classB:
 		return classBMs

@@ -26,10 +26,12 @@ func TestReckoningIsHonestInTheSolent(t *testing.T) {
 		for i, from := range fixes {
 			for _, to := range fixes[i+1:] {
 				ageMs := to.TimeMs - from.TimeMs
-				if ageMs > from.HoldMs {
+				if ageMs > from.HoldMs+5000 { // a resting vessel's next fix comes at about the end of its hold
 					break
 				}
-				name := map[bool]string{true: "still, ", false: "moving, "}[from.Still] + ageBand(ageMs)
+				name := map[float64]string{
+					0: "moving, " + ageBand(ageMs), stillM2PerS3: "still, " + ageBand(ageMs), restingM2PerS3: "resting",
+				}[from.WanderM2PerS3]
 				if strata[name] == nil {
 					strata[name] = &stratum{}
 				}
@@ -71,7 +73,7 @@ func solentFixes(t *testing.T) map[string][]fix.Fix {
 	if err != nil {
 		t.Fatal(err)
 	}
-	fixes := map[string][]fix.Fix{}
+	fixes, holders := map[string][]fix.Fix{}, map[string]holder{}
 	for _, row := range rows[1:] {
 		number := func(column int, limit float64) float64 {
 			if value, err := strconv.ParseFloat(row[column], 64); err == nil && value < limit {
@@ -85,7 +87,9 @@ func solentFixes(t *testing.T) map[string][]fix.Fix {
 			second: uint32(received.Second()), accurate: true,
 		}
 		if err == nil && !math.IsNaN(p.lat+p.lon) { // one fix is in the Urals
-			fixes[row[1]] = append(fixes[row[1]], p.fix(received.UnixMilli(), &hull{}))
+			h := holders[row[1]]
+			h.follow(p, received.UnixMilli())
+			holders[row[1]], fixes[row[1]] = h, append(fixes[row[1]], h.fix())
 		}
 	}
 	return fixes

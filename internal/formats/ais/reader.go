@@ -12,12 +12,13 @@ import (
 type Reader struct {
 	assembler assembler
 	register  register
+	withAids  bool
 	nextMs    int64 // from a $PGHP, for the message that follows it
 }
 
-// NewReader returns a reader that has heard nothing.
-func NewReader() *Reader {
-	return &Reader{assembler: assembler{partial: map[string]*partial{}}, register: register{vessels: map[uint32]*vessel{}}}
+// NewReader returns a reader that has heard nothing. It passes over aids to navigation unless it is asked for them.
+func NewReader(withAids bool) *Reader {
+	return &Reader{withAids: withAids, assembler: assembler{partial: map[string]*partial{}}, register: register{vessels: map[uint32]*vessel{}}}
 }
 
 // Read takes one line. A message that changes a vessel's particulars gives its last fix again, with them.
@@ -42,7 +43,7 @@ func (r *Reader) Read(line []byte, arrivedMs int64) ([]fix.Fix, error) {
 	if message == nil || err != nil {
 		return nil, err
 	}
-	if wanted, err := message.tellsOfVessel(); !wanted {
+	if wanted, err := message.wanted(r.withAids); !wanted {
 		return nil, err
 	}
 	if sentMs == fix.Untimed {

@@ -29,6 +29,11 @@ const (
 	noPosition   = "AIVDM,1,1,,A,13P7@hOP00<tSF0l4Q@00001P000,0"
 	baseStation  = "AIVDM,1,1,,A,43P7@hAs8@P00JqmvQdm<H000000,0"
 	elsewhere    = "AIVDM,1,1,,A,13P7@hOP?w04Tv0LW3P>400aP000,0" // the same MMSI at 50 N 1 E, speed and course unknown
+	activeBeacon = "AIVDM,1,1,,A,1>M;`h>P0<JqmvQdm<H1T?vaP000,0"
+	boundFirst   = "AIVDM,2,1,0,A,53P7@h@2:N2T000000000000000000000000000001J0>0000=EPC40DPBDk,0"
+	boundSecond  = "AIVDM,2,2,0,A,h0000000000,2"
+	buoy         = "AIVDM,1,1,,A,E>o3GfNS0Ta;PdP000000000000=Lrw@nJV<000000:00000000000000000,4"
+	virtualBuoy  = "AIVDM,1,1,,A,E>o3c@Nca2QUP00000000000000=Lrw@nJV<000000:01000000000000000,4"
 
 	minuteMs = 1_800_000_000_000 // 2027-01-15 08:00
 	fixMs    = minuteMs + 20_000
@@ -51,7 +56,7 @@ func nothing(t *testing.T, r *Reader, frame []byte, arrivedMs int64) {
 
 func TestEachKindOfPositionReport(t *testing.T) {
 	for _, body := range []string{classA, classB, classBNamed, longRange} {
-		f := fixtest.One(t, NewReader(), line(body), fixMs+1000)
+		f := fixtest.One(t, NewReader(true), line(body), fixMs+1000)
 		if f.Lat != -33.5 || f.Lon != -71.25 || f.MMSI != 235000001 || f.Label != "235000001" || f.TimeMs != fixMs {
 			t.Errorf("%s is read as %+v", body, f)
 		}
@@ -59,13 +64,13 @@ func TestEachKindOfPositionReport(t *testing.T) {
 		fixtest.Near(t, "north speed", f.Vn, 0, 1e-9)
 	}
 	for _, body := range []string{noPosition, baseStation, "GPGGA,1"} {
-		nothing(t, NewReader(), line(body), fixMs)
+		nothing(t, NewReader(true), line(body), fixMs)
 	}
 }
 
 func TestADoubtfulTimeStretchesTheEllipseAlongTheCourse(t *testing.T) {
 	for _, delayMs := range []int64{15_000, -15_000} {
-		f := fixtest.One(t, NewReader(), line(classA), fixMs+delayMs)
+		f := fixtest.One(t, NewReader(true), line(classA), fixMs+delayMs)
 		if reachM := math.Sqrt(f.Cov[gaussian.EE]); f.TimeMs != fixMs+delayMs-1000 || reachM < 15*f.Ve || f.Cov[gaussian.NN] > 15*15 {
 			t.Errorf("a message %d ms after its second is read as %+v", delayMs, f)
 		}
@@ -74,7 +79,7 @@ func TestADoubtfulTimeStretchesTheEllipseAlongTheCourse(t *testing.T) {
 
 func TestTheNetworksTimeGoesBeforeTheArrivals(t *testing.T) {
 	const anHourLaterMs = minuteMs + 3_600_000
-	reader := NewReader()
+	reader := NewReader(true)
 	nothing(t, reader, []byte(summed("$", "PGHP,1,2027,1,15,8,0,21,5,219,,2190064,1,5D")), anHourLaterMs)
 	for i, frame := range [][]byte{line(classA), tagged("s:x,c:1800000021005", classA), append(line(classA), ",r3,1800000021.005"...)} {
 		if f := fixtest.One(t, reader, frame, anHourLaterMs); f.TimeMs != fixMs || f.SentMs/10 != (fixMs+1005)/10 {
@@ -87,31 +92,73 @@ func TestTheNetworksTimeGoesBeforeTheArrivals(t *testing.T) {
 }
 
 func TestParticularsJoinThePosition(t *testing.T) {
-	reader := NewReader()
-	bare := fixtest.One(t, reader, line(classA), fixMs)
+	reader := NewReader(true)
+	fixtest.One(t, reader, line(classA), fixMs)
 	nothing(t, reader, tagged("g:1-2-7,s:north,c:1800000025", voyageFirst), fix.Untimed)
 	nothing(t, reader, tagged("g:1-2-8,s:south,c:1800000025", "AIVDM,2,1,0,A,5000,0"), fix.Untimed)
 	named := fixtest.One(t, reader, tagged("g:2-2-7", voyageSecond), fix.Untimed)
-	if want := (api.Particulars{Name: "GREY HERON", CallSign: "2ABC3", ShipType: 70, LengthM: 300, BeamM: 40}); *named.Particulars != want || named.TimeMs != fixMs {
+	want := api.Particulars{
+		Name: "GREY HERON", CallSign: "2ABC3", ShipType: 70, LengthM: 300, BeamM: 40, ToBowM: 250, ToSternM: 50, ToPortM: 20, ToStarboardM: 20,
+	}
+	if *named.Particulars != want || named.TimeMs != fixMs {
 		t.Errorf("read %+v at %d", named.Particulars, named.TimeMs)
 	}
-	fixtest.Near(t, "the variance for an antenna 100 m aft", named.Cov[gaussian.EE]-bare.Cov[gaussian.EE], 100*100, 1e-6)
 
-	reader = NewReader()
+	reader = NewReader(true)
 	nothing(t, reader, line(staticName), fixMs)
 	nothing(t, reader, line(staticRest), fixMs)
-	want := api.Particulars{Name: "GREY HERON", CallSign: "2ABC3", ShipType: 37, LengthM: 12, BeamM: 4}
+	want = api.Particulars{Name: "GREY HERON", CallSign: "2ABC3", ShipType: 37, LengthM: 12, BeamM: 4, ToBowM: 8, ToSternM: 4, ToPortM: 2, ToStarboardM: 2}
 	if f := fixtest.One(t, reader, line(classB), fixMs); *f.Particulars != want {
 		t.Errorf("class B is read as %+v", f.Particulars)
 	}
 	want.CallSign = ""
-	if f := fixtest.One(t, NewReader(), line(classBNamed), fixMs); *f.Particulars != want {
+	if f := fixtest.One(t, NewReader(true), line(classBNamed), fixMs); *f.Particulars != want {
 		t.Errorf("the extended report is read as %+v", f.Particulars)
 	}
 }
 
+func TestABeaconKeepsItsStatusAndIsHeldBetweenItsBursts(t *testing.T) {
+	f := fixtest.One(t, NewReader(false), line(activeBeacon), fixMs)
+	if f.MMSI != 970123456 || f.Status != api.Some[uint8](14) || f.HeadingDeg.Given || f.HoldMs < 150_000 {
+		t.Errorf("read %+v", f)
+	}
+}
+
+func TestTheVoyageAndTheHeadingAreRead(t *testing.T) {
+	reader := NewReader(false)
+	fixtest.One(t, reader, line(classA), fixMs)
+	nothing(t, reader, line(boundFirst), fixMs)
+	f := fixtest.One(t, reader, line(boundSecond), fixMs)
+	want := api.Particulars{LengthM: 90, BeamM: 14, IMO: 9074729, Destination: "VALPARAISO", DraughtM: 5.3} // it does not say where its antenna is
+	if *f.Particulars != want || f.HeadingDeg != api.Some(90.0) {
+		t.Errorf("read %+v, %+v", f, f.Particulars)
+	}
+}
+
+func TestOnlyRealAidsAreReadAndOnlyOnRequest(t *testing.T) {
+	if f := fixtest.One(t, NewReader(true), line(buoy), fixMs); f.Lat != -33.5 || f.Lon != -71.25 || f.Particulars.Name != "FAIRWAY" {
+		t.Errorf("read %+v", f)
+	}
+	nothing(t, NewReader(false), line(buoy), fixMs)
+	nothing(t, NewReader(true), line(virtualBuoy), fixMs)
+}
+
+func TestAVesselThatKeepsItsPlaceIsNotExpectedToLeaveUnheard(t *testing.T) {
+	var h holder
+	for i, c := range []struct{ northM, knots, leastM, mostM float64 }{
+		{0, 0, 100, 120}, {2, 0.1, 20, 30}, {-1, 0, 20, 30}, {30, 0.3, 40, 50}, {30, 0, 20, 30}, {30, 1, 500, 2000}, {30, 0, 100, 120},
+	} {
+		p := position{lat: 50 + c.northM/111_000, speed: c.knots * nmea.MetresPerSecondPerKnot, second: 20}
+		h.follow(p, fixMs+int64(i)*180_000)
+		f := h.fix()
+		if sigmaM := math.Sqrt(f.Reckon(f.TimeMs + 180_000).Cov[gaussian.NN]); sigmaM < c.leastM || sigmaM > c.mostM {
+			t.Errorf("three minutes after fix %d, sigma is %.0f m", i, sigmaM)
+		}
+	}
+}
+
 func TestTwoVesselsWithOneMMSIKeepTheirOwnLabels(t *testing.T) {
-	reader := NewReader()
+	reader := NewReader(true)
 	for i, body := range []string{classA, elsewhere, classA, elsewhere} {
 		if f := fixtest.One(t, reader, line(body), fixMs); f.Label != []string{"235000001", "235000001-2"}[i%2] {
 			t.Errorf("message %d has the label %s", i, f.Label)
@@ -128,11 +175,11 @@ func TestBadSentencesAreRefused(t *testing.T) {
 		"AIVDM,1,2,,A,13P7,0":         "no sense",
 		"PGHP,1,2027,13,1,0,0,0,0":    "not a time",
 	} {
-		if _, err := NewReader().Read(line(body), fixMs); err == nil || !strings.Contains(err.Error(), complaint) {
+		if _, err := NewReader(true).Read(line(body), fixMs); err == nil || !strings.Contains(err.Error(), complaint) {
 			t.Errorf("%s gives %v, want a complaint about %q", body, err, complaint)
 		}
 	}
-	reader := NewReader()
+	reader := NewReader(true)
 	nothing(t, reader, line(voyageFirst), fixMs)
 	for range partsWithinSentences {
 		nothing(t, reader, line(baseStation), fixMs)
@@ -148,7 +195,7 @@ func TestRecordedSamplesOfTagBlocksAndEveryType(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		reader, found := NewReader(), 0
+		reader, found := NewReader(false), 0
 		for frame := range strings.Lines(string(text)) {
 			fixes, err := reader.Read([]byte(frame), fix.Untimed)
 			if err != nil {
@@ -168,7 +215,7 @@ func FuzzRead(f *testing.F) {
 	f.Add(strings.Join([]string{classA, "g:1-2-7,c:1800000025\t" + voyageFirst, "g:2-2-7\t" + voyageSecond, elsewhere}, "\n"))
 	f.Add(strings.Join([]string{"PGHP,1,2027,1,15,8,0,21,5", classB, staticName, staticRest, classBNamed, longRange}, "\n"))
 	f.Fuzz(func(t *testing.T, bodies string) {
-		reader := NewReader()
+		reader := NewReader(true)
 		for body := range strings.SplitSeq(bodies, "\n") {
 			frame := line(body)
 			if tags, rest, found := strings.Cut(body, "\t"); found {

@@ -1,7 +1,6 @@
 package ais
 
 import (
-	"math"
 	"slices"
 	"strconv"
 
@@ -25,14 +24,9 @@ type register struct {
 }
 
 type vessel struct {
-	hull    hull
-	heardMs int64
-	holders []holder // the transponders that use this MMSI: nearly always one
-}
-
-type holder struct {
-	position position
-	sentMs   int64
+	particulars api.Particulars
+	heardMs     int64
+	holders     []holder // the transponders that use this MMSI: nearly always one
 }
 
 func (r *register) hear(message bits, sentMs int64) (fixes []fix.Fix) {
@@ -43,14 +37,14 @@ func (r *register) hear(message bits, sentMs int64) (fixes []fix.Fix) {
 		v = &vessel{}
 		r.vessels[mmsi] = v
 	}
-	before := v.hull
+	before := v.particulars
 	v.heardMs = sentMs
-	message.describe(&v.hull)
+	message.describe(&v.particulars)
 	if p, known := message.position(); known {
-		return []fix.Fix{v.fix(mmsi, v.place(holder{p, sentMs}))}
+		return []fix.Fix{v.fix(mmsi, v.place(p, sentMs))}
 	}
 	for i, h := range v.holders {
-		if v.hull != before && sentMs-h.sentMs < h.position.holdMs() {
+		if v.particulars != before && sentMs-h.sentMs < h.position.holdMs() {
 			fixes = append(fixes, v.fix(mmsi, i))
 			fixes[len(fixes)-1].SentMs = sentMs
 		}
@@ -60,28 +54,22 @@ func (r *register) hear(message bits, sentMs int64) (fixes []fix.Fix) {
 
 // place files a position under the holder that could have got there. Under one label, two vessels
 // would make one track that jumps, and the operator would never be told of the conflict.
-func (v *vessel) place(now holder) int {
-	i := slices.IndexFunc(v.holders, now.within)
-	if i < 0 && len(v.holders) < mostHolders {
-		v.holders = append(v.holders, now)
-		return len(v.holders) - 1
-	}
+func (v *vessel) place(p position, sentMs int64) int {
+	i := slices.IndexFunc(v.holders, func(h holder) bool { return h.couldReach(&p, sentMs) })
 	if i < 0 {
-		i = mostHolders - 1
+		i = min(len(v.holders), mostHolders-1)
+		v.holders = append(v.holders[:i], holder{})
 	}
-	v.holders[i] = now
+	v.holders[i].follow(p, sentMs)
 	return i
-}
-
-func (h holder) within(other holder) bool {
-	const fastest, slackM = 40, 2000 // m/s; the slack covers half a minute of doubt about the time
-	from, to := api.State{Lat: other.position.lat, Lon: other.position.lon}, api.State{Lat: h.position.lat, Lon: h.position.lon}
-	return math.Hypot(fix.Offset(&from, &to)) < slackM+fastest*math.Abs(float64(h.sentMs-other.sentMs))/1000
 }
 
 func (v *vessel) fix(mmsi uint32, place int) fix.Fix {
 	h := &v.holders[place]
-	f := h.position.fix(h.sentMs, &v.hull)
+	f := h.fix()
+	if particulars := v.particulars; particulars != (api.Particulars{}) {
+		f.Particulars = &particulars
+	}
 	f.MMSI, f.Label = mmsi, strconv.Itoa(int(mmsi))
 	if place > 0 {
 		f.Label += "-" + strconv.Itoa(place+1)

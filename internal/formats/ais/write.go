@@ -11,8 +11,8 @@ import (
 	"coastpic/internal/formats/nmea"
 )
 
-// IsMMSI reports whether a number can be sent as an MMSI. A longer one would be cut down to another vessel's.
-func IsMMSI(mmsi uint32) bool { return mmsi > 0 && mmsi <= 999_999_999 }
+// CanSend reports whether a number can be sent as a vessel's MMSI. A longer one would be cut down to another vessel's.
+func CanSend(mmsi uint32) bool { return mmsi > 0 && mmsi <= 999_999_999 && !isAid(mmsi) }
 
 // Writer writes tracks as AIVDM sentences. Whatever the picture does not know is sent as "not available".
 type Writer struct {
@@ -23,7 +23,7 @@ type Writer struct {
 func (w *Writer) AppendPosition(b []byte, t *api.Track, timeMs int64) []byte {
 	const (
 		stepsPerDegree, accurateM         = 600_000, 10
-		noStatus, noTurn, noHeading       = 15, -128, 511
+		noTurn, noHeading                 = -128, 511
 		fastestDeciknots, byDeadReckoning = 1022, 62
 	)
 	lat, lon := math.Round(t.Lat*stepsPerDegree), math.Round(t.Lon*stepsPerDegree)
@@ -35,45 +35,66 @@ func (w *Writer) AppendPosition(b []byte, t *api.Track, timeMs int64) []byte {
 	if t.Flags&api.Coasting != 0 {
 		second = byDeadReckoning
 	}
+	heading := noHeading
+	if t.HeadingDeg.Given {
+		heading = int(math.Round(t.HeadingDeg.Value)) % 360
+	}
 	speed, courseDeg := display.Motion(&t.State)
 
 	d := newDraft(1, t.MMSI)
-	d.put(4, noStatus)
+	d.put(4, statusOf(t))
 	d.put(8, noTurn)
 	d.put(10, int(min(fastestDeciknots, math.Round(10*speed/nmea.MetresPerSecondPerKnot))))
 	d.put(1, accurate)
 	d.put(28, int(lon))
 	d.put(27, int(lat))
 	d.put(12, int(math.Round(10*courseDeg))%3600)
-	d.put(9, noHeading)
+	d.put(9, heading)
 	d.put(6, second)
 	d.put(25, 0) // manoeuvre, spare, integrity monitoring and the radio's state
 	return w.appendSentences(b, d)
 }
 
+// statusOf never leaves an active beacon's status undefined, which a plotter takes for a beacon under test.
+func statusOf(t *api.Track) int {
+	const activeBeacon, undefined = 14, 15
+	switch {
+	case t.Flags&api.Distress != 0 && isBeacon(t.MMSI):
+		return activeBeacon
+	case t.Status.Given:
+		return int(t.Status.Value)
+	}
+	return undefined
+}
+
 // AppendParticulars appends a message of type 5.
 func (w *Writer) AppendParticulars(b []byte, mmsi uint32, p *api.Particulars) []byte {
-	const noHour, noMinute, lastShipType, longestM, widestM = 24, 60, 99, 511, 63
+	const noHour, noMinute, lastShipType, lastIMO = 24, 60, 99, 1<<30 - 1
+	const longestM, widestM, deepestDecimetres = 511, 63, 255
 	shipType := p.ShipType
 	if shipType > lastShipType {
 		shipType = 0
 	}
+	imo := p.IMO
+	if imo > lastIMO {
+		imo = 0
+	}
 	d := newDraft(5, mmsi)
-	d.put(32, 0) // version and IMO number
+	d.put(2, 0) // version
+	d.put(30, int(imo))
 	d.putText(7, p.CallSign)
 	d.putText(20, p.Name)
 	d.put(8, int(shipType))
-	// No distance to the bow or to port means that the size is known, but not where the antenna is.
-	d.put(9, 0)
-	d.put(9, int(min(p.LengthM, longestM)))
-	d.put(6, 0)
-	d.put(6, int(min(p.BeamM, widestM)))
+	// A track's position is its hull's centre, so that is where the antenna is said to be.
+	lengthM, beamM := p.SizeM()
+	d.putHalves(9, min(int(math.Round(lengthM)), 2*longestM))
+	d.putHalves(6, min(int(math.Round(beamM)), 2*widestM))
 	d.put(13, 0) // kind of receiver, and month and day of arrival
 	d.put(5, noHour)
 	d.put(6, noMinute)
-	d.put(8, 0)       // draught
-	d.putText(20, "") // destination
-	d.put(2, 0b10)    // no terminal, and a spare
+	d.put(8, int(min(math.Round(10*p.DraughtM), deepestDecimetres)))
+	d.putText(20, p.Destination)
+	d.put(2, 0b10) // no terminal, and a spare
 	return w.appendSentences(b, d)
 }
 
@@ -119,6 +140,11 @@ func (d *draft) put(bits, value int) {
 		d.sixes[d.bits/6] |= byte(value>>i&1) << (5 - d.bits%6)
 		d.bits++
 	}
+}
+
+func (d *draft) putHalves(bitsEach, whole int) {
+	d.put(bitsEach, whole-whole/2)
+	d.put(bitsEach, whole/2)
 }
 
 // putText appends text, cut or padded to a length. The alphabet is ASCII's 32 to 95, and @ ends the text.

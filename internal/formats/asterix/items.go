@@ -21,6 +21,8 @@ const (
 	Identification Item = 10 // I062/245: eight characters to write beside the track
 	TrackNumber    Item = 12 // I062/040
 	Status         Item = 13 // I062/080
+	UpdateAges     Item = 14 // I062/290: the track's age, then the time since each kind of sensor saw it
+	Size           Item = 22 // I062/270: length, true orientation and width, each in the high seven bits of a byte
 	Accuracies     Item = 27 // I062/500, made of the subitems below
 )
 
@@ -32,12 +34,20 @@ const (
 	VelocitySigmas Item = 6 // ATV: x and y
 )
 
+// The first subitems of UpdateAges.
+const (
+	TrackAge Item = 1 // TRK
+	RadarAge Item = 2 // PSR
+)
+
 // The worth of each item's least bit.
 const (
-	TicksPerSecond  = 128
-	DegreesPerUnit  = 180.0 / (1 << 25)
-	MetresPerUnit   = 0.5
-	VelocityPerUnit = 0.25 // m/s
+	TicksPerSecond     = 128
+	DegreesPerUnit     = 180.0 / (1 << 25)
+	MetresPerUnit      = 0.5
+	AgeMsPerUnit       = 250
+	OrientationPerUnit = 360.0 / 128 // degrees
+	VelocityPerUnit    = 0.25        // m/s
 )
 
 // Record is one track: the bytes of each item that is present.

@@ -76,6 +76,8 @@ func (r *Reader) track(record Record, arrivedMs int64) (fix.Fix, error) {
 		f.Ve, f.Vn = signed16(velocity)*VelocityPerUnit, signed16(velocity[2:])*VelocityPerUnit
 	}
 	r.sensor.assess(&f, record)
+	readAge(&f, record)
+	readSize(&f, record[Size])
 	return f, nil
 }
 

@@ -9,6 +9,7 @@ import (
 
 	"pgregory.net/rapid"
 
+	"coastpic/api"
 	"coastpic/internal/formats/fix"
 	"coastpic/internal/formats/fix/fixtest"
 	"coastpic/internal/tracking/gaussian"
@@ -29,6 +30,15 @@ func TestABlockFromAnotherEncoder(t *testing.T) {
 	fixtest.Near(t, "latitude", f.Lat, 50.5, DegreesPerUnit)
 	fixtest.Near(t, "longitude", f.Lon, -1.2, DegreesPerUnit)
 	fixtest.Near(t, "north sigma", math.Sqrt(f.Cov[gaussian.NN]/2), 21, 0.5)
+}
+
+func TestAgeHeadingAndSizeComeBack(t *testing.T) {
+	track := api.Track{SeenMs: arrivalMs - 2400, HeadingDeg: api.Some(359.0), Particulars: &api.Particulars{LengthM: 300, BeamM: 40}}
+	track.Cov = [10]float64{0: 100, 4: 100, 7: 1, 9: 1}
+	f := fixtest.One(t, NewReader(Typical), Blocks(Identity{}, []Update{{Track: &track, TimeMs: arrivalMs}}, 1400)[0], arrivalMs)
+	if want := (api.Particulars{LengthM: longestM, BeamM: 40}); f.UnseenMs != 2500 || f.HeadingDeg != api.Some(0.0) || *f.Particulars != want {
+		t.Errorf("read %+v, %+v", f, f.Particulars)
+	}
 }
 
 func TestABlockThatIsCutShortGivesNoTrack(t *testing.T) {

@@ -61,7 +61,7 @@ func (u Update) record(sender Identity) Record {
 	}
 	ve, vn := display.Nearest(u.Ve, VelocityPerUnit), display.Nearest(u.Vn, VelocityPerUnit)
 	position, velocity := display.PositionSpread(&u.State, lat, lon), display.VelocitySpread(&u.State, ve, vn)
-	return Record{
+	record := Record{
 		Source:         {sender.Area, sender.System},
 		TimeOfTrack:    wholeNumbers(3, float64(u.TimeMs%msPerDay*TicksPerSecond/1000)),
 		Position:       wholeNumbers(4, lat/DegreesPerUnit, lon/DegreesPerUnit),
@@ -71,6 +71,8 @@ func (u Update) record(sender Identity) Record {
 		Status:         u.status(),
 		Accuracies:     roundOutward(position, velocity, geo.ScaleAt(u.Lat)).join(),
 	}
+	u.addOptional(record)
+	return record
 }
 
 // roundOutward states accuracies that hold the exact ones. Where a subitem has no cross term beside
@@ -114,9 +116,9 @@ func label(id string) []byte {
 	return append([]byte{notFromTheTarget}, wholeNumbers(6, float64(packed))...)
 }
 
-// status is I062/080. Its last byte says which kinds of sensor have not seen the track lately.
+// status is I062/080. Its fourth byte says which kinds of sensor have not seen the track lately.
 func (u Update) status() []byte {
-	const more, noSecondaryRadar, noModeS = 0x01, 0x20, 0x10
+	const more, noSecondaryRadar, noModeS, generalEmergency = 0x01, 0x20, 0x10, 0x08
 	oneSite := !slices.ContainsFunc(u.Sources, func(s api.Source) bool { return s.Site != u.Sources[0].Site })
 	when := func(condition bool, bit byte) byte {
 		if condition {
@@ -128,6 +130,7 @@ func (u Update) status() []byte {
 		when(oneSite, 0x80) | more,                      // MON
 		when(u.Last, 0x40) | when(u.First, 0x20) | more, // TSE, TSB
 		more,
-		when(u.Flags&api.Coasting != 0, 0x80) | noSecondaryRadar | noModeS | when(u.Flags&api.Dark != 0, 0x08), // CST, ADS
+		when(u.Flags&api.Coasting != 0, 0x80) | noSecondaryRadar | noModeS | when(u.Flags&api.Dark != 0, 0x08) | more, // CST, ADS
+		when(u.Flags&api.Distress != 0, generalEmergency),                                                             // EMS
 	}
 }

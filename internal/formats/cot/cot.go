@@ -37,8 +37,16 @@ func AppendEvent(b []byte, t *api.Track, timeMs int64) []byte {
 
 	speed, courseDeg := display.Motion(&t.State)
 	b = fmt.Appendf(b, `<detail><contact callsign="%s"/><track course="%.1f" speed="%.2f"/><remarks>%s</remarks></detail></event>`,
-		escaped(display.Name(t)), math.Mod(display.Nearest(courseDeg, 0.1), 360), speed, escaped(remarks(t)))
+		escaped(callsign(t)), math.Mod(display.Nearest(courseDeg, 0.1), 360), speed, escaped(remarks(t)))
 	return append(b, '\n')
+}
+
+// callsign is all that a client writes on its map, so distress goes there.
+func callsign(t *api.Track) string {
+	if t.Flags&api.Distress != 0 {
+		return "DISTRESS " + display.Name(t)
+	}
+	return display.Name(t)
 }
 
 func how(t *api.Track) string {
@@ -53,6 +61,12 @@ func remarks(t *api.Track) string {
 	phrases := []string{"Track " + t.ID}
 	if t.MMSI != 0 {
 		phrases = append(phrases, fmt.Sprintf("MMSI %09d", t.MMSI))
+	}
+	if t.HeadingDeg.Given {
+		phrases = append(phrases, fmt.Sprintf("heading %03d", int(math.Round(t.HeadingDeg.Value))%360))
+	}
+	if t.Status.Given {
+		phrases = append(phrases, fmt.Sprintf("AIS status %d", t.Status.Value))
 	}
 	return strings.Join(append(phrases, t.Flags.Names()...), ", ")
 }

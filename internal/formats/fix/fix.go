@@ -31,8 +31,11 @@ type Fix struct {
 	SentMs     int64 // when the feed passed it on, by the feed's own clock if it has one
 	// HoldMs is how long after TimeMs the next fix is overdue. Until then this one is reckoned on.
 	HoldMs int64
-	// Still says that the target lies at a berth or at anchor, so that it is not expected to manoeuvre.
-	Still bool
+	// WanderM2PerS3 is the process noise of a target that lies still. It is zero for one that may manoeuvre.
+	WanderM2PerS3 float64
+	// UnseenMs is how long before TimeMs the sensor last measured the target. Coasting says only that it was before.
+	UnseenMs int64
+	Coasting bool
 	// Begins and Ends say that the sensor has given the label to a new target, or has given it up.
 	Begins, Ends bool
 }
@@ -49,6 +52,9 @@ func (f *Fix) Reckon(timeMs int64) api.Report {
 	point := gaussian.Point{Lat: f.Lat, Lon: f.Lon, Ve: f.Ve, Vn: f.Vn}
 	point.Advance(seconds, geo.ScaleAt(f.Lat))
 	report.Lat, report.Lon = max(-90, min(90, point.Lat)), geo.WrapLon(point.Lon)
+	if seenMs := f.TimeMs - f.UnseenMs; seenMs < timeMs {
+		report.SeenMs = seenMs
+	}
 
 	cov := (*gaussian.Matrix)(&report.Cov)
 	if seconds < 0 { // uncertainty grows towards the past too
@@ -64,10 +70,10 @@ func (f *Fix) Reckon(timeMs int64) api.Report {
 // manoeuvres is the process noise. A turn pushes a vessel sideways in proportion to its speed. A manoeuvre
 // is sustained, so its error outgrows that of white noise. journal/sensor-models.md has the figures.
 func (f *Fix) manoeuvres(seconds float64) gaussian.Acceleration {
-	const stillM2PerS3, movingM2PerS3, turnPerS, sustainedAfterS = 0.0003, 0.02, 0.001, 10
+	const movingM2PerS3, turnPerS, sustainedAfterS = 0.02, 0.001, 10
 	sustained := 1 + seconds/sustainedAfterS
-	if f.Still {
-		return gaussian.Acceleration{EE: sustained * stillM2PerS3, NN: sustained * stillM2PerS3}
+	if f.WanderM2PerS3 > 0 {
+		return gaussian.Acceleration{EE: sustained * f.WanderM2PerS3, NN: sustained * f.WanderM2PerS3}
 	}
 	round, turn := sustained*movingM2PerS3, sustained*turnPerS
 	return gaussian.Acceleration{EE: round + turn*f.Vn*f.Vn, EN: -turn * f.Ve * f.Vn, NN: round + turn*f.Ve*f.Ve}

@@ -33,9 +33,12 @@ type point struct {
 
 // properties has no nested objects, because a map program shows them as a table.
 type properties struct {
-	Track  string `json:"track"`
-	TimeMs int64  `json:"time_ms"`
-	MMSI   uint32 `json:"mmsi,omitempty"`
+	Track      string                `json:"track"`
+	TimeMs     int64                 `json:"time_ms"`
+	MMSI       uint32                `json:"mmsi,omitempty"`
+	SeenMs     int64                 `json:"seen_ms"`
+	HeadingDeg api.Optional[float64] `json:"heading_deg,omitzero"`
+	Status     api.Optional[uint8]   `json:"status,omitzero"`
 	*api.Particulars
 	Ve              float64     `json:"ve"`
 	Vn              float64     `json:"vn"`
@@ -58,7 +61,7 @@ func NewCollection(missingRegions []string) *Collection {
 // Add adds a track of the picture for timeMs.
 func (c *Collection) Add(t *api.Track, timeMs int64) {
 	p := properties{
-		Track: t.ID, TimeMs: timeMs, MMSI: t.MMSI, Particulars: t.Particulars,
+		Track: t.ID, TimeMs: timeMs, MMSI: t.MMSI, SeenMs: t.SeenMs, HeadingDeg: t.HeadingDeg, Status: t.Status, Particulars: t.Particulars,
 		Ve: t.Ve, Vn: t.Vn, Cov: t.Cov, Existence: t.Existence, Flags: strings.Join(t.Flags.Names(), ","), Was: t.Was,
 	}
 	p.Speed, p.CourseDeg = display.Motion(&t.State)

@@ -1,0 +1,65 @@
+package asterix
+
+import (
+	"encoding/binary"
+	"math"
+
+	"coastpic/api"
+	"coastpic/internal/formats/fix"
+)
+
+// longestM is the most that I062/270 can state. It stands for "this or more".
+const longestM = 127
+
+// readAge takes the time since the most recent of the sensors saw the track.
+func readAge(f *fix.Fix, record Record) {
+	ages, _, _ := splitItems(updateAges, record[UpdateAges]) // Split has checked it; an absent one gives none
+	delete(ages, TrackAge)
+	if len(ages) == 0 {
+		f.Coasting = coasting.in(record)
+		return
+	}
+	f.UnseenMs = math.MaxInt64
+	for _, age := range ages {
+		units := int64(age[0])
+		if len(age) == 2 {
+			units = int64(binary.BigEndian.Uint16(age))
+		}
+		f.UnseenMs = min(f.UnseenMs, units*AgeMsPerUnit)
+	}
+}
+
+func readSize(f *fix.Fix, size []byte) {
+	var p api.Particulars
+	for i, part := range size {
+		switch i {
+		case 0:
+			p.LengthM = uint32(part >> 1)
+		case 1:
+			f.HeadingDeg = api.Some(float64(part>>1) * OrientationPerUnit)
+		case 2:
+			p.BeamM = uint32(part >> 1)
+		}
+	}
+	if p != (api.Particulars{}) {
+		f.Particulars = &p
+	}
+}
+
+// addOptional adds the items for what not every track knows.
+func (u Update) addOptional(record Record) {
+	if u.SeenMs != 0 {
+		units := min(max(u.TimeMs-u.SeenMs+AgeMsPerUnit-1, 0)/AgeMsPerUnit, math.MaxUint8)
+		record[UpdateAges] = Record{RadarAge: {byte(units)}}.join()
+	}
+	const more = 1
+	lengthM, beamM := u.Particulars.SizeM()
+	metres := func(m float64) byte { return byte(min(math.Round(m), longestM)) << 1 }
+	switch {
+	case u.HeadingDeg.Given:
+		orientation := byte(math.Round(u.HeadingDeg.Value/OrientationPerUnit)) << 1 // a whole turn wraps to 0
+		record[Size] = []byte{metres(lengthM) | more, orientation | more, metres(beamM)}
+	case lengthM > 0: // the width can only follow an orientation
+		record[Size] = []byte{metres(lengthM)}
+	}
+}
