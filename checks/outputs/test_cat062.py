@@ -78,8 +78,8 @@ def test_age_heading_and_size_are_read_back(busy, feed, tmp_path):
         if track["seen_ms"]:
             assert 0 <= sent[name]["I290"]["PSR"]["PSR"]["val"] - min(63.75, (time_ms - track["seen_ms"]) / 1000) < 0.25
         size = {part.lower(): value["val"] for part, value in sent[name].get("I270", {}).items()}
-        assert size.get("length", 0) == min(127, track.get("particulars", {}).get("length_m", 0))
-        assert abs(turn(size["orientation"], track["heading_deg"])) < 1.41 if "heading_deg" in track else "orientation" not in size
+        assert size.get("len", 0) == min(127, track.get("particulars", {}).get("length_m", 0))
+        assert abs(turn(size["ori"], track["heading_deg"])) < 1.41 if "heading_deg" in track else "ori" not in size
 
 
 def test_a_track_begins_and_then_keeps_its_number(records):
