@@ -27,7 +27,7 @@ var agents = []agent{{"ais-near", 0.05, 0, 50}, {"ais-middle", 0.2, 700, 2000}, 
 // relay passes the sentences through the site agent's own code, and returns the scans in order of arrival.
 func relay(ctx context.Context, sentences []sentence, seed uint64) (arrivals []*api.Arrival, err error) {
 	// An agent aligns a recording by its first fix, so all must hear the same one at the same time.
-	reader := ais.NewReader()
+	reader := ais.NewReader(false)
 	first := slices.IndexFunc(sentences, func(s sentence) bool {
 		fixes, _ := reader.Read([]byte(s.text), s.heardMs)
 		return len(fixes) > 0
@@ -43,7 +43,7 @@ func relay(ctx context.Context, sentences []sentence, seed uint64) (arrivals []*
 				heard = stamp(heard, s, a.feedDelayMs)
 			}
 		}
-		scans, err := site.Scans(ctx, a.site, site.AIS(), bytes.NewReader(heard), sentences[first].heardMs/1000*1000)
+		scans, err := site.Scans(ctx, a.site, site.AIS(false), bytes.NewReader(heard), sentences[first].heardMs/1000*1000)
 		if err != nil {
 			return nil, err
 		}
