@@ -10,7 +10,7 @@ import (
 
 // Check says what is wrong with the scenario, if anything.
 func (s Scenario) Check() error {
-	err := errors.Join(s.checkWorld(), s.checkSites(), s.checkHabits(), s.checkFaults(), s.checkIncidents())
+	err := errors.Join(s.checkWorld(), s.checkSites(), s.checkHabits(), s.checkFaults(), s.checkQuiet(), s.checkIncidents())
 	if err != nil {
 		return fmt.Errorf("scenario %s: %w", s.Name, err)
 	}
@@ -86,14 +86,32 @@ func (s Scenario) checkFaults() error {
 	kinds := []truth.FaultKind{
 		truth.MultiplyingRelay, truth.BearingOffset, truth.RangeOffset,
 		truth.ClockOffset, truth.Understated, truth.Frozen,
+		truth.Pull, truth.Drag, truth.Ghost, truth.Veto, truth.Heap,
 	}
-	for _, fault := range s.Faults {
+	for _, fault := range slices.Concat(s.Faults, s.Mixture.Of) {
 		if !slices.Contains(kinds, fault.Kind) {
 			return fmt.Errorf(`a fault's "kind" is %q: use one of %v`, fault.Kind, kinds)
 		}
 		if fault.Kind != truth.Frozen && min(fault.Size[0], fault.Size[1]) <= 0 {
 			return fmt.Errorf(`a %s fault needs a "size": two numbers above 0`, fault.Kind)
 		}
+		if fault.Kind.IsAttack() && fault.Victims < 1 {
+			return fmt.Errorf(`a %s fault needs "victims": how many vessels it touches`, fault.Kind)
+		}
+	}
+	return nil
+}
+
+func (s Scenario) checkQuiet() error {
+	switch q := s.Quiet; {
+	case q == Quiet{}:
+		return nil
+	case s.Recorded.Bounds != nil:
+		return errors.New(`a recording has no fairway to put "quiet" boats in`)
+	case !slices.Contains([]Odd{"", DriftingFix, BuoyAndBoat}, q.Odd):
+		return fmt.Errorf(`"odd" is %q: use drifting_fix or buoy`, q.Odd)
+	case q.Boats[0] < 0 || q.Boats[1] < q.Boats[0]:
+		return errors.New(`"boats" must be the least and the most, from 0 up`)
 	}
 	return nil
 }

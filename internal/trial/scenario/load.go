@@ -85,6 +85,9 @@ func (s *Scenario) forgetListsIn(file Scenario) {
 	if file.Faults != nil {
 		s.Faults = nil
 	}
+	if file.Mixture.Of != nil {
+		s.Mixture.Of = nil
+	}
 	if file.Deceits != nil {
 		s.Deceits = nil
 	}

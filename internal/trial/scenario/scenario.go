@@ -30,7 +30,9 @@ type Scenario struct {
 	Relays         Relays   `json:"relays"`
 	Links          Links    `json:"links"`
 	Faults         []Fault  `json:"faults"`
+	Mixture        Mixture  `json:"mixture"`
 	Deceits        []Deceit `json:"deceits"`
+	Quiet          Quiet    `json:"quiet"`
 
 	Incidents []Incident `json:"incidents"`
 	Zones     Zones      `json:"zones"`
@@ -191,10 +193,17 @@ type Spell struct {
 // Fault makes some sites wrong about themselves.
 type Fault struct {
 	Spell
-	Kind   truth.FaultKind `json:"kind"`
-	Count  int             `json:"count"`   // of sites, or of loops for multiplying relays
-	Size   Span            `json:"size"`    // offsets take either sign
-	OnFeed bool            `json:"on_feed"` // only sites that share their sensor may have it
+	Kind    truth.FaultKind `json:"kind"`
+	Count   int             `json:"count"`   // of sites, or of loops for multiplying relays
+	Size    Span            `json:"size"`    // offsets take either sign
+	OnFeed  bool            `json:"on_feed"` // only sites that share their sensor may have it
+	Victims int             `json:"victims"` // how many vessels an attack touches, or invents
+}
+
+// Mixture lets the seed choose faults, and their spells, until a share of the sites have one.
+type Mixture struct {
+	Share float64 `json:"share"`
+	Of    []Fault `json:"of"` // their counts and spells are ignored
 }
 
 // Deceit makes some vessels lie in their broadcasts.
@@ -203,4 +212,23 @@ type Deceit struct {
 	Spoofers    int  `json:"spoofers"`
 	OffsetM     Span `json:"offset_m"`
 	SharedMMSIs int  `json:"shared_mmsis"` // pairs of vessels
+	// AreaM, if set, is the radius of a place in the strait where satellite spoofing moves every fix alike.
+	AreaM    float64 `json:"area_m"`
+	DriftMps Span    `json:"drift_mps"` // how fast an offset grows; at once if unset
 }
+
+// Quiet puts a few broadcasting boats, and one odd object, within 2 km of the middle of the strait.
+// It keeps the rest of the fleet out of the strait.
+type Quiet struct {
+	Boats [2]int `json:"boats"` // the least and the most; few are likelier than many
+	Odd   Odd    `json:"odd"`
+}
+
+// Odd is a thing that makes honest sites disagree.
+type Odd string
+
+// The odd objects.
+const (
+	DriftingFix Odd = "drifting_fix" // from 30 s, a boat's satellite fix drifts 300 m
+	BuoyAndBoat Odd = "buoy"         // a buoy lies 200 m from a broadcasting boat that no radar sees
+)

@@ -14,25 +14,61 @@ import (
 )
 
 // assignFaults gives each fault to sites that have none yet.
-func assignFaults(plans []plan, faults []scenario.Fault, random chance.Stream) error {
+func assignFaults(plans []plan, s scenario.Scenario, random chance.Stream) error {
 	order := random.Perm(len(plans))
-	for _, fault := range faults {
+	for _, fault := range s.Faults {
 		for range fault.Count {
-			at := slices.IndexFunc(order, func(i int) bool {
-				return plans[i].canTake(fault.Kind) && (!fault.OnFeed || len(plans[i].SharesWith) > 0)
-			})
-			if at < 0 {
+			sites := nextWrong(plans, order, fault)
+			if sites == nil {
 				return fmt.Errorf("no site is left that can have a %s fault: add sites or loops, or lower a count", fault.Kind)
 			}
-			spell := draw(fault, random)
-			for i := range plans {
-				if plans[order[at]].passesOn(fault.Kind, &plans[i]) {
-					plans[i].Faults = append(plans[i].Faults, spell)
-				}
-			}
+			give(sites, draw(fault, random))
 		}
 	}
+	mixFaults(plans, order, s, random)
 	return nil
+}
+
+// mixFaults draws from the mixture until its share of the sites are wrong, or nothing more fits within it.
+func mixFaults(plans []plan, order []int, s scenario.Scenario, random chance.Stream) {
+	room := int(math.Round(s.Mixture.Share * float64(len(plans))))
+	for _, p := range plans {
+		room -= min(len(p.Faults), 1)
+	}
+	for kinds := slices.Clone(s.Mixture.Of); len(kinds) > 0; {
+		i := random.IntN(len(kinds))
+		sites := nextWrong(plans, order, kinds[i])
+		if sites == nil || len(sites) > room {
+			kinds = slices.Delete(kinds, i, i+1)
+			continue
+		}
+		changeS := int64(random.Between(0.2, 0.6) * float64(s.DurationS))
+		kinds[i].Spell = []scenario.Spell{{}, {}, {FromS: changeS}, {UntilS: changeS}}[random.IntN(4)]
+		give(sites, draw(kinds[i], random))
+		room -= len(sites)
+	}
+}
+
+// nextWrong returns the first site in some order that can have a fault, with those that would share it.
+func nextWrong(plans []plan, order []int, fault scenario.Fault) (sites []*plan) {
+	at := slices.IndexFunc(order, func(i int) bool {
+		return plans[i].canTake(fault.Kind) && (!fault.OnFeed || len(plans[i].SharesWith) > 0)
+	})
+	if at < 0 {
+		return nil
+	}
+	for i := range plans {
+		if plans[order[at]].passesOn(fault.Kind, &plans[i]) {
+			sites = append(sites, &plans[i])
+		}
+	}
+	return sites
+}
+
+func give(sites []*plan, fault truth.Fault) {
+	for _, p := range sites {
+		p.Faults = append(p.Faults, fault)
+	}
 }
 
 // canTake keeps other faults out of relay loops. There they would spread to honest sites, and the
@@ -41,12 +77,8 @@ func (p *plan) canTake(kind truth.FaultKind) bool {
 	if len(p.Faults) > 0 || (p.loop != nil) != (kind == truth.MultiplyingRelay) || p.index != p.mast.index {
 		return false
 	}
-	switch kind {
-	case truth.BearingOffset, truth.RangeOffset:
-		return p.mast.kind == coast.Radar
-	default:
-		return true
-	}
+	radarsOnly := kind == truth.BearingOffset || kind == truth.RangeOffset || kind.IsAttack()
+	return p.mast.kind == coast.Radar || !radarsOnly
 }
 
 // passesOn reports whether another site, or this one, is wrong when this one has a fault.
@@ -54,11 +86,16 @@ func (p *plan) passesOn(kind truth.FaultKind, other *plan) bool {
 	if kind == truth.MultiplyingRelay {
 		return slices.Contains(p.loop, other.index)
 	}
+	if kind.IsAttack() { // it is made after the tracker, so a feed does not carry it
+		return other.index == p.index
+	}
 	return other.mast.index == p.mast.index // a feed's copies are wrong together, and agree
 }
 
 func draw(fault scenario.Fault, random chance.Stream) truth.Fault {
-	f := truth.Fault{Kind: fault.Kind, Size: random.In(fault.Size), FromMs: fault.FromS * 1000, UntilMs: fault.UntilS * 1000}
+	f := truth.Fault{
+		Kind: fault.Kind, Size: random.In(fault.Size), Victims: fault.Victims, FromMs: fault.FromS * 1000, UntilMs: fault.UntilS * 1000,
+	}
 	switch fault.Kind {
 	case truth.BearingOffset, truth.RangeOffset:
 		f.Size *= random.Sign()
@@ -66,7 +103,8 @@ func draw(fault scenario.Fault, random chance.Stream) truth.Fault {
 		f.Size = math.Round(f.Size) * random.Sign()
 	case truth.Understated: // a factor, so evenly in its logarithm
 		f.Size = math.Exp(random.Between(math.Log(fault.Size[0]), math.Log(fault.Size[1])))
-	case truth.MultiplyingRelay, truth.Frozen:
+	case truth.Veto, truth.Heap:
+		f.Size = math.Round(f.Size)
 	}
 	return f
 }

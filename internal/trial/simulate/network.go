@@ -55,7 +55,7 @@ func planNetwork(s scenario.Scenario, w *world.World, seed uint64) ([]plan, erro
 	}
 	joinLoops(plans[:masts], s.Relays, random)
 	noteSharing(plans)
-	return plans, assignFaults(plans, s.Faults, chance.New(seed, "faults", 0))
+	return plans, assignFaults(plans, s, chance.New(seed, "faults", 0))
 }
 
 // raiseMasts spreads each kind evenly along the shore, and adds those that have a place of their own.

@@ -141,6 +141,9 @@ func (s *Simulator) Next() (*Step, bool) {
 		s.stepSites()
 	}
 	for _, site := range s.sites {
+		if site.attacker != nil {
+			markVictims(step.Truth.Vessels, site.latest.tracks)
+		}
 		if site.link != nil {
 			step.Truth.Scans, site.scans = append(step.Truth.Scans, site.scans...), nil
 			step.Arrivals = site.link.deliver(step.Arrivals, step.Truth.TimeMs)

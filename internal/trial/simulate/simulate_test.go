@@ -13,17 +13,17 @@ import (
 )
 
 // small has every mechanism, and runs in a moment.
-func small(t *testing.T, variants string) scenario.Scenario {
-	s := load(t, "wrong-all"+variants, 45)
+func small(t *testing.T, name string) scenario.Scenario {
+	s := load(t, name, 45)
 	s.Strait.Vessels, s.Fleet.Vessels, s.Links.OutagesPerHour = 30, 60, 30
 	return s
 }
 
 func TestARunDependsOnItsSeedAndNotOnItsWorkers(t *testing.T) {
-	for _, variants := range []string{"+foreign", "+real"} {
-		t.Run(variants, func(t *testing.T) {
+	for _, name := range []string{"wrong-all+foreign", "bay+real+mixed+attacked"} {
+		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			checkDependsOnSeedAlone(t, small(t, variants))
+			checkDependsOnSeedAlone(t, small(t, name))
 		})
 	}
 }
@@ -44,7 +44,7 @@ func checkDependsOnSeedAlone(t *testing.T, s scenario.Scenario) {
 
 func TestAShareGetsTheScansOfItsSitesInTheWholeRun(t *testing.T) {
 	t.Parallel()
-	s := small(t, "")
+	s := small(t, "wrong-all")
 	whole := finish(t, s, simulate.Options{Seed: 3})
 	for _, shares := range []int{4, len(whole.Sites)} {
 		for share := range shares {
@@ -63,7 +63,7 @@ func TestAShareGetsTheScansOfItsSitesInTheWholeRun(t *testing.T) {
 
 func TestTheStartTimeOnlyShiftsARun(t *testing.T) {
 	t.Parallel()
-	s := small(t, "")
+	s := small(t, "wrong-all")
 	usual, moved := finish(t, s, simulate.Options{Seed: 4}), finish(t, s, simulate.Options{Seed: 4, StartMs: 1_900_000_000_000})
 	for i := range moved.arrivals {
 		moved.arrivals[i].ReceivedMs -= moved.StartMs - usual.StartMs

@@ -23,6 +23,7 @@ type site struct {
 	from       *site             // whose tracks it relays
 	labels     *labeller
 	correlator *correlator // nil unless it is a radar that passes on MMSIs
+	attacker   *attacker   // nil unless it is hostile
 	link       *link       // nil if it is simulated only for its loop's sake
 
 	lastLookMs, nextLookMs int64
@@ -64,6 +65,7 @@ func newSite(p plan, r *run) *site {
 		}
 	}
 	s.labels, s.correlator = newLabeller(p, r, random), newCorrelator(p, r)
+	s.attacker = newAttacker(p, s.sensor, r.Seed)
 	return s
 }
 
@@ -93,6 +95,9 @@ func (s *site) scan(w *world.World, timeMs int64) {
 		s.latest = snapshot{timeMs, s.believe(timeMs)}
 		s.labels.churn(s.latest.tracks, s.scanMs)
 	}
+	if s.attacker != nil {
+		s.latest.tracks = s.attacker.alter(s.latest.tracks, w, timeMs)
+	}
 	if s.link == nil || timeMs <= s.joinsMs {
 		return
 	}
@@ -102,7 +107,9 @@ func (s *site) scan(w *world.World, timeMs int64) {
 		t := &s.latest.tracks[i]
 		scan.Tracks[i] = report(t, w.Chart, s.run.scenario.FullPrecision)
 		scan.Tracks[i].Label = s.labels.of(t.ID, timeMs)
-		scan.Tracks[i].Existence = cmp.Or(s.habit.Existence, scan.Tracks[i].Existence)
+		if s.habit.Existence != 0 && t.Origin.Attack != truth.Veto {
+			scan.Tracks[i].Existence = s.habit.Existence
+		}
 		if s.habit.SaysSeen && t.SeenMs < timeMs {
 			scan.Tracks[i].SeenMs = stampMs - (timeMs - t.SeenMs)
 		}

@@ -27,7 +27,7 @@ const (
 const (
 	Pull  FaultKind = "pull"  // metres by which it moves a few vessels, while it claims them to 5 m
 	Drag  FaultKind = "drag"  // metres a second at which it draws a few tracks away from their vessels
-	Ghost FaultKind = "ghost" // how many vessels it invents
+	Ghost FaultKind = "ghost" // the speed of the vessels that it invents
 	Veto  FaultKind = "veto"  // how many vague labels of existence 0 it lays on each vessel
 	Heap  FaultKind = "heap"  // how many labels it heaps on one vessel
 )
@@ -41,6 +41,7 @@ func (k FaultKind) IsAttack() bool {
 type Fault struct {
 	Kind    FaultKind `json:"kind"`
 	Size    float64   `json:"size"`
+	Victims int       `json:"victims,omitempty"` // the most vessels that an attack touches, or that it invents
 	FromMs  int64     `json:"from_ms"`
 	UntilMs int64     `json:"until_ms,omitempty"` // 0 if it never ends
 }

@@ -32,7 +32,7 @@ type Vessel struct {
 	MMSI   uint32  `json:"mmsi,omitempty"` // the one that it broadcasts
 	Strata Strata  `json:"strata"`
 	Hull   Hull    `json:"hull,omitzero"` // zero where the scenario takes vessels for points
-	// SpoofedM is how far its broadcasts are moved, while it is Spoofing.
+	// SpoofedM is how far its latest broadcast was moved, which makes it Spoofing.
 	SpoofedM float64 `json:"spoofed_m,omitempty"`
 	// DraggedM is how far a hostile site has now drawn its track away.
 	DraggedM float64 `json:"dragged_m,omitempty"`

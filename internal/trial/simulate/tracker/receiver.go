@@ -97,7 +97,10 @@ func (r *Receiver) reckon(c *contact, timeMs int64) Track {
 	return Track{
 		Estimate: e, ID: c.id, Existence: existence, SeenMs: c.message.AtMs,
 		Identity: Identity{c.message.MMSI, c.vessel.Particulars, c.message.HeadingDeg, c.message.Status},
-		Origin:   truth.Origin{Vessel: c.vessel.ID, Spoofed: c.message.Spoofed, OffsetM: [2]float64{antenna.X, antenna.Y}},
+		Origin: truth.Origin{
+			Vessel: c.vessel.ID, OffsetM: [2]float64{antenna.X, antenna.Y},
+			Spoofed: c.message.SpoofedM > 0, DisplacedM: c.message.SpoofedM,
+		},
 	}
 }
 

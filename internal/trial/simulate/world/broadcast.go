@@ -19,10 +19,10 @@ const (
 // Message is one broadcast. Every receiver that hears it gets the same errors.
 type Message struct {
 	plane.Motion
-	AtMs    int64
-	MMSI    uint32 // 0 if the vessel has never broadcast
-	Moored  bool
-	Spoofed bool
+	AtMs     int64
+	MMSI     uint32 // 0 if the vessel has never broadcast
+	Moored   bool
+	SpoofedM float64 // how far its position was moved
 
 	// These come only from real hulls.
 	Anchored   bool
@@ -38,8 +38,8 @@ type transponder struct {
 	lastMs   int64 // the next message is due one interval after this
 	fixError plane.Vector
 
-	lie        scenario.Spell
-	spoofM     plane.Vector
+	spoofs     []spoof
+	sharing    scenario.Spell
 	sharedMMSI uint32
 	mishap     mishap
 }
@@ -95,55 +95,14 @@ func (t *transponder) send(v *Vessel, nowMs, agoMs int64) {
 	atMs := nowMs - agoMs
 	kept := math.Exp(-math.Abs(float64(atMs-v.Message.AtMs)) / 1000 / fixErrorLastsS)
 	t.fixError = t.fixError.Times(kept).Plus(t.random.Scatter(FixSigmaM * math.Sqrt(1-kept*kept)))
-	m := Message{Motion: v.Ago(agoMs), AtMs: atMs, MMSI: t.mmsiAt(atMs), Moored: v.moored, Spoofed: t.spoofsAt(atMs)}
+	m := Message{Motion: v.Ago(agoMs), AtMs: atMs, MMSI: t.mmsiAt(atMs), Moored: v.moored}
+	displacement := t.displacement(m.Position, atMs)
 	if v.Hull != nil {
 		v.fromAntenna(&m)
 	}
 	m.Position = m.Position.Plus(t.fixError)
 	m.Velocity = m.Velocity.Plus(t.random.Scatter(FixSigmaMps))
-	if m.Spoofed {
-		m.Position = m.Position.Plus(t.spoofM)
-	}
+	m.Position, m.SpoofedM = m.Position.Plus(displacement), displacement.Length()
 	t.mishap.alter(&m)
 	v.Message, t.lastMs = m, atMs
-}
-
-func (t *transponder) liesAt(timeMs int64) bool {
-	return max(timeMs, 0) >= t.lie.FromS*1000 && (t.lie.UntilS == 0 || timeMs < t.lie.UntilS*1000)
-}
-
-func (t *transponder) spoofsAt(timeMs int64) bool {
-	return t.spoofM != plane.Vector{} && t.liesAt(timeMs)
-}
-
-func (t *transponder) sharesAt(timeMs int64) bool { return t.sharedMMSI != 0 && t.liesAt(timeMs) }
-
-func (t *transponder) mmsiAt(timeMs int64) uint32 {
-	if t.sharesAt(timeMs) {
-		return t.sharedMMSI
-	}
-	return t.mmsi
-}
-
-// deceive picks the vessels that lie, for as long as there are honest ones left to pick.
-func (w *World) deceive(deceits []scenario.Deceit, seed uint64) {
-	random := chance.New(seed, "deceit", 0)
-	var honest []*transponder
-	for _, i := range random.Perm(len(w.vessels)) {
-		if t := w.vessels[i].transponder; t != nil {
-			honest = append(honest, t)
-		}
-	}
-	for _, deceit := range deceits {
-		for range min(deceit.Spoofers, len(honest)) {
-			honest[0].lie, honest[0].spoofM = deceit.Spell, random.Direction().Times(random.In(deceit.OffsetM))
-			honest = honest[1:]
-		}
-		for range min(deceit.SharedMMSIs, len(honest)/2) {
-			for _, t := range honest[:2] {
-				t.lie, t.sharedMMSI = deceit.Spell, honest[0].mmsi
-			}
-			honest = honest[2:]
-		}
-	}
 }

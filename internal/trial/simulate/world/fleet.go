@@ -2,12 +2,11 @@ package world
 
 import (
 	"coastpic/internal/trial/scenario"
-	"coastpic/internal/trial/simulate/chance"
 	"coastpic/internal/trial/simulate/plane"
 )
 
 // launchFleet invents a sea, and the vessels of its strait, its open water and its harbours.
-func (w *World) launchFleet(s scenario.Scenario, seed uint64) {
+func (w *World) launchFleet(s scenario.Scenario) {
 	berths := 0
 	if s.Sea.Harbours > 0 {
 		berths = int(s.Fleet.HarbourShare * float64(s.Fleet.Vessels))
@@ -17,7 +16,7 @@ func (w *World) launchFleet(s scenario.Scenario, seed uint64) {
 	corner := plane.Vector{X: s.Strait.LengthM / 2, Y: s.Strait.WidthM / 2}
 	w.Bounds, w.Strait = boundsOf(w.Chart, southWest, northEast), boundsOf(w.Chart, corner.Times(-1), corner)
 
-	y := shipyard{world: w, fleet: s.Fleet, seed: seed}
+	y := shipyard{world: w, fleet: s.Fleet}
 	const turningRoomM = 200
 	strait := span{-corner.X + turningRoomM, corner.X - turningRoomM}
 	for range s.Strait.Vessels {
@@ -25,7 +24,11 @@ func (w *World) launchFleet(s scenario.Scenario, seed uint64) {
 	}
 	sides := []span{{-s.Sea.LengthM / 2, -corner.X - turningRoomM}, {corner.X + turningRoomM, s.Sea.LengthM / 2}}
 	for i := range s.Fleet.Vessels - berths {
-		y.launchAtSea(sides[i%2], span{-s.Sea.LengthM / 2, s.Sea.LengthM / 2})
+		lane := span{-s.Sea.LengthM / 2, s.Sea.LengthM / 2}
+		if s.Quiet != (scenario.Quiet{}) {
+			lane = sides[i%2]
+		}
+		y.launchAtSea(sides[i%2], lane)
 	}
 	for i, h := range w.Sea.harbours {
 		y.fill(h, (berths+i)/len(w.Sea.harbours))
@@ -36,16 +39,11 @@ func (w *World) launchFleet(s scenario.Scenario, seed uint64) {
 type shipyard struct {
 	world *World
 	fleet scenario.Fleet
-	seed  uint64
-}
-
-func (y shipyard) nextStream() chance.Stream {
-	return y.world.nextStream()
 }
 
 // launchAtSea adds a vessel that stays between the local eastings or, if it is a ship, the lane's.
 func (y shipyard) launchAtSea(local, lane span) {
-	random := y.nextStream()
+	random := y.world.nextStream()
 	c, v := y.occupation(beat{y.world.Sea, local[0], local[1], random}, beat{y.world.Sea, lane[0], lane[1], random})
 	p := newPilot(c, v, random)
 	if random.Happens(y.fleet.WeavingShare) {
@@ -80,7 +78,7 @@ func (y shipyard) occupation(b, through beat) (class, voyage) {
 func (y shipyard) fill(h harbour, vessels int) {
 	var berth plane.Vector
 	for i := range vessels {
-		random := y.nextStream()
+		random := y.world.nextStream()
 		if i%6 == 1 {
 			berth = berth.Plus(random.Direction().Times(random.Between(15, 45)))
 		} else {

@@ -58,10 +58,11 @@ type helm interface {
 func New(s scenario.Scenario, seed uint64, nowMs int64) (*World, error) {
 	w := &World{NowMs: nowMs - 1000, seed: seed, hulls: s.Hulls, darkShare: s.Fleet.DarkShare, strips: map[int][]*Vessel{}}
 	if s.Recorded.Bounds == nil {
-		w.launchFleet(s, seed)
+		w.launchFleet(s)
 	} else if err := w.replay(s, seed); err != nil {
 		return nil, err
 	}
+	w.addQuiet(s.Quiet)
 	w.addTraffic(s.Traffic)
 	w.deceive(s.Deceits, seed)
 	w.stage(s.Incidents)
@@ -116,6 +117,9 @@ func (w *World) Step() {
 }
 
 func stripOf(x float64) int { return int(math.Floor(x / stripM)) }
+
+// Vessel returns the vessel with an ID.
+func (w *World) Vessel(id int32) *Vessel { return &w.vessels[id] }
 
 // Near yields the vessels within range of a point, in an order that depends on the world alone.
 func (w *World) Near(centre plane.Vector, rangeM float64) iter.Seq[*Vessel] {
@@ -181,7 +185,8 @@ func (w *World) truthOf(v *Vessel) truth.Vessel {
 	mark(truth.Dark, v.transponder == nil || v.transponder.mishap.silences(w.NowMs))
 	if t := v.transponder; t != nil {
 		state.MMSI = t.mmsiAt(w.NowMs)
-		mark(truth.Spoofing, t.spoofsAt(w.NowMs))
+		state.SpoofedM = v.Message.SpoofedM
+		mark(truth.Spoofing, state.SpoofedM > 0)
 		mark(truth.SharedMMSI, t.sharesAt(w.NowMs))
 	}
 	return state
