@@ -61,7 +61,7 @@ type grader struct {
 	timeMs    int64
 	present   []*vessel
 	tracks    []track
-	oldGhosts int // how many are being reported
+	oldGhosts []*label // those that are being reported
 }
 
 // idSpan is when an id was first and last shown.
@@ -136,7 +136,7 @@ func (g *grader) vessel(id int32) *vessel {
 
 // handOutReports gives each vessel the newest available report of each label that it fed.
 func (g *grader) handOutReports() {
-	g.oldGhosts = 0
+	g.oldGhosts = g.oldGhosts[:0]
 	for _, one := range g.scorer.sites {
 		for _, l := range one.labels {
 			newest := l.newest(g.timeMs, g.timeMs+g.kind.cutMs)
@@ -144,7 +144,9 @@ func (g *grader) handOutReports() {
 				continue
 			}
 			r := newest.report
-			g.oldGhosts += oneIf(g.isOldGhost(r) && g.isRecent(newest))
+			if g.isOldGhost(r) && g.isRecent(newest) {
+				g.oldGhosts = append(g.oldGhosts, l)
+			}
 			if v := g.vessel(r.vessel); v != nil {
 				v.reports = append(v.reports, r)
 				v.reported = v.reported || g.isRecent(newest)

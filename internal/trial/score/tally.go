@@ -22,7 +22,7 @@ func (g *grader) tally() {
 	for i := range g.tracks {
 		g.tallyTrack(&g.tracks[i], &second)
 	}
-	g.result.Ghosts.Seconds += g.oldGhosts
+	g.tallyGhosts()
 	g.result.Strata[All].merge(&second)
 	g.result.Timeline = append(g.result.Timeline, g.moment(&second))
 }
@@ -58,10 +58,6 @@ func (g *grader) tallyTrack(t *track, second *Tally) {
 	second.False++
 	g.result.Existence.add(t.Existence, false)
 	g.offerTrack(False, t)
-	if g.showsGhost(t) {
-		g.result.Ghosts.Unflagged++
-		g.offerTrack(GhostShown, t)
-	}
 }
 
 func (g *grader) moment(second *Tally) Moment {

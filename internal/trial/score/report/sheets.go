@@ -152,7 +152,7 @@ func worstTable(sheets, baseline []score.Sheet) string {
 	if len(baseline) > 0 {
 		subjects = append(subjects, baseline)
 		for _, revision := range revisions {
-			head = append(head, "baseline's "+revision)
+			head = append(head, fmt.Sprintf("baseline's %s, of %d", revision, len(baseline)))
 		}
 	}
 	line(head...)
