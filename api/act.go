@@ -1,5 +1,7 @@
 package api
 
+import "encoding/json"
+
 // Act is something that a person did: a change of the coast, or an operator's decision. It is a record in a
 // sector's log, and a line of a recording. Its kind says which of the optional fields it has.
 type Act struct {
@@ -13,6 +15,11 @@ type Act struct {
 
 	Site *Site `json:"site,omitempty"` // put_site
 	Operation
+}
+
+func (a *Act) text() []byte {
+	text, _ := json.Marshal(a) // only a number that is not finite can fail, and JSON has brought none
+	return text
 }
 
 // ActKind says what an act does.

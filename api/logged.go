@@ -7,7 +7,6 @@ type LoggedReport struct {
 	Report
 	LoggedMs int64   `json:"logged_ms"`
 	Verdict  Verdict `json:"verdict"`
-	Copy     bool    `json:"copy,omitempty"` // its home is a neighbour; listed only on request
 }
 
 // AppendJSON appends the logged report's JSON form, on one line.
@@ -16,8 +15,5 @@ func (l *LoggedReport) AppendJSON(b []byte) []byte {
 	b = writeString(b[:len(b)-1], `,"site":`, l.Site) // in place of the report's closing brace
 	b = writeInteger(b, `,"time_ms":`, l.TimeMs)
 	b = writeInteger(b, `,"logged_ms":`, l.LoggedMs)
-	if l.Copy {
-		b = append(b, `,"copy":true`...)
-	}
 	return append(writeString(b, `,"verdict":`, string(l.Verdict)), '}')
 }

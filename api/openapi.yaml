@@ -99,21 +99,14 @@ paths:
     get:
       tags: [consoles]
       operationId: exportReports
-      summary: The reports that a region has logged
+      summary: The logged reports that lie in a region
       description: |
-        Refused and repeated reports are listed too, and copies from a neighbour's margin are not. The list
+        Refused and repeated reports are listed too. The list
         holds everything that was acknowledged before the request. If it cannot be completed, the connection is broken.
       parameters:
         - $ref: "#/components/parameters/Region"
         - {name: from_ms, in: query, description: The earliest `time_ms`., schema: {type: integer}}
         - {name: to_ms, in: query, description: The latest `time_ms`., schema: {type: integer}}
-        - name: margins
-          in: query
-          schema: {type: boolean}
-          description: |
-            Adds the rest of what the region's finals depend on, so that they can be recomputed: the copies from
-            its margin, with `"copy": true`, and the ids that neighbours handed over, as `{"handover": …, "logged_ms": …}`.
-            Each final that was changed to agree with a neighbour's has a line `{"settlement": …, "logged_ms": …}`.
       responses:
         "200":
           description: JSON Lines, one report to a line.
@@ -206,11 +199,39 @@ paths:
                     items: {type: array, items: {type: string}}
         default: {$ref: "#/components/responses/Problem"}
 
+  /v1/sites/{id}:
+    put:
+      tags: [administration]
+      operationId: putSite
+      summary: Add a site, or change one, while the cluster runs
+      description: Answers once a majority has logged it. No track is renamed, and no region moves.
+      parameters:
+        - {name: id, in: path, required: true, schema: {type: string}}
+        - {name: Idempotency-Key, in: header, description: A request with the same key is a repeat and does nothing., schema: {type: string}}
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {$ref: "#/components/schemas/Site"}
+      responses:
+        "200":
+          description: The site.
+          content:
+            application/json:
+              schema:
+                allOf:
+                  - $ref: "#/components/schemas/Site"
+                  - properties:
+                      sector: {type: string, description: Its home.}
+                      effect_ms: {type: integer, description: The first second whose pictures take account of the change.}
+                      token: {type: string, description: "For a site that has never had a credential. It is shown only this once."}
+        default: {$ref: "#/components/responses/Problem"}
+
   /v1/coast:
     get:
       tags: [consoles]
       operationId: getCoast
-      summary: The coast file
+      summary: The coast file, with the sites that there are now
       responses:
         "200":
           description: The coast.
@@ -288,7 +309,7 @@ paths:
       summary: The cluster as this node sees it
       responses:
         "200":
-          description: Nodes, regions, leaders and lag.
+          description: Nodes, sectors, leaders and lag.
           content:
             application/json: {schema: {$ref: "#/components/schemas/Status"}}
         default: {$ref: "#/components/responses/Problem"}
@@ -394,32 +415,16 @@ paths:
     post:
       tags: [administration]
       operationId: rebalance
-      summary: Move regions between the nodes until their loads are even
+      summary: Move sectors between the nodes until their loads are even
       responses:
         "200": {$ref: "#/components/responses/Moves"}
-        default: {$ref: "#/components/responses/Problem"}
-
-  /v1/regions/{region}/split:
-    post:
-      tags: [administration]
-      operationId: split
-      summary: Give half of a region's load to a new region
-      description: Answers once the split is logged. It then goes on by itself, and takes effect at the new region's `from_ms`.
-      parameters:
-        - $ref: "#/components/parameters/Region"
-      responses:
-        "200":
-          description: The new region.
-          content:
-            application/json:
-              schema: {$ref: "#/components/schemas/Region"}
         default: {$ref: "#/components/responses/Problem"}
 
   /v1/nodes/{node}/drain:
     post:
       tags: [administration]
       operationId: drain
-      summary: Move every region off another node, running or dead, and remove it from the cluster
+      summary: Move every sector off another node, running or dead, and remove it from the cluster
       parameters:
         - {name: node, in: path, required: true, schema: {type: string}}
       responses:
@@ -674,11 +679,10 @@ components:
       type: object
       properties:
         id: {type: string}
+        sector: {type: string, description: The sector whose picture it is cut from. The replicas and the leader are the sector's.}
         bounds: {$ref: "#/components/schemas/Bounds"}
         replicas: {type: array, items: {type: string}}
         leader: {type: string, description: Empty during an election.}
-        from_ms: {type: integer, description: "Only if a split made it: its first second. Until then its pictures are empty, and its bounds lie within another's."}
-        first_bounds: {$ref: "#/components/schemas/Bounds", description: "Only if it has been split: the bounds of its oldest pictures."}
     Site:
       type: object
       properties:
@@ -729,7 +733,7 @@ components:
                   reason: {type: string}
                   clock_offset_ms: {type: integer}
                   history: {$ref: "#/components/schemas/History"}
-        regions:
+        sectors:
           type: array
           items:
             allOf:
@@ -745,7 +749,7 @@ components:
         retention_ms: {type: integer}
         bytes_per_day: {type: integer, description: 0 until a file has closed.}
         full_at_ms: {type: integer, description: When the disk will fill; 0 if history will start to expire first.}
-        regions:
+        sectors:
           type: [array, "null"]
           items:
             type: object

@@ -48,6 +48,7 @@ type Report struct {
 type Arrival struct {
 	ReceivedMs int64 `json:"received_ms"`
 	Scan       Scan  `json:"scan"`
+	Act        *Act  `json:"act,omitempty"` // in place of the scan
 }
 
 // Reset gives up the arrival's reports, so that the next one decoded into it can have their memory.

@@ -2,6 +2,7 @@ package api
 
 import (
 	"encoding/binary"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"math"
@@ -16,7 +17,11 @@ const typicalReportBytes = 150
 
 // AppendBinary appends the arrival's Protocol Buffers form. It never fails.
 func (a *Arrival) AppendBinary(b []byte) ([]byte, error) {
-	b, start := openNested(putInteger(b, 1, a.ReceivedMs), 2)
+	b = putInteger(b, 1, a.ReceivedMs)
+	if a.Act != nil {
+		return putString(b, 3, string(a.Act.text())), nil
+	}
+	b, start := openNested(b, 2)
 	return closeNested(a.Scan.put(b), start), nil
 }
 
@@ -31,9 +36,11 @@ func (a *Arrival) UnmarshalBinary(data []byte) error {
 		case 2:
 			w.fail(a.Scan.UnmarshalBinary(w.bytes()))
 			hasScan = true
+		case 3:
+			w.fail(json.Unmarshal(w.bytes(), &a.Act))
 		}
 	}
-	if !hasScan {
+	if !hasScan && a.Act == nil {
 		w.fail(errors.New(`"scan" is missing`))
 	}
 	return w.err

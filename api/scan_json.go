@@ -2,11 +2,17 @@ package api
 
 import (
 	"bytes"
+	"encoding/json"
+	"fmt"
 )
 
 // AppendJSON appends the arrival's JSON form, on one line.
 func (a *Arrival) AppendJSON(b []byte) []byte {
-	b = append(writeInteger(b, `{"received_ms":`, a.ReceivedMs), `,"scan":`...)
+	b = writeInteger(b, `{"received_ms":`, a.ReceivedMs)
+	if a.Act != nil {
+		return append(append(append(b, `,"act":`...), a.Act.text()...), '}')
+	}
+	b = append(b, `,"scan":`...)
 	return append(a.Scan.AppendJSON(b), '}')
 }
 
@@ -21,6 +27,14 @@ func (a *Arrival) UnmarshalJSON(data []byte) error {
 		case "scan":
 			a.Scan.read(j)
 			seen |= 2
+		case "act":
+			from := j.at
+			j.skip()
+			if err := json.Unmarshal(data[from:j.at], &a.Act); err != nil {
+				j.fail(fmt.Errorf("act: %w", err))
+			} else if a.Act != nil {
+				seen |= 2
+			}
 		default:
 			j.skip()
 		}

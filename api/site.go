@@ -1,12 +1,12 @@
 package api
 
-// SiteAudit is what one region has learned about one site from the reports alone.
+// SiteAudit is what one sector has learned about one site from the reports alone.
 type SiteAudit struct {
 	Site    string `json:"site"`
 	Suspect bool   `json:"suspect"`
 	Reason  string `json:"reason"` // in words; empty unless something is wrong
 	// Evidence is how many recent comparisons with other sites these figures rest on. Where
-	// regions differ about a site, believe the one with the most.
+	// sectors differ about a site, believe the one with the most.
 	Evidence         float64  `json:"evidence"`
 	Inflation        float64  `json:"inflation"`
 	BearingOffsetDeg float64  `json:"bearing_offset_deg"`

@@ -33,13 +33,10 @@ type Box struct {
 // Region is one tile of the coast, and the nodes that hold it.
 type Region struct {
 	ID       string   `json:"id"`
+	Sector   string   `json:"sector"` // whose replicas and leader these are
 	Bounds   Box      `json:"bounds"`
 	Replicas []string `json:"replicas"`
 	Leader   string   `json:"leader"`
-	// FromMs is the first second of a region that a split made, and otherwise 0.
-	FromMs int64 `json:"from_ms"`
-	// FirstBounds are those that a region had before it was split, and nil if it never was.
-	FirstBounds *Box `json:"first_bounds"`
 }
 
 // Report is a report as its region logged it.
@@ -87,7 +84,7 @@ func (c *Client) Picture(ctx context.Context, region string, timeMs int64, revis
 // Reports fetches the reports that a region logged with times in a range. If a node fails part of
 // the way through, it starts again on another, so it holds them all in memory: ask for seconds, not hours.
 func (c *Client) Reports(ctx context.Context, region string, fromMs, toMs int64) (reports []Report, err error) {
-	err = c.Export(ctx, region, fromMs, toMs, false, func(body io.Reader) error {
+	err = c.Export(ctx, region, fromMs, toMs, func(body io.Reader) error {
 		reports = nil
 		for lines := json.NewDecoder(body); ; {
 			var report Report
@@ -106,12 +103,9 @@ func (c *Client) Reports(ctx context.Context, region string, fromMs, toMs int64)
 }
 
 // Export is [Client.Reports] for a caller that reads the JSON Lines itself, from the start on each call
-// of read. With margins, they include what the region was told by its neighbours.
-func (c *Client) Export(ctx context.Context, region string, fromMs, toMs int64, margins bool, read func(io.Reader) error) error {
+// of read.
+func (c *Client) Export(ctx context.Context, region string, fromMs, toMs int64, read func(io.Reader) error) error {
 	path := fmt.Sprintf("/v1/regions/%s/reports?from_ms=%d&to_ms=%d", url.PathEscape(region), fromMs, toMs)
-	if margins {
-		path += "&margins=true"
-	}
 	return c.persist(ctx, func(node string) error {
 		return c.send(ctx, request{node: node, path: path, patience: historyPatience}, read)
 	})

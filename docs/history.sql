@@ -18,5 +18,4 @@ CREATE MACRO reports(files) AS TABLE
             cov_vnvn_digits * pow(10, cov_vnvn_exponent)
         ] AS cov,
         existence, nullif(mmsi, 0) AS mmsi, nullif(name, '') AS name, logged_ms, verdict
-    FROM read_parquet(files)
-    WHERE NOT "copy";
+    FROM read_parquet(files);

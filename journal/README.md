@@ -11,15 +11,13 @@ An entry's figures are those of its day and its commit. For how things work now,
 | [association](association.md) | Which sites' tracks are one vessel, and which are clutter? |
 | [audit](audit.md) | How is a wrong site found, with no truth to check it against? |
 | [versions](versions.md) | How can a final have the same bytes under any order of arrival, on any processor, across a seam? |
-| [seams](seams.md) | Why did one id show in two regions, and how is one identity kept from being accepted in two? |
-| [settlement](settlement.md) | Two logs cannot be written together. How can two regions' finals still never show one vessel, and be on time? |
-| [courses](courses.md) | How do two regions agree on who shows a vessel in revision 0, when they do not even agree on its name? |
 | [offline](offline.md) | How does a recording use every core, and still give one result? |
 
 ## The cluster
 
 | entry | the question |
 | --- | --- |
+| [sectors](sectors.md) | Why does a coast have one log and one fusion, and what fixes the steps of its two memories? |
 | [old-disks](old-disks.md) | JetStream can lose acknowledged records when a disk is empty, old or damaged. What stops it? |
 | [empty-logs](empty-logs.md) | A replica is empty, because its log is new or has moved. When may its vote count? |
 | [log-failover](log-failover.md) | How long does the log stand still when a node is killed, frozen, cut off or has a slow disk? |
@@ -33,8 +31,6 @@ An entry's figures are those of its day and its commit. For how things work now,
 | [codecs](codecs.md) | How are 120,000 reports a second read cheaply, even as JSON? |
 | [credentials](credentials.md) | How does a token stay revoked on a node that was down? |
 | [growth](growth.md) | Who moves regions between nodes, and how does their history follow? |
-| [hot-regions](hot-regions.md) | How does a cluster keep one strait from deciding its delays, with no operator? |
-| [live-split](live-split.md) | How is a hot region cut in two while sites report, with vessels keeping their ids? |
 | [history-encoding](history-encoding.md) | How does a report fit in thirty bytes without losing a bit? |
 | [history-replay](history-replay.md) | Should old pictures be kept, or recomputed? |
 | [restart](restart.md) | How does a replica know two minutes of repeats, without replaying two minutes? |
@@ -65,10 +61,22 @@ An entry's figures are those of its day and its commit. For how things work now,
 | [speed-memory](speed-memory.md) | Where did 3.9 GiB a node go? |
 | [speed-fusion](speed-fusion.md) | Why was the fusion slow, when no function stood out? |
 | [speed-offline](speed-offline.md) | Why did more threads make each dearer, and what did `fuse` do that it need not? |
-| [revisions](revisions.md) | Why did revisions miss their 2 s, even on idle machines? |
 | [speed-revisions](speed-revisions.md) | Can the revisions of late reports share their work? |
-| [speed-who-computes](speed-who-computes.md) | Should every replica compute revision 0, and every revision? |
 | [speed-bursts](speed-bursts.md) | What makes revisions and JSON dear, and why do acknowledgements wait behind them? |
 | [speed-lean](speed-lean.md) | Where does a whole machine's time go, and which work need not be done? |
 | [speed-results](speed-results.md) | What does one coast cost now, and which limits does it miss? |
 | [scale](scale.md) | Do ten coasts fit on 32 small machines, and what grows with the cluster? |
+
+## Superseded
+
+These mechanisms are gone. Each entry names the last commit that had its own.
+
+| entry | the question |
+| --- | --- |
+| [seams](superseded/seams.md) | Why did one id show in two regions, and how is one identity kept from being accepted in two? |
+| [settlement](superseded/settlement.md) | Two logs cannot be written together. How can two regions' finals still never show one vessel, and be on time? |
+| [courses](superseded/courses.md) | How do two regions agree on who shows a vessel in revision 0, when they do not even agree on its name? |
+| [hot-regions](superseded/hot-regions.md) | How does a cluster keep one strait from deciding its delays, with no operator? |
+| [live-split](superseded/live-split.md) | How is a hot region cut in two while sites report, with vessels keeping their ids? |
+| [revisions](superseded/revisions.md) | Why did revisions miss their 2 s, even on idle machines? |
+| [speed-who-computes](superseded/speed-who-computes.md) | Should every replica compute revision 0, and every revision? |

@@ -132,7 +132,7 @@ These were found by the checker ([fault-checking.md](fault-checking.md)).
 
 - **A reused label carried an id across a seam to a vessel 7 km away,** and two regions then showed that id for good. Found by the first
   acceptance run. `TestAReusedLabelDoesNotCarryAnIDToAnotherVessel`.
-- **Reused labels took one id into two regions, 13 km apart.** Found by printing each repeated id ([seams](seams.md)).
+- **Reused labels took one id into two regions, 13 km apart.** Found by printing each repeated id ([seams](superseded/seams.md)).
   `TestReusedLabelsDoNotTakeOneIDIntoTwoRegions`, `TestAReusedLabelDoesNotFoundOneIDTwice`.
 - **Two regions that had different reports both showed a vessel on their seam.** `TestAVesselOnASeamIsShownOnceThoughCopiesAreLost`.
 - **A dark vessel was given the MMSI of one that had sailed out of the margin.** Found by the scorer's unknown sources. `TestABroadcastThatLeavesTheMarginDisputesNothing`.
@@ -172,7 +172,7 @@ had a hole, and streams stepped over it. Announcements now repeat revision 0 for
 had shown. They fit, and we found nothing particular to a split; but those runs were not kept, so it is not proved that they were the cause.
 
 ## A region went by courses that its neighbour never got
-After outages at full load, finals showed some ids on both sides of a seam, and left as many out. A silence of ten seconds also gave every vessel a new id. [seams.md](seams.md#courses-through-an-outage) has the
+After outages at full load, finals showed some ids on both sides of a seam, and left as many out. A silence of ten seconds also gave every vessel a new id. [seams.md](superseded/seams.md#courses-through-an-outage) has the
 measurements; `TestARegionDoesNotGoByACourseThatItsNeighbourLacks`, `TestACourseOutlastsTheLossOfHandoversAndCopies` and `TestAnIDOutlastsASilenceButNotAReusedLabel` hold it.
 
 ## `status` missed a node that had been drained and stopped
@@ -183,7 +183,7 @@ We did not keep its message, and some forty more runs passed. But in those that 
 ## One picture took all of a node's turns
 Every node asks the leader for the same picture at once. Each question took one of its few turns to draw, and then only waited for the first, so the node's other regions waited too. And once a cut
 had been let go, each question decoded the whole picture again, though its compact form was ready. A profile of ten coasts showed the second, and reading showed the first. Neither gave a wrong answer.
-Questions about one cut now [wait for each other](hot-regions.md) before they take a turn.
+Questions about one cut now [wait for each other](superseded/hot-regions.md) before they take a turn.
 
 ## The load counted seconds as missed that no console lacked
 A load that began while a split was listening saw both the parent's old bounds and the new region's, and waited for two regions where its view came to need one. That showed only once a console had
@@ -194,7 +194,7 @@ After an outage of 30 s, radars came back before the receivers. Old broadcasts t
 A broadcast must now keep station with its shadow in new reports, and whatever is pinned is flagged `disputed` (`TestAnOldBroadcastIsNotPinnedOnAnotherVessel`). The checker's row of reports in two regions found it.
 
 ## Two mendings of the seams that were wrong
-Receipts for courses left the regions at odds for longer than before when a receipt was lost, and the cure for that doubled vessels at corners with no fault at all. Each was on main for less than an hour ([seams.md](seams.md#the-receipt-that-never-comes)).
+Receipts for courses left the regions at odds for longer than before when a receipt was lost, and the cure for that doubled vessels at corners with no fault at all. Each was on main for less than an hour ([seams.md](superseded/seams.md#the-receipt-that-never-comes)).
 
 ## A busy node's memory had no bound, and it raised false alarms
 History's queues pinned every cut while their writers waited for a core. A node also told its administrator to restore a backup when its peers had only been slow to answer, and took slow answers for being cut off.
@@ -213,10 +213,10 @@ one vessel twice, for 2 s (`coastpic faults --outages --splits`, seed 82). A tra
 
 ## Two regions swapped their names for a vessel
 Its id changed just before it crossed a seam, after an outage of 35 s. Each region then took the other's name from a handover 10 s old, and went by that name's course: the vessel was in no final for 4 s, and in two for 12
-(`coastpic faults --outages`, seed 85). Finals are now [settled](settlement.md), and [courses](courses.md) go by labels.
+(`coastpic faults --outages`, seed 85). Finals are now [settled](superseded/settlement.md), and [courses](superseded/courses.md) go by labels.
 
 ## Neighbouring finals showed one vessel, or listed one report, twice
-It happened after outages, and now and then with no fault. Finals are now settled with the neighbours' ([settlement.md](settlement.md), which also lists the faults of its first versions).
+It happened after outages, and now and then with no fault. Finals are now settled with the neighbours' ([settlement.md](superseded/settlement.md), which also lists the faults of its first versions).
 
 ## An honest vessel was hidden for minutes, with no fault
 A broadcast that no radar saw was pinned on a dark vessel 1 to 2 km away that had gone the same way for 6 s, and it was never looked at again. It then had no track, and the other vessel had its MMSI.
@@ -243,11 +243,11 @@ The admitted empty disk voted for a replica that lagged. An override is now the 
 
 ## Revision 1 had 0.6 s, and came last
 A report that just missed revision 0 waited 1.4 s for revision 1 to be cut, which then queued behind a final and up to eight other revisions. So revisions took over 2 s with no fault near.
-A revision could also hold up the next revision 0 on its stream for 2 s, and one of history could keep the node's only turn for revisions while it waited for a core ([revisions.md](revisions.md)).
+A revision could also hold up the next revision 0 on its stream for 2 s, and one of history could keep the node's only turn for revisions while it waited for a core ([revisions.md](superseded/revisions.md)).
 
 ## Two regions each left a vessel to the other, for up to 90 s
 They named it differently after an outage, so went by different courses, and neither handed it over. The outage model found it once it struck only some regions, and counted gaps.
-It also found that two courses for one vessel took turns for ever. Reading the code showed that a split began with no courses ([courses.md](courses.md)).
+It also found that two courses for one vessel took turns for ever. Reading the code showed that a split began with no courses ([courses.md](superseded/courses.md)).
 `TestACourseHoldsWhateverTheOtherRegionCallsTheVessel`, `TestTwoCoursesForOneVesselBecomeOne`, `TestCoursesAreLaidDownAheadOfASplit`.
 
 ## One export could lose its turn for ever
@@ -265,7 +265,7 @@ A digest now carries a settlement that its stretch lacks, and is looked for wher
 
 ## A reused label brought a course from another seam
 Only one of the two regions had that course, so with no fault both showed a vessel in revision 0, for 9 s. A course now decides only where all that may show the vessel were told of it
-([courses.md](courses.md#a-course-from-another-seam), `TestAReusedLabelDoesNotBringACourseThatTheNeighbourLacks`).
+([courses.md](superseded/courses.md#a-course-from-another-seam), `TestAReusedLabelDoesNotBringACourseThatTheNeighbourLacks`).
 
 ## A node with another coast file served as if it were in force
 A new cluster's first ticks can fall in one stretch, and the record that names its rules in the next. A node that restarted before a second stretch had closed resumed from the first, and took its own rules for the log's.

@@ -170,7 +170,7 @@ Each cluster had 21 faults, 22 s or more apart, and none lasted over 6 s. This i
 - **No second was skipped, and every report that was sent within 8 s was accepted,** though 1.8% of attempts got `retry` first. Every handover reached its region.
 - **All 437,090 pictures came within 2 s,** with a p99 of 0.74 s. On `a68e1bf`, 7 of 655,635 did not, and the worst took 2.7 s.
 - **Revisions missed their 2 s in 549 of 1,129 seconds,** or 49%, and in one cluster took 5.5 s before the first fault. On `a68e1bf` it was 74%, and up to 11.2 s.
-  The nodes were about 80% busy, and a busy node leaves revisions out ([revisions.md](revisions.md)). So the column says little about any one kind of fault.
+  The nodes were about 80% busy, and a busy node leaves revisions out ([revisions.md](superseded/revisions.md)). So the column says little about any one kind of fault.
 - **One final was 13 ms late.** They are given as they could first be had from any node. The load's own reader waited **over 12 s for 7 of 17,440,** and 12.4 s at most.
 - **Memory passed its 2 GiB** on four nodes of six under the load, and reached 3.4 GiB, as before. The other two had been restarted a minute earlier, and passed it while the checker read their history.
   That is each node's peak since its last restart. After the overlapping faults and that reading it was 3.0 to 3.1 GiB on all six.
@@ -221,7 +221,7 @@ The hosts stole 0.02 to 0.04 of a core from each node. **All sixteen rows of saf
 
 ### Tests that had failed once
 
-`TestARegionSplitsWhileNodesDie` had failed once in 24 runs on starved cores, at `887e09f`: a vessel 2 m from the seam, which had no course yet, was twice in revision 0. The test stayed as it was, and [courses](courses.md) changed.
+`TestARegionSplitsWhileNodesDie` had failed once in 24 runs on starved cores, at `887e09f`: a vessel 2 m from the seam, which had no course yet, was twice in revision 0. The test stayed as it was, and [courses](superseded/courses.md) changed.
 At `5c0c82f` it passed 12 times of 12, two at a time on two cores with six busy loops. That is too few to show that it is cured.
 Two other tests, of an unreadable snapshot and of replacing every node, had each failed once at a load of 100, and then passed 40 and 24 times on starved cores at `887e09f`.
 
@@ -314,7 +314,7 @@ Three virtual machines took the full coast and 400 consoles, with `coastpic chec
 | the same | 4 | 5 | 26 to 37 million | **9 to 81 ids twice;** two cut answers; 27 finals did not recompute | 20 to 29 million |
 
 - **A cut answer** was our client's bug: it took half a refusal for the whole, so that reports looked lost. **The 27 finals were right, and the export was wrong:** it gave a record's own stamp, and not the log's clock. `3849910` fixes both.
-- **The ids twice** were 161 of 31 million track-seconds. We took lost copies for the cause, and were wrong ([seams.md](seams.md#courses-through-an-outage)).
+- **The ids twice** were 161 of 31 million track-seconds. We took lost copies for the cause, and were wrong ([seams.md](superseded/seams.md#courses-through-an-outage)).
 - **Four cores collapsed.** They were nearly full with no fault, and accepted 13 to 38% of the reports until the load stopped. One node reached 12.6 GiB, and some raised false alarms ([short-of-cores.md](short-of-cores.md)).
 - After all nodes had been down for 3 to 5 s, the last console waited up to 25 s on eight cores, and 131 s on four.
 
@@ -364,7 +364,7 @@ Later we listed afresh what the contract and the documents promise, and held the
 | A console gets every second of its view | silence of a region after its split; and of any region, or a whole stream, that had never been sent | the checker knows each console's view, and what it is owed |
 | A report counts once | a repeat among a new region's early copies; two copies in one neighbour while another had none | each region's export is searched for repeats by itself |
 | A late report shows within 2 s | any delay under faults; a revision from 1 to 9 that passed a report over | a deadline of its own, and the rule of revision 0 holds for every revision |
-| A second shows each vessel once | one id in two regions' finals was only counted, up to 302 times in a run | a row of safety, and [seams.md](seams.md). In revision 0 it is still only counted |
+| A second shows each vessel once | one id in two regions' finals was only counted, up to 302 times in a run | a row of safety, and [seams.md](superseded/seams.md). In revision 0 it is still only counted |
 | `invalid` has a cause | a sound report called invalid was not even counted as turned away | it breaks the row of verdicts, as do counts that do not add up |
 | A repeat with other values is a `conflict` | only small changes were tried, which stay in one region | one in fifty of a repeated scan moves to any region |
 | One bad report spoils no other | none was ever sent | one in fifty of a repeated scan is invalid |

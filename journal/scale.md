@@ -6,7 +6,7 @@ The question is whether ten coasts fit on 32 machines of four cores, and whether
 
 ## Ten coasts now
 
-`887e09f`, with no setting and no command: regions [split, move and change leader by themselves](hot-regions.md). The machines were as [below](#how-it-was-measured), but the load had 16 of its own.
+`887e09f`, with no setting and no command: regions [split, move and change leader by themselves](superseded/hot-regions.md). The machines were as [below](#how-it-was-measured), but the load had 16 of its own.
 Each of our runs starts from empty disks and measures 40 s after **135 s** of warm-up, in which the strait split once or twice and 23 to 30 regions moved. We did not time those first two minutes.
 `baseline`, which does not adapt, ran once on the same machines afterwards, for 40 s after 25.
 

@@ -11,7 +11,7 @@ To get that on one machine we pinned each node to two cores, and ran beside each
 full coast was well until a node was killed for 8 s. It collapsed about 15 s after the node came back, and 110 s later was still refusing more than it accepted, with a node at 6 GiB.
 The machine was shared, at load averages up to 110, and the checker nearly filled its own two cores. So the local runs only chose what to try. Each is one run.
 
-Revisions have since been given a share that does not give way: see [revisions.md](revisions.md).
+Revisions have since been given a share that does not give way: see [revisions.md](superseded/revisions.md).
 
 ## What fed it
 
@@ -70,7 +70,7 @@ The second column has other savings too, of about a tenth of a node's time in he
 - **Late links, and ten consoles of every revision** (265 MB/s), on two cores: those consoles missed 374 of their 600 seconds, if all the misses were theirs. We guessed that revisions were computed too late, and passing over late ones gave 334.
   The streams could not be written fast enough. Sparing them replaced revisions gave 38, with a quarter fewer revisions delivered. Revisions still miss their 2 s there: the median is 1.9 s and the p99 3.4 s.
 
-Both checked runs of the new version kept every row of safety but one, which was new that hour: a report was in two regions' finals 46 and 6 times. The cases listed were the same two neighbouring tracks in both runs ([seams.md](seams.md)).
+Both checked runs of the new version kept every row of safety but one, which was new that hour: a report was in two regions' finals 46 and 6 times. The cases listed were the same two neighbouring tracks in both runs ([seams.md](superseded/seams.md)).
 
 ## Far too few cores, for long
 

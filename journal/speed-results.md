@@ -112,4 +112,4 @@ were fetched in 0.93 to 1.31 s. With that extra work it missed two limits: 104 m
 - **These runs end before the record of accepted reports is full,** at 122 s. [The hour](results.md#an-hour-at-full-load) shows what binary clients cost after that; nothing as long was run with JSON.
 - **These figures need cores to spare.** [short-of-cores.md](short-of-cores.md) and [overload.md](overload.md) have what happens without them, and after an outage.
 
-The changes are in [speed-stalls.md](speed-stalls.md), [speed-memory.md](speed-memory.md) and [speed-who-computes.md](speed-who-computes.md).
+The changes are in [speed-stalls.md](speed-stalls.md), [speed-memory.md](speed-memory.md) and [speed-who-computes.md](superseded/speed-who-computes.md).

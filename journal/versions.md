@@ -6,7 +6,7 @@ These were decided by argument before any code, and then held by tests. Nothing 
 The digest covers `version` and `revision`. If they counted cuts, a final's digest would depend on how its reports arrived, and "the same
 digests under any order" could not hold. So cuts lie on a grid of log time, and both numbers are functions of the place in the grid. Revision 0
 is cut at t + 0.1 s, revision k at t + k + 0.5 s if anything new has come, and the final is always revision 10. The price is gaps in both
-sequences. (Revision k is now cut at t + 0.1 + 1.04 k s: see [revisions.md](revisions.md).) Whether a revision is due is worked out from the last second's records, so a checkpoint needs no flags for it.
+sequences. (Revision k is now cut at t + 0.1 + 1.04 k s: see [revisions.md](superseded/revisions.md).) Whether a revision is due is worked out from the last second's records, so a checkpoint needs no flags for it.
 
 ## One step from the last final
 Memory advances on finals only, and any open picture is one step from it. A cut therefore holds only immutable things, and can be computed
@@ -26,7 +26,7 @@ alternative, a second memory that follows revision 0, would be fresher, but its 
 - A handover takes effect 10 s after the final that made it, which is the slack for logging it. Without faults the handovers are a function of
   the reports, so a recomputation from the reports alone gives the same ids.
 - A conflict is seen only by a region that hears both reports. Judging identities by site would need every report logged twice.
-  That was wrong, and the rule for who shows a vessel has changed too: see [seams.md](seams.md).
+  That was wrong, and the rule for who shows a vessel has changed too: see [seams.md](superseded/seams.md).
 
 ## The same bits everywhere
 Go fuses a·b + c into one instruction on arm64 and with GOAMD64=v3, and the result differs in the last bit. A compiler flag can forbid it, but

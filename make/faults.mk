@@ -1,4 +1,4 @@
-.PHONY: faults faults-repeats outages
+.PHONY: faults faults-repeats
 
 faults: build ## Strike six small clusters with 240 faults, and check the promises (FAULTS_FLAGS="--seed 7")
 	bin/coastpic faults --dir out/faults $(FAULTS_FLAGS)
@@ -6,6 +6,3 @@ faults: build ## Strike six small clusters with 240 faults, and check the promis
 
 faults-repeats: ## Restart nodes late in a run, and check that they still know repeats (five minutes)
 	go test -count 1 -run LateRestart ./internal/trial/live -long
-
-outages: ## Count vessels shown twice or not at all at seams, in a model of outages (OUTAGES_FLAGS="-seeds 24 -v")
-	go test -count 1 -timeout 1h -run '^$$' -bench Sweep -benchtime 1x ./internal/trial/outage $(OUTAGES_FLAGS)

@@ -11,8 +11,8 @@ func init() {
 	var cluster clusterFlags
 	command := &cobra.Command{
 		Use:   "drain --cluster DIR NODE",
-		Short: "Move every region off a node, running or dead, and remove it from the cluster",
-		Long: "Move every region off a node, one at a time and with its history, and then remove the node from the cluster.\n" +
+		Short: "Move every sector off a node, running or dead, and remove it from the cluster",
+		Long: "Move every sector off a node, one at a time and with its history, and then remove the node from the cluster.\n" +
 			"To replace a dead node, add another first. It is safe to interrupt this, and to run it again.",
 		Args: cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {

@@ -38,7 +38,7 @@ func init() {
 	flags.StringVar(&plan.Dir, "dir", "", "the folder to write")
 	flags.StringSliceVar(&nodes, "node", nil, "a node that holds logs, as NAME=HOST[:PORT]; give it once for each")
 	flags.StringSliceVar(&gatewayNodes, "gateway-node", nil, "a node that only serves sites and consoles, in the same form")
-	flags.IntVar(&plan.Replicas, "replicas", 0, "replicas of each region: 1, 3 or 5 (default 3, or all the nodes if there are fewer)")
+	flags.IntVar(&plan.Replicas, "replicas", 0, "replicas of each sector: 1, 3 or 5 (default 3, or all the nodes if there are fewer)")
 	flags.StringVar(&plan.LandFile, "land", "", "GeoJSON of the land, for consoles to draw")
 	flags.StringVar(&plan.SettingsFile, "settings", "", settingsHelp)
 	for _, name := range []string{"coast", "dir", "node"} {

@@ -10,8 +10,8 @@ func init() {
 	var cluster clusterFlags
 	command := &cobra.Command{
 		Use:   "rebalance --cluster DIR",
-		Short: "Move regions between the nodes until their loads are even",
-		Long: "Move regions, one at a time and with their history, until the nodes take about as many reports each.\n" +
+		Short: "Move sectors between the nodes until their loads are even",
+		Long: "Move sectors, one at a time and with their history, until the nodes take about as many reports each.\n" +
 			"Run it after adding a node, or when traffic has shifted. It is safe to interrupt this, and to run it again.",
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {

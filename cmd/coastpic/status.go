@@ -17,8 +17,8 @@ func init() {
 	var allSites, asJSON bool
 	command := &cobra.Command{
 		Use:   "status --cluster DIR",
-		Short: "Show a cluster's nodes, regions, leaders, lag and sites",
-		Long:  "Show a cluster's nodes, regions, leaders, lag and sites. It fails if any node is not ready.",
+		Short: "Show a cluster's nodes, sectors, leaders, lag and sites",
+		Long:  "Show a cluster's nodes, sectors, leaders, lag and sites. It fails if any node is not ready.",
 		Args:  cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			client, err := cluster.client()

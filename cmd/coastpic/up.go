@@ -44,7 +44,7 @@ func init() {
 	flags.StringVar(&options.Dir, "dir", "", "the folder for the cluster's configuration and data")
 	flags.IntVar(&options.Nodes, "nodes", 3, "how many nodes hold logs")
 	flags.IntVar(&options.GatewayNodes, "gateway-nodes", 0, "how many more nodes only serve sites and consoles")
-	flags.IntVar(&options.Replicas, "replicas", 0, "replicas of each region: 1, 3 or 5 (default 3, or all the nodes if there are fewer)")
+	flags.IntVar(&options.Replicas, "replicas", 0, "replicas of each sector: 1, 3 or 5 (default 3, or all the nodes if there are fewer)")
 	flags.IntVar(&options.Port, "port", 0, "the first node's HTTP port, which the others follow (default any free ones)")
 	flags.StringVar(&options.LandFile, "land", "", "GeoJSON of the land, for consoles to draw")
 	flags.StringVar(&options.SettingsFile, "settings", "", settingsHelp)

@@ -33,7 +33,7 @@ func init() {
 	}
 	cmd.Flags().StringVar(&coastPath, "coast", "", "the coast `file` that the cluster ran with")
 	cmd.Flags().StringVar(&dir, "dir", "", "a node's data `directory`, or a backup")
-	cmd.Flags().StringVar(&only, "region", "", "the one region to verify (default: all that are there)")
+	cmd.Flags().StringVar(&only, "sector", "", "the one sector to verify (default: all that are there)")
 	cmd.Flags().Var(&fromMs, "from", "the first picture, in RFC 3339 or Unix milliseconds (default: the oldest)")
 	cmd.Flags().Var(&toMs, "to", "the last picture (default: the newest)")
 	cobra.CheckErr(errors.Join(cmd.MarkFlagRequired("coast"), cmd.MarkFlagRequired("dir")))
@@ -43,8 +43,8 @@ func init() {
 func verify(cmd *cobra.Command, layout *coast.Layout, dir, only string, fromMs, toMs int64) error {
 	history := archive.Open(archive.Config{Dir: archive.In(dir), Layout: layout})
 	var stretches, problems int
-	for index := range layout.Slots() {
-		id, a := coast.RegionID(index), history.Region(index)
+	for index, s := range layout.Sectors {
+		id, a := s.ID, history.Sector(index)
 		starts := a.Stretches(fromMs, toMs)
 		if len(starts) == 0 || only != "" && only != id {
 			continue
@@ -64,7 +64,7 @@ func verify(cmd *cobra.Command, layout *coast.Layout, dir, only string, fromMs, 
 	}
 	switch {
 	case stretches == 0:
-		return fmt.Errorf("%s holds no closed history of that time and region: check the flags, or wait a minute", archive.In(dir))
+		return fmt.Errorf("%s holds no closed history of that time and sector: check the flags, or wait a minute", archive.In(dir))
 	case problems > 0:
 		return fmt.Errorf("%d of %d stretches fail: verify another replica, and see docs/history.md", problems, stretches)
 	}

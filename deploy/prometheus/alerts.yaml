@@ -1,5 +1,5 @@
 # `page` means that a promise is being broken or data is at stake. `warn` means that the slack is gone.
-# The rules are for one cluster with three replicas of each region.
+# The rules are for one cluster with three replicas of each sector.
 groups:
   - name: reports are saved
     rules:
@@ -16,33 +16,33 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} is down or not ready. Its /readyz says why."
       - alert: CoastpicRegionHasNoSpare
-        expr: sum by (region) (coastpic_replica_current) < 3
+        expr: sum by (sector) (coastpic_replica_current) < 3
         for: 5m
         labels: {severity: warn}
         annotations:
-          summary: "One more failure would stop {{ $labels.region }}. Run coastpic status."
+          summary: "One more failure would stop {{ $labels.sector }}. Run coastpic status."
       - alert: CoastpicReportsNotSaved
         expr: sum(rate(coastpic_reports_total{verdict="retry"}[1m])) > 0.1 * sum(rate(coastpic_reports_total[1m]))
         for: 30s
         labels: {severity: page}
         annotations:
-          summary: Over a tenth of the reports must be sent again. A region lacks a majority, or the nodes are overloaded.
+          summary: Over a tenth of the reports must be sent again. A sector lacks a majority, or the nodes are overloaded.
       - alert: CoastpicAgentLosesScans
         expr: increase(coastpic_agent_dropped_scans_total[10m]) > 0 or increase(coastpic_agent_disk_failures_total[10m]) > 0
         labels: {severity: page}
         annotations:
           summary: "The agent of {{ $labels.site }} cannot keep its scans until they are saved. Its spool is full, or its disk is failing."
       - alert: CoastpicHistoryLost
-        expr: max by (region) (coastpic_history_lost_stretches) > 0
+        expr: max by (sector) (coastpic_history_lost_stretches) > 0
         labels: {severity: page}
         annotations:
-          summary: "No node has a whole copy of part of the history of {{ $labels.region }}. Run coastpic verify, and keep your backups."
+          summary: "No node has a whole copy of part of the history of {{ $labels.sector }}. Run coastpic verify, and keep your backups."
       - alert: CoastpicHistoryNotWritten
         expr: time() - (coastpic_history_closed_timestamp_seconds > 0) > 300
         for: 1m
         labels: {severity: page}
         annotations:
-          summary: "{{ $labels.instance }} is not writing the history of {{ $labels.region }}, so its log cannot be trimmed. Run coastpic status."
+          summary: "{{ $labels.instance }} is not writing the history of {{ $labels.sector }}, so its log cannot be trimmed. Run coastpic status."
       - alert: CoastpicDiskWillFill
         expr: (coastpic_history_disk_full_timestamp_seconds > 0) - time() < 2 * 86400
         for: 10m
@@ -71,20 +71,20 @@ groups:
   - name: replicas agree
     rules:
       - alert: CoastpicReplicasDisagree
-        expr: sum by (region) (increase(coastpic_digest_mismatches_total[1h])) > 0
+        expr: sum by (sector) (increase(coastpic_digest_mismatches_total[1h])) > 0
         labels: {severity: page}
         annotations:
-          summary: "Replicas of {{ $labels.region }} computed different finals. Keep the nodes' logs, and run coastpic verify."
+          summary: "Replicas of {{ $labels.sector }} computed different finals. Keep the nodes' logs, and run coastpic verify."
 
   - name: pictures are on time
     rules:
       # A console needs only one replica, so one that is slow, or catching up, breaks no promise.
       - alert: CoastpicPicturesStopped
-        expr: min by (region) (coastpic_final_age_seconds) > 15
+        expr: min by (sector) (coastpic_final_age_seconds) > 15
         for: 10s
         labels: {severity: page}
         annotations:
-          summary: "No replica of {{ $labels.region }} has a current picture."
+          summary: "No replica of {{ $labels.sector }} has a current picture."
       - alert: CoastpicPicturesLate
         expr: |
           sum(increase(coastpic_watch_delay_seconds_count[2m]))
@@ -98,7 +98,7 @@ groups:
         for: 5m
         labels: {severity: warn}
         annotations:
-          summary: "{{ $labels.instance }} takes over half of the 2 s allowed to compute a picture. It needs more cores, or fewer regions."
+          summary: "{{ $labels.instance }} takes over half of the 2 s allowed to compute a picture. It needs more cores, or fewer sectors."
       - alert: CoastpicSiteRefused
         expr: sum by (site) (rate(coastpic_reports_total{verdict=~"late|invalid"}[2m])) > 0.1 * sum by (site) (rate(coastpic_reports_total[2m]))
         for: 5m

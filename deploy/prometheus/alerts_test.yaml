@@ -9,22 +9,22 @@ tests:
       - {series: 'up{job="coastpic", instance="n1"}', values: 1x30 0x3 1x60}
       - {series: 'coastpic_ready{job="coastpic", instance="n1"}', values: 1x30 stale _x2 1x60}
       - {series: 'coastpic_ready{job="coastpic", instance="n2"}', values: 1x95}
-      - {series: 'coastpic_replica_current{instance="n1", region="r01"}', values: 1x30 stale _x2 1x60}
-      - {series: 'coastpic_replica_current{instance="n2", region="r01"}', values: 1x95}
-      - {series: 'coastpic_replica_current{instance="n3", region="r01"}', values: 1x95}
-      - {series: 'coastpic_final_age_seconds{instance="n1", region="r01"}', values: 11x30 50x3 11x60}
-      - {series: 'coastpic_final_age_seconds{instance="n2", region="r01"}', values: 11x95}
+      - {series: 'coastpic_replica_current{instance="n1", sector="s1"}', values: 1x30 stale _x2 1x60}
+      - {series: 'coastpic_replica_current{instance="n2", sector="s1"}', values: 1x95}
+      - {series: 'coastpic_replica_current{instance="n3", sector="s1"}', values: 1x95}
+      - {series: 'coastpic_final_age_seconds{instance="n1", sector="s1"}', values: 11x30 50x3 11x60}
+      - {series: 'coastpic_final_age_seconds{instance="n2", sector="s1"}', values: 11x95}
       - {series: 'coastpic_reports_total{site="a", verdict="accepted"}', values: 0+1000x95}
       - {series: 'coastpic_reports_total{site="a", verdict="retry"}', values: 0x30 200x64}
       - {series: 'coastpic_reports_total{site="a", verdict="conflict"}', values: 0x95}
       - {series: 'coastpic_site_heard_timestamp_seconds{instance="n1", site="a"}', values: 0+10x30 300x64}
       - {series: 'coastpic_site_heard_timestamp_seconds{instance="n2", site="a"}', values: _x31 310+10x64}
       - {series: 'coastpic_site_suspect{site="a"}', values: 0x95}
-      - {series: 'coastpic_digest_mismatches_total{region="r01"}', values: 0x95}
+      - {series: 'coastpic_digest_mismatches_total{sector="s1"}', values: 0x95}
       - {series: coastpic_watch_delay_seconds_count, values: 0+1000x95}
       - {series: 'coastpic_watch_delay_seconds_bucket{le="2.0"}', values: 0+1000x95}
-      - {series: 'coastpic_history_lost_stretches{region="r01"}', values: 0x95}
-      - {series: 'coastpic_history_closed_timestamp_seconds{region="r01"}', values: 0+10x95}
+      - {series: 'coastpic_history_lost_stretches{sector="s1"}', values: 0x95}
+      - {series: 'coastpic_history_closed_timestamp_seconds{sector="s1"}', values: 0+10x95}
       - {series: coastpic_history_disk_full_timestamp_seconds, values: 0x95}
       - {series: coastpic_certificate_expiry_timestamp_seconds, values: 100000000x95}
       - {series: coastpic_credential_expiry_timestamp_seconds, values: 100000000x95}
@@ -36,9 +36,9 @@ tests:
     input_series:
       - {series: 'coastpic_ready{instance="n1"}', values: 0x95}
       - {series: 'up{job="coastpic", instance="n2"}', values: 0x95}
-      - {series: 'coastpic_replica_current{instance="n1", region="r01"}', values: 1x95}
-      - {series: 'coastpic_replica_current{instance="n3", region="r01"}', values: 1x95}
-      - {series: 'coastpic_final_age_seconds{region="r01"}', values: 11+10x95}
+      - {series: 'coastpic_replica_current{instance="n1", sector="s1"}', values: 1x95}
+      - {series: 'coastpic_replica_current{instance="n3", sector="s1"}', values: 1x95}
+      - {series: 'coastpic_final_age_seconds{sector="s1"}', values: 11+10x95}
       - {series: 'coastpic_reports_total{site="a", verdict="accepted"}', values: 0+100x95}
       - {series: 'coastpic_reports_total{site="a", verdict="retry"}', values: 0+50x95}
       - {series: 'coastpic_reports_total{site="a", verdict="late"}', values: 0+50x95}
@@ -46,14 +46,14 @@ tests:
       - {series: 'coastpic_site_suspect{site="a"}', values: 1x95}
       - {series: 'coastpic_site_heard_timestamp_seconds{site="a"}', values: 5x95}
       - {series: 'coastpic_site_suspect{site="never-heard"}', values: 0x95}
-      - {series: 'coastpic_digest_mismatches_total{region="r01"}', values: 0x10 1x84}
+      - {series: 'coastpic_digest_mismatches_total{sector="s1"}', values: 0x10 1x84}
       - {series: coastpic_watch_delay_seconds_count, values: 0+1000x95}
       - {series: 'coastpic_watch_delay_seconds_bucket{le="2"}', values: 0+980x95}
       - {series: 'coastpic_picture_delay_seconds_bucket{revision="first", le="1"}', values: 0+90x95}
       - {series: 'coastpic_picture_delay_seconds_bucket{revision="first", le="2"}', values: 0+100x95}
       - {series: 'coastpic_picture_delay_seconds_bucket{revision="first", le="+Inf"}', values: 0+100x95}
-      - {series: 'coastpic_history_lost_stretches{region="r01"}', values: 1x95}
-      - {series: 'coastpic_history_closed_timestamp_seconds{region="r01"}', values: 30x95}
+      - {series: 'coastpic_history_lost_stretches{sector="s1"}', values: 1x95}
+      - {series: 'coastpic_history_closed_timestamp_seconds{sector="s1"}', values: 30x95}
       - {series: coastpic_history_disk_full_timestamp_seconds, values: 86400x95}
       - {series: coastpic_certificate_expiry_timestamp_seconds, values: 86400x95}
       - {series: coastpic_credential_expiry_timestamp_seconds, values: 86400x95}

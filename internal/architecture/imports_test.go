@@ -13,12 +13,12 @@ import (
 type rule struct{ why, from, except, to string }
 
 // pure matches the packages whose results every replica must agree on.
-const pure = `coastpic/internal/(tracking|region|coast|alerts)`
+const pure = `coastpic/internal/(tracking|sector|coast|alerts)`
 
 var rules = []rule{
 	{why: "the core reads no clock, network, file or chance", from: pure, to: `time|os|net|syscall|log|crypto/rand|io/fs|path/filepath`},
 	{why: "the core builds only on itself", from: pure, to: `coastpic/(client|internal/(cluster|offline|recording|formats))`},
-	{why: "tracking knows nothing of regions", from: `coastpic/internal/tracking`, to: `coastpic/internal/region`},
+	{why: "tracking knows nothing of sectors", from: `coastpic/internal/tracking`, to: `coastpic/internal/sector`},
 	{why: "the service does not depend on its trials", from: `coastpic`, except: `coastpic/(cmd|internal/trial)`, to: `coastpic/internal/trial`},
 	{why: "the public packages stand alone", from: `coastpic/(api|client)`, to: `coastpic/internal`},
 	{why: "the messages know nothing of their users", from: `coastpic/api`, to: `coastpic/client`},

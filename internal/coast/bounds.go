@@ -72,5 +72,8 @@ func (b Bounds) Widened(marginM float64) Bounds {
 	return wide
 }
 
+// strayM allows for a region at an edge, which also shows what has sailed or coasted beyond it.
+const strayM = 300
+
 // MayShow reports whether a region with these bounds can have tracks in a view.
-func (b Bounds) MayShow(view Bounds) bool { return view.Overlaps(b.Widened(StrayM)) }
+func (b Bounds) MayShow(view Bounds) bool { return view.Overlaps(b.Widened(strayM)) }

@@ -1,8 +1,7 @@
-// Package coast describes a coast: its bounds, its sites, and the regions that tile it.
+// Package coast describes a coast: its bounds, its sites, its sectors, and the regions that tile those.
 package coast
 
 import (
-	"crypto/sha256"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -21,6 +20,8 @@ type Coast struct {
 	Zones []api.Zone `json:"zones,omitempty"`
 	// SitesPerRegion is the most sites that stand in one region. It is optional.
 	SitesPerRegion int `json:"sites_per_region,omitempty"`
+	// SitesPerSector is the most sites whose home is one sector. Without it, the coast is one sector.
+	SitesPerSector int `json:"sites_per_sector,omitempty"`
 }
 
 // Kind is a site's kind of sensor.
@@ -57,12 +58,6 @@ func Parse(text []byte) (Coast, error) {
 	return c, c.check()
 }
 
-func (c Coast) fingerprint() string {
-	text, _ := json.Marshal(c) // a checked coast holds nothing that JSON cannot
-	sum := sha256.Sum256(text)
-	return fmt.Sprintf("%x", sum[:8])
-}
-
 func (c Coast) check() error {
 	if err := c.Bounds.Check(); err != nil {
 		return fmt.Errorf("the coast's bounds: %w", err)
@@ -70,12 +65,12 @@ func (c Coast) check() error {
 	if len(c.Sites) == 0 {
 		return errors.New(`the coast has no sites: list them under "sites"`)
 	}
-	if c.SitesPerRegion < 0 {
-		return errors.New(`"sites_per_region" is negative: leave it out for the default`)
+	if min(c.SitesPerRegion, c.SitesPerSector) < 0 {
+		return errors.New(`"sites_per_region" or "sites_per_sector" is negative: leave it out for the default`)
 	}
 	seen := make(map[string]bool, len(c.Sites))
 	for i, site := range c.Sites {
-		if err := site.check(); err != nil {
+		if err := site.Check(); err != nil {
 			return fmt.Errorf("site %d (%q): %w", i+1, site.ID, err)
 		}
 		if seen[site.ID] {
@@ -86,7 +81,8 @@ func (c Coast) check() error {
 	return checkZones(c.Zones)
 }
 
-func (s Site) check() error {
+// Check says what is wrong with the site, if anything.
+func (s Site) Check() error {
 	switch {
 	case s.ID == "":
 		return errors.New(`give it an "id"`)
@@ -98,4 +94,9 @@ func (s Site) check() error {
 		return errors.New(`"range_m" and "min_sigma_m" must not be negative`)
 	}
 	return nil
+}
+
+// SiteFrom returns the site that an act describes.
+func SiteFrom(s api.Site) Site {
+	return Site{ID: s.ID, Kind: Kind(s.Kind), Lat: s.Lat, Lon: s.Lon, RangeM: s.RangeM, MinSigmaM: s.MinSigmaM}
 }

@@ -2,62 +2,56 @@ package coast
 
 import (
 	"cmp"
+	"crypto/sha256"
+	"fmt"
+	"math"
 	"slices"
 	"strings"
 )
 
-// MarginM is how far beyond its bounds a region hears reports. It covers a poor sensor's error,
-// and the distance that a fast vessel makes while its id is handed over.
-const MarginM = 2000
-
-// StrayM is how far beyond its bounds a region may show a vessel, which it does rather than disagree with its neighbour.
-const StrayM = 300
-
 const defaultSitesPerRegion = 24
 
-// Layout is a coast tiled with regions. It is a function of the coast file, whatever the order of its
-// sites, and of the splits since. It is not changed once made.
+// Layout is a coast divided into sectors, and those tiled with regions. It is a function of the coast
+// file, whatever the order of its sites. Sites that are added later move no edge. It is never changed.
 type Layout struct {
 	Coast   Coast // with its sites in order of id
+	Sectors []Sector
 	Regions []Region
-	Splits  Splits
 
 	siteIndex map[string]int
 	root      *tile
-	stages    []*Layout // before the first split, and after each
 }
 
-// Region is one tile of the coast, with its own log and pictures.
+// Sector is a part of the coast with one log and one fusion.
+type Sector struct {
+	ID      string
+	Regions []int // places in Layout.Regions, in order
+
+	root *tile
+}
+
+// Region is one tile of a sector's picture.
 type Region struct {
 	ID     string
+	Sector int // a place in Layout.Sectors
 	Bounds Bounds
-	// FirstBounds are those that it began with, before any split of it.
-	FirstBounds Bounds
-	// Place counts along the coast. Both halves of a split keep the parent's.
-	Place int
-
-	heard      Bounds // Bounds and the margin
-	neighbours []int  // the other regions that hear a part of this one
-	rivals     []int  // the neighbours, without any pair of which one is yet to come
-	toCome     bool
 }
 
-// tile is a region, or is cut in two at a latitude or a longitude.
+// tile is a region, or is cut in two.
 type tile struct {
-	region int
-	Seam
+	region      int
+	seam        seam
 	below, over *tile
 }
 
-// NewLayout tiles a valid coast, cutting it in two until no tile holds too many sites.
+// NewLayout cuts a valid coast in two, again and again, until no tile holds too many sites.
 func NewLayout(c Coast) *Layout {
 	c.Sites = slices.SortedFunc(slices.Values(c.Sites), func(a, b Site) int { return strings.Compare(a.ID, b.ID) })
-	l := &Layout{Coast: c, Splits: Splits{Coast: c.fingerprint()}, siteIndex: make(map[string]int, len(c.Sites))}
+	l := &Layout{Coast: c, siteIndex: make(map[string]int, len(c.Sites))}
 	for i, site := range c.Sites {
 		l.siteIndex[site.ID] = i
 	}
-	l.root = l.divide(c.Bounds, c.Sites)
-	l.findNeighbours()
+	l.root = l.divide(c.Bounds, c.Sites, cmp.Or(c.SitesPerSector, math.MaxInt), l.addSector)
 	return l
 }
 
@@ -67,17 +61,40 @@ func (l *Layout) SiteIndex(id string) (int, bool) {
 	return i, ok
 }
 
+// SectorIndex returns the place of a sector in Sectors.
+func (l *Layout) SectorIndex(id string) (int, bool) {
+	i := slices.IndexFunc(l.Sectors, func(s Sector) bool { return s.ID == id })
+	return i, i >= 0
+}
+
 // RegionIndex returns the place of a region in Regions.
 func (l *Layout) RegionIndex(id string) (int, bool) {
 	i := slices.IndexFunc(l.Regions, func(r Region) bool { return r.ID == id })
 	return i, i >= 0
 }
 
-// Home returns the one region that a point of the coast belongs to.
-func (l *Layout) Home(lat, lon float64) int {
-	t := l.root
+// SectorAt returns the sector in which a point lies. A point beyond the bounds is given to one at the edge.
+func (l *Layout) SectorAt(lat, lon float64) int { return l.Regions[l.find(l.root, lat, lon)].Sector }
+
+// RegionAt returns the one of a sector's regions in which a point lies, or one at its edge for a point beyond it.
+func (l *Layout) RegionAt(sector int, lat, lon float64) int {
+	return l.find(l.Sectors[sector].root, lat, lon)
+}
+
+// SitesOf returns the coast file's sites whose home is a sector: those that stand in it.
+func (l *Layout) SitesOf(sector int) []Site {
+	return slices.DeleteFunc(slices.Clone(l.Coast.Sites), func(s Site) bool { return l.SectorAt(s.Lat, s.Lon) != sector })
+}
+
+// Fingerprint tells apart layouts whose sectors or regions differ.
+func (l *Layout) Fingerprint() string {
+	sum := sha256.Sum256(fmt.Append(nil, l.Regions))
+	return fmt.Sprintf("%x", sum[:8])
+}
+
+func (l *Layout) find(t *tile, lat, lon float64) (region int) {
 	for t.below != nil {
-		if l.isBelow(t.Seam, lat, lon) {
+		if l.isBelow(t.seam, lat, lon) {
 			t = t.below
 		} else {
 			t = t.over
@@ -86,48 +103,34 @@ func (l *Layout) Home(lat, lon float64) int {
 	return t.region
 }
 
-// Neighbours returns the other regions whose margins reach into this one.
-func (r *Region) Neighbours() []int { return r.neighbours }
-
-// Rivals returns the neighbours that could show a vessel which this region shows.
-func (r *Region) Rivals() []int { return r.rivals }
-
-// Hears reports whether a point is in the region or its margin.
-func (r *Region) Hears(lat, lon float64) bool { return r.heard.Contains(lat, lon) }
-
-func (r *Region) setBounds(b Bounds) { r.Bounds, r.heard = b, b.Widened(MarginM) }
-
-func (l *Layout) divide(b Bounds, sites []Site) *tile {
-	if len(sites) > cmp.Or(l.Coast.SitesPerRegion, defaultSitesPerRegion) {
-		if seam, found := l.gapSeam(b, sites); found {
-			below, over := l.halves(b, seam)
-			isBelow := func(s Site) bool { return l.isBelow(seam, s.Lat, s.Lon) }
-			t := &tile{Seam: seam}
-			t.below = l.divide(below, slices.DeleteFunc(slices.Clone(sites), func(s Site) bool { return !isBelow(s) }))
-			t.over = l.divide(over, slices.DeleteFunc(slices.Clone(sites), isBelow))
-			return t
-		}
+// divide cuts a box until no part has more than so many sites, and leaves each part to whole.
+func (l *Layout) divide(b Bounds, sites []Site, most int, whole func(Bounds, []Site) *tile) *tile {
+	if len(sites) <= most {
+		return whole(b, sites)
 	}
-	return l.add(b, len(l.Regions))
+	line, found := l.gapSeam(b, sites)
+	if !found {
+		return whole(b, sites)
+	}
+	below, over := l.halves(b, line)
+	isBelow := func(s Site) bool { return l.isBelow(line, s.Lat, s.Lon) }
+	t := &tile{seam: line}
+	t.below = l.divide(below, slices.DeleteFunc(slices.Clone(sites), func(s Site) bool { return !isBelow(s) }), most, whole)
+	t.over = l.divide(over, slices.DeleteFunc(slices.Clone(sites), isBelow), most, whole)
+	return t
 }
 
-func (l *Layout) add(b Bounds, place int) *tile {
-	r := Region{ID: RegionID(len(l.Regions)), FirstBounds: b, Place: place}
-	r.setBounds(b)
-	l.Regions = append(l.Regions, r)
-	return &tile{region: len(l.Regions) - 1}
+func (l *Layout) addSector(b Bounds, sites []Site) *tile {
+	index := len(l.Sectors)
+	l.Sectors = append(l.Sectors, Sector{ID: fmt.Sprint("s", index+1)})
+	l.Sectors[index].root = l.divide(b, sites, cmp.Or(l.Coast.SitesPerRegion, defaultSitesPerRegion), l.addRegion)
+	return l.Sectors[index].root
 }
 
-func (l *Layout) findNeighbours() {
-	for i := range l.Regions {
-		l.Regions[i].neighbours, l.Regions[i].rivals = nil, nil
-		for j, other := range l.Regions {
-			if i != j && other.heard.Overlaps(l.Regions[i].Bounds) {
-				l.Regions[i].neighbours = append(l.Regions[i].neighbours, j)
-				if !other.toCome && !l.Regions[i].toCome {
-					l.Regions[i].rivals = append(l.Regions[i].rivals, j)
-				}
-			}
-		}
-	}
+// addRegion adds to the newest sector.
+func (l *Layout) addRegion(b Bounds, _ []Site) *tile {
+	index, sector := len(l.Regions), len(l.Sectors)-1
+	l.Regions = append(l.Regions, Region{ID: fmt.Sprintf("r%02d", index+1), Sector: sector, Bounds: b})
+	l.Sectors[sector].Regions = append(l.Sectors[sector].Regions, index)
+	return &tile{region: index}
 }

@@ -16,7 +16,7 @@ func TestRegionsTileAnyCoast(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		west, south := rapid.Float64Range(-180, 180).Draw(t, "west"), rapid.Float64Range(-89, 84).Draw(t, "south")
 		width, height := rapid.Float64Range(0.1, 200).Draw(t, "width"), rapid.Float64Range(0.1, 5).Draw(t, "height")
-		c := Coast{Bounds: Bounds{west, south, geo.WrapLon(west + width), south + height}, SitesPerRegion: 3}
+		c := Coast{Bounds: Bounds{west, south, geo.WrapLon(west + width), south + height}, SitesPerRegion: 3, SitesPerSector: 12}
 		point := func(low, high float64) (lat, lon float64) {
 			share := rapid.Float64Range(low, high)
 			return south + height*share.Draw(t, "up"), geo.WrapLon(west + width*share.Draw(t, "across"))
@@ -31,13 +31,14 @@ func TestRegionsTileAnyCoast(t *testing.T) {
 		}
 		for range 50 {
 			lat, lon := point(1e-6, 1-1e-6)
-			home := layout.Home(lat, lon)
-			if r := layout.Regions[home]; !r.Hears(lat, lon) {
-				t.Fatalf("%v, %v is at home in %v", lat, lon, r.Bounds)
+			sector := layout.SectorAt(lat, lon)
+			home := layout.RegionAt(sector, lat, lon)
+			if !layout.Regions[home].Bounds.Widened(1).Contains(lat, lon) {
+				t.Fatalf("%v, %v is at home in %v", lat, lon, layout.Regions[home].Bounds)
 			}
-			for i, r := range layout.Regions {
-				if i != home && r.Hears(lat, lon) && !slices.Contains(layout.Regions[home].Neighbours(), i) {
-					t.Fatalf("%s hears %v, %v, but is no neighbour of its home", r.ID, lat, lon)
+			for other := range layout.Sectors {
+				if region := layout.RegionAt(other, lat, lon); !slices.Contains(layout.Sectors[other].Regions, region) {
+					t.Fatalf("sector %d puts %v, %v in region %d, which is not its own", other, lat, lon, region)
 				}
 			}
 		}

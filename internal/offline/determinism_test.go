@@ -18,7 +18,7 @@ import (
 	"coastpic/api"
 	"coastpic/internal/coast"
 	"coastpic/internal/offline"
-	"coastpic/internal/region"
+	"coastpic/internal/sector"
 	"coastpic/internal/trial/scenario"
 	"coastpic/internal/trial/simulate"
 )
@@ -105,30 +105,26 @@ func TestFinalsDependOnTheSetOfAcceptedReportsAlone(t *testing.T) {
 	}
 }
 
-func TestARegionResumesFromAnyCheckpoint(t *testing.T) {
+func TestASectorResumesFromAnyCheckpoint(t *testing.T) {
 	layout, arrivals := troubledCoast()
-	const home = 1
-	replay := func(r *region.Region, fromMs int64) (cuts []*region.Cut) {
+	replay := func(s *sector.Sector, fromMs int64) (cuts []*sector.Cut) {
 		for i := range arrivals {
-			for _, part := range must(region.Route(layout, &arrivals[i].Scan, new(api.Acknowledgement))) {
-				if part.Region == home && arrivals[i].ReceivedMs >= fromMs {
-					_, more := r.Apply(arrivals[i].ReceivedMs, part.Record)
-					cuts = append(cuts, more...)
-				}
+			if arrivals[i].ReceivedMs >= fromMs {
+				cuts = append(cuts, s.Apply(arrivals[i].ReceivedMs, sector.Record{Scan: &arrivals[i].Scan}).Cuts...)
 			}
 		}
 		return cuts
 	}
-	describe := func(cuts []*region.Cut) (all []string) {
+	describe := func(cuts []*sector.Cut) (all []string) {
 		for _, cut := range cuts[:min(len(cuts), 24)] {
-			all = append(all, fmt.Sprint(cut.Proposed().Version, cut.Proposed().Digest, cut.Proposal()))
+			all = append(all, fmt.Sprint(cut.Version, cut.Digest()))
 		}
 		return all
 	}
-	cuts := replay(region.New(layout, home), 0)
+	cuts := replay(sector.New(layout, 0), 0)
 	for i, cut := range cuts {
-		if cut.Final {
-			resumed := must(region.Resume(layout, home, cut.Checkpoint()))
+		if cut.Resumable() {
+			resumed := must(sector.Resume(layout, 0, cut.Checkpoint()))
 			fromMs, _ := resumed.ReplayFromMs()
 			if got, want := describe(replay(resumed, fromMs)), describe(cuts[i+1:]); !slices.Equal(got, want) {
 				t.Fatalf("after the checkpoint of %d: got %v, want %v", cut.TimeMs, got, want)

@@ -1,5 +1,5 @@
-// Package offline runs all the regions of a coast over a stream of arrivals, without a clock or a
-// network. Each arrival's received_ms stands for the clock of every region's log.
+// Package offline runs all the sectors of a coast over a stream of arrivals, without a clock or a
+// network. Each arrival's received_ms stands for the clock of every sector's log.
 package offline
 
 import (
@@ -9,12 +9,12 @@ import (
 
 	"coastpic/api"
 	"coastpic/internal/coast"
-	"coastpic/internal/region"
+	"coastpic/internal/sector"
 )
 
 const (
 	// openMs is a little longer than a second takes to become final.
-	openMs = region.LateAfterMs + 1000
+	openMs = sector.LateAfterMs + 1000
 	// futureMs is how far ahead of the clock a scan's time may be.
 	futureMs = 2000
 	// latestMs is in the year 5138. A clock beyond it is in the wrong unit.
@@ -23,7 +23,7 @@ const (
 
 // Options says how to run.
 type Options struct {
-	// Workers is the most pictures that are computed at once. It changes no result. Zero means one for each core.
+	// Workers is the most cuts that are computed at once. It changes no result. Zero means one for each core.
 	Workers int
 	// OnPicture gets revision 0 and the final of every second of every region, empty or not, in the
 	// order of their cuts and then of the regions. It is called from within Feed and Finish, one
@@ -35,7 +35,7 @@ type Options struct {
 // Result is one picture and the cut that made it, which for a final also gives the sites' audit.
 type Result struct {
 	Region  int
-	Cut     *region.Cut
+	Cut     *sector.Cut
 	Picture *api.Picture
 	Binary  []byte // the picture's binary form
 }
@@ -43,8 +43,8 @@ type Result struct {
 // Run is a coast being fused. It is for one goroutine, and is of no use after an error.
 type Run struct {
 	layout    *coast.Layout
-	regions   []*region.Region
-	router    region.Router
+	sectors   []*sector.Sector
+	homes     map[string]int // of the sites
 	pipeline  *pipeline
 	onPicture func(Result) error
 
@@ -56,16 +56,20 @@ type Run struct {
 	busyMs      int64 // the clock at the last arrival, or the last picture with tracks
 }
 
-// New makes a run with empty regions.
+// New makes a run with empty sectors.
 func New(layout *coast.Layout, options Options) *Run {
 	r := &Run{
 		layout:      layout,
-		pipeline:    newPipeline(layout.Slots(), cmp.Or(options.Workers, runtime.GOMAXPROCS(0))),
+		pipeline:    &pipeline{workers: make(chan struct{}, cmp.Or(options.Workers, runtime.GOMAXPROCS(0)))},
+		homes:       map[string]int{},
 		onPicture:   options.OnPicture,
 		firstScanMs: latestMs,
 	}
-	for i := range layout.Regions {
-		r.regions = append(r.regions, region.New(layout, i))
+	for i := range layout.Sectors {
+		r.sectors = append(r.sectors, sector.New(layout, i))
+		for _, site := range layout.SitesOf(i) {
+			r.homes[site.ID] = i
+		}
 	}
 	return r
 }
@@ -77,30 +81,53 @@ func (r *Run) Feed(arrival *api.Arrival) (*api.Acknowledgement, error) {
 	if arrival.ReceivedMs < 0 || arrival.ReceivedMs > latestMs {
 		return refuse(scan, fmt.Errorf("received_ms is %d: give Unix milliseconds", arrival.ReceivedMs)), nil
 	}
+	if arrival.Act != nil {
+		return r.feedAct(arrival.Act, arrival.ReceivedMs)
+	}
 	ack := new(api.Acknowledgement)
-	parts, unusable := r.router.Route(r.layout, scan, ack)
-	if unusable != nil {
-		ack = refuse(scan, unusable)
-	} else if scan.TimeMs <= max(r.clockMs, arrival.ReceivedMs)+futureMs {
+	sound, unusable := sector.Screen(r.layout.Coast.Bounds, scan, ack)
+	home, known := r.homes[scan.Site]
+	if !known {
+		unusable = fmt.Errorf("the site %q is not in the coast file", scan.Site)
+	}
+	if unusable == nil && scan.TimeMs <= max(r.clockMs, arrival.ReceivedMs)+futureMs {
 		r.firstScanMs, r.lastScanMs = min(r.firstScanMs, scan.TimeMs), max(r.lastScanMs, scan.TimeMs)
 	}
 	if err := r.advance(arrival.ReceivedMs); err != nil {
 		return nil, err
 	}
 	r.busyMs = r.clockMs
-	if region.MayHaveRivals(scan, parts, r.regions) {
-		parts = new(region.Register).Enter(region.ClaimOf(parts), r.clockMs, r.regions).Redirect(parts)
+	if unusable != nil {
+		return refuse(scan, unusable), nil
 	}
-	for _, home := range parts {
-		verdicts := r.apply(home)
-		for i, verdict := range verdicts {
-			ack.Add(home.Record.Scan.Tracks[i].Label, verdict, region.Reason(verdict))
-		}
-		for _, margin := range region.Copies(r.layout, home, verdicts) {
-			r.apply(margin)
-		}
+	for i, verdict := range r.apply(home, sector.Record{Scan: sound}).Verdicts {
+		ack.Add(sound.Tracks[i].Label, verdict, sector.Reason(verdict))
 	}
 	return ack, nil
+}
+
+// feedAct answers with an empty acknowledgement, or with one whose error says why the act was refused.
+func (r *Run) feedAct(act *api.Act, receivedMs int64) (*api.Acknowledgement, error) {
+	if err := r.advance(receivedMs); err != nil {
+		return nil, err
+	}
+	home := r.homeOf(act)
+	receipt := r.apply(home, sector.Record{Act: act}).Receipt
+	if receipt.Verdict == api.Accepted && act.Kind == api.PutSite {
+		r.homes[act.Site.ID] = home
+	}
+	return &api.Acknowledgement{Error: receipt.Reason}, nil
+}
+
+// homeOf returns the sector whose log an act is for.
+func (r *Run) homeOf(act *api.Act) int {
+	if act.Site == nil {
+		return 0
+	}
+	if home, known := r.homes[act.Site.ID]; known {
+		return home
+	}
+	return r.layout.SectorAt(act.Site.Lat, act.Site.Lon)
 }
 
 func refuse(scan *api.Scan, why error) *api.Acknowledgement {
@@ -126,17 +153,17 @@ func (r *Run) Finish() error {
 	return r.collect(r.clockMs)
 }
 
-// advance moves the clock forward, never back, and ticks every region at each cut on the way.
+// advance moves the clock forward, never back, and ticks every sector at each cut on the way.
 func (r *Run) advance(toMs int64) error {
-	for !r.started || region.NextCutMs(r.clockMs) <= toMs {
+	for !r.started || sector.NextCutMs(r.clockMs) <= toMs {
 		// Both jumps stop short, so that the seconds for which a late scan may still come are cut.
 		if !r.started || r.idle() && toMs-openMs > r.clockMs {
 			r.started, r.clockMs = true, toMs-openMs
 		} else {
-			r.clockMs = region.NextCutMs(r.clockMs)
+			r.clockMs = sector.NextCutMs(r.clockMs)
 		}
-		for i := range r.regions {
-			r.apply(region.Part{Region: i})
+		for i := range r.sectors {
+			r.apply(i, sector.Record{})
 		}
 		if err := r.collect(r.clockMs - pipelineMs); err != nil {
 			return err
@@ -149,44 +176,29 @@ func (r *Run) advance(toMs int64) error {
 // idle reports whether every report is final and every track has gone.
 func (r *Run) idle() bool { return r.clockMs-r.busyMs > futureMs+openMs+2*pipelineMs }
 
-func (r *Run) apply(part region.Part) []api.Verdict {
-	verdicts, cuts := r.regions[part.Region].Apply(r.clockMs, part.Record)
-	for _, cut := range cuts {
-		if (cut.Final || cut.Revision == 0) && (!r.finishing || cut.TimeMs <= r.LastSecondMs()) {
-			r.pipeline.start(part.Region, cut, r.clockMs)
+func (r *Run) apply(index int, record sector.Record) sector.Outcome {
+	outcome := r.sectors[index].Apply(r.clockMs, record)
+	for _, cut := range outcome.Cuts {
+		unwanted := r.finishing && cut.TimeMs > r.LastSecondMs()
+		if cut.Eager() && !unwanted {
+			r.pipeline.start(cut, r.clockMs)
 		}
 	}
-	return verdicts
+	return outcome
 }
 
-// collect waits for the pictures that were cut by a time, settles the finals and hands them out.
+// collect waits for the cuts that were made by a time, and hands out their pictures.
 func (r *Run) collect(cutByMs int64) error {
-	for jobs := range r.pipeline.finished(cutByMs) {
-		var finals []*region.Cut
-		for _, j := range jobs {
-			if j.Cut.Final {
-				finals = append(finals, j.Cut)
+	for cut := range r.pipeline.finished(cutByMs) {
+		for _, tile := range cut.Tiles {
+			made := Result{Region: tile.Region, Cut: cut}
+			if made.Picture, made.Binary = tile.Picture(); len(made.Picture.Tracks) > 0 {
+				r.busyMs = r.clockMs
 			}
-		}
-		region.Settle(finals, func(settlement region.Part) { r.apply(settlement) })
-		for _, j := range jobs {
-			if err := r.handOut(j); err != nil {
+			if err := r.onPicture(made); err != nil {
 				return err
 			}
 		}
 	}
 	return nil
-}
-
-func (r *Run) handOut(j *job) error {
-	if j.Picture, j.Binary = j.Cut.Picture(); len(j.Picture.Tracks) > 0 {
-		r.busyMs = r.clockMs
-	}
-	for _, handover := range j.handovers {
-		r.apply(handover)
-		if receipt, needed := handover.Receipt(); needed {
-			r.apply(receipt)
-		}
-	}
-	return r.onPicture(j.Result)
 }

@@ -19,7 +19,7 @@ import (
 	"coastpic/api"
 	"coastpic/client"
 	"coastpic/internal/formats/fix"
-	"coastpic/internal/region"
+	"coastpic/internal/sector"
 	"coastpic/internal/site/spool"
 	"coastpic/internal/sleep"
 )
@@ -140,7 +140,7 @@ func (a *agent) scan(timeMs int64, alive bool) {
 		default:
 		}
 	}
-	a.spool.Expire(time.Now().UnixMilli() - region.LateAfterMs)
+	a.spool.Expire(time.Now().UnixMilli() - sector.LateAfterMs)
 	if a.spool.Status().Dropped > dropped {
 		a.tally.drops.note("scans are dropped without a verdict: the spool is full, or its disk fails")
 	}

@@ -5,7 +5,7 @@ import (
 	"errors"
 	"time"
 
-	"coastpic/internal/region"
+	"coastpic/internal/sector"
 	"coastpic/internal/site/spool"
 	"coastpic/internal/sleep"
 )
@@ -29,7 +29,7 @@ func (a *agent) send(ctx context.Context, finished <-chan struct{}) {
 	live, backlog, flowing, last := 0, 0, false, false
 	start := func(entry *spool.Entry, isLive bool) { go func() { outcomes <- outcome{isLive, a.post(ctx, entry)} }() }
 	for live+backlog > 0 || ctx.Err() == nil && (!last || a.spool.Status().Scans > 0) {
-		lateMs := time.Now().UnixMilli() - region.LateAfterMs
+		lateMs := time.Now().UnixMilli() - sector.LateAfterMs
 		for ; ctx.Err() == nil && live < liveAtOnce; live++ {
 			entry := a.spool.TakeLive(lateMs)
 			if entry == nil {

@@ -75,16 +75,6 @@ func (b *Batch) particularsOf(k int) *api.Particulars {
 	return b.directory[b.readings[k].entry-1]
 }
 
-// KeysWhere returns the keys of the reports that lie in some area.
-func (b *Batch) KeysWhere(within func(lat, lon float64) bool) (keys []Key) {
-	for k := range b.readings {
-		if within(b.readings[k].Lat, b.readings[k].Lon) {
-			keys = append(keys, b.Keys[k])
-		}
-	}
-	return keys
-}
-
 // Report returns the report with a key, as it was sent.
 func (b *Batch) Report(key Key) (api.Report, bool) {
 	k, found := slices.BinarySearch(b.Keys, key)
@@ -98,8 +88,8 @@ func (r *Reading) report(label string, particulars *api.Particulars) api.Report 
 	return api.Report{Label: label, State: r.State, Existence: r.Existence, MMSI: r.MMSI, Particulars: particulars}
 }
 
-// Find returns a site's report with a label and a time, from a memory or the batches after it.
-func Find(memory *Memory, batches []*Batch, site int, label string, timeMs int64) (api.Report, bool) {
+// find returns a site's report with a label and a time, from a memory or the batches after it.
+func find(memory *Memory, batches []*Batch, site int, label string, timeMs int64) (api.Report, bool) {
 	key := KeyOf(label)
 	for _, b := range batches {
 		if b.Site == site && b.TimeMs == timeMs {

@@ -18,16 +18,16 @@ func TestATrackThatGetsAFormerIDBackDoesNotListIt(t *testing.T) {
 	next := func() Second {
 		batch := NewBatch(0, memory.TimeMs+1000, 1)
 		batch.Add(KeyOf(report.Label), &report, new(Directory))
-		return Second{Layout: layout, TimeMs: batch.TimeMs, Batches: []*Batch{batch}}
+		return Second{Sites: layout.Coast.Sites, TimeMs: batch.TimeMs, Batches: []*Batch{batch}}
 	}
 	for range 10 {
-		memory = Close(memory, next()).Memory
+		memory = Close(memory, next()).Memory()
 	}
 	const other = ID(7)
 	remembered := &memory.Tracks[0]
 	remembered.addFormer(remembered.ID, memory.TimeMs)
 	remembered.addFormer(other, memory.TimeMs)
-	tracks := Draw(memory, next()).Tracks
+	tracks := Advance(nil, memory, next()).Tracks()
 	if len(tracks) != 1 || tracks[0].ID != remembered.ID.String() || !slices.Equal(tracks[0].Was, []string{other.String()}) {
 		t.Errorf("want %v, which was only %v, and got %+v", remembered.ID, other, tracks)
 	}

@@ -78,8 +78,8 @@ func (s *step) examine() {
 }
 
 // Audit returns what is known about each site that has been heard.
-func (m *Memory) Audit(layout *coast.Layout) []api.SiteAudit {
-	name := func(number int) string { return layout.Coast.Sites[number].ID }
+func (m *Memory) Audit(sites []coast.Site) []api.SiteAudit {
+	name := func(number int) string { return sites[number].ID }
 	audits := make([]api.SiteAudit, len(m.Sites))
 	for i := range m.Sites {
 		audits[i] = m.Sites[i].Audit.Explain(name(m.Sites[i].Site), name)

@@ -17,7 +17,7 @@ var firstSharpestM2 = map[coast.Kind]float64{coast.Radar: 2.5 * 2.5, coast.Camer
 // gather sets the step's sites to the memory's, with each label's newest report among the batches.
 // The result does not depend on how the reports were batched or ordered.
 func (s *step) gather() {
-	batches := append(s.handedBatches(), s.Batches...)
+	batches := slices.Clone(s.Batches)
 	slices.SortFunc(batches, func(a, b *Batch) int { return cmp.Or(a.Site-b.Site, cmp.Compare(a.TimeMs, b.TimeMs)) })
 	var own [][]*Batch // beside the sites
 	for known := s.before.Sites; len(known) > 0 || len(batches) > 0; {
@@ -26,7 +26,7 @@ func (s *step) gather() {
 			site, known = known[0], known[1:]
 		} else {
 			site = SiteMemory{Site: batches[0].Site, Doubling: associate.InitialDoubling}
-			site.Audit.SharpestM2 = firstSharpestM2[s.Layout.Coast.Sites[site.Site].Kind]
+			site.Audit.SharpestM2 = firstSharpestM2[s.Sites[site.Site].Kind]
 		}
 		count := 0
 		for count < len(batches) && batches[count].Site == site.Site {
@@ -102,15 +102,6 @@ func findLabel(sites []SiteMemory, label SiteLabel) (place, at int, found bool) 
 	return place, at, found
 }
 
-// forgetUnheard drops the labels that were last heard beyond the margin, as half of them are once a
-// region has been split. Left to coast, they would be shown again here if one of them were reused.
-func (s *step) forgetUnheard() {
-	region := &s.Layout.Regions[s.Region]
-	if region.Bounds == region.FirstBounds {
-		return
-	}
-	for place := range s.sites {
-		site := &s.sites[place]
-		site.Labels = slices.DeleteFunc(site.Labels, func(l LabelMemory) bool { return !region.Hears(l.Report.Lat, l.Report.Lon) })
-	}
+func (r *Reading) moored() bool {
+	return r.MMSI != 0 && float64(r.Ve*r.Ve)+float64(r.Vn*r.Vn) < mooredSpeed2
 }

@@ -1,7 +1,6 @@
 package tracking
 
 import (
-	"cmp"
 	"math"
 	"slices"
 
@@ -56,8 +55,6 @@ func (s *step) checkBroadcasts() {
 		v, group := &s.vessels[g], &s.scene.Groups[g]
 		switch {
 		case v.dead || !v.Confirmed:
-		case !s.Layout.Regions[s.Region].Hears(group.Lat, geo.WrapLon(group.Lon+s.meridian)):
-			// It has sailed out of the margin. Its last broadcast outlasts its radar tracks, which is no contradiction.
 		case group.MMSI == 0 && v.MMSI != 0 && !v.coasting:
 			silenced[v.MMSI] = int32(g)
 		case group.MMSI != 0 && !slices.ContainsFunc(group.Members, s.bearsOut):
@@ -255,13 +252,6 @@ func (s *step) flagConflicts(tracks []api.Track, groups []int32) {
 			byMMSI[mmsi] = known
 		}
 	}
-	for _, h := range s.elsewhere() {
-		for _, mmsi := range h.MMSIs {
-			if _, found := byMMSI[mmsi]; found {
-				byMMSI[mmsi] = holders{conflict: true}
-			}
-		}
-	}
 	for k, g := range groups {
 		if byMMSI[s.scene.Groups[g].MMSI].conflict {
 			tracks[k].Flags |= api.MMSIConflict
@@ -292,13 +282,4 @@ func (s *step) broadcastMMSI(g int) uint32 {
 		return group.MMSI
 	}
 	return 0
-}
-
-// elsewhere returns the lists of other regions' MMSIs that are in force, in order of region.
-func (s *step) elsewhere() []*Handover {
-	lists := slices.DeleteFunc(slices.Concat(s.before.Elsewhere, s.Handovers), func(h *Handover) bool {
-		return len(h.MMSIs) == 0 || s.TimeMs-h.TimeMs >= 2*mmsisEveryMs
-	})
-	slices.SortFunc(lists, func(a, b *Handover) int { return cmp.Or(a.From-b.From, cmp.Compare(b.TimeMs, a.TimeMs)) })
-	return slices.CompactFunc(lists, func(a, b *Handover) bool { return a.From == b.From })
 }

@@ -98,7 +98,7 @@ func (s *step) confirm(v *vessel) {
 	default:
 		v.Confirmed = trusted || (v.Confirmed || v.newestMs-v.BornMs >= s.probationMs(v)) && (!v.coasting || v.established())
 	}
-	v.Shown = v.Confirmed && s.owner(v) == s.Region
+	v.Shown = v.Confirmed
 }
 
 func (s *step) probationMs(v *vessel) int64 {
@@ -114,5 +114,5 @@ func (s *step) probationMs(v *vessel) int64 {
 // counts reports whether a source is still one of its vessel's. An ended label is dropped, unless
 // the vessel has nothing newer.
 func (s *step) counts(v *vessel, i int32) bool {
-	return (v.coasting || !s.sources[i].ended) && !s.sources[i].yielded
+	return v.coasting || !s.sources[i].ended
 }

@@ -6,6 +6,10 @@
 package tracking
 
 import (
+	"bytes"
+	"cmp"
+	"encoding/gob"
+
 	"coastpic/api"
 	"coastpic/internal/tracking/associate"
 	"coastpic/internal/tracking/audit"
@@ -18,12 +22,29 @@ type Memory struct {
 	Sites    []SiteMemory // in order of Site, and only those heard here
 	Tracks   []TrackMemory
 	Silenced []Trace // of vessels whose tracks ended because nothing came from their sites
-	// Elsewhere is the other regions' latest handovers that list MMSIs.
-	Elsewhere []*Handover
-	// Courses are those agreed with neighbours that hold now, or will.
-	Courses []*HandedTrack
-	// HeardMs is when each neighbour was last known to run, by region; or 0.
-	HeardMs []int64
+	Meridian float64 // from which its longitudes are measured
+}
+
+// since returns the memory as if it were no older than a time. Nothing happens in the seconds between.
+func (m *Memory) since(timeMs int64) *Memory {
+	own := *cmp.Or(m, &Memory{})
+	own.TimeMs = max(own.TimeMs, timeMs)
+	return &own
+}
+
+// storedMemory has none of Memory's methods, which gob would call.
+type storedMemory Memory
+
+// MarshalBinary returns the memory's form in a checkpoint.
+func (m *Memory) MarshalBinary() ([]byte, error) {
+	var b bytes.Buffer
+	err := gob.NewEncoder(&b).Encode((*storedMemory)(m))
+	return b.Bytes(), err
+}
+
+// UnmarshalBinary reads what MarshalBinary wrote.
+func (m *Memory) UnmarshalBinary(b []byte) error {
+	return gob.NewDecoder(bytes.NewReader(b)).Decode((*storedMemory)(m))
 }
 
 // SiteMemory is what is remembered about one site.
@@ -61,14 +82,11 @@ type TrackMemory struct {
 	Was       []ID // former ids, newest last
 	RenamedMs int64
 	Confirmed bool // it has earned a place in the picture
-	Shown     bool // by this region
+	Shown     bool
 	Lone      bool // only one feed has ever reported it
 	Wanderer  bool // it began as a label that left another vessel
 	Unproven  bool // it is not yet known whether it is clutter
 	Identity
-	FirstHome  int    // the region in which it was founded
-	Course     Course // the newest that it is known to have been given, whether or not that is agreed
-	RestoredMs int64  // when it last took its name from a course
 	// Where it was, and how roughly. These only ever decide who inherits its name.
 	Point      gaussian.Point
 	SigmaM     float64
@@ -79,8 +97,4 @@ type TrackMemory struct {
 type Name struct {
 	ID     ID
 	BornMs int64
-}
-
-func (n Name) olderThan(other Name) bool {
-	return n.BornMs < other.BornMs || n.BornMs == other.BornMs && n.ID < other.ID
 }

@@ -23,8 +23,7 @@ type vessel struct {
 	dispute
 	// existence is the fused probability that it is there.
 	existence float64
-	agreed    *HandedTrack // with the course that it follows, if any
-	anchor    int32        // the source that decides which region shows it
+	anchor    int32 // its sharpest source
 }
 
 const (
@@ -91,7 +90,7 @@ func (s *step) claimsBySources() []claim {
 // half the margin, so any two places that are not so far from a third are heard by both their regions.
 func leapt(from, to *gaussian.Point) bool {
 	d := to.From(from, geo.ScaleAt(from.Lat))
-	return d.LengthM2() > coast.MarginM*coast.MarginM/4
+	return d.LengthM2() > 1000*1000
 }
 
 func (s *step) claimsByPlace(inherited []bool) []claim {
@@ -184,12 +183,8 @@ func (s *step) found(v *vessel, members []int32, taken map[ID]bool) {
 	v.Name = Name{ID: newID(s.site(place).ID, label), BornMs: label.SinceMs}
 	origin, known := s.origin(founder)
 	reused := known && leapt(&origin, &s.sources[founder].Point)
-	if v.FirstHome = s.Layout.Home(label.Report.Lat, label.Report.Lon); known && !reused {
-		v.FirstHome = s.Layout.Home(origin.Lat, geo.WrapLon(origin.Lon+s.meridian))
-	}
 	if reused {
-		// A region that has not heard of the leap would found another vessel under the same id.
-		v.ID = hashID("", uint64(v.ID), uint64(v.FirstHome))
+		v.ID = hashID("", uint64(v.ID))
 	} else if label.Group == associate.None && label.Report.MMSI != 0 {
 		if id := broadcastID(label); !taken[id] {
 			v.ID, taken[id] = id, true
@@ -211,7 +206,7 @@ func (s *step) origin(i int32) (p gaussian.Point, found bool) {
 	if label.Group != associate.None {
 		return s.before.Tracks[label.Group].Point, true
 	}
-	first, found := Find(s.before, s.Batches, site, label.text(), label.SinceMs)
+	first, found := find(s.before, s.Batches, site, label.text(), label.SinceMs)
 	return gaussian.Point{Lat: first.Lat, Lon: geo.WrapLon(first.Lon - s.meridian)}, found
 }
 

@@ -25,9 +25,7 @@ type source struct {
 	rawDet    float64 // of its position, as it was reported
 	at        int32   // its place among its site's labels
 	track     int32   // that it was in at the last final second
-	course    int32   // its place among the step's courses, or none
 	ended     bool    // its site has stopped reporting it
-	yielded   bool    // to a neighbouring region, in a settlement
 	described bool    // its report has particulars
 }
 
@@ -158,8 +156,8 @@ func (s *step) predictOne(to *source, label *LabelMemory, report *Reading, site 
 	to.Scale, to.Link, to.Site, to.MMSI = geo.ScaleAt(report.Lat), label.Link, site.place, report.MMSI
 	to.Broadcast = (report.MMSI != 0 || site.anonymous) && site.Kind == coast.AIS
 	to.Current, to.Stray, to.ended = 10*unheardMs < 9*gapMs, false, unheardMs > 2*gapMs+usualGapMs
-	to.key, to.timeMs, to.track, to.described, to.yielded = label.Key, label.TimeMs, label.Group, label.Particulars != nil, false
-	to.existence, to.rawDet, to.course = report.Existence, (*gaussian.Matrix)(&report.Cov).PositionDet(), none
+	to.key, to.timeMs, to.track, to.described = label.Key, label.TimeMs, label.Group, label.Particulars != nil
+	to.existence, to.rawDet = report.Existence, (*gaussian.Matrix)(&report.Cov).PositionDet()
 
 	inflation := s.bringForward(label, site.Site, to.Scale, &to.Point, &to.Cov)
 	if audited := site.correction.Inflation; audited > 0 {

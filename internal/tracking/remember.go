@@ -10,7 +10,7 @@ import (
 // remember returns the memory that follows a final second.
 func (s *step) remember() *Memory {
 	s.learnClutter()
-	next := &Memory{TimeMs: s.TimeMs, Tracks: make([]TrackMemory, 0, len(s.vessels)), Elsewhere: s.elsewhere(), Courses: s.courses, HeardMs: s.heardMs}
+	next := &Memory{TimeMs: s.TimeMs, Tracks: make([]TrackMemory, 0, len(s.vessels)), Meridian: s.meridian}
 	places := make([]int32, len(s.vessels))
 	// Neighbours are kept together, so that the next step's searches stay in the cache.
 	for _, g := range s.scene.ByPlace() {

@@ -28,8 +28,7 @@ func (s *step) noteSilenced(g int32) {
 	silent := func(i int32) bool {
 		return s.sites[s.sources[i].Site].NewestMs-s.sources[i].timeMs <= scanSlackMs
 	}
-	// However young it is, a neighbour that has its course will give it this name again.
-	known := v.established() || v.Course.FromMs != 0
+	known := v.established()
 	if v.Confirmed && known && slices.ContainsFunc(group.Members, silent) {
 		s.silenced = append(s.silenced, s.traceOf(g, allLabels))
 	}

@@ -1,44 +1,80 @@
 package tracking
 
 import (
+	"cmp"
+	"slices"
+	"sync"
+
 	"coastpic/api"
 	"coastpic/internal/coast"
-	"coastpic/internal/tracking/geo"
 )
 
-// Second is what a picture is made from, besides a memory.
+// Second is what a step reads, besides the memories.
 type Second struct {
-	Layout *coast.Layout
-	Region int
 	TimeMs int64
-	// Batches and Handovers are those with times after the memory's, up to TimeMs, in any order.
-	Batches   []*Batch
-	Handovers []*Handover
+	// Sites are as in force at TimeMs. Batch.Site is a place among them, so the list only grows.
+	Sites []coast.Site
+	// Batches are those with times after the final memory's, up to TimeMs, in any order.
+	Batches []*Batch
 }
 
-// Outcome is one second. Only a final one has a memory, handovers and a proposal.
-type Outcome struct {
-	Tracks    []api.Track // in order of id
-	Memory    *Memory
-	Handovers []*Handover // for neighbouring regions
-	Proposal  *Proposal
+// Step is one second of a sector, worked out. It is safe on any goroutine.
+type Step struct {
+	final  *Memory // that it began from
+	second Second
+	tracks []api.Track
+	memory *Memory
+
+	redrawn sync.Map // of func() []api.Track, by time
 }
 
-// Draw returns the tracks of a second that is still open.
-func Draw(memory *Memory, second Second) Outcome {
-	s := begin(memory, second, false)
+// Close is the final memory's step. A nil memory is an empty one.
+func Close(final *Memory, second Second) *Step {
+	final = final.since(second.TimeMs - 1000)
+	s := begin(final, second, true)
 	defer s.end()
-	return Outcome{Tracks: s.shown()}
-}
-
-// Close returns the tracks of a final second, and the memory that follows it.
-func Close(memory *Memory, second Second) Outcome {
-	s := begin(memory, second, true)
-	defer s.end()
-	outcome := Outcome{Handovers: s.handovers(), Tracks: s.shown(), Proposal: s.propose()}
+	closed := &Step{final: final, second: second, tracks: s.shown()}
 	s.examine()
-	outcome.Memory = s.remember()
-	return outcome
+	closed.memory = s.remember()
+	return closed
+}
+
+// Advance is the live memory's step. That memory holds only its time: each step starts from the final one.
+func Advance(_, final *Memory, second Second) *Step {
+	const longestLagMs = 16_000
+	final = final.since(second.TimeMs - longestLagMs)
+	return &Step{final: final, second: second, tracks: draw(final, second), memory: &Memory{TimeMs: second.TimeMs}}
+}
+
+func draw(final *Memory, second Second) []api.Track {
+	s := begin(final, second, false)
+	defer s.end()
+	return s.shown()
+}
+
+// Memory returns what carries over to the next step.
+func (s *Step) Memory() *Memory { return s.memory }
+
+// Tracks returns the second's tracks, in order of id.
+func (s *Step) Tracks() []api.Track { return s.tracks }
+
+// Redraw returns the tracks of an earlier second that lie in an area, from the reports that the step read.
+func (s *Step) Redraw(timeMs int64, within func(lat, lon float64) bool) (tracks []api.Track) {
+	all, _ := s.redrawn.LoadOrStore(timeMs, sync.OnceValue(func() []api.Track {
+		batches := slices.DeleteFunc(slices.Clone(s.second.Batches), func(b *Batch) bool { return b.TimeMs > timeMs })
+		return draw(s.final, Second{TimeMs: timeMs, Sites: s.second.Sites, Batches: batches})
+	}))
+	for _, track := range all.(func() []api.Track)() {
+		if within(track.Lat, track.Lon) {
+			tracks = append(tracks, track)
+		}
+	}
+	return tracks
+}
+
+// Report returns one of the tracks' sources as its site sent it.
+func (s *Step) Report(site int, label string, timeMs int64) (api.Report, bool) {
+	return find(s.final, s.second.Batches, site, label, timeMs)
 }
 
 // step is the work on one picture.
@@ -49,24 +85,16 @@ type step struct {
 	meridian float64 // longitudes are measured from here
 
 	sites    []SiteMemory
-	courses  []*HandedTrack // those that are kept
-	silenced []Trace        // likewise
+	silenced []Trace        // those that are kept
 	bearers  map[ID]*vessel // made when first needed
-	heardMs  []int64        // by region
 	*workspace
 	size int // of the workspace
 }
 
 func begin(memory *Memory, second Second, final bool) *step {
-	bounds := second.Layout.Regions[second.Region].FirstBounds // a memory's longitudes must outlast a split
-	s := &step{
-		Second: second, before: memory, final: final,
-		meridian: geo.WrapLon(bounds.West + float64(bounds.WidthDeg()/2)),
-		size:     sizeOf(memory, &second),
-	}
+	s := &step{Second: second, before: memory, final: final, meridian: cmp.Or(memory.Meridian, second.Sites[0].Lon), size: sizeOf(memory, &second)}
 	s.workspace = takeWorkspace(s.size)
 	s.gather()
-	s.forgetUnheard()
 	s.muteFrozen()
 	s.predict()
 	s.tellLikeness()
@@ -74,9 +102,6 @@ func begin(memory *Memory, second Second, final bool) *step {
 	s.vessels = append(s.vessels[:0], make([]vessel, len(s.scene.Groups))...)
 	s.name()
 	s.revive()
-	s.adopt()
-	s.restoreNames(s.followCourses())
-	s.hearNeighbours()
 	s.judge()
 	s.checkBroadcasts()
 	return s
@@ -85,4 +110,4 @@ func begin(memory *Memory, second Second, final bool) *step {
 func (s *step) end() { s.leave(s.size) }
 
 // site returns the coast's entry for one of the step's sites.
-func (s *step) site(place int32) *coast.Site { return &s.Layout.Coast.Sites[s.sites[place].Site] }
+func (s *step) site(place int32) *coast.Site { return &s.Sites[s.sites[place].Site] }

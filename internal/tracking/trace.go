@@ -25,7 +25,7 @@ type SiteLabel struct {
 }
 
 // While scans are being lost, a vessel may have any few of its labels. So a trace that must outlast an outage lists them all, within reason.
-const fewLabels, allLabels = 3, 24
+const allLabels = 24
 
 func (s *step) traceOf(g int32, mostLabels int) Trace {
 	v, group := &s.vessels[g], &s.scene.Groups[g]
@@ -113,14 +113,4 @@ func (s *step) rename(v *vessel, name Name) {
 		give(bearer, v.Name)
 	}
 	give(v, name)
-}
-
-// countLabels returns how many of some labels are a vessel's.
-func (s *step) countLabels(v *vessel, labels []SiteLabel) (count int) {
-	for _, label := range labels {
-		if source := s.sourceOf(label); source != nil && &s.vessels[source.Group] == v {
-			count++
-		}
-	}
-	return count
 }

@@ -16,11 +16,11 @@ func printHistory(out io.Writer, status node.Status) {
 	var rows, warnings []string
 	for _, n := range status.Nodes {
 		h := n.History
-		if len(h.Regions) == 0 {
+		if len(h.Sectors) == 0 {
 			continue
 		}
 		fromMs, repairs := status.NowMs, 0
-		for _, r := range h.Regions {
+		for _, r := range h.Sectors {
 			fromMs, repairs = min(fromMs, r.FromMs), repairs+r.Repairs
 			if r.Problem != "" {
 				warnings = append(warnings, fmt.Sprintf("%s is NOT ARCHIVING %s: %s", n.Name, r.ID, r.Problem))

@@ -20,7 +20,7 @@ func printTable(out io.Writer, heading string, rows []string) {
 	_ = table.Flush() // there is nobody to tell
 }
 
-// PrintStatus prints the nodes and regions.
+// PrintStatus prints the nodes and sectors.
 func PrintStatus(out io.Writer, status node.Status) {
 	fmt.Fprintf(out, "Coast %s, as %s sees it at %s\n\n", status.Coast, status.SeenBy, clock(status.NowMs))
 	var rows []string
@@ -39,15 +39,15 @@ func PrintStatus(out io.Writer, status node.Status) {
 	printTable(out, "NODE\tURL\tSTATE\tLOGS\tCLOCK\t", rows)
 	fmt.Fprintln(out)
 	rows = nil
-	for _, r := range status.Regions {
+	for _, r := range status.Sectors {
 		rows = append(rows, fmt.Sprintf("%s\t%s\t%s", r.ID, cmp.Or(r.Leader, "NONE"), describeReplicas(r)))
 	}
-	printTable(out, "REGION\tLEADER\tREPLICAS, WITH THE AGE OF THEIR NEWEST RECORD", rows)
+	printTable(out, "SECTOR\tLEADER\tREPLICAS, WITH THE AGE OF THEIR NEWEST RECORD", rows)
 	fmt.Fprintln(out)
 	printHistory(out, status)
 }
 
-func describeReplicas(r node.RegionStatus) string {
+func describeReplicas(r node.SectorStatus) string {
 	var words []string
 	for _, name := range r.Replicas {
 		switch i := slices.IndexFunc(r.Heard, func(s replica.Status) bool { return s.Node == name }); {

@@ -1,4 +1,4 @@
-// Package archive moves closed stretches of each region's log into files, and answers for all that
+// Package archive moves closed stretches of each sector's log into files, and answers for all that
 // is past: a replica's restart, old pictures, and old reports. docs/history.md tells the whole.
 //
 // Pictures are not kept. They are a function of the records, so the archive keeps the records, a
@@ -16,11 +16,12 @@ import (
 	"time"
 
 	"github.com/nats-io/nats.go"
+	"golang.org/x/sync/singleflight"
 
 	"coastpic/internal/cluster/archive/shelf"
 	"coastpic/internal/cluster/log"
 	"coastpic/internal/coast"
-	"coastpic/internal/region"
+	"coastpic/internal/sector"
 	"coastpic/internal/sleep"
 	"coastpic/internal/tracking/parallel"
 )
@@ -41,16 +42,16 @@ const (
 // Log is what the archive needs of the replicated log. See log.Log.
 type Log interface {
 	NowMs() int64
-	Holds(region string) bool
-	Span(region string) (first, last uint64, err error)
-	Follow(ctx context.Context, region string, from uint64, each func(log.Entry) error) error
-	Trim(ctx context.Context, region string, before uint64) error
+	Holds(id string) bool
+	Span(id string) (first, last uint64, err error)
+	Follow(ctx context.Context, id string, from uint64, each func(log.Entry) error) error
+	Trim(ctx context.Context, id string, before uint64) error
 }
 
 // Config says where history is kept. With Dir and Layout alone, it can be read but not added to.
 type Config struct {
 	Dir    string
-	Layout *coast.Layout // before any split: each region's own records tell of those
+	Layout *coast.Layout
 
 	Retention time.Duration // 0 for DefaultRetention
 	Log       Log
@@ -58,9 +59,9 @@ type Config struct {
 
 	Node     string
 	Bus      *nats.Conn
-	Peers    func() []string           // the other nodes that may hold history
-	Replicas func(region int) []string // the nodes whose majority must hold what is trimmed
-	Standby  func(region int) bool     // another node leads the region; optional
+	Peers    func() []string          // the other nodes that may hold history
+	Replicas func(index int) []string // the nodes whose majority must hold what is trimmed
+	Standby  func(index int) bool     // another node leads the sector; optional
 }
 
 // History is one node's archives.
@@ -69,22 +70,22 @@ type History struct {
 	rules    string
 	archives []*Archive
 
-	// All regions close their groups and stretches at the same moment, and must not take every core then.
+	// All sectors close their groups and stretches at the same moment, and must not take every core then.
 	encoding  turns
 	packing   turns // of checkpoints
 	reading   turns // at old pictures
 	exporting turns
-	scrubbing sync.Mutex // one region at a time, so that the pace is the node's
+	scrubbing sync.Mutex // one sector at a time, so that the pace is the node's
 	cursors   cursors
 	growth    growth
 
 	turnedAway atomic.Int64 // requests, with ErrBusy
 }
 
-// Archive is one region's history on one node.
+// Archive is one sector's history on one node.
 type Archive struct {
 	*History
-	region int
+	index  int
 	id     string
 	shelf  *shelf.Shelf
 	logger *slog.Logger
@@ -100,7 +101,8 @@ type Archive struct {
 	unsealed   unsealed
 	health     health
 
-	repairing sync.Mutex
+	repairing   sync.Mutex
+	recomputing singleflight.Group // by wanted cut
 }
 
 // In returns the place of the history in a node's data directory, or in a backup.
@@ -114,24 +116,24 @@ func Open(config Config) *History {
 	}
 	config.Logger = cmp.Or(config.Logger, slog.Default())
 	h := &History{
-		config: config, rules: region.Rules(config.Layout),
+		config: config, rules: sector.Rules(config.Layout),
 		encoding: newTurns(max(1, parallel.Cores/4)), packing: newTurns(max(1, parallel.Cores/4)),
 		reading: newTurns(concurrentPictures), exporting: newTurns(concurrentExports),
 	}
 	queuedReports := new(atomic.Int64)
-	for i := range config.Layout.Slots() {
-		id := coast.RegionID(i)
+	for i, s := range config.Layout.Sectors {
+		id := s.ID
 		h.archives = append(h.archives, &Archive{
-			History: h, region: i, id: id, shelf: shelf.At(filepath.Join(config.Dir, id)),
-			logger: config.Logger.With("region", id),
+			History: h, index: i, id: id, shelf: shelf.At(filepath.Join(config.Dir, id)),
+			logger: config.Logger.With("sector", id),
 			queue:  queue{make(chan *queued, maxQueuedEntries), queuedReports},
 		})
 	}
 	return h
 }
 
-// Region returns the archive of the region in one of the layout's slots.
-func (h *History) Region(index int) *Archive { return h.archives[index] }
+// Sector returns the archive of one of the layout's sectors.
+func (h *History) Sector(index int) *Archive { return h.archives[index] }
 
 // Start begins to write, trim, scrub and expire the archives, and to answer the peers.
 // The function that it returns ends all that and waits.

@@ -17,7 +17,7 @@ import (
 // A backup is a history directory like any node's. Stretches never change, so it can be taken
 // from a running node, and a later one copies only what is new.
 
-// restoredFile, in a restored history, says at which sequence each region's new log must begin.
+// restoredFile, in a restored history, says at which sequence each sector's new log must begin.
 const restoredFile = "restored.json"
 
 // Copied counts the stretches that a backup or a restore has dealt with.
@@ -29,12 +29,12 @@ type Copied struct {
 // Backup copies each stretch that the target lacks from the first source that has it whole.
 // It goes on past a stretch that no source has whole, and reports it in the end.
 func Backup(ctx context.Context, sources []string, target string, progress func()) (copied Copied, err error) {
-	regions, err := regionsIn(sources)
+	sectors, err := sectorsIn(sources)
 	if err != nil {
 		return copied, err
 	}
 	var problems []error
-	for _, id := range regions {
+	for _, id := range sectors {
 		to := shelf.At(filepath.Join(target, id))
 		var from []*shelf.Shelf
 		var starts []int64
@@ -54,14 +54,14 @@ func Backup(ctx context.Context, sources []string, target string, progress func(
 	return copied, errors.Join(problems...)
 }
 
-func (c *Copied) copyStretch(region string, startMs int64, from []*shelf.Shelf, to *shelf.Shelf) (err error) {
+func (c *Copied) copyStretch(sector string, startMs int64, from []*shelf.Shelf, to *shelf.Shelf) (err error) {
 	if to.Has(startMs) {
 		c.Present++
 		return nil
 	}
 	for _, source := range from {
 		var bytes int64
-		err = to.Import(region, startMs, func(file shelf.File, draft io.Writer) error {
+		err = to.Import(sector, startMs, func(file shelf.File, draft io.Writer) error {
 			original, err := os.Open(source.Path(startMs, file))
 			if err != nil {
 				return err
@@ -76,10 +76,10 @@ func (c *Copied) copyStretch(region string, startMs int64, from []*shelf.Shelf, 
 			return nil
 		}
 	}
-	return fmt.Errorf("stretch %d of %s was not copied: %w", startMs, region, err)
+	return fmt.Errorf("stretch %d of %s was not copied: %w", startMs, sector, err)
 }
 
-func regionsIn(dirs []string) (regions []string, err error) {
+func sectorsIn(dirs []string) (sectors []string, err error) {
 	for _, dir := range dirs {
 		entries, err := os.ReadDir(dir)
 		if err != nil {
@@ -87,16 +87,16 @@ func regionsIn(dirs []string) (regions []string, err error) {
 		}
 		for _, entry := range entries {
 			if entry.IsDir() {
-				regions = append(regions, entry.Name())
+				sectors = append(sectors, entry.Name())
 			}
 		}
 	}
-	slices.Sort(regions)
-	return slices.Compact(regions), nil
+	slices.Sort(sectors)
+	return slices.Compact(sectors), nil
 }
 
 // Restore copies a backup into the history of a node that has no log yet, and notes where each
-// region's log must go on. Every node of the new cluster must be restored from the same backup.
+// sector's log must go on. Every node of the new cluster must be restored from the same backup.
 func Restore(ctx context.Context, backup, target string, progress func()) (Copied, error) {
 	copied, err := Backup(ctx, []string{backup}, target, progress)
 	if err != nil {
@@ -105,12 +105,12 @@ func Restore(ctx context.Context, backup, target string, progress func()) (Copie
 	if copied.New+copied.Present == 0 {
 		return copied, fmt.Errorf("%s holds no history: give the directory that coastpic backup wrote", backup)
 	}
-	regions, err := regionsIn([]string{target})
+	sectors, err := sectorsIn([]string{target})
 	if err != nil {
 		return copied, err
 	}
 	firsts := map[string]uint64{}
-	for _, id := range regions {
+	for _, id := range sectors {
 		restored := shelf.At(filepath.Join(target, id))
 		for _, startMs := range firstOf(restored.BackFrom(endOfTime)) {
 			seal, err := restored.Seal(startMs)
@@ -136,7 +136,7 @@ func writeSynced(path string, content []byte) error {
 	return errors.Join(err, file.Sync(), file.Close())
 }
 
-// FirstSequences returns, for a restored history, where each region's log begins if it is new.
+// FirstSequences returns, for a restored history, where each sector's log begins if it is new.
 func FirstSequences(dir string) (firsts map[string]uint64, err error) {
 	text, err := os.ReadFile(filepath.Join(dir, restoredFile))
 	if errors.Is(err, fs.ErrNotExist) {

@@ -10,7 +10,7 @@ import (
 
 // Writers use only spare cores, so on a busy node they fall behind. History must still be written, or the log
 // grows and restarts get slow. But it need not be encoded three times: a writer that is behind leaves its
-// stretch to the region's leader, and takes a copy.
+// stretch to the sector's leader, and takes a copy.
 
 const (
 	// A writer is behind once it is later than the replica's finals can make it.
@@ -36,7 +36,7 @@ func (a *Archive) age(stampMs int64) time.Duration {
 	return time.Duration(a.clockMs.Load()-stampMs) * time.Millisecond
 }
 
-// longestDelay stands for all regions, since a writer that waits for a spare core keeps its turn meanwhile.
+// longestDelay stands for all sectors, since a writer that waits for a spare core keeps its turn meanwhile.
 func (h *History) longestDelay() (delay time.Duration) {
 	for _, a := range h.archives {
 		delay = max(delay, a.writeDelay())
@@ -61,7 +61,7 @@ func (w *writer) leaveToPeers(ctx context.Context, item *queued) {
 			w.askedPeers = time.Now()
 			continue
 		}
-		if w.config.Standby == nil || !w.config.Standby(w.region) || w.age(item.stampMs) > leaderWithin {
+		if w.config.Standby == nil || !w.config.Standby(w.index) || w.age(item.stampMs) > leaderWithin {
 			break
 		}
 		w.stopEncoding()

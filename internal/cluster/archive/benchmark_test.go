@@ -6,16 +6,15 @@ import (
 	"testing"
 	"time"
 
-	"coastpic/api"
 	"coastpic/internal/coast"
-	"coastpic/internal/region"
+	"coastpic/internal/sector"
 	"coastpic/internal/trial/scenario"
 	"coastpic/internal/trial/simulate"
 )
 
 const straitSeconds = 185
 
-// straitHistory archives the 3,000-vessel strait as one region, and returns it closed.
+// straitHistory archives the 3,000-vessel strait as one sector, and returns it closed.
 func straitHistory(b *testing.B) Config {
 	s, err := scenario.Load("strait")
 	if err != nil {
@@ -26,22 +25,19 @@ func straitHistory(b *testing.B) Config {
 		b.Fatal(err)
 	}
 	whole := sim.Coast()
-	whole.SitesPerRegion = len(whole.Sites)
 	config := Config{Dir: filepath.Join(b.TempDir(), "history"), Layout: coast.NewLayout(whole), Log: &memoryLog{nowMs: endOfTime}}
-	w, state := newWriter(Open(config).Region(0)), region.New(config.Layout, 0)
+	w, state := newWriter(Open(config).Sector(0)), sector.New(config.Layout, 0)
 	w.next = 1
 	defer w.discard()
 	for range straitSeconds {
 		step, _ := sim.Next()
 		for _, arrival := range step.Arrivals {
-			parts, _ := region.Route(config.Layout, &arrival.Scan, new(api.Acknowledgement))
-			for _, part := range parts {
-				item := &applied{}
-				item.Sequence, item.StampMs, item.Record = w.next, arrival.ReceivedMs, part.Record
-				item.Verdicts, item.cuts = state.Apply(item.StampMs, item.Record)
-				if err := w.addReplayed(b.Context(), nil, item); err != nil {
-					b.Fatal(err)
-				}
+			item := &applied{}
+			item.Sequence, item.StampMs, item.Record.Scan = w.next, arrival.ReceivedMs, &arrival.Scan
+			outcome := state.Apply(item.StampMs, item.Record)
+			item.Verdicts, item.cuts = outcome.Verdicts, outcome.Cuts
+			if err := w.addReplayed(b.Context(), item); err != nil {
+				b.Fatal(err)
 			}
 		}
 	}
@@ -51,7 +47,7 @@ func straitHistory(b *testing.B) Config {
 func BenchmarkStrait(b *testing.B) {
 	config := straitHistory(b)
 	open := func() *Archive {
-		a := Open(config).Region(0)
+		a := Open(config).Sector(0)
 		a.clockMs.Store(beginMs + straitSeconds*1000)
 		return a
 	}

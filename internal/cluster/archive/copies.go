@@ -7,8 +7,8 @@ import (
 	"slices"
 )
 
-// CopiedTo returns nil if each of some nodes has as many of the region's kept stretches as any node
-// has. A region must not leave one replica before the others can do without it.
+// CopiedTo returns nil if each of some nodes has as many of the sector's kept stretches as any node
+// has. A sector must not leave one replica before the others can do without it.
 func (a *Archive) CopiedTo(ctx context.Context, nodes []string) error {
 	nowMs := a.config.Log.NowMs()
 	// What is newer is still in the log.

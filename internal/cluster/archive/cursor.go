@@ -6,24 +6,24 @@ import (
 	"sync"
 	"time"
 
-	"coastpic/internal/region"
+	"coastpic/internal/sector"
 )
 
 // A console that replays history asks for one second after another. Starting each from a
-// checkpoint would cost up to ten steps and 24 s of records, so the replays that have just answered
-// are kept a little while, and the next second costs one step.
+// checkpoint would cost up to twenty steps and 23 s of records, so the replays that have just answered
+// are kept a little while, and the next second costs two steps.
 
 const (
 	cursorLife = 15 * time.Second
-	// cursorsPerRegion consoles can replay different times of a region without evicting each other.
-	cursorsPerRegion = 2
+	// cursorsPerSector consoles can replay different times of a sector without evicting each other.
+	cursorsPerSector = 3
 )
 
 // cursor is a replay that has stopped just after a cut.
 type cursor struct {
 	*replay
 	reachedMs int64 // the newest stamp that it has applied
-	answer    *region.Cut
+	answer    *sector.Cut
 	// answerCutMs is the log's clock when it made that cut, which after an outage is later than the cut was due.
 	answerCutMs int64
 	used        time.Time
@@ -38,11 +38,11 @@ type cursors struct {
 func (cs *cursors) take(index int, want wanted) (best *cursor) {
 	cs.mutex.Lock()
 	defer cs.mutex.Unlock()
-	dueMs := region.CutMs(want.timeMs, want.first)
+	dueMs := sector.CutMs(want.timeMs, want.first)
 	for _, c := range cs.idle {
 		usable := c.reachedMs < dueMs && dueMs-c.reachedMs <= 2*checkpointEveryMs ||
 			c.answer != nil && want.first == want.last && want.matches(c.answer)
-		if c.region == index && usable && (best == nil || c.reachedMs > best.reachedMs) {
+		if c.index == index && usable && (best == nil || c.reachedMs > best.reachedMs) {
 			best = c
 		}
 	}
@@ -57,8 +57,8 @@ func (cs *cursors) put(c *cursor) {
 	cs.idle = append(cs.idle, c)
 	alike := 0
 	for i, other := range slices.Backward(cs.idle) {
-		if other.region == c.region {
-			if alike++; alike > cursorsPerRegion {
+		if other.index == c.index {
+			if alike++; alike > cursorsPerSector {
 				cs.idle = slices.Delete(cs.idle, i, i+1)
 				return
 			}

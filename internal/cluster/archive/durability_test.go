@@ -78,7 +78,7 @@ func TestARestartReadsOnlyRecentHistory(t *testing.T) {
 	}
 	r.requireExport(beginMs+100_000, endOfTime)
 	r.scrub(t.Context())
-	if lost := r.Status().Regions[0].LostMs; !slices.Equal(lost, []int64{beginMs + stretchMs}) {
+	if lost := r.Status().Sectors[0].LostMs; !slices.Equal(lost, []int64{beginMs + stretchMs}) {
 		t.Errorf("the status lists %v as lost", lost)
 	}
 }

@@ -10,7 +10,7 @@ import (
 	"coastpic/internal/cluster/archive/table"
 	"coastpic/internal/cluster/log"
 	"coastpic/internal/cluster/packed"
-	"coastpic/internal/region"
+	"coastpic/internal/sector"
 )
 
 // errEnd says that there are no more entries for now.
@@ -22,7 +22,7 @@ var errEnough = errors.New("enough")
 // logBatchReports bounds what is read from the log at a time.
 const logBatchReports = 20_000
 
-// entries reads a region's records in order, from the files and then from the log. It gives
+// entries reads a sector's records in order, from the files and then from the log. It gives
 // consecutive sequences or an error, and a gap only where records are lost on every node.
 // Entries from the log have no verdicts.
 type entries struct {
@@ -107,7 +107,7 @@ func (e *entries) openStretch(ctx context.Context) error {
 	if seal != nil && seal.FirstSequence > e.next && seal.AfterLoss && seal.PreviousMs == e.stretchMs && e.only == nil {
 		e.passedLoss = true
 	} else if seal == nil || seal.FirstSequence > e.next && !e.mayPassGap(seal) {
-		return fmt.Errorf("record %d of region %s: %w", e.next, e.id, errMissing)
+		return fmt.Errorf("record %d of sector %s: %w", e.next, e.id, errMissing)
 	}
 	e.next = max(e.next, seal.FirstSequence)
 	e.stretchMs, e.group = seal.StartMs, 0
@@ -121,7 +121,7 @@ func (e *entries) openStretch(ctx context.Context) error {
 }
 
 // acceptLoss goes on from the start of the log if every node says that it has no file of the records
-// before that. Only then: they have been deleted everywhere, and waiting would stop the region for good.
+// before that. Only then: they have been deleted everywhere, and waiting would stop the sector for good.
 func (e *entries) acceptLoss(ctx context.Context) bool {
 	if e.config.Log == nil || e.only != nil { // an export says what it lacks
 		return false
@@ -138,7 +138,7 @@ func (e *entries) acceptLoss(ctx context.Context) bool {
 // mayPassGap reports whether the missing stretches before one are too far from the wanted times to
 // hold any report of them that counts. One loss must not put an end to all exports.
 func (e *entries) mayPassGap(after *shelf.Seal) bool {
-	gap := shelf.Times{MinMs: e.stretchMs + stretchMs - region.LateAfterMs, MaxMs: after.StartMs + region.FutureMs}
+	gap := shelf.Times{MinMs: e.stretchMs + stretchMs - sector.LateAfterMs, MaxMs: after.StartMs + sector.FutureMs}
 	return e.only != nil && !e.only.Meets(gap)
 }
 

@@ -80,6 +80,6 @@ func readWhole[T any](ctx context.Context, a *Archive, startMs int64, read func(
 		return result, fmt.Errorf("%w; %w", err, repairErr)
 	}
 	a.logger.Warn("took a stretch of history from a peer", "start_ms", startMs, "because", err)
-	a.health.update(func(s *RegionStatus) { s.Repairs++ })
+	a.health.update(func(s *SectorStatus) { s.Repairs++ })
 	return try()
 }

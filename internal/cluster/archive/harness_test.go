@@ -19,7 +19,7 @@ import (
 	"coastpic/api"
 	"coastpic/internal/cluster/log"
 	"coastpic/internal/coast"
-	"coastpic/internal/region"
+	"coastpic/internal/sector"
 )
 
 // These tests run archives on real disks and a real bus, over a log in memory whose clock the test
@@ -85,7 +85,7 @@ func (l *memoryLog) Trim(_ context.Context, _ string, before uint64) error {
 	return nil
 }
 
-func (l *memoryLog) append(stampMs int64, record region.Record) {
+func (l *memoryLog) append(stampMs int64, record sector.Record) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.entries = append(l.entries, log.Entry{Sequence: l.first + uint64(len(l.entries)), StampMs: stampMs, Data: record.Append(nil)})
@@ -106,8 +106,8 @@ type world struct {
 	random   *rand.Rand
 	nowMs    int64
 
-	witness    *region.Region
-	served     map[revisionOf]*region.Cut
+	witness    *sector.Sector
+	served     map[revisionOf]*sector.Cut
 	logged     []api.LoggedReport
 	eachSecond func() // optional
 }
@@ -116,7 +116,7 @@ func newWorld(t *testing.T, replicas int) *world { return newWorldOn(t, testLayo
 
 func newWorldOn(t *testing.T, layout *coast.Layout, replicas int) *world {
 	w := newEmptyWorld(t, layout, replicas)
-	w.append(w.nowMs, region.Record{Rules: region.Rules(layout)})
+	w.append(w.nowMs, sector.Record{Rules: sector.Rules(layout)})
 	return w
 }
 
@@ -134,7 +134,7 @@ func newEmptyWorld(t *testing.T, layout *coast.Layout, replicas int) *world {
 	}
 	w := &world{
 		T: t, layout: layout, log: &memoryLog{first: 1}, bus: bus, random: rand.New(rand.NewPCG(3, 4)), nowMs: beginMs,
-		witness: region.New(layout, 0), served: map[revisionOf]*region.Cut{},
+		witness: sector.New(layout, 0), served: map[revisionOf]*sector.Cut{},
 	}
 	for i := range replicas {
 		w.replicas = append(w.replicas, &testReplica{world: w, name: fmt.Sprint("n", i), dir: filepath.Join(t.TempDir(), "history")})
@@ -162,21 +162,20 @@ func (w *world) eventually(what string, holds func() bool) {
 	}
 }
 
-func (w *world) append(stampMs int64, record region.Record) {
+func (w *world) append(stampMs int64, record sector.Record) {
 	w.log.append(stampMs, record)
-	verdicts, cuts := w.witness.Apply(stampMs, record)
-	for _, cut := range cuts {
+	outcome := w.witness.Apply(stampMs, record)
+	for _, cut := range outcome.Cuts {
 		w.served[revisionOf{cut.TimeMs, cut.Revision}] = cut
 	}
-	for i, verdict := range verdicts {
-		if scan := record.Scan; !record.Copy {
-			w.logged = append(w.logged, api.LoggedReport{Site: scan.Site, TimeMs: scan.TimeMs, Report: scan.Tracks[i], LoggedMs: w.witness.ClockMs(), Verdict: verdict})
-		}
+	for i, verdict := range outcome.Verdicts {
+		scan := record.Scan
+		w.logged = append(w.logged, api.LoggedReport{Site: scan.Site, TimeMs: scan.TimeMs, Report: scan.Tracks[i], LoggedMs: w.witness.ClockMs(), Verdict: verdict})
 	}
 }
 
 // scan is a function of its arguments, so it can be sent again.
-func scan(site string, timeMs int64) region.Record {
+func scan(site string, timeMs int64) sector.Record {
 	random := rand.New(rand.NewPCG(uint64(timeMs), uint64(site[0])))
 	s := &api.Scan{Site: site, TimeMs: timeMs}
 	for vessel := range 4 {
@@ -186,23 +185,21 @@ func scan(site string, timeMs int64) region.Record {
 			Ve:  2.84, Cov: [10]float64{400, 0, 0, 0, 400, 0, 0, 1, 0, 1},
 		}})
 	}
-	return region.Record{Scan: s}
+	return sector.Record{Scan: s}
 }
 
-// run logs some seconds of traffic with delays, repeats, lateness, copies and stamps that step
+// run logs some seconds of traffic with delays, repeats, lateness and stamps that step
 // back, and lets the running replicas follow and archive it.
 func (w *world) run(seconds int) {
 	w.Helper()
 	for range seconds {
 		t := w.nowMs
-		w.append(t+100, region.Record{})
+		w.append(t+100, sector.Record{})
 		w.append(t+200, scan("a", t))
 		w.append(t+190, scan("b", t-1000*w.random.Int64N(13)))
-		w.append(t+500, region.Record{})
+		w.append(t+500, sector.Record{})
 		w.append(t+600, scan("a", t-1000*w.random.Int64N(150)))
-		margin := scan("b", t+300)
-		margin.Copy = true
-		w.append(t+700, margin)
+		w.append(t+700, scan("b", t+300))
 		if w.eachSecond != nil {
 			w.eachSecond()
 		}
@@ -226,16 +223,15 @@ func (w *world) trim() uint64 {
 
 // testReplica does what a node does with its archive, but only when the test says so.
 type testReplica struct {
-	*Archive  // nil while it is stopped
-	world     *world
-	name      string
-	dir       string
-	halt      func()
-	state     *region.Region
-	next      uint64
-	unsettled []*region.Cut
-	blocked   bool                               // its disk refuses writes
-	onApply   func(region.Record, []*region.Cut) // optional
+	*Archive // nil while it is stopped
+	world    *world
+	name     string
+	dir      string
+	halt     func()
+	state    *sector.Sector
+	next     uint64
+	blocked  bool                               // its disk refuses writes
+	onApply  func(sector.Record, []*sector.Cut) // optional
 }
 
 func (r *testReplica) start() {
@@ -256,17 +252,16 @@ func (r *testReplica) start() {
 	subscription, err := history.answerPeers()
 	w.must(err)
 	w.must(conn.Flush())
-	r.Archive = history.Region(0)
+	r.Archive = history.Sector(0)
 	ctx, cancel := context.WithCancel(context.Background())
 	var writing sync.WaitGroup
-	writing.Go(func() { history.Region(0).keepWriting(ctx) })
+	writing.Go(func() { history.Sector(0).keepWriting(ctx) })
 	r.halt = func() {
 		cancel()
 		writing.Wait()
 		_, _ = subscription.Unsubscribe(), conn.Flush()
 		conn.Close()
 	}
-	r.unsettled = nil
 	r.state, r.next, err = r.Recover(ctx)
 	w.must(err)
 }
@@ -285,21 +280,18 @@ func (r *testReplica) follow() {
 		return
 	}
 	w.must(w.log.Follow(w.Context(), "", r.next, func(entry log.Entry) error {
-		record, err := region.DecodeRecord(entry.Data)
-		verdicts, cuts := r.state.Apply(entry.StampMs, record)
-		r.Add(entry.Sequence, entry.StampMs, record, verdicts, cuts)
+		record, err := sector.DecodeRecord(entry.Data)
+		outcome := r.state.Apply(entry.StampMs, record)
+		r.Add(entry.Sequence, entry.StampMs, record, outcome)
 		if r.onApply != nil {
-			r.onApply(record, cuts)
+			r.onApply(record, outcome.Cuts)
 		}
-		for _, cut := range cuts {
-			if cut.Final {
-				r.unsettled = append(r.unsettled, cut)
-			} else if cut.Revision == 0 {
+		for _, cut := range outcome.Cuts {
+			if cut.Eager() {
+				w.requireServed(cut)
 				r.Computed(cut)
 			}
-			r.computeSettled()
 		}
-		r.computeSettled()
 		r.next++
 		return err
 	}))
@@ -308,21 +300,13 @@ func (r *testReplica) follow() {
 	}
 }
 
-func (r *testReplica) computeSettled() {
-	for ; len(r.unsettled) > 0 && r.unsettled[0].Settled(); r.unsettled = r.unsettled[1:] {
-		r.world.requireServed(r.unsettled[0])
-		r.Computed(r.unsettled[0])
-	}
-}
-
-func (w *world) requireServed(cut *region.Cut) {
+func (w *world) requireServed(cut *sector.Cut) {
 	w.Helper()
 	served := w.served[revisionOf{cut.TimeMs, cut.Revision}]
 	if served == nil {
 		w.Fatalf("revision %d of %d was never served", cut.Revision, cut.TimeMs)
 	}
-	_, got := cut.Picture()
-	if _, want := served.Picture(); !slices.Equal(got, want) {
+	if cut.Digest() != served.Digest() {
 		w.Fatalf("revision %d of second %d differs from what was served", cut.Revision, (cut.TimeMs-beginMs)/1000)
 	}
 }

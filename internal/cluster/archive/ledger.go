@@ -9,11 +9,11 @@ import (
 
 	"coastpic/internal/cluster/archive/shelf"
 	"coastpic/internal/cluster/archive/table"
-	"coastpic/internal/region"
+	"coastpic/internal/sector"
 )
 
-// A region must recognise repeats for two minutes, and to replay that much takes far longer than the 16 s that its
-// pictures need. So the writer also notes what each stretch adds to the region's ledger, and a restart recalls that.
+// A sector must recognise repeats for two minutes, and to replay that much takes far longer than the 16 s that its
+// pictures need. So the writer also notes what each stretch adds to the sector's ledger, and a restart recalls that.
 
 // ledgerBufferBytes are gathered for each write.
 const ledgerBufferBytes = 64 << 10
@@ -27,8 +27,8 @@ type openLedger struct {
 }
 
 func (l *openLedger) add(item table.Entry) error {
-	l.restarted = l.restarted || strings.HasPrefix(item.Record.Rules, region.RestartPrefix)
-	if l.unwritten = region.AppendLedgerLine(l.unwritten, item.Record, item.Verdicts); len(l.unwritten) < ledgerBufferBytes {
+	l.restarted = l.restarted || strings.HasPrefix(item.Record.Rules, sector.RestartPrefix)
+	if l.unwritten = sector.AppendLedgerLine(l.unwritten, item.Record, item.Verdicts); len(l.unwritten) < ledgerBufferBytes {
 		return nil
 	}
 	return l.flush()
@@ -51,7 +51,7 @@ func (l *openLedger) close(to *shelf.Shelf, seal *shelf.Seal) error {
 
 // removeOldLedgers keeps those of the previous stretch too, which a crash may yet leave as the newest.
 func removeOldLedgers(from *shelf.Shelf, newest *shelf.Seal) error {
-	return from.RemoveLedgers(stretchOf(region.LedgerFromMs(newest.PreviousMs)))
+	return from.RemoveLedgers(stretchOf(sector.LedgerFromMs(newest.PreviousMs)))
 }
 
 // recallAfter is resumeAfter for verdicts. It falls back on the long replay if any ledger is not to be had.
@@ -75,7 +75,7 @@ func (a *Archive) ledgersTo(ctx context.Context, newest *shelf.Seal) (lines [][]
 		if err != nil {
 			return nil, err
 		}
-		if lines = append(lines, ledger); seal.PreviousMs < stretchOf(region.LedgerFromMs(newest.ClockMs)) {
+		if lines = append(lines, ledger); seal.PreviousMs < stretchOf(sector.LedgerFromMs(newest.ClockMs)) {
 			break
 		}
 		if seal, err = a.seal(ctx, seal.PreviousMs); err != nil {

@@ -7,7 +7,7 @@ import (
 	"testing"
 
 	"coastpic/internal/cluster/archive/shelf"
-	"coastpic/internal/region"
+	"coastpic/internal/sector"
 )
 
 // requireSameLedger sends every recent scan again, with one report changed and one new, and holds the
@@ -21,8 +21,8 @@ func (r *testReplica) requireSameLedger() {
 			again := scan(site, timeMs)
 			again.Scan.Tracks[1].Ve++
 			again.Scan.Tracks[2].Label = "a label that is new"
-			got, _ := r.state.Apply(w.nowMs, again)
-			if want, _ := w.witness.Apply(w.nowMs, again); !slices.Equal(got, want) {
+			got := r.state.Apply(w.nowMs, again).Verdicts
+			if want := w.witness.Apply(w.nowMs, again).Verdicts; !slices.Equal(got, want) {
 				w.Fatalf("a repeat of %s's scan of %d ms ago gets %v, and not %v", site, w.nowMs-timeMs, got, want)
 			}
 		}
@@ -44,7 +44,7 @@ func (w *world) runInParts(seconds int) {
 func (w *world) removeOldTables() {
 	for _, r := range w.replicas {
 		for startMs := int64(beginMs); startMs < stretchOf(w.nowMs)-stretchMs; startMs += stretchMs {
-			w.must(os.RemoveAll(shelf.At(filepath.Join(r.dir, "r01")).Path(startMs, shelf.TableFile)))
+			w.must(os.RemoveAll(shelf.At(filepath.Join(r.dir, "s1")).Path(startMs, shelf.TableFile)))
 		}
 	}
 }
@@ -55,10 +55,10 @@ func TestARestartRecallsItsLedgerWithoutTheOldRecords(t *testing.T) {
 			w := newWorld(t, 1)
 			r := w.replicas[0]
 			w.runInParts(seconds)
-			w.append(w.nowMs, region.Record{}) // which may close a stretch, with no final to make the ledger forget
+			w.append(w.nowMs, sector.Record{}) // which may close a stretch, with no final to make the ledger forget
 			r.follow()
 			w.trim()
-			if kept, _ := filepath.Glob(r.dir + "/r01/ledger/*"); len(kept) > 7 {
+			if kept, _ := filepath.Glob(r.dir + "/s1/ledger/*"); len(kept) > 7 {
 				t.Errorf("%d ledgers are kept", len(kept))
 			}
 			r.stop()
@@ -97,7 +97,7 @@ func TestALedgerThatNobodyHasIsRebuiltFromTheRecords(t *testing.T) {
 func TestAStretchWithARestartHasNoLedger(t *testing.T) {
 	w := newWorld(t, 1)
 	w.run(35)
-	w.append(w.nowMs, region.Record{Rules: region.RestartPrefix + region.Rules(testLayout)})
+	w.append(w.nowMs, sector.Record{Rules: sector.RestartPrefix + sector.Rules(testLayout)})
 	w.run(30)
 	r := w.replicas[0]
 	if _, err := r.ledgersTo(t.Context(), r.ownNewest()); err == nil {

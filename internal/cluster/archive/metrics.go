@@ -14,12 +14,12 @@ func (h *History) Metrics() prometheus.Collector {
 		send("disk_full_timestamp_seconds", "When the disk will fill, or 0 if it will not.", gauge, float64(status.FullAtMs)/1000, nil)
 		send("delay_seconds", "How far the slowest writer is behind its replica. Up to 5 s is normal.", gauge, h.longestDelay().Seconds(), nil)
 		send("busy_total", "Requests for history that were turned away for want of cores.", prometheus.CounterValue, float64(h.turnedAway.Load()), nil)
-		for _, r := range status.Regions {
-			region := prometheus.Labels{"region": r.ID}
-			send("closed_timestamp_seconds", "The end of the newest file.", gauge, float64(r.ClosedMs)/1000, region)
-			send("scrubbed_timestamp_seconds", "When every file had last been read.", gauge, float64(r.ScrubbedMs)/1000, region)
-			send("lost_stretches", "Stretches of which no node has a whole copy.", gauge, float64(len(r.LostMs)), region)
-			send("repairs_total", "Stretches taken from peers.", prometheus.CounterValue, float64(r.Repairs), region)
+		for _, r := range status.Sectors {
+			sector := prometheus.Labels{"sector": r.ID}
+			send("closed_timestamp_seconds", "The end of the newest file.", gauge, float64(r.ClosedMs)/1000, sector)
+			send("scrubbed_timestamp_seconds", "When every file had last been read.", gauge, float64(r.ScrubbedMs)/1000, sector)
+			send("lost_stretches", "Stretches of which no node has a whole copy.", gauge, float64(len(r.LostMs)), sector)
+			send("repairs_total", "Stretches taken from peers.", prometheus.CounterValue, float64(r.Repairs), sector)
 		}
 	})
 }

@@ -9,7 +9,7 @@ import (
 	"weak"
 
 	"coastpic/api"
-	"coastpic/internal/region"
+	"coastpic/internal/sector"
 )
 
 // starve stops a replica's writer at the end of its stretch, and leaves its queue room for only a few reports.
@@ -41,9 +41,9 @@ func alive[T any](pointers []weak.Pointer[T]) (n int) {
 func TestAStarvedWriterHoldsNeitherCutsNorRecordsAndLosesNothing(t *testing.T) {
 	w := newWorld(t, 1)
 	r := w.replicas[0]
-	var cuts []weak.Pointer[region.Cut]
+	var cuts []weak.Pointer[sector.Cut]
 	var scans []weak.Pointer[api.Scan]
-	r.onApply = func(record region.Record, made []*region.Cut) {
+	r.onApply = func(record sector.Record, made []*sector.Cut) {
 		scans = append(scans, weak.Make(record.Scan))
 		for _, cut := range made {
 			cuts = append(cuts, weak.Make(cut))
@@ -96,14 +96,14 @@ func TestAWriterWhoseLogHasMovedAwayHoldsUpNoOther(t *testing.T) {
 
 func TestAWriterThatWaitsForItsLeaderGivesUpItsTurn(t *testing.T) {
 	h := Open(Config{Dir: t.TempDir(), Layout: testLayout, Standby: func(int) bool { return true }})
-	w := newWriter(h.Region(0))
+	w := newWriter(h.Sector(0))
 	w.clockMs.Store(beginMs + stretchMs)
 	w.encodeMore(t.Context())
 	w.askedPeers = time.Now().Add(time.Hour)
 	ctx, cancel := context.WithCancel(t.Context())
 	cancel()
 	if w.leaveToPeers(ctx, &queued{stampMs: beginMs}); len(h.encoding) > 0 {
-		t.Error("it kept the other regions from being written")
+		t.Error("it kept the other sectors from being written")
 	}
 }
 

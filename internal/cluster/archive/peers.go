@@ -38,7 +38,7 @@ const (
 
 type request struct {
 	Ask      string     `json:"ask"`
-	Region   string     `json:"region"`
+	Sector   string     `json:"sector"`
 	Ms       int64      `json:"ms"`
 	FromMs   int64      `json:"from_ms,omitempty"`
 	Sequence uint64     `json:"sequence,omitempty"`
@@ -77,9 +77,9 @@ func (h *History) answer(question []byte) ([]byte, error) {
 	if err := json.Unmarshal(question, &r); err != nil {
 		return nil, err
 	}
-	index, known := h.config.Layout.Slot(r.Region)
+	index, known := h.config.Layout.SectorIndex(r.Sector)
 	if !known {
-		return nil, fmt.Errorf("no region %q in this node's coast", r.Region)
+		return nil, fmt.Errorf("no sector %q in this node's coast", r.Sector)
 	}
 	switch a := h.archives[index]; {
 	case r.Ask == askAtOrBefore:
@@ -106,7 +106,7 @@ func readChunk(path string, offset int64) ([]byte, error) {
 }
 
 func (a *Archive) ask(ctx context.Context, node string, r request, timeout time.Duration) ([]byte, error) {
-	r.Region = a.id
+	r.Sector = a.id
 	question, err := json.Marshal(r)
 	if err != nil {
 		return nil, err

@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"coastpic/internal/region"
+	"coastpic/internal/sector"
 )
 
 func TestEveryKeptRevisionHasTheBytesThatWereServed(t *testing.T) {
@@ -29,13 +29,13 @@ func TestEveryKeptRevisionHasTheBytesThatWereServed(t *testing.T) {
 		}
 		w.requireServed(cut)
 	}
-	for _, revision := range []int{0, 3, region.FinalRevision} { // as a console replays
+	for _, revision := range []int{0, 3, sector.FinalRevision} { // as a console replays
 		for timeMs := int64(beginMs); timeMs <= w.nowMs; timeMs += 1000 {
 			fetch(timeMs, revision)
 		}
 	}
 	for range 80 { // as somebody jumps about
-		fetch(beginMs+1000*w.random.Int64N(105), w.random.IntN(region.FinalRevision+1))
+		fetch(beginMs+1000*w.random.Int64N(105), w.random.IntN(sector.FinalRevision+1))
 	}
 }
 
@@ -46,7 +46,7 @@ func TestTheNewestRevisionIsTheLastThatWasCut(t *testing.T) {
 		cut, err := w.replicas[0].Cut(t.Context(), timeMs, Newest)
 		w.must(err)
 		w.requireServed(cut)
-		for revision := cut.Revision + 1; revision <= region.FinalRevision; revision++ {
+		for revision := cut.Revision + 1; revision <= sector.FinalRevision; revision++ {
 			if w.served[revisionOf{timeMs, revision}] != nil {
 				t.Errorf("got revision %d of %d, though there is a revision %d", cut.Revision, timeMs, revision)
 			}

@@ -6,7 +6,7 @@ import (
 
 	"coastpic/internal/cluster/archive/shelf"
 	"coastpic/internal/cluster/process"
-	"coastpic/internal/region"
+	"coastpic/internal/sector"
 )
 
 // A cut pins its reports and its picture, which for a coast are 50 MB a second. All that history needs of it is
@@ -16,7 +16,7 @@ import (
 const firstWithinMs = 1000
 
 // closingFinalMs into a stretch is the second whose final is cut just before the stretch ends. Its checkpoint keeps a restart short.
-const closingFinalMs = stretchMs - region.LateAfterMs - 1000
+const closingFinalMs = stretchMs - sector.LateAfterMs - 1000
 
 // proof is what history keeps of a cut. It may be read once done is closed.
 type proof struct {
@@ -28,18 +28,14 @@ type proof struct {
 	checkpoints []shelf.Checkpoint
 }
 
-func newProof(cut *region.Cut) *proof {
-	return &proof{cutMs: region.CutMs(cut.TimeMs, cut.Revision), final: cut.Final, done: make(chan struct{})}
+func newProof(cut *sector.Cut) *proof {
+	return &proof{cutMs: sector.CutMs(cut.TimeMs, cut.Revision), final: cut.Final, done: make(chan struct{})}
 }
 
-// fill takes a turn for a checkpoint, since every region makes one in the same second.
-func (h *History) fill(p *proof, cut *region.Cut) *proof {
-	picture, _ := cut.Picture()
-	p.digest = &shelf.Digest{TimeMs: cut.TimeMs, Revision: cut.Revision, Digest: picture.Digest}
-	if cut.Final && cut.Fate.Settlement().Amends() {
-		p.digest.Settlement = cut.Fate.Settlement()
-	}
-	if everyMs := h.checkpointsEveryMs(); cut.Final && cut.TimeMs%everyMs == closingFinalMs%everyMs {
+// fill takes a turn for a checkpoint, since every sector makes one in the same second.
+func (h *History) fill(p *proof, cut *sector.Cut) *proof {
+	p.digest = &shelf.Digest{TimeMs: cut.TimeMs, Revision: cut.Revision, Digest: cut.Digest()}
+	if everyMs := h.checkpointsEveryMs(); cut.Resumable() && cut.TimeMs%everyMs == closingFinalMs%everyMs {
 		defer h.packing.await()()
 		p.checkpoints = append(p.checkpoints, shelf.NewCheckpoint(cut.TimeMs, cut.Checkpoint()))
 	}
@@ -68,7 +64,7 @@ type owedProofs struct {
 	proofs []*proof
 }
 
-func (o *owedProofs) add(cut *region.Cut) *proof {
+func (o *owedProofs) add(cut *sector.Cut) *proof {
 	p := newProof(cut)
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
@@ -98,8 +94,8 @@ func (o *owedProofs) abandonBefore(cutMs int64) {
 }
 
 // Computed takes a final or a revision 0 that was given to Add, once the replica has computed it. Finals come in order.
-func (a *Archive) Computed(cut *region.Cut) {
-	cutMs := region.CutMs(cut.TimeMs, cut.Revision)
+func (a *Archive) Computed(cut *sector.Cut) {
+	cutMs := sector.CutMs(cut.TimeMs, cut.Revision)
 	if p := a.owed.take(cutMs); p != nil {
 		a.fill(p, cut)
 	}

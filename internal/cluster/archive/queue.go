@@ -5,11 +5,10 @@ import (
 	"errors"
 	"sync/atomic"
 
-	"coastpic/api"
 	"coastpic/internal/cluster/archive/table"
 	"coastpic/internal/cluster/log"
 	"coastpic/internal/cluster/packed"
-	"coastpic/internal/region"
+	"coastpic/internal/sector"
 )
 
 // The replica hands its entries over through a queue, and never waits: acknowledgements must not depend
@@ -18,8 +17,8 @@ import (
 // When it overflows, or a write fails, entries are dropped, and the writer fills the gap by replaying the log.
 
 const (
-	maxQueuedEntries = 1 << 15 // of one region
-	maxQueuedReports = 1 << 19 // of all a node's regions
+	maxQueuedEntries = 1 << 15 // of one sector
+	maxQueuedReports = 1 << 19 // of all a node's sectors
 )
 
 // queued is an entry that waits for the writer.
@@ -29,7 +28,7 @@ type queued struct {
 	run      uint64 // of the replica
 	verdicts verdictRuns
 	proofs   []*proof
-	record   *region.Record // nil if it must be read from the log
+	record   *sector.Record // nil if it must be read from the log
 	reports  int64          // in record
 }
 
@@ -40,8 +39,8 @@ type queue struct {
 
 // Add takes the next record that the replica has applied. It never blocks. Nothing that it is
 // given may change afterwards.
-func (a *Archive) Add(sequence uint64, stampMs int64, record region.Record, verdicts []api.Verdict, cuts []*region.Cut) {
-	item := &queued{sequence: sequence, stampMs: stampMs, run: a.run.Load(), verdicts: runsOf(verdicts)}
+func (a *Archive) Add(sequence uint64, stampMs int64, record sector.Record, outcome sector.Outcome) {
+	item := &queued{sequence: sequence, stampMs: stampMs, run: a.run.Load(), verdicts: runsOf(outcome.Verdicts)}
 	a.unsealed.noteVerdicts(sequence, item.verdicts)
 	a.applied.Store(sequence)
 	a.firstMs.CompareAndSwap(0, stampMs)
@@ -49,12 +48,12 @@ func (a *Archive) Add(sequence uint64, stampMs int64, record region.Record, verd
 	if len(a.queue.items) == cap(a.queue.items) { // only this goroutine adds to it
 		return
 	}
-	for _, cut := range cuts {
-		if cut.Final || cut.Revision == 0 {
+	for _, cut := range outcome.Cuts {
+		if cut.Eager() {
 			item.proofs = append(item.proofs, a.owed.add(cut))
 		}
 	}
-	if reports := int64(len(verdicts)); a.queue.reports.Load()+reports <= maxQueuedReports {
+	if reports := int64(len(outcome.Verdicts)); a.queue.reports.Load()+reports <= maxQueuedReports {
 		item.record, item.reports = &record, reports
 		a.queue.reports.Add(reports)
 	}

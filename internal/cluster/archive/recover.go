@@ -6,14 +6,15 @@ import (
 
 	"coastpic/internal/cluster/archive/shelf"
 	"coastpic/internal/cluster/log"
-	"coastpic/internal/region"
+	"coastpic/internal/coast"
+	"coastpic/internal/sector"
 )
 
-// Recover returns a region that has applied every closed stretch, and the sequence that it needs
+// Recover returns a sector that has applied every closed stretch, and the sequence that it needs
 // next. It reads the newest checkpoint with the records and ledgers around it, however long the
 // history, and takes from the peers what this disk lacks. If the history is empty, was made
-// under other rules, or ends before the log names any, it returns a new region and 1.
-func (a *Archive) Recover(ctx context.Context) (state *region.Region, next uint64, err error) {
+// under other rules, or ends before the log names any, it returns a new sector and 1.
+func (a *Archive) Recover(ctx context.Context) (state *sector.Sector, next uint64, err error) {
 	if !a.config.Log.Holds(a.id) {
 		return nil, 0, log.ErrNotHeld
 	}
@@ -33,7 +34,7 @@ func (a *Archive) Recover(ctx context.Context) (state *region.Region, next uint6
 		return nil, 0, err
 	}
 	if r.foreign || r.founding && newest != nil {
-		return region.New(a.config.Layout, a.region), 1, nil
+		return sector.New(a.config.Layout, a.index), 1, nil
 	}
 	a.unsealed.forgetBefore(r.next)
 	a.applied.Store(r.next - 1)
@@ -41,10 +42,10 @@ func (a *Archive) Recover(ctx context.Context) (state *region.Region, next uint6
 	return r.state, r.next, nil
 }
 
-// Restart returns a region that begins anew at a record, and is ready for it. It has forgotten the
+// Restart returns a sector that begins anew at a record, and is ready for it. It has forgotten the
 // tracks, and still recognises a repeat of any report that was accepted before.
-func (a *Archive) Restart(ctx context.Context, sequence uint64, stampMs int64) (*region.Region, error) {
-	state := region.Restart(a.config.Layout, a.region, stampMs)
+func (a *Archive) Restart(ctx context.Context, sequence uint64, stampMs int64, sites []coast.Site) (*sector.Sector, error) {
+	state := sector.Restart(a.config.Layout, a.index, stampMs, sites)
 	before, err := a.entriesFor(ctx, state, forVerdicts)
 	if err != nil {
 		return nil, err

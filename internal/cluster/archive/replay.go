@@ -10,8 +10,7 @@ import (
 	"coastpic/api"
 	"coastpic/internal/cluster/archive/shelf"
 	"coastpic/internal/cluster/archive/table"
-	"coastpic/internal/region"
-	"coastpic/internal/sleep"
+	"coastpic/internal/sector"
 )
 
 // ErrNotKept says that what was asked for is not in the history: too old, too new, or never made.
@@ -20,23 +19,22 @@ var ErrNotKept = errors.New("it is not kept")
 // errMissing says that records which should be kept cannot be had just now.
 var errMissing = errors.New("no node that answers has that part of the history: try again, and see coastpic status")
 
-// replay is a region that is fed from the history, and does as the replicas did.
+// replay is a sector that is fed from the history, and does as the replicas did.
 type replay struct {
 	*entries
-	state *region.Region
-	// foreign is set while the log is under other rules than this program's, or since a loss. The region then
+	state *sector.Sector
+	// foreign is set while the log is under other rules than this program's, or since a loss. The sector then
 	// gives only verdicts: its pictures would not be those that were served.
 	foreign  bool
 	founding bool // the log has not yet said which rules it began with
 
-	checkpointCutMs int64      // when the final that it resumed from was cut
-	ahead           []*applied // what settle has applied, and step has yet to return
+	checkpointCutMs int64 // when the final that it resumed from was cut
 }
 
 // applied is an entry of the log, and the cuts that it made.
 type applied struct {
 	table.Entry
-	cuts         []*region.Cut
+	cuts         []*sector.Cut
 	keptVerdicts []api.Verdict // if it is from a file
 	foreign      bool
 }
@@ -63,7 +61,7 @@ func (a *Archive) resume(ctx context.Context, seal *shelf.Seal, byMs int64, d de
 			return nil, fmt.Errorf("%w: %w", errMissing, err)
 		}
 	}
-	return &replay{entries: &entries{Archive: a, next: 1}, state: region.New(a.config.Layout, a.region), founding: true}, nil
+	return &replay{entries: &entries{Archive: a, next: 1}, state: sector.New(a.config.Layout, a.index), founding: true}, nil
 }
 
 func checkpointBy(seal *shelf.Seal, byMs int64) int {
@@ -76,7 +74,7 @@ func checkpointBy(seal *shelf.Seal, byMs int64) int {
 
 func (a *Archive) resumeIn(ctx context.Context, seal *shelf.Seal, byMs int64, d depth) (*replay, error) {
 	if seal.Rules != a.rules {
-		state := region.Restart(a.config.Layout, a.region, seal.StartMs)
+		state := sector.Restart(a.config.Layout, a.index, seal.StartMs, nil)
 		entries, err := a.entriesFor(ctx, state, d)
 		return &replay{entries: entries, state: state, foreign: true}, err
 	}
@@ -98,15 +96,15 @@ func (a *Archive) resumeFrom(ctx context.Context, checkpoint shelf.Checkpoint, d
 	if err != nil {
 		return nil, err
 	}
-	state, err := region.Resume(a.config.Layout, a.region, saved)
+	state, err := sector.Resume(a.config.Layout, a.index, saved)
 	if err != nil {
 		return nil, fmt.Errorf("the checkpoint of %d: %w", checkpoint.TimeMs, err)
 	}
 	entries, err := a.entriesFor(ctx, state, d)
-	return &replay{entries: entries, state: state, checkpointCutMs: region.CutMs(checkpoint.TimeMs, region.FinalRevision)}, err
+	return &replay{entries: entries, state: state, checkpointCutMs: sector.CutMs(checkpoint.TimeMs, sector.FinalRevision)}, err
 }
 
-func (a *Archive) entriesFor(ctx context.Context, state *region.Region, d depth) (*entries, error) {
+func (a *Archive) entriesFor(ctx context.Context, state *sector.Sector, d depth) (*entries, error) {
 	fromMs, verdictsFromMs := state.ReplayFromMs()
 	if d == forVerdicts {
 		fromMs = verdictsFromMs
@@ -124,45 +122,7 @@ func (a *Archive) resumeAfter(ctx context.Context, seal *shelf.Seal, d depth) (*
 }
 
 // step returns the next record, applied.
-func (r *replay) step(ctx context.Context) (item *applied, err error) {
-	if len(r.ahead) == 0 {
-		return r.apply(ctx)
-	}
-	item, r.ahead[0] = r.ahead[0], nil
-	r.ahead = r.ahead[1:]
-	return item, nil
-}
-
-// due is the sequence of the record that step returns next.
-func (r *replay) due() uint64 {
-	if len(r.ahead) > 0 {
-		return r.ahead[0].Sequence
-	}
-	return r.next
-}
-
-// settle reads on until a cut has a picture. For a final that is mostly a fraction of a second of the log.
-func (r *replay) settle(ctx context.Context, cut *region.Cut) error {
-	for cut.Final && !cut.Settled() {
-		item, err := r.apply(ctx)
-		if err != nil {
-			return err
-		}
-		r.ahead = append(r.ahead, item)
-	}
-	return nil
-}
-
-// awaitSettled is settle, but at the end of the log it waits for more.
-func (r *replay) awaitSettled(ctx context.Context, cut *region.Cut) error {
-	err := r.settle(ctx, cut)
-	for errors.Is(err, errEnd) && sleep.For(ctx, lookAgainAfter) {
-		err = r.settle(ctx, cut)
-	}
-	return err
-}
-
-func (r *replay) apply(ctx context.Context) (*applied, error) {
+func (r *replay) step(ctx context.Context) (*applied, error) {
 	entry, err := r.read(ctx)
 	if err != nil {
 		return nil, err
@@ -171,23 +131,19 @@ func (r *replay) apply(ctx context.Context) (*applied, error) {
 	news := entry.StampMs >= r.checkpointCutMs
 	if r.passedLoss && news {
 		r.foreign, r.founding = true, false
-		r.state.End()
 	}
 	r.passedLoss = false
-	if rules, restart := strings.CutPrefix(entry.Record.Rules, region.RestartPrefix); rules != "" && (r.founding || restart && news) {
+	if rules, restart := strings.CutPrefix(entry.Record.Rules, sector.RestartPrefix); rules != "" && (r.founding || restart && news) {
 		r.foreign, r.founding = rules != r.rules, false
-		if restart || r.foreign {
-			r.state.End()
-		}
 		if restart && !r.foreign {
-			if r.state, err = r.Restart(ctx, entry.Sequence, entry.StampMs); err != nil {
+			if r.state, err = r.Restart(ctx, entry.Sequence, entry.StampMs, entry.Record.Sites); err != nil {
 				return nil, err
 			}
 		}
 	}
 	item := &applied{Entry: entry, keptVerdicts: entry.Verdicts, foreign: r.foreign}
-	r.state.Foreign = r.foreign
-	item.Verdicts, item.cuts = r.state.Apply(entry.StampMs, entry.Record)
+	outcome := r.state.Apply(entry.StampMs, entry.Record)
+	item.Verdicts, item.cuts = outcome.Verdicts, outcome.Cuts
 	if r.foreign {
 		item.cuts = nil
 	}

@@ -9,25 +9,15 @@ import (
 	"coastpic/internal/cluster/archive/shelf"
 	"coastpic/internal/cluster/archive/table"
 	"coastpic/internal/cluster/process"
-	"coastpic/internal/region"
+	"coastpic/internal/sector"
 )
 
 const concurrentExports = 2
 
-// Reports calls each for every report logged in its home region with fromMs ≤ time ≤ toMs,
-// whatever its verdict, in the order of the log. It fails rather than leave out one that counts.
+// Reports calls each for every report logged with fromMs ≤ time ≤ toMs, whatever its verdict, in the order of the log.
+// It fails rather than leave out one that counts. Each is stamped with the log's clock, which decided its
+// fate: its record's own stamp is from when it set out, and others may have overtaken it.
 func (a *Archive) Reports(ctx context.Context, fromMs, toMs int64, each func(*api.LoggedReport) error) error {
-	return a.export(ctx, fromMs, toMs, func(entry *table.Entry) error {
-		if entry.Record.Scan == nil || entry.Record.Copy {
-			return nil
-		}
-		return eachReport(entry, each)
-	})
-}
-
-// export calls each for every scan, copy, handover and settlement with a time in the range. Each is stamped with
-// the log's clock, which decided its fate: its own stamp is from when it set out, and others may have overtaken it.
-func (a *Archive) export(ctx context.Context, fromMs, toMs int64, each func(*table.Entry) error) error {
 	done, err := a.admit(ctx, a.exporting)
 	if err != nil {
 		return err
@@ -50,7 +40,7 @@ func (a *Archive) export(ctx context.Context, fromMs, toMs int64, each func(*tab
 		}
 		if timeMs, timed := entry.Record.TimeMs(); timed && e.only.Holds(timeMs) {
 			entry.StampMs = e.clockMs
-			if err := each(&entry); err != nil {
+			if err := eachReport(&entry, each); err != nil {
 				return err
 			}
 		}
@@ -68,9 +58,9 @@ func (a *Archive) entriesOf(ctx context.Context, times shelf.Times) (*entries, e
 		return e, err
 	}
 	// What all lack has expired under a shorter retention, or was not restored.
-	if oldest.PreviousMs >= fromMs && times.MinMs <= oldest.StartMs+region.FutureMs &&
+	if oldest.PreviousMs >= fromMs && times.MinMs <= oldest.StartMs+sector.FutureMs &&
 		!a.allLack(ctx, request{Ask: askAtOrBefore, Ms: oldest.PreviousMs}) {
-		return nil, fmt.Errorf("region %s before %d: %w", a.id, oldest.StartMs, errMissing)
+		return nil, fmt.Errorf("sector %s before %d: %w", a.id, oldest.StartMs, errMissing)
 	}
 	e.next, e.stretchMs = oldest.FirstSequence, oldest.StartMs-stretchMs
 	return e, nil
@@ -94,7 +84,7 @@ func (e *entries) readWithVerdicts(ctx context.Context) (table.Entry, error) {
 
 func eachReport(entry *table.Entry, each func(*api.LoggedReport) error) error {
 	scan := entry.Record.Scan
-	logged := api.LoggedReport{Site: scan.Site, TimeMs: scan.TimeMs, LoggedMs: entry.StampMs, Copy: entry.Record.Copy}
+	logged := api.LoggedReport{Site: scan.Site, TimeMs: scan.TimeMs, LoggedMs: entry.StampMs}
 	for i := range scan.Tracks {
 		logged.Report, logged.Verdict = scan.Tracks[i], entry.Verdicts[i]
 		if err := each(&logged); err != nil {

@@ -3,24 +3,23 @@ package archive
 import (
 	"errors"
 	"os"
-	"slices"
 	"testing"
 
 	"coastpic/api"
 	"coastpic/internal/cluster/archive/shelf"
 	"coastpic/internal/coast"
-	"coastpic/internal/region"
+	"coastpic/internal/sector"
 )
 
 // restartUnder logs new rules, and begins the witness and a lone replica anew as a node would.
 func (w *world) restartUnder(layout *coast.Layout) {
-	w.log.append(w.nowMs, region.Record{Rules: region.RestartPrefix + region.Rules(layout)})
+	w.log.append(w.nowMs, sector.Record{Rules: sector.RestartPrefix + sector.Rules(layout)})
 	_, last, _ := w.log.Span("")
 	r := w.replicas[0]
 	var err error
-	w.witness, err = r.Restart(w.Context(), last, w.nowMs)
+	w.witness, err = r.Restart(w.Context(), last, w.nowMs, nil)
 	w.must(err)
-	r.state, err = r.Restart(w.Context(), last, w.nowMs)
+	r.state, err = r.Restart(w.Context(), last, w.nowMs, nil)
 	w.must(err)
 	r.next = last
 }
@@ -29,9 +28,9 @@ func TestAStretchThatClosedBeforeTheLogNamedItsRulesIsNotResumedFrom(t *testing.
 	w := newEmptyWorld(t, testLayout, 1)
 	r := w.replicas[0]
 	endMs := stretchOf(beginMs) + stretchMs
-	w.append(endMs-100, region.Record{})
-	w.append(endMs, region.Record{Rules: region.Rules(testLayout)})
-	w.append(endMs+100, region.Record{})
+	w.append(endMs-100, sector.Record{})
+	w.append(endMs, sector.Record{Rules: sector.Rules(testLayout)})
+	w.append(endMs+100, sector.Record{})
 	r.follow()
 	w.eventually("the first stretch closes", func() bool { return r.shelf.Has(stretchOf(beginMs)) })
 	r.stop()
@@ -50,8 +49,7 @@ func TestHistoryGoesOnUnderNewRules(t *testing.T) {
 	w.trim()
 	r.stop()
 	changed := testLayout.Coast
-	changed.Sites = slices.Clone(changed.Sites)
-	changed.Sites[0].MinSigmaM = 30
+	changed.Bounds.North++
 	w.layout = coast.NewLayout(changed)
 	r.start()
 	if r.next != 1 {

@@ -44,7 +44,7 @@ func (a *Archive) scrub(ctx context.Context) {
 			startMs = older
 		}
 	}
-	a.health.update(func(s *RegionStatus) { s.ScrubbedMs, s.LostMs = time.Now().UnixMilli(), lost })
+	a.health.update(func(s *SectorStatus) { s.ScrubbedMs, s.LostMs = time.Now().UnixMilli(), lost })
 }
 
 // lostForGood logs a failed repair. A stretch is lost only once every peer has been heard to lack it.

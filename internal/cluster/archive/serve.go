@@ -2,8 +2,6 @@ package archive
 
 import (
 	"bufio"
-	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"math"
@@ -13,17 +11,17 @@ import (
 
 	"coastpic/api"
 	"coastpic/internal/cluster/answer"
-	"coastpic/internal/cluster/archive/shelf"
-	"coastpic/internal/cluster/archive/table"
-	"coastpic/internal/region"
 )
 
 // A reader that takes nothing for this long loses its turn.
 const exportStallLimit = 20 * time.Second
 
-// ServeReports answers GET /v1/regions/{region}/reports from this node's replica.
+// ServeReports answers GET /v1/regions/{region}/reports from this node's replica of the region's sector.
+// A report is listed by the region in which it lies.
 func (h *History) ServeReports(w http.ResponseWriter, r *http.Request) {
-	index, _ := h.config.Layout.Slot(r.PathValue("region")) // the node has found its replica
+	layout := h.config.Layout
+	region, _ := layout.RegionIndex(r.PathValue("region")) // the node has found its replica
+	index := layout.Regions[region].Sector
 	fromMs, fromErr := timeParameter(r, "from_ms", math.MinInt64)
 	toMs, toErr := timeParameter(r, "to_ms", math.MaxInt64)
 	if err := errors.Join(fromErr, toErr); err != nil {
@@ -33,7 +31,13 @@ func (h *History) ServeReports(w http.ResponseWriter, r *http.Request) {
 	w.Header().Set("Content-Type", "application/x-ndjson")
 	client := &exportClient{ResponseWriter: w}
 	lines := bufio.NewWriterSize(client, 256<<10)
-	err := h.archives[index].writeLines(r.Context(), fromMs, toMs, r.URL.Query().Get("margins") == "true", lines)
+	err := h.archives[index].Reports(r.Context(), fromMs, toMs, func(report *api.LoggedReport) error {
+		if layout.RegionAt(index, report.Lat, report.Lon) != region {
+			return nil
+		}
+		_, err := lines.Write(append(report.AppendJSON(lines.AvailableBuffer()), '\n'))
+		return err
+	})
 	switch {
 	case err == nil:
 		_ = lines.Flush() // fails only if the client has gone
@@ -43,48 +47,6 @@ func (h *History) ServeReports(w http.ResponseWriter, r *http.Request) {
 	default:
 		answer.Errorf(w, http.StatusServiceUnavailable, "%v", err)
 	}
-}
-
-// writeLines writes an export. With margins it holds all that the region's finals are a function of, so
-// of the settlements only those that changed one. Any whose record a restore has lost come last.
-func (a *Archive) writeLines(ctx context.Context, fromMs, toMs int64, margins bool, lines *bufio.Writer) error {
-	writeReport := func(report *api.LoggedReport) error {
-		_, err := lines.Write(append(report.AppendJSON(lines.AvailableBuffer()), '\n'))
-		return err
-	}
-	if !margins {
-		return a.Reports(ctx, fromMs, toMs, writeReport)
-	}
-	var settledMs int64
-	listed := map[int64]bool{}
-	err := a.export(ctx, fromMs, toMs, func(entry *table.Entry) error {
-		if entry.Record.Scan != nil {
-			return eachReport(entry, writeReport)
-		}
-		if s := entry.Record.Settlement; s != nil {
-			stands := s.TimeMs > settledMs
-			if settledMs = max(settledMs, s.TimeMs); !stands || !s.Amends() {
-				return nil
-			}
-			listed[s.TimeMs] = true
-		}
-		return json.NewEncoder(lines).Encode(seamLine{entry.Record.Handover, entry.Record.Settlement, entry.StampMs})
-	})
-	if err != nil {
-		return err
-	}
-	return a.settledAfterTheirStretch(ctx, shelf.Times{MinMs: fromMs, MaxMs: toMs}, func(s *region.Settlement, seal *shelf.Seal) error {
-		if listed[s.TimeMs] {
-			return nil
-		}
-		return json.NewEncoder(lines).Encode(seamLine{Settlement: s, LoggedMs: seal.StartMs + stretchMs})
-	})
-}
-
-type seamLine struct {
-	Handover   *region.Handover   `json:"handover,omitempty"`
-	Settlement *region.Settlement `json:"settlement,omitempty"`
-	LoggedMs   int64              `json:"logged_ms"`
 }
 
 type exportClient struct {

@@ -21,7 +21,7 @@ type Status struct {
 	BytesPerDay int64 `json:"bytes_per_day"`
 	// FullAtMs is when the disk will fill at that rate, or 0 if history will start to expire first.
 	FullAtMs int64          `json:"full_at_ms"`
-	Regions  []RegionStatus `json:"regions"`
+	Sectors  []SectorStatus `json:"sectors"`
 }
 
 // Disk is the room on the file system that holds the history.
@@ -30,8 +30,8 @@ type Disk struct {
 	TotalBytes int64 `json:"total_bytes"`
 }
 
-// RegionStatus is the state of one region's history on one node.
-type RegionStatus struct {
+// SectorStatus is the state of one sector's history on one node.
+type SectorStatus struct {
 	ID         string  `json:"id"`
 	FromMs     int64   `json:"from_ms"`     // its oldest picture
 	ClosedMs   int64   `json:"closed_ms"`   // the end of its newest file; 0 if it has none
@@ -42,22 +42,22 @@ type RegionStatus struct {
 	LostMs     []int64 `json:"lost_ms"`     // stretches that this pass could not repair
 }
 
-// Status describes the regions of which this node has any history.
+// Status describes the sectors of which this node has any history.
 func (h *History) Status() Status {
 	status := Status{RetentionMs: h.config.Retention.Milliseconds(), BytesPerDay: h.growth.bytesPerDay()}
 	status.Disk, _ = measureDisk(h.config.Dir)
 	nowMs := time.Now().UnixMilli()
 	oldestMs := nowMs
 	for _, a := range h.archives {
-		if region := a.status(); region.FromMs > 0 {
-			status.Regions, oldestMs = append(status.Regions, region), min(oldestMs, region.FromMs)
+		if own := a.status(); own.FromMs > 0 {
+			status.Sectors, oldestMs = append(status.Sectors, own), min(oldestMs, own.FromMs)
 		}
 	}
 	status.FullAtMs = status.forecast(nowMs, oldestMs)
 	return status
 }
 
-func (a *Archive) status() RegionStatus {
+func (a *Archive) status() SectorStatus {
 	status := a.health.read()
 	status.ID, status.FromMs = a.id, cmp.Or(a.recomputableFromMs(), a.firstMs.Load())
 	status.FromMs = (status.FromMs + 999) / 1000 * 1000
@@ -92,7 +92,7 @@ func measureDisk(dir string) (Disk, error) {
 	return Disk{FreeBytes: int64(stat.Bavail * blockBytes), TotalBytes: int64(stat.Blocks * blockBytes)}, err
 }
 
-// growth is the bytes that all regions wrote for each recent stretch.
+// growth is the bytes that all sectors wrote for each recent stretch.
 type growth struct {
 	mutex sync.Mutex
 	bytes map[int64]int64
@@ -119,19 +119,19 @@ func (g *growth) bytesPerDay() int64 {
 	return sizes[len(sizes)/2] * (86_400_000 / stretchMs)
 }
 
-// health is the part of a region's status that is not on the disk.
+// health is the part of a sector's status that is not on the disk.
 type health struct {
 	mutex  sync.Mutex
-	status RegionStatus
+	status SectorStatus
 }
 
-func (h *health) update(change func(*RegionStatus)) {
+func (h *health) update(change func(*SectorStatus)) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	change(&h.status)
 }
 
-func (h *health) read() RegionStatus {
+func (h *health) read() SectorStatus {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	return h.status

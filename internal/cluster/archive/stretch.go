@@ -9,7 +9,6 @@ import (
 	"coastpic/internal/cluster/archive/shelf"
 	"coastpic/internal/cluster/archive/table"
 	"coastpic/internal/cluster/process"
-	"coastpic/internal/region"
 )
 
 // A stretch holds the records during which the log's clock was within one stretchMs. Its ends are
@@ -83,9 +82,6 @@ func (w *writer) add(ctx context.Context, item table.Entry, proofs []*proof) err
 	for _, p := range proofs {
 		w.addProof(p)
 	}
-	if s := item.Record.Settlement; s != nil {
-		w.open.noteLogged(s)
-	}
 	w.unsealed.noteVerdicts(item.Sequence, runsOf(item.Verdicts))
 	w.next++
 	return cmp.Or(w.open.table.Add(item), w.open.ledger.add(item))
@@ -97,15 +93,6 @@ func (w *writer) addProof(p *proof) {
 	}
 	w.open.checkpoints = append(w.open.checkpoints, p.checkpoints...)
 	w.unsealed.setCheckpoints(w.open.checkpoints)
-}
-
-// noteLogged takes from the digests the settlements that the stretch now has among its records.
-func (o *openStretch) noteLogged(s *region.Settlement) {
-	for i := range o.digests {
-		if o.digests[i].TimeMs <= s.TimeMs {
-			o.digests[i].Settlement = nil
-		}
-	}
 }
 
 // encodeMore comes before each step of encoding a group, and waits for a turn and a spare core.
@@ -145,7 +132,7 @@ func (w *writer) begin(ctx context.Context, clockMs int64) error {
 		return err
 	}
 	w.open = &openStretch{draft: draft, table: table.NewWriter(draft), ledger: openLedger{draft: ledgerDraft}, seal: shelf.Seal{
-		Region: w.id, Rules: w.rules, StartMs: stretchOf(clockMs), PreviousMs: w.previous.StartMs,
+		Sector: w.id, Rules: w.rules, StartMs: stretchOf(clockMs), PreviousMs: w.previous.StartMs,
 		BeginMs: clockMs, ClockMs: clockMs, FirstSequence: w.next, Times: shelf.NoTimes, HourTimes: w.previous.HourTimes,
 	}}
 	w.open.table.BeforeStep = func() { w.encodeMore(ctx) }
@@ -175,6 +162,6 @@ func (w *writer) close() error {
 
 func (w *writer) closed(seal *shelf.Seal) {
 	w.growth.add(seal.StartMs, seal.Table.Bytes+seal.SealBytes())
-	w.health.update(func(s *RegionStatus) { s.Problem = "" })
+	w.health.update(func(s *SectorStatus) { s.Problem = "" })
 	w.follow(seal)
 }

@@ -60,7 +60,7 @@ func (a *Archive) stretchesInLog(ctx context.Context, first uint64) (seals []*sh
 }
 
 func (a *Archive) majorityHolds(ctx context.Context, seal *shelf.Seal) bool {
-	replicas := a.config.Replicas(a.region)
+	replicas := a.config.Replicas(a.index)
 	holders := a.askAll(ctx, replicas, request{Ask: askHolds, Ms: seal.StartMs, Sequence: seal.LastSequence}, workTimeout)
 	if _, whole := holders[a.config.Node]; !whole {
 		_, _ = a.checkWhole(ctx, seal.StartMs) // repaired, it counts next time

@@ -7,13 +7,13 @@ import (
 	"slices"
 
 	"coastpic/internal/cluster/archive/shelf"
-	"coastpic/internal/region"
+	"coastpic/internal/sector"
 )
 
-// Verification is what Verify found in one region.
+// Verification is what Verify found in one sector.
 type Verification struct {
 	Reports  int64 // whose verdicts were given again
-	Pictures int   // recomputed and compared
+	Pictures int   // of the whole sector, recomputed and compared
 	Problems []string
 }
 
@@ -39,7 +39,7 @@ func (a *Archive) Verify(ctx context.Context, starts []int64, progress func()) (
 // Stretches lists the starts of the closed stretches that cut the pictures from one time to another.
 func (a *Archive) Stretches(fromMs, toMs int64) (starts []int64) {
 	for startMs := range a.shelf.From(stretchOf(max(fromMs, a.recomputableFromMs()))) {
-		if startMs-region.CutMs(0, region.FinalRevision) > toMs {
+		if startMs-sector.CutMs(0, sector.FinalRevision) > toMs {
 			break
 		}
 		starts = append(starts, startMs)
@@ -75,13 +75,13 @@ func (a *Archive) verifyStretch(ctx context.Context, r *replay, startMs int64, v
 	if err != nil {
 		return nil, err
 	}
-	if r == nil || r.due() != seal.FirstSequence {
+	if r == nil || r.next != seal.FirstSequence {
 		if r, err = a.resumeBefore(ctx, seal); err != nil {
 			return nil, fmt.Errorf("it cannot be recomputed: %w", err)
 		}
 	}
 	check := comparison{v: v, unseen: digests}
-	for r.due() <= seal.LastSequence {
+	for r.next <= seal.LastSequence {
 		if err := check.compareNext(ctx, r); err != nil {
 			return nil, err
 		}
@@ -121,15 +121,12 @@ func (c *comparison) compareNext(ctx context.Context, r *replay) error {
 		c.problems = append(c.problems, fmt.Errorf("record %d gets other verdicts than were given", item.Sequence))
 	}
 	for _, cut := range item.cuts {
-		if err := r.settle(ctx, cut); err != nil && !errors.Is(err, errEnd) {
-			return err
-		}
 		c.compareCut(cut)
 	}
 	return nil
 }
 
-func (c *comparison) compareCut(cut *region.Cut) {
+func (c *comparison) compareCut(cut *sector.Cut) {
 	index := findDigest(c.unseen, cut)
 	if index < 0 {
 		if cut.Final {
@@ -137,14 +134,11 @@ func (c *comparison) compareCut(cut *region.Cut) {
 		}
 		return
 	}
-	cut, served := asServed(cut, c.unseen[index]), c.unseen[index].Digest
-	if c.unseen = slices.Delete(c.unseen, index, index+1); cut.Final && !cut.Settled() {
-		return // its settlement is in a stretch that is still open
-	}
+	served := c.unseen[index].Digest
+	c.unseen = slices.Delete(c.unseen, index, index+1)
 	c.v.Pictures++
-	if picture, _ := cut.Picture(); picture.Digest != served {
-		c.problems = append(c.problems, fmt.Errorf("revision %d of %d was served as %.12s and recomputes as %.12s",
-			cut.Revision, cut.TimeMs, served, picture.Digest))
+	if digest := cut.Digest(); digest != served {
+		c.problems = append(c.problems, fmt.Errorf("revision %d of %d was served as %.12s and recomputes as %.12s", cut.Revision, cut.TimeMs, served, digest))
 	}
 }
 

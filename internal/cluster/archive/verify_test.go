@@ -8,10 +8,10 @@ import (
 	"coastpic/api"
 	"coastpic/internal/cluster/archive/shelf"
 	"coastpic/internal/cluster/archive/table"
-	"coastpic/internal/region"
+	"coastpic/internal/sector"
 )
 
-var tick region.Record
+var tick sector.Record
 
 // forge rewrites a stretch with one record changed, and with checksums to match.
 func (r *testReplica) forge(startMs int64, change func(*table.Entry)) {
@@ -68,7 +68,7 @@ func TestVerifyCatchesAPlantedChange(t *testing.T) {
 			r := w.replicas[0]
 			r.requireWhole(3)
 			p.plant(r)
-			a := Open(Config{Dir: r.dir, Layout: testLayout}).Region(0)
+			a := Open(Config{Dir: r.dir, Layout: testLayout}).Sector(0)
 			v := a.Verify(t.Context(), a.Stretches(0, endOfTime), func() {})
 			if !strings.Contains(strings.Join(v.Problems, "\n"), p.words) {
 				t.Errorf("verification gives %+v", v)
@@ -120,7 +120,7 @@ func (w *world) restore(backup string) {
 	}
 	firsts, err := FirstSequences(w.replicas[0].dir)
 	w.must(err)
-	w.log = &memoryLog{first: firsts[w.layout.Regions[0].ID]}
+	w.log = &memoryLog{first: firsts[w.layout.Sectors[0].ID]}
 	for _, r := range w.replicas {
 		r.start()
 	}

@@ -28,7 +28,7 @@ func (a *Archive) keepWriting(ctx context.Context) {
 		if ctx.Err() != nil {
 			return
 		}
-		a.health.update(func(s *RegionStatus) { s.Problem = err.Error() })
+		a.health.update(func(s *SectorStatus) { s.Problem = err.Error() })
 		a.logger.Error("history is not being written, and stays in the log meanwhile", "error", err)
 		if time.Since(began) > 2*stretchMs*time.Millisecond {
 			backoff = time.Second
@@ -84,7 +84,7 @@ func (w *writer) take(ctx context.Context, item *queued) error {
 		w.pace.Yield(ctx)
 	}
 	entry, err := w.entryOf(ctx, item)
-	// The log may have moved to another node for good, and the other regions must not wait with this one.
+	// The log may have moved to another node for good, and the other sectors must not wait with this one.
 	for ; errors.Is(err, log.ErrNotHeld); entry, err = w.entryOf(ctx, item) {
 		w.stopEncoding()
 		if w.writingMs.Store(0); !sleep.For(ctx, lookAgainAfter) || item.run != w.run.Load() {
@@ -127,7 +127,7 @@ func (w *writer) reach(ctx context.Context, sequence uint64) error {
 			break
 		}
 		if err == nil {
-			err = w.addReplayed(ctx, replay, item)
+			err = w.addReplayed(ctx, item)
 		}
 		if err != nil {
 			return fmt.Errorf("catching up with the log: %w", err)
@@ -136,18 +136,13 @@ func (w *writer) reach(ctx context.Context, sequence uint64) error {
 	return nil
 }
 
-func (w *writer) addReplayed(ctx context.Context, from *replay, item *applied) error {
+func (w *writer) addReplayed(ctx context.Context, item *applied) error {
 	defer w.stopEncoding()
 	w.writingMs.Store(item.StampMs)
 	w.pace.Yield(ctx)
 	var proofs []*proof
 	for _, cut := range item.cuts {
 		if cut.Final { // a revision 0 was not served from this replay, and would be computed only for its digest
-			w.writingMs.Store(0) // its region may be without a majority, and the others must not wait with it
-			if err := from.awaitSettled(ctx, cut); err != nil {
-				return err
-			}
-			w.writingMs.Store(item.StampMs)
 			proofs = append(proofs, w.fill(newProof(cut), cut))
 		}
 	}

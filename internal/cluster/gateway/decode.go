@@ -7,13 +7,11 @@ import (
 	"sync"
 
 	"coastpic/api"
-	"coastpic/internal/region"
 )
 
 // room is the memory for one scan's reports, from when it is decoded until it is answered.
 type room struct {
-	scan   api.Scan
-	router region.Router
+	scan api.Scan
 }
 
 var rooms = sync.Pool{New: func() any { return new(room) }}

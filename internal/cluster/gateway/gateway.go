@@ -1,4 +1,4 @@
-// Package gateway takes sites' scans, logs them in their regions, and answers with the verdicts.
+// Package gateway takes sites' scans, logs each in its home sector, and answers with the verdicts.
 // It keeps nothing that matters: any node's gateway can take any site's next scan.
 package gateway
 
@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"net/http"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -16,7 +17,7 @@ import (
 	"coastpic/api"
 	"coastpic/internal/cluster/process"
 	"coastpic/internal/coast"
-	"coastpic/internal/region"
+	"coastpic/internal/sector"
 )
 
 const (
@@ -28,29 +29,24 @@ const (
 	slowAnswer = 600 * time.Millisecond
 )
 
-// Logs is the regions' logs, as a gateway sees them.
+// Logs is the sectors' logs, as a gateway sees them.
 type Logs interface {
-	// Layout returns the newest layout that is known. After Verdicts, it has every split that the
-	// record's region knew of.
-	Layout() *coast.Layout
-	// Claim returns the parts of one scan as they must be logged, so that no identity is accepted in two regions.
-	// With an error they are unchanged, and must not be logged.
-	Claim(ctx context.Context, parts []region.Part) ([]region.Part, error)
+	// Home returns the sector that gives a site's verdicts.
+	Home(site string) (index int, known bool)
 	// NowMs is the logs' clock, which this machine's may be far from.
 	NowMs() int64
 	// Reach returns a context that has ended, or will, if this node is cut off from most others.
 	Reach() context.Context
-	// Append returns once the part is durable. After an error it may or may not be in the log.
-	Append(ctx context.Context, part region.Part) (sequence uint64, err error)
-	// Verdicts returns one verdict for each report of a logged part.
-	Verdicts(ctx context.Context, region int, sequence uint64) ([]api.Verdict, error)
+	// Judge returns one verdict for each report, once the scan is durable. After an error it may or may not be in the log.
+	Judge(ctx context.Context, home int, scan *api.Scan) ([]api.Verdict, error)
 }
 
 // Gateway answers POST /v1/scans.
 type Gateway struct {
 	logs    Logs
 	limits  Limits
-	sites   []*site // as in layout.Coast.Sites
+	bounds  coast.Bounds
+	sites   sync.Map // of *site, by id
 	queue   queue
 	storm   *storm
 	usage   process.Usage
@@ -60,13 +56,9 @@ type Gateway struct {
 }
 
 // New returns a gateway.
-func New(logs Logs, limits Limits, registry prometheus.Registerer) *Gateway {
-	layout := logs.Layout()
-	g := &Gateway{logs: logs, limits: limits.orDefaults(), storm: newStorm()}
+func New(logs Logs, bounds coast.Bounds, limits Limits, registry prometheus.Registerer) *Gateway {
+	g := &Gateway{logs: logs, bounds: bounds, limits: limits.orDefaults(), storm: newStorm()}
 	g.queue.perSite, g.queue.nowMs = g.limits.ScansAtOnce, logs.NowMs
-	for _, s := range layout.Coast.Sites {
-		g.sites = append(g.sites, &site{id: s.ID, lane: newLane(g.limits)})
-	}
 	g.metrics = newMetrics(g, registry)
 	return g
 }
@@ -76,6 +68,14 @@ type site struct {
 	*lane
 	share
 	tally
+}
+
+func (g *Gateway) site(id string) *site {
+	s, known := g.sites.Load(id)
+	if !known {
+		s, _ = g.sites.LoadOrStore(id, &site{id: id, lane: newLane(g.limits)})
+	}
+	return s.(*site)
 }
 
 // unusable is a request that is refused as a whole.
@@ -99,11 +99,12 @@ func (g *Gateway) Post(w http.ResponseWriter, r *http.Request, siteID string) {
 }
 
 func (g *Gateway) take(w http.ResponseWriter, r *http.Request, siteID string, ack *api.Acknowledgement) *unusable {
-	index, known := g.logs.Layout().SiteIndex(siteID)
+	home, known := g.logs.Home(siteID)
 	if !known {
-		return &unusable{http.StatusForbidden, fmt.Errorf("site %q is not in the coast file: ask the administrator to add it", siteID)}
+		// Its token was issued for a known site, so this node has probably yet to hear of it.
+		return &unusable{http.StatusServiceUnavailable, fmt.Errorf("this node knows no site %q: send the scan again, and if this lasts, ask the administrator", siteID)}
 	}
-	s, arrived := g.sites[index], time.Now()
+	s, arrived := g.site(siteID), time.Now()
 	defer s.leave()
 	if !s.enter() || !s.awaitTurn(r.Context()) {
 		return &unusable{http.StatusServiceUnavailable, errLaneFull}
@@ -112,7 +113,7 @@ func (g *Gateway) take(w http.ResponseWriter, r *http.Request, siteID string, ac
 	defer body.release()
 	text, refusal := body.read(w, r, g.limits.ScanBytes)
 	if s.endTurn(); refusal == nil {
-		refusal = g.takeInTurn(r.Context(), s, body, api.Skim{Data: text, Binary: isProtobuf(r.Header.Get("Content-Type"))}, ack)
+		refusal = g.takeInTurn(r.Context(), s, home, body, api.Skim{Data: text, Binary: isProtobuf(r.Header.Get("Content-Type"))}, ack)
 	}
 	if body.release(); refusal != nil {
 		s.countUnusable(refusal.Error())
@@ -126,7 +127,7 @@ func (g *Gateway) take(w http.ResponseWriter, r *http.Request, siteID string, ac
 }
 
 // takeInTurn reads and delivers a scan if the queue has room for it soon, and otherwise refuses it unread.
-func (g *Gateway) takeInTurn(ctx context.Context, s *site, body *meteredBody, skim api.Skim, ack *api.Acknowledgement) *unusable {
+func (g *Gateway) takeInTurn(ctx context.Context, s *site, home int, body *meteredBody, skim api.Skim, ack *api.Acknowledgement) *unusable {
 	began := time.Now()
 	c := &claim{share: &s.share, timeMs: skim.TimeMs(), reports: max(skim.Reports(), leastReportsPerScan, len(skim.Data)/bytesPerReport)}
 	delayMs := g.logs.NowMs() - c.timeMs
@@ -144,7 +145,7 @@ func (g *Gateway) takeInTurn(ctx context.Context, s *site, body *meteredBody, sk
 	if body.release(); refusal != nil {
 		return refusal
 	}
-	parts, err := room.router.Route(g.logs.Layout(), &room.scan, ack)
+	sound, err := sector.Screen(g.bounds, &room.scan, ack)
 	if err != nil {
 		return &unusable{http.StatusBadRequest, err}
 	}
@@ -153,8 +154,8 @@ func (g *Gateway) takeInTurn(ctx context.Context, s *site, body *meteredBody, sk
 		// The logs are working through a full queue. To give up on them would only have this logged twice.
 		limit *= 2
 	}
-	if g.deliver(parts, limit, ack); ack.Counts.Retry == 0 && time.Since(began) > slowAnswer {
-		process.FallBehind() // a scan that failed may only have met a region without a majority
+	if g.deliver(home, sound, limit, ack); ack.Counts.Retry == 0 && time.Since(began) > slowAnswer {
+		process.FallBehind() // a scan that failed may only have met a sector without a majority
 	}
 	s.count(delayMs, ack)
 	return nil
@@ -166,7 +167,7 @@ func (g *Gateway) admit(request context.Context, s *site, c *claim) error {
 	if reach.Err() != nil {
 		return context.Cause(reach)
 	}
-	if s.heldBytes.Load() > mostWaitingBytes || c.timeMs < g.logs.NowMs()-region.LateAfterMs && g.heldBytes.Load() > mostWaitingBytes {
+	if s.heldBytes.Load() > mostWaitingBytes || c.timeMs < g.logs.NowMs()-sector.LateAfterMs && g.heldBytes.Load() > mostWaitingBytes {
 		patience = 0
 	}
 	waiting, stopWaiting := context.WithTimeout(reach, patience)

@@ -20,62 +20,50 @@ import (
 
 	"coastpic/api"
 	"coastpic/internal/coast"
-	"coastpic/internal/region"
+	"coastpic/internal/sector"
 )
 
-// sound has two regions, with their seam at longitude 0.
+// sound has two sectors, with their seam at longitude 0.
 var sound = coast.NewLayout(coast.Coast{
-	Bounds: coast.Bounds{West: -1, South: 50, East: 1, North: 51}, SitesPerRegion: 1,
+	Bounds: coast.Bounds{West: -1, South: 50, East: 1, North: 51}, SitesPerSector: 1,
 	Sites: []coast.Site{{ID: "west", Kind: coast.Radar, Lat: 50.5, Lon: -0.5}, {ID: "east", Kind: coast.Radar, Lat: 50.5, Lon: 0.5}},
 })
 
 const nowMs = 1_800_000_000_000
 
-// memoryLogs applies each record to a real region at once.
+// memoryLogs applies each record to a real sector at once.
 type memoryLogs struct {
-	before func(region.Part) error // may hold up or fail an append
+	before func(*api.Scan) error // may hold up or fail an append
 	reach  context.Context
 
 	mu       sync.Mutex
-	regions  [2]*region.Region
+	sectors  [2]*sector.Sector
 	verdicts [][]api.Verdict
-	copies   int
 }
 
-func (m *memoryLogs) Append(_ context.Context, part region.Part) (uint64, error) {
+func (m *memoryLogs) Judge(_ context.Context, home int, scan *api.Scan) ([]api.Verdict, error) {
 	if m.before != nil {
-		if err := m.before(part); err != nil {
-			return 0, err
+		if err := m.before(scan); err != nil {
+			return nil, err
 		}
 	}
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	if m.regions[part.Region] == nil {
-		m.regions[part.Region] = region.New(sound, part.Region)
+	if m.sectors[home] == nil {
+		m.sectors[home] = sector.New(sound, home)
 	}
-	if part.Record.Copy {
-		m.copies += len(part.Record.Scan.Tracks)
-	}
-	verdicts, _ := m.regions[part.Region].Apply(nowMs, part.Record)
-	m.verdicts = append(m.verdicts, verdicts)
-	return uint64(len(m.verdicts)), nil
+	m.verdicts = append(m.verdicts, m.sectors[home].Apply(nowMs, sector.Record{Scan: scan}).Verdicts)
+	return m.verdicts[len(m.verdicts)-1], nil
 }
 
-func (*memoryLogs) Claim(_ context.Context, parts []region.Part) ([]region.Part, error) {
-	return parts, nil
+func (*memoryLogs) Home(site string) (int, bool) {
+	i, known := sound.SiteIndex(site)
+	return sound.SectorAt(sound.Coast.Sites[i].Lat, sound.Coast.Sites[i].Lon), known
 }
 
 func (m *memoryLogs) Reach() context.Context { return cmp.Or(m.reach, context.Background()) }
 
 func (*memoryLogs) NowMs() int64 { return time.Now().UnixMilli() }
-
-func (*memoryLogs) Layout() *coast.Layout { return sound }
-
-func (m *memoryLogs) Verdicts(_ context.Context, _ int, sequence uint64) ([]api.Verdict, error) {
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	return m.verdicts[sequence-1], nil
-}
 
 func scanOf(site string, lons ...float64) *api.Scan {
 	scan := &api.Scan{Site: site, TimeMs: nowMs}
@@ -121,7 +109,7 @@ func gzipped(text []byte) []byte {
 }
 
 func TestEveryFormOfAScanIsTheSameScan(t *testing.T) {
-	g := New(&memoryLogs{}, Limits{}, prometheus.NewRegistry())
+	g := New(&memoryLogs{}, sound.Coast.Bounds, Limits{}, prometheus.NewRegistry())
 	scan := scanOf("west", -0.5, 0.5, 7)
 	text := scan.AppendJSON(nil)
 	binary, _ := scan.AppendBinary(nil)
@@ -146,7 +134,7 @@ func TestEveryFormOfAScanIsTheSameScan(t *testing.T) {
 
 func TestUnusableScansLogNothing(t *testing.T) {
 	logs := &memoryLogs{}
-	g := New(logs, Limits{ScanBytes: 10_000}, prometheus.NewRegistry())
+	g := New(logs, sound.Coast.Bounds, Limits{ScanBytes: 10_000}, prometheus.NewRegistry())
 	for name, test := range map[string]struct {
 		body     []byte
 		encoding string
@@ -170,26 +158,21 @@ func TestUnusableScansLogNothing(t *testing.T) {
 	}
 }
 
-func TestAReportIsNotAcknowledgedUntilItsCopyIsLogged(t *testing.T) {
-	logs := &memoryLogs{before: func(part region.Part) error {
-		if part.Region == 1 {
-			return errors.New("no majority")
-		}
-		return nil
-	}}
-	g := New(logs, Limits{}, prometheus.NewRegistry())
-	body := scanOf("west", -0.5, -0.001, 0.5).AppendJSON(nil) // inland, in the margin, and beyond the seam
-	if status, ack := send(t, g, "west", body); status != http.StatusServiceUnavailable || ack.Counts != (api.Counts{Accepted: 1, Retry: 2}) {
+func TestAScanIsOneWriteAndReadsRetryIfThatFails(t *testing.T) {
+	logs := &memoryLogs{before: func(*api.Scan) error { return errors.New("no majority") }}
+	g := New(logs, sound.Coast.Bounds, Limits{}, prometheus.NewRegistry())
+	body := scanOf("west", -0.5, -0.001, 0.5).AppendJSON(nil)
+	if status, ack := send(t, g, "west", body); status != http.StatusServiceUnavailable || ack.Counts != (api.Counts{Retry: 3}) {
 		t.Fatalf("%d %+v", status, ack)
 	}
 	logs.before = nil
-	if status, ack := send(t, g, "west", body); status != http.StatusOK || ack.Counts != (api.Counts{Accepted: 1, Duplicate: 2}) || logs.copies != 1 {
-		t.Errorf("%d %+v, with %d copies", status, ack, logs.copies)
+	if status, ack := send(t, g, "west", body); status != http.StatusOK || ack.Counts != (api.Counts{Accepted: 3}) || len(logs.verdicts) != 1 {
+		t.Errorf("%d %+v, in %d records", status, ack, len(logs.verdicts))
 	}
 }
 
 func TestAHugeScanIsLoggedInOrder(t *testing.T) {
-	g := New(&memoryLogs{}, Limits{}, prometheus.NewRegistry())
+	g := New(&memoryLogs{}, sound.Coast.Bounds, Limits{}, prometheus.NewRegistry())
 	scan := crowd("west", 10_000)
 	scan.Tracks[9999].Label, scan.Tracks[9999].Lat = "0", 50.6
 	if _, ack := send(t, g, "west", scan.AppendJSON(nil)); ack.Counts != (api.Counts{Accepted: 9999, Conflict: 1}) {
@@ -208,7 +191,7 @@ func TestTheDefaultBudgetCoversAMinuteOfTheLargestSiteAtOnce(t *testing.T) {
 
 func TestASiteOverItsRateIsToldToRetry(t *testing.T) {
 	logs := &memoryLogs{}
-	g := New(logs, Limits{ReportsPerSecond: 10}, prometheus.NewRegistry())
+	g := New(logs, sound.Coast.Bounds, Limits{ReportsPerSecond: 10}, prometheus.NewRegistry())
 	body := crowd("west", 10*burstSeconds).AppendJSON(nil)
 	send(t, g, "west", body)
 	if status, ack := send(t, g, "west", body); status != http.StatusServiceUnavailable || ack.Counts != (api.Counts{Retry: 10 * burstSeconds}) || len(logs.verdicts) != 1 {
@@ -221,12 +204,12 @@ func TestASiteOverItsRateIsToldToRetry(t *testing.T) {
 
 func TestAFloodingSiteWaitsOnlyBehindItself(t *testing.T) {
 	stuck := make(chan struct{})
-	g := New(&memoryLogs{before: func(part region.Part) error {
-		if part.Record.Scan.Site == "west" {
+	g := New(&memoryLogs{before: func(scan *api.Scan) error {
+		if scan.Site == "west" {
 			<-stuck
 		}
 		return nil
-	}}, Limits{ScansAtOnce: 2, ScansWaiting: 3}, prometheus.NewRegistry())
+	}}, sound.Coast.Bounds, Limits{ScansAtOnce: 2, ScansWaiting: 3}, prometheus.NewRegistry())
 	const flood = 20
 	statuses := make(chan int, flood)
 	for range flood {

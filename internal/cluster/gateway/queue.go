@@ -7,7 +7,7 @@ import (
 	"sort"
 	"sync"
 
-	"coastpic/internal/region"
+	"coastpic/internal/sector"
 )
 
 // A node that took on all that it was offered would answer too late, be sent everything again, and
@@ -19,7 +19,7 @@ import (
 const (
 	// A second of a node's share of the coast, while another node is down.
 	mostInside = 65_536
-	// Sites whose last scan met trouble share half, so a region without a majority cannot shut the others out.
+	// Sites whose last scan met trouble share half, so a sector without a majority cannot shut the others out.
 	mostTroubled = mostInside / 2
 	// Late scans change no picture. They get just enough to be worked off while answers are quick.
 	mostLate = mostInside / 16
@@ -102,7 +102,7 @@ func (q *queue) firstAfter(timeMs int64) int {
 // keeps half of the logs however long the backlog, and a short stall loses nothing. Late scans go last.
 func (q *queue) grant() {
 	for len(q.waiting) > 0 && q.inside.all < mostInside {
-		late := q.firstAfter(q.nowMs() - region.LateAfterMs - 1)
+		late := q.firstAfter(q.nowMs() - sector.LateAfterMs - 1)
 		next := q.choose(late, len(q.waiting), q.oldest)
 		if next < 0 && q.inside.late < mostLate {
 			next = q.choose(0, late, false)

@@ -33,7 +33,8 @@ func (t *Traffic) Add(other Traffic) {
 // Traffic returns this gateway's traffic, by site, for the sites from which there has been any.
 func (g *Gateway) Traffic() map[string]Traffic {
 	all := map[string]Traffic{}
-	for _, s := range g.sites {
+	for _, entry := range g.sites.Range {
+		s := entry.(*site)
 		if t := s.snapshot(); t != (Traffic{}) {
 			all[s.id] = t
 		}

@@ -27,9 +27,8 @@ type Config struct {
 	Chart         string  `json:"chart,omitempty"` // PMTiles, which consoles draw over the land
 	Credentials   string  `json:"credentials"`     // the hashes of those that the cluster was set up with
 	Replicas      int     `json:"replicas,omitempty"`
-	RetentionDays float64 `json:"retention_days,omitempty"`                 // of history; 30 if zero
-	SplitAbove    int     `json:"split_above_reports_per_second,omitempty"` // by the number of nodes if zero; never if negative
-	MoveAbove     int     `json:"move_above_bytes_per_second,omitempty"`    // defaultMoveAbove if zero; never if negative
+	RetentionDays float64 `json:"retention_days,omitempty"`              // of history; 30 if zero
+	MoveAbove     int     `json:"move_above_bytes_per_second,omitempty"` // defaultMoveAbove if zero; never if negative
 
 	Nodes  []Member       `json:"nodes"` // every node of the cluster, this one too
 	Listen Listen         `json:"listen,omitzero"`
@@ -206,8 +205,6 @@ func IsLoopback(host string) bool { return host == "localhost" || net.ParseIP(ho
 
 // LogDir is where the node keeps its logs.
 func (c Config) LogDir() string { return filepath.Join(c.DataDir, "log") }
-
-func (c Config) splitsFile() string { return filepath.Join(c.DataDir, "splits.json") }
 
 // HistoryDir is where the node keeps its archives.
 func (c Config) HistoryDir() string { return archive.In(c.DataDir) }

@@ -46,8 +46,8 @@ func (n *node) issueCredential(w http.ResponseWriter, r *http.Request) {
 		answer.Errorf(w, http.StatusBadRequest, "%v", err)
 		return
 	}
-	if _, known := n.layout.SiteIndex(wanted.Site); wanted.Role == credential.Site && !known {
-		answer.Errorf(w, http.StatusBadRequest, "site %q is not in the coast file", wanted.Site)
+	if _, known := n.replicas.Home(wanted.Site); wanted.Role == credential.Site && !known {
+		answer.Errorf(w, http.StatusBadRequest, "site %q is unknown: add it with PUT /v1/sites/ID", wanted.Site)
 		return
 	}
 	if wanted.Expired(n.log.NowMs()) {

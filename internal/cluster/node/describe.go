@@ -18,13 +18,10 @@ type Regions struct {
 // Region is where one region lies, and where it is kept.
 type Region struct {
 	ID       string       `json:"id"`
+	Sector   string       `json:"sector"` // whose replicas and leader these are
 	Bounds   coast.Bounds `json:"bounds"`
 	Replicas []string     `json:"replicas"`
 	Leader   string       `json:"leader"` // empty during an election
-	// FromMs is the first second of a region that a split made. Until then its pictures are empty.
-	FromMs int64 `json:"from_ms,omitempty"`
-	// FirstBounds are those that a region had before it was split.
-	FirstBounds *coast.Bounds `json:"first_bounds,omitempty"`
 }
 
 // Nodes is the answer to GET /v1/nodes.
@@ -46,7 +43,7 @@ type Status struct {
 	SeenBy  string         `json:"seen_by"`
 	NowMs   int64          `json:"now_ms"`
 	Nodes   []NodeStatus   `json:"nodes"`
-	Regions []RegionStatus `json:"regions"`
+	Sectors []SectorStatus `json:"sectors"`
 }
 
 // NodeStatus is how one node is.
@@ -60,29 +57,24 @@ type NodeStatus struct { //nolint:revive // Status is the whole cluster's
 	History       archive.Status `json:"history"`
 }
 
-// RegionStatus is how one region is.
-type RegionStatus struct {
-	Region
-	Heard []replica.Status `json:"heard"` // the replicas that are running
+// SectorStatus is how one sector is.
+type SectorStatus struct {
+	ID       string           `json:"id"`
+	Replicas []string         `json:"replicas"`
+	Leader   string           `json:"leader"` // empty during an election
+	Heard    []replica.Status `json:"heard"`  // the replicas that are running
 }
 
 func (n *node) region(index int) Region {
-	layout := n.replicas.Layout().At(n.log.NowMs() - 1000) // the newest picture may be that old
-	tile := layout.Regions[index]
-	r := Region{ID: tile.ID, Bounds: tile.Bounds}
-	if origin, _ := layout.Origin(index); origin.AfterMs != 0 {
-		r.FromMs = origin.AfterMs + 1000
-	}
-	if tile.FirstBounds != tile.Bounds {
-		r.FirstBounds = &tile.FirstBounds
-	}
-	r.Replicas, r.Leader = n.replicas.Placement(index)
+	tile := n.layout.Regions[index]
+	r := Region{ID: tile.ID, Sector: n.layout.Sectors[tile.Sector].ID, Bounds: tile.Bounds}
+	r.Replicas, r.Leader = n.replicas.Placement(tile.Sector)
 	return r
 }
 
 func (n *node) regions(w http.ResponseWriter, _ *http.Request) {
 	var all Regions
-	for index := range n.replicas.Layout().Regions {
+	for index := range n.layout.Regions {
 		all.Regions = append(all.Regions, n.region(index))
 	}
 	answer.JSON(w, http.StatusOK, all)
@@ -99,7 +91,7 @@ func (n *node) nodes(w http.ResponseWriter, _ *http.Request) {
 }
 
 func (n *node) coast(w http.ResponseWriter, _ *http.Request) {
-	answer.JSON(w, http.StatusOK, n.layout.Coast)
+	answer.JSON(w, http.StatusOK, n.replicas.Coast())
 }
 
 func (n *node) serveLand(w http.ResponseWriter, _ *http.Request) {
@@ -120,12 +112,14 @@ func (n *node) status(w http.ResponseWriter, r *http.Request) {
 		}
 		status.Nodes = append(status.Nodes, s)
 	}
-	for index := range n.replicas.Layout().Regions {
+	for index := range n.layout.Sectors {
 		heard := n.replicas.Statuses(index)
 		for i := range heard {
 			heard[i].Digests = nil
 		}
-		status.Regions = append(status.Regions, RegionStatus{n.region(index), heard})
+		s := SectorStatus{ID: n.layout.Sectors[index].ID, Heard: heard}
+		s.Replicas, s.Leader = n.replicas.Placement(index)
+		status.Sectors = append(status.Sectors, s)
 	}
 	answer.JSON(w, http.StatusOK, status)
 }

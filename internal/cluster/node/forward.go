@@ -21,16 +21,17 @@ const forwardedHeader = "Coastpic-Forwarded-By"
 
 const barrierWithin = 3 * time.Second
 
-// atReplica runs a handler on a node with a current replica of the request's {region}: this one if it
+// atReplica runs a handler on a node with a current replica of the sector of the request's {region}: this one if it
 // can. The client's own token goes along, so the other node checks it again.
 func (n *node) atReplica(next http.HandlerFunc) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
 		id := r.PathValue("region")
-		index, known := n.replicas.Layout().RegionIndex(id)
+		region, known := n.layout.RegionIndex(id)
 		if !known {
 			answer.Errorf(w, http.StatusNotFound, "there is no region %.40q: GET /v1/regions lists them", id)
 			return
 		}
+		index := n.layout.Regions[region].Sector
 		if n.replicas.Current(index) {
 			n.afterBarrier(w, r, index, next)
 			return
@@ -66,7 +67,7 @@ func (n *node) afterBarrier(w http.ResponseWriter, r *http.Request, index int, n
 	next(w, r)
 }
 
-// currentPeer draws another node with a current replica of a region, or returns nil.
+// currentPeer draws another node with a current replica of a sector, or returns nil.
 func (n *node) currentPeer(index int) *url.URL {
 	statuses, addresses := n.replicas.Statuses(index), n.addresses()
 	for _, i := range rand.Perm(len(statuses)) {

@@ -13,7 +13,7 @@ import (
 	"coastpic/internal/cluster/replica"
 )
 
-// Progress is one line of the answer to a request that moves regions. The last is Done, or has an Error.
+// Progress is one line of the answer to a request that moves sectors. The last is Done, or has an Error.
 type Progress struct {
 	Message string `json:"message,omitempty"`
 	Error   string `json:"error,omitempty"`
@@ -21,7 +21,7 @@ type Progress struct {
 }
 
 func (n *node) rebalance(w http.ResponseWriter, r *http.Request) {
-	n.moveRegions(w, r, func(m log.Mover) error { return m.Rebalance(r.Context()) })
+	n.moveSectors(w, r, func(m log.Mover) error { return m.Rebalance(r.Context()) })
 }
 
 func (n *node) drain(w http.ResponseWriter, r *http.Request) {
@@ -30,7 +30,7 @@ func (n *node) drain(w http.ResponseWriter, r *http.Request) {
 		answer.Errorf(w, http.StatusServiceUnavailable, "node %s cannot drain itself: ask another", name)
 		return
 	}
-	n.moveRegions(w, r, func(m log.Mover) error { return m.Drain(r.Context(), name) })
+	n.moveSectors(w, r, func(m log.Mover) error { return m.Drain(r.Context(), name) })
 }
 
 // defaultMoveAbove is in bytes logged a second: some 50,000 reports. A node with less is not worth relieving.
@@ -44,8 +44,8 @@ func (n *node) relieve(ctx context.Context) error {
 	return nil
 }
 
-// moveRegions streams its progress, and begins no more moves once the administrator has gone.
-func (n *node) moveRegions(w http.ResponseWriter, r *http.Request, move func(log.Mover) error) {
+// moveSectors streams its progress, and begins no more moves once the administrator has gone.
+func (n *node) moveSectors(w http.ResponseWriter, r *http.Request, move func(log.Mover) error) {
 	if n.config.own().Log == "" || n.log.Ready() != nil {
 		answer.Errorf(w, http.StatusServiceUnavailable, "node %s holds no logs or is not ready: ask another", n.config.Name)
 		return
@@ -56,7 +56,7 @@ func (n *node) moveRegions(w http.ResponseWriter, r *http.Request, move func(log
 		_ = http.NewResponseController(w).Flush()
 	}
 	say := func(message string) {
-		n.logger.Info("moving regions", "progress", message, "by", r.RemoteAddr)
+		n.logger.Info("moving sectors", "progress", message, "by", r.RemoteAddr)
 		tell(Progress{Message: message})
 	}
 	say("node " + n.config.Name + " directs the moves")
@@ -67,19 +67,19 @@ func (n *node) moveRegions(w http.ResponseWriter, r *http.Request, move func(log
 	tell(Progress{Done: true})
 }
 
-// whole returns nil if each of these nodes shows a region's pictures and has its history.
-func (n *node) whole(ctx context.Context, region string, nodes []string) error {
-	index, known := n.layout.Slot(region)
+// whole returns nil if each of these nodes shows a sector's pictures and has its history.
+func (n *node) whole(ctx context.Context, id string, nodes []string) error {
+	index, known := n.layout.SectorIndex(id)
 	if !known { // the credentials are all in their log
 		return nil
 	}
 	statuses := n.replicas.Statuses(index)
 	for _, name := range nodes {
 		if !slices.ContainsFunc(statuses, func(s replica.Status) bool { return s.Node == name && s.Phase == replica.Current }) {
-			return fmt.Errorf("%s's replica of %s is not current", name, region)
+			return fmt.Errorf("%s's replica of %s is not current", name, id)
 		}
 	}
-	return n.history.Region(index).CopiedTo(ctx, nodes)
+	return n.history.Sector(index).CopiedTo(ctx, nodes)
 }
 
 // addresses lists the cluster's nodes as they are now, which the configuration may not.

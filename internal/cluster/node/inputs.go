@@ -14,7 +14,7 @@ import (
 
 // inputs is the content of the files that a configuration names.
 type inputs struct {
-	layout      *coast.Layout // before any split: the replicas know the newest
+	layout      *coast.Layout
 	land        []byte
 	credentials []credential.Credential
 	authority   []byte // PEM

@@ -21,7 +21,7 @@ import (
 	"coastpic/internal/cluster/log"
 	"coastpic/internal/cluster/replica"
 	"coastpic/internal/cluster/watch"
-	"coastpic/internal/region"
+	"coastpic/internal/sector"
 )
 
 type node struct {
@@ -58,7 +58,6 @@ func Run(ctx context.Context, config Config, logger *slog.Logger) error {
 	if logConfig.FirstSequence, err = archive.FirstSequences(config.HistoryDir()); err != nil {
 		return fmt.Errorf("reading the history: %w", err)
 	}
-	n.nameLogs(&logConfig)
 	if n.log, err = log.Open(logConfig); err != nil {
 		return fmt.Errorf("opening the logs: %w", err)
 	}
@@ -70,8 +69,12 @@ func (n *node) logConfig(ctx context.Context) log.Config {
 		Name: n.config.Name, Dir: n.config.LogDir(), Replicas: n.config.Replicas,
 		Listen:      log.Peer{BusAddress: n.config.Listen.Bus, LogAddress: n.config.Listen.Log},
 		Certificate: n.mutualTLS.Certificates[0], Authority: n.mutualTLS.RootCAs,
-		Tick: region.Record{}.Append(nil), StartAgain: func(why string) { n.startAgain(ctx, why) }, WallClock: wallClock(), Logger: n.logger,
+		Tick: sector.Record{}.Append(nil), StartAgain: func(why string) { n.startAgain(ctx, why) }, WallClock: wallClock(), Logger: n.logger,
 	}
+	for _, s := range n.layout.Sectors {
+		c.Regions = append(c.Regions, s.ID)
+	}
+	c.Regions = append(c.Regions, credential.LogName)
 	for _, m := range n.config.Nodes {
 		c.Peers = append(c.Peers, log.Peer{Name: m.Name, URL: m.URL, BusAddress: m.Bus, LogAddress: m.Log})
 	}
@@ -88,7 +91,7 @@ func (n *node) serve(ctx context.Context, listener net.Listener) error {
 		return fmt.Errorf("opening the history: %w", err)
 	}
 	defer stopHistory()
-	n.logger.Info("node started", "url", n.config.url().String(), "regions", len(n.replicas.Layout().Regions), "rules", region.Rules(n.layout))
+	n.logger.Info("node started", "url", n.config.url().String(), "sectors", len(n.layout.Sectors), "rules", sector.Rules(n.layout))
 
 	// The replicas outlive the server, so that scans under way still get their verdicts.
 	parts, stopParts := context.WithCancel(context.Background())
@@ -110,19 +113,19 @@ func (n *node) assemble() (err error) {
 	n.history = archive.Open(n.historyConfig())
 	n.registry.MustRegister(n.history.Metrics(), n.expiryGauge(), n.ledger.Expiries())
 	n.replicas = replica.NewSet(replica.Config{
-		Node: n.config.Name, Log: n.log, Show: show{n}, Metrics: n.registry, Logger: n.logger,
-		FirstLayout: n.layout, SplitsFile: n.config.splitsFile(), SplitAbove: n.config.SplitAbove,
-		Memory: func(index int) replica.Memory { return n.history.Region(index) },
+		Node: n.config.Name, Layout: n.layout, Log: n.log, Show: show{n}, Metrics: n.registry, Logger: n.logger,
+		Memory: func(index int) replica.Memory { return n.history.Sector(index) },
 	})
 	n.registry.MustRegister(n.suspectGauges())
-	n.gateway = gateway.New(n.replicas, n.config.Limits.Site, n.registry)
+	n.gateway = gateway.New(n.replicas, n.layout.Coast.Bounds, n.config.Limits.Site, n.registry)
 	n.census = &census{bus: n.log.Conn(), own: n.censusReturn, reachable: n.reachable}
 	if _, err := n.log.Conn().Subscribe(censusSubject, n.census.answer); err != nil {
 		return fmt.Errorf("listening to the other nodes: %w", err)
 	}
 	n.hub, err = watch.New(watch.Config{
-		Layout: n.replicas.Layout, Node: n.config.Name, Peers: n.log.Conn(), Replicas: n.replicasOf, Drawer: n.replicas.Drawer,
-		Reach: n.replicas.Reach, History: n.pastCut, Metrics: n.registry,
+		Layout: n.layout, Node: n.config.Name, Peers: n.log.Conn(),
+		Replicas: func(region int) []string { return n.replicasOf(n.layout.Regions[region].Sector) },
+		Reach:    n.replicas.Reach, History: n.pastCut, Metrics: n.registry,
 	})
 	return err
 }
@@ -132,35 +135,24 @@ func (n *node) replicasOf(index int) []string {
 	return replicas
 }
 
-// show hands the replicas' cuts to the hub.
+// show hands the replicas' cuts to the hub, region by region.
 type show struct{ *node }
 
-func (s show) Publish(index int, cut *region.Cut) {
-	shown := watchable(cut)
-	shown.Standby = cut.Revision == 0 && !s.replicas.Draws(index)
-	if cut.Final {
-		shown.Settle = func(ctx context.Context) error { return awaitSettled(ctx, cut.Fate) }
+func (s show) Publish(cut *sector.Cut) {
+	for _, tile := range cut.Tiles {
+		s.hub.Publish(tile.Region, watchable(cut, tile))
 	}
-	s.hub.Publish(index, shown)
 }
 
-func awaitSettled(ctx context.Context, fate *region.Fate) error {
-	select {
-	case <-fate.Decided():
-	case <-ctx.Done():
-		return ctx.Err()
+func (s show) SetCurrent(index int, current bool) {
+	for _, region := range s.layout.Sectors[index].Regions {
+		s.hub.SetCurrent(region, current)
 	}
-	if fate.Abandoned() {
-		return watch.ErrNotKept
-	}
-	return nil
 }
 
-func (s show) SetCurrent(index int, current bool) { s.hub.SetCurrent(index, current) }
-
-func watchable(cut *region.Cut) watch.Cut {
+func watchable(cut *sector.Cut, tile *sector.Tile) watch.Cut {
 	return watch.Cut{
 		TimeMs: cut.TimeMs, Version: cut.Version, Revision: cut.Revision, Final: cut.Final,
-		Picture: cut.Picture, Tracks: cut.Tracks, Report: cut.Report,
+		Picture: tile.Picture, Tracks: tile.Tracks, Report: cut.Report,
 	}
 }

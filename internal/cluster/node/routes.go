@@ -35,9 +35,9 @@ func (n *node) routes() map[string]http.HandlerFunc {
 		"POST /v1/credentials":        g.admin(n.issueCredential),
 		"DELETE /v1/credentials/{id}": g.admin(n.revokeCredential),
 
-		"POST /v1/regions/{region}/split": g.admin(n.atReplica(n.split)),
-		"POST /v1/rebalance":              g.admin(n.rebalance),
-		"POST /v1/nodes/{node}/drain":     g.admin(n.drain),
+		"PUT /v1/sites/{id}":          g.admin(n.putSite),
+		"POST /v1/rebalance":          g.admin(n.rebalance),
+		"POST /v1/nodes/{node}/drain": g.admin(n.drain),
 
 		"GET /debug/pprof/{profile}": g.admin(profile),
 

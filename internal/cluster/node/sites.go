@@ -31,7 +31,7 @@ type Site struct {
 }
 
 func (n *node) sites(w http.ResponseWriter, r *http.Request) {
-	answer.JSON(w, http.StatusOK, describeSites(n.layout.Coast, n.census.take(r.Context()), n.log.NowMs()))
+	answer.JSON(w, http.StatusOK, describeSites(n.replicas.Coast(), n.census.take(r.Context()), n.log.NowMs()))
 }
 
 func describeSites(c coast.Coast, returns []censusReturn, nowMs int64) Sites {

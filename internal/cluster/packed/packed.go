@@ -2,7 +2,7 @@
 //
 // On its way to three disks a record is copied a dozen times, encrypted, hashed and cached, so its size
 // is much of a node's work and memory. Scans are therefore packed to about 40% of their Protocol
-// Buffers form, without losing a bit. Other records are few, and are as the region writes them.
+// Buffers form, without losing a bit. Other records are few, and are as the sector writes them.
 package packed
 
 import (
@@ -11,33 +11,28 @@ import (
 	"slices"
 
 	"coastpic/api"
-	"coastpic/internal/region"
+	"coastpic/internal/sector"
 )
 
-// A record's first byte is its kind. These two are beside the region's own.
+// A record's first byte is its kind. This one is beside the sector's own.
 const (
 	scanRecord = 'S'
-	copyRecord = 'C'
 
 	usualReportBytes, usualReportLetters = 72, 8
 )
 
 var errDamaged = errors.New("the packed scan is damaged")
 
-// Append appends a record's bytes in the log. A scan must have come through region.Route.
+// Append appends a record's bytes in the log. A scan must have come through sector.Screen.
 //
 // A scan is the letters of all its strings, so that they can be read back as one, and then its fields.
-func Append(b []byte, record region.Record) []byte {
+func Append(b []byte, record sector.Record) []byte {
 	scan := record.Scan
 	if scan == nil {
 		return record.Append(b)
 	}
-	kind := byte(scanRecord)
-	if record.Copy {
-		kind = copyRecord
-	}
 	letters, described := lettersOf(scan)
-	b = append(slices.Grow(b, len(letters)+usualReportBytes*len(scan.Tracks)), kind)
+	b = append(slices.Grow(b, len(letters)+usualReportBytes*len(scan.Tracks)), scanRecord)
 	b = append(appendUnsigned(b, len(letters)), letters...)
 	b = binary.AppendVarint(appendUnsigned(b, len(scan.Site)), scan.TimeMs)
 	b = appendUnsigned(b, len(scan.Tracks), described)
@@ -67,9 +62,9 @@ func appendUnsigned[T int | uint32](b []byte, values ...T) []byte {
 }
 
 // Decode reads what Append wrote. The record does not refer to b, but its strings share their memory.
-func Decode(b []byte) (region.Record, error) {
-	if len(b) == 0 || b[0] != scanRecord && b[0] != copyRecord {
-		return region.DecodeRecord(b)
+func Decode(b []byte) (sector.Record, error) {
+	if len(b) == 0 || b[0] != scanRecord {
+		return sector.DecodeRecord(b)
 	}
 	r := reader{record: b[1:]}
 	letters := r.count()
@@ -80,7 +75,7 @@ func Decode(b []byte) (region.Record, error) {
 		particulars = r.report(&scan.Tracks[i], scan.TimeMs, particulars)
 	}
 	if r.failed || len(r.rest())+len(r.letters) > 0 {
-		return region.Record{}, errDamaged
+		return sector.Record{}, errDamaged
 	}
-	return region.Record{Scan: scan, Copy: b[0] == copyRecord}, nil
+	return sector.Record{Scan: scan}, nil
 }

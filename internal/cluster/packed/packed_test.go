@@ -9,7 +9,7 @@ import (
 	"pgregory.net/rapid"
 
 	"coastpic/api"
-	"coastpic/internal/region"
+	"coastpic/internal/sector"
 	"coastpic/internal/trial/scenario"
 	"coastpic/internal/trial/simulate"
 )
@@ -36,14 +36,14 @@ var anyReport = rapid.Custom(func(t *rapid.T) api.Report {
 	}
 })
 
-func anyScan(t *rapid.T) region.Record {
-	return region.Record{Copy: rapid.Bool().Draw(t, "copy"), Scan: &api.Scan{
+func anyScan(t *rapid.T) sector.Record {
+	return sector.Record{Scan: &api.Scan{
 		Site: rapid.String().Draw(t, "site"), TimeMs: rapid.Int64().Draw(t, "time"), Tracks: rapid.SliceOfN(anyReport, 0, 6).Draw(t, "reports"),
 	}}
 }
 
-// requireRoundTrip compares by the region's own form, which holds every bit.
-func requireRoundTrip(t rapid.TB, record region.Record) {
+// requireRoundTrip compares by the sector's own form, which holds every bit.
+func requireRoundTrip(t rapid.TB, record sector.Record) {
 	t.Helper()
 	got, err := Decode(Append(nil, record))
 	if err != nil || !bytes.Equal(got.Append(nil), record.Append(nil)) {
@@ -65,7 +65,7 @@ func TestAScanFromTheFirstVersionIsRead(t *testing.T) {
 }
 
 func TestOtherRecordsComeBack(t *testing.T) {
-	for _, record := range []region.Record{{}, {Rules: "these"}, {Handover: &region.Handover{TimeMs: 1000}}} {
+	for _, record := range []sector.Record{{}, {Rules: "these"}, {Act: &api.Act{ID: "1", EffectMs: 1000}}} {
 		requireRoundTrip(t, record)
 	}
 }
@@ -92,11 +92,11 @@ func FuzzAnyNumberComesBack(f *testing.F) {
 }
 
 func FuzzNoBytesMakeDecodePanic(f *testing.F) {
-	f.Add(Append(nil, region.Record{Scan: &api.Scan{Site: "a", Tracks: []api.Report{{Label: "1", Particulars: &api.Particulars{Name: "N"}}}}}))
+	f.Add(Append(nil, sector.Record{Scan: &api.Scan{Site: "a", Tracks: []api.Report{{Label: "1", Particulars: &api.Particulars{Name: "N"}}}}}))
 	f.Fuzz(func(_ *testing.T, b []byte) { _, _ = Decode(b) })
 }
 
-func oneSecondOf(t testing.TB, name string) (records []region.Record, reports int) {
+func oneSecondOf(t testing.TB, name string) (records []sector.Record, reports int) {
 	s, err := scenario.Load(name)
 	if err != nil {
 		t.Fatal(err)
@@ -108,7 +108,7 @@ func oneSecondOf(t testing.TB, name string) (records []region.Record, reports in
 	for reports == 0 {
 		step, _ := simulator.Next()
 		for _, arrival := range step.Arrivals {
-			records, reports = append(records, region.Record{Scan: &arrival.Scan}), reports+len(arrival.Scan.Tracks)
+			records, reports = append(records, sector.Record{Scan: &arrival.Scan}), reports+len(arrival.Scan.Tracks)
 		}
 	}
 	return records, reports
@@ -130,9 +130,9 @@ func TestUsualReportsTakeUnderHalfTheRoom(t *testing.T) {
 func BenchmarkThreeReplicas(b *testing.B) {
 	for _, name := range []string{"strait", "strait+exact"} {
 		records, reports := oneSecondOf(b, name)
-		for form, write := range map[string]func(region.Record) []byte{
-			"packed":   func(r region.Record) []byte { return Append(nil, r) },
-			"protobuf": func(r region.Record) []byte { return r.Append(nil) },
+		for form, write := range map[string]func(sector.Record) []byte{
+			"packed":   func(r sector.Record) []byte { return Append(nil, r) },
+			"protobuf": func(r sector.Record) []byte { return r.Append(nil) },
 		} {
 			b.Run(name+"/"+form, func(b *testing.B) {
 				size := 0

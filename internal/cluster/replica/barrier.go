@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"coastpic/internal/cluster/log"
-	"coastpic/internal/region"
+	"coastpic/internal/sector"
 	"coastpic/internal/sleep"
 )
 
@@ -17,12 +17,19 @@ func (s *Set) CatchUp(ctx context.Context, index int) error {
 		return log.ErrNotHeld
 	}
 	r.barrier.Lock()
-	sequence, err := s.Append(ctx, region.Part{Region: index})
+	sequence, err := s.Append(ctx, index, sector.Record{})
 	r.barrier.Unlock()
-	for err == nil && r.applied.Load() < sequence {
+	if err != nil {
+		return err
+	}
+	return r.awaitApplied(ctx, sequence)
+}
+
+func (r *replica) awaitApplied(ctx context.Context, sequence uint64) error {
+	for r.applied.Load() < sequence {
 		if !sleep.For(ctx, time.Millisecond) {
-			err = ctx.Err()
+			return ctx.Err()
 		}
 	}
-	return err
+	return nil
 }

@@ -2,38 +2,11 @@ package replica
 
 import (
 	"context"
-	"slices"
-	"sync"
 	"time"
 
 	"coastpic/internal/cluster/process"
-	"coastpic/internal/region"
-	"coastpic/internal/tracking/parallel"
+	"coastpic/internal/sector"
 )
-
-// workers bounds what a node computes at once. Finals get only half of the cores, so that revision 0,
-// for which consoles are waiting, never queues behind them. So do recoveries: a node that has just
-// returned also votes, and must not be too busy to.
-type workers struct{ firsts, finals, recoveries pool }
-
-func newWorkers() workers {
-	cores := parallel.Cores
-	return workers{firsts: make(pool, cores), finals: make(pool, (cores+1)/2), recoveries: make(pool, (cores+1)/2)}
-}
-
-type pool chan struct{}
-
-// take waits for a worker, and reports whether one was free before ctx ended.
-func (p pool) take(ctx context.Context) bool {
-	select {
-	case p <- struct{}{}:
-		return true
-	case <-ctx.Done():
-		return false
-	}
-}
-
-func (p pool) release() { <-p }
 
 // lateAfterMs is when a record that is not yet applied, or a final that is not yet computed, puts the
 // node behind. The next revision 0 is cut 600 ms after a final, and rests on it.
@@ -46,73 +19,35 @@ func (r *replica) mindDelay(dueMs int64) {
 	}
 }
 
-// costs holds how long the last finals took, the newest first. It belongs to the goroutine that computes them.
-type costs [9]time.Duration
-
-// add returns the median, which is 0 until most are known.
-func (c *costs) add(took time.Duration) time.Duration {
-	copy(c[1:], c[:])
-	c[0] = took
-	return slices.Sorted(slices.Values(c[:]))[len(c)/2]
-}
-
-// compute computes a cut's picture once a worker is free, and reports whether that was before ctx ended.
-func (r *replica) compute(ctx context.Context, p pool, cut *region.Cut, kind string) bool {
-	if !p.take(ctx) {
-		return false
-	}
-	defer p.release()
-	began := time.Now()
-	if cut.Final {
-		r.proposals.add(cut) // the neighbours need not wait for its binary form
-	}
-	cut.Proposed()
-	took := time.Since(began)
-	r.metrics.fusion.WithLabelValues(r.id, kind).Add(took.Seconds())
-	if cut.Final && r.current() {
-		r.Log.SetCost(r.id, r.costs.add(took))
-	}
-	return true
-}
-
-func (r *replica) computeFirsts(ctx context.Context, cuts <-chan *region.Cut) {
-	for {
+// computeEach takes the cuts of one memory in order, since each step is the base of the next.
+func computeEach(ctx context.Context, cuts <-chan *sector.Cut, compute func(*sector.Cut)) {
+	for ctx.Err() == nil {
 		select {
 		case cut := <-cuts:
-			if r.compute(ctx, r.workers.firsts, cut, "first") {
-				r.observeDelay(cut, "first")
-				r.memory.Computed(cut)
-			}
+			compute(cut)
 		case <-ctx.Done():
-			return
 		}
 	}
 }
 
-// computeFinals computes finals in turn, as each is the base of the next. It never waits for one to be
-// settled: revision 0 rests on them, and the record that settles it may lie behind many more.
-func (r *replica) computeFinals(ctx context.Context, finals <-chan *region.Cut) {
-	var settling sync.WaitGroup
-	defer settling.Wait()
-	standing, previous := make(chan *region.Fate, 1), make(chan struct{})
-	settling.Go(func() { r.logStanding(ctx, standing) })
-	close(previous)
-	for {
-		select {
-		case cut := <-finals:
-			r.owedMs.Store(region.CutMs(cut.TimeMs, cut.Revision))
-			computed := r.compute(ctx, r.workers.finals, cut, "final")
-			if r.owedMs.Store(0); !computed {
-				return
-			}
-			r.finalMs.Store(cut.TimeMs)
-			r.finals[r.index].Store(cut)
-			r.handOver(ctx, cut)
-			before, done := previous, make(chan struct{})
-			previous = done
-			settling.Go(func() { defer close(done); r.settle(ctx, cut, before, standing) })
-		case <-ctx.Done():
-			return
-		}
+// computeFirst runs a live step. Its pictures are encoded too, for history's digest, unless they are too old to be shown.
+func (r *replica) computeFirst(cut *sector.Cut) {
+	began := time.Now()
+	cut.Prepare()
+	r.observe(cut, "first", time.Since(began))
+	if r.Log.NowMs()-cut.TimeMs < staleAfterMs {
+		r.memory.Computed(cut)
 	}
+}
+
+func (r *replica) computeFinal(cut *sector.Cut) {
+	began := time.Now()
+	r.owedMs.Store(sector.CutMs(cut.TimeMs, cut.Revision))
+	r.digests.add(Digest{TimeMs: cut.TimeMs, Digest: cut.Digest()})
+	r.owedMs.Store(0)
+	r.finalMs.Store(cut.TimeMs)
+	r.final.Store(cut)
+	r.observe(cut, "final", time.Since(began))
+	r.observeTracks(cut)
+	r.memory.Computed(cut)
 }

@@ -7,27 +7,27 @@ import (
 
 	"coastpic/internal/cluster/log"
 	"coastpic/internal/cluster/packed"
-	"coastpic/internal/region"
+	"coastpic/internal/sector"
 	"coastpic/internal/sleep"
 )
 
-// finalsQueued bounds the seconds that wait for fusion. Only when fusion is this far behind does
-// admission wait for it, and then gateways get their verdicts from the other replicas. Each pins a second of reports.
-const finalsQueued = 15
+// stepsQueued bounds the seconds that wait for each memory, since each pins its reports. Only a replica whose fusion
+// is this far behind stops reading its log, and then gateways get their verdicts from the other replicas.
+const stepsQueued = 15
 
 // follower is the state of the one goroutine that reads a replica's log.
 type follower struct {
 	*replica
-	state *region.Region // nil while the log is under other rules
-	next  uint64
+	state   *sector.Sector // nil while the log is under other rules
+	next    uint64
+	edition int64 // of its sites, as last told
 
-	firsts chan *region.Cut // the newest revision 0 that is not yet computed
-	finals chan *region.Cut
+	firsts, finals chan *sector.Cut // that are not yet computed
 }
 
-func newFollower(r *replica, state *region.Region, next uint64) *follower {
+func newFollower(r *replica, state *sector.Sector, next uint64) *follower {
 	r.clockMs.Store(0)
-	return &follower{replica: r, state: state, next: next, firsts: make(chan *region.Cut, 1), finals: make(chan *region.Cut, finalsQueued)}
+	return &follower{replica: r, state: state, next: next, firsts: make(chan *sector.Cut, stepsQueued), finals: make(chan *sector.Cut, stepsQueued)}
 }
 
 // follow applies records until that fails or ctx ends.
@@ -49,25 +49,22 @@ func (f *follower) apply(ctx context.Context, entry log.Entry) error {
 		return fmt.Errorf("record %d cannot be read: %w", entry.Sequence, err)
 	}
 	if record.Rules != "" {
-		if err := f.obey(ctx, entry, record.Rules); err != nil {
+		if err := f.obey(ctx, entry, record); err != nil {
 			return err
 		}
 	}
 	f.next = entry.Sequence + 1
 	defer f.applied.Store(entry.Sequence)
-	if f.region.Store(f.state); f.state == nil {
+	if f.state == nil {
 		f.clockMs.Store(max(f.clockMs.Load(), entry.StampMs))
 		return nil
 	}
-	verdicts, cuts := f.state.Apply(entry.StampMs, record)
+	outcome := f.state.Apply(entry.StampMs, record)
 	f.clockMs.Store(f.state.ClockMs())
-	f.accepted.Store(f.state.Accepted())
-	splits := f.state.Splits()
-	f.learn(splits) // before the verdicts, whose reader relies on it
-	f.epoch.Store(int64(splits.Epoch()))
-	f.verdicts.add(entry.Sequence, verdicts)
-	f.memory.Add(entry.Sequence, entry.StampMs, record, verdicts, cuts)
-	for _, cut := range cuts {
+	f.noteSites(f.state.Sites()) // before the answer, whose reader relies on it
+	f.answers.add(entry.Sequence, encodeAnswer(outcome))
+	f.memory.Add(entry.Sequence, entry.StampMs, record, outcome)
+	for _, cut := range outcome.Cuts {
 		if err := f.schedule(ctx, cut); err != nil {
 			return err
 		}
@@ -75,21 +72,20 @@ func (f *follower) apply(ctx context.Context, entry log.Entry) error {
 	return nil
 }
 
-// schedule offers a cut to readers, and queues it if this node computes it unasked.
-func (f *follower) schedule(ctx context.Context, cut *region.Cut) error {
-	f.Show.Publish(f.index, cut)
-	if cut.Final {
-		select {
-		case f.finals <- cut:
-		case <-ctx.Done():
-			return context.Cause(ctx)
-		}
-	} else if cut.Revision == 0 && f.Draws(f.index) && f.Log.NowMs()-cut.TimeMs < staleAfterMs {
-		select {
-		case <-f.firsts: // nobody wants it now that there is a newer one
-		default:
-		}
-		f.firsts <- cut
+// schedule offers a cut to readers, and queues it if every replica computes it unasked.
+func (f *follower) schedule(ctx context.Context, cut *sector.Cut) error {
+	f.Show.Publish(cut)
+	if !cut.Eager() {
+		return nil
 	}
-	return nil
+	queue := f.firsts
+	if cut.Final {
+		queue = f.finals
+	}
+	select {
+	case queue <- cut:
+		return nil
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	}
 }

@@ -1,5 +1,5 @@
-// Package replica runs the regions whose logs a node holds. A replica feeds its log to the pure
-// region, and adds what that leaves out: a clock, workers, and the other replicas.
+// Package replica runs the sectors whose logs a node holds. A replica feeds its log to the pure
+// sector, and adds what that leaves out: a clock, goroutines, and the other replicas.
 //
 // Admission and fusion run apart. The goroutine that follows the log only admits reports, which is
 // cheap, so an acknowledgement never waits for a picture.
@@ -14,25 +14,24 @@ import (
 	"sync/atomic"
 	"time"
 
-	"coastpic/api"
 	"coastpic/internal/cluster/log"
 	"coastpic/internal/cluster/packed"
 	"coastpic/internal/coast"
-	"coastpic/internal/region"
+	"coastpic/internal/sector"
 	"coastpic/internal/sleep"
 )
 
 // Memory is what outlasts one run of a replica: its checkpoints and history.
 type Memory interface {
-	// Recover returns a region that is ready for the log's record next. With nothing to recover
-	// from, that is a new region and 1.
-	Recover(ctx context.Context) (state *region.Region, next uint64, err error)
-	// Restart returns a region that begins anew at a record, and is ready for it.
-	Restart(ctx context.Context, sequence uint64, stampMs int64) (*region.Region, error)
+	// Recover returns a sector that is ready for the log's record next. With nothing to recover
+	// from, that is a new sector and 1.
+	Recover(ctx context.Context) (state *sector.Sector, next uint64, err error)
+	// Restart returns a sector that begins anew at a record, and is ready for it.
+	Restart(ctx context.Context, sequence uint64, stampMs int64, sites []coast.Site) (*sector.Sector, error)
 	// Add takes every record once it is applied. It must not block.
-	Add(sequence uint64, stampMs int64, record region.Record, verdicts []api.Verdict, cuts []*region.Cut)
-	// Computed takes the cuts that this node computes unasked, once it has: every final, in order and settled, and some of revision 0.
-	Computed(cut *region.Cut)
+	Add(sequence uint64, stampMs int64, record sector.Record, outcome sector.Outcome)
+	// Computed takes the cuts that this node computes unasked, once it has: every final, in order, and most of revision 0.
+	Computed(cut *sector.Cut)
 	// Distrust makes the next Recover ignore what this node computed, and ask the other replicas.
 	Distrust()
 }
@@ -47,7 +46,7 @@ const (
 	rerunAfterDissent = 10 * time.Second
 )
 
-// replica is one region on this node.
+// replica is one sector on this node.
 type replica struct {
 	*Set
 	index  int
@@ -55,17 +54,12 @@ type replica struct {
 	memory Memory
 	logger *slog.Logger
 
-	region    atomic.Pointer[region.Region] // the follower's, for its ledger alone; nil while it has none
-	accepted  atomic.Pointer[region.Accepted]
-	verdicts  verdictWindow
-	digests   digestWindow
-	proposals proposalWindow
-	costs     costs
-	handed    handed
+	answers answerWindow
+	digests digestWindow
+	final   atomic.Pointer[sector.Cut] // the newest that has been computed
 
 	barrier sync.Mutex // one at a time, so that readers cannot flood the log
 	applied atomic.Uint64
-	epoch   atomic.Int64 // of the splits that its log has told of
 	clockMs atomic.Int64
 	finalMs atomic.Int64 // the time of the newest final that has been computed
 	owedMs  atomic.Int64 // when the final that is being computed was cut, or 0
@@ -81,12 +75,11 @@ type replica struct {
 func (r *replica) run(ctx context.Context) {
 	for ctx.Err() == nil {
 		err := r.runOnce(ctx)
-		r.verdicts.forget()
+		r.answers.forget()
 		pause := rerunAfter
 		switch {
 		case errors.Is(err, errDissent):
 			r.enter(StoodDown, err.Error())
-			r.proposals.forget()
 			r.memory.Distrust()
 			pause = rerunAfterDissent
 		case ctx.Err() == nil && !errors.Is(err, errLookAgain):
@@ -105,25 +98,17 @@ func (r *replica) runOnce(ctx context.Context) error {
 	r.mu.Unlock()
 	r.digests.forget()
 	r.applied.Store(0)
-	r.epoch.Store(0)
-	r.accepted.Store(nil)
 
 	f, err := r.recover(ctx)
 	if err != nil {
 		return err
 	}
 	var tasks sync.WaitGroup
-	tasks.Go(func() { r.computeFirsts(ctx, f.firsts) })
-	tasks.Go(func() { r.computeFinals(ctx, f.finals) })
+	tasks.Go(func() { computeEach(ctx, f.firsts, r.computeFirst) })
+	tasks.Go(func() { computeEach(ctx, f.finals, r.computeFinal) })
 	tasks.Go(func() { r.tick(ctx) })
-	tasks.Go(func() { r.tickForRevisions(ctx) })
-	tasks.Go(func() { r.repairCopies(ctx) })
-	tasks.Go(func() { r.logSplits(ctx) })
-	tasks.Go(func() { r.splitWhenHot(ctx) })
-	tasks.Go(func() { r.supervise(ctx, abort, f.finals) })
-	if abort(f.follow(ctx)); f.state != nil {
-		f.state.Abandon()
-	}
+	tasks.Go(func() { r.supervise(ctx, abort, f) })
+	abort(f.follow(ctx))
 	tasks.Wait()
 	return context.Cause(ctx)
 }
@@ -133,11 +118,7 @@ func (r *replica) recover(ctx context.Context) (*follower, error) {
 	if !r.Log.Holds(r.id) {
 		return nil, log.ErrNotHeld
 	}
-	if !r.workers.recoveries.take(ctx) {
-		return nil, ctx.Err()
-	}
 	state, next, err := r.memory.Recover(ctx)
-	r.workers.recoveries.release()
 	if err != nil {
 		return nil, fmt.Errorf("recovering from a checkpoint: %w", err)
 	}
@@ -159,7 +140,7 @@ func (r *replica) recover(ctx context.Context) (*follower, error) {
 }
 
 // supervise moves the replica in and out of service as it keeps up or falls behind.
-func (r *replica) supervise(ctx context.Context, abort context.CancelCauseFunc, backlog chan *region.Cut) {
+func (r *replica) supervise(ctx context.Context, abort context.CancelCauseFunc, f *follower) {
 	rules := ruling{replica: r, since: time.Now()}
 	for sleep.For(ctx, 50*time.Millisecond) {
 		r.mindDelay(r.owedMs.Load())
@@ -169,7 +150,7 @@ func (r *replica) supervise(ctx context.Context, abort context.CancelCauseFunc, 
 				abort(err)
 			}
 		case CatchingUp:
-			if len(backlog) == 0 && r.behind(caughtUpWithinMs) == nil {
+			if len(f.firsts)+len(f.finals) == 0 && r.behind(caughtUpWithinMs) == nil {
 				r.move(CatchingUp, Current, "")
 			}
 		case Current:
@@ -186,7 +167,7 @@ func (r *replica) behind(limitMs int64) error {
 		return err
 	}
 	if lagMs := r.Log.NowMs() - r.clockMs.Load(); lagMs > limitMs {
-		return fmt.Errorf("its newest record is %d ms old: it is cut off, overloaded, or the region has no majority", lagMs)
+		return fmt.Errorf("its newest record is %d ms old: it is cut off, overloaded, or the sector has no majority", lagMs)
 	}
 	return nil
 }
@@ -198,9 +179,9 @@ func (r *replica) current() bool {
 }
 
 // append logs one record, and gives up after limit.
-func (r *replica) append(ctx context.Context, part region.Part, limit time.Duration) error {
+func (r *replica) append(ctx context.Context, record sector.Record, limit time.Duration) error {
 	ctx, cancel := context.WithTimeout(ctx, limit)
 	defer cancel()
-	_, err := r.Log.Append(ctx, coast.RegionID(part.Region), packed.Append(nil, part.Record))
+	_, err := r.Log.Append(ctx, r.id, packed.Append(nil, record))
 	return err
 }

@@ -20,7 +20,7 @@ import (
 	"coastpic/internal/cluster/pki"
 	"coastpic/internal/cluster/ports"
 	"coastpic/internal/coast"
-	"coastpic/internal/region"
+	"coastpic/internal/sector"
 )
 
 var bay = coast.NewLayout(coast.Coast{
@@ -28,50 +28,47 @@ var bay = coast.NewLayout(coast.Coast{
 	Sites: []coast.Site{{ID: "radar", Kind: coast.Radar, Lat: 50.5, Lon: 0.5, RangeM: 30_000}},
 })
 
-func scanNow(label string) region.Record {
+func scanNow(label string) sector.Record {
 	state := api.State{Lat: 50.5, Lon: 0.6, Cov: [10]float64{400, 0, 0, 0, 400, 0, 0, 4, 0, 4}}
-	return region.Record{Scan: &api.Scan{Site: "radar", TimeMs: time.Now().UnixMilli(), Tracks: []api.Report{{Label: label, State: state, Existence: 1}}}}
+	return sector.Record{Scan: &api.Scan{Site: "radar", TimeMs: time.Now().UnixMilli(), Tracks: []api.Report{{Label: label, State: state, Existence: 1}}}}
 }
 
-// witness is a replica's memory and its readers. While it is corrupt, it recovers a region that
-// holds a report which was never logged. While eastAway is set, it does not recover the second region.
+// witness is a replica's memory and its readers. While it is corrupt, it recovers a sector that
+// holds a report which was never logged.
 type witness struct {
-	corrupt, current, eastAway atomic.Bool
-	finals                     sync.Map // by finalOf
+	corrupt, current atomic.Bool
 }
 
-// regionWitness is the witness as one region's memory.
-type regionWitness struct {
+// sectorWitness is the witness as one sector's memory.
+type sectorWitness struct {
 	*witness
 	layout *coast.Layout
 	index  int
 }
 
-func (w regionWitness) Recover(context.Context) (*region.Region, uint64, error) {
-	if w.index == 1 && w.eastAway.Load() {
-		return nil, 0, log.ErrNotHeld
-	}
-	state := region.New(w.layout, w.index)
+func (w sectorWitness) Recover(context.Context) (*sector.Sector, uint64, error) {
+	state := sector.New(w.layout, w.index)
 	if w.corrupt.Load() {
 		state.Apply(time.Now().UnixMilli(), scanNow("ghost"))
 	}
 	return state, 1, nil
 }
 
-func (w regionWitness) Restart(_ context.Context, _ uint64, stampMs int64) (*region.Region, error) {
-	return region.Restart(w.layout, w.index, stampMs), nil
+func (w sectorWitness) Restart(_ context.Context, _ uint64, stampMs int64, sites []coast.Site) (*sector.Sector, error) {
+	return sector.Restart(w.layout, w.index, stampMs, sites), nil
 }
 
-func (*witness) Add(uint64, int64, region.Record, []api.Verdict, []*region.Cut) {}
-func (w *witness) Distrust()                                                    { w.corrupt.Store(false) }
-func (*witness) Publish(int, *region.Cut)                                       {}
-func (w *witness) SetCurrent(_ int, current bool)                               { w.current.Store(current) }
+func (*witness) Add(uint64, int64, sector.Record, sector.Outcome) {}
+func (w *witness) Distrust()                                      { w.corrupt.Store(false) }
+func (*witness) Computed(*sector.Cut)                             {}
+func (*witness) Publish(*sector.Cut)                              {}
+func (w *witness) SetCurrent(_ int, current bool)                 { w.current.Store(current) }
 
 func startSets(t *testing.T, layout *coast.Layout, witnesses []*witness) (sets []*Set) {
 	authority, _ := pki.NewAuthority("test")
 	pair, _ := pki.IssueNode(authority, "node", "127.0.0.1")
-	config := log.Config{Authority: x509.NewCertPool(), Tick: region.Record{}.Append(nil), Logger: slog.New(slog.DiscardHandler)}
-	for _, r := range layout.Regions {
+	config := log.Config{Authority: x509.NewCertPool(), Tick: sector.Record{}.Append(nil), Logger: slog.New(slog.DiscardHandler)}
+	for _, r := range layout.Sectors {
 		config.Regions = append(config.Regions, r.ID)
 	}
 	config.Authority.AppendCertsFromPEM(authority.Certificate)
@@ -86,7 +83,7 @@ func startSets(t *testing.T, layout *coast.Layout, witnesses []*witness) (sets [
 			t.Fatal(err)
 		}
 		set := NewSet(Config{
-			Node: config.Name, FirstLayout: layout, Log: l, Show: w, Memory: func(index int) Memory { return regionWitness{w, layout, index} },
+			Node: config.Name, Layout: layout, Log: l, Show: w, Memory: func(index int) Memory { return sectorWitness{w, layout, index} },
 			Metrics: prometheus.NewRegistry(), Logger: config.Logger,
 		})
 		var running sync.WaitGroup
@@ -121,18 +118,14 @@ func TestTheReplicaWithTheOddPictureStandsDownAndRecovers(t *testing.T) {
 	if witnesses[1].current.Load() || sets[1].Ready() == nil {
 		t.Error("it still answers")
 	}
-	if testutil.ToFloat64(sets[1].metrics.mismatches.WithLabelValues("r01")) == 0 {
+	if testutil.ToFloat64(sets[1].metrics.mismatches.WithLabelValues("s1")) == 0 {
 		t.Error("no mismatch was counted")
 	}
 
 	// Its gateway meanwhile gets verdicts from the others.
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()
-	sequence, err := sets[1].Append(ctx, region.Part{Record: scanNow("1")})
-	if err != nil {
-		t.Fatal(err)
-	}
-	if verdicts, err := sets[1].Verdicts(ctx, 0, sequence); !slices.Equal(verdicts, []api.Verdict{api.Accepted}) {
+	if verdicts, err := sets[1].Judge(ctx, 0, scanNow("1").Scan); !slices.Equal(verdicts, []api.Verdict{api.Accepted}) {
 		t.Errorf("got %v, %v", verdicts, err)
 	}
 
@@ -164,12 +157,12 @@ func TestOnlyReplicasThatAgreeWithEachOtherOutvoteOne(t *testing.T) {
 }
 
 func TestVerdictsAreGivenForTheirOwnRecordOrNotAtAll(t *testing.T) {
-	var window verdictWindow
-	go window.add(7, []api.Verdict{api.Late, api.Accepted})
+	var window answerWindow
+	go window.add(7, encodeAnswer(sector.Outcome{Verdicts: []api.Verdict{api.Late, api.Accepted}}))
 	if codes := window.await(t.Context(), 7); len(codes) != 2 || verdictCodes[codes[0]] != api.Late {
 		t.Errorf("got %v", codes)
 	}
-	window.add(7+verdictsKept, []api.Verdict{api.Conflict})
+	window.add(7+answersKept, encodeAnswer(sector.Outcome{Verdicts: []api.Verdict{api.Conflict}}))
 	if codes := window.await(t.Context(), 7); codes != nil {
 		t.Errorf("a forgotten record got %v", codes)
 	}

@@ -11,7 +11,6 @@ import (
 
 	"github.com/nats-io/nats.go"
 
-	"coastpic/internal/coast"
 	"coastpic/internal/sleep"
 )
 
@@ -25,7 +24,7 @@ const (
 // roster is the latest word from every replica in the cluster.
 type roster struct {
 	mu       sync.RWMutex
-	byRegion map[string]map[string]word // by region, then node
+	bySector map[string]map[string]word // by sector, then node
 }
 
 type word struct {
@@ -33,31 +32,24 @@ type word struct {
 	heard time.Time
 }
 
-// news is what a node with replicas tells all the others.
-type news struct {
-	Statuses []Status     `json:"statuses"`
-	Splits   coast.Splits `json:"splits"`
-}
-
 func (s *Set) hear(message *nats.Msg) {
-	var n news
-	if json.Unmarshal(message.Data, &n) == nil {
-		s.learn(n.Splits)
-		s.roster.note(n.Statuses)
+	var statuses []Status
+	if json.Unmarshal(message.Data, &statuses) == nil {
+		s.roster.note(statuses)
 	}
 }
 
 func (r *roster) note(statuses []Status) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if r.byRegion == nil {
-		r.byRegion = map[string]map[string]word{}
+	if r.bySector == nil {
+		r.bySector = map[string]map[string]word{}
 	}
 	for _, s := range statuses {
-		if r.byRegion[s.Region] == nil {
-			r.byRegion[s.Region] = map[string]word{}
+		if r.bySector[s.Sector] == nil {
+			r.bySector[s.Sector] = map[string]word{}
 		}
-		r.byRegion[s.Region][s.Node] = word{s, time.Now()}
+		r.bySector[s.Sector][s.Node] = word{s, time.Now()}
 	}
 }
 
@@ -73,13 +65,13 @@ func (s *Set) gossip(ctx context.Context) {
 				statuses = append(statuses, status)
 			}
 		}
-		if text, err := json.Marshal(news{statuses, s.Layout().Splits}); err == nil && len(statuses) > 0 {
+		if text, err := json.Marshal(statuses); err == nil && len(statuses) > 0 {
 			_ = s.Log.Conn().Publish(rosterSubject, text) // the next one follows in a moment
 		}
 	}
 }
 
-// Statuses returns the status of each replica of a region that has been heard lately, in order of node.
+// Statuses returns the status of each replica of a sector that has been heard lately, in order of node.
 func (s *Set) Statuses(index int) []Status {
 	statuses := []Status{}
 	if r := s.local(index); r != nil {
@@ -87,7 +79,7 @@ func (s *Set) Statuses(index int) []Status {
 	}
 	s.roster.mu.RLock()
 	defer s.roster.mu.RUnlock()
-	for node, w := range s.roster.byRegion[coast.RegionID(index)] {
+	for node, w := range s.roster.bySector[s.idOf(index)] {
 		if node != s.Node && time.Since(w.heard) < forgetAfter {
 			statuses = append(statuses, w.Status)
 		}
@@ -96,7 +88,7 @@ func (s *Set) Statuses(index int) []Status {
 	return statuses
 }
 
-// furthest returns the status of the replica that has read the most of a region's log.
+// furthest returns the status of the replica that has read the most of a sector's log.
 func (s *Set) furthest(index int) (newest Status) {
 	for _, status := range s.Statuses(index) {
 		if status.InForce != "" && status.Applied >= newest.Applied {
@@ -106,32 +98,32 @@ func (s *Set) furthest(index int) (newest Status) {
 	return newest
 }
 
-// agrees says why this node must not write to a region, if it must not. A node with another coast
-// file would send reports to the wrong regions, so the rules in force must be known to be its own.
+// agrees says why this node must not write to a sector, if it must not. A node with another layout
+// would send scans to the wrong sectors, so the rules in force must be known to be its own.
 func (s *Set) agrees(index int) error {
 	newest := s.furthest(index)
 	switch newest.InForce {
 	case s.rules:
 		return nil
 	case "":
-		return fmt.Errorf("no replica of region %s can be heard from node %s", coast.RegionID(index), s.Node)
+		return fmt.Errorf("no replica of sector %s can be heard from node %s", s.idOf(index), s.Node)
 	}
 	return differentRules(newest.InForce, s.rules)
 }
 
 // Ready says why the node should not be sent requests, if it should not: each of its own replicas must
-// be current, and each other region must have one that is.
+// be current, and each other sector must have one that is.
 func (s *Set) Ready() error {
-	for index, r := range s.Layout().Regions {
+	for index, r := range s.Layout.Sectors {
 		if err := s.agrees(index); err != nil {
 			return err
 		}
 		if local := s.local(index); local != nil && !local.current() {
 			status := local.status()
-			return fmt.Errorf("the replica of region %s is %s: %s", r.ID, status.Phase, status.Reason)
+			return fmt.Errorf("the replica of sector %s is %s: %s", r.ID, status.Phase, status.Reason)
 		}
 		if !slices.ContainsFunc(s.Statuses(index), func(s Status) bool { return s.Phase == Current }) {
-			return fmt.Errorf("region %s has no current replica", r.ID)
+			return fmt.Errorf("sector %s has no current replica", r.ID)
 		}
 	}
 	return nil

@@ -8,17 +8,17 @@ import (
 	"time"
 
 	"coastpic/internal/cluster/log"
-	"coastpic/internal/region"
+	"coastpic/internal/sector"
 	"coastpic/internal/sleep"
 )
 
-// Replicas give the same bytes only if they run the same algorithm on the same coast, so the log says
+// Replicas give the same bytes only if they run the same algorithm on the same layout, so the log says
 // which rules are in force, and a node with others serves nothing. Two kinds of record say so:
 //
-//   - The first founding record of a log sets its rules. Later ones are ignored.
-//   - A restart record sets new rules, under which every replica begins the region anew. It is
-//     written once a majority of the replicas wait with the same rules. So an upgrade, or a changed
-//     coast file, takes effect when most nodes have been restarted with it, and one wrongly set up
+//   - The first founding record of a log sets its rules and its first sites. Later ones are ignored.
+//   - A restart record sets new rules, under which every replica begins the sector anew. It is
+//     written once a majority of the replicas wait with the same rules. So an upgrade, or a coast
+//     file with other regions, takes effect when most nodes have been restarted with it, and one wrongly set up
 //     node changes nothing.
 
 const (
@@ -30,13 +30,10 @@ const (
 var errLookAgain = errors.New("time to look for a checkpoint again")
 
 // obey acts on a rules record.
-func (f *follower) obey(ctx context.Context, entry log.Entry, text string) error {
-	rules, restart := strings.CutPrefix(text, region.RestartPrefix)
+func (f *follower) obey(ctx context.Context, entry log.Entry, record sector.Record) error {
+	rules, restart := strings.CutPrefix(record.Rules, sector.RestartPrefix)
 	if !restart && f.status().Phase != Founding {
 		return nil
-	}
-	if f.state != nil && (restart || rules != f.rules) {
-		f.state.End()
 	}
 	switch {
 	case rules != f.rules:
@@ -47,9 +44,9 @@ func (f *follower) obey(ctx context.Context, entry log.Entry, text string) error
 		f.rule(rules, CatchingUp, "replaying the log")
 		return nil
 	}
-	f.rule(rules, CatchingUp, "starting the region anew under this node's rules")
+	f.rule(rules, CatchingUp, "starting the sector anew under this node's rules")
 	var err error
-	f.state, err = f.memory.Restart(ctx, entry.Sequence, entry.StampMs)
+	f.state, err = f.memory.Restart(ctx, entry.Sequence, entry.StampMs, record.Sites)
 	return err
 }
 
@@ -74,7 +71,7 @@ func (r *ruling) advance(ctx context.Context, phase Phase) error {
 	case phase == Founding && r.majority(Founding):
 		r.propose(ctx, r.rules)
 	case phase == Waiting && waited > restartAfter && r.majority(Waiting) && r.firstWaiting():
-		r.propose(ctx, region.RestartPrefix+r.rules)
+		r.propose(ctx, sector.RestartPrefix+r.rules)
 	case phase == Waiting && waited > lookAgainAfter:
 		return errLookAgain
 	}
@@ -82,18 +79,15 @@ func (r *ruling) advance(ctx context.Context, phase Phase) error {
 }
 
 func (r *ruling) propose(ctx context.Context, text string) {
-	record := region.Record{Rules: text}
-	if splits := r.Layout().Splits; len(splits.List) > 0 {
-		record.Splits = &splits // a region that begins anew would forget them
-	}
-	if err := r.append(ctx, region.Part{Region: r.index, Record: record}, time.Second); err != nil {
+	record := sector.Record{Rules: text, Sites: r.foundingSites()}
+	if err := r.append(ctx, record, time.Second); err != nil {
 		r.logger.Warn("could not log the rules", "error", err)
 	}
 	sleep.For(ctx, 200*time.Millisecond) // for the follower to read it
 }
 
 // majority reports whether most replicas are in this phase under this node's rules, and none under
-// those rules has a region from which the others could recover.
+// those rules has a sector from which the others could recover.
 func (r *ruling) majority(phase Phase) bool {
 	alike := 0
 	for _, s := range r.Statuses(r.index) {
@@ -108,7 +102,7 @@ func (r *ruling) majority(phase Phase) bool {
 	return alike > len(r.placement(r.index).Replicas)/2
 }
 
-// firstWaiting picks one of the waiting replicas, so that a region is not restarted once for each.
+// firstWaiting picks one of the waiting replicas, so that a sector is not restarted once for each.
 func (r *ruling) firstWaiting() bool {
 	for _, s := range r.Statuses(r.index) {
 		if s.Phase == Waiting && s.Rules == r.rules {

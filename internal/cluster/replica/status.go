@@ -8,7 +8,7 @@ import (
 // Phase is where a replica is in its life.
 type Phase string
 
-// The phases. Only a replica that is CatchingUp or Current has a region to apply records to.
+// The phases. Only a replica that is CatchingUp or Current has a sector to apply records to.
 const (
 	Recovering Phase = "recovering"  // looking for a checkpoint, or for its log
 	Founding   Phase = "founding"    // reading a new log, which names no rules yet
@@ -21,14 +21,13 @@ const (
 // Status is what a replica tells the cluster about itself.
 type Status struct {
 	Node    string `json:"node"`
-	Region  string `json:"region"`
+	Sector  string `json:"sector"`
 	Phase   Phase  `json:"phase"`
 	Reason  string `json:"reason"`
 	Rules   string `json:"rules"`    // its node's
 	InForce string `json:"in_force"` // its log's; empty while unknown
 	Applied uint64 `json:"applied"`  // the sequence of the newest record that it has read
 	LagMs   int64  `json:"lag_ms"`   // the age of that record
-	Epoch   int    `json:"epoch"`    // of the splits that its log has told of
 	FinalMs int64  `json:"final_ms"` // the time of the newest final that it has computed
 
 	Digests []Digest `json:"digests,omitempty"`
@@ -38,8 +37,8 @@ func (r *replica) status() Status {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	s := Status{
-		Node: r.Node, Region: r.id, Phase: r.phase, Reason: r.reason, Rules: r.rules, InForce: r.inForce,
-		Applied: r.applied.Load(), FinalMs: r.finalMs.Load(), Epoch: int(r.epoch.Load()),
+		Node: r.Node, Sector: r.id, Phase: r.phase, Reason: r.reason, Rules: r.rules, InForce: r.inForce,
+		Applied: r.applied.Load(), FinalMs: r.finalMs.Load(),
 	}
 	if clockMs := r.clockMs.Load(); clockMs != 0 {
 		s.LagMs = r.Log.NowMs() - clockMs

@@ -8,7 +8,6 @@ import (
 
 	"coastpic/api"
 	"coastpic/api/compact"
-	"coastpic/internal/coast"
 )
 
 // Replicas cut a version within milliseconds of each other. One that takes longer is behind.
@@ -67,9 +66,6 @@ func (h *Hub) lookUp(ctx context.Context, q question) (*held, error) {
 		return nil, ErrNotKept
 	}
 	if c != nil {
-		if err := c.settle(ctx); err != nil {
-			return nil, err
-		}
 		if cut, binary := c.parts(); cut != nil || binary != nil {
 			return c, nil
 		}
@@ -105,7 +101,7 @@ func (h *Hub) frame(ctx context.Context, region int, c *held) ([]byte, error) {
 			return nil, err
 		}
 		c.frame = encodeTiles(compact.Header{
-			Region: coast.RegionID(region), TimeMs: c.timeMs, Version: c.version, Revision: c.revision, Final: c.final,
+			Region: h.config.Layout.Regions[region].ID, TimeMs: c.timeMs, Version: c.version, Revision: c.revision, Final: c.final,
 		}, tracks)
 	}
 	return c.frame, nil

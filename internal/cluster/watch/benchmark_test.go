@@ -75,8 +75,8 @@ func benchmarkConsoles(b *testing.B, path string, reader func(*bufio.Reader) fun
 		query := "bbox=" + consoleView(i)
 		selected, err := c.nodes[0].parseSelection(map[string][]string{"bbox": {consoleView(i)}})
 		check(b, err)
-		due.Add(len(selected.since(c.layout, 0)))
-		pictures += len(selected.since(c.layout, 0))
+		due.Add(len(selected.regions(c.layout)))
+		pictures += len(selected.regions(c.layout))
 		body := c.open(http.StatusOK, c.nodes[i%4].url+path+"?"+query)
 		next := reader(bufio.NewReaderSize(body, 64<<10))
 		go func() {
@@ -124,7 +124,7 @@ func startCoast(b *testing.B) *testCluster {
 		for k := range 10 {
 			t.Sources = append(t.Sources, api.Source{Site: fmt.Sprint("radar-10", k), Label: fmt.Sprint(i), TimeMs: firstMs, Weight: random.Float64()})
 		}
-		home := c.layout.Home(t.Lat, t.Lon)
+		home := c.layout.RegionAt(0, t.Lat, t.Lon)
 		tracks[home] = append(tracks[home], t)
 	}
 	c.tracks = func(region int) []api.Track { return tracks[region] }

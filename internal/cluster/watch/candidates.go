@@ -65,9 +65,6 @@ func (h *Hub) candidates(q question) []candidate {
 	hurried, declining := 0, 0                     // how many are given short patience, and how many may decline
 	switch {
 	case q.Revision == 0:
-		if h.config.Drawer != nil {
-			nodes = putFirst(nodes, h.config.Drawer(q.Region))
-		}
 		if q.TimeMs >= awaitedMs {
 			hurried = len(nodes)
 		}
@@ -99,7 +96,7 @@ func (h *Hub) inTurn(q question, nodes []string) (order []string, declining int)
 	if len(lively) == 0 {
 		return nodes, 0
 	}
-	turn := (q.TimeMs/1000 + int64(q.Region)) % int64(len(lively))
+	turn := q.TimeMs / 1000 % int64(len(lively))
 	return slices.Concat(lively[turn:], lively[:turn], quiet), len(lively) - 1
 }
 

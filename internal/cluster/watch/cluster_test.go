@@ -62,7 +62,7 @@ func startClusterOn(t testing.TB, history History, layout *coast.Layout) *testCl
 		n.bus, err = nats.Connect(bus.ClientURL(), nats.Timeout(time.Minute))
 		check(t, err)
 		n.Hub, err = New(Config{
-			Layout: func() *coast.Layout { return layout }, Node: fmt.Sprint("n", i+1), Peers: n.bus, History: history,
+			Layout: layout, Node: fmt.Sprint("n", i+1), Peers: n.bus, History: history,
 			Replicas: func(int) []string { return []string{"n1", "n2", "n3"} },
 		})
 		check(t, err)

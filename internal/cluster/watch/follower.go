@@ -7,8 +7,6 @@ import (
 	"net/http"
 	"slices"
 	"time"
-
-	"coastpic/internal/coast"
 )
 
 const (
@@ -31,7 +29,6 @@ type follower struct {
 
 	began     time.Time
 	thinUntil time.Time
-	layout    *coast.Layout // by which it last chose its regions
 	regions   []int
 	woken     chan struct{}
 	progress  []progress // by region
@@ -77,18 +74,10 @@ func (f *follower) follow(w http.ResponseWriter, r *http.Request, contentType st
 	return nil
 }
 
-// joinFeeds follows the selection's regions, and any that a split has added since the last call.
 func (f *follower) joinFeeds() {
-	layout := f.hub.config.Layout()
-	if layout == f.layout {
-		return
-	}
-	f.layout = layout
-	for _, region := range f.selected.since(layout, oldestOpenMs()) {
-		if !slices.Contains(f.regions, region) {
-			f.regions = append(f.regions, region)
-			f.hub.feeds[region].join(f)
-		}
+	f.regions = f.selected.regions(f.hub.config.Layout)
+	for _, region := range f.regions {
+		f.hub.feeds[region].join(f)
 	}
 }
 
@@ -103,7 +92,7 @@ func (f *follower) run(ctx context.Context, out *http.ResponseController) string
 	check := time.NewTicker(f.checkEvery())
 	defer check.Stop()
 	for {
-		if f.joinFeeds(); f.lostRegion() {
+		if f.lostRegion() {
 			return "out_of_reach"
 		}
 		if err := f.sendWhatIsReady(out); errors.Is(err, errOutOfReach) {

@@ -33,10 +33,6 @@ type Cut struct {
 	Version  int64
 	Revision int
 	Final    bool
-	// Standby marks a revision 0 that another replica computes. Here it is computed only if asked for.
-	Standby bool
-	// Settle, if it is set, must succeed before Picture or Tracks is called. It fails with ErrNotKept if this cut never will have them.
-	Settle func(context.Context) error
 	// Picture returns the picture and its binary form. Only the first call is expensive.
 	Picture func() (*api.Picture, []byte)
 	// Tracks returns the picture's tracks a little sooner, as it does not wait for the binary form.
@@ -56,11 +52,10 @@ type History func(ctx context.Context, region int, timeMs int64, revision int) (
 
 // Config is what a hub needs from its node.
 type Config struct {
-	Layout   func() *coast.Layout // the newest; must be cheap
+	Layout   *coast.Layout
 	Node     string
 	Peers    *nats.Conn
 	Replicas func(region int) []string // must be cheap
-	Drawer   func(region int) string   // the replica that computes revision 0 unasked; optional
 	Reach    func() context.Context    // ends when this node is cut off from most others; optional
 	History  History                   // optional
 	Metrics  prometheus.Registerer     // optional
@@ -102,7 +97,7 @@ func New(config Config) (*Hub, error) {
 		inbox:         inbox{prefix: nats.NewInbox() + "."},
 	}
 	h.running, h.stop = context.WithCancel(context.Background())
-	for range config.Layout().Slots() {
+	for range config.Layout.Regions {
 		h.windows, h.feeds = append(h.windows, newWindow()), append(h.feeds, newFeed())
 	}
 	for subject, handler := range map[string]nats.MsgHandler{

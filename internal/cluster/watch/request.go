@@ -65,25 +65,15 @@ func (h *Hub) parseSelection(query url.Values) (s selection, err error) {
 	return s, nil
 }
 
-// since returns the regions that show a part of the selection at a time, or will after a split.
-func (s selection) since(layout *coast.Layout, timeMs int64) (regions []int) {
-	for i, region := range layout.At(timeMs).Regions {
-		if (s.named == nil || slices.Contains(s.named, i)) && region.Bounds.MayShow(s.view) {
+// regions returns those that show a part of the selection.
+func (s selection) regions(layout *coast.Layout) (regions []int) {
+	for i, region := range layout.Regions {
+		named := s.named == nil || slices.Contains(s.named, i)
+		if named && region.Bounds.MayShow(s.view) {
 			regions = append(regions, i)
 		}
 	}
 	return regions
-}
-
-// showing leaves out the regions that a split had not yet made at a moment.
-func (s selection) showing(layout *coast.Layout, m moment) []int {
-	if m.latest {
-		return s.since(layout, oldestOpenMs())
-	}
-	return slices.DeleteFunc(s.since(layout, m.timeMs), func(region int) bool {
-		origin, _ := layout.Origin(region)
-		return origin.AfterMs >= m.timeMs
-	})
 }
 
 // oldestOpenMs is before any second that can still be revised.
@@ -92,7 +82,7 @@ func oldestOpenMs() int64 { return time.Now().UnixMilli() - feedMs }
 func isComma(r rune) bool { return r == ',' }
 
 func (h *Hub) regionIndex(id string) (int, error) {
-	region, ok := h.config.Layout().RegionIndex(id)
+	region, ok := h.config.Layout.RegionIndex(id)
 	if !ok {
 		return 0, fmt.Errorf("there is no region %q: %w", id, errNoSuchRegion)
 	}

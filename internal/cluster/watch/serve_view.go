@@ -41,11 +41,10 @@ func (h *Hub) parseAfter(text string) (cursor, error) {
 	held := make(cursor, len(h.feeds))
 	for pair := range strings.FieldsFuncSeq(text, isComma) {
 		id, number, _ := strings.Cut(pair, ":")
-		region, known := h.config.Layout().Slot(id) // the reader may have heard of a split before this node
-		if !known {
-			return nil, fmt.Errorf("there is no region %q: %w", id, errNoSuchRegion)
+		region, err := h.regionIndex(id)
+		if err != nil {
+			return nil, err
 		}
-		var err error
 		if held[region], err = strconv.ParseInt(number, 10, 63); err != nil {
 			return nil, badRequest{fmt.Errorf("after holds %q: give each region as id:version", pair)}
 		}
@@ -63,7 +62,7 @@ func (h *Hub) servePastView(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
-	parts, failures := eachRegion(r.Context(), selected.showing(h.config.Layout(), m), func(ctx context.Context, region int) ([]byte, error) {
+	parts, failures := eachRegion(r.Context(), selected.regions(h.config.Layout), func(ctx context.Context, region int) ([]byte, error) {
 		q, v, err := h.locate(ctx, region, m)
 		if err != nil {
 			return nil, err

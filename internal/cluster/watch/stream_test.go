@@ -37,8 +37,8 @@ func TestABoxChoosesRegionsAcrossTheAntimeridian(t *testing.T) {
 		"-178,-17.5,178,-17":      nil,
 	} {
 		got, err := c.nodes[0].parseSelection(map[string][]string{"bbox": {box}})
-		if err != nil || !slices.Equal(got.since(c.layout, 0), want) {
-			t.Errorf("%s chose %v (%v), want %v", box, got.since(c.layout, 0), err, want)
+		if err != nil || !slices.Equal(got.regions(c.layout), want) {
+			t.Errorf("%s chose %v (%v), want %v", box, got.regions(c.layout), err, want)
 		}
 	}
 }

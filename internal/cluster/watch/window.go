@@ -2,7 +2,6 @@ package watch
 
 import (
 	"context"
-	"errors"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -170,13 +169,9 @@ func (w *window) sweep(now time.Time, keepMs int64) {
 		case cut == nil:
 		case binary != nil && read, !c.eager() && c.timeMs < oldestMs:
 			c.release()
-		case cut.Standby:
-			if unwanted {
-				c.release()
-			}
 		case binary == nil && c.eager() && w.current && !c.taking && now.Sub(c.added) > shortestHold:
 			c.taking = true
-			go c.takeBinary()
+			go c.compute() // to keep what the replica computes anyway, though it may still be busy with it
 		}
 		if binary != nil && c.eager() {
 			w.pictureBytes.Store(int64(len(binary)))
@@ -201,27 +196,6 @@ func (c *held) forget() {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.cut, c.binary = nil, nil
-}
-
-// settle waits until the cut may be computed, or releases it if it never may.
-func (c *held) settle(ctx context.Context) error {
-	cut, _ := c.parts()
-	if cut == nil || cut.Settle == nil {
-		return nil
-	}
-	err := cut.Settle(ctx)
-	if errors.Is(err, ErrNotKept) {
-		c.release()
-		return nil
-	}
-	return err
-}
-
-// takeBinary keeps what the replica computes anyway, though it may still be busy with it.
-func (c *held) takeBinary() {
-	if c.settle(context.Background()) == nil {
-		c.compute()
-	}
 }
 
 // compute returns the binary form, and the picture if it is at hand. Both are nil if the cut was released unread.

@@ -10,7 +10,7 @@ import (
 
 	"coastpic/client"
 	"coastpic/internal/cluster/admin"
-	"coastpic/internal/region"
+	"coastpic/internal/sector"
 	"coastpic/internal/trial/promises"
 )
 
@@ -18,13 +18,11 @@ import (
 // their lengths. Which node leads, and what is under way when a fault lands, is up to the machine.
 type director struct {
 	*cluster
-	ctx         context.Context
-	chance      *rand.Rand
-	splitChance *rand.Rand
-	console     *client.Client
-	admin       *admin.Client
-	splits      bool   // are asked for
-	kinds       []kind // those that this machine permits
+	ctx     context.Context
+	chance  *rand.Rand
+	console *client.Client
+	admin   *admin.Client
+	kinds   []kind // those that this machine permits
 
 	faults []promises.Fault
 	placed map[string][]string // each region's replicas, as last seen at rest
@@ -161,15 +159,15 @@ func whileArchiving(k kind) episode {
 	}
 }
 
-// whileHandingOver strikes a leader just after a final that has handovers, which it alone sends at first.
-func whileHandingOver(k kind) episode {
+// whileCutting strikes a leader just after it has cut a final.
+func whileCutting(k kind) episode {
 	return func(d *director) {
 		const everyMs = 3000
 		victim, pick := d.chance.IntN(len(d.machines)), d.chance.Int()
 		if regions := d.regions(); len(regions) > 0 {
 			victim = max(0, d.named(regions[pick%len(regions)].Leader))
 		}
-		untilMs := everyMs - (time.Now().UnixMilli()-region.CutMs(0, region.FinalRevision))%everyMs
+		untilMs := everyMs - (time.Now().UnixMilli()-sector.CutMs(0, sector.FinalRevision))%everyMs
 		d.sleep(time.Duration(untilMs) * time.Millisecond)
 		d.wait(0, 0.08)
 		end := d.strike(k, "", victim)
@@ -194,9 +192,6 @@ func (d *director) strike(k kind, circumstance string, nodes ...int) (end func()
 	}
 	if d.over() {
 		return func() {}
-	}
-	if d.splits {
-		d.askForSplit()
 	}
 	fault := promises.Fault{Kind: k.name, NoMajority: len(d.others(nodes...)) <= replicaCount/2}
 	if !fault.NoMajority && len(nodes) > replicaCount/2 {

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"coastpic/client"
+	"coastpic/internal/cluster/admin"
 	"coastpic/internal/cluster/launch"
 	"coastpic/internal/trial/load"
 	"coastpic/internal/trial/promises"
@@ -37,8 +38,7 @@ type Options struct {
 	Faults   int            // at least this many of the long set; 0 for the short set
 	Volumes  bool           // give each node a file system of its own, without which some kinds are left out
 	Outages  bool           // strike only with long losses of the majority
-	Leaders  bool           // strike only leaders, as they hand over
-	Splits   bool           // keep asking for splits, each just as a fault strikes
+	Leaders  bool           // strike only leaders, as they cut a final
 	// PlainTimeout, if set, has sites and consoles use only the contract's JSON, and sites wait this long for an answer.
 	PlainTimeout time.Duration
 	// Progress, if set, is told how many more faults are over.
@@ -80,7 +80,7 @@ func Run(ctx context.Context, o Options) (result *promises.Result, err error) {
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	d := &director{cluster: c, ctx: ctx, splits: o.Splits, chance: rand.New(rand.NewPCG(o.Seed, 0)), splitChance: rand.New(rand.NewPCG(o.Seed, 1))}
+	d := &director{cluster: c, ctx: ctx, chance: rand.New(rand.NewPCG(o.Seed, 0))}
 	d.kinds = slices.DeleteFunc(slices.Clone(kinds), func(k kind) bool { return k.needsVolume && !o.Volumes })
 	if d.console, err = client.New(manifest.Config(manifest.ConsoleToken)); err != nil {
 		return nil, err
@@ -106,14 +106,8 @@ func Run(ctx context.Context, o Options) (result *promises.Result, err error) {
 		result.Break(promises.Recovers, d.stuck.Error())
 		c.dumpStacks()
 	}
-	if o.Leaders && !o.Outages {
-		result.Require(promises.HandoversArrive)
-	}
 	if c.wide() {
 		result.Notes = append(result.Notes, fmt.Sprintf("%d replicas moved", d.moves))
-	}
-	if o.Splits && result.Splits == 0 && result.Safe() {
-		return nil, errors.New("no split took effect, so none was checked: give more faults, since a split takes 40 s or more")
 	}
 	return result, nil
 }
@@ -149,7 +143,19 @@ func (d *director) nextSet(o Options) []episode {
 	case o.Outages:
 		return []episode{longOutage(killed), longOutage(frozen), longOutage(cutOff)}
 	case o.Leaders:
-		return []episode{whileHandingOver(killed), whileHandingOver(frozen), whileHandingOver(killed), whileHandingOver(cutOff)}
+		return []episode{whileCutting(killed), whileCutting(frozen), whileCutting(killed), whileCutting(cutOff)}
 	}
 	return d.longSet()
+}
+
+func newAdmin(dir string) (*admin.Client, error) {
+	manifest, err := launch.ReadManifest(dir)
+	if err != nil {
+		return nil, err
+	}
+	var urls []string
+	for _, n := range manifest.Nodes {
+		urls = append(urls, n.URL)
+	}
+	return admin.NewClient(urls, manifest.AdminToken, "")
 }

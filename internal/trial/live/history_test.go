@@ -44,16 +44,20 @@ func TestHistorySurvivesKillsDamageAndTheLossOfEveryDisk(t *testing.T) {
 	check("after a kill while a file was closing, and a trim", 0, 1, 2)
 
 	// Each stretch keeps one whole copy.
-	flipped, cut := oldestFile(t, c, 0, "r01", ".parquet"), oldestFile(t, c, 1, "r01", ".seal")
+	flipped, cut := oldestFile(t, c, 0, "s1", ".parquet"), oldestFile(t, c, 1, "s1", ".seal")
 	content, err := os.ReadFile(flipped)
 	if err != nil {
 		t.Fatal(err)
 	}
 	content[len(content)/2] ^= 1
-	if err := errors.Join(os.WriteFile(flipped, content, 0o600), os.Truncate(cut, 300), os.Remove(oldestFile(t, c, 1, "r02", ".parquet"))); err != nil {
+	if err := errors.Join(os.WriteFile(flipped, content, 0o600), os.Truncate(cut, 300)); err != nil {
 		t.Fatal(err)
 	}
 	awaitVerified(t, c, 0, 1)
+	if err := os.Remove(oldestFile(t, c, 1, "s1", ".parquet")); err != nil {
+		t.Fatal(err)
+	}
+	awaitVerified(t, c, 1)
 
 	c.Kill(2)
 	removeData(t, c, 2)
@@ -99,26 +103,26 @@ func servedLive(t *testing.T, c *rig.Cluster) map[string][]byte {
 
 // awaitTrim waits until a node has archived the last 30 s that ended, and no log has its start any more.
 func awaitTrim(t *testing.T, c *rig.Cluster, node int) {
-	type region struct {
+	type sector struct {
 		ClosedMs int64 `json:"closed_ms"`
 		LogFrom  int   `json:"log_from"`
 	}
 	closedMs := time.Now().Truncate(30 * time.Second).UnixMilli()
 	rig.Await(t, "a trim", func() error {
 		status := decode[struct {
-			Nodes []struct{ History struct{ Regions []region } }
+			Nodes []struct{ History struct{ Sectors []sector } }
 		}](t, c.Get(node, "/v1/status"))
-		kept := status.Nodes[node].History.Regions
-		if len(kept) < len(regions) || slices.ContainsFunc(kept, func(r region) bool { return r.LogFrom <= 1 || r.ClosedMs < closedMs }) {
+		kept := status.Nodes[node].History.Sectors
+		if len(kept) == 0 || slices.ContainsFunc(kept, func(r sector) bool { return r.LogFrom <= 1 || r.ClosedMs < closedMs }) {
 			return fmt.Errorf("%+v", kept)
 		}
 		return nil
 	})
 }
 
-func oldestFile(t *testing.T, c *rig.Cluster, node int, region, ending string) (path string) {
+func oldestFile(t *testing.T, c *rig.Cluster, node int, sector, ending string) (path string) {
 	rig.Await(t, "a file", func() error {
-		paths, _ := filepath.Glob(filepath.Join(c.Nodes[node].DataDir, "history", region, "*", "*"+ending))
+		paths, _ := filepath.Glob(filepath.Join(c.Nodes[node].DataDir, "history", sector, "*", "*"+ending))
 		if len(paths) == 0 {
 			return os.ErrNotExist
 		}
@@ -132,7 +136,7 @@ func awaitVerified(t *testing.T, c *rig.Cluster, nodes ...int) {
 	for _, node := range nodes {
 		rig.Await(t, c.Nodes[node].Name+"'s history to verify", func() error {
 			output, err := exec.Command(rig.Program, "verify", "--coast", c.CoastFile, "--dir", c.Nodes[node].DataDir).CombinedOutput()
-			if err != nil || strings.Count(string(output), " 0 problems") != len(regions) {
+			if err != nil || strings.Count(string(output), " 0 problems") != 1 {
 				time.Sleep(time.Second)
 				return fmt.Errorf("%s", output)
 			}

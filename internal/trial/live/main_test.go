@@ -132,7 +132,7 @@ func export(t *testing.T, c *rig.Cluster, node int) (reports []client.Report) {
 	t.Helper()
 	ctx, cancel := context.WithTimeout(t.Context(), rig.Patience)
 	defer cancel()
-	for _, region := range listRegions(t, c, node) {
+	for _, region := range decode[struct{ Regions []client.Region }](t, c.Get(node, "/v1/regions")).Regions {
 		more, err := c.Client(c.ConsoleToken, node).Reports(ctx, region.ID, sailedMs-60_000, time.Now().UnixMilli()+5000)
 		if err != nil {
 			t.Fatalf("exporting %s through %s: %v", region.ID, c.Nodes[node].Name, err)

@@ -6,7 +6,6 @@ import (
 	"net/http"
 	"os/exec"
 	"path/filepath"
-	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -50,8 +49,7 @@ func TestAChangedCoastTakesEffectOnceMostNodesHaveIt(t *testing.T) {
 	c := rig.Start(t, sound, 3)
 	traffic := startTraffic(t, c)
 	changed := sound
-	changed.Sites = slices.Clone(sound.Sites)
-	changed.Sites[0].MinSigmaM = 25
+	changed.Bounds.North += 0.1
 	restartChanged := func(node int) {
 		c.Kill(node)
 		rig.WriteCoast(t, filepath.Join(c.Dir, c.Nodes[node].Name, "coast.json"), changed)

@@ -93,7 +93,7 @@ func TestReplicasAgreeAndAMovingConsoleNeverGoesBack(t *testing.T) {
 		t.Errorf("only %d of the pictures had tracks", withTracks)
 	}
 	for node := range 3 {
-		if metrics := string(c.Get(node, "/metrics")); !strings.Contains(metrics, `coastpic_digest_mismatches_total{region="r01"} 0`) {
+		if metrics := string(c.Get(node, "/metrics")); !strings.Contains(metrics, `coastpic_digest_mismatches_total{sector="s1"} 0`) {
 			t.Errorf("%s does not count zero mismatches", c.Nodes[node].Name)
 		}
 	}

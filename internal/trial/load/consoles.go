@@ -3,13 +3,11 @@ package load
 import (
 	"context"
 	"fmt"
-	"slices"
 
 	"coastpic/api/compact"
 	"coastpic/client"
 	"coastpic/internal/coast"
-	"coastpic/internal/region"
-	"coastpic/internal/tracking/geo"
+	"coastpic/internal/sector"
 	"coastpic/internal/trial/truth"
 )
 
@@ -31,13 +29,8 @@ type console struct {
 
 func newConsole(r *run, v view) *console {
 	c := &console{view: v, run: r, doneMs: r.fromMs - 1000, versions: map[string]int64{}, newestMs: map[string]int64{}, partial: map[int64]int{}}
-	for i, tile := range r.regions {
-		// A region that is yet to split off lies within its parent, and the view may then need only one of them.
-		b := coast.Bounds(tile.Bounds)
-		coming := slices.ContainsFunc(r.regions[:i], func(parent client.Region) bool {
-			return coast.Bounds(parent.Bounds).Contains((b.South+b.North)/2, geo.WrapLon(b.West+b.WidthDeg()/2))
-		})
-		if b.MayShow(v.box) && !coming {
+	for _, tile := range r.regions {
+		if coast.Bounds(tile.Bounds).MayShow(v.box) {
 			c.regions++
 		}
 	}
@@ -93,7 +86,7 @@ func (c *console) receive(h compact.Header, bytes int, atMs int64) {
 		c.versions[h.Region] = h.Version
 		if c.revisions && h.Revision > 0 && c.run.measured(h.TimeMs) {
 			// The report that has waited longest for a revision came just after the cut before it.
-			result.Revision.add(atMs-region.CutMs(h.TimeMs, h.Revision-1), 1)
+			result.Revision.add(atMs-sector.CutMs(h.TimeMs, h.Revision-1), 1)
 		}
 		if h.TimeMs > c.newestMs[h.Region] {
 			c.newestMs[h.Region] = h.TimeMs
@@ -107,7 +100,7 @@ func (c *console) hold(timeMs, atMs int64) {
 	if !c.run.measured(timeMs) || timeMs <= c.doneMs {
 		return
 	}
-	if c.partial[timeMs]++; c.partial[timeMs] < max(c.regions, c.sending(timeMs)) {
+	if c.partial[timeMs]++; c.partial[timeMs] < c.regions {
 		return
 	}
 	c.giveUpThrough(timeMs - 1000) // every region has moved on, so those seconds were skipped
@@ -117,16 +110,6 @@ func (c *console) hold(timeMs, atMs int64) {
 		tally.add(atMs-timeMs, 1)
 	}
 	c.run.result.noteWorst((timeMs-c.run.result.StartMs)/1000, atMs-timeMs)
-}
-
-// sending counts the regions that have lately sent a picture, which after a split are more than at first.
-func (c *console) sending(timeMs int64) (regions int) {
-	for _, newestMs := range c.newestMs {
-		if newestMs >= timeMs-pictureWithinMs {
-			regions++
-		}
-	}
-	return regions
 }
 
 // giveUpThrough counts as missed each second up to a time that is not yet held.

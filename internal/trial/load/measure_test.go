@@ -8,7 +8,7 @@ import (
 	"coastpic/api/compact"
 	"coastpic/client"
 	"coastpic/internal/coast"
-	"coastpic/internal/region"
+	"coastpic/internal/sector"
 	"coastpic/internal/trial/truth"
 )
 
@@ -48,7 +48,7 @@ func TestAConsoleHoldsASecondOnlyWithAllItsRegions(t *testing.T) {
 		{"b", 13_000, 0, 14_300},
 		{"a", 13_000, 0, 14_400}, // a goes back, and b sends no more
 	} {
-		c.receive(compact.Header{Region: got.region, TimeMs: got.timeMs, Revision: got.revision, Version: region.Version(got.timeMs, got.revision)}, 0, got.atMs)
+		c.receive(compact.Header{Region: got.region, TimeMs: got.timeMs, Revision: got.revision, Version: sector.Version(got.timeMs, got.revision)}, 0, got.atMs)
 	}
 	c.giveUpThrough(r.untilMs)
 	pictures := Delays{CountByMs: map[int64]int{450: 1, 1300: 1}, Missed: 3}
@@ -84,12 +84,5 @@ func TestOnlyDifferentSharesOfOneRunMerge(t *testing.T) {
 	}
 	if err := all.Merge(share(1, 1)); err != nil || all.Picture.Count() != 4 || all.Picture.Missed != 2 {
 		t.Errorf("got %+v, %v", all.Picture, err)
-	}
-}
-
-func TestAConsoleDoesNotCountARegionThatIsYetToSplitOff(t *testing.T) {
-	r := &run{regions: []client.Region{{Bounds: client.Box{East: 2, North: 1}}, {Bounds: client.Box{West: 1, East: 2, North: 1}}}}
-	if c := newConsole(r, view{box: coast.Bounds{West: 1.5, East: 1.6, North: 1}}); c.regions != 1 {
-		t.Errorf("it waits for %d regions", c.regions)
 	}
 }

@@ -9,7 +9,7 @@ import (
 
 	"coastpic/api"
 	"coastpic/client"
-	"coastpic/internal/region"
+	"coastpic/internal/sector"
 	"coastpic/internal/sleep"
 	"coastpic/internal/trial/simulate"
 )
@@ -18,7 +18,7 @@ const (
 	// stepsAhead is how many seconds are simulated before they are due, so that a slow one delays no scan.
 	stepsAhead = 3
 	// giveUpMs after a scan was due, any report of it would be refused as late, and its site stops trying.
-	giveUpMs = region.LateAfterMs + 2000
+	giveUpMs = sector.LateAfterMs + 2000
 )
 
 // sender is one site's connection.
@@ -128,7 +128,7 @@ func (r *run) post(ctx context.Context, site sender, arrival *api.Arrival) {
 	}
 	r.record(func(result *Result) {
 		result.Sending.add(sentMs-dueMs, 1)
-		if dueMs-scan.TimeMs > region.LateAfterMs {
+		if dueMs-scan.TimeMs > sector.LateAfterMs {
 			result.DueLate += len(scan.Tracks)
 		}
 		if err != nil {

@@ -10,6 +10,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"coastpic/api"
 	"coastpic/internal/sleep"
 	"coastpic/internal/trial/load"
@@ -21,12 +23,12 @@ const (
 	// earlyMs covers the scans that were made before the start, and delivered after it.
 	earlyMs = 60_000
 	// closedAfterMs after the end, nothing more is logged for the times before it, and so exports can be
-	// compared. Handovers come last: they may be logged until the final of their time is cut.
+	// compared.
 	closedAfterMs = 12_000
 	// RecoverWithin is how long a node has to answer, once the faults are over. It is no deadline: it
 	// only tells slow from stuck.
 	RecoverWithin = 90 * time.Second
-	// revisited is how many of the pictures that were seen are fetched again, for each node and region.
+	// revisited is how many of the cuts that were seen are fetched again from each node, in every region.
 	revisited = 12
 )
 
@@ -44,7 +46,7 @@ type Options struct {
 
 // keeper is what the audit needs of a node. Each call keeps trying until its context ends.
 type keeper interface {
-	Export(ctx context.Context, region string, fromMs, toMs int64, margins bool, read func(io.Reader) error) error
+	Export(ctx context.Context, region string, fromMs, toMs int64, read func(io.Reader) error) error
 	Picture(ctx context.Context, region string, timeMs int64, revision int) (*api.Picture, error)
 }
 
@@ -81,9 +83,6 @@ func Check(ctx context.Context, options Options) (*Result, error) {
 		defer n.Close()
 	}
 	sleep.Until(ctx, o.record.endMs+closedAfterMs)
-	if err := o.enterSplits(ctx); err != nil {
-		return nil, err
-	}
 	result := a.run(ctx, o.grader)
 	result.Load = measured
 	return result, ctx.Err()
@@ -93,47 +92,64 @@ func (a audit) run(ctx context.Context, g *grader) *Result {
 	timeline := a.finalDelays() // before history is added to what came live
 	a.addStreams(timeline, a.findings)
 	a.noteLateConsoles(a.findings)
-	recomputed := make([]*recomputation, len(a.layout.Regions))
+	recomputed := make([]*recomputation, len(a.layout.Sectors))
 	seen := slices.Collect(maps.Keys(a.pictures))
 	unseen := a.unseenFinals(timeline)
 	var tasks sync.WaitGroup
 	tasks.Go(func() { g.check(a.findings) })
-	for index, tile := range a.layout.Regions {
-		tasks.Go(func() { recomputed[index] = a.readRegion(ctx, index) })
-		own := slices.DeleteFunc(slices.Clone(seen), func(name pictureName) bool { return name.region != tile.ID })
-		tasks.Go(func() { a.revisit(ctx, own) })
-		tasks.Go(func() { a.fetchUnseen(ctx, unseen[index]) })
+	for index := range a.layout.Sectors {
+		tasks.Go(func() { recomputed[index] = a.readSector(ctx, index) })
 	}
+	for name := range a.nodes {
+		tasks.Go(func() { a.revisit(ctx, name, seen) })
+	}
+	tasks.Go(func() { a.fetchUnseen(ctx, unseen) })
 	tasks.Wait()
-	for index, tile := range a.layout.Regions {
-		recomputed[index].check(tile.ID, a.findings)
+	for _, c := range recomputed {
+		c.check(a.findings)
 	}
 	a.checkReports(a.findings)
 	a.checkSources(a.findings)
 	a.checkContents(a.findings)
 	a.checkOrder(a.findings)
-	counted := append(a.checkSeams(a.findings), a.checkSettlements(recomputed, timeline, a.findings), a.countHandovers(recomputed))
+	counted := a.checkWholePictures(a.findings)
 	a.addReports(timeline)
 	a.addRevisions(timeline)
-	return &Result{Findings: a.findings.all, Counted: counted, Notes: a.findings.notes, Splits: a.splitsDone(), Timeline: timeline}
+	return &Result{Findings: a.findings.all, Counted: counted, Notes: a.findings.notes, Timeline: timeline}
 }
 
-// readRegion enters all of a region's exports in the record, and recomputes its finals from them.
-func (a audit) readRegion(ctx context.Context, index int) *recomputation {
-	fromMs := (a.startMs - earlyMs) / stretchMs * stretchMs
-	recomputed := newRecomputation(a.record, index, fromMs)
-	names := slices.Sorted(maps.Keys(a.nodes))
-	for turn := index; fromMs <= a.endMs+clockSlackMs && len(names) > 0; turn, fromMs = turn+1, fromMs+stretchMs {
-		first := turn % len(names)
-		var e *export
-		e, names = a.exportStretch(ctx, a.layout.Regions[index].ID, fromMs, slices.Concat(names[first:], names[:first]))
-		for _, lines := range e.runs {
-			a.enter(index, lines, a.findings)
+// readSector enters the exports of all a sector's regions in the record, and recomputes its finals from them.
+func (a audit) readSector(ctx context.Context, index int) *recomputation {
+	recomputed, regions := newRecomputation(a.record, index), a.layout.Sectors[index].Regions
+	answering := slices.Repeat([][]string{slices.Sorted(maps.Keys(a.nodes))}, len(regions))
+	for fromMs := (a.startMs - earlyMs) / stretchMs * stretchMs; fromMs <= a.endMs+clockSlackMs; fromMs += stretchMs {
+		runs := make([][]*run, len(regions))
+		var readers errgroup.Group
+		readers.SetLimit(len(a.nodes))
+		for i, region := range regions {
+			readers.Go(func() error {
+				runs[i], answering[i] = a.readRegion(ctx, region, fromMs, answering[i])
+				return nil
+			})
 		}
-		e.checkRepeats(a.layout.Regions[index].ID, a.findings)
-		recomputed.feed(e, fromMs+stretchMs-1)
+		_ = readers.Wait() // none fails
+		recomputed.feed(slices.Concat(runs...), fromMs+stretchMs-1)
 	}
 	return recomputed
+}
+
+// readRegion enters a stretch of one region's export in the record. It returns the nodes that are worth asking again.
+func (a audit) readRegion(ctx context.Context, region int, fromMs int64, names []string) (_ []*run, answering []string) {
+	if len(names) == 0 {
+		return nil, nil
+	}
+	id, first := a.layout.Regions[region].ID, (region+int(fromMs/stretchMs))%len(names)
+	e, answering := a.exportStretch(ctx, id, fromMs, slices.Concat(names[first:], names[:first]))
+	for _, lines := range e.runs {
+		a.enter(region, lines, a.findings)
+	}
+	e.checkRepeats(id, a.findings)
+	return e.runs, answering
 }
 
 // exportStretch reads the first node that answers, and compares the others with it. It returns the
@@ -147,7 +163,7 @@ func (a audit) exportStretch(ctx context.Context, id string, fromMs int64, names
 		}
 		var hash uint64
 		asking, cancel := context.WithTimeout(ctx, RecoverWithin)
-		err := a.nodes[name].Export(asking, id, fromMs, min(fromMs+stretchMs-1, a.endMs+clockSlackMs), true, func(body io.Reader) (err error) {
+		err := a.nodes[name].Export(asking, id, fromMs, min(fromMs+stretchMs-1, a.endMs+clockSlackMs), func(body io.Reader) (err error) {
 			if first != "" {
 				hash, err = hashExport(body)
 			} else {
@@ -169,23 +185,23 @@ func (a audit) exportStretch(ctx context.Context, id string, fromMs int64, names
 	return cmp.Or(e, &export{}), answering
 }
 
-// revisit asks every node for some of the pictures that were served while the faults struck.
-func (a audit) revisit(ctx context.Context, seen []pictureName) {
-	for name := range a.nodes {
-		for _, i := range rand.Perm(len(seen))[:min(len(seen), revisited)] {
-			if !a.fetchPast(ctx, name, seen[i]) {
-				break
+// revisit asks a node for some of the pictures that were served while the faults struck.
+func (a audit) revisit(ctx context.Context, name string, seen []pictureName) {
+	for _, i := range rand.Perm(len(seen))[:min(len(seen), revisited)] {
+		for _, other := range seen {
+			alike := other.timeMs == seen[i].timeMs && other.revision == seen[i].revision
+			if alike && !a.fetchPast(ctx, name, other) {
+				return
 			}
 		}
 	}
 }
 
-// fetchUnseen asks the nodes, by turns, for the finals that nobody had in time. Those are the seconds of
-// outages, in which neighbours are the most likely to disagree.
+// fetchUnseen asks the nodes, by turns, for the finals that nobody had in time. Those are the seconds of outages.
 func (a audit) fetchUnseen(ctx context.Context, unseen []pictureName) {
 	names := slices.Sorted(maps.Keys(a.nodes))
-	for turn, wanted := range unseen {
-		name := names[turn%len(names)]
+	for _, wanted := range unseen {
+		name := names[int(wanted.timeMs/1000)%len(names)]
 		if !a.fetchPast(ctx, name, wanted) {
 			return
 		}

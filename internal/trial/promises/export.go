@@ -9,14 +9,12 @@ import (
 	"io"
 
 	"coastpic/api"
-	"coastpic/internal/region"
 )
 
 // export is a region's account of a stretch of time.
 type export struct {
-	hash  uint64 // of its bytes
-	runs  []*run
-	seams []seamLine
+	hash uint64 // of its bytes
+	runs []*run
 }
 
 // run is neighbouring lines that differ only in their reports.
@@ -25,15 +23,7 @@ type run struct {
 	TimeMs   int64       `json:"time_ms"`
 	LoggedMs int64       `json:"logged_ms"`
 	Verdict  api.Verdict `json:"verdict"`
-	Copy     bool        `json:"copy"`
 	reports  []api.Report
-}
-
-// seamLine is a handover, or a settlement that changed a final.
-type seamLine struct {
-	Handover   *region.Handover   `json:"handover,omitempty"`
-	Settlement *region.Settlement `json:"settlement,omitempty"`
-	LoggedMs   int64              `json:"logged_ms"`
 }
 
 // readExport reads a run at a time, with the scans' own decoder: line by line, encoding/json would take
@@ -49,12 +39,7 @@ func readExport(body io.Reader) (*export, error) {
 		line := lines.Bytes()
 		at := bytes.LastIndex(line, []byte(`,"site":`))
 		if at < 0 {
-			var s seamLine
-			if err := json.Unmarshal(line, &s); err != nil || (s.Handover == nil) == (s.Settlement == nil) {
-				return nil, fmt.Errorf("the line %.200q is no report, handover or settlement", line)
-			}
-			e.seams = append(e.seams, s)
-			continue
+			return nil, fmt.Errorf("the line %.200q is no report", line)
 		}
 		if !bytes.Equal(line[at:], shared) {
 			if err := e.addRun(shared, reports); err != nil {
@@ -86,7 +71,7 @@ func (e *export) addRun(shared, reports []byte) error {
 	return err
 }
 
-// checkRepeats holds that the region accepted each identity once, whether as its own or as a copy.
+// checkRepeats holds that the region accepted each identity once.
 func (e *export) checkRepeats(id string, f *findings) {
 	byScan := map[scanName][]*run{}
 	for _, lines := range e.runs {

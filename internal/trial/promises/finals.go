@@ -5,90 +5,56 @@ import (
 	"slices"
 
 	"coastpic/api"
-	"coastpic/internal/coast"
-	"coastpic/internal/region"
+	"coastpic/internal/sector"
 )
 
-// recomputation makes a region's finals again from the set of records that it accepted. It feeds them
+// recomputation makes a sector's finals again from the set of reports that it accepted. It feeds them
 // in order of their own times, as if none had been delayed, so that neither the log's order nor its
 // stamps, repeats and refusals can play a part.
 type recomputation struct {
-	record *record
-	region *region.Region
-	// These are by the final's time.
-	digests     map[int64]string
-	proposals   map[int64]*region.Proposal
-	settlements map[int64]*region.Settlement // those that changed one
-
-	handed   []handoverName // by the run's finals
-	received map[handoverName]bool
+	record  *record
+	index   int
+	sector  *sector.Sector
+	digests map[pictureName]string
 }
 
-func newRecomputation(r *record, index int, fromMs int64) *recomputation {
-	c := &recomputation{
-		record: r, region: region.New(coast.NewLayout(r.layout.Coast), index), received: map[handoverName]bool{},
-		digests: map[int64]string{}, proposals: map[int64]*region.Proposal{}, settlements: map[int64]*region.Settlement{},
-	}
-	c.apply(fromMs, region.Record{Splits: &r.layout.Splits})
+func newRecomputation(r *record, index int) *recomputation {
+	c := &recomputation{record: r, index: index, sector: sector.New(r.layout, index), digests: map[pictureName]string{}}
+	c.sector.FinalsOnly = true
+	c.apply(r.startMs-earlyMs-stretchMs, sector.Record{})
 	return c
 }
 
-// feed takes the export of the next stretch of time.
-func (c *recomputation) feed(e *export, toMs int64) {
-	type timed struct {
-		timeMs int64
-		region.Record
-	}
-	var records []timed
-	for _, lines := range e.runs {
+// feed takes all the regions' exports of the next stretch of time.
+func (c *recomputation) feed(runs []*run, toMs int64) {
+	slices.SortStableFunc(runs, func(a, b *run) int { return cmp.Compare(a.TimeMs, b.TimeMs) })
+	for _, lines := range runs {
 		if lines.Verdict == api.Accepted {
-			accepted := &api.Scan{Site: lines.Site, TimeMs: lines.TimeMs, Tracks: lines.reports}
-			records = append(records, timed{lines.TimeMs, region.Record{Scan: accepted, Copy: lines.Copy}})
+			c.apply(lines.TimeMs, sector.Record{Scan: &api.Scan{Site: lines.Site, TimeMs: lines.TimeMs, Tracks: lines.reports}})
 		}
 	}
-	for _, line := range e.seams {
-		if s := line.Settlement; s != nil {
-			c.settlements[s.TimeMs] = s
-		} else if line.LoggedMs < region.CutMs(line.Handover.TimeMs, region.FinalRevision) {
-			c.received[nameOfHandover(line.Handover)] = true
-			records = append(records, timed{line.Handover.TimeMs, region.Record{Handover: line.Handover}})
-		}
-	}
-	slices.SortStableFunc(records, func(a, b timed) int { return cmp.Compare(a.timeMs, b.timeMs) })
-	for _, next := range records {
-		c.apply(next.timeMs, next.Record)
-	}
-	c.apply(toMs, region.Record{})
+	c.apply(toMs, sector.Record{})
 }
 
-func (c *recomputation) apply(stampMs int64, record region.Record) {
-	_, cuts := c.region.Apply(stampMs, record)
-	for _, cut := range cuts {
-		if cut.Final {
-			c.region.Apply(stampMs, region.Record{Settlement: c.settlement(cut.TimeMs)})
-			c.keep(cut)
-		}
-	}
-}
-
-func (c *recomputation) keep(final *region.Cut) {
-	made, _ := final.Picture()
-	c.digests[final.TimeMs], c.proposals[final.TimeMs] = made.Digest, final.Proposal()
-	for _, part := range final.Handovers() {
-		// Unlike the replicas, a recomputation knows of a region before its split was planned.
-		h := nameOfHandover(part.Record.Handover)
-		if final.TimeMs > c.record.startMs && c.record.shows(h.from, final.TimeMs) && c.record.shows(h.to, final.TimeMs) {
-			c.handed = append(c.handed, h)
+func (c *recomputation) apply(stampMs int64, record sector.Record) {
+	for _, final := range c.sector.Apply(stampMs, record).Cuts {
+		for _, tile := range final.Tiles {
+			made, _ := tile.Picture()
+			c.digests[pictureName{made.Region, made.TimeMs, made.Revision}] = made.Digest
 		}
 	}
 }
 
 // check compares the finals that were served, in order of time, since the first that differs says most.
-func (c *recomputation) check(id string, f *findings) {
+func (c *recomputation) check(f *findings) {
+	layout := c.record.layout
 	for timeMs := c.record.startMs; timeMs <= c.record.endMs; timeMs += 1000 {
-		for _, p := range c.record.pictures[pictureName{id, timeMs, region.FinalRevision}] {
-			if f.examined(FinalsRecompute, 1); p.digest != c.digests[timeMs] {
-				f.broken(FinalsRecompute, "%v came from %s as %.12s, and recomputes to %.12q", p.pictureName, p.from, p.digest, c.digests[timeMs])
+		for _, region := range layout.Sectors[c.index].Regions {
+			name := pictureName{layout.Regions[region].ID, timeMs, sector.FinalRevision}
+			for _, p := range c.record.pictures[name] {
+				if f.examined(FinalsRecompute, 1); p.digest != c.digests[name] {
+					f.broken(FinalsRecompute, "%v came from %s as %.12s, and recomputes to %.12q", name, p.from, p.digest, c.digests[name])
+				}
 			}
 		}
 	}

@@ -20,10 +20,9 @@ const (
 	NeverBack         Promise = "no console goes back"
 	NothingLeftOut    Promise = "each revision holds what was acknowledged"
 	FinalsRecompute   Promise = "finals equal an offline recomputation"
-	EachIDOnce        Promise = "a final shows each id once"
-	EachVesselOnce    Promise = "a final shows each vessel once"
-	EachReportOnce    Promise = "no report is in two regions' finals"
-	NoneMissing       Promise = "no vessel is missing at a seam in a final"
+	EachIDOnce        Promise = "a revision shows each id once"
+	EachVesselOnce    Promise = "a revision shows each vessel once"
+	EachReportOnce    Promise = "no report is in two regions' pictures"
 	Consistent        Promise = "the uncertainty is consistent"
 	AboveTheFloor     Promise = "no track is below the floor"
 	Recovers          Promise = "every node recovers, with its history"
@@ -31,19 +30,14 @@ const (
 
 // What is counted, and fails no run.
 const (
-	firstEachIDOnce     Promise = "revision 0 shows each id once"
-	firstEachVesselOnce Promise = "revision 0 shows each vessel once"
-	firstNoneMissing    Promise = "no vessel is missing at a seam in revision 0"
-	firstRenamesOpenly  Promise = "a new id lists the former in revision 0"
-	finalRenamesOpenly  Promise = "a new id lists the former in a final"
-	finalLosesNone      Promise = "no final drops a vessel elsewhere"
-	settledWithAll      Promise = "a final is as all its neighbours would have it"
-	HandoversArrive     Promise = "each handover reaches its region"
+	firstRenamesOpenly Promise = "a new id lists the former in revision 0"
+	finalRenamesOpenly Promise = "a new id lists the former in a final"
+	finalLosesNone     Promise = "no final drops a vessel for a while"
 )
 
 var allPromises = []Promise{
 	NoneLost, NoneWithoutQuorum, NoneTwice, NoneRefusedMerged, TrueVerdicts, OneContent,
-	NeverBack, NothingLeftOut, FinalsRecompute, EachIDOnce, EachVesselOnce, EachReportOnce, NoneMissing, Consistent, AboveTheFloor, Recovers,
+	NeverBack, NothingLeftOut, FinalsRecompute, EachIDOnce, EachVesselOnce, EachReportOnce, Consistent, AboveTheFloor, Recovers,
 }
 
 // Finding is how one promise fared.
@@ -94,12 +88,13 @@ func (f *findings) broken(promise Promise, format string, values ...any) {
 	f.all[slices.Index(allPromises, promise)].breach(format, values...)
 }
 
-// replace takes rows that were worked out whole.
-func (f *findings) replace(rows ...Finding) {
+// add takes rows that were worked out apart.
+func (f *findings) add(rows ...Finding) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	for _, row := range rows {
-		f.all[slices.Index(allPromises, row.Promise)] = row
+		sum := &f.all[slices.Index(allPromises, row.Promise)]
+		sum.Examined, sum.Broken, sum.Examples = sum.Examined+row.Examined, sum.Broken+row.Broken, append(sum.Examples, row.Examples...)
 	}
 }
 

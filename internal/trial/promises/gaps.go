@@ -5,18 +5,14 @@ import (
 	"slices"
 
 	"coastpic/internal/coast"
-	"coastpic/internal/region"
+	"coastpic/internal/sector"
 )
 
 // A vessel is followed from second to second by its labels, since its id is among the things to be checked.
 
 const (
 	// followedMs and followedM are how long and how far a label still stands for one vessel.
-	followedMs, followedM = 120_000, coast.MarginM
-	// seamM is how near to another region a vessel must be for that to have a say in showing it.
-	seamM = coast.StrayM + 100
-	// A region may take a vessel for another within crowdedM, and hide it for a while. It does so far from any seam too.
-	crowdedM = 300
+	followedMs, followedM = 120_000, 2000
 	// A vessel is owed a place once it has been reported for dueAfterMs, with no silence over silentAfterMs, by
 	// a site that is sure of it. So it is not owed one in an outage, or while its track forms again.
 	dueAfterMs, silentAfterMs = 5000, 3000
@@ -74,25 +70,8 @@ func (c *chart) checkGap(former, own shownTrack, sources []source) {
 		if !owed {
 			continue
 		}
-		missing := &c.missingElsewhere
-		if former.in.region != own.in.region || (c.nearSeam(former) || c.nearSeam(own)) && !c.crowded(former, timeMs) {
-			missing = &c.missingAtSeam
-		}
-		missing.breach("no picture of %d shows %v of %d, which is %v of %d", timeMs, former, former.in.timeMs, own, own.in.timeMs)
+		c.missing.breach("no picture of %d shows %v of %d, which is %v of %d", timeMs, former, former.in.timeMs, own, own.in.timeMs)
 	}
-}
-
-func (c *chart) crowded(former shownTrack, timeMs int64) bool {
-	reach := around(former.track, crowdedM)
-	return slices.ContainsFunc(c.pictures[pictureName{former.in.region, timeMs, c.revision}][0].tracks, func(other track) bool {
-		return other.lies(reach)
-	})
-}
-
-func (c *chart) nearSeam(t shownTrack) bool {
-	layout, reach := c.layout.At(t.in.timeMs), around(t.track, seamM)
-	home := layout.Home(reach.South, reach.West)
-	return home != layout.Home(reach.North, reach.East) || home != layout.Home(reach.South, reach.East) || home != layout.Home(reach.North, reach.West)
 }
 
 // reportedSteadily goes by the reports that a second's picture had to take account of.
@@ -107,7 +86,7 @@ func (c *chart) reportedSteadily(label source, timeMs int64) bool {
 			break
 		}
 		for _, one := range s.labelled(label.label) {
-			if one.accepted == 0 || c.revision != region.FinalRevision && s.timeMs+int64(one.savedMs) >= timeMs {
+			if one.accepted == 0 || c.revision != sector.FinalRevision && s.timeMs+int64(one.savedMs) >= timeMs {
 				continue
 			}
 			if heardMs = s.timeMs; !one.sure || timeMs-heardMs >= dueAfterMs {
@@ -122,7 +101,7 @@ func (c *chart) reportedSteadily(label source, timeMs int64) bool {
 // labels, and a young one may change while its vessel's first reports can still come.
 func (c *chart) checkRenaming(s succession) {
 	last := c.byID[s.former.id]
-	ended, known := last.in.timeMs == s.former.in.timeMs, last.in.timeMs-last.firstMs >= region.LateAfterMs
+	ended, known := last.in.timeMs == s.former.in.timeMs, last.in.timeMs-last.firstMs >= sector.LateAfterMs
 	if ended && known && c.whole[s.own.in.timeMs] && !slices.Contains(s.own.in.renamings, renaming{s.former.id, s.own.id}) {
 		c.renamed.breach("%v of %d is %v of %d", s.former, s.former.in.timeMs, s.own, s.own.in.timeMs)
 	}

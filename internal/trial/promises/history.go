@@ -11,10 +11,13 @@ import (
 	"coastpic/api"
 	"coastpic/client"
 	"coastpic/internal/coast"
-	"coastpic/internal/region"
+	"coastpic/internal/sector"
 	"coastpic/internal/trial/score"
 	"coastpic/internal/trial/simulate"
 )
+
+// heardBeyondM is how far outside a region the reports of its vessels may lie.
+const heardBeyondM = 2000
 
 // Sample is the part of a past run that is scored.
 type Sample struct {
@@ -39,13 +42,13 @@ func ScoreHistory(ctx context.Context, console *client.Client, simulator *simula
 	h.scorer = score.New(coast.NewLayout(simulator.Coast()), simulator.Truth(), score.Options{FromMs: sample.FromMs, UntilMs: sample.UntilMs, Examples: 3})
 	var heard []coast.Bounds
 	for _, tile := range regions {
-		heard = append(heard, coast.Bounds(tile.Bounds).Widened(coast.MarginM))
+		heard = append(heard, coast.Bounds(tile.Bounds).Widened(heardBeyondM))
 	}
 	simulator.Narrow(heard)
 	const stepMs = 5000 // of the strait's pictures are a few hundred megabytes
 	for fromMs := sample.FromMs; fromMs <= sample.UntilMs; fromMs += stepMs {
 		toMs := min(fromMs+stepMs-1000, sample.UntilMs)
-		h.simulateThrough(toMs + region.LateAfterMs + 1000)
+		h.simulateThrough(toMs + sector.LateAfterMs + 1000)
 		var tasks errgroup.Group
 		for _, tile := range regions {
 			tasks.Go(func() error { return h.read(ctx, tile, fromMs, toMs) })
@@ -88,8 +91,8 @@ func (h *history) simulateThrough(timeMs int64) {
 func (h *history) read(ctx context.Context, tile client.Region, fromMs, toMs int64) error {
 	ctx, cancel := context.WithTimeout(ctx, RecoverWithin)
 	defer cancel()
-	for timeMs := max(fromMs, tile.FromMs); timeMs <= toMs; timeMs += 1000 {
-		for _, revision := range []int{0, region.FinalRevision} {
+	for timeMs := fromMs; timeMs <= toMs; timeMs += 1000 {
+		for _, revision := range []int{0, sector.FinalRevision} {
 			got, err := h.console.Picture(ctx, tile.ID, timeMs, revision)
 			if err == nil {
 				err = h.scorer.Picture(got)

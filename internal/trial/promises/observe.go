@@ -12,7 +12,7 @@ import (
 	"coastpic/api"
 	"coastpic/client"
 	"coastpic/internal/coast"
-	"coastpic/internal/region"
+	"coastpic/internal/sector"
 	"coastpic/internal/sleep"
 	"coastpic/internal/trial/load"
 	"coastpic/internal/trial/truth"
@@ -89,7 +89,7 @@ func (o *observer) Begin(c coast.Coast, run truth.Run) {
 	layout := coast.NewLayout(c)
 	o.record, o.grader = newRecord(layout, run.StartMs), newGrader(layout, run)
 	o.eachSecond(run.StartMs+1000, 0, func(timeMs int64) {
-		o.grader.scoreThrough(timeMs - region.CutMs(0, region.FinalRevision) - overdueMs - 1000)
+		o.grader.scoreThrough(timeMs - sector.CutMs(0, sector.FinalRevision) - overdueMs - 1000)
 	})
 	for _, tile := range layout.Regions {
 		o.follow(tile.ID, run.StartMs+1000)
@@ -97,15 +97,14 @@ func (o *observer) Begin(c coast.Coast, run truth.Run) {
 	for _, n := range o.nodes {
 		o.tasks.Go(func() { o.browse(n) })
 	}
-	o.tasks.Go(o.followSplits)
 }
 
 // follow reads each second of a region from every node.
 func (o *observer) follow(id string, fromMs int64) {
 	const afterConsolesMs = 250
 	for _, n := range o.nodes {
-		for _, revision := range []int{0, region.FinalRevision} {
-			o.eachSecond(fromMs, region.CutMs(0, revision)+afterConsolesMs, func(timeMs int64) { o.fetchLive(n, pictureName{id, timeMs, revision}) })
+		for _, revision := range []int{0, sector.FinalRevision} {
+			o.eachSecond(fromMs, sector.CutMs(0, revision)+afterConsolesMs, func(timeMs int64) { o.fetchLive(n, pictureName{id, timeMs, revision}) })
 		}
 	}
 }
@@ -163,7 +162,7 @@ func (o *observer) replay(again api.Scan) {
 }
 
 // alter leaves most reports as they were. Of the rest some change a little, some turn invalid, and some
-// move to the middle of any region, whose log has never heard of them.
+// move to the middle of any region.
 func (o *observer) alter(reports []api.Report) []api.Report {
 	reports, regions := slices.Clone(reports), o.record.layout.Regions
 	for i := range reports {
@@ -191,7 +190,7 @@ func (o *observer) eachSecond(fromMs, afterMs int64, work func(timeMs int64)) {
 
 func (o *observer) fetchLive(n node, name pictureName) {
 	const askAgainMs = 150
-	ctx, cancel := context.WithDeadline(o.ctx, time.UnixMilli(region.CutMs(name.timeMs, name.revision)+overdueMs))
+	ctx, cancel := context.WithDeadline(o.ctx, time.UnixMilli(sector.CutMs(name.timeMs, name.revision)+overdueMs))
 	defer cancel()
 	for more := true; more; more = sleep.Until(ctx, nowMs()+askAgainMs) {
 		if got, err := n.Picture(ctx, name.region, name.timeMs, name.revision); err == nil {

@@ -9,7 +9,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"coastpic/internal/region"
+	"coastpic/internal/sector"
 )
 
 func (n pictureName) String() string {
@@ -79,16 +79,15 @@ func (r *record) checkSources(f *findings) {
 	scans := r.scansInOrder()
 	var workers errgroup.Group
 	workers.SetLimit(runtime.GOMAXPROCS(0))
-	for name, contents := range r.pictures {
-		home, _ := r.layout.RegionIndex(name.region)
+	for _, contents := range r.pictures {
 		for _, p := range contents {
-			workers.Go(func() error { p.checkSources(home, scans, f); return nil })
+			workers.Go(func() error { p.checkSources(scans, f); return nil })
 		}
 	}
 	_ = workers.Wait() // none fails
 }
 
-func (p *picture) checkSources(home int, scans [][]*scan, f *findings) {
+func (p *picture) checkSources(scans [][]*scan, f *findings) {
 	f.examined(NoneRefusedMerged, len(p.sources))
 	f.examined(NothingLeftOut, len(p.sources))
 	listed := make(map[source]bool, len(p.sources))
@@ -107,7 +106,7 @@ func (p *picture) checkSources(home int, scans [][]*scan, f *findings) {
 			f.broken(NoneTwice, "%v lists a report of %v twice", p.pictureName, own[at])
 		}
 		listed[one] = true
-		if newer := p.passedOver(home, one.label, own[at+1:]); newer != nil {
+		if newer := p.passedOver(one.label, own[at+1:]); newer != nil {
 			f.broken(NothingLeftOut, "%v lists a report of %v, though that label's report of %d was saved", p.pictureName, own[at], newer.timeMs)
 		}
 	}
@@ -115,14 +114,14 @@ func (p *picture) checkSources(home int, scans [][]*scan, f *findings) {
 
 // passedOver returns a scan with a report that the picture had to prefer: any that was accepted, for a
 // final, and otherwise one that was acknowledged before the second in which the picture was cut.
-func (p *picture) passedOver(home int, label uint64, later []*scan) *scan {
+func (p *picture) passedOver(label uint64, later []*scan) *scan {
 	for _, s := range later {
 		if s.timeMs > p.timeMs {
 			break
 		}
 		for _, one := range s.labelled(label) {
-			due := s.timeMs+int64(one.savedMs) < p.timeMs+1000*int64(p.revision) || p.revision == region.FinalRevision && one.accepted > 0
-			if due && int(one.home) == home {
+			due := s.timeMs+int64(one.savedMs) < p.timeMs+1000*int64(p.revision) || p.revision == sector.FinalRevision && one.accepted > 0
+			if due {
 				return s
 			}
 		}

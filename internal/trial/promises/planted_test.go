@@ -3,7 +3,6 @@ package promises
 import (
 	"bytes"
 	"context"
-	"encoding/json"
 	"errors"
 	"io"
 	"slices"
@@ -11,7 +10,7 @@ import (
 
 	"coastpic/api"
 	"coastpic/client"
-	"coastpic/internal/region"
+	"coastpic/internal/sector"
 )
 
 // planted is a break in what a perfect cluster would have said, which its own promise must catch.
@@ -23,7 +22,6 @@ type planted struct {
 
 var breaks = []planted{
 	{"an acknowledged report is missing", NoneLost, func(s *story) { s.line(atHome).TimeMs = 0 }},
-	{"a margin's copy is missing", NoneLost, func(s *story) { s.line(copied).TimeMs = 0 }},
 	{"a report is acknowledged in an outage", NoneWithoutQuorum, func(s *story) {
 		s.faults = []Fault{{Kind: "kill", FromMs: s.run.StartMs + 3000, UntilMs: s.run.StartMs + 5000, NoMajority: true}}
 	}},
@@ -91,10 +89,12 @@ var breaks = []planted{
 		first := s.picture(0)
 		alter(3, func(p *api.Picture) { p.Tracks = first.Tracks })(s)
 	}},
+	{"two regions have one id in revision 0", EachIDOnce, double(sameID)},
+	{"two regions have one vessel in revision 0", EachVesselOnce, double(otherID)},
 	{"two regions' finals have one id", EachIDOnce, repeatAnID},
 	{"a final that nobody saw has a neighbour's id", EachIDOnce, func(s *story) {
 		repeatAnID(s)
-		s.unseen = s.picture(region.FinalRevision)
+		s.unseen = s.picture(sector.FinalRevision)
 	}},
 	{"two regions show one vessel under two ids", EachVesselOnce, func(s *story) {
 		renamed := neighboursTrack(s)
@@ -102,21 +102,17 @@ var breaks = []planted{
 		for i := range renamed.Sources {
 			renamed.Sources[i].TimeMs -= 1000
 		}
-		alter(region.FinalRevision, func(p *api.Picture) { p.Tracks = append(p.Tracks, renamed) })(s)
+		alter(sector.FinalRevision, func(p *api.Picture) { p.Tracks = append(p.Tracks, renamed) })(s)
 	}},
 	{"one report feeds two regions' vessels", EachReportOnce, func(s *story) {
 		shared := neighboursTrack(s).Sources[0]
-		alter(region.FinalRevision, func(p *api.Picture) { p.Tracks[0].Sources = append(p.Tracks[0].Sources, shared) })(s)
+		alter(sector.FinalRevision, func(p *api.Picture) { p.Tracks[0].Sources = append(p.Tracks[0].Sources, shared) })(s)
 	}},
-	{"a vessel crosses a seam unseen", NoneMissing, cross(region.FinalRevision, sameID)},
-	{"a vessel crosses unseen, and changes its id", NoneMissing, cross(region.FinalRevision, otherID)},
-	{"a vessel vanishes beside a seam", NoneMissing, vanishAtSeam},
 	{"a final is never made", Recovers, func(s *story) {
-		lost := s.picture(region.FinalRevision)
+		lost := s.picture(sector.FinalRevision)
 		s.pictures = slices.DeleteFunc(s.pictures, func(p *api.Picture) bool { return p == lost })
 	}},
-	{"every replica has the same wrong final", FinalsRecompute, alter(region.FinalRevision, func(p *api.Picture) { p.Tracks[0].Lat += 1e-9 })},
-	{"a settlement withdraws a vessel that no neighbour shows", FinalsRecompute, withdrawWithoutCause},
+	{"every replica has the same wrong final", FinalsRecompute, alter(sector.FinalRevision, func(p *api.Picture) { p.Tracks[0].Lat += 1e-9 })},
 	{"the tracks are 300 m off", Consistent, func(s *story) {
 		for i, p := range s.pictures {
 			s.pictures[i] = altered(p, func(p *api.Picture) {
@@ -136,31 +132,6 @@ var breaks = []planted{
 	}},
 }
 
-// These are planted in a run in which the first region is split, and the last is made.
-var breaksOfASplit = []planted{
-	{"an early copy counts twice", NoneTwice, func(s *story) {
-		made := &s.lines[len(s.lines)-1]
-		*made = append(*made, (*made)[slices.IndexFunc(*made, func(l api.LoggedReport) bool { return copied(&l) })])
-	}},
-	{"the new region lacks a copy", NoneLost, func(s *story) {
-		made := s.lines[len(s.lines)-1]
-		made[slices.IndexFunc(made, func(l api.LoggedReport) bool { return copied(&l) && l.TimeMs > s.layout.Splits.LastMs()-5000 })].TimeMs = 0
-	}},
-	{"the parent accepts what it gave away", TrueVerdicts, func(s *story) {
-		made := s.lines[len(s.lines)-1]
-		line := &made[slices.IndexFunc(made, func(l api.LoggedReport) bool { return atHome(&l) })]
-		s.lines[0], line.TimeMs = append(s.lines[0], *line), 0
-	}},
-	{"the parent falls silent", Recovers, func(s *story) {
-		s.unsent = func(p *api.Picture) bool {
-			return p.Region == s.layout.Regions[0].ID && p.TimeMs > s.layout.Splits.LastMs()+1000
-		}
-	}},
-	{"the new region is never sent", Recovers, func(s *story) {
-		s.unsent = func(p *api.Picture) bool { return p.Region == s.layout.Regions[len(s.lines)-1].ID }
-	}},
-}
-
 func TestEachPlantedBreakIsCaught(t *testing.T) {
 	for _, promise := range allPromises {
 		if !slices.ContainsFunc(breaks, func(b planted) bool { return b.promise == promise }) {
@@ -169,8 +140,6 @@ func TestEachPlantedBreakIsCaught(t *testing.T) {
 	}
 	plantEach(t, perfectStory(t), breaks)
 }
-
-func TestEachPlantedBreakOfASplitIsCaught(t *testing.T) { plantEach(t, splitStory(t), breaksOfASplit) }
 
 func plantEach(t *testing.T, perfect *story, breaks []planted) {
 	if result := perfect.clone().check(t); !result.Safe() || !costOf(result).OnTime() {
@@ -191,7 +160,7 @@ func TestEachMissedDeadlineIsShownApartFromSafety(t *testing.T) {
 	perfect := perfectStory(t)
 	for name, plant := range map[string]func(*story){
 		"a picture is 2 s late": func(s *story) { s.held = s.picture(0) },
-		"a final is 2 s late":   func(s *story) { s.held = s.picture(region.FinalRevision) },
+		"a final is 2 s late":   func(s *story) { s.held = s.picture(sector.FinalRevision) },
 		"late reports show only in the final": func(s *story) {
 			s.unsent = func(p *api.Picture) bool { return p.TimeMs == s.picture(0).TimeMs && p.Revision > 0 && !p.Final }
 		},
@@ -235,21 +204,18 @@ func costOf(r *Result) Cost {
 }
 
 func atHome(l *api.LoggedReport) bool { return withVerdict(api.Accepted)(l) }
-func copied(l *api.LoggedReport) bool {
-	return l.Copy && l.Verdict == api.Accepted && l.LoggedMs < l.TimeMs+5000
-}
 
 func withVerdict(v api.Verdict) func(*api.LoggedReport) bool {
-	return func(l *api.LoggedReport) bool { return !l.Copy && l.Verdict == v }
+	return func(l *api.LoggedReport) bool { return l.Verdict == v }
 }
 
 func neighboursTrack(s *story) api.Track {
-	return s.find(s.layout.Regions[1].ID, s.picture(0).TimeMs, region.FinalRevision).Tracks[0]
+	return s.find(s.layout.Regions[1].ID, s.picture(0).TimeMs, sector.FinalRevision).Tracks[0]
 }
 
 func repeatAnID(s *story) {
 	id := neighboursTrack(s).ID
-	alter(region.FinalRevision, func(p *api.Picture) { p.Tracks[0].ID = id })(s)
+	alter(sector.FinalRevision, func(p *api.Picture) { p.Tracks[0].ID = id })(s)
 }
 
 // alter changes one picture, on every node.
@@ -275,18 +241,12 @@ type teller struct {
 	skips int // lines at the start of each region's log
 }
 
-func (n teller) Export(_ context.Context, id string, fromMs, toMs int64, _ bool, read func(io.Reader) error) error {
+func (n teller) Export(_ context.Context, id string, fromMs, toMs int64, read func(io.Reader) error) error {
 	index, _ := n.layout.RegionIndex(id)
 	var text []byte
-	for _, line := range n.lines[index][n.skips:] {
+	for _, line := range n.lines[index][min(n.skips, len(n.lines[index])):] {
 		if fromMs <= line.TimeMs && line.TimeMs <= toMs {
 			text = append(line.AppendJSON(text), '\n')
-		}
-	}
-	for _, seam := range n.seams[index] {
-		timeMs, _ := region.Record{Handover: seam.Handover, Settlement: seam.Settlement}.TimeMs()
-		if line, _ := json.Marshal(seam); fromMs <= timeMs && timeMs <= toMs {
-			text = append(append(text, line...), '\n')
 		}
 	}
 	return read(bytes.NewReader(text))

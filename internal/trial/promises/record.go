@@ -24,7 +24,7 @@ var hashSeed = maphash.MakeSeed()
 
 // record is the evidence of one run. Its methods are for any goroutine.
 type record struct {
-	layout         *coast.Layout // with the run's splits, once it is over
+	layout         *coast.Layout
 	startMs, endMs int64
 
 	mutex    sync.Mutex
@@ -58,13 +58,9 @@ type report struct {
 	refusal   refusal
 	sure      bool // that its vessel exists
 
-	// These are set once an export has it as accepted.
-	home       uint16
-	neighbours uint8 // how many regions must have it in their margin
-
-	// How many lines of the exports give it as accepted at home, as late at home, and as an accepted copy.
-	accepted, late, copies uint8
-	copiedEarly            bool // to a new region, before that was sure to be sent it
+	home uint16 // the region whose export has it as accepted
+	// How many lines of the exports give it as accepted, and as late.
+	accepted, late uint8
 }
 
 type refusal uint8

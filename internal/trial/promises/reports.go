@@ -5,7 +5,7 @@ import (
 	"slices"
 
 	"coastpic/api"
-	"coastpic/internal/region"
+	"coastpic/internal/sector"
 )
 
 // clockSlackMs is how far the logs' clock may be from the observer's: as far as nodes' clocks may be from each other.
@@ -31,33 +31,18 @@ func (r *record) enter(regionIndex int, lines *run, f *findings) {
 		switch {
 		case one == nil:
 			f.broken(NoneRefusedMerged, "%s logged label %s of %v with values that were never sent", id, label, s)
-		case lines.Verdict == api.Late && !lines.Copy:
+		case lines.Verdict == api.Late:
 			one.late = 1
 		case lines.Verdict != api.Accepted:
-		case lines.Copy && !r.listens(regionIndex, s.timeMs):
-			one.copiedEarly = true
-		case lines.Copy:
-			one.copies++
-		case lines.LoggedMs-s.timeMs > region.LateAfterMs || one.sentMs > region.LateAfterMs+clockSlackMs:
+		case lines.LoggedMs-s.timeMs > sector.LateAfterMs || one.sentMs > sector.LateAfterMs+clockSlackMs:
 			f.broken(TrueVerdicts, "%s accepted label %s of %v, sent after %d ms and logged after %d", id, label, s, one.sentMs, lines.LoggedMs-s.timeMs)
 			fallthrough
 		default:
 			one.accepted, savedMs = one.accepted+1, min(savedMs, one.savedMs)
-			if r.place(one, s.timeMs, &lines.reports[i]); int(one.home) != regionIndex {
-				f.broken(TrueVerdicts, "%s accepted label %s of %v, whose home is %s", id, label, s, r.layout.Regions[one.home].ID)
+			one.home = uint16(r.layout.RegionAt(r.layout.Regions[regionIndex].Sector, lines.reports[i].Lat, lines.reports[i].Lon))
+			if int(one.home) != regionIndex {
+				f.broken(TrueVerdicts, "%s lists label %s of %v, which lies in %s", id, label, s, r.layout.Regions[one.home].ID)
 			}
-		}
-	}
-}
-
-// place finds the regions that must have a report.
-func (r *record) place(one *report, timeMs int64, sent *api.Report) {
-	layout := r.layout.At(timeMs)
-	home := layout.Home(sent.Lat, sent.Lon)
-	one.home, one.neighbours = uint16(home), 0
-	for _, neighbour := range layout.Regions[home].Neighbours() {
-		if layout.Regions[neighbour].Hears(sent.Lat, sent.Lon) && r.listens(neighbour, timeMs) {
-			one.neighbours++
 		}
 	}
 }
@@ -66,19 +51,12 @@ func (s *scan) String() string { return fmt.Sprintf("%s at %d", s.site, s.timeMs
 
 // checkReports holds the answers against the exports, once all of those have been entered.
 func (r *record) checkReports(f *findings) {
-	uncopied := 0
 	for _, scans := range r.scans {
 		for _, s := range scans {
 			s.checkSaved(f)
 			s.checkCountedOnce(f)
 			s.checkRefused(f)
-			for _, one := range s.reports {
-				uncopied += int(one.accepted) * max(0, int(one.neighbours)-int(one.copies))
-			}
 		}
-	}
-	if uncopied > 0 {
-		f.note(fmt.Sprintf("%d copies of accepted reports did not reach a neighbour in time", uncopied))
 	}
 }
 
@@ -90,8 +68,6 @@ func (s *scan) checkSaved(f *findings) {
 		}
 		if saved++; one.accepted == 0 {
 			f.broken(NoneLost, "a report of %v was acknowledged after %d ms, and the export lacks it", s, one.savedMs)
-		} else if one.copies < one.neighbours && one.savedMs < region.LateAfterMs-clockSlackMs {
-			f.broken(NoneLost, "a report of %v was acknowledged after %d ms, and a neighbour that hears it lacks it", s, one.savedMs)
 		}
 	}
 	f.examined(NoneLost, saved)
@@ -107,8 +83,8 @@ func (s *scan) checkCountedOnce(f *findings) {
 		if i > 0 && one.label != s.reports[i-1].label {
 			accepted = 0
 		}
-		if accepted += int(one.accepted); accepted > 1 || one.copies > one.neighbours {
-			f.broken(NoneTwice, "a report of %v was accepted %d times, and %d times by its %d neighbours", s, accepted, one.copies, one.neighbours)
+		if accepted += int(one.accepted); accepted > 1 {
+			f.broken(NoneTwice, "a report of %v was accepted %d times", s, accepted)
 		}
 	}
 }
@@ -118,9 +94,6 @@ func (s *scan) checkRefused(f *findings) {
 		f.broken(TrueVerdicts, "%s", s.wrongAnswer)
 	}
 	for _, one := range s.reports {
-		if (one.copies > 0 || one.copiedEarly) && one.accepted == 0 {
-			f.broken(NoneRefusedMerged, "a report of %v counts in a neighbour, but not at home", s)
-		}
 		if one.refusal == notRefused {
 			continue
 		}
@@ -130,7 +103,7 @@ func (s *scan) checkRefused(f *findings) {
 		}
 		f.examined(TrueVerdicts, 1)
 		switch {
-		case one.refusal == refusedLate && one.refusedMs < region.LateAfterMs-clockSlackMs:
+		case one.refusal == refusedLate && one.refusedMs < sector.LateAfterMs-clockSlackMs:
 			f.broken(TrueVerdicts, "a report of %v was called late after only %d ms", s, one.refusedMs)
 		case one.refusal == refusedLate && one.late == 0:
 			f.broken(TrueVerdicts, "a report of %v was called late, and the export lacks it", s)

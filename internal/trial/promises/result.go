@@ -15,7 +15,6 @@ type Result struct {
 	Counted  []Finding    `json:"counted,omitempty"` // these fail no run
 	Notes    []string     `json:"notes"`
 	Faults   []Fault      `json:"faults"`
-	Splits   int          `json:"splits"` // that took effect
 	Timeline Timeline     `json:"timeline"`
 	Load     *load.Result `json:"load,omitempty"`
 }
@@ -49,13 +48,6 @@ func (r *Result) AddFaults(faults []Fault) {
 			}
 		}
 	}
-}
-
-// Require makes a promise of safety of one that is otherwise only counted, for a run whose faults do not excuse it.
-func (r *Result) Require(promise Promise) {
-	at := slices.IndexFunc(r.Counted, func(f Finding) bool { return f.Promise == promise })
-	r.Findings = append(r.Findings, r.Counted[at])
-	r.Counted = slices.Delete(r.Counted, at, at+1)
 }
 
 // Break records a breach that only whoever made the faults can see.

@@ -1,14 +1,13 @@
 package promises
 
 import (
-	"maps"
 	"slices"
 	"testing"
 
 	"coastpic/api"
 	"coastpic/api/compact"
 	"coastpic/internal/coast"
-	"coastpic/internal/region"
+	"coastpic/internal/sector"
 	"coastpic/internal/trial/scenario"
 	"coastpic/internal/trial/simulate"
 	"coastpic/internal/trial/truth"
@@ -22,8 +21,6 @@ type story struct {
 	posts    []post
 	pictures []*api.Picture       // as one console got them, each at the time of its cut
 	lines    [][]api.LoggedReport // by region
-	seams    map[int][]seamLine   // by region
-	cuts     []*region.Cut        // that are not yet among the pictures
 
 	ordinary        bool                    // the console reads no revisions
 	held            *api.Picture            // comes 2 s after its cut
@@ -40,39 +37,23 @@ type post struct {
 	atMs int64
 }
 
-// perfectStory runs the regions of a small coast without a network.
-func perfectStory(t *testing.T) *story { return tell(t, 24, 0) }
-
-// splitStory has the first region split, late enough for the new one to get early copies, and goes on for
-// longer than a console may be left waiting.
-func splitStory(t *testing.T) *story { return tell(t, 145, 45) }
-
-func tell(t *testing.T, seconds int, splitAtS int64) *story {
+// perfectStory runs the sector of a small coast without a network.
+func perfectStory(t *testing.T) *story {
 	small, err := scenario.Load("faults")
 	if err != nil {
 		t.Fatal(err)
 	}
-	small.DurationS = seconds
+	small.DurationS = 24
 	sim, err := simulate.New(small, simulate.Options{Seed: 1})
 	if err != nil {
 		t.Fatal(err)
 	}
-	s := &story{layout: coast.NewLayout(sim.Coast()), run: sim.Truth(), seams: map[int][]seamLine{}}
-	if splitAtS > 0 {
-		s.split(t, s.run.StartMs+1000*splitAtS)
-	}
-	var regions []*region.Region
-	tickMs := s.run.StartMs - 2000
-	for i := range s.layout.Regions {
-		regions, s.lines = append(regions, region.New(coast.NewLayout(sim.Coast()), i)), append(s.lines, nil)
-		regions[i].Apply(tickMs, region.Record{Splits: &s.layout.Splits})
-	}
+	s := &story{layout: coast.NewLayout(sim.Coast()), run: sim.Truth()}
+	s.lines = make([][]api.LoggedReport, len(s.layout.Regions))
+	state, tickMs := sector.New(s.layout, 0), s.run.StartMs-2000
 	tickUntil := func(untilMs int64) {
-		for ; tickMs <= untilMs; tickMs = region.NextCutMs(tickMs) {
-			for i := range regions {
-				s.apply(regions, tickMs, region.Part{Region: i})
-			}
-			s.publish(regions, tickMs)
+		for ; tickMs <= untilMs; tickMs = sector.NextCutMs(tickMs) {
+			s.apply(state, tickMs, nil)
 		}
 	}
 	for step, more := sim.Next(); more && step.Truth.TimeMs <= s.run.EndMs; step, more = sim.Next() {
@@ -80,15 +61,9 @@ func tell(t *testing.T, seconds int, splitAtS int64) *story {
 		for i := range step.Arrivals {
 			p := post{scan: &step.Arrivals[i].Scan, atMs: step.Arrivals[i].ReceivedMs}
 			tickUntil(p.atMs)
-			parts, _ := region.Route(s.layout, p.scan, &p.ack)
-			for _, home := range parts {
-				verdicts := s.apply(regions, p.atMs, home)
-				for k, verdict := range verdicts {
-					p.ack.Add(home.Record.Scan.Tracks[k].Label, verdict, "")
-				}
-				for _, margin := range region.Copies(s.layout, home, verdicts) {
-					s.apply(regions, p.atMs, margin)
-				}
+			sound, _ := sector.Screen(s.layout.Coast.Bounds, p.scan, &p.ack)
+			for k, verdict := range s.apply(state, p.atMs, sound) {
+				p.ack.Add(sound.Tracks[k].Label, verdict, "")
 			}
 			s.posts = append(s.posts, p)
 		}
@@ -97,57 +72,25 @@ func tell(t *testing.T, seconds int, splitAtS int64) *story {
 	return s
 }
 
-// split halves the first region.
-func (s *story) split(t *testing.T, afterMs int64) {
-	b := s.layout.Regions[0].Bounds
-	seam := coast.Seam{ByLat: true, At: (b.South + b.North) / 2}
-	var err error
-	if s.layout, err = s.layout.With(s.layout.Splits.Plan(coast.Split{Seam: seam, AfterMs: afterMs})); err != nil {
-		t.Fatal(err)
+func (s *story) apply(state *sector.Sector, atMs int64, scan *api.Scan) []api.Verdict {
+	outcome := state.Apply(atMs, sector.Record{Scan: scan})
+	for i, verdict := range outcome.Verdicts {
+		region := s.layout.RegionAt(0, scan.Tracks[i].Lat, scan.Tracks[i].Lon)
+		s.lines[region] = append(s.lines[region], api.LoggedReport{Site: scan.Site, TimeMs: scan.TimeMs, Report: scan.Tracks[i], LoggedMs: atMs, Verdict: verdict})
 	}
-}
-
-func (s *story) apply(regions []*region.Region, atMs int64, part region.Part) []api.Verdict {
-	verdicts, cuts := regions[part.Region].Apply(atMs, part.Record)
-	if h, settled := part.Record.Handover, part.Record.Settlement; h != nil || settled != nil && settled.Amends() {
-		s.seams[part.Region] = append(s.seams[part.Region], seamLine{h, settled, atMs})
-	}
-	for i, verdict := range verdicts {
-		scan := part.Record.Scan
-		s.lines[part.Region] = append(s.lines[part.Region], api.LoggedReport{
-			Site: scan.Site, TimeMs: scan.TimeMs, Report: scan.Tracks[i], LoggedMs: atMs, Verdict: verdict, Copy: part.Record.Copy,
-		})
-	}
-	s.cuts = append(s.cuts, cuts...)
-	return verdicts
-}
-
-// publish takes the cuts that all regions have made at one time.
-func (s *story) publish(regions []*region.Region, atMs int64) {
-	cuts := s.cuts
-	s.cuts = nil
-	finals := slices.DeleteFunc(slices.Clone(cuts), func(cut *region.Cut) bool { return !cut.Final })
-	region.Settle(finals, func(settlement region.Part) { s.apply(regions, atMs, settlement) })
-	for _, cut := range cuts {
-		if cut.TimeMs > s.run.StartMs && (cut.Final || cut.Revision == 0 || len(s.layout.Splits.List) == 0) {
-			p, _ := cut.Picture()
-			s.pictures = append(s.pictures, p)
-		}
-		if cut.Final {
-			for _, handed := range cut.Handovers() {
-				s.apply(regions, atMs, handed)
-				if receipt, needed := handed.Receipt(); needed {
-					s.apply(regions, atMs, receipt)
-				}
+	for _, cut := range outcome.Cuts {
+		for _, tile := range cut.Tiles {
+			if p, _ := tile.Picture(); cut.TimeMs > s.run.StartMs {
+				s.pictures = append(s.pictures, p)
 			}
 		}
 	}
+	return outcome.Verdicts
 }
 
 func (s *story) clone() *story {
 	other := *s
 	other.posts, other.pictures, other.lines = slices.Clone(s.posts), slices.Clone(s.pictures), nil
-	other.seams = maps.Clone(s.seams)
 	for _, lines := range s.lines {
 		other.lines = append(other.lines, slices.Clone(lines))
 	}
@@ -158,7 +101,7 @@ func (s *story) clone() *story {
 func (s *story) check(t *testing.T) *Result {
 	r, g := newRecord(s.layout, s.run.StartMs), newGrader(s.layout, s.run)
 	r.endMs = s.run.EndMs
-	r.watching(0, s.layout.Coast.Bounds, !s.ordinary && len(s.layout.Splits.List) == 0) // a split's story is long, and has no revisions
+	r.watching(0, s.layout.Coast.Bounds, !s.ordinary)
 	for _, second := range s.truths {
 		g.truth(second)
 	}
@@ -169,7 +112,7 @@ func (s *story) check(t *testing.T) *Result {
 		g.answered(p.scan, &p.ack, p.atMs)
 	}
 	for _, p := range s.pictures {
-		atMs := region.CutMs(p.TimeMs, p.Revision)
+		atMs := sector.CutMs(p.TimeMs, p.Revision)
 		if p == s.unseen {
 			continue
 		} else if p == s.held {

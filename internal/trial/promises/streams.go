@@ -5,7 +5,7 @@ import (
 	"slices"
 
 	"coastpic/internal/coast"
-	"coastpic/internal/region"
+	"coastpic/internal/sector"
 )
 
 // stream is what one console asked for, and what it got.
@@ -28,25 +28,22 @@ func (s *stream) byRegion(layout *coast.Layout) [][]frame {
 	return parts
 }
 
-// owed reports whether a console is due a region's second. A region that it was sent unasked must go on
-// too, until a split moves its bounds.
-func (r *record) owed(s *stream, regionIndex int, timeMs int64, begun bool) bool {
-	bounds := r.layout.At(timeMs).Regions[regionIndex].Bounds
-	return r.shows(regionIndex, timeMs) && (s.box.Overlaps(bounds) || begun && bounds == r.layout.Regions[regionIndex].FirstBounds)
+// owed reports whether a console is due a region's pictures. A region that it was sent unasked must go on too.
+func (r *record) owed(s *stream, regionIndex int, begun bool) bool {
+	return begun || s.box.Overlaps(r.layout.Regions[regionIndex].Bounds)
 }
 
 // addStreams enters how long consoles waited. A stream that stays silent for too long has not recovered.
 func (r *record) addStreams(t Timeline, f *findings) {
 	for console, s := range r.streams {
 		for index, frames := range s.byRegion(r.layout) {
-			origin, _ := r.layout.Origin(index)
-			heldMs := max(r.startMs, origin.AfterMs)
+			heldMs := r.startMs
 			for _, got := range frames {
 				t.await(s, heldMs, got.TimeMs, got.atMs)
 				heldMs = max(heldMs, got.TimeMs)
 			}
 			untilMs := heldMs
-			for untilMs < r.endMs && r.owed(s, index, untilMs+1000, len(frames) > 0) {
+			for untilMs < r.endMs && r.owed(s, index, len(frames) > 0) {
 				untilMs += 1000
 			}
 			if t.await(s, heldMs, untilMs, r.endMs); untilMs-heldMs > RecoverWithin.Milliseconds() {
@@ -74,7 +71,7 @@ func (r *record) noteLateConsoles(f *findings) {
 // noteRevisionDue keeps the first acknowledgement of any report that a revision is the first to hold.
 func (r *record) noteRevisionDue(id string, lines *run, savedMs int64) {
 	name := pictureName{region: id, timeMs: (lines.TimeMs + 999) / 1000 * 1000}
-	for region.CutMs(name.timeMs, name.revision) <= lines.LoggedMs && name.revision < region.FinalRevision {
+	for sector.CutMs(name.timeMs, name.revision) <= lines.LoggedMs && name.revision < sector.FinalRevision {
 		name.revision++
 	}
 	r.mutex.Lock()
@@ -98,7 +95,7 @@ func (r *record) addRevisions(t Timeline) {
 		for due, savedMs := range r.revisionsDue {
 			index, _ := r.layout.RegionIndex(due.region)
 			second := t.at(savedMs)
-			if second == nil || due.timeMs <= r.startMs || !r.owed(s, index, due.timeMs, false) {
+			if second == nil || due.timeMs <= r.startMs || !r.owed(s, index, false) {
 				continue
 			}
 			frames := shown[pictureName{region: due.region, timeMs: due.timeMs}]

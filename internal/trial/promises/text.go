@@ -22,9 +22,6 @@ func Text(results ...*Result) string {
 		for _, note := range r.Notes {
 			fmt.Fprintf(&text, "  %s\n", note)
 		}
-		if r.Splits > 0 {
-			fmt.Fprintf(&text, "  %d splits took effect\n", r.Splits)
-		}
 		for _, f := range r.Findings {
 			for _, example := range f.Examples {
 				fmt.Fprintf(&text, "  BROKEN, %s: %s\n", f.Promise, example)

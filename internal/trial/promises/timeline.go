@@ -3,7 +3,7 @@ package promises
 import (
 	"cmp"
 
-	"coastpic/internal/region"
+	"coastpic/internal/sector"
 )
 
 // The deadlines. Unlike the promises of safety, they hold only while at most one machine has failed.
@@ -51,12 +51,9 @@ func (t Timeline) at(timeMs int64) *Second {
 func (r *record) finalDelays() (t Timeline) {
 	for timeMs := r.startMs + 1000; timeMs+finalWithinMs < r.endMs; timeMs += 1000 {
 		second := Second{TimeMs: timeMs, Retries: map[string]int{}, FirstSavedMs: map[string]int64{}}
-		for index, tile := range r.layout.Regions {
-			if !r.shows(index, timeMs) {
-				continue
-			}
-			atMs := region.CutMs(timeMs, region.FinalRevision) + overdueMs
-			if contents := r.pictures[pictureName{tile.ID, timeMs, region.FinalRevision}]; len(contents) > 0 {
+		for _, tile := range r.layout.Regions {
+			atMs := sector.CutMs(timeMs, sector.FinalRevision) + overdueMs
+			if contents := r.pictures[pictureName{tile.ID, timeMs, sector.FinalRevision}]; len(contents) > 0 {
 				atMs = min(atMs, contents[0].atMs)
 			}
 			second.FinalMs = max(second.FinalMs, atMs-timeMs)

@@ -6,7 +6,7 @@ import (
 	"slices"
 
 	"coastpic/api"
-	"coastpic/internal/region"
+	"coastpic/internal/sector"
 	"coastpic/internal/trial/score/reference"
 )
 
@@ -22,7 +22,7 @@ func (r *record) checkAnswer(s *scan, sent *api.Scan, ack *api.Acknowledgement, 
 	}
 	for i := 0; i < len(sent.Tracks) && ack.Counts.Invalid > 0; i++ {
 		track := &sent.Tracks[i]
-		if unsaved[track.Label] == api.Invalid && r.sound(track) && s.find(track).sentMs > clockSlackMs-region.FutureMs {
+		if unsaved[track.Label] == api.Invalid && r.sound(track) && s.find(track).sentMs > clockSlackMs-sector.FutureMs {
 			s.wrongAnswer = fmt.Sprintf("label %s of %v was called invalid, though it is sound and was not sent early", track.Label, s)
 		}
 	}

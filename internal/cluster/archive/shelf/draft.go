@@ -73,7 +73,7 @@ func (s *Shelf) Put(seal *Seal, table *Draft, digests []Digest, checkpoints []Ch
 }
 
 // Import takes a stretch from elsewhere, and replaces its own only once the copy has proved whole.
-func (s *Shelf) Import(region string, startMs int64, fetch func(File, io.Writer) error) error {
+func (s *Shelf) Import(sector string, startMs int64, fetch func(File, io.Writer) error) error {
 	drafts := map[File]*Draft{}
 	for _, file := range []File{SealFile, TableFile} {
 		draft, err := s.NewDraft()
@@ -90,8 +90,8 @@ func (s *Shelf) Import(region string, startMs int64, fetch func(File, io.Writer)
 	if err != nil {
 		return err
 	}
-	if seal.Region != region || seal.StartMs != startMs {
-		return fmt.Errorf("wanted stretch %d of %s, and got stretch %d of %s", startMs, region, seal.StartMs, seal.Region)
+	if seal.Sector != sector || seal.StartMs != startMs {
+		return fmt.Errorf("wanted stretch %d of %s, and got stretch %d of %s", startMs, sector, seal.StartMs, seal.Sector)
 	}
 	if err := seal.check(drafts[SealFile].file.Name(), drafts[TableFile].file.Name()); err != nil {
 		return err
@@ -112,7 +112,7 @@ func (s *Shelf) place(startMs int64, table, seal *Draft) error {
 	if err := seal.rename(s.Path(startMs, SealFile)); err != nil {
 		return err
 	}
-	// The hour's, the region's and the history's directories may all be new.
+	// The hour's, the sector's and the history's directories may all be new.
 	for _, dir := range []string{s.dir, filepath.Dir(s.dir), filepath.Dir(filepath.Dir(s.dir))} {
 		if err := syncDir(dir); err != nil {
 			return err

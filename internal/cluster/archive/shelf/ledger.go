@@ -8,7 +8,7 @@ import (
 	"strings"
 )
 
-// For a few minutes a stretch has a third file, with what it added to the region's ledger. That only makes a
+// For a few minutes a stretch has a third file, with what it added to the sector's ledger. That only makes a
 // restart quick: the stretch is whole without it, and it is neither scrubbed nor backed up.
 
 const ledgerDir = "ledger"

@@ -14,8 +14,6 @@ import (
 	"strings"
 
 	"github.com/klauspost/compress/zstd"
-
-	"coastpic/internal/region"
 )
 
 // A seal file is a line with the SHA-256 of the next line, a line with the Seal in JSON, and then
@@ -25,9 +23,9 @@ import (
 // ErrDamaged says that a file is missing, cut short or changed.
 var ErrDamaged = errors.New("missing or damaged")
 
-// Seal describes one closed stretch of a region's log.
+// Seal describes one closed stretch of a sector's log.
 type Seal struct {
-	Region        string `json:"region"`
+	Sector        string `json:"sector"`
 	Rules         string `json:"rules"`                // the coast and algorithm that made its checkpoints
 	StartMs       int64  `json:"start_ms"`             // names the stretch
 	PreviousMs    int64  `json:"previous_ms"`          // the stretch before it; 0 at the start of the log
@@ -36,7 +34,7 @@ type Seal struct {
 	ClockMs       int64  `json:"clock_ms"`             // and at its last
 	FirstSequence uint64 `json:"first_sequence"`
 	LastSequence  uint64 `json:"last_sequence"`
-	Reports       int64  `json:"reports"` // margin copies too
+	Reports       int64  `json:"reports"`
 	Times         Times  `json:"times"`
 	// HourTimes covers this stretch and those before it in its hour, so that a search can pass over them all.
 	HourTimes Times `json:"hour_times"`
@@ -75,16 +73,14 @@ type Part struct {
 	SHA256 string `json:"sha256"`
 }
 
-// Digest records one picture as it was served.
+// Digest records one cut as it was served: see sector.Cut.Digest.
 type Digest struct {
 	TimeMs   int64  `json:"time_ms"`
 	Revision int    `json:"revision"`
 	Digest   string `json:"digest"`
-	// Settlement is what amended a final, if it was logged only after the stretch's end. A backup may end there.
-	Settlement *region.Settlement `json:"settlement,omitempty"`
 }
 
-// Checkpoint is a region's memory after a final second, compressed.
+// Checkpoint is a sector's state after a final second, compressed.
 type Checkpoint struct {
 	TimeMs int64
 	packed []byte
@@ -96,7 +92,7 @@ var (
 	unpacker, _ = zstd.NewReader(nil, zstd.WithDecoderConcurrency(2))
 )
 
-// NewCheckpoint compresses a region's checkpoint.
+// NewCheckpoint compresses a sector's checkpoint.
 func NewCheckpoint(timeMs int64, state []byte) Checkpoint {
 	return Checkpoint{timeMs, packer.EncodeAll(state, make([]byte, 0, len(state)/4))}
 }

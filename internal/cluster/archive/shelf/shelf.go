@@ -1,4 +1,4 @@
-// Package shelf keeps the closed stretches of one region's log on a disk. A stretch is two
+// Package shelf keeps the closed stretches of one sector's log on a disk. A stretch is two
 // immutable files, HOUR/START.parquet with its records and HOUR/START.seal with its checksums,
 // digests and checkpoints. The seal is written last: a stretch without one does not exist.
 //
@@ -34,7 +34,7 @@ const (
 
 const hourLayout = "2006-01-02T15"
 
-// Shelf is the directory of one region's stretches.
+// Shelf is the directory of one sector's stretches.
 type Shelf struct {
 	dir     string
 	placing sync.Mutex // so that a stretch's two files come from one writer

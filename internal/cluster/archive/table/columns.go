@@ -1,4 +1,4 @@
-// Package table writes a stretch of a region's log as a Parquet file, and reads it back bit for
+// Package table writes a stretch of a sector's log as a Parquet file, and reads it back bit for
 // bit. Each report is a row. The few records without reports ride in the file's metadata.
 // docs/history.md describes the columns, and journal/history-encoding.md why they are these.
 package table
@@ -11,7 +11,6 @@ const (
 	placeColumn
 	loggedColumn
 	timeColumn
-	copyColumn
 	latColumn
 	lonColumn
 	veColumn
@@ -80,7 +79,6 @@ func describeColumns() (integers [integerColumns]column, texts [stringColumns]co
 		placeColumn:          delta("place", parquet.Int(32)),
 		loggedColumn:         delta("logged_ms", parquet.Int(64)),
 		timeColumn:           delta("time_ms", parquet.Int(64)),
-		copyColumn:           plain("copy", parquet.Leaf(parquet.BooleanType)),
 		latColumn:            delta("lat", parquet.Decimal(degreePlaces, 10, parquet.Int64Type)),
 		lonColumn:            delta("lon", parquet.Decimal(degreePlaces, 10, parquet.Int64Type)),
 		veColumn:             delta("ve", parquet.Decimal(speedPlaces, 10, parquet.Int64Type)),

@@ -26,7 +26,6 @@ type gatheredScan struct {
 	site            *gatheredSite
 	sequence        uint64
 	stampMs, timeMs int64
-	copy            bool
 	reports         []gatheredReport
 	remainders      []byte // of all its reports
 }
@@ -72,7 +71,7 @@ func (g *gathering) add(entry *Entry) {
 func (g *gathering) addScan(entry *Entry) {
 	sent := entry.Record.Scan
 	scan := gatheredScan{
-		site: g.site(sent.Site), sequence: entry.Sequence, stampMs: entry.StampMs, timeMs: sent.TimeMs, copy: entry.Record.Copy,
+		site: g.site(sent.Site), sequence: entry.Sequence, stampMs: entry.StampMs, timeMs: sent.TimeMs,
 		reports: make([]gatheredReport, len(sent.Tracks)),
 	}
 	var previous int32

@@ -11,7 +11,7 @@ import (
 	"github.com/parquet-go/parquet-go"
 
 	"coastpic/api"
-	"coastpic/internal/region"
+	"coastpic/internal/sector"
 )
 
 // Reader reads one file. Its methods may be called from several goroutines.
@@ -95,7 +95,7 @@ func (g *Group) emptyEntries() (entries []Entry, rows int, err error) {
 		case len(others) == 0:
 			return nil, 0, fmt.Errorf("the file lacks record %d", entry.Sequence)
 		default:
-			if entry.Record, err = region.DecodeRecord(others[0].Record); err != nil {
+			if entry.Record, err = sector.DecodeRecord(others[0].Record); err != nil {
 				return nil, 0, fmt.Errorf("record %d: %w", entry.Sequence, err)
 			}
 			entry.StampMs, others = others[0].StampMs, others[1:]
@@ -112,7 +112,7 @@ func (r *row) putInto(entries []Entry) error {
 	entry := &entries[index]
 	scan := entry.Record.Scan
 	if place == 0 { // one row alone, since the halves are read at once
-		entry.StampMs, entry.Record.Copy = r.integers[loggedColumn], r.integers[copyColumn] != 0
+		entry.StampMs = r.integers[loggedColumn]
 		scan.Site, scan.TimeMs = r.texts[siteColumn], r.integers[timeColumn]
 	}
 	entry.Verdicts[place] = api.Verdict(r.texts[verdictColumn])

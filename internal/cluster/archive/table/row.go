@@ -76,7 +76,7 @@ func (r *row) set(g *gathering, at position) {
 	r.integers[mmsiColumn] = int64(report.mmsi)
 	r.texts[siteColumn], r.texts[labelColumn] = scan.site.name, scan.site.labels[report.label].text
 	r.texts[verdictColumn] = string(g.verdicts[report.verdict])
-	r.integers[copyColumn], r.integers[seenColumn] = bit(scan.copy), report.seenMs
+	r.integers[seenColumn] = report.seenMs
 	r.integers[hasHeadingColumn], r.integers[headingColumn] = bit(report.hasHeading), int64(report.heading)
 	r.integers[hasStatusColumn], r.integers[statusColumn] = bit(report.status.Given), int64(report.status.Value)
 	if report.particulars > 0 {

@@ -5,7 +5,7 @@ import (
 	"testing"
 
 	"coastpic/api"
-	"coastpic/internal/region"
+	"coastpic/internal/sector"
 	"coastpic/internal/trial/scenario"
 	"coastpic/internal/trial/simulate"
 )
@@ -26,7 +26,7 @@ func traffic(t testing.TB, name string) (entries []Entry, reports int) {
 			if n := len(arrival.Scan.Tracks); second >= 0 {
 				entries = append(entries, Entry{
 					Sequence: uint64(len(entries) + 1), StampMs: arrival.ReceivedMs,
-					Record: region.Record{Scan: &arrival.Scan}, Verdicts: slices.Repeat([]api.Verdict{api.Accepted}, n),
+					Record: sector.Record{Scan: &arrival.Scan}, Verdicts: slices.Repeat([]api.Verdict{api.Accepted}, n),
 				})
 				reports += n
 			}

@@ -11,7 +11,7 @@ import (
 	"github.com/parquet-go/parquet-go"
 
 	"coastpic/api"
-	"coastpic/internal/region"
+	"coastpic/internal/sector"
 )
 
 func write(t testing.TB, entries []Entry) []byte {
@@ -76,9 +76,9 @@ func awkwardEntry(random *rand.Rand) (entry Entry) {
 	case 0:
 		return entry
 	case 1:
-		return Entry{Record: region.Record{Rules: "rules"}}
+		return Entry{Record: sector.Record{Rules: "rules"}}
 	case 2:
-		return Entry{Record: region.Record{Handover: &region.Handover{From: 1, TimeMs: random.Int64()}}}
+		return Entry{Record: sector.Record{Act: &api.Act{ID: "1", EffectMs: random.Int64()}}}
 	}
 	scan := &api.Scan{Site: "site-" + strconv.Itoa(random.IntN(5)), TimeMs: int64(random.Uint64())}
 	verdicts := []api.Verdict{api.Accepted, api.Duplicate, api.Conflict, api.Late, api.Invalid}
@@ -98,7 +98,7 @@ func awkwardEntry(random *rand.Rand) (entry Entry) {
 		report.SeenMs = int64(random.Uint64()) * random.Int64N(2)
 		scan.Tracks, entry.Verdicts = append(scan.Tracks, report), append(entry.Verdicts, verdicts[random.IntN(len(verdicts))])
 	}
-	entry.Record = region.Record{Scan: scan, Copy: random.IntN(2) == 0}
+	entry.Record = sector.Record{Scan: scan}
 	return entry
 }
 
@@ -122,7 +122,7 @@ func TestAnyRecordsComeBackBitForBit(t *testing.T) {
 
 func TestAFileWithoutTheNewerColumnsIsRead(t *testing.T) {
 	report := api.Report{Label: "7", MMSI: 235000001, Existence: 1.0 / 3, Particulars: &api.Particulars{Name: "AURORA", LengthM: 90}}
-	entries := []Entry{{Record: region.Record{Scan: &api.Scan{Site: "a", Tracks: []api.Report{report}}}, Verdicts: []api.Verdict{api.Accepted}}}
+	entries := []Entry{{Record: sector.Record{Scan: &api.Scan{Site: "a", Tracks: []api.Report{report}}}, Verdicts: []api.Verdict{api.Accepted}}}
 	current, _ := NewReader(write(t, entries))
 	newer := append(sizeNames[:], "imo", "destination", "has_heading", "heading_deg", "has_status", "status", "seen_ms")
 	older := parquet.Group{}

@@ -10,14 +10,14 @@ import (
 	"github.com/parquet-go/parquet-go"
 
 	"coastpic/api"
-	"coastpic/internal/region"
+	"coastpic/internal/sector"
 )
 
-// Entry is one record of a region's log, and what the region made of it.
+// Entry is one record of a sector's log, and what the sector made of it.
 type Entry struct {
 	Sequence uint64
 	StampMs  int64
-	Record   region.Record
+	Record   sector.Record
 	Verdicts []api.Verdict // one for each report of Record.Scan
 }
 
@@ -50,7 +50,7 @@ const (
 	// groupsKey names the file's list of groups: JSON, compressed, in base 64.
 	groupsKey = "coastpic.groups.v1"
 
-	// A group lasts groupMs, but a quiet region's waits for minGroupRows, to share the cost of the
+	// A group lasts groupMs, but a quiet sector's waits for minGroupRows, to share the cost of the
 	// columns' headers, and a flood's is cut at maxGroupRows, to bound memory.
 	groupMs      = 10_000
 	minGroupRows = 20_000

@@ -1,0 +1,39 @@
+package node
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"net/http"
+	"time"
+
+	"coastpic/api"
+	"coastpic/internal/cluster/answer"
+	"coastpic/internal/cluster/credential"
+)
+
+const (
+	actWithin = 5 * time.Second
+	actBytes  = 64 << 10
+)
+
+// act logs a request's act in a sector, and returns it with its id, its author and its second of effect once a majority
+// has it and this node has applied it. If it cannot, or the sector refuses the act, it answers the request.
+// The header Idempotency-Key becomes the act's id, so that a request can safely be sent again.
+func (n *node) act(w http.ResponseWriter, r *http.Request, sector int, act api.Act) (_ api.Act, done bool) {
+	act.ID, act.By = cmp.Or(r.Header.Get("Idempotency-Key"), rand.Text()), credential.Caller(r.Context()).Who()
+	ctx, cancel := context.WithTimeout(r.Context(), actWithin)
+	defer cancel()
+	receipt, err := n.replicas.Act(ctx, sector, act)
+	if err != nil {
+		answer.Errorf(w, http.StatusServiceUnavailable, "it may or may not have been logged: send it again, to another node if you can: %v", err)
+		return act, false
+	}
+	if receipt.Verdict == api.Invalid {
+		answer.Errorf(w, http.StatusBadRequest, "%s", receipt.Reason)
+		return act, false
+	}
+	act.EffectMs = receipt.EffectMs
+	n.logger.Info("logged an act", "id", act.ID, "kind", act.Kind, "by", act.By, "effect_ms", act.EffectMs, "verdict", receipt.Verdict)
+	return act, true
+}

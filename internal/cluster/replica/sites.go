@@ -1,0 +1,136 @@
+package replica
+
+import (
+	"context"
+	"encoding/json"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/nats-io/nats.go"
+
+	"coastpic/internal/coast"
+	"coastpic/internal/sector"
+	"coastpic/internal/sleep"
+)
+
+// The logs say which sites there are, and every node must know, with a replica or without. So each replica
+// tells all the nodes when its sector's sites change, and now and then again for those that have started since.
+// Until a node has heard, it goes by its coast file.
+
+const (
+	sitesSubject     = "replica.sites"
+	repeatSitesEvery = time.Second
+)
+
+// siteNews is all of one sector's sites.
+type siteNews struct {
+	Sector  string       `json:"sector"`
+	Edition int64        `json:"edition"` // rises, also across a change of rules; 0 for the coast file's
+	Sites   []coast.Site `json:"sites"`
+}
+
+// siteDirectory is the newest news of each sector.
+type siteDirectory struct {
+	mu       sync.RWMutex
+	bySector []siteNews
+	homes    map[string]int
+}
+
+func (d *siteDirectory) begin(layout *coast.Layout) {
+	d.bySector, d.homes = make([]siteNews, len(layout.Sectors)), map[string]int{}
+	for index := range layout.Sectors {
+		d.enter(index, siteNews{Sites: layout.SitesOf(index)})
+	}
+}
+
+func (d *siteDirectory) enter(index int, news siteNews) {
+	for _, site := range d.bySector[index].Sites {
+		delete(d.homes, site.ID)
+	}
+	for _, site := range news.Sites {
+		d.homes[site.ID] = index
+	}
+	d.bySector[index] = news
+}
+
+func (d *siteDirectory) of(index int) siteNews {
+	d.mu.RLock()
+	defer d.mu.RUnlock()
+	return d.bySector[index]
+}
+
+// learnSites takes news from replicas under other rules too, so that an upgrade begins with the same sites.
+func (s *Set) learnSites(index int, news siteNews) {
+	s.sites.mu.Lock()
+	defer s.sites.mu.Unlock()
+	if news.Edition > s.sites.bySector[index].Edition {
+		s.sites.enter(index, news)
+	}
+}
+
+func (s *Set) hearSites(message *nats.Msg) {
+	var news siteNews
+	if json.Unmarshal(message.Data, &news) != nil {
+		return
+	}
+	if index, known := s.Layout.SectorIndex(news.Sector); known {
+		s.learnSites(index, news)
+	}
+}
+
+// noteSites takes the sector's sites after each record.
+func (f *follower) noteSites(sites sector.Sites) {
+	if sites.Edition() == f.edition {
+		return
+	}
+	f.edition = sites.Edition()
+	f.learnSites(f.index, siteNews{Sector: f.id, Edition: f.edition, Sites: sites.Newest()})
+	f.tellSites(f.index)
+}
+
+func (s *Set) repeatSites(ctx context.Context) {
+	for sleep.For(ctx, repeatSitesEvery) {
+		for index := range s.replicas {
+			if s.Current(index) {
+				s.tellSites(index)
+			}
+		}
+	}
+}
+
+func (s *Set) tellSites(index int) {
+	text, _ := json.Marshal(s.sites.of(index))   // checked sites are finite
+	_ = s.Log.Conn().Publish(sitesSubject, text) // it is repeated
+}
+
+// foundingSites are those with which a sector begins, or begins anew: all that this node has heard of, and its coast file's.
+func (r *replica) foundingSites() []coast.Site {
+	sites := slices.Clone(r.sites.of(r.index).Sites)
+	for _, site := range r.Layout.SitesOf(r.index) {
+		if _, known := r.Home(site.ID); !known {
+			sites = append(sites, site)
+		}
+	}
+	return sites
+}
+
+// Home returns the sector that gives a site's verdicts.
+func (s *Set) Home(site string) (index int, known bool) {
+	s.sites.mu.RLock()
+	defer s.sites.mu.RUnlock()
+	index, known = s.sites.homes[site]
+	return index, known
+}
+
+// Coast returns the coast with the sites that it has now, in order of id.
+func (s *Set) Coast() coast.Coast {
+	c := s.Layout.Coast
+	c.Sites = nil
+	for index := range s.replicas {
+		c.Sites = append(c.Sites, s.sites.of(index).Sites...)
+	}
+	slices.SortFunc(c.Sites, func(a, b coast.Site) int { return strings.Compare(a.ID, b.ID) })
+	return c
+}

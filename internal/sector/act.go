@@ -1,0 +1,81 @@
+package sector
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"coastpic/api"
+	"coastpic/internal/coast"
+)
+
+const (
+	// receiptsKept is for how many acts a repeat is recognised.
+	receiptsKept  = 4096
+	maxActIDBytes = 256
+)
+
+// Receipt is a sector's answer to an act.
+type Receipt struct {
+	ID       string      `json:"id"`
+	Verdict  api.Verdict `json:"verdict"` // accepted, duplicate or invalid
+	EffectMs int64       `json:"effect_ms,omitempty"`
+	Reason   string      `json:"reason,omitempty"` // why it is invalid
+}
+
+// receipts are those of the newest accepted acts. Checkpoints share the list, so it is only appended to or shortened.
+type receipts []Receipt
+
+func (s *Sector) takeAct(act *api.Act) *Receipt {
+	if at := slices.IndexFunc(s.receipts, func(r Receipt) bool { return r.ID == act.ID }); at >= 0 {
+		return &Receipt{ID: act.ID, Verdict: api.Duplicate, EffectMs: s.receipts[at].EffectMs}
+	}
+	effectMs, err := s.perform(act)
+	if err != nil {
+		return &Receipt{ID: act.ID, Verdict: api.Invalid, Reason: err.Error()}
+	}
+	receipt := Receipt{ID: act.ID, Verdict: api.Accepted, EffectMs: effectMs}
+	s.receipts = append(s.receipts[max(0, len(s.receipts)+1-receiptsKept):], receipt)
+	return &receipt
+}
+
+// perform changes nothing if it returns an error.
+func (s *Sector) perform(act *api.Act) (effectMs int64, err error) {
+	if act.ID == "" || len(act.ID) > maxActIDBytes {
+		return 0, fmt.Errorf(`the act's "id" must have 1 to %d bytes`, maxActIDBytes)
+	}
+	if act.EffectMs < 0 || act.EffectMs >= maxTimeMs {
+		return 0, fmt.Errorf("effect_ms is %d: give Unix milliseconds, or leave it out", act.EffectMs)
+	}
+	switch act.Kind {
+	case api.PutSite:
+		return s.putSite(act)
+	default:
+		return 0, fmt.Errorf("no act is of the kind %.40q", act.Kind)
+	}
+}
+
+// effectOf returns the first second whose steps see an act: the one that it asks for, or else a usual one.
+// Like a late report, it can change a second that is still open, but never one that is final.
+func (s *Sector) effectOf(act *api.Act, usualMs int64) int64 {
+	return max(cmp.Or((act.EffectMs+999)/1000*1000, usualMs), s.final.timeMs+1000)
+}
+
+// nextSecondMs is the usual second of effect. No picture of it has been cut.
+func (s *Sector) nextSecondMs() int64 { return s.now.ClockMs/1000*1000 + 1000 }
+
+func (s *Sector) putSite(act *api.Act) (effectMs int64, err error) {
+	if act.Site == nil {
+		return 0, fmt.Errorf(`a %s act needs a "site"`, act.Kind)
+	}
+	site := coast.SiteFrom(*act.Site)
+	if err := site.Check(); err != nil {
+		return 0, fmt.Errorf("site %.80q: %w", site.ID, err)
+	}
+	usualMs := s.nextSecondMs()
+	if _, known := s.sites.places[site.ID]; !known {
+		usualMs = 0 // a new site's first scans may be as late as any other's
+	}
+	s.sites, effectMs = s.sites.with(siteVersion{Site: site, EffectMs: s.effectOf(act, usualMs), Logged: s.now})
+	return effectMs, nil
+}

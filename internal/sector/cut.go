@@ -1,0 +1,140 @@
+package sector
+
+import (
+	"crypto/sha256"
+	"encoding/hex"
+	"sync"
+
+	"coastpic/api"
+	"coastpic/internal/coast"
+	"coastpic/internal/tracking"
+	"coastpic/internal/tracking/parallel"
+)
+
+// Cut is one version of a sector's picture. What it is made from is fixed, and each region's part is computed
+// when it is first asked for. Its methods are safe on any goroutine, in any order, and callers share what they return.
+type Cut struct {
+	TimeMs   int64
+	Version  int64
+	Revision int
+	Final    bool
+	// Tiles are the sector's regions, in the layout's order.
+	Tiles []*Tile
+
+	sites Sites
+	step  func() *tracking.Step // nil for a final in a long silence
+	after *state                // nil but for a final
+}
+
+// Tile is one region's part of a cut: the tracks whose positions lie in it.
+type Tile struct {
+	Region int // its place in the layout
+	// Tracks returns the picture's tracks, which are ready before its binary form and digest are.
+	Tracks func() []api.Track
+	// Picture returns the picture and its binary form.
+	Picture func() (*api.Picture, []byte)
+}
+
+func (s *Sector) finalCut() *Cut {
+	c := s.newCut(s.final.timeMs, FinalRevision, s.final.step)
+	c.after = s.state()
+	c.tile(s.layout, s.index, c.sortedInto(s.layout, s.index))
+	return c
+}
+
+func (s *Sector) liveCut(timeMs int64, revision int) *Cut {
+	c := s.newCut(timeMs, revision, s.live.step)
+	if timeMs == s.live.timeMs {
+		c.tile(s.layout, s.index, c.sortedInto(s.layout, s.index))
+	} else {
+		c.tile(s.layout, s.index, c.redrawnIn(s.layout, s.index))
+	}
+	return c
+}
+
+func (s *Sector) newCut(timeMs int64, revision int, step func() *tracking.Step) *Cut {
+	return &Cut{TimeMs: timeMs, Version: Version(timeMs, revision), Revision: revision, Final: revision == FinalRevision, sites: s.sites, step: step}
+}
+
+// sortedInto deals out the step's own tracks to the regions.
+func (c *Cut) sortedInto(layout *coast.Layout, sector int) func(region int) []api.Track {
+	byRegion := sync.OnceValue(func() [][]api.Track {
+		byRegion := make([][]api.Track, len(layout.Regions))
+		if c.step == nil {
+			return byRegion
+		}
+		tracks := c.step().Tracks()
+		homes, counts := make([]int, len(tracks)), make([]int, len(byRegion))
+		for i := range tracks {
+			homes[i] = layout.RegionAt(sector, tracks[i].Lat, tracks[i].Lon)
+			counts[homes[i]]++
+		}
+		for i, home := range homes {
+			if byRegion[home] == nil {
+				byRegion[home] = make([]api.Track, 0, counts[home])
+			}
+			byRegion[home] = append(byRegion[home], tracks[i])
+		}
+		return byRegion
+	})
+	return func(region int) []api.Track { return byRegion()[region] }
+}
+
+// redrawnIn draws an earlier second than the step's, one region at a time.
+func (c *Cut) redrawnIn(layout *coast.Layout, sector int) func(region int) []api.Track {
+	return func(region int) []api.Track {
+		return c.step().Redraw(c.TimeMs, func(lat, lon float64) bool { return layout.RegionAt(sector, lat, lon) == region })
+	}
+}
+
+func (c *Cut) tile(layout *coast.Layout, sector int, tracksIn func(region int) []api.Track) {
+	for _, region := range layout.Sectors[sector].Regions {
+		t := &Tile{Region: region, Tracks: sync.OnceValue(func() []api.Track { return tracksIn(region) })}
+		t.Picture = sync.OnceValues(func() (*api.Picture, []byte) {
+			picture := &api.Picture{
+				Region: layout.Regions[region].ID, TimeMs: c.TimeMs, Version: c.Version, Revision: c.Revision, Final: c.Final, Tracks: t.Tracks(),
+			}
+			return picture, picture.Seal()
+		})
+		c.Tiles = append(c.Tiles, t)
+	}
+}
+
+// Eager reports whether the cut is a revision 0 or a final. Every replica prepares those, read or not.
+func (c *Cut) Eager() bool { return c.Revision == 0 || c.Final }
+
+// Prepare runs the cut's step now, and any before it that have not run. Later cuts rest on them.
+func (c *Cut) Prepare() {
+	if c.step != nil {
+		c.step()
+	}
+}
+
+// Digest stands for the pictures of all the regions. It is the SHA-256 of their digests, in order.
+func (c *Cut) Digest() string {
+	c.Prepare()
+	parallel.Each(len(c.Tiles), 1, func(i int) { c.Tiles[i].Picture() })
+	hash := sha256.New()
+	for _, t := range c.Tiles {
+		picture, _ := t.Picture()
+		hash.Write([]byte(picture.Digest))
+	}
+	return hex.EncodeToString(hash.Sum(nil))
+}
+
+// Audit returns what the sector knew about its sites at a final.
+func (c *Cut) Audit() []api.SiteAudit {
+	if memory := c.after.final(); memory != nil {
+		return memory.Audit(c.sites.At(c.TimeMs))
+	}
+	return nil
+}
+
+// Report returns the report, as it was sent, that one of the picture's sources names.
+func (c *Cut) Report(source api.Source) (api.Report, bool) {
+	site, known := c.sites.places[source.Site]
+	if !known || c.step == nil {
+		return api.Report{}, false
+	}
+	return c.step().Report(site, source.Label, source.TimeMs)
+}

@@ -1,0 +1,79 @@
+package sector
+
+import (
+	"encoding/binary"
+	"errors"
+	"slices"
+
+	"coastpic/api"
+	"coastpic/internal/tracking"
+)
+
+// To rebuild the ledger from two minutes of whole records is most of a restart. So what each record added
+// to it can be written down, in a seventh of the bytes, and recalled without decoding or judging anything.
+//
+// A line is a site, a time, the steps between the keys, and the fingerprints. All but the time follow their length.
+
+var errBadLines = errors.New("the ledger's lines are malformed")
+
+// AppendLedgerLine appends what a record with these verdicts added to the ledger, if anything.
+func AppendLedgerLine(b []byte, record Record, verdicts []api.Verdict) []byte {
+	if !slices.Contains(verdicts, api.Accepted) {
+		return b
+	}
+	scan := record.Scan
+	keys, values := make([]tracking.Key, 0, len(verdicts)), make([]byte, 0, 4*len(verdicts))
+	for _, k := range inOrderOfKey(len(verdicts), func(i int) tracking.Key { return tracking.KeyOf(scan.Tracks[i].Label) }) {
+		if verdicts[k.place] == api.Accepted {
+			keys, values = append(keys, k.key), binary.LittleEndian.AppendUint32(values, scan.Tracks[k.place].Fingerprint())
+		}
+	}
+	b = binary.LittleEndian.AppendUint64(b, uint64(scan.TimeMs))
+	for _, field := range [][]byte{[]byte(scan.Site), accepted{keys: keys}.pack().steps, values} {
+		b = append(binary.AppendUvarint(b, uint64(len(field))), field...)
+	}
+	return b
+}
+
+// LedgerFromMs is the log's clock at the first record that can still be in the ledger at a later clock.
+// The ledger forgets whole seconds, with each final, which can make it 1.5 s late.
+func LedgerFromMs(clockMs int64) int64 { return clockMs - rememberMs - 1500 - FutureMs }
+
+// Recall replaces the ledger with the lines of every record from LedgerFromMs to the last that was applied.
+// A resumed sector that was fed only enough of its log for pictures is then fit to give verdicts.
+func (s *Sector) Recall(lines [][]byte) error {
+	s.ledger.seconds, s.ledger.open = nil, nil
+	for _, b := range lines {
+		for len(b) > 0 {
+			id, reports, rest, err := cutLedgerLine(b)
+			if err != nil {
+				return err
+			}
+			if b = rest; id.timeMs/1000 >= s.ledger.oldestSecond {
+				s.ledger.file(id, reports)
+			}
+		}
+	}
+	return nil
+}
+
+// cutLedgerLine returns nothing that refers to b but the rest.
+func cutLedgerLine(b []byte) (id scanID, reports packed, rest []byte, err error) {
+	if len(b) < 8 {
+		return id, reports, nil, errBadLines
+	}
+	id.timeMs, rest = int64(binary.LittleEndian.Uint64(b)), b[8:]
+	var fields [3][]byte
+	for i := range fields {
+		length, size := binary.Uvarint(rest)
+		if size <= 0 || length > uint64(len(rest)-size) {
+			return id, reports, nil, errBadLines
+		}
+		fields[i], rest = rest[size:][:length], rest[size:][length:]
+	}
+	id.site, reports = string(fields[0]), packed{slices.Clone(fields[1]), make([]uint32, len(fields[2])/4)}
+	for k := range reports.values {
+		reports.values[k] = binary.LittleEndian.Uint32(fields[2][4*k:])
+	}
+	return id, reports, rest, nil
+}

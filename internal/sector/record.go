@@ -1,0 +1,81 @@
+package sector
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+
+	"coastpic/api"
+	"coastpic/internal/coast"
+)
+
+// Record is one entry of a sector's log. It holds a scan, an act or rules; with none it is a tick, which only moves the clock.
+type Record struct {
+	Scan  *api.Scan
+	Act   *api.Act
+	Rules string       // the fingerprint of the rules in force from here on
+	Sites []coast.Site // with rules: the sites that the sector begins with
+}
+
+// TimeMs returns the time of a record's reports, if it has any.
+func (r Record) TimeMs() (timeMs int64, timed bool) {
+	if r.Scan == nil {
+		return 0, false
+	}
+	return r.Scan.TimeMs, len(r.Scan.Tracks) > 0
+}
+
+// RestartPrefix before a record's rules asks whoever feeds the sector to Restart it there.
+const RestartPrefix = "restart "
+
+// A record's first byte is its kind.
+const (
+	tickRecord  = 't'
+	scanRecord  = 's'
+	actRecord   = 'a'
+	rulesRecord = 'r'
+)
+
+type rulesBody struct {
+	Rules string       `json:"rules"`
+	Sites []coast.Site `json:"sites,omitempty"`
+}
+
+// Append appends the record's bytes in the log.
+func (r Record) Append(b []byte) []byte {
+	switch {
+	case r.Scan != nil:
+		b, _ = r.Scan.AppendBinary(append(b, scanRecord)) // it cannot fail
+		return b
+	case r.Act != nil:
+		text, _ := json.Marshal(r.Act) // it came as JSON, so its numbers are finite
+		return append(append(b, actRecord), text...)
+	case r.Rules != "":
+		text, _ := json.Marshal(rulesBody{r.Rules, r.Sites}) // checked sites are finite
+		return append(append(b, rulesRecord), text...)
+	}
+	return append(b, tickRecord)
+}
+
+// DecodeRecord reads what Append wrote. The record does not refer to b.
+func DecodeRecord(b []byte) (Record, error) {
+	if len(b) == 0 {
+		return Record{}, errors.New("the record is empty")
+	}
+	switch kind, body := b[0], b[1:]; kind {
+	case tickRecord:
+		return Record{}, nil
+	case scanRecord:
+		scan := new(api.Scan)
+		return Record{Scan: scan}, scan.UnmarshalBinary(body)
+	case actRecord:
+		act := new(api.Act)
+		return Record{Act: act}, json.Unmarshal(body, act)
+	case rulesRecord:
+		var rules rulesBody
+		err := json.Unmarshal(body, &rules)
+		return Record{Rules: rules.Rules, Sites: rules.Sites}, err
+	default:
+		return Record{}, fmt.Errorf("the record is of the unknown kind %q: a newer version wrote it, so upgrade this node", kind)
+	}
+}

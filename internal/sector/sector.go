@@ -1,0 +1,94 @@
+// Package sector is one sector of the coast as a pure function of its log.
+//
+// Records go in, in the log's order, and verdicts and cuts come out. Time is the running maximum of
+// the records' stamps; nothing here reads a clock, so every replica, and every later replay, decides
+// the same. Admission is cheap and happens at once. A cut only fixes which steps of the fusion make a
+// picture, and what they read. They run when somebody asks, so a verdict never waits for them.
+package sector
+
+import (
+	"coastpic/api"
+	"coastpic/internal/coast"
+	"coastpic/internal/tracking"
+)
+
+// Sector applies a log's records. It is for one goroutine; its cuts are for any.
+type Sector struct {
+	// FinalsOnly leaves out the live memory and all its cuts. It must be set before the first record.
+	FinalsOnly bool
+
+	layout *coast.Layout
+	index  int
+
+	now       position // of the record that was applied last
+	resumedMs int64    // the acts that were logged before this clock came with a checkpoint
+	nextCutMs int64    // every cut before this time has been made; 0 before the first record
+
+	sites     Sites
+	receipts  receipts
+	ledger    ledger
+	directory tracking.Directory
+
+	// batches are those accepted for the seconds after the final step's, in the log's order.
+	// Steps share the list, so it is only ever appended to or replaced.
+	batches []acceptedBatch
+	final   finalStep
+	live    liveStep
+}
+
+// position orders a log's records. Unlike a count of them all, it is the same in a replay that begins at some time.
+type position struct {
+	ClockMs int64
+	Place   int // among the records with that clock
+}
+
+func (p position) before(other position) bool {
+	if p.ClockMs != other.ClockMs {
+		return p.ClockMs < other.ClockMs
+	}
+	return p.Place < other.Place
+}
+
+type acceptedBatch struct {
+	*tracking.Batch
+	acceptedMs int64
+}
+
+// Outcome is what came of one record.
+type Outcome struct {
+	Cuts     []*Cut        // those that fell due before it, in order of version
+	Verdicts []api.Verdict // one for each report of a scan
+	Receipt  *Receipt      // for an act
+}
+
+// New returns a sector whose log is empty. Until that names its sites, they are the layout's.
+func New(layout *coast.Layout, index int) *Sector {
+	s := &Sector{layout: layout, index: index, sites: newSites(layout.SitesOf(index))}
+	s.final.memory, s.live.memory = remembered(nil), remembered(nil)
+	return s
+}
+
+// ClockMs is the log's clock.
+func (s *Sector) ClockMs() int64 { return s.now.ClockMs }
+
+// Sites returns the sector's sites, with every change that has been logged.
+func (s *Sector) Sites() Sites { return s.sites }
+
+// Apply takes the log's next record.
+func (s *Sector) Apply(stampMs int64, record Record) Outcome {
+	s.now.Place++
+	if clockMs := min(stampMs, maxTimeMs); clockMs > s.now.ClockMs {
+		s.now = position{ClockMs: clockMs}
+	}
+	outcome := Outcome{Cuts: s.cutDue()}
+	switch {
+	case record.Scan != nil:
+		outcome.Verdicts = s.admit(record.Scan)
+	case s.now.ClockMs < s.resumedMs:
+	case record.Act != nil:
+		outcome.Receipt = s.takeAct(record.Act)
+	case record.Sites != nil:
+		s.sites = s.sites.found(record.Sites, s.now.ClockMs)
+	}
+	return outcome
+}

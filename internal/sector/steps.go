@@ -1,0 +1,78 @@
+package sector
+
+import (
+	"sync"
+
+	"coastpic/internal/tracking"
+)
+
+// Each memory advances by a chain of steps. A link is made at its cut, with all that it reads, and runs once,
+// on whichever goroutine first needs it. Until then it holds the links before it, so whoever feeds a sector
+// must keep both chains moving, with Cut.Prepare.
+
+// finalStep is the newest link of the final memory's chain.
+type finalStep struct {
+	timeMs  int64
+	heardMs int64                 // the time of the newest report up to then, or 0
+	step    func() *tracking.Step // nil in a long silence
+	memory  func() *tracking.Memory
+}
+
+// liveStep is the newest link of the live memory's chain.
+type liveStep struct {
+	// It gives revision 0 of the seconds from firstMs to timeMs. There are several only after a gap in the stamps.
+	firstMs, timeMs int64
+	// revisedMs is the time of the oldest report that no live step has read before.
+	revisedMs int64
+	step      func() *tracking.Step
+	memory    func() *tracking.Memory
+}
+
+func remembered(m *tracking.Memory) func() *tracking.Memory {
+	return func() *tracking.Memory { return m }
+}
+
+// memoryAfter lets go of the step once it has been asked.
+func memoryAfter(step func() *tracking.Step) func() *tracking.Memory {
+	return sync.OnceValue(func() *tracking.Memory { return step().Memory() })
+}
+
+// second returns what a step reads.
+func (s *Sector) second(timeMs int64) tracking.Second {
+	second := tracking.Second{TimeMs: timeMs, Sites: s.sites.At(timeMs)}
+	for _, b := range s.batches {
+		if b.TimeMs <= timeMs {
+			second.Batches = append(second.Batches, b.Batch)
+		}
+	}
+	return second
+}
+
+// stepFinal runs no step in a long silence. Whether it does depends on the accepted reports alone, so the
+// finals are the same however many of the silent seconds were cut.
+func (s *Sector) stepFinal(timeMs int64) {
+	before, second := s.final.memory, s.second(timeMs)
+	s.final.timeMs, s.final.step = timeMs, nil
+	for _, b := range second.Batches {
+		s.final.heardMs = max(s.final.heardMs, b.TimeMs)
+	}
+	if !s.final.silent() {
+		s.final.step = sync.OnceValue(func() *tracking.Step { return tracking.Close(before(), second) })
+		s.final.memory = memoryAfter(s.final.step)
+	}
+}
+
+func (f finalStep) silent() bool { return f.timeMs > f.heardMs+tracking.ForgetAfterMs }
+
+func (s *Sector) stepLive(firstMs, timeMs int64) {
+	before, final, second := s.live.memory, s.final.memory, s.second(timeMs)
+	next := liveStep{firstMs: firstMs, timeMs: timeMs, revisedMs: firstMs}
+	for _, b := range s.batches {
+		if b.acceptedMs >= CutMs(s.live.timeMs, 0) {
+			next.revisedMs = min(next.revisedMs, b.TimeMs)
+		}
+	}
+	next.step = sync.OnceValue(func() *tracking.Step { return tracking.Advance(before(), final(), second) })
+	next.memory = memoryAfter(next.step)
+	s.live = next
+}

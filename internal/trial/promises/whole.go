@@ -1,0 +1,173 @@
+package promises
+
+import (
+	"cmp"
+	"fmt"
+	"unique"
+
+	"coastpic/api"
+	"coastpic/internal/sector"
+)
+
+// trackID takes one word: a run has millions of tracks, and few ids.
+type trackID = unique.Handle[string]
+
+// track is what is kept of one in a picture: enough to find it in another region's or second's, and to say where.
+type track struct {
+	id       trackID
+	lat, lon float32
+	sources  int32 // how many of its picture's are its own, after those of the tracks before it
+}
+
+// renaming is one entry of a track's `was`.
+type renaming struct{ was, is trackID }
+
+func tracksOf(got *api.Picture) (tracks []track, renamings []renaming) {
+	tracks = make([]track, len(got.Tracks))
+	for i := range got.Tracks {
+		t := &got.Tracks[i]
+		tracks[i] = track{unique.Make(t.ID), float32(t.Lat), float32(t.Lon), int32(len(t.Sources))}
+		for _, was := range t.Was {
+			renamings = append(renamings, renaming{unique.Make(was), tracks[i].id})
+		}
+	}
+	return tracks, renamings
+}
+
+// shownTrack is a track in its picture.
+type shownTrack struct {
+	*track
+	in *picture
+}
+
+func (t shownTrack) String() string {
+	return fmt.Sprintf("%s in %s (%.5f, %.5f; %d sources)", t.id.Value(), t.in.region, t.lat, t.lon, t.sources)
+}
+
+// listing is the track that lists a label, and the age of the report.
+type listing struct {
+	shownTrack
+	ageMs int32
+}
+
+// unseenFinals returns the finals that fell due during the run and were not served in it, in order of time.
+func (r *record) unseenFinals(due Timeline) (unseen []pictureName) {
+	for _, second := range due {
+		for _, tile := range r.layout.Regions {
+			if name := (pictureName{tile.ID, second.TimeMs, sector.FinalRevision}); r.pictures[name] == nil {
+				unseen = append(unseen, name)
+			}
+		}
+	}
+	return unseen
+}
+
+// chart puts the regions' pictures of one revision together, second by second.
+type chart struct {
+	*record
+	revision int
+	scans    [][]*scan // by site, in order of time
+	// These go back through all earlier seconds.
+	byID    map[trackID]career
+	byLabel map[source]listing // the last
+	whole   map[int64]bool     // the seconds of which every region's picture was had
+
+	tracks                                              int
+	idTwice, vesselTwice, reportTwice, missing, renamed Finding
+}
+
+// career is an id's last showing, and the time of its first.
+type career struct {
+	shownTrack
+	firstMs int64
+}
+
+// checkWholePictures holds the regions' pictures of one revision, put together, to showing each vessel once. It
+// returns what is only counted: any tracker now and then loses a vessel or its name.
+func (r *record) checkWholePictures(f *findings) (counted []Finding) {
+	first, final := r.chart(0), r.chart(sector.FinalRevision)
+	for _, c := range []*chart{first, final} {
+		f.add(c.row(EachIDOnce, c.idTwice), c.row(EachVesselOnce, c.vesselTwice), c.row(EachReportOnce, c.reportTwice))
+	}
+	return []Finding{first.row(firstRenamesOpenly, first.renamed), final.row(finalRenamesOpenly, final.renamed), final.row(finalLosesNone, final.missing)}
+}
+
+func (c *chart) row(promise Promise, breaches Finding) Finding {
+	breaches.Promise, breaches.Examined = promise, c.tracks
+	return breaches
+}
+
+func (r *record) chart(revision int) *chart {
+	c := &chart{
+		record: r, revision: revision, scans: r.scansInOrder(),
+		byID: map[trackID]career{}, byLabel: map[source]listing{}, whole: map[int64]bool{},
+	}
+	for timeMs := r.startMs; timeMs <= r.endMs; timeMs += 1000 {
+		var pictures []*picture
+		c.whole[timeMs] = true
+		for _, tile := range r.layout.Regions {
+			if contents := r.pictures[pictureName{tile.ID, timeMs, revision}]; len(contents) > 0 {
+				pictures = append(pictures, contents[0])
+			} else {
+				c.whole[timeMs] = false
+			}
+		}
+		c.enterSecond(pictures)
+	}
+	return c
+}
+
+func (c *chart) enterSecond(pictures []*picture) {
+	var successions []succession
+	for _, p := range pictures {
+		c.tracks += len(p.tracks)
+		sources := p.sources
+		for i := range p.tracks {
+			own := shownTrack{&p.tracks[i], p}
+			if former, found := c.predecessor(own, sources[:own.sources]); found {
+				c.checkGap(former, own, sources[:own.sources])
+				if former.id != own.id {
+					successions = append(successions, succession{former, own})
+				}
+			}
+			c.enterID(own)
+			c.enterLabels(own, sources[:own.sources])
+			sources = sources[own.sources:]
+		}
+	}
+	for _, s := range successions {
+		c.checkRenaming(s)
+	}
+}
+
+func (c *chart) enterID(own shownTrack) {
+	last, shown := c.byID[own.id]
+	if shown && last.in.timeMs == own.in.timeMs {
+		c.idTwice.breach("the pictures of %d have %v and %v", own.in.timeMs, last.shownTrack, own)
+	}
+	c.byID[own.id] = career{own, cmp.Or(last.firstMs, own.in.timeMs)}
+}
+
+// enterLabels takes two tracks for one vessel if they share half of the labels of either, so that a change of name cannot hide
+// a double. Fewer are nearly always two vessels side by side, between which the regions have placed a label differently.
+func (c *chart) enterLabels(own shownTrack, sources []source) {
+	var rival shownTrack
+	var labels, reports int32
+	for _, one := range sources {
+		other, listed := c.byLabel[one.ageless()]
+		if listed && other.in.timeMs == own.in.timeMs && other.in != own.in && other.id != own.id {
+			if rival, labels = other.shownTrack, labels+1; other.ageMs == one.ageMs {
+				reports++
+			}
+		}
+		c.byLabel[one.ageless()] = listing{own, one.ageMs}
+	}
+	if labels > 0 && 2*labels >= min(own.sources, rival.sources) {
+		c.vesselTwice.breach("in the pictures of %d, %v shares %d labels with %v", own.in.timeMs, own, labels, rival)
+	}
+	if reports > 0 {
+		c.reportTwice.breach("in the pictures of %d, %v shares %d reports with %v", own.in.timeMs, own, reports, rival)
+	}
+}
+
+func (s source) ageless() source { return source{label: s.label, site: s.site} }
