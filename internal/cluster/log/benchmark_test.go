@@ -3,6 +3,8 @@ package log
 import (
 	"cmp"
 	"context"
+	"flag"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -11,13 +13,15 @@ import (
 	"time"
 )
 
-// The full coast: 16 regions, and 500 records of 13 KB a second through each of three nodes.
-const (
-	loadRegions     = 16
-	loadRecordBytes = 13_000
-	loadInterval    = 2 * time.Millisecond
-	loadKeptRecords = 3000 // about 30 s
+// The benchmarks' load is by default the full coast in one log: 80 records of 80 KB a second through each of three nodes.
+var (
+	loadLogs      = flag.Int("logs", 1, "how many logs the benchmarks load")
+	loadBytes     = flag.Int("bytes", 80_000, "of each of their records")
+	loadPerSecond = flag.Int("rate", 80, "their records a second, through each node")
+	loadRoundTrip = flag.Duration("round-trip", 0, "between their nodes")
 )
+
+const loadKeptS = 30
 
 // Load is what a node has seen of its own traffic since it was last asked.
 type Load struct {
@@ -25,18 +29,20 @@ type Load struct {
 	Failed  int
 	Failure string // the last
 	CPU     time.Duration
+	PeakKiB int64
+	Written int64 // bytes, to its disk
 }
 
 type loader struct {
 	mu   sync.Mutex
 	load Load
-	cpu  time.Duration
+	used syscall.Rusage
 }
 
 // StartLoad appends on schedule whatever the answers, follows every region, and trims.
-func (n *Node) StartLoad(Order, *bool) error {
-	record := Order{Bytes: loadRecordBytes}.record()
-	regions := n.log.config.Regions
+func (n *Node) StartLoad(o Order, _ *bool) error {
+	record, regions := o.record(), n.log.config.Regions
+	kept := uint64(3*loadKeptS*time.Second/o.Duration) / uint64(len(regions))
 	for _, region := range regions {
 		go every(context.Background(), time.Second, func() {
 			if _, last, err := n.log.Span(region); err == nil {
@@ -44,13 +50,13 @@ func (n *Node) StartLoad(Order, *bool) error {
 			}
 		})
 		go every(context.Background(), 10*time.Second, func() {
-			if _, last, _ := n.log.Span(region); last > loadKeptRecords {
-				_ = n.log.Trim(context.Background(), region, last-loadKeptRecords)
+			if _, last, _ := n.log.Span(region); last > kept {
+				_ = n.log.Trim(context.Background(), region, last-kept)
 			}
 		})
 	}
 	go func() {
-		for range time.Tick(loadInterval) {
+		for range time.Tick(o.Duration) {
 			go n.acknowledge(regions[rand.IntN(len(regions))], record)
 		}
 	}()
@@ -78,11 +84,12 @@ func (n *Node) acknowledge(region string, record []byte) {
 func (n *Node) TakeLoad(_ Order, load *Load) error {
 	var usage syscall.Rusage
 	err := syscall.Getrusage(syscall.RUSAGE_SELF, &usage)
-	cpu := time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
 	n.loader.mu.Lock()
 	defer n.loader.mu.Unlock()
-	*load, n.loader.load = n.loader.load, Load{}
-	load.CPU, n.loader.cpu = cpu-n.loader.cpu, cpu
+	before := n.loader.used
+	*load, n.loader.load, n.loader.used = n.loader.load, Load{}, usage
+	load.CPU = time.Duration(usage.Utime.Nano() + usage.Stime.Nano() - before.Utime.Nano() - before.Stime.Nano())
+	load.PeakKiB, load.Written = usage.Maxrss, 512*(usage.Oublock-before.Oublock)
 	return err
 }
 
@@ -91,17 +98,27 @@ func (c *cluster) startLoaded(b *testing.B) {
 	start(c.nodes...)
 	awaitReady(c.nodes...)
 	for _, p := range c.nodes {
-		must(b, p.call("StartLoad", Order{}, nil))
+		for _, l := range slices.Concat(slices.Collect(maps.Values(p.links))...) {
+			l.delay.Store(int64(*loadRoundTrip / 2))
+		}
+		p.startLoad()
 	}
 	time.Sleep(5 * time.Second)
 	takeLoad(c.nodes...)
+}
+
+func (p *process) startLoad() {
+	must(p.c.t, p.call("StartLoad", Order{Bytes: *loadBytes, Duration: time.Second / time.Duration(*loadPerSecond)}, nil))
 }
 
 func takeLoad(nodes ...*process) (total Load) {
 	for _, p := range nodes {
 		var load Load
 		must(p.c.t, p.call("TakeLoad", Order{}, &load))
-		total = Load{append(total.Delays, load.Delays...), total.Failed + load.Failed, cmp.Or(total.Failure, load.Failure), total.CPU + load.CPU}
+		total = Load{
+			append(total.Delays, load.Delays...), total.Failed + load.Failed, cmp.Or(total.Failure, load.Failure),
+			total.CPU + load.CPU, max(total.PeakKiB, load.PeakKiB), total.Written + load.Written,
+		}
 	}
 	slices.Sort(total.Delays)
 	return total
@@ -113,7 +130,7 @@ func quantileMs(sorted []time.Duration, q float64) float64 {
 
 // BenchmarkFullLoad runs for a second in each iteration.
 func BenchmarkFullLoad(b *testing.B) {
-	c := newCluster(b, 3, loadRegions, 3)
+	c := newCluster(b, 3, *loadLogs, 3)
 	c.startLoaded(b)
 	for b.Loop() {
 		time.Sleep(time.Second)
@@ -121,6 +138,8 @@ func BenchmarkFullLoad(b *testing.B) {
 	load := takeLoad(c.nodes...)
 	b.ReportMetric(float64(len(load.Delays)-load.Failed)/b.Elapsed().Seconds(), "records/s")
 	b.ReportMetric(load.CPU.Seconds()/3/b.Elapsed().Seconds(), "cores/node")
+	b.ReportMetric(float64(load.PeakKiB)/1024, "peak-MiB")
+	b.ReportMetric(float64(load.Written)/3e6/b.Elapsed().Seconds(), "written-MB/s")
 	b.ReportMetric(quantileMs(load.Delays, 0.5), "p50-ms")
 	b.ReportMetric(quantileMs(load.Delays, 0.99), "p99-ms")
 	b.ReportMetric(quantileMs(load.Delays, 1), "worst-ms")

@@ -2,6 +2,7 @@ package log
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"os"
 	"slices"
@@ -37,14 +38,14 @@ func TestASlowDiskLosesItsLeadsAndGetsThemBack(t *testing.T) {
 	c.check(c.nodes...)
 }
 
-// BenchmarkFailover fails one node in each iteration. It reports the longest that any record sent
+// BenchmarkFailover fails the first log's leader in each iteration. It reports the longest that any record sent
 // through the other two waited, while the node failed and while it came back.
 func BenchmarkFailover(b *testing.B) {
 	var mend func()
 	restart := func(p *process) {
 		start(p)
 		awaitReady(p)
-		must(p.c.t, p.call("StartLoad", Order{}, nil))
+		p.startLoad()
 	}
 	for name, fault := range map[string]struct{ strike, undo func(*process) }{
 		"killed":       {func(p *process) { kill(p) }, restart},
@@ -55,7 +56,7 @@ func BenchmarkFailover(b *testing.B) {
 		"halting disk": {func(p *process) { mend = slowDisk(p, 450*time.Millisecond, 50*time.Millisecond) }, func(*process) { mend() }},
 	} {
 		b.Run(name, func(b *testing.B) {
-			c := newCluster(b, 3, loadRegions, 3)
+			c := newCluster(b, 3, *loadLogs, 3)
 			for _, p := range c.nodes {
 				if strings.HasSuffix(name, "disk") {
 					newOwnDisk(p)
@@ -63,7 +64,8 @@ func BenchmarkFailover(b *testing.B) {
 			}
 			c.startLoaded(b)
 			stalls := map[string][]time.Duration{}
-			for i := 0; b.Loop(); i++ {
+			for b.Loop() {
+				i := c.leaderOfFirst()
 				victim, others := c.nodes[i%3], []*process{c.nodes[(i+1)%3], c.nodes[(i+2)%3]}
 				takeLoad(others...)
 				fault.strike(victim)
@@ -90,6 +92,17 @@ func BenchmarkFailover(b *testing.B) {
 	}
 }
 
+func (c *cluster) leaderOfFirst() (index int) {
+	eventually(c.t, func() error {
+		leader := c.nodes[0].status().Regions[0].Leader
+		if index = slices.IndexFunc(c.nodes, func(p *process) bool { return p.spec.Name == leader }); index < 0 {
+			return errors.New("there is no leader")
+		}
+		return nil
+	})
+	return index
+}
+
 func (p *process) awaitHearingCaughtUp(other *process) {
 	eventually(p.c.t, func() error {
 		for _, region := range p.status().Regions {
@@ -103,7 +116,7 @@ func (p *process) awaitHearingCaughtUp(other *process) {
 
 // BenchmarkStalls stops a node for a moment in each iteration, as full cores do, and counts the elections.
 func BenchmarkStalls(b *testing.B) {
-	c := newCluster(b, 3, loadRegions, 3)
+	c := newCluster(b, 3, *loadLogs, 3)
 	c.startLoaded(b)
 	terms := func() (sum uint64) {
 		must(b, c.nodes[0].call("Terms", Order{}, &sum))

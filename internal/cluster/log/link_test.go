@@ -2,6 +2,7 @@ package log
 
 import (
 	"net"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -13,6 +14,7 @@ type link struct {
 	cut      atomic.Bool
 	cutAfter atomic.Int64 // bytes, if positive
 	byteTime atomic.Int64 // the nanoseconds that each byte takes
+	delay    atomic.Int64 // the nanoseconds that any byte is on its way
 	carried  atomic.Int64 // bytes
 }
 
@@ -37,11 +39,18 @@ func newLink(t testing.TB, target string) *link {
 
 func (l *link) address() string { return l.listener.Addr().String() }
 
+type parcel struct {
+	bytes []byte
+	due   time.Time
+}
+
 func (l *link) carry(from, to net.Conn) {
-	defer func() { _ = to.Close() }()
+	onTheWay := make(chan parcel, 64)
+	defer close(onTheWay)
+	go deliver(onTheWay, to)
 	buffer := make([]byte, 64<<10)
 	for {
-		n, readErr := from.Read(buffer)
+		n, err := from.Read(buffer)
 		if left := l.cutAfter.Add(int64(-n)); left <= 0 && left+int64(n) > 0 {
 			l.cut.Store(true)
 		}
@@ -50,8 +59,18 @@ func (l *link) carry(from, to net.Conn) {
 		for l.cut.Load() {
 			time.Sleep(5 * time.Millisecond)
 		}
-		if _, err := to.Write(buffer[:n]); err != nil || readErr != nil {
+		if onTheWay <- (parcel{slices.Clone(buffer[:n]), time.Now().Add(time.Duration(l.delay.Load()))}); err != nil {
 			return
 		}
 	}
+}
+
+func deliver(onTheWay <-chan parcel, to net.Conn) {
+	for p := range onTheWay {
+		time.Sleep(time.Until(p.due))
+		if _, err := to.Write(p.bytes); err != nil {
+			_ = to.Close() // which ends the other direction, and so this one
+		}
+	}
+	_ = to.Close()
 }
