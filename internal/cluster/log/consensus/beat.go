@@ -1,0 +1,130 @@
+package consensus
+
+// Beat is what every node tells every other of a log, about ten times a second. It may be lost, late or doubled.
+type Beat struct {
+	Life   uint64 // new at each start
+	Count  uint64 // of the beats in this life
+	Roster *Roster
+
+	ID      uint64   `json:",omitempty"` // of its replica
+	Term    uint64   `json:",omitempty"`
+	Last    Position `json:",omitzero"`  // with entries that are not synced yet: a leader may commit those
+	Commit  uint64   `json:",omitempty"` // as synced
+	Leads   bool     `json:",omitempty"`
+	Current bool     `json:",omitempty"`
+
+	// A beat that answers a Question was sent after it was asked. Nothing else shows that a beat is fresh.
+	Question uint64            `json:",omitempty"`
+	Answers  map[string]Answer `json:",omitempty"` // by the node that asked
+}
+
+// Answer also gives the highest Commit that the asker's replica has ever been heard to have.
+type Answer struct{ Question, Commit uint64 }
+
+type hearing struct {
+	life, count, question uint64
+	heard                 map[string]*heard // by node; never this one
+	ledAt                 int               // when the log was last known to be founded and led
+}
+
+type heard struct {
+	Beat
+	at            int
+	highestCommit uint64 // of the replica that Beat names
+}
+
+// presentTicks is how long a node may go unheard and still count as present.
+const presentTicks = 30
+
+// Beat returns this node's next.
+func (g *Group) Beat() Beat {
+	g.count++
+	b := Beat{
+		Life: g.life, Count: g.count, Roster: g.state.Roster, ID: g.state.ID, Term: g.state.Term, Last: g.state.Last,
+		Leads: g.leading != nil, Current: g.current,
+	}
+	if g.durable.ID == g.state.ID {
+		b.Commit = g.durable.Commit
+	}
+	if g.asking() || g.leading != nil {
+		b.Question = g.question
+	}
+	for node, h := range g.heard {
+		if h.Question == 0 || !g.present(node) {
+			continue
+		}
+		if b.Answers == nil {
+			b.Answers = map[string]Answer{}
+		}
+		b.Answers[node] = Answer{h.Question, h.highestCommit}
+	}
+	return b
+}
+
+// Hear takes another node's beat.
+func (g *Group) Hear(node string, b Beat) {
+	if g.state.Roster.rivals(b.Roster) {
+		return
+	}
+	h := g.heard[node]
+	if h == nil {
+		h = &heard{}
+		g.heard[node] = h
+	}
+	if b.Life == h.Life && b.Count <= h.Count {
+		return
+	}
+	if b.Life != h.Life && g.keeps(askAgainAfterRestarts) {
+		// A leader may commit an entry that it never syncs, and die. The answers given before that do not show the entry.
+		g.question = g.nonce()
+	}
+	if b.ID != h.ID {
+		h.highestCommit = 0
+	}
+	h.Beat, h.at, h.highestCommit = b, g.now, max(h.highestCommit, b.Commit)
+	g.Offer(b.Roster)
+	if b.Leads && b.Roster.Founded() {
+		g.ledAt = g.now
+	}
+	g.tend()
+}
+
+// Offer takes a roster, if it is newer than any that this node knows.
+func (g *Group) Offer(roster *Roster) {
+	before := g.state.Roster
+	if roster.Compare(before) <= 0 {
+		return
+	}
+	if before == nil || roster.Epoch != before.Epoch {
+		g.silence()
+		g.question = g.nonce()
+	}
+	g.state.Roster = roster
+	g.save()
+}
+
+func (g *Group) present(node string) bool {
+	h := g.heard[node]
+	return h != nil && g.now-h.at < presentTicks
+}
+
+// answer returns a node's last beat, and whether that is fresh.
+func (g *Group) answer(node string) (Beat, bool) {
+	if h := g.heard[node]; h != nil {
+		return h.Beat, h.Answers[g.config.Node].Question == g.question
+	}
+	return Beat{}, false
+}
+
+// ask returns the fresh beats of a roster's other members, and the nodes that have yet to send one.
+func (g *Group) ask(roster *Roster) (answers map[string]Beat, silent []string) {
+	answers = map[string]Beat{}
+	for _, m := range roster.Members {
+		if b, fresh := g.answer(m.Node); fresh {
+			answers[m.Node] = b
+		} else if m.Node != g.config.Node {
+			silent = append(silent, m.Node)
+		}
+	}
+	return answers, silent
+}

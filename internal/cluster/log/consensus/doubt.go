@@ -1,0 +1,166 @@
+package consensus
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+
+	"go.etcd.io/raft/v3"
+	pb "go.etcd.io/raft/v3/raftpb"
+)
+
+// A disk that has been through a reboot cannot be told from an old image of itself. To make its replica a new member
+// would leave no voters after a power cut on all the nodes. So it stays a member, and is doubted until it has caught up.
+// Whatever it acknowledged and forgot is in another voter's log, and whomever it voted for has that term on its disk.
+type doubt struct {
+	floored bool
+	floor   Position // the end of the best of the other voters' logs, at some time since this start
+	// freshCommit is an index that a leader has confirmed since this start, or zero.
+	freshCommit uint64
+	current     bool
+}
+
+func (g *Group) doubted() bool { return g.state.Trust != Trusted && g.keeps(doubtUnprovenDisks) }
+
+func (g *Group) asking() bool {
+	if g.state.Roster != nil && g.chartered() {
+		return true
+	}
+	return g.state.ID != 0 && (g.raft == nil || g.doubted())
+}
+
+// judge keeps a replica silent until enough of the members have answered it.
+func (g *Group) judge() {
+	if !g.asking() {
+		return
+	}
+	roster := g.state.Roster
+	if !g.keeps(askNewestRoster) && g.obeyed != nil {
+		roster = g.obeyed
+	}
+	answers, silent := g.ask(roster)
+	g.recall(answers)
+	enough := len(silent) == 0
+	if !g.doubted() || !g.keeps(askEveryMember) {
+		enough = g.majorityAnswers(roster, answers)
+	}
+	if enough && g.doubted() {
+		g.findFloor(roster, answers)
+	}
+	if g.raft == nil && len(g.pending) == 0 {
+		if g.floored || enough && !g.doubted() {
+			g.open()
+		}
+	}
+	if g.floored && g.state.Last.compare(g.floor) >= 0 {
+		g.state.Trust = Trusted
+		g.save()
+	}
+}
+
+// majorityAnswers is for a disk that seems current. It can do nothing without a majority, which may know better.
+func (g *Group) majorityAnswers(roster *Roster, answers map[string]Beat) bool {
+	voters, answered := roster.Voters(), 0
+	for _, node := range voters {
+		_, answers := answers[node]
+		answered += count(answers || node == g.config.Node)
+	}
+	return answered > len(voters)/2
+}
+
+// recall finds out from the others' memories whether this disk has gone back in time.
+func (g *Group) recall(answers map[string]Beat) {
+	if g.raft != nil || g.state.Trust == Old || !g.keeps(rememberCommits) {
+		return
+	}
+	for _, b := range answers {
+		if b.Answers[g.config.Node].Commit > g.state.Commit {
+			g.say("its disk is older than another node remembers")
+			g.state.Trust = Old
+			g.save()
+			return
+		}
+	}
+}
+
+// findFloor may be called again, since the entries that made a floor may never be committed. Any round is enough.
+func (g *Group) findFloor(roster *Roster, answers map[string]Beat) {
+	if g.state.Trust == Old && len(answers) == 0 {
+		return // nobody can make good what it has lost
+	}
+	var floor Position
+	term := g.state.Term
+	for node, b := range answers {
+		term = max(term, b.Term)
+		votes := roster.hasVoter(node, b.ID) || !roster.Founded() // a member of a charter may have yet to take it up
+		if votes && b.Last.compare(floor) > 0 {
+			floor = b.Last
+		}
+	}
+	if !g.floored && g.keeps(raiseTerm) {
+		// It has not voted in this term. And the leader must be elected again, and so forget what this replica had.
+		g.state.Term, g.state.Vote = term+1, 0
+		g.save()
+	}
+	if !g.floored || floor.compare(g.floor) < 0 {
+		g.floored, g.floor = true, floor
+	}
+}
+
+// refuses reports whether a message asks for more than a doubted replica may give.
+func (g *Group) refuses(m *pb.Message) bool {
+	switch kind := m.GetType(); {
+	case kind == pb.MsgTimeoutNow:
+		return !g.mayStand()
+	case !g.doubted(), kind != pb.MsgVote && kind != pb.MsgPreVote:
+		return false
+	case g.state.Trust == Old:
+		return true
+	}
+	return Position{m.GetLogTerm(), m.GetIndex()}.compare(g.floor) < 0 && g.keeps(voteAboveFloor)
+}
+
+func (g *Group) mayStand() bool {
+	return g.state.Last.Index > 0 && (!g.doubted() || !g.keeps(standAboveFloor))
+}
+
+// catchUp makes a replica current once it is a sound voter, and has all that was committed before it started.
+func (g *Group) catchUp() {
+	switch {
+	case g.current:
+	case g.freshCommit == 0 && g.keeps(readAfterFreshCommit):
+		g.raft.ReadIndex(binary.BigEndian.AppendUint64(nil, g.life))
+		g.advance()
+	case g.state.Applied < g.freshCommit:
+	case g.state.Applied < g.state.Last.Index && len(g.obeyed.Members) == 1: // Raft takes a lone voter's word for its commit index
+	case g.durable.Trust != Trusted && g.keeps(doubtUnprovenDisks):
+	default:
+		g.current = g.durable.Roster.Founded() && g.durable.Roster.hasVoter(g.config.Node, g.state.ID)
+	}
+}
+
+func (g *Group) hearFreshCommit(read raft.ReadState) {
+	if g.freshCommit == 0 && binary.BigEndian.Uint64(read.RequestCtx) == g.life {
+		g.freshCommit = read.Index
+	}
+}
+
+// Current reports whether the replica may be read. If it stops being so, it is no longer the same replica.
+func (g *Group) Current() bool { return g.current }
+
+// WhyNotCurrent is for an administrator, and for a log that is Concerned.
+func (g *Group) WhyNotCurrent() error {
+	roster := g.state.Roster
+	_, silent := g.ask(roster)
+	switch {
+	case !roster.Founded() && len(silent) > 0 && g.raft == nil:
+		return fmt.Errorf("it cannot begin without %v", silent)
+	case g.state.Trust == Old && len(roster.Members) == 1:
+		return errors.New("its disk has lost writes, and there is no other replica")
+	case g.doubted() && !g.floored:
+		return fmt.Errorf("its disk may be an old copy, and only %v can say", silent)
+	case !roster.hasVoter(g.config.Node, g.state.ID):
+		return errors.New("its disk is empty of it, and it has no vote until it has copied the other replicas")
+	}
+	return errors.New("it is catching up")
+}

@@ -1,0 +1,23 @@
+package consensus
+
+// A rule is one of our additions to Raft. Each has a name so that a test can waive it, and see the simulation fail.
+type rule int
+
+const (
+	newLogNewMember rule = iota + 1
+	doubtUnprovenDisks
+	askEveryMember
+	askNewestRoster
+	askAgainAfterRestarts
+	raiseTerm
+	voteAboveFloor
+	standAboveFloor
+	rememberCommits
+	syncBeforeStanding
+	obeyNewestRoster
+	foundWithAll
+	dropRepeats
+	readAfterFreshCommit
+)
+
+func (g *Group) keeps(r rule) bool { return g.waived != r }

@@ -1,0 +1,89 @@
+package consensus
+
+import "testing"
+
+// ledByA begins most scripts. Where one crashes a bystander, that is so that it remembers nothing of the bad disk.
+const ledByA = "smooth calm hand:a . "
+
+// Each script must do no harm under all the rules, and must do this harm without one of them.
+var waivers = map[string]struct {
+	rule   rule
+	harm   harm
+	script string
+}{
+	"a new log is a new member":       {newLogNewMember, unsound, ledByA + "cut:c . off:a empty:b crash:c heal . . ."},
+	"unproven disks are doubted":      {doubtUnprovenDisks, lost, ledByA + "image:b cut:c . off:a restore:b heal . . ."},
+	"every member is asked":           {askEveryMember, lost, ledByA + "image:b cut:c . off:a restore:b crash:c heal . . ."},
+	"the term is raised":              {raiseTerm, broken, ledByA + "image:b . restore:b . ."},
+	"the doubted do not stand":        {standAboveFloor, unsound, ledByA + "cut:b . reboot:b heal . ."},
+	"peers remember commits":          {rememberCommits, broken, ledByA + "image:b . rewind:b . ."},
+	"repeats are dropped":             {dropRepeats, doubled, "calm . . ."},
+	"readers wait for a fresh commit": {readAfterFreshCommit, stale, ledByA + "kill:c . on:c ."},
+	"a log is founded with all":       {foundWithAll, stalled, "smooth full:c . . . crash:c on:c empty:a"},
+	"votes go only above the floor": {
+		voteAboveFloor, lost, ledByA + "image:b cut:c . kill:a restore:b crash:c heal apart:ac on:a . .",
+	},
+	"the newest roster is asked": {
+		askNewestRoster, lost, ledByA + "image:b want:bde . . . . cut:d . off:e restore:b crash:acd heal . . .",
+	},
+	"the newest roster is obeyed": {
+		obeyNewestRoster, stalled, ledByA + "want:abd amended amended amended amended apart:ab apart:ad wait:30 empty:a",
+	},
+	// c wins a term that it never syncs, and then wins it again.
+	"a candidate syncs first": {
+		syncBeforeStanding, unsound, ledByA + "full:c hand:c elected cut:c crash:c on:c wait:3 heal . .",
+	},
+	// b acknowledges records that a never syncs, and forgets them. c answers b, and only then gets them, which commits them.
+	"restarts are asked again": {
+		askAgainAfterRestarts, lost,
+		ledByA + "image:b apart:ac full:a wait:12 apart:ab restore:b crash:c wait:28 heal apart:ab apart:bc wait:15 kill:a heal cut:c on:a . .",
+	},
+}
+
+func TestEachRuleIsNeeded(t *testing.T) {
+	for name, test := range waivers {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			for seed := range uint64(200) {
+				if _, failed := simulate(seed, 3, 0, test.script); failed != nil {
+					t.Fatalf("under all the rules, with seed %d, %s: %s", seed, failed.harm, failed.what)
+				}
+				if _, failed := simulate(seed, 3, test.rule, test.script); failed != nil && failed.harm == test.harm {
+					t.Logf("with seed %d, %s", seed, failed.harm)
+					return
+				}
+			}
+			t.Error("its removal went unnoticed")
+		})
+	}
+}
+
+// The limits are in simulated time, with links of 10 to 20 ms each way and syncs as long.
+func TestNoFaultOfOneNodeHoldsWritesForLong(t *testing.T) {
+	for _, fault := range []string{"kill", "off", "freeze", "cut", "deaf", "unheard", "full", "empty"} {
+		for seed := range uint64(20) {
+			replicas := []int{3, 5}[seed%2]
+			w := newWorld(seed, replicas, 0)
+			w.play(ledByA + ", " + fault + ":a")
+			if gap := w.longestGap(); gap > stepsPerSecond {
+				t.Errorf("%s, seed %d: nothing was confirmed for %d0 ms", fault, seed, gap)
+			}
+			w.play("heal on:a")
+			if gap := w.longestGap(); gap > stepsPerSecond/2 {
+				t.Errorf("the end of %s, seed %d: nothing was confirmed for %d0 ms", fault, seed, gap)
+			}
+		}
+	}
+}
+
+// longestGap runs for 3 s.
+func (w *world) longestGap() (longest int) {
+	for gap, until := 0, w.now+3*stepsPerSecond; w.now < until; longest = max(longest, gap) {
+		before := w.confirmed
+		if w.run(1); w.confirmed > before {
+			gap = 0
+		}
+		gap++
+	}
+	return longest
+}
