@@ -20,6 +20,16 @@ The design's prototype ran 901194a with the whole coast as one region, in turn w
 
 So the price is a later picture, since one step has more serial work than sixteen small ones.
 
+The real change then ran in turn with 901194a, once each, as `coastpic bench --scenario coast --seconds 55 --cores-per-node 4`.
+Other work shared the machine, and more of it while 901194a ran, so only the cores compare well. The tracker was still the old one.
+
+| | 901194a | 6665dc3 |
+| --- | --- | --- |
+| cores of the three nodes together | 4.03 | 3.10 |
+| acknowledgement p50 and p99, ms | 12, 80 | 3, 22 |
+| picture p50 and p99, ms | 140, 254 | 187, 227 |
+| peak memory of a node, MiB | 1,684 | 1,785 |
+
 ## The choices inside a sector
 
 These were made by reasoning, and the tests in `internal/sector` hold them. None was measured against its alternative.
