@@ -37,3 +37,6 @@ const (
 	Split       ActKind = "split"
 	Undo        ActKind = "undo"
 )
+
+// Signature says who did an act, and when it took effect.
+func (a *Act) Signature() Signature { return Signature{By: a.By, TimeMs: a.EffectMs, Act: a.ID} }

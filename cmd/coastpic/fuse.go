@@ -15,6 +15,7 @@ import (
 	"coastpic/internal/cluster/process"
 	"coastpic/internal/offline"
 	"coastpic/internal/recording"
+	"coastpic/internal/sector"
 	"coastpic/internal/tracking/parallel"
 )
 
@@ -24,8 +25,8 @@ const usefulCores = 6
 
 // fuseCommand is the flags of `coastpic fuse`, and its tally.
 type fuseCommand struct {
-	coast, in, out, verdicts, cpuProfile string
-	workers                              uint
+	coast, in, out, verdicts, alerts, cpuProfile string
+	workers                                      uint
 
 	counts             api.Counts
 	pictures, unusable int
@@ -49,6 +50,7 @@ and the final revision of every second from the first scan to the last, for each
 	flags.StringVar(&f.in, "in", "", "the recording: a `file` of scans in order of arrival")
 	flags.StringVar(&f.out, "out", "", "the `file` of pictures to write")
 	flags.StringVar(&f.verdicts, "verdicts", "", "also write this `file`, with an acknowledgement for each line")
+	flags.StringVar(&f.alerts, "alerts", "", "also write this `file`, with a line each time that an alert is raised or ends")
 	flags.UintVar(&f.workers, "workers", 0, "the most cores to use, which changes no result (default all, up to 6)")
 	flags.StringVar(&f.cpuProfile, "cpuprofile", "", "write a CPU profile, for go tool pprof, to this `file`")
 	cobra.CheckErr(errors.Join(cmd.MarkFlagRequired("coast"), cmd.MarkFlagRequired("in"), cmd.MarkFlagRequired("out")))
@@ -103,7 +105,17 @@ func (f *fuseCommand) fuse(cmd *cobra.Command) (err error) {
 		}
 		defer func() { err = cmp.Or(err, verdicts.Close()) }()
 	}
+	var tellAlert func(api.Alert, *sector.Cut) error
+	if f.alerts != "" {
+		var alerts *recording.Writer
+		if alerts, err = createAlerts(f.alerts, f.in, f.coast, f.out, f.verdicts); err != nil {
+			return err
+		}
+		defer func() { err = cmp.Or(err, alerts.Close()) }()
+		tellAlert = func(alert api.Alert, _ *sector.Cut) error { return alerts.Write(alertLine{alert}) }
+	}
 	return offline.Fuse(cmd.Context(), layout, withProgress("fusing", in), parallel.Cores, offline.Output{
+		Alert: tellAlert,
 		Spent: in.GiveBack,
 		Picture: func(p offline.Sealed) error {
 			f.pictures++

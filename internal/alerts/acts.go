@@ -15,7 +15,7 @@ import (
 const (
 	MostNotes     = 4096
 	mostNoteBytes = 2000
-	mostReports   = 64 // in a sighting
+	MostReports   = 64 // in a sighting
 	// mostSpent acts stay in the book after they have ceased to matter.
 	mostSpent = 4096
 )
@@ -28,19 +28,6 @@ type entry struct {
 	// A note is on the vessel that had this MMSI, if any, and has had these ids.
 	MMSI     uint32    `json:"mmsi,omitempty"`
 	Holdings []holding `json:"holdings,omitempty"`
-}
-
-func (e *entry) signature() *api.Signature {
-	return &api.Signature{By: e.By, TimeMs: e.EffectMs, Act: e.ID}
-}
-
-// IsOperation reports whether a kind of act is an operator's, and so belongs in the book.
-func IsOperation(kind api.ActKind) bool {
-	switch kind {
-	case api.PutZone, api.RemoveZone, api.Acknowledge, api.PutNote, api.Merge, api.Split, api.Undo:
-		return true
-	}
-	return false
 }
 
 // Check says what is wrong with the form of an operator's act. A step must be given no act that fails.
@@ -93,8 +80,8 @@ func checkRuling(sides []api.Sighting) error {
 		return fmt.Errorf("a merge or a split has two sides, not %d", len(sides))
 	}
 	for _, side := range sides {
-		if len(side.Reports) == 0 || len(side.Reports) > mostReports {
-			return fmt.Errorf("each side of a merge or a split needs from 1 to %d reports, and one has %d", mostReports, len(side.Reports))
+		if len(side.Reports) == 0 || len(side.Reports) > MostReports {
+			return fmt.Errorf("each side of a merge or a split needs from 1 to %d reports, and one has %d", MostReports, len(side.Reports))
 		}
 	}
 	for _, report := range sides[0].Reports {
@@ -111,9 +98,6 @@ func (b Book) withActs(acts []api.Act, f *fleet) Book {
 	}
 	b.Entries = slices.Clone(b.Entries)
 	for _, act := range acts {
-		if !IsOperation(act.Kind) {
-			continue
-		}
 		e := entry{Act: act}
 		switch act.Kind {
 		case api.PutNote:

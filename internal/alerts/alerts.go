@@ -16,17 +16,19 @@ type Second struct {
 	TimeMs int64
 	Tracks []api.Track // the live picture of the whole sector, in order of id
 	Sites  []Site
-	Acts   []api.Act // those that take effect now, in the log's order. Others' kinds are passed over
+	Zones  []api.Zone // the coast file's
+	Acts   []api.Act  // the operators' that take effect now, in the log's order
 }
 
 // Site is a site, and when it last spoke.
 type Site struct {
 	coast.Site
-	HeardMs  int64 // the time of its newest accepted scan, empty or not; 0 if there is none
+	HeardMs  int64 // the time of its newest timely scan, empty or not. It may be 0 if an earlier step was told
 	Excluded bool  // an administrator removed or quarantined it
 }
 
-// Memory is all that the watch knows after one second. It never changes once it is made.
+// Memory is all that the watch knows after one second. It never changes once it is made. Its zero value
+// has seen nothing.
 type Memory struct {
 	TimeMs     int64
 	Vessels    []vessel // one for each track, in the same order
@@ -36,17 +38,13 @@ type Memory struct {
 	Book
 }
 
-// New returns the memory of a watch that has seen nothing yet.
-func New(zones []api.Zone) *Memory {
-	return &Memory{Book: Book{CoastZones: zones}}
-}
-
 // Advance takes the step of one second, which may follow a gap. It returns the alerts that were
 // raised or that ended, as they now stand.
 func (m *Memory) Advance(second Second) (next *Memory, changed []api.Alert) {
 	sensors := watchSensors(m.Sensors, second)
 	fleet := followVessels(m, second, sensors)
 	book := m.withActs(second.Acts, fleet).followingNotes(fleet)
+	book.CoastZones = second.Zones
 
 	s := newScene(fleet, sensors, book.Zones(Now))
 	s.conditions = resume(m.Conditions, fleet.renamed, second.TimeMs)

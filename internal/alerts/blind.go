@@ -18,13 +18,12 @@ const (
 func detectBlindness(s *scene) {
 	var silent, out []int
 	heard := 0
-	for i := range s.sensors.sites {
-		site := &s.sensors.sites[i]
+	for i, site := range s.sensors.all {
 		if site.HeardMs == 0 {
 			continue
 		}
 		heard++
-		if s.sensors.all[i].WorkingMs == 0 {
+		if site.WorkingMs == 0 {
 			silent = append(silent, i)
 		}
 		if s.timeMs-site.HeardMs >= outageMs {
@@ -63,7 +62,7 @@ func (s *scene) checkWaters(place int) {
 	}
 	s.hold(subject{Kind: api.AlertBlind, Place: site.ID}, site.mast(), func() api.Alert {
 		alert := reason(api.Caution, "%s has been silent for %d s. About %.0f%% of its waters are out of the range of any site like it.",
-			site.ID, (s.timeMs-site.HeardMs)/1000, 100*share)
+			site.ID, (s.timeMs-s.sensors.all[place].HeardMs)/1000, 100*share)
 		alert.Sites = []string{site.ID}
 		return alert
 	})

@@ -56,6 +56,31 @@ func (b Book) withAlerts(changed []api.Alert) Book {
 	return b
 }
 
+// Extended returns a book that also has what this one has dropped, as far as an older one has it.
+func (b Book) Extended(older Book) Book {
+	b.Raised = union(b.Raised, older.Raised, func(a *api.Alert) (string, int64) { return a.ID, a.RaisedMs })
+	b.Entries = union(b.Entries, older.Entries, func(e entry) (string, int64) { return e.ID, e.EffectMs })
+	b.DroppedMs = older.DroppedMs
+	return b
+}
+
+// union keeps the newer of two with one id, and sorts them all by time.
+func union[T any](newer, older []T, key func(T) (id string, timeMs int64)) []T {
+	known := make(map[string]bool, len(newer))
+	for _, one := range newer {
+		id, _ := key(one)
+		known[id] = true
+	}
+	all := slices.DeleteFunc(slices.Clone(older), func(one T) bool { id, _ := key(one); return known[id] })
+	all = append(all, newer...)
+	slices.SortStableFunc(all, func(a, b T) int {
+		_, aMs := key(a)
+		_, bMs := key(b)
+		return cmp.Compare(aMs, bMs)
+	})
+	return all
+}
+
 // Alerts returns those raised by a time, oldest first, as they stood then.
 func (b *Book) Alerts(atMs int64) []api.Alert {
 	acknowledged := b.acknowledgements(atMs)
@@ -80,7 +105,7 @@ func (b *Book) acknowledgements(atMs int64) map[string]*api.Signature {
 	first := map[string]*api.Signature{}
 	for e := range b.inForce(atMs, api.Acknowledge) {
 		if first[e.Alert] == nil {
-			first[e.Alert] = e.signature()
+			first[e.Alert] = new(e.Signature())
 		}
 	}
 	return first
@@ -93,7 +118,7 @@ func (b *Book) Zones(atMs int64) []api.Zone {
 		zones = slices.DeleteFunc(zones, func(z api.Zone) bool { return z.ID == e.Zone.ID })
 		if e.Kind == api.PutZone && len(zones) < coast.MostZones {
 			drawn := *e.Zone
-			drawn.Drawn = e.signature()
+			drawn.Drawn = new(e.Signature())
 			zones = append(zones, drawn)
 		}
 	}

@@ -12,34 +12,32 @@ type limits struct{ gapM, aheadS float64 }
 
 var defaultLimits = limits{gapM: 50, aheadS: 45}
 
+// journal/alert-thresholds.md has what each of these buys.
 const (
-	// leastClosingMps leaves out vessels that keep company: a tug and its ship, or two in one lane.
+	// leastClosingMps leaves out vessels that keep company, such as two in one lane.
 	leastClosingMps = 1.5
 	// A pass must have this chance of being too close to raise an alert, and a tenth of it to keep one.
 	leastChance = 0.3
-	// helmMps is the sigma of the speed sideways that a vessel may pick up unforeseen.
+	// helmMps is the sigma of the speed sideways that a pair may pick up unforeseen.
 	helmMps = 0.2
+	// togetherM keeps a pair's alert open, so that an escort raises one and not one for each turn.
+	togetherM = 300
 )
 
 // detectCollisions looks at each pair once, from the faster vessel's side, since that bounds how
 // far off the other can be.
 func detectCollisions(s *scene) {
-	speeds := make([]float64, len(s.tracks))
-	for i := range speeds {
-		speeds[i] = speedOf(&s.tracks[i].State)
-	}
-	for i := range s.tracks {
-		t := &s.tracks[i]
-		if speeds[i] < underWayMps || s.isDoubtful(i) {
+	for i, speed := range s.speeds {
+		if speed < underWayMps || s.isDoubtful(i) {
 			continue
 		}
 		const fastestMps = 40
-		l := s.limitsAt(s.position(i))
-		runM := float64(min(speeds[i], fastestMps) * l.aheadS)
-		ahead := s.position(i).moved(velocityOf(&t.State).times(runM / speeds[i]))
+		t, l := &s.tracks[i], s.limitsAt(s.position(i))
+		runM := float64(min(speed, fastestMps) * l.aheadS)
+		ahead := s.position(i).moved(velocityOf(&t.State).times(runM / speed))
 		for j := range s.grid.near(ahead, runM+l.gapM+float64(lengthM(t)/2)) {
-			if slower := cmp.Or(cmp.Compare(speeds[j], speeds[i]), j-i) < 0; slower {
-				s.checkPass(i, j, l)
+			if slower := cmp.Or(cmp.Compare(s.speeds[j], speed), j-i) < 0; slower {
+				s.checkPass(min(i, j), max(i, j), l)
 			}
 		}
 	}
@@ -58,6 +56,7 @@ func (s *scene) limitsAt(p point) limits {
 
 // pass is two vessels' closest approach, if both hold their course and speed.
 type pass struct {
+	apartM          float64 // now
 	inS, closingMps float64
 	across          vector  // a unit vector, at right angles to their relative motion
 	missM           float64 // between their centres, along it
@@ -67,33 +66,32 @@ func passOf(a, b *api.Track) pass {
 	way, velocity := positionOf(&a.State).to(positionOf(&b.State)), velocityOf(&b.State).minus(velocityOf(&a.State))
 	speed := max(velocity.length(), 1e-3)
 	along := velocity.times(1 / speed)
-	return pass{inS: -way.dot(along) / speed, closingMps: speed, across: along.right(), missM: way.dot(along.right())}
+	return pass{apartM: way.length(), inS: -way.dot(along) / speed, closingMps: speed, across: along.right(), missM: way.dot(along.right())}
 }
 
-// chance is that of the hulls' passing within a gap.
-func (p pass) chance(a, b *api.Track, gapM float64) float64 {
+// chance is that of the hulls' passing within the limits.
+func (p pass) chance(a, b *api.Track, l limits) float64 {
+	switch {
+	case p.inS < 0, p.inS > l.aheadS, p.closingMps < leastClosingMps, math.Abs(p.missM) > l.gapM+longestM:
+		return 0
+	}
 	helmM := helmMps * p.inS
 	variance := varianceAlong(&a.State, p.across, p.inS) + varianceAlong(&b.State, p.across, p.inS) + float64(helmM*helmM)
-	return chanceWithin(gapM+reachM(a, p.across)+reachM(b, p.across), p.missM, math.Sqrt(max(variance, 1)))
+	return chanceWithin(l.gapM+reachM(a, p.across)+reachM(b, p.across), p.missM, math.Sqrt(max(variance, 1)))
 }
 
 func (s *scene) checkPass(i, j int, l limits) {
-	const furthestMissM = 500
-	i, j = min(i, j), max(i, j)
 	a, b := &s.tracks[i], &s.tracks[j]
 	p := passOf(a, b)
-	if p.inS < 0 || p.inS > l.aheadS || p.closingMps < leastClosingMps || math.Abs(p.missM) > l.gapM+furthestMissM {
-		return
-	}
-	chance := p.chance(a, b, l.gapM)
-	if chance < leastChance/10 {
+	chance := p.chance(a, b, l)
+	if p.apartM > togetherM && chance < leastChance/10 {
 		return
 	}
 	pair := between(api.AlertCollision, a.ID, b.ID)
-	if !s.conditions.raised(pair) {
-		if chance < leastChance || s.isDoubtful(i) || s.isDoubtful(j) || s.isRoutine(i, j) {
-			return
-		}
+	switch {
+	case s.conditions.raised(pair):
+	case chance < leastChance, s.isDoubtful(i), s.isDoubtful(j), s.isRoutine(i, j, p):
+		return
 	}
 	s.hold(pair, s.position(i), func() api.Alert {
 		return reason(api.Warning, "%s and %s will pass %.0f m apart in %.0f s, closing at %.0f knots.",
@@ -101,8 +99,22 @@ func (s *scene) checkPass(i, j int, l limits) {
 	})
 }
 
-// isRoutine reports whether a close pass is a harbour's everyday work.
-func (s *scene) isRoutine(i, j int) bool {
+// isRoutine reports whether a close pass is a harbour's everyday work. No chart says where the
+// harbours are, but the vessels that lie in them do.
+func (s *scene) isRoutine(i, j int, p pass) bool {
+	const harbourM, harbourVessels, berthingMps = 400, 2, 4
 	a, b := &s.tracks[i], &s.tracks[j]
-	return comesAlongside(a) || comesAlongside(b)
+	switch {
+	case hasStatus(a, statusMoored) && s.isStopped(i), hasStatus(b, statusMoored) && s.isStopped(j):
+		return true
+	case p.closingMps < berthingMps && s.eitherTends(i, j):
+		return true
+	}
+	meeting := s.position(i).moved(velocityOf(&a.State).times(p.inS))
+	return len(s.stoppedNear(meeting, harbourM, harbourVessels)) == harbourVessels
+}
+
+// eitherTends reports whether one of two vessels may mean to come alongside the other.
+func (s *scene) eitherTends(i, j int) bool {
+	return s.isStopped(i) || s.isStopped(j) || comesAlongside(&s.tracks[i]) || comesAlongside(&s.tracks[j])
 }

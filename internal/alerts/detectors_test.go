@@ -29,7 +29,7 @@ func TestACollisionIsRaisedOnceAndEndsAfterThePass(t *testing.T) {
 	s.run(70)
 	s.expect("collision [A B]")
 	s.rename("A", "C")
-	s.run(60)
+	s.run(70)
 	s.expect("collision [A B] ended")
 }
 
@@ -46,7 +46,8 @@ func TestWhatMakesAPassTooClose(t *testing.T) {
 		"clear":              {150, nil, asIs, false},
 		"by a zone's limit":  {150, []api.Zone{wide}, asIs, true},
 		"muted":              {20, []api.Zone{muted}, asIs, false},
-		"a tug":              {20, nil, func(a, _ *api.Track) { a.Particulars = &api.Particulars{ShipType: 52} }, false},
+		"a tug":              {20, nil, func(a, b *api.Track) { overtake(a, b); a.Particulars = &api.Particulars{ShipType: 52} }, false},
+		"overtaking":         {20, nil, overtake, true},
 		"too vague to tell":  {20, nil, func(a, _ *api.Track) { a.Cov[4] = 1e6 }, false},
 		"keeping company":    {20, nil, func(a, b *api.Track) { b.Lon, b.Ve = a.Lon+0.0003, 5.5 }, false},
 		"a long hull across": {150, nil, func(_, b *api.Track) { lieAcross(b) }, true},
@@ -62,8 +63,19 @@ func TestWhatMakesAPassTooClose(t *testing.T) {
 	}
 }
 
+func overtake(a, b *api.Track) { b.Lon, b.Ve = a.Lon+0.004, 3 }
+
 func lieAcross(t *api.Track) {
 	t.Lon, t.Ve, t.HeadingDeg, t.Particulars = origin.Lon, 0, api.Some(180.0), &api.Particulars{LengthM: 300}
+}
+
+func TestAPassAmongBerthedVesselsIsRoutine(t *testing.T) {
+	s := newStage(t)
+	headOn(s, 20)
+	s.add("C", 0, vector{0, 200}, vector{})
+	s.add("D", 0, vector{50, 200}, vector{})
+	s.run(100)
+	s.expect()
 }
 
 func TestAVesselOnAZonesEdgeRaisesOneAlert(t *testing.T) {

@@ -93,6 +93,8 @@ func (f *fleet) join(heir int, former *vessel) {
 }
 
 // place returns the index of the track with an id.
-func (f *fleet) place(id string) (int, bool) {
-	return slices.BinarySearchFunc(f.vessels, id, func(v vessel, id string) int { return strings.Compare(v.ID, id) })
+func (f *fleet) place(id string) (int, bool) { return placeOf(f.vessels, id) }
+
+func placeOf(vessels []vessel, id string) (int, bool) {
+	return slices.BinarySearchFunc(vessels, id, func(v vessel, id string) int { return strings.Compare(v.ID, id) })
 }

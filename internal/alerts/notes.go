@@ -127,7 +127,7 @@ func (b *Book) standingNotes(atMs int64) (standing []*entry) {
 func (b *Book) Notes(atMs int64) []api.Note {
 	notes, places := []api.Note{}, map[string]int{}
 	for _, e := range b.standingNotes(atMs) {
-		note := api.Note{Track: e.holderAt(atMs), Text: e.Text, Signature: *e.signature()}
+		note := api.Note{Track: e.holderAt(atMs), Text: e.Text, Signature: e.Signature()}
 		if i, merged := places[note.Track]; merged {
 			note.Text = notes[i].Text + "\n" + note.Text
 			notes[i] = note

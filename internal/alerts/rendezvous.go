@@ -16,8 +16,12 @@ func detectRendezvous(s *scene) {
 		if !s.liesInWait(i) {
 			continue
 		}
-		j, alone := s.onlyCompany(i)
-		if !alone || j < i || !s.liesInWait(j) {
+		company := s.stoppedNear(s.position(i), lonelyM, 3)
+		if len(company) != 2 {
+			continue
+		}
+		j := max(company[0], company[1])
+		if j == i || !s.liesInWait(j) {
 			continue
 		}
 		a, b := &s.tracks[i], &s.tracks[j]
@@ -37,31 +41,12 @@ func detectRendezvous(s *scene) {
 	}
 }
 
-func (s *scene) isStopped(i int) bool {
-	t := &s.tracks[i]
-	return speedOf(&t.State) < min(stoppedMps+sigmaMps(&t.State), underWayMps)
-}
-
 // liesInWait reports whether a vessel is stopped, with no berth or duty to explain it.
 func (s *scene) liesInWait(i int) bool {
 	t := &s.tracks[i]
-	return s.vessels[i].UnderWayMs != 0 && s.isStopped(i) && !s.isDoubtful(i) && !hasStatus(t, statusMoored) && !comesAlongside(t)
+	return s.isStopped(i) && !s.isDoubtful(i) && !hasStatus(t, statusMoored) && !comesAlongside(t)
 }
 
 func (s *scene) haveArrived(i, j int) bool {
 	return s.timeMs-max(s.vessels[i].UnderWayMs, s.vessels[j].UnderWayMs) <= arrivedMs
-}
-
-// onlyCompany returns the stopped vessel near one, if there is exactly one.
-func (s *scene) onlyCompany(i int) (place int, found bool) {
-	for j := range s.grid.near(s.position(i), lonelyM) {
-		if j == i || !s.isStopped(j) || s.position(i).distanceM(s.position(j)) > lonelyM {
-			continue
-		}
-		if found {
-			return 0, false
-		}
-		place, found = j, true
-	}
-	return place, found
 }

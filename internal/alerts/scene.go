@@ -13,6 +13,7 @@ type scene struct {
 	*fleet
 	sensors    *sensors
 	zones      []zone
+	speeds     []float64
 	grid       *grid
 	conditions *conditions
 }
@@ -23,7 +24,10 @@ type zone struct {
 }
 
 func newScene(f *fleet, sensors *sensors, zones []api.Zone) *scene {
-	s := &scene{fleet: f, sensors: sensors, grid: newGrid(f.tracks)}
+	s := &scene{fleet: f, sensors: sensors, speeds: make([]float64, len(f.tracks)), grid: newGrid(f.tracks)}
+	for i := range f.tracks {
+		s.speeds[i] = speedOf(&f.tracks[i].State)
+	}
 	for _, z := range zones {
 		s.zones = append(s.zones, zone{z, coast.NewRing(z.Polygon)})
 	}
@@ -63,6 +67,23 @@ func (s *scene) isDoubtful(i int) bool {
 		return false
 	}
 	return s.ageMs(i) < youngMs
+}
+
+func (s *scene) isStopped(i int) bool {
+	return s.speeds[i] < min(stoppedMps+sigmaMps(&s.tracks[i].State), underWayMps)
+}
+
+// stoppedNear returns the places of up to so many stopped vessels within a distance.
+func (s *scene) stoppedNear(p point, radiusM float64, most int) (places []int) {
+	for i := range s.grid.near(p, radiusM) {
+		if !s.isStopped(i) || p.distanceM(s.position(i)) > radiusM {
+			continue
+		}
+		if places = append(places, i); len(places) == most {
+			break
+		}
+	}
+	return places
 }
 
 func reason(rank api.Rank, format string, values ...any) api.Alert {

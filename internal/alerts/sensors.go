@@ -18,6 +18,7 @@ const (
 
 // sensor is what the watch remembers of a site.
 type sensor struct {
+	HeardMs   int64
 	WorkingMs int64 // since when it has worked without a break; 0 while it does not
 	// Waters is the way to the furthest vessel that it has held in each direction. Nothing else tells sea from land.
 	Waters [bearings]vector
@@ -37,8 +38,9 @@ func watchSensors(before []sensor, second Second) *sensors {
 	copy(s.all, before)
 	for i, site := range second.Sites {
 		s.places[site.ID] = int32(i)
+		s.all[i].HeardMs = max(s.all[i].HeardMs, site.HeardMs)
 		switch {
-		case site.Excluded, second.TimeMs-site.HeardMs > silentMs:
+		case site.Excluded, second.TimeMs-s.all[i].HeardMs > silentMs:
 			s.all[i].WorkingMs = 0
 		case s.all[i].WorkingMs == 0:
 			s.all[i].WorkingMs = second.TimeMs

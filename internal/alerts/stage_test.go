@@ -1,6 +1,9 @@
 package alerts
 
 import (
+	"bytes"
+	"encoding/gob"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -24,6 +27,7 @@ type stage struct {
 	memory, twin *Memory
 	nowMs        int64
 	tracks       map[string]*api.Track
+	zones        []api.Zone
 	sites        []Site
 	silent       map[string]bool
 	acts         []api.Act
@@ -31,7 +35,7 @@ type stage struct {
 }
 
 func newStage(t *testing.T, zones ...api.Zone) *stage {
-	s := &stage{T: t, memory: New(zones), twin: New(zones), nowMs: startMs, tracks: map[string]*api.Track{}, silent: map[string]bool{}}
+	s := &stage{T: t, memory: new(Memory), twin: new(Memory), zones: zones, nowMs: startMs, tracks: map[string]*api.Track{}, silent: map[string]bool{}}
 	for id, eastM := range map[string]float64{"radar-1": -5000, "radar-2": 5000, "ais": 0} {
 		mast, kind := origin.moved(vector{eastM, 3000}), coast.Radar
 		if id == "ais" {
@@ -82,9 +86,10 @@ func (s *stage) run(seconds int) {
 		second := s.next()
 		var changed, twins []api.Alert
 		s.memory, changed = s.memory.Advance(second)
-		saved, _ := s.twin.MarshalBinary()
+		var saved bytes.Buffer
+		err := gob.NewEncoder(&saved).Encode(s.twin)
 		s.twin = new(Memory)
-		if err := s.twin.UnmarshalBinary(saved); err != nil {
+		if err := errors.Join(err, gob.NewDecoder(&saved).Decode(s.twin)); err != nil {
 			s.Fatal(err)
 		}
 		s.twin, twins = s.twin.Advance(second)
@@ -101,7 +106,7 @@ func (s *stage) next() Second {
 			s.sites[i].HeardMs = s.nowMs
 		}
 	}
-	second := Second{TimeMs: s.nowMs, Sites: s.sites, Acts: s.acts}
+	second := Second{TimeMs: s.nowMs, Sites: s.sites, Zones: s.zones, Acts: s.acts}
 	s.acts = nil
 	for _, id := range slices.Sorted(maps.Keys(s.tracks)) {
 		t := s.tracks[id]

@@ -9,6 +9,7 @@ import (
 	"coastpic/api"
 	"coastpic/internal/coast"
 	"coastpic/internal/recording"
+	"coastpic/internal/sector"
 )
 
 // Output is where [Fuse] sends what it makes.
@@ -18,6 +19,8 @@ type Output struct {
 	Picture func(Sealed) error
 	// Acknowledgement gets one for each entry, numbered from 1. Its Error is set if the entry is unusable.
 	Acknowledgement func(number int, ack *api.Acknowledgement) error
+	// Alert, unless it is nil, gets each alert when it is raised and when it ends.
+	Alert func(api.Alert, *sector.Cut) error
 	// Spent, unless it is nil, gets each arrival once its memory is no longer needed.
 	Spent func(*api.Arrival)
 }
@@ -26,7 +29,7 @@ type Output struct {
 // read is still fused before the error is returned.
 func Fuse(ctx context.Context, layout *coast.Layout, arrivals iter.Seq2[*api.Arrival, error], workers int, out Output) error {
 	chosen := &selection{write: out.Picture, hasTracks: map[string]bool{}}
-	run := New(layout, Options{Workers: workers, OnPicture: chosen.add})
+	run := New(layout, Options{Workers: workers, OnPicture: chosen.add, OnAlert: out.Alert})
 	chosen.run = run
 	f := feeder{run: run, out: out}
 	var unreadable error

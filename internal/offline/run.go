@@ -30,6 +30,8 @@ type Options struct {
 	// second of the log's time after the cut. Seconds in a long silence without tracks are left out, and so
 	// is revision 0 of those that Finish runs through.
 	OnPicture func(Result) error
+	// OnAlert, unless it is nil, gets each alert when it is raised and when it ends, with its second's cut.
+	OnAlert func(api.Alert, *sector.Cut) error
 }
 
 // Result is one picture and the cut that made it, which for a final also gives the sites' audit.
@@ -47,6 +49,7 @@ type Run struct {
 	homes     map[string]int // of the sites
 	pipeline  *pipeline
 	onPicture func(Result) error
+	onAlert   func(api.Alert, *sector.Cut) error
 
 	started     bool
 	finishing   bool  // no newer scan will come
@@ -63,6 +66,7 @@ func New(layout *coast.Layout, options Options) *Run {
 		pipeline:    &pipeline{workers: make(chan struct{}, cmp.Or(options.Workers, runtime.GOMAXPROCS(0)))},
 		homes:       map[string]int{},
 		onPicture:   options.OnPicture,
+		onAlert:     options.OnAlert,
 		firstScanMs: latestMs,
 	}
 	for i := range layout.Sectors {
@@ -198,6 +202,22 @@ func (r *Run) collect(cutByMs int64) error {
 			if err := r.onPicture(made); err != nil {
 				return err
 			}
+		}
+		if err := r.tellAlerts(cut); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (r *Run) tellAlerts(cut *sector.Cut) error {
+	if r.onAlert == nil || !cut.Watched() {
+		return nil
+	}
+	_, changed := cut.Watch()
+	for _, alert := range changed {
+		if err := r.onAlert(alert, cut); err != nil {
+			return err
 		}
 	}
 	return nil

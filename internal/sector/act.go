@@ -50,6 +50,8 @@ func (s *Sector) perform(act *api.Act) (effectMs int64, err error) {
 	switch act.Kind {
 	case api.PutSite:
 		return s.putSite(act)
+	case api.PutZone, api.RemoveZone, api.Acknowledge, api.PutNote, api.Merge, api.Split, api.Undo:
+		return s.operate(*act)
 	default:
 		return 0, fmt.Errorf("no act is of the kind %.40q", act.Kind)
 	}

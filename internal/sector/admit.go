@@ -42,6 +42,9 @@ func (s *Sector) admit(scan *api.Scan) []api.Verdict {
 	if fresh == api.Invalid {
 		return verdicts
 	}
+	if fresh == api.Accepted {
+		s.watch.hear(site, scan.TimeMs)
+	}
 	siteID := s.sites.list.Histories[site][0].Site.ID // the scan's own shares its memory with the labels
 	before := s.ledger.accepted(siteID, scan.TimeMs)
 	room := 0

@@ -5,12 +5,13 @@ import (
 	"encoding/gob"
 	"fmt"
 
+	"coastpic/internal/alerts"
 	"coastpic/internal/coast"
 	"coastpic/internal/tracking"
 )
 
 // algorithm must be raised by any change that can alter a verdict or a bit of a picture.
-const algorithm = 38
+const algorithm = 39
 
 // Rules is a fingerprint of all that a sector's output depends on besides its log. The sites are in the log.
 func Rules(layout *coast.Layout) string {
@@ -26,18 +27,21 @@ type checkpoint struct {
 	Sites                    siteList
 	Receipts                 receipts
 	Final, Live              *tracking.Memory
+	Orders                   orders
+	Watch                    *alerts.Memory
 }
 
 // state is a sector just after a final. Its memories may not have been computed yet.
 type state struct {
 	saved       checkpoint // without them
 	final, live func() *tracking.Memory
+	watch       func() watched
 }
 
 func (s *Sector) state() *state {
-	return &state{final: s.final.memory, live: s.live.memory, saved: checkpoint{
+	return &state{final: s.final.memory, live: s.live.memory, watch: s.watch.step, saved: checkpoint{
 		Rules: Rules(s.layout), Sector: s.index, FinalMs: s.final.timeMs, HeardMs: s.final.heardMs, LiveMs: s.live.timeMs,
-		Sites: s.sites.list, Receipts: s.receipts,
+		Sites: s.sites.list, Receipts: s.receipts, Orders: s.watch.orders,
 	}}
 }
 
@@ -48,7 +52,7 @@ func (c *Cut) Resumable() bool { return c.Final && c.after.saved.LiveMs <= c.Tim
 // Checkpoint returns the state after a final, with both memories, for Resume.
 func (c *Cut) Checkpoint() []byte {
 	saved := c.after.saved
-	saved.Final, saved.Live = c.after.final(), c.after.live()
+	saved.Final, saved.Live, saved.Watch = c.after.final(), c.after.live(), c.after.watch().memory
 	var b bytes.Buffer
 	if err := gob.NewEncoder(&b).Encode(saved); err != nil {
 		panic(err) // only a type that gob cannot encode
@@ -71,6 +75,7 @@ func Resume(layout *coast.Layout, index int, data []byte) (*Sector, error) {
 		layout: layout, index: index, resumedMs: cutMs, nextCutMs: cutMs, sites: saved.Sites.indexed(), receipts: saved.Receipts,
 		final: finalStep{timeMs: saved.FinalMs, heardMs: saved.HeardMs, memory: remembered(saved.Final)},
 		live:  liveStep{timeMs: saved.LiveMs, memory: remembered(saved.Live)},
+		watch: newWatch(saved.Orders, saved.Watch),
 	}, nil
 }
 

@@ -1,9 +1,11 @@
 package sector_test
 
 import (
+	"encoding/json"
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 
 	"coastpic/api"
@@ -44,6 +46,9 @@ func eventfulLog() (entries []logEntry) {
 	modest := newcomer
 	modest.MinSigmaM = 40
 	acts := map[int]sector.Record{14: putSite("1", newcomer), 25: putSite("2", modest), 31: putSite("1", newcomer)}
+	zone := api.Zone{ID: "z", Polygon: [][2]float64{{originLon - 0.1, originLat - 0.1}, {originLon, originLat + 0.1}, {originLon + 0.01, originLat - 0.1}}}
+	acts[12] = sector.Record{Act: &api.Act{ID: "3", Kind: api.PutZone, Operation: api.Operation{Zone: &zone}}}
+	acts[39] = sector.Record{Act: &api.Act{ID: "4", Kind: api.Undo, Operation: api.Operation{Undoes: "3"}}}
 	for second := range 80 {
 		if 18 <= second && second < 21 || 40 <= second && second < 57 {
 			continue
@@ -74,7 +79,12 @@ func replay(s *sector.Sector, entries []logEntry, fromMs int64) (cuts []*sector.
 
 func describe(cuts []*sector.Cut) (all []string) {
 	for _, cut := range cuts {
-		all = append(all, fmt.Sprint(cut.Version, cut.Digest()))
+		line := fmt.Sprint(cut.Version, cut.Digest())
+		if cut.Watched() {
+			memory, _ := cut.Watch()
+			line += string(must(json.Marshal(memory)))
+		}
+		all = append(all, line)
 	}
 	return all
 }
@@ -83,6 +93,9 @@ func TestASectorResumesFromAnyCheckpointToTheSameBytes(t *testing.T) {
 	layout, entries := halvedCoast(), eventfulLog()
 	cuts := replay(sector.New(layout, 0), entries, 0)
 	want := describe(cuts)
+	if !slices.ContainsFunc(want, func(line string) bool { return strings.Contains(line, `"ended_ms"`) }) {
+		t.Error("no alert was raised and ended")
+	}
 	for i, cut := range cuts {
 		if !cut.Resumable() {
 			if cut.Final && cut.TimeMs%5000 == 4000 {

@@ -23,6 +23,7 @@ type Cut struct {
 
 	sites Sites
 	step  func() *tracking.Step // nil for a final in a long silence
+	watch func() watched        // nil but for the revision 0 of a live step's own second
 	after *state                // nil but for a final
 }
 
@@ -45,6 +46,7 @@ func (s *Sector) finalCut() *Cut {
 func (s *Sector) liveCut(timeMs int64, revision int) *Cut {
 	c := s.newCut(timeMs, revision, s.live.step)
 	if timeMs == s.live.timeMs {
+		c.watch = s.watch.step
 		c.tile(s.layout, s.index, c.sortedInto(s.layout, s.index))
 	} else {
 		c.tile(s.layout, s.index, c.redrawnIn(s.layout, s.index))
@@ -107,6 +109,9 @@ func (c *Cut) Eager() bool { return c.Revision == 0 || c.Final }
 func (c *Cut) Prepare() {
 	if c.step != nil {
 		c.step()
+	}
+	if c.Watched() {
+		c.watch()
 	}
 }
 

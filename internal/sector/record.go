@@ -15,6 +15,7 @@ type Record struct {
 	Act   *api.Act
 	Rules string       // the fingerprint of the rules in force from here on
 	Sites []coast.Site // with rules: the sites that the sector begins with
+	Zones []api.Zone   // and its zones
 }
 
 // TimeMs returns the time of a record's reports, if it has any.
@@ -39,6 +40,7 @@ const (
 type rulesBody struct {
 	Rules string       `json:"rules"`
 	Sites []coast.Site `json:"sites,omitempty"`
+	Zones []api.Zone   `json:"zones,omitempty"`
 }
 
 // Append appends the record's bytes in the log.
@@ -51,7 +53,7 @@ func (r Record) Append(b []byte) []byte {
 		text, _ := json.Marshal(r.Act) // it came as JSON, so its numbers are finite
 		return append(append(b, actRecord), text...)
 	case r.Rules != "":
-		text, _ := json.Marshal(rulesBody{r.Rules, r.Sites}) // checked sites are finite
+		text, _ := json.Marshal(rulesBody{r.Rules, r.Sites, r.Zones}) // checked sites are finite
 		return append(append(b, rulesRecord), text...)
 	}
 	return append(b, tickRecord)
@@ -74,7 +76,7 @@ func DecodeRecord(b []byte) (Record, error) {
 	case rulesRecord:
 		var rules rulesBody
 		err := json.Unmarshal(body, &rules)
-		return Record{Rules: rules.Rules, Sites: rules.Sites}, err
+		return Record{Rules: rules.Rules, Sites: rules.Sites, Zones: rules.Zones}, err
 	default:
 		return Record{}, fmt.Errorf("the record is of the unknown kind %q: a newer version wrote it, so upgrade this node", kind)
 	}

@@ -89,6 +89,7 @@ func (s *Sector) cutLive(cuts []*Cut, timeMs int64) []*Cut {
 	if timeMs > s.live.timeMs {
 		newestDueMs, endOfRoundMs := (s.now.ClockMs-GraceMs)/1000*1000, timeMs/roundMs*roundMs+roundMs-1000
 		s.stepLive(timeMs, min(newestDueMs, endOfRoundMs))
+		s.stepWatch()
 	}
 	cuts = append(cuts, s.liveCut(timeMs, 0))
 	if timeMs < s.live.timeMs {

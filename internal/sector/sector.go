@@ -8,6 +8,7 @@ package sector
 
 import (
 	"coastpic/api"
+	"coastpic/internal/alerts"
 	"coastpic/internal/coast"
 	"coastpic/internal/tracking"
 )
@@ -34,6 +35,7 @@ type Sector struct {
 	batches []acceptedBatch
 	final   finalStep
 	live    liveStep
+	watch   watch
 }
 
 // position orders a log's records. Unlike a count of them all, it is the same in a replay that begins at some time.
@@ -65,6 +67,7 @@ type Outcome struct {
 func New(layout *coast.Layout, index int) *Sector {
 	s := &Sector{layout: layout, index: index, sites: newSites(layout.SitesOf(index))}
 	s.final.memory, s.live.memory = remembered(nil), remembered(nil)
+	s.watch = newWatch(orders{Zones: layout.Coast.Zones}, new(alerts.Memory))
 	return s
 }
 
@@ -89,6 +92,7 @@ func (s *Sector) Apply(stampMs int64, record Record) Outcome {
 		outcome.Receipt = s.takeAct(record.Act)
 	case record.Sites != nil:
 		s.sites = s.sites.found(record.Sites, s.now.ClockMs)
+		s.watch.Zones = record.Zones
 	}
 	return outcome
 }

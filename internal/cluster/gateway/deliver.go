@@ -20,6 +20,10 @@ func (g *Gateway) deliver(home int, scan *api.Scan, limit time.Duration, ack *ap
 	logging, stopLogging := context.WithTimeout(g.logs.Reach(), limit)
 	defer stopLogging()
 	g.awaitDeparture()
+	if len(scan.Tracks) == 0 {
+		// It says that the site still watches its waters. It has no verdicts, and the next will say the same.
+		_, _ = g.logs.Judge(logging, home, &api.Scan{Site: scan.Site, TimeMs: scan.TimeMs})
+	}
 	// In turn, so that of two reports with one label it is the first that stands.
 	for reports := range slices.Chunk(scan.Tracks, reportsPerRecord) {
 		verdicts, err := g.logs.Judge(logging, home, &api.Scan{Site: scan.Site, TimeMs: scan.TimeMs, Tracks: reports})

@@ -123,10 +123,10 @@ func (s *Set) answer(ctx context.Context, index int, sequence uint64) (answer []
 	return answer, nil
 }
 
-// Judge logs a scan that has reports, and returns their verdicts. After an error it may or may not be in the log.
+// Judge logs a scan, and returns its reports' verdicts. After an error it may or may not be in the log.
 func (s *Set) Judge(ctx context.Context, index int, scan *api.Scan) ([]api.Verdict, error) {
 	sequence, err := s.Append(ctx, index, sector.Record{Scan: scan})
-	if err != nil {
+	if err != nil || len(scan.Tracks) == 0 {
 		return nil, err
 	}
 	codes, err := s.answer(ctx, index, sequence)

@@ -1,0 +1,43 @@
+package alerts
+
+import (
+	"encoding/json"
+	"errors"
+	"testing"
+
+	"github.com/google/go-cmp/cmp"
+
+	"coastpic/api"
+)
+
+func TestAHandoverKeepsOpenAlertsNotesAndLostVessels(t *testing.T) {
+	s := newStage(t, square("range", 400))
+	dragging := s.add("A", 235_000_001, vector{}, vector{})
+	dragging.Status = api.Some[uint8](statusAtAnchor)
+	silent := s.add("B", 235_000_002, vector{0, 2000}, vector{2, 0})
+	s.add("C", 235_000_003, vector{0, 4000}, vector{4, 0})
+	s.run(60)
+	s.write("B", "suspect")
+	switchOff(silent)
+	delete(s.tracks, "C")
+	dragging.Vn = 1
+	s.run(200)
+	dragging.Vn = 0
+	s.do(api.Acknowledge, api.Operation{Alert: s.memory.Raised[0].ID})
+	before := s.expect("zone [A]", "ais_off [B]", "lost [C]", "anchor [A]")
+
+	var read Handover
+	text, err := json.Marshal(s.memory.Handover(func(_, _ float64) bool { return true }))
+	if err := errors.Join(err, json.Unmarshal(text, &read)); err != nil {
+		t.Fatal(err)
+	}
+	s.memory, s.twin = read.Resume(s.nowMs), read.Resume(s.nowMs)
+	s.run(120)
+	if difference := cmp.Diff(before, s.memory.Alerts(Now)); difference != "" {
+		t.Error(difference)
+	}
+	s.expectNote("B", Now, "B", "suspect")
+	if found := s.memory.SearchLost("235000003"); len(found) != 1 {
+		t.Errorf("found %v", found)
+	}
+}

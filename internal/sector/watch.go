@@ -1,0 +1,86 @@
+package sector
+
+import (
+	"slices"
+	"sync"
+
+	"coastpic/api"
+	"coastpic/internal/alerts"
+)
+
+// The watch is a third chain of steps, with a link after each live step. No picture waits for it.
+
+// watch is the newest link of that chain, and what the next will read.
+type watch struct {
+	orders
+	heardMs []int64 // by site: its newest timely scan since the sector began or was resumed
+	step    func() watched
+}
+
+// orders are what the log has told the watch. Checkpoints share the lists, so they are only appended to or replaced.
+type orders struct {
+	Zones   []api.Zone // the coast file's
+	Pending []api.Act  // operators' acts that no step has read
+}
+
+// watched is what came of one step.
+type watched struct {
+	memory  *alerts.Memory
+	changed []api.Alert
+}
+
+func newWatch(o orders, memory *alerts.Memory) watch {
+	return watch{orders: o, step: func() watched { return watched{memory: memory} }}
+}
+
+func (w *watch) hear(site int, timeMs int64) {
+	w.heardMs = append(w.heardMs, make([]int64, max(0, site+1-len(w.heardMs)))...)
+	w.heardMs[site] = max(w.heardMs[site], timeMs)
+}
+
+// operate takes an operator's act.
+func (s *Sector) operate(act api.Act) (effectMs int64, err error) {
+	if err := alerts.Check(&act); err != nil {
+		return 0, err
+	}
+	act.EffectMs = s.effectOf(&act, s.nextSecondMs())
+	s.watch.Pending = append(slices.Clip(s.watch.Pending), act)
+	return act.EffectMs, nil
+}
+
+// stepWatch follows the newest live step.
+func (s *Sector) stepWatch() {
+	w, live := &s.watch, s.live
+	second := alerts.Second{TimeMs: live.timeMs, Zones: w.Zones}
+	for place, site := range s.sites.At(live.timeMs) {
+		w.hear(place, 0)
+		second.Sites = append(second.Sites, alerts.Site{Site: site, HeardMs: w.heardMs[place]})
+	}
+	var later []api.Act
+	for _, act := range w.Pending {
+		if act.EffectMs <= live.timeMs {
+			second.Acts = append(second.Acts, act)
+		} else {
+			later = append(later, act)
+		}
+	}
+	before := w.step
+	w.Pending, w.step = later, sync.OnceValue(func() (next watched) {
+		memory := before().memory
+		second.Tracks = live.step().Tracks()
+		next.memory, next.changed = memory.Advance(second)
+		return next
+	})
+}
+
+// Watched reports whether a step of the watch follows the cut. Each revision 0 has one, except within a gap.
+func (c *Cut) Watched() bool { return c.watch != nil }
+
+// Watch returns the memory of the watch after a cut that is Watched, and the alerts that its step raised or ended.
+func (c *Cut) Watch() (memory *alerts.Memory, changed []api.Alert) {
+	w := c.watch()
+	return w.memory, w.changed
+}
+
+// LiveTracks returns the whole sector's tracks that the watch saw, in order of id.
+func (c *Cut) LiveTracks() []api.Track { return c.step().Tracks() }
