@@ -70,13 +70,18 @@ func (r *Result) String() string {
 	}
 	fmt.Fprintf(table, "collision alerts for each pass within 100 m\t%.2f\t%d for %d\t3\n",
 		float64(r.CollisionAlerts)/float64(max(r.NearPasses, 1)), r.CollisionAlerts, r.NearPasses)
-	kinds := map[api.AlertKind]int{}
-	for _, a := range r.Needless {
-		kinds[a.Kind]++
-	}
-	fmt.Fprintf(table, "needless, in 10 minutes for 500 vessels\t%.2f\t%s\t1\n", r.NeedlessRate(), strings.TrimPrefix(fmt.Sprint(kinds), "map"))
+	fmt.Fprintf(table, "needless, in 10 minutes for 500 vessels\t%.2f\t%s\t1\n", r.NeedlessRate(), ByKind(r.Needless))
 	table.Flush()
 	return text.String()
+}
+
+// ByKind counts alerts, as in "[lost:2 spoof:1]".
+func ByKind(alerts []api.Alert) string {
+	kinds := map[api.AlertKind]int{}
+	for _, a := range alerts {
+		kinds[a.Kind]++
+	}
+	return strings.TrimPrefix(fmt.Sprint(kinds), "map")
 }
 
 // Result judges what has been collected.

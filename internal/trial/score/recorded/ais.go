@@ -2,6 +2,7 @@ package recorded
 
 import (
 	"cmp"
+	"context"
 	"fmt"
 	"maps"
 	"os"
@@ -10,6 +11,7 @@ import (
 	"coastpic/api"
 	"coastpic/internal/coast"
 	"coastpic/internal/recording"
+	"coastpic/internal/trial/realdata"
 	"coastpic/internal/trial/score"
 	"coastpic/internal/trial/score/feed"
 )
@@ -23,34 +25,50 @@ const (
 	merged score.Defect = "merged"
 )
 
-func (t trial) ais(n network, path string) error {
+// AIS returns a real recording of AIS as three site agents send it, and a coast for them.
+func AIS(ctx context.Context, name string, seed uint64) (plan coast.Coast, arrivals []*api.Arrival, err error) {
+	n, known := networks[name]
+	if !known {
+		return plan, nil, fmt.Errorf("there is no recording of AIS %q: give one of %q", name, slices.Sorted(maps.Keys(networks)))
+	}
+	plan = coast.Coast{Name: name, Bounds: n.bounds}
+	for _, a := range agents {
+		plan.Sites = append(plan.Sites, coast.Site{ID: a.site, Kind: coast.AIS, Lat: n.lat, Lon: n.lon, RangeM: 60_000})
+	}
+	path, err := realdata.Path(n.file)
+	if err != nil {
+		return plan, nil, err
+	}
 	file, err := os.ReadFile(path)
+	if err != nil {
+		return plan, nil, err
+	}
+	sentences, err := n.read(file)
+	if err == nil {
+		arrivals, err = relay(ctx, sentences, seed)
+	}
+	if err != nil {
+		return plan, nil, fmt.Errorf("%s: %w", path, err)
+	}
+	return plan, arrivals, nil
+}
+
+func (t trial) ais() error {
+	plan, arrivals, err := AIS(t.ctx, t.outcome.Scenario, t.outcome.Seed)
 	if err != nil {
 		return err
 	}
-	sentences, err := n.read(file)
-	if err != nil {
-		return fmt.Errorf("%s: %w", path, err)
-	}
-	arrivals, err := relay(t.ctx, sentences, t.outcome.Seed)
-	if err != nil {
-		return fmt.Errorf("%s: %w", path, err)
-	}
-	if err := t.write(n, arrivals); err != nil {
+	if err := t.write(plan, arrivals); err != nil {
 		return err
 	}
 	revisions, err := t.pictures()
 	for _, r := range revisions {
-		scoreMMSIs(t.outcome, r, arrivals, n.bounds)
+		scoreMMSIs(t.outcome, r, arrivals, plan.Bounds)
 	}
 	return err
 }
 
-func (t trial) write(n network, arrivals []*api.Arrival) error {
-	plan := coast.Coast{Name: t.outcome.Scenario, Bounds: n.bounds}
-	for _, a := range agents {
-		plan.Sites = append(plan.Sites, coast.Site{ID: a.site, Kind: coast.AIS, Lat: n.lat, Lon: n.lon, RangeM: 60_000})
-	}
+func (t trial) write(plan coast.Coast, arrivals []*api.Arrival) error {
 	out, err := recording.Create(t.paths.Recording)
 	if err != nil {
 		return err

@@ -42,15 +42,14 @@ func Score(ctx context.Context, name string, seed uint64, fuse feed.Fuser) (*Out
 	}
 	defer os.RemoveAll(dir)
 	t := trial{ctx, fuse, feed.PathsIn(dir), &Outcome{Sheet: score.Sheet{Scenario: name, Seed: seed}}}
-	file, run := realdata.Autoferry, t.autoferry
-	if n, isAIS := networks[name]; isAIS {
-		file, run = n.file, func(path string) error { return t.ais(n, path) }
+	if _, isAIS := networks[name]; isAIS {
+		return t.outcome, t.ais()
 	}
-	path, err := realdata.Path(file)
+	path, err := realdata.Path(realdata.Autoferry)
 	if err != nil {
 		return nil, err
 	}
-	return t.outcome, run(path)
+	return t.outcome, t.autoferry(path)
 }
 
 type trial struct {
