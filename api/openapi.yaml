@@ -17,6 +17,7 @@ security:
 tags:
   - {name: sites, description: Needs the site's own token.}
   - {name: consoles, description: Needs a console's, an operator's or an administrator's token.}
+  - {name: operators, description: "Needs an operator's or an administrator's token. Answers once a majority has logged it, and this node shows it."}
   - {name: administration, description: Needs an administrator's token.}
   - {name: people, description: Signing in and out.}
   - {name: monitoring}
@@ -179,6 +180,190 @@ paths:
             application/json: {schema: {$ref: "#/components/schemas/Matches"}}
         default: {$ref: "#/components/responses/Problem"}
 
+  /v1/alerts:
+    get:
+      tags: [consoles]
+      operationId: listAlerts
+      summary: The alerts that have not ended or not been acknowledged, most urgent first
+      description: With `from_ms` or `to_ms`, all that were raised in that time, oldest first. The answer has an ETag.
+      parameters:
+        - {$ref: "#/components/parameters/From"}
+        - {$ref: "#/components/parameters/To"}
+        - {$ref: "#/components/parameters/At"}
+        - {$ref: "#/components/parameters/Box"}
+        - {$ref: "#/components/parameters/Limit"}
+      responses:
+        "200": {description: The alerts., content: {application/json: {schema: {allOf: [{$ref: "#/components/schemas/Gaps"}], properties: {alerts: {type: array, items: {$ref: "#/components/schemas/Alert"}}, total: {type: integer, description: Before the limit.}}}}}}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /v1/alerts/{id}/acknowledge:
+    post:
+      tags: [operators]
+      operationId: acknowledgeAlert
+      summary: Acknowledge an alert, for everyone
+      description: The first acknowledgement stands.
+      parameters:
+        - {$ref: "#/components/parameters/Id"}
+        - {$ref: "#/components/parameters/IdempotencyKey"}
+      responses:
+        "200": {description: The alert., content: {application/json: {schema: {$ref: "#/components/schemas/Alert"}}}}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /v1/zones:
+    get:
+      tags: [consoles]
+      operationId: listZones
+      summary: The zones in force
+      parameters:
+        - {$ref: "#/components/parameters/At"}
+      responses:
+        "200": {description: The zones., content: {application/json: {schema: {allOf: [{$ref: "#/components/schemas/Gaps"}], properties: {zones: {type: array, items: {$ref: "#/components/schemas/Zone"}}}}}}}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /v1/zones/{id}:
+    put:
+      tags: [operators]
+      operationId: putZone
+      summary: Draw a zone, or change one
+      parameters:
+        - {$ref: "#/components/parameters/Id"}
+        - {$ref: "#/components/parameters/IdempotencyKey"}
+      requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/Zone"}}}}
+      responses:
+        "200": {description: The zone., content: {application/json: {schema: {$ref: "#/components/schemas/Zone"}}}}
+        default: {$ref: "#/components/responses/Problem"}
+    delete:
+      tags: [operators]
+      operationId: removeZone
+      summary: Remove a zone
+      parameters:
+        - {$ref: "#/components/parameters/Id"}
+        - {$ref: "#/components/parameters/IdempotencyKey"}
+      responses:
+        "200": {description: The act., content: {application/json: {schema: {$ref: "#/components/schemas/Act"}}}}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /v1/notes:
+    get:
+      tags: [consoles]
+      operationId: listNotes
+      summary: Every vessel's note
+      parameters:
+        - {$ref: "#/components/parameters/At"}
+      responses:
+        "200": {description: The notes., content: {application/json: {schema: {allOf: [{$ref: "#/components/schemas/Gaps"}], properties: {notes: {type: array, items: {$ref: "#/components/schemas/Note"}}}}}}}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /v1/tracks/{id}:
+    get:
+      tags: [consoles]
+      operationId: identifyTrack
+      summary: What became of the vessel that has, or had, an id
+      parameters:
+        - {$ref: "#/components/parameters/Id"}
+      responses:
+        "200": {description: Its ids., content: {application/json: {schema: {properties: {id: {type: string}, was: {type: array, items: {type: string}}, lost: {$ref: "#/components/schemas/LostVessel"}}}}}}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /v1/tracks/{id}/note:
+    get:
+      tags: [consoles]
+      operationId: getNote
+      summary: The note on a vessel
+      description: A former id finds it too. 404 if there is none.
+      parameters:
+        - {$ref: "#/components/parameters/Id"}
+        - {$ref: "#/components/parameters/At"}
+      responses:
+        "200": {description: The note., content: {application/json: {schema: {$ref: "#/components/schemas/Note"}}}}
+        default: {$ref: "#/components/responses/Problem"}
+    put:
+      tags: [operators]
+      operationId: putNote
+      summary: Write over the note on a vessel
+      description: An empty text removes it.
+      parameters:
+        - {$ref: "#/components/parameters/Id"}
+        - {$ref: "#/components/parameters/IdempotencyKey"}
+      requestBody: {required: true, content: {application/json: {schema: {required: [text], properties: {text: {type: string, description: "Up to 2,000 bytes."}}}}}}
+      responses:
+        "200": {description: The note., content: {application/json: {schema: {$ref: "#/components/schemas/Note"}}}}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /v1/tracks/merge:
+    post:
+      tags: [operators]
+      operationId: mergeTracks
+      summary: Rule that two tracks are one vessel
+      description: A track's reports, if left out, are its sources in the newest picture.
+      parameters:
+        - {$ref: "#/components/parameters/IdempotencyKey"}
+      requestBody: {required: true, content: {application/json: {schema: {required: [tracks], properties: {tracks: {type: array, minItems: 2, maxItems: 2, items: {$ref: "#/components/schemas/Sighting"}}}}}}}
+      responses:
+        "200": {description: The act., content: {application/json: {schema: {$ref: "#/components/schemas/Act"}}}}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /v1/tracks/{id}/split:
+    post:
+      tags: [operators]
+      operationId: splitTrack
+      summary: Rule that some of a track's sources are another vessel
+      parameters:
+        - {$ref: "#/components/parameters/Id"}
+        - {$ref: "#/components/parameters/IdempotencyKey"}
+      requestBody: {required: true, content: {application/json: {schema: {required: [reports], properties: {reports: {type: array, items: {$ref: "#/components/schemas/ReportId"}}}}}}}
+      responses:
+        "200": {description: The act., content: {application/json: {schema: {$ref: "#/components/schemas/Act"}}}}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /v1/acts:
+    get:
+      tags: [consoles]
+      operationId: listActs
+      summary: What operators did, oldest first
+      parameters:
+        - {$ref: "#/components/parameters/From"}
+        - {$ref: "#/components/parameters/To"}
+      responses:
+        "200": {description: The acts., content: {application/json: {schema: {allOf: [{$ref: "#/components/schemas/Gaps"}], properties: {acts: {type: array, items: {$ref: "#/components/schemas/Act"}}}}}}}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /v1/acts/{id}/undo:
+    post:
+      tags: [operators]
+      operationId: undoAct
+      summary: Undo an operator's act
+      parameters:
+        - {$ref: "#/components/parameters/Id"}
+        - {$ref: "#/components/parameters/IdempotencyKey"}
+      responses:
+        "200": {description: The undo., content: {application/json: {schema: {$ref: "#/components/schemas/Act"}}}}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /v1/lost:
+    get:
+      tags: [consoles]
+      operationId: searchLost
+      summary: Vessels that have left the picture, newest first
+      parameters:
+        - {name: q, in: query, description: "An id, a former id, or part of a name or an MMSI.", schema: {type: string}}
+        - {$ref: "#/components/parameters/Box"}
+        - {$ref: "#/components/parameters/Limit"}
+      responses:
+        "200": {description: "The vessels: 100 unless a limit is given.", content: {application/json: {schema: {allOf: [{$ref: "#/components/schemas/Gaps"}], properties: {vessels: {type: array, items: {$ref: "#/components/schemas/LostVessel"}}}}}}}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /v1/sectors/{sector}/watch:
+    get:
+      tags: [consoles]
+      operationId: askSector
+      summary: For nodes alone, which use it to answer for sectors that they do not hold
+      parameters:
+        - {name: sector, in: path, required: true, schema: {type: string}}
+      responses:
+        "200": {description: Its form may change in any version., content: {application/json: {schema: {type: object}}}}
+        default: {$ref: "#/components/responses/Problem"}
+
   /v1/sites:
     get:
       tags: [consoles]
@@ -207,7 +392,7 @@ paths:
       description: Answers once a majority has logged it. No track is renamed, and no region moves.
       parameters:
         - {name: id, in: path, required: true, schema: {type: string}}
-        - {name: Idempotency-Key, in: header, description: A request with the same key is a repeat and does nothing., schema: {type: string}}
+        - {$ref: "#/components/parameters/IdempotencyKey"}
       requestBody:
         required: true
         content:
@@ -479,6 +664,12 @@ components:
     token: {type: http, scheme: bearer}
 
   parameters:
+    Id: {name: id, in: path, required: true, schema: {type: string}}
+    From: {name: from_ms, in: query, schema: {type: integer}}
+    To: {name: to_ms, in: query, schema: {type: integer}}
+    At: {name: at_ms, in: query, description: As things stood then., schema: {type: integer}}
+    Limit: {name: limit, in: query, schema: {type: integer}}
+    IdempotencyKey: {name: Idempotency-Key, in: header, description: A request with the same key is a repeat and does nothing., schema: {type: string}}
     Region: {name: region, in: path, required: true, schema: {type: string}, example: r07}
     Time: {name: time, in: path, required: true, description: "A whole second in milliseconds, or `latest`.", schema: {type: string}}
     Revision: {name: revision, in: query, description: The newest if left out., schema: {type: integer, minimum: 0}}
@@ -634,6 +825,76 @@ components:
         - properties:
             digest: {type: string, description: "SHA-256, in hex, of the binary form with the digest empty."}
             tracks: {type: array, items: {$ref: "#/components/schemas/Track"}}
+    Gaps:
+      type: object
+      properties:
+        missing_sectors: {type: array, items: {type: string}, description: "Sectors that did not answer, so that the list lacks theirs."}
+        complete_from_ms: {type: integer, description: The list may lack what is older than this.}
+    Signature:
+      type: object
+      properties: {by: {type: string}, time_ms: {type: integer}, act: {type: string, description: The id by which it can be undone.}}
+    AlertKind: {enum: [distress, collision, zone, ais_off, spoof, rendezvous, anchor, lost, blind]}
+    Alert:
+      type: object
+      required: [id, kind, tracks, lat, lon, raised_ms, rank, reason]
+      properties:
+        id: {type: string}
+        kind: {$ref: "#/components/schemas/AlertKind"}
+        tracks: {type: array, items: {type: string}, description: Their ids when it was raised.}
+        lat: {type: number}
+        lon: {type: number}
+        raised_ms: {type: integer}
+        acknowledged: {$ref: "#/components/schemas/Signature"}
+        ended_ms: {type: integer}
+        zone: {type: string}
+        rank: {enum: [1, 2, 3], description: "Emergency, warning, caution."}
+        reason: {type: string}
+        sites: {type: array, items: {type: string}, description: Those whose silence left water unseen.}
+    Zone:
+      type: object
+      required: [polygon]
+      properties:
+        id: {type: string}
+        name: {type: string}
+        polygon: {type: array, minItems: 3, description: "Corners, as [lon, lat].", items: {type: array, minItems: 2, maxItems: 2, items: {type: number}}}
+        entry: {enum: [any, dark, none], default: any, description: Which vessels raise an alert by being inside.}
+        exempt_mmsi: {type: array, items: {type: integer}}
+        mute: {type: array, items: {$ref: "#/components/schemas/AlertKind"}}
+        collision_m: {type: number, description: The gap between hulls that is too close.}
+        collision_s: {type: number, description: How far ahead to look.}
+        drawn: {$ref: "#/components/schemas/Signature"}
+    Note:
+      allOf: [{$ref: "#/components/schemas/Signature"}]
+      properties: {track: {type: string, description: The vessel's id now.}, text: {type: string}}
+    ReportId:
+      type: object
+      properties: {site: {type: string}, label: {type: string}, time_ms: {type: integer}}
+    Sighting:
+      type: object
+      properties: {id: {type: string}, reports: {type: array, items: {$ref: "#/components/schemas/ReportId"}}}
+    Act:
+      type: object
+      properties:
+        id: {type: string}
+        kind: {enum: [put_zone, remove_zone, acknowledge, note, merge, split, undo]}
+        by: {type: string}
+        effect_ms: {type: integer}
+        zone: {$ref: "#/components/schemas/Zone"}
+        alert: {type: string}
+        text: {type: string}
+        tracks: {type: array, items: {$ref: "#/components/schemas/Sighting"}}
+        undoes: {type: string}
+    LostVessel:
+      allOf: [{$ref: "#/components/schemas/State"}]
+      properties:
+        id: {type: string}
+        was: {type: array, items: {type: string}}
+        seen_ms: {type: integer, description: When a sensor last measured it. Its state is of about then.}
+        lost_ms: {type: integer, description: The first second whose picture lacked it.}
+        mmsi: {type: integer}
+        particulars: {$ref: "#/components/schemas/Particulars"}
+        dark: {type: boolean}
+        returned_as: {type: string, description: "A track that is taken for it, by its motion alone."}
     Explanation:
       allOf:
         - $ref: "#/components/schemas/Version"

@@ -1,8 +1,12 @@
 package coast
 
 import (
+	"cmp"
 	"errors"
+	"fmt"
 	"math"
+	"strconv"
+	"strings"
 
 	"coastpic/internal/tracking/geo"
 )
@@ -13,6 +17,21 @@ type Bounds struct {
 	South float64 `json:"south"`
 	East  float64 `json:"east"`
 	North float64 `json:"north"`
+}
+
+// ParseBox reads a request's bbox.
+func ParseBox(text string) (box Bounds, err error) {
+	edges, numbers := []*float64{&box.West, &box.South, &box.East, &box.North}, strings.Split(text, ",")
+	if len(numbers) != len(edges) {
+		return box, fmt.Errorf("bbox is %q: give west,south,east,north in degrees", text)
+	}
+	for i := 0; i < len(edges) && err == nil; i++ {
+		*edges[i], err = strconv.ParseFloat(strings.TrimSpace(numbers[i]), 64)
+	}
+	if err = cmp.Or(err, box.Check()); err != nil {
+		return box, fmt.Errorf("bbox is %q: %w", text, err)
+	}
+	return box, nil
 }
 
 // Check says what is wrong with the box, if anything.

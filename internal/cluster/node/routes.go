@@ -48,6 +48,7 @@ func (n *node) routes() map[string]http.HandlerFunc {
 	if n.config.secure() {
 		routes["GET /metrics"] = g.console(routes["GET /metrics"]) // they name the sites, and say which are silent
 	}
+	n.deskRoutes(g, routes)
 	for pattern, handler := range n.hub.Routes() {
 		routes[pattern] = g.console(handler)
 	}

@@ -35,6 +35,9 @@ func (r *replica) computeFirst(cut *sector.Cut) {
 	began := time.Now()
 	cut.Prepare()
 	r.observe(cut, "first", time.Since(began))
+	if cut.Watched() {
+		r.watched.Store(cut)
+	}
 	if r.Log.NowMs()-cut.TimeMs < staleAfterMs {
 		r.memory.Computed(cut)
 	}

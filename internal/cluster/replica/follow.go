@@ -62,6 +62,7 @@ func (f *follower) apply(ctx context.Context, entry log.Entry) error {
 	outcome := f.state.Apply(entry.StampMs, record)
 	f.clockMs.Store(f.state.ClockMs())
 	f.noteSites(f.state.Sites()) // before the answer, whose reader relies on it
+	f.noteAct(outcome.Receipt)
 	f.answers.add(entry.Sequence, encodeAnswer(outcome))
 	f.memory.Add(entry.Sequence, entry.StampMs, record, outcome)
 	for _, cut := range outcome.Cuts {

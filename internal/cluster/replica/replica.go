@@ -57,6 +57,8 @@ type replica struct {
 	answers answerWindow
 	digests digestWindow
 	final   atomic.Pointer[sector.Cut] // the newest that has been computed
+	watched atomic.Pointer[sector.Cut] // likewise, of those that the watch follows
+	actMs   atomic.Int64               // the second of effect of the newest act that is about to take effect, or has
 
 	barrier sync.Mutex // one at a time, so that readers cannot flood the log
 	applied atomic.Uint64

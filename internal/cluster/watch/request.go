@@ -93,20 +93,9 @@ func parseBox(text string) (coast.Bounds, error) {
 	if text == "" {
 		return wholeEarth, nil
 	}
-	var box coast.Bounds
-	edges, numbers := []*float64{&box.West, &box.South, &box.East, &box.North}, strings.Split(text, ",")
-	if len(numbers) != len(edges) {
-		return box, badRequest{fmt.Errorf("bbox is %q: give west,south,east,north in degrees", text)}
-	}
-	var err error
-	for i := 0; i < len(edges) && err == nil; i++ {
-		*edges[i], err = strconv.ParseFloat(strings.TrimSpace(numbers[i]), 64)
-	}
-	if err == nil {
-		err = box.Check()
-	}
+	box, err := coast.ParseBox(text)
 	if err != nil {
-		return box, badRequest{fmt.Errorf("bbox is %q: %w", text, err)}
+		return box, badRequest{err}
 	}
 	return box, nil
 }

@@ -1,0 +1,175 @@
+// Package desk is the operators' side of the HTTP interface: alerts, zones, notes, lost vessels and
+// acts. It keeps nothing. A read puts one question to the watch of every sector, here or on
+// another node, and joins the findings. A write is an act in a sector's log.
+package desk
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net/http"
+	"net/url"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"coastpic/api"
+	"coastpic/internal/cluster/answer"
+	"coastpic/internal/cluster/replica"
+	"coastpic/internal/coast"
+	"coastpic/internal/sector"
+)
+
+// Node is what a desk needs of the node that it is on.
+type Node interface {
+	// Watched is as in replica.Set.
+	Watched(ctx context.Context, index int, sure bool) (*sector.Cut, error)
+	// Past recomputes a second's revision 0, or returns nil if that is not kept.
+	Past(ctx context.Context, index int, timeMs int64) (*sector.Cut, error)
+	// AskPeer gets a path from another node with a current replica, with the request's own token.
+	AskPeer(ctx context.Context, r *http.Request, index int, path string) (*http.Response, error)
+	// Act logs an act, or answers the request with why it could not.
+	Act(w http.ResponseWriter, r *http.Request, index int, act api.Act) (logged api.Act, done bool)
+}
+
+// Desk answers for the watch of a whole coast.
+type Desk struct {
+	node   Node
+	layout func() *coast.Layout
+	lists  sync.Map // of *atomic.Pointer[outstanding], by sector
+}
+
+// New returns a desk.
+func New(node Node, layout func() *coast.Layout) *Desk { return &Desk{node: node, layout: layout} }
+
+// Reads returns the routes that any viewer may use.
+func (d *Desk) Reads() map[string]http.HandlerFunc {
+	return map[string]http.HandlerFunc{
+		"GET /v1/alerts":                 d.getAlerts,
+		"GET /v1/zones":                  d.getZones,
+		"GET /v1/notes":                  d.getNotes,
+		"GET /v1/acts":                   d.getActs,
+		"GET /v1/lost":                   d.getLost,
+		"GET /v1/tracks/{id}":            d.getTrack,
+		"GET /v1/tracks/{id}/note":       d.getNote,
+		"GET /v1/sectors/{sector}/watch": d.answerPeer,
+	}
+}
+
+// Writes returns the routes that need an operator.
+func (d *Desk) Writes() map[string]http.HandlerFunc {
+	return map[string]http.HandlerFunc{
+		"POST /v1/alerts/{id}/acknowledge": d.acknowledge,
+		"PUT /v1/zones/{id}":               d.putZone,
+		"DELETE /v1/zones/{id}":            d.removeZone,
+		"PUT /v1/tracks/{id}/note":         d.putNote,
+		"POST /v1/tracks/merge":            d.merge,
+		"POST /v1/tracks/{id}/split":       d.split,
+		"POST /v1/acts/{id}/undo":          d.undo,
+	}
+}
+
+// A sector that does not answer in this time is left out. Reading history takes longer.
+const presentWithin, pastWithin = 3 * time.Second, time.Minute
+
+// ask puts a question to one sector.
+func (d *Desk) ask(r *http.Request, index int, q question) (findings, error) {
+	ctx, cancel := context.WithTimeout(r.Context(), q.patience())
+	defer cancel()
+	found, err := d.find(ctx, index, q)
+	if !errors.Is(err, replica.ErrNotCurrent) {
+		return found, err
+	}
+	text, _ := json.Marshal(q) // its numbers were checked
+	response, err := d.node.AskPeer(ctx, r, index, fmt.Sprintf("/v1/sectors/%s/watch?question=%s", d.layout().Sectors[index].ID, url.QueryEscape(string(text))))
+	if err != nil {
+		return found, err
+	}
+	defer response.Body.Close()
+	if response.StatusCode != http.StatusOK {
+		return found, fmt.Errorf("a replica answered %s", response.Status)
+	}
+	err = json.NewDecoder(response.Body).Decode(&found)
+	return found, err
+}
+
+func (d *Desk) answerPeer(w http.ResponseWriter, r *http.Request) {
+	index, known := d.layout().SectorIndex(r.PathValue("sector"))
+	var q question
+	if err := json.Unmarshal([]byte(r.FormValue("question")), &q); err != nil || !known {
+		answer.Errorf(w, http.StatusBadRequest, "this route is for nodes: give a sector and a question")
+		return
+	}
+	ctx, cancel := context.WithTimeout(r.Context(), q.patience())
+	defer cancel()
+	found, err := d.find(ctx, index, q)
+	if err != nil {
+		answer.Errorf(w, http.StatusServiceUnavailable, "%v", err)
+		return
+	}
+	answer.JSON(w, http.StatusOK, found)
+}
+
+// survey is every sector's findings. Those of a sector that did not answer are empty.
+type survey struct {
+	bySector []findings
+	gaps
+	problem error
+}
+
+// gaps says what a list lacks.
+type gaps struct {
+	MissingSectors []string `json:"missing_sectors,omitempty"`
+	// CompleteFromMs is set if history no longer has all that was asked for.
+	CompleteFromMs int64 `json:"complete_from_ms,omitempty"`
+}
+
+// gather asks all the sectors at once. If none answers, it answers the request.
+func (d *Desk) gather(w http.ResponseWriter, r *http.Request, q question) (s survey, ok bool) {
+	sectors := d.layout().Sectors
+	s.bySector = make([]findings, len(sectors))
+	problems := make([]error, len(sectors))
+	var asking sync.WaitGroup
+	for index := range sectors {
+		asking.Go(func() { s.bySector[index], problems[index] = d.ask(r, index, q) })
+	}
+	asking.Wait()
+	for index, err := range problems {
+		s.CompleteFromMs = max(s.CompleteFromMs, s.bySector[index].CompleteFromMs)
+		if err != nil {
+			s.MissingSectors, s.problem = append(s.MissingSectors, sectors[index].ID), err
+		}
+	}
+	if ok = len(s.MissingSectors) < len(sectors); !ok {
+		s.unavailable(w)
+	}
+	return s, ok
+}
+
+func (s *survey) unavailable(w http.ResponseWriter) {
+	answer.Errorf(w, http.StatusServiceUnavailable, "no replica answered for sector %s: try again, or another node: %v", s.MissingSectors[0], s.problem)
+}
+
+// notFound answers for something that no sector has, unless one that did not answer might.
+func (s *survey) notFound(w http.ResponseWriter, format string, values ...any) {
+	if s.problem != nil {
+		s.unavailable(w)
+		return
+	}
+	answer.Errorf(w, http.StatusNotFound, format, values...)
+}
+
+// joined returns one list from all the sectors. It is never nil.
+func joined[T any](s survey, list func(findings) []T) []T {
+	all := []T{}
+	for _, found := range s.bySector {
+		all = append(all, list(found)...)
+	}
+	return all
+}
+
+func (d *Desk) listOf(index int) *atomic.Pointer[outstanding] {
+	list, _ := d.lists.LoadOrStore(index, new(atomic.Pointer[outstanding]))
+	return list.(*atomic.Pointer[outstanding])
+}

@@ -1,0 +1,115 @@
+package desk
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"strings"
+
+	"coastpic/api"
+	"coastpic/internal/alerts"
+)
+
+// findings are one sector's answer to a question.
+type findings struct {
+	Alerts         []api.Alert      `json:",omitempty"`
+	Total          int              `json:",omitempty"` // of the alerts, before the limit
+	Zones          []api.Zone       `json:",omitempty"`
+	Notes          []api.Note       `json:",omitempty"`
+	Acts           []api.Act        `json:",omitempty"`
+	Lost           []api.LostVessel `json:",omitempty"`
+	Identity       *api.Identity    `json:",omitempty"`
+	Reports        []api.ReportID   `json:",omitempty"` // the sources of its track
+	CompleteFromMs int64            `json:",omitempty"`
+}
+
+// find answers a question from this node's replica.
+func (d *Desk) find(ctx context.Context, index int, q question) (found findings, err error) {
+	cut, err := d.node.Watched(ctx, index, q.Sure)
+	if err != nil {
+		return found, err
+	}
+	memory, _ := cut.Watch()
+	if memory, found.CompleteFromMs, err = d.reachBack(ctx, index, memory, q); err != nil {
+		return found, err
+	}
+	switch q.Topic {
+	case outstandingAlerts:
+		found.Alerts, found.Total = d.outstanding(index, memory, q.AtMs).first(q)
+	case raisedAlerts:
+		found.Alerts = slices.DeleteFunc(memory.Alerts(alerts.Now), func(a api.Alert) bool { return !q.spans(a.RaisedMs) || !q.covers(a.Lat, a.Lon) })
+		found.Alerts, found.Total = limited(q, found.Alerts), len(found.Alerts)
+	case oneAlert:
+		found.Alerts = slices.DeleteFunc(memory.Alerts(alerts.Now), func(a api.Alert) bool { return a.ID != q.ID })
+	case zones:
+		found.Zones = memory.Zones(q.AtMs)
+	case notes:
+		found.Notes = memory.Notes(q.AtMs)
+	case acts:
+		found.Acts = slices.DeleteFunc(memory.Acts(), func(a api.Act) bool { return !q.spans(a.EffectMs) })
+	case oneAct:
+		found.Acts = slices.DeleteFunc(memory.Acts(), func(a api.Act) bool { return a.ID != q.ID })
+	case lostVessels:
+		found.Lost = limited(q, slices.DeleteFunc(memory.SearchLost(q.Text), func(l api.LostVessel) bool { return !q.covers(l.Lat, l.Lon) }))
+	case oneTrack:
+		found.describeTrack(memory, cut.LiveTracks(), q)
+	}
+	return found, nil
+}
+
+func (f *findings) describeTrack(memory *alerts.Memory, tracks []api.Track, q question) {
+	if note, written := memory.NoteOn(q.ID, q.AtMs); written {
+		f.Notes = []api.Note{note}
+	}
+	identity, known := memory.Identify(q.ID)
+	if !known {
+		return
+	}
+	f.Identity = &identity
+	if i, shown := slices.BinarySearchFunc(tracks, identity.ID, func(t api.Track, id string) int { return strings.Compare(t.ID, id) }); shown {
+		for _, source := range tracks[i].Sources {
+			f.Reports = append(f.Reports, api.ReportID{Site: source.Site, Label: source.Label, TimeMs: source.TimeMs})
+		}
+	}
+}
+
+// outstanding is the list that every console polls, so the present one is made once a second.
+type outstanding struct {
+	memory *alerts.Memory
+	alerts []api.Alert // most urgent first
+}
+
+func (d *Desk) outstanding(index int, memory *alerts.Memory, atMs int64) *outstanding {
+	if kept := d.listOf(index).Load(); atMs == alerts.Now && kept != nil && kept.memory == memory {
+		return kept
+	}
+	list := &outstanding{memory, slices.DeleteFunc(memory.Alerts(atMs), func(a api.Alert) bool { return a.EndedMs != 0 && a.Acknowledged != nil })}
+	slices.SortFunc(list.alerts, byUrgency)
+	if atMs == alerts.Now {
+		d.listOf(index).Store(list)
+	}
+	return list
+}
+
+func (o *outstanding) first(q question) (list []api.Alert, total int) {
+	for i := range o.alerts {
+		if a := &o.alerts[i]; q.covers(a.Lat, a.Lon) {
+			if total++; q.Limit == 0 || total <= q.Limit {
+				list = append(list, *a)
+			}
+		}
+	}
+	return list, total
+}
+
+// byUrgency puts emergencies first, ended or not, then what has not ended, each by rank and then newest first.
+func byUrgency(a, b api.Alert) int {
+	return cmp.Or(cmp.Compare(tier(a), tier(b)), cmp.Compare(a.Rank, b.Rank), cmp.Compare(b.RaisedMs, a.RaisedMs), cmp.Compare(a.ID, b.ID))
+}
+
+func tier(a api.Alert) int {
+	if a.EndedMs == 0 || a.Rank == api.Emergency {
+		return 0
+	}
+	return 1
+}

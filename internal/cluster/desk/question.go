@@ -1,0 +1,91 @@
+package desk
+
+import (
+	"cmp"
+	"fmt"
+	"net/http"
+	"strconv"
+	"time"
+
+	"coastpic/internal/alerts"
+	"coastpic/internal/cluster/answer"
+	"coastpic/internal/coast"
+)
+
+// topic is what a question is about.
+type topic string
+
+const (
+	nothing           topic = ""            // it only waits until the sector shows every act
+	outstandingAlerts topic = "outstanding" // not ended, or not acknowledged
+	raisedAlerts      topic = "raised"
+	oneAlert          topic = "alert"
+	zones             topic = "zones"
+	notes             topic = "notes"
+	acts              topic = "acts"
+	oneAct            topic = "act"
+	lostVessels       topic = "lost"
+	oneTrack          topic = "track" // its identity, its sources and its note
+)
+
+// question is put to each sector. Nodes send it to each other as JSON.
+type question struct {
+	Topic topic
+	// Sure asks for all that any node has answered for. The lists that consoles poll do without.
+	Sure bool
+
+	ID, Text           string
+	FromMs, ToMs, AtMs int64
+	Box                *coast.Bounds
+	Limit              int // 0 for no limit
+}
+
+func about(t topic, id string) question {
+	return question{Topic: t, ID: id, Sure: true, ToMs: alerts.Now, AtMs: alerts.Now}
+}
+
+// parse reads a request's question, or answers with what is wrong with it.
+func parse(w http.ResponseWriter, r *http.Request, t topic) (q question, ok bool) {
+	q = about(t, r.PathValue("id"))
+	q.Text = r.FormValue("q")
+	var limit int64
+	err := cmp.Or(readNumber(r, "from_ms", &q.FromMs), readNumber(r, "to_ms", &q.ToMs), readNumber(r, "at_ms", &q.AtMs), readNumber(r, "limit", &limit))
+	if q.Limit = int(limit); err == nil && r.Form.Has("bbox") {
+		q.Box = new(coast.Bounds)
+		*q.Box, err = coast.ParseBox(r.FormValue("bbox"))
+	}
+	if err != nil {
+		answer.Errorf(w, http.StatusBadRequest, "%v", err)
+	}
+	return q, err == nil
+}
+
+func readNumber(r *http.Request, name string, into *int64) error {
+	text := r.FormValue(name)
+	if text == "" {
+		return nil
+	}
+	number, err := strconv.ParseInt(text, 10, 64)
+	if err != nil || number < 0 {
+		return fmt.Errorf("%s is %.40q: give a whole number, 0 or more", name, text)
+	}
+	*into = number
+	return nil
+}
+
+func (q question) isRange() bool { return q.Topic == raisedAlerts || q.Topic == acts }
+
+func (q question) patience() time.Duration {
+	if q.isRange() || q.AtMs != alerts.Now {
+		return pastWithin
+	}
+	return presentWithin
+}
+
+func (q question) covers(lat, lon float64) bool { return q.Box == nil || q.Box.Contains(lat, lon) }
+
+func (q question) spans(timeMs int64) bool { return q.FromMs <= timeMs && timeMs <= q.ToMs }
+
+func limited[T any](q question, list []T) []T {
+	return list[:min(len(list), cmp.Or(q.Limit, len(list)))]
+}

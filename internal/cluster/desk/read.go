@@ -1,0 +1,166 @@
+package desk
+
+import (
+	"cmp"
+	"crypto/sha256"
+	"encoding/json"
+	"fmt"
+	"net/http"
+	"slices"
+
+	"coastpic/api"
+	"coastpic/internal/cluster/answer"
+)
+
+func (d *Desk) getAlerts(w http.ResponseWriter, r *http.Request) {
+	q, ok := parse(w, r, raisedAlerts)
+	if !ok {
+		return
+	}
+	order := func(a, b api.Alert) int { return cmp.Or(cmp.Compare(a.RaisedMs, b.RaisedMs), cmp.Compare(a.ID, b.ID)) }
+	if !r.Form.Has("from_ms") && !r.Form.Has("to_ms") {
+		q.Topic, q.Sure, order = outstandingAlerts, false, byUrgency
+	}
+	s, ok := d.gather(w, r, q)
+	if !ok {
+		return
+	}
+	all, total := joined(s, func(f findings) []api.Alert { return f.Alerts }), 0
+	for _, found := range s.bySector {
+		total += found.Total
+	}
+	slices.SortFunc(all, order)
+	answerPoll(w, r, struct {
+		Alerts []api.Alert `json:"alerts"`
+		Total  int         `json:"total"`
+		gaps
+	}{limited(q, all), total, s.gaps})
+}
+
+// answerPoll spares a client the list that it already has.
+func answerPoll(w http.ResponseWriter, r *http.Request, list any) {
+	text, _ := json.Marshal(list) // its numbers are finite
+	sum := sha256.Sum256(text)
+	tag := fmt.Sprintf(`"%x"`, sum[:12])
+	w.Header().Set("ETag", tag)
+	w.Header().Set("Cache-Control", "no-cache")
+	if r.Header.Get("If-None-Match") == tag {
+		w.WriteHeader(http.StatusNotModified)
+		return
+	}
+	w.Header().Set("Content-Type", "application/json")
+	_, _ = w.Write(append(text, '\n')) // it fails only if the client has gone
+}
+
+// poll gathers one of the lists that consoles ask for all the time.
+func (d *Desk) poll(w http.ResponseWriter, r *http.Request, t topic) (survey, bool) {
+	q, ok := parse(w, r, t)
+	if !ok {
+		return survey{}, false
+	}
+	q.Sure = false
+	return d.gather(w, r, q)
+}
+
+func (d *Desk) getZones(w http.ResponseWriter, r *http.Request) {
+	if s, ok := d.poll(w, r, zones); ok {
+		answerPoll(w, r, struct {
+			Zones []api.Zone `json:"zones"`
+			gaps
+		}{s.zones(), s.gaps})
+	}
+}
+
+// zones gives each once, though every sector has them all.
+func (s survey) zones() []api.Zone {
+	all := joined(s, func(f findings) []api.Zone { return f.Zones })
+	slices.SortStableFunc(all, func(a, b api.Zone) int { return cmp.Compare(a.ID, b.ID) })
+	return slices.CompactFunc(all, func(a, b api.Zone) bool { return a.ID == b.ID })
+}
+
+func (d *Desk) getNotes(w http.ResponseWriter, r *http.Request) {
+	if s, ok := d.poll(w, r, notes); ok {
+		answerPoll(w, r, struct {
+			Notes []api.Note `json:"notes"`
+			gaps
+		}{s.notes(), s.gaps})
+	}
+}
+
+func (s survey) notes() []api.Note { return joined(s, func(f findings) []api.Note { return f.Notes }) }
+
+func (d *Desk) getActs(w http.ResponseWriter, r *http.Request) {
+	s, ok := d.poll(w, r, acts)
+	if !ok {
+		return
+	}
+	listed := map[string]bool{} // a zone's act is in every sector
+	all := slices.DeleteFunc(joined(s, func(f findings) []api.Act { return f.Acts }), func(act api.Act) bool {
+		twice := listed[act.ID]
+		listed[act.ID] = true
+		return twice
+	})
+	slices.SortStableFunc(all, func(a, b api.Act) int { return cmp.Compare(a.EffectMs, b.EffectMs) })
+	answerPoll(w, r, struct {
+		Acts []api.Act `json:"acts"`
+		gaps
+	}{all, s.gaps})
+}
+
+func (d *Desk) getLost(w http.ResponseWriter, r *http.Request) {
+	const usualLimit = 100
+	q, ok := parse(w, r, lostVessels)
+	if !ok {
+		return
+	}
+	q.Sure, q.Limit = false, cmp.Or(q.Limit, usualLimit)
+	s, ok := d.gather(w, r, q)
+	if !ok {
+		return
+	}
+	all := joined(s, func(f findings) []api.LostVessel { return f.Lost })
+	slices.SortStableFunc(all, func(a, b api.LostVessel) int { return cmp.Compare(b.LostMs, a.LostMs) })
+	answerPoll(w, r, struct {
+		Vessels []api.LostVessel `json:"vessels"`
+		gaps
+	}{limited(q, all), s.gaps})
+}
+
+func (d *Desk) getTrack(w http.ResponseWriter, r *http.Request) {
+	if _, found, ok := d.locate(w, r, r.PathValue("id")); ok {
+		answer.JSON(w, http.StatusOK, found.Identity)
+	}
+}
+
+// locate finds the sector that shows a vessel, or else one that has lost it. If none knows it, it answers the request.
+func (d *Desk) locate(w http.ResponseWriter, r *http.Request, id string) (index int, found findings, ok bool) {
+	s, ok := d.gather(w, r, about(oneTrack, id))
+	if !ok {
+		return 0, found, false
+	}
+	index = slices.IndexFunc(s.bySector, func(f findings) bool { return f.Identity != nil && f.Identity.Lost == nil })
+	if index < 0 {
+		index = slices.IndexFunc(s.bySector, func(f findings) bool { return f.Identity != nil })
+	}
+	if index < 0 {
+		s.notFound(w, "no vessel has, or lately had, the id %.40q", id)
+		return 0, found, false
+	}
+	return index, s.bySector[index], true
+}
+
+func (d *Desk) getNote(w http.ResponseWriter, r *http.Request) {
+	q, ok := parse(w, r, oneTrack)
+	if !ok {
+		return
+	}
+	s, ok := d.gather(w, r, q)
+	if !ok {
+		return
+	}
+	if written := s.notes(); len(written) > 0 {
+		answer.JSON(w, http.StatusOK, slices.MaxFunc(written, func(a, b api.Note) int { return cmp.Compare(a.TimeMs, b.TimeMs) }))
+	} else {
+		s.notFound(w, "there is no note on %.40q", q.ID)
+	}
+}

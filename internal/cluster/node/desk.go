@@ -1,0 +1,63 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+
+	"coastpic/api"
+	"coastpic/internal/cluster/archive"
+	"coastpic/internal/cluster/desk"
+	"coastpic/internal/coast"
+	"coastpic/internal/sector"
+)
+
+func (n *node) deskRoutes(g *guard, routes map[string]http.HandlerFunc) {
+	d := desk.New(deskNode{n}, func() *coast.Layout { return n.layout })
+	for pattern, handler := range d.Reads() {
+		routes[pattern] = g.console(handler)
+	}
+	for pattern, handler := range d.Writes() {
+		routes[pattern] = g.operator(handler)
+	}
+}
+
+// deskNode is the node as its desk sees it.
+type deskNode struct{ *node }
+
+func (n deskNode) Watched(ctx context.Context, index int, sure bool) (*sector.Cut, error) {
+	return n.replicas.Watched(ctx, index, sure)
+}
+
+func (n deskNode) Past(ctx context.Context, index int, timeMs int64) (*sector.Cut, error) {
+	cut, err := n.history.Sector(index).Cut(ctx, timeMs, 0)
+	if errors.Is(err, archive.ErrNotKept) {
+		return nil, nil
+	} else if err != nil {
+		return nil, err
+	}
+	return cut, nil
+}
+
+func (n deskNode) AskPeer(ctx context.Context, r *http.Request, index int, path string) (*http.Response, error) {
+	target := n.currentPeer(index)
+	if target == nil {
+		return nil, fmt.Errorf("node %s knows no current replica", n.config.Name)
+	}
+	return n.getAs(ctx, r, target.String()+path)
+}
+
+// getAs asks a node for something with a request's own token.
+func (n *node) getAs(ctx context.Context, r *http.Request, address string) (*http.Response, error) {
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, address, nil)
+	if err != nil {
+		return nil, err
+	}
+	request.Header.Set("Authorization", r.Header.Get("Authorization"))
+	return n.peers.RoundTrip(request)
+}
+
+func (n deskNode) Act(w http.ResponseWriter, r *http.Request, index int, act api.Act) (api.Act, bool) {
+	return n.act(w, r, index, act)
+}
