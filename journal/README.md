@@ -52,6 +52,7 @@ An entry's figures are those of its day and its commit. For how things work now,
 | [simulated-trackers](simulated-trackers.md) | How are simulated sites made honest, without making them easy? |
 | [multiplying-relays](multiplying-relays.md) | What does it take for a loop of relays to grow truly overconfident? |
 | [scoring](scoring.md) | Which choices in a yardstick could flatter us? |
+| [what-averages-hid](what-averages-hid.md) | The picture met our limits and was wrong on other data. What must a scorer count? |
 | [fault-checking](fault-checking.md) | Do the promises hold while nodes fail under load, and would the checker notice if not? |
 | [busy-machines](busy-machines.md) | Which tests passed only on a large, quiet machine, and was it the test or the system? |
 | [bugs-found](bugs-found.md) | Which bugs could have lost data or given a wrong answer, and what guards against each now? |

@@ -2,7 +2,7 @@
 
 Every claim of accuracy is a ratio to an oracle, and every claim of honesty rests on pairing tracks with vessels. Both
 leave choices that could flatter us without anybody noticing. [docs/scoring.md](../docs/scoring.md) has the definitions; this is
-how they were chosen. Figures are from the first, untuned versions of the service and the simulator, on seeds 1 and 2.
+how they were chosen, and [what-averages-hid](what-averages-hid.md) what was added later. Figures are from the first, untuned versions of the service and the simulator, on seeds 1 and 2.
 
 ## The oracle's process noise
 The oracle must predict reports that are seconds old, so it needs a process noise q. Too much, and its ellipses are wide and
