@@ -1,6 +1,7 @@
 package api
 
 import (
+	"errors"
 	"fmt"
 	"math"
 	"strings"
@@ -11,7 +12,12 @@ import (
 // when sent and a hundred times that in memory, so a limit on bytes alone is not enough.
 const MaxTracks = 250_000
 
-var errTooManyTracks = fmt.Errorf("it has over %d tracks: send it in parts", MaxTracks)
+// ErrTooManyTracks is why a message with more than its reader allows is not read.
+var ErrTooManyTracks = errors.New("it has too many tracks")
+
+func errTooManyTracks(most int) error {
+	return fmt.Errorf("%w: the most is %d", ErrTooManyTracks, most)
+}
 
 func errNotUnsigned(name string) error {
 	return fmt.Errorf("%q must be a whole number from 0 to %d", name, uint32(math.MaxUint32))
@@ -51,7 +57,11 @@ func (a *arena) text(b []byte, name string) (string, error) {
 	return a.letters.String()[start:], nil
 }
 
-func (a *arena) newParticulars() *Particulars {
+// orNew has particulars that are given again add to the earlier ones. Otherwise two bytes could cost a hundred.
+func (a *arena) orNew(earlier *Particulars) *Particulars {
+	if earlier != nil {
+		return earlier
+	}
 	if len(a.particulars) == 0 {
 		a.particulars = make([]Particulars, particularsPerBlock)
 	}

@@ -116,6 +116,7 @@ func TestAnUnusableScanIsAnError(t *testing.T) {
 		`{"site":"a","time_ms":1}`:             `"tracks" is missing`,
 		`{"time_ms":1.5,"tracks":[{}]}`:        `"time_ms" must be a whole number`,
 		`{"site":"a","time_ms":1,"tracks":{}}`: `"tracks" must be a list`,
+		`{"tracks":[{}],"tracks":[{}]}`:        "given twice",
 		strings.Repeat(`{"a":`, 100):           "less nesting",
 	} {
 		if err := new(api.Scan).UnmarshalJSON([]byte(text)); err == nil || !strings.Contains(err.Error(), want) {

@@ -52,8 +52,8 @@ func (p *Particulars) put(b []byte) []byte {
 	return closeNested(b, start)
 }
 
-func takeParticulars(outer *wireReader, names *arena) *Particulars {
-	p, w := names.newParticulars(), wireReader{rest: outer.bytes()}
+func takeParticulars(outer *wireReader, names *arena, earlier *Particulars) *Particulars {
+	p, w := names.orNew(earlier), wireReader{rest: outer.bytes()}
 	for w.next() {
 		switch w.field {
 		case 1:
@@ -111,11 +111,11 @@ func (p *Particulars) write(b []byte) []byte {
 	return append(b, '}')
 }
 
-func readParticulars(j *jsonReader) *Particulars {
+func readParticulars(j *jsonReader, earlier *Particulars) *Particulars {
 	if j.null() {
-		return nil
+		return earlier
 	}
-	p := j.newParticulars()
+	p := j.orNew(earlier)
 	for key := range j.object("particulars") {
 		if !j.null() {
 			p.readField(j, key)

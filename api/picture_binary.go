@@ -70,7 +70,7 @@ func (p *Picture) UnmarshalBinary(data []byte) error {
 	*p = Picture{}
 	count := countField(data, tracksField)
 	if count > MaxTracks {
-		return fmt.Errorf("the picture: %w", errTooManyTracks)
+		return fmt.Errorf("the picture: %w", errTooManyTracks(MaxTracks))
 	}
 	p.Tracks = slices.Grow(p.Tracks, count)
 	var parts arena
@@ -132,7 +132,7 @@ func (t *Track) take(data []byte, parts *arena, withSources bool) error {
 		case 8:
 			t.MMSI = w.unsigned("mmsi")
 		case 9:
-			t.Particulars = takeParticulars(&w, parts)
+			t.Particulars = takeParticulars(&w, parts, t.Particulars)
 		case 10:
 			t.Flags |= takeFlags(&w)
 		case 11:

@@ -45,7 +45,7 @@ func (p *Picture) UnmarshalJSON(data []byte) error {
 		case "digest":
 			p.Digest = j.text("digest")
 		case "tracks":
-			p.Tracks, seen = readTracks(j, nil, (*Track).read), seen|4
+			p.Tracks, seen = readTracks(j, nil, MaxTracks, (*Track).read), seen|4
 		default:
 			j.skip()
 		}
@@ -82,7 +82,7 @@ func (t *Track) read(j *jsonReader) {
 		case "seen_ms":
 			t.SeenMs = j.integer("seen_ms")
 		case "particulars":
-			t.Particulars = readParticulars(j)
+			t.Particulars = readParticulars(j, t.Particulars)
 		case "flags":
 			t.Flags = readFlags(j)
 		case "was":

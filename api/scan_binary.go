@@ -63,11 +63,13 @@ func (s *Scan) put(b []byte) []byte {
 
 // UnmarshalBinary reads a scan's Protocol Buffers form. A report that cannot be read is marked
 // Malformed and is no error. The scan shares no memory with data, nor with any reports that it held.
-func (s *Scan) UnmarshalBinary(data []byte) error {
+func (s *Scan) UnmarshalBinary(data []byte) error { return s.take(data, MaxTracks) }
+
+func (s *Scan) take(data []byte, mostTracks int) error {
 	*s = s.emptied()
 	count := countField(data, 3)
-	if count > MaxTracks {
-		return fmt.Errorf("the scan: %w", errTooManyTracks)
+	if count > mostTracks {
+		return fmt.Errorf("the scan: %w", errTooManyTracks(mostTracks))
 	}
 	s.Tracks = slices.Grow(s.Tracks, count)
 	var names arena
@@ -128,7 +130,7 @@ func (r *Report) take(data []byte, names *arena) {
 		case 8:
 			r.MMSI = w.unsigned("mmsi")
 		case 9:
-			r.Particulars = takeParticulars(&w, names)
+			r.Particulars = takeParticulars(&w, names, r.Particulars)
 		case 13:
 			r.HeadingDeg = Some(w.double())
 		case 14:

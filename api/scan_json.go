@@ -3,6 +3,7 @@ package api
 import (
 	"bytes"
 	"encoding/json"
+	"errors"
 	"fmt"
 )
 
@@ -25,7 +26,7 @@ func (a *Arrival) UnmarshalJSON(data []byte) error {
 		case "received_ms":
 			a.ReceivedMs, seen = j.integer("received_ms"), seen|1
 		case "scan":
-			a.Scan.read(j)
+			a.Scan.read(j, MaxTracks)
 			seen |= 2
 		case "act":
 			from := j.at
@@ -55,13 +56,15 @@ func (s Scan) MarshalJSON() ([]byte, error) { return s.AppendJSON(nil), nil }
 
 // UnmarshalJSON reads a scan. A report that cannot be read is marked Malformed and is no error.
 // Call it directly: encoding/json first checks all the text, which takes longer than reading it.
-func (s *Scan) UnmarshalJSON(data []byte) error {
+func (s *Scan) UnmarshalJSON(data []byte) error { return s.readWhole(data, MaxTracks) }
+
+func (s *Scan) readWhole(data []byte, mostTracks int) error {
 	j := &jsonReader{data: data}
-	s.read(j)
+	s.read(j, mostTracks)
 	return j.finish("scan")
 }
 
-func (s *Scan) read(j *jsonReader) {
+func (s *Scan) read(j *jsonReader, mostTracks int) {
 	*s = s.emptied()
 	var seen presence
 	for key := range j.object("scan") {
@@ -71,7 +74,10 @@ func (s *Scan) read(j *jsonReader) {
 		case "time_ms":
 			s.TimeMs, seen = j.integer("time_ms"), seen|2
 		case "tracks":
-			s.Tracks, seen = readTracks(j, s.emptied().Tracks, (*Report).read), seen|4
+			if seen&4 != 0 {
+				j.fail(errors.New(`"tracks" is given twice`)) // each list could cost as much as the whole scan
+			}
+			s.Tracks, seen = readTracks(j, s.emptied().Tracks, mostTracks, (*Report).read), seen|4
 		default:
 			j.skip()
 		}
@@ -81,20 +87,20 @@ func (s *Scan) read(j *jsonReader) {
 }
 
 // readTracks reads the "tracks" of a scan or a picture into an empty list.
-func readTracks[T any](j *jsonReader, tracks []T, read func(*T, *jsonReader)) []T {
+func readTracks[T any](j *jsonReader, tracks []T, most int, read func(*T, *jsonReader)) []T {
 	if j.null() {
 		return nil
 	}
 	for i := range j.list("tracks") {
-		if i == MaxTracks {
-			j.fail(errTooManyTracks)
+		if i == most {
+			j.fail(errTooManyTracks(most))
 		}
 		if j.fault != nil {
 			j.skip()
 			continue
 		}
 		if cap(tracks) == 0 { // each track has one "cov", so this is nearly always the exact size
-			tracks = make([]T, 0, min(bytes.Count(j.data[j.at:], []byte(`cov"`)), MaxTracks))
+			tracks = make([]T, 0, min(bytes.Count(j.data[j.at:], []byte(`cov"`)), most))
 		}
 		tracks = append(tracks, make([]T, 1)...)
 		read(&tracks[i], j)
@@ -132,7 +138,7 @@ func (r *Report) read(j *jsonReader) {
 		case "seen_ms":
 			r.SeenMs = int64(min(max(j.optional("seen_ms").Value, 0), maxExact))
 		case "particulars":
-			r.Particulars = readParticulars(j)
+			r.Particulars = readParticulars(j, r.Particulars)
 		default:
 			seen |= r.readField(j, key)
 		}

@@ -37,6 +37,14 @@ func (s Skim) Reports() int {
 	return bytes.Count(s.Data, []byte(`bel"`)) // no other key has a b, so this is found faster than "label"
 }
 
+// Decode reads the scan, unless it proves to have more reports than the caller has allowed for.
+func (s Skim) Decode(into *Scan, mostReports int) error {
+	if s.Binary {
+		return into.take(s.Data, mostReports)
+	}
+	return into.readWhole(s.Data, mostReports)
+}
+
 // Labels returns the reports' labels, up to [MaxTracks] of them.
 func (s Skim) Labels() []string {
 	most := min(s.Reports(), MaxTracks)

@@ -1,5 +1,10 @@
 package api
 
+import (
+	"io"
+	"strings"
+)
+
 // Verdict is what became of a report.
 type Verdict string
 
@@ -71,6 +76,33 @@ func (a *Acknowledgement) Add(label string, verdict Verdict, reason string) {
 		a.Counts.Retry++
 	}
 	if !verdict.Saved() {
-		a.Refused = append(a.Refused, Refusal{Label: label, Verdict: verdict, Reason: reason})
+		a.Refused = append(a.Refused, Refusal{Label: shortened(label), Verdict: verdict, Reason: reason})
 	}
+}
+
+// shortened cuts a label that is far too long to be valid, so that a refusal need not keep it or echo it.
+func shortened(label string) string {
+	const mostBytes = 4 * MaxTextBytes
+	if len(label) <= mostBytes {
+		return label
+	}
+	return strings.ToValidUTF8(strings.Clone(label[:mostBytes]), "")
+}
+
+// writeInPieces never holds a whole answer, which JSON's escapes can make six times the size of its labels.
+func (a *Acknowledgement) writeInPieces(w io.Writer, b []byte, separator string, add func(*Refusal, []byte) []byte, tail []byte) error {
+	const pieceBytes = 16 << 10
+	for i := range a.Refused {
+		if i > 0 {
+			b = append(b, separator...)
+		}
+		if b = add(&a.Refused[i], b); len(b) >= pieceBytes {
+			if _, err := w.Write(b); err != nil {
+				return err
+			}
+			b = b[:0]
+		}
+	}
+	_, err := w.Write(append(b, tail...))
+	return err
 }

@@ -1,26 +1,34 @@
 package api
 
 import (
+	"bytes"
 	"fmt"
+	"io"
 
 	"google.golang.org/protobuf/encoding/protowire"
 )
 
 // AppendBinary appends the acknowledgement's Protocol Buffers form. It never fails.
 func (a *Acknowledgement) AppendBinary(b []byte) ([]byte, error) {
-	b, start := openNested(b, 1)
+	data := bytes.NewBuffer(b)
+	err := a.WriteBinary(data)
+	return data.Bytes(), err
+}
+
+// WriteBinary writes the same a piece at a time.
+func (a *Acknowledgement) WriteBinary(w io.Writer) error {
+	b, start := openNested(nil, 1)
 	for i, count := range a.Counts.fields() {
 		b = putInteger(b, protowire.Number(i+1), *count)
 	}
-	b = closeNested(b, start)
-	for _, r := range a.Refused {
-		b, start = openNested(b, 2)
-		b = putString(b, 1, r.Label)
-		b = putString(b, 2, string(r.Verdict))
-		b = putString(b, 3, r.Reason)
-		b = closeNested(b, start)
-	}
-	return putString(b, 3, a.Error), nil
+	return a.writeInPieces(w, closeNested(b, start), "", (*Refusal).put, putString(nil, 3, a.Error))
+}
+
+func (r *Refusal) put(b []byte) []byte {
+	b, start := openNested(b, 2)
+	b = putString(b, 1, r.Label)
+	b = putString(b, 2, string(r.Verdict))
+	return closeNested(putString(b, 3, r.Reason), start)
 }
 
 // UnmarshalBinary reads an acknowledgement's Protocol Buffers form.

@@ -1,20 +1,22 @@
 package api
 
-import "slices"
+import (
+	"bytes"
+	"io"
+)
 
 // AppendJSON appends the acknowledgement's JSON form, on one line.
 func (a *Acknowledgement) AppendJSON(b []byte) []byte {
-	// An overloaded node refuses whole scans, and must not spend its time on growing the answer.
-	size := 0
-	for _, r := range a.Refused {
-		size += len(`{"label":"","verdict":"","reason":""},`) + len(r.Label) + len(r.Verdict) + len(r.Reason)
-	}
-	b = writeAny(slices.Grow(b, size+typicalHeaderBytes), `{"counts":`, a.Counts)
-	b = writeList(b, `,"refused":`, a.Refused, (*Refusal).write)
-	if a.Error != "" {
-		b = writeString(b, `,"error":`, a.Error)
-	}
-	return append(b, '}')
+	text := bytes.NewBuffer(b)
+	_ = a.WriteJSON(text) // a buffer takes everything
+	return text.Bytes()
+}
+
+// WriteJSON writes the same a piece at a time.
+func (a *Acknowledgement) WriteJSON(w io.Writer) error {
+	head := append(writeAny(nil, `{"counts":`, a.Counts), `,"refused":[`...)
+	tail := append(writeKnown([]byte("]"), `,"error":`, a.Error, writeString), '}')
+	return a.writeInPieces(w, head, ",", (*Refusal).write, tail)
 }
 
 // MarshalJSON gives encoding/json the same form as [Acknowledgement.AppendJSON].

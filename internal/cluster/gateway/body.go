@@ -9,99 +9,120 @@ import (
 	"net/http"
 	"strings"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/klauspost/compress/zstd"
+
+	"coastpic/api"
 )
 
 const (
 	// A scan that takes longer than this to arrive is late anyway.
 	readWithin = 12 * time.Second
-	// mostHeldBytes bounds the bodies of all sites together.
-	mostHeldBytes = 512 << 20
-	// A scan may wait only while its site holds less than this. A late one also needs the whole node to, and
-	// so the longest backlog leaves room for scans that can still count. It is about a second's work.
-	mostWaitingBytes = mostHeldBytes / 8
-	// A client's word about its length is believed only this far, before the bytes have come.
-	mostBytesAhead = 1 << 20
-	zstdWindow     = 8 << 20 // the most that HTTP allows (RFC 9659)
+	// usualRatio is the first guess at how much a body grows when it is unpacked.
+	usualRatio = 4
 )
 
-var errNoRoom = errors.New("this node holds as many scans as it can: send it again, to another node if you can")
-
-// texts are used again: under overload most scans are received several times, and read once.
-var texts = sync.Pool{New: func() any { return new(bytes.Buffer) }}
-
-// meteredBody reads one request's body, and counts it against the node's memory and its site's until it is released.
-type meteredBody struct {
-	source     io.Reader
-	node, site *atomic.Int64
-	text       *bytes.Buffer
-	bytes      int64
-}
-
-func (b *meteredBody) Read(p []byte) (int, error) {
-	n, err := b.source.Read(p)
-	b.bytes += int64(n)
-	if b.site.Add(int64(n)); b.node.Add(int64(n)) > mostHeldBytes {
-		return n, errNoRoom
+// receive reads a request's body and counts its reports, and charges for the longest answer that they could need.
+func (g *Gateway) receive(w http.ResponseWriter, r *http.Request, body *buffer) (skim api.Skim, reports int, _ *unusable) {
+	if refusal := body.readBody(w, r, int(g.limits.ScanBytes)); refusal != nil {
+		return skim, 0, refusal
 	}
-	return n, err
-}
-
-// release ends the use of what read returned. It may be called again.
-func (b *meteredBody) release() {
-	b.node.Add(-b.bytes)
-	b.site.Add(-b.bytes)
-	if b.text != nil && b.text.Cap() <= 2*mostBytesAhead {
-		b.text.Reset()
-		texts.Put(b.text)
+	skim = api.Skim{Data: body.data, Binary: isProtobuf(r.Header.Get("Content-Type"))}
+	if reports = skim.Reports(); reports > mostPerScan {
+		return skim, 0, &unusable{http.StatusRequestEntityTooLarge, fmt.Errorf("the scan has over %d tracks: send it in parts", mostPerScan)}
 	}
-	b.text, b.bytes = nil, 0
+	if err := body.charge.add(refusalBytes * (reports + mostUnlabelled)); err != nil {
+		return skim, 0, &unusable{http.StatusServiceUnavailable, err}
+	}
+	return skim, reports, nil
 }
 
-// read returns the unpacked body. The limit holds for it both packed and unpacked.
-func (b *meteredBody) read(w http.ResponseWriter, r *http.Request, limitBytes int64) ([]byte, *unusable) {
+// readBody reads a request's unpacked body. The limit holds for it both packed and unpacked.
+func (b *buffer) readBody(w http.ResponseWriter, r *http.Request, limitBytes int) *unusable {
+	var err error
+	switch encoding := r.Header.Get("Content-Encoding"); strings.ToLower(encoding) {
+	case "", "identity":
+		err = b.receive(w, r, limitBytes)
+	case "gzip":
+		err = b.receivePacked(w, r, limitBytes, (*buffer).gunzip)
+	case "zstd":
+		err = b.receivePacked(w, r, limitBytes, (*buffer).unzstd)
+	default:
+		return &unusable{http.StatusUnsupportedMediaType, fmt.Errorf("the Content-Encoding is %.40q: use gzip, zstd or none", encoding)}
+	}
+	switch {
+	case err == nil:
+		return nil
+	case errors.Is(err, errTooLarge):
+		return &unusable{http.StatusRequestEntityTooLarge, fmt.Errorf("the scan is larger than %d bytes: send it in parts", limitBytes)}
+	case errors.Is(err, errNoRoom), errors.Is(err, errOverAllowance):
+		return &unusable{http.StatusServiceUnavailable, err}
+	}
+	return &unusable{http.StatusBadRequest, fmt.Errorf("reading the body: %w", err)}
+}
+
+func (b *buffer) receive(w http.ResponseWriter, r *http.Request, limitBytes int) error {
 	control := http.NewResponseController(w)
 	_ = control.SetReadDeadline(time.Now().Add(readWithin)) // every real connection can
-	unpacked, refusal := unpack(http.MaxBytesReader(w, r.Body, limitBytes), r.Header.Get("Content-Encoding"))
-	if refusal != nil {
-		return nil, refusal
-	}
-	defer unpacked.Close()
-	b.source = http.MaxBytesReader(w, unpacked, limitBytes)
-
-	b.text = texts.Get().(*bytes.Buffer)
-	b.text.Grow(int(min(max(r.ContentLength, 0), mostBytesAhead)) + bytes.MinRead)
-	_, err := b.text.ReadFrom(b)
-	if _, tooLarge := errors.AsType[*http.MaxBytesError](err); tooLarge {
-		return nil, &unusable{http.StatusRequestEntityTooLarge, fmt.Errorf("the scan is larger than %d bytes: send it in parts", limitBytes)}
-	} else if errors.Is(err, errNoRoom) {
-		return nil, &unusable{http.StatusServiceUnavailable, err}
-	} else if err != nil {
-		return nil, &unusable{http.StatusBadRequest, fmt.Errorf("reading the body: %w", err)}
+	if err := b.fill(r.Body, int(r.ContentLength), limitBytes); err != nil {
+		// A sender that is cut off in the middle sees a broken connection, and not the reason.
+		_, _ = io.CopyN(io.Discard, r.Body, int64(limitBytes))
+		return err
 	}
 	_ = control.SetReadDeadline(time.Time{})
-	return b.text.Bytes(), nil
+	return nil
 }
 
-func unpack(body io.ReadCloser, encoding string) (io.ReadCloser, *unusable) {
-	switch strings.ToLower(encoding) {
-	case "", "identity":
-		return body, nil
-	case "gzip":
-		reader, err := gzip.NewReader(body)
-		if err != nil {
-			return nil, &unusable{http.StatusBadRequest, fmt.Errorf("the body is not gzip: %w", err)}
-		}
-		return reader, nil
-	case "zstd":
-		reader, err := zstd.NewReader(body, zstd.WithDecoderConcurrency(1), zstd.WithDecoderMaxWindow(zstdWindow))
-		if err != nil {
-			return nil, &unusable{http.StatusBadRequest, fmt.Errorf("the body is not zstd: %w", err)}
-		}
-		return reader.IOReadCloser(), nil
+// receivePacked unpacks only once it has the whole body, so that a slow sender holds no unpacker's memory.
+func (b *buffer) receivePacked(w http.ResponseWriter, r *http.Request, limitBytes int, unpack func(*buffer, []byte, int) error) error {
+	packed := buffer{charge: b.charge, node: b.node}
+	defer packed.release()
+	if err := packed.receive(w, r, limitBytes); err != nil {
+		return err
 	}
-	return nil, &unusable{http.StatusUnsupportedMediaType, fmt.Errorf("the Content-Encoding is %.40q: use gzip, zstd or none", encoding)}
+	b.charge.site.unpacking <- struct{}{}
+	defer func() { <-b.charge.site.unpacking }()
+	if err := unpack(b, packed.data, limitBytes); err != nil {
+		return err
+	}
+	b.charge.reduceTo(int64(cap(b.data)))
+	return nil
+}
+
+var gunzippers = sync.Pool{New: func() any { return new(gzip.Reader) }}
+
+func (b *buffer) gunzip(packed []byte, limitBytes int) error {
+	reader := gunzippers.Get().(*gzip.Reader)
+	defer gunzippers.Put(reader)
+	if err := reader.Reset(bytes.NewReader(packed)); err != nil {
+		return fmt.Errorf("it is not gzip: %w", err)
+	}
+	return b.fill(reader, usualRatio*len(packed), limitBytes)
+}
+
+var unzstders = sync.Pool{New: func() any {
+	decoder, _ := zstd.NewReader(nil, zstd.WithDecoderConcurrency(1), zstd.WithDecodeAllCapLimit(true)) // only options can be wrong
+	return decoder
+}}
+
+// unzstd starts again each time that the buffer proves too small. A stream's decoder would not have to, but
+// it takes a window of whatever size the sender names.
+func (b *buffer) unzstd(packed []byte, limitBytes int) error {
+	decoder := unzstders.Get().(*zstd.Decoder)
+	defer unzstders.Put(decoder)
+	for size := usualRatio * len(packed); cap(b.data) < limitBytes; size = 2 * cap(b.data) {
+		if err := b.grow(min(size, limitBytes)); err != nil {
+			return err
+		}
+		text, err := decoder.DecodeAll(packed, b.data)
+		if err != nil && !errors.Is(err, zstd.ErrDecoderSizeExceeded) {
+			return fmt.Errorf("it is not zstd: %w", err)
+		}
+		if err == nil && len(text) <= min(cap(b.data), limitBytes) {
+			b.data = append(b.data, text...) // it is nearly always there already
+			return nil
+		}
+	}
+	return errTooLarge
 }

@@ -25,12 +25,13 @@ func (r *room) giveBack() {
 	}
 }
 
-func decode(scan *api.Scan, skim api.Skim, siteID string) *unusable {
-	read := scan.UnmarshalJSON // whatever else the type says: curl calls everything a form
-	if skim.Binary {
-		read = scan.UnmarshalBinary
-	}
-	switch err := read(skim.Data); {
+// mostUnlabelled is how many reports a scan may have beyond those that were skimmed, and so paid for.
+const mostUnlabelled = 256
+
+func decode(scan *api.Scan, skim api.Skim, skimmedReports int, siteID string) *unusable {
+	switch err := skim.Decode(scan, skimmedReports+mostUnlabelled); {
+	case errors.Is(err, api.ErrTooManyTracks):
+		return &unusable{http.StatusBadRequest, fmt.Errorf(`over %d of the scan's tracks have no "label"`, mostUnlabelled)}
 	case err != nil:
 		return &unusable{http.StatusBadRequest, fmt.Errorf("the body is not a scan: %w", err)}
 	case scan.Site == "":

@@ -7,7 +7,6 @@ import (
 	"context"
 	"fmt"
 	"net/http"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -27,6 +26,9 @@ const (
 	answerWithin = 1500 * time.Millisecond
 	// Once verdicts take this long, work that can wait gives way.
 	slowAnswer = 600 * time.Millisecond
+	// A late scan may wait only while the node holds less than this, and so the longest backlog leaves
+	// room for scans that can still count. It is about a second's work.
+	mostWaitingBytes = mostHeldBytes / 8
 )
 
 // Logs is the sectors' logs, as a gateway sees them.
@@ -87,9 +89,10 @@ type unusable struct {
 // Post takes a scan from a client that has proved to be the site.
 func (g *Gateway) Post(w http.ResponseWriter, r *http.Request, siteID string) {
 	began := time.Now()
-	ack := &api.Acknowledgement{}
+	ack, memory := &api.Acknowledgement{}, &charge{}
+	defer memory.reduceTo(0)
 	status := http.StatusOK
-	if refusal := g.take(w, r, siteID, ack); refusal != nil {
+	if refusal := g.take(w, r, siteID, memory, ack); refusal != nil {
 		status, ack.Error = refusal.status, refusal.Error()
 	} else if ack.Counts.Retry > 0 {
 		status = http.StatusServiceUnavailable
@@ -98,7 +101,7 @@ func (g *Gateway) Post(w http.ResponseWriter, r *http.Request, siteID string) {
 	acknowledge(w, r, status, ack)
 }
 
-func (g *Gateway) take(w http.ResponseWriter, r *http.Request, siteID string, ack *api.Acknowledgement) *unusable {
+func (g *Gateway) take(w http.ResponseWriter, r *http.Request, siteID string, memory *charge, ack *api.Acknowledgement) *unusable {
 	home, known := g.logs.Home(siteID)
 	if !known {
 		// Its token was issued for a known site, so this node has probably yet to hear of it.
@@ -109,15 +112,21 @@ func (g *Gateway) take(w http.ResponseWriter, r *http.Request, siteID string, ac
 	if !s.enter() || !s.awaitTurn(r.Context()) {
 		return &unusable{http.StatusServiceUnavailable, errLaneFull}
 	}
-	body := &meteredBody{node: &g.heldBytes, site: &s.heldBytes}
+	memory.site = s.memory
+	body := &buffer{charge: memory, node: &g.heldBytes}
 	defer body.release()
-	text, refusal := body.read(w, r, g.limits.ScanBytes)
+	skim, reports, refusal := g.receive(w, r, body)
 	if s.endTurn(); refusal == nil {
-		refusal = g.takeInTurn(r.Context(), s, home, body, api.Skim{Data: text, Binary: isProtobuf(r.Header.Get("Content-Type"))}, ack)
+		refusal = g.takeInTurn(r.Context(), s, home, body, skim, reports, ack)
 	}
-	if body.release(); refusal != nil {
+	body.release()
+	memory.reduceTo(answerBytes(ack))
+	mustRetry := ack.Counts.Retry > 0
+	if refusal != nil {
 		s.countUnusable(refusal.Error())
-	} else if ack.Counts.Retry > 0 {
+		mustRetry = refusal.status == http.StatusServiceUnavailable
+	}
+	if mustRetry {
 		if g.storm.countRefusal(); g.InStorm() && s.underWay.Load() > connectionsKept && r.ProtoMajor == 1 {
 			w.Header().Set("Connection", "close")
 		}
@@ -127,9 +136,9 @@ func (g *Gateway) take(w http.ResponseWriter, r *http.Request, siteID string, ac
 }
 
 // takeInTurn reads and delivers a scan if the queue has room for it soon, and otherwise refuses it unread.
-func (g *Gateway) takeInTurn(ctx context.Context, s *site, home int, body *meteredBody, skim api.Skim, ack *api.Acknowledgement) *unusable {
+func (g *Gateway) takeInTurn(ctx context.Context, s *site, home int, body *buffer, skim api.Skim, reports int, ack *api.Acknowledgement) *unusable {
 	began := time.Now()
-	c := &claim{share: &s.share, timeMs: skim.TimeMs(), reports: max(skim.Reports(), leastReportsPerScan, len(skim.Data)/bytesPerReport)}
+	c := &claim{share: &s.share, timeMs: skim.TimeMs(), reports: min(max(reports, leastReportsPerScan, len(skim.Data)/bytesPerReport), mostPerScan)}
 	delayMs := g.logs.NowMs() - c.timeMs
 	if err := g.admit(ctx, s, c); err != nil {
 		if retryAll(skim.Labels(), err, ack); ack.Counts.Retry == 0 {
@@ -141,7 +150,7 @@ func (g *Gateway) takeInTurn(ctx context.Context, s *site, home int, body *meter
 	defer func() { g.queue.leave(c, ack.Counts.Retry > 0) }()
 	room := rooms.Get().(*room)
 	defer room.giveBack()
-	refusal := decode(&room.scan, skim, s.id)
+	refusal := decode(&room.scan, skim, reports, s.id)
 	if body.release(); refusal != nil {
 		return refusal
 	}
@@ -167,7 +176,7 @@ func (g *Gateway) admit(request context.Context, s *site, c *claim) error {
 	if reach.Err() != nil {
 		return context.Cause(reach)
 	}
-	if s.heldBytes.Load() > mostWaitingBytes || c.timeMs < g.logs.NowMs()-sector.LateAfterMs && g.heldBytes.Load() > mostWaitingBytes {
+	if c.timeMs < g.logs.NowMs()-sector.LateAfterMs && g.heldBytes.Load() > mostWaitingBytes {
 		patience = 0
 	}
 	waiting, stopWaiting := context.WithTimeout(reach, patience)
@@ -182,25 +191,4 @@ func (g *Gateway) admit(request context.Context, s *site, c *claim) error {
 		g.queue.leave(c, true)
 	}
 	return err
-}
-
-func isProtobuf(contentType string) bool { return strings.Contains(contentType, "protobuf") }
-
-// acknowledge answers in the form that the site asks for, or else in the one that it sent.
-func acknowledge(w http.ResponseWriter, r *http.Request, status int, ack *api.Acknowledgement) {
-	accept := r.Header.Get("Accept")
-	contentType := "application/json"
-	var body []byte
-	if isProtobuf(accept) || isProtobuf(r.Header.Get("Content-Type")) && !strings.Contains(accept, "json") {
-		contentType = "application/x-protobuf"
-		body, _ = ack.AppendBinary(nil) // it never fails
-	} else {
-		body = append(ack.AppendJSON(nil), '\n')
-	}
-	w.Header().Set("Content-Type", contentType)
-	if status == http.StatusServiceUnavailable {
-		w.Header().Set("Retry-After", "1")
-	}
-	w.WriteHeader(status)
-	_, _ = w.Write(body) // a site that does not get it sends the scan again
 }

@@ -35,7 +35,7 @@ const (
 	// A request costs at least as much as this many reports, since each is a write to three disks,
 	// and padding costs as much as the reports that would fill it.
 	leastReportsPerScan = 50
-	bytesPerReport      = 1024
+	bytesPerReport      = 512
 	// longestTurn is how long a scan waits to be received. By then its site has given up on it.
 	longestTurn = 4 * time.Second
 	// So many of a site's refusals a second are answered at once, so that it can try another node.
@@ -51,7 +51,7 @@ var (
 type lane struct {
 	limits    Limits
 	underWay  atomic.Int64
-	heldBytes atomic.Int64
+	memory    *allowance
 	receiving chan struct{}
 	budget    *rate.Limiter
 	refusals  *rate.Limiter
@@ -60,6 +60,7 @@ type lane struct {
 func newLane(limits Limits) *lane {
 	return &lane{
 		limits:    limits,
+		memory:    newAllowance(limits.ScanBytes),
 		receiving: make(chan struct{}, limits.ScansAtOnce),
 		budget:    rate.NewLimiter(rate.Limit(limits.ReportsPerSecond), limits.ReportsPerSecond*burstSeconds),
 		refusals:  rate.NewLimiter(promptRefusals, 2*promptRefusals),

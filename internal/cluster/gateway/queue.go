@@ -21,6 +21,8 @@ const (
 	mostInside = 65_536
 	// Sites whose last scan met trouble share half, so a sector without a majority cannot shut the others out.
 	mostTroubled = mostInside / 2
+	// A site with a quarter gets no more, and one scan has at most half. So no site can fill the queue.
+	mostOfOneSite, mostPerScan = mostInside / 4, mostInside / 2
 	// Late scans change no picture. They get just enough to be worked off while answers are quick.
 	mostLate = mostInside / 16
 )
@@ -43,6 +45,7 @@ type queue struct {
 // share is one site's part in the queue, which guards it.
 type share struct {
 	inside   int // scans
+	reports  int // in them
 	troubled bool
 }
 
@@ -86,6 +89,7 @@ func (q *queue) leave(c *claim, troubled bool) {
 	defer q.mu.Unlock()
 	q.inside.add(c.counted, -1)
 	c.share.inside--
+	c.share.reports -= c.reports
 	c.share.troubled = troubled
 	q.grant()
 }
@@ -120,6 +124,7 @@ func (q *queue) grant() {
 		}
 		q.inside.add(c.counted, 1)
 		c.share.inside++
+		c.share.reports += c.reports
 		close(c.granted)
 	}
 }
@@ -133,9 +138,16 @@ func (q *queue) choose(from, to int, oldest bool) int {
 		if oldest {
 			i = from + k
 		}
-		if s := q.waiting[i].share; s.inside < fewest && (!s.troubled || q.inside.troubled < mostTroubled) {
+		if s := q.waiting[i].share; s.inside < fewest && q.hasRoomFor(s) {
 			best, fewest = i, s.inside
 		}
 	}
 	return best
+}
+
+func (q *queue) hasRoomFor(s *share) bool {
+	if s.troubled && q.inside.troubled >= mostTroubled {
+		return false
+	}
+	return s.reports < mostOfOneSite
 }
