@@ -26,6 +26,7 @@ An entry's figures are those of its day and its commit. For how things work now,
 | [replicas](replicas.md) | When may a replica answer, and what if it dissents or its rules change? |
 | [short-of-cores](short-of-cores.md) | What gives way when a node has too little processor time, and what keeps its memory bounded? |
 | [overload](overload.md) | Why did the cluster not come back after a few seconds of overload, and how is a client slowed that never pauses? |
+| [hostile-bodies](hostile-bodies.md) | How did 7 kB take a node to gigabytes, and what may one site cost a gateway? |
 | [client-patience](client-patience.md) | How long should a client wait for a silent node? |
 | [pictures-to-consoles](pictures-to-consoles.md) | How does a picture reach 400 consoles, and never go back? |
 | [codecs](codecs.md) | How are 120,000 reports a second read cheaply, even as JSON? |
@@ -42,6 +43,7 @@ An entry's figures are those of its day and its commit. For how things work now,
 | [console](console.md) | How are 12,000 vessels drawn without a graphics card, and how does a stale picture own up? |
 | [making-scans](making-scans.md) | A sensor speaks of one target at a time. What goes in a scan? |
 | [sensor-models](sensor-models.md) | What is the uncertainty of a format that states none? |
+| [optional-fields](optional-fields.md) | A heading is 511, or a length is negative. Does the report still count? |
 | [agent-outages](agent-outages.md) | How does a site lose nothing in an outage, and yet be live again at once? |
 | [feeds](feeds.md) | How is the picture rounded into other formats without looking surer than it is? |
 
