@@ -353,6 +353,20 @@ paths:
         "200": {description: "The vessels: 100 unless a limit is given.", content: {application/json: {schema: {allOf: [{$ref: "#/components/schemas/Gaps"}], properties: {vessels: {type: array, items: {$ref: "#/components/schemas/LostVessel"}}}}}}}
         default: {$ref: "#/components/responses/Problem"}
 
+  /v1/evidence:
+    get:
+      tags: [consoles]
+      operationId: exportEvidence
+      summary: The pictures, reports, alerts and acts of an area and up to 15 minutes
+      description: "`coastpic verify --evidence` checks the file. If making it fails, the connection is cut."
+      parameters:
+        - {$ref: "#/components/parameters/Box"}
+        - {$ref: "#/components/parameters/From"}
+        - {$ref: "#/components/parameters/To"}
+      responses:
+        "200": {description: A zip file., content: {application/zip: {}}}
+        default: {$ref: "#/components/responses/Problem"}
+
   /v1/sectors/{sector}/watch:
     get:
       tags: [consoles]

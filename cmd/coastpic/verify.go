@@ -14,16 +14,21 @@ import (
 )
 
 func init() {
-	var coastPath, dir, only string
+	var coastPath, dir, only, evidencePath string
+	var cluster clusterFlags
 	fromMs, toMs := timeFlag(0), timeFlag(math.MaxInt64)
 	cmd := &cobra.Command{
-		Use:   "verify --coast COAST --dir DIR",
-		Short: "Recompute kept pictures from the kept reports, and compare their digests",
+		Use:   "verify (--coast COAST --dir DIR | --evidence FILE)",
+		Short: "Recompute kept pictures from the kept reports, and compare their digests; or check an export of evidence",
 		Long: "Recompute kept pictures from the kept reports, and compare them with the digests that were recorded\n" +
-			"when they were served. It also checks every checksum and verdict. It changes nothing, so the node may be running.",
+			"when they were served. It also checks every checksum and verdict. It changes nothing, so the node may be running.\n\n" +
+			"With --evidence it checks a file that was exported from the console and, if a cluster is named, has that make it again.",
 		Example: "  coastpic verify --coast coast.json --dir /var/lib/coastpic --from 2027-01-04T10:00:00Z --to 2027-01-04T10:05:00Z",
 		Args:    cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
+			if evidencePath != "" {
+				return verifyEvidence(cmd, evidencePath, &cluster)
+			}
 			layout, err := readLayout(coastPath)
 			if err != nil {
 				return err
@@ -36,7 +41,11 @@ func init() {
 	cmd.Flags().StringVar(&only, "sector", "", "the one sector to verify (default: all that are there)")
 	cmd.Flags().Var(&fromMs, "from", "the first picture, in RFC 3339 or Unix milliseconds (default: the oldest)")
 	cmd.Flags().Var(&toMs, "to", "the last picture (default: the newest)")
-	cobra.CheckErr(errors.Join(cmd.MarkFlagRequired("coast"), cmd.MarkFlagRequired("dir")))
+	cmd.Flags().StringVar(&evidencePath, "evidence", "", "the zip `file` of an export of evidence")
+	cluster.addTo(cmd.Flags())
+	cmd.MarkFlagsOneRequired("dir", "evidence")
+	cmd.MarkFlagsMutuallyExclusive("dir", "evidence")
+	cmd.MarkFlagsRequiredTogether("coast", "dir")
 	root.AddCommand(cmd)
 }
 

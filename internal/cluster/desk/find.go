@@ -37,7 +37,7 @@ func (d *Desk) find(ctx context.Context, index int, q question) (found findings,
 	case outstandingAlerts:
 		found.Alerts, found.Total = d.outstanding(index, memory, q.AtMs).first(q)
 	case raisedAlerts:
-		found.Alerts = slices.DeleteFunc(memory.Alerts(alerts.Now), func(a api.Alert) bool { return !q.spans(a.RaisedMs) || !q.covers(a.Lat, a.Lon) })
+		found.Alerts = slices.DeleteFunc(memory.Alerts(q.AtMs), func(a api.Alert) bool { return !q.spans(a.RaisedMs) || !q.covers(a.Lat, a.Lon) })
 		found.Alerts, found.Total = limited(q, found.Alerts), len(found.Alerts)
 	case oneAlert:
 		found.Alerts = slices.DeleteFunc(memory.Alerts(alerts.Now), func(a api.Alert) bool { return a.ID != q.ID })

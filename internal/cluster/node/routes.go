@@ -27,6 +27,8 @@ func (n *node) routes() map[string]http.HandlerFunc {
 
 		"GET /v1/regions/{region}/reports": g.console(n.atReplica(n.history.ServeReports)),
 
+		"GET /v1/evidence": g.console(n.exportEvidence()),
+
 		"GET /v1/sign-in":             n.withProvider(n.beginSignIn),
 		"POST /v1/sign-in":            n.withProvider(n.finishSignIn),
 		"DELETE /v1/sign-in":          g.console(n.signOut),

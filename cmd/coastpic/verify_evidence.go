@@ -1,0 +1,65 @@
+package main
+
+import (
+	"archive/zip"
+	"context"
+	"fmt"
+	"net/http"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"coastpic/internal/cluster/launch"
+	"coastpic/internal/evidence"
+)
+
+func verifyEvidence(cmd *cobra.Command, path string, cluster *clusterFlags) error {
+	file, err := zip.OpenReader(path)
+	if err != nil {
+		return fmt.Errorf("%s: %w", path, err)
+	}
+	defer file.Close()
+	v, err := evidence.Verify(file)
+	if err != nil {
+		return fmt.Errorf("%s: %w", path, err)
+	}
+	out := cmd.OutOrStdout()
+	fmt.Fprintf(out, "Exported by %s. It has %d pictures, for %d of the %d seconds from %s. Every checksum and digest holds.\n",
+		v.By, v.Pictures, v.Seconds, v.ToMs/1000-(v.FromMs-1)/1000, time.UnixMilli(v.FromMs).UTC().Format(time.RFC3339))
+	if cluster.manifest == "" && len(cluster.urls) == 0 {
+		_, err := fmt.Fprintln(out, "That does not rule out a forgery. To do so, name the cluster with --cluster or --url.")
+		return err
+	}
+	source, err := evidenceSource(cluster)
+	if err != nil {
+		return err
+	}
+	if err := v.Compare(cmd.Context(), source); err != nil {
+		return fmt.Errorf("%s: %w", path, err)
+	}
+	_, err = fmt.Fprintln(out, "The cluster makes the same files again, byte for byte.")
+	return err
+}
+
+// evidenceSource reads from the first node that answers.
+func evidenceSource(cluster *clusterFlags) (evidence.Source, error) {
+	config, err := cluster.connection(func(m launch.Manifest) string { return m.ConsoleToken })
+	if err != nil {
+		return nil, err
+	}
+	transport, err := config.Transport()
+	return func(ctx context.Context, path string) (response *http.Response, err error) {
+		for _, node := range config.URLs {
+			var request *http.Request
+			if request, err = http.NewRequestWithContext(ctx, http.MethodGet, strings.TrimSuffix(node, "/")+path, nil); err != nil {
+				return nil, err
+			}
+			request.Header.Set("Authorization", "Bearer "+config.Token)
+			if response, err = transport.RoundTrip(request); err == nil {
+				break
+			}
+		}
+		return response, err
+	}, err
+}

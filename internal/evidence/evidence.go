@@ -1,0 +1,149 @@
+// Package evidence exports an area and a time as one zip file of plain formats, and checks such a file.
+//
+// It reads only the public interface. What it writes is a function of the log and of the request,
+// so a file is proved genuine by making it again.
+package evidence
+
+import (
+	"archive/zip"
+	"cmp"
+	"context"
+	"crypto/sha256"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"net/http"
+	"slices"
+	"time"
+
+	"coastpic/internal/coast"
+	"coastpic/internal/sleep"
+)
+
+// LongestMs is the most time that one export covers.
+const LongestMs = 15 * 60_000
+
+// The files.
+const (
+	requestFile  = "request.json"
+	picturesFile = "pictures.jsonl"
+	tracksFile   = "tracks.csv"
+	reportsFile  = "reports.jsonl"
+	alertsFile   = "alerts.jsonl"
+	actsFile     = "acts.jsonl"
+	notesFile    = "notes.jsonl"
+	zonesFile    = "zones.geojson"
+	sumsFile     = "SHA256SUMS"
+)
+
+// Request says what an export holds.
+type Request struct {
+	Box    coast.Bounds `json:"bbox"`
+	FromMs int64        `json:"from_ms"`
+	ToMs   int64        `json:"to_ms"`
+	// AsOfMs is when it was made. What was logged later is left out.
+	AsOfMs int64  `json:"as_of_ms"`
+	By     string `json:"by"`
+}
+
+// Check says what is wrong with a request, if anything.
+func (r Request) Check() error {
+	switch {
+	case r.FromMs <= 0, r.ToMs < r.FromMs:
+		return errors.New("give from_ms and to_ms, in order, of a time that has passed")
+	case r.ToMs-r.FromMs > LongestMs:
+		return fmt.Errorf("one export covers at most %d minutes", LongestMs/60_000)
+	}
+	return r.Box.Check()
+}
+
+// Source gets a path of the public interface.
+type Source func(ctx context.Context, path string) (*http.Response, error)
+
+var errNotKept = errors.New("it is not kept")
+
+// read passes an answer's body to a function. It waits out a node that is busy.
+func (s Source) read(ctx context.Context, path string, use func(io.Reader) error) error {
+	const tries = 20
+	for try := 1; ; try++ {
+		response, err := s(ctx, path)
+		if err != nil {
+			return err
+		}
+		if response.StatusCode == http.StatusOK {
+			return errors.Join(use(response.Body), response.Body.Close())
+		}
+		said, _ := io.ReadAll(io.LimitReader(response.Body, 300))
+		response.Body.Close()
+		switch {
+		case response.StatusCode == http.StatusNotFound:
+			return errNotKept
+		case response.StatusCode != http.StatusServiceUnavailable, try == tries, !sleep.For(ctx, time.Second):
+			return fmt.Errorf("%s: %s %s", path, response.Status, said)
+		}
+	}
+}
+
+func (s Source) decode(ctx context.Context, path string, into any) error {
+	return s.read(ctx, path, func(body io.Reader) error { return json.NewDecoder(body).Decode(into) })
+}
+
+// Write makes the zip file.
+func Write(ctx context.Context, to io.Writer, source Source, request Request) error {
+	archive := zip.NewWriter(to)
+	create := func(name string) (io.Writer, error) {
+		return archive.CreateHeader(&zip.FileHeader{Name: name, Method: zip.Deflate, Modified: time.UnixMilli(request.AsOfMs).UTC()})
+	}
+	sums, err := writeFiles(ctx, source, request, create)
+	if err != nil {
+		return err
+	}
+	file, err := create(sumsFile)
+	if err != nil {
+		return err
+	}
+	_, err = io.WriteString(file, sums.String())
+	return cmp.Or(err, archive.Close())
+}
+
+// checksums are SHA-256s in hex, by file.
+type checksums map[string]string
+
+// String is in the form that sha256sum reads.
+func (c checksums) String() (text string) {
+	for _, name := range slices.Sorted(maps.Keys(c)) {
+		text += c[name] + "  " + name + "\n"
+	}
+	return text
+}
+
+func writeFiles(ctx context.Context, source Source, request Request, create func(name string) (io.Writer, error)) (checksums, error) {
+	e := &export{Request: request, source: source, table: newTable(request.Box)}
+	sums := checksums{}
+	for _, file := range []struct {
+		name  string
+		write func(context.Context, io.Writer) error
+	}{
+		{requestFile, e.writeRequest},
+		{picturesFile, e.writePictures},
+		{tracksFile, e.writeTracks},
+		{reportsFile, e.writeReports},
+		{alertsFile, e.writeAlerts},
+		{actsFile, e.writeActs},
+		{notesFile, e.writeNotes},
+		{zonesFile, e.writeZones},
+	} {
+		out, err := create(file.name)
+		if err != nil {
+			return nil, err
+		}
+		hash := sha256.New()
+		if err := file.write(ctx, io.MultiWriter(out, hash)); err != nil {
+			return nil, fmt.Errorf("%s: %w", file.name, err)
+		}
+		sums[file.name] = fmt.Sprintf("%x", hash.Sum(nil))
+	}
+	return sums, nil
+}

@@ -1,0 +1,177 @@
+package evidence
+
+import (
+	"bufio"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+
+	"coastpic/api"
+	"coastpic/internal/coast"
+)
+
+const (
+	// A report may lie this far from the track that it feeds, and be this much older than the picture.
+	marginM, marginMs = 5000, 15_000
+	longestLineBytes  = 1 << 30
+)
+
+// export writes the files in turn. The tracks and the reports rest on the pictures.
+type export struct {
+	Request
+	source Source
+	table  *table
+}
+
+func (e *export) writeRequest(_ context.Context, to io.Writer) error {
+	return json.NewEncoder(to).Encode(e.Request)
+}
+
+func (e *export) regions(ctx context.Context, box coast.Bounds) (ids []string, err error) {
+	var listed struct {
+		Regions []struct {
+			ID     string
+			Bounds coast.Bounds
+		}
+	}
+	err = e.source.decode(ctx, "/v1/regions", &listed)
+	for _, region := range listed.Regions {
+		if region.Bounds.Overlaps(box) {
+			ids = append(ids, region.ID)
+		}
+	}
+	return ids, err
+}
+
+// writePictures writes revision 0, which is what consoles showed. Each is whole, so that its digest holds.
+func (e *export) writePictures(ctx context.Context, to io.Writer) error {
+	regions, err := e.regions(ctx, e.Box)
+	if err != nil {
+		return err
+	}
+	for timeMs := (e.FromMs + 999) / 1000 * 1000; timeMs <= e.ToMs; timeMs += 1000 {
+		for _, region := range regions {
+			var picture api.Picture
+			err := e.source.decode(ctx, fmt.Sprintf("/v1/regions/%s/pictures/%d?revision=0", region, timeMs), &picture)
+			if errors.Is(err, errNotKept) {
+				continue
+			} else if err != nil {
+				return err
+			}
+			e.table.add(&picture)
+			if _, err := to.Write(append(picture.AppendJSON(nil), '\n')); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func (e *export) writeTracks(_ context.Context, to io.Writer) error { return e.table.writeTo(to) }
+
+// writeReports writes those in the area, and those of every label that fed a track in it.
+func (e *export) writeReports(ctx context.Context, to io.Writer) error {
+	regions, err := e.regions(ctx, e.Box.Widened(marginM))
+	for i := 0; i < len(regions) && err == nil; i++ {
+		path := fmt.Sprintf("/v1/regions/%s/reports?from_ms=%d&to_ms=%d", regions[i], e.FromMs-marginMs, e.ToMs)
+		err = e.source.read(ctx, path, func(body io.Reader) error {
+			return eachLine(body, func(line []byte) error { return e.writeReport(to, line) })
+		})
+	}
+	return err
+}
+
+func (e *export) writeReport(to io.Writer, line []byte) error {
+	var report struct {
+		Site, Label string
+		Lat, Lon    float64
+		LoggedMs    int64 `json:"logged_ms"`
+	}
+	if err := json.Unmarshal(line, &report); err != nil {
+		return err
+	}
+	wanted := e.Box.Contains(report.Lat, report.Lon) || e.table.labels[[2]string{report.Site, report.Label}]
+	if !wanted || report.LoggedMs > e.AsOfMs {
+		return nil
+	}
+	_, err := fmt.Fprintf(to, "%s\n", line)
+	return err
+}
+
+func eachLine(from io.Reader, use func(line []byte) error) error {
+	lines := bufio.NewScanner(from)
+	lines.Buffer(nil, longestLineBytes)
+	for lines.Scan() {
+		if err := use(lines.Bytes()); err != nil {
+			return err
+		}
+	}
+	return lines.Err()
+}
+
+// lists has the fields of each of the watch's lists.
+type lists struct {
+	Alerts         []api.Alert
+	Acts           []api.Act
+	Notes          []api.Note
+	Zones          []api.Zone
+	MissingSectors []string `json:"missing_sectors"`
+	CompleteFromMs int64    `json:"complete_from_ms"`
+}
+
+func (e *export) list(ctx context.Context, format string, values ...any) (l lists, err error) {
+	if err := e.source.decode(ctx, fmt.Sprintf(format, values...), &l); err != nil {
+		return l, err
+	}
+	if len(l.MissingSectors) > 0 || l.CompleteFromMs > e.FromMs {
+		return l, fmt.Errorf("the list is incomplete: sectors %v did not answer, or history begins at %d", l.MissingSectors, l.CompleteFromMs)
+	}
+	return l, nil
+}
+
+// writeAlerts writes those that were open at the start, as they stood then, and those raised later, as they stand.
+func (e *export) writeAlerts(ctx context.Context, to io.Writer) error {
+	box := fmt.Sprintf("%g,%g,%g,%g", e.Box.West, e.Box.South, e.Box.East, e.Box.North)
+	before, err := e.list(ctx, "/v1/alerts?bbox=%s&at_ms=%d", box, e.FromMs-1)
+	if err != nil {
+		return err
+	}
+	during, err := e.list(ctx, "/v1/alerts?bbox=%s&from_ms=%d&to_ms=%d&at_ms=%d", box, e.FromMs, e.ToMs, e.AsOfMs)
+	open := slices.DeleteFunc(before.Alerts, func(a api.Alert) bool { return a.EndedMs != 0 })
+	return errors.Join(err, writeLines(to, append(open, during.Alerts...)))
+}
+
+func (e *export) writeActs(ctx context.Context, to io.Writer) error {
+	l, err := e.list(ctx, "/v1/acts?from_ms=%d&to_ms=%d", e.FromMs, e.ToMs)
+	return errors.Join(err, writeLines(to, l.Acts))
+}
+
+func (e *export) writeNotes(ctx context.Context, to io.Writer) error {
+	l, err := e.list(ctx, "/v1/notes?at_ms=%d", e.ToMs)
+	return errors.Join(err, writeLines(to, slices.DeleteFunc(l.Notes, func(n api.Note) bool { return !e.table.ids[n.Track] })))
+}
+
+func writeLines[T any](to io.Writer, values []T) error {
+	for _, value := range values {
+		if err := json.NewEncoder(to).Encode(value); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (e *export) writeZones(ctx context.Context, to io.Writer) error {
+	type object = map[string]any
+	l, err := e.list(ctx, "/v1/zones?at_ms=%d", e.ToMs)
+	features := []object{}
+	for _, zone := range l.Zones {
+		ring := slices.Compact(append(slices.Clone(zone.Polygon), zone.Polygon[0])) // GeoJSON closes it
+		features = append(features, object{
+			"type": "Feature", "id": zone.ID, "geometry": object{"type": "Polygon", "coordinates": []any{ring}}, "properties": zone,
+		})
+	}
+	return errors.Join(err, json.NewEncoder(to).Encode(object{"type": "FeatureCollection", "features": features}))
+}
