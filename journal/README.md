@@ -52,6 +52,7 @@ An entry's figures are those of its day and its commit. For how things work now,
 | entry | the question |
 | --- | --- |
 | [simulated-trackers](simulated-trackers.md) | How are simulated sites made honest, without making them easy? |
+| [simulated-ships](simulated-ships.md) | What did the simulator hide, and does the old tracker fail now that it shows it? |
 | [multiplying-relays](multiplying-relays.md) | What does it take for a loop of relays to grow truly overconfident? |
 | [scoring](scoring.md) | Which choices in a yardstick could flatter us? |
 | [what-averages-hid](what-averages-hid.md) | The picture met our limits and was wrong on other data. What must a scorer count? |
