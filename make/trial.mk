@@ -4,7 +4,7 @@
 TRIAL_SEEDS ?= 7001,7002,7003,7004,7005
 TRIAL_WRONG_SEEDS ?= $(shell seq -s , 7001 7032)
 TRIAL_HONEST ?= echo bay strait coast antimeridian foreign-dense foreign-few foreign-motion foreign-trackers foreign-vague \
-	strait+labels+makes bay+labels+makes+long bay+traffic harbour harbour+long
+	patchy strait+labels+makes bay+labels+makes+long bay+traffic harbour harbour+long
 TRIAL_HOSTILE ?= attack-all attack-pair bay+makes+dark+pull small+veto
 TRIAL_WRONG ?= $(basename $(notdir $(wildcard scenarios/wrong-*.yaml))) wrong-all+dark bay+mixed quiet-buoy quiet-drift
 TRIAL_REAL ?= $(if $(COASTPIC_RECORDINGS),solent recorded)
