@@ -2,67 +2,74 @@ import { render } from "preact";
 import { useEffect, useState } from "preact/hooks";
 import { takeToken } from "./address";
 import { applyPalette, savedPalette } from "./chart/palette";
-import { Link, Refusal } from "./cluster/link";
-import type { Coast, Region } from "./cluster/messages";
+import { Link } from "./cluster/link";
+import type { Coast, Credential, Region, Settings } from "./cluster/messages";
+import { beginSignIn, finishSignIn } from "./cluster/sign-in";
 import { Desk } from "./desk";
 import { Console } from "./panels/console";
+import { describeError } from "./panels/deed";
 import { SignIn } from "./panels/sign-in";
 import "./style/palettes.css";
 import "./style/controls.css";
 import "./style/layout.css";
 import "./style/panels.css";
+import "./style/watch.css";
+import "./style/tablet.css";
 
 // The token is kept for this tab alone, and is forgotten when the tab closes.
 const tokenKey = "coastpic.token";
 
-async function openDesk(link: Link): Promise<Desk> {
-  const [coast, { regions }] = await Promise.all([
+async function openDesk(link: Link, settings: Settings): Promise<Desk> {
+  const [me, coast, { regions }] = await Promise.all([
+    link.json<Credential>("/v1/me"),
     link.json<Coast>("/v1/coast"),
     link.json<{ regions: Region[] }>("/v1/regions"),
     link.survey(),
   ]);
-  return new Desk(link, coast, regions);
+  return new Desk(link, me, settings, coast, regions);
 }
 
-function describe(error: unknown): string {
-  if (!(error instanceof Refusal)) return "This node does not answer. Try again, or open another node’s address.";
-  return `${error.message[0].toUpperCase()}${error.message.slice(1)}.`;
-}
-
-function Page() {
+function Page({ settings }: { settings: Settings }) {
   const [desk, setDesk] = useState<Desk>();
   const [problem, setProblem] = useState("");
+  const complain = (error: unknown) => setProblem(describeError(error));
 
-  function signOut(from: Desk, reason: string) {
+  function leave(from: Desk, reason = "") {
+    from.link.onRejected = () => {};
     from.close();
     sessionStorage.removeItem(tokenKey);
     setProblem(reason);
     setDesk(undefined);
   }
 
-  async function signIn(token: string) {
-    const link = new Link(token);
-    try {
-      const opened = await openDesk(link);
-      link.onRejected = () => signOut(opened, "Your token has been revoked. Ask the administrator for a new one.");
-      sessionStorage.setItem(tokenKey, token);
-      setDesk(opened);
-    } catch (error) {
-      setProblem(describe(error));
-    }
+  function signOut(from: Desk) {
+    leave(from);
+    if (from.me.subject) from.link.write("DELETE", "/v1/sign-in").catch(() => {}); // at worst it expires
   }
 
-  useEffect(() => {
-    const token = takeToken() ?? sessionStorage.getItem(tokenKey);
-    if (token) signIn(token);
-  }, []);
+  async function enter(token: string) {
+    const opened = await openDesk(new Link(token), settings);
+    opened.link.onRejected = (refusal) => leave(opened, describeError(refusal));
+    sessionStorage.setItem(tokenKey, token);
+    setDesk(opened);
+  }
 
-  return desk ? (
-    <Console desk={desk} signOut={() => signOut(desk, "")} />
-  ) : (
-    <SignIn problem={problem} signIn={signIn} />
+  async function resume() {
+    const token = (await finishSignIn()) ?? takeToken() ?? sessionStorage.getItem(tokenKey);
+    if (token) await enter(token);
+  }
+
+  useEffect(() => void resume().catch(complain), []);
+
+  if (desk) return <Console desk={desk} signOut={() => signOut(desk)} />;
+  return (
+    <SignIn
+      problem={problem}
+      withToken={(token) => enter(token).catch(complain)}
+      withProvider={settings.sign_in ? () => beginSignIn().catch(complain) : undefined}
+    />
   );
 }
 
 applyPalette(savedPalette());
-render(<Page />, document.body);
+render(<Page settings={await (await fetch("/settings.json")).json()} />, document.body);

@@ -21,7 +21,7 @@ test("a version never goes back, even if a node sends an old one", async () => {
   const nodes = [[5, 6], [4, 7], [8]];
   const [asked, shown]: [string[], number[]] = [[], []];
   const link = {
-    moveOn() {},
+    moveOnFrom() {},
     async open(_: string, { after }: { after: string }) {
       asked.push(after);
       const bytes = nodes[asked.length - 1].flatMap(emptyFrame);

@@ -8,6 +8,9 @@ const closeZoom = 12.5;
 
 /** The view that the operator moves. */
 export class Camera extends Projection {
+  /** How much of the right of the chart a card would cover. */
+  coveredPx = 0;
+
   constructor(
     private readonly coast: Bounds,
     private readonly moved: () => void,
@@ -26,22 +29,27 @@ export class Camera extends Projection {
   }
 
   showCoast() {
-    const [top, bottom, width] = [northing(this.coast.north), northing(this.coast.south), widthDeg(this.coast)];
-    const pxPerDeg = 0.96 * Math.min(this.widthPx / width, this.heightPx / (top - bottom));
-    this.move(this.coast.west + width / 2, (top + bottom) / 2, Math.log2((pxPerDeg * 360) / 256));
+    this.showBounds(this.coast);
+  }
+
+  /** Fits a box into a share of the chart's width or height. */
+  showBounds(box: Bounds, share = 0.96) {
+    const [top, bottom, width] = [northing(box.north), northing(box.south), widthDeg(box)];
+    const pxPerDeg = share * Math.min(this.widthPx / width, this.heightPx / (top - bottom));
+    this.move(box.west + width / 2, (top + bottom) / 2, Math.log2((pxPerDeg * 360) / 256));
   }
 
   lookAt({ lat, lon }: Position, zoom = this.zoom) {
     this.move(lon, northing(lat), zoom);
   }
 
-  /** Moves only if the position is out of view, under the panel at the right, or lost in a wide view. */
+  /** Moves only if the position is out of view, under the cards at the right, or lost in a wide view. */
   reveal(position: Position) {
     const [x, y] = this.point(position);
-    const clear = x > 40 && x < this.widthPx - 440 && y > 40 && y < this.heightPx - 80;
+    const clear = x > 40 && x < this.widthPx - this.coveredPx - 40 && y > 40 && y < this.heightPx - 80;
     if (clear && this.zoom >= closeZoom - 1) return;
     this.lookAt(position, Math.max(this.zoom, closeZoom));
-    this.pan(-Math.min(200, this.widthPx / 6), 0);
+    this.pan(-this.coveredPx / 2, 0);
   }
 
   pan(rightPx: number, downPx: number) {

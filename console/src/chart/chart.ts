@@ -7,7 +7,9 @@ import painterAddress from "../paint/painter?worker&url";
 import { packFleet, type Scene } from "../paint/scene";
 import { passes } from "../picture/filters";
 import type { Vessel } from "../picture/fleet";
+import { Ruler } from "../tools/ruler";
 import { listenForGestures } from "./gestures";
+import { marksOf } from "./marks";
 import { palette } from "./palette";
 
 const pickWithinPx = 14;
@@ -49,7 +51,10 @@ export class Chart {
       this.shownSinceMs = document.hidden ? Infinity : performance.now();
     };
     listenForGestures(surface, desk.camera, this);
-    const sizes = new ResizeObserver(() => desk.camera.resize(surface.clientWidth, surface.clientHeight));
+    const sizes = new ResizeObserver(() => {
+      desk.camera.coveredPx = Number.parseFloat(getComputedStyle(surface).getPropertyValue("--covered"));
+      desk.camera.resize(surface.clientWidth, surface.clientHeight);
+    });
     sizes.observe(surface);
     this.closing.signal.onabort = () => sizes.disconnect();
     desk.watchers.add(this.update);
@@ -67,22 +72,24 @@ export class Chart {
     return performance.now() - Math.max(this.paintingSinceMs ?? Infinity, this.shownSinceMs) > stuckAfterMs;
   }
 
-  click(xPx: number, yPx: number) {
+  click(xPx: number, yPx: number, withinPx = pickWithinPx) {
     const { desk } = this;
-    const [vessel, site] = [this.nearest(this.shown(desk.inView), xPx, yPx), this.nearest(desk.sites.sites, xPx, yPx)];
-    if (desk.ruler) desk.ruler.place(vessel?.id ?? desk.camera.positionAt(xPx, yPx));
+    const vessel = this.nearest(this.shown(desk.picture.inView), xPx, yPx, withinPx);
+    const site = this.nearest(desk.sites.sites, xPx, yPx, withinPx);
+    if (desk.tool?.point) desk.tool.point({ ...desk.camera.positionAt(xPx, yPx), id: vessel?.id });
     else if (site && !vessel) desk.selectSite(site.id);
     else desk.select(vessel?.id);
     desk.set();
   }
 
   hover(xPx: number, yPx: number) {
-    const { ruler, camera, inView } = this.desk;
-    const [vessel, position] = [this.nearest(this.shown(inView), xPx, yPx), camera.positionAt(xPx, yPx)];
-    this.surface.style.cursor = ruler ? "crosshair" : vessel ? "pointer" : "";
+    const { tool, camera, picture } = this.desk;
+    const vessel = this.nearest(this.shown(picture.inView), xPx, yPx, pickWithinPx);
+    const position = camera.positionAt(xPx, yPx);
+    this.surface.style.cursor = tool?.point ? "crosshair" : vessel ? "pointer" : "";
     this.pointed(position, vessel);
-    if (ruler?.ends.length !== 1) return;
-    ruler.pointer = vessel?.id ?? position;
+    if (!(tool instanceof Ruler) || tool.ends.length !== 1) return;
+    tool.pointer = { ...position, id: vessel?.id };
     this.desk.set();
   }
 
@@ -97,7 +104,9 @@ export class Chart {
   };
 
   private noteChanges() {
-    const { camera, fleet, inView, filters, layers, selection, sites, tab, selectedSite, ruler, gaps } = this.desk;
+    const { camera, picture, logbook, link, settings, filters, layers, selection, sites, tab, selectedSite } =
+      this.desk;
+    const { fleet, inView } = picture;
     const { lon, northing, zoom, widthPx, heightPx } = camera;
     const view = { lon, northing, zoom, widthPx, heightPx, pixelRatio: devicePixelRatio };
     this.note("view", Object.values(view), () => view);
@@ -108,12 +117,13 @@ export class Chart {
     this.note("fleet", [inView, filters, selection?.id], () =>
       packFleet(this.shown(fleet.vessels), inView.length <= mostInDetail, selection?.id),
     );
-    const evidence = selection?.lost ? undefined : selection?.explanation;
-    const marked = [selection?.id, evidence, JSON.stringify(ruler), (selection || ruler) && inView];
-    this.note("marks", [gaps.map(describeGap).join(), ...marked], () => {
-      const vessel = selection && fleet.find(selection.id);
-      return { gaps, evidence, selected: vessel && { ...vessel, label: vessel.label }, reading: ruler?.read(fleet) };
-    });
+    const zones = logbook.zones.answer?.zones ?? [];
+    this.note("zones", [JSON.stringify(zones)], () => zones);
+    const source = { url: `${link.node.url}/v1/chart`, authorization: link.authorization };
+    if (settings.chart) this.note("chart", [source.url], () => source);
+    const marks = marksOf(this.desk);
+    const { gaps, evidence, trail, ...small } = marks;
+    this.note("marks", [gaps.map(describeGap).join(), evidence, trail, JSON.stringify(small)], () => marks);
   }
 
   private note<Part extends keyof Scene>(part: Part, madeFrom: unknown[], make: () => Scene[Part]) {
@@ -128,9 +138,9 @@ export class Chart {
     return vessels.filter((vessel) => passes(vessel, filters) || vessel.id === selection?.id);
   }
 
-  private nearest<T extends Position>(things: T[], xPx: number, yPx: number): T | undefined {
+  private nearest<T extends Position>(things: T[], xPx: number, yPx: number, withinPx: number): T | undefined {
     const { camera } = this.desk;
-    let [best, leastPx]: [T | undefined, number] = [undefined, pickWithinPx];
+    let [best, leastPx]: [T | undefined, number] = [undefined, withinPx];
     for (const thing of things) {
       const acrossPx = Math.abs(camera.xPx(thing.lon) - xPx);
       const distancePx = acrossPx < leastPx ? Math.hypot(acrossPx, camera.yPx(thing.lat) - yPx) : acrossPx;
@@ -142,9 +152,8 @@ export class Chart {
   private async loadGeography() {
     while (!this.closing.signal.aborted) {
       try {
-        const { tiles } = await (await fetch("/settings.json")).json();
         const land = await this.desk.link.json<GeoJSON>("/v1/land");
-        this.unsent.geography = { land, tiles, bounds: this.desk.coast.bounds };
+        this.unsent.geography = { land, bounds: this.desk.coast.bounds };
         return this.update();
       } catch {
         await pause(3000, this.closing.signal);

@@ -1,12 +1,13 @@
 import type { Camera } from "./camera";
 
 export interface Pointing {
-  click(xPx: number, yPx: number): void;
+  click(xPx: number, yPx: number, withinPx?: number): void;
   hover(xPx: number, yPx: number): void;
 }
 
-const dragFromPx = 4;
-const keyPanPx = 120;
+const dragFromPx = 6;
+const fingerPx = 26;
+const [keyPanPx, finePanPx] = [120, 8];
 
 /** Lets the operator drag, pinch, scroll and type to move the chart. */
 export function listenForGestures(surface: HTMLElement, camera: Camera, pointing: Pointing) {
@@ -32,7 +33,8 @@ export function listenForGestures(surface: HTMLElement, camera: Camera, pointing
     pressed.set(pointerId, [x, y]);
   };
   surface.onpointerup = (event) => {
-    if (pressed.delete(event.pointerId) && !dragged) pointing.click(event.offsetX, event.offsetY);
+    const withinPx = event.pointerType === "touch" ? fingerPx : undefined;
+    if (pressed.delete(event.pointerId) && !dragged) pointing.click(event.offsetX, event.offsetY, withinPx);
   };
   surface.onpointercancel = (event) => pressed.delete(event.pointerId);
   surface.ondblclick = (event) => camera.zoomBy(1, event.offsetX, event.offsetY);
@@ -41,9 +43,15 @@ export function listenForGestures(surface: HTMLElement, camera: Camera, pointing
     const px = event.deltaY * (event.deltaMode === WheelEvent.DOM_DELTA_PIXEL ? 1 : 30);
     camera.zoomBy(Math.max(-1, Math.min(1, -px / 250)), event.offsetX, event.offsetY);
   };
-  surface.onkeydown = ({ key }) => {
+  surface.onkeydown = ({ key, shiftKey }) => {
+    // The keyboard points at the centre of the chart.
+    const centre = [camera.widthPx / 2, camera.heightPx / 2] as const;
+    if (key === "Enter") pointing.click(...centre);
     const right = Number(key === "ArrowLeft") - Number(key === "ArrowRight");
     const down = Number(key === "ArrowUp") - Number(key === "ArrowDown");
-    if (right || down) camera.pan(right * keyPanPx, down * keyPanPx);
+    if (!right && !down) return;
+    const stepPx = shiftKey ? finePanPx : keyPanPx;
+    camera.pan(right * stepPx, down * stepPx);
+    pointing.hover(...centre);
   };
 }

@@ -10,8 +10,8 @@ export const flagBits: Record<FlagName, number> = {
   distress: 32,
 };
 
-/** The flags that may mean deceit. */
-export const warningBits = flagBits.disputed | flagBits.mmsi_conflict;
+/** The flags that may mean danger or deceit. No filter or crowd hides them. */
+export const warningBits = flagBits.distress | flagBits.disputed | flagBits.mmsi_conflict;
 
 /** One sigma along each axis. The angle is the major axis's, from east towards north. */
 export interface Ellipse {

@@ -25,9 +25,10 @@ export class Live {
     this.following = new AbortController();
     const { signal } = this.following;
     for (let failures = 0; !signal.aborted && area.regions.length > 0; failures++) {
+      const { node } = this.link;
       if (await this.stream(area, signal)) failures = 0;
       if (signal.aborted) return;
-      this.link.moveOn();
+      this.link.moveOnFrom(node);
       await pause(Math.min(failures, 5) * retryMs, signal);
     }
   }
@@ -49,7 +50,7 @@ export class Live {
     let anyNew = false;
     try {
       const query = { bbox: boxText(area.box), regions: [...heardMs.keys()].join(), after: this.after(area) };
-      const { body } = await this.link.open("/v1/view", query, connection.signal);
+      const { body } = await this.link.open("/v1/view", query, { signal: connection.signal });
       for await (const frame of body ? readFrames(body) : []) {
         const shown = this.versions.get(frame.region) ?? 0;
         if (stopped.aborted || frame.version < shown) continue;

@@ -40,11 +40,31 @@ export interface NodeAddress {
   url: string;
 }
 
+export interface Nodes {
+  nodes: NodeAddress[];
+  down: string[];
+  now_ms: number;
+}
+
+/** What a node tells the page before anybody has signed in. */
+export interface Settings {
+  sign_in: boolean;
+  chart: boolean;
+}
+
+export interface Credential {
+  role: "console" | "operator" | "admin";
+  name: string;
+  /** Only a sign-in through the provider has one. */
+  subject?: string;
+  expires_ms?: number;
+}
+
 export interface Site extends Position {
   id: string;
   kind: "radar" | "camera" | "ais";
   range_m: number;
-  state: "ok" | "silent" | "suspect";
+  state: "ok" | "silent" | "suspect" | "quarantined";
   reason: string;
   last_heard_ms: number;
   delay_ms: number;
@@ -102,6 +122,7 @@ export interface Track extends State {
 }
 
 export interface Input extends Source {
+  seen_ms?: number;
   reported: State;
   predicted: State;
 }

@@ -93,12 +93,13 @@ export class Replay {
     const wanted = JSON.stringify([timeMs, query]);
     if (wanted === this.shown) return;
     let frames: Frame[] = [];
+    const { node } = this.link;
     try {
       frames = await this.link.ask(`/v1/view/${timeMs}`, query, allFrames);
     } catch (error) {
       if (!isMissing(error)) {
         this.trouble = error instanceof Refusal ? "The cluster cannot give this second yet" : "No answer from the node";
-        return this.link.moveOn();
+        return this.link.moveOnFrom(node);
       }
     }
     if (this.stopping.signal.aborted) return;

@@ -1,6 +1,6 @@
 import type { Bounds } from "../cluster/messages";
-import type { Gap } from "../desk";
 import { widthDeg } from "../picture/area";
+import type { Gap } from "../picture/freshness";
 import { duration } from "../picture/words";
 import { fill, type Pen, plate, stroke, traceLine } from "./pen";
 
@@ -51,7 +51,7 @@ export function drawLimit(pen: Pen, bounds: Bounds) {
 }
 
 /** A box in pixels, cut off just beyond the edges of the chart. */
-function edgesOf({ projection }: Pen, bounds: Bounds) {
+export function edgesOf({ projection }: Pen, bounds: Bounds) {
   const within = (px: number, sizePx: number) => Math.max(-2, Math.min(sizePx + 2, px));
   const halfWidthPx = (widthDeg(bounds) / 2) * projection.pxPerDeg;
   const middlePx = projection.xPx(bounds.west + widthDeg(bounds) / 2);

@@ -10,11 +10,11 @@ const mostLabels = 120;
 export class Labels {
   private labelled = new Set<string>();
 
-  draw(pen: Pen, vessels: Plot[], sizePx: number, selected?: Position) {
+  draw(pen: Pen, vessels: Plot[], sizePx: number, selected: Position[]) {
     const { context, projection, colours } = pen;
     const room = new Room(projection.widthPx, projection.heightPx);
     for (const { xPx, yPx } of vessels) room.take(xPx - 2, yPx - 2, 4, 4);
-    if (selected) room.take(projection.xPx(selected.lon) - 55, projection.yPx(selected.lat) - 45, 110, 90);
+    for (const { lat, lon } of selected) room.take(projection.xPx(lon) - 55, projection.yPx(lat) - 45, 110, 90);
     const ranks: Plot[][] = [[], [], []];
     for (const vessel of vessels) {
       // In a wide view only warnings are named.

@@ -2,6 +2,7 @@
 // milliseconds to paint, and on the page's thread that would hold up every click and the warning of staleness.
 import fontAddress from "@fontsource-variable/inter/files/inter-latin-wght-normal.woff2?url";
 import { Projection } from "../chart/projection";
+import { drawAlerts, drawNoted } from "./alerts";
 import { drawGaps, drawLimit } from "./gaps";
 import { drawGraticule } from "./graticule";
 import { Labels } from "./labels";
@@ -9,10 +10,11 @@ import { drawLand, landOrWorld, type Ring } from "./land";
 import type { Context, Pen } from "./pen";
 import { drawRuler } from "./ruler";
 import { type Plot, type Scene, unpackFleet } from "./scene";
-import { drawEvidence, drawSelected } from "./selection";
+import { drawEvidence, drawLastKnown, drawLongTrail, drawPin, drawSelected } from "./selection";
 import { drawSites } from "./sites";
 import { Tiles } from "./tiles";
 import { drawVessels, symbolSizePx } from "./vessels";
+import { drawDraft, drawWaters, drawZones } from "./zones";
 
 const beyondEdgePx = 150;
 
@@ -20,21 +22,26 @@ const labels = new Labels();
 let scene: Scene;
 let plots: Plot[] = [];
 let land: Ring[] = [];
-let tiles: Tiles | undefined;
+const tiles = new Tiles(() => schedule("chart"));
 
 /** The chart is four canvases, bottom first. Each is painted only when a part of the scene that it shows has changed. */
 const sheets: Record<keyof Scene["canvases"], { shows: (keyof Scene)[]; draw: (pen: Pen) => void }> = {
-  land: { shows: ["geography"], draw: drawBackground },
-  sites: { shows: ["sites"], draw: (pen) => drawSites(pen, scene.sites) },
+  land: { shows: ["geography", "chart"], draw: drawBackground },
+  sites: { shows: ["sites", "zones"], draw: drawFixtures },
   vessels: { shows: ["fleet", "layers"], draw: drawFleet },
   marks: { shows: ["marks", "layers"], draw: drawMarks },
 };
 
 function drawBackground(pen: Pen) {
   drawLand(pen, land);
-  tiles?.draw(pen);
+  tiles.draw(pen);
   drawGraticule(pen);
   if (scene.geography) drawLimit(pen, scene.geography.bounds);
+}
+
+function drawFixtures(pen: Pen) {
+  drawZones(pen, scene.zones);
+  drawSites(pen, scene.sites);
 }
 
 function drawFleet(pen: Pen) {
@@ -49,10 +56,17 @@ function drawFleet(pen: Pen) {
 }
 
 function drawMarks(pen: Pen) {
-  const { gaps, evidence, selected, reading } = scene.marks;
+  const { gaps, waters, alerts, noted, evidence, selected, lost, trail, pin, reading, draft } = scene.marks;
   drawGaps(pen, gaps);
+  if (waters) drawWaters(pen, waters);
+  drawAlerts(pen, alerts);
+  drawNoted(pen, noted);
+  if (trail) drawLongTrail(pen, trail);
   if (evidence) drawEvidence(pen, evidence, scene.sites.all, scene.layers.naive);
-  if (selected) drawSelected(pen, selected);
+  for (const vessel of selected) drawSelected(pen, vessel);
+  if (lost) drawLastKnown(pen, lost);
+  if (pin) drawPin(pen, pin);
+  if (draft) drawDraft(pen, draft);
   if (reading) drawRuler(pen, reading);
 }
 
@@ -83,8 +97,7 @@ function paint() {
   postMessage("painted");
 }
 
-async function loadGeography({ land: configured, tiles: address }: NonNullable<Scene["geography"]>) {
-  if (address) tiles = new Tiles(address, () => schedule("geography"));
+async function loadGeography({ land: configured }: NonNullable<Scene["geography"]>) {
   land = await landOrWorld(configured);
   schedule("geography");
 }
@@ -92,6 +105,7 @@ async function loadGeography({ land: configured, tiles: address }: NonNullable<S
 self.onmessage = ({ data: changes }: MessageEvent<Partial<Scene>>) => {
   scene = { ...scene, ...changes };
   if (changes.geography) loadGeography(changes.geography);
+  if (changes.chart) tiles.open(changes.chart);
   schedule(...Object.keys(changes));
 };
 

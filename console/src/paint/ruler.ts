@@ -1,6 +1,6 @@
 import { deadReckon } from "../picture/navigation";
-import type { Reading } from "../picture/ruler";
 import { bearing, miles } from "../picture/words";
+import type { Reading } from "../tools/ruler";
 import { type Pen, plate, stroke, traceCircle, traceLine } from "./pen";
 
 // Nobody holds a course for longer than this, so an approach that is further off is not drawn.

@@ -2,23 +2,41 @@
 import type { GeoJSON } from "geojson";
 import type { Palette } from "../chart/palette";
 import type { View } from "../chart/projection";
-import { type CompactTrack, warningBits } from "../cluster/frames";
-import type { Bounds, Explanation, Motion, Site } from "../cluster/messages";
-import type { Gap } from "../desk";
+import { type CompactTrack, flagBits, warningBits } from "../cluster/frames";
+import type { Bounds, Explanation, Motion, Position, Site } from "../cluster/messages";
+import type { LostVessel, TrailPoint, Zone } from "../cluster/records";
 import type { Layers } from "../picture/filters";
 import type { Vessel } from "../picture/fleet";
-import type { Reading } from "../picture/ruler";
+import type { Gap } from "../picture/freshness";
+import { duration } from "../picture/words";
+import type { Reading } from "../tools/ruler";
+import type { AlertMark } from "./alerts";
+import type { ChartSource } from "./tiles";
 
 export interface Scene {
   canvases: Record<"land" | "sites" | "vessels" | "marks", OffscreenCanvas>;
   view: View & { pixelRatio: number };
   colours: Palette;
-  /** The configured land, which may be empty, the address of tiles, which may be too, and the coast's bounds. */
-  geography?: { land: GeoJSON; tiles: string; bounds: Bounds };
+  /** The configured land, which may be empty, and the coast's bounds. */
+  geography?: { land: GeoJSON; bounds: Bounds };
+  chart?: ChartSource;
+  zones: Zone[];
   sites: { all: Site[]; detailed: boolean; selected?: string };
   fleet: PackedFleet;
   layers: Layers;
-  marks: { gaps: Gap[]; evidence?: Explanation; selected?: Motion & { label: string }; reading?: Reading };
+  marks: {
+    gaps: Gap[];
+    waters?: Bounds;
+    alerts: AlertMark[];
+    noted: Position[];
+    evidence?: Explanation;
+    selected: (Motion & { label: string })[];
+    lost?: LostVessel;
+    trail?: TrailPoint[];
+    pin?: Position;
+    reading?: Reading;
+    draft?: Position[];
+  };
 }
 
 /** Copying 12,000 objects to another thread would cost more than decoding them did. */
@@ -31,13 +49,21 @@ export interface PackedFleet {
 
 /** A vessel as the painter has it. */
 export interface Plot extends Omit<CompactTrack, "id" | "mmsi"> {
+  lengthM: number;
+  beamM: number;
   label: string;
   trail: number[];
   xPx: number;
   yPx: number;
 }
 
-const numbersEach = 8;
+const numbersEach = 11;
+
+/** A position that is only reckoned says how long ago it was measured. */
+function labelOf({ label, flags, seenMs, picture }: Vessel): string {
+  if (!(flags & flagBits.coasting) || !seenMs || !picture) return label;
+  return `${label} · ${duration(picture.timeMs - seenMs, 0)}`;
+}
 
 /** Without detail there are no trails, and only vessels with warnings have labels. */
 export function packFleet(vessels: Vessel[], detailed: boolean, selected?: string): PackedFleet {
@@ -53,15 +79,20 @@ export function packFleet(vessels: Vessel[], detailed: boolean, selected?: strin
     numbers[at + 5] = vessel.minorM;
     numbers[at + 6] = vessel.angleRad;
     numbers[at + 7] = vessel.flags;
+    numbers[at + 8] = vessel.headingDeg ?? Number.NaN;
+    numbers[at + 9] = vessel.lengthM;
+    numbers[at + 10] = vessel.beamM;
     // The selected vessel's label is on a plate of its own.
-    if ((detailed || vessel.flags & warningBits) && vessel.id !== selected) labels.set(i, vessel.label);
+    if ((detailed || vessel.flags & warningBits) && vessel.id !== selected) labels.set(i, labelOf(vessel));
   });
   return { numbers, labels, trails: detailed ? vessels.map(({ trail }) => trail) : [] };
 }
 
 export function unpackFleet({ numbers, labels, trails }: PackedFleet): Plot[] {
   return Array.from({ length: numbers.length / numbersEach }, (_, i) => {
-    const [lat, lon, ve, vn, majorM, minorM, angleRad, flags] = numbers.subarray(numbersEach * i);
+    const [lat, lon, ve, vn, majorM, minorM, angleRad, flags, headingDeg, lengthM, beamM] = numbers.subarray(
+      numbersEach * i,
+    );
     return {
       lat,
       lon,
@@ -71,6 +102,9 @@ export function unpackFleet({ numbers, labels, trails }: PackedFleet): Plot[] {
       minorM,
       angleRad,
       flags,
+      headingDeg: Number.isNaN(headingDeg) ? undefined : headingDeg,
+      lengthM,
+      beamM,
       label: labels.get(i) ?? "",
       trail: trails[i] ?? [],
       xPx: 0,

@@ -3,25 +3,31 @@
 import type { Palette } from "../chart/palette";
 import { type CompactTrack, flagBits, warningBits } from "../cluster/frames";
 import type { Site } from "../cluster/messages";
-import { underWayMps } from "../picture/navigation";
-import { type Context, fill, font, stroke, traceCircle } from "./pen";
+import { radiansPerDegree, underWayMps } from "../picture/navigation";
+import { type Context, fill, font, stroke, traceCircle, traceLine } from "./pen";
 
-type Look = Pick<CompactTrack, "flags" | "ve" | "vn">;
+type Look = Pick<CompactTrack, "flags" | "ve" | "vn" | "headingDeg">;
 
 export const fullSizePx = 6;
 
 export const colourOf = ({ flags }: Look, colours: Palette) =>
   flags & flagBits.dark ? colours.dark : colours.broadcast;
 
-/** A triangle along the course for a broadcast, and a circle for sensors alone. Coasting, either is hollow and broken. */
-export function drawHull(context: Context, colours: Palette, look: Look, x: number, y: number, sizePx: number) {
+/** The way that a symbol points: along the heading, or else the course. With neither it is a little smaller, north up. */
+function direction({ headingDeg, ve, vn }: Look): [east: number, north: number] {
+  if (headingDeg !== undefined)
+    return [Math.sin(headingDeg * radiansPerDegree), Math.cos(headingDeg * radiansPerDegree)];
+  const speed = Math.hypot(ve, vn);
+  return speed < underWayMps ? [0, 0.8] : [ve / speed, vn / speed];
+}
+
+/** A triangle for a broadcast, and a circle for sensors alone. Coasting, either is hollow and broken. */
+export function drawSymbol(context: Context, colours: Palette, look: Look, x: number, y: number, sizePx: number) {
   context.beginPath();
   if (look.flags & flagBits.dark) {
     traceCircle(context, x, y, 0.72 * sizePx);
   } else {
-    const speed = Math.hypot(look.ve, look.vn);
-    const [east, north] =
-      speed < underWayMps ? [0, 0.8 * sizePx] : [(look.ve / speed) * sizePx, (look.vn / speed) * sizePx];
+    const [east, north] = direction(look).map((part) => part * sizePx);
     context.moveTo(x + 1.3 * east, y - 1.3 * north);
     context.lineTo(x - 0.9 * east + 0.7 * north, y + 0.9 * north + 0.7 * east);
     context.lineTo(x - 0.9 * east - 0.7 * north, y + 0.9 * north - 0.7 * east);
@@ -32,6 +38,29 @@ export function drawHull(context: Context, colours: Palette, look: Look, x: numb
   stroke(context, colourOf(look, colours), { widthPx: 0.5 + sizePx / 8, dashes: coasting ? [2, 2.5] : [] });
 }
 
+function traceCross(context: Context, x: number, y: number, reachPx: number) {
+  traceLine(context, [x - reachPx, y - reachPx], [x + reachPx, y + reachPx]);
+  traceLine(context, [x - reachPx, y + reachPx], [x + reachPx, y - reachPx]);
+}
+
+/** The crossed circle that ships' displays have for a distress beacon. It keeps its size at every scale. */
+function drawDistress(context: Context, colours: Palette, x: number, y: number) {
+  const radiusPx = 9;
+  context.beginPath();
+  traceCircle(context, x, y, radiusPx);
+  fill(context, colours.paper);
+  traceCross(context, x, y, radiusPx * Math.SQRT1_2);
+  stroke(context, colours.alarm, { widthPx: 2.5 });
+}
+
+/** A lost vessel is crossed out. */
+export function drawLost(context: Context, colours: Palette, x: number, y: number) {
+  drawSymbol(context, colours, { flags: flagBits.coasting, ve: 0, vn: 1 }, x, y, fullSizePx);
+  context.beginPath();
+  traceCross(context, x, y, 7);
+  stroke(context, colours.ink, { widthPx: 1.5 });
+}
+
 /** A diamond round a disputed vessel, a square round one in conflict, and a question mark by one in doubt. */
 export function drawWarnings(context: Context, colours: Palette, flags: number, x: number, y: number, sizePx: number) {
   if (flags & flagBits.ambiguous && !(flags & warningBits) && sizePx === fullSizePx) {
@@ -40,6 +69,7 @@ export function drawWarnings(context: Context, colours: Palette, flags: number, 
     context.fillText("?", x - 11, y - 4);
   }
   if (!(flags & warningBits)) return;
+  if (flags & flagBits.distress) drawDistress(context, colours, x, y);
   context.beginPath();
   if (flags & flagBits.disputed) {
     const reach = 2.1 * sizePx;
@@ -74,7 +104,7 @@ export function drawSite(
     context.lineTo(x + 1.2 * sizePx, y - 1.2 * sizePx);
     stroke(context, colour, { widthPx: 1.4 });
   } else if (sizePx >= fullSizePx) {
-    const letter = site.state === "suspect" ? "!" : site.kind[0].toUpperCase();
+    const letter = site.state === "ok" ? site.kind[0].toUpperCase() : "!";
     context.font = font(1.25 * sizePx, 700);
     context.fillStyle = colours.paper;
     context.fillText(letter, x - context.measureText(letter).width / 2, y + 0.5);

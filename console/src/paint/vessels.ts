@@ -1,9 +1,10 @@
 import { flagBits } from "../cluster/frames";
 import type { Layers } from "../picture/filters";
 import { sigmas95, underWayMps } from "../picture/navigation";
+import { drawHull } from "./hulls";
 import { fill, type Pen, stroke, traceEllipse } from "./pen";
 import type { Plot } from "./scene";
-import { colourOf, drawHull, drawWarnings, fullSizePx } from "./symbols";
+import { colourOf, drawSymbol, drawWarnings, fullSizePx } from "./symbols";
 
 export const vectorMinutes = 1;
 const leastShapePx = 2.5;
@@ -20,11 +21,12 @@ export function drawVessels(pen: Pen, vessels: Plot[], layers: Layers, sizePx: n
     const pxPerM = projection.pxPerM(vessel.lat);
     const minutePx = 60 * pxPerM * Math.hypot(vessel.ve, vessel.vn);
     if (layers.trails && minutePx > 2) drawTrail(pen, vessel);
+    drawHull(pen, vessel, pxPerM);
     // An ellipse that is not drawn lies within the symbol.
     if (layers.ellipses && sigmas95 * vessel.majorM * pxPerM > sizePx) drawEllipse(pen, vessel, pxPerM);
     if (layers.vectors && vectorMinutes * minutePx > 2 * sizePx) drawVector(pen, vessel, pxPerM, sizePx);
   }
-  for (const vessel of vessels) drawHull(context, colours, vessel, vessel.xPx, vessel.yPx, sizePx);
+  for (const vessel of vessels) drawSymbol(context, colours, vessel, vessel.xPx, vessel.yPx, sizePx);
   for (const { flags, xPx, yPx } of vessels) drawWarnings(context, colours, flags, xPx, yPx, Math.max(4, sizePx));
 }
 

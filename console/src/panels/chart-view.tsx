@@ -19,8 +19,8 @@ export function ChartView({ desk }: { desk: Desk }) {
     return () => chart.current?.close();
   }, [desk]);
   const { camera } = desk;
-  const label = ["Chart", ...desk.gaps.map(describeGap)].join(", ");
-  const pointed = pointer?.vessel && desk.fleet.find(pointer.vessel.id);
+  const label = ["Chart", ...desk.picture.gaps.map(describeGap)].join(", ");
+  const pointed = pointer?.vessel && desk.picture.fleet.find(pointer.vessel.id);
   return (
     <>
       <div
@@ -32,7 +32,9 @@ export function ChartView({ desk }: { desk: Desk }) {
         ref={surface}
         onPointerLeave={() => setPointer(undefined)}
       />
-      {pointed && pointed.id !== desk.selection?.id && <Tip vessel={pointed} at={camera.point(pointed)} />}
+      {pointed && pointed.id !== desk.selection?.id && (
+        <Tip vessel={pointed} nowMs={desk.picture.nowMs} at={camera.point(pointed)} />
+      )}
       {chart.current?.stuck && (
         <p class="stuck" role="alert">
           The chart has stopped drawing. Reload the page.
@@ -52,11 +54,12 @@ export function ChartView({ desk }: { desk: Desk }) {
   );
 }
 
-function Tip({ vessel, at: [xPx, yPx] }: { vessel: Vessel; at: [number, number] }) {
+function Tip({ vessel, nowMs, at: [xPx, yPx] }: { vessel: Vessel; nowMs: number; at: [number, number] }) {
   return (
     <p class="tip" style={{ left: `${xPx}px`, top: `${yPx}px` }}>
       <strong>{vessel.label}</strong>
       {words.course(vessel)} · {words.speed(vessel)} · ±{words.ellipse(vessel)}
+      <small>Measured {words.ago(vessel.seenMs, nowMs)}</small>
     </p>
   );
 }
@@ -76,10 +79,10 @@ function ScaleBar({ camera }: { camera: Camera }) {
 /** A filter that has been forgotten is a danger, so what it hides is always counted. */
 function Tally({ desk }: { desk: Desk }) {
   const filtering = Object.values(desk.filters).includes(false);
-  const hidden = filtering ? desk.inView.filter((vessel) => !passes(vessel, desk.filters)).length : 0;
+  const hidden = filtering ? desk.picture.inView.filter((vessel) => !passes(vessel, desk.filters)).length : 0;
   return (
     <>
-      <span data-testid="tally">{words.count(desk.inView.length - hidden)} vessels</span>
+      <span data-testid="tally">{words.count(desk.picture.inView.length - hidden)} vessels</span>
       {filtering && (
         <button type="button" class="link" onClick={() => desk.set({ filters: usualFilters })}>
           {words.count(hidden)} hidden: show all

@@ -2,12 +2,14 @@ import { useEffect, useState } from "preact/hooks";
 import { readAddress } from "../address";
 import type { Desk } from "../desk";
 import { clockTime } from "../picture/words";
+import { Banners } from "./banners";
 import { ChartView } from "./chart-view";
 import { ReplayBar } from "./replay-bar";
-import { RulerCard, toggleRuler } from "./ruler-card";
+import { toggleRuler } from "./ruler-card";
 import { Sidebar } from "./sidebar";
 import { SiteCard } from "./site-card";
-import { describeAge, TopBar } from "./top-bar";
+import { ToolCard } from "./tool-card";
+import { TopBar } from "./top-bar";
 import { VesselCard } from "./vessel-card";
 
 // The picture grows old precisely when nothing arrives, so the page is also drawn on a timer.
@@ -22,17 +24,19 @@ function useKeys(desk: Desk) {
       "-": () => desk.camera.zoomBy(-0.5),
       h: () => desk.camera.showCoast(),
       r: () => toggleRuler(desk),
-      Escape: () => (desk.ruler ? toggleRuler(desk) : desk.select()),
+      Escape: () => (desk.tool ? desk.set({ tool: undefined }) : desk.select()),
     };
     window.onkeydown = (event) => {
-      const typing = event.target instanceof HTMLInputElement && ["search", "text"].includes(event.target.type);
+      desk.speaker.wake();
+      const typing = (event.target as Element).matches("textarea, [type=search], [type=text]");
       if (typing || event.ctrlKey || event.metaKey || event.altKey || !Object.hasOwn(actions, event.key)) return;
       event.preventDefault();
       actions[event.key]();
     };
+    window.onclick = () => desk.speaker.wake();
     window.onhashchange = () => desk.goTo(readAddress());
     return () => {
-      window.onkeydown = window.onhashchange = null;
+      window.onkeydown = window.onclick = window.onhashchange = null;
     };
   }, [desk]);
 }
@@ -45,8 +49,8 @@ export function Console({ desk, signOut }: { desk: Desk; signOut: () => void }) 
     const timer = setInterval(() => {
       const due = [
         clockTime(desk.link.clock.nowMs()),
-        describeAge(desk.ageMs),
-        desk.gaps.length,
+        desk.freshness,
+        desk.picture.gaps.length,
         desk.link.node.name,
       ].join();
       if (due !== shown) desk.set();
@@ -60,16 +64,19 @@ export function Console({ desk, signOut }: { desk: Desk; signOut: () => void }) 
 
   const site = desk.sites.sites.find(({ id }) => id === desk.selectedSite);
   return (
-    <div class={desk.replay ? "console replaying" : "console"}>
+    <div class={desk.picture.replay ? "console replaying" : "console"}>
       <TopBar desk={desk} signOut={signOut} />
       <Sidebar desk={desk} />
       <main>
         <ChartView desk={desk} />
-        {desk.ruler && <RulerCard desk={desk} ruler={desk.ruler} />}
-        {desk.selection && <VesselCard desk={desk} selection={desk.selection} />}
-        {site && <SiteCard desk={desk} site={site} />}
+        <Banners desk={desk} />
       </main>
-      {desk.replay && <ReplayBar desk={desk} replay={desk.replay} />}
+      <div class="cards">
+        <ToolCard desk={desk} />
+        {desk.selection && <VesselCard key={[...desk.selection.ids][0]} desk={desk} selection={desk.selection} />}
+        {site && <SiteCard desk={desk} site={site} />}
+      </div>
+      {desk.picture.replay && <ReplayBar desk={desk} replay={desk.picture.replay} />}
     </div>
   );
 }

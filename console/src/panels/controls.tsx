@@ -3,7 +3,7 @@ import { palette } from "../chart/palette";
 import { flagBits } from "../cluster/frames";
 import type { FlagName, Site } from "../cluster/messages";
 import type { Context } from "../paint/pen";
-import { drawHull, drawSite, drawWarnings, fullSizePx } from "../paint/symbols";
+import { drawLost, drawSite, drawSymbol, drawWarnings, fullSizePx } from "../paint/symbols";
 
 const icons = {
   search: "M11.5 11.5 15 15M13 8A5 5 0 1 1 3 8a5 5 0 0 1 10 0",
@@ -21,6 +21,15 @@ const icons = {
   pause: "M6 4v10m6-10v10",
   back: "M11 4 6 9l5 5",
   forward: "m7 4 5 5-5 5",
+  save: "M9 2.5v9M5.5 8 9 11.5 12.5 8M3 12v3h12v-3",
+  sound: "M2.5 7v4h3l4 3.5v-11L5.5 7zM12 6.5a3.5 3.5 0 0 1 0 5m2-7a6.5 6.5 0 0 1 0 9",
+  muted: "M2.5 7v4h3l4 3.5v-11L5.5 7zM12 7l4 4m0-4-4 4",
+  alerts: "M3 13h12l-1.5-2V7.5a4.5 4.5 0 0 0-9 0V11zm4.5 2.5h3",
+  vessels: "M9 2.5 14 15H4z",
+  zones: "m3 6 7-3 5 4-2 8H5z",
+  log: "M4 2.5h10v13H4zM6.5 6h5m-5 3h5m-5 3h3",
+  sites: "m9 2.5 5.6 3.2v6.6L9 15.5l-5.6-3.2V5.7z",
+  display: "m9 3 7 4-7 4-7-4zM2 11l7 4 7-4",
 };
 
 export function Icon({ name }: { name: keyof typeof icons }) {
@@ -33,8 +42,17 @@ export function Icon({ name }: { name: keyof typeof icons }) {
 
 export function IconButton({ icon, label, onClick }: { icon: keyof typeof icons; label: string; onClick: () => void }) {
   return (
-    <button type="button" class="square" title={label} aria-label={label} onClick={onClick}>
+    <button type="button" class={`square ${icon}`} title={label} aria-label={label} onClick={onClick}>
       <Icon name={icon} />
+    </button>
+  );
+}
+
+/** On a tablet only its icon shows. */
+export function ToggleButton(props: { icon: keyof typeof icons; name: string; on: boolean; toggle: () => void }) {
+  return (
+    <button type="button" aria-label={props.name} aria-pressed={props.on} onClick={props.toggle}>
+      <Icon name={props.icon} /> <span class="name">{props.name}</span>
     </button>
   );
 }
@@ -97,11 +115,13 @@ function Glyph({ of, draw }: { of: string; draw: (context: Context, centrePx: nu
 export function VesselGlyph({ flags }: { flags: number | FlagName[] }) {
   const bits = typeof flags === "number" ? flags : flags.reduce((all, name) => all | flagBits[name], 0);
   const draw = (context: Context, centrePx: number) => {
-    drawHull(context, palette(), { flags: bits, ve: 0, vn: 1 }, centrePx, centrePx, fullSizePx);
+    drawSymbol(context, palette(), { flags: bits, ve: 0, vn: 1 }, centrePx, centrePx, fullSizePx);
     drawWarnings(context, palette(), bits, centrePx, centrePx, fullSizePx);
   };
   return <Glyph of={`${bits}`} draw={draw} />;
 }
+
+export const LostGlyph = () => <Glyph of="lost" draw={(context, px) => drawLost(context, palette(), px, px)} />;
 
 export function SiteGlyph({ site }: { site: Pick<Site, "kind" | "state"> }) {
   return <Glyph of={site.kind + site.state} draw={(context, px) => drawSite(context, palette(), site, px, px, 8)} />;

@@ -3,7 +3,7 @@ import type { Desk } from "../desk";
 import { vectorMinutes } from "../paint/vessels";
 import type { Filters, Layers } from "../picture/filters";
 import { flags } from "../picture/words";
-import { SiteGlyph, Switch, VesselGlyph } from "./controls";
+import { LostGlyph, SiteGlyph, Switch, VesselGlyph } from "./controls";
 
 const filterNames: Record<keyof Filters, string> = {
   broadcasting: "Broadcasting",
@@ -31,7 +31,7 @@ export function DisplayOptions({ desk }: { desk: Desk }) {
           {name}
         </Switch>
       ))}
-      <p class="note">A disputed or conflicting vessel is always shown.</p>
+      <p class="note">A vessel in distress, disputed or in conflict is always shown.</p>
       <h2>Draw</h2>
       {entries(layerNames).map(([key, name]) => (
         <Switch key={key} on={layers[key]} set={(on) => desk.set({ layers: { ...layers, [key]: on } })}>
@@ -39,10 +39,20 @@ export function DisplayOptions({ desk }: { desk: Desk }) {
         </Switch>
       ))}
       <h2>Symbols</h2>
-      <Key flags={[]} name="Broadcasting" meaning="It sends AIS. The triangle points along its course." />
+      <Key
+        flags={[]}
+        name="Broadcasting"
+        meaning="It sends AIS. The triangle points along its heading, or else its course."
+      />
       {entries(flags).map(([flag, { name, meaning }]) => (
         <Key key={flag} flags={[flag]} name={name} meaning={meaning} />
       ))}
+      <p class="row">
+        <LostGlyph />
+        <strong>
+          Lost <small>Where it was last measured. It is drawn while it is selected.</small>
+        </strong>
+      </p>
       <p class="row">
         <SiteGlyph site={{ kind: "radar", state: "ok" }} />
         <strong>

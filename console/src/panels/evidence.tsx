@@ -31,7 +31,7 @@ export function Evidence({ desk, explanation }: { desk: Desk; explanation: Expla
         <thead>
           <tr>
             <th>Site</th>
-            <th>Age</th>
+            <th title="How long before this picture the site last measured the vessel">Age</th>
             <th>95% within</th>
             <th>Weight</th>
           </tr>
@@ -59,7 +59,11 @@ export function Evidence({ desk, explanation }: { desk: Desk; explanation: Expla
                     <small class="alarm">{distanceM(track, input.predicted).toFixed(0)} m away</small>
                   )}
                 </td>
-                <td>{words.duration(explanation.time_ms - source.time_ms)}</td>
+                <td>
+                  {words.duration(
+                    explanation.time_ms - Math.min(input?.seen_ms || source.time_ms, track.seen_ms || Infinity),
+                  )}
+                </td>
                 <td>{input ? words.ellipse(ellipseOf(input.predicted.cov)) : "not kept"}</td>
                 <td>
                   <span class="weight">

@@ -1,7 +1,8 @@
 import { useState } from "preact/hooks";
 import type { Hindsight, Replay } from "../cluster/replay";
 import type { Desk } from "../desk";
-import { clockTime, date } from "../picture/words";
+import { readTime } from "../picture/reading";
+import { clockTime, dateAndTime } from "../picture/words";
 import { Choice, IconButton } from "./controls";
 
 const speeds = [1, 5, 15, 60];
@@ -19,7 +20,7 @@ function TimeField({ timeMs, hold, seek }: { timeMs: number; hold: () => void; s
       class="when"
       aria-label="Date and time, UTC"
       title="Type a date and time, UTC"
-      value={draft ?? `${date(timeMs)} ${clockTime(timeMs)}`}
+      value={draft ?? dateAndTime(timeMs)}
       onFocus={({ currentTarget }) => {
         setDraft(currentTarget.value);
         hold();
@@ -27,7 +28,7 @@ function TimeField({ timeMs, hold, seek }: { timeMs: number; hold: () => void; s
       onInput={({ currentTarget }) => setDraft(currentTarget.value)}
       onChange={({ currentTarget }) => {
         setDraft(undefined);
-        seek(Date.parse(`${currentTarget.value.trim().replace(" ", "T")}Z`));
+        seek(readTime(currentTarget.value));
       }}
       onBlur={() => setDraft(undefined)}
     />
@@ -62,9 +63,7 @@ export function ReplayBar({ desk, replay }: { desk: Desk; replay: Replay }) {
           value={replay.timeMs / 1000}
           onInput={(event) => seek(1000 * event.currentTarget.valueAsNumber)}
         />
-        <span>
-          {date(replay.earliestMs)} {clockTime(replay.earliestMs)}
-        </span>
+        <span>{dateAndTime(replay.earliestMs)}</span>
         <span class="alarm">{replay.trouble}</span>
         <span>{clockTime(replay.latestMs)}</span>
       </label>
@@ -80,7 +79,7 @@ export function ReplayBar({ desk, replay }: { desk: Desk; replay: Replay }) {
         chosen={replay.hindsight}
         choose={(hindsight) => change({ hindsight })}
       />
-      <button type="button" class="primary" onClick={() => desk.goLive()}>
+      <button type="button" class="primary" onClick={() => desk.travel()}>
         Back to live
       </button>
     </section>

@@ -1,3 +1,4 @@
+import { useEffect } from "preact/hooks";
 import type { TrackRevision } from "../cluster/messages";
 import { distanceM, ellipseOf } from "../picture/navigation";
 import type { Selection } from "../picture/selection";
@@ -5,6 +6,7 @@ import * as words from "../picture/words";
 
 /** How late reports changed one second of the selected vessel. */
 export function Revisions({ selection }: { selection: Selection }) {
+  useEffect(() => void selection.loadRevisions(), [selection]);
   if (!selection.revisions) return null;
   const { timeMs, list, failed } = selection.revisions;
   const why = failed

@@ -1,36 +1,32 @@
 import type { Desk } from "../desk";
-import { type Reading, Ruler } from "../picture/ruler";
 import * as words from "../picture/words";
-import { Fact, IconButton } from "./controls";
+import { type Reading, Ruler } from "../tools/ruler";
+import { Fact } from "./controls";
+import { ToolFrame } from "./tool-frame";
 
 /** Takes the ruler up, from the selected vessel if there is one, or puts it down. */
 export function toggleRuler(desk: Desk) {
-  const ruler = desk.ruler ? undefined : new Ruler();
-  if (desk.selection) ruler?.place(desk.selection.id);
-  desk.set({ ruler });
+  const ruler = desk.tool instanceof Ruler ? undefined : new Ruler();
+  const start = desk.pin ?? desk.selection?.lost ?? desk.selection?.explanation?.track;
+  if (start) ruler?.point(start);
+  desk.set({ tool: ruler });
+  if (ruler) document.querySelector<HTMLElement>(".chart")?.focus();
 }
 
 const prompts = [
-  "Click a vessel or a place.",
-  "Click another. Two vessels give their closest approach.",
-  "A vessel is no longer in view.",
+  "Click a vessel or a place, search for one (/), or aim with the arrows and press Enter.",
+  "Now another. Two vessels give their closest approach.",
 ];
 
 export function RulerCard({ desk, ruler }: { desk: Desk; ruler: Ruler }) {
-  const reading = ruler.read(desk.fleet);
+  const reading = ruler.read(desk.picture.fleet);
+  const hint = reading
+    ? reading.vessels?.map(({ label }) => label).join(" to ")
+    : prompts[Math.min(1, ruler.ends.length)];
   return (
-    <section class="card ruler" aria-label="Ruler">
-      <header>
-        <h2>
-          Ruler
-          <small>
-            {reading?.vessels?.map(({ label }) => label).join(" to ") ?? (!reading && prompts[ruler.ends.length])}
-          </small>
-        </h2>
-        <IconButton icon="close" label="Put the ruler down (Esc)" onClick={() => toggleRuler(desk)} />
-      </header>
+    <ToolFrame desk={desk} name="Ruler" hint={hint}>
       {reading && <Figures reading={reading} />}
-    </section>
+    </ToolFrame>
   );
 }
 
@@ -49,6 +45,7 @@ function Figures({ reading }: { reading: Reading }) {
           </Fact>
         )}
       </dl>
+      {reading.adrift && <p class="notice warning">A vessel is lost or out of view. Its end is where you placed it.</p>}
       {approach && <p class="note">If both hold course and speed. Errors in either grow with the time to run.</p>}
     </>
   );

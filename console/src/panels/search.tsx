@@ -1,82 +1,131 @@
+import type { ComponentChildren } from "preact";
 import { useEffect, useState } from "preact/hooks";
 import type { Match, Matches } from "../cluster/messages";
+import type { LostVessel } from "../cluster/records";
 import type { Desk } from "../desk";
-import { mmsi } from "../picture/words";
-import { Icon, VesselGlyph } from "./controls";
+import { readPosition } from "../picture/reading";
+import * as words from "../picture/words";
+import type { Target } from "../tools/tool";
+import { Icon, LostGlyph, VesselGlyph } from "./controls";
 
 const typingPauseMs = 150;
+const limit = 8;
 
-/** Searches the whole coast, not only the view. */
-function useMatches(desk: Desk, text: string): Matches | "failed" | undefined {
-  const [found, setFound] = useState<{ text: string; matches: Matches | "failed" }>();
+interface Result {
+  target: Target;
+  glyph: ComponentChildren;
+  name: string;
+  detail: string;
+}
+
+interface Found {
+  results: Result[];
+  caveat?: string;
+}
+
+const present = (match: Match): Result => ({
+  target: match,
+  glyph: <VesselGlyph flags={match.flags} />,
+  name: match.particulars?.name ?? match.id,
+  detail: match.mmsi ? words.mmsi(match.mmsi) : "no MMSI",
+});
+
+const lost = (vessel: LostVessel, nowMs: number): Result => ({
+  target: vessel,
+  glyph: <LostGlyph />,
+  name: words.nameOf(vessel),
+  detail: `lost, seen ${words.when(vessel.seen_ms, nowMs)}`,
+});
+
+/** Searches the whole coast and the vessels that it has lost, not only the view. */
+async function search({ link, picture }: Desk, q: string): Promise<Found> {
+  const place = readPosition(q);
+  if (place)
+    return {
+      results: [{ target: place, glyph: <Icon name="centre" />, name: words.position(place), detail: "go there" }],
+    };
+  const { replay, moment, nowMs } = picture;
+  const then = replay && { time_ms: moment.timeMs, revision: moment.revision };
+  const [matches, gone] = await Promise.all([
+    link.json<Matches>("/v1/tracks", { q, limit, ...then }).catch(() => undefined),
+    link.json<{ vessels: LostVessel[] }>("/v1/lost", { q, limit }).catch(() => undefined),
+  ]);
+  const lostByNow = gone?.vessels.filter(({ lost_ms }) => lost_ms <= nowMs) ?? [];
+  const results = [...(matches?.tracks.map(present) ?? []), ...lostByNow.map((vessel) => lost(vessel, nowMs))];
+  if (!matches || !gone) return { results, caveat: "The cluster cannot search everything just now." };
+  if (matches.unsearched.length > 0) return { results, caveat: `Could not search ${matches.unsearched.join(", ")}.` };
+  if (matches.more) return { results, caveat: "There are more. Keep typing." };
+  return { results, caveat: results.length === 0 ? "No such vessel is in the picture, or lately lost." : undefined };
+}
+
+function useSearch(desk: Desk, text: string): Found | undefined {
+  const [last, setLast] = useState<{ text: string; found: Found }>();
   useEffect(() => {
     if (!text) return;
     let wanted = true;
     const timer = setTimeout(async () => {
-      const moment = desk.replay && { time_ms: desk.moment.timeMs, revision: desk.moment.revision };
-      const matches = await desk.link
-        .json<Matches>("/v1/tracks", { q: text, limit: 8, ...moment })
-        .catch(() => "failed" as const);
-      if (wanted) setFound({ text, matches });
+      const found = await search(desk, text);
+      if (wanted) setLast({ text, found });
     }, typingPauseMs);
     return () => {
       wanted = false;
       clearTimeout(timer);
     };
   }, [desk, text]);
-  return text && found?.text === text ? found.matches : undefined;
+  return text && last?.text === text ? last.found : undefined;
 }
 
 export function Search({ desk }: { desk: Desk }) {
   const [text, setText] = useState("");
-  const [place, setPlace] = useState(0);
-  const matches = useMatches(desk, text.trim());
-  const tracks = typeof matches === "object" ? matches.tracks : [];
+  const [row, setRow] = useState(0);
+  const found = useSearch(desk, text.trim());
+  const results = found?.results ?? [];
   const type = (typed: string) => {
     setText(typed);
-    setPlace(0);
+    setRow(0);
   };
-  const choose = (match: Match) => {
+  const choose = (target: Target) => {
     type("");
-    desk.show(match);
+    desk.show(target);
     document.querySelector<HTMLElement>(".chart")?.focus();
   };
   const press = ({ key }: KeyboardEvent) => {
-    if (key === "Enter" && tracks[place]) choose(tracks[place]);
+    // A position needs no search, so Enter need not wait for one.
+    const target = key === "Enter" && (readPosition(text) ?? results[row]?.target);
+    if (target) choose(target);
     if (key === "Escape") type("");
-    if (key === "ArrowDown") setPlace(Math.min(tracks.length - 1, place + 1));
-    if (key === "ArrowUp") setPlace(Math.max(0, place - 1));
+    if (key === "ArrowDown") setRow(Math.min(results.length - 1, row + 1));
+    if (key === "ArrowUp") setRow(Math.max(0, row - 1));
   };
   return (
     <search class="search">
       <Icon name="search" />
       <input
         type="search"
-        aria-label="Find a vessel"
-        placeholder="Name, MMSI or id"
+        aria-label="Find a vessel or a position"
+        placeholder="Name, MMSI, id or position"
         value={text}
         onInput={(event) => type(event.currentTarget.value)}
         onKeyDown={press}
       />
-      {matches && (
+      {found && (
         <div class="matches">
-          {tracks.map((match, i) => (
-            <button type="button" class="row" key={match.id} aria-current={i === place} onClick={() => choose(match)}>
-              <VesselGlyph flags={match.flags} />
-              <strong>{match.particulars?.name ?? match.id}</strong>
-              <span class="faint">{match.mmsi ? mmsi(match.mmsi) : "no MMSI"}</span>
+          {results.map(({ target, glyph, name, detail }, i) => (
+            <button
+              type="button"
+              class="row"
+              key={name + detail + i}
+              aria-current={i === row}
+              onClick={() => choose(target)}
+            >
+              {glyph}
+              <strong>{name}</strong>
+              <span class="faint">{detail}</span>
             </button>
           ))}
-          <Caveat matches={matches} />
+          {found.caveat && <p class="note">{found.caveat}</p>}
         </div>
       )}
     </search>
   );
-}
-
-function Caveat({ matches }: { matches: Matches | "failed" }) {
-  if (matches === "failed") return <p class="note">The cluster cannot be searched just now.</p>;
-  if (matches.unsearched.length > 0) return <p class="note">Could not search {matches.unsearched.join(", ")}.</p>;
-  if (matches.more) return <p class="note">There are more. Keep typing.</p>;
-  return matches.tracks.length === 0 ? <p class="note">No such vessel is in the picture.</p> : null;
 }

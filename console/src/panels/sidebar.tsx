@@ -1,26 +1,42 @@
+import type { ComponentType } from "preact";
 import type { Desk } from "../desk";
-import { AttentionTab } from "./attention-tab";
+import { AlertsTab } from "./alerts-tab";
+import { Icon } from "./controls";
 import { DisplayOptions } from "./display-options";
+import { LogTab } from "./log-tab";
 import { SiteList } from "./site-list";
+import { VesselsTab } from "./vessels-tab";
+import { ZonesTab } from "./zones-tab";
+
+const tabs: Record<Desk["tab"], [name: string, ComponentType<{ desk: Desk }>]> = {
+  alerts: ["Alerts", AlertsTab],
+  vessels: ["Vessels", VesselsTab],
+  zones: ["Zones", ZonesTab],
+  log: ["Log", LogTab],
+  sites: ["Sites", SiteList],
+  display: ["Display", DisplayOptions],
+};
+
+const Badge = ({ count = 0 }) => (count > 0 ? <span class="badge">{count > 99 ? "99+" : count}</span> : null);
 
 export function Sidebar({ desk }: { desk: Desk }) {
-  const warnings = desk.attention.reduce((sum, { concern, count }) => sum + (concern === "dark" ? 0 : count), 0);
-  const troubled = desk.sites.sites.filter(({ state }) => state !== "ok").length;
-  const tab = (id: Desk["tab"], name: string, count = 0) => (
-    <button type="button" role="tab" aria-selected={desk.tab === id} onClick={() => desk.set({ tab: id })}>
-      {name} {count > 0 && <span class="badge">{count}</span>}
-    </button>
-  );
+  const counts: Partial<Record<Desk["tab"], number>> = {
+    alerts: desk.logbook.alerts.answer?.alerts.filter(({ acknowledged }) => !acknowledged).length,
+    sites: desk.sites.sites.filter(({ state }) => state !== "ok").length,
+  };
+  const [, Panel] = tabs[desk.tab];
   return (
     <aside class="sidebar">
       <div role="tablist">
-        {tab("attention", "Attention", warnings)}
-        {tab("sites", "Sites", troubled)}
-        {tab("display", "Display")}
+        {(Object.keys(tabs) as Desk["tab"][]).map((tab) => (
+          <button type="button" role="tab" key={tab} aria-selected={desk.tab === tab} onClick={() => desk.set({ tab })}>
+            <Icon name={tab} />
+            {tabs[tab][0]}
+            <Badge count={counts[tab]} />
+          </button>
+        ))}
       </div>
-      {desk.tab === "attention" && <AttentionTab desk={desk} />}
-      {desk.tab === "sites" && <SiteList desk={desk} />}
-      {desk.tab === "display" && <DisplayOptions desk={desk} />}
+      <Panel desk={desk} />
     </aside>
   );
 }

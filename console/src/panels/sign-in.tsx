@@ -1,18 +1,23 @@
 import { useState } from "preact/hooks";
 
-export function SignIn({ problem, signIn }: { problem: string; signIn: (token: string) => void }) {
+export function SignIn(props: { problem: string; withToken: (token: string) => void; withProvider?: () => void }) {
   const [token, setToken] = useState("");
   const submit = (event: Event) => {
     event.preventDefault();
-    signIn(token.trim());
+    props.withToken(token.trim());
   };
   return (
     <form class="sign-in" onSubmit={submit}>
       <img src="/icon.svg" alt="" width="44" height="44" />
       <h1>coastpic</h1>
       <p class="faint">One picture of the coast, and how far to trust it.</p>
+      {props.withProvider && (
+        <button type="button" class="primary provider" onClick={props.withProvider}>
+          Sign in with your account
+        </button>
+      )}
       <label>
-        Console token
+        {props.withProvider ? "Or a token" : "Token"}
         <input
           type="password"
           required
@@ -21,10 +26,10 @@ export function SignIn({ problem, signIn }: { problem: string; signIn: (token: s
           onInput={(event) => setToken(event.currentTarget.value)}
         />
       </label>
-      <button type="submit" class="primary">
-        Sign in
+      <button type="submit" class={props.withProvider ? "outlined" : "primary"}>
+        Sign in with the token
       </button>
-      {problem && <p role="alert">{problem}</p>}
+      {props.problem && <p role="alert">{props.problem}</p>}
     </form>
   );
 }

@@ -14,7 +14,7 @@ export function SiteCard({ desk, site }: { desk: Desk; site: Site }) {
           {site.id}
           <small>
             {words.siteKinds[site.kind]}
-            {desk.replay && " · as it is now, not as replayed"}
+            {desk.picture.replay && " · as it is now, not as replayed"}
           </small>
         </h2>
         <IconButton icon="centre" label="Centre the chart on it" onClick={() => desk.camera.lookAt(site)} />
@@ -22,7 +22,10 @@ export function SiteCard({ desk, site }: { desk: Desk; site: Site }) {
       </header>
       {site.reason && (
         <p class={site.state === "ok" ? "notice" : "notice warning"}>
-          <strong>{{ ok: "Corrected", silent: "Silent", suspect: "Suspect" }[site.state]}</strong> {site.reason}
+          <strong>
+            {{ ok: "Corrected", silent: "Silent", suspect: "Suspect", quarantined: "Quarantined" }[site.state]}
+          </strong>{" "}
+          {site.reason}
         </p>
       )}
       <dl>

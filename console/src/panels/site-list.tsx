@@ -8,8 +8,8 @@ export function SiteList({ desk }: { desk: Desk }) {
   const troubled = sites.filter(({ state }) => state !== "ok");
   return (
     <div class="list">
-      {desk.gaps.length > 0 && <p class="notice warning">While the picture is stale, this list may be too.</p>}
-      {troubled.length > 0 && <h2>Silent or suspect</h2>}
+      {desk.picture.gaps.length > 0 && <p class="notice warning">While the picture is stale, this list may be too.</p>}
+      {troubled.length > 0 && <h2>Silent, suspect or quarantined</h2>}
       {troubled.map((site) => (
         <SiteRow key={site.id} desk={desk} site={site} />
       ))}

@@ -1,46 +1,65 @@
+import { flagBits, warningBits } from "../cluster/frames";
 import type { Explanation, Track } from "../cluster/messages";
+import type { LostVessel } from "../cluster/records";
 import type { Desk } from "../desk";
 import { ellipseOf } from "../picture/navigation";
-import type { Selection } from "../picture/selection";
+import { type Selection, trailMinutes } from "../picture/selection";
 import * as words from "../picture/words";
-import { Fact, IconButton, VesselGlyph } from "./controls";
+import { Merge, Split } from "../tools/ruling";
+import { AlertRow } from "./alerts-tab";
+import { Fact, IconButton, LostGlyph, VesselGlyph } from "./controls";
+import { DeedButton } from "./deed";
 import { Evidence } from "./evidence";
+import { ActList } from "./log-tab";
+import { VesselNote } from "./note";
 import { Revisions } from "./revisions";
 
 const outOfDateMs = 3000;
+const mostAlerts = 3;
 
 export function VesselCard({ desk, selection }: { desk: Desk; selection: Selection }) {
-  const { explanation } = selection;
-  const track = explanation?.track;
+  const { explanation, lost, absent, ids } = selection;
+  const vessel = lost ?? explanation?.track;
+  const alerts = desk.logbook.alerts.answer?.alerts.filter(({ tracks }) => tracks.some((id) => ids.has(id))) ?? [];
+  const acts = desk.logbook.acts.answer?.acts.filter(({ tracks }) => tracks?.some(({ id }) => ids.has(id))) ?? [];
   return (
     <section class="card" aria-label="Selected vessel">
       <header>
-        {track && <VesselGlyph flags={track.flags} />}
+        {lost ? <LostGlyph /> : explanation && <VesselGlyph flags={explanation.track.flags} />}
         <h2>
-          {track?.particulars?.name ?? selection.id}
-          <small>{track ? identity(track) : selection.lost ? "Not in the picture" : "Asking the cluster…"}</small>
+          {vessel?.particulars?.name ?? selection.id}
+          <small>{vessel ? identity(vessel) : absent ? "Not in the picture" : "Asking the cluster…"}</small>
         </h2>
-        {track && <IconButton icon="centre" label="Centre the chart on it" onClick={() => desk.camera.lookAt(track)} />}
+        {vessel && (
+          <IconButton icon="centre" label="Centre the chart on it" onClick={() => desk.camera.lookAt(vessel)} />
+        )}
         <IconButton icon="close" label="Close (Esc)" onClick={() => desk.select()} />
       </header>
-      {explanation && (
-        <>
-          <Notices desk={desk} explanation={explanation} lost={selection.lost} />
-          <Facts track={explanation.track} />
-          <Evidence desk={desk} explanation={explanation} />
-          <Revisions selection={selection} />
-        </>
+      {lost && <Lost desk={desk} lost={lost} />}
+      {explanation && !lost && <Present desk={desk} explanation={explanation} absent={absent} />}
+      {vessel && <VesselNote desk={desk} selection={selection} />}
+      {explanation && !absent && <Tools desk={desk} selection={selection} track={explanation.track} />}
+      {alerts.length > 0 && (
+        <h3>Alerts {alerts.length > mostAlerts && <span>{`${mostAlerts} of ${alerts.length}`}</span>}</h3>
       )}
+      {alerts.slice(0, mostAlerts).map((alert) => (
+        <AlertRow key={alert.id} desk={desk} alert={alert} />
+      ))}
+      {explanation && !lost && <Evidence desk={desk} explanation={explanation} />}
+      {explanation && !lost && <Revisions selection={selection} />}
+      {acts.length > 0 && <h3>What operators did</h3>}
+      {acts.length > 0 && <ActList desk={desk} acts={acts} />}
     </section>
   );
 }
 
-function identity({ id, mmsi, particulars, was }: Track): string {
+function identity({ id, mmsi, particulars, was }: Track | LostVessel): string {
   return [
     words.shipType(particulars?.ship_type),
     particulars?.length_m && `${particulars.length_m} m`,
     mmsi ? `MMSI ${words.mmsi(mmsi)}` : "No MMSI",
     particulars?.call_sign,
+    particulars?.imo && `IMO ${particulars.imo}`,
     particulars?.name && id,
     was?.length && `was ${was.join(", ")}`,
   ]
@@ -49,35 +68,90 @@ function identity({ id, mmsi, particulars, was }: Track): string {
     .join("\u00a0· ");
 }
 
-function Notices({ desk, explanation, lost }: { desk: Desk; explanation: Explanation; lost: boolean }) {
-  const old = !desk.replay && desk.link.clock.nowMs() - explanation.time_ms > outOfDateMs;
+function Whereabouts({ vessel, name }: { vessel: Track | LostVessel; name: string }) {
   return (
     <>
-      {(lost || old) && (
-        <p class="notice warning">
-          <strong>{lost ? "Not in the picture" : "Stale"}</strong> This is how it stood at{" "}
-          {words.clockTime(explanation.time_ms)}.
-        </p>
-      )}
-      {explanation.track.flags.map((flag) => (
-        <p key={flag} class={flag === "disputed" || flag === "mmsi_conflict" ? "notice warning" : "notice"}>
-          <strong>{words.flags[flag].name}</strong> {words.flags[flag].meaning}
-        </p>
-      ))}
+      <Fact name={name} wide>
+        {words.position(vessel)}
+      </Fact>
+      <Fact name="95% within">±{words.ellipse(ellipseOf(vessel.cov))}</Fact>
+      <Fact name="Course">{words.course(vessel)}</Fact>
+      <Fact name="Speed">{words.speed(vessel)}</Fact>
     </>
   );
 }
 
-function Facts({ track }: { track: Track }) {
+function Lost({ desk, lost }: { desk: Desk; lost: LostVessel }) {
+  const { nowMs } = desk.picture;
   return (
-    <dl>
-      <Fact name="Position" wide>
-        {words.position(track)}
-      </Fact>
-      <Fact name="95% within">±{words.ellipse(ellipseOf(track.cov))}</Fact>
-      <Fact name="Course">{words.course(track)}</Fact>
-      <Fact name="Speed">{words.speed(track)}</Fact>
-      <Fact name="Chance it is real">{Math.floor(100 * track.existence)}%</Fact>
-    </dl>
+    <>
+      <p class="notice warning">
+        <strong>Lost</strong> Last measured {words.duration(nowMs - lost.seen_ms, 0)} ago. It may be far from here now.
+      </p>
+      {lost.returned_as && (
+        <p class="notice">
+          It seems to have come back as{" "}
+          <button type="button" class="link" onClick={() => desk.select(lost.returned_as)}>
+            {lost.returned_as}
+          </button>
+        </p>
+      )}
+      <dl>
+        <Whereabouts vessel={lost} name="Last position" />
+        <Fact name="Measured at">{words.clockTime(lost.seen_ms)}</Fact>
+      </dl>
+    </>
+  );
+}
+
+function Present({ desk, explanation, absent }: { desk: Desk; explanation: Explanation; absent: boolean }) {
+  const { track, time_ms } = explanation;
+  const { nowMs } = desk.picture;
+  const old = absent || nowMs - time_ms > outOfDateMs;
+  return (
+    <>
+      {old && (
+        <p class="notice warning">
+          <strong>{absent ? "Not in the picture" : "Stale"}</strong> This is how it stood at {words.clockTime(time_ms)}.
+        </p>
+      )}
+      {track.flags.map((flag) => (
+        <p key={flag} class={flagBits[flag] & warningBits ? "notice warning" : "notice"}>
+          <strong>{words.flags[flag].name}</strong> {words.flags[flag].meaning}
+        </p>
+      ))}
+      <dl>
+        <Whereabouts vessel={track} name="Position" />
+        <Fact name="Last measured">{words.ago(track.seen_ms, old ? nowMs : time_ms)}</Fact>
+        <Fact name="Heading">{track.heading_deg === undefined ? "—" : words.bearing(track.heading_deg)}</Fact>
+        <Fact name="Status">{words.status(track.status) ?? "—"}</Fact>
+        <Fact name="Chance it is real">{Math.floor(100 * track.existence)}%</Fact>
+        {track.particulars?.destination && (
+          <Fact name="Bound for" wide>
+            {track.particulars.destination}
+          </Fact>
+        )}
+        {!!track.particulars?.draught_m && <Fact name="Draught">{track.particulars.draught_m.toFixed(1)} m</Fact>}
+      </dl>
+    </>
+  );
+}
+
+function Tools({ desk, selection, track }: { desk: Desk; selection: Selection; track: Track }) {
+  const merge = () => desk.set({ tool: new Merge(track, (id) => desk.follow(id)) });
+  return (
+    <footer>
+      <DeedButton deed={() => selection.loadTrail(desk.picture.nowMs)}>Trail, {trailMinutes} min</DeedButton>
+      {desk.mayAct && (
+        <button type="button" class="outlined" onClick={merge}>
+          Merge…
+        </button>
+      )}
+      {desk.mayAct && track.sources.length > 1 && (
+        <button type="button" class="outlined" onClick={() => desk.set({ tool: new Split(track) })}>
+          Split…
+        </button>
+      )}
+    </footer>
   );
 }

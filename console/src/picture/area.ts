@@ -26,6 +26,14 @@ const encloses = (outer: Bounds, inner: Bounds) =>
   outer.north >= inner.north &&
   (widthDeg(outer) === 360 || eastOfWest(outer, inner.west) + widthDeg(inner) <= widthDeg(outer));
 
+/** The least box about some positions, which lie within 180° of the first. */
+export function boundsOf(positions: Position[]): Bounds {
+  const lats = positions.map(({ lat }) => lat);
+  const lons = positions.map(({ lon }) => positions[0].lon + wrapLon(lon - positions[0].lon));
+  const [west, east] = [Math.min(...lons), Math.max(...lons)].map(wrapLon);
+  return { west, east, south: Math.min(...lats), north: Math.max(...lats) };
+}
+
 export const boxText = (box: Bounds) => [box.west, box.south, box.east, box.north].map((deg) => deg.toFixed(6)).join();
 
 /** A region may show a vessel a little beyond its own bounds, so even a close view asks for this much more. */

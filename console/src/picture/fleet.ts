@@ -50,6 +50,8 @@ export interface RegionPicture {
   timeMs: number;
   version: number;
   revision: number;
+  /** When a picture of this second first came, by the page's steady clock. */
+  arrivedMs: number;
   onChart: boolean;
 }
 
@@ -61,7 +63,9 @@ export class Fleet {
 
   apply(frame: Frame) {
     const { region, timeMs, version, revision } = frame;
-    const picture = { region, timeMs, version, revision, onChart: true };
+    const last = this.pictures.get(region);
+    const arrivedMs = last?.timeMs === timeMs ? last.arrivedMs : performance.now();
+    const picture = { region, timeMs, version, revision, arrivedMs, onChart: true };
     for (const vessel of decodeTracks(frame, (id) => this.known.get(id) ?? this.add(id))) {
       vessel.picture = picture;
       vessel.extendTrail(timeMs);

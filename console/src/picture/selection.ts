@@ -1,5 +1,6 @@
 import { isMissing, type Link } from "../cluster/link";
-import type { Explanation, Input, Matches, Source, State, TrackRevision } from "../cluster/messages";
+import type { Explanation, Input, Matches, Position, Source, State, TrackRevision } from "../cluster/messages";
+import type { Fate, LostVessel, TrailPoint } from "../cluster/records";
 import { finalAfterMs } from "../cluster/replay";
 import type { Fleet } from "./fleet";
 import { distanceM, ellipseOf, sigmas95 } from "./navigation";
@@ -10,6 +11,13 @@ export interface Moment {
   revision?: number;
 }
 
+interface Shown {
+  fleet: Fleet;
+  moment: Moment;
+}
+
+export const trailMinutes = 60;
+
 export const sourceKey = ({ site, label }: Source) => `${site}/${label}`;
 
 /** Whether a report was left out, and is so far from the track that their ellipses could not touch. */
@@ -17,30 +25,47 @@ export const isStray = (track: State, { predicted, weight }: Input) =>
   weight === 0 &&
   distanceM(track, predicted) > sigmas95 * (ellipseOf(track.cov).majorM + ellipseOf(predicted.cov).majorM);
 
-/** The selected vessel, and why it is where it is. */
+const unlessMissing = (error: unknown) => (isMissing(error) ? undefined : Promise.reject(error));
+
+/** The selected vessel: why it is where it is, or where it was last. */
 export class Selection {
+  /** From the newest picture that had it. */
   explanation?: Explanation;
-  /** No region's picture has it any more. */
-  lost = false;
+  /** The picture on the chart lacks it. */
+  absent = false;
+  /** What the sector remembers of it, while it is absent. */
+  lost?: LostVessel;
   revisions?: { timeMs: number; list?: TrackRevision[]; failed?: boolean };
-  private wanted?: [Fleet, Moment];
+  trail?: TrailPoint[];
+  /** Every id that it is known to have had. */
+  readonly ids: Set<string>;
+  /** Called once, when it is first known where the vessel is, or was. */
+  onFound?: (position: Position) => void;
+  private wanted?: Shown;
+  private explained = "";
   private asking = false;
 
   constructor(
     public id: string,
     private readonly link: Link,
     private readonly changed: () => void,
-  ) {}
+  ) {
+    this.ids = new Set([id]);
+  }
 
   /** Brings the explanation up to the chart's moment, with one question in flight at most. */
-  async refresh(fleet: Fleet, moment: Moment) {
-    this.wanted = [fleet, moment];
+  async refresh({ fleet, moment }: Shown) {
+    if (moment.timeMs === 0 || JSON.stringify(moment) === this.explained) return;
+    this.explained = JSON.stringify(moment);
+    this.wanted = { fleet, moment };
     if (this.asking) return;
     this.asking = true;
     while (this.wanted) {
       const wanted = this.wanted;
       this.wanted = undefined;
-      await this.explain(...wanted).catch(() => {}); // the next picture asks again, and the panel shows the age
+      await this.update(wanted).catch(() => {
+        this.explained = ""; // the next picture asks again, and the panel shows the age
+      });
       this.changed();
     }
     this.asking = false;
@@ -53,7 +78,7 @@ export class Selection {
     const revisions: Selection["revisions"] = { timeMs: Math.min(this.explanation.time_ms, finishedMs) };
     this.revisions = revisions;
     try {
-      const path = this.path(this.explanation.region, revisions.timeMs);
+      const path = this.path(this.id, this.explanation.region, revisions.timeMs);
       revisions.list = (await this.link.json<Explanation>(path, { revisions: "all" })).revisions ?? [];
     } catch (error) {
       if (isMissing(error)) revisions.list = [];
@@ -62,36 +87,55 @@ export class Selection {
     this.changed();
   }
 
-  private async explain(fleet: Fleet, moment: Moment) {
-    const picture = fleet.find(this.id)?.picture;
+  /** Fetches where the vessel was shown, up to a time. */
+  async loadTrail(toMs: number) {
+    const query = { id: this.id, from_ms: Math.round(toMs) - trailMinutes * 60_000, to_ms: Math.round(toMs) };
+    this.trail = (await this.link.json<{ points: TrailPoint[] }>("/v1/trail", query)).points;
+    this.changed();
+  }
+
+  private async update(shown: Shown) {
+    const found = (await this.explain(this.id, shown)) ?? (await this.enquire(shown));
+    this.absent = !found;
+    if (found) {
+      [this.explanation, this.lost, this.id] = [found, undefined, found.track.id]; // another id, after a merge or a split
+      for (const id of [this.id, ...(found.track.was ?? [])]) this.ids.add(id);
+    }
+    const position = found?.track ?? this.lost;
+    if (position) {
+      this.onFound?.(position);
+      this.onFound = undefined;
+    }
+    if (this.lost && !this.trail) await this.loadTrail(this.lost.lost_ms);
+  }
+
+  /** Asks what has become of a track that is not in the picture: it may be lost, or go on under another id. */
+  private async enquire(shown: Shown): Promise<Explanation | undefined> {
+    const fate = await this.link.json<Fate>(`/v1/tracks/${encodeURIComponent(this.id)}`).catch(unlessMissing);
+    if (!fate) return undefined;
+    for (const id of [fate.id, ...fate.was]) this.ids.add(id);
+    this.lost = fate.lost && fate.lost.lost_ms <= shown.moment.timeMs ? fate.lost : undefined;
+    return this.lost || fate.id === this.id ? undefined : this.explain(fate.id, shown);
+  }
+
+  private async explain(id: string, { fleet, moment }: Shown): Promise<Explanation | undefined> {
+    const picture = fleet.find(id)?.picture;
     const { timeMs, revision } = picture ?? moment;
     const askIn = async (region?: string) =>
       region === undefined
         ? undefined
-        : this.link
-            .json<Explanation>(this.path(region, timeMs), { revision })
-            .catch((error) => (isMissing(error) ? undefined : Promise.reject(error)));
-    const found =
-      (await askIn(picture?.region ?? this.explanation?.region)) ?? (await askIn(await this.search(moment)));
-    this.lost = !found;
-    if (!found) return;
-    this.explanation = found;
-    this.id = this.explanation.track.id; // another, after a merge or a split
-    if (!this.revisions) this.loadRevisions();
+        : this.link.json<Explanation>(this.path(id, region, timeMs), { revision }).catch(unlessMissing);
+    return (await askIn(picture?.region ?? this.explanation?.region)) ?? askIn(await this.search(id, moment));
   }
 
   /** Finds the region of a vessel that is not where it was last seen. */
-  private async search({ timeMs, revision }: Moment): Promise<string | undefined> {
-    const { tracks, unsearched } = await this.link.json<Matches>("/v1/tracks", {
-      id: this.id,
-      time_ms: timeMs,
-      revision,
-    });
+  private async search(id: string, { timeMs, revision }: Moment): Promise<string | undefined> {
+    const { tracks, unsearched } = await this.link.json<Matches>("/v1/tracks", { id, time_ms: timeMs, revision });
     if (tracks.length === 0 && unsearched.length > 0) throw new Error(`${unsearched.join()} could not be searched`);
     return tracks[0]?.region;
   }
 
-  private path(region: string, timeMs: number): string {
-    return `/v1/regions/${region}/pictures/${timeMs}/tracks/${encodeURIComponent(this.id)}`;
+  private path(id: string, region: string, timeMs: number): string {
+    return `/v1/regions/${region}/pictures/${timeMs}/tracks/${encodeURIComponent(id)}`;
   }
 }

@@ -1,6 +1,7 @@
 // Quantities as a watch officer writes them.
 import type { Ellipse } from "../cluster/frames";
-import type { FlagName, Motion, Position, Site } from "../cluster/messages";
+import type { Credential, FlagName, Motion, Position, Site, Track } from "../cluster/messages";
+import type { AlertKind, Rank } from "../cluster/records";
 import { wrapLon } from "./area";
 import { bearingDeg, sigmas95, underWayMps } from "./navigation";
 
@@ -33,9 +34,15 @@ export const ellipse = ({ majorM, minorM }: Ellipse) =>
 
 export const clockTime = (ms: number) => new Date(ms).toISOString().slice(11, 19);
 export const date = (ms: number) => new Date(ms).toISOString().slice(0, 10);
+export const dateAndTime = (ms: number) => `${date(ms)} ${clockTime(ms)}`;
+/** A time of day, with its date unless that is the same as the date of `nowMs`. */
+export const when = (ms: number, nowMs: number) => (date(ms) === date(nowMs) ? clockTime(ms) : dateAndTime(ms));
 export const count = new Intl.NumberFormat("en").format;
 export const mmsi = (n: number) => String(n).padStart(9, "0");
 export const signed = (n: number, decimals: number) => `${n < 0 ? "−" : "+"}${Math.abs(n).toFixed(decimals)}`;
+
+/** The cluster writes its errors as clauses. */
+export const sentence = (text: string) => `${text.charAt(0).toUpperCase()}${text.slice(1).replace(/\.$/, "")}.`;
 
 export function duration(ms: number, decimals = 1): string {
   const seconds = Math.floor(ms / 1000);
@@ -45,6 +52,15 @@ export function duration(ms: number, decimals = 1): string {
   return `${Math.floor(seconds / 3600)} h ${Math.floor(seconds / 60) % 60} min`;
 }
 
+/** The age of a measurement. The picture's own second is as fine as it is worth telling. */
+export function ago(seenMs: number | undefined, nowMs: number): string {
+  if (!seenMs) return "unknown";
+  return nowMs - seenMs < 1000 ? "under 1 s ago" : `${duration(nowMs - seenMs, 0)} ago`;
+}
+
+export const nameOf = (vessel: Pick<Track, "id" | "mmsi" | "particulars">) =>
+  vessel.particulars?.name ?? (vessel.mmsi ? mmsi(vessel.mmsi) : vessel.id);
+
 export const flags: Record<FlagName, { name: string; meaning: string }> = {
   distress: { name: "Distress", meaning: "It is a distress beacon, or broadcasts that it is in distress." },
   mmsi_conflict: { name: "Conflict", meaning: "Its MMSI is being broadcast from two places." },
@@ -53,6 +69,44 @@ export const flags: Record<FlagName, { name: string; meaning: string }> = {
   ambiguous: { name: "Ambiguous", meaning: "Some of its reports could be a neighbour’s." },
   coasting: { name: "Coasting", meaning: "No site reports it now: this is dead reckoning." },
 };
+
+export const alertKinds: Record<AlertKind, string> = {
+  distress: "Distress",
+  collision: "Collision risk",
+  zone: "Zone entered",
+  ais_off: "AIS switched off",
+  spoof: "False broadcast",
+  rendezvous: "Rendezvous",
+  anchor: "Dragging anchor",
+  lost: "Vessel lost",
+  blind: "Water unseen",
+};
+
+export const ranks: Record<Rank, string> = { 1: "emergency", 2: "warning", 3: "caution" };
+
+export const roles: Record<Credential["role"], string> = {
+  console: "viewer",
+  operator: "operator",
+  admin: "administrator",
+};
+
+const statuses: Record<number, string> = {
+  0: "Under engine",
+  1: "At anchor",
+  2: "Not under command",
+  3: "Restricted manoeuvring",
+  4: "Constrained by draught",
+  5: "Moored",
+  6: "Aground",
+  7: "Fishing",
+  8: "Under sail",
+  11: "Towing astern",
+  12: "Pushing ahead",
+  14: "Beacon active",
+};
+
+/** The AIS navigational status, unless it is undefined or reserved. */
+export const status = (code = 15): string | undefined => statuses[code];
 
 export const siteKinds: Record<Site["kind"], string> = { radar: "Radar", camera: "Camera", ais: "AIS receiver" };
 

@@ -1,0 +1,37 @@
+import type { Position } from "../cluster/messages";
+import type { Desk } from "../desk";
+import type { AlertMark } from "../paint/alerts";
+import type { Scene } from "../paint/scene";
+import { Ruler } from "../tools/ruler";
+import { Merge } from "../tools/ruling";
+import { ZoneDraft } from "../tools/zone-draft";
+
+const placeOf = ({ lat, lon }: Position): Position => ({ lat, lon });
+
+/** What is drawn over the vessels. */
+export function marksOf(desk: Desk): Scene["marks"] {
+  const { picture, logbook, selection, tool, pin, waters } = desk;
+  const { fleet, gaps } = picture;
+  const placesOf = (ids: string[]) => ids.flatMap((id) => fleet.find(id) ?? []).map(placeOf);
+  const alerts = (logbook.alerts.answer?.alerts ?? []).flatMap((alert): AlertMark[] => {
+    const places = alert.ended_ms ? [] : placesOf(alert.tracks);
+    return places.length > 0 ? [{ places, rank: alert.rank, acknowledged: !!alert.acknowledged }] : [];
+  });
+  const selected = [selection, tool instanceof Merge ? tool.other : undefined].flatMap((each) => {
+    const vessel = each && fleet.find(each.id);
+    return vessel ? [{ ...placeOf(vessel), ve: vessel.ve, vn: vessel.vn, label: vessel.label }] : [];
+  });
+  return {
+    gaps,
+    waters,
+    alerts,
+    noted: placesOf(logbook.notes.answer?.notes.map(({ track }) => track) ?? []),
+    evidence: selection?.absent ? undefined : selection?.explanation,
+    selected,
+    lost: selection?.lost,
+    trail: selection?.trail,
+    pin,
+    reading: tool instanceof Ruler ? tool.read(fleet) : undefined,
+    draft: tool instanceof ZoneDraft ? tool.outline : undefined,
+  };
+}

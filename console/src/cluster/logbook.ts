@@ -1,0 +1,97 @@
+import { boxText } from "../picture/area";
+import type { Link } from "./link";
+import type { Bounds } from "./messages";
+import { Poll, type Question } from "./poll";
+import type { Act, Alerts, LostVessel, Note, ReportId, Sighting, Zone } from "./records";
+
+const mostAlerts = 200;
+const mostLost = 100;
+const hourMs = 3_600_000;
+export const actsForHours = 12;
+
+/** What the logbook needs to know of its reader. */
+export interface Reader {
+  /** The second being replayed, if one is. */
+  atMs?: number;
+  waters?: Bounds;
+  needsActs: boolean;
+  needsLost: boolean;
+}
+
+/** What the sector knows besides the picture, now or at a replayed second, and the ways to add to it. */
+export class Logbook {
+  /** The open alerts of the present. They are kept up during a replay too, since the watch goes on. */
+  readonly present: Poll<Alerts>;
+  private readonly past: Poll<Alerts>;
+  readonly zones: Poll<{ zones: Zone[] }>;
+  readonly notes: Poll<{ notes: Note[] }>;
+  readonly acts: Poll<{ acts: Act[] }>;
+  readonly lost: Poll<{ vessels: LostVessel[] }>;
+
+  constructor(
+    private readonly link: Link,
+    private readonly reader: () => Reader,
+  ) {
+    const then = () => ({ at_ms: reader().atMs });
+    const waters = ({ waters } = reader()) => ({ bbox: waters && boxText(waters) });
+    const alerts = (when = {}): Question => ["/v1/alerts", { ...when, ...waters(), limit: mostAlerts }];
+    this.present = new Poll(link, 1000, alerts);
+    this.past = new Poll(link, 2000, () => (reader().atMs === undefined ? undefined : alerts(then())));
+    this.zones = new Poll(link, 2000, () => ["/v1/zones", then()]);
+    this.notes = new Poll(link, 2000, () => ["/v1/notes", then()]);
+    this.acts = new Poll(link, 2000, ({ atMs, needsActs } = reader()) => {
+      const from_ms = (Math.floor((atMs ?? link.clock.nowMs()) / hourMs) - actsForHours) * hourMs;
+      return needsActs ? ["/v1/acts", { from_ms, to_ms: atMs }] : undefined;
+    });
+    this.lost = new Poll(link, 3000, () =>
+      reader().needsLost ? ["/v1/lost", { ...waters(), limit: mostLost }] : undefined,
+    );
+  }
+
+  /** Those whose answers depend on the second that is shown. */
+  get polls(): Poll<unknown>[] {
+    return [this.past, this.zones, this.notes, this.acts, this.lost];
+  }
+
+  /** The alerts at the second that is shown. */
+  get alerts(): Poll<Alerts> {
+    return this.reader().atMs === undefined ? this.present : this.past;
+  }
+
+  noteOn(ids: Set<string>): Note | undefined {
+    return this.notes.answer?.notes.find(({ track }) => ids.has(track));
+  }
+
+  acknowledge(alert: string) {
+    return this.act("POST", `/v1/alerts/${encodeURIComponent(alert)}/acknowledge`);
+  }
+
+  writeNote(track: string, text: string) {
+    return this.act("PUT", `/v1/tracks/${encodeURIComponent(track)}/note`, { text });
+  }
+
+  putZone(zone: Zone) {
+    return this.act("PUT", `/v1/zones/${encodeURIComponent(zone.id)}`, zone);
+  }
+
+  removeZone(id: string) {
+    return this.act("DELETE", `/v1/zones/${encodeURIComponent(id)}`);
+  }
+
+  merge(tracks: Sighting[]) {
+    return this.act("POST", "/v1/tracks/merge", { tracks });
+  }
+
+  split(track: string, reports: ReportId[]) {
+    return this.act("POST", `/v1/tracks/${encodeURIComponent(track)}/split`, { reports });
+  }
+
+  undo(act: string) {
+    return this.act("POST", `/v1/acts/${encodeURIComponent(act)}/undo`);
+  }
+
+  private async act(...request: Parameters<Link["write"]>) {
+    await this.link.write(...request);
+    for (const poll of [this.present, ...this.polls]) poll.refresh();
+  }
+}

@@ -1,0 +1,61 @@
+// Signing in at the authority's OpenID Connect provider. Everything that must be remembered
+// between leaving for the provider and coming back is kept in this tab, and nothing at a node.
+import { Refusal } from "./link";
+
+const begunKey = "coastpic.sign-in";
+
+interface Begun {
+  state: string;
+  verifier: string;
+  /** The view to come back to. */
+  hash: string;
+}
+
+const redirectUri = () => `${location.origin}/`;
+
+const base64url = (bytes: Uint8Array) =>
+  btoa(String.fromCharCode(...bytes))
+    .replaceAll("+", "-")
+    .replaceAll("/", "_")
+    .replaceAll("=", "");
+
+const secret = () => base64url(crypto.getRandomValues(new Uint8Array(32)));
+
+async function askNode<T>(request?: RequestInit): Promise<T> {
+  const response = await fetch("/v1/sign-in", request);
+  if (!response.ok) throw await Refusal.of(response);
+  return response.json();
+}
+
+/** Leaves this page for the provider's. */
+export async function beginSignIn() {
+  const begun: Begun = { state: secret(), verifier: secret(), hash: location.hash };
+  const digest = await crypto.subtle.digest("SHA-256", new TextEncoder().encode(begun.verifier));
+  const challenge = base64url(new Uint8Array(digest));
+  const url = new URL((await askNode<{ url: string }>()).url);
+  const fields = {
+    redirect_uri: redirectUri(),
+    state: begun.state,
+    nonce: challenge,
+    code_challenge: challenge,
+    code_challenge_method: "S256",
+  };
+  for (const [name, value] of Object.entries(fields)) url.searchParams.set(name, value);
+  sessionStorage.setItem(begunKey, JSON.stringify(begun));
+  location.assign(url);
+}
+
+/** Returns a token, if the provider has just sent the browser back. */
+export async function finishSignIn(): Promise<string | undefined> {
+  const returned = new URLSearchParams(location.search);
+  if (!returned.has("state")) return undefined;
+  const begun: Begun | null = JSON.parse(sessionStorage.getItem(begunKey) ?? "null");
+  sessionStorage.removeItem(begunKey);
+  history.replaceState(null, "", `/${begun?.hash ?? ""}`);
+  if (begun?.state !== returned.get("state"))
+    throw new Refusal(401, "that sign-in was not begun in this tab: try again");
+  const code = returned.get("code");
+  if (!code) throw new Refusal(401, `the provider says: ${returned.get("error_description") ?? returned.get("error")}`);
+  const body = JSON.stringify({ code, code_verifier: begun.verifier, redirect_uri: redirectUri() });
+  return (await askNode<{ token: string }>({ method: "POST", body })).token;
+}

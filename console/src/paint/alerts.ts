@@ -1,0 +1,34 @@
+import type { Position } from "../cluster/messages";
+import { caution, type Rank } from "../cluster/records";
+import { fill, type Pen, stroke, traceCircle, traceLine } from "./pen";
+
+/** An open alert, at the present places of its vessels. */
+export interface AlertMark {
+  places: Position[];
+  rank: Rank;
+  acknowledged: boolean;
+}
+
+/** Rings each vessel of an alert, and ties a pair together. Once it is acknowledged, the rings are broken. */
+export function drawAlerts({ context, projection, colours }: Pen, alerts: AlertMark[]) {
+  const radiusPx = Math.max(5, Math.min(14, 3 * (projection.zoom - 8)));
+  for (const { places, rank, acknowledged } of alerts) {
+    const [first, ...others] = places.map((place) => projection.point(place));
+    context.beginPath();
+    for (const point of [first, ...others]) traceCircle(context, ...point, radiusPx);
+    for (const point of others) traceLine(context, first, point);
+    const line = acknowledged ? { opacity: 0.7, dashes: [3, 4] } : { widthPx: 1.75 };
+    stroke(context, rank === caution ? colours.caution : colours.alarm, line);
+  }
+}
+
+/** A little sheet of paper beside each vessel that has a note. */
+export function drawNoted({ context, projection, colours }: Pen, places: Position[]) {
+  for (const [x, y] of places.map((place) => projection.point(place))) {
+    context.beginPath();
+    context.rect(x - 18, y - 19, 9, 11);
+    fill(context, colours.paper);
+    for (const down of [-15.5, -12]) traceLine(context, [x - 15.5, y + down], [x - 11.5, y + down]);
+    stroke(context, colours.ink);
+  }
+}

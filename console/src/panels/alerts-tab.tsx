@@ -1,0 +1,89 @@
+import { useRef } from "preact/hooks";
+import { type Alert, emergency } from "../cluster/records";
+import type { Desk } from "../desk";
+import * as words from "../picture/words";
+import { Choice } from "./controls";
+import { DeedButton } from "./deed";
+
+/** The cluster ranks them. What somebody has taken on goes to the foot, unless it is an emergency. */
+const takenOn = ({ acknowledged, rank }: Alert) => Number(!!acknowledged && rank !== emergency);
+
+export function AlertsTab({ desk }: { desk: Desk }) {
+  const { answer } = desk.logbook.alerts;
+  // No row may move under the pointer, or a click would acknowledge an alert that nobody had read.
+  const held = useRef<Alert[] | undefined>(undefined);
+  const ranked = answer?.alerts.toSorted((a, b) => takenOn(a) - takenOn(b)) ?? [];
+  const open = new Map(ranked.map((alert) => [alert.id, alert]));
+  const rows = held.current ? [...new Map([...held.current, ...ranked].map((a) => [a.id, a])).values()] : ranked;
+  if (held.current) held.current = rows;
+  const hold = (alerts?: Alert[]) => {
+    held.current = alerts;
+    desk.set();
+  };
+  return (
+    <>
+      <Waters desk={desk} />
+      <ul class="list" aria-label="Alerts" onPointerEnter={() => hold(rows)} onPointerLeave={() => hold()}>
+        {rows.map((alert) => (
+          <li key={alert.id} inert={!open.has(alert.id)}>
+            <AlertRow desk={desk} alert={alert} />
+          </li>
+        ))}
+        {rows.length === 0 && (
+          <li class="note empty">{answer ? "No alerts in these waters." : "Asking the cluster…"}</li>
+        )}
+        {answer && answer.total > ranked.length && (
+          <li class="note">
+            {words.count(answer.total - ranked.length)} more, ranked lower. Watch less water to see them.
+          </li>
+        )}
+      </ul>
+    </>
+  );
+}
+
+function Waters({ desk }: { desk: Desk }) {
+  return (
+    <div class="waters">
+      <span class="faint">Watch</span>
+      <Choice
+        label="Waters to watch"
+        options={[
+          [false, "Whole coast"],
+          [true, desk.waters ? "Your waters" : "Waters in view"],
+        ]}
+        chosen={!!desk.waters}
+        choose={(some) => {
+          if (some && desk.waters) desk.camera.showBounds(desk.waters);
+          else desk.watch(some ? desk.camera.bounds() : undefined);
+        }}
+      />
+    </div>
+  );
+}
+
+export function AlertRow({ desk, alert }: { desk: Desk; alert: Alert }) {
+  const { acknowledged, ended_ms } = alert;
+  const when = (ms: number) => words.when(ms, desk.picture.nowMs);
+  const current = alert.tracks.some((id) => desk.selection?.ids.has(id));
+  return (
+    <div class={`alert ${words.ranks[alert.rank]} ${acknowledged ? "" : "new"} ${current ? "current" : ""}`}>
+      <button type="button" class="about" onClick={() => desk.showAlert(alert)}>
+        <strong>{words.alertKinds[alert.kind]}</strong>
+        <time>{when(alert.raised_ms)}</time>
+        <span>{alert.reason}</span>
+      </button>
+      <footer>
+        <span class="rank">{ended_ms ? `ended ${when(ended_ms)}` : words.ranks[alert.rank]}</span>
+        {acknowledged && (
+          <span>
+            Acknowledged by {acknowledged.by}, {when(acknowledged.time_ms)}
+          </span>
+        )}
+        {!acknowledged && desk.mayAct && (
+          <DeedButton deed={() => desk.logbook.acknowledge(alert.id)}>Acknowledge</DeedButton>
+        )}
+      </footer>
+    </div>
+  );
+}

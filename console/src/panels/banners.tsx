@@ -1,0 +1,72 @@
+import type { ComponentChildren } from "preact";
+import { emergency } from "../cluster/records";
+import { beginSignIn } from "../cluster/sign-in";
+import type { Desk } from "../desk";
+import * as words from "../picture/words";
+import { DeedButton } from "./deed";
+
+const alertsSilentMs = 5000;
+const signInWarningMs = 3_600_000;
+const tokenWarningMs = 30 * 24 * 3_600_000;
+
+const Banner = ({ grave, children }: { grave?: boolean; children: ComponentChildren }) => (
+  <p class={grave ? "banner grave" : "banner"}>{children}</p>
+);
+
+/** What the operator must know, whichever tab is open and whatever second is shown. */
+export function Banners({ desk }: { desk: Desk }) {
+  const { link, logbook, speaker } = desk;
+  const { silentMs } = logbook.present;
+  return (
+    <section class="banners" aria-label="Notices" aria-live="polite">
+      <Emergency desk={desk} />
+      {desk.freshness[0] === "Blind" && (
+        <Banner grave>Every site is silent. Nothing on the chart is being measured.</Banner>
+      )}
+      {silentMs > alertsSilentMs && <Banner grave>Alerts are not arriving. There may be new ones.</Banner>}
+      {link.down.length > 0 && (
+        <Banner>
+          {link.down.length > 1 ? `Nodes ${link.down.join(", ")} are` : `Node ${link.down[0]} is`} down. Tell the
+          administrator.
+        </Banner>
+      )}
+      {speaker.barred && !speaker.muted && <Banner>Click anywhere to let alerts sound.</Banner>}
+      <Expiry desk={desk} />
+    </section>
+  );
+}
+
+function Emergency({ desk }: { desk: Desk }) {
+  const [first, ...others] =
+    desk.logbook.present.answer?.alerts.filter(({ rank, acknowledged }) => rank === emergency && !acknowledged) ?? [];
+  if (!first) return null;
+  const show = () => {
+    if (desk.picture.replay) desk.travel();
+    desk.set({ tab: "alerts" });
+    desk.showAlert(first);
+  };
+  return (
+    <Banner grave>
+      <strong>{desk.picture.replay ? "Emergency, now" : "Emergency"}</strong>
+      <span>
+        {first.reason} {others.length > 0 && `And ${others.length} more.`}
+      </span>
+      <button type="button" class="outlined" onClick={show}>
+        Show
+      </button>
+    </Banner>
+  );
+}
+
+function Expiry({ desk }: { desk: Desk }) {
+  const { subject, expires_ms = Infinity } = desk.me;
+  const nowMs = desk.link.clock.nowMs();
+  if (expires_ms - nowMs > (subject ? signInWarningMs : tokenWarningMs)) return null;
+  const when = words.when(expires_ms, nowMs);
+  if (!subject) return <Banner>Your token expires at {when}. Ask the administrator for a new one.</Banner>;
+  return (
+    <Banner>
+      Your sign-in ends at {when}. <DeedButton deed={beginSignIn}>Renew it</DeedButton>
+    </Banner>
+  );
+}

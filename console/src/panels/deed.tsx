@@ -1,0 +1,93 @@
+// Anything that an operator asks of the cluster can take time, and can fail. Both must show.
+import type { ComponentChildren } from "preact";
+import { useLayoutEffect, useRef, useState } from "preact/hooks";
+import { Refusal } from "../cluster/link";
+import { Mistake } from "../picture/reading";
+import { sentence } from "../picture/words";
+
+export function describeError(error: unknown): string {
+  if (error instanceof Refusal || error instanceof Mistake) return sentence(error.message);
+  return "This node does not answer. Try again, or open another node’s address.";
+}
+
+function useDeed(deed: () => Promise<unknown>) {
+  const [busy, setBusy] = useState(false);
+  const [problem, setProblem] = useState("");
+  const run = async (event: Event) => {
+    event.preventDefault();
+    if (busy) return;
+    setBusy(true);
+    setProblem("");
+    await deed().catch((error) => setProblem(describeError(error)));
+    setBusy(false);
+  };
+  return { busy, run, complaint: problem && <Complaint>{problem}</Complaint> };
+}
+
+const Complaint = ({ children }: { children: string }) => (
+  <p class="complaint" role="alert">
+    {children}
+  </p>
+);
+
+export function DeedButton(props: { deed: () => Promise<unknown>; children: ComponentChildren }) {
+  const { busy, run, complaint } = useDeed(props.deed);
+  return (
+    <>
+      <button type="button" class="outlined" aria-busy={busy} onClick={run}>
+        {props.children}
+      </button>
+      {complaint}
+    </>
+  );
+}
+
+/** A form that keeps what was typed until the cluster has taken it. */
+export function DeedForm(props: {
+  deed: () => Promise<unknown>;
+  verb: string;
+  cancel: () => void;
+  children: ComponentChildren;
+}) {
+  const { busy, run, complaint } = useDeed(props.deed);
+  return (
+    <form class="deed" onSubmit={run}>
+      {props.children}
+      {complaint}
+      <footer>
+        <button type="submit" class="primary" aria-busy={busy}>
+          {props.verb}
+        </button>
+        <button type="button" onClick={props.cancel}>
+          Cancel
+        </button>
+      </footer>
+    </form>
+  );
+}
+
+export function Field(props: {
+  name: string;
+  value: string;
+  set: (text: string) => void;
+  rows?: number;
+  hint?: string;
+  focused?: boolean;
+}) {
+  const label = useRef<HTMLLabelElement>(null);
+  useLayoutEffect(() => {
+    if (props.focused) label.current?.control?.focus();
+  }, [props.focused]);
+  const shared = {
+    value: props.value,
+    placeholder: props.hint,
+    onInput: (event: Event) => props.set((event.currentTarget as HTMLInputElement).value),
+  };
+  return (
+    // biome-ignore lint/a11y/noLabelWithoutControl: it holds one control or the other
+    <label class="field" ref={label}>
+      <span>{props.name}</span>
+      {props.rows ? <textarea rows={props.rows} {...shared} /> : <input type="text" {...shared} />}
+    </label>
+  );
+}

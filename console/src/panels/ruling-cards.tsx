@@ -1,0 +1,66 @@
+import type { Source, Track } from "../cluster/messages";
+import type { Desk } from "../desk";
+import { distanceM } from "../picture/navigation";
+import { Mistake } from "../picture/reading";
+import { sourceKey } from "../picture/selection";
+import * as words from "../picture/words";
+import { type Merge, reportId, type Split, sighting } from "../tools/ruling";
+import { Switch, VesselGlyph } from "./controls";
+import { ToolForm } from "./tool-frame";
+
+function TrackRow({ track }: { track: Track }) {
+  return (
+    <p class="row">
+      <VesselGlyph flags={track.flags} />
+      <strong>
+        {words.nameOf(track)}
+        <small>{track.sources.map(({ site }) => site).join(", ")}</small>
+      </strong>
+      <span class="faint">{words.course(track)}</span>
+      <span class="faint">{words.speed(track)}</span>
+    </p>
+  );
+}
+
+export function MergeCard({ desk, merge }: { desk: Desk; merge: Merge }) {
+  const other = merge.other?.explanation?.track;
+  const deed = async () => {
+    if (!other) throw new Mistake("choose the other track first");
+    await desk.logbook.merge([merge.track, other].map(sighting));
+  };
+  return (
+    <ToolForm
+      desk={desk}
+      name="Merge"
+      hint="Click or search for the track that is the same vessel."
+      verb="Merge them"
+      deed={deed}
+    >
+      <TrackRow track={merge.track} />
+      {other && <TrackRow track={other} />}
+      {other && <p class="note">They are {words.count(Math.round(distanceM(merge.track, other)))} m apart.</p>}
+    </ToolForm>
+  );
+}
+
+export function SplitCard({ desk, split: { track, parted } }: { desk: Desk; split: Split }) {
+  const deed = async () => {
+    if (parted.size % track.sources.length === 0) throw new Mistake("choose some of the sources, and leave some");
+    await desk.logbook.split(track.id, [...parted].map(reportId));
+  };
+  const part = (source: Source, on: boolean) => {
+    if (on) parted.add(source);
+    else parted.delete(source);
+    desk.set();
+  };
+  const hint = `Which of the sources of ${words.nameOf(track)} are another vessel?`;
+  return (
+    <ToolForm desk={desk} name="Split" hint={hint} verb="Split them off" deed={deed}>
+      {track.sources.map((source) => (
+        <Switch key={sourceKey(source)} on={parted.has(source)} set={(on) => part(source, on)}>
+          {source.site} <span class="faint">track {source.label}</span>
+        </Switch>
+      ))}
+    </ToolForm>
+  );
+}

@@ -1,0 +1,56 @@
+import type { AlertKind } from "../cluster/records";
+import type { Desk } from "../desk";
+import { alertKinds } from "../picture/words";
+import type { ZoneDraft } from "../tools/zone-draft";
+import { Choice, Switch } from "./controls";
+import { Field } from "./deed";
+import { bind, ToolForm } from "./tool-frame";
+
+const mutable: AlertKind[] = ["collision", "rendezvous", "anchor", "ais_off", "spoof", "lost"];
+
+export function ZoneCard({ desk, draft }: { desk: Desk; draft: ZoneDraft }) {
+  const change = (changes: Partial<Pick<ZoneDraft, "entry" | "mute">>) => {
+    Object.assign(draft, changes);
+    desk.set();
+  };
+  const mute = (kind: AlertKind, on: boolean) =>
+    change({ mute: on ? [...draft.mute, kind] : draft.mute.filter((other) => other !== kind) });
+  return (
+    <ToolForm
+      desk={desk}
+      name="Zone"
+      hint="Click its corners on the chart in turn, or type them."
+      verb="Save the zone"
+      deed={async () => desk.logbook.putZone(draft.finish())}
+    >
+      <Field name="Name" {...bind(desk, draft, "name")} />
+      <Field name="Corners, one to a line" rows={5} hint="50 45.07 N 1 13.22 W" {...bind(desk, draft, "corners")} />
+      <div class="field">
+        <span>An alert on the entry of</span>
+        <Choice<ZoneDraft["entry"]>
+          label="An alert on the entry of"
+          options={[
+            ["any", "Any vessel"],
+            ["dark", "A dark one"],
+            ["none", "None"],
+          ]}
+          chosen={draft.entry}
+          choose={(entry) => change({ entry })}
+        />
+      </div>
+      <details>
+        <summary>Exemptions and limits</summary>
+        <Field name="MMSIs that may enter" {...bind(desk, draft, "exempt")} />
+        <div class="pair">
+          <Field name="Collision gap, m" hint="as elsewhere" {...bind(desk, draft, "collisionM")} />
+          <Field name="Look ahead, s" hint="as elsewhere" {...bind(desk, draft, "collisionS")} />
+        </div>
+        {mutable.map((kind) => (
+          <Switch key={kind} on={draft.mute.includes(kind)} set={(on) => mute(kind, on)}>
+            Mute “{alertKinds[kind]}” here
+          </Switch>
+        ))}
+      </details>
+    </ToolForm>
+  );
+}

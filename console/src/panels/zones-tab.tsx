@@ -1,0 +1,67 @@
+import type { Zone } from "../cluster/records";
+import type { Desk } from "../desk";
+import { outlineOf } from "../paint/zones";
+import { boundsOf } from "../picture/area";
+import * as words from "../picture/words";
+import { ZoneDraft } from "../tools/zone-draft";
+import { Icon } from "./controls";
+import { DeedButton } from "./deed";
+
+export function ZonesTab({ desk }: { desk: Desk }) {
+  const zones = desk.logbook.zones.answer?.zones;
+  return (
+    <>
+      {desk.mayAct && (
+        <button type="button" class="outlined heading" onClick={() => desk.set({ tool: new ZoneDraft() })}>
+          <Icon name="plus" /> Draw a zone
+        </button>
+      )}
+      <ul class="list" aria-label="Zones">
+        {zones?.map((zone) => (
+          <Row key={zone.id} desk={desk} zone={zone} />
+        ))}
+        {!zones?.length && <li class="note empty">{zones ? "No zones." : "Asking the cluster…"}</li>}
+      </ul>
+    </>
+  );
+}
+
+function rulesOf({ entry = "any", mute, exempt_mmsi, collision_m, collision_s }: Zone): string {
+  return [
+    { any: "Any entry raises an alert", dark: "A dark vessel’s entry raises an alert", none: "Open to all" }[entry],
+    exempt_mmsi?.length && `${exempt_mmsi.length} exempt`,
+    mute?.length && `mutes ${mute.map((kind) => words.alertKinds[kind]).join(", ")}`,
+    collision_m && `collision within ${collision_m} m`,
+    collision_s && `${collision_s} s ahead`,
+  ]
+    .filter(Boolean)
+    .join(" · ");
+}
+
+function Row({ desk, zone }: { desk: Desk; zone: Zone }) {
+  const { drawn } = zone;
+  const show = () => desk.camera.showBounds(boundsOf(outlineOf(zone)), 0.4);
+  const change = () => {
+    desk.set({ tool: new ZoneDraft(zone) });
+    show();
+  };
+  return (
+    <li class="entry">
+      <p>
+        <button type="button" class="link" onClick={show}>
+          {zone.name ?? zone.id}
+        </button>
+        <small>{rulesOf(zone)}</small>
+        <small>{drawn ? `${drawn.by}, ${words.when(drawn.time_ms, desk.picture.nowMs)}` : "From the coast file"}</small>
+      </p>
+      {desk.mayAct && (
+        <footer>
+          <button type="button" class="outlined" onClick={change}>
+            Change
+          </button>
+          <DeedButton deed={() => desk.logbook.removeZone(zone.id)}>Remove</DeedButton>
+        </footer>
+      )}
+    </li>
+  );
+}

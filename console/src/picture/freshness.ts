@@ -1,0 +1,40 @@
+import type { Region, Site } from "../cluster/messages";
+import { clockTime, duration } from "./words";
+
+/** A picture is usually between 0.2 and 1.2 s old. At this age it is marked, with time in hand to do so by 3 s. */
+export const staleAfterMs = 2500;
+
+/** A region in view whose picture cannot be relied on. Without an age, it has no picture at all. */
+export interface Gap {
+  region: Region;
+  ageMs?: number;
+}
+
+export interface Evidence {
+  /** The second on the chart, in a replay: 0 until it has come. */
+  replayedMs?: number;
+  ageMs?: number;
+  gaps: Gap[];
+  sites: Site[];
+  onCoast: boolean;
+}
+
+export type Freshness = [state: "Replay" | "Stale" | "Blind" | "Outside" | "Waiting" | "Live", detail: string];
+
+/** Says the worst that is true. Pictures go on coming when nobody is measuring, so a new one is not enough for Live. */
+export function judge({ replayedMs, ageMs, gaps, sites, onCoast }: Evidence): Freshness {
+  if (replayedMs !== undefined) return ["Replay", replayedMs ? `of ${clockTime(replayedMs)}` : "loading"];
+  if (gaps.length > 0) return ["Stale", describeAge(gaps.every((gap) => gap.ageMs) ? ageMs : undefined)];
+  if (sites.length > 0 && !sites.some(isReporting)) return ["Blind", "no site is reporting"];
+  if (!onCoast) return ["Outside", "the coast: press H"];
+  if (ageMs === undefined || sites.length === 0) return ["Waiting", "for the cluster"];
+  return ["Live", describeAge(ageMs)];
+}
+
+const isReporting = ({ state }: Site) => state === "ok" || state === "suspect";
+
+/** A healthy picture's age runs from 0.2 to 1.2 s every second. Figures that flicker like that would only draw the eye. */
+function describeAge(ageMs?: number): string {
+  if (ageMs === undefined) return "no picture";
+  return ageMs < 2000 ? "under 2 s old" : `${duration(ageMs, 0)} old`;
+}

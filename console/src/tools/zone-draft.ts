@@ -1,0 +1,70 @@
+import type { Position } from "../cluster/messages";
+import type { Zone } from "../cluster/records";
+import { Mistake, readPosition } from "../picture/reading";
+import { position } from "../picture/words";
+import type { Tool } from "./tool";
+
+/** A zone being drawn or changed. Its corners are text, so that those of a published notice can be typed. */
+export class ZoneDraft implements Tool {
+  name: string;
+  corners: string;
+  entry: NonNullable<Zone["entry"]>;
+  mute: NonNullable<Zone["mute"]>;
+  exempt: string;
+  collisionM: string;
+  collisionS: string;
+  /** Two operators may choose one name, and must not overwrite each other. */
+  private readonly suffix = crypto.randomUUID().slice(0, 4);
+
+  constructor(readonly original?: Zone) {
+    this.name = original ? (original.name ?? original.id) : "";
+    this.corners = original?.polygon.map(([lon, lat]) => `${position({ lat, lon })}\n`).join("") ?? "";
+    this.entry = original?.entry ?? "any";
+    this.mute = original?.mute ?? [];
+    this.exempt = original?.exempt_mmsi?.join(" ") ?? "";
+    this.collisionM = String(original?.collision_m ?? "");
+    this.collisionS = String(original?.collision_s ?? "");
+  }
+
+  point(corner: Position) {
+    this.corners = [...this.lines, position(corner), ""].join("\n");
+  }
+
+  /** The corners that can be read so far. */
+  get outline(): Position[] {
+    return this.lines.flatMap((line) => readPosition(line) ?? []);
+  }
+
+  /** Throws what is wrong with the typing. Whether the shape will do is for the cluster to say. */
+  finish(): Zone {
+    const name = this.name.trim();
+    if (!name) throw new Mistake("give the zone a name");
+    const unreadable = this.lines.find((line) => !readPosition(line));
+    if (unreadable) throw new Mistake(`“${unreadable}” is not a position: write it like 50 45.07 N 1 13.22 W`);
+    const stem = name.toLowerCase().match(/[a-z0-9]+/g) ?? ["zone"];
+    return {
+      id: this.original?.id ?? `${stem.join("-").slice(0, 32)}-${this.suffix}`,
+      name,
+      polygon: this.outline.map(({ lat, lon }) => [lon, lat]),
+      entry: this.entry,
+      mute: this.mute,
+      exempt_mmsi: this.exempt.match(/[^\s,]+/g)?.map(readMmsi),
+      collision_m: readLimit(this.collisionM),
+      collision_s: readLimit(this.collisionS),
+    };
+  }
+
+  private get lines(): string[] {
+    return this.corners.split("\n").filter((line) => line.trim());
+  }
+}
+
+function readMmsi(text: string): number {
+  if (!/^\d{1,9}$/.test(text)) throw new Mistake(`“${text}” is not an MMSI`);
+  return Number(text);
+}
+
+function readLimit(text: string): number {
+  if (!Number.isFinite(Number(text))) throw new Mistake(`“${text}” is not a number`);
+  return Number(text);
+}
