@@ -17,7 +17,7 @@ export default defineConfig({
   workers: 1,
   reporter: "list",
   // These only bound a hang. Nothing waits for them when all is well.
-  timeout: 180_000,
+  timeout: 240_000,
   expect: { timeout: 60_000 },
   use: {
     viewport: { width: 1440, height: 900 },

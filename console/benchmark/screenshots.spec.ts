@@ -31,7 +31,7 @@ async function photograph(page: Page, name: string, address?: string) {
 
 test("the demonstration, by day and by night", async ({ page }) => {
   test.setTimeout(settleMs + 240_000);
-  const cluster = await Cluster.start("demo");
+  const cluster = await Cluster.demo("demo");
   try {
     await cluster.open(page);
     await page.waitForTimeout(settleMs);

@@ -48,7 +48,7 @@ async function measureMinute(page: Page) {
 
 test("a whole coast of 12,000 vessels", async ({ page }) => {
   test.setTimeout((minutes + 5) * 66_000);
-  const cluster = await Cluster.start("coast");
+  const cluster = await Cluster.demo("coast");
   try {
     await cluster.open(page, process.env.VIEW);
     await page.waitForTimeout(20_000);

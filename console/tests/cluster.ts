@@ -1,6 +1,6 @@
 import { type ChildProcess, spawn } from "node:child_process";
 import { once } from "node:events";
-import { mkdtempSync, readdirSync, readFileSync, rmSync } from "node:fs";
+import { mkdtempSync, readdirSync, readFileSync, rmSync, writeFileSync } from "node:fs";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { expect, type Page } from "@playwright/test";
@@ -9,6 +9,7 @@ import type { Region, Track } from "../src/cluster/messages";
 interface Manifest {
   nodes: { name: string; url: string; pid: number }[];
   console_token: string;
+  operator_token: string;
   admin_token: string;
   site_tokens: Record<string, string>;
 }
@@ -21,48 +22,71 @@ export interface Picture {
 
 const startWithinMs = 170_000;
 
-/** Three real nodes under a simulated coast, as `make run` starts them. */
+export const program = join(import.meta.dirname, "../../bin/coastpic");
+
+/** Three real nodes. */
 export class Cluster {
+  private readonly killed = new Set<string>();
+
   private constructor(
-    private readonly demo: ChildProcess,
+    private readonly parent: ChildProcess,
     private readonly folder: string,
     readonly manifest: Manifest,
   ) {}
 
-  static async start(scenario: string): Promise<Cluster> {
-    const folder = mkdtempSync(join(tmpdir(), "coastpic-console-"));
-    const program = join(import.meta.dirname, "../../bin/coastpic");
-    const demo = spawn(program, ["demo", "--scenario", scenario, "--in", folder], {
-      stdio: ["ignore", "pipe", "inherit"],
+  /** Under a simulated coast, as `make run` starts them. */
+  static demo(scenario: string, ...flags: string[]): Promise<Cluster> {
+    return Cluster.start((folder) => ["demo", "--scenario", scenario, "--in", folder, ...flags]);
+  }
+
+  /** With no reports but those that the test sends. The settings may name files that they write in the folder. */
+  static up(coast: object, settings = (_folder: string): object => ({})): Promise<Cluster> {
+    return Cluster.start((folder) => {
+      const [coastFile, settingsFile] = [join(folder, "coast.json"), join(folder, "settings.json")];
+      writeFileSync(coastFile, JSON.stringify(coast));
+      writeFileSync(settingsFile, JSON.stringify(settings(folder)));
+      return ["up", "--coast", coastFile, "--settings", settingsFile, "--dir", join(folder, "coastpic-up")];
     });
-    process.once("exit", () => demo.kill());
-    const read = (file: string) => readFileSync(join(folder, readdirSync(folder)[0], file), "utf8");
-    await once(demo.stdout, "data", { signal: AbortSignal.timeout(startWithinMs) }).catch(() => {
+  }
+
+  private static async start(command: (folder: string) => string[]): Promise<Cluster> {
+    const folder = mkdtempSync(join(tmpdir(), "coastpic-console-"));
+    const parent = spawn(program, command(folder), { stdio: ["ignore", "pipe", "inherit"] });
+    process.once("exit", () => parent.kill());
+    const nodes = () => readdirSync(folder).find((name) => name.startsWith("coastpic-")) ?? "";
+    const read = (file: string) => readFileSync(join(folder, nodes(), file), "utf8");
+    await once(parent.stdout, "data", { signal: AbortSignal.timeout(startWithinMs) }).catch(() => {
       const logs = ["n1", "n2", "n3"].map((node) => read(`${node}/node.log`).slice(-3000));
       throw new Error(`the cluster did not start:\n${logs.join("\n")}`);
     });
-    return new Cluster(demo, folder, JSON.parse(read("cluster.json")));
+    return new Cluster(parent, folder, JSON.parse(read("cluster.json")));
   }
 
   async stop() {
-    this.demo.kill();
-    await once(this.demo, "exit");
+    this.parent.kill();
+    await once(this.parent, "exit");
     rmSync(this.folder, { recursive: true, force: true });
   }
 
+  /** The first node that has not been killed. */
   get url(): string {
-    return this.manifest.nodes[0].url;
+    return this.manifest.nodes.filter(({ name }) => !this.killed.has(name))[0].url;
   }
 
   signal(name: string, signal: NodeJS.Signals) {
     const node = this.manifest.nodes.find((candidate) => candidate.name === name);
     if (!node) throw new Error(`there is no node ${name}`);
     process.kill(node.pid, signal);
+    if (signal === "SIGKILL") this.killed.add(name);
   }
 
   request(path: string, token = this.manifest.console_token, method = "GET", body?: unknown): Promise<Response> {
     const headers = { Authorization: `Bearer ${token}`, "Content-Type": "application/json" };
     return fetch(this.url + path, { method, headers, body: JSON.stringify(body) });
+  }
+
+  async issue(wanted: object): Promise<{ id: string; token: string }> {
+    return (await this.request("/v1/credentials", this.manifest.admin_token, "POST", wanted)).json();
   }
 
   async json<T>(path: string): Promise<T> {
@@ -85,8 +109,8 @@ export class Cluster {
   }
 
   /** Opens the console, signed in, and waits for its first picture. */
-  async open(page: Page, address = "") {
-    await page.goto(`${this.url}/#token=${this.manifest.console_token}&${address}`);
+  async open(page: Page, address = "", token = this.manifest.console_token) {
+    await page.goto(`${this.url}/#token=${token}&${address}`);
     await expect(page.getByTestId("tally")).toHaveText(/^[1-9]/);
   }
 }

@@ -1,60 +1,27 @@
 // The built page, in a real browser, against three real nodes. The failures come last.
 import { join } from "node:path";
-import { test as base, expect, type Page, type Route } from "@playwright/test";
+import { expect, type Page, type Route } from "@playwright/test";
 import { decodeTracks, flagBits, readFrames } from "../src/cluster/frames";
 import type { Coast, Sites, Track } from "../src/cluster/messages";
 import { Vessel } from "../src/picture/fleet";
 import { distanceM, ellipseOf } from "../src/picture/navigation";
 import * as words from "../src/picture/words";
 import { Cluster } from "./cluster";
+import { freshness, pixelsOf, shownMs, test, vesselCard } from "./fixtures";
 
-const test = base.extend<object, { cluster: Cluster }>({
-  cluster: [
-    // biome-ignore lint/correctness/noEmptyPattern: Playwright reads a fixture's needs from this pattern
-    async ({}, use) => {
-      const cluster = await Cluster.start(join(import.meta.dirname, "small-coast.yaml"));
-      await expect.poll(async () => (await cluster.tracks()).length).toBeGreaterThan(30);
-      await use(cluster);
-      await cluster.stop();
-    },
-    { scope: "worker", timeout: 180_000 },
-  ],
-  page: async ({ page }, use) => {
-    const complaints: string[] = [];
-    page.on("pageerror", (error) => complaints.push(String(error)));
-    page.on("console", (message) => /Content Security|Trusted/.test(message.text()) && complaints.push(message.text()));
-    await use(page);
-    expect(complaints).toEqual([]);
-  },
+let cluster: Cluster;
+
+test.beforeAll(async () => {
+  cluster = await Cluster.demo(join(import.meta.dirname, "small-coast.yaml"));
+  await expect.poll(async () => (await cluster.tracks()).length).toBeGreaterThan(30);
 });
 
-const freshness = (page: Page) => page.getByTestId("freshness");
-const shownMs = async (page: Page) => Number(await freshness(page).getAttribute("data-time-ms"));
-const vesselCard = (page: Page) => page.getByRole("region", { name: "Selected vessel" });
+test.afterAll(() => cluster.stop());
+
 const near = ({ lat, lon }: Track) => `at=${lat},${lon},12`;
 
-/** Counts the pixels of the chart that have one of the palette's colours. */
-async function pixelsOf(page: Page, colour: string): Promise<number> {
-  const chart = page.getByRole("application");
-  const png = await chart.screenshot({ mask: [page.locator(".card")] });
-  return chart.evaluate(
-    async (element, { bytes, colour }) => {
-      const image = await createImageBitmap(new Blob([Uint8Array.from(atob(bytes), (letter) => letter.charCodeAt(0))]));
-      const context = new OffscreenCanvas(image.width, image.height).getContext(
-        "2d",
-      ) as OffscreenCanvasRenderingContext2D;
-      context.drawImage(image, 0, 0);
-      context.fillStyle = getComputedStyle(element).getPropertyValue(`--${colour}`);
-      context.fillRect(0, 0, 1, 1);
-      const [wanted, ...pixels] = new Uint32Array(context.getImageData(0, 0, image.width, image.height).data.buffer);
-      return pixels.filter((pixel) => pixel === wanted).length;
-    },
-    { bytes: png.toString("base64"), colour },
-  );
-}
-
 /** Named vessels that several sites report, the loneliest first, so that a click finds no other. */
-async function plainVessels(cluster: Cluster): Promise<Track[]> {
+async function plainVessels(): Promise<Track[]> {
   let [all, plain]: Track[][] = [[], []];
   await expect(async () => {
     all = await cluster.tracks();
@@ -68,28 +35,7 @@ async function plainVessels(cluster: Cluster): Promise<Track[]> {
   return plain.sort((a, b) => roomM(b) - roomM(a));
 }
 
-test("only a console's token signs in, and only until it is revoked", async ({ page, cluster }) => {
-  const { admin_token, site_tokens } = cluster.manifest;
-  const signIn = async (token: string) => {
-    await page.getByLabel("Console token").fill(token);
-    await page.getByRole("button", { name: "Sign in" }).click();
-  };
-  await page.goto(cluster.url);
-  await signIn("guess");
-  await expect(page.getByRole("alert")).toContainText("unknown or revoked");
-  await signIn(Object.values(site_tokens)[0]);
-  await expect(page.getByRole("alert")).toContainText("role is site");
-
-  const issued = await (await cluster.request("/v1/credentials", admin_token, "POST", { role: "console" })).json();
-  await signIn(issued.token);
-  await expect(freshness(page)).toContainText("Live");
-  await page.reload();
-  await expect(freshness(page)).toContainText("Live");
-  await cluster.request(`/v1/credentials/${issued.id}`, admin_token, "DELETE");
-  await expect(page.getByRole("alert")).toContainText("revoked");
-});
-
-test("the page's decoder reads the same picture as the JSON holds", async ({ cluster }) => {
+test("the page's decoder reads the same picture as the JSON holds", async () => {
   const timeMs = Math.min(...(await cluster.pictures()).map((picture) => picture.time_ms));
   const tracks = (await cluster.pictures(timeMs, "?revision=0")).flatMap((picture) => picture.tracks);
   const { body } = await cluster.request(`/v1/view/${timeMs}?revision=0`);
@@ -113,8 +59,8 @@ test("the page's decoder reads the same picture as the JSON holds", async ({ clu
   }
 });
 
-test("a click on a vessel says why it is there, and the address keeps it", async ({ page, cluster }) => {
-  const [vessel] = await plainVessels(cluster);
+test("a click on a vessel says why it is there, and the address keeps it", async ({ page }) => {
+  const [vessel] = await plainVessels();
   await cluster.open(page, near(vessel));
   expect(page.url()).not.toContain("token");
   await page.getByRole("application").click();
@@ -132,8 +78,8 @@ test("a click on a vessel says why it is there, and the address keeps it", async
   await expect(vesselCard(page)).toContainText(words.mmsi(vessel.mmsi ?? 0));
 });
 
-test("search finds a vessel out of view, by MMSI, id or name", async ({ page, cluster }) => {
-  const [here, ...others] = await plainVessels(cluster);
+test("search finds a vessel out of view, by MMSI, id or name", async ({ page }) => {
+  const [here, ...others] = await plainVessels();
   const [first, second, third] = others.sort((a, b) => distanceM(here, b) - distanceM(here, a));
   await cluster.open(page, near(here));
   for (const [vessel, text] of [
@@ -152,7 +98,7 @@ test("search finds a vessel out of view, by MMSI, id or name", async ({ page, cl
   await expect(page.getByText("No such vessel")).toBeVisible();
 });
 
-test("the ruler gives range and bearing", async ({ page, cluster }) => {
+test("the ruler gives range and bearing", async ({ page }) => {
   await cluster.open(page, "at=56.4,-14.2,9");
   await page.getByRole("button", { name: "Ruler" }).click();
   // At zoom 9, 200 pixels are 0.549° of longitude, which this far north is 18.0 NM.
@@ -161,7 +107,7 @@ test("the ruler gives range and bearing", async ({ page, cluster }) => {
   await expect(page.getByRole("region", { name: "Ruler" })).toContainText("Bearing090°Range18.0 NM");
 });
 
-test("the chart is painted, and a filter owns up to what it hides", async ({ page, cluster }) => {
+test("the chart is painted, and a filter owns up to what it hides", async ({ page }) => {
   await cluster.open(page, "at=56.4,-14.2,11");
   await expect.poll(() => pixelsOf(page, "land")).toBeGreaterThan(10_000);
   await expect.poll(() => pixelsOf(page, "broadcast-fill")).toBeGreaterThan(50);
@@ -172,7 +118,7 @@ test("the chart is painted, and a filter owns up to what it hides", async ({ pag
   await expect(page.getByRole("checkbox", { name: "Broadcasting" })).toBeChecked();
 });
 
-test("what a site sends is shown as text, never as markup", async ({ page, cluster }) => {
+test("what a site sends is shown as text, never as markup", async ({ page }) => {
   const markup = "<img src=x><b>HI";
   const [{ bounds }, { sites }] = [await cluster.json<Coast>("/v1/coast"), await cluster.json<Sites>("/v1/sites")];
   const site = sites.find(({ kind }) => kind === "ais")?.id ?? "";
@@ -204,8 +150,8 @@ test("what a site sends is shown as text, never as markup", async ({ page, clust
   );
 });
 
-test("replay shows a past second as it was shown, or as it ended", async ({ page, cluster }) => {
-  const [vessel] = await plainVessels(cluster);
+test("replay shows a past second as it was shown, or as it ended", async ({ page }) => {
+  const [vessel] = await plainVessels();
   const timeMs = Math.max(...(await cluster.pictures()).map((picture) => picture.time_ms));
   await cluster.open(page, `vessel=${vessel.id}`);
   await expect.poll(() => shownMs(page)).toBeGreaterThan(timeMs + 13_000);
@@ -236,7 +182,7 @@ for (const { when, keptMs, typedMs, typedFirst } of [
   { when: "just as the replay moves to the oldest kept second", keptMs: 20_000, typedMs: 15_000, typedFirst: false },
   { when: "before it is known how far back history goes", keptMs: 120_000, typedMs: 90_000, typedFirst: true },
 ]) {
-  test(`a time is not lost that is typed ${when}`, async ({ page, cluster }) => {
+  test(`a time is not lost that is typed ${when}`, async ({ page }) => {
     await cluster.open(page);
     const nowMs = await shownMs(page);
     const asked = new Promise<Route>((resolve) => page.route("**/v1/history", resolve));
@@ -266,10 +212,7 @@ const sample = (page: Page) =>
     return samples;
   });
 
-test("the console outlives a frozen node and a killed one, and owns up to a lost majority", async ({
-  page,
-  cluster,
-}) => {
+test("the console outlives a frozen node and a killed one, and owns up to a lost majority", async ({ page }) => {
   const node = page.getByTestId("node");
   const carriesOn = async () => {
     const sinceMs = Date.now();
@@ -292,6 +235,7 @@ test("the console outlives a frozen node and a killed one, and owns up to a lost
     cluster.signal(killed, "SIGKILL");
     await carriesOn();
     await expect(node).not.toHaveText(killed);
+    await page.getByRole("tab", { name: "Vessels" }).click();
     await page.getByRole("button", { name: "Dark" }).click();
     await page.getByRole("list", { name: "Vessels that need attention" }).locator(".row:not(.cleared)").first().click();
     await expect(page.getByRole("table", { name: "Sources" })).toBeVisible();
@@ -300,7 +244,7 @@ test("the console outlives a frozen node and a killed one, and owns up to a lost
   console.log(`with one node down, the picture on the screen was at most ${oldestMs} ms old (1200 is usual)`);
   await test.step("no majority", async () => {
     // How many regions are in view, and so how much is red, must not depend on which vessel was chosen.
-    await page.getByRole("button", { name: "Whole coast" }).click();
+    await page.getByRole("button", { name: "Whole coast (H)" }).click();
     await carriesOn(); // until the wider view's stream has begun
     await carriesOn(); // and has brought a second of every region
     const second = killed === "n3" ? "n1" : "n3";

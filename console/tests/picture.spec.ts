@@ -4,10 +4,15 @@ import { Camera } from "../src/chart/camera";
 import { flagBits } from "../src/cluster/frames";
 import type { Link } from "../src/cluster/link";
 import { Live } from "../src/cluster/live";
+import type { Position } from "../src/cluster/messages";
+import { type Alert, caution, emergency } from "../src/cluster/records";
 import { areaAround, contains, suits } from "../src/picture/area";
 import { AttentionList } from "../src/picture/attention";
+import { Bell } from "../src/picture/bell";
 import { Vessel } from "../src/picture/fleet";
 import { closestApproach, degreeM } from "../src/picture/navigation";
+import { Picture } from "../src/picture/picture";
+import { readPosition } from "../src/picture/reading";
 import * as words from "../src/picture/words";
 
 function emptyFrame(version: number): number[] {
@@ -90,4 +95,50 @@ test("quantities are written as at sea", () => {
   expect(words.course({ lat: 0, lon: 0, ve: -0.001, vn: 5 })).toBe("000°");
   expect(words.speed({ lat: 0, lon: 0, ve: 3, vn: 4 })).toBe("9.7 kn");
   expect(words.ellipse({ majorM: 10, minorM: 1, angleRad: 0 })).toBe("25 × 3 m");
+});
+
+test("a position is read as it is written at sea, and anything doubtful is refused", () => {
+  for (const text of [
+    "50°45.000′N  001°13.500′W",
+    "50 45n 1 13 30w",
+    "N50-45 W001-13.5",
+    "50.75, -1.225",
+    "50.75N/1.225W",
+  ]) {
+    expect(words.position(readPosition(text) as Position), text).toBe("50°45.000′N  001°13.500′W");
+  }
+  for (const text of ["235000001", "91 0", "50 60N 1W", "-50N 1W", "5045N 00113W", "50.7.5N 1W", "N W", "SEA 2"]) {
+    expect(readPosition(text), text).toBeUndefined();
+  }
+});
+
+test("the bell rings once for a new alert, and for an emergency until it is acknowledged", () => {
+  const bell = new Bell();
+  const [slight, grave] = [caution, emergency].map((rank) => ({ id: `${rank}`, rank }) as Alert);
+  const acknowledged = { ...grave, acknowledged: { by: "ana", time_ms: 0 } };
+  const heard: [number, Alert[]][] = [
+    [0, [slight]],
+    [1, [slight, grave]],
+    [5, [slight, grave]],
+    [11, [slight, grave]],
+    [30, [slight, acknowledged]],
+  ];
+  const rung = heard.map(([second, alerts]) => bell.hear(alerts, 1000 * second));
+  expect(rung).toEqual([caution, emergency, undefined, emergency, undefined]);
+});
+
+test("a picture that stops advancing goes stale, even if the cluster's clock has stopped too", async () => {
+  const bounds = { west: 0, south: 0, east: 1, north: 1 };
+  const link = {
+    clock: { nowMs: () => 0 },
+    moveOnFrom() {},
+    json: async () => ({}),
+    open: async () => new Response(Uint8Array.from(emptyFrame(1))),
+  };
+  const camera = new Camera(bounds, () => {});
+  camera.resize(100, 100);
+  const picture = new Picture(link as unknown as Link, camera, [{ id: "r01", bounds }], () => {});
+  picture.restart();
+  await expect.poll(() => picture.gaps[0]?.ageMs).toBeGreaterThan(2500);
+  picture.close();
 });

@@ -2,6 +2,7 @@
 // milliseconds to paint, and on the page's thread that would hold up every click and the warning of staleness.
 import fontAddress from "@fontsource-variable/inter/files/inter-latin-wght-normal.woff2?url";
 import { Projection } from "../chart/projection";
+import { pause } from "../cluster/clock";
 import { drawAlerts, drawNoted } from "./alerts";
 import { drawGaps, drawLimit } from "./gaps";
 import { drawGraticule } from "./graticule";
@@ -98,7 +99,10 @@ function paint() {
 }
 
 async function loadGeography({ land: configured }: NonNullable<Scene["geography"]>) {
-  land = await landOrWorld(configured);
+  for (land = []; land.length === 0; ) {
+    // The world's coastline is one of the page's own files, and the node that served the page may be down.
+    land = await landOrWorld(configured).catch(() => pause(5000).then(() => []));
+  }
   schedule("geography");
 }
 
@@ -110,7 +114,8 @@ self.onmessage = ({ data: changes }: MessageEvent<Partial<Scene>>) => {
 };
 
 const face = new FontFace("Inter", `url(${fontAddress})`, { weight: "100 900" });
-face.load().then(() => {
+const useFace = () => {
   (self as unknown as { fonts: FontFaceSet }).fonts.add(face);
   if (scene) schedule("view");
-});
+};
+face.load().then(useFace, () => {}); // the system's font will do

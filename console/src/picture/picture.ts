@@ -27,8 +27,8 @@ export class Picture {
   private areaSinceMs = 0;
   private areaShown = false;
   private replayedMs = 0;
-  private waiting?: number;
-  private settling?: number;
+  private waiting?: ReturnType<typeof setTimeout>;
+  private settling?: ReturnType<typeof setTimeout>;
   private namedMs = 0;
 
   constructor(
@@ -59,7 +59,7 @@ export class Picture {
 
   /** Follows the camera, once it has settled. */
   follow() {
-    this.settling ??= window.setTimeout(() => {
+    this.settling ??= setTimeout(() => {
       this.settling = undefined;
       if (!this.area || !suits(this.area, this.camera.bounds())) this.subscribe();
       this.takeStock(true);
@@ -132,7 +132,7 @@ export class Picture {
     const complete = !this.area?.regions.some(awaited);
     if (complete) clearTimeout(this.waiting);
     if (complete || this.waiting === undefined) {
-      this.waiting = window.setTimeout(() => this.pictureChanged(), complete ? 0 : stragglerMs);
+      this.waiting = setTimeout(() => this.pictureChanged(), complete ? 0 : stragglerMs);
     }
   }
 

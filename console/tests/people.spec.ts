@@ -1,0 +1,96 @@
+// Signing in, against three real nodes and a real provider. The failures come last.
+import { writeFileSync } from "node:fs";
+import { expect, type Page } from "@playwright/test";
+import { Cluster } from "./cluster";
+import { freshness, notices, shownMs, test } from "./fixtures";
+import { client, reserveProvider } from "./provider";
+import { centre, coast, Stage } from "./stage";
+
+let cluster: Cluster;
+let stage: Stage;
+let provider: Awaited<ReturnType<typeof reserveProvider>>;
+
+test.beforeAll(async () => {
+  provider = await reserveProvider();
+  cluster = await Cluster.up(coast, (folder) => {
+    const client_secret_file = `${folder}/secret`;
+    writeFileSync(client_secret_file, `${client.client_secret}\n`);
+    const roles = { viewers: ["staff"], operators: ["watch"] };
+    return { sign_in: { issuer: provider.issuer, client_id: client.client_id, client_secret_file, ...roles } };
+  });
+  provider.serve(cluster.manifest.nodes.map(({ url }) => url));
+  stage = new Stage(cluster);
+  stage.actors.set("1", { ...centre, ve: 1, sites: ["radar-1"] });
+});
+
+test.afterAll(async () => {
+  stage.stop();
+  provider.stop();
+  await cluster.stop();
+});
+
+async function signIn(page: Page, name: string, address = "") {
+  await page.route(/^https:/, (route) => route.abort()); // the provider's own page asks for a font
+  await page.goto(`${cluster.url}/#${address}`);
+  await page.getByRole("button", { name: "Sign in with your account" }).click();
+  await page.locator("[name=login]").fill(name);
+  await page.locator("[name=password]").fill("any");
+  await page.keyboard.press("Enter");
+  await page.getByRole("button", { name: "Continue" }).click();
+}
+
+async function signInWith(page: Page, token: string) {
+  await page.getByLabel("token").fill(token);
+  await page.getByRole("button", { name: "Sign in with the token" }).click();
+}
+
+const tokenOf = (page: Page) => page.evaluate(() => sessionStorage.getItem("coastpic.token") ?? "");
+
+test("a token signs in, unless it is a site's, and only until it is revoked", async ({ page }) => {
+  const { admin_token, site_tokens } = cluster.manifest;
+  await page.goto(cluster.url);
+  await signInWith(page, "guess");
+  await expect(page.getByRole("alert")).toContainText("unknown or revoked");
+  await signInWith(page, site_tokens["radar-1"]);
+  await expect(page.getByRole("alert")).toContainText("role is site");
+
+  const issued = await cluster.issue({ role: "console", expires_ms: Date.now() + 86_400_000 });
+  await signInWith(page, issued.token);
+  await expect(freshness(page)).toContainText("Live");
+  await page.reload();
+  await expect(notices(page)).toContainText("Your token expires at");
+  await cluster.request(`/v1/credentials/${issued.id}`, admin_token, "DELETE");
+  await expect(page.getByRole("alert")).toContainText("revoked");
+});
+
+test("a person's groups give the role, and signing out ends the sign-in", async ({ page }) => {
+  await signIn(page, "vic", "at=50.6,-1.1,13");
+  await expect(page.getByTestId("me")).toHaveText("vic viewer");
+  await expect(page).toHaveURL(`${cluster.url}/#at=50.60000,-1.10000,13.00`);
+  const token = await tokenOf(page);
+  expect((await cluster.request("/v1/regions", token)).status).toBe(200);
+  await page.getByRole("button", { name: "Sign out" }).click();
+  await expect.poll(async () => (await cluster.request("/v1/regions", token)).status).toBe(401);
+});
+
+test("a person in none of the groups is told so", async ({ page }) => {
+  await signIn(page, "cook");
+  await expect(page.getByRole("alert")).toContainText("has no role in coastpic");
+});
+
+test("a code that this tab did not ask for is refused", async ({ page }) => {
+  await page.goto(`${cluster.url}/?code=theirs&state=theirs`);
+  await expect(page.getByRole("alert")).toContainText("not begun in this tab");
+});
+
+test("a sign-in outlives its node and the provider, and the console says that the node is down", async ({ page }) => {
+  await signIn(page, "ana");
+  await expect(page.getByTestId("me")).toHaveText("ana operator");
+  provider.stop();
+  cluster.signal("n1", "SIGKILL");
+  const killedMs = Date.now();
+  await expect(notices(page)).toContainText("Node n1 is down");
+  await expect.poll(() => shownMs(page)).toBeGreaterThan(killedMs + 5000);
+  await expect(freshness(page)).toContainText("Live");
+  expect(await (await cluster.request("/v1/me", await tokenOf(page))).json()).toMatchObject({ name: "ana" });
+});
