@@ -31,6 +31,7 @@ An entry's figures are those of its day and its commit. For how things work now,
 | [pictures-to-consoles](pictures-to-consoles.md) | How does a picture reach 400 consoles, and never go back? |
 | [codecs](codecs.md) | How are 120,000 reports a second read cheaply, even as JSON? |
 | [credentials](credentials.md) | How does a token stay revoked on a node that was down? |
+| [sign-in](sign-in.md) | How does a person's sign-in outlive its node, when do tokens expire, and what stops idle strangers from shutting everyone out? |
 | [growth](growth.md) | Who moves regions between nodes, and how does their history follow? |
 | [history-encoding](history-encoding.md) | How does a report fit in thirty bytes without losing a bit? |
 | [history-replay](history-replay.md) | Should old pictures be kept, or recomputed? |
@@ -41,6 +42,7 @@ An entry's figures are those of its day and its commit. For how things work now,
 | entry | the question |
 | --- | --- |
 | [console](console.md) | How are 12,000 vessels drawn without a graphics card, and how does a stale picture own up? |
+| [console-watch](console-watch.md) | How do alerts and the authority's chart reach the page, and when may it say Live? |
 | [making-scans](making-scans.md) | A sensor speaks of one target at a time. What goes in a scan? |
 | [sensor-models](sensor-models.md) | What is the uncertainty of a format that states none? |
 | [optional-fields](optional-fields.md) | A heading is 511, or a length is negative. Does the report still count? |

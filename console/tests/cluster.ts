@@ -35,8 +35,8 @@ export class Cluster {
   ) {}
 
   /** Under a simulated coast, as `make run` starts them. */
-  static demo(scenario: string, ...flags: string[]): Promise<Cluster> {
-    return Cluster.start((folder) => ["demo", "--scenario", scenario, "--in", folder, ...flags]);
+  static demo(scenario: string): Promise<Cluster> {
+    return Cluster.start((folder) => ["demo", "--scenario", scenario, "--in", folder]);
   }
 
   /** With no reports but those that the test sends. The settings may name files that they write in the folder. */
