@@ -23,6 +23,7 @@ type Input struct {
 	// Predicted is the report with its source's corrections, carried forward to the picture's time.
 	Predicted State  `json:"predicted"`
 	MMSI      uint32 `json:"mmsi,omitempty"`
+	SeenMs    int64  `json:"seen_ms,omitempty"` // the report's, if it was measured before its time
 }
 
 // TrackRevision is a track as one revision has it.

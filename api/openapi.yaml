@@ -922,6 +922,7 @@ components:
                   - properties:
                       reported: {$ref: "#/components/schemas/State"}
                       predicted: {$ref: "#/components/schemas/State"}
+                      seen_ms: {type: integer}
                       mmsi: {type: integer}
             naive: {$ref: "#/components/schemas/State", description: What the inputs would claim if they were independent. It is not to be trusted.}
             revisions:

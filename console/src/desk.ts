@@ -164,11 +164,13 @@ export class Desk {
     }, signal);
     const tiling = new Poll<{ regions: Region[] }>(link, 5000, () => ["/v1/regions"]);
     tiling.run(({ regions }) => this.picture.retile(regions), signal);
-    this.repeat(500, async () => writeAddress(this.address()));
-    this.repeat(surveyEveryMs, ({ node } = link) => link.survey().catch(() => link.moveOnFrom(node)));
+    this.repeat(500, () => writeAddress(this.address()));
+    this.repeat(surveyEveryMs, () => link.survey().catch(() => {}));
+    // A node may send pictures and yet have no alerts to give.
+    this.repeat(surveyEveryMs, () => logbook.present.silentMs > surveyEveryMs && link.moveOnFrom(link.node));
   }
 
-  private async repeat(everyMs: number, step: () => Promise<void>) {
+  private async repeat(everyMs: number, step: () => unknown) {
     const { signal } = this.closing;
     for (await pause(everyMs, signal); !signal.aborted; await pause(everyMs, signal)) await step();
   }

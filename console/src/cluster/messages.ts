@@ -29,10 +29,6 @@ export interface Coast {
 export interface Region {
   id: string;
   bounds: Bounds;
-  /** Its first second, if a split made it. */
-  from_ms?: number;
-  /** Its bounds before it was split, if it has been. */
-  first_bounds?: Bounds;
 }
 
 export interface NodeAddress {

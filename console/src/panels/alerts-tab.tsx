@@ -8,22 +8,27 @@ import { DeedButton } from "./deed";
 /** The cluster ranks them. What somebody has taken on goes to the foot, unless it is an emergency. */
 const takenOn = ({ acknowledged, rank }: Alert) => Number(!!acknowledged && rank !== emergency);
 
+// A pointer that has lain still for this long has been left there.
+const holdMs = 20_000;
+
 export function AlertsTab({ desk }: { desk: Desk }) {
   const { answer } = desk.logbook.alerts;
-  // No row may move under the pointer, or a click would acknowledge an alert that nobody had read.
-  const held = useRef<Alert[] | undefined>(undefined);
   const ranked = answer?.alerts.toSorted((a, b) => takenOn(a) - takenOn(b)) ?? [];
-  const open = new Map(ranked.map((alert) => [alert.id, alert]));
-  const rows = held.current ? [...new Map([...held.current, ...ranked].map((a) => [a.id, a])).values()] : ranked;
-  if (held.current) held.current = rows;
-  const hold = (alerts?: Alert[]) => {
-    held.current = alerts;
-    desk.set();
-  };
+  const open = new Set(ranked.map(({ id }) => id));
+  // No row may move under the pointer, or a click would acknowledge an alert that nobody had read.
+  const shown = useRef({ rows: ranked, heldUntilMs: 0 }).current;
+  const held = performance.now() < shown.heldUntilMs ? shown.rows : [];
+  const rows = [...new Map([...held, ...ranked].map((alert) => [alert.id, alert])).values()];
+  shown.rows = rows;
   return (
     <>
       <Waters desk={desk} />
-      <ul class="list" aria-label="Alerts" onPointerEnter={() => hold(rows)} onPointerLeave={() => hold()}>
+      <ul
+        class="list"
+        aria-label="Alerts"
+        onPointerMove={() => (shown.heldUntilMs = performance.now() + holdMs)}
+        onPointerLeave={() => (shown.heldUntilMs = 0)}
+      >
         {rows.map((alert) => (
           <li key={alert.id} inert={!open.has(alert.id)}>
             <AlertRow desk={desk} alert={alert} />

@@ -57,10 +57,13 @@ export function Console({ desk, signOut }: { desk: Desk; signOut: () => void }) 
       shown = due;
     }, tickMs);
     desk.watchers.add(changed);
-    document.title = `${desk.coast.name} · coastpic`;
     return () => clearInterval(timer);
   }, [desk]);
   useKeys(desk);
+  const waiting = desk.logbook.present.answer?.alerts.filter(({ acknowledged }) => !acknowledged).length;
+  useEffect(() => {
+    document.title = `${waiting ? `(${waiting}) ` : ""}${desk.coast.name} · coastpic`;
+  }, [desk, waiting]);
 
   const site = desk.sites.sites.find(({ id }) => id === desk.selectedSite);
   return (

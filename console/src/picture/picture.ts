@@ -67,10 +67,10 @@ export class Picture {
     }, settleMs);
   }
 
-  /** A split is listed well before it takes effect, so the new region is followed by then. */
+  /** The regions change if the cluster is started again on another coast file. */
   retile(regions: Region[]) {
-    const tiling = (all: Region[]) => JSON.stringify(all.map(({ bounds, from_ms }) => [bounds, from_ms]));
-    if (regions.length < this.regions.length || tiling(regions) === tiling(this.regions)) return;
+    const tiling = (all: Region[]) => JSON.stringify(all.map(({ id, bounds }) => [id, bounds]));
+    if (tiling(regions) === tiling(this.regions)) return;
     this.regions = regions;
     this.subscribe();
   }
@@ -107,15 +107,13 @@ export class Picture {
   }
 
   private regionsInView(): Region[] {
-    const [view, { nowMs }] = [this.camera.bounds(), this];
-    return this.area?.regions.filter(({ bounds, from_ms = 0 }) => from_ms <= nowMs && overlaps(bounds, view)) ?? [];
+    const view = this.camera.bounds();
+    return this.area?.regions.filter(({ bounds }) => overlaps(bounds, view)) ?? [];
   }
 
   private subscribe() {
     if (!this.camera.placed) return;
-    // In the past, a region may have shown what has since been split off it.
-    const asFirst = (region: Region) => ({ ...region, bounds: region.first_bounds ?? region.bounds });
-    const area = areaAround(this.camera.bounds(), this.replay ? this.regions.map(asFirst) : this.regions);
+    const area = areaAround(this.camera.bounds(), this.regions);
     const isNew = (region: Region) => !this.area?.regions.some(({ id }) => id === region.id);
     if (area.regions.some(isNew) || this.fleet.pictures.size === 0) this.areaSinceMs = performance.now();
     this.area = area;

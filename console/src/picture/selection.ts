@@ -115,7 +115,8 @@ export class Selection {
     if (!fate) return undefined;
     for (const id of [fate.id, ...fate.was]) this.ids.add(id);
     this.lost = fate.lost && fate.lost.lost_ms <= shown.moment.timeMs ? fate.lost : undefined;
-    return this.lost || fate.id === this.id ? undefined : this.explain(fate.id, shown);
+    const idThen = fate.was.find((id) => shown.fleet.find(id)) ?? fate.id; // a replay may show a former one
+    return this.lost || idThen === this.id ? undefined : this.explain(idThen, shown);
   }
 
   private async explain(id: string, { fleet, moment }: Shown): Promise<Explanation | undefined> {

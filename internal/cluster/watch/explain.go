@@ -47,7 +47,7 @@ func (h *Hub) explain(ctx context.Context, q question, c *held, picture *api.Pic
 	for _, source := range track.Sources {
 		if r, ok := report(source); ok {
 			predicted := tracking.Predicted(&r, source, picture.TimeMs)
-			e.Inputs = append(e.Inputs, api.Input{Source: source, Reported: r.State, Predicted: predicted, MMSI: r.MMSI})
+			e.Inputs = append(e.Inputs, api.Input{Source: source, Reported: r.State, Predicted: predicted, MMSI: r.MMSI, SeenMs: r.SeenMs})
 		}
 	}
 	e.Naive = naiveProduct(track.State, e.Inputs)
