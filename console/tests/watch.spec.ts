@@ -220,6 +220,8 @@ test("what one operator did outlives the node, for a second operator and in the 
   const expectToSee = async (acknowledgement: boolean, note: boolean, zone: boolean) => {
     const expectText = (where: ReturnType<typeof list>, text: string, present: boolean) =>
       (present ? expect(where) : expect(where).not).toContainText(text);
+    await tab(second, "Log");
+    await expect(second.getByRole("complementary")).toHaveAttribute("aria-busy", "false");
     await tab(second, "Alerts");
     await expect(distress(second, 970000003)).toBeVisible();
     await expectText(distress(second, 970000003), "Acknowledged by ana", acknowledgement);

@@ -10,6 +10,7 @@ const lookEveryMs = 100;
 export class Poll<T> {
   answer?: T;
   private asked = "";
+  private answered = "";
   private askedMs = -Infinity;
   private heardMs = performance.now();
   /** Counts the calls of forget, so that an answer to an older question is known for one. */
@@ -26,6 +27,12 @@ export class Poll<T> {
     return performance.now() - this.heardMs;
   }
 
+  /** The answer is to another question than the present one, or there is none yet. */
+  get behind(): boolean {
+    const question = this.question();
+    return question !== undefined && JSON.stringify(question) !== this.answered;
+  }
+
   refresh() {
     this.askedMs = -Infinity;
   }
@@ -33,6 +40,7 @@ export class Poll<T> {
   /** Drops an answer that would mislead until the next one came. */
   forget() {
     this.answer = undefined;
+    this.answered = "";
     this.era++;
     this.refresh();
   }
@@ -45,7 +53,7 @@ export class Poll<T> {
       [this.asked, this.askedMs] = [JSON.stringify(question), performance.now()];
       const answer = await this.link.json<T>(...question).catch(() => undefined);
       if (answer === undefined || era !== this.era || closed.aborted) continue;
-      [this.answer, this.heardMs] = [answer, performance.now()];
+      [this.answer, this.answered, this.heardMs] = [answer, this.asked, performance.now()];
       heard(answer);
     }
   }

@@ -31,6 +31,10 @@ export interface Alerts {
   alerts: Alert[];
   /** How many there are, with those beyond the limit asked for. */
   total: number;
+  /** Sectors that could not be asked. */
+  missing_sectors?: string[];
+  /** Set if history no longer has all that was asked for. */
+  complete_from_ms?: number;
 }
 
 export interface Zone {

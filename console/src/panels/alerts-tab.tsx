@@ -23,6 +23,7 @@ export function AlertsTab({ desk }: { desk: Desk }) {
   return (
     <>
       <Waters desk={desk} />
+      {answer?.complete_from_ms && <p class="notice warning">Some alerts of this time are no longer kept.</p>}
       <ul
         class="list"
         aria-label="Alerts"

@@ -16,7 +16,7 @@ const Banner = ({ grave, children }: { grave?: boolean; children: ComponentChild
 /** What the operator must know, whichever tab is open and whatever second is shown. */
 export function Banners({ desk }: { desk: Desk }) {
   const { link, logbook, speaker } = desk;
-  const { silentMs } = logbook.present;
+  const { silentMs, answer } = logbook.present;
   return (
     <section class="banners" aria-label="Notices" aria-live="polite">
       <Emergency desk={desk} />
@@ -24,6 +24,9 @@ export function Banners({ desk }: { desk: Desk }) {
         <Banner grave>Every site is silent. Nothing on the chart is being measured.</Banner>
       )}
       {silentMs > alertsSilentMs && <Banner grave>Alerts are not arriving. There may be new ones.</Banner>}
+      {answer?.missing_sectors && (
+        <Banner grave>The alerts of sector {answer.missing_sectors.join(", ")} are missing.</Banner>
+      )}
       {link.down.length > 0 && (
         <Banner>
           {link.down.length > 1 ? `Nodes ${link.down.join(", ")} are` : `Node ${link.down[0]} is`} down. Tell the

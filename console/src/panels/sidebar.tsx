@@ -26,7 +26,7 @@ export function Sidebar({ desk }: { desk: Desk }) {
   };
   const [, Panel] = tabs[desk.tab];
   return (
-    <aside class="sidebar">
+    <aside class="sidebar" aria-busy={desk.logbook.polls.some(({ behind }) => behind)}>
       <div role="tablist">
         {(Object.keys(tabs) as Desk["tab"][]).map((tab) => (
           <button type="button" role="tab" key={tab} aria-selected={desk.tab === tab} onClick={() => desk.set({ tab })}>
