@@ -13,7 +13,9 @@ type Act struct {
 	// A second that is final already is replaced by the first that is not.
 	EffectMs int64 `json:"effect_ms,omitempty"`
 
-	Site *Site `json:"site,omitempty"` // put_site
+	Site   *Site   `json:"site,omitempty"`    // put_site
+	SiteID string  `json:"site_id,omitempty"` // remove_site, quarantine, release; limits, unless they are for every site
+	Limits *Limits `json:"limits,omitempty"`  // limits
 	Operation
 }
 
@@ -25,8 +27,22 @@ func (a *Act) text() []byte {
 // ActKind says what an act does.
 type ActKind string
 
-// PutSite adds a site, or changes one.
-const PutSite ActKind = "put_site"
+// The kinds of an administrator's act.
+const (
+	PutSite    ActKind = "put_site" // adds a site, changes one, or brings a removed one back
+	RemoveSite ActKind = "remove_site"
+	Quarantine ActKind = "quarantine"
+	Release    ActKind = "release"
+	SetLimits  ActKind = "limits"
+)
+
+// Limits bound the reports that are accepted from one site for one second of their own time.
+// In an act, a zero leaves the site with the limit of every site, and every site with the default.
+type Limits struct {
+	Reports   int `json:"reports"`
+	Crowd     int `json:"crowd"`      // reports in one place
+	TextBytes int `json:"text_bytes"` // of labels and particulars
+}
 
 // Site is a site as in the coast file.
 type Site struct {

@@ -425,6 +425,78 @@ paths:
                       effect_ms: {type: integer, description: The first second whose pictures take account of the change.}
                       token: {type: string, description: "For a site that has never had a credential. It is shown only this once."}
         default: {$ref: "#/components/responses/Problem"}
+    delete:
+      tags: [administration]
+      operationId: removeSite
+      summary: Remove a site
+      description: Its reports are invalid from now on, and it leaves the picture at the next second. To put it again brings it back.
+      parameters:
+        - {$ref: "#/components/parameters/Id"}
+        - {$ref: "#/components/parameters/IdempotencyKey"}
+      responses:
+        "200": {$ref: "#/components/responses/Act"}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /v1/sites/{id}/quarantine:
+    post:
+      tags: [administration]
+      operationId: quarantineSite
+      summary: Refuse a site's reports, and take it out of the picture
+      description: It takes effect at the next second. A repeat of an accepted report is still a duplicate.
+      parameters:
+        - {$ref: "#/components/parameters/Id"}
+        - {$ref: "#/components/parameters/IdempotencyKey"}
+      responses:
+        "200": {$ref: "#/components/responses/Act"}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /v1/sites/{id}/release:
+    post:
+      tags: [administration]
+      operationId: releaseSite
+      summary: End a site's quarantine
+      description: Reports with times within the quarantine stay invalid.
+      parameters:
+        - {$ref: "#/components/parameters/Id"}
+        - {$ref: "#/components/parameters/IdempotencyKey"}
+      responses:
+        "200": {$ref: "#/components/responses/Act"}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /v1/sites/{id}/limits:
+    put:
+      tags: [administration]
+      operationId: putSiteLimits
+      summary: Set one site's limits
+      description: They replace its earlier ones, for reports with times from about 3 s ahead.
+      parameters:
+        - {$ref: "#/components/parameters/Id"}
+        - {$ref: "#/components/parameters/IdempotencyKey"}
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {$ref: "#/components/schemas/Limits"}
+      responses:
+        "200": {$ref: "#/components/responses/Act"}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /v1/limits:
+    put:
+      tags: [administration]
+      operationId: putLimits
+      summary: Set the limits of every site
+      description: A limit that a site has of its own goes first.
+      parameters:
+        - {$ref: "#/components/parameters/IdempotencyKey"}
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {$ref: "#/components/schemas/Limits"}
+      responses:
+        "200": {$ref: "#/components/responses/Act"}
+        default: {$ref: "#/components/responses/Problem"}
 
   /v1/coast:
     get:
@@ -692,6 +764,11 @@ components:
     Box: {name: bbox, in: query, description: "West, south, east, north. West > east crosses the antimeridian.", schema: {type: string}, example: "-1.7,50.5,-0.8,51"}
 
   responses:
+    Act:
+      description: The act, once a majority has logged it.
+      content:
+        application/json:
+          schema: {$ref: "#/components/schemas/Act"}
     Problem:
       description: "401: no valid token. 403: the token's role does not allow it. 429: too many requests with this token. 503: try again."
       content:
@@ -890,7 +967,7 @@ components:
       type: object
       properties:
         id: {type: string}
-        kind: {enum: [put_zone, remove_zone, acknowledge, note, merge, split, undo]}
+        kind: {enum: [put_zone, remove_zone, acknowledge, note, merge, split, undo, put_site, remove_site, quarantine, release, limits]}
         by: {type: string}
         effect_ms: {type: integer}
         zone: {$ref: "#/components/schemas/Zone"}
@@ -898,6 +975,9 @@ components:
         text: {type: string}
         tracks: {type: array, items: {$ref: "#/components/schemas/Sighting"}}
         undoes: {type: string}
+        site: {$ref: "#/components/schemas/Site"}
+        site_id: {type: string}
+        limits: {$ref: "#/components/schemas/Limits"}
     LostVessel:
       allOf: [{$ref: "#/components/schemas/State"}]
       properties:
@@ -968,12 +1048,22 @@ components:
         lon: {type: number}
         range_m: {type: number}
         min_sigma_m: {type: number}
+    Limits:
+      description: >-
+        What is accepted from one site for one second of its reports' own time. The rest is invalid.
+        In a request, a limit that is zero or left out is that of every site, or else the default.
+      type: object
+      properties:
+        reports: {type: integer, default: 36000}
+        crowd: {type: integer, default: 256, description: "Reports in one place: a square of about 50 m, or of at least twice their sigma."}
+        text_bytes: {type: integer, default: 4194304, description: Of labels and particulars.}
     SiteState:
       description: The counts are those of the nodes that are running, since each started.
       allOf:
         - $ref: "#/components/schemas/Site"
         - properties:
-            state: {enum: [ok, silent, suspect]}
+            state: {enum: [ok, silent, suspect, quarantined]}
+            limits: {$ref: "#/components/schemas/Limits"}
             reason: {type: string}
             last_heard_ms: {type: integer}
             delay_ms: {type: integer, description: How old its scans are when they first arrive.}

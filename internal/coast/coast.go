@@ -43,6 +43,8 @@ type Site struct {
 	RangeM float64 `json:"range_m"`
 	// MinSigmaM is the best position accuracy that the site can truthfully claim. It is optional.
 	MinSigmaM float64 `json:"min_sigma_m,omitempty"`
+	// Ignored means that it has been removed or quarantined, and so has no part in the picture. No coast file says so.
+	Ignored bool `json:"-"`
 }
 
 // Parse reads a coast file, in JSON or YAML, and checks it.

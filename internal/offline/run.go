@@ -104,8 +104,8 @@ func (r *Run) Feed(arrival *api.Arrival) (*api.Acknowledgement, error) {
 	if unusable != nil {
 		return refuse(scan, unusable), nil
 	}
-	for i, verdict := range r.apply(home, sector.Record{Scan: sound}).Verdicts {
-		ack.Add(sound.Tracks[i].Label, verdict, sector.Reason(verdict))
+	for i, judgement := range r.apply(home, sector.Record{Scan: sound}).Judgements {
+		ack.Add(sound.Tracks[i].Label, judgement.Verdict(), judgement.Reason())
 	}
 	return ack, nil
 }
@@ -116,6 +116,11 @@ func (r *Run) feedAct(act *api.Act, receivedMs int64) (*api.Acknowledgement, err
 		return nil, err
 	}
 	home := r.homeOf(act)
+	if act.Kind == api.SetLimits && act.SiteID == "" {
+		for other := 1; other < len(r.sectors); other++ {
+			r.apply(other, sector.Record{Act: act})
+		}
+	}
 	receipt := r.apply(home, sector.Record{Act: act}).Receipt
 	if receipt.Verdict == api.Accepted && act.Kind == api.PutSite {
 		r.homes[act.Site.ID] = home
@@ -126,7 +131,7 @@ func (r *Run) feedAct(act *api.Act, receivedMs int64) (*api.Acknowledgement, err
 // homeOf returns the sector whose log an act is for.
 func (r *Run) homeOf(act *api.Act) int {
 	if act.Site == nil {
-		return 0
+		return r.homes[act.SiteID]
 	}
 	if home, known := r.homes[act.Site.ID]; known {
 		return home

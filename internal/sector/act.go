@@ -50,6 +50,10 @@ func (s *Sector) perform(act *api.Act) (effectMs int64, err error) {
 	switch act.Kind {
 	case api.PutSite:
 		return s.putSite(act)
+	case api.RemoveSite, api.Quarantine, api.Release:
+		return s.changeStanding(act)
+	case api.SetLimits:
+		return s.setLimits(act)
 	case api.PutZone, api.RemoveZone, api.Acknowledge, api.PutNote, api.Merge, api.Split, api.Undo:
 		return s.operate(*act)
 	default:
@@ -60,7 +64,7 @@ func (s *Sector) perform(act *api.Act) (effectMs int64, err error) {
 // effectOf returns the first second whose steps see an act: the one that it asks for, or else a usual one.
 // Like a late report, it can change a second that is still open, but never one that is final.
 func (s *Sector) effectOf(act *api.Act, usualMs int64) int64 {
-	return max(cmp.Or((act.EffectMs+999)/1000*1000, usualMs), s.final.timeMs+1000)
+	return max(cmp.Or(secondOf(act.EffectMs), usualMs), lastFinalMs(s.now.ClockMs)+1000)
 }
 
 // nextSecondMs is the usual second of effect. No picture of it has been cut.
@@ -79,5 +83,8 @@ func (s *Sector) putSite(act *api.Act) (effectMs int64, err error) {
 		usualMs = 0 // a new site's first scans may be as late as any other's
 	}
 	s.sites, effectMs = s.sites.with(siteVersion{Site: site, EffectMs: s.effectOf(act, usualMs), Logged: s.now})
+	if s.sites.Standing(site.ID) == Removed {
+		s.stand(site.ID, Admitted, effectMs)
+	}
 	return effectMs, nil
 }

@@ -17,44 +17,26 @@ const (
 	rememberMs = 122_000
 )
 
-// Reason puts into words a verdict that the log gave.
-func Reason(verdict api.Verdict) string {
-	switch verdict {
-	case api.Conflict:
-		return "this site, time and label were accepted before with other values, which stand"
-	case api.Late:
-		return "logged more than 10 s after its time: it is kept, but not merged"
-	case api.Invalid:
-		return "its time is more than 2 s in the future, or before its site was added: check the site's clock"
-	case api.Accepted, api.Duplicate, api.Retry:
-	}
-	return ""
-}
-
 // admit judges a scan's reports, and keeps those that it accepts.
-func (s *Sector) admit(scan *api.Scan) []api.Verdict {
+func (s *Sector) admit(scan *api.Scan) []Judgement {
 	site, known := s.sites.placeFor(scan.Site, scan.TimeMs, s.now)
-	fresh := s.verdictOnTime(scan.TimeMs)
 	if !known {
-		fresh = api.Invalid
-	}
-	verdicts := slices.Repeat([]api.Verdict{fresh}, len(scan.Tracks))
-	if fresh == api.Invalid {
-		return verdicts
-	}
-	if fresh == api.Accepted {
-		s.watch.hear(site, scan.TimeMs)
+		return slices.Repeat([]Judgement{beforeItsSite}, len(scan.Tracks))
 	}
 	siteID := s.sites.list.Histories[site][0].Site.ID // the scan's own shares its memory with the labels
-	before := s.ledger.accepted(siteID, scan.TimeMs)
-	room := 0
-	if fresh == api.Accepted {
-		room = len(verdicts)
+	fresh := s.judgeFresh(siteID, scan.TimeMs)
+	judgements := slices.Repeat([]Judgement{fresh}, len(scan.Tracks))
+	before, room := s.ledger.accepted(siteID, scan.TimeMs), 0
+	var quota quota
+	if fresh == inTime {
+		s.watch.hear(site, scan.TimeMs)
+		quota, room = s.quotaOf(siteID, scan.TimeMs), len(judgements)
+		quota.expect(room)
 	}
 	s.directory.Trim()
 	batch, values := tracking.NewBatch(site, scan.TimeMs, room), make([]uint32, 0, room)
-	for _, k := range inOrderOfKey(len(verdicts), func(i int) tracking.Key { return tracking.KeyOf(scan.Tracks[i].Label) }) {
-		report := &scan.Tracks[k.place]
+	for _, k := range inOrderOfKey(len(judgements), func(i int) tracking.Key { return tracking.KeyOf(scan.Tracks[i].Label) }) {
+		report, judgement := &scan.Tracks[k.place], &judgements[k.place]
 		value := report.Fingerprint()
 		first, repeated := before.find(k.key)
 		if last := len(values) - 1; last >= 0 && batch.Keys[last] == k.key {
@@ -62,10 +44,13 @@ func (s *Sector) admit(scan *api.Scan) []api.Verdict {
 		}
 		switch {
 		case repeated && first != value:
-			verdicts[k.place] = api.Conflict
+			*judgement = conflicting
 		case repeated:
-			verdicts[k.place] = api.Duplicate
-		case fresh == api.Accepted:
+			*judgement = duplicated
+		case fresh == inTime:
+			*judgement = quota.take(report)
+		}
+		if *judgement == inTime {
 			batch.Add(k.key, report, &s.directory)
 			values = append(values, value)
 		}
@@ -76,19 +61,27 @@ func (s *Sector) admit(scan *api.Scan) []api.Verdict {
 			s.batches = append(s.batches, acceptedBatch{batch, s.now.ClockMs})
 		}
 	}
-	return verdicts
+	return judgements
 }
 
-// verdictOnTime is the verdict on a report that has not been seen before.
-func (s *Sector) verdictOnTime(timeMs int64) api.Verdict {
-	switch {
+// judgeFresh judges a report that has not been seen before, by all but its content.
+func (s *Sector) judgeFresh(site string, timeMs int64) Judgement {
+	standings := s.sites.list.Standings
+	switch then, now := standings.of(site, secondOf(timeMs), s.now), standings.of(site, s.nextSecondMs(), s.now); {
+	case now == Removed || then == Removed:
+		return ofRemovedSite
+	case now == Quarantined || then == Quarantined:
+		return ofQuarantinedSite
 	case timeMs < s.now.ClockMs-LateAfterMs:
-		return api.Late
+		return tooLate
 	case timeMs > s.now.ClockMs+FutureMs:
-		return api.Invalid
+		return tooEarly
 	}
-	return api.Accepted
+	return inTime
 }
+
+// secondOf returns the first second whose steps read a report of some time.
+func secondOf(timeMs int64) int64 { return (timeMs + 999) / 1000 * 1000 }
 
 type keyed struct {
 	key   tracking.Key

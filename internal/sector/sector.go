@@ -28,6 +28,7 @@ type Sector struct {
 	sites     Sites
 	receipts  receipts
 	ledger    ledger
+	usage     map[int64]map[string]*usage // by open second, then site
 	directory tracking.Directory
 
 	// batches are those accepted for the seconds after the final step's, in the log's order.
@@ -58,9 +59,10 @@ type acceptedBatch struct {
 
 // Outcome is what came of one record.
 type Outcome struct {
-	Cuts     []*Cut        // those that fell due before it, in order of version
-	Verdicts []api.Verdict // one for each report of a scan
-	Receipt  *Receipt      // for an act
+	Cuts       []*Cut        // those that fell due before it, in order of version
+	Judgements []Judgement   // one for each report of a scan
+	Verdicts   []api.Verdict // the same, without their reasons
+	Receipt    *Receipt      // for an act
 }
 
 // New returns a sector whose log is empty. Until that names its sites, they are the layout's.
@@ -86,7 +88,8 @@ func (s *Sector) Apply(stampMs int64, record Record) Outcome {
 	outcome := Outcome{Cuts: s.cutDue()}
 	switch {
 	case record.Scan != nil:
-		outcome.Verdicts = s.admit(record.Scan)
+		outcome.Judgements = s.admit(record.Scan)
+		outcome.Verdicts = verdictsOf(outcome.Judgements)
 	case s.now.ClockMs < s.resumedMs:
 	case record.Act != nil:
 		outcome.Receipt = s.takeAct(record.Act)

@@ -3,6 +3,7 @@ package sector
 import (
 	"slices"
 
+	"coastpic/api"
 	"coastpic/internal/coast"
 )
 
@@ -17,6 +18,8 @@ type siteList struct {
 	Edition int64
 	// Histories only grows, since batches and memories name a site by its place. Each takes effect no sooner than the one before.
 	Histories []siteHistory
+	Standings timeline[Standing]
+	Limits    timeline[api.Limits]
 }
 
 // siteHistory is one site's versions, in order of effect. It has at least one.
@@ -58,12 +61,19 @@ func (s Sites) found(first []coast.Site, clockMs int64) Sites {
 // Edition is 0 until the log has named the sites. Then it is the log's clock at their last change, or just after the edition before.
 func (s Sites) Edition() int64 { return s.list.Edition }
 
+func (l siteList) nextEdition(clockMs int64) siteList {
+	l.Edition = max(l.Edition+1, clockMs)
+	return l
+}
+
 // At returns the sites in force at a second, each in its place.
 func (s Sites) At(timeMs int64) []coast.Site {
 	sites := make([]coast.Site, 0, len(s.list.Histories))
 	for _, history := range s.list.Histories {
 		if inForce := history.through(timeMs); inForce > 0 {
-			sites = append(sites, history[inForce-1].Site)
+			site := history[inForce-1].Site
+			site.Ignored = s.list.Standings.of(site.ID, timeMs, endOfLog) != Admitted
+			sites = append(sites, site)
 		}
 	}
 	return sites
@@ -92,8 +102,8 @@ func (s Sites) placeFor(id string, timeMs int64, now position) (place int, ok bo
 
 // with returns the sites with one more version, and the second at which that takes effect.
 func (s Sites) with(v siteVersion) (_ Sites, effectMs int64) {
-	list := s.list
-	list.Histories, list.Edition = slices.Clone(list.Histories), max(list.Edition+1, v.Logged.ClockMs)
+	list := s.list.nextEdition(v.Logged.ClockMs)
+	list.Histories = slices.Clone(list.Histories)
 	if place, known := s.places[v.Site.ID]; known {
 		history := list.Histories[place]
 		v.EffectMs = max(v.EffectMs, history[0].EffectMs)

@@ -41,7 +41,7 @@ func memoryAfter(step func() *tracking.Step) func() *tracking.Memory {
 func (s *Sector) second(timeMs int64) tracking.Second {
 	second := tracking.Second{TimeMs: timeMs, Sites: s.sites.At(timeMs)}
 	for _, b := range s.batches {
-		if b.TimeMs <= timeMs {
+		if b.TimeMs <= timeMs && s.sites.admits(second.Sites[b.Site].ID, b.TimeMs) {
 			second.Batches = append(second.Batches, b.Batch)
 		}
 	}

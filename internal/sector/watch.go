@@ -54,7 +54,7 @@ func (s *Sector) stepWatch() {
 	second := alerts.Second{TimeMs: live.timeMs, Zones: w.Zones}
 	for place, site := range s.sites.At(live.timeMs) {
 		w.hear(place, 0)
-		second.Sites = append(second.Sites, alerts.Site{Site: site, HeardMs: w.heardMs[place]})
+		second.Sites = append(second.Sites, alerts.Site{Site: site, HeardMs: w.heardMs[place], Excluded: site.Ignored})
 	}
 	var later []api.Act
 	for _, act := range w.Pending {

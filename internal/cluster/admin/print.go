@@ -74,7 +74,7 @@ func PrintSites(out io.Writer, sites node.Sites, all bool) {
 				s.Counts.Accepted, refused, s.Inflation, s.BearingOffsetDeg, s.RangeOffsetM, s.ClockOffsetMs, cmp.Or(s.Reason, s.LastRefusal)))
 		}
 	}
-	fmt.Fprintf(out, "\nSites: %d ok, %d suspect, %d silent\n", counts["ok"], counts["suspect"], counts["silent"])
+	fmt.Fprintf(out, "\nSites: %d ok, %d suspect, %d silent, %d quarantined\n", counts["ok"], counts["suspect"], counts["silent"], counts["quarantined"])
 	if len(rows) > 0 {
 		printTable(out, "SITE\tSTATE\tDELAY\tACCEPTED\tREFUSED\tINFLATION\tBEARING\tRANGE\tCLOCK\t", rows)
 	}

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"coastpic/api"
-	"coastpic/internal/sector"
 )
 
 // reportsPerRecord keeps a record well under the log's limit, and one huge scan from holding a log up.
@@ -26,13 +25,13 @@ func (g *Gateway) deliver(home int, scan *api.Scan, limit time.Duration, ack *ap
 	}
 	// In turn, so that of two reports with one label it is the first that stands.
 	for reports := range slices.Chunk(scan.Tracks, reportsPerRecord) {
-		verdicts, err := g.logs.Judge(logging, home, &api.Scan{Site: scan.Site, TimeMs: scan.TimeMs, Tracks: reports})
+		judgements, err := g.logs.Judge(logging, home, &api.Scan{Site: scan.Site, TimeMs: scan.TimeMs, Tracks: reports})
 		if err != nil {
 			retryAll(labelsOf(reports), fmt.Errorf("send it again, to another node if you can: %w", err), ack)
 			continue
 		}
-		for i, verdict := range verdicts {
-			ack.Add(reports[i].Label, verdict, sector.Reason(verdict))
+		for i, judgement := range judgements {
+			ack.Add(reports[i].Label, judgement.Verdict(), judgement.Reason())
 		}
 	}
 }

@@ -40,7 +40,7 @@ type Logs interface {
 	// Reach returns a context that has ended, or will, if this node is cut off from most others.
 	Reach() context.Context
 	// Judge returns one verdict for each report, once the scan is durable. After an error it may or may not be in the log.
-	Judge(ctx context.Context, home int, scan *api.Scan) ([]api.Verdict, error)
+	Judge(ctx context.Context, home int, scan *api.Scan) ([]sector.Judgement, error)
 }
 
 // Gateway answers POST /v1/scans.

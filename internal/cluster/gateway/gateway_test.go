@@ -41,7 +41,7 @@ type memoryLogs struct {
 	verdicts [][]api.Verdict
 }
 
-func (m *memoryLogs) Judge(_ context.Context, home int, scan *api.Scan) ([]api.Verdict, error) {
+func (m *memoryLogs) Judge(_ context.Context, home int, scan *api.Scan) ([]sector.Judgement, error) {
 	if m.before != nil {
 		if err := m.before(scan); err != nil {
 			return nil, err
@@ -52,8 +52,9 @@ func (m *memoryLogs) Judge(_ context.Context, home int, scan *api.Scan) ([]api.V
 	if m.sectors[home] == nil {
 		m.sectors[home] = sector.New(sound, home)
 	}
-	m.verdicts = append(m.verdicts, m.sectors[home].Apply(nowMs, sector.Record{Scan: scan}).Verdicts)
-	return m.verdicts[len(m.verdicts)-1], nil
+	outcome := m.sectors[home].Apply(nowMs, sector.Record{Scan: scan})
+	m.verdicts = append(m.verdicts, outcome.Verdicts)
+	return outcome.Judgements, nil
 }
 
 func (*memoryLogs) Home(site string) (int, bool) {
@@ -77,7 +78,7 @@ func scanOf(site string, lons ...float64) *api.Scan {
 func crowd(site string, reports int) *api.Scan {
 	lons := make([]float64, reports)
 	for i := range lons {
-		lons[i] = -0.5
+		lons[i] = -0.5 + 0.001*float64(i%400)
 	}
 	return scanOf(site, lons...)
 }

@@ -53,7 +53,7 @@ func (n *node) expiryGauge() prometheus.Collector {
 func (n *node) suspectGauges() prometheus.Collector {
 	gauge := prometheus.NewDesc("coastpic_site_suspect", "1 while the sectors on this node find a site's reports wrong or overconfident.", []string{"site"}, nil)
 	return prometheus.CollectorFunc(func(out chan<- prometheus.Metric) {
-		for _, site := range describeSites(n.replicas.Coast(), []censusReturn{{Audits: n.replicas.Audits()}}, 0).Sites {
+		for _, site := range describeSites(n.replicas.Coast(), nil, []censusReturn{{Audits: n.replicas.Audits()}}, 0).Sites {
 			suspect := 0.0
 			if site.Suspect {
 				suspect = 1

@@ -7,6 +7,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
+	"coastpic/api"
 	"coastpic/console"
 )
 
@@ -37,7 +38,13 @@ func (n *node) routes() map[string]http.HandlerFunc {
 		"POST /v1/credentials":        g.admin(n.issueCredential),
 		"DELETE /v1/credentials/{id}": g.admin(n.revokeCredential),
 
-		"PUT /v1/sites/{id}":          g.admin(n.putSite),
+		"PUT /v1/sites/{id}":             g.admin(n.putSite),
+		"DELETE /v1/sites/{id}":          g.admin(n.actOnSite(api.RemoveSite)),
+		"POST /v1/sites/{id}/quarantine": g.admin(n.actOnSite(api.Quarantine)),
+		"POST /v1/sites/{id}/release":    g.admin(n.actOnSite(api.Release)),
+		"PUT /v1/sites/{id}/limits":      g.admin(n.putLimits),
+		"PUT /v1/limits":                 g.admin(n.putLimits),
+
 		"POST /v1/rebalance":          g.admin(n.rebalance),
 		"POST /v1/nodes/{node}/drain": g.admin(n.drain),
 

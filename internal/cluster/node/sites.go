@@ -10,6 +10,7 @@ import (
 	"coastpic/internal/cluster/answer"
 	"coastpic/internal/cluster/gateway"
 	"coastpic/internal/coast"
+	"coastpic/internal/sector"
 )
 
 // silentAfterMs is as long as a report may take, so a site that is only slow is never called silent.
@@ -25,16 +26,17 @@ type Sites struct {
 // Site is how one site is doing.
 type Site struct {
 	coast.Site
-	State string `json:"state"` // ok, silent or suspect
+	State  string     `json:"state"` // ok, silent, suspect or quarantined
+	Limits api.Limits `json:"limits"`
 	gateway.Traffic
 	api.SiteAudit
 }
 
 func (n *node) sites(w http.ResponseWriter, r *http.Request) {
-	answer.JSON(w, http.StatusOK, describeSites(n.replicas.Coast(), n.census.take(r.Context()), n.log.NowMs()))
+	answer.JSON(w, http.StatusOK, describeSites(n.replicas.Coast(), n.replicas.Terms(), n.census.take(r.Context()), n.log.NowMs()))
 }
 
-func describeSites(c coast.Coast, returns []censusReturn, nowMs int64) Sites {
+func describeSites(c coast.Coast, terms map[string]sector.Terms, returns []censusReturn, nowMs int64) Sites {
 	traffic, audits, shares := map[string]gateway.Traffic{}, map[string]api.SiteAudit{}, map[string][]string{}
 	for _, r := range returns {
 		for id, t := range r.Traffic {
@@ -53,17 +55,19 @@ func describeSites(c coast.Coast, returns []censusReturn, nowMs int64) Sites {
 	}
 	described := Sites{Groups: groups(shares)}
 	for _, s := range c.Sites {
-		site := Site{Site: s, Traffic: traffic[s.ID], SiteAudit: audits[s.ID]}
+		site := Site{Site: s, Limits: terms[s.ID].Limits, Traffic: traffic[s.ID], SiteAudit: audits[s.ID]}
 		site.SiteAudit.Site, site.Inflation = s.ID, max(1, site.Inflation)
 		site.SharesWith = append([]string{}, slices.Compact(slices.Sorted(slices.Values(shares[s.ID])))...)
-		site.judge(nowMs)
+		site.judge(terms[s.ID].Standing, nowMs)
 		described.Sites = append(described.Sites, site)
 	}
 	return described
 }
 
-func (s *Site) judge(nowMs int64) {
+func (s *Site) judge(standing sector.Standing, nowMs int64) {
 	switch quietMs := nowMs - s.LastHeardMs; {
+	case standing == sector.Quarantined:
+		s.State, s.Reason = "quarantined", "an administrator has put it in quarantine, so its reports are refused"
 	case s.LastHeardMs == 0:
 		s.State, s.Reason = "silent", "no running node has had a scan from it"
 	case quietMs > silentAfterMs:

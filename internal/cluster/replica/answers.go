@@ -6,7 +6,6 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"slices"
 	"sync"
 	"time"
 
@@ -27,9 +26,6 @@ const (
 	questionsAtOnce = 4096
 )
 
-// A verdict is kept and sent as its place in this list.
-var verdictCodes = []api.Verdict{api.Accepted, api.Duplicate, api.Conflict, api.Late, api.Invalid, api.Retry}
-
 // answerWindow holds the answers to a log's newest records. The gateway that appended a record
 // may come for them before or after the replica has applied it.
 type answerWindow struct {
@@ -47,9 +43,9 @@ func encodeAnswer(outcome sector.Outcome) []byte {
 		text, _ := json.Marshal(outcome.Receipt) // it cannot fail
 		return text
 	}
-	codes := make([]byte, len(outcome.Verdicts))
-	for i, verdict := range outcome.Verdicts {
-		codes[i] = byte(slices.Index(verdictCodes, verdict))
+	codes := make([]byte, len(outcome.Judgements))
+	for i, judgement := range outcome.Judgements {
+		codes[i] = byte(judgement)
 	}
 	return codes
 }
@@ -124,7 +120,7 @@ func (s *Set) answer(ctx context.Context, index int, sequence uint64) (answer []
 }
 
 // Judge logs a scan, and returns its reports' verdicts. After an error it may or may not be in the log.
-func (s *Set) Judge(ctx context.Context, index int, scan *api.Scan) ([]api.Verdict, error) {
+func (s *Set) Judge(ctx context.Context, index int, scan *api.Scan) ([]sector.Judgement, error) {
 	sequence, err := s.Append(ctx, index, sector.Record{Scan: scan})
 	if err != nil || len(scan.Tracks) == 0 {
 		return nil, err
@@ -136,14 +132,13 @@ func (s *Set) Judge(ctx context.Context, index int, scan *api.Scan) ([]api.Verdi
 	if len(codes) != len(scan.Tracks) {
 		return nil, fmt.Errorf("%d verdicts came for %d reports", len(codes), len(scan.Tracks))
 	}
-	verdicts := make([]api.Verdict, len(codes))
+	judgements := make([]sector.Judgement, len(codes))
 	for i, code := range codes {
-		if int(code) >= len(verdictCodes) {
-			return nil, fmt.Errorf("a replica gave the unknown verdict %d", code)
+		if judgements[i] = sector.Judgement(code); judgements[i].OverLimit() != "" {
+			s.metrics.overLimit.WithLabelValues(scan.Site, judgements[i].OverLimit()).Inc()
 		}
-		verdicts[i] = verdictCodes[code]
 	}
-	return verdicts, nil
+	return judgements, nil
 }
 
 // answerSubject names the rules too, so that a replica under other rules is not asked.

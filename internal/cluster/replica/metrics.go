@@ -12,6 +12,7 @@ import (
 type metrics struct {
 	delay              *prometheus.HistogramVec
 	fusion, mismatches *prometheus.CounterVec
+	overLimit          *prometheus.CounterVec
 	tracks             *prometheus.GaugeVec
 	ticks              prometheus.Counter
 }
@@ -30,6 +31,9 @@ func newMetrics(s *Set) metrics {
 		mismatches: f.NewCounterVec(prometheus.CounterOpts{
 			Name: "coastpic_digest_mismatches_total", Help: "Finals about which this replica and another differ. Promised: none.",
 		}, []string{"sector"}),
+		overLimit: f.NewCounterVec(prometheus.CounterOpts{
+			Name: "coastpic_reports_over_limit_total", Help: "Reports that this node answered as invalid for being over one of their site's limits.",
+		}, []string{"site", "limit"}),
 		tracks: f.NewGaugeVec(prometheus.GaugeOpts{
 			Name: "coastpic_tracks", Help: "Tracks in the region's newest final.",
 		}, []string{"region"}),

@@ -125,7 +125,7 @@ func TestTheReplicaWithTheOddPictureStandsDownAndRecovers(t *testing.T) {
 	// Its gateway meanwhile gets verdicts from the others.
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()
-	if verdicts, err := sets[1].Judge(ctx, 0, scanNow("1").Scan); !slices.Equal(verdicts, []api.Verdict{api.Accepted}) {
+	if verdicts, err := sets[1].Judge(ctx, 0, scanNow("1").Scan); len(verdicts) != 1 || verdicts[0].Verdict() != api.Accepted {
 		t.Errorf("got %v, %v", verdicts, err)
 	}
 
@@ -158,11 +158,11 @@ func TestOnlyReplicasThatAgreeWithEachOtherOutvoteOne(t *testing.T) {
 
 func TestVerdictsAreGivenForTheirOwnRecordOrNotAtAll(t *testing.T) {
 	var window answerWindow
-	go window.add(7, encodeAnswer(sector.Outcome{Verdicts: []api.Verdict{api.Late, api.Accepted}}))
-	if codes := window.await(t.Context(), 7); len(codes) != 2 || verdictCodes[codes[0]] != api.Late {
+	go window.add(7, encodeAnswer(sector.Outcome{Judgements: []sector.Judgement{3, 0}}))
+	if codes := window.await(t.Context(), 7); !slices.Equal(codes, []byte{3, 0}) {
 		t.Errorf("got %v", codes)
 	}
-	window.add(7+answersKept, encodeAnswer(sector.Outcome{Verdicts: []api.Verdict{api.Conflict}}))
+	window.add(7+answersKept, encodeAnswer(sector.Outcome{Judgements: []sector.Judgement{2}}))
 	if codes := window.await(t.Context(), 7); codes != nil {
 		t.Errorf("a forgotten record got %v", codes)
 	}

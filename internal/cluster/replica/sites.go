@@ -29,6 +29,8 @@ type siteNews struct {
 	Sector  string       `json:"sector"`
 	Edition int64        `json:"edition"` // rises, also across a change of rules; 0 for the coast file's
 	Sites   []coast.Site `json:"sites"`
+	// Terms are beside the sites. A coast file's have none.
+	Terms []sector.Terms `json:"terms"`
 }
 
 // siteDirectory is the newest news of each sector.
@@ -86,7 +88,7 @@ func (f *follower) noteSites(sites sector.Sites) {
 		return
 	}
 	f.edition = sites.Edition()
-	f.learnSites(f.index, siteNews{Sector: f.id, Edition: f.edition, Sites: sites.Newest()})
+	f.learnSites(f.index, siteNews{Sector: f.id, Edition: f.edition, Sites: sites.Newest(), Terms: sites.Terms()})
 	f.tellSites(f.index)
 }
 
@@ -124,6 +126,18 @@ func (s *Set) Home(site string) (index int, known bool) {
 	return index, known
 }
 
+// Terms returns each site's standing and limits, as far as this node has heard.
+func (s *Set) Terms() map[string]sector.Terms {
+	all := map[string]sector.Terms{}
+	for index := range s.replicas {
+		news := s.sites.of(index)
+		for place, terms := range news.Terms {
+			all[news.Sites[place].ID] = terms
+		}
+	}
+	return all
+}
+
 // Coast returns the coast with the sites that it has now, in order of id.
 func (s *Set) Coast() coast.Coast {
 	c := s.Layout.Coast
@@ -131,6 +145,8 @@ func (s *Set) Coast() coast.Coast {
 	for index := range s.replicas {
 		c.Sites = append(c.Sites, s.sites.of(index).Sites...)
 	}
+	terms := s.Terms()
+	c.Sites = slices.DeleteFunc(c.Sites, func(site coast.Site) bool { return terms[site.ID].Standing == sector.Removed })
 	slices.SortFunc(c.Sites, func(a, b coast.Site) int { return strings.Compare(a.ID, b.ID) })
 	return c
 }

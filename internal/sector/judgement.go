@@ -1,0 +1,56 @@
+package sector
+
+import "coastpic/api"
+
+// Judgement is a verdict that the log gave, with its reason, in one byte. Its number means something only under one set of rules.
+type Judgement uint8
+
+const (
+	inTime Judgement = iota
+	duplicated
+	conflicting
+	tooLate
+	tooEarly
+	beforeItsSite
+	ofQuarantinedSite
+	ofRemovedSite
+	overReports
+	overCrowd
+	overTextBytes
+)
+
+const seeLimits = "; GET /v1/sites gives its limits, and an administrator can raise them"
+
+var meanings = [...]struct {
+	verdict       api.Verdict
+	limit, reason string
+}{
+	inTime:            {verdict: api.Accepted},
+	duplicated:        {verdict: api.Duplicate},
+	conflicting:       {verdict: api.Conflict, reason: "this site, time and label were accepted before with other values, which stand"},
+	tooLate:           {verdict: api.Late, reason: "logged more than 10 s after its time: it is kept, but not merged"},
+	tooEarly:          {verdict: api.Invalid, reason: "its time is more than 2 s in the future: check the site's clock"},
+	beforeItsSite:     {verdict: api.Invalid, reason: "its time is before its site was added: check the site's clock"},
+	ofQuarantinedSite: {verdict: api.Invalid, reason: "its site is quarantined, or was at its time: ask the administrator"},
+	ofRemovedSite:     {verdict: api.Invalid, reason: "its site has been removed, or had been at its time: ask the administrator"},
+	overReports:       {api.Invalid, "reports", "its site is over its limit of reports for that second" + seeLimits},
+	overCrowd:         {api.Invalid, "crowd", "its site is over its limit of reports in one place for that second" + seeLimits},
+	overTextBytes:     {api.Invalid, "text_bytes", "its site is over its limit of text for that second" + seeLimits},
+}
+
+// Verdict is what the site is told.
+func (j Judgement) Verdict() api.Verdict { return meanings[j].verdict }
+
+// Reason says why a report was refused, if it was.
+func (j Judgement) Reason() string { return meanings[j].reason }
+
+// OverLimit names the limit that a report was over, if any.
+func (j Judgement) OverLimit() string { return meanings[j].limit }
+
+func verdictsOf(judgements []Judgement) []api.Verdict {
+	verdicts := make([]api.Verdict, len(judgements))
+	for i, j := range judgements {
+		verdicts[i] = j.Verdict()
+	}
+	return verdicts
+}

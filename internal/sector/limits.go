@@ -1,0 +1,118 @@
+package sector
+
+import (
+	"cmp"
+	"errors"
+	"maps"
+	"math"
+
+	"coastpic/api"
+	"coastpic/internal/tracking/gaussian"
+)
+
+// A site's limits are on what is accepted from it for one second of the reports' own time, whenever they arrive. So a
+// backlog is judged as it would have been had it come on time, and a repeat uses up nothing. And since no count
+// spans two seconds, a resumed sector rebuilds the counts from the records that it replays anyway.
+
+// DefaultLimits admit three scans of 12,000 tracks a second, and a marina's boats side by side.
+var DefaultLimits = api.Limits{Reports: 36_000, Crowd: 256, TextBytes: 4 << 20}
+
+// everySite stands for a site in the limits that hold for all.
+const everySite = ""
+
+func (s Sites) limitsAt(site string, secondMs int64) api.Limits {
+	own, all := s.list.Limits.of(site, secondMs, endOfLog), s.list.Limits.of(everySite, secondMs, endOfLog)
+	return api.Limits{
+		Reports:   cmp.Or(own.Reports, all.Reports, DefaultLimits.Reports),
+		Crowd:     cmp.Or(own.Crowd, all.Crowd, DefaultLimits.Crowd),
+		TextBytes: cmp.Or(own.TextBytes, all.TextBytes, DefaultLimits.TextBytes),
+	}
+}
+
+// setLimits takes effect at a second for which nothing can have been accepted yet, so each second has one set of limits.
+func (s *Sector) setLimits(act *api.Act) (effectMs int64, err error) {
+	if act.Limits == nil || min(act.Limits.Reports, act.Limits.Crowd, act.Limits.TextBytes) < 0 {
+		return 0, errors.New(`a limits act needs "limits", none of them negative`)
+	}
+	if act.SiteID != everySite {
+		if err := s.sites.check(act.SiteID); err != nil {
+			return 0, err
+		}
+	}
+	effectMs = max(secondOf(act.EffectMs), secondOf(s.now.ClockMs+FutureMs)+1000)
+	s.sites.list = s.sites.list.nextEdition(s.now.ClockMs)
+	s.sites.list.Limits = s.sites.list.Limits.with(setting[api.Limits]{act.SiteID, *act.Limits, effectMs, s.now})
+	return effectMs, nil
+}
+
+// usage is what has been accepted from one site for one second.
+type usage struct {
+	reports, textBytes int
+	crowds             map[cell]int32
+}
+
+// quota is a site's usage for a second, and its limits there.
+type quota struct {
+	*usage
+	limits api.Limits
+}
+
+func (s *Sector) quotaOf(site string, timeMs int64) quota {
+	secondMs := secondOf(timeMs)
+	if s.usage == nil {
+		s.usage = map[int64]map[string]*usage{}
+	}
+	if s.usage[secondMs] == nil {
+		maps.DeleteFunc(s.usage, func(closedMs int64, _ map[string]*usage) bool { return closedMs < s.now.ClockMs-LateAfterMs })
+		s.usage[secondMs] = map[string]*usage{}
+	}
+	if s.usage[secondMs][site] == nil {
+		s.usage[secondMs][site] = new(usage)
+	}
+	return quota{s.usage[secondMs][site], s.sites.limitsAt(site, secondMs)}
+}
+
+// expect makes room for the reports of a scan.
+func (q quota) expect(reports int) {
+	if q.crowds == nil {
+		q.crowds = make(map[cell]int32, reports)
+	}
+}
+
+// take counts a report, unless it is over a limit.
+func (q quota) take(report *api.Report) Judgement {
+	place, textBytes := cellOf(report), textBytesOf(report)
+	switch {
+	case q.reports >= q.limits.Reports:
+		return overReports
+	case q.textBytes+textBytes > q.limits.TextBytes:
+		return overTextBytes
+	case int(q.crowds[place]) >= q.limits.Crowd:
+		return overCrowd
+	}
+	q.reports++
+	q.textBytes += textBytes
+	q.crowds[place]++
+	return inTime
+}
+
+func textBytesOf(report *api.Report) int {
+	if p := report.Particulars; p != nil {
+		return len(report.Label) + len(p.Name) + len(p.CallSign) + len(p.Destination)
+	}
+	return len(report.Label)
+}
+
+// cell is a hash of a square of latitude and longitude. A vague report could be of any vessel within its ellipse, so
+// its square is larger: the smallest, doubled until it spans two sigmas.
+type cell uint32
+
+func cellOf(report *api.Report) cell {
+	const smallestM, smallestPerDegree, mixer = 54, 2048, 0x9e3779b97f4a7c15
+	variance, doublings := max(report.Cov[gaussian.EE], report.Cov[gaussian.NN]), 0
+	for sideM := float64(smallestM); sideM*sideM < 4*variance; sideM *= 2 {
+		doublings++
+	}
+	row, column := int64(math.Floor(report.Lat*smallestPerDegree))>>doublings, int64(math.Floor(report.Lon*smallestPerDegree))>>doublings
+	return cell(uint64(row<<32+column<<8+int64(doublings)) * mixer >> 32)
+}
