@@ -26,9 +26,12 @@ type Batch struct {
 // Reading is the numbers of a report.
 type Reading struct {
 	api.State
-	Existence float64
-	MMSI      uint32
-	entry     uint32 // of its particulars in its batch's directory, from 1
+	Existence  float64
+	HeadingDeg api.Optional[float64]
+	SeenMs     int64
+	MMSI       uint32
+	Status     api.Optional[uint8]
+	entry      uint32 // of its particulars in its batch's directory, from 1
 }
 
 // NewBatch returns an empty batch with room for some reports.
@@ -44,6 +47,7 @@ func (b *Batch) Add(key Key, report *api.Report, directory *Directory) {
 	b.Keys, b.readings = append(b.Keys, key), slices.Grow(b.readings, 1)[:len(b.readings)+1]
 	reading := &b.readings[len(b.readings)-1]
 	reading.State, reading.Existence, reading.MMSI = report.State, report.Existence, report.MMSI
+	reading.HeadingDeg, reading.Status, reading.SeenMs = report.HeadingDeg, report.Status, report.SeenMs
 	if reading.entry = directory.enter(report); reading.entry > 0 {
 		b.directory = directory.entries
 	}
@@ -85,23 +89,8 @@ func (b *Batch) Report(key Key) (api.Report, bool) {
 }
 
 func (r *Reading) report(label string, particulars *api.Particulars) api.Report {
-	return api.Report{Label: label, State: r.State, Existence: r.Existence, MMSI: r.MMSI, Particulars: particulars}
-}
-
-// find returns a site's report with a label and a time, from a memory or the batches after it.
-func find(memory *Memory, batches []*Batch, site int, label string, timeMs int64) (api.Report, bool) {
-	key := KeyOf(label)
-	for _, b := range batches {
-		if b.Site == site && b.TimeMs == timeMs {
-			if report, found := b.Report(key); found {
-				return report, true
-			}
-		}
+	return api.Report{
+		Label: label, State: r.State, Existence: r.Existence, MMSI: r.MMSI,
+		HeadingDeg: r.HeadingDeg, Status: r.Status, SeenMs: r.SeenMs, Particulars: particulars,
 	}
-	if place, at, found := findLabel(memory.Sites, SiteLabel{site, key}); found {
-		if known := &memory.Sites[place].Labels[at]; known.TimeMs == timeMs {
-			return known.Report.report(label, known.Particulars), true
-		}
-	}
-	return api.Report{}, false
 }

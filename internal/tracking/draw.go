@@ -1,177 +1,182 @@
 package tracking
 
 import (
+	"math"
 	"slices"
 	"strings"
 
 	"coastpic/api"
-	"coastpic/internal/tracking/associate"
 	"coastpic/internal/tracking/fuse"
 	"coastpic/internal/tracking/gaussian"
-	"coastpic/internal/tracking/geo"
 	"coastpic/internal/tracking/parallel"
+	"coastpic/internal/tracking/scene"
 )
 
-const usualLabelBytes = 4
-
-// shown fuses the vessels that this region shows.
-func (s *step) shown() []api.Track {
-	var groups []int32
-	for g := range s.vessels {
-		if v := &s.vessels[g]; !v.dead && v.Shown {
-			groups = append(groups, int32(g))
-		}
+// draw fuses some vessels at a time. It leaves out those that had no report by then.
+func (s *Step) draw(timeMs int64, listings []listing) []api.Track {
+	const usualLabelBytes = 4
+	heardMs := make([]int64, len(s.now.Sites))
+	for site := range heardMs {
+		heardMs[site] = s.now.heardMs(s.newestScanMs(site, timeMs))
 	}
-	s.sortByID(groups)
-	tracks := make([]api.Track, len(groups))
-	room := func(g int32) int { return len(s.scene.Groups[g].Members) + len(s.vessels[g].disowned) }
-	parallel.Ranges(len(groups), 128, func(first, end int) {
+	tracks := make([]api.Track, len(listings))
+	parallel.Ranges(len(listings), 128, func(first, end int) {
 		// Go clears what it allocates. A little at a time, that is still in the cache when it is filled.
 		count := 0
-		for _, g := range groups[first:end] {
-			count += room(g)
+		for k := first; k < end; k++ {
+			count += len(listings[k].members)
 		}
-		store := make([]api.Source, count)
-		var p painter
+		p := painter{Step: s, timeMs: timeMs, heardMs: heardMs, sources: make([]api.Source, 0, count)}
 		p.letters.Grow(usualLabelBytes * count)
 		for k := first; k < end; k++ {
-			tracks[k].Sources, store = store[:0:room(groups[k])], store[room(groups[k]):]
-			p.draw(s, groups[k], &tracks[k])
+			p.paint(&tracks[k], &listings[k])
 		}
 	})
-	s.flagConflicts(tracks, groups)
-	return tracks
-}
-
-// sortByID sorts groups by their ids, and then by number. Both fit in one word, which sorts fastest.
-func (s *step) sortByID(groups []int32) {
-	const groupBits = 64 - 5*idLetters
-	words := make([]uint64, len(groups))
-	for k, g := range groups {
-		words[k] = uint64(s.vessels[g].ID)<<groupBits | uint64(g)
-	}
-	slices.Sort(words)
-	for k, word := range words {
-		groups[k] = int32(word & (1<<groupBits - 1))
-	}
+	return slices.DeleteFunc(tracks, func(t api.Track) bool { return t.ID == "" })
 }
 
 // painter fuses one vessel after another, with one scratch space.
 type painter struct {
-	letters   strings.Builder // of the labels, which lie together for whoever encodes them
-	weigher   fuse.Weigher
+	*Step
+	timeMs  int64
+	heardMs []int64 // by site
+
+	sources []api.Source    // of all its tracks, end to end
+	letters strings.Builder // of their labels, which lie together for whoever encodes them
+
+	inputs    []input
 	estimates []fuse.Estimate
-	fused     []fusedSource // beside estimates
+	fuser     fuse.Fuser
 }
 
-type fusedSource struct{ source, site, listed int32 }
+// input is one of a vessel's strands, as it was at the time that is drawn.
+type input struct {
+	strand
+	member
+	standing  scene.Standing
+	broadcast bool
+	fused     int // its place among the estimates, or none
+	info      gaussian.Matrix
+}
 
-func (p *painter) draw(s *step, g int32, track *api.Track) {
-	v, group := &s.vessels[g], &s.scene.Groups[g]
-	track.ID, track.Existence, track.Flags = v.ID.String(), v.existence, api.Dark
-	for _, id := range v.Was {
-		if id != v.ID { // a vessel can get a former id back
+// An ellipse may be this much larger than the least possible, for the sake of accuracy.
+const (
+	darkBudget, broadcastBudget = 1.16, 1.12
+)
+
+func (p *painter) paint(track *api.Track, l *listing) {
+	standing := p.gather(l)
+	if len(p.inputs) == 0 {
+		return
+	}
+	origin, scale := p.expected(l, p.timeMs)
+	track.Sources = p.list(l.vessel, &origin)
+	budget := darkBudget
+	if !l.vessel.dark {
+		budget = broadcastBudget
+	}
+	mean, cov, weights := p.fuser.Fuse(p.estimates, budget)
+	if p.timeMs != p.now.TimeMs && max(math.Abs(mean.E), math.Abs(mean.N)) >= redrawnWithinM {
+		return
+	}
+	origin.Move(mean, scale)
+	cov.AddRound(l.vessel.doubtM2, 0)
+	track.State = api.State{Ve: origin.Ve, Vn: origin.Vn, Cov: cov}
+	track.Lat, track.Lon = p.now.place(&origin)
+	dropNegativeZeros(&track.State)
+
+	for k := range p.inputs {
+		if in := &p.inputs[k]; in.fused != none {
+			track.Sources[k].Weight, track.SeenMs = weights[in.fused], max(track.SeenMs, in.seenMs())
+		}
+	}
+	l.vessel.describe(track)
+	track.Flags |= flagIf(api.Ambiguous, l.vessel.ambiguous) | flagIf(api.Coasting, standing != scene.Current)
+}
+
+// gather sets the inputs to the strands that count at the painter's time, and returns the best standing among them.
+// An ended strand counts only if the vessel has nothing better.
+func (p *painter) gather(l *listing) scene.Standing {
+	p.inputs = slices.Grow(p.inputs[:0], len(l.members))
+	best, own := scene.Ended, 0
+	for _, m := range l.members {
+		in := &p.inputs[:len(p.inputs)+1][len(p.inputs)]
+		if !p.strandAt(&in.strand, m, p.timeMs) {
+			continue
+		}
+		site, described := &p.memory.sites[m.site], &p.now.Sites[m.site]
+		in.member, in.standing, in.broadcast = m, site.standing(&in.strand, described, p.heardMs[m.site]), site.isBroadcast(in.report, described)
+		if p.inputs = p.inputs[:len(p.inputs)+1]; !m.guest {
+			best, own = min(best, in.standing), own+1
+		}
+	}
+	if own == 0 {
+		p.inputs = p.inputs[:0]
+	}
+	p.inputs = slices.DeleteFunc(p.inputs, func(in input) bool { return in.standing > max(best, scene.Missed) })
+	return best
+}
+
+// list returns a source for each input, as yet without weights, and sets the estimates of those that are fused.
+func (p *painter) list(v *vessel, origin *gaussian.Point) []api.Source {
+	start, echo := len(p.sources), p.now.echoOf(v).Plus(1, v.confusion)
+	p.estimates = p.estimates[:0]
+	anySound := slices.ContainsFunc(p.inputs, func(in input) bool { return !in.guest && !in.astray })
+	for k := range p.inputs {
+		in := &p.inputs[k]
+		e := p.now.estimate(&in.strand, int(in.site), in.broadcast, v, p.timeMs)
+		label := in.longLabel
+		if !in.key.hashed() {
+			label = in.key.spell(&p.letters)
+		}
+		p.sources = append(p.sources, api.Source{Site: p.now.Sites[in.site].ID, Label: label, TimeMs: in.timeMs, Inflation: e.inflation, ShiftM: e.shiftM})
+		if in.fused = none; in.guest || in.astray && anySound {
+			continue
+		}
+		if !in.broadcast {
+			e.cov.AddPosition(echo)
+		}
+		in.info.SetInverse(&e.cov)
+		in.fused, p.estimates = len(p.estimates), append(p.estimates, fuse.Estimate{Mean: e.From(origin, e.scale), Info: &in.info, Worth: p.worth(in)})
+	}
+	return slices.Clip(p.sources[start:])
+}
+
+// worth returns 1 over the number of an input's copies.
+func (p *painter) worth(in *input) float64 {
+	const mostCompared = 48
+	copies := float32(0)
+	for k := range min(len(p.inputs), mostCompared) {
+		if other := &p.inputs[k]; in.broadcast && other.broadcast {
+			copies++
+		} else {
+			copies += p.now.known.likeness.Of(in.site, other.site)
+		}
+	}
+	return 1 / max(1, float64(copies))
+}
+
+// describe fills in what a track says besides its state and sources.
+func (v *vessel) describe(track *api.Track) {
+	const digits = 1e4
+	track.ID, track.Existence = v.id.String(), math.Floor(v.existence*digits)/digits
+	track.MMSI, track.Particulars, track.HeadingDeg, track.Status = v.mmsi, v.particulars, v.heading, v.status
+	track.Flags = flagIf(api.Dark, v.dark) | flagIf(api.Disputed, v.disputed()) | flagIf(api.MMSIConflict, v.conflict) | flagIf(api.Distress, v.inDistress())
+	for _, id := range slices.Backward(v.was[:]) {
+		if id != 0 && id != v.id {
 			track.Was = append(track.Was, id.String())
 		}
 	}
-	if v.coasting {
-		track.Flags |= api.Coasting
-	}
-	p.list(s, g, track)
-
-	p.appraise(&s.scene)
-	weights, _ := p.weigher.Weights(p.estimates)
-	doubtful := 0.0
-	for k, f := range p.fused {
-		track.Sources[f.listed].Weight = weights[k]
-		if s.sources[f.source].Doubtful {
-			doubtful += weights[k]
-		}
-	}
-	if doubtful > 0.5 {
-		track.Flags |= api.Ambiguous
-	}
-	mean, cov := fuse.Intersect(p.estimates, weights)
-	widen(&cov, fuse.Disagreement(p.estimates, weights, &mean))
-
-	if v.doubtM2 > 0 {
-		track.Flags |= api.Disputed
-		cov.AddRound(v.doubtM2, 0)
-	}
-
-	point := group.Point
-	point.Move(mean, group.Scale)
-	track.State = api.State{Lat: max(-90, min(90, point.Lat)), Lon: geo.WrapLon(point.Lon + s.meridian), Ve: point.Ve, Vn: point.Vn, Cov: cov}
-	dropNegativeZeros(&track.State)
 }
 
-// list fills in a track's sources and what they say of its identity, and collects those to be fused.
-func (p *painter) list(s *step, g int32, track *api.Track) {
-	v, group := &s.vessels[g], &s.scene.Groups[g]
-	p.estimates, p.fused = p.estimates[:0], p.fused[:0]
-	// Where only strays are left, the labels that they strayed from have ended, and they stand in.
-	onlyStrays := !slices.ContainsFunc(group.Members, func(i int32) bool { return s.counts(v, i) && !s.sources[i].Stray })
-	members := group.Members
-	if len(v.disowned) > 0 {
-		members = slices.Concat(members, v.disowned)
+func flagIf(flag api.Flags, holds bool) api.Flags {
+	if holds {
+		return flag
 	}
-	for k, i := range members {
-		if !s.counts(v, i) {
-			continue
-		}
-		source := s.sources[i]
-		if k < len(group.Members) && (!source.Stray || onlyStrays) {
-			p.estimates = append(p.estimates, fuse.Estimate{})
-			estimate := &p.estimates[len(p.estimates)-1]
-			estimate.Mean, estimate.Info = source.From(&group.Point, group.Scale), &source.Info
-			p.fused = append(p.fused, fusedSource{i, source.Site, int32(len(track.Sources))})
-		} else if source.Current || k >= len(group.Members) {
-			track.Flags |= api.Disputed
-		}
-		track.Sources = track.Sources[:len(track.Sources)+1]
-		p.describe(s, source, &track.Sources[len(track.Sources)-1])
-		if source.Broadcast || source.MMSI != 0 {
-			track.Flags &^= api.Dark
-		}
-		if source.MMSI != 0 && (source.MMSI == group.MMSI || group.MMSI == 0 && track.MMSI == 0) {
-			track.MMSI = source.MMSI
-			if track.Particulars == nil && source.described {
-				track.Particulars = s.labelOf(source).Particulars
-			}
-		}
-	}
+	return 0
 }
 
-func (p *painter) describe(s *step, source *source, to *api.Source) {
-	to.Site, to.TimeMs, to.Inflation, to.ShiftM = s.site(source.Site).ID, source.timeMs, source.inflation, source.shiftM
-	if source.key.hashed() {
-		to.Label = s.labelOf(source).LongLabel
-	} else {
-		to.Label = source.key.spell(&p.letters)
-	}
-}
-
-// appraise sets each estimate's worth.
-func (p *painter) appraise(scene *associate.Scene) {
-	const compared = 64
-	for k, f := range p.fused {
-		source := scene.Sources[f.source]
-		likeness, copies := scene.Likeness(source.Site), float32(0)
-		for _, other := range p.fused[:min(len(p.fused), compared)] {
-			copies += likeness[other.site]
-		}
-		p.estimates[k].Worth = 1 / max(1, float64(copies))
-	}
-}
-
-// widen inflates a fused covariance whose sources disagree more than honest ones do on average, and
-// leaves a little room above the floor for rounding.
-func widen(cov *gaussian.Matrix, disagreement float64) {
-	const honest, rounding = 4, 1.0002
-	cov.Scale(max(rounding, disagreement/honest))
-}
-
-// dropNegativeZeros makes the bytes independent of the sign of a zero, which a checkpoint does not keep.
+// dropNegativeZeros makes the bytes independent of the sign of a zero, which the log does not keep.
 func dropNegativeZeros(state *api.State) {
 	for _, x := range []*float64{&state.Lat, &state.Lon, &state.Ve, &state.Vn} {
 		if *x == 0 {

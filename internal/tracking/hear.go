@@ -3,99 +3,85 @@ package tracking
 import (
 	"cmp"
 	"slices"
-	"strings"
-
-	"coastpic/internal/tracking/associate"
 )
 
-// hearing finds each label's newest report among one site's batches. Revision 0 goes through eleven
-// seconds of them, so this is done on a list that is small enough to stay in the cache.
-type hearing struct{ heard, fresh []heard }
-
-// heard is one label, so far.
+// heard is the newest of one label's reports among those that a step reads for the first time.
 type heard struct {
-	key           Key
-	timeMs        int64
-	since         int32 // for a new label, the batch of its first report
-	gapMs         int32
-	known         int32 // its place among the memory's labels, or none
-	batch, report int32 // its newest; batch is none if that is the memory's
+	key   Key
+	batch *Batch
+	at    int
+	// firstMs is the time of the oldest of them, and previousMs that of the last but one, or 0.
+	firstMs, previousMs int64
 }
 
-const none = -1
+func (h *heard) reading() *Reading { return &h.batch.readings[h.at] }
 
-// hear brings the site's labels up to date with some batches, which are in order of time.
-func (h *hearing) hear(site *SiteMemory, batches []*Batch) {
-	h.heard = slices.Grow(h.heard[:0], len(site.Labels))[:len(site.Labels)]
-	for k := range site.Labels {
-		from, to := &site.Labels[k], &h.heard[k]
-		to.key, to.timeMs, to.gapMs, to.known, to.batch = from.Key, from.TimeMs, from.GapMs, int32(k), none
-	}
-	for b, batch := range batches {
-		if site.NewestMs != 0 && site.NewestMs < batch.TimeMs {
-			site.GapMs = usualGap(site.GapMs, min(batch.TimeMs-site.NewestMs, slowestScanMs))
-		}
-		site.NewestMs = max(site.NewestMs, batch.TimeMs) // a handed report is older
-		h.take(batch, int32(b))
-		// The parts of one scan are taken in together, or a scan in many parts would be quadratic.
-		if b+1 == len(batches) || batches[b+1].TimeMs != batch.TimeMs {
-			h.insertFresh()
-		}
-	}
+// scanCount is how many reports of a scan there are, over all its parts.
+type scanCount struct {
+	timeMs  int64
+	reports int
 }
 
-// take notes a batch's reports, and puts its new labels aside.
-func (h *hearing) take(batch *Batch, b int32) {
-	rest, timeMs := h.heard, batch.TimeMs
-	for k, key := range batch.Keys {
-		if len(rest) > 0 && rest[0].key < key {
-			rest = skipTo(rest, key)
+// bySite sorts batches by site, and each site's by time.
+func bySite(batches []*Batch, sites int) [][]*Batch {
+	batches = slices.Clone(batches)
+	slices.SortFunc(batches, func(a, b *Batch) int { return cmp.Or(a.Site-b.Site, cmp.Compare(a.TimeMs, b.TimeMs)) })
+	own := make([][]*Batch, sites)
+	for len(batches) > 0 {
+		count := 1
+		for count < len(batches) && batches[count].Site == batches[0].Site {
+			count++
 		}
-		if len(rest) == 0 || rest[0].key != key {
-			h.fresh = append(h.fresh, heard{key: key, timeMs: timeMs, since: b, known: none, batch: b, report: int32(k)})
-			continue
-		}
-		l := &rest[0]
-		l.gapMs = usualGap(l.gapMs, min(timeMs-l.timeMs, mooredBroadcastMs))
-		l.timeMs, l.batch, l.report, rest = timeMs, b, int32(k), rest[1:]
+		own[batches[0].Site], batches = batches[:count], batches[count:]
 	}
+	return own
 }
 
-// skipTo drops the labels below a key. It is mostly one or two, but can be thousands.
-func skipTo(labels []heard, key Key) []heard {
-	for len(labels) > 0 && labels[0].key < key {
-		stride := 1
-		for 2*stride < len(labels) && labels[2*stride-1].key < key {
-			stride *= 2
+// unread returns those of one site's batches whose scans are new or have grown, and the counts to remember.
+// To read a part of a scan again does no harm.
+func unread(batches []*Batch, read []scanCount, closedMs int64) (news []*Batch, counts []scanCount) {
+	for len(batches) > 0 {
+		scan, parts := scanCount{timeMs: batches[0].TimeMs}, 0
+		for ; parts < len(batches) && batches[parts].TimeMs == scan.timeMs; parts++ {
+			scan.reports += len(batches[parts].Keys)
 		}
-		labels = labels[stride:]
+		for len(read) > 0 && read[0].timeMs < scan.timeMs {
+			read = read[1:]
+		}
+		if len(read) == 0 || read[0] != scan {
+			news = append(news, batches[:parts]...)
+		}
+		if scan.timeMs > closedMs {
+			counts = append(counts, scan)
+		}
+		batches = batches[parts:]
 	}
-	return labels
+	return news, counts
 }
 
-func (h *hearing) insertFresh() {
-	fresh, old := h.fresh, len(h.heard)
-	slices.SortFunc(fresh, func(a, b heard) int { return cmp.Compare(a.key, b.key) })
-	h.heard, h.fresh = append(h.heard, fresh...), fresh[:0]
-	for to := len(h.heard) - 1; len(fresh) > 0; to-- {
-		if last := len(fresh) - 1; old > 0 && h.heard[old-1].key > fresh[last].key {
-			old--
-			h.heard[to] = h.heard[old]
-		} else {
-			h.heard[to], fresh = fresh[last], fresh[:last]
+// hear appends each label's newest report among one site's batches, in order of key. How the reports were batched does not matter.
+func hear(list []heard, batches []*Batch) []heard {
+	for _, batch := range batches {
+		for at, key := range batch.Keys {
+			list = append(list, heard{key: key, batch: batch, at: at, firstMs: batch.TimeMs})
 		}
 	}
-}
-
-func (h *heard) write(to *LabelMemory, known []LabelMemory, batches []*Batch) {
-	if h.known != none {
-		*to = known[h.known]
-	} else {
-		long := strings.Clone(batches[h.batch].longLabel(int(h.report))) // or it would keep all of its batch's alive
-		*to = LabelMemory{Key: h.key, LongLabel: long, SinceMs: batches[h.since].TimeMs, Link: associate.Link{Group: associate.None}}
+	if len(batches) <= 1 {
+		return list
 	}
-	if h.batch != none {
-		batch := batches[h.batch]
-		to.Report, to.Particulars, to.TimeMs, to.GapMs = &batch.readings[h.report], batch.particularsOf(int(h.report)), h.timeMs, h.gapMs
+	slices.SortFunc(list, func(a, b heard) int {
+		if a.key != b.key {
+			return cmp.Compare(a.key, b.key)
+		}
+		return cmp.Compare(a.firstMs, b.firstMs)
+	})
+	newest := list[:0]
+	for _, h := range list {
+		if last := len(newest) - 1; last >= 0 && newest[last].key == h.key {
+			h.firstMs, h.previousMs = newest[last].firstMs, newest[last].batch.TimeMs
+			newest = newest[:last]
+		}
+		newest = append(newest, h)
 	}
+	return newest
 }

@@ -3,116 +3,112 @@ package tracking
 import (
 	"math"
 
-	"coastpic/internal/tracking/fuse"
 	"coastpic/internal/tracking/gaussian"
 	"coastpic/internal/tracking/parallel"
+	"coastpic/internal/tracking/portable"
+	"coastpic/internal/tracking/scene"
 )
 
-const (
-	// A track is confirmed at this probability. One that several feeds have seen is withdrawn only below the second.
-	confirmExistence, withdrawExistence = 0.5, 0.2
-	// One feed's word is taken at once if it is this sure and its site has seldom been wrong.
-	sureExistence, cleanClutter = 0.9, 0.3
-	// Otherwise its track must last this long; or the second, if it stands still, as breaking water
-	// does, and most of the site's new tracks come to nothing.
-	probationMs, stillProbationMs, heavyClutter = 4000, 15_000, 0.5
-	// A label that wanders off from a vessel which other feeds still hold is most likely a tracker's
-	// mistake, or a site going wrong. This gives the audit time to find out.
-	wandererMs = 20_000
-	// A vessel coasts for coastMs when its reports stop, if it has been followed for long enough.
-	coastMs, establishedMs, loneEstablishedMs = 10_000, 5000, 20_000
-)
+// verdict is whether a vessel is believed in.
+type verdict struct {
+	existence        float64
+	shown, everShown bool
+	mostFeeds        float64 // that have reported it at once, fading slowly
+	silence          float64 // the number of unrelated feeds that would be expected to see it, and do not
+}
 
-// judge decides which vessels are alive, which have earned a place in the picture, and which of
-// those this region shows.
-func (s *step) judge() {
-	parallel.Ranges(len(s.vessels), 512, func(first, end int) {
-		var probabilities []float64
-		for g := first; g < end; g++ {
-			v, members := &s.vessels[g], s.scene.Groups[g].Members
-			if s.judgeLife(v, members); !v.dead {
-				probabilities = s.listen(v, members, probabilities[:0])
-				v.existence = fuse.Existence(probabilities)
-				s.confirm(v)
-				v.Shown = v.Shown && !s.scene.Groups[g].Eclipsed
-			}
+// A vessel is shown from the first probability, and hidden again below the second. A missed one is worse than a false one.
+const showAbove, hideBelow = 0.45, 0.3
+
+// judge decides how likely each vessel is to exist, and which are shown.
+func judge(vessels []vessel, s *scene.Scene, sites siteList, now *moment) {
+	watchers := watchersOf(sites, now)
+	parallel.Each(len(vessels), 256, func(g int) {
+		v, group := &vessels[g], &s.Groups[g]
+		if group.Voices == 0 {
+			v.shown = false
+			return
 		}
+		e := evidenceOf(v, group, s, sites, now)
+		if group.Standing != scene.Current {
+			v.shown = v.host == none && v.coasts(&e, group.Standing, now.TimeMs)
+			return
+		}
+		if v.silence = 0; v.feeds < 2*corroborated {
+			v.silence = silence(group, s, watchers, e.broadcast && e.underWay)
+		}
+		v.mostFeeds = max(v.feeds, float64(0.97*v.mostFeeds))
+		v.existence = 1 / (1 + portable.Exp(-v.logOdds(&e)))
+		v.shown = v.host == none && (v.existence >= showAbove || v.shown && v.existence >= hideBelow)
+		v.everShown = v.everShown || v.shown
 	})
 }
 
-func (s *step) judgeLife(v *vessel, members []int32) {
-	live := false
-	v.coasting = true
-	for _, i := range members {
-		v.newestMs = max(v.newestMs, s.sources[i].timeMs)
-		live = live || !s.sources[i].ended
-		v.coasting = v.coasting && !s.sources[i].Current
-	}
-	v.dead = !live && (len(members) == 0 || !v.Confirmed || !v.established() || s.TimeMs-v.newestMs > coastMs)
-	v.Lone = v.Lone && !s.scene.Corroborated(members)
+// evidence is what a vessel's sources say for its existence.
+type evidence struct {
+	claimed   float64 // the greatest probability that any of them gives, so that no site has a veto
+	clutter   float64 // the worst of their sites' records
+	ageS      float64 // for how long it has been reported
+	newestMs  int64
+	broadcast bool
+	underWay  bool
 }
 
-func (v *vessel) established() bool {
-	if v.Lone {
-		return v.newestMs-v.BornMs >= loneEstablishedMs
+func evidenceOf(v *vessel, g *scene.Group, s *scene.Scene, sites siteList, now *moment) (e evidence) {
+	const copyLagMs = 1500
+	for source := range s.Voices(g) {
+		e.newestMs = max(e.newestMs, sites.strandOf(source).timeMs)
 	}
-	return v.newestMs-v.BornMs >= establishedMs
-}
-
-// listen appends the probabilities that the vessel's sources give it, and finds its anchor and
-// the worst of their sites' records for clutter.
-func (s *step) listen(v *vessel, members []int32, probabilities []float64) []float64 {
-	sharpest := math.Inf(1)
-	for _, i := range members {
-		if v.Lone && v.newestMs-s.sources[i].timeMs > scanSlackMs {
-			continue // a slow copy of a track says nothing against the original's having faded since
+	sinceMs := e.newestMs
+	for source := range s.Voices(g) {
+		t := sites.strandOf(source)
+		// A slow copy of a track says nothing against the original's having faded since.
+		if v.feeds >= corroborated || e.newestMs-t.timeMs <= copyLagMs {
+			e.claimed = max(e.claimed, t.report.Existence)
 		}
-		if v.coasting || v.Lone || s.sources[i].Current {
-			v.clutter = max(v.clutter, s.sites[s.sources[i].Site].Clutter)
-			probabilities = append(probabilities, s.sources[i].existence)
-			rank := s.sources[i].rawDet
-			if v.coasting || v.Lone { // two regions may have kept different old labels, but both have the last
-				rank = float64(v.newestMs - s.sources[i].timeMs)
-			}
-			if rank < sharpest {
-				v.anchor, sharpest = i, rank
-			}
-		}
+		sinceMs = min(sinceMs, t.sinceMs)
+		e.clutter = max(e.clutter, now.known.site(int(source.Site), &now.Sites[source.Site]).clutter)
+		e.broadcast = e.broadcast || source.Broadcast || source.MMSI != 0
 	}
-	return probabilities
+	e.ageS = float64(min(e.newestMs-sinceMs, now.TimeMs+secondMs-v.foundedMs)) / 1000
+	e.underWay = isUnderWay(g)
+	return e
 }
 
-func (s *step) confirm(v *vessel) {
-	trusted := v.existence >= sureExistence && v.clutter < cleanClutter
-	switch {
-	case v.Confirmed && !v.Lone && !v.coasting:
-		v.Confirmed = v.existence >= withdrawExistence
-	case v.existence < confirmExistence:
-		v.Confirmed = false
-	case !v.Lone:
-		v.Confirmed = v.Confirmed || !v.coasting
-	case v.clutter >= cleanClutter && v.existence < sureExistence && !v.established():
-		v.Confirmed = false
-	case v.Wanderer && !v.Confirmed:
-		v.Confirmed = v.newestMs-v.BornMs >= wandererMs
-	default:
-		v.Confirmed = trusted || (v.Confirmed || v.newestMs-v.BornMs >= s.probationMs(v)) && (!v.coasting || v.established())
-	}
-	v.Shown = v.Confirmed
-}
-
-func (s *step) probationMs(v *vessel) int64 {
+// isUnderWay reports whether a group is surely moving.
+func isUnderWay(g *scene.Group) bool {
 	const sigmas = 3
-	source := s.sources[v.anchor]
-	moves := source.Speed2() > sigmas*sigmas*(source.Cov[gaussian.UU]+source.Cov[gaussian.VV])/2
-	if moves || source.MMSI != 0 || v.clutter < heavyClutter {
-		return probationMs
-	}
-	return stillProbationMs
+	return g.Speed2() > sigmas*sigmas*(g.Cov[gaussian.UU]+g.Cov[gaussian.VV])/2
 }
 
-// counts reports whether a source is still one of its vessel's. An ended label is dropped, unless
-// the vessel has nothing newer.
-func (s *step) counts(v *vessel, i int32) bool {
-	return v.coasting || !s.sources[i].ended
+// logOdds returns the log odds that a vessel exists: what its sites claim, less what tells against that, and more for each
+// further feed. The factors began as a logistic regression's (journal/existence.md). Silence is bounded so that age
+// outweighs it: a vessel that one site goes on holding is shown in the end.
+func (v *vessel) logOdds(e *evidence) float64 {
+	const (
+		leastDoubt, credibleOdds, mostVotes = 0.005, 3, 3
+		perClutter, perSilence              = -7.5, -2.9
+		underWay, oldAge, oldAgeS           = 1.8, 5.3, 60
+		perFeed, perFormerFeed              = 3, 1.2
+	)
+	claimed := max(leastDoubt, min(1-leastDoubt, e.claimed))
+	claim := portable.Log(claimed / (1 - claimed))
+	tested := min(claim, credibleOdds) + float64(perClutter*e.clutter) + float64(perSilence*math.Sqrt(min(v.silence, mostVotes)))
+	tested += float64(oldAge * min(1, e.ageS/oldAgeS))
+	if e.underWay {
+		tested += underWay
+	}
+	if !e.broadcast {
+		claim = min(claim, tested)
+	}
+	return claim + float64(perFeed*(min(v.feeds, mostVotes)-1)) + float64(perFormerFeed*(min(v.mostFeeds, mostVotes)-1))
+}
+
+// coasts reports whether a vessel that no site reports now is still shown.
+func (v *vessel) coasts(e *evidence, standing scene.Standing, nowMs int64) bool {
+	const sure, establishedS = 0.65, 5
+	if !v.everShown || v.existence < sure {
+		return false
+	}
+	return standing == scene.Missed || nowMs-e.newestMs <= coastMs && e.ageS >= establishedS
 }

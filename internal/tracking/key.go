@@ -3,11 +3,7 @@ package tracking
 import (
 	"crypto/sha256"
 	"encoding/binary"
-	"math"
 	"strings"
-
-	"coastpic/internal/tracking/gaussian"
-	"coastpic/internal/tracking/geo"
 )
 
 // Key stands for a label within its site.
@@ -44,47 +40,4 @@ func (k Key) label(long string) string {
 		return long
 	}
 	return k.spell(new(strings.Builder))
-}
-
-// ID names a vessel. It has 40 bits, so 120,000 vessels are unlikely to hold one clash.
-type ID uint64
-
-const idLetters = 8
-
-// newID derives an id from the label that founds a track, so that every replica, every revision and
-// both sides of a seam choose the same one without asking each other.
-func newID(site string, label *LabelMemory) ID {
-	return hashID(site, uint64(label.Key), uint64(label.SinceMs))
-}
-
-// broadcastID derives an id from what all receivers agree on, so that it does not change when a slow
-// one is heard. The square where the vessel began, about 5 km across, tells apart two with one MMSI.
-func broadcastID(label *LabelMemory) ID {
-	const squaresPerDegree = 20
-	r := label.Report
-	first := gaussian.Point{Lat: r.Lat, Lon: r.Lon, Ve: r.Ve, Vn: r.Vn}
-	first.Advance(float64(1000*label.firstSecond()-label.TimeMs)/1000, geo.ScaleAt(r.Lat))
-	square := func(degrees float64) uint64 { return uint64(int64(math.Floor(degrees * squaresPerDegree))) }
-	return hashID("", uint64(r.MMSI), uint64(label.firstSecond()), square(first.Lat), square(first.Lon))
-}
-
-func (l *LabelMemory) firstSecond() int64 { return (l.SinceMs + 999) / 1000 }
-
-func hashID(text string, numbers ...uint64) ID {
-	seed := make([]byte, 0, 64)
-	for _, number := range numbers {
-		seed = binary.BigEndian.AppendUint64(seed, number)
-	}
-	sum := sha256.Sum256(append(seed, text...))
-	return ID(binary.BigEndian.Uint64(sum[:]) >> (64 - 5*idLetters))
-}
-
-// String writes the id in Crockford's base 32, which has no letters that are mistaken on a radio log.
-func (id ID) String() string {
-	const alphabet = "0123456789ABCDEFGHJKMNPQRSTVWXYZ"
-	var text [idLetters]byte
-	for i := range text {
-		text[i] = alphabet[id>>(5*(idLetters-1-i))&31]
-	}
-	return string(text[:])
 }

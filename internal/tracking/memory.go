@@ -1,100 +1,155 @@
-// Package tracking turns the newest report of every site's track into the tracks of a picture.
-//
-// Fused estimates are never fed back: that would be one more echo. Only names, the evidence for
-// association and what is known of the sites carry over, in a Memory that advances on final
-// seconds. Every picture is one step from a Memory, so a late report needs no rollback.
 package tracking
 
 import (
-	"bytes"
 	"cmp"
-	"encoding/gob"
+	"math"
+	"slices"
 
 	"coastpic/api"
-	"coastpic/internal/tracking/associate"
-	"coastpic/internal/tracking/audit"
-	"coastpic/internal/tracking/gaussian"
+	"coastpic/internal/coast"
+	"coastpic/internal/tracking/hull"
+	"coastpic/internal/tracking/parallel"
+	"coastpic/internal/tracking/scene"
 )
 
-// Memory is all that carries over from one final second to the next. It is never changed once made.
+const none = scene.None
+
+// Memory is all that carries over from one second to the next.
 type Memory struct {
-	TimeMs   int64
-	Sites    []SiteMemory // in order of Site, and only those heard here
-	Tracks   []TrackMemory
-	Silenced []Trace // of vessels whose tracks ended because nothing came from their sites
-	Meridian float64 // from which its longitudes are measured
+	timeMs  int64
+	sites   siteList
+	vessels []vessel
+	known   knowledge // empty in a live memory that relies on the final's
 }
 
-// since returns the memory as if it were no older than a time. Nothing happens in the seconds between.
-func (m *Memory) since(timeMs int64) *Memory {
-	own := *cmp.Or(m, &Memory{})
-	own.TimeMs = max(own.TimeMs, timeMs)
-	return &own
+func orEmpty(m *Memory) *Memory { return cmp.Or(m, new(Memory)) }
+
+// siteList is beside the coast's sites.
+type siteList []site
+
+// site is what is remembered of one site's reports.
+type site struct {
+	strands  []strand // in order of key; of those with one key, only the first is not superseded
+	first    int32    // the number of its first strand, among all the sites'
+	newestMs int64    // of its newest scan
+	jumpedMs int64    // the last second in which most of its tracks jumped at once
+	gapMs    int32    // how long its tracks usually go between reports; 0 until one has had two
+	// jitter is how far its tracks usually move from one report to the next, as a squared distance in their own covariances.
+	jitter    float64
+	givesMMSI bool
+	motion    motion
+	read      []scanCount // the scans that are still open, and how much of each has been read
 }
 
-// storedMemory has none of Memory's methods, which gob would call.
-type storedMemory Memory
-
-// MarshalBinary returns the memory's form in a checkpoint.
-func (m *Memory) MarshalBinary() ([]byte, error) {
-	var b bytes.Buffer
-	err := gob.NewEncoder(&b).Encode((*storedMemory)(m))
-	return b.Bytes(), err
+// strand is one of a site's tracks, followed through changes of its label.
+type strand struct {
+	report      *Reading // the newest
+	particulars *api.Particulars
+	longLabel   string // empty unless the key is a hash
+	key         Key
+	timeMs      int64 // of the report
+	sinceMs     int64 // of the first report
+	// Before relabelledMs its key was formerKey.
+	formerKey    Key
+	relabelledMs int64
+	seed         ID         // the id that it would give a vessel that it founded
+	gapMs        int32      // how long it usually goes between reports; 0 until it has had two
+	vessel       int32      // its place in the memory's vessels, or none
+	tenureS      int32      // for how long it has been with that vessel
+	offset       [2]float32 // its slow mean distance from its vessel's consensus, east and north
+	astray       bool       // that offset is more than its covariance allows
+	superseded   bool       // its label has gone to another strand
+	detached     bool       // its report is a copy, which keeps no batch alive
 }
 
-// UnmarshalBinary reads what MarshalBinary wrote.
-func (m *Memory) UnmarshalBinary(b []byte) error {
-	return gob.NewDecoder(bytes.NewReader(b)).Decode((*storedMemory)(m))
+func (l siteList) strandOf(source *scene.Source) *strand {
+	site := &l[source.Site]
+	return &site.strands[source.Strand-site.first]
 }
 
-// SiteMemory is what is remembered about one site.
-type SiteMemory struct {
-	Site     int   // its place in the coast's list
-	NewestMs int64 // the time of its newest scan
-	GapMs    int32 // how long it usually goes between scans
-	Labels   []LabelMemory
-	Doubling float64
-	// Clutter is the share of its new, uncorroborated tracks that have come to nothing.
-	Clutter float64
-	Audit   audit.Record
-	// Earlier is the correction before the audit's newest, which is the one that its links were made under.
-	Earlier audit.Correction
+// find returns the place of the first strand with a key.
+func (s *site) find(key Key) (int, bool) {
+	low, high := 0, len(s.strands)
+	for low < high {
+		if middle := (low + high) / 2; s.strands[middle].key < key {
+			low = middle + 1
+		} else {
+			high = middle
+		}
+	}
+	return low, low < len(s.strands) && s.strands[low].key == key
 }
 
-// LabelMemory is what is remembered about one site's track. A site's labels are in order of Key.
-type LabelMemory struct {
-	Key         Key
-	LongLabel   string           // empty unless the key is a hash
-	Report      *Reading         // the newest
-	Particulars *api.Particulars // of that report
-	TimeMs      int64            // of that report
-	SinceMs     int64            // when it appeared, or last founded a track: with Key, the seed of an id
-	GapMs       int32            // how long it usually goes between reports; 0 until it has had two
-	// Link.Group is its place in Memory.Tracks.
-	associate.Link
+// keyAt returns the key that the strand had at a time, as far as is remembered.
+func (t *strand) keyAt(timeMs int64) Key {
+	if timeMs < t.relabelledMs {
+		return t.formerKey
+	}
+	return t.key
 }
 
-func (l *LabelMemory) text() string { return l.Key.label(l.LongLabel) }
-
-// TrackMemory is what is remembered about one vessel, whether or not it is shown.
-type TrackMemory struct {
-	Name
-	Was       []ID // former ids, newest last
-	RenamedMs int64
-	Confirmed bool // it has earned a place in the picture
-	Shown     bool
-	Lone      bool // only one feed has ever reported it
-	Wanderer  bool // it began as a label that left another vessel
-	Unproven  bool // it is not yet known whether it is clutter
-	Identity
-	// Where it was, and how roughly. These only ever decide who inherits its name.
-	Point      gaussian.Point
-	SigmaM     float64
-	SigmaSpeed float64
+// vessel is what is remembered of one group of strands, whether or not it is shown.
+type vessel struct {
+	naming
+	identity
+	verdict
+	doubts
+	hull     hull.Hull
+	excessM2 float64 // the slow mean of its sources' squared scatter along the hull, beyond what they allow
+	// parent is the vessel that it has drifted from, and host the one that it is listed with. Either may be none.
+	parent, host int32
+	foundedMs    int64   // when the group began
+	feeds        float64 // how many unrelated feeds report it
 }
 
-// Name is a vessel's id, and when it was given. Where two meet, the older stands.
-type Name struct {
-	ID     ID
-	BornMs int64
+// follow returns a vessel for each of a scene's groups.
+func follow(before []vessel, s *scene.Scene, timeMs int64) []vessel {
+	vessels := append(make([]vessel, 0, len(s.Groups)), before...)
+	for g := len(before); g < len(s.Groups); g++ {
+		v := vessel{parent: none, host: none, doubts: doubts{suspicion: suspicion{twin: none}}, foundedMs: timeMs}
+		if parent := s.Groups[g].Parent; parent != none && int(parent) < len(before) {
+			v.parent = parent
+		}
+		vessels = append(vessels, v)
+	}
+	parallel.Each(len(vessels), 512, func(g int) { vessels[g].feeds = s.Feeds(&s.Groups[g]) })
+	return vessels
+}
+
+// remember returns the memory that a step leaves. It drops the vessels of empty groups, and ties the strands to the rest.
+func remember(vessels []vessel, s *scene.Scene, sites siteList, known knowledge, now *moment) *Memory {
+	m := &Memory{timeMs: now.TimeMs, sites: sites, vessels: make([]vessel, 0, len(vessels)), known: known}
+	places := make([]int32, len(vessels)+1) // by group, after one for none
+	places[0] = none
+	for g := range vessels {
+		if places[g+1] = none; len(s.Groups[g].Members) > 0 {
+			places[g+1], m.vessels = int32(len(m.vessels)), append(m.vessels, vessels[g])
+		}
+	}
+	for k := range m.vessels {
+		v := &m.vessels[k]
+		v.parent, v.host, v.twin = places[v.parent+1], places[v.host+1], places[v.twin+1]
+	}
+	parallel.Each(len(s.Sources), 4096, func(i int) {
+		source := &s.Sources[i]
+		t := sites.strandOf(source)
+		t.vessel, t.tenureS = places[source.Group+1], min(source.TenureS+1, math.MaxInt8)
+	})
+	return m
+}
+
+// Names returns the ids of the vessels that are shown, with their labels, in order of id.
+func (m *Memory) Names(sites []coast.Site) []Name {
+	names := make([]Name, len(m.vessels))
+	for number := range m.sites {
+		for k := range m.sites[number].strands {
+			if t := &m.sites[number].strands[k]; m.vessels[t.vessel].shown && !t.superseded {
+				name := &names[t.vessel]
+				name.ID, name.Labels = m.vessels[t.vessel].id.String(), append(name.Labels, Label{sites[number].ID, t.key.label(t.longLabel)})
+			}
+		}
+	}
+	names = slices.DeleteFunc(names, func(n Name) bool { return n.ID == "" })
+	slices.SortFunc(names, func(a, b Name) int { return cmp.Compare(a.ID, b.ID) })
+	return names
 }

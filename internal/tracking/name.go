@@ -2,228 +2,253 @@ package tracking
 
 import (
 	"cmp"
-	"math"
 	"slices"
 
-	"coastpic/internal/coast"
-	"coastpic/internal/tracking/associate"
-	"coastpic/internal/tracking/gaussian"
-	"coastpic/internal/tracking/geo"
+	"coastpic/internal/tracking/parallel"
+	"coastpic/internal/tracking/scene"
 )
 
-// vessel is what the step decides about one group.
-type vessel struct {
-	TrackMemory
-	named    bool
-	founded  bool // its name is new
-	coasting bool
-	dead     bool
-	newestMs int64
-	clutter  float64
-	dispute
-	// existence is the fused probability that it is there.
-	existence float64
-	anchor    int32 // its sharpest source
+// naming is a vessel's id and its history. A vessel has none until it is first shown.
+type naming struct {
+	id        ID
+	namedMs   int64 // since when some vessel has been shown under the id
+	was       [3]ID // former ids, newest first
+	renamedMs int64 // when the last of those was added
+	// provisional means that the live memory has made the id up, and the final has not yet confirmed it.
+	provisional bool
 }
 
-const (
-	maxFormerIDs = 4
-	// A label that turns up this many times further off than is plausible has been reused.
-	wanderedOffset = 30
-	// Former ids are listed for this long, for consoles that skipped the second of the change.
-	formerIDsMs = 30_000
-)
+// A former id is listed for this long.
+const wasListedMs = 60_000
 
-// claim is a group's case for the name of a track of the last final second.
+// rename gives a vessel another id.
+func (n *naming) rename(id ID, namedMs, nowMs int64) {
+	former := n.id
+	n.id, n.namedMs = id, namedMs
+	n.noteFormer(former, nowMs)
+}
+
+func (n *naming) noteFormer(id ID, nowMs int64) {
+	if id != 0 && id != n.id && !slices.Contains(n.was[:], id) {
+		n.was, n.renamedMs = [3]ID{id, n.was[0], n.was[1]}, nowMs
+	}
+}
+
+// claim is an id that a vessel is to take. Of two claims to one id, the stronger wins.
 type claim struct {
-	track, group int32
-	strength     float64 // the sources that they have in common
-	offset       float64 // how far the group is from where the track was heading, as a share of what is plausible
+	id       ID
+	namedMs  int64
+	strength int32
 }
 
-// name gives each group a name. Association is free to regroup, so names are settled afterwards: a
-// track's name goes to the group that has most of its sources, or failing that to one where it should be.
-func (s *step) name() {
-	claims := s.claimsBySources()
-	// The oldest name is offered first, so that it survives a merge; each goes to its strongest claim.
-	inherited := make([]bool, len(s.before.Tracks))
-	s.grant(claims, inherited)
-	for _, c := range claims {
-		if former := &s.before.Tracks[c.track]; former.Confirmed && s.vessels[c.group].named && !inherited[c.track] {
-			s.vessels[c.group].addFormer(former.ID, s.TimeMs)
-		}
+// The strengths of claims. The weakest is the number of strands that bear one out.
+const (
+	byBroadcast = 1 << (8 + 4*iota) // the final has the same broadcast under that id
+	byHolding                       // is added where the vessel has the id already
+	byMove                          // a broadcast has brought it from a neighbour
+	byName                          // it is given from outside
+)
+
+// name gives every shown vessel an id of its own. A group keeps its id for as long as it lives, so this has only to hand on
+// the ids of groups that have ended, take up those that are given from outside, and make new ones.
+func name(vessels []vessel, s *scene.Scene, sites siteList, final *Memory, now *moment) {
+	live := now.closedMs < now.TimeMs
+	bequeath(vessels, s, sites, now.TimeMs)
+	claims := make([]claim, len(vessels))
+	if live {
+		parallel.Each(len(vessels), 512, func(g int) { claims[g] = finalName(&vessels[g], &s.Groups[g], s, sites, final) })
 	}
-	s.grant(s.claimsByPlace(inherited), inherited)
-	taken := map[ID]bool{}
-	for g := range s.vessels {
-		if v := &s.vessels[g]; !v.named && len(s.scene.Groups[g].Members) > 0 {
-			s.found(v, s.scene.Groups[g].Members, taken)
+	followBroadcasts(claims, vessels, s)
+	claimGiven(claims, s, sites, now)
+	taken := grant(claims, vessels, now.TimeMs)
+	for g := range vessels {
+		v := &vessels[g]
+		if now.TimeMs-v.renamedMs > wasListedMs {
+			v.was = [3]ID{}
 		}
-	}
-}
-
-func (s *step) claimsBySources() []claim {
-	claims := make([]claim, 0, len(s.vessels))
-	for g := range s.scene.Groups {
-		first := len(claims)
-		for _, i := range s.scene.Groups[g].Members {
-			track := s.sources[i].track
-			if track == associate.None {
-				continue
-			}
-			at := slices.IndexFunc(claims[first:], func(c claim) bool { return c.track == track })
-			if at < 0 {
-				at = len(claims) - first
-				claims = append(claims, claim{track: track, group: int32(g), offset: s.offset(track, int32(g))})
-			}
-			claims[first+at].strength++
-		}
-	}
-	// One label that leaps away has been swapped or reused, and does not take the name with it. Nor do
-	// several that leap far: others may have leapt into the next region, which remembers the name too.
-	return slices.DeleteFunc(claims, func(c claim) bool {
-		return c.offset > 1 && (c.strength < 2 || leapt(&s.before.Tracks[c.track].Point, &s.scene.Groups[c.group].Point))
-	})
-}
-
-// leapt reports whether two places are further apart than a vessel goes while a second is open. It is
-// half the margin, so any two places that are not so far from a third are heard by both their regions.
-func leapt(from, to *gaussian.Point) bool {
-	d := to.From(from, geo.ScaleAt(from.Lat))
-	return d.LengthM2() > 1000*1000
-}
-
-func (s *step) claimsByPlace(inherited []bool) []claim {
-	var claims []claim
-	for track := range s.before.Tracks {
-		former := &s.before.Tracks[track]
-		if inherited[track] || !former.Confirmed {
+		settled := v.id != 0 && !v.provisional
+		if !v.shown || settled {
 			continue
 		}
-		heading, reachM := s.heading(former)
-		for g := range s.scene.Around(&heading, geo.ScaleAt(heading.Lat), reachM) {
-			if offset := s.offset(int32(track), g); !s.vessels[g].named && offset <= 1 {
-				claims = append(claims, claim{track: int32(track), group: g, offset: offset})
+		first := founder(&s.Groups[g], s, sites)
+		// A slow site may bring an earlier strand, and it is from that one that the final will take the id.
+		if late := first.vessel == none && first.sinceMs <= v.namedMs; v.id != 0 && !late {
+			continue
+		}
+		id := first.seed
+		for id != v.id && taken[id] {
+			id = id.mix(0)
+		}
+		if v.id == 0 {
+			v.namedMs, v.provisional = now.TimeMs, live
+			if parent := s.Groups[g].Parent; parent != none {
+				v.noteFormer(vessels[parent].id, now.TimeMs)
+			}
+		}
+		taken[id] = true
+		v.rename(id, v.namedMs, now.TimeMs)
+	}
+}
+
+// founder returns the strand that a group takes a new id from: of those that began in the earliest second, a broadcast
+// if it can, and else the first site's.
+func founder(g *scene.Group, s *scene.Scene, sites siteList) *strand {
+	rank := func(i int32) int64 {
+		source := &s.Sources[i]
+		if source.Broadcast {
+			return 2 * firstSecond(sites.strandOf(source).sinceMs)
+		}
+		return 2*firstSecond(sites.strandOf(source).sinceMs) + 1
+	}
+	first := slices.MinFunc(g.Members, func(i, j int32) int { return cmp.Compare(rank(i), rank(j)) })
+	return sites.strandOf(&s.Sources[first])
+}
+
+// bequeath hands on the id of each vessel that has ended in another, or that is now its guest. Of two ids, the older stands.
+func bequeath(vessels []vessel, s *scene.Scene, sites siteList, nowMs int64) {
+	heirs := map[int32]*tally{}
+	for i := range s.Sources {
+		source := &s.Sources[i]
+		if former := sites.strandOf(source).vessel; former != none && former != source.Group && source.Standing == scene.Current {
+			if heirs[former] == nil {
+				heirs[former] = new(tally)
+			}
+			heirs[former].add(source.Group)
+		}
+	}
+	for g := range int32(len(vessels)) {
+		v, heir := &vessels[g], g
+		if votes := heirs[g]; votes != nil && s.Groups[g].Standing != scene.Current {
+			heir, v.shown = votes.winner(), false
+		}
+		if host := vessels[heir].host; host != none {
+			heir = host
+		}
+		if heir != g && v.id != 0 {
+			vessels[heir].inherit(v, nowMs)
+		}
+	}
+}
+
+// inherit takes over another vessel's id, as its own or as a former one.
+func (v *vessel) inherit(from *vessel, nowMs int64) {
+	if v.id == 0 || from.namedMs < v.namedMs && nowMs-v.namedMs < youngMs {
+		v.rename(from.id, from.namedMs, nowMs)
+		v.provisional, v.renamedMs = from.provisional, nowMs
+		v.foundedMs, v.mostFeeds = min(v.foundedMs, from.foundedMs), max(v.mostFeeds, from.mostFeeds)
+		v.shown, v.everShown = v.shown || from.existence >= showAbove && v.host == none, true
+	} else {
+		v.noteFormer(from.id, nowMs)
+	}
+	from.naming, from.everShown = naming{}, false
+}
+
+// An id may change freely for this long.
+const youngMs = 15_000
+
+// finalName returns the id that the final memory gives to most of a live vessel's strands, if it is fit to judge.
+func finalName(v *vessel, g *scene.Group, s *scene.Scene, sites siteList, final *Memory) claim {
+	// Two strands that bear out the id are enough, which saves looking up the rest.
+	const enough = 2
+	if !v.shown || !v.provisional && v.renamedMs > final.timeMs {
+		return claim{}
+	}
+	var votes tally
+	for _, i := range g.Members {
+		source := &s.Sources[i]
+		t := sites.strandOf(source)
+		if source.Standing == scene.Ended || t.sinceMs > final.timeMs || int(source.Site) >= len(final.sites) {
+			continue
+		}
+		site := &final.sites[source.Site]
+		k, found := site.find(t.keyAt(final.timeMs))
+		if !found || site.strands[k].timeMs < t.sinceMs {
+			continue
+		}
+		theirs := &final.vessels[site.strands[k].vessel]
+		if source.Broadcast && theirs.mmsi == v.mmsi {
+			return claim{theirs.id, theirs.namedMs, byBroadcast}
+		}
+		if theirs.mmsi == 0 || theirs.mmsi == v.mmsi {
+			votes.add(site.strands[k].vessel)
+		}
+		if votes.count == 1 && votes.most() == enough && final.vessels[votes.winner()].id == v.id {
+			return claim{v.id, v.namedMs, int32(len(g.Members))}
+		}
+	}
+	if winner := votes.winner(); winner != none {
+		return claim{final.vessels[winner].id, final.vessels[winner].namedMs, votes.most()}
+	}
+	return claim{}
+}
+
+// followBroadcasts has two groups exchange ids when a broadcast has passed from one to the other. Where a radar's tracks
+// and a broadcast disagree about which of two neighbours is which, an operator goes by the broadcast.
+func followBroadcasts(claims []claim, vessels []vessel, s *scene.Scene) {
+	left := map[uint32]int{}
+	for g := range vessels {
+		if known := s.Groups[g].Known; known != 0 && known != vessels[g].mmsi && vessels[g].id != 0 {
+			left[known] = g
+		}
+	}
+	for g := range vessels {
+		from, moved := left[s.Groups[g].MMSI]
+		if moved && vessels[g].id != 0 && s.Groups[g].MMSI == vessels[g].mmsi {
+			claims[g] = claim{vessels[from].id, vessels[from].namedMs, byMove}
+			if claims[from].strength < byMove {
+				claims[from] = claim{vessels[g].id, vessels[g].namedMs, byMove - 1}
 			}
 		}
 	}
-	return claims
 }
 
-// heading returns where a remembered track should be now, and how far from there it can plausibly be.
-func (s *step) heading(former *TrackMemory) (p gaussian.Point, reachM float64) {
-	const sigmas, vesselM, hardestTurn = 4, 20, 1.0 // the turn is in m/s²
-	seconds := float64(s.TimeMs-s.before.TimeMs) / 1000
-	p = former.Point
-	p.Advance(seconds, geo.ScaleAt(p.Lat))
-	return p, vesselM + float64(sigmas*(former.SigmaM+float64(former.SigmaSpeed*seconds))) + float64(hardestTurn*seconds*seconds/2)
-}
-
-func (s *step) offset(track, g int32) float64 {
-	heading, reachM := s.heading(&s.before.Tracks[track])
-	group := &s.scene.Groups[g]
-	d := group.From(&heading, group.Scale)
-	return math.Sqrt(d.LengthM2()) / (reachM + float64(2*group.Cov.SigmaM()))
-}
-
-// grant hands over names, the strongest claims first.
-func (s *step) grant(claims []claim, inherited []bool) {
-	rivals := make([]int32, len(s.before.Tracks)+len(s.vessels))
-	byTrack, byGroup := rivals[:len(s.before.Tracks)], rivals[len(s.before.Tracks):]
-	for _, c := range claims {
-		byTrack[c.track]++
-		byGroup[c.group]++
+// claimGiven claims each id that is given from outside for the vessel that has most of its labels.
+func claimGiven(claims []claim, s *scene.Scene, sites siteList, now *moment) {
+	if len(now.Names) == 0 {
+		return
 	}
-	give := func(c claim) {
-		if v := &s.vessels[c.group]; !v.named && !inherited[c.track] {
-			v.TrackMemory, v.named, inherited[c.track] = s.before.Tracks[c.track], true, true
-			if s.TimeMs-v.RenamedMs > formerIDsMs {
-				v.Was = nil
+	numbers := make(map[string]int, len(now.Sites))
+	for number := range now.Sites {
+		numbers[now.Sites[number].ID] = number
+	}
+	for _, name := range now.Names {
+		var votes tally
+		for _, label := range name.Labels {
+			if number, known := numbers[label.Site]; known {
+				if k, found := sites[number].find(KeyOf(label.Label)); found {
+					votes.add(s.Sources[s.Sites[number].Sources[k]].Group)
+				}
 			}
 		}
-	}
-	var contested []claim
-	for _, c := range claims {
-		if byTrack[c.track] == 1 && byGroup[c.group] == 1 {
-			give(c)
-		} else {
-			contested = append(contested, c)
-		}
-	}
-	slices.SortFunc(contested, func(a, b claim) int {
-		return cmp.Or(cmp.Compare(s.merit(b), s.merit(a)), int(a.track-b.track), int(a.group-b.group))
-	})
-	for _, c := range contested {
-		give(c)
-	}
-}
-
-// merit ranks a contested claim. A name that operators have known for a while counts for more than a
-// young one, so that it survives a merge.
-func (s *step) merit(c claim) float64 {
-	const knownMs = 20_000
-	former := &s.before.Tracks[c.track]
-	standing := 0.5
-	if former.Confirmed {
-		standing = 1 + float64(2*min(1, float64(s.before.TimeMs-former.BornMs)/knownMs))
-	}
-	if c.offset > 1 {
-		standing /= 4
-	}
-	return float64(standing*(c.strength+1)) - min(c.offset, 1)
-}
-
-// found names a new vessel after one of the labels of its first second, so that the pictures before
-// and after that second is final agree.
-func (s *step) found(v *vessel, members []int32, taken map[ID]bool) {
-	founder := slices.MinFunc(members, func(i, j int32) int {
-		return cmp.Or(cmp.Compare(s.labelOf(s.sources[i]).firstSecond(), s.labelOf(s.sources[j]).firstSecond()), s.vagueness(i)-s.vagueness(j))
-	})
-	label, place := s.labelOf(s.sources[founder]), s.sources[founder].Site
-	v.Name = Name{ID: newID(s.site(place).ID, label), BornMs: label.SinceMs}
-	origin, known := s.origin(founder)
-	reused := known && leapt(&origin, &s.sources[founder].Point)
-	if reused {
-		v.ID = hashID("", uint64(v.ID))
-	} else if label.Group == associate.None && label.Report.MMSI != 0 {
-		if id := broadcastID(label); !taken[id] {
-			v.ID, taken[id] = id, true
-		}
-	}
-	v.named, v.founded, v.Lone, v.Unproven = true, true, true, true
-	if label.Group != associate.None {
-		v.BornMs = s.before.TimeMs
-		if parent := &s.before.Tracks[label.Group]; parent.Confirmed && !reused {
-			v.addFormer(parent.ID, s.TimeMs)
-			v.Wanderer = !parent.Lone && s.offset(label.Group, s.sources[founder].Group) < wanderedOffset
+		if g, id := votes.winner(), parseID(name.ID); g != none && id != 0 && byName+votes.most() > claims[g].strength {
+			claims[g] = claim{id, now.TimeMs - youngMs, byName + votes.most()}
 		}
 	}
 }
 
-// origin returns where a source's label was at the last final second, or else where it first appeared.
-func (s *step) origin(i int32) (p gaussian.Point, found bool) {
-	label, site := s.labelOf(s.sources[i]), s.sites[s.sources[i].Site].Site
-	if label.Group != associate.None {
-		return s.before.Tracks[label.Group].Point, true
+// grant settles the claims, and returns the ids that are then in use. A vessel that has a claim to its own id keeps it
+// against all but a far stronger one: the final may not have seen yet that two vessels have parted.
+func grant(claims []claim, vessels []vessel, nowMs int64) map[ID]bool {
+	winners := make(map[ID]int, len(vessels))
+	for g := range claims {
+		c := &claims[g]
+		if c.id == vessels[g].id {
+			c.strength += byHolding
+		}
+		if rival, contested := winners[c.id]; c.id != 0 && (!contested || c.strength > claims[rival].strength) {
+			winners[c.id] = g
+		}
 	}
-	first, found := find(s.before, s.Batches, site, label.text(), label.SinceMs)
-	return gaussian.Point{Lat: first.Lat, Lon: geo.WrapLon(first.Lon - s.meridian)}, found
-}
-
-// vagueness ranks sources by how easily their kind is taken for the wrong vessel.
-func (s *step) vagueness(i int32) int {
-	switch source := s.sources[i]; {
-	case source.MMSI != 0:
-		return 0
-	case s.site(source.Site).Kind == coast.Radar:
-		return 1
+	taken := make(map[ID]bool, len(vessels))
+	for g := range vessels {
+		v, c := &vessels[g], &claims[g]
+		if _, lost := winners[v.id]; c.id != 0 && winners[c.id] == g {
+			v.rename(c.id, c.namedMs, nowMs)
+			v.provisional = false
+		} else if lost {
+			v.rename(0, 0, nowMs)
+		}
+		taken[v.id] = true
 	}
-	return 2
-}
-
-func (t *TrackMemory) addFormer(id ID, nowMs int64) {
-	if !slices.Contains(t.Was, id) {
-		t.Was = append(slices.Clone(t.Was[max(0, len(t.Was)+1-maxFormerIDs):]), id)
-	}
-	t.RenamedMs = nowMs
+	return taken
 }

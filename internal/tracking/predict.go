@@ -1,185 +1,151 @@
 package tracking
 
 import (
+	"math"
 	"slices"
+	"sync"
 
 	"coastpic/api"
 	"coastpic/internal/coast"
-	"coastpic/internal/tracking/associate"
-	"coastpic/internal/tracking/audit"
 	"coastpic/internal/tracking/gaussian"
 	"coastpic/internal/tracking/geo"
+	"coastpic/internal/tracking/hull"
 	"coastpic/internal/tracking/parallel"
+	"coastpic/internal/tracking/scene"
 )
 
-// source is a label at the picture's time. It repeats what the later stages need of the label and its
-// report, because following those pointers, vessel by vessel, missed the cache every time.
-// It has no pointers of its own, so the collector passes over the millions of bytes that sources take.
-type source struct {
-	associate.Source
-	key       Key
-	timeMs    int64
-	inflation float64
-	shiftM    [2]float64
-	existence float64
-	rawDet    float64 // of its position, as it was reported
-	at        int32   // its place among its site's labels
-	track     int32   // that it was in at the last final second
-	ended     bool    // its site has stopped reporting it
-	described bool    // its report has particulars
-}
+// scenes keeps the tens of megabytes of a scene from being garbage every second.
+var scenes = sync.Pool{New: func() any { return new(scene.Scene) }}
 
-// labelOf returns a source's label, with its link of the last final second.
-func (s *step) labelOf(source *source) *LabelMemory { return &s.sites[source.Site].Labels[source.at] }
+func release(s *scene.Scene) { scenes.Put(s) }
 
-const (
-	// Each site's links, and each track, are reviewed once in this many final seconds. Errors change slowly, so
-	// looking more often would learn little.
-	reviewEvery = 3
-	// A link that has long had no rival is reviewed only once in this many.
-	reviewSureEvery = 4 * reviewEvery
-	// A scan can be this much older than the second that it is the newest for.
-	scanSlackMs = 1500
-	// ForgetAfterMs is the longest that a report can go on being a source.
-	ForgetAfterMs = 2*mooredBroadcastMs + 40_000
-)
-
-// predict makes a source of each label, at the picture's time.
-func (s *step) predict() {
-	scene := &s.scene
-	scene.Sites = scene.Sites[:0]
-	count := 0
-	for _, site := range s.sites {
-		scene.Sites = append(scene.Sites, associate.Site{
-			First: int32(count), End: int32(count + len(site.Labels)), Doubling: site.Doubling,
-			Stranger: len(site.Audit.Peers) == 0, ReviewBelow: s.reviewBelow(int64(site.Site)),
-		})
-		count += len(site.Labels)
-	}
-	habits := make([]habits, len(s.sites))
-	for place := range habits {
-		habits[place] = s.habitsOf(int32(place))
-	}
-	order := s.layOut(count)
-	parallel.Ranges(count, 2048, func(first, end int) {
-		// Reading a few labels and reports ahead of their use lets their cache misses overlap.
-		const ahead = 32
-		var labels [ahead]*LabelMemory
-		var reports [ahead]Reading
-		for ; first < end; first += ahead {
-			next := order[first:min(first+ahead, end)]
-			for k, at := range next {
-				labels[k] = &s.sites[at.place].Labels[at.label]
-				reports[k] = *labels[k].Report
+// predict returns the scene of a moment: a source for each strand, in the group of its vessel or else in a fresh one.
+func predict(sites siteList, vessels []vessel, now *moment) *scene.Scene {
+	s := scenes.Get().(*scene.Scene)
+	layOut(s, sites, vessels, now)
+	parallel.Each(len(sites), 2, func(number int) {
+		site, described := &sites[number], &now.Sites[number]
+		heardMs := now.heardMs(site.newestMs)
+		for k, i := range s.Sites[number].Sources {
+			t, source := &site.strands[k], &s.Sources[i]
+			source.Strand, source.Site, source.MMSI, source.Side = site.first+int32(k), int32(number), t.report.MMSI, 0
+			source.Broadcast, source.Beacon = site.isBroadcast(t.report, described), isBeacon(t.report.MMSI)
+			source.TenureS = t.tenureS
+			source.Standing = site.standing(t, described, heardMs)
+			var v *vessel
+			if t.vessel != none {
+				v = &vessels[t.vessel]
 			}
-			for k, at := range next {
-				s.store[first+k].at = at.label
-				s.predictOne(&s.store[first+k], labels[k], &reports[k], &habits[at.place])
-			}
+			e := now.estimate(t, number, source.Broadcast, v, now.TimeMs)
+			source.Point, source.Scale, source.Cov, source.Area = e.Point, e.scale, e.cov, math.Sqrt(e.cov.PositionDet())
+			source.Info.SetInverse(&source.Cov)
+			source.Discredited = now.known.site(number, described).record.Discredits()
 		}
 	})
+	markSplits(s, sites, now)
+	return s
 }
 
-// reviews reports whether it is the turn of the site or track with this number.
-func (s *step) reviews(number int64) bool { return s.final && (s.TimeMs/1000+number)%reviewEvery == 0 }
-
-func (s *step) reviewBelow(site int64) float32 {
-	switch {
-	case !s.reviews(site):
-		return 0
-	case (s.TimeMs/1000+site)%reviewSureEvery == 0:
-		return associate.ReviewAll
-	}
-	return associate.ReviewUnsure
-}
-
-// layOut finds room for the sources. They are numbered site by site, but lie in memory vessel by vessel,
-// as they were at the last final second, since that is how nearly every later stage reads them.
-func (s *step) layOut(count int) []labelPlace {
-	next := make([]int32, len(s.before.Tracks)+2) // sources with no track come first
-	for place := range s.sites {
-		for k := range s.sites[place].Labels {
-			next[s.sites[place].Labels[k].Group+2]++
+// layOut gives each strand a source and a group. The sources lie vessel by vessel, since that is how most stages read them.
+func layOut(s *scene.Scene, sites siteList, vessels []vessel, now *moment) {
+	next, count := make([]int32, len(vessels)+1), 0 // the last is for the strands without a vessel
+	for number := range sites {
+		for k := range sites[number].strands {
+			if v := sites[number].strands[k].vessel; v != none {
+				next[v+1]++
+			}
 		}
+		count += len(sites[number].strands)
 	}
-	for track := 1; track < len(next); track++ {
-		next[track] += next[track-1]
+	members, places := make([]int32, count), make([]int32, count)
+	for i := range members {
+		members[i] = int32(i)
 	}
-	s.store, s.order = slices.Grow(s.store[:0], count)[:count], slices.Grow(s.order[:0], count)[:count]
-	s.numbers, s.groups = slices.Grow(s.numbers[:0], count)[:count], s.groups[:0]
-	for track := range s.before.Tracks {
-		s.groups = append(s.groups, slices.Clip(s.numbers[next[track+1]:next[track+2]]))
+	s.Sources, s.Groups, s.Sites, s.Likeness = slices.Grow(s.Sources[:0], count)[:count], s.Groups[:0], s.Sites[:0], now.known.likeness
+	for v := range vessels {
+		next[v+1] += next[v]
+		s.Groups = append(s.Groups, scene.Group{
+			Members: slices.Clip(members[next[v]:next[v+1]]), Spread: now.echoOf(&vessels[v]), Known: vessels[v].mmsi, Parent: none,
+		})
 	}
-	s.sources, s.scene.Sources = s.sources[:0], s.scene.Sources[:0]
-	for place := range s.sites {
-		for k := range s.sites[place].Labels {
-			at := &next[s.sites[place].Labels[k].Group+1]
-			s.order[*at], s.numbers[*at] = labelPlace{int32(place), int32(k)}, int32(len(s.sources))
-			s.sources, s.scene.Sources = append(s.sources, &s.store[*at]), append(s.scene.Sources, &s.store[*at].Source)
+	for number := range sites {
+		own := places[sites[number].first:][:len(sites[number].strands)]
+		for k := range own {
+			g := sites[number].strands[k].vessel
+			at := &next[len(vessels)]
+			if g == none {
+				g, s.Groups = int32(len(s.Groups)), append(s.Groups, scene.Group{Members: members[*at : *at+1 : *at+1], Parent: none, Fresh: true})
+			} else {
+				at = &next[g]
+			}
+			own[k], s.Sources[*at].Group = *at, g
 			*at++
 		}
+		s.Sites = append(s.Sites, scene.Site{Sources: own, Doubling: now.known.site(number, &now.Sites[number]).doubling})
 	}
-	return s.order
 }
 
-// labelPlace finds a label among the step's sites.
-type labelPlace struct{ place, label int32 }
-
-// habits is what predicting a label needs to know of its site.
-type habits struct {
-	*coast.Site
-	place      int32
-	correction audit.Correction
-	// The site has said all that it will about times up to heardMs.
-	heardMs int64
-	// A receiver that gives any MMSIs has its other tracks from somewhere else; an anonymous one gives none.
-	anonymous      bool
-	passesMessages bool
+// estimate is a report as fusion takes it.
+type estimate struct {
+	gaussian.Point
+	scale     geo.Scale
+	cov       gaussian.Matrix
+	inflation float64 // 0 for none
+	shiftM    [2]float64
 }
 
-func (s *step) habitsOf(place int32) habits {
-	memory, closedMs := &s.sites[place], s.before.TimeMs
-	if s.final {
-		closedMs = s.TimeMs
+// estimate carries a strand's report to a time, corrects it for what is known of its site, and moves a broadcast to
+// its hull's centre. The covariance only ever gains, so it stays above the floor that the report sets. The vessel may be nil.
+func (m *moment) estimate(t *strand, site int, broadcast bool, v *vessel, timeMs int64) (e estimate) {
+	m.carry(&e, t, &m.Sites[site], broadcast, timeMs)
+	shift, inflation := m.known.site(site, &m.Sites[site]).record.Apply(&e.Point, &e.cov, e.scale)
+	if inflation > 0 {
+		e.inflation = max(1, e.inflation) * inflation
 	}
-	h := habits{Site: s.site(place), place: place, correction: s.correctionOf(place), heardMs: max(memory.NewestMs, closedMs-scanSlackMs)}
-	if h.Kind == coast.AIS {
-		h.anonymous = !slices.ContainsFunc(memory.Labels, func(l LabelMemory) bool { return l.Report.MMSI != 0 })
-		h.passesMessages = !memory.mostlySteady()
+	if broadcast {
+		centre := m.centre(&e, t, v)
+		shift = shift.Plus(1, centre)
 	}
-	return h
+	e.shiftM = [2]float64{shift.E + 0, shift.N + 0}
+	e.cov.Load()
+	return e
 }
 
-func (s *step) predictOne(to *source, label *LabelMemory, report *Reading, site *habits) {
-	memory := &s.sites[site.place]
-	unheardMs, gapMs := site.heardMs-label.TimeMs, label.expectedGapMs(memory, site.passesMessages)
-	to.Scale, to.Link, to.Site, to.MMSI = geo.ScaleAt(report.Lat), label.Link, site.place, report.MMSI
-	to.Broadcast = (report.MMSI != 0 || site.anonymous) && site.Kind == coast.AIS
-	to.Current, to.Stray, to.ended = 10*unheardMs < 9*gapMs, false, unheardMs > 2*gapMs+usualGapMs
-	to.key, to.timeMs, to.track, to.described = label.Key, label.TimeMs, label.Group, label.Particulars != nil
-	to.existence, to.rawDet = report.Existence, (*gaussian.Matrix)(&report.Cov).PositionDet()
-
-	inflation := s.bringForward(label, site.Site, to.Scale, &to.Point, &to.Cov)
-	if audited := site.correction.Inflation; audited > 0 {
-		inflation = max(1, inflation) * audited
-	}
-	shift := site.correction.Apply(&to.Point, &to.Cov, to.Scale)
-	to.inflation, to.shiftM[0], to.shiftM[1] = inflation, shift.E, shift.N
-	to.Cov.Load()
-	to.Info.SetInverse(&to.Cov)
+// carry sets e to a strand's report at a time, with no correction but its site's stated floor.
+func (m *moment) carry(e *estimate, t *strand, site *coast.Site, broadcast bool, timeMs int64) {
+	e.Point, e.scale, e.cov = m.pointOf(t.report, t.timeMs, timeMs), geo.ScaleAt(t.report.Lat), t.report.Cov
+	e.inflation = applyFloors(&e.cov, site)
+	e.cov.Predict(float64(timeMs-t.timeMs)/1000, manoeuvres(t.report, broadcast))
 }
 
-// bringForward predicts a label's report to the picture's time. It returns the inflation that the
-// site's floor called for, or 0.
-func (s *step) bringForward(label *LabelMemory, site *coast.Site, scale geo.Scale, point *gaussian.Point, cov *gaussian.Matrix) float64 {
-	report := label.Report
-	*cov = report.Cov
-	*point = gaussian.Point{Lat: report.Lat, Lon: geo.WrapLon(report.Lon - s.meridian), Ve: report.Ve, Vn: report.Vn}
-	inflation := applyFloors(cov, site)
-	seconds := float64(s.TimeMs-label.TimeMs) / 1000
-	point.Advance(seconds, scale)
-	cov.Predict(seconds, manoeuvres(report.Ve, report.Vn))
-	return inflation
+// centre moves a broadcast from the antenna to the hull's centre, and returns by how much.
+func (m *moment) centre(e *estimate, t *strand, v *vessel) (shift gaussian.Vector) {
+	particulars := t.particulars
+	if particulars == nil && v != nil && v.mmsi == t.report.MMSI {
+		particulars = v.particulars
+	}
+	lengthM := 0.0
+	if v != nil {
+		lengthM = v.hull.LengthM
+	}
+	if particulars == nil && lengthM == 0 {
+		return shift
+	}
+	var doubt gaussian.Plane
+	shift.E, shift.N, doubt = hull.Centre(particulars, lengthM, hull.AxisOf(t.report.HeadingDeg, e.Ve, e.Vn))
+	e.Move(shift, e.scale)
+	e.cov.AddPosition(gaussian.Plane{}.Plus(m.known.solidity.share(), doubt))
+	return shift
+}
+
+// meridian is where longitudes are measured from, so that they can simply be subtracted.
+func (m *moment) meridian() float64 { return m.Sites[0].Lon }
+
+// pointOf returns where a report of one time puts its vessel at another.
+func (m *moment) pointOf(r *Reading, fromMs, toMs int64) gaussian.Point {
+	point := gaussian.Point{Lat: r.Lat, Lon: geo.WrapLon(r.Lon - m.meridian()), Ve: r.Ve, Vn: r.Vn}
+	point.Advance(float64(toMs-fromMs)/1000, geo.ScaleAt(r.Lat))
+	return point
 }
 
 // applyFloors widens a covariance that claims more than its site can know. It returns the factor by
@@ -199,14 +165,26 @@ func applyFloors(cov *gaussian.Matrix, site *coast.Site) (inflation float64) {
 	return inflation
 }
 
-// manoeuvres is the process noise of a vessel. It can change speed a little whatever it is doing,
-// and a turn pushes it sideways in proportion to its speed.
-func manoeuvres(ve, vn float64) gaussian.Acceleration {
-	const anyWay, sideways = 0.025, 0.003 // in m²/s³, and in 1/s
-	return gaussian.Acceleration{EE: anyWay + float64(sideways*vn*vn), EN: -sideways * ve * vn, NN: anyWay + float64(sideways*ve*ve)}
+// manoeuvres is the process noise of a vessel. It can change speed a little whatever it is doing, and a turn pushes it
+// sideways in proportion to its speed. A transponder at rest sends again as soon as it gets under way, so its silence is news.
+func manoeuvres(r *Reading, broadcast bool) gaussian.Acceleration {
+	const anyWay, atRest, sideways = 0.025, 1e-4, 0.003 // in m²/s³, twice, and in 1/s
+	const restSpeed2 = 0.3 * 0.3
+	speed2 := float64(r.Ve*r.Ve) + float64(r.Vn*r.Vn)
+	if broadcast && speed2 < restSpeed2 {
+		return gaussian.Acceleration{EE: atRest, NN: atRest}
+	}
+	return gaussian.Acceleration{EE: anyWay + float64(sideways*r.Vn*r.Vn), EN: -sideways * r.Ve * r.Vn, NN: anyWay + float64(sideways*r.Ve*r.Ve)}
+}
+
+// moveAlike reports whether two estimates that differ by d may have the same velocity, give or take a slow drift.
+func moveAlike(d gaussian.Vector, a, b *gaussian.Matrix) bool {
+	const driftMps, gate = 1, 10
+	return a.Speed().Plus(1, b.Speed()).Plus(1, gaussian.Round(driftMps*driftMps)).Distance(d.U, d.V) < gate
 }
 
 // Predicted returns a report as fusion saw it at a picture's time, given its entry among the sources.
+// It leaves out what was added for the hull and for doubt.
 func Predicted(report *api.Report, source api.Source, timeMs int64) api.State {
 	point, scale := gaussian.Point{Lat: report.Lat, Lon: report.Lon, Ve: report.Ve, Vn: report.Vn}, geo.ScaleAt(report.Lat)
 	seconds := float64(timeMs-source.TimeMs) / 1000
@@ -214,6 +192,6 @@ func Predicted(report *api.Report, source api.Source, timeMs int64) api.State {
 	point.Move(gaussian.Vector{E: source.ShiftM[0], N: source.ShiftM[1]}, scale)
 	cov := gaussian.Matrix(report.Cov)
 	cov.Scale(max(1, source.Inflation))
-	cov.Predict(seconds, manoeuvres(report.Ve, report.Vn))
+	cov.Predict(seconds, manoeuvres(&Reading{State: report.State}, report.MMSI != 0))
 	return api.State{Lat: point.Lat, Lon: geo.WrapLon(point.Lon), Ve: point.Ve, Vn: point.Vn, Cov: cov}
 }

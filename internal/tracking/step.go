@@ -6,108 +6,178 @@ import (
 	"sync"
 
 	"coastpic/api"
-	"coastpic/internal/coast"
+	"coastpic/internal/tracking/gaussian"
+	"coastpic/internal/tracking/geo"
+	"coastpic/internal/tracking/parallel"
+	"coastpic/internal/tracking/scene"
 )
 
-// Second is what a step reads, besides the memories.
-type Second struct {
-	TimeMs int64
-	// Sites are as in force at TimeMs. Batch.Site is a place among them, so the list only grows.
-	Sites []coast.Site
-	// Batches are those with times after the final memory's, up to TimeMs, in any order.
-	Batches []*Batch
-}
-
-// Step is one second of a sector, worked out. It is safe on any goroutine.
+// Step is one second of one memory, after association. It can draw that second, or an earlier one that is still open.
 type Step struct {
-	final  *Memory // that it began from
-	second Second
-	tracks []api.Track
 	memory *Memory
-
-	redrawn sync.Map // of func() []api.Track, by time
+	final  *Memory // that its batches follow
+	now    *moment
+	shown  []listing // in order of id
+	// batches are the moment's, by site and then by time.
+	batches func() [][]*Batch
 }
 
-// Close is the final memory's step. A nil memory is an empty one.
-func Close(final *Memory, second Second) *Step {
-	final = final.since(second.TimeMs - 1000)
-	s := begin(final, second, true)
-	defer s.end()
-	closed := &Step{final: final, second: second, tracks: s.shown()}
-	s.examine()
-	closed.memory = s.remember()
-	return closed
+// listing is a vessel that is shown.
+type listing struct {
+	gaussian.Point // its consensus
+	vessel         *vessel
+	members        []member
 }
 
-// Advance is the live memory's step. That memory holds only its time: each step starts from the final one.
-func Advance(_, final *Memory, second Second) *Step {
-	const longestLagMs = 16_000
-	final = final.since(second.TimeMs - longestLagMs)
-	return &Step{final: final, second: second, tracks: draw(final, second), memory: &Memory{TimeMs: second.TimeMs}}
+// member is one of a vessel's strands, or one of its guests'.
+type member struct {
+	site, at int32
+	guest    bool
 }
 
-func draw(final *Memory, second Second) []api.Track {
-	s := begin(final, second, false)
-	defer s.end()
-	return s.shown()
-}
-
-// Memory returns what carries over to the next step.
-func (s *Step) Memory() *Memory { return s.memory }
-
-// Tracks returns the second's tracks, in order of id.
-func (s *Step) Tracks() []api.Track { return s.tracks }
-
-// Redraw returns the tracks of an earlier second that lie in an area, from the reports that the step read.
-func (s *Step) Redraw(timeMs int64, within func(lat, lon float64) bool) (tracks []api.Track) {
-	all, _ := s.redrawn.LoadOrStore(timeMs, sync.OnceValue(func() []api.Track {
-		batches := slices.DeleteFunc(slices.Clone(s.second.Batches), func(b *Batch) bool { return b.TimeMs > timeMs })
-		return draw(s.final, Second{TimeMs: timeMs, Sites: s.second.Sites, Batches: batches})
-	}))
-	for _, track := range all.(func() []api.Track)() {
-		if within(track.Lat, track.Lon) {
-			tracks = append(tracks, track)
+func newStep(memory, final *Memory, vessels []vessel, s *scene.Scene, now *moment) *Step {
+	step := &Step{memory: memory, final: final, now: now}
+	step.batches = sync.OnceValue(func() [][]*Batch { return bySite(now.Batches, len(now.Sites)) })
+	var groups []int32
+	guests := map[int32][]int32{}
+	for g := range vessels {
+		if v := &vessels[g]; v.shown {
+			groups = append(groups, int32(g))
+		} else if v.host != none {
+			guests[v.host] = append(guests[v.host], s.Groups[g].Members...)
 		}
 	}
-	return tracks
+	slices.SortFunc(groups, func(a, b int32) int { return cmp.Compare(vessels[a].id, vessels[b].id) })
+	step.shown = make([]listing, len(groups))
+	parallel.Ranges(len(groups), 512, func(first, end int) {
+		count := 0
+		for _, g := range groups[first:end] {
+			count += len(s.Groups[g].Members) + len(guests[g])
+		}
+		members := make([]member, 0, count)
+		for k, g := range groups[first:end] {
+			start := len(members)
+			for part, sources := range [...][]int32{s.Groups[g].Members, guests[g]} {
+				for _, i := range sources {
+					source := &s.Sources[i]
+					members = append(members, member{source.Site, source.Strand - memory.sites[source.Site].first, part == 1})
+				}
+			}
+			step.shown[first+k] = listing{s.Groups[g].Point, &memory.vessels[memory.strand(members[start]).vessel], members[start:]}
+		}
+	})
+	return step
 }
 
-// Report returns one of the tracks' sources as its site sent it.
+func (m *Memory) strand(of member) *strand { return &m.sites[of.site].strands[of.at] }
+
+// Memory returns the memory that the step leaves.
+func (s *Step) Memory() *Memory { return s.memory }
+
+// Tracks fuses the step's own second: revision 0, or the final. The tracks are in order of id.
+func (s *Step) Tracks() []api.Track { return s.draw(s.now.TimeMs, s.shown) }
+
+// Redraw fuses an earlier second that is still open, from the vessels as this step left them and the reports that it
+// had up to that second. It returns the tracks that then lie within some area, which must be over a kilometre across.
+func (s *Step) Redraw(timeMs int64, within func(lat, lon float64) bool) []api.Track {
+	var near []listing
+	for k := range s.shown {
+		if s.mayLieWithin(&s.shown[k], timeMs, within) {
+			near = append(near, s.shown[k])
+		}
+	}
+	return slices.DeleteFunc(s.draw(timeMs, near), func(t api.Track) bool { return !within(t.Lat, t.Lon) })
+}
+
+// A redrawn vessel is left out if it lies further than this from where it is expected, in any area alike.
+const redrawnWithinM = 500
+
+// expected returns where a vessel's consensus puts it at a time.
+func (s *Step) expected(l *listing, timeMs int64) (gaussian.Point, geo.Scale) {
+	point, scale := l.Point, geo.ScaleAt(l.Lat)
+	point.Advance(float64(timeMs-s.now.TimeMs)/1000, scale)
+	return point, scale
+}
+
+func (s *Step) mayLieWithin(l *listing, timeMs int64, within func(lat, lon float64) bool) bool {
+	point, scale := s.expected(l, timeMs)
+	for _, corner := range [...]gaussian.Vector{{}, {E: 1, N: 1}, {E: 1, N: -1}, {E: -1, N: 1}, {E: -1, N: -1}} {
+		at := point
+		at.Move(gaussian.Vector{}.Plus(redrawnWithinM, corner), scale)
+		if within(s.now.place(&at)) {
+			return true
+		}
+	}
+	return false
+}
+
+// place returns a point's latitude and longitude.
+func (m *moment) place(p *gaussian.Point) (lat, lon float64) {
+	return max(-90, min(90, p.Lat)), geo.WrapLon(p.Lon + m.meridian())
+}
+
+// strandAt sets t to a member's strand as it was at a time, and reports whether it had begun.
+func (s *Step) strandAt(t *strand, m member, timeMs int64) bool {
+	newest := s.memory.strand(m)
+	if *t = *newest; t.timeMs <= timeMs {
+		return true
+	}
+	t.key, t.superseded = t.keyAt(timeMs), false
+	return t.sinceMs <= timeMs && s.lookUp(t, int(m.site), timeMs) && t.timeMs >= t.sinceMs
+}
+
+// lookUp gives a strand the newest report with its key up to a time, and reports whether there is one.
+func (s *Step) lookUp(t *strand, site int, timeMs int64) bool {
+	const mostSearched = 64
+	batches := s.batches()[site]
+	end, _ := slices.BinarySearchFunc(batches, timeMs+1, func(b *Batch, timeMs int64) int { return cmp.Compare(b.TimeMs, timeMs) })
+	for k := end - 1; k >= 0; k-- {
+		b := batches[k]
+		if end-k > mostSearched && b.TimeMs != batches[k+1].TimeMs {
+			return false
+		}
+		if at, found := slices.BinarySearch(b.Keys, t.key); found {
+			t.report, t.particulars, t.longLabel, t.timeMs = &b.readings[at], b.particularsOf(at), b.longLabel(at), b.TimeMs
+			return true
+		}
+	}
+	if site >= len(s.final.sites) {
+		return false
+	}
+	at, found := s.final.sites[site].find(t.key)
+	if found {
+		closed := &s.final.sites[site].strands[at]
+		t.report, t.particulars, t.longLabel, t.timeMs = closed.report, closed.particulars, closed.longLabel, closed.timeMs
+	}
+	return found
+}
+
+// newestScanMs returns the time of a site's newest scan up to a time.
+func (s *Step) newestScanMs(site int, timeMs int64) int64 {
+	if newestMs := s.memory.sites[site].newestMs; newestMs <= timeMs {
+		return newestMs
+	}
+	for _, b := range slices.Backward(s.batches()[site]) {
+		if b.TimeMs <= timeMs {
+			return b.TimeMs
+		}
+	}
+	return min(timeMs, s.final.timeMs)
+}
+
+// Report returns the report, as it was sent, that a source of one of the step's pictures names.
 func (s *Step) Report(site int, label string, timeMs int64) (api.Report, bool) {
-	return find(s.final, s.second.Batches, site, label, timeMs)
+	if site >= len(s.memory.sites) {
+		return api.Report{}, false
+	}
+	t := strand{key: KeyOf(label)}
+	if s.lookUp(&t, site, timeMs) && t.timeMs == timeMs {
+		return t.report.report(label, t.particulars), true
+	}
+	for _, kept := range s.memory.sites[site].strands {
+		if kept.key == t.key && kept.timeMs == timeMs {
+			return kept.report.report(label, kept.particulars), true
+		}
+	}
+	return api.Report{}, false
 }
-
-// step is the work on one picture.
-type step struct {
-	Second
-	before   *Memory
-	final    bool
-	meridian float64 // longitudes are measured from here
-
-	sites    []SiteMemory
-	silenced []Trace        // those that are kept
-	bearers  map[ID]*vessel // made when first needed
-	*workspace
-	size int // of the workspace
-}
-
-func begin(memory *Memory, second Second, final bool) *step {
-	s := &step{Second: second, before: memory, final: final, meridian: cmp.Or(memory.Meridian, second.Sites[0].Lon), size: sizeOf(memory, &second)}
-	s.workspace = takeWorkspace(s.size)
-	s.gather()
-	s.muteFrozen()
-	s.predict()
-	s.tellLikeness()
-	s.scene.Associate(s.groups, func(track int) bool { return s.reviews(int64(memory.Tracks[track].ID)) })
-	s.vessels = append(s.vessels[:0], make([]vessel, len(s.scene.Groups))...)
-	s.name()
-	s.revive()
-	s.judge()
-	s.checkBroadcasts()
-	return s
-}
-
-func (s *step) end() { s.leave(s.size) }
-
-// site returns the coast's entry for one of the step's sites.
-func (s *step) site(place int32) *coast.Site { return &s.Sites[s.sites[place].Site] }

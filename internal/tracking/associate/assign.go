@@ -7,9 +7,9 @@ import "math"
 type row struct {
 	source        int32
 	first, end    int32 // its options
-	chosen        int32 // an option, or None for the fallback
+	chosen        int32 // an option, or none for the fallback
 	fallback      float64
-	fallbackGroup int32 // None to stand alone
+	fallbackGroup int32 // none to stand alone
 }
 
 type option struct {
@@ -19,7 +19,7 @@ type option struct {
 
 // column is a group in an assignment.
 type column struct {
-	holder int32 // a row, or None
+	holder int32 // a row, or none
 	price  float64
 
 	// One search's state, valid while search is the assignment's.
@@ -48,7 +48,7 @@ func (a *assignment) solve(groups int) {
 	}
 	a.search = 0
 	for _, o := range a.options {
-		a.columns[o.group] = column{holder: None}
+		a.columns[o.group] = column{holder: none}
 	}
 	for r := range a.rows {
 		a.place(int32(r))
@@ -59,7 +59,7 @@ func (a *assignment) solve(groups int) {
 func (a *assignment) place(start int32) {
 	a.search++
 	a.reached = a.reached[:0]
-	a.rows[start].chosen = None
+	a.rows[start].chosen = none
 	leaver, leaving := start, a.rows[start].fallback // the cheapest path that ends in a fallback
 	a.relax(start, 0)
 	for range maxDisplaced {
@@ -67,7 +67,7 @@ func (a *assignment) place(start int32) {
 		if c == nil || c.distance >= leaving {
 			break
 		}
-		if c.holder == None {
+		if c.holder == none {
 			a.reprice(c.distance)
 			a.shift(c.viaRow, c.viaOption)
 			return
@@ -81,7 +81,7 @@ func (a *assignment) place(start int32) {
 		a.relax(c.holder, base)
 	}
 	a.reprice(leaving)
-	a.shift(leaver, None)
+	a.shift(leaver, none)
 }
 
 func (a *assignment) relax(r int32, base float64) {
@@ -120,10 +120,10 @@ func (a *assignment) reprice(distance float64) {
 func (a *assignment) shift(r, o int32) {
 	for {
 		vacated := a.rows[r].chosen
-		if a.rows[r].chosen = o; o != None {
+		if a.rows[r].chosen = o; o != none {
 			a.columns[a.options[o].group].holder = r
 		}
-		if vacated == None {
+		if vacated == none {
 			return
 		}
 		c := &a.columns[a.options[vacated].group]

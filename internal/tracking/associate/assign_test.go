@@ -24,7 +24,7 @@ func TestAssignmentIsAsCheapAsTryingEverything(t *testing.T) {
 
 		total, taken := 0.0, 0
 		for _, r := range a.rows {
-			if r.chosen == None {
+			if r.chosen == none {
 				total += r.fallback
 				continue
 			}

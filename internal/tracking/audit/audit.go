@@ -11,15 +11,14 @@ package audit
 
 import (
 	"coastpic/internal/coast"
-	"coastpic/internal/tracking/associate"
 	"coastpic/internal/tracking/gaussian"
 	"coastpic/internal/tracking/parallel"
+	"coastpic/internal/tracking/scene"
 )
 
 // Record is what is known about one site. The zero Record knows nothing, and corrects nothing.
 type Record struct {
 	Correction
-	Motion
 	// Evidence is the number of recent comparisons with other feeds.
 	Evidence float64
 	// WrongFor is the number of final seconds for which it has needed a correction, without a break.
@@ -38,18 +37,19 @@ type Record struct {
 // Second is a final second, after association.
 type Second struct {
 	TimeMs int64
-	Scene  *associate.Scene
+	Scene  *scene.Scene
 	// Sites is beside the scene's.
 	Sites []Site
+	// Host returns the group that a group is listed with: itself, unless it has drifted from another.
+	Host func(group int32) int32
 	// Uncorrected returns a source as it would be if nothing were known of its site.
 	Uncorrected func(source int32) (gaussian.Point, gaussian.Matrix)
 }
 
 // Site is one of the scene's sites.
 type Site struct {
-	Number int // in the coast, rising
-	Mast   Mast
-	Kind   coast.Kind
+	Mast Mast
+	Kind coast.Kind
 	Record
 }
 
@@ -78,6 +78,9 @@ func Examine(second *Second) []Record {
 	parallel.Each(len(cases), grain, func(place int) {
 		e := &cases[place]
 		*e = examination{Second: second, place: int32(place), site: &second.Sites[place], next: second.Sites[place].Record}
+		if len(second.Scene.Sites[place].Sources) == 0 {
+			return
+		}
 		e.findSharing()
 		e.sample()
 		e.comparePeers()
@@ -87,7 +90,9 @@ func Examine(second *Second) []Record {
 	records := make([]Record, len(cases))
 	parallel.Each(len(cases), grain, func(place int) {
 		e := &cases[place]
-		if len(e.samples) > 0 && !e.outranked(cases, tieMargin) {
+		if len(e.samples) < fewestVessels {
+			e.next.forgive()
+		} else if !e.outranked(cases, tieMargin) {
 			e.weigh(!e.outranked(cases, 1))
 		}
 		if e.next.WrongFor++; !e.next.corrects() {
@@ -99,7 +104,17 @@ func Examine(second *Second) []Record {
 	return records
 }
 
+// forgive lets a site's inflation fade while there is too little to judge it by.
+func (r *Record) forgive() {
+	const keep = 0.9
+	if r.Inflation *= keep; r.Inflation < 1 {
+		r.Inflation, r.Floor = 0, [2]float64{}
+	}
+}
+
 const (
+	// A site is judged only on this many different vessels at once. With fewer, one odd object would condemn it.
+	fewestVessels = 12
 	// An honest site's quarrel stays below this.
 	unsettledQuarrel = 0.75
 	// Two sites whose quarrels are this close are both inflated, since nothing says which is wrong.
@@ -132,8 +147,7 @@ func (e *examination) weigh(mayRegister bool) {
 	}
 	e.next.Evidence = float64(keep*e.next.Evidence) + count
 	// A vessel's error changes slowly, so sampling it again tells little.
-	span := e.Scene.Sites[e.place]
-	independent := min(e.next.Evidence, float64(span.End-span.First))
+	independent := min(e.next.Evidence, float64(len(e.Scene.Sites[e.place].Sources)))
 	if mayRegister {
 		e.register(keep, independent)
 	} else {

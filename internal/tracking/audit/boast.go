@@ -1,11 +1,9 @@
 package audit
 
 import (
-	"slices"
-
-	"coastpic/internal/tracking/associate"
 	"coastpic/internal/tracking/gaussian"
 	"coastpic/internal/tracking/portable"
+	"coastpic/internal/tracking/scene"
 )
 
 // Boast catches the sharpest site on a coast, which no vaguer reference can contradict. An estimate
@@ -21,14 +19,14 @@ type Boast struct {
 
 // add counts a sample if its claim is far sharper than the other source's. The choice depends on the
 // claims alone, so it does not bias the differences.
-func (b *Boast) add(s *sample, other *associate.Source, d *gaussian.Vector) {
+func (b *Boast) add(s *sample, other *scene.Source, d *gaussian.Vector) {
 	const sharper, capped = 0.6, 3
 	b.Compared++
-	precision := positionOf(&other.Cov).inverse()
-	if ratio := float64(precision.traceWith(positionOf(&s.cov)) / 2); ratio < sharper {
+	precision := other.Cov.Position().Inverse()
+	if ratio := float64(precision.TraceWith(s.cov.Position()) / 2); ratio < sharper {
 		b.Count++
 		b.Claimed += 1 - ratio
-		b.Shown += min(precision.quadratic(d.E, d.N)/2, capped)
+		b.Shown += min(precision.Quadratic(d.E, d.N)/2, capped)
 		b.LogRatio -= portable.Log(ratio)
 	}
 }
@@ -45,8 +43,7 @@ func (e *examination) boast() float64 {
 	const enough, mostly, hollow, timid = 40, 0.7, 0.15, 0.45
 	peers, logRatio := 0.0, 0.0
 	for _, peer := range e.next.Peers {
-		place, _ := slices.BinarySearchFunc(e.Sites, peer.Number, func(s Site, number int) int { return s.Number - number })
-		other, b := &e.Sites[place], &peer.Boast
+		other, b := &e.Sites[peer.Number], &peer.Boast
 		if b.Count >= max(enough, mostly*b.Compared) && b.Shown < hollow*b.Claimed && !other.corrects() && other.level() > timid {
 			peers++
 			logRatio += b.LogRatio / b.Count

@@ -1,6 +1,10 @@
 package audit
 
-import "slices"
+import (
+	"slices"
+
+	"coastpic/internal/tracking/scene"
+)
 
 // weighBoldClaims sets the samples' weights. A loop that multiplies passes on many honest, vague tracks
 // too, but it is the bold ones that capture the picture. So a site that often claims to be sharper
@@ -25,12 +29,12 @@ func (e *examination) weighBoldClaims() {
 // isBold reports whether a sample outclaims a reference of several witnesses, with no broadcast to explain that.
 func (e *examination) isBold(s *sample) bool {
 	const several, farSharper = 3, 0.6
-	own, claimed := e.Scene.Sources[s.source], s.cov.PositionDet()
+	own, claimed := &e.Scene.Sources[s.source], s.cov.PositionDet()
 	if own.Broadcast || s.witnesses < several || claimed > s.reference.cov.PositionDet() {
 		return false
 	}
 	return own.MMSI == 0 || slices.ContainsFunc(e.Scene.Groups[s.group].Members, func(i int32) bool {
-		fix := e.Scene.Sources[i]
-		return fix.Broadcast && fix.Current && claimed < farSharper*farSharper*fix.Cov.PositionDet()
+		fix := &e.Scene.Sources[i]
+		return fix.Broadcast && fix.Standing == scene.Current && claimed < farSharper*farSharper*fix.Cov.PositionDet()
 	})
 }

@@ -32,14 +32,20 @@ type Correction struct {
 	Mast Mast
 }
 
+// Discredits reports whether the site is so wrong that its agreeing with another says nothing.
+func (c *Correction) Discredits() bool { return c.Inflation >= 10 }
+
 func (c *Correction) registered() bool { return c.Offsets != Offsets{} }
 
-// Apply corrects a predicted report, and returns how far that moved it.
+// Apply corrects a predicted report, and returns how far that moved it, and its inflation or 0.
 // The covariance only ever gains, so it stays above the floor that the report itself sets.
-func (c *Correction) Apply(p *gaussian.Point, cov *gaussian.Matrix, scale geo.Scale) (shift gaussian.Vector) {
+func (c *Correction) Apply(p *gaussian.Point, cov *gaussian.Matrix, scale geo.Scale) (shift gaussian.Vector, inflation float64) {
 	if c.Inflation > 0 {
-		cov.Scale(c.Inflation)
-		cov.AddRound(c.Floor[0], c.Floor[1])
+		// An inflated report takes part in association, and one that fitted anything would join vessels that are far apart.
+		const widestM2 = 100 * 100
+		inflation = max(1, min(c.Inflation, 2*widestM2/(cov[gaussian.EE]+cov[gaussian.NN])))
+		cov.Scale(inflation)
+		cov.AddRound(min(c.Floor[0], widestM2), c.Floor[1])
 	}
 	if det := max(0, cov.PositionDet()); det < c.SharpestM2*c.SharpestM2 {
 		mean := float64((cov[gaussian.EE] + cov[gaussian.NN]) / 2)
@@ -50,7 +56,7 @@ func (c *Correction) Apply(p *gaussian.Point, cov *gaussian.Matrix, scale geo.Sc
 	leastSpeed2 := c.SharpestM2 / (steadyS * steadyS)
 	cov[gaussian.UU], cov[gaussian.VV] = max(cov[gaussian.UU], leastSpeed2), max(cov[gaussian.VV], leastSpeed2)
 	if !c.registered() {
-		return shift
+		return shift, inflation
 	}
 	effects := effectsAt(p, c.Mast, scale)
 	added := effects.of(&c.Offsets)
@@ -61,14 +67,14 @@ func (c *Correction) Apply(p *gaussian.Point, cov *gaussian.Matrix, scale geo.Sc
 	if older := c.Offsets[clock]; older > 0 {
 		aged := *cov
 		aged.Predict(older, gaussian.Acceleration{})
-		if growth := positionOf(&aged).plus(-1, positionOf(cov)); growth.xx > 0 && growth.xx*growth.yy > growth.xy*growth.xy {
-			cov.AddScaled(1, &gaussian.Matrix{gaussian.EE: growth.xx, gaussian.EN: growth.xy, gaussian.NN: growth.yy})
+		if growth := aged.Position().Plus(-1, cov.Position()); growth.EE > 0 && growth.EE*growth.NN > growth.EN*growth.EN {
+			cov.AddScaled(1, &gaussian.Matrix{gaussian.EE: growth.EE, gaussian.EN: growth.EN, gaussian.NN: growth.NN})
 		}
 	}
 	for k := range effects {
 		cov.AddOuter(c.Unknown[k], &effects[k])
 	}
-	return shift
+	return shift, inflation
 }
 
 // effects is the error that one unit of each offset puts into a predicted report.

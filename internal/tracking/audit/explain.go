@@ -6,34 +6,30 @@ import (
 	"strings"
 
 	"coastpic/api"
-	"coastpic/internal/tracking/associate"
 	"coastpic/internal/tracking/geo"
+	"coastpic/internal/tracking/scene"
 )
 
 // A correction is used at once, since it can only widen an ellipse. Operators are told of it only
 // when it has lasted this many seconds, and of an inflation only from this size.
 const suspectAfter, suspectInflation = 5, 2
 
-func (r *Record) corrects() bool { return r.Inflation > 0 || r.registered() || r.Frozen }
+func (r *Record) corrects() bool { return r.Inflation > 0 || r.registered() }
 
 // Explain puts the record into figures and words. name gives a site's id from its number.
 func (r *Record) Explain(site string, name func(number int) string) api.SiteAudit {
 	a := api.SiteAudit{
-		Site: site, Suspect: r.WrongFor >= suspectAfter && (r.Inflation >= suspectInflation || r.registered() || r.Frozen),
+		Site: site, Suspect: r.WrongFor >= suspectAfter && (r.Inflation >= suspectInflation || r.registered()),
 		Evidence: r.Evidence, Inflation: max(1, r.Inflation),
 		BearingOffsetDeg: r.Offsets[bearing] / geo.RadiansPerDegree, RangeOffsetM: r.Offsets[distance], ClockOffsetMs: 1000 * r.Offsets[clock],
 		SharesWith: []string{},
 	}
 	for _, peer := range r.Peers {
-		if peer.Likeness() >= associate.SameFeed {
+		if peer.Likeness() >= scene.SameFeed {
 			a.SharesWith = append(a.SharesWith, name(peer.Number))
 		}
 	}
 	if !a.Suspect {
-		return a
-	}
-	if r.Frozen {
-		a.Reason = "its tracker seems to have hung: vessels under way stay where they were, so its reports are left out"
 		return a
 	}
 	var reasons []string

@@ -79,16 +79,20 @@ func (e *examination) inflate(keep, independent float64) {
 
 // restsOnBroadcast reports whether a sample seems to be a vessel's own fix, heard or passed on.
 func (e *examination) restsOnBroadcast(s *sample) bool {
-	own := e.Scene.Sources[s.source]
+	own := &e.Scene.Sources[s.source]
 	return own.Broadcast || own.MMSI != 0 && !e.next.Bold && s.cov.PositionDet() < s.reference.cov.PositionDet()
 }
 
 // typicalRatio is the middle site's. Where sites are timid on the whole, one that is not stands out sooner.
 func (e *examination) typicalRatio() float64 {
-	levels := make([]float64, len(e.Sites))
-	for place := range levels {
-		if levels[place] = 1; !e.Sites[place].corrects() {
-			levels[place] = e.Sites[place].level()
+	var levels []float64
+	for place := range e.Sites {
+		switch site := &e.Sites[place]; {
+		case len(e.Scene.Sites[place].Sources) == 0:
+		case site.corrects():
+			levels = append(levels, 1)
+		default:
+			levels = append(levels, site.level())
 		}
 	}
 	slices.Sort(levels)
@@ -98,7 +102,7 @@ func (e *examination) typicalRatio() float64 {
 // relatesTo reports whether the site, or one with a related feed, has a record of some sort.
 func (e *examination) relatesTo(matches func(*Record) bool) bool {
 	for place := range e.Sites {
-		if e.Scene.SitesRelate(e.place, int32(place)) && matches(&e.Sites[place].Record) {
+		if e.Scene.Likeness.Relate(e.place, int32(place)) && matches(&e.Sites[place].Record) {
 			return true
 		}
 	}
@@ -113,14 +117,14 @@ func (e *examination) setFloor() {
 		variances := make([]float64, len(e.samples))
 		for k := range e.samples {
 			p := block(&e.samples[k].reference.cov)
-			variances[k] = (p.xx + p.yy) / 2
+			variances[k] = (p.EE + p.NN) / 2
 		}
 		slices.Sort(variances)
 		e.next.Floor[part] = float64(margin * min(1, (e.next.Inflation-1)/fullAt) * variances[len(variances)/2])
 	}
 }
 
-var parts = [...]func(*gaussian.Matrix) plane{positionOf, speedOf}
+var parts = [...]func(*gaussian.Matrix) gaussian.Plane{(*gaussian.Matrix).Position, (*gaussian.Matrix).Speed}
 
 // level is the share of its stated position variance that a site really shows, as far as that is known.
 func (r *Record) level() float64 {
@@ -140,9 +144,9 @@ func (s *spread) add(d *gaussian.Vector, claimed, others *gaussian.Matrix, weigh
 	for part, block := range parts {
 		own, rest := block(claimed), block(others)
 		for rung, k := range ladder {
-			precision := rest.plus(k, own).inverse()
-			seen := own.quadratic(precision.times(offsets[part].x, offsets[part].y))
-			s[part][rung].Seen += float64(weight * min(seen/precision.traceWith(own), cappedRatio))
+			precision := rest.Plus(k, own).Inverse()
+			seen := own.Quadratic(precision.Times(offsets[part].x, offsets[part].y))
+			s[part][rung].Seen += float64(weight * min(seen/precision.TraceWith(own), cappedRatio))
 			s[part][rung].Expected += weight
 		}
 	}

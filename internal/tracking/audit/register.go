@@ -21,6 +21,11 @@ var (
 	prior = Offsets{bearing: 2 * geo.RadiansPerDegree, distance: 400, clock: 6}
 )
 
+// ForgetOffsets is for a site whose tracks have all jumped, as they do when it is realigned.
+func (r *Record) ForgetOffsets() {
+	r.Offsets, r.Unknown, r.Registration = Offsets{}, Offsets{}, normalEquations{}
+}
+
 // register fits the site's offsets to the pooled samples, and corrects it if any stands out.
 func (e *examination) register(keep, independent float64) {
 	next := &e.next
@@ -68,8 +73,8 @@ func (e *examination) register(keep, independent float64) {
 // blur is the share of the samples' expected disagreement that is their references' own.
 func (e *examination) blur() (share float64) {
 	for k := range e.samples {
-		own, theirs := positionOf(&e.samples[k].cov), positionOf(&e.samples[k].reference.cov)
-		share += own.plus(1, theirs).inverse().traceWith(theirs)
+		own, theirs := e.samples[k].cov.Position(), e.samples[k].reference.cov.Position()
+		share += own.Plus(1, theirs).Inverse().TraceWith(theirs)
 	}
 	return share / float64(2*len(e.samples))
 }
@@ -80,14 +85,14 @@ func (e *examination) accumulate(n *normalEquations, effects []effects, offsets 
 	for k := range e.samples {
 		s, effect := &e.samples[k], effects[k]
 		effect[clock] = s.clockEffect()
-		precision := positionOf(&s.reference.cov).plus(max(1, e.site.Inflation), positionOf(&s.cov)).inverse()
+		precision := s.reference.cov.Position().Plus(max(1, e.site.Inflation), s.cov.Position()).Inverse()
 		explained := effect.of(offsets)
-		weight := 1 / (1 + precision.quadratic(s.offset.E-explained.E, s.offset.N-explained.N)/cauchy)
+		weight := 1 / (1 + precision.Quadratic(s.offset.E-explained.E, s.offset.N-explained.N)/cauchy)
 		for row := range effect {
 			if row != clock && !e.site.rotates() {
 				continue
 			}
-			x, y := precision.times(weight*effect[row].E, weight*effect[row].N)
+			x, y := precision.Times(weight*effect[row].E, weight*effect[row].N)
 			n.B[row] += float64(x*s.offset.E) + float64(y*s.offset.N)
 			for column := range effect {
 				if column == clock || e.site.rotates() {

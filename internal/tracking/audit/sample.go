@@ -4,9 +4,9 @@ import (
 	"math"
 	"slices"
 
-	"coastpic/internal/tracking/associate"
 	"coastpic/internal/tracking/gaussian"
 	"coastpic/internal/tracking/portable"
+	"coastpic/internal/tracking/scene"
 )
 
 // sample is one of the site's sources, uncorrected, and what other feeds say of its vessel.
@@ -38,18 +38,19 @@ const (
 // sample takes some of the site's current sources, different ones each second.
 func (e *examination) sample() {
 	e.reliance = make([]float64, len(e.Sites))
-	span := e.Scene.Sites[e.place]
-	wanted := int32(samplesPerSecond)
+	sources := e.Scene.Sites[e.place].Sources
+	wanted := samplesPerSecond
 	if e.site.Inflation == 0 && e.site.Evidence > 0 && e.site.Spread.ratio(0) > 1 {
 		wanted *= closerLook
 	}
-	stride := (span.End-span.First)/wanted + 1
-	e.samples = make([]sample, 0, min(wanted, span.End-span.First))
-	for i := span.First + int32(e.TimeMs/1000%int64(stride)); i < span.End; i += stride {
-		if source := e.Scene.Sources[i]; source.Current {
+	stride := len(sources)/wanted + 1
+	e.samples = make([]sample, 0, min(wanted, len(sources)))
+	for k := int(uint64(e.TimeMs/1000) % uint64(stride)); k < len(sources); k += stride {
+		i := sources[k]
+		if source := &e.Scene.Sources[i]; source.Standing == scene.Current {
 			s := sample{source: i}
 			s.point, s.cov = e.Uncorrected(i)
-			s.reference, s.found = e.refer(&s, source.Group, e.reliance)
+			s.reference, s.found = e.refer(&s, e.Host(source.Group), e.reliance)
 			e.samples = append(e.samples, s)
 		}
 	}
@@ -66,21 +67,19 @@ type witness struct {
 // It adds each site's share of the vote to reliance, unless that is nil.
 func (e *examination) refer(s *sample, g int32, reliance []float64) (reference, bool) {
 	var store [maxWitnesses]witness
-	witnesses := e.witnesses(store[:0], g, false)
+	witnesses := e.witnesses(store[:0], g)
 	if len(witnesses) == 0 {
-		if witnesses = e.witnesses(witnesses, g, true); len(witnesses) == 0 {
-			return reference{}, false
-		}
+		return reference{}, false
 	}
 	claimed := math.Sqrt(s.cov.PositionDet())
-	witnesses, middle := withoutRivals(e.withoutKin(witnesses, e.Scene.Sources[s.source], claimed), claimed)
+	witnesses, middle := withoutRivals(e.withoutKin(witnesses, &e.Scene.Sources[s.source], claimed), claimed)
 
 	var info gaussian.Matrix
 	var pull gaussian.Vector
 	var votes [maxWitnesses]float64
 	total, level, scale := 0.0, 0.0, e.Scene.Sources[s.source].Scale
 	for k, w := range witnesses {
-		source := e.Scene.Sources[w.source]
+		source := &e.Scene.Sources[w.source]
 		tempering := min(1, w.area/middle)
 		weight := tempering / e.copiesAmong(source, witnesses)
 		pull = pull.Plus(weight, source.Info.Times(s.point.From(&source.Point, scale)))
@@ -99,15 +98,16 @@ func (e *examination) refer(s *sample, g int32, reliance []float64) (reference, 
 	r.offset = r.cov.Times(pull)
 	r.cov.Scale(level / total)
 	r.cov.AddRound(slackM2, slackSpeed2)
+	r.cov.AddPosition(e.Scene.Groups[g].Spread)
 	return r, true
 }
 
 // withoutKin leaves out the witnesses that a claim of some area may have been made from, if there are
 // others. They share its error, and so would hide it.
-func (e *examination) withoutKin(witnesses []witness, own *associate.Source, claimed float64) []witness {
+func (e *examination) withoutKin(witnesses []witness, own *scene.Source, claimed float64) []witness {
 	const aboutAsSharp = 1.5
 	isKin := func(w witness) bool {
-		return claimed < aboutAsSharp*w.area && (own.MMSI != 0 && w.broadcast || e.Scene.SitesRelate(e.place, w.site))
+		return claimed < aboutAsSharp*w.area && (own.MMSI != 0 && w.broadcast || e.Scene.Likeness.Relate(e.place, w.site))
 	}
 	if slices.ContainsFunc(witnesses, func(w witness) bool { return !isKin(w) }) {
 		return slices.DeleteFunc(witnesses, isKin)
@@ -134,20 +134,20 @@ func withoutRivals(witnesses []witness, claimed float64) (kept []witness, middle
 	return witnesses, witnesses[(len(witnesses)-1)/2].area
 }
 
-func (e *examination) witnesses(list []witness, g int32, strays bool) []witness {
+func (e *examination) witnesses(list []witness, g int32) []witness {
 	for _, i := range e.Scene.Groups[g].Members {
-		if source := e.Scene.Sources[i]; source.Current && source.Stray == strays && !e.sharing[source.Site] && len(list) < cap(list) {
-			list = append(list, witness{i, source.Site, source.Broadcast, math.Sqrt(source.Cov.PositionDet())})
+		if source := &e.Scene.Sources[i]; source.Standing == scene.Current && !e.sharing[source.Site] && len(list) < cap(list) {
+			list = append(list, witness{i, source.Site, source.Broadcast, source.Area})
 		}
 	}
 	return list
 }
 
 // copiesAmong counts the witnesses that have a source's feed, itself included.
-func (e *examination) copiesAmong(source *associate.Source, witnesses []witness) float64 {
-	copies, likeness := 0, e.Scene.Likeness(source.Site)
+func (e *examination) copiesAmong(source *scene.Source, witnesses []witness) float64 {
+	copies := 0
 	for _, w := range witnesses {
-		if likeness[w.site] >= associate.SameFeed || source.Broadcast && w.broadcast {
+		if e.Scene.Likeness.Share(source.Site, w.site) || source.Broadcast && w.broadcast {
 			copies++
 		}
 	}
@@ -160,7 +160,7 @@ func (e *examination) measureQuarrel() {
 	e.samples = slices.DeleteFunc(e.samples, func(s sample) bool { return !s.found })
 	for k := range e.samples {
 		s := &e.samples[k]
-		source := e.Scene.Sources[s.source]
+		source := &e.Scene.Sources[s.source]
 		d, sum := source.From(&s.point, source.Scale), source.Cov
 		d = d.Plus(1, s.offset)
 		sum.AddScaled(1, &s.reference.cov)

@@ -26,7 +26,7 @@ const (
 type candidate struct {
 	sample int
 	reference
-	tolerance plane // the inverse of the covariance within which the two agree
+	tolerance gaussian.Plane // the inverse of the covariance within which the two agree
 }
 
 // recoverLost finds references for a site that has lost many of its vessels to the other feeds.
@@ -34,7 +34,7 @@ func (e *examination) recoverLost() {
 	const fewest = 3
 	lost := 0
 	for k := range e.samples {
-		if s := &e.samples[k]; !s.found || e.Scene.Sources[s.source].Stray {
+		if s := &e.samples[k]; !s.found || s.group != e.Scene.Sources[s.source].Group {
 			lost++
 		}
 	}
@@ -52,17 +52,17 @@ func (e *examination) recoverLost() {
 func (e *examination) candidates() (all []candidate) {
 	for k := range e.samples {
 		s, first := &e.samples[k], len(all)
-		source := e.Scene.Sources[s.source]
+		source := &e.Scene.Sources[s.source]
 		add := func(r reference) {
-			drift := plane{s.point.Ve * s.point.Ve, s.point.Ve * s.point.Vn, s.point.Vn * s.point.Vn}
-			within := positionOf(&r.cov).plus(2, positionOf(&s.cov)).plus(clockAllowance*clockAllowance, drift).plus(1, plane{xx: 100, yy: 100})
-			all = append(all, candidate{k, r, within.inverse()})
+			drift := gaussian.Outer(s.point.Ve, s.point.Vn)
+			within := r.cov.Position().Plus(2, s.cov.Position()).Plus(clockAllowance*clockAllowance, drift).Plus(1, gaussian.Round(100))
+			all = append(all, candidate{k, r, within.Inverse()})
 		}
 		if s.found {
 			add(s.reference)
 		}
 		reachM := maxRangeM + float64(maxBearing*e.reachOf(s))
-		for g := range e.Scene.Around(&s.point, source.Scale, reachM) {
+		for g := range e.Scene.Around(&s.point, source.Scale, reachM, reachM) {
 			group := &e.Scene.Groups[g]
 			if len(all)-first >= maxCandidates {
 				break
@@ -87,8 +87,8 @@ func (e *examination) reachOf(s *sample) float64 {
 
 func moveAlike(s *sample, p *gaussian.Point, cov *gaussian.Matrix) bool {
 	const gate = 10
-	within := speedOf(cov).plus(1, speedOf(&s.cov)).plus(1, plane{xx: 0.5, yy: 0.5})
-	return within.inverse().quadratic(s.point.Ve-p.Ve, s.point.Vn-p.Vn) < gate
+	within := cov.Speed().Plus(1, s.cov.Speed()).Plus(1, gaussian.Round(0.5))
+	return within.Inverse().Quadratic(s.point.Ve-p.Ve, s.point.Vn-p.Vn) < gate
 }
 
 // displace looks for offsets that far more samples agree with than with the present ones. If there
@@ -166,7 +166,7 @@ func (e *examination) support(effects []effects, candidates []candidate, offsets
 		least := float64(agreeDistance)
 		for ; k < len(candidates) && candidates[k].sample == sample; k++ {
 			c := &candidates[k]
-			if squared := c.tolerance.quadratic(c.offset.E-shift.E, c.offset.N-shift.N); squared < least {
+			if squared := c.tolerance.Quadratic(c.offset.E-shift.E, c.offset.N-shift.N); squared < least {
 				closest, least = c, squared
 			}
 		}

@@ -2,6 +2,8 @@ package audit
 
 import (
 	"slices"
+
+	"coastpic/internal/tracking/scene"
 )
 
 // Peer is how alike two sites' tracks are.
@@ -28,7 +30,7 @@ func (p *Peer) Likeness() float64 {
 func (e *examination) findSharing() {
 	e.sharing = make([]bool, len(e.Sites))
 	for place := range e.sharing {
-		e.sharing[place] = e.Scene.SitesShare(e.place, int32(place))
+		e.sharing[place] = e.Scene.Likeness.Share(e.place, int32(place))
 	}
 }
 
@@ -37,13 +39,13 @@ func (e *examination) comparePeers() {
 	const capped, remembered = 2, 120
 	now := make([]Peer, len(e.Sites))
 	for k := range e.samples {
-		own := e.Scene.Sources[e.samples[k].source]
-		sharpness := positionOf(&own.Cov).inverse()
+		own := &e.Scene.Sources[e.samples[k].source]
+		sharpness := own.Cov.Position().Inverse()
 		members := e.Scene.Groups[own.Group].Members
 		for _, i := range members[:min(len(members), 4*maxWitnesses)] {
-			if other := e.Scene.Sources[i]; other.Current && other.Site != e.place {
+			if other := &e.Scene.Sources[i]; other.Standing == scene.Current && other.Site != e.place {
 				d := own.From(&other.Point, own.Scale)
-				squared := max(sharpness.quadratic(d.E, d.N), positionOf(&other.Cov).inverse().quadratic(d.E, d.N))
+				squared := max(sharpness.Quadratic(d.E, d.N), other.Cov.Position().Inverse().Quadratic(d.E, d.N))
 				now[other.Site].Difference += min(squared/4, capped)
 				now[other.Site].Count++
 				if !e.Sites[other.Site].corrects() {
@@ -57,7 +59,7 @@ func (e *examination) comparePeers() {
 		if sum.Count == 0 {
 			continue
 		}
-		number := e.Sites[place].Number
+		number := place
 		at, known := slices.BinarySearchFunc(e.next.Peers, number, func(p Peer, number int) int { return p.Number - number })
 		if !known {
 			e.next.Peers = slices.Insert(e.next.Peers, at, Peer{Number: number})

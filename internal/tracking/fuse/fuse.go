@@ -6,7 +6,6 @@ package fuse
 
 import (
 	"coastpic/internal/tracking/gaussian"
-	"coastpic/internal/tracking/portable"
 )
 
 // Estimate is one report of a vessel, predicted to the picture's time.
@@ -54,23 +53,4 @@ func Disagreement(estimates []Estimate, weights []float64, mean *gaussian.Vector
 		}
 	}
 	return sum
-}
-
-// Existence fuses the probabilities that a vessel exists, with equal weights: R₁ / (R₀ + R₁), where
-// R₁ = Π rᵢ^w and R₀ = Π (1 − rᵢ)^w. The textbook rule also multiplies R₁ by the overlap of the
-// positions, which makes honest sites erase a vessel (Üney et al., arXiv:1802.06220).
-func Existence(probabilities []float64) float64 {
-	const (
-		doubt   = 1e-4  // no site is so sure that it outvotes all the others
-		rescale = 1e200 // the odds are folded into the logarithm before they can overflow
-	)
-	odds, logOdds := 1.0, 0.0
-	for _, r := range probabilities {
-		r = max(doubt, min(1-doubt, r))
-		if odds *= r / (1 - r); odds > rescale || odds < 1/rescale {
-			odds, logOdds = 1, logOdds+portable.Log(odds)
-		}
-	}
-	logOdds += portable.Log(odds)
-	return 1 / (1 + portable.Exp(-logOdds/float64(len(probabilities))))
 }

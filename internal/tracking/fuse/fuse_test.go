@@ -42,10 +42,10 @@ func plainly(estimates []fuse.Estimate, weights []float64) (*mat.VecDense, *mat.
 
 func TestIntersectionAgreesWithItsSlowTwin(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 1))
-	var weigher fuse.Weigher
+	var fuser fuse.Fuser
 	for range 500 {
 		estimates := randomEstimates(random)
-		weights, _ := weigher.Weights(estimates)
+		_, _, weights := fuser.Fuse(estimates, 1.2)
 		if math.Abs(floats.Sum(weights)-1) > 1e-12 || slices.Min(weights) < 0 {
 			t.Fatalf("the weights are %v", weights)
 		}
@@ -68,7 +68,7 @@ func TestIntersectionAgreesWithItsSlowTwin(t *testing.T) {
 	}
 }
 
-// leastArea searches for the best weights by moving weight between pairs, and shares nothing with Weigher.
+// leastArea searches for the best weights by moving weight between pairs, and shares nothing with Fuser.
 func leastArea(estimates []fuse.Estimate) float64 {
 	weights := slices.Repeat([]float64{1 / float64(len(estimates))}, len(estimates))
 	least := area(estimates, weights)
@@ -92,38 +92,84 @@ func area(estimates []fuse.Estimate, weights []float64) float64 {
 	return math.Sqrt(cov.PositionDet())
 }
 
-func TestWeightsKeepTheirCertificateAndTheirBudget(t *testing.T) {
+// agreeing returns estimates that all say the same, so that no disagreement widens their fusion.
+func agreeing(random *rand.Rand) []fuse.Estimate {
+	estimates := randomEstimates(random)
+	for i := range estimates {
+		estimates[i].Mean = gaussian.Vector{}
+	}
+	return estimates
+}
+
+func TestFusionKeepsToItsBudgetAndAboveTheFloor(t *testing.T) {
+	const budget = 1.15
 	random := rand.New(rand.NewPCG(2, 2))
-	var weigher fuse.Weigher
+	var fuser fuse.Fuser
 	var ratios []float64
 	for range 500 {
-		estimates := randomEstimates(random)
-		weights, certificate := weigher.Weights(estimates)
-		ratio := area(estimates, weights) / leastArea(estimates)
-		if ratio > certificate*1.005 { // dropping negligible weights moves the area by this little
-			t.Fatalf("the area is %v times the least, with a certificate of %v", ratio, certificate)
+		estimates := agreeing(random)
+		_, cov, weights := fuser.Fuse(estimates, budget)
+		ratios = append(ratios, math.Sqrt(cov.PositionDet())/leastArea(estimates))
+		_, floor := fuse.Intersect(estimates, weights)
+		if cov.AddScaled(-1, &floor); !cov.PositiveDefinite() {
+			t.Fatalf("the covariance less the intersection is %v", cov)
 		}
-		ratios = append(ratios, ratio)
 	}
 	slices.Sort(ratios)
-	if median, high := ratios[250], ratios[490]; median > fuse.AreaBudget+0.005 || high > fuse.AreaBudget+0.05 {
+	if median, high := ratios[250], ratios[490]; median > budget+0.01 || high > budget+0.1 {
 		t.Errorf("areas over the least: median %.3f, 98th percentile %.3f", median, high)
+	}
+}
+
+// The worst correlation is that all the errors are one error, each seen through its own covariance.
+func TestSpreadGainsAreHonestUnderPerfectCorrelation(t *testing.T) {
+	random := rand.New(rand.NewPCG(4, 4))
+	var fuser fuse.Fuser
+	for range 200 {
+		estimates := agreeing(random)
+		_, stated, _ := fuser.Fuse(estimates, 1.5)
+		for _, common := range []gaussian.Vector{{E: 1}, {N: 1}, {U: 1}, {V: 1}} {
+			for i := range estimates {
+				var root mat.Cholesky
+				var lower mat.TriDense
+				var e mat.VecDense
+				root.Factorize(mat.NewSymDense(4, twin.Inverse(twin.Dense(*estimates[i].Info)).RawMatrix().Data))
+				root.LTo(&lower)
+				e.MulVec(&lower, twin.Column(common))
+				estimates[i].Mean = gaussian.Vector{E: e.AtVec(0), N: e.AtVec(1), U: e.AtVec(2), V: e.AtVec(3)}
+			}
+			miss, _, _ := fuser.Fuse(estimates, 1.5)
+			stated.AddOuter(-1, &miss)
+		}
+		if !stated.PositiveDefinite() {
+			t.Fatalf("the stated covariance less the true one is %v", stated)
+		}
+	}
+}
+
+func TestAreaBuysAccuracy(t *testing.T) {
+	sharp, vague := gaussian.Matrix{0: 1, 4: 1, 7: 1, 9: 1}, gaussian.Matrix{0: 0.5, 4: 0.5, 7: 0.5, 9: 0.5}
+	estimates := []fuse.Estimate{{Info: &sharp, Worth: 1}, {Mean: gaussian.Vector{E: 1}, Info: &vague, Worth: 1}}
+	var fuser fuse.Fuser
+	least, _, _ := fuser.Fuse(estimates, 1)
+	spread, _, _ := fuser.Fuse(estimates, 1.15)
+	if least.E > 0.05 || spread.E < 0.15 {
+		t.Errorf("the vaguer report's gain is %.2f at the least area, and %.2f with 15%% more", least.E, spread.E)
+	}
+}
+
+func TestReportsThatQuarrelWidenTheResult(t *testing.T) {
+	unit := gaussian.Matrix{0: 1, 4: 1, 7: 1, 9: 1}
+	_, cov, _ := new(fuse.Fuser).Fuse([]fuse.Estimate{{Info: &unit, Worth: 1}, {Mean: gaussian.Vector{E: 10}, Info: &unit, Worth: 1}}, 1)
+	if cov[gaussian.EE] < 3 {
+		t.Errorf("two reports 10 sigmas apart give a variance of %v", cov[gaussian.EE])
 	}
 }
 
 func TestEchoesAddNoCertainty(t *testing.T) {
 	one := randomEstimates(rand.New(rand.NewPCG(3, 3)))[:1]
-	echoes := slices.Repeat(one, 100)
-	weights, _ := new(fuse.Weigher).Weights(echoes)
-	if got, want := area(echoes, weights), area(one, []float64{1}); math.Abs(got/want-1) > 1e-9 {
+	_, cov, _ := new(fuse.Fuser).Fuse(slices.Repeat(one, 100), 1.2)
+	if got, want := math.Sqrt(cov.PositionDet()), area(one, []float64{1}); math.Abs(got/want-1) > 1e-3 {
 		t.Errorf("a hundred echoes have the area %v, and one report %v", got, want)
-	}
-	for _, r := range []float64{0.01, 0.5, 0.9, 0.999} {
-		if got := fuse.Existence(slices.Repeat([]float64{r}, 1000)); math.Abs(got-r) > 1e-9 {
-			t.Errorf("a thousand sites that say %v give %v", r, got)
-		}
-	}
-	if got := fuse.Existence([]float64{0, 0.99, 0.99, 0.99}); got < 0.5 {
-		t.Errorf("one site's zero vetoed three others: %v", got)
 	}
 }

@@ -103,3 +103,12 @@ func (m *Matrix) TraceWith(o *Matrix) float64 {
 
 // PositionDet is the determinant of the position block: the square of the ellipse's area, over π².
 func (m *Matrix) PositionDet() float64 { return float64(m[EE]*m[NN]) - float64(m[EN]*m[EN]) }
+
+// SetSandwich sets m to outer·inner·outer.
+func (m *Matrix) SetSandwich(outer, inner *Matrix) {
+	e := outer.Times(inner.Times(Vector{outer[EE], outer[EN], outer[EU], outer[EV]}))
+	n := outer.Times(inner.Times(Vector{outer[EN], outer[NN], outer[NU], outer[NV]}))
+	u := outer.Times(inner.Times(Vector{outer[EU], outer[NU], outer[UU], outer[UV]}))
+	v := outer.Times(inner.Times(Vector{outer[EV], outer[NV], outer[UV], outer[VV]}))
+	*m = Matrix{e.E, e.N, e.U, e.V, n.N, n.U, n.V, u.U, u.V, v.V}
+}

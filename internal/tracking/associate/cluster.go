@@ -1,0 +1,114 @@
+package associate
+
+import (
+	"cmp"
+	"slices"
+
+	"coastpic/internal/tracking/scene"
+)
+
+// cluster solves one set of groups after another, with one scratch space. Meanwhile each of their sources'
+// Group is its place in the cluster's list, and no other goroutine touches them.
+type cluster struct {
+	*scene.Scene
+	numbers []int32 // in the scene, of the groups that it began with
+	groups  []scene.Group
+	shaken  []int32 // groups whose members have changed since they were settled
+
+	current []int32   // the current sources, site by site
+	turns   [][]int32 // each site's part of them
+	others  []scene.Consensus
+	assignment
+	halves [2]scene.Group
+}
+
+const (
+	// Each round takes one more vessel out of a raft that began as one group.
+	mostRounds = 3
+	// A source or a group is compared with no more groups than this.
+	mostCompared = 24
+)
+
+// solve regroups the sources of some groups, and returns the groups that it has founded.
+func (c *cluster) solve(numbers []int32) (founded []scene.Group) {
+	c.load(numbers)
+	for range mostRounds {
+		changed := false
+		for _, turn := range c.turns {
+			changed = c.reassign(turn) || changed
+		}
+		changed = c.split() || changed
+		changed = c.merge() || changed
+		if !changed {
+			break
+		}
+	}
+	for g, number := range numbers {
+		c.Groups[number] = c.groups[g]
+		for _, i := range c.groups[g].Members {
+			c.Sources[i].Group = number
+		}
+	}
+	for _, group := range c.groups[len(numbers):] {
+		if len(group.Members) > 0 {
+			founded = append(founded, group)
+		}
+	}
+	return founded
+}
+
+// load takes up some groups, and gives their sites turns. The sharpest goes first, since it tells vessels apart best.
+func (c *cluster) load(numbers []int32) {
+	c.numbers, c.groups, c.current, c.turns = numbers, c.groups[:0], c.current[:0], c.turns[:0]
+	for g, number := range numbers {
+		c.groups = append(c.groups, c.Groups[number])
+		for _, i := range c.groups[g].Members {
+			if c.Sources[i].Group = int32(g); c.Sources[i].Standing == scene.Current {
+				c.current = append(c.current, i)
+			}
+		}
+	}
+	slices.SortFunc(c.current, c.byStrand)
+	for rest := c.current; len(rest) > 0; {
+		count := 1
+		for count < len(rest) && c.Sources[rest[count]].Site == c.Sources[rest[0]].Site {
+			count++
+		}
+		c.turns, rest = append(c.turns, rest[:count]), rest[count:]
+	}
+	slices.SortStableFunc(c.turns, func(a, b []int32) int { return cmp.Compare(c.Sources[a[0]].Area, c.Sources[b[0]].Area) })
+}
+
+func (c *cluster) byStrand(i, j int32) int { return int(c.Sources[i].Strand - c.Sources[j].Strand) }
+
+// found returns a new, empty group for sources that are leaving another.
+func (c *cluster) found(left int32) int32 {
+	parent := c.groups[left].Parent
+	if int(left) < len(c.numbers) {
+		parent = c.numbers[left]
+	}
+	c.groups = append(c.groups, scene.Group{Parent: parent})
+	return int32(len(c.groups) - 1)
+}
+
+// move puts a source in another group. Both need settling afterwards.
+func (c *cluster) move(i, to int32) {
+	source := &c.Sources[i]
+	from, into := &c.groups[source.Group], &c.groups[to]
+	from.Members = slices.DeleteFunc(from.Members, func(j int32) bool { return j == i })
+	at, _ := slices.BinarySearchFunc(into.Members, i, c.byStrand)
+	into.Members = slices.Insert(into.Members, at, i)
+	c.shaken = append(c.shaken, source.Group, to)
+	source.Group, source.TenureS = to, 0
+}
+
+// settle settles the groups that moves have changed, and reports whether there were any.
+func (c *cluster) settle() bool {
+	changed := len(c.shaken) > 0
+	slices.Sort(c.shaken)
+	for _, g := range slices.Compact(c.shaken) {
+		c.Settle(&c.groups[g])
+	}
+	c.shaken = c.shaken[:0]
+	return changed
+}

@@ -1,0 +1,232 @@
+package associate
+
+import (
+	"math"
+
+	"coastpic/internal/tracking/gaussian"
+	"coastpic/internal/tracking/portable"
+	"coastpic/internal/tracking/scene"
+)
+
+// Two vessels side by side and one vessel under two labels look alike in geometry. What tells them apart is a
+// vote: most sites that see two vessels report two, and few double one. All of these are natural logarithms of
+// the odds for two vessels against one.
+const (
+	splitAbove, mergeBelow = 1.5, -1.0
+	// Vessels often lie side by side, and seldom steam so.
+	priorStill, priorUnderWay = 0.5, -2.5
+	seesOne                   = -1.2
+	oneMMSI                   = -6.0
+	// Two vessels' errors would hardly ever let them agree this well.
+	identicalDistance, identical = 0.03, -4
+	// Geometry counts for this much for each unit of squared distance beyond the neutral one.
+	perDistance, neutralDistance = 0.35, 5
+)
+
+const underWaySpeed2 = 1.5 * 1.5
+
+// No merge makes a group larger than this.
+const mostMembers = 256
+
+// Distinct reports whether two groups are known to be different vessels, wherever they are.
+func Distinct(a, b *scene.Group) bool {
+	parted := a.Side != 0 && a.Side == -b.Side
+	return parted || a.Beacon != b.Beacon || differ(a.MMSI, b.MMSI)
+}
+
+// apart returns the log odds that two settled groups are different vessels.
+func apart(s *scene.Scene, a, b *scene.Group) float64 {
+	if Distinct(a, b) {
+		return math.Inf(1)
+	}
+	sum := a.Cov
+	sum.AddScaled(1, &b.Cov)
+	sum.AddPosition(a.Spread.Plus(1, b.Spread))
+	distance, _ := sum.Distance(a.From(&b.Point, a.Scale))
+	if distance > gate {
+		return distance
+	}
+	odds := Poll(s, a, b)
+	if distance < identicalDistance {
+		odds += identical
+	}
+	return odds + float64(perDistance*(distance-neutralDistance))
+}
+
+// Poll returns the log odds that two groups are different vessels, whatever the distance between them.
+// A doubled track is relayed like any other, so sites that are alike share a vote.
+func Poll(s *scene.Scene, a, b *scene.Group) float64 {
+	odds := priorStill
+	if min(a.Speed2(), b.Speed2()) > underWaySpeed2 {
+		odds = priorUnderWay
+	}
+	if a.MMSI != 0 && a.MMSI == b.MMSI {
+		odds += oneMMSI
+	}
+	if len(b.Members) < len(a.Members) {
+		a, b = b, a // a double is the smaller group, and its sources are the ones to compare
+	}
+	var two, one ballots
+	for source := range voters(s, a) {
+		if s.Reports(b, source.Site) {
+			two.add(source)
+		} else if !source.Broadcast { // a receiver misses a dark neighbour anyway
+			one.add(source)
+		}
+	}
+	for source := range voters(s, b) {
+		if !source.Broadcast && !s.Reports(a, source.Site) {
+			one.add(source)
+		}
+	}
+	for _, source := range two.list() {
+		odds -= portable.Log(s.Sites[source.Site].Doubling) / s.Copies(source, two.list())
+	}
+	for _, source := range one.list() {
+		odds += seesOne / s.Copies(source, one.list())
+	}
+	return odds
+}
+
+// voters yields one current source for each site of a group.
+func voters(s *scene.Scene, g *scene.Group) func(yield func(*scene.Source) bool) {
+	return func(yield func(*scene.Source) bool) {
+		last := int32(none)
+		for _, i := range g.Members[:min(len(g.Members), mostMembers)] {
+			source := &s.Sources[i]
+			if source.Standing != scene.Current || source.Site == last {
+				continue
+			}
+			if last = source.Site; !yield(source) {
+				return
+			}
+		}
+	}
+}
+
+type ballots struct {
+	sources [32]*scene.Source
+	count   int
+}
+
+func (b *ballots) add(source *scene.Source) {
+	if b.count < len(b.sources) {
+		b.sources[b.count] = source
+		b.count++
+	}
+}
+
+func (b *ballots) list() []*scene.Source { return b.sources[:b.count] }
+
+// split splits the groups that hold two vessels, and reports whether there were any.
+func (c *cluster) split() bool {
+	for g := range int32(len(c.groups)) {
+		stay, leave := &c.halves[0], &c.halves[1]
+		if !c.divide(&c.groups[g], stay, leave) {
+			continue
+		}
+		if apart(c.Scene, stay, leave) <= splitAbove {
+			c.Settle(&c.groups[g]) // which gives its sources their says back
+			continue
+		}
+		if standsFor(&c.groups[g], leave, stay) {
+			leave = stay
+		}
+		to := c.found(g)
+		for _, i := range leave.Members {
+			c.move(i, to)
+		}
+	}
+	return c.settle()
+}
+
+// standsFor reports whether one part of a group has a better claim than another to go on as the group.
+func standsFor(g, part, other *scene.Group) bool {
+	if g.Known != 0 && part.MMSI != other.MMSI {
+		return part.MMSI == g.Known
+	}
+	return part.Voices > other.Voices
+}
+
+// divide proposes two halves for a group in which a site has two labels, around the two that lie furthest apart.
+// It reports false if there is nothing to propose.
+func (c *cluster) divide(g, a, b *scene.Group) bool {
+	var seedA, seedB *scene.Source
+	widest := -1.0
+	for one, other := range c.Doubles(g) {
+		if distance := one.Distance(other); distance > widest {
+			seedA, seedB, widest = one, other, distance
+		}
+	}
+	if seedA == nil {
+		return false
+	}
+	leaning := func(i int32) float64 { return c.Sources[i].Distance(seedA) - c.Sources[i].Distance(seedB) }
+	a.Members, b.Members, a.Spread = a.Members[:0], b.Members[:0], g.Spread
+	for k := 0; k < len(g.Members); k++ {
+		i := g.Members[k]
+		switch {
+		case k+1 < len(g.Members) && c.arePair(i, g.Members[k+1]):
+			k++
+			j := g.Members[k]
+			if leaning(i) > leaning(j) {
+				i, j = j, i
+			}
+			a.Members, b.Members = append(a.Members, i), append(b.Members, j)
+		case leaning(i) > 0:
+			b.Members = append(b.Members, i)
+		default:
+			a.Members = append(a.Members, i)
+		}
+	}
+	if len(a.Members) == 0 || len(b.Members) == 0 {
+		return false
+	}
+	c.Settle(a)
+	c.Settle(b)
+	return true
+}
+
+func (c *cluster) arePair(i, j int32) bool {
+	a, b := &c.Sources[i], &c.Sources[j]
+	return a.Site == b.Site && max(a.Standing, b.Standing) == scene.Current
+}
+
+// reach bounds a group's variance of position in any direction.
+func reach(g *scene.Group) float64 {
+	return g.Cov[gaussian.EE] + g.Cov[gaussian.NN] + g.Spread.EE + g.Spread.NN
+}
+
+// merge merges the groups that are one vessel, and reports whether there were any.
+func (c *cluster) merge() (merged bool) {
+	for g := range c.groups {
+		group := &c.groups[g]
+		best, least, compared := none, mergeBelow, 0
+		for h := 0; h < g && group.Voices > 0 && compared < mostCompared; h++ {
+			other := &c.groups[h]
+			if other.Voices == 0 || len(group.Members)+len(other.Members) > mostMembers {
+				continue
+			}
+			d := group.From(&other.Point, group.Scale)
+			if d.LengthM2() > gate*(reach(group)+reach(other)) {
+				continue
+			}
+			compared++
+			if odds := apart(c.Scene, group, other); odds < least {
+				best, least = h, odds
+			}
+		}
+		if best == none {
+			continue
+		}
+		from, to := g, best
+		if group.Voices > c.groups[best].Voices && g < len(c.numbers) {
+			from, to = best, g
+		}
+		for len(c.groups[from].Members) > 0 {
+			c.move(c.groups[from].Members[0], int32(to))
+		}
+		merged = c.settle()
+	}
+	return merged
+}

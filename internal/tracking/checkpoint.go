@@ -1,0 +1,123 @@
+package tracking
+
+import (
+	"errors"
+	"reflect"
+
+	"coastpic/api"
+	"coastpic/internal/tracking/view"
+)
+
+// MarshalBinary returns the memory as bytes, which only the same rules can read.
+func (m *Memory) MarshalBinary() ([]byte, error) {
+	const usualStrandBytes = 176
+	strands := 0
+	for number := range m.sites {
+		strands += len(m.sites[number].strands)
+	}
+	c := codec{data: make([]byte, 0, usualStrandBytes*strands), numbers: map[api.Particulars]int{}}
+	m.code(&c)
+	return c.data, nil
+}
+
+// UnmarshalBinary undoes MarshalBinary.
+func (m *Memory) UnmarshalBinary(data []byte) error {
+	c := codec{data: data, reading: true}
+	*m = Memory{}
+	m.code(&c)
+	if c.damaged || len(c.data) > 0 || !m.isSound() {
+		return errDamaged
+	}
+	m.known.compareSites()
+	return nil
+}
+
+var errDamaged = errors.New("the tracker's memory is damaged")
+
+// isSound reports whether every place that the memory names exists.
+func (m *Memory) isSound() bool {
+	within := func(place, least int32) bool { return least <= place && int(place) < len(m.vessels) }
+	sound := len(m.known.sites) <= len(m.sites)
+	for k := range m.vessels {
+		sound = sound && within(m.vessels[k].parent, none) && within(m.vessels[k].host, none) && within(m.vessels[k].twin, none)
+	}
+	for number := range m.sites {
+		for k := range m.sites[number].strands {
+			sound = sound && within(m.sites[number].strands[k].vessel, 0)
+		}
+	}
+	for number := range m.known.sites {
+		for _, peer := range m.known.sites[number].record.Peers {
+			sound = sound && uint(peer.Number) < uint(len(m.known.sites))
+		}
+	}
+	return sound
+}
+
+// Each code method both writes and reads, so that the two cannot disagree.
+
+func (m *Memory) code(c *codec) {
+	integers(c, &m.timeMs, &m.known.timeMs, &m.known.seconds)
+	c.floats(&m.known.solidity.excess, &m.known.solidity.ships)
+	list(c, &m.sites, func(s *site) { s.code(c) })
+	list(c, &m.vessels, func(v *vessel) { v.code(c) })
+	list(c, &m.known.sites, func(k *siteKnowledge) { k.code(c) })
+}
+
+func (s *site) code(c *codec) {
+	integers(c, &s.newestMs, &s.jumpedMs)
+	integers(c, &s.first, &s.gapMs, &s.motion.stuckScans)
+	c.floats(&s.jitter)
+	c.flags(&s.givesMMSI, &s.motion.hasMoved, &s.motion.frozen)
+	list(c, &s.read, func(scan *scanCount) {
+		integers(c, &scan.timeMs)
+		integers(c, &scan.reports)
+	})
+	list(c, &s.strands, func(t *strand) { t.code(c, s.newestMs) })
+}
+
+func (t *strand) code(c *codec, newestMs int64) {
+	if c.reading {
+		t.report, t.detached = new(Reading), true
+	}
+	c.times(newestMs, &t.timeMs, &t.sinceMs, &t.relabelledMs)
+	c.times(t.timeMs, &t.report.SeenMs)
+	c.key(&t.key)
+	c.key(&t.formerKey)
+	integers(c, &t.seed)
+	integers(c, &t.gapMs, &t.vessel, &t.tenureS)
+	c.text(&t.longLabel)
+	c.particulars(&t.particulars)
+	c.smallFloats(&t.offset[0], &t.offset[1])
+
+	r := t.report
+	c.flags(&t.astray, &t.superseded, &r.HeadingDeg.Given, &r.Status.Given)
+	c.floats(&r.Lat, &r.Lon, &r.Ve, &r.Vn, &r.Existence, &r.HeadingDeg.Value)
+	for k := range r.Cov {
+		c.floats(&r.Cov[k])
+	}
+	integers(c, &r.MMSI)
+	integers(c, &r.Status.Value)
+}
+
+func (v *vessel) code(c *codec) {
+	integers(c, &v.id, &v.was[0], &v.was[1], &v.was[2])
+	integers(c, &v.namedMs, &v.renamedMs, &v.heardFromMs, &v.heardUntilMs, &v.foundedMs)
+	integers(c, &v.parent, &v.host, &v.unseenS, &v.quarrelS, &v.twin, &v.keptS, &v.standsS)
+	c.floats(&v.stationM[0], &v.stationM[1], &v.doubtM2)
+	integers(c, &v.mmsi)
+	integers(c, &v.status.Value)
+	c.particulars(&v.particulars)
+	c.flags(&v.provisional, &v.heading.Given, &v.status.Given, &v.dark, &v.conflict, &v.shown, &v.everShown, &v.ambiguous, &v.pinned)
+	c.floats(&v.heading.Value, &v.existence, &v.mostFeeds, &v.feeds, &v.silence, &v.confusion.EE, &v.confusion.EN, &v.confusion.NN)
+	c.floats(&v.hull.LengthM, &v.hull.BeamM, &v.hull.East, &v.hull.North, &v.hull.Doubt, &v.excessM2)
+}
+
+func (k *siteKnowledge) code(c *codec) {
+	if c.reading {
+		k.field = new(view.Field)
+	}
+	c.plain(reflect.ValueOf(k.field).Elem())
+	c.floats(&k.doubling, &k.clutter)
+	c.plain(reflect.ValueOf(&k.record).Elem())
+}

@@ -1,0 +1,165 @@
+package tracking
+
+import (
+	"coastpic/api"
+	"coastpic/internal/tracking/gaussian"
+	"coastpic/internal/tracking/parallel"
+	"coastpic/internal/tracking/scene"
+)
+
+// identity is what a vessel says, or last said, of itself.
+type identity struct {
+	mmsi        uint32
+	particulars *api.Particulars
+	heading     api.Optional[float64]
+	status      api.Optional[uint8]
+	// A receiver has given it this MMSI from the first time to the second. Both are 0 if none has.
+	heardFromMs, heardUntilMs int64
+	dark                      bool
+	conflict                  bool // another vessel broadcasts its MMSI too
+}
+
+// isBeacon reports whether an MMSI is that of a search and rescue transponder, a man overboard, or an emergency beacon.
+func isBeacon(mmsi uint32) bool {
+	prefix := mmsi / 1_000_000
+	return prefix == 970 || prefix == 972 || prefix == 974
+}
+
+// inDistress reports whether the vessel calls for help. A beacon that is only being tested says so by its status.
+func (i *identity) inDistress() bool {
+	const active, test = 14, 15
+	return i.status == api.Some[uint8](active) || isBeacon(i.mmsi) && i.status != api.Some[uint8](test)
+}
+
+// identify gives each vessel its MMSI, and what goes with it.
+func identify(vessels []vessel, s *scene.Scene, sites siteList, now *moment) {
+	fixes := make([]*strand, len(vessels))
+	parallel.Each(len(vessels), 512, func(g int) { fixes[g] = newestBroadcast(&s.Groups[g], s, sites) })
+	for g := range vessels {
+		if host := vessels[g].host; host != none && fixes[host] == nil {
+			fixes[host] = fixes[g]
+		}
+	}
+	offers := make([]offer, len(vessels))
+	parallel.Each(len(vessels), 512, func(g int) { offers[g] = offerOf(&vessels[g], fixes[g], &s.Groups[g], s, sites) })
+	best := make(map[uint32]int, len(vessels))
+	for g, o := range offers {
+		if rival, known := best[o.mmsi]; o.mmsi != 0 && (!known || o.strength > offers[rival].strength) {
+			best[o.mmsi] = g
+		}
+	}
+	parallel.Each(len(vessels), 512, func(g int) {
+		v, o, group := &vessels[g], &offers[g], &s.Groups[g]
+		switch rival := best[o.mmsi]; {
+		case o.mmsi == 0:
+			v.identity = identity{dark: true}
+		case rival != g && o.yieldsTo(&offers[rival], group.From(&s.Groups[rival].Point, group.Scale)):
+			v.identity, v.everShown = identity{dark: true}, false // so that it does not coast on as a dark vessel
+		case fixes[g] != nil:
+			v.hear(fixes[g], now.TimeMs)
+		case o.strand != nil:
+			v.take(o.strand)
+			v.heardFromMs, v.heardUntilMs, v.dark = 0, 0, false
+		case group.Standing != scene.Ended:
+			v.dark, v.heading = true, api.Optional[float64]{}
+		}
+	})
+}
+
+// offer is a vessel's claim to an MMSI.
+type offer struct {
+	mmsi     uint32
+	strength int
+	strand   *strand // that gives it, or nil if it is only remembered
+}
+
+// Each source with the MMSI adds 1 to an offer's strength, and each broadcast this much more.
+const heardStrength = 100
+
+// yieldsTo reports whether an offer is a mistake, given a stronger one so far away. If not, two vessels use one MMSI.
+func (o *offer) yieldsTo(stronger *offer, apart gaussian.Vector) bool {
+	const mixedUpM = 200
+	if o.strand == nil || apart.LengthM2() < mixedUpM*mixedUpM {
+		return true
+	}
+	return o.strength < heardStrength && stronger.strength >= heardStrength
+}
+
+// offerOf returns the MMSI that a receiver gives a vessel; failing that, the one that it had for long enough before its
+// broadcast stopped; and failing that, the one that another kind of site passes on.
+func offerOf(v *vessel, fix *strand, g *scene.Group, s *scene.Scene, sites siteList) (o offer) {
+	const steadyMs = 5000
+	switch {
+	case g.Voices == 0, v.host != none:
+		return o
+	case fix != nil:
+		o = offer{fix.report.MMSI, heardStrength, fix}
+	case g.Standing == scene.Ended, v.heardUntilMs-v.heardFromMs >= steadyMs:
+		return offer{mmsi: v.mmsi}
+	default:
+		if o.strand = passedOn(g, s, sites); o.strand != nil {
+			o.mmsi = o.strand.report.MMSI
+		}
+	}
+	for _, i := range g.Members {
+		if source := &s.Sources[i]; source.MMSI == o.mmsi && source.Standing != scene.Ended {
+			o.strength++
+			if source.Broadcast {
+				o.strength += heardStrength
+			}
+		}
+	}
+	return o
+}
+
+// hear takes up a receiver's report.
+func (i *identity) hear(fix *strand, nowMs int64) {
+	if fix.report.MMSI != i.mmsi || i.heardFromMs == 0 {
+		i.heardFromMs = min(fix.seenMs(), nowMs)
+	}
+	i.take(fix)
+	i.heardUntilMs, i.dark = nowMs, nowMs-fix.seenMs() > 2*fix.report.broadcastGapMs()+secondMs
+}
+
+func (i *identity) take(t *strand) {
+	if t.particulars != nil || t.report.MMSI != i.mmsi {
+		i.particulars = t.particulars
+	}
+	i.mmsi, i.heading, i.status = t.report.MMSI, t.report.HeadingDeg, t.report.Status
+}
+
+// passedOn returns a strand with the MMSI that most of a group's sources give, or nil.
+func passedOn(g *scene.Group, s *scene.Scene, sites siteList) *strand {
+	if g.Passed == 0 {
+		return nil
+	}
+	gives := func(source *scene.Source) bool { return source.MMSI != 0 && source.Standing != scene.Ended }
+	var votes tally
+	for _, i := range g.Members {
+		if gives(&s.Sources[i]) {
+			votes.add(int32(s.Sources[i].MMSI))
+		}
+	}
+	for _, i := range g.Members {
+		if source := &s.Sources[i]; gives(source) && int32(source.MMSI) == votes.winner() {
+			return sites.strandOf(source)
+		}
+	}
+	return nil
+}
+
+// findConflicts marks the shown vessels that give the same MMSI as another.
+func findConflicts(vessels []vessel) {
+	first := make(map[uint32]*vessel, len(vessels))
+	for g := range vessels {
+		v := &vessels[g]
+		if v.conflict = false; !v.shown || v.dark || v.mmsi == 0 {
+			continue
+		}
+		if other := first[v.mmsi]; other != nil {
+			v.conflict, other.conflict = true, true
+		} else {
+			first[v.mmsi] = v
+		}
+	}
+}

@@ -1,0 +1,165 @@
+package tracking
+
+import (
+	"slices"
+
+	"coastpic/api"
+	"coastpic/internal/coast"
+	"coastpic/internal/tracking/associate"
+	"coastpic/internal/tracking/audit"
+	"coastpic/internal/tracking/gaussian"
+	"coastpic/internal/tracking/geo"
+	"coastpic/internal/tracking/parallel"
+	"coastpic/internal/tracking/scene"
+	"coastpic/internal/tracking/view"
+)
+
+// knowledge is what has slowly been learned about the sites. The zero value knows nothing.
+type knowledge struct {
+	timeMs   int64 // of the newest scene that it rests on
+	seconds  int64 // with reports, that it rests on
+	sites    []siteKnowledge
+	solidity solidity
+	likeness scene.Likeness // as the sites' records give it
+}
+
+type siteKnowledge struct {
+	record   audit.Record
+	field    *view.Field // never nil, and never changed
+	doubling float64
+	clutter  float64 // the share of the tracks that it alone reports which come to nothing
+}
+
+// isYoung reports whether too little has been learned for the live memory to rely on.
+func (k *knowledge) isYoung() bool { return k.seconds < 8 }
+
+// strangers is what is assumed of each kind of site until something is known. A good radar or satellite fix is within a few metres.
+var strangerRadar, strangerCamera, strangerReceiver = stranger(2.5), stranger(1.5), stranger(2)
+
+func stranger(sharpestM float64) *siteKnowledge {
+	k := &siteKnowledge{field: new(view.Field), doubling: associate.InitialDoubling}
+	k.record.SharpestM2 = sharpestM * sharpestM
+	return k
+}
+
+func (k *knowledge) site(number int, described *coast.Site) *siteKnowledge {
+	switch {
+	case number < len(k.sites):
+		return &k.sites[number]
+	case described.Kind == coast.Radar:
+		return strangerRadar
+	case described.Kind == coast.Camera:
+		return strangerCamera
+	}
+	return strangerReceiver
+}
+
+// sinceJumps returns the knowledge without the offsets of the sites that have jumped since. Otherwise a radar
+// that has been put right would go on being shifted until the finals caught up.
+func (k knowledge) sinceJumps(sites siteList) knowledge {
+	shared := true
+	for number := range k.sites {
+		if sites[number].jumpedMs <= k.timeMs {
+			continue
+		}
+		if shared {
+			k.sites, shared = slices.Clone(k.sites), false
+		}
+		k.sites[number].record.ForgetOffsets()
+	}
+	return k
+}
+
+// learn returns what is known of the sites after one more scene.
+func learn(vessels []vessel, s *scene.Scene, sites siteList, now *moment) knowledge {
+	if len(s.Sources) == 0 {
+		return now.known
+	}
+	next := knowledge{timeMs: now.TimeMs, seconds: now.known.seconds + 1, sites: make([]siteKnowledge, len(sites))}
+	next.solidity = now.known.solidity.after(vessels, s, sites, now)
+	doublings := associate.Doublings(s)
+	for number, record := range audit.Examine(examined(vessels, s, sites, now)) {
+		next.sites[number] = *now.known.site(number, &now.Sites[number])
+		next.sites[number].record, next.sites[number].doubling = record, doublings[number]
+	}
+	parallel.Each(len(sites), 8, func(number int) {
+		gain := max(0.1, 1/float64(next.seconds))
+		known := &next.sites[number]
+		known.clutter += float64(gain * (clutterOf(number, vessels, s, sites) - known.clutter))
+	})
+	landmarks, watchers := landmarksOf(vessels, s), watchersOf(sites, now)
+	parallel.Each(len(watchers), 4, func(k int) {
+		if w := &watchers[k]; now.isTurnOf(int64(w.site)) || now.known.isYoung() {
+			next.sites[w.site].field = w.survey(landmarks, s)
+		}
+	})
+	next.compareSites()
+	return next
+}
+
+// clutterOf returns the share of a site's uncorroborated strands that have ended young.
+func clutterOf(site int, vessels []vessel, s *scene.Scene, sites siteList) float64 {
+	const youngMs = 30_000
+	lone, stillborn := 1.0, 0.0
+	for k, i := range s.Sites[site].Sources {
+		source, t := &s.Sources[i], &sites[site].strands[k]
+		if t.report.MMSI != 0 || vessels[source.Group].mostFeeds >= corroborated {
+			continue
+		}
+		if lone++; source.Standing != scene.Current && t.timeMs-t.sinceMs < youngMs {
+			stillborn++
+		}
+	}
+	return stillborn / lone
+}
+
+func (k *knowledge) compareSites() {
+	k.likeness = scene.NewLikeness(len(k.sites))
+	for number := range k.sites {
+		for _, peer := range k.sites[number].record.Peers {
+			k.likeness.Raise(number, peer.Number, peer.Likeness())
+		}
+	}
+}
+
+// examined returns a scene as the audit takes it.
+func examined(vessels []vessel, s *scene.Scene, sites siteList, now *moment) *audit.Second {
+	second := &audit.Second{TimeMs: now.TimeMs, Scene: s, Sites: make([]audit.Site, len(sites))}
+	for number := range sites {
+		described := &now.Sites[number]
+		mast := audit.Mast{Lat: described.Lat, Lon: geo.WrapLon(described.Lon - now.meridian())}
+		second.Sites[number] = audit.Site{Mast: mast, Kind: described.Kind, Record: now.known.site(number, described).record}
+	}
+	second.Host = func(g int32) int32 {
+		if vessels[g].parent != none {
+			return vessels[g].parent
+		}
+		return g
+	}
+	second.Uncorrected = func(i int32) (gaussian.Point, gaussian.Matrix) {
+		source := &s.Sources[i]
+		var e estimate
+		now.carry(&e, sites.strandOf(source), &now.Sites[source.Site], source.Broadcast, now.TimeMs)
+		if source.Broadcast {
+			now.centre(&e, sites.strandOf(source), &vessels[source.Group])
+		}
+		e.cov.Load()
+		return e.Point, e.cov
+	}
+	return second
+}
+
+// Audit returns what a final memory knows of each site that it has heard.
+func (m *Memory) Audit(sites []coast.Site) (audits []api.SiteAudit) {
+	for number := range m.known.sites {
+		if m.sites[number].newestMs == 0 {
+			continue
+		}
+		a := m.known.sites[number].record.Explain(sites[number].ID, func(number int) string { return sites[number].ID })
+		if m.sites[number].motion.frozen {
+			a.Suspect, a.Reason = true, "its tracker seems to have hung: vessels under way stay where they were, so its reports are left out"
+		}
+		audits = append(audits, a)
+	}
+	return audits
+}

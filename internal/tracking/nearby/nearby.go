@@ -1,0 +1,91 @@
+// Package nearby finds the things that lie near a point.
+package nearby
+
+import (
+	"cmp"
+	"iter"
+	"math"
+	"slices"
+
+	"coastpic/internal/tracking/gaussian"
+	"coastpic/internal/tracking/geo"
+)
+
+const (
+	stripsPerDegree = 400 // about 280 m each
+	// No search yields more than this, or reaches further, so that no crowd makes the work quadratic.
+	mostFound, furthestM = 192, 3000
+)
+
+// Index holds numbered things in strips of latitude, and by longitude within each. That serves a
+// harbour and an empty ocean alike. Add them all, then Sort, and then any goroutine may search.
+type Index struct {
+	entries []entry
+	strips  []strip // ends with one beyond every latitude
+}
+
+type entry struct {
+	lat, lon    float64
+	strip, item int32
+}
+
+type strip struct{ number, first int32 }
+
+func stripOf(lat float64) int32 { return int32(math.Floor(max(-91, min(91, lat)) * stripsPerDegree)) }
+
+// Reset empties the index.
+func (x *Index) Reset() { x.entries = x.entries[:0] }
+
+// Add puts a thing in the index.
+func (x *Index) Add(p *gaussian.Point, item int32) {
+	x.entries = append(x.entries, entry{p.Lat, p.Lon, stripOf(p.Lat), item})
+}
+
+// Sort makes the index ready to search.
+func (x *Index) Sort() {
+	slices.SortFunc(x.entries, func(a, b entry) int {
+		if a.strip != b.strip {
+			return int(a.strip - b.strip)
+		}
+		return cmp.Or(cmp.Compare(a.lon, b.lon), int(a.item-b.item))
+	})
+	x.strips = x.strips[:0]
+	for i := range x.entries {
+		if i == 0 || x.entries[i].strip != x.entries[i-1].strip {
+			x.strips = append(x.strips, strip{x.entries[i].strip, int32(i)})
+		}
+	}
+	x.strips = append(x.strips, strip{math.MaxInt32, int32(len(x.entries))})
+}
+
+// Within yields the things in a box that reaches so far to each side of a point.
+func (x *Index) Within(p *gaussian.Point, scale geo.Scale, eastM, northM float64) iter.Seq[int32] {
+	return func(yield func(int32) bool) {
+		width, height := min(eastM, furthestM)/scale.EastM, min(northM, furthestM)/scale.NorthM
+		first := stripOf(p.Lat - height)
+		k, _ := slices.BinarySearchFunc(x.strips, first, func(s strip, number int32) int { return cmp.Compare(s.number, number) })
+		for seen, last := 0, stripOf(p.Lat+height); x.strips[k].number <= last; k++ {
+			row := x.entries[x.strips[k].first:x.strips[k+1].first]
+			for i := firstEastOf(row, p.Lon-width); i < len(row) && row[i].lon <= p.Lon+width; i++ {
+				if seen++; seen > mostFound {
+					return
+				}
+				if math.Abs(row[i].lat-p.Lat) <= height && !yield(row[i].item) {
+					return
+				}
+			}
+		}
+	}
+}
+
+func firstEastOf(row []entry, lon float64) int {
+	low, high := 0, len(row)
+	for low < high {
+		if middle := (low + high) / 2; row[middle].lon < lon {
+			low = middle + 1
+		} else {
+			high = middle
+		}
+	}
+	return low
+}

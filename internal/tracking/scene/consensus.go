@@ -1,0 +1,132 @@
+package scene
+
+import (
+	"math"
+	"slices"
+
+	"coastpic/internal/tracking/gaussian"
+	"coastpic/internal/tracking/geo"
+)
+
+// Consensus is where a group's sources put their vessel. It decides what belongs with what, and is never
+// shown. Unlike the fused estimate it cannot be captured: copies share one say, and no source counts as
+// sharper than the middle one.
+type Consensus struct {
+	gaussian.Point
+	Scale    geo.Scale
+	Cov      gaussian.Matrix
+	MMSI     uint32 // that a receiver among the sources gives
+	Passed   uint32 // that some other site among them gives
+	Side     int32
+	Voices   int32 // the number of sources that it rests on; with 0, all else is meaningless
+	Beacon   bool
+	Standing Standing
+}
+
+// Settle brings a group's consensus, and its members' Worth and Say, up to date.
+func (s *Scene) Settle(g *Group) {
+	if len(g.Members) == 0 {
+		g.Consensus = Consensus{Standing: Ended}
+		return
+	}
+	var sources [mostCompared]*Source
+	var areas [mostCompared]float64
+	count := 0
+	for _, i := range g.Members {
+		if source := &s.Sources[i]; source.Standing != Ended && count < mostCompared {
+			sources[count], areas[count] = source, source.Area
+			count++
+		}
+	}
+	slices.Sort(areas[:count])
+	middle := areas[max(0, count-1)/2]
+	for _, i := range g.Members {
+		source, copies := &s.Sources[i], float32(0)
+		for _, other := range sources[:count] {
+			copies += s.Likeness.Alike(source, other)
+		}
+		source.Worth = 1 / max(1, copies)
+		source.Say = source.Worth
+		if source.Area < middle {
+			source.Say = float32(source.Say * float32(source.Area/middle))
+		}
+	}
+	s.agree(&g.Consensus, g, nil)
+}
+
+// Without sets c to the consensus of a settled group without the current sources of one source's site,
+// and nearly without their copies, which would otherwise hold each other in the wrong group.
+func (s *Scene) Without(c *Consensus, g *Group, left *Source) { s.agree(c, g, left) }
+
+func (s *Scene) agree(c *Consensus, g *Group, left *Source) {
+	const leastSay = 0.05
+	isLeft := func(source *Source) bool {
+		return left != nil && source.Site == left.Site && source.Standing == Current
+	}
+	*c = Consensus{Standing: Ended}
+	for _, i := range g.Members {
+		if source := &s.Sources[i]; !isLeft(source) {
+			c.Standing = min(c.Standing, source.Standing)
+		}
+	}
+	var info gaussian.Matrix
+	var pull gaussian.Vector
+	says, feeds := 0.0, 0.0
+	for _, i := range g.Members {
+		source := &s.Sources[i]
+		if isLeft(source) || source.Standing > max(c.Standing, Missed) {
+			continue
+		}
+		if c.Voices++; c.Voices == 1 {
+			c.Point, c.Scale = source.Point, source.Scale
+		}
+		share := 1.0
+		if left != nil {
+			share = max(leastSay, 1-float64(s.Likeness.Alike(source, left)))
+		}
+		say := float64(share * float64(source.Say))
+		info.AddScaled(say, &source.Info)
+		pull = pull.Plus(say, source.Info.Times(source.From(&c.Point, c.Scale)))
+		says, feeds = says+say, feeds+float64(share*float64(source.Worth))
+		c.note(source)
+	}
+	if c.Voices == 0 {
+		return
+	}
+	c.Cov.SetInverse(&info)
+	c.Move(c.Cov.Times(pull), c.Scale)
+	// Between the intersection's covariance and the product's, since the feeds are partly independent.
+	c.Cov.Scale(says / math.Sqrt(max(1, feeds)))
+}
+
+func (c *Consensus) note(source *Source) {
+	c.Beacon = c.Beacon || source.Beacon
+	if source.Side != 0 {
+		c.Side = source.Side
+	}
+	switch {
+	case source.MMSI == 0:
+	case source.Broadcast:
+		c.MMSI = source.MMSI
+	default:
+		c.Passed = source.MMSI
+	}
+}
+
+// Misfit returns the squared Mahalanobis distance of a source from a consensus on a hull of some spread,
+// and the determinant of the covariance that measures it.
+func (c *Consensus) Misfit(source *Source, spread gaussian.Plane) (squared, det float64) {
+	sum := source.Cov
+	sum.AddScaled(1, &c.Cov)
+	sum.AddPosition(spread)
+	return sum.Distance(source.From(&c.Point, c.Scale))
+}
+
+// Near is a quick test that passes every source whose Misfit is within a gate.
+func (c *Consensus) Near(source *Source, spread gaussian.Plane, gate float64) bool {
+	d := source.From(&c.Point, c.Scale)
+	if d.E*d.E > gate*(source.Cov[gaussian.EE]+c.Cov[gaussian.EE]+spread.EE) {
+		return false
+	}
+	return d.N*d.N <= gate*(source.Cov[gaussian.NN]+c.Cov[gaussian.NN]+spread.NN)
+}

@@ -1,0 +1,142 @@
+// Package scene is what the stages of one step share: every site's tracks at one time, and the groups
+// that they form. A source is one site's track. A group is the sources that are taken for one vessel.
+// A feed is one sensor's evidence, however many sites pass it on.
+package scene
+
+import (
+	"iter"
+
+	"coastpic/internal/tracking/gaussian"
+	"coastpic/internal/tracking/geo"
+	"coastpic/internal/tracking/nearby"
+)
+
+// None stands for no group.
+const None = -1
+
+// Scene is the sources of one second, and their groups.
+type Scene struct {
+	Sources  []Source
+	Groups   []Group // some may be empty
+	Sites    []Site  // beside the coast's
+	Likeness Likeness
+	index    nearby.Index
+}
+
+// Site is one site's part in a scene.
+type Site struct {
+	Sources []int32
+	// Doubling is how often it has two labels on one vessel, as a relay or a radar close to a long ship does.
+	Doubling float64
+}
+
+// Source is the newest report of one site's track, predicted to the scene's time.
+// It has no pointers, so that the garbage collector passes over the megabytes that sources take.
+type Source struct {
+	gaussian.Point
+	Scale     geo.Scale
+	Cov, Info gaussian.Matrix // Info is the inverse of Cov
+	Area      float64         // of its position's ellipse, over π
+
+	Strand      int32 // its number among all the sites' tracks, which rises with the site's
+	Site, Group int32
+	MMSI        uint32
+	// Side is not 0 if an operator has parted it from the sources whose Side is the opposite.
+	Side    int32
+	TenureS int32 // for how long it has been in its group
+	// Worth is 1 over the number of copies of it in its group. Say is its weight in their consensus.
+	Worth, Say float32
+	Broadcast  bool // it comes from a receiver, and rests on what the vessel says of itself
+	// Discredited means that its site is far too sure of itself. It then bears nothing out, since it is made to fit anything.
+	Discredited bool
+	// Beacon means a distress beacon, which is never taken for the ship beside it.
+	Beacon   bool
+	Standing Standing
+}
+
+// Standing says whether a site still reports a track.
+type Standing uint8
+
+// The standings, from the best down.
+const (
+	// Current tracks alone are claimed to be different vessels from their site's other tracks.
+	Current Standing = iota
+	Missed           // its site has missed a turn to report it
+	Ended            // it counts only while its vessel has nothing better
+)
+
+// Group is the sources of one vessel.
+type Group struct {
+	Members []int32 // in order of Strand
+	Consensus
+	// Spread is the covariance of the place on the hull that a radar sees, about the hull's centre.
+	Spread gaussian.Plane
+	// Known is the MMSI that the vessel has had until now.
+	Known uint32
+	// Parent is the group that its first source left, if it was founded so in this second; or else None.
+	Parent int32
+	// Fresh means that it is only a new source that has not been placed yet.
+	Fresh bool
+}
+
+// Index notes where the groups now are, for Around.
+func (s *Scene) Index() {
+	s.index.Reset()
+	for g := range s.Groups {
+		if group := &s.Groups[g]; len(group.Members) > 0 {
+			s.index.Add(&group.Point, int32(g))
+		}
+	}
+	s.index.Sort()
+}
+
+// Around yields the groups in a box that reaches so far to each side of a point. In a crowd it yields only some.
+func (s *Scene) Around(p *gaussian.Point, scale geo.Scale, eastM, northM float64) iter.Seq[int32] {
+	return s.index.Within(p, scale, eastM, northM)
+}
+
+// Reports reports whether a site has a current source in a group.
+func (s *Scene) Reports(g *Group, site int32) bool {
+	for _, i := range g.Members {
+		if source := &s.Sources[i]; source.Site == site && source.Standing == Current {
+			return true
+		}
+	}
+	return false
+}
+
+// Voices yields the sources that a settled group's consensus rests on: those that have not ended, or else all.
+func (s *Scene) Voices(g *Group) iter.Seq[*Source] {
+	return func(yield func(*Source) bool) {
+		for _, i := range g.Members {
+			if source := &s.Sources[i]; source.Standing <= max(g.Standing, Missed) && !yield(source) {
+				return
+			}
+		}
+	}
+}
+
+// Doubles yields each two successive current sources of one site in a group.
+func (s *Scene) Doubles(g *Group) iter.Seq2[*Source, *Source] {
+	return func(yield func(a, b *Source) bool) {
+		var last *Source
+		for _, i := range g.Members {
+			source := &s.Sources[i]
+			if source.Standing != Current {
+				continue
+			}
+			if last != nil && last.Site == source.Site && !yield(last, source) {
+				return
+			}
+			last = source
+		}
+	}
+}
+
+// Distance returns the squared Mahalanobis distance between two sources, taken as independent.
+func (a *Source) Distance(b *Source) float64 {
+	sum := a.Cov
+	sum.AddScaled(1, &b.Cov)
+	squared, _ := sum.Distance(a.From(&b.Point, a.Scale))
+	return squared
+}

@@ -1,0 +1,111 @@
+package tracking
+
+import (
+	"cmp"
+
+	"coastpic/internal/coast"
+	"coastpic/internal/tracking/scene"
+)
+
+const (
+	secondMs = 1000
+	// No site is expected to take longer than this between two reports of a track.
+	slowestScanMs = 60_000
+	// A transponder sends every 30 s or sooner under way, and every 3 minutes when slow or moored (ITU-R M.1371).
+	movingBroadcastMs, mooredBroadcastMs = 30_000, 180_000
+	// A vessel is shown for this long after its last report.
+	coastMs = 10_000
+	// The strands of a site that has fallen silent are kept this long, so that their vessels can get their ids back.
+	dormantMs = 90_000
+
+	// ForgetAfterMs is the longest that anything is remembered after a report.
+	ForgetAfterMs = 2*mooredBroadcastMs + secondMs + dormantMs
+)
+
+// usualGap follows a longer gap quickly and a shorter one slowly. One outage does not move it far.
+func usualGap(beforeMs int32, nowMs int64) int32 {
+	if beforeMs == 0 {
+		return int32(min(nowMs, slowestScanMs))
+	}
+	return max(int32(min(nowMs, 2*int64(max(beforeMs, secondMs)), slowestScanMs)), beforeMs*3/4)
+}
+
+// isStill reports whether a vessel is too slow to count as under way.
+func (r *Reading) isStill() bool { return float64(r.Ve*r.Ve)+float64(r.Vn*r.Vn) < 1.5*1.5 }
+
+// broadcastGapMs is the longest that a transponder takes to send again after a report.
+func (r *Reading) broadcastGapMs() int64 {
+	if r.isStill() {
+		return mooredBroadcastMs
+	}
+	return movingBroadcastMs
+}
+
+// isBroadcast reports whether a report is a receiver's. One that gives any MMSIs has its other tracks from somewhere else.
+func (s *site) isBroadcast(report *Reading, described *coast.Site) bool {
+	return described.Kind == coast.AIS && (report.MMSI != 0 || !s.givesMMSI)
+}
+
+// expectedGapMs is how long a strand may go between reports. A receiver that passes on each message as it comes is as
+// slow as the transponders; one that has been reporting every second is held to that.
+func (s *site) expectedGapMs(t *strand, described *coast.Site) int64 {
+	const steadyGapMs, steadyForMs = 1500, 4000
+	steady := t.gapMs <= steadyGapMs && t.timeMs-t.sinceMs >= steadyForMs
+	if !steady && s.isBroadcast(t.report, described) {
+		return t.report.broadcastGapMs()
+	}
+	return int64(max(cmp.Or(t.gapMs, s.gapMs), secondMs))
+}
+
+// standing says whether a site still reports a strand, if it has said all that it will about the times up to heardMs.
+func (s *site) standing(t *strand, described *coast.Site, heardMs int64) scene.Standing {
+	switch unheardMs, gapMs := heardMs-t.timeMs, s.expectedGapMs(t, described); {
+	case t.superseded, s.motion.frozen, unheardMs > 2*gapMs+secondMs:
+		return scene.Ended
+	case 10*unheardMs >= 9*gapMs:
+		return scene.Missed
+	}
+	return scene.Current
+}
+
+// heardMs returns the time up to which a site whose newest scan has some time has said all that it will.
+func (m *moment) heardMs(newestMs int64) int64 {
+	const scanSlackMs = 1500
+	return max(newestMs, m.closedMs-scanSlackMs)
+}
+
+// forgets reports whether a strand is of no more use. If others still report its vessel, that needs no reviving.
+func (s *site) forgets(t *strand, described *coast.Site, others bool, now *moment) bool {
+	endedMs := t.timeMs + 2*s.expectedGapMs(t, described) + secondMs
+	if t.superseded {
+		endedMs = t.timeMs
+	}
+	if others {
+		return now.heardMs(s.newestMs) > endedMs+coastMs
+	}
+	return s.newestMs > endedMs+coastMs || now.TimeMs > endedMs+dormantMs
+}
+
+// motion notices a tracker that has hung, and sends its last tracks again under new times.
+type motion struct {
+	stuckScans int32
+	hasMoved   bool
+	frozen     bool // its reports say nothing about now
+}
+
+// note takes in a scan: how many of its vessels under way have moved, and how many have not.
+func (m *motion) note(moving, stuck int) {
+	const enoughVessels = 3
+	switch {
+	case moving > 0:
+		m.stuckScans, m.hasMoved = 0, m.hasMoved || moving >= enoughVessels
+	case stuck >= enoughVessels:
+		m.stuckScans++
+	}
+}
+
+// judge calls a site frozen only on a coast whose tracks are known to move.
+func (m *motion) judge(tracksMove bool) {
+	const enoughScans = 3
+	m.frozen = tracksMove && m.stuckScans >= enoughScans
+}

@@ -1,0 +1,297 @@
+package tracking
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"strings"
+
+	"coastpic/internal/coast"
+	"coastpic/internal/tracking/gaussian"
+	"coastpic/internal/tracking/geo"
+	"coastpic/internal/tracking/nearby"
+	"coastpic/internal/tracking/parallel"
+	"coastpic/internal/tracking/scene"
+)
+
+// Labels swap between close vessels, change, and are reused. But a tracker moves far less from one report to the
+// next than its own ellipse. So each site's new reports are matched to its earlier ones, with the label only a prior.
+// Distances here are squared, in the two reports' own covariances.
+const (
+	// A report leaves the strand of its label for one that it is this many times closer to, the site's jitter included.
+	labelPrior = 5
+	// It can continue a strand of another label within this many jitters.
+	relabelJitters = 20
+	// It can continue the strand of its own label within this distance, or that many jitters.
+	labelGate = 30.0
+	// Beyond that, it continues a current strand that moves alike within this range: a site's error has jumped.
+	jumpM = 2000.0
+
+	firstJitter, leastJitter, mostJitter = 0.5, 0.1, 100.0
+)
+
+// A site has no more strands than this. Beyond it, those without a new report are forgotten.
+const mostStrands = 24_000
+
+// stitch returns the sites' strands after the reports that they have not read yet.
+func stitch(before siteList, vessels []vessel, now *moment) siteList {
+	sites, batches := make(siteList, len(now.Sites)), bySite(now.Batches, len(now.Sites))
+	copy(sites, before)
+	parallel.Ranges(len(sites), 4, func(first, end int) {
+		s := stitcher{now: now, vessels: vessels}
+		for number := first; number < end; number++ {
+			s.site, s.described = &sites[number], &now.Sites[number]
+			s.stitch(batches[number])
+		}
+	})
+	tracksMove, count := slices.ContainsFunc(sites, func(s site) bool { return s.motion.hasMoved }), 0
+	for number := range sites {
+		sites[number].motion.judge(tracksMove)
+		sites[number].first, count = int32(count), count+len(sites[number].strands)
+	}
+	return sites
+}
+
+// stitcher stitches one site after another, with one scratch space.
+type stitcher struct {
+	now       *moment
+	vessels   []vessel
+	site      *site
+	described *coast.Site
+
+	heard     []heard
+	continues []int32 // beside heard: a strand, or none
+	taken     []bool  // beside the strands
+	loose     []int32 // of heard: those that their labels do not settle
+	pairs     []pair
+	index     nearby.Index
+}
+
+// pair is a report and a strand that it might continue.
+type pair struct {
+	cost          float64
+	heard, strand int32
+}
+
+func (s *stitcher) stitch(batches []*Batch) {
+	if s.described.Ignored {
+		*s.site = site{}
+		return
+	}
+	batches, s.site.read = unread(batches, s.site.read, s.now.closedMs)
+	s.heard = hear(s.heard[:0], batches)
+	s.site.jitter = cmp.Or(s.site.jitter, firstJitter)
+	jitter := s.followLabels()
+	s.pairLoose()
+	s.noteHabits(jitter)
+	if len(batches) > 0 {
+		s.site.newestMs = max(s.site.newestMs, batches[len(batches)-1].TimeMs)
+	}
+	s.site.strands = s.weave()
+}
+
+// followLabels drops the reports that are no news, and lets the others continue the strands of their labels where
+// no other strand could be better. It returns the site's jitter, brought up to date.
+func (s *stitcher) followLabels() float64 {
+	const remembered, outlier, fewestJumps = 30, 8, 6
+	old, jitter := s.site.strands, s.site.jitter
+	s.taken = append(s.taken[:0], make([]bool, len(old))...)
+	s.continues, s.loose, s.pairs = s.continues[:0], s.loose[:0], s.pairs[:0]
+	news, k, sum, count := s.heard[:0], 0, float64(remembered*jitter), float64(remembered)
+	jumps := 0
+	for _, h := range s.heard {
+		for k < len(old) && old[k].key < h.key {
+			k++
+		}
+		labelled := k < len(old) && old[k].key == h.key && !old[k].superseded
+		if labelled && old[k].timeMs >= h.batch.TimeMs {
+			continue
+		}
+		at := int32(len(news))
+		news, s.continues = append(news, h), append(s.continues, none)
+		if !labelled {
+			s.loose = append(s.loose, at)
+			continue
+		}
+		distance, d := moved(&old[k], &h)
+		sum, count = sum+min(distance, outlier*jitter), count+1
+		if jitter+distance <= labelPrior*jitter {
+			s.continues[at], s.taken[k] = int32(k), true
+			continue
+		}
+		s.loose = append(s.loose, at)
+		if distance > max(labelGate, relabelJitters*jitter) {
+			if !s.hasJumped(&old[k], &h, d) {
+				continue
+			}
+			jumps++
+		}
+		s.pairs = append(s.pairs, pair{jitter + distance, at, int32(k)})
+	}
+	if s.heard = news; jumps >= max(fewestJumps, len(news)/3) {
+		s.site.jumpedMs = s.now.TimeMs
+	}
+	return max(leastJitter, min(mostJitter, sum/count))
+}
+
+// moved returns how far a report is from where a strand was heading: as a squared distance, and as a vector.
+func moved(t *strand, h *heard) (float64, gaussian.Vector) {
+	const slackM2, slackSpeed2 = 1, 0.01
+	from, to := t.report, h.reading()
+	seconds, scale := float64(h.batch.TimeMs-t.timeMs)/1000, geo.ScaleAt(to.Lat)
+	d := gaussian.Vector{
+		E: float64(geo.WrapLon(to.Lon-from.Lon)*scale.EastM) - float64(from.Ve*seconds), U: to.Ve - from.Ve,
+		N: float64((to.Lat-from.Lat)*scale.NorthM) - float64(from.Vn*seconds), V: to.Vn - from.Vn,
+	}
+	cov := gaussian.Matrix(from.Cov)
+	cov.Predict(seconds, manoeuvres(from, false))
+	cov.AddScaled(1, (*gaussian.Matrix)(&to.Cov))
+	cov.AddRound(slackM2, slackSpeed2)
+	cov.Load()
+	distance, _ := cov.Distance(d)
+	if !(distance >= 0) {
+		return math.Inf(1), d
+	}
+	return distance, d
+}
+
+func (s *stitcher) hasJumped(t *strand, h *heard, d gaussian.Vector) bool {
+	if s.site.standing(t, s.described, s.site.newestMs) != scene.Current || t.report.MMSI != h.reading().MMSI {
+		return false
+	}
+	return d.LengthM2() < jumpM*jumpM && moveAlike(d, (*gaussian.Matrix)(&t.report.Cov), (*gaussian.Matrix)(&h.reading().Cov))
+}
+
+// pairLoose matches the loose reports to the strands that are left, cheapest first.
+func (s *stitcher) pairLoose() {
+	if len(s.loose) == 0 {
+		return
+	}
+	s.index.Reset()
+	for k := range s.site.strands {
+		if t := &s.site.strands[k]; !s.taken[k] {
+			point := s.now.pointOf(t.report, t.timeMs, s.now.TimeMs)
+			s.index.Add(&point, int32(k))
+		}
+	}
+	s.index.Sort()
+	for _, at := range s.loose {
+		s.offerOthers(at)
+	}
+	slices.SortFunc(s.pairs, func(a, b pair) int {
+		return cmp.Or(cmp.Compare(a.cost, b.cost), int(a.heard-b.heard), int(a.strand-b.strand))
+	})
+	for _, p := range s.pairs {
+		if s.continues[p.heard] == none && !s.taken[p.strand] {
+			s.continues[p.heard], s.taken[p.strand] = p.strand, true
+		}
+	}
+}
+
+// offerOthers pairs a loose report with the nearby strands that do not have its label.
+func (s *stitcher) offerOthers(at int32) {
+	const mostTried, slackM = 12, 40
+	h := &s.heard[at]
+	report, gate, tried := h.reading(), min(labelGate, relabelJitters*s.site.jitter), 0
+	point := s.now.pointOf(report, h.batch.TimeMs, s.now.TimeMs)
+	eastM, northM := slackM+math.Sqrt(2*gate*report.Cov[gaussian.EE]), slackM+math.Sqrt(2*gate*report.Cov[gaussian.NN])
+	for k := range s.index.Within(&point, geo.ScaleAt(report.Lat), eastM, northM) {
+		t := &s.site.strands[k]
+		if tried++; tried > mostTried {
+			return
+		}
+		if t.timeMs >= h.batch.TimeMs || s.described.Kind == coast.AIS && t.report.MMSI != report.MMSI {
+			continue
+		}
+		if distance, _ := moved(t, h); distance < gate {
+			s.pairs = append(s.pairs, pair{labelPrior * (s.site.jitter + distance), at, k})
+		}
+	}
+}
+
+// noteHabits learns how the site reports, from the strands that go on.
+func (s *stitcher) noteHabits(jitter float64) {
+	var gapsMs, count int64
+	moving, stuck := 0, 0
+	for at, k := range s.continues {
+		h := &s.heard[at]
+		s.site.givesMMSI = s.site.givesMMSI || h.reading().MMSI != 0
+		if k == none {
+			continue
+		}
+		t := &s.site.strands[k]
+		gapsMs, count = gapsMs+h.batch.TimeMs-max(t.timeMs, h.previousMs), count+1
+		switch before, after := t.report, h.reading(); {
+		case after.isStill():
+		case before.Lat == after.Lat && before.Lon == after.Lon:
+			stuck++
+		default:
+			moving++
+		}
+	}
+	if count > 0 {
+		s.site.gapMs, s.site.jitter = usualGap(s.site.gapMs, gapsMs/count), jitter
+		s.site.motion.note(moving, stuck)
+	}
+}
+
+// weave returns the new strands: one for each report, and those without one that are still remembered.
+func (s *stitcher) weave() []strand {
+	old, left := s.site.strands, 0
+	for k := range old {
+		if s.taken[k] {
+			continue
+		}
+		reported := s.vessels[old[k].vessel].feeds > 0
+		if len(s.heard)+left >= mostStrands || s.site.forgets(&old[k], s.described, reported, s.now) {
+			s.taken[k] = true
+		} else {
+			left++
+		}
+	}
+	strands := make([]strand, 0, len(s.heard)+left)
+	k := 0
+	keepUntil := func(key Key, all bool) {
+		for ; k < len(old) && (all || old[k].key < key); k++ {
+			if !s.taken[k] {
+				strands = append(strands, old[k])
+				s.keep(strands)
+			}
+		}
+	}
+	for at := range s.heard {
+		h := &s.heard[at]
+		keepUntil(h.key, false)
+		if from := s.continues[at]; from != none {
+			strands = append(strands, old[from])
+		} else {
+			strands = append(strands, strand{key: h.key, sinceMs: h.firstMs, seed: seedOf(s.described, h), vessel: none})
+		}
+		strands[len(strands)-1].take(h)
+	}
+	keepUntil(0, true)
+	return strands
+}
+
+// keep tends the last of some strands, which has no new report.
+func (s *stitcher) keep(strands []strand) {
+	const batchesLiveMs = 15_000
+	last := len(strands) - 1
+	t := &strands[last]
+	t.superseded = t.superseded || last > 0 && strands[last-1].key == t.key
+	if !t.detached && s.now.TimeMs-t.timeMs > batchesLiveMs {
+		t.report, t.detached, t.longLabel = new(*t.report), true, strings.Clone(t.longLabel)
+	}
+}
+
+// take moves a strand on to a report.
+func (t *strand) take(h *heard) {
+	if previousMs := max(t.timeMs, h.previousMs); previousMs != 0 {
+		t.gapMs = usualGap(t.gapMs, h.batch.TimeMs-previousMs)
+	}
+	if h.key != t.key {
+		t.key, t.formerKey, t.relabelledMs = h.key, t.key, max(h.firstMs, t.timeMs+1)
+	}
+	t.report, t.particulars, t.longLabel = h.reading(), h.batch.particularsOf(h.at), h.batch.longLabel(h.at)
+	t.timeMs, t.superseded, t.detached = h.batch.TimeMs, false, false
+}

@@ -1,0 +1,152 @@
+package tracking
+
+import (
+	"math"
+	"slices"
+
+	"coastpic/internal/tracking/associate"
+	"coastpic/internal/tracking/gaussian"
+	"coastpic/internal/tracking/parallel"
+	"coastpic/internal/tracking/scene"
+)
+
+// Some groups are too far from a vessel to be fused with it, and are still that vessel: a source that drifts, a
+// tracker's double, one end of a long hull. Such a group is a guest. It is not shown, and its host lists its sources at no weight.
+
+// corroborated is the number of feeds from which a group rests on more than one.
+const corroborated = 1.7
+
+// tether finds each vessel's host. No host has a host.
+func tether(vessels []vessel, s *scene.Scene, sites siteList, now *moment) {
+	hosts := make([]int32, len(vessels))
+	parallel.Each(len(vessels), 256, func(g int) {
+		v := &vessels[g]
+		if !hasDrifted(vessels, s, int32(g)) {
+			v.parent = none
+		}
+		if hosts[g] = v.parent; hosts[g] == none && s.Groups[g].Standing != scene.Ended {
+			hosts[g] = doubled(vessels, s, int32(g), now)
+		}
+	})
+	tetherStale(hosts, s, sites)
+	for a, b := range ruledMerges(s, sites, now) {
+		if a, b = hostAtEnd(hosts, a), hostAtEnd(hosts, b); outranks(vessels, s, b, a) {
+			hosts[a] = b
+		} else if a != b {
+			hosts[b] = a
+		}
+	}
+	for g := range int32(len(vessels)) {
+		if vessels[g].host = hostAtEnd(hosts, g); vessels[g].host == g {
+			vessels[g].host = none
+		}
+	}
+}
+
+// tetherStale finds the groups that are only an old fix of a vessel, reckoned on by receivers that have missed its newer ones.
+func tetherStale(hosts []int32, s *scene.Scene, sites siteList) {
+	const fastestMps, newerMs = 15, 2000
+	freshest := make(map[uint32]int32, len(hosts))
+	for g := range int32(len(hosts)) {
+		group := &s.Groups[g]
+		if group.MMSI == 0 || group.Standing == scene.Ended {
+			continue
+		}
+		h, known := freshest[group.MMSI]
+		if !known {
+			freshest[group.MMSI] = g
+			continue
+		}
+		stale, fresh, gapMs := g, h, newestBroadcast(&s.Groups[h], s, sites).seenMs()-newestBroadcast(group, s, sites).seenMs()
+		if gapMs < 0 {
+			stale, fresh, gapMs = h, g, -gapMs
+		}
+		freshest[group.MMSI] = fresh
+		reachM := fastestMps * float64(gapMs) / 1000
+		if gapMs < newerMs || group.From(&s.Groups[h].Point, group.Scale).LengthM2() > reachM*reachM {
+			continue
+		}
+		if onlyBroadcasts(&s.Groups[stale], s) && hostAtEnd(hosts, fresh) != hostAtEnd(hosts, stale) {
+			hosts[stale] = fresh
+		}
+	}
+}
+
+func onlyBroadcasts(g *scene.Group, s *scene.Scene) bool {
+	return !slices.ContainsFunc(g.Members, func(i int32) bool { return s.Sources[i].MMSI == 0 && s.Sources[i].Standing != scene.Ended })
+}
+
+// hostAtEnd follows hosts from a group until one has none. They never go round in a circle.
+func hostAtEnd(hosts []int32, g int32) int32 {
+	for hosts[g] != none {
+		g = hosts[g]
+	}
+	return g
+}
+
+// outranks reports whether one group has more behind it than another. A broadcast counts for more than one radar, and less than two.
+func outranks(vessels []vessel, s *scene.Scene, a, b int32) bool {
+	rank := func(g int32) float64 {
+		const perSource, mostSources, broadcast = 0.05, 6, 0.6
+		rank := vessels[g].feeds + float64(perSource*float64(min(s.Groups[g].Voices, mostSources)))
+		if s.Groups[g].MMSI != 0 {
+			return rank + broadcast
+		}
+		return rank
+	}
+	return rank(a) > rank(b)
+}
+
+// hasDrifted reports whether a group is still best explained as one feed's wrong idea of its parent: nobody else
+// sees it, it keeps station, and its sites do not see the parent besides, unless they are only passing on a broadcast.
+func hasDrifted(vessels []vessel, s *scene.Scene, g int32) bool {
+	v, group := &vessels[g], &s.Groups[g]
+	if v.parent == none || group.Voices == 0 || v.feeds >= corroborated {
+		return false
+	}
+	parent := &s.Groups[v.parent]
+	if parent.Standing != scene.Current || !outranks(vessels, s, v.parent, g) || associate.Distinct(group, parent) {
+		return false
+	}
+	seesBoth := func(i int32) bool {
+		return s.Sources[i].Standing == scene.Current && s.Reports(parent, s.Sources[i].Site)
+	}
+	if group.MMSI == 0 && slices.ContainsFunc(group.Members, seesBoth) {
+		return false
+	}
+	d := group.From(&parent.Point, group.Scale)
+	return d.LengthM2() < jumpM*jumpM && moveAlike(d, &group.Cov, &parent.Cov)
+}
+
+// doubled returns the vessel that a group without a broadcast is only a second track of, or none.
+func doubled(vessels []vessel, s *scene.Scene, g int32, now *moment) int32 {
+	// One feed's track is held against its neighbours up to this squared distance.
+	const shadowGate, longestHalfM, typicalM2 = 120, 250, 10 * 10
+	group := &s.Groups[g]
+	if group.Voices == 0 || group.MMSI != 0 {
+		return none
+	}
+	eastM := max(longestHalfM, math.Sqrt(shadowGate*(group.Cov[gaussian.EE]+typicalM2)))
+	northM := max(longestHalfM, math.Sqrt(shadowGate*(group.Cov[gaussian.NN]+typicalM2)))
+	host, least := int32(none), math.Inf(1)
+	for h := range s.Around(&group.Point, group.Scale, eastM, northM) {
+		other := &s.Groups[h]
+		if other.Standing != scene.Current || !outranks(vessels, s, h, g) || associate.Distinct(group, other) {
+			continue
+		}
+		d, sum := group.From(&other.Point, group.Scale), group.Cov
+		sum.AddScaled(1, &other.Cov)
+		onHull := now.splits(&vessels[h]) && vessels[h].hull.Covers(d.E, d.N, sum.Position()) && moveAlike(d, &group.Cov, &other.Cov)
+		sum.AddPosition(other.Spread)
+		distance, _ := sum.Distance(d)
+		if distance >= least {
+			continue
+		}
+		lone := vessels[g].feeds < corroborated && vessels[h].feeds >= corroborated
+		shadowed := lone && distance < shadowGate && associate.Poll(s, group, other) < 0
+		if onHull || shadowed {
+			host, least = h, distance
+		}
+	}
+	return host
+}

@@ -1,0 +1,93 @@
+// Package tracking turns the newest report of every site's track into the tracks of a picture.
+//
+// Two memories run the same step. The live one advances each second on what has arrived. The final one runs
+// behind, on the closed set of reports, and is the one that learns about the sites; the live one takes up its
+// learning and its names. Fused positions are never fed back: that would be one more echo.
+//
+// Memories and steps never change once made, and are safe on any goroutine.
+package tracking
+
+import (
+	"coastpic/api"
+	"coastpic/internal/coast"
+	"coastpic/internal/tracking/associate"
+)
+
+// Second is what a step reads, besides the memories.
+type Second struct {
+	TimeMs int64
+	// Sites are as in force at TimeMs. Batch.Site indexes them, and the list only grows.
+	Sites []coast.Site
+	// Batches are the accepted reports with times after the final memory's and up to TimeMs, in any order.
+	Batches []*Batch
+	Names   []Name
+	Rulings []Ruling
+}
+
+// Close takes the final memory through one more second. A nil memory is empty.
+func Close(final *Memory, second Second) *Step {
+	final = orEmpty(final)
+	return take(final, final, &moment{Second: second, closedMs: second.TimeMs, known: final.known, learns: true})
+}
+
+// Advance takes the live memory to a later second. A nil memory is empty.
+func Advance(live, final *Memory, second Second) *Step {
+	live, final = orEmpty(live), orEmpty(final)
+	now := &moment{Second: second, closedMs: final.timeMs, known: final.known}
+	if final.known.isYoung() { // so that the first seconds need not wait for the finals to catch up
+		now.known, now.learns = live.known, true
+	}
+	return take(live, final, now)
+}
+
+// take runs the stages in order. The last one, fusion, is left to the Step, since nobody may want it.
+func take(before, final *Memory, now *moment) *Step {
+	sites := stitch(before.sites, before.vessels, now)
+	now.known = now.known.sinceJumps(sites)
+	scene := predict(sites, before.vessels, now)
+	defer release(scene)
+	associate.Associate(scene, func(group int32) bool { return now.isTurnOf(int64(group)) })
+	vessels := follow(before.vessels, scene, now.TimeMs)
+	measureHulls(vessels, scene, sites, now)
+	tether(vessels, scene, sites, now)
+	identify(vessels, scene, sites, now)
+	judge(vessels, scene, sites, now)
+	findConflicts(vessels)
+	doubt(vessels, scene, sites)
+	name(vessels, scene, sites, final, now)
+	var known knowledge
+	if now.learns {
+		known = learn(vessels, scene, sites, now)
+	}
+	return newStep(remember(vessels, scene, sites, known, now), final, vessels, scene, now)
+}
+
+// moment is what every stage knows of the time and the sites.
+type moment struct {
+	Second
+	closedMs int64 // no more reports can come for times up to this
+	known    knowledge
+	learns   bool
+}
+
+// isTurnOf spreads a review of numbered things over the seconds. Errors change slowly, so looking more often would learn little.
+func (m *moment) isTurnOf(number int64) bool {
+	const everyS = 3
+	return (m.TimeMs/1000+number)%everyS == 0
+}
+
+// Label is a site's name for one of its tracks.
+type Label struct{ Site, Label string }
+
+// Name is an id to take over, with the labels of the vessel that bears it.
+type Name struct {
+	ID     string
+	Labels []Label
+}
+
+// Ruling is an operator's word that two sets of reports are of one vessel, or of two.
+// It holds for as long as the sites go on following the tracks of those reports.
+type Ruling struct {
+	Split bool
+	Parts [2][]api.ReportID
+}

@@ -1,0 +1,103 @@
+package tracking
+
+import (
+	"coastpic/internal/coast"
+	"coastpic/internal/tracking/gaussian"
+	"coastpic/internal/tracking/geo"
+	"coastpic/internal/tracking/scene"
+	"coastpic/internal/tracking/view"
+)
+
+// watcher is a radar or a camera that is at work, and whose field of view is known.
+type watcher struct {
+	gaussian.Point
+	scale  geo.Scale
+	rangeM float64
+	site   int32
+	field  *view.Field
+}
+
+func watchersOf(sites siteList, now *moment) (watchers []watcher) {
+	const slowestLinkMs = 12_000
+	for number := range sites {
+		site, described := &sites[number], &now.Sites[number]
+		if described.Kind == coast.AIS || site.motion.frozen || now.TimeMs-site.newestMs > slowestLinkMs {
+			continue
+		}
+		watchers = append(watchers, watcher{
+			Point: gaussian.Point{Lat: described.Lat, Lon: geo.WrapLon(described.Lon - now.meridian())}, scale: geo.ScaleAt(described.Lat),
+			rangeM: described.RangeM, site: int32(number), field: now.known.site(number, described).field,
+		})
+	}
+	return watchers
+}
+
+func (w *watcher) cellOf(p *gaussian.Point) (view.Cell, bool) {
+	d := p.From(&w.Point, w.scale)
+	return view.CellAt(d.E, d.N, w.rangeM)
+}
+
+// silence returns the number of unrelated feeds that would be expected to report a group, and do not. Where
+// little is known of a site's view, it is taken to be blind, or if presume is set, to see all within its range.
+func silence(g *scene.Group, s *scene.Scene, watchers []watcher, presume bool) (votes float64) {
+	type silent struct {
+		site   int32
+		chance float64
+	}
+	const most, leastChance = 24, 0.2
+	list := make([]silent, 0, most)
+	for k := range watchers {
+		w := &watchers[k]
+		cell, within := w.cellOf(&g.Point)
+		if !within || len(list) == most || s.Reports(g, w.site) {
+			continue
+		}
+		if chance := w.field.Chance(cell, presume); chance > leastChance {
+			list = append(list, silent{w.site, chance})
+		}
+	}
+	for _, one := range list {
+		copies := 0.0
+		for _, other := range list {
+			if s.Likeness.Relate(one.site, other.site) {
+				copies++
+			}
+		}
+		votes += one.chance * one.chance / copies
+	}
+	return votes
+}
+
+// landmark is a vessel that is surely there.
+type landmark struct {
+	gaussian.Point
+	group  int32
+	backed bool // by more than one feed
+}
+
+func landmarksOf(vessels []vessel, s *scene.Scene) (landmarks []landmark) {
+	const sure = 0.9
+	for g := range vessels {
+		if v, group := &vessels[g], &s.Groups[g]; v.shown && v.existence >= sure && v.doubtM2 == 0 && group.Standing == scene.Current {
+			landmarks = append(landmarks, landmark{group.Point, int32(g), v.feeds >= corroborated})
+		}
+	}
+	return landmarks
+}
+
+// survey returns a site's field of view after one more look at the landmarks. Those that only it sees teach nothing.
+func (w *watcher) survey(landmarks []landmark, s *scene.Scene) *view.Field {
+	field, seen := *w.field, make([]bool, len(s.Groups))
+	for _, i := range s.Sites[w.site].Sources {
+		if source := &s.Sources[i]; source.Standing == scene.Current {
+			seen[source.Group] = true
+		}
+	}
+	for k := range landmarks {
+		l := &landmarks[k]
+		if cell, within := w.cellOf(&l.Point); within && (l.backed || !seen[l.group]) {
+			field.Note(cell, seen[l.group])
+		}
+	}
+	return &field
+}
