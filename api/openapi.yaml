@@ -192,8 +192,9 @@ paths:
         - {$ref: "#/components/parameters/At"}
         - {$ref: "#/components/parameters/Box"}
         - {$ref: "#/components/parameters/Limit"}
+        - {name: kind, in: query, description: Only the alerts of this kind., schema: {type: string}}
       responses:
-        "200": {description: The alerts., content: {application/json: {schema: {allOf: [{$ref: "#/components/schemas/Gaps"}], properties: {alerts: {type: array, items: {$ref: "#/components/schemas/Alert"}}, total: {type: integer, description: Before the limit.}}}}}}
+        "200": {description: The alerts., content: {application/json: {schema: {allOf: [{$ref: "#/components/schemas/Gaps"}], properties: {alerts: {type: array, items: {$ref: "#/components/schemas/Alert"}}, total: {type: integer, description: Before the limit.}, kinds: {type: object, description: "How many of each kind are outstanding, whatever `kind` and `limit` say."}, renamed: {type: object, description: "The present id of each listed track whose id has changed."}}}}}}
         default: {$ref: "#/components/responses/Problem"}
 
   /v1/alerts/{id}/acknowledge:

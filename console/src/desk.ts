@@ -5,7 +5,7 @@ import type { Link } from "./cluster/link";
 import { Logbook } from "./cluster/logbook";
 import type { Bounds, Coast, Credential, Position, Region, Settings, Sites } from "./cluster/messages";
 import { Poll } from "./cluster/poll";
-import type { Alert } from "./cluster/records";
+import type { Alert, AlertKind } from "./cluster/records";
 import type { Hindsight } from "./cluster/replay";
 import { overlaps } from "./picture/area";
 import { Bell, Speaker } from "./picture/bell";
@@ -26,6 +26,8 @@ export class Desk {
   readonly speaker = new Speaker();
   sites: Sites = { sites: [], groups: [] };
   waters?: Bounds;
+  /** The one kind of alert that is listed, if not all. Every kind still sounds. */
+  kind?: AlertKind;
   selection?: Selection;
   selectedSite?: string;
   /** A position that the operator has gone to. */
@@ -55,6 +57,7 @@ export class Desk {
     this.logbook = new Logbook(link, () => ({
       atMs: this.picture.replay?.timeMs,
       waters: this.waters,
+      kind: this.kind,
       needsActs: this.tab === "log" || this.selection !== undefined,
       needsLost: this.tab === "vessels",
     }));
@@ -88,6 +91,12 @@ export class Desk {
   watch(waters?: Bounds) {
     this.waters = waters;
     saveWaters(this.coast, waters);
+    this.set();
+  }
+
+  list(kind?: AlertKind) {
+    this.kind = kind;
+    if (this.logbook.listed !== this.logbook.present) this.logbook.listed.forget();
     this.set();
   }
 

@@ -82,6 +82,8 @@ test("an alert is listed and sounded for the waters that are watched, wherever t
   await expect.poll(() => pixelsOf(page, "alarm")).toBeGreaterThan(60);
   await press(page, "Whole coast");
   await expect(distress(page, 970000001)).toBeVisible();
+  await press(page, "Dragging 0");
+  await expect(list(page, "Alerts")).toContainText("No alerts");
 });
 
 test("a viewer is offered no way to write, and is refused if it tries", async ({ page }) => {

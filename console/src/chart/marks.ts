@@ -13,8 +13,8 @@ export function marksOf(desk: Desk): Scene["marks"] {
   const { picture, logbook, selection, tool, pin, waters } = desk;
   const { fleet, gaps } = picture;
   const placesOf = (ids: string[]) => ids.flatMap((id) => fleet.find(id) ?? []).map(placeOf);
-  const alerts = (logbook.alerts.answer?.alerts ?? []).flatMap((alert): AlertMark[] => {
-    const places = alert.ended_ms ? [] : placesOf(alert.tracks);
+  const alerts = logbook.alerts.flatMap((alert): AlertMark[] => {
+    const places = alert.ended_ms ? [] : placesOf(logbook.tracksOf(alert));
     return places.length > 0 ? [{ places, rank: alert.rank, acknowledged: !!alert.acknowledged }] : [];
   });
   const selected = [selection, tool instanceof Merge ? tool.other : undefined].flatMap((each) => {

@@ -16,6 +16,7 @@ const colours = [
   "dark",
   "dark-fill",
   "alarm",
+  "warning",
   "caution",
   "zone",
   "contour",

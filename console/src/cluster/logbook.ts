@@ -2,10 +2,12 @@ import { boxText } from "../picture/area";
 import type { Link } from "./link";
 import type { Bounds } from "./messages";
 import { Poll, type Question } from "./poll";
-import type { Act, Alerts, LostVessel, Note, ReportId, Sighting, Zone } from "./records";
+import type { Act, Alert, AlertKind, Alerts, LostVessel, Note, ReportId, Sighting, Zone } from "./records";
 
 const mostAlerts = 200;
 const mostLost = 100;
+// A browser opens six connections to a node, and the picture and the polls need some.
+const actsAtOnce = 3;
 const hourMs = 3_600_000;
 export const actsForHours = 12;
 
@@ -14,6 +16,7 @@ export interface Reader {
   /** The second being replayed, if one is. */
   atMs?: number;
   waters?: Bounds;
+  kind?: AlertKind;
   needsActs: boolean;
   needsLost: boolean;
 }
@@ -22,7 +25,8 @@ export interface Reader {
 export class Logbook {
   /** The open alerts of the present. They are kept up during a replay too, since the watch goes on. */
   readonly present: Poll<Alerts>;
-  private readonly past: Poll<Alerts>;
+  /** Those that are listed instead: of a replayed second, or of one kind. */
+  private readonly other: Poll<Alerts>;
   readonly zones: Poll<{ zones: Zone[] }>;
   readonly notes: Poll<{ notes: Note[] }>;
   readonly acts: Poll<{ acts: Act[] }>;
@@ -34,9 +38,11 @@ export class Logbook {
   ) {
     const then = () => ({ at_ms: reader().atMs });
     const waters = ({ waters } = reader()) => ({ bbox: waters && boxText(waters) });
-    const alerts = (when = {}): Question => ["/v1/alerts", { ...when, ...waters(), limit: mostAlerts }];
+    const alerts = (which = {}): Question => ["/v1/alerts", { ...which, ...waters(), limit: mostAlerts }];
     this.present = new Poll(link, 1000, alerts);
-    this.past = new Poll(link, 2000, () => (reader().atMs === undefined ? undefined : alerts(then())));
+    this.other = new Poll(link, 1000, () =>
+      this.listed === this.other ? alerts({ ...then(), kind: reader().kind }) : undefined,
+    );
     this.zones = new Poll(link, 2000, () => ["/v1/zones", then()]);
     this.notes = new Poll(link, 2000, () => ["/v1/notes", then()]);
     this.acts = new Poll(link, 2000, ({ atMs, needsActs } = reader()) => {
@@ -50,20 +56,41 @@ export class Logbook {
 
   /** Those whose answers depend on the second that is shown. */
   get polls(): Poll<unknown>[] {
-    return [this.past, this.zones, this.notes, this.acts, this.lost];
+    return [this.other, this.zones, this.notes, this.acts, this.lost];
   }
 
-  /** The alerts at the second that is shown. */
-  get alerts(): Poll<Alerts> {
-    return this.reader().atMs === undefined ? this.present : this.past;
+  /** The alerts at the second that is shown, of the kind that is chosen. */
+  get listed(): Poll<Alerts> {
+    const { atMs, kind } = this.reader();
+    return atMs === undefined && !kind ? this.present : this.other;
+  }
+
+  /** The alerts at the second that is shown, as far as they have been fetched. */
+  get alerts(): Alert[] {
+    return [...new Map(this.lists.flatMap(({ alerts }) => alerts).map((alert) => [alert.id, alert])).values()];
+  }
+
+  /** The ids by which an alert's tracks may be shown: those that it was raised with, and the present ones. */
+  tracksOf({ tracks }: Alert): string[] {
+    return [
+      ...new Set([...tracks, ...this.lists.flatMap(({ renamed }) => tracks.flatMap((id) => renamed?.[id] ?? []))]),
+    ];
+  }
+
+  private get lists(): Alerts[] {
+    const polls = this.reader().atMs === undefined ? [this.present, this.listed] : [this.listed];
+    return [...new Set(polls)].flatMap(({ answer }) => answer ?? []);
   }
 
   noteOn(ids: Set<string>): Note | undefined {
     return this.notes.answer?.notes.find(({ track }) => ids.has(track));
   }
 
-  acknowledge(alert: string) {
-    return this.act("POST", `/v1/alerts/${encodeURIComponent(alert)}/acknowledge`);
+  async acknowledge(alerts: Alert[]) {
+    for (let i = 0; i < alerts.length; i += actsAtOnce) {
+      const some = alerts.slice(i, i + actsAtOnce);
+      await Promise.all(some.map(({ id }) => this.act("POST", `/v1/alerts/${encodeURIComponent(id)}/acknowledge`)));
+    }
   }
 
   writeNote(track: string, text: string) {

@@ -31,6 +31,10 @@ export interface Alerts {
   alerts: Alert[];
   /** How many there are, with those beyond the limit asked for. */
   total: number;
+  /** How many there are of each kind, whichever was asked for. */
+  kinds?: Partial<Record<AlertKind, number>>;
+  /** The present ids of their tracks, where those have changed. */
+  renamed?: Record<string, string>;
   /** Sectors that could not be asked. */
   missing_sectors?: string[];
   /** Set if history no longer has all that was asked for. */

@@ -1,5 +1,5 @@
 import type { Position } from "../cluster/messages";
-import { caution, type Rank } from "../cluster/records";
+import { caution, emergency, type Rank, warning } from "../cluster/records";
 import { fill, type Pen, stroke, traceCircle, traceLine } from "./pen";
 
 /** An open alert, at the present places of its vessels. */
@@ -9,16 +9,18 @@ export interface AlertMark {
   acknowledged: boolean;
 }
 
+const rankColours = { [emergency]: "alarm", [warning]: "warning", [caution]: "caution" } as const;
+
 /** Rings each vessel of an alert, and ties a pair together. Once it is acknowledged, the rings are broken. */
 export function drawAlerts({ context, projection, colours }: Pen, alerts: AlertMark[]) {
   const radiusPx = Math.max(5, Math.min(14, 3 * (projection.zoom - 8)));
-  for (const { places, rank, acknowledged } of alerts) {
+  for (const { places, rank, acknowledged } of alerts.toSorted((a, b) => b.rank - a.rank)) {
     const [first, ...others] = places.map((place) => projection.point(place));
     context.beginPath();
     for (const point of [first, ...others]) traceCircle(context, ...point, radiusPx);
     for (const point of others) traceLine(context, first, point);
     const line = acknowledged ? { opacity: 0.7, dashes: [3, 4] } : { widthPx: 1.75 };
-    stroke(context, rank === caution ? colours.caution : colours.alarm, line);
+    stroke(context, colours[rankColours[rank]], line);
   }
 }
 

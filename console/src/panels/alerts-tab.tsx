@@ -1,5 +1,5 @@
 import { useRef } from "preact/hooks";
-import { type Alert, emergency } from "../cluster/records";
+import { type Alert, type AlertKind, type Alerts, emergency } from "../cluster/records";
 import type { Desk } from "../desk";
 import * as words from "../picture/words";
 import { Choice } from "./controls";
@@ -12,8 +12,9 @@ const takenOn = ({ acknowledged, rank }: Alert) => Number(!!acknowledged && rank
 const holdMs = 20_000;
 
 export function AlertsTab({ desk }: { desk: Desk }) {
-  const { answer } = desk.logbook.alerts;
+  const { answer } = desk.logbook.listed;
   const ranked = answer?.alerts.toSorted((a, b) => takenOn(a) - takenOn(b)) ?? [];
+  const ended = ranked.filter(({ ended_ms, rank }) => ended_ms && rank !== emergency);
   const open = new Set(ranked.map(({ id }) => id));
   // No row may move under the pointer, or a click would acknowledge an alert that nobody had read.
   const shown = useRef({ rows: ranked, heldUntilMs: 0 }).current;
@@ -23,6 +24,7 @@ export function AlertsTab({ desk }: { desk: Desk }) {
   return (
     <>
       <Waters desk={desk} />
+      <Kinds desk={desk} counts={(answer ?? desk.logbook.present.answer)?.kinds ?? {}} />
       {answer?.complete_from_ms && <p class="notice warning">Some alerts of this time are no longer kept.</p>}
       <ul
         class="list"
@@ -36,14 +38,23 @@ export function AlertsTab({ desk }: { desk: Desk }) {
           </li>
         ))}
         {rows.length === 0 && (
-          <li class="note empty">{answer ? "No alerts in these waters." : "Asking the cluster…"}</li>
+          <li class="note empty">
+            {answer ? `No alerts ${desk.kind ? "of this kind " : ""}in these waters.` : "Asking the cluster…"}
+          </li>
         )}
         {answer && answer.total > ranked.length && (
           <li class="note">
-            {words.count(answer.total - ranked.length)} more, ranked lower. Watch less water to see them.
+            {words.count(answer.total - ranked.length)} more, ranked lower. Choose a kind, or watch less water.
           </li>
         )}
       </ul>
+      {desk.mayAct && ended.length > 1 && (
+        <footer>
+          <DeedButton deed={() => desk.logbook.acknowledge(ended)}>
+            Acknowledge the {ended.length} that have ended
+          </DeedButton>
+        </footer>
+      )}
     </>
   );
 }
@@ -68,10 +79,30 @@ function Waters({ desk }: { desk: Desk }) {
   );
 }
 
+/** A flood of one kind would otherwise bury the others. */
+function Kinds({ desk, counts }: { desk: Desk; counts: NonNullable<Alerts["kinds"]> }) {
+  const kinds = Object.keys(words.alertKinds) as AlertKind[];
+  return (
+    <fieldset class="kinds" aria-label="List one kind">
+      {kinds.map((kind) => (
+        <button
+          type="button"
+          class={counts[kind] ? "chip" : "chip none"}
+          key={kind}
+          aria-pressed={kind === desk.kind}
+          onClick={() => desk.list(kind === desk.kind ? undefined : kind)}
+        >
+          {words.alertKinds[kind]} <b>{words.count(counts[kind] ?? 0)}</b>
+        </button>
+      ))}
+    </fieldset>
+  );
+}
+
 export function AlertRow({ desk, alert }: { desk: Desk; alert: Alert }) {
   const { acknowledged, ended_ms } = alert;
   const when = (ms: number) => words.when(ms, desk.picture.nowMs);
-  const current = alert.tracks.some((id) => desk.selection?.ids.has(id));
+  const current = desk.logbook.tracksOf(alert).some((id) => desk.selection?.ids.has(id));
   return (
     <div class={`alert ${words.ranks[alert.rank]} ${acknowledged ? "" : "new"} ${current ? "current" : ""}`}>
       <button type="button" class="about" onClick={() => desk.showAlert(alert)}>
@@ -87,7 +118,7 @@ export function AlertRow({ desk, alert }: { desk: Desk; alert: Alert }) {
           </span>
         )}
         {!acknowledged && desk.mayAct && (
-          <DeedButton deed={() => desk.logbook.acknowledge(alert.id)}>Acknowledge</DeedButton>
+          <DeedButton deed={() => desk.logbook.acknowledge([alert])}>Acknowledge</DeedButton>
         )}
       </footer>
     </div>

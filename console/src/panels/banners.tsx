@@ -46,6 +46,7 @@ function Emergency({ desk }: { desk: Desk }) {
   const show = () => {
     if (desk.picture.replay) desk.travel();
     desk.set({ tab: "alerts" });
+    desk.list();
     desk.showAlert(first);
   };
   return (

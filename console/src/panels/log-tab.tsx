@@ -19,23 +19,27 @@ export function LogTab({ desk }: { desk: Desk }) {
   );
 }
 
-function describe({ kind, zone, alert, text, tracks = [] }: Act, undone?: Act): string {
-  const [first, second] = tracks;
+function describe(desk: Desk, { kind, zone, alert, text, tracks = [], undoes }: Act): string {
+  const [first, second] = tracks.map(({ id }) => desk.picture.fleet.find(id)?.label ?? id);
   switch (kind) {
     case "put_zone":
       return `Drew the zone “${zone?.name ?? zone?.id}”`;
     case "remove_zone":
       return `Removed the zone “${zone?.id}”`;
-    case "acknowledge":
-      return `Acknowledged alert ${alert}`;
+    case "acknowledge": {
+      const reason = desk.logbook.alerts.find(({ id }) => id === alert)?.reason;
+      return reason ? `Acknowledged “${reason}”` : `Acknowledged alert ${alert}`;
+    }
     case "note":
-      return text ? `Noted on ${first?.id}: “${text}”` : `Removed the note on ${first?.id}`;
+      return text ? `Noted on ${first}: “${text}”` : `Removed the note on ${first}`;
     case "merge":
-      return `Merged ${first?.id} and ${second?.id}`;
+      return `Merged ${first} and ${second}`;
     case "split":
-      return `Split ${second?.reports?.map(({ site }) => site).join(", ")} off ${first?.id}`;
-    case "undo":
-      return undone ? `Undid: ${describe(undone)}` : "Undid an earlier act";
+      return `Split ${tracks[1]?.reports?.map(({ site }) => site).join(", ")} off ${first}`;
+    case "undo": {
+      const undone = desk.logbook.acts.answer?.acts.find(({ id }) => id === undoes);
+      return undone ? `Undid: ${describe(desk, undone)}` : "Undid an earlier act";
+    }
   }
 }
 
@@ -46,7 +50,7 @@ export function ActList({ desk, acts }: { desk: Desk; acts: Act[] }) {
   const row = (act: Act) => (
     <li key={act.id} class={undone.has(act.id) ? "entry undone" : "entry"}>
       <p>
-        <span>{describe(act, act.undoes ? all.find(({ id }) => id === act.undoes) : undefined)}</span>
+        <span>{describe(desk, act)}</span>
         <small>
           {act.by},{" "}
           <button

@@ -1,6 +1,6 @@
 import type { Source, Track } from "../cluster/messages";
 import type { Desk } from "../desk";
-import { distanceM } from "../picture/navigation";
+import { bearingDeg, distanceM, offset } from "../picture/navigation";
 import { Mistake } from "../picture/reading";
 import { sourceKey } from "../picture/selection";
 import * as words from "../picture/words";
@@ -43,7 +43,14 @@ export function MergeCard({ desk, merge }: { desk: Desk; merge: Merge }) {
   );
 }
 
-export function SplitCard({ desk, split: { track, parted } }: { desk: Desk; split: Split }) {
+export function SplitCard({ desk, split: { explanation, parted } }: { desk: Desk; split: Split }) {
+  const { track, inputs } = explanation;
+  const lie = (source: Source) => {
+    const input = inputs.find((each) => sourceKey(each) === sourceKey(source));
+    if (!input) return "";
+    const { eastM, northM } = offset(track, input.predicted);
+    return `${Math.round(Math.hypot(eastM, northM))} m off, ${words.bearing(bearingDeg(eastM, northM))}`;
+  };
   const deed = async () => {
     if (parted.size % track.sources.length === 0) throw new Mistake("choose some of the sources, and leave some");
     await desk.logbook.split(track.id, [...parted].map(reportId));
@@ -58,7 +65,10 @@ export function SplitCard({ desk, split: { track, parted } }: { desk: Desk; spli
     <ToolForm desk={desk} name="Split" hint={hint} verb="Split them off" deed={deed}>
       {track.sources.map((source) => (
         <Switch key={sourceKey(source)} on={parted.has(source)} set={(on) => part(source, on)}>
-          {source.site} <span class="faint">track {source.label}</span>
+          {source.site}{" "}
+          <span class="faint">
+            track {source.label} · {lie(source)}
+          </span>
         </Switch>
       ))}
     </ToolForm>

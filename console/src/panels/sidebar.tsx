@@ -21,7 +21,7 @@ const Badge = ({ count = 0 }) => (count > 0 ? <span class="badge">{count > 99 ? 
 
 export function Sidebar({ desk }: { desk: Desk }) {
   const counts: Partial<Record<Desk["tab"], number>> = {
-    alerts: desk.logbook.alerts.answer?.alerts.filter(({ acknowledged }) => !acknowledged).length,
+    alerts: desk.logbook.alerts.filter(({ acknowledged }) => !acknowledged).length,
     sites: desk.sites.sites.filter(({ state }) => state !== "ok").length,
   };
   const [, Panel] = tabs[desk.tab];

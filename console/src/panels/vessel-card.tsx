@@ -20,14 +20,14 @@ const mostAlerts = 3;
 export function VesselCard({ desk, selection }: { desk: Desk; selection: Selection }) {
   const { explanation, lost, absent, ids } = selection;
   const vessel = lost ?? explanation?.track;
-  const alerts = desk.logbook.alerts.answer?.alerts.filter(({ tracks }) => tracks.some((id) => ids.has(id))) ?? [];
+  const alerts = desk.logbook.alerts.filter((alert) => desk.logbook.tracksOf(alert).some((id) => ids.has(id)));
   const acts = desk.logbook.acts.answer?.acts.filter(({ tracks }) => tracks?.some(({ id }) => ids.has(id))) ?? [];
   return (
     <section class="card" aria-label="Selected vessel">
       <header>
         {lost ? <LostGlyph /> : explanation && <VesselGlyph flags={explanation.track.flags} />}
         <h2>
-          {vessel?.particulars?.name ?? selection.id}
+          {vessel ? words.nameOf(vessel) : selection.id}
           <small>{vessel ? identity(vessel) : absent ? "Not in the picture" : "Asking the cluster…"}</small>
         </h2>
         {vessel && (
@@ -38,7 +38,7 @@ export function VesselCard({ desk, selection }: { desk: Desk; selection: Selecti
       {lost && <Lost desk={desk} lost={lost} />}
       {explanation && !lost && <Present desk={desk} explanation={explanation} absent={absent} />}
       {vessel && <VesselNote desk={desk} selection={selection} />}
-      {explanation && !absent && <Tools desk={desk} selection={selection} track={explanation.track} />}
+      {explanation && !absent && <Tools desk={desk} selection={selection} explanation={explanation} />}
       {alerts.length > 0 && (
         <h3>Alerts {alerts.length > mostAlerts && <span>{`${mostAlerts} of ${alerts.length}`}</span>}</h3>
       )}
@@ -60,7 +60,7 @@ function identity({ id, mmsi, particulars, was }: Track | LostVessel): string {
     mmsi ? `MMSI ${words.mmsi(mmsi)}` : "No MMSI",
     particulars?.call_sign,
     particulars?.imo && `IMO ${particulars.imo}`,
-    particulars?.name && id,
+    (particulars?.name || mmsi) && id,
     was?.length && `was ${was.join(", ")}`,
   ]
     .filter(Boolean)
@@ -137,7 +137,8 @@ function Present({ desk, explanation, absent }: { desk: Desk; explanation: Expla
   );
 }
 
-function Tools({ desk, selection, track }: { desk: Desk; selection: Selection; track: Track }) {
+function Tools({ desk, selection, explanation }: { desk: Desk; selection: Selection; explanation: Explanation }) {
+  const { track } = explanation;
   const merge = () => desk.set({ tool: new Merge(track, (id) => desk.follow(id)) });
   return (
     <footer>
@@ -148,7 +149,7 @@ function Tools({ desk, selection, track }: { desk: Desk; selection: Selection; t
         </button>
       )}
       {desk.mayAct && track.sources.length > 1 && (
-        <button type="button" class="outlined" onClick={() => desk.set({ tool: new Split(track) })}>
+        <button type="button" class="outlined" onClick={() => desk.set({ tool: new Split(explanation) })}>
           Split…
         </button>
       )}

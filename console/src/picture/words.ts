@@ -72,14 +72,14 @@ export const flags: Record<FlagName, { name: string; meaning: string }> = {
 
 export const alertKinds: Record<AlertKind, string> = {
   distress: "Distress",
-  collision: "Collision risk",
-  zone: "Zone entered",
-  ais_off: "AIS switched off",
-  spoof: "False broadcast",
+  collision: "Collision",
+  zone: "Zone entry",
+  ais_off: "AIS off",
+  spoof: "Spoofing",
   rendezvous: "Rendezvous",
-  anchor: "Dragging anchor",
-  lost: "Vessel lost",
-  blind: "Water unseen",
+  anchor: "Dragging",
+  lost: "Lost",
+  blind: "Blind water",
 };
 
 export const ranks: Record<Rank, string> = { 1: "emergency", 2: "warning", 3: "caution" };

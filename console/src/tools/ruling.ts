@@ -1,6 +1,6 @@
 // An operator's word on which reports are one vessel. Each holds the track as it was when the operator
 // began, since the act is logged against the reports that were on the screen.
-import type { Source, Track } from "../cluster/messages";
+import type { Explanation, Source, Track } from "../cluster/messages";
 import type { ReportId, Sighting } from "../cluster/records";
 import type { Selection } from "../picture/selection";
 import type { Target, Tool } from "./tool";
@@ -27,5 +27,5 @@ export class Split implements Tool {
   /** The sources that are another vessel. */
   readonly parted = new Set<Source>();
 
-  constructor(readonly track: Track) {}
+  constructor(readonly explanation: Explanation) {}
 }

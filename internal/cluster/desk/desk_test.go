@@ -111,6 +111,7 @@ type reply struct {
 	Acts   []api.Act
 	Drawn  api.Signature
 	Total  int
+	Kinds  map[api.AlertKind]int
 	Text   string
 	Error  string
 	gaps
@@ -138,6 +139,10 @@ func TestOneNodeAnswersForEverySector(t *testing.T) {
 	if len(list.Alerts) != 3 || list.Total != 4 || len(n.request(200, "GET /v1/acts", "").Acts) != 1 {
 		t.Fatalf("the alerts are %+v", list)
 	}
+	if list = n.request(200, "GET /v1/alerts?kind=distress", ""); list.Total != 0 || list.Kinds[api.AlertZone] != 4 {
+		t.Errorf("the alerts of another kind are %+v", list)
+	}
+	n.request(400, "GET /v1/alerts?kind=piracy", "")
 	eastern := n.request(200, "GET /v1/alerts?bbox=0,50,1,51", "").Alerts[0]
 	n.request(200, "POST /v1/alerts/"+eastern.ID+"/acknowledge", "")
 	n.request(200, "PUT /v1/tracks/"+eastern.Tracks[0]+"/note", `{"text": "seen"}`)

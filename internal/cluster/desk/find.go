@@ -12,15 +12,17 @@ import (
 
 // findings are one sector's answer to a question.
 type findings struct {
-	Alerts         []api.Alert      `json:",omitempty"`
-	Total          int              `json:",omitempty"` // of the alerts, before the limit
-	Zones          []api.Zone       `json:",omitempty"`
-	Notes          []api.Note       `json:",omitempty"`
-	Acts           []api.Act        `json:",omitempty"`
-	Lost           []api.LostVessel `json:",omitempty"`
-	Identity       *api.Identity    `json:",omitempty"`
-	Reports        []api.ReportID   `json:",omitempty"` // the sources of its track
-	CompleteFromMs int64            `json:",omitempty"`
+	Alerts         []api.Alert           `json:",omitempty"`
+	Total          int                   `json:",omitempty"` // of the alerts, before the limit
+	Kinds          map[api.AlertKind]int `json:",omitempty"` // of the outstanding alerts, whichever kind was asked for
+	Renamed        map[string]string     `json:",omitempty"` // the present ids of their tracks, where those have changed
+	Zones          []api.Zone            `json:",omitempty"`
+	Notes          []api.Note            `json:",omitempty"`
+	Acts           []api.Act             `json:",omitempty"`
+	Lost           []api.LostVessel      `json:",omitempty"`
+	Identity       *api.Identity         `json:",omitempty"`
+	Reports        []api.ReportID        `json:",omitempty"` // the sources of its track
+	CompleteFromMs int64                 `json:",omitempty"`
 }
 
 // find answers a question from this node's replica.
@@ -35,9 +37,9 @@ func (d *Desk) find(ctx context.Context, index int, q question) (found findings,
 	}
 	switch q.Topic {
 	case outstandingAlerts:
-		found.Alerts, found.Total = d.outstanding(index, memory, q.AtMs).first(q)
+		found.listFirst(d.outstanding(index, memory, q.AtMs), q)
 	case raisedAlerts:
-		found.Alerts = slices.DeleteFunc(memory.Alerts(q.AtMs), func(a api.Alert) bool { return !q.spans(a.RaisedMs) || !q.covers(a.Lat, a.Lon) })
+		found.Alerts = slices.DeleteFunc(memory.Alerts(q.AtMs), func(a api.Alert) bool { return !q.spans(a.RaisedMs) || !q.covers(a.Lat, a.Lon) || !q.wants(a.Kind) })
 		found.Alerts, found.Total = limited(q, found.Alerts), len(found.Alerts)
 	case oneAlert:
 		found.Alerts = slices.DeleteFunc(memory.Alerts(alerts.Now), func(a api.Alert) bool { return a.ID != q.ID })
@@ -75,15 +77,16 @@ func (f *findings) describeTrack(memory *alerts.Memory, tracks []api.Track, q qu
 
 // outstanding is the list that every console polls, so the present one is made once a second.
 type outstanding struct {
-	memory *alerts.Memory
-	alerts []api.Alert // most urgent first
+	memory  *alerts.Memory
+	alerts  []api.Alert // most urgent first
+	renamed map[string]string
 }
 
 func (d *Desk) outstanding(index int, memory *alerts.Memory, atMs int64) *outstanding {
 	if kept := d.listOf(index).Load(); atMs == alerts.Now && kept != nil && kept.memory == memory {
 		return kept
 	}
-	list := &outstanding{memory, slices.DeleteFunc(memory.Alerts(atMs), func(a api.Alert) bool { return a.EndedMs != 0 && a.Acknowledged != nil })}
+	list := &outstanding{memory, slices.DeleteFunc(memory.Alerts(atMs), func(a api.Alert) bool { return a.EndedMs != 0 && a.Acknowledged != nil }), memory.Renamed()}
 	slices.SortFunc(list.alerts, byUrgency)
 	if atMs == alerts.Now {
 		d.listOf(index).Store(list)
@@ -91,15 +94,29 @@ func (d *Desk) outstanding(index int, memory *alerts.Memory, atMs int64) *outsta
 	return list
 }
 
-func (o *outstanding) first(q question) (list []api.Alert, total int) {
+func (f *findings) listFirst(o *outstanding, q question) {
+	f.Kinds, f.Renamed = map[api.AlertKind]int{}, map[string]string{}
 	for i := range o.alerts {
-		if a := &o.alerts[i]; q.covers(a.Lat, a.Lon) {
-			if total++; q.Limit == 0 || total <= q.Limit {
-				list = append(list, *a)
+		a := &o.alerts[i]
+		if !q.covers(a.Lat, a.Lon) {
+			continue
+		}
+		f.Kinds[a.Kind]++
+		if !q.wants(a.Kind) {
+			continue
+		}
+		f.Total++
+		if q.Limit == 0 || f.Total <= q.Limit {
+			f.Alerts = append(f.Alerts, *a)
+		}
+	}
+	for _, a := range f.Alerts {
+		for _, id := range a.Tracks {
+			if present, changed := o.renamed[id]; changed {
+				f.Renamed[id] = present
 			}
 		}
 	}
-	return list, total
 }
 
 // byUrgency puts emergencies first, ended or not, then what has not ended, each by rank and then newest first.

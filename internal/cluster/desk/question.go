@@ -4,9 +4,11 @@ import (
 	"cmp"
 	"fmt"
 	"net/http"
+	"slices"
 	"strconv"
 	"time"
 
+	"coastpic/api"
 	"coastpic/internal/alerts"
 	"coastpic/internal/cluster/answer"
 	"coastpic/internal/coast"
@@ -36,6 +38,7 @@ type question struct {
 
 	ID, Text           string
 	FromMs, ToMs, AtMs int64
+	Kind               api.AlertKind // empty for all
 	Box                *coast.Bounds
 	Limit              int // 0 for no limit
 }
@@ -47,9 +50,9 @@ func about(t topic, id string) question {
 // parse reads a request's question, or answers with what is wrong with it.
 func parse(w http.ResponseWriter, r *http.Request, t topic) (q question, ok bool) {
 	q = about(t, r.PathValue("id"))
-	q.Text = r.FormValue("q")
+	q.Text, q.Kind = r.FormValue("q"), api.AlertKind(r.FormValue("kind"))
 	var limit int64
-	err := cmp.Or(readNumber(r, "from_ms", &q.FromMs), readNumber(r, "to_ms", &q.ToMs), readNumber(r, "at_ms", &q.AtMs), readNumber(r, "limit", &limit))
+	err := cmp.Or(readNumber(r, "from_ms", &q.FromMs), readNumber(r, "to_ms", &q.ToMs), readNumber(r, "at_ms", &q.AtMs), readNumber(r, "limit", &limit), q.checkKind())
 	if q.Limit = int(limit); err == nil && r.Form.Has("bbox") {
 		q.Box = new(coast.Bounds)
 		*q.Box, err = coast.ParseBox(r.FormValue("bbox"))
@@ -58,6 +61,13 @@ func parse(w http.ResponseWriter, r *http.Request, t topic) (q question, ok bool
 		answer.Errorf(w, http.StatusBadRequest, "%v", err)
 	}
 	return q, err == nil
+}
+
+func (q question) checkKind() error {
+	if !slices.ContainsFunc(api.AlertKinds, q.wants) {
+		return fmt.Errorf("kind is %.40q: give one of %v", q.Kind, api.AlertKinds)
+	}
+	return nil
 }
 
 func readNumber(r *http.Request, name string, into *int64) error {
@@ -83,6 +93,8 @@ func (q question) patience() time.Duration {
 }
 
 func (q question) covers(lat, lon float64) bool { return q.Box == nil || q.Box.Contains(lat, lon) }
+
+func (q question) wants(kind api.AlertKind) bool { return q.Kind == "" || q.Kind == kind }
 
 func (q question) spans(timeMs int64) bool { return q.FromMs <= timeMs && timeMs <= q.ToMs }
 

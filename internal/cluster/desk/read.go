@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"encoding/json"
 	"fmt"
+	"maps"
 	"net/http"
 	"slices"
 
@@ -26,15 +27,22 @@ func (d *Desk) getAlerts(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	all, total := joined(s, func(f findings) []api.Alert { return f.Alerts }), 0
+	kinds, renamed := map[api.AlertKind]int{}, map[string]string{}
 	for _, found := range s.bySector {
 		total += found.Total
+		maps.Copy(renamed, found.Renamed)
+		for kind, count := range found.Kinds {
+			kinds[kind] += count
+		}
 	}
 	slices.SortFunc(all, order)
 	answerPoll(w, r, struct {
-		Alerts []api.Alert `json:"alerts"`
-		Total  int         `json:"total"`
+		Alerts  []api.Alert           `json:"alerts"`
+		Total   int                   `json:"total"`
+		Kinds   map[api.AlertKind]int `json:"kinds,omitempty"`
+		Renamed map[string]string     `json:"renamed,omitempty"`
 		gaps
-	}{limited(q, all), total, s.gaps})
+	}{limited(q, all), total, kinds, renamed, s.gaps})
 }
 
 // answerPoll spares a client the list that it already has.
