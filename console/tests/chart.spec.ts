@@ -59,10 +59,12 @@ test("a node serves the authority's chart, of vector or raster tiles, to those w
 
 test("a hull is drawn to scale, along its heading", async ({ page }) => {
   await cluster.open(page, `at=${offshore.lat},${offshore.lon},17`);
+  await page.getByRole("tab", { name: "Display" }).click();
+  await page.getByLabel("95% ellipses").uncheck();
   const water = async (x: number, y: number) => (await pixelsOf(page, "water", { x, y })) > 40;
   // At this zoom a pixel is 0.76 m, so the hull is 394 by 53 of them.
-  await expect.poll(() => water(-180, 12)).toBe(false);
-  expect([await water(-215, 12), await water(-180, 40), await water(12, -180)]).toEqual([true, true, true]);
+  await expect.poll(() => water(-215, 12)).toBe(true);
+  expect([await water(-180, 12), await water(-180, 40), await water(12, -180)]).toEqual([false, true, true]);
   expect([await water(-186, 19), await water(186, 19)], "the stern is square, and the bow is not").toEqual([
     false,
     true,

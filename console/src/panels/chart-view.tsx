@@ -80,9 +80,12 @@ function ScaleBar({ camera }: { camera: Camera }) {
 function Tally({ desk }: { desk: Desk }) {
   const filtering = Object.values(desk.filters).includes(false);
   const hidden = filtering ? desk.picture.inView.filter((vessel) => !passes(vessel, desk.filters)).length : 0;
+  const shown = desk.picture.inView.length - hidden;
   return (
     <>
-      <span data-testid="tally">{words.count(desk.picture.inView.length - hidden)} vessels</span>
+      <span data-testid="tally">
+        {words.count(shown)} {shown === 1 ? "vessel" : "vessels"}
+      </span>
       {filtering && (
         <button type="button" class="link" onClick={() => desk.set({ filters: usualFilters })}>
           {words.count(hidden)} hidden: show all
