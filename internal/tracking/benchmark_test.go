@@ -1,11 +1,9 @@
 package tracking_test
 
 import (
-	"cmp"
 	"slices"
 	"testing"
 
-	"coastpic/api"
 	"coastpic/internal/tracking"
 	"coastpic/internal/trial/scenario"
 	"coastpic/internal/trial/simulate"
@@ -44,7 +42,7 @@ func BenchmarkCoast(b *testing.B) {
 		advance = func() *tracking.Step { return tracking.Advance(before, behind, open) }
 		live = advance().Memory()
 	}
-	step, everywhere := advance(), func(_, _ float64) bool { return true }
+	step := advance()
 	saved := must(final.MarshalBinary())
 	for _, part := range []struct {
 		name string
@@ -65,22 +63,4 @@ func BenchmarkCoast(b *testing.B) {
 			b.ReportMetric(float64(len(saved))/1e6, "MB/memory")
 		})
 	}
-}
-
-func batchOf(site int, timeMs int64, reports []api.Report, directory *tracking.Directory) *tracking.Batch {
-	reports = slices.SortedFunc(slices.Values(reports), func(a, b api.Report) int {
-		return cmp.Compare(tracking.KeyOf(a.Label), tracking.KeyOf(b.Label))
-	})
-	batch := tracking.NewBatch(site, timeMs, len(reports))
-	for k := range reports {
-		batch.Add(tracking.KeyOf(reports[k].Label), &reports[k], directory)
-	}
-	return batch
-}
-
-func must[T any](value T, err error) T {
-	if err != nil {
-		panic(err)
-	}
-	return value
 }

@@ -1,0 +1,45 @@
+package tracking_test
+
+import (
+	"slices"
+	"testing"
+
+	"coastpic/api"
+	"coastpic/internal/tracking"
+)
+
+func reportsOf(sources []api.Source) (reports []api.ReportID) {
+	for _, source := range sources {
+		reports = append(reports, api.ReportID{Site: source.Site, Label: source.Label, TimeMs: source.TimeMs})
+	}
+	return reports
+}
+
+func TestAnOperatorsMergeHoldsThroughNewLabelsUntilItIsUndone(t *testing.T) {
+	s, bow, stern := newSea(t), ship{label: "1", ve: 5}, ship{label: "2", e: -300, ve: 5}
+	s.steadily(20, radars, bow, stern)
+	ids := []string{s.trackOf(bow).ID, s.trackOf(stern).ID}
+	s.rulings = []tracking.Ruling{{Parts: [2][]api.ReportID{reportsOf(s.trackOf(bow).Sources), reportsOf(s.trackOf(stern).Sources)}}}
+	s.steadily(20, radars, bow.called("3"), stern)
+	s.wantTracks(1)
+	if got := s.trackOf(bow); got.ID != ids[0] || !slices.Equal(got.Was, ids[1:]) || len(got.Sources) != 6 {
+		t.Errorf("%v became %+v", ids, got)
+	}
+	s.rulings = nil
+	s.steadily(1, radars, bow.called("3"), stern)
+	s.wantTracks(2)
+}
+
+func TestAnOperatorsSplitHoldsUntilItIsUndone(t *testing.T) {
+	s, v := newSea(t), ship{ve: 5}
+	s.steadily(20, radars, v)
+	before := s.trackOf(v)
+	s.rulings = []tracking.Ruling{{Split: true, Parts: [2][]api.ReportID{reportsOf(before.Sources[:1]), reportsOf(before.Sources[1:])}}}
+	for range 20 {
+		s.steadily(1, radars, v)
+		s.wantTracks(2)
+	}
+	s.rulings = nil
+	s.steadily(4, radars, v)
+	s.wantTracks(1)
+}

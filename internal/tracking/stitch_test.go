@@ -1,0 +1,107 @@
+package tracking_test
+
+import (
+	"testing"
+
+	"coastpic/api"
+)
+
+func TestIDsStayWithVesselsWhoseLabelsSwap(t *testing.T) {
+	s, one, other := newSea(t), ship{label: "1", ve: 5}, ship{label: "2", n: 35, ve: 5}
+	s.steadily(20, radarA, one, other)
+	id := s.trackOf(one).ID
+	s.steadily(1, radarA, one.called("2"), other.called("1"))
+	s.wantID(one, id)
+	s.wantSources(s.trackOf(one), "a:2")
+}
+
+func TestAChangedLabelContinuesItsStrand(t *testing.T) {
+	s, v := newSea(t), ship{ve: 5}
+	s.steadily(20, radarA, v)
+	id := s.trackOf(v).ID
+	s.steadily(1, radarA, v.called("a label too long to be its own key"))
+	s.wantTracks(1)
+	s.wantID(v, id)
+	s.wantSources(s.trackOf(v), "a:a label too long to be its own key")
+}
+
+func TestAReusedLabelIsAnotherVessel(t *testing.T) {
+	s, v, far := newSea(t), ship{ve: 5}, ship{e: 9000, ve: 5}
+	s.steadily(20, radars, v)
+	id := s.trackOf(v).ID
+	s.run(1, func() {
+		s.report(radarA, far)
+		s.report([]string{"b", "c"}, v)
+	})
+	s.wantID(v, id)
+	s.wantSources(s.trackOf(v), "b:1", "c:1")
+}
+
+// Its errors are new in every scan, so that a report is often nearer to a neighbour's last one than to its own.
+func TestAJumpySitesLabelsAreBelieved(t *testing.T) {
+	s := newSea(t)
+	pair := func(step float64) []ship { return []ship{{label: "1", n: -step}, {label: "2", n: 30 + step}} }
+	s.run(60, func() { s.report(radarA, pair(float64(s.nowS%2*20))...) })
+	id := s.trackOf(ship{}).ID
+	s.steadily(1, radarA, ship{label: "1", n: 22}, ship{label: "2", n: 8})
+	if got := s.trackOf(ship{n: 32}); got.ID != id {
+		t.Errorf("the id has left its label: %+v", s.tracks)
+	}
+}
+
+func TestALateScanIsReadOnceAndOnlyForWhatIsNew(t *testing.T) {
+	s, v, other := newSea(t), ship{mmsi: mmsi1}, ship{label: "2", e: 3000, mmsi: mmsi1 + 1}
+	s.steadily(3, receiver, v)
+	s.run(1, func() { s.reportAt(2, "ais", other) })
+	s.run(1, func() { s.reportAt(0, "ais", ship{e: 40, mmsi: mmsi1}) })
+	s.wantTracks(2)
+	if got := s.trackOf(v).Sources; len(got) != 1 || got[0].TimeMs != msAt(3) {
+		t.Errorf("the sources are %+v", got)
+	}
+}
+
+func TestASlowRadarKeepsItsTracksBetweenScans(t *testing.T) {
+	s, v := newSea(t), ship{ve: 5}
+	s.run(90, func() {
+		if s.nowS%12 == 1 {
+			s.report(radarA, v)
+		}
+	})
+	for second := int64(14); second < 79; second++ {
+		if tracks := s.finals[second]; len(tracks) != 1 || tracks[0].Flags != api.Dark {
+			t.Fatalf("the final of second %d is %+v", second, tracks)
+		}
+	}
+}
+
+func TestAHungTrackerIsLeftOut(t *testing.T) {
+	s, fleet := newSea(t), []ship{{label: "1", ve: 5}, {label: "2", n: 1000, ve: 5}, {label: "3", n: 2000, ve: 5}}
+	s.steadily(20, radars, fleet...)
+	s.run(20, func() {
+		s.report([]string{"b", "c"}, fleet...)
+		hung := append([]ship(nil), fleet...)
+		for k := range hung {
+			hung[k].e = 5 * float64(20-s.nowS)
+		}
+		s.report(radarA, hung...)
+	})
+	s.wantTracks(3)
+	s.wantSources(s.trackOf(fleet[0]), "b:1", "c:1")
+	if audit := s.final.Audit(s.sites)[0]; !audit.Suspect {
+		t.Errorf("its audit is %+v", audit)
+	}
+}
+
+func TestAnIgnoredSiteLeavesThePictureAtOnce(t *testing.T) {
+	s, v, ghost := newSea(t), ship{}, ship{label: "2", e: 5000}
+	scans := func() {
+		s.report(radarA, v, ghost)
+		s.report(radarB, v)
+	}
+	s.run(20, scans)
+	s.wantTracks(2)
+	s.sites[0].Ignored = true
+	s.run(1, scans)
+	s.wantTracks(1)
+	s.wantSources(s.trackOf(v), "b:1")
+}
