@@ -11,7 +11,7 @@ import (
 )
 
 // pinned is the rules' number, and the digest of what they make of one recording.
-const pinned = "fusion-41 a85ce659c16f4a1f"
+const pinned = "fusion-42 5056479f68b3fa51"
 
 // Replicas under one number must publish the same bytes, so no change of output may pass without a new one.
 func TestTheRulesHaveNotChangedUnderTheirNumber(t *testing.T) {

@@ -29,6 +29,7 @@ func (s *Step) draw(timeMs int64, listings []listing) []api.Track {
 		p := painter{Step: s, timeMs: timeMs, heardMs: heardMs, sources: make([]api.Source, 0, count)}
 		p.letters.Grow(usualLabelBytes * count)
 		for k := first; k < end; k++ {
+			p.fetch(listings[k:min(k+3, end)])
 			p.paint(&tracks[k], &listings[k])
 		}
 	})
@@ -47,6 +48,7 @@ type painter struct {
 	inputs    []input
 	estimates []fuse.Estimate
 	fuser     fuse.Fuser
+	fetched   float64 // means nothing
 }
 
 // input is one of a vessel's strands, as it was at the time that is drawn.
@@ -63,6 +65,20 @@ type input struct {
 const (
 	darkBudget, broadcastBudget = 1.16, 1.12
 )
+
+// fetch reads ahead in the next vessels' strands and reports. They lie all over the memory, and this lets the waits overlap.
+func (p *painter) fetch(next []listing) {
+	if len(next) < 3 {
+		return
+	}
+	for _, m := range next[2].members {
+		p.fetched += float64(p.memory.strand(m).timeMs) + float64(p.memory.strand(m).vessel)
+	}
+	for _, m := range next[1].members {
+		r := p.memory.strand(m).report
+		p.fetched += r.Lat + r.Cov[gaussian.NN] + float64(r.MMSI)
+	}
+}
 
 func (p *painter) paint(track *api.Track, l *listing) {
 	standing := p.gather(l)
@@ -159,7 +175,7 @@ func (p *painter) worth(in *input) float64 {
 // describe fills in what a track says besides its state and sources.
 func (v *vessel) describe(track *api.Track) {
 	const digits = 1e4
-	track.ID, track.Existence = v.id.String(), math.Floor(v.existence*digits)/digits
+	track.ID, track.Existence = v.id.String(), min(math.Round(v.existence*digits), digits-1)/digits
 	track.MMSI, track.Particulars, track.HeadingDeg, track.Status = v.mmsi, v.particulars, v.heading, v.status
 	track.Flags = flagIf(api.Dark, v.dark) | flagIf(api.Disputed, v.disputed()) | flagIf(api.MMSIConflict, v.conflict) | flagIf(api.Distress, v.inDistress())
 	for _, id := range slices.Backward(v.was[:]) {

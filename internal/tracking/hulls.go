@@ -42,15 +42,19 @@ func excessAlong(axis hull.Axis, g *scene.Group, s *scene.Scene) float64 {
 }
 
 // newestBroadcast returns the strand with the freshest fix among a group's broadcasts that have not ended, or nil.
-func newestBroadcast(g *scene.Group, s *scene.Scene, sites siteList) (newest *strand) {
+func newestBroadcast(g *scene.Group, s *scene.Scene, sites siteList) *strand {
+	var newest *scene.Source
 	for _, i := range g.Members {
 		if source := &s.Sources[i]; source.Broadcast && source.Standing != scene.Ended {
-			if t := sites.strandOf(source); newest == nil || t.seenMs() > newest.seenMs() {
-				newest = t
+			if newest == nil || source.SeenAgoMs < newest.SeenAgoMs {
+				newest = source
 			}
 		}
 	}
-	return newest
+	if newest == nil {
+		return nil
+	}
+	return sites.strandOf(newest)
 }
 
 // seenMs is when the strand's sensor last measured its vessel.

@@ -29,9 +29,9 @@ func judge(vessels []vessel, s *scene.Scene, sites siteList, now *moment) {
 			v.shown = false
 			return
 		}
-		e := evidenceOf(v, group, s, sites, now)
+		e := evidenceOf(v, group, s, now)
 		if group.Standing != scene.Current {
-			v.shown = v.host == none && v.coasts(&e, group.Standing, now.TimeMs)
+			v.shown = v.host == none && v.coasts(&e, group.Standing)
 			return
 		}
 		if v.silence = 0; v.feeds < 2*corroborated {
@@ -49,29 +49,27 @@ type evidence struct {
 	claimed   float64 // the greatest probability that any of them gives, so that no site has a veto
 	clutter   float64 // the worst of their sites' records
 	ageS      float64 // for how long it has been reported
-	newestMs  int64
+	unheardMs int32   // since its newest report
 	broadcast bool
 	underWay  bool
 }
 
-func evidenceOf(v *vessel, g *scene.Group, s *scene.Scene, sites siteList, now *moment) (e evidence) {
+func evidenceOf(v *vessel, g *scene.Group, s *scene.Scene, now *moment) evidence {
 	const copyLagMs = 1500
+	e, heldMs := evidence{unheardMs: math.MaxInt32, underWay: isUnderWay(g)}, int32(0)
 	for source := range s.Voices(g) {
-		e.newestMs = max(e.newestMs, sites.strandOf(source).timeMs)
+		e.unheardMs = min(e.unheardMs, source.AgeMs)
 	}
-	sinceMs := e.newestMs
 	for source := range s.Voices(g) {
-		t := sites.strandOf(source)
 		// A slow copy of a track says nothing against the original's having faded since.
-		if v.feeds >= corroborated || e.newestMs-t.timeMs <= copyLagMs {
-			e.claimed = max(e.claimed, t.report.Existence)
+		if v.feeds >= corroborated || source.AgeMs-e.unheardMs <= copyLagMs {
+			e.claimed = max(e.claimed, float64(source.Existence))
 		}
-		sinceMs = min(sinceMs, t.sinceMs)
+		heldMs = max(heldMs, source.HeldMs+source.AgeMs-e.unheardMs)
 		e.clutter = max(e.clutter, now.known.site(int(source.Site), &now.Sites[source.Site]).clutter)
 		e.broadcast = e.broadcast || source.Broadcast || source.MMSI != 0
 	}
-	e.ageS = float64(min(e.newestMs-sinceMs, now.TimeMs+secondMs-v.foundedMs)) / 1000
-	e.underWay = isUnderWay(g)
+	e.ageS = float64(min(int64(heldMs), now.TimeMs+secondMs-v.foundedMs)) / 1000
 	return e
 }
 
@@ -105,10 +103,10 @@ func (v *vessel) logOdds(e *evidence) float64 {
 }
 
 // coasts reports whether a vessel that no site reports now is still shown.
-func (v *vessel) coasts(e *evidence, standing scene.Standing, nowMs int64) bool {
+func (v *vessel) coasts(e *evidence, standing scene.Standing) bool {
 	const sure, establishedS = 0.65, 5
 	if !v.everShown || v.existence < sure {
 		return false
 	}
-	return standing == scene.Missed || nowMs-e.newestMs <= coastMs && e.ageS >= establishedS
+	return standing == scene.Missed || e.unheardMs <= coastMs && e.ageS >= establishedS
 }

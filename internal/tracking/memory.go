@@ -130,10 +130,11 @@ func remember(vessels []vessel, s *scene.Scene, sites siteList, known knowledge,
 		v := &m.vessels[k]
 		v.parent, v.host, v.twin = places[v.parent+1], places[v.host+1], places[v.twin+1]
 	}
-	parallel.Each(len(s.Sources), 4096, func(i int) {
-		source := &s.Sources[i]
-		t := sites.strandOf(source)
-		t.vessel, t.tenureS = places[source.Group+1], min(source.TenureS+1, math.MaxInt8)
+	parallel.Each(len(sites), 8, func(number int) {
+		for k, i := range s.Sites[number].Sources {
+			t, source := &sites[number].strands[k], &s.Sources[i]
+			t.vessel, t.tenureS = places[source.Group+1], min(source.TenureS+1, math.MaxInt8)
+		}
 	})
 	return m
 }

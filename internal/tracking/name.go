@@ -53,7 +53,7 @@ const (
 // the ids of groups that have ended, take up those that are given from outside, and make new ones.
 func name(vessels []vessel, s *scene.Scene, sites siteList, final *Memory, now *moment) {
 	live := now.closedMs < now.TimeMs
-	bequeath(vessels, s, sites, now.TimeMs)
+	bequeath(vessels, s, now.TimeMs)
 	claims := make([]claim, len(vessels))
 	if live {
 		parallel.Each(len(vessels), 512, func(g int) { claims[g] = finalName(&vessels[g], &s.Groups[g], s, sites, final) })
@@ -105,11 +105,11 @@ func founder(g *scene.Group, s *scene.Scene, sites siteList) *strand {
 }
 
 // bequeath hands on the id of each vessel that has ended in another, or that is now its guest. Of two ids, the older stands.
-func bequeath(vessels []vessel, s *scene.Scene, sites siteList, nowMs int64) {
+func bequeath(vessels []vessel, s *scene.Scene, nowMs int64) {
 	heirs := map[int32]*tally{}
 	for i := range s.Sources {
 		source := &s.Sources[i]
-		if former := sites.strandOf(source).vessel; former != none && former != source.Group && source.Standing == scene.Current {
+		if former := source.Former; former != none && former != source.Group && source.Standing == scene.Current {
 			if heirs[former] == nil {
 				heirs[former] = new(tally)
 			}

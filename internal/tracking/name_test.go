@@ -4,7 +4,6 @@ import (
 	"slices"
 	"testing"
 
-	"coastpic/api"
 	"coastpic/internal/tracking"
 )
 

@@ -30,11 +30,12 @@ func predict(sites siteList, vessels []vessel, now *moment) *scene.Scene {
 			t, source := &site.strands[k], &s.Sources[i]
 			source.Strand, source.Site, source.MMSI, source.Side = site.first+int32(k), int32(number), t.report.MMSI, 0
 			source.Broadcast, source.Beacon = site.isBroadcast(t.report, described), isBeacon(t.report.MMSI)
-			source.TenureS = t.tenureS
+			source.Former, source.TenureS, source.Existence = t.vessel, t.tenureS, float32(t.report.Existence)
+			source.AgeMs, source.SeenAgoMs, source.HeldMs = span(t.timeMs, now.TimeMs), span(t.seenMs(), now.TimeMs), span(t.sinceMs, t.timeMs)
 			source.Standing = site.standing(t, described, heardMs)
 			var v *vessel
 			if t.vessel != none {
-				v = &vessels[t.vessel]
+				v, source.Group = &vessels[t.vessel], t.vessel
 			}
 			e := now.estimate(t, number, source.Broadcast, v, now.TimeMs)
 			source.Point, source.Scale, source.Cov, source.Area = e.Point, e.scale, e.cov, math.Sqrt(e.cov.PositionDet())
@@ -45,6 +46,9 @@ func predict(sites siteList, vessels []vessel, now *moment) *scene.Scene {
 	markSplits(s, sites, now)
 	return s
 }
+
+// span returns the milliseconds between two times, up to a day.
+func span(fromMs, toMs int64) int32 { return int32(min(toMs-fromMs, 86_400_000)) }
 
 // layOut gives each strand a source and a group. The sources lie vessel by vessel, since that is how most stages read them.
 func layOut(s *scene.Scene, sites siteList, vessels []vessel, now *moment) {
@@ -74,11 +78,12 @@ func layOut(s *scene.Scene, sites siteList, vessels []vessel, now *moment) {
 			g := sites[number].strands[k].vessel
 			at := &next[len(vessels)]
 			if g == none {
-				g, s.Groups = int32(len(s.Groups)), append(s.Groups, scene.Group{Members: members[*at : *at+1 : *at+1], Parent: none, Fresh: true})
+				s.Sources[*at].Group = int32(len(s.Groups))
+				s.Groups = append(s.Groups, scene.Group{Members: members[*at : *at+1 : *at+1], Parent: none, Fresh: true})
 			} else {
 				at = &next[g]
 			}
-			own[k], s.Sources[*at].Group = *at, g
+			own[k] = *at
 			*at++
 		}
 		s.Sites = append(s.Sites, scene.Site{Sources: own, Doubling: now.known.site(number, &now.Sites[number]).doubling})

@@ -30,28 +30,32 @@ type Site struct {
 	Doubling float64
 }
 
-// Source is the newest report of one site's track, predicted to the scene's time.
-// It has no pointers, so that the garbage collector passes over the megabytes that sources take.
+// Source is the newest report of one site's track, predicted to the scene's time. It has no pointers, so that the garbage
+// collector passes over the megabytes that sources take. What most stages read comes first, in one line of the cache.
 type Source struct {
-	gaussian.Point
-	Scale     geo.Scale
-	Cov, Info gaussian.Matrix // Info is the inverse of Cov
-	Area      float64         // of its position's ellipse, over π
-
 	Strand      int32 // its number among all the sites' tracks, which rises with the site's
 	Site, Group int32
+	Former      int32 // the group that it was in a second ago, or None
+	TenureS     int32 // for how long it has been in its group
 	MMSI        uint32
 	// Side is not 0 if an operator has parted it from the sources whose Side is the opposite.
-	Side    int32
-	TenureS int32 // for how long it has been in its group
+	Side int32
 	// Worth is 1 over the number of copies of it in its group. Say is its weight in their consensus.
 	Worth, Say float32
-	Broadcast  bool // it comes from a receiver, and rests on what the vessel says of itself
+	Existence  float32
+	// AgeMs is the age of its report, SeenAgoMs that of its measurement, and HeldMs the time from its first report to its last.
+	AgeMs, SeenAgoMs, HeldMs int32
+	Standing                 Standing
+	Broadcast                bool // it comes from a receiver, and rests on what the vessel says of itself
 	// Discredited means that its site is far too sure of itself. It then bears nothing out, since it is made to fit anything.
 	Discredited bool
 	// Beacon means a distress beacon, which is never taken for the ship beside it.
-	Beacon   bool
-	Standing Standing
+	Beacon bool
+	Area   float64 // of its position's ellipse, over π
+
+	gaussian.Point
+	Scale     geo.Scale
+	Cov, Info gaussian.Matrix // Info is the inverse of Cov
 }
 
 // Standing says whether a site still reports a track.
