@@ -3,128 +3,100 @@ package log
 import (
 	"context"
 	"encoding/binary"
-	"encoding/json"
 	"errors"
 	"fmt"
-	"strconv"
+	"slices"
 	"time"
 
-	"github.com/nats-io/nats.go"
-	"github.com/nats-io/nats.go/jetstream"
+	"coastpic/internal/cluster/log/consensus"
 )
 
 const (
-	maxInFlight    = 1024
 	maxRecordBytes = 7 << 20
 	stampBytes     = 8
 
-	retryPause = 20 * time.Millisecond
+	// A dead leader and a slow one are both silent, and repeats would bury the slow one. So a proposal is sent again when
+	// there is a new leader or a broken connection, after a pause if it was refused, and otherwise only as a last resort.
+	shortestPause, longestPause = 20 * time.Millisecond, 320 * time.Millisecond
+	longestAnswer               = 2 * time.Second
 )
 
-func recordSubject(region string) string { return "record." + region }
-func relaySubject(region string) string  { return "log.append." + region }
-
-// Append returns a record's sequence once a majority of the region's replicas have synced it. It
+// Append returns a record's sequence once a majority of the log's replicas have synced it. It
 // tries until the context ends. After an error, the record may or may not be in the log.
-func (l *Log) Append(ctx context.Context, region string, data []byte) (uint64, error) {
-	flow, known := l.flows[region]
-	switch {
-	case !known:
-		return 0, fmt.Errorf("there is no region %q", region)
-	case len(data) > maxRecordBytes:
+func (l *Log) Append(ctx context.Context, log string, data []byte) (uint64, error) {
+	if len(data) > maxRecordBytes {
 		return 0, fmt.Errorf("a record of %d bytes is too large: send at most %d at a time", len(data), maxRecordBytes)
 	}
-	select {
-	case flow.tokens <- struct{}{}:
-		defer func() { <-flow.tokens }()
-	default:
-		return 0, ErrBusy
-	}
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	id := l.newID()
-	sequence, err := flow.send(ctx, func() (uint64, error) { return l.attempt(ctx, region, id, data) })
-	if err != nil {
-		return 0, fmt.Errorf("no majority of %s's replicas confirmed the record: %w", region, err)
-	}
-	return sequence, nil
+	return l.propose(ctx, log, func(id uint64) (consensus.Proposal, error) {
+		nowMs, err := l.clock.NowMs()
+		return consensus.NewRecord(id, binary.BigEndian.AppendUint64(nil, uint64(nowMs)), data), err
+	})
 }
 
-func (l *Log) newID() string { return l.idPrefix + strconv.FormatUint(l.ids.Add(1), 36) }
-
-// probe logs a tick, to find out whether a region's log is moving.
-func (l *Log) probe(region string) error {
-	ctx, cancel := context.WithTimeout(context.Background(), longestAnswer)
-	defer cancel()
-	_, err := l.attempt(ctx, region, l.newID(), l.config.Tick)
+// Trim drops the records before a sequence from every replica of a log. Only a node that holds the log may ask.
+func (l *Log) Trim(ctx context.Context, log string, before uint64) error {
+	first, last, err := l.Span(log)
+	switch {
+	case err != nil || before <= first:
+		return err
+	case before > last+1:
+		return fmt.Errorf("cannot trim %s before record %d: it ends at %d", log, before, last)
+	}
+	_, err = l.propose(ctx, log, func(id uint64) (consensus.Proposal, error) { return consensus.NewTrim(id, before), nil })
 	return err
 }
 
-// attempt sends a record once. The id makes JetStream answer a repeat with the first one's sequence.
-func (l *Log) attempt(ctx context.Context, region, id string, data []byte) (uint64, error) {
-	var reply *nats.Msg
-	var err error
-	if s := l.store.Load(); s != nil {
-		reply, err = l.publish(ctx, s, region, id, data)
-	} else {
-		reply, err = l.bus.Conn.RequestMsgWithContext(ctx, identified(relaySubject(region), id, data))
+// propose calls compose for each attempt, so that a record's stamp is never much older than its place in the log.
+func (l *Log) propose(ctx context.Context, log string, compose func(id uint64) (consensus.Proposal, error)) (uint64, error) {
+	if !slices.Contains(l.config.Logs, log) && !l.peers.directory().added(log) {
+		return 0, fmt.Errorf("there is no log %q", log)
 	}
-	if err != nil {
-		return 0, err
+	route := l.proposals.route(log)
+	select {
+	case route.places <- struct{}{}:
+		defer func() { <-route.places }()
+	default:
+		return 0, ErrBusy
 	}
-	var answer struct {
-		Sequence uint64              `json:"seq"`
-		Error    *jetstream.APIError `json:"error"`
+	id, outcomes := l.proposals.await()
+	defer l.proposals.forget(id)
+	timer := time.NewTimer(longestAnswer)
+	defer timer.Stop()
+	var hindrance error
+	for pause := shortestPause; ctx.Err() == nil; pause = min(2*pause, longestPause) {
+		node, changed := route.current()
+		timer.Reset(longestAnswer)
+		if hindrance = l.attempt(node, log, id, compose); hindrance != nil {
+			timer.Reset(pause)
+		}
+		for waiting := true; waiting; {
+			select {
+			case outcome := <-outcomes:
+				if outcome.Committed {
+					return outcome.Sequence, nil
+				}
+				timer.Reset(pause)
+			case <-l.closed:
+				return 0, errors.New("the node is stopping")
+			case <-changed:
+				waiting, pause = false, shortestPause/2
+			case <-timer.C:
+				waiting = false
+			case <-ctx.Done():
+				waiting = false
+			}
+		}
 	}
-	if err := json.Unmarshal(reply.Data, &answer); err != nil {
-		return 0, err
-	}
-	if answer.Error != nil || answer.Sequence == 0 {
-		return 0, fmt.Errorf("refused: %s", reply.Data)
-	}
-	return answer.Sequence, nil
+	return 0, fmt.Errorf("no majority of %s's replicas confirmed the record: %w", log, errors.Join(hindrance, ctx.Err()))
 }
 
-// publish stamps a record and hands it to the region's leader. JetStream's own stamps go unused:
-// they come from the leader's wall clock, which nobody checks.
-func (l *Log) publish(ctx context.Context, s *store, region, id string, data []byte) (*nats.Msg, error) {
-	nowMs, err := l.clock.NowMs()
-	if err != nil {
-		return nil, err
+func (l *Log) attempt(node, log string, id uint64, compose func(id uint64) (consensus.Proposal, error)) error {
+	if node == "" {
+		return errors.New("no leader is known")
 	}
-	if l.roster.cutOff() { // if this node leads, it would only log entries that it must drop again
-		return nil, errors.New("this node cannot hear a majority")
+	proposal, err := compose(id)
+	if err == nil && !l.send(node, proposalKind, log, proposal) {
+		err = fmt.Errorf("its leader, %s, cannot be reached", node)
 	}
-	body := binary.BigEndian.AppendUint64(make([]byte, 0, stampBytes+len(data)), uint64(nowMs))
-	return s.broker.Conn.RequestMsgWithContext(ctx, identified(recordSubject(region), id, append(body, data...)))
-}
-
-// relay makes one attempt for a node that has no store running. On failure it is silent, and that node tries again.
-func (l *Log) relay(ctx context.Context, s *store, region string, request *nats.Msg) {
-	ctx, cancel := context.WithTimeout(ctx, longestAnswer)
-	defer cancel()
-	if reply, err := l.publish(ctx, s, region, request.Header.Get(jetstream.MsgIDHeader), request.Data); err == nil {
-		_ = request.Respond(reply.Data)
-	}
-}
-
-func identified(subject, id string, data []byte) *nats.Msg {
-	return &nats.Msg{Subject: subject, Header: nats.Header{jetstream.MsgIDHeader: {id}}, Data: data}
-}
-
-// Trim drops the records before a sequence from every replica of a region. Only a node that holds
-// the region may ask.
-func (l *Log) Trim(ctx context.Context, region string, before uint64) error {
-	r, err := l.replica(region)
-	if err != nil {
-		return err
-	}
-	first, last, _ := r.stream.Span()
-	if before > last+1 {
-		return fmt.Errorf("cannot trim %s before record %d: its log ends at %d", region, before, last)
-	}
-	if before <= first { // to JetStream, zero would mean everything
-		return nil
-	}
-	return r.store.ask(ctx, "STREAM.PURGE."+region, jetstream.StreamPurgeRequest{Sequence: before}, nil)
+	return err
 }

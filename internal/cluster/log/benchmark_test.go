@@ -39,38 +39,38 @@ type loader struct {
 	used syscall.Rusage
 }
 
-// StartLoad appends on schedule whatever the answers, follows every region, and trims.
+// StartLoad appends on schedule whatever the answers, follows every log, and trims.
 func (n *Node) StartLoad(o Order, _ *bool) error {
-	record, regions := o.record(), n.log.config.Regions
-	kept := uint64(3*loadKeptS*time.Second/o.Duration) / uint64(len(regions))
-	for _, region := range regions {
+	record, logs := o.record(), n.log.config.Logs
+	kept := uint64(3*loadKeptS*time.Second/o.Duration) / uint64(len(logs))
+	for _, log := range logs {
 		go every(context.Background(), time.Second, func() {
-			if _, last, err := n.log.Span(region); err == nil {
-				_ = n.log.Follow(context.Background(), region, last, func(Entry) error { return nil })
+			if _, last, err := n.log.Span(log); err == nil {
+				_ = n.log.Follow(context.Background(), log, last, func(Entry) error { return nil })
 			}
 		})
 		go every(context.Background(), 10*time.Second, func() {
-			if _, last, _ := n.log.Span(region); last > kept {
-				_ = n.log.Trim(context.Background(), region, last-kept)
+			if _, last, _ := n.log.Span(log); last > kept {
+				_ = n.log.Trim(context.Background(), log, last-kept)
 			}
 		})
 	}
 	go func() {
 		for range time.Tick(o.Duration) {
-			go n.acknowledge(regions[rand.IntN(len(regions))], record)
+			go n.acknowledge(logs[rand.IntN(len(logs))], record)
 		}
 	}()
 	return nil
 }
 
 // acknowledge does what a gateway does: it appends, and waits to read the record back.
-func (n *Node) acknowledge(region string, record []byte) {
+func (n *Node) acknowledge(log string, record []byte) {
 	ctx, cancel := context.WithTimeout(context.Background(), 10*time.Second)
 	defer cancel()
 	began := time.Now()
-	sequence, err := n.log.Append(ctx, region, record)
+	sequence, err := n.log.Append(ctx, log, record)
 	if err == nil {
-		err = ignoreEnough(n.log.Follow(ctx, region, sequence, func(Entry) error { return errEnough }))
+		err = ignoreEnough(n.log.Follow(ctx, log, sequence, func(Entry) error { return errEnough }))
 	}
 	n.loader.mu.Lock()
 	defer n.loader.mu.Unlock()

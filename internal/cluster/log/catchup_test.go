@@ -1,7 +1,6 @@
 package log
 
 import (
-	"bytes"
 	"maps"
 	"os"
 	"slices"
@@ -18,7 +17,7 @@ func BenchmarkCatchUpOverSlowLinks(b *testing.B) {
 	kill(emptied)
 	peers[0].write(40)
 	for _, p := range peers {
-		p.stop() // so that it takes snapshots
+		p.stop() // so that nothing is in memory
 	}
 	start(peers...)
 	awaitReady(peers...)
@@ -31,8 +30,6 @@ func BenchmarkCatchUpOverSlowLinks(b *testing.B) {
 		start(emptied)
 		awaitReady(emptied)
 	}
-	output, _ := os.ReadFile(emptied.spec.Dir + ".txt")
-	b.ReportMetric(float64(bytes.Count(output, []byte("' stalled")))/float64(b.N), "stalls/op")
 	c.check(c.nodes...)
 }
 
@@ -40,14 +37,14 @@ func BenchmarkCatchUpOverSlowLinks(b *testing.B) {
 // that gives up while its records wait in the queue only has them queued again.
 func TestACatchUpOverASlowLinkIsNotSentTwice(t *testing.T) {
 	t.Parallel()
-	const regions, records, recordBytes = 6, 20, 400_000
-	cl := startCluster(t, 3, regions, 3)
+	const logs, records, recordBytes = 6, 20, 400_000
+	cl := startCluster(t, 3, logs, 3)
 	cl.recordBytes = recordBytes
 	a, b, c := cl.nodes[0], cl.nodes[1], cl.nodes[2]
 	kill(c)
 	a.write(records)
 	must(t, os.RemoveAll(c.spec.Dir))
-	a.stop() // so that both take snapshots
+	a.stop() // so that nothing is in memory
 	b.stop()
 	start(a, b)
 	awaitReady(a, b)
@@ -60,7 +57,7 @@ func TestACatchUpOverASlowLinkIsNotSentTwice(t *testing.T) {
 	awaitReady(c)
 	var times float64
 	for _, l := range links {
-		times += float64(l.carried.Load()) / (regions * records * recordBytes)
+		times += float64(l.carried.Load()) / (logs * records * recordBytes)
 	}
 	if t.Logf("the logs were sent %.2f times", times); times >= 2 {
 		t.Error("that is too often")
@@ -68,7 +65,7 @@ func TestACatchUpOverASlowLinkIsNotSentTwice(t *testing.T) {
 	cl.check(a, b, c)
 }
 
-// The leader trims records that it has yet to send, so the replica gets a hole, and only later the trim.
+// The leader trims records that it has yet to send, so the replica must begin anew at the trim.
 func TestATrimDuringACatchUpIsNotDamage(t *testing.T) {
 	t.Parallel()
 	cl := startCluster(t, 3, 1, 3)
@@ -77,7 +74,7 @@ func TestATrimDuringACatchUpIsNotDamage(t *testing.T) {
 	cl.check(a, b, c)
 	c.signal(syscall.SIGSTOP)
 	a.write(200)
-	a.stop() // so that both take snapshots
+	a.stop() // so that nothing is in memory
 	b.stop()
 	start(a, b)
 	awaitReady(a, b)
@@ -85,12 +82,10 @@ func TestATrimDuringACatchUpIsNotDamage(t *testing.T) {
 		l.byteTime.Store(250) // 4 MB a second
 	}
 	c.signal(syscall.SIGCONT)
-	eventually(t, func() error { return hasBlockWith(c.spec.Dir+"/store/jetstream/$G", "record 30\x00") })
-	eventually(t, func() error { return a.call("Trim", Order{Region: "r01", Sequence: 100}, nil) })
+	eventually(t, func() error { return hasBlockWith(c.spec.Dir, "record 30\x00") })
+	eventually(t, func() error { return a.call("Trim", Order{Log: "r01", Sequence: 100}, nil) })
 	maps.DeleteFunc(cl.acknowledged["r01"], func(sequence uint64, _ string) bool { return sequence < 100 })
 	a.write(1)
 	c.readAcknowledged("r01")
-	if output, _ := os.ReadFile(c.spec.Dir + ".txt"); bytes.Contains(output, []byte("stood down")) {
-		t.Error("the node took the trim for damage")
-	}
+	c.requireNothingSetAside()
 }

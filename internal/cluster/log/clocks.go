@@ -25,15 +25,10 @@ type clockReading struct {
 
 // compareClocks keeps asking the voters for the time, and answers them if this node is one.
 func (l *Log) compareClocks(ctx context.Context) error {
-	if l.disk != nil {
-		l.serve(ctx, clockSubject, "", func(m *nats.Msg) {
-			var reading clockReading
-			if json.Unmarshal(m.Data, &reading) == nil {
-				reading.Node, reading.Wall = l.config.Name, l.clock.Wall()
-				data, _ := json.Marshal(reading)
-				_ = m.Respond(data) // the next round asks again
-			}
-		})
+	if l.store != nil {
+		if _, err := l.bus.Conn.Subscribe(clockSubject, l.tellTime); err != nil {
+			return err
+		}
 	}
 	answers, err := l.bus.Conn.SubscribeSync(nats.NewInbox())
 	if err != nil {
@@ -42,7 +37,7 @@ func (l *Log) compareClocks(ctx context.Context) error {
 	l.running.Go(func() {
 		var asked time.Time
 		every(ctx, 200*time.Millisecond, func() {
-			voters, _ := l.roster.attendance()
+			voters, _ := l.peers.attendance()
 			if _, err := l.clock.Error(); err != nil || time.Since(asked) > time.Duration(len(voters))*clockRestPerVoter {
 				asked = time.Now()
 				offsets, heard := l.readClocks(answers, voters)
@@ -52,6 +47,15 @@ func (l *Log) compareClocks(ctx context.Context) error {
 		})
 	})
 	return nil
+}
+
+func (l *Log) tellTime(question *nats.Msg) {
+	var reading clockReading
+	if json.Unmarshal(question.Data, &reading) == nil {
+		reading.Node, reading.Wall = l.config.Name, l.clock.Wall()
+		data, _ := json.Marshal(reading)
+		_ = question.Respond(data) // the next round asks again
+	}
 }
 
 // Unanswered reports whether most voters were silent during this node's last question about the time. That is

@@ -30,7 +30,7 @@ const patience = 90 * time.Second
 // cluster is a set of node processes, and the record of what they acknowledged.
 type cluster struct {
 	t           testing.TB
-	regions     []string
+	logs        []string
 	replicas    int
 	recordBytes int
 	certificate []byte
@@ -38,7 +38,7 @@ type cluster struct {
 
 	mu           sync.Mutex
 	sent         int
-	acknowledged map[string]map[uint64]string // by region and sequence
+	acknowledged map[string]map[uint64]string // by log and sequence
 }
 
 type process struct {
@@ -51,11 +51,11 @@ type process struct {
 	client *rpc.Client
 }
 
-func newCluster(t testing.TB, nodes, regions, replicas int) *cluster {
+func newCluster(t testing.TB, nodes, logs, replicas int) *cluster {
 	c := &cluster{t: t, replicas: replicas, certificate: selfSigned(t), acknowledged: map[string]map[uint64]string{}}
-	for i := range regions {
-		c.regions = append(c.regions, fmt.Sprintf("r%02d", i+1))
-		c.acknowledged[c.regions[i]] = map[uint64]string{}
+	for i := range logs {
+		c.logs = append(c.logs, fmt.Sprintf("r%02d", i+1))
+		c.acknowledged[c.logs[i]] = map[uint64]string{}
 	}
 	for range nodes {
 		c.declare(true)
@@ -66,8 +66,8 @@ func newCluster(t testing.TB, nodes, regions, replicas int) *cluster {
 	return c
 }
 
-func startCluster(t testing.TB, nodes, regions, replicas int) *cluster {
-	c := newCluster(t, nodes, regions, replicas)
+func startCluster(t testing.TB, nodes, logs, replicas int) *cluster {
+	c := newCluster(t, nodes, logs, replicas)
 	start(c.nodes...)
 	awaitReady(c.nodes...)
 	return c
@@ -86,7 +86,7 @@ func (c *cluster) declare(holdsLogs bool) *process {
 	name := fmt.Sprintf("n%d", len(c.nodes)+1)
 	p := &process{c: c, links: map[string][]*link{}, spec: NodeSpec{
 		Name: name, Dir: filepath.Join(c.t.TempDir(), name), Orders: ports.ReserveAddress(), Listen: Peer{BusAddress: ports.ReserveAddress()},
-		Regions: c.regions, Replicas: c.replicas, CertificatePEM: c.certificate, Stock: *stock,
+		Logs: c.logs, Replicas: c.replicas, CertificatePEM: c.certificate,
 	}}
 	if holdsLogs {
 		p.spec.Listen.LogAddress = ports.ReserveAddress()

@@ -7,13 +7,10 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"path/filepath"
 	"slices"
-	"strings"
 	"time"
 
 	"coastpic/internal/cluster/log/broker"
-	"coastpic/internal/cluster/log/gate"
 )
 
 // Peer is a node and its two addresses, each host:port. A lone node needs neither.
@@ -21,8 +18,7 @@ type Peer struct {
 	Name string
 	// URL is where sites and consoles reach the node. The log only passes it on to the other nodes.
 	URL string
-	// BusAddress carries everything between nodes except the logs. It stays open while the node
-	// stands down, and pictures on it cannot delay a vote.
+	// BusAddress carries everything between nodes except the logs, so that pictures cannot delay a vote.
 	BusAddress string
 	// LogAddress carries the logs. A node without one holds no log and does not vote.
 	LogAddress string
@@ -30,25 +26,21 @@ type Peer struct {
 
 // Config describes this node and the cluster that it starts in. Nodes that join later need not be listed.
 type Config struct {
-	Name    string
-	Dir     string
-	Peers   []Peer // this node too
-	Listen  Peer   // addresses to bind, where they are not those that the others dial
-	Regions []string
-	// Spares are the logs that Create may add, in this order. The first Created of them are known to be Founded.
-	Spares   []string
-	Created  int
-	Replicas int // of each new log; 3 if zero, and never more than the nodes that hold logs
-	// FirstSequence says where a region's log begins if it has to be made, as after a restore; 1 if absent.
+	Name     string
+	Dir      string
+	Peers    []Peer   // this node too
+	Listen   Peer     // addresses to bind, where they are not those that the others dial
+	Logs     []string // those that the cluster makes by itself
+	Replicas int      // of each new log; 3 if zero, and never more than the nodes that hold logs
+	// FirstSequence says where one of those begins if it has to be made, as after a restore; 1 if absent.
 	FirstSequence map[string]uint64
 
 	Certificate tls.Certificate // for both ends of a connection; it names this node's host
 	Authority   *x509.CertPool  // signs nodes' certificates and nothing else
 
-	Tick      []byte           // a record that does no harm, logged as a barrier
 	WallClock func() time.Time // time.Now if nil
 	Logger    *slog.Logger     // slog.Default if nil
-	// StartAgain, if set, is called when only a new process can get the node voting again.
+	// StartAgain is called when only a new process can go on, and does not return. If it is nil, the process ends.
 	StartAgain func(why string)
 }
 
@@ -58,7 +50,7 @@ func (c *Config) complete() error {
 		c.WallClock = time.Now
 	}
 	if c.StartAgain == nil {
-		c.StartAgain = func(string) {}
+		c.StartAgain = func(why string) { panic(why) }
 	}
 	if len(c.Peers) == 0 {
 		c.Peers = []Peer{{Name: c.Name}}
@@ -73,9 +65,6 @@ func (c *Config) complete() error {
 	}
 	return nil
 }
-
-// all lists every log that there can be.
-func (c *Config) all() []string { return slices.Concat(c.Regions, c.Spares) }
 
 func (c *Config) self() Peer {
 	if i := slices.IndexFunc(c.Peers, func(p Peer) bool { return p.Name == c.Name }); i >= 0 {
@@ -94,39 +83,23 @@ func (c *Config) voters() (names []string) {
 	return names
 }
 
-func (c *Config) holdsLogs() bool  { return slices.Contains(c.voters(), c.Name) }
-func (c *Config) storeDir() string { return filepath.Join(c.Dir, "store") }
-func (c *Config) asideDir() string { return filepath.Join(c.Dir, "set-aside") }
+func (c *Config) holdsLogs() bool { return slices.Contains(c.voters(), c.Name) }
 
-func (c *Config) busBroker() broker.Config {
-	return c.broker("coastpic-bus", func(p Peer) string { return p.BusAddress })
+func (c *Config) firstSequence(log string) uint64 { return max(1, c.FirstSequence[log]) }
+
+func (c *Config) mutualTLS() *tls.Config {
+	return &tls.Config{
+		MinVersion: tls.VersionTLS13, Certificates: []tls.Certificate{c.Certificate},
+		RootCAs: c.Authority, ClientCAs: c.Authority, ClientAuth: tls.RequireAndVerifyClientCert,
+	}
 }
 
-// storeBroker connects only to stores of the same history, which both ends name in the TLS handshake.
-func (c *Config) storeBroker(fences gate.Fences) broker.Config {
-	b, history := c.broker("coastpic-log", func(p Peer) string { return p.LogAddress }), fences.History()
-	b.StoreDir, b.TLS.NextProtos = c.storeDir(), strings.Fields(history)
-	b.TLS.VerifyConnection = func(state tls.ConnectionState) error {
-		if state.NegotiatedProtocol != history {
-			return errors.New("the other node's logs are of another history")
-		}
-		return nil
-	}
-	return b
-}
-
-func (c *Config) broker(cluster string, addressOf func(Peer) string) broker.Config {
-	b := broker.Config{
-		Cluster: cluster, Name: c.Name, Logger: c.Logger,
-		Address: addressOf(c.self()), Listen: cmp.Or(addressOf(c.Listen), addressOf(c.self())),
-		TLS: &tls.Config{
-			MinVersion: tls.VersionTLS13, Certificates: []tls.Certificate{c.Certificate},
-			RootCAs: c.Authority, ClientCAs: c.Authority, ClientAuth: tls.RequireAndVerifyClientCert,
-		},
-	}
+func (c *Config) bus() broker.Config {
+	address := c.self().BusAddress
+	b := broker.Config{Name: c.Name, Logger: c.Logger, Address: address, Listen: cmp.Or(c.Listen.BusAddress, address), TLS: c.mutualTLS()}
 	for _, p := range c.Peers {
-		if address := addressOf(p); address != "" {
-			b.Routes = append(b.Routes, address)
+		if p.BusAddress != "" {
+			b.Routes = append(b.Routes, p.BusAddress)
 		}
 	}
 	return b

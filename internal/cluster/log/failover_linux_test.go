@@ -20,10 +20,10 @@ func TestASlowDiskLosesItsLeadsAndGetsThemBack(t *testing.T) {
 	start(c.nodes...)
 	awaitLeading := func(wanted bool) {
 		eventually(t, func() error {
-			regions := c.nodes[1].status().Regions
-			if slices.ContainsFunc(regions, func(r RegionState) bool { return r.Leader == "" }) ||
-				slices.ContainsFunc(regions, func(r RegionState) bool { return r.Leader == slow.spec.Name }) != wanted {
-				return fmt.Errorf("the regions are %+v", regions)
+			logs := c.nodes[1].status().Logs
+			if slices.ContainsFunc(logs, func(r State) bool { return r.Leader == "" }) ||
+				slices.ContainsFunc(logs, func(r State) bool { return r.Leader == slow.spec.Name }) != wanted {
+				return fmt.Errorf("the logs are %+v", logs)
 			}
 			return nil
 		})
@@ -94,7 +94,7 @@ func BenchmarkFailover(b *testing.B) {
 
 func (c *cluster) leaderOfFirst() (index int) {
 	eventually(c.t, func() error {
-		leader := c.nodes[0].status().Regions[0].Leader
+		leader := c.nodes[0].status().Logs[0].Leader
 		if index = slices.IndexFunc(c.nodes, func(p *process) bool { return p.spec.Name == leader }); index < 0 {
 			return errors.New("there is no leader")
 		}
@@ -105,9 +105,9 @@ func (c *cluster) leaderOfFirst() (index int) {
 
 func (p *process) awaitHearingCaughtUp(other *process) {
 	eventually(p.c.t, func() error {
-		for _, region := range p.status().Regions {
-			if lag, current := region.Lag[other.spec.Name]; !current || lag > 40 || region.Leader == "" {
-				return fmt.Errorf("%s is behind in %s", other.spec.Name, region.ID)
+		for _, log := range p.status().Logs {
+			if lag, current := log.Lag[other.spec.Name]; !current || lag > 40 || log.Leader == "" {
+				return fmt.Errorf("%s is behind in %s", other.spec.Name, log.ID)
 			}
 		}
 		return nil
@@ -134,8 +134,11 @@ func BenchmarkStalls(b *testing.B) {
 }
 
 func (n *Node) Terms(_ Order, sum *uint64) error {
-	for _, region := range n.log.config.Regions {
-		_, term := n.log.roster.outlook(region)
+	for _, log := range n.log.config.Logs {
+		var term uint64
+		for _, b := range n.log.peers.beats() {
+			term = max(term, b.Logs[log].Term)
+		}
 		*sum += term
 	}
 	return nil

@@ -1,82 +1,83 @@
 package log
 
 import (
-	"time"
+	"context"
+	"slices"
 
-	"coastpic/internal/cluster/log/broker"
+	"coastpic/internal/cluster/log/consensus"
 	"coastpic/internal/cluster/log/placement"
 )
 
 // advisedFor is how many looks in a row must find a handover worthwhile, so that a passing burst moves no lead.
-const advisedFor = 4
+const advisedFor = 20
 
-// newLeadSharing returns a duty that hands one region to another replica, if that would have pictures drawn sooner.
-func (l *Log) newLeadSharing() func(*store) {
-	var before map[placement.Move]int
-	return func(s *store) {
-		moves, looks := placement.Handovers(l.leads(), l.config.Name), map[placement.Move]int{}
-		for _, move := range moves {
-			looks[move] = before[move] + 1
-		}
-		before = looks
-		for _, move := range moves {
-			if looks[move] >= advisedFor && s.handOver(move.Region, move.To) {
-				l.config.Logger.Info("handed over a region's lead", "region", move.Region, "to", move.To)
-				return
+// SetBusy says whether this node has too much to do to be handed more logs to lead. It may still be elected.
+func (l *Log) SetBusy(busy bool) { l.busy.Store(busy) }
+
+// shareLeads gives up at once the leads for which another replica is better fitted, and in time those that are too many.
+func (l *Log) shareLeads(ctx context.Context) {
+	var advised map[placement.Move]int
+	every(ctx, beatInterval, func() {
+		leads, flaws := l.leads()
+		for _, lead := range leads {
+			for _, heir := range lead.Heirs {
+				if lead.Leader == l.config.Name && flaws[heir] < flaws[lead.Leader] && l.handOver(lead.Log, heir) {
+					break
+				}
 			}
 		}
-	}
+		moves, looks := placement.Handovers(leads, l.config.Name), map[placement.Move]int{}
+		for _, move := range moves {
+			if looks[move] = advised[move] + 1; looks[move] >= advisedFor && l.handOver(move.Log, move.To) {
+				clear(looks)
+				break
+			}
+		}
+		advised = looks
+	})
 }
 
-func (l *Log) leads() (leads []placement.Lead) {
-	costsMs, fit := map[string]map[string]int64{}, map[string]bool{}
-	_, absent := l.roster.attendance()
-	for _, b := range l.roster.beats() {
-		// A leader that some follower cannot hear would be unseated again and again.
-		fit[b.Name] = b.fresh() && b.NotReady == "" && !b.Busy && !b.SlowDisk && b.Unheard <= len(absent)
-		for _, r := range b.Replicas {
-			if costsMs[r.Region] == nil {
-				costsMs[r.Region] = map[string]int64{}
-			}
-			costsMs[r.Region][b.Name] = r.CostMs
-		}
-	}
-	for _, region := range l.Regions() {
-		lead := placement.Lead{Region: region.ID, Leader: region.Leader, CostsMs: costsMs[region.ID]}
-		for node := range region.Lag {
-			if fit[node] && node != region.Leader && !region.moving(l.config.Replicas) {
+// leads names as heirs the current replicas that are ready, and have no more flaws than the leader.
+func (l *Log) leads() (leads []placement.Lead, flaws map[string]int) {
+	flaws, willing := l.flaws()
+	for _, s := range l.Logs() {
+		lead := placement.Lead{Log: s.ID, Leader: s.Leader, Load: float64(idleBytesPerS + s.BytesPerS)}
+		for _, node := range s.wanted {
+			if _, current := s.Lag[node]; current && node != s.Leader && willing[node] && flaws[node] <= flaws[s.Leader] {
 				lead.Heirs = append(lead.Heirs, node)
 			}
 		}
 		leads = append(leads, lead)
 	}
-	return leads
+	return leads, flaws
 }
 
-// SetCost says how long this node takes over a region's picture, whether or not it leads.
-func (l *Log) SetCost(region string, cost time.Duration) {
-	if s := l.store.Load(); s != nil {
-		if r := s.replicas()[region]; r != nil {
-			r.costMs.Store(cost.Milliseconds())
+// flaws counts against each node a slow disk, and every broken link with a node that others hear: a leader
+// starves those that cannot reach it.
+func (l *Log) flaws() (flaws map[string]int, willing map[string]bool) {
+	flaws, willing = map[string]int{}, map[string]bool{}
+	beats := slices.DeleteFunc(l.peers.beats(), func(b heardBeat) bool { return !b.fresh() })
+	heard := func(node string) bool {
+		return slices.ContainsFunc(beats, func(b heardBeat) bool { return !slices.Contains(b.Unheard, node) && b.Storing })
+	}
+	for _, b := range beats {
+		willing[b.Name] = b.NotReady == "" && !b.Busy
+		if b.SlowDisk {
+			flaws[b.Name]++
+		}
+		for _, other := range b.Unheard {
+			if heard(other) {
+				flaws[b.Name]++
+				flaws[other]++
+			}
 		}
 	}
+	return flaws, willing
 }
 
-// SetBusy says whether this node has too much to do to be handed more regions to lead. It may still be elected.
-func (l *Log) SetBusy(busy bool) { l.busy.Store(busy) }
-
-func (r RegionState) moving(replicas int) bool { return len(r.Replicas) > replicas }
-
-// handOver refuses a node that is behind: such a leader stalls the log.
-func (s *store) handOver(region, node string) bool {
-	group := s.groups()[region]
-	if group == nil {
-		return false
+func (l *Log) handOver(log, node string) (asked bool) {
+	if g := l.groups.all()[log]; g != nil {
+		g.do(func(core *consensus.Group) { asked = core.HandOver(node) })
 	}
-	for _, peer := range group.Peers() {
-		if peer.ID == broker.ID(node) && peer.Lag == 0 && group.IsFollowerCaughtUp(peer.ID) {
-			return group.StepDown(peer.ID) == nil
-		}
-	}
-	return false
+	return asked
 }

@@ -74,3 +74,21 @@ func deliver(onTheWay <-chan parcel, to net.Conn) {
 	}
 	_ = to.Close()
 }
+
+// cutStoreOff leaves the node's beats alone, so that it is still chosen for a new log.
+func (p *process) cutStoreOff(cut bool) {
+	for _, l := range p.storeLinksWith(p.c.nodes...) {
+		l.cut.Store(cut)
+	}
+}
+
+func (p *process) storeLinksWith(others ...*process) (links []*link) {
+	for _, other := range others {
+		for i, l := range p.linksWith(other) {
+			if i%2 == 1 { // each store's link follows its bus's
+				links = append(links, l)
+			}
+		}
+	}
+	return links
+}

@@ -1,16 +1,16 @@
-// Package log keeps one replicated log for each region, on NATS JetStream embedded in the node.
+// Package log keeps replicated logs: one for each sector, and any others that the node names.
 //
-// A record is committed once a majority of its region's replicas have synced it, and every replica
-// then shows the same sequence, stamp and bytes. docs/log.md says what this package adds to
-// JetStream so that this survives bad disks and clocks.
+// A record is committed once a majority of its log's replicas have synced it, and every replica then shows the same
+// sequence, stamp and bytes. Package consensus decides all that matters for that. This one gives it a disk, a network
+// and a clock, and decides where logs live. docs/log.md explains both.
 package log
 
 import (
+	"cmp"
 	"context"
-	"crypto/rand"
 	"errors"
 	"fmt"
-	"os"
+	"math/rand/v2"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -19,38 +19,40 @@ import (
 
 	"coastpic/internal/cluster/log/broker"
 	"coastpic/internal/cluster/log/clock"
+	"coastpic/internal/cluster/log/mesh"
+	"coastpic/internal/cluster/log/store"
 	"coastpic/internal/sleep"
 )
 
 var (
-	// ErrBusy means that too many appends to the region are waiting. The record was not sent.
-	ErrBusy = errors.New("too many records are waiting for the region's log")
+	// ErrBusy means that too many appends to the log are waiting. The record was not sent.
+	ErrBusy = errors.New("too many records are waiting for the log")
 	// ErrTrimmed means that the record asked for is no longer kept.
 	ErrTrimmed = errors.New("the log has been trimmed past that record")
-	// ErrNotHeld means that this node has no usable replica of the region, or no longer the same one.
-	ErrNotHeld = errors.New("this node does not hold the region's log now")
+	// ErrNotHeld means that this node has no usable replica of the log, or no longer the same one.
+	ErrNotHeld = errors.New("this node does not hold the log now")
 )
 
-// Log is one node's part in all the regions' logs. It is safe for concurrent use.
+// Log is one node's part in all the logs. It is safe for concurrent use.
 type Log struct {
 	config Config
 	bus    *broker.Broker
+	mesh   *mesh.Mesh
 	clock  *clock.Clock
-	roster *roster
-	disk   *disk // nil on a node that holds no logs
-	opened time.Time
+	peers  *peers
+	store  *store.Store // nil on a node that holds no logs
+	pace   pace
 
-	store      atomic.Pointer[store] // nil until the gate is passed
-	overridden atomic.Bool           // an administrator let the store start, and it has yet to catch up
-	waiting    atomic.Pointer[error] // why there is no store
+	groups    groups
+	proposals proposals
+	news      chan struct{} // has a token if a beat should not wait for its time
 
+	caughtUp         atomic.Bool // at some time since the start
 	unanswered, busy atomic.Bool
-	directing        atomic.Int32 // how many administrators' commands move regions from here
+	directing        atomic.Int32 // how many administrators' commands move logs from here
+	failure          atomic.Pointer[error]
 
-	flows    map[string]*flow // by region
-	idPrefix string
-	ids      atomic.Uint64
-
+	closed  <-chan struct{}
 	stop    context.CancelFunc
 	running sync.WaitGroup
 }
@@ -60,16 +62,10 @@ func Open(config Config) (*Log, error) {
 	if err := config.complete(); err != nil {
 		return nil, err
 	}
-	l := &Log{
-		config: config, clock: clock.New(config.WallClock), roster: newRoster(&config),
-		flows: map[string]*flow{}, idPrefix: rand.Text(), opened: time.Now(),
-	}
-	for _, region := range config.all() {
-		l.flows[region] = newFlow(func() error { return l.probe(region) }, func() (int, uint64) { return l.roster.outlook(region) })
-	}
-	l.wait(errors.New("it is starting"))
-	var ctx context.Context
-	ctx, l.stop = context.WithCancel(context.Background())
+	l := &Log{config: config, clock: clock.New(config.WallClock), peers: newPeers(&config), news: make(chan struct{}, 1)}
+	l.proposals.lastID.Store(rand.Uint64())
+	ctx, stop := context.WithCancel(context.Background())
+	l.closed, l.stop = ctx.Done(), stop
 	if err := l.start(ctx); err != nil {
 		return nil, errors.Join(err, l.Close())
 	}
@@ -78,24 +74,29 @@ func Open(config Config) (*Log, error) {
 
 func (l *Log) start(ctx context.Context) (err error) {
 	if l.config.holdsLogs() {
-		if err := os.MkdirAll(l.config.Dir, 0o700); err != nil {
-			return fmt.Errorf("make the logs' directory: %w", err)
-		}
-		if l.disk, err = openDisk(&l.config); err != nil {
+		if l.store, err = store.Open(l.config.Dir, l.config.Logger, l.fail); err != nil {
 			return err
 		}
-		l.roster.recall(l.disk.current())
 	}
-	if l.bus, err = broker.Start(l.config.busBroker()); err != nil {
+	if l.bus, err = broker.Start(l.config.bus()); err != nil {
+		return err
+	}
+	l.mesh, err = mesh.Start(mesh.Config{
+		Name: l.config.Name, Listen: cmp.Or(l.config.Listen.LogAddress, l.config.self().LogAddress),
+		TLS: l.config.mutualTLS(), Logger: l.config.Logger, Receive: l.receive, Broken: l.disconnected,
+	})
+	if err != nil {
 		return err
 	}
 	if err := errors.Join(l.exchangeBeats(ctx), l.compareClocks(ctx)); err != nil {
 		return err
 	}
-	if l.disk != nil {
-		l.running.Go(func() { l.keepStore(ctx) })
-		l.running.Go(func() { l.disk.pace.measure(ctx, l.config.Dir) })
-		l.running.Go(func() { every(ctx, sealInterval, l.renewSeal) })
+	if l.store != nil {
+		l.store.Load(l.startGroups)
+		for _, duty := range []func(context.Context){l.tick, l.keepDirectory, l.shareLeads, l.awaitAdmission, l.patrol} {
+			l.running.Go(func() { duty(ctx) })
+		}
+		l.running.Go(func() { l.pace.measure(ctx, l.config.Dir) })
 	}
 	return nil
 }
@@ -104,13 +105,31 @@ func (l *Log) start(ctx context.Context) (err error) {
 func (l *Log) Close() error {
 	l.stop()
 	l.running.Wait()
+	if l.mesh != nil {
+		l.mesh.Close()
+	}
 	if l.bus != nil {
 		l.bus.Stop()
 	}
-	if l.disk != nil {
-		return l.disk.sealer.Close()
+	for _, g := range l.groups.all() {
+		g.close()
+	}
+	if l.store != nil {
+		return l.store.Close()
 	}
 	return nil
+}
+
+// fail ends the process, since its store cannot go on.
+func (l *Log) fail(why error) {
+	if !l.failure.CompareAndSwap(nil, &why) {
+		select {}
+	}
+	if !errors.Is(why, store.ErrDamaged) || l.store.SetAside(why) != nil {
+		l.config.Logger.Error("the logs' store has failed", "why", why)
+		time.Sleep(time.Second) // a new process may fare no better
+	}
+	l.config.StartAgain(why.Error())
 }
 
 // Conn carries other traffic between all the nodes, at most once. Subjects under "log." are taken.
@@ -124,20 +143,51 @@ func (l *Log) NowMs() int64 {
 
 // Ready returns nil if the node has caught up and may answer, and otherwise says why not.
 func (l *Log) Ready() error {
-	if l.disk != nil {
-		s := l.store.Load()
-		if s == nil {
-			return *l.waiting.Load()
-		}
-		if !s.caughtUp.Load() {
-			return errors.New("it is catching up with its regions' logs")
+	if l.store != nil {
+		if err := l.replicasReady(); err != nil {
+			return err
 		}
 	}
-	if voters, absent := l.roster.attendance(); len(voters)-len(absent) <= len(voters)/2 {
-		return fmt.Errorf("it cannot hear a majority of the nodes: %v are silent", absent)
+	if err := l.peers.hearMajority(); err != nil {
+		return err
 	}
 	_, err := l.clock.Error()
 	return err
+}
+
+func (l *Log) replicasReady() error {
+	if failure := l.failure.Load(); failure != nil {
+		return *failure
+	}
+	switch err := l.store.Trouble(); {
+	case err != nil:
+		return err
+	case l.peers.directory().drained(l.config.Name):
+		return errors.New("it has been drained: stop it, and to use its machine again add it under a new name")
+	case l.caughtUp.Load():
+		return nil
+	case !l.groups.started():
+		return errors.New("it is checking its logs")
+	}
+	if err := cmp.Or(l.catchingUp(), l.peers.hearMajority()); err != nil {
+		return err
+	}
+	l.caughtUp.Store(true)
+	return nil
+}
+
+// catchingUp returns nil once the configured logs take records, and this node's replicas are current.
+func (l *Log) catchingUp() error {
+	if l.peers.roster(directoryLog) == nil {
+		return cmp.Or(l.whyNoDirectory(), errors.New("the cluster is being made"))
+	}
+	directory := l.peers.directory()
+	for _, name := range append([]string{directoryLog}, directory.names(l.config.Logs)...) {
+		if err := l.groups.named(l, name).whyNotReady(directory.added(name)); err != nil {
+			return fmt.Errorf("log %s: %w", name, err)
+		}
+	}
+	return nil
 }
 
 // every calls do now and then at each interval, until the context ends.

@@ -10,15 +10,15 @@ import (
 )
 
 func TestClustersOfEachSizeSurviveAMinority(t *testing.T) {
-	for _, size := range []struct{ nodes, replicas, failures int }{{1, 1, 0}, {3, 3, 1}, {5, 3, 1}, {5, 5, 2}} {
+	for _, size := range []struct{ nodes, replicas, failures int }{{1, 1, 0}, {3, 3, 1}, {5, 3, 1}, {5, 5, 2}, {9, 3, 1}} {
 		t.Run(fmt.Sprintf("%d nodes %d replicas", size.nodes, size.replicas), func(t *testing.T) {
 			t.Parallel()
 			c := startCluster(t, size.nodes, 3, size.replicas)
 			survivor := c.nodes[size.nodes-1]
 			survivor.write(5)
-			for _, region := range survivor.status().Regions {
-				if len(region.Replicas) != size.replicas {
-					t.Errorf("%s is on %v", region.ID, region.Replicas)
+			for _, log := range survivor.status().Logs {
+				if len(log.Replicas) != size.replicas {
+					t.Errorf("%s is on %v", log.ID, log.Replicas)
 				}
 			}
 			kill(c.nodes[:size.failures]...)
@@ -62,11 +62,11 @@ func TestLeadersSpreadOverTheNodes(t *testing.T) {
 	c := startCluster(t, 3, 6, 3)
 	eventually(t, func() error {
 		led := map[string]int{}
-		for _, region := range c.nodes[0].status().Regions {
-			led[region.Leader]++
+		for _, log := range c.nodes[0].status().Logs {
+			led[log.Leader]++
 		}
 		if led["n1"] != 2 || led["n2"] != 2 || led["n3"] != 2 {
-			return fmt.Errorf("regions led: %v", led)
+			return fmt.Errorf("logs led: %v", led)
 		}
 		return nil
 	})
@@ -77,8 +77,8 @@ func TestANodeWithoutLogsAppendsAndKnowsThePlacement(t *testing.T) {
 	c := startCluster(t, 3, 1, 3)
 	edge := c.join(false)
 	edge.write(5)
-	if replicas := edge.status().Regions[0].Replicas; !slices.Equal(replicas, []string{"n1", "n2", "n3"}) {
-		t.Errorf("it places the region on %v", replicas)
+	if replicas := edge.status().Logs[0].Replicas; !slices.Equal(replicas, []string{"n1", "n2", "n3"}) {
+		t.Errorf("it places the log on %v", replicas)
 	}
 	kill(edge, c.nodes[0]) // two of four nodes, but one of three voters
 	c.check(c.nodes[1:3]...)
@@ -107,17 +107,17 @@ func TestTrim(t *testing.T) {
 	}
 	records := p.readAcknowledged("r01")
 	middle := records[len(records)-3]
-	must(t, p.call("Trim", Order{Region: "r01"}, nil))
-	eventually(t, func() error { return p.call("Trim", Order{Region: "r01", Sequence: middle.Sequence}, nil) })
+	must(t, p.call("Trim", Order{Log: "r01"}, nil))
+	eventually(t, func() error { return p.call("Trim", Order{Log: "r01", Sequence: middle.Sequence}, nil) })
 	kill(c.nodes...)
 	start(c.nodes...)
 	awaitReady(c.nodes...)
 	for _, p := range c.nodes {
 		var kept []Record
-		if must(t, p.call("Read", Order{Region: "r01"}, &kept)); kept[0] != middle {
+		if must(t, p.call("Read", Order{Log: "r01"}, &kept)); kept[0] != middle {
 			t.Errorf("%s begins with %v, want %v", p.spec.Name, kept[0], middle)
 		}
-		if err := p.call("Read", Order{Region: "r01", Sequence: 1}, &kept); err == nil || !strings.Contains(err.Error(), "trimmed") {
+		if err := p.call("Read", Order{Log: "r01", Sequence: 1}, &kept); err == nil || !strings.Contains(err.Error(), "trimmed") {
 			t.Errorf("reading what was trimmed gave %v", err)
 		}
 	}

@@ -13,7 +13,7 @@ import (
 	"time"
 )
 
-// Each of these loses acknowledged records on JetStream alone: `go test -run Loss -args -stock`.
+// Each of these would lose acknowledged records on Raft alone.
 // They begin alike: records are acknowledged by a and b while c is away.
 
 func lagging(t *testing.T) (cl *cluster, a, b, c *process) {
@@ -36,9 +36,7 @@ func tempt(p *process) {
 func (c *cluster) resumeWithout(a *process, refusal string) {
 	start(c.nodes[1:]...)
 	tempt(c.nodes[2])
-	if !*stock {
-		c.nodes[1].awaitRefusal(refusal)
-	}
+	c.nodes[1].awaitRefusal(refusal)
 	start(a)
 	c.check(c.nodes...)
 }
@@ -56,11 +54,7 @@ func TestLossWhenAnEmptyDiskVotesMidwayThroughCatchingUp(t *testing.T) {
 		l.cutAfter.Store(1_000_000)
 	}
 	start(b, c)
-	if *stock {
-		_ = within(5*time.Second, func() error { return hasBlockWith(b.spec.Dir, "record 2\x00") })
-	} else {
-		b.awaitRefusal("its disk is empty")
-	}
+	b.awaitRefusal("its disk is empty")
 	time.Sleep(time.Second)
 	kill(a)
 	tempt(c)
@@ -99,9 +93,8 @@ func TestLossWhenAFileIsCut(t *testing.T) {
 	kill(c)
 	a.write(100)
 	b.readAcknowledged("r01")
-	time.Sleep(2 * sealInterval)
 	kill(a, b)
-	b.damage("record 50\x00", func(block []byte, at int) []byte { return block[:at] })
+	b.damage("record 50\x00", cutAt)
 	cl.resumeWithout(a, "damaged")
 }
 
@@ -121,7 +114,7 @@ func (p *process) restoreDisk(copied string) {
 	must(p.c.t, exec.Command("cp", "-a", copied, p.spec.Dir).Run())
 }
 
-// damage changes, in place, every block that holds some text.
+// damage changes, in place, every file that holds some text.
 func (p *process) damage(text string, change func(block []byte, at int) []byte) {
 	blocks := blocksWith(filepath.Join(p.spec.Dir, "store"), text)
 	if len(blocks) == 0 {
@@ -141,7 +134,7 @@ func (p *process) damage(text string, change func(block []byte, at int) []byte) 
 func blocksWith(dir, text string) map[string][]byte {
 	blocks := map[string][]byte{}
 	_ = filepath.WalkDir(dir, func(path string, _ fs.DirEntry, _ error) error {
-		if data, _ := os.ReadFile(path); filepath.Ext(path) == ".blk" && bytes.Contains(data, []byte(text)) {
+		if data, _ := os.ReadFile(path); bytes.Contains(data, []byte(text)) {
 			blocks[path] = data
 		}
 		return nil
@@ -159,4 +152,59 @@ func hasBlockWith(dir, text string) error {
 func flipBit(block []byte, at int) []byte {
 	block[at] ^= 1
 	return block
+}
+
+func cutAt(block []byte, at int) []byte { return block[:at] }
+
+// Perhaps nobody remembers that a's disk was newer, and b has only a part of the log. Together they could outvote c.
+func TestAnImageOfTheLastMomentWaitsBesideADiskThatIsBeingRefilled(t *testing.T) {
+	cl, a, b, c := lagging(t)
+	time.Sleep(newsTakes)
+	kill(b)
+	a.write(200)
+	must(t, os.RemoveAll(b.spec.Dir))
+	b.cutStoreOff(true)
+	start(b)
+	b.awaitRefusal("its disk is empty")
+	links := b.storeLinksWith(a, c)
+	for _, l := range links {
+		l.cutAfter.Store(1_000_000)
+	}
+	b.cutStoreOff(false)
+	_ = within(10*time.Second, func() error { return hasBlockWith(b.spec.Dir, "record 2\x00") })
+	time.Sleep(time.Second)
+	b.cutStoreOff(true)
+	a.write(3)
+	old := a.copyDisk()
+	c.write(2)
+	kill(a)
+	a.restoreDisk(old)
+	time.Sleep(2 * silentAfter)
+	for _, l := range links {
+		l.cutAfter.Store(0)
+	}
+	b.cutStoreOff(false)
+	c.cutStoreOff(true)
+	start(a)
+	time.Sleep(8 * time.Second)
+	_ = a.send("Append", "r01", 8*time.Second)
+	c.cutStoreOff(false)
+	cl.check(a, b, c)
+}
+
+// a cannot prove its disk current, and b has yet to get any entry. Neither may wait for the other.
+func TestASuspectDiskStartsBesideOneThatIsStillEmpty(t *testing.T) {
+	cl, a, b, c := lagging(t)
+	time.Sleep(newsTakes)
+	kill(b)
+	must(t, os.RemoveAll(b.spec.Dir))
+	b.cutStoreOff(true)
+	start(b)
+	b.awaitReplica("r01")
+	kill(a)
+	a.restoreDisk(a.copyDisk())
+	time.Sleep(2 * silentAfter)
+	b.cutStoreOff(false)
+	start(a)
+	cl.check(a, b, c)
 }

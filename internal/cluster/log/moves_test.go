@@ -9,14 +9,14 @@ import (
 	"time"
 )
 
-// JetStream swaps the target in even if it has had no entry. It and one other replica are then a majority.
+// If the target had a vote without any entry, it and one other replica would be a majority.
 func TestAMoveWhoseTargetGotNothingOutlivesAnotherReplica(t *testing.T) {
 	t.Parallel()
 	cl := startCluster(t, 5, 1, 3)
 	n1, n2, n3, n4 := cl.nodes[0], cl.nodes[1], cl.nodes[2], cl.nodes[3]
 	n1.write(20)
 	n1.place("n1 n2 n4")
-	n4.awaitFolder("r01")
+	n4.awaitReplica("r01")
 	kill(n4)
 	_ = within(5*time.Second, n3.hasDroppedItsLog)
 	kill(n2)
@@ -36,7 +36,7 @@ func TestAReplicaThatIsMovedBackElectsNobodyWhoMissedItsAbsence(t *testing.T) {
 
 	n3.cutStoreAfter(1_000_000, n1, n4)
 	n1.place("n1 n3 n4")
-	n3.awaitFolder("r01")
+	n3.awaitReplica("r01")
 	time.Sleep(3 * time.Second)
 	kill(n3)
 
@@ -71,7 +71,7 @@ func TestALostDiskMakesNoMajorityWithANodeThatMissedAMove(t *testing.T) {
 			must(t, os.RemoveAll(n1.spec.Dir))
 			n1.cutStoreAfter(1_000_000, n3, n4)
 			start(n1)
-			_ = within(8*time.Second, func() error { return hasBlockWith(n1.spec.Dir, "record 30\x00") }) // it may stay at the gate
+			_ = within(8*time.Second, func() error { return hasBlockWith(n1.spec.Dir, "record 30\x00") }) // it may get nothing
 			time.Sleep(2 * time.Second)
 
 			// All hear each other's beats, but those two stores reach only each other.
@@ -88,11 +88,6 @@ func TestALostDiskMakesNoMajorityWithANodeThatMissedAMove(t *testing.T) {
 // longLog starts five nodes, of which the first three have a log that a new replica copies entry by entry.
 func longLog(t *testing.T, records int) (cl *cluster, n1, n2, n3, n4 *process) {
 	cl = startCluster(t, 5, 1, 3)
-	for _, p := range cl.nodes[:3] { // a stop makes a snapshot, and then a move makes none
-		p.stop()
-		start(p)
-		awaitReady(cl.nodes...)
-	}
 	cl.recordBytes = 13_000
 	cl.nodes[0].write(records)
 	cl.check(cl.nodes...)
@@ -107,23 +102,24 @@ func (p *process) cutStoreAfter(bytes int64, from ...*process) {
 
 func (p *process) awaitReplicas(names ...string) {
 	eventually(p.c.t, func() error {
-		regions := p.status().Regions
-		if len(regions) == 0 || !slices.Equal(regions[0].Replicas, names) || len(regions[0].Lag) < len(names) {
-			return fmt.Errorf("the regions are %+v", regions)
+		logs := p.status().Logs
+		if len(logs) == 0 || !slices.Equal(logs[0].Replicas, names) || len(logs[0].Lag) < len(names) {
+			return fmt.Errorf("the logs are %+v", logs)
 		}
 		return nil
 	})
 }
 
 func (p *process) place(replicas string) {
-	eventually(p.c.t, func() error { return p.call("Place", Order{Region: "r01", Text: replicas}, nil) })
+	eventually(p.c.t, func() error { return p.call("Place", Order{Log: "r01", Text: replicas}, nil) })
 }
 
 func (p *process) hasDroppedItsLog() error {
-	if p.hasFolder("r01") == nil {
-		return errors.New("the old replica is still there")
+	var has bool
+	if err := p.call("HasReplica", Order{Log: "r01"}, &has); err != nil || !has {
+		return err
 	}
-	return nil
+	return errors.New("the old replica is still there")
 }
 
 func (c *cluster) separate(side, rest []*process) {

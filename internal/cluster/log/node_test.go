@@ -8,18 +8,19 @@ import (
 	"crypto/x509"
 	"encoding/json"
 	"errors"
-	"flag"
 	"fmt"
 	"log/slog"
 	"net"
 	"net/rpc"
 	"os"
+	"runtime"
 	"strings"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
-	"coastpic/internal/cluster/log/scrub"
+	"coastpic/internal/cluster/log/consensus"
 )
 
 // The tests run real processes, so that they can kill and freeze them. Each is this test program,
@@ -27,18 +28,15 @@ import (
 
 const nodeVariable, spare = "COASTPIC_LOG_TEST_NODE", "r99"
 
-var stock = flag.Bool("stock", false, "run the tests of losses on JetStream without our guards, where they fail")
-
 // NodeSpec is what a test tells a process to be.
 type NodeSpec struct {
 	Name, Dir, Orders string
 	Peers             []Peer
 	Listen            Peer
-	Regions           []string
+	Logs              []string
 	Replicas          int
 	CertificatePEM    []byte // self-signed, with its key
 	ClockStep         time.Duration
-	Stock             bool
 }
 
 func TestMain(m *testing.M) {
@@ -60,14 +58,9 @@ func runNode(text string) error {
 	if err != nil {
 		return err
 	}
-	var service any = n
-	if spec.Stock {
-		service, err = startStockNode(config)
-	} else {
-		n.log, err = Open(config)
-	}
+	n.log, err = Open(config)
 	listener, listenErr := net.Listen("tcp", spec.Orders)
-	if err := errors.Join(err, listenErr, rpc.RegisterName("Node", service)); err != nil {
+	if err := errors.Join(err, listenErr, rpc.RegisterName("Node", n)); err != nil {
 		return err
 	}
 	go rpc.Accept(listener)
@@ -80,9 +73,10 @@ func (spec NodeSpec) config(wallClock func() time.Time) (Config, error) {
 	authority := x509.NewCertPool()
 	authority.AppendCertsFromPEM(spec.CertificatePEM)
 	return Config{
-		Name: spec.Name, Dir: spec.Dir, Peers: spec.Peers, Listen: spec.Listen, Regions: spec.Regions, Spares: []string{spare}, Replicas: spec.Replicas,
+		Name: spec.Name, Dir: spec.Dir, Peers: spec.Peers, Listen: spec.Listen, Logs: spec.Logs, Replicas: spec.Replicas,
 		Certificate: certificate, Authority: authority, WallClock: wallClock,
-		Logger: slog.New(slog.NewTextHandler(os.Stderr, nil)),
+		StartAgain: func(string) { panic(syscall.Exec(os.Args[0], os.Args, os.Environ())) },
+		Logger:     slog.New(slog.NewTextHandler(os.Stderr, nil)),
 	}, err
 }
 
@@ -94,13 +88,13 @@ type Node struct {
 }
 
 type Order struct {
-	Region, Text string
-	Bytes        int // of padding
-	Sequence     uint64
-	Duration     time.Duration
+	Log, Text string
+	Bytes     int // of padding
+	Sequence  uint64
+	Duration  time.Duration
 }
 
-// record pads with noise, which JetStream cannot compress.
+// record pads with noise, which nothing can compress.
 func (o Order) record() []byte {
 	padding := make([]byte, o.Bytes)
 	rand.Read(padding)
@@ -109,7 +103,7 @@ func (o Order) record() []byte {
 
 type Status struct {
 	NotReady string
-	Regions  []RegionState
+	Logs     []State
 	Nodes    []NodeState
 }
 
@@ -126,7 +120,7 @@ func recordOf(e Entry) Record {
 }
 
 func (n *Node) Status(_ Order, status *Status) error {
-	*status = Status{Regions: n.log.Regions(), Nodes: n.log.Nodes()}
+	*status = Status{Logs: n.log.Logs(), Nodes: n.log.Nodes()}
 	if err := n.log.Ready(); err != nil {
 		status.NotReady = err.Error()
 	}
@@ -136,7 +130,7 @@ func (n *Node) Status(_ Order, status *Status) error {
 func (n *Node) Append(o Order, sequence *uint64) (err error) {
 	ctx, cancel := context.WithTimeout(context.Background(), o.Duration)
 	defer cancel()
-	*sequence, err = n.log.Append(ctx, o.Region, o.record())
+	*sequence, err = n.log.Append(ctx, o.Log, o.record())
 	return err
 }
 
@@ -151,14 +145,14 @@ func ignoreEnough(err error) error {
 
 // Read returns the local replica from o.Sequence, or from its start, to its end.
 func (n *Node) Read(o Order, records *[]Record) error {
-	first, last, err := n.log.Span(o.Region)
+	first, last, err := n.log.Span(o.Log)
 	if err != nil || first > last {
 		return err
 	}
 	if o.Sequence > 0 {
 		first = o.Sequence
 	}
-	return ignoreEnough(n.log.Follow(context.Background(), o.Region, first, func(e Entry) error {
+	return ignoreEnough(n.log.Follow(context.Background(), o.Log, first, func(e Entry) error {
 		if *records = append(*records, recordOf(e)); e.Sequence >= last {
 			return errEnough
 		}
@@ -167,7 +161,7 @@ func (n *Node) Read(o Order, records *[]Record) error {
 }
 
 func (n *Node) Trim(o Order, _ *bool) error {
-	return n.log.Trim(context.Background(), o.Region, o.Sequence)
+	return n.log.Trim(context.Background(), o.Log, o.Sequence)
 }
 
 func (n *Node) StepClock(o Order, _ *bool) error {
@@ -175,19 +169,31 @@ func (n *Node) StepClock(o Order, _ *bool) error {
 	return nil
 }
 
-// Mishash has the node believe that its first records of a region are other than they are.
-func (n *Node) Mishash(o Order, _ *bool) error {
-	for sequence := range uint64(scrub.StretchRecords) {
-		n.log.store.Load().replicas()[o.Region].hasher.Add(sequence+1, 0, nil)
+func (n *Node) Flush(Order, *bool) error {
+	n.log.store.Flush()
+	return nil
+}
+
+// HasReplica counts one that has had no entry.
+func (n *Node) HasReplica(o Order, has *bool) error {
+	if g := n.log.groups.all()[o.Log]; g != nil {
+		g.do(func(core *consensus.Group) { *has = core.State().ID != 0 })
 	}
 	return nil
 }
 
-func (n *Node) Create(o Order, _ *bool) error { return n.log.Create(context.Background(), o.Region) }
-
-func (n *Node) Founded(o Order, founded *bool) error {
-	*founded = n.log.Founded(o.Region)
+func (n *Node) LiveBytes(_ Order, bytes *uint64) error {
+	var memory runtime.MemStats
+	runtime.GC()
+	runtime.ReadMemStats(&memory)
+	*bytes = memory.HeapAlloc
 	return nil
+}
+
+func (n *Node) Create(o Order, _ *bool) error {
+	ctx, cancel := context.WithTimeout(context.Background(), o.Duration)
+	defer cancel()
+	return n.log.Create(ctx, o.Log, o.Sequence)
 }
 
 func (n *Node) Close(Order, *bool) error { return n.log.Close() }
@@ -203,12 +209,12 @@ func (n *Node) Move(o Order, said *[]string) error {
 	return mover.Drain(ctx, o.Text)
 }
 
-// Place asks for a region to be on the nodes that the order names, with none of a Mover's waits.
+// Place asks for a log to be on the nodes that the order names, with none of a Mover's waits.
 func (n *Node) Place(o Order, _ *bool) error {
-	return n.log.place(context.Background(), o.Region, strings.Fields(o.Text))
+	return n.log.place(o.Log, strings.Fields(o.Text))
 }
 
-// Relieve starts to move regions unasked, however light they are.
+// Relieve starts to move logs unasked, however light they are.
 func (n *Node) Relieve(Order, *bool) error {
 	go Mover{n.log, func(context.Context, string, []string) error { return nil }, func(string) {}}.Relieve(context.Background(), 0)
 	return nil

@@ -19,12 +19,11 @@ const (
 	// that share a disk are slow together, and gain nothing by taking turns to lead.
 	slowWrite = 30 * time.Millisecond
 	slowerBy  = 4
-	// slowLasts keeps a disk that is slow by fits from being given its regions back between them.
+	// slowLasts keeps a disk that is slow by fits from being given its leads back between them.
 	slowLasts = 5 * time.Second
 )
 
-// pace times small synced writes. The seal's would not do: each waits for every Raft group's lock
-// first, so they are rarest just when the disk is slow.
+// pace times small synced writes. The store's would not do: they differ in size, and an idle log has none.
 type pace struct {
 	mu      sync.Mutex
 	recent  [paceWrites]time.Duration // the newest first
@@ -53,7 +52,7 @@ func (p *pace) time(write func() error) {
 	p.mu.Lock()
 	p.writing = time.Now()
 	p.mu.Unlock()
-	_ = write() // a disk that refuses writes is the seal's concern
+	_ = write() // a disk that refuses writes is the store's concern
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	copy(p.recent[1:], p.recent[:])
@@ -81,10 +80,10 @@ func (p *pace) slow(own, usual time.Duration) bool {
 }
 
 // usualWriteTime is the median of the other stores' disks, or the slower of two. It is zero if there are none.
-func (r *roster) usualWriteTime() time.Duration {
+func (p *peers) usualWriteTime() time.Duration {
 	var times []time.Duration
-	for _, b := range r.beats() {
-		if b.Name != r.self && b.Storing && b.fresh() {
+	for _, b := range p.beats() {
+		if b.Name != p.self && b.Storing && b.fresh() {
 			times = append(times, b.WriteTime)
 		}
 	}

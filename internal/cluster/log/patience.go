@@ -2,10 +2,9 @@ package log
 
 import "time"
 
-// How long a node may go unheard before the others act on it. The longest is short enough that a node
-// knows itself cut off before its election timers fire.
+// How long a leader may go unheard before it is replaced.
 const (
-	leastPatience = 300 * time.Millisecond
+	leastPatience = 400 * time.Millisecond
 	mostPatience  = 700 * time.Millisecond
 	patienceLasts = 10 * time.Second
 )
@@ -26,8 +25,8 @@ func (l *lateness) note(gap time.Duration) {
 
 func (l lateness) patience() time.Duration { return min(max(leastPatience, 2*l.gap), mostPatience) }
 
-func (r *roster) patience() time.Duration {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	return r.lateness.patience()
+func (p *peers) patience() time.Duration {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.lateness.patience()
 }

@@ -93,8 +93,6 @@ func TestPowerCutsLoseNothingAndNeedNoAdministrator(t *testing.T) {
 		t.Log("an unsynced write outlived the cut: the system must have written it by itself")
 	}
 	for _, p := range c.nodes {
-		if _, err := os.Stat(p.spec.Dir + "/set-aside"); err == nil {
-			t.Errorf("%s took a power cut for damage", p.spec.Name)
-		}
+		p.requireNothingSetAside()
 	}
 }

@@ -9,32 +9,32 @@ import (
 )
 
 // send has the node log one new record, and notes it if it is acknowledged.
-func (p *process) send(method, region string, timeout time.Duration) error {
+func (p *process) send(method, log string, timeout time.Duration) error {
 	c := p.c
 	c.mu.Lock()
 	c.sent++
 	text := fmt.Sprintf("record %d", c.sent)
 	c.mu.Unlock()
 	var sequence uint64
-	if err := p.call(method, Order{Region: region, Text: text, Bytes: c.recordBytes, Duration: timeout}, &sequence); err != nil {
+	if err := p.call(method, Order{Log: log, Text: text, Bytes: c.recordBytes, Duration: timeout}, &sequence); err != nil {
 		return err
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if earlier, taken := c.acknowledged[region][sequence]; taken {
-		c.t.Errorf("%s acknowledged sequence %d twice: as %q and as %q", region, sequence, earlier, text)
+	if earlier, taken := c.acknowledged[log][sequence]; taken {
+		c.t.Errorf("%s acknowledged sequence %d twice: as %q and as %q", log, sequence, earlier, text)
 		return nil
 	}
-	c.acknowledged[region][sequence] = text
+	c.acknowledged[log][sequence] = text
 	return nil
 }
 
-// write logs records in every region.
+// write logs records in every log.
 func (p *process) write(records int) {
 	p.c.t.Helper()
 	for range records {
-		for _, region := range p.c.regions {
-			eventually(p.c.t, func() error { return p.send("Append", region, 5*time.Second) })
+		for _, log := range p.c.logs {
+			eventually(p.c.t, func() error { return p.send("Append", log, 5*time.Second) })
 		}
 	}
 }
@@ -44,14 +44,14 @@ func writeMeanwhile(nodes ...*process) (stop func()) {
 	var writers sync.WaitGroup
 	done := make(chan struct{})
 	for _, p := range nodes {
-		for _, region := range p.c.regions {
+		for _, log := range p.c.logs {
 			writers.Go(func() {
 				for {
 					select {
 					case <-done:
 						return
 					case <-time.After(20 * time.Millisecond):
-						_ = p.send("Append", region, time.Second)
+						_ = p.send("Append", log, time.Second)
 					}
 				}
 			})
@@ -62,57 +62,53 @@ func writeMeanwhile(nodes ...*process) (stop func()) {
 	return func() { finish(); writers.Wait() }
 }
 
-// check fails the test unless all replicas of each region are alike, and hold all that was acknowledged.
+// check fails the test unless all replicas of each log are alike, and hold all that was acknowledged.
 func (c *cluster) check(nodes ...*process) {
 	c.t.Helper()
 	awaitReady(nodes...)
 	nodes[0].write(1)
-	for i, region := range c.regions {
+	for i, log := range c.logs {
 		var longest []Record
 		for _, p := range nodes {
-			if !*stock && !slices.Contains(p.status().Regions[i].Replicas, p.spec.Name) {
+			if !slices.Contains(p.status().Logs[i].Replicas, p.spec.Name) {
 				continue
 			}
-			records := p.readAcknowledged(region)
+			records := p.readAcknowledged(log)
 			if shared := min(len(records), len(longest)); !slices.Equal(records[:shared], longest[:shared]) {
-				c.t.Errorf("%s's log of %s differs from another replica's", p.spec.Name, region)
+				c.t.Errorf("%s's log of %s differs from another replica's", p.spec.Name, log)
 			}
 			if len(records) > len(longest) {
 				longest = records
 			}
 		}
 		if len(longest) == 0 {
-			c.t.Errorf("no node holds %s", region)
+			c.t.Errorf("no node holds %s", log)
 		}
 	}
 }
 
-func (p *process) readAcknowledged(region string) (records []Record) {
+func (p *process) readAcknowledged(log string) (records []Record) {
 	c := p.c
 	c.t.Helper()
 	var newest uint64
-	for sequence := range c.acknowledged[region] {
+	for sequence := range c.acknowledged[log] {
 		newest = max(newest, sequence)
 	}
-	timeout := patience
-	if *stock {
-		timeout = 5 * time.Second
-	}
-	_ = within(timeout, func() error {
+	_ = within(patience, func() error {
 		records = nil
-		if err := p.call("Read", Order{Region: region}, &records); err != nil || len(records) == 0 || records[len(records)-1].Sequence < newest {
+		if err := p.call("Read", Order{Log: log}, &records); err != nil || len(records) == 0 || records[len(records)-1].Sequence < newest {
 			return errors.New("behind")
 		}
 		return nil
 	})
-	lost := len(c.acknowledged[region])
+	lost := len(c.acknowledged[log])
 	for _, r := range records {
-		if text, ok := c.acknowledged[region][r.Sequence]; ok && text == r.Text {
+		if text, ok := c.acknowledged[log][r.Sequence]; ok && text == r.Text {
 			lost--
 		}
 	}
 	if lost > 0 {
-		c.t.Errorf("%s lacks %d of the %d records acknowledged in %s", p.spec.Name, lost, len(c.acknowledged[region]), region)
+		c.t.Errorf("%s lacks %d of the %d records acknowledged in %s", p.spec.Name, lost, len(c.acknowledged[log]), log)
 	}
 	return records
 }

@@ -12,36 +12,37 @@ import (
 const (
 	// Nothing moves until every node has been well for calmFor, and one has been crowded for crowdedFor.
 	calmFor, crowdedFor = 20 * time.Second, 5 * time.Second
-	// A region that has moved stays for this long, so that no two of its replicas are new at once.
+	// A log that has moved stays for this long, so that no two of its replicas are new at once.
 	staysFor = time.Minute
 )
 
-// Relieve moves regions off crowded nodes that log more than heavyBytesPerS, until the context ends. It runs on
-// every node, and acts on the one that leads the metadata. A cluster with a fault is left alone: it has enough to do.
+// Relieve moves logs off crowded nodes that log more than heavyBytesPerS, until the context ends. It runs on
+// every node, and acts on the one that leads the directory. A cluster with a fault is left alone: it has enough to do.
 func (m Mover) Relieve(ctx context.Context, heavyBytesPerS float64) {
 	troubledAt, evenAt, movedAt := time.Now(), time.Now(), map[string]time.Time{}
-	mayMove := func(region string) bool { return time.Since(movedAt[region]) > staysFor }
+	mayMove := func(log string) bool { return time.Since(movedAt[log]) > staysFor }
 	for sleep.For(ctx, 2*beatInterval) {
 		if !m.Log.mayRelieve() {
 			troubledAt = time.Now()
 			continue
 		}
-		regions, err := m.Log.settledRegions()
-		if err != nil || slices.ContainsFunc(m.Log.roster.beats(), func(b heardBeat) bool { return b.Busy && b.fresh() }) {
+		states := m.Log.Logs()
+		logs, err := led(states)
+		if err != nil || slices.ContainsFunc(states, State.moving) || slices.ContainsFunc(m.Log.peers.beats(), func(b heardBeat) bool { return b.Busy && b.fresh() }) {
 			continue
 		}
-		move, crowded := placement.Relieve(regions, m.Log.targets(""), heavyBytesPerS, mayMove)
+		move, crowded := placement.Relieve(logs, m.Log.targets(""), heavyBytesPerS, mayMove)
 		if !crowded {
 			evenAt = time.Now()
 		} else if time.Since(troubledAt) > calmFor && time.Since(evenAt) > crowdedFor {
-			m.moveWhileCalm(ctx, regions, move)
-			movedAt[move.Region] = time.Now()
+			m.moveWhileCalm(ctx, move)
+			movedAt[move.Log] = time.Now()
 		}
 	}
 }
 
 // moveWhileCalm stops waiting for the move at any trouble. If it has begun, it then finishes by itself.
-func (m Mover) moveWhileCalm(ctx context.Context, regions []placement.Region, move placement.Move) {
+func (m Mover) moveWhileCalm(ctx context.Context, move placement.Move) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	go func() {
@@ -50,20 +51,14 @@ func (m Mover) moveWhileCalm(ctx context.Context, regions []placement.Region, mo
 		}
 		cancel()
 	}()
-	index := slices.Index(m.Log.config.all(), move.Region)
-	if _, err := m.move(ctx, index, regions[index].Replicas, move); err != nil {
+	if _, err := m.move(ctx, m.Log.state(move.Log).wanted, move); err != nil {
 		m.Say("stopped waiting: " + err.Error())
 	}
 }
 
-// mayRelieve reports whether this node leads the metadata, every voter is ready, and no administrator is moving regions.
+// mayRelieve reports whether this node leads the directory, every voter is ready, and no administrator is moving logs.
 func (l *Log) mayRelieve() bool {
-	s := l.store.Load()
-	if s == nil {
-		return false
-	}
-	metadata := s.metadata.Load()
-	voters, _ := l.roster.attendance()
-	return metadata != nil && metadata.Leads && len(voters) > l.config.Replicas && len(l.targets("")) == len(voters) &&
-		!slices.ContainsFunc(l.roster.beats(), func(b heardBeat) bool { return b.Directing && b.fresh() })
+	voters, _ := l.peers.attendance()
+	return l.leadsDirectory() && len(voters) > l.config.Replicas && len(l.targets("")) == len(voters) &&
+		!slices.ContainsFunc(l.peers.beats(), func(b heardBeat) bool { return b.Directing && b.fresh() })
 }

@@ -2,15 +2,19 @@ package log
 
 import "slices"
 
-// RegionState is a region's log as the nodes last described it, a tenth of a second ago or so.
-type RegionState struct {
+// State is a log as the nodes last described it, a tenth of a second ago or so.
+type State struct {
 	ID        string
 	Leader    string   // empty if there is none
-	Replicas  []string // in order of name
+	Replicas  []string // in order of name. During a move, both the old and the new
 	Last      uint64
 	Lag       map[string]uint64 // records, for each replica that runs and has caught up once
 	BytesPerS int64
+
+	wanted []string // the replicas, once any move has ended
 }
+
+func (s State) moving() bool { return len(s.Replicas) > len(s.wanted) }
 
 // NodeState is a node as it last described itself.
 type NodeState struct {
@@ -22,47 +26,43 @@ type NodeState struct {
 	ClockOffsetMs int64  // its wall clock minus the agreed time
 }
 
-// Regions describes every region's log, in the order of the configuration, with the spares that have been
-// created. Any node knows them all.
-func (l *Log) Regions() []RegionState {
-	type witness struct {
-		replicaBeat
-		node  string
-		fresh bool
-	}
-	witnesses := map[string][]witness{}
-	for _, b := range l.roster.beats() {
-		for _, r := range b.Replicas {
-			witnesses[r.Region] = append(witnesses[r.Region], witness{r, b.Name, b.fresh()})
-		}
-	}
-	ids := l.existing()
-	states := make([]RegionState, len(ids))
-	for i, id := range ids {
-		state := RegionState{ID: id, Lag: map[string]uint64{}}
-		var term uint64
-		for _, w := range witnesses[id] {
-			state.Last, state.BytesPerS = max(state.Last, w.Last), max(state.BytesPerS, w.BytesPerS)
-			if w.Leads && w.fresh && (state.Leader == "" || w.Term > term) {
-				state.Leader, state.Replicas, term = w.node, w.Members, w.Term
-			} else if state.Leader == "" && w.Current && len(w.Members) > 0 && w.Term >= term {
-				state.Replicas, term = w.Members, w.Term
-			}
-		}
-		for _, w := range witnesses[id] {
-			if w.fresh && w.Current && slices.Contains(state.Replicas, w.node) {
-				state.Lag[w.node] = state.Last - w.Last
-			}
-		}
-		states[i] = state
+// Logs describes every log: those of the configuration in its order, and then those that have been created. Any node knows them all.
+func (l *Log) Logs() (states []State) {
+	for _, name := range l.peers.directory().names(l.config.Logs) {
+		states = append(states, l.state(name))
 	}
 	return states
 }
 
+func (l *Log) state(log string) State {
+	state, roster := State{ID: log, Lag: map[string]uint64{}}, l.peers.roster(log)
+	if roster == nil {
+		return state
+	}
+	state.Replicas, state.wanted = roster.Nodes(), roster.Wanted
+	beats := slices.DeleteFunc(l.peers.beats(), func(b heardBeat) bool {
+		return b.Logs[log].Roster == nil || b.Logs[log].Roster.Epoch != roster.Epoch || !slices.Contains(state.Replicas, b.Name)
+	})
+	var term uint64
+	for _, b := range beats {
+		replica := b.Logs[log]
+		state.Last, state.BytesPerS = max(state.Last, replica.Sequence), max(state.BytesPerS, replica.BytesPerS)
+		if replica.Leads && b.fresh() && replica.Term > term && roster.Founded() {
+			state.Leader, term = b.Name, replica.Term
+		}
+	}
+	for _, b := range beats {
+		if b.fresh() && b.Logs[log].Current {
+			state.Lag[b.Name] = state.Last - b.Logs[log].Sequence
+		}
+	}
+	return state
+}
+
 // Nodes describes every node that is configured or has been heard from, in order of name.
 func (l *Log) Nodes() (states []NodeState) {
-	voters, _ := l.roster.attendance()
-	for _, b := range l.roster.beats() {
+	voters, _ := l.peers.attendance()
+	for _, b := range l.peers.beats() {
 		state := NodeState{b.Name, b.URL, b.HoldsLogs, b.HoldsLogs && !slices.Contains(voters, b.Name), b.fresh(), b.NotReady, b.ClockOffsetMs}
 		if !b.fresh() {
 			if state.Drained {

@@ -62,7 +62,7 @@ var diskFaults = map[string]fault{
 		return func() { start(p) }
 	},
 	"flip any file": spoilAnyFile(flipBit),
-	"cut any file":  spoilAnyFile(func(data []byte, at int) []byte { return data[:at] }),
+	"cut any file":  spoilAnyFile(cutAt),
 }
 
 func spoilAnyFile(change func(data []byte, at int) []byte) fault {

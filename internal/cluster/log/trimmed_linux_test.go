@@ -2,12 +2,11 @@ package log
 
 import (
 	"maps"
-	"os"
 	"testing"
 	"time"
 )
 
-// quietCluster has one region, whose snapshots are all older than the test's own records.
+// quietCluster has one log, whose flushed files are all older than the test's own records.
 func quietCluster(t *testing.T, nodes int) (*cluster, []ownDisk) {
 	c := newCluster(t, nodes, 1, nodes)
 	c.recordBytes = 20_000
@@ -18,11 +17,11 @@ func quietCluster(t *testing.T, nodes int) (*cluster, []ownDisk) {
 	start(c.nodes...)
 	awaitReady(c.nodes...)
 	c.nodes[0].write(20)
-	takeSnapshots(c.nodes...)
+	restartInOrder(c.nodes...)
 	return c, disks
 }
 
-func takeSnapshots(nodes ...*process) {
+func restartInOrder(nodes ...*process) {
 	for _, p := range nodes {
 		p.stop()
 	}
@@ -38,16 +37,16 @@ func (p *process) trimAllBut(records uint64) {
 		newest = max(newest, sequence)
 	}
 	kept := newest + 1 - records
-	eventually(p.c.t, func() error { return p.call("Trim", Order{Region: "r01", Sequence: kept}, nil) })
+	eventually(p.c.t, func() error { return p.call("Trim", Order{Log: "r01", Sequence: kept}, nil) })
 	maps.DeleteFunc(acknowledged, func(sequence uint64, _ string) bool { return sequence < kept })
 }
 
-// The trim removes every block that was synced, and the newest snapshot is older than the trim.
+// The trim removes every record that had been flushed.
 func TestAPowerCutAfterATrimPastTheSnapshotLosesNothing(t *testing.T) {
 	t.Parallel()
 	cl, disks := quietCluster(t, 3)
 	a := cl.nodes[0]
-	a.write(160) // several blocks, and too little for another snapshot
+	a.write(160)
 	cl.check(cl.nodes...)
 	a.trimAllBut(5)
 	a.write(5)
@@ -57,7 +56,7 @@ func TestAPowerCutAfterATrimPastTheSnapshotLosesNothing(t *testing.T) {
 	cl.check(cl.nodes...)
 }
 
-// The power goes before any seal tells of the trim, or just after, and in some rounds again during the recovery.
+// The power goes just as the trim is applied, and in some rounds again during the recovery.
 // In others the trim leaves no record at all, or one replica learns of it only as it catches up.
 func TestPowerCutsAmidTrimsLoseNothingAndNeedNoAdministrator(t *testing.T) {
 	t.Parallel()
@@ -70,9 +69,7 @@ func TestPowerCutsAmidTrimsLoseNothingAndNeedNoAdministrator(t *testing.T) {
 				c.check(c.nodes...)
 			}
 			for _, p := range c.nodes {
-				if _, err := os.Stat(p.spec.Dir + "/set-aside"); err == nil {
-					t.Errorf("%s took a power cut for damage", p.spec.Name)
-				}
+				p.requireNothingSetAside()
 			}
 		})
 	}

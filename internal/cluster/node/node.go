@@ -69,12 +69,12 @@ func (n *node) logConfig(ctx context.Context) log.Config {
 		Name: n.config.Name, Dir: n.config.LogDir(), Replicas: n.config.Replicas,
 		Listen:      log.Peer{BusAddress: n.config.Listen.Bus, LogAddress: n.config.Listen.Log},
 		Certificate: n.mutualTLS.Certificates[0], Authority: n.mutualTLS.RootCAs,
-		Tick: sector.Record{}.Append(nil), StartAgain: func(why string) { n.startAgain(ctx, why) }, WallClock: wallClock(), Logger: n.logger,
+		StartAgain: func(why string) { n.startAgain(ctx, why) }, WallClock: wallClock(), Logger: n.logger,
 	}
 	for _, s := range n.layout.Sectors {
-		c.Regions = append(c.Regions, s.ID)
+		c.Logs = append(c.Logs, s.ID)
 	}
-	c.Regions = append(c.Regions, credential.LogName)
+	c.Logs = append(c.Logs, credential.LogName)
 	for _, m := range n.config.Nodes {
 		c.Peers = append(c.Peers, log.Peer{Name: m.Name, URL: m.URL, BusAddress: m.Bus, LogAddress: m.Log})
 	}

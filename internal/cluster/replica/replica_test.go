@@ -67,9 +67,9 @@ func (w *witness) SetCurrent(_ int, current bool)                 { w.current.St
 func startSets(t *testing.T, layout *coast.Layout, witnesses []*witness) (sets []*Set) {
 	authority, _ := pki.NewAuthority("test")
 	pair, _ := pki.IssueNode(authority, "node", "127.0.0.1")
-	config := log.Config{Authority: x509.NewCertPool(), Tick: sector.Record{}.Append(nil), Logger: slog.New(slog.DiscardHandler)}
+	config := log.Config{Authority: x509.NewCertPool(), Logger: slog.New(slog.DiscardHandler)}
 	for _, r := range layout.Sectors {
-		config.Regions = append(config.Regions, r.ID)
+		config.Logs = append(config.Logs, r.ID)
 	}
 	config.Authority.AppendCertsFromPEM(authority.Certificate)
 	config.Certificate, _ = tls.X509KeyPair(pair.Certificate, pair.Key)

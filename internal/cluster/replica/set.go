@@ -50,7 +50,7 @@ type Set struct {
 	sites     siteDirectory
 
 	replicas   []atomic.Pointer[replica] // by sector; nil where this node has none
-	placements atomic.Pointer[map[string]log.RegionState]
+	placements atomic.Pointer[map[string]log.State]
 }
 
 const surveyEvery = 100 * time.Millisecond
@@ -61,7 +61,7 @@ func NewSet(config Config) *Set {
 		Config: config, rules: sector.Rules(config.Layout), questions: make(chan struct{}, questionsAtOnce),
 		replicas: make([]atomic.Pointer[replica], len(config.Layout.Sectors)),
 	}
-	s.placements.Store(&map[string]log.RegionState{})
+	s.placements.Store(&map[string]log.State{})
 	s.reach.set(true)
 	s.sites.begin(config.Layout)
 	s.metrics = newMetrics(s)
@@ -83,8 +83,8 @@ func (s *Set) Run(ctx context.Context) error {
 	tasks.Go(func() { s.repeatSites(ctx) })
 	tasks.Go(func() { s.watchReach(ctx) })
 	for sleep.For(ctx, surveyEvery) {
-		placements := map[string]log.RegionState{}
-		for _, state := range s.Log.Regions() {
+		placements := map[string]log.State{}
+		for _, state := range s.Log.Logs() {
 			placements[state.ID] = state
 		}
 		s.placements.Store(&placements)
@@ -173,7 +173,7 @@ func (s *Set) idOf(index int) string { return s.Layout.Sectors[index].ID }
 
 func (s *Set) local(index int) *replica { return s.replicas[index].Load() }
 
-func (s *Set) placement(index int) log.RegionState {
+func (s *Set) placement(index int) log.State {
 	return (*s.placements.Load())[s.idOf(index)]
 }
 

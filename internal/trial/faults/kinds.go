@@ -193,7 +193,8 @@ func cutFile(t target) error {
 	return t.damage(func(content []byte) []byte { return content[:t.chance.IntN(len(content))] })
 }
 
-// damage changes one file of each of two sorts, as told by the ends of their names, so that rare sorts get their turn.
+// damage changes the logs' newest write-ahead file, or one that holds their records, and one file of any sort. Sorts are
+// told by the ends of their names, so that rare ones get their turn.
 func (t target) damage(change func([]byte) []byte) error {
 	bySort := map[string][]string{}
 	err := filepath.WalkDir(t.dataDir(), func(path string, entry fs.DirEntry, err error) error {
@@ -205,9 +206,16 @@ func (t target) damage(change func([]byte) []byte) error {
 		}
 		return err
 	})
-	const logBlocks = ".blk"
-	sorts := slices.Sorted(maps.Keys(bySort))
-	for _, sort := range slices.Compact([]string{logBlocks, sorts[t.chance.IntN(len(sorts))]}) {
+	const writeAhead, records = ".log", ".blob"
+	bySort[writeAhead] = bySort[writeAhead][max(0, len(bySort[writeAhead])-1):] // nothing reads the older ones
+	ofLogs, sorts := []string{writeAhead, records}[t.chance.IntN(2)], slices.Sorted(maps.Keys(bySort))
+	if len(bySort[ofLogs]) == 0 {
+		ofLogs = writeAhead
+	}
+	for _, sort := range slices.Compact([]string{ofLogs, sorts[t.chance.IntN(len(sorts))]}) {
+		if len(bySort[sort]) == 0 {
+			return errors.New("the node has no write-ahead log to damage")
+		}
 		path := bySort[sort][t.chance.IntN(len(bySort[sort]))]
 		content, readErr := os.ReadFile(path)
 		if readErr != nil {

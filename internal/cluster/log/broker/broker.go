@@ -1,4 +1,4 @@
-// Package broker runs a NATS server inside the process. It listens for other nodes only, under
+// Package broker runs the bus, a NATS server inside the process. It listens for other nodes only, under
 // mutual TLS; its one client is the process itself.
 package broker
 
@@ -16,52 +16,43 @@ import (
 )
 
 const (
+	cluster         = "coastpic-bus"
 	maxPayloadBytes = 64 << 20
 	maxPendingBytes = 256 << 20
-	// maxCatchUpBytes may be on their way to lagging replicas at once. They queue with the votes and with
-	// each other, and a catch-up that hears nothing for a second gives up and starts again.
-	maxCatchUpBytes = 2 << 20
-	startTimeout    = 5 * time.Minute // JetStream reads its whole store after a crash
 )
 
 // Config says where a broker listens and whom it dials.
 type Config struct {
-	Cluster  string   // brokers of different clusters refuse each other
-	Name     string   // unique in the cluster
-	Listen   string   // host:port to bind
-	Address  string   // host:port at which the others dial it
-	Routes   []string // every member's Address, its own too; fewer than two means that it runs alone
-	TLS      *tls.Config
-	StoreDir string // if set, the broker runs JetStream there
-	Logger   *slog.Logger
+	Name    string   // unique in the cluster
+	Listen  string   // host:port to bind
+	Address string   // host:port at which the others dial it
+	Routes  []string // every member's Address, its own too; fewer than two means that it runs alone
+	TLS     *tls.Config
+	Logger  *slog.Logger
 }
 
 // Broker is a running server and the connection to it.
 type Broker struct {
 	Conn   *nats.Conn
 	server *server.Server
-	logger *logger
 }
 
-// Start returns once the broker has read its store and listens. It does not wait for its peers.
+// Start returns once the broker listens. It does not wait for its peers.
 func Start(c Config) (*Broker, error) {
-	if err := shortenTimers(); err != nil {
-		return nil, err
-	}
 	options, err := c.options()
 	if err != nil {
 		return nil, err
 	}
 	s, err := server.NewServer(options)
 	if err != nil {
-		return nil, fmt.Errorf("configure %s: %w", c.Cluster, err)
+		return nil, fmt.Errorf("configure the bus: %w", err)
 	}
-	logger := &logger{to: c.Logger.With("broker", c.Cluster)}
+	logger := &logger{to: c.Logger.With("broker", cluster)}
 	s.SetLogger(logger, false, false)
 	s.Start()
 	if err := logger.failure(); err != nil {
 		s.Shutdown()
-		return nil, fmt.Errorf("start %s: %w", c.Cluster, err)
+		return nil, fmt.Errorf("start the bus: %w", err)
 	}
 	if options.Cluster.Port != 0 {
 		// The server's own call waits for a client port, which we never open.
@@ -73,16 +64,16 @@ func Start(c Config) (*Broker, error) {
 		s.Shutdown()
 		return nil, fmt.Errorf("listen on %s: %w; stop what uses that address, or configure another", c.Listen, err)
 	}
-	conn, err := nats.Connect("", nats.InProcessServer(s), nats.Timeout(startTimeout), nats.MaxReconnects(-1),
-		nats.ReconnectWait(redialDelay), nats.ErrorHandler(logger.clientError))
+	conn, err := nats.Connect("", nats.InProcessServer(s), nats.Timeout(time.Minute), nats.MaxReconnects(-1),
+		nats.ReconnectWait(250*time.Millisecond), nats.ErrorHandler(logger.clientError))
 	if err != nil {
 		s.Shutdown()
-		return nil, fmt.Errorf("connect to %s: %w", c.Cluster, err)
+		return nil, fmt.Errorf("connect to the bus: %w", err)
 	}
-	return &Broker{Conn: conn, server: s, logger: logger}, nil
+	return &Broker{Conn: conn, server: s}, nil
 }
 
-// Stop returns once the broker has let go of its port and its files.
+// Stop returns once the broker has let go of its port.
 func (b *Broker) Stop() {
 	b.Conn.Close()
 	b.server.Shutdown()
@@ -91,13 +82,11 @@ func (b *Broker) Stop() {
 
 func (c Config) options() (*server.Options, error) {
 	options := &server.Options{
-		ServerName: c.Name, Tags: []string{Tag(c.Name)},
+		ServerName: c.Name,
 		DontListen: true, NoSigs: true,
 		MaxPayload: maxPayloadBytes, MaxPending: maxPendingBytes,
 		NoFastProducerStall:   true, // a frozen peer must not slow what is sent to the others
 		ReconnectErrorReports: 3600,
-		JetStream:             c.StoreDir != "", StoreDir: c.StoreDir, SyncAlways: true,
-		JetStreamMaxStore: 1 << 60, JetStreamMaxMemory: 1 << 20, JetStreamMaxCatchup: maxCatchUpBytes,
 	}
 	if len(c.Routes) < 2 {
 		return options, nil
@@ -108,7 +97,7 @@ func (c Config) options() (*server.Options, error) {
 		return nil, fmt.Errorf("address %q of node %s: write it as host:port", c.Listen, c.Name)
 	}
 	options.Cluster = server.ClusterOpts{
-		Name: c.Cluster, Host: host, Port: port, Advertise: c.Address,
+		Name: cluster, Host: host, Port: port, Advertise: c.Address,
 		TLSConfig: c.TLS, TLSTimeout: 5, PoolSize: 1,
 		PingInterval: 500 * time.Millisecond, MaxPingsOut: 3,
 		Compression: server.CompressionOpts{Mode: server.CompressionOff},
@@ -118,6 +107,3 @@ func (c Config) options() (*server.Options, error) {
 	}
 	return options, nil
 }
-
-// Tag is what a stream's placement calls a node. It is in hex because tags ignore case.
-func Tag(name string) string { return fmt.Sprintf("node:%x", name) }

@@ -10,24 +10,15 @@ import (
 
 // logger passes the server's messages to slog, and keeps a fatal one instead of exiting.
 type logger struct {
-	to     *slog.Logger
-	fatal  atomic.Pointer[error]
-	halted atomic.Pointer[error]
+	to    *slog.Logger
+	fatal atomic.Pointer[error]
 }
 
 func (l *logger) Noticef(format string, v ...any) { l.to.Debug(fmt.Sprintf(format, v...)) }
 func (l *logger) Debugf(string, ...any)           {}
 func (l *logger) Tracef(string, ...any)           {}
-
-func (l *logger) Warnf(format string, v ...any) {
-	l.to.Info(fmt.Sprintf(format, v...))
-	l.haltBeforeHarm(format, v)
-}
-
-func (l *logger) Errorf(format string, v ...any) {
-	l.to.Warn(fmt.Sprintf(format, v...))
-	l.haltBeforeHarm(format, v)
-}
+func (l *logger) Warnf(format string, v ...any)   { l.to.Info(fmt.Sprintf(format, v...)) }
+func (l *logger) Errorf(format string, v ...any)  { l.to.Warn(fmt.Sprintf(format, v...)) }
 
 func (l *logger) Fatalf(format string, v ...any) {
 	err := fmt.Errorf(format, v...)

@@ -1,6 +1,6 @@
 // Package clock keeps the time that the nodes agree on.
 //
-// A region's clock is the running maximum of its stamps, so one stamp an hour ahead would make every
+// A log's clock is the running maximum of its stamps, so one stamp an hour ahead would make every
 // report late for an hour. No stamp is therefore read from a wall clock. It is read from the
 // machine's monotonic clock, which cannot step, plus an offset that a majority of wall clocks confirm.
 package clock

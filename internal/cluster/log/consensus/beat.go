@@ -11,6 +11,7 @@ type Beat struct {
 	Last    Position `json:",omitzero"`  // with entries that are not synced yet: a leader may commit those
 	Commit  uint64   `json:",omitempty"` // as synced
 	Leads   bool     `json:",omitempty"`
+	Old     bool     `json:",omitempty"`
 	Current bool     `json:",omitempty"`
 
 	// A beat that answers a Question was sent after it was asked. Nothing else shows that a beat is fresh.
@@ -41,7 +42,7 @@ func (g *Group) Beat() Beat {
 	g.count++
 	b := Beat{
 		Life: g.life, Count: g.count, Roster: g.state.Roster, ID: g.state.ID, Term: g.state.Term, Last: g.state.Last,
-		Leads: g.leading != nil, Current: g.current,
+		Leads: g.leading != nil, Old: g.state.Trust == Old, Current: g.current,
 	}
 	if g.durable.ID == g.state.ID {
 		b.Commit = g.durable.Commit

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"strings"
 
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
@@ -52,7 +53,7 @@ func (g *Group) judge() {
 			g.open()
 		}
 	}
-	if g.floored && g.state.Last.compare(g.floor) >= 0 {
+	if g.doubted() && g.floored && g.state.Last.compare(g.floor) >= 0 {
 		g.state.Trust = Trusted
 		g.save()
 	}
@@ -114,10 +115,22 @@ func (g *Group) refuses(m *pb.Message) bool {
 		return !g.mayStand()
 	case !g.doubted(), kind != pb.MsgVote && kind != pb.MsgPreVote:
 		return false
-	case g.state.Trust == Old:
+	case g.state.Trust == Old && g.othersCanElect():
 		return true
 	}
 	return Position{m.GetLogTerm(), m.GetIndex()}.compare(g.floor) < 0 && g.keeps(voteAboveFloor)
+}
+
+// othersCanElect is false only if a second disk is bad too. Without a leader an old disk cannot catch up, so
+// it then votes as a doubted one does, which is as safe.
+func (g *Group) othersCanElect() bool {
+	voters, sound := g.state.Roster.Voters(), 0
+	for _, node := range voters {
+		h := g.heard[node]
+		bad := node == g.config.Node || h != nil && (h.Old || !g.state.Roster.hasVoter(node, h.ID))
+		sound += count(!bad)
+	}
+	return sound > len(voters)/2
 }
 
 func (g *Group) mayStand() bool {
@@ -151,16 +164,21 @@ func (g *Group) Current() bool { return g.current }
 // WhyNotCurrent is for an administrator, and for a log that is Concerned.
 func (g *Group) WhyNotCurrent() error {
 	roster := g.state.Roster
-	_, silent := g.ask(roster)
+	_, nodes := g.ask(roster)
+	silent := strings.Join(nodes, " and ")
 	switch {
-	case !roster.Founded() && len(silent) > 0 && g.raft == nil:
+	case !roster.Founded() && silent != "" && g.raft == nil:
 		return fmt.Errorf("it cannot begin without %v", silent)
 	case g.state.Trust == Old && len(roster.Members) == 1:
 		return errors.New("its disk has lost writes, and there is no other replica")
-	case g.doubted() && !g.floored:
+	case g.state.Trust == Old && g.floored:
+		return errors.New("its disk is older than it should be, or damaged: it has no vote until it has caught up")
+	case g.state.Trust == Old:
+		return fmt.Errorf("its disk is older than it should be, or damaged, and only %v can say what it lacks", silent)
+	case g.doubted() && !g.floored && roster.hasVoter(g.config.Node, g.state.ID):
 		return fmt.Errorf("its disk may be an old copy, and only %v can say", silent)
 	case !roster.hasVoter(g.config.Node, g.state.ID):
-		return errors.New("its disk is empty of it, and it has no vote until it has copied the other replicas")
+		return errors.New("its disk is empty or was damaged: it has no vote until it has copied the other replicas")
 	}
 	return errors.New("it is catching up")
 }

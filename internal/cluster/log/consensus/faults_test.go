@@ -154,7 +154,7 @@ func (w *world) spoil(verb string, n *node) {
 		n.distrust(Old)
 	case "rewind": // behind the machine's back, so that only the other nodes can tell
 	}
-	n.bad, n.full = true, false
+	n.bad, n.spoiled, n.full = true, true, false
 	w.faults++
 	w.badDisks++
 	n.start()

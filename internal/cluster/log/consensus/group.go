@@ -103,6 +103,7 @@ func (g *Group) Tick(patience int) {
 func (g *Group) Step(m Message) {
 	switch {
 	case g.raft == nil, m.Raft.GetTo() != g.state.ID:
+	case m.Raft.GetType() == pb.MsgReadIndex && g.leading == nil: // Raft would pass it on, and so seem to be its sender
 	case g.overwhelmed():
 	case g.refuses(m.Raft):
 	default:

@@ -6,7 +6,6 @@ import (
 
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
-	"go.etcd.io/raft/v3/tracker"
 )
 
 // leadership lasts for one term.
@@ -48,13 +47,9 @@ func (g *Group) mayChange() bool {
 }
 
 // keepsUp reports whether a member has synced, in this term, all that was committed a moment ago.
-func (g *Group) keepsUp(id uint64) (keeps bool) {
-	g.raft.WithProgress(func(member uint64, _ raft.ProgressType, progress tracker.Progress) {
-		if member == id {
-			keeps = progress.Match > 0 && progress.Match >= g.settled
-		}
-	})
-	return keeps
+func (g *Group) keepsUp(id uint64) bool {
+	match := g.progress(id).Match
+	return match > 0 && match >= g.settled
 }
 
 // found opens a log to records, once it has all the copies that its charter names.

@@ -167,12 +167,17 @@ func (w *world) checkVote(n *node, m *pb.Message) {
 	if m.GetType() != pb.MsgVoteResp || m.GetReject() {
 		return
 	}
-	if state.Trust == Old && w.waived != doubtUnprovenDisks {
+	if state.Trust == Old && w.onlyBadDisk(n) && w.waived != doubtUnprovenDisks {
 		w.fail(unsound, "%s votes with an old disk", n.name)
 	}
 	if state.Last.Index == 0 && state.Trust == Trusted { // the image of a disk that was once empty is doubted
 		w.fail(unsound, "%s votes with an empty log", n.name)
 	}
+}
+
+// onlyBadDisk counts every disk that has ever been bad, since late beats may still tell of it.
+func (w *world) onlyBadDisk(n *node) bool {
+	return w.roster.Founded() && w.admissions == 0 && !slices.ContainsFunc(w.nodes, func(other *node) bool { return other != n && other.spoiled })
 }
 
 // beginEpoch gives up the records that no member of an administrator's charter holds, and no others.

@@ -3,9 +3,11 @@ package consensus
 import (
 	"io"
 	"log"
+	"slices"
 
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/tracker"
 	"google.golang.org/protobuf/proto"
 )
 
@@ -90,11 +92,29 @@ func (g *Group) deliver(messages ...*pb.Message) {
 			_ = g.raft.Step(m) // it refuses only what no longer concerns it
 			continue
 		}
+		if g.probesWithData(m) {
+			m.Entries = nil // Raft probes again at every heartbeat that is answered, which with records would flood a slow link
+		}
 		g.output.Messages = append(g.output.Messages, Message{g.config.Node, g.nodeOf[m.GetTo()], m})
 		if m.GetType() == pb.MsgSnap {
 			g.raft.ReportSnapshot(m.GetTo(), raft.SnapshotFinish) // if it is lost, the next append is refused
 		}
 	}
+}
+
+func (g *Group) probesWithData(m *pb.Message) bool {
+	hasData := func(e *pb.Entry) bool { return len(e.Data) > 0 }
+	return m.GetType() == pb.MsgApp && slices.ContainsFunc(m.Entries, hasData) && g.progress(m.GetTo()).State == tracker.StateProbe
+}
+
+// progress is what a leader knows of a member.
+func (g *Group) progress(id uint64) (found tracker.Progress) {
+	g.raft.WithProgress(func(member uint64, _ raft.ProgressType, progress tracker.Progress) {
+		if member == id {
+			found = progress
+		}
+	})
+	return found
 }
 
 // store writes what must be synced. A commit index alone waits for the next write.

@@ -58,6 +58,20 @@ func TestEachRuleIsNeeded(t *testing.T) {
 	}
 }
 
+func TestAnOldDiskVotesOnlyBesideAnotherBadOne(t *testing.T) {
+	for seed := range uint64(20) {
+		if _, failed := simulate(seed, 3, 0, ledByA+"image:b . restore:b apart:ac . . ."); failed != nil {
+			t.Errorf("alone, with seed %d, %s: %s", seed, failed.harm, failed.what)
+		}
+		w := newWorld(seed, 3, 0)
+		w.play(ledByA + "hand:c image:b .") // so c has every record
+		w.node("b").images = w.node("b").images[1:] // the first is empty
+		w.spoil("empty", w.node("a"))
+		w.spoil("restore", w.node("b"))
+		w.recover()
+	}
+}
+
 // The limits are in simulated time, with links of 10 to 20 ms each way and syncs as long.
 func TestNoFaultOfOneNodeHoldsWritesForLong(t *testing.T) {
 	for _, fault := range []string{"kill", "off", "freeze", "cut", "deaf", "unheard", "full", "empty"} {

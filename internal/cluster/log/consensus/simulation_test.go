@@ -42,6 +42,14 @@ func TestStorms(t *testing.T) {
 	t.Logf("%d storms, %d faults, %d bad disks, %d admissions, %d records", storms.Load(), faults.Load(), badDisks.Load(), admissions.Load(), records.Load())
 }
 
+func TestALoneReplicaSurvivesAllButItsDisk(t *testing.T) {
+	for seed := range uint64(10) {
+		if _, failed := simulate(seed, 1, 0, ", crash:a , reboot:a calm crash:a . full:a , off:a on:a , , crash:a calm want:b . . ."); failed != nil {
+			t.Fatalf("with seed %d, %s: %s", seed, failed.harm, failed.what)
+		}
+	}
+}
+
 func TestASeedReplaysExactly(t *testing.T) {
 	for seed := range uint64(5) {
 		replicas, script := stormOf(seed)

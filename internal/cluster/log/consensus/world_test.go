@@ -42,17 +42,18 @@ type packet struct {
 }
 
 type node struct {
-	w      *world
-	name   string
-	group  *Group // nil while it is down
-	disk   disk
-	images []disk
-	queue  []Write // asked for, and not yet synced
-	syncAt int     // the step at which the queue is next synced
-	full   bool
-	frozen bool
-	bad    bool // its disk has lost something, and the log has yet to make that good
-	asked  []*request
+	w       *world
+	name    string
+	group   *Group // nil while it is down
+	disk    disk
+	images  []disk
+	queue   []Write // asked for, and not yet synced
+	syncAt  int     // the step at which the queue is next synced
+	full    bool
+	frozen  bool
+	bad     bool // its disk has lost something, and the log has yet to make that good
+	spoiled bool // ever
+	asked   []*request
 	reader
 }
 
@@ -143,7 +144,7 @@ func (n *node) do(step func(*Group)) {
 	if n.group == nil || n.frozen {
 		return
 	}
-	w := n.w
+	w, id := n.w, n.group.state.ID
 	step(n.group)
 	output := n.group.Take()
 	if len(n.queue) == 0 && len(output.Writes) > 0 {
@@ -152,6 +153,9 @@ func (n *node) do(step func(*Group)) {
 	n.queue = append(n.queue, output.Writes...)
 	w.check(n, output)
 	for _, m := range output.Messages {
+		if from := m.Raft.GetFrom(); from != id {
+			w.fail(broken, "%s speaks for member %d", n.name, from)
+		}
 		w.trace = w.trace*31 + uint64(m.Raft.GetType()) + m.Raft.GetIndex() + m.Raft.GetTo()
 		w.send(n, w.node(m.To), func(g *Group) { g.Step(m) })
 	}
@@ -199,8 +203,8 @@ func (w *world) run(steps int) {
 
 func (n *node) live(phase int) {
 	if len(n.queue) > 0 && n.syncAt <= n.w.now && !n.full {
-		synced := n.queue
-		n.queue = nil
+		synced := n.queue[:max(1, len(n.queue)-n.w.IntN(2))]
+		n.queue = n.queue[len(synced):]
 		for _, write := range synced {
 			n.write(write)
 		}

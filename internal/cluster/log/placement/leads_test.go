@@ -7,22 +7,21 @@ import (
 	"testing"
 )
 
-// Three nodes hold a strait and fifteen quiet regions. The first begins with every lead, and is the slowest by far.
-func TestLeadsSettleByCostAndNoiseDoesNotMoveThem(t *testing.T) {
-	random, nodes := rand.New(rand.NewPCG(1, 1)), []string{"slow", "quick", "quick too"}
+// Three nodes hold a strait and fifteen quiet logs. The first begins with every lead.
+func TestLeadsSettleByLoadAndNoiseDoesNotMoveThem(t *testing.T) {
+	random, nodes := rand.New(rand.NewPCG(1, 1)), []string{"a", "b", "c"}
 	leads := make([]Lead, 16)
 	for i := range leads {
-		leads[i] = Lead{Region: fmt.Sprint(i), Leader: "slow", CostsMs: map[string]int64{}}
+		leads[i] = Lead{Log: fmt.Sprint(i), Leader: "a"}
 	}
 	round := func() (handovers int) {
 		for _, node := range nodes {
 			for i := range leads {
-				costMs := map[bool]float64{true: 200, false: 15}[i == 0] * map[bool]float64{true: 3, false: 1}[node == "slow"]
-				leads[i].CostsMs[node] = int64(costMs * (0.9 + 0.2*random.Float64()))
+				leads[i].Load = map[bool]float64{true: 200, false: 15}[i == 0] * (0.9 + 0.2*random.Float64())
 				leads[i].Heirs = slices.DeleteFunc(slices.Clone(nodes), func(n string) bool { return n == leads[i].Leader })
 			}
 			if moves := Handovers(leads, node); len(moves) > 0 {
-				leads[slices.IndexFunc(leads, func(l Lead) bool { return l.Region == moves[0].Region })].Leader = moves[0].To
+				leads[slices.IndexFunc(leads, func(l Lead) bool { return l.Log == moves[0].Log })].Leader = moves[0].To
 				handovers++
 			}
 		}
@@ -35,7 +34,7 @@ func TestLeadsSettleByCostAndNoiseDoesNotMoveThem(t *testing.T) {
 	for _, l := range leads {
 		led[l.Leader]++
 	}
-	if strait := leads[0].Leader; strait == "slow" || led[strait] > 5 || led["slow"] == 0 {
+	if strait := leads[0].Leader; led[strait] > 2 || len(led) < len(nodes) {
 		t.Errorf("%s leads the strait, and the nodes lead %v", strait, led)
 	}
 	later := 0

@@ -1,4 +1,4 @@
-// Package placement decides which nodes hold which regions' logs. It only computes.
+// Package placement decides which nodes hold which logs. It only computes.
 package placement
 
 import (
@@ -7,7 +7,7 @@ import (
 	"slices"
 )
 
-// Initial returns the replicas of the index-th region of a new cluster, dealt out in turn.
+// Initial returns the replicas of the index-th log of a new cluster, dealt out in turn.
 func Initial(index int, nodes []string, replicas int) []string {
 	chosen := make([]string, min(replicas, len(nodes)))
 	for i := range chosen {
@@ -16,44 +16,44 @@ func Initial(index int, nodes []string, replicas int) []string {
 	return chosen
 }
 
-// Region is a log, what it costs each of its replicas, and where it is.
-type Region struct {
+// Log is a log, what it costs each of its replicas, and where it is.
+type Log struct {
 	ID       string
 	Load     float64
 	Replicas []string
 }
 
-// WithHeadroom counts a region for more than its load, the more it exceeds the mean. Its pictures take the
+// WithHeadroom counts a log for more than its load, the more it exceeds the mean. Its pictures take the
 // longest and have the most readers, so its nodes should have cores to spare.
-func WithHeadroom(regions []Region) []Region {
+func WithHeadroom(logs []Log) []Log {
 	mean := 0.0
-	for _, r := range regions {
-		mean += r.Load / float64(len(regions))
+	for _, r := range logs {
+		mean += r.Load / float64(len(logs))
 	}
-	regions = slices.Clone(regions)
-	for i, r := range regions {
-		regions[i].Load *= math.Sqrt(max(1, r.Load/mean))
+	logs = slices.Clone(logs)
+	for i, r := range logs {
+		logs[i].Load *= math.Sqrt(max(1, r.Load/mean))
 	}
-	return regions
+	return logs
 }
 
-// Lightest returns the replicas of a region that is added to a cluster: the least loaded nodes.
-func Lightest(regions []Region, nodes []string, replicas int) []string {
-	return byLoad(regions, nodes)[:min(replicas, len(nodes))]
+// Lightest returns the replicas of a log that is added to a cluster: the least loaded nodes.
+func Lightest(logs []Log, nodes []string, replicas int) []string {
+	return byLoad(logs, nodes)[:min(replicas, len(nodes))]
 }
 
-// Move replaces one replica of a region.
-type Move struct{ Region, From, To string }
+// Move replaces one replica of a log.
+type Move struct{ Log, From, To string }
 
 // worthwhile is the share of the busier node's load that a move must save. Without it, ordinary
-// changes in traffic would move regions to and fro.
+// changes in traffic would move logs to and fro.
 const worthwhile = 0.05
 
-// Vacate returns the move that takes the heaviest region off a node, to the least loaded of the
-// targets that lacks it. It returns false if no region on that node has anywhere to go.
-func Vacate(regions []Region, node string, targets []string) (Move, bool) {
-	targets = byLoad(regions, targets)
-	for _, r := range slices.SortedStableFunc(slices.Values(regions), func(a, b Region) int { return cmp.Compare(b.Load, a.Load) }) {
+// Vacate returns the move that takes the heaviest log off a node, to the least loaded of the
+// targets that lacks it. It returns false if no log on that node has anywhere to go.
+func Vacate(logs []Log, node string, targets []string) (Move, bool) {
+	targets = byLoad(logs, targets)
+	for _, r := range slices.SortedStableFunc(slices.Values(logs), func(a, b Log) int { return cmp.Compare(b.Load, a.Load) }) {
 		for _, target := range targets {
 			if slices.Contains(r.Replicas, node) && !slices.Contains(r.Replicas, target) {
 				return Move{r.ID, node, target}, true
@@ -65,31 +65,31 @@ func Vacate(regions []Region, node string, targets []string) (Move, bool) {
 
 // Level returns the move between nodes that most lowers the sum of their squared loads, or false if
 // none is worth its cost. That sum falls with every move, so levelling ends.
-func Level(regions []Region, nodes []string) (Move, bool) {
-	return level(regions, nodes, func(Region, float64, float64) bool { return true })
+func Level(logs []Log, nodes []string) (Move, bool) {
+	return level(logs, nodes, func(Log, float64, float64) bool { return true })
 }
 
-// crowded is how far above the mean a node must be for a region to leave it unasked.
+// crowded is how far above the mean a node must be for a log to leave it unasked.
 const crowded = 1.15
 
-// Relieve is Level for moves that nobody asked for, each of which copies a region's history. It takes a region
+// Relieve is Level for moves that nobody asked for, each of which copies a log's history. It takes a log
 // only from a node that has more than heavy and well over the mean, and only to one that will then have less.
-func Relieve(regions []Region, nodes []string, heavy float64, mayMove func(id string) bool) (Move, bool) {
+func Relieve(logs []Log, nodes []string, heavy float64, mayMove func(id string) bool) (Move, bool) {
 	mean := 0.0
-	for _, load := range loads(regions) {
+	for _, load := range loads(logs) {
 		mean += load / float64(len(nodes))
 	}
 	most := max(heavy, crowded*mean)
-	return level(regions, nodes, func(r Region, fromLoad, toLoad float64) bool {
+	return level(logs, nodes, func(r Log, fromLoad, toLoad float64) bool {
 		return fromLoad > most && toLoad+r.Load <= most && r.Load > worthwhile*fromLoad && mayMove(r.ID)
 	})
 }
 
-func level(regions []Region, nodes []string, may func(r Region, fromLoad, toLoad float64) bool) (Move, bool) {
-	load := loads(regions)
+func level(logs []Log, nodes []string, may func(r Log, fromLoad, toLoad float64) bool) (Move, bool) {
+	load := loads(logs)
 	var best Move
 	bestGain := 0.0
-	for _, r := range regions {
+	for _, r := range logs {
 		for _, from := range r.Replicas {
 			for _, to := range nodes {
 				saved := load[from] - load[to] - r.Load
@@ -106,14 +106,14 @@ func level(regions []Region, nodes []string, may func(r Region, fromLoad, toLoad
 	return best, bestGain > 0
 }
 
-func byLoad(regions []Region, nodes []string) []string {
-	load := loads(regions)
+func byLoad(logs []Log, nodes []string) []string {
+	load := loads(logs)
 	return slices.SortedStableFunc(slices.Values(nodes), func(a, b string) int { return cmp.Compare(load[a], load[b]) })
 }
 
-func loads(regions []Region) map[string]float64 {
+func loads(logs []Log) map[string]float64 {
 	load := map[string]float64{}
-	for _, r := range regions {
+	for _, r := range logs {
 		for _, node := range r.Replicas {
 			load[node] += r.Load
 		}

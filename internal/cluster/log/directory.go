@@ -1,0 +1,190 @@
+package log
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"coastpic/internal/cluster/log/consensus"
+	"coastpic/internal/cluster/log/placement"
+	"coastpic/internal/cluster/log/store"
+	"coastpic/internal/sleep"
+)
+
+// directoryLog has no records. The note in its roster is the directory, so every node hears of that and keeps it.
+const directoryLog = "directory"
+
+// directory lists the cluster's voters and logs. Only a copy from directoryIn may be changed.
+type directory struct {
+	Nodes   []string // in order of name
+	Drained []string `json:",omitempty"`
+	Logs    []listing
+}
+
+// listing is all that a log's charter is made from.
+type listing struct {
+	Name  string
+	Nodes []string
+	First uint64
+	Added bool `json:",omitempty"` // by Create, and not by the configuration
+}
+
+func directoryIn(roster *consensus.Roster) (d directory) {
+	if roster != nil {
+		_ = json.Unmarshal(roster.Note, &d) // it has none at first
+	}
+	return d
+}
+
+func (d directory) drained(node string) bool { return slices.Contains(d.Drained, node) }
+
+func (d *directory) drain(node string) {
+	if !d.drained(node) {
+		d.Nodes, d.Drained = slices.DeleteFunc(d.Nodes, func(other string) bool { return other == node }), append(d.Drained, node)
+	}
+}
+
+func (d directory) lists(log string) bool {
+	return slices.ContainsFunc(d.Logs, func(l listing) bool { return l.Name == log })
+}
+
+func (d directory) added(log string) bool {
+	return slices.ContainsFunc(d.Logs, func(l listing) bool { return l.Name == log && l.Added })
+}
+
+// names lists the configured logs, and then those that have been added.
+func (d directory) names(configured []string) []string {
+	names := slices.Clone(configured)
+	for _, l := range d.Logs {
+		if l.Added && !slices.Contains(names, l.Name) {
+			names = append(names, l.Name)
+		}
+	}
+	return names
+}
+
+// keepDirectory makes the logs that the directory lists. On its leader, it also lists new nodes and configured logs.
+func (l *Log) keepDirectory(ctx context.Context) {
+	every(ctx, beatInterval, func() {
+		if !l.groups.started() {
+			return
+		}
+		if l.peers.roster(directoryLog) == nil && l.whyNoDirectory() == nil {
+			founders := l.config.voters()
+			l.offer(directoryLog, founders[:min(len(founders), l.config.Replicas)], 1)
+		}
+		for _, log := range l.peers.directory().Logs {
+			if l.peers.roster(log.Name) == nil {
+				l.offer(log.Name, log.Nodes, log.First)
+			}
+		}
+		if l.leadsDirectory() {
+			l.amendDirectory(l.enlist)
+			l.topUp()
+		}
+	})
+}
+
+func (l *Log) offer(log string, nodes []string, first uint64) {
+	l.groups.named(l, log).do(func(core *consensus.Group) { core.Offer(consensus.Charter(nodes, first)) })
+}
+
+// whyNoDirectory returns nil if this node may take the cluster to be new.
+func (l *Log) whyNoDirectory() error {
+	beats := l.peers.beats()
+	silent := slices.DeleteFunc(l.config.voters(), func(node string) bool {
+		return slices.ContainsFunc(beats, func(b heardBeat) bool { return b.Name == node && b.fresh() && b.Storing })
+	})
+	if len(silent) > 0 {
+		return fmt.Errorf("its disk is empty, and only %v can say whether the cluster is new", silent)
+	}
+	if _, err := os.Stat(filepath.Join(l.config.Dir, store.AsideFolder)); err == nil && !l.admitted() {
+		return errors.New("its logs were damaged, and no other node has any")
+	}
+	return nil
+}
+
+func (l *Log) leadsDirectory() bool {
+	node, _ := l.proposals.route(directoryLog).current()
+	return node == l.config.Name
+}
+
+func (l *Log) enlist(d *directory) {
+	begins := len(d.Nodes) == 0
+	if begins {
+		d.Nodes = l.config.voters()
+	}
+	for _, b := range l.peers.beats() {
+		if b.Storing && b.fresh() && !slices.Contains(d.Nodes, b.Name) && !d.drained(b.Name) {
+			d.Nodes = slices.Sorted(slices.Values(append(d.Nodes, b.Name)))
+		}
+	}
+	for i, name := range l.config.Logs {
+		if !d.lists(name) {
+			d.Logs = append(d.Logs, listing{Name: name, Nodes: placement.Initial(i, d.Nodes, l.config.Replicas), First: l.config.firstSequence(name)})
+		}
+	}
+}
+
+// topUp gives a log that was made in too small a cluster one more replica.
+func (l *Log) topUp() {
+	for _, s := range append(l.Logs(), l.state(directoryLog)) {
+		others := slices.DeleteFunc(l.targets(""), func(node string) bool { return slices.Contains(s.wanted, node) })
+		if len(s.wanted) < l.config.Replicas && len(s.Lag) == len(s.wanted) && len(others) > 0 {
+			more := append(placement.Lightest(weigh(l.Logs()), others, 1), s.wanted...)
+			_ = l.place(s.ID, slices.Sorted(slices.Values(more))) // the next look asks again
+		}
+	}
+}
+
+// amendDirectory asks once for a change, unless it changes nothing. It reports whether that is so.
+func (l *Log) amendDirectory(change func(*directory)) (done bool) {
+	return l.amend(directoryLog, func(roster *consensus.Roster) {
+		d := directoryIn(roster)
+		change(&d)
+		roster.Note, _ = json.Marshal(d) // it has only strings and numbers
+	})
+}
+
+// amend asks a log's leader once for a change to its roster, unless it changes nothing. It reports whether that is so.
+func (l *Log) amend(log string, change func(*consensus.Roster)) (done bool) {
+	roster := l.peers.roster(log)
+	if !roster.Founded() {
+		return false
+	}
+	asked := *roster
+	if change(&asked); slices.Equal(asked.Wanted, roster.Wanted) && slices.Equal(asked.Note, roster.Note) {
+		return true
+	}
+	text, _ := json.Marshal(asked) // as it came
+	node, _ := l.proposals.route(log).current()
+	l.send(node, amendKind, log, text)
+	return false
+}
+
+// Create makes a further log on the least loaded nodes, unless it exists, and returns once it takes records. It needs all
+// its first replicas for that. If it fails after the log has been listed, the log is made when they are back.
+func (l *Log) Create(ctx context.Context, log string, firstSequence uint64) error {
+	for !l.peers.roster(log).Founded() {
+		if !l.peers.directory().lists(log) {
+			voters, _ := l.peers.attendance()
+			nodes := placement.Lightest(weigh(l.Logs()), l.targets(""), l.config.Replicas)
+			if wanted := min(l.config.Replicas, len(voters)); len(nodes) < wanted {
+				return fmt.Errorf("a new log needs %d ready nodes, and there are only %v", wanted, nodes)
+			}
+			l.amendDirectory(func(d *directory) {
+				if !d.lists(log) {
+					d.Logs = append(d.Logs, listing{log, nodes, max(1, firstSequence), true})
+				}
+			})
+		}
+		if !sleep.For(ctx, beatInterval) {
+			return fmt.Errorf("log %s has not been made yet: %w", log, ctx.Err())
+		}
+	}
+	return nil
+}

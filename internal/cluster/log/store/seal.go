@@ -1,0 +1,126 @@
+package store
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"os"
+	"path/filepath"
+
+	"golang.org/x/sys/unix"
+
+	"coastpic/internal/cluster/log/consensus"
+)
+
+// A seal proves a store current after its process has died, so that a majority can restart without the rest. It is renewed
+// after each sync and before anything is acknowledged. It is never synced itself: after a reboot it proves nothing anyway.
+//
+// It goes to two files in turn, and each holds the identity of the other, which no copy can match.
+type seal struct {
+	Generation uint64
+	Writes     uint64 // of all the logs
+	Other      identity
+}
+
+// identity tells a file from any copy of it. A restored file has another change time, which no
+// program can set; a restored disk image needs a new boot.
+type identity struct {
+	Boot          [36]byte
+	Device, Inode uint64
+	ChangedNs     int64
+}
+
+type sealer struct {
+	lock       *os.File
+	files      [2]*os.File
+	boot       [36]byte // zero if the system does not say, and then every start counts as a reboot
+	generation uint64
+}
+
+func openSealer(dir string) (s *sealer, err error) {
+	s = &sealer{}
+	if s.lock, err = os.Open(dir); err != nil {
+		return nil, err
+	}
+	if unix.Flock(int(s.lock.Fd()), unix.LOCK_EX|unix.LOCK_NB) != nil {
+		return nil, errors.Join(fmt.Errorf("%s is in use: stop the node that runs there, or choose another directory", dir), s.lock.Close())
+	}
+	for i := range s.files {
+		if s.files[i], err = os.OpenFile(filepath.Join(dir, fmt.Sprintf("seal.%d", i)), os.O_RDWR|os.O_CREATE, 0o600); err != nil {
+			return nil, errors.Join(err, s.lock.Close())
+		}
+	}
+	boot, _ := os.ReadFile("/proc/sys/kernel/random/boot_id")
+	copy(s.boot[:], boot)
+	return s, syncDir(filepath.Dir(dir))
+}
+
+// evidence is what the newest seal says of its store.
+type evidence struct {
+	writes    uint64 // that it must have, at least
+	untouched bool
+}
+
+func (e evidence) trust(writes uint64) consensus.Trust {
+	switch {
+	case writes < e.writes:
+		return consensus.Old
+	case !e.untouched:
+		return consensus.Doubted
+	}
+	return consensus.Trusted
+}
+
+func (s *sealer) read() evidence {
+	var newest seal
+	for _, file := range s.files {
+		text, _ := os.ReadFile(file.Name()) // an unreadable seal is no seal
+		var found seal
+		size, err := binary.Decode(text, binary.BigEndian, &found)
+		if err == nil && bytes.Equal(text, withChecksum(bytes.Clone(text[:size]))) && found.Generation > newest.Generation {
+			newest = found
+		}
+	}
+	s.generation = newest.Generation
+	untouched := s.boot != [36]byte{} && newest.Other == s.identify(s.files[(s.generation+1)%2])
+	return evidence{newest.Writes, untouched}
+}
+
+func (s *sealer) write(writes uint64) error {
+	text, err := binary.Append(nil, binary.BigEndian, seal{s.generation + 1, writes, s.identify(s.files[s.generation%2])})
+	if err != nil {
+		return err
+	}
+	if _, err := s.files[(s.generation+1)%2].WriteAt(withChecksum(text), 0); err != nil {
+		return err
+	}
+	s.generation++
+	return nil
+}
+
+func withChecksum(text []byte) []byte {
+	return binary.BigEndian.AppendUint32(text, crc32.ChecksumIEEE(text))
+}
+
+func (s *sealer) identify(file *os.File) identity {
+	var stat unix.Stat_t
+	if unix.Fstat(int(file.Fd()), &stat) != nil {
+		return identity{}
+	}
+	device := uint64(stat.Dev) //nolint:unconvert // it is narrower on some systems
+	return identity{s.boot, device, stat.Ino, stat.Ctim.Nano()}
+}
+
+func (s *sealer) close() error {
+	return errors.Join(s.files[0].Close(), s.files[1].Close(), s.lock.Close())
+}
+
+func syncDir(dir string) error {
+	file, err := os.Open(dir)
+	if err != nil {
+		return err
+	}
+	return errors.Join(file.Sync(), file.Close())
+}
