@@ -354,6 +354,30 @@ paths:
         "200": {description: "The vessels: 100 unless a limit is given.", content: {application/json: {schema: {allOf: [{$ref: "#/components/schemas/Gaps"}], properties: {vessels: {type: array, items: {$ref: "#/components/schemas/LostVessel"}}}}}}}
         default: {$ref: "#/components/responses/Problem"}
 
+  /v1/trail:
+    get:
+      tags: [consoles]
+      operationId: getTrail
+      summary: Where a vessel was shown, oldest first, also after it is gone
+      description: A point a second, from the final or else revision 0. Points over an hour older than the newest may be thinned.
+      parameters:
+        - {name: mmsi, in: query, description: Give this or an id., schema: {type: integer}}
+        - {name: id, in: query, description: "A present or former id. The trail follows the vessel through merges and splits.", schema: {type: string}}
+        - {$ref: "#/components/parameters/From"}
+        - {$ref: "#/components/parameters/To"}
+      responses:
+        "200":
+          description: The points, of which there may be none.
+          content:
+            application/json:
+              schema:
+                allOf: [{$ref: "#/components/schemas/Gaps"}]
+                properties:
+                  points:
+                    type: array
+                    items: {properties: {time_ms: {type: integer}, seen_ms: {type: integer}, lat: {type: number}, lon: {type: number}, id: {type: string}}}
+        default: {$ref: "#/components/responses/Problem"}
+
   /v1/evidence:
     get:
       tags: [consoles]
@@ -915,6 +939,7 @@ components:
       allOf:
         - $ref: "#/components/schemas/Version"
         - properties:
+            stored: {type: boolean, description: "Older rules made it. Its tracks are rounded and lack their sources, so its digest is not the one first served."}
             digest: {type: string, description: "SHA-256, in hex, of the binary form with the digest empty."}
             tracks: {type: array, items: {$ref: "#/components/schemas/Track"}}
     Gaps:

@@ -2,13 +2,15 @@ package api
 
 // Picture is one version of one region at one whole second.
 type Picture struct {
-	Region   string  `json:"region"`
-	TimeMs   int64   `json:"time_ms"`
-	Version  int64   `json:"version"`  // rises within a region, with gaps
-	Revision int     `json:"revision"` // rises within a time, from 0, with gaps
-	Final    bool    `json:"final"`
-	Digest   string  `json:"digest"` // SHA-256, in hex, of the binary form with Digest empty
-	Tracks   []Track `json:"tracks"`
+	Region   string `json:"region"`
+	TimeMs   int64  `json:"time_ms"`
+	Version  int64  `json:"version"`  // rises within a region, with gaps
+	Revision int    `json:"revision"` // rises within a time, from 0, with gaps
+	Final    bool   `json:"final"`
+	// Stored marks a picture that older rules made. Its tracks are rounded and lack their sources, so its digest is not the one that was first served.
+	Stored bool    `json:"stored,omitempty"`
+	Digest string  `json:"digest"` // SHA-256, in hex, of the binary form with Digest empty
+	Tracks []Track `json:"tracks"`
 }
 
 // Track is one vessel in a picture.

@@ -44,6 +44,9 @@ func (p *Picture) putContent(b []byte) []byte {
 		b, start = openNested(b, tracksField)
 		b = closeNested(p.Tracks[i].put(b), start)
 	}
+	if p.Stored {
+		b = putInteger(b, 7, 1)
+	}
 	return b
 }
 
@@ -102,6 +105,8 @@ func (p *Picture) takeHeader(w *wireReader, parts *arena) {
 		p.Revision = int(int32(w.integer()))
 	case 5:
 		p.Final = w.integer() != 0
+	case 7:
+		p.Stored = w.integer() != 0
 	case digestField:
 		p.Digest = w.text(parts, "digest")
 	}

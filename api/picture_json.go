@@ -19,6 +19,9 @@ func (p *Picture) writeHeader(b []byte) []byte {
 	b = writeInteger(b, `,"version":`, p.Version)
 	b = writeInteger(b, `,"revision":`, p.Revision)
 	b = strconv.AppendBool(append(b, `,"final":`...), p.Final)
+	if p.Stored {
+		b = append(b, `,"stored":true`...)
+	}
 	return writeString(b, `,"digest":`, p.Digest)
 }
 
@@ -42,6 +45,8 @@ func (p *Picture) UnmarshalJSON(data []byte) error {
 			p.Revision = int(j.integer("revision"))
 		case "final":
 			p.Final = j.boolean("final")
+		case "stored":
+			p.Stored = j.boolean("stored")
 		case "digest":
 			p.Digest = j.text("digest")
 		case "tracks":

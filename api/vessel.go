@@ -28,6 +28,7 @@ type TrailPoint struct {
 	SeenMs int64   `json:"seen_ms"`
 	Lat    float64 `json:"lat"`
 	Lon    float64 `json:"lon"`
+	ID     string  `json:"id"` // of the track that stood for it then
 }
 
 // Identity says what became of a track's id.

@@ -1,8 +1,9 @@
 // Package archive moves closed stretches of each sector's log into files, and answers for all that
 // is past: a replica's restart, old pictures, and old reports. docs/history.md tells the whole.
 //
-// Pictures are not kept. They are a function of the records, so the archive keeps the records, a
-// checkpoint every few seconds to start from, and the digests that prove the result.
+// Pictures are a function of the records, so the archive keeps the records, a checkpoint every few seconds to
+// start from, and the digests that prove the result. It also keeps the tracks that were shown, without their sources:
+// they outlive the rules that made them, and a trail or a replay can be read from them without any fusion.
 package archive
 
 import (
@@ -19,6 +20,7 @@ import (
 	"golang.org/x/sync/singleflight"
 
 	"coastpic/internal/cluster/archive/shelf"
+	"coastpic/internal/cluster/archive/shown"
 	"coastpic/internal/cluster/log"
 	"coastpic/internal/coast"
 	"coastpic/internal/sector"
@@ -75,6 +77,7 @@ type History struct {
 	packing   turns // of checkpoints
 	reading   turns // at old pictures
 	exporting turns
+	trailing  turns
 	scrubbing sync.Mutex // one sector at a time, so that the pace is the node's
 	cursors   cursors
 	growth    growth
@@ -101,6 +104,11 @@ type Archive struct {
 	unsealed   unsealed
 	health     health
 
+	rounder  shown.Rounder
+	recent   recent
+	decoded  decoded
+	rescuing sync.Mutex
+
 	repairing   sync.Mutex
 	recomputing singleflight.Group // by wanted cut
 }
@@ -118,7 +126,7 @@ func Open(config Config) *History {
 	h := &History{
 		config: config, rules: sector.Rules(config.Layout),
 		encoding: newTurns(max(1, parallel.Cores/4)), packing: newTurns(max(1, parallel.Cores/4)),
-		reading: newTurns(concurrentPictures), exporting: newTurns(concurrentExports),
+		reading: newTurns(concurrentPictures), exporting: newTurns(concurrentExports), trailing: newTurns(concurrentTrails),
 	}
 	queuedReports := new(atomic.Int64)
 	for i, s := range config.Layout.Sectors {
@@ -151,6 +159,7 @@ func (h *History) Start() (stop func(), err error) {
 	var running sync.WaitGroup
 	for _, a := range h.archives {
 		running.Go(func() { a.keepWriting(ctx) })
+		running.Go(func() { repeat(ctx, cursorLife, a.decoded.dropIdle) })
 		running.Go(func() { repeat(ctx, trimEvery, a.trim) })
 		running.Go(func() { repeat(ctx, scrubRest, a.scrub) })
 		running.Go(func() { repeat(ctx, expireEvery, a.expire) })
@@ -160,6 +169,11 @@ func (h *History) Start() (stop func(), err error) {
 		cancel()
 		_ = subscription.Unsubscribe() // fails only if the bus has closed
 		running.Wait()
+		for _, a := range h.archives {
+			if err := a.saveUnsealed(); err != nil {
+				a.logger.Error("could not save the newest tracks, which only this version of coastpic can compute again", "error", err)
+			}
+		}
 	}, nil
 }
 

@@ -10,6 +10,7 @@ import (
 
 	"coastpic/api"
 	"coastpic/internal/cluster/archive/shelf"
+	"coastpic/internal/cluster/archive/table"
 )
 
 func (w *world) flipBit(path string, fraction float64) {
@@ -72,7 +73,7 @@ func TestARestartReadsOnlyRecentHistory(t *testing.T) {
 	r.stop()
 	r.start()
 	w.run(15)
-	err := r.Reports(t.Context(), 0, endOfTime, func(*api.LoggedReport) error { return nil })
+	err := r.Reports(t.Context(), table.Selection{FromMs: 0, ToMs: endOfTime, Within: anywhere}, func(*api.LoggedReport) error { return nil })
 	if !errors.Is(err, errMissing) {
 		t.Errorf("an export over a lost stretch gives %v, and must not pass over it in silence", err)
 	}
@@ -109,7 +110,7 @@ func TestANodeThatLacksHistoryAndIsCutOffSaysSo(t *testing.T) {
 	w.must(r.shelf.Remove(beginMs))
 	w.replicas[1].stop()
 	w.replicas[2].stop()
-	if err := r.Reports(t.Context(), 0, endOfTime, func(*api.LoggedReport) error { return nil }); !errors.Is(err, errMissing) {
+	if err := r.Reports(t.Context(), table.Selection{FromMs: 0, ToMs: endOfTime, Within: anywhere}, func(*api.LoggedReport) error { return nil }); !errors.Is(err, errMissing) {
 		t.Errorf("an export gives %v", err)
 	}
 	if _, err := r.Cut(t.Context(), beginMs+5000, 0); !errors.Is(err, errMissing) {

@@ -75,8 +75,10 @@ func (e *entries) read(ctx context.Context) (table.Entry, error) {
 	}
 }
 
+func (e *entries) inFile() bool { return e.file != nil && e.group < len(e.file.Groups) }
+
 func (e *entries) refill(ctx context.Context) (err error) {
-	if e.file != nil && e.group < len(e.file.Groups) {
+	if e.inFile() {
 		group := e.file.Groups[e.group]
 		if group.MaxStampMs < e.skipMs || group.LastSequence < e.next {
 			e.next = max(e.next, group.LastSequence+1)
@@ -152,12 +154,15 @@ func (e *entries) lastUnwanted(seal *shelf.Seal) *shelf.Seal {
 	return seal
 }
 
+// openTable leaves the file to be closed by the collector, since a cursor may be dropped at any time.
 func (a *Archive) openTable(ctx context.Context, startMs int64) (*table.Reader, error) {
-	content, err := readWhole(ctx, a, startMs, func(seal *shelf.Seal) ([]byte, error) { return a.shelf.Table(seal) })
-	if err != nil {
-		return nil, err
-	}
-	return table.NewReader(content)
+	return readWhole(ctx, a, startMs, func(seal *shelf.Seal) (*table.Reader, error) {
+		file, err := a.shelf.OpenTable(seal)
+		if err != nil {
+			return nil, err
+		}
+		return table.NewReader(file, seal.Table.Bytes)
+	})
 }
 
 // readLog reads no further than the replica has applied.

@@ -76,10 +76,15 @@ func readWhole[T any](ctx context.Context, a *Archive, startMs int64, read func(
 	if result, err = try(); !errors.Is(err, shelf.ErrDamaged) {
 		return result, err // another has just repaired it
 	}
+	neverHad := a.shelf.Lacks(startMs) // the node is new, was away, or has yet to close it
 	if repairErr := a.fetch(ctx, startMs); repairErr != nil {
 		return result, fmt.Errorf("%w; %w", err, repairErr)
 	}
-	a.logger.Warn("took a stretch of history from a peer", "start_ms", startMs, "because", err)
+	if neverHad {
+		a.logger.Info("copied a stretch of history from a peer", "start_ms", startMs)
+	} else {
+		a.logger.Warn("replaced a damaged stretch of history with a peer's", "start_ms", startMs, "because", err)
+	}
 	a.health.update(func(s *SectorStatus) { s.Repairs++ })
 	return try()
 }

@@ -17,6 +17,7 @@ import (
 	"github.com/nats-io/nats.go"
 
 	"coastpic/api"
+	"coastpic/internal/cluster/archive/table"
 	"coastpic/internal/cluster/log"
 	"coastpic/internal/coast"
 	"coastpic/internal/sector"
@@ -26,6 +27,8 @@ import (
 // drives, so that minutes of history take a moment. processes_test.go does it with real nodes.
 
 const beginMs = 1_700_000_010_000 // at the start of a stretch
+
+const firstMMSI = 235000000
 
 var testLayout = coast.NewLayout(coast.Coast{
 	Name: "test", Bounds: coast.Bounds{West: -2, South: 50, East: -1, North: 51},
@@ -179,7 +182,7 @@ func scan(site string, timeMs int64) sector.Record {
 	random := rand.New(rand.NewPCG(uint64(timeMs), uint64(site[0])))
 	s := &api.Scan{Site: site, TimeMs: timeMs}
 	for vessel := range 4 {
-		s.Tracks = append(s.Tracks, api.Report{Label: fmt.Sprint(vessel), Existence: 0.99, State: api.State{
+		s.Tracks = append(s.Tracks, api.Report{Label: fmt.Sprint(vessel), Existence: 0.99, MMSI: uint32(firstMMSI + vessel), State: api.State{
 			Lat: 50.5 + 0.01*float64(vessel) + 1e-4*random.NormFloat64(),
 			Lon: math.Round((-1.5+4e-8*float64(timeMs-beginMs)+1e-4*random.NormFloat64())*1e7) / 1e7,
 			Ve:  2.84, Cov: [10]float64{400, 0, 0, 0, 400, 0, 0, 1, 0, 1},
@@ -259,6 +262,7 @@ func (r *testReplica) start() {
 	r.halt = func() {
 		cancel()
 		writing.Wait()
+		w.must(history.Sector(0).saveUnsealed())
 		_, _ = subscription.Unsubscribe(), conn.Flush()
 		conn.Close()
 	}
@@ -316,7 +320,7 @@ func (r *testReplica) requireExport(fromMs, toMs int64) {
 	w := r.world
 	w.Helper()
 	var got []api.LoggedReport
-	w.must(r.Reports(w.Context(), fromMs, toMs, func(report *api.LoggedReport) error {
+	w.must(r.Reports(w.Context(), table.Selection{FromMs: fromMs, ToMs: toMs, Within: anywhere}, func(report *api.LoggedReport) error {
 		got = append(got, *report)
 		return nil
 	}))
@@ -325,3 +329,5 @@ func (r *testReplica) requireExport(fromMs, toMs int64) {
 		w.Fatalf("%s exports %d reports that differ from the %d that were logged", r.name, len(got), len(want))
 	}
 }
+
+func anywhere(_, _ float64) bool { return true }

@@ -9,6 +9,7 @@ import (
 	"weak"
 
 	"coastpic/api"
+	"coastpic/internal/cluster/archive/table"
 	"coastpic/internal/sector"
 )
 
@@ -132,7 +133,7 @@ func TestWhileOneWriterStarvesItsPeersExportAndItGivesNoPart(t *testing.T) {
 		peer.requireExport(0, endOfTime)
 	}
 	lines := 0
-	if err := r.Reports(t.Context(), 0, endOfTime, func(*api.LoggedReport) error { lines++; return nil }); lines > 0 || !errors.Is(err, ErrBusy) {
+	if err := r.Reports(t.Context(), table.Selection{ToMs: endOfTime, Within: anywhere}, func(*api.LoggedReport) error { lines++; return nil }); lines > 0 || !errors.Is(err, ErrBusy) {
 		t.Errorf("the starved replica exported %d reports, and said %v", lines, err)
 	}
 }

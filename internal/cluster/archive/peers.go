@@ -33,6 +33,7 @@ const (
 	askAtOrAfter  = "at_or_after"  // its oldest stretch that starts at Ms or later
 	askHolds      = "holds"        // whether it has the stretch at Ms whole, and ending at Sequence
 	askCount      = "count"        // how many stretches it has that start from FromMs to Ms
+	askToSave     = "save"         // that it write its UnsealedFile
 	askChunk      = "chunk"        // a part of a file of the stretch at Ms
 )
 
@@ -88,9 +89,11 @@ func (h *History) answer(question []byte) ([]byte, error) {
 		return json.Marshal(firstOf(a.shelf.From(r.Ms)))
 	case r.Ask == askCount:
 		return json.Marshal(a.count(r.FromMs, r.Ms))
+	case r.Ask == askToSave:
+		return nil, a.saveUnsealed()
 	case r.Ask == askHolds:
 		return nil, a.holds(r.Ms, r.Sequence)
-	case r.Ask == askChunk && slices.Contains([]shelf.File{shelf.TableFile, shelf.SealFile, shelf.LedgerFile}, r.File):
+	case r.Ask == askChunk && slices.Contains([]shelf.File{shelf.TableFile, shelf.TracksFile, shelf.SealFile, shelf.LedgerFile, shelf.UnsealedFile}, r.File):
 		return readChunk(a.shelf.Path(r.Ms, r.File), r.Offset)
 	}
 	return nil, fmt.Errorf("unknown question %q", r.Ask)

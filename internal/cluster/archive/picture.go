@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"time"
 
+	"golang.org/x/sync/singleflight"
+
 	"coastpic/internal/cluster/process"
 	"coastpic/internal/sector"
 )
@@ -30,20 +32,25 @@ func (a *Archive) Cut(ctx context.Context, timeMs int64, revision int) (*sector.
 	if timeMs <= 0 || timeMs%1000 != 0 || timeMs > a.clockMs.Load() || want.first < 0 || want.last > sector.FinalRevision {
 		return nil, ErrNotKept
 	}
-	// A view wants the same cut for each of its regions at once. The work belongs to none of them, since the first may leave.
-	recomputed := a.recomputing.DoChan(fmt.Sprint(want), func() (any, error) {
+	cut, err := share(ctx, &a.recomputing, fmt.Sprint(want), func(ctx context.Context) (*sector.Cut, error) { return a.recompute(ctx, want) })
+	if errors.Is(err, errMissing) && timeMs < a.keptFromMs()+expiryMarginMs {
+		return nil, ErrNotKept
+	}
+	return cut, err
+}
+
+// share does work once for all who want it at once, as a view does for each of its regions. It belongs to none of them, since the first may leave.
+func share[T any](ctx context.Context, flights *singleflight.Group, key string, work func(context.Context) (T, error)) (none T, err error) {
+	done := flights.DoChan(key, func() (any, error) {
 		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), recomputeWithin)
 		defer cancel()
-		return a.recompute(ctx, want)
+		return work(ctx)
 	})
 	select {
 	case <-ctx.Done():
-		return nil, ctx.Err()
-	case result := <-recomputed:
-		if errors.Is(result.Err, errMissing) && timeMs < a.keptFromMs()+expiryMarginMs {
-			return nil, ErrNotKept
-		}
-		return result.Val.(*sector.Cut), result.Err
+		return none, ctx.Err()
+	case result := <-done:
+		return result.Val.(T), result.Err
 	}
 }
 
@@ -90,6 +97,9 @@ func (a *Archive) newCursor(ctx context.Context, want wanted) (*cursor, error) {
 	seal, err := a.atOrBefore(ctx, dueMs)
 	if err != nil {
 		return nil, err
+	}
+	if seal != nil && seal.Rules != a.rules && dueMs <= seal.ClockMs {
+		return nil, ErrNotKept
 	}
 	r, err := a.resume(ctx, seal, byMs, forPictures)
 	return &cursor{replay: r}, err

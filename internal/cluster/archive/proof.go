@@ -4,16 +4,18 @@ import (
 	"context"
 	"sync"
 
+	"coastpic/api"
 	"coastpic/internal/cluster/archive/shelf"
+	"coastpic/internal/cluster/archive/shown"
 	"coastpic/internal/cluster/process"
 	"coastpic/internal/sector"
 )
 
 // A cut pins its reports and its picture, which for a coast are 50 MB a second. All that history needs of it is
-// a digest, and now and then a checkpoint. So the replica hands those over as it computes, and no cut waits for the writer.
+// a digest, its rounded tracks, and now and then a checkpoint. So the replica hands those over as it computes, and no cut waits for the writer.
 
-// firstWithinMs is how long after a revision 0 a final must be cut to show that the replica has passed it over.
-const firstWithinMs = 1000
+// A revision 0 that is computed later than this was shown by other replicas, if by any. This one does not encode it only for its digest.
+const firstWithinMs = 2500
 
 // closingFinalMs into a stretch is the second whose final is cut just before the stretch ends. Its checkpoint keeps a restart short.
 const closingFinalMs = stretchMs - sector.LateAfterMs - 1000
@@ -21,29 +23,41 @@ const closingFinalMs = stretchMs - sector.LateAfterMs - 1000
 // proof is what history keeps of a cut. It may be read once done is closed.
 type proof struct {
 	cutMs int64
-	final bool
 	done  chan struct{}
 
-	digest      *shelf.Digest // nil if the cut was never computed
+	tracks      *shown.Picture // nil if the cut was never computed
+	digest      *shelf.Digest
 	checkpoints []shelf.Checkpoint
 }
 
 func newProof(cut *sector.Cut) *proof {
-	return &proof{cutMs: sector.CutMs(cut.TimeMs, cut.Revision), final: cut.Final, done: make(chan struct{})}
+	return &proof{cutMs: sector.CutMs(cut.TimeMs, cut.Revision), done: make(chan struct{})}
 }
 
 // fill takes a turn for a checkpoint, since every sector makes one in the same second.
-func (h *History) fill(p *proof, cut *sector.Cut) *proof {
-	p.digest = &shelf.Digest{TimeMs: cut.TimeMs, Revision: cut.Revision, Digest: cut.Digest()}
-	if everyMs := h.checkpointsEveryMs(); cut.Resumable() && cut.TimeMs%everyMs == closingFinalMs%everyMs {
-		defer h.packing.await()()
+func (a *Archive) fill(p *proof, cut *sector.Cut) *proof {
+	p.tracks = round(&a.rounder, cut)
+	a.recent.put(p.tracks)
+	if cut.Final || a.config.Log.NowMs()-cut.TimeMs < firstWithinMs {
+		p.digest = &shelf.Digest{TimeMs: cut.TimeMs, Revision: cut.Revision, Digest: cut.Digest()}
+	}
+	if everyMs := a.checkpointsEveryMs(); cut.Resumable() && cut.TimeMs%everyMs == closingFinalMs%everyMs {
+		defer a.packing.await()()
 		p.checkpoints = append(p.checkpoints, shelf.NewCheckpoint(cut.TimeMs, cut.Checkpoint()))
 	}
 	close(p.done)
 	return p
 }
 
-// awaitProofs reports whether every final has its proof. A revision 0 may go without.
+func round(rounder *shown.Rounder, cut *sector.Cut) *shown.Picture {
+	regions := make([][]api.Track, len(cut.Tiles))
+	for i, tile := range cut.Tiles {
+		regions[i] = tile.Tracks()
+	}
+	return rounder.Round(shown.Moment{TimeMs: cut.TimeMs, Final: cut.Final}, regions)
+}
+
+// awaitProofs reports whether every cut has been computed.
 func awaitProofs(ctx context.Context, proofs []*proof) bool {
 	for _, p := range proofs {
 		select {
@@ -51,7 +65,7 @@ func awaitProofs(ctx context.Context, proofs []*proof) bool {
 		case <-ctx.Done():
 			return false
 		}
-		if p.final && p.digest == nil {
+		if p.tracks == nil {
 			return false
 		}
 	}
@@ -85,22 +99,21 @@ func (o *owedProofs) take(cutMs int64) *proof {
 	return nil
 }
 
-func (o *owedProofs) abandonBefore(cutMs int64) {
+func (o *owedProofs) abandon() {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
-	for ; len(o.proofs) > 0 && o.proofs[0].cutMs < cutMs; o.proofs = o.proofs[1:] {
-		close(o.proofs[0].done)
+	for _, p := range o.proofs {
+		close(p.done)
 	}
+	o.proofs = nil
 }
 
-// Computed takes a final or a revision 0 that was given to Add, once the replica has computed it. Finals come in order.
+// Computed takes each final and each revision 0 that was given to Add, once the replica has computed it.
 func (a *Archive) Computed(cut *sector.Cut) {
-	cutMs := sector.CutMs(cut.TimeMs, cut.Revision)
-	if p := a.owed.take(cutMs); p != nil {
+	if p := a.owed.take(sector.CutMs(cut.TimeMs, cut.Revision)); p != nil {
 		a.fill(p, cut)
-	}
-	if cut.Final {
-		a.owed.abandonBefore(cutMs - firstWithinMs)
+	} else { // the queue had no room, so the writer will replay it
+		a.recent.put(round(&a.rounder, cut))
 	}
 }
 
@@ -115,5 +128,5 @@ func (h *History) checkpointsEveryMs() int64 {
 // beginRun sets aside all that the replica has added so far.
 func (a *Archive) beginRun() {
 	a.run.Add(1)
-	a.owed.abandonBefore(endOfTime)
+	a.owed.abandon()
 }

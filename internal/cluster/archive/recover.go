@@ -29,6 +29,9 @@ func (a *Archive) Recover(ctx context.Context) (state *sector.Sector, next uint6
 		return nil, 0, fmt.Errorf("the history reaches record %d, and the log only %d: if every copy of the log is lost, "+
 			"back the history up and restore it, as docs/history.md says", newest.LastSequence, last)
 	}
+	if newest != nil {
+		a.recent.forgetThrough(newest.ClockMs)
+	}
 	r, err := a.recallAfter(ctx, newest)
 	if err != nil {
 		return nil, 0, err
@@ -74,6 +77,7 @@ func (a *Archive) trustedNewest(ctx context.Context) (*shelf.Seal, error) {
 			}
 		}
 		a.cursors.dropAll()
+		a.decoded.dropAll()
 		a.distrusted.Store(false)
 	}
 	return a.atOrBefore(ctx, endOfTime)

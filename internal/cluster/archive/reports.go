@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -14,37 +15,61 @@ import (
 
 const concurrentExports = 2
 
-// Reports calls each for every report logged with fromMs ≤ time ≤ toMs, whatever its verdict, in the order of the log.
+// Reports calls each for every report logged that is wanted, whatever its verdict, in the order of the log.
 // It fails rather than leave out one that counts. Each is stamped with the log's clock, which decided its
 // fate: its record's own stamp is from when it set out, and others may have overtaken it.
-func (a *Archive) Reports(ctx context.Context, fromMs, toMs int64, each func(*api.LoggedReport) error) error {
+func (a *Archive) Reports(ctx context.Context, wanted table.Selection, each func(*api.LoggedReport) error) error {
 	done, err := a.admit(ctx, a.exporting)
 	if err != nil {
 		return err
 	}
 	defer done()
 	last := a.applied.Load()
-	e, err := a.entriesOf(ctx, shelf.Times{MinMs: fromMs, MaxMs: toMs})
+	e, err := a.entriesOf(ctx, shelf.Times{MinMs: wanted.FromMs, MaxMs: wanted.ToMs})
 	if err != nil {
 		return err
 	}
 	var pace process.Background
-	for e.next <= last {
+	for e.next <= last && err == nil {
 		pace.Yield(ctx)
-		entry, err := e.readWithVerdicts(ctx)
-		if errors.Is(err, errEnd) {
-			break
+		switch {
+		case len(e.waiting) > 0:
+			err = e.exportEntry(ctx, wanted, each)
+		case e.inFile():
+			err = e.exportGroup(wanted, each)
+		default:
+			err = e.refill(ctx)
 		}
-		if err != nil {
-			return err
-		}
-		if timeMs, timed := entry.Record.TimeMs(); timed && e.only.Holds(timeMs) {
-			entry.StampMs = e.clockMs
-			if err := eachReport(&entry, each); err != nil {
-				return err
-			}
+		err = cmp.Or(err, ctx.Err())
+	}
+	if errors.Is(err, errEnd) {
+		return nil
+	}
+	return err
+}
+
+func (e *entries) exportGroup(wanted table.Selection, each func(*api.LoggedReport) error) error {
+	group := e.file.Groups[e.group]
+	reports, clocksMs, err := e.file.Select(e.group, wanted)
+	if err != nil {
+		return err
+	}
+	for i := range clocksMs {
+		if group.FirstSequence+uint64(i) >= e.next {
+			e.clockMs = max(e.clockMs, clocksMs[i])
+			clocksMs[i] = e.clockMs
 		}
 	}
+	for _, report := range reports {
+		if report.Sequence < e.next { // it was read from the log before its stretch closed
+			continue
+		}
+		report.LoggedMs = clocksMs[report.Sequence-group.FirstSequence]
+		if err := each(&report.LoggedReport); err != nil {
+			return err
+		}
+	}
+	e.next, e.group = max(e.next, group.LastSequence+1), e.group+1
 	return nil
 }
 
@@ -66,27 +91,24 @@ func (a *Archive) entriesOf(ctx context.Context, times shelf.Times) (*entries, e
 	return e, nil
 }
 
-func (e *entries) readWithVerdicts(ctx context.Context) (table.Entry, error) {
+// exportEntry exports the next of the entries that were read from the log.
+func (e *entries) exportEntry(ctx context.Context, wanted table.Selection, each func(*api.LoggedReport) error) error {
 	entry, err := e.read(ctx)
-	if err != nil || entry.Verdicts != nil || len(entry.Reports()) == 0 {
-		return entry, err
+	if timeMs, timed := entry.Record.TimeMs(); !timed || !e.only.Holds(timeMs) {
+		return err
 	}
-	if entry.Verdicts = e.unsealed.verdicts(entry.Sequence, len(entry.Reports())); entry.Verdicts != nil {
-		return entry, nil
-	}
-	// Its stretch has closed since it was read from the log, or else this fails.
-	e.next, e.waiting = entry.Sequence, nil
-	if err := e.openStretch(ctx); err != nil {
-		return entry, err
-	}
-	return e.readWithVerdicts(ctx)
-}
-
-func eachReport(entry *table.Entry, each func(*api.LoggedReport) error) error {
 	scan := entry.Record.Scan
-	logged := api.LoggedReport{Site: scan.Site, TimeMs: scan.TimeMs, LoggedMs: entry.StampMs}
+	verdicts := e.unsealed.verdicts(entry.Sequence, len(scan.Tracks))
+	if verdicts == nil { // its stretch has closed since, or else this fails
+		e.next, e.waiting = entry.Sequence, nil
+		return e.openStretch(ctx)
+	}
+	logged := api.LoggedReport{Site: scan.Site, TimeMs: scan.TimeMs, LoggedMs: e.clockMs}
 	for i := range scan.Tracks {
-		logged.Report, logged.Verdict = scan.Tracks[i], entry.Verdicts[i]
+		if !wanted.Within(scan.Tracks[i].Lat, scan.Tracks[i].Lon) {
+			continue
+		}
+		logged.Report, logged.Verdict = scan.Tracks[i], verdicts[i]
 		if err := each(&logged); err != nil {
 			return err
 		}

@@ -80,6 +80,8 @@ func TestHistoryGoesOnUnderNewRules(t *testing.T) {
 	if _, err := r.Cut(t.Context(), changeMs-20_000, Newest); !errors.Is(err, ErrNotKept) {
 		t.Errorf("a picture of the old rules gives %v, and must not be recomputed under the new", err)
 	}
+	// The stretch that was open at the change is among them.
+	r.requireStored(beginMs, w.nowMs)
 }
 
 func TestARegionGoesOnWhenItsHistoryIsDeletedEverywhere(t *testing.T) {

@@ -57,11 +57,11 @@ func (a *Archive) lostForGood(startMs int64, err error) bool {
 	return slices.Contains(a.health.read().LostMs, startMs)
 }
 
-// startBefore returns the start of the last stretch before a time that any node lists, or 0.
+// startBefore returns the start of the last stretch before a time that any node lists, or 0. The newest is this node's own.
 func (a *Archive) startBefore(ctx context.Context, ms int64) int64 {
 	starts := firstOf(a.shelf.BackFrom(ms - 1))
-	if ms == endOfTime && len(starts) > 0 {
-		return starts[0] // a peer's newer one is being closed here too
+	if ms == endOfTime {
+		return slices.Max(append(starts, 0)) // a peer's newer one is being closed here too
 	}
 	return slices.Max(append(append(starts, 0), a.askForStarts(ctx, request{Ask: askAtOrBefore, Ms: ms - 1})...))
 }

@@ -11,6 +11,7 @@ import (
 
 	"coastpic/api"
 	"coastpic/internal/cluster/answer"
+	"coastpic/internal/cluster/archive/table"
 )
 
 // A reader that takes nothing for this long loses its turn.
@@ -31,10 +32,8 @@ func (h *History) ServeReports(w http.ResponseWriter, r *http.Request) {
 	w.Header().Set("Content-Type", "application/x-ndjson")
 	client := &exportClient{ResponseWriter: w}
 	lines := bufio.NewWriterSize(client, 256<<10)
-	err := h.archives[index].Reports(r.Context(), fromMs, toMs, func(report *api.LoggedReport) error {
-		if layout.RegionAt(index, report.Lat, report.Lon) != region {
-			return nil
-		}
+	wanted := table.Selection{FromMs: fromMs, ToMs: toMs, Within: func(lat, lon float64) bool { return layout.RegionAt(index, lat, lon) == region }}
+	err := h.archives[index].Reports(r.Context(), wanted, func(report *api.LoggedReport) error {
 		_, err := lines.Write(append(report.AppendJSON(lines.AvailableBuffer()), '\n'))
 		return err
 	})

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"coastpic/internal/cluster/archive/shelf"
+	"coastpic/internal/cluster/archive/shown"
 	"coastpic/internal/cluster/archive/table"
 	"coastpic/internal/cluster/process"
 )
@@ -40,6 +41,8 @@ type openStretch struct {
 	ledger      openLedger
 	digests     []shelf.Digest
 	checkpoints []shelf.Checkpoint
+	pictures    []*shown.Picture
+	foreign     bool // some of its pictures were made under other rules
 }
 
 // follow makes the writer go on from a closed stretch, or from the start of the log if that is nil.
@@ -48,6 +51,7 @@ func (w *writer) follow(previous *shelf.Seal) {
 	w.previous = *cmp.Or(previous, &shelf.Seal{})
 	w.next = w.previous.LastSequence + 1
 	w.unsealed.forgetBefore(w.next)
+	w.recent.forgetThrough(w.previous.ClockMs)
 }
 
 func (w *writer) discard() {
@@ -60,7 +64,7 @@ func (w *writer) discard() {
 
 func (w *writer) add(ctx context.Context, item table.Entry, proofs []*proof) error {
 	if w.open != nil && stretchOf(item.StampMs) > w.open.seal.StartMs {
-		if err := w.close(); err != nil {
+		if err := w.close(ctx); err != nil {
 			return fmt.Errorf("closing a stretch: %w", err)
 		}
 	}
@@ -91,6 +95,7 @@ func (w *writer) addProof(p *proof) {
 	if p.digest != nil {
 		w.open.digests = append(w.open.digests, *p.digest)
 	}
+	w.open.pictures = append(w.open.pictures, p.tracks)
 	w.open.checkpoints = append(w.open.checkpoints, p.checkpoints...)
 	w.unsealed.setCheckpoints(w.open.checkpoints)
 }
@@ -131,11 +136,11 @@ func (w *writer) begin(ctx context.Context, clockMs int64) error {
 		draft.Discard()
 		return err
 	}
-	w.open = &openStretch{draft: draft, table: table.NewWriter(draft), ledger: openLedger{draft: ledgerDraft}, seal: shelf.Seal{
+	w.open = &openStretch{draft: draft, ledger: openLedger{draft: ledgerDraft}, seal: shelf.Seal{
 		Sector: w.id, Rules: w.rules, StartMs: stretchOf(clockMs), PreviousMs: w.previous.StartMs,
 		BeginMs: clockMs, ClockMs: clockMs, FirstSequence: w.next, Times: shelf.NoTimes, HourTimes: w.previous.HourTimes,
 	}}
-	w.open.table.BeforeStep = func() { w.encodeMore(ctx) }
+	w.open.table = table.NewWriter(draft, func() { w.encodeMore(ctx) })
 	if w.open.seal.AfterLoss = w.next != w.previous.LastSequence+1; w.open.seal.AfterLoss {
 		w.logger.Error("history has been deleted on every node, and goes on after a gap", "from_ms", w.previous.ClockMs, "to_ms", clockMs)
 		w.unsealed.forgetBefore(w.next)
@@ -146,14 +151,26 @@ func (w *writer) begin(ctx context.Context, clockMs int64) error {
 	return nil
 }
 
-func (w *writer) close() error {
+func (w *writer) close(ctx context.Context) error {
 	open := w.open
-	err := open.table.Close()
+	if open.foreign {
+		w.rescue(ctx)
+		if w.adopt(ctx, open.seal.ClockMs); w.open == nil { // a peer that has sealed its pictures no longer offers them
+			return nil
+		}
+		open.pictures = w.recent.complete(open.pictures, w.previous.ClockMs, open.seal.ClockMs)
+	}
+	tracks, err := w.shelf.NewDraft()
+	if err != nil {
+		return err
+	}
+	defer tracks.Discard()
+	err = cmp.Or(open.table.Close(), shown.Write(tracks, open.pictures, func() { w.encodeMore(ctx) }))
 	w.stopEncoding()
 	if err := cmp.Or(err, open.ledger.close(w.shelf, &open.seal)); err != nil {
 		return err
 	}
-	if err := w.shelf.Put(&open.seal, open.draft, open.digests, open.checkpoints); err != nil {
+	if err := w.shelf.Put(&open.seal, open.draft, tracks, open.digests, open.checkpoints); err != nil {
 		return err
 	}
 	w.closed(&open.seal)
@@ -161,7 +178,7 @@ func (w *writer) close() error {
 }
 
 func (w *writer) closed(seal *shelf.Seal) {
-	w.growth.add(seal.StartMs, seal.Table.Bytes+seal.SealBytes())
+	w.growth.add(seal.StartMs, seal.Bytes())
 	w.health.update(func(s *SectorStatus) { s.Problem = "" })
 	w.follow(seal)
 }

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"coastpic/internal/cluster/archive/shelf"
+	"coastpic/internal/cluster/archive/shown"
 	"coastpic/internal/sector"
 )
 
@@ -21,7 +22,7 @@ type Verification struct {
 const maxProblems = 3
 
 // Verify recomputes, from the kept records, the pictures of some closed stretches.
-// It compares each picture with the digest that was recorded when it was served,
+// It compares each picture with the digest that was recorded when it was served and with its stored tracks,
 // and each verdict with the one that was given. It calls progress after each stretch.
 func (a *Archive) Verify(ctx context.Context, starts []int64, progress func()) (v Verification) {
 	var r *replay
@@ -81,6 +82,9 @@ func (a *Archive) verifyStretch(ctx context.Context, r *replay, startMs int64, v
 		}
 	}
 	check := comparison{v: v, unseen: digests}
+	if check.stored, err = a.readPictures(ctx, seal, func() {}); err != nil {
+		return nil, err
+	}
 	for r.next <= seal.LastSequence {
 		if err := check.compareNext(ctx, r); err != nil {
 			return nil, err
@@ -106,6 +110,8 @@ func (a *Archive) resumeBefore(ctx context.Context, seal *shelf.Seal) (_ *replay
 type comparison struct {
 	v        *Verification
 	unseen   []shelf.Digest
+	stored   []*shown.Picture // nil if the stretch kept none
+	rounder  shown.Rounder
 	problems []error
 	foreign  bool // at the last record
 }
@@ -122,6 +128,7 @@ func (c *comparison) compareNext(ctx context.Context, r *replay) error {
 	}
 	for _, cut := range item.cuts {
 		c.compareCut(cut)
+		c.compareTracks(cut)
 	}
 	return nil
 }
@@ -139,6 +146,12 @@ func (c *comparison) compareCut(cut *sector.Cut) {
 	c.v.Pictures++
 	if digest := cut.Digest(); digest != served {
 		c.problems = append(c.problems, fmt.Errorf("revision %d of %d was served as %.12s and recomputes as %.12s", cut.Revision, cut.TimeMs, served, digest))
+	}
+}
+
+func (c *comparison) compareTracks(cut *sector.Cut) {
+	if c.stored != nil && cut.Eager() && !slices.ContainsFunc(c.stored, round(&c.rounder, cut).Equal) {
+		c.problems = append(c.problems, fmt.Errorf("the stored tracks of revision %d of %d are not those that it recomputes to", cut.Revision, cut.TimeMs))
 	}
 }
 

@@ -7,14 +7,15 @@ import (
 
 	"coastpic/api"
 	"coastpic/internal/cluster/archive/shelf"
+	"coastpic/internal/cluster/archive/shown"
 	"coastpic/internal/cluster/archive/table"
 	"coastpic/internal/sector"
 )
 
 var tick sector.Record
 
-// forge rewrites a stretch with one record changed, and with checksums to match.
-func (r *testReplica) forge(startMs int64, change func(*table.Entry)) {
+// forge rewrites a stretch with one record changed or some pictures left out, and with checksums to match.
+func (r *testReplica) forge(startMs int64, dropPictures int, change func(*table.Entry)) {
 	w := r.world
 	seal, err := r.shelf.Seal(startMs)
 	w.must(err)
@@ -33,7 +34,7 @@ func (r *testReplica) forge(startMs int64, change func(*table.Entry)) {
 	draft, err := r.shelf.NewDraft()
 	w.must(err)
 	defer draft.Discard()
-	forged := table.NewWriter(draft)
+	forged := table.NewWriter(draft, func() {})
 	for _, entry := range entries {
 		if scan := entry.Record.Scan; scan != nil && scan.Site == "a" && scan.TimeMs == startMs+5000 && entry.Verdicts[0] == api.Accepted {
 			change(&entry)
@@ -41,7 +42,13 @@ func (r *testReplica) forge(startMs int64, change func(*table.Entry)) {
 		w.must(forged.Add(entry))
 	}
 	w.must(forged.Close())
-	w.must(r.shelf.Put(seal, draft, digests, checkpoints))
+	pictures, err := r.readPictures(w.Context(), seal, func() {})
+	w.must(err)
+	tracks, err := r.shelf.NewDraft()
+	w.must(err)
+	defer tracks.Discard()
+	w.must(shown.Write(tracks, pictures[dropPictures:], func() {}))
+	w.must(r.shelf.Put(seal, draft, tracks, digests, checkpoints))
 }
 
 func TestVerifyCatchesAPlantedChange(t *testing.T) {
@@ -51,15 +58,17 @@ func TestVerifyCatchesAPlantedChange(t *testing.T) {
 		words string
 	}{
 		"a centimetre": {func(r *testReplica) {
-			r.forge(startMs, func(e *table.Entry) {
+			r.forge(startMs, 0, func(e *table.Entry) {
 				for i := range e.Reports() {
 					e.Reports()[i].Lat += 1e-7
 				}
 			})
 		}, "recomputes as"},
-		"a verdict": {func(r *testReplica) { r.forge(startMs, func(e *table.Entry) { e.Verdicts[0] = api.Late }) }, "other verdicts"},
-		"a bit":     {func(r *testReplica) { r.world.flipBit(r.shelf.Path(startMs, shelf.TableFile), 0.5) }, "checksum"},
-		"a stretch": {func(r *testReplica) { r.world.must(r.shelf.Remove(startMs)) }, "missing"},
+		"a verdict":           {func(r *testReplica) { r.forge(startMs, 0, func(e *table.Entry) { e.Verdicts[0] = api.Late }) }, "other verdicts"},
+		"a picture":           {func(r *testReplica) { r.forge(startMs, 1, func(*table.Entry) {}) }, "stored tracks"},
+		"a bit of the tracks": {func(r *testReplica) { r.world.flipBit(r.shelf.Path(startMs, shelf.TracksFile), 0.5) }, "checksum"},
+		"a bit":               {func(r *testReplica) { r.world.flipBit(r.shelf.Path(startMs, shelf.TableFile), 0.5) }, "checksum"},
+		"a stretch":           {func(r *testReplica) { r.world.must(r.shelf.Remove(startMs)) }, "missing"},
 	}
 	for name, p := range plants {
 		t.Run(name, func(t *testing.T) {
@@ -81,7 +90,7 @@ func TestAForgedPictureIsNotServed(t *testing.T) {
 	w := newWorld(t, 1)
 	w.run(65)
 	r := w.replicas[0]
-	r.forge(beginMs, func(e *table.Entry) { e.Reports()[0].Lat += 1e-3 })
+	r.forge(beginMs, 0, func(e *table.Entry) { e.Reports()[0].Lat += 1e-3 })
 	if _, err := r.Cut(t.Context(), beginMs+5000, Newest); err == nil {
 		t.Error("it was served")
 	}
@@ -107,6 +116,7 @@ func TestARestoredBackupGoesOnWhereItEnded(t *testing.T) {
 	w.restore(backup)
 	w.run(35)
 	w.replicas[0].requireWhole(4)
+	w.replicas[0].requireStored(beginMs, w.nowMs)
 	w.replicas[0].requireExport(0, endOfTime)
 }
 

@@ -119,7 +119,7 @@ func (w *writer) reach(ctx context.Context, sequence uint64) error {
 	if err != nil {
 		return err
 	}
-	// A replay computes every final a second time, so it ends where the queue can take over.
+	// A replay computes every step a second time, so it ends where the queue can take over.
 	w.queue.drop()
 	for last := w.applied.Load(); w.next <= last; {
 		item, err := replay.step(ctx)
@@ -142,11 +142,18 @@ func (w *writer) addReplayed(ctx context.Context, item *applied) error {
 	w.pace.Yield(ctx)
 	var proofs []*proof
 	for _, cut := range item.cuts {
-		if cut.Final { // a revision 0 was not served from this replay, and would be computed only for its digest
+		if cut.Eager() {
 			proofs = append(proofs, w.fill(newProof(cut), cut))
 		}
 	}
-	return w.add(ctx, item.Entry, proofs)
+	if err := w.add(ctx, item.Entry, proofs); err != nil {
+		return err
+	}
+	if item.foreign && !w.open.foreign {
+		w.open.foreign = true
+		w.rescue(ctx)
+	}
+	return nil
 }
 
 func (a *Archive) checkRoom() error {

@@ -1,4 +1,4 @@
-// Package desk is the operators' side of the HTTP interface: alerts, zones, notes, lost vessels and
+// Package desk is the operators' side of the HTTP interface: alerts, zones, notes, lost vessels, trails and
 // acts. It keeps nothing. A read puts one question to the watch of every sector, here or on
 // another node, and joins the findings. A write is an act in a sector's log.
 package desk
@@ -19,6 +19,7 @@ import (
 	"coastpic/internal/cluster/replica"
 	"coastpic/internal/coast"
 	"coastpic/internal/sector"
+	"coastpic/internal/trail"
 )
 
 // Node is what a desk needs of the node that it is on.
@@ -27,6 +28,8 @@ type Node interface {
 	Watched(ctx context.Context, index int, sure bool) (*sector.Cut, error)
 	// Past recomputes a second's revision 0, or returns nil if that is not kept.
 	Past(ctx context.Context, index int, timeMs int64) (*sector.Cut, error)
+	// Sightings searches the tracks that a sector has shown.
+	Sightings(ctx context.Context, index int, q trail.Question) ([]trail.Sighting, error)
 	// AskPeer gets a path from another node with a current replica, with the request's own token.
 	AskPeer(ctx context.Context, r *http.Request, index int, path string) (*http.Response, error)
 	// Act logs an act, or answers the request with why it could not.
@@ -51,6 +54,7 @@ func (d *Desk) Reads() map[string]http.HandlerFunc {
 		"GET /v1/notes":                  d.getNotes,
 		"GET /v1/acts":                   d.getActs,
 		"GET /v1/lost":                   d.getLost,
+		"GET /v1/trail":                  d.getTrail,
 		"GET /v1/tracks/{id}":            d.getTrack,
 		"GET /v1/tracks/{id}/note":       d.getNote,
 		"GET /v1/sectors/{sector}/watch": d.answerPeer,

@@ -11,9 +11,11 @@ import (
 	"testing"
 
 	"coastpic/api"
+	"coastpic/internal/cluster/archive/shown"
 	"coastpic/internal/cluster/replica"
 	"coastpic/internal/coast"
 	"coastpic/internal/sector"
+	"coastpic/internal/trail"
 )
 
 // twoSectors is a node that holds the western of two sectors, and asks a peer for the eastern.
@@ -86,6 +88,14 @@ func (n *twoSectors) Watched(ctx context.Context, index int, sure bool) (*sector
 
 func (n *twoSectors) Past(_ context.Context, index int, timeMs int64) (*sector.Cut, error) {
 	return n.cuts[index][timeMs], nil
+}
+
+func (n *twoSectors) Sightings(_ context.Context, index int, q trail.Question) ([]trail.Sighting, error) {
+	search := trail.NewSearch(q)
+	for timeMs, cut := range n.cuts[index] {
+		new(shown.Rounder).Round(shown.Moment{TimeMs: timeMs}, [][]api.Track{cut.LiveTracks()}).Search(search)
+	}
+	return search.Sightings(), nil
 }
 
 func (n *twoSectors) AskPeer(_ context.Context, _ *http.Request, _ int, path string) (*http.Response, error) {

@@ -8,6 +8,7 @@ import (
 
 	"coastpic/api"
 	"coastpic/internal/alerts"
+	"coastpic/internal/trail"
 )
 
 // findings are one sector's answer to a question.
@@ -22,6 +23,7 @@ type findings struct {
 	Lost           []api.LostVessel      `json:",omitempty"`
 	Identity       *api.Identity         `json:",omitempty"`
 	Reports        []api.ReportID        `json:",omitempty"` // the sources of its track
+	Sightings      []trail.Sighting      `json:",omitempty"`
 	CompleteFromMs int64                 `json:",omitempty"`
 }
 
@@ -53,10 +55,12 @@ func (d *Desk) find(ctx context.Context, index int, q question) (found findings,
 		found.Acts = slices.DeleteFunc(memory.Acts(), func(a api.Act) bool { return a.ID != q.ID })
 	case lostVessels:
 		found.Lost = limited(q, slices.DeleteFunc(memory.SearchLost(q.Text), func(l api.LostVessel) bool { return !q.covers(l.Lat, l.Lon) }))
+	case sightings:
+		found.Sightings, err = d.node.Sightings(ctx, index, q.Trail)
 	case oneTrack:
 		found.describeTrack(memory, cut.LiveTracks(), q)
 	}
-	return found, nil
+	return found, err
 }
 
 func (f *findings) describeTrack(memory *alerts.Memory, tracks []api.Track, q question) {

@@ -12,6 +12,7 @@ import (
 	"coastpic/internal/alerts"
 	"coastpic/internal/cluster/answer"
 	"coastpic/internal/coast"
+	"coastpic/internal/trail"
 )
 
 // topic is what a question is about.
@@ -27,6 +28,7 @@ const (
 	acts              topic = "acts"
 	oneAct            topic = "act"
 	lostVessels       topic = "lost"
+	sightings         topic = "sightings"
 	oneTrack          topic = "track" // its identity, its sources and its note
 )
 
@@ -40,7 +42,8 @@ type question struct {
 	FromMs, ToMs, AtMs int64
 	Kind               api.AlertKind // empty for all
 	Box                *coast.Bounds
-	Limit              int // 0 for no limit
+	Limit              int            // 0 for no limit
+	Trail              trail.Question `json:",omitzero"`
 }
 
 func about(t topic, id string) question {
@@ -86,7 +89,7 @@ func readNumber(r *http.Request, name string, into *int64) error {
 func (q question) isRange() bool { return q.Topic == raisedAlerts || q.Topic == acts }
 
 func (q question) patience() time.Duration {
-	if q.isRange() || q.AtMs != alerts.Now {
+	if q.isRange() || q.Topic == sightings || q.AtMs != alerts.Now {
 		return pastWithin
 	}
 	return presentWithin

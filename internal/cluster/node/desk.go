@@ -11,6 +11,7 @@ import (
 	"coastpic/internal/cluster/desk"
 	"coastpic/internal/coast"
 	"coastpic/internal/sector"
+	"coastpic/internal/trail"
 )
 
 func (n *node) deskRoutes(g *guard, routes map[string]http.HandlerFunc) {
@@ -38,6 +39,10 @@ func (n deskNode) Past(ctx context.Context, index int, timeMs int64) (*sector.Cu
 		return nil, err
 	}
 	return cut, nil
+}
+
+func (n deskNode) Sightings(ctx context.Context, index int, q trail.Question) ([]trail.Sighting, error) {
+	return n.history.Sector(index).Sightings(ctx, q)
 }
 
 func (n deskNode) AskPeer(ctx context.Context, r *http.Request, index int, path string) (*http.Response, error) {

@@ -5,8 +5,10 @@ import (
 	"errors"
 	"net/http"
 	"slices"
+	"sync"
 	"time"
 
+	"coastpic/api"
 	"coastpic/internal/cluster/answer"
 	"coastpic/internal/cluster/archive"
 	"coastpic/internal/cluster/watch"
@@ -38,16 +40,47 @@ func (n *node) kept(w http.ResponseWriter, r *http.Request) {
 	answer.JSON(w, http.StatusOK, kept)
 }
 
-// pastCut gives the hub a picture that has left its window.
+// pastCut gives the hub a picture that has left its window. What this program's rules cannot make again comes from the stored tracks.
 func (n *node) pastCut(ctx context.Context, region int, timeMs int64, revision int) (watch.Cut, error) {
 	cut, err := n.history.Sector(n.layout.Regions[region].Sector).Cut(ctx, timeMs, revision)
 	if errors.Is(err, archive.ErrNotKept) {
-		return watch.Cut{}, watch.ErrNotKept
-	} else if errors.Is(err, archive.ErrBusy) {
-		return watch.Cut{}, watch.ErrBusy
+		return n.storedCut(ctx, region, timeMs, revision)
 	} else if err != nil {
-		return watch.Cut{}, err
+		return watch.Cut{}, forHub(err)
 	}
 	tile := slices.IndexFunc(cut.Tiles, func(t *sector.Tile) bool { return t.Region == region })
 	return watchable(cut, cut.Tiles[tile]), nil
+}
+
+// storedCut gives the hub a revision 0 or a final without its sources, which takes no fusion.
+func (n *node) storedCut(ctx context.Context, region int, timeMs int64, revision int) (watch.Cut, error) {
+	layout := n.layout
+	index := layout.Regions[region].Sector
+	stored, err := n.history.Sector(index).Stored(ctx, timeMs, revision)
+	if err != nil {
+		return watch.Cut{}, forHub(err)
+	}
+	cut := watch.Cut{TimeMs: timeMs, Final: stored.Final, Revision: archive.RevisionOf(stored.Moment)}
+	cut.Version = sector.Version(timeMs, cut.Revision)
+	cut.Tracks = func() []api.Track {
+		return stored.Tracks(func(lat, lon float64) bool { return layout.RegionAt(index, lat, lon) == region })
+	}
+	cut.Picture = sync.OnceValues(func() (*api.Picture, []byte) {
+		picture := &api.Picture{
+			Region: layout.Regions[region].ID, TimeMs: timeMs, Version: cut.Version, Revision: cut.Revision, Final: cut.Final, Stored: true, Tracks: cut.Tracks(),
+		}
+		return picture, picture.Seal()
+	})
+	cut.Report = func(api.Source) (api.Report, bool) { return api.Report{}, false }
+	return cut, nil
+}
+
+func forHub(err error) error {
+	switch {
+	case errors.Is(err, archive.ErrNotKept):
+		return watch.ErrNotKept
+	case errors.Is(err, archive.ErrBusy):
+		return watch.ErrBusy
+	}
+	return err
 }

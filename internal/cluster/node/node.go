@@ -125,7 +125,7 @@ func (n *node) assemble() (err error) {
 	n.hub, err = watch.New(watch.Config{
 		Layout: n.layout, Node: n.config.Name, Peers: n.log.Conn(),
 		Replicas: func(region int) []string { return n.replicasOf(n.layout.Regions[region].Sector) },
-		Reach:    n.replicas.Reach, History: n.pastCut, Metrics: n.registry,
+		Reach:    n.replicas.Reach, History: n.pastCut, Stored: n.storedCut, Metrics: n.registry,
 	})
 	return err
 }

@@ -30,7 +30,7 @@ func computeEach(ctx context.Context, cuts <-chan *sector.Cut, compute func(*sec
 	}
 }
 
-// computeFirst runs a live step. Its pictures are encoded too, for history's digest, unless they are too old to be shown.
+// computeFirst runs a live step. History keeps its tracks.
 func (r *replica) computeFirst(cut *sector.Cut) {
 	began := time.Now()
 	cut.Prepare()
@@ -38,9 +38,7 @@ func (r *replica) computeFirst(cut *sector.Cut) {
 	if cut.Watched() {
 		r.watched.Store(cut)
 	}
-	if r.Log.NowMs()-cut.TimeMs < staleAfterMs {
-		r.memory.Computed(cut)
-	}
+	r.memory.Computed(cut)
 }
 
 func (r *replica) computeFinal(cut *sector.Cut) {

@@ -30,7 +30,7 @@ type Memory interface {
 	Restart(ctx context.Context, sequence uint64, stampMs int64, sites []coast.Site) (*sector.Sector, error)
 	// Add takes every record once it is applied. It must not block.
 	Add(sequence uint64, stampMs int64, record sector.Record, outcome sector.Outcome)
-	// Computed takes the cuts that this node computes unasked, once it has: every final, in order, and most of revision 0.
+	// Computed takes the cuts that this node computes unasked, once it has: every final and every revision 0.
 	Computed(cut *sector.Cut)
 	// Distrust makes the next Recover ignore what this node computed, and ask the other replicas.
 	Distrust()

@@ -73,14 +73,23 @@ func (h *Hub) lookUp(ctx context.Context, q question) (*held, error) {
 	if q.RecentOnly {
 		return nil, ErrNotKept
 	}
+	if q.Kind == compactPicture { // it has no sources, and is rounded more coarsely than history's tracks
+		if c, err := recallFrom(ctx, h.config.Stored, q.Region, q.TimeMs, q.Revision); !errors.Is(err, ErrNotKept) {
+			return c, err
+		}
+	}
 	return h.recall(ctx, q.Region, q.TimeMs, q.Revision)
 }
 
 func (h *Hub) recall(ctx context.Context, region int, timeMs int64, revision int) (*held, error) {
-	if h.config.History == nil {
+	return recallFrom(ctx, h.config.History, region, timeMs, revision)
+}
+
+func recallFrom(ctx context.Context, past History, region int, timeMs int64, revision int) (*held, error) {
+	if past == nil {
 		return nil, ErrNotKept
 	}
-	cut, err := h.config.History(ctx, region, timeMs, revision)
+	cut, err := past(ctx, region, timeMs, revision)
 	if errors.Is(err, ErrNotKept) {
 		return nil, ErrNotKept
 	} else if err != nil {

@@ -58,6 +58,7 @@ type Config struct {
 	Replicas func(region int) []string // must be cheap
 	Reach    func() context.Context    // ends when this node is cut off from most others; optional
 	History  History                   // optional
+	Stored   History                   // optional: quicker, but rounded, without sources, and only of revision 0 and finals
 	Metrics  prometheus.Registerer     // optional
 }
 

@@ -18,9 +18,10 @@ const (
 
 // Draft is a file that is still being written, and is no part of the shelf yet.
 type Draft struct {
-	file  *os.File
-	hash  hash.Hash
-	bytes int64
+	file   *os.File
+	hash   hash.Hash
+	blocks blockSums
+	bytes  int64
 }
 
 // NewDraft starts a file. Always Discard it in the end.
@@ -39,6 +40,7 @@ func (s *Shelf) DiscardDrafts() error { return os.RemoveAll(filepath.Join(s.dir,
 func (d *Draft) Write(b []byte) (int, error) {
 	n, err := d.file.Write(b)
 	d.hash.Write(b[:n])
+	d.blocks = d.blocks.add(d.bytes, b[:n])
 	before := d.bytes
 	if d.bytes += int64(n); err == nil && d.bytes/syncEveryBytes > before/syncEveryBytes {
 		err = d.file.Sync()
@@ -54,9 +56,9 @@ func (d *Draft) Discard() {
 	_ = os.Remove(d.file.Name())
 }
 
-// Put seals a finished Parquet file. When it returns, the stretch survives a loss of power.
-func (s *Shelf) Put(seal *Seal, table *Draft, digests []Digest, checkpoints []Checkpoint) error {
-	seal.Table = table.part()
+// Put seals finished Parquet files. When it returns, the stretch survives a loss of power.
+func (s *Shelf) Put(seal *Seal, table, tracks *Draft, digests []Digest, checkpoints []Checkpoint) error {
+	seal.Table, seal.Tracks, seal.TrackBlocks = table.part(), new(tracks.part()), tracks.blocks
 	content, err := seal.encode(digests, checkpoints)
 	if err != nil {
 		return err
@@ -69,22 +71,27 @@ func (s *Shelf) Put(seal *Seal, table *Draft, digests []Digest, checkpoints []Ch
 	if _, err := draft.Write(content); err != nil {
 		return err
 	}
-	return s.place(seal.StartMs, table, draft)
+	return s.place(seal.StartMs, map[File]*Draft{TableFile: table, TracksFile: tracks, SealFile: draft})
 }
 
 // Import takes a stretch from elsewhere, and replaces its own only once the copy has proved whole.
 func (s *Shelf) Import(sector string, startMs int64, fetch func(File, io.Writer) error) error {
 	drafts := map[File]*Draft{}
-	for _, file := range []File{SealFile, TableFile} {
+	defer func() {
+		for _, draft := range drafts {
+			draft.Discard()
+		}
+	}()
+	take := func(file File) error {
 		draft, err := s.NewDraft()
 		if err != nil {
 			return err
 		}
-		defer draft.Discard()
-		if err := fetch(file, draft); err != nil {
-			return err
-		}
 		drafts[file] = draft
+		return fetch(file, draft)
+	}
+	if err := take(SealFile); err != nil {
+		return err
 	}
 	seal, err := readSeal(drafts[SealFile].file.Name())
 	if err != nil {
@@ -93,24 +100,43 @@ func (s *Shelf) Import(sector string, startMs int64, fetch func(File, io.Writer)
 	if seal.Sector != sector || seal.StartMs != startMs {
 		return fmt.Errorf("wanted stretch %d of %s, and got stretch %d of %s", startMs, sector, seal.StartMs, seal.Sector)
 	}
-	if err := seal.check(drafts[SealFile].file.Name(), drafts[TableFile].file.Name()); err != nil {
+	for file := range seal.Tables() {
+		if err := take(file); err != nil {
+			return err
+		}
+	}
+	if err := seal.check(func(file File) string { return drafts[file].file.Name() }); err != nil {
 		return err
 	}
-	return s.place(startMs, drafts[TableFile], drafts[SealFile])
+	return s.place(startMs, drafts)
 }
 
-func (s *Shelf) place(startMs int64, table, seal *Draft) error {
+// PutUnsealed replaces the UnsealedFile.
+func (s *Shelf) PutUnsealed(write func(io.Writer) error) error {
+	draft, err := s.NewDraft()
+	if err != nil {
+		return err
+	}
+	defer draft.Discard()
+	if err := write(draft); err != nil {
+		return err
+	}
+	return draft.rename(s.Path(0, UnsealedFile))
+}
+
+func (s *Shelf) place(startMs int64, drafts map[File]*Draft) error {
 	s.placing.Lock()
 	defer s.placing.Unlock()
-	hour := filepath.Join(s.dir, hourOf(startMs))
-	if err := os.MkdirAll(hour, 0o750); err != nil {
+	if err := os.MkdirAll(filepath.Dir(s.Path(startMs, TracksFile)), 0o750); err != nil {
 		return err
 	}
-	if err := table.rename(s.Path(startMs, TableFile)); err != nil {
-		return err
-	}
-	if err := seal.rename(s.Path(startMs, SealFile)); err != nil {
-		return err
+	for _, file := range []File{TracksFile, TableFile, SealFile} {
+		if drafts[file] == nil {
+			continue
+		}
+		if err := drafts[file].rename(s.Path(startMs, file)); err != nil {
+			return err
+		}
 	}
 	// The hour's, the sector's and the history's directories may all be new.
 	for _, dir := range []string{s.dir, filepath.Dir(s.dir), filepath.Dir(filepath.Dir(s.dir))} {

@@ -39,7 +39,9 @@ type Seal struct {
 	// HourTimes covers this stretch and those before it in its hour, so that a search can pass over them all.
 	HourTimes Times `json:"hour_times"`
 
-	Table       Part   `json:"table"` // the whole Parquet file
+	Table       Part   `json:"table"`                  // the whole file of reports
+	Tracks      *Part  `json:"tracks,omitempty"`       // and of tracks, which the first version did not keep
+	TrackBlocks []byte `json:"track_blocks,omitempty"` // see blockSums
 	Digests     Part   `json:"digests"`
 	Checkpoints []Part `json:"checkpoints"`      // oldest first
 	Ledger      *Part  `json:"ledger,omitempty"` // the whole file, which is soon deleted
@@ -100,6 +102,24 @@ func NewCheckpoint(timeMs int64, state []byte) Checkpoint {
 // State returns the bytes that the checkpoint was made from.
 func (c Checkpoint) State() ([]byte, error) { return unpacker.DecodeAll(c.packed, nil) }
 
+// Tables returns the stretch's Parquet files.
+func (s *Seal) Tables() map[File]Part {
+	tables := map[File]Part{TableFile: s.Table}
+	if s.Tracks != nil {
+		tables[TracksFile] = *s.Tracks
+	}
+	return tables
+}
+
+// Bytes is the size of the whole stretch.
+func (s *Seal) Bytes() int64 {
+	bytes := s.SealBytes()
+	for _, part := range s.Tables() {
+		bytes += part.Bytes
+	}
+	return bytes
+}
+
 // SealBytes is the size of the seal file.
 func (s *Seal) SealBytes() int64 {
 	last := s.Digests
@@ -142,6 +162,11 @@ func readSeal(path string) (*Seal, error) {
 		return nil, damaged(path, err)
 	}
 	defer file.Close()
+	return ParseSeal(path, file)
+}
+
+// ParseSeal reads only the start of a seal file.
+func ParseSeal(path string, file io.Reader) (*Seal, error) {
 	lines := bufio.NewReader(io.LimitReader(file, 1<<20))
 	sum, sumErr := lines.ReadString('\n')
 	line, lineErr := lines.ReadBytes('\n')
@@ -159,7 +184,11 @@ func copyPart(to io.Writer, path string, base int64, part Part) error {
 		return damaged(path, err)
 	}
 	defer file.Close()
-	hash := sha256.New()
+	return copyFrom(to, file, base, part)
+}
+
+func copyFrom(to io.Writer, file *os.File, base int64, part Part) error {
+	path, hash := file.Name(), sha256.New()
 	if _, err := io.Copy(io.MultiWriter(hash, to), io.NewSectionReader(file, base+part.Offset, part.Bytes)); err != nil {
 		return damaged(path, err)
 	}
@@ -169,18 +198,24 @@ func copyPart(to io.Writer, path string, base int64, part Part) error {
 	return nil
 }
 
-// check reads both files of a stretch to their ends.
-func (s *Seal) check(sealPath, tablePath string) error {
-	problems := []error{
-		checkSize(sealPath, s.SealBytes()),
-		checkSize(tablePath, s.Table.Bytes),
-		copyPart(io.Discard, tablePath, 0, s.Table),
-		copyPart(io.Discard, sealPath, s.headerBytes, s.Digests),
+// check reads the files of a stretch to their ends.
+func (s *Seal) check(path func(File) string) error {
+	problems := []error{s.checkSizes(path)}
+	for file, part := range s.Tables() {
+		problems = append(problems, copyPart(io.Discard, path(file), 0, part))
 	}
-	for _, part := range s.Checkpoints {
-		problems = append(problems, copyPart(io.Discard, sealPath, s.headerBytes, part))
+	for _, part := range append([]Part{s.Digests}, s.Checkpoints...) {
+		problems = append(problems, copyPart(io.Discard, path(SealFile), s.headerBytes, part))
 	}
 	return cmp.Or(problems...)
+}
+
+func (s *Seal) checkSizes(path func(File) string) error {
+	err := checkSize(path(SealFile), s.SealBytes())
+	for file, part := range s.Tables() {
+		err = cmp.Or(err, checkSize(path(file), part.Bytes))
+	}
+	return err
 }
 
 func checkSize(path string, bytes int64) error {

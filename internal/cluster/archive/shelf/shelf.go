@@ -1,6 +1,6 @@
-// Package shelf keeps the closed stretches of one sector's log on a disk. A stretch is two
-// immutable files, HOUR/START.parquet with its records and HOUR/START.seal with its checksums,
-// digests and checkpoints. The seal is written last: a stretch without one does not exist.
+// Package shelf keeps the closed stretches of one sector's log on a disk. A stretch is three
+// immutable files: HOUR/START.parquet with its records, HOUR/tracks/START.parquet with what was shown, and
+// HOUR/START.seal with its checksums, digests and checkpoints. The seal is written last: a stretch without one does not exist.
 //
 // There is no index to load, rebuild or lose. The names of the files are the index.
 package shelf
@@ -11,6 +11,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"iter"
 	"os"
@@ -25,11 +26,14 @@ import (
 // File is one of the files of a stretch.
 type File string
 
-// The files, by the ends of their names.
+// The files.
 const (
 	TableFile  File = ".parquet"
+	TracksFile File = "tracks"
 	SealFile   File = ".seal"
 	LedgerFile File = ".ledger"
+	// UnsealedFile is of no one stretch. It has the tracks that a program had not yet sealed when it stopped.
+	UnsealedFile File = "unsealed.tracks"
 )
 
 const hourLayout = "2006-01-02T15"
@@ -37,7 +41,7 @@ const hourLayout = "2006-01-02T15"
 // Shelf is the directory of one sector's stretches.
 type Shelf struct {
 	dir     string
-	placing sync.Mutex // so that a stretch's two files come from one writer
+	placing sync.Mutex // so that a stretch's files come from one writer
 }
 
 // At returns the shelf in a directory, which need not exist yet.
@@ -45,11 +49,16 @@ func At(dir string) *Shelf { return &Shelf{dir: dir} }
 
 // Path is where one file of a stretch belongs.
 func (s *Shelf) Path(startMs int64, file File) string {
-	dir := hourOf(startMs)
-	if file == LedgerFile {
-		dir = ledgerDir
+	name := strconv.FormatInt(startMs, 10)
+	switch file {
+	case UnsealedFile:
+		return filepath.Join(s.dir, string(file))
+	case LedgerFile:
+		return filepath.Join(s.dir, ledgerDir, name+string(file))
+	case TracksFile:
+		return filepath.Join(s.dir, hourOf(startMs), string(file), name+string(TableFile))
 	}
-	return filepath.Join(s.dir, dir, strconv.FormatInt(startMs, 10)+string(file))
+	return filepath.Join(s.dir, hourOf(startMs), name+string(file))
 }
 
 // EndOfHour is the last millisecond of the hour that a time is in.
@@ -103,18 +112,35 @@ func (s *Shelf) Seal(startMs int64) (*Seal, error) {
 // Has reports whether a stretch's files are there at their full sizes, without reading them through.
 func (s *Shelf) Has(startMs int64) bool {
 	seal, err := s.Seal(startMs)
-	return err == nil && checkSize(s.Path(startMs, SealFile), seal.SealBytes()) == nil &&
-		checkSize(s.Path(startMs, TableFile), seal.Table.Bytes) == nil
+	return err == nil && seal.checkSizes(s.pathsOf(startMs)) == nil
+}
+
+// Lacks reports whether there is no trace of a stretch.
+func (s *Shelf) Lacks(startMs int64) bool {
+	return !slices.ContainsFunc([]File{TableFile, SealFile}, func(file File) bool {
+		_, err := os.Stat(s.Path(startMs, file))
+		return !errors.Is(err, fs.ErrNotExist)
+	})
 }
 
 // Check verifies every byte of a stretch.
-func (s *Shelf) Check(seal *Seal) error {
-	return seal.check(s.Path(seal.StartMs, SealFile), s.Path(seal.StartMs, TableFile))
+func (s *Shelf) Check(seal *Seal) error { return seal.check(s.pathsOf(seal.StartMs)) }
+
+func (s *Shelf) pathsOf(startMs int64) func(File) string {
+	return func(file File) string { return s.Path(startMs, file) }
 }
 
-// Table returns the verified content of a stretch's Parquet file.
-func (s *Shelf) Table(seal *Seal) ([]byte, error) {
-	return readPart(s.Path(seal.StartMs, TableFile), 0, seal.Table)
+// OpenTable opens a stretch's file of reports, once it has read it through and found it whole.
+func (s *Shelf) OpenTable(seal *Seal) (*os.File, error) {
+	path := s.Path(seal.StartMs, TableFile)
+	opened, err := os.Open(path) // first, so that a repair cannot put another file in the place of the one that is checked
+	if err != nil {
+		return nil, damaged(path, err)
+	}
+	if err := copyFrom(io.Discard, opened, 0, seal.Table); err != nil {
+		return nil, errors.Join(err, opened.Close())
+	}
+	return opened, nil
 }
 
 // Checkpoint returns one of the seal's checkpoints, verified.
@@ -147,11 +173,13 @@ func readPart(path string, base int64, part Part) ([]byte, error) {
 func (s *Shelf) Remove(startMs int64) error {
 	s.placing.Lock()
 	defer s.placing.Unlock()
-	for _, file := range []File{TableFile, SealFile} {
+	for _, file := range []File{TableFile, TracksFile, SealFile} {
 		if err := os.Remove(s.Path(startMs, file)); err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return err
 		}
 	}
-	_ = os.Remove(filepath.Join(s.dir, hourOf(startMs))) // fails until the hour is empty
+	// These fail until the hour is empty.
+	_ = os.Remove(filepath.Dir(s.Path(startMs, TracksFile)))
+	_ = os.Remove(filepath.Dir(s.Path(startMs, SealFile)))
 	return nil
 }

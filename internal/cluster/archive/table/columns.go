@@ -3,7 +3,11 @@
 // docs/history.md describes the columns, and journal/history-encoding.md why they are these.
 package table
 
-import "github.com/parquet-go/parquet-go"
+import (
+	"github.com/parquet-go/parquet-go"
+
+	"coastpic/internal/cluster/archive/columnar"
+)
 
 // The columns that hold integers.
 const (
@@ -57,24 +61,11 @@ const (
 	headingPlaces   = 2
 )
 
-type column struct {
-	name string
-	node parquet.Node
-}
+var schema = newSchema()
 
-var integers, texts = describeColumns()
-
-func describeColumns() (integers [integerColumns]column, texts [stringColumns]column) {
-	delta := func(name string, node parquet.Node) column {
-		return column{name, parquet.Encoded(node, &parquet.DeltaBinaryPacked)}
-	}
-	plain := func(name string, node parquet.Node) column {
-		return column{name, parquet.Encoded(node, &parquet.Plain)}
-	}
-	listed := func(name string, node parquet.Node) column {
-		return column{name, parquet.Encoded(node, &parquet.RLEDictionary)}
-	}
-	integers = [integerColumns]column{
+func newSchema() *columnar.Schema {
+	delta, plain, listed := columnar.Delta, columnar.Plain, columnar.Listed
+	integers := [integerColumns]columnar.Column{
 		sequenceColumn:       delta("sequence", parquet.Int(64)),
 		placeColumn:          delta("place", parquet.Int(32)),
 		loggedColumn:         delta("logged_ms", parquet.Int(64)),
@@ -103,24 +94,14 @@ func describeColumns() (integers [integerColumns]column, texts [stringColumns]co
 		integers[digitsColumns+i] = delta("cov_"+name+"_digits", parquet.Int(32))
 		integers[exponentColumns+i] = delta("cov_"+name+"_exponent", parquet.Int(32))
 	}
-	texts = [stringColumns]column{
+	texts := [stringColumns]columnar.Column{
 		siteColumn:        listed("site", parquet.String()),
 		labelColumn:       listed("label", parquet.String()),
 		verdictColumn:     listed("verdict", parquet.String()),
 		nameColumn:        listed("name", parquet.String()),
 		callSignColumn:    listed("call_sign", parquet.String()),
 		destinationColumn: listed("destination", parquet.String()),
-		remaindersColumn:  {"remainders", parquet.Leaf(parquet.ByteArrayType)},
+		remaindersColumn:  {Name: "remainders", Node: parquet.Leaf(parquet.ByteArrayType)},
 	}
-	return integers, texts
-}
-
-var schema = newSchema()
-
-func newSchema() *parquet.Schema {
-	group := parquet.Group{}
-	for _, c := range append(integers[:], texts[:]...) {
-		group[c.name] = c.node
-	}
-	return parquet.NewSchema("reports", group)
+	return columnar.NewSchema("reports", integers[:], texts[:])
 }

@@ -1,16 +1,13 @@
 package table
 
 import (
-	"bytes"
-	"encoding/base64"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
 
-	"github.com/parquet-go/parquet-go"
-
 	"coastpic/api"
+	"coastpic/internal/cluster/archive/columnar"
 	"coastpic/internal/sector"
 )
 
@@ -18,24 +15,17 @@ import (
 type Reader struct {
 	Groups []Group
 
-	file *parquet.File
+	file *columnar.File
 }
 
-// NewReader opens a file's content.
-func NewReader(content []byte) (*Reader, error) {
-	file, err := parquet.OpenFile(bytes.NewReader(content), int64(len(content)), parquet.SkipBloomFilters(true))
+// NewReader opens a file.
+func NewReader(content io.ReaderAt, bytes int64) (*Reader, error) {
+	file, err := columnar.Open(content, bytes, schema)
 	if err != nil {
 		return nil, err
 	}
-	text, found := file.Lookup(groupsKey)
-	if !found {
-		return nil, fmt.Errorf("the file has no %s: read it with the version of coastpic that wrote it", groupsKey)
-	}
-	list, err := base64.StdEncoding.DecodeString(text)
+	list, err := file.Note(groupsKey)
 	if err != nil {
-		return nil, err
-	}
-	if list, err = compression.Decode(nil, list); err != nil {
 		return nil, err
 	}
 	reader := &Reader{file: file}
@@ -49,33 +39,25 @@ func (r *Reader) Entries(group int) ([]Entry, error) {
 		return entries, err
 	}
 	// Only a file's last group can be without rows, so groups and row groups have the same numbers.
-	if group >= len(r.file.RowGroups()) || r.file.RowGroups()[group].NumRows() != int64(rows) {
+	if r.file.Rows(group) != rows {
 		return nil, errors.New("the file's rows do not match its list of groups")
 	}
 	// Somebody is waiting, so each half gets a core.
-	rowGroup, half := r.file.RowGroups()[group], rows/2
 	second := make(chan error, 1)
-	go func() { second <- readRows(rowGroup, half, rows, entries) }()
-	return entries, errors.Join(readRows(rowGroup, 0, half, entries), <-second)
+	go func() { second <- r.readRows(group, rows/2, rows, entries) }()
+	return entries, errors.Join(r.readRows(group, 0, rows/2, entries), <-second)
 }
 
-func readRows(group parquet.RowGroup, from, to int, entries []Entry) error {
-	columns := newColumnReaders(group)
-	defer columns.close()
-	for _, reader := range columns.readers {
-		if err := reader.SeekToRow(int64(from)); err != nil {
-			return err
+func (r *Reader) readRows(group, from, to int, entries []Entry) error {
+	rows := r.file.Read(group)
+	defer rows.Close()
+	for i := from; i < to; i++ {
+		next := (*row)(rows.Row(i))
+		if rows.Err() != nil {
+			return rows.Err()
 		}
-	}
-	for batch := make([]row, min(to-from, batchRows)); from < to; from += len(batch) {
-		batch = batch[:min(to-from, len(batch))]
-		if err := columns.read(batch); err != nil {
+		if err := next.putInto(entries); err != nil {
 			return err
-		}
-		for i := range batch {
-			if err := batch[i].putInto(entries); err != nil {
-				return err
-			}
 		}
 	}
 	return nil
@@ -105,79 +87,16 @@ func (g *Group) emptyEntries() (entries []Entry, rows int, err error) {
 }
 
 func (r *row) putInto(entries []Entry) error {
-	index, place := uint64(r.integers[sequenceColumn])-entries[0].Sequence, uint64(r.integers[placeColumn])
+	index, place := uint64(r.Integers[sequenceColumn])-entries[0].Sequence, uint64(r.Integers[placeColumn])
 	if index >= uint64(len(entries)) || place >= uint64(len(entries[index].Reports())) {
-		return fmt.Errorf("a row claims place %d of record %d, which its group lacks", place, r.integers[sequenceColumn])
+		return fmt.Errorf("a row claims place %d of record %d, which its group lacks", place, r.Integers[sequenceColumn])
 	}
 	entry := &entries[index]
 	scan := entry.Record.Scan
 	if place == 0 { // one row alone, since the halves are read at once
-		entry.StampMs = r.integers[loggedColumn]
-		scan.Site, scan.TimeMs = r.texts[siteColumn], r.integers[timeColumn]
+		entry.StampMs = r.Integers[loggedColumn]
+		scan.Site, scan.TimeMs = r.Texts[siteColumn], r.Integers[timeColumn]
 	}
-	entry.Verdicts[place] = api.Verdict(r.texts[verdictColumn])
+	entry.Verdicts[place] = api.Verdict(r.Texts[verdictColumn])
 	return r.report(&scan.Tracks[place])
-}
-
-// columnReaders reads all the columns of a row group in step.
-type columnReaders struct {
-	schema  *parquet.Schema // the file's own: an older one lacks some columns, which are read as zero
-	readers []parquet.ColumnChunkValueReader
-	values  []parquet.Value
-}
-
-func newColumnReaders(group parquet.RowGroup) *columnReaders {
-	c := &columnReaders{schema: group.Schema(), values: make([]parquet.Value, batchRows)}
-	for _, chunk := range group.ColumnChunks() {
-		c.readers = append(c.readers, parquet.NewColumnChunkValueReader(chunk))
-	}
-	return c
-}
-
-func (c *columnReaders) close() {
-	for _, reader := range c.readers {
-		_ = reader.Close() // it holds only memory
-	}
-}
-
-func (c *columnReaders) read(rows []row) error {
-	for index, column := range integers {
-		err := c.readColumn(column, rows, func(rows []row, values []parquet.Value) {
-			for i := range values {
-				rows[i].integers[index] = values[i].Int64()
-			}
-		})
-		if err != nil {
-			return err
-		}
-	}
-	for index, column := range texts {
-		last := "" // most rows repeat the one before, and can share its string
-		err := c.readColumn(column, rows, func(rows []row, values []parquet.Value) {
-			for i := range values {
-				if text := values[i].ByteArray(); string(text) != last {
-					last = string(text)
-				}
-				rows[i].texts[index] = last
-			}
-		})
-		if err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-// readColumn hands over values a page at a time, since the next page reuses their memory.
-func (c *columnReaders) readColumn(column column, rows []row, take func([]row, []parquet.Value)) error {
-	leaf, found := c.schema.Lookup(column.name)
-	for found && len(rows) > 0 {
-		n, err := c.readers[leaf.ColumnIndex].ReadValues(c.values[:len(rows)])
-		take(rows, c.values[:n])
-		rows = rows[n:]
-		if err != nil && (len(rows) > 0 || !errors.Is(err, io.EOF)) {
-			return fmt.Errorf("column %s: %w", column.name, err)
-		}
-	}
-	return nil
 }

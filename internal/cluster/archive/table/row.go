@@ -6,13 +6,11 @@ import (
 	"math"
 
 	"coastpic/api"
+	"coastpic/internal/cluster/archive/columnar"
 )
 
 // row is one report as the columns hold it.
-type row struct {
-	integers [integerColumns]int64
-	texts    [stringColumns]string
-}
+type row columnar.Row
 
 // fixed lists the columns with a fixed number of decimal places, in the order of their remainders.
 var fixed = [...]struct{ column, places int }{
@@ -70,37 +68,36 @@ func (r *rounded) round(report *api.Report, packed []byte) []byte {
 func (r *row) set(g *gathering, at position) {
 	scan := &g.scans[at.scan]
 	report := &scan.reports[at.place]
-	*r = row{}
-	r.integers[sequenceColumn], r.integers[placeColumn] = int64(scan.sequence), int64(at.place)
-	r.integers[loggedColumn], r.integers[timeColumn] = scan.stampMs, scan.timeMs
-	r.integers[mmsiColumn] = int64(report.mmsi)
-	r.texts[siteColumn], r.texts[labelColumn] = scan.site.name, scan.site.labels[report.label].text
-	r.texts[verdictColumn] = string(g.verdicts[report.verdict])
-	r.integers[seenColumn] = report.seenMs
-	r.integers[hasHeadingColumn], r.integers[headingColumn] = bit(report.hasHeading), int64(report.heading)
-	r.integers[hasStatusColumn], r.integers[statusColumn] = bit(report.status.Given), int64(report.status.Value)
+	r.Integers[sequenceColumn], r.Integers[placeColumn] = int64(scan.sequence), int64(at.place)
+	r.Integers[loggedColumn], r.Integers[timeColumn] = scan.stampMs, scan.timeMs
+	r.Integers[mmsiColumn] = int64(report.mmsi)
+	r.Texts[siteColumn], r.Texts[labelColumn] = scan.site.name, scan.site.labels[report.label].text
+	r.Texts[verdictColumn] = string(g.verdicts[report.verdict])
+	r.Integers[seenColumn] = report.seenMs
+	r.Integers[hasHeadingColumn], r.Integers[headingColumn] = bit(report.hasHeading), int64(report.heading)
+	r.Integers[hasStatusColumn], r.Integers[statusColumn] = bit(report.status.Given), int64(report.status.Value)
 	if report.particulars > 0 {
 		r.setParticulars(&g.particulars[report.particulars-1])
 	}
 	for i, digits := range report.fixed {
-		r.integers[fixed[i].column] = int64(digits)
+		r.Integers[fixed[i].column] = int64(digits)
 	}
 	for i, digits := range report.digits {
-		r.integers[digitsColumns+i], r.integers[exponentColumns+i] = int64(digits), int64(report.exponents[i])
+		r.Integers[digitsColumns+i], r.Integers[exponentColumns+i] = int64(digits), int64(report.exponents[i])
 	}
 	remainders := scan.remainders[:report.remaindersEnd]
 	if at.place > 0 {
 		remainders = remainders[scan.reports[at.place-1].remaindersEnd:]
 	}
-	r.texts[remaindersColumn] = string(remainders)
+	r.Texts[remaindersColumn] = string(remainders)
 }
 
 func (r *row) setParticulars(p *api.Particulars) {
-	r.integers[hasParticularsColumn], r.integers[shipTypeColumn], r.integers[imoColumn] = 1, int64(p.ShipType), int64(p.IMO)
-	r.integers[lengthColumn], r.integers[beamColumn] = int64(p.LengthM), int64(p.BeamM)
-	r.texts[nameColumn], r.texts[callSignColumn], r.texts[destinationColumn] = p.Name, p.CallSign, p.Destination
+	r.Integers[hasParticularsColumn], r.Integers[shipTypeColumn], r.Integers[imoColumn] = 1, int64(p.ShipType), int64(p.IMO)
+	r.Integers[lengthColumn], r.Integers[beamColumn] = int64(p.LengthM), int64(p.BeamM)
+	r.Texts[nameColumn], r.Texts[callSignColumn], r.Texts[destinationColumn] = p.Name, p.CallSign, p.Destination
 	for i, field := range sizeFields(p) {
-		r.integers[sizeColumns+i] = int64(math.Float64bits(*field))
+		r.Integers[sizeColumns+i] = int64(math.Float64bits(*field))
 	}
 }
 
@@ -114,28 +111,28 @@ func bit(set bool) int64 {
 // report is the inverse of set, for the fields of the report itself.
 func (r *row) report(report *api.Report) error {
 	var rest remainders
-	for i, packed := 0, []byte(r.texts[remaindersColumn]); len(packed) > 0; i++ {
+	for i, packed := 0, []byte(r.Texts[remaindersColumn]); len(packed) > 0; i++ {
 		remainder, n := binary.Varint(packed)
 		if n <= 0 || i == len(rest) {
 			return errors.New("a report's remainders are malformed")
 		}
 		rest[i], packed = remainder, packed[n:]
 	}
-	report.Label, report.MMSI = r.texts[labelColumn], uint32(r.integers[mmsiColumn])
+	report.Label, report.MMSI = r.Texts[labelColumn], uint32(r.Integers[mmsiColumn])
 	for i, field := range fixedFields(report) {
-		*field = decimal{r.integers[fixed[i].column], -fixed[i].places}.plus(rest[i])
+		*field = decimal{r.Integers[fixed[i].column], -fixed[i].places}.plus(rest[i])
 	}
 	for i := range report.Cov {
-		report.Cov[i] = decimal{r.integers[digitsColumns+i], int(r.integers[exponentColumns+i])}.plus(rest[len(fixed)+i])
+		report.Cov[i] = decimal{r.Integers[digitsColumns+i], int(r.Integers[exponentColumns+i])}.plus(rest[len(fixed)+i])
 	}
-	if r.integers[hasHeadingColumn] != 0 {
-		report.HeadingDeg = api.Some(decimal{r.integers[headingColumn], -headingPlaces}.plus(rest[headingRemainder]))
+	if r.Integers[hasHeadingColumn] != 0 {
+		report.HeadingDeg = api.Some(decimal{r.Integers[headingColumn], -headingPlaces}.plus(rest[headingRemainder]))
 	}
-	if r.integers[hasStatusColumn] != 0 {
-		report.Status = api.Some(uint8(r.integers[statusColumn]))
+	if r.Integers[hasStatusColumn] != 0 {
+		report.Status = api.Some(uint8(r.Integers[statusColumn]))
 	}
-	report.SeenMs = r.integers[seenColumn]
-	if r.integers[hasParticularsColumn] != 0 {
+	report.SeenMs = r.Integers[seenColumn]
+	if r.Integers[hasParticularsColumn] != 0 {
 		report.Particulars = r.particulars()
 	}
 	return nil
@@ -143,12 +140,21 @@ func (r *row) report(report *api.Report) error {
 
 func (r *row) particulars() *api.Particulars {
 	p := &api.Particulars{
-		Name: r.texts[nameColumn], CallSign: r.texts[callSignColumn], Destination: r.texts[destinationColumn],
-		ShipType: uint32(r.integers[shipTypeColumn]), IMO: uint32(r.integers[imoColumn]),
-		LengthM: uint32(r.integers[lengthColumn]), BeamM: uint32(r.integers[beamColumn]),
+		Name: r.Texts[nameColumn], CallSign: r.Texts[callSignColumn], Destination: r.Texts[destinationColumn],
+		ShipType: uint32(r.Integers[shipTypeColumn]), IMO: uint32(r.Integers[imoColumn]),
+		LengthM: uint32(r.Integers[lengthColumn]), BeamM: uint32(r.Integers[beamColumn]),
 	}
 	for i, field := range sizeFields(p) {
-		*field = math.Float64frombits(uint64(r.integers[sizeColumns+i]))
+		*field = math.Float64frombits(uint64(r.Integers[sizeColumns+i]))
 	}
 	return p
+}
+
+// exactPosition adds a row's first two remainders.
+func exactPosition(latDigits, lonDigits int64, packed string) (lat, lon float64) {
+	var start [2 * binary.MaxVarintLen64]byte
+	copy(start[:], packed)
+	latRest, n := binary.Varint(start[:])
+	lonRest, _ := binary.Varint(start[max(n, 0):])
+	return decimal{latDigits, -degreePlaces}.plus(latRest), decimal{lonDigits, -degreePlaces}.plus(lonRest)
 }

@@ -17,7 +17,7 @@ import (
 func write(t testing.TB, entries []Entry) []byte {
 	t.Helper()
 	var file bytes.Buffer
-	w := NewWriter(&file)
+	w := NewWriter(&file, func() {})
 	for _, entry := range entries {
 		if err := w.Add(entry); err != nil {
 			t.Fatal(err)
@@ -31,7 +31,7 @@ func write(t testing.TB, entries []Entry) []byte {
 
 func read(t testing.TB, content []byte) (entries []Entry) {
 	t.Helper()
-	r, err := NewReader(content)
+	r, err := NewReader(bytes.NewReader(content), int64(len(content)))
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -111,7 +111,7 @@ func TestAnyRecordsComeBackBitForBit(t *testing.T) {
 		entries = append(entries, entry)
 	}
 	content := write(t, entries)
-	if r, _ := NewReader(content); len(r.Groups) < 2 {
+	if r, _ := NewReader(bytes.NewReader(content), int64(len(content))); len(r.Groups) < 2 {
 		t.Fatal("the test must fill several groups")
 	}
 	requireSame(t, read(t, content), entries)
@@ -123,18 +123,19 @@ func TestAnyRecordsComeBackBitForBit(t *testing.T) {
 func TestAFileWithoutTheNewerColumnsIsRead(t *testing.T) {
 	report := api.Report{Label: "7", MMSI: 235000001, Existence: 1.0 / 3, Particulars: &api.Particulars{Name: "AURORA", LengthM: 90}}
 	entries := []Entry{{Record: sector.Record{Scan: &api.Scan{Site: "a", Tracks: []api.Report{report}}}, Verdicts: []api.Verdict{api.Accepted}}}
-	current, _ := NewReader(write(t, entries))
+	content := write(t, entries)
+	current, _ := parquet.OpenFile(bytes.NewReader(content), int64(len(content)))
 	newer := append(sizeNames[:], "imo", "destination", "has_heading", "heading_deg", "has_status", "status", "seen_ms")
 	older := parquet.Group{}
-	for _, field := range schema.Fields() {
+	for _, field := range current.Schema().Fields() {
 		if !slices.Contains(newer, field.Name()) {
 			older[field.Name()] = field
 		}
 	}
 	var file bytes.Buffer
-	groups, _ := current.file.Lookup(groupsKey)
+	groups, _ := current.Lookup(groupsKey)
 	w := parquet.NewWriter(&file, parquet.NewSchema("reports", older), parquet.KeyValueMetadata(groupsKey, groups))
-	if _, err := parquet.CopyRows(w, current.file.RowGroups()[0].Rows()); err != nil || w.Close() != nil {
+	if _, err := parquet.CopyRows(w, current.RowGroups()[0].Rows()); err != nil || w.Close() != nil {
 		t.Fatal(err)
 	}
 	requireSame(t, read(t, file.Bytes()), entries)

@@ -1,15 +1,11 @@
 package table
 
 import (
-	"encoding/base64"
 	"encoding/json"
 	"io"
-	"slices"
-	"unsafe"
-
-	"github.com/parquet-go/parquet-go"
 
 	"coastpic/api"
+	"coastpic/internal/cluster/archive/columnar"
 	"coastpic/internal/sector"
 )
 
@@ -47,7 +43,7 @@ type other struct {
 }
 
 const (
-	// groupsKey names the file's list of groups: JSON, compressed, in base 64.
+	// groupsKey names the file's list of groups, in JSON.
 	groupsKey = "coastpic.groups.v1"
 
 	// A group lasts groupMs, but a quiet sector's waits for minGroupRows, to share the cost of the
@@ -55,25 +51,18 @@ const (
 	groupMs      = 10_000
 	minGroupRows = 20_000
 	maxGroupRows = 500_000
-
-	// batchRows are turned into columns at a time, few enough to stay in the processor's cache.
-	batchRows = 512
 )
 
 // Writer writes one file. Its bytes are a function of the entries alone.
 type Writer struct {
-	// BeforeStep, if set, is called every millisecond or so while a group is encoded, and may wait.
-	BeforeStep func()
-
-	file   *parquet.GenericWriter[any]
+	file   *columnar.Writer
 	groups []Group
 	open   gathering
 }
 
-// NewWriter starts a file.
-func NewWriter(to io.Writer) *Writer {
-	return &Writer{file: parquet.NewGenericWriter[any](to, schema, parquet.Compression(compression),
-		parquet.WriteBufferSize(0), parquet.DataPageStatistics(false), parquet.PageBufferSize(pageBytes))}
+// NewWriter starts a file. See columnar.NewWriter for beforeStep.
+func NewWriter(to io.Writer, beforeStep func()) *Writer {
+	return &Writer{file: columnar.NewWriter(to, schema, beforeStep)}
 }
 
 // Add takes the next entry of the log.
@@ -96,58 +85,14 @@ func (w *Writer) Close() error {
 	if err != nil {
 		return err
 	}
-	if list, err = compression.Encode(nil, list); err != nil {
-		return err
-	}
-	w.file.SetKeyValueMetadata(groupsKey, base64.StdEncoding.EncodeToString(list))
+	w.file.Note(groupsKey, list)
 	return w.file.Close()
 }
 
 func (w *Writer) writeGroup() error {
-	w.step()
 	w.groups = append(w.groups, w.open.Group)
-	rows, values := make([]row, min(w.open.rows, batchRows)), make([]parquet.Value, min(w.open.rows, batchRows))
-	for batch := range slices.Chunk(w.open.byLabel(), batchRows) {
-		w.step()
-		for i, at := range batch {
-			rows[i].set(&w.open, at)
-		}
-		if err := w.writeRows(rows[:len(batch)], values[:len(batch)]); err != nil {
-			return err
-		}
-	}
+	order := w.open.byLabel()
+	err := w.file.WriteGroup(len(order), func(i int, r *columnar.Row) { (*row)(r).set(&w.open, order[i]) })
 	w.open = gathering{}
-	return w.file.Flush()
-}
-
-func (w *Writer) step() {
-	if w.BeforeStep != nil {
-		w.BeforeStep()
-	}
-}
-
-func (w *Writer) writeRows(rows []row, values []parquet.Value) error {
-	write := func(c column) error {
-		leaf, _ := schema.Lookup(c.name)
-		_, err := w.file.ColumnWriters()[leaf.ColumnIndex].WriteRowValues(values)
-		return err
-	}
-	for c, column := range integers {
-		for i := range rows {
-			values[i] = parquet.Int64Value(rows[i].integers[c]) // narrower columns take its low bits
-		}
-		if err := write(column); err != nil {
-			return err
-		}
-	}
-	for c, column := range texts {
-		for i := range rows {
-			text := rows[i].texts[c]
-			values[i] = parquet.ByteArrayValue(unsafe.Slice(unsafe.StringData(text), len(text)))
-		}
-		if err := write(column); err != nil {
-			return err
-		}
-	}
-	return nil
+	return err
 }

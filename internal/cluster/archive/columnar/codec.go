@@ -1,4 +1,4 @@
-package table
+package columnar
 
 import (
 	"github.com/klauspost/compress/zstd"

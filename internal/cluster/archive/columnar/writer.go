@@ -1,0 +1,80 @@
+package columnar
+
+import (
+	"encoding/base64"
+	"io"
+	"unsafe"
+
+	"github.com/parquet-go/parquet-go"
+)
+
+// batchRows are turned into columns at a time, few enough to stay in the processor's cache.
+const batchRows = 512
+
+// Writer writes one file.
+type Writer struct {
+	schema     *Schema
+	file       *parquet.GenericWriter[any]
+	beforeStep func()
+}
+
+// NewWriter starts a file. It calls beforeStep every millisecond or so while it encodes, and that may wait.
+func NewWriter(to io.Writer, schema *Schema, beforeStep func()) *Writer {
+	return &Writer{schema, parquet.NewGenericWriter[any](to, schema.parquet, parquet.Compression(compression),
+		parquet.WriteBufferSize(0), parquet.DataPageStatistics(false), parquet.PageBufferSize(pageBytes)), beforeStep}
+}
+
+// WriteGroup writes a row group. Each row is zero when fill gets it.
+func (w *Writer) WriteGroup(rows int, fill func(i int, row *Row)) error {
+	batch, values := make([]Row, min(rows, batchRows)), make([]parquet.Value, min(rows, batchRows))
+	for i := range batch {
+		batch[i] = w.schema.newRow()
+	}
+	for first := 0; first < rows; first += len(batch) {
+		w.beforeStep()
+		batch = batch[:min(len(batch), rows-first)]
+		for i := range batch {
+			clear(batch[i].Integers)
+			clear(batch[i].Texts)
+			fill(first+i, &batch[i])
+		}
+		if err := w.writeBatch(batch, values[:len(batch)]); err != nil {
+			return err
+		}
+	}
+	return w.file.Flush()
+}
+
+func (w *Writer) writeBatch(rows []Row, values []parquet.Value) error {
+	write := func(c Column) error {
+		leaf, _ := w.schema.parquet.Lookup(c.Name)
+		_, err := w.file.ColumnWriters()[leaf.ColumnIndex].WriteRowValues(values)
+		return err
+	}
+	for c, column := range w.schema.integers {
+		for i := range rows {
+			values[i] = parquet.Int64Value(rows[i].Integers[c])
+		}
+		if err := write(column); err != nil {
+			return err
+		}
+	}
+	for c, column := range w.schema.texts {
+		for i := range rows {
+			text := rows[i].Texts[c]
+			values[i] = parquet.ByteArrayValue(unsafe.Slice(unsafe.StringData(text), len(text)))
+		}
+		if err := write(column); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// Note puts bytes into the file's metadata, compressed and in base 64.
+func (w *Writer) Note(key string, content []byte) {
+	w.file.SetKeyValueMetadata(key, base64.StdEncoding.EncodeToString(compression.encoder.EncodeAll(content, nil)))
+}
+
+// Close finishes the file.
+func (w *Writer) Close() error { return w.file.Close() }

@@ -1,0 +1,92 @@
+package shown
+
+import (
+	"cmp"
+	"encoding/json"
+	"slices"
+	"strings"
+	"sync"
+
+	"coastpic/api"
+)
+
+// Moment names a picture: a second's revision 0, or its final.
+type Moment struct {
+	TimeMs int64 `json:"time_ms"`
+	Final  bool  `json:"final"`
+}
+
+// Picture is a whole sector's tracks at one moment. It never changes.
+type Picture struct {
+	Moment
+	tracks []track // in order of id
+}
+
+// Tracks returns those in some waters, in order of id.
+func (p *Picture) Tracks(within func(lat, lon float64) bool) (tracks []api.Track) {
+	for i := range p.tracks {
+		if within(p.tracks[i].position()) {
+			tracks = append(tracks, p.tracks[i].public())
+		}
+	}
+	return tracks
+}
+
+// Equal reports whether two pictures keep the same.
+func (p *Picture) Equal(other *Picture) bool {
+	return p.Moment == other.Moment && slices.EqualFunc(p.tracks, other.tracks, func(a, b track) bool {
+		return a.who == b.who && a.seenMs == b.seenMs && a.numbers == b.numbers
+	})
+}
+
+// Rounder makes pictures that share their vessels with the one before. The zero value is ready, on any goroutine.
+type Rounder struct {
+	mutex  sync.Mutex
+	before map[string]*met // by id
+}
+
+// met is a vessel, and the particulars that it was made from.
+type met struct {
+	*vessel
+	stated *api.Particulars
+}
+
+// Round takes the tracks of each of a sector's regions.
+func (r *Rounder) Round(moment Moment, regions [][]api.Track) *Picture {
+	var all []*api.Track
+	for _, tracks := range regions {
+		for i := range tracks {
+			all = append(all, &tracks[i])
+		}
+	}
+	slices.SortFunc(all, func(a, b *api.Track) int { return strings.Compare(a.ID, b.ID) })
+	p := &Picture{Moment: moment, tracks: make([]track, len(all))}
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	now := make(map[string]*met, len(all))
+	for i, from := range all {
+		m := r.before[from.ID]
+		if m == nil || !m.is(from) {
+			m = meet(from)
+		}
+		now[m.id], p.tracks[i].vessel = m, m.vessel
+		p.tracks[i].round(from)
+	}
+	r.before = now
+	return p
+}
+
+func (m *met) is(t *api.Track) bool {
+	if m.mmsi != t.MMSI || m.was != strings.Join(t.Was, " ") {
+		return false
+	}
+	if m.stated == nil || t.Particulars == nil {
+		return m.stated == t.Particulars
+	}
+	return *m.stated == *t.Particulars
+}
+
+func meet(t *api.Track) *met {
+	particulars, _ := json.Marshal(t.Particulars) // the gateway has dropped any number that is not finite
+	return &met{newVessel(who{t.ID, strings.Join(t.Was, " "), t.MMSI, cmp.Or(string(particulars), "null")}), t.Particulars}
+}

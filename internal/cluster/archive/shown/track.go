@@ -1,0 +1,133 @@
+package shown
+
+import (
+	"encoding/json"
+	"math"
+	"strings"
+	"sync"
+
+	"coastpic/api"
+	"coastpic/internal/cluster/archive/columnar"
+)
+
+// track is one row. A coast has 720,000 in a stretch, so it is small, and what seldom changes is shared.
+type track struct {
+	*vessel
+	seenMs  int64
+	numbers [integerColumns - latColumn]int32
+}
+
+// vessel never changes. Its particulars are parsed only for a reader.
+type vessel struct {
+	who
+	parsed func() *api.Particulars
+}
+
+// who is what a track says about who it is.
+type who struct {
+	id, was     string // former ids are parted by spaces
+	mmsi        uint32
+	particulars string // JSON
+}
+
+func (t *track) at(column int) *int32 { return &t.numbers[column-latColumn] }
+
+func (t *track) put(column, places int, x float64) {
+	*t.at(column) = whole(math.Round(x * math.Pow10(places)))
+}
+
+func (t *track) get(column, places int) float64 { return float64(*t.at(column)) / math.Pow10(places) }
+
+func whole(x float64) int32 { return int32(min(max(x, -math.MaxInt32), math.MaxInt32)) }
+
+func (t *track) round(from *api.Track) {
+	t.seenMs = from.SeenMs
+	t.put(latColumn, degreePlaces, from.Lat)
+	t.put(lonColumn, degreePlaces, from.Lon)
+	t.put(veColumn, speedPlaces, from.Ve)
+	t.put(vnColumn, speedPlaces, from.Vn)
+	t.put(existenceColumn, existencePlaces, from.Existence)
+	*t.at(flagsColumn), *t.at(headingColumn), *t.at(statusColumn) = int32(from.Flags), absent, absent
+	if from.HeadingDeg.Given {
+		t.put(headingColumn, headingPlaces, from.HeadingDeg.Value)
+		*t.at(headingColumn) %= whole(360 * math.Pow10(headingPlaces))
+	}
+	if from.Status.Given {
+		*t.at(statusColumn) = int32(from.Status.Value)
+	}
+	t.roundUp(&from.Cov)
+}
+
+// sigmaMargin makes up for the rounding of the correlations. Measured in the kept sigmas, the kept covariance less the
+// shown one has at least 1 - 1/1.001² = 0.002 on its diagonal, and at most 0.0005 in each of a row's three other places.
+// It is diagonally dominant, so the kept covariance is the larger in every direction (Gershgorin).
+const sigmaMargin = 1.001
+
+func (t *track) roundUp(cov *[10]float64) {
+	var sigmas [len(axes)]float64
+	for i, axis := range axes {
+		*t.at(sigmaColumns + i) = max(1, whole(math.Ceil(math.Sqrt(cov[axis.place])*sigmaMargin*math.Pow10(axis.places))))
+		sigmas[i] = t.get(sigmaColumns+i, axis.places)
+	}
+	for i, pair := range pairs {
+		t.put(correlationColumns+i, correlationPlaces, cov[pair.place]/(sigmas[pair.a]*sigmas[pair.b]))
+	}
+}
+
+func (t *track) position() (lat, lon float64) {
+	return t.get(latColumn, degreePlaces), t.get(lonColumn, degreePlaces)
+}
+
+// public is the inverse of round.
+func (t *track) public() api.Track {
+	to := api.Track{ID: t.id, MMSI: t.mmsi, SeenMs: t.seenMs, Flags: api.Flags(*t.at(flagsColumn))}
+	to.Lat, to.Lon = t.position()
+	to.Ve, to.Vn, to.Existence = t.get(veColumn, speedPlaces), t.get(vnColumn, speedPlaces), t.get(existenceColumn, existencePlaces)
+	if *t.at(headingColumn) != absent {
+		to.HeadingDeg = api.Some(t.get(headingColumn, headingPlaces))
+	}
+	if status := *t.at(statusColumn); status != absent {
+		to.Status = api.Some(uint8(status))
+	}
+	var sigmas [len(axes)]float64
+	for i, axis := range axes {
+		sigmas[i] = t.get(sigmaColumns+i, axis.places)
+		to.Cov[axis.place] = sigmas[i] * sigmas[i]
+	}
+	for i, pair := range pairs {
+		to.Cov[pair.place] = t.get(correlationColumns+i, correlationPlaces) * sigmas[pair.a] * sigmas[pair.b]
+	}
+	if t.was != "" {
+		to.Was = strings.Fields(t.was)
+	}
+	to.Particulars = t.parsed()
+	return to
+}
+
+func (t *track) fill(row *columnar.Row) {
+	row.Integers[mmsiColumn], row.Integers[seenColumn] = int64(t.mmsi), t.seenMs
+	for i, number := range t.numbers {
+		row.Integers[latColumn+i] = int64(number)
+	}
+	row.Texts[idColumn], row.Texts[wasColumn], row.Texts[particularsColumn] = t.id, t.was, t.particulars
+}
+
+// trackIn is the inverse of fill. It shares the vessel of the row before, if it can.
+func trackIn(row *columnar.Row, before *vessel) track {
+	t := track{vessel: before, seenMs: row.Integers[seenColumn]}
+	for i := range t.numbers {
+		t.numbers[i] = int32(row.Integers[latColumn+i])
+	}
+	w := who{row.Texts[idColumn], row.Texts[wasColumn], uint32(row.Integers[mmsiColumn]), row.Texts[particularsColumn]}
+	if before == nil || before.who != w {
+		t.vessel = newVessel(w)
+	}
+	return t
+}
+
+func newVessel(w who) *vessel {
+	return &vessel{who: w, parsed: sync.OnceValue(func() (p *api.Particulars) {
+		_ = json.Unmarshal([]byte(w.particulars), &p) // it was made by json.Marshal
+		return p
+	})}
+}

@@ -1,0 +1,121 @@
+package archive
+
+import (
+	"errors"
+	"math"
+	"os"
+	"slices"
+	"testing"
+
+	"coastpic/api"
+	"coastpic/internal/cluster/archive/shelf"
+	"coastpic/internal/cluster/archive/shown"
+	"coastpic/internal/coast"
+	"coastpic/internal/sector"
+	"coastpic/internal/trail"
+)
+
+// requireStored holds every revision 0 and final of some times against the witness's.
+func (r *testReplica) requireStored(fromMs, toMs int64) {
+	w := r.world
+	w.Helper()
+	for timeMs := fromMs; timeMs <= toMs; timeMs += 1000 {
+		for _, revision := range []int{0, sector.FinalRevision} {
+			stored, err := r.Stored(w.Context(), timeMs, revision)
+			served := w.served[revisionOf{timeMs, revision}]
+			if served == nil && errors.Is(err, ErrNotKept) {
+				continue
+			}
+			if err != nil || served == nil || !stored.Equal(round(new(shown.Rounder), served)) {
+				w.Fatalf("%s has not stored revision %d of second %d as it was served: %v", r.name, revision, (timeMs-beginMs)/1000, err)
+			}
+		}
+	}
+}
+
+// requireTrail holds the first vessel's trail, by MMSI and by id, against the witness's pictures.
+func (r *testReplica) requireTrail(fromMs, toMs int64) {
+	w := r.world
+	w.Helper()
+	var want []api.Track
+	for timeMs := fromMs; timeMs <= min(toMs, w.nowMs); timeMs += 1000 {
+		for _, revision := range []int{sector.FinalRevision, 0} {
+			if track, shown := trackOf(w.served[revisionOf{timeMs, revision}], firstMMSI); shown {
+				want = append(want, track)
+				break
+			}
+		}
+	}
+	for _, q := range []trail.Question{{MMSI: firstMMSI}, {IDs: []string{want[0].ID}}} {
+		q.FromMs, q.ToMs = fromMs, toMs
+		sightings, err := r.Sightings(w.Context(), q)
+		w.must(err)
+		points := trail.Join(q, sightings)
+		if !slices.EqualFunc(points, want, func(p api.TrailPoint, t api.Track) bool {
+			return p.SeenMs == t.SeenMs && math.Abs(p.Lat-t.Lat) < 1e-7 && math.Abs(p.Lon-t.Lon) < 1e-7
+		}) {
+			w.Fatalf("%s's trail for %+v has %d points, which differ from the %d that were shown", r.name, q, len(points), len(want))
+		}
+	}
+}
+
+func trackOf(cut *sector.Cut, mmsi uint32) (api.Track, bool) {
+	for i := 0; cut != nil && i < len(cut.Tiles); i++ {
+		for _, track := range cut.Tiles[i].Tracks() {
+			if track.MMSI == mmsi {
+				return track, true
+			}
+		}
+	}
+	return api.Track{}, false
+}
+
+func TestWhatWasShownIsStoredByANodeThatWasAway(t *testing.T) {
+	w := newWorld(t, 3)
+	away := w.replicas[2]
+	w.run(45)
+	away.stop()
+	w.run(65)
+	w.trim()
+	away.start()
+	w.run(25)
+	for _, r := range w.replicas {
+		r.requireTrail(beginMs+20_000, endOfTime)
+		r.requireTrail(beginMs+25_000, beginMs+59_000)
+		r.requireStored(beginMs, w.nowMs)
+	}
+}
+
+func TestDamagedTracksAreRepairedForWhoeverReadsThem(t *testing.T) {
+	w := newWorld(t, 2)
+	w.run(95)
+	r := w.replicas[0]
+	path := r.shelf.Path(beginMs+stretchMs, shelf.TracksFile)
+	whole, err := os.ReadFile(path)
+	w.must(err)
+	for at := 0; at < len(whole); at += 401 {
+		damaged := slices.Clone(whole)
+		damaged[at] ^= 0x10
+		w.must(os.WriteFile(path, damaged, 0o600))
+		r.requireTrail(beginMs+30_000, beginMs+45_000)
+	}
+	w.must(os.Remove(path))
+	r.requireStored(beginMs, w.nowMs)
+}
+
+func TestTheLastPicturesOfOldRulesComeFromANodeThatStillHasThem(t *testing.T) {
+	w := newWorld(t, 2)
+	upgraded, old := w.replicas[0], w.replicas[1]
+	w.run(65)
+	upgraded.stop()
+	w.run(15)
+	changed := testLayout.Coast
+	changed.Bounds.North++
+	w.layout = coast.NewLayout(changed)
+	upgraded.start()
+	w.replicas = w.replicas[:1] // the old one follows the log no further
+	w.restartUnder(w.layout)
+	w.run(20)
+	old.stop()
+	upgraded.requireStored(beginMs, w.nowMs)
+}

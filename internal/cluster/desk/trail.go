@@ -1,0 +1,53 @@
+package desk
+
+import (
+	"math"
+	"net/http"
+	"slices"
+
+	"coastpic/api"
+	"coastpic/internal/cluster/answer"
+	"coastpic/internal/trail"
+)
+
+func (d *Desk) getTrail(w http.ResponseWriter, r *http.Request) {
+	q, ok := parse(w, r, sightings)
+	if !ok {
+		return
+	}
+	q.Sure, q.Trail = false, trail.Question{FromMs: q.FromMs, ToMs: q.ToMs}
+	if !d.nameVessel(w, r, &q.Trail) {
+		return
+	}
+	s, ok := d.gather(w, r, q)
+	if !ok {
+		return
+	}
+	answer.JSON(w, http.StatusOK, struct {
+		Points []api.TrailPoint `json:"points"`
+		gaps
+	}{trail.Join(q.Trail, joined(s, func(f findings) []trail.Sighting { return f.Sightings })), s.gaps})
+}
+
+// nameVessel reads which vessel a request is about, or answers it. The watch knows the other ids of an id's vessel.
+func (d *Desk) nameVessel(w http.ResponseWriter, r *http.Request, q *trail.Question) (ok bool) {
+	var mmsi int64
+	id := r.FormValue("id")
+	if err := readNumber(r, "mmsi", &mmsi); err != nil || mmsi > math.MaxUint32 || (mmsi == 0) == (id == "") {
+		answer.Errorf(w, http.StatusBadRequest, "give either mmsi, a number such as 235000001, or id, a track's")
+		return false
+	}
+	if q.MMSI = uint32(mmsi); mmsi != 0 {
+		return true
+	}
+	identify := about(oneTrack, id)
+	identify.Sure = false
+	s, ok := d.gather(w, r, identify)
+	q.IDs = []string{id}
+	for _, found := range s.bySector {
+		if found.Identity != nil {
+			q.IDs = slices.Concat(q.IDs, []string{found.Identity.ID}, found.Identity.Was)
+		}
+	}
+	return ok
+}
