@@ -6,6 +6,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"coastpic/client"
+	"coastpic/internal/trial/load"
 	"coastpic/internal/trial/promises"
 	"coastpic/internal/trial/simulate"
 )
@@ -16,6 +17,7 @@ func checkHistoryCommand() *cobra.Command {
 	var sample promises.Sample
 	var clusterFile string
 	var warmUpS int64
+	var hard bool
 	cmd := &cobra.Command{
 		Use:   "history --cluster CLUSTER.JSON --scenario NAME --seed N --start-ms START",
 		Short: "Score the kept pictures of a load that is over, in some regions, for honesty",
@@ -27,6 +29,9 @@ Give the scenario, seed, seconds and start that its load had. This is how a run 
 			s, scenarioErr := chosen.load()
 			if err := errors.Join(clusterErr, scenarioErr); err != nil {
 				return err
+			}
+			if hard {
+				s = load.Busier(s)
 			}
 			console, consoleErr := client.New(cluster.Config(cluster.ConsoleToken))
 			simulator, simulatorErr := simulate.New(s, run)
@@ -46,6 +51,7 @@ Give the scenario, seed, seconds and start that its load had. This is how a run 
 	flags.StringVar(&clusterFile, "cluster", "", "the cluster.json `file` that up or init wrote")
 	flags.Uint64Var(&run.Seed, "seed", 1, "the run's seed")
 	flags.Int64Var(&run.StartMs, "start-ms", 0, "when the run started, in Unix milliseconds")
+	flags.BoolVar(&hard, "hard", false, "the run was the hard load")
 	flags.Int64Var(&warmUpS, "warm-up", 15, "how many of the first `seconds` are not scored")
 	flags.StringSliceVar(&sample.Regions, "regions", nil, "the regions to score (default: the strait's)")
 	cobra.CheckErr(errors.Join(cmd.MarkFlagRequired("cluster"), cmd.MarkFlagRequired("start-ms")))

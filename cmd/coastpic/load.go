@@ -25,6 +25,7 @@ type loadFlags struct {
 	scenario scenarioFlags
 	options  load.Options
 	consoles []int
+	hard     bool
 	out      string
 }
 
@@ -38,6 +39,7 @@ func (f *loadFlags) addTo(cmd *cobra.Command) {
 	flags.BoolVar(&f.options.JSONSites, "json-sites", false, "sites send JSON in place of Protocol Buffers")
 	flags.DurationVar(&f.options.PlainTimeout, "plain-sites", 0, "sites are plain JSON clients with this `timeout`, such as 2s, that resend every failed scan at once")
 	flags.BoolVar(&f.options.JSONViews, "json-consoles", false, "consoles watch whole pictures in JSON in place of the compact stream")
+	flags.BoolVar(&f.hard, "hard", false, "the hard load: a tenth more vessels, plain sites of which a tenth are far, and six more consoles that read JSON")
 	flags.BoolVar(&f.options.Score, "score", false, "score the pictures received against the truth, with one more console that reads them whole")
 	flags.StringVar(&f.out, "out", "", "also write the result, as JSON, to this `file`, and a long run's plots beside it")
 }
@@ -48,7 +50,9 @@ func (f *loadFlags) resolve() (err error) {
 	if mix.Coast, mix.Strait, mix.Local = counts[0], counts[1], counts[2]; len(f.consoles) > 3 || slices.Min(counts) < 0 || mix.Revisions < 0 {
 		return errors.New("--consoles takes up to three counts, such as 10,100,290, and no count may be negative")
 	}
-	f.options.Scenario, err = f.scenario.load()
+	if f.options.Scenario, err = f.scenario.load(); f.hard {
+		f.options.Harden()
+	}
 	return err
 }
 

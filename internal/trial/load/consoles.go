@@ -46,6 +46,9 @@ func (r *run) startConsoles(ctx context.Context, vessels []truth.Vessel) error {
 		}
 		c := newConsole(r, r.Consoles.view(i, described, r.simulator.Strait(), vessels))
 		c.number, r.consoles = i, append(r.consoles, c)
+		if c.revisions {
+			r.late.view, r.late.consoles = c.box, append(r.late.consoles, i)
+		}
 		r.Witness.Watching(i, c.box, c.revisions)
 		r.tasks.Go(func() { r.stopIfRefused(ctx, c.watch(ctx, connection)) })
 	}
@@ -62,9 +65,12 @@ func (r *run) stopIfRefused(ctx context.Context, err error) {
 
 func (c *console) watch(ctx context.Context, connection *client.Client) error {
 	selection := client.Selection{Box: (*client.Box)(&c.box)}
-	if c.revisions || c.run.JSONViews {
+	if c.revisions || c.whole || c.run.JSONViews {
 		return connection.Watch(ctx, selection, c.revisions, func(e client.Event) {
 			c.receive(e.Header, len(e.JSON), nowMs())
+			if c.revisions {
+				c.run.late.shown(c.number, e, nowMs())
+			}
 			c.run.Witness.Shown(c.number, e)
 		})
 	}
@@ -109,13 +115,14 @@ func (c *console) hold(timeMs, atMs int64) {
 	for _, tally := range c.tallies() {
 		tally.add(atMs-timeMs, 1)
 	}
-	c.run.result.noteWorst((timeMs-c.run.result.StartMs)/1000, atMs-timeMs)
+	c.run.result.WorstPictureMs.note(c.run.sinceStart(timeMs), atMs-timeMs)
 }
 
 // giveUpThrough counts as missed each second up to a time that is not yet held.
 func (c *console) giveUpThrough(timeMs int64) {
 	for ; c.doneMs+1000 <= timeMs; c.doneMs += 1000 {
 		delete(c.partial, c.doneMs+1000)
+		c.run.result.WorstPictureMs.note(c.run.sinceStart(c.doneMs+1000), longestDelayMs)
 		for _, tally := range c.tallies() {
 			tally.Missed++
 		}
@@ -125,6 +132,9 @@ func (c *console) giveUpThrough(timeMs int64) {
 func (c *console) tallies() []*Delays {
 	if c.strait {
 		return []*Delays{&c.run.result.Picture, &c.run.result.StraitPicture}
+	}
+	if c.whole {
+		return []*Delays{&c.run.result.Picture, &c.run.result.WholePicture}
 	}
 	return []*Delays{&c.run.result.Picture}
 }

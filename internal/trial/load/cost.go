@@ -1,16 +1,24 @@
 package load
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"io/fs"
-	"net/url"
-	"os"
+	"maps"
+	"net/http"
 	"path/filepath"
+	"slices"
+	"sync"
 	"time"
 
-	"coastpic/internal/sleep"
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/collectors"
+	dto "github.com/prometheus/client_model/go"
+	"github.com/prometheus/common/expfmt"
+	"github.com/prometheus/common/model"
 
-	"github.com/shirou/gopsutil/v4/process"
+	"coastpic/internal/sleep"
 )
 
 // OwnName names the cost of the load itself.
@@ -27,36 +35,85 @@ type Cost struct {
 
 type meter struct {
 	Cost
-	process    *process.Process
-	since      time.Time
-	firstCoreS float64
+	read func(context.Context) (reading, error)
 
-	logDir  string // empty for the load itself
+	last          reading
+	coreS, livedS float64
+
+	logDir  string // empty unless it is a node on this machine
 	period  Usage
 	samples int // in the period
 }
 
-// measureCosts follows the nodes that run on this machine, and the load itself.
-func (r *run) measureCosts(ctx context.Context) {
+// reading is what a process says of itself in its metrics.
+type reading struct {
+	at                   time.Time
+	coreS, residentBytes float64
+}
+
+// measureCosts follows the nodes, through their restarts, and the load itself.
+func (r *run) measureCosts(ctx context.Context, web *http.Client) {
+	defer web.CloseIdleConnections()
 	var meters []*meter
-	follow := func(name string, pid int, logDir string) {
-		meters = append(meters, &meter{Cost: Cost{Name: name}, process: &process.Process{Pid: int32(pid)}, logDir: logDir})
-	}
 	for _, node := range r.Cluster.Nodes {
-		if address, err := url.Parse(node.URL); err == nil && address.Hostname() == "127.0.0.1" && node.PID != 0 {
-			follow(node.Name, node.PID, filepath.Join(node.DataDir, "log"))
+		m := &meter{Cost: Cost{Name: node.Name}, read: func(ctx context.Context) (reading, error) { return r.readNode(ctx, web, node.URL) }}
+		if node.PID != 0 {
+			m.logDir = filepath.Join(node.DataDir, "log")
 		}
+		meters = append(meters, m)
 	}
-	follow(OwnName, os.Getpid(), "")
+	if r.simulator.Share != 0 { // a thousand shares must not all ask
+		meters = nil
+	}
+	meters = append(meters, &meter{Cost: Cost{Name: OwnName}, read: readOwn})
 	for timeMs := r.fromMs - 1000; timeMs <= r.untilMs && sleep.Until(ctx, timeMs); timeMs += 1000 {
 		costs := make([]Cost, len(meters))
+		var all sync.WaitGroup
 		for i, m := range meters {
-			m.sample()
-			costs[i] = m.Cost
+			all.Go(func() { costs[i] = m.sample(ctx) })
 		}
+		all.Wait()
 		r.record(func(result *Result) { result.Nodes = costs })
 		r.followTrend(int(timeMs-r.fromMs+1000)/1000, meters[:len(meters)-1])
 	}
+}
+
+func (r *run) readNode(ctx context.Context, web *http.Client, url string) (reading, error) {
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, url+"/metrics", nil)
+	if err != nil {
+		return reading{}, err
+	}
+	request.Header.Set("Authorization", "Bearer "+r.Cluster.ConsoleToken)
+	answer, err := web.Do(request)
+	if err != nil {
+		return reading{}, err
+	}
+	defer answer.Body.Close()
+	parser := expfmt.NewTextParser(model.UTF8Validation)
+	families, err := parser.TextToMetricFamilies(answer.Body)
+	return readingOf(slices.Collect(maps.Values(families)), err)
+}
+
+func readOwn(context.Context) (reading, error) {
+	registry := prometheus.NewRegistry()
+	registry.MustRegister(collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	return readingOf(registry.Gather())
+}
+
+func readingOf(families []*dto.MetricFamily, err error) (reading, error) {
+	got := reading{at: time.Now()}
+	for _, family := range families {
+		switch family.GetName() {
+		case "process_cpu_seconds_total":
+			got.coreS = family.GetMetric()[0].GetCounter().GetValue()
+		case "process_resident_memory_bytes":
+			got.residentBytes = family.GetMetric()[0].GetGauge().GetValue()
+		}
+	}
+	if got.residentBytes == 0 {
+		return got, cmp.Or(err, errors.New("the metrics say nothing of the process"))
+	}
+	return got, err
 }
 
 // followTrend is called after each measured second.
@@ -87,20 +144,22 @@ func folderMiB(dir string) (size float64) {
 	return size
 }
 
-func (m *meter) sample() {
-	times, timesErr := m.process.Times()
-	memory, memoryErr := m.process.MemoryInfo()
-	if timesErr != nil || memoryErr != nil {
-		return // it has ended
+func (m *meter) sample(ctx context.Context) Cost {
+	ctx, cancel := context.WithTimeout(ctx, time.Second)
+	defer cancel()
+	now, err := m.read(ctx)
+	if err != nil {
+		return m.Cost // it is down
 	}
-	m.PeakBytes = max(m.PeakBytes, memory.RSS)
+	m.PeakBytes = max(m.PeakBytes, uint64(now.residentBytes))
 	m.samples++
-	residentMiB := float64(memory.RSS) / bytesPerMiB
+	residentMiB := now.residentBytes / bytesPerMiB
 	m.period.MeanMemoryMiB += (residentMiB - m.period.MeanMemoryMiB) / float64(m.samples)
 	m.period.PeakMemoryMiB = max(m.period.PeakMemoryMiB, residentMiB)
-	if coreS := times.User + times.System; m.since.IsZero() {
-		m.since, m.firstCoreS = time.Now(), coreS
-	} else {
-		m.Cores = (coreS - m.firstCoreS) / time.Since(m.since).Seconds()
+	if restarted := now.coreS < m.last.coreS; !restarted && !m.last.at.IsZero() {
+		m.coreS, m.livedS = m.coreS+now.coreS-m.last.coreS, m.livedS+now.at.Sub(m.last.at).Seconds()
+		m.Cores = m.coreS / m.livedS
 	}
+	m.last = now
+	return m.Cost
 }

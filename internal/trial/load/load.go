@@ -11,6 +11,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"net/http"
 	"sync"
 	"time"
 
@@ -39,6 +40,8 @@ type Options struct {
 	JSONSites  bool
 	// PlainTimeout, if set, makes each site a plain client that waits this long for every answer.
 	PlainTimeout time.Duration
+	FarSites     bool // a tenth of the plain sites are behind satellite links
+	JSONFinals   bool // finals are fetched as JSON
 	JSONViews    bool // consoles read whole pictures in place of the compact stream
 	Score        bool
 	Witness      Witness // optional
@@ -52,6 +55,7 @@ type run struct {
 	simulator *simulate.Simulator
 	regions   []client.Region
 	judge     *judge
+	late      lateScans
 	stop      context.CancelCauseFunc
 	tasks     sync.WaitGroup
 	// The first and last seconds that are measured.
@@ -65,6 +69,7 @@ type run struct {
 // Run drives the cluster until the scenario or the context ends, and returns what it measured until then.
 func Run(ctx context.Context, options Options) (*Result, error) {
 	r := &run{Options: options}
+	r.late.bySecond = map[int64][]*followedScan{}
 	if r.Witness == nil {
 		r.Witness = NoWitness{}
 	}
@@ -135,7 +140,12 @@ func (r *run) drive(ctx context.Context) error {
 	if err := errors.Join(r.startJudge(ctx), r.startConsoles(ctx, first.Truth.Vessels), r.startFinals(ctx)); err != nil {
 		return err
 	}
-	r.tasks.Go(func() { r.measureCosts(ctx) })
+	transport, err := r.Cluster.Config("").Transport()
+	if err != nil {
+		return err
+	}
+	r.tasks.Go(func() { r.measureCosts(ctx, &http.Client{Transport: transport}) })
+	r.tasks.Go(func() { r.settleLateScans(ctx) })
 	r.tasks.Go(func() { r.reportProgress(ctx) })
 	if !r.NoSites || r.Witness != (NoWitness{}) {
 		r.sendAll(ctx, sites, first)
@@ -161,6 +171,17 @@ func (r *run) conclude(cutShort bool) {
 	}
 }
 
+// settleLateScans is a second ahead of the run's end, and still after every final is due.
+func (r *run) settleLateScans(ctx context.Context) {
+	for timeMs := r.fromMs; timeMs <= r.untilMs && sleep.Until(ctx, timeMs+settleMs-1000); timeMs += 1000 {
+		delays := r.late.settle(timeMs)
+		r.record(func(result *Result) { result.LateScan.merge(delays) })
+	}
+}
+
+// sinceStart is the second of the run in which a time falls.
+func (r *run) sinceStart(timeMs int64) int64 { return (timeMs - r.result.StartMs) / 1000 }
+
 func (r *run) secondsThrough(timeMs int64) int { return int(max(0, timeMs-r.fromMs+1000) / 1000) }
 
 // measured reports whether a time falls in one of the measured seconds, each of which ends at its own time.
@@ -173,7 +194,9 @@ func (r *run) record(change func(*Result)) {
 }
 
 func (r *run) connectConsole(first int) (*client.Client, error) {
-	return client.New(r.config(r.Cluster.ConsoleToken, first, &r.result.Reconnects))
+	config := r.config(r.Cluster.ConsoleToken, first, &r.result.Reconnects)
+	config.JSON = r.JSONFinals
+	return client.New(config)
 }
 
 // config is for a client whose failed attempts during the measured seconds are added to a count of the result.

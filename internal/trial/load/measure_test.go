@@ -5,6 +5,7 @@ import (
 	"reflect"
 	"testing"
 
+	"coastpic/api"
 	"coastpic/api/compact"
 	"coastpic/client"
 	"coastpic/internal/coast"
@@ -52,9 +53,26 @@ func TestAConsoleHoldsASecondOnlyWithAllItsRegions(t *testing.T) {
 	}
 	c.giveUpThrough(r.untilMs)
 	pictures := Delays{CountByMs: map[int64]int{450: 1, 1300: 1}, Missed: 3}
-	want := Result{Picture: pictures, StraitPicture: pictures, Revision: Delays{CountByMs: map[int64]int{1600: 1}}, WorstPictureMs: map[int64]int64{11: 450, 13: 1300}, WentBack: 1}
+	want := Result{Picture: pictures, StraitPicture: pictures, Revision: Delays{CountByMs: map[int64]int{1600: 1}}, WorstPictureMs: Timeline{11: 450, 12: longestDelayMs, 13: 1300, 14: longestDelayMs, 15: longestDelayMs}, WentBack: 1}
 	if !reflect.DeepEqual(r.result, want) {
 		t.Errorf("got %#v\nwant %#v", r.result, want)
+	}
+}
+
+func TestALateScanIsTimedFromItsAnswerToThePictureThatNamesIt(t *testing.T) {
+	late := lateScans{view: coast.Bounds{East: 1, North: 1}, consoles: []int{7}, bySecond: map[int64][]*followedScan{}}
+	saved := &api.Acknowledgement{Counts: api.Counts{Accepted: 1}}
+	for site, savedMs := range map[string]int64{"prompt": 9700, "just in": 10_050, "late": 12_000, "never shown": 13_000} {
+		late.answered(late.follow(&api.Scan{Site: site, TimeMs: 9500, Tracks: []api.Report{{Existence: 1}}}), saved, savedMs)
+	}
+	var sources []api.Source
+	for revision, site := range []string{"just in", "prompt", "late", "another"} {
+		sources = append(sources, api.Source{Site: site, TimeMs: 9500}, api.Source{Site: "never shown", TimeMs: 8500})
+		picture := api.Picture{Tracks: []api.Track{{Sources: sources}}}
+		late.shown(7, client.Event{Header: compact.Header{TimeMs: 10_000, Revision: revision}, JSON: picture.AppendJSON(nil)}, 10_300+1000*int64(revision))
+	}
+	if got, want := late.settle(10_000), (Delays{CountByMs: map[int64]int{300: 1}, Missed: 1}); !reflect.DeepEqual(got, want) {
+		t.Errorf("got %+v, want %+v", got, want)
 	}
 }
 

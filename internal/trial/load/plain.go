@@ -26,12 +26,15 @@ type plainSite struct {
 	current atomic.Int64 // the node that last gave verdicts
 }
 
-func newPlainSite(config client.Config, timeout time.Duration) (*plainSite, error) {
+func newPlainSite(config client.Config, timeout time.Duration, far bool) (*plainSite, error) {
 	transport, err := config.Transport()
 	if err != nil {
 		return nil, err
 	}
 	s := &plainSite{config: config, http: &http.Client{Transport: transport, Timeout: timeout}}
+	if far {
+		s.http = &http.Client{Transport: newFarLink(transport), Timeout: timeout + farAllowance}
+	}
 	s.current.Store(int64(config.First))
 	return s, nil
 }

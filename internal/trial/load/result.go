@@ -23,24 +23,30 @@ type Result struct {
 	OfShares int    `json:"of_shares"`
 	Consoles int    `json:"consoles"`
 
-	Picture         Delays `json:"picture"`
-	StraitPicture   Delays `json:"strait_picture"`
-	Revision        Delays `json:"revision"`
-	Final           Delays `json:"final"`
-	Acknowledgement Delays `json:"acknowledgement"`
-	Sending         Delays `json:"sending"` // behind schedule, which is the load's own fault
-	// WorstPictureMs is the longest that a console waited for each measured second, unless it missed it.
-	WorstPictureMs map[int64]int64 `json:"worst_picture_ms,omitempty"` // by seconds since the start
+	Picture            Delays `json:"picture"`
+	StraitPicture      Delays `json:"strait_picture"`
+	WholePicture       Delays `json:"whole_picture"`
+	Revision           Delays `json:"revision"`
+	LateScan           Delays `json:"late_scan"`
+	Final              Delays `json:"final"`
+	Acknowledgement    Delays `json:"acknowledgement"`
+	FarAcknowledgement Delays `json:"far_acknowledgement"` // which the other leaves out
+	Sending            Delays `json:"sending"`             // behind schedule, which is the load's own fault
 
-	Verdicts     api.Counts `json:"verdicts"` // a report that was given up on counts as retry
-	DueLate      int        `json:"due_late"` // reports that the scenario itself delays by over 10 s
-	Sent         int        `json:"sent"`     // reports, counted again for each attempt
-	Retried      int        `json:"retried"`  // those of them that were answered retry, or not at all
-	Failovers    int        `json:"failovers"`
-	Reconnects   int        `json:"reconnects"`
-	WentBack     int        `json:"went_back"` // pictures whose version did not rise
-	FirstFailure string     `json:"first_failure,omitempty"`
-	ConsoleBytes int64      `json:"console_bytes"`
+	WorstPictureMs         Timeline `json:"worst_picture_ms,omitempty"`
+	WorstAcknowledgementMs Timeline `json:"worst_acknowledgement_ms,omitempty"`
+
+	Verdicts      api.Counts `json:"verdicts"`       // a report that was given up on counts as retry
+	DueLate       int        `json:"due_late"`       // reports that the scenario itself delays by over 10 s
+	Timely        int        `json:"timely"`         // reports that were due within 8 s of their time
+	TimelyRefused int        `json:"timely_refused"` // those of them that ended late, or unanswered
+	Sent          int        `json:"sent"`           // reports, counted again for each attempt
+	Retried       int        `json:"retried"`        // those of them that were answered retry, or not at all
+	Failovers     int        `json:"failovers"`
+	Reconnects    int        `json:"reconnects"`
+	WentBack      int        `json:"went_back"` // pictures whose version did not rise
+	FirstFailure  string     `json:"first_failure,omitempty"`
+	ConsoleBytes  int64      `json:"console_bytes"`
 
 	Nodes []Cost        `json:"nodes,omitempty"`
 	Trend Trend         `json:"trend,omitempty"` // of a long run in one share
@@ -64,9 +70,10 @@ func (r *Result) Merge(other *Result) error {
 	for i, row := range r.delays() {
 		row.merge(*theirs[i].Delays)
 	}
-	for second, delayMs := range other.WorstPictureMs {
-		r.noteWorst(second, delayMs)
-	}
+	r.WorstPictureMs.merge(other.WorstPictureMs)
+	r.WorstAcknowledgementMs.merge(other.WorstAcknowledgementMs)
+	r.Timely += other.Timely
+	r.TimelyRefused += other.TimelyRefused
 	r.Verdicts.Add(other.Verdicts)
 	r.DueLate += other.DueLate
 	r.Sent += other.Sent
@@ -76,17 +83,10 @@ func (r *Result) Merge(other *Result) error {
 	r.WentBack += other.WentBack
 	r.FirstFailure = cmp.Or(r.FirstFailure, other.FirstFailure)
 	r.ConsoleBytes += other.ConsoleBytes
-	if r.Trend = nil; r.Nodes == nil {
+	if r.Trend = nil; len(r.Nodes) < len(other.Nodes) {
 		r.Nodes = other.Nodes
 	}
 	return nil
-}
-
-func (r *Result) noteWorst(second, delayMs int64) {
-	if r.WorstPictureMs == nil {
-		r.WorstPictureMs = map[int64]int64{}
-	}
-	r.WorstPictureMs[second] = max(r.WorstPictureMs[second], delayMs)
 }
 
 // RetryPercent is the share of reports sent that got no verdict but retry. It is NaN if none was sent.
@@ -101,9 +101,12 @@ func (r *Result) delays() []namedDelays {
 	return []namedDelays{
 		{"picture", &r.Picture},
 		{"picture, strait's consoles", &r.StraitPicture},
+		{"picture, whole coast in JSON", &r.WholePicture},
 		{"revision", &r.Revision},
+		{"late scan, until shown", &r.LateScan},
 		{"final", &r.Final},
 		{"acknowledgement", &r.Acknowledgement},
+		{"acknowledgement, far sites", &r.FarAcknowledgement},
 		{"sending, behind schedule", &r.Sending},
 	}
 }
@@ -135,6 +138,13 @@ func (r *Result) String() string {
 		v.Accepted, v.Duplicate, v.Conflict, v.Late, v.Invalid, v.Retry, r.DueLate)
 	if r.Sent > 0 {
 		fmt.Fprintf(&text, "retry: %.4f%%, or %d of %d reports sent, counting each attempt\n", r.RetryPercent(), r.Retried, r.Sent)
+		fmt.Fprintf(&text, "timely reports refused: %.4f%%, or %d of %d\n", 100*float64(r.TimelyRefused)/float64(max(1, r.Timely)), r.TimelyRefused, r.Timely)
+	}
+	if spells := r.WorstPictureMs.spellsOver(pictureWithinMs); spells != "" {
+		fmt.Fprintf(&text, "pictures took over 2 s, or never came, at %s\n", spells)
+	}
+	if spells := r.WorstAcknowledgementMs.spellsOver(1000); spells != "" {
+		fmt.Fprintf(&text, "acknowledgements took over 1 s at %s\n", spells)
 	}
 	fmt.Fprintf(&text, "sites failed over %d times, consoles %d times; %d versions went back\n", r.Failovers, r.Reconnects, r.WentBack)
 	if r.FirstFailure != "" {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"sync"
 	"time"
 
@@ -19,6 +20,8 @@ const (
 	stepsAhead = 3
 	// giveUpMs after a scan was due, any report of it would be refused as late, and its site stops trying.
 	giveUpMs = sector.LateAfterMs + 2000
+	// A scan that is due within timelyMs of its time has long enough to try every node.
+	timelyMs = 8000
 )
 
 // sender is one site's connection.
@@ -27,21 +30,28 @@ type sender interface {
 	Close()
 }
 
+// site is one site of this share.
+type site struct {
+	sender
+	far bool
+}
+
 // connectSites gives each site of this share its own connections, spread over the nodes.
-func (r *run) connectSites() (map[string]sender, error) {
-	sites := map[string]sender{}
-	for i, site := range r.simulator.Coast().Sites {
+func (r *run) connectSites() (map[string]site, error) {
+	sites := map[string]site{}
+	for i, listed := range r.simulator.Coast().Sites {
 		if i%r.simulator.Shares != r.simulator.Share {
 			continue
 		}
-		token, known := r.Cluster.SiteTokens[site.ID]
+		token, known := r.Cluster.SiteTokens[listed.ID]
 		if !known {
-			return nil, fmt.Errorf("the cluster has no token for site %s: start it on the coast.json of scenario %s", site.ID, r.Scenario.Name)
+			return nil, fmt.Errorf("the cluster has no token for site %s: start it on the coast.json of scenario %s", listed.ID, r.Scenario.Name)
 		}
-		var err error
-		if sites[site.ID], err = r.connectSite(token, i); err != nil {
+		connection, err := r.connectSite(token, i)
+		if err != nil {
 			return nil, err
 		}
+		sites[listed.ID] = site{connection, r.isFar(i)}
 	}
 	return sites, nil
 }
@@ -55,7 +65,7 @@ func (r *run) connectSite(token string, first int) (sender, error) {
 		r.Witness.Answered(scan, ack)
 	}
 	if r.PlainTimeout > 0 {
-		return newPlainSite(config, r.PlainTimeout)
+		return newPlainSite(config, r.PlainTimeout, r.isFar(first))
 	}
 	return client.New(config)
 }
@@ -79,7 +89,7 @@ func (r *run) giveUpAtMs(dueMs int64) int64 {
 }
 
 // sendAll sends each scan when it is due, and returns once each is answered or given up on.
-func (r *run) sendAll(ctx context.Context, sites map[string]sender, first *simulate.Step) {
+func (r *run) sendAll(ctx context.Context, sites map[string]site, first *simulate.Step) {
 	steps := make(chan *simulate.Step, stepsAhead)
 	go func() {
 		defer close(steps)
@@ -103,18 +113,23 @@ func (r *run) sendAll(ctx context.Context, sites map[string]sender, first *simul
 	}
 }
 
-func (r *run) post(ctx context.Context, site sender, arrival *api.Arrival) {
+func (r *run) post(ctx context.Context, site site, arrival *api.Arrival) {
 	scan, dueMs, sentMs := &arrival.Scan, arrival.ReceivedMs, nowMs()
 	trying, cancel := context.WithDeadline(ctx, time.UnixMilli(r.giveUpAtMs(dueMs)))
 	defer cancel()
 	if r.Witness.Sending(scan); r.NoSites {
 		return
 	}
+	var followed *followedScan
+	if r.measured(scan.TimeMs) {
+		followed = r.late.follow(scan)
+	}
 	ack, err := site.Post(trying, scan)
 	answeredMs := nowMs()
 	switch {
 	case err == nil:
 		r.countAttempt(scan, ack.Counts.Retry)
+		r.late.answered(followed, ack, answeredMs)
 		r.Witness.Answered(scan, ack)
 		r.judge.arrival(&api.Arrival{ReceivedMs: answeredMs, Scan: *scan}, ack)
 	case ctx.Err() != nil:
@@ -126,17 +141,29 @@ func (r *run) post(ctx context.Context, site sender, arrival *api.Arrival) {
 	if !r.measured(dueMs) {
 		return
 	}
+	counts, delayMs := api.Counts{Retry: len(scan.Tracks)}, int64(math.MaxInt32)
+	if err == nil {
+		counts, delayMs = ack.Counts, answeredMs-dueMs
+	}
 	r.record(func(result *Result) {
 		result.Sending.add(sentMs-dueMs, 1)
-		if dueMs-scan.TimeMs > sector.LateAfterMs {
-			result.DueLate += len(scan.Tracks)
-		}
-		if err != nil {
-			result.Acknowledgement.Missed++
-			result.Verdicts.Retry += len(scan.Tracks)
+		result.countVerdicts(counts, dueMs-scan.TimeMs)
+		if site.far {
+			result.FarAcknowledgement.add(delayMs, 1)
 			return
 		}
-		result.Acknowledgement.add(answeredMs-dueMs, 1)
-		result.Verdicts.Add(ack.Counts)
+		result.Acknowledgement.add(delayMs, 1)
+		result.WorstAcknowledgementMs.note(r.sinceStart(dueMs), min(delayMs, longestDelayMs))
 	})
+}
+
+// countVerdicts takes those of a scan that was due some time after it was made.
+func (r *Result) countVerdicts(counts api.Counts, ageMs int64) {
+	r.Verdicts.Add(counts)
+	if ageMs > sector.LateAfterMs {
+		r.DueLate += counts.Total()
+	}
+	if ageMs <= timelyMs {
+		r.Timely, r.TimelyRefused = r.Timely+counts.Total(), r.TimelyRefused+counts.Late+counts.Retry
+	}
 }

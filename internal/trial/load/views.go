@@ -14,17 +14,18 @@ type Mix struct {
 	Coast     int // on 12,000 vessels, which is all of the full coast
 	Strait    int
 	Local     int // on about 500 vessels, around one site after another
+	Whole     int // on the whole coast, reading whole pictures
 	Revisions int // on the strait as well, reading every revision as whole pictures
 }
 
 const coastViewVessels, localViewVessels = 12_000, 500
 
-func (m Mix) total() int { return m.Coast + m.Strait + m.Local + m.Revisions }
+func (m Mix) total() int { return m.Coast + m.Strait + m.Local + m.Whole + m.Revisions }
 
 // view is what one console looks at.
 type view struct {
-	box               coast.Bounds
-	strait, revisions bool
+	box                      coast.Bounds
+	strait, whole, revisions bool
 }
 
 // view returns the view of one of the consoles. It is the same in every share.
@@ -37,6 +38,8 @@ func (m Mix) view(index int, c coast.Coast, strait coast.Bounds, vessels []truth
 		return aroundSite(index, m.Coast, coastViewVessels)
 	case index < m.Coast+m.Local:
 		return aroundSite(index-m.Coast, m.Local, localViewVessels)
+	case index < m.Coast+m.Local+m.Whole:
+		return view{box: c.Bounds, whole: true}
 	case strait.Check() != nil: // the scenario has none
 		strait = c.Bounds
 	}

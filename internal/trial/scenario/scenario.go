@@ -33,6 +33,7 @@ type Scenario struct {
 	Mixture        Mixture  `json:"mixture"`
 	Deceits        []Deceit `json:"deceits"`
 	Quiet          Quiet    `json:"quiet"`
+	Surge          *Spell   `json:"surge"` // in which every site scans twice as often
 
 	Incidents []Incident `json:"incidents"`
 	Zones     Zones      `json:"zones"`
@@ -188,6 +189,14 @@ type Links struct {
 type Spell struct {
 	FromS  int64 `json:"from_s"`
 	UntilS int64 `json:"until_s"` // 0 for the rest of the run
+}
+
+// Holds reports whether the spell covers a time since the start of the run.
+func (s Spell) Holds(timeMs int64) bool {
+	if s.UntilS != 0 && timeMs >= s.UntilS*1000 {
+		return false
+	}
+	return timeMs >= s.FromS*1000
 }
 
 // Fault makes some sites wrong about themselves.

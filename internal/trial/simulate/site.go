@@ -77,9 +77,16 @@ func (s *site) step(w *world.World) {
 			s.lastLookMs, s.nextLookMs = s.nextLookMs, s.nextLookMs+s.mast.lookMs
 		} else {
 			s.scan(w, s.nextScanMs)
-			s.nextScanMs += s.scanMs
+			s.nextScanMs += s.untilNextScanMs()
 		}
 	}
+}
+
+func (s *site) untilNextScanMs() int64 {
+	if surge := s.run.scenario.Surge; surge != nil && surge.Holds(s.nextScanMs) {
+		return s.scanMs / 2
+	}
+	return s.scanMs
 }
 
 func (s *site) look(w *world.World, timeMs int64) {

@@ -34,7 +34,7 @@ func (s spoof) displacement(at plane.Vector, timeMs int64) plane.Vector {
 
 // during counts the warm-up as the run's first moment.
 func during(spell scenario.Spell, timeMs int64) bool {
-	return max(timeMs, 0) >= spell.FromS*1000 && (spell.UntilS == 0 || timeMs < spell.UntilS*1000)
+	return spell.Holds(max(timeMs, 0))
 }
 
 // displacement is how far a fix taken at some place and time is moved.
