@@ -16,6 +16,7 @@ type Act struct {
 	Site   *Site   `json:"site,omitempty"`    // put_site
 	SiteID string  `json:"site_id,omitempty"` // remove_site, quarantine, release; limits, unless they are for every site
 	Limits *Limits `json:"limits,omitempty"`  // limits
+	Sector string  `json:"sector,omitempty"`  // divide
 	Operation
 }
 
@@ -34,6 +35,7 @@ const (
 	Quarantine ActKind = "quarantine"
 	Release    ActKind = "release"
 	SetLimits  ActKind = "limits"
+	Divide     ActKind = "divide" // parts a sector in two
 )
 
 // Limits bound the reports that are accepted from one site for one second of their own time.

@@ -57,7 +57,11 @@ paths:
           description: The regions.
           content:
             application/json:
-              schema: {type: object, properties: {regions: {type: array, items: {$ref: "#/components/schemas/Region"}}}}
+              schema:
+                type: object
+                properties:
+                  regions: {type: array, items: {$ref: "#/components/schemas/Region"}}
+                  divisions: {type: array, items: {$ref: "#/components/schemas/Division"}}
         default: {$ref: "#/components/responses/Problem"}
 
   /v1/regions/{region}/pictures/{time}:
@@ -113,6 +117,23 @@ paths:
           description: JSON Lines, one report to a line.
           content:
             application/x-ndjson: {schema: {$ref: "#/components/schemas/LoggedReport"}}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /v1/regions/{region}/mail:
+    get:
+      tags: [consoles]
+      operationId: exportMail
+      summary: The mail and the acts that a region's sector has logged
+      description: With the reports of the sector's regions, they are all that its finals depend on. Mail is listed as it came, with its repeats.
+      parameters:
+        - $ref: "#/components/parameters/Region"
+        - {name: from_ms, in: query, description: The earliest `logged_ms`., schema: {type: integer}}
+        - {name: to_ms, in: query, description: The latest `logged_ms`., schema: {type: integer}}
+      responses:
+        "200":
+          description: JSON Lines, each with `logged_ms` and either `mail` or `act`.
+          content:
+            application/x-ndjson: {}
         default: {$ref: "#/components/responses/Problem"}
 
   /v1/watch:
@@ -707,6 +728,20 @@ paths:
         "409": {$ref: "#/components/responses/Problem", description: It is the last administrator's.}
         default: {$ref: "#/components/responses/Problem"}
 
+  /v1/sectors/{sector}/divide:
+    post:
+      tags: [administration]
+      operationId: divide
+      summary: Divide a running sector in two, at the next half minute
+      parameters:
+        - {name: sector, in: path, required: true, schema: {type: string}}
+      responses:
+        "200":
+          description: A majority has logged it.
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/Division"}}
+        default: {$ref: "#/components/responses/Problem"}
+
   /v1/rebalance:
     post:
       tags: [administration]
@@ -1057,6 +1092,12 @@ components:
     Bounds:
       type: object
       properties: {west: {type: number}, south: {type: number}, east: {type: number}, north: {type: number}}
+    Division:
+      type: object
+      properties:
+        from: {type: string, description: The sector that divides. It keeps the west or the south.}
+        to: {type: string, description: The new sector.}
+        at_ms: {type: integer}
     Region:
       type: object
       properties:

@@ -50,13 +50,33 @@ type Report struct {
 
 // Regions lists the regions.
 func (c *Client) Regions(ctx context.Context) ([]Region, error) {
-	var answer struct {
-		Regions []Region `json:"regions"`
-	}
-	err := c.persist(ctx, func(node string) error {
+	answer, err := c.layout(ctx)
+	return answer.Regions, err
+}
+
+// Division is the parting of a sector in two, of which the second is new.
+type Division struct {
+	From string `json:"from"`
+	To   string `json:"to"`
+	AtMs int64  `json:"at_ms"`
+}
+
+// Divisions lists those that the coast has been through.
+func (c *Client) Divisions(ctx context.Context) ([]Division, error) {
+	answer, err := c.layout(ctx)
+	return answer.Divisions, err
+}
+
+type layout struct {
+	Regions   []Region   `json:"regions"`
+	Divisions []Division `json:"divisions"`
+}
+
+func (c *Client) layout(ctx context.Context) (answer layout, err error) {
+	err = c.persist(ctx, func(node string) error {
 		return c.send(ctx, request{node: node, path: "/v1/regions"}, func(body io.Reader) error { return decode(body, jsonType, &answer) })
 	})
-	return answer.Regions, err
+	return answer, err
 }
 
 // Picture fetches one picture. One that is not yet cut, or no longer kept, is a [StatusError] of 404.
@@ -105,7 +125,15 @@ func (c *Client) Reports(ctx context.Context, region string, fromMs, toMs int64)
 // Export is [Client.Reports] for a caller that reads the JSON Lines itself, from the start on each call
 // of read.
 func (c *Client) Export(ctx context.Context, region string, fromMs, toMs int64, read func(io.Reader) error) error {
-	path := fmt.Sprintf("/v1/regions/%s/reports?from_ms=%d&to_ms=%d", url.PathEscape(region), fromMs, toMs)
+	return c.export(ctx, fmt.Sprintf("/v1/regions/%s/reports?from_ms=%d&to_ms=%d", url.PathEscape(region), fromMs, toMs), read)
+}
+
+// Mail is [Client.Export] for the mail and the acts that a region's sector logged between two times.
+func (c *Client) Mail(ctx context.Context, region string, fromMs, toMs int64, read func(io.Reader) error) error {
+	return c.export(ctx, fmt.Sprintf("/v1/regions/%s/mail?from_ms=%d&to_ms=%d", url.PathEscape(region), fromMs, toMs), read)
+}
+
+func (c *Client) export(ctx context.Context, path string, read func(io.Reader) error) error {
 	return c.persist(ctx, func(node string) error {
 		return c.send(ctx, request{node: node, path: path, patience: historyPatience}, read)
 	})

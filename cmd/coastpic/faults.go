@@ -57,6 +57,9 @@ Power loss and slow or full disks need the right to mount a loop device, and are
 	flags.DurationVar(&o.PlainTimeout, "plain-clients", 0, "sites and consoles use only JSON, and sites resend a scan at once after this `timeout`, such as 2s")
 	flags.BoolVar(&o.Outages, "outages", false, "make every fault a loss of the majority for 8 to 35 s")
 	flags.BoolVar(&o.Leaders, "leaders", false, "make every fault strike a leader just as it cuts a final")
+	flags.BoolVar(&o.Sectors, "sectors", false, "make every fault a loss of all one sector's nodes; try --scenario borders --nodes 9")
+	flags.BoolVar(&o.Divide, "divide", false, "divide a sector, and then others while nodes fail; each division counts as a fault")
+	flags.BoolVar(&o.Calm, "calm", false, "wait 30 s in place of each fault, for the figures without any")
 	cobra.CheckErr(cmd.MarkFlagRequired("dir"))
 	root.AddCommand(cmd)
 }

@@ -1,7 +1,9 @@
 package main
 
 import (
+	"encoding/json"
 	"fmt"
+	"io"
 
 	"github.com/spf13/cobra"
 
@@ -30,7 +32,7 @@ func init() {
 			fmt.Fprintf(cmd.OutOrStdout(), "Copy each node's folder in %[1]s to its machine, and run there:\n  coastpic node --config FOLDER/node.yaml\n"+
 				"Then check on them with:\n  coastpic status --cluster %[1]s\n"+
 				"Keep the rest of %[1]s secret: it holds the tokens and the authority's key.\n", plan.Dir)
-			return nil
+			return proposeSectors(cmd.OutOrStdout(), plan.CoastFile)
 		},
 	}
 	flags := command.Flags()
@@ -45,4 +47,21 @@ func init() {
 		cobra.CheckErr(command.MarkFlagRequired(name))
 	}
 	root.AddCommand(command)
+}
+
+// proposeSectors says how a coast of several sectors will be cut, in a form that can be edited into its file.
+func proposeSectors(out io.Writer, coastFile string) error {
+	layout, err := readLayout(coastFile)
+	if err != nil || len(layout.Sectors) == 1 {
+		return err
+	}
+	fmt.Fprintf(out, "\nThe coast has %d sectors. Allow three nodes for each.\n", len(layout.Sectors))
+	for index, s := range layout.Sectors {
+		b := s.Bounds()
+		fmt.Fprintf(out, "  %s: %d sites, from %.3f to %.3f east and %.3f to %.3f north\n", s.ID, len(layout.SitesOf(index)), b.West, b.East, b.South, b.North)
+	}
+	borders, err := json.Marshal(layout.Borders())
+	fmt.Fprintf(out, "Borders are best in quiet water. To move them, put this in the coast file, edit it, and run init again before the first start:\n"+
+		"  \"borders\": %s\n", borders)
+	return err
 }

@@ -52,7 +52,7 @@ func init() {
 func verify(cmd *cobra.Command, layout *coast.Layout, dir, only string, fromMs, toMs int64) error {
 	history := archive.Open(archive.Config{Dir: archive.In(dir), Layout: layout})
 	var stretches, problems int
-	for index, s := range layout.Sectors {
+	for index, s := range history.Layout().Sectors {
 		id, a := s.ID, history.Sector(index)
 		starts := a.Stretches(fromMs, toMs)
 		if len(starts) == 0 || only != "" && only != id {

@@ -18,6 +18,8 @@ type Second struct {
 	Sites  []Site
 	Zones  []api.Zone // the coast file's
 	Acts   []api.Act  // the operators' that take effect now, in the log's order
+	// Owns tells the sector's tracks from its neighbours'. If it is nil, all are its own.
+	Owns func(*api.Track) bool
 }
 
 // Site is a site, and when it last spoke.
@@ -25,6 +27,7 @@ type Site struct {
 	coast.Site
 	HeardMs  int64 // the time of its newest timely scan, empty or not. It may be 0 if an earlier step was told
 	Excluded bool  // an administrator removed or quarantined it
+	Guest    bool  // it is another sector's, and is heard only while it has tracks near the border
 }
 
 // Memory is all that the watch knows after one second. It never changes once it is made. Its zero value

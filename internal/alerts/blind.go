@@ -19,7 +19,7 @@ func detectBlindness(s *scene) {
 	var silent, out []int
 	heard := 0
 	for i, site := range s.sensors.all {
-		if site.HeardMs == 0 {
+		if site.HeardMs == 0 || s.sensors.sites[i].Guest {
 			continue
 		}
 		heard++

@@ -34,11 +34,13 @@ func followVessels(before *Memory, second Second, sensors *sensors) *fleet {
 	}
 	delete(f.byMMSI, 0)
 	f.lost = f.recognise(slices.Concat(before.Lost, vanished))
+	f.lost = slices.DeleteFunc(f.lost, func(l *lost) bool { return l.Vessel.Foreign })
 	f.linkAcrossShadows()
 	f.lost = trimLost(f.lost)
 	for i := range f.tracks {
 		f.vessels[i].observe(&f.tracks[i], sensors.testify(&f.tracks[i]), f.timeMs)
 	}
+	f.markForeign(second.Owns)
 	return f
 }
 

@@ -36,6 +36,9 @@ func newScene(f *fleet, sensors *sensors, zones []api.Zone) *scene {
 
 // hold notes that a condition holds at a place, unless a zone mutes its kind there.
 func (s *scene) hold(subject subject, at point, describe func() api.Alert) {
+	if s.isForeign(subject.Tracks[0]) {
+		return
+	}
 	for i := range s.zones {
 		if z := &s.zones[i]; slices.Contains(z.Mute, subject.Kind) && z.ring.Contains(at.Lat, at.Lon) {
 			return

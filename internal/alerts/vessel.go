@@ -16,9 +16,10 @@ const (
 
 // vessel is what the watch remembers of one vessel, through changes of its track's id.
 type vessel struct {
-	ID     string
-	Was    []string // oldest first
-	BornMs int64
+	ID      string
+	Was     []string // oldest first
+	BornMs  int64
+	Foreign bool // a neighbouring sector shows it
 
 	Fix    api.State // as it was shown when a sensor last measured it
 	SeenMs int64

@@ -91,8 +91,8 @@ func (b Bounds) Widened(marginM float64) Bounds {
 	return wide
 }
 
-// strayM allows for a region at an edge, which also shows what has sailed or coasted beyond it.
-const strayM = 300
+// strayM allows for a region at the edge of a sector, which also shows what has sailed or coasted beyond it.
+const strayM = 500
 
 // MayShow reports whether a region with these bounds can have tracks in a view.
 func (b Bounds) MayShow(view Bounds) bool { return view.Overlaps(b.Widened(strayM)) }

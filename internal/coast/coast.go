@@ -2,6 +2,7 @@
 package coast
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -20,8 +21,10 @@ type Coast struct {
 	Zones []api.Zone `json:"zones,omitempty"`
 	// SitesPerRegion is the most sites that stand in one region. It is optional.
 	SitesPerRegion int `json:"sites_per_region,omitempty"`
-	// SitesPerSector is the most sites whose home is one sector. Without it, the coast is one sector.
+	// SitesPerSector is the most sites whose home is one sector. It is optional.
 	SitesPerSector int `json:"sites_per_sector,omitempty"`
+	// Borders are drawn in order, before any sector that still has too many sites is cut. They are optional.
+	Borders []Border `json:"borders,omitempty"`
 }
 
 // Kind is a site's kind of sensor.
@@ -80,7 +83,7 @@ func (c Coast) check() error {
 		}
 		seen[site.ID] = true
 	}
-	return checkZones(c.Zones)
+	return cmp.Or(checkZones(c.Zones), c.checkBorders())
 }
 
 // Check says what is wrong with the site, if anything.

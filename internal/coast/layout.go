@@ -4,22 +4,24 @@ import (
 	"cmp"
 	"crypto/sha256"
 	"fmt"
-	"math"
 	"slices"
 	"strings"
 )
 
-const defaultSitesPerRegion = 24
+const defaultSitesPerSector, defaultSitesPerRegion = 240, 24
 
 // Layout is a coast divided into sectors, and those tiled with regions. It is a function of the coast
-// file, whatever the order of its sites. Sites that are added later move no edge. It is never changed.
+// file, whatever the order of its sites, and of the divisions since. No region's edge ever moves. It is never changed.
 type Layout struct {
 	Coast   Coast // with its sites in order of id
 	Sectors []Sector
 	Regions []Region
+	// Divisions have each added one to the end of Sectors. So only ids mean the same in every layout of a coast.
+	Divisions []Division
 
 	siteIndex map[string]int
 	root      *tile
+	founding  *Layout
 }
 
 // Sector is a part of the coast with one log and one fusion.
@@ -39,9 +41,11 @@ type Region struct {
 
 // tile is a region, or is cut in two.
 type tile struct {
+	bounds      Bounds
 	region      int
 	seam        seam
 	below, over *tile
+	heir        string // the sector that over becomes, if one divides at this seam
 }
 
 // NewLayout cuts a valid coast in two, again and again, until no tile holds too many sites.
@@ -51,7 +55,8 @@ func NewLayout(c Coast) *Layout {
 	for i, site := range c.Sites {
 		l.siteIndex[site.ID] = i
 	}
-	l.root = l.divide(c.Bounds, c.Sites, cmp.Or(c.SitesPerSector, math.MaxInt), l.addSector)
+	l.root, l.founding = l.cutAlong(c.Borders, c.Bounds, c.Sites), l
+	l.nameHeirs()
 	return l
 }
 
@@ -74,7 +79,10 @@ func (l *Layout) RegionIndex(id string) (int, bool) {
 }
 
 // SectorAt returns the sector in which a point lies. A point beyond the bounds is given to one at the edge.
-func (l *Layout) SectorAt(lat, lon float64) int { return l.Regions[l.find(l.root, lat, lon)].Sector }
+func (l *Layout) SectorAt(lat, lon float64) int { return l.Regions[l.Locate(lat, lon)].Sector }
+
+// Locate returns the region in which a point lies, or one at the edge for a point beyond the bounds.
+func (l *Layout) Locate(lat, lon float64) (region int) { return l.find(l.root, lat, lon) }
 
 // RegionAt returns the one of a sector's regions in which a point lies, or one at its edge for a point beyond it.
 func (l *Layout) RegionAt(sector int, lat, lon float64) int {
@@ -86,9 +94,9 @@ func (l *Layout) SitesOf(sector int) []Site {
 	return slices.DeleteFunc(slices.Clone(l.Coast.Sites), func(s Site) bool { return l.SectorAt(s.Lat, s.Lon) != sector })
 }
 
-// Fingerprint tells apart layouts whose sectors or regions differ.
+// Fingerprint tells apart coast files whose sectors or regions differ. A division does not change it.
 func (l *Layout) Fingerprint() string {
-	sum := sha256.Sum256(fmt.Append(nil, l.Regions))
+	sum := sha256.Sum256(fmt.Append(nil, l.founding.Regions))
 	return fmt.Sprintf("%x", sum[:8])
 }
 
@@ -112,11 +120,16 @@ func (l *Layout) divide(b Bounds, sites []Site, most int, whole func(Bounds, []S
 	if !found {
 		return whole(b, sites)
 	}
+	return l.cut(b, sites, line, func(b Bounds, sites []Site) *tile { return l.divide(b, sites, most, whole) })
+}
+
+// cut parts a box and its sites at a seam.
+func (l *Layout) cut(b Bounds, sites []Site, line seam, half func(Bounds, []Site) *tile) *tile {
 	below, over := l.halves(b, line)
 	isBelow := func(s Site) bool { return l.isBelow(line, s.Lat, s.Lon) }
-	t := &tile{seam: line}
-	t.below = l.divide(below, slices.DeleteFunc(slices.Clone(sites), func(s Site) bool { return !isBelow(s) }), most, whole)
-	t.over = l.divide(over, slices.DeleteFunc(slices.Clone(sites), isBelow), most, whole)
+	t := &tile{bounds: b, seam: line}
+	t.below = half(below, slices.DeleteFunc(slices.Clone(sites), func(s Site) bool { return !isBelow(s) }))
+	t.over = half(over, slices.DeleteFunc(slices.Clone(sites), isBelow))
 	return t
 }
 
@@ -132,5 +145,5 @@ func (l *Layout) addRegion(b Bounds, _ []Site) *tile {
 	index, sector := len(l.Regions), len(l.Sectors)-1
 	l.Regions = append(l.Regions, Region{ID: fmt.Sprintf("r%02d", index+1), Sector: sector, Bounds: b})
 	l.Sectors[sector].Regions = append(l.Sectors[sector].Regions, index)
-	return &tile{region: index}
+	return &tile{bounds: b, region: index}
 }

@@ -90,8 +90,7 @@ func (r *Run) Feed(arrival *api.Arrival) (*api.Acknowledgement, error) {
 	}
 	ack := new(api.Acknowledgement)
 	sound, unusable := sector.Screen(r.layout.Coast.Bounds, scan, ack)
-	home, known := r.homes[scan.Site]
-	if !known {
+	if _, known := r.homes[scan.Site]; !known {
 		unusable = fmt.Errorf("the site %q is not in the coast file", scan.Site)
 	}
 	if unusable == nil && scan.TimeMs <= max(r.clockMs, arrival.ReceivedMs)+futureMs {
@@ -104,9 +103,12 @@ func (r *Run) Feed(arrival *api.Arrival) (*api.Acknowledgement, error) {
 	if unusable != nil {
 		return refuse(scan, unusable), nil
 	}
+	home := r.homes[scan.Site]
+	posted := len(r.sectors[home].Letters())
 	for i, judgement := range r.apply(home, sector.Record{Scan: sound}).Judgements {
 		ack.Add(sound.Tracks[i].Label, judgement.Verdict(), judgement.Reason())
 	}
+	r.deliver(home, sector.Mail{Letters: r.sectors[home].Letters()[posted:]})
 	return ack, nil
 }
 
@@ -131,6 +133,9 @@ func (r *Run) feedAct(act *api.Act, receivedMs int64) (*api.Acknowledgement, err
 // homeOf returns the sector whose log an act is for.
 func (r *Run) homeOf(act *api.Act) int {
 	if act.Site == nil {
+		if index, named := r.layout.SectorIndex(act.Sector); named {
+			return index
+		}
 		return r.homes[act.SiteID]
 	}
 	if home, known := r.homes[act.Site.ID]; known {
@@ -171,6 +176,7 @@ func (r *Run) advance(toMs int64) error {
 		} else {
 			r.clockMs = sector.NextCutMs(r.clockMs)
 		}
+		r.divideDue()
 		for i := range r.sectors {
 			r.apply(i, sector.Record{})
 		}
@@ -179,6 +185,7 @@ func (r *Run) advance(toMs int64) error {
 		}
 	}
 	r.clockMs = max(r.clockMs, toMs)
+	r.divideDue()
 	return nil
 }
 
@@ -199,6 +206,9 @@ func (r *Run) apply(index int, record sector.Record) sector.Outcome {
 // collect waits for the cuts that were made by a time, and hands out their pictures.
 func (r *Run) collect(cutByMs int64) error {
 	for cut := range r.pipeline.finished(cutByMs) {
+		if cut.Final {
+			r.notify(cut)
+		}
 		for _, tile := range cut.Tiles {
 			made := Result{Region: tile.Region, Cut: cut}
 			if made.Picture, made.Binary = tile.Picture(); len(made.Picture.Tracks) > 0 {

@@ -56,6 +56,8 @@ func (s *Sector) perform(act *api.Act) (effectMs int64, err error) {
 		return s.setLimits(act)
 	case api.PutZone, api.RemoveZone, api.Acknowledge, api.PutNote, api.Merge, api.Split, api.Undo:
 		return s.operate(*act)
+	case api.Divide:
+		return s.agreeToDivide(act)
 	default:
 		return 0, fmt.Errorf("no act is of the kind %.40q", act.Kind)
 	}
@@ -77,6 +79,9 @@ func (s *Sector) putSite(act *api.Act) (effectMs int64, err error) {
 	site := coast.SiteFrom(*act.Site)
 	if err := site.Check(); err != nil {
 		return 0, fmt.Errorf("site %.80q: %w", site.ID, err)
+	}
+	if s.sites.isGuest(site.ID, s.now.ClockMs) {
+		return 0, fmt.Errorf("site %.80q has moved to another sector: send the request again", site.ID)
 	}
 	usualMs := s.nextSecondMs()
 	if _, known := s.sites.places[site.ID]; !known {

@@ -19,6 +19,9 @@ const (
 
 // admit judges a scan's reports, and keeps those that it accepts.
 func (s *Sector) admit(scan *api.Scan) []Judgement {
+	if s.sites.isGuest(scan.Site, s.now.ClockMs) {
+		return slices.Repeat([]Judgement{ofMovedSite}, len(scan.Tracks))
+	}
 	site, known := s.sites.placeFor(scan.Site, scan.TimeMs, s.now)
 	if !known {
 		return slices.Repeat([]Judgement{beforeItsSite}, len(scan.Tracks))
@@ -33,13 +36,12 @@ func (s *Sector) admit(scan *api.Scan) []Judgement {
 		quota, room = s.quotaOf(siteID, scan.TimeMs), len(judgements)
 		quota.expect(room)
 	}
-	s.directory.Trim()
-	batch, values := tracking.NewBatch(site, scan.TimeMs, room), make([]uint32, 0, room)
+	news, values := make([]keyed, 0, room), make([]uint32, 0, room)
 	for _, k := range inOrderOfKey(len(judgements), func(i int) tracking.Key { return tracking.KeyOf(scan.Tracks[i].Label) }) {
 		report, judgement := &scan.Tracks[k.place], &judgements[k.place]
 		value := report.Fingerprint()
 		first, repeated := before.find(k.key)
-		if last := len(values) - 1; last >= 0 && batch.Keys[last] == k.key {
+		if last := len(values) - 1; last >= 0 && news[last].key == k.key {
 			first, repeated = values[last], true
 		}
 		switch {
@@ -51,17 +53,31 @@ func (s *Sector) admit(scan *api.Scan) []Judgement {
 			*judgement = quota.take(report)
 		}
 		if *judgement == inTime {
-			batch.Add(k.key, report, &s.directory)
-			values = append(values, value)
+			news, values = append(news, k), append(values, value)
 		}
 	}
 	if len(values) > 0 {
-		s.ledger.add(scanID{siteID, scan.TimeMs}, accepted{batch.Keys, values})
+		s.ledger.add(scanID{siteID, scan.TimeMs}, acceptedOf(news, values))
 		if scan.TimeMs > s.final.timeMs { // a replay passes over the seconds that its checkpoint holds
-			s.batches = append(s.batches, acceptedBatch{batch, s.now.ClockMs})
+			s.merge(site, scan, news)
+			s.send(site, scan, judgements)
 		}
 	}
 	return judgements
+}
+
+// merge keeps some of a scan's reports for the steps, but for those that lie far within another sector.
+func (s *Sector) merge(site int, scan *api.Scan, reports []keyed) {
+	reports = slices.DeleteFunc(reports, func(k keyed) bool { return !s.side.Reaches(scan.Tracks[k.place].Lat, scan.Tracks[k.place].Lon) })
+	if len(reports) == 0 {
+		return
+	}
+	s.directory.Trim()
+	batch := tracking.NewBatch(site, scan.TimeMs, len(reports))
+	for _, k := range reports {
+		batch.Add(k.key, &scan.Tracks[k.place], &s.directory)
+	}
+	s.batches = append(s.batches, acceptedBatch{batch, s.now.ClockMs})
 }
 
 // judgeFresh judges a report that has not been seen before, by all but its content.

@@ -4,9 +4,11 @@ import (
 	"bytes"
 	"encoding/gob"
 	"fmt"
+	"slices"
 
 	"coastpic/internal/alerts"
 	"coastpic/internal/coast"
+	"coastpic/internal/sector/border"
 	"coastpic/internal/tracking"
 )
 
@@ -22,7 +24,10 @@ func Rules(layout *coast.Layout) string {
 // most of them would be written a dozen times over. A replay rebuilds them, or see Recall.
 type checkpoint struct {
 	Rules                    string
-	Sector                   int
+	Sector                   string
+	Divisions                []coast.Division
+	Register                 border.Register
+	Inbox                    inbox
 	FinalMs, HeardMs, LiveMs int64
 	Sites                    siteList
 	Receipts                 receipts
@@ -36,12 +41,13 @@ type state struct {
 	saved       checkpoint // without them
 	final, live func() *tracking.Memory
 	watch       func() watched
+	border      func() reviewed
 }
 
 func (s *Sector) state() *state {
-	return &state{final: s.final.memory, live: s.live.memory, watch: s.watch.step, saved: checkpoint{
-		Rules: Rules(s.layout), Sector: s.index, FinalMs: s.final.timeMs, HeardMs: s.final.heardMs, LiveMs: s.live.timeMs,
-		Sites: s.sites.list, Receipts: s.receipts, Orders: s.watch.orders,
+	return &state{final: s.final.memory, live: s.live.memory, watch: s.watch.step, border: s.final.border, saved: checkpoint{
+		Rules: Rules(s.layout), Sector: s.id(), FinalMs: s.final.timeMs, HeardMs: s.final.heardMs, LiveMs: s.live.timeMs,
+		Sites: s.sites.list, Receipts: s.receipts, Orders: s.watch.orders, Divisions: s.agreed, Inbox: s.post.inbox,
 	}}
 }
 
@@ -53,6 +59,7 @@ func (c *Cut) Resumable() bool { return c.Final && c.after.saved.LiveMs <= c.Tim
 func (c *Cut) Checkpoint() []byte {
 	saved := c.after.saved
 	saved.Final, saved.Live, saved.Watch = c.after.final(), c.after.live(), c.after.watch().memory
+	saved.Register = c.after.border().Register
 	var b bytes.Buffer
 	if err := gob.NewEncoder(&b).Encode(saved); err != nil {
 		panic(err) // only a type that gob cannot encode
@@ -67,16 +74,16 @@ func Resume(layout *coast.Layout, index int, data []byte) (*Sector, error) {
 	if err := gob.NewDecoder(bytes.NewReader(data)).Decode(&saved); err != nil {
 		return nil, fmt.Errorf("the checkpoint is damaged: %w", err)
 	}
-	if saved.Rules != Rules(layout) || saved.Sector != index {
-		return nil, fmt.Errorf("the checkpoint is of sector %d under %s, not of sector %d under %s", saved.Sector+1, saved.Rules, index+1, Rules(layout))
+	s := New(layout, index)
+	if saved.Rules != Rules(layout) || !slices.Contains(s.line, saved.Sector) {
+		return nil, fmt.Errorf("the checkpoint is of sector %s under %s, not of sector %s under %s", saved.Sector, saved.Rules, layout.Sectors[index].ID, Rules(layout))
 	}
-	cutMs := CutMs(saved.FinalMs, FinalRevision)
-	return &Sector{
-		layout: layout, index: index, resumedMs: cutMs, nextCutMs: cutMs, sites: saved.Sites.indexed(), receipts: saved.Receipts,
-		final: finalStep{timeMs: saved.FinalMs, heardMs: saved.HeardMs, memory: remembered(saved.Final)},
-		live:  liveStep{timeMs: saved.LiveMs, memory: remembered(saved.Live)},
-		watch: newWatch(saved.Orders, saved.Watch),
-	}, nil
+	s.resumedMs = CutMs(saved.FinalMs, FinalRevision)
+	s.nextCutMs, s.sites, s.receipts, s.agreed, s.post.inbox = s.resumedMs, saved.Sites.indexed(), saved.Receipts, saved.Divisions, saved.Inbox
+	s.final = finalStep{timeMs: saved.FinalMs, heardMs: saved.HeardMs, memory: remembered(saved.Final), border: reviewedAs(saved.Register)}
+	s.live = liveStep{timeMs: saved.LiveMs, memory: remembered(saved.Live)}
+	s.watch = newWatch(saved.Orders, saved.Watch)
+	return s, nil
 }
 
 // Restart returns a sector that has forgotten its tracks at a time, and begins with the sites of a rules record.
@@ -84,9 +91,10 @@ func Resume(layout *coast.Layout, index int, data []byte) (*Sector, error) {
 func Restart(layout *coast.Layout, index int, clockMs int64, sites []coast.Site) *Sector {
 	s := New(layout, index)
 	s.skipTo(clockMs)
-	s.resumedMs = clockMs
+	s.resumedMs, s.agreed = clockMs, s.among(layout.Divisions)
 	if sites != nil {
-		s.sites = s.sites.found(sites, clockMs)
+		then := s.at(clockMs)
+		s.sites = s.sites.found(sites, clockMs, then.layout, then.index)
 	}
 	return s
 }

@@ -7,6 +7,7 @@ import (
 
 	"coastpic/api"
 	"coastpic/internal/coast"
+	"coastpic/internal/sector/border"
 	"coastpic/internal/tracking"
 	"coastpic/internal/tracking/parallel"
 )
@@ -21,10 +22,13 @@ type Cut struct {
 	// Tiles are the sector's regions, in the layout's order.
 	Tiles []*Tile
 
-	sites Sites
-	step  func() *tracking.Step // nil for a final in a long silence
-	watch func() watched        // nil but for the revision 0 of a live step's own second
-	after *state                // nil but for a final
+	sites  Sites
+	step   func() *tracking.Step // nil for a final in a long silence
+	tracks func() []api.Track    // the step's own, and so the neighbours' too
+	side   *border.Side
+	border func() reviewed
+	watch  func() watched // nil but for the revision 0 of a live step's own second
+	after  *state         // nil but for a final
 }
 
 // Tile is one region's part of a cut: the tracks whose positions lie in it.
@@ -38,13 +42,14 @@ type Tile struct {
 
 func (s *Sector) finalCut() *Cut {
 	c := s.newCut(s.final.timeMs, FinalRevision, s.final.step)
-	c.after = s.state()
+	c.tracks, c.border, c.after = s.final.tracks, s.final.border, s.state()
 	c.tile(s.layout, s.index, c.sortedInto(s.layout, s.index))
 	return c
 }
 
 func (s *Sector) liveCut(timeMs int64, revision int) *Cut {
 	c := s.newCut(timeMs, revision, s.live.step)
+	c.tracks, c.border = s.live.tracks, s.live.border
 	if timeMs == s.live.timeMs {
 		c.watch = s.watch.step
 		c.tile(s.layout, s.index, c.sortedInto(s.layout, s.index))
@@ -55,17 +60,14 @@ func (s *Sector) liveCut(timeMs int64, revision int) *Cut {
 }
 
 func (s *Sector) newCut(timeMs int64, revision int, step func() *tracking.Step) *Cut {
-	return &Cut{TimeMs: timeMs, Version: Version(timeMs, revision), Revision: revision, Final: revision == FinalRevision, sites: s.sites, step: step}
+	return &Cut{TimeMs: timeMs, Version: Version(timeMs, revision), Revision: revision, Final: revision == FinalRevision, sites: s.sites, step: step, side: s.side}
 }
 
 // sortedInto deals out the step's own tracks to the regions.
 func (c *Cut) sortedInto(layout *coast.Layout, sector int) func(region int) []api.Track {
 	byRegion := sync.OnceValue(func() [][]api.Track {
 		byRegion := make([][]api.Track, len(layout.Regions))
-		if c.step == nil {
-			return byRegion
-		}
-		tracks := c.step().Tracks()
+		tracks := c.own(c.tracks())
 		homes, counts := make([]int, len(tracks)), make([]int, len(byRegion))
 		for i := range tracks {
 			homes[i] = layout.RegionAt(sector, tracks[i].Lat, tracks[i].Lon)
@@ -85,9 +87,12 @@ func (c *Cut) sortedInto(layout *coast.Layout, sector int) func(region int) []ap
 // redrawnIn draws an earlier second than the step's, one region at a time.
 func (c *Cut) redrawnIn(layout *coast.Layout, sector int) func(region int) []api.Track {
 	return func(region int) []api.Track {
-		return c.step().Redraw(c.TimeMs, func(lat, lon float64) bool { return layout.RegionAt(sector, lat, lon) == region })
+		return c.own(c.step().Redraw(c.TimeMs, func(lat, lon float64) bool { return layout.RegionAt(sector, lat, lon) == region }))
 	}
 }
+
+// own leaves out the tracks that a neighbour shows.
+func (c *Cut) own(tracks []api.Track) []api.Track { return c.border().Own(c.side, c.TimeMs, tracks) }
 
 func (c *Cut) tile(layout *coast.Layout, sector int, tracksIn func(region int) []api.Track) {
 	for _, region := range layout.Sectors[sector].Regions {
@@ -110,6 +115,7 @@ func (c *Cut) Prepare() {
 	if c.step != nil {
 		c.step()
 	}
+	c.border()
 	if c.Watched() {
 		c.watch()
 	}

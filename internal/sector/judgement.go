@@ -14,6 +14,7 @@ const (
 	beforeItsSite
 	ofQuarantinedSite
 	ofRemovedSite
+	ofMovedSite
 	overReports
 	overCrowd
 	overTextBytes
@@ -33,6 +34,7 @@ var meanings = [...]struct {
 	beforeItsSite:     {verdict: api.Invalid, reason: "its time is before its site was added: check the site's clock"},
 	ofQuarantinedSite: {verdict: api.Invalid, reason: "its site is quarantined, or was at its time: ask the administrator"},
 	ofRemovedSite:     {verdict: api.Invalid, reason: "its site has been removed, or had been at its time: ask the administrator"},
+	ofMovedSite:       {verdict: api.Retry, reason: "its site has just moved to another sector: send it again"},
 	overReports:       {api.Invalid, "reports", "its site is over its limit of reports for that second" + seeLimits},
 	overCrowd:         {api.Invalid, "crowd", "its site is over its limit of reports in one place for that second" + seeLimits},
 	overTextBytes:     {api.Invalid, "text_bytes", "its site is over its limit of text for that second" + seeLimits},

@@ -126,6 +126,19 @@ func (a accepted) find(key tracking.Key) (value uint32, found bool) {
 	return 0, false
 }
 
+func (a accepted) has(key tracking.Key) bool {
+	_, found := a.find(key)
+	return found
+}
+
+func acceptedOf(reports []keyed, values []uint32) accepted {
+	keys := make([]tracking.Key, len(reports))
+	for i, k := range reports {
+		keys[i] = k.key
+	}
+	return accepted{keys, values}
+}
+
 // with returns the union of two sets that have no key in common, and changes neither.
 func (a accepted) with(b accepted) accepted {
 	size := len(a.keys) + len(b.keys)

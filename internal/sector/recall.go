@@ -65,15 +65,23 @@ func cutLedgerLine(b []byte) (id scanID, reports packed, rest []byte, err error)
 	id.timeMs, rest = int64(binary.LittleEndian.Uint64(b)), b[8:]
 	var fields [3][]byte
 	for i := range fields {
-		length, size := binary.Uvarint(rest)
-		if size <= 0 || length > uint64(len(rest)-size) {
+		var whole bool
+		if fields[i], rest, whole = cutField(rest); !whole {
 			return id, reports, nil, errBadLines
 		}
-		fields[i], rest = rest[size:][:length], rest[size:][length:]
 	}
 	id.site, reports = string(fields[0]), packed{slices.Clone(fields[1]), make([]uint32, len(fields[2])/4)}
 	for k := range reports.values {
 		reports.values[k] = binary.LittleEndian.Uint32(fields[2][4*k:])
 	}
 	return id, reports, rest, nil
+}
+
+// cutField reads bytes that follow their length.
+func cutField(b []byte) (field, rest []byte, whole bool) {
+	length, size := binary.Uvarint(b)
+	if size <= 0 || length > uint64(len(b)-size) {
+		return nil, nil, false
+	}
+	return b[size:][:length], b[size:][length:], true
 }

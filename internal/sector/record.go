@@ -9,9 +9,10 @@ import (
 	"coastpic/internal/coast"
 )
 
-// Record is one entry of a sector's log. It holds a scan, an act or rules; with none it is a tick, which only moves the clock.
+// Record is one entry of a sector's log. It holds a scan, mail, an act or rules; with none it is a tick, which only moves the clock.
 type Record struct {
 	Scan  *api.Scan
+	Mail  *Mail
 	Act   *api.Act
 	Rules string       // the fingerprint of the rules in force from here on
 	Sites []coast.Site // with rules: the sites that the sector begins with
@@ -33,6 +34,7 @@ const RestartPrefix = "restart "
 const (
 	tickRecord  = 't'
 	scanRecord  = 's'
+	mailRecord  = 'm'
 	actRecord   = 'a'
 	rulesRecord = 'r'
 )
@@ -49,6 +51,8 @@ func (r Record) Append(b []byte) []byte {
 	case r.Scan != nil:
 		b, _ = r.Scan.AppendBinary(append(b, scanRecord)) // it cannot fail
 		return b
+	case r.Mail != nil:
+		return r.Mail.append(append(b, mailRecord))
 	case r.Act != nil:
 		text, _ := json.Marshal(r.Act) // it came as JSON, so its numbers are finite
 		return append(append(b, actRecord), text...)
@@ -70,6 +74,9 @@ func DecodeRecord(b []byte) (Record, error) {
 	case scanRecord:
 		scan := new(api.Scan)
 		return Record{Scan: scan}, scan.UnmarshalBinary(body)
+	case mailRecord:
+		mail, err := decodeMail(body)
+		return Record{Mail: mail}, err
 	case actRecord:
 		act := new(api.Act)
 		return Record{Act: act}, json.Unmarshal(body, act)

@@ -60,6 +60,7 @@ func (s *Sector) cutDue() (cuts []*Cut) {
 	}
 	for ; s.nextCutMs <= s.now.ClockMs; s.nextCutMs = NextCutMs(s.nextCutMs) {
 		s.skipSilence()
+		s.divideBy(s.nextCutMs)
 		if s.nextCutMs%1000 == finalPhaseMs {
 			cuts = s.cutFinal(cuts, s.nextCutMs-CutMs(0, FinalRevision))
 		} else if !s.FinalsOnly {
@@ -110,6 +111,7 @@ func (s *Sector) cutFinal(cuts []*Cut, timeMs int64) []*Cut {
 		cuts = append(cuts, s.finalCut())
 	}
 	s.batches = slices.DeleteFunc(slices.Clone(s.batches), func(b acceptedBatch) bool { return b.TimeMs <= timeMs })
+	s.post.forget(timeMs)
 	s.ledger.forgetBefore(timeMs + LateAfterMs - rememberMs)
 	return cuts
 }

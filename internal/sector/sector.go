@@ -10,6 +10,7 @@ import (
 	"coastpic/api"
 	"coastpic/internal/alerts"
 	"coastpic/internal/coast"
+	"coastpic/internal/sector/border"
 	"coastpic/internal/tracking"
 )
 
@@ -18,8 +19,7 @@ type Sector struct {
 	// FinalsOnly leaves out the live memory and all its cuts. It must be set before the first record.
 	FinalsOnly bool
 
-	layout *coast.Layout
-	index  int
+	lineage
 
 	now       position // of the record that was applied last
 	resumedMs int64    // the acts that were logged before this clock came with a checkpoint
@@ -27,7 +27,7 @@ type Sector struct {
 
 	sites     Sites
 	receipts  receipts
-	ledger    ledger
+	ledger    *ledger
 	usage     map[int64]map[string]*usage // by open second, then site
 	directory tracking.Directory
 
@@ -37,6 +37,7 @@ type Sector struct {
 	final   finalStep
 	live    liveStep
 	watch   watch
+	post    post
 }
 
 // position orders a log's records. Unlike a count of them all, it is the same in a replay that begins at some time.
@@ -63,11 +64,15 @@ type Outcome struct {
 	Judgements []Judgement   // one for each report of a scan
 	Verdicts   []api.Verdict // the same, without their reasons
 	Receipt    *Receipt      // for an act
+	Tally      Tally         // for mail
 }
 
 // New returns a sector whose log is empty. Until that names its sites, they are the layout's.
+// The log of a sector that came of a division begins with that of the whole.
 func New(layout *coast.Layout, index int) *Sector {
-	s := &Sector{layout: layout, index: index, sites: newSites(layout.SitesOf(index))}
+	s := &Sector{lineage: lineageOf(layout, index), ledger: new(ledger), post: post{brought: new(ledger)}}
+	s.sites = newSites(s.layout.SitesOf(s.index)).withNeighbours(s.layout, s.index)
+	s.final.border = reviewedAs(border.Register{})
 	s.final.memory, s.live.memory = remembered(nil), remembered(nil)
 	s.watch = newWatch(orders{Zones: layout.Coast.Zones}, new(alerts.Memory))
 	return s
@@ -86,15 +91,18 @@ func (s *Sector) Apply(stampMs int64, record Record) Outcome {
 		s.now = position{ClockMs: clockMs}
 	}
 	outcome := Outcome{Cuts: s.cutDue()}
+	s.divideBy(s.now.ClockMs)
 	switch {
 	case record.Scan != nil:
 		outcome.Judgements = s.admit(record.Scan)
 		outcome.Verdicts = verdictsOf(outcome.Judgements)
+	case record.Mail != nil:
+		outcome.Tally = s.receive(record.Mail)
 	case s.now.ClockMs < s.resumedMs:
 	case record.Act != nil:
 		outcome.Receipt = s.takeAct(record.Act)
 	case record.Sites != nil:
-		s.sites = s.sites.found(record.Sites, s.now.ClockMs)
+		s.sites = s.sites.found(record.Sites, s.now.ClockMs, s.layout, s.index)
 		s.watch.Zones = record.Zones
 	}
 	return outcome

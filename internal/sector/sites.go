@@ -20,6 +20,8 @@ type siteList struct {
 	Histories []siteHistory
 	Standings timeline[Standing]
 	Limits    timeline[api.Limits]
+	// Guests has the log's clock from which each has been another sector's. It is only ever replaced.
+	Guests map[string]int64
 }
 
 // siteHistory is one site's versions, in order of effect. It has at least one.
@@ -49,11 +51,11 @@ func (l siteList) indexed() Sites {
 }
 
 // found returns the sites with which the log begins. Only the first record that names them counts.
-func (s Sites) found(first []coast.Site, clockMs int64) Sites {
+func (s Sites) found(first []coast.Site, clockMs int64, layout *coast.Layout, index int) Sites {
 	if s.list.Edition != 0 {
 		return s
 	}
-	s = newSites(first)
+	s = newSites(first).withNeighbours(layout, index)
 	s.list.Edition = clockMs
 	return s
 }
@@ -79,8 +81,10 @@ func (s Sites) At(timeMs int64) []coast.Site {
 	return sites
 }
 
-// Newest returns the sites as they will be once every change has taken effect.
-func (s Sites) Newest() []coast.Site { return s.At(maxTimeMs) }
+// Newest returns the sector's own sites, as they will be once every change has taken effect.
+func (s Sites) Newest() []coast.Site {
+	return slices.DeleteFunc(s.At(maxTimeMs), func(site coast.Site) bool { return s.isGuest(site.ID, maxTimeMs) })
+}
 
 // through counts the versions that take effect by a time.
 func (h siteHistory) through(timeMs int64) int {

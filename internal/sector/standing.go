@@ -58,7 +58,7 @@ func (s *Sector) stand(site string, standing Standing, effectMs int64) {
 }
 
 func (s Sites) check(site string) error {
-	if _, known := s.places[site]; !known {
+	if _, known := s.places[site]; !known || s.isGuest(site, maxTimeMs) {
 		return fmt.Errorf(`"site_id" is %.80q, and there is no such site`, site)
 	}
 	return nil

@@ -3,6 +3,8 @@ package sector
 import (
 	"sync"
 
+	"coastpic/api"
+	"coastpic/internal/sector/border"
 	"coastpic/internal/tracking"
 )
 
@@ -16,6 +18,8 @@ type finalStep struct {
 	heardMs int64                 // the time of the newest report up to then, or 0
 	step    func() *tracking.Step // nil in a long silence
 	memory  func() *tracking.Memory
+	tracks  func() []api.Track // the neighbours' too
+	border  func() reviewed
 }
 
 // liveStep is the newest link of the live memory's chain.
@@ -26,6 +30,27 @@ type liveStep struct {
 	revisedMs int64
 	step      func() *tracking.Step
 	memory    func() *tracking.Memory
+	tracks    func() []api.Track // the neighbours' too
+	border    func() reviewed    // that of the final which it read
+}
+
+// reviewed is what came of a final at the borders.
+type reviewed struct {
+	border.Register
+	notice border.Notice
+}
+
+func reviewedAs(r border.Register) func() reviewed {
+	return func() reviewed { return reviewed{Register: r} }
+}
+
+func tracksOf(step func() *tracking.Step) func() []api.Track {
+	return sync.OnceValue(func() []api.Track {
+		if step == nil {
+			return nil
+		}
+		return step().Tracks()
+	})
 }
 
 func remembered(m *tracking.Memory) func() *tracking.Memory {
@@ -39,7 +64,7 @@ func memoryAfter(step func() *tracking.Step) func() *tracking.Memory {
 
 // second returns what a step reads.
 func (s *Sector) second(timeMs int64) tracking.Second {
-	second := tracking.Second{TimeMs: timeMs, Sites: s.sites.At(timeMs)}
+	second := tracking.Second{TimeMs: timeMs, Sites: s.sites.At(timeMs), Mint: s.side.Mint}
 	for _, b := range s.batches {
 		if b.TimeMs <= timeMs && s.sites.admits(second.Sites[b.Site].ID, b.TimeMs) {
 			second.Batches = append(second.Batches, b.Batch)
@@ -51,28 +76,50 @@ func (s *Sector) second(timeMs int64) tracking.Second {
 // stepFinal runs no step in a long silence. Whether it does depends on the accepted reports alone, so the
 // finals are the same however many of the silent seconds were cut.
 func (s *Sector) stepFinal(timeMs int64) {
-	before, second := s.final.memory, s.second(timeMs)
+	before, borderBefore, second := s.final.memory, s.final.border, s.second(timeMs)
 	s.final.timeMs, s.final.step = timeMs, nil
 	for _, b := range second.Batches {
 		s.final.heardMs = max(s.final.heardMs, b.TimeMs)
 	}
 	if !s.final.silent() {
-		s.final.step = sync.OnceValue(func() *tracking.Step { return tracking.Close(before(), second) })
+		s.final.step = sync.OnceValue(func() *tracking.Step {
+			second.Names = borderBefore().Names
+			return tracking.Close(before(), second)
+		})
 		s.final.memory = memoryAfter(s.final.step)
 	}
+	s.final.tracks = tracksOf(s.final.step)
+	if s.bordered(timeMs) {
+		s.stepBorder()
+	}
+}
+
+// stepBorder follows the newest final step.
+func (s *Sector) stepBorder() {
+	before, tracks, side := s.final.border, s.final.tracks, s.side
+	notice, heard := border.Notice{From: s.id(), TimeMs: s.final.timeMs}, s.post.takeNotices(s.final.timeMs)
+	s.final.border = sync.OnceValue(func() reviewed {
+		next := reviewed{notice: notice}
+		next.Register, next.notice.Claims = before().Review(side, notice.TimeMs, tracks(), heard)
+		return next
+	})
 }
 
 func (f finalStep) silent() bool { return f.timeMs > f.heardMs+tracking.ForgetAfterMs }
 
 func (s *Sector) stepLive(firstMs, timeMs int64) {
 	before, final, second := s.live.memory, s.final.memory, s.second(timeMs)
-	next := liveStep{firstMs: firstMs, timeMs: timeMs, revisedMs: firstMs}
+	next := liveStep{firstMs: firstMs, timeMs: timeMs, revisedMs: firstMs, border: s.final.border}
 	for _, b := range s.batches {
 		if b.acceptedMs >= CutMs(s.live.timeMs, 0) {
 			next.revisedMs = min(next.revisedMs, b.TimeMs)
 		}
 	}
-	next.step = sync.OnceValue(func() *tracking.Step { return tracking.Advance(before(), final(), second) })
-	next.memory = memoryAfter(next.step)
+	reviewed := next.border
+	next.step = sync.OnceValue(func() *tracking.Step {
+		second.Names = reviewed().Names
+		return tracking.Advance(before(), final(), second)
+	})
+	next.memory, next.tracks = memoryAfter(next.step), tracksOf(next.step)
 	s.live = next
 }

@@ -54,7 +54,7 @@ func (s *Sector) stepWatch() {
 	second := alerts.Second{TimeMs: live.timeMs, Zones: w.Zones}
 	for place, site := range s.sites.At(live.timeMs) {
 		w.hear(place, 0)
-		second.Sites = append(second.Sites, alerts.Site{Site: site, HeardMs: w.heardMs[place], Excluded: site.Ignored})
+		second.Sites = append(second.Sites, alerts.Site{Site: site, HeardMs: w.heardMs[place], Excluded: site.Ignored, Guest: s.sites.isGuest(site.ID, live.timeMs)})
 	}
 	var later []api.Act
 	for _, act := range w.Pending {
@@ -64,10 +64,11 @@ func (s *Sector) stepWatch() {
 			later = append(later, act)
 		}
 	}
-	before := w.step
+	before, side := w.step, s.side
 	w.Pending, w.step = later, sync.OnceValue(func() (next watched) {
 		memory := before().memory
-		second.Tracks = live.step().Tracks()
+		register := live.border().Register
+		second.Tracks, second.Owns = live.tracks(), func(t *api.Track) bool { return register.Owns(side, live.timeMs, t) }
 		next.memory, next.changed = memory.Advance(second)
 		return next
 	})
@@ -82,5 +83,5 @@ func (c *Cut) Watch() (memory *alerts.Memory, changed []api.Alert) {
 	return w.memory, w.changed
 }
 
-// LiveTracks returns the whole sector's tracks that the watch saw, in order of id.
-func (c *Cut) LiveTracks() []api.Track { return c.step().Tracks() }
+// LiveTracks returns the whole sector's tracks, in order of id.
+func (c *Cut) LiveTracks() []api.Track { return c.own(c.tracks()) }

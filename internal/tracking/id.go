@@ -41,6 +41,18 @@ func (id ID) mix(number uint64) ID {
 	return max(1, ID((x^x>>31)>>(64-5*idLetters)))
 }
 
+func (id ID) minted(mint uint64) ID {
+	if mint == 0 {
+		return id
+	}
+	return id.mix(mint)
+}
+
+// AnotherID returns a new id for a vessel that may not keep the one that it has.
+func AnotherID(id string, mint uint64, timeMs int64) string {
+	return parseID(id).mix(uint64(timeMs)).minted(mint).String()
+}
+
 func (id ID) String() string {
 	var text [idLetters]byte
 	for i := range text {

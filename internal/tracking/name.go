@@ -75,7 +75,7 @@ func name(vessels []vessel, s *scene.Scene, sites siteList, final *Memory, now *
 		if late := first.vessel == none && first.sinceMs <= v.namedMs; v.id != 0 && !late {
 			continue
 		}
-		id := first.seed
+		id := first.seed.minted(now.Mint)
 		for id != v.id && taken[id] {
 			id = id.mix(0)
 		}

@@ -21,6 +21,8 @@ type Second struct {
 	// Batches are the accepted reports with times after the final memory's and up to TimeMs, in any order.
 	Batches []*Batch
 	Names   []Name
+	// Mint is mixed into new ids. Two fusions that share reports, and have different mints, never make the same one.
+	Mint    uint64
 	Rulings []Ruling
 }
 
@@ -77,7 +79,10 @@ func (m *moment) isTurnOf(number int64) bool {
 }
 
 // Label is a site's name for one of its tracks.
-type Label struct{ Site, Label string }
+type Label struct {
+	Site  string `json:"site"`
+	Label string `json:"label"`
+}
 
 // Name is an id to take over, with the labels of the vessel that bears it.
 type Name struct {

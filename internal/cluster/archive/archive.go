@@ -53,7 +53,7 @@ type Log interface {
 // Config says where history is kept. With Dir and Layout alone, it can be read but not added to.
 type Config struct {
 	Dir    string
-	Layout *coast.Layout
+	Layout *coast.Layout // the coast file's
 
 	Retention time.Duration // 0 for DefaultRetention
 	Log       Log
@@ -68,9 +68,10 @@ type Config struct {
 
 // History is one node's archives.
 type History struct {
-	config   Config
-	rules    string
-	archives []*Archive
+	config Config
+	rules  string
+	atlas
+	queuedReports atomic.Int64
 
 	// All sectors close their groups and stretches at the same moment, and must not take every core then.
 	encoding  turns
@@ -90,6 +91,7 @@ type Archive struct {
 	*History
 	index  int
 	id     string
+	origin sector.Fork // zero unless the sector came of a division
 	shelf  *shelf.Shelf
 	logger *slog.Logger
 
@@ -116,7 +118,7 @@ type Archive struct {
 // In returns the place of the history in a node's data directory, or in a backup.
 func In(dir string) string { return filepath.Join(dir, "history") }
 
-// Open returns the history in a directory. It reads nothing yet, however much is there.
+// Open returns the history in a directory. It reads no stretch yet, however many are there.
 func Open(config Config) *History {
 	config.Retention = cmp.Or(config.Retention, DefaultRetention)
 	if config.Peers == nil {
@@ -128,25 +130,30 @@ func Open(config Config) *History {
 		encoding: newTurns(max(1, parallel.Cores/4)), packing: newTurns(max(1, parallel.Cores/4)),
 		reading: newTurns(concurrentPictures), exporting: newTurns(concurrentExports), trailing: newTurns(concurrentTrails),
 	}
-	queuedReports := new(atomic.Int64)
-	for i, s := range config.Layout.Sectors {
-		id := s.ID
-		h.archives = append(h.archives, &Archive{
-			History: h, index: i, id: id, shelf: shelf.At(filepath.Join(config.Dir, id)),
-			logger: config.Logger.With("sector", id),
-			queue:  queue{make(chan *queued, maxQueuedEntries), queuedReports},
-		})
+	first := &edition{layout: config.Layout}
+	for index, s := range config.Layout.Sectors {
+		first.archives = append(first.archives, h.newArchive(index, s.ID))
 	}
+	h.present.Store(first)
+	h.recallForks()
 	return h
 }
 
+func (h *History) newArchive(index int, id string) *Archive {
+	return &Archive{
+		History: h, index: index, id: id, shelf: shelf.At(filepath.Join(h.config.Dir, id)),
+		logger: h.config.Logger.With("sector", id),
+		queue:  queue{make(chan *queued, maxQueuedEntries), &h.queuedReports},
+	}
+}
+
 // Sector returns the archive of one of the layout's sectors.
-func (h *History) Sector(index int) *Archive { return h.archives[index] }
+func (h *History) Sector(index int) *Archive { return h.archives()[index] }
 
 // Start begins to write, trim, scrub and expire the archives, and to answer the peers.
 // The function that it returns ends all that and waits.
 func (h *History) Start() (stop func(), err error) {
-	for _, a := range h.archives {
+	for _, a := range h.archives() {
 		if err := a.shelf.DiscardDrafts(); err != nil {
 			return nil, err
 		}
@@ -157,19 +164,22 @@ func (h *History) Start() (stop func(), err error) {
 	}
 	ctx, cancel := context.WithCancel(context.Background())
 	var running sync.WaitGroup
-	for _, a := range h.archives {
+	h.start = func(a *Archive) {
 		running.Go(func() { a.keepWriting(ctx) })
 		running.Go(func() { repeat(ctx, cursorLife, a.decoded.dropIdle) })
 		running.Go(func() { repeat(ctx, trimEvery, a.trim) })
 		running.Go(func() { repeat(ctx, scrubRest, a.scrub) })
 		running.Go(func() { repeat(ctx, expireEvery, a.expire) })
 	}
+	for _, a := range h.archives() {
+		h.start(a)
+	}
 	running.Go(func() { repeat(ctx, cursorLife, h.cursors.dropIdle) })
 	return func() {
 		cancel()
 		_ = subscription.Unsubscribe() // fails only if the bus has closed
 		running.Wait()
-		for _, a := range h.archives {
+		for _, a := range h.archives() {
 			if err := a.saveUnsealed(); err != nil {
 				a.logger.Error("could not save the newest tracks, which only this version of coastpic can compute again", "error", err)
 			}

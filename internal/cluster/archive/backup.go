@@ -33,7 +33,7 @@ func Backup(ctx context.Context, sources []string, target string, progress func(
 	if err != nil {
 		return copied, err
 	}
-	var problems []error
+	problems := []error{copyForks(sources, target)}
 	for _, id := range sectors {
 		to := shelf.At(filepath.Join(target, id))
 		var from []*shelf.Shelf

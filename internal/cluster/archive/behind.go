@@ -38,7 +38,7 @@ func (a *Archive) age(stampMs int64) time.Duration {
 
 // longestDelay stands for all sectors, since a writer that waits for a spare core keeps its turn meanwhile.
 func (h *History) longestDelay() (delay time.Duration) {
-	for _, a := range h.archives {
+	for _, a := range h.archives() {
 		delay = max(delay, a.writeDelay())
 	}
 	return delay

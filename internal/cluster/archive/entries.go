@@ -128,6 +128,9 @@ func (e *entries) acceptLoss(ctx context.Context) bool {
 	if e.config.Log == nil || e.only != nil { // an export says what it lacks
 		return false
 	}
+	if e.checkInherited(e.ownNewest()) != nil { // it is yet to be closed
+		return false
+	}
 	first, _, err := e.config.Log.Span(e.id)
 	after := request{Ask: askAtOrAfter, Ms: e.stretchMs + 1}
 	if err != nil || first <= e.next || !e.allLack(ctx, after) || firstOf(e.shelf.From(after.Ms)) != nil {

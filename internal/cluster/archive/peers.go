@@ -78,11 +78,11 @@ func (h *History) answer(question []byte) ([]byte, error) {
 	if err := json.Unmarshal(question, &r); err != nil {
 		return nil, err
 	}
-	index, known := h.config.Layout.SectorIndex(r.Sector)
+	index, known := h.Layout().SectorIndex(r.Sector)
 	if !known {
 		return nil, fmt.Errorf("no sector %q in this node's coast", r.Sector)
 	}
-	switch a := h.archives[index]; {
+	switch a := h.archives()[index]; {
 	case r.Ask == askAtOrBefore:
 		return json.Marshal(firstOf(a.shelf.BackFrom(r.Ms)))
 	case r.Ask == askAtOrAfter:
@@ -182,7 +182,7 @@ func (a *Archive) fetch(ctx context.Context, startMs int64) error {
 	prompt, others := a.holders(ctx, startMs)
 	problems := []error{errNoCopy}
 	for _, node := range append(prompt, others...) {
-		err := a.shelf.Import(a.id, startMs, func(file shelf.File, to io.Writer) error {
+		err := a.shelf.Import(a.authorOf(startMs), startMs, func(file shelf.File, to io.Writer) error {
 			return a.download(ctx, node, request{Ask: askChunk, Ms: startMs, File: file}, to)
 		})
 		if err == nil {

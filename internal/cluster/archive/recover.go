@@ -23,6 +23,9 @@ func (a *Archive) Recover(ctx context.Context) (state *sector.Sector, next uint6
 	if err != nil {
 		return nil, 0, err
 	}
+	if err := a.checkInherited(newest); err != nil {
+		return nil, 0, err
+	}
 	if _, last, err := a.config.Log.Span(a.id); err != nil {
 		return nil, 0, err
 	} else if newest != nil && newest.LastSequence > last {
@@ -37,7 +40,10 @@ func (a *Archive) Recover(ctx context.Context) (state *sector.Sector, next uint6
 		return nil, 0, err
 	}
 	if r.foreign || r.founding && newest != nil {
-		return sector.New(a.config.Layout, a.index), 1, nil
+		return sector.New(a.Layout(), a.index), 1, nil
+	}
+	if err := a.learnForks(ctx, r.state); err != nil {
+		return nil, 0, err
 	}
 	a.unsealed.forgetBefore(r.next)
 	a.applied.Store(r.next - 1)
@@ -48,7 +54,7 @@ func (a *Archive) Recover(ctx context.Context) (state *sector.Sector, next uint6
 // Restart returns a sector that begins anew at a record, and is ready for it. It has forgotten the
 // tracks, and still recognises a repeat of any report that was accepted before.
 func (a *Archive) Restart(ctx context.Context, sequence uint64, stampMs int64, sites []coast.Site) (*sector.Sector, error) {
-	state := sector.Restart(a.config.Layout, a.index, stampMs, sites)
+	state := sector.Restart(a.Layout(), a.index, stampMs, sites)
 	before, err := a.entriesFor(ctx, state, forVerdicts)
 	if err != nil {
 		return nil, err

@@ -61,7 +61,7 @@ func (a *Archive) resume(ctx context.Context, seal *shelf.Seal, byMs int64, d de
 			return nil, fmt.Errorf("%w: %w", errMissing, err)
 		}
 	}
-	return &replay{entries: &entries{Archive: a, next: 1}, state: sector.New(a.config.Layout, a.index), founding: true}, nil
+	return &replay{entries: &entries{Archive: a, next: 1}, state: sector.New(a.Layout(), a.index), founding: true}, nil
 }
 
 func checkpointBy(seal *shelf.Seal, byMs int64) int {
@@ -74,7 +74,7 @@ func checkpointBy(seal *shelf.Seal, byMs int64) int {
 
 func (a *Archive) resumeIn(ctx context.Context, seal *shelf.Seal, byMs int64, d depth) (*replay, error) {
 	if seal.Rules != a.rules {
-		state := sector.Restart(a.config.Layout, a.index, seal.StartMs, nil)
+		state := sector.Restart(a.Layout(), a.index, seal.StartMs, nil)
 		entries, err := a.entriesFor(ctx, state, d)
 		return &replay{entries: entries, state: state, foreign: true}, err
 	}
@@ -96,7 +96,7 @@ func (a *Archive) resumeFrom(ctx context.Context, checkpoint shelf.Checkpoint, d
 	if err != nil {
 		return nil, err
 	}
-	state, err := sector.Resume(a.config.Layout, a.index, saved)
+	state, err := sector.Resume(a.Layout(), a.index, saved)
 	if err != nil {
 		return nil, fmt.Errorf("the checkpoint of %d: %w", checkpoint.TimeMs, err)
 	}

@@ -18,11 +18,31 @@ import (
 const exportStallLimit = 20 * time.Second
 
 // ServeReports answers GET /v1/regions/{region}/reports from this node's replica of the region's sector.
-// A report is listed by the region in which it lies.
+// A report is listed by the region in which it lies, or by the nearest one of its site's sector.
 func (h *History) ServeReports(w http.ResponseWriter, r *http.Request) {
-	layout := h.config.Layout
+	h.serveLines(w, r, func(a *Archive, region int, fromMs, toMs int64, lines *bufio.Writer) error {
+		for _, era := range h.Layout().Eras(region) {
+			wanted := table.Selection{FromMs: fromMs, ToMs: toMs, Within: era.Lists}
+			err := a.Reports(r.Context(), wanted, func(report *api.LoggedReport) error {
+				// One that was sent to its site's former sector was not judged there.
+				if report.Verdict == api.Retry || report.LoggedMs < era.FromMs || report.LoggedMs >= era.UntilMs {
+					return nil
+				}
+				_, err := lines.Write(append(report.AppendJSON(lines.AvailableBuffer()), '\n'))
+				return err
+			})
+			if err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+}
+
+// serveLines answers with JSON Lines from the archive of the request's region.
+func (h *History) serveLines(w http.ResponseWriter, r *http.Request, write func(a *Archive, region int, fromMs, toMs int64, lines *bufio.Writer) error) {
+	layout := h.Layout()
 	region, _ := layout.RegionIndex(r.PathValue("region")) // the node has found its replica
-	index := layout.Regions[region].Sector
 	fromMs, fromErr := timeParameter(r, "from_ms", math.MinInt64)
 	toMs, toErr := timeParameter(r, "to_ms", math.MaxInt64)
 	if err := errors.Join(fromErr, toErr); err != nil {
@@ -32,12 +52,7 @@ func (h *History) ServeReports(w http.ResponseWriter, r *http.Request) {
 	w.Header().Set("Content-Type", "application/x-ndjson")
 	client := &exportClient{ResponseWriter: w}
 	lines := bufio.NewWriterSize(client, 256<<10)
-	wanted := table.Selection{FromMs: fromMs, ToMs: toMs, Within: func(lat, lon float64) bool { return layout.RegionAt(index, lat, lon) == region }}
-	err := h.archives[index].Reports(r.Context(), wanted, func(report *api.LoggedReport) error {
-		_, err := lines.Write(append(report.AppendJSON(lines.AvailableBuffer()), '\n'))
-		return err
-	})
-	switch {
+	switch err := write(h.Sector(layout.Regions[region].Sector), region, fromMs, toMs, lines); {
 	case err == nil:
 		_ = lines.Flush() // fails only if the client has gone
 	case client.begun:

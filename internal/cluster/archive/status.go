@@ -48,7 +48,7 @@ func (h *History) Status() Status {
 	status.Disk, _ = measureDisk(h.config.Dir)
 	nowMs := time.Now().UnixMilli()
 	oldestMs := nowMs
-	for _, a := range h.archives {
+	for _, a := range h.archives() {
 		if own := a.status(); own.FromMs > 0 {
 			status.Sectors, oldestMs = append(status.Sectors, own), min(oldestMs, own.FromMs)
 		}

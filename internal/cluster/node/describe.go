@@ -12,7 +12,8 @@ import (
 
 // Regions is the answer to GET /v1/regions.
 type Regions struct {
-	Regions []Region `json:"regions"`
+	Regions   []Region         `json:"regions"`
+	Divisions []coast.Division `json:"divisions,omitempty"`
 }
 
 // Region is where one region lies, and where it is kept.
@@ -66,15 +67,15 @@ type SectorStatus struct {
 }
 
 func (n *node) region(index int) Region {
-	tile := n.layout.Regions[index]
-	r := Region{ID: tile.ID, Sector: n.layout.Sectors[tile.Sector].ID, Bounds: tile.Bounds}
+	tile := n.layout().Regions[index]
+	r := Region{ID: tile.ID, Sector: n.layout().Sectors[tile.Sector].ID, Bounds: tile.Bounds}
 	r.Replicas, r.Leader = n.replicas.Placement(tile.Sector)
 	return r
 }
 
 func (n *node) regions(w http.ResponseWriter, _ *http.Request) {
-	var all Regions
-	for index := range n.layout.Regions {
+	all := Regions{Divisions: n.layout().Divisions}
+	for index := range n.layout().Regions {
 		all.Regions = append(all.Regions, n.region(index))
 	}
 	answer.JSON(w, http.StatusOK, all)
@@ -100,7 +101,7 @@ func (n *node) serveLand(w http.ResponseWriter, _ *http.Request) {
 }
 
 func (n *node) status(w http.ResponseWriter, r *http.Request) {
-	status := Status{Coast: n.layout.Coast.Name, SeenBy: n.config.Name, NowMs: n.log.NowMs()}
+	status := Status{Coast: n.layout().Coast.Name, SeenBy: n.config.Name, NowMs: n.log.NowMs()}
 	returns := n.census.take(r.Context())
 	for _, state := range n.log.Nodes() {
 		s := NodeStatus{Address: Address{state.Name, state.URL}, HoldsLogs: state.HoldsLogs, Reason: "it cannot be heard"}
@@ -112,12 +113,12 @@ func (n *node) status(w http.ResponseWriter, r *http.Request) {
 		}
 		status.Nodes = append(status.Nodes, s)
 	}
-	for index := range n.layout.Sectors {
+	for index := range n.layout().Sectors {
 		heard := n.replicas.Statuses(index)
 		for i := range heard {
 			heard[i].Digests = nil
 		}
-		s := SectorStatus{ID: n.layout.Sectors[index].ID, Heard: heard}
+		s := SectorStatus{ID: n.layout().Sectors[index].ID, Heard: heard}
 		s.Replicas, s.Leader = n.replicas.Placement(index)
 		status.Sectors = append(status.Sectors, s)
 	}

@@ -9,13 +9,12 @@ import (
 	"coastpic/api"
 	"coastpic/internal/cluster/archive"
 	"coastpic/internal/cluster/desk"
-	"coastpic/internal/coast"
 	"coastpic/internal/sector"
 	"coastpic/internal/trail"
 )
 
 func (n *node) deskRoutes(g *guard, routes map[string]http.HandlerFunc) {
-	d := desk.New(deskNode{n}, func() *coast.Layout { return n.layout })
+	d := desk.New(deskNode{n}, n.layout)
 	for pattern, handler := range d.Reads() {
 		routes[pattern] = g.console(handler)
 	}

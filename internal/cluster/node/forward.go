@@ -26,12 +26,12 @@ const barrierWithin = 3 * time.Second
 func (n *node) atReplica(next http.HandlerFunc) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
 		id := r.PathValue("region")
-		region, known := n.layout.RegionIndex(id)
+		region, known := n.layout().RegionIndex(id)
 		if !known {
 			answer.Errorf(w, http.StatusNotFound, "there is no region %.40q: GET /v1/regions lists them", id)
 			return
 		}
-		index := n.layout.Regions[region].Sector
+		index := n.layout().Regions[region].Sector
 		if n.replicas.Current(index) {
 			n.afterBarrier(w, r, index, next)
 			return

@@ -69,7 +69,7 @@ func (n *node) moveSectors(w http.ResponseWriter, r *http.Request, move func(log
 
 // whole returns nil if each of these nodes shows a sector's pictures and has its history.
 func (n *node) whole(ctx context.Context, id string, nodes []string) error {
-	index, known := n.layout.SectorIndex(id)
+	index, known := n.layout().SectorIndex(id)
 	if !known { // the credentials are all in their log
 		return nil
 	}

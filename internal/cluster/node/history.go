@@ -17,8 +17,8 @@ import (
 
 func (n *node) historyConfig() archive.Config {
 	return archive.Config{
-		Dir: n.config.HistoryDir(), Layout: n.layout, Retention: time.Duration(n.config.RetentionDays * float64(24*time.Hour)),
-		Log: n.log, Logger: n.logger, Node: n.config.Name, Bus: n.log.Conn(), Peers: n.logPeers, Replicas: n.replicasOf,
+		Dir: n.config.HistoryDir(), Layout: n.founding, Retention: time.Duration(n.config.RetentionDays * float64(24*time.Hour)),
+		Log: n.sectorLogs(), Logger: n.logger, Node: n.config.Name, Bus: n.log.Conn(), Peers: n.logPeers, Replicas: n.replicasOf,
 		Standby: func(index int) bool { return !n.replicas.Leads(index) },
 	}
 }
@@ -42,7 +42,7 @@ func (n *node) kept(w http.ResponseWriter, r *http.Request) {
 
 // pastCut gives the hub a picture that has left its window. What this program's rules cannot make again comes from the stored tracks.
 func (n *node) pastCut(ctx context.Context, region int, timeMs int64, revision int) (watch.Cut, error) {
-	cut, err := n.history.Sector(n.layout.Regions[region].Sector).Cut(ctx, timeMs, revision)
+	cut, err := n.history.Sector(n.layout().Regions[region].Sector).Cut(ctx, timeMs, revision)
 	if errors.Is(err, archive.ErrNotKept) {
 		return n.storedCut(ctx, region, timeMs, revision)
 	} else if err != nil {
@@ -54,14 +54,14 @@ func (n *node) pastCut(ctx context.Context, region int, timeMs int64, revision i
 
 // storedCut gives the hub a revision 0 or a final without its sources, which takes no fusion.
 func (n *node) storedCut(ctx context.Context, region int, timeMs int64, revision int) (watch.Cut, error) {
-	layout := n.layout
-	index := layout.Regions[region].Sector
-	stored, err := n.history.Sector(index).Stored(ctx, timeMs, revision)
+	stored, err := n.history.Sector(n.layout().Regions[region].Sector).Stored(ctx, timeMs, revision)
 	if err != nil {
 		return watch.Cut{}, forHub(err)
 	}
 	cut := watch.Cut{TimeMs: timeMs, Final: stored.Final, Revision: archive.RevisionOf(stored.Moment)}
 	cut.Version = sector.Version(timeMs, cut.Revision)
+	layout := n.layout().At(sector.CutMs(timeMs, cut.Revision))
+	index := layout.Regions[region].Sector
 	cut.Tracks = func() []api.Track {
 		return stored.Tracks(func(lat, lon float64) bool { return layout.RegionAt(index, lat, lon) == region })
 	}

@@ -14,7 +14,7 @@ import (
 
 // inputs is the content of the files that a configuration names.
 type inputs struct {
-	layout      *coast.Layout
+	founding    *coast.Layout
 	land        []byte
 	credentials []credential.Credential
 	authority   []byte // PEM
@@ -33,7 +33,7 @@ func readInputs(c Config) (*inputs, error) {
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", c.Coast, err)
 	}
-	in.layout = coast.NewLayout(parsed)
+	in.founding = coast.NewLayout(parsed)
 	if c.Land != "" {
 		if in.land, err = ReadLand(c.Land); err != nil {
 			return nil, err

@@ -71,7 +71,7 @@ func (n *node) logConfig(ctx context.Context) log.Config {
 		Certificate: n.mutualTLS.Certificates[0], Authority: n.mutualTLS.RootCAs,
 		StartAgain: func(why string) { n.startAgain(ctx, why) }, WallClock: wallClock(), Logger: n.logger,
 	}
-	for _, s := range n.layout.Sectors {
+	for _, s := range n.founding.Sectors {
 		c.Logs = append(c.Logs, s.ID)
 	}
 	c.Logs = append(c.Logs, credential.LogName)
@@ -91,7 +91,7 @@ func (n *node) serve(ctx context.Context, listener net.Listener) error {
 		return fmt.Errorf("opening the history: %w", err)
 	}
 	defer stopHistory()
-	n.logger.Info("node started", "url", n.config.url().String(), "sectors", len(n.layout.Sectors), "rules", sector.Rules(n.layout))
+	n.logger.Info("node started", "url", n.config.url().String(), "sectors", len(n.layout().Sectors), "rules", sector.Rules(n.layout()))
 
 	// The replicas outlive the server, so that scans under way still get their verdicts.
 	parts, stopParts := context.WithCancel(context.Background())
@@ -113,18 +113,18 @@ func (n *node) assemble() (err error) {
 	n.history = archive.Open(n.historyConfig())
 	n.registry.MustRegister(n.history.Metrics(), n.expiryGauge(), n.ledger.Expiries())
 	n.replicas = replica.NewSet(replica.Config{
-		Node: n.config.Name, Layout: n.layout, Log: n.log, Show: show{n}, Metrics: n.registry, Logger: n.logger,
+		Node: n.config.Name, Atlas: n.history, Log: n.sectorLogs(), Show: show{n}, Metrics: n.registry, Logger: n.logger,
 		Memory: func(index int) replica.Memory { return n.history.Sector(index) },
 	})
 	n.registry.MustRegister(n.suspectGauges())
-	n.gateway = gateway.New(n.replicas, n.layout.Coast.Bounds, n.config.Limits.Site, n.registry)
+	n.gateway = gateway.New(n.replicas, n.layout().Coast.Bounds, n.config.Limits.Site, n.registry)
 	n.census = &census{bus: n.log.Conn(), own: n.censusReturn, reachable: n.reachable}
 	if _, err := n.log.Conn().Subscribe(censusSubject, n.census.answer); err != nil {
 		return fmt.Errorf("listening to the other nodes: %w", err)
 	}
 	n.hub, err = watch.New(watch.Config{
-		Layout: n.layout, Node: n.config.Name, Peers: n.log.Conn(),
-		Replicas: func(region int) []string { return n.replicasOf(n.layout.Regions[region].Sector) },
+		Layout: n.founding, Node: n.config.Name, Peers: n.log.Conn(),
+		Replicas: func(region int) []string { return n.replicasOf(n.layout().Regions[region].Sector) },
 		Reach:    n.replicas.Reach, History: n.pastCut, Stored: n.storedCut, Metrics: n.registry,
 	})
 	return err
@@ -145,7 +145,7 @@ func (s show) Publish(cut *sector.Cut) {
 }
 
 func (s show) SetCurrent(index int, current bool) {
-	for _, region := range s.layout.Sectors[index].Regions {
+	for _, region := range s.layout().Sectors[index].Regions {
 		s.hub.SetCurrent(region, current)
 	}
 }

@@ -35,13 +35,13 @@ func (n *node) putSite(w http.ResponseWriter, r *http.Request) {
 	}
 	home, known := n.replicas.Home(site.ID)
 	if !known {
-		home = n.layout.SectorAt(site.Lat, site.Lon)
+		home = n.layout().SectorAt(site.Lat, site.Lon)
 	}
 	act, done := n.act(w, r, home, api.Act{Kind: api.PutSite, Site: &site})
 	if !done {
 		return
 	}
-	put := PutSite{Site: site, Sector: n.layout.Sectors[home].ID, EffectMs: act.EffectMs}
+	put := PutSite{Site: site, Sector: n.layout().Sectors[home].ID, EffectMs: act.EffectMs}
 	if !slices.ContainsFunc(n.ledger.List(), func(c credential.Credential) bool { return c.Site == site.ID }) {
 		issued := credential.Issue(credential.Credential{Role: credential.Site, Site: site.ID}, n.log.NowMs())
 		if !n.record(w, r, issued.Credential) {

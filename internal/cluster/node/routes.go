@@ -27,6 +27,7 @@ func (n *node) routes() map[string]http.HandlerFunc {
 		"GET /v1/chart":   g.console(n.serveChart),
 
 		"GET /v1/regions/{region}/reports": g.console(n.atReplica(n.history.ServeReports)),
+		"GET /v1/regions/{region}/mail":    g.console(n.atReplica(n.history.ServeMail)),
 
 		"GET /v1/evidence": g.console(n.exportEvidence()),
 
@@ -45,8 +46,9 @@ func (n *node) routes() map[string]http.HandlerFunc {
 		"PUT /v1/sites/{id}/limits":      g.admin(n.putLimits),
 		"PUT /v1/limits":                 g.admin(n.putLimits),
 
-		"POST /v1/rebalance":          g.admin(n.rebalance),
-		"POST /v1/nodes/{node}/drain": g.admin(n.drain),
+		"POST /v1/rebalance":               g.admin(n.rebalance),
+		"POST /v1/nodes/{node}/drain":      g.admin(n.drain),
+		"POST /v1/sectors/{sector}/divide": g.admin(n.divide),
 
 		"GET /debug/pprof/{profile}": g.admin(profile),
 

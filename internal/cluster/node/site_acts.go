@@ -40,7 +40,7 @@ func (n *node) putLimits(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	var act api.Act
-	for index := range n.layout.Sectors {
+	for index := range n.layout().Sectors {
 		var done bool
 		if act, done = n.act(w, r, index, asked); !done {
 			return

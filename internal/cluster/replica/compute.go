@@ -46,6 +46,7 @@ func (r *replica) computeFinal(cut *sector.Cut) {
 	r.owedMs.Store(sector.CutMs(cut.TimeMs, cut.Revision))
 	r.digests.add(Digest{TimeMs: cut.TimeMs, Digest: cut.Digest()})
 	r.owedMs.Store(0)
+	r.outbox.addNotices(cut.Mail().Notices)
 	r.finalMs.Store(cut.TimeMs)
 	r.final.Store(cut)
 	r.observe(cut, "final", time.Since(began))

@@ -53,6 +53,9 @@ func (f *follower) apply(ctx context.Context, entry log.Entry) error {
 			return err
 		}
 	}
+	if err := f.noteDivision(entry.Sequence, entry.StampMs); err != nil {
+		return err
+	}
 	f.next = entry.Sequence + 1
 	defer f.applied.Store(entry.Sequence)
 	if f.state == nil {
@@ -64,6 +67,8 @@ func (f *follower) apply(ctx context.Context, entry log.Entry) error {
 	f.noteSites(f.state.Sites()) // before the answer, whose reader relies on it
 	f.noteAct(outcome.Receipt)
 	f.answers.add(entry.Sequence, encodeAnswer(outcome))
+	f.outbox.setLetters(f.state.Letters())
+	f.observeMail(outcome.Tally)
 	f.memory.Add(entry.Sequence, entry.StampMs, record, outcome)
 	for _, cut := range outcome.Cuts {
 		if err := f.schedule(ctx, cut); err != nil {

@@ -13,6 +13,7 @@ type metrics struct {
 	delay              *prometheus.HistogramVec
 	fusion, mismatches *prometheus.CounterVec
 	overLimit          *prometheus.CounterVec
+	mail, undelivered  *prometheus.CounterVec
 	tracks             *prometheus.GaugeVec
 	ticks              prometheus.Counter
 }
@@ -34,6 +35,12 @@ func newMetrics(s *Set) metrics {
 		overLimit: f.NewCounterVec(prometheus.CounterOpts{
 			Name: "coastpic_reports_over_limit_total", Help: "Reports that this node answered as invalid for being over one of their site's limits.",
 		}, []string{"site", "limit"}),
+		mail: f.NewCounterVec(prometheus.CounterOpts{
+			Name: "coastpic_mail_reports_total", Help: "Reports that neighbouring sectors have mailed: merged, repeated, or too late to be merged.",
+		}, []string{"sector", "fate"}),
+		undelivered: f.NewCounterVec(prometheus.CounterOpts{
+			Name: "coastpic_mail_failures_total", Help: "Attempts to log mail in a neighbouring sector that failed. While they do, the border may double or drop vessels.",
+		}, []string{"sector", "to"}),
 		tracks: f.NewGaugeVec(prometheus.GaugeOpts{
 			Name: "coastpic_tracks", Help: "Tracks in the region's newest final.",
 		}, []string{"region"}),
@@ -41,7 +48,7 @@ func newMetrics(s *Set) metrics {
 			Name: "coastpic_ticks_total", Help: "Ticks that this node logged.",
 		}),
 	}
-	for _, r := range s.Layout.Sectors {
+	for _, r := range s.Layout().Sectors {
 		m.mismatches.WithLabelValues(r.ID) // an alert needs to see the zero
 	}
 	s.Metrics.MustRegister(statusCollector{s})
@@ -57,7 +64,7 @@ func (r *replica) observe(cut *sector.Cut, kind string, took time.Duration) {
 
 func (r *replica) observeTracks(final *sector.Cut) {
 	for _, tile := range final.Tiles {
-		r.metrics.tracks.WithLabelValues(r.Layout.Regions[tile.Region].ID).Set(float64(len(tile.Tracks())))
+		r.metrics.tracks.WithLabelValues(r.Layout().Regions[tile.Region].ID).Set(float64(len(tile.Tracks())))
 	}
 }
 

@@ -56,6 +56,7 @@ type replica struct {
 
 	answers answerWindow
 	digests digestWindow
+	outbox  outbox
 	final   atomic.Pointer[sector.Cut] // the newest that has been computed
 	watched atomic.Pointer[sector.Cut] // likewise, of those that the watch follows
 	actMs   atomic.Int64               // the second of effect of the newest act that is about to take effect, or has
@@ -109,6 +110,7 @@ func (r *replica) runOnce(ctx context.Context) error {
 	tasks.Go(func() { computeEach(ctx, f.firsts, r.computeFirst) })
 	tasks.Go(func() { computeEach(ctx, f.finals, r.computeFinal) })
 	tasks.Go(func() { r.tick(ctx) })
+	tasks.Go(func() { r.carryMail(ctx) })
 	tasks.Go(func() { r.supervise(ctx, abort, f) })
 	abort(f.follow(ctx))
 	tasks.Wait()

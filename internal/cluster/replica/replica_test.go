@@ -64,6 +64,13 @@ func (*witness) Computed(*sector.Cut)                             {}
 func (*witness) Publish(*sector.Cut)                              {}
 func (w *witness) SetCurrent(_ int, current bool)                 { w.current.Store(current) }
 
+type undivided struct{ layout *coast.Layout }
+
+func (u undivided) Layout() *coast.Layout  { return u.layout }
+func (undivided) Forks() []sector.Fork     { return nil }
+func (undivided) Divide(sector.Fork) error { return nil }
+func (undivided) FirstSequence(int) uint64 { return 1 }
+
 func startSets(t *testing.T, layout *coast.Layout, witnesses []*witness) (sets []*Set) {
 	authority, _ := pki.NewAuthority("test")
 	pair, _ := pki.IssueNode(authority, "node", "127.0.0.1")
@@ -83,7 +90,7 @@ func startSets(t *testing.T, layout *coast.Layout, witnesses []*witness) (sets [
 			t.Fatal(err)
 		}
 		set := NewSet(Config{
-			Node: config.Name, Layout: layout, Log: l, Show: w, Memory: func(index int) Memory { return sectorWitness{w, layout, index} },
+			Node: config.Name, Atlas: undivided{layout}, Log: Log{l, undivided{}.Forks}, Show: w, Memory: func(index int) Memory { return sectorWitness{w, layout, index} },
 			Metrics: prometheus.NewRegistry(), Logger: config.Logger,
 		})
 		var running sync.WaitGroup

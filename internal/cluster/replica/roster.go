@@ -106,6 +106,11 @@ func (s *Set) agrees(index int) error {
 	case s.rules:
 		return nil
 	case "":
+		// A sector that is still recovering from its division can log scans already, so that they do not become late.
+		if origin, divided := s.Layout().Origin(s.idOf(index)); divided {
+			whole, _ := s.Layout().SectorIndex(origin.From)
+			return s.agrees(whole)
+		}
 		return fmt.Errorf("no replica of sector %s can be heard from node %s", s.idOf(index), s.Node)
 	}
 	return differentRules(newest.InForce, s.rules)
@@ -114,7 +119,7 @@ func (s *Set) agrees(index int) error {
 // Ready says why the node should not be sent requests, if it should not: each of its own replicas must
 // be current, and each other sector must have one that is.
 func (s *Set) Ready() error {
-	for index, r := range s.Layout.Sectors {
+	for index, r := range s.Layout().Sectors {
 		if err := s.agrees(index); err != nil {
 			return err
 		}

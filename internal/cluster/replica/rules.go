@@ -79,7 +79,7 @@ func (r *ruling) advance(ctx context.Context, phase Phase) error {
 }
 
 func (r *ruling) propose(ctx context.Context, text string) {
-	record := sector.Record{Rules: text, Sites: r.foundingSites(), Zones: r.Layout.Coast.Zones}
+	record := sector.Record{Rules: text, Sites: r.foundingSites(), Zones: r.Layout().Coast.Zones}
 	if err := r.append(ctx, record, time.Second); err != nil {
 		r.logger.Warn("could not log the rules", "error", err)
 	}

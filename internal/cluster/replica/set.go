@@ -15,7 +15,6 @@ import (
 
 	"coastpic/api"
 	"coastpic/internal/cluster/log"
-	"coastpic/internal/coast"
 	"coastpic/internal/sector"
 	"coastpic/internal/sleep"
 )
@@ -30,9 +29,9 @@ type Show interface {
 
 // Config is what a Set needs.
 type Config struct {
-	Node    string
-	Layout  *coast.Layout
-	Log     *log.Log
+	Node string
+	Atlas
+	Log     Log
 	Show    Show
 	Memory  func(index int) Memory
 	Metrics prometheus.Registerer
@@ -58,12 +57,13 @@ const surveyEvery = 100 * time.Millisecond
 // NewSet returns a set whose replicas start with Run.
 func NewSet(config Config) *Set {
 	s := &Set{
-		Config: config, rules: sector.Rules(config.Layout), questions: make(chan struct{}, questionsAtOnce),
-		replicas: make([]atomic.Pointer[replica], len(config.Layout.Sectors)),
+		Config: config, rules: sector.Rules(config.Layout()), questions: make(chan struct{}, questionsAtOnce),
+		replicas: make([]atomic.Pointer[replica], len(config.Layout().Regions)), // the most sectors that there can be
 	}
 	s.placements.Store(&map[string]log.State{})
 	s.reach.set(true)
-	s.sites.begin(config.Layout)
+	s.sites.begin(config.Layout())
+	s.sites.extend(config.Layout())
 	s.metrics = newMetrics(s)
 	return s
 }
@@ -76,13 +76,15 @@ func (s *Set) Run(ctx context.Context) error {
 	}
 	defer stop()
 	var tasks sync.WaitGroup
-	for index := range s.replicas {
-		tasks.Go(func() { s.keep(ctx, index) })
-	}
 	tasks.Go(func() { s.gossip(ctx) })
 	tasks.Go(func() { s.repeatSites(ctx) })
 	tasks.Go(func() { s.watchReach(ctx) })
-	for sleep.For(ctx, surveyEvery) {
+	for kept := 0; sleep.For(ctx, surveyEvery); {
+		for ; kept < len(s.Layout().Sectors); kept++ {
+			index := kept
+			tasks.Go(func() { s.found(ctx, index) })
+			tasks.Go(func() { s.keep(ctx, index) })
+		}
 		placements := map[string]log.State{}
 		for _, state := range s.Log.Logs() {
 			placements[state.ID] = state
@@ -169,7 +171,7 @@ func (s *Set) catchingUp() bool {
 // NowMs is the time that the nodes agree on.
 func (s *Set) NowMs() int64 { return s.Log.NowMs() }
 
-func (s *Set) idOf(index int) string { return s.Layout.Sectors[index].ID }
+func (s *Set) idOf(index int) string { return s.Layout().Sectors[index].ID }
 
 func (s *Set) local(index int) *replica { return s.replicas[index].Load() }
 

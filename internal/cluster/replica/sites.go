@@ -31,40 +31,63 @@ type siteNews struct {
 	Sites   []coast.Site `json:"sites"`
 	// Terms are beside the sites. A coast file's have none.
 	Terms []sector.Terms `json:"terms"`
+	// Forks are all that its sender knows of. They are read first, so that a site which has moved is never without a home.
+	Forks []sector.Fork `json:"forks,omitempty"`
 }
 
 // siteDirectory is the newest news of each sector.
 type siteDirectory struct {
 	mu       sync.RWMutex
+	layout   *coast.Layout
 	bySector []siteNews
 	homes    map[string]int
 }
 
 func (d *siteDirectory) begin(layout *coast.Layout) {
-	d.bySector, d.homes = make([]siteNews, len(layout.Sectors)), map[string]int{}
+	layout = layout.Founding()
+	d.layout, d.bySector = layout, make([]siteNews, len(layout.Sectors))
 	for index := range layout.Sectors {
 		d.enter(index, siteNews{Sites: layout.SitesOf(index)})
 	}
 }
 
+// extend gives each sector that is new in a layout the sites that it took with it, and returns those sectors.
+func (d *siteDirectory) extend(layout *coast.Layout) (added []int) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	for _, division := range layout.Divisions[min(len(d.layout.Divisions), len(layout.Divisions)):] {
+		before, heir := d.layout, len(d.bySector)
+		d.layout, d.bySector = before.Divided(division), append(d.bySector, siteNews{})
+		whole, _ := before.SectorIndex(division.From)
+		stays := func(s coast.Site) bool { return d.layout.Regions[before.RegionAt(whole, s.Lat, s.Lon)].Sector == whole }
+		d.enter(heir, siteNews{Sites: slices.DeleteFunc(slices.Clone(d.bySector[whole].Sites), stays)})
+		added = append(added, heir)
+	}
+	return added
+}
+
+// enter gives a site that two sectors list to the newer: the news of the other is from before they divided.
 func (d *siteDirectory) enter(index int, news siteNews) {
-	for _, site := range d.bySector[index].Sites {
-		delete(d.homes, site.ID)
+	d.bySector[index], d.homes = news, map[string]int{}
+	for index, news := range d.bySector {
+		for _, site := range news.Sites {
+			d.homes[site.ID] = index
+		}
 	}
-	for _, site := range news.Sites {
-		d.homes[site.ID] = index
-	}
-	d.bySector[index] = news
 }
 
 func (d *siteDirectory) of(index int) siteNews {
 	d.mu.RLock()
 	defer d.mu.RUnlock()
+	if index >= len(d.bySector) {
+		return siteNews{}
+	}
 	return d.bySector[index]
 }
 
 // learnSites takes news from replicas under other rules too, so that an upgrade begins with the same sites.
 func (s *Set) learnSites(index int, news siteNews) {
+	_ = s.learnForks(nil) // a recovery may have found some
 	s.sites.mu.Lock()
 	defer s.sites.mu.Unlock()
 	if news.Edition > s.sites.bySector[index].Edition {
@@ -77,7 +100,11 @@ func (s *Set) hearSites(message *nats.Msg) {
 	if json.Unmarshal(message.Data, &news) != nil {
 		return
 	}
-	if index, known := s.Layout.SectorIndex(news.Sector); known {
+	if err := s.learnForks(news.Forks); err != nil {
+		s.Logger.Error("the news of the sites is passed over", "error", err)
+		return
+	}
+	if index, known := s.Layout().SectorIndex(news.Sector); known {
 		s.learnSites(index, news)
 	}
 }
@@ -103,14 +130,16 @@ func (s *Set) repeatSites(ctx context.Context) {
 }
 
 func (s *Set) tellSites(index int) {
-	text, _ := json.Marshal(s.sites.of(index))   // checked sites are finite
+	news := s.sites.of(index)
+	news.Forks = s.Forks()
+	text, _ := json.Marshal(news)                // checked sites are finite
 	_ = s.Log.Conn().Publish(sitesSubject, text) // it is repeated
 }
 
 // foundingSites are those with which a sector begins, or begins anew: all that this node has heard of, and its coast file's.
 func (r *replica) foundingSites() []coast.Site {
 	sites := slices.Clone(r.sites.of(r.index).Sites)
-	for _, site := range r.Layout.SitesOf(r.index) {
+	for _, site := range r.Layout().SitesOf(r.index) {
 		if _, known := r.Home(site.ID); !known {
 			sites = append(sites, site)
 		}
@@ -140,10 +169,14 @@ func (s *Set) Terms() map[string]sector.Terms {
 
 // Coast returns the coast with the sites that it has now, in order of id.
 func (s *Set) Coast() coast.Coast {
-	c := s.Layout.Coast
+	c := s.Layout().Coast
 	c.Sites = nil
 	for index := range s.replicas {
-		c.Sites = append(c.Sites, s.sites.of(index).Sites...)
+		for _, site := range s.sites.of(index).Sites {
+			if home, _ := s.Home(site.ID); home == index {
+				c.Sites = append(c.Sites, site)
+			}
+		}
 	}
 	terms := s.Terms()
 	c.Sites = slices.DeleteFunc(c.Sites, func(site coast.Site) bool { return terms[site.ID].Standing == sector.Removed })

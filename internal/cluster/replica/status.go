@@ -30,7 +30,8 @@ type Status struct {
 	LagMs   int64  `json:"lag_ms"`   // the age of that record
 	FinalMs int64  `json:"final_ms"` // the time of the newest final that it has computed
 
-	Digests []Digest `json:"digests,omitempty"`
+	Digests   []Digest            `json:"digests,omitempty"`
+	Delivered map[string]Postmark `json:"delivered,omitempty"` // the mail that it has carried, by neighbour
 }
 
 func (r *replica) status() Status {
@@ -38,7 +39,7 @@ func (r *replica) status() Status {
 	defer r.mu.Unlock()
 	s := Status{
 		Node: r.Node, Sector: r.id, Phase: r.phase, Reason: r.reason, Rules: r.rules, InForce: r.inForce,
-		Applied: r.applied.Load(), FinalMs: r.finalMs.Load(),
+		Applied: r.applied.Load(), FinalMs: r.finalMs.Load(), Delivered: r.outbox.marks(),
 	}
 	if clockMs := r.clockMs.Load(); clockMs != 0 {
 		s.LagMs = r.Log.NowMs() - clockMs

@@ -39,6 +39,9 @@ type Options struct {
 	Volumes  bool           // give each node a file system of its own, without which some kinds are left out
 	Outages  bool           // strike only with long losses of the majority
 	Leaders  bool           // strike only leaders, as they cut a final
+	Sectors  bool           // strike only all the nodes of one sector
+	Divide   bool           // divide a sector, and then others as nodes fail
+	Calm     bool           // strike nothing, for 30 s in place of each fault
 	// PlainTimeout, if set, has sites and consoles use only the contract's JSON, and sites wait this long for an answer.
 	PlainTimeout time.Duration
 	// Progress, if set, is told how many more faults are over.
@@ -138,8 +141,14 @@ func (d *director) direct(o Options) {
 
 func (d *director) nextSet(o Options) []episode {
 	switch {
+	case o.Calm:
+		return []episode{calm}
+	case o.Sectors:
+		return []episode{loseSector(killed), loseSector(frozen), loseSector(cutOff)}
+	case o.Divide:
+		return []episode{dividing(nil), dividing(alone(killed)), dividing(everyNode(killed)), dividing(alone(cutOff)), dividing(alone(emptyDisk))}
 	case o.Outages && d.wide():
-		return []episode{loseRegion(killed), loseRegion(cutOff), longOutage(killed), loseRegion(frozen), alone(cutInTwo), loseMostNodes(killed)}
+		return []episode{loseMajorityOfOne(killed), loseMajorityOfOne(cutOff), longOutage(killed), loseMajorityOfOne(frozen), alone(cutInTwo), loseMostNodes(killed)}
 	case o.Outages:
 		return []episode{longOutage(killed), longOutage(frozen), longOutage(cutOff)}
 	case o.Leaders:

@@ -8,7 +8,7 @@ import (
 	"coastpic/client"
 )
 
-// With more nodes than replicas, a region's majority is not the cluster's: one region can be down while
+// With more nodes than replicas, a sector's majority is not the cluster's: one sector can be down while
 // its neighbours are up, or run on while the cluster's own records cannot change. And replicas move.
 
 var cutInTwo = kind{name: "partition in two", strike: cutOffPair}
@@ -19,7 +19,7 @@ func (d *director) widen(usual []episode, anyPassing func() kind) (episodes []ep
 	for pair := range slices.Chunk(usual, 2) {
 		if len(own) == 0 {
 			own = []episode{
-				loseRegion(killed), loseRegion(frozen), loseRegion(cutOff), loseMostNodes(killed), loseMostNodes(cutOff),
+				loseMajorityOfOne(killed), loseMajorityOfOne(frozen), loseMajorityOfOne(cutOff), loseMostNodes(killed), loseMostNodes(cutOff),
 				alone(cutInTwo), overlapping(cutInTwo, killed), whileMoving(anyPassing()), whileMoving(emptyDisk),
 			}
 			d.shuffle(own)
@@ -30,7 +30,7 @@ func (d *director) widen(usual []episode, anyPassing func() kind) (episodes []ep
 	return episodes
 }
 
-// cutOffPair leaves two nodes with only each other, and so with the majority of some regions.
+// cutOffPair leaves two nodes with only each other, and so with the majority of some sectors.
 func cutOffPair(t target) (mend, error) {
 	partner := t
 	partner.index = t.others(t.index)[t.chance.IntN(len(t.machines)-1)]
@@ -42,15 +42,11 @@ func cutOffPair(t target) (mend, error) {
 	return func() error { set(condition{}); return nil }, nil
 }
 
-// loseRegion takes two of a region's replicas, often for longer than a report may wait.
-func loseRegion(k kind) episode {
+// loseMajorityOfOne takes two of a sector's replicas, often for longer than a report may wait.
+func loseMajorityOfOne(k kind) episode {
 	return func(d *director) {
-		pick, spared := d.chance.Int(), d.chance.IntN(replicaCount)
-		nodes := []int{0, 1, 2}
-		if regions := d.regionsAtRest(); len(regions) > 0 {
-			nodes = d.holders(regions[pick%len(regions)])
-		}
-		end := d.strike(k, "of a region's majority", slices.Delete(nodes, spared, spared+1)...)
+		nodes, spared := d.anySectorsNodes(), d.chance.IntN(replicaCount)
+		end := d.strike(k, "of a sector's majority", slices.Delete(nodes, spared, spared+1)...)
 		d.wait(3, 25)
 		end()
 	}
@@ -64,7 +60,7 @@ func loseMostNodes(k kind) episode {
 	}
 }
 
-// whileMoving strikes a node of a region that is moving. It waits for longer than a cluster must be calm
+// whileMoving strikes a node of a sector that is moving. It waits for longer than a cluster must be calm
 // before it moves one unasked, and then asks. If nothing moves, the fault is an ordinary one.
 func whileMoving(k kind) episode {
 	return func(d *director) {
@@ -83,7 +79,7 @@ func whileMoving(k kind) episode {
 	}
 }
 
-// awaitMove returns the nodes of a region that is moving, or nil if none began to.
+// awaitMove returns the nodes of a sector that is moving, or nil if none began to.
 func (d *director) awaitMove(patience time.Duration) []int {
 	for deadline := time.Now().Add(patience); time.Now().Before(deadline) && !d.over(); d.sleep(30 * time.Millisecond) {
 		for _, r := range d.regions() {
@@ -134,7 +130,7 @@ func (d *director) heldMostlyBy(nodes []int) (ids []string) {
 	return ids
 }
 
-// third returns the node that holds a region together with two others, or any other if they share none.
+// third returns the node that holds a sector together with two others, or any other if they share none.
 func (d *director) third(one, another int) int {
 	rest := d.others(one, another)
 	if d.wide() {

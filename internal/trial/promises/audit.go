@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"coastpic/api"
+	"coastpic/client"
 	"coastpic/internal/sleep"
 	"coastpic/internal/trial/load"
 )
@@ -47,6 +48,8 @@ type Options struct {
 // keeper is what the audit needs of a node. Each call keeps trying until its context ends.
 type keeper interface {
 	Export(ctx context.Context, region string, fromMs, toMs int64, read func(io.Reader) error) error
+	Mail(ctx context.Context, region string, fromMs, toMs int64, read func(io.Reader) error) error
+	Divisions(ctx context.Context) ([]client.Division, error)
 	Picture(ctx context.Context, region string, timeMs int64, revision int) (*api.Picture, error)
 }
 
@@ -89,15 +92,17 @@ func Check(ctx context.Context, options Options) (*Result, error) {
 }
 
 func (a audit) run(ctx context.Context, g *grader) *Result {
+	scored := g.finish() // first, since it reads the layout
+	a.learnDivisions(ctx)
 	timeline := a.finalDelays() // before history is added to what came live
 	a.addStreams(timeline, a.findings)
 	a.noteLateConsoles(a.findings)
-	recomputed := make([]*recomputation, len(a.layout.Sectors))
+	recomputed := make([]*recomputation, len(a.layout.Founding().Sectors))
 	seen := slices.Collect(maps.Keys(a.pictures))
 	unseen := a.unseenFinals(timeline)
 	var tasks sync.WaitGroup
-	tasks.Go(func() { g.check(a.findings) })
-	for index := range a.layout.Sectors {
+	checkScore(scored, a.findings)
+	for index := range recomputed {
 		tasks.Go(func() { recomputed[index] = a.readSector(ctx, index) })
 	}
 	for name := range a.nodes {
@@ -112,15 +117,16 @@ func (a audit) run(ctx context.Context, g *grader) *Result {
 	a.checkSources(a.findings)
 	a.checkContents(a.findings)
 	a.checkOrder(a.findings)
-	counted := a.checkWholePictures(a.findings)
+	counted := append(a.checkWholePictures(a.findings), a.countCrossings(a.layout)...)
 	a.addReports(timeline)
 	a.addRevisions(timeline)
 	return &Result{Findings: a.findings.all, Counted: counted, Notes: a.findings.notes, Timeline: timeline}
 }
 
-// readSector enters the exports of all a sector's regions in the record, and recomputes its finals from them.
+// readSector enters the exports of all the regions of one of the coast's first sectors in the record, and recomputes its finals from them.
 func (a audit) readSector(ctx context.Context, index int) *recomputation {
-	recomputed, regions := newRecomputation(a.record, index), a.layout.Sectors[index].Regions
+	recomputed := newRecomputation(a.record, index)
+	regions := recomputed.regions
 	answering := slices.Repeat([][]string{slices.Sorted(maps.Keys(a.nodes))}, len(regions))
 	for fromMs := (a.startMs - earlyMs) / stretchMs * stretchMs; fromMs <= a.endMs+clockSlackMs; fromMs += stretchMs {
 		runs := make([][]*run, len(regions))
@@ -133,7 +139,11 @@ func (a audit) readSector(ctx context.Context, index int) *recomputation {
 			})
 		}
 		_ = readers.Wait() // none fails
-		recomputed.feed(slices.Concat(runs...), fromMs+stretchMs-1)
+		for i, region := range regions {
+			recomputed.addReports(region, runs[i])
+		}
+		a.readMail(ctx, recomputed, fromMs)
+		recomputed.feedUntil(fromMs + stretchMs - 1)
 	}
 	return recomputed
 }

@@ -63,11 +63,11 @@ func (g *grader) picture(got *api.Picture) {
 	g.work <- func() { _ = g.scorer.Picture(got) } // its second may have been scored without it
 }
 
-// check is called once nothing more can be given.
-func (g *grader) check(f *findings) {
+// finish is called once nothing more can be given.
+func (g *grader) finish() *score.Result {
 	close(g.work)
 	<-g.done
-	checkScore(g.scorer.Finish(), f)
+	return g.scorer.Finish()
 }
 
 func checkScore(scored *score.Result, f *findings) {

@@ -5,39 +5,91 @@ import (
 	"slices"
 
 	"coastpic/api"
+	"coastpic/internal/coast"
 	"coastpic/internal/sector"
 )
 
-// recomputation makes a sector's finals again from the set of reports that it accepted. It feeds them
-// in order of their own times, as if none had been delayed, so that neither the log's order nor its
-// stamps, repeats and refusals can play a part.
+// recomputation makes the finals of one of the coast's first sectors again, and of those that it divides into, from the set
+// of reports that they accepted. It feeds them in order of their own times, as if none had been delayed, so that neither the
+// log's order nor its stamps, repeats and refusals can play a part. Mail and acts keep the times at which they were logged.
 type recomputation struct {
 	record  *record
-	index   int
-	sector  *sector.Sector
+	regions []int
+	layout  *coast.Layout // as far as it has been fed
+	sectors map[int]*sector.Sector
+	waiting []entry
 	digests map[pictureName]string
 }
 
+// entry is a record of the sector that has a region at some time.
+type entry struct {
+	region  int
+	stampMs int64
+	sector.Record
+}
+
 func newRecomputation(r *record, index int) *recomputation {
-	c := &recomputation{record: r, index: index, sector: sector.New(r.layout, index), digests: map[pictureName]string{}}
-	c.sector.FinalsOnly = true
-	c.apply(r.startMs-earlyMs-stretchMs, sector.Record{})
+	layout := r.layout.Founding()
+	first := sector.New(layout, index)
+	first.FinalsOnly = true
+	c := &recomputation{
+		record: r, regions: layout.Sectors[index].Regions, layout: layout,
+		sectors: map[int]*sector.Sector{index: first}, digests: map[pictureName]string{},
+	}
+	c.feedUntil(r.startMs - earlyMs - stretchMs)
 	return c
 }
 
-// feed takes all the regions' exports of the next stretch of time.
-func (c *recomputation) feed(runs []*run, toMs int64) {
-	slices.SortStableFunc(runs, func(a, b *run) int { return cmp.Compare(a.TimeMs, b.TimeMs) })
+// addReports takes a region's export. A report stays on the side of a division on which it was logged.
+func (c *recomputation) addReports(region int, runs []*run) {
 	for _, lines := range runs {
+		stampMs := lines.TimeMs
+		for _, d := range c.record.layout.Divisions {
+			if lines.LoggedMs < d.AtMs {
+				stampMs = min(stampMs, d.AtMs-1)
+			} else {
+				stampMs = max(stampMs, d.AtMs)
+			}
+		}
 		if lines.Verdict == api.Accepted {
-			c.apply(lines.TimeMs, sector.Record{Scan: &api.Scan{Site: lines.Site, TimeMs: lines.TimeMs, Tracks: lines.reports}})
+			c.waiting = append(c.waiting, entry{region, stampMs, sector.Record{Scan: &api.Scan{Site: lines.Site, TimeMs: lines.TimeMs, Tracks: lines.reports}}})
 		}
 	}
-	c.apply(toMs, sector.Record{})
 }
 
-func (c *recomputation) apply(stampMs int64, record sector.Record) {
-	for _, final := range c.sector.Apply(stampMs, record).Cuts {
+func (c *recomputation) addMail(region int, mail []sector.Logged) {
+	for _, logged := range mail {
+		c.waiting = append(c.waiting, entry{region, logged.LoggedMs, sector.Record{Mail: logged.Mail, Act: logged.Act}})
+	}
+}
+
+// feedUntil is called once all that belongs before a time has been added.
+func (c *recomputation) feedUntil(untilMs int64) {
+	slices.SortStableFunc(c.waiting, func(a, b entry) int { return cmp.Compare(a.stampMs, b.stampMs) })
+	for ; len(c.waiting) > 0 && c.waiting[0].stampMs <= untilMs; c.waiting = c.waiting[1:] {
+		c.apply(c.waiting[0])
+	}
+	c.waiting = slices.Clone(c.waiting)
+	for _, region := range c.regions {
+		c.apply(entry{region: region, stampMs: untilMs})
+	}
+}
+
+func (c *recomputation) apply(e entry) {
+	own := c.sectors[c.layout.Regions[e.region].Sector]
+	if d, agreed := own.NextDivision(); agreed && d.AtMs <= e.stampMs {
+		heir := own.Heir()
+		c.sectors[len(c.layout.Sectors)], c.layout = heir, c.layout.Divided(d)
+		c.note(own.Apply(d.AtMs, sector.Record{}))
+		c.note(heir.Apply(d.AtMs, sector.Record{}))
+		c.apply(e)
+		return
+	}
+	c.note(own.Apply(e.stampMs, e.Record))
+}
+
+func (c *recomputation) note(outcome sector.Outcome) {
+	for _, final := range outcome.Cuts {
 		for _, tile := range final.Tiles {
 			made, _ := tile.Picture()
 			c.digests[pictureName{made.Region, made.TimeMs, made.Revision}] = made.Digest
@@ -47,10 +99,9 @@ func (c *recomputation) apply(stampMs int64, record sector.Record) {
 
 // check compares the finals that were served, in order of time, since the first that differs says most.
 func (c *recomputation) check(f *findings) {
-	layout := c.record.layout
 	for timeMs := c.record.startMs; timeMs <= c.record.endMs; timeMs += 1000 {
-		for _, region := range layout.Sectors[c.index].Regions {
-			name := pictureName{layout.Regions[region].ID, timeMs, sector.FinalRevision}
+		for _, region := range c.regions {
+			name := pictureName{c.layout.Regions[region].ID, timeMs, sector.FinalRevision}
 			for _, p := range c.record.pictures[name] {
 				if f.examined(FinalsRecompute, 1); p.digest != c.digests[name] {
 					f.broken(FinalsRecompute, "%v came from %s as %.12s, and recomputes to %.12q", name, p.from, p.digest, c.digests[name])

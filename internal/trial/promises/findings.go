@@ -33,6 +33,9 @@ const (
 	firstRenamesOpenly Promise = "a new id lists the former in revision 0"
 	finalRenamesOpenly Promise = "a new id lists the former in a final"
 	finalLosesNone     Promise = "no final drops a vessel for a while"
+	firstOnOneSide     Promise = "no two sectors share a label in revision 0"
+	finalOnOneSide     Promise = "no two sectors share a label in a final"
+	outageDelaysNone   Promise = "a sector that is down makes no other late"
 )
 
 var allPromises = []Promise{

@@ -109,7 +109,10 @@ func (o *observer) follow(id string, fromMs int64) {
 	}
 }
 
-func (o *observer) Truth(second *truth.Second) { o.grader.truth(second) }
+func (o *observer) Truth(second *truth.Second) {
+	o.grader.truth(second)
+	o.grader.work <- func() { o.record.voyages.note(o.record.layout, second) }
+}
 
 func (o *observer) Sending(sent *api.Scan) {
 	o.record.sending(sent, nowMs())

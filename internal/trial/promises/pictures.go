@@ -81,13 +81,17 @@ func (r *record) checkSources(f *findings) {
 	workers.SetLimit(runtime.GOMAXPROCS(0))
 	for _, contents := range r.pictures {
 		for _, p := range contents {
-			workers.Go(func() error { p.checkSources(scans, f); return nil })
+			workers.Go(func() error {
+				then, own := r.layoutOf(p.pictureName), r.sectorOf(p.pictureName)
+				p.checkSources(scans, func(one *report) bool { return then.Regions[one.home].Sector == own }, f)
+				return nil
+			})
 		}
 	}
 	_ = workers.Wait() // none fails
 }
 
-func (p *picture) checkSources(scans [][]*scan, f *findings) {
+func (p *picture) checkSources(scans [][]*scan, isOwn func(*report) bool, f *findings) {
 	f.examined(NoneRefusedMerged, len(p.sources))
 	f.examined(NothingLeftOut, len(p.sources))
 	listed := make(map[source]bool, len(p.sources))
@@ -106,22 +110,23 @@ func (p *picture) checkSources(scans [][]*scan, f *findings) {
 			f.broken(NoneTwice, "%v lists a report of %v twice", p.pictureName, own[at])
 		}
 		listed[one] = true
-		if newer := p.passedOver(one.label, own[at+1:]); newer != nil {
+		if newer := p.passedOver(one.label, own[at+1:], isOwn); newer != nil {
 			f.broken(NothingLeftOut, "%v lists a report of %v, though that label's report of %d was saved", p.pictureName, own[at], newer.timeMs)
 		}
 	}
 }
 
 // passedOver returns a scan with a report that the picture had to prefer: any that was accepted, for a
-// final, and otherwise one that was acknowledged before the second in which the picture was cut.
-func (p *picture) passedOver(label uint64, later []*scan) *scan {
+// final, and otherwise one that was acknowledged before the second in which the picture was cut. Those that
+// another sector accepted are left to the recomputation, which knows whether the mail was in time.
+func (p *picture) passedOver(label uint64, later []*scan, isOwn func(*report) bool) *scan {
 	for _, s := range later {
 		if s.timeMs > p.timeMs {
 			break
 		}
 		for _, one := range s.labelled(label) {
 			due := s.timeMs+int64(one.savedMs) < p.timeMs+1000*int64(p.revision) || p.revision == sector.FinalRevision && one.accepted > 0
-			if due {
+			if due && isOwn(&one) {
 				return s
 			}
 		}

@@ -241,6 +241,10 @@ type teller struct {
 	skips int // lines at the start of each region's log
 }
 
+func (teller) Mail(context.Context, string, int64, int64, func(io.Reader) error) error { return nil }
+
+func (teller) Divisions(context.Context) ([]client.Division, error) { return nil, nil }
+
 func (n teller) Export(_ context.Context, id string, fromMs, toMs int64, read func(io.Reader) error) error {
 	index, _ := n.layout.RegionIndex(id)
 	var text []byte

@@ -26,6 +26,7 @@ var hashSeed = maphash.MakeSeed()
 type record struct {
 	layout         *coast.Layout
 	startMs, endMs int64
+	voyages        voyages // for the one goroutine that is told the truth
 
 	mutex    sync.Mutex
 	scans    []map[int64]*scan // by site, then by time

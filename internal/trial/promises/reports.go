@@ -18,6 +18,7 @@ func (r *record) enter(regionIndex int, lines *run, f *findings) {
 		f.broken(NoneRefusedMerged, "%s logged a scan of the unknown site %q", id, lines.Site)
 		return
 	}
+	then := r.layout.At(lines.LoggedMs)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	savedMs := int32(never)
@@ -39,7 +40,7 @@ func (r *record) enter(regionIndex int, lines *run, f *findings) {
 			fallthrough
 		default:
 			one.accepted, savedMs = one.accepted+1, min(savedMs, one.savedMs)
-			one.home = uint16(r.layout.RegionAt(r.layout.Regions[regionIndex].Sector, lines.reports[i].Lat, lines.reports[i].Lon))
+			one.home = uint16(then.RegionAt(then.Regions[regionIndex].Sector, lines.reports[i].Lat, lines.reports[i].Lon))
 			if int(one.home) != regionIndex {
 				f.broken(TrueVerdicts, "%s lists label %s of %v, which lies in %s", id, label, s, r.layout.Regions[one.home].ID)
 			}

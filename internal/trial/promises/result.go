@@ -34,6 +34,7 @@ type Fault struct {
 // AddFaults tells the result what struck, and checks that nothing was acknowledged without a majority.
 func (r *Result) AddFaults(faults []Fault) {
 	r.Faults = append(r.Faults, faults...)
+	r.addOutages(faults)
 	finding := r.finding(NoneWithoutQuorum)
 	for _, fault := range faults {
 		for _, second := range r.Timeline {

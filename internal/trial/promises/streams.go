@@ -37,17 +37,17 @@ func (r *record) owed(s *stream, regionIndex int, begun bool) bool {
 func (r *record) addStreams(t Timeline, f *findings) {
 	for console, s := range r.streams {
 		for index, frames := range s.byRegion(r.layout) {
-			heldMs := r.startMs
+			heldMs, id := r.startMs, r.layout.Regions[index].ID
 			for _, got := range frames {
-				t.await(s, heldMs, got.TimeMs, got.atMs)
+				t.await(s, id, heldMs, got.TimeMs, got.atMs)
 				heldMs = max(heldMs, got.TimeMs)
 			}
 			untilMs := heldMs
 			for untilMs < r.endMs && r.owed(s, index, len(frames) > 0) {
 				untilMs += 1000
 			}
-			if t.await(s, heldMs, untilMs, r.endMs); untilMs-heldMs > RecoverWithin.Milliseconds() {
-				f.broken(Recovers, "console %d got nothing of %s after %d", console, r.layout.Regions[index].ID, heldMs)
+			if t.await(s, id, heldMs, untilMs, r.endMs); untilMs-heldMs > RecoverWithin.Milliseconds() {
+				f.broken(Recovers, "console %d got nothing of %s after %d", console, id, heldMs)
 			}
 		}
 	}

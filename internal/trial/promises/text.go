@@ -54,11 +54,19 @@ func writeCounted(table io.Writer, results []*Result) {
 		return
 	}
 	fmt.Fprintln(table, "\nonly counted\texamined\tbroken\t")
-	for i, row := range results[0].Counted {
-		for _, r := range results[1:] {
-			row.Examined, row.Broken = row.Examined+r.Counted[i].Examined, row.Broken+r.Counted[i].Broken
+	var order []Promise
+	sums := map[Promise]Finding{}
+	for _, r := range results {
+		for _, row := range r.Counted {
+			sum, listed := sums[row.Promise]
+			if !listed {
+				order = append(order, row.Promise)
+			}
+			sums[row.Promise] = Finding{Examined: sum.Examined + row.Examined, Broken: sum.Broken + row.Broken}
 		}
-		fmt.Fprintf(table, "%s\t%d\t%d\t\n", row.Promise, row.Examined, row.Broken)
+	}
+	for _, promise := range order {
+		fmt.Fprintf(table, "%s\t%d\t%d\t\n", promise, sums[promise].Examined, sums[promise].Broken)
 	}
 }
 

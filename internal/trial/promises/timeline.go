@@ -23,6 +23,8 @@ type Second struct {
 	Skipped   bool  `json:"skipped,omitempty"`
 	// OrdinaryMs is the same, leaving out the consoles that read every revision.
 	OrdinaryMs int64 `json:"ordinary_ms"`
+	// RegionMs is PictureMs for each region.
+	RegionMs map[string]int64 `json:"region_ms,omitempty"`
 	// FinalMs is when the last region's final could be had from some node.
 	FinalMs int64 `json:"final_ms"`
 	// RevisionMs is the longest that a late report, acknowledged in this second, took to reach a console
@@ -50,7 +52,7 @@ func (t Timeline) at(timeMs int64) *Second {
 // finalDelays returns the seconds whose finals fell due before the end.
 func (r *record) finalDelays() (t Timeline) {
 	for timeMs := r.startMs + 1000; timeMs+finalWithinMs < r.endMs; timeMs += 1000 {
-		second := Second{TimeMs: timeMs, Retries: map[string]int{}, FirstSavedMs: map[string]int64{}}
+		second := Second{TimeMs: timeMs, RegionMs: map[string]int64{}, Retries: map[string]int{}, FirstSavedMs: map[string]int64{}}
 		for _, tile := range r.layout.Regions {
 			atMs := sector.CutMs(timeMs, sector.FinalRevision) + overdueMs
 			if contents := r.pictures[pictureName{tile.ID, timeMs, sector.FinalRevision}]; len(contents) > 0 {
@@ -64,13 +66,14 @@ func (r *record) finalDelays() (t Timeline) {
 }
 
 // await notes that a console went from holding one second to holding a later one.
-func (t Timeline) await(s *stream, heldMs, nextMs, atMs int64) {
+func (t Timeline) await(s *stream, region string, heldMs, nextMs, atMs int64) {
 	for timeMs := heldMs + 1000; timeMs <= nextMs; timeMs += 1000 {
 		second := t.at(timeMs)
 		if second == nil {
 			continue
 		}
 		second.PictureMs, second.Skipped = max(second.PictureMs, atMs-timeMs), second.Skipped || timeMs < nextMs
+		second.RegionMs[region] = max(second.RegionMs[region], atMs-timeMs)
 		if !s.revisions {
 			second.OrdinaryMs = max(second.OrdinaryMs, atMs-timeMs)
 		}

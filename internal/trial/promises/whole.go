@@ -74,6 +74,7 @@ type chart struct {
 
 	tracks                                              int
 	idTwice, vesselTwice, reportTwice, missing, renamed Finding
+	straddling                                          Finding // the doubles whose two tracks are in different sectors
 }
 
 // career is an id's last showing, and the time of its first.
@@ -89,7 +90,11 @@ func (r *record) checkWholePictures(f *findings) (counted []Finding) {
 	for _, c := range []*chart{first, final} {
 		f.add(c.row(EachIDOnce, c.idTwice), c.row(EachVesselOnce, c.vesselTwice), c.row(EachReportOnce, c.reportTwice))
 	}
-	return []Finding{first.row(firstRenamesOpenly, first.renamed), final.row(finalRenamesOpenly, final.renamed), final.row(finalLosesNone, final.missing)}
+	counted = []Finding{first.row(firstRenamesOpenly, first.renamed), final.row(finalRenamesOpenly, final.renamed), final.row(finalLosesNone, final.missing)}
+	if len(r.layout.Sectors) > 1 {
+		counted = append(counted, first.row(firstOnOneSide, first.straddling), final.row(finalOnOneSide, final.straddling))
+	}
+	return counted
 }
 
 func (c *chart) row(promise Promise, breaches Finding) Finding {
@@ -161,6 +166,10 @@ func (c *chart) enterLabels(own shownTrack, sources []source) {
 			}
 		}
 		c.byLabel[one.ageless()] = listing{own, one.ageMs}
+	}
+	if labels > 0 && c.sectorOf(own.in.pictureName) != c.sectorOf(rival.in.pictureName) {
+		c.straddling.breach("in the pictures of %d, %v shares %d labels with %v", own.in.timeMs, own, labels, rival)
+		return
 	}
 	if labels > 0 && 2*labels >= min(own.sources, rival.sources) {
 		c.vesselTwice.breach("in the pictures of %d, %v shares %d labels with %v", own.in.timeMs, own, labels, rival)

@@ -9,31 +9,32 @@ import (
 
 // Scenario is a family of runs. A seed picks one of them.
 type Scenario struct {
-	Name           string   `json:"-"`
-	Extends        string   `json:"extends"` // a scenario that this one changes
-	About          string   `json:"about"`
-	DurationS      int      `json:"duration_s"`
-	SitesPerRegion int      `json:"sites_per_region"`
-	FullPrecision  bool     `json:"full_precision"` // numbers are not rounded as wire formats round them
-	Sea            Sea      `json:"sea"`
-	Strait         Strait   `json:"strait"`
-	Fleet          Fleet    `json:"fleet"`
-	Hulls          Hulls    `json:"hulls"`
-	Traffic        Traffic  `json:"traffic"`
-	Recorded       Recorded `json:"recorded"`
-	Radars         Sensors  `json:"radars"`
-	Cameras        Sensors  `json:"cameras"`
-	Receivers      Sensors  `json:"receivers"`
-	Habits         []Habit  `json:"habits"` // dealt out in turn to the sites of each kind
-	Muddle         Muddle   `json:"muddle"`
-	Feeds          Feeds    `json:"feeds"`
-	Relays         Relays   `json:"relays"`
-	Links          Links    `json:"links"`
-	Faults         []Fault  `json:"faults"`
-	Mixture        Mixture  `json:"mixture"`
-	Deceits        []Deceit `json:"deceits"`
-	Quiet          Quiet    `json:"quiet"`
-	Surge          *Spell   `json:"surge"` // in which every site scans twice as often
+	Name           string         `json:"-"`
+	Extends        string         `json:"extends"` // a scenario that this one changes
+	About          string         `json:"about"`
+	DurationS      int            `json:"duration_s"`
+	SitesPerRegion int            `json:"sites_per_region"`
+	FullPrecision  bool           `json:"full_precision"` // numbers are not rounded as wire formats round them
+	Sea            Sea            `json:"sea"`
+	Strait         Strait         `json:"strait"`
+	Fleet          Fleet          `json:"fleet"`
+	Hulls          Hulls          `json:"hulls"`
+	Traffic        Traffic        `json:"traffic"`
+	Recorded       Recorded       `json:"recorded"`
+	Radars         Sensors        `json:"radars"`
+	Cameras        Sensors        `json:"cameras"`
+	Receivers      Sensors        `json:"receivers"`
+	Habits         []Habit        `json:"habits"` // dealt out in turn to the sites of each kind
+	Muddle         Muddle         `json:"muddle"`
+	Feeds          Feeds          `json:"feeds"`
+	Relays         Relays         `json:"relays"`
+	Links          Links          `json:"links"`
+	Faults         []Fault        `json:"faults"`
+	Mixture        Mixture        `json:"mixture"`
+	Deceits        []Deceit       `json:"deceits"`
+	Quiet          Quiet          `json:"quiet"`
+	Surge          *Spell         `json:"surge"` // in which every site scans twice as often
+	Borders        []coast.Border `json:"borders"`
 
 	Incidents []Incident `json:"incidents"`
 	Zones     Zones      `json:"zones"`

@@ -171,7 +171,7 @@ func (s *Simulator) stepSites() {
 
 // Coast returns the coast file's content, with the sites of every share. It is the same for any seed.
 func (s *Simulator) Coast() coast.Coast {
-	c := coast.Coast{Name: s.scenario.Name, Bounds: s.world.Bounds, SitesPerRegion: s.scenario.SitesPerRegion}
+	c := coast.Coast{Name: s.scenario.Name, Bounds: s.world.Bounds, SitesPerRegion: s.scenario.SitesPerRegion, Borders: s.scenario.Borders}
 	c.Zones = s.world.Zones(s.scenario.Zones)
 	for i := range s.plans {
 		c.Sites = append(c.Sites, s.plans[i].listing(s.world.Chart))

@@ -125,6 +125,7 @@ func (s *Shelf) PutUnsealed(write func(io.Writer) error) error {
 }
 
 func (s *Shelf) place(startMs int64, drafts map[File]*Draft) error {
+	s = s.keeper(startMs)
 	s.placing.Lock()
 	defer s.placing.Unlock()
 	if err := os.MkdirAll(filepath.Dir(s.Path(startMs, TracksFile)), 0o750); err != nil {

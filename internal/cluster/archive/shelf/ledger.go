@@ -16,7 +16,7 @@ const ledgerDir = "ledger"
 // PutLedger keeps a stretch's ledger, and names it in the seal, which must be Put afterwards.
 func (s *Shelf) PutLedger(seal *Seal, ledger *Draft) error {
 	seal.Ledger = new(ledger.part())
-	if err := os.MkdirAll(filepath.Join(s.dir, ledgerDir), 0o750); err != nil {
+	if err := os.MkdirAll(filepath.Join(s.keeper(seal.StartMs).dir, ledgerDir), 0o750); err != nil {
 		return err
 	}
 	return ledger.rename(s.Path(seal.StartMs, LedgerFile))
@@ -49,6 +49,9 @@ func (s *Shelf) RemoveLedgers(beforeMs int64) error {
 				return err
 			}
 		}
+	}
+	if s.parent != nil {
+		return s.parent.RemoveLedgers(min(beforeMs, s.ownFromMs))
 	}
 	return nil
 }

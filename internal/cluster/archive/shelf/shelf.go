@@ -42,6 +42,9 @@ const hourLayout = "2006-01-02T15"
 type Shelf struct {
 	dir     string
 	placing sync.Mutex // so that a stretch's files come from one writer
+
+	parent    *Shelf // nil unless its sector came of a division
+	ownFromMs int64
 }
 
 // At returns the shelf in a directory, which need not exist yet.
@@ -49,16 +52,16 @@ func At(dir string) *Shelf { return &Shelf{dir: dir} }
 
 // Path is where one file of a stretch belongs.
 func (s *Shelf) Path(startMs int64, file File) string {
-	name := strconv.FormatInt(startMs, 10)
+	name, dir := strconv.FormatInt(startMs, 10), s.keeper(startMs).dir
 	switch file {
 	case UnsealedFile:
 		return filepath.Join(s.dir, string(file))
 	case LedgerFile:
-		return filepath.Join(s.dir, ledgerDir, name+string(file))
+		return filepath.Join(dir, ledgerDir, name+string(file))
 	case TracksFile:
-		return filepath.Join(s.dir, hourOf(startMs), string(file), name+string(TableFile))
+		return filepath.Join(dir, hourOf(startMs), string(file), name+string(TableFile))
 	}
-	return filepath.Join(s.dir, hourOf(startMs), name+string(file))
+	return filepath.Join(dir, hourOf(startMs), name+string(file))
 }
 
 // EndOfHour is the last millisecond of the hour that a time is in.
@@ -67,12 +70,6 @@ func EndOfHour(ms int64) int64 {
 }
 
 func hourOf(ms int64) string { return time.UnixMilli(ms).UTC().Format(hourLayout) }
-
-// From lists the stretches that start at ms or later, oldest first.
-func (s *Shelf) From(ms int64) iter.Seq[int64] { return s.walk(ms, +1) }
-
-// BackFrom lists the stretches that start at ms or earlier, newest first.
-func (s *Shelf) BackFrom(ms int64) iter.Seq[int64] { return s.walk(ms, -1) }
 
 // walk skips what it cannot list: to its callers that is missing, like any other loss.
 func (s *Shelf) walk(ms int64, direction int) iter.Seq[int64] {
@@ -171,6 +168,7 @@ func readPart(path string, base int64, part Part) ([]byte, error) {
 
 // Remove deletes a stretch. The seal goes last, so that a crash leaves no file unlisted.
 func (s *Shelf) Remove(startMs int64) error {
+	s = s.keeper(startMs)
 	s.placing.Lock()
 	defer s.placing.Unlock()
 	for _, file := range []File{TableFile, TracksFile, SealFile} {

@@ -64,7 +64,7 @@ func TestAnOldDiskVotesOnlyBesideAnotherBadOne(t *testing.T) {
 			t.Errorf("alone, with seed %d, %s: %s", seed, failed.harm, failed.what)
 		}
 		w := newWorld(seed, 3, 0)
-		w.play(ledByA + "hand:c image:b .") // so c has every record
+		w.play(ledByA + "hand:c image:b .")         // so c has every record
 		w.node("b").images = w.node("b").images[1:] // the first is empty
 		w.spoil("empty", w.node("a"))
 		w.spoil("restore", w.node("b"))

@@ -1,0 +1,47 @@
+package alerts
+
+import (
+	"slices"
+
+	"coastpic/api"
+)
+
+// Near a border the watch also sees the neighbour's vessels, so that it misses no pair that lies across it.
+// But only the sector that owns an alert's first track, in order of id, raises it.
+
+// markForeign notes which vessels are a neighbour's.
+func (f *fleet) markForeign(owns func(*api.Track) bool) {
+	for i := range f.tracks {
+		f.vessels[i].Foreign = owns != nil && !owns(&f.tracks[i])
+	}
+}
+
+func (f *fleet) isForeign(id string) bool {
+	i, shown := f.place(id)
+	return shown && f.vessels[i].Foreign
+}
+
+// Half returns what one half of a dividing sector keeps: all the acts, and the alerts and lost vessels within its waters.
+func (m *Memory) Half(within func(lat, lon float64) bool) *Memory {
+	half := *m
+	half.Raised = slices.DeleteFunc(slices.Clone(m.Raised), func(a *api.Alert) bool { return !m.isWithin(a, within) })
+	half.Conditions = slices.DeleteFunc(slices.Clone(m.Conditions), func(c condition) bool { return c.Alert != nil && !m.isWithin(c.Alert, within) })
+	half.Lost = slices.DeleteFunc(slices.Clone(m.Lost), func(l *lost) bool { return !within(l.Vessel.Fix.Lat, l.Vessel.Fix.Lon) })
+	return &half
+}
+
+// isWithin goes by where an open alert's vessel is now, since that half will own it.
+func (m *Memory) isWithin(alert *api.Alert, within func(lat, lon float64) bool) bool {
+	if alert.EndedMs != 0 {
+		return within(alert.Lat, alert.Lon)
+	}
+	for _, c := range m.Conditions {
+		if c.Alert == nil || c.Alert.ID != alert.ID {
+			continue
+		}
+		if i, shown := placeOf(m.Vessels, c.Subject.Tracks[0]); shown {
+			return within(m.Vessels[i].Fix.Lat, m.Vessels[i].Fix.Lon)
+		}
+	}
+	return within(alert.Lat, alert.Lon)
+}

@@ -1,0 +1,180 @@
+package archive
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"coastpic/internal/cluster/archive/shelf"
+	"coastpic/internal/coast"
+	"coastpic/internal/sector"
+)
+
+// A sector divides where a stretch ends, and the new sector's log goes on from the same sequence. So the history of the
+// whole is the beginning of both halves' histories, and the new one recovers, replays and exports like any other.
+
+const _ uint = -(sector.DivisionEveryMs % stretchMs)
+
+// forksFile lists the divisions, so that a node knows all the sectors even while the others are down.
+const forksFile = "divisions.json"
+
+// atlas is a node's sectors.
+type atlas struct {
+	dividing sync.Mutex
+	start    func(*Archive) // nil unless the history is being kept
+	present  atomic.Pointer[edition]
+}
+
+// edition is the sectors after some divisions. It never changes.
+type edition struct {
+	layout   *coast.Layout
+	forks    []sector.Fork
+	archives []*Archive
+}
+
+// Layout returns the coast's sectors, after all the divisions that this node knows of.
+func (h *History) Layout() *coast.Layout { return h.present.Load().layout }
+
+// Forks returns those divisions, each after the one that made its sector.
+func (h *History) Forks() []sector.Fork { return h.present.Load().forks }
+
+func (h *History) archives() []*Archive { return h.present.Load().archives }
+
+// Divide adds a fork's new sector, once that is noted on disk. It ignores a fork that is known, or whose sector is not.
+func (h *History) Divide(fork sector.Fork) error {
+	h.dividing.Lock()
+	defer h.dividing.Unlock()
+	next, divided := h.after(fork)
+	if !divided {
+		return nil
+	}
+	if h.config.Log != nil {
+		if err := writeForks(h.config.Dir, next.forks); err != nil {
+			return err
+		}
+	}
+	h.present.Store(next)
+	if h.start != nil {
+		h.start(next.archives[len(next.archives)-1])
+	}
+	return nil
+}
+
+func (h *History) after(fork sector.Fork) (next *edition, divided bool) {
+	before := h.present.Load()
+	layout := before.layout.Divided(fork.Division)
+	if layout == before.layout {
+		return before, false
+	}
+	whole, _ := layout.SectorIndex(fork.From)
+	heir := h.newArchive(len(before.archives), fork.To)
+	heir.origin = fork
+	heir.shelf.Inherit(before.archives[whole].shelf, fork.AtMs)
+	return &edition{layout, append(slices.Clip(before.forks), fork), append(slices.Clip(before.archives), heir)}, true
+}
+
+// recallForks does without a file that cannot be read: the other nodes and the checkpoints tell of the same.
+func (h *History) recallForks() {
+	forks, err := readForks(h.config.Dir)
+	if err != nil {
+		h.config.Logger.Warn("the list of divisions cannot be read, and will be learned again", "error", err)
+	}
+	for _, fork := range forks {
+		next, _ := h.after(fork)
+		h.present.Store(next)
+	}
+}
+
+func readForks(dir string) (forks []sector.Fork, err error) {
+	text, err := os.ReadFile(filepath.Join(dir, forksFile))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	}
+	if err != nil {
+		return nil, err
+	}
+	var list forkList
+	if json.Unmarshal(text, &list) != nil || list.Sum != sumOf(list.Forks) {
+		return nil, fmt.Errorf("%s in %s is damaged", forksFile, dir)
+	}
+	return list.Forks, nil
+}
+
+type forkList struct {
+	Forks []sector.Fork `json:"divisions"`
+	Sum   uint32        `json:"crc32"`
+}
+
+func sumOf(forks []sector.Fork) uint32 { return crc32.ChecksumIEEE(fmt.Append(nil, forks)) }
+
+func writeForks(dir string, forks []sector.Fork) error {
+	text, _ := json.Marshal(forkList{forks, sumOf(forks)}) // it cannot fail
+	draft := filepath.Join(dir, forksFile+".new")
+	if err := cmp.Or(os.MkdirAll(dir, 0o750), writeSynced(draft, text)); err != nil {
+		return err
+	}
+	return os.Rename(draft, filepath.Join(dir, forksFile))
+}
+
+// copyForks gives a backup, or a restored history, the longest list that any of its sources has.
+func copyForks(sources []string, target string) error {
+	var longest []sector.Fork
+	for _, dir := range append(slices.Clip(sources), target) {
+		if forks, _ := readForks(dir); len(forks) > len(longest) {
+			longest = forks
+		}
+	}
+	if longest == nil {
+		return nil
+	}
+	return writeForks(target, longest)
+}
+
+// learnForks takes note of the divisions that a recovered sector has been through, which a node with a new disk may not know of.
+func (a *Archive) learnForks(ctx context.Context, state *sector.Sector) error {
+	for _, d := range state.Divisions() {
+		if _, known := a.Layout().SectorIndex(d.To); known {
+			continue
+		}
+		first, err := a.atOrAfter(ctx, d.AtMs)
+		if first == nil {
+			return cmp.Or(err, errMissing)
+		}
+		if err := a.Divide(sector.Fork{Division: d, FirstSequence: first.FirstSequence}); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// FirstSequence says where a new sector's log must begin: after the fork, or after its history if that has been restored.
+func (h *History) FirstSequence(index int) uint64 {
+	a := h.Sector(index)
+	return max(a.origin.FirstSequence, cmp.Or(a.ownNewest(), new(shelf.Seal)).LastSequence+1)
+}
+
+// checkInherited returns an error if the newest stretch of a new sector is not yet the last of the whole, or a later one.
+func (a *Archive) checkInherited(newest *shelf.Seal) error {
+	if cmp.Or(newest, new(shelf.Seal)).LastSequence+1 < a.origin.FirstSequence {
+		return fmt.Errorf("no node that answers has closed the last of the history that %s shares with %s", a.id, a.origin.From)
+	}
+	return nil
+}
+
+// authorOf returns the sector whose log a stretch is of.
+func (a *Archive) authorOf(startMs int64) string {
+	if startMs >= a.origin.AtMs {
+		return a.id
+	}
+	whole, _ := a.Layout().SectorIndex(a.origin.From)
+	return a.Sector(whole).authorOf(startMs)
+}

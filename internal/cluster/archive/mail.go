@@ -1,0 +1,50 @@
+package archive
+
+import (
+	"bufio"
+	"context"
+	"encoding/json"
+	"errors"
+	"math"
+	"net/http"
+
+	"coastpic/internal/cluster/process"
+	"coastpic/internal/sector"
+)
+
+// ServeMail answers GET /v1/regions/{region}/mail with what the region's sector has logged besides its own sites' reports.
+func (h *History) ServeMail(w http.ResponseWriter, r *http.Request) {
+	h.serveLines(w, r, func(a *Archive, _ int, fromMs, toMs int64, lines *bufio.Writer) error {
+		encoder := json.NewEncoder(lines)
+		return a.mail(r.Context(), fromMs, toMs, func(logged sector.Logged) error { return encoder.Encode(logged) })
+	})
+}
+
+// mail calls each for all the mail and the acts that were logged while the log's clock was between two times.
+func (a *Archive) mail(ctx context.Context, fromMs, toMs int64, each func(sector.Logged) error) error {
+	done, err := a.admit(ctx, a.exporting)
+	if err != nil {
+		return err
+	}
+	defer done()
+	last := a.applied.Load()
+	e, err := a.entriesFrom(ctx, min(max(fromMs, a.recomputableFromMs()), math.MaxInt64-stretchMs))
+	if err != nil {
+		return err
+	}
+	var pace process.Background
+	for e.next <= last {
+		pace.Yield(ctx)
+		entry, err := e.read(ctx)
+		if errors.Is(err, errEnd) || e.clockMs > toMs {
+			break
+		}
+		if record := entry.Record; err == nil && (record.Mail != nil || record.Act != nil) {
+			err = each(sector.Logged{LoggedMs: e.clockMs, Mail: record.Mail, Act: record.Act})
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}

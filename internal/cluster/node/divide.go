@@ -1,0 +1,47 @@
+package node
+
+import (
+	"context"
+	"net/http"
+
+	"coastpic/api"
+	"coastpic/internal/cluster/answer"
+	"coastpic/internal/cluster/replica"
+	"coastpic/internal/coast"
+	"coastpic/internal/sector"
+)
+
+// layout returns the sectors as they are now.
+func (n *node) layout() *coast.Layout { return n.history.Layout() }
+
+func (n *node) sectorLogs() replica.Log {
+	return replica.Log{Log: n.log, Forks: func() []sector.Fork { return n.history.Forks() }}
+}
+
+// createHeir makes the log that a division will need. If none follows, it stays empty until one does.
+func (n *node) createHeir(ctx context.Context, id string) error {
+	if id == "" {
+		return nil // the sector says why it cannot divide
+	}
+	ctx, cancel := context.WithTimeout(ctx, actWithin)
+	defer cancel()
+	return n.log.Create(ctx, id, 1)
+}
+
+// divide answers once the division is agreed. It is made up to 34 s later.
+func (n *node) divide(w http.ResponseWriter, r *http.Request) {
+	layout := n.layout()
+	index, known := layout.SectorIndex(r.PathValue("sector"))
+	if !known {
+		answer.Errorf(w, http.StatusNotFound, "there is no sector %.40q: GET /v1/status lists them", r.PathValue("sector"))
+		return
+	}
+	whole := layout.Sectors[index]
+	if err := n.createHeir(r.Context(), layout.Heir(whole.ID)); err != nil {
+		answer.Errorf(w, http.StatusServiceUnavailable, "the new sector's log cannot be made just now, so nothing has changed: %v", err)
+		return
+	}
+	if act, done := n.act(w, r, index, api.Act{Kind: api.Divide, Sector: whole.ID}); done {
+		answer.JSON(w, http.StatusOK, coast.Division{From: whole.ID, To: layout.At(act.EffectMs - 1).Heir(whole.ID), AtMs: act.EffectMs})
+	}
+}

@@ -1,0 +1,59 @@
+package replica
+
+import (
+	"context"
+	"fmt"
+
+	"coastpic/internal/coast"
+	"coastpic/internal/sector"
+	"coastpic/internal/sleep"
+)
+
+// A replica that reaches a division tells its node, which tells the others with the news of the sites. The new
+// sector's log takes scans at once, and its replicas recover from the history of the whole.
+
+// Atlas is what a node knows of the coast's divisions, and keeps through restarts.
+type Atlas interface {
+	// Layout returns the sectors as they are now. A later one has the same sectors in the same places, and perhaps more.
+	Layout() *coast.Layout
+	Forks() []sector.Fork
+	// Divide takes note of a fork, unless it is known, or is of a sector that is not.
+	Divide(sector.Fork) error
+	// FirstSequence says where a new sector's log must begin, if it has to be made.
+	FirstSequence(index int) uint64
+}
+
+// noteDivision comes before each record is applied, so that nothing is done after a fork on a node that could forget it.
+func (f *follower) noteDivision(sequence uint64, stampMs int64) error {
+	if f.state == nil {
+		return nil
+	}
+	d, agreed := f.state.NextDivision()
+	if !agreed || stampMs < d.AtMs {
+		return nil
+	}
+	return f.learnForks([]sector.Fork{{Division: d, FirstSequence: sequence}})
+}
+
+func (s *Set) learnForks(forks []sector.Fork) error {
+	for _, fork := range forks {
+		if err := s.Divide(fork); err != nil {
+			return fmt.Errorf("noting that %s has divided: %w", fork.From, err)
+		}
+	}
+	for _, index := range s.sites.extend(s.Layout()) {
+		s.Show.SetCurrent(index, s.Current(index)) // the whole sector's replica has cut its last for those regions
+	}
+	return nil
+}
+
+// found makes a new sector's log again if the cluster has been restored from a backup. Otherwise it exists.
+func (s *Set) found(ctx context.Context, index int) {
+	id := s.idOf(index)
+	if _, divided := s.Layout().Origin(id); !divided {
+		return
+	}
+	for s.Log.Create(ctx, id, s.FirstSequence(index)) != nil && sleep.For(ctx, surveyEvery) {
+		continue
+	}
+}

@@ -1,0 +1,120 @@
+package coast
+
+import (
+	"fmt"
+	"math"
+	"slices"
+)
+
+// Division parts a sector in two along the first seam between its regions. That lies in a wide gap between
+// its sites, with at least a third of the coast file's on each side.
+type Division struct {
+	From string `json:"from"` // keeps the west or the south
+	To   string `json:"to"`   // is new, and takes the rest
+	AtMs int64  `json:"at_ms"`
+}
+
+// nameHeirs names in advance every sector that divisions can make, so that two that divide at once need not agree on anything.
+func (l *Layout) nameHeirs() {
+	var tiles []*tile
+	for _, s := range l.Sectors {
+		tiles = append(tiles, s.root)
+	}
+	for named := len(l.Sectors); len(tiles) > 0; tiles = tiles[1:] {
+		if t := tiles[0]; t.below != nil {
+			named++
+			t.heir, tiles = fmt.Sprint("s", named), append(tiles, t.below, t.over)
+		}
+	}
+}
+
+// Heir returns the id of the sector that a division of one would make, or "" if it is a single region.
+func (l *Layout) Heir(id string) string {
+	index, known := l.SectorIndex(id)
+	if !known {
+		return ""
+	}
+	return l.Sectors[index].root.heir
+}
+
+// Founding returns the layout before any division.
+func (l *Layout) Founding() *Layout { return l.founding }
+
+// Divided returns the layout after a division, or the same one if that is not the next of any of its sectors.
+func (l *Layout) Divided(d Division) *Layout {
+	from, known := l.SectorIndex(d.From)
+	if !known {
+		return l
+	}
+	whole := l.Sectors[from].root
+	if whole.below == nil || whole.heir != d.To {
+		return l
+	}
+	next := *l
+	next.Regions, next.Divisions = slices.Clone(l.Regions), append(slices.Clip(l.Divisions), d)
+	next.Sectors = append(slices.Clone(l.Sectors), Sector{ID: d.To, Regions: whole.over.regions(), root: whole.over})
+	next.Sectors[from] = Sector{ID: d.From, Regions: whole.below.regions(), root: whole.below}
+	for _, region := range whole.over.regions() {
+		next.Regions[region].Sector = len(l.Sectors)
+	}
+	return &next
+}
+
+func (t *tile) regions() []int {
+	if t.below == nil {
+		return []int{t.region}
+	}
+	return append(t.below.regions(), t.over.regions()...)
+}
+
+// Origin returns the division that made a sector, unless the coast began with it.
+func (l *Layout) Origin(id string) (d Division, divided bool) {
+	if i := slices.IndexFunc(l.Divisions, func(d Division) bool { return d.To == id }); i >= 0 {
+		return l.Divisions[i], true
+	}
+	return d, false
+}
+
+// Line returns the ids of the sectors from which one descends, oldest first, and then its own.
+func (l *Layout) Line(id string) []string {
+	if d, divided := l.Origin(id); divided {
+		return append(l.Line(d.From), id)
+	}
+	return []string{id}
+}
+
+// At returns the layout with only the divisions that had been made by a time.
+func (l *Layout) At(timeMs int64) *Layout {
+	then := l.founding
+	for _, d := range l.Divisions {
+		if d.AtMs <= timeMs {
+			then = then.Divided(d)
+		}
+	}
+	return then
+}
+
+// Era is a time in which a region's sector does not divide.
+type Era struct {
+	FromMs, UntilMs int64
+	// Lists reports whether a point lies in the region, or beyond the sector and nearest to the region.
+	Lists func(lat, lon float64) bool
+}
+
+// Eras returns a region's, in order.
+func (l *Layout) Eras(region int) []Era {
+	then := l.founding
+	eras := []Era{then.eraOf(region, 0)}
+	for _, d := range l.Divisions {
+		own := then.Sectors[then.Regions[region].Sector].ID
+		if then = then.Divided(d); d.From == own {
+			eras[len(eras)-1].UntilMs = d.AtMs
+			eras = append(eras, then.eraOf(region, d.AtMs))
+		}
+	}
+	return eras
+}
+
+func (l *Layout) eraOf(region int, fromMs int64) Era {
+	return Era{fromMs, math.MaxInt64, func(lat, lon float64) bool { return l.RegionAt(l.Regions[region].Sector, lat, lon) == region }}
+}

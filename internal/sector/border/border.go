@@ -1,0 +1,130 @@
+// Package border says which sector shows a vessel that several can see.
+//
+// Near a border, both sectors fuse the same reports, so position alone would decide nearly always. But their
+// estimates differ by a little, and so do their ids. So each id has a title, which names the region that it belongs to,
+// and a sector shows the ids of its own regions, wherever they lie. Only the holder can change a title, and only from a
+// second that nobody has drawn yet. No two sectors make the same id. So no id is shown twice, whatever becomes of the mail.
+//
+// Titles follow the final memory. The live one only obeys them.
+package border
+
+import (
+	"coastpic/api"
+	"coastpic/internal/coast"
+	"coastpic/internal/tracking"
+)
+
+const (
+	// ReachM is how far beyond its borders a sector fuses reports.
+	ReachM = 2000
+	// ClaimM is how near to a border a vessel must be for the neighbour to be told. The live memory is 13 s ahead of
+	// what it is told, and in that time a fast craft goes half as far.
+	ClaimM = 700
+	// A vessel is given away only once it will be this far across, so that one on the border does not go to and fro.
+	givenBeyondM = 100
+	// A vessel on the border gets a title on both sides, rather than on neither. The younger soon gives way.
+	titledBeyondM = 5
+
+	// givenAfterMs is from a final to the first second that no live step can have drawn without it: they are 11 s ahead,
+	// and 15 after a gap in the log.
+	givenAfterMs = 16_000
+	// A neighbour that has not claimed a vessel for this long has lost it, or cannot be heard.
+	lapsesAfterMs = 5000
+	// A title is kept this long after its id was last seen, since a memory keeps the ids of vessels that it does not show.
+	keptForMs = 3_600_000
+)
+
+// Title says whose a vessel is.
+type Title struct {
+	// Before and After are the regions that it belongs to, until FromMs and from then on.
+	Before int   `json:"before"`
+	After  int   `json:"after"`
+	FromMs int64 `json:"from_ms"`
+	// SinceMs is when its id first had a title. Of two ids for one vessel, the older stands.
+	SinceMs int64 `json:"since_ms"`
+}
+
+func (t Title) regionAt(timeMs int64) int {
+	if timeMs < t.FromMs {
+		return t.Before
+	}
+	return t.After
+}
+
+// Claim is a sector's word that a vessel near its border is its own, or will be given away.
+type Claim struct {
+	ID string `json:"id"`
+	Title
+	Lat    float64          `json:"lat"`
+	Lon    float64          `json:"lon"`
+	Labels []tracking.Label `json:"labels"`
+}
+
+// Notice is all of a sector's claims after one final. Each repeats what still holds, so none is needed by the next.
+type Notice struct {
+	From   string  `json:"from"`
+	TimeMs int64   `json:"time_ms"`
+	Claims []Claim `json:"claims"`
+}
+
+// Side is one sector's place on the coast.
+type Side struct {
+	layout *coast.Layout
+	index  int
+	// Mint is mixed into the ids that the sector makes. It is 0 for the first.
+	Mint uint64
+
+	reach, titled, kept, unclaimed, unshared coast.Waters
+}
+
+// SideOf returns the side of one of a layout's sectors.
+func SideOf(layout *coast.Layout, index int) *Side {
+	return &Side{
+		layout: layout, index: index, Mint: uint64(layout.Sectors[index].Regions[0]), // which no other has, or ever had as its first
+		reach: layout.Waters(index, ReachM), titled: layout.Waters(index, titledBeyondM), kept: layout.Waters(index, givenBeyondM),
+		unclaimed: layout.Waters(index, -ClaimM), unshared: layout.Waters(index, -ReachM),
+	}
+}
+
+// Reaches reports whether the sector fuses a report at a point.
+func (s *Side) Reaches(lat, lon float64) bool { return s.reach.Contains(lat, lon) }
+
+// Shares reports whether a neighbour may.
+func (s *Side) Shares(lat, lon float64) bool { return !s.unshared.Contains(lat, lon) }
+
+func (s *Side) has(region int) bool { return s.layout.Regions[region].Sector == s.index }
+
+// Register is the titles that a sector knows after one final. It never changes once made.
+type Register struct {
+	Titles map[string]Entry
+	// Names are for the next steps of both memories to take over.
+	Names []tracking.Name
+}
+
+// Entry is a title, with the last seconds in which its holder spoke for it, and in which anybody saw its vessel.
+type Entry struct {
+	Title
+	HeardMs, SeenMs int64
+}
+
+// Owns reports whether a track is a sector's to show at a second. One that has no title yet goes by its position.
+func (r Register) Owns(side *Side, timeMs int64, track *api.Track) bool {
+	if entry, titled := r.Titles[track.ID]; titled {
+		return side.has(entry.regionAt(timeMs))
+	}
+	return side.has(side.layout.Locate(track.Lat, track.Lon))
+}
+
+// Own returns those of a second's tracks that a sector owns. It does not change the list.
+func (r Register) Own(side *Side, timeMs int64, tracks []api.Track) []api.Track {
+	if len(side.layout.Sectors) == 1 {
+		return tracks
+	}
+	own := make([]api.Track, 0, len(tracks))
+	for i := range tracks {
+		if r.Owns(side, timeMs, &tracks[i]) {
+			own = append(own, tracks[i])
+		}
+	}
+	return own
+}

@@ -1,0 +1,168 @@
+package border
+
+import (
+	"maps"
+
+	"coastpic/api"
+	"coastpic/internal/tracking"
+	"coastpic/internal/tracking/geo"
+)
+
+// review is a register while one final is entered in it.
+type review struct {
+	Register
+	*Side
+	timeMs int64
+}
+
+// Review returns the register after a final, which has all of a sector's tracks, its neighbours' too. It first takes in
+// the notices that are due. It also returns the sector's own claims.
+func (r Register) Review(side *Side, timeMs int64, tracks []api.Track, notices []Notice) (Register, []Claim) {
+	v := review{Register: Register{Titles: make(map[string]Entry, len(r.Titles))}, Side: side, timeMs: timeMs}
+	maps.Copy(v.Titles, r.Titles)
+	maps.DeleteFunc(v.Titles, func(_ string, e Entry) bool { return timeMs-e.SeenMs > keptForMs })
+
+	var heard []Claim
+	for _, notice := range notices {
+		heard = append(heard, notice.Claims...)
+	}
+	for i := range heard {
+		v.hear(&heard[i])
+	}
+	matched := v.match(heard, tracks)
+
+	var claims []Claim
+	for i := range tracks {
+		track := &tracks[i]
+		if claim := matched[i]; claim != nil && v.yields(track, claim) {
+			v.rename(track, claim.ID)
+		} else if claim, made := v.enter(track); made {
+			claims = append(claims, claim)
+		}
+	}
+	return v.Register, claims
+}
+
+// hear takes a claim's title if it is newer than the one that is known.
+func (v *review) hear(claim *Claim) {
+	entry, known := v.Titles[claim.ID]
+	// The halves of a sector that has just divided can both give a title to an id that had none. One gives way.
+	tied := claim.FromMs == entry.FromMs && claim.After < entry.After && !v.has(claim.After)
+	if !known || claim.FromMs > entry.FromMs || tied {
+		entry.Title = claim.Title
+	}
+	entry.HeardMs, entry.SeenMs = v.timeMs, v.timeMs
+	v.Titles[claim.ID] = entry
+}
+
+// match returns the claims by the places of their tracks. A claim has most of its track's labels, and
+// if two tracks are like that, it is for the one that has its id already, or else more of the labels.
+func (v *review) match(claims []Claim, tracks []api.Track) map[int]*Claim {
+	byLabel := map[tracking.Label]*Claim{}
+	for i := range claims {
+		for _, label := range claims[i].Labels {
+			byLabel[label] = &claims[i]
+		}
+	}
+	type suitor struct{ place, shared int }
+	best := map[*Claim]suitor{}
+	for i := range tracks {
+		track := &tracks[i]
+		if !v.Shares(track.Lat, track.Lon) {
+			continue
+		}
+		claim, shared := mostShared(track, byLabel)
+		if 2*shared <= len(track.Sources) {
+			continue
+		}
+		if track.ID == claim.ID {
+			shared = len(byLabel) + 1
+		}
+		if shared > best[claim].shared {
+			best[claim] = suitor{i, shared}
+		}
+	}
+	matched := make(map[int]*Claim, len(best))
+	for claim, s := range best {
+		matched[s.place] = claim
+	}
+	return matched
+}
+
+func mostShared(track *api.Track, byLabel map[tracking.Label]*Claim) (best *Claim, shared int) {
+	counts := map[*Claim]int{}
+	for _, label := range labelsOf(track) {
+		if claim := byLabel[label]; claim != nil {
+			if counts[claim]++; counts[claim] > shared {
+				best, shared = claim, counts[claim]
+			}
+		}
+	}
+	return best, shared
+}
+
+// yields reports whether a track is to take a claim's id. Both sectors compare the same two titles, so only one does.
+func (v *review) yields(track *api.Track, claim *Claim) bool {
+	own, titled := v.Titles[track.ID]
+	switch {
+	case track.ID == claim.ID:
+		return false
+	case !titled, !v.has(own.After) && own.HeardMs < v.timeMs:
+		return true
+	case own.SinceMs != claim.SinceMs:
+		return claim.SinceMs < own.SinceMs
+	}
+	return claim.ID < track.ID
+}
+
+func (v *review) rename(track *api.Track, id string) {
+	v.Names = append(v.Names, tracking.Name{ID: id, Labels: labelsOf(track)})
+}
+
+// enter brings a track's title up to date, and returns a claim if a neighbour needs one.
+func (v *review) enter(track *api.Track) (_ Claim, made bool) {
+	entry, titled := v.Titles[track.ID]
+	if !titled {
+		if !v.titled.Contains(track.Lat, track.Lon) {
+			return Claim{}, false
+		}
+		home := v.layout.RegionAt(v.index, track.Lat, track.Lon)
+		entry.Title = Title{Before: home, After: home, FromMs: v.timeMs, SinceMs: v.timeMs}
+	}
+	own := v.has(entry.regionAt(v.timeMs))
+	switch {
+	case v.timeMs < entry.FromMs:
+	case own:
+		entry.Title, entry.HeardMs = v.steer(entry.Title, track), v.timeMs
+	case v.timeMs-max(entry.HeardMs, entry.FromMs) > lapsesAfterMs && v.has(v.layout.Locate(track.Lat, track.Lon)):
+		// Its holder may still be showing the id, so it needs another.
+		v.rename(track, tracking.AnotherID(track.ID, v.Mint, v.timeMs))
+	}
+	entry.SeenMs = v.timeMs
+	v.Titles[track.ID] = entry
+	if !own || v.unclaimed.Contains(track.Lat, track.Lon) {
+		return Claim{}, false
+	}
+	return Claim{ID: track.ID, Title: entry.Title, Lat: track.Lat, Lon: track.Lon, Labels: labelsOf(track)}, true
+}
+
+// steer keeps an own title with the region in which its vessel lies, and gives it away if that is about to be a neighbour's.
+func (v *review) steer(title Title, track *api.Track) Title {
+	title.Before = v.layout.RegionAt(v.index, track.Lat, track.Lon)
+	title.After = title.Before
+	const aheadS = givenAfterMs / 1000
+	scale := geo.ScaleAt(track.Lat)
+	lat, lon := track.Lat+float64(aheadS*track.Vn)/scale.NorthM, geo.WrapLon(track.Lon+float64(aheadS*track.Ve)/scale.EastM)
+	if !v.kept.Contains(lat, lon) {
+		title.After, title.FromMs = v.layout.Locate(lat, lon), v.timeMs+givenAfterMs
+	}
+	return title
+}
+
+func labelsOf(track *api.Track) []tracking.Label {
+	labels := make([]tracking.Label, len(track.Sources))
+	for i, source := range track.Sources {
+		labels[i] = tracking.Label{Site: source.Site, Label: source.Label}
+	}
+	return labels
+}

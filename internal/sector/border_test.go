@@ -1,0 +1,257 @@
+package sector_test
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"coastpic/api"
+	"coastpic/internal/coast"
+	"coastpic/internal/sector"
+)
+
+// crossers sail to and fro over the border at the origin. One lies on it, and two lie far from it.
+var crossers = []string{"1,e=-300,ve=10", "2,e=400,n=500,ve=-8", "3,e=-60,n=1000,ve=2", "4,n=1500", "5,e=-900,n=2000,ve=20", "6,e=4000", "7,e=-4000"}
+
+const voyageS = 100
+
+// pair is two sectors, or one that divides, with their logs and the mail between them.
+type pair struct {
+	layout  *coast.Layout
+	sectors []*sector.Sector
+	logs    [][]logEntry
+	cuts    [][]*sector.Cut
+	// delaysMs says when each copy of a parcel that is posted at a time arrives.
+	delaysMs func(nowMs int64) []int64
+	posted   []int64 // by sector: the number of its last letter
+	underWay []parcel
+	tally    sector.Tally
+}
+
+type parcel struct {
+	dueMs int64
+	to    int
+	mail  sector.Mail
+}
+
+func promptly(int64) []int64 { return []int64{100} }
+
+func newPair(layout *coast.Layout, delaysMs func(int64) []int64) *pair {
+	p := &pair{layout: layout, delaysMs: delaysMs, logs: make([][]logEntry, 2), cuts: make([][]*sector.Cut, 2), posted: make([]int64, 2)}
+	for index := range layout.Sectors {
+		p.sectors = append(p.sectors, sector.New(layout, index))
+	}
+	return p
+}
+
+func borderedCoast() *coast.Layout {
+	c := halvedCoast().Coast
+	c.SitesPerSector = 1
+	return coast.NewLayout(c)
+}
+
+func (p *pair) apply(index int, nowMs int64, record sector.Record) sector.Outcome {
+	p.logs[index] = append(p.logs[index], logEntry{nowMs, record})
+	outcome := p.sectors[index].Apply(nowMs, must(sector.DecodeRecord(record.Append(nil))))
+	p.cuts[index] = append(p.cuts[index], outcome.Cuts...)
+	p.tally = sector.Tally{Merged: p.tally.Merged + outcome.Tally.Merged, Repeated: p.tally.Repeated + outcome.Tally.Repeated, Late: p.tally.Late + outcome.Tally.Late}
+	mail := sector.Mail{Letters: sector.LettersAfter(p.sectors[index].Letters(), p.posted[index])}
+	for _, letter := range mail.Letters {
+		p.posted[index] = letter.Number
+	}
+	for _, cut := range outcome.Cuts {
+		if cut.Final {
+			mail.Notices = append(mail.Notices, cut.Mail().Notices...)
+		}
+	}
+	if len(p.sectors) == 2 && !mail.Empty() {
+		for _, delayMs := range p.delaysMs(nowMs) {
+			p.underWay = append(p.underWay, parcel{nowMs + delayMs, 1 - index, mail.For(p.layout, 1-index)})
+		}
+	}
+	return outcome
+}
+
+func (p *pair) tick(nowMs int64) {
+	if d, agreed := p.sectors[0].NextDivision(); agreed && d.AtMs <= nowMs {
+		p.layout, p.sectors, p.logs[1] = p.layout.Divided(d), append(p.sectors, p.sectors[0].Heir()), slices.Clone(p.logs[0])
+	}
+	for index := range p.sectors {
+		p.apply(index, nowMs, sector.Record{})
+	}
+	waiting := p.underWay
+	p.underWay = nil
+	for _, one := range waiting {
+		if one.dueMs > nowMs {
+			p.underWay = append(p.underWay, one)
+		} else {
+			p.apply(one.to, nowMs, sector.Record{Mail: &one.mail})
+		}
+	}
+}
+
+// sail has both sites report every crosser, b a few seconds late and a little to the east.
+func (p *pair) sail(fromS, untilS int) {
+	for tenth := 10 * fromS; tenth < 10*untilS; tenth++ {
+		nowMs, second := milliseconds(float64(tenth)/10), float64(tenth/10)
+		p.tick(nowMs)
+		if tenth%10 == 0 {
+			p.apply(0, nowMs, crossersSeenBy("a", second))
+			p.apply(len(p.sectors)-1, nowMs, crossersSeenBy("b", second-3))
+		}
+	}
+}
+
+func crossersSeenBy(site string, second float64) sector.Record {
+	scan := &api.Scan{Site: site, TimeMs: milliseconds(second)}
+	for _, text := range crossers {
+		report := parseReport(text, second)
+		if site == "b" {
+			report.Lon += 0.00003
+		}
+		scan.Tracks = append(scan.Tracks, report)
+	}
+	return sector.Record{Scan: scan}
+}
+
+// moment is a revision of a second.
+type moment struct {
+	second   int64
+	revision int
+}
+
+// shown returns the ids that each crosser had, by its label. It fails if an id is shown twice, even by different revisions of a second.
+func (p *pair) shown(t *testing.T) map[moment]map[string][]string {
+	t.Helper()
+	ids, owners := map[moment]map[string][]string{}, map[string]int{}
+	for index, cuts := range p.cuts {
+		for _, cut := range cuts {
+			at := moment{(cut.TimeMs - epochMs) / 1000, cut.Revision}
+			if ids[at] == nil {
+				ids[at] = map[string][]string{}
+			}
+			for _, tile := range cut.Tiles {
+				for _, track := range tile.Tracks() {
+					name, label := fmt.Sprint(track.ID, " in second ", at.second), track.Sources[0].Label
+					undivided := len(cut.Tiles) == 2
+					if owner, shown := owners[name]; shown && owner != index && !undivided {
+						t.Errorf("both sectors show %s", name)
+					}
+					if ids[at][label] = append(ids[at][label], track.ID); !undivided {
+						owners[name] = index
+					}
+				}
+			}
+		}
+	}
+	return ids
+}
+
+// checkSteady holds that each crosser is shown once, under one id, in revision 0 and the final of some seconds.
+func checkSteady(t *testing.T, ids map[moment]map[string][]string, fromS, untilS int64) {
+	t.Helper()
+	for _, text := range crossers {
+		label := text[:1]
+		want := ids[moment{fromS, sector.FinalRevision}][label]
+		for second := fromS; second < untilS; second++ {
+			for _, revision := range []int{0, sector.FinalRevision} {
+				if got := ids[moment{second, revision}][label]; len(got) != 1 || !slices.Equal(got, want) {
+					t.Fatalf("vessel %s was %v, and is %v in revision %d of second %d", label, want, got, revision, second)
+				}
+			}
+		}
+	}
+}
+
+func TestVesselsCrossABorderOnceEachAndKeepTheirIDs(t *testing.T) {
+	p := newPair(borderedCoast(), promptly)
+	p.sail(0, voyageS)
+	checkSteady(t, p.shown(t), 20, voyageS-12)
+	last := p.cuts[1][len(p.cuts[1])-1].Tiles[0].Tracks()
+	for _, label := range []string{"1", "3", "5", "6"} {
+		if !slices.ContainsFunc(last, func(t api.Track) bool { return t.Sources[0].Label == label && len(t.Sources) == 2 }) {
+			t.Errorf("the east does not show vessel %s from both sites in the end", label)
+		}
+	}
+}
+
+func TestRepeatedMailChangesNothing(t *testing.T) {
+	once, thrice := newPair(borderedCoast(), promptly), newPair(borderedCoast(), func(int64) []int64 { return []int64{100, 100, 4000} })
+	once.sail(0, 50)
+	thrice.sail(0, 50)
+	if !slices.Equal(describe(once.cuts[1]), describe(thrice.cuts[1])) {
+		t.Error("the pictures differ")
+	}
+	if thrice.tally.Merged != once.tally.Merged || thrice.tally.Repeated < once.tally.Merged {
+		t.Errorf("the tally is %+v, and was %+v without the repeats", thrice.tally, once.tally)
+	}
+}
+
+func TestNoIDIsShownTwiceWhateverBecomesOfTheMail(t *testing.T) {
+	for seed := range uint64(12) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		stopMs, forMs := milliseconds(float64(random.IntN(50))), 1000*random.Int64N(40)
+		p := newPair(borderedCoast(), func(nowMs int64) []int64 {
+			switch {
+			case nowMs < stopMs || nowMs > stopMs+forMs:
+				return promptly(nowMs)
+			case seed%3 == 0:
+				return nil
+			case seed%3 == 1:
+				return []int64{stopMs + forMs - nowMs}
+			}
+			return []int64{random.Int64N(20_000)}
+		})
+		p.sail(0, 150)
+		checkSteady(t, p.shown(t), 125, 138)
+	}
+}
+
+func TestLateMailIsTalliedAndNotMerged(t *testing.T) {
+	p := newPair(borderedCoast(), func(int64) []int64 { return []int64{11_000} })
+	if p.sail(0, 30); p.tally.Merged > 0 || p.tally.Late == 0 {
+		t.Errorf("the tally is %+v", p.tally)
+	}
+}
+
+func dividedPair(t *testing.T) *pair {
+	p := newPair(halvedCoast(), promptly)
+	p.sail(0, 20)
+	receipt := p.apply(0, milliseconds(20), sector.Record{Act: &api.Act{ID: "d", Kind: api.Divide, Sector: "s1"}}).Receipt
+	if receipt.Verdict != api.Accepted || receipt.EffectMs != milliseconds(30) {
+		t.Fatalf("the receipt is %+v", receipt)
+	}
+	p.sail(20, 70)
+	return p
+}
+
+func TestADivisionRenamesNoVesselAndForgetsNoReport(t *testing.T) {
+	p := dividedPair(t)
+	checkSteady(t, p.shown(t), 15, 58)
+	for index, want := range []api.Verdict{api.Retry, api.Duplicate} {
+		if got := p.apply(index, milliseconds(70), crossersSeenBy("b", 10)).Verdicts[0]; got != want {
+			t.Errorf("a repeat from the site that moved is %s in half %d", got, index)
+		}
+	}
+}
+
+func TestEachHalfResumesFromAnyCheckpointOfItsOwnOrOfTheWhole(t *testing.T) {
+	p := dividedPair(t)
+	for index, entries := range p.logs {
+		cuts := replay(sector.New(p.layout, index), entries, 0)
+		want := describe(cuts)
+		if own := describe(p.cuts[index]); !slices.Equal(own, want[len(want)-len(own):]) {
+			t.Fatalf("half %d differs in a replay", index)
+		}
+		for i, cut := range cuts {
+			if !cut.Resumable() {
+				continue
+			}
+			resumed := must(sector.Resume(p.layout, index, cut.Checkpoint()))
+			if fromMs, _ := resumed.ReplayFromMs(); !slices.Equal(describe(replay(resumed, entries, fromMs)), want[i+1:]) {
+				t.Errorf("half %d goes on otherwise after the checkpoint of second %d", index, (cut.TimeMs-epochMs)/1000)
+			}
+		}
+	}
+}

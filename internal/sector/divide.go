@@ -1,0 +1,176 @@
+package sector
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+
+	"coastpic/api"
+	"coastpic/internal/coast"
+	"coastpic/internal/sector/border"
+	"coastpic/internal/tracking"
+)
+
+// A sector divides by a fork. Both halves have read the same log up to the first record at the division's time, and
+// each goes on with a log of its own. Nothing is handed over: each has all the state, and uses what concerns its half.
+
+const (
+	// DivisionEveryMs is the grid of the times of divisions. History's files end there, so both halves can share them.
+	DivisionEveryMs = 30_000
+	// Every vessel gets its title in the finals that are cut in so long before a division, which is logged no later.
+	divisionLeadMs = 4000
+)
+
+// Fork is a division, with the sequence of the first record that the halves do not share.
+type Fork struct {
+	coast.Division
+	FirstSequence uint64 `json:"first_sequence"`
+}
+
+// lineage is which sector this is, and which it will become.
+type lineage struct {
+	layout *coast.Layout // with the divisions that this log has passed, and none of the neighbours'
+	index  int
+	side   *border.Side
+	line   []string         // the sectors that it is in turn, the last being the one whose log it follows
+	agreed []coast.Division // all that the log has had, made or not. Checkpoints share the list
+}
+
+// lineageOf returns a sector's as it was when the coast began.
+func lineageOf(layout *coast.Layout, index int) lineage {
+	l := lineage{line: layout.Line(layout.Sectors[index].ID)}
+	l.become(layout.Founding(), l.line[0])
+	return l
+}
+
+func (l *lineage) become(layout *coast.Layout, id string) {
+	l.layout = layout
+	l.index, _ = layout.SectorIndex(id)
+	l.side = border.SideOf(layout, l.index)
+}
+
+func (l *lineage) pass(d coast.Division) {
+	if slices.Contains(l.line, d.To) {
+		l.become(l.layout.Divided(d), d.To)
+	} else {
+		l.become(l.layout.Divided(d), d.From)
+	}
+}
+
+// among returns those of a coast's divisions that this log has had.
+func (l *lineage) among(divisions []coast.Division) (own []coast.Division) {
+	then := *l
+	for _, d := range divisions {
+		if d.From == then.id() {
+			own = append(own, d)
+			then.pass(d)
+		}
+	}
+	return own
+}
+
+// at returns the lineage at a later time.
+func (l *lineage) at(timeMs int64) lineage {
+	then := *l
+	for d, agreed := then.NextDivision(); agreed && d.AtMs <= timeMs; d, agreed = then.NextDivision() {
+		then.pass(d)
+	}
+	return then
+}
+
+func (l *lineage) id() string { return l.layout.Sectors[l.index].ID }
+
+// NextDivision returns the division that the log has agreed on and not yet reached, if there is one.
+// The record that is stamped with its time or later is the first that the two halves do not share.
+func (l *lineage) NextDivision() (d coast.Division, agreed bool) {
+	if made := len(l.layout.Divisions); made < len(l.agreed) {
+		return l.agreed[made], true
+	}
+	return d, false
+}
+
+// Divisions returns those that the log has passed.
+func (l *lineage) Divisions() []coast.Division { return l.layout.Divisions }
+
+// bordered reports whether a final is to keep titles.
+func (l *lineage) bordered(timeMs int64) bool {
+	next, agreed := l.NextDivision()
+	return len(l.layout.Sectors) > 1 || agreed && CutMs(timeMs, FinalRevision) > next.AtMs-divisionLeadMs
+}
+
+func (s *Sector) agreeToDivide(act *api.Act) (effectMs int64, err error) {
+	own := s.layout.Sectors[s.index]
+	if _, agreed := s.NextDivision(); agreed {
+		return 0, fmt.Errorf("sector %s is about to divide already", own.ID)
+	}
+	if act.Sector != own.ID {
+		return 0, fmt.Errorf("the act is for sector %.40q, and this is %s", act.Sector, own.ID)
+	}
+	if s.layout.Heir(own.ID) == "" {
+		return 0, errors.New(`a sector of one region cannot divide: lower "sites_per_region" in the coast file`)
+	}
+	effectMs = (max(act.EffectMs, s.now.ClockMs+divisionLeadMs) + DivisionEveryMs - 1) / DivisionEveryMs * DivisionEveryMs
+	s.agreed = append(slices.Clip(s.agreed), coast.Division{From: own.ID, To: s.layout.Heir(own.ID), AtMs: effectMs})
+	return effectMs, nil
+}
+
+// divideBy makes the divisions up to a time.
+func (s *Sector) divideBy(timeMs int64) {
+	for d, agreed := s.NextDivision(); agreed && d.AtMs <= timeMs; d, agreed = s.NextDivision() {
+		whole, wholeIndex := s.layout, s.index
+		s.pass(d)
+		if d.AtMs <= s.resumedMs {
+			continue // the checkpoint was of one half already
+		}
+		layout, index := s.layout, s.index
+		within := func(lat, lon float64) bool {
+			return layout.Regions[whole.RegionAt(wholeIndex, lat, lon)].Sector == index
+		}
+		s.sites = s.sites.keeping(within, d.AtMs)
+		before := s.watch.step
+		s.watch.step = sync.OnceValue(func() watched { return watched{memory: before().memory.Half(within)} })
+	}
+}
+
+// keeping returns the sites once those that stand outside some waters have become guests.
+func (s Sites) keeping(within func(lat, lon float64) bool, fromMs int64) Sites {
+	for _, site := range s.Newest() {
+		if !within(site.Lat, site.Lon) {
+			s.list.Guests = with(s.list.Guests, site.ID, fromMs)
+			if site.Ignored { // this half would not hear of its release, and gets no mail of it until then
+				s.list.Standings = s.list.Standings.with(setting[Standing]{site.ID, Admitted, fromMs + FutureMs + 1000, position{ClockMs: fromMs}})
+			}
+		}
+	}
+	s.list = s.list.nextEdition(fromMs)
+	return s
+}
+
+// Heir returns the sector that the next division makes. It must be called just before the first record that the two
+// do not share. To Resume the same checkpoint as each, and replay the same records, does the same.
+func (s *Sector) Heir() *Sector {
+	d, _ := s.NextDivision()
+	heir := *s
+	heir.line = append(slices.Clip(s.line), d.To)
+	heir.ledger, heir.post.brought, heir.directory = s.ledger.clone(), s.post.brought.clone(), tracking.Directory{}
+	heir.batches, heir.post.letters, heir.receipts = slices.Clip(s.batches), slices.Clip(s.post.letters), slices.Clip(s.receipts)
+	heir.watch.heardMs = slices.Clone(s.watch.heardMs)
+	heir.usage = map[int64]map[string]*usage{}
+	for secondMs, bySite := range s.usage {
+		heir.usage[secondMs] = map[string]*usage{}
+		for site, used := range bySite {
+			heir.usage[secondMs][site] = &usage{used.reports, used.textBytes, maps.Clone(used.crowds)}
+		}
+	}
+	return &heir
+}
+
+func (l *ledger) clone() *ledger {
+	c := &ledger{seconds: maps.Clone(l.seconds), open: maps.Clone(l.open), oldestSecond: l.oldestSecond}
+	for second, scans := range c.seconds {
+		c.seconds[second] = maps.Clone(scans)
+	}
+	return c
+}

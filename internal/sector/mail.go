@@ -1,0 +1,239 @@
+package sector
+
+import (
+	"cmp"
+	"encoding/binary"
+	"encoding/json"
+	"errors"
+	"slices"
+
+	"coastpic/api"
+	"coastpic/internal/coast"
+	"coastpic/internal/sector/border"
+	"coastpic/internal/tracking"
+)
+
+// Sectors speak only by mail. Each is given the accepted reports that lie in or near its waters, and its neighbours'
+// notices. Whoever carries mail may repeat it: a report is known by its identity, and a notice by its second.
+
+const (
+	// outboxMs outlasts the seconds that a letter could still be merged in.
+	outboxMs = 15_000
+	// A notice is due this long after its own second, so that finals do not depend on how long prompt mail takes.
+	noticeDueAfterMs = 2000
+)
+
+// Mail is what one sector has for another.
+type Mail struct {
+	Letters []Letter        `json:"letters,omitempty"`
+	Notices []border.Notice `json:"notices,omitempty"`
+}
+
+// Letter is accepted reports of one scan.
+type Letter struct {
+	// Number rises through the sender's log, and is the same on all its replicas.
+	Number int64      `json:"-"`
+	Site   coast.Site `json:"site"`
+	Scan   *api.Scan  `json:"scan"`
+}
+
+// Logged is a line of a sector's export of what it was told, besides its own sites' reports.
+type Logged struct {
+	LoggedMs int64    `json:"logged_ms"`
+	Mail     *Mail    `json:"mail,omitempty"`
+	Act      *api.Act `json:"act,omitempty"`
+}
+
+// placeBits of a letter's number are for its record's place among those with one clock.
+const placeBits = 16
+
+// Tally counts the reports that mail has brought.
+type Tally struct {
+	Merged, Repeated int
+	Late             int // their seconds had closed, or were not due to open
+}
+
+// For returns the part of some mail that concerns one of a layout's sectors.
+func (m Mail) For(layout *coast.Layout, index int) (own Mail) {
+	reach, claimed := layout.Waters(index, border.ReachM), layout.Waters(index, border.ClaimM)
+	for _, letter := range m.Letters {
+		if letter.Scan = partOf(letter.Scan, func(_ int, r *api.Report) bool { return reach.Contains(r.Lat, r.Lon) }); letter.Scan != nil {
+			own.Letters = append(own.Letters, letter)
+		}
+	}
+	for _, notice := range m.Notices {
+		notice.Claims = slices.DeleteFunc(slices.Clone(notice.Claims), func(c border.Claim) bool { return !claimed.Contains(c.Lat, c.Lon) })
+		if len(notice.Claims) > 0 {
+			own.Notices = append(own.Notices, notice)
+		}
+	}
+	return own
+}
+
+// Empty reports whether there is nothing to deliver.
+func (m Mail) Empty() bool { return len(m.Letters)+len(m.Notices) == 0 }
+
+// partOf returns a scan with only some of another's reports, or nil if that is none.
+func partOf(scan *api.Scan, wanted func(place int, r *api.Report) bool) *api.Scan {
+	var reports []api.Report
+	for i := range scan.Tracks {
+		if wanted(i, &scan.Tracks[i]) {
+			reports = append(reports, scan.Tracks[i])
+		}
+	}
+	if reports == nil {
+		return nil
+	}
+	return &api.Scan{Site: scan.Site, TimeMs: scan.TimeMs, Tracks: reports}
+}
+
+// LettersAfter returns the end of a list of letters.
+func LettersAfter(letters []Letter, after int64) []Letter {
+	first, _ := slices.BinarySearchFunc(letters, after+1, func(l Letter, number int64) int { return cmp.Compare(l.Number, number) })
+	return letters[first:]
+}
+
+// Letters returns those of the last seconds, for all the neighbours. A replay gives back all that can still be
+// merged. The list is not changed afterwards.
+func (s *Sector) Letters() []Letter { return s.post.letters }
+
+// Mail returns the sector's notice after a final, if that has any claims.
+func (c *Cut) Mail() (m Mail) {
+	if notice := c.border().notice; len(notice.Claims) > 0 {
+		m.Notices = []border.Notice{notice}
+	}
+	return m
+}
+
+// post is a sector's mail. A replay rebuilds all of it but the inbox.
+type post struct {
+	letters []Letter // only appended to or shortened
+	brought *ledger  // the reports that came by mail, while their seconds are open
+	inbox
+}
+
+// inbox is the notices that no final has read. Checkpoints share it, so its parts are only ever replaced.
+type inbox struct {
+	Notices  []border.Notice
+	NewestMs map[string]int64 // by sender
+}
+
+// send posts those of a scan's accepted reports that a neighbour needs.
+func (s *Sector) send(site int, scan *api.Scan, judgements []Judgement) {
+	if len(s.layout.Sectors) == 1 {
+		return
+	}
+	shared := partOf(scan, func(i int, r *api.Report) bool { return judgements[i] == inTime && s.side.Shares(r.Lat, r.Lon) })
+	if shared != nil {
+		number := s.now.ClockMs<<placeBits + int64(min(s.now.Place, 1<<placeBits-1))
+		s.post.letters = append(s.post.letters, Letter{number, s.sites.during(site, scan.TimeMs), shared})
+	}
+}
+
+func (s *Sector) receive(mail *Mail) (tally Tally) {
+	for _, letter := range mail.Letters {
+		s.read(letter, &tally)
+	}
+	if s.now.ClockMs < s.resumedMs {
+		return tally
+	}
+	for _, notice := range mail.Notices {
+		if in := &s.post.inbox; notice.TimeMs > in.NewestMs[notice.From] {
+			in.Notices, in.NewestMs = append(slices.Clip(in.Notices), notice), with(in.NewestMs, notice.From, notice.TimeMs)
+		}
+	}
+	return tally
+}
+
+// read merges a letter's reports. Its site's own sector has given their verdicts.
+func (s *Sector) read(letter Letter, tally *Tally) {
+	scan := letter.Scan
+	if scan.TimeMs <= s.final.timeMs || scan.TimeMs > s.now.ClockMs+FutureMs {
+		tally.Late += len(scan.Tracks)
+		return
+	}
+	if s.now.ClockMs >= s.resumedMs {
+		s.sites = s.sites.withGuest(letter.Site, max(s.final.timeMs+1000, secondOf(scan.TimeMs)), s.final.timeMs+1000)
+	}
+	site, known := s.sites.places[letter.Site.ID]
+	if !known {
+		return // only in a replay, for a second that its checkpoint holds
+	}
+	siteID := s.sites.list.Histories[site][0].Site.ID
+	// A site that has moved in a division had some reports accepted here.
+	brought, accepted := s.post.brought.accepted(siteID, scan.TimeMs), s.ledger.accepted(siteID, scan.TimeMs)
+	var fresh []keyed
+	for _, k := range inOrderOfKey(len(scan.Tracks), func(i int) tracking.Key { return tracking.KeyOf(scan.Tracks[i].Label) }) {
+		if !brought.has(k.key) && !accepted.has(k.key) {
+			fresh = append(fresh, k)
+		}
+	}
+	tally.Merged, tally.Repeated = tally.Merged+len(fresh), tally.Repeated+len(scan.Tracks)-len(fresh)
+	if len(fresh) > 0 {
+		s.post.brought.add(scanID{siteID, scan.TimeMs}, acceptedOf(fresh, make([]uint32, len(fresh))))
+		s.merge(site, scan, fresh)
+		s.watch.hear(site, scan.TimeMs)
+	}
+}
+
+// takeNotices returns those that are due by a final, in an order that does not depend on when they came.
+func (p *post) takeNotices(timeMs int64) (due []border.Notice) {
+	var later []border.Notice
+	for _, notice := range p.Notices {
+		if notice.TimeMs+noticeDueAfterMs <= timeMs {
+			due = append(due, notice)
+		} else {
+			later = append(later, notice)
+		}
+	}
+	p.Notices = later
+	slices.SortFunc(due, func(a, b border.Notice) int {
+		return cmp.Or(cmp.Compare(a.TimeMs, b.TimeMs), cmp.Compare(a.From, b.From))
+	})
+	return due
+}
+
+// forget lets go of what only the seconds up to a final needed.
+func (p *post) forget(finalMs int64) {
+	p.brought.forgetBefore(finalMs)
+	p.letters = LettersAfter(p.letters, (finalMs+LateAfterMs-outboxMs)<<placeBits)
+}
+
+// In the log, mail is its notices and its letters' sites in JSON, and then each letter's scan. Each part follows its length.
+type envelope struct {
+	Sites   []coast.Site    `json:"sites,omitempty"`
+	Notices []border.Notice `json:"notices,omitempty"`
+}
+
+var errBadMail = errors.New("the mail is malformed")
+
+func (m *Mail) append(b []byte) []byte {
+	cover := envelope{Notices: m.Notices}
+	for _, letter := range m.Letters {
+		cover.Sites = append(cover.Sites, letter.Site)
+	}
+	part, _ := json.Marshal(cover) // its numbers are finite
+	b = append(binary.AppendUvarint(b, uint64(len(part))), part...)
+	for _, letter := range m.Letters {
+		part, _ = letter.Scan.AppendBinary(part[:0]) // it cannot fail
+		b = append(binary.AppendUvarint(b, uint64(len(part))), part...)
+	}
+	return b
+}
+
+func decodeMail(b []byte) (*Mail, error) {
+	part, b, whole := cutField(b)
+	var cover envelope
+	if !whole || json.Unmarshal(part, &cover) != nil {
+		return nil, errBadMail
+	}
+	m := &Mail{Notices: cover.Notices}
+	for _, site := range cover.Sites {
+		scan := new(api.Scan)
+		if part, b, whole = cutField(b); !whole || scan.UnmarshalBinary(part) != nil {
+			return nil, errBadMail
+		}
+		m.Letters = append(m.Letters, Letter{Site: site, Scan: scan})
+	}
+	return m, nil
+}

@@ -1,0 +1,72 @@
+package faults
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"coastpic/client"
+	"coastpic/internal/trial/promises"
+)
+
+// loseSector takes all of one sector's nodes, for longer than its mail is kept.
+func loseSector(k kind) episode {
+	return func(d *director) {
+		end := d.strike(k, "of all a sector's nodes", d.anySectorsNodes()...)
+		d.wait(10, 30)
+		end()
+		d.wait(15, 25)
+	}
+}
+
+func (d *director) anySectorsNodes() []int {
+	pick := d.chance.Int()
+	if regions := d.regionsAtRest(); len(regions) > 0 {
+		return d.holders(regions[pick%len(regions)])
+	}
+	return []int{0, 1, 2}
+}
+
+// dividing divides the sector with most regions. Another episode, unless that is nil, begins just as it does.
+func dividing(meanwhile episode) episode {
+	return func(d *director) {
+		id := largestSector(d.regions())
+		if id == "" {
+			alone(killed)(d)
+			return
+		}
+		division, err := d.admin.Divide(d.ctx, id)
+		if d.err = cmp.Or(d.err, err); err != nil {
+			return
+		}
+		d.sleep(time.Until(time.UnixMilli(division.AtMs).Add(-300 * time.Millisecond)))
+		fault := promises.Fault{Kind: "division", Where: id, FromMs: time.Now().UnixMilli()}
+		if meanwhile != nil {
+			d.wait(0, 1.5)
+			meanwhile(d)
+		}
+		d.sleep(time.Until(time.UnixMilli(division.AtMs).Add(time.Second)))
+		d.recover()
+		fault.UntilMs = time.Now().UnixMilli()
+		d.faults = append(d.faults, fault)
+		d.wait(20, 25)
+	}
+}
+
+// largestSector returns "" if none can divide.
+func largestSector(regions []client.Region) (id string) {
+	most := 1
+	for _, r := range regions {
+		if count := len(slices.DeleteFunc(slices.Clone(regions), func(other client.Region) bool { return other.Sector != r.Sector })); count > most {
+			id, most = r.Sector, count
+		}
+	}
+	return id
+}
+
+// calm is for the figures without a fault.
+func calm(d *director) {
+	fromMs := time.Now().UnixMilli()
+	d.sleep(30 * time.Second)
+	d.faults = append(d.faults, promises.Fault{Kind: "none", FromMs: fromMs, UntilMs: time.Now().UnixMilli()})
+}
