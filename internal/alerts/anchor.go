@@ -25,7 +25,7 @@ func (a *anchorage) observe(t *api.Track, timeMs int64) {
 
 // detectDragging finds anchored vessels that have drifted further than a swing can take them.
 func detectDragging(s *scene) {
-	const cableM = 75
+	const cableM, proofMs = 75, 20_000
 	for i := range s.vessels {
 		t, v := &s.tracks[i], &s.vessels[i]
 		if v.Anchorage.SinceMs == 0 || s.isDoubtful(i) {
@@ -35,7 +35,7 @@ func detectDragging(s *scene) {
 		swingM := cableM + cableM + lengthM(t)
 		driftM := v.Anchorage.At.distanceM(s.position(i))
 		if driftM > swingM+float64(2*sigmaM(&t.State)) {
-			s.hold(about(api.AlertAnchor, t.ID), s.position(i), func() api.Alert {
+			s.hold(about(api.AlertAnchor, t.ID), proofMs, s.position(i), func() api.Alert {
 				return reason(api.Warning, "%s says that it is at anchor, but has drifted %.0f m. Its swing allows %.0f m.", v.name(), driftM, swingM)
 			})
 		}

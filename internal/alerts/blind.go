@@ -42,7 +42,7 @@ func detectBlindness(s *scene) {
 }
 
 func (s *scene) holdBlackout(silent []int, heard int) {
-	s.hold(subject{Kind: api.AlertBlind}, s.sensors.sites[silent[0]].mast(), func() api.Alert {
+	s.hold(subject{Kind: api.AlertBlind}, 0, s.sensors.sites[silent[0]].mast(), func() api.Alert {
 		alert := reason(api.Warning, "%d of %d sites are silent. The picture cannot be relied on.", len(silent), heard)
 		for _, i := range silent {
 			alert.Sites = append(alert.Sites, s.sensors.sites[i].ID)
@@ -55,12 +55,12 @@ func (s *scene) checkWaters(place int) {
 	site := &s.sensors.sites[place]
 	waters := s.sensors.waters(place)
 	known := len(waters)
-	unseen := slices.DeleteFunc(waters, func(p point) bool { return s.sensors.covers(p, site.Kind) })
+	unseen := slices.DeleteFunc(waters, func(p point) bool { return s.sensors.covering(p, site.Kind) > 0 })
 	share := float64(len(unseen)) / float64(known)
 	if share < leastUnseen {
 		return
 	}
-	s.hold(subject{Kind: api.AlertBlind, Place: site.ID}, site.mast(), func() api.Alert {
+	s.hold(subject{Kind: api.AlertBlind, Place: site.ID}, 0, site.mast(), func() api.Alert {
 		alert := reason(api.Caution, "%s has been silent for %d s. About %.0f%% of its waters are out of the range of any site like it.",
 			site.ID, (s.timeMs-s.sensors.all[place].HeardMs)/1000, 100*share)
 		alert.Sites = []string{site.ID}

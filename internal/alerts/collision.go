@@ -2,6 +2,7 @@ package alerts
 
 import (
 	"cmp"
+	"fmt"
 	"math"
 
 	"coastpic/api"
@@ -22,6 +23,8 @@ const (
 	helmMps = 0.2
 	// togetherM keeps a pair's alert open, so that an escort raises one and not one for each turn.
 	togetherM = 300
+	// harbourMps is more than any harbour allows, so a pass at that speed is never routine.
+	harbourMps = 7
 )
 
 // detectCollisions looks at each pair once, from the faster vessel's side, since that bounds how
@@ -93,22 +96,28 @@ func (s *scene) checkPass(i, j int, l limits) {
 	case chance < leastChance, s.isDoubtful(i), s.isDoubtful(j), s.isRoutine(i, j, p):
 		return
 	}
-	s.hold(pair, s.position(i), func() api.Alert {
-		return reason(api.Warning, "%s and %s will pass %.0f m apart in %.0f s, closing at %.0f knots.",
-			s.vessels[i].name(), s.vessels[j].name(), math.Abs(p.missM), p.inS, p.closingMps/knotMps)
+	const proofMs, touchingM = 1000, 20
+	s.hold(pair, proofMs, s.position(i), func() api.Alert {
+		rank, what := api.Warning, "are on course to collide"
+		if gapM := math.Abs(p.missM) - reachM(a, p.across) - reachM(b, p.across); gapM > touchingM {
+			rank, what = api.Caution, fmt.Sprintf("will pass with about %.0f m between their hulls", gapM)
+		}
+		return reason(rank, "%s and %s %s in %.0f s, closing at %.0f knots.", s.vessels[i].name(), s.vessels[j].name(), what, p.inS, p.closingMps/knotMps)
 	})
 }
 
 // isRoutine reports whether a close pass is a harbour's everyday work. No chart says where the
 // harbours are, but the vessels that lie in them do.
 func (s *scene) isRoutine(i, j int, p pass) bool {
-	const harbourM, harbourVessels, berthingMps = 400, 2, 4
+	const harbourM, harbourVessels, berthingMps = 300, 2, 4
 	a, b := &s.tracks[i], &s.tracks[j]
 	switch {
 	case hasStatus(a, statusMoored) && s.isStopped(i), hasStatus(b, statusMoored) && s.isStopped(j):
 		return true
 	case p.closingMps < berthingMps && s.eitherTends(i, j):
 		return true
+	case max(s.speeds[i], s.speeds[j]) > harbourMps:
+		return false
 	}
 	meeting := s.position(i).moved(velocityOf(&a.State).times(p.inS))
 	return len(s.stoppedNear(meeting, harbourM, harbourVessels)) == harbourVessels

@@ -13,7 +13,7 @@ import (
 type subject struct {
 	Kind   api.AlertKind
 	Tracks [2]string // none, one, or two in order of id
-	Place  string    // the id of a zone or a site
+	Place  string    // the id of a zone or a site, or an MMSI
 }
 
 func about(kind api.AlertKind, id string) subject {
@@ -28,23 +28,16 @@ func between(kind api.AlertKind, a, b string) subject {
 type condition struct {
 	Subject subject
 	SinceMs int64
+	ProofMs int64      // how long it must hold to raise its alert
 	HeldMs  int64      // the last second in which it held
 	Alert   *api.Alert // as it was raised; nil until then
 }
 
-// hysteresis is how long a condition must hold to raise its alert, and be absent to end it.
-type hysteresis struct{ raiseMs, endMs int64 }
-
-var hystereses = map[api.AlertKind]hysteresis{
-	api.AlertDistress:   {0, 60_000},
-	api.AlertCollision:  {1000, 20_000},
-	api.AlertZone:       {0, 15_000},
-	api.AlertAISOff:     {20_000, 30_000},
-	api.AlertSpoof:      {15_000, 60_000},
-	api.AlertRendezvous: {120_000, 30_000},
-	api.AlertAnchor:     {20_000, 60_000},
-	api.AlertLost:       {0, 5000},
-	api.AlertBlind:      {0, 5000},
+// endAfterMs is how long the condition of an alert must be absent for that to end.
+var endAfterMs = map[api.AlertKind]int64{
+	api.AlertDistress: 60_000, api.AlertCollision: 20_000, api.AlertZone: 15_000,
+	api.AlertAISOff: 60_000, api.AlertSpoof: 60_000, api.AlertRendezvous: 30_000,
+	api.AlertAnchor: 60_000, api.AlertLost: 5000, api.AlertBlind: 5000,
 }
 
 // mostConditions of one kind are followed at once, so that a flood of one kind hides no other.
@@ -105,9 +98,9 @@ func (c *conditions) raised(s subject) bool {
 	return ok && c.all[place].Alert != nil
 }
 
-// hold notes that a condition holds in this second. If that raises its alert, describe gives the
+// hold notes that a condition holds in this second. Once it has held for proofMs, describe gives its
 // alert's tracks, position, rank and reason.
-func (c *conditions) hold(s subject, describe func() api.Alert) {
+func (c *conditions) hold(s subject, proofMs int64, describe func() api.Alert) {
 	if _, known := c.places[s]; !known {
 		if c.counts[s.Kind] >= mostConditions {
 			return
@@ -115,8 +108,8 @@ func (c *conditions) hold(s subject, describe func() api.Alert) {
 		c.add(condition{Subject: s, SinceMs: c.timeMs})
 	}
 	held := &c.all[c.places[s]]
-	held.HeldMs = c.timeMs
-	if held.Alert != nil || c.timeMs-held.SinceMs < hystereses[s.Kind].raiseMs {
+	held.HeldMs, held.ProofMs = c.timeMs, proofMs
+	if held.Alert != nil || c.timeMs-held.SinceMs < proofMs {
 		return
 	}
 	alert := describe()
@@ -142,11 +135,10 @@ func (c *conditions) conclude() []api.Alert {
 // patienceMs is the longest break that a condition outlives. One that has raised nothing yet
 // outlives only a flicker.
 func (c condition) patienceMs() int64 {
-	h := hystereses[c.Subject.Kind]
 	if c.Alert == nil {
-		return h.raiseMs / 5
+		return c.ProofMs / 5
 	}
-	return h.endMs
+	return endAfterMs[c.Subject.Kind]
 }
 
 func (c *conditions) end(over condition) {

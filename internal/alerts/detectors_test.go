@@ -69,6 +69,16 @@ func lieAcross(t *api.Track) {
 	t.Lon, t.Ve, t.HeadingDeg, t.Particulars = origin.Lon, 0, api.Some(180.0), &api.Particulars{LengthM: 300}
 }
 
+func TestAShipThatWasAlreadyAdriftIsNoNews(t *testing.T) {
+	s := newStage(t)
+	s.add("OLD", 235_000_001, vector{}, vector{}).Status = api.Some[uint8](statusNotUnderCommand)
+	s.add("NEW", 235_000_002, vector{3000, 0}, vector{}).Status = api.Some[uint8](0)
+	s.run(5)
+	s.tracks["NEW"].Status = api.Some[uint8](statusNotUnderCommand)
+	s.run(1)
+	s.expect("distress [NEW]")
+}
+
 func TestAPassAmongBerthedVesselsIsRoutine(t *testing.T) {
 	s := newStage(t)
 	headOn(s, 20)
@@ -125,19 +135,39 @@ func TestASwitchOffIsRaisedUnlessTheReceiverFailed(t *testing.T) {
 	}
 }
 
-func TestOnlyALastingDisputeIsASpoof(t *testing.T) {
-	s := newStage(t)
-	ship := s.add("A", 235_000_001, vector{}, vector{4, 0})
-	for range 5 {
-		ship.Flags = api.Disputed
-		s.run(5)
-		ship.Flags = 0
-		s.run(10)
+func TestWhatMakesASpoof(t *testing.T) {
+	dispute := func(_ *stage, ship *api.Track) { ship.Flags = api.Disputed }
+	leap := func(_ *stage, ship *api.Track) { ship.Lat += 0.02 }
+	unsight := func(ship *api.Track) { ship.Sources = ship.Sources[2:] }
+	twin := func(flags api.Flags) func(*stage, *api.Track) {
+		return func(s *stage, ship *api.Track) {
+			ship.Flags = api.MMSIConflict
+			s.add("B", ship.MMSI, vector{0, 150}, vector{4, 0}).Flags = flags
+		}
 	}
-	s.expect()
-	ship.Flags = api.MMSIConflict
-	s.run(40)
-	s.expect("spoof [A]")
+	for name, c := range map[string]struct {
+		honestS, thenS int
+		turn           func(*stage, *api.Track)
+		want           []string
+	}{
+		"never seen where it says":      {1, 70, dispute, []string{"spoof [A]"}},
+		"seen there, and then hidden":   {30, 70, dispute, nil},
+		"hidden for too long":           {30, 160, dispute, []string{"spoof [A]"}},
+		"overruled by radars":           {30, 25, func(s *stage, ship *api.Track) { dispute(s, ship); ship.Sources[2].Weight = 0 }, []string{"spoof [A]"}},
+		"a jump that no radar follows":  {30, 50, func(s *stage, ship *api.Track) { leap(s, ship); unsight(ship) }, []string{"spoof [A]"}},
+		"a jump that the radars follow": {30, 50, leap, nil},
+		"one MMSI in two places":        {30, 50, twin(api.MMSIConflict), []string{"spoof [A B]"}},
+		"its own track, left to coast":  {30, 50, twin(api.MMSIConflict | api.Coasting), nil},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newStage(t)
+			ship := s.add("A", 235_000_001, vector{}, vector{4, 0})
+			s.run(c.honestS)
+			c.turn(s, ship)
+			s.run(c.thenS)
+			s.expect(c.want...)
+		})
+	}
 }
 
 func TestARendezvousIsAMeetingAwayFromOthers(t *testing.T) {

@@ -13,7 +13,7 @@ var beacons = map[uint32]string{
 func detectDistress(s *scene) {
 	for i := range s.tracks {
 		if rank, what := distressOf(&s.tracks[i], &s.vessels[i]); rank != 0 {
-			s.hold(about(api.AlertDistress, s.tracks[i].ID), s.position(i), func() api.Alert { return reason(rank, "%s.", what) })
+			s.hold(about(api.AlertDistress, s.tracks[i].ID), 0, s.position(i), func() api.Alert { return reason(rank, "%s.", what) })
 		}
 	}
 }
@@ -27,8 +27,8 @@ func distressOf(t *api.Track, v *vessel) (api.Rank, string) {
 		return api.Emergency, beacon + " is active, MMSI " + formatMMSI(t.MMSI)
 	case hasStatus(t, statusAground):
 		return api.Emergency, v.name() + " broadcasts that it is aground"
-	case hasStatus(t, statusNotUnderCommand):
-		return api.Warning, v.name() + " broadcasts that it is not under command"
+	case hasStatus(t, statusNotUnderCommand) && v.WasUnderCommand: // ships that drift while they wait for a berth say so for days
+		return api.Warning, v.name() + " broadcasts that it is no longer under command"
 	case hasStatus(t, statusBeaconActive), t.Flags&api.Distress != 0:
 		return api.Emergency, v.name() + " broadcasts that it is in distress"
 	}

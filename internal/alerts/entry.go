@@ -40,7 +40,7 @@ func (s *scene) checkEntry(z *zone, i int) {
 	} else if s.isDoubtful(i) || !z.ring.Contains(t.Lat, t.Lon) {
 		return
 	}
-	s.hold(entry, s.position(i), func() api.Alert {
+	s.hold(entry, 0, s.position(i), func() api.Alert {
 		alert := reason(api.Warning, "%s is inside %s, at %.0f knots.", s.vessels[i].name(), cmp.Or(z.Name, z.ID), speedOf(&t.State)/knotMps)
 		alert.Zone = z.ID
 		return alert

@@ -37,6 +37,7 @@ func followVessels(before *Memory, second Second, sensors *sensors) *fleet {
 	f.lost = slices.DeleteFunc(f.lost, func(l *lost) bool { return l.Vessel.Foreign })
 	f.linkAcrossShadows()
 	f.lost = trimLost(f.lost)
+	f.markJumps(before)
 	for i := range f.tracks {
 		f.vessels[i].observe(&f.tracks[i], sensors.testify(&f.tracks[i]), f.timeMs)
 	}

@@ -1,6 +1,7 @@
 package alerts
 
 import (
+	"cmp"
 	"slices"
 
 	"coastpic/api"
@@ -10,9 +11,10 @@ import (
 // that divides. Its form is JSON, and a field keeps its meaning for ever, so that any version can
 // read it. The tracks must keep their ids. What it leaves out is learned again within minutes.
 type Handover struct {
-	Book Book             `json:"book"`
-	Open []OpenAlert      `json:"open"`
-	Lost []api.LostVessel `json:"lost"` // oldest first
+	Book    Book             `json:"book"`
+	Open    []OpenAlert      `json:"open"`
+	Vessels []HandedVessel   `json:"vessels"` // in order of id
+	Lost    []api.LostVessel `json:"lost"`    // oldest first
 }
 
 // OpenAlert says what an alert that has not ended is about now.
@@ -20,18 +22,32 @@ type OpenAlert struct {
 	ID     string    `json:"id"`
 	Tracks [2]string `json:"tracks"`
 	Place  string    `json:"place,omitempty"`
-	// What its first vessel last broadcast, and where that anchored, as [lon, lat].
-	MMSI      uint32      `json:"mmsi,omitempty"`
-	Anchorage *[2]float64 `json:"anchorage,omitempty"`
+}
+
+// HandedVessel is as much of a vessel's past as keeps its alerts open.
+type HandedVessel struct {
+	ID        string      `json:"id"`
+	MMSI      uint32      `json:"mmsi"`
+	Fix       api.State   `json:"fix"`
+	SeenMs    int64       `json:"seen_ms"`
+	JumpedMs  int64       `json:"jumped_ms,omitempty"`
+	Anchorage *[2]float64 `json:"anchorage,omitempty"` // as [lon, lat]
 }
 
 // Handover returns the alerts and lost vessels that lie within some waters, and all the acts.
 func (m *Memory) Handover(within func(lat, lon float64) bool) Handover {
 	h := Handover{Book: m.Book}
 	h.Book.Raised = slices.DeleteFunc(slices.Clone(m.Raised), func(a *api.Alert) bool { return !within(a.Lat, a.Lon) })
+	concerned := map[string]bool{} // tracks' ids, and MMSIs
 	for _, c := range m.Conditions {
 		if c.Alert != nil && within(c.Alert.Lat, c.Alert.Lon) {
-			h.Open = append(h.Open, m.openAlert(c))
+			h.Open = append(h.Open, OpenAlert{c.Alert.ID, c.Subject.Tracks, c.Subject.Place})
+			concerned[cmp.Or(c.Subject.Tracks[0], c.Subject.Place)] = true
+		}
+	}
+	for i := range m.Vessels {
+		if v := &m.Vessels[i]; v.MMSI != 0 && (concerned[v.ID] || concerned[formatMMSI(v.MMSI)]) {
+			h.Vessels = append(h.Vessels, v.handed())
 		}
 	}
 	for _, l := range m.Lost {
@@ -42,15 +58,12 @@ func (m *Memory) Handover(within func(lat, lon float64) bool) Handover {
 	return h
 }
 
-func (m *Memory) openAlert(c condition) OpenAlert {
-	open := OpenAlert{ID: c.Alert.ID, Tracks: c.Subject.Tracks, Place: c.Subject.Place}
-	if i, shown := placeOf(m.Vessels, open.Tracks[0]); shown {
-		v := &m.Vessels[i]
-		if open.MMSI = v.MMSI; v.Anchorage.SinceMs != 0 {
-			open.Anchorage = &[2]float64{v.Anchorage.At.Lon, v.Anchorage.At.Lat}
-		}
+func (v *vessel) handed() HandedVessel {
+	h := HandedVessel{ID: v.ID, MMSI: v.MMSI, Fix: v.Fix, SeenMs: v.SeenMs, JumpedMs: v.Jump.TimeMs}
+	if v.Anchorage.SinceMs != 0 {
+		h.Anchorage = &[2]float64{v.Anchorage.At.Lon, v.Anchorage.At.Lat}
 	}
-	return open
+	return h
 }
 
 // Resume returns the memory of a watch that takes over at a time.
@@ -65,23 +78,22 @@ func (h Handover) Resume(timeMs int64) *Memory {
 		m.Lost = append(m.Lost, &lost{Vessel: v, LostMs: l.LostMs, ReturnedAs: l.ReturnedAs})
 	}
 	for _, open := range h.Open {
-		alert := raised[open.ID]
-		if alert == nil {
-			continue
+		if alert := raised[open.ID]; alert != nil {
+			m.Conditions = append(m.Conditions, condition{Subject: subject{alert.Kind, open.Tracks, open.Place}, HeldMs: timeMs, Alert: alert})
 		}
-		m.Conditions = append(m.Conditions, condition{subject{alert.Kind, open.Tracks, open.Place}, alert.RaisedMs, timeMs, alert})
-		if i, known := placeOf(m.Vessels, open.Tracks[0]); !known && open.MMSI != 0 {
-			m.Vessels = slices.Insert(m.Vessels, i, open.vessel(alert, timeMs))
-		}
+	}
+	for _, handed := range h.Vessels {
+		m.Vessels = append(m.Vessels, handed.vessel(timeMs))
 	}
 	return m
 }
 
-// vessel is as much of a vessel's past as keeps its alerts open.
-func (o OpenAlert) vessel(alert *api.Alert, timeMs int64) vessel {
-	v := vessel{ID: o.Tracks[0], MMSI: o.MMSI, BroadcastMs: timeMs, Fix: api.State{Lat: alert.Lat, Lon: alert.Lon}, SeenMs: alert.RaisedMs}
-	if o.Anchorage != nil {
-		v.Anchorage = anchorage{point{o.Anchorage[1], o.Anchorage[0]}, alert.RaisedMs - settleMs}
+func (h HandedVessel) vessel(timeMs int64) vessel {
+	v := vessel{
+		ID: h.ID, Fix: h.Fix, SeenMs: h.SeenMs, MMSI: h.MMSI, BroadcastMs: timeMs, Jump: jump{h.JumpedMs, mostMasts}, WasUnderCommand: true,
+	}
+	if h.Anchorage != nil {
+		v.Anchorage = anchorage{point{h.Anchorage[1], h.Anchorage[0]}, timeMs - settleMs}
 	}
 	return v
 }

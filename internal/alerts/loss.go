@@ -4,13 +4,16 @@ import (
 	"slices"
 
 	"coastpic/api"
+	"coastpic/internal/coast"
 )
 
 const (
 	// overdueMs without a measurement raises the alert. It ends when the vessel returns, or after searchMs.
 	overdueMs, searchMs = 40_000, 600_000
-	// followedMs is how long a vessel must have been followed to be missed.
-	followedMs = 30_000
+	// followedMs is how long a dark vessel must have been followed to be missed. Few false echoes last as long.
+	followedMs = 80_000
+	// reckonedMs is how long a receiver may go on reporting a vessel without saying that its fix is old.
+	reckonedMs = 100_000
 )
 
 // detectLosses finds vessels that are no longer measured, though sensors that held them well still work.
@@ -40,7 +43,7 @@ func (s *scene) checkLoss(v *vessel) {
 			return
 		}
 	}
-	s.hold(loss, positionOf(&v.Fix), func() api.Alert {
+	s.hold(loss, 0, positionOf(&v.Fix), func() api.Alert {
 		return reason(api.Warning, "%s was last measured %d s ago, well within the range of %s, which still works.",
 			v.name(), unseenMs/1000, s.sensors.sites[v.Sighted.Site].ID)
 	})
@@ -49,25 +52,25 @@ func (s *scene) checkLoss(v *vessel) {
 // isMissed reports whether a vessel's absence has no everyday cause. One sensor alone loses
 // vessels all the time, to shadows and to chance, so two must have lost it together.
 func (s *scene) isMissed(v *vessel) bool {
-	lately := func(ms int64) bool { return v.SeenMs-ms <= 2*currentMs }
-	switch {
-	case v.SeenMs-v.BornMs < followedMs, !lately(v.Sighted.TimeMs), !s.sensors.wouldStillHold(v.Sighted):
-		return false
-	case v.Dark && !lately(v.CorroboratedMs):
-		return false
-	case !v.Dark && (!s.sensors.wouldStillHold(v.Heard) || !lately(v.UnderWayMs)):
+	at := v.expected(s.timeMs)
+	if !s.sensors.wouldStillHold(v.Sighted, at) || s.hasStandIn(v) {
 		return false
 	}
-	return !s.hasStandIn(v)
+	if v.isNamed() && v.SeenMs-v.BroadcastMs <= reckonedMs {
+		// At a berth, a vessel is out of the radar's sight and may switch off.
+		return v.SeenMs-min(v.Sighted.TimeMs, v.UnderWayMs) <= reckonedMs && s.sensors.wouldStillHold(v.Heard, at)
+	}
+	// What only a few of the sites in range ever saw was most likely a false echo, passed from one to another.
+	enough := min(max(s.sensors.covering(at, coast.Radar)/2, 2), mostMasts/2)
+	return v.SeenMs-v.BornMs >= followedMs && v.Masts >= enough
 }
 
 // hasStandIn reports whether another track is where the vessel should be, and moves as it did.
 // The vessel was then a second track of that one, or is hidden in its echo.
 func (s *scene) hasStandIn(v *vessel) bool {
 	const radiusM = 300
-	missing := lost{Vessel: *v}
-	for j := range s.grid.near(missing.expected(s.timeMs), radiusM) {
-		if s.tracks[j].ID != v.ID && missing.fits(&s.tracks[j].State, s.timeMs) {
+	for j := range s.grid.near(v.expected(s.timeMs), radiusM) {
+		if s.tracks[j].ID != v.ID && v.fits(&s.tracks[j].State, s.timeMs) {
 			return true
 		}
 	}

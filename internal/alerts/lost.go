@@ -28,11 +28,6 @@ func (l *lost) couldHaveReached(t *api.Track, timeMs int64) bool {
 	return positionOf(&l.Vessel.Fix).distanceM(positionOf(&t.State)) <= reachM
 }
 
-// expected is where it would be, had it held its course and speed.
-func (l *lost) expected(timeMs int64) point {
-	return positionOf(&l.Vessel.Fix).moved(velocityOf(&l.Vessel.Fix).times(secondsOf(timeMs - l.Vessel.SeenMs)))
-}
-
 // trimLost forgets fleeting tracks, and the oldest vessels beyond the bounds. It reuses the slice.
 func trimLost(all []*lost) []*lost {
 	room := map[bool]int{true: mostLostNamed, false: mostLostDark}

@@ -4,6 +4,7 @@ import "coastpic/api"
 
 const (
 	alongsideM = 60 // between hulls
+	togetherMs = 120_000
 	// A stopped vessel this near makes the place a harbour or an anchorage.
 	lonelyM = 600
 	// One of the two must have been under way this recently, when they are first found together.
@@ -33,9 +34,9 @@ func detectRendezvous(s *scene) {
 			continue
 		}
 		if apartM <= withinM {
-			s.hold(meeting, s.position(i), func() api.Alert {
+			s.hold(meeting, togetherMs, s.position(i), func() api.Alert {
 				return reason(api.Caution, "%s and %s have met, and have lain together for %d minutes, away from other vessels.",
-					s.vessels[i].name(), s.vessels[j].name(), hystereses[api.AlertRendezvous].raiseMs/60_000)
+					s.vessels[i].name(), s.vessels[j].name(), togetherMs/60_000)
 			})
 		}
 	}

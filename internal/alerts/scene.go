@@ -35,7 +35,7 @@ func newScene(f *fleet, sensors *sensors, zones []api.Zone) *scene {
 }
 
 // hold notes that a condition holds at a place, unless a zone mutes its kind there.
-func (s *scene) hold(subject subject, at point, describe func() api.Alert) {
+func (s *scene) hold(subject subject, proofMs int64, at point, describe func() api.Alert) {
 	if s.isForeign(subject.Tracks[0]) {
 		return
 	}
@@ -44,7 +44,7 @@ func (s *scene) hold(subject subject, at point, describe func() api.Alert) {
 			return
 		}
 	}
-	s.conditions.hold(subject, func() api.Alert {
+	s.conditions.hold(subject, proofMs, func() api.Alert {
 		alert := describe()
 		alert.Lat, alert.Lon = at.Lat, at.Lon
 		if alert.Tracks == nil {

@@ -14,6 +14,8 @@ const (
 	currentMs = 12_000
 	// bearings is how many directions a site's waters are sampled in.
 	bearings = 8
+	// mostMasts that sight one vessel are counted.
+	mostMasts = 8
 )
 
 // sensor is what the watch remembers of a site.
@@ -59,12 +61,12 @@ type witness struct {
 // testimony is who holds a vessel now: the radar or camera, and the receiver, in whose range it lies deepest.
 type testimony struct {
 	sighted, heard witness
-	masts          int // the different places from which it is sighted, up to two
+	masts          int // the different places from which it is sighted
 }
 
 // testify reads a track's sources, and learns their sites' waters from it.
 func (s *sensors) testify(t *api.Track) (said testimony) {
-	var firstMast point
+	masts := make([]point, 0, mostMasts)
 	for i := range t.Sources {
 		source := &t.Sources[i]
 		place, known := s.places[source.Site]
@@ -82,13 +84,21 @@ func (s *sensors) testify(t *api.Track) (said testimony) {
 			continue
 		}
 		said.sighted = deeper(said.sighted, w)
-		if said.masts == 0 {
-			firstMast, said.masts = site.mast(), 1
-		} else if site.mast() != firstMast {
-			said.masts = 2
+		if len(masts) < mostMasts && !slices.Contains(masts, site.mast()) {
+			masts = append(masts, site.mast())
 		}
 	}
+	said.masts = len(masts)
 	return said
+}
+
+// after returns the witness to remember. Sites let go of a vessel one by one, and the last to do
+// so is seldom the best placed.
+func (w witness) after(newer witness) witness {
+	if newer.TimeMs == 0 || newer.TimeMs-w.TimeMs < currentMs && w.Depth > newer.Depth && w.Site != newer.Site {
+		return w
+	}
+	return newer
 }
 
 func deeper(a, b witness) witness {
@@ -121,27 +131,40 @@ func octant(way vector) (n int) {
 
 func (s *Site) mast() point { return point{s.Lat, s.Lon} }
 
-// wouldStillHold reports whether a witness had the vessel well inside its range, and has worked
-// ever since. Only then does its silence about the vessel mean something.
-func (s *sensors) wouldStillHold(w witness) bool {
-	const leastDepth = 0.15
-	if w.TimeMs == 0 || w.Depth < leastDepth {
+// overrule reports whether a track has a receiver among its sources, but rests on the others alone.
+func (s *sensors) overrule(t *api.Track) (heard bool) {
+	for _, source := range t.Sources {
+		if s.sites[s.places[source.Site]].Kind != coast.AIS {
+			continue
+		}
+		if heard = true; source.Weight > 0 {
+			return false
+		}
+	}
+	return heard
+}
+
+// wouldStillHold reports whether a witness has a place well inside its range, and has worked ever
+// since it held the vessel. Only then does its silence about the vessel mean something.
+func (s *sensors) wouldStillHold(w witness, at point) bool {
+	const usefulRange = 0.9
+	if w.TimeMs == 0 || s.sites[w.Site].mast().distanceM(at) > usefulRange*s.sites[w.Site].RangeM {
 		return false
 	}
 	sinceMs := s.all[w.Site].WorkingMs
 	return sinceMs != 0 && sinceMs <= w.TimeMs
 }
 
-// covers reports whether a working site that can stand in for the kind has a place within its range.
-func (s *sensors) covers(place point, kind coast.Kind) bool {
+// covering counts the working sites that can stand in for a kind, and have a place within their range.
+func (s *sensors) covering(place point, kind coast.Kind) (sites int) {
 	for i := range s.sites {
 		site := &s.sites[i]
 		alike := (site.Kind == coast.AIS) == (kind == coast.AIS)
 		if alike && s.all[i].WorkingMs != 0 && site.mast().distanceM(place) <= site.RangeM {
-			return true
+			sites++
 		}
 	}
-	return false
+	return sites
 }
 
 // waters returns the places that a site is known to watch: halfway to each of its furthest

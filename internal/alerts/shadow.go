@@ -21,7 +21,7 @@ func (f *fleet) linkAcrossShadows() {
 	fits := make([][]int, len(missing))
 	for m, place := range missing {
 		for n, i := range newcomers {
-			if f.lost[place].fits(&f.tracks[i].State, f.timeMs) {
+			if f.lost[place].Vessel.fits(&f.tracks[i].State, f.timeMs) {
 				fits[m], suitors[n] = append(fits[m], n), suitors[n]+1
 			}
 		}
@@ -62,9 +62,9 @@ func (f *fleet) lately() (places []int) {
 
 // fits reports whether a state is where the vessel would be, moving as it did. The vessel is
 // allowed a change of velocity in proportion to its speed.
-func (l *lost) fits(now *api.State, timeMs int64) bool {
+func (v *vessel) fits(now *api.State, timeMs int64) bool {
 	const sigmas, manoeuvre = 2.5, 0.1
-	then, gapS := &l.Vessel.Fix, secondsOf(timeMs-l.Vessel.SeenMs)
+	then, gapS := &v.Fix, secondsOf(timeMs-v.SeenMs)
 	changeMps := vector{sigmaMps(then), sigmaMps(now)}.length() + float64(manoeuvre*speedOf(then))
 	if velocityOf(now).minus(velocityOf(then)).length() > sigmas*changeMps {
 		return false

@@ -56,7 +56,7 @@ func (s *stage) add(id string, mmsi uint32, at, velocity vector) *api.Track {
 	if mmsi == 0 {
 		t.Flags = api.Dark
 	} else {
-		t.Sources = append(t.Sources, api.Source{Site: "ais", Label: id})
+		t.Sources = append(t.Sources, api.Source{Site: "ais", Label: id, Weight: 1})
 	}
 	s.tracks[id] = t
 	return t

@@ -29,12 +29,17 @@ type vessel struct {
 	MMSI                 uint32
 	Particulars          *api.Particulars
 	NamedMs, BroadcastMs int64
+	Jump                 jump
+	ConfirmedS           int // the steps in which its broadcast was sighted and not disputed
 
-	Sighted, Heard witness // the last radar or camera, and the last receiver, that held it
-	CorroboratedMs int64   // when it was last sighted from two places
+	Sighted, Heard witness // a radar or camera, and a receiver, that held it last
+	// Masts is the most places from which it was lately sighted at once, which was at MastsMs.
+	Masts   int
+	MastsMs int64
 
-	UnderWayMs int64 // when it was last surely under way
-	Anchorage  anchorage
+	UnderWayMs      int64 // when it was last surely under way
+	WasUnderCommand bool  // it has stated some other status than "not under command"
+	Anchorage       anchorage
 }
 
 // observe brings a vessel up to date with its track.
@@ -45,16 +50,23 @@ func (v *vessel) observe(t *api.Track, said testimony, timeMs int64) {
 	}
 	if !v.Dark {
 		if t.MMSI != v.MMSI {
-			v.MMSI, v.Particulars, v.NamedMs = t.MMSI, nil, timeMs
+			v.MMSI, v.Particulars, v.NamedMs, v.ConfirmedS = t.MMSI, nil, timeMs, 0
+		}
+		if said.masts > 0 && t.Flags&api.Disputed == 0 {
+			v.ConfirmedS++
 		}
 		v.Particulars, v.BroadcastMs = cmp.Or(t.Particulars, v.Particulars), timeMs
+		v.Heard = v.Heard.after(said.heard)
 	}
-	v.Sighted, v.Heard = cmp.Or(said.sighted, v.Sighted), cmp.Or(said.heard, v.Heard)
-	if said.masts > 1 {
-		v.CorroboratedMs = timeMs
+	v.Sighted = v.Sighted.after(said.sighted)
+	if said.masts >= v.Masts || v.SeenMs-v.MastsMs > 2*currentMs {
+		v.Masts, v.MastsMs = said.masts, timeMs
 	}
-	if speedOf(&t.State) > underWayMps+sigmaMps(&t.State) {
+	if speedOf(&t.State) > stoppedMps+sigmaMps(&t.State) {
 		v.UnderWayMs = timeMs
+	}
+	if t.Status.Given && t.Status.Value != statusNotUnderCommand {
+		v.WasUnderCommand = true
 	}
 	v.Anchorage.observe(t, timeMs)
 }
@@ -77,6 +89,11 @@ func (v *vessel) absorb(other *vessel, timeMs int64) {
 	}
 	was = slices.DeleteFunc(was, func(former string) bool { return former == id })
 	v.ID, v.Was, v.BornMs = id, was[max(0, len(was)-mostFormerIDs):], min(v.BornMs, other.BornMs)
+}
+
+// expected is where it would be, had it held its course and speed since it was measured.
+func (v *vessel) expected(timeMs int64) point {
+	return positionOf(&v.Fix).moved(velocityOf(&v.Fix).times(secondsOf(timeMs - v.SeenMs)))
 }
 
 func (v *vessel) answersTo(id string) bool { return v.ID == id || slices.Contains(v.Was, id) }

@@ -11,7 +11,7 @@ import (
 )
 
 // pinned is the rules' number, and the digest of what they make of one recording.
-const pinned = "fusion-42 5056479f68b3fa51"
+const pinned = "fusion-43 45f60f725b369628"
 
 // Replicas under one number must publish the same bytes, so no change of output may pass without a new one.
 func TestTheRulesHaveNotChangedUnderTheirNumber(t *testing.T) {
@@ -29,10 +29,14 @@ func TestTheRulesHaveNotChangedUnderTheirNumber(t *testing.T) {
 	hash := sha256.New()
 	for _, cut := range p.cuts {
 		fmt.Fprintln(hash, cut.Digest())
+		if cut.Watched() {
+			_, changed := cut.Watch()
+			fmt.Fprintln(hash, changed)
+		}
 	}
 	number, _, _ := strings.Cut(sector.Rules(p.layout), "/")
 	if got := fmt.Sprintf("%s %.8x", number, hash.Sum(nil)); got != pinned {
-		t.Errorf("got %q, but %q is pinned: if the pictures are meant to change, raise `algorithm` and pin the new digest", got, pinned)
+		t.Errorf("got %q, but %q is pinned: if the pictures or alerts are meant to change, raise `algorithm` and pin the new digest", got, pinned)
 	}
 }
 

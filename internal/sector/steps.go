@@ -64,7 +64,7 @@ func memoryAfter(step func() *tracking.Step) func() *tracking.Memory {
 
 // second returns what a step reads.
 func (s *Sector) second(timeMs int64) tracking.Second {
-	second := tracking.Second{TimeMs: timeMs, Sites: s.sites.At(timeMs), Mint: s.side.Mint}
+	second := tracking.Second{TimeMs: timeMs, Sites: s.sites.At(timeMs), Mint: s.side.Mint, Rulings: s.watch.Rulings.at(timeMs)}
 	for _, b := range s.batches {
 		if b.TimeMs <= timeMs && s.sites.admits(second.Sites[b.Site].ID, b.TimeMs) {
 			second.Batches = append(second.Batches, b.Batch)

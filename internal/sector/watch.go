@@ -21,6 +21,7 @@ type watch struct {
 type orders struct {
 	Zones   []api.Zone // the coast file's
 	Pending []api.Act  // operators' acts that no step has read
+	Rulings rulings    // for tracking, which cannot wait for the watch
 }
 
 // watched is what came of one step.
@@ -45,6 +46,7 @@ func (s *Sector) operate(act api.Act) (effectMs int64, err error) {
 	}
 	act.EffectMs = s.effectOf(&act, s.nextSecondMs())
 	s.watch.Pending = append(slices.Clip(s.watch.Pending), act)
+	s.watch.Rulings = s.watch.Rulings.with(&act)
 	return act.EffectMs, nil
 }
 

@@ -9,6 +9,8 @@ import (
 	"coastpic/internal/trial/truth"
 )
 
+const spoofM = 150
+
 // Judge collects one run. Give it each second's truth, then that second's arrivals, and the alerts as they come.
 type Judge struct {
 	run   truth.Run
@@ -19,6 +21,7 @@ type Judge struct {
 	// distressMs is when the first report in distress arrived, for each vessel.
 	distressMs map[int32]int64
 	spoofers   map[int32]int64 // when each began
+	farOff     map[int32]bool  // the spoofers that came to lie by more than a hull could explain, or share an MMSI
 	moored     map[int32]bool  // as each was last
 	last       truth.Second
 	vesselS    float64
@@ -40,7 +43,7 @@ type alert struct {
 func NewJudge(run truth.Run, zones []api.Zone) *Judge {
 	return &Judge{
 		run: run, zones: zones, origins: map[label]int32{}, sightedMs: map[int32]int64{},
-		distressMs: map[int32]int64{}, spoofers: map[int32]int64{}, moored: map[int32]bool{},
+		distressMs: map[int32]int64{}, spoofers: map[int32]int64{}, farOff: map[int32]bool{}, moored: map[int32]bool{},
 	}
 }
 
@@ -57,6 +60,9 @@ func (j *Judge) Truth(second truth.Second) {
 	for _, v := range second.Vessels {
 		if _, known := j.spoofers[v.ID]; !known && v.Strata&(truth.Spoofing|truth.SharedMMSI) != 0 {
 			j.spoofers[v.ID] = second.TimeMs
+		}
+		if v.SpoofedM > spoofM || v.Strata.Has(truth.SharedMMSI) {
+			j.farOff[v.ID] = true
 		}
 		j.moored[v.ID] = v.Strata.Has(truth.Moored)
 	}

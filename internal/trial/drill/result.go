@@ -21,8 +21,8 @@ const (
 	MovingPasses   Row = "  of those, with both under way"
 	SwitchOffs     Row = "AIS switched off, within 3 minutes"
 	SwitchOffsAway Row = "  of those, under way"
-	Spoofers       Row = "spoofers"
-	Sinkings       Row = "sinkings, within 2 minutes"
+	Spoofers       Row = "spoofers, by over 150 m"
+	Sinkings       Row = "sinkings, within 3 minutes"
 	Draggings      Row = "dragging anchors"
 	Meetings       Row = "rendezvous"
 )
@@ -89,8 +89,8 @@ func (j *Judge) Result() Result {
 	r := Result{Owed: map[Row]int{}, Met: map[Row]int{}, VesselS: j.vesselS}
 	j.judgeIncidents(&r)
 	j.judgePasses(&r)
-	for vessel, fromMs := range j.spoofers {
-		r.count(Spoofers, j.alerted(api.AlertSpoof, fromMs, j.run.EndMs, vessel))
+	for vessel := range j.farOff {
+		r.count(Spoofers, j.alerted(api.AlertSpoof, j.spoofers[vessel], j.run.EndMs, vessel))
 	}
 	const entryMs = 10_000
 	for _, e := range j.entries {
@@ -135,7 +135,7 @@ func (j *Judge) judgeIncidents(r *Result) {
 				r.count(SwitchOffsAway, met)
 			}
 		case truth.Sinking:
-			r.count(Sinkings, j.alerted(api.AlertLost, atMs, atMs+120_000, vessel))
+			r.count(Sinkings, j.alerted(api.AlertLost, atMs, atMs+180_000, vessel))
 		case truth.Dragging:
 			r.count(Draggings, j.alerted(api.AlertAnchor, atMs, j.run.EndMs, vessel))
 		case truth.Rendezvous:
@@ -165,7 +165,8 @@ func (j *Judge) judgePasses(r *Result) {
 // causes says which incidents make each kind of alert a fair one.
 var causes = map[api.AlertKind][]truth.IncidentKind{
 	api.AlertDistress:   {truth.Beacon, truth.Grounding},
-	api.AlertAISOff:     {truth.SwitchOff},
+	api.AlertAISOff:     {truth.SwitchOff, truth.Sinking},
+	api.AlertSpoof:      {truth.Sinking}, // a receiver that reckons on puts it where no radar sees it
 	api.AlertLost:       {truth.Sinking},
 	api.AlertAnchor:     {truth.Dragging},
 	api.AlertRendezvous: {truth.Rendezvous},

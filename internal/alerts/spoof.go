@@ -1,0 +1,127 @@
+package alerts
+
+import (
+	"cmp"
+	"slices"
+
+	"coastpic/api"
+)
+
+const (
+	// A broadcast that has jumped is suspect for this long.
+	jumpedMs = 600_000
+	// freshMs is a little over the longest interval of a vessel under way.
+	freshMs = 35_000
+	// confirmedS seconds in which radars agreed with a broadcast show that it was true.
+	confirmedS = 15
+)
+
+// detectSpoofs finds broadcasts that are not where their vessels are. The alert is about the MMSI,
+// since the tracks that bear a false one come and go.
+func detectSpoofs(s *scene) {
+	for i := range s.tracks {
+		t, v := &s.tracks[i], &s.vessels[i]
+		if v.Foreign || !broadcasts(t) || t.Flags&(api.Coasting|api.Distress) != 0 {
+			continue
+		}
+		why, proofMs := s.suspicionOf(i)
+		if why == "" {
+			continue
+		}
+		s.hold(subject{Kind: api.AlertSpoof, Place: formatMMSI(t.MMSI)}, proofMs, s.position(i), func() api.Alert {
+			alert := reason(api.Caution, "%s may be broadcasting a false position or name. %s.", v.name(), why)
+			alert.Tracks = s.bearers(i)
+			return alert
+		})
+	}
+}
+
+// suspicionOf says what is against a broadcast, if anything, and how long that must last.
+func (s *scene) suspicionOf(i int) (why string, proofMs int64) {
+	const unseen = "Radars or cameras do not see it where it says that it is"
+	t, v := &s.tracks[i], &s.vessels[i]
+	switch {
+	case v.Jump.isUnexplained(v.Masts, s.timeMs):
+		return "Its position jumped further than it could have sailed", 20_000
+	case s.hasRival(i):
+		return "Its MMSI is broadcast from two places at once", 40_000
+	case t.Flags&api.Disputed == 0, s.timeMs-v.SeenMs > freshMs:
+		return "", 0
+	case !s.isStopped(i) && s.sensors.overrule(t):
+		return "Radars or cameras put it somewhere else than it says", 20_000
+	case s.isStopped(i), v.ConfirmedS >= confirmedS: // it is more likely hidden, by a quay or a larger hull
+		return unseen, 150_000
+	}
+	return unseen, 60_000
+}
+
+// hasRival reports whether another track, which is still reported, broadcasts the same MMSI.
+func (s *scene) hasRival(i int) bool {
+	other := s.byMMSI[s.tracks[i].MMSI]
+	return other != i && s.tracks[other].Flags&(api.MMSIConflict|api.Coasting) == api.MMSIConflict
+}
+
+// jump is a broadcast's coming from somewhere that its vessel could not have reached.
+type jump struct {
+	TimeMs int64
+	Masts  int // that sighted the vessel before
+}
+
+// isUnexplained is false if the broadcast is sighted about as well as it was: then it was the track that had strayed.
+func (j jump) isUnexplained(masts int, timeMs int64) bool {
+	return j.TimeMs != 0 && timeMs-j.TimeMs < jumpedMs && 2*masts <= j.Masts
+}
+
+// bearers returns a track's id, and those of a few others whose vessels have had its MMSI.
+func (s *scene) bearers(i int) []string {
+	const most = 4
+	ids := []string{s.tracks[i].ID}
+	for j := range s.vessels {
+		if j != i && s.vessels[j].MMSI == s.tracks[i].MMSI && len(ids) < most {
+			ids = append(ids, s.vessels[j].ID)
+		}
+	}
+	return ids
+}
+
+// markJumps holds each broadcast against the vessel that had its MMSI a moment ago.
+func (f *fleet) markJumps(before *Memory) {
+	owners := make(map[uint32]*vessel, len(before.Vessels))
+	consider := func(v *vessel) {
+		if v.isNamed() && f.timeMs-v.BroadcastMs <= freshMs {
+			if rival := owners[v.MMSI]; rival == nil || v.BroadcastMs > rival.BroadcastMs {
+				owners[v.MMSI] = v
+			}
+		}
+	}
+	for i := range before.Vessels {
+		consider(&before.Vessels[i])
+	}
+	for _, l := range slices.Backward(before.Lost) {
+		if f.timeMs-l.LostMs > freshMs {
+			break
+		}
+		consider(&l.Vessel)
+	}
+	for i := range f.tracks {
+		t, v := &f.tracks[i], &f.vessels[i]
+		owner := owners[t.MMSI]
+		if owner == nil || !broadcasts(t) {
+			continue
+		}
+		switch {
+		case owner.ID != t.ID && v.MMSI == t.MMSI && f.renamed[owner.ID] != t.ID: // it was judged when it came
+		case owner.isFarFrom(t, f.timeMs):
+			v.Jump = jump{f.timeMs, max(owner.Masts, owner.Jump.Masts)}
+		default:
+			v.Jump = cmp.Or(v.Jump, owner.Jump)
+		}
+	}
+}
+
+// isFarFrom allows for a vessel that turned about just after its last broadcast.
+func (v *vessel) isFarFrom(t *api.Track, timeMs int64) bool {
+	const slackM, turnMs = 200, 20_000
+	turnedM := float64(speedOf(&v.Fix) * secondsOf(turnMs+timeMs-v.SeenMs))
+	return v.expected(timeMs).distanceM(positionOf(&t.State)) > slackM+turnedM+float64(3*(sigmaM(&v.Fix)+sigmaM(&t.State)))
+}

@@ -1,0 +1,45 @@
+package alerts
+
+import "coastpic/api"
+
+// steadyMs is how long a vessel must have broadcast an MMSI for that to be taken as its own.
+const steadyMs = 10_000
+
+// detectSwitchOffs finds vessels that fell silent although a working receiver should hear them.
+// The tracker calls a vessel dark once its broadcast is overdue, and leaves it its MMSI.
+func detectSwitchOffs(s *scene) {
+	for i := range s.vessels {
+		v := &s.vessels[i]
+		if v.Foreign || !s.fellSilent(i) {
+			continue
+		}
+		silence := subject{Kind: api.AlertAISOff, Place: formatMMSI(v.MMSI)}
+		if !s.conditions.raised(silence) && !s.sensors.wouldStillHold(v.Heard, s.position(i)) {
+			continue
+		}
+		proofMs := int64(20_000)
+		if s.isStopped(i) && !s.tracks[i].Status.Given {
+			proofMs = 130_000 // a small craft at rest broadcasts every three minutes, and a receiver may drop it meanwhile
+		}
+		s.hold(silence, proofMs, s.position(i), func() api.Alert {
+			alert := reason(api.Caution, "%s has stopped broadcasting, within the range of %s. %s still follows it.",
+				v.name(), s.sensors.sites[v.Heard.Site].ID, s.sensors.sites[v.Sighted.Site].ID)
+			alert.Tracks = []string{v.ID}
+			return alert
+		})
+	}
+}
+
+// fellSilent reports whether a vessel's MMSI is no longer broadcast, while a radar or a camera still follows the vessel.
+func (s *scene) fellSilent(i int) bool {
+	t, v := &s.tracks[i], &s.vessels[i]
+	switch {
+	case !v.Dark, !v.isNamed(), t.MMSI != v.MMSI, t.Flags&api.Coasting != 0:
+		return false
+	case s.timeMs-v.Sighted.TimeMs > 2*currentMs:
+		return false
+	}
+	return !broadcasts(&s.tracks[s.byMMSI[v.MMSI]])
+}
+
+func (v *vessel) isNamed() bool { return v.MMSI != 0 && v.BroadcastMs-v.NamedMs >= steadyMs }
