@@ -67,10 +67,11 @@ test("the demonstration, by day and by night, on a desk and on a tablet", async 
     await photograph(page, "replay");
     await press("Back to live");
 
-    const hulls = (await cluster.tracks()).filter(({ heading_deg }) => heading_deg !== undefined);
-    const [ship] = hulls.sort((a, b) => (b.particulars?.length_m ?? 0) - (a.particulars?.length_m ?? 0));
+    const [ship] = (await cluster.tracks()).sort(
+      (a, b) => (b.particulars?.length_m ?? 0) - (a.particulars?.length_m ?? 0),
+    );
     await tab("Zones");
-    await photograph(page, "hull", `at=${ship.lat},${ship.lon},15.5&vessel=${ship.id}`);
+    await photograph(page, "close", `at=${ship.lat},${ship.lon},15.5&vessel=${ship.id}`);
     await tab("Vessels");
     await press("Lost");
     await page.locator(".list .row").first().click();

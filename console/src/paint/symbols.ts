@@ -69,7 +69,7 @@ export function drawWarnings(context: Context, colours: Palette, flags: number, 
     context.fillText("?", x - 11, y - 4);
   }
   if (!(flags & warningBits)) return;
-  if (flags & flagBits.distress) drawDistress(context, colours, x, y);
+  if (flags & flagBits.distress) return drawDistress(context, colours, x, y); // alone, so that it can be made out
   context.beginPath();
   if (flags & flagBits.disputed) {
     const reach = 2.1 * sizePx;

@@ -1,5 +1,5 @@
 import { flagBits, warningBits } from "../cluster/frames";
-import type { Explanation, Track } from "../cluster/messages";
+import type { Explanation, FlagName, Track } from "../cluster/messages";
 import type { LostVessel } from "../cluster/records";
 import type { Desk } from "../desk";
 import { ellipseOf } from "../picture/navigation";
@@ -16,6 +16,7 @@ import { Revisions } from "./revisions";
 
 const outOfDateMs = 3000;
 const mostAlerts = 3;
+const gravestFirst = Object.keys(words.flags) as FlagName[];
 
 export function VesselCard({ desk, selection }: { desk: Desk; selection: Selection }) {
   const { explanation, lost, absent, ids } = selection;
@@ -115,11 +116,13 @@ function Present({ desk, explanation, absent }: { desk: Desk; explanation: Expla
           <strong>{absent ? "Not in the picture" : "Stale"}</strong> This is how it stood at {words.clockTime(time_ms)}.
         </p>
       )}
-      {track.flags.map((flag) => (
-        <p key={flag} class={flagBits[flag] & warningBits ? "notice warning" : "notice"}>
-          <strong>{words.flags[flag].name}</strong> {words.flags[flag].meaning}
-        </p>
-      ))}
+      {gravestFirst
+        .filter((flag) => track.flags.includes(flag))
+        .map((flag) => (
+          <p key={flag} class={flagBits[flag] & warningBits ? "notice warning" : "notice"}>
+            <strong>{words.flags[flag].name}</strong> {words.flags[flag].meaning}
+          </p>
+        ))}
       <dl>
         <Whereabouts vessel={track} name="Position" />
         <Fact name="Last measured">{words.ago(track.seen_ms, old ? nowMs : time_ms)}</Fact>

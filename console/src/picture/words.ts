@@ -62,7 +62,7 @@ export const nameOf = (vessel: Pick<Track, "id" | "mmsi" | "particulars">) =>
   vessel.particulars?.name ?? (vessel.mmsi ? mmsi(vessel.mmsi) : vessel.id);
 
 export const flags: Record<FlagName, { name: string; meaning: string }> = {
-  distress: { name: "Distress", meaning: "It is a distress beacon, or broadcasts that it is in distress." },
+  distress: { name: "Distress", meaning: "A beacon, or a vessel that says it needs help." },
   mmsi_conflict: { name: "Conflict", meaning: "Its MMSI is being broadcast from two places." },
   disputed: { name: "Disputed", meaning: "Its sources disagree about where it is." },
   dark: { name: "Dark", meaning: "Sensors see it, but it does not broadcast." },
