@@ -26,13 +26,7 @@ export function drawGaps(pen: Pen, gaps: Gap[]) {
     }
     stroke(context, colours.alarm, { opacity: 0.3 });
     context.restore();
-    plate(
-      pen,
-      describeGap(gap),
-      Math.min((left + right) / 2, left + 80),
-      Math.min((top + bottom) / 2, Math.max(40, top + 22)),
-      colours.alarm,
-    );
+    plate(pen, describeGap(gap), (left + right) / 2, Math.max((top + bottom) / 2, bottom - 70), colours.alarm);
   }
 }
 

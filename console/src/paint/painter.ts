@@ -58,10 +58,10 @@ function drawFleet(pen: Pen) {
 
 function drawMarks(pen: Pen) {
   const { gaps, waters, alerts, noted, evidence, selected, lost, trail, pin, reading, draft } = scene.marks;
-  drawGaps(pen, gaps);
   if (waters) drawWaters(pen, waters);
   drawAlerts(pen, alerts);
   drawNoted(pen, noted);
+  drawGaps(pen, gaps);
   if (trail) drawLongTrail(pen, trail);
   if (evidence) drawEvidence(pen, evidence, scene.sites.all, scene.layers.naive);
   for (const vessel of selected) drawSelected(pen, vessel);

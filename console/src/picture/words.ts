@@ -29,8 +29,11 @@ export function miles(metres: number): string {
 }
 
 /** The half-axes of the 95% ellipse, rounded up. */
-export const ellipse = ({ majorM, minorM }: Ellipse) =>
-  `${Math.ceil(sigmas95 * majorM)} × ${Math.ceil(sigmas95 * minorM)} m`;
+export function ellipse({ majorM, minorM }: Ellipse): string {
+  const axesM = [majorM, minorM].map((sigmaM) => Math.ceil(sigmas95 * sigmaM));
+  if (axesM[0] < 1000) return `${axesM.join(" × ")} m`;
+  return `${axesM.map((metres) => (Math.ceil(metres / 100) / 10).toFixed(1)).join(" × ")} km`;
+}
 
 export const clockTime = (ms: number) => new Date(ms).toISOString().slice(11, 19);
 export const date = (ms: number) => new Date(ms).toISOString().slice(0, 10);
