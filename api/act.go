@@ -36,6 +36,9 @@ const (
 	Release    ActKind = "release"
 	SetLimits  ActKind = "limits"
 	Divide     ActKind = "divide" // parts a sector in two
+	Skip       ActKind = "skip"   // starts the fusion again, past a step that panics
+	// NewRules is only ever listed, with the rules as its text. The nodes log it themselves, once most have been upgraded.
+	NewRules ActKind = "rules"
 )
 
 // Limits bound the reports that are accepted from one site for one second of their own time.

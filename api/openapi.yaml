@@ -100,6 +100,25 @@ paths:
             application/json: {schema: {$ref: "#/components/schemas/Explanation"}}
         default: {$ref: "#/components/responses/Problem"}
 
+  /v1/regions/{region}/changes:
+    get:
+      tags: [consoles]
+      operationId: listChanges
+      summary: What administrators have done to the region's sector, and when its rules changed
+      parameters:
+        - $ref: "#/components/parameters/Region"
+      responses:
+        "200":
+          description: The sites with which the sector began, and each act since. A change has the form of a line in a recording.
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  first_sites: {type: array, items: {$ref: "#/components/schemas/Site"}}
+                  changes: {type: array, items: {type: object, properties: {received_ms: {type: integer}, act: {$ref: "#/components/schemas/Act"}}}}
+        default: {$ref: "#/components/responses/Problem"}
+
   /v1/regions/{region}/reports:
     get:
       tags: [consoles]
@@ -544,6 +563,19 @@ paths:
         "200": {$ref: "#/components/responses/Act"}
         default: {$ref: "#/components/responses/Problem"}
 
+  /v1/sectors/{sector}/skip:
+    post:
+      tags: [administration]
+      operationId: skip
+      summary: Start a sector's fusion again, past a step that has panicked
+      description: The vessels keep their ids, and no report, note or alert is lost. The seconds that had no picture get none.
+      parameters:
+        - {name: sector, in: path, required: true, schema: {type: string}}
+        - {$ref: "#/components/parameters/IdempotencyKey"}
+      responses:
+        "200": {$ref: "#/components/responses/Act"}
+        default: {$ref: "#/components/responses/Problem"}
+
   /v1/coast:
     get:
       tags: [consoles]
@@ -617,6 +649,10 @@ paths:
                   nodes: {type: array, items: {$ref: "#/components/schemas/Address"}}
                   down: {type: array, items: {type: string}, description: The names of those that this node cannot hear.}
                   now_ms: {type: integer, description: The cluster's clock.}
+                  stalled:
+                    type: array
+                    description: The sectors whose picture is not advancing on any node.
+                    items: {type: object, properties: {sector: {type: string}, reason: {type: string}}}
         default: {$ref: "#/components/responses/Problem"}
 
   /v1/status:
@@ -787,8 +823,10 @@ paths:
     get:
       tags: [monitoring]
       operationId: readiness
-      summary: Whether the node is caught up and answering
+      summary: Whether the node is caught up and answering, and its pictures advance
       security: []
+      parameters:
+        - {name: for, in: query, description: "`reports` leaves the pictures out. Use it for a load balancer in front of the sites.", schema: {enum: [reports]}}
       responses:
         "200": {description: It is.}
         "503": {description: It is not. The text says why.}
@@ -1028,7 +1066,7 @@ components:
       type: object
       properties:
         id: {type: string}
-        kind: {enum: [put_zone, remove_zone, acknowledge, note, merge, split, undo, put_site, remove_site, quarantine, release, limits]}
+        kind: {enum: [put_zone, remove_zone, acknowledge, note, merge, split, undo, put_site, remove_site, quarantine, release, limits, skip, rules]}
         by: {type: string}
         effect_ms: {type: integer}
         zone: {$ref: "#/components/schemas/Zone"}

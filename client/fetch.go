@@ -79,6 +79,15 @@ func (c *Client) layout(ctx context.Context) (answer layout, err error) {
 	return answer, err
 }
 
+// Changes lists what administrators have done to a region's sector.
+func (c *Client) Changes(ctx context.Context, region string) (changes api.Changes, err error) {
+	err = c.persist(ctx, func(node string) error {
+		r := request{node: node, path: "/v1/regions/" + url.PathEscape(region) + "/changes"}
+		return c.send(ctx, r, func(body io.Reader) error { return decode(body, jsonType, &changes) })
+	})
+	return changes, err
+}
+
 // Picture fetches one picture. One that is not yet cut, or no longer kept, is a [StatusError] of 404.
 func (c *Client) Picture(ctx context.Context, region string, timeMs int64, revision int) (*api.Picture, error) {
 	r, path := request{form: c.form()}, "/v1/regions/"+url.PathEscape(region)+"/pictures/"

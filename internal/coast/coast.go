@@ -105,3 +105,8 @@ func (s Site) Check() error {
 func SiteFrom(s api.Site) Site {
 	return Site{ID: s.ID, Kind: Kind(s.Kind), Lat: s.Lat, Lon: s.Lon, RangeM: s.RangeM, MinSigmaM: s.MinSigmaM}
 }
+
+// Public returns the site as an act describes it.
+func (s Site) Public() api.Site {
+	return api.Site{ID: s.ID, Kind: string(s.Kind), Lat: s.Lat, Lon: s.Lon, RangeM: s.RangeM, MinSigmaM: s.MinSigmaM}
+}

@@ -45,8 +45,9 @@ func Fuse(ctx context.Context, layout *coast.Layout, arrivals iter.Seq2[*api.Arr
 			return err
 		}
 	}
-	if err := f.finish(); err != nil {
+	err := f.finish()
+	if _, panicked := errors.AsType[*sector.StepError](err); err != nil && !panicked {
 		return err
 	}
-	return errors.Join(unreadable, chosen.finish())
+	return errors.Join(unreadable, err, chosen.finish())
 }

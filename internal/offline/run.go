@@ -51,6 +51,7 @@ type Run struct {
 	onPicture func(Result) error
 	onAlert   func(api.Alert, *sector.Cut) error
 
+	failure     error // of the first step that panicked
 	started     bool
 	finishing   bool  // no newer scan will come
 	clockMs     int64 // the running maximum of received_ms
@@ -156,6 +157,7 @@ func refuse(scan *api.Scan, why error) *api.Acknowledgement {
 func (r *Run) LastSecondMs() int64 { return (r.lastScanMs + 999) / 1000 * 1000 }
 
 // Finish runs the clock on until the last scan's second is final, and hands out what is left.
+// It then returns a *sector.StepError if any step has panicked.
 func (r *Run) Finish() error {
 	if !r.started {
 		return nil
@@ -164,7 +166,10 @@ func (r *Run) Finish() error {
 	if err := r.advance(r.LastSecondMs() + openMs); err != nil {
 		return err
 	}
-	return r.collect(r.clockMs)
+	if err := r.collect(r.clockMs); err != nil {
+		return err
+	}
+	return r.failure
 }
 
 // advance moves the clock forward, never back, and ticks every sector at each cut on the way.
@@ -209,7 +214,13 @@ func (r *Run) collect(cutByMs int64) error {
 		if cut.Final {
 			r.notify(cut)
 		}
+		if err := cut.Err(); err != nil && r.failure == nil {
+			r.failure = fmt.Errorf(`at %d, %w; there are no pictures from then until an act of the kind "skip"`, cut.TimeMs, err)
+		}
 		for _, tile := range cut.Tiles {
+			if tile.Err() != nil {
+				continue
+			}
 			made := Result{Region: tile.Region, Cut: cut}
 			if made.Picture, made.Binary = tile.Picture(); len(made.Picture.Tracks) > 0 {
 				r.busyMs = r.clockMs

@@ -47,6 +47,18 @@ func (s *Sector) perform(act *api.Act) (effectMs int64, err error) {
 	if act.EffectMs < 0 || act.EffectMs >= maxTimeMs {
 		return 0, fmt.Errorf("effect_ms is %d: give Unix milliseconds, or leave it out", act.EffectMs)
 	}
+	if slices.Contains(operations, act.Kind) {
+		return s.operate(*act)
+	}
+	if effectMs, err = s.administer(act); err == nil {
+		s.noteChange(*act, effectMs)
+	}
+	return effectMs, err
+}
+
+var operations = []api.ActKind{api.PutZone, api.RemoveZone, api.Acknowledge, api.PutNote, api.Merge, api.Split, api.Undo}
+
+func (s *Sector) administer(act *api.Act) (effectMs int64, err error) {
 	switch act.Kind {
 	case api.PutSite:
 		return s.putSite(act)
@@ -54,10 +66,10 @@ func (s *Sector) perform(act *api.Act) (effectMs int64, err error) {
 		return s.changeStanding(act)
 	case api.SetLimits:
 		return s.setLimits(act)
-	case api.PutZone, api.RemoveZone, api.Acknowledge, api.PutNote, api.Merge, api.Split, api.Undo:
-		return s.operate(*act)
 	case api.Divide:
 		return s.agreeToDivide(act)
+	case api.Skip:
+		return s.skip(), nil
 	default:
 		return 0, fmt.Errorf("no act is of the kind %.40q", act.Kind)
 	}

@@ -32,23 +32,32 @@ type checkpoint struct {
 	Sites                    siteList
 	Receipts                 receipts
 	Final, Live              *tracking.Memory
+	FinalPanic, LivePanic    string // if so, Final is the last that was sound, and Live is nil
+	Inherited                []tracking.Name
+	InheritedUntilMs         int64
 	Orders                   orders
 	Watch                    *alerts.Memory
 }
 
 // state is a sector just after a final. Its memories may not have been computed yet.
 type state struct {
-	saved       checkpoint // without them
-	final, live func() *tracking.Memory
-	watch       func() watched
-	border      func() reviewed
+	saved              checkpoint // without them
+	layout             *coast.Layout
+	inherited          inheritance
+	final, sound, live func() *tracking.Memory
+	watch              func() watched
+	border             func() reviewed
 }
 
 func (s *Sector) state() *state {
-	return &state{final: s.final.memory, live: s.live.memory, watch: s.watch.step, border: s.final.border, saved: checkpoint{
+	saved := checkpoint{
 		Rules: Rules(s.layout), Sector: s.id(), FinalMs: s.final.timeMs, HeardMs: s.final.heardMs, LiveMs: s.live.timeMs,
 		Sites: s.sites.list, Receipts: s.receipts, Orders: s.watch.orders, Divisions: s.agreed, Inbox: s.post.inbox,
-	}}
+	}
+	return &state{
+		saved: saved, layout: s.layout, inherited: s.inherited,
+		final: s.final.memory, sound: s.final.sound, live: s.live.memory, watch: s.watch.step, border: s.final.border,
+	}
 }
 
 // Resumable reports whether the cut has a Checkpoint. A final has, unless it lies within a gap that one live step
@@ -57,8 +66,11 @@ func (c *Cut) Resumable() bool { return c.Final && c.after.saved.LiveMs <= c.Tim
 
 // Checkpoint returns the state after a final, with both memories, for Resume.
 func (c *Cut) Checkpoint() []byte {
-	saved := c.after.saved
-	saved.Final, saved.Live, saved.Watch = c.after.final(), c.after.live(), c.after.watch().memory
+	saved, watch := c.after.saved, c.after.watch()
+	saved.Final, saved.FinalPanic = orElse(c.after.final, c.after.sound)(), panicOf(c.after.final)
+	saved.Live, saved.LivePanic = orElse(c.after.live, remembered(nil))(), panicOf(c.after.live)
+	saved.Inherited, saved.InheritedUntilMs = c.after.inherited.at(c.TimeMs), c.after.inherited.untilMs
+	saved.Watch, saved.Orders = watch.memory, saved.Orders.after(watch.owed)
 	saved.Register = c.after.border().Register
 	var b bytes.Buffer
 	if err := gob.NewEncoder(&b).Encode(saved); err != nil {
@@ -80,9 +92,10 @@ func Resume(layout *coast.Layout, index int, data []byte) (*Sector, error) {
 	}
 	s.resumedMs = CutMs(saved.FinalMs, FinalRevision)
 	s.nextCutMs, s.sites, s.receipts, s.agreed, s.post.inbox = s.resumedMs, saved.Sites.indexed(), saved.Receipts, saved.Divisions, saved.Inbox
-	s.final = finalStep{timeMs: saved.FinalMs, heardMs: saved.HeardMs, memory: remembered(saved.Final), border: reviewedAs(saved.Register)}
-	s.live = liveStep{timeMs: saved.LiveMs, memory: remembered(saved.Live)}
-	s.watch = newWatch(saved.Orders, saved.Watch)
+	s.final = finalStep{timeMs: saved.FinalMs, heardMs: saved.HeardMs, border: reviewedAs(saved.Register)}
+	s.final.memory, s.final.sound = resumed(saved.Final, saved.FinalPanic), remembered(saved.Final)
+	s.live = liveStep{timeMs: saved.LiveMs, memory: resumed(saved.Live, saved.LivePanic)}
+	s.watch, s.inherited = newWatch(saved.Orders, saved.Watch), inherit(saved.Inherited, saved.InheritedUntilMs)
 	return s, nil
 }
 
@@ -102,5 +115,5 @@ func Restart(layout *coast.Layout, index int, clockMs int64, sites []coast.Site)
 // ReplayFromMs says where a resumed sector needs its log from: the first record at which the log's
 // clock reaches one of these times. The later is enough for pictures, and the earlier for verdicts too.
 func (s *Sector) ReplayFromMs() (pictures, verdicts int64) {
-	return s.final.timeMs - FutureMs, LedgerFromMs(CutMs(s.final.timeMs, FinalRevision))
+	return s.final.timeMs - FutureMs, min(s.resumedMs, LedgerFromMs(CutMs(s.final.timeMs, FinalRevision)))
 }

@@ -77,12 +77,14 @@ func replay(s *sector.Sector, entries []logEntry, fromMs int64) (cuts []*sector.
 	return cuts
 }
 
+func asJSON(value any) string { return string(must(json.Marshal(value))) }
+
 func describe(cuts []*sector.Cut) (all []string) {
 	for _, cut := range cuts {
 		line := fmt.Sprint(cut.Version, cut.Digest())
 		if cut.Watched() {
 			memory, _ := cut.Watch()
-			line += string(must(json.Marshal(memory)))
+			line += asJSON(memory)
 		}
 		all = append(all, line)
 	}
@@ -92,10 +94,15 @@ func describe(cuts []*sector.Cut) (all []string) {
 func TestASectorResumesFromAnyCheckpointToTheSameBytes(t *testing.T) {
 	layout, entries := halvedCoast(), eventfulLog()
 	cuts := replay(sector.New(layout, 0), entries, 0)
-	want := describe(cuts)
-	if !slices.ContainsFunc(want, func(line string) bool { return strings.Contains(line, `"ended_ms"`) }) {
+	if !slices.ContainsFunc(describe(cuts), func(line string) bool { return strings.Contains(line, `"ended_ms"`) }) {
 		t.Error("no alert was raised and ended")
 	}
+	checkResumes(t, layout, entries, cuts)
+}
+
+func checkResumes(t *testing.T, layout *coast.Layout, entries []logEntry, cuts []*sector.Cut) {
+	t.Helper()
+	want := describe(cuts)
 	for i, cut := range cuts {
 		if !cut.Resumable() {
 			if cut.Final && cut.TimeMs%5000 == 4000 {

@@ -3,6 +3,7 @@ package sector
 import (
 	"crypto/sha256"
 	"encoding/hex"
+	"strings"
 	"sync"
 
 	"coastpic/api"
@@ -34,6 +35,8 @@ type Cut struct {
 // Tile is one region's part of a cut: the tracks whose positions lie in it.
 type Tile struct {
 	Region int // its place in the layout
+	// Err computes the tracks. If it returns an error, there is no picture, and Tracks and Picture return nil.
+	Err func() error
 	// Tracks returns the picture's tracks, which are ready before its binary form and digest are.
 	Tracks func() []api.Track
 	// Picture returns the picture and its binary form.
@@ -65,7 +68,7 @@ func (s *Sector) newCut(timeMs int64, revision int, step func() *tracking.Step) 
 
 // sortedInto deals out the step's own tracks to the regions.
 func (c *Cut) sortedInto(layout *coast.Layout, sector int) func(region int) []api.Track {
-	byRegion := sync.OnceValue(func() [][]api.Track {
+	byRegion := link(func() [][]api.Track {
 		byRegion := make([][]api.Track, len(layout.Regions))
 		tracks := c.own(c.tracks())
 		homes, counts := make([]int, len(tracks)), make([]int, len(byRegion))
@@ -96,8 +99,16 @@ func (c *Cut) own(tracks []api.Track) []api.Track { return c.border().Own(c.side
 
 func (c *Cut) tile(layout *coast.Layout, sector int, tracksIn func(region int) []api.Track) {
 	for _, region := range layout.Sectors[sector].Regions {
-		t := &Tile{Region: region, Tracks: sync.OnceValue(func() []api.Track { return tracksIn(region) })}
+		var tracks []api.Track
+		t := &Tile{Region: region, Err: sync.OnceValue(func() error { return try(func() { tracks = tracksIn(region) }) })}
+		t.Tracks = func() []api.Track {
+			_ = t.Err()
+			return tracks
+		}
 		t.Picture = sync.OnceValues(func() (*api.Picture, []byte) {
+			if t.Err() != nil {
+				return nil, nil
+			}
 			picture := &api.Picture{
 				Region: layout.Regions[region].ID, TimeMs: c.TimeMs, Version: c.Version, Revision: c.Revision, Final: c.Final, Tracks: t.Tracks(),
 			}
@@ -112,14 +123,30 @@ func (c *Cut) Eager() bool { return c.Revision == 0 || c.Final }
 
 // Prepare runs the cut's step now, and any before it that have not run. Later cuts rest on them.
 func (c *Cut) Prepare() {
-	if c.step != nil {
-		c.step()
-	}
-	c.border()
-	if c.Watched() {
+	switch {
+	case c.Final:
+		c.after.sound()
+		c.border()
+	case c.Watched():
 		c.watch()
+	default:
+		_ = try(func() { c.step() }) // Err tells
 	}
 }
+
+// Err draws an eager cut. It returns a *StepError if that has no pictures, or no alerts, because a step has panicked.
+func (c *Cut) Err() error {
+	if c.Prepare(); c.Watched() && c.watch().failure != nil {
+		return c.watch().failure
+	}
+	return c.Tiles[0].Err()
+}
+
+// HasPictures draws an eager cut, and reports whether that went without a panic.
+func (c *Cut) HasPictures() bool { return c.Tiles[0].Err() == nil }
+
+// NoPictures is the digest of a cut whose step has panicked.
+var NoPictures = strings.Repeat("0", 2*sha256.Size)
 
 // Digest stands for the pictures of all the regions. It is the SHA-256 of their digests, in order.
 func (c *Cut) Digest() string {
@@ -128,6 +155,9 @@ func (c *Cut) Digest() string {
 	hash := sha256.New()
 	for _, t := range c.Tiles {
 		picture, _ := t.Picture()
+		if picture == nil {
+			return NoPictures
+		}
 		hash.Write([]byte(picture.Digest))
 	}
 	return hex.EncodeToString(hash.Sum(nil))
@@ -135,7 +165,7 @@ func (c *Cut) Digest() string {
 
 // Audit returns what the sector knew about its sites at a final.
 func (c *Cut) Audit() []api.SiteAudit {
-	if memory := c.after.final(); memory != nil {
+	if memory := c.after.sound(); memory != nil {
 		return memory.Audit(c.sites.At(c.TimeMs))
 	}
 	return nil

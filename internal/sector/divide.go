@@ -130,7 +130,7 @@ func (s *Sector) divideBy(timeMs int64) {
 		}
 		s.sites = s.sites.keeping(within, d.AtMs)
 		before := s.watch.step
-		s.watch.step = sync.OnceValue(func() watched { return watched{memory: before().memory.Half(within)} })
+		s.watch.step = sync.OnceValue(func() watched { return watched{memory: before().memory.Half(within), owed: before().owed} })
 	}
 }
 

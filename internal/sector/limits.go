@@ -40,7 +40,6 @@ func (s *Sector) setLimits(act *api.Act) (effectMs int64, err error) {
 		}
 	}
 	effectMs = max(secondOf(act.EffectMs), secondOf(s.now.ClockMs+FutureMs)+1000)
-	s.sites.list = s.sites.list.nextEdition(s.now.ClockMs)
 	s.sites.list.Limits = s.sites.list.Limits.with(setting[api.Limits]{act.SiteID, *act.Limits, effectMs, s.now})
 	return effectMs, nil
 }

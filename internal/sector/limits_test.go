@@ -163,3 +163,21 @@ func TestAResumedSectorRefusesWhatTheFirstDid(t *testing.T) {
 		}
 	}
 }
+
+func TestAQuarantineTakesASitesTracksAwayAndAReleaseBringsNoneBack(t *testing.T) {
+	ghost := scanOf("a", 20)
+	ghost.Scan.Tracks = []api.Report{parseReport("ghost,n=9000", 20)}
+	events := map[int]sector.Record{20: ghost, 21: actOn("1", api.Quarantine, "a"), 23: actOn("2", api.Release, "a")}
+	for _, cut := range replay(sector.New(halvedCoast(), 0), steadyLog(45, events), 0) {
+		if !cut.Eager() || cut.TimeMs < milliseconds(22) {
+			continue
+		}
+		barred, sources := cut.TimeMs < milliseconds(24), 0
+		for _, track := range slices.Concat(cut.Tiles[0].Tracks(), cut.Tiles[1].Tracks()) {
+			sources += len(slices.DeleteFunc(slices.Clone(track.Sources), func(s api.Source) bool { return s.Site != "a" }))
+		}
+		if sources > 4 || barred != (sources == 0) {
+			t.Errorf("revision %d of %d has %d sources of the site", cut.Revision, cut.TimeMs-epochMs, sources)
+		}
+	}
+}

@@ -11,12 +11,13 @@ import (
 
 // Record is one entry of a sector's log. It holds a scan, mail, an act or rules; with none it is a tick, which only moves the clock.
 type Record struct {
-	Scan  *api.Scan
-	Mail  *Mail
-	Act   *api.Act
-	Rules string       // the fingerprint of the rules in force from here on
-	Sites []coast.Site // with rules: the sites that the sector begins with
-	Zones []api.Zone   // and its zones
+	Scan     *api.Scan
+	Mail     *Mail
+	Act      *api.Act
+	Rules    string       // the fingerprint of the rules in force from here on
+	Sites    []coast.Site // with rules: the sites that the sector begins with
+	Zones    []api.Zone   // and its zones
+	Handover []byte       // with a restart: what the rules before have left, which goes before Sites
 }
 
 // TimeMs returns the time of a record's reports, if it has any.
@@ -40,9 +41,10 @@ const (
 )
 
 type rulesBody struct {
-	Rules string       `json:"rules"`
-	Sites []coast.Site `json:"sites,omitempty"`
-	Zones []api.Zone   `json:"zones,omitempty"`
+	Rules    string       `json:"rules"`
+	Sites    []coast.Site `json:"sites,omitempty"`
+	Zones    []api.Zone   `json:"zones,omitempty"`
+	Handover []byte       `json:"handover,omitempty"`
 }
 
 // Append appends the record's bytes in the log.
@@ -57,7 +59,7 @@ func (r Record) Append(b []byte) []byte {
 		text, _ := json.Marshal(r.Act) // it came as JSON, so its numbers are finite
 		return append(append(b, actRecord), text...)
 	case r.Rules != "":
-		text, _ := json.Marshal(rulesBody{r.Rules, r.Sites, r.Zones}) // checked sites are finite
+		text, _ := json.Marshal(rulesBody{r.Rules, r.Sites, r.Zones, r.Handover}) // checked sites are finite
 		return append(append(b, rulesRecord), text...)
 	}
 	return append(b, tickRecord)
@@ -83,7 +85,7 @@ func DecodeRecord(b []byte) (Record, error) {
 	case rulesRecord:
 		var rules rulesBody
 		err := json.Unmarshal(body, &rules)
-		return Record{Rules: rules.Rules, Sites: rules.Sites, Zones: rules.Zones}, err
+		return Record{Rules: rules.Rules, Sites: rules.Sites, Zones: rules.Zones, Handover: rules.Handover}, err
 	default:
 		return Record{}, fmt.Errorf("the record is of the unknown kind %q: a newer version wrote it, so upgrade this node", kind)
 	}

@@ -13,10 +13,11 @@ const rulingsKept = 256
 
 // ruling is an operator's merge or split, and the seconds in which it holds.
 type ruling struct {
-	tracking.Ruling
-	Act      string
-	FromMs   int64
-	UndoneMs int64 // 0 unless it has been
+	Split    bool              `json:"split"`
+	Parts    [2][]api.ReportID `json:"parts"`
+	Act      string            `json:"act"`
+	FromMs   int64             `json:"from_ms"`
+	UndoneMs int64             `json:"undone_ms"` // 0 unless it has been
 }
 
 // rulings are in order of effect, and so the same in whatever order they were logged.
@@ -27,7 +28,7 @@ func (r rulings) with(act *api.Act) rulings {
 	switch act.Kind {
 	case api.Merge, api.Split:
 		parts := [2][]api.ReportID{act.Tracks[0].Reports, act.Tracks[1].Reports}
-		r = append(slices.Clone(r), ruling{Ruling: tracking.Ruling{Split: act.Kind == api.Split, Parts: parts}, Act: act.ID, FromMs: act.EffectMs})
+		r = append(slices.Clone(r), ruling{Split: act.Kind == api.Split, Parts: parts, Act: act.ID, FromMs: act.EffectMs})
 		slices.SortFunc(r, func(a, b ruling) int { return cmp.Or(cmp.Compare(a.FromMs, b.FromMs), cmp.Compare(a.Act, b.Act)) })
 		return r[max(0, len(r)-rulingsKept):]
 	case api.Undo:
@@ -42,7 +43,7 @@ func (r rulings) with(act *api.Act) rulings {
 func (r rulings) at(timeMs int64) (inForce []tracking.Ruling) {
 	for _, one := range r {
 		if one.FromMs <= timeMs && timeMs < cmp.Or(one.UndoneMs, maxTimeMs) {
-			inForce = append(inForce, one.Ruling)
+			inForce = append(inForce, tracking.Ruling{Split: one.Split, Parts: one.Parts})
 		}
 	}
 	return inForce

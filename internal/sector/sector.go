@@ -38,12 +38,14 @@ type Sector struct {
 	live    liveStep
 	watch   watch
 	post    post
+
+	inherited inheritance
 }
 
 // position orders a log's records. Unlike a count of them all, it is the same in a replay that begins at some time.
 type position struct {
-	ClockMs int64
-	Place   int // among the records with that clock
+	ClockMs int64 `json:"clock_ms"`
+	Place   int   `json:"place"` // among the records with that clock
 }
 
 func (p position) before(other position) bool {
@@ -73,7 +75,8 @@ func New(layout *coast.Layout, index int) *Sector {
 	s := &Sector{lineage: lineageOf(layout, index), ledger: new(ledger), post: post{brought: new(ledger)}}
 	s.sites = newSites(s.layout.SitesOf(s.index)).withNeighbours(s.layout, s.index)
 	s.final.border = reviewedAs(border.Register{})
-	s.final.memory, s.live.memory = remembered(nil), remembered(nil)
+	s.final.memory, s.final.sound, s.live.memory = remembered(nil), remembered(nil), remembered(nil)
+	s.inherited = inherit(nil, 0)
 	s.watch = newWatch(orders{Zones: layout.Coast.Zones}, new(alerts.Memory))
 	return s
 }
@@ -104,6 +107,7 @@ func (s *Sector) Apply(stampMs int64, record Record) Outcome {
 	case record.Sites != nil:
 		s.sites = s.sites.found(record.Sites, s.now.ClockMs, s.layout, s.index)
 		s.watch.Zones = record.Zones
+		s.noteRestart(record.Rules)
 	}
 	return outcome
 }

@@ -13,25 +13,26 @@ type Sites struct {
 	places map[string]int // in the list
 }
 
-// siteList is the part of Sites that a checkpoint holds.
+// siteList is the part of Sites that a checkpoint and a handover hold.
 type siteList struct {
-	Edition int64
+	Edition int64 `json:"edition"`
 	// Histories only grows, since batches and memories name a site by its place. Each takes effect no sooner than the one before.
-	Histories []siteHistory
-	Standings timeline[Standing]
-	Limits    timeline[api.Limits]
+	Histories []siteHistory        `json:"histories"`
+	Standings timeline[Standing]   `json:"standings"`
+	Limits    timeline[api.Limits] `json:"limits"`
+	Changes   []api.Change         `json:"changes"`
 	// Guests has the log's clock from which each has been another sector's. It is only ever replaced.
-	Guests map[string]int64
+	Guests map[string]int64 `json:"guests"`
 }
 
 // siteHistory is one site's versions, in order of effect. It has at least one.
 type siteHistory []siteVersion
 
 type siteVersion struct {
-	Site     coast.Site
-	EffectMs int64 // the first second whose steps see it; 0 for the first sites
+	Site     coast.Site `json:"site"`
+	EffectMs int64      `json:"effect_ms"` // the first second whose steps see it; 0 for the first sites
 	// Logged keeps a replay from before a checkpoint from judging records by what came after them.
-	Logged position
+	Logged position `json:"logged"`
 }
 
 func newSites(first []coast.Site) Sites {

@@ -2,6 +2,7 @@ package sector
 
 import (
 	"fmt"
+	"slices"
 
 	"coastpic/api"
 )
@@ -34,9 +35,15 @@ func (s Sites) Terms() (all []Terms) {
 // Standing returns a site's newest standing.
 func (s Sites) Standing(site string) Standing { return s.list.Standings.of(site, maxTimeMs, endOfLog) }
 
-// admits reports whether the steps read a site's accepted reports of some time.
-func (s Sites) admits(site string, timeMs int64) bool {
-	return s.list.Standings.of(site, secondOf(timeMs), endOfLog) == Admitted
+// admits reports whether the step of a second reads a site's accepted reports of some time. After a release it reads
+// none from before the quarantine, or the tracks that were forgotten would come back.
+func (s Sites) admits(site string, timeMs, stepMs int64) bool {
+	if s.list.Standings.of(site, secondOf(timeMs), endOfLog) != Admitted {
+		return false
+	}
+	return !slices.ContainsFunc(s.list.Standings, func(set setting[Standing]) bool {
+		return set.Site == site && set.Value != Admitted && timeMs <= set.EffectMs && set.EffectMs <= stepMs
+	})
 }
 
 func (s *Sector) changeStanding(act *api.Act) (effectMs int64, err error) {
@@ -53,7 +60,6 @@ func (s *Sector) changeStanding(act *api.Act) (effectMs int64, err error) {
 }
 
 func (s *Sector) stand(site string, standing Standing, effectMs int64) {
-	s.sites.list = s.sites.list.nextEdition(s.now.ClockMs)
 	s.sites.list.Standings = s.sites.list.Standings.with(setting[Standing]{site, standing, effectMs, s.now})
 }
 

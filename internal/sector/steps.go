@@ -1,6 +1,7 @@
 package sector
 
 import (
+	"slices"
 	"sync"
 
 	"coastpic/api"
@@ -12,6 +13,9 @@ import (
 // on whichever goroutine first needs it. Until then it holds the links before it, so whoever feeds a sector
 // must keep both chains moving, with Cut.Prepare.
 
+// Tests replace these with steps that panic.
+var closeFinal, advanceLive = tracking.Close, tracking.Advance
+
 // finalStep is the newest link of the final memory's chain.
 type finalStep struct {
 	timeMs  int64
@@ -20,6 +24,7 @@ type finalStep struct {
 	memory  func() *tracking.Memory
 	tracks  func() []api.Track // the neighbours' too
 	border  func() reviewed
+	sound   func() *tracking.Memory // the newest whose step did not panic
 }
 
 // liveStep is the newest link of the live memory's chain.
@@ -45,7 +50,7 @@ func reviewedAs(r border.Register) func() reviewed {
 }
 
 func tracksOf(step func() *tracking.Step) func() []api.Track {
-	return sync.OnceValue(func() []api.Track {
+	return link(func() []api.Track {
 		if step == nil {
 			return nil
 		}
@@ -66,7 +71,7 @@ func memoryAfter(step func() *tracking.Step) func() *tracking.Memory {
 func (s *Sector) second(timeMs int64) tracking.Second {
 	second := tracking.Second{TimeMs: timeMs, Sites: s.sites.At(timeMs), Mint: s.side.Mint, Rulings: s.watch.Rulings.at(timeMs)}
 	for _, b := range s.batches {
-		if b.TimeMs <= timeMs && s.sites.admits(second.Sites[b.Site].ID, b.TimeMs) {
+		if b.TimeMs <= timeMs && s.sites.admits(second.Sites[b.Site].ID, b.TimeMs, timeMs) {
 			second.Batches = append(second.Batches, b.Batch)
 		}
 	}
@@ -76,17 +81,18 @@ func (s *Sector) second(timeMs int64) tracking.Second {
 // stepFinal runs no step in a long silence. Whether it does depends on the accepted reports alone, so the
 // finals are the same however many of the silent seconds were cut.
 func (s *Sector) stepFinal(timeMs int64) {
-	before, borderBefore, second := s.final.memory, s.final.border, s.second(timeMs)
+	before, borderBefore, second, inherited := s.final.memory, s.final.border, s.second(timeMs), s.inherited
 	s.final.timeMs, s.final.step = timeMs, nil
 	for _, b := range second.Batches {
 		s.final.heardMs = max(s.final.heardMs, b.TimeMs)
 	}
 	if !s.final.silent() {
-		s.final.step = sync.OnceValue(func() *tracking.Step {
-			second.Names = borderBefore().Names
-			return tracking.Close(before(), second)
+		s.final.step = link(func() *tracking.Step {
+			second.Names = slices.Concat(borderBefore().Names, inherited.at(timeMs))
+			return closeFinal(before(), second)
 		})
 		s.final.memory = memoryAfter(s.final.step)
+		s.final.sound = orElse(s.final.memory, s.final.sound)
 	}
 	s.final.tracks = tracksOf(s.final.step)
 	if s.bordered(timeMs) {
@@ -94,21 +100,21 @@ func (s *Sector) stepFinal(timeMs int64) {
 	}
 }
 
-// stepBorder follows the newest final step.
+// stepBorder follows the newest final step. While that panics, the titles stay as they were.
 func (s *Sector) stepBorder() {
 	before, tracks, side := s.final.border, s.final.tracks, s.side
 	notice, heard := border.Notice{From: s.id(), TimeMs: s.final.timeMs}, s.post.takeNotices(s.final.timeMs)
-	s.final.border = sync.OnceValue(func() reviewed {
+	s.final.border = orElse(func() reviewed {
 		next := reviewed{notice: notice}
 		next.Register, next.notice.Claims = before().Review(side, notice.TimeMs, tracks(), heard)
 		return next
-	})
+	}, func() reviewed { return reviewed{Register: before().Register} })
 }
 
 func (f finalStep) silent() bool { return f.timeMs > f.heardMs+tracking.ForgetAfterMs }
 
 func (s *Sector) stepLive(firstMs, timeMs int64) {
-	before, final, second := s.live.memory, s.final.memory, s.second(timeMs)
+	before, final, second, inherited := s.live.memory, s.final.memory, s.second(timeMs), s.inherited
 	next := liveStep{firstMs: firstMs, timeMs: timeMs, revisedMs: firstMs, border: s.final.border}
 	for _, b := range s.batches {
 		if b.acceptedMs >= CutMs(s.live.timeMs, 0) {
@@ -116,9 +122,9 @@ func (s *Sector) stepLive(firstMs, timeMs int64) {
 		}
 	}
 	reviewed := next.border
-	next.step = sync.OnceValue(func() *tracking.Step {
-		second.Names = reviewed().Names
-		return tracking.Advance(before(), final(), second)
+	next.step = link(func() *tracking.Step {
+		second.Names = slices.Concat(reviewed().Names, inherited.at(timeMs))
+		return advanceLive(before(), final(), second)
 	})
 	next.memory, next.tracks = memoryAfter(next.step), tracksOf(next.step)
 	s.live = next

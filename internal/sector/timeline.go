@@ -9,11 +9,11 @@ import (
 type timeline[T any] []setting[T]
 
 type setting[T any] struct {
-	Site     string
-	Value    T
-	EffectMs int64
+	Site     string `json:"site"`
+	Value    T      `json:"value"`
+	EffectMs int64  `json:"effect_ms"`
 	// Logged keeps a replay from before a checkpoint from judging records by what came after them.
-	Logged position
+	Logged position `json:"logged"`
 }
 
 var endOfLog = position{ClockMs: math.MaxInt64}

@@ -19,15 +19,24 @@ type watch struct {
 
 // orders are what the log has told the watch. Checkpoints share the lists, so they are only appended to or replaced.
 type orders struct {
-	Zones   []api.Zone // the coast file's
-	Pending []api.Act  // operators' acts that no step has read
-	Rulings rulings    // for tracking, which cannot wait for the watch
+	Zones   []api.Zone `json:"zones"`   // the coast file's
+	Pending []api.Act  `json:"pending"` // operators' acts that no step has read
+	Rulings rulings    `json:"rulings"` // for tracking, which cannot wait for the watch
+}
+
+// after returns the orders with some older acts pending too.
+func (o orders) after(older []api.Act) orders {
+	o.Pending = slices.Concat(older, o.Pending)
+	return o
 }
 
 // watched is what came of one step.
 type watched struct {
 	memory  *alerts.Memory
 	changed []api.Alert
+	// If the step panicked, or the live step did, the memory is the one before, and the acts are owed to the next step.
+	failure error
+	owed    []api.Act
 }
 
 func newWatch(o orders, memory *alerts.Memory) watch {
@@ -68,11 +77,24 @@ func (s *Sector) stepWatch() {
 	}
 	before, side := w.step, s.side
 	w.Pending, w.step = later, sync.OnceValue(func() (next watched) {
-		memory := before().memory
-		register := live.border().Register
-		second.Tracks, second.Owns = live.tracks(), func(t *api.Track) bool { return register.Owns(side, live.timeMs, t) }
-		next.memory, next.changed = memory.Advance(second)
+		second.Acts = slices.Concat(before().owed, second.Acts)
+		if err := try(func() {
+			register := live.border().Register
+			second.Tracks, second.Owns = live.tracks(), func(t *api.Track) bool { return register.Owns(side, live.timeMs, t) }
+			next.memory, next.changed = before().memory.Advance(second)
+		}); err != nil {
+			return watched{memory: before().memory, failure: err, owed: second.Acts}
+		}
 		return next
+	})
+}
+
+// beginAnew leaves the watch with what it would hand over to new rules. It then misses no vessel that it has not seen since.
+func (w *watch) beginAnew() {
+	before := w.step
+	w.step = sync.OnceValue(func() watched {
+		memory := before().memory
+		return watched{memory: memory.Handover(everywhere).Resume(memory.TimeMs), owed: before().owed}
 	})
 }
 

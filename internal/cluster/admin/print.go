@@ -45,6 +45,9 @@ func PrintStatus(out io.Writer, status node.Status) {
 	printTable(out, "SECTOR\tLEADER\tREPLICAS, WITH THE AGE OF THEIR NEWEST RECORD", rows)
 	fmt.Fprintln(out)
 	printHistory(out, status)
+	if len(status.Unapplied) > 0 {
+		fmt.Fprintf(out, "\nThe coast file of %s is NOT IN FORCE for %s: see `coastpic apply-sites --help`\n", status.SeenBy, strings.Join(status.Unapplied, ", "))
+	}
 }
 
 func describeReplicas(r node.SectorStatus) string {
@@ -53,6 +56,8 @@ func describeReplicas(r node.SectorStatus) string {
 		switch i := slices.IndexFunc(r.Heard, func(s replica.Status) bool { return s.Node == name }); {
 		case i < 0:
 			words = append(words, name+" DOWN")
+		case r.Heard[i].Phase == replica.Current && r.Heard[i].Stalled != "":
+			words = append(words, name+" STALLED")
 		case r.Heard[i].Phase == replica.Current:
 			words = append(words, fmt.Sprintf("%s %d ms", name, max(0, r.Heard[i].LagMs)))
 		default:

@@ -71,7 +71,7 @@ func (a *Archive) recompute(ctx context.Context, want wanted) (*sector.Cut, erro
 		return nil, err
 	}
 	defer a.cursors.put(c)
-	if cut == nil {
+	if cut == nil || cut.Eager() && !cut.HasPictures() {
 		return nil, ErrNotKept
 	}
 	return cut, a.checkServed(ctx, cut, stretchOf(c.answerCutMs))

@@ -25,7 +25,8 @@ type proof struct {
 	cutMs int64
 	done  chan struct{}
 
-	tracks      *shown.Picture // nil if the cut was never computed
+	computed    bool
+	tracks      *shown.Picture // nil if its step panicked
 	digest      *shelf.Digest
 	checkpoints []shelf.Checkpoint
 }
@@ -36,8 +37,7 @@ func newProof(cut *sector.Cut) *proof {
 
 // fill takes a turn for a checkpoint, since every sector makes one in the same second.
 func (a *Archive) fill(p *proof, cut *sector.Cut) *proof {
-	p.tracks = round(&a.rounder, cut)
-	a.recent.put(p.tracks)
+	p.computed, p.tracks = true, a.keepTracks(cut)
 	if cut.Final || a.config.Log.NowMs()-cut.TimeMs < firstWithinMs {
 		p.digest = &shelf.Digest{TimeMs: cut.TimeMs, Revision: cut.Revision, Digest: cut.Digest()}
 	}
@@ -47,6 +47,15 @@ func (a *Archive) fill(p *proof, cut *sector.Cut) *proof {
 	}
 	close(p.done)
 	return p
+}
+
+func (a *Archive) keepTracks(cut *sector.Cut) *shown.Picture {
+	if !cut.HasPictures() {
+		return nil
+	}
+	tracks := round(&a.rounder, cut)
+	a.recent.put(tracks)
+	return tracks
 }
 
 func round(rounder *shown.Rounder, cut *sector.Cut) *shown.Picture {
@@ -65,7 +74,7 @@ func awaitProofs(ctx context.Context, proofs []*proof) bool {
 		case <-ctx.Done():
 			return false
 		}
-		if p.tracks == nil {
+		if !p.computed {
 			return false
 		}
 	}
@@ -113,7 +122,7 @@ func (a *Archive) Computed(cut *sector.Cut) {
 	if p := a.owed.take(sector.CutMs(cut.TimeMs, cut.Revision)); p != nil {
 		a.fill(p, cut)
 	} else { // the queue had no room, so the writer will replay it
-		a.recent.put(round(&a.rounder, cut))
+		a.keepTracks(cut)
 	}
 }
 

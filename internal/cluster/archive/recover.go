@@ -6,7 +6,6 @@ import (
 
 	"coastpic/internal/cluster/archive/shelf"
 	"coastpic/internal/cluster/log"
-	"coastpic/internal/coast"
 	"coastpic/internal/sector"
 )
 
@@ -51,10 +50,13 @@ func (a *Archive) Recover(ctx context.Context) (state *sector.Sector, next uint6
 	return r.state, r.next, nil
 }
 
-// Restart returns a sector that begins anew at a record, and is ready for it. It has forgotten the
-// tracks, and still recognises a repeat of any report that was accepted before.
-func (a *Archive) Restart(ctx context.Context, sequence uint64, stampMs int64, sites []coast.Site) (*sector.Sector, error) {
-	state := sector.Restart(a.Layout(), a.index, stampMs, sites)
+// Restart returns a sector that begins anew at a record, and is ready for it. It has only what was handed
+// over, and still recognises a repeat of any report that was accepted before.
+func (a *Archive) Restart(ctx context.Context, sequence uint64, stampMs int64, record sector.Record) (*sector.Sector, error) {
+	state, err := sector.TakeOver(a.Layout(), a.index, stampMs, record)
+	if err != nil {
+		return nil, err
+	}
 	before, err := a.entriesFor(ctx, state, forVerdicts)
 	if err != nil {
 		return nil, err

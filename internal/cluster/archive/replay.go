@@ -136,7 +136,7 @@ func (r *replay) step(ctx context.Context) (*applied, error) {
 	if rules, restart := strings.CutPrefix(entry.Record.Rules, sector.RestartPrefix); rules != "" && (r.founding || restart && news) {
 		r.foreign, r.founding = rules != r.rules, false
 		if restart && !r.foreign {
-			if r.state, err = r.Restart(ctx, entry.Sequence, entry.StampMs, entry.Record.Sites); err != nil {
+			if r.state, err = r.Restart(ctx, entry.Sequence, entry.StampMs, entry.Record); err != nil {
 				return nil, err
 			}
 		}

@@ -17,9 +17,9 @@ func (w *world) restartUnder(layout *coast.Layout) {
 	_, last, _ := w.log.Span("")
 	r := w.replicas[0]
 	var err error
-	w.witness, err = r.Restart(w.Context(), last, w.nowMs, nil)
+	w.witness, err = r.Restart(w.Context(), last, w.nowMs, sector.Record{})
 	w.must(err)
-	r.state, err = r.Restart(w.Context(), last, w.nowMs, nil)
+	r.state, err = r.Restart(w.Context(), last, w.nowMs, sector.Record{})
 	w.must(err)
 	r.next = last
 }

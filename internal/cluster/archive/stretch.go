@@ -95,7 +95,9 @@ func (w *writer) addProof(p *proof) {
 	if p.digest != nil {
 		w.open.digests = append(w.open.digests, *p.digest)
 	}
-	w.open.pictures = append(w.open.pictures, p.tracks)
+	if p.tracks != nil {
+		w.open.pictures = append(w.open.pictures, p.tracks)
+	}
 	w.open.checkpoints = append(w.open.checkpoints, p.checkpoints...)
 	w.unsealed.setCheckpoints(w.open.checkpoints)
 }

@@ -150,7 +150,10 @@ func (c *comparison) compareCut(cut *sector.Cut) {
 }
 
 func (c *comparison) compareTracks(cut *sector.Cut) {
-	if c.stored != nil && cut.Eager() && !slices.ContainsFunc(c.stored, round(&c.rounder, cut).Equal) {
+	if c.stored == nil || !cut.Eager() || !cut.HasPictures() {
+		return
+	}
+	if !slices.ContainsFunc(c.stored, round(&c.rounder, cut).Equal) {
 		c.problems = append(c.problems, fmt.Errorf("the stored tracks of revision %d of %d are not those that it recomputes to", cut.Revision, cut.TimeMs))
 	}
 }

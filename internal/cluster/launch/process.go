@@ -108,10 +108,14 @@ func start(program, dir string, m node.Member) (*process, error) {
 
 func (p *process) stop() { p.child.Stop() }
 
-// awaitReady returns once every node has said in the same round that it is ready.
+// awaitReady returns once every node has said in the same round that it is ready. After a while it is enough that they
+// take reports, since only a running cluster can be told to skip a step that panics.
 func awaitReady(ctx context.Context, processes []*process) error {
-	deadline := time.Now().Add(readyWithin)
-	for ctx.Err() == nil {
+	deadline, picturesDue := time.Now().Add(readyWithin), time.Now().Add(15*time.Second)
+	for path := "/readyz"; ctx.Err() == nil; {
+		if time.Now().After(picturesDue) {
+			path = "/readyz?for=reports"
+		}
 		var notReady error
 		for _, p := range processes {
 			select {
@@ -119,7 +123,7 @@ func awaitReady(ctx context.Context, processes []*process) error {
 				return fmt.Errorf("node %s ended: %s (see %s)", p.Name, lastLine(p.logFile), p.logFile)
 			default:
 			}
-			if err := Ready(ctx, p.URL); err != nil {
+			if err := probe(ctx, p.URL+path); err != nil {
 				notReady = fmt.Errorf("node %s is not ready after %v: %w (see %s)", p.Name, readyWithin, err, p.logFile)
 			}
 		}
@@ -132,10 +136,12 @@ func awaitReady(ctx context.Context, processes []*process) error {
 }
 
 // Ready says why the node at a URL on this machine is not ready, if it is not.
-func Ready(ctx context.Context, url string) error {
+func Ready(ctx context.Context, url string) error { return probe(ctx, url+"/readyz") }
+
+func probe(ctx context.Context, url string) error {
 	ctx, cancel := context.WithTimeout(ctx, 2*time.Second)
 	defer cancel()
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, url+"/readyz", nil)
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, url, nil)
 	if err != nil {
 		return err
 	}

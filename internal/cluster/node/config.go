@@ -209,6 +209,8 @@ func (c Config) LogDir() string { return filepath.Join(c.DataDir, "log") }
 // HistoryDir is where the node keeps its archives.
 func (c Config) HistoryDir() string { return archive.In(c.DataDir) }
 
+func (c Config) handoverDir() string { return filepath.Join(c.DataDir, "handover") }
+
 // own is this node's entry, or an empty one if the configuration is wrong.
 func (c Config) own() Member {
 	if i := slices.IndexFunc(c.Nodes, func(m Member) bool { return m.Name == c.Name }); i >= 0 {

@@ -27,9 +27,16 @@ type Region struct {
 
 // Nodes is the answer to GET /v1/nodes.
 type Nodes struct {
-	Nodes []Address `json:"nodes"`
-	Down  []string  `json:"down"`   // the names of those that this node cannot hear
-	NowMs int64     `json:"now_ms"` // by the cluster's clock, from which a console tells a picture's age
+	Nodes   []Address `json:"nodes"`
+	Down    []string  `json:"down"`   // the names of those that this node cannot hear
+	NowMs   int64     `json:"now_ms"` // by the cluster's clock, from which a console tells a picture's age
+	Stalled []Stall   `json:"stalled"`
+}
+
+// Stall is a sector whose picture is not advancing on any node.
+type Stall struct {
+	Sector string `json:"sector"`
+	Reason string `json:"reason"`
 }
 
 // Address is where sites and consoles reach a node.
@@ -45,6 +52,8 @@ type Status struct {
 	NowMs   int64          `json:"now_ms"`
 	Nodes   []NodeStatus   `json:"nodes"`
 	Sectors []SectorStatus `json:"sectors"`
+	// Unapplied are the sites that the node's coast file describes otherwise than the running coast does.
+	Unapplied []string `json:"unapplied_sites"`
 }
 
 // NodeStatus is how one node is.
@@ -82,7 +91,12 @@ func (n *node) regions(w http.ResponseWriter, _ *http.Request) {
 }
 
 func (n *node) nodes(w http.ResponseWriter, _ *http.Request) {
-	all := Nodes{Nodes: n.addresses(), Down: []string{}, NowMs: n.log.NowMs()}
+	all := Nodes{Nodes: n.addresses(), Down: []string{}, NowMs: n.log.NowMs(), Stalled: []Stall{}}
+	for index, s := range n.layout().Sectors {
+		if why := n.replicas.Stalled(index); why != "" {
+			all.Stalled = append(all.Stalled, Stall{s.ID, why})
+		}
+	}
 	for _, state := range n.log.Nodes() {
 		if !state.Reachable && !state.Drained {
 			all.Down = append(all.Down, state.Name)
@@ -101,7 +115,7 @@ func (n *node) serveLand(w http.ResponseWriter, _ *http.Request) {
 }
 
 func (n *node) status(w http.ResponseWriter, r *http.Request) {
-	status := Status{Coast: n.layout().Coast.Name, SeenBy: n.config.Name, NowMs: n.log.NowMs()}
+	status := Status{Coast: n.layout().Coast.Name, SeenBy: n.config.Name, Unapplied: n.unappliedSites(), NowMs: n.log.NowMs()}
 	returns := n.census.take(r.Context())
 	for _, state := range n.log.Nodes() {
 		s := NodeStatus{Address: Address{state.Name, state.URL}, HoldsLogs: state.HoldsLogs, Reason: "it cannot be heard"}

@@ -11,11 +11,20 @@ import (
 
 func healthz(w http.ResponseWriter, _ *http.Request) { fmt.Fprintln(w, "ok") }
 
-// ready says why the node is not caught up and answering, if it is not.
-func (n *node) ready() error { return cmp.Or(n.log.Ready(), n.ledger.Ready(), n.replicas.Ready()) }
+// takesReports says why the node is not caught up and answering, if it is not.
+func (n *node) takesReports() error {
+	return cmp.Or(n.log.Ready(), n.ledger.Ready(), n.replicas.Ready())
+}
 
-func (n *node) readyz(w http.ResponseWriter, _ *http.Request) {
-	if err := n.ready(); err != nil {
+// ready also wants the pictures to advance.
+func (n *node) ready() error { return cmp.Or(n.takesReports(), n.replicas.Advancing()) }
+
+func (n *node) readyz(w http.ResponseWriter, r *http.Request) {
+	check := n.ready
+	if r.URL.Query().Get("for") == "reports" {
+		check = n.takesReports
+	}
+	if err := check(); err != nil {
 		http.Error(w, err.Error(), http.StatusServiceUnavailable)
 		return
 	}

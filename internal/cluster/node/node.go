@@ -98,6 +98,7 @@ func (n *node) serve(ctx context.Context, listener net.Listener) error {
 	tasks, ctx := errgroup.WithContext(ctx)
 	tasks.Go(func() error { return n.ledger.Run(parts) })
 	tasks.Go(func() error { return n.replicas.Run(parts) })
+	tasks.Go(func() error { return n.followCoastFile(ctx) })
 	tasks.Go(func() error { return n.relieve(ctx) })
 	tasks.Go(func() error {
 		defer stopParts()
@@ -113,7 +114,7 @@ func (n *node) assemble() (err error) {
 	n.history = archive.Open(n.historyConfig())
 	n.registry.MustRegister(n.history.Metrics(), n.expiryGauge(), n.ledger.Expiries())
 	n.replicas = replica.NewSet(replica.Config{
-		Node: n.config.Name, Atlas: n.history, Log: n.sectorLogs(), Show: show{n}, Metrics: n.registry, Logger: n.logger,
+		Node: n.config.Name, Dir: n.config.handoverDir(), Atlas: n.history, Log: n.sectorLogs(), Show: show{n}, Metrics: n.registry, Logger: n.logger,
 		Memory: func(index int) replica.Memory { return n.history.Sector(index) },
 	})
 	n.registry.MustRegister(n.suspectGauges())
@@ -153,6 +154,6 @@ func (s show) SetCurrent(index int, current bool) {
 func watchable(cut *sector.Cut, tile *sector.Tile) watch.Cut {
 	return watch.Cut{
 		TimeMs: cut.TimeMs, Version: cut.Version, Revision: cut.Revision, Final: cut.Final,
-		Picture: tile.Picture, Tracks: tile.Tracks, Report: cut.Report,
+		Err: tile.Err, Picture: tile.Picture, Tracks: tile.Tracks, Report: cut.Report,
 	}
 }

@@ -28,6 +28,7 @@ func (n *node) routes() map[string]http.HandlerFunc {
 
 		"GET /v1/regions/{region}/reports": g.console(n.atReplica(n.history.ServeReports)),
 		"GET /v1/regions/{region}/mail":    g.console(n.atReplica(n.history.ServeMail)),
+		"GET /v1/regions/{region}/changes": g.console(n.atReplica(n.changes)),
 
 		"GET /v1/evidence": g.console(n.exportEvidence()),
 
@@ -49,6 +50,7 @@ func (n *node) routes() map[string]http.HandlerFunc {
 		"POST /v1/rebalance":               g.admin(n.rebalance),
 		"POST /v1/nodes/{node}/drain":      g.admin(n.drain),
 		"POST /v1/sectors/{sector}/divide": g.admin(n.divide),
+		"POST /v1/sectors/{sector}/skip":   g.admin(n.skip),
 
 		"GET /debug/pprof/{profile}": g.admin(profile),
 

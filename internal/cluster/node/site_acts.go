@@ -48,3 +48,13 @@ func (n *node) putLimits(w http.ResponseWriter, r *http.Request) {
 	}
 	answer.JSON(w, http.StatusOK, act)
 }
+
+func (n *node) changes(w http.ResponseWriter, r *http.Request) {
+	region, _ := n.layout().RegionIndex(r.PathValue("region")) // atReplica has checked it
+	changes, err := n.replicas.Changes(n.layout().Regions[region].Sector)
+	if err != nil {
+		answer.Errorf(w, http.StatusServiceUnavailable, "try again, or another node: %v", err)
+		return
+	}
+	answer.JSON(w, http.StatusOK, changes)
+}

@@ -33,10 +33,11 @@ func computeEach(ctx context.Context, cuts <-chan *sector.Cut, compute func(*sec
 // computeFirst runs a live step. History keeps its tracks.
 func (r *replica) computeFirst(cut *sector.Cut) {
 	began := time.Now()
-	cut.Prepare()
-	r.observe(cut, "first", time.Since(began))
-	if cut.Watched() {
-		r.watched.Store(cut)
+	if r.runStep(cut, &r.firsts) {
+		r.observe(cut, "first", time.Since(began))
+		if cut.Watched() {
+			r.watched.Store(cut)
+		}
 	}
 	r.memory.Computed(cut)
 }
@@ -44,12 +45,14 @@ func (r *replica) computeFirst(cut *sector.Cut) {
 func (r *replica) computeFinal(cut *sector.Cut) {
 	began := time.Now()
 	r.owedMs.Store(sector.CutMs(cut.TimeMs, cut.Revision))
+	made := r.runStep(cut, &r.finals)
 	r.digests.add(Digest{TimeMs: cut.TimeMs, Digest: cut.Digest()})
 	r.owedMs.Store(0)
 	r.outbox.addNotices(cut.Mail().Notices)
-	r.finalMs.Store(cut.TimeMs)
 	r.final.Store(cut)
-	r.observe(cut, "final", time.Since(began))
-	r.observeTracks(cut)
+	if made {
+		r.observe(cut, "final", time.Since(began))
+		r.observeTracks(cut)
+	}
 	r.memory.Computed(cut)
 }

@@ -63,12 +63,25 @@ func (r *replica) compareDigests() {
 			r.logger.Error("replicas differ about a final picture", "time_ms", own.TimeMs, "digest", own.Digest)
 		}
 		if replicas > 0 && against > replicas/2 {
-			r.mu.Lock()
-			r.abort(fmt.Errorf("%w, at time %d: suspect this machine's memory, disk or build", errDissent, own.TimeMs))
-			r.mu.Unlock()
+			r.dissent(own.TimeMs)
 			return
 		}
 	}
+}
+
+// compareFailures stands the replica down if its live steps panic where another's do not, which no final would show.
+func (r *replica) compareFailures() {
+	for _, other := range r.Statuses(r.index) {
+		if other.Rules == r.rules && r.firsts.failedAt(other.PictureMs) {
+			r.dissent(other.PictureMs)
+		}
+	}
+}
+
+func (r *replica) dissent(timeMs int64) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.abort(fmt.Errorf("%w, at time %d: suspect this machine's memory, disk or build", errDissent, timeMs))
 }
 
 // opposition is the size of the largest group of replicas that agree on another digest than own.

@@ -22,12 +22,12 @@ type follower struct {
 	next    uint64
 	edition int64 // of its sites, as last told
 
-	firsts, finals chan *sector.Cut // that are not yet computed
+	firstsDue, finalsDue chan *sector.Cut // that are not yet computed
 }
 
 func newFollower(r *replica, state *sector.Sector, next uint64) *follower {
 	r.clockMs.Store(0)
-	return &follower{replica: r, state: state, next: next, firsts: make(chan *sector.Cut, stepsQueued), finals: make(chan *sector.Cut, stepsQueued)}
+	return &follower{replica: r, state: state, next: next, firstsDue: make(chan *sector.Cut, stepsQueued), finalsDue: make(chan *sector.Cut, stepsQueued)}
 }
 
 // follow applies records until that fails or ctx ends.
@@ -84,9 +84,9 @@ func (f *follower) schedule(ctx context.Context, cut *sector.Cut) error {
 	if !cut.Eager() {
 		return nil
 	}
-	queue := f.firsts
+	queue := f.firstsDue
 	if cut.Final {
-		queue = f.finals
+		queue = f.finalsDue
 	}
 	select {
 	case queue <- cut:

@@ -69,9 +69,11 @@ func (r *replica) observeTracks(final *sector.Cut) {
 }
 
 var (
-	currentGauge  = sectorGauge("coastpic_replica_current", "1 while this node's replica is caught up and answering.")
-	lagGauge      = sectorGauge("coastpic_replica_lag_seconds", "Age of the newest record that the replica has applied. Up to 0.6 s is normal.")
-	finalAgeGauge = sectorGauge("coastpic_final_age_seconds", "Age of the newest final that the replica has computed. Up to 13 s is normal.")
+	currentGauge    = sectorGauge("coastpic_replica_current", "1 while this node's replica is caught up and answering.")
+	lagGauge        = sectorGauge("coastpic_replica_lag_seconds", "Age of the newest record that the replica has applied. Up to 0.6 s is normal.")
+	pictureAgeGauge = sectorGauge("coastpic_picture_age_seconds", "Age of the newest revision 0 that the replica has computed. Up to 2 s is normal.")
+	stalledGauge    = sectorGauge("coastpic_picture_stalled", "1 while the replica's pictures are not advancing.")
+	finalAgeGauge   = sectorGauge("coastpic_final_age_seconds", "Age of the newest final that the replica has computed. Up to 13 s is normal.")
 )
 
 func sectorGauge(name, help string) *prometheus.Desc {
@@ -85,6 +87,8 @@ func (statusCollector) Describe(out chan<- *prometheus.Desc) {
 	out <- currentGauge
 	out <- lagGauge
 	out <- finalAgeGauge
+	out <- pictureAgeGauge
+	out <- stalledGauge
 }
 
 func (c statusCollector) Collect(out chan<- prometheus.Metric) {
@@ -93,14 +97,21 @@ func (c statusCollector) Collect(out chan<- prometheus.Metric) {
 		if r == nil {
 			continue
 		}
-		status, current := r.status(), 0.0
-		if r.current() {
-			current = 1
-		}
-		out <- prometheus.MustNewConstMetric(currentGauge, prometheus.GaugeValue, current, r.id)
+		status := r.status()
+		out <- prometheus.MustNewConstMetric(currentGauge, prometheus.GaugeValue, oneIf(r.current()), r.id)
+		out <- prometheus.MustNewConstMetric(stalledGauge, prometheus.GaugeValue, oneIf(status.Stalled != ""), r.id)
 		out <- prometheus.MustNewConstMetric(lagGauge, prometheus.GaugeValue, float64(status.LagMs)/1000, r.id)
-		if status.FinalMs != 0 {
-			out <- prometheus.MustNewConstMetric(finalAgeGauge, prometheus.GaugeValue, float64(r.Log.NowMs()-status.FinalMs)/1000, r.id)
+		for gauge, timeMs := range map[*prometheus.Desc]int64{finalAgeGauge: status.FinalMs, pictureAgeGauge: status.PictureMs} {
+			if timeMs != 0 {
+				out <- prometheus.MustNewConstMetric(gauge, prometheus.GaugeValue, float64(r.Log.NowMs()-timeMs)/1000, r.id)
+			}
 		}
 	}
+}
+
+func oneIf(so bool) float64 {
+	if so {
+		return 1
+	}
+	return 0
 }

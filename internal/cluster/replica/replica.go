@@ -14,9 +14,9 @@ import (
 	"sync/atomic"
 	"time"
 
+	"coastpic/api"
 	"coastpic/internal/cluster/log"
 	"coastpic/internal/cluster/packed"
-	"coastpic/internal/coast"
 	"coastpic/internal/sector"
 	"coastpic/internal/sleep"
 )
@@ -27,7 +27,7 @@ type Memory interface {
 	// from, that is a new sector and 1.
 	Recover(ctx context.Context) (state *sector.Sector, next uint64, err error)
 	// Restart returns a sector that begins anew at a record, and is ready for it.
-	Restart(ctx context.Context, sequence uint64, stampMs int64, sites []coast.Site) (*sector.Sector, error)
+	Restart(ctx context.Context, sequence uint64, stampMs int64, record sector.Record) (*sector.Sector, error)
 	// Add takes every record once it is applied. It must not block.
 	Add(sequence uint64, stampMs int64, record sector.Record, outcome sector.Outcome)
 	// Computed takes the cuts that this node computes unasked, once it has: every final and every revision 0.
@@ -54,17 +54,19 @@ type replica struct {
 	memory Memory
 	logger *slog.Logger
 
-	answers answerWindow
-	digests digestWindow
-	outbox  outbox
-	final   atomic.Pointer[sector.Cut] // the newest that has been computed
-	watched atomic.Pointer[sector.Cut] // likewise, of those that the watch follows
-	actMs   atomic.Int64               // the second of effect of the newest act that is about to take effect, or has
+	outbox         outbox
+	answers        answerWindow
+	digests        digestWindow
+	firsts, finals progress
+	final          atomic.Pointer[sector.Cut] // the newest that has been computed
+	watched        atomic.Pointer[sector.Cut] // likewise, of those that the watch follows
+	changes        atomic.Pointer[api.Changes]
+	actMs          atomic.Int64 // the second of effect of the newest act that is about to take effect, or has
 
 	barrier sync.Mutex // one at a time, so that readers cannot flood the log
 	applied atomic.Uint64
 	clockMs atomic.Int64
-	finalMs atomic.Int64 // the time of the newest final that has been computed
+	keptMs  atomic.Int64 // the log's clock at the handover on this disk
 	owedMs  atomic.Int64 // when the final that is being computed was cut, or 0
 
 	mu      sync.Mutex
@@ -76,6 +78,9 @@ type replica struct {
 
 // run keeps the replica going until ctx ends. Whatever stops one run, the next recovers afresh.
 func (r *replica) run(ctx context.Context) {
+	var keeper sync.WaitGroup
+	defer keeper.Wait()
+	keeper.Go(func() { r.keepHandovers(ctx) })
 	for ctx.Err() == nil {
 		err := r.runOnce(ctx)
 		r.answers.forget()
@@ -84,6 +89,7 @@ func (r *replica) run(ctx context.Context) {
 		case errors.Is(err, errDissent):
 			r.enter(StoodDown, err.Error())
 			r.memory.Distrust()
+			r.final.Store(nil)
 			pause = rerunAfterDissent
 		case ctx.Err() == nil && !errors.Is(err, errLookAgain):
 			r.enter(Recovering, err.Error())
@@ -100,6 +106,8 @@ func (r *replica) runOnce(ctx context.Context) error {
 	r.abort = abort
 	r.mu.Unlock()
 	r.digests.forget()
+	r.firsts.forget()
+	r.finals.forget()
 	r.applied.Store(0)
 
 	f, err := r.recover(ctx)
@@ -107,10 +115,11 @@ func (r *replica) runOnce(ctx context.Context) error {
 		return err
 	}
 	var tasks sync.WaitGroup
-	tasks.Go(func() { computeEach(ctx, f.firsts, r.computeFirst) })
-	tasks.Go(func() { computeEach(ctx, f.finals, r.computeFinal) })
+	tasks.Go(func() { computeEach(ctx, f.firstsDue, r.computeFirst) })
+	tasks.Go(func() { computeEach(ctx, f.finalsDue, r.computeFinal) })
 	tasks.Go(func() { r.tick(ctx) })
 	tasks.Go(func() { r.carryMail(ctx) })
+	tasks.Go(func() { r.giveWay(ctx) })
 	tasks.Go(func() { r.supervise(ctx, abort, f) })
 	abort(f.follow(ctx))
 	tasks.Wait()
@@ -154,7 +163,7 @@ func (r *replica) supervise(ctx context.Context, abort context.CancelCauseFunc, 
 				abort(err)
 			}
 		case CatchingUp:
-			if len(f.firsts)+len(f.finals) == 0 && r.behind(caughtUpWithinMs) == nil {
+			if len(f.firstsDue)+len(f.finalsDue) == 0 && r.behind(caughtUpWithinMs) == nil {
 				r.move(CatchingUp, Current, "")
 			}
 		case Current:

@@ -54,8 +54,8 @@ func (w sectorWitness) Recover(context.Context) (*sector.Sector, uint64, error) 
 	return state, 1, nil
 }
 
-func (w sectorWitness) Restart(_ context.Context, _ uint64, stampMs int64, sites []coast.Site) (*sector.Sector, error) {
-	return sector.Restart(w.layout, w.index, stampMs, sites), nil
+func (w sectorWitness) Restart(_ context.Context, _ uint64, stampMs int64, record sector.Record) (*sector.Sector, error) {
+	return sector.TakeOver(w.layout, w.index, stampMs, record)
 }
 
 func (*witness) Add(uint64, int64, sector.Record, sector.Outcome) {}
@@ -90,7 +90,7 @@ func startSets(t *testing.T, layout *coast.Layout, witnesses []*witness) (sets [
 			t.Fatal(err)
 		}
 		set := NewSet(Config{
-			Node: config.Name, Atlas: undivided{layout}, Log: Log{l, undivided{}.Forks}, Show: w, Memory: func(index int) Memory { return sectorWitness{w, layout, index} },
+			Node: config.Name, Dir: t.TempDir(), Atlas: undivided{layout}, Log: Log{l, undivided{}.Forks}, Show: w, Memory: func(index int) Memory { return sectorWitness{w, layout, index} },
 			Metrics: prometheus.NewRegistry(), Logger: config.Logger,
 		})
 		var running sync.WaitGroup

@@ -60,6 +60,7 @@ func (s *Set) gossip(ctx context.Context) {
 		for index := range s.replicas {
 			if r := s.local(index); r != nil {
 				r.compareDigests()
+				r.compareFailures()
 				status := r.status()
 				status.Digests = r.digests.list()
 				statuses = append(statuses, status)

@@ -16,15 +16,18 @@ import (
 // which rules are in force, and a node with others serves nothing. Two kinds of record say so:
 //
 //   - The first founding record of a log sets its rules and its first sites. Later ones are ignored.
-//   - A restart record sets new rules, under which every replica begins the sector anew. It is
-//     written once a majority of the replicas wait with the same rules. So an upgrade, or a coast
-//     file with other regions, takes effect when most nodes have been restarted with it, and one wrongly set up
-//     node changes nothing.
+//   - A restart record sets new rules, under which every replica begins the sector anew, from the record's handover. It
+//     is written once a majority of the replicas have the same new rules, by the replica that has the newest handover:
+//     one that still runs the old rules, if there is any. So an upgrade, or a coast file with other regions, takes
+//     effect when most nodes have been restarted with it, and one wrongly set up node changes nothing.
 
 const (
 	// How long a replica waits for a checkpoint before it asks for a restart, and before it looks again.
 	restartAfter   = 2 * time.Second
 	lookAgainAfter = 4 * time.Second
+	proposeWithin  = 3 * time.Second
+	// The old rules give way this far into a second: just after a final, and long before the next cut.
+	giveWayAtMs = 700
 )
 
 var errLookAgain = errors.New("time to look for a checkpoint again")
@@ -46,7 +49,7 @@ func (f *follower) obey(ctx context.Context, entry log.Entry, record sector.Reco
 	}
 	f.rule(rules, CatchingUp, "starting the sector anew under this node's rules")
 	var err error
-	f.state, err = f.memory.Restart(ctx, entry.Sequence, entry.StampMs, record.Sites)
+	f.state, err = f.memory.Restart(ctx, entry.Sequence, entry.StampMs, record)
 	return err
 }
 
@@ -69,18 +72,18 @@ func (r *ruling) advance(ctx context.Context, phase Phase) error {
 	waited := time.Since(r.since)
 	switch {
 	case phase == Founding && r.majority(Founding):
-		r.propose(ctx, r.rules)
-	case phase == Waiting && waited > restartAfter && r.majority(Waiting) && r.firstWaiting():
-		r.propose(ctx, sector.RestartPrefix+r.rules)
+		r.propose(ctx, r.rules, nil)
+	case phase == Waiting && waited > restartAfter && r.majority(Waiting) && r.handsOver():
+		r.propose(ctx, sector.RestartPrefix+r.rules, r.handover())
 	case phase == Waiting && waited > lookAgainAfter:
 		return errLookAgain
 	}
 	return nil
 }
 
-func (r *ruling) propose(ctx context.Context, text string) {
-	record := sector.Record{Rules: text, Sites: r.foundingSites(), Zones: r.Layout().Coast.Zones}
-	if err := r.append(ctx, record, time.Second); err != nil {
+func (r *replica) propose(ctx context.Context, text string, handover []byte) {
+	record := sector.Record{Rules: text, Sites: r.sites.of(r.index).Sites, Zones: r.Layout().Coast.Zones, Handover: handover}
+	if err := r.append(ctx, record, proposeWithin); err != nil {
 		r.logger.Warn("could not log the rules", "error", err)
 	}
 	sleep.For(ctx, 200*time.Millisecond) // for the follower to read it
@@ -102,12 +105,44 @@ func (r *ruling) majority(phase Phase) bool {
 	return alike > len(r.placement(r.index).Replicas)/2
 }
 
-// firstWaiting picks one of the waiting replicas, so that a sector is not restarted once for each.
-func (r *ruling) firstWaiting() bool {
+// handsOver picks one replica, so that a sector is not restarted once for each.
+func (r *replica) handsOver() bool {
+	var best Status
 	for _, s := range r.Statuses(r.index) {
-		if s.Phase == Waiting && s.Rules == r.rules {
+		if s.Phase == Current && s.HandoverMs != 0 {
 			return s.Node == r.Node
 		}
+		if s.Phase == Waiting && s.Rules == r.rules && (best.Node == "" || s.HandoverMs > best.HandoverMs) {
+			best = s
+		}
 	}
-	return false
+	return best.Node == r.Node
+}
+
+// successor returns the rules of a majority of the replicas, if this one is current and they are not its own.
+func (r *replica) successor() (rules string) {
+	votes := map[string]int{}
+	for _, s := range r.Statuses(r.index) {
+		if votes[s.Rules]++; s.Rules != r.rules && votes[s.Rules] > len(r.placement(r.index).Replicas)/2 {
+			rules = s.Rules
+		}
+	}
+	if !r.current() {
+		return ""
+	}
+	return rules
+}
+
+// giveWay hands over to new rules. They make the cuts after the restart record, so its tick first makes any that is due.
+func (r *replica) giveWay(ctx context.Context) {
+	for sleep.For(ctx, time.Duration(1000-(r.Log.NowMs()-giveWayAtMs)%1000)*time.Millisecond) {
+		rules := r.successor()
+		if rules == "" || !r.handsOver() {
+			continue
+		}
+		handover := r.handover()
+		if r.append(ctx, sector.Record{}, tickLimit) == nil {
+			r.propose(ctx, sector.RestartPrefix+rules, handover)
+		}
+	}
 }

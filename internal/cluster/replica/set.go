@@ -30,6 +30,7 @@ type Show interface {
 // Config is what a Set needs.
 type Config struct {
 	Node string
+	Dir  string // for the handovers
 	Atlas
 	Log     Log
 	Show    Show

@@ -10,6 +10,7 @@ import (
 
 	"github.com/nats-io/nats.go"
 
+	"coastpic/api"
 	"coastpic/internal/coast"
 	"coastpic/internal/sector"
 	"coastpic/internal/sleep"
@@ -85,7 +86,6 @@ func (d *siteDirectory) of(index int) siteNews {
 	return d.bySector[index]
 }
 
-// learnSites takes news from replicas under other rules too, so that an upgrade begins with the same sites.
 func (s *Set) learnSites(index int, news siteNews) {
 	_ = s.learnForks(nil) // a recovery may have found some
 	s.sites.mu.Lock()
@@ -115,6 +115,7 @@ func (f *follower) noteSites(sites sector.Sites) {
 		return
 	}
 	f.edition = sites.Edition()
+	f.changes.Store(new(sites.Changes()))
 	f.learnSites(f.index, siteNews{Sector: f.id, Edition: f.edition, Sites: sites.Newest(), Terms: sites.Terms()})
 	f.tellSites(f.index)
 }
@@ -134,17 +135,6 @@ func (s *Set) tellSites(index int) {
 	news.Forks = s.Forks()
 	text, _ := json.Marshal(news)                // checked sites are finite
 	_ = s.Log.Conn().Publish(sitesSubject, text) // it is repeated
-}
-
-// foundingSites are those with which a sector begins, or begins anew: all that this node has heard of, and its coast file's.
-func (r *replica) foundingSites() []coast.Site {
-	sites := slices.Clone(r.sites.of(r.index).Sites)
-	for _, site := range r.Layout().SitesOf(r.index) {
-		if _, known := r.Home(site.ID); !known {
-			sites = append(sites, site)
-		}
-	}
-	return sites
 }
 
 // Home returns the sector that gives a site's verdicts.
@@ -182,4 +172,22 @@ func (s *Set) Coast() coast.Coast {
 	c.Sites = slices.DeleteFunc(c.Sites, func(site coast.Site) bool { return terms[site.ID].Standing == sector.Removed })
 	slices.SortFunc(c.Sites, func(a, b coast.Site) int { return strings.Compare(a.ID, b.ID) })
 	return c
+}
+
+// Changes returns what administrators have done to a sector, as far as this node's replica has read.
+func (s *Set) Changes(index int) (*api.Changes, error) {
+	if r := s.local(index); r != nil && r.changes.Load() != nil {
+		return r.changes.Load(), nil
+	}
+	return nil, ErrNotCurrent
+}
+
+// KnowsSites reports whether this node has heard the sites of every sector from its log.
+func (s *Set) KnowsSites() bool {
+	for index := range s.Layout().Sectors {
+		if s.sites.of(index).Edition == 0 {
+			return false
+		}
+	}
+	return true
 }

@@ -29,6 +29,10 @@ type Status struct {
 	Applied uint64 `json:"applied"`  // the sequence of the newest record that it has read
 	LagMs   int64  `json:"lag_ms"`   // the age of that record
 	FinalMs int64  `json:"final_ms"` // the time of the newest final that it has computed
+	// PictureMs is the time of its newest revision 0, and Stalled says why its pictures are not advancing.
+	PictureMs  int64  `json:"picture_ms"`
+	Stalled    string `json:"stalled"`
+	HandoverMs int64  `json:"handover_ms"` // the log's clock at the newest handover that it could give to new rules
 
 	Digests   []Digest            `json:"digests,omitempty"`
 	Delivered map[string]Postmark `json:"delivered,omitempty"` // the mail that it has carried, by neighbour
@@ -39,8 +43,10 @@ func (r *replica) status() Status {
 	defer r.mu.Unlock()
 	s := Status{
 		Node: r.Node, Sector: r.id, Phase: r.phase, Reason: r.reason, Rules: r.rules, InForce: r.inForce,
-		Applied: r.applied.Load(), FinalMs: r.finalMs.Load(), Delivered: r.outbox.marks(),
+		Applied: r.applied.Load(), HandoverMs: r.handoverMs(), Stalled: r.stall(), Delivered: r.outbox.marks(),
 	}
+	s.PictureMs, _ = r.firsts.read()
+	s.FinalMs, _ = r.finals.read()
 	if clockMs := r.clockMs.Load(); clockMs != 0 {
 		s.LagMs = r.Log.NowMs() - clockMs
 	}

@@ -124,7 +124,7 @@ func (h *Hub) tracks(ctx context.Context, c *held) ([]api.Track, error) {
 			return nil, err
 		}
 		defer done()
-		return cut.Tracks(), nil
+		return cut.Tracks(), cut.failure()
 	}
 	picture, err := h.picture(ctx, c)
 	if err != nil {
@@ -141,10 +141,19 @@ func (h *Hub) compute(ctx context.Context, c *held) (*api.Picture, []byte, error
 	}
 	defer done()
 	picture, binary := c.compute()
-	if binary == nil {
+	if cut, _ := c.parts(); binary == nil && cut != nil {
+		return nil, nil, cut.failure()
+	} else if binary == nil {
 		return nil, nil, errors.New("the revision left the recent window while it waited: ask again")
 	}
 	return picture, binary, nil
+}
+
+func (c *Cut) failure() error {
+	if c.Err == nil {
+		return nil
+	}
+	return c.Err()
 }
 
 func (h *Hub) picture(ctx context.Context, c *held) (*api.Picture, error) {

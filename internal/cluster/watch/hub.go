@@ -33,6 +33,8 @@ type Cut struct {
 	Version  int64
 	Revision int
 	Final    bool
+	// Err says why there is no picture, if there is none. It takes as long as Tracks, and may be nil.
+	Err func() error
 	// Picture returns the picture and its binary form. Only the first call is expensive.
 	Picture func() (*api.Picture, []byte)
 	// Tracks returns the picture's tracks a little sooner, as it does not wait for the binary form.

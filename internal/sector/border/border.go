@@ -96,15 +96,16 @@ func (s *Side) has(region int) bool { return s.layout.Regions[region].Sector == 
 
 // Register is the titles that a sector knows after one final. It never changes once made.
 type Register struct {
-	Titles map[string]Entry
+	Titles map[string]Entry `json:"titles"`
 	// Names are for the next steps of both memories to take over.
-	Names []tracking.Name
+	Names []tracking.Name `json:"-"`
 }
 
 // Entry is a title, with the last seconds in which its holder spoke for it, and in which anybody saw its vessel.
 type Entry struct {
 	Title
-	HeardMs, SeenMs int64
+	HeardMs int64 `json:"heard_ms"`
+	SeenMs  int64 `json:"seen_ms"`
 }
 
 // Owns reports whether a track is a sector's to show at a second. One that has no title yet goes by its position.

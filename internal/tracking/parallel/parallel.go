@@ -2,7 +2,9 @@
 package parallel
 
 import (
+	"fmt"
 	"runtime"
+	"runtime/debug"
 	"sync"
 	"sync/atomic"
 )
@@ -18,7 +20,9 @@ var busy atomic.Int64
 // Each item must be independent of the others, so that the result is the same on any machine.
 func Ranges(n, grain int, work func(first, end int)) {
 	var next atomic.Int64
+	var failure atomic.Pointer[string]
 	step := func() bool {
+		defer catch(&failure)
 		first := int(next.Add(int64(grain))) - grain
 		if first < n {
 			work(first, min(first+grain, n))
@@ -39,6 +43,16 @@ func Ranges(n, grain int, work func(first, end int)) {
 	}
 	busy.Add(-1)
 	helpers.Wait()
+	if failure.Load() != nil {
+		panic(*failure.Load())
+	}
+}
+
+// catch keeps a panic for the goroutine that called Ranges, since on any other nobody could recover from it.
+func catch(failure *atomic.Pointer[string]) {
+	if value := recover(); value != nil {
+		failure.CompareAndSwap(nil, new(fmt.Sprintf("%v\n%s", value, debug.Stack())))
+	}
 }
 
 func takeCore() bool {

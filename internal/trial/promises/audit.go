@@ -14,6 +14,7 @@ import (
 
 	"coastpic/api"
 	"coastpic/client"
+	"coastpic/internal/sector"
 	"coastpic/internal/sleep"
 	"coastpic/internal/trial/load"
 )
@@ -50,6 +51,7 @@ type keeper interface {
 	Export(ctx context.Context, region string, fromMs, toMs int64, read func(io.Reader) error) error
 	Mail(ctx context.Context, region string, fromMs, toMs int64, read func(io.Reader) error) error
 	Divisions(ctx context.Context) ([]client.Division, error)
+	Changes(ctx context.Context, region string) (api.Changes, error)
 	Picture(ctx context.Context, region string, timeMs int64, revision int) (*api.Picture, error)
 }
 
@@ -97,6 +99,9 @@ func (a audit) run(ctx context.Context, g *grader) *Result {
 	timeline := a.finalDelays() // before history is added to what came live
 	a.addStreams(timeline, a.findings)
 	a.noteLateConsoles(a.findings)
+	for index := range a.layout.Sectors {
+		a.changes = append(a.changes, a.readChanges(ctx, index))
+	}
 	recomputed := make([]*recomputation, len(a.layout.Founding().Sectors))
 	seen := slices.Collect(maps.Keys(a.pictures))
 	unseen := a.unseenFinals(timeline)
@@ -116,6 +121,7 @@ func (a audit) run(ctx context.Context, g *grader) *Result {
 	a.checkReports(a.findings)
 	a.checkSources(a.findings)
 	a.checkContents(a.findings)
+	a.checkStored(a.findings)
 	a.checkOrder(a.findings)
 	counted := append(a.checkWholePictures(a.findings), a.countCrossings(a.layout)...)
 	a.addReports(timeline)
@@ -219,6 +225,9 @@ func (a audit) fetchUnseen(ctx context.Context, unseen []pictureName) {
 }
 
 func (a audit) fetchPast(ctx context.Context, name string, wanted pictureName) (given bool) {
+	if between := wanted.revision%sector.FinalRevision != 0; between && a.ofOlderRules(wanted) {
+		return true // of older rules, only revision 0 and the final are kept
+	}
 	ctx, cancel := context.WithTimeout(ctx, RecoverWithin)
 	defer cancel()
 	got, err := a.nodes[name].Picture(ctx, wanted.region, wanted.timeMs, wanted.revision)

@@ -2,6 +2,7 @@ package promises
 
 import (
 	"cmp"
+	"fmt"
 	"slices"
 
 	"coastpic/api"
@@ -11,7 +12,8 @@ import (
 
 // recomputation makes the finals of one of the coast's first sectors again, and of those that it divides into, from the set
 // of reports that they accepted. It feeds them in order of their own times, as if none had been delayed, so that neither the
-// log's order nor its stamps, repeats and refusals can play a part. Mail and acts keep the times at which they were logged.
+// log's order nor its stamps, repeats and refusals can play a part. Mail and acts keep the times at which they were logged,
+// but for an act that decides which reports count: that goes just before the first of them.
 type recomputation struct {
 	record  *record
 	regions []int
@@ -19,6 +21,8 @@ type recomputation struct {
 	sectors map[int]*sector.Sector
 	waiting []entry
 	digests map[pictureName]string
+	// From this second on, the finals are of other rules, or rest on a handover.
+	untilMs int64
 }
 
 // entry is a record of the sector that has a region at some time.
@@ -36,7 +40,18 @@ func newRecomputation(r *record, index int) *recomputation {
 		record: r, regions: layout.Sectors[index].Regions, layout: layout,
 		sectors: map[int]*sector.Sector{index: first}, digests: map[pictureName]string{},
 	}
-	c.feedUntil(r.startMs - earlyMs - stretchMs)
+	c.untilMs = r.endMs + 1
+	for _, change := range r.changes[index].Changes {
+		if change.Act.Kind == api.NewRules {
+			c.untilMs = min(c.untilMs, change.Act.EffectMs)
+		}
+	}
+	founding := entry{region: c.regions[0], stampMs: r.startMs - earlyMs - stretchMs}
+	for _, site := range r.changes[index].FirstSites {
+		founding.Sites = append(founding.Sites, coast.SiteFrom(site))
+	}
+	c.apply(founding)
+	c.addAdmissions()
 	return c
 }
 
@@ -57,8 +72,22 @@ func (c *recomputation) addReports(region int, runs []*run) {
 	}
 }
 
+// addAdmissions takes the acts that decide which reports count. One from before a division is in both halves' lists.
+func (c *recomputation) addAdmissions() {
+	for index, s := range c.record.layout.Sectors {
+		for _, change := range c.record.changes[index].Changes {
+			if slices.Contains(c.regions, s.Regions[0]) && slices.Contains(admitting, change.Act.Kind) {
+				c.waiting = append(c.waiting, entry{s.Regions[0], firstReportMs(change.Act), sector.Record{Act: &change.Act}})
+			}
+		}
+	}
+}
+
 func (c *recomputation) addMail(region int, mail []sector.Logged) {
 	for _, logged := range mail {
+		if logged.Act != nil && slices.Contains(admitting, logged.Act.Kind) {
+			continue
+		}
 		c.waiting = append(c.waiting, entry{region, logged.LoggedMs, sector.Record{Mail: logged.Mail, Act: logged.Act}})
 	}
 }
@@ -76,6 +105,9 @@ func (c *recomputation) feedUntil(untilMs int64) {
 }
 
 func (c *recomputation) apply(e entry) {
+	if e.stampMs > sector.CutMs(c.untilMs, sector.FinalRevision)+stretchMs {
+		return
+	}
 	own := c.sectors[c.layout.Regions[e.region].Sector]
 	if d, agreed := own.NextDivision(); agreed && d.AtMs <= e.stampMs {
 		heir := own.Heir()
@@ -91,15 +123,19 @@ func (c *recomputation) apply(e entry) {
 func (c *recomputation) note(outcome sector.Outcome) {
 	for _, final := range outcome.Cuts {
 		for _, tile := range final.Tiles {
-			made, _ := tile.Picture()
-			c.digests[pictureName{made.Region, made.TimeMs, made.Revision}] = made.Digest
+			if made, _ := tile.Picture(); made != nil {
+				c.digests[pictureName{made.Region, made.TimeMs, made.Revision}] = made.Digest
+			}
 		}
 	}
 }
 
 // check compares the finals that were served, in order of time, since the first that differs says most.
 func (c *recomputation) check(f *findings) {
-	for timeMs := c.record.startMs; timeMs <= c.record.endMs; timeMs += 1000 {
+	if c.untilMs <= c.record.endMs {
+		f.note(fmt.Sprintf("the rules changed at %d, and the later finals are not recomputed", c.untilMs))
+	}
+	for timeMs := c.record.startMs; timeMs < c.untilMs; timeMs += 1000 {
 		for _, region := range c.regions {
 			name := pictureName{c.layout.Regions[region].ID, timeMs, sector.FinalRevision}
 			for _, p := range c.record.pictures[name] {

@@ -256,6 +256,13 @@ func (n teller) Export(_ context.Context, id string, fromMs, toMs int64, read fu
 	return read(bytes.NewReader(text))
 }
 
+func (n teller) Changes(context.Context, string) (changes api.Changes, _ error) {
+	for _, site := range n.layout.Coast.Sites {
+		changes.FirstSites = append(changes.FirstSites, site.Public())
+	}
+	return changes, nil
+}
+
 func (n teller) Picture(_ context.Context, id string, timeMs int64, revision int) (*api.Picture, error) {
 	p := n.find(id, timeMs, revision)
 	if p == nil {

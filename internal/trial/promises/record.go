@@ -26,12 +26,14 @@ var hashSeed = maphash.MakeSeed()
 type record struct {
 	layout         *coast.Layout
 	startMs, endMs int64
-	voyages        voyages // for the one goroutine that is told the truth
+	changes        []api.Changes // by sector, once the load is over
+	voyages        voyages       // for the one goroutine that is told the truth
 
 	mutex    sync.Mutex
 	scans    []map[int64]*scan // by site, then by time
 	streams  map[int]*stream   // by console
 	pictures map[pictureName][]*picture
+	stored   []*picture    // those that came without their sources
 	retries  map[retry]int // reports
 	// revisionsDue has, for each revision that late reports call for, when the first of them was acknowledged.
 	revisionsDue map[pictureName]int64
@@ -45,6 +47,7 @@ type scan struct {
 	mutex          sync.Mutex
 	reports        []report // in order of label, then of value
 	calledAccepted int      // summed over the answers
+	soundRefusedMs int64    // when a sound report was first called invalid, or 0
 	wrongAnswer    string   // the last that could be seen to be wrong at once
 }
 
@@ -198,7 +201,7 @@ func (r *record) answered(sent *api.Scan, ack *api.Acknowledgement, atMs int64) 
 	s := r.scanOf(sent.Site, sent.TimeMs)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	r.checkAnswer(s, sent, ack, unsaved)
+	r.checkAnswer(s, sent, ack, unsaved, atMs)
 	s.calledAccepted += ack.Counts.Accepted
 	afterMs := int32(atMs - s.timeMs)
 	for i := range sent.Tracks {
@@ -225,6 +228,10 @@ func (r *record) shown(console int, header compact.Header, atMs int64) {
 
 // served notes a whole picture, and reports whether its content is new.
 func (r *record) served(got *api.Picture, from string, atMs int64) bool {
+	if got.Stored {
+		r.keepStored(got, from)
+		return false
+	}
 	sealed := *got
 	sealed.Seal()
 	name := pictureName{got.Region, got.TimeMs, got.Revision}

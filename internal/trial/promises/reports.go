@@ -57,6 +57,9 @@ func (r *record) checkReports(f *findings) {
 			s.checkSaved(f)
 			s.checkCountedOnce(f)
 			s.checkRefused(f)
+			if s.soundRefusedMs != 0 && !r.excused(s) {
+				f.broken(TrueVerdicts, "a report of %v was called invalid, though it is sound, was not sent early, and its site was admitted", s)
+			}
 		}
 	}
 }

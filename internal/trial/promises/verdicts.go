@@ -1,6 +1,7 @@
 package promises
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 	"slices"
@@ -11,7 +12,7 @@ import (
 )
 
 // checkAnswer holds an answer to what it must say whatever the logs hold. The scan's mutex is held.
-func (r *record) checkAnswer(s *scan, sent *api.Scan, ack *api.Acknowledgement, unsaved map[string]api.Verdict) {
+func (r *record) checkAnswer(s *scan, sent *api.Scan, ack *api.Acknowledgement, unsaved map[string]api.Verdict, atMs int64) {
 	var listed api.Acknowledgement
 	for _, refused := range ack.Refused {
 		listed.Add("", refused.Verdict, "")
@@ -23,7 +24,7 @@ func (r *record) checkAnswer(s *scan, sent *api.Scan, ack *api.Acknowledgement, 
 	for i := 0; i < len(sent.Tracks) && ack.Counts.Invalid > 0; i++ {
 		track := &sent.Tracks[i]
 		if unsaved[track.Label] == api.Invalid && r.sound(track) && s.find(track).sentMs > clockSlackMs-sector.FutureMs {
-			s.wrongAnswer = fmt.Sprintf("label %s of %v was called invalid, though it is sound and was not sent early", track.Label, s)
+			s.soundRefusedMs = cmp.Or(s.soundRefusedMs, atMs)
 		}
 	}
 }

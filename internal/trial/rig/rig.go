@@ -46,6 +46,24 @@ func Main(m *testing.M) {
 	m.Run()
 }
 
+// BuildWith builds the program with some of its source files replaced or added, by their paths, and returns its path.
+func BuildWith(t testing.TB, sources map[string][]byte) (program string) {
+	t.Helper()
+	dir, replace := t.TempDir(), map[string]string{}
+	for path, text := range sources {
+		replace[path] = filepath.Join(dir, filepath.Base(path))
+		must(t, os.WriteFile(replace[path], text, 0o600))
+	}
+	overlay, err := json.Marshal(map[string]any{"Replace": replace})
+	must(t, err)
+	program, overlayFile := filepath.Join(dir, "coastpic"), filepath.Join(dir, "overlay.json")
+	must(t, os.WriteFile(overlayFile, overlay, 0o600))
+	if output, err := exec.Command("go", "build", "-overlay", overlayFile, "-o", program, "coastpic/cmd/coastpic").CombinedOutput(); err != nil {
+		t.Fatalf("building coastpic: %v\n%s", err, output)
+	}
+	return program
+}
+
 // Cluster is a running cluster. Its nodes are numbered from 0, as in Nodes.
 type Cluster struct {
 	launch.Manifest

@@ -1,0 +1,55 @@
+package node
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"coastpic/api"
+	"coastpic/internal/coast"
+	"coastpic/internal/sleep"
+)
+
+// The log says which sites there are, and the coast file only what it began with. A site that has been added to the file
+// since can do no harm, so the node logs it. One that differs may have been changed on either side, so it only says so.
+
+// followCoastFile does both, once the node has heard from every sector.
+func (n *node) followCoastFile(ctx context.Context) error {
+	for sleep.For(ctx, 200*time.Millisecond) {
+		if n.takesReports() != nil || !n.replicas.KnowsSites() || n.addNewSites(ctx) != nil {
+			continue
+		}
+		if unapplied := n.unappliedSites(); len(unapplied) > 0 {
+			n.logger.Warn("the coast file differs from the running coast, and is not in force: see `coastpic apply-sites --help`", "sites", unapplied)
+		}
+		break
+	}
+	return nil
+}
+
+func (n *node) addNewSites(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, actWithin)
+	defer cancel()
+	for _, site := range n.layout().Coast.Sites {
+		if _, known := n.replicas.Home(site.ID); known {
+			continue
+		}
+		act := api.Act{ID: "coast-file/" + site.ID, Kind: api.PutSite, By: "the coast file of " + n.config.Name, Site: new(site.Public())}
+		if _, err := n.replicas.Act(ctx, n.layout().SectorAt(site.Lat, site.Lon), act); err != nil {
+			return err
+		}
+		n.logger.Info("added a site from the coast file", "site", site.ID)
+	}
+	return nil
+}
+
+// unappliedSites returns the ids of the coast file's sites that the running coast has otherwise, or has removed.
+func (n *node) unappliedSites() []string {
+	running, ids := n.replicas.Coast().Sites, []string{}
+	for _, site := range n.layout().Coast.Sites {
+		if !slices.ContainsFunc(running, func(other coast.Site) bool { return other.Public() == site.Public() }) {
+			ids = append(ids, site.ID)
+		}
+	}
+	return ids
+}

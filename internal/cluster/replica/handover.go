@@ -1,0 +1,69 @@
+package replica
+
+import (
+	"context"
+	"errors"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"time"
+
+	"coastpic/internal/cluster/wholefile"
+	"coastpic/internal/sector"
+	"coastpic/internal/sleep"
+)
+
+// New rules cannot read the old rules' checkpoints, and every node may have been stopped for the upgrade. So each
+// replica keeps a handover on its disk, from time to time and when it stops. An old one costs only the ids and the
+// alerts that came after it, since the acts are in the log.
+
+const keepHandoverEvery = 20 * time.Second
+
+func (r *replica) handoverFile() string { return filepath.Join(r.Dir, r.id+".json.gz") }
+
+// handover returns the newest that this node has, or nil.
+func (r *replica) handover() []byte {
+	if final := r.final.Load(); final != nil && sector.CutMs(final.TimeMs, final.Revision) >= r.keptMs.Load() {
+		return final.Handover()
+	}
+	packed, _ := r.readHandover()
+	return packed
+}
+
+// handoverMs is the log's clock at that handover, or 0.
+func (r *replica) handoverMs() int64 {
+	if final := r.final.Load(); final != nil {
+		return max(r.keptMs.Load(), sector.CutMs(final.TimeMs, final.Revision))
+	}
+	return r.keptMs.Load()
+}
+
+func (r *replica) readHandover() (packed []byte, clockMs int64) {
+	packed, err := os.ReadFile(r.handoverFile())
+	if err == nil {
+		clockMs, err = sector.HandoverMs(packed)
+	}
+	if err == nil {
+		return packed, clockMs
+	}
+	if !errors.Is(err, fs.ErrNotExist) {
+		r.logger.Error("the handover on this disk is of no use", "error", err)
+	}
+	return nil, 0
+}
+
+func (r *replica) keepHandovers(ctx context.Context) {
+	_, keptMs := r.readHandover()
+	r.keptMs.Store(keptMs)
+	for pause, running := time.Second, true; running; {
+		running = sleep.For(ctx, pause)
+		if clockMs := r.handoverMs(); clockMs > r.keptMs.Load() {
+			if err := wholefile.Write(r.handoverFile(), r.handover()); err != nil {
+				r.logger.Error("could not keep a handover for the next upgrade", "error", err)
+			} else {
+				r.keptMs.Store(clockMs)
+			}
+			pause = keepHandoverEvery
+		}
+	}
+}

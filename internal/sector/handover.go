@@ -1,0 +1,125 @@
+package sector
+
+import (
+	"bytes"
+	"compress/gzip"
+	"encoding/json"
+	"fmt"
+
+	"coastpic/internal/alerts"
+	"coastpic/internal/coast"
+	"coastpic/internal/sector/border"
+	"coastpic/internal/tracking"
+)
+
+const (
+	// maxHandoverBytes keeps a rules record within what the log takes.
+	maxHandoverBytes = 5 << 20
+	// A few labels are enough to find a vessel again.
+	labelsHandedOver = 6
+)
+
+// handover is all that passes from one set of rules to the next. Its form is gzipped JSON, and any version must be able
+// to read any other's: a field may be added, but none is ever renamed or given another meaning.
+type handover struct {
+	// ClockMs says that it holds the acts which were logged before this time. The new rules take the rest from the log.
+	ClockMs  int64           `json:"clock_ms"`
+	Sites    siteList        `json:"sites"`
+	Receipts receipts        `json:"receipts"`
+	Orders   orders          `json:"orders"`
+	Watch    alerts.Handover `json:"watch"`
+	Vessels  []namedVessel   `json:"vessels"`
+
+	Divisions []coast.Division `json:"divisions"`
+	// The titles at the borders name regions, so they hold only while the layout has this fingerprint.
+	Layout   string          `json:"layout"`
+	Register border.Register `json:"register"`
+}
+
+type namedVessel struct {
+	ID     string      `json:"id"`
+	Labels [][2]string `json:"labels"` // site and label
+}
+
+// Handover returns what new rules need of the state after a final, for TakeOver.
+func (c *Cut) Handover() []byte {
+	saved, watch := c.after.saved, c.after.watch()
+	h := handover{
+		ClockMs: CutMs(c.TimeMs, FinalRevision), Sites: saved.Sites, Receipts: saved.Receipts,
+		Orders: saved.Orders.after(watch.owed), Watch: watch.memory.Handover(everywhere),
+		Divisions: saved.Divisions, Layout: c.after.layout.Fingerprint(), Register: c.after.border().Register,
+	}
+	for _, name := range namesIn(orElse(c.after.live, c.after.sound)(), c.sites.Newest()) {
+		vessel := namedVessel{ID: name.ID}
+		for _, l := range name.Labels[:min(len(name.Labels), labelsHandedOver)] {
+			vessel.Labels = append(vessel.Labels, [2]string{l.Site, l.Label})
+		}
+		h.Vessels = append(h.Vessels, vessel)
+	}
+	packed := h.pack()
+	for ; len(packed) > maxHandoverBytes && len(h.Vessels) > 0; packed = h.pack() {
+		h.Vessels = h.Vessels[:len(h.Vessels)/2] // it is better to rename vessels than never to upgrade
+	}
+	return packed
+}
+
+func everywhere(_, _ float64) bool { return true }
+
+func namesIn(memory *tracking.Memory, sites []coast.Site) []tracking.Name {
+	if memory == nil {
+		return nil
+	}
+	return memory.Names(sites)
+}
+
+func (h *handover) pack() []byte {
+	var b bytes.Buffer
+	zipped, _ := gzip.NewWriterLevel(&b, gzip.BestSpeed) // the level is valid
+	_ = json.NewEncoder(zipped).Encode(h)                // its numbers are finite, and a buffer takes anything
+	_ = zipped.Close()
+	return b.Bytes()
+}
+
+func unpackHandover(packed []byte) (h handover, err error) {
+	zipped, err := gzip.NewReader(bytes.NewReader(packed))
+	if err == nil {
+		err = json.NewDecoder(zipped).Decode(&h)
+	}
+	if err != nil {
+		return h, fmt.Errorf("the handover cannot be read: %w", err)
+	}
+	return h, nil
+}
+
+// HandoverMs returns the log's clock at which a handover was taken.
+func HandoverMs(packed []byte) (int64, error) {
+	h, err := unpackHandover(packed)
+	return h.ClockMs, err
+}
+
+// TakeOver returns a sector that begins at a restart record, logged at some time. Fed its log from ReplayFromMs on,
+// it knows which reports were accepted, and every act. Without a handover it has only the record's sites.
+func TakeOver(layout *coast.Layout, index int, clockMs int64, record Record) (*Sector, error) {
+	if record.Handover == nil {
+		return Restart(layout, index, clockMs, record.Sites), nil
+	}
+	h, err := unpackHandover(record.Handover)
+	if err != nil {
+		return nil, err
+	}
+	var names []tracking.Name
+	for _, vessel := range h.Vessels {
+		name := tracking.Name{ID: vessel.ID}
+		for _, l := range vessel.Labels {
+			name.Labels = append(name.Labels, tracking.Label{Site: l[0], Label: l[1]})
+		}
+		names = append(names, name)
+	}
+	s := Restart(layout, index, clockMs, nil)
+	s.resumedMs, s.sites, s.receipts = min(h.ClockMs, clockMs), h.Sites.indexed(), h.Receipts
+	if h.Layout == layout.Fingerprint() {
+		s.agreed, s.final.border = h.Divisions, reviewedAs(h.Register)
+	}
+	s.watch, s.inherited = newWatch(h.Orders, h.Watch.Resume(clockMs)), inherit(names, clockMs+inheritedForMs)
+	return s, nil
+}

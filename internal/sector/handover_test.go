@@ -1,0 +1,133 @@
+package sector_test
+
+import (
+	"bytes"
+	"compress/gzip"
+	"fmt"
+	"os"
+	"slices"
+	"testing"
+
+	"coastpic/api"
+	"coastpic/internal/alerts"
+	"coastpic/internal/sector"
+)
+
+// steadyLog has two sites that see four vessels, one of them in a zone, and a tick at each cut.
+func steadyLog(seconds int, events map[int]sector.Record) (entries []logEntry) {
+	zone := api.Zone{ID: "z", Polygon: [][2]float64{{originLon + 0.05, originLat - 0.1}, {originLon + 0.05, originLat + 0.1}, {originLon + 0.3, originLat}}}
+	events[2] = sector.Record{Act: &api.Act{ID: "zone", Kind: api.PutZone, Operation: api.Operation{Zone: &zone}}}
+	for second := range seconds {
+		now := float64(second)
+		entries = append(entries,
+			logEntry{milliseconds(now), scanOf("a", now)}, logEntry{milliseconds(now + 0.1), scanOf("b", now-2)},
+			logEntry{milliseconds(now + 0.3), events[second]}, logEntry{stampMs: milliseconds(now + 0.5)})
+	}
+	return entries
+}
+
+func cutAt(cuts []*sector.Cut, second float64, revision int) *sector.Cut {
+	return cuts[slices.IndexFunc(cuts, func(c *sector.Cut) bool { return c.TimeMs == milliseconds(second) && c.Revision == revision })]
+}
+
+func idsOf(cut *sector.Cut) (ids []string) {
+	for _, tile := range cut.Tiles {
+		for _, track := range tile.Tracks() {
+			ids = append(ids, track.ID)
+		}
+	}
+	slices.Sort(ids)
+	return ids
+}
+
+// noteOn is a note on the vessel that site a calls 1.
+func noteOn(id string, second float64) sector.Record {
+	seen := api.Sighting{ID: id, Reports: []api.ReportID{{Site: "a", Label: "1", TimeMs: milliseconds(second)}}}
+	return sector.Record{Act: &api.Act{ID: "note", Kind: api.PutNote, Operation: api.Operation{Text: "board her", Tracks: []api.Sighting{seen}}}}
+}
+
+// checkCarriedOn checks that a later second has the vessels and the open alert of an earlier one, and the note.
+func checkCarriedOn(t *testing.T, before, after *sector.Cut) {
+	t.Helper()
+	if was, is := idsOf(before), idsOf(after); len(was) != 4 || !slices.Equal(was, is) {
+		t.Errorf("the ids were %v, and at %d are %v", was, after.TimeMs-epochMs, is)
+	}
+	if !after.Watched() {
+		return
+	}
+	was, _ := before.Watch()
+	is, _ := after.Watch()
+	if len(was.Raised) != 1 || len(is.Raised) != 1 || is.Raised[0].ID != was.Raised[0].ID || is.Raised[0].EndedMs != 0 {
+		t.Errorf("the alerts were %s, and are %s", asJSON(was.Raised), asJSON(is.Raised))
+	}
+	if notes := is.Notes(alerts.Now); len(notes) != 1 || !slices.Contains(idsOf(after), notes[0].Track) {
+		t.Errorf("the notes are %+v", notes)
+	}
+}
+
+func TestAPanicStopsOnlyThePicturesAndOnlyUntilASkip(t *testing.T) {
+	for _, chains := range [][2]bool{{true, true}, {true, false}, {false, true}} {
+		t.Run(fmt.Sprint("final and live: ", chains), func(t *testing.T) {
+			sector.PanicAt(t, "poison", chains[0], chains[1])
+			poison := scanOf("a", 29.9)
+			poison.Scan.Tracks[0].Label = "poison"
+			layout := halvedCoast()
+			id := idsOf(cutAt(replay(sector.New(layout, 0), steadyLog(30, map[int]sector.Record{}), 0), 25, 0))[0]
+			entries := steadyLog(80, map[int]sector.Record{30: poison, 44: noteOn(id, 28), 55: actOn("skip", api.Skip, "")})
+			cuts := replay(sector.New(layout, 0), entries, 0)
+			if stuck := cutAt(cuts, 50, 0); stuck.Err() == nil || stuck.Digest() != sector.NoPictures || stuck.Tiles[1].Tracks() != nil {
+				t.Errorf("a picture after the panic has the error %v, and the digest %s", stuck.Err(), stuck.Digest())
+			}
+			for _, after := range []*sector.Cut{cutAt(cuts, 56, 0), cutAt(cuts, 79, 0), cutAt(cuts, 45, sector.FinalRevision), cutAt(cuts, 65, sector.FinalRevision)} {
+				checkCarriedOn(t, cutAt(cuts, 29, 0), after)
+			}
+			checkResumes(t, layout, entries, cuts)
+		})
+	}
+}
+
+// takeOver does as a replica does at a restart record.
+func takeOver(entries []logEntry, second float64, handover []byte) (*sector.Sector, []*sector.Cut) {
+	s := must(sector.TakeOver(halvedCoast(), 0, milliseconds(second), sector.Record{Handover: handover}))
+	_, fromMs := s.ReplayFromMs()
+	return s, replay(s, entries, fromMs)
+}
+
+func TestNewRulesCarryOnFromAHandoverAndTheActsSince(t *testing.T) {
+	layout, events := halvedCoast(), map[int]sector.Record{
+		5: putSite("1", newcomer), 6: actOn("2", api.Quarantine, newcomer.ID), 7: limit("3", "b", api.Limits{Reports: 77}),
+		200: limit("4", "a", api.Limits{Crowd: 66}),
+	}
+	old := replay(sector.New(layout, 0), steadyLog(200, events), 0)
+	events[201] = noteOn(idsOf(cutAt(old, 190, 0))[0], 190)
+	entries := steadyLog(390, events)
+	s, cuts := takeOver(entries, 350, cutAt(old, 188, sector.FinalRevision).Handover())
+	for _, after := range []*sector.Cut{cutAt(cuts, 350, 0), cutAt(cuts, 389, 0), cutAt(cuts, 340, sector.FinalRevision), cutAt(cuts, 375, sector.FinalRevision)} {
+		checkCarriedOn(t, cutAt(old, 190, 0), after)
+	}
+	if terms := s.Sites().Terms(); len(terms) != 3 || terms[0].Limits.Crowd != 66 || terms[1].Limits.Reports != 77 || terms[2].Standing != sector.Quarantined {
+		t.Errorf("the sites' terms are %+v", terms)
+	}
+	if got := counted(s.Apply(milliseconds(390), scanOf("a", 280))); got["duplicate"] != 4 {
+		t.Errorf("a repeat from before gets %v", got)
+	}
+	if got := s.Apply(milliseconds(390), events[6]).Receipt; got.Verdict != api.Duplicate {
+		t.Errorf("an act from before gets %+v", got)
+	}
+}
+
+// The file stands for every program that has been released. It must never be written again.
+func TestTheFirstFormOfHandoverIsStillRead(t *testing.T) {
+	var packed bytes.Buffer
+	zipped := gzip.NewWriter(&packed)
+	must(zipped.Write(must(os.ReadFile("testdata/handover.json"))))
+	must(0, zipped.Close())
+	s, cuts := takeOver(steadyLog(60, map[int]sector.Record{}), 50, packed.Bytes())
+	last, terms := cutAt(cuts, 59, 0), s.Sites().Terms()
+	watch, _ := last.Watch()
+	got := fmt.Sprintln(idsOf(last), terms[1].Limits.Reports, terms[2].Standing,
+		watch.Raised[0].ID, watch.Raised[0].EndedMs, watch.Notes(alerts.Now)[0].Text, watch.Zones(alerts.Now)[0].ID)
+	if want := "[033TQDM7 N2FZSXF7 N5JZNH53 W8RHW4YV] 77 quarantined JYSAVXE2XG 0 board her z\n"; got != want {
+		t.Errorf("got %s, not %s", got, want)
+	}
+}

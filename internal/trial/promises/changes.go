@@ -1,0 +1,93 @@
+package promises
+
+import (
+	"context"
+	"maps"
+	"math"
+	"slices"
+
+	"coastpic/api"
+	"coastpic/internal/sector"
+)
+
+// readChanges asks the nodes in turn what administrators have done to a sector.
+func (a audit) readChanges(ctx context.Context, index int) (changes api.Changes) {
+	var err error
+	for _, name := range slices.Sorted(maps.Keys(a.nodes)) {
+		asking, cancel := context.WithTimeout(ctx, RecoverWithin)
+		changes, err = a.nodes[name].Changes(asking, a.layout.Regions[a.layout.Sectors[index].Regions[0]].ID)
+		if cancel(); err == nil {
+			return changes
+		}
+	}
+	a.findings.broken(Recovers, "no node gives the changes to %s: %v", a.layout.Sectors[index].ID, err)
+	return changes
+}
+
+// admitting are the kinds of act that decide which reports count.
+var admitting = []api.ActKind{api.PutSite, api.RemoveSite, api.Quarantine, api.Release}
+
+// firstReportMs is the time of the earliest report that belongs to an act's second of effect.
+func firstReportMs(act api.Act) int64 { return act.EffectMs - 999 }
+
+// ofOlderRules reports whether a picture was cut before its sector's rules last changed.
+func (r *record) ofOlderRules(name pictureName) bool {
+	region, _ := r.layout.RegionIndex(name.region)
+	return slices.ContainsFunc(r.changes[r.layout.Regions[region].Sector].Changes, func(c api.Change) bool {
+		return c.Act.Kind == api.NewRules && sector.CutMs(name.timeMs, name.revision) <= c.ReceivedMs
+	})
+}
+
+func (r *record) keepStored(got *api.Picture, from string) {
+	p := &picture{pictureName: pictureName{got.Region, got.TimeMs, got.Revision}, version: got.Version, from: from}
+	p.tracks, _ = tracksOf(got)
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.stored = append(r.stored, p)
+}
+
+// checkStored holds the pictures that came from stored tracks against those that were served whole.
+func (r *record) checkStored(f *findings) {
+	const roundingDeg = 1e-4
+	alike := func(a, b track) bool {
+		return a.id == b.id && math.Abs(float64(a.lat-b.lat))+math.Abs(float64(a.lon-b.lon)) < roundingDeg
+	}
+	for _, p := range r.stored {
+		if !r.ofOlderRules(p.pictureName) {
+			f.broken(OneContent, "%s gave %v without its sources, though the rules have not changed since", p.from, p.pictureName)
+		}
+		for _, whole := range r.pictures[p.pictureName] {
+			if f.examined(OneContent, 1); whole.version != p.version || !slices.EqualFunc(p.tracks, whole.tracks, alike) {
+				f.broken(OneContent, "%s has stored other tracks for %v than %s had", p.from, p.pictureName, whole.from)
+			}
+		}
+	}
+}
+
+// excused reports whether any sector's changes excuse the refusal of a scan's sound report.
+func (r *record) excused(s *scan) bool {
+	return slices.ContainsFunc(r.changes, func(changes api.Changes) bool { return excuse(changes, s.site, s.timeMs, s.soundRefusedMs) })
+}
+
+// excuse reports whether the changes give a reason to call a site's sound report invalid, in an answer at some time.
+func excuse(changes api.Changes, site string, timeMs, answeredMs int64) bool {
+	admitted := slices.ContainsFunc(changes.FirstSites, func(s api.Site) bool { return s.ID == site })
+	known, sinceMs := admitted, int64(0)
+	barred := func(untilMs int64) bool {
+		return !admitted && sinceMs <= max(timeMs, answeredMs)+clockSlackMs && timeMs < untilMs
+	}
+	for _, change := range changes.Changes {
+		switch act := change.Act; {
+		case act.Kind == api.SetLimits && slices.Contains([]string{"", site}, act.SiteID) && firstReportMs(act) <= timeMs:
+			return true // the counts are not kept here
+		case act.SiteID == site && (act.Kind == api.Quarantine || act.Kind == api.RemoveSite) && admitted:
+			admitted, sinceMs = false, firstReportMs(act)
+		case act.SiteID == site && act.Kind == api.Release, act.Kind == api.PutSite && act.Site.ID == site:
+			if barred(max(firstReportMs(act), change.ReceivedMs+sector.FutureMs)) {
+				return true
+			}
+			admitted, known = true, true
+		}
+	}
+	return known && barred(answeredMs+sector.FutureMs+clockSlackMs)
+}
