@@ -31,8 +31,8 @@ import (
 const (
 	// stretchMs is the span of the log's clock that one file holds. The log holds up to about two.
 	stretchMs = 30_000
-	// checkpointEveryMs bounds the steps that an old picture takes to recompute.
-	checkpointEveryMs = 10_000
+	// checkpointEveryMs bounds the steps that an old picture takes to recompute. Each costs more disk than a stretch's tracks.
+	checkpointEveryMs = 15_000
 
 	// DefaultRetention is how long history is kept unless configured otherwise.
 	DefaultRetention = 30 * 24 * time.Hour
@@ -80,7 +80,7 @@ type History struct {
 	exporting turns
 	trailing  turns
 	scrubbing sync.Mutex // one sector at a time, so that the pace is the node's
-	cursors   cursors
+	leftovers *leftovers
 	growth    growth
 
 	turnedAway atomic.Int64 // requests, with ErrBusy
@@ -108,7 +108,6 @@ type Archive struct {
 
 	rounder  shown.Rounder
 	recent   recent
-	decoded  decoded
 	rescuing sync.Mutex
 
 	repairing   sync.Mutex
@@ -126,7 +125,7 @@ func Open(config Config) *History {
 	}
 	config.Logger = cmp.Or(config.Logger, slog.Default())
 	h := &History{
-		config: config, rules: sector.Rules(config.Layout),
+		config: config, rules: sector.Rules(config.Layout), leftovers: newLeftovers(),
 		encoding: newTurns(max(1, parallel.Cores/4)), packing: newTurns(max(1, parallel.Cores/4)),
 		reading: newTurns(concurrentPictures), exporting: newTurns(concurrentExports), trailing: newTurns(concurrentTrails),
 	}
@@ -166,7 +165,6 @@ func (h *History) Start() (stop func(), err error) {
 	var running sync.WaitGroup
 	h.start = func(a *Archive) {
 		running.Go(func() { a.keepWriting(ctx) })
-		running.Go(func() { repeat(ctx, cursorLife, a.decoded.dropIdle) })
 		running.Go(func() { repeat(ctx, trimEvery, a.trim) })
 		running.Go(func() { repeat(ctx, scrubRest, a.scrub) })
 		running.Go(func() { repeat(ctx, expireEvery, a.expire) })
@@ -174,7 +172,7 @@ func (h *History) Start() (stop func(), err error) {
 	for _, a := range h.archives() {
 		h.start(a)
 	}
-	running.Go(func() { repeat(ctx, cursorLife, h.cursors.dropIdle) })
+	running.Go(func() { repeat(ctx, time.Second, func(context.Context) { h.leftovers.dropIdle(keepIdleFor) }) })
 	return func() {
 		cancel()
 		_ = subscription.Unsubscribe() // fails only if the bus has closed

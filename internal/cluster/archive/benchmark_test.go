@@ -1,95 +1,156 @@
 package archive
 
 import (
+	"cmp"
+	"flag"
+	"io"
 	"path/filepath"
-	"slices"
+	"runtime"
+	"syscall"
 	"testing"
 	"time"
 
+	"coastpic/api"
+	"coastpic/internal/cluster/archive/shown"
+	"coastpic/internal/cluster/archive/table"
 	"coastpic/internal/coast"
 	"coastpic/internal/sector"
+	"coastpic/internal/trail"
 	"coastpic/internal/trial/scenario"
 	"coastpic/internal/trial/simulate"
 )
 
-const straitSeconds = 185
+var historyDir = flag.String("history", "", "keep the benchmarks' history in this folder, and use it again")
 
-// straitHistory archives the 3,000-vessel strait as one sector, and returns it closed.
-func straitHistory(b *testing.B) Config {
-	s, err := scenario.Load("strait")
-	if err != nil {
-		b.Fatal(err)
-	}
+const (
+	coastSeconds = 121
+	// The third stretch is measured.
+	measuredMs = beginMs + 2*stretchMs
+)
+
+// coastHistory archives the full coast, and returns a way to open it afresh.
+func coastHistory(b *testing.B) (open func() *Archive) {
+	s, err := scenario.Load("coast")
+	must(b, err)
 	sim, err := simulate.New(s, simulate.Options{Seed: 1, StartMs: beginMs, NoTruth: true, Endless: true})
-	if err != nil {
-		b.Fatal(err)
+	must(b, err)
+	config := Config{Dir: cmp.Or(*historyDir, filepath.Join(b.TempDir(), "history")), Layout: coast.NewLayout(sim.Coast()), Log: &memoryLog{first: 1 << 40}}
+	if a := Open(config).Sector(0); a.ownNewest() == nil {
+		record(b, sim, a)
 	}
-	whole := sim.Coast()
-	config := Config{Dir: filepath.Join(b.TempDir(), "history"), Layout: coast.NewLayout(whole), Log: &memoryLog{nowMs: endOfTime}}
-	w, state := newWriter(Open(config).Sector(0)), sector.New(config.Layout, 0)
-	w.next = 1
+	return func() *Archive {
+		a := Open(config).Sector(0)
+		newest := a.ownNewest()
+		a.clockMs.Store(newest.ClockMs)
+		a.applied.Store(newest.LastSequence)
+		a.recent.forgetThrough(newest.ClockMs)
+		return a
+	}
+}
+
+func record(b *testing.B, sim *simulate.Simulator, a *Archive) {
+	w, state := newWriter(a), sector.New(a.config.Layout, 0)
+	w.next, w.pace.Overdue = 1, func() bool { return true }
 	defer w.discard()
-	for range straitSeconds {
+	for range coastSeconds {
 		step, _ := sim.Next()
 		for _, arrival := range step.Arrivals {
 			item := &applied{}
 			item.Sequence, item.StampMs, item.Record.Scan = w.next, arrival.ReceivedMs, &arrival.Scan
 			outcome := state.Apply(item.StampMs, item.Record)
 			item.Verdicts, item.cuts = outcome.Verdicts, outcome.Cuts
-			if err := w.addReplayed(b.Context(), item); err != nil {
-				b.Fatal(err)
-			}
+			must(b, w.addReplayed(b.Context(), item))
 		}
 	}
-	return config
 }
 
-func BenchmarkStrait(b *testing.B) {
-	config := straitHistory(b)
-	open := func() *Archive {
-		a := Open(config).Sector(0)
-		a.clockMs.Store(beginMs + straitSeconds*1000)
-		return a
+func must(b *testing.B, err error) {
+	b.Helper()
+	if err != nil {
+		b.Fatal(err)
 	}
-	// fetch reports the time to get each of a stretch's seconds, and so each distance from a checkpoint.
-	fetch := func(name string, revision int, archive func() *Archive) {
-		b.Run(name, func(b *testing.B) {
-			var tookMs []float64
-			for b.Loop() {
-				for timeMs := int64(beginMs + 2*stretchMs); timeMs < beginMs+3*stretchMs; timeMs += 1000 {
-					began := time.Now()
-					if _, err := archive().Cut(b.Context(), timeMs, revision); err != nil {
-						b.Fatal(err)
-					}
-					tookMs = append(tookMs, time.Since(began).Seconds()*1000)
-				}
-			}
-			slices.Sort(tookMs)
-			b.ReportMetric(tookMs[len(tookMs)/2], "median-ms")
-			b.ReportMetric(slices.Max(tookMs), "worst-ms")
-		})
+}
+
+// measure reports processor time, which other programs on the machine disturb less than they do the clock,
+// and the heap that the archive holds afterwards.
+func measure(b *testing.B, name string, open func() *Archive, work func(*testing.B, *Archive)) {
+	spent := func() (time.Duration, float64) {
+		var usage syscall.Rusage
+		var memory runtime.MemStats
+		must(b, syscall.Getrusage(syscall.RUSAGE_SELF, &usage))
+		runtime.GC()
+		runtime.ReadMemStats(&memory)
+		return time.Duration(usage.Utime.Nano() + usage.Stime.Nano()), float64(memory.HeapAlloc) / 1e6
 	}
-	warm := open()
-	fetch("cold-first", 0, open)
-	fetch("cold-final", Newest, open)
-	fetch("in-turn-first", 0, func() *Archive { return warm })
-	fetch("in-turn-final", Newest, func() *Archive { return warm })
-	b.Run("recover", func(b *testing.B) {
+	b.Run(name, func(b *testing.B) {
+		var a *Archive
+		began, heapBefore := spent()
 		for b.Loop() {
-			if _, _, err := open().Recover(b.Context()); err != nil {
-				b.Fatal(err)
-			}
+			a = open()
+			work(b, a)
 		}
-		seal := warm.ownNewest()
-		b.ReportMetric(float64(seal.Table.Bytes)/float64(seal.Reports), "table-bytes/report")
-		b.ReportMetric(float64(seal.SealBytes())/float64(seal.Reports), "seal-bytes/report")
-		b.ReportMetric(float64(seal.Ledger.Bytes)/float64(seal.Reports), "ledger-bytes/report")
+		ended, heap := spent()
+		b.ReportMetric((ended-began).Seconds()/float64(b.N), "cpu-s")
+		b.ReportMetric(heap-heapBefore, "held-MB")
+		runtime.KeepAlive(a)
 	})
-	b.Run("recover-without-ledgers", func(b *testing.B) {
-		for b.Loop() {
-			if _, err := open().resumeAfter(b.Context(), warm.ownNewest(), forVerdicts); err != nil {
-				b.Fatal(err)
-			}
+}
+
+func recompute(revision int, fromMs, seconds int64) func(*testing.B, *Archive) {
+	return func(b *testing.B, a *Archive) {
+		for second := range seconds {
+			_, err := a.Cut(b.Context(), fromMs+1000*second, revision)
+			must(b, err)
+		}
+	}
+}
+
+func BenchmarkCoast(b *testing.B) {
+	open := coastHistory(b)
+	// Checkpoints are of the seconds 4 and 19 s into a stretch, and were cut 10.5 s later. These are the farthest from one.
+	measure(b, "one-first", open, recompute(0, measuredMs+29_000, 1))
+	measure(b, "one-final", open, recompute(Newest, measuredMs+19_000, 1))
+	measure(b, "30-firsts", open, recompute(0, measuredMs, 30))
+	measure(b, "30-finals", open, recompute(Newest, measuredMs, 30))
+	measure(b, "export-30s-of-every-region", open, func(b *testing.B, a *Archive) {
+		for region := range a.config.Layout.Regions {
+			within := func(lat, lon float64) bool { return a.config.Layout.RegionAt(0, lat, lon) == region }
+			wanted := table.Selection{FromMs: measuredMs, ToMs: measuredMs + stretchMs - 1, Within: within}
+			must(b, a.Reports(b.Context(), wanted, func(*api.LoggedReport) error { return nil }))
+		}
+	})
+	measure(b, "recover", open, func(b *testing.B, a *Archive) {
+		_, _, err := a.Recover(b.Context())
+		must(b, err)
+	})
+	benchmarkStored(b, open)
+}
+
+func benchmarkStored(b *testing.B, open func() *Archive) {
+	measure(b, "replay-a-minute", open, func(b *testing.B, a *Archive) {
+		for second := range int64(60) {
+			stored, err := a.Stored(b.Context(), beginMs+stretchMs+1000*second, Newest)
+			must(b, err)
+			stored.Tracks(anywhere)
+		}
+	})
+	a := open()
+	seal, err := a.seal(b.Context(), measuredMs)
+	must(b, err)
+	pictures, err := a.readPictures(b.Context(), seal, func() {})
+	must(b, err)
+	tracks := pictures[0].Tracks(anywhere)
+	measure(b, "trail-of-2-minutes", open, func(b *testing.B, a *Archive) {
+		_, err := a.Sightings(b.Context(), trail.Question{IDs: []string{tracks[len(tracks)/2].ID}, ToMs: endOfTime})
+		must(b, err)
+	})
+	measure(b, "store-30s", open, func(b *testing.B, a *Archive) {
+		for range pictures {
+			a.rounder.Round(shown.Moment{}, [][]api.Track{tracks})
+		}
+		must(b, shown.Write(io.Discard, pictures, func() {}))
+		for name, bytes := range map[string]int64{"reports": seal.Table.Bytes, "tracks": seal.Tracks.Bytes, "seal": seal.SealBytes()} {
+			b.ReportMetric(float64(bytes)/float64(seal.Reports), name+"-bytes/report")
 		}
 	})
 }

@@ -2,78 +2,75 @@ package archive
 
 import (
 	"context"
-	"slices"
-	"sync"
-	"time"
+	"errors"
 
+	"coastpic/internal/cluster/process"
 	"coastpic/internal/sector"
 )
 
-// A console that replays history asks for one second after another. Starting each from a
-// checkpoint would cost up to twenty steps and 23 s of records, so the replays that have just answered
-// are kept a little while, and the next second costs two steps.
-
-const (
-	cursorLife = 15 * time.Second
-	// cursorsPerSector consoles can replay different times of a sector without evicting each other.
-	cursorsPerSector = 3
-)
+// A reader of whole pictures asks for one second after another. To start each from a checkpoint would cost up to
+// thirty steps and 28 s of records, so the replay that has just answered is kept, and the next second costs a step or two.
 
 // cursor is a replay that has stopped just after a cut.
 type cursor struct {
 	*replay
 	reachedMs int64 // the newest stamp that it has applied
-	answer    *sector.Cut
-	// answerCutMs is the log's clock when it made that cut, which after an outage is later than the cut was due.
-	answerCutMs int64
-	used        time.Time
 }
 
-type cursors struct {
-	mutex sync.Mutex
-	idle  []*cursor // least recently used first
-}
-
-// take removes and returns the cursor that is nearest before a wanted cut, if one is nearer than a checkpoint.
-func (cs *cursors) take(index int, want wanted) (best *cursor) {
-	cs.mutex.Lock()
-	defer cs.mutex.Unlock()
+func (a *Archive) cursorFor(ctx context.Context, want wanted) (*cursor, error) {
 	dueMs := sector.CutMs(want.timeMs, want.first)
-	for _, c := range cs.idle {
-		usable := c.reachedMs < dueMs && dueMs-c.reachedMs <= 2*checkpointEveryMs ||
-			c.answer != nil && want.first == want.last && want.matches(c.answer)
-		if c.index == index && usable && (best == nil || c.reachedMs > best.reachedMs) {
-			best = c
-		}
+	c, found := a.leftovers.cursors.take(func(c *cursor) bool {
+		nearby := c.reachedMs < dueMs && dueMs-c.reachedMs <= checkpointEveryMs
+		return nearby && c.Archive == a && c.state.FinalsOnly == want.final()
+	})
+	if found {
+		return c, nil
 	}
-	cs.idle = slices.DeleteFunc(cs.idle, func(c *cursor) bool { return c == best })
-	return best
+	r, err := a.resumeToCut(ctx, dueMs)
+	if err != nil {
+		return nil, err
+	}
+	r.state.FinalsOnly = want.final()
+	return &cursor{replay: r}, nil
 }
 
-func (cs *cursors) put(c *cursor) {
-	cs.mutex.Lock()
-	defer cs.mutex.Unlock()
-	c.used = time.Now()
-	cs.idle = append(cs.idle, c)
-	alike := 0
-	for i, other := range slices.Backward(cs.idle) {
-		if other.index == c.index {
-			if alike++; alike > cursorsPerSector {
-				cs.idle = slices.Delete(cs.idle, i, i+1)
-				return
+// resumeToCut starts a replay at the last checkpoint before the cuts of a time.
+func (a *Archive) resumeToCut(ctx context.Context, dueMs int64) (*replay, error) {
+	byMs := dueMs - sector.CutMs(0, sector.FinalRevision) - 1 // the last second that was final before then
+	if checkpoint, found := a.unsealed.checkpointBy(byMs); found {
+		return a.resumeFrom(ctx, checkpoint, forPictures)
+	}
+	seal, err := a.atOrBefore(ctx, dueMs)
+	if err != nil {
+		return nil, err
+	}
+	if seal != nil && seal.Rules != a.rules && dueMs <= seal.ClockMs {
+		return nil, ErrNotKept
+	}
+	return a.resume(ctx, seal, byMs, forPictures)
+}
+
+// advance feeds the cursor until the wanted cut has been made, or can no longer be, and then it returns nil. It also
+// returns the log's clock when it made that cut, which after an outage is later than the cut was due.
+func (c *cursor) advance(ctx context.Context, want wanted) (found *sector.Cut, clockMs int64, err error) {
+	var pace process.Background
+	for c.reachedMs < sector.CutMs(want.timeMs, want.last) {
+		pace.Yield(ctx)
+		item, err := c.step(ctx)
+		if errors.Is(err, errEnd) {
+			break
+		}
+		if err != nil {
+			return nil, 0, err
+		}
+		c.reachedMs = max(c.reachedMs, item.StampMs)
+		for _, cut := range item.cuts {
+			if want.matches(cut) {
+				found, clockMs = cut, c.reachedMs
+			} else if cut.Eager() && found == nil {
+				cut.Prepare() // or all the steps since the checkpoint would run without a pause
 			}
 		}
 	}
-}
-
-func (cs *cursors) dropIdle(context.Context) {
-	cs.mutex.Lock()
-	defer cs.mutex.Unlock()
-	cs.idle = slices.DeleteFunc(cs.idle, func(c *cursor) bool { return time.Since(c.used) > cursorLife })
-}
-
-func (cs *cursors) dropAll() {
-	cs.mutex.Lock()
-	defer cs.mutex.Unlock()
-	cs.idle = nil
+	return found, clockMs, nil
 }

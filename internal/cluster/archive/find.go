@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -56,6 +57,22 @@ func firstOf(starts iter.Seq[int64]) []int64 {
 
 func (a *Archive) seal(ctx context.Context, startMs int64) (*shelf.Seal, error) {
 	return readWhole(ctx, a, startMs, func(seal *shelf.Seal) (*shelf.Seal, error) { return seal, nil })
+}
+
+// peek is seal without the copying of a stretch that this node lacks, which a replica that is starting leaves to the scrub.
+func (a *Archive) peek(ctx context.Context, startMs int64) (*shelf.Seal, error) {
+	seal, err := a.shelf.Seal(startMs)
+	if err == nil {
+		return seal, nil
+	}
+	holders, _ := a.holders(ctx, startMs)
+	for _, node := range holders {
+		start, _ := a.ask(ctx, node, request{Ask: askChunk, Ms: startMs, File: shelf.SealFile}, workTimeout) // then it fails its checksum
+		if seal, err := shelf.ParseSeal(node, bytes.NewReader(start)); err == nil && seal.StartMs == startMs {
+			return seal, nil
+		}
+	}
+	return nil, err
 }
 
 // readWhole reads something of a stretch. If that finds damage, it repairs the stretch and reads again.

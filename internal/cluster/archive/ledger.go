@@ -78,7 +78,7 @@ func (a *Archive) ledgersTo(ctx context.Context, newest *shelf.Seal) (lines [][]
 		if lines = append(lines, ledger); seal.PreviousMs < stretchOf(sector.LedgerFromMs(newest.ClockMs)) {
 			break
 		}
-		if seal, err = a.seal(ctx, seal.PreviousMs); err != nil {
+		if seal, err = a.peek(ctx, seal.PreviousMs); err != nil {
 			return nil, err
 		}
 	}

@@ -8,7 +8,6 @@ import (
 
 	"golang.org/x/sync/singleflight"
 
-	"coastpic/internal/cluster/process"
 	"coastpic/internal/sector"
 )
 
@@ -55,26 +54,39 @@ func share[T any](ctx context.Context, flights *singleflight.Group, key string, 
 }
 
 func (a *Archive) recompute(ctx context.Context, want wanted) (*sector.Cut, error) {
+	if want.first == want.last { // or else a newer revision may have been cut since
+		if kept, found := a.leftovers.answers.find(func(k answered) bool { return k.archive == a && want.matches(k.cut) }); found {
+			return kept.cut, nil
+		}
+	}
 	done, err := a.admit(ctx, a.reading)
 	if err != nil {
 		return nil, err
 	}
 	defer done()
-	c := a.cursors.take(a.index, want)
-	if c == nil {
-		if c, err = a.newCursor(ctx, want); err != nil {
-			return nil, err
-		}
-	}
-	cut, err := c.advance(ctx, want)
+	c, err := a.cursorFor(ctx, want)
 	if err != nil {
 		return nil, err
 	}
-	defer a.cursors.put(c)
+	cut, clockMs, err := c.advance(ctx, want)
+	if err != nil {
+		return nil, err
+	}
+	defer a.leftovers.cursors.put(c)
 	if cut == nil || cut.Eager() && !cut.HasPictures() {
 		return nil, ErrNotKept
 	}
-	return cut, a.checkServed(ctx, cut, stretchOf(c.answerCutMs))
+	if err := a.checkServed(ctx, cut, stretchOf(clockMs)); err != nil {
+		return nil, err
+	}
+	a.leftovers.answers.put(answered{a, cut})
+	return cut, nil
+}
+
+// answered is a cut that has been recomputed and checked.
+type answered struct {
+	archive *Archive
+	cut     *sector.Cut
 }
 
 // wanted is the newest of a range of revisions of one second.
@@ -83,52 +95,8 @@ type wanted struct {
 	first, last int
 }
 
+func (w wanted) final() bool { return w.first == sector.FinalRevision }
+
 func (w wanted) matches(cut *sector.Cut) bool {
 	return cut.TimeMs == w.timeMs && w.first <= cut.Revision && cut.Revision <= w.last
-}
-
-func (a *Archive) newCursor(ctx context.Context, want wanted) (*cursor, error) {
-	dueMs := sector.CutMs(want.timeMs, want.first)
-	byMs := dueMs - sector.CutMs(0, sector.FinalRevision) - 1 // the last second that was final before then
-	if checkpoint, found := a.unsealed.checkpointBy(byMs); found {
-		r, err := a.resumeFrom(ctx, checkpoint, forPictures)
-		return &cursor{replay: r}, err
-	}
-	seal, err := a.atOrBefore(ctx, dueMs)
-	if err != nil {
-		return nil, err
-	}
-	if seal != nil && seal.Rules != a.rules && dueMs <= seal.ClockMs {
-		return nil, ErrNotKept
-	}
-	r, err := a.resume(ctx, seal, byMs, forPictures)
-	return &cursor{replay: r}, err
-}
-
-// advance feeds the cursor until the wanted cut has been made, or can no longer be. It may return nil.
-func (c *cursor) advance(ctx context.Context, want wanted) (found *sector.Cut, err error) {
-	if c.answer != nil && want.matches(c.answer) {
-		found = c.answer
-	}
-	var pace process.Background
-	for c.reachedMs < sector.CutMs(want.timeMs, want.last) {
-		pace.Yield(ctx)
-		item, err := c.step(ctx)
-		if errors.Is(err, errEnd) {
-			break
-		}
-		if err != nil {
-			return nil, err
-		}
-		c.reachedMs = max(c.reachedMs, item.StampMs)
-		for _, cut := range item.cuts {
-			if want.matches(cut) {
-				found, c.answerCutMs = cut, c.reachedMs
-			} else if cut.Eager() && found == nil {
-				cut.Prepare() // or all the steps since the checkpoint would run without a pause
-			}
-		}
-	}
-	c.answer = found
-	return found, nil
 }

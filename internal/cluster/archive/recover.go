@@ -84,8 +84,7 @@ func (a *Archive) trustedNewest(ctx context.Context) (*shelf.Seal, error) {
 				return nil, fmt.Errorf("replacing stretch %d, which this node may have computed wrongly: %w", startMs, err)
 			}
 		}
-		a.cursors.dropAll()
-		a.decoded.dropAll()
+		a.leftovers.dropIdle(0)
 		a.distrusted.Store(false)
 	}
 	return a.atOrBefore(ctx, endOfTime)

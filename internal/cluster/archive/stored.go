@@ -6,8 +6,6 @@ import (
 	"fmt"
 	"io"
 	"slices"
-	"sync"
-	"time"
 
 	"coastpic/internal/cluster/archive/shelf"
 	"coastpic/internal/cluster/archive/shown"
@@ -62,8 +60,8 @@ func (a *Archive) picturesCutAt(ctx context.Context, clockMs int64) ([]*shown.Pi
 			return nil, fmt.Errorf("%w: %w", errMissing, err)
 		}
 	}
-	if pictures, found := a.decoded.find(seal.StartMs); found {
-		return pictures, nil
+	if kept, found := a.leftovers.decoded.find(func(d decoded) bool { return d.archive == a && d.startMs == seal.StartMs }); found {
+		return kept.pictures, nil
 	}
 	done, err := a.admit(ctx, a.reading)
 	if err != nil {
@@ -73,7 +71,7 @@ func (a *Archive) picturesCutAt(ctx context.Context, clockMs int64) ([]*shown.Pi
 	var pace process.Background
 	pictures, err := a.readPictures(ctx, seal, func() { pace.Yield(ctx) })
 	if err == nil {
-		a.decoded.put(seal.StartMs, pictures)
+		a.leftovers.decoded.put(decoded{a, seal.StartMs, pictures})
 	}
 	return pictures, err
 }
@@ -106,49 +104,9 @@ func (a *Archive) readTracks(ctx context.Context, startMs int64, read func(file 
 	return err
 }
 
-// mostDecoded stretches, of 60 MB each for the coast, are kept for the consoles that are replaying them.
-const mostDecoded = 3
-
-// decoded is the stretches whose pictures were read last.
+// decoded is the pictures of one stretch.
 type decoded struct {
-	mutex     sync.Mutex
-	stretches []*decodedStretch
-}
-
-type decodedStretch struct {
+	archive  *Archive
 	startMs  int64
 	pictures []*shown.Picture
-	used     time.Time
-}
-
-func (d *decoded) find(startMs int64) ([]*shown.Picture, bool) {
-	d.mutex.Lock()
-	defer d.mutex.Unlock()
-	for _, s := range d.stretches {
-		if s.startMs == startMs {
-			s.used = time.Now()
-			return s.pictures, true
-		}
-	}
-	return nil, false
-}
-
-func (d *decoded) put(startMs int64, pictures []*shown.Picture) {
-	d.mutex.Lock()
-	defer d.mutex.Unlock()
-	d.stretches = append(d.stretches, &decodedStretch{startMs, pictures, time.Now()})
-	slices.SortFunc(d.stretches, func(a, b *decodedStretch) int { return b.used.Compare(a.used) })
-	d.stretches = slices.Delete(d.stretches, min(len(d.stretches), mostDecoded), len(d.stretches))
-}
-
-func (d *decoded) dropIdle(context.Context) {
-	d.mutex.Lock()
-	defer d.mutex.Unlock()
-	d.stretches = slices.DeleteFunc(d.stretches, func(s *decodedStretch) bool { return time.Since(s.used) > cursorLife })
-}
-
-func (d *decoded) dropAll() {
-	d.mutex.Lock()
-	defer d.mutex.Unlock()
-	d.stretches = nil
 }
