@@ -78,7 +78,7 @@ type History struct {
 	packing   turns // of checkpoints
 	reading   turns // at old pictures
 	exporting turns
-	trailing  turns
+	searching turns      // in the stored tracks
 	scrubbing sync.Mutex // one sector at a time, so that the pace is the node's
 	leftovers *leftovers
 	growth    growth
@@ -127,7 +127,7 @@ func Open(config Config) *History {
 	h := &History{
 		config: config, rules: sector.Rules(config.Layout), leftovers: newLeftovers(),
 		encoding: newTurns(max(1, parallel.Cores/4)), packing: newTurns(max(1, parallel.Cores/4)),
-		reading: newTurns(concurrentPictures), exporting: newTurns(concurrentExports), trailing: newTurns(concurrentTrails),
+		reading: newTurns(concurrentPictures), exporting: newTurns(concurrentExports), searching: newTurns(concurrentSearches),
 	}
 	first := &edition{layout: config.Layout}
 	for index, s := range config.Layout.Sectors {

@@ -26,6 +26,7 @@ func (a *Archive) cursorFor(ctx context.Context, want wanted) (*cursor, error) {
 	if found {
 		return c, nil
 	}
+	a.leftovers.cursors.keep(concurrentPictures - int(a.leftovers.busy.Load()))
 	r, err := a.resumeToCut(ctx, dueMs)
 	if err != nil {
 		return nil, err

@@ -3,6 +3,7 @@ package archive
 import (
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -60,6 +61,13 @@ func (l *lately[T]) find(fits func(T) bool) (item T, found bool) {
 	return item, found
 }
 
+// keep drops all but a number.
+func (l *lately[T]) keep(most int) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.items = slices.Delete(l.items, min(len(l.items), max(most, 0)), len(l.items))
+}
+
 func (l *lately[T]) dropIdle(longerThan time.Duration) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
@@ -68,13 +76,14 @@ func (l *lately[T]) dropIdle(longerThan time.Duration) {
 
 // leftovers are what a node keeps from its readers of the past, over all its sectors. The sizes are for the full coast.
 type leftovers struct {
-	cursors lately[*cursor]  // 250 MB each
-	answers lately[answered] // 60 MB each, so that the regions of a second need not be asked for all at once
-	decoded lately[decoded]  // 50 MB each
+	cursors lately[*cursor]  // 500 MB each
+	busy    atomic.Int64     // the cursors that are in use, which count against the same bound
+	answers lately[answered] // 100 MB each, so that the regions of a second need not be asked for all at once
+	decoded lately[decoded]  // 70 MB each
 }
 
 func newLeftovers() *leftovers {
-	return &leftovers{lately[*cursor]{most: 2}, lately[answered]{most: 3}, lately[decoded]{most: 3}}
+	return &leftovers{cursors: lately[*cursor]{most: concurrentPictures}, answers: lately[answered]{most: 2}, decoded: lately[decoded]{most: 2}}
 }
 
 func (l *leftovers) dropIdle(longerThan time.Duration) {

@@ -64,6 +64,8 @@ func (a *Archive) recompute(ctx context.Context, want wanted) (*sector.Cut, erro
 		return nil, err
 	}
 	defer done()
+	a.leftovers.busy.Add(1)
+	defer a.leftovers.busy.Add(-1)
 	c, err := a.cursorFor(ctx, want)
 	if err != nil {
 		return nil, err

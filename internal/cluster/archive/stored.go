@@ -63,7 +63,7 @@ func (a *Archive) picturesCutAt(ctx context.Context, clockMs int64) ([]*shown.Pi
 	if kept, found := a.leftovers.decoded.find(func(d decoded) bool { return d.archive == a && d.startMs == seal.StartMs }); found {
 		return kept.pictures, nil
 	}
-	done, err := a.admit(ctx, a.reading)
+	done, err := a.admit(ctx, a.searching)
 	if err != nil {
 		return nil, err
 	}

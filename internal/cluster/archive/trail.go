@@ -16,8 +16,8 @@ import (
 
 const (
 	// A search reads every stretch for this many, which is six hours, and then as many again, spread over the rest of its range.
-	stretchesInTurn  = 720
-	concurrentTrails = 2
+	stretchesInTurn    = 720
+	concurrentSearches = 3
 )
 
 // Sightings finds the tracks that may be a vessel's, in all that the sector has shown up to the present.
@@ -33,7 +33,7 @@ func (a *Archive) Sightings(ctx context.Context, q trail.Question) ([]trail.Sigh
 	if q.FromMs >= restMs {
 		return search.Sightings(), nil
 	}
-	done, err := a.admit(ctx, a.trailing)
+	done, err := a.admit(ctx, a.searching)
 	if err != nil {
 		return nil, err
 	}

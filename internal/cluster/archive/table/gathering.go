@@ -1,6 +1,8 @@
 package table
 
 import (
+	"cmp"
+	"math"
 	"slices"
 	"strings"
 
@@ -16,7 +18,7 @@ type gathering struct {
 	rows         int
 
 	scans       []gatheredScan
-	sites       []*gatheredSite // in the order that they were first seen
+	sites       []*gatheredSite
 	bySite      map[string]*gatheredSite
 	verdicts    []api.Verdict
 	particulars []api.Particulars
@@ -34,6 +36,7 @@ type gatheredSite struct {
 	name    string
 	labels  []gatheredLabel // in the order that they were first seen
 	byLabel map[string]int32
+	along   uint64 // where its first report lies on a curve that fills the plane
 }
 
 type gatheredLabel struct {
@@ -86,6 +89,7 @@ func (g *gathering) addScan(entry *Entry) {
 			kept.particulars = g.share(report.Particulars, &scan.site.labels[kept.label])
 		}
 	}
+	scan.site.along = cmp.Or(scan.site.along, alongCurve(&scan.reports[0].rounded))
 	g.scans = append(g.scans, scan)
 }
 
@@ -144,8 +148,9 @@ func (g *gathering) share(p *api.Particulars, label *gatheredLabel) int32 {
 type position struct{ scan, place int32 }
 
 // byLabel orders the reports so that those of one site's label, which are much alike, lie together.
-// It is a counting sort, and uses the counts up.
+// So do those of neighbouring sites, and a region's export then reads few pages. It is a counting sort, and uses the counts up.
 func (g *gathering) byLabel() []position {
+	slices.SortStableFunc(g.sites, func(a, b *gatheredSite) int { return cmp.Compare(a.along, b.along) })
 	var end int32
 	for _, site := range g.sites {
 		for i := range site.labels {
@@ -161,4 +166,13 @@ func (g *gathering) byLabel() []position {
 		}
 	}
 	return order
+}
+
+// alongCurve interleaves the bits of a position (Morton's order).
+func alongCurve(r *rounded) (along uint64) {
+	lat, lon := uint64(int64(r.fixed[0])-math.MinInt32), uint64(int64(r.fixed[1])-math.MinInt32)
+	for bit := 31; bit >= 0; bit-- {
+		along = along<<2 | lat>>bit&1<<1 | lon>>bit&1
+	}
+	return along
 }
