@@ -1,7 +1,7 @@
 -- For DuckDB. Load it with `.read docs/history.sql`, and then:
 --   FROM reports('/var/lib/coastpic/history/*/*/*.parquet') WHERE mmsi = 235000001 ORDER BY time_ms;
 
--- Each report once, as its home region logged it. history.md says how exact the numbers are.
+-- Each report once, as its site's sector logged it. history.md says how exact the numbers are.
 CREATE MACRO reports(files) AS TABLE
     SELECT
         site, time_ms, label, lat, lon, ve, vn,
@@ -19,3 +19,24 @@ CREATE MACRO reports(files) AS TABLE
         ] AS cov,
         existence, nullif(mmsi, 0) AS mmsi, nullif(name, '') AS name, logged_ms, verdict
     FROM read_parquet(files);
+
+-- Each track of each revision 0 (final is false) and each final. Its covariance is never smaller than the one that was shown.
+CREATE MACRO tracks(files) AS TABLE
+    SELECT
+        time_ms, final, id, lat, lon, ve, vn,
+        [
+            e * e, e * n * correlation_e_n, e * u * correlation_e_ve, e * v * correlation_e_vn,
+            n * n, n * u * correlation_n_ve, n * v * correlation_n_vn,
+            u * u, u * v * correlation_ve_vn,
+            v * v
+        ] AS cov,
+        existence, nullif(mmsi, 0) AS mmsi, nullif(heading_deg, -0.01) AS heading_deg, nullif(status, -1) AS status, seen_ms,
+        list_filter(
+            ['dark', 'coasting', 'ambiguous', 'disputed', 'mmsi_conflict', 'distress'],
+            lambda name, place: (flags >> (place - 1)) & 1 = 1
+        ) AS flags,
+        regexp_extract_all(was, '[^ ]+') AS was, particulars ->> 'name' AS name, particulars
+    FROM (
+        SELECT *, sigma_e::DOUBLE AS e, sigma_n::DOUBLE AS n, sigma_ve::DOUBLE AS u, sigma_vn::DOUBLE AS v
+        FROM read_parquet(files)
+    );

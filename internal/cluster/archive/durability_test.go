@@ -220,3 +220,18 @@ func TestTheForecastAllowsForExpiry(t *testing.T) {
 		t.Errorf("with 5 days to grow and room for 10, it is full at day %v", got/dayMs)
 	}
 }
+
+func TestAnEmptyDiskStartsWithoutTheOldStretches(t *testing.T) {
+	w := newWorld(t, 2)
+	w.run(205)
+	r := w.replicas[1]
+	r.stop()
+	w.must(os.RemoveAll(r.dir))
+	r.start()
+	if copied := slices.Collect(r.shelf.From(0)); len(copied) != 1 {
+		t.Errorf("it waited for the stretches %v", copied)
+	}
+	w.run(10)
+	r.scrub(t.Context())
+	r.requireWhole(7)
+}

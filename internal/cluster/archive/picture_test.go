@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"coastpic/api"
 	"coastpic/internal/sector"
 )
 
@@ -36,6 +37,25 @@ func TestEveryKeptRevisionHasTheBytesThatWereServed(t *testing.T) {
 	}
 	for range 80 { // as somebody jumps about
 		fetch(beginMs+1000*w.random.Int64N(105), w.random.IntN(sector.FinalRevision+1))
+	}
+}
+
+func TestPicturesAreRecomputedAcrossAChangeOfSites(t *testing.T) {
+	w := newWorld(t, 1)
+	w.run(40)
+	site := api.Site{ID: "c", Kind: "radar", Lat: 50.6, Lon: -1.45, RangeM: 30000}
+	w.append(w.nowMs, sector.Record{Act: &api.Act{ID: "1", Kind: api.PutSite, Site: &site}})
+	w.eachSecond = func() { w.append(w.nowMs+800, scan("c", w.nowMs+700)) }
+	w.run(65)
+	if w.trim(); w.logged[len(w.logged)-1].Verdict != api.Accepted {
+		t.Fatal("the new site's reports do not count")
+	}
+	for timeMs := int64(beginMs + 80_000); timeMs > beginMs; timeMs -= 7000 {
+		for _, revision := range []int{0, Newest} {
+			cut, err := w.replicas[0].Cut(t.Context(), timeMs, revision)
+			w.must(err)
+			w.requireServed(cut)
+		}
 	}
 }
 

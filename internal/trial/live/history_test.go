@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"math"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -33,6 +34,7 @@ func TestHistorySurvivesKillsDamageAndTheLossOfEveryDisk(t *testing.T) {
 				}
 			}
 			checkKept(t, c, node, early)
+			checkTrails(t, c, node, served)
 		}
 	}
 
@@ -82,6 +84,22 @@ func TestHistorySurvivesKillsDamageAndTheLossOfEveryDisk(t *testing.T) {
 	fresh := scanAt("west", time.Now().UnixMilli())
 	post(t, site, fresh)
 	checkKept(t, c, 0, []*api.Scan{fresh})
+}
+
+// checkTrails finds each track of some finals on its trail.
+func checkTrails(t *testing.T, c *rig.Cluster, node int, served map[string][]byte) {
+	for _, text := range served {
+		picture := decode[api.Picture](t, text)
+		if !picture.Final {
+			continue
+		}
+		for _, track := range picture.Tracks {
+			trail := decode[struct{ Points []api.TrailPoint }](t, c.Get(node, fmt.Sprintf("/v1/trail?id=%s&from_ms=%d", track.ID, picture.TimeMs))).Points
+			if len(trail) < 10 || trail[0].TimeMs != picture.TimeMs || math.Abs(trail[0].Lat-track.Lat)+math.Abs(trail[0].Lon-track.Lon) > 1e-7 {
+				t.Fatalf("%s gives the trail %+v for %+v at %d", c.Nodes[node].Name, trail, track, picture.TimeMs)
+			}
+		}
+	}
 }
 
 // servedLive returns, by path, revision 0 and the final of one second, as they were first served.
