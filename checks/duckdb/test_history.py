@@ -11,7 +11,7 @@ import pytest
 
 ROOT = Path(__file__).resolve().parents[2]
 COASTPIC = ROOT / "bin" / "coastpic"
-STRETCH_S = 30
+STRETCH_S = 15
 
 
 def get(cluster, path):

@@ -1,7 +1,7 @@
 // Package archive moves closed stretches of each sector's log into files, and answers for all that
 // is past: a replica's restart, old pictures, and old reports. docs/history.md tells the whole.
 //
-// Pictures are a function of the records, so the archive keeps the records, a checkpoint every few seconds to
+// Pictures are a function of the records, so the archive keeps the records, a checkpoint in each stretch to
 // start from, and the digests that prove the result. It also keeps the tracks that were shown, without their sources:
 // they outlive the rules that made them, and a trail or a replay can be read from them without any fusion.
 package archive
@@ -29,10 +29,9 @@ import (
 )
 
 const (
-	// stretchMs is the span of the log's clock that one file holds. The log holds up to about two.
-	stretchMs = 30_000
-	// checkpointEveryMs bounds the steps that an old picture takes to recompute. Each costs more disk than a stretch's tracks.
-	checkpointEveryMs = 15_000
+	// stretchMs is the span of the log's clock that one file holds. Each ends with a checkpoint, so it also bounds
+	// the steps that a restart or an old picture must compute. A checkpoint takes more disk than a stretch's tracks.
+	stretchMs = 15_000
 
 	// DefaultRetention is how long history is kept unless configured otherwise.
 	DefaultRetention = 30 * 24 * time.Hour

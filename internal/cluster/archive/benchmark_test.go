@@ -23,9 +23,8 @@ import (
 var historyDir = flag.String("history", "", "keep the benchmarks' history in this folder, and use it again")
 
 const (
-	coastSeconds = 121
-	// The third stretch is measured.
-	measuredMs = beginMs + 2*stretchMs
+	coastSeconds = 106
+	measuredMs   = beginMs + 45_000
 )
 
 // coastHistory archives the full coast, and returns a way to open it afresh.
@@ -107,7 +106,7 @@ func recompute(revision int, fromMs, seconds int64) func(*testing.B, *Archive) {
 
 func BenchmarkCoast(b *testing.B) {
 	open := coastHistory(b)
-	// Checkpoints are of the seconds 4 and 19 s into a stretch, and were cut 10.5 s later. These are the farthest from one.
+	// Checkpoints are of a stretch's last final, so these are the farthest from one.
 	measure(b, "one-first", open, recompute(0, measuredMs+29_000, 1))
 	measure(b, "one-final", open, recompute(Newest, measuredMs+19_000, 1))
 	measure(b, "30-firsts", open, recompute(0, measuredMs, 30))
@@ -115,7 +114,7 @@ func BenchmarkCoast(b *testing.B) {
 	measure(b, "export-30s-of-every-region", open, func(b *testing.B, a *Archive) {
 		for region := range a.config.Layout.Regions {
 			within := func(lat, lon float64) bool { return a.config.Layout.RegionAt(0, lat, lon) == region }
-			wanted := table.Selection{FromMs: measuredMs, ToMs: measuredMs + stretchMs - 1, Within: within}
+			wanted := table.Selection{FromMs: measuredMs, ToMs: measuredMs + 29_999, Within: within}
 			must(b, a.Reports(b.Context(), wanted, func(*api.LoggedReport) error { return nil }))
 		}
 	})
@@ -129,7 +128,7 @@ func BenchmarkCoast(b *testing.B) {
 func benchmarkStored(b *testing.B, open func() *Archive) {
 	measure(b, "replay-a-minute", open, func(b *testing.B, a *Archive) {
 		for second := range int64(60) {
-			stored, err := a.Stored(b.Context(), beginMs+stretchMs+1000*second, Newest)
+			stored, err := a.Stored(b.Context(), beginMs+30_000+1000*second, Newest)
 			must(b, err)
 			stored.Tracks(anywhere)
 		}
@@ -140,11 +139,11 @@ func benchmarkStored(b *testing.B, open func() *Archive) {
 	pictures, err := a.readPictures(b.Context(), seal, func() {})
 	must(b, err)
 	tracks := pictures[0].Tracks(anywhere)
-	measure(b, "trail-of-2-minutes", open, func(b *testing.B, a *Archive) {
+	measure(b, "trail-of-105s", open, func(b *testing.B, a *Archive) {
 		_, err := a.Sightings(b.Context(), trail.Question{IDs: []string{tracks[len(tracks)/2].ID}, ToMs: endOfTime})
 		must(b, err)
 	})
-	measure(b, "store-30s", open, func(b *testing.B, a *Archive) {
+	measure(b, "store-a-stretch", open, func(b *testing.B, a *Archive) {
 		for range pictures {
 			a.rounder.Round(shown.Moment{}, [][]api.Track{tracks})
 		}

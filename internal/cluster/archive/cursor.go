@@ -20,7 +20,7 @@ type cursor struct {
 func (a *Archive) cursorFor(ctx context.Context, want wanted) (*cursor, error) {
 	dueMs := sector.CutMs(want.timeMs, want.first)
 	c, found := a.leftovers.cursors.take(func(c *cursor) bool {
-		nearby := c.reachedMs < dueMs && dueMs-c.reachedMs <= checkpointEveryMs
+		nearby := c.reachedMs < dueMs && dueMs-c.reachedMs <= stretchMs
 		return nearby && c.Archive == a && c.state.FinalsOnly == want.final()
 	})
 	if found {
@@ -38,9 +38,6 @@ func (a *Archive) cursorFor(ctx context.Context, want wanted) (*cursor, error) {
 // resumeToCut starts a replay at the last checkpoint before the cuts of a time.
 func (a *Archive) resumeToCut(ctx context.Context, dueMs int64) (*replay, error) {
 	byMs := dueMs - sector.CutMs(0, sector.FinalRevision) - 1 // the last second that was final before then
-	if checkpoint, found := a.unsealed.checkpointBy(byMs); found {
-		return a.resumeFrom(ctx, checkpoint, forPictures)
-	}
 	seal, err := a.atOrBefore(ctx, dueMs)
 	if err != nil {
 		return nil, err

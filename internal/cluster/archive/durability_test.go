@@ -61,7 +61,7 @@ func TestARestartGivesTheSameVerdictsAndPictures(t *testing.T) {
 	w.run(10)
 	r.requireExport(0, endOfTime)
 	r.requireExport(beginMs+40_000, beginMs+40_000) // with repeats that were logged minutes later
-	r.requireWhole(8)
+	r.requireWhole(17)
 }
 
 func TestARestartReadsOnlyRecentHistory(t *testing.T) {
@@ -98,7 +98,7 @@ func TestAnEmptyDiskIsFilledFromThePeersAfterATrim(t *testing.T) {
 	w.must(err)
 	w.requireServed(cut)
 	r.scrub(t.Context())
-	r.requireWhole(10)
+	r.requireWhole(20)
 	r.requireExport(0, endOfTime)
 }
 
@@ -145,11 +145,16 @@ func TestDamageIsRepairedFromAPeer(t *testing.T) {
 			r.scrub(t.Context())
 		}
 	}
+	for _, damage := range damages {
+		damage(r.shelf.Path(beginMs, shelf.TracksFile))
+		r.scrub(t.Context())
+		r.requireWhole(8)
+	}
 	// The first peer's copy is no better.
 	w.flipBit(w.replicas[0].shelf.Path(beginMs, shelf.TableFile), 0.3)
 	w.flipBit(r.shelf.Path(beginMs, shelf.TableFile), 0.6)
 	r.scrub(t.Context())
-	r.requireWhole(4)
+	r.requireWhole(8)
 }
 
 func TestWhatADiskRefusesStaysInTheLogAndIsWrittenLater(t *testing.T) {
@@ -170,12 +175,12 @@ func TestWhatADiskRefusesStaysInTheLogAndIsWrittenLater(t *testing.T) {
 	w.eventually("it catches up", func() bool {
 		w.append(w.nowMs, tick)
 		r.follow()
-		return r.shelf.Has(beginMs + 3*stretchMs)
+		return r.shelf.Has(beginMs + 7*stretchMs)
 	})
 	r.blocked = false
 	w.run(30)
 	w.trim()
-	r.requireWhole(5)
+	r.requireWhole(10)
 	r.requireExport(0, endOfTime)
 }
 
@@ -185,7 +190,7 @@ func TestNothingExpiresBeforeTheRetention(t *testing.T) {
 	w.run(400)
 	w.trim()
 	r.expire(t.Context()) // by the wall clock all of it is years old
-	r.requireWhole(13)
+	r.requireWhole(26)
 	r.config.Retention = time.Minute
 	r.expire(t.Context())
 	if r.shelf.Has(beginMs) {
@@ -233,5 +238,5 @@ func TestAnEmptyDiskStartsWithoutTheOldStretches(t *testing.T) {
 	}
 	w.run(10)
 	r.scrub(t.Context())
-	r.requireWhole(7)
+	r.requireWhole(14)
 }

@@ -79,7 +79,7 @@ type leftovers struct {
 	cursors lately[*cursor]  // 500 MB each
 	busy    atomic.Int64     // the cursors that are in use, which count against the same bound
 	answers lately[answered] // 100 MB each, so that the regions of a second need not be asked for all at once
-	decoded lately[decoded]  // 70 MB each
+	decoded lately[decoded]  // 40 MB each
 }
 
 func newLeftovers() *leftovers {

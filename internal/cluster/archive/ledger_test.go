@@ -58,7 +58,7 @@ func TestARestartRecallsItsLedgerWithoutTheOldRecords(t *testing.T) {
 			w.append(w.nowMs, sector.Record{}) // which may close a stretch, with no final to make the ledger forget
 			r.follow()
 			w.trim()
-			if kept, _ := filepath.Glob(r.dir + "/s1/ledger/*"); len(kept) > 7 {
+			if kept, _ := filepath.Glob(r.dir + "/s1/ledger/*"); len(kept)*stretchMs > 210_000 {
 				t.Errorf("%d ledgers are kept", len(kept))
 			}
 			r.stop()
@@ -74,9 +74,9 @@ func TestALedgerThatIsDamagedOrMissingComesFromAPeer(t *testing.T) {
 	r := w.replicas[0]
 	w.runInParts(185)
 	w.trim()
-	w.flipBit(r.shelf.Path(beginMs+3*stretchMs, shelf.LedgerFile), 0.5)
-	w.flipBit(w.replicas[1].shelf.Path(beginMs+3*stretchMs, shelf.LedgerFile), 0.6)
-	w.must(os.Remove(r.shelf.Path(beginMs+2*stretchMs, shelf.LedgerFile)))
+	w.flipBit(r.shelf.Path(beginMs+6*stretchMs, shelf.LedgerFile), 0.5)
+	w.flipBit(w.replicas[1].shelf.Path(beginMs+6*stretchMs, shelf.LedgerFile), 0.6)
+	w.must(os.Remove(r.shelf.Path(beginMs+4*stretchMs, shelf.LedgerFile)))
 	r.stop()
 	w.removeOldTables()
 	r.start()
@@ -88,7 +88,7 @@ func TestALedgerThatNobodyHasIsRebuiltFromTheRecords(t *testing.T) {
 	r := w.replicas[0]
 	w.runInParts(185)
 	w.trim()
-	w.flipBit(r.shelf.Path(beginMs+2*stretchMs, shelf.LedgerFile), 0.5)
+	w.flipBit(r.shelf.Path(beginMs+4*stretchMs, shelf.LedgerFile), 0.5)
 	r.stop()
 	r.start()
 	r.requireSameLedger()

@@ -62,7 +62,7 @@ func TestAStarvedWriterHoldsNeitherCutsNorRecordsAndLosesNothing(t *testing.T) {
 	relieve()
 	w.run(5)
 	w.trim()
-	r.requireWhole(5)
+	r.requireWhole(10)
 	r.requireExport(0, endOfTime)
 }
 
@@ -77,7 +77,7 @@ func TestAWriterThatTheLogHasLeftBehindTakesItsPeersStretches(t *testing.T) {
 	relieve()
 	w.run(35)
 	r.scrub(t.Context())
-	r.requireWhole(6)
+	r.requireWhole(12)
 	r.requireExport(0, endOfTime)
 }
 
@@ -92,13 +92,13 @@ func TestAWriterWhoseLogHasMovedAwayHoldsUpNoOther(t *testing.T) {
 	w.eventually("it steps aside", func() bool { return r.longestDelay() == 0 && len(r.encoding) == 0 })
 	w.log.moved.Store(false)
 	w.run(5)
-	r.requireWhole(3)
+	r.requireWhole(6)
 }
 
 func TestAWriterThatWaitsForItsLeaderGivesUpItsTurn(t *testing.T) {
 	h := Open(Config{Dir: t.TempDir(), Layout: testLayout, Standby: func(int) bool { return true }})
 	w := newWriter(h.Sector(0))
-	w.clockMs.Store(beginMs + stretchMs)
+	w.clockMs.Store(beginMs + 30_000)
 	w.encodeMore(t.Context())
 	w.askedPeers = time.Now().Add(time.Hour)
 	ctx, cancel := context.WithCancel(t.Context())

@@ -7,7 +7,6 @@ import (
 	"coastpic/api"
 	"coastpic/internal/cluster/archive/shelf"
 	"coastpic/internal/cluster/archive/shown"
-	"coastpic/internal/cluster/process"
 	"coastpic/internal/sector"
 )
 
@@ -41,7 +40,7 @@ func (a *Archive) fill(p *proof, cut *sector.Cut) *proof {
 	if cut.Final || a.config.Log.NowMs()-cut.TimeMs < firstWithinMs {
 		p.digest = &shelf.Digest{TimeMs: cut.TimeMs, Revision: cut.Revision, Digest: cut.Digest()}
 	}
-	if everyMs := a.checkpointsEveryMs(); cut.Resumable() && cut.TimeMs%everyMs == closingFinalMs%everyMs {
+	if cut.Resumable() && cut.TimeMs%stretchMs == closingFinalMs {
 		defer a.packing.await()()
 		p.checkpoints = append(p.checkpoints, shelf.NewCheckpoint(cut.TimeMs, cut.Checkpoint()))
 	}
@@ -124,14 +123,6 @@ func (a *Archive) Computed(cut *sector.Cut) {
 	} else { // the queue had no room, so the writer will replay it
 		a.keepTracks(cut)
 	}
-}
-
-// checkpointsEveryMs leaves out the checkpoints that only make old pictures quicker, on a node that is short of cores.
-func (h *History) checkpointsEveryMs() int64 {
-	if process.Behind() || h.longestDelay() > behindAfter {
-		return stretchMs
-	}
-	return checkpointEveryMs
 }
 
 // beginRun sets aside all that the replica has added so far.

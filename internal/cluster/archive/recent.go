@@ -10,7 +10,7 @@ import (
 	"coastpic/internal/sector"
 )
 
-// mostRecent pictures wait in memory, 1 MB each for the coast. A writer that keeps up leaves about 60.
+// mostRecent pictures wait in memory, 1 MB each for the coast. A writer that keeps up leaves about 30.
 const mostRecent = 300
 
 // recent is the stored tracks that are in no file yet.

@@ -85,7 +85,7 @@ func TestHistoryGoesOnUnderNewRules(t *testing.T) {
 }
 
 func TestARegionGoesOnWhenItsHistoryIsDeletedEverywhere(t *testing.T) {
-	for name, keptStretches := range map[string]int64{"all of it": 0, "the end of it": 1} {
+	for name, keptStretches := range map[string]int64{"all of it": 0, "the end of it": 2} {
 		t.Run(name, func(t *testing.T) {
 			w := newWorld(t, 1)
 			r := w.replicas[0]

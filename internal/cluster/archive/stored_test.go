@@ -90,14 +90,14 @@ func TestDamagedTracksAreRepairedForWhoeverReadsThem(t *testing.T) {
 	w := newWorld(t, 2)
 	w.run(95)
 	r := w.replicas[0]
-	path := r.shelf.Path(beginMs+stretchMs, shelf.TracksFile)
+	path := r.shelf.Path(beginMs+2*stretchMs, shelf.TracksFile)
 	whole, err := os.ReadFile(path)
 	w.must(err)
 	for at := 0; at < len(whole); at += 401 {
 		damaged := slices.Clone(whole)
 		damaged[at] ^= 0x10
 		w.must(os.WriteFile(path, damaged, 0o600))
-		r.requireTrail(beginMs+30_000, beginMs+45_000)
+		r.requireTrail(beginMs+20_000, beginMs+45_000)
 	}
 	w.must(os.Remove(path))
 	r.requireStored(beginMs, w.nowMs)

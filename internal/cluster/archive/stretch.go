@@ -99,7 +99,6 @@ func (w *writer) addProof(p *proof) {
 		w.open.pictures = append(w.open.pictures, p.tracks)
 	}
 	w.open.checkpoints = append(w.open.checkpoints, p.checkpoints...)
-	w.unsealed.setCheckpoints(w.open.checkpoints)
 }
 
 // encodeMore comes before each step of encoding a group, and waits for a turn and a spare core.

@@ -15,8 +15,8 @@ import (
 )
 
 const (
-	// A search reads every stretch for this many, which is six hours, and then as many again, spread over the rest of its range.
-	stretchesInTurn    = 720
+	// A search reads every stretch for six hours, and then as many again, spread over the rest of its range.
+	stretchesInTurn    = 6 * 3_600_000 / stretchMs
 	concurrentSearches = 3
 )
 

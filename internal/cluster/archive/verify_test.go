@@ -75,7 +75,7 @@ func TestVerifyCatchesAPlantedChange(t *testing.T) {
 			w := newWorld(t, 1)
 			w.run(95)
 			r := w.replicas[0]
-			r.requireWhole(3)
+			r.requireWhole(6)
 			p.plant(r)
 			a := Open(Config{Dir: r.dir, Layout: testLayout}).Sector(0)
 			v := a.Verify(t.Context(), a.Stretches(0, endOfTime), func() {})
@@ -106,16 +106,16 @@ func TestARestoredBackupGoesOnWhereItEnded(t *testing.T) {
 		t.Fatal("a damaged stretch was backed up without a word")
 	}
 	w.run(25)
-	w.append(w.nowMs, tick) // closes the third stretch, and is all that the backup lacks
+	w.append(w.nowMs, tick) // closes the sixth stretch, and is all that the backup lacks
 	w.run(0)
 	copied, err := Backup(t.Context(), sources, backup, progress)
-	if err != nil || copied.New != 2 || copied.Present != 1 {
+	if err != nil || copied.New != 3 || copied.Present != 3 {
 		t.Fatalf("the second backup gives %+v, %v", copied, err)
 	}
 
 	w.restore(backup)
 	w.run(35)
-	w.replicas[0].requireWhole(4)
+	w.replicas[0].requireWhole(8)
 	w.replicas[0].requireStored(beginMs, w.nowMs)
 	w.replicas[0].requireExport(0, endOfTime)
 }

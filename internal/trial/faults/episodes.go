@@ -147,7 +147,7 @@ func everyNode(k kind) episode {
 	}
 }
 
-// whileArchiving strikes as the nodes close their files of history, which they do each half minute.
+// whileArchiving strikes as the nodes close their files of history, which they do at each half minute and midway between.
 func whileArchiving(k kind) episode {
 	return func(d *director) {
 		const stretch = 30 * time.Second

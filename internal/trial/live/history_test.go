@@ -17,7 +17,7 @@ import (
 	"coastpic/internal/trial/rig"
 )
 
-// Files close only every 30 s, so one cluster goes through all of these in turn.
+// Files close only every 15 s, so one cluster goes through all of these in turn.
 func TestHistorySurvivesKillsDamageAndTheLossOfEveryDisk(t *testing.T) {
 	t.Parallel()
 	c := rig.Start(t, sound, 3)

@@ -8,7 +8,7 @@ import (
 	"strings"
 )
 
-// A trail reads sixty rows from each of many files, so their index is searched as it stands, without being parsed.
+// A trail reads thirty rows from each of many files, so their index is searched as it stands, without being parsed.
 // It has a line for each id: its terms, each between spaces, and then its first row and the row after its last.
 //
 //	␣i7K2M9Q␣m235000001␣w3XH8RT␣:120:180

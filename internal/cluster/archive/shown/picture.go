@@ -1,7 +1,6 @@
 package shown
 
 import (
-	"cmp"
 	"encoding/json"
 	"slices"
 	"strings"
@@ -42,7 +41,7 @@ func (p *Picture) Equal(other *Picture) bool {
 // Rounder makes pictures that share their vessels with the one before. The zero value is ready, on any goroutine.
 type Rounder struct {
 	mutex  sync.Mutex
-	before map[string]*met // by id
+	before []met // in order of id
 }
 
 // met is a vessel, and the particulars that it was made from.
@@ -63,13 +62,17 @@ func (r *Rounder) Round(moment Moment, regions [][]api.Track) *Picture {
 	p := &Picture{Moment: moment, tracks: make([]track, len(all))}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	now := make(map[string]*met, len(all))
+	before, now := r.before, make([]met, len(all))
 	for i, from := range all {
-		m := r.before[from.ID]
-		if m == nil || !m.is(from) {
-			m = meet(from)
+		for len(before) > 0 && before[0].id < from.ID {
+			before = before[1:]
 		}
-		now[m.id], p.tracks[i].vessel = m, m.vessel
+		if len(before) > 0 && before[0].is(from) {
+			now[i] = met{before[0].vessel, from.Particulars}
+		} else {
+			now[i] = meet(from)
+		}
+		p.tracks[i].vessel = now[i].vessel
 		p.tracks[i].round(from)
 	}
 	r.before = now
@@ -77,7 +80,7 @@ func (r *Rounder) Round(moment Moment, regions [][]api.Track) *Picture {
 }
 
 func (m *met) is(t *api.Track) bool {
-	if m.mmsi != t.MMSI || m.was != strings.Join(t.Was, " ") {
+	if m.id != t.ID || m.mmsi != t.MMSI || m.was != strings.Join(t.Was, " ") {
 		return false
 	}
 	if m.stated == nil || t.Particulars == nil {
@@ -86,7 +89,7 @@ func (m *met) is(t *api.Track) bool {
 	return *m.stated == *t.Particulars
 }
 
-func meet(t *api.Track) *met {
+func meet(t *api.Track) met {
 	particulars, _ := json.Marshal(t.Particulars) // the gateway has dropped any number that is not finite
-	return &met{newVessel(who{t.ID, strings.Join(t.Was, " "), t.MMSI, cmp.Or(string(particulars), "null")}), t.Particulars}
+	return met{newVessel(who{t.ID, strings.Join(t.Was, " "), t.MMSI, string(particulars)}), t.Particulars}
 }

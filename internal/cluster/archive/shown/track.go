@@ -10,7 +10,7 @@ import (
 	"coastpic/internal/cluster/archive/columnar"
 )
 
-// track is one row. A coast has 720,000 in a stretch, so it is small, and what seldom changes is shared.
+// track is one row. A coast has 360,000 in a stretch, so it is small, and what seldom changes is shared.
 type track struct {
 	*vessel
 	seenMs  int64
