@@ -30,3 +30,9 @@ The list of alerts holds still under the pointer. Otherwise a new alert would pu
 The alerts of the present are still fetched, and sounded, during a replay.
 
 A vector file made by tippecanoe 2.72 from the demonstration's coast drew correctly. No real S-57 chart has been tried.
+
+## A miss
+
+The page's main thread may take 50 ms for a second of 12,000 vessels, and [took 28](console.md). With the alerts it took **77 ms** (p99 108), in
+one minute of `make bench-console` at a load average of 130. The document had 2,818 nodes where it had under 180, so the likely cause is
+the list of 200 alerts, which is rendered at every change. That has not been profiled. Try fewer rows at first, and skipping rows that have not changed.
