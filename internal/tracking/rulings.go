@@ -30,7 +30,7 @@ func (m *moment) siteNumber(id string) int {
 
 // holder returns the place of the strand that had a key at a time.
 func (s *site) holder(key Key, timeMs int64) (int, bool) {
-	held := func(k int) bool { return s.strands[k].sinceMs <= timeMs && s.strands[k].keyAt(timeMs) == key }
+	held := func(k int) bool { return s.strands[k].had(key, timeMs) }
 	if k, found := s.find(key); found && held(k) {
 		return k, true
 	}

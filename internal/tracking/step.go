@@ -20,6 +20,8 @@ type Step struct {
 	shown  []listing // in order of id
 	// batches are the moment's, by site and then by time.
 	batches func() [][]*Batch
+	// holders is by site.
+	holders func() []holders
 }
 
 // listing is a vessel that is shown.
@@ -38,6 +40,7 @@ type member struct {
 func newStep(memory, final *Memory, vessels []vessel, s *scene.Scene, now *moment) *Step {
 	step := &Step{memory: memory, final: final, now: now}
 	step.batches = sync.OnceValue(func() [][]*Batch { return bySite(now.Batches, len(now.Sites)) })
+	step.holders = sync.OnceValue(func() []holders { return holdersOf(memory.sites, final.timeMs) })
 	var groups []int32
 	guests := map[int32][]int32{}
 	for g := range vessels {
@@ -120,10 +123,13 @@ func (m *moment) place(p *gaussian.Point) (lat, lon float64) {
 func (s *Step) strandAt(t *strand, m member, timeMs int64) bool {
 	newest := s.memory.strand(m)
 	if *t = *newest; t.timeMs <= timeMs {
-		return true
+		return !t.superseded || s.owns(m, t)
 	}
 	t.key, t.superseded = t.keyAt(timeMs), false
-	return t.sinceMs <= timeMs && s.lookUp(t, int(m.site), timeMs) && t.timeMs >= t.sinceMs
+	if t.sinceMs > timeMs || !s.lookUp(t, int(m.site), timeMs) {
+		return false
+	}
+	return newest.had(t.key, t.timeMs) && s.owns(m, t)
 }
 
 // lookUp gives a strand the newest report with its key up to a time, and reports whether there is one.

@@ -1,8 +1,10 @@
 package tracking_test
 
 import (
+	"math/rand/v2"
 	"reflect"
 	"slices"
+	"strconv"
 	"testing"
 
 	"coastpic/api"
@@ -59,5 +61,44 @@ func TestADamagedMemoryIsRefusedOrHarmless(t *testing.T) {
 		damaged := slices.Clone(saved)
 		damaged[at] ^= 0x55
 		_ = new(tracking.Memory).UnmarshalBinary(damaged)
+	}
+}
+
+// Labels go round a few close vessels at random, and scans come late and out of order.
+func TestNoReportCountsTwiceHoweverLabelsChange(t *testing.T) {
+	for seed := range uint64(5) {
+		s, random := newSea(t), rand.New(rand.NewPCG(seed, 0))
+		due, labels := map[int64][]func(){}, random.Perm(9)
+		for range 150 {
+			second, fleet := s.nowS, []ship{}
+			if i, j := random.IntN(9), random.IntN(9); random.IntN(2) == 0 {
+				labels[i], labels[j] = labels[j], labels[i]
+			}
+			for k := range 6 {
+				if random.IntN(6) > 0 {
+					fleet = append(fleet, ship{label: strconv.Itoa(labels[k]), e: float64(60*k + 3000*(k/4)), ve: 3})
+				}
+			}
+			for _, site := range radars {
+				arrivalS := second + random.Int64N(9)*random.Int64N(2)
+				due[arrivalS] = append(due[arrivalS], func() { s.reportAt(second, site, fleet...) })
+			}
+			s.run(1, func() {
+				for _, deliver := range due[second] {
+					deliver()
+				}
+			})
+			for past := max(1, second-finalLagS+1); past <= second; past++ {
+				counted := map[api.ReportID]bool{}
+				for _, track := range s.step.Redraw(msAt(past), everywhere) {
+					for _, report := range reportsOf(track.Sources) {
+						if counted[report] {
+							t.Fatalf("seed %d: in second %d, %v counts twice for second %d", seed, second, report, past)
+						}
+						counted[report] = true
+					}
+				}
+			}
+		}
 	}
 }

@@ -65,6 +65,7 @@ type stitcher struct {
 	loose     []int32 // of heard: those that their labels do not settle
 	pairs     []pair
 	index     nearby.Index
+	leftMs    map[Key]int64 // when each key last left a strand; made only if it is needed
 }
 
 // pair is a report and a strand that it might continue.
@@ -79,7 +80,7 @@ func (s *stitcher) stitch(batches []*Batch) {
 		return
 	}
 	batches, s.site.read = unread(batches, s.site.read, s.now.closedMs)
-	s.heard = hear(s.heard[:0], batches)
+	s.heard, s.leftMs = hear(s.heard[:0], batches), nil
 	s.site.jitter = cmp.Or(s.site.jitter, firstJitter)
 	jitter := s.followLabels()
 	s.pairLoose()
@@ -107,6 +108,9 @@ func (s *stitcher) followLabels() float64 {
 		if labelled && old[k].timeMs >= h.batch.TimeMs {
 			continue
 		}
+		if !labelled && s.wasRelabelled(&h) {
+			continue
+		}
 		at := int32(len(news))
 		news, s.continues = append(news, h), append(s.continues, none)
 		if !labelled {
@@ -132,6 +136,22 @@ func (s *stitcher) followLabels() float64 {
 		s.site.jumpedMs = s.now.TimeMs
 	}
 	return max(leastJitter, min(mostJitter, sum/count))
+}
+
+// wasRelabelled reports whether a report is a late one of a strand that has since been given another label.
+func (s *stitcher) wasRelabelled(h *heard) bool {
+	if h.batch.TimeMs > s.site.newestMs {
+		return false
+	}
+	if s.leftMs == nil {
+		s.leftMs = map[Key]int64{}
+		for k := range s.site.strands {
+			if t := &s.site.strands[k]; t.relabelledMs > s.now.closedMs {
+				s.leftMs[t.formerKey] = max(s.leftMs[t.formerKey], t.relabelledMs)
+			}
+		}
+	}
+	return h.batch.TimeMs < s.leftMs[h.key]
 }
 
 // moved returns how far a report is from where a strand was heading: as a squared distance, and as a vector.
