@@ -2,11 +2,13 @@ package log
 
 import (
 	"flag"
+	"fmt"
 	"maps"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -87,6 +89,27 @@ func spoilAnyFile(change func(data []byte, at int) []byte) fault {
 	}
 }
 
+// beginMove sends one log to any three nodes, so that the next faults strike amid its move.
+func (c *cluster) beginMove(random *rand.Rand) {
+	var nodes []string
+	for _, i := range random.Perm(len(c.nodes))[:3] {
+		nodes = append(nodes, c.nodes[i].spec.Name)
+	}
+	slices.Sort(nodes)
+	order := Order{Log: c.logs[random.IntN(len(c.logs))], Text: strings.Join(nodes, " ")}
+	eventually(c.t, func() error { return c.nodes[0].call("Place", order, nil) })
+}
+
+func (c *cluster) awaitRest() {
+	eventually(c.t, func() error {
+		logs := c.nodes[0].status().Logs
+		if slices.ContainsFunc(logs, func(s State) bool { return len(s.Replicas) != 3 || len(s.Lag) != 3 }) {
+			return fmt.Errorf("the logs are %+v", logs)
+		}
+		return nil
+	})
+}
+
 // TestStorm strikes up to all the nodes at once under load, at most one of them in its disk, ends the
 // faults in any order, and demands that the cluster recover unaided with nothing lost.
 func TestStorm(t *testing.T) {
@@ -101,6 +124,9 @@ func TestStorm(t *testing.T) {
 	struck := 0
 	for round := range *stormFaults {
 		var undos []func()
+		if len(c.nodes) > 3 {
+			c.beginMove(random)
+		}
 		for i, victim := range random.Perm(len(c.nodes))[:1+random.IntN(3)] {
 			faults := passingFaults
 			if i == 0 && random.IntN(3) > 0 {
@@ -117,6 +143,7 @@ func TestStorm(t *testing.T) {
 			pause(1500 * time.Millisecond)
 		}
 		awaitReady(c.nodes...)
+		c.awaitRest()
 		c.nodes[0].write(1)
 	}
 	stop()

@@ -86,17 +86,17 @@ func (g *Group) recall(answers map[string]Beat) {
 
 // findFloor may be called again, since the entries that made a floor may never be committed. Any round is enough.
 func (g *Group) findFloor(roster *Roster, answers map[string]Beat) {
-	if g.state.Trust == Old && len(answers) == 0 {
-		return // nobody can make good what it has lost
-	}
 	var floor Position
-	term := g.state.Term
+	term, remembered := g.state.Term, uint64(0)
 	for node, b := range answers {
-		term = max(term, b.Term)
+		term, remembered = max(term, b.Term), max(remembered, b.Answers[g.config.Node].Commit)
 		votes := roster.hasVoter(node, b.ID) || !roster.Founded() // a member of a charter may have yet to take it up
 		if votes && b.Last.compare(floor) > 0 {
 			floor = b.Last
 		}
+	}
+	if g.state.Trust == Old && (len(answers) == 0 || remembered > max(floor.Index, g.state.Last.Index)) {
+		return // nobody can make good what it has lost, so it waits for an administrator
 	}
 	if !g.floored && g.keeps(raiseTerm) {
 		// It has not voted in this term. And the leader must be elected again, and so forget what this replica had.
@@ -169,8 +169,8 @@ func (g *Group) WhyNotCurrent() error {
 	switch {
 	case !roster.Founded() && silent != "" && g.raft == nil:
 		return fmt.Errorf("it cannot begin without %v", silent)
-	case g.state.Trust == Old && len(roster.Members) == 1:
-		return errors.New("its disk has lost writes, and there is no other replica")
+	case g.state.Trust == Old && !g.floored && silent == "":
+		return errors.New("its disk has lost writes, and no other replica has them")
 	case g.state.Trust == Old && g.floored:
 		return errors.New("its disk is older than it should be, or damaged: it has no vote until it has caught up")
 	case g.state.Trust == Old:

@@ -72,6 +72,29 @@ func TestAnOldDiskVotesOnlyBesideAnotherBadOne(t *testing.T) {
 	}
 }
 
+func TestTwoBadDisksDoNotGoOnWithoutRecordsThatAreKnownToBeLost(t *testing.T) {
+	w := newWorld(1, 3, 0)
+	w.play(ledByA + "image:b apart:ac .") // c gets no records, and hears from b that there are some
+	w.node("b").images = w.node("b").images[1:]
+	w.spoil("empty", w.node("a"))
+	w.spoil("restore", w.node("b"))
+	before := len(w.leaders)
+	if w.play("heal . . ."); len(w.leaders) > before {
+		t.Error("a leader was elected")
+	}
+}
+
+func TestALogOfAnotherClusterReplacesNothing(t *testing.T) {
+	w := newWorld(1, 3, 0)
+	w.play(ledByA)
+	rival := *w.roster
+	rival.Epoch.Mark++
+	w.node("a").do(func(g *Group) { g.Hear("d", Beat{Life: 1, Count: 1, Roster: &rival}) })
+	if w.roster.Epoch == rival.Epoch {
+		t.Error("it was taken for the newer")
+	}
+}
+
 // The limits are in simulated time, with links of 10 to 20 ms each way and syncs as long.
 func TestNoFaultOfOneNodeHoldsWritesForLong(t *testing.T) {
 	for _, fault := range []string{"kill", "off", "freeze", "cut", "deaf", "unheard", "full", "empty"} {

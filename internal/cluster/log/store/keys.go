@@ -69,6 +69,7 @@ func (s *Store) readStates() (map[string]consensus.State, error) {
 // scan calls each for the entries from one index up to, but without, another, until it returns false. An entry's data is
 // valid only during the call. One that is missing is an error.
 func (s *Store) scan(log string, from, to uint64, each func(*pb.Entry) bool) (err error) {
+	defer recoverAs(&err)
 	keys, err := s.db.NewIter(&pebble.IterOptions{LowerBound: entryKey(log, from), UpperBound: entryKey(log, to)})
 	if err != nil {
 		return err

@@ -47,31 +47,30 @@ func Open(dir string, logger *slog.Logger, failed func(error)) (*Store, error) {
 	return s, nil
 }
 
-// Load returns at once, and calls loaded when it has read every log through: Pebble can open a damaged database short, without
-// an error. It sets a damaged store aside and begins an empty one, and doubts the replicas in one that it cannot prove current.
+// Load returns at once, and calls loaded when it has read every log through: Pebble can open a damaged database
+// short, without an error. It doubts the replicas in a store that it cannot prove current.
 func (s *Store) Load(loaded func(map[string]Saved)) {
 	s.running.Go(func() {
-		logs, err := s.load()
-		if err != nil {
-			s.files.halt(fmt.Errorf("its logs cannot be opened: %v", err)) //nolint:errorlint // there is nothing more to set aside
+		_, missing := os.Stat(filepath.Join(s.dir, Folder))
+		found := s.seal.read()
+		if missing != nil {
+			found = evidence{}
 		}
-		loaded(logs)
-		s.keepWriting()
+		logs, err := s.load(found)
+		switch {
+		case err == nil:
+			loaded(logs)
+			s.keepWriting()
+		case missing != nil || outside(err):
+			s.files.halt(fmt.Errorf("its logs cannot be opened: %w", err))
+		default:
+			s.files.halt(fmt.Errorf("%w: %w", ErrDamaged, err))
+		}
 	})
 }
 
-func (s *Store) load() (map[string]Saved, error) {
-	found := s.seal.read()
-	if _, err := os.Stat(filepath.Join(s.dir, Folder)); err != nil {
-		found = evidence{}
-	}
+func (s *Store) load(found evidence) (map[string]Saved, error) {
 	logs, err := s.openWhole(found)
-	if err != nil && !outside(err) {
-		if err = s.SetAside(fmt.Errorf("%w: %w", ErrDamaged, err)); err == nil {
-			found = evidence{}
-			logs, err = s.openWhole(found)
-		}
-	}
 	if err != nil {
 		return nil, err
 	}
@@ -103,15 +102,7 @@ func outside(err error) bool {
 }
 
 func (s *Store) openWhole(found evidence) (logs map[string]Saved, err error) {
-	defer func() {
-		if thrown := recover(); thrown != nil {
-			err = fmt.Errorf("its files make no sense: %v", thrown)
-		}
-		if err != nil && s.db != nil {
-			_ = s.db.Close() // it has failed already
-			s.db = nil
-		}
-	}()
+	defer recoverAs(&err)
 	if s.db, err = pebble.Open(filepath.Join(s.dir, Folder), s.options()); err != nil {
 		return nil, err
 	}
@@ -132,6 +123,13 @@ func (s *Store) openWhole(found evidence) (logs map[string]Saved, err error) {
 	return logs, nil
 }
 
+// recoverAs is deferred around reads, since Pebble panics at some damage, such as a file of values that is cut short.
+func recoverAs(err *error) {
+	if thrown := recover(); thrown != nil {
+		*err = fmt.Errorf("its files make no sense: %v", thrown)
+	}
+}
+
 func (s *Store) check(log string, shape consensus.Shape) (recent []consensus.Logged, err error) {
 	scanErr := s.scan(log, shape.Base.Index+1, shape.Last.Index+1, func(e *pb.Entry) bool {
 		if e.GetTerm() != shape.TermAt(e.GetIndex()) {
@@ -145,7 +143,7 @@ func (s *Store) check(log string, shape consensus.Shape) (recent []consensus.Log
 	return recent, errors.Join(err, scanErr)
 }
 
-// SetAside gives the files up. If the store has been loaded, only a new process can go on.
+// SetAside gives the files up. Only a new process can go on.
 func (s *Store) SetAside(why error) error {
 	aside := filepath.Join(s.dir, AsideFolder)
 	s.logger.Warn("the node sets its logs aside and copies the other replicas'", "why", why, "to", aside)

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
-	"io/fs"
 	"log/slog"
 	"math/rand/v2"
 	"os"
@@ -90,16 +89,12 @@ func TestOnlyTheVeryFilesAreTrustedAndADoubtOutlivesARestart(t *testing.T) {
 
 func TestADamagedFileNeverGoesUnnoticed(t *testing.T) {
 	random, outcomes := rand.New(rand.NewPCG(1, 1)), map[string]int{}
-	for trial := range 30 {
+	files, err := os.ReadDir(filepath.Join(written(t), Folder))
+	must(t, err)
+	for trial := range 3 * len(files) {
 		dir := written(t)
-		var paths []string
-		must(t, filepath.WalkDir(filepath.Join(dir, Folder), func(path string, entry fs.DirEntry, err error) error {
-			if !entry.IsDir() {
-				paths = append(paths, path)
-			}
-			return err
-		}))
-		path := paths[random.IntN(len(paths))]
+		paths, _ := filepath.Glob(filepath.Join(dir, Folder, "*"))
+		path := paths[trial/3%len(paths)]
 		content, err := os.ReadFile(path)
 		switch must(t, err); {
 		case trial%3 == 0 || len(content) == 0:
