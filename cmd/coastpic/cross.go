@@ -1,0 +1,37 @@
+package main
+
+import (
+	"errors"
+
+	"github.com/spf13/cobra"
+
+	"coastpic/internal/cluster/archive"
+	"coastpic/internal/cluster/archive/crossing"
+)
+
+func init() {
+	var coastPath, from, to string
+	cmd := &cobra.Command{
+		Use:   "cross --coast COAST --from OLD --to NEW",
+		Short: "Rewrite a backup of the first version, so that this one can restore it",
+		Long: "The first version kept a log for each region. This writes its reports and verdicts as a backup with a log for each\n" +
+			"sector. Pictures do not cross. It changes nothing in OLD, and if it is interrupted it goes on when run again.",
+		Args: cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			layout, err := readLayout(coastPath)
+			if err != nil {
+				return err
+			}
+			bar := newProgressBar("rewriting", 0)
+			reports, err := crossing.Rewrite(cmd.Context(), layout, archive.In(from), archive.In(to), func() { _ = bar.Add(1) })
+			bar.Finish()
+			cmd.Printf("rewrote %d reports\n", reports)
+			return err
+		},
+	}
+	cmd.Flags().StringVar(&coastPath, "coast", "", "the coast `file` that the new cluster will run with")
+	cmd.Flags().StringVar(&from, "from", "", "the old backup's `directory`")
+	cmd.Flags().StringVar(&to, "to", "", "the new backup's `directory`")
+	cobra.CheckErr(errors.Join(cmd.MarkFlagRequired("coast"), cmd.MarkFlagRequired("from"), cmd.MarkFlagRequired("to")))
+	root.AddCommand(cmd)
+}
