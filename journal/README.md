@@ -18,10 +18,8 @@ An entry's figures are those of its day and its commit. For how things work now,
 | entry | the question |
 | --- | --- |
 | [sectors](sectors.md) | Why does a coast have one log and one fusion, and what fixes the steps of its two memories? |
-| [old-disks](old-disks.md) | JetStream can lose acknowledged records when a disk is empty, old or damaged. What stops it? |
-| [empty-logs](empty-logs.md) | A replica is empty, because its log is new or has moved. When may its vote count? |
-| [log-failover](log-failover.md) | How long does the log stand still when a node is killed, frozen, cut off or has a slow disk? |
-| [log-cost](log-cost.md) | What does the log cost in processor time, delay and memory, and what was worth cutting? |
+| [raft](raft.md) | Why did the log leave JetStream, what keeps Raft safe on bad disks, and what did its simulation find? |
+| [crossing](crossing.md) | What of an existing cluster reaches the new version, and how? |
 | [log-clock](log-clock.md) | Where do stamps come from, if one wrong clock must not make every report late? |
 | [replicas](replicas.md) | When may a replica answer, and what if it dissents or its rules change? |
 | [short-of-cores](short-of-cores.md) | What gives way when a node has too little processor time, and what keeps its memory bounded? |
@@ -86,3 +84,7 @@ These mechanisms are gone. Each entry names the last commit that had its own.
 | [live-split](superseded/live-split.md) | How is a hot region cut in two while sites report, with vessels keeping their ids? |
 | [revisions](superseded/revisions.md) | Why did revisions miss their 2 s, even on idle machines? |
 | [speed-who-computes](superseded/speed-who-computes.md) | Should every replica compute revision 0, and every revision? |
+| [old-disks](superseded/old-disks.md) | JetStream can lose acknowledged records when a disk is empty, old or damaged. What stopped it? |
+| [empty-logs](superseded/empty-logs.md) | A replica of JetStream's is empty, because its log is new or has moved. When may its vote count? |
+| [log-failover](superseded/log-failover.md) | How long did JetStream stand still when a node was killed, frozen, cut off or had a slow disk? |
+| [log-cost](superseded/log-cost.md) | What did JetStream cost in processor time, delay and memory, and what was worth cutting? |

@@ -100,9 +100,9 @@ These were found by the checker ([fault-checking.md](fault-checking.md)).
 
 ## The log
 
-- **A follower with a slow disk queued entries in memory without limit.** Found by reading; see [log-failover.md](log-failover.md).
+- **A follower with a slow disk queued entries in memory without limit.** Found by reading; see [log-failover.md](superseded/log-failover.md).
 - **After `coastpic admit`, an old history could still come back:** early, or on two nodes, or on a node that had never stopped. See
-  [old-disks.md](old-disks.md); `TestAnOldHistoryThatKeptRunningIsFenced` and `TestTwoMissingNodesAreFencedAndKeepWhatOnlyTheyHold` lose records without the fence.
+  [old-disks.md](superseded/old-disks.md); `TestAnOldHistoryThatKeptRunningIsFenced` and `TestTwoMissingNodesAreFencedAndKeepWhatOnlyTheyHold` lose records without the fence.
 - **A lagging node took a trim for damage, and set all its logs aside.** Nothing was lost. We had blamed a reset of the stream. In fact the leader trimmed records that it
   had yet to send, and sent "deleted" in their place; the trim itself comes only after the catch-up. A record that a peer has trimmed now reads as trimmed.
   `TestATrimDuringACatchUpIsNotDamage` fails without that.
@@ -116,9 +116,9 @@ These were found by the checker ([fault-checking.md](fault-checking.md)).
   remembered a newer counter. `TestLossWhenAnOldDiskVotes` found it; the most suspect disk now waits for the others.
 - **A barrier counted once it was committed,** though a replica that is catching up from a snapshot acknowledges entries
   before it has the records. Found by reading. It now counts once a majority has stored it.
-- **A folder restored within half a second looked untouched.** Found by a test that expected a refusal; see [old-disks.md](old-disks.md).
+- **A folder restored within half a second looked untouched.** Found by a test that expected a refusal; see [old-disks.md](superseded/old-disks.md).
 - **After a partition, a former leader's replicas stood still for 10 s and more.** Found by the failover benchmark; see
-  [log-failover.md](log-failover.md).
+  [log-failover.md](superseded/log-failover.md).
 - **A region that was moving away looked like a hole, and its node set all its logs aside.** Nothing was lost. Found by the
   test of draining. A hole now counts only if it stays.
 - **A node that was killed just after it joined, and then drained, did not know it;** and nodes restarted just after a
@@ -229,17 +229,17 @@ A sound node now vouches for a log that has not reached it (`TestAMoveWhoseTarge
 
 ## The gate passed over a new log, and an empty leader was elected
 **Two mendings of the last bug lost acknowledged records** (`170c0ea`, and `37163bd` until `73092c8`). In both, an emptied node could pass the gate with no barrier in a log that a split had just made.
-The metadata's leader now names the logs ([empty-logs.md](empty-logs.md), `TestALogThatAReplicaHasMissedIsNotFoundedAndHoldsNobodyAtTheGate`).
+The metadata's leader now names the logs ([empty-logs.md](superseded/empty-logs.md), `TestALogThatAReplicaHasMissedIsNotFoundedAndHoldsNobodyAtTheGate`).
 
 ## A node that missed a move was elected by one that had dropped the log
 It lost the 40 newest records. It needs a log to move away from a node and back, while a third is cut off; `bdf6456` made it likelier
-([empty-logs.md](empty-logs.md#a-member-that-missed-a-move), `TestAReplicaThatIsMovedBackElectsNobodyWhoMissedItsAbsence`).
+([empty-logs.md](superseded/empty-logs.md#a-member-that-missed-a-move), `TestAReplicaThatIsMovedBackElectsNobodyWhoMissedItsAbsence`).
 
 ## A node that missed a move made a majority with one that had lost its disk
 While the emptied node copied the log, both believed in the old members. It now fences such a node at the gate (`TestALostDiskMakesNoMajorityWithANodeThatMissedAMove`).
 
 ## `admit` lost records that a present node held
-The admitted empty disk voted for a replica that lagged. An override is now the last resort ([empty-logs.md](empty-logs.md#admit-could-beat-a-sound-node)).
+The admitted empty disk voted for a replica that lagged. An override is now the last resort ([empty-logs.md](superseded/empty-logs.md#admit-could-beat-a-sound-node)).
 
 ## Revision 1 had 0.6 s, and came last
 A report that just missed revision 0 waited 1.4 s for revision 1 to be cut, which then queued behind a final and up to eight other revisions. So revisions took over 2 s with no fault near.
@@ -273,7 +273,7 @@ A new cluster's first ticks can fall in one stretch, and the record that names i
 
 ## A rebooted node and an emptied one waited for each other
 One passed the gate with an empty disk, and another lost power before the first had any entry. The second was now the most suspect, and waited for a barrier that needed the first's vote (`coastpic faults --nodes 5 --splits`, seed 178).
-**It is not mended,** and needs `coastpic admit`. Our mending (`7fc5381`, which also has a test of the stall) could lose acknowledged records, and we took it back ([empty-logs.md](empty-logs.md#the-stall-that-is-left)).
+**It is not mended,** and needs `coastpic admit`. Our mending (`7fc5381`, which also has a test of the stall) could lose acknowledged records, and we took it back ([empty-logs.md](superseded/empty-logs.md#the-stall-that-is-left)).
 
 ## In a quiet cluster, a rival got `retry` for ever
 Just after a start, two rivals for one identity can each be sent to the other's region, so that neither is logged. They should be called late after 10 s. But a voter forgot a claim only when a newer one came.

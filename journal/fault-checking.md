@@ -6,7 +6,7 @@ says what is checked and how to run it. This is what was run, what it found, and
 ## After that mending was taken back
 
 Somebody who had written none of it repeated the [21 runs](#after-the-changes-to-the-gate) on `5980241`, once each. **All kept every row of safety:** 541 faults, and 15.2 million acknowledged reports.
-Seeds 178 and 160 passed by their timing. Neither [the stall](empty-logs.md#the-stall-that-is-left) nor the checker's mistake with a reused label is mended.
+Seeds 178 and 160 passed by their timing. Neither [the stall](superseded/empty-logs.md#the-stall-that-is-left) nor the checker's mistake with a reused label is mended.
 
 While one machine alone failed, on a busy host, the worst picture took 1.2 s and 3 seconds were skipped. A revision took **7.0 s,** and a full disk cost **1,004** reports that were sent in time (seed 169).
 At worst in one run, revision 0 doubled a vessel for 3 track-seconds and left one out at a seam for 5. Ids changed without `was` 214 times in revision 0, and 5 times in finals.
@@ -318,7 +318,7 @@ Three virtual machines took the full coast and 400 consoles, with `coastpic chec
 - **Four cores collapsed.** They were nearly full with no fault, and accepted 13 to 38% of the reports until the load stopped. One node reached 12.6 GiB, and some raised false alarms ([short-of-cores.md](short-of-cores.md)).
 - After all nodes had been down for 3 to 5 s, the last console waited up to 25 s on eight cores, and 131 s on four.
 
-Ten runs before those, from `fc66cd7` to `f9c17ad`, kept every promise of safety where they gave findings, and none met the deadlines. Four gave none, because the cluster collapsed or stopped; that led to [overload.md](overload.md), and a slow disk to [log-failover.md](log-failover.md).
+Ten runs before those, from `fc66cd7` to `f9c17ad`, kept every promise of safety where they gave findings, and none met the deadlines. Four gave none, because the cluster collapsed or stopped; that led to [overload.md](overload.md), and a slow disk to [log-failover.md](superseded/log-failover.md).
 The first was lucky, for its commit collapsed on other machines, so we began to run three clusters side by side. And a script of faults can take the majority by accident, by spoiling a second disk before the first has caught up.
 
 ### What one machine's failure costs
@@ -388,7 +388,7 @@ Each change to a fault test was read by somebody who had not written it. **Two c
 | change | finding |
 | --- | --- |
 | the catch-up over a slow link became a benchmark with no limit | **looser.** `76388d2` put it back line for line |
-| the test of another history gained a wait, after it had failed once | **looser,** and it hid a real race. The first timing is back in `make test`, and the race is closed ([old-disks.md](old-disks.md)) |
+| the test of another history gained a wait, after it had failed once | **looser,** and it hid a real race. The first timing is back in `make test`, and the race is closed ([old-disks.md](superseded/old-disks.md)) |
 | the same test stopped naming the hashes | looser, and right: either finder will do. `TestAReplicaIsOutvotedOnItsHashesAlone` restores the demand, and fails if the comparison is switched off |
 | `tempt` waits for its node | stricter. On stock JetStream three of the four tests lost records; the flipped bit failed by never becoming ready |
 | the slow reader's smaller pictures | stricter: it allows 50 of 100, not 59 of 60. It gets 10, and 100 without the short queues |

@@ -37,7 +37,7 @@ Another replica sends one only if it has not heard that in 700 ms (`d039912`). T
 
 ## Scans that leave together
 
-[log-cost.md](log-cost.md) found nothing in holding each append for 10 ms. To hold the whole *scan* until a moment that all nodes share does pay, and it waits only once: its claim, its records
+[log-cost.md](superseded/log-cost.md) found nothing in holding each append for 10 ms. To hold the whole *scan* until a moment that all nodes share does pay, and it waits only once: its claim, its records
 and its copies then travel with the other scans'. Cells are without, and with 25 ms.
 
 | | cores of the three nodes | acknowledgement median, ms | p99 |

@@ -28,7 +28,7 @@ digits and places whenever that gives back every bit. From `go test -bench . ./i
 Sites that do not round gain nothing, and we have not measured a node's memory under them. We expected a saving in processor time too, and saw none that stood out from the noise.
 
 Smaller blocks would have shrunk the buffers for any sender. No option gives less than 4 MB, and to reach in would spread unsynced writes over more
-files, which changes what a loss of power leaves behind. It was done later: [log-cost.md](log-cost.md).
+files, which changes what a loss of power leaves behind. It was done later: [log-cost.md](superseded/log-cost.md).
 
 ## The collector's pace
 

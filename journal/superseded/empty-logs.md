@@ -1,3 +1,5 @@
+**Superseded** by [raft](../raft.md). The last commit with this mechanism is b2cc901.
+
 # Whose vote counts, when its log is empty?
 
 Raft needs voters that never forget. The [gate](old-disks.md) deals with a node that has lost its disk, for the logs that it knows of. But logs are also

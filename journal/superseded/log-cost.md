@@ -1,3 +1,5 @@
+**Superseded** by [raft](../raft.md). The last commit with this mechanism is b2cc901.
+
 # What the log costs a node
 
 We believed that the log took a core of each node, from its own benchmark, and meant to gather records into fewer messages. A profile of a
@@ -15,7 +17,7 @@ arrives together. We tried holding every append until the next multiple of 10 ms
 | at once (kept) | 0.34 | 0.065 | 6 / 74 ms |
 | every 10 ms | 0.35 | 0.064 | 21 / 319 ms |
 
-That was one `Sleep` in `publish`, and was not committed. To hold whole scans did pay later: [speed-lean.md](speed-lean.md). Compressing packed records again costs under 0.01 core, so we left it.
+That was one `Sleep` in `publish`, and was not committed. To hold whole scans did pay later: [speed-lean.md](../speed-lean.md). Compressing packed records again costs under 0.01 core, so we left it.
 
 ## The tail was the snapshots
 JetStream syncs a stream only at a snapshot, 8 MB at once, and applies no record meanwhile. We now sync each block soon after it is full.

@@ -1,3 +1,5 @@
+**Superseded** by [raft](../raft.md). The last commit with this mechanism is b2cc901.
+
 # The log's latency and failover
 
 Measured by `benchmark_test.go`: three processes of 4 threads, 16 regions, 1,500 records of 13 KB a second, through
@@ -28,7 +30,7 @@ The longest that any record through the two sound nodes waited, in ms, as median
 | cut off, at first | hundreds of records unread after 10 s | | 10 s and more |
 | cut off, with `rejoin.go` | 870 / 890 | 81 / 166 | 692 / 1,255 |
 
-These were taken before repeats went by probes ([overload.md](overload.md)). At commit 292dd6e, with everything below, 5 faults each:
+These were taken before repeats went by probes ([overload.md](../overload.md)). At commit 292dd6e, with everything below, 5 faults each:
 
 | | while it fails | while it returns | until it has caught up |
 | --- | --- | --- | --- |
@@ -80,7 +82,7 @@ A kill, a freeze and a partition then cost 471, 457 and 467 ms (medians of 3; th
 850 ms, and one for which there is no heir up to 1.2 s.
 
 ## A slow disk
-Run D ([fault-checking.md](fault-checking.md)) lost 6.5 s to one slow disk, though a slow node was meant to hand its regions over. By reading: it timed its seal,
+Run D ([fault-checking.md](../fault-checking.md)) lost 6.5 s to one slow disk, though a slow node was meant to hand its regions over. By reading: it timed its seal,
 which first waits for all 17 groups' locks, so the samples grew rare just when the disk was slow. And each handover is several synced writes on that very disk.
 
 Now a write of its own times the disk, and the heirs take the regions without the slow node's help. We made a disk slow by freezing its file system in turns,

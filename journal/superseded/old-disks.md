@@ -1,3 +1,5 @@
+**Superseded** by [raft](../raft.md). The last commit with this mechanism is b2cc901.
+
 # Empty, old and damaged disks
 
 ## The problem, reproduced
@@ -61,7 +63,7 @@ region's majority, one of them needs an override too.
 - **"A copy taken in the last 0.3 s before everybody stops will not happen."** We wrote it down as a limit, and our own
   test hit it within the hour, losing records. Hence the ranking of suspicion.
 - **"The node need only put barriers in its own regions."** It learnt which those were from its peers' beats, and one
-  was wrong ([bugs-found.md](bugs-found.md)). It now writes to all.
+  was wrong ([bugs-found.md](../bugs-found.md)). It now writes to all.
 - **"A flipped bit in `peers.idx`, which has no checksum, could make a group of one."** It lost nothing on bare JetStream
   either (1 run), probably because the Raft log repeats the membership. We added no check.
 - **"Any bad checksum is damage."** JetStream syncs a stream only at its group's snapshots, so a power cut may tear any
