@@ -141,7 +141,7 @@ func (d *Desk) gather(w http.ResponseWriter, r *http.Request, q question) (s sur
 	asking.Wait()
 	for index, err := range problems {
 		s.CompleteFromMs = max(s.CompleteFromMs, s.bySector[index].CompleteFromMs)
-		if err != nil {
+		if s.bySector[index].answered = err == nil; err != nil {
 			s.MissingSectors, s.problem = append(s.MissingSectors, sectors[index].ID), err
 		}
 	}

@@ -119,6 +119,7 @@ type reply struct {
 	Alerts []api.Alert
 	Zones  []api.Zone
 	Acts   []api.Act
+	Notes  []api.Note
 	Drawn  api.Signature
 	Total  int
 	Kinds  map[api.AlertKind]int
@@ -159,6 +160,9 @@ func TestOneNodeAnswersForEverySector(t *testing.T) {
 	if text := n.request(200, "GET /v1/tracks/"+eastern.Tracks[0]+"/note", "").Text; text != "seen" {
 		t.Errorf("the note is %q", text)
 	}
+	if notes := n.request(200, "GET /v1/notes", "").Notes; len(notes) != 1 {
+		t.Errorf("the notes are %+v", notes)
+	}
 	n.request(200, "POST /v1/acts/"+drawn.Act+"/undo", "")
 	n.run(20)
 	if list = n.request(200, "GET /v1/alerts", ""); list.Total != 3 || len(n.request(200, "GET /v1/zones", "").Zones) != 0 {
@@ -169,7 +173,8 @@ func TestOneNodeAnswersForEverySector(t *testing.T) {
 	if list = n.request(200, "GET /v1/alerts", ""); list.Total != 2 || len(list.MissingSectors) != 1 {
 		t.Errorf("without a sector the alerts are %+v", list)
 	}
-	n.request(503, "GET /v1/tracks/"+eastern.Tracks[0]+"/note", "")
+	n.request(200, "GET /v1/tracks/"+eastern.Tracks[0]+"/note", "") // the west has it, in case the vessel sails there
+	n.request(503, "GET /v1/tracks/"+eastern.Tracks[0], "")
 	n.request(503, "PUT /v1/zones/all", everywhere)
 }
 

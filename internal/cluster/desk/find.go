@@ -8,6 +8,7 @@ import (
 
 	"coastpic/api"
 	"coastpic/internal/alerts"
+	"coastpic/internal/sector"
 	"coastpic/internal/trail"
 )
 
@@ -19,12 +20,15 @@ type findings struct {
 	Renamed        map[string]string     `json:",omitempty"` // the present ids of their tracks, where those have changed
 	Zones          []api.Zone            `json:",omitempty"`
 	Notes          []api.Note            `json:",omitempty"`
+	Shown          map[string]bool       `json:",omitempty"` // the tracks of its notes that the sector shows
 	Acts           []api.Act             `json:",omitempty"`
 	Lost           []api.LostVessel      `json:",omitempty"`
 	Identity       *api.Identity         `json:",omitempty"`
 	Reports        []api.ReportID        `json:",omitempty"` // the sources of its track
 	Sightings      []trail.Sighting      `json:",omitempty"`
 	CompleteFromMs int64                 `json:",omitempty"`
+
+	answered bool
 }
 
 // find answers a question from this node's replica.
@@ -60,8 +64,22 @@ func (d *Desk) find(ctx context.Context, index int, q question) (found findings,
 	case oneTrack:
 		found.describeTrack(memory, cut.LiveTracks(), q)
 	}
+	found.markShown(cut)
 	return found, err
 }
+
+func (f *findings) markShown(cut *sector.Cut) {
+	if len(f.Notes) == 0 {
+		return
+	}
+	tracks := cut.LiveTracks()
+	f.Shown = map[string]bool{}
+	for _, note := range f.Notes {
+		_, f.Shown[note.Track] = slices.BinarySearchFunc(tracks, note.Track, compareID)
+	}
+}
+
+func compareID(t api.Track, id string) int { return strings.Compare(t.ID, id) }
 
 func (f *findings) describeTrack(memory *alerts.Memory, tracks []api.Track, q question) {
 	if note, written := memory.NoteOn(q.ID, q.AtMs); written {
@@ -72,7 +90,7 @@ func (f *findings) describeTrack(memory *alerts.Memory, tracks []api.Track, q qu
 		return
 	}
 	f.Identity = &identity
-	if i, shown := slices.BinarySearchFunc(tracks, identity.ID, func(t api.Track, id string) int { return strings.Compare(t.ID, id) }); shown {
+	if i, shown := slices.BinarySearchFunc(tracks, identity.ID, compareID); shown {
 		for _, source := range tracks[i].Sources {
 			f.Reports = append(f.Reports, api.ReportID{Site: source.Site, Label: source.Label, TimeMs: source.TimeMs})
 		}

@@ -95,7 +95,20 @@ func (d *Desk) getNotes(w http.ResponseWriter, r *http.Request) {
 	}
 }
 
-func (s survey) notes() []api.Note { return joined(s, func(f findings) []api.Note { return f.Notes }) }
+// notes gives each once, though every sector has them all. The one that shows a note's vessel knows its id best.
+func (s survey) notes() []api.Note {
+	all, places := []api.Note{}, map[string]int{}
+	for _, f := range s.bySector {
+		for _, note := range f.Notes {
+			if place, listed := places[note.Act]; !listed {
+				places[note.Act], all = len(all), append(all, note)
+			} else if f.Shown[note.Track] {
+				all[place] = note
+			}
+		}
+	}
+	return all
+}
 
 func (d *Desk) getActs(w http.ResponseWriter, r *http.Request) {
 	s, ok := d.poll(w, r, acts)
@@ -140,21 +153,36 @@ func (d *Desk) getTrack(w http.ResponseWriter, r *http.Request) {
 	}
 }
 
-// locate finds the sector that shows a vessel, or else one that has lost it. If none knows it, it answers the request.
-func (d *Desk) locate(w http.ResponseWriter, r *http.Request, id string) (index int, found findings, ok bool) {
+// locate finds a vessel in the sector that shows it, or else in one that has lost it. If none knows it, it answers the request.
+// It also returns all the sectors that answered, with that one last. What is done to a vessel is logged in each, since it may sail there.
+func (d *Desk) locate(w http.ResponseWriter, r *http.Request, id string) (sectors []int, found findings, ok bool) {
 	s, ok := d.gather(w, r, about(oneTrack, id))
 	if !ok {
-		return 0, found, false
+		return nil, found, false
 	}
-	index = slices.IndexFunc(s.bySector, func(f findings) bool { return f.Identity != nil && f.Identity.Lost == nil })
-	if index < 0 {
-		index = slices.IndexFunc(s.bySector, func(f findings) bool { return f.Identity != nil })
+	for index, f := range s.bySector {
+		if f.answered {
+			sectors = append(sectors, index)
+		}
 	}
-	if index < 0 {
+	slices.SortStableFunc(sectors, func(a, b int) int { return s.bySector[a].acquaintance() - s.bySector[b].acquaintance() })
+	if found = s.bySector[sectors[len(sectors)-1]]; found.Identity == nil {
 		s.notFound(w, "no vessel has, or lately had, the id %.40q", id)
-		return 0, found, false
 	}
-	return index, s.bySector[index], true
+	return sectors, found, found.Identity != nil
+}
+
+// acquaintance ranks how well a sector knows the vessel that it was asked about.
+func (f findings) acquaintance() int {
+	switch {
+	case f.Identity == nil:
+		return 0
+	case f.Identity.Lost != nil:
+		return 1
+	case f.Reports == nil: // it sees it across a border
+		return 2
+	}
+	return 3
 }
 
 func (d *Desk) getNote(w http.ResponseWriter, r *http.Request) {

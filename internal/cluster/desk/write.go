@@ -167,15 +167,15 @@ func (d *Desk) putNote(w http.ResponseWriter, r *http.Request) {
 		answer.Errorf(w, http.StatusBadRequest, `the note has no "text": give an empty one to remove it`)
 		return
 	}
-	index, found, ok := d.locate(w, r, r.PathValue("id"))
+	sectors, found, ok := d.locate(w, r, r.PathValue("id"))
 	if !ok {
 		return
 	}
-	if !d.hasRoomForNote(w, r, index, found) {
+	if !d.hasRoomForNote(w, r, sectors[len(sectors)-1], found) {
 		return
 	}
 	operation := api.Operation{Text: *body.Text, Tracks: []api.Sighting{found.sighting()}}
-	if act, _, done := d.do(w, r, []int{index}, api.Act{Kind: api.PutNote, Operation: operation}, about(nothing, "")); done {
+	if act, _, done := d.do(w, r, sectors, api.Act{Kind: api.PutNote, Operation: operation}, about(nothing, "")); done {
 		answer.JSON(w, http.StatusOK, api.Note{Track: found.Identity.ID, Text: act.Text, Signature: act.Signature()})
 	}
 }
@@ -204,21 +204,22 @@ func (d *Desk) merge(w http.ResponseWriter, r *http.Request) {
 		answer.Errorf(w, http.StatusBadRequest, `a merge needs two "tracks", not %d`, len(body.Tracks))
 		return
 	}
-	var sectors [2]int
+	var sectors []int
+	var owners [2]int
 	for i, seen := range body.Tracks {
-		index, found, ok := d.locate(w, r, seen.ID)
+		answering, found, ok := d.locate(w, r, seen.ID)
 		if !ok {
 			return
 		}
-		if sectors[i] = index; len(seen.Reports) == 0 {
+		if sectors, owners[i] = answering, answering[len(answering)-1]; len(seen.Reports) == 0 {
 			body.Tracks[i] = found.sighting()
 		}
 	}
-	if sectors[0] != sectors[1] {
+	if owners[0] != owners[1] {
 		answer.Errorf(w, http.StatusBadRequest, "the tracks are in different sectors, and cannot be merged")
 		return
 	}
-	d.answerWithAct(w, r, sectors[:1], api.Merge, api.Operation{Tracks: body.Tracks})
+	d.answerWithAct(w, r, sectors, api.Merge, api.Operation{Tracks: body.Tracks})
 }
 
 func (d *Desk) split(w http.ResponseWriter, r *http.Request) {
@@ -228,13 +229,13 @@ func (d *Desk) split(w http.ResponseWriter, r *http.Request) {
 	if !decode(w, r, &body, `some of a track's sources, such as {"reports": [{"site": "radar-1", "label": "7", "time_ms": 1798761600420}]}`) {
 		return
 	}
-	index, found, ok := d.locate(w, r, r.PathValue("id"))
+	sectors, found, ok := d.locate(w, r, r.PathValue("id"))
 	if !ok {
 		return
 	}
 	rest := found.sighting()
 	rest.Reports = slices.DeleteFunc(rest.Reports, func(report api.ReportID) bool { return slices.ContainsFunc(body.Reports, report.SameLabel) })
-	d.answerWithAct(w, r, []int{index}, api.Split, api.Operation{Tracks: []api.Sighting{rest, {ID: rest.ID, Reports: body.Reports}}})
+	d.answerWithAct(w, r, sectors, api.Split, api.Operation{Tracks: []api.Sighting{rest, {ID: rest.ID, Reports: body.Reports}}})
 }
 
 func (d *Desk) undo(w http.ResponseWriter, r *http.Request) {
