@@ -33,7 +33,7 @@ func Backup(ctx context.Context, sources []string, target string, progress func(
 	if err != nil {
 		return copied, err
 	}
-	problems := []error{copyForks(sources, target)}
+	var problems []error
 	for _, id := range sectors {
 		to := shelf.At(filepath.Join(target, id))
 		var from []*shelf.Shelf
@@ -51,7 +51,7 @@ func Backup(ctx context.Context, sources []string, target string, progress func(
 			progress()
 		}
 	}
-	return copied, errors.Join(problems...)
+	return copied, errors.Join(append(problems, copyForks(sources, target))...)
 }
 
 func (c *Copied) copyStretch(sector string, startMs int64, from []*shelf.Shelf, to *shelf.Shelf) (err error) {

@@ -133,7 +133,14 @@ func copyForks(sources []string, target string) error {
 			longest = forks
 		}
 	}
-	if longest == nil {
+	// A sector whose history stops short of a fork will reach it again, at another record.
+	for i, fork := range longest {
+		if lastSequenceOf(newestOn(shelf.At(filepath.Join(target, fork.From))))+1 < fork.FirstSequence {
+			longest = longest[:i]
+			break
+		}
+	}
+	if len(longest) == 0 {
 		return nil
 	}
 	return writeForks(target, longest)
@@ -159,12 +166,12 @@ func (a *Archive) learnForks(ctx context.Context, state *sector.Sector) error {
 // FirstSequence says where a new sector's log must begin: after the fork, or after its history if that has been restored.
 func (h *History) FirstSequence(index int) uint64 {
 	a := h.Sector(index)
-	return max(a.origin.FirstSequence, cmp.Or(a.ownNewest(), new(shelf.Seal)).LastSequence+1)
+	return max(a.origin.FirstSequence, lastSequenceOf(a.ownNewest())+1)
 }
 
 // checkInherited returns an error if the newest stretch of a new sector is not yet the last of the whole, or a later one.
 func (a *Archive) checkInherited(newest *shelf.Seal) error {
-	if cmp.Or(newest, new(shelf.Seal)).LastSequence+1 < a.origin.FirstSequence {
+	if lastSequenceOf(newest)+1 < a.origin.FirstSequence {
 		return fmt.Errorf("no node that answers has closed the last of the history that %s shares with %s", a.id, a.origin.From)
 	}
 	return nil
@@ -178,3 +185,5 @@ func (a *Archive) authorOf(startMs int64) string {
 	whole, _ := a.Layout().SectorIndex(a.origin.From)
 	return a.Sector(whole).authorOf(startMs)
 }
+
+func lastSequenceOf(seal *shelf.Seal) uint64 { return cmp.Or(seal, new(shelf.Seal)).LastSequence }

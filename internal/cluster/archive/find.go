@@ -39,9 +39,11 @@ func (a *Archive) atOrAfter(ctx context.Context, ms int64) (*shelf.Seal, error) 
 }
 
 // ownNewest returns the newest stretch on this disk whose seal can be read, or nil.
-func (a *Archive) ownNewest() *shelf.Seal {
-	for startMs := range a.shelf.BackFrom(endOfTime) {
-		if seal, err := a.shelf.Seal(startMs); err == nil {
+func (a *Archive) ownNewest() *shelf.Seal { return newestOn(a.shelf) }
+
+func newestOn(s *shelf.Shelf) *shelf.Seal {
+	for startMs := range s.BackFrom(endOfTime) {
+		if seal, err := s.Seal(startMs); err == nil {
 			return seal
 		}
 	}

@@ -104,10 +104,11 @@ func mostShared(track *api.Track, byLabel map[tracking.Label]*Claim) (best *Clai
 // yields reports whether a track is to take a claim's id. Both sectors compare the same two titles, so only one does.
 func (v *review) yields(track *api.Track, claim *Claim) bool {
 	own, titled := v.Titles[track.ID]
+	spokenFor := v.has(own.regionAt(v.timeMs)) || v.has(own.After) || own.HeardMs == v.timeMs
 	switch {
 	case track.ID == claim.ID:
 		return false
-	case !titled, !v.has(own.After) && own.HeardMs < v.timeMs:
+	case !titled, !spokenFor:
 		return true
 	case own.SinceMs != claim.SinceMs:
 		return claim.SinceMs < own.SinceMs

@@ -1,0 +1,95 @@
+package live_test
+
+import (
+	"bytes"
+	"fmt"
+	"net/http"
+	"slices"
+	"testing"
+	"time"
+
+	"coastpic/api"
+	"coastpic/client"
+	"coastpic/internal/trial/rig"
+)
+
+// A division waits for the half minute, so one cluster goes through all of these in turn.
+func TestADividedSectorKeepsItsPastThroughRestartsNewNodesAndARestore(t *testing.T) {
+	t.Parallel()
+	c := rig.Start(t, sound, 3)
+	traffic := startTraffic(t, c)
+	traffic.awaitMore(t, 8)
+	early, served := traffic.scans(), servedLive(t, c)
+	const noted = `{"text": "boarded"}`
+	eastern := final(t, c, 0, "r02", thisSecondMs()-3000).Tracks[0].ID
+	if status, answer := c.Request(0, http.MethodPut, "/v1/tracks/"+eastern+"/note", c.OperatorToken, []byte(noted)); status != http.StatusOK {
+		t.Fatalf("writing a note: %d %s", status, answer)
+	}
+	check := func(when string, node int) {
+		t.Log(when)
+		c.AwaitReady(node)
+		for path, want := range served {
+			if got := c.Get(node, path); !bytes.Equal(got, want) {
+				t.Fatalf("%s gives for %s\n%s\nbut it was served as\n%s", c.Nodes[node].Name, path, got, want)
+			}
+		}
+		checkKept(t, c, node, early)
+		if notes := decode[struct{ Notes []api.Note }](t, c.Get(node, "/v1/notes")).Notes; len(notes) != 1 {
+			t.Errorf("the notes are %+v", notes)
+		}
+	}
+
+	coastpic(t, "divide", "--cluster", c.Dir, "s1")
+	check("after the division", 1)
+	if counts := post(t, c.Client(c.SiteTokens["east"]), early[slices.IndexFunc(early, func(s *api.Scan) bool { return s.Site == "east" })]); counts.Duplicate != vessels {
+		t.Errorf("a repeat from the site that moved got %+v", counts)
+	}
+	checkShown(t, c, "r02", eastern)
+
+	c.Kill(0, 1, 2)
+	c.Restart(0, 1, 2)
+	check("after a restart", 2)
+
+	addNode(t, c, "n4")
+	coastpic(t, "drain", "--cluster", c.Dir, "n1")
+	c.Kill(0)
+	traffic.awaitMore(t, 4)
+	traffic.stop()
+	check("on a new node", 3)
+	checkKept(t, c, 3, traffic.scans())
+	awaitLeadersApart(t, c, 3)
+
+	backup := t.TempDir()
+	oldestFile(t, c, 3, "s2", ".seal")
+	coastpic(t, "backup", "--dir", c.Nodes[3].DataDir, "--to", backup)
+	coastpic(t, "verify", "--coast", c.CoastFile, "--dir", backup)
+	c.Kill(1, 2, 3)
+	c = rig.Start(t, sound, 1)
+	c.Kill(0)
+	removeData(t, c, 0)
+	coastpic(t, "restore", "--from", backup, "--dir", c.Nodes[0].DataDir)
+	c.Restart(0)
+	check("after a restore", 0)
+	fresh := scanAt("east", time.Now().UnixMilli())
+	post(t, c.Client(c.SiteTokens["east"]), fresh)
+	checkKept(t, c, 0, []*api.Scan{fresh})
+}
+
+func checkShown(t *testing.T, c *rig.Cluster, region, id string) {
+	t.Helper()
+	picture := final(t, c, 0, region, thisSecondMs())
+	if !slices.ContainsFunc(picture.Tracks, func(t api.Track) bool { return t.ID == id && len(t.Sources) == 2 }) {
+		t.Errorf("%s no longer shows %s from both sites: %+v", region, id, picture.Tracks)
+	}
+}
+
+func awaitLeadersApart(t *testing.T, c *rig.Cluster, node int) {
+	t.Helper()
+	rig.Await(t, "each sector to have a leader of its own", func() error {
+		r := decode[struct{ Regions []client.Region }](t, c.Get(node, "/v1/regions")).Regions
+		if r[0].Sector == r[1].Sector || r[0].Leader == r[1].Leader {
+			return fmt.Errorf("%+v", r)
+		}
+		return nil
+	})
+}
