@@ -37,7 +37,7 @@ func (r *Run) divideDue() {
 		r.layout, r.sectors = r.layout.Divided(d), append(r.sectors, whole.Heir())
 		r.apply(index, sector.Record{})
 		r.apply(heir, sector.Record{})
-		for _, site := range r.sectors[heir].Sites().Newest() {
+		for _, site := range r.sectors[heir].Sites().Own() {
 			r.homes[site.ID] = heir
 		}
 	}

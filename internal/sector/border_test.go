@@ -3,6 +3,7 @@ package sector_test
 import (
 	"fmt"
 	"math/rand/v2"
+	"reflect"
 	"slices"
 	"testing"
 
@@ -252,6 +253,27 @@ func TestEachHalfResumesFromAnyCheckpointOfItsOwnOrOfTheWhole(t *testing.T) {
 			if fromMs, _ := resumed.ReplayFromMs(); !slices.Equal(describe(replay(resumed, entries, fromMs)), want[i+1:]) {
 				t.Errorf("half %d goes on otherwise after the checkpoint of second %d", index, (cut.TimeMs-epochMs)/1000)
 			}
+		}
+	}
+}
+
+func TestMemoriesThatBeginAgainKeepTheIDsOfVesselsAtABorder(t *testing.T) {
+	for name, beginAgain := range map[string]func(p *pair){
+		"skip": func(p *pair) { p.apply(0, milliseconds(60), sector.Record{Act: &api.Act{ID: "s", Kind: api.Skip}}) },
+		"new rules": func(p *pair) {
+			handover := cutAt(p.cuts[0], 49, sector.FinalRevision).Handover()
+			p.sectors[0] = must(sector.TakeOver(p.layout, 0, milliseconds(60), sector.Record{Handover: handover}))
+			replay(p.sectors[0], p.logs[0], 0)
+		},
+	} {
+		p := newPair(borderedCoast(), promptly)
+		p.sail(0, 60)
+		beginAgain(p)
+		p.sail(60, voyageS)
+		ids := p.shown(t)
+		checkSteady(t, ids, 65, voyageS-12)
+		if before, after := ids[moment{40, 0}], ids[moment{80, 0}]; !reflect.DeepEqual(before, after) {
+			t.Errorf("after a %s, the ids %v are %v", name, before, after)
 		}
 	}
 }

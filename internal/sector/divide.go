@@ -136,7 +136,7 @@ func (s *Sector) divideBy(timeMs int64) {
 
 // keeping returns the sites once those that stand outside some waters have become guests.
 func (s Sites) keeping(within func(lat, lon float64) bool, fromMs int64) Sites {
-	for _, site := range s.Newest() {
+	for _, site := range s.Own() {
 		if !within(site.Lat, site.Lon) {
 			s.list.Guests = with(s.list.Guests, site.ID, fromMs)
 			if site.Ignored { // this half would not hear of its release, and gets no mail of it until then

@@ -49,7 +49,7 @@ func (c *Cut) Handover() []byte {
 		Orders: saved.Orders.after(watch.owed), Watch: watch.memory.Handover(everywhere),
 		Divisions: saved.Divisions, Layout: c.after.layout.Fingerprint(), Register: c.after.border().Register,
 	}
-	for _, name := range namesIn(orElse(c.after.live, c.after.sound)(), c.sites.Newest()) {
+	for _, name := range namesIn(orElse(c.after.live, c.after.sound)(), c.sites.At(maxTimeMs)) {
 		vessel := namedVessel{ID: name.ID}
 		for _, l := range name.Labels[:min(len(name.Labels), labelsHandedOver)] {
 			vessel.Labels = append(vessel.Labels, [2]string{l.Site, l.Label})

@@ -82,8 +82,8 @@ func (s Sites) At(timeMs int64) []coast.Site {
 	return sites
 }
 
-// Newest returns the sector's own sites, as they will be once every change has taken effect.
-func (s Sites) Newest() []coast.Site {
+// Own returns the sites but for the guests, and so not in their places, as they will be once every change has taken effect.
+func (s Sites) Own() []coast.Site {
 	return slices.DeleteFunc(s.At(maxTimeMs), func(site coast.Site) bool { return s.isGuest(site.ID, maxTimeMs) })
 }
 

@@ -31,7 +31,7 @@ func (i inheritance) at(timeMs int64) []tracking.Name {
 // skip starts both memories from nothing, as new rules do, at the first second that is not final.
 // The vessels keep the ids of the last final memory that was sound.
 func (s *Sector) skip() (effectMs int64) {
-	sound, sites, older, finalMs := s.final.sound, s.sites.Newest(), s.inherited, s.final.timeMs
+	sound, sites, older, finalMs := s.final.sound, s.sites.At(maxTimeMs), s.inherited, s.final.timeMs
 	s.inherited = inheritance{untilMs: max(older.untilMs, s.now.ClockMs+inheritedForMs), names: sync.OnceValue(func() []tracking.Name {
 		return slices.Concat(namesIn(sound(), sites), older.at(finalMs))
 	})}

@@ -24,9 +24,9 @@ type Terms struct {
 	Limits   api.Limits `json:"limits"`
 }
 
-// Terms returns those of each site, in its place, as they will be once every change has taken effect.
+// Terms returns those of each of the sector's own sites, as they will be once every change has taken effect.
 func (s Sites) Terms() (all []Terms) {
-	for _, site := range s.Newest() {
+	for _, site := range s.Own() {
 		all = append(all, Terms{s.Standing(site.ID), s.limitsAt(site.ID, maxTimeMs)})
 	}
 	return all

@@ -116,7 +116,7 @@ func (f *follower) noteSites(sites sector.Sites) {
 	}
 	f.edition = sites.Edition()
 	f.changes.Store(new(sites.Changes()))
-	f.learnSites(f.index, siteNews{Sector: f.id, Edition: f.edition, Sites: sites.Newest(), Terms: sites.Terms()})
+	f.learnSites(f.index, siteNews{Sector: f.id, Edition: f.edition, Sites: sites.Own(), Terms: sites.Terms()})
 	f.tellSites(f.index)
 }
 
