@@ -60,8 +60,8 @@ func TestADividedSectorKeepsItsPastThroughRestartsNewNodesAndARestore(t *testing
 	awaitLeadersApart(t, c, 3)
 
 	backup := t.TempDir()
-	oldestFile(t, c, 3, "s2", ".seal")
-	coastpic(t, "backup", "--dir", c.Nodes[3].DataDir, "--to", backup)
+	oldestFile(t, c, 2, "s2", ".seal")
+	coastpic(t, "backup", "--dir", c.Nodes[2].DataDir, "--to", backup)
 	coastpic(t, "verify", "--coast", c.CoastFile, "--dir", backup)
 	c.Kill(1, 2, 3)
 	c = rig.Start(t, sound, 1)
