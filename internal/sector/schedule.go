@@ -36,6 +36,12 @@ func Version(timeMs int64, revision int) int64 {
 	return CutMs(timeMs, revision)/1000*versionsPerSecond + int64(revision)
 }
 
+// RevisionOf is the revision that a version stands for.
+func RevisionOf(version int64) int { return int(version % versionsPerSecond) }
+
+// SecondOfCutMs is the whole second after which a version is cut.
+func SecondOfCutMs(version int64) int64 { return version / versionsPerSecond * 1000 }
+
 // NextCutMs is the first time after the clock at which a step falls due. A record must be logged then.
 func NextCutMs(clockMs int64) int64 {
 	second := clockMs - clockMs%1000

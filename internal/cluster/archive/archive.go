@@ -21,6 +21,7 @@ import (
 
 	"coastpic/internal/cluster/archive/shelf"
 	"coastpic/internal/cluster/archive/shown"
+	"coastpic/internal/cluster/deadline"
 	"coastpic/internal/cluster/log"
 	"coastpic/internal/coast"
 	"coastpic/internal/sector"
@@ -57,6 +58,7 @@ type Config struct {
 	Retention time.Duration // 0 for DefaultRetention
 	Log       Log
 	Logger    *slog.Logger
+	Queue     *deadline.Queue // optional
 
 	Node     string
 	Bus      *nats.Conn
@@ -73,11 +75,11 @@ type History struct {
 	queuedReports atomic.Int64
 
 	// All sectors close their groups and stretches at the same moment, and must not take every core then.
-	encoding  turns
-	packing   turns // of checkpoints
-	reading   turns // at old pictures
-	exporting turns
-	searching turns      // in the stored tracks
+	encoding  places
+	packing   places // of checkpoints
+	reading   places // at old pictures
+	exporting places
+	searching places     // in the stored tracks
 	scrubbing sync.Mutex // one sector at a time, so that the pace is the node's
 	leftovers *leftovers
 	growth    growth
@@ -123,10 +125,11 @@ func Open(config Config) *History {
 		config.Peers = func() []string { return nil }
 	}
 	config.Logger = cmp.Or(config.Logger, slog.Default())
+	config.Queue = cmp.Or(config.Queue, deadline.NewQueue(parallel.Cores))
 	h := &History{
 		config: config, rules: sector.Rules(config.Layout), leftovers: newLeftovers(),
-		encoding: newTurns(max(1, parallel.Cores/4)), packing: newTurns(max(1, parallel.Cores/4)),
-		reading: newTurns(concurrentPictures), exporting: newTurns(concurrentExports), searching: newTurns(concurrentSearches),
+		encoding: make(places, max(1, parallel.Cores/4)), packing: make(places, max(1, parallel.Cores/4)),
+		reading: make(places, concurrentPictures), exporting: make(places, concurrentExports), searching: make(places, concurrentSearches),
 	}
 	first := &edition{layout: config.Layout}
 	for index, s := range config.Layout.Sectors {

@@ -4,7 +4,6 @@ import (
 	"context"
 	"time"
 
-	"coastpic/internal/cluster/process"
 	"coastpic/internal/sleep"
 )
 
@@ -15,9 +14,7 @@ import (
 const (
 	// A writer is behind once it is later than the replica's finals can make it.
 	behindAfter = 20 * time.Second
-	// From then on it takes its share of the cores, unless that makes other work late.
-	pressingAfter = 30 * time.Second
-	// From then on it gives way to nothing, even if sites are then refused.
+	// This is its deadline. From then on it gives way to nothing, even if sites are then refused.
 	overdueAfter = 2 * time.Minute
 	// A leader that has not closed a stretch this long after its start may never.
 	leaderWithin  = overdueAfter + 2*stretchMs*time.Millisecond
@@ -44,13 +41,7 @@ func (h *History) longestDelay() (delay time.Duration) {
 	return delay
 }
 
-func (h *History) writesOverdue() bool {
-	delay := h.longestDelay()
-	if delay > behindAfter/2 {
-		process.Hurry()
-	}
-	return delay > overdueAfter || delay > pressingAfter && !process.Behind()
-}
+func (h *History) writeWithin() time.Duration { return overdueAfter - h.longestDelay() }
 
 // leaveToPeers spares a writer that is behind from writing an entry, if a peer has closed its stretch or soon will.
 func (w *writer) leaveToPeers(ctx context.Context, item *queued) {

@@ -49,7 +49,7 @@ func coastHistory(b *testing.B) (open func() *Archive) {
 
 func record(b *testing.B, sim *simulate.Simulator, a *Archive) {
 	w, state := newWriter(a), sector.New(a.config.Layout, 0)
-	w.next, w.pace.Overdue = 1, func() bool { return true }
+	w.next = 1
 	defer w.discard()
 	for range coastSeconds {
 		step, _ := sim.Next()

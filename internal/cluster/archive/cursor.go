@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 
-	"coastpic/internal/cluster/process"
 	"coastpic/internal/sector"
 )
 
@@ -51,7 +50,7 @@ func (a *Archive) resumeToCut(ctx context.Context, dueMs int64) (*replay, error)
 // advance feeds the cursor until the wanted cut has been made, or can no longer be, and then it returns nil. It also
 // returns the log's clock when it made that cut, which after an outage is later than the cut was due.
 func (c *cursor) advance(ctx context.Context, want wanted) (found *sector.Cut, clockMs int64, err error) {
-	var pace process.Background
+	pace := c.requestPace()
 	for c.reachedMs < sector.CutMs(want.timeMs, want.last) {
 		pace.Yield(ctx)
 		item, err := c.step(ctx)

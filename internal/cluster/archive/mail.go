@@ -8,7 +8,6 @@ import (
 	"math"
 	"net/http"
 
-	"coastpic/internal/cluster/process"
 	"coastpic/internal/sector"
 )
 
@@ -32,7 +31,7 @@ func (a *Archive) mail(ctx context.Context, fromMs, toMs int64, each func(sector
 	if err != nil {
 		return err
 	}
-	var pace process.Background
+	pace := a.requestPace()
 	for e.next <= last {
 		pace.Yield(ctx)
 		entry, err := e.read(ctx)

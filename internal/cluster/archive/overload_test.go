@@ -52,7 +52,7 @@ func TestAStarvedWriterHoldsNeitherCutsNorRecordsAndLosesNothing(t *testing.T) {
 	}
 	relieve := r.starve(40)
 	w.run(150)
-	w.eventually("the writer is overdue", r.writesOverdue)
+	w.eventually("the writer is overdue", func() bool { return r.writeWithin() < 0 })
 	if heldCuts, heldScans := alive(cuts), alive(scans); heldCuts > 5 || heldScans > 25 {
 		t.Errorf("%d of %d cuts and %d of %d records are held", heldCuts, len(cuts), heldScans, len(scans))
 	}
@@ -128,7 +128,7 @@ func TestWhileOneWriterStarvesItsPeersExportAndItGivesNoPart(t *testing.T) {
 	r := w.replicas[0]
 	defer r.starve(40)()
 	w.run(150)
-	w.eventually("the writer is overdue", r.writesOverdue)
+	w.eventually("the writer is far behind", func() bool { return r.longestDelay() > 30*time.Second })
 	for _, peer := range w.replicas[1:] {
 		peer.requireExport(0, endOfTime)
 	}

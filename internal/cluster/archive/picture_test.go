@@ -113,7 +113,7 @@ func TestAnExportKeepsItsPlaceBehindLongOnes(t *testing.T) {
 	w.run(15)
 	r := w.replicas[0]
 	for range concurrentExports {
-		time.AfterFunc(maxWaitForTurn+time.Second, r.exporting.await())
+		time.AfterFunc(maxWait+time.Second, r.exporting.await())
 	}
 	r.requireExport(0, endOfTime)
 }

@@ -9,7 +9,6 @@ import (
 	"coastpic/api"
 	"coastpic/internal/cluster/archive/shelf"
 	"coastpic/internal/cluster/archive/table"
-	"coastpic/internal/cluster/process"
 	"coastpic/internal/sector"
 )
 
@@ -29,7 +28,7 @@ func (a *Archive) Reports(ctx context.Context, wanted table.Selection, each func
 	if err != nil {
 		return err
 	}
-	var pace process.Background
+	pace := a.requestPace()
 	for e.next <= last && err == nil {
 		pace.Yield(ctx)
 		switch {

@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"coastpic/internal/cluster/archive/shelf"
-	"coastpic/internal/cluster/process"
+	"coastpic/internal/cluster/deadline"
 	"coastpic/internal/sleep"
 )
 
@@ -16,7 +16,6 @@ const (
 	// scrubIdleFactor is how much longer the scrub rests than it reads.
 	scrubIdleFactor = 30
 	maxScrubIdle    = time.Second
-	maxScrubDelay   = 2 * time.Second
 )
 
 // scrub reads every kept stretch, newest first, and takes from the peers those that are damaged or
@@ -69,9 +68,7 @@ func (a *Archive) startBefore(ctx context.Context, ms int64) int64 {
 func (a *Archive) scrubStretch(ctx context.Context, startMs int64) (*shelf.Seal, error) {
 	a.scrubbing.Lock()
 	defer a.scrubbing.Unlock()
-	briefly, cancel := context.WithTimeout(ctx, maxScrubDelay)
-	defer cancel()
-	_ = process.AwaitSpare(briefly) // a busy node scrubs slowly, but it does
+	_ = a.config.Queue.GiveWay(ctx, deadline.In(deadline.Past)) // the check sees that ctx has ended
 	began, factor := time.Now(), int64(scrubIdleFactor)
 	if !a.shelf.Has(startMs) {
 		factor = 1 // history with a copy missing is at risk

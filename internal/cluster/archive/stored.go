@@ -9,7 +9,6 @@ import (
 
 	"coastpic/internal/cluster/archive/shelf"
 	"coastpic/internal/cluster/archive/shown"
-	"coastpic/internal/cluster/process"
 	"coastpic/internal/sector"
 )
 
@@ -68,7 +67,7 @@ func (a *Archive) picturesCutAt(ctx context.Context, clockMs int64) ([]*shown.Pi
 		return nil, err
 	}
 	defer done()
-	var pace process.Background
+	pace := a.requestPace()
 	pictures, err := a.readPictures(ctx, seal, func() { pace.Yield(ctx) })
 	if err == nil {
 		a.leftovers.decoded.put(decoded{a, seal.StartMs, pictures})

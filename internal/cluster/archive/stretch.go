@@ -9,7 +9,7 @@ import (
 	"coastpic/internal/cluster/archive/shelf"
 	"coastpic/internal/cluster/archive/shown"
 	"coastpic/internal/cluster/archive/table"
-	"coastpic/internal/cluster/process"
+	"coastpic/internal/cluster/deadline"
 )
 
 // A stretch holds the records during which the log's clock was within one stretchMs. Its ends are
@@ -25,13 +25,13 @@ type writer struct {
 	previous shelf.Seal // zero at the start of the log
 	open     *openStretch
 
-	pace                  process.Background
+	pace                  *deadline.Pace
 	endTurn               func() // nil unless it has a turn at encoding
 	turnBegan, askedPeers time.Time
 }
 
 func newWriter(a *Archive) *writer {
-	return &writer{Archive: a, pace: process.Background{Overdue: a.writesOverdue}}
+	return &writer{Archive: a, pace: a.config.Queue.Pace(a.writeWithin)}
 }
 
 type openStretch struct {

@@ -9,7 +9,6 @@ import (
 
 	"coastpic/internal/cluster/archive/shelf"
 	"coastpic/internal/cluster/archive/shown"
-	"coastpic/internal/cluster/process"
 	"coastpic/internal/sector"
 	"coastpic/internal/trail"
 )
@@ -48,7 +47,7 @@ func (a *Archive) Sightings(ctx context.Context, q trail.Question) ([]trail.Sigh
 
 func (a *Archive) searchBackFrom(ctx context.Context, seal *shelf.Seal, search *trail.Search) (err error) {
 	fromMs := max(stretchOf(search.FromMs), a.keptFromMs()+stretchMs) // the one before may expire at any moment
-	var pace process.Background
+	pace := a.requestPace()
 	var strideMs int64
 	read := func(file io.ReaderAt, bytes int64) error { return shown.SearchFile(file, bytes, search) }
 	for inTurn := stretchesInTurn; ; inTurn-- {

@@ -14,6 +14,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"coastpic/api"
+	"coastpic/internal/cluster/deadline"
 	"coastpic/internal/cluster/process"
 	"coastpic/internal/coast"
 	"coastpic/internal/sector"
@@ -24,8 +25,6 @@ const (
 	// That outlasts a change of leader, yet leaves a site time to try another node.
 	waitWithin   = time.Second
 	answerWithin = 1500 * time.Millisecond
-	// Once verdicts take this long, work that can wait gives way.
-	slowAnswer = 600 * time.Millisecond
 	// A late scan may wait only while the node holds less than this, and so the longest backlog leaves
 	// room for scans that can still count. It is about a second's work.
 	mostWaitingBytes = mostHeldBytes / 8
@@ -46,6 +45,7 @@ type Logs interface {
 // Gateway answers POST /v1/scans.
 type Gateway struct {
 	logs    Logs
+	cores   *deadline.Queue
 	limits  Limits
 	bounds  coast.Bounds
 	sites   sync.Map // of *site, by id
@@ -58,8 +58,8 @@ type Gateway struct {
 }
 
 // New returns a gateway.
-func New(logs Logs, bounds coast.Bounds, limits Limits, registry prometheus.Registerer) *Gateway {
-	g := &Gateway{logs: logs, bounds: bounds, limits: limits.orDefaults(), storm: newStorm()}
+func New(logs Logs, cores *deadline.Queue, bounds coast.Bounds, limits Limits, registry prometheus.Registerer) *Gateway {
+	g := &Gateway{logs: logs, cores: cores, bounds: bounds, limits: limits.orDefaults(), storm: newStorm()}
 	g.queue.perSite, g.queue.nowMs = g.limits.ScansAtOnce, logs.NowMs
 	g.metrics = newMetrics(g, registry)
 	return g
@@ -137,7 +137,6 @@ func (g *Gateway) take(w http.ResponseWriter, r *http.Request, siteID string, me
 
 // takeInTurn reads and delivers a scan if the queue has room for it soon, and otherwise refuses it unread.
 func (g *Gateway) takeInTurn(ctx context.Context, s *site, home int, body *buffer, skim api.Skim, reports int, ack *api.Acknowledgement) *unusable {
-	began := time.Now()
 	c := &claim{share: &s.share, timeMs: skim.TimeMs(), reports: min(max(reports, leastReportsPerScan, len(skim.Data)/bytesPerReport), mostPerScan)}
 	delayMs := g.logs.NowMs() - c.timeMs
 	if err := g.admit(ctx, s, c); err != nil {
@@ -150,24 +149,34 @@ func (g *Gateway) takeInTurn(ctx context.Context, s *site, home int, body *buffe
 	defer func() { g.queue.leave(c, ack.Counts.Retry > 0) }()
 	room := rooms.Get().(*room)
 	defer room.giveBack()
-	refusal := decode(&room.scan, skim, reports, s.id)
+	var sound *api.Scan
+	var refusal *unusable
+	if err := g.cores.Do(ctx, deadline.In(deadline.Scan), func() { sound, refusal = g.read(&room.scan, skim, reports, s.id, ack) }); err != nil {
+		return &unusable{http.StatusServiceUnavailable, err}
+	}
 	if body.release(); refusal != nil {
 		return refusal
-	}
-	sound, err := sector.Screen(g.bounds, &room.scan, ack)
-	if err != nil {
-		return &unusable{http.StatusBadRequest, err}
 	}
 	limit := answerWithin
 	if c.waited {
 		// The logs are working through a full queue. To give up on them would only have this logged twice.
 		limit *= 2
 	}
-	if g.deliver(home, sound, limit, ack); ack.Counts.Retry == 0 && time.Since(began) > slowAnswer {
-		process.FallBehind() // a scan that failed may only have met a sector without a majority
-	}
+	g.deliver(home, sound, limit, ack)
 	s.count(delayMs, ack)
 	return nil
+}
+
+// read decodes a scan, and returns the part of it that is worth logging. It adds the verdicts on the rest to ack.
+func (g *Gateway) read(scan *api.Scan, skim api.Skim, reports int, siteID string, ack *api.Acknowledgement) (*api.Scan, *unusable) {
+	if refusal := decode(scan, skim, reports, siteID); refusal != nil {
+		return nil, refusal
+	}
+	sound, err := sector.Screen(g.bounds, scan, ack)
+	if err != nil {
+		return nil, &unusable{http.StatusBadRequest, err}
+	}
+	return sound, nil
 }
 
 // admit waits for a place in the queue, or says why the scan must be sent again.

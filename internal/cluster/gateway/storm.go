@@ -5,8 +5,6 @@ import (
 	"time"
 
 	"golang.org/x/time/rate"
-
-	"coastpic/internal/cluster/process"
 )
 
 // A node that refuses more scans than this, for long enough, is in a storm of repeats. One election does not make one.
@@ -27,7 +25,6 @@ func newStorm() *storm { return &storm{refusals: rate.NewLimiter(refusalsPerSeco
 func (s *storm) countRefusal() {
 	if !s.refusals.Allow() {
 		s.seen.Store(new(time.Now()))
-		process.Hurry()
 	}
 }
 

@@ -18,7 +18,7 @@ import (
 func (n *node) historyConfig() archive.Config {
 	return archive.Config{
 		Dir: n.config.HistoryDir(), Layout: n.founding, Retention: time.Duration(n.config.RetentionDays * float64(24*time.Hour)),
-		Log: n.sectorLogs(), Logger: n.logger, Node: n.config.Name, Bus: n.log.Conn(), Peers: n.logPeers, Replicas: n.replicasOf,
+		Log: n.sectorLogs(), Queue: n.cores, Logger: n.logger, Node: n.config.Name, Bus: n.log.Conn(), Peers: n.logPeers, Replicas: n.replicasOf,
 		Standby: func(index int) bool { return !n.replicas.Leads(index) },
 	}
 }
@@ -49,7 +49,7 @@ func (n *node) pastCut(ctx context.Context, region int, timeMs int64, revision i
 		return watch.Cut{}, forHub(err)
 	}
 	tile := slices.IndexFunc(cut.Tiles, func(t *sector.Tile) bool { return t.Region == region })
-	return watchable(cut, cut.Tiles[tile]), nil
+	return watch.CutsOf(cut)[tile], nil
 }
 
 // storedCut gives the hub a revision 0 or a final without its sources, which takes no fusion.
@@ -58,16 +58,16 @@ func (n *node) storedCut(ctx context.Context, region int, timeMs int64, revision
 	if err != nil {
 		return watch.Cut{}, forHub(err)
 	}
-	cut := watch.Cut{TimeMs: timeMs, Final: stored.Final, Revision: archive.RevisionOf(stored.Moment)}
-	cut.Version = sector.Version(timeMs, cut.Revision)
-	layout := n.layout().At(sector.CutMs(timeMs, cut.Revision))
+	revision = archive.RevisionOf(stored.Moment)
+	cut := watch.Cut{Region: region, Version: sector.Version(timeMs, revision)}
+	layout := n.layout().At(sector.CutMs(timeMs, revision))
 	index := layout.Regions[region].Sector
 	cut.Tracks = func() []api.Track {
 		return stored.Tracks(func(lat, lon float64) bool { return layout.RegionAt(index, lat, lon) == region })
 	}
 	cut.Picture = sync.OnceValues(func() (*api.Picture, []byte) {
 		picture := &api.Picture{
-			Region: layout.Regions[region].ID, TimeMs: timeMs, Version: cut.Version, Revision: cut.Revision, Final: cut.Final, Stored: true, Tracks: cut.Tracks(),
+			Region: layout.Regions[region].ID, TimeMs: timeMs, Version: cut.Version, Revision: revision, Final: stored.Final, Stored: true, Tracks: cut.Tracks(),
 		}
 		return picture, picture.Seal()
 	})

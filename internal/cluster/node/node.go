@@ -17,11 +17,13 @@ import (
 
 	"coastpic/internal/cluster/archive"
 	"coastpic/internal/cluster/credential"
+	"coastpic/internal/cluster/deadline"
 	"coastpic/internal/cluster/gateway"
 	"coastpic/internal/cluster/log"
 	"coastpic/internal/cluster/replica"
 	"coastpic/internal/cluster/watch"
 	"coastpic/internal/sector"
+	"coastpic/internal/tracking/parallel"
 )
 
 type node struct {
@@ -30,6 +32,7 @@ type node struct {
 	logger   *slog.Logger
 	registry *prometheus.Registry
 
+	cores    *deadline.Queue
 	log      *log.Log
 	ledger   *credential.Ledger
 	replicas *replica.Set
@@ -109,24 +112,24 @@ func (n *node) serve(ctx context.Context, listener net.Listener) error {
 
 func (n *node) assemble() (err error) {
 	n.registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}), n.readyGauge())
+	n.cores = deadline.NewQueue(parallel.Cores)
 	n.peers = peerTransport(n.authority)
 	n.ledger = credential.NewLedger(n.log, n.credentials)
 	n.history = archive.Open(n.historyConfig())
 	n.registry.MustRegister(n.history.Metrics(), n.expiryGauge(), n.ledger.Expiries())
 	n.replicas = replica.NewSet(replica.Config{
-		Node: n.config.Name, Dir: n.config.handoverDir(), Atlas: n.history, Log: n.sectorLogs(), Show: show{n}, Metrics: n.registry, Logger: n.logger,
+		Node: n.config.Name, Dir: n.config.handoverDir(), Atlas: n.history, Log: n.sectorLogs(), Show: show{n}, Queue: n.cores, Metrics: n.registry, Logger: n.logger,
 		Memory: func(index int) replica.Memory { return n.history.Sector(index) },
 	})
 	n.registry.MustRegister(n.suspectGauges())
-	n.gateway = gateway.New(n.replicas, n.layout().Coast.Bounds, n.config.Limits.Site, n.registry)
+	n.gateway = gateway.New(n.replicas, n.cores, n.layout().Coast.Bounds, n.config.Limits.Site, n.registry)
 	n.census = &census{bus: n.log.Conn(), own: n.censusReturn, reachable: n.reachable}
 	if _, err := n.log.Conn().Subscribe(censusSubject, n.census.answer); err != nil {
 		return fmt.Errorf("listening to the other nodes: %w", err)
 	}
 	n.hub, err = watch.New(watch.Config{
-		Layout: n.founding, Node: n.config.Name, Peers: n.log.Conn(),
-		Replicas: func(region int) []string { return n.replicasOf(n.layout().Regions[region].Sector) },
-		Reach:    n.replicas.Reach, History: n.pastCut, Stored: n.storedCut, Metrics: n.registry,
+		Layout: n.layout, Node: n.config.Name, Peers: n.log.Conn(), NowMs: n.log.NowMs, Queue: n.cores, Replicas: n.replicasOf,
+		Reach: n.replicas.Reach, History: n.pastCut, Stored: n.storedCut, Metrics: n.registry,
 	})
 	return err
 }
@@ -136,24 +139,9 @@ func (n *node) replicasOf(index int) []string {
 	return replicas
 }
 
-// show hands the replicas' cuts to the hub, region by region.
+// show hands the replicas' cuts to the hub.
 type show struct{ *node }
 
-func (s show) Publish(cut *sector.Cut) {
-	for _, tile := range cut.Tiles {
-		s.hub.Publish(tile.Region, watchable(cut, tile))
-	}
-}
+func (s show) Publish(cut *sector.Cut) { s.hub.Publish(watch.CutsOf(cut)) }
 
-func (s show) SetCurrent(index int, current bool) {
-	for _, region := range s.layout().Sectors[index].Regions {
-		s.hub.SetCurrent(region, current)
-	}
-}
-
-func watchable(cut *sector.Cut, tile *sector.Tile) watch.Cut {
-	return watch.Cut{
-		TimeMs: cut.TimeMs, Version: cut.Version, Revision: cut.Revision, Final: cut.Final,
-		Err: tile.Err, Picture: tile.Picture, Tracks: tile.Tracks, Report: cut.Report,
-	}
-}
+func (s show) SetCurrent(index int, current bool) { s.hub.SetCurrent(index, current) }

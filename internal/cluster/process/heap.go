@@ -5,7 +5,6 @@ import (
 	"os"
 	"runtime/debug"
 	"runtime/metrics"
-	"sync/atomic"
 	"time"
 )
 
@@ -20,17 +19,6 @@ const (
 	FuseHeapBytes = 800 << 20
 )
 
-// Overload makes the heap grow, and collecting it in so little room then takes the cores that would end the overload.
-const (
-	hurriedRoomPercent = 80
-	hurryFor           = 5 * time.Second
-)
-
-var hurried atomic.Pointer[time.Time]
-
-// Hurry says that, for the next few seconds, time matters more than memory.
-func Hurry() { hurried.Store(new(time.Now())) }
-
 // PaceCollector holds the heap near a budget until ctx ends, unless GOGC or GOMEMLIMIT say otherwise.
 func PaceCollector(ctx context.Context, budgetBytes int64) {
 	if os.Getenv("GOGC") != "" || os.Getenv("GOMEMLIMIT") != "" {
@@ -40,9 +28,6 @@ func PaceCollector(ctx context.Context, budgetBytes int64) {
 	for ticks := time.Tick(100 * time.Millisecond); ctx.Err() == nil; <-ticks {
 		metrics.Read(live)
 		percent := roomPercent(budgetBytes, int64(live[0].Value.Uint64()))
-		if since := hurried.Load(); since != nil && time.Since(*since) < hurryFor {
-			percent = max(percent, hurriedRoomPercent)
-		}
 		if percent != inForce {
 			debug.SetGCPercent(percent)
 			inForce = percent

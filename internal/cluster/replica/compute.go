@@ -4,55 +4,98 @@ import (
 	"context"
 	"time"
 
-	"coastpic/internal/cluster/process"
+	"coastpic/internal/cluster/deadline"
 	"coastpic/internal/sector"
 )
 
-// lateAfterMs is when a record that is not yet applied, or a final that is not yet computed, puts the
-// node behind. The next revision 0 is cut 600 ms after a final, and rests on it.
-const lateAfterMs = 600
+// step is a revision 0 or a final, and then the revisions of earlier seconds that are drawn from it.
+type step []*sector.Cut
 
-// mindDelay makes all work that can wait give way, if what was due at a time is late.
-func (r *replica) mindDelay(dueMs int64) {
-	if dueMs != 0 && r.Log.NowMs()-dueMs > lateAfterMs {
-		process.FallBehind()
+// stepsOf divides a record's cuts.
+func stepsOf(cuts []*sector.Cut) (steps []step) {
+	for _, cut := range cuts {
+		if cut.Eager() {
+			steps = append(steps, nil)
+		}
+		steps[len(steps)-1] = append(steps[len(steps)-1], cut)
 	}
+	return steps
 }
 
-// computeEach takes the cuts of one memory in order, since each step is the base of the next.
-func computeEach(ctx context.Context, cuts <-chan *sector.Cut, compute func(*sector.Cut)) {
-	for ctx.Err() == nil {
-		select {
-		case cut := <-cuts:
-			compute(cut)
-		case <-ctx.Done():
+// unkeptCuts bounds the computed cuts that wait for history, since each pins its step.
+const unkeptCuts = 2
+
+// show runs the steps of both memories in the order of their cuts, and gives each to its readers.
+func (f *follower) show(ctx context.Context) {
+	for {
+		s, err := take(ctx, f.steps)
+		if err != nil || f.prepare(ctx, s[0]) != nil {
+			return
+		}
+		for _, cut := range s {
+			f.Show.Publish(cut)
+		}
+		if give(ctx, f.unkept, s[0]) != nil {
+			return
 		}
 	}
 }
 
-// computeFirst runs a live step. History keeps its tracks.
-func (r *replica) computeFirst(cut *sector.Cut) {
-	began := time.Now()
-	if r.runStep(cut, &r.firsts) {
-		r.observe(cut, "first", time.Since(began))
-		if cut.Watched() {
+func (r *replica) prepare(ctx context.Context, cut *sector.Cut) error {
+	within, memory := deadline.LiveStep, &r.firsts
+	if cut.Final {
+		within, memory = deadline.FinalStep, &r.finals
+	}
+	return r.Queue.Spread(ctx, r.due(cut, within), func() {
+		began := time.Now()
+		if !r.runStep(cut, memory) {
+			return
+		}
+		if r.observe(cut, time.Since(began)); cut.Watched() {
 			r.watched.Store(cut)
 		}
+	})
+}
+
+// keep takes from each computed cut what outlasts it.
+func (f *follower) keep(ctx context.Context) {
+	for {
+		cut, err := take(ctx, f.unkept)
+		if err != nil || f.Queue.Do(ctx, f.due(cut, deadline.Digest), func() { f.keepCut(cut) }) != nil {
+			return
+		}
+	}
+}
+
+func (r *replica) keepCut(cut *sector.Cut) {
+	if cut.Final {
+		r.digests.add(Digest{TimeMs: cut.TimeMs, Digest: cut.Digest()})
+		r.outbox.addNotices(cut.Mail().Notices)
+		r.final.Store(cut)
 	}
 	r.memory.Computed(cut)
 }
 
-func (r *replica) computeFinal(cut *sector.Cut) {
-	began := time.Now()
-	r.owedMs.Store(sector.CutMs(cut.TimeMs, cut.Revision))
-	made := r.runStep(cut, &r.finals)
-	r.digests.add(Digest{TimeMs: cut.TimeMs, Digest: cut.Digest()})
-	r.owedMs.Store(0)
-	r.outbox.addNotices(cut.Mail().Notices)
-	r.final.Store(cut)
-	if made {
-		r.observe(cut, "final", time.Since(began))
-		r.observeTracks(cut)
+// due is some time after a cut. Work that is overdue still goes behind the scans that wait now: a replica that is catching
+// up must not keep sites waiting until it has.
+func (r *replica) due(cut *sector.Cut, within time.Duration) time.Time {
+	age := time.Duration(r.NowMs()-sector.CutMs(cut.TimeMs, cut.Revision)) * time.Millisecond
+	return deadline.In(max(within-age, deadline.Scan))
+}
+
+func take[T any](ctx context.Context, queue <-chan T) (item T, err error) {
+	select {
+	case item = <-queue:
+	case <-ctx.Done():
 	}
-	r.memory.Computed(cut)
+	return item, context.Cause(ctx)
+}
+
+func give[T any](ctx context.Context, queue chan<- T, item T) error {
+	select {
+	case queue <- item:
+		return nil
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	}
 }

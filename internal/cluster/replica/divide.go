@@ -42,7 +42,7 @@ func (s *Set) learnForks(forks []sector.Fork) error {
 		}
 	}
 	for _, index := range s.sites.extend(s.Layout()) {
-		s.Show.SetCurrent(index, s.Current(index)) // the whole sector's replica has cut its last for those regions
+		s.Show.SetCurrent(index, s.Current(index)) // so that its readers hear from this node, and wait for it
 	}
 	return nil
 }

@@ -11,9 +11,9 @@ import (
 	"coastpic/internal/sleep"
 )
 
-// stepsQueued bounds the seconds that wait for each memory, since each pins its reports. Only a replica whose fusion
+// stepsQueued is 15 s of both memories' steps. Each pins its reports. Only a replica whose fusion
 // is this far behind stops reading its log, and then gateways get their verdicts from the other replicas.
-const stepsQueued = 15
+const stepsQueued = 30
 
 // follower is the state of the one goroutine that reads a replica's log.
 type follower struct {
@@ -22,12 +22,13 @@ type follower struct {
 	next    uint64
 	edition int64 // of its sites, as last told
 
-	firstsDue, finalsDue chan *sector.Cut // that are not yet computed
+	steps  chan step // that have not run
+	unkept chan *sector.Cut
 }
 
 func newFollower(r *replica, state *sector.Sector, next uint64) *follower {
 	r.clockMs.Store(0)
-	return &follower{replica: r, state: state, next: next, firstsDue: make(chan *sector.Cut, stepsQueued), finalsDue: make(chan *sector.Cut, stepsQueued)}
+	return &follower{replica: r, state: state, next: next, steps: make(chan step, stepsQueued), unkept: make(chan *sector.Cut, unkeptCuts)}
 }
 
 // follow applies records until that fails or ctx ends.
@@ -42,7 +43,6 @@ func (f *follower) follow(ctx context.Context) error {
 }
 
 func (f *follower) apply(ctx context.Context, entry log.Entry) error {
-	f.mindDelay(entry.StampMs)
 	record, err := packed.Decode(entry.Data)
 	if err != nil && f.state != nil {
 		// To skip it would give other pictures than a replica that can read it.
@@ -70,28 +70,10 @@ func (f *follower) apply(ctx context.Context, entry log.Entry) error {
 	f.outbox.setLetters(f.state.Letters())
 	f.observeMail(outcome.Tally)
 	f.memory.Add(entry.Sequence, entry.StampMs, record, outcome)
-	for _, cut := range outcome.Cuts {
-		if err := f.schedule(ctx, cut); err != nil {
+	for _, s := range stepsOf(outcome.Cuts) {
+		if err := give(ctx, f.steps, s); err != nil {
 			return err
 		}
 	}
 	return nil
-}
-
-// schedule offers a cut to readers, and queues it if every replica computes it unasked.
-func (f *follower) schedule(ctx context.Context, cut *sector.Cut) error {
-	f.Show.Publish(cut)
-	if !cut.Eager() {
-		return nil
-	}
-	queue := f.firstsDue
-	if cut.Final {
-		queue = f.finalsDue
-	}
-	select {
-	case queue <- cut:
-		return nil
-	case <-ctx.Done():
-		return context.Cause(ctx)
-	}
 }

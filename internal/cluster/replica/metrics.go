@@ -55,7 +55,12 @@ func newMetrics(s *Set) metrics {
 	return m
 }
 
-func (r *replica) observe(cut *sector.Cut, kind string, took time.Duration) {
+func (r *replica) observe(cut *sector.Cut, took time.Duration) {
+	kind := "first"
+	if cut.Final {
+		kind = "final"
+		r.observeTracks(cut)
+	}
 	r.metrics.fusion.WithLabelValues(r.id, kind).Add(took.Seconds())
 	if r.current() {
 		r.metrics.delay.WithLabelValues(kind).Observe(float64(r.Log.NowMs()-cut.TimeMs) / 1000)

@@ -6,7 +6,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"coastpic/internal/cluster/process"
 	"coastpic/internal/sleep"
 )
 
@@ -44,7 +43,7 @@ func (s *Set) Reach() context.Context { return *s.reach.lasting.Load() }
 func (s *Set) watchReach(ctx context.Context) {
 	seen, moved := uint64(0), time.Now()
 	for sleep.For(ctx, reachEvery) {
-		if confirmed := s.reach.confirmed.Load(); confirmed != seen || process.Behind() {
+		if confirmed := s.reach.confirmed.Load(); confirmed != seen || s.Queue.Lateness() > 0 {
 			seen, moved = confirmed, time.Now()
 		}
 		s.reach.set(!s.Log.Unanswered() || time.Since(moved) < unconfirmedFor)

@@ -67,7 +67,6 @@ type replica struct {
 	applied atomic.Uint64
 	clockMs atomic.Int64
 	keptMs  atomic.Int64 // the log's clock at the handover on this disk
-	owedMs  atomic.Int64 // when the final that is being computed was cut, or 0
 
 	mu      sync.Mutex
 	phase   Phase
@@ -115,8 +114,8 @@ func (r *replica) runOnce(ctx context.Context) error {
 		return err
 	}
 	var tasks sync.WaitGroup
-	tasks.Go(func() { computeEach(ctx, f.firstsDue, r.computeFirst) })
-	tasks.Go(func() { computeEach(ctx, f.finalsDue, r.computeFinal) })
+	tasks.Go(func() { f.show(ctx) })
+	tasks.Go(func() { f.keep(ctx) })
 	tasks.Go(func() { r.tick(ctx) })
 	tasks.Go(func() { r.carryMail(ctx) })
 	tasks.Go(func() { r.giveWay(ctx) })
@@ -156,14 +155,13 @@ func (r *replica) recover(ctx context.Context) (*follower, error) {
 func (r *replica) supervise(ctx context.Context, abort context.CancelCauseFunc, f *follower) {
 	rules := ruling{replica: r, since: time.Now()}
 	for sleep.For(ctx, 50*time.Millisecond) {
-		r.mindDelay(r.owedMs.Load())
 		switch phase := r.status().Phase; phase {
 		case Founding, Waiting:
 			if err := rules.advance(ctx, phase); err != nil {
 				abort(err)
 			}
 		case CatchingUp:
-			if len(f.firstsDue)+len(f.finalsDue) == 0 && r.behind(caughtUpWithinMs) == nil {
+			if len(f.steps) == 0 && r.behind(caughtUpWithinMs) == nil {
 				r.move(CatchingUp, Current, "")
 			}
 		case Current:

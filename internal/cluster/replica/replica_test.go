@@ -16,6 +16,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/testutil"
 
 	"coastpic/api"
+	"coastpic/internal/cluster/deadline"
 	"coastpic/internal/cluster/log"
 	"coastpic/internal/cluster/pki"
 	"coastpic/internal/cluster/ports"
@@ -90,7 +91,7 @@ func startSets(t *testing.T, layout *coast.Layout, witnesses []*witness) (sets [
 			t.Fatal(err)
 		}
 		set := NewSet(Config{
-			Node: config.Name, Dir: t.TempDir(), Atlas: undivided{layout}, Log: Log{l, undivided{}.Forks}, Show: w, Memory: func(index int) Memory { return sectorWitness{w, layout, index} },
+			Node: config.Name, Dir: t.TempDir(), Atlas: undivided{layout}, Log: Log{l, undivided{}.Forks}, Show: w, Queue: deadline.NewQueue(2), Memory: func(index int) Memory { return sectorWitness{w, layout, index} },
 			Metrics: prometheus.NewRegistry(), Logger: config.Logger,
 		})
 		var running sync.WaitGroup

@@ -14,6 +14,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"coastpic/api"
+	"coastpic/internal/cluster/deadline"
 	"coastpic/internal/cluster/log"
 	"coastpic/internal/sector"
 	"coastpic/internal/sleep"
@@ -21,7 +22,7 @@ import (
 
 // Show takes the pictures to their readers. Neither method may block.
 type Show interface {
-	// Publish takes every cut in order, before it is computed. After a recovery, cuts may come again.
+	// Publish takes every cut of a sector in order, once its step has run. After a recovery, cuts may come again.
 	Publish(cut *sector.Cut)
 	// SetCurrent says whether this node's cuts of a sector are the newest there are.
 	SetCurrent(index int, current bool)
@@ -34,6 +35,7 @@ type Config struct {
 	Atlas
 	Log     Log
 	Show    Show
+	Queue   *deadline.Queue
 	Memory  func(index int) Memory
 	Metrics prometheus.Registerer
 	Logger  *slog.Logger

@@ -1,6 +1,7 @@
 package watch
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -8,34 +9,35 @@ import (
 
 	"coastpic/api"
 	"coastpic/api/compact"
+	"coastpic/internal/cluster/deadline"
+	"coastpic/internal/sector"
 )
 
-// Replicas cut a version within milliseconds of each other. One that takes longer is behind.
-const catchUpWait = 40 * time.Millisecond
+// ErrBusy says that to answer now would delay more urgent work.
+var ErrBusy = errors.New("there are no cores to spare for this picture: ask again shortly")
 
 // answer answers a question from this node's own replica.
-func (h *Hub) answer(ctx context.Context, q question) ([]byte, error) {
-	c, err := h.resolve(ctx, q)
+func (h *Hub) answer(ctx context.Context, q question) (answer []byte, err error) {
+	if h.sectorOf(q.Region).window.reach(ctx, q.Version).newest() < q.Version {
+		return nil, errOutOfReach
+	}
+	t, err := h.lookUp(ctx, q)
 	if err != nil {
 		return nil, err
 	}
-	if h.turns.declines(c, q.MayDecline) {
-		return nil, ErrBusy
-	}
 	switch q.Kind {
 	case wholePicture:
-		_, binary, err := h.compute(ctx, c)
-		return binary, err
+		return inTurn(ctx, h, t, t.sealed)
 	case compactPicture:
-		return h.frame(ctx, q.Region, c)
+		return h.frame(ctx, q.Region, t)
 	}
-	picture, err := h.picture(ctx, c)
+	picture, err := h.whole(ctx, t)
 	if err != nil {
 		return nil, err
 	}
 	switch q.Kind {
 	case explanation:
-		return h.explain(ctx, q, c, picture)
+		return h.explain(ctx, q, t, picture)
 	case matchingTracks:
 		return q.Search.in(picture)
 	default:
@@ -43,124 +45,90 @@ func (h *Hub) answer(ctx context.Context, q question) ([]byte, error) {
 	}
 }
 
-// resolve finds the cut that a question is about, in the window or else in the history.
-func (h *Hub) resolve(ctx context.Context, q question) (*held, error) {
-	window := h.windows[q.Region]
-	briefly, cancel := context.WithTimeout(ctx, catchUpWait)
-	defer cancel()
-	newest := window.reach(briefly, q.Version)
-	behind := newest.version < q.Version
-	if behind && q.TimeMs+int64(max(0, q.Revision))*1000 > newest.dueMs() {
-		return nil, errOutOfReach
-	}
-	c, err := h.lookUp(ctx, q)
-	if behind && (errors.Is(err, ErrNotKept) || err == nil && q.Revision == Newest && !c.final) {
-		return nil, errOutOfReach
-	}
-	return c, err
-}
-
-func (h *Hub) lookUp(ctx context.Context, q question) (*held, error) {
-	c, absent := h.windows[q.Region].find(q.TimeMs, q.Revision)
-	if absent {
-		return nil, ErrNotKept
-	}
-	if c != nil {
-		if cut, binary := c.parts(); cut != nil || binary != nil {
-			return c, nil
+// lookUp finds the cut that a question is about, in the window or else in the history.
+func (h *Hub) lookUp(ctx context.Context, q question) (*tile, error) {
+	if q.Version.timeMs() == q.TimeMs {
+		t, absent := h.sectorOf(q.Region).window.find(q.Version, q.Region)
+		if t != nil {
+			return t, nil
+		} else if absent {
+			return nil, ErrNotKept
 		}
 	}
 	if q.RecentOnly {
 		return nil, ErrNotKept
 	}
 	if q.Kind == compactPicture { // it has no sources, and is rounded more coarsely than history's tracks
-		if c, err := recallFrom(ctx, h.config.Stored, q.Region, q.TimeMs, q.Revision); !errors.Is(err, ErrNotKept) {
-			return c, err
+		if t, err := recall(ctx, h.config.Stored, q); !errors.Is(err, ErrNotKept) {
+			return t, err
 		}
 	}
-	return h.recall(ctx, q.Region, q.TimeMs, q.Revision)
+	return recall(ctx, h.config.History, q)
 }
 
-func (h *Hub) recall(ctx context.Context, region int, timeMs int64, revision int) (*held, error) {
-	return recallFrom(ctx, h.config.History, region, timeMs, revision)
-}
-
-func recallFrom(ctx context.Context, past History, region int, timeMs int64, revision int) (*held, error) {
+func recall(ctx context.Context, past Past, q question) (*tile, error) {
 	if past == nil {
 		return nil, ErrNotKept
 	}
-	cut, err := past(ctx, region, timeMs, revision)
+	cut, err := past(ctx, q.Region, q.TimeMs, q.Revision)
 	if errors.Is(err, ErrNotKept) {
 		return nil, ErrNotKept
 	} else if err != nil {
 		return nil, err
 	}
-	c := hold(cut)
-	c.recalled = true
-	return c, nil
+	return &tile{stamp: stamp(cut.Version), recalled: true, cut: &cut}, nil
 }
 
-// frame returns a cut's compact form, which is made once for all the nodes.
-func (h *Hub) frame(ctx context.Context, region int, c *held) ([]byte, error) {
-	c.tiling.Lock()
-	defer c.tiling.Unlock()
-	if c.frame == nil {
-		tracks, err := h.tracks(ctx, c)
+// frame returns a tile's compact form, which is made once for all the nodes.
+func (h *Hub) frame(ctx context.Context, region int, t *tile) (frame []byte, err error) {
+	t.framing.Lock()
+	defer t.framing.Unlock()
+	if t.frame != nil {
+		return t.frame, nil
+	}
+	header := compact.Header{Region: h.config.Layout().Regions[region].ID, TimeMs: t.timeMs(), Version: int64(t.stamp), Revision: t.revision(), Final: t.final()}
+	t.frame, err = inTurn(ctx, h, t, func() ([]byte, error) {
+		tracks, err := t.tracks()
 		if err != nil {
 			return nil, err
 		}
-		c.frame = encodeTiles(compact.Header{
-			Region: h.config.Layout.Regions[region].ID, TimeMs: c.timeMs, Version: c.version, Revision: c.revision, Final: c.final,
-		}, tracks)
-	}
-	return c.frame, nil
+		return encodeClusters(header, tracks), nil
+	})
+	return t.frame, err
 }
 
-// tracks hurries only revision 0. Any other cut is let go once it has its binary form, so it is given one.
-func (h *Hub) tracks(ctx context.Context, c *held) ([]api.Track, error) {
-	if cut, _ := c.parts(); cut != nil && cut.Revision == 0 {
-		done, err := h.awaitTurn(ctx, c)
-		if err != nil {
-			return nil, err
-		}
-		defer done()
-		return cut.Tracks(), cut.failure()
+// due returns when a recent version is due at its readers. A revision that is as good as late has only idle cores, so
+// that a node which has fallen behind spends the rest on catching up.
+func (h *Hub) due(s stamp) time.Time {
+	left := deadline.Revision - time.Duration(h.config.NowMs()-sector.CutMs(s.timeMs(), s.revision()))*time.Millisecond
+	switch {
+	case s.revision() == 0:
+		return deadline.In(deadline.Picture)
+	case left < deadline.Picture:
+		return deadline.In(deadline.Past)
 	}
-	picture, err := h.picture(ctx, c)
-	if err != nil {
-		return nil, err
-	}
-	return picture.Tracks, nil
+	return deadline.In(left)
 }
 
-// compute is held.compute, once it is the cut's turn.
-func (h *Hub) compute(ctx context.Context, c *held) (*api.Picture, []byte, error) {
-	done, err := h.awaitTurn(ctx, c)
-	if err != nil {
-		return nil, nil, err
+// inTurn does some work on a tile. Only a recent revision 0 or final is still begun once it is overdue. Readers choose
+// how many of the others there are, and overdue work goes before all else.
+func inTurn[T any](ctx context.Context, h *Hub, t *tile, work func() (T, error)) (result T, err error) {
+	due, patience := h.due(t.stamp), answerTimeout
+	if t.recalled {
+		due, patience = deadline.In(deadline.Past), deadline.Past
+	} else if !t.eager() {
+		patience = min(time.Until(due), deadline.Revision)
 	}
-	defer done()
-	picture, binary := c.compute()
-	if cut, _ := c.parts(); binary == nil && cut != nil {
-		return nil, nil, cut.failure()
-	} else if binary == nil {
-		return nil, nil, errors.New("the revision left the recent window while it waited: ask again")
+	waiting, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	if h.config.Queue.Do(waiting, due, func() { result, err = work() }) != nil {
+		h.metrics.turnedAway.Inc()
+		return result, cmp.Or(ctx.Err(), ErrBusy)
 	}
-	return picture, binary, nil
+	return result, err
 }
 
-func (c *Cut) failure() error {
-	if c.Err == nil {
-		return nil
-	}
-	return c.Err()
-}
-
-func (h *Hub) picture(ctx context.Context, c *held) (*api.Picture, error) {
-	picture, binary, err := h.compute(ctx, c)
-	if err != nil || picture != nil {
-		return picture, err
-	}
-	picture = new(api.Picture)
-	return picture, picture.UnmarshalBinary(binary)
+// whole returns a tile's picture, in its turn.
+func (h *Hub) whole(ctx context.Context, t *tile) (*api.Picture, error) {
+	return inTurn(ctx, h, t, t.picture)
 }

@@ -3,6 +3,7 @@ package watch
 import (
 	"context"
 	"errors"
+	"slices"
 	"time"
 )
 
@@ -12,16 +13,18 @@ type question struct {
 	Region   int
 	TimeMs   int64
 	Revision int // or Newest
-	// Version is how far a replica must have come to know the answer, unless the answer is final.
-	Version int64
+	// Version is the one that is meant, if it is of that time. If not, it is how far a replica must have come to know which is.
+	Version stamp
 	// RecentOnly keeps a question from history. A stream that lags would otherwise have each revision recomputed, and lag the more.
 	RecentOnly bool
-	// MayDecline says that another replica will be asked if this one is too busy.
-	MayDecline bool
 
 	Track        string // for an explanation
 	AllRevisions bool
 	Search       search
+}
+
+func about(region int, s stamp) question {
+	return question{Region: region, TimeMs: s.timeMs(), Revision: s.revision(), Version: s}
 }
 
 type kind string
@@ -33,63 +36,88 @@ const (
 	matchingTracks kind = "tracks"
 )
 
-var errOutOfReach = errors.New("this node can reach no replica of the region that is up to date: ask another node")
+var errOutOfReach = errors.New("this node can reach no replica of the sector that is up to date: ask another node")
 
-// confirmWithin is how long the other replicas have to offer a version that none has announced, once one has said that
-// there is none. To wait for them all would hold a reader at a dead one, long after the version has come.
-const confirmWithin = 100 * time.Millisecond
+// A replica has this long to answer before the next is asked as well. Revision 0 is ready on them all, so a second
+// costs little. Anything else it may have to compute, which is dearest for history.
+const shortPatience, longPatience, historyPatience = 250 * time.Millisecond, time.Second, 5 * time.Second
 
-// ask puts a question to the region's replicas, and returns the first answer.
+type outcome struct {
+	answer []byte
+	err    error
+}
+
+// ask puts a question to the sector's replicas, one more whenever the last has failed or is slow, and returns the first answer.
 func (h *Hub) ask(ctx context.Context, q question) ([]byte, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	unasked := h.candidates(q)
-	type outcome struct {
-		from   candidate
-		answer []byte
-		err    error
-	}
-	outcomes := make(chan outcome, 2*len(unasked))
+	outcomes := make(chan outcome, len(unasked))
 	failure := errOutOfReach
-	busy := false
-	var confirmed <-chan time.Time
-	for waiting := 0; waiting > 0 || len(unasked) > 0; {
-		var impatient <-chan struct{}
+	for waiting := 0; waiting+len(unasked) > 0; {
+		var impatient <-chan time.Time
 		if len(unasked) > 0 {
-			next, q := unasked[0], q
-			unasked, waiting, q.MayDecline = unasked[1:], waiting+1, next.mayDecline
-			impatient = h.outwait(ctx, next, q)
+			node := unasked[0]
+			unasked, waiting, impatient = unasked[1:], waiting+1, time.After(h.patienceWith(node, q))
 			go func() {
-				answer, err := h.askNode(ctx, next.node, q)
-				outcomes <- outcome{next, answer, err}
+				answer, err := h.askNode(ctx, node, q)
+				outcomes <- outcome{answer, err}
 			}()
 		}
 		select {
 		case o := <-outcomes:
-			if o.err == nil || errors.Is(o.err, errNoSuchTrack) {
+			if o.settles(q) {
 				return o.answer, o.err
 			}
-			if waiting--; errors.Is(o.err, ErrNotKept) {
-				failure = ErrNotKept // but another replica may have kept more
-				if confirmed == nil && h.feeds[q.Region].upcoming(q.TimeMs, q.Revision) {
-					confirmed = time.After(confirmWithin)
-				}
-			} else if errors.Is(o.err, ErrBusy) && o.from.mayDecline {
-				unasked = append(unasked, candidate{node: o.from.node, patience: longPatience}) // in case the others fail
-			} else if errors.Is(o.err, ErrBusy) {
-				busy = true
-			}
+			waiting, failure = waiting-1, likelier(failure, o.err)
 		case <-impatient:
-		case <-confirmed:
-			return nil, ErrNotKept
 		case <-ctx.Done():
 			return nil, errOutOfReach
 		}
 	}
-	if busy { // it may well be kept there
-		return nil, ErrBusy
-	}
 	return nil, failure
+}
+
+// settles reports whether no other replica need be asked. A revision that missed its turn on one is too late for a stream.
+func (o outcome) settles(q question) bool {
+	if errors.Is(o.err, ErrBusy) {
+		return q.RecentOnly
+	}
+	return o.err == nil || errors.Is(o.err, errNoSuchTrack)
+}
+
+// likelier chooses what to tell a reader. A replica that is busy may well have what another has not kept.
+func likelier(a, b error) error {
+	for _, known := range []error{ErrBusy, ErrNotKept} {
+		if errors.Is(a, known) || errors.Is(b, known) {
+			return known
+		}
+	}
+	return errOutOfReach
+}
+
+// candidates returns the replicas in reach, in the order of asking. This node's own is first, unless it is over a step behind.
+func (h *Hub) candidates(q question) []string {
+	feed := h.sectorOf(q.Region).feed
+	nodes := feed.inReach()
+	own := slices.Index(nodes, h.config.Node)
+	if own > 0 && feed.heardFrom(h.config.Node).newest.dueMs() >= q.Version.dueMs()-1000 {
+		nodes[0], nodes[own] = nodes[own], nodes[0]
+	}
+	return nodes
+}
+
+func (h *Hub) patienceWith(node string, q question) time.Duration {
+	feed := h.sectorOf(q.Region).feed
+	switch heard := feed.heardFrom(node); {
+	case heard.newest < q.Version, time.Since(heard.at) > quietReplica:
+		return shortPatience
+	case q.Version.dueMs() < heard.newest.dueMs()-backlogMs:
+		return historyPatience
+	case q.Revision == 0:
+		return shortPatience
+	}
+	return longPatience
 }
 
 func (h *Hub) askNode(ctx context.Context, node string, q question) ([]byte, error) {

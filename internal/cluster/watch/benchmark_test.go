@@ -53,17 +53,14 @@ func benchmarkConsoles(b *testing.B, path string, reader func(*bufio.Reader) fun
 	c := startCoast(b)
 	second := 0
 	cutAll := func() (publish func()) {
-		var cuts []Cut
-		for region := range c.layout.Regions {
-			cuts = append(cuts, c.cutOf(region, second, 0, func() {}))
-			cuts[region].Picture()
+		cuts := c.cutsOf(second, 0, func() {})
+		for _, cut := range cuts {
+			cut.Picture()
 		}
 		second++
 		return func() {
 			for _, n := range c.replicas() {
-				for region, cut := range cuts {
-					n.Publish(region, cut)
-				}
+				n.Publish(cuts)
 			}
 		}
 	}

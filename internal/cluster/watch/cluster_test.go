@@ -16,7 +16,9 @@ import (
 	"github.com/nats-io/nats.go"
 
 	"coastpic/api"
+	"coastpic/internal/cluster/deadline"
 	"coastpic/internal/coast"
+	"coastpic/internal/sector"
 )
 
 const (
@@ -40,14 +42,14 @@ type testNode struct {
 	frozen   sync.RWMutex // while it is locked, no picture is finished
 }
 
-func startCluster(t testing.TB, history History) *testCluster {
+func startCluster(t testing.TB, history Past) *testCluster {
 	return startClusterOn(t, history, coast.NewLayout(coast.Coast{
 		Bounds: coast.Bounds{West: 179, South: -18, East: -179, North: -16}, SitesPerRegion: 1,
 		Sites: []coast.Site{{ID: "a", Lat: -17, Lon: 179.5}, {ID: "b", Lat: -17, Lon: -179.5}},
 	}))
 }
 
-func startClusterOn(t testing.TB, history History, layout *coast.Layout) *testCluster {
+func startClusterOn(t testing.TB, history Past, layout *coast.Layout) *testCluster {
 	bus, err := server.NewServer(&server.Options{Host: "127.0.0.1", Port: server.RANDOM_PORT, NoSigs: true})
 	check(t, err)
 	bus.Start()
@@ -62,7 +64,8 @@ func startClusterOn(t testing.TB, history History, layout *coast.Layout) *testCl
 		n.bus, err = nats.Connect(bus.ClientURL(), nats.Timeout(time.Minute))
 		check(t, err)
 		n.Hub, err = New(Config{
-			Layout: layout, Node: fmt.Sprint("n", i+1), Peers: n.bus, History: history,
+			Layout: func() *coast.Layout { return layout }, NowMs: func() int64 { return firstMs + 10_000 },
+			Queue: deadline.NewQueue(4), Node: fmt.Sprint("n", i+1), Peers: n.bus, History: history,
 			Replicas: func(int) []string { return []string{"n1", "n2", "n3"} },
 		})
 		check(t, err)
@@ -78,9 +81,7 @@ func startClusterOn(t testing.TB, history History, layout *coast.Layout) *testCl
 		n.url, c.nodes = web.URL, append(c.nodes, n)
 	}
 	for _, n := range c.replicas() {
-		for region := range layout.Regions {
-			n.SetCurrent(region, true)
-		}
+		n.SetCurrent(0, true)
 	}
 	return c
 }
@@ -107,16 +108,18 @@ func grid(region coast.Region, side int) (tracks []api.Track) {
 	return tracks
 }
 
-func versionOf(second, revision int) int64 { return int64(100 + 16*(second+revision) + revision) }
+func versionOf(second, revision int) int64 {
+	return sector.Version(firstMs+int64(second)*1000, revision)
+}
 
 // cutOf makes a cut, and calls computing when its picture is first read.
 func (c *testCluster) cutOf(region, second, revision int, computing func()) Cut {
-	cut := Cut{TimeMs: firstMs + int64(second)*1000, Version: versionOf(second, revision), Revision: revision, Final: revision == 10}
+	cut := Cut{Region: region, Version: versionOf(second, revision)}
 	tracks := c.tracks(region)
 	cut.Picture = sync.OnceValues(func() (*api.Picture, []byte) {
 		computing()
 		picture := &api.Picture{
-			Region: c.layout.Regions[region].ID, TimeMs: cut.TimeMs, Version: cut.Version, Revision: revision, Final: cut.Final, Tracks: tracks,
+			Region: c.layout.Regions[region].ID, TimeMs: firstMs + int64(second)*1000, Version: cut.Version, Revision: revision, Final: revision == 10, Tracks: tracks,
 		}
 		return picture, picture.Seal()
 	})
@@ -125,10 +128,18 @@ func (c *testCluster) cutOf(region, second, revision int, computing func()) Cut 
 	return cut
 }
 
+// cutsOf is cutOf for every region.
+func (c *testCluster) cutsOf(second, revision int, computing func()) (cuts []Cut) {
+	for region := range c.layout.Regions {
+		cuts = append(cuts, c.cutOf(region, second, revision, computing))
+	}
+	return cuts
+}
+
 // publish has some replicas cut a version, and waits until every node on the bus has heard of it.
-func (c *testCluster) publish(replicas []*testNode, region, second, revision int) {
+func (c *testCluster) publish(replicas []*testNode, second, revision int) {
 	for _, n := range replicas {
-		n.Publish(region, c.cutOf(region, second, revision, func() {
+		n.Publish(c.cutsOf(second, revision, func() {
 			n.frozen.RLock()
 			defer n.frozen.RUnlock()
 			n.computed.Add(1)
@@ -136,7 +147,7 @@ func (c *testCluster) publish(replicas []*testNode, region, second, revision int
 	}
 	for _, n := range c.nodes {
 		eventually(c, "an announcement", func() bool {
-			return n.bus.IsClosed() || n.feeds[region].newest().version >= versionOf(second, revision)
+			return n.bus.IsClosed() || int64(n.sector(0).feed.known().newest()) >= versionOf(second, revision)
 		})
 	}
 }

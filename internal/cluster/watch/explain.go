@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"coastpic/api"
+	"coastpic/internal/sector"
 	"coastpic/internal/tracking"
 	"coastpic/internal/tracking/fuse"
 	"coastpic/internal/tracking/gaussian"
@@ -19,7 +20,7 @@ var errNoSuchTrack = errors.New("the picture has no such track: it may be in ano
 func (h *Hub) serveExplanation(w http.ResponseWriter, r *http.Request) error {
 	ctx, cancel := context.WithTimeout(r.Context(), answerTimeout)
 	defer cancel()
-	q, _, err := h.locateRequest(ctx, r)
+	q, err := h.locateRequest(ctx, r)
 	if err != nil {
 		return err
 	}
@@ -34,7 +35,7 @@ func (h *Hub) serveExplanation(w http.ResponseWriter, r *http.Request) error {
 	return err
 }
 
-func (h *Hub) explain(ctx context.Context, q question, c *held, picture *api.Picture) ([]byte, error) {
+func (h *Hub) explain(ctx context.Context, q question, t *tile, picture *api.Picture) ([]byte, error) {
 	track := findTrack(picture, q.Track)
 	if track == nil {
 		return nil, errNoSuchTrack
@@ -43,7 +44,7 @@ func (h *Hub) explain(ctx context.Context, q question, c *held, picture *api.Pic
 		Region: picture.Region, TimeMs: picture.TimeMs, Version: picture.Version, Revision: picture.Revision, Final: picture.Final,
 		Track: *track, Inputs: []api.Input{},
 	}
-	report := h.reports(ctx, q.Region, c)
+	report := h.reports(ctx, q.Region, t)
 	for _, source := range track.Sources {
 		if r, ok := report(source); ok {
 			predicted := tracking.Predicted(&r, source, picture.TimeMs)
@@ -95,11 +96,11 @@ func findTrack(picture *api.Picture, id string) *api.Track {
 }
 
 // reports returns a way to find the reports behind a cut, which is recalled if the window has let it go.
-func (h *Hub) reports(ctx context.Context, region int, c *held) func(api.Source) (api.Report, bool) {
-	cut, _ := c.parts()
+func (h *Hub) reports(ctx context.Context, region int, t *tile) func(api.Source) (api.Report, bool) {
+	cut, _, _ := t.parts()
 	if cut == nil {
-		if recalled, err := h.recall(ctx, region, c.timeMs, c.revision); err == nil {
-			cut, _ = recalled.parts()
+		if recalled, err := recall(ctx, h.config.History, about(region, t.stamp)); err == nil {
+			cut = recalled.cut
 		}
 	}
 	if cut == nil || cut.Report == nil {
@@ -110,23 +111,20 @@ func (h *Hub) reports(ctx context.Context, region int, c *held) func(api.Source)
 
 // revisionsOf computes every revision of a second for the sake of one track, so consoles ask only when an operator does.
 func (h *Hub) revisionsOf(ctx context.Context, q question, track *api.Track) (revisions []api.TrackRevision, err error) {
-	newest, err := h.lookUp(ctx, question{Region: q.Region, TimeMs: q.TimeMs, Revision: Newest})
-	if err != nil {
-		return nil, err
-	}
-	for revision := 0; revision <= newest.revision; revision++ {
-		c, err := h.lookUp(ctx, question{Region: q.Region, TimeMs: q.TimeMs, Revision: revision})
+	cut, _ := h.sectorOf(q.Region).window.cuts()
+	for revision := 0; revision <= sector.FinalRevision && stampOf(q.TimeMs, revision) <= cut.newest(); revision++ {
+		c, err := h.lookUp(ctx, about(q.Region, stampOf(q.TimeMs, revision)))
 		if errors.Is(err, ErrNotKept) {
 			continue // no report came for it
 		} else if err != nil {
 			return nil, err
 		}
-		picture, err := h.picture(ctx, c)
+		picture, err := h.whole(ctx, c)
 		if err != nil {
 			return nil, err
 		}
 		if t := findTrack(picture, track.ID); t != nil {
-			revisions = append(revisions, api.TrackRevision{Revision: revision, Final: c.final, State: t.State, Sources: len(t.Sources)})
+			revisions = append(revisions, api.TrackRevision{Revision: revision, Final: c.final(), State: t.State, Sources: len(t.Sources)})
 		}
 	}
 	return revisions, nil

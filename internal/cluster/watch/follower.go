@@ -10,6 +10,8 @@ import (
 )
 
 const (
+	// A reader that is further behind than this skips to the newest picture.
+	backlogMs = 3000
 	// A reader that holds up one picture for this long is slow, and skips to the newest.
 	slowWrite = 500 * time.Millisecond
 	// A reader that holds one up for this long is gone.
@@ -27,11 +29,9 @@ type follower struct {
 	// send writes one picture. The cursor already includes it.
 	send func(*encoding) error
 
-	began     time.Time
-	thinUntil time.Time
-	regions   []int
-	woken     chan struct{}
-	progress  []progress // by region
+	regions  []int
+	woken    chan struct{}
+	progress []progress // by region
 }
 
 type progress struct {
@@ -39,23 +39,17 @@ type progress struct {
 	skip  bool
 	// awaited is sent next even if newer versions come meanwhile. A node that is too busy to keep
 	// up would otherwise chase the newest for ever, and send nothing.
-	awaited  *version
-	encoding *encoding
-}
-
-func (f *follower) wake() {
-	select {
-	case f.woken <- struct{}{}:
-	default:
-	}
+	awaited  stamp
+	encoding *encoding // of that, or nil if none is awaited
 }
 
 // follow streams pictures until the reader leaves, or would be better served by another node.
 func (f *follower) follow(w http.ResponseWriter, r *http.Request, contentType string) error {
 	h := f.hub
-	f.began, f.woken, f.progress = time.Now(), make(chan struct{}, 1), make([]progress, len(h.feeds))
-	f.joinFeeds()
-	defer f.leaveFeeds()
+	f.regions, f.woken, f.progress = f.selected.regions(h.config.Layout()), make(chan struct{}, 1), make([]progress, len(h.audiences))
+	for _, region := range f.regions {
+		defer h.audiences[region].join(f)()
+	}
 	h.awaitFirstPicture(r.Context(), f.regions)
 	if len(f.regions) > 0 && !slices.ContainsFunc(f.regions, h.alive) {
 		return errOutOfReach
@@ -74,22 +68,9 @@ func (f *follower) follow(w http.ResponseWriter, r *http.Request, contentType st
 	return nil
 }
 
-func (f *follower) joinFeeds() {
-	f.regions = f.selected.regions(f.hub.config.Layout)
-	for _, region := range f.regions {
-		f.hub.feeds[region].join(f)
-	}
-}
-
-func (f *follower) leaveFeeds() {
-	for _, region := range f.regions {
-		f.hub.feeds[region].leave(f)
-	}
-}
-
 // run returns why the stream ended.
 func (f *follower) run(ctx context.Context, out *http.ResponseController) string {
-	check := time.NewTicker(f.checkEvery())
+	check := time.NewTicker(heartbeat)
 	defer check.Stop()
 	for {
 		if f.lostRegion() {
@@ -111,14 +92,6 @@ func (f *follower) run(ctx context.Context, out *http.ResponseController) string
 	}
 }
 
-// checkEvery is how often the stream looks for what no version would wake it for.
-func (f *follower) checkEvery() time.Duration {
-	if f.revisions {
-		return holdUpFor / 8
-	}
-	return heartbeat
-}
-
 // lostRegion reports whether a region has died during this stream. One that was dead from the start
 // does not count, or it would cost a console all the others.
 func (f *follower) lostRegion() bool {
@@ -136,46 +109,60 @@ func (f *follower) lostRegion() bool {
 func (f *follower) sendWhatIsReady(out *http.ResponseController) error {
 	for _, region := range f.regions {
 		p := &f.progress[region]
-		if p.alive && (p.awaited == nil || f.revisions) {
+		if p.alive {
 			f.prepare(region, p)
 		}
-		if p.awaited == nil {
+		if p.encoding == nil || !p.encoding.ready() {
 			continue
 		}
-		if !p.encoding.ready() {
-			if f.overtaken(p.awaited) {
-				f.noteDelay(p.awaited)
-				f.cursor[region], p.awaited, p.encoding = p.awaited.version, nil, nil
-				f.wake()
-			}
-			continue
-		}
-		v, e := p.awaited, p.encoding
-		p.awaited, p.encoding = nil, nil
-		if err := f.deliver(out, v, e); err != nil {
+		s, e := p.awaited, p.encoding
+		p.encoding = nil
+		if err := f.deliver(out, region, s, e); err != nil {
 			return err
 		}
-		f.noteDelay(v)
-		f.wake()
+		notify(f.woken)
 	}
 	return nil
 }
 
-// prepare starts on all that is due, so that revisions are computed side by side, and awaits the first.
+// prepare starts on all that is due, so that revisions are drawn side by side, and awaits the first.
 func (f *follower) prepare(region int, p *progress) {
-	due := f.hub.feeds[region].after(f.cursor[region], f.revisions, p.skip)
-	for _, v := range slices.DeleteFunc(due, f.thinsOut) {
-		if e := f.hub.encode(v, f.form); p.awaited == nil {
-			p.awaited, p.encoding, p.skip = v, e, false
+	if p.encoding != nil && !f.revisions {
+		return
+	}
+	for _, s := range f.due(f.hub.sectorOf(region).feed.known(), stamp(f.cursor[region]), p.skip) {
+		if e := f.hub.encode(encodingName{region, s, f.form}); p.encoding == nil {
+			p.awaited, p.encoding, p.skip = s, e, false
 		}
 	}
 }
 
-func (f *follower) deliver(out *http.ResponseController, v *version, e *encoding) error {
-	if e.err != nil && v.eager() {
+// due returns the versions to send to a reader that holds one. A reader that holds none, is too far behind or must
+// skip starts at the latest second. One that lags is spared the revisions that later ones have replaced.
+func (f *follower) due(known run, held stamp, skip bool) (due run) {
+	unsent := known.from(held + 1)
+	if len(unsent) == 0 {
+		return nil
+	}
+	if skip || held == 0 || unsent[0].dueMs() < known.newest().dueMs()-backlogMs {
+		unsent = unsent.from(known.latest())
+	}
+	for _, s := range unsent {
+		switch {
+		case s.revision() == 0:
+			due = append(due, s)
+		case f.revisions && known.newestOf(s.timeMs()) == s:
+			due = append(due, s)
+		}
+	}
+	return due
+}
+
+func (f *follower) deliver(out *http.ResponseController, region int, s stamp, e *encoding) error {
+	if e.err != nil && s.eager() {
 		return fmt.Errorf("%w: %w", errOutOfReach, e.err)
 	}
-	f.cursor[v.region] = v.version
+	f.cursor[region] = int64(s)
 	if e.err != nil {
 		return nil // a later revision will make up for it
 	}
@@ -193,8 +180,8 @@ func (f *follower) deliver(out *http.ResponseController, v *version, e *encoding
 		for _, region := range f.regions {
 			f.progress[region] = progress{alive: f.progress[region].alive, skip: true}
 		}
-	} else if v.revision == 0 {
-		f.hub.metrics.delay.Observe(time.Since(time.UnixMilli(v.timeMs)).Seconds())
+	} else if s.revision() == 0 {
+		f.hub.metrics.delay.Observe(time.Since(time.UnixMilli(s.timeMs())).Seconds())
 	}
 	return nil
 }

@@ -1,13 +1,13 @@
 // Package watch carries pictures from the replicas that cut them to the consoles that read them.
 //
-// Any node answers for any region, whether it has a replica of it, has none, or has one that is
-// stalled. All three are one case here. Every replica tells every node which versions it has cut
-// (a few bytes each), so a node's feed of a region moves with its quickest replica and there is
-// nothing to fail over. A picture itself is computed, encoded or fetched only when a reader wants it,
-// once for the node, from whichever replica answers first.
+// Any node answers for any region, whether it has a replica of its sector, has none, or has one that is
+// stalled. All three are one case here. Every replica tells every node which versions it has ready, so a
+// node's feed of a sector moves with the quickest replica and there is nothing to fail over. A region's
+// picture is drawn and encoded only when a reader wants it, once for the node: by its own replica if
+// that keeps up, and otherwise by another.
 //
 //	replica ─► window ─► announcement ─► feed, on every node ─► follower ─► console
-//	             └───────◄ question ◄──────┘
+//	             └───────◄ question ◄─── encoding ◄────────────────┘
 package watch
 
 import (
@@ -23,16 +23,16 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"coastpic/api"
+	"coastpic/internal/cluster/deadline"
 	"coastpic/internal/coast"
-	"coastpic/internal/tracking/parallel"
+	"coastpic/internal/sector"
+	"coastpic/internal/sleep"
 )
 
-// Cut is one version of a region's picture, which need not have been computed yet.
+// Cut is one version of a region's picture, which need not have been drawn yet.
 type Cut struct {
-	TimeMs   int64
-	Version  int64
-	Revision int
-	Final    bool
+	Region  int
+	Version int64
 	// Err says why there is no picture, if there is none. It takes as long as Tracks, and may be nil.
 	Err func() error
 	// Picture returns the picture and its binary form. Only the first call is expensive.
@@ -43,41 +43,50 @@ type Cut struct {
 	Report func(api.Source) (api.Report, bool)
 }
 
+// CutsOf returns each region's part of a sector's cut.
+func CutsOf(cut *sector.Cut) []Cut {
+	cuts := make([]Cut, len(cut.Tiles))
+	for i, t := range cut.Tiles {
+		cuts[i] = Cut{Region: t.Region, Version: cut.Version, Err: t.Err, Picture: t.Picture, Tracks: t.Tracks, Report: cut.Report}
+	}
+	return cuts
+}
+
 // Newest stands for the highest revision of a second.
 const Newest = -1
 
 // ErrNotKept says that a picture never existed, or exists no longer.
 var ErrNotKept = errors.New("no such picture is kept")
 
-// History finds a cut of one of this node's replicas that has left the recent window.
-type History func(ctx context.Context, region int, timeMs int64, revision int) (Cut, error)
+// Past finds a cut of one of this node's replicas that has left the recent window.
+type Past func(ctx context.Context, region int, timeMs int64, revision int) (Cut, error)
 
 // Config is what a hub needs from its node.
 type Config struct {
-	Layout   *coast.Layout
+	Layout   func() *coast.Layout // its regions never change, though their sectors may
 	Node     string
 	Peers    *nats.Conn
-	Replicas func(region int) []string // must be cheap
+	NowMs    func() int64 // the logs' clock
+	Queue    *deadline.Queue
+	Replicas func(sector int) []string // must be cheap
 	Reach    func() context.Context    // ends when this node is cut off from most others; optional
-	History  History                   // optional
-	Stored   History                   // optional: quicker, but rounded, without sources, and only of revision 0 and finals
+	History  Past                      // optional
+	Stored   Past                      // optional: quicker, but rounded, without sources, and only of revision 0 and finals
 	Metrics  prometheus.Registerer     // optional
 }
 
 // Hub is one node's part in carrying pictures.
 type Hub struct {
-	config  Config
-	windows []*window // by region: what this node's replica has cut
-	feeds   []*feed   // by region: what any replica has cut
-	metrics metrics
+	config    Config
+	sectors   sync.Map   // of *waters, by index
+	audiences []audience // by region
+	encodings encodings
+	metrics   metrics
 
-	turns *turns
-	// JSON has turns of its own, or a peer's picture would wait behind the stalled ones that it stands in for.
-	writing chan struct{}
 	// Old pictures are not shared between readers, so only so many are in memory at once.
-	unshared      chan struct{}
-	announcements chan announcement
-	inbox         inbox
+	unshared    chan struct{}
+	unannounced chan struct{}
+	inbox       inbox
 
 	subscriptions []*nats.Subscription
 	running       context.Context
@@ -91,18 +100,15 @@ func New(config Config) (*Hub, error) {
 		config.Reach = context.Background
 	}
 	h := &Hub{
-		config:        config,
-		metrics:       newMetrics(config.Metrics),
-		turns:         newTurns(),
-		writing:       make(chan struct{}, max(1, parallel.Cores/2)),
-		unshared:      make(chan struct{}, 32),
-		announcements: make(chan announcement, 1024),
-		inbox:         inbox{prefix: nats.NewInbox() + "."},
+		config:      config,
+		audiences:   make([]audience, len(config.Layout().Regions)),
+		encodings:   encodings{byName: map[encodingName]*encoding{}},
+		metrics:     newMetrics(config.Metrics),
+		unshared:    make(chan struct{}, 32),
+		unannounced: make(chan struct{}, 1),
+		inbox:       inbox{prefix: nats.NewInbox() + "."},
 	}
 	h.running, h.stop = context.WithCancel(context.Background())
-	for range config.Layout.Regions {
-		h.windows, h.feeds = append(h.windows, newWindow()), append(h.feeds, newFeed())
-	}
 	for subject, handler := range map[string]nats.MsgHandler{
 		announcementSubject:          h.hearAnnouncement,
 		questionSubject(config.Node): h.hearQuestion,
@@ -129,20 +135,26 @@ func (h *Hub) Close() {
 	h.stopped.Wait()
 }
 
-// Publish takes the next cut of this node's replica of a region. It does not wait for anything.
-func (h *Hub) Publish(region int, cut Cut) {
-	if cut.Revision == 0 && cut.TimeMs > oldestOpenMs() { // and not one that a returning replica replays
-		h.turns.firstCut.Store(new(time.Now()))
+// Publish takes the next version that a replica on this node has cut, for each of its regions, once its step has run.
+// It does not wait for anything.
+func (h *Hub) Publish(cuts []Cut) {
+	bySector := map[*waters][]Cut{} // there are two if it has divided since
+	for _, cut := range cuts {
+		s := h.sectorOf(cut.Region)
+		bySector[s] = append(bySector[s], cut)
 	}
-	h.windows[region].add(cut)
-	h.announce(region)
+	for s, cuts := range bySector {
+		s.window.add(cuts)
+		h.announce(s)
+	}
 }
 
 // SetCurrent says whether this node's replica has caught up with its log. Until it has, nobody is
 // told of its cuts: they are right, but may be older than what a console has seen.
-func (h *Hub) SetCurrent(region int, current bool) {
-	h.windows[region].setCurrent(current)
-	h.announce(region)
+func (h *Hub) SetCurrent(sector int, current bool) {
+	s := h.sector(sector)
+	s.window.setCurrent(current)
+	h.announce(s)
 }
 
 // Routes returns the handlers by their patterns. They expect a console's credential to have been checked.
@@ -158,33 +170,25 @@ func (h *Hub) Routes() map[string]http.HandlerFunc {
 }
 
 func (h *Hub) keepHouse() {
-	ticker := time.NewTicker(heartbeat)
-	defer ticker.Stop()
-	for {
-		select {
-		case <-h.running.Done():
-			return
-		case now := <-ticker.C:
-			keepMs := affordableMs(h.windows)
-			for region, window := range h.windows {
-				h.announce(region)
-				window.sweep(now, keepMs)
-				h.feeds[region].sweep(now)
-			}
+	for sleep.For(h.running, heartbeat) {
+		h.encodings.sweep()
+		for _, s := range h.replicated() {
+			s.window.shrink()
 		}
 	}
 }
 
 // alive reports whether this node can expect to go on hearing of the region's newest pictures.
 func (h *Hub) alive(region int) bool {
-	return h.feeds[region].alive(time.Now(), len(h.config.Replicas(region)), h.config.Reach().Err() != nil)
+	s := h.sectorOf(region)
+	return s.feed.alive(len(h.config.Replicas(s.index)), h.config.Reach().Err() != nil)
 }
 
 // awaitFirstPicture spares a reader an error from a node that has only just started.
 func (h *Hub) awaitFirstPicture(ctx context.Context, regions []int) {
 	ctx, cancel := context.WithTimeout(ctx, 2*time.Second)
 	defer cancel()
-	started := func(region int) bool { return h.feeds[region].latest() != nil }
+	started := func(region int) bool { return h.sectorOf(region).feed.known().latest() != 0 }
 	for len(regions) > 0 && !slices.ContainsFunc(regions, started) && ctx.Err() == nil {
 		time.Sleep(10 * time.Millisecond)
 	}

@@ -31,7 +31,7 @@ func newMetrics(registry prometheus.Registerer) metrics {
 			Name: "coastpic_watch_slow_writes_total", Help: "Times that a console read so slowly that it skipped to the newest pictures.",
 		}),
 		turnedAway: with.NewCounter(prometheus.CounterOpts{
-			Name: "coastpic_watch_busy_total", Help: "Old pictures that were refused for want of cores.",
+			Name: "coastpic_watch_busy_total", Help: "Revisions and old pictures that were given up for want of cores.",
 		}),
 		fetchedBytes: with.NewCounter(prometheus.CounterOpts{
 			Name: "coastpic_watch_fetched_bytes_total", Help: "Bytes of pictures and answers taken from other nodes' replicas.",

@@ -100,13 +100,13 @@ func knownFailure(text string) error {
 
 func (h *Hub) hearQuestion(message *nats.Msg) {
 	var q question
-	if json.Unmarshal(message.Data, &q) != nil || q.Region < 0 || q.Region >= len(h.windows) {
+	if json.Unmarshal(message.Data, &q) != nil || q.Region < 0 || q.Region >= len(h.audiences) {
 		return
 	}
 	go func() {
 		patience := answerTimeout
 		if q.RecentOnly {
-			patience = revisionWithin
+			patience = revisionTimeout
 		}
 		ctx, cancel := context.WithTimeout(h.running, patience)
 		defer cancel()

@@ -4,10 +4,8 @@ import (
 	"bytes"
 	"context"
 	"fmt"
-	"maps"
 	"net/http"
 	"testing"
-	"time"
 
 	"github.com/nats-io/nats.go"
 
@@ -30,7 +28,7 @@ func (c *testCluster) expectVersion(url string, second, revision int) {
 func TestEveryNodeGivesTheSameBytes(t *testing.T) {
 	c := startCluster(t, nil)
 	c.tracks = func(region int) []api.Track { return grid(c.layout.Regions[region], 60) } // several pieces
-	c.publish(c.replicas(), west, 0, 0)
+	c.publish(c.replicas(), 0, 0)
 	_, want := c.cutOf(west, 0, 0, func() {}).Picture()
 	text := c.get(http.StatusOK, c.nodes[0].url+picturePath(0))
 	for i, n := range c.nodes {
@@ -46,7 +44,7 @@ func TestEveryNodeGivesTheSameBytes(t *testing.T) {
 func TestATimeNamesItsNewestRevision(t *testing.T) {
 	c := startCluster(t, nil)
 	for _, cut := range [][2]int{{0, 0}, {1, 0}, {2, 0}, {0, 2}} {
-		c.publish(c.replicas(), west, cut[0], cut[1])
+		c.publish(c.replicas(), cut[0], cut[1])
 	}
 	for _, n := range c.nodes {
 		c.expectVersion(n.url+picturePath(0), 0, 2)
@@ -70,11 +68,11 @@ func TestATimeNamesItsNewestRevision(t *testing.T) {
 
 func TestARevisionIsComputedOnlyIfRead(t *testing.T) {
 	c := startCluster(t, nil)
-	c.publish(c.replicas(), west, 3, 0)
+	c.publish(c.replicas(), 3, 0)
 	stream := c.watch(c.nodes[0], "regions=r01", "")
 	stream.expect("r01", 3, 0)
-	c.nodes[0].Publish(west, c.cutOf(west, 2, 1, func() { t.Error("a revision was computed that nobody read") }))
-	c.publish(c.replicas(), west, 4, 0)
+	c.nodes[0].Publish(c.cutsOf(2, 1, func() { t.Error("a revision was computed that nobody read") }))
+	c.publish(c.replicas(), 4, 0)
 	stream.expect("r01", 4, 0)
 }
 
@@ -89,8 +87,8 @@ func TestOlderSecondsComeFromHistory(t *testing.T) {
 		}
 		return c.cutOf(region, 0, revision, func() {}), nil
 	})
-	c.publish(c.replicas(), west, 0, 0)
-	c.publish(c.replicas(), west, 3600, 0)
+	c.publish(c.replicas(), 0, 0)
+	c.publish(c.replicas(), 3600, 0)
 	for _, n := range c.nodes {
 		c.expectVersion(n.url+picturePath(0), 0, 10)
 		c.expectVersion(n.url+picturePath(0)+"?revision=0", 0, 0)
@@ -100,55 +98,32 @@ func TestOlderSecondsComeFromHistory(t *testing.T) {
 
 func TestAStalledReplicaNeverPassesAnOldRevisionOffAsNewest(t *testing.T) {
 	c := startCluster(t, nil)
-	c.publish(c.replicas(), west, 0, 0)
-	c.publish(c.nodes[1:3], west, 0, 10)
-	c.publish(c.nodes[1:3], west, 13, 0)
-	eventually(t, "the final to leave the feed", func() bool {
-		c.publish(c.nodes[1:3], west, 23, 0)
-		_, known := c.nodes[0].feeds[west].find(firstMs, Newest)
-		return !known
-	})
+	c.publish(c.replicas(), 0, 0)
+	c.publish(c.nodes[1:3], 0, 10)
+	c.publish(c.nodes[1:3], 13, 0)
+	c.publish(c.nodes[1:3], 23, 0)
 	// The others have forgotten second 0 and have no history, so the only honest answer is none.
 	c.get(http.StatusNotFound, c.nodes[0].url+picturePath(0))
 	c.expectVersion(c.nodes[0].url+picturePath(0)+"?revision=0", 0, 0)
 }
 
-func TestTheReplicasShareOutTheRevisions(t *testing.T) {
+func TestANodeDrawsWhatItsOwnReadersRead(t *testing.T) {
 	c := startCluster(t, nil)
-	c.publish(c.replicas(), west, 9, 0)
-	for _, n := range c.nodes {
-		eventually(t, "word from every replica", func() bool { return len(n.feeds[west].inReach(time.Now())) == 3 })
-	}
-	shares := map[string]int{}
-	for revision := 1; revision <= 9; revision++ {
-		c.publish(c.replicas(), west, 10-revision, revision)
-		q := question{Region: west, TimeMs: firstMs + int64(10-revision)*1000, Revision: revision}
-		chosen := map[string]bool{}
-		for _, n := range c.nodes {
-			eventually(t, "word from every replica", func() bool {
-				list := n.candidates(q)
-				chosen[list[0].node] = chosen[list[0].node] || len(list) == 3
-				return len(list) == 3
-			})
-		}
-		for node, first := range chosen {
-			if first {
-				shares[node]++
-			}
-		}
-	}
-	if want := map[string]int{"n1": 3, "n2": 3, "n3": 3}; !maps.Equal(shares, want) {
-		t.Errorf("the replicas are asked first for %v of nine revisions, want %v", shares, want)
+	c.publish(c.replicas(), 3, 0)
+	c.publish(c.replicas(), 2, 1)
+	c.expectVersion(c.nodes[1].url+picturePath(2), 2, 1)
+	if got := c.nodes[1].computed.Load(); got != 1 {
+		t.Errorf("it drew %d pictures for one", got)
 	}
 }
 
-func TestRevisionsOutliveTheReplicaWhoseTurnItIs(t *testing.T) {
+func TestRevisionsOutliveAReplicaThatCannotDraw(t *testing.T) {
 	c := startCluster(t, nil)
-	c.publish(c.replicas(), west, 3, 0)
+	c.publish(c.replicas(), 3, 0)
 	c.nodes[1].frozen.Lock()
 	defer c.nodes[1].frozen.Unlock()
 	for revision := 1; revision <= 3; revision++ {
-		c.publish(c.replicas(), west, 4-revision, revision)
+		c.publish(c.replicas(), 4-revision, revision)
 		for _, n := range c.nodes {
 			c.expectVersion(fmt.Sprint(n.url, picturePath(4-revision), "?revision=", revision), 4-revision, revision)
 		}
@@ -167,7 +142,7 @@ func (c *testCluster) freeze(n *testNode) {
 
 func TestADeadReplicaDoesNotHoldUpAReaderWhoAsksEarly(t *testing.T) {
 	c := startCluster(t, nil)
-	c.publish(c.replicas(), west, 0, 0)
+	c.publish(c.replicas(), 0, 0)
 	c.freeze(c.nodes[2])
 	c.get(http.StatusNotFound, c.nodes[0].url+picturePath(0)+"?revision=10")
 }

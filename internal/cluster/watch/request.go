@@ -9,7 +9,6 @@ import (
 	"slices"
 	"strconv"
 	"strings"
-	"time"
 
 	"coastpic/internal/coast"
 )
@@ -76,13 +75,10 @@ func (s selection) regions(layout *coast.Layout) (regions []int) {
 	return regions
 }
 
-// oldestOpenMs is before any second that can still be revised.
-func oldestOpenMs() int64 { return time.Now().UnixMilli() - feedMs }
-
 func isComma(r rune) bool { return r == ',' }
 
 func (h *Hub) regionIndex(id string) (int, error) {
-	region, ok := h.config.Layout.RegionIndex(id)
+	region, ok := h.config.Layout().RegionIndex(id)
 	if !ok {
 		return 0, fmt.Errorf("there is no region %q: %w", id, errNoSuchRegion)
 	}

@@ -48,9 +48,9 @@ func (h *Hub) serveSearch(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
-	regions := selected.regions(h.config.Layout)
+	regions := selected.regions(h.config.Layout())
 	answers, failures := eachRegion(r.Context(), regions, func(ctx context.Context, region int) ([]byte, error) {
-		q, _, err := h.locate(ctx, region, m)
+		q, err := h.locate(ctx, region, m)
 		if err != nil {
 			return nil, err
 		}
@@ -61,7 +61,7 @@ func (h *Hub) serveSearch(w http.ResponseWriter, r *http.Request) error {
 	for i, region := range regions {
 		var found []api.Match
 		if failures[i] != nil || json.Unmarshal(answers[i], &found) != nil {
-			matches.Unsearched = append(matches.Unsearched, h.config.Layout.Regions[region].ID)
+			matches.Unsearched = append(matches.Unsearched, h.config.Layout().Regions[region].ID)
 		}
 		matches.Tracks = append(matches.Tracks, found...)
 	}

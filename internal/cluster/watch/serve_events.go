@@ -17,7 +17,7 @@ func (h *Hub) serveEvents(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
-	held, err := parseCursor(r.Header.Get("Last-Event-ID"), len(h.feeds))
+	held, err := parseCursor(r.Header.Get("Last-Event-ID"), len(h.audiences))
 	if err != nil {
 		return badRequest{err}
 	}

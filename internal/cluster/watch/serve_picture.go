@@ -3,11 +3,12 @@ package watch
 import (
 	"context"
 	"errors"
-	"math"
 	"net/http"
 	"strconv"
 	"strings"
 	"time"
+
+	"coastpic/internal/cluster/deadline"
 )
 
 const jsonType, binaryType = "application/json", "application/x-protobuf"
@@ -15,11 +16,11 @@ const jsonType, binaryType = "application/json", "application/x-protobuf"
 func (h *Hub) servePicture(w http.ResponseWriter, r *http.Request) error {
 	ctx, cancel := context.WithTimeout(r.Context(), answerTimeout)
 	defer cancel()
-	q, v, err := h.locateRequest(ctx, r)
+	q, err := h.locateRequest(ctx, r)
 	if err != nil {
 		return err
 	}
-	if v == nil {
+	if !h.recent(q) {
 		select {
 		case h.unshared <- struct{}{}:
 			defer func() { <-h.unshared }()
@@ -31,7 +32,7 @@ func (h *Hub) servePicture(w http.ResponseWriter, r *http.Request) error {
 	if strings.Contains(r.Header.Get("Accept"), "protobuf") {
 		f, contentType = binaryForm, binaryType
 	}
-	e, err := h.obtain(ctx, q, v, f)
+	e, err := h.obtain(ctx, q, f)
 	if err != nil {
 		return err
 	}
@@ -40,55 +41,34 @@ func (h *Hub) servePicture(w http.ResponseWriter, r *http.Request) error {
 	return nil
 }
 
-func (h *Hub) locateRequest(ctx context.Context, r *http.Request) (question, *version, error) {
+func (h *Hub) locateRequest(ctx context.Context, r *http.Request) (question, error) {
 	region, err := h.regionIndex(r.PathValue("region"))
 	if err != nil {
-		return question{}, nil, err
+		return question{}, err
 	}
 	m, err := parseMoment(r.PathValue("time"), r.URL.Query().Get("revision"))
 	if err != nil {
-		return question{}, nil, err
+		return question{}, err
 	}
 	return h.locate(ctx, region, m)
 }
 
-// locate works out which picture a moment means. It returns the feed's version too, if there is one.
-func (h *Hub) locate(ctx context.Context, region int, m moment) (question, *version, error) {
-	h.awaitFirstPicture(ctx, []int{region})
-	feed, alive := h.feeds[region], h.alive(region)
-	latest := feed.latest()
-	switch {
-	case (latest == nil || !alive) && m.latest:
-		return question{}, nil, errOutOfReach
-	case m.latest:
-		m.timeMs = latest.timeMs
-	case alive && latest != nil && m.timeMs > latest.timeMs+1000:
-		return question{}, nil, ErrNotKept
-	}
-	v, known := feed.find(m.timeMs, m.revision)
-	if known && (alive || v.final || m.revision != Newest) {
-		return question{Region: region, TimeMs: v.timeMs, Revision: v.revision, Version: v.version}, v, nil
-	}
-	q := question{Region: region, TimeMs: m.timeMs, Revision: m.revision, Version: feed.newest().version}
-	if !alive {
-		q.Version = math.MaxInt64 // nobody in reach can vouch for what is newest, or absent
-	}
-	return q, nil, nil
+// recent reports whether a question is about one of the feed's versions, whose encodings readers share.
+func (h *Hub) recent(q question) bool {
+	return q.Version.timeMs() == q.TimeMs && h.sectorOf(q.Region).feed.known().has(q.Version)
 }
 
-// obtain returns a picture in one form. Recent ones are shared between readers.
-func (h *Hub) obtain(ctx context.Context, q question, v *version, f form) (*encoding, error) {
-	if v != nil {
-		e := h.encode(v, f)
-		if err := e.wait(ctx); err == nil || v.eager() || ctx.Err() != nil { // a revision that streams have passed over can still be had
+// obtain returns a picture in one form.
+func (h *Hub) obtain(ctx context.Context, q question, f form) (*encoding, error) {
+	if h.recent(q) {
+		e := h.encode(encodingName{q.Region, q.Version, f})
+		if err := e.wait(ctx); err == nil || q.Version.eager() || ctx.Err() != nil { // a revision that streams have passed over can still be had
 			return e, err
 		}
 	}
 	e := new(encoding)
-	if e.bytes, e.tiles, e.err = h.fetch(ctx, q, f); e.err == nil && f == jsonForm {
-		if e.err = h.awaitSpare(ctx); e.err == nil {
-			e.bytes, e.err = h.toJSON(e.bytes)
-		}
+	if e.bytes, e.clusters, e.err = h.fetch(ctx, q, f); e.err == nil && f == jsonForm {
+		e.bytes, e.err = h.toJSON(ctx, deadline.In(deadline.Past), e.bytes)
 	}
 	return e, e.err
 }

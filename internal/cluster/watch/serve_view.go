@@ -12,7 +12,7 @@ import (
 	"coastpic/api/compact"
 )
 
-// frames lends the buffers in which a view's tiles are joined, so that an idle stream holds none.
+// frames lends the buffers in which a view's clusters are joined, so that an idle stream holds none.
 var frames = sync.Pool{New: func() any { return new([]byte) }}
 
 // serveView streams each new second of a view, in the compact form.
@@ -29,7 +29,7 @@ func (h *Hub) serveView(w http.ResponseWriter, r *http.Request) error {
 	f.send = func(e *encoding) error {
 		frame := frames.Get().(*[]byte)
 		defer frames.Put(frame)
-		*frame = e.tiles.appendFrame((*frame)[:0], selected.view)
+		*frame = e.clusters.appendFrame((*frame)[:0], selected.view)
 		_, err := w.Write(*frame)
 		return err
 	}
@@ -38,7 +38,7 @@ func (h *Hub) serveView(w http.ResponseWriter, r *http.Request) error {
 
 // parseAfter reads a list such as r01:5120,r02:5131.
 func (h *Hub) parseAfter(text string) (cursor, error) {
-	held := make(cursor, len(h.feeds))
+	held := make(cursor, len(h.audiences))
 	for pair := range strings.FieldsFuncSeq(text, isComma) {
 		id, number, _ := strings.Cut(pair, ":")
 		region, err := h.regionIndex(id)
@@ -62,16 +62,16 @@ func (h *Hub) servePastView(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
-	parts, failures := eachRegion(r.Context(), selected.regions(h.config.Layout), func(ctx context.Context, region int) ([]byte, error) {
-		q, v, err := h.locate(ctx, region, m)
+	parts, failures := eachRegion(r.Context(), selected.regions(h.config.Layout()), func(ctx context.Context, region int) ([]byte, error) {
+		q, err := h.locate(ctx, region, m)
 		if err != nil {
 			return nil, err
 		}
-		e, err := h.obtain(ctx, q, v, compactForm)
+		e, err := h.obtain(ctx, q, compactForm)
 		if err != nil {
 			return nil, err
 		}
-		return e.tiles.appendFrame(nil, selected.view), nil
+		return e.clusters.appendFrame(nil, selected.view), nil
 	})
 	var body []byte
 	for i, part := range parts {

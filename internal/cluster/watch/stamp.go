@@ -1,48 +1,83 @@
 package watch
 
 import (
-	"cmp"
 	"slices"
+
+	"coastpic/internal/sector"
 )
 
-// stamp names one version of a region's picture.
-type stamp struct {
-	timeMs   int64
-	version  int64
-	revision int
-	final    bool
-}
+// stamp is a version, which also says which revision of which second it is.
+type stamp int64
 
-// dueMs is when the version was cut, to within the second: revision k comes k seconds after its time.
-func (s stamp) dueMs() int64 { return s.timeMs + int64(s.revision)*1000 }
+func stampOf(timeMs int64, revision int) stamp { return stamp(sector.Version(timeMs, revision)) }
 
-// eager reports whether some replica computes this version, read or not.
-func (s stamp) eager() bool { return s.revision == 0 || s.final }
+func (s stamp) revision() int { return sector.RevisionOf(int64(s)) }
 
-func (s stamp) stamped() stamp { return s }
+func (s stamp) timeMs() int64 { return s.dueMs() - int64(s.revision())*1000 }
 
-// stamped is anything that embeds a stamp. Lists of them are kept in order of version.
-type stamped interface{ stamped() stamp }
+// dueMs is the second in which the version was cut: revision k comes k seconds after its time.
+func (s stamp) dueMs() int64 { return sector.SecondOfCutMs(int64(s)) }
 
-// place returns where a version is, or belongs, in a list.
-func place[S stamped](list []S, version int64) (int, bool) {
-	return slices.BinarySearchFunc(list, version, func(s S, v int64) int { return cmp.Compare(s.stamped().version, v) })
-}
+func (s stamp) final() bool { return s.revision() == sector.FinalRevision }
 
-// last returns the newest stamp in a list, or the zero stamp.
-func last[S stamped](list []S) stamp {
-	if len(list) == 0 {
-		return stamp{}
+// eager reports whether every replica computes this version, read or not.
+func (s stamp) eager() bool { return s.revision() == 0 || s.final() }
+
+// run is consecutive versions of a sector, rising. One that lies between its ends and is not in it does not exist.
+// It is never changed, only replaced.
+type run []stamp
+
+// newest is 0 for an empty run.
+func (r run) newest() stamp {
+	if len(r) == 0 {
+		return 0
 	}
-	return list[len(list)-1].stamped()
+	return r[len(r)-1]
 }
 
-// find returns one revision, or the Newest, of a second.
-func find[S stamped](list []S, timeMs int64, revision int) (found S, ok bool) {
-	for _, item := range slices.Backward(list) {
-		if s := item.stamped(); s.timeMs == timeMs && (revision == Newest || s.revision == revision) {
-			return item, true
+func (r run) has(s stamp) bool {
+	_, found := slices.BinarySearch(r, s)
+	return found
+}
+
+func (r run) spans(s stamp) bool { return len(r) > 0 && r[0] <= s && s <= r.newest() }
+
+// from returns the part that begins at a version, or after it.
+func (r run) from(s stamp) run {
+	i, _ := slices.BinarySearch(r, s)
+	return r[i:]
+}
+
+// recent returns the part that was cut in its last feedMs.
+func (r run) recent() run { return r.from(stampOf(r.newest().dueMs()-feedMs, 0)) }
+
+// latest returns revision 0 of the latest second, or 0.
+func (r run) latest() stamp {
+	for _, s := range slices.Backward(r) {
+		if s.revision() == 0 {
+			return s
 		}
 	}
-	return found, false
+	return 0
+}
+
+// newestOf returns a second's highest revision, or 0.
+func (r run) newestOf(timeMs int64) stamp {
+	for _, s := range slices.Backward(r) {
+		if s.timeMs() == timeMs {
+			return s
+		}
+	}
+	return 0
+}
+
+// join returns the run that reaches further, with as much of the other before it as leaves no gap.
+func join(early, late run) run {
+	if early.newest() > late.newest() {
+		early, late = late, early
+	}
+	if len(early) == 0 || early.newest() < late[0] {
+		return late
+	}
+	return slices.Concat(early[:len(early)-len(early.from(late[0]))], late)
 }

@@ -14,13 +14,13 @@ import (
 
 func TestRevisionsComeOnlyOnRequest(t *testing.T) {
 	c := startCluster(t, nil)
-	c.publish(c.replicas(), west, 10, 0)
+	c.publish(c.replicas(), 10, 0)
 	plain, all := c.watch(c.nodes[3], "regions=r01", ""), c.watch(c.nodes[3], "regions=r01&revisions=all", "")
 	plain.expect("r01", 10, 0)
 	all.expect("r01", 10, 0)
 	cuts := [][2]int{{9, 1}, {0, 10}, {11, 0}}
 	for _, cut := range cuts {
-		c.publish(c.replicas(), west, cut[0], cut[1])
+		c.publish(c.replicas(), cut[0], cut[1])
 	}
 	plain.expect("r01", 11, 0)
 	for _, cut := range cuts {
@@ -45,29 +45,30 @@ func TestABoxChoosesRegionsAcrossTheAntimeridian(t *testing.T) {
 
 func TestAStreamResumesOnAnotherNodeWhereItLeftOff(t *testing.T) {
 	c := startCluster(t, nil)
-	c.publish(c.replicas(), west, 0, 0)
+	c.publish(c.replicas(), 0, 0)
 	first := c.watch(c.nodes[0], "", "")
-	first.expect("r01", 0, 0)
-	c.publish(c.replicas(), west, 1, 0)
-	first.expect("r01", 1, 0)
-	c.publish(c.replicas(), east, 1, 0)
-	first.expect("r02", 1, 0)
+	for second := range 2 {
+		c.publish(c.replicas(), second, 0)
+		for range c.layout.Regions {
+			_, err := first.next()
+			check(t, err)
+		}
+	}
 
-	c.publish(c.replicas(), west, 2, 0)
-	c.publish(c.replicas(), west, 3, 0)
-	second := c.watch(c.nodes[3], "", first.lastID)
+	c.publish(c.replicas(), 2, 0)
+	c.publish(c.replicas(), 3, 0)
+	second := c.watch(c.nodes[3], "regions=r01", first.lastID)
 	second.expect("r01", 2, 0)
 	second.expect("r01", 3, 0)
-	c.publish(c.replicas(), east, 2, 0)
-	second.expect("r02", 2, 0)
+	c.watch(c.nodes[1], "regions=r02", second.lastID).expect("r02", 2, 0)
 }
 
 func TestANodeThatIsBehindItsReaderWaits(t *testing.T) {
 	c := startCluster(t, nil)
-	c.publish(c.replicas(), west, 0, 0)
+	c.publish(c.replicas(), 0, 0)
 	stream := c.watch(c.nodes[0], "regions=r01", string(cursor{versionOf(2, 0), 0}.appendID(nil)))
 	for second := 1; second <= 3; second++ {
-		c.publish(c.replicas(), west, second, 0)
+		c.publish(c.replicas(), second, 0)
 	}
 	stream.expect("r01", 3, 0)
 }
@@ -84,11 +85,11 @@ func TestStreamsOutliveAnyOneReplica(t *testing.T) {
 	for name, fault := range faults {
 		t.Run(name, func(t *testing.T) {
 			c := startCluster(t, nil)
-			c.publish(c.replicas(), west, 0, 0)
+			c.publish(c.replicas(), 0, 0)
 			streams := []*events{c.watch(c.nodes[0], "regions=r01", ""), c.watch(c.nodes[3], "regions=r01", "")}
 			cutting := c.replicas()
 			for second := range 6 {
-				c.publish(cutting, west, second, 0)
+				c.publish(cutting, second, 0)
 				for _, stream := range streams {
 					stream.expect("r01", second, 0)
 				}
@@ -102,7 +103,7 @@ func TestStreamsOutliveAnyOneReplica(t *testing.T) {
 
 func TestACutOffNodeDoesNotLookAlive(t *testing.T) {
 	c := startCluster(t, nil)
-	c.publish(c.replicas(), west, 0, 0)
+	c.publish(c.replicas(), 0, 0)
 	cutOff, electing := c.watch(c.nodes[0], "regions=r01", ""), c.watch(c.nodes[1], "regions=r01", "")
 	cutOff.expect("r01", 0, 0)
 	electing.expect("r01", 0, 0)
@@ -117,14 +118,14 @@ func TestACutOffNodeDoesNotLookAlive(t *testing.T) {
 	c.expectVersion(c.nodes[0].url+picturePath(0)+"?revision=0", 0, 0)
 
 	// The others were silent for just as long, but could hear each other.
-	c.publish(c.nodes[1:3], west, 1, 0)
+	c.publish(c.nodes[1:3], 1, 0)
 	electing.expect("r01", 1, 0)
 }
 
 func TestAReplicaThatIsCatchingUpIsNotHeard(t *testing.T) {
 	c := startCluster(t, nil)
-	c.nodes[0].SetCurrent(west, false)
-	c.nodes[0].Publish(west, c.cutOf(west, 0, 0, func() {}))
+	c.nodes[0].SetCurrent(0, false)
+	c.nodes[0].Publish(c.cutsOf(0, 0, func() {}))
 	c.get(http.StatusServiceUnavailable, c.nodes[0].url+"/v1/regions/r01/pictures/latest")
 }
 
@@ -132,11 +133,11 @@ func TestASlowReaderSkipsAndSlowsNobody(t *testing.T) {
 	c := startCluster(t, nil)
 	tracks := grid(c.layout.Regions[west], 10) // 25 kB of JSON: the kernel would gladly queue them all
 	c.tracks = func(int) []api.Track { return tracks }
-	c.publish(c.replicas(), west, 0, 0)
+	c.publish(c.replicas(), 0, 0)
 	slow, quick := c.watch(c.nodes[0], "regions=r01", ""), c.watch(c.nodes[0], "regions=r01", "")
 	const seconds = 100
 	for second := range seconds {
-		c.publish(c.replicas(), west, second, 0)
+		c.publish(c.replicas(), second, 0)
 		quick.expect("r01", second, 0)
 	}
 	received := 0
@@ -171,18 +172,18 @@ func TestEventIDsHoldEveryRegionsVersion(t *testing.T) {
 // publishUnheard has replicas cut some seconds while they are catching up, and then speak again.
 func (c *testCluster) publishUnheard(fromSecond, toSecond int) {
 	for _, n := range c.replicas() {
-		n.SetCurrent(west, false)
+		n.SetCurrent(0, false)
 		for second := fromSecond; second <= toSecond; second++ {
-			n.Publish(west, c.cutOf(west, second, 0, func() {}))
+			n.Publish(c.cutsOf(second, 0, func() {}))
 		}
-		n.SetCurrent(west, true)
+		n.SetCurrent(0, true)
 	}
-	c.publish(nil, west, toSecond, 0)
+	c.publish(nil, toSecond, 0)
 }
 
 func TestAStreamSkipsNoSecondOfAShortSilence(t *testing.T) {
 	c := startCluster(t, nil)
-	c.publish(c.replicas(), west, 0, 0)
+	c.publish(c.replicas(), 0, 0)
 	stream := c.watch(c.nodes[3], "regions=r01", "")
 	stream.expect("r01", 0, 0)
 	c.publishUnheard(1, 3)

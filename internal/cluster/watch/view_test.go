@@ -2,6 +2,7 @@ package watch
 
 import (
 	"bytes"
+	"context"
 	"encoding/json"
 	"fmt"
 	"math"
@@ -26,7 +27,7 @@ func TestAViewHoldsEveryTrackInIt(t *testing.T) {
 			picture.Tracks[i] = api.Track{ID: fmt.Sprint(i), State: api.State{Lat: lat(), Lon: lon()}}
 		}
 		view := coast.Bounds{West: lon(), South: lat(), East: lon(), North: lat()}
-		indexed, err := indexTiles(encodeTiles(compact.Header{}, picture.Tracks))
+		indexed, err := indexClusters(encodeClusters(compact.Header{}, picture.Tracks))
 		if err != nil {
 			t.Fatal(err)
 		}
@@ -46,8 +47,8 @@ func TestAViewHoldsEveryTrackInIt(t *testing.T) {
 func TestAConsoleGetsItsViewAlone(t *testing.T) {
 	c := startCluster(t, nil)
 	c.tracks = func(region int) []api.Track { return grid(c.layout.Regions[region], 60) }
-	c.publish(c.replicas(), west, 0, 0)
-	c.publish(c.replicas(), west, 1, 0)
+	c.publish(c.replicas(), 0, 0)
+	c.publish(c.replicas(), 1, 0)
 	const inView, box = 20 * 20, "bbox=179.2,-17.5,179.5333,-16.8333"
 	live := c.open(http.StatusOK, fmt.Sprintf("%s/v1/view?%s&after=r01:%d", c.nodes[3].url, box, versionOf(0, 0)))
 	past := bytes.NewReader(c.get(http.StatusOK, fmt.Sprintf("%s/v1/view/%d?%s&revision=0", c.nodes[3].url, firstMs, box)))
@@ -69,8 +70,7 @@ func TestSearchFindsATrackAnywhere(t *testing.T) {
 		}
 		return tracks
 	}
-	c.publish(c.replicas(), west, 0, 0)
-	c.publish(c.replicas(), east, 0, 0)
+	c.publish(c.replicas(), 0, 0)
 	for query, want := range map[string][]string{
 		"q=heron":             {"020004"},
 		"q=old123":            {"020004"},
@@ -90,9 +90,15 @@ func TestSearchFindsATrackAnywhere(t *testing.T) {
 }
 
 func TestAnExplanationGivesReportsAndRevisions(t *testing.T) {
-	c := startCluster(t, nil)
+	var c *testCluster
+	c = startCluster(t, func(_ context.Context, region int, _ int64, revision int) (Cut, error) {
+		if revision != 3 {
+			return Cut{}, ErrNotKept
+		}
+		return c.cutOf(region, 0, revision, func() {}), nil
+	})
 	for _, cut := range [][2]int{{0, 0}, {0, 3}, {10, 0}, {0, 10}} {
-		c.publish(c.replicas(), west, cut[0], cut[1])
+		c.publish(c.replicas(), cut[0], cut[1])
 	}
 	var e api.Explanation
 	url := c.nodes[3].url + picturePath(0) + "/tracks/"

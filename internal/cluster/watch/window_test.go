@@ -1,40 +1,45 @@
 package watch
 
 import (
+	"slices"
 	"testing"
-	"time"
 
 	"coastpic/api"
 )
 
 func TestAWindowLetsGoOfCutsAndThenOfPictures(t *testing.T) {
 	w := newWindow()
+	w.setCurrent(true)
+	picture := make([]byte, windowBudgetBytes/40)
 	for second := range 100 {
-		for revision := 0; revision <= min(10, second); revision++ {
-			w.add(Cut{
-				TimeMs: int64(second-revision) * 1000, Version: versionOf(second-revision, revision), Revision: revision, Final: revision == 10,
-				Picture: func() (*api.Picture, []byte) { return nil, make([]byte, windowBudgetBytes/40) },
-			})
+		for revision := range 11 {
+			w.add([]Cut{{Version: versionOf(second-revision, revision), Picture: func() (*api.Picture, []byte) { return nil, picture }}})
 		}
-		if second == 0 || second == 99 {
-			first, _ := w.find(int64(second)*1000, 0)
-			first.compute()
-		}
-		if read, _ := w.find(int64(second-1)*1000, 1); read != nil {
-			read.compute()
-		}
-		w.sweep(time.Now().Add(time.Minute), affordableMs([]*window{w}))
+		w.shrink()
 	}
-	if got := affordableMs([]*window{w}); got < 20_000 || got > 20_001 {
-		t.Errorf("a budget of 40 pictures lasts %d ms", got)
+	if w.keepMs < 19_900 || w.keepMs > 20_000 {
+		t.Errorf("a budget of 40 pictures lasts %d ms", w.keepMs)
 	}
-	for _, c := range w.cuts {
-		cut, binary := c.parts()
-		if passedOver := !c.eager() && c.dueMs() < 99_000; passedOver && binary != nil {
-			t.Errorf("the picture of %+v is still held", c.stamp)
+	for s, c := range w.held {
+		if s.dueMs() < firstMs+79_000 {
+			t.Errorf("revision %d of %d is still held", s.revision(), s.timeMs())
 		}
-		if c.timeMs < 79_000 || cut != nil && (binary != nil || !c.eager() && c.timeMs < 99_000-shortestWindowMs) {
-			t.Errorf("%+v is still held", c.stamp)
+		if c.tiles[0].cut != nil && s.dueMs() <= firstMs+99_000-holdMs {
+			t.Errorf("revision %d of %d still pins its step", s.revision(), s.timeMs())
+		}
+	}
+}
+
+func TestRunsAreJoinedOnlyWhereTheyMeet(t *testing.T) {
+	for _, test := range [][3]run{
+		{{1, 2, 4}, {4, 5}, {1, 2, 4, 5}},
+		{{1, 2, 4}, {2}, {1, 2, 4}},
+		{{1, 2}, {4, 5}, {4, 5}},
+		{{1, 2}, nil, {1, 2}},
+		{nil, nil, nil},
+	} {
+		if got := join(test[0], test[1]); !slices.Equal(got, test[2]) {
+			t.Errorf("%v and %v give %v", test[0], test[1], got)
 		}
 	}
 }

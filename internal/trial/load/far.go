@@ -27,12 +27,12 @@ func (r *run) isFar(site int) bool { return r.FarSites && site%farEvery == farEv
 type farLink struct{ *http.Transport }
 
 func newFarLink(transport *http.Transport) farLink {
-	roundTrips, dial := time.Duration(1), transport.DialContext
+	connecting, dial := farRoundTrip, transport.DialContext
 	if transport.TLSClientConfig != nil {
-		roundTrips++
+		connecting += farRoundTrip
 	}
 	transport.DialContext = func(ctx context.Context, network, address string) (net.Conn, error) {
-		sleep.For(ctx, roundTrips*farRoundTrip)
+		sleep.For(ctx, connecting)
 		return dial(ctx, network, address)
 	}
 	return farLink{transport}

@@ -9,23 +9,23 @@ import (
 	"coastpic/internal/coast"
 )
 
-// A tile is a run of tracks that lie close together. Tiles of equal count, not of equal size, suit
+// A cluster is a run of tracks that lie close together. Clusters of equal count, not of equal size, suit
 // the strait and the open sea alike, and need no table: any node finds them again by counting.
-const tracksPerTile = 16
+const tracksPerCluster = 16
 
-// tiles is a compact picture, ready to be cut down to a view.
-type tiles struct {
+// clusters is a compact picture, ready to be cut down to a view.
+type clusters struct {
 	header compact.Header
-	list   []tile
+	list   []cluster
 }
 
-type tile struct {
+type cluster struct {
 	box    coast.Bounds
 	tracks []byte
 }
 
-// encodeTiles returns one frame with all of a picture's tracks, tile by tile.
-func encodeTiles(header compact.Header, all []api.Track) []byte {
+// encodeClusters returns one frame with all of a picture's tracks, cluster by cluster.
+func encodeClusters(header compact.Header, all []api.Track) []byte {
 	order := make([]spot, len(all))
 	for i := range all {
 		track := &all[i]
@@ -44,9 +44,9 @@ type spot struct {
 	track    *api.Track
 }
 
-// arrange orders spots as the leaves of a k-d tree, each a whole tile but the last.
+// arrange orders spots as the leaves of a k-d tree, each a whole cluster but the last.
 func arrange(spots []spot) {
-	if len(spots) <= tracksPerTile {
+	if len(spots) <= tracksPerCluster {
 		return
 	}
 	box := pointBox(spots[0].lat, spots[0].lon)
@@ -58,48 +58,48 @@ func arrange(spots []spot) {
 	} else {
 		slices.SortFunc(spots, func(a, b spot) int { return cmp.Compare(a.lon, b.lon) })
 	}
-	half := max(1, len(spots)/tracksPerTile/2) * tracksPerTile
+	half := max(1, len(spots)/tracksPerCluster/2) * tracksPerCluster
 	arrange(spots[:half])
 	arrange(spots[half:])
 }
 
-// indexTiles finds the tiles in a frame that encodeTiles made.
-func indexTiles(frame []byte) (tiles, error) {
+// indexClusters finds the clusters in a frame that encodeClusters made.
+func indexClusters(frame []byte) (clusters, error) {
 	header, rest, err := compact.Split(frame)
 	if err != nil {
-		return tiles{}, err
+		return clusters{}, err
 	}
-	indexed := tiles{header: header}
+	indexed := clusters{header: header}
 	for len(rest) > 0 {
 		var box coast.Bounds
 		length := 0
-		for count := 0; count < tracksPerTile && length < len(rest); count++ {
+		for count := 0; count < tracksPerCluster && length < len(rest); count++ {
 			lat, lon, size, err := compact.Locate(rest[length:])
 			if err != nil {
-				return tiles{}, err
+				return clusters{}, err
 			}
 			if count == 0 {
 				box = pointBox(lat, lon)
 			}
 			box, length = stretch(box, lat, lon), length+size
 		}
-		indexed.list, rest = append(indexed.list, tile{box, rest[:length]}), rest[length:]
+		indexed.list, rest = append(indexed.list, cluster{box, rest[:length]}), rest[length:]
 	}
 	return indexed, nil
 }
 
-// appendFrame appends a frame of the tiles that reach into a view.
-func (t tiles) appendFrame(b []byte, view coast.Bounds) []byte {
+// appendFrame appends a frame of the clusters that reach into a view.
+func (t clusters) appendFrame(b []byte, view coast.Bounds) []byte {
 	length := 0
-	for _, tile := range t.list {
-		if view.Overlaps(tile.box) {
-			length += len(tile.tracks)
+	for _, cluster := range t.list {
+		if view.Overlaps(cluster.box) {
+			length += len(cluster.tracks)
 		}
 	}
 	b = compact.AppendHeader(slices.Grow(b, 64+length), t.header, length)
-	for _, tile := range t.list {
-		if view.Overlaps(tile.box) {
-			b = append(b, tile.tracks...)
+	for _, cluster := range t.list {
+		if view.Overlaps(cluster.box) {
+			b = append(b, cluster.tracks...)
 		}
 	}
 	return b
@@ -109,7 +109,7 @@ func pointBox(lat, lon float64) coast.Bounds {
 	return coast.Bounds{West: lon, South: lat, East: lon, North: lat}
 }
 
-// stretch never wraps: the rare tile astride the antimeridian goes the long way round, and is sent too often.
+// stretch never wraps: the rare cluster astride the antimeridian goes the long way round, and is sent too often.
 func stretch(box coast.Bounds, lat, lon float64) coast.Bounds {
 	return coast.Bounds{West: min(box.West, lon), South: min(box.South, lat), East: max(box.East, lon), North: max(box.North, lat)}
 }

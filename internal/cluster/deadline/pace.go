@@ -1,0 +1,29 @@
+package deadline
+
+import (
+	"context"
+	"time"
+)
+
+// slice is how long paced work runs between two looks at the queue.
+const slice = 10 * time.Millisecond
+
+// Pace makes one goroutine's long work give way between its steps.
+type Pace struct {
+	queue   *Queue
+	within  func() time.Duration
+	resumed time.Time
+}
+
+// Pace returns a pace for work whose next step is due within a time, which is asked anew for each.
+func (q *Queue) Pace(within func() time.Duration) *Pace {
+	return &Pace{queue: q, within: within, resumed: time.Now()}
+}
+
+// Yield waits while more urgent work wants all the cores, or until ctx ends.
+func (p *Pace) Yield(ctx context.Context) {
+	if time.Since(p.resumed) >= slice {
+		_ = p.queue.GiveWay(ctx, In(p.within())) // the caller's next step sees that ctx has ended
+		p.resumed = time.Now()
+	}
+}

@@ -1,0 +1,124 @@
+// Package deadline shares out a node's cores, earliest deadline first.
+//
+// Go has no priorities, so a second's picture would share the cores equally with every old picture that somebody
+// asks for. Instead, whatever needs much of a core first takes a turn here. A turn decides only when work is done,
+// never what it reads, so no picture depends on it. journal/scheduler.md has the reasons.
+package deadline
+
+import (
+	"context"
+	"slices"
+	"sort"
+	"sync"
+	"time"
+)
+
+// How soon each kind of work is due.
+const (
+	Scan      = 100 * time.Millisecond  // to be decoded, once it is let in
+	Picture   = 250 * time.Millisecond  // a region's revision 0, once a reader wants it
+	LiveStep  = 300 * time.Millisecond  // after its cut
+	FinalStep = 500 * time.Millisecond  // after its cut, as the next live step needs it
+	Revision  = 1000 * time.Millisecond // after its cut, for which a report may have waited a second
+	Digest    = 1200 * time.Millisecond // after its cut, and whatever else history keeps of that
+	Past      = 3 * time.Second         // each part of an old picture or an export
+)
+
+// longestTurn is how long work may keep its cores from other work. After that it goes on, and the kernel shares
+// them. So one sector's monstrous step, or a slow machine, cannot stop a node from acknowledging.
+const longestTurn = 500 * time.Millisecond
+
+// Queue holds the work that is running or waiting.
+//
+// A turn begins once those that are due before it leave a core over. It does not wait for any that is due after
+// it, even if that is running: the kernel shares the cores for that moment, and slow work cannot hold up urgent work.
+type Queue struct {
+	cores int
+
+	mu    sync.Mutex
+	turns []*turn // in order of due, and of arrival among equals
+}
+
+type turn struct {
+	due   time.Time
+	cores int
+	begin chan struct{} // closed once begun is set
+	begun bool
+}
+
+// NewQueue returns a queue for a node with some cores.
+func NewQueue(cores int) *Queue { return &Queue{cores: cores} }
+
+// Do runs work that uses one core, in its turn. It fails only if ctx ends before that.
+func (q *Queue) Do(ctx context.Context, due time.Time, work func()) error {
+	return q.run(ctx, &turn{due: due, cores: 1}, work)
+}
+
+// Spread is Do for work that spreads over all the cores.
+func (q *Queue) Spread(ctx context.Context, due time.Time, work func()) error {
+	return q.run(ctx, &turn{due: due, cores: q.cores}, work)
+}
+
+// GiveWay returns when work that is due at a time could begin, but keeps no core for it. It is for work that may block.
+func (q *Queue) GiveWay(ctx context.Context, due time.Time) error { return q.Do(ctx, due, func() {}) }
+
+// Lateness is how long the most urgent work has been overdue, or 0.
+func (q *Queue) Lateness() time.Duration {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	if len(q.turns) == 0 {
+		return 0
+	}
+	return max(0, time.Since(q.turns[0].due))
+}
+
+func (q *Queue) run(ctx context.Context, t *turn, work func()) error {
+	if err := ctx.Err(); err != nil {
+		return err
+	}
+	q.add(t)
+	defer q.remove(t)
+	select {
+	case <-t.begin:
+		defer time.AfterFunc(longestTurn, func() { q.remove(t) }).Stop()
+		work()
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+func (q *Queue) add(t *turn) {
+	t.begin = make(chan struct{})
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	place := sort.Search(len(q.turns), func(i int) bool { return q.turns[i].due.After(t.due) })
+	q.turns = slices.Insert(q.turns, place, t)
+	q.grant()
+}
+
+func (q *Queue) remove(t *turn) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	if place := slices.Index(q.turns, t); place >= 0 {
+		q.turns = slices.Delete(q.turns, place, place+1)
+		q.grant()
+	}
+}
+
+func (q *Queue) grant() {
+	free := q.cores
+	for _, t := range q.turns {
+		if free <= 0 {
+			return
+		}
+		if !t.begun {
+			t.begun = true
+			close(t.begin)
+		}
+		free -= t.cores
+	}
+}
+
+// In returns the time at which work is due that could begin now.
+func In(within time.Duration) time.Time { return time.Now().Add(within) }

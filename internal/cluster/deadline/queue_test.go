@@ -1,0 +1,112 @@
+package deadline
+
+import (
+	"context"
+	"slices"
+	"testing"
+	"testing/synctest"
+	"time"
+)
+
+// bench runs named work that lasts until it is finished.
+type bench struct {
+	*testing.T
+	*Queue
+	begun chan string
+	ends  map[string]chan struct{}
+}
+
+func onBench(t *testing.T, cores int, test func(bench)) {
+	synctest.Test(t, func(t *testing.T) {
+		test(bench{t, NewQueue(cores), make(chan string, 16), map[string]chan struct{}{}})
+	})
+}
+
+func (b bench) offer(name string, run func(context.Context, time.Time, func()) error, within time.Duration) {
+	end := make(chan struct{})
+	b.ends[name] = end
+	go func() {
+		_ = run(b.Context(), In(within), func() {
+			b.begun <- name
+			select {
+			case <-end:
+			case <-b.Context().Done():
+			}
+		})
+	}()
+	synctest.Wait()
+}
+
+func (b bench) finish(name string) { close(b.ends[name]) }
+
+func (b bench) expectBegun(want ...string) {
+	b.Helper()
+	synctest.Wait()
+	var got []string
+	for len(b.begun) > 0 {
+		got = append(got, <-b.begun)
+	}
+	if slices.Sort(got); !slices.Equal(got, want) {
+		b.Fatalf("%v began, want %v", got, want)
+	}
+}
+
+func TestWorkBeginsInOrderOfDeadlineAsCoresComeFree(t *testing.T) {
+	onBench(t, 2, func(b bench) {
+		b.offer("step", b.Spread, LiveStep)
+		b.offer("export", b.Do, Past)
+		b.offer("digest", b.Do, Digest)
+		b.offer("revision", b.Do, Revision)
+		b.expectBegun("step")
+		b.finish("step")
+		b.expectBegun("digest", "revision")
+		b.finish("digest")
+		b.expectBegun("export")
+	})
+}
+
+func TestUrgentWorkNeverWaitsForSlowWork(t *testing.T) {
+	onBench(t, 1, func(b bench) {
+		b.offer("export", b.Do, Past)
+		b.offer("step", b.Spread, LiveStep)
+		b.offer("scan", b.Do, Scan)
+		b.expectBegun("export", "scan", "step")
+	})
+}
+
+func TestScansWaitForAStepThatIsNearlyDue(t *testing.T) {
+	onBench(t, 4, func(b bench) {
+		b.offer("step", b.Spread, LiveStep)
+		time.Sleep(LiveStep + Scan)
+		b.offer("scan", b.Do, Scan)
+		b.expectBegun("step")
+		if b.Lateness() != Scan {
+			t.Errorf("the queue is %v late", b.Lateness())
+		}
+		b.finish("step")
+		b.expectBegun("scan")
+	})
+}
+
+func TestWorkThatNeverEndsHoldsOthersUpOnlyForATime(t *testing.T) {
+	onBench(t, 4, func(b bench) {
+		b.offer("step", b.Spread, LiveStep)
+		b.offer("export", b.Do, Past)
+		time.Sleep(longestTurn)
+		b.expectBegun("export", "step")
+	})
+}
+
+func TestWorkThatIsGivenUpIsNotDoneAndLeavesTheQueue(t *testing.T) {
+	onBench(t, 1, func(b bench) {
+		b.offer("step", b.Spread, LiveStep)
+		ctx, cancel := context.WithTimeout(b.Context(), Scan)
+		defer cancel()
+		if b.Do(ctx, In(Revision), func() { t.Error("it was done") }) == nil {
+			t.Error("it did not fail")
+		}
+		b.finish("step")
+		b.offer("export", b.Do, Past)
+		b.expectBegun("export", "step")
+	})
+}

@@ -1,0 +1,53 @@
+package watch
+
+import (
+	"context"
+	"time"
+
+	"coastpic/internal/sector"
+)
+
+// hearWithin is how long a version that is next may take to be announced here, after another node has served it.
+const hearWithin = 100 * time.Millisecond
+
+// locate works out which version a moment means.
+func (h *Hub) locate(ctx context.Context, region int, m moment) (question, error) {
+	h.awaitFirstPicture(ctx, []int{region})
+	feed, alive := h.sectorOf(region).feed, h.alive(region)
+	known := feed.known()
+	if m.latest {
+		if !alive || known.latest() == 0 {
+			return question{}, errOutOfReach
+		}
+		m.timeMs = known.latest().timeMs()
+	}
+	if m.revision > sector.FinalRevision {
+		return question{}, ErrNotKept
+	}
+	q := m.question(region, known, alive)
+	if !alive { // a replica can still vouch for what it has cut, but not for what is absent
+		return q, nil
+	}
+	if reach(ctx, feed.current, q.Version, hearWithin).newest() < q.Version {
+		return q, ErrNotKept
+	}
+	return q, nil
+}
+
+// question says which revision is the newest, where the known versions show that.
+func (m moment) question(region int, known run, alive bool) question {
+	if m.revision != Newest {
+		return about(region, stampOf(m.timeMs, m.revision))
+	}
+	q := question{Region: region, TimeMs: m.timeMs, Revision: Newest, Version: stampOf(m.timeMs, sector.FinalRevision)}
+	switch first, newest := stampOf(m.timeMs, 0), known.newestOf(m.timeMs); {
+	case !alive, q.Version <= known.newest():
+		return q
+	case newest != 0:
+		return about(region, newest)
+	case first > known.newest():
+		return about(region, first)
+	}
+	q.Version = known.newest() // the feed has only just begun, so history must say
+	return q
+}

@@ -1,0 +1,71 @@
+package watch
+
+import (
+	"sync"
+
+	"coastpic/api"
+)
+
+// tile is one region's part of a cut. Its methods may have to draw it.
+type tile struct {
+	stamp
+	recalled bool // from history
+
+	mu     sync.Mutex
+	cut    *Cut   // nil once shrunk
+	binary []byte // nil until then
+
+	framing sync.Mutex // guards the frame
+	frame   []byte
+}
+
+// parts returns the cut, or else its binary form. It fails if a step has panicked.
+func (t *tile) parts() (*Cut, []byte, error) {
+	t.mu.Lock()
+	cut, binary := t.cut, t.binary
+	t.mu.Unlock()
+	if cut == nil || cut.Err == nil {
+		return cut, binary, nil
+	}
+	return cut, nil, cut.Err()
+}
+
+// shrink lets go of the cut, and returns the size of its binary form.
+func (t *tile) shrink() int {
+	binary, err := t.sealed()
+	if err != nil {
+		return 0
+	}
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.cut, t.binary = nil, binary
+	return len(binary)
+}
+
+// sealed returns the binary form.
+func (t *tile) sealed() ([]byte, error) {
+	cut, binary, err := t.parts()
+	if cut != nil {
+		_, binary = cut.Picture()
+	}
+	return binary, err
+}
+
+func (t *tile) picture() (*api.Picture, error) {
+	cut, binary, err := t.parts()
+	if cut != nil {
+		picture, _ := cut.Picture()
+		return picture, err
+	}
+	picture := new(api.Picture)
+	return picture, picture.UnmarshalBinary(binary)
+}
+
+// tracks does not wait for the binary form, as picture does.
+func (t *tile) tracks() ([]api.Track, error) {
+	if cut, _, err := t.parts(); cut != nil {
+		return cut.Tracks(), err
+	}
+	picture, err := t.picture()
+	return picture.Tracks, err
+}
