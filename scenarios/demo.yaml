@@ -15,11 +15,11 @@ faults:
 deceits:
   - {spoofers: 2, offset_m: [300, 700], from_s: 45}
   - {shared_mmsis: 1, from_s: 90}
-zones: {count: 1, side_m: 900, across: 0.3}
+zones: {count: 1, side_m: 2000, across: 0.35}
 incidents:
   - {kind: beacon, count: 1, at_s: [20, 20]}
   - {kind: switch_off, count: 2, at_s: [20, 25]}
-  - {kind: sinking, count: 1, at_s: [50, 50]}
+  - {kind: sinking, count: 2, at_s: [15, 20]}
   - {kind: collision, count: 1, at_s: [100, 100]}
   - {kind: dragging, count: 1, at_s: [35, 35]}
   - {kind: rendezvous, count: 1, at_s: [90, 90]}

@@ -151,6 +151,7 @@ func TestWhatMakesASpoof(t *testing.T) {
 		want           []string
 	}{
 		"never seen where it says":      {1, 70, dispute, []string{"spoof [A]"}},
+		"where few radars reach":        {1, 170, func(s *stage, ship *api.Track) { dispute(s, ship); s.silent["radar-1"] = true }, nil},
 		"seen there, and then hidden":   {30, 70, dispute, nil},
 		"hidden for too long":           {30, 160, dispute, []string{"spoof [A]"}},
 		"overruled by radars":           {30, 25, func(s *stage, ship *api.Track) { dispute(s, ship); ship.Sources[2].Weight = 0 }, []string{"spoof [A]"}},
@@ -161,6 +162,7 @@ func TestWhatMakesASpoof(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			s := newStage(t)
+			s.sites = append(s.sites, s.sites[0], s.sites[1]) // so that enough radars are in range
 			ship := s.add("A", 235_000_001, vector{}, vector{4, 0})
 			s.run(c.honestS)
 			c.turn(s, ship)
@@ -204,17 +206,18 @@ func TestAVesselIsLostOnlyInsideWorkingCover(t *testing.T) {
 	s := newStage(t)
 	s.add("SUNK", 235_000_001, vector{}, vector{4, 0})
 	s.add("LEFT", 235_000_002, vector{0, -15_000}, vector{0, -4})
+	s.add("DARK", 0, vector{-3000, 0}, vector{4, 0})
 	s.add("TWIN", 0, vector{3000, 0}, vector{4, 0})
 	s.add("REAL", 0, vector{3010, 0}, vector{4, 0})
-	s.run(70)
-	for _, id := range []string{"SUNK", "LEFT", "TWIN"} {
+	s.run(90)
+	for _, id := range []string{"SUNK", "LEFT", "TWIN", "DARK"} {
 		delete(s.tracks, id)
 	}
 	s.run(70)
-	s.expect("lost [SUNK]")
+	s.expect("lost [SUNK]", "lost [DARK]")
 	s.add("BACK", 235_000_001, vector{400, 0}, vector{4, 0})
 	s.run(10)
-	s.expect("lost [SUNK] ended")
+	s.expect("lost [SUNK] ended", "lost [DARK]")
 }
 
 func TestWaterIsBlindOnlyIfNoOtherSiteCoversIt(t *testing.T) {

@@ -13,6 +13,7 @@ type fleet struct {
 	tracks  []api.Track
 	vessels []vessel // one for each track
 	lost    []*lost
+	grid    *grid
 	// renamed gives the present id for each that went out of use, or was found again, in this step.
 	renamed map[string]string
 	byMMSI  map[uint32]int // a track that has it: one that broadcasts it, if any does
@@ -23,7 +24,7 @@ type fleet struct {
 func followVessels(before *Memory, second Second, sensors *sensors) *fleet {
 	f := &fleet{
 		timeMs: second.TimeMs, tracks: second.Tracks, vessels: make([]vessel, len(second.Tracks)),
-		renamed: map[string]string{}, byMMSI: make(map[uint32]int, len(second.Tracks)),
+		grid: newGrid(second.Tracks), renamed: map[string]string{}, byMMSI: make(map[uint32]int, len(second.Tracks)),
 	}
 	vanished := f.matchIDs(before.Vessels)
 	for i := range f.tracks {

@@ -53,26 +53,14 @@ func (s *scene) checkLoss(v *vessel) {
 // vessels all the time, to shadows and to chance, so two must have lost it together.
 func (s *scene) isMissed(v *vessel) bool {
 	at := v.expected(s.timeMs)
-	if !s.sensors.wouldStillHold(v.Sighted, at) || s.hasStandIn(v) {
+	if !s.sensors.wouldStillHold(v.Sighted, at) {
 		return false
 	}
 	if v.isNamed() && v.SeenMs-v.BroadcastMs <= reckonedMs {
 		// At a berth, a vessel is out of the radar's sight and may switch off.
-		return v.SeenMs-min(v.Sighted.TimeMs, v.UnderWayMs) <= reckonedMs && s.sensors.wouldStillHold(v.Heard, at)
+		return speedOf(&v.Fix) > stoppedMps && v.SeenMs-v.Sighted.TimeMs <= reckonedMs && s.sensors.wouldStillHold(v.Heard, at)
 	}
 	// What only a few of the sites in range ever saw was most likely a false echo, passed from one to another.
-	enough := min(max(s.sensors.covering(at, coast.Radar)/2, 2), mostMasts/2)
-	return v.SeenMs-v.BornMs >= followedMs && v.Masts >= enough
-}
-
-// hasStandIn reports whether another track is where the vessel should be, and moves as it did.
-// The vessel was then a second track of that one, or is hidden in its echo.
-func (s *scene) hasStandIn(v *vessel) bool {
-	const radiusM = 300
-	for j := range s.grid.near(v.expected(s.timeMs), radiusM) {
-		if s.tracks[j].ID != v.ID && v.fits(&s.tracks[j].State, s.timeMs) {
-			return true
-		}
-	}
-	return false
+	enough := min(max(s.sensors.covering(at, coast.Radar), 2), enoughRadars)
+	return v.SeenMs-v.BornMs >= followedMs && v.Masts >= enough && !s.hasStandIn(v, v.ID)
 }

@@ -45,7 +45,7 @@ func detectRendezvous(s *scene) {
 // liesInWait reports whether a vessel is stopped, with no berth or duty to explain it.
 func (s *scene) liesInWait(i int) bool {
 	t := &s.tracks[i]
-	return s.isStopped(i) && !s.isDoubtful(i) && !hasStatus(t, statusMoored) && !comesAlongside(t)
+	return s.speeds[i] < stoppedMps && !s.isDoubtful(i) && !hasStatus(t, statusMoored) && !comesAlongside(t)
 }
 
 func (s *scene) haveArrived(i, j int) bool {

@@ -14,7 +14,6 @@ type scene struct {
 	sensors    *sensors
 	zones      []zone
 	speeds     []float64
-	grid       *grid
 	conditions *conditions
 }
 
@@ -24,7 +23,7 @@ type zone struct {
 }
 
 func newScene(f *fleet, sensors *sensors, zones []api.Zone) *scene {
-	s := &scene{fleet: f, sensors: sensors, speeds: make([]float64, len(f.tracks)), grid: newGrid(f.tracks)}
+	s := &scene{fleet: f, sensors: sensors, speeds: make([]float64, len(f.tracks))}
 	for i := range f.tracks {
 		s.speeds[i] = speedOf(&f.tracks[i].State)
 	}

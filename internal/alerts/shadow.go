@@ -31,6 +31,9 @@ func (f *fleet) linkAcrossShadows() {
 			continue
 		}
 		heir, returned := newcomers[fits[m][0]], *f.lost[place]
+		if f.hasStandIn(&returned.Vessel, f.tracks[heir].ID) {
+			continue
+		}
 		returned.ReturnedAs = f.tracks[heir].ID
 		f.lost[place] = &returned
 		f.join(heir, &returned.Vessel)
@@ -58,6 +61,18 @@ func (f *fleet) lately() (places []int) {
 		}
 	}
 	return places
+}
+
+// hasStandIn reports whether some track but one is where a missing vessel should be, and moves as it did.
+// The vessel was then a second track of that one, or is hidden in its echo.
+func (f *fleet) hasStandIn(v *vessel, except string) bool {
+	const radiusM = 300
+	for j := range f.grid.near(v.expected(f.timeMs), radiusM) {
+		if f.tracks[j].ID != except && v.fits(&f.tracks[j].State, f.timeMs) {
+			return true
+		}
+	}
+	return false
 }
 
 // fits reports whether a state is where the vessel would be, moving as it did. The vessel is

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"coastpic/api"
+	"coastpic/internal/coast"
 )
 
 const (
@@ -14,6 +15,8 @@ const (
 	freshMs = 35_000
 	// confirmedS seconds in which radars agreed with a broadcast show that it was true.
 	confirmedS = 15
+	// enoughRadars, or cameras, in range of a place are unlikely all to be blind there.
+	enoughRadars = 4
 )
 
 // detectSpoofs finds broadcasts that are not where their vessels are. The alert is about the MMSI,
@@ -49,6 +52,8 @@ func (s *scene) suspicionOf(i int) (why string, proofMs int64) {
 		return "", 0
 	case !s.isStopped(i) && s.sensors.overrule(t):
 		return "Radars or cameras put it somewhere else than it says", 20_000
+	case s.sensors.covering(s.position(i), coast.Radar) < enoughRadars:
+		return unseen, 400_000
 	case s.isStopped(i), v.ConfirmedS >= confirmedS: // it is more likely hidden, by a quay or a larger hull
 		return unseen, 150_000
 	}

@@ -36,8 +36,8 @@ type stage struct {
 
 func newStage(t *testing.T, zones ...api.Zone) *stage {
 	s := &stage{T: t, memory: new(Memory), twin: new(Memory), zones: zones, nowMs: startMs, tracks: map[string]*api.Track{}, silent: map[string]bool{}}
-	for id, eastM := range map[string]float64{"radar-1": -5000, "radar-2": 5000, "ais": 0} {
-		mast, kind := origin.moved(vector{eastM, 3000}), coast.Radar
+	for i, id := range []string{"radar-1", "radar-2", "ais"} {
+		mast, kind := origin.moved(vector{float64(i-1) * 4000, 3000}), coast.Radar
 		if id == "ais" {
 			kind = coast.AIS
 		}

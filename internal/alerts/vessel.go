@@ -62,7 +62,7 @@ func (v *vessel) observe(t *api.Track, said testimony, timeMs int64) {
 	if said.masts >= v.Masts || v.SeenMs-v.MastsMs > 2*currentMs {
 		v.Masts, v.MastsMs = said.masts, timeMs
 	}
-	if speedOf(&t.State) > stoppedMps+sigmaMps(&t.State) {
+	if speedOf(&t.State) > underWayMps+sigmaMps(&t.State) {
 		v.UnderWayMs = timeMs
 	}
 	if t.Status.Given && t.Status.Value != statusNotUnderCommand {
