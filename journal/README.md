@@ -40,6 +40,8 @@ An entry's figures are those of its day and its commit. For how things work now,
 | entry | the question |
 | --- | --- |
 | [console](console.md) | How are 12,000 vessels drawn without a graphics card, and how does a stale picture own up? |
+| [alerts](alerts.md) | How are alerts, notes and zones the same on every node, with bounded memory and a long past? |
+| [alert-thresholds](alert-thresholds.md) | What separates an emergency from a harbour's everyday work, and what does each quiet hour cost? |
 | [console-watch](console-watch.md) | How do alerts and the authority's chart reach the page, and when may it say Live? |
 | [making-scans](making-scans.md) | A sensor speaks of one target at a time. What goes in a scan? |
 | [sensor-models](sensor-models.md) | What is the uncertainty of a format that states none? |

@@ -77,11 +77,11 @@ func (v *vessel) hasInName(query string) bool {
 	return strings.Contains(text, query)
 }
 
-// Identify finds the vessel that has an id, or once had it.
+// Identify finds the vessel that has an id, or once had it. A neighbour answers for its own.
 func (m *Memory) Identify(id string) (identity api.Identity, found bool) {
 	for _, has := range []func(*vessel, string) bool{(*vessel).isCalled, (*vessel).answersTo} {
 		for i := range m.Vessels {
-			if v := &m.Vessels[i]; has(v, id) {
+			if v := &m.Vessels[i]; has(v, id) && !v.Foreign {
 				return api.Identity{ID: v.ID, Was: append([]string{}, v.Was...)}, true
 			}
 		}
