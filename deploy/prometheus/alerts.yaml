@@ -8,7 +8,7 @@ groups:
         for: 15s
         labels: {severity: page}
         annotations:
-          summary: No node is ready, so no report is saved and no picture is published.
+          summary: No node is ready, so no picture is published, and reports may not be saved.
       - alert: CoastpicNodeDown
         expr: up{job="coastpic"} == 0 or coastpic_ready == 0
         for: 1m
