@@ -1159,7 +1159,7 @@ components:
         In a request, a limit that is zero or left out is that of every site, or else the default.
       type: object
       properties:
-        reports: {type: integer, default: 36000}
+        reports: {type: integer, default: 24000}
         crowd: {type: integer, default: 256, description: "Reports in one place: a square of about 50 m, or of at least twice their sigma."}
         text_bytes: {type: integer, default: 4194304, description: Of labels and particulars.}
     SiteState:

@@ -14,8 +14,9 @@ import (
 // backlog is judged as it would have been had it come on time, and a repeat uses up nothing. And since no count
 // spans two seconds, a resumed sector rebuilds the counts from the records that it replays anyway.
 
-// DefaultLimits admit three scans of 12,000 tracks a second, and a marina's boats side by side.
-var DefaultLimits = api.Limits{Reports: 36_000, Crowd: 256, TextBytes: 4 << 20}
+// DefaultLimits admit two scans of 12,000 tracks in a second, and a marina's boats side by side.
+// Tracking follows as many labels of one site as there are reports here, so it leaves none of a second's out.
+var DefaultLimits = api.Limits{Reports: 24_000, Crowd: 256, TextBytes: 4 << 20}
 
 // everySite stands for a site in the limits that hold for all.
 const everySite = ""

@@ -58,7 +58,7 @@ func TestTheDefaultLimitsAdmitRealTrafficAndNoHeap(t *testing.T) {
 		"a marina, by radar":      {lattice("a", 0, 12_000, 12, 50), map[string]int{"accepted": 12_000}},
 		"a heap":                  {lattice("a", 0, 30_000, 0, 10), map[string]int{"accepted": 256, "invalid crowd": 29_744}},
 		"huge ellipses":           {lattice("a", 0, 30_000, 100, 1e6), map[string]int{"accepted": 256, "invalid crowd": 29_744}},
-		"a flood":                 {lattice("a", 0, 40_000, 100, 10), map[string]int{"accepted": 36_000, "invalid reports": 4000}},
+		"a flood":                 {lattice("a", 0, 40_000, 100, 10), map[string]int{"accepted": 24_000, "invalid reports": 16_000}},
 		"long texts":              {wordy, map[string]int{"accepted": 8192, "invalid text_bytes": 3808}},
 	} {
 		if got := counted(sector.New(smallCoast(), 0).Apply(milliseconds(0), c.record)); !maps.Equal(got, c.want) {

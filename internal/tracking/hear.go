@@ -85,3 +85,27 @@ func hear(list []heard, batches []*Batch) []heard {
 	}
 	return newest
 }
+
+// newestOf shortens a list to its newest reports, and keeps their order. A live step may read ten seconds of a
+// site at once, and would otherwise have ten times the work if every label in them were new.
+func newestOf(list []heard, most int) []heard {
+	if len(list) <= most {
+		return list
+	}
+	times := make([]int64, len(list))
+	for i := range list {
+		times[i] = list[i].batch.TimeMs
+	}
+	slices.Sort(times)
+	oldestMs := times[len(times)-most]
+	newer, _ := slices.BinarySearch(times, oldestMs+1)
+	roomForOldest, kept := most-(len(times)-newer), list[:0]
+	for _, h := range list {
+		if h.batch.TimeMs > oldestMs {
+			kept = append(kept, h)
+		} else if h.batch.TimeMs == oldestMs && roomForOldest > 0 {
+			kept, roomForOldest = append(kept, h), roomForOldest-1
+		}
+	}
+	return kept
+}

@@ -30,7 +30,7 @@ const (
 	firstJitter, leastJitter, mostJitter = 0.5, 0.1, 100.0
 )
 
-// A site has no more strands than this. Beyond it, those without a new report are forgotten.
+// A site has no more strands than this. Beyond it, those without a new report are forgotten, and then the oldest.
 const mostStrands = 24_000
 
 // stitch returns the sites' strands after the reports that they have not read yet.
@@ -80,7 +80,7 @@ func (s *stitcher) stitch(batches []*Batch) {
 		return
 	}
 	batches, s.site.read = unread(batches, s.site.read, s.now.closedMs)
-	s.heard, s.leftMs = hear(s.heard[:0], batches), nil
+	s.heard, s.leftMs = newestOf(hear(s.heard[:0], batches), mostStrands), nil
 	s.site.jitter = cmp.Or(s.site.jitter, firstJitter)
 	jitter := s.followLabels()
 	s.pairLoose()
