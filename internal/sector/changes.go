@@ -17,6 +17,7 @@ func (s *Sector) noteChange(act api.Act, effectMs int64) {
 // noteRestart adds a restart record, if the rules of a record are one.
 func (s *Sector) noteRestart(text string) {
 	if rules, restart := strings.CutPrefix(text, RestartPrefix); restart {
+		s.ledger.forgetBefore(s.final.timeMs + LateAfterMs - rememberMs) // a ledger that was recalled may reach further back
 		s.noteChange(api.Act{Kind: api.NewRules, Operation: api.Operation{Text: rules}}, lastFinalMs(s.now.ClockMs)+1000)
 	}
 }

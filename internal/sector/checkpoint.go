@@ -117,3 +117,6 @@ func Restart(layout *coast.Layout, index int, clockMs int64, sites []coast.Site)
 func (s *Sector) ReplayFromMs() (pictures, verdicts int64) {
 	return s.final.timeMs - FutureMs, min(s.resumedMs, LedgerFromMs(CutMs(s.final.timeMs, FinalRevision)))
 }
+
+// ActsFromMs is the log's clock from which a sector that has been resumed, or has taken over, needs the acts.
+func (s *Sector) ActsFromMs() int64 { return s.resumedMs }

@@ -1,7 +1,9 @@
 package sector
 
 import (
+	"crypto/sha256"
 	"encoding/binary"
+	"encoding/hex"
 	"errors"
 	"slices"
 
@@ -38,6 +40,18 @@ func AppendLedgerLine(b []byte, record Record, verdicts []api.Verdict) []byte {
 // LedgerFromMs is the log's clock at the first record that can still be in the ledger at a later clock.
 // The ledger forgets whole seconds, with each final, which can make it 1.5 s late.
 func LedgerFromMs(clockMs int64) int64 { return clockMs - rememberMs - 1500 - FutureMs }
+
+// OpenFromMs is the log's clock at the first record that can count towards a limit at a later clock.
+func OpenFromMs(clockMs int64) int64 { return clockMs - LateAfterMs - 1000 - FutureMs }
+
+// LedgerForm is a digest of the line of a sample scan. A program that gives the same can recall another's lines, whatever their rules.
+func LedgerForm() string {
+	sample := api.Report{Label: "a label too long to be its own key", Existence: 0.5, MMSI: 2, SeenMs: 3, Particulars: &api.Particulars{Name: "n"}}
+	sample.State = api.State{Lat: 4, Lon: 5, Ve: 6, Vn: 7, Cov: [10]float64{1, 2, 3, 4, 5, 6, 7, 8, 9, 10}}
+	scan := &api.Scan{Site: "s", TimeMs: 8, Tracks: []api.Report{sample, {Label: "1"}, {Label: "b"}}}
+	sum := sha256.Sum256(AppendLedgerLine(nil, Record{Scan: scan}, slices.Repeat([]api.Verdict{api.Accepted}, len(scan.Tracks))))
+	return hex.EncodeToString(sum[:8])
+}
 
 // Recall replaces the ledger with the lines of every record from LedgerFromMs to the last that was applied.
 // A resumed sector that was fed only enough of its log for pictures is then fit to give verdicts.

@@ -65,6 +65,9 @@ func (r Record) Append(b []byte) []byte {
 	return append(b, tickRecord)
 }
 
+// HoldsRules reports whether a record's bytes are those of rules, which every version can read.
+func HoldsRules(b []byte) bool { return len(b) > 0 && b[0] == rulesRecord }
+
 // DecodeRecord reads what Append wrote. The record does not refer to b.
 func DecodeRecord(b []byte) (Record, error) {
 	if len(b) == 0 {

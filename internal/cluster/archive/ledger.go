@@ -68,6 +68,20 @@ func (a *Archive) recallAfter(ctx context.Context, seal *shelf.Seal) (*replay, e
 	return r, r.state.Recall(lines)
 }
 
+// ledgersBefore returns the newest stretch that closed before a time, and its ledgers, or nil if they are not to be had.
+// Nobody gives verdicts while new rules take over, and these spare them most of the two minutes.
+func (a *Archive) ledgersBefore(ctx context.Context, clockMs int64) (*shelf.Seal, [][]byte) {
+	seal, err := a.atOrBefore(ctx, stretchOf(clockMs)-1)
+	if err != nil {
+		return nil, nil
+	}
+	lines, err := a.ledgersTo(ctx, seal)
+	if err != nil {
+		return nil, nil
+	}
+	return seal, lines
+}
+
 // ledgersTo returns the ledgers that are in force at the end of a stretch.
 func (a *Archive) ledgersTo(ctx context.Context, newest *shelf.Seal) (lines [][]byte, err error) {
 	for seal := newest; seal != nil; {
@@ -87,8 +101,8 @@ func (a *Archive) ledgersTo(ctx context.Context, newest *shelf.Seal) (lines [][]
 
 // ledger reads a stretch's ledger. A node that was away, or whose copy is damaged, takes a peer's.
 func (a *Archive) ledger(ctx context.Context, seal *shelf.Seal) ([]byte, error) {
-	if seal.Ledger == nil || seal.Rules != a.rules {
-		return nil, fmt.Errorf("stretch %d has no ledger under this node's rules", seal.StartMs)
+	if seal.Ledger == nil || seal.LedgerForm != sector.LedgerForm() {
+		return nil, fmt.Errorf("stretch %d has no ledger that this program can read", seal.StartMs)
 	}
 	lines, err := a.shelf.Ledger(seal)
 	if err == nil || a.checkRoom() != nil {

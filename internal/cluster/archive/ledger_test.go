@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"coastpic/internal/cluster/archive/shelf"
+	"coastpic/internal/coast"
 	"coastpic/internal/sector"
 )
 
@@ -91,6 +92,24 @@ func TestALedgerThatNobodyHasIsRebuiltFromTheRecords(t *testing.T) {
 	w.flipBit(r.shelf.Path(beginMs+4*stretchMs, shelf.LedgerFile), 0.5)
 	r.stop()
 	r.start()
+	r.requireSameLedger()
+}
+
+func TestNewRulesRecallTheLedgerOfTheOld(t *testing.T) {
+	w := newWorld(t, 1)
+	r := w.replicas[0]
+	w.runInParts(203)
+	w.trim()
+	r.stop()
+	w.removeOldTables()
+	changed := testLayout.Coast
+	changed.Bounds.North++
+	w.layout = coast.NewLayout(changed)
+	r.start()
+	old := w.witness
+	w.restartUnder(w.layout)
+	r.state.Apply(w.nowMs, sector.Record{Rules: sector.RestartPrefix + sector.Rules(w.layout), Sites: changed.Sites})
+	w.witness = old
 	r.requireSameLedger()
 }
 

@@ -34,6 +34,10 @@ func (a *Archive) Recover(ctx context.Context) (state *sector.Sector, next uint6
 	if newest != nil {
 		a.recent.forgetThrough(newest.ClockMs)
 	}
+	if newest != nil && newest.Rules != a.rules {
+		_, _ = a.ledgersTo(ctx, newest) // fetched now, so that a Restart need not wait for them
+		return sector.New(a.Layout(), a.index), 1, nil
+	}
 	r, err := a.recallAfter(ctx, newest)
 	if err != nil {
 		return nil, 0, err
@@ -57,12 +61,20 @@ func (a *Archive) Restart(ctx context.Context, sequence uint64, stampMs int64, r
 	if err != nil {
 		return nil, err
 	}
-	before, err := a.entriesFor(ctx, state, forVerdicts)
+	picturesFromMs, fromMs := state.ReplayFromMs()
+	seal, lines := a.ledgersBefore(ctx, stampMs)
+	if seal != nil {
+		fromMs = min(picturesFromMs, state.ActsFromMs(), sector.OpenFromMs(seal.ClockMs))
+	}
+	before, err := a.entriesFrom(ctx, fromMs)
 	if err != nil {
 		return nil, err
 	}
 	for before.logged = sequence; ; {
 		entry, err := before.read(ctx)
+		if err == nil && seal != nil && entry.Sequence > seal.LastSequence {
+			seal, err = nil, state.Recall(lines)
+		}
 		if err != nil || entry.Sequence >= sequence {
 			return state, err
 		}

@@ -10,6 +10,7 @@ import (
 	"coastpic/internal/cluster/archive/shown"
 	"coastpic/internal/cluster/archive/table"
 	"coastpic/internal/cluster/deadline"
+	"coastpic/internal/sector"
 )
 
 // A stretch holds the records during which the log's clock was within one stretchMs. Its ends are
@@ -138,7 +139,7 @@ func (w *writer) begin(ctx context.Context, clockMs int64) error {
 		return err
 	}
 	w.open = &openStretch{draft: draft, ledger: openLedger{draft: ledgerDraft}, seal: shelf.Seal{
-		Sector: w.id, Rules: w.rules, StartMs: stretchOf(clockMs), PreviousMs: w.previous.StartMs,
+		Sector: w.id, Rules: w.rules, LedgerForm: sector.LedgerForm(), StartMs: stretchOf(clockMs), PreviousMs: w.previous.StartMs,
 		BeginMs: clockMs, ClockMs: clockMs, FirstSequence: w.next, Times: shelf.NoTimes, HourTimes: w.previous.HourTimes,
 	}}
 	w.open.table = table.NewWriter(draft, func() { w.encodeMore(ctx) })

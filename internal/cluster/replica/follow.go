@@ -42,11 +42,23 @@ func (f *follower) follow(ctx context.Context) error {
 	}
 }
 
-func (f *follower) apply(ctx context.Context, entry log.Entry) error {
+// decode returns a tick for all but the rules, while the log is under other rules.
+func (f *follower) decode(entry log.Entry) (sector.Record, error) {
+	if f.state == nil && !sector.HoldsRules(entry.Data) {
+		return sector.Record{}, nil
+	}
 	record, err := packed.Decode(entry.Data)
-	if err != nil && f.state != nil {
+	if err != nil {
 		// To skip it would give other pictures than a replica that can read it.
-		return fmt.Errorf("record %d cannot be read: %w", entry.Sequence, err)
+		return record, fmt.Errorf("record %d cannot be read: %w", entry.Sequence, err)
+	}
+	return record, nil
+}
+
+func (f *follower) apply(ctx context.Context, entry log.Entry) error {
+	record, err := f.decode(entry)
+	if err != nil {
+		return err
 	}
 	if record.Rules != "" {
 		if err := f.obey(ctx, entry, record); err != nil {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -25,7 +26,9 @@ const (
 	// How long a replica waits for a checkpoint before it asks for a restart, and before it looks again.
 	restartAfter   = 2 * time.Second
 	lookAgainAfter = 4 * time.Second
-	proposeWithin  = 3 * time.Second
+	// While other rules run there is none to find, but the look also fetches the history that a restart will need.
+	lookAgainAnywayAfter = 30 * time.Second
+	proposeWithin        = 3 * time.Second
 	// The old rules give way this far into a second: just after a final, and long before the next cut.
 	giveWayAtMs = 700
 )
@@ -75,7 +78,7 @@ func (r *ruling) advance(ctx context.Context, phase Phase) error {
 		r.propose(ctx, r.rules, nil)
 	case phase == Waiting && waited > restartAfter && r.majority(Waiting) && r.handsOver():
 		r.propose(ctx, sector.RestartPrefix+r.rules, r.handover())
-	case phase == Waiting && waited > lookAgainAfter:
+	case phase == Waiting && waited > lookAgainAfter && !r.oldRulesRun(), phase == Waiting && waited > lookAgainAnywayAfter:
 		return errLookAgain
 	}
 	return nil
@@ -119,18 +122,25 @@ func (r *replica) handsOver() bool {
 	return best.Node == r.Node
 }
 
-// successor returns the rules of a majority of the replicas, if this one is current and they are not its own.
-func (r *replica) successor() (rules string) {
-	votes := map[string]int{}
-	for _, s := range r.Statuses(r.index) {
-		if votes[s.Rules]++; s.Rules != r.rules && votes[s.Rules] > len(r.placement(r.index).Replicas)/2 {
-			rules = s.Rules
-		}
-	}
+func (r *replica) oldRulesRun() bool {
+	return slices.ContainsFunc(r.Statuses(r.index), func(s Status) bool { return s.Phase == Current && s.Rules != r.rules })
+}
+
+// successor returns the rules with which a majority of the replicas wait at the end of the log, if this one is current.
+func (r *replica) successor() string {
 	if !r.current() {
 		return ""
 	}
-	return rules
+	votes := map[string]int{}
+	for _, s := range r.Statuses(r.index) {
+		if s.Rules == r.rules || s.Phase != Waiting || s.LagMs > caughtUpWithinMs {
+			continue
+		}
+		if votes[s.Rules]++; votes[s.Rules] > len(r.placement(r.index).Replicas)/2 {
+			return s.Rules
+		}
+	}
+	return ""
 }
 
 // giveWay hands over to new rules. They make the cuts after the restart record, so its tick first makes any that is due.

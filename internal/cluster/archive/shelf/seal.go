@@ -45,6 +45,7 @@ type Seal struct {
 	Digests     Part   `json:"digests"`
 	Checkpoints []Part `json:"checkpoints"`      // oldest first
 	Ledger      *Part  `json:"ledger,omitempty"` // the whole file, which is soon deleted
+	LedgerForm  string `json:"ledger_form,omitempty"`
 
 	headerBytes int64
 }
