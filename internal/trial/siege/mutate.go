@@ -16,11 +16,24 @@ type gene struct {
 func (a *Attack) genes() []gene {
 	allowed := float64(sector.DefaultLimits.Reports)
 	return []gene{
-		{&a.Reports, allowed / 3, allowed}, {&a.Scans, 1, 500}, {&a.BurstS, 1, 9},
-		{&a.Heap, 1, 2000}, {&a.HeapM, 1, 3000}, {&a.OnVessels, 0, 1}, {&a.HeapsApartM, 5, 500},
-		{&a.SigmaM, 0.1, 3000}, {&a.SigmaSpeed, 0.01, 100}, {&a.Speed, 0.01, 200}, {&a.JumpM, 0.1, 1000}, {&a.Existence, 0, 1},
-		{&a.NewLabels, 0, 1}, {&a.LabelBytes, 1, 256}, {&a.TextBytes, 1, 256},
-		{&a.Broadcasts, 0, 1}, {&a.MMSIs, 1, allowed}, {&a.Distress, 0, 1},
+		{&a.Reports, allowed / 3, allowed},
+		{&a.Scans, 1, 500},
+		{&a.BurstS, 1, 9},
+		{&a.Heap, 1, 2000},
+		{&a.HeapM, 1, 3000},
+		{&a.OnVessels, 0, 1},
+		{&a.HeapsApartM, 5, 500},
+		{&a.SigmaM, 0.1, 3000},
+		{&a.SigmaSpeed, 0.01, 100},
+		{&a.Speed, 0.01, 200},
+		{&a.JumpM, 0.1, 1000},
+		{&a.Existence, 0, 1},
+		{&a.NewLabels, 0, 1},
+		{&a.LabelBytes, 1, 256},
+		{&a.TextBytes, 1, 256},
+		{&a.Broadcasts, 0, 1},
+		{&a.MMSIs, 1, allowed},
+		{&a.Distress, 0, 1},
 	}
 }
 
