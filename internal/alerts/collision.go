@@ -30,8 +30,9 @@ const (
 // detectCollisions looks at each pair once, from the faster vessel's side, since that bounds how
 // far off the other can be.
 func detectCollisions(s *scene) {
+	spent := newSpending(s.tracks)
 	for i, speed := range s.speeds {
-		if speed < underWayMps || s.isDoubtful(i) {
+		if speed < underWayMps || s.isDoubtful(i) || spent.exhausted(i) {
 			continue
 		}
 		const fastestMps = 40
@@ -39,8 +40,13 @@ func detectCollisions(s *scene) {
 		runM := float64(min(speed, fastestMps) * l.aheadS)
 		ahead := s.position(i).moved(velocityOf(&t.State).times(runM / speed))
 		for j := range s.grid.near(ahead, runM+l.gapM+float64(lengthM(t)/2)) {
-			if slower := cmp.Or(cmp.Compare(s.speeds[j], speed), j-i) < 0; slower {
-				s.checkPass(min(i, j), max(i, j), l)
+			spent.charge(i, 1)
+			if slower := cmp.Or(cmp.Compare(s.speeds[j], speed), j-i) < 0; !slower || spent.exhausted(j) {
+				continue
+			}
+			if s.checkPass(min(i, j), max(i, j), l) {
+				spent.charge(i, closePassCost)
+				spent.charge(j, closePassCost)
 			}
 		}
 	}
@@ -83,18 +89,19 @@ func (p pass) chance(a, b *api.Track, l limits) float64 {
 	return chanceWithin(l.gapM+reachM(a, p.across)+reachM(b, p.across), p.missM, math.Sqrt(max(variance, 1)))
 }
 
-func (s *scene) checkPass(i, j int, l limits) {
+// checkPass reports whether a pass is too close.
+func (s *scene) checkPass(i, j int, l limits) bool {
 	a, b := &s.tracks[i], &s.tracks[j]
 	p := passOf(a, b)
 	chance := p.chance(a, b, l)
 	if p.apartM > togetherM && chance < leastChance/10 {
-		return
+		return false
 	}
 	pair := between(api.AlertCollision, a.ID, b.ID)
 	switch {
 	case s.conditions.raised(pair):
 	case chance < leastChance, s.isDoubtful(i), s.isDoubtful(j), s.isRoutine(i, j, p):
-		return
+		return false
 	}
 	const proofMs, touchingM = 1000, 20
 	s.hold(pair, proofMs, s.position(i), func() api.Alert {
@@ -104,6 +111,7 @@ func (s *scene) checkPass(i, j int, l limits) {
 		}
 		return reason(rank, "%s and %s %s in %.0f s, closing at %.0f knots.", s.vessels[i].name(), s.vessels[j].name(), what, p.inS, p.closingMps/knotMps)
 	})
+	return true
 }
 
 // isRoutine reports whether a close pass is a harbour's everyday work. No chart says where the

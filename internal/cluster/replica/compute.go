@@ -35,26 +35,38 @@ func (f *follower) show(ctx context.Context) {
 		for _, cut := range s {
 			f.Show.Publish(cut)
 		}
-		if give(ctx, f.unkept, s[0]) != nil {
+		if f.conclude(ctx, s[0]) != nil || give(ctx, f.unkept, s[0]) != nil {
 			return
 		}
 	}
 }
 
 func (r *replica) prepare(ctx context.Context, cut *sector.Cut) error {
-	within, memory := deadline.LiveStep, &r.firsts
-	if cut.Final {
-		within, memory = deadline.FinalStep, &r.finals
-	}
-	return r.Queue.Spread(ctx, r.due(cut, within), func() {
-		began := time.Now()
-		if !r.runStep(cut, memory) {
-			return
+	return r.Queue.Spread(ctx, r.stepDue(cut), func() {
+		if began := time.Now(); cut.HasPictures() {
+			r.observe(cut, time.Since(began))
 		}
-		if r.observe(cut, time.Since(began)); cut.Watched() {
+	})
+}
+
+// conclude runs what follows a step, which no picture waits for, and notes whether any of it panicked.
+func (r *replica) conclude(ctx context.Context, cut *sector.Cut) error {
+	memory := &r.firsts
+	if cut.Final {
+		memory = &r.finals
+	}
+	return r.Queue.Do(ctx, r.stepDue(cut), func() {
+		if r.runStep(cut, memory) && cut.Watched() {
 			r.watched.Store(cut)
 		}
 	})
+}
+
+func (r *replica) stepDue(cut *sector.Cut) time.Time {
+	if cut.Final {
+		return r.due(cut, deadline.FinalStep)
+	}
+	return r.due(cut, deadline.LiveStep)
 }
 
 // keep takes from each computed cut what outlasts it.
