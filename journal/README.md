@@ -33,6 +33,7 @@ An entry's figures are those of its day and its commit. For how things work now,
 | [growth](growth.md) | Who moves regions between nodes, and how does their history follow? |
 | [history-encoding](history-encoding.md) | How does a report fit in thirty bytes without losing a bit? |
 | [history-replay](history-replay.md) | Should old pictures be kept, or recomputed? |
+| [history-tracks](history-tracks.md) | How do old pictures outlive their rules, and where does a trail come from? |
 | [restart](restart.md) | How does a replica know two minutes of repeats, without replaying two minutes? |
 
 ## Sensors and displays

@@ -1,5 +1,7 @@
 # Old pictures are recomputed, and the log stays short
 
+Since [history-tracks](history-tracks.md), the tracks that were shown are kept as well, and a stretch is 15 s with one checkpoint.
+
 ## Checkpoints against time
 
 A picture names a source for every report of its second, and a second has up to eleven pictures. Keeping them would

@@ -51,7 +51,7 @@ func init() {
 
 func verify(cmd *cobra.Command, layout *coast.Layout, dir, only string, fromMs, toMs int64) error {
 	history := archive.Open(archive.Config{Dir: archive.In(dir), Layout: layout})
-	var stretches, problems int
+	var stretches, foreign, problems int
 	for index, s := range history.Layout().Sectors {
 		id, a := s.ID, history.Sector(index)
 		starts := a.Stretches(fromMs, toMs)
@@ -66,6 +66,9 @@ func verify(cmd *cobra.Command, layout *coast.Layout, dir, only string, fromMs, 
 		}
 		fmt.Fprintf(cmd.OutOrStdout(), "%s: %d stretches from %s, %d reports, %d pictures recomputed, %d problems\n",
 			id, len(starts), time.UnixMilli(starts[0]).UTC().Format(time.RFC3339), v.Reports, v.Pictures, len(v.Problems))
+		if foreign += v.Foreign; v.Foreign > 0 {
+			fmt.Fprintf(cmd.OutOrStdout(), "%s: %d of those were made under other rules, and only their checksums were verified\n", id, v.Foreign)
+		}
 		for _, problem := range v.Problems {
 			fmt.Fprintln(cmd.OutOrStdout(), problem)
 		}
@@ -76,6 +79,8 @@ func verify(cmd *cobra.Command, layout *coast.Layout, dir, only string, fromMs, 
 		return fmt.Errorf("%s holds no closed history of that time and sector: check the flags, or wait a minute", archive.In(dir))
 	case problems > 0:
 		return fmt.Errorf("%d of %d stretches fail: verify another replica, and see docs/history.md", problems, stretches)
+	case foreign == stretches:
+		return errors.New("all of it was made under other rules: verify it with the version and coast file of its time")
 	}
 	return nil
 }

@@ -88,10 +88,6 @@ func (a *Archive) resumeIn(ctx context.Context, seal *shelf.Seal, byMs int64, d 
 	if err != nil {
 		return nil, err
 	}
-	return a.resumeFrom(ctx, checkpoint, d)
-}
-
-func (a *Archive) resumeFrom(ctx context.Context, checkpoint shelf.Checkpoint, d depth) (*replay, error) {
 	saved, err := checkpoint.State()
 	if err != nil {
 		return nil, err

@@ -82,6 +82,9 @@ func TestHistoryGoesOnUnderNewRules(t *testing.T) {
 	}
 	// The stretch that was open at the change is among them.
 	r.requireStored(beginMs, w.nowMs)
+	if v := r.Verify(t.Context(), r.Stretches(0, endOfTime), func() {}); len(v.Problems) > 0 || v.Foreign != 5 || v.Pictures == 0 {
+		t.Errorf("verification gives %+v", v)
+	}
 }
 
 func TestARegionGoesOnWhenItsHistoryIsDeletedEverywhere(t *testing.T) {

@@ -15,6 +15,8 @@ import (
 type Verification struct {
 	Reports  int64 // whose verdicts were given again
 	Pictures int   // of the whole sector, recomputed and compared
+	// Foreign stretches were made under other rules, so only their checksums were verified.
+	Foreign  int
 	Problems []string
 }
 
@@ -72,6 +74,10 @@ func (a *Archive) verifyStretch(ctx context.Context, r *replay, startMs int64, v
 	if err := a.shelf.Check(seal); err != nil {
 		return nil, err
 	}
+	if seal.Rules != a.rules {
+		v.Foreign++
+		return nil, nil
+	}
 	digests, err := a.shelf.Digests(seal)
 	if err != nil {
 		return nil, err
@@ -91,7 +97,8 @@ func (a *Archive) verifyStretch(ctx context.Context, r *replay, startMs int64, v
 		}
 	}
 	if check.foreign {
-		return nil, errors.New("it was made under other rules: verify it with the version and coast file of its time")
+		v.Foreign++
+		return nil, nil
 	}
 	return r, check.result()
 }

@@ -5,6 +5,8 @@ import (
 	"cmp"
 	"encoding/json"
 	"fmt"
+	"maps"
+	"math"
 	"net/http"
 	"os"
 	"os/exec"
@@ -140,12 +142,29 @@ func TestTheCoastAndItsRulesChangeUnderLoadAndNoPromiseIsBroken(t *testing.T) {
 	if 10*len(after) < 8*len(before) || 100*kept < 97*len(after) || vaguer <= kept/2 {
 		t.Error("the ids were not kept, or the rules are not new")
 	}
-	if again := tracksAt(t, c, 1, oldMs); len(again) != len(old) {
-		t.Errorf("a picture from before had %d tracks, and now has %d", len(old), len(again))
-	}
+	checkStored(t, c, old, oldMs, newMs)
 	if result := <-results; result != nil {
 		if t.Log("\n" + promises.Text(result)); !result.Safe() {
 			t.Error("a promise was not kept")
+		}
+	}
+}
+
+// checkStored wants the tracks of an old final again, without their sources, and both pictures of every second up to the upgrade.
+func checkStored(t *testing.T, c *rig.Cluster, old map[string]api.Track, oldMs, newMs int64) {
+	again := tracksAt(t, c, 1, oldMs)
+	if !maps.EqualFunc(again, old, func(is, was api.Track) bool {
+		return math.Abs(is.Lat-was.Lat) < 1e-7 && is.Cov[0] >= was.Cov[0] && is.Flags == was.Flags && len(is.Sources) == 0
+	}) {
+		t.Errorf("a picture from before had %d tracks, and now has %d others", len(old), len(again))
+	}
+	if !final(t, c, 1, "r01", oldMs).Stored {
+		t.Error("a picture of the old rules does not say so")
+	}
+	for timeMs := oldMs; timeMs <= newMs; timeMs += 1000 {
+		for node := range c.Nodes {
+			c.Get(node, fmt.Sprintf("/v1/regions/r01/pictures/%d?revision=0", timeMs))
+			final(t, c, node, "r01", timeMs)
 		}
 	}
 }
