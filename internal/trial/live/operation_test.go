@@ -36,12 +36,6 @@ func TestUpLeavesNothingRunningAndStartsTheSameClusterAgain(t *testing.T) {
 		t.Fatal(err)
 	}
 	c.AwaitGone(0)
-	rig.Await(t, "the node to finish with its folder", func() error {
-		if exec.Command("sh", "-c", fmt.Sprintf("ps -o stat= -p %d | grep -qv Z", c.Nodes[0].PID)).Run() == nil {
-			return fmt.Errorf("process %d runs", c.Nodes[0].PID)
-		}
-		return nil
-	})
 }
 
 func TestAChangedCoastTakesEffectOnceMostNodesHaveIt(t *testing.T) {

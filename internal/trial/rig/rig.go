@@ -150,13 +150,16 @@ func checkPaused(pid int) error {
 	return nil
 }
 
-// AwaitGone waits until nothing listens at the nodes' addresses.
+// AwaitGone waits until nothing listens at the nodes' addresses, and their processes have let go of their folders, which is later.
 func (c *Cluster) AwaitGone(nodes ...int) {
 	c.t.Helper()
 	for _, i := range nodes {
 		Await(c.t, c.Nodes[i].Name+" to end", func() error {
 			if response, err := http.Get(c.Nodes[i].URL + "/healthz"); err == nil {
 				return errors.Join(errors.New("it answers"), response.Body.Close())
+			}
+			if exec.Command("sh", "-c", fmt.Sprintf("ps -o stat= -p %d | grep -qv Z", c.Nodes[i].PID)).Run() == nil {
+				return fmt.Errorf("process %d runs", c.Nodes[i].PID)
 			}
 			return nil
 		})
