@@ -44,6 +44,10 @@ each picture to disk as it is made would be 1.5 MB/s for something needed a few 
 only the seconds before it stopped. So a node saves them when it stops or is asked, and the writer that meets older rules gathers
 from all. Only killing every node and then upgrading loses any, and at most 15 s.
 
+The same writer must give verdicts to the records that the old rules had not sealed. It used to judge them by the coast file, so the
+last reports of a site that had been added since were archived as invalid. The checker caught that in a rolling upgrade. It now takes
+the sites from the handover.
+
 ## Stretches of 15 s
 
 The new tracker has two memories, and a checkpoint grew to 21 MB. One every 10 s was 17.6 bytes a report, four times the tracks. With

@@ -21,6 +21,7 @@ import (
 
 	"coastpic/internal/cluster/archive/shelf"
 	"coastpic/internal/cluster/archive/shown"
+	"coastpic/internal/cluster/archive/table"
 	"coastpic/internal/cluster/deadline"
 	"coastpic/internal/cluster/log"
 	"coastpic/internal/coast"
@@ -96,16 +97,17 @@ type Archive struct {
 	shelf  *shelf.Shelf
 	logger *slog.Logger
 
-	queue      queue
-	owed       owedProofs
-	writingMs  atomic.Int64  // the stamp of the entry that the writer is at, or 0 if it has none
-	run        atomic.Uint64 // counts the replica's recoveries
-	distrusted atomic.Bool
-	applied    atomic.Uint64 // the last sequence that the replica has added
-	clockMs    atomic.Int64  // the log's clock there
-	firstMs    atomic.Int64  // the first stamp that it added
-	unsealed   unsealed
-	health     health
+	queue       queue
+	owed        owedProofs
+	writingMs   atomic.Int64  // the stamp of the entry that the writer is at, or 0 if it has none
+	run         atomic.Uint64 // counts the replica's recoveries
+	distrusted  atomic.Bool
+	applied     atomic.Uint64               // the last sequence that the replica has added
+	clockMs     atomic.Int64                // the log's clock there
+	firstMs     atomic.Int64                // the first stamp that it added
+	lastRestart atomic.Pointer[table.Entry] // the newest change to this program's rules that it has seen
+	unsealed    unsealed
+	health      health
 
 	rounder  shown.Rounder
 	recent   recent

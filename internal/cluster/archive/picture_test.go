@@ -40,12 +40,17 @@ func TestEveryKeptRevisionHasTheBytesThatWereServed(t *testing.T) {
 	}
 }
 
+// addSite logs a new site, which reports from then on.
+func (w *world) addSite(id string) {
+	site := api.Site{ID: id, Kind: "radar", Lat: 50.6, Lon: -1.45, RangeM: 30000}
+	w.append(w.nowMs, sector.Record{Act: &api.Act{ID: id, Kind: api.PutSite, Site: &site}})
+	w.eachSecond = func() { w.append(w.nowMs+800, scan(id, w.nowMs+700)) }
+}
+
 func TestPicturesAreRecomputedAcrossAChangeOfSites(t *testing.T) {
 	w := newWorld(t, 1)
 	w.run(40)
-	site := api.Site{ID: "c", Kind: "radar", Lat: 50.6, Lon: -1.45, RangeM: 30000}
-	w.append(w.nowMs, sector.Record{Act: &api.Act{ID: "1", Kind: api.PutSite, Site: &site}})
-	w.eachSecond = func() { w.append(w.nowMs+800, scan("c", w.nowMs+700)) }
+	w.addSite("c")
 	w.run(65)
 	if w.trim(); w.logged[len(w.logged)-1].Verdict != api.Accepted {
 		t.Fatal("the new site's reports do not count")

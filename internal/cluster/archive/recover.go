@@ -5,6 +5,7 @@ import (
 	"fmt"
 
 	"coastpic/internal/cluster/archive/shelf"
+	"coastpic/internal/cluster/archive/table"
 	"coastpic/internal/cluster/log"
 	"coastpic/internal/sector"
 )
@@ -60,6 +61,9 @@ func (a *Archive) Restart(ctx context.Context, sequence uint64, stampMs int64, r
 	state, err := sector.TakeOver(a.Layout(), a.index, stampMs, record)
 	if err != nil {
 		return nil, err
+	}
+	if last := a.lastRestart.Load(); last == nil || last.Sequence < sequence {
+		a.lastRestart.Store(&table.Entry{Sequence: sequence, StampMs: stampMs, Record: record})
 	}
 	picturesFromMs, fromMs := state.ReplayFromMs()
 	seal, lines := a.ledgersBefore(ctx, stampMs)

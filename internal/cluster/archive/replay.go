@@ -74,9 +74,7 @@ func checkpointBy(seal *shelf.Seal, byMs int64) int {
 
 func (a *Archive) resumeIn(ctx context.Context, seal *shelf.Seal, byMs int64, d depth) (*replay, error) {
 	if seal.Rules != a.rules {
-		state := sector.Restart(a.Layout(), a.index, seal.StartMs, nil)
-		entries, err := a.entriesFor(ctx, state, d)
-		return &replay{entries: entries, state: state, foreign: true}, err
+		return a.resumeForeign(ctx, seal, d)
 	}
 	checkpoint, err := readWhole(ctx, a, seal.StartMs, func(seal *shelf.Seal) (shelf.Checkpoint, error) {
 		index := checkpointBy(seal, byMs)
@@ -98,6 +96,20 @@ func (a *Archive) resumeIn(ctx context.Context, seal *shelf.Seal, byMs int64, d 
 	}
 	entries, err := a.entriesFor(ctx, state, d)
 	return &replay{entries: entries, state: state, checkpointCutMs: sector.CutMs(checkpoint.TimeMs, sector.FinalRevision)}, err
+}
+
+// resumeForeign starts a replay in a stretch of other rules, whose checkpoints cannot be read. The records after it are archived
+// with this replay's verdicts, and those depend on the sites as they stood, which only the handover at the end of those rules can tell.
+func (a *Archive) resumeForeign(ctx context.Context, seal *shelf.Seal, d depth) (*replay, error) {
+	state := sector.Restart(a.Layout(), a.index, seal.StartMs, nil)
+	entries, err := a.entriesFor(ctx, state, d)
+	if err != nil {
+		return nil, err
+	}
+	if restart := a.lastRestart.Load(); restart != nil && restart.StampMs >= seal.StartMs {
+		state, err = sector.TakeOver(a.Layout(), a.index, restart.StampMs, restart.Record)
+	}
+	return &replay{entries: entries, state: state, foreign: true}, err
 }
 
 func (a *Archive) entriesFor(ctx context.Context, state *sector.Sector, d depth) (*entries, error) {

@@ -12,14 +12,17 @@ import (
 )
 
 // restartUnder logs new rules, and begins the witness and a lone replica anew as a node would.
-func (w *world) restartUnder(layout *coast.Layout) {
-	w.log.append(w.nowMs, sector.Record{Rules: sector.RestartPrefix + sector.Rules(layout)})
+func (w *world) restartUnder(layout *coast.Layout) { w.restartFrom(layout, nil) }
+
+func (w *world) restartFrom(layout *coast.Layout, handover []byte) {
+	record := sector.Record{Rules: sector.RestartPrefix + sector.Rules(layout), Handover: handover}
+	w.log.append(w.nowMs, record)
 	_, last, _ := w.log.Span("")
 	r := w.replicas[0]
 	var err error
-	w.witness, err = r.Restart(w.Context(), last, w.nowMs, sector.Record{})
+	w.witness, err = r.Restart(w.Context(), last, w.nowMs, record)
 	w.must(err)
-	r.state, err = r.Restart(w.Context(), last, w.nowMs, sector.Record{})
+	r.state, err = r.Restart(w.Context(), last, w.nowMs, record)
 	w.must(err)
 	r.next = last
 }
@@ -62,9 +65,7 @@ func TestHistoryGoesOnUnderNewRules(t *testing.T) {
 		t.Errorf("a report that was accepted under the old rules is now %s", verdict)
 	}
 	w.run(2)
-	w.eventually("the records that the replica passed over have verdicts", func() bool {
-		return r.unsealed.verdicts(r.next-1, 1) != nil
-	})
+	r.awaitVerdicts()
 	r.requireExport(0, endOfTime)
 	w.run(60)
 	w.trim()
@@ -85,6 +86,29 @@ func TestHistoryGoesOnUnderNewRules(t *testing.T) {
 	if v := r.Verify(t.Context(), r.Stretches(0, endOfTime), func() {}); len(v.Problems) > 0 || v.Foreign != 5 || v.Pictures == 0 {
 		t.Errorf("verification gives %+v", v)
 	}
+}
+
+func TestTheLastRecordsOfOldRulesKeepTheVerdictsOfASiteThatWasAdded(t *testing.T) {
+	w := newWorld(t, 1)
+	r := w.replicas[0]
+	w.run(5)
+	w.addSite("c")
+	w.run(50)
+	w.trim()
+	r.stop()
+	changed := testLayout.Coast
+	changed.Bounds.North++
+	w.layout = coast.NewLayout(changed)
+	r.start()
+	w.restartFrom(w.layout, w.served[revisionOf{w.nowMs - 11_000, sector.FinalRevision}].Handover())
+	w.run(20)
+	r.awaitVerdicts()
+	r.requireExport(0, endOfTime)
+}
+
+// awaitVerdicts waits for the writer to replay the records that the replica passed over. Until then an export is refused.
+func (r *testReplica) awaitVerdicts() {
+	r.world.eventually("every record has its verdicts", func() bool { return r.unsealed.verdicts(r.next-1, 1) != nil })
 }
 
 func TestARegionGoesOnWhenItsHistoryIsDeletedEverywhere(t *testing.T) {

@@ -124,7 +124,11 @@ func (s *Set) Ready() error {
 		if err := s.agrees(index); err != nil {
 			return err
 		}
-		if local := s.local(index); local != nil && !local.current() {
+		local := s.local(index)
+		if local == nil && s.Log.Holds(r.ID) {
+			return fmt.Errorf("the replica of sector %s has yet to start", r.ID)
+		}
+		if local != nil && !local.current() {
 			status := local.status()
 			return fmt.Errorf("the replica of sector %s is %s: %s", r.ID, status.Phase, status.Reason)
 		}
