@@ -22,7 +22,7 @@ An entry's figures are those of its day and its commit. For how things work now,
 | [crossing](crossing.md) | What of an existing cluster reaches the new version, and how? |
 | [log-clock](log-clock.md) | Where do stamps come from, if one wrong clock must not make every report late? |
 | [replicas](replicas.md) | When may a replica answer, and what if it dissents or its rules change? |
-| [short-of-cores](short-of-cores.md) | What gives way when a node has too little processor time, and what keeps its memory bounded? |
+| [scheduler](scheduler.md) | What goes first when a node has too little processor time, and who draws a revision? |
 | [overload](overload.md) | Why did the cluster not come back after a few seconds of overload, and how is a client slowed that never pauses? |
 | [hostile-bodies](hostile-bodies.md) | How did 7 kB take a node to gigabytes, and what may one site cost a gateway? |
 | [client-patience](client-patience.md) | How long should a client wait for a silent node? |
@@ -68,8 +68,6 @@ An entry's figures are those of its day and its commit. For how things work now,
 | [speed-memory](speed-memory.md) | Where did 3.9 GiB a node go? |
 | [speed-fusion](speed-fusion.md) | Why was the fusion slow, when no function stood out? |
 | [speed-offline](speed-offline.md) | Why did more threads make each dearer, and what did `fuse` do that it need not? |
-| [speed-revisions](speed-revisions.md) | Can the revisions of late reports share their work? |
-| [speed-bursts](speed-bursts.md) | What makes revisions and JSON dear, and why do acknowledgements wait behind them? |
 | [speed-lean](speed-lean.md) | Where does a whole machine's time go, and which work need not be done? |
 | [speed-results](speed-results.md) | What does one coast cost now, and which limits does it miss? |
 | [scale](scale.md) | Do ten coasts fit on 32 small machines, and what grows with the cluster? |
@@ -87,6 +85,9 @@ These mechanisms are gone. Each entry names the last commit that had its own.
 | [live-split](superseded/live-split.md) | How is a hot region cut in two while sites report, with vessels keeping their ids? |
 | [revisions](superseded/revisions.md) | Why did revisions miss their 2 s, even on idle machines? |
 | [speed-who-computes](superseded/speed-who-computes.md) | Should every replica compute revision 0, and every revision? |
+| [short-of-cores](superseded/short-of-cores.md) | What gives way when a node has too little processor time, and what keeps its memory bounded? |
+| [speed-revisions](superseded/speed-revisions.md) | Can the revisions of late reports share their work? |
+| [speed-bursts](superseded/speed-bursts.md) | What makes revisions and JSON dear, and why do acknowledgements wait behind them? |
 | [old-disks](superseded/old-disks.md) | JetStream can lose acknowledged records when a disk is empty, old or damaged. What stopped it? |
 | [empty-logs](superseded/empty-logs.md) | A replica of JetStream's is empty, because its log is new or has moved. When may its vote count? |
 | [log-failover](superseded/log-failover.md) | How long did JetStream stand still when a node was killed, frozen, cut off or had a slow disk? |

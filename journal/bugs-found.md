@@ -198,7 +198,7 @@ Receipts for courses left the regions at odds for longer than before when a rece
 
 ## A busy node's memory had no bound, and it raised false alarms
 History's queues pinned every cut while their writers waited for a core. A node also told its administrator to restore a backup when its peers had only been slow to answer, and took slow answers for being cut off.
-[short-of-cores.md](short-of-cores.md) has the measurements. `TestAStarvedWriterHoldsNeitherCutsNorRecordsAndLosesNothing` and `TestAStretchIsNotLostWhileAPeerIsSilent` hold the first two; the third has no test of its own.
+[short-of-cores.md](superseded/short-of-cores.md) has the measurements. `TestAStarvedWriterHoldsNeitherCutsNorRecordsAndLosesNothing` and `TestAStretchIsNotLostWhileAPeerIsSilent` hold the first two; the third has no test of its own.
 
 ## A node without logs never saved the splits
 It has no data directory, so it warned every ten seconds, and after a restart knew only the first layout until a replica told it. We saw the warning in a test's log. It now makes the directory.

@@ -315,7 +315,7 @@ Three virtual machines took the full coast and 400 consoles, with `coastpic chec
 
 - **A cut answer** was our client's bug: it took half a refusal for the whole, so that reports looked lost. **The 27 finals were right, and the export was wrong:** it gave a record's own stamp, and not the log's clock. `3849910` fixes both.
 - **The ids twice** were 161 of 31 million track-seconds. We took lost copies for the cause, and were wrong ([seams.md](superseded/seams.md#courses-through-an-outage)).
-- **Four cores collapsed.** They were nearly full with no fault, and accepted 13 to 38% of the reports until the load stopped. One node reached 12.6 GiB, and some raised false alarms ([short-of-cores.md](short-of-cores.md)).
+- **Four cores collapsed.** They were nearly full with no fault, and accepted 13 to 38% of the reports until the load stopped. One node reached 12.6 GiB, and some raised false alarms ([short-of-cores.md](superseded/short-of-cores.md)).
 - After all nodes had been down for 3 to 5 s, the last console waited up to 25 s on eight cores, and 131 s on four.
 
 Ten runs before those, from `fc66cd7` to `f9c17ad`, kept every promise of safety where they gave findings, and none met the deadlines. Four gave none, because the cluster collapsed or stopped; that led to [overload.md](overload.md), and a slow disk to [log-failover.md](superseded/log-failover.md).

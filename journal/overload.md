@@ -163,7 +163,7 @@ Two bugs were behind the late finals, and each showed as the same delay to the m
 
 ## What is left
 
-- **A node needed about a core to spare.** With less, the survivors of a failure were overloaded until the third node was back. [short-of-cores.md](short-of-cores.md) takes that up.
+- **A node needed about a core to spare.** With less, the survivors of a failure were overloaded until the third node was back. [short-of-cores.md](superseded/short-of-cores.md) takes that up.
 - **A client that waits 2 s for a silent machine loses its reports that were 8 s old.** No node can help that.
 - **After all three nodes are killed, the last picture is back 20 s after they start.** Each replays two minutes of records to recognise repeats. (The clusters that we killed above were 20 s old, and took 4 to 8 s.)
   We had each node recover its own third of the regions first, expecting a third of the time. It took 20 s again, so we did not keep that. We suspect the strait's replay, which is one goroutine's work.

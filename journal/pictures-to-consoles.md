@@ -1,5 +1,7 @@
 # From a replica's cuts to 400 consoles
 
+Since this was written, announcements and windows are kept for a sector and not for each region, and the tiles below are called clusters: see [scheduler](scheduler.md).
+
 More leaves the cluster than enters it. Any node must answer for any region, a console must never go back a version,
 and no node's failure may make a picture more than 2 s late. All figures are from one shared machine of 32 virtual
 cores, over loopback.

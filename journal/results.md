@@ -206,5 +206,5 @@ Memory is flat and the log bounded. Of 1.44 million pictures none was missed, an
 At `5c0c82f`, with the settlement of finals, the hour (seed 1, with fault runs on the machine's other half) read 186 and 51 ms, on 1.35 to 1.41 cores. Memory peaked at 1,806 MiB and grew by 3% from the first third to the last, the log peaked at 534 MiB, and nothing was missed.
 The same hour at `446813c` read 225 and 66 ms, on 1.53 to 1.58 cores.
 
-**That holds only while a node has cores to spare.** Short of them, nodes have reached 2.9 GiB ([short-of-cores.md](short-of-cores.md)), and 3.4 GiB under faults. Before that work one grew to 12.6 GiB. An earlier hour, on a machine that was overloaded
+**That holds only while a node has cores to spare.** Short of them, nodes have reached 2.9 GiB ([short-of-cores.md](superseded/short-of-cores.md)), and 3.4 GiB under faults. Before that work one grew to 12.6 GiB. An earlier hour, on a machine that was overloaded
 again and again, reached 9 GiB and missed 7% of its pictures.

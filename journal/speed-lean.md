@@ -80,7 +80,7 @@ Not tried: logging a seam's copies together with the home record. It would nearl
 ## In all
 
 `5fcb909` against `1a000be`, in turn, on seeds 1 and 2, for 25 s after 15 s of warm-up. The three nodes and the load shared ten cores of a machine that other work kept at a load of 27 to 80, with `GOMAXPROCS=4`.
-**The later commit also has the faster fusion, and the work on [short cores](short-of-cores.md),** and we cannot divide the gain between them.
+**The later commit also has the faster fusion, and the work on [short cores](superseded/short-of-cores.md),** and we cannot divide the gain between them.
 
 | before; after | cores, busiest node | acknowledgement p99, ms | picture p99, ms | latest revision, ms |
 | --- | --- | --- | --- | --- |

@@ -52,7 +52,7 @@ It is a gain for short recordings only, so it flatters a benchmark, and a live n
 ## What is left
 
 The profile is flat again. In binary: association 19%, fusing 17%, prediction 10%, routing and admission 10%, the audit 8%, encoding and digests 7%, finding the newest reports 6%,
-decoding 5%. JSON adds about a third, of which over half is reading. Each report goes through two whole steps, for revision 0 and for the final, and [they cannot be shared](speed-revisions.md).
+decoding 5%. JSON adds about a third, of which over half is reading. Each report goes through two whole steps, for revision 0 and for the final, and [they cannot be shared](superseded/speed-revisions.md).
 
 Other makers' trackers cost more for each report: `coast+foreign` ran at about 200,000 where `coast` ran at 350,000. A site that reports every third second still has its
 tracks fused in every picture, and a label of over seven bytes is hashed.

@@ -54,7 +54,7 @@ A first attempt sent nothing, because we gave it a start that had passed. These 
 | peak MiB | 2048 | 1744 to **3893** | 1737 to **3110** | **4410 to 5936** |
 
 With one node killed, the worst picture took 0.9, 1.0 and **2.5 s,** and the last of those runs left 8,355 reports unanswered. Late links with ten readers of revisions overloaded every cluster, in both versions:
-in the one run that gave figures, ours missed 2.2% of pictures and never answered 17% of reports, and `baseline` 24% and 93%. [short-of-cores.md](short-of-cores.md) and [speed-lean.md](speed-lean.md) came of that.
+in the one run that gave figures, ours missed 2.2% of pictures and never answered 17% of reports, and `baseline` 24% and 93%. [short-of-cores.md](superseded/short-of-cores.md) and [speed-lean.md](speed-lean.md) came of that.
 
 ## On one machine
 
@@ -110,6 +110,6 @@ were fetched in 0.93 to 1.31 s. With that extra work it missed two limits: 104 m
   No one part is large ([speed-lean.md](speed-lean.md)). We take 11 to 26% less processor time than `baseline` with binary clients or late links, and 7 to 11% less with JSON.
 - **A revision has no margin.** The grid takes up to 1,400 ms of its 2,000, and a stream must wait for the whole wave before revision 1. One run in three was late, with no fault.
 - **These runs end before the record of accepted reports is full,** at 122 s. [The hour](results.md#an-hour-at-full-load) shows what binary clients cost after that; nothing as long was run with JSON.
-- **These figures need cores to spare.** [short-of-cores.md](short-of-cores.md) and [overload.md](overload.md) have what happens without them, and after an outage.
+- **These figures need cores to spare.** [short-of-cores.md](superseded/short-of-cores.md) and [overload.md](overload.md) have what happens without them, and after an outage.
 
 The changes are in [speed-stalls.md](speed-stalls.md), [speed-memory.md](speed-memory.md) and [speed-who-computes.md](superseded/speed-who-computes.md).

@@ -32,4 +32,4 @@ With every link 6 to 8 s late, each second has about eight revisions. Ten consol
 
 The eager version is a plain one, with no bound on its queue. A better one would fail more gracefully, but would still need more cores than there are.
 
-Revisions are still computed only when read, but now by [one replica each](../speed-bursts.md).
+Revisions are still computed only when read, but now by [one replica each](speed-bursts.md).

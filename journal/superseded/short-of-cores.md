@@ -1,17 +1,19 @@
+**Superseded** by [scheduler](../scheduler.md). The last commit with this mechanism is 901194a.
+
 # Short of cores: what gives way, and what stays bounded
 
-[overload.md](overload.md) is about sites that send too much. This is about nodes that have too little processor time for an ordinary load.
+[overload.md](../overload.md) is about sites that send too much. This is about nodes that have too little processor time for an ordinary load.
 
 ## The problem
 
-In [the fault check before this work](fault-checking.md#the-full-coast-on-446813c-and-3849910) one kill took three nearly full machines to 13 to 38% of the reports, for as long as the load lasted. One node grew to 12.6 GiB.
+In [the fault check before this work](../fault-checking.md#the-full-coast-on-446813c-and-3849910) one kill took three nearly full machines to 13 to 38% of the reports, for as long as the load lasted. One node grew to 12.6 GiB.
 A shortage of perhaps a fifth had cost two thirds, so something was feeding on it.
 
 To get that on one machine we pinned each node to two cores, and ran beside each core a real-time process that takes a set share of every 2 ms. With 42% taken, `coastpic check` on the
 full coast was well until a node was killed for 8 s. It collapsed about 15 s after the node came back, and 110 s later was still refusing more than it accepted, with a node at 6 GiB.
 The machine was shared, at load averages up to 110, and the checker nearly filled its own two cores. So the local runs only chose what to try. Each is one run.
 
-Revisions have since been given a share that does not give way: see [revisions.md](superseded/revisions.md).
+Revisions have since been given a share that does not give way: see [revisions.md](revisions.md).
 
 ## What fed it
 
@@ -70,7 +72,7 @@ The second column has other savings too, of about a tenth of a node's time in he
 - **Late links, and ten consoles of every revision** (265 MB/s), on two cores: those consoles missed 374 of their 600 seconds, if all the misses were theirs. We guessed that revisions were computed too late, and passing over late ones gave 334.
   The streams could not be written fast enough. Sparing them replaced revisions gave 38, with a quarter fewer revisions delivered. Revisions still miss their 2 s there: the median is 1.9 s and the p99 3.4 s.
 
-Both checked runs of the new version kept every row of safety but one, which was new that hour: a report was in two regions' finals 46 and 6 times. The cases listed were the same two neighbouring tracks in both runs ([seams.md](superseded/seams.md)).
+Both checked runs of the new version kept every row of safety but one, which was new that hour: a report was in two regions' finals 46 and 6 times. The cases listed were the same two neighbouring tracks in both runs ([seams.md](seams.md)).
 
 ## Far too few cores, for long
 

@@ -1,3 +1,5 @@
+**Superseded** by [sectors](../sectors.md). The last commit with this mechanism is 901194a.
+
 # Can a second's revisions share their work?
 
 With every link 6 to 8 s late, each wave cuts about eight revisions, and each is a whole step from the same memory. Five or six of them even
@@ -21,6 +23,6 @@ We weighed three designs on these figures, and built none.
   process noise to each source and then intersecting gives *at least* the intersection plus that noise, and mostly more. The shortcut would be overconfident.
 - **Associate and weigh once for the seconds that have the same reports.** That is under half of the work, on five revisions in eight. But the replicas [take revisions in turn](speed-bursts.md),
   so each would still do it once, and about a sixth is left to gain. One prompt site in the region gives every second its own reports, and then nothing is.
-- **Start each revision from the one before.** A replica would then have to compute every revision to serve any, where now it computes [only those that are read](superseded/speed-who-computes.md).
+- **Start each revision from the one before.** A replica would then have to compute every revision to serve any, where now it computes [only those that are read](speed-who-computes.md).
 
-So a revision gets cheaper only as [every step does](speed-offline.md).
+So a revision gets cheaper only as [every step does](../speed-offline.md).

@@ -1,3 +1,5 @@
+**Superseded** by [scheduler](../scheduler.md). The last commit with this mechanism is 901194a.
+
 # Bursts of work: revisions, JSON, and who gets a core
 
 Two loads missed the limits on cores and acknowledgements: clients that use JSON both ways, and late links with readers of every revision.
@@ -28,7 +30,7 @@ We ran `coastpic check` once on that load (seed 2), freezing one node and later 
 
 ## Who gets a core
 
-With spare threads ([speed-stalls.md](speed-stalls.md)), every picture under way took four of them, and several at once took all twelve again. Now parallel work
+With spare threads ([speed-stalls.md](../speed-stalls.md)), every picture under way took four of them, and several at once took all twelve again. Now parallel work
 takes on helpers only while fewer are busy than there are cores. Cells are the acknowledgements' p99 in ms, and the busiest node's cores.
 
 | at `3348068` | late links, and revisions | JSON both ways |
