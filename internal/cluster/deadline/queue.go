@@ -19,6 +19,7 @@ const (
 	Picture   = 250 * time.Millisecond  // a region's revision 0, once a reader wants it
 	LiveStep  = 300 * time.Millisecond  // after its cut
 	FinalStep = 500 * time.Millisecond  // after its cut, as the next live step needs it
+	Alerts    = 600 * time.Millisecond  // after the cut of their live step
 	Revision  = 1000 * time.Millisecond // after its cut, for which a report may have waited a second
 	Digest    = 1200 * time.Millisecond // after its cut, and whatever else history keeps of that
 	Past      = 3 * time.Second         // each part of an old picture or an export

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"context"
+	"sync"
 	"time"
 
 	"coastpic/internal/cluster/deadline"
@@ -22,70 +23,70 @@ func stepsOf(cuts []*sector.Cut) (steps []step) {
 	return steps
 }
 
-// unkeptCuts bounds the computed cuts that wait for history, since each pins its step.
-const unkeptCuts = 2
+// compute takes steps through three stages until ctx ends. Each stage takes them in order, and they overlap, so a
+// replica that is behind uses all its cores. Few cuts wait between the stages, since each pins its step.
+func (r *replica) compute(ctx context.Context, steps <-chan step) {
+	shown, concluded := make(chan step), make(chan step, 1)
+	var stages sync.WaitGroup
+	stages.Go(func() { relay(ctx, steps, r.show, shown) })
+	stages.Go(func() { relay(ctx, shown, r.conclude, concluded) })
+	stages.Go(func() { relay(ctx, concluded, r.keep, nil) })
+	stages.Wait()
+}
 
-// show runs the steps of both memories in the order of their cuts, and gives each to its readers.
-func (f *follower) show(ctx context.Context) {
-	for {
-		s, err := take(ctx, f.steps)
-		if err != nil || f.prepare(ctx, s[0]) != nil {
-			return
-		}
-		for _, cut := range s {
-			f.Show.Publish(cut)
-		}
-		if f.conclude(ctx, s[0]) != nil || give(ctx, f.unkept, s[0]) != nil {
-			return
+// relay is one stage. Its work fails only if ctx has ended.
+func relay(ctx context.Context, in <-chan step, work func(context.Context, step) error, out chan<- step) {
+	for ctx.Err() == nil {
+		select {
+		case s := <-in:
+			if work(ctx, s) == nil && out != nil {
+				_ = give(ctx, out, s)
+			}
+		case <-ctx.Done():
 		}
 	}
 }
 
-func (r *replica) prepare(ctx context.Context, cut *sector.Cut) error {
-	return r.Queue.Spread(ctx, r.stepDue(cut), func() {
+// show runs a step, and gives its cuts to their readers.
+func (r *replica) show(ctx context.Context, s step) error {
+	cut, within := s[0], deadline.LiveStep
+	if cut.Final {
+		within = deadline.FinalStep
+	}
+	return r.Queue.Spread(ctx, r.due(cut, within), func() {
 		if began := time.Now(); cut.HasPictures() {
 			r.observe(cut, time.Since(began))
+		}
+		for _, cut := range s {
+			r.Show.Publish(cut)
 		}
 	})
 }
 
 // conclude runs what follows a step, which no picture waits for, and notes whether any of it panicked.
-func (r *replica) conclude(ctx context.Context, cut *sector.Cut) error {
-	memory := &r.firsts
+func (r *replica) conclude(ctx context.Context, s step) error {
+	cut, memory := s[0], &r.firsts
 	if cut.Final {
 		memory = &r.finals
 	}
-	return r.Queue.Do(ctx, r.stepDue(cut), func() {
+	return r.Queue.Do(ctx, r.due(cut, deadline.Alerts), func() {
 		if r.runStep(cut, memory) && cut.Watched() {
 			r.watched.Store(cut)
 		}
 	})
 }
 
-func (r *replica) stepDue(cut *sector.Cut) time.Time {
-	if cut.Final {
-		return r.due(cut, deadline.FinalStep)
-	}
-	return r.due(cut, deadline.LiveStep)
-}
-
-// keep takes from each computed cut what outlasts it.
-func (f *follower) keep(ctx context.Context) {
-	for {
-		cut, err := take(ctx, f.unkept)
-		if err != nil || f.Queue.Do(ctx, f.due(cut, deadline.Digest), func() { f.keepCut(cut) }) != nil {
-			return
+// keep takes from a cut what outlasts it.
+func (r *replica) keep(ctx context.Context, s step) error {
+	cut := s[0]
+	return r.Queue.Do(ctx, r.due(cut, deadline.Digest), func() {
+		if cut.Final {
+			r.digests.add(Digest{TimeMs: cut.TimeMs, Digest: cut.Digest()})
+			r.outbox.addNotices(cut.Mail().Notices)
+			r.final.Store(cut)
 		}
-	}
-}
-
-func (r *replica) keepCut(cut *sector.Cut) {
-	if cut.Final {
-		r.digests.add(Digest{TimeMs: cut.TimeMs, Digest: cut.Digest()})
-		r.outbox.addNotices(cut.Mail().Notices)
-		r.final.Store(cut)
-	}
-	r.memory.Computed(cut)
+		r.memory.Computed(cut)
+	})
 }
 
 // due is some time after a cut. Work that is overdue still goes behind the scans that wait now: a replica that is catching
@@ -95,17 +96,9 @@ func (r *replica) due(cut *sector.Cut, within time.Duration) time.Time {
 	return deadline.In(max(within-age, deadline.Scan))
 }
 
-func take[T any](ctx context.Context, queue <-chan T) (item T, err error) {
+func give(ctx context.Context, queue chan<- step, s step) error {
 	select {
-	case item = <-queue:
-	case <-ctx.Done():
-	}
-	return item, context.Cause(ctx)
-}
-
-func give[T any](ctx context.Context, queue chan<- T, item T) error {
-	select {
-	case queue <- item:
+	case queue <- s:
 		return nil
 	case <-ctx.Done():
 		return context.Cause(ctx)

@@ -11,9 +11,9 @@ import (
 	"coastpic/internal/sleep"
 )
 
-// stepsQueued is 15 s of both memories' steps. Each pins its reports. Only a replica whose fusion
+// stepsQueued is 30 s of both memories' steps. Each pins its reports. Only a replica whose fusion
 // is this far behind stops reading its log, and then gateways get their verdicts from the other replicas.
-const stepsQueued = 30
+const stepsQueued = 60
 
 // follower is the state of the one goroutine that reads a replica's log.
 type follower struct {
@@ -22,13 +22,12 @@ type follower struct {
 	next    uint64
 	edition int64 // of its sites, as last told
 
-	steps  chan step // that have not run
-	unkept chan *sector.Cut
+	steps chan step // that have not run
 }
 
 func newFollower(r *replica, state *sector.Sector, next uint64) *follower {
 	r.clockMs.Store(0)
-	return &follower{replica: r, state: state, next: next, steps: make(chan step, stepsQueued), unkept: make(chan *sector.Cut, unkeptCuts)}
+	return &follower{replica: r, state: state, next: next, steps: make(chan step, stepsQueued)}
 }
 
 // follow applies records until that fails or ctx ends.

@@ -114,8 +114,7 @@ func (r *replica) runOnce(ctx context.Context) error {
 		return err
 	}
 	var tasks sync.WaitGroup
-	tasks.Go(func() { f.show(ctx) })
-	tasks.Go(func() { f.keep(ctx) })
+	tasks.Go(func() { r.compute(ctx, f.steps) })
 	tasks.Go(func() { r.tick(ctx) })
 	tasks.Go(func() { r.carryMail(ctx) })
 	tasks.Go(func() { r.giveWay(ctx) })
