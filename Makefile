@@ -10,6 +10,8 @@ BUF := .tools/buf-v1.75.0
 # Packages that share memory between goroutines run under the race detector. It slows arithmetic
 # tenfold, so the rest run without it.
 RACY := ^coastpic/(client|internal/(cluster|feed|offline|recording|site|trial/load))
+# The log's simulation has one goroutine for each run, and only slows under the race detector.
+RACY_PACKAGES = $(shell go list ./... | grep -E '$(RACY)' | grep -v /log/consensus)
 GO_TEST := go test -count=1 -timeout 9m
 FUZZ_TIME ?= 20s
 
@@ -37,8 +39,8 @@ format: $(GOLANGCI_LINT) $(BUF) ## Format the sources
 
 test-go: ## Run the Go tests alone
 	@make/install-missing cc:build-essential curl:curl ps:procps
-	$(GO_TEST) $$(go list ./... | grep -vE '$(RACY)'); plain=$$?; \
-	$(GO_TEST) -race $$(go list ./... | grep -E '$(RACY)') && exit $$plain
+	$(GO_TEST) $(filter-out $(RACY_PACKAGES),$(shell go list ./...)); plain=$$?; \
+	$(GO_TEST) -race $(RACY_PACKAGES) && exit $$plain
 
 fuzz: ## Run each fuzz test for FUZZ_TIME
 	@grep -rE --include='*_test.go' -o '^func Fuzz\w+' . | while IFS=': ' read -r file _ name; do \

@@ -273,7 +273,7 @@ A new cluster's first ticks can fall in one stretch, and the record that names i
 
 ## A rebooted node and an emptied one waited for each other
 One passed the gate with an empty disk, and another lost power before the first had any entry. The second was now the most suspect, and waited for a barrier that needed the first's vote (`coastpic faults --nodes 5 --splits`, seed 178).
-**It is not mended,** and needs `coastpic admit`. Our mending (`7fc5381`, which also has a test of the stall) could lose acknowledged records, and we took it back ([empty-logs.md](superseded/empty-logs.md#the-stall-that-is-left)).
+**It was not mended on JetStream,** where it needed `coastpic admit`; [the new log](raft.md) has no such stall. Our mending (`7fc5381`, which also has a test of the stall) could lose acknowledged records, and we took it back ([empty-logs.md](superseded/empty-logs.md#the-stall-that-is-left)).
 
 ## In a quiet cluster, a rival got `retry` for ever
 Just after a start, two rivals for one identity can each be sent to the other's region, so that neither is logged. They should be called late after 10 s. But a voter forgot a claim only when a newer one came.

@@ -66,14 +66,21 @@ func TestTwoMissingNodesAreFencedAndKeepWhatOnlyTheyHold(t *testing.T) {
 
 // Only an override can give replicas different histories. The node with the old one must not vote with it,
 // as its term may be the higher.
-func TestAReplicaWithAnotherHistoryIsReplaced(t *testing.T) {
+func TestAReplicaWithAnotherHistoryIsReplaced(t *testing.T) { replaceAnotherHistory(t, 4, awaitReady) }
+
+// The same, with no wait for the admitted node to catch up.
+func TestAnotherHistoryIsReplacedHoweverEarlyItReturns(t *testing.T) {
+	replaceAnotherHistory(t, 0, func(...*process) {})
+}
+
+func replaceAnotherHistory(t *testing.T, elections int, awaitAdmitted func(...*process)) {
 	t.Parallel()
 	cl := startCluster(t, 3, 1, 3)
 	a, b, c := cl.nodes[0], cl.nodes[1], cl.nodes[2]
 	kill(c)
 	old := b.copyDisk()
 	a.write(200)
-	for range 4 { // each election raises the term
+	for range elections { // each raises the term
 		kill(a, b)
 		start(a, b)
 		a.write(1)
@@ -84,27 +91,7 @@ func TestAReplicaWithAnotherHistoryIsReplaced(t *testing.T) {
 	clear(cl.acknowledged["r01"])
 	start(b, c)
 	c.write(300)
-	awaitReady(b)
-
-	start(a)
-	a.awaitSaying("sets its logs aside")
-	cl.check(a, b, c)
-}
-
-// The same, with no wait for the admitted node to catch up.
-func TestAnotherHistoryIsReplacedHoweverEarlyItReturns(t *testing.T) {
-	t.Parallel()
-	cl := startCluster(t, 3, 1, 3)
-	a, b, c := cl.nodes[0], cl.nodes[1], cl.nodes[2]
-	kill(c)
-	old := b.copyDisk()
-	a.write(200)
-	kill(a, b)
-	b.restoreDisk(old)
-	must(t, Admit(b.spec.Dir))
-	clear(cl.acknowledged["r01"])
-	start(b, c)
-	c.write(300)
+	awaitAdmitted(b)
 
 	start(a)
 	a.awaitSaying("sets its logs aside")

@@ -126,9 +126,11 @@ func (g *Group) refuses(m *pb.Message) bool {
 func (g *Group) othersCanElect() bool {
 	voters, sound := g.state.Roster.Voters(), 0
 	for _, node := range voters {
-		h := g.heard[node]
-		bad := node == g.config.Node || h != nil && (h.Old || !g.state.Roster.hasVoter(node, h.ID))
-		sound += count(!bad)
+		b, fresh := g.answer(node)
+		bad := b.Old || !g.state.Roster.hasVoter(node, b.ID)
+		if node != g.config.Node {
+			sound += count(!fresh || !bad)
+		}
 	}
 	return sound > len(voters)/2
 }

@@ -64,11 +64,15 @@ func (w *world) noteWrite(n *node, write Write) {
 
 func (w *world) check(n *node, output Output) {
 	g := n.group
-	if g.state.Roster.Compare(w.roster) > 0 {
-		if g.state.Roster.Epoch != w.roster.Epoch {
-			w.beginEpoch(g.state.Roster)
+	roster := g.state.Roster
+	if !roster.Founded() {
+		roster = g.durable.Roster // a charter that nobody has synced may yet be forgotten
+	}
+	if roster.Compare(w.roster) > 0 {
+		if roster.Epoch != w.roster.Epoch {
+			w.beginEpoch(roster)
 		}
-		w.roster = g.state.Roster
+		w.roster = roster
 	}
 	if g.state.ID == 0 || g.state.Epoch != w.roster.Epoch {
 		return

@@ -22,14 +22,18 @@ const (
 	maxUncommittedBytes = 64 << 20
 )
 
-var quiet = &raft.DefaultLogger{Logger: log.New(io.Discard, "", 0)}
+// quiet says nothing, and still panics when Raft does.
+type quiet struct{ *raft.DefaultLogger }
+
+func (quiet) Infof(string, ...any) {}
 
 // open starts Raft under the newest roster. No write may be under way.
 func (g *Group) open() {
 	g.nodeOf = map[uint64]string{}
 	g.obey(g.state.Roster)
 	g.raft = must(raft.NewRawNode(&raft.Config{
-		ID: g.state.ID, Storage: storage{g}, Applied: g.state.Applied, Logger: quiet, AsyncStorageWrites: true,
+		ID: g.state.ID, Storage: storage{g}, Applied: g.state.Applied, AsyncStorageWrites: true,
+		Logger:        quiet{&raft.DefaultLogger{Logger: log.New(io.Discard, "", 0)}},
 		HeartbeatTick: 1, ElectionTick: quorumTicks, PreVote: true, CheckQuorum: true, DisableProposalForwarding: true,
 		MaxSizePerMsg: maxMessageBytes, MaxInflightMsgs: maxInflightMessages, MaxInflightBytes: maxInflightBytes,
 		MaxUncommittedEntriesSize: maxUncommittedBytes, MaxCommittedSizePerReady: maxInflightBytes,
