@@ -18,6 +18,7 @@ An entry's figures are those of its day and its commit. For how things work now,
 | entry | the question |
 | --- | --- |
 | [sectors](sectors.md) | Why does a coast have one log and one fusion, and what fixes the steps of its two memories? |
+| [borders](borders.md) | Two sectors see one vessel, and cannot wait for each other. Which shows it, and how does a running sector divide? |
 | [raft](raft.md) | Why did the log leave JetStream, what keeps Raft safe on bad disks, and what did its simulation find? |
 | [crossing](crossing.md) | What of an existing cluster reaches the new version, and how? |
 | [log-clock](log-clock.md) | Where do stamps come from, if one wrong clock must not make every report late? |

@@ -117,24 +117,44 @@ func (s *Set) agrees(index int) error {
 	return differentRules(newest.InForce, s.rules)
 }
 
-// Ready says why the node should not be sent requests, if it should not: each of its own replicas must
-// be current, and each other sector must have one that is.
+// startingFor is how long a node that has just started waits to hear of the sectors that it does not hold.
+const startingFor = time.Minute
+
+// Ready says why the node should not be sent requests, if it should not: each of its own replicas must be current, and some
+// sector must have one that is. At first all must, but later one that is down must not take every node out of service.
 func (s *Set) Ready() error {
-	for index, r := range s.Layout().Sectors {
-		if err := s.agrees(index); err != nil {
+	var problems []error
+	sectors := s.Layout().Sectors
+	for index := range sectors {
+		if s.local(index) == nil && s.Log.Holds(s.idOf(index)) {
+			return fmt.Errorf("the replica of sector %s has yet to start", s.idOf(index))
+		}
+		err := s.serves(index)
+		if err != nil && s.local(index) != nil {
 			return err
+		} else if err != nil {
+			problems = append(problems, err)
 		}
-		local := s.local(index)
-		if local == nil && s.Log.Holds(r.ID) {
-			return fmt.Errorf("the replica of sector %s has yet to start", r.ID)
-		}
-		if local != nil && !local.current() {
-			status := local.status()
-			return fmt.Errorf("the replica of sector %s is %s: %s", r.ID, status.Phase, status.Reason)
-		}
-		if !slices.ContainsFunc(s.Statuses(index), func(s Status) bool { return s.Phase == Current }) {
-			return fmt.Errorf("sector %s has no current replica", r.ID)
-		}
+	}
+	starting := !s.wasReady.Load() && time.Since(s.began) < startingFor
+	if len(problems) > 0 && (starting || len(problems) == len(sectors)) {
+		return problems[0]
+	}
+	s.wasReady.Store(true)
+	return nil
+}
+
+// serves says why this node cannot answer for a sector, if it cannot.
+func (s *Set) serves(index int) error {
+	if err := s.agrees(index); err != nil {
+		return err
+	}
+	if local := s.local(index); local != nil && !local.current() {
+		status := local.status()
+		return fmt.Errorf("the replica of sector %s is %s: %s", s.idOf(index), status.Phase, status.Reason)
+	}
+	if !slices.ContainsFunc(s.Statuses(index), func(s Status) bool { return s.Phase == Current }) {
+		return fmt.Errorf("sector %s has no current replica", s.idOf(index))
 	}
 	return nil
 }

@@ -50,6 +50,8 @@ type Set struct {
 	roster    roster
 	reach     reach
 	sites     siteDirectory
+	began     time.Time
+	wasReady  atomic.Bool
 
 	replicas   []atomic.Pointer[replica] // by sector; nil where this node has none
 	placements atomic.Pointer[map[string]log.State]
@@ -60,7 +62,7 @@ const surveyEvery = 100 * time.Millisecond
 // NewSet returns a set whose replicas start with Run.
 func NewSet(config Config) *Set {
 	s := &Set{
-		Config: config, rules: sector.Rules(config.Layout()), questions: make(chan struct{}, questionsAtOnce),
+		Config: config, began: time.Now(), rules: sector.Rules(config.Layout()), questions: make(chan struct{}, questionsAtOnce),
 		replicas: make([]atomic.Pointer[replica], len(config.Layout().Regions)), // the most sectors that there can be
 	}
 	s.placements.Store(&map[string]log.State{})
