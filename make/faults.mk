@@ -1,8 +1,13 @@
-.PHONY: faults faults-repeats
+.PHONY: faults faults-sectors faults-repeats
 
 faults: build ## Strike six small clusters with 240 faults, and check the promises (FAULTS_FLAGS="--seed 7")
 	bin/coastpic faults --dir out/faults $(FAULTS_FLAGS)
 	go test -count 10 -run HoweverEarly ./internal/cluster/log
+
+faults-sectors: build ## Strike three sectors on nine nodes, take whole sectors away, and divide some (twenty minutes)
+	bin/coastpic faults --dir out/faults --scenario borders --clusters 1 --nodes 9 $(FAULTS_FLAGS)
+	bin/coastpic faults --dir out/faults --scenario borders --clusters 1 --nodes 9 --sectors --faults 6 $(FAULTS_FLAGS)
+	bin/coastpic faults --dir out/faults --scenario borders --clusters 1 --nodes 5 --divide --faults 7 $(FAULTS_FLAGS)
 
 faults-repeats: ## Restart nodes late in a run, and check that they still know repeats (five minutes)
 	go test -count 1 -run LateRestart ./internal/trial/live -long

@@ -85,6 +85,12 @@ groups:
         labels: {severity: page}
         annotations:
           summary: "No replica of {{ $labels.sector }} has a current picture."
+      - alert: CoastpicMailStopped
+        expr: sum by (sector, to) (increase(coastpic_mail_failures_total[1m])) > 10
+        for: 1m
+        labels: {severity: warn}
+        annotations:
+          summary: "{{ $labels.sector }} cannot reach {{ $labels.to }}. Their border may double, drop or rename vessels."
       - alert: CoastpicPicturesLate
         expr: |
           sum(increase(coastpic_watch_delay_seconds_count[2m]))

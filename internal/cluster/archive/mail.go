@@ -5,7 +5,6 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
-	"math"
 	"net/http"
 
 	"coastpic/internal/sector"
@@ -27,7 +26,7 @@ func (a *Archive) mail(ctx context.Context, fromMs, toMs int64, each func(sector
 	}
 	defer done()
 	last := a.applied.Load()
-	e, err := a.entriesFrom(ctx, min(max(fromMs, a.recomputableFromMs()), math.MaxInt64-stretchMs))
+	e, err := a.entriesFrom(ctx, max(fromMs, a.keptFromMs()+stretchMs)) // the one before may expire at any moment
 	if err != nil {
 		return err
 	}

@@ -30,8 +30,9 @@ const (
 	givenAfterMs = 16_000
 	// A neighbour that has not claimed a vessel for this long has lost it, or cannot be heard.
 	lapsesAfterMs = 5000
-	// A title is kept this long after its id was last seen, since a memory keeps the ids of vessels that it does not show.
-	keptForMs = 3_600_000
+	// A title is kept this long after its id was last seen. A memory keeps the ids of vessels that it does not
+	// show, and without its title a neighbour's could be shown twice. An own one would only go by its position.
+	ownKeptForMs, foreignKeptForMs = 60_000, 3_600_000
 )
 
 // Title says whose a vessel is.

@@ -20,7 +20,12 @@ type review struct {
 func (r Register) Review(side *Side, timeMs int64, tracks []api.Track, notices []Notice) (Register, []Claim) {
 	v := review{Register: Register{Titles: make(map[string]Entry, len(r.Titles))}, Side: side, timeMs: timeMs}
 	maps.Copy(v.Titles, r.Titles)
-	maps.DeleteFunc(v.Titles, func(_ string, e Entry) bool { return timeMs-e.SeenMs > keptForMs })
+	maps.DeleteFunc(v.Titles, func(_ string, e Entry) bool {
+		if side.has(e.After) {
+			return timeMs-e.SeenMs > ownKeptForMs
+		}
+		return timeMs-e.SeenMs > foreignKeptForMs
+	})
 
 	var heard []Claim
 	for _, notice := range notices {
