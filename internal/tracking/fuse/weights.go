@@ -10,134 +10,128 @@ import (
 // The weights of least area rest on two or three reports and throw the others away, although spreading the gains
 // averages their errors. But gains need not be the weights. For any gains Kᵢ that sum to the identity, and any
 // weights wᵢ that sum to 1, Σ KᵢPᵢKᵢ'/wᵢ bounds the error under any correlation, and is no smaller than the intersection
-// with those weights. Here Kᵢ = C aᵢYᵢ, with C = (Σ aᵢYᵢ)⁻¹, and the shares aᵢ are as even as a budget of area allows.
+// with those weights. Here Kᵢ = C aᵢYᵢ, with C = (Σ aᵢYᵢ)⁻¹, and the shares aᵢ trade area for accuracy, within a budget.
 
 // Fuser fuses one vessel after another, with one scratch space.
 type Fuser struct {
-	estimates                    []Estimate
-	least, even, shares, weights []float64
+	estimates []Estimate
+	shares    []float64
+	// What measure last found: √gᵢ for each share, where gᵢ is how fast weight on it shrinks the ellipse;
+	// Σ aᵢ√gᵢ and Σ aᵢ²gᵢ/worthᵢ; and the intersection with those shares.
+	roots             []float64
+	rootSum, errorSum float64
+	cov               gaussian.Matrix
 }
 
 // Fuse returns the fusion of some estimates, and its weights, which are valid until the next call. Its ellipse is about
-// budget times as large as the least that any weights give, or smaller if more would buy nothing.
+// budget times as large as the least that any weights give, or smaller if more would buy little.
 func (f *Fuser) Fuse(estimates []Estimate, budget float64) (mean gaussian.Vector, cov gaussian.Matrix, weights []float64) {
 	// Honest estimates seldom disagree by more than this. The other factor leaves room above the floor for rounding.
 	const honest, rounding = 8, 1.0002
-	f.estimates = estimates
-	for _, list := range [...]*[]float64{&f.least, &f.even, &f.shares, &f.weights} {
-		*list = slices.Grow((*list)[:0], len(estimates))[:len(estimates)]
-	}
-	if len(estimates) == 1 {
-		f.shares[0], f.weights[0] = 1, 1
+	n := len(estimates)
+	f.estimates, f.shares, f.roots = estimates, slices.Grow(f.shares[:0], n)[:n], slices.Grow(f.roots[:0], n)[:n]
+	if n == 1 {
+		f.shares[0] = 1
 		cov.SetInverse(estimates[0].Info)
-	} else {
-		f.spend(&cov, budget*f.search())
+		cov.Scale(rounding)
+		return estimates[0].Mean, cov, f.shares
 	}
-	mean, _ = Intersect(estimates, f.shares)
+	f.trade(budget * f.leastArea())
+	var inner gaussian.Matrix
+	var pull gaussian.Vector
+	weights = f.roots
+	for i, share := range f.shares {
+		weights[i] = share * f.roots[i] / f.rootSum // which makes the bound least
+		inner.AddScaled(share*share/weights[i], estimates[i].Info)
+		pull = pull.Plus(share, estimates[i].Info.Times(estimates[i].Mean))
+	}
+	mean = f.cov.Times(pull)
+	cov.SetSandwich(&f.cov, &inner)
 	cov.Scale(max(rounding, Disagreement(estimates, f.shares, &mean)/honest))
-	return mean, cov, f.weights
+	return mean, cov, weights
 }
 
-// search heads from even weights towards the least area, and returns its estimate of that area. It follows wᵢ ← wᵢ gᵢ,
-// where gᵢ is how fast weight on report i shrinks the ellipse: the multiplicative algorithm of optimal design (Silvey,
-// Titterington and Torsney 1978). Every other step is twice as long; if all were, two crossing ellipses would pass the
-// weight to and fro for ever. No weights can beat area·2/max gᵢ (Kiefer and Wolfowitz 1960).
-func (f *Fuser) search() float64 {
-	const mostSteps, closeEnough, likelyGap = 6, 1.02, 1.08
-	for i := range f.estimates {
-		f.even[i] = f.estimates[i].Worth
-	}
-	normalise(f.even)
-	copy(f.least, f.even)
+// leastArea estimates the least area that any weights give. It follows wᵢ ← wᵢ gᵢ, the multiplicative algorithm of optimal
+// design (Silvey, Titterington and Torsney 1978). Every other step is longer; if all were, two crossing ellipses would pass
+// the weight to and fro for ever. No weights can beat area·2/max gᵢ (Kiefer and Wolfowitz 1960).
+func (f *Fuser) leastArea() float64 {
+	const mostSteps, closeEnough, likelyGap = 6, 1.03, 1.15
+	f.shareByWorth()
 	least, bound := math.Inf(1), 0.0
-	var gradient gaussian.Matrix
 	for step := 0; step < mostSteps && least > closeEnough*bound; step++ {
-		area, steepest := areaAndGradient(&gradient, f.estimates, f.least), 0.0
-		for i := range f.estimates {
-			g := max(gradient.TraceWith(f.estimates[i].Info), leastGradient)
+		area, steepest := f.measure(), 0.0
+		for i, root := range f.roots {
+			g := root * root
 			if steepest = max(steepest, g); step%2 == 0 {
 				g *= g
 			}
-			f.least[i] *= g
+			f.shares[i] *= g
 		}
-		normalise(f.least)
+		normalise(f.shares)
 		least, bound = min(least, area), max(bound, 2*area/steepest)
 	}
 	return math.Sqrt(least * max(bound, least/likelyGap))
 }
 
-// leastGradient keeps rounding from making a weight negative, or so small that nothing can be divided by it.
-const leastGradient = 1e-9
-
-// spend sets the shares that come nearest to a target of area, by false position, with their weights and covariance.
-func (f *Fuser) spend(cov *gaussian.Matrix, target float64) {
-	const mostSteps, closeEnough = 3, 0.01
-	low, high := 0.0, 1.0
-	highArea := f.bound(cov, high)
-	if highArea <= target {
-		return
-	}
-	lowArea := f.bound(cov, low)
-	for step := 0; step < mostSteps && lowArea < target; step++ {
-		evenness := low + (high-low)*(target-lowArea)/(highArea-lowArea)
-		switch area := f.bound(cov, evenness); {
-		case math.Abs(area/target-1) < closeEnough:
+// trade sets the shares that make ln area + price · ln error least, and measures them. The error is what it would be if only
+// copies were correlated. The price is steered so that the area comes near a target. Each step multiplies a share by the cube of
+// what it gains over what it costs, which is in proportion to gᵢ over √gᵢ / Σ aⱼ√gⱼ + price · (aᵢgᵢ/worthᵢ) / Σ aⱼ²gⱼ/worthⱼ.
+func (f *Fuser) trade(target float64) {
+	const steps, firstPrice = 5, 0.75
+	f.shareByWorth()
+	price := firstPrice
+	for step := 0; ; step++ {
+		area := f.measure() * f.rootSum * f.rootSum / 2
+		if step == steps {
 			return
-		case area > target:
-			high, highArea = evenness, area
-		default:
-			low, lowArea = evenness, area
 		}
+		price *= target / area * math.Sqrt(target/area)
+		perRoot, perError := 1/f.rootSum, price/f.errorSum
+		for i, root := range f.roots {
+			ratio := root / (perRoot + float64(perError*root*f.shares[i]/f.estimates[i].Worth))
+			f.shares[i] *= ratio * ratio * ratio
+		}
+		normalise(f.shares)
 	}
 }
 
-// bound sets the shares to some part of the way from the weights of least area to even ones. It sets the weights that
-// suit them, wᵢ ∝ aᵢ√gᵢ, and the covariance C (Σ aᵢ²/wᵢ Yᵢ) C, and returns its area.
-func (f *Fuser) bound(cov *gaussian.Matrix, evenness float64) float64 {
-	for i := range f.shares {
-		f.shares[i] = f.least[i] + float64(evenness*(f.even[i]-f.least[i]))
+func (f *Fuser) shareByWorth() {
+	for i := range f.estimates {
+		f.shares[i] = f.estimates[i].Worth
 	}
-	var info, outer, inner gaussian.Matrix
+	normalise(f.shares)
+}
+
+// measure intersects with the shares, and returns the area of the position's ellipse, over π. With G the covariance less
+// the inverse of its information's speed block, gᵢ = tr(G Yᵢ), and Σ aᵢgᵢ = 2.
+func (f *Fuser) measure() float64 {
+	const leastGradient = 1e-9 // so that rounding cannot make it negative
+	var info gaussian.Matrix
 	information(&info, f.estimates, f.shares)
-	outer.SetInverse(&info)
-	gradient := gradientAt(&outer, &info)
-	for i := range f.weights {
-		f.weights[i] = f.shares[i] * math.Sqrt(max(gradient.TraceWith(f.estimates[i].Info), leastGradient))
-	}
-	normalise(f.weights)
-	for i, share := range f.shares {
-		inner.AddScaled(share*share/f.weights[i], f.estimates[i].Info)
-	}
-	cov.SetSandwich(&outer, &inner)
-	return math.Sqrt(cov.PositionDet())
-}
-
-// areaAndGradient returns the area of the intersection's position ellipse, over π, and sets its gradient.
-func areaAndGradient(gradient *gaussian.Matrix, estimates []Estimate, weights []float64) float64 {
-	var info, cov gaussian.Matrix
-	information(&info, estimates, weights)
-	cov.SetInverse(&info)
-	*gradient = gradientAt(&cov, &info)
-	return math.Sqrt(cov.PositionDet())
-}
-
-// gradientAt returns the matrix G for which gᵢ = tr(G Yᵢ): the covariance, less the inverse of its information's
-// speed block. Then Σ wᵢgᵢ = 2.
-func gradientAt(cov, info *gaussian.Matrix) gaussian.Matrix {
-	gradient, speed := *cov, info.Speed().Inverse()
+	f.cov.SetInverse(&info)
+	gradient, speed := f.cov, info.Speed().Inverse()
 	gradient[gaussian.UU] -= speed.EE
 	gradient[gaussian.UV] -= speed.EN
 	gradient[gaussian.VV] -= speed.NN
-	return gradient
+	rootSum, errorSum := 0.0, 0.0
+	for i, share := range f.shares {
+		g := max(gradient.TraceWith(f.estimates[i].Info), leastGradient)
+		f.roots[i] = math.Sqrt(g)
+		rootSum, errorSum = rootSum+float64(share*f.roots[i]), errorSum+share*share*g/f.estimates[i].Worth
+	}
+	f.rootSum, f.errorSum = rootSum, errorSum
+	return math.Sqrt(f.cov.PositionDet())
 }
 
-func normalise(weights []float64) {
+// normalise makes some shares sum to 1, and none so small that nothing can be divided by it.
+func normalise(shares []float64) {
+	const leastShare = 1e-12
 	sum := 0.0
-	for _, weight := range weights {
-		sum += weight
+	for _, share := range shares {
+		sum += share
 	}
 	r := 1 / sum
-	for i := range weights {
-		weights[i] = float64(weights[i] * r)
+	for i := range shares {
+		shares[i] = float64(shares[i]*r) + leastShare
 	}
 }
