@@ -18,7 +18,7 @@ type verdict struct {
 }
 
 // A vessel is shown from the first probability, and hidden again below the second. A missed one is worse than a false one.
-const showAbove, hideBelow = 0.45, 0.3
+const showAbove, hideBelow = 0.5, 0.35
 
 // judge decides how likely each vessel is to exist, and which are shown.
 func judge(vessels []vessel, s *scene.Scene, sites siteList, now *moment) {
@@ -50,13 +50,14 @@ type evidence struct {
 	clutter   float64 // the worst of their sites' records
 	ageS      float64 // for how long it has been reported
 	unheardMs int32   // since its newest report
+	area      float64 // of its sharpest source
 	broadcast bool
 	underWay  bool
 }
 
 func evidenceOf(v *vessel, g *scene.Group, s *scene.Scene, now *moment) evidence {
 	const copyLagMs = 1500
-	e, heldMs := evidence{unheardMs: math.MaxInt32, underWay: isUnderWay(g)}, int32(0)
+	e, heldMs := evidence{unheardMs: math.MaxInt32, area: math.Inf(1), underWay: isUnderWay(g)}, int32(0)
 	for source := range s.Voices(g) {
 		e.unheardMs = min(e.unheardMs, source.AgeMs)
 	}
@@ -67,7 +68,7 @@ func evidenceOf(v *vessel, g *scene.Group, s *scene.Scene, now *moment) evidence
 		}
 		heldMs = max(heldMs, source.HeldMs+source.AgeMs-e.unheardMs)
 		e.clutter = max(e.clutter, now.known.site(int(source.Site), &now.Sites[source.Site]).clutter)
-		e.broadcast = e.broadcast || source.Broadcast || source.MMSI != 0
+		e.area, e.broadcast = min(e.area, source.Area), e.broadcast || source.Broadcast
 	}
 	e.ageS = float64(min(int64(heldMs), now.TimeMs+secondMs-v.foundedMs)) / 1000
 	return e
@@ -79,27 +80,39 @@ func isUnderWay(g *scene.Group) bool {
 	return g.Speed2() > sigmas*sigmas*(g.Cov[gaussian.UU]+g.Cov[gaussian.VV])/2
 }
 
-// logOdds returns the log odds that a vessel exists: what its sites claim, less what tells against that, and more for each
-// further feed. The factors began as a logistic regression's (journal/existence.md). Silence is bounded so that age
-// outweighs it: a vessel that one site goes on holding is shown in the end.
+// logOdds returns the log odds that a vessel exists. With nothing against it, they are what its sites claim, and more for
+// each further feed. The factors are a logistic regression's, rounded (journal/existence.md).
 func (v *vessel) logOdds(e *evidence) float64 {
 	const (
-		leastDoubt, credibleOdds, mostVotes = 0.005, 3, 3
-		perClutter, perSilence              = -7.5, -2.9
-		underWay, oldAge, oldAgeS           = 1.8, 5.3, 60
-		perFeed, perFormerFeed              = 3, 1.2
+		leastDoubt, credibleOdds, mostFeeds = 0.005, 3, 4
+		perFeed                             = 2.4
+		perClutter, perClutterAndDoubt      = -7.3, -1.9
+		underWay, oldAge, oldAgeS           = 2.3, 4.6, 60
 	)
 	claimed := max(leastDoubt, min(1-leastDoubt, e.claimed))
-	claim := portable.Log(claimed / (1 - claimed))
-	tested := min(claim, credibleOdds) + float64(perClutter*e.clutter) + float64(perSilence*math.Sqrt(min(v.silence, mostVotes)))
-	tested += float64(oldAge * min(1, e.ageS/oldAgeS))
-	if e.underWay {
-		tested += underWay
-	}
+	claim, others := portable.Log(claimed/(1-claimed)), min(v.mostFeeds, mostFeeds)-1
 	if !e.broadcast {
+		credible := min(claim, credibleOdds)
+		tested := credible + float64(e.clutter*(perClutter+float64(perClutterAndDoubt*(credibleOdds-credible))))
+		tested += float64(oldAge*min(1, e.ageS/oldAgeS)) - v.unseenOdds(e)
+		if e.underWay {
+			tested += underWay
+		}
 		claim = min(claim, tested)
 	}
-	return claim + float64(perFeed*(min(v.feeds, mostVotes)-1)) + float64(perFormerFeed*(min(v.mostFeeds, mostVotes)-1))
+	return claim + float64(perFeed*others)
+}
+
+// unseenOdds returns what silence takes from a vessel's log odds. It undoes much of what speaks for a track, since a tracker
+// that has lost its vessel also moves, and vague ones cross by chance. But it is bounded, so that age outweighs it: a small
+// craft that one radar goes on holding is shown in the end.
+func (v *vessel) unseenOdds(e *evidence) float64 {
+	const perVote, underWay, perFeed, perVagueness, mostVotes, sharpM2, vagueM2 = 2.0, 1.5, 0.75, 0.65, 4, 100, 2000
+	factor := perVote + float64(perFeed*(v.feeds-1)) + float64(perVagueness*portable.Log(max(sharpM2/2, min(vagueM2, e.area))/sharpM2))
+	if e.underWay {
+		factor += underWay
+	}
+	return float64(factor * math.Sqrt(min(v.silence, mostVotes)))
 }
 
 // coasts reports whether a vessel that no site reports now is still shown.
