@@ -56,7 +56,7 @@ func name(vessels []vessel, s *scene.Scene, sites siteList, final *Memory, now *
 	bequeath(vessels, s, now.TimeMs)
 	claims := make([]claim, len(vessels))
 	if live {
-		parallel.Each(len(vessels), 512, func(g int) { claims[g] = finalName(&vessels[g], &s.Groups[g], s, sites, final) })
+		parallel.Each(len(vessels), 512, func(g int) { claims[g] = finalName(&vessels[g], &s.Groups[g], s, sites, final, now) })
 	}
 	followBroadcasts(claims, vessels, s)
 	claimGiven(claims, s, sites, now)
@@ -132,7 +132,7 @@ func bequeath(vessels []vessel, s *scene.Scene, nowMs int64) {
 
 // inherit takes over another vessel's id, as its own or as a former one.
 func (v *vessel) inherit(from *vessel, nowMs int64) {
-	if v.id == 0 || from.namedMs < v.namedMs && nowMs-v.namedMs < youngMs {
+	if v.id == 0 || from.namedMs < v.namedMs && nowMs-v.namedMs < yieldsMs {
 		v.rename(from.id, from.namedMs, nowMs)
 		v.provisional, v.renamedMs = from.provisional, nowMs
 		v.foundedMs, v.mostFeeds = min(v.foundedMs, from.foundedMs), max(v.mostFeeds, from.mostFeeds)
@@ -145,9 +145,10 @@ func (v *vessel) inherit(from *vessel, nowMs int64) {
 
 // An id may change freely for this long.
 const youngMs = 15_000
+const yieldsMs = 15_000
 
 // finalName returns the id that the final memory gives to most of a live vessel's strands, if it is fit to judge.
-func finalName(v *vessel, g *scene.Group, s *scene.Scene, sites siteList, final *Memory) claim {
+func finalName(v *vessel, g *scene.Group, s *scene.Scene, sites siteList, final *Memory, now *moment) claim {
 	// Two strands that bear out the id are enough, which saves looking up the rest.
 	const enough = 2
 	if !v.shown || !v.provisional && v.renamedMs > final.timeMs {
@@ -156,6 +157,10 @@ func finalName(v *vessel, g *scene.Group, s *scene.Scene, sites siteList, final 
 	var votes tally
 	for _, i := range g.Members {
 		source := &s.Sources[i]
+		// A strand that has come from another vessel since would bring that one's id.
+		if came := secondMs*int64(source.TenureS) < now.TimeMs-final.timeMs; came && !v.provisional {
+			continue
+		}
 		t := sites.strandOf(source)
 		if source.Standing == scene.Ended || t.sinceMs > final.timeMs || int(source.Site) >= len(final.sites) {
 			continue
@@ -185,6 +190,7 @@ func finalName(v *vessel, g *scene.Group, s *scene.Scene, sites siteList, final 
 // followBroadcasts has two groups exchange ids when a broadcast has passed from one to the other. Where a radar's tracks
 // and a broadcast disagree about which of two neighbours is which, an operator goes by the broadcast.
 func followBroadcasts(claims []claim, vessels []vessel, s *scene.Scene) {
+	const neighbourM = 100
 	left := map[uint32]int{}
 	for g := range vessels {
 		if known := s.Groups[g].Known; known != 0 && known != vessels[g].mmsi && vessels[g].id != 0 {
@@ -193,7 +199,10 @@ func followBroadcasts(claims []claim, vessels []vessel, s *scene.Scene) {
 	}
 	for g := range vessels {
 		from, moved := left[s.Groups[g].MMSI]
-		if moved && vessels[g].id != 0 && s.Groups[g].MMSI == vessels[g].mmsi {
+		if !moved || vessels[g].id == 0 || s.Groups[g].MMSI != vessels[g].mmsi {
+			continue
+		}
+		if s.Groups[g].From(&s.Groups[from].Point, s.Groups[g].Scale).LengthM2() < neighbourM*neighbourM {
 			claims[g] = claim{vessels[from].id, vessels[from].namedMs, byMove}
 			if claims[from].strength < byMove {
 				claims[from] = claim{vessels[g].id, vessels[g].namedMs, byMove - 1}
