@@ -132,7 +132,7 @@ func bequeath(vessels []vessel, s *scene.Scene, nowMs int64) {
 
 // inherit takes over another vessel's id, as its own or as a former one.
 func (v *vessel) inherit(from *vessel, nowMs int64) {
-	if v.id == 0 || from.namedMs < v.namedMs && nowMs-v.namedMs < yieldsMs {
+	if v.id == 0 || from.namedMs < v.namedMs && nowMs-v.namedMs < youngMs {
 		v.rename(from.id, from.namedMs, nowMs)
 		v.provisional, v.renamedMs = from.provisional, nowMs
 		v.foundedMs, v.mostFeeds = min(v.foundedMs, from.foundedMs), max(v.mostFeeds, from.mostFeeds)
@@ -145,7 +145,6 @@ func (v *vessel) inherit(from *vessel, nowMs int64) {
 
 // An id may change freely for this long.
 const youngMs = 15_000
-const yieldsMs = 15_000
 
 // finalName returns the id that the final memory gives to most of a live vessel's strands, if it is fit to judge.
 func finalName(v *vessel, g *scene.Group, s *scene.Scene, sites siteList, final *Memory, now *moment) claim {

@@ -52,13 +52,14 @@ func newSea(t *testing.T) *sea {
 
 // ship is a report of a vessel that was at e and n at second 0. Its sigma is 10 m and its existence 0.98 unless it says otherwise.
 type ship struct {
-	label                          string
-	e, n, ve, vn, sigma, existence float64
-	mmsi                           uint32
-	heading                        api.Optional[float64]
-	status                         api.Optional[uint8]
-	seenS                          int64
-	particulars                    *api.Particulars
+	label                      string
+	e, n, ve, vn               float64
+	sigma, sigmaMps, existence float64
+	mmsi                       uint32
+	heading                    api.Optional[float64]
+	status                     api.Optional[uint8]
+	seenS                      int64
+	particulars                *api.Particulars
 }
 
 func (v ship) called(label string) ship {
@@ -91,12 +92,13 @@ func (s *sea) reportAt(second int64, site string, ships ...ship) {
 	var reports []api.Report
 	for _, v := range ships {
 		sigma, wrong := cmp.Or(v.sigma, 10), siteErrors[site]
+		speed2 := cmp.Or(v.sigmaMps*v.sigmaMps, 0.1)
 		report := api.Report{
 			Label: cmp.Or(v.label, "1"), Existence: cmp.Or(v.existence, 0.98),
 			MMSI: v.mmsi, HeadingDeg: v.heading, Status: v.status, Particulars: v.particulars,
 			State: api.State{
 				Lat: seaLat + (v.n+v.vn*t+sigma*wrong[1])/scale.NorthM, Lon: seaLon + (v.e+v.ve*t+sigma*wrong[0])/scale.EastM,
-				Ve: v.ve, Vn: v.vn, Cov: [10]float64{0: sigma * sigma, 4: sigma * sigma, 7: 0.1, 9: 0.1},
+				Ve: v.ve, Vn: v.vn, Cov: [10]float64{0: sigma * sigma, 4: sigma * sigma, 7: speed2, 9: speed2},
 			},
 		}
 		if v.seenS != 0 {

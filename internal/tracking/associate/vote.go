@@ -12,15 +12,15 @@ import (
 // vote: most sites that see two vessels report two, and few double one. All of these are natural logarithms of
 // the odds for two vessels against one.
 const (
-	splitAbove, mergeBelow = 1.5, -1.0
+	splitAbove, mergeBelow = 2.0, -1.0
 	// Vessels often lie side by side, and seldom steam so.
-	priorStill, priorUnderWay = 0.5, -2.5
+	priorStill, priorUnderWay = 0.0, -2.5
 	seesOne                   = -1.2
 	oneMMSI                   = -6.0
 	// Two vessels' errors would hardly ever let them agree this well.
 	identicalDistance, identical = 0.03, -4
 	// Geometry counts for this much for each unit of squared distance beyond the neutral one.
-	perDistance, neutralDistance = 0.35, 5
+	perDistance, neutralDistance = 0.5, 5
 )
 
 const underWaySpeed2 = 1.5 * 1.5

@@ -98,7 +98,7 @@ func (s *Scene) agree(c *Consensus, g *Group, left *Source) {
 	// Between the intersection's covariance and the product's, since the feeds are partly independent.
 	c.Cov.Scale(says / math.Sqrt(max(1, feeds)))
 	// Trackers lag behind a fast craft's turns, each by its own amount.
-	const lagS, lagTurn, steadyMps = 0.0, 0.0, 8
+	const lagS, lagTurn, steadyMps = 0.7, 0.2, 8
 	if fast := c.Speed2() - steadyMps*steadyMps; fast > 0 {
 		c.Cov.AddRound(float64(lagS*lagS*fast), float64(lagTurn*lagTurn*fast))
 	}

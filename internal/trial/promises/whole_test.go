@@ -12,8 +12,10 @@ import (
 // traveller is a well reported vessel that the first region shows throughout, and which a test can move about.
 func (s *story) traveller() string {
 	last := s.find(s.layout.Regions[0].ID, s.run.StartMs+12_000, sector.FinalRevision)
+	first := s.find(s.layout.Regions[0].ID, s.run.StartMs+1000, 0) // whose ids are not all the final's yet
 	for _, track := range s.picture(sector.FinalRevision).Tracks {
-		if len(track.Sources) > 3 && slices.ContainsFunc(last.Tracks, func(t api.Track) bool { return t.ID == track.ID }) {
+		same := func(t api.Track) bool { return t.ID == track.ID }
+		if len(track.Sources) > 3 && slices.ContainsFunc(last.Tracks, same) && slices.ContainsFunc(first.Tracks, same) {
 			return track.ID
 		}
 	}

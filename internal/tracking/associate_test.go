@@ -1,0 +1,115 @@
+package tracking_test
+
+import (
+	"math"
+	"strconv"
+	"testing"
+
+	"coastpic/api"
+)
+
+func TestVesselsSideBySideStayTwoIfTheSitesSeeTwo(t *testing.T) {
+	s := newSea(t)
+	s.steadily(20, radars, ship{label: "1"})
+	s.steadily(5, radars, ship{label: "1"}, ship{label: "2", e: 18})
+	s.wantTracks(2)
+	s.wantSources(s.trackOf(ship{}), "a:1", "b:1", "c:1")
+}
+
+func TestOneSitesSecondLabelIsADoubleIfTheOthersSeeOne(t *testing.T) {
+	s, v := newSea(t), ship{ve: 5}
+	s.run(20, func() {
+		s.report(radarA, v, ship{label: "2", e: 18, ve: 5})
+		s.report([]string{"b", "c"}, v)
+	})
+	s.wantTracks(1)
+	s.wantSources(s.trackOf(v), "a:1", "a:2", "b:1", "c:1")
+}
+
+func TestADoubleThatIsPassedOnGetsNoMoreVotes(t *testing.T) {
+	s, v := newSea(t), ship{ve: 5}
+	s.run(20, func() {
+		s.report([]string{"a", "copy"}, v, ship{label: "2", e: 18, ve: 5})
+		s.report(radarB, v)
+	})
+	s.wantTracks(1)
+}
+
+func TestADoubleTooFarOffToFuseIsListedAtNoWeight(t *testing.T) {
+	s, v := newSea(t), ship{ve: 5}
+	s.run(20, func() {
+		s.report(radarA, v, ship{label: "2", e: 100, ve: 5})
+		s.report([]string{"b", "c"}, v)
+	})
+	if s.wantTracks(1); s.tracks[0].Sources[3].Weight != 0 {
+		t.Errorf("the sources are %+v", s.tracks[0].Sources)
+	}
+}
+
+func TestTwoMMSIsAreTwoVesselsHoweverClose(t *testing.T) {
+	s := newSea(t)
+	s.run(20, func() {
+		s.report(receiver, ship{mmsi: mmsi1})
+		s.report([]string{"ais2"}, ship{e: 1, mmsi: mmsi1 + 1})
+	})
+	s.wantTracks(2)
+}
+
+func TestAPassedMMSIDecidesBetweenNeighbours(t *testing.T) {
+	s, one, other := newSea(t), ship{label: "1", mmsi: mmsi1}, ship{label: "2", e: 30, mmsi: mmsi1 + 1}
+	s.steadily(5, receiver, one, other)
+	s.run(1, func() {
+		s.report(receiver, one, other)
+		s.report(radarA, ship{e: 12}.sending(other.mmsi))
+	})
+	s.wantSources(s.trackOf(other), "a:1", "ais:2")
+}
+
+func TestATrackThatHopsToANeighbourIsReassigned(t *testing.T) {
+	s, one, other := newSea(t), ship{label: "1"}, ship{label: "2", e: 80}
+	s.run(40, func() {
+		s.report([]string{"b", "c"}, one, other)
+		s.report(radarA, ship{e: min(80, max(0, 4*float64(s.nowS-10)))})
+	})
+	s.wantSources(s.trackOf(other), "a:1", "b:2", "c:2")
+}
+
+func TestALongHeldLinkOutlastsAClosePass(t *testing.T) {
+	s, one, other := newSea(t), ship{label: "1", ve: 5}, ship{label: "2", e: 40, ve: 5}
+	scans := func(slipM float64) {
+		s.report([]string{"b", "c"}, one, other)
+		s.report(radarA, ship{e: slipM, ve: 5})
+	}
+	s.run(20, func() { scans(0) })
+	s.run(12, func() { scans(min(31, 4*float64(s.nowS-20))) })
+	s.wantSources(s.trackOf(one), "a:1", "b:1", "c:1")
+}
+
+func TestASourceOfAnyVaguenessFindsItsVessel(t *testing.T) {
+	s := newSea(t)
+	s.run(5, func() {
+		s.report([]string{"b", "c"}, ship{})
+		s.report(radarA, ship{sigma: 800, ve: 1})
+	})
+	s.wantTracks(1)
+	if got := s.tracks[0]; len(got.Sources) != 3 || math.Sqrt(got.Cov[0]) > 12 {
+		t.Errorf("the track is %+v", got)
+	}
+}
+
+func TestACrowdIsSortedOutInItsFirstSecond(t *testing.T) {
+	s, fleet := newSea(t), []ship{}
+	for k := range 400 {
+		fleet = append(fleet, ship{label: strconv.Itoa(k), e: float64(70 * (k % 20)), n: float64(70 * (k / 20))})
+	}
+	s.steadily(1, radars, fleet...)
+	s.wantTracks(400)
+}
+
+func TestACloseNeighbourWidensTheEllipseTowardsIt(t *testing.T) {
+	s := newSea(t)
+	s.steadily(10, radars, ship{label: "1"}, ship{label: "2", e: 25})
+	if got := s.trackOf(ship{}); got.Cov[0] < 1.03*got.Cov[4] || got.Flags&api.Ambiguous == 0 {
+		t.Errorf("the track is %+v", got)
+	}
+}

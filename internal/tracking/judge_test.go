@@ -1,0 +1,88 @@
+package tracking_test
+
+import (
+	"math"
+	"strconv"
+	"testing"
+
+	"coastpic/api"
+)
+
+// traffic is enough vessels, north of the middle, for the radars' views of it to be learned.
+func traffic() (fleet []ship) {
+	for k := range 8 {
+		fleet = append(fleet, ship{label: "t" + strconv.Itoa(k), e: float64(200 * k), n: 500})
+	}
+	return fleet
+}
+
+func TestALoneSiteWithACleanRecordIsTakenAtItsWord(t *testing.T) {
+	s, likely, unlikely := newSea(t), ship{label: "1", existence: 0.7}, ship{label: "2", e: 3000, existence: 0.3}
+	s.steadily(90, []string{"a", "copy"}, likely, unlikely)
+	if s.wantTracks(1); math.Abs(s.trackOf(likely).Existence-0.7) > 0.001 {
+		t.Errorf("the track is %+v", s.tracks[0])
+	}
+}
+
+func TestFeedsThatAgreeAreSurerThanEither(t *testing.T) {
+	s := newSea(t)
+	s.steadily(1, radars, ship{existence: 0.6})
+	if got := s.trackOf(ship{}).Existence; got < 0.95 {
+		t.Errorf("the existence is %v", got)
+	}
+}
+
+func TestNoSiteHasAVeto(t *testing.T) {
+	s := newSea(t)
+	s.run(30, func() {
+		s.report(radarA, ship{existence: 0.9})
+		s.report(radarB, ship{label: "1", existence: 1e-9}, ship{label: "2", existence: 1e-9}, ship{label: "3", existence: 1e-9})
+	})
+	s.trackOf(ship{})
+}
+
+func TestSilenceDelaysATrackWhereOthersAreKnownToSee(t *testing.T) {
+	s, seen, hidden := newSea(t), ship{label: "1", e: 700, existence: 0.9}, ship{label: "2", e: -15_000, n: -12_000, existence: 0.9}
+	s.steadily(40, radars, traffic()...)
+	scans := func() {
+		s.report(radars, traffic()...)
+		s.report(radarA, seen, hidden)
+	}
+	if s.run(2, scans); s.shows(seen) || !s.shows(hidden) {
+		t.Errorf("a track is shown where others see: %v; and where they do not: %v", s.shows(seen), s.shows(hidden))
+	}
+	s.run(30, scans)
+	s.wantFlags(seen, api.Dark|api.Disputed)
+}
+
+func TestASiteThatIsDownIsNotSilentAboutAnything(t *testing.T) {
+	s, v := newSea(t), ship{e: 700}
+	s.steadily(40, radars, traffic()...)
+	s.steadily(15, radarA, traffic()...)
+	s.steadily(1, radarA, append(traffic(), v)...)
+	s.trackOf(v)
+}
+
+func TestASiteWhoseTracksComeToNothingMustWait(t *testing.T) {
+	s, still, moving := newSea(t), ship{label: "still", n: -3000, existence: 0.95}, ship{label: "moving", n: -4000, ve: 5, existence: 0.95}
+	s.run(60, func() {
+		s.report(radarA, ship{label: strconv.Itoa(int(s.nowS / 3)), e: float64(3000 * (s.nowS / 3 % 7))})
+	})
+	s.steadily(1, radarA, still, moving)
+	if s.shows(still) || !s.shows(moving) {
+		t.Errorf("a still track is shown: %v; and a moving one: %v", s.shows(still), s.shows(moving))
+	}
+	s.steadily(30, radarA, still, moving)
+	s.trackOf(still)
+}
+
+func TestAnEstablishedTrackCoastsAndABriefOneDoesNot(t *testing.T) {
+	s, other, established, brief := newSea(t), ship{label: "0", n: 5000}, ship{label: "1", ve: 5}, ship{label: "2", e: 3000}
+	s.steadily(20, radars, other, established)
+	s.steadily(2, radars, other, established, brief)
+	s.steadily(8, radars, other)
+	s.wantTracks(2)
+	s.wantFlags(established, api.Dark|api.Coasting)
+	s.steadily(3, radars, other)
+	s.wantTracks(1)
+}
