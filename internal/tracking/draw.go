@@ -63,7 +63,7 @@ type input struct {
 
 // An ellipse may be this much larger than the least possible, for the sake of accuracy.
 const (
-	darkBudget, broadcastBudget = 1.16, 1.11
+	darkBudget, broadcastBudget = 1.17, 1.12
 )
 
 // fetch reads ahead in the next vessels' strands and reports. They lie all over the memory, and this lets the waits overlap.

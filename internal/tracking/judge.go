@@ -18,7 +18,7 @@ type verdict struct {
 }
 
 // A vessel is shown from the first probability, and hidden again below the second. A missed one is worse than a false one.
-const showAbove, hideBelow = 0.5, 0.35
+const showAbove, hideBelow = 0.5, 0.45
 
 // judge decides how likely each vessel is to exist, and which are shown.
 func judge(vessels []vessel, s *scene.Scene, sites siteList, now *moment) {

@@ -16,6 +16,7 @@ import (
 type Fuser struct {
 	estimates []Estimate
 	shares    []float64
+	sharpest  []float64 // the shares of about the least area
 	// What measure last found: √gᵢ for each share, where gᵢ is how fast weight on it shrinks the ellipse;
 	// Σ aᵢ√gᵢ and Σ aᵢ²gᵢ/worthᵢ; and the intersection with those shares.
 	roots             []float64
@@ -28,6 +29,7 @@ type Fuser struct {
 func (f *Fuser) Fuse(estimates []Estimate, budget float64) (mean gaussian.Vector, cov gaussian.Matrix, weights []float64) {
 	// Honest estimates seldom disagree by more than this. The other factor leaves room above the floor for rounding.
 	const honest, rounding = 8, 1.0002
+	const slack = 1.02 // over the budget
 	n := len(estimates)
 	f.estimates, f.shares, f.roots = estimates, slices.Grow(f.shares[:0], n)[:n], slices.Grow(f.roots[:0], n)[:n]
 	if n == 1 {
@@ -36,7 +38,11 @@ func (f *Fuser) Fuse(estimates []Estimate, budget float64) (mean gaussian.Vector
 		cov.Scale(rounding)
 		return estimates[0].Mean, cov, f.shares
 	}
-	f.trade(budget * f.leastArea())
+	least := f.leastArea()
+	f.sharpest = append(f.sharpest[:0], f.shares...)
+	if area, most := f.trade(budget*least), slack*budget*least; area > most {
+		f.retreat((area - most) / (area - least))
+	}
 	var inner gaussian.Matrix
 	var pull gaussian.Vector
 	weights = f.roots
@@ -55,7 +61,7 @@ func (f *Fuser) Fuse(estimates []Estimate, budget float64) (mean gaussian.Vector
 // design (Silvey, Titterington and Torsney 1978). Every other step is longer; if all were, two crossing ellipses would pass
 // the weight to and fro for ever. No weights can beat area·2/max gᵢ (Kiefer and Wolfowitz 1960).
 func (f *Fuser) leastArea() float64 {
-	const mostSteps, closeEnough, likelyGap = 6, 1.03, 1.15
+	const mostSteps, closeEnough, likelyGap = 5, 1.03, 1.15
 	f.shareByWorth()
 	least, bound := math.Inf(1), 0.0
 	for step := 0; step < mostSteps && least > closeEnough*bound; step++ {
@@ -63,7 +69,7 @@ func (f *Fuser) leastArea() float64 {
 		for i, root := range f.roots {
 			g := root * root
 			if steepest = max(steepest, g); step%2 == 0 {
-				g *= g
+				g *= g * g
 			}
 			f.shares[i] *= g
 		}
@@ -73,17 +79,17 @@ func (f *Fuser) leastArea() float64 {
 	return math.Sqrt(least * max(bound, least/likelyGap))
 }
 
-// trade sets the shares that make ln area + price · ln error least, and measures them. The error is what it would be if only
+// trade sets the shares that make ln area + price · ln error least, and returns their area. The error is what it would be if only
 // copies were correlated. The price is steered so that the area comes near a target. Each step multiplies a share by the cube of
 // what it gains over what it costs, which is in proportion to gᵢ over √gᵢ / Σ aⱼ√gⱼ + price · (aᵢgᵢ/worthᵢ) / Σ aⱼ²gⱼ/worthⱼ.
-func (f *Fuser) trade(target float64) {
-	const steps, firstPrice = 5, 0.75
+func (f *Fuser) trade(target float64) (area float64) {
+	const steps, firstPrice = 3, 0.65
 	f.shareByWorth()
 	price := firstPrice
 	for step := 0; ; step++ {
-		area := f.measure() * f.rootSum * f.rootSum / 2
+		area = f.measure() * f.rootSum * f.rootSum / 2
 		if step == steps {
-			return
+			return area
 		}
 		price *= target / area * math.Sqrt(target/area)
 		perRoot, perError := 1/f.rootSum, price/f.errorSum
@@ -93,6 +99,14 @@ func (f *Fuser) trade(target float64) {
 		}
 		normalise(f.shares)
 	}
+}
+
+// retreat takes the shares some part of the way back to the sharpest, and measures them.
+func (f *Fuser) retreat(way float64) {
+	for i := range f.shares {
+		f.shares[i] += float64(way * (f.sharpest[i] - f.shares[i]))
+	}
+	f.measure()
 }
 
 func (f *Fuser) shareByWorth() {

@@ -50,6 +50,10 @@ func (s *Scene) Settle(g *Group) {
 		if source.Area < middle {
 			source.Say = float32(source.Say * float32(source.Area/middle))
 		}
+		const broadcastSay = 1.0
+		if source.Broadcast {
+			source.Say *= broadcastSay
+		}
 	}
 	s.agree(&g.Consensus, g, nil)
 }
