@@ -81,7 +81,7 @@ func count(before int32, holds bool, most int32) int32 {
 func confusion(g int32, neighbours []bool, s *scene.Scene) (spread gaussian.Plane, likely bool) {
 	// The chance is this much on top of a neighbour, and falls by e with each such squared distance. Beside a broadcast it is
 	// put higher: there it costs little area, and tips the gains to the one source that is surely of this vessel.
-	const darkChance, broadcastChance, falloff, gate = 0.015, 0.3, 10, 36
+	const darkChance, broadcastChance, falloff, gate = 0.015, 0.6, 10, 36
 	group, mostChance := &s.Groups[g], darkChance
 	if group.MMSI != 0 {
 		mostChance = broadcastChance

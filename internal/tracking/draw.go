@@ -29,7 +29,7 @@ func (s *Step) draw(timeMs int64, listings []listing) []api.Track {
 		p := painter{Step: s, timeMs: timeMs, heardMs: heardMs, sources: make([]api.Source, 0, count)}
 		p.letters.Grow(usualLabelBytes * count)
 		for k := first; k < end; k++ {
-			p.fetch(listings[k:min(k+3, end)])
+			p.fetch(&listings[min(k+1, end-1)])
 			p.paint(&tracks[k], &listings[k])
 		}
 	})
@@ -66,22 +66,16 @@ const (
 	darkBudget, broadcastBudget = 1.17, 1.12
 )
 
-// fetch reads ahead in the next vessels' strands and reports. They lie all over the memory, and this lets the waits overlap.
-func (p *painter) fetch(next []listing) {
-	if len(next) < 3 {
-		return
-	}
-	for _, m := range next[2].members {
-		p.fetched += float64(p.memory.strand(m).timeMs) + float64(p.memory.strand(m).vessel)
-	}
-	for _, m := range next[1].members {
-		r := p.memory.strand(m).report
-		p.fetched += r.Lat + r.Cov[gaussian.NN] + float64(r.MMSI)
+// fetch reads ahead in a vessel's strands. They lie all over the memory, and this lets the waits overlap.
+func (p *painter) fetch(l *listing) {
+	for _, m := range l.members {
+		p.fetched += float64(p.memory.strand(m).key) + float64(p.memory.strand(m).vessel)
 	}
 }
 
 func (p *painter) paint(track *api.Track, l *listing) {
-	standing := p.gather(l)
+	p.recall(l)
+	standing := p.sift()
 	if len(p.inputs) == 0 {
 		return
 	}
@@ -110,26 +104,35 @@ func (p *painter) paint(track *api.Track, l *listing) {
 	track.Flags |= flagIf(api.Ambiguous, l.vessel.ambiguous) | flagIf(api.Coasting, standing != scene.Current)
 }
 
-// gather sets the inputs to the strands that count at the painter's time, and returns the best standing among them.
-// An ended strand counts only if the vessel has nothing better.
-func (p *painter) gather(l *listing) scene.Standing {
+// recall sets the inputs to a vessel's strands as they were at the painter's time, and reads ahead in their reports.
+func (p *painter) recall(l *listing) {
 	p.inputs = slices.Grow(p.inputs[:0], len(l.members))
-	best, own := scene.Ended, 0
 	for _, m := range l.members {
-		in := &p.inputs[:len(p.inputs)+1][len(p.inputs)]
-		if !p.strandAt(&in.strand, m, p.timeMs) {
-			continue
-		}
-		site, described := &p.memory.sites[m.site], &p.now.Sites[m.site]
-		in.member, in.standing, in.broadcast = m, site.standing(&in.strand, described, p.heardMs[m.site]), site.isBroadcast(in.report, described)
-		if p.inputs = p.inputs[:len(p.inputs)+1]; !m.guest {
-			best, own = min(best, in.standing), own+1
+		if in := &p.inputs[:len(p.inputs)+1][len(p.inputs)]; p.strandAt(&in.strand, m, p.timeMs) {
+			p.inputs, in.member = p.inputs[:len(p.inputs)+1], m
+			p.fetched += in.report.Lat + in.report.Cov[gaussian.NN] + float64(in.report.MMSI)
 		}
 	}
-	if own == 0 {
+}
+
+// sift keeps the inputs that count, and returns the best standing among them. An ended strand counts only if the
+// vessel has nothing better, and guests only if it has something of its own.
+func (p *painter) sift() scene.Standing {
+	best, worst := scene.Ended, scene.Current
+	if len(p.inputs) > 0 && p.inputs[0].guest {
 		p.inputs = p.inputs[:0]
 	}
-	p.inputs = slices.DeleteFunc(p.inputs, func(in input) bool { return in.standing > max(best, scene.Missed) })
+	for k := range p.inputs {
+		in := &p.inputs[k]
+		site, described := &p.memory.sites[in.site], &p.now.Sites[in.site]
+		in.standing, in.broadcast = site.standing(&in.strand, described, p.heardMs[in.site]), site.isBroadcast(in.report, described)
+		if worst = max(worst, in.standing); !in.guest {
+			best = min(best, in.standing)
+		}
+	}
+	if worst == scene.Ended && best != scene.Ended {
+		p.inputs = slices.DeleteFunc(p.inputs, func(in input) bool { return in.standing == scene.Ended })
+	}
 	return best
 }
 
@@ -137,7 +140,10 @@ func (p *painter) gather(l *listing) scene.Standing {
 func (p *painter) list(v *vessel, origin *gaussian.Point) []api.Source {
 	start, echo := len(p.sources), p.now.echoOf(v).Plus(1, v.confusion)
 	p.estimates = p.estimates[:0]
-	anySound := slices.ContainsFunc(p.inputs, func(in input) bool { return !in.guest && !in.astray })
+	anySound := false
+	for k := range p.inputs {
+		anySound = anySound || !p.inputs[k].guest && !p.inputs[k].astray
+	}
 	for k := range p.inputs {
 		in := &p.inputs[k]
 		e := p.now.estimate(&in.strand, int(in.site), in.broadcast, v, p.timeMs)
@@ -153,23 +159,9 @@ func (p *painter) list(v *vessel, origin *gaussian.Point) []api.Source {
 			e.cov.AddPosition(echo)
 		}
 		in.info.SetInverse(&e.cov)
-		in.fused, p.estimates = len(p.estimates), append(p.estimates, fuse.Estimate{Mean: e.From(origin, e.scale), Info: &in.info, Worth: p.worth(in)})
+		in.fused, p.estimates = len(p.estimates), append(p.estimates, fuse.Estimate{Mean: e.From(origin, e.scale), Info: &in.info, Worth: float64(in.worth)})
 	}
 	return slices.Clip(p.sources[start:])
-}
-
-// worth returns 1 over the number of an input's copies.
-func (p *painter) worth(in *input) float64 {
-	const mostCompared = 48
-	copies := float32(0)
-	for k := range min(len(p.inputs), mostCompared) {
-		if other := &p.inputs[k]; in.broadcast && other.broadcast {
-			copies++
-		} else {
-			copies += p.now.known.likeness.Of(in.site, other.site)
-		}
-	}
-	return 1 / max(1, float64(copies))
 }
 
 // describe fills in what a track says besides its state and sources.

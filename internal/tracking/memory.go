@@ -103,16 +103,21 @@ type vessel struct {
 }
 
 // follow returns a vessel for each of a scene's groups.
-func follow(before []vessel, s *scene.Scene, timeMs int64) []vessel {
+func follow(before []vessel, s *scene.Scene, now *moment) []vessel {
 	vessels := append(make([]vessel, 0, len(s.Groups)), before...)
 	for g := len(before); g < len(s.Groups); g++ {
-		v := vessel{parent: none, host: none, doubts: doubts{suspicion: suspicion{twin: none}}, foundedMs: timeMs}
+		v := vessel{parent: none, host: none, doubts: doubts{suspicion: suspicion{twin: none}}, foundedMs: now.TimeMs}
 		if parent := s.Groups[g].Parent; parent != none && int(parent) < len(before) {
 			v.parent = parent
 		}
 		vessels = append(vessels, v)
 	}
-	parallel.Each(len(vessels), 512, func(g int) { vessels[g].feeds = s.Feeds(&s.Groups[g]) })
+	parallel.Each(len(vessels), 512, func(g int) {
+		const plenty = 4 // beyond which the exact number decides nothing, and need not be found every second
+		if v, group := &vessels[g], &s.Groups[g]; v.feeds < plenty || group.Voices < plenty || group.Standing != scene.Current || now.isTurnOf(int64(g)) {
+			v.feeds = s.Feeds(group)
+		}
+	})
 	return vessels
 }
 

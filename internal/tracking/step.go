@@ -27,6 +27,7 @@ type Step struct {
 // listing is a vessel that is shown.
 type listing struct {
 	gaussian.Point // its consensus
+	id             ID
 	vessel         *vessel
 	members        []member
 }
@@ -34,6 +35,7 @@ type listing struct {
 // member is one of a vessel's strands, or one of its guests'.
 type member struct {
 	site, at int32
+	worth    float32 // as in scene.Source
 	guest    bool
 }
 
@@ -41,16 +43,19 @@ func newStep(memory, final *Memory, vessels []vessel, s *scene.Scene, now *momen
 	step := &Step{memory: memory, final: final, now: now}
 	step.batches = sync.OnceValue(func() [][]*Batch { return bySite(now.Batches, len(now.Sites)) })
 	step.holders = sync.OnceValue(func() []holders { return holdersOf(memory.sites, final.timeMs) })
-	var groups []int32
+	var groups, places []int32 // of the vessels that are shown, in the scene and in the memory
 	guests := map[int32][]int32{}
+	place := int32(0)
 	for g := range vessels {
 		if v := &vessels[g]; v.shown {
-			groups = append(groups, int32(g))
+			groups, places = append(groups, int32(g)), append(places, place)
 		} else if v.host != none {
 			guests[v.host] = append(guests[v.host], s.Groups[g].Members...)
 		}
+		if len(s.Groups[g].Members) > 0 {
+			place++
+		}
 	}
-	slices.SortFunc(groups, func(a, b int32) int { return cmp.Compare(vessels[a].id, vessels[b].id) })
 	step.shown = make([]listing, len(groups))
 	parallel.Ranges(len(groups), 512, func(first, end int) {
 		count := 0
@@ -63,12 +68,13 @@ func newStep(memory, final *Memory, vessels []vessel, s *scene.Scene, now *momen
 			for part, sources := range [...][]int32{s.Groups[g].Members, guests[g]} {
 				for _, i := range sources {
 					source := &s.Sources[i]
-					members = append(members, member{source.Site, source.Strand - memory.sites[source.Site].first, part == 1})
+					members = append(members, member{source.Site, source.Strand - memory.sites[source.Site].first, source.Worth, part == 1})
 				}
 			}
-			step.shown[first+k] = listing{s.Groups[g].Point, &memory.vessels[memory.strand(members[start]).vessel], members[start:]}
+			step.shown[first+k] = listing{s.Groups[g].Point, vessels[g].id, &memory.vessels[places[first+k]], members[start:]}
 		}
 	})
+	slices.SortFunc(step.shown, func(a, b listing) int { return cmp.Compare(a.id, b.id) })
 	return step
 }
 
@@ -126,14 +132,15 @@ func (s *Step) strandAt(t *strand, m member, timeMs int64) bool {
 		return !t.superseded || s.owns(m, t)
 	}
 	t.key, t.superseded = t.keyAt(timeMs), false
-	if t.sinceMs > timeMs || !s.lookUp(t, int(m.site), timeMs) {
+	if t.sinceMs > timeMs || !s.lookUp(t, int(m.site), timeMs, float64(m.at)/float64(len(s.memory.sites[m.site].strands))) {
 		return false
 	}
 	return newest.had(t.key, t.timeMs) && s.owns(m, t)
 }
 
 // lookUp gives a strand the newest report with its key up to a time, and reports whether there is one.
-func (s *Step) lookUp(t *strand, site int, timeMs int64) bool {
+// The key is likely to lie some share of the way through a scan's.
+func (s *Step) lookUp(t *strand, site int, timeMs int64, share float64) bool {
 	const mostSearched = 64
 	batches := s.batches()[site]
 	end, _ := slices.BinarySearchFunc(batches, timeMs+1, func(b *Batch, timeMs int64) int { return cmp.Compare(b.TimeMs, timeMs) })
@@ -142,7 +149,7 @@ func (s *Step) lookUp(t *strand, site int, timeMs int64) bool {
 		if end-k > mostSearched && b.TimeMs != batches[k+1].TimeMs {
 			return false
 		}
-		if at, found := slices.BinarySearch(b.Keys, t.key); found {
+		if at, found := searchNear(b.Keys, t.key, share); found {
 			t.report, t.particulars, t.longLabel, t.timeMs = &b.readings[at], b.particularsOf(at), b.longLabel(at), b.TimeMs
 			return true
 		}
@@ -156,6 +163,17 @@ func (s *Step) lookUp(t *strand, site int, timeMs int64) bool {
 		t.report, t.particulars, t.longLabel, t.timeMs = closed.report, closed.particulars, closed.longLabel, closed.timeMs
 	}
 	return found
+}
+
+// searchNear is a binary search that first tries the keys around some share of the way, which saves most of its misses of the cache.
+func searchNear(keys []Key, key Key, share float64) (at int, found bool) {
+	const reach = 12
+	guess := int(share * float64(len(keys)))
+	if low, high := max(0, guess-reach), min(len(keys), guess+reach); low < high && keys[low] <= key && key <= keys[high-1] {
+		at, found = slices.BinarySearch(keys[low:high], key)
+		return low + at, found
+	}
+	return slices.BinarySearch(keys, key)
 }
 
 // newestScanMs returns the time of a site's newest scan up to a time.
@@ -177,7 +195,7 @@ func (s *Step) Report(site int, label string, timeMs int64) (api.Report, bool) {
 		return api.Report{}, false
 	}
 	t := strand{key: KeyOf(label)}
-	if s.lookUp(&t, site, timeMs) && t.timeMs == timeMs {
+	if s.lookUp(&t, site, timeMs, 0) && t.timeMs == timeMs {
 		return t.report.report(label, t.particulars), true
 	}
 	for _, kept := range s.memory.sites[site].strands {

@@ -12,14 +12,12 @@ import (
 // that a vague group does not attract everything.
 const (
 	// Standing alone costs this, or the second more than a perfect fit, so that the vaguest source can still join.
-	aloneCost, leastGate = 38, 14.0
+	aloneCost, leastGate = 35, 14.0
 	// A source stays where it is unless another place is this much cheaper; the more so, the longer it has been there.
 	// But not with a vessel that lies still, since trackers wander between neighbours at their moorings.
 	loyalty, loyaltyPerS, mostEarned, stillSpeed2 = 3, 0.5, 4, 0.7 * 0.7
 	// An MMSI is firm evidence from a receiver, and weak from a site that only passes it on.
 	sameBroadcast, samePassed = 16.0, 5.0
-	// A group that nobody reports any more is less likely to be a source's vessel.
-	endedCost = 6
 )
 
 // reassign finds the best groups for one site's current sources, and reports whether anything has changed.
@@ -127,9 +125,6 @@ func (c *cluster) cost(source *scene.Source, g int32) float64 {
 		if others.Speed2() > stillSpeed2 {
 			cost -= min(float64(loyaltyPerS*float64(source.TenureS)), mostEarned)
 		}
-	}
-	if others.Standing == scene.Ended {
-		cost += endedCost
 	}
 	return cost
 }

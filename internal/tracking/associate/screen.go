@@ -14,7 +14,7 @@ const (
 	// Nothing further apart than the gate is compared.
 	gate = 36
 	// A source this far from its group looks for a better one. Beyond the second, it may have to leave.
-	uneasy, misfit = 6, 12
+	uneasy, misfit = 9, 12
 	// Another group is a rival if it is no more than this much further off than the source's own.
 	rivalry = 14
 )
@@ -62,7 +62,7 @@ func tiesOf(rivals []tie, s *scene.Scene, g int32, due bool) []tie {
 		}
 		switch {
 		case few:
-			troubled = troubled || own > uneasy/2
+			troubled = troubled || own > uneasy/3
 			rivals = appendNear(rivals, s, source, gate)
 		case due, own > uneasy:
 			rivals = appendNear(rivals, s, source, min(gate, own+rivalry))

@@ -23,6 +23,9 @@ type Consensus struct {
 	Standing Standing
 }
 
+// A broadcast may count as this many times sharper than the middle source, since it alone cannot be of a neighbour.
+const broadcastEdge = 3
+
 // Settle brings a group's consensus, and its members' Worth and Say, up to date.
 func (s *Scene) Settle(g *Group) {
 	if len(g.Members) == 0 {
@@ -47,12 +50,12 @@ func (s *Scene) Settle(g *Group) {
 		}
 		source.Worth = 1 / max(1, copies)
 		source.Say = source.Worth
-		if source.Area < middle {
-			source.Say = float32(source.Say * float32(source.Area/middle))
-		}
-		const broadcastSay = 1.0
+		sharpest := middle
 		if source.Broadcast {
-			source.Say *= broadcastSay
+			sharpest /= broadcastEdge
+		}
+		if source.Area < sharpest {
+			source.Say = float32(source.Say * float32(source.Area/sharpest))
 		}
 	}
 	s.agree(&g.Consensus, g, nil)
