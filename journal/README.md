@@ -7,8 +7,10 @@ An entry's figures are those of its day and its commit. For how things work now,
 
 | entry | the question |
 | --- | --- |
+| [tracker](tracker.md) | Why was the tracker rebuilt, how do its two memories agree on ids, and what does it reach? |
+| [existence](existence.md) | Which tracks are real, and what does a site's silence say? |
 | [weights](weights.md) | Any weights are honest, so which are the most accurate? |
-| [association](association.md) | Which sites' tracks are one vessel, and which are clutter? |
+| [association](association.md) | Which sites' tracks are one vessel, when labels cannot be trusted? |
 | [audit](audit.md) | How is a wrong site found, with no truth to check it against? |
 | [versions](versions.md) | How can a final have the same bytes under any order of arrival, on any processor, across a seam? |
 | [offline](offline.md) | How does a recording use every core, and still give one result? |
@@ -93,3 +95,5 @@ These mechanisms are gone. Each entry names the last commit that had its own.
 | [empty-logs](superseded/empty-logs.md) | A replica of JetStream's is empty, because its log is new or has moved. When may its vote count? |
 | [log-failover](superseded/log-failover.md) | How long did JetStream stand still when a node was killed, frozen, cut off or had a slow disk? |
 | [log-cost](superseded/log-cost.md) | What did JetStream cost in processor time, delay and memory, and what was worth cutting? |
+| [association](superseded/association.md) | How were tracks grouped, and clutter held back, while labels were trusted? |
+| [weights](superseded/weights.md) | How far from the least area did the first tracker's weights go? |

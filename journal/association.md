@@ -1,64 +1,57 @@
-# Association: which sites' tracks are one vessel
+# Association: strands, clusters and a vote
 
-## The problem
-A wrong pairing is overconfidence by another road, and a missed one draws the vessel twice. Earlier measurements (not ours) put the wrong
-pairings of a single scan at 5.5% for 3,000 vessels in 300 km². Relays add a difficulty of their own: a site may hold two labels for
-one vessel, so "one label a site" is evidence and not a law.
+**Outcome.** Each site's tracks are followed from scan to scan with the label only as a hint. They are regrouped every second, but only in the
+small clusters where something is in question. With untrustworthy labels (`bay+labels`, seed 1, revision 0) wrong MMSIs fell from 1.5% to about 0.1%,
+doubles from 0.28% to 0.09%, and late changes of id from 2.7 an hour to 0.8. [The earlier design](superseded/association.md) trusted labels.
 
-## The design
-The groups of the last final second are the start. Three moves improve them.
-1. **Reassign** one site's labels at once, each against the consensus of the *other* sites, by a sparse assignment. The cost has a heavy
-   tail, and the group that a label is in gets a credit for how much better it has fitted so far. One number for each link holds all the
-   evidence over time. Only broken, new and lone links are looked at in an open second; each site's are all reviewed every third final.
-2. **Split** a group in which sites have two labels, and
-3. **merge** two that are close, both by one vote: most sites that see two vessels report two, and few double one.
+## Strands
+A report continues the strand of its own label unless another is five times closer, in the two reports' own covariances. "Close" is measured
+against the site's **jitter**: how far its tracks usually move. A Kalman filter hardly moves, so a swap between vessels 35 m apart is plain. A generator
+that draws a new error for every scan moves a great deal, and then its labels are simply believed. Ten times in place of five missed more dark
+vessels (0.17% against 0.05% on `small+labels`).
 
-Names are settled afterwards, by overlap, so association never has to think about ids.
+A wrong stitch is cheap, since association looks at the strand again in the same second.
 
-## What the examples taught us
-Each row is seed 1 of `strait`, 70 s: doubled tracks in revision 0 and in the final. The limit is 0.2%.
+## Clusters
+Reassigning one site after another converges; reassigning all at once does not, because two sites swap together and stay crossed. But one after another
+is serial. So a first pass, on all cores, ties together the groups that some source might move between, and each cluster is solved apart.
+A cluster has a limit of size, which bounds the work on any crowd.
 
-| | revision 0 | final |
+Our first limits were wrong in an instructive way. A source was compared with the first 64 groups of its cluster, near or not. In the first second of a
+vague, crowded coast that doubled a tenth of the vessels, and the final took ids from the doubles. Only a test with textbook errors showed it.
+
+## The vote
+Whether two close groups are two vessels is decided as before, by the sites' vote. We tuned it again, on five scenarios with 2 or 3 seeds each.
+The figures are sums over the scenarios and over revision 0 and the final, so only their changes mean anything.
+
+| | missed | doubled |
 | --- | --- | --- |
-| first version (6315ef6) | 0.48% | 0.47% |
-| labels that leave a vessel wait 20 s before they are shown | 0.49% | 0.45% |
-| sites that are alike share one vote | 0.36% | 0.26% |
-| one feed's track beside a vessel that the vote says is single is hidden | 0.32% | 0.20% |
+| the earlier constants | 1.58 | 3.53 |
+| a site that sees only one counts −1.7, not −1.2 | 1.82 | 2.53 |
+| still vessels are not presumed to be two | 1.62 | 2.47 |
+| a split needs log odds of 2.5, not 1.5 | 1.63 | 2.51 |
+| distance counts for more | 1.58 | 2.93 |
+| **part of each of the last three** (kept) | 1.66 | 2.34 |
 
-We had guessed that the doubles were trackers losing their vessel, and built the probation for them. It did nothing here (it is what
-saves the picture while a radar goes wrong; see [audit.md](audit.md)). Listing the seventy worst doubles showed the real cause: most were
-four or five labels, nearly all relayed, lying on top of the vessel. One site had doubled it, its loop had passed the double round, and
-four "independent" sites then voted for two vessels. **Echoes attack the count of vessels just as they attack the covariance.**
+Nearly all that is left is moored pairs 15 to 25 m apart, which the sites' own trackers mix up.
 
-Counting a site that sees only one as −1.7 in place of −1.2 gave 0.27% and 0.16%, but tripled the missed vessels where there are only two
-radars (0.16% to 0.51%). We kept −1.2: a missed vessel is worse than a doubled one.
+## Loyalty
+The design's prototypes found that evidence kept for each link bought nothing, so we began with a fixed bonus for staying. With three vague sites and
+honest labels that swapped 3 ids an hour, where the old tracker swapped none. The bonus now grows for 8 s, which gives none again. It does not grow for
+vessels that lie still: there it held trackers on the neighbour that they had wandered from, and doubled half as many again.
 
-A bonus against merging two tracks that had long been apart changed nothing, and was removed. The id changes that it was meant to stop
-were not merges. They were pairs of vessels moored closer than any sensor can resolve, whose labels are shared between the two tracks.
-
-Cutting the information of anonymous sources whose link is in doubt to 0.4, in favour of the broadcast, cut id changes between rafted vessels in
-the Solent, but took the median area to 1.2–1.8 times the oracle's. Dropped.
-
-## Clutter
-False tracks on `bay`, seed 1, revision 0, against a limit of 1%:
-
-| | false |
+## Doubt
+| how doubt widens a source | wrong MMSIs, `foreign-trackers`, revision 0 |
 | --- | --- |
-| confirm at two sites, or after 3 s | 2.67% |
-| two *feeds*; one feed's track coasts only once it is 20 s old | 1.83% |
-| feeds also learned from partial likeness; faded tracks do not coast | 1.52% |
-| 15 s of probation for a still track from a site whose new tracks mostly die | 1.20% |
-| every site that passed the clutter on takes the blame, not only the first | 0.61% |
-| a lone track's existence comes from its newest copy | 0.44% |
+| by the odds of its second-best assignment (commit 2cf63dd's first draft; not kept) | 0.24% |
+| **by how close a neighbour is, whatever the assignment** | 0.10% |
+| both | 0.09% |
 
-The same lesson: a relayed false track looks corroborated. A site with a clean record still has its sure tracks shown at once.
-Tracks that a site was sure of to the end count against it only slowly, or two brief sightings of real craft would hide the third. That costs us on
-trackers that never lower their existence: `foreign-trackers` went from about 1.4% false to 2.8%.
+The assignment can be certain while the site's tracker has itself been following a mixture of the two vessels. On dark vessels the same widening
+cost 15% of area where sites are vague, for nothing that we could measure, so there it is slight. Beside a broadcast it is strong, and costs little,
+because it moves the gains to the broadcast. Letting a broadcast count as three times sharper than the middle source halved wrong MMSIs again.
 
-## Ids in the first seconds
-A final's ids may depend only on the set of reports, so they cannot come from whichever report arrived first. An id is a hash of a label
-from the track's first second. If that site is 8 s late, revision 0 shows another id until it is heard. On a cold start this happens to
-every vessel that one slow site sees: we saw from 1.0 to 9.4 changes per vessel-hour on `bay` with nothing changed but the rule for picking
-the label. Vessels that broadcast now take their id from their MMSI, first second and place, on which all receivers agree (2.3). Dark
-vessels have nothing like it. The contract allows a change in a track's first seconds, but our scorer counts from the fifth, so short
-runs miss the limit of 1 in revision 0 and meet it in the final.
+## Tried, and dropped
+- A penalty for joining a vessel that nobody reports any more changed nothing.
+- Reviewing sound links every 5 s in place of 3 saved little, and cost 7% more late changes of id.
+- Letting the older id always win a merge changed nothing.

@@ -1,61 +1,42 @@
-# Weights: spending a little area on accuracy
+# Weights: what a sixth more area can buy
+
+**Outcome.** Each track's ellipse may be 1.17 times the least that covariance intersection allows (1.12 if the vessel broadcasts).
+That area goes to the sources that buy the most accuracy, and the vaguest get nothing. Dark vessels in the strait then have about 0.78 of
+the least-area oracle's error. [The earlier method](superseded/weights.md) gave 0.79 to 0.86 on the same coasts.
 
 ## The problem
-Covariance intersection is honest for any weights that sum to 1, so the weights are ours to choose. The textbook takes those
-of the least area. They rest on two or three reports and give the others nothing, so the others' errors are never averaged in.
-Earlier measurements (not ours) had hinted at this: stopping the search after three steps gave 6.1 m against the optimum's 7.5 m.
+The weights of least area rest on two or three reports, so the others' errors are never averaged in. Our headline figure is revision 0's
+error on dark vessels in the strait over the oracle's: at most 0.80, at no more than 1.2 times its area.
 
-The figure that matters most to us is revision 0's error on dark vessels in the strait, as a ratio to the least-area oracle's,
-while the median area stays within 1.2 times the oracle's.
+Two things are ours to choose. The **gains** say how much each report moves the position. The **weights** make the bound
+Σ KᵢPᵢKᵢ′/wᵢ, which holds under any correlation and is never below the intersection with those weights. For given gains the best weights have
+a closed form, so the question is the gains.
 
-## What the trade looks like
-Seed 1, 40 s of `strait`, revision 0, everything as a ratio to the oracle. The budget is how far over the least area a track may go.
+## The options
+`strait` with 700 vessels, and `bay`; 45 s, seeds 1 to 3, revision 0. Each cell is the dark vessels' error and area over the oracle's.
 
-| budget | median area | RMSE | RMSE, dark in the strait |
+| gains | strait | bay | passes over the sources |
 | --- | --- | --- | --- |
-| 1 (the textbook) | 1.00 | 0.98 | 0.99 |
-| 1.14 | 1.13 | 0.81 | 0.81 |
-| 1.18 | 1.17 | 0.79 | 0.79 |
-| 3 (in effect, even weights) | 1.89 | 0.71 | 0.76 |
+| a straight line from the least-area weights towards even ones (commit 2cf63dd) | 0.826, 1.156 | 0.845, 1.149 | about 11 |
+| the least of ln area + price · ln error, at one price for all | 0.768, 1.166 | 0.741, **1.302** | 4 |
+| the same, with the price steered to each vessel's budget, until it converges | 0.781, 1.165 | 0.786, 1.169 | 36 |
+| one price, and then straight back towards the least area until the budget is met | 0.790, 1.166 | 0.810, 1.174 | 13 |
+| **steered for three steps, and then back if it is over** (seeds 1 and 2) | 0.780, 1.141 | 0.833, 1.165 | at most 11 |
 
-The first 14% of area buys four fifths of all that there is to gain on dark vessels. We use 1.13, which leaves room under 1.2 for an
-oracle with less process noise than ours.
+The straight line gives every source a share, and a vague one costs much area for little accuracy. Minimising area and error together
+works like filling a basin: sources above the water line get nothing. That is worth 0.04 to 0.06 at the same area.
 
-## Two ways to spend the budget
-**The path.** Start from even weights, take multiplicative steps towards the least area, and go back along the path to the point where
-the budget is just met. At most nine evaluations, each with a certificate.
+One price for all is the cheapest and, in the strait, the best, since it spends most where there are most sources to average. But its area follows the
+coast: 1.03 with three sites, 1.34 in `echo`. We want a promise that holds on coasts that we have not seen, so each vessel has its own budget.
 
-**The exact trade** (commit 6ce5d53). Minimise the error that independent reports would give, subject to the budget, by Lagrange's
-method: 60 steps to find the least area, then 8 multipliers of 14 steps each.
+## What we got wrong
+- The earlier entry found that the exact trade gained only 0 to 3%, and we believed it. It had compared weights for the plain intersection.
+- Three steps of the search for the least area looked like a large gain. They overestimated that area by up to 10%, so the budget was simply larger.
+- Steering the price harder, to meet the budget exactly, overshot downwards, and still left one random vessel in fifty 1.5 times over.
+- Giving more area to vessels with large errors in metres, or counting copies more or less strictly, moved along the same curve.
+- We widened by the sources' disagreement as soon as it passed its honest mean. With spread gains, sites that are exactly calibrated do that
+  a third of the time. It now starts at twice the mean.
 
-| budget 1.14: RMSE, and dark in the strait | `strait` | `bay` | `echo` | `foreign-trackers` |
-| --- | --- | --- | --- | --- |
-| the path | 0.81, 0.81 | 0.82, 0.86 | 0.81, 0.81 | 0.88, 1.00 |
-| the exact trade | 0.80, 0.80 | 0.79, 0.86 | 0.81, 0.82 | 0.87, 1.00 |
-
-We expected the exact trade to win clearly, since the path only approximates its solution. It gains 0 to 3% for about twenty times
-the steps, and nothing to speak of on dark vessels. We kept the path.
-
-## Smaller things
-- **Copies.** Starting each report at 1 ÷ (the number of sites that say much the same) took the strait from 0.82 to 0.80 overall and
-  from 0.81 to 0.80 on dark vessels. Kept: it costs one table look-up for each pair.
-- **Doubtful links.** Starting a source whose association is in doubt at 0.3 changed no figure in the second decimal. Dropped.
-- **Squared steps** (w ← w·g²) converge twice as fast, and we used them at first. A test against a brute-force search then found 2% of
-  random vessels more than 1.65 times over the least area: two thin ellipses that cross pass the weight to and fro for ever. Scores on
-  simulated coasts had hidden it, since they take the median. Now only every other step is squared.
-- **Not built:** the product's mean with the intersection's covariance. It would keep the floor, and on our simulator it should come near
-  the last row of the first table at the first row's area. But no theorem covers it under unknown correlation, and that theorem is the product.
-
-## Process noise
-Predicting a late report needs a noise that covers turns. Ours is q₀ in every direction, and q₁·v² across the course.
-
-| q₀, q₁ | every link 6–8 s late: worst stratum's ANEES, area | `solent`: the same |
-| --- | --- | --- |
-| 0.01, 0.001 | 1.81, 1.07 | 1.25, 1.12 |
-| 0.03, 0.001 | 1.32, 1.12 | 1.12, 1.15 |
-| 0.01, 0.003 | 1.48, 1.10 | 1.24, 1.13 |
-| 0.03, 0.003 | 1.07, 1.15 | 1.12, 1.15 |
-| 0.05, 0.006 | 0.81, 1.23 | 1.03, 1.16 |
-
-The worst stratum is that of turning vessels. We took 0.025 and 0.003; more breaks the limit on area when links are late. This is why
-revision 0 of turning vessels in the Solent sits near its limit of 1.1.
+## Where it stops
+Seeds differ more than methods do, from 0.76 to 0.85, by where the sites happen to stand. Where a dark vessel has two or three sources
+(`foreign-few`, `patchy`) there is little to average, and the figure stays at 0.93 to 0.98.

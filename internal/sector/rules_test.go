@@ -11,7 +11,7 @@ import (
 )
 
 // pinned is the rules' number, and the digest of what they make of one recording.
-const pinned = "fusion-48 3985de421eb5f8a9"
+const pinned = "fusion-49 a68634977e24358e"
 
 // Replicas under one number must publish the same bytes, so no change of output may pass without a new one.
 func TestTheRulesHaveNotChangedUnderTheirNumber(t *testing.T) {

@@ -88,8 +88,10 @@ func (c *cluster) addRow(i int32) {
 			continue
 		}
 		c.options = append(c.options, option{g, cost})
-		if mayDouble && cost+doubling < r.fallback && c.hasRoom(g, source) {
-			r.fallback, r.fallbackGroup = cost+doubling, g
+		// A site that gives one MMSI to two tracks has most likely pinned it on a neighbour too.
+		second := cost - min(0, mmsiCost(source, &c.others[g], c.groups[g].Known)) + doubling
+		if mayDouble && second < r.fallback && c.hasRoom(g, source) {
+			r.fallback, r.fallbackGroup = second, g
 		}
 	}
 	r.end = int32(len(c.options))

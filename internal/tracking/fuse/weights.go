@@ -38,9 +38,9 @@ func (f *Fuser) Fuse(estimates []Estimate, budget float64) (mean gaussian.Vector
 		cov.Scale(rounding)
 		return estimates[0].Mean, cov, f.shares
 	}
-	least := f.leastArea()
+	least := float64(f.leastArea())
 	f.sharpest = append(f.sharpest[:0], f.shares...)
-	if area, most := f.trade(budget*least), slack*budget*least; area > most {
+	if area, most := f.trade(budget*least), float64(slack*budget*least); area > most {
 		f.retreat((area - most) / (area - least))
 	}
 	var inner gaussian.Matrix
@@ -61,7 +61,7 @@ func (f *Fuser) Fuse(estimates []Estimate, budget float64) (mean gaussian.Vector
 // design (Silvey, Titterington and Torsney 1978). Every other step is longer; if all were, two crossing ellipses would pass
 // the weight to and fro for ever. No weights can beat area·2/max gᵢ (Kiefer and Wolfowitz 1960).
 func (f *Fuser) leastArea() float64 {
-	const mostSteps, closeEnough, likelyGap = 5, 1.03, 1.15
+	const mostSteps, closeEnough, likelyGap = 6, 1.03, 1.15
 	f.shareByWorth()
 	least, bound := math.Inf(1), 0.0
 	for step := 0; step < mostSteps && least > closeEnough*bound; step++ {

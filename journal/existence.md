@@ -1,0 +1,35 @@
+# Existence: what a site says, less what tells against it
+
+**Outcome.** `existence` starts from the surest site's figure. Further feeds raise it; a site's record for clutter and other sites' silence lower it;
+motion and age win that back. False tracks on `foreign-trackers` fell from 2.5% to about 0.1%, with no more missed. The figure is still not well
+calibrated between 0.5 and 0.9, and on a coast with gaps in its cover (`patchy`) 1% of tracks are false.
+
+## The problem
+The old tracker had seven rules of probation, and stated the mean of the sites' odds. Tracks that stated 0.6 were real 4% of the time.
+
+## How the factors were found
+We made the tracker show every group, had the scorer say which were a vessel's main track, and fitted logistic regressions to those with fewer than 3.4 feeds:
+about 370,000 track-seconds from ten scenarios, on seeds 3 and 4.
+
+| model | log loss | real but hidden | clutter shown | doubles shown |
+| --- | --- | --- | --- | --- |
+| our first fit, which counted doubles as real (commit 2cf63dd) | 0.310 | 467 | 9,654 | 18,524 |
+| claim, feeds, age, motion, clutter, silence | 0.089 | 4,064 | 2,448 | 4,880 |
+| and silence weighs more on what moves | 0.084 | 3,778 | 2,019 | 4,530 |
+| and more on what is vague | 0.080 | 3,296 | 1,847 | 4,211 |
+| boosted trees on everything, as a bound | 0.053 | 2,346 | 690 | 3,269 |
+
+The surprise was the doubles. In a crowd a camera's tracker loses its vessel and runs off at 10 m/s, and two such tracks cross. That looks like a moving
+vessel with two feeds. What gives it away is that four sharp radars say nothing. So silence must undo motion and feeds, and not only stand beside them.
+On `bay+labels+makes` that took doubles from 0.44% to 0.24%, and false tracks from 0.55% to 0.34%.
+
+## Where we overruled the fit
+- **A clean site is taken at its word.** The fit hid a track of existence 0.7 for half a minute, because our simulated trackers say 0.7 only of newborn tracks. That is
+  their habit, and not a law. The penalty now comes through the site's own record, which starts clean.
+- **No lone track is surer than its site says,** however old.
+- **Silence is bounded, and age outweighs it.** In the simulator nearly every vessel is seen by every radar, so the fit would hide a lone track for good. A
+  coast guard most wants the small craft that one radar sees. It is shown within about a minute, and flagged.
+
+## Fields of view
+Each radar and camera has 32 bearings by 6 rings, in which we count how often it reported vessels that others vouch for. A cell with no traffic expects nothing,
+so silence there costs nothing. How far a track has travelled, and how many sites list it, added almost nothing to the fit.
