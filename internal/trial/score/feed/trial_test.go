@@ -8,7 +8,7 @@ import (
 )
 
 // notYetMet holds the service to what it has reached, for the limits that it is known to miss. They fail `make trial`.
-var notYetMet = map[string]score.Figure{"errDS": 0.88, "false": 0.006, "dbl": 0.0025, "ids": 6.5, "ids15": 0.9}
+var notYetMet = map[string]score.Figure{"errDS": 0.84, "dbl": 0.0025, "ids": 6.5, "ids15": 0.9}
 
 // TestShortTrial is `make trial` in small: the same limits, on runs that two cores finish in seconds.
 // Each run is a function of its seed, so a failure here is never chance.
