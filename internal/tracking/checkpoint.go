@@ -80,7 +80,7 @@ func (t *strand) code(c *codec, newestMs int64) {
 	if c.reading {
 		t.report, t.detached = new(Reading), true
 	}
-	c.times(newestMs, &t.timeMs, &t.sinceMs, &t.relabelledMs)
+	c.times(newestMs, &t.timeMs, &t.sinceMs, &t.updatedMs, &t.relabelledMs)
 	c.times(t.timeMs, &t.report.SeenMs)
 	c.key(&t.key)
 	c.key(&t.formerKey)
@@ -111,6 +111,9 @@ func (v *vessel) code(c *codec) {
 	c.flags(&v.provisional, &v.heading.Given, &v.status.Given, &v.dark, &v.conflict, &v.shown, &v.everShown, &v.ambiguous, &v.pinned)
 	c.floats(&v.heading.Value, &v.existence, &v.mostFeeds, &v.feeds, &v.silence, &v.confusion.EE, &v.confusion.EN, &v.confusion.NN)
 	c.floats(&v.hull.LengthM, &v.hull.BeamM, &v.hull.East, &v.hull.North, &v.hull.Doubt, &v.excessM2)
+	c.floats(&v.echoesM[0], &v.echoesM[1], &v.misplaced.EE, &v.misplaced.EN, &v.misplaced.NN)
+	c.flags(&v.stated, &v.piece)
+	integers(c, &v.checkedS)
 }
 
 func (k *siteKnowledge) code(c *codec) {

@@ -158,6 +158,9 @@ func (p *painter) list(v *vessel, origin *gaussian.Point) []api.Source {
 		if !in.broadcast {
 			e.cov.AddPosition(echo)
 		}
+		if in.broadcast || in.report.MMSI != 0 {
+			e.cov.AddPosition(v.misplaced)
+		}
 		in.info.SetInverse(&e.cov)
 		in.fused, p.estimates = len(p.estimates), append(p.estimates, fuse.Estimate{Mean: e.From(origin, e.scale), Info: &in.info, Worth: float64(in.worth)})
 	}

@@ -19,6 +19,16 @@ type identity struct {
 	conflict                  bool // another vessel broadcasts its MMSI too
 }
 
+// sender returns a report's MMSI. Some transponders send 0, but their status shows that they are transponders. They get a
+// number that no other has, so that they are never taken for the ship beside them.
+func (r *Reading) sender() uint32 {
+	const nameless = 1_000_000_000
+	if r.MMSI == 0 && r.Status.Given {
+		return nameless
+	}
+	return r.MMSI
+}
+
 // isBeacon reports whether an MMSI is that of a search and rescue transponder, a man overboard, or an emergency beacon.
 func isBeacon(mmsi uint32) bool {
 	prefix := mmsi / 1_000_000
@@ -39,6 +49,9 @@ func identify(vessels []vessel, s *scene.Scene, sites siteList, now *moment) {
 		if host := vessels[g].host; host != none && fixes[host] == nil {
 			fixes[host] = fixes[g]
 		}
+		if host := vessels[g].host; host != none {
+			vessels[host].borrowParticulars(&s.Groups[g], s, sites)
+		}
 	}
 	offers := make([]offer, len(vessels))
 	parallel.Each(len(vessels), 512, func(g int) { offers[g] = offerOf(&vessels[g], fixes[g], &s.Groups[g], s, sites) })
@@ -57,6 +70,7 @@ func identify(vessels []vessel, s *scene.Scene, sites siteList, now *moment) {
 			v.identity, v.everShown = identity{dark: true}, false // so that it does not coast on as a dark vessel
 		case fixes[g] != nil:
 			v.hear(fixes[g], now.TimeMs)
+			v.borrowParticulars(group, s, sites)
 		case o.strand != nil:
 			v.take(o.strand)
 			v.heardFromMs, v.heardUntilMs, v.dark = 0, 0, false
@@ -119,6 +133,16 @@ func (i *identity) hear(fix *strand, nowMs int64) {
 	}
 	i.take(fix)
 	i.heardUntilMs, i.dark = nowMs, nowMs-fix.seenMs() > 2*fix.report.broadcastGapMs()+secondMs
+}
+
+// borrowParticulars takes the particulars that any source with the vessel's MMSI gives, if it has none. They are sent
+// only every six minutes, so the receiver with the newest fix may not have them yet.
+func (i *identity) borrowParticulars(g *scene.Group, s *scene.Scene, sites siteList) {
+	for _, k := range g.Members {
+		if source := &s.Sources[k]; i.particulars == nil && source.MMSI == i.mmsi {
+			i.particulars = sites.strandOf(source).particulars
+		}
+	}
 }
 
 func (i *identity) take(t *strand) {

@@ -7,7 +7,6 @@ import (
 
 	"coastpic/api"
 	"coastpic/internal/coast"
-	"coastpic/internal/tracking/hull"
 	"coastpic/internal/tracking/parallel"
 	"coastpic/internal/tracking/scene"
 )
@@ -49,6 +48,7 @@ type strand struct {
 	key         Key
 	timeMs      int64 // of the report
 	sinceMs     int64 // of the first report
+	updatedMs   int64 // of the last report that was more than the one before it, reckoned on
 	// Before relabelledMs its key was formerKey.
 	formerKey    Key
 	relabelledMs int64
@@ -94,8 +94,7 @@ type vessel struct {
 	identity
 	verdict
 	doubts
-	hull     hull.Hull
-	excessM2 float64 // the slow mean of its sources' squared scatter along the hull, beyond what they allow
+	shape
 	// parent is the vessel that it has drifted from, and host the one that it is listed with. Either may be none.
 	parent, host int32
 	foundedMs    int64   // when the group began

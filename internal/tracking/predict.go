@@ -28,7 +28,7 @@ func predict(sites siteList, vessels []vessel, now *moment) *scene.Scene {
 		heardMs := now.heardMs(site.newestMs)
 		for k, i := range s.Sites[number].Sources {
 			t, source := &site.strands[k], &s.Sources[i]
-			source.Strand, source.Site, source.MMSI, source.Side = site.first+int32(k), int32(number), t.report.MMSI, 0
+			source.Strand, source.Site, source.MMSI, source.Side = site.first+int32(k), int32(number), t.report.sender(), 0
 			source.Broadcast, source.Beacon = site.isBroadcast(t.report, described), isBeacon(t.report.MMSI)
 			source.Former, source.TenureS, source.Existence = t.vessel, t.tenureS, float32(t.report.Existence)
 			source.AgeMs, source.SeenAgoMs, source.HeldMs = span(t.timeMs, now.TimeMs), span(t.seenMs(), now.TimeMs), span(t.sinceMs, t.timeMs)
@@ -121,23 +121,19 @@ func (m *moment) carry(e *estimate, t *strand, site *coast.Site, broadcast bool,
 	e.Point, e.scale, e.cov = m.pointOf(t.report, t.timeMs, timeMs), geo.ScaleAt(t.report.Lat), t.report.Cov
 	e.inflation = applyFloors(&e.cov, site)
 	e.cov.Predict(float64(timeMs-t.timeMs)/1000, manoeuvres(t.report, broadcast))
+	if !broadcast {
+		e.cov.AddRound(t.unseenTurn(timeMs))
+	}
 }
 
 // centre moves a broadcast from the antenna to the hull's centre, and returns by how much.
 func (m *moment) centre(e *estimate, t *strand, v *vessel) (shift gaussian.Vector) {
 	particulars := t.particulars
-	if particulars == nil && v != nil && v.mmsi == t.report.MMSI {
-		particulars = v.particulars
-	}
-	lengthM := 0.0
-	if v != nil {
-		lengthM = v.hull.LengthM
-	}
-	if particulars == nil && lengthM == 0 {
-		return shift
+	if v != nil && v.mmsi == t.report.MMSI {
+		particulars = v.particulars // so that all its broadcasts move together, whichever receiver has them first
 	}
 	var doubt gaussian.Plane
-	shift.E, shift.N, doubt = hull.Centre(particulars, lengthM, hull.AxisOf(t.report.HeadingDeg, e.Ve, e.Vn))
+	shift.E, shift.N, doubt = hull.Centre(particulars, hull.AxisOf(t.report.HeadingDeg, e.Ve, e.Vn))
 	e.Move(shift, e.scale)
 	e.cov.AddPosition(gaussian.Plane{}.Plus(m.known.solidity.share(), doubt))
 	return shift

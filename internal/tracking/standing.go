@@ -43,7 +43,7 @@ func (r *Reading) broadcastGapMs() int64 {
 
 // isBroadcast reports whether a report is a receiver's. One that gives any MMSIs has its other tracks from somewhere else.
 func (s *site) isBroadcast(report *Reading, described *coast.Site) bool {
-	return described.Kind == coast.AIS && (report.MMSI != 0 || !s.givesMMSI)
+	return described.Kind == coast.AIS && (report.sender() != 0 || !s.givesMMSI)
 }
 
 // expectedGapMs is how long a strand may go between reports. A receiver that passes on each message as it comes is as

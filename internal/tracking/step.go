@@ -36,7 +36,7 @@ type listing struct {
 type member struct {
 	site, at int32
 	worth    float32 // as in scene.Source
-	guest    bool
+	guest    bool    // and not of a piece of its hull, which is fused with the rest
 }
 
 func newStep(memory, final *Memory, vessels []vessel, s *scene.Scene, now *moment) *Step {
@@ -68,7 +68,8 @@ func newStep(memory, final *Memory, vessels []vessel, s *scene.Scene, now *momen
 			for part, sources := range [...][]int32{s.Groups[g].Members, guests[g]} {
 				for _, i := range sources {
 					source := &s.Sources[i]
-					members = append(members, member{source.Site, source.Strand - memory.sites[source.Site].first, source.Worth, part == 1})
+					guest := part == 1 && !vessels[source.Group].piece
+					members = append(members, member{source.Site, source.Strand - memory.sites[source.Site].first, source.Worth, guest})
 				}
 			}
 			step.shown[first+k] = listing{s.Groups[g].Point, vessels[g].id, &memory.vessels[places[first+k]], members[start:]}

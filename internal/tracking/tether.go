@@ -11,7 +11,8 @@ import (
 )
 
 // Some groups are too far from a vessel to be fused with it, and are still that vessel: a source that drifts, a
-// tracker's double, one end of a long hull. Such a group is a guest. It is not shown, and its host lists its sources at no weight.
+// tracker's double, one end of a long hull. Such a group is a guest. It is not shown, and its host lists its sources,
+// at no weight unless they are of its hull.
 
 // corroborated is the number of feeds from which a group rests on more than one.
 const corroborated = 1.7
@@ -25,10 +26,11 @@ func tether(vessels []vessel, s *scene.Scene, sites siteList, now *moment) {
 			v.parent = none
 		}
 		if hosts[g] = v.parent; hosts[g] == none && s.Groups[g].Standing != scene.Ended {
-			hosts[g] = doubled(vessels, s, int32(g), now)
+			hosts[g] = doubled(vessels, s, int32(g))
 		}
 	})
-	tetherStale(hosts, s, sites)
+	tetherPieces(hosts, vessels, s, now)
+	tetherStale(hosts, vessels, s, sites)
 	for a, b := range ruledMerges(s, sites, now) {
 		if a, b = hostAtEnd(hosts, a), hostAtEnd(hosts, b); outranks(vessels, s, b, a) {
 			hosts[a] = b
@@ -43,9 +45,10 @@ func tether(vessels []vessel, s *scene.Scene, sites siteList, now *moment) {
 	}
 }
 
-// tetherStale finds the groups that are only an old fix of a vessel, reckoned on by receivers that have missed its newer ones.
-func tetherStale(hosts []int32, s *scene.Scene, sites siteList) {
-	const fastestMps, newerMs = 15, 2000
+// tetherStale finds the groups that are only an old fix of a vessel, reckoned on by receivers that have missed its newer ones;
+// or its antenna, from receivers that have not been told where on the hull that is.
+func tetherStale(hosts []int32, vessels []vessel, s *scene.Scene, sites siteList) {
+	const fastestMps = 15
 	freshest := make(map[uint32]int32, len(hosts))
 	for g := range int32(len(hosts)) {
 		group := &s.Groups[g]
@@ -62,8 +65,9 @@ func tetherStale(hosts []int32, s *scene.Scene, sites siteList) {
 			stale, fresh, gapMs = h, g, -gapMs
 		}
 		freshest[group.MMSI] = fresh
-		reachM := fastestMps * float64(gapMs) / 1000
-		if gapMs < newerMs || group.From(&s.Groups[h].Point, group.Scale).LengthM2() > reachM*reachM {
+		reachM := max(fastestMps, 2*math.Sqrt(group.Speed2())) * float64(gapMs) / 1000
+		reachM += max(vessels[g].hull.LengthM, vessels[h].hull.LengthM)
+		if group.From(&s.Groups[h].Point, group.Scale).LengthM2() > reachM*reachM {
 			continue
 		}
 		if onlyBroadcasts(&s.Groups[stale], s) && hostAtEnd(hosts, fresh) != hostAtEnd(hosts, stale) {
@@ -119,7 +123,7 @@ func hasDrifted(vessels []vessel, s *scene.Scene, g int32) bool {
 }
 
 // doubled returns the vessel that a group without a broadcast is only a second track of, or none.
-func doubled(vessels []vessel, s *scene.Scene, g int32, now *moment) int32 {
+func doubled(vessels []vessel, s *scene.Scene, g int32) int32 {
 	// One feed's track is held against its neighbours up to this squared distance.
 	const shadowGate, longestHalfM, typicalM2 = 120, 250, 10 * 10
 	group := &s.Groups[g]
@@ -136,15 +140,13 @@ func doubled(vessels []vessel, s *scene.Scene, g int32, now *moment) int32 {
 		}
 		d, sum := group.From(&other.Point, group.Scale), group.Cov
 		sum.AddScaled(1, &other.Cov)
-		onHull := now.splits(&vessels[h]) && vessels[h].hull.Covers(d.E, d.N, sum.Position()) && moveAlike(d, &group.Cov, &other.Cov)
 		sum.AddPosition(other.Spread)
 		distance, _ := sum.Distance(d)
 		if distance >= least {
 			continue
 		}
 		lone := vessels[g].feeds < corroborated && vessels[h].feeds >= corroborated
-		shadowed := lone && distance < shadowGate && associate.Poll(s, group, other) < 0
-		if onHull || shadowed {
+		if lone && distance < shadowGate && associate.Poll(s, group, other, 0) < 0 {
 			host, least = h, distance
 		}
 	}

@@ -46,7 +46,7 @@ func apart(s *scene.Scene, a, b *scene.Group) float64 {
 	if distance > gate {
 		return distance
 	}
-	odds := Poll(s, a, b)
+	odds := Poll(s, a, b, 0)
 	if distance < identicalDistance {
 		odds += identical
 	}
@@ -54,8 +54,9 @@ func apart(s *scene.Scene, a, b *scene.Group) float64 {
 }
 
 // Poll returns the log odds that two groups are different vessels, whatever the distance between them.
-// A doubled track is relayed like any other, so sites that are alike share a vote.
-func Poll(s *scene.Scene, a, b *scene.Group) float64 {
+// A doubled track is relayed like any other, so sites that are alike share a vote. Each site is taken to make two
+// tracks of one such vessel at least as often as splitting says.
+func Poll(s *scene.Scene, a, b *scene.Group, splitting float64) float64 {
 	odds := priorStill
 	if min(a.Speed2(), b.Speed2()) > underWaySpeed2 {
 		odds = priorUnderWay
@@ -80,7 +81,7 @@ func Poll(s *scene.Scene, a, b *scene.Group) float64 {
 		}
 	}
 	for _, source := range two.list() {
-		odds -= portable.Log(s.Sites[source.Site].Doubling) / s.Copies(source, two.list())
+		odds -= portable.Log(max(splitting, s.Sites[source.Site].Doubling)) / s.Copies(source, two.list())
 	}
 	for _, source := range one.list() {
 		odds += seesOne / s.Copies(source, one.list())

@@ -29,9 +29,12 @@ func (p Plane) Plus(k float64, other Plane) Plane {
 	return Plane{p.EE + float64(k*other.EE), p.EN + float64(k*other.EN), p.NN + float64(k*other.NN)}
 }
 
+// Det returns the determinant.
+func (p Plane) Det() float64 { return float64(p.EE*p.NN) - float64(p.EN*p.EN) }
+
 // Inverse returns the inverse of a positive definite plane.
 func (p Plane) Inverse() Plane {
-	r := 1 / (float64(p.EE*p.NN) - float64(p.EN*p.EN))
+	r := 1 / p.Det()
 	return Plane{float64(p.NN * r), float64(-p.EN * r), float64(p.EE * r)}
 }
 
@@ -47,7 +50,7 @@ func (p Plane) Quadratic(east, north float64) float64 {
 
 // Distance returns the squared Mahalanobis distance v'·p⁻¹·v for v = (east, north).
 func (p Plane) Distance(east, north float64) float64 {
-	return Plane{p.NN, -p.EN, p.EE}.Quadratic(east, north) / (float64(p.EE*p.NN) - float64(p.EN*p.EN))
+	return Plane{p.NN, -p.EN, p.EE}.Quadratic(east, north) / p.Det()
 }
 
 // TraceWith returns the trace of p·other.

@@ -20,11 +20,16 @@ type Axis struct {
 // AxisOf returns the axis of a vessel with some velocity, from its stated heading or else from its course.
 func AxisOf(headingDeg api.Optional[float64], ve, vn float64) Axis {
 	const compass, leeway, sidewaysMps2, slowestMps = 0.05 * 0.05, 0.1 * 0.1, 0.3 * 0.3, 0.8
+	// No ship makes this speed so far off its heading. Its compass is wrong, or it is double-ended.
+	const steamingMps, leastCosine = 3, 0.87
+	speed := math.Sqrt(float64(ve*ve) + float64(vn*vn))
 	if headingDeg.Given {
 		sin, cos := portable.SinCos(geo.WrapLon(headingDeg.Value) * geo.RadiansPerDegree / 2)
-		return Axis{2 * sin * cos, float64(cos*cos) - float64(sin*sin), compass}
+		stated := Axis{2 * sin * cos, float64(cos*cos) - float64(sin*sin), compass}
+		if speed < steamingMps || float64(stated.East*ve)+float64(stated.North*vn) > leastCosine*speed {
+			return stated
+		}
 	}
-	speed := math.Sqrt(float64(ve*ve) + float64(vn*vn))
 	if speed < slowestMps {
 		return Axis{}
 	}
@@ -73,24 +78,24 @@ func (a Axis) Along(p gaussian.Plane) float64 {
 
 // AtLeast returns the hull, made long enough to explain some variance of its echoes along it.
 func (h Hull) AtLeast(alongM2 float64) Hull {
-	const longestM, slenderness = 400, 7
+	const longestM = 400
 	if lengthM := min(longestM, math.Sqrt(max(0, alongM2))/seenAlong); lengthM > h.LengthM {
 		h.LengthM, h.BeamM = lengthM, max(h.BeamM, lengthM/slenderness)
 	}
 	return h
 }
 
-const seenAlong = 0.12
+const seenAlong, usualShipM, slenderness = 0.12, 100.0, 7
 
 // Echo returns the covariance of a radar's or a camera's point about the hull's centre.
 func (h Hull) Echo() gaussian.Plane { return h.ellipse(echoAlong*h.LengthM, echoAcross*h.BeamM) }
 
 // Centre returns the way from a vessel's antenna to its hull's centre, and the covariance of that.
-// The particulars may be nil, and lengthM is what the hull is otherwise known to measure.
-func Centre(particulars *api.Particulars, lengthM float64, axis Axis) (eastM, northM float64, doubt gaussian.Plane) {
+// The particulars may be nil.
+func Centre(particulars *api.Particulars, axis Axis) (eastM, northM float64, doubt gaussian.Plane) {
 	if particulars == nil || particulars.ToBowM == 0 || particulars.ToSternM == 0 {
 		h := Stated(particulars, axis)
-		return 0, 0, axis.ellipse(antennaAlong*max(h.LengthM, lengthM), antennaAcross*h.BeamM)
+		return 0, 0, axis.ellipse(antennaAlong*h.LengthM, antennaAcross*h.BeamM)
 	}
 	forward, starboard := (particulars.ToBowM-particulars.ToSternM)/2, (particulars.ToStarboardM-particulars.ToPortM)/2
 	if !axis.known() {
@@ -100,15 +105,46 @@ func Centre(particulars *api.Particulars, lengthM float64, axis Axis) (eastM, no
 	return eastM, northM, doubt.Plus(axis.Doubt, gaussian.Outer(northM, -eastM))
 }
 
-// Covers reports whether a point so far from the hull's centre, and so uncertain, may be an echo of it.
-func (h Hull) Covers(eastM, northM float64, cov gaussian.Plane) bool {
-	const sigmas = 2.5
+// A transponder is set up wrongly this often: bow for stern, another ship's size, a compass that is out.
+// Its antenna then lies about these shares of the length from where it should.
+const wrongChance, wrongAlong, wrongAcross = 0.05, 0.4, 0.1
+
+// Unchecked returns what to add to a broadcast's covariance when no echo bears on it.
+// A ship that has not yet said how long it is is taken to be of a usual length.
+func (h Hull) Unchecked(isShip bool) gaussian.Plane {
+	if h.LengthM == 0 && isShip {
+		return h.ellipse(antennaAlong*usualShipM, antennaAcross*usualShipM/slenderness)
+	}
+	return gaussian.Plane{}.Plus(wrongChance, h.ellipse(wrongAlong*h.LengthM, wrongAcross*h.LengthM))
+}
+
+// Misplaced returns what to add to a broadcast's covariance when the echoes lie so far from the centre that it gives,
+// with some noise. That is the chance that it is wrong, by Bayes' rule, times the error that it would then have.
+func (h Hull) Misplaced(stated bool, echoesM [2]float64, noise gaussian.Plane) gaussian.Plane {
+	const meanAlong, meanAcross, unstatedChance = 0.08, 0.45, 0.25
+	chance, lengthM := wrongChance, h.LengthM
+	if !stated {
+		chance, lengthM = unstatedChance, max(lengthM, usualShipM)
+	}
+	east, north := echoesM[0], echoesM[1]
+	right, offset := noise.Plus(1, h.ellipse(meanAlong*h.LengthM, meanAcross*h.BeamM)), h.ellipse(wrongAlong*lengthM, wrongAcross*lengthM)
+	wrong := right.Plus(1, offset)
+	logOdds := portable.Log(chance/(1-chance)*math.Sqrt(right.Det()/wrong.Det())) + float64((right.Distance(east, north)-wrong.Distance(east, north))/2)
+	// The echoes may be of something else, and no antenna lies further out than the hull is long.
+	east, north = offset.Times(wrong.Inverse().Times(east, north))
+	left := right.Inverse().Plus(1, offset.Plus(1, gaussian.Round(1)).Inverse()).Inverse()
+	return gaussian.Plane{}.Plus(1/(1+portable.Exp(-logOdds)), left.Plus(1, gaussian.Outer(east, north)))
+}
+
+// Place returns where a point so far from the hull's centre, and so uncertain, lies: the length that the hull needs
+// to reach it, and its squared distance from the hull's side, in sigmas.
+func (h Hull) Place(eastM, northM float64, cov gaussian.Plane) (neededM, aside float64) {
+	const placeSigmas = 1.5
+	slackM := float64(placeSigmas * math.Sqrt(h.Along(cov)))
 	if !h.known() {
-		reachM := float64(h.LengthM/2) + float64(sigmas*math.Sqrt((cov.EE+cov.NN)/2))
-		return float64(eastM*eastM)+float64(northM*northM) < reachM*reachM
+		return 2 * (math.Sqrt(float64(eastM*eastM)+float64(northM*northM)) - slackM), 0
 	}
 	along, across := float64(eastM*h.East)+float64(northM*h.North), float64(eastM*h.North)-float64(northM*h.East)
-	acrossM2 := cov.Quadratic(h.North, -h.East) + float64(h.Doubt*along*along)
-	return math.Abs(along) < float64(h.LengthM/2)+float64(sigmas*math.Sqrt(cov.Quadratic(h.East, h.North))) &&
-		math.Abs(across) < float64(h.BeamM/2)+float64(sigmas*math.Sqrt(acrossM2))
+	beyondM := max(0, math.Abs(across)-float64(h.BeamM/2))
+	return 2 * (math.Abs(along) - slackM), beyondM * beyondM / (cov.Quadratic(h.North, -h.East) + float64(h.Doubt*along*along))
 }

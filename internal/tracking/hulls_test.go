@@ -1,0 +1,166 @@
+package tracking_test
+
+import (
+	"math"
+	"testing"
+
+	"coastpic/api"
+	"coastpic/internal/tracking/gaussian"
+	"coastpic/internal/tracking/geo"
+)
+
+// tanker is the centre of a 300 m ship that steams east, with its antenna 100 m aft of that.
+var tanker = ship{ve: 6}
+
+var (
+	bridgeAft     = &api.Particulars{ToBowM: 250, ToSternM: 50, ToPortM: 20, ToStarboardM: 20}
+	bridgeForward = &api.Particulars{ToBowM: 50, ToSternM: 250, ToPortM: 20, ToStarboardM: 20}
+)
+
+func (v ship) moved(e, n float64) ship {
+	v.e, v.n = v.e+e, v.n+n
+	return v
+}
+
+// broadcast is what a ship like the tanker sends, if it says this of itself.
+func (v ship) broadcast(particulars *api.Particulars) ship {
+	v.e, v.sigma, v.mmsi, v.heading, v.particulars = v.e-100, 4, mmsi1, api.Some(90.0), particulars
+	return v
+}
+
+// amongHulls runs the sea with an honest long ship far off, which shows that ships are not points here. Each radar
+// reports what it is given, in the order of radars.
+func (s *sea) amongHulls(seconds int, heard []ship, seen ...[]ship) {
+	far := tanker.moved(0, 5000).called("far")
+	s.run(seconds, func() {
+		s.report(receiver, append(heard, far.broadcast(bridgeAft).sending(mmsi1+1))...)
+		for k, site := range radars {
+			ships := []ship{far}
+			if k < len(seen) {
+				ships = append(ships, seen[k]...)
+			}
+			s.reportAt(s.nowS, site, ships...)
+		}
+	})
+}
+
+// wantCovered checks that the track nearest to a ship has it inside its 99% ellipse, and returns that track.
+func (s *sea) wantCovered(v ship) api.Track {
+	s.Helper()
+	track := s.tracks[0]
+	for _, other := range s.tracks {
+		if s.offM(other, v) < s.offM(track, v) {
+			track = other
+		}
+	}
+	scale, t, cov := geo.ScaleAt(seaLat), float64(s.nowS-1), gaussian.Matrix(track.Cov)
+	east, north := (track.Lon-seaLon)*scale.EastM-v.e-v.ve*t, (track.Lat-seaLat)*scale.NorthM-v.n-v.vn*t
+	if distance := cov.Position().Distance(east, north); distance > 9.21 {
+		s.Errorf("the ship is %.0f m, and %.1f sigmas, from its track", math.Hypot(east, north), math.Sqrt(distance))
+	}
+	return track
+}
+
+func sigmaM(track api.Track) float64 { return math.Sqrt(max(track.Cov[0], track.Cov[4])) }
+
+var (
+	wholeHull = []ship{tanker}
+	bothEnds  = []ship{tanker.moved(-90, 0).called("stern"), tanker.moved(90, 0).called("bow")}
+)
+
+func TestAShipThatTheRadarsBearOutIsShownSharplyAtItsCentre(t *testing.T) {
+	s := newSea(t)
+	s.amongHulls(30, []ship{tanker.broadcast(bridgeAft)}, wholeHull, wholeHull, bothEnds)
+	s.wantTracks(2)
+	if track := s.wantCovered(tanker); sigmaM(track) > 12 {
+		t.Errorf("its sigma is %.0f m", sigmaM(track))
+	}
+}
+
+func TestAShipThatDescribesItselfWronglyIsStillCovered(t *testing.T) {
+	wrongCompass := tanker.broadcast(bridgeAft)
+	wrongCompass.heading = api.Some(200.0)
+	for name, heard := range map[string]ship{
+		"bow for stern": tanker.broadcast(bridgeForward), "no size": tanker.broadcast(nil).moved(55, 0), "compass": wrongCompass,
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newSea(t)
+			s.amongHulls(30, []ship{heard}, wholeHull, wholeHull, wholeHull)
+			s.wantTracks(2)
+			s.wantCovered(tanker)
+		})
+	}
+}
+
+func TestTheCourseOverrulesAHeadingFarFromIt(t *testing.T) {
+	s, heard := newSea(t), tanker.broadcast(bridgeAft)
+	heard.heading = api.Some(200.0)
+	s.steadily(5, receiver, heard)
+	s.trackOf(tanker)
+}
+
+func TestAShipThatHasNotSaidItsSizeIsCoveredAndABoatIsSharp(t *testing.T) {
+	s, large, boat := newSea(t), tanker.broadcast(nil).moved(30, 0), ship{label: "2", n: 900, sigma: 4, mmsi: mmsi1 + 1}
+	large.status = api.Some[uint8](0)
+	s.steadily(5, receiver, large, boat)
+	s.wantCovered(tanker)
+	if got := sigmaM(s.trackOf(boat)); got > 4.5 {
+		t.Errorf("the boat's sigma is %.1f m", got)
+	}
+}
+
+func TestADarkShipThatSomeRadarsSplitIsOneTrack(t *testing.T) {
+	s := newSea(t)
+	s.amongHulls(40, nil, bothEnds, wholeHull, bothEnds)
+	s.wantTracks(2)
+	s.wantCovered(tanker)
+	s.amongHulls(15, nil, bothEnds[:1], bothEnds[:1], bothEnds[:1])
+	s.wantCovered(tanker) // since its length is remembered
+}
+
+func TestACraftThatEveryRadarTellsFromAShipIsShown(t *testing.T) {
+	s, craft := newSea(t), tanker.moved(130, 35).called("craft")
+	both := []ship{tanker, craft}
+	s.amongHulls(30, []ship{tanker.broadcast(bridgeAft)}, both, both, both)
+	s.wantTracks(3)
+}
+
+func TestOneSensorsSecondTrackOnABoatIsNotAnotherBoat(t *testing.T) {
+	s, boat := newSea(t), ship{ve: 1, sigma: 3}
+	s.run(30, func() {
+		s.report(radarA, boat, boat.moved(-20, 0).called("wake"))
+		s.report(radarB, boat)
+	})
+	s.wantTracks(1)
+}
+
+func TestAShipIsOneTrackWhileOnlySomeReceiversHaveItsSize(t *testing.T) {
+	for _, joinsS := range []int64{1, 10} {
+		s := newSea(t)
+		for range 20 {
+			s.run(1, func() {
+				s.report(receiver, tanker.broadcast(nil))
+				if s.nowS >= 10 {
+					s.report([]string{"ais2"}, tanker.broadcast(bridgeAft))
+				} else if s.nowS >= joinsS {
+					s.report([]string{"ais2"}, tanker.broadcast(nil))
+				}
+			})
+			s.wantTracks(1)
+		}
+		s.trackOf(tanker)
+	}
+}
+
+func TestATrackThatARadarOnlyCarriesOnCoversATurn(t *testing.T) {
+	s, craft := newSea(t), ship{ve: 20}
+	s.steadily(10, radarA, craft)
+	if got := sigmaM(s.tracks[0]); got > 12 {
+		t.Errorf("while it is measured its sigma is %.0f m", got)
+	}
+	s.run(15, func() {
+		craft.sigma = float64(s.nowS)
+		s.report(radarA, craft)
+	})
+	s.wantCovered(craft.moved(-200, 250)) // it has turned north
+}
