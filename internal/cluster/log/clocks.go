@@ -41,7 +41,7 @@ func (l *Log) compareClocks(ctx context.Context) error {
 			if _, err := l.clock.Error(); err != nil || time.Since(asked) > time.Duration(len(voters))*clockRestPerVoter {
 				asked = time.Now()
 				offsets, heard := l.readClocks(answers, voters)
-				l.unanswered.Store(len(heard) <= len(voters)/2)
+				l.unanswered.Store(!l.inTouch(voters, func(node string) bool { return heard[node] }))
 				l.clock.Adjust(offsets, len(voters))
 			}
 		})
@@ -58,7 +58,7 @@ func (l *Log) tellTime(question *nats.Msg) {
 	}
 }
 
-// Unanswered reports whether most voters were silent during this node's last question about the time. That is
+// Unanswered reports whether too many voters were silent during this node's last question about the time. That is
 // the first sign of being cut off, in either direction. A busy voter is not silent: it answers an earlier question.
 func (l *Log) Unanswered() bool { return l.unanswered.Load() }
 

@@ -148,7 +148,7 @@ func (l *Log) Ready() error {
 			return err
 		}
 	}
-	if err := l.peers.hearMajority(); err != nil {
+	if err := l.checkInTouch(); err != nil {
 		return err
 	}
 	_, err := l.clock.Error()

@@ -100,11 +100,15 @@ func (s *Set) Stalled(index int) string {
 }
 
 // Advancing says why the pictures that this node would serve are not advancing, if they are not.
+// Of several sectors, it speaks only of its own: another node would do no better for the rest.
 func (s *Set) Advancing() error {
-	for index := range s.Layout().Sectors {
-		why := s.Stalled(index)
+	sectors := s.Layout().Sectors
+	for index := range sectors {
+		var why string
 		if r := s.local(index); r != nil {
 			why = r.stall()
+		} else if len(sectors) == 1 {
+			why = s.Stalled(index)
 		}
 		if why != "" {
 			return fmt.Errorf("the picture of sector %s is not advancing: %s", s.idOf(index), why)

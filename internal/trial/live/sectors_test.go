@@ -93,3 +93,27 @@ func awaitLeadersApart(t *testing.T, c *rig.Cluster, node int) {
 		return nil
 	})
 }
+
+func TestASectorGoesOnWhileHalfOfAllTheNodesAreDown(t *testing.T) {
+	t.Parallel()
+	parted := sound
+	parted.SitesPerSector = 1
+	c := rig.Start(t, parted, 6)
+	var western, eastern []int
+	replicas := decode[struct{ Regions []client.Region }](t, c.Get(0, "/v1/regions")).Regions[0].Replicas
+	for node := range c.Nodes {
+		if slices.Contains(replicas, c.Nodes[node].Name) {
+			western = append(western, node)
+		} else {
+			eastern = append(eastern, node)
+		}
+	}
+	c.Kill(eastern...)
+	time.Sleep(3 * time.Second) // until they are known to be gone
+	c.AwaitReady(western...)
+	scan := scanAt("west", time.Now().UnixMilli())
+	post(t, c.Client(c.SiteTokens["west"], western...), scan)
+	if picture := final(t, c, western[0], "r01", scan.TimeMs/1000*1000+1000); len(picture.Tracks) == 0 {
+		t.Error("the west shows nothing")
+	}
+}

@@ -1,0 +1,29 @@
+package log
+
+import "slices"
+
+// inTouch reports whether this node hears enough others to be of use: most of the voters, or most replicas of a log that it holds.
+// So one sector goes on while the nodes of all the others are down. Its clock runs on as it was last agreed.
+func (l *Log) inTouch(voters []string, heard func(node string) bool) bool {
+	if mostOf(voters, heard) {
+		return true
+	}
+	return slices.ContainsFunc(l.peers.directory().names(l.config.Logs), func(log string) bool {
+		roster := l.peers.roster(log)
+		return roster.Founded() && slices.Contains(roster.Voters(), l.config.Name) && mostOf(roster.Voters(), heard)
+	})
+}
+
+func mostOf(nodes []string, heard func(node string) bool) bool {
+	unheard := slices.DeleteFunc(slices.Clone(nodes), heard)
+	return 2*len(unheard) < len(nodes)
+}
+
+// checkInTouch says why the node is cut off, if it is.
+func (l *Log) checkInTouch() error {
+	voters, absent := l.peers.attendance()
+	if l.inTouch(voters, func(node string) bool { return !slices.Contains(absent, node) }) {
+		return nil
+	}
+	return l.peers.hearMajority()
+}
