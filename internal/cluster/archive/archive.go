@@ -93,7 +93,8 @@ type Archive struct {
 	*History
 	index  int
 	id     string
-	origin sector.Fork // zero unless the sector came of a division
+	origin sector.Fork                   // zero unless the sector came of a division
+	heir   atomic.Pointer[sector.Sector] // its state at the fork, until a recovery takes it
 	shelf  *shelf.Shelf
 	logger *slog.Logger
 

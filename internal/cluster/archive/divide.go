@@ -17,6 +17,7 @@ import (
 	"coastpic/internal/cluster/archive/shelf"
 	"coastpic/internal/coast"
 	"coastpic/internal/sector"
+	"coastpic/internal/sleep"
 )
 
 // A sector divides where a stretch ends, and the new sector's log goes on from the same sequence. So the history of the
@@ -175,6 +176,27 @@ func (a *Archive) checkInherited(newest *shelf.Seal) error {
 		return fmt.Errorf("no node that answers has closed the last of the history that %s shares with %s", a.id, a.origin.From)
 	}
 	return nil
+}
+
+// Bequeath gives a new sector its state at the fork, so that on this node it need not wait to read that from the files.
+func (h *History) Bequeath(index int, heir *sector.Sector) { h.Sector(index).heir.Store(heir) }
+
+// takeHeir returns that state once, if the log still begins there.
+func (a *Archive) takeHeir() *sector.Sector {
+	heir := a.heir.Swap(nil)
+	if first, _, err := a.config.Log.Span(a.id); heir == nil || err != nil || first != a.origin.FirstSequence {
+		return nil
+	}
+	a.applied.Store(a.origin.FirstSequence - 1)
+	a.clockMs.Store(heir.ClockMs())
+	return heir
+}
+
+// awaitInherited holds back the writer of a sector that has begun before the last stretch of the whole was closed.
+func (a *Archive) awaitInherited(ctx context.Context) {
+	for a.checkInherited(a.ownNewest()) != nil && sleep.For(ctx, lookAgainAfter) {
+		_, _ = a.atOrBefore(ctx, endOfTime) // which takes it from a peer that has it
+	}
 }
 
 // authorOf returns the sector whose log a stretch is of.

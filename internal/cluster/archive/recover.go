@@ -19,6 +19,9 @@ func (a *Archive) Recover(ctx context.Context) (state *sector.Sector, next uint6
 		return nil, 0, log.ErrNotHeld
 	}
 	a.beginRun()
+	if heir := a.takeHeir(); heir != nil {
+		return heir, a.origin.FirstSequence, nil
+	}
 	newest, err := a.trustedNewest(ctx)
 	if err != nil {
 		return nil, 0, err

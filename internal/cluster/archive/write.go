@@ -108,6 +108,7 @@ func (w *writer) reach(ctx context.Context, sequence uint64) error {
 	if w.follow(w.ownNewest()); w.next >= sequence {
 		return nil
 	}
+	w.awaitInherited(ctx)
 	newest, err := w.atOrBefore(ctx, endOfTime)
 	if err != nil {
 		return err

@@ -10,7 +10,7 @@ import (
 )
 
 // A replica that reaches a division tells its node, which tells the others with the news of the sites. The new
-// sector's log takes scans at once, and its replicas recover from the history of the whole.
+// sector's log takes scans at once, and its replicas recover from the history of the whole, or copy its state if they share a node with it.
 
 // Atlas is what a node knows of the coast's divisions, and keeps through restarts.
 type Atlas interface {
@@ -19,6 +19,8 @@ type Atlas interface {
 	Forks() []sector.Fork
 	// Divide takes note of a fork, unless it is known, or is of a sector that is not.
 	Divide(sector.Fork) error
+	// Bequeath offers a new sector's replica its state at the fork.
+	Bequeath(index int, heir *sector.Sector)
 	// FirstSequence says where a new sector's log must begin, if it has to be made.
 	FirstSequence(index int) uint64
 }
@@ -32,7 +34,13 @@ func (f *follower) noteDivision(sequence uint64, stampMs int64) error {
 	if !agreed || stampMs < d.AtMs {
 		return nil
 	}
-	return f.learnForks([]sector.Fork{{Division: d, FirstSequence: sequence}})
+	if err := f.learnForks([]sector.Fork{{Division: d, FirstSequence: sequence}}); err != nil {
+		return err
+	}
+	if index, known := f.Layout().SectorIndex(d.To); known && f.Log.Holds(d.To) && f.current() {
+		f.Bequeath(index, f.state.Heir())
+	}
+	return nil
 }
 
 func (s *Set) learnForks(forks []sector.Fork) error {
