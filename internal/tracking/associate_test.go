@@ -89,7 +89,7 @@ func TestASourceOfAnyVaguenessFindsItsVessel(t *testing.T) {
 	s := newSea(t)
 	s.run(5, func() {
 		s.report([]string{"b", "c"}, ship{})
-		s.report(radarA, ship{sigma: 800, ve: 1})
+		s.report(radarA, ship{sigma: 2000, sigmaMps: 20})
 	})
 	s.wantTracks(1)
 	if got := s.tracks[0]; len(got.Sources) != 3 || math.Sqrt(got.Cov[0]) > 12 {
@@ -112,4 +112,80 @@ func TestACloseNeighbourWidensTheEllipseTowardsIt(t *testing.T) {
 	if got := s.trackOf(ship{}); got.Cov[0] < 1.03*got.Cov[4] || got.Flags&api.Ambiguous == 0 {
 		t.Errorf("the track is %+v", got)
 	}
+}
+
+func TestTwoGroupsThatAreOneVesselMerge(t *testing.T) {
+	s := newSea(t)
+	s.run(60, func() {
+		apartM := max(0, 300-6*float64(s.nowS))
+		s.report([]string{"a", "copy"}, ship{})
+		s.report([]string{"b", "c"}, ship{e: apartM})
+	})
+	s.wantTracks(1)
+	for _, source := range s.tracks[0].Sources {
+		if source.Weight == 0 {
+			t.Errorf("%+v is not fused", source)
+		}
+	}
+}
+
+func TestOneSitesTwoLabelsAreOneVesselOnlyIfTheyAllButCoincide(t *testing.T) {
+	s := newSea(t)
+	s.steadily(5, radarA, ship{label: "1"}, ship{label: "2", e: 1}, ship{label: "3", n: 900}, ship{label: "4", e: 25, n: 900})
+	s.wantTracks(3)
+}
+
+func TestASharpClaimDoesNotDriveTheOthersOut(t *testing.T) {
+	s, v := newSea(t), ship{sigma: 5}
+	s.steadily(20, radars, v)
+	id := s.trackOf(v).ID
+	s.run(40, func() {
+		s.report([]string{"b", "c", "copy"}, ship{sigma: 15})
+		s.report(radarA, ship{e: 3 * float64(s.nowS-20), sigma: 2.5})
+	})
+	s.wantID(v, id)
+}
+
+func TestABroadcastJoinsItsOwnMMSIThoughANeighbourIsCloser(t *testing.T) {
+	s, v, neighbour := newSea(t), ship{label: "1"}, ship{label: "2", e: 30}
+	scans := func() {
+		s.report(radars, v, neighbour)
+		s.report(receiver, v.sending(mmsi1))
+	}
+	s.run(5, scans)
+	s.run(1, func() {
+		scans()
+		s.report([]string{"ais2"}, ship{e: 35, mmsi: mmsi1})
+	})
+	s.wantSources(s.trackOf(v), "a:1", "b:1", "c:1", "ais:1", "ais2:1")
+}
+
+func TestAnMMSIPinnedOnANeighbourTooDoesNotDrawThatTrackOver(t *testing.T) {
+	s, v, neighbour := newSea(t), ship{label: "1"}, ship{label: "2", e: 25}
+	s.run(10, func() {
+		s.report(radars, v, neighbour)
+		s.report([]string{"ais2"}, v.sending(mmsi1))
+		if s.nowS > 5 {
+			s.report(receiver, v.sending(mmsi1), neighbour.sending(mmsi1))
+		}
+	})
+	s.wantSources(s.trackOf(v), "a:1", "b:1", "c:1", "ais:1", "ais2:1")
+}
+
+func TestAMooredTrackFollowsItsTrackerToTheNeighbour(t *testing.T) {
+	s, one, other := newSea(t), ship{label: "1"}, ship{label: "2", e: 40}
+	s.run(32, func() {
+		s.report([]string{"b", "c"}, one, other)
+		s.report(radarA, ship{e: max(0, min(31, 4*float64(s.nowS-20)))})
+	})
+	s.wantSources(s.trackOf(other), "a:1", "b:2", "c:2")
+}
+
+func TestAFastCraftStaysOneThoughATrackerLags(t *testing.T) {
+	s, v := newSea(t), ship{ve: 20}
+	s.run(1, func() {
+		s.report([]string{"b", "c"}, v)
+		s.report(radarA, ship{ve: 19, vn: 5})
+	})
+	s.wantTracks(1)
 }

@@ -56,7 +56,7 @@ func TestSilenceDelaysATrackWhereOthersAreKnownToSee(t *testing.T) {
 }
 
 func TestASiteThatIsDownIsNotSilentAboutAnything(t *testing.T) {
-	s, v := newSea(t), ship{e: 700}
+	s, v := newSea(t), ship{e: 700, existence: 0.8}
 	s.steadily(40, radars, traffic()...)
 	s.steadily(15, radarA, traffic()...)
 	s.steadily(1, radarA, append(traffic(), v)...)
@@ -85,4 +85,67 @@ func TestAnEstablishedTrackCoastsAndABriefOneDoesNot(t *testing.T) {
 	s.wantFlags(established, api.Dark|api.Coasting)
 	s.steadily(3, radars, other)
 	s.wantTracks(1)
+}
+
+func TestCopiesAreOneFeedFromTheirFirstSecond(t *testing.T) {
+	s := newSea(t)
+	if s.steadily(1, []string{"a", "copy"}, ship{existence: 0.7}); s.tracks[0].Existence > 0.71 {
+		t.Errorf("the existence is %v", s.tracks[0].Existence)
+	}
+}
+
+func TestABroadcastIsShownWhereRadarsAreSilent(t *testing.T) {
+	s, v := newSea(t), ship{e: 700, existence: 0.8, mmsi: mmsi1}
+	s.steadily(40, radars, traffic()...)
+	s.run(1, func() {
+		s.report(radars, traffic()...)
+		s.report(receiver, v)
+	})
+	s.trackOf(v)
+}
+
+// A camera's tracker that has lost its vessel runs off, and may cross another's.
+func TestSilenceUndoesMotionAndVagueAgreement(t *testing.T) {
+	for name, c := range map[string]struct {
+		sites []string
+		ship
+	}{
+		"moving":          {radarA, ship{e: 500, ve: 5, existence: 0.8}},
+		"vague":           {radarA, ship{e: 700, n: -400, sigma: 45}},
+		"seen by another": {[]string{"a", "b"}, ship{e: 700, existence: 0.53}},
+	} {
+		s := newSea(t)
+		s.steadily(60, radars, traffic()...)
+		s.run(1, func() {
+			s.report(radars, traffic()...)
+			s.report(c.sites, c.ship)
+		})
+		if len(s.tracks) != len(traffic()) {
+			t.Errorf("a %s track is shown: %+v", name, s.trackOf(c.ship).Existence)
+		}
+	}
+}
+
+func TestATrackDoesNotFlickerAtTheThreshold(t *testing.T) {
+	s := newSea(t)
+	s.steadily(1, radarA, ship{existence: 0.52})
+	s.steadily(1, radarA, ship{existence: 0.48})
+	s.wantTracks(1)
+}
+
+func TestAFadedTrackDoesNotCoast(t *testing.T) {
+	s, other := newSea(t), ship{label: "2", n: 5000}
+	s.steadily(20, radarA, other, ship{existence: 0.55})
+	s.steadily(2, radarA, other)
+	s.wantTracks(1)
+}
+
+func TestTheLiveMemoryLearnsForItselfUntilTheFinalHasCaughtUp(t *testing.T) {
+	s, v := newSea(t), ship{e: 700, existence: 0.8}
+	s.steadily(8, radars, traffic()...)
+	s.run(1, func() {
+		s.report(radars, traffic()...)
+		s.report(radarA, v)
+	})
+	s.wantTracks(len(traffic()))
 }

@@ -86,3 +86,55 @@ func TestNamesPassToAnotherTracker(t *testing.T) {
 	next.steadily(1, radars, v)
 	next.wantID(v, old.trackOf(v).ID)
 }
+
+func TestASplitLeavesTheIDWithTheOlderTracksAndTellsTheOther(t *testing.T) {
+	for _, side := range []float64{-1, 1} {
+		s, v, launch := newSea(t), ship{label: "2"}, ship{label: "1", e: 25 * side}
+		s.steadily(20, []string{"a", "b", "c", "copy"}, v)
+		id := s.trackOf(v).ID
+		for range 14 { // the final sees the split only after 11 s, and must not undo it meanwhile
+			s.run(1, func() {
+				s.report([]string{"a", "b"}, v, launch)
+				s.report([]string{"c", "copy"}, v)
+			})
+			s.wantID(v, id)
+		}
+		if got := s.trackOf(launch); !slices.Contains(got.Was, id) {
+			t.Errorf("the launch is %+v", got)
+		}
+	}
+}
+
+func TestAnIDGoesWithItsBroadcastBetweenNeighbours(t *testing.T) {
+	s, one, other := newSea(t), ship{label: "1"}, ship{label: "2", e: 60}
+	scans := func() {
+		s.report(radars, one, other)
+		s.report(receiver, ship{e: max(0, min(60, 5*float64(s.nowS-30))), mmsi: mmsi1})
+	}
+	s.run(30, scans)
+	id := s.trackOf(one).ID
+	for range 30 {
+		s.run(1, scans)
+		for _, track := range s.tracks {
+			if track.MMSI != 0 && track.ID != id {
+				t.Fatalf("in second %d the broadcast is %s, and not %s", s.nowS-1, track.ID, id)
+			}
+		}
+	}
+}
+
+// Every site's tracks pass from each vessel to the other, one site after another.
+func TestStrandsThatHaveMovedDoNotBringTheirIDs(t *testing.T) {
+	s, one, other := newSea(t), ship{}, ship{e: 90}
+	s.run(30, func() { s.report(radars, one.called("1"), other.called("2")) })
+	id := s.trackOf(one).ID
+	for range 25 {
+		s.run(1, func() {
+			for k, site := range radars {
+				wayM := max(0, min(90, 18*float64(s.nowS-30-3*int64(k))))
+				s.report([]string{site}, ship{label: "1", e: wayM, n: min(wayM, 90-wayM)}, ship{label: "2", e: 90 - wayM, n: -min(wayM, 90-wayM)})
+			}
+		})
+		s.wantID(one, id)
+	}
+}

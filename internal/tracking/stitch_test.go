@@ -40,13 +40,13 @@ func TestAReusedLabelIsAnotherVessel(t *testing.T) {
 // Its errors are new in every scan, so that a report is often nearer to a neighbour's last one than to its own.
 func TestAJumpySitesLabelsAreBelieved(t *testing.T) {
 	s := newSea(t)
-	pair := func(step float64) []ship { return []ship{{label: "1", n: -step}, {label: "2", n: 30 + step}} }
-	s.run(60, func() { s.report(radarA, pair(float64(s.nowS%2*20))...) })
-	id := s.trackOf(ship{}).ID
-	s.steadily(1, radarA, ship{label: "1", n: 22}, ship{label: "2", n: 8})
-	if got := s.trackOf(ship{n: 32}); got.ID != id {
-		t.Errorf("the id has left its label: %+v", s.tracks)
-	}
+	s.run(200, func() {
+		step := float64(s.nowS % 2 * 30)
+		s.report(radarA, ship{label: "1", n: -step}, ship{label: "2", n: 40 + step})
+	})
+	id := s.trackOf(ship{n: 10}).ID
+	s.steadily(1, radarA, ship{label: "1", n: 35}, ship{label: "2", n: 5})
+	s.wantID(ship{n: 45}, id)
 }
 
 func TestALateScanIsReadOnceAndOnlyForWhatIsNew(t *testing.T) {
@@ -104,4 +104,74 @@ func TestAnIgnoredSiteLeavesThePictureAtOnce(t *testing.T) {
 	s.run(1, scans)
 	s.wantTracks(1)
 	s.wantSources(s.trackOf(v), "b:1")
+}
+
+func TestATrackThatJumpsStaysWithItsVesselAtNoWeight(t *testing.T) {
+	s, v := newSea(t), ship{ve: 5}
+	s.steadily(20, radars, v)
+	s.run(1, func() {
+		s.report([]string{"b", "c"}, v)
+		s.report(radarA, ship{n: 600, ve: 5})
+	})
+	s.wantTracks(1)
+	s.wantSources(s.trackOf(v), "b:1", "c:1", "a:1")
+}
+
+func TestALoneTrackDoesNotTakeItsIDFarAway(t *testing.T) {
+	s, far := newSea(t), ship{e: 9000, ve: 5}
+	s.steadily(20, radarA, ship{ve: 5})
+	id := s.tracks[0].ID
+	if s.steadily(1, radarA, far); s.trackOf(far).ID == id {
+		t.Error("the id went with the label")
+	}
+}
+
+func TestALateReportUnderAFormerLabelIsNoNewSource(t *testing.T) {
+	s, v := newSea(t), ship{ve: 5}
+	s.steadily(20, radarA, v)
+	s.run(1, nil)
+	s.steadily(1, radarA, v.called("2"))
+	s.run(1, func() { s.reportAt(21, "a", v) })
+	s.wantSources(s.trackOf(v), "a:2")
+}
+
+func TestAReceiversNewMMSIIsAnotherVessel(t *testing.T) {
+	s := newSea(t)
+	s.steadily(1, receiver, ship{label: "1", mmsi: mmsi1})
+	s.steadily(1, receiver, ship{label: "2", mmsi: mmsi1 + 1})
+	s.wantTracks(2)
+}
+
+func TestTracksThatNeverMovedAreNotTakenForHung(t *testing.T) {
+	s := newSea(t)
+	s.run(10, func() {
+		e := -5 * float64(s.nowS)
+		s.report(radarA, ship{label: "1", e: e, ve: 5}, ship{label: "2", e: e, n: 900, ve: 5}, ship{label: "3", e: e, n: 1800, ve: 5})
+	})
+	if s.wantTracks(3); s.tracks[0].Flags != api.Dark {
+		t.Errorf("the track is %+v", s.tracks[0])
+	}
+}
+
+func TestAVesselDoesNotCoastOnASiteThatLeftItLongAgo(t *testing.T) {
+	s, v, other := newSea(t), ship{ve: 5}, ship{label: "2", n: 5000}
+	s.steadily(20, radars, v)
+	s.steadily(40, radarA, v)
+	s.steadily(6, radarA, other)
+	s.wantSources(s.trackOf(v), "a:1")
+}
+
+func TestAnOutageDoesNotMakeASiteSeemSlow(t *testing.T) {
+	s, v, other := newSea(t), ship{ve: 5}, ship{label: "2", n: 5000}
+	s.steadily(20, radarA, v, other)
+	s.run(40, nil)
+	s.steadily(1, radarA, v, other)
+	s.steadily(4, radarA, other)
+	s.wantFlags(v, api.Dark|api.Coasting)
+}
+
+func TestAReceiverThatGivesNoMMSIsStillHearsBroadcasts(t *testing.T) {
+	s := newSea(t)
+	s.steadily(1, receiver, ship{})
+	s.wantFlags(ship{}, 0)
 }

@@ -130,7 +130,7 @@ func (c *cluster) split() bool {
 			c.Settle(&c.groups[g]) // which gives its sources their says back
 			continue
 		}
-		if standsFor(&c.groups[g], leave, stay) {
+		if c.standsFor(&c.groups[g], leave, stay) {
 			leave = stay
 		}
 		to := c.found(g)
@@ -141,12 +141,20 @@ func (c *cluster) split() bool {
 	return c.settle()
 }
 
-// standsFor reports whether one part of a group has a better claim than another to go on as the group.
-func standsFor(g, part, other *scene.Group) bool {
+// standsFor reports whether one part of a group has a better claim than another to go on as the group: its broadcast,
+// or else the sources that have been in it longer.
+func (c *cluster) standsFor(g, part, other *scene.Group) bool {
 	if g.Known != 0 && part.MMSI != other.MMSI {
 		return part.MMSI == g.Known
 	}
-	return part.Voices > other.Voices
+	return c.tenureOf(part) > c.tenureOf(other)
+}
+
+func (c *cluster) tenureOf(g *scene.Group) (seconds int32) {
+	for _, i := range g.Members {
+		seconds += c.Sources[i].TenureS
+	}
+	return seconds
 }
 
 // divide proposes two halves for a group in which a site has two labels, around the two that lie furthest apart.
