@@ -115,10 +115,10 @@ func (p *painter) recall(l *listing) {
 	}
 }
 
-// sift keeps the inputs that count, and returns the best standing among them. An ended strand counts only if the
-// vessel has nothing better, and guests only if it has something of its own.
+// sift keeps the inputs that count, and returns the best standing among the vessel's own. If all of those have ended, it
+// coasts on the ones that counted at its last report. Guests count only if it has something of its own.
 func (p *painter) sift() scene.Standing {
-	best, worst := scene.Ended, scene.Current
+	best, worst, newestMs := scene.Ended, scene.Current, int64(0)
 	if len(p.inputs) > 0 && p.inputs[0].guest {
 		p.inputs = p.inputs[:0]
 	}
@@ -127,11 +127,16 @@ func (p *painter) sift() scene.Standing {
 		site, described := &p.memory.sites[in.site], &p.now.Sites[in.site]
 		in.standing, in.broadcast = site.standing(&in.strand, described, p.heardMs[in.site]), site.isBroadcast(in.report, described)
 		if worst = max(worst, in.standing); !in.guest {
-			best = min(best, in.standing)
+			best, newestMs = min(best, in.standing), max(newestMs, in.timeMs)
 		}
 	}
-	if worst == scene.Ended && best != scene.Ended {
-		p.inputs = slices.DeleteFunc(p.inputs, func(in input) bool { return in.standing == scene.Ended })
+	if worst == scene.Ended {
+		p.inputs = slices.DeleteFunc(p.inputs, func(in input) bool {
+			if best == scene.Ended {
+				return newestMs > p.memory.sites[in.site].endMs(&in.strand, &p.now.Sites[in.site])
+			}
+			return in.standing == scene.Ended
+		})
 	}
 	return best
 }

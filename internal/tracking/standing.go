@@ -57,10 +57,18 @@ func (s *site) expectedGapMs(t *strand, described *coast.Site) int64 {
 	return int64(max(cmp.Or(t.gapMs, s.gapMs), secondMs))
 }
 
+// patienceMs is how long a strand that is expected every so often may go unreported before it has ended.
+func patienceMs(gapMs int64) int64 { return 2*gapMs + secondMs }
+
+// endMs is the time after which a strand has ended, unless it is reported again.
+func (s *site) endMs(t *strand, described *coast.Site) int64 {
+	return t.timeMs + patienceMs(s.expectedGapMs(t, described))
+}
+
 // standing says whether a site still reports a strand, if it has said all that it will about the times up to heardMs.
 func (s *site) standing(t *strand, described *coast.Site, heardMs int64) scene.Standing {
 	switch unheardMs, gapMs := heardMs-t.timeMs, s.expectedGapMs(t, described); {
-	case t.superseded, s.motion.frozen, unheardMs > 2*gapMs+secondMs:
+	case t.superseded, s.motion.frozen, unheardMs > patienceMs(gapMs):
 		return scene.Ended
 	case 10*unheardMs >= 9*gapMs:
 		return scene.Missed
@@ -76,7 +84,7 @@ func (m *moment) heardMs(newestMs int64) int64 {
 
 // forgets reports whether a strand is of no more use. If others still report its vessel, that needs no reviving.
 func (s *site) forgets(t *strand, described *coast.Site, others bool, now *moment) bool {
-	endedMs := t.timeMs + 2*s.expectedGapMs(t, described) + secondMs
+	endedMs := s.endMs(t, described)
 	if t.superseded {
 		endedMs = t.timeMs
 	}

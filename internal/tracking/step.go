@@ -126,11 +126,12 @@ func (m *moment) place(p *gaussian.Point) (lat, lon float64) {
 	return max(-90, min(90, p.Lat)), geo.WrapLon(p.Lon + m.meridian())
 }
 
-// strandAt sets t to a member's strand as it was at a time, and reports whether it had begun.
+// strandAt sets t to a member's strand as it was at a time, and reports whether it had a report then that was the
+// newest of its label.
 func (s *Step) strandAt(t *strand, m member, timeMs int64) bool {
 	newest := s.memory.strand(m)
 	if *t = *newest; t.timeMs <= timeMs {
-		return !t.superseded || s.owns(m, t)
+		return !t.superseded
 	}
 	t.key, t.superseded = t.keyAt(timeMs), false
 	if t.sinceMs > timeMs || !s.lookUp(t, int(m.site), timeMs, float64(m.at)/float64(len(s.memory.sites[m.site].strands))) {

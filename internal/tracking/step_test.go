@@ -102,3 +102,18 @@ func TestNoReportCountsTwiceHoweverLabelsChange(t *testing.T) {
 		}
 	}
 }
+
+func TestATrackCoastsOnItsLastSourcesAlone(t *testing.T) {
+	s, v := newSea(t), ship{ve: 5}
+	s.steadily(20, radars, v)
+	s.steadily(5, []string{"a", "b"}, v)
+	s.run(1, func() {
+		s.report(radarA, v)
+		s.report(radarB, ship{e: 9000})
+	})
+	s.run(25, nil)
+	for second := int64(26); second <= 36; second++ {
+		at := slices.IndexFunc(s.finals[second], func(t api.Track) bool { return t.Ve > 1 })
+		s.wantSources(s.finals[second][at], "a:1")
+	}
+}
