@@ -28,6 +28,8 @@ An entry's figures are those of its day and its commit. For how things work now,
 | [scheduler](scheduler.md) | What goes first when a node has too little processor time, and who draws a revision? |
 | [overload](overload.md) | Why did the cluster not come back after a few seconds of overload, and how is a client slowed that never pauses? |
 | [hostile-bodies](hostile-bodies.md) | How did 7 kB take a node to gigabytes, and what may one site cost a gateway? |
+| [limits](limits.md) | What may one site send, how is it shut out, and what is the worst that it can still do? |
+| [handover](handover.md) | How does a sector get past a step that panics, and what does it keep when its rules change? |
 | [client-patience](client-patience.md) | How long should a client wait for a silent node? |
 | [pictures-to-consoles](pictures-to-consoles.md) | How does a picture reach 400 consoles, and never go back? |
 | [codecs](codecs.md) | How are 120,000 reports a second read cheaply, even as JSON? |

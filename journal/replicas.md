@@ -36,7 +36,7 @@ The limit: only finals are compared, so a corrupt replica can serve wrong open r
 | an administrator's command | safe, but `up` on an edited coast file would hang, and a rolling restart would stop halfway until somebody typed it |
 | **a majority of the replicas** (kept) | two wrongly set up nodes of three do change the rules |
 
-The change is a record, so every replica begins the region anew at the same place. With three nodes restarted together on a coast with a site and a region more, `up` took 3.4 s, against 1.1 s for a new cluster.
+What is kept across the change is in [handover.md](handover.md). The change is a record, so every replica begins the region anew at the same place. With three nodes restarted together on a coast with a site and a region more, `up` took 3.4 s, against 1.1 s for a new cluster.
 
 Our first version warmed the new region up on the last 15 s of the log, which holds every report that can still count. It was wrong twice. A replica whose
 log had been trimmed warmed up on less and would have given other pictures, and a repeat older than 15 s read `late` in place of `duplicate`. The region is now warmed from history.

@@ -88,6 +88,8 @@ func (r *replica) propose(ctx context.Context, text string, handover []byte) {
 	record := sector.Record{Rules: text, Sites: r.sites.of(r.index).Sites, Zones: r.Layout().Coast.Zones, Handover: handover}
 	if err := r.append(ctx, record, proposeWithin); err != nil {
 		r.logger.Warn("could not log the rules", "error", err)
+	} else {
+		r.logger.Info("logged the rules", "rules", text, "handover_bytes", len(handover))
 	}
 	sleep.For(ctx, 200*time.Millisecond) // for the follower to read it
 }

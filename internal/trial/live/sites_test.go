@@ -5,11 +5,13 @@ import (
 	"fmt"
 	"net/http"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"coastpic/api"
 	"coastpic/internal/cluster/node"
+	"coastpic/internal/coast"
 	"coastpic/internal/trial/rig"
 )
 
@@ -64,4 +66,28 @@ func TestASiteIsAddedWhileTheClusterRunsAndOutlastsARestart(t *testing.T) {
 		}
 		return nil
 	})
+}
+
+func TestAnEditedCoastFileAddsItsNewSitesAndSaysWhichAreNotInForce(t *testing.T) {
+	t.Parallel()
+	edited := sound
+	edited.SitesPerRegion = 0
+	c := rig.Start(t, edited, 1)
+	edited.Sites = append(slices.Clone(sound.Sites), coast.Site{ID: "added", Kind: coast.AIS, Lat: 50.3, Lon: 0.3})
+	edited.Sites[0].MinSigmaM = 25
+	c.Up.Stop()
+	rig.WriteCoast(t, c.CoastFile, edited)
+	c.RunUp()
+	if counts := post(t, c.Client(c.SiteTokens["added"]), scanAt("added", time.Now().UnixMilli())); counts.Accepted != vessels {
+		t.Errorf("the new site gets %+v", counts)
+	}
+	if said := coastpic(t, "status", "--cluster", c.Dir); !strings.Contains(said, "NOT IN FORCE for west:") {
+		t.Errorf("status says %s", said)
+	}
+	if said := coastpic(t, "apply-sites", "--cluster", c.Dir, c.CoastFile); said != "west is changed" {
+		t.Errorf("apply-sites says %s", said)
+	}
+	if said := coastpic(t, "status", "--cluster", c.Dir); strings.Contains(said, "NOT IN FORCE") {
+		t.Errorf("status still says %s", said)
+	}
 }

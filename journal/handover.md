@@ -1,0 +1,49 @@
+# Past a panic, and on to new rules
+
+**Outcome.** A step that panics stops the pictures and nothing else, until an administrator logs a `skip`. New rules begin from a small handover in JSON and the acts logged since.
+Both start the fusion from nothing and give the vessels their old ids back by their labels.
+
+## A panic
+
+Every replica runs the same steps. So a panic used to end every node, and again at each restart, and with them the logs: no report could be saved, and no act logged to get past it.
+
+| option | why not |
+| --- | --- |
+| start the memories again by themselves | a step that panics each second would give a new, thin picture each second, and nobody would be told |
+| a `skip` that names the bad second, and makes the pictures after it again | every reader of the log must look ahead for it: a replica, history and `fuse`. And rarely does anybody know which report was to blame |
+| **the panic is the step's result, and `skip` acts from where it is logged** (kept) | the seconds in between never get pictures |
+
+These were settled by argument. As a result, a panic is as much a function of the log as a picture is. It has a digest, so a replica that panics alone is outvoted, and takes the others' checkpoint.
+It goes into checkpoints, so history is still written, the log is still trimmed, and a restart after an hour's stall replays seconds. The watch keeps the acts that it could not read, and reads them after the skip.
+
+Two things were easy to miss. A panic on one of the step's helper goroutines cannot be recovered by the step, so `parallel.Ranges` carries it back. And `/readyz` must fail while pictures stall,
+yet a load balancer that obeyed it would then lose the reports that we can still save: hence `/readyz?for=reports`.
+
+A step that never ends, or takes all the memory, is not caught. The counts in [limits.md](limits.md) are what stands against those.
+
+## New rules
+
+A program holds one set of rules, and cannot read another's checkpoint. An upgrade therefore renamed every track and lost the notes and alerts, and if all nodes were stopped for it, the sites that had been added too.
+
+| where the handover comes from | why not |
+| --- | --- |
+| the old program logs it as it stops | the last node to stop has no majority, and one that is killed logs nothing |
+| it is kept in history, with each checkpoint | in a rolling upgrade it is up to half a minute old, while a replica that has a fresh one is still running |
+| **whichever replica has the newest writes the restart record** (kept): one that still runs the old rules, from memory, or else a new one, from a file written every 20 s | after a kill, ids and alerts younger than the file are lost |
+
+What people did is never lost with it, since the new rules replay every act logged after the handover. A test reads a handover of the first form, from a file that must never be written again.
+
+Nobody gives verdicts while the new rules take over. They must know two minutes of repeats, and to judge those again would take about 8 s for the coast, by the figures in [restart.md](restart.md).
+So they recall the old program's ledger files, if a sample line has the same digest in both programs.
+
+## What was measured
+
+The test builds a second program, whose rules trust no site to within 60 m and panic at one label. Under the checker's load it adds a site, quarantines and releases another, and upgrades one node at a time.
+
+MEASURED
+
+## Limits
+
+- The new memories have learned nothing about the sites, and know only the last 10 s. A vessel that is reported less often is missing until its next report, and keeps its id only if that comes within 30 s.
+- The open seconds are judged again by the new rules. If those refuse what the old accepted, the report is kept but not merged.
+- The checker holds one set of rules too, and so recomputes no final after an upgrade. `fuse` cannot give the ids that came with a handover.

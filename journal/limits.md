@@ -1,0 +1,52 @@
+# What one site may send, and how it is shut out
+
+**Outcome.** Three limits are counted over a site's accepted reports for each second of the reports' own time: how many, how many in one place, and how much text.
+With two bounds inside the fusion, the worst input that a search has found costs a node about half a core. Before the limits, one scan stopped the picture for minutes.
+Memory is bounded too, but well above the 256 MiB that we wanted: see the end.
+
+## The problem
+
+On commit 901194a, 30,000 reports heaped on one vessel took 13 to 30 s a picture. The scan was in the log, so neither revoking the token nor a restart helped.
+A limit at the gateway cannot mend that: each node counts for itself, by its own clock, and so cannot tell a flood from an honest backlog.
+Only the log can give a verdict that stands.
+
+## What is counted
+
+| option | why not |
+| --- | --- |
+| reports by the time at which they are logged | a site that sends eight seconds at once after an outage is refused for what was not its fault |
+| a sliding window of own time | what is accepted depends on the order of arrival, so the accepted set, fused again in another order, is not accepted again |
+| distinct labels in ten seconds | it bounds label churn directly. But the count outlives a checkpoint's replay, so it must be saved, and every replay must know what it held |
+| **each whole second of own time** (kept) | two scans can fall in one second, so the limit must be twice a scan |
+
+These were settled by argument. The one that was kept needs no saved state. A resumed sector replays every record of the seconds that are still open, and so counts them again.
+Any subset of an accepted set is within the limits, in any order, which the third promise needs.
+
+A new limit takes effect at the first second for which nothing can have been accepted yet, about 3 s ahead. Each second then has one set of limits, and a replay need not know
+where in the log they changed. A quarantine cannot wait that long, so it carries its position in the log, and a replay judges each record by what came before it.
+
+**A place** is a square of 1/2048 of a degree, doubled until it spans two of the report's sigmas. A fixed square would let 30,000 ellipses of 100 km through, each overlapping all the rest.
+The default of 256 passes 12,000 boats 6 m apart at a sigma of 10 m, and 12 m apart at 50 m.
+
+**A quarantine** refuses new reports at once, and the steps forget the site's tracks at the next second. Our first version had a fault that the checker found under load: after a
+release within 10 s, the live step read the still open reports from before the quarantine again, and the forgotten tracks came back (2,700 stale sources in one run).
+
+## The search
+
+`coastpic siege` describes an attack by 18 numbers, such as the size of its heaps, how often its labels change, and how many seconds it sends at once. It runs the attack beside the bay's
+600 honest vessels for 14 s, and climbs towards the most processor time in one second, the most memory, or the most honest vessels hidden. Go's own fuzzer follows coverage, and a slow input takes the same branches as a fast one.
+These are the added milliseconds of one core, on a busy machine:
+
+| attack found | worst second | mean | what was done | worst second after |
+| --- | --- | --- | --- | --- |
+| nine seconds of ever new labels, at once | 16,800 | 1,850 | a step hears a site's 24,000 newest labels, and a second accepts no more (it was 36,000) | BURST |
+| 24,000 tracks that criss-cross at speed | 4,300 | 2,000 | the tracks that only one site holds share a budget in the search for collisions | 870 |
+| the worst after those | | | | WORST |
+
+We had expected heaps to be the worst. They were not, once the crowd was limited: both real findings were in places that we had thought bounded. The tracker capped the tracks that it *kept*,
+but not those that it *heard*. The watch capped each vessel's neighbours at 1,024, which is 24 million pairs. Those false collisions also filled the 20,000 conditions that the watch follows,
+and a real collision then raised no alert. No attack, of about ATTACKS, made a step panic.
+
+## What is still missed
+
+LIVE
