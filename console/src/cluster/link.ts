@@ -37,6 +37,8 @@ export class Link {
   node: NodeAddress = { name: location.host, url: location.origin };
   /** The names of the nodes that the others cannot hear. */
   down: string[] = [];
+  /** The sectors whose picture is not advancing on any node. */
+  stalled: Nodes["stalled"] = [];
   /** Called when the cluster says that the credential is no longer good. */
   onRejected = (_: Refusal) => {};
   private nodes = [this.node];
@@ -51,11 +53,12 @@ export class Link {
   /** Learns the cluster's nodes and its time. */
   async survey() {
     const startMs = performance.now();
-    const { nodes, down, now_ms } = await this.json<Nodes>("/v1/nodes");
+    const { nodes, down, stalled, now_ms } = await this.json<Nodes>("/v1/nodes");
     const roundTripMs = performance.now() - startMs;
     if (roundTripMs < 500 || !this.clockRead) this.clock.set(now_ms, roundTripMs);
     this.clockRead = true;
     this.down = down;
+    this.stalled = stalled;
     // The page's own address stays in the list: it may be a proxy, and the only way in.
     const own = nodes.find((node) => node.url === location.origin) ?? { name: location.host, url: location.origin };
     this.nodes = [own, ...nodes.filter((node) => node !== own)];

@@ -39,6 +39,7 @@ export interface NodeAddress {
 export interface Nodes {
   nodes: NodeAddress[];
   down: string[];
+  stalled: { sector: string; reason: string }[];
   now_ms: number;
 }
 

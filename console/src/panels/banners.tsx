@@ -27,6 +27,11 @@ export function Banners({ desk }: { desk: Desk }) {
       {answer?.missing_sectors && (
         <Banner grave>The alerts of sector {answer.missing_sectors.join(", ")} are missing.</Banner>
       )}
+      {link.stalled.map(({ sector, reason }) => (
+        <Banner grave key={sector}>
+          The picture of sector {sector} has stopped. Tell the administrator: {reason}.
+        </Banner>
+      ))}
       {link.down.length > 0 && (
         <Banner>
           {link.down.length > 1 ? `Nodes ${link.down.join(", ")} are` : `Node ${link.down[0]} is`} down. Tell the

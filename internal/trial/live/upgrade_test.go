@@ -48,7 +48,7 @@ func otherRules(t *testing.T) (program string) {
 
 func upgrade(c *rig.Cluster, program string, signal syscall.Signal, nodes ...int) {
 	c.Signal(signal, nodes...)
-	c.AwaitEnded(nodes...)
+	c.AwaitGone(nodes...)
 	for _, i := range nodes {
 		c.Nodes[i].Command[0] = program
 	}

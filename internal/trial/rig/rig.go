@@ -166,21 +166,6 @@ func (c *Cluster) AwaitGone(nodes ...int) {
 	}
 }
 
-// AwaitEnded waits until the nodes' processes have ended, which after SIGTERM is later than they stop listening.
-func (c *Cluster) AwaitEnded(nodes ...int) {
-	c.t.Helper()
-	for _, i := range nodes {
-		Await(c.t, c.Nodes[i].Name+" to end", func() error {
-			state, _ := exec.Command("ps", "-o", "stat=", "-p", strconv.Itoa(c.Nodes[i].PID)).Output() // it fails if there is none
-			if len(state) > 0 && !bytes.Contains(state, []byte("Z")) {
-				return fmt.Errorf("its state is %q", state)
-			}
-			return nil
-		})
-	}
-	c.AwaitGone(nodes...)
-}
-
 // Restart starts nodes that have ended, with their commands. It does not wait for them.
 func (c *Cluster) Restart(nodes ...int) {
 	c.t.Helper()
