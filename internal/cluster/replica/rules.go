@@ -50,6 +50,7 @@ func (f *follower) obey(ctx context.Context, entry log.Entry, record sector.Reco
 		f.rule(rules, CatchingUp, "replaying the log")
 		return nil
 	}
+	f.clockMs.Store(0) // or it would seem to be current already
 	f.rule(rules, CatchingUp, "starting the sector anew under this node's rules")
 	var err error
 	f.state, err = f.memory.Restart(ctx, entry.Sequence, entry.StampMs, record)
