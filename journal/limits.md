@@ -1,7 +1,7 @@
 # What one site may send, and how it is shut out
 
 **Outcome.** Three limits are counted over a site's accepted reports for each second of the reports' own time: how many, how many in one place, and how much text.
-With two bounds inside the fusion, the worst input that a search has found costs a node about half a core. Before the limits, one scan stopped the picture for minutes.
+With two bounds inside the fusion, the worst input that a search has found costs a node 0.8 of a core. Before the limits, one scan stopped the picture for minutes.
 Memory is bounded too, but well above the 256 MiB that we wanted: see the end.
 
 ## The problem
@@ -39,13 +39,13 @@ These are the added milliseconds of one core, on a busy machine:
 
 | attack found | worst second | mean | what was done | worst second after |
 | --- | --- | --- | --- | --- |
-| nine seconds of ever new labels, at once | 16,800 | 1,850 | a step hears a site's 24,000 newest labels, and a second accepts no more (it was 36,000) | BURST |
+| nine seconds of ever new labels, at once | 16,800 | 1,850 | a step hears a site's 24,000 newest labels, and a second accepts no more (it was 36,000) | 1,100 |
 | 24,000 tracks that criss-cross at speed | 4,300 | 2,000 | the tracks that only one site holds share a budget in the search for collisions | 870 |
-| the worst after those | | | | WORST |
+| heaps of 200 on honest vessels, nine seconds at once | 1,600 | 800 | nothing yet: it is the worst that is known | |
 
 We had expected heaps to be the worst. They were not, once the crowd was limited: both real findings were in places that we had thought bounded. The tracker capped the tracks that it *kept*,
 but not those that it *heard*. The watch capped each vessel's neighbours at 1,024, which is 24 million pairs. Those false collisions also filled the 20,000 conditions that the watch follows,
-and a real collision then raised no alert. No attack, of about ATTACKS, made a step panic.
+and a real collision then raised no alert. No attack, of about 400, made a step panic.
 
 ## What is still missed
 
