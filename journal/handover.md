@@ -38,7 +38,7 @@ So they recall the old program's ledger files, if a sample line has the same dig
 
 ## What was measured
 
-The test builds a second program, whose rules trust no site to within 60 m and panic at one label. Under the checker's load it adds a site, quarantines and releases another, and upgrades one node at a time.
+The test builds a second program, whose rules trust no site to within 25 m and panic at one label. Under the checker's load it adds a site, quarantines and releases another, and upgrades one node at a time.
 
 MEASURED
 

@@ -25,8 +25,8 @@ const (
 
 const underWaySpeed2 = 1.5 * 1.5
 
-// No merge makes a group larger than this.
-const mostMembers = 256
+// No merge makes a group larger than the first, and few honest vessels have as many sources as the second.
+const mostMembers, heapAbove = 256, 32
 
 // Distinct reports whether two groups are known to be different vessels, wherever they are.
 func Distinct(a, b *scene.Group) bool {
@@ -235,7 +235,12 @@ func (c *cluster) merge() (merged bool) {
 		for len(c.groups[from].Members) > 0 {
 			c.move(c.groups[from].Members[0], int32(to))
 		}
-		merged = c.settle()
+		c.Settle(&c.groups[from])
+		// One more member hardly moves a heap, and to settle it after each would cost the cube of its size.
+		if merged = true; len(c.groups[to].Members) <= heapAbove {
+			c.Settle(&c.groups[to])
+		}
 	}
+	c.settle()
 	return merged
 }

@@ -6,7 +6,7 @@ import (
 	"coastpic/internal/tracking"
 )
 
-// These rules trust no site to within 60 m, and cannot bear the label "poison".
+// These rules trust no site to within 25 m, and cannot bear the label "poison".
 func init() {
 	otherwise := func(second tracking.Second) tracking.Second {
 		for _, batch := range second.Batches {
@@ -16,7 +16,7 @@ func init() {
 		}
 		second.Sites = slices.Clone(second.Sites)
 		for i := range second.Sites {
-			second.Sites[i].MinSigmaM = 60
+			second.Sites[i].MinSigmaM = 25
 		}
 		return second
 	}
