@@ -40,7 +40,18 @@ So they recall the old program's ledger files, if a sample line has the same dig
 
 The test builds a second program, whose rules trust no site to within 25 m and panic at one label. Under the checker's load it adds a site, quarantines and releases another, and upgrades one node at a time.
 
-MEASURED
+With the strait's 3,200 vessels and the 60 m that the second program had at first, the new rules were current 0.54 s after the restart record, and the worst picture took 0.6 s. On the same
+machine when it was three times as busy, the worst took 5 s. No promise of safety was broken in either run. The full coast has not been upgraded live.
+
+What the handover itself keeps was measured offline, by taking over under the same rules and comparing with a sector that ran on. One seed each:
+
+| | handover | to pack | tracks, first second | tracks, 13 s later | ids as in the other sector, then |
+| --- | --- | --- | --- | --- | --- |
+| the coast | 860 kB | 87 ms | 12,276 for 12,012 | 12,009 for 12,009 | 99.8% |
+| the strait | 430 kB | 45 ms | 3,204 for 3,201 | 3,201 for 3,200 | 99.9% |
+| the bay, with real hulls | 61 kB | 6 ms | 855 for 778 | 774 for 767 | 94% |
+
+The first second shows some clutter and doubles that the old memory had learned to leave out.
 
 ## Limits
 
