@@ -53,6 +53,7 @@ type keeper interface {
 	Divisions(ctx context.Context) ([]client.Division, error)
 	Changes(ctx context.Context, region string) (api.Changes, error)
 	Picture(ctx context.Context, region string, timeMs int64, revision int) (*api.Picture, error)
+	Book(ctx context.Context, untilMs int64) (book, error)
 }
 
 // audit is the part of a check that comes after the load, when every node should be back.
@@ -113,6 +114,7 @@ func (a audit) run(ctx context.Context, g *grader) *Result {
 	for name := range a.nodes {
 		tasks.Go(func() { a.revisit(ctx, name, seen) })
 	}
+	tasks.Go(func() { a.checkBooks(ctx) })
 	tasks.Go(func() { a.fetchUnseen(ctx, unseen) })
 	tasks.Wait()
 	for _, c := range recomputed {

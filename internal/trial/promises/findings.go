@@ -25,6 +25,8 @@ const (
 	EachReportOnce    Promise = "no report is in two regions' pictures"
 	Consistent        Promise = "the uncertainty is consistent"
 	AboveTheFloor     Promise = "no track is below the floor"
+	NoActLost         Promise = "no confirmed act is lost"
+	OneSetOfAlerts    Promise = "an alert is the same everywhere, and stays"
 	Recovers          Promise = "every node recovers, with its history"
 )
 
@@ -40,7 +42,8 @@ const (
 
 var allPromises = []Promise{
 	NoneLost, NoneWithoutQuorum, NoneTwice, NoneRefusedMerged, TrueVerdicts, OneContent,
-	NeverBack, NothingLeftOut, FinalsRecompute, EachIDOnce, EachVesselOnce, EachReportOnce, Consistent, AboveTheFloor, Recovers,
+	NeverBack, NothingLeftOut, FinalsRecompute, EachIDOnce, EachVesselOnce, EachReportOnce, Consistent, AboveTheFloor,
+	NoActLost, OneSetOfAlerts, Recovers,
 }
 
 // Finding is how one promise fared.

@@ -5,8 +5,10 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
+	"net/http"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"coastpic/api"
@@ -27,22 +29,25 @@ const (
 )
 
 // observer is a load's witness. It adds the requests that an ordinary load lacks: it reads every
-// second from every node, reads history, and sends old scans again, some of them altered.
+// second from every node, reads history, sends old scans again, some of them altered, and acts as an operator.
 type observer struct {
 	ctx   context.Context
 	nodes []node
 	sites map[string]*client.Client
 	tasks sync.WaitGroup
+	// vessel is one from a recent picture, for the operator to act on.
+	vessel atomic.Pointer[api.Track]
 
 	record *record
 	grader *grader
 	remote *remoteScans // nil unless other processes run the sites
 }
 
-// node is a console's connection to one node alone.
+// node is a console's and an operator's connection to one node alone.
 type node struct {
 	name string
 	*client.Client
+	desk
 }
 
 // observe runs a load until it or its context ends.
@@ -67,17 +72,20 @@ func observe(ctx context.Context, options load.Options) (*observer, *load.Result
 }
 
 func (o *observer) connect(cluster *client.Cluster) error {
+	transport, err := cluster.Config("").Transport()
+	if err != nil {
+		return err
+	}
 	for _, n := range cluster.Nodes {
 		connection, err := client.New(client.Config{URLs: []string{n.URL}, Token: cluster.ConsoleToken, CAFile: cluster.CAFile})
 		if err != nil {
 			return err
 		}
-		o.nodes = append(o.nodes, node{n.Name, connection})
+		o.nodes = append(o.nodes, node{n.Name, connection, desk{n.URL, cluster.OperatorToken, &http.Client{Transport: transport}}})
 	}
 	for site, token := range cluster.SiteTokens {
 		config := cluster.Config(token)
 		config.First, config.OnRetry = len(o.sites), func(s *api.Scan, ack *api.Acknowledgement) { o.record.answered(s, ack, nowMs()) }
-		var err error
 		if o.sites[site], err = client.New(config); err != nil {
 			return err
 		}
@@ -97,6 +105,7 @@ func (o *observer) Begin(c coast.Coast, run truth.Run) {
 	for _, n := range o.nodes {
 		o.tasks.Go(func() { o.browse(n) })
 	}
+	o.tasks.Go(o.operate)
 }
 
 // follow reads each second of a region from every node.
@@ -198,8 +207,15 @@ func (o *observer) fetchLive(n node, name pictureName) {
 	for more := true; more; more = sleep.Until(ctx, nowMs()+askAgainMs) {
 		if got, err := n.Picture(ctx, name.region, name.timeMs, name.revision); err == nil {
 			o.served(got, n.name)
+			o.pickVessel(got)
 			return
 		}
+	}
+}
+
+func (o *observer) pickVessel(from *api.Picture) {
+	if from.Revision == 0 && len(from.Tracks) > 0 {
+		o.vessel.Store(new(from.Tracks[rand.IntN(len(from.Tracks))]))
 	}
 }
 

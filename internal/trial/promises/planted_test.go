@@ -127,6 +127,14 @@ var breaks = []planted{
 			p.Tracks[0].Cov[k] /= 10
 		}
 	})},
+	{"a node has lost a note's act", NoActLost, relist(func(b *book) { b.Acts = b.Acts[:1] })},
+	{"a node has another text", NoActLost, relist(func(b *book) { b.Acts[1].Text = "" })},
+	{"a node does not show a note", NoActLost, relist(func(b *book) { b.Notes = nil })},
+	{"a node has forgotten an acknowledgement", NoActLost, relist(func(b *book) { b.Alerts[0].Acknowledged = nil })},
+	{"a node has lost an alert", OneSetOfAlerts, relist(func(b *book) { b.Alerts = nil })},
+	{"a node has an alert of its own", OneSetOfAlerts, relist(func(b *book) { b.Alerts = append(b.Alerts, api.Alert{ID: "A2"}) })},
+	{"a node raised an alert later", OneSetOfAlerts, relist(func(b *book) { b.Alerts[0].RaisedMs += 1000 })},
+	{"a node has not ended an alert", OneSetOfAlerts, relist(func(b *book) { b.Alerts[0].EndedMs = 0 })},
 	{"history is gone", Recovers, func(s *story) {
 		s.recall = func(*api.Picture) (*api.Picture, error) { return nil, errors.New("404") }
 	}},
@@ -218,6 +226,8 @@ func repeatAnID(s *story) {
 	alter(sector.FinalRevision, func(p *api.Picture) { p.Tracks[0].ID = id })(s)
 }
 
+func relist(change func(*book)) func(*story) { return func(s *story) { s.secondBook = change } }
+
 // alter changes one picture, on every node.
 func alter(revision int, change func(*api.Picture)) func(*story) {
 	return func(s *story) {
@@ -238,7 +248,16 @@ func altered(p *api.Picture, change func(*api.Picture)) *api.Picture {
 // teller is a node that answers from a story.
 type teller struct {
 	*story
-	skips int // lines at the start of each region's log
+	skips   int // lines at the start of each region's log
+	falsify func(*book)
+}
+
+func (n teller) Book(context.Context, int64) (book, error) {
+	b := n.book()
+	if n.falsify != nil {
+		n.falsify(&b)
+	}
+	return b, nil
 }
 
 func (teller) Mail(context.Context, string, int64, int64, func(io.Reader) error) error { return nil }

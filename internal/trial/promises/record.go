@@ -28,6 +28,7 @@ type record struct {
 	startMs, endMs int64
 	changes        []api.Changes // by sector, once the load is over
 	voyages        voyages       // for the one goroutine that is told the truth
+	logbook        *logbook
 
 	mutex    sync.Mutex
 	scans    []map[int64]*scan // by site, then by time
@@ -118,7 +119,7 @@ type source struct {
 
 func newRecord(layout *coast.Layout, startMs int64) *record {
 	r := &record{
-		layout: layout, startMs: startMs,
+		layout: layout, startMs: startMs, logbook: newLogbook(),
 		streams: map[int]*stream{}, pictures: map[pictureName][]*picture{},
 		retries: map[retry]int{}, revisionsDue: map[pictureName]int64{},
 	}

@@ -29,6 +29,7 @@ type story struct {
 	recall          func(*api.Picture) (*api.Picture, error)
 	secondNodeSkips int
 	faults          []Fault
+	secondBook      func(*book) // changes what the second node lists
 }
 
 type post struct {
@@ -124,10 +125,26 @@ func (s *story) check(t *testing.T) *Result {
 		r.served(p, "n1", atMs)
 		g.picture(p)
 	}
-	nodes := map[string]keeper{"n1": teller{s, 0}, "n2": teller{s, s.secondNodeSkips}}
+	watch := s.book()
+	r.logbook.listed("n1", watch.Alerts)
+	for _, act := range watch.Acts {
+		r.logbook.confirm(act, new(act.Signature()))
+	}
+	nodes := map[string]keeper{"n1": teller{story: s}, "n2": teller{s, s.secondNodeSkips, s.secondBook}}
 	result := audit{record: r, nodes: nodes, findings: newFindings()}.run(t.Context(), g)
 	result.AddFaults(s.faults)
 	return result
+}
+
+// book has one alert, which was acknowledged, and a note.
+func (s *story) book() book {
+	seen := api.Act{ID: "seen", Kind: api.Acknowledge, By: "kim", EffectMs: s.run.StartMs + 5000, Operation: api.Operation{Alert: "A1"}}
+	note := api.Act{ID: "noted", Kind: api.PutNote, By: "kim", EffectMs: s.run.StartMs + 6000, Operation: api.Operation{Text: "boarded"}}
+	return book{
+		Acts:   []api.Act{seen, note},
+		Alerts: []api.Alert{{ID: "A1", Kind: api.AlertZone, RaisedMs: s.run.StartMs + 3000, EndedMs: s.run.StartMs + 9000, Acknowledged: new(seen.Signature())}},
+		Notes:  []api.Note{{Track: "T1", Text: note.Text, Signature: note.Signature()}},
+	}
 }
 
 func (s *story) line(wanted func(*api.LoggedReport) bool) *api.LoggedReport {

@@ -47,7 +47,7 @@ func vanish(s *story) { s.remove(s.traveller(), 11, sector.FinalRevision) }
 func rename(revision int, listed bool) func(*story) {
 	return func(s *story) {
 		id := s.traveller()
-		for second := int64(12); second <= 24; second++ {
+		for second := int64(13); second <= 24; second++ { // only an id that has been shown for 10 s counts
 			s.edit(0, second, revision, func(p *api.Picture) {
 				for i := range p.Tracks {
 					if track := &p.Tracks[i]; track.ID == id {

@@ -1,0 +1,134 @@
+package promises
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+
+	"coastpic/api"
+)
+
+// logbook is what one operator was told. It is for that operator's goroutine, and then for the audit.
+type logbook struct {
+	confirmed    []api.Act
+	acknowledged map[string]bool    // by alert
+	alerts       map[telling]string // each with the node that first told it so
+	forgotten    []string           // acknowledgements that a later list lacked
+}
+
+// telling is an alert as some list had it.
+type telling struct {
+	id, raised string // all that is fixed when it is raised
+	endedMs    int64
+}
+
+func newLogbook() *logbook {
+	return &logbook{acknowledged: map[string]bool{}, alerts: map[telling]string{}}
+}
+
+func tellingOf(alert api.Alert) telling {
+	endedMs := alert.EndedMs
+	alert.EndedMs, alert.Acknowledged = 0, nil
+	return telling{alert.ID, fmt.Sprintf("%+v", alert), endedMs}
+}
+
+// confirm takes what was asked for, and the answer's signature. Without one, the act is found in no list.
+func (l *logbook) confirm(asked api.Act, signed *api.Signature) {
+	signed = cmp.Or(signed, &api.Signature{})
+	asked.ID, asked.By, asked.EffectMs = signed.Act, signed.By, signed.TimeMs
+	l.confirmed = append(l.confirmed, asked)
+	if asked.Kind == api.Acknowledge {
+		l.acknowledged[asked.Alert] = true
+	}
+}
+
+func (l *logbook) listed(node string, alerts []api.Alert) {
+	for _, alert := range alerts {
+		told := tellingOf(alert)
+		l.alerts[told] = cmp.Or(l.alerts[told], node)
+		if l.acknowledged[alert.ID] && alert.Acknowledged == nil {
+			l.forgotten = append(l.forgotten, fmt.Sprintf("%s listed alert %s as unacknowledged, after that was confirmed", node, alert.ID))
+		}
+	}
+}
+
+// checkBooks holds every node's lists against what the operator was told, and against each other.
+func (a audit) checkBooks(ctx context.Context) {
+	const effectWithinMs = 1000 + clockSlackMs
+	books := map[string]book{}
+	for name, n := range a.nodes {
+		asking, cancel := context.WithTimeout(ctx, RecoverWithin)
+		b, err := n.Book(asking, a.endMs+effectWithinMs)
+		cancel()
+		if a.findings.examined(Recovers, 1); err != nil {
+			a.findings.broken(Recovers, "%s does not list the alerts and acts: %v", name, err)
+			continue
+		}
+		books[name] = b
+		a.logbook.listed(name, b.Alerts)
+	}
+	names := slices.Sorted(maps.Keys(books))
+	for _, name := range names {
+		a.checkActs(name, books[name])
+		a.checkAlerts(name, books[name])
+		if !slices.Equal(books[name].standing(), books[names[0]].standing()) {
+			a.findings.broken(NoActLost, "%s and %s list other acts, notes or zones", names[0], name)
+		}
+	}
+	for _, example := range a.logbook.forgotten {
+		a.findings.broken(NoActLost, "%s", example)
+	}
+}
+
+// standing leaves out the tracks of notes, which several sectors may know under different ids.
+func (b book) standing() (signatures []api.Signature) {
+	for _, act := range b.Acts {
+		signatures = append(signatures, act.Signature())
+	}
+	for _, note := range b.Notes {
+		signatures = append(signatures, api.Signature{Act: note.Act})
+	}
+	for _, zone := range b.Zones {
+		signatures = append(signatures, *cmp.Or(zone.Drawn, &api.Signature{}))
+	}
+	return signatures
+}
+
+func (a audit) checkActs(node string, b book) {
+	kept := map[string]api.Act{}
+	for _, act := range b.Acts {
+		kept[act.ID] = act
+	}
+	a.findings.examined(NoActLost, len(a.logbook.confirmed))
+	for _, asked := range a.logbook.confirmed {
+		act, listed := kept[asked.ID]
+		if len(a.layout.Sectors) > 1 {
+			act.EffectMs = asked.EffectMs // each sector logs it in its own time
+		}
+		if !listed || gist(act) != gist(asked) {
+			a.findings.broken(NoActLost, "%s was confirmed, and %s lists %s", gist(asked), node, gist(act))
+		}
+	}
+}
+
+func gist(act api.Act) string {
+	zone := cmp.Or(act.Zone, &api.Zone{})
+	return fmt.Sprint([]any{act.Kind, act.Signature(), act.Alert, act.Text, zone.ID, zone.Name, zone.Polygon})
+}
+
+// checkAlerts lets an alert end after the load, while the nodes are being asked one by one.
+func (a audit) checkAlerts(node string, b book) {
+	kept := map[string]telling{}
+	for _, alert := range b.Alerts {
+		kept[alert.ID] = tellingOf(alert)
+	}
+	a.findings.examined(OneSetOfAlerts, len(a.logbook.alerts))
+	for told, teller := range a.logbook.alerts {
+		now, ended := kept[told.id], told.endedMs != 0 && told.endedMs <= a.endMs
+		if now.raised != told.raised || ended && now.endedMs != told.endedMs {
+			a.findings.broken(OneSetOfAlerts, "%s listed %v, and in the end %s has %v", teller, told, node, now)
+		}
+	}
+}
