@@ -1,8 +1,8 @@
 # What one site may send, and how it is shut out
 
 **Outcome.** Three limits are counted over a site's accepted reports for each second of the reports' own time: how many, how many in one place, and how much text.
-With three bounds inside the fusion, the worst inputs that a search has found cost a live node under one core, and leave its pictures on time. Before the limits, one scan stopped the picture for minutes.
-Two aims are missed: a node grows by far more than 256 MiB, and one site can still hide vessels for some seconds.
+With three bounds inside the fusion, the worst inputs that a search has found cost a live node about one core, and leave its pictures on time. Before the limits, one scan stopped the picture for minutes.
+Two aims are missed: a node grows by far more than 256 MiB, and one site can still hide vessels.
 
 ## The problem
 
@@ -42,10 +42,11 @@ These are the added milliseconds of one core, on a busy machine:
 | nine seconds of ever new labels, at once | 16,800 | 1,850 | a step hears a site's 24,000 newest labels, and a second accepts no more (it was 36,000) | 1,100 |
 | 24,000 tracks that criss-cross at speed | 4,300 | 2,000 | the tracks that only one site holds share a budget in the search for collisions | 870 |
 | heaps of 200 on honest vessels, nine seconds at once | 1,600 | 800 | a heap is settled once, and not after each merge | 790 |
+| new labels in 500 scans a second, nine seconds at once | 1,500 | 690 | nothing: it is the worst that is known | |
 
 We had expected heaps to be the worst. Once the crowd was limited they came only third, and the first two were in places that we had thought bounded. The tracker capped the tracks that it *kept*,
 but not those that it *heard*. The watch capped each vessel's neighbours at 1,024, which is 24 million pairs. Those false collisions also filled the 20,000 conditions that the watch follows,
-and a real collision then raised no alert. No attack, of about 400, made a step panic.
+and a real collision then raised no alert. No attack, of over 400, made a step panic.
 
 ## On a live cluster
 
@@ -57,6 +58,7 @@ Three nodes of four threads each, on one busy machine, with the bay's load. The 
 | heaps, before they were settled once | 3.5 s | 0 | 1.1 | 870 MiB |
 | heaps (`time`) | 0.9 s | 0 | 0.7 | 840 MiB |
 | 23,000 false tracks, new each second (`memory`) | 1.1 s | 0 | 1.1 | 1,840 MiB |
+| the same in 500 scans a second, nine seconds at once (`churn`) | 0.8 s | 0 | 1.1 | 1,710 MiB |
 
 The cores are means that include some calm seconds. With three such clusters at once, and the machine several times overloaded, both attacks put the pictures 15 s or more behind. No honest report was refused then either.
 
@@ -65,6 +67,6 @@ The cores are means that include some calm seconds. With three such clusters at 
 - **Memory.** A site at its allowance has twice the tracks of the whole coast, and each stage pays for them. Offline the sector holds up to 190 MiB more. A node also keeps its recent steps for readers, and
   the stored tracks of its open stretch (600 MB under `memory`, in the overloaded run, most of it for vessels that last a second), and the collector doubles all that. To meet 256 MiB, a site's allowance would have to be below what the contract promises,
   or those stages much leaner. An administrator who knows the sites should set their limits near what they send.
-- **Hidden vessels.** `coastpic siege --attack hidden --seed 14` made up to 34 of the bay's 600 vessels merge with their honest neighbours in revision 0, for five seconds. The attacker claims a sigma of 2 m
-  on top of real vessels. We think that the young audit then inflates every honest site, and did not confirm it.
+- **Hidden vessels.** `coastpic siege --attack hidden --seed 14` made up to 34 of the bay's 600 vessels merge with their honest neighbours in revision 0, for five seconds. With `--for 30` the most was 50. The attacker claims a sigma of 2 m
+  on top of real vessels. We think that the audit then inflates every honest site, and did not confirm it.
 - Late and invalid reports are logged and kept in history, bounded only by the gateway's 30,000 a second at each node.
