@@ -3,7 +3,6 @@ package tracking
 import (
 	"math"
 	"slices"
-	"sync"
 
 	"coastpic/api"
 	"coastpic/internal/coast"
@@ -15,13 +14,28 @@ import (
 )
 
 // scenes keeps the tens of megabytes of a scene from being garbage every second.
-var scenes = sync.Pool{New: func() any { return new(scene.Scene) }}
+// A sync.Pool lost most of them, to the collector or to another thread.
+var scenes = make(chan *scene.Scene, 2)
 
-func release(s *scene.Scene) { scenes.Put(s) }
+func borrowScene() *scene.Scene {
+	select {
+	case s := <-scenes:
+		return s
+	default:
+		return new(scene.Scene)
+	}
+}
+
+func release(s *scene.Scene) {
+	select {
+	case scenes <- s:
+	default:
+	}
+}
 
 // predict returns the scene of a moment: a source for each strand, in the group of its vessel or else in a fresh one.
 func predict(sites siteList, vessels []vessel, now *moment) *scene.Scene {
-	s := scenes.Get().(*scene.Scene)
+	s := borrowScene()
 	layOut(s, sites, vessels, now)
 	parallel.Each(len(sites), 2, func(number int) {
 		site, described := &sites[number], &now.Sites[number]

@@ -7,14 +7,18 @@ import (
 	"coastpic/internal/sleep"
 )
 
-// Writers use only spare cores, so on a busy node they fall behind. History must still be written, or the log
-// grows and restarts get slow. But it need not be encoded three times: a writer that is behind leaves its
-// stretch to the sector's leader, and takes a copy.
+// A restart replays all since the newest closed stretch, so on a busy node too history must be written promptly. But it need
+// not be encoded three times. The writer on a sector's leader has a deadline of seconds. The others use only
+// spare cores, and one that falls behind leaves its stretch to the leader and takes a copy.
 
 const (
+	// The leader's writer gives way for this long, unless its replica is further behind than catchingUpAfter.
+	leadWithin, catchingUpAfter = 3 * time.Second, 2 * time.Second
+	// A writer that is this far behind looks for a peer's copy.
+	leaveAfter = 8 * time.Second
 	// A writer is behind once it is later than the replica's finals can make it.
 	behindAfter = 20 * time.Second
-	// This is its deadline. From then on it gives way to nothing, even if sites are then refused.
+	// From then on it gives way to nothing, even if sites are then refused.
 	overdueAfter = 2 * time.Minute
 	// A leader that has not closed a stretch this long after its start may never.
 	leaderWithin  = overdueAfter + 2*stretchMs*time.Millisecond
@@ -41,18 +45,29 @@ func (h *History) longestDelay() (delay time.Duration) {
 	return delay
 }
 
-func (h *History) writeWithin() time.Duration { return overdueAfter - h.longestDelay() }
+func (a *Archive) standsBy() bool { return a.config.Standby != nil && a.config.Standby(a.index) }
+
+// writeWithin is how soon the writer's next step is due.
+func (a *Archive) writeWithin() time.Duration {
+	within := leadWithin
+	if a.standsBy() {
+		within = leaveAfter
+	} else if a.config.Queue.Lateness() > catchingUpAfter {
+		within = overdueAfter
+	}
+	return within - a.longestDelay()
+}
 
 // leaveToPeers spares a writer that is behind from writing an entry, if a peer has closed its stretch or soon will.
 func (w *writer) leaveToPeers(ctx context.Context, item *queued) {
-	for item.sequence == w.next && item.run == w.run.Load() && (w.age(item.stampMs) > behindAfter || w.longestDelay() > behindAfter) {
+	for item.sequence == w.next && item.run == w.run.Load() && max(w.age(item.stampMs), w.longestDelay()) > leaveAfter {
 		if time.Since(w.askedPeers) > askPeersEvery {
 			w.stopEncoding()
 			w.adopt(ctx, item.stampMs)
 			w.askedPeers = time.Now()
 			continue
 		}
-		if w.config.Standby == nil || !w.config.Standby(w.index) || w.age(item.stampMs) > leaderWithin {
+		if !w.standsBy() || w.age(item.stampMs) > leaderWithin {
 			break
 		}
 		w.stopEncoding()

@@ -52,7 +52,7 @@ func TestAStarvedWriterHoldsNeitherCutsNorRecordsAndLosesNothing(t *testing.T) {
 	}
 	relieve := r.starve(40)
 	w.run(150)
-	w.eventually("the writer is overdue", func() bool { return r.writeWithin() < 0 })
+	w.eventually("the writer is overdue", func() bool { return r.longestDelay() > overdueAfter })
 	if heldCuts, heldScans := alive(cuts), alive(scans); heldCuts > 5 || heldScans > 25 {
 		t.Errorf("%d of %d cuts and %d of %d records are held", heldCuts, len(cuts), heldScans, len(scans))
 	}

@@ -11,11 +11,12 @@ import (
 	"sort"
 	"sync"
 	"time"
+
+	"coastpic/internal/sleep"
 )
 
 // How soon each kind of work is due.
 const (
-	Scan      = 100 * time.Millisecond  // to be decoded, once it is let in
 	Picture   = 250 * time.Millisecond  // a region's revision 0, once a reader wants it
 	LiveStep  = 300 * time.Millisecond  // after its cut
 	FinalStep = 500 * time.Millisecond  // after its cut, as the next live step needs it
@@ -26,8 +27,14 @@ const (
 )
 
 // longestTurn is how long work may keep its cores from other work. After that it goes on, and the kernel shares
-// them. So one sector's monstrous step, or a slow machine, cannot stop a node from acknowledging.
+// them. So one sector's monstrous step, or a slow machine, cannot stop all else.
 const longestTurn = 500 * time.Millisecond
+
+// leastNotice keeps a backlog of overdue steps from shutting out the pictures that a node passes on from other replicas meanwhile.
+const leastNotice = 100 * time.Millisecond
+
+// A queue is late for a while after a step has overrun by more than a little. Its idle moments are then not to spare.
+const toleratedOverrun, lateFor = 250 * time.Millisecond, 2 * time.Second
 
 // Queue holds the work that is running or waiting.
 //
@@ -36,8 +43,10 @@ const longestTurn = 500 * time.Millisecond
 type Queue struct {
 	cores int
 
-	mu    sync.Mutex
-	turns []*turn // in order of due, and of arrival among equals
+	mu      sync.Mutex
+	turns   []*turn       // in order of due, and of arrival among equals
+	overrun time.Duration // of the last step that was late
+	overran time.Time
 }
 
 type turn struct {
@@ -55,22 +64,39 @@ func (q *Queue) Do(ctx context.Context, due time.Time, work func()) error {
 	return q.run(ctx, &turn{due: due, cores: 1}, work)
 }
 
-// Spread is Do for work that spreads over all the cores.
+// Spread is Do for a step, which spreads over all the cores.
 func (q *Queue) Spread(ctx context.Context, due time.Time, work func()) error {
+	defer q.noteOverrun(due)
 	return q.run(ctx, &turn{due: due, cores: q.cores}, work)
 }
 
-// GiveWay returns when work that is due at a time could begin, but keeps no core for it. It is for work that may block.
-func (q *Queue) GiveWay(ctx context.Context, due time.Time) error { return q.Do(ctx, due, func() {}) }
+// GiveWay returns when there is a core to spare, or when the work that wants it is due, but keeps none. It is for long work.
+func (q *Queue) GiveWay(ctx context.Context, due time.Time) error {
+	waiting, cancel := context.WithDeadline(ctx, due)
+	defer cancel()
+	for q.Lateness() > 0 && sleep.For(waiting, leastNotice) {
+		continue
+	}
+	_ = q.Do(waiting, due, func() {}) // either way its time has come
+	return ctx.Err()
+}
 
-// Lateness is how long the most urgent work has been overdue, or 0.
+// Lateness is how far a step has lately overrun its deadline, or 0.
 func (q *Queue) Lateness() time.Duration {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	if len(q.turns) == 0 {
+	if time.Since(q.overran) > lateFor {
 		return 0
 	}
-	return max(0, time.Since(q.turns[0].due))
+	return q.overrun
+}
+
+func (q *Queue) noteOverrun(due time.Time) {
+	if overrun := time.Since(due); overrun > toleratedOverrun {
+		q.mu.Lock()
+		defer q.mu.Unlock()
+		q.overrun, q.overran = overrun, time.Now()
+	}
 }
 
 func (q *Queue) run(ctx context.Context, t *turn, work func()) error {
@@ -90,6 +116,9 @@ func (q *Queue) run(ctx context.Context, t *turn, work func()) error {
 }
 
 func (q *Queue) add(t *turn) {
+	if soonest := In(leastNotice); t.due.Before(soonest) {
+		t.due = soonest
+	}
 	t.begin = make(chan struct{})
 	q.mu.Lock()
 	defer q.mu.Unlock()

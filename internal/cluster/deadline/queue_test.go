@@ -69,22 +69,19 @@ func TestUrgentWorkNeverWaitsForSlowWork(t *testing.T) {
 	onBench(t, 1, func(b bench) {
 		b.offer("export", b.Do, Past)
 		b.offer("step", b.Spread, LiveStep)
-		b.offer("scan", b.Do, Scan)
-		b.expectBegun("export", "scan", "step")
+		b.offer("picture", b.Do, Picture)
+		b.expectBegun("export", "picture", "step")
 	})
 }
 
-func TestScansWaitForAStepThatIsNearlyDue(t *testing.T) {
+func TestLongWorkWaitsWhileStepsAreLateButNotBeyondItsDeadline(t *testing.T) {
 	onBench(t, 4, func(b bench) {
-		b.offer("step", b.Spread, LiveStep)
-		time.Sleep(LiveStep + Scan)
-		b.offer("scan", b.Do, Scan)
-		b.expectBegun("step")
-		if b.Lateness() != Scan {
-			t.Errorf("the queue is %v late", b.Lateness())
+		for within, want := range map[time.Duration]time.Duration{time.Second: time.Second, time.Minute: lateFor + leastNotice} {
+			_ = b.Spread(b.Context(), In(-time.Second), func() {})
+			if began := time.Now(); b.GiveWay(b.Context(), In(within)) != nil || time.Since(began) != want {
+				t.Errorf("work that was due in %v waited for %v", within, time.Since(began))
+			}
 		}
-		b.finish("step")
-		b.expectBegun("scan")
 	})
 }
 
@@ -100,7 +97,7 @@ func TestWorkThatNeverEndsHoldsOthersUpOnlyForATime(t *testing.T) {
 func TestWorkThatIsGivenUpIsNotDoneAndLeavesTheQueue(t *testing.T) {
 	onBench(t, 1, func(b bench) {
 		b.offer("step", b.Spread, LiveStep)
-		ctx, cancel := context.WithTimeout(b.Context(), Scan)
+		ctx, cancel := context.WithTimeout(b.Context(), Picture)
 		defer cancel()
 		if b.Do(ctx, In(Revision), func() { t.Error("it was done") }) == nil {
 			t.Error("it did not fail")

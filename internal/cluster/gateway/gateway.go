@@ -14,7 +14,6 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"coastpic/api"
-	"coastpic/internal/cluster/deadline"
 	"coastpic/internal/cluster/process"
 	"coastpic/internal/coast"
 	"coastpic/internal/sector"
@@ -45,7 +44,6 @@ type Logs interface {
 // Gateway answers POST /v1/scans.
 type Gateway struct {
 	logs    Logs
-	cores   *deadline.Queue
 	limits  Limits
 	bounds  coast.Bounds
 	sites   sync.Map // of *site, by id
@@ -58,8 +56,8 @@ type Gateway struct {
 }
 
 // New returns a gateway.
-func New(logs Logs, cores *deadline.Queue, bounds coast.Bounds, limits Limits, registry prometheus.Registerer) *Gateway {
-	g := &Gateway{logs: logs, cores: cores, bounds: bounds, limits: limits.orDefaults(), storm: newStorm()}
+func New(logs Logs, bounds coast.Bounds, limits Limits, registry prometheus.Registerer) *Gateway {
+	g := &Gateway{logs: logs, bounds: bounds, limits: limits.orDefaults(), storm: newStorm()}
 	g.queue.perSite, g.queue.nowMs = g.limits.ScansAtOnce, logs.NowMs
 	g.metrics = newMetrics(g, registry)
 	return g
@@ -149,11 +147,7 @@ func (g *Gateway) takeInTurn(ctx context.Context, s *site, home int, body *buffe
 	defer func() { g.queue.leave(c, ack.Counts.Retry > 0) }()
 	room := rooms.Get().(*room)
 	defer room.giveBack()
-	var sound *api.Scan
-	var refusal *unusable
-	if err := g.cores.Do(ctx, deadline.In(deadline.Scan), func() { sound, refusal = g.read(&room.scan, skim, reports, s.id, ack) }); err != nil {
-		return &unusable{http.StatusServiceUnavailable, err}
-	}
+	sound, refusal := g.read(&room.scan, skim, reports, s.id, ack)
 	if body.release(); refusal != nil {
 		return refusal
 	}

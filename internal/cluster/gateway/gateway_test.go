@@ -19,7 +19,6 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"coastpic/api"
-	"coastpic/internal/cluster/deadline"
 	"coastpic/internal/coast"
 	"coastpic/internal/sector"
 )
@@ -111,7 +110,7 @@ func gzipped(text []byte) []byte {
 }
 
 func TestEveryFormOfAScanIsTheSameScan(t *testing.T) {
-	g := New(&memoryLogs{}, deadline.NewQueue(4), sound.Coast.Bounds, Limits{}, prometheus.NewRegistry())
+	g := New(&memoryLogs{}, sound.Coast.Bounds, Limits{}, prometheus.NewRegistry())
 	scan := scanOf("west", -0.5, 0.5, 7)
 	text := scan.AppendJSON(nil)
 	binary, _ := scan.AppendBinary(nil)
@@ -136,7 +135,7 @@ func TestEveryFormOfAScanIsTheSameScan(t *testing.T) {
 
 func TestUnusableScansLogNothing(t *testing.T) {
 	logs := &memoryLogs{}
-	g := New(logs, deadline.NewQueue(4), sound.Coast.Bounds, Limits{ScanBytes: 10_000}, prometheus.NewRegistry())
+	g := New(logs, sound.Coast.Bounds, Limits{ScanBytes: 10_000}, prometheus.NewRegistry())
 	for name, test := range map[string]struct {
 		body     []byte
 		encoding string
@@ -162,7 +161,7 @@ func TestUnusableScansLogNothing(t *testing.T) {
 
 func TestAScanIsOneWriteAndReadsRetryIfThatFails(t *testing.T) {
 	logs := &memoryLogs{before: func(*api.Scan) error { return errors.New("no majority") }}
-	g := New(logs, deadline.NewQueue(4), sound.Coast.Bounds, Limits{}, prometheus.NewRegistry())
+	g := New(logs, sound.Coast.Bounds, Limits{}, prometheus.NewRegistry())
 	body := scanOf("west", -0.5, -0.001, 0.5).AppendJSON(nil)
 	if status, ack := send(t, g, "west", body); status != http.StatusServiceUnavailable || ack.Counts != (api.Counts{Retry: 3}) {
 		t.Fatalf("%d %+v", status, ack)
@@ -174,7 +173,7 @@ func TestAScanIsOneWriteAndReadsRetryIfThatFails(t *testing.T) {
 }
 
 func TestAHugeScanIsLoggedInOrder(t *testing.T) {
-	g := New(&memoryLogs{}, deadline.NewQueue(4), sound.Coast.Bounds, Limits{}, prometheus.NewRegistry())
+	g := New(&memoryLogs{}, sound.Coast.Bounds, Limits{}, prometheus.NewRegistry())
 	scan := crowd("west", 10_000)
 	scan.Tracks[9999].Label, scan.Tracks[9999].Lat = "0", 50.6
 	if _, ack := send(t, g, "west", scan.AppendJSON(nil)); ack.Counts != (api.Counts{Accepted: 9999, Conflict: 1}) {
@@ -193,7 +192,7 @@ func TestTheDefaultBudgetCoversAMinuteOfTheLargestSiteAtOnce(t *testing.T) {
 
 func TestASiteOverItsRateIsToldToRetry(t *testing.T) {
 	logs := &memoryLogs{}
-	g := New(logs, deadline.NewQueue(4), sound.Coast.Bounds, Limits{ReportsPerSecond: 10}, prometheus.NewRegistry())
+	g := New(logs, sound.Coast.Bounds, Limits{ReportsPerSecond: 10}, prometheus.NewRegistry())
 	body := crowd("west", 10*burstSeconds).AppendJSON(nil)
 	send(t, g, "west", body)
 	if status, ack := send(t, g, "west", body); status != http.StatusServiceUnavailable || ack.Counts != (api.Counts{Retry: 10 * burstSeconds}) || len(logs.verdicts) != 1 {
@@ -211,7 +210,7 @@ func TestAFloodingSiteWaitsOnlyBehindItself(t *testing.T) {
 			<-stuck
 		}
 		return nil
-	}}, deadline.NewQueue(4), sound.Coast.Bounds, Limits{ScansAtOnce: 2, ScansWaiting: 3}, prometheus.NewRegistry())
+	}}, sound.Coast.Bounds, Limits{ScansAtOnce: 2, ScansWaiting: 3}, prometheus.NewRegistry())
 	const flood = 20
 	statuses := make(chan int, flood)
 	for range flood {

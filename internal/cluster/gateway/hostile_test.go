@@ -18,7 +18,6 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 
 	"coastpic/api"
-	"coastpic/internal/cluster/deadline"
 )
 
 type attack struct {
@@ -126,7 +125,7 @@ func peakGrowth(work func()) uint64 {
 func TestOneSiteCannotTakeTheNodesMemory(t *testing.T) {
 	for name, prepare := range attacks() {
 		t.Run(name, func(t *testing.T) {
-			g, a := New(&memoryLogs{}, deadline.NewQueue(4), sound.Coast.Bounds, Limits{}, prometheus.NewRegistry()), prepare()
+			g, a := New(&memoryLogs{}, sound.Coast.Bounds, Limits{}, prometheus.NewRegistry()), prepare()
 			var letGo func()
 			grown := peakGrowth(func() { letGo = a.launch(g) })
 			t.Logf("%d requests of %d bytes grew the heap by %d MiB", a.requests, len(a.body), grown>>20)
@@ -169,7 +168,7 @@ func TestOneSiteCannotFillTheQueue(t *testing.T) {
 			<-stuck
 		}
 		return nil
-	}}, deadline.NewQueue(4), sound.Coast.Bounds, Limits{}, prometheus.NewRegistry())
+	}}, sound.Coast.Bounds, Limits{}, prometheus.NewRegistry())
 	scan, statuses := crowd("west", 1), make(chan int, 3)
 	first, _ := scan.AppendBinary(nil)
 	for range cap(statuses) {
@@ -199,7 +198,7 @@ func TestTheLargestHonestScanPassesInEveryFormAroundItsBadReports(t *testing.T) 
 	scan.Tracks[5].Particulars.Name, scan.Tracks[6].Label = strings.Repeat("A", 1<<20), strings.Repeat("é", 1<<19)
 	text := bytes.Replace(scan.AppendJSON(nil), []byte(`"label":"7",`), nil, 1)
 	for encoding, body := range map[string][]byte{"": text, "gzip": gzipped(text), "zstd": zstdStream(text)} {
-		status, ack := send(t, New(&memoryLogs{}, deadline.NewQueue(4), sound.Coast.Bounds, Limits{}, prometheus.NewRegistry()), "west", body, "Content-Encoding", encoding)
+		status, ack := send(t, New(&memoryLogs{}, sound.Coast.Bounds, Limits{}, prometheus.NewRegistry()), "west", body, "Content-Encoding", encoding)
 		if status != http.StatusOK || ack.Counts != (api.Counts{Accepted: tracks - 3, Invalid: 3}) {
 			t.Fatalf("%s: %d %+v %s", encoding, status, ack.Counts, ack.Error)
 		}
@@ -211,7 +210,7 @@ func TestTheLargestHonestScanPassesInEveryFormAroundItsBadReports(t *testing.T) 
 
 func TestABodyMayBeExactlyAsLongAsTheLimit(t *testing.T) {
 	for _, limit := range []int{8192, 10_000} {
-		g, text := New(&memoryLogs{}, deadline.NewQueue(4), sound.Coast.Bounds, Limits{ScanBytes: int64(limit)}, prometheus.NewRegistry()), scanOf("west", -0.5).AppendJSON(nil)
+		g, text := New(&memoryLogs{}, sound.Coast.Bounds, Limits{ScanBytes: int64(limit)}, prometheus.NewRegistry()), scanOf("west", -0.5).AppendJSON(nil)
 		for over, want := range []int{http.StatusOK, http.StatusRequestEntityTooLarge} {
 			padded := slices.Concat(text, bytes.Repeat([]byte(" "), limit-len(text)+over))
 			for encoding, body := range map[string][]byte{"": padded, "gzip": gzipped(padded), "zstd": zstdStream(padded)} {

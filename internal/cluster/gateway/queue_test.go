@@ -14,7 +14,6 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"coastpic/api"
-	"coastpic/internal/cluster/deadline"
 )
 
 func aged(s *share, ageS int64, reports int) *claim {
@@ -90,7 +89,7 @@ var oneForMany = Limits{ScansAtOnce: 1000, ReportsPerSecond: 1_000_000}
 func TestALogThatIsSlowButKeepsUpLosesNothing(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		logs := &memoryLogs{before: func(*api.Scan) error { time.Sleep(700 * time.Millisecond); return nil }}
-		if refused := stream(t, New(logs, deadline.NewQueue(4), sound.Coast.Bounds, oneForMany, prometheus.NewRegistry()), 40, 3); refused != 0 {
+		if refused := stream(t, New(logs, sound.Coast.Bounds, oneForMany, prometheus.NewRegistry()), 40, 3); refused != 0 {
 			t.Errorf("%d of 60,000 reports were refused", refused)
 		}
 	})
@@ -99,7 +98,7 @@ func TestALogThatIsSlowButKeepsUpLosesNothing(t *testing.T) {
 func TestNothingIsRefusedOnceAnOutageIsOver(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		logs := &memoryLogs{before: func(*api.Scan) error { time.Sleep(answerWithin); return errors.New("no majority") }}
-		g := New(logs, deadline.NewQueue(4), sound.Coast.Bounds, oneForMany, prometheus.NewRegistry())
+		g := New(logs, sound.Coast.Bounds, oneForMany, prometheus.NewRegistry())
 		if stream(t, g, 100, 4); !g.InStorm() {
 			t.Error("400 refusals in four seconds made no storm")
 		}
@@ -113,7 +112,7 @@ func TestNothingIsRefusedOnceAnOutageIsOver(t *testing.T) {
 func TestAScanThatFindsNoRoomIsNamedButNotLogged(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		logs := &memoryLogs{}
-		g := New(logs, deadline.NewQueue(4), sound.Coast.Bounds, Limits{}, prometheus.NewRegistry())
+		g := New(logs, sound.Coast.Bounds, Limits{}, prometheus.NewRegistry())
 		_ = g.queue.enter(t.Context(), aged(&share{}, 0, mostInside))
 		status, ack := send(t, g, "west", scanOf("west", -0.5, 0.5).AppendJSON(nil))
 		if status != http.StatusServiceUnavailable || ack.Counts != (api.Counts{Retry: 2}) || ack.Refused[1].Label != "1" {
@@ -129,7 +128,7 @@ func TestANodeThatIsCutOffSaysSoAtOnceButCannotBeMadeToSpin(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		reach, cutOff := context.WithCancelCause(t.Context())
 		cutOff(errors.New("cut off"))
-		g, body := New(&memoryLogs{reach: reach}, deadline.NewQueue(4), sound.Coast.Bounds, Limits{}, prometheus.NewRegistry()), scanOf("west", -0.5).AppendJSON(nil)
+		g, body := New(&memoryLogs{reach: reach}, sound.Coast.Bounds, Limits{}, prometheus.NewRegistry()), scanOf("west", -0.5).AppendJSON(nil)
 		began := time.Now()
 		if _, ack := send(t, g, "west", body); time.Since(began) != 0 || ack.Refused[0].Reason != "cut off" {
 			t.Errorf("after %v: %+v", time.Since(began), ack)

@@ -122,7 +122,7 @@ func (n *node) assemble() (err error) {
 		Memory: func(index int) replica.Memory { return n.history.Sector(index) },
 	})
 	n.registry.MustRegister(n.suspectGauges())
-	n.gateway = gateway.New(n.replicas, n.cores, n.layout().Coast.Bounds, n.config.Limits.Site, n.registry)
+	n.gateway = gateway.New(n.replicas, n.layout().Coast.Bounds, n.config.Limits.Site, n.registry)
 	n.census = &census{bus: n.log.Conn(), own: n.censusReturn, reachable: n.reachable}
 	if _, err := n.log.Conn().Subscribe(censusSubject, n.census.answer); err != nil {
 		return fmt.Errorf("listening to the other nodes: %w", err)

@@ -11,7 +11,7 @@ import (
 // Left alone, Go lets the heap grow to twice what is alive. A fixed limit would hold it down, but a
 // node that needed more than the limit would do little but collect. So the room for garbage shrinks
 // as the heap nears its budget, and never below a share of what is alive.
-const leastRoomPercent, mostRoomPercent = 30, 100
+const leastRoomPercent, mostRoomPercent = 40, 100
 
 // The heaps that a node and `coastpic fuse` aim for.
 const (

@@ -26,7 +26,7 @@ func stepsOf(cuts []*sector.Cut) (steps []step) {
 // compute takes steps through three stages until ctx ends. Each stage takes them in order, and they overlap, so a
 // replica that is behind uses all its cores. Few cuts wait between the stages, since each pins its step.
 func (r *replica) compute(ctx context.Context, steps <-chan step) {
-	shown, concluded := make(chan step), make(chan step, 1)
+	shown, concluded := make(chan step), make(chan step, 3) // a checkpoint takes as long as several steps
 	var stages sync.WaitGroup
 	stages.Go(func() { relay(ctx, steps, r.show, shown) })
 	stages.Go(func() { relay(ctx, shown, r.conclude, concluded) })
@@ -89,11 +89,10 @@ func (r *replica) keep(ctx context.Context, s step) error {
 	})
 }
 
-// due is some time after a cut. Work that is overdue still goes behind the scans that wait now: a replica that is catching
-// up must not keep sites waiting until it has.
+// due is some time after a cut.
 func (r *replica) due(cut *sector.Cut, within time.Duration) time.Time {
 	age := time.Duration(r.NowMs()-sector.CutMs(cut.TimeMs, cut.Revision)) * time.Millisecond
-	return deadline.In(max(within-age, deadline.Scan))
+	return deadline.In(within - age)
 }
 
 func give(ctx context.Context, queue chan<- step, s step) error {

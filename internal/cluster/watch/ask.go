@@ -38,9 +38,9 @@ const (
 
 var errOutOfReach = errors.New("this node can reach no replica of the sector that is up to date: ask another node")
 
-// A replica has this long to answer before the next is asked as well. Revision 0 is ready on them all, so a second
-// costs little. Anything else it may have to compute, which is dearest for history.
-const shortPatience, longPatience, historyPatience = 250 * time.Millisecond, time.Second, 5 * time.Second
+// A replica has this long to answer before the next is asked as well. A picture is megabytes, so to ask for it twice
+// takes cores that a busy cluster lacks, and history is dearest of all.
+const shortPatience, longPatience, historyPatience = 250 * time.Millisecond, 800 * time.Millisecond, 5 * time.Second
 
 type outcome struct {
 	answer []byte
@@ -110,12 +110,12 @@ func (h *Hub) candidates(q question) []string {
 func (h *Hub) patienceWith(node string, q question) time.Duration {
 	feed := h.sectorOf(q.Region).feed
 	switch heard := feed.heardFrom(node); {
-	case heard.newest < q.Version, time.Since(heard.at) > quietReplica:
+	case heard.newest.dueMs() < q.Version.dueMs()-1000:
 		return shortPatience
-	case q.Version.dueMs() < heard.newest.dueMs()-backlogMs:
-		return historyPatience
-	case q.Revision == 0:
+	case time.Since(heard.at) > quietReplica && node != h.config.Node:
 		return shortPatience
+	case q.RecentOnly, q.Version.dueMs() < heard.newest.dueMs()-backlogMs:
+		return historyPatience // a stream gives a revision up sooner
 	}
 	return longPatience
 }
