@@ -56,3 +56,30 @@ Three of its first failures were its own mistakes. It counted a bad disk as made
 - **Pebble panics** on a file of values that is cut short, so a node crashed at every start. A panic in a read now counts as damage. Pebble also cannot survive a refused write, so on a full disk it never sees one: the write waits.
 - Of 30 files removed, cut or flipped, 14 made the store fail its check, 14 did no harm, and 2 opened short without an error. The seal caught those.
 
+## Beside JetStream
+The log's own benchmarks ran on each in turn: three processes under mutual TLS on one disk, and one log of 240 records of 80 KB a second. The machine was very busy (a load of 70 to 160 on 32 cores),
+so trust the order more than the sizes. JetStream's tree is 2f68bee.
+
+| each node; three runs of 25 s | JetStream | now |
+| --- | --- | --- |
+| cores | 0.35 to 0.42 | **0.28 to 0.31** |
+| acknowledgement p50; p99, ms | 6.8 to 8.4; 39 to 54 | **3.2 to 4.2; 12 to 19** |
+| peak MiB | 89 | 85 to 86 |
+| written, MB/s | 39.5 | 41 to 41.5 |
+| 16 logs, 1,500 records of 13 KB a second, one run: cores; p99; MiB | 0.91; 35; 194 | **0.78; 24; 90** |
+
+| the longest wait of any write in ms, with nodes 15 ms apart: median / worst of 6 | JetStream | now | as it returns: JetStream | now |
+| --- | --- | --- | --- | --- |
+| the leader is killed | 647 / 729 | **142 / 226** | 98 / 204 | 55 / 71 |
+| frozen | 655 / 746 | **530 / 627** | 133 / 440 | 126 / 263 |
+| cut off | 622 / 661 | **560 / 611** | 297 / 471 | 136 / 297 |
+| emptied (at a load of 130 to 190) | 812 / 1,083 | **147 / 783** | 182 / 820 | 85 / 352 |
+
+A killed node was current again in 0.7 s, against 3.1, and an emptied one in 3.2 s, against 10 (medians). Twenty stalls of 250 to 650 ms caused one election, against none.
+**An earlier run of the cut, at a load of about 200, missed both limits:** 838 / 1,170, and 538 / 1,342 on the return, where JetStream had 660 / 795 and 538 / 1,219 at a load of 120 to 185.
+Nothing here was measured on separate machines.
+
+## What the fault runs showed
+`coastpic faults` kept every promise of safety through 477 faults on three nodes and 90 on five, but **one more cluster of three lost a stretch of history** (seed 2, at a load of 300).
+Two of its disks were emptied a minute apart, and the third's copy was destroyed. Each node had been ready again within seconds, which now says only that its logs are whole: none had yet copied that old stretch.
+The log lost nothing there that we could see, but that run's check never ended.

@@ -153,14 +153,15 @@ func (s *Store) SetAside(why error) error {
 	return errors.Join(os.Rename(filepath.Join(s.dir, Folder), aside), syncDir(s.dir))
 }
 
-// preserve keeps a copy of the store before it drops records for a new epoch. They may be the only ones.
+// preserve keeps a copy of the store before it drops records for a new epoch. They may be the only ones, so only
+// an administrator deletes it.
 func (s *Store) preserve(log string) {
 	if s.preserved {
 		return
 	}
 	s.preserved = true
-	aside := filepath.Join(s.dir, AsideFolder)
-	err := errors.Join(os.RemoveAll(aside), s.db.Checkpoint(aside))
+	aside := filepath.Join(s.dir, "given-up-"+time.Now().UTC().Format("20060102T150405"))
+	err := s.db.Checkpoint(aside)
 	s.logger.Warn("the node sets its logs aside: an administrator has let another history go on", "log", log, "to", aside, "error", err)
 }
 
