@@ -2,6 +2,7 @@ package tracking_test
 
 import (
 	"math"
+	"slices"
 	"strconv"
 	"testing"
 
@@ -89,7 +90,7 @@ func TestASourceOfAnyVaguenessFindsItsVessel(t *testing.T) {
 	s := newSea(t)
 	s.run(5, func() {
 		s.report([]string{"b", "c"}, ship{})
-		s.report(radarA, ship{sigma: 2000, sigmaMps: 20})
+		s.report(radarA, ship{sigma: 1800, sigmaMps: 150})
 	})
 	s.wantTracks(1)
 	if got := s.tracks[0]; len(got.Sources) != 3 || math.Sqrt(got.Cov[0]) > 12 {
@@ -181,11 +182,36 @@ func TestAMooredTrackFollowsItsTrackerToTheNeighbour(t *testing.T) {
 	s.wantSources(s.trackOf(other), "a:1", "b:2", "c:2")
 }
 
-func TestAFastCraftStaysOneThoughATrackerLags(t *testing.T) {
-	s, v := newSea(t), ship{ve: 20}
-	s.run(1, func() {
-		s.report([]string{"b", "c"}, v)
-		s.report(radarA, ship{ve: 19, vn: 5})
+func TestCopiesShareOneSayInTheConsensusAndTheGains(t *testing.T) {
+	s, fleet := newSea(t), traffic()
+	s.steadily(30, []string{"a", "copy", "b"}, fleet...)
+	if sources := s.trackOf(fleet[0]).Sources; sources[1].Weight < 1.5*sources[0].Weight {
+		t.Errorf("the sources are %+v", sources)
+	}
+}
+
+func TestAVesselThatOneSiteTellsApartIsNotDrawnBackAsItsDouble(t *testing.T) {
+	s, v := newSea(t), ship{label: "1"}
+	s.run(40, func() {
+		s.report(radarA, v, ship{label: "2", e: max(38, 100-3*float64(s.nowS))})
+		s.report(radarB, v)
 	})
-	s.wantTracks(1)
+	s.wantTracks(2)
+	s.wantSources(s.trackOf(v), "a:1", "b:1")
+}
+
+func TestASiteThatOftenDoublesHasLessOfAVote(t *testing.T) {
+	s, fleet, doubles := newSea(t), []ship{}, []ship{}
+	for k := range 40 {
+		fleet = append(fleet, ship{label: strconv.Itoa(k), e: float64(500 * k), ve: 5})
+		doubles = append(doubles, ship{label: "d" + strconv.Itoa(k), e: float64(500*k + 15), ve: 5})
+	}
+	scans := func() {
+		s.report(radarA, slices.Concat(fleet, doubles)...)
+		s.report(radarB, fleet...)
+	}
+	s.run(30, scans)
+	fleet, doubles = append(fleet, ship{label: "still", n: 3000}), append(doubles, ship{label: "dstill", e: 38, n: 3000})
+	s.run(5, scans)
+	s.wantTracks(len(fleet))
 }

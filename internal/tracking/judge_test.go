@@ -149,3 +149,34 @@ func TestTheLiveMemoryLearnsForItselfUntilTheFinalHasCaughtUp(t *testing.T) {
 	})
 	s.wantTracks(len(traffic()))
 }
+
+func TestASlowCopyDoesNotKeepAFadedTrackAlive(t *testing.T) {
+	s := newSea(t)
+	s.run(14, func() {
+		existence := map[bool]float64{true: 0.9, false: 0.2}[s.nowS <= 12]
+		s.report(radarA, ship{existence: existence})
+		s.reportAt(s.nowS-4, "copy", ship{existence: 0.9})
+	})
+	s.wantTracks(0)
+}
+
+func TestAVesselThatSeveralHaveJustSeenOutlastsTheirSilence(t *testing.T) {
+	s, v := newSea(t), ship{e: 700, existence: 0.6}
+	s.steadily(40, radars, traffic()...)
+	s.steadily(3, radars, append(traffic(), v)...)
+	s.run(3, func() {
+		s.report(radars, traffic()...)
+		s.report(radarA, v)
+	})
+	s.trackOf(v)
+}
+
+func TestCopiesAreSilentWithOneVoice(t *testing.T) {
+	s, v, sites := newSea(t), ship{e: 700}, []string{"a", "copy", "b"}
+	s.steadily(40, sites, traffic()...)
+	s.run(40, func() {
+		s.report(sites, traffic()...)
+		s.report(radarB, v)
+	})
+	s.wantFlags(v, api.Dark)
+}

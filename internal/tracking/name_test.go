@@ -138,3 +138,31 @@ func TestStrandsThatHaveMovedDoNotBringTheirIDs(t *testing.T) {
 		s.wantID(one, id)
 	}
 }
+
+func TestASplitLeavesTheIDWithTheBroadcast(t *testing.T) {
+	s, launch, v := newSea(t), ship{label: "1", e: 25}, ship{label: "2"}
+	broadcast := func() { s.report(receiver, ship{e: 8, mmsi: mmsi1}) }
+	s.run(20, func() {
+		s.report(radars, launch)
+		broadcast()
+	})
+	id := s.trackOf(v).ID
+	s.run(3, func() {
+		s.report(radars, launch, v)
+		broadcast()
+	})
+	s.wantTracks(2)
+	s.wantID(v, id)
+}
+
+func TestANewGroupYieldsToTheIDOfAnOlderOneThatJoinsIt(t *testing.T) {
+	s, v := newSea(t), ship{}
+	s.steadily(30, radarA, ship{e: 120})
+	id := s.tracks[0].ID
+	s.run(12, func() {
+		s.report([]string{"b", "c"}, v)
+		s.report(radarA, ship{e: max(0, 120-15*float64(s.nowS-30))})
+	})
+	s.wantTracks(1)
+	s.wantID(v, id)
+}

@@ -28,7 +28,7 @@ func (c *cluster) reassign(turn []int32) bool {
 		if c.groups[g].Fresh {
 			c.others[g].Voices = 0
 		} else {
-			c.Without(&c.others[g], &c.groups[g], &c.Sources[turn[0]])
+			c.Without(&c.others[g], &c.groups[g], c.Sources[turn[0]].Site)
 		}
 	}
 	c.rows, c.options = c.rows[:0], c.options[:0]

@@ -16,7 +16,6 @@ const (
 	// Vessels often lie side by side, and seldom steam so.
 	priorStill, priorUnderWay = 0.0, -2.5
 	seesOne                   = -1.2
-	oneMMSI                   = -6.0
 	// Two vessels' errors would hardly ever let them agree this well.
 	identicalDistance, identical = 0.03, -4
 	// Geometry counts for this much for each unit of squared distance beyond the neutral one.
@@ -60,9 +59,6 @@ func Poll(s *scene.Scene, a, b *scene.Group, splitting float64) float64 {
 	odds := priorStill
 	if min(a.Speed2(), b.Speed2()) > underWaySpeed2 {
 		odds = priorUnderWay
-	}
-	if a.MMSI != 0 && a.MMSI == b.MMSI {
-		odds += oneMMSI
 	}
 	if len(b.Members) < len(a.Members) {
 		a, b = b, a // a double is the smaller group, and its sources are the ones to compare

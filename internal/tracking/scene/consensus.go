@@ -58,18 +58,12 @@ func (s *Scene) Settle(g *Group) {
 			source.Say = float32(source.Say * float32(source.Area/sharpest))
 		}
 	}
-	s.agree(&g.Consensus, g, nil)
+	s.Without(&g.Consensus, g, None)
 }
 
-// Without sets c to the consensus of a settled group without the current sources of one source's site,
-// and nearly without their copies, which would otherwise hold each other in the wrong group.
-func (s *Scene) Without(c *Consensus, g *Group, left *Source) { s.agree(c, g, left) }
-
-func (s *Scene) agree(c *Consensus, g *Group, left *Source) {
-	const leastSay = 0.05
-	isLeft := func(source *Source) bool {
-		return left != nil && source.Site == left.Site && source.Standing == Current
-	}
+// Without sets c to the consensus of a settled group without one site's current sources. The site may be None.
+func (s *Scene) Without(c *Consensus, g *Group, site int32) {
+	isLeft := func(source *Source) bool { return source.Site == site && source.Standing == Current }
 	*c = Consensus{Standing: Ended}
 	for _, i := range g.Members {
 		if source := &s.Sources[i]; !isLeft(source) {
@@ -87,14 +81,10 @@ func (s *Scene) agree(c *Consensus, g *Group, left *Source) {
 		if c.Voices++; c.Voices == 1 {
 			c.Point, c.Scale = source.Point, source.Scale
 		}
-		share := 1.0
-		if left != nil {
-			share = max(leastSay, 1-float64(s.Likeness.Alike(source, left)))
-		}
-		say := float64(share * float64(source.Say))
+		say := float64(source.Say)
 		info.AddScaled(say, &source.Info)
 		pull = pull.Plus(say, source.Info.Times(source.From(&c.Point, c.Scale)))
-		says, feeds = says+say, feeds+float64(share*float64(source.Worth))
+		says, feeds = says+say, feeds+float64(source.Worth)
 		c.note(source)
 	}
 	if c.Voices == 0 {
@@ -104,11 +94,6 @@ func (s *Scene) agree(c *Consensus, g *Group, left *Source) {
 	c.Move(c.Cov.Times(pull), c.Scale)
 	// Between the intersection's covariance and the product's, since the feeds are partly independent.
 	c.Cov.Scale(says / math.Sqrt(max(1, feeds)))
-	// Trackers lag behind a fast craft's turns, each by its own amount.
-	const lagS, lagTurn, steadyMps = 0.7, 0.2, 8
-	if fast := c.Speed2() - steadyMps*steadyMps; fast > 0 {
-		c.Cov.AddRound(float64(lagS*lagS*fast), float64(lagTurn*lagTurn*fast))
-	}
 }
 
 func (c *Consensus) note(source *Source) {
