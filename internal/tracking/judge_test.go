@@ -180,3 +180,13 @@ func TestCopiesAreSilentWithOneVoice(t *testing.T) {
 	})
 	s.wantFlags(v, api.Dark)
 }
+
+func TestASiteCannotEarnASayWithTracksThatOnlyItSees(t *testing.T) {
+	s, v := newSea(t), ship{e: 700, existence: 0.7}
+	s.steadily(40, radarA, traffic()...)
+	s.run(1, func() {
+		s.report(radarA, traffic()...)
+		s.report(radarB, v)
+	})
+	s.trackOf(v)
+}

@@ -43,10 +43,9 @@ type claim struct {
 
 // The strengths of claims. The weakest is the number of strands that bear one out.
 const (
-	byBroadcast = 1 << (8 + 4*iota) // the final has the same broadcast under that id
-	byHolding                       // is added where the vessel has the id already
-	byMove                          // a broadcast has brought it from a neighbour
-	byName                          // it is given from outside
+	byHolding = 1 << (12 + 4*iota) // is added where the vessel has the id already
+	byMove                         // a broadcast has brought it from a neighbour
+	byName                         // it is given from outside
 )
 
 // name gives every shown vessel an id of its own. A group keeps its id for as long as it lives, so this has only to hand on
@@ -170,9 +169,6 @@ func finalName(v *vessel, g *scene.Group, s *scene.Scene, sites siteList, final 
 			continue
 		}
 		theirs := &final.vessels[site.strands[k].vessel]
-		if source.Broadcast && theirs.mmsi == v.mmsi {
-			return claim{theirs.id, theirs.namedMs, byBroadcast}
-		}
 		if theirs.mmsi == 0 || theirs.mmsi == v.mmsi {
 			votes.add(site.strands[k].vessel)
 		}
