@@ -39,6 +39,7 @@ An entry's figures are those of its day and its commit. For how things work now,
 | [history-encoding](history-encoding.md) | How does a report fit in thirty bytes without losing a bit? |
 | [history-replay](history-replay.md) | Should old pictures be kept, or recomputed? |
 | [history-tracks](history-tracks.md) | How do old pictures outlive their rules, and where does a trail come from? |
+| [refilling-history](refilling-history.md) | How soon does an emptied disk have its history again? |
 | [restart](restart.md) | How does a replica know two minutes of repeats, without replaying two minutes? |
 
 ## Sensors and displays

@@ -25,6 +25,9 @@ func printHistory(out io.Writer, status node.Status) {
 			if r.Problem != "" {
 				warnings = append(warnings, fmt.Sprintf("%s is NOT ARCHIVING %s: %s", n.Name, r.ID, r.Problem))
 			}
+			if r.Refilling {
+				warnings = append(warnings, fmt.Sprintf("%s is STILL COPYING the history of %s: replace no other disk until it has", n.Name, r.ID))
+			}
 			if len(r.LostMs) > 0 {
 				warnings = append(warnings, fmt.Sprintf("%s CANNOT REPAIR %d stretches of %s, the newest at %s: see docs/history.md",
 					n.Name, len(r.LostMs), r.ID, minute(r.LostMs[0])))

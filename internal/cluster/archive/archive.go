@@ -154,7 +154,7 @@ func (h *History) newArchive(index int, id string) *Archive {
 // Sector returns the archive of one of the layout's sectors.
 func (h *History) Sector(index int) *Archive { return h.archives()[index] }
 
-// Start begins to write, trim, scrub and expire the archives, and to answer the peers.
+// Start begins to write, trim, refill, scrub and expire the archives, and to answer the peers.
 // The function that it returns ends all that and waits.
 func (h *History) Start() (stop func(), err error) {
 	for _, a := range h.archives() {
@@ -171,6 +171,7 @@ func (h *History) Start() (stop func(), err error) {
 	h.start = func(a *Archive) {
 		running.Go(func() { a.keepWriting(ctx) })
 		running.Go(func() { repeat(ctx, trimEvery, a.trim) })
+		running.Go(func() { repeat(ctx, refillEvery, (&refill{Archive: a}).pass) })
 		running.Go(func() { repeat(ctx, scrubRest, a.scrub) })
 		running.Go(func() { repeat(ctx, expireEvery, a.expire) })
 	}

@@ -61,7 +61,7 @@ func (a *Archive) seal(ctx context.Context, startMs int64) (*shelf.Seal, error) 
 	return readWhole(ctx, a, startMs, func(seal *shelf.Seal) (*shelf.Seal, error) { return seal, nil })
 }
 
-// peek is seal without the copying of a stretch that this node lacks, which a replica that is starting leaves to the scrub.
+// peek is seal without the copying of a stretch that this node lacks, which a replica that is starting leaves to the refill.
 func (a *Archive) peek(ctx context.Context, startMs int64) (*shelf.Seal, error) {
 	seal, err := a.shelf.Seal(startMs)
 	if err == nil {

@@ -19,6 +19,11 @@ func (h *History) Metrics() prometheus.Collector {
 			send("closed_timestamp_seconds", "The end of the newest file.", gauge, float64(r.ClosedMs)/1000, sector)
 			send("scrubbed_timestamp_seconds", "When every file had last been read.", gauge, float64(r.ScrubbedMs)/1000, sector)
 			send("lost_stretches", "Stretches of which no node has a whole copy.", gauge, float64(len(r.LostMs)), sector)
+			refilling := 0.0
+			if r.Refilling {
+				refilling = 1
+			}
+			send("refilling", "1 while this disk lacks stretches that a peer may have.", gauge, refilling, sector)
 			send("repairs_total", "Stretches taken from peers.", prometheus.CounterValue, float64(r.Repairs), sector)
 		}
 	})

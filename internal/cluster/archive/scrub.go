@@ -2,7 +2,6 @@ package archive
 
 import (
 	"context"
-	"errors"
 	"slices"
 	"time"
 
@@ -19,17 +18,17 @@ const (
 )
 
 // scrub reads every kept stretch, newest first, and takes from the peers those that are damaged or
-// missing. Each seal names the stretch before it, so a gap shows. This also fills a new disk.
+// missing. Each seal names the stretch before it, so a gap shows.
 func (a *Archive) scrub(ctx context.Context) {
 	if !a.config.Log.Holds(a.id) {
 		return
 	}
-	keptFromMs, run := a.keptFromMs(), a.run.Load()
+	keptFromMs := a.keptFromMs()
 	var lost []int64
 	for startMs := a.startBefore(ctx, endOfTime); startMs > 0 && startMs >= keptFromMs; {
 		seal, err := a.scrubStretch(ctx, startMs)
 		switch {
-		case ctx.Err() != nil || a.run.Load() != run: // a replica that has recovered may lack recent stretches
+		case ctx.Err() != nil:
 			return
 		case err == nil:
 			startMs = seal.PreviousMs
@@ -48,7 +47,7 @@ func (a *Archive) scrub(ctx context.Context) {
 
 // lostForGood logs a failed repair. A stretch is lost only once every peer has been heard to lack it.
 func (a *Archive) lostForGood(startMs int64, err error) bool {
-	if errors.Is(err, errNoCopy) && !errors.Is(err, errUnanswered) {
+	if nobodyHas(err) {
 		a.logger.Error("a stretch of history cannot be repaired: restore it from a backup", "start_ms", startMs, "error", err)
 		return true
 	}
@@ -69,12 +68,9 @@ func (a *Archive) scrubStretch(ctx context.Context, startMs int64) (*shelf.Seal,
 	a.scrubbing.Lock()
 	defer a.scrubbing.Unlock()
 	_ = a.config.Queue.GiveWay(ctx, deadline.In(deadline.Past)) // the check sees that ctx has ended
-	began, factor := time.Now(), int64(scrubIdleFactor)
-	if !a.shelf.Has(startMs) {
-		factor = 1 // history with a copy missing is at risk
-	}
+	began := time.Now()
 	seal, err := a.checkWhole(ctx, startMs)
-	sleep.For(ctx, min(time.Duration(factor*time.Since(began).Nanoseconds()), maxScrubIdle))
+	sleep.For(ctx, min(scrubIdleFactor*time.Since(began), maxScrubIdle))
 	return seal, err
 }
 

@@ -38,6 +38,7 @@ type SectorStatus struct {
 	LogFrom    uint64  `json:"log_from"`    // the first sequence that is still in its log
 	Problem    string  `json:"problem"`     // why it is not being written
 	Repairs    int     `json:"repairs"`     // stretches taken from peers since the node started
+	Refilling  bool    `json:"refilling"`   // it lacks stretches that a peer may have: until then its disk counts as failed
 	ScrubbedMs int64   `json:"scrubbed_ms"` // when the last whole pass ended
 	LostMs     []int64 `json:"lost_ms"`     // stretches that this pass could not repair
 }
