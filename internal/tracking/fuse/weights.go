@@ -61,8 +61,11 @@ func (f *Fuser) Fuse(estimates []Estimate, budget float64) (mean gaussian.Vector
 // design (Silvey, Titterington and Torsney 1978). Every other step is longer; if all were, two crossing ellipses would pass
 // the weight to and fro for ever. No weights can beat area·2/max gᵢ (Kiefer and Wolfowitz 1960).
 func (f *Fuser) leastArea() float64 {
-	const mostSteps, closeEnough, likelyGap = 6, 1.03, 1.15
-	f.shareByWorth()
+	const mostSteps, closeEnough, likelyGap = 5, 1.03, 1.15
+	for i := range f.estimates { // the sharpest have a head start
+		f.shares[i] = f.estimates[i].Worth * f.estimates[i].Info.PositionDet()
+	}
+	normalise(f.shares)
 	least, bound := math.Inf(1), 0.0
 	for step := 0; step < mostSteps && least > closeEnough*bound; step++ {
 		area, steepest := f.measure(), 0.0
@@ -83,7 +86,7 @@ func (f *Fuser) leastArea() float64 {
 // copies were correlated. The price is steered so that the area comes near a target. Each step multiplies a share by the cube of
 // what it gains over what it costs, which is in proportion to gᵢ over √gᵢ / Σ aⱼ√gⱼ + price · (aᵢgᵢ/worthᵢ) / Σ aⱼ²gⱼ/worthⱼ.
 func (f *Fuser) trade(target float64) (area float64) {
-	const steps, firstPrice = 3, 0.65
+	const steps, firstPrice = 3, 0.8
 	f.shareByWorth()
 	price := firstPrice
 	for step := 0; ; step++ {
