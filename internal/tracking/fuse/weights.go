@@ -61,7 +61,7 @@ func (f *Fuser) Fuse(estimates []Estimate, budget float64) (mean gaussian.Vector
 // design (Silvey, Titterington and Torsney 1978). Every other step is longer; if all were, two crossing ellipses would pass
 // the weight to and fro for ever. No weights can beat area·2/max gᵢ (Kiefer and Wolfowitz 1960).
 func (f *Fuser) leastArea() float64 {
-	const mostSteps, closeEnough, likelyGap = 5, 1.03, 1.15
+	const mostSteps, closeEnough, likelyGap = 6, 1.03, 1.15
 	for i := range f.estimates { // the sharpest have a head start
 		f.shares[i] = f.estimates[i].Worth * f.estimates[i].Info.PositionDet()
 	}
