@@ -32,7 +32,6 @@ func init() {
 			defer cancel()
 			process.SpareThreads()
 			process.UseHugePages(process.NodeHeapBytes)
-			go process.PaceCollector(ctx, process.NodeHeapBytes)
 			return node.Run(ctx, config, slog.New(slog.NewJSONHandler(os.Stderr, options)))
 		},
 	}

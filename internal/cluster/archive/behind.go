@@ -12,13 +12,14 @@ import (
 // spare cores, and one that falls behind leaves its stretch to the leader and takes a copy.
 
 const (
-	// The leader's writer gives way for this long, unless its replica is further behind than catchingUpAfter.
-	leadWithin, catchingUpAfter = 3 * time.Second, 2 * time.Second
+	// The leader's writer gives way for only this long, even to a replica that is catching up: outages that
+	// come close together would otherwise each begin from the same checkpoint, further and further back.
+	leadWithin = 3 * time.Second
 	// A writer that is this far behind looks for a peer's copy.
 	leaveAfter = 8 * time.Second
 	// A writer is behind once it is later than the replica's finals can make it.
 	behindAfter = 20 * time.Second
-	// From then on it gives way to nothing, even if sites are then refused.
+	// One that is this far behind has probably stopped.
 	overdueAfter = 2 * time.Minute
 	// A leader that has not closed a stretch this long after its start may never.
 	leaderWithin  = overdueAfter + 2*stretchMs*time.Millisecond
@@ -49,13 +50,10 @@ func (a *Archive) standsBy() bool { return a.config.Standby != nil && a.config.S
 
 // writeWithin is how soon the writer's next step is due.
 func (a *Archive) writeWithin() time.Duration {
-	within := leadWithin
 	if a.standsBy() {
-		within = leaveAfter
-	} else if a.config.Queue.Lateness() > catchingUpAfter {
-		within = overdueAfter
+		return leaveAfter - a.longestDelay()
 	}
-	return within - a.longestDelay()
+	return leadWithin - a.longestDelay()
 }
 
 // leaveToPeers spares a writer that is behind from writing an entry, if a peer has closed its stretch or soon will.

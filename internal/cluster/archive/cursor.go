@@ -52,7 +52,9 @@ func (a *Archive) resumeToCut(ctx context.Context, dueMs int64) (*replay, error)
 func (c *cursor) advance(ctx context.Context, want wanted) (found *sector.Cut, clockMs int64, err error) {
 	pace := c.requestPace()
 	for c.reachedMs < sector.CutMs(want.timeMs, want.last) {
-		pace.Yield(ctx)
+		if pace.Yield(ctx); c.config.Queue.CatchingUp() {
+			return nil, 0, ErrBusy // and its memory is let go
+		}
 		item, err := c.step(ctx)
 		if errors.Is(err, errEnd) {
 			break

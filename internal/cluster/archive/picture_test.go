@@ -6,7 +6,9 @@ import (
 	"time"
 
 	"coastpic/api"
+	"coastpic/internal/cluster/deadline"
 	"coastpic/internal/sector"
+	"coastpic/internal/sleep"
 )
 
 func TestEveryKeptRevisionHasTheBytesThatWereServed(t *testing.T) {
@@ -110,6 +112,27 @@ func TestReadersBeyondTheBoundAreTurnedAway(t *testing.T) {
 	}
 	if _, err := r.Cut(t.Context(), beginMs+1000, 0); !errors.Is(err, ErrBusy) {
 		t.Errorf("got %v, want ErrBusy", err)
+	}
+}
+
+func TestANodeWhoseStepsAreLateRecomputesNothing(t *testing.T) {
+	w := newWorld(t, 1)
+	w.run(15)
+	r := w.replicas[0]
+	c, err := r.cursorFor(t.Context(), wanted{beginMs + 1000, 0, 0})
+	w.must(err)
+	lateStep := func() { _ = r.config.Queue.Spread(t.Context(), deadline.In(-time.Minute), func() {}) }
+	lateStep()
+	if _, _, err := c.advance(t.Context(), wanted{beginMs + 1000, 0, 0}); !errors.Is(err, ErrBusy) {
+		t.Errorf("one that was under way got %v", err)
+	}
+	go func() {
+		for sleep.For(t.Context(), 50*time.Millisecond) {
+			lateStep()
+		}
+	}()
+	if _, err := r.admit(t.Context(), r.reading); !errors.Is(err, ErrBusy) {
+		t.Errorf("a new one got %v", err)
 	}
 }
 

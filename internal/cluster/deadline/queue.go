@@ -91,6 +91,9 @@ func (q *Queue) Lateness() time.Duration {
 	return q.overrun
 }
 
+// CatchingUp reports whether steps are later than any change of leader would make them.
+func (q *Queue) CatchingUp() bool { return q.Lateness() > 2*time.Second }
+
 func (q *Queue) noteOverrun(due time.Time) {
 	if overrun := time.Since(due); overrun > toleratedOverrun {
 		q.mu.Lock()

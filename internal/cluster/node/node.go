@@ -20,6 +20,7 @@ import (
 	"coastpic/internal/cluster/deadline"
 	"coastpic/internal/cluster/gateway"
 	"coastpic/internal/cluster/log"
+	"coastpic/internal/cluster/process"
 	"coastpic/internal/cluster/replica"
 	"coastpic/internal/cluster/watch"
 	"coastpic/internal/sector"
@@ -89,6 +90,7 @@ func (n *node) serve(ctx context.Context, listener net.Listener) error {
 		return err
 	}
 	defer n.hub.Close()
+	go process.PaceCollector(ctx, process.NodeHeapBytes, n.cores.CatchingUp)
 	stopHistory, err := n.history.Start()
 	if err != nil {
 		return fmt.Errorf("opening the history: %w", err)

@@ -19,8 +19,12 @@ const (
 	FuseHeapBytes = 800 << 20
 )
 
+// A backlog makes the heap grow, and collecting it in so little room would take the cores that could end the backlog.
+const hurriedRoomPercent = 80
+
 // PaceCollector holds the heap near a budget until ctx ends, unless GOGC or GOMEMLIMIT say otherwise.
-func PaceCollector(ctx context.Context, budgetBytes int64) {
+// While hurried says so, time matters more than memory.
+func PaceCollector(ctx context.Context, budgetBytes int64, hurried func() bool) {
 	if os.Getenv("GOGC") != "" || os.Getenv("GOMEMLIMIT") != "" {
 		return
 	}
@@ -28,6 +32,9 @@ func PaceCollector(ctx context.Context, budgetBytes int64) {
 	for ticks := time.Tick(100 * time.Millisecond); ctx.Err() == nil; <-ticks {
 		metrics.Read(live)
 		percent := roomPercent(budgetBytes, int64(live[0].Value.Uint64()))
+		if hurried() {
+			percent = max(percent, hurriedRoomPercent)
+		}
 		if percent != inForce {
 			debug.SetGCPercent(percent)
 			inForce = percent

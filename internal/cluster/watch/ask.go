@@ -5,6 +5,8 @@ import (
 	"errors"
 	"slices"
 	"time"
+
+	"coastpic/internal/sleep"
 )
 
 // question is something that only a replica of a region can answer.
@@ -39,8 +41,8 @@ const (
 var errOutOfReach = errors.New("this node can reach no replica of the sector that is up to date: ask another node")
 
 // A replica has this long to answer before the next is asked as well. A picture is megabytes, so to ask for it twice
-// takes cores that a busy cluster lacks, and history is dearest of all.
-const shortPatience, longPatience, historyPatience = 250 * time.Millisecond, 800 * time.Millisecond, 5 * time.Second
+// takes cores that a busy cluster lacks.
+const shortPatience, longPatience = 250 * time.Millisecond, 800 * time.Millisecond
 
 type outcome struct {
 	answer []byte
@@ -55,10 +57,10 @@ func (h *Hub) ask(ctx context.Context, q question) ([]byte, error) {
 	outcomes := make(chan outcome, len(unasked))
 	failure := errOutOfReach
 	for waiting := 0; waiting+len(unasked) > 0; {
-		var impatient <-chan time.Time
+		var impatient <-chan struct{}
 		if len(unasked) > 0 {
 			node := unasked[0]
-			unasked, waiting, impatient = unasked[1:], waiting+1, time.After(h.patienceWith(node, q))
+			unasked, waiting, impatient = unasked[1:], waiting+1, h.outwait(ctx, node, q)
 			go func() {
 				answer, err := h.askNode(ctx, node, q)
 				outcomes <- outcome{answer, err}
@@ -107,6 +109,20 @@ func (h *Hub) candidates(q question) []string {
 	return nodes
 }
 
+// outwait returns a channel that is closed when patience with a replica has run out, which it does at once if that falls silent.
+func (h *Hub) outwait(ctx context.Context, node string, q question) <-chan struct{} {
+	over, asked := make(chan struct{}), time.Now()
+	go func() {
+		for pause := shortPatience; sleep.For(ctx, pause); pause = shortPatience / 5 {
+			if time.Since(asked) >= h.patienceWith(node, q) {
+				close(over)
+				return
+			}
+		}
+	}()
+	return over
+}
+
 func (h *Hub) patienceWith(node string, q question) time.Duration {
 	feed := h.sectorOf(q.Region).feed
 	switch heard := feed.heardFrom(node); {
@@ -115,7 +131,7 @@ func (h *Hub) patienceWith(node string, q question) time.Duration {
 	case time.Since(heard.at) > quietReplica && node != h.config.Node:
 		return shortPatience
 	case q.RecentOnly, q.Version.dueMs() < heard.newest.dueMs()-backlogMs:
-		return historyPatience // a stream gives a revision up sooner
+		return answerTimeout // it has to compute those, and so would the next
 	}
 	return longPatience
 }
