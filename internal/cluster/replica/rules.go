@@ -79,7 +79,7 @@ func (r *ruling) advance(ctx context.Context, phase Phase) error {
 		r.propose(ctx, r.rules, nil)
 	case phase == Waiting && waited > restartAfter && r.majority(Waiting) && r.handsOver():
 		r.propose(ctx, sector.RestartPrefix+r.rules, r.handover())
-	case phase == Waiting && waited > lookAgainAfter && !r.oldRulesRun(), phase == Waiting && waited > lookAgainAnywayAfter:
+	case phase == Waiting && waited > lookAgainAfter && !r.otherRulesRun(), phase == Waiting && waited > lookAgainAnywayAfter:
 		return errLookAgain
 	}
 	return nil
@@ -125,8 +125,11 @@ func (r *replica) handsOver() bool {
 	return best.Node == r.Node
 }
 
-func (r *replica) oldRulesRun() bool {
-	return slices.ContainsFunc(r.Statuses(r.index), func(s Status) bool { return s.Phase == Current && s.Rules != r.rules })
+func (r *replica) otherRulesRun() bool {
+	return slices.ContainsFunc(r.Statuses(r.index), func(s Status) bool {
+		running := s.Phase == Current || s.Phase == CatchingUp
+		return running && s.Rules != r.rules
+	})
 }
 
 // successor returns the rules with which a majority of the replicas wait at the end of the log, if this one is current.
