@@ -41,7 +41,11 @@ So they recall the old program's ledger files, if a sample line has the same dig
 The test builds a second program, whose rules trust no site to within 25 m and panic at one label. Under the checker's load it adds a site, quarantines and releases another, and upgrades one node at a time.
 
 With the strait's 3,200 vessels and the 60 m that the second program had at first, the new rules were current 0.54 s after the restart record, and the worst picture took 0.6 s. On the same
-machine when it was three times as busy, the worst took 5 s. No promise of safety was broken in either run. The full coast has not been upgraded live.
+machine when it was three times as busy, the worst took 5 s. No promise of safety was broken in either run.
+
+**At the full coast's load the upgrade failed,** in the one run that got that far, on a machine with few cores to spare. The handover (870 kB) was logged, but the two new replicas were not current 88 s later, and became so within 2 s of the load's
+end. So they were never far behind, but a replica shows nothing until it is within 0.7 s of the present with no step waiting. We did not find out whether that was the machine or the takeover. The old node was meanwhile replaying its own rules
+every few seconds, which has been mended. `TRIAL_SCENARIO=coast` repeats the run.
 
 What the handover itself keeps was measured offline, by taking over under the same rules and comparing with a sector that ran on. One seed each:
 
