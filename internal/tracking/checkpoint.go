@@ -112,7 +112,7 @@ func (v *vessel) code(c *codec) {
 	c.floats(&v.heading.Value, &v.existence, &v.mostFeeds, &v.feeds, &v.silence, &v.confusion.EE, &v.confusion.EN, &v.confusion.NN)
 	c.floats(&v.hull.LengthM, &v.hull.BeamM, &v.hull.East, &v.hull.North, &v.hull.Doubt, &v.excessM2)
 	c.floats(&v.echoesM[0], &v.echoesM[1], &v.misplaced.EE, &v.misplaced.EN, &v.misplaced.NN)
-	c.flags(&v.stated, &v.piece)
+	c.flags(&v.stated, &v.piece, &v.crowded)
 	integers(c, &v.checkedS)
 }
 

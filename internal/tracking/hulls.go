@@ -13,14 +13,16 @@ import (
 // shape is what is remembered of a vessel's hull.
 type shape struct {
 	hull     hull.Hull
-	stated   bool    // its broadcast gives a length
 	excessM2 float64 // the slow mean of its echoes' squared scatter along the hull, beyond what they allow
-	piece    bool    // it is only a part of its host's hull
-	// echoesM is the slow mean of the way from where its broadcast puts its centre to its echoes, east and north, over checkedS seconds.
+	// echoesM is the mean way, east and north, from where its broadcast puts its centre to its echoes, over checkedS seconds.
 	echoesM  [2]float64
 	checkedS int32
-	// misplaced is added to its broadcast's covariance, for the chance that it describes itself wrongly.
+	// misplaced is added to its broadcast's covariance, for the chance that it describes itself wrongly. Only fusion does so:
+	// association would let the broadcast wander off to a neighbour's echoes, which would then bear the doubt out.
 	misplaced gaussian.Plane
+	stated    bool // its broadcast gives a length
+	crowded   bool // it lies still among others
+	piece     bool // it is only a part of its host's hull
 }
 
 // measureHulls brings each vessel's size and axis up to date, with the pieces that it had a second ago.
@@ -42,8 +44,9 @@ func measureHulls(vessels []vessel, s *scene.Scene, sites siteList, now *moment)
 		v.hull = hull.Stated(particulars, hull.AxisOf(heading, group.Ve, group.Vn))
 		v.stated = v.hull.LengthM > 0
 		seen := echoesOf(int32(g), pieces[int32(g)], s)
+		v.crowded = !isUnderWay(group) && isCrowded(int32(g), vessels, s)
 		if v.feeds >= corroborated || len(pieces[int32(g)]) > 0 {
-			v.lengthen(seen.excessAlong(v.hull.Axis, now.known.solidity.proven()))
+			v.lengthen(&seen, now)
 		}
 		v.hull = v.hull.AtLeast(v.excessM2)
 		if fix == nil {
@@ -55,14 +58,37 @@ func measureHulls(vessels []vessel, s *scene.Scene, sites siteList, now *moment)
 	})
 }
 
-// lengthen takes in one second's scatter. A hull shows its length only now and then, and keeps it in between.
-func (h *shape) lengthen(excessM2 float64) {
-	const upGain, downGain = 0.1, 0.03
-	gain := downGain
-	if excessM2 > h.excessM2 {
+// isCrowded reports whether a still vessel has too little room to be a long ship at anchor. What looks like a hull is then a row of boats.
+func isCrowded(g int32, vessels []vessel, s *scene.Scene) bool {
+	const roomM, crowd, byMMSI = 200, 3, 2
+	group, count := &s.Groups[g], 0
+	for h := range s.Around(&group.Point, group.Scale, roomM, roomM) {
+		other := &s.Groups[h]
+		if h == g || other.Standing != scene.Current || isUnderWay(other) {
+			continue
+		}
+		if other.MMSI != 0 {
+			count += byMMSI
+		} else if vessels[h].shown {
+			count++
+		}
+	}
+	return count >= crowd
+}
+
+// lengthen takes in one second's echoes, by how much more they are scattered along the hull than a point's would be. That
+// takes more scatter where hulls are in doubt. A hull shows its length only now and then, and keeps it in between.
+func (h *shape) lengthen(seen *echoes, now *moment) {
+	const amongHulls, amongPoints, upGain, downGain = 2.0, 3.5, 0.1, 0.03
+	allowance := amongPoints
+	if !h.crowded {
+		allowance += float64(now.known.solidity.proven() * (amongHulls - amongPoints))
+	}
+	news, gain := h.hull.Along(seen.scatter.Plus(-allowance, seen.cov))-h.excessM2, downGain
+	if news > 0 || h.crowded {
 		gain = upGain
 	}
-	h.excessM2 += float64(gain * (excessM2 - h.excessM2))
+	h.excessM2 += float64(gain * news)
 }
 
 // check holds the centre that a broadcast gives against the echoes.
@@ -124,13 +150,6 @@ func echoesOf(g int32, pieces []int32, s *scene.Scene) (e echoes) {
 	return e
 }
 
-// excessAlong returns how much more the echoes are scattered along an axis than honest ones of a point would be.
-// It takes more to convince where no hull has yet shown itself.
-func (e *echoes) excessAlong(axis hull.Axis, proven float64) float64 {
-	const amongHulls, amongPoints = 2.0, 3.5
-	return axis.Along(e.scatter.Plus(float64(proven*(amongPoints-amongHulls))-amongPoints, e.cov))
-}
-
 // newestBroadcast returns the strand with the freshest fix among a group's broadcasts that have not ended, or nil.
 func newestBroadcast(g *scene.Group, s *scene.Scene, sites siteList) *strand {
 	var newest *scene.Source
@@ -163,6 +182,16 @@ func (m *moment) echoOf(v *vessel) gaussian.Plane {
 	return gaussian.Plane{}.Plus(m.known.solidity.share(), v.hull.Echo())
 }
 
+// blurOf is echoOf as fusion takes it. A vessel whose size is not stated may be longer than it has yet shown.
+func (m *moment) blurOf(v *vessel) gaussian.Plane {
+	const likelyM = 30
+	lengthM := likelyM * m.known.solidity.proven()
+	if v.stated || v.hull.LengthM >= lengthM {
+		return m.echoOf(v)
+	}
+	return v.hull.Of(lengthM).Echo()
+}
+
 // splitting returns a vessel's length if it is long enough for a radar to make two tracks of it, or else 0.
 func (m *moment) splitting(v *vessel) float64 {
 	const shipM = 60
@@ -170,52 +199,4 @@ func (m *moment) splitting(v *vessel) float64 {
 		return v.hull.LengthM
 	}
 	return 0
-}
-
-// solidity says whether long ships show their length on this coast. They do not where the sites already allow for it,
-// and to allow for it twice would only blur the picture.
-type solidity struct{ excess, ships float64 }
-
-// share is the part of the usual allowance for a hull that is made.
-func (s solidity) share() float64 {
-	const assumedShips, fullAt = 3, 0.2
-	return max(0, min(1, (s.excess/fullAt+assumedShips)/(s.ships+assumedShips)))
-}
-
-// proven is the share that the evidence alone supports.
-func (s solidity) proven() float64 {
-	const fullAt = 0.2
-	return max(0, min(1, s.excess/fullAt/(s.ships+1)))
-}
-
-// after adds a scene's evidence: how much further the radars are from each long ship's antenna than their covariances allow.
-func (s solidity) after(vessels []vessel, sc *scene.Scene, sites siteList, now *moment) solidity {
-	const longM, keep, most = 80, 0.9, 2
-	next := solidity{float64(keep * s.excess), float64(keep * s.ships)}
-	for g := range vessels {
-		v, group := &vessels[g], &sc.Groups[g]
-		if v.hull.LengthM < longM || !now.isTurnOf(int64(g)) {
-			continue
-		}
-		fix := newestBroadcast(group, sc, sites)
-		if fix == nil {
-			continue
-		}
-		antenna, echo := now.pointOf(fix.report, fix.timeMs, now.TimeMs), v.hull.Echo()
-		excess, radars := 0.0, 0.0
-		for _, i := range group.Members {
-			if source := &sc.Sources[i]; source.MMSI == 0 && source.Standing == scene.Current && source.Area < echo.EE+echo.NN {
-				allowed := source.Cov[gaussian.EE] + source.Cov[gaussian.NN] + fix.report.Cov[gaussian.EE] + fix.report.Cov[gaussian.NN]
-				excess += max(-1, min(most, (source.From(&antenna, source.Scale).LengthM2()-allowed)/(echo.EE+echo.NN)))
-				radars++
-			}
-		}
-		if radars > 0 {
-			next.excess, next.ships = next.excess+excess/radars, next.ships+1
-		}
-	}
-	if next.ships < float64(keep*s.ships)+1 { // without news, nothing is forgotten
-		return s
-	}
-	return next
 }

@@ -164,3 +164,50 @@ func TestATrackThatARadarOnlyCarriesOnCoversATurn(t *testing.T) {
 	})
 	s.wantCovered(craft.moved(-200, 250)) // it has turned north
 }
+
+func TestOneEchoAfterALongGapDoesNotMakeALostTrackSure(t *testing.T) {
+	s, craft := newSea(t), ship{ve: 20}
+	s.run(25, func() {
+		craft.sigma = float64(s.nowS + 10)
+		s.report(radarA, craft)
+	})
+	s.steadily(1, radarA, craft)
+	s.wantCovered(craft.moved(-200, 250))
+}
+
+func TestAnOldFixOfAFastCraftCoversATurnAndAShipsStaysSharp(t *testing.T) {
+	s := newSea(t)
+	craft, steamer := ship{ve: 20, sigma: 4, mmsi: mmsi1, seenS: 1}, ship{label: "2", n: 5000, ve: 6, sigma: 4, mmsi: mmsi1 + 1, seenS: 1}
+	s.steadily(15, receiver, craft, steamer)
+	s.wantCovered(craft.moved(-200, 250))
+	if got := sigmaM(s.trackOf(steamer)); got > 5 {
+		t.Errorf("the ship's sigma is %.0f m", got)
+	}
+}
+
+// One radar tells the boats of a row apart, and the others make one echo of each two.
+func TestARowOfMooredBoatsIsNotAHull(t *testing.T) {
+	var apart, merged []ship
+	for k, label := range []string{"1", "2", "3", "4", "5", "6"} {
+		boat := ship{label: label, e: 80 * float64(k), sigma: 5}
+		if apart = append(apart, boat); k%2 == 0 {
+			merged = append(merged, boat)
+		}
+	}
+	s := newSea(t)
+	s.amongHulls(90, nil, apart, merged, merged)
+	s.wantTracks(7)
+}
+
+func TestAYachtThatGivesItsSizeDoesNotGrowIntoAShip(t *testing.T) {
+	s, yacht := newSea(t), ship{sigma: 4, mmsi: mmsi1, particulars: &api.Particulars{ToBowM: 5, ToSternM: 5}}
+	west, east, neighbour := ship{e: -30}, ship{e: 30}, ship{label: "2", n: 90}
+	s.amongHulls(90, []ship{yacht}, []ship{west}, []ship{east}, []ship{{}, neighbour})
+	s.trackOf(neighbour)
+}
+
+func TestADarkVesselAmongHullsIsNotTakenForAPoint(t *testing.T) {
+	s, nearSide := newSea(t), []ship{{n: -8, sigma: 1.5}}
+	s.amongHulls(30, nil, nearSide, nearSide, nearSide)
+	s.wantCovered(ship{})
+}

@@ -93,7 +93,7 @@ func byPlace(part, whole *scene.Group, v, host *vessel, now *moment) (odds float
 		if odds = withinHull; !isUnderWay(whole) {
 			odds = withinStill
 		}
-	case host.stated, neededM < shortestM, neededM > longestM, now.known.solidity.proven() < 0.5:
+	case host.stated, host.crowded, neededM < shortestM, neededM > longestM, now.known.solidity.proven() < 0.5:
 		return 0, false
 	default:
 		odds = float64(perUnknownM * (neededM - lengthM))

@@ -135,9 +135,7 @@ func (m *moment) carry(e *estimate, t *strand, site *coast.Site, broadcast bool,
 	e.Point, e.scale, e.cov = m.pointOf(t.report, t.timeMs, timeMs), geo.ScaleAt(t.report.Lat), t.report.Cov
 	e.inflation = applyFloors(&e.cov, site)
 	e.cov.Predict(float64(timeMs-t.timeMs)/1000, manoeuvres(t.report, broadcast))
-	if !broadcast {
-		e.cov.AddRound(t.unseenTurn(timeMs))
-	}
+	e.cov.AddRound(t.unseenTurn(timeMs, broadcast))
 }
 
 // centre moves a broadcast from the antenna to the hull's centre, and returns by how much.

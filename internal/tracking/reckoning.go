@@ -19,16 +19,36 @@ func (r *Reading) isReckonedFrom(before *Reading) bool {
 	return r.Cov[gaussian.EE]+r.Cov[gaussian.NN] > before.Cov[gaussian.EE]+before.Cov[gaussian.NN]
 }
 
-// measuredMs is when a radar or camera last measured the strand's vessel, as far as can be told.
+// updatedAfter returns the strand's updatedMs once it has taken a report. One echo after a long gap may be clutter,
+// so it makes up for only part of the gap.
+func (t *strand) updatedAfter(report *Reading, timeMs int64) int64 {
+	const usualGapMs = 6000
+	switch {
+	case t.report == nil:
+		return timeMs
+	case report.isReckonedFrom(t.report):
+		return t.updatedMs
+	}
+	return timeMs - max(0, timeMs-t.measuredMs()-max(usualGapMs, int64(t.gapMs)))*4/5
+}
+
+// measuredMs is when the strand's vessel was last measured, as far as can be told.
 func (t *strand) measuredMs() int64 { return min(t.seenMs(), t.updatedMs) }
 
 // unseenTurn returns the variances of position and of speed that a turn may have added since the strand was last measured.
 // Fast craft are small, and turn hardest.
-func (t *strand) unseenTurn(timeMs int64) (positionM2, speed2 float64) {
+func (t *strand) unseenTurn(timeMs int64, broadcast bool) (positionM2, speed2 float64) {
 	const fastMps, fastTurn, widestTurn = 20, 0.2, 1.5 // turns are in radians, and radians a second
-	seconds := float64(max(0, min(timeMs, t.timeMs)-t.measuredMs())) / 1000
+	const lagMs = 1000                                 // by which a radar's tracker follows such a turn
 	speed2 = float64(t.report.Ve*t.report.Ve) + float64(t.report.Vn*t.report.Vn)
-	turn := min(widestTurn, fastTurn*min(1, speed2/(fastMps*fastMps))*seconds)
+	fastness, unmeasuredMs := min(1, speed2/(fastMps*fastMps)), float64(max(0, min(timeMs, t.timeMs)-t.measuredMs()))
+	if broadcast { // a ship's transponder sends more often in a turn, so its silence is news
+		fastness *= fastness * fastness
+	} else {
+		unmeasuredMs += float64(lagMs * fastness * fastness)
+	}
+	seconds := unmeasuredMs / 1000
+	turn := min(widestTurn, fastTurn*fastness*seconds)
 	speed2 *= turn * turn
 	seconds = float64(seconds/2) + float64(max(0, timeMs-t.timeMs))/1000 // for which the error of speed has lasted, on the whole
 	return speed2 * seconds * seconds, speed2

@@ -312,9 +312,7 @@ func (t *strand) take(h *heard) {
 	if h.key != t.key {
 		t.key, t.formerKey, t.relabelledMs = h.key, t.key, max(h.firstMs, t.timeMs+1)
 	}
-	if t.report == nil || !h.reading().isReckonedFrom(t.report) {
-		t.updatedMs = h.batch.TimeMs
-	}
+	t.updatedMs = t.updatedAfter(h.reading(), h.batch.TimeMs)
 	t.report, t.particulars, t.longLabel = h.reading(), h.batch.particularsOf(h.at), h.batch.longLabel(h.at)
 	t.timeMs, t.superseded, t.detached = h.batch.TimeMs, false, false
 }

@@ -76,9 +76,14 @@ func (a Axis) Along(p gaussian.Plane) float64 {
 	return p.Quadratic(a.East, a.North)
 }
 
-// AtLeast returns the hull, made long enough to explain some variance of its echoes along it.
+// AtLeast returns the hull, made long enough to explain some variance of its echoes along it. A stated length may be
+// wrong, but a yacht among others at their moorings is not a ship.
 func (h Hull) AtLeast(alongM2 float64) Hull {
-	const longestM = 400
+	const mostUnderstated = 2.5
+	longestM := 400.0
+	if h.LengthM > 0 {
+		longestM = min(longestM, mostUnderstated*h.LengthM)
+	}
 	if lengthM := min(longestM, math.Sqrt(max(0, alongM2))/seenAlong); lengthM > h.LengthM {
 		h.LengthM, h.BeamM = lengthM, max(h.BeamM, lengthM/slenderness)
 	}
@@ -86,6 +91,9 @@ func (h Hull) AtLeast(alongM2 float64) Hull {
 }
 
 const seenAlong, usualShipM, slenderness = 0.12, 100.0, 7
+
+// Of returns a usual hull of some length that lies along the axis.
+func (a Axis) Of(lengthM float64) Hull { return Hull{lengthM, lengthM / slenderness, a} }
 
 // Echo returns the covariance of a radar's or a camera's point about the hull's centre.
 func (h Hull) Echo() gaussian.Plane { return h.ellipse(echoAlong*h.LengthM, echoAcross*h.BeamM) }
@@ -123,14 +131,13 @@ func (h Hull) Unchecked(isShip bool) gaussian.Plane {
 func (h Hull) Misplaced(stated bool, echoesM [2]float64, noise gaussian.Plane) gaussian.Plane {
 	const meanAlong, meanAcross, unstatedChance = 0.08, 0.45, 0.25
 	chance, lengthM := wrongChance, h.LengthM
-	if !stated {
-		chance, lengthM = unstatedChance, max(lengthM, usualShipM)
+	if !stated { // then it is wrong if it is a ship at all
+		chance, lengthM = max(unstatedChance, min(0.9, lengthM/usualShipM)), max(lengthM, usualShipM)
 	}
 	east, north := echoesM[0], echoesM[1]
 	right, offset := noise.Plus(1, h.ellipse(meanAlong*h.LengthM, meanAcross*h.BeamM)), h.ellipse(wrongAlong*lengthM, wrongAcross*lengthM)
 	wrong := right.Plus(1, offset)
 	logOdds := portable.Log(chance/(1-chance)*math.Sqrt(right.Det()/wrong.Det())) + float64((right.Distance(east, north)-wrong.Distance(east, north))/2)
-	// The echoes may be of something else, and no antenna lies further out than the hull is long.
 	east, north = offset.Times(wrong.Inverse().Times(east, north))
 	left := right.Inverse().Plus(1, offset.Plus(1, gaussian.Round(1)).Inverse()).Inverse()
 	return gaussian.Plane{}.Plus(1/(1+portable.Exp(-logOdds)), left.Plus(1, gaussian.Outer(east, north)))

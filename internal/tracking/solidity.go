@@ -1,0 +1,56 @@
+package tracking
+
+import (
+	"coastpic/internal/tracking/gaussian"
+	"coastpic/internal/tracking/scene"
+)
+
+// solidity says whether long ships show their length on this coast. They do not where the sites already allow for it,
+// and to allow for it twice would only blur the picture.
+type solidity struct{ excess, ships float64 }
+
+// Hulls show in full from this excess for each ship.
+const fullAt = 0.2
+
+// share is the part of the usual allowance for a hull that is made.
+func (s solidity) share() float64 {
+	const assumedShips = 3
+	return max(0, min(1, (s.excess/fullAt+assumedShips)/(s.ships+assumedShips)))
+}
+
+// proven is the share that the evidence alone supports.
+func (s solidity) proven() float64 {
+	return max(0, min(1, s.excess/fullAt/(s.ships+1)))
+}
+
+// after adds a scene's evidence: how much further the radars are from each long ship's antenna than their covariances allow.
+func (s solidity) after(vessels []vessel, sc *scene.Scene, sites siteList, now *moment) solidity {
+	const longM, keep, most = 80, 0.9, 2
+	next := solidity{float64(keep * s.excess), float64(keep * s.ships)}
+	for g := range vessels {
+		v, group := &vessels[g], &sc.Groups[g]
+		if v.hull.LengthM < longM || !now.isTurnOf(int64(g)) {
+			continue
+		}
+		fix := newestBroadcast(group, sc, sites)
+		if fix == nil {
+			continue
+		}
+		antenna, echo := now.pointOf(fix.report, fix.timeMs, now.TimeMs), v.hull.Echo()
+		excess, radars := 0.0, 0.0
+		for _, i := range group.Members {
+			if source := &sc.Sources[i]; source.MMSI == 0 && source.Standing == scene.Current && source.Area < echo.EE+echo.NN {
+				allowed := source.Cov[gaussian.EE] + source.Cov[gaussian.NN] + fix.report.Cov[gaussian.EE] + fix.report.Cov[gaussian.NN]
+				excess += max(-1, min(most, (source.From(&antenna, source.Scale).LengthM2()-allowed)/(echo.EE+echo.NN)))
+				radars++
+			}
+		}
+		if radars > 0 {
+			next.excess, next.ships = next.excess+excess/radars, next.ships+1
+		}
+	}
+	if next.ships < float64(keep*s.ships)+1 { // without news, nothing is forgotten
+		return s
+	}
+	return next
+}
