@@ -45,7 +45,7 @@ These were made by reasoning, and `internal/sector/border_test.go` holds them.
 - **Notes go to every sector,** as zones do. Mailing them with the title would have put the live watch into the finals' mail.
 
 With the default borders, 1.1% of the reports of `three-coasts` are mailed, and 1.9% of those of `ten-coasts`. History keeps mail in its files' metadata, not in columns,
-which is fine at that share and wasteful in a strait.
+at about 120 bytes a report against 30. That is tolerable at this share, and wasteful in a strait. Compressing the mail apart saved only 12%.
 
 ## The fork
 
@@ -54,9 +54,29 @@ So the new half's history is simply the whole's up to there, and its own afterwa
 
 - **Rejected: growing the new sector by mail,** and then giving it every vessel. No picture would pause. But it would take two minutes to learn the repeats,
   lose what was learned about the sites, and keep ids only as well as any crossing does.
-- **Rejected: copying the state in memory.** It helps only on nodes that hold both halves, and one divides in order to use other nodes.
+- **A node that holds both halves copies the state in memory.** We first left that out, as a second path that other nodes cannot use. But at the full coast, on three nodes of a busy machine,
+  the new half then took 30 s to show a picture: 5 s until the file was closed, 4 s to read it, and the rest to catch up. With the copy it was current after 0.3 s.
+  On nodes of its own it still takes the long way, which we have timed only on small coasts, at 1.4 s.
 - **The new log is made before the act.** At first it was made at the fork, to begin at the right sequence. But a new log needs all three of its nodes, so one node down
   at that moment would have stopped half the coast. Now it is numbered from 1, and read with an offset.
+
+## On live clusters
+
+`coastpic faults --scenario borders`, with the checker, on one machine whose load average was 90 to 400 on 32 cores. So the delays say little. Figures are revision 0's (the final's).
+A crossing is judged only if its vessel was shown at both ends of its 40 s, which leaves few around an outage.
+
+| run | crossings | lost their id | doubled or dropped | an id twice |
+| --- | --- | --- | --- | --- |
+| three sectors on nine nodes, 11 minutes without a fault | 158 (155) | 0 (0) | 0 (0) | 0 |
+| the same, under 45 faults of the usual kinds, outages among them | 81 (97) | 0 (0) | 9 (10) | 0 |
+| the same, with all of one sector's nodes lost six times, in two runs | 17 (26) | 0 (2) | 4 (7) | 0 |
+| three nodes, with seven divisions, and kills or a partition at five of them, in two runs | 70 (72) | 0 (0) | 1 (1) | 0 |
+
+- Every final that was served equalled its recomputation from the reports and the mail. In the first run, one source in 38 million broke *each revision holds what was acknowledged*, in a revision 4.
+  We did not find out why. It was not a mailed report.
+- The doubles and drops that we looked at lasted 1 to 8 s.
+- While a sector's nodes were killed or cut off, consoles had the other sectors' pictures in time. When they were frozen, those consoles that had been connected to them were late by the time that it takes to move, about 2.5 s.
+- The full coast was divided under its whole load and the checker, with no acknowledged report lost, no version going back, and no id changed without `was`. The checker does not count changes with `was`; `TestADivisionRenamesNoVesselAndForgetsNoReport` allows none.
 
 ## Wrong guesses and bugs
 
@@ -64,3 +84,5 @@ So the new half's history is simply the whole's up to there, and its own afterwa
 - A vessel that was being given away counted as already foreign, and so took the neighbour's younger id, while the neighbour took the older. Both then hid it for 13 s. Only real hulls and labels brought that out.
 - The list of a sector's sites lost its guests in one place where a memory names sites by their places. An upgrade at a border would have handed over wrong labels.
 - `/readyz` wanted every sector to be running, so one that was down would have taken every node out of a load balancer.
+- A node served only while it heard most of the cluster. With five of nine down, a sector that had all its own nodes stopped for 7.7 s, and so would either of two sectors on six nodes if the other failed.
+  Now most replicas of its own log are enough.
