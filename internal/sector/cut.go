@@ -130,7 +130,14 @@ func (c *Cut) Prepare() {
 	case c.Watched():
 		c.watch()
 	default:
-		_ = try(func() { c.step() }) // Err tells
+		c.RunStep()
+	}
+}
+
+// RunStep runs the cut's own step of the tracking, and draws nothing. Err tells of a panic.
+func (c *Cut) RunStep() {
+	if c.step != nil {
+		_ = try(func() { c.step() })
 	}
 }
 

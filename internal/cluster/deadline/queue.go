@@ -51,7 +51,7 @@ type Queue struct {
 
 type turn struct {
 	due   time.Time
-	cores int
+	step  bool          // it spreads over all the cores
 	begin chan struct{} // closed once begun is set
 	begun bool
 }
@@ -61,13 +61,13 @@ func NewQueue(cores int) *Queue { return &Queue{cores: cores} }
 
 // Do runs work that uses one core, in its turn. It fails only if ctx ends before that.
 func (q *Queue) Do(ctx context.Context, due time.Time, work func()) error {
-	return q.run(ctx, &turn{due: due, cores: 1}, work)
+	return q.run(ctx, &turn{due: due}, work)
 }
 
 // Spread is Do for a step, which spreads over all the cores.
 func (q *Queue) Spread(ctx context.Context, due time.Time, work func()) error {
 	defer q.noteOverrun(due)
-	return q.run(ctx, &turn{due: due, cores: q.cores}, work)
+	return q.run(ctx, &turn{due: due, step: true}, work)
 }
 
 // GiveWay returns when there is a core to spare, or when the work that wants it is due, but keeps none. It is for long work.
@@ -139,17 +139,28 @@ func (q *Queue) remove(t *turn) {
 	}
 }
 
+// grant lets steps run beside each other, since each has parts that only one core can do.
 func (q *Queue) grant() {
-	free := q.cores
+	free, stepping := q.cores, false
 	for _, t := range q.turns {
-		if free <= 0 {
+		if free == 0 {
 			return
 		}
-		if !t.begun {
-			t.begun = true
-			close(t.begin)
+		if t.step || !stepping {
+			t.start()
 		}
-		free -= t.cores
+		if t.step {
+			stepping = true
+		} else {
+			free--
+		}
+	}
+}
+
+func (t *turn) start() {
+	if !t.begun {
+		t.begun = true
+		close(t.begin)
 	}
 }
 

@@ -58,7 +58,7 @@ func (w *answerWindow) add(sequence uint64, answer []byte) {
 	defer w.mu.Unlock()
 	slot := &w.slots[sequence%answersKept]
 	slot.sequence, slot.answer = sequence, answer
-	w.waiters.wake()
+	w.waiters.wake(sequence)
 }
 
 func (w *answerWindow) forget() {
@@ -74,7 +74,7 @@ func (w *answerWindow) await(ctx context.Context, sequence uint64) []byte {
 		slot := w.slots[sequence%answersKept]
 		var grown <-chan struct{}
 		if slot.sequence < sequence {
-			grown = w.waiters.join()
+			grown = w.waiters.join(sequence)
 		}
 		w.mu.Unlock()
 		if slot.sequence == sequence {

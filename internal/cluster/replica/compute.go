@@ -23,12 +23,15 @@ func stepsOf(cuts []*sector.Cut) (steps []step) {
 	return steps
 }
 
-// compute takes steps through three stages until ctx ends. Each stage takes them in order, and they overlap, so a
+// compute takes steps through its stages until ctx ends. Each stage takes them in order, and they overlap, so a
 // replica that is behind uses all its cores. Few cuts wait between the stages, since each pins its step.
 func (r *replica) compute(ctx context.Context, steps <-chan step) {
-	shown, concluded := make(chan step), make(chan step, 3) // a checkpoint takes as long as several steps
+	closed, advanced, shown := make(chan step), make(chan step), make(chan step)
+	concluded := make(chan step, 2) // a checkpoint takes as long as several steps
 	var stages sync.WaitGroup
-	stages.Go(func() { relay(ctx, steps, r.show, shown) })
+	stages.Go(func() { relay(ctx, steps, r.track(true), closed) })
+	stages.Go(func() { relay(ctx, closed, r.track(false), advanced) })
+	stages.Go(func() { relay(ctx, advanced, r.show, shown) })
 	stages.Go(func() { relay(ctx, shown, r.conclude, concluded) })
 	stages.Go(func() { relay(ctx, concluded, r.keep, nil) })
 	stages.Wait()
@@ -47,15 +50,33 @@ func relay(ctx context.Context, in <-chan step, work func(context.Context, step)
 	}
 }
 
-// show runs a step, and gives its cuts to their readers.
-func (r *replica) show(ctx context.Context, s step) error {
-	cut, within := s[0], deadline.LiveStep
+// track returns the stage that runs the steps of one memory.
+func (r *replica) track(final bool) func(context.Context, step) error {
+	return func(ctx context.Context, s step) error {
+		if s[0].Final != final {
+			return nil
+		}
+		return r.spread(ctx, s[0], s[0].RunStep)
+	}
+}
+
+func (r *replica) spread(ctx context.Context, cut *sector.Cut, work func()) error {
+	within := deadline.LiveStep
 	if cut.Final {
 		within = deadline.FinalStep
 	}
 	return r.Queue.Spread(ctx, r.due(cut, within), func() {
-		if began := time.Now(); cut.HasPictures() {
-			r.observe(cut, time.Since(began))
+		began := time.Now()
+		work()
+		r.metrics.fusion.WithLabelValues(r.id, kindOf(cut)).Add(time.Since(began).Seconds())
+	})
+}
+
+// show draws a step, and gives its cuts to their readers.
+func (r *replica) show(ctx context.Context, s step) error {
+	return r.spread(ctx, s[0], func() {
+		if s[0].HasPictures() {
+			r.observe(s[0])
 		}
 		for _, cut := range s {
 			r.Show.Publish(cut)

@@ -1,8 +1,6 @@
 package replica
 
 import (
-	"time"
-
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
@@ -55,15 +53,19 @@ func newMetrics(s *Set) metrics {
 	return m
 }
 
-func (r *replica) observe(cut *sector.Cut, took time.Duration) {
-	kind := "first"
+func kindOf(cut *sector.Cut) string {
 	if cut.Final {
-		kind = "final"
+		return "final"
+	}
+	return "first"
+}
+
+func (r *replica) observe(cut *sector.Cut) {
+	if cut.Final {
 		r.observeTracks(cut)
 	}
-	r.metrics.fusion.WithLabelValues(r.id, kind).Add(took.Seconds())
 	if r.current() {
-		r.metrics.delay.WithLabelValues(kind).Observe(float64(r.Log.NowMs()-cut.TimeMs) / 1000)
+		r.metrics.delay.WithLabelValues(kindOf(cut)).Observe(float64(r.Log.NowMs()-cut.TimeMs) / 1000)
 	}
 }
 

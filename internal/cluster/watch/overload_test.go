@@ -29,9 +29,9 @@ func TestARevisionThatMissesItsTurnIsFetchedFromAnotherReplica(t *testing.T) {
 	c.publish(c.replicas(), 10, 0)
 	busy := c.nodes[0]
 	stepping, stepped := make(chan struct{}, 100), make(chan struct{})
-	for range cap(stepping) {
+	for range cap(stepping) { // enough to fill its cores for seconds
 		go func() {
-			_ = busy.config.Queue.Spread(t.Context(), time.Time{}, func() { stepping <- struct{}{}; <-stepped })
+			_ = busy.config.Queue.Do(t.Context(), time.Time{}, func() { stepping <- struct{}{}; <-stepped })
 		}()
 	}
 	<-stepping
