@@ -23,6 +23,8 @@ const (
 	usualRatio = 4
 )
 
+var errNotReceived = errors.New("the scan did not arrive whole, so send it again")
+
 // receive reads a request's body and counts its reports, and charges for the longest answer that they could need.
 func (g *Gateway) receive(w http.ResponseWriter, r *http.Request, body *buffer) (skim api.Skim, reports int, _ *unusable) {
 	if refusal := body.readBody(w, r, int(g.limits.ScanBytes)); refusal != nil {
@@ -56,7 +58,7 @@ func (b *buffer) readBody(w http.ResponseWriter, r *http.Request, limitBytes int
 		return nil
 	case errors.Is(err, errTooLarge):
 		return &unusable{http.StatusRequestEntityTooLarge, fmt.Errorf("the scan is larger than %d bytes: send it in parts", limitBytes)}
-	case errors.Is(err, errNoRoom), errors.Is(err, errOverAllowance):
+	case errors.Is(err, errNotReceived), errors.Is(err, errNoRoom), errors.Is(err, errOverAllowance):
 		return &unusable{http.StatusServiceUnavailable, err}
 	}
 	return &unusable{http.StatusBadRequest, fmt.Errorf("reading the body: %w", err)}
@@ -68,7 +70,7 @@ func (b *buffer) receive(w http.ResponseWriter, r *http.Request, limitBytes int)
 	if err := b.fill(r.Body, int(r.ContentLength), limitBytes); err != nil {
 		// A sender that is cut off in the middle sees a broken connection, and not the reason.
 		_, _ = io.CopyN(io.Discard, r.Body, int64(limitBytes))
-		return err
+		return fmt.Errorf("%w: %w", errNotReceived, err)
 	}
 	_ = control.SetReadDeadline(time.Time{})
 	return nil
