@@ -17,7 +17,7 @@ const (
 	allowanceSeconds = 4
 	// refusalBytes is what a report costs in an answer, besides its label.
 	refusalBytes = 128
-	// Only the few scans of a site that are being received can be waiting for its allowance.
+	// Only scans that are being received can be waiting for an allowance.
 	lookEvery = 5 * time.Millisecond
 )
 

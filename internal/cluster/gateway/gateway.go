@@ -107,14 +107,18 @@ func (g *Gateway) take(w http.ResponseWriter, r *http.Request, siteID string, me
 	}
 	s, arrived := g.site(siteID), time.Now()
 	defer s.leave()
-	if !s.enter() || !s.awaitTurn(r.Context()) {
+	var endTurn func()
+	if s.enter() {
+		endTurn = s.awaitTurn(r)
+	}
+	if endTurn == nil {
 		return &unusable{http.StatusServiceUnavailable, errLaneFull}
 	}
 	memory.site = s.memory
 	body := &buffer{charge: memory, node: &g.heldBytes}
 	defer body.release()
 	skim, reports, refusal := g.receive(w, r, body)
-	if s.endTurn(); refusal == nil {
+	if endTurn(); refusal == nil {
 		refusal = g.takeInTurn(r.Context(), s, home, body, skim, reports, ack)
 	}
 	body.release()

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"net/http"
 	"sync/atomic"
 	"time"
 
@@ -74,18 +75,22 @@ func (l *lane) enter() bool {
 
 func (l *lane) leave() { l.underWay.Add(-1) }
 
-// awaitTurn waits until a scan may be received, and reports whether it may.
-func (l *lane) awaitTurn(ctx context.Context) bool {
+// awaitTurn waits until a scan may be received, and returns nil if it may not.
+//
+// Over HTTP/2 it may at once. A connection's streams share one window, so the bodies that waited would
+// fill it, and those whose turn it was would never arrive. The site's allowance still bounds them.
+func (l *lane) awaitTurn(r *http.Request) (endTurn func()) {
+	if r.ProtoMajor > 1 {
+		return func() {}
+	}
 	select {
 	case l.receiving <- struct{}{}:
-		return true
+		return func() { <-l.receiving }
 	case <-time.After(longestTurn):
-	case <-ctx.Done():
+	case <-r.Context().Done():
 	}
-	return false
+	return nil
 }
-
-func (l *lane) endTurn() { <-l.receiving }
 
 // pay takes a scan's cost from the site's budget, or says why the scan must be sent again.
 func (l *lane) pay(cost int) error {
