@@ -37,21 +37,26 @@ Nearly all that is left is moored pairs 15 to 25 m apart, which the sites' own t
 
 ## Loyalty
 The design's prototypes found that evidence kept for each link bought nothing, so we began with a fixed bonus for staying. With three vague sites and
-honest labels that swapped 3 ids an hour, where the old tracker swapped none. The bonus now grows for 8 s, which gives none again. It does not grow for
+honest labels that swapped up to 3 ids an hour, where the old tracker swapped none. The bonus now grows for 8 s, which gives none again. It does not grow for
 vessels that lie still: there it held trackers on the neighbour that they had wandered from, and doubled half as many again.
 
 ## Doubt
 | how doubt widens a source | wrong MMSIs, `foreign-trackers`, revision 0 |
 | --- | --- |
-| by the odds of its second-best assignment (commit 2cf63dd's first draft; not kept) | 0.24% |
+| by the odds of its second-best assignment (never committed) | 0.24% |
 | **by how close a neighbour is, whatever the assignment** | 0.10% |
 | both | 0.09% |
 
 The assignment can be certain while the site's tracker has itself been following a mixture of the two vessels. On dark vessels the same widening
-cost 15% of area where sites are vague, for nothing that we could measure, so there it is slight. Beside a broadcast it is strong, and costs little,
+cost over 10% of area where sites are vague, for nothing that we could measure, so there it is slight. Beside a broadcast it is strong, and costs little,
 because it moves the gains to the broadcast. Letting a broadcast count as three times sharper than the middle source halved wrong MMSIs again.
 
 ## Tried, and dropped
 - A penalty for joining a vessel that nobody reports any more changed nothing.
 - Reviewing sound links every 5 s in place of 3 saved little, and cost 7% more late changes of id.
 - Letting the older id always win a merge changed nothing.
+
+We then switched off 75 rules, one at a time, to see whether a test failed. For the 48 that none caught we wrote a test, or first scored the tracker without the rule.
+Four changed no figure by more than about 1%, and were deleted: leaving a source's copies out of the consensus that it is held against; slack for trackers that lag a fast
+craft; a bonus for merging two groups with one MMSI; and letting a broadcast outvote the other strands for the final's id. The one that mattered most was the
+least likely: which half of a split keeps the id. Without it there were 15% more late changes.

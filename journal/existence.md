@@ -9,7 +9,7 @@ The old tracker had seven rules of probation, and stated the mean of the sites' 
 
 ## How the factors were found
 We made the tracker show every group, had the scorer say which were a vessel's main track, and fitted logistic regressions to those with fewer than 3.4 feeds:
-about 370,000 track-seconds from ten scenarios, on seeds 3 and 4.
+about 385,000 track-seconds from eleven scenarios, on seeds 3 and 4.
 
 | model | log loss | real but hidden | clutter shown | doubles shown |
 | --- | --- | --- | --- | --- |

@@ -18,7 +18,7 @@ A group keeps its id for as long as it lives. The live memory takes the final's 
 - **Only strands that have stayed may vote.** At first all did, so a strand that we had rightly moved brought its old vessel's id along. Late changes in revision 0 fell from 1.7 an
   hour to 1.2 on `strait+labels+makes`, and from 2.2 to 1.6 on `foreign-few`.
 - **The first seconds cannot be made right.** The final may depend only on the set of reports, and the set does not say which site was slow. So whichever strand founds the id,
-  it is sometimes one that the live memory has not heard. Choosing it by hash changes about one dark vessel's id in eight after every cold start; choosing the first
+  it is sometimes one that the live memory has not heard. Choosing it by hash would change about one dark vessel's id in eight after every cold start; choosing the first
   site's changes none, or all of that site's. The mean is the same. We take the first site's, since an administrator can then list quick sites first. In a
   run of two minutes one such change counts as 30 an hour, so short runs miss the limit of 2 on some seeds.
 - An id from the vessel's place would not depend on who was heard. We reckoned that it would still differ for one vessel in ten to twenty, at the edges of its squares, and did not build it.
@@ -27,3 +27,5 @@ A group keeps its id for as long as it lives. The live memory takes the final's 
 A revision in between looks up each strand's earlier report by the label that the strand then had. A strand remembers only its last change of label, so after two quick changes
 two strands could claim one report. The scorer reads only revision 0 and the final, and saw nothing; the live cluster's checker found it within minutes. Each such report now has one
 owner (`holders.go`), and a test shuffles labels and arrivals at random.
+
+The checker found a second fault in outages. A coasting track listed all its ended strands, even one whose label had since gone to another vessel. The scorer excuses coasting tracks, and so had passed it.

@@ -34,8 +34,8 @@ coast: 1.03 with three sites, 1.34 in `echo`. We want a promise that holds on co
 - Three steps of the search for the least area looked like a large gain. They overestimated that area by up to 10%, so the budget was simply larger.
 - Steering the price harder, to meet the budget exactly, overshot downwards, and still left one random vessel in fifty 1.5 times over.
 - Giving more area to vessels with large errors in metres, or counting copies more or less strictly, moved along the same curve.
-- We widened by the sources' disagreement as soon as it passed its honest mean. With spread gains, sites that are exactly calibrated do that
-  a third of the time. It now starts at twice the mean.
+- We widened by the sources' disagreement as soon as it passed its honest mean. With spread gains, sites that are exactly calibrated often
+  do that, and paid for it in area. It now starts at twice the mean.
 
 ## Where it stops
 Seeds differ more than methods do, from 0.76 to 0.85, by where the sites happen to stand. Where a dark vessel has two or three sources
