@@ -193,11 +193,12 @@ func TestCopiesShareOneSayInTheConsensusAndTheGains(t *testing.T) {
 func TestAVesselThatOneSiteTellsApartIsNotDrawnBackAsItsDouble(t *testing.T) {
 	s, v := newSea(t), ship{label: "1"}
 	s.run(40, func() {
-		s.report(radarA, v, ship{label: "2", e: max(38, 100-3*float64(s.nowS))})
+		s.report(radarA, v, ship{label: "2", e: max(37, 100-3*float64(s.nowS))})
 		s.report(radarB, v)
 	})
-	s.wantTracks(2)
-	s.wantSources(s.trackOf(v), "a:1", "b:1")
+	if s.wantTracks(2); len(s.tracks[0].Was)+len(s.tracks[1].Was) > 0 {
+		t.Errorf("the two were merged meanwhile: %+v", s.tracks)
+	}
 }
 
 func TestASiteThatOftenDoublesHasLessOfAVote(t *testing.T) {

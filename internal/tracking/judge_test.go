@@ -68,7 +68,11 @@ func TestASiteWhoseTracksComeToNothingMustWait(t *testing.T) {
 	s.run(60, func() {
 		s.report(radarA, ship{label: strconv.Itoa(int(s.nowS / 3)), e: float64(3000 * (s.nowS / 3 % 7))})
 	})
-	s.steadily(1, radarA, still, moving)
+	unsure := ship{label: "unsure", n: -5000, ve: 5, existence: 0.88}
+	s.steadily(1, radarA, still, moving, unsure)
+	if s.shows(unsure) {
+		t.Error("a track that such a site is not sure of is shown")
+	}
 	if s.shows(still) || !s.shows(moving) {
 		t.Errorf("a still track is shown: %v; and a moving one: %v", s.shows(still), s.shows(moving))
 	}

@@ -163,6 +163,21 @@ func TestANewGroupYieldsToTheIDOfAnOlderOneThatJoinsIt(t *testing.T) {
 		s.report([]string{"b", "c"}, v)
 		s.report(radarA, ship{e: max(0, 120-15*float64(s.nowS-30))})
 	})
+	s.steadily(15, radars, v)
 	s.wantTracks(1)
 	s.wantID(v, id)
+}
+
+// For 11 s the final still has both under one id, and more of its strands are now with the other vessel.
+func TestAVesselKeepsItsIDUntilTheFinalHasSeenASplit(t *testing.T) {
+	s, v := newSea(t), ship{}
+	s.steadily(30, radars, v)
+	id := s.trackOf(v).ID
+	for range 10 {
+		s.run(1, func() {
+			s.report(radarC, v)
+			s.report([]string{"a", "b"}, ship{e: 500})
+		})
+		s.wantID(v, id)
+	}
 }

@@ -157,6 +157,9 @@ func TestAVesselDoesNotCoastOnASiteThatLeftItLongAgo(t *testing.T) {
 	s, v, other := newSea(t), ship{ve: 5}, ship{label: "2", n: 5000}
 	s.steadily(20, radars, v)
 	s.steadily(40, radarA, v)
+	if labels := s.live.Names(s.sites)[0].Labels; len(labels) != 1 {
+		t.Errorf("its labels are still %v", labels)
+	}
 	s.steadily(6, radarA, other)
 	s.wantSources(s.trackOf(v), "a:1")
 }
