@@ -73,7 +73,7 @@ A crossing is judged only if its vessel was shown at both ends of its 40 s, whic
 | three nodes, with seven divisions, and kills or a partition at five of them, in two runs | 70 (72) | 0 (0) | 1 (1) | 0 |
 
 - Every final that was served equalled its recomputation from the reports and the mail. In the first run, one source in 38 million broke *each revision holds what was acknowledged*, in a revision 4.
-  So did 75 in a run of the full coast, far from any border, after its sites had stopped. Those we traced: a coasting track listed an old report of a label that had since moved to another track. That is the tracker's, and was still open at this entry.
+  So did 75 in a run of the full coast, far from any border, after its sites had stopped. Those we traced: a coasting track listed an old report of a label that had since moved to another track. That was the tracker's, and db2b4f1 addresses it. These runs are from before that.
 - The doubles and drops that we looked at lasted 1 to 8 s.
 - While a sector's nodes were killed or cut off, consoles had the other sectors' pictures in time. When they were frozen, those consoles that had been connected to them were late by the time that it takes to move, about 2.5 s.
 - The full coast was divided under its whole load and the checker twice, with no acknowledged report lost, no version going back and no id twice. With the copy in memory, no picture was skipped and no timely report refused.
