@@ -1,7 +1,9 @@
 package tracking_test
 
 import (
+	"cmp"
 	"math"
+	"slices"
 	"testing"
 
 	"coastpic/api"
@@ -47,12 +49,10 @@ func (s *sea) amongHulls(seconds int, heard []ship, seen ...[]ship) {
 // wantCovered checks that the track nearest to a ship has it inside its 99% ellipse, and returns that track.
 func (s *sea) wantCovered(v ship) api.Track {
 	s.Helper()
-	track := s.tracks[0]
-	for _, other := range s.tracks {
-		if s.offM(other, v) < s.offM(track, v) {
-			track = other
-		}
+	if len(s.tracks) == 0 {
+		s.Fatal("nothing is shown")
 	}
+	track := slices.MinFunc(s.tracks, func(a, b api.Track) int { return cmp.Compare(s.offM(a, v), s.offM(b, v)) })
 	scale, t, cov := geo.ScaleAt(seaLat), float64(s.nowS-1), gaussian.Matrix(track.Cov)
 	east, north := (track.Lon-seaLon)*scale.EastM-v.e-v.ve*t, (track.Lat-seaLat)*scale.NorthM-v.n-v.vn*t
 	if distance := cov.Position().Distance(east, north); distance > 9.21 {
@@ -90,6 +90,11 @@ func TestAShipThatDescribesItselfWronglyIsStillCovered(t *testing.T) {
 			s.wantCovered(tanker)
 		})
 	}
+	s := newSea(t) // where no radar can tell, the chance of it is allowed for
+	s.steadily(5, receiver, tanker.broadcast(bridgeAft))
+	if got := sigmaM(s.tracks[0]); got < 20 {
+		t.Errorf("unchecked, its sigma is %.0f m", got)
+	}
 }
 
 func TestTheCourseOverrulesAHeadingFarFromIt(t *testing.T) {
@@ -113,7 +118,11 @@ func TestADarkShipThatSomeRadarsSplitIsOneTrack(t *testing.T) {
 	s := newSea(t)
 	s.amongHulls(40, nil, bothEnds, wholeHull, bothEnds)
 	s.wantTracks(2)
-	s.wantCovered(tanker)
+	for _, source := range s.wantCovered(tanker).Sources {
+		if source.Weight == 0 {
+			t.Errorf("%+v is not fused", source)
+		}
+	}
 	s.amongHulls(15, nil, bothEnds[:1], bothEnds[:1], bothEnds[:1])
 	s.wantCovered(tanker) // since its length is remembered
 }
@@ -169,9 +178,9 @@ func TestOneEchoAfterALongGapDoesNotMakeALostTrackSure(t *testing.T) {
 	s, craft := newSea(t), ship{ve: 20}
 	s.run(25, func() {
 		craft.sigma = float64(s.nowS + 10)
-		s.report(radarA, craft)
+		s.report(radars, craft)
 	})
-	s.steadily(1, radarA, craft)
+	s.steadily(1, radars, craft)
 	s.wantCovered(craft.moved(-200, 250))
 }
 
@@ -185,29 +194,67 @@ func TestAnOldFixOfAFastCraftCoversATurnAndAShipsStaysSharp(t *testing.T) {
 	}
 }
 
-// One radar tells the boats of a row apart, and the others make one echo of each two.
+// One radar tells six boats at their moorings apart. The others make one echo of each two.
 func TestARowOfMooredBoatsIsNotAHull(t *testing.T) {
 	var apart, merged []ship
 	for k, label := range []string{"1", "2", "3", "4", "5", "6"} {
-		boat := ship{label: label, e: 80 * float64(k), sigma: 5}
+		boat := ship{label: label, e: 60 * float64(k%2), n: 90 * float64(k/2), sigma: 5}
 		if apart = append(apart, boat); k%2 == 0 {
 			merged = append(merged, boat)
 		}
 	}
 	s := newSea(t)
-	s.amongHulls(90, nil, apart, merged, merged)
+	s.amongHulls(60, nil, apart, merged, merged)
 	s.wantTracks(7)
 }
 
 func TestAYachtThatGivesItsSizeDoesNotGrowIntoAShip(t *testing.T) {
 	s, yacht := newSea(t), ship{sigma: 4, mmsi: mmsi1, particulars: &api.Particulars{ToBowM: 5, ToSternM: 5}}
-	west, east, neighbour := ship{e: -30}, ship{e: 30}, ship{label: "2", n: 90}
-	s.amongHulls(90, []ship{yacht}, []ship{west}, []ship{east}, []ship{{}, neighbour})
-	s.trackOf(neighbour)
+	west, east, neighbour := ship{e: -22}, ship{e: 22}, ship{label: "2", n: 60, sigma: 5}
+	s.amongHulls(90, []ship{yacht}, []ship{west, neighbour}, []ship{east, neighbour}, []ship{west})
+	s.wantTracks(3)
+}
+
+func TestAnAnchoredShipThatEveryRadarSplitsIsOneTrack(t *testing.T) {
+	s, anchored := newSea(t), ship{}
+	ends := []ship{anchored.moved(-90, 0).called("stern"), anchored.moved(90, 0).called("bow")}
+	s.amongHulls(30, []ship{anchored.broadcast(bridgeAft)}, ends, ends, ends)
+	s.wantTracks(2)
+}
+
+func TestATransponderWithoutAnMMSIIsNotTheShipBesideIt(t *testing.T) {
+	s, nameless := newSea(t), tanker.moved(60, 25).called("0")
+	nameless.status = api.Some[uint8](0)
+	s.amongHulls(30, []ship{tanker.broadcast(bridgeAft), nameless}, wholeHull, wholeHull, wholeHull)
+	s.wantTracks(3)
+}
+
+func TestALoneTrackThatIsOnlyCarriedOnIsHidden(t *testing.T) {
+	s := newSea(t)
+	s.run(40, func() { s.report(radarA, ship{sigma: float64(s.nowS + 10)}) })
+	s.wantTracks(0)
 }
 
 func TestADarkVesselAmongHullsIsNotTakenForAPoint(t *testing.T) {
 	s, nearSide := newSea(t), []ship{{n: -8, sigma: 1.5}}
 	s.amongHulls(30, nil, nearSide, nearSide, nearSide)
 	s.wantCovered(ship{})
+}
+
+// Two radars of three tell a craft from the ship that it is beside, which by itself leaves the matter in doubt.
+func TestDoubtAboutAPieceGoesByWhatItWas(t *testing.T) {
+	heard := []ship{tanker.broadcast(bridgeAft)}
+	for _, test := range []struct {
+		asideM               float64
+		radarsBefore, tracks int
+	}{{52, 1, 2}, {35, 3, 3}} {
+		s, both := newSea(t), []ship{tanker, tanker.moved(130, test.asideM).called("craft")}
+		seen := [][]ship{wholeHull, wholeHull, wholeHull}
+		for k := range test.radarsBefore {
+			seen[k] = both
+		}
+		s.amongHulls(30, heard, seen...)
+		s.amongHulls(20, heard, both, both, wholeHull)
+		s.wantTracks(test.tracks)
+	}
 }

@@ -72,7 +72,6 @@ func identify(vessels []vessel, s *scene.Scene, sites siteList, now *moment) {
 			v.identity, v.everShown = identity{dark: true}, false // so that it does not coast on as a dark vessel
 		case fixes[g] != nil:
 			v.hear(fixes[g], now.TimeMs)
-			v.borrowParticulars(group, s, sites)
 		case o.strand != nil:
 			v.take(o.strand)
 			v.heardFromMs, v.heardUntilMs, v.dark = 0, 0, false
@@ -137,7 +136,7 @@ func (i *identity) hear(fix *strand, nowMs int64) {
 	i.heardUntilMs, i.dark = nowMs, nowMs-fix.seenMs() > 2*fix.report.broadcastGapMs()+secondMs
 }
 
-// borrowParticulars takes the particulars that any source with the vessel's MMSI gives, if it has none. They are sent
+// borrowParticulars takes the particulars that a guest with the vessel's MMSI gives, if it has none. They are sent
 // only every six minutes, so the receiver with the newest fix may not have them yet.
 func (i *identity) borrowParticulars(g *scene.Group, s *scene.Scene, sites siteList) {
 	for _, k := range g.Members {

@@ -46,18 +46,19 @@ func judge(vessels []vessel, s *scene.Scene, sites siteList, now *moment) {
 
 // evidence is what a vessel's sources say for its existence.
 type evidence struct {
-	claimed   float64 // the greatest probability that any of them gives, so that no site has a veto
-	clutter   float64 // the worst of their sites' records
-	ageS      float64 // for how long it has been reported
-	unheardMs int32   // since its newest report
-	area      float64 // of its sharpest source
-	broadcast bool
-	underWay  bool
+	claimed    float64 // the greatest probability that any of them gives, so that no site has a veto
+	clutter    float64 // the worst of their sites' records
+	ageS       float64 // for how long it has been reported
+	unheardMs  int32   // since its newest report
+	reckonedMs int32   // for how long all its sites have only carried it on
+	area       float64 // of its sharpest source
+	broadcast  bool
+	underWay   bool
 }
 
 func evidenceOf(v *vessel, g *scene.Group, s *scene.Scene, now *moment) evidence {
 	const copyLagMs = 1500
-	e, heldMs := evidence{unheardMs: math.MaxInt32, area: math.Inf(1), underWay: isUnderWay(g)}, int32(0)
+	e, heldMs := evidence{unheardMs: math.MaxInt32, reckonedMs: math.MaxInt32, area: math.Inf(1), underWay: isUnderWay(g)}, int32(0)
 	for source := range s.Voices(g) {
 		e.unheardMs = min(e.unheardMs, source.AgeMs)
 	}
@@ -66,6 +67,7 @@ func evidenceOf(v *vessel, g *scene.Group, s *scene.Scene, now *moment) evidence
 		if v.feeds >= corroborated || source.AgeMs-e.unheardMs <= copyLagMs {
 			e.claimed = max(e.claimed, float64(source.Existence))
 		}
+		e.reckonedMs = min(e.reckonedMs, source.SeenAgoMs-source.AgeMs)
 		heldMs = max(heldMs, source.HeldMs+source.AgeMs-e.unheardMs)
 		e.clutter = max(e.clutter, now.known.site(int(source.Site), &now.Sites[source.Site]).clutter)
 		e.area, e.broadcast = min(e.area, source.Area), e.broadcast || source.Broadcast
@@ -87,6 +89,7 @@ func (v *vessel) logOdds(e *evidence) float64 {
 		leastDoubt, credibleOdds, mostFeeds = 0.005, 3, 4
 		perFeed                             = 2.4
 		perClutter, perClutterAndDoubt      = -7.3, -1.9
+		perReckonedMs, slowTurnMs           = 0.0005, 5000
 		underWay, oldAge, oldAgeS           = 2.3, 4.6, 60
 	)
 	claimed := max(leastDoubt, min(1-leastDoubt, e.claimed))
@@ -95,6 +98,7 @@ func (v *vessel) logOdds(e *evidence) float64 {
 		credible := min(claim, credibleOdds)
 		tested := credible + float64(e.clutter*(perClutter+float64(perClutterAndDoubt*(credibleOdds-credible))))
 		tested += float64(oldAge*min(1, e.ageS/oldAgeS)) - v.unseenOdds(e)
+		tested -= float64(perReckonedMs * float64(max(0, e.reckonedMs-slowTurnMs)))
 		if e.underWay {
 			tested += underWay
 		}

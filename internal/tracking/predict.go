@@ -46,6 +46,9 @@ func predict(sites siteList, vessels []vessel, now *moment) *scene.Scene {
 			source.Broadcast, source.Beacon = site.isBroadcast(t.report, described), isBeacon(t.report.MMSI)
 			source.Former, source.TenureS, source.Existence = t.vessel, t.tenureS, float32(t.report.Existence)
 			source.AgeMs, source.SeenAgoMs, source.HeldMs = span(t.timeMs, now.TimeMs), span(t.seenMs(), now.TimeMs), span(t.sinceMs, t.timeMs)
+			if !source.Broadcast {
+				source.SeenAgoMs = span(t.measuredMs(), now.TimeMs)
+			}
 			source.Standing = site.standing(t, described, heardMs)
 			var v *vessel
 			if t.vessel != none {
@@ -141,8 +144,8 @@ func (m *moment) carry(e *estimate, t *strand, site *coast.Site, broadcast bool,
 // centre moves a broadcast from the antenna to the hull's centre, and returns by how much.
 func (m *moment) centre(e *estimate, t *strand, v *vessel) (shift gaussian.Vector) {
 	particulars := t.particulars
-	if v != nil && v.mmsi == t.report.MMSI {
-		particulars = v.particulars // so that all its broadcasts move together, whichever receiver has them first
+	if particulars == nil && v != nil && v.mmsi == t.report.MMSI {
+		particulars = v.particulars
 	}
 	var doubt gaussian.Plane
 	shift.E, shift.N, doubt = hull.Centre(particulars, hull.AxisOf(t.report.HeadingDeg, e.Ve, e.Vn))

@@ -22,14 +22,14 @@ func (r *Reading) isReckonedFrom(before *Reading) bool {
 // updatedAfter returns the strand's updatedMs once it has taken a report. One echo after a long gap may be clutter,
 // so it makes up for only part of the gap.
 func (t *strand) updatedAfter(report *Reading, timeMs int64) int64 {
-	const usualGapMs = 6000
+	const usualGapMs = 5000
 	switch {
 	case t.report == nil:
 		return timeMs
 	case report.isReckonedFrom(t.report):
 		return t.updatedMs
 	}
-	return timeMs - max(0, timeMs-t.measuredMs()-max(usualGapMs, int64(t.gapMs)))*4/5
+	return timeMs - max(0, t.timeMs-t.measuredMs()-usualGapMs)*4/5
 }
 
 // measuredMs is when the strand's vessel was last measured, as far as can be told.
