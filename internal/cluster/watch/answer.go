@@ -104,6 +104,8 @@ func (h *Hub) due(s stamp) time.Time {
 	switch {
 	case s.revision() == 0:
 		return deadline.In(deadline.Picture)
+	case s.final() && left > -deadline.Past: // nothing will make up for it
+		return deadline.In(left)
 	case left < deadline.Picture:
 		return deadline.In(deadline.Past)
 	}

@@ -5,6 +5,8 @@ import (
 	"maps"
 	"sync"
 	"time"
+
+	"coastpic/internal/cluster/deadline"
 )
 
 // form is a way of writing a picture down.
@@ -87,10 +89,10 @@ func (h *Hub) fill(e *encoding, name encodingName) {
 	ctx, cancel := context.WithTimeout(h.running, timeout)
 	defer cancel()
 	if name.form == jsonForm {
-		due := h.due(name.stamp)
 		binary := h.encode(encodingName{name.region, name.stamp, binaryForm})
 		if e.err = binary.wait(ctx); e.err == nil {
-			e.bytes, e.err = h.toJSON(ctx, due, binary.bytes)
+			// Before further revisions are drawn, or a node that is short of cores would draw them all and send none.
+			e.bytes, e.err = h.toJSON(ctx, deadline.In(deadline.Picture), binary.bytes)
 		}
 	} else {
 		q := about(name.region, name.stamp)
