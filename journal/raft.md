@@ -48,6 +48,9 @@ It runs `consensus` itself on five or seven nodes, and checks after every step. 
 Two holes were found by reasoning about writes that are not yet synced, and then shown by scripts. A candidate can win a term that it never syncs, and win it again after a crash. And a leader can commit an entry on a forgotten
 acknowledgement *after* the others have answered the doubted node, and then die; so that node asks again whenever anybody restarts.
 
+**One stall is not mended.** The final core had run 5.5 million faults, 846,000 of them bad disks, with no record lost, when seed 200832 stalled. A node's disk was emptied, and then an image of the old one put back.
+It was current again, but the leader's removal of it took effect afterwards. Another disk was lost while it was a learner, which left one voter of two. Every record was still on two disks, and the log needs `admit`.
+
 Three of its first failures were its own mistakes. It counted a bad disk as made good while the log still had two voters, took the image of a once empty disk for an empty one, and kept the first of two charters.
 
 ## What only real processes found
@@ -80,6 +83,6 @@ A killed node was current again in 0.7 s, against 3.1, and an emptied one in 3.2
 Nothing here was measured on separate machines.
 
 ## What the fault runs showed
-`coastpic faults` kept every promise of safety through 477 faults on three nodes and 90 on five, but **one more cluster of three lost a stretch of history** (seed 2, at a load of 300).
+`coastpic faults` kept every promise of safety through 698 faults on three nodes and 240 on five (where no replica moved), but **one more cluster of three lost a stretch of history** (seed 2, at a load of 300).
 Two of its disks were emptied a minute apart, and the third's copy was destroyed. Each node had been ready again within seconds, which now says only that its logs are whole: none had yet copied that old stretch.
 The log lost nothing there that we could see, but that run's check never ended.
