@@ -86,3 +86,4 @@ Nothing here was measured on separate machines.
 `coastpic faults` kept every promise of safety through 698 faults on three nodes and 240 on five (where no replica moved), but **one more cluster of three lost a stretch of history** (seed 2, at a load of 300).
 Two of its disks were emptied a minute apart, and the third's copy was destroyed. Each node had been ready again within seconds, which now says only that its logs are whole: none had yet copied that old stretch.
 The log lost nothing there that we could see, but that run's check never ended.
+Seed 10, at a lower load, also logged a stretch that could not be repaired. It was stopped before its check had ended, and its cause was not traced.
