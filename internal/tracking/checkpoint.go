@@ -40,6 +40,7 @@ func (m *Memory) isSound() bool {
 	sound := len(m.known.sites) <= len(m.sites)
 	for k := range m.vessels {
 		sound = sound && within(m.vessels[k].parent, none) && within(m.vessels[k].host, none) && within(m.vessels[k].twin, none)
+		sound = sound && within(m.vessels[k].echo, none)
 	}
 	for number := range m.sites {
 		for k := range m.sites[number].strands {
@@ -103,12 +104,12 @@ func (t *strand) code(c *codec, newestMs int64) {
 func (v *vessel) code(c *codec) {
 	integers(c, &v.id, &v.was[0], &v.was[1], &v.was[2])
 	integers(c, &v.namedMs, &v.renamedMs, &v.heardFromMs, &v.heardUntilMs, &v.foundedMs)
-	integers(c, &v.parent, &v.host, &v.unseenS, &v.quarrelS, &v.twin, &v.keptS, &v.standsS)
-	c.floats(&v.stationM[0], &v.stationM[1], &v.doubtM2)
-	integers(c, &v.mmsi)
+	integers(c, &v.parent, &v.host, &v.unseenS, &v.quarrelS, &v.twin, &v.keptS, &v.standsS, &v.firmness, &v.echo, &v.strayS)
+	c.floats(&v.stationM[0], &v.stationM[1], &v.reachM2, &v.doubtM2, &v.sightings)
+	integers(c, &v.mmsi, &v.bondMMSI)
 	integers(c, &v.status.Value)
 	c.particulars(&v.particulars)
-	c.flags(&v.provisional, &v.heading.Given, &v.status.Given, &v.dark, &v.conflict, &v.shown, &v.everShown, &v.ambiguous, &v.pinned)
+	c.flags(&v.provisional, &v.heading.Given, &v.status.Given, &v.dark, &v.conflict, &v.shown, &v.everShown, &v.ambiguous, &v.alone)
 	c.floats(&v.heading.Value, &v.existence, &v.mostFeeds, &v.feeds, &v.silence, &v.confusion.EE, &v.confusion.EN, &v.confusion.NN)
 	c.floats(&v.hull.LengthM, &v.hull.BeamM, &v.hull.East, &v.hull.North, &v.hull.Doubt, &v.excessM2)
 	c.floats(&v.echoesM[0], &v.echoesM[1], &v.misplaced.EE, &v.misplaced.EN, &v.misplaced.NN)

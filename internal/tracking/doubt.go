@@ -11,10 +11,14 @@ import (
 
 // doubts are the reasons to widen a vessel's ellipse, or to flag it.
 type doubts struct {
+	bond
 	suspicion
-	// confusion is added to the covariance of its radar and camera tracks. Each second finds it afresh, and ambiguous too.
+	// confusion is added to the covariance of its radar and camera tracks. Each second finds it afresh, and the next three too.
 	confusion gaussian.Plane
 	ambiguous bool
+	echo      int32 // the vessel that its broadcast has left, or none
+	// doubtM2 is added to the variance of its position, so that its ellipse reaches the other places where it may be.
+	doubtM2 float64
 	// These count the seconds for which sites that should see it have not, and for which one of its sources has been astray.
 	unseenS, quarrelS int32
 }
@@ -29,21 +33,15 @@ const (
 )
 
 func (d *doubts) disputed() bool {
-	return d.quarrelS >= quarrelForS || d.unseenS >= unseenForS || d.doubtM2 > 0
+	return d.quarrelS >= quarrelForS || d.unseenS >= unseenForS || d.reachM2 > 0
 }
 
 // doubt finds what stands against each vessel that is reported now.
 func doubt(vessels []vessel, s *scene.Scene, sites siteList) {
-	shown, dark, drifting := make([]bool, len(vessels)), make([]bool, len(vessels)), make([]bool, len(vessels))
+	shown, senders, driftsM2 := make([]bool, len(vessels)), make([]bool, len(vessels)), driftsOf(vessels, s)
 	for g := range vessels {
 		v := &vessels[g]
-		shown[g], dark[g] = v.shown, v.shown && (s.Groups[g].MMSI == 0 || v.conflict)
-		if v.parent != none && v.host != none && s.Groups[g].Standing == scene.Current {
-			apart := s.Groups[g].From(&s.Groups[v.host].Point, s.Groups[g].Scale)
-			if drifting[v.host] = true; apart.LengthM2() > plainlyApartM*plainlyApartM {
-				vessels[v.host].quarrelS = max(vessels[v.host].quarrelS, quarrelForS)
-			}
-		}
+		shown[g], senders[g] = v.shown, v.shown && v.sightings > 0 && (v.dark || v.conflict || s.Groups[g].MMSI == 0 && v.firmness < leastBond)
 	}
 	parallel.Each(len(vessels), 256, func(g int) {
 		v, group := &vessels[g], &s.Groups[g]
@@ -52,20 +50,46 @@ func doubt(vessels []vessel, s *scene.Scene, sites siteList) {
 		}
 		v.confusion, v.ambiguous = confusion(int32(g), shown, s)
 		astray := followOffsets(v, group, s, sites)
-		v.quarrelS = count(v.quarrelS, astray || drifting[g], 2*quarrelForS)
-		lone, pinned := v.mostFeeds < corroborated, v.pinned
-		v.unseenS = count(v.unseenS, lone && v.dark && v.silence > unseenVotes, 2*unseenForS)
-		if broadcasts := group.MMSI != 0 || group.Passed != 0; lone && broadcasts && v.silence > unseenBroadcast {
-			v.suspicion = v.renewed(group, dark, s)
-		} else {
-			v.suspicion = v.allayed(v.feeds)
+		v.quarrelS = count(v.quarrelS, astray || driftsM2[g] > 0, 2*quarrelForS)
+		if driftsM2[g] > plainlyApartM*plainlyApartM {
+			v.quarrelS = max(v.quarrelS, quarrelForS)
 		}
-		if v.pinned && isUnderWay(group) {
-			v.parent = v.twin
-		} else if pinned {
-			v.parent = none
+		unseen := v.mostFeeds < corroborated && v.dark && v.silence > unseenVotes
+		v.unseenS = count(v.unseenS, unseen, 2*unseenForS)
+		if v.host == none && v.isSuspect(group) && !isMasked(int32(g), vessels, s) {
+			v.suspicion = v.renewed(group, senders, s, v.isSmall())
+		} else {
+			v.suspicion = v.allayed(v.sightings)
+		}
+		const sigmas = 2
+		v.doubtM2 = v.reachM2 / (sigmas * sigmas)
+		if v.echo != none || v.sightings < corroborated && v.feeds < corroborated+1 { // one feed against another: either may be right
+			v.doubtM2 = max(v.reachM2, driftsM2[g]) / (sigmas * sigmas)
 		}
 	})
+	for g := range vessels {
+		if isConvicted(vessels, s, int32(g)) {
+			vessels[vessels[g].twin].bond = bond{s.Groups[g].MMSI, mostBond}
+		}
+	}
+}
+
+// driftsOf returns, for each vessel, the squared distance of the furthest source that has drifted from it, or of the echo that it has left.
+func driftsOf(vessels []vessel, s *scene.Scene) []float64 {
+	driftsM2 := make([]float64, len(vessels))
+	for g := range vessels {
+		v, group := &vessels[g], &s.Groups[g]
+		left := v.echo
+		if left == none && v.parent != none && v.strayS == 0 {
+			left = v.host
+		}
+		if left == none || group.Standing == scene.Ended {
+			continue
+		}
+		apartM2 := group.From(&s.Groups[left].Point, group.Scale).LengthM2()
+		driftsM2[g], driftsM2[left] = max(driftsM2[g], apartM2), max(driftsM2[left], apartM2)
+	}
+	return driftsM2
 }
 
 // count counts up while something holds, and down faster when it does not.
@@ -117,7 +141,17 @@ func followOffsets(v *vessel, g *scene.Group, s *scene.Scene, sites siteList) (a
 		east, north = east+float64(gain*(d.E-east)), north+float64(gain*(d.N-north))
 		t.offset = [2]float32{float32(east), float32(north)}
 		t.astray = source.Cov.Position().Plus(1, g.Cov.Position()).Plus(1, g.Spread).Distance(east, north) > astrayAbove
-		astray = astray || t.astray
+		astray = astray || t.astray && !hasOther(g, s, source)
 	}
 	return astray
+}
+
+// hasOther reports whether a source's site has another current one in its group. Such a site says nothing against the others.
+func hasOther(g *scene.Group, s *scene.Scene, source *scene.Source) bool {
+	for a := range s.Doubles(g) {
+		if a.Site == source.Site {
+			return true
+		}
+	}
+	return false
 }

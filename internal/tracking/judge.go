@@ -34,7 +34,7 @@ func judge(vessels []vessel, s *scene.Scene, sites siteList, now *moment) {
 			v.shown = v.host == none && v.coasts(&e, group.Standing)
 			return
 		}
-		if v.silence = 0; v.feeds < 2*corroborated {
+		if v.silence = 0; v.feeds < 2*corroborated || v.sightings == 0 {
 			v.silence = silence(group, s, watchers, e.broadcast && e.underWay)
 		}
 		v.mostFeeds = max(v.feeds, float64(0.97*v.mostFeeds))

@@ -33,13 +33,11 @@ type siteKnowledge struct {
 // isYoung reports whether too little has been learned for the live memory to rely on.
 func (k *knowledge) isYoung() bool { return k.seconds < 8 }
 
-// strangers is what is assumed of each kind of site until something is known. A good radar or satellite fix is within a few metres.
-var strangerRadar, strangerCamera, strangerReceiver = stranger(2.5), stranger(1.5), stranger(2)
+// These are what is assumed of each kind of site until something is known.
+var strangerRadar, strangerCamera, strangerReceiver = stranger(coast.Radar), stranger(coast.Camera), stranger(coast.AIS)
 
-func stranger(sharpestM float64) *siteKnowledge {
-	k := &siteKnowledge{field: new(view.Field), doubling: associate.InitialDoubling}
-	k.record.SharpestM2 = sharpestM * sharpestM
-	return k
+func stranger(kind coast.Kind) *siteKnowledge {
+	return &siteKnowledge{record: audit.Stranger(kind), field: new(view.Field), doubling: associate.InitialDoubling}
 }
 
 func (k *knowledge) site(number int, described *coast.Site) *siteKnowledge {
@@ -131,11 +129,12 @@ func examined(vessels []vessel, s *scene.Scene, sites siteList, now *moment) *au
 		second.Sites[number] = audit.Site{Mast: mast, Kind: described.Kind, Record: now.known.site(number, described).record}
 	}
 	second.Host = func(g int32) int32 {
-		if vessels[g].parent != none {
-			return vessels[g].parent
+		if v := &vessels[g]; v.parent != none && v.strayS == 0 {
+			return v.parent
 		}
 		return g
 	}
+	second.Excused = func(i int32) bool { return isExcused(&s.Sources[i], vessels, s, now) }
 	second.Uncorrected = func(i int32) (gaussian.Point, gaussian.Matrix) {
 		source := &s.Sources[i]
 		var e estimate
@@ -147,6 +146,19 @@ func examined(vessels []vessel, s *scene.Scene, sites siteList, now *moment) *au
 		return e.Point, e.cov
 	}
 	return second
+}
+
+// isExcused reports whether a source's vessel is enough to explain its disagreeing with the others: a long hull, of which each
+// site sees another part, or a broadcast that is false before any site hears it.
+func isExcused(source *scene.Source, vessels []vessel, s *scene.Scene, now *moment) bool {
+	const longM = 50
+	v := &vessels[source.Group]
+	falseFix := v.echo != none || v.reachM2 > 0
+	if v.host != none {
+		falseFix = falseFix || s.Groups[v.host].MMSI == 0
+		v = &vessels[v.host]
+	}
+	return source.Hearsay && falseFix || v.hull.LengthM*now.known.solidity.share() > longM
 }
 
 // Audit returns what a final memory knows of each site that it has heard.

@@ -97,6 +97,8 @@ type vessel struct {
 	shape
 	// parent is the vessel that it has drifted from, and host the one that it is listed with. Either may be none.
 	parent, host int32
+	strayS       int32   // for how long it has not seemed to be its parent
+	sightings    float64 // about how many feeds see it for themselves
 	foundedMs    int64   // when the group began
 	feeds        float64 // how many unrelated feeds report it
 }
@@ -105,9 +107,9 @@ type vessel struct {
 func follow(before []vessel, s *scene.Scene, now *moment) []vessel {
 	vessels := append(make([]vessel, 0, len(s.Groups)), before...)
 	for g := len(before); g < len(s.Groups); g++ {
-		v := vessel{parent: none, host: none, doubts: doubts{suspicion: suspicion{twin: none}}, foundedMs: now.TimeMs}
+		v := vessel{parent: none, host: none, doubts: doubts{echo: none, suspicion: suspicion{twin: none}}, foundedMs: now.TimeMs}
 		if parent := s.Groups[g].Parent; parent != none && int(parent) < len(before) {
-			v.parent = parent
+			v.parent, v.bond = parent, before[parent].bond
 		}
 		vessels = append(vessels, v)
 	}
@@ -116,6 +118,7 @@ func follow(before []vessel, s *scene.Scene, now *moment) []vessel {
 		if v, group := &vessels[g], &s.Groups[g]; v.feeds < plenty || group.Voices < plenty || group.Standing != scene.Current || now.isTurnOf(int64(g)) {
 			v.feeds = s.Feeds(group)
 		}
+		vessels[g].sightings = sightingsOf(&s.Groups[g], s)
 	})
 	return vessels
 }
@@ -132,7 +135,7 @@ func remember(vessels []vessel, s *scene.Scene, sites siteList, known knowledge,
 	}
 	for k := range m.vessels {
 		v := &m.vessels[k]
-		v.parent, v.host, v.twin = places[v.parent+1], places[v.host+1], places[v.twin+1]
+		v.parent, v.host, v.twin, v.echo = places[v.parent+1], places[v.host+1], places[v.twin+1], places[v.echo+1]
 	}
 	parallel.Each(len(sites), 8, func(number int) {
 		for k, i := range s.Sites[number].Sources {

@@ -14,7 +14,7 @@ func tetherPieces(hosts []int32, vessels []vessel, s *scene.Scene, now *moment) 
 	wholes := make([]int32, len(vessels))
 	parallel.Each(len(vessels), 256, func(g int) { wholes[g] = wholeOf(int32(g), vessels, s, now) })
 	for g, whole := range wholes {
-		if vessels[g].piece = whole != none && hostAtEnd(hosts, whole) != int32(g); vessels[g].piece {
+		if vessels[g].piece = whole != none && !leadsTo(hosts, whole, int32(g)); vessels[g].piece {
 			hosts[g] = whole
 		}
 	}

@@ -39,11 +39,13 @@ func predict(sites siteList, vessels []vessel, now *moment) *scene.Scene {
 	layOut(s, sites, vessels, now)
 	parallel.Each(len(sites), 2, func(number int) {
 		site, described := &sites[number], &now.Sites[number]
+		relays := now.relaysBroadcasts(number)
 		heardMs := now.heardMs(site.newestMs)
 		for k, i := range s.Sites[number].Sources {
 			t, source := &site.strands[k], &s.Sources[i]
 			source.Strand, source.Site, source.MMSI, source.Side = site.first+int32(k), int32(number), t.report.sender(), 0
 			source.Broadcast, source.Beacon = site.isBroadcast(t.report, described), isBeacon(t.report.MMSI)
+			source.Hearsay = source.Broadcast || relays && source.MMSI != 0
 			source.Former, source.TenureS, source.Existence = t.vessel, t.tenureS, float32(t.report.Existence)
 			source.AgeMs, source.SeenAgoMs, source.HeldMs = span(t.timeMs, now.TimeMs), span(t.seenMs(), now.TimeMs), span(t.sinceMs, t.timeMs)
 			if !source.Broadcast {
@@ -62,6 +64,16 @@ func predict(sites siteList, vessels []vessel, now *moment) *scene.Scene {
 	})
 	markSplits(s, sites, now)
 	return s
+}
+
+// relaysBroadcasts reports whether a site is a receiver, or its tracks are too like a receiver's to be all its own.
+func (m *moment) relaysBroadcasts(site int) bool {
+	for other := range m.Sites {
+		if m.Sites[other].Kind == coast.AIS && m.known.likeness.Relate(int32(site), int32(other)) {
+			return true
+		}
+	}
+	return false
 }
 
 // span returns the milliseconds between two times, up to a day.

@@ -6,8 +6,8 @@ import (
 	"coastpic/internal/tracking/scene"
 )
 
-// A broadcast that radars should see and do not may be false. It is doubted only on evidence: a dark vessel
-// nearby that moves just as it claims to, and so may be the one that is sending it.
+// A broadcast that has never lain on an echo has no bond to give it away. That radars do not see it is little evidence, since land
+// and larger hulls hide honest vessels. It is doubted only if there is also a dark vessel nearby that may be the one that is sending it.
 
 // suspicion is what is remembered against a broadcast.
 type suspicion struct {
@@ -15,31 +15,63 @@ type suspicion struct {
 	twin     int32
 	stationM [2]float64
 	keptS    int32
-	standsS  int32 // for how long it stands once something sees the broadcast
-	pinned   bool  // it is taken to be the twin's
-	// doubtM2 is added to the variance of the vessel's position, so that its ellipse reaches every likely sender.
-	doubtM2 float64
+	alone    bool  // no other vessel moves like the broadcast
+	standsS  int32 // for how long the suspicion stands once something sees the broadcast
+	// reachM2 is the squared distance of the furthest likely sender.
+	reachM2 float64
 }
 
-const unseenBroadcast, alikeGate = 0.5, 9
+// isSuspect reports whether a vessel is a broadcast that radars should see, and never have.
+func (v *vessel) isSuspect(g *scene.Group) bool {
+	const leastSilence = 0.5
+	switch {
+	case g.MMSI == 0 && g.Passed == 0, g.Beacon, v.inDistress():
+		return false
+	case v.sightings > 0, v.firmness >= firmBond:
+		return false
+	case v.isSmall() && isStill(g): // every moored boat moves like any other, so there can be no evidence
+		return false
+	}
+	return v.silence > leastSilence
+}
 
-// A broadcast under way is listed with its twin once that has kept station for the first time; or the second, if others move alike too.
-const pinAfterS, pinAmongOthersAfterS = 20, 70
+// isMasked reports whether a broadcast lies so close to a vessel that radars see that they may take the two for one.
+func isMasked(g int32, vessels []vessel, s *scene.Scene) bool {
+	const resolutionM, longestHalfM = 50, 200
+	group := &s.Groups[g]
+	for h := range s.Around(&group.Point, group.Scale, resolutionM+longestHalfM, resolutionM+longestHalfM) {
+		d, other := group.From(&s.Groups[h].Point, group.Scale), &vessels[h]
+		reachM := resolutionM + float64(other.hull.LengthM/2)
+		if other.sightings > 0 && d.LengthM2() < reachM*reachM && moveAlike(d, &group.Cov, &s.Groups[h].Cov) {
+			return true
+		}
+	}
+	return false
+}
 
-// allayed returns what is left of a suspicion after a second in which so many feeds report the vessel. One radar
-// must go on seeing it for a while, since that may be passing clutter.
-func (before suspicion) allayed(feeds float64) suspicion {
-	if before.standsS--; before.standsS <= 0 || feeds >= corroborated+1 {
+// isSmall reports whether a vessel says that it is a boat which radars may well miss.
+func (v *vessel) isSmall() bool {
+	const smallM = 20
+	return v.hull.LengthM > 0 && v.hull.LengthM < smallM
+}
+
+func isStill(g *scene.Group) bool { return g.Speed2() < 0.7*0.7 }
+
+// allayed returns what is left of a suspicion after a second with so many sightings and nothing new against it. One radar
+// must go on seeing the broadcast for a while, since that may be passing clutter.
+func (c suspicion) allayed(sightings float64) suspicion {
+	if c.standsS--; c.standsS <= 0 || sightings >= corroborated {
 		return suspicion{twin: none}
 	}
-	return before
+	return c
 }
 
-// renewed returns a suspicion after one more second in which the broadcast has gone unseen.
-func (before suspicion) renewed(g *scene.Group, senders []bool, s *scene.Scene) suspicion {
-	const stationGate, leastM, sigmas, fading, passingS = 16, 25, 2, 0.95, 10
-	next := suspicion{twin: none, standsS: min(before.standsS+1, passingS)}
-	least, kept, alike := math.Inf(1), false, 0
+// renewed returns a suspicion after one more second in which the broadcast has gone unseen. A small boat is
+// doubted only once its twin has kept station.
+func (c suspicion) renewed(g *scene.Group, senders []bool, s *scene.Scene, small bool) suspicion {
+	const alikeGate, stationGate, leastM, fading, passingS = 9, 16, 50, 0.95, 10
+	next := suspicion{twin: none, standsS: min(c.standsS+1, passingS)}
+	least, alike := math.Inf(1), 0
 	for h := range s.Around(&g.Point, g.Scale, jumpM, jumpM) {
 		if !senders[h] || &s.Groups[h] == g {
 			continue
@@ -50,27 +82,38 @@ func (before suspicion) renewed(g *scene.Group, senders []bool, s *scene.Scene) 
 			continue
 		}
 		alike++
-		next.doubtM2 = max(next.doubtM2, d.LengthM2()/(sigmas*sigmas))
+		next.reachM2 = max(next.reachM2, d.LengthM2())
 		if distance < least {
 			next.twin, next.stationM, least = h, [2]float64{d.E, d.N}, distance
 		}
 	}
-	if before.twin != none && senders[before.twin] {
-		d := s.Groups[before.twin].From(&g.Point, g.Scale)
-		within := g.Cov.Position().Plus(1, s.Groups[before.twin].Cov.Position())
-		kept = within.Distance(d.E-before.stationM[0], d.N-before.stationM[1]) < stationGate
+	next.alone = alike == 1 && least < alikeGate/3
+	if c.twin != none && senders[c.twin] {
+		d := s.Groups[c.twin].From(&g.Point, g.Scale)
+		within := g.Cov.Position().Plus(1, s.Groups[c.twin].Cov.Position())
+		if within.Distance(d.E-c.stationM[0], d.N-c.stationM[1]) < stationGate {
+			next.twin, next.stationM, next.keptS = c.twin, c.stationM, c.keptS+1
+		}
 	}
-	if kept {
-		next.twin, next.stationM, next.keptS = before.twin, before.stationM, before.keptS+1
+	if small && next.keptS < passingS && c.reachM2 == 0 {
+		next.reachM2 = 0
 	}
-	switch {
-	case next.keptS >= pinAmongOthersAfterS, kept && before.pinned:
-		next.pinned = true
-	case next.keptS >= pinAfterS:
-		next.pinned = alike == 1 && least < alikeGate/3
-	}
-	if faded := fading * before.doubtM2; faded > leastM*leastM {
-		next.doubtM2 = max(next.doubtM2, faded)
+	if faded := fading * c.reachM2; faded > leastM*leastM {
+		next.reachM2 = max(next.reachM2, faded)
 	}
 	return next
+}
+
+// isConvicted reports whether a broadcast's twin has kept station for long enough to be taken for its sender. That hides a
+// track, so it takes more than one radar.
+func isConvicted(vessels []vessel, s *scene.Scene, g int32) bool {
+	const aloneS, amongOthersS = 20, 70
+	v, group := &vessels[g], &s.Groups[g]
+	if v.twin == none || group.MMSI == 0 || isStill(group) {
+		return false
+	}
+	if s.Groups[v.twin].Voices < 2 {
+		return false
+	}
+	return v.keptS >= amongOthersS || v.alone && v.keptS >= aloneS
 }

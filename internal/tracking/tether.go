@@ -17,20 +17,26 @@ import (
 // corroborated is the number of feeds from which a group rests on more than one.
 const corroborated = 1.7
 
+// A group's parent is forgotten once the two have seemed to be different vessels for this long.
+const mostStrayS = 10
+
 // tether finds each vessel's host. No host has a host.
 func tether(vessels []vessel, s *scene.Scene, sites siteList, now *moment) {
 	hosts := make([]int32, len(vessels))
 	parallel.Each(len(vessels), 256, func(g int) {
 		v := &vessels[g]
-		if !hasDrifted(vessels, s, int32(g)) {
-			v.parent = none
+		if hosts[g] = none; hasDrifted(vessels, s, int32(g)) {
+			hosts[g], v.strayS = v.parent, 0
+		} else if v.strayS++; v.strayS > mostStrayS {
+			v.parent, v.strayS = none, 0
 		}
-		if hosts[g] = v.parent; hosts[g] == none && s.Groups[g].Standing != scene.Ended {
+		if hosts[g] == none && s.Groups[g].Standing != scene.Ended {
 			hosts[g] = doubled(vessels, s, int32(g))
 		}
 	})
 	tetherPieces(hosts, vessels, s, now)
 	tetherStale(hosts, vessels, s, sites)
+	tetherDisplaced(hosts, vessels, s)
 	for a, b := range ruledMerges(s, sites, now) {
 		if a, b = hostAtEnd(hosts, a), hostAtEnd(hosts, b); outranks(vessels, s, b, a) {
 			hosts[a] = b
@@ -88,6 +94,14 @@ func hostAtEnd(hosts []int32, g int32) int32 {
 	return g
 }
 
+// leadsTo reports whether following hosts from one group comes to another.
+func leadsTo(hosts []int32, from, to int32) bool {
+	for from != none && from != to {
+		from = hosts[from]
+	}
+	return from == to
+}
+
 // outranks reports whether one group has more behind it than another. A broadcast counts for more than one radar, and less than two.
 func outranks(vessels []vessel, s *scene.Scene, a, b int32) bool {
 	rank := func(g int32) float64 {
@@ -109,7 +123,7 @@ func hasDrifted(vessels []vessel, s *scene.Scene, g int32) bool {
 		return false
 	}
 	parent := &s.Groups[v.parent]
-	if parent.Standing != scene.Current || !outranks(vessels, s, v.parent, g) || associate.Distinct(group, parent) {
+	if parent.Standing != scene.Current || outranks(vessels, s, g, v.parent) || associate.Distinct(group, parent) {
 		return false
 	}
 	seesBoth := func(i int32) bool {

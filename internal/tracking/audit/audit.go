@@ -10,6 +10,8 @@
 package audit
 
 import (
+	"slices"
+
 	"coastpic/internal/coast"
 	"coastpic/internal/tracking/gaussian"
 	"coastpic/internal/tracking/parallel"
@@ -23,15 +25,14 @@ type Record struct {
 	Evidence float64
 	// WrongFor is the number of final seconds for which it has needed a correction, without a break.
 	WrongFor int
-	// UsualM2 is the least position variance that it usually claims among its tracks.
-	UsualM2 float64
-	// Bold means that it often claims to be sharper than all the other feeds together.
-	Bold bool
+	// Unproven means that it has mostly been compared with one other feed, which may as well be the wrong one.
+	Unproven bool
 	// Peers are the sites that it has been compared with, in order of number.
 	Peers []Peer
 
 	Registration normalEquations
 	Spread       spread
+	Usual        usualRatio
 }
 
 // Second is a final second, after association.
@@ -42,6 +43,8 @@ type Second struct {
 	Sites []Site
 	// Host returns the group that a group is listed with: itself, unless it has drifted from another.
 	Host func(group int32) int32
+	// Excused reports whether a source may disagree with the others through no fault of its site.
+	Excused func(source int32) bool
 	// Uncorrected returns a source as it would be if nothing were known of its site.
 	Uncorrected func(source int32) (gaussian.Point, gaussian.Matrix)
 }
@@ -101,6 +104,7 @@ func Examine(second *Second) []Record {
 		records[place] = e.next
 	})
 	anchorClocks(records)
+	followClaims(cases, records)
 	return records
 }
 
@@ -154,5 +158,19 @@ func (e *examination) weigh(mayRegister bool) {
 		e.next.Correction = e.site.Correction
 	}
 	e.inflate(keep, independent)
-	e.followClaims()
+	e.next.Unproven = e.isWordAgainstWord()
+}
+
+// isWordAgainstWord reports whether nearly all that the site was compared with is one radar's or camera's feed. Broadcasts
+// are another matter, since each comes from its own vessel.
+func (e *examination) isWordAgainstWord() bool {
+	const nearlyAll = 0.9
+	main := slices.Index(e.reliance, slices.Max(e.reliance))
+	feed, all := 0.0, 0.0
+	for place, reliance := range e.reliance {
+		if all += reliance; e.Scene.Likeness.Share(int32(main), int32(place)) {
+			feed += reliance
+		}
+	}
+	return e.Sites[main].rotates() && feed > nearlyAll*all
 }

@@ -12,14 +12,22 @@ import (
 
 // A correction is used at once, since it can only widen an ellipse. Operators are told of it only
 // when it has lasted this many seconds, and of an inflation only from this size.
-const suspectAfter, suspectInflation = 5, 2
+const suspectAfter, suspectInflation = 5, 2.5
 
 func (r *Record) corrects() bool { return r.Inflation > 0 || r.registered() }
+
+func (r *Record) isSuspect() bool {
+	if r.WrongFor < suspectAfter {
+		return false
+	}
+	overconfident := r.Inflation >= suspectInflation && !r.Unproven
+	return overconfident || r.registered()
+}
 
 // Explain puts the record into figures and words. name gives a site's id from its number.
 func (r *Record) Explain(site string, name func(number int) string) api.SiteAudit {
 	a := api.SiteAudit{
-		Site: site, Suspect: r.WrongFor >= suspectAfter && (r.Inflation >= suspectInflation || r.registered()),
+		Site: site, Suspect: r.isSuspect(),
 		Evidence: r.Evidence, Inflation: max(1, r.Inflation),
 		BearingOffsetDeg: r.Offsets[bearing] / geo.RadiansPerDegree, RangeOffsetM: r.Offsets[distance], ClockOffsetMs: 1000 * r.Offsets[clock],
 		SharesWith: []string{},

@@ -4,6 +4,7 @@ import (
 	"math"
 	"slices"
 
+	"coastpic/internal/coast"
 	"coastpic/internal/tracking/gaussian"
 	"coastpic/internal/tracking/geo"
 )
@@ -16,7 +17,7 @@ type normalEquations struct {
 
 var (
 	// An offset is believed from this size up: smaller ones are within what sound sensors differ by.
-	smallest = Offsets{bearing: 0.08 * geo.RadiansPerDegree, distance: 15, clock: 0.5}
+	smallest = Offsets{bearing: 0.08 * geo.RadiansPerDegree, distance: 15, clock: 0.85}
 	// Before any evidence, each is about this large or smaller.
 	prior = Offsets{bearing: 2 * geo.RadiansPerDegree, distance: 400, clock: 6}
 )
@@ -57,6 +58,9 @@ func (e *examination) register(keep, independent float64) {
 	stands := false
 	for k, offset := range offsets {
 		variances[k] *= next.Evidence / independent
+		if k == distance && e.site.Kind == coast.Camera { // it only guesses at ranges
+			continue
+		}
 		squared := offset * offset
 		stands = stands || math.Abs(offset) > size*smallest[k] && squared > sigmas*sigmas*variances[k] &&
 			squared*next.Registration.A[k][k] > share*next.Evidence

@@ -1,6 +1,7 @@
 package audit
 
 import (
+	"cmp"
 	"math"
 	"slices"
 
@@ -14,45 +15,40 @@ type sample struct {
 	source int32
 	point  gaussian.Point
 	cov    gaussian.Matrix
-	found  bool    // it has a reference
-	weight float64 // in the site's spread
+	found  bool // it has a reference
 	reference
 }
 
 type reference struct {
-	group     int32
-	witnesses int
-	offset    gaussian.Vector // of the sample from it
-	cov       gaussian.Matrix
+	group  int32
+	offset gaussian.Vector // of the sample from it
+	cov    gaussian.Matrix
 }
 
 const (
 	samplesPerSecond = 48
-	// A site that may be overconfident is sampled this many times as much, to find out soon.
-	closerLook   = 4
-	maxWitnesses = 16
+	maxWitnesses     = 16
 	// Variances that are allowed between any two sensors, which see different parts of a vessel.
 	slackM2, slackSpeed2 = 2, 0.02
 )
 
-// sample takes some of the site's current sources, different ones each second.
+// sample takes some of the site's current sources, different ones each second, and no two of one vessel.
 func (e *examination) sample() {
 	e.reliance = make([]float64, len(e.Sites))
 	sources := e.Scene.Sites[e.place].Sources
-	wanted := samplesPerSecond
-	if e.site.Inflation == 0 && e.site.Evidence > 0 && e.site.Spread.ratio(0) > 1 {
-		wanted *= closerLook
-	}
-	stride := len(sources)/wanted + 1
-	e.samples = make([]sample, 0, min(wanted, len(sources)))
+	stride := len(sources)/samplesPerSecond + 1
+	e.samples = make([]sample, 0, min(samplesPerSecond, len(sources)))
+	taken := make([]int32, 0, samplesPerSecond)
 	for k := int(uint64(e.TimeMs/1000) % uint64(stride)); k < len(sources); k += stride {
 		i := sources[k]
-		if source := &e.Scene.Sources[i]; source.Standing == scene.Current {
-			s := sample{source: i}
-			s.point, s.cov = e.Uncorrected(i)
-			s.reference, s.found = e.refer(&s, e.Host(source.Group), e.reliance)
-			e.samples = append(e.samples, s)
+		g := e.Host(e.Scene.Sources[i].Group)
+		if e.Scene.Sources[i].Standing != scene.Current || e.Excused(i) || slices.Contains(taken, g) {
+			continue
 		}
+		s := sample{source: i}
+		s.point, s.cov = e.Uncorrected(i)
+		s.reference, s.found = e.refer(&s, g, e.reliance)
+		e.samples, taken = append(e.samples, s), append(taken, g)
 	}
 }
 
@@ -72,7 +68,9 @@ func (e *examination) refer(s *sample, g int32, reliance []float64) (reference, 
 		return reference{}, false
 	}
 	claimed := math.Sqrt(s.cov.PositionDet())
-	witnesses, middle := withoutRivals(e.withoutKin(witnesses, &e.Scene.Sources[s.source], claimed), claimed)
+	witnesses = e.withoutKin(witnesses, &e.Scene.Sources[s.source], claimed)
+	slices.SortStableFunc(witnesses, func(a, b witness) int { return cmp.Compare(a.area, b.area) })
+	middle := witnesses[(len(witnesses)-1)/2].area
 
 	var info gaussian.Matrix
 	var pull gaussian.Vector
@@ -93,7 +91,7 @@ func (e *examination) refer(s *sample, g int32, reliance []float64) (reference, 
 			reliance[w.site] += votes[k] / total
 		}
 	}
-	r := reference{group: g, witnesses: len(witnesses)}
+	r := reference{group: g}
 	r.cov.SetInverse(&info)
 	r.offset = r.cov.Times(pull)
 	r.cov.Scale(level / total)
@@ -115,29 +113,16 @@ func (e *examination) withoutKin(witnesses []witness, own *scene.Source, claimed
 	return witnesses
 }
 
-// withoutRivals returns the witnesses that can check a claim of some area, and the middle one's area.
-// Relays in a loop all claim to be far sharper than the ordinary sensors, and by their own claims do
-// not look alike; so a claim of that kind is checked against the ordinary sensors alone.
-func withoutRivals(witnesses []witness, claimed float64) (kept []witness, middle float64) {
-	const farSharper = 3
-	// They are in order of source, and so few that this is the fastest way to sort them.
-	for i, w := range witnesses {
-		for ; i > 0 && witnesses[i-1].area > w.area; i-- {
-			witnesses[i] = witnesses[i-1]
-		}
-		witnesses[i] = w
-	}
-	sharp := witnesses[2*(len(witnesses)-1)/3].area / farSharper
-	for claimed < sharp && witnesses[0].area < sharp {
-		witnesses = witnesses[1:]
-	}
-	return witnesses, witnesses[(len(witnesses)-1)/2].area
-}
-
+// witnesses appends one current source of each site in a group that has another feed than this one.
 func (e *examination) witnesses(list []witness, g int32) []witness {
+	last := int32(scene.None)
 	for _, i := range e.Scene.Groups[g].Members {
-		if source := &e.Scene.Sources[i]; source.Standing == scene.Current && !e.sharing[source.Site] && len(list) < cap(list) {
-			list = append(list, witness{i, source.Site, source.Broadcast, source.Area})
+		source := &e.Scene.Sources[i]
+		if source.Standing != scene.Current || e.sharing[source.Site] || source.Site == last {
+			continue
+		}
+		if list, last = append(list, witness{i, source.Site, source.Broadcast, source.Area}), source.Site; len(list) == maxWitnesses {
+			break
 		}
 	}
 	return list

@@ -186,7 +186,7 @@ func (e *examination) takeNearest(candidates []candidate) {
 	count := 0
 	for k := range candidates {
 		c := &candidates[k]
-		if e.samples[c.sample].found || squared(c) > reachM2 || e.Scene.Reports(&e.Scene.Groups[c.group], e.place) {
+		if e.samples[c.sample].found || e.Scene.Sources[e.samples[c.sample].source].Hearsay || squared(c) > reachM2 || e.Scene.Reports(&e.Scene.Groups[c.group], e.place) {
 			continue
 		}
 		if nearest[c.sample] == nil {

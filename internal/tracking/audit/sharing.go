@@ -13,8 +13,6 @@ type Peer struct {
 	// sites would show if each were as sharp as the sharper of them claims.
 	Difference float64
 	Count      float64
-	// Boast is about the vessels on which the site claims to be much sharper than this peer.
-	Boast Boast
 }
 
 // Likeness is 1 if the two sites say the same, and 0 if they differ as independent ones do, or if too
@@ -48,9 +46,6 @@ func (e *examination) comparePeers() {
 				squared := max(sharpness.Quadratic(d.E, d.N), other.Cov.Position().Inverse().Quadratic(d.E, d.N))
 				now[other.Site].Difference += min(squared/4, capped)
 				now[other.Site].Count++
-				if !e.Sites[other.Site].corrects() {
-					now[other.Site].Boast.add(&e.samples[k], other, &d)
-				}
 			}
 		}
 	}
@@ -66,7 +61,6 @@ func (e *examination) comparePeers() {
 		}
 		peer := &e.next.Peers[at]
 		peer.Difference = (float64(peer.Difference*peer.Count) + sum.Difference) / (peer.Count + sum.Count)
-		peer.Boast.pool(sum.Boast)
 		peer.Count = min(peer.Count+sum.Count, remembered)
 	}
 }

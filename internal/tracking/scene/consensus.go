@@ -32,12 +32,19 @@ func (s *Scene) Settle(g *Group) {
 		g.Consensus = Consensus{Standing: Ended}
 		return
 	}
+	// A site's labels share one say, and a heap of them cannot make itself the middle source.
+	const mostOfOneSite = 2 // its own track, and one that it passes on
 	var sources [mostCompared]*Source
 	var areas [mostCompared]float64
+	var labels [mostCompared]float32 // that each stands for
 	count := 0
 	for _, i := range g.Members {
-		if source := &s.Sources[i]; source.Standing != Ended && count < mostCompared {
-			sources[count], areas[count] = source, source.Area
+		switch source := &s.Sources[i]; {
+		case source.Standing == Ended:
+		case count >= mostOfOneSite && sources[count-mostOfOneSite].Site == source.Site:
+			labels[count-1]++
+		case count < mostCompared:
+			sources[count], areas[count], labels[count] = source, source.Area, 1
 			count++
 		}
 	}
@@ -45,8 +52,12 @@ func (s *Scene) Settle(g *Group) {
 	middle := areas[max(0, count-1)/2]
 	for _, i := range g.Members {
 		source, copies := &s.Sources[i], float32(0)
-		for _, other := range sources[:count] {
-			copies += s.Likeness.Alike(source, other)
+		for k, other := range sources[:count] {
+			if other.Site == source.Site {
+				copies += labels[k]
+			} else {
+				copies += s.Likeness.Alike(source, other)
+			}
 		}
 		source.Worth = 1 / max(1, copies)
 		source.Say = source.Worth

@@ -47,6 +47,7 @@ type Source struct {
 	AgeMs, SeenAgoMs, HeldMs int32
 	Standing                 Standing
 	Broadcast                bool // it comes from a receiver, and rests on what the vessel says of itself
+	Hearsay                  bool // it is a broadcast, or may be one that a radar or a camera has only passed on
 	// Discredited means that its site is far too sure of itself. It then bears nothing out, since it is made to fit anything.
 	Discredited bool
 	// Beacon means a distress beacon, which is never taken for the ship beside it.

@@ -1,0 +1,52 @@
+package audit
+
+import (
+	"math"
+	"slices"
+
+	"coastpic/internal/coast"
+)
+
+// An error of a metre or two is beneath what any reference can see. So no site is believed to be much sharper than the middle one
+// of its kind claims to be. Sensors are seen far better close by than their usual, so the limit stays modest.
+
+// Stranger returns the record of a site of which nothing is known but its kind. A good radar or satellite fix is within a few metres.
+func Stranger(kind coast.Kind) Record {
+	sharpestM := 2.0
+	switch kind {
+	case coast.Radar:
+		sharpestM = 2.5
+	case coast.Camera:
+		sharpestM = 1.5
+	}
+	return Record{Correction: Correction{SharpestM2: sharpestM * sharpestM}}
+}
+
+// followClaims moves the sharpest claim that is believed of each site slowly towards what its kind claims.
+func followClaims(cases []examination, records []Record) {
+	const allowance, pace, leastM2, mostM2 = 0.5, 1.05, 0.25, 7
+	claims := map[coast.Kind][]float64{}
+	for place := range cases {
+		if e := &cases[place]; len(e.samples) >= fewestVessels {
+			claims[e.site.Kind] = append(claims[e.site.Kind], e.sharpestClaim())
+		}
+	}
+	for _, list := range claims {
+		slices.Sort(list)
+	}
+	for place := range records {
+		r, kind := &records[place], cases[place].site.Kind
+		if list := claims[kind]; len(list) > 0 {
+			target := max(leastM2, min(allowance*list[len(list)/2], mostM2))
+			r.SharpestM2 = max(r.SharpestM2/pace, min(target, r.SharpestM2*pace))
+		}
+	}
+}
+
+func (e *examination) sharpestClaim() float64 {
+	least := math.Inf(1)
+	for k := range e.samples {
+		least = min(least, e.samples[k].cov.PositionDet())
+	}
+	return math.Sqrt(max(0, least))
+}

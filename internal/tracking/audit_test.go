@@ -1,0 +1,160 @@
+package tracking_test
+
+import (
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"coastpic/api"
+	"coastpic/internal/tracking/geo"
+)
+
+// survey is a sea on which some sites report a fleet, with random errors of just the size that they state.
+type survey struct {
+	*sea
+	fleet  []ship
+	random *rand.Rand
+}
+
+func newSurvey(t *testing.T, vessels int) *survey {
+	s := &survey{sea: newSea(t), random: rand.New(rand.NewPCG(1, 2))}
+	for k := range vessels {
+		sin, cos := math.Sincos(float64(k))
+		s.fleet = append(s.fleet, ship{label: fmt.Sprint(k), e: float64(k%8) * 1500, n: float64(k/8) * 1500, ve: 6 * sin, vn: 6 * cos})
+	}
+	return s
+}
+
+// scan has a site report the fleet, each vessel as it is altered.
+func (s *survey) scan(site string, alter func(k int, v *ship)) {
+	ships := slices.Clone(s.fleet)
+	for k := range ships {
+		v := &ships[k]
+		v.sigma, v.e, v.n = 10, v.e+10*s.random.NormFloat64(), v.n+10*s.random.NormFloat64()
+		if site == "ais" {
+			v.mmsi = mmsi1 + uint32(k)
+		}
+		if alter != nil {
+			alter(k, v)
+		}
+		v.e, v.n = v.e-v.sigma*siteErrors[site][0], v.n-v.sigma*siteErrors[site][1]
+	}
+	s.reportAt(s.nowS, site, ships...)
+}
+
+// watch runs for some seconds in which one site alters its reports, and the others do not.
+func (s *survey) watch(seconds int, odd string, alter func(int, *ship), others ...string) {
+	s.run(seconds, func() {
+		s.scan(odd, alter)
+		for _, site := range others {
+			s.scan(site, nil)
+		}
+	})
+}
+
+func (s *survey) audit(site string) api.SiteAudit {
+	audits := s.final.Audit(s.sites)
+	return audits[slices.IndexFunc(audits, func(a api.SiteAudit) bool { return a.Site == site })]
+}
+
+func (s *survey) wantSuspects(want ...string) {
+	s.Helper()
+	var got []string
+	for _, a := range s.final.Audit(s.sites) {
+		if a.Suspect {
+			got = append(got, a.Site)
+		}
+	}
+	if !slices.Equal(got, want) {
+		s.Errorf("the suspects are %v, want %v: %+v", got, want, s.final.Audit(s.sites))
+	}
+}
+
+func (s *survey) wantTrusted(sites ...string) {
+	s.Helper()
+	for _, site := range sites {
+		if a := s.audit(site); a.Inflation > 1 || a.Suspect {
+			s.Errorf("%s is not trusted: %+v", site, a)
+		}
+	}
+}
+
+func understate(_ int, v *ship) { v.sigma = 3 }
+
+func TestAnOverconfidentSiteIsInflatedUntilItMends(t *testing.T) {
+	s := newSurvey(t, 40)
+	s.watch(30, "a", understate, "b", "c")
+	s.wantSuspects("a")
+	s.wantTrusted("b", "c")
+	s.watch(30, "a", nil, "b", "c")
+	s.wantTrusted("a", "b", "c")
+}
+
+func TestOffsetsAreFoundAndRemoved(t *testing.T) {
+	const turnDeg, lateS = 1, 3
+	s := newSurvey(t, 40)
+	scale := geo.ScaleAt(seaLat)
+	s.watch(30, "a", func(_ int, v *ship) {
+		east, north := v.e+v.ve*float64(s.nowS)-0.01*scale.EastM, v.n+v.vn*float64(s.nowS)+0.1*scale.NorthM
+		v.e, v.n = v.e+turnDeg*geo.RadiansPerDegree*north-lateS*v.ve, v.n-turnDeg*geo.RadiansPerDegree*east-lateS*v.vn
+	}, "b", "c")
+	s.wantSuspects("a")
+	s.wantTracks(40)
+	if a := s.audit("a"); math.Abs(a.BearingOffsetDeg-turnDeg) > 0.1 || math.Abs(a.ClockOffsetMs/1000-lateS) > 0.7 {
+		t.Errorf("the audit is %+v", a)
+	}
+}
+
+func TestOneFeedsWordAccusesNobody(t *testing.T) {
+	s := newSurvey(t, 40)
+	s.watch(30, "a", understate, "b")
+	s.wantSuspects()
+	if a := s.audit("a"); a.Inflation < 4 {
+		t.Errorf("it should be inflated all the same: %+v", a)
+	}
+}
+
+func TestBroadcastsAreEnoughToAccuseARadar(t *testing.T) {
+	s := newSurvey(t, 40)
+	s.watch(30, "a", understate, "ais")
+	s.wantSuspects("a")
+}
+
+func TestASiteIsNotJudgedOnAFewVessels(t *testing.T) {
+	s := newSurvey(t, 8)
+	s.watch(40, "a", understate, "b", "c")
+	s.wantTrusted("a", "b", "c")
+}
+
+func TestManyLabelsOnAVesselAreOneSample(t *testing.T) {
+	s := newSurvey(t, 8)
+	s.run(40, func() {
+		for _, twin := range []string{"x", "y", "z"} {
+			s.scan("a", func(_ int, v *ship) { v.label, v.sigma = v.label+twin, 5 })
+		}
+		s.scan("b", nil)
+		s.scan("c", nil)
+	})
+	if a := s.audit("a"); a.Evidence > 0 {
+		t.Errorf("it was judged: %+v", a)
+	}
+}
+
+func TestSpoofedBroadcastsAreNotHeldAgainstTheirReceiver(t *testing.T) {
+	s := newSurvey(t, 40)
+	s.watch(15, "ais", nil, "a", "b")
+	s.watch(40, "ais", func(k int, v *ship) { v.n += float64(k%2) * 220 }, "a", "b")
+	s.wantTrusted("ais", "a", "b")
+	s.wantTracks(40)
+}
+
+func TestLongHullsAreNotHeldAgainstASite(t *testing.T) {
+	s := newSurvey(t, 40)
+	for k := range s.fleet {
+		s.fleet[k] = s.fleet[k].ofLength(300)
+	}
+	s.watch(40, "a", func(_ int, v *ship) { v.e, v.n = v.e+22*v.ve, v.n+22*v.vn }, "b", "ais")
+	s.wantTrusted("a", "b", "ais")
+}

@@ -1,0 +1,129 @@
+package tracking
+
+import (
+	"cmp"
+
+	"coastpic/internal/tracking/gaussian"
+	"coastpic/internal/tracking/scene"
+)
+
+// When a satellite fix goes wrong, the broadcast leaves the echo that it used to lie on, and the echo sails on. The broadcast's own
+// group is no place to remember that: it jumps, breaks up as receivers miss messages, and passes over other vessels. So the echo remembers.
+
+// bond is the MMSI whose broadcast has lain on a vessel that radars or cameras see.
+type bond struct {
+	bondMMSI uint32
+	firmness int32
+}
+
+// A bond grows by so much in a second of agreement, and otherwise fades by one. It loses more while the two move differently.
+const bondGain, partingLoss, leastBond, firmBond, mostBond = 2, 6, 10, 30, 120
+
+// sightingsOf returns about how many feeds see a group for themselves.
+func sightingsOf(g *scene.Group, s *scene.Scene) (sightings float64) {
+	for _, i := range g.Members {
+		source := &s.Sources[i]
+		if source.Standing != scene.Ended && !source.Hearsay && !source.Discredited {
+			sightings += float64(source.Worth)
+		}
+	}
+	return sightings
+}
+
+// after returns the bond after a second in which a vessel is seen, with a broadcast of some MMSI on it or else 0.
+func (b bond) after(mmsi uint32) bond {
+	switch {
+	case mmsi != 0 && mmsi == b.bondMMSI:
+		return bond{mmsi, min(b.firmness+bondGain, mostBond)}
+	case b.firmness > 1:
+		return bond{b.bondMMSI, b.firmness - 1}
+	case mmsi != 0:
+		return bond{mmsi, bondGain}
+	}
+	return bond{}
+}
+
+// tetherDisplaced makes each broadcast that has left its echo the guest of that echo, and brings the bonds up to date.
+func tetherDisplaced(hosts []int32, vessels []vessel, s *scene.Scene) {
+	echoes, sends := echoesByMMSI(vessels, s), make([]uint32, len(vessels))
+	for g := range int32(len(vessels)) {
+		v, group := &vessels[g], &s.Groups[g]
+		mmsi := cmp.Or(group.MMSI, group.Passed)
+		echo, known := echoes[mmsi]
+		left := v.echo == echo || v.twin == echo && isConvicted(vessels, s, g)
+		if v.echo = none; !known || !maySend(vessels, s, echo, g) {
+			continue
+		}
+		sender := &vessels[echo]
+		d := group.From(&s.Groups[echo].Point, group.Scale)
+		alike := moveAlike(d, &group.Cov, &s.Groups[echo].Cov)
+		if left || alike && v.isApart(sender, d) {
+			v.echo = echo
+		}
+		// A stray sighting does not clear a broadcast. With more, it lies on another vessel, which must still be shown.
+		const outnumbered = 3
+		if outnumbered*v.sightings >= sender.sightings {
+			continue
+		}
+		if alike {
+			sends[echo], v.bond = mmsi, bond{}
+		} else if v.echo != none { // it goes its own way, so it may be a vessel after all
+			sender.firmness = max(0, sender.firmness-partingLoss)
+		}
+		if v.echo == none {
+			continue
+		}
+		if hosts[echo] == g && sender.sightings >= corroborated {
+			hosts[echo] = none
+		}
+		if !leadsTo(hosts, echo, g) {
+			hosts[g] = echo
+		}
+	}
+	for g := range vessels {
+		if v := &vessels[g]; v.sightings > 0 {
+			v.bond = v.after(cmp.Or(sends[g], s.Groups[g].MMSI))
+		}
+	}
+}
+
+// echoesByMMSI returns the group that has the firmest bond with each MMSI, or of those the best seen.
+func echoesByMMSI(vessels []vessel, s *scene.Scene) map[uint32]int32 {
+	echoes := make(map[uint32]int32, len(vessels))
+	for g := range vessels {
+		v := &vessels[g]
+		if v.firmness < leastBond || v.sightings == 0 || s.Groups[g].Standing == scene.Ended {
+			continue
+		}
+		rival, known := echoes[v.bondMMSI]
+		if !known || cmp.Or(cmp.Compare(v.firmness, vessels[rival].firmness), cmp.Compare(v.sightings, vessels[rival].sightings)) > 0 {
+			echoes[v.bondMMSI] = int32(g)
+		}
+	}
+	return echoes
+}
+
+// maySend reports whether a group with an MMSI may be only the false position of an echo.
+func maySend(vessels []vessel, s *scene.Scene, echo, g int32) bool {
+	const furthestM = 3000
+	group, sender := &s.Groups[g], &s.Groups[echo]
+	switch {
+	case g == echo, group.Standing == scene.Ended:
+		return false
+	case group.Beacon, vessels[g].inDistress():
+		return false
+	case group.Side != 0 && group.Side == -sender.Side:
+		return false
+	case group.MMSI == 0 && vessels[g].sightings > 0: // a radar has put the MMSI on the wrong track
+		return false
+	}
+	return group.From(&sender.Point, group.Scale).LengthM2() < furthestM*furthestM
+}
+
+// isApart reports whether a broadcast is too far from an echo to be on its hull, or a neighbour that radars take for it.
+func (v *vessel) isApart(echo *vessel, d gaussian.Vector) bool {
+	const neighbourM = 80
+	lengthM, _ := cmp.Or(v.particulars, echo.particulars).SizeM()
+	leastM := neighbourM + float64(cmp.Or(lengthM, echo.hull.LengthM)/2)
+	return d.LengthM2() > leastM*leastM
+}

@@ -1,0 +1,162 @@
+package tracking_test
+
+import (
+	"fmt"
+	"testing"
+
+	"coastpic/api"
+)
+
+// watched returns a sea whose radars are known to see all around its middle, and the traffic that they have learned that from.
+func watched(t *testing.T) (s *sea, traffic func()) {
+	s = newSea(t)
+	var ships []ship
+	for k := range 8 {
+		ships = append(ships, ship{label: fmt.Sprint("t", k), e: float64(300*k - 1000), n: 900, vn: -2})
+	}
+	traffic = func() { s.report(radars, ships...) }
+	s.run(25, traffic)
+	return s, traffic
+}
+
+func (v ship) ofLength(metres uint32) ship {
+	v.particulars = &api.Particulars{LengthM: metres}
+	return v
+}
+
+func TestABroadcastThatLeavesItsEchoStaysWithItAtNoWeight(t *testing.T) {
+	for _, ve := range []float64{0, 6} {
+		s, boat := newSea(t), ship{ve: ve}
+		sail := func(offM float64) func() {
+			return func() {
+				s.report(radars, boat)
+				s.report([]string{"ais", "ais2"}, boat.sending(mmsi1).moved(0, offM))
+			}
+		}
+		s.run(20, sail(0))
+		s.run(2, sail(2500))
+		s.wantTracks(1)
+		s.run(150, sail(2500))
+		s.wantTracks(1)
+		s.wantFlags(boat, api.Disputed)
+		if track := s.trackOf(boat); track.MMSI != mmsi1 || sigmaM(track) > 15 {
+			t.Errorf("at %v m/s the track is %+v", ve, track)
+		}
+		s.run(15, sail(0))
+		s.wantFlags(boat, 0)
+	}
+}
+
+func TestARelayDoesNotVouchForABroadcast(t *testing.T) {
+	s, boat := newSea(t), ship{ve: 6}
+	sail := func(offM float64) func() {
+		return func() {
+			s.report(radarA, boat)
+			s.report(radarB, boat)
+			fix := boat.sending(mmsi1).moved(0, offM)
+			s.report(receiver, fix)
+			s.report([]string{"copy"}, fix.moved(0, -10)) // which undoes its own error
+		}
+	}
+	s.run(30, sail(0))
+	s.run(10, sail(600))
+	s.wantTracks(1)
+	s.wantFlags(boat, api.Disputed)
+}
+
+func TestOneRadarAgainstOneBroadcastCoversBoth(t *testing.T) {
+	s, boat := newSea(t), ship{ve: 6}
+	for second := range 100 {
+		s.run(1, func() {
+			s.report(radarA, boat)
+			s.report(receiver, boat.sending(mmsi1).moved(0, 4*float64(max(0, second-25))))
+		})
+	}
+	s.wantTracks(1)
+	if track := s.tracks[0]; track.Flags&api.Disputed == 0 || sigmaM(track) < 100 {
+		t.Errorf("with 300 m between them the track is %+v", track)
+	}
+}
+
+func TestAnUnseenBroadcastIsDoubtedOnlyOnEvidence(t *testing.T) {
+	const beacon = 974000001
+	moored, ferry := ship{}.sending(mmsi1), ship{ve: 4}.sending(mmsi1)
+	for _, c := range []struct {
+		name         string
+		sender, dark ship
+		seenFirst    bool
+		want         api.Flags
+	}{
+		{"a ship, with a dark one that may be sending it", moored.ofLength(80), ship{n: 500}, false, api.Disputed},
+		{"a ship that nothing moves like", ferry.ofLength(80), ship{n: 500}, false, 0},
+		{"a ship that radars saw and have lost", moored.ofLength(80), ship{n: 500}, true, 0},
+		{"a ship alongside another", moored.ofLength(30), ship{n: 48, sigma: 3}, false, 0},
+		{"a small boat at its mooring", moored.ofLength(8), ship{n: 500}, false, 0},
+		{"a small boat that a dark one passes", ferry.ofLength(8), ship{n: 500, ve: 4}, false, 0},
+		{"a beacon", ship{}.sending(beacon), ship{n: 500}, false, api.Distress},
+		{"a ship in distress", ship{status: api.Some[uint8](14)}.sending(mmsi1), ship{n: 500}, false, api.Distress},
+	} {
+		t.Run(c.name, func(t *testing.T) {
+			s, traffic := watched(t)
+			c.sender.sigma = 4
+			sail := func() {
+				traffic()
+				s.report(receiver, c.sender)
+				s.report(radars, c.dark.called("dark"))
+			}
+			if c.seenFirst {
+				s.run(20, func() {
+					sail()
+					s.report(radars, c.sender.sending(0))
+				})
+				s.run(20, sail)
+			}
+			s.run(8, sail)
+			s.wantFlags(c.sender, c.want)
+			if wide := sigmaM(s.trackOf(c.sender)) > 200; wide != (c.want == api.Disputed) {
+				t.Errorf("the track is %+v", s.trackOf(c.sender))
+			}
+		})
+	}
+}
+
+func TestATwinThatKeepsStationIsTakenForTheSender(t *testing.T) {
+	s, traffic := watched(t)
+	boat := ship{ve: 4}
+	s.run(30, func() {
+		traffic()
+		s.report(radars, boat)
+		s.report(receiver, boat.sending(mmsi1).moved(0, -400))
+	})
+	s.wantFlags(boat, api.Disputed)
+	if s.trackOf(boat).MMSI != mmsi1 || s.shows(boat.moved(0, -400)) {
+		t.Errorf("the tracks are %+v", s.tracks)
+	}
+}
+
+func TestADraggedTrackStaysWithItsVessel(t *testing.T) {
+	for _, honest := range [][]string{{"a", "b"}, {"a"}} {
+		s, boat := newSea(t), ship{ve: 5}
+		s.steadily(20, append(honest, "c"), boat)
+		dragged := ship{ve: 5, vn: 2, n: -2 * float64(s.nowS)}
+		s.run(150, func() {
+			s.report(honest, boat)
+			s.report(radarC, dragged)
+		})
+		s.wantTracks(1)
+		// With one radar against one, nothing says which is right.
+		if track := s.tracks[0]; track.Flags&api.Disputed == 0 || sigmaM(track) > 100 != (len(honest) == 1) {
+			t.Errorf("against %v the track is %+v", honest, track)
+		}
+	}
+}
+
+func TestAGhostIsFlagged(t *testing.T) {
+	s, traffic := watched(t)
+	ghost := ship{ve: 4}
+	s.run(70, func() {
+		traffic()
+		s.report(radarA, ghost)
+	})
+	s.wantFlags(ghost, api.Dark|api.Disputed)
+}
