@@ -162,8 +162,8 @@ export class Desk {
     const { signal } = closing;
     const bell = new Bell();
     for (const poll of logbook.polls) poll.run(() => this.set(), signal);
-    logbook.present.run(({ alerts }) => {
-      const rank = bell.hear(alerts, performance.now());
+    logbook.present.run((answer) => {
+      const rank = bell.hear(answer, performance.now());
       if (rank) this.speaker.play(rank);
       this.set();
     }, signal);

@@ -5,7 +5,7 @@ import { flagBits } from "../src/cluster/frames";
 import type { Link } from "../src/cluster/link";
 import { Live } from "../src/cluster/live";
 import type { Position } from "../src/cluster/messages";
-import { type Alert, caution, emergency } from "../src/cluster/records";
+import { type Alert, caution, emergency, warning } from "../src/cluster/records";
 import { areaAround, contains, suits } from "../src/picture/area";
 import { AttentionList } from "../src/picture/attention";
 import { Bell } from "../src/picture/bell";
@@ -123,8 +123,18 @@ test("the bell rings once for a new alert, and for an emergency until it is ackn
     [11, [slight, grave]],
     [30, [slight, acknowledged]],
   ];
-  const rung = heard.map(([second, alerts]) => bell.hear(alerts, 1000 * second));
+  const rung = heard.map(([second, alerts]) => bell.hear({ alerts, total: alerts.length }, 1000 * second));
   expect(rung).toEqual([caution, emergency, undefined, emergency, undefined]);
+});
+
+test("a flood of collisions does not drown an alert that is beyond the end of the list", () => {
+  const bell = new Bell();
+  const rung = [0, 1, 2, 3, 4, 5, 6].map((second) => {
+    const alerts = [{ id: `${second}`, kind: "collision", rank: warning } as Alert];
+    const kinds = { collision: 500 + second, ais_off: Math.min(second, 1) };
+    return bell.hear({ alerts, total: kinds.collision + kinds.ais_off, kinds }, 1000 * second);
+  });
+  expect(rung.filter((rank) => rank === caution)).toHaveLength(1);
 });
 
 test("a picture that stops advancing goes stale, even if the cluster's clock has stopped too", async () => {

@@ -1,4 +1,4 @@
-import { useRef } from "preact/hooks";
+import { useMemo, useRef } from "preact/hooks";
 import { type Alert, type AlertKind, type Alerts, emergency } from "../cluster/records";
 import type { Desk } from "../desk";
 import * as words from "../picture/words";
@@ -10,6 +10,7 @@ const takenOn = ({ acknowledged, rank }: Alert) => Number(!!acknowledged && rank
 
 // A pointer that has lain still for this long has been left there.
 const holdMs = 20_000;
+const dayMs = 86_400_000;
 
 export function AlertsTab({ desk }: { desk: Desk }) {
   const { answer } = desk.logbook.listed;
@@ -99,10 +100,20 @@ function Kinds({ desk, counts }: { desk: Desk; counts: NonNullable<Alerts["kinds
   );
 }
 
+/** The page is drawn several times a second, and has hundreds of these. One is drawn again only when it has changed. */
 export function AlertRow({ desk, alert }: { desk: Desk; alert: Alert }) {
+  const { selection, logbook, picture, mayAct } = desk;
+  const current = selection !== undefined && logbook.tracksOf(alert).some((id) => selection.ids.has(id));
+  const today = Math.floor(picture.nowMs / dayMs);
+  return useMemo(
+    () => <Row desk={desk} alert={alert} current={current} />,
+    [desk, alert.id, alert.ended_ms, alert.acknowledged?.time_ms, current, mayAct, today],
+  );
+}
+
+function Row({ desk, alert, current }: { desk: Desk; alert: Alert; current: boolean }) {
   const { acknowledged, ended_ms } = alert;
   const when = (ms: number) => words.when(ms, desk.picture.nowMs);
-  const current = desk.logbook.tracksOf(alert).some((id) => desk.selection?.ids.has(id));
   return (
     <div class={`alert ${words.ranks[alert.rank]} ${acknowledged ? "" : "new"} ${current ? "current" : ""}`}>
       <button type="button" class="about" onClick={() => desk.showAlert(alert)}>

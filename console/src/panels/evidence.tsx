@@ -12,6 +12,14 @@ export function Evidence({ desk, explanation }: { desk: Desk; explanation: Expla
   const [pointed, setPointed] = useState<string>();
   const { track, inputs, naive } = explanation;
   const revision = explanation.final ? "final" : `revision ${explanation.revision}`;
+  if (track.sources.length === 0) {
+    return (
+      <p class="notice">
+        <strong>No sources</strong> This picture is from before an upgrade. It was kept as it was shown, without the
+        reports behind each vessel. An export of evidence still has the reports.
+      </p>
+    );
+  }
   return (
     <>
       <h3>

@@ -1,27 +1,43 @@
-import { type Alert, caution, emergency, type Rank, warning } from "../cluster/records";
+import { type AlertKind, type Alerts, caution, emergency, type Rank, warning } from "../cluster/records";
 
 const emergencyAgainMs = 10_000;
-// Alerts that come close together get one sound, unless a later one is graver.
+// The next sound waits this long, unless it is graver.
 const quietForMs = 3000;
 
-/** Decides when to sound: once for a new alert, and over and over for an emergency until someone acknowledges it. */
+/** Decides when to sound: once for new alerts of a rank, and over and over for an emergency until someone acknowledges it. */
 export class Bell {
   private heard = new Set<string>();
+  private counts: Alerts["kinds"];
+  /** The ranks that have yet to sound, oldest first. They take turns, so that a flood of one cannot drown another. */
+  private readonly owed = new Set<Rank>();
   private rung = { rank: caution as Rank, atMs: -Infinity };
+  private emergencyMs = -Infinity;
 
   /** Takes the open alerts, and returns the rank to sound, if any. */
-  hear(alerts: Alert[], nowMs: number): Rank | undefined {
-    const waiting = alerts.filter(({ acknowledged }) => !acknowledged);
-    const { rung } = this;
-    const sinceMs = nowMs - rung.atMs;
-    const due = waiting.filter(({ id, rank }) => {
-      if (this.heard.has(id)) return rank === emergency && (rung.rank !== emergency || sinceMs >= emergencyAgainMs);
-      return rank < rung.rank || sinceMs >= quietForMs;
-    });
-    this.heard = new Set(waiting.map(({ id }) => id));
+  hear(answer: Alerts, nowMs: number): Rank | undefined {
+    this.takeNews(answer);
+    const urgent = answer.alerts.some(({ rank, acknowledged }) => rank === emergency && !acknowledged);
+    if (urgent && nowMs - this.emergencyMs >= emergencyAgainMs) this.owed.add(emergency);
+    const quiet = nowMs - this.rung.atMs >= quietForMs;
+    const due = [...this.owed].filter((rank) => quiet || rank < this.rung.rank);
     if (due.length === 0) return undefined;
-    this.rung = { rank: Math.min(...due.map(({ rank }) => rank)) as Rank, atMs: nowMs };
-    return this.rung.rank;
+    const rank = due.includes(emergency) ? emergency : due[0];
+    this.owed.delete(rank);
+    this.rung = { rank, atMs: nowMs };
+    if (rank === emergency) this.emergencyMs = nowMs;
+    return rank;
+  }
+
+  private takeNews({ alerts, kinds = {} }: Alerts) {
+    const fresh = alerts.filter(({ id }) => !this.heard.has(id));
+    for (const { rank, acknowledged } of fresh) if (!acknowledged) this.owed.add(rank);
+    // The list is cut short in a flood. An alert that is beyond its end shows only in the count of its kind.
+    for (const kind of Object.keys(kinds) as AlertKind[]) {
+      const rise = (kinds[kind] ?? 0) - ((this.counts ?? kinds)[kind] ?? 0);
+      if (rise > fresh.filter((alert) => alert.kind === kind).length) this.owed.add(caution);
+    }
+    this.heard = new Set(alerts.map(({ id }) => id));
+    this.counts = kinds;
   }
 }
 
