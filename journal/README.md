@@ -2,6 +2,13 @@
 
 One entry for each decision that mattered: the problem, the options with their numbers, and what we guessed wrong.
 An entry's figures are those of its day and its commit. For how things work now, see [the guides](../README.md#guides).
+Words are in [the glossary](../docs/glossary.md).
+
+### The first version
+
+Up to commit 901194a, each **region** had its own log (on NATS JetStream) and its own tracker. Neighbours copied reports across their **seam**,
+and **settled** their finals with each other, and a busy region was **split**. All that is gone: see [sectors](sectors.md), [raft](raft.md) and [tracker](tracker.md).
+An entry whose figures are from that time says so at its top. Where it says "a region's log", today's word is "a sector's".
 
 ## Fusion
 
@@ -12,8 +19,8 @@ An entry's figures are those of its day and its commit. For how things work now,
 | [weights](weights.md) | Any weights are honest, so which are the most accurate? |
 | [association](association.md) | Which sites' tracks are one vessel, when labels cannot be trusted? |
 | [audit](audit.md) | How is a wrong site found, with no truth to check it against? |
-| [versions](versions.md) | How can a final have the same bytes under any order of arrival, on any processor, across a seam? |
-| [offline](offline.md) | How does a recording use every core, and still give one result? |
+| [versions](versions.md) | How can a final have the same bytes under any order of arrival, on any processor? |
+| [offline](offline.md) | Which of a recording's seconds are written, so that delays change no final? |
 
 ## The cluster
 
@@ -35,7 +42,12 @@ An entry's figures are those of its day and its commit. For how things work now,
 | [codecs](codecs.md) | How are 120,000 reports a second read cheaply, even as JSON? |
 | [credentials](credentials.md) | How does a token stay revoked on a node that was down? |
 | [sign-in](sign-in.md) | How does a person's sign-in outlive its node, when do tokens expire, and what stops idle strangers from shutting everyone out? |
-| [growth](growth.md) | Who moves regions between nodes, and how does their history follow? |
+| [growth](growth.md) | Who moves logs between nodes, and how does their history follow? |
+
+## History
+
+| entry | the question |
+| --- | --- |
 | [history-encoding](history-encoding.md) | How does a report fit in thirty bytes without losing a bit? |
 | [history-replay](history-replay.md) | Should old pictures be kept, or recomputed? |
 | [history-tracks](history-tracks.md) | How do old pictures outlive their rules, and where does a trail come from? |
@@ -68,14 +80,18 @@ An entry's figures are those of its day and its commit. For how things work now,
 | [fault-checking](fault-checking.md) | Do the promises hold while nodes fail under load, and would the checker notice if not? |
 | [busy-machines](busy-machines.md) | Which tests passed only on a large, quiet machine, and was it the test or the system? |
 | [bugs-found](bugs-found.md) | Which bugs could have lost data or given a wrong answer, and what guards against each now? |
-| [results](results.md) | Which limits of accuracy and speed are met, and which are not? |
+
+## Results and speed of the first version
+
+| entry | the question |
+| --- | --- |
+| [results](results.md) | Which limits of accuracy and speed were met, and which were not? |
 | [baseline](baseline.md) | What did the first run of the full coast cost? |
 | [speed-stalls](speed-stalls.md) | Why did acknowledgements stall while cores stood idle? |
 | [speed-memory](speed-memory.md) | Where did 3.9 GiB a node go? |
-| [speed-fusion](speed-fusion.md) | Why was the fusion slow, when no function stood out? |
 | [speed-offline](speed-offline.md) | Why did more threads make each dearer, and what did `fuse` do that it need not? |
 | [speed-lean](speed-lean.md) | Where does a whole machine's time go, and which work need not be done? |
-| [speed-results](speed-results.md) | What does one coast cost now, and which limits does it miss? |
+| [speed-results](speed-results.md) | What did one coast cost in the end, and which limits did it miss? |
 | [scale](scale.md) | Do ten coasts fit on 32 small machines, and what grows with the cluster? |
 
 ## Superseded
@@ -100,3 +116,6 @@ These mechanisms are gone. Each entry names the last commit that had its own.
 | [log-cost](superseded/log-cost.md) | What did JetStream cost in processor time, delay and memory, and what was worth cutting? |
 | [association](superseded/association.md) | How were tracks grouped, and clutter held back, while labels were trusted? |
 | [weights](superseded/weights.md) | How far from the least area did the first tracker's weights go? |
+| [speed-fusion](superseded/speed-fusion.md) | Why was the fusion slow, when no function stood out? |
+| [one-memory](superseded/one-memory.md) | Why was every open picture one step from the last final, and who first showed a vessel on a seam? |
+| [offline-regions](superseded/offline-regions.md) | How did a recording's regions use every core, and still give one result? |

@@ -1,5 +1,7 @@
 # Baseline: the first run of the full coast
 
+*These figures are of an early commit of [the first version](README.md#the-first-version).*
+
 Commit `45b7fcf663878bf19b1214958b9b617d5132df1e`, tagged `baseline`. Nothing had been tuned for speed, and the
 fusion had not been tuned for accuracy. Later versions are measured against it with the same command:
 

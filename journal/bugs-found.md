@@ -1,5 +1,7 @@
 # Bugs found
 
+*Most of these bugs were in [the first version](README.md#the-first-version). Those about seams, splits, settlement and JetStream went with those mechanisms, as did their tests.*
+
 Each bug that could have lost data or given a wrong answer, how it showed, and what now guards against it.
 
 ## History

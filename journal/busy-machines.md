@@ -1,5 +1,7 @@
 # Tests on a small, busy machine
 
+*These runs were of [the first version](README.md#the-first-version), and some of the tests have gone with its mechanisms.*
+
 `make test` passed on 24 cores at the first try. To find what depended on a quiet machine, we ran it pinned to two, six or eight
 cores that other work was using, once with two busy loops beside it. Two of those runs failed, in five ways. No limit was changed.
 

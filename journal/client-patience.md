@@ -1,5 +1,7 @@
 # How long a client waits
 
+*The figures here are of [the first version](README.md#the-first-version). The decision still stands.*
+
 A machine that loses power sends no reset, so only silence tells a client to move on. To keep a picture within 2 s, the
 client gives a node 1.5 s. At first that was fixed (`7bd7281`), and it worked against a frozen node: with one of three
 stopped for 6 s under the demo scenario, the worst picture took 616 ms and the worst acknowledgement 1,519 ms.

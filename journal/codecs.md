@@ -1,5 +1,7 @@
 # Reading and writing the messages
 
+*The figures here are of [the first version](README.md#the-first-version). The decision still stands.*
+
 ## The problem
 
 The full coast sends 120,000 reports a second, and a site may choose JSON. `encoding/json` reads a report in 5.4 µs,

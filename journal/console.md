@@ -1,5 +1,7 @@
 # The console: 12,000 vessels without a graphics card, and never a silent freeze
 
+*The figures here are of [the first version](README.md#the-first-version), and some details have changed since. The decision still stands.*
+
 ## Drawing
 
 The limit is 50 ms of the main thread for an update of 12,000 vessels. We count everything that the thread does in a second,

@@ -1,5 +1,7 @@
 # Credentials: revoked everywhere, without a restart
 
+*The figures here are of [the first version](README.md#the-first-version), and some details have changed since. The decision still stands.*
+
 A revoked token must stay revoked on every node, also on one that was down at the time or comes back with an old disk.
 
 | option | why not |

@@ -1,5 +1,7 @@
 # Checking the promises under faults
 
+*Runs here that speak of seams, splits or JetStream, and all at commit 901194a or before, are of [the first version](README.md#the-first-version).*
+
 The checker and the faults were written from the contract and the public interface, apart from the service. [docs/promises.md](../docs/promises.md)
 says what is checked and how to run it. This is what was run, what it found, and where the checker itself was wrong. The newest comes first.
 

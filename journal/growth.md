@@ -1,5 +1,7 @@
 # Moving regions while live
 
+*Written for [the first version](README.md#the-first-version). What moves now is a sector, and [our own Raft](raft.md) moves its log. The rest still stands.*
+
 **Who decides.** An automatic balancer would move a month of history because of a busy afternoon, or a node that is
 only rebooting. So moves are an administrator's commands, and only leadership, which costs nothing to move, is spread
 by itself. (That was later [qualified](superseded/hot-regions.md): a node that is both heavily loaded and well above the rest is now relieved unasked.)

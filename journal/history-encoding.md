@@ -1,5 +1,7 @@
 # Thirty bytes for a report, without losing a bit
 
+*The figures here are of [the first version](README.md#the-first-version). The decision still stands.*
+
 A report is 15 float64s and an identity, about 140 bytes in the log. History may take 48, must be readable by DuckDB, and
 must give back every bit, since pictures are recomputed from it. It is written on every replica at 120,000 reports a second.
 

@@ -1,5 +1,7 @@
 # Old pictures are recomputed, and the log stays short
 
+*The figures here are of [the first version](README.md#the-first-version), and some details have changed since. The decision still stands.*
+
 Since [history-tracks](history-tracks.md), the tracks that were shown are kept as well, and a stretch is 15 s with one checkpoint.
 
 ## Checkpoints against time

@@ -1,5 +1,7 @@
 # Where stamps come from
 
+*The figures here are of [the first version](README.md#the-first-version). The decision still stands.*
+
 A region's clock is the running maximum of its stamps. One stamp an hour ahead would make every report late for an
 hour, on every replica, and it could not be taken back.
 

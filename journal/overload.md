@@ -1,5 +1,7 @@
 # Overload: why the cluster did not come back, and what brings it back
 
+*The figures here are of [the first version](README.md#the-first-version), and some details have changed since. The decision still stands.*
+
 This has two parts. The first bounded the logs' work, and was enough for our own client. [The second](#part-two-clients-that-send-everything-again) replaced its windows, and is what runs now.
 
 ## The problem

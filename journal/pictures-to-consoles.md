@@ -1,5 +1,7 @@
 # From a replica's cuts to 400 consoles
 
+*The figures here are of [the first version](README.md#the-first-version), and some details have changed since. The decision still stands.*
+
 Since this was written, announcements and windows are kept for a sector and not for each region, and the tiles below are called clusters: see [scheduler](scheduler.md).
 
 More leaves the cluster than enters it. Any node must answer for any region, a console must never go back a version,

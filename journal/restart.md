@@ -1,5 +1,7 @@
 # A restart recalls its ledger
 
+*The figures here are of [the first version](README.md#the-first-version), and some details have changed since. The decision still stands.*
+
 ## The problem
 
 After all three nodes were killed under the full coast, the last picture came back 20 s after they started ([overload.md](overload.md)). A region's pictures need its

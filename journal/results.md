@@ -1,5 +1,7 @@
 # Results
 
+*These figures are of [the first version](README.md#the-first-version). [The README](../README.md#results) has the present ones.*
+
 Commit `887e09f`, seeds 4001 to 4005, by `coastpic score --scenario NAME --seeds …` (`make trial` runs most of them).
 **Each cell is the worst of the five seeds.** Bold is a miss, with the number of seeds that missed. [docs/scoring.md](../docs/scoring.md) defines each measure.
 

@@ -1,5 +1,7 @@
 # Scale: from one coast to ten
 
+*These figures are of [the first version](README.md#the-first-version). Ten coasts have not been run since [sectors](borders.md) replaced its regions.*
+
 The question is whether ten coasts fit on 32 machines of four cores, and whether a report costs the same there as on three.
 **They do, once the cluster has had two minutes to find the strait.** Picture p99 was 358 to 408 ms against a limit of 500. Through failures the worst picture took
 1.6 s in one run and **2.1 s** in the other, against a limit of 2.

@@ -1,5 +1,7 @@
 # Making a node cheaper
 
+*The figures here are of [the first version](README.md#the-first-version), and some of the code that they measure has gone.*
+
 We aimed to take a third off a node's work, so that three machines of four cores would have slack. **We took a tenth to a quarter off the dearest load, and little off the others.**
 Slow virtual machines still miss the limit on acknowledgements, and at the last try late links with readers of revisions still overloaded them.
 

@@ -1,6 +1,8 @@
 # What `fuse` spent that it did not need to
 
-After [the first round](speed-fusion.md), `coastpic fuse` took 206,000 to 227,000 reports a core-second on four threads, and only 136,000 to 145,000
+*The figures here are of [the first version](README.md#the-first-version), and some of the code that they measure has gone.*
+
+After [the first round](superseded/speed-fusion.md), `coastpic fuse` took 206,000 to 227,000 reports a core-second on four threads, and only 136,000 to 145,000
 when it could use 32. The target is 300,000. **The pictures are the same bytes:** each change was compared with the code before it on 70 s of `coast`, and most also on `strait`, `wrong-all` or `coast+foreign`.
 
 **Binary files now meet the target on one thread or four. With the default of six threads they miss it, and JSON misses it everywhere.** The figures are in [results.md](results.md#offline-speed).

@@ -1,5 +1,7 @@
 # One coast on three nodes: what it costs now
 
+*These figures are of [the first version](README.md#the-first-version). [The README](../README.md#results) has the present ones.*
+
 ## On three separate machines
 
 **Pictures, cores and memory are within their limits. Acknowledgements missed theirs in two runs of three.** `a68e1bf` ran on three clusters side by side, each of three virtual machines with 4 AMD EPYC cores, and with its load on a fourth.

@@ -1,5 +1,7 @@
 # Acknowledgements stalled while cores stood idle
 
+*The figures here are of [the first version](README.md#the-first-version). The decision still stands.*
+
 The baseline used a third of its cores, yet one acknowledgement in a hundred took 600 ms. We suspected the disk: the log's
 syncs waiting behind the history's, or the log starting a new block.
 

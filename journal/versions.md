@@ -1,32 +1,13 @@
-# Versions, revisions and seams: making the final a function of a set
+# Versions: making the final a function of a set
 
-These were decided by argument before any code, and then held by tests. Nothing here was a measured trade.
+**Outcome.** Pictures are cut on a fixed grid of the log's time, and the arithmetic gives the same bits on every processor.
+Both were decided by argument before any code, and then held by tests. Nothing here was a measured trade.
 
 ## A fixed grid
 The digest covers `version` and `revision`. If they counted cuts, a final's digest would depend on how its reports arrived, and "the same
 digests under any order" could not hold. So cuts lie on a grid of log time, and both numbers are functions of the place in the grid. Revision 0
 is cut at t + 0.1 s, revision k at t + k + 0.5 s if anything new has come, and the final is always revision 10. The price is gaps in both
-sequences. (Revision k is now cut at t + 0.1 + 1.04 k s: see [revisions.md](superseded/revisions.md).) Whether a revision is due is worked out from the last second's records, so a checkpoint needs no flags for it.
-
-## One step from the last final
-Memory advances on finals only, and any open picture is one step from it. A cut therefore holds only immutable things, and can be computed
-later, on any core, or never. The price is that revision 0 runs on evidence 11 s old; [audit.md](audit.md) shows what that cost us. The
-alternative, a second memory that follows revision 0, would be fresher, but its ids could part from the finals' for good.
-
-## Seams
-- A report is judged in its home region, and copied to a neighbour only once it is saved there. The final is cut half a second after the last
-  report could be accepted, and a copy counts until then, so that a report 9.99 s late is not lost to the neighbour.
-- The region that shows a vessel is the home of its sharpest *raw* report. Fused positions differ a little between regions, whose audits
-  differ; raw reports do not. Our first rule failed for coasting tracks, where the two sides had kept different old labels and both showed
-  the id. Those, and tracks of one feed, go by their newest report.
-- That report is carried forward to the picture's time first. With all copies lost for 20 s, `bay` in small regions showed an id twice 504 times in
-  343,000 track-seconds without this, and 318 with it. So a fault that loses copies can still double a vessel that is on a seam.
-- A handover first named its vessel by three labels alone. Our first acceptance run found a label reused within the 10 s, which gave a vessel 7 km
-  away the id for good. A handover now says where its vessel should be too.
-- A handover takes effect 10 s after the final that made it, which is the slack for logging it. Without faults the handovers are a function of
-  the reports, so a recomputation from the reports alone gives the same ids.
-- A conflict is seen only by a region that hears both reports. Judging identities by site would need every report logged twice.
-  That was wrong, and the rule for who shows a vessel has changed too: see [seams.md](superseded/seams.md).
+sequences. (Revision k now comes from the live step at t + k + 0.1 s: see [sectors](sectors.md).) Whether a revision is due is worked out from the last second's records, so a checkpoint needs no flags for it.
 
 ## The same bits everywhere
 Go fuses a·b + c into one instruction on arm64 and with GOAMD64=v3, and the result differs in the last bit. A compiler flag can forbid it, but

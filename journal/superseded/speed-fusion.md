@@ -1,3 +1,5 @@
+**Superseded** by [the rebuilt tracker](../tracker.md). The last commit with this mechanism is 85ac058.
+
 # Making the fusion faster
 
 `coastpic fuse` took 171,000 to 208,000 reports a core-second, against a target of 300,000, and we had put that down to memory. The
@@ -21,7 +23,7 @@ On an idle machine of another make, `76388d2` and `3849910` ran in turn, on thre
 | after | 218, 192, 239, 244, 210, 214 | 216 |
 
 So the gain is **about 1.2,** and in one pair of six the new code was the slower. Our pairs always gave the new program the same three cores, which may have had quieter neighbours; and those
-recordings were shorter at first, and written to memory. Take the first table as the order of the changes' worth, and no more. The target of 300,000 was still missed; [speed-offline.md](speed-offline.md) goes on from here.
+recordings were shorter at first, and written to memory. Take the first table as the order of the changes' worth, and no more. The target of 300,000 was still missed; [speed-offline.md](../speed-offline.md) goes on from here.
 
 **It was not only memory.** Go never keeps an array in registers. Each `[4]float64` was written as four numbers and read back as two pairs, which stalls the
 processor every time, and the cost was spread over every function that touched one. We take that to be why the profile was flat.
