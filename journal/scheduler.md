@@ -45,6 +45,8 @@ A turn decides when a step runs, and never what it reads. `TestReplicasThatDrawD
   the replica's own steps, and a slow one was asked of all three replicas. A node that was killed for 6 s never caught up.
 - **Scans in the queue,** to slow sites when steps are late. Decoding is a twentieth of a core, so it slowed nothing but acknowledgements: p99 756 ms, and 314 ms without.
 - **Asking a second replica after 250 ms.** On a busy node its own was merely a little slow, and 40 MB/s of pictures crossed the network to be thrown away.
+- **A queue of 15 s of steps, and then of 30 s,** to bound memory. After an outage of all nodes the backlog was 33 s. A full queue let the log be read only as fast as steps ran, so verdicts came too late, so sites
+  sent everything again, which left the steps just enough to stand still. No node was ready after 67 s. The queue now holds a minute, at 22 MB a second.
 - **Eight bodies of a site at a time,** a rule from before this work. Over HTTP/2 the ninth and later fill the connection's shared window, so the eight never arrive. A backlog of 24 scans of 400 kB stood still for 4 s in two tries of three.
 
 ## Who draws

@@ -11,9 +11,10 @@ import (
 	"coastpic/internal/sleep"
 )
 
-// stepsQueued is 30 s of both memories' steps. Each pins its reports. Only a replica whose fusion
-// is this far behind stops reading its log, and then gateways get their verdicts from the other replicas.
-const stepsQueued = 60
+// stepsQueued is a minute of both memories' steps. Each pins its reports. Only a replica whose fusion is this far behind
+// stops reading its log. That must be well beyond the backlog after an outage: without verdicts, sites send everything
+// again and again, which takes the cores that would clear it.
+const stepsQueued = 120
 
 // follower is the state of the one goroutine that reads a replica's log.
 type follower struct {
