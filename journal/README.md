@@ -18,6 +18,7 @@ An entry whose figures are from that time says so at its top. Where it says "a r
 | [existence](existence.md) | Which tracks are real, and what does a site's silence say? |
 | [weights](weights.md) | Any weights are honest, so which are the most accurate? |
 | [association](association.md) | Which sites' tracks are one vessel, when labels cannot be trusted? |
+| [hulls](hulls.md) | Where is a ship's centre, when it describes itself wrongly and radars split it? |
 | [audit](audit.md) | How is a wrong site found, with no truth to check it against? |
 | [versions](versions.md) | How can a final have the same bytes under any order of arrival, on any processor? |
 | [offline](offline.md) | Which of a recording's seconds are written, so that delays change no final? |
