@@ -1,8 +1,8 @@
 # Association: strands, clusters and a vote
 
 **Outcome.** Each site's tracks are followed from scan to scan with the label only as a hint. They are regrouped every second, but only in the
-small clusters where something is in question. With untrustworthy labels (`bay+labels`, seed 1, revision 0) wrong MMSIs fell from 1.5% to about 0.1%,
-doubles from 0.28% to 0.09%, and late changes of id from 2.7 an hour to 0.8. [The earlier design](superseded/association.md) trusted labels.
+small clusters where something is in question. With untrustworthy labels (`bay+labels`, seed 1, revision 0) wrong MMSIs fell from 1.5% to 0.08%,
+doubles from 0.28% to 0.12%, and late changes of id from 2.7 an hour to 0.9. [The earlier design](superseded/association.md) trusted labels.
 
 ## Strands
 A report continues the strand of its own label unless another is five times closer, in the two reports' own covariances. "Close" is measured
@@ -59,4 +59,6 @@ because it moves the gains to the broadcast. Letting a broadcast count as three 
 We then switched off 75 rules, one at a time, to see whether a test failed. For the 48 that none caught we wrote a test, or first scored the tracker without the rule.
 Four changed no figure by more than about 1%, and were deleted: leaving a source's copies out of the consensus that it is held against; slack for trackers that lag a fast
 craft; a bonus for merging two groups with one MMSI; and letting a broadcast outvote the other strands for the final's id. The one that mattered most was the
-least likely: which half of a split keeps the id. Without it there were 15% more late changes.
+least likely: which half of a split keeps the id. Without it there were 15% more late changes. Six small rules still have no test of their own:
+the broadcast's edge in the consensus, the wider gate for a very vague source, close ties going first, a lone track never becoming a double by reassignment, the older id winning over a new group's,
+and the extra doubt of a cluttered site's unsure tracks.
