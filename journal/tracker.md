@@ -78,6 +78,8 @@ The headline, dark vessels' error in `strait` in revision 0, is 0.797 in the mea
 - `bay` and `foreign-trackers` miss and double a little more, and `foreign-trackers` changes more ids. Those that we looked at were moored pairs. The old tracker kept evidence for every link, which suits
   trustworthy labels; this one looks again every few seconds, which is what makes it several times better when they are not.
 - `foreign-dense` has fewer gross errors and a better error, but more changes of id, and on some seeds a much larger area. That bought nothing.
+  We then found the area's cause on seeds 2 and 3: tracks that had slipped onto a neighbour were taken as evidence that hulls show on this coast, which widened the gates to more neighbours.
+  Going by each ship's middle radar, and not the mean, took revision 0's area there from about 1.4 to 1.16. The tables are from before that.
 
 **What is missed.** Late changes of id are over their limit nearly everywhere. Where vessels lie closer than the sites resolve, the sites' own trackers pass from one to the other, and the picture follows.
 `existence` is up to 0.65 from the share that is real, in its worst band, where clutter lasts.

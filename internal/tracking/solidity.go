@@ -1,6 +1,8 @@
 package tracking
 
 import (
+	"slices"
+
 	"coastpic/internal/tracking/gaussian"
 	"coastpic/internal/tracking/scene"
 )
@@ -23,10 +25,12 @@ func (s solidity) proven() float64 {
 	return max(0, min(1, s.excess/fullAt/(s.ships+1)))
 }
 
-// after adds a scene's evidence: how much further the radars are from each long ship's antenna than their covariances allow.
+// after adds a scene's evidence: how much further the middle radar is from each long ship's antenna than their covariances
+// allow. In a crowd some are on a neighbour; to take that for a hull would widen the gate to more neighbours, and run away.
 func (s solidity) after(vessels []vessel, sc *scene.Scene, sites siteList, now *moment) solidity {
 	const longM, keep, most = 80, 0.9, 2
 	next := solidity{float64(keep * s.excess), float64(keep * s.ships)}
+	var excesses []float64
 	for g := range vessels {
 		v, group := &vessels[g], &sc.Groups[g]
 		if v.hull.LengthM < longM || !now.isTurnOf(int64(g)) {
@@ -37,16 +41,16 @@ func (s solidity) after(vessels []vessel, sc *scene.Scene, sites siteList, now *
 			continue
 		}
 		antenna, echo := now.pointOf(fix.report, fix.timeMs, now.TimeMs), v.hull.Echo()
-		excess, radars := 0.0, 0.0
+		excesses = excesses[:0]
 		for _, i := range group.Members {
 			if source := &sc.Sources[i]; source.MMSI == 0 && source.Standing == scene.Current && source.Area < echo.EE+echo.NN {
 				allowed := source.Cov[gaussian.EE] + source.Cov[gaussian.NN] + fix.report.Cov[gaussian.EE] + fix.report.Cov[gaussian.NN]
-				excess += max(-1, min(most, (source.From(&antenna, source.Scale).LengthM2()-allowed)/(echo.EE+echo.NN)))
-				radars++
+				excesses = append(excesses, max(-1, min(most, (source.From(&antenna, source.Scale).LengthM2()-allowed)/(echo.EE+echo.NN))))
 			}
 		}
-		if radars > 0 {
-			next.excess, next.ships = next.excess+excess/radars, next.ships+1
+		if slices.Sort(excesses); len(excesses) > 0 {
+			middle := float64((excesses[(len(excesses)-1)/2] + excesses[len(excesses)/2]) / 2)
+			next.excess, next.ships = next.excess+middle, next.ships+1
 		}
 	}
 	if next.ships < float64(keep*s.ships)+1 { // without news, nothing is forgotten
