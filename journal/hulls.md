@@ -46,6 +46,8 @@ one's velocity and a wider ellipse has not been measured. From then on we allow 
 That took `small+real` from 22 gross errors a run to about 1. The rest needed three things together, which we did not measure apart: one echo after a long gap makes up for only
 part of it; old fixes of fast craft are widened too; and so is a fast track's lag. Lowering the existence of such tracks cut false ones from 1.5 to about 1.25%, with no more missed.
 
+What is left is a lost track that clutter goes on feeding: 2 seconds in seeds 1 to 8 of `small+real`, where the oracle is as wrong.
+
 Allowing 1 s of lag at every speed put `echo` over its limits of area and error. The lag now counts only for the fastest.
 
 ## Misdescribed ships (`hull.Misplaced`)
