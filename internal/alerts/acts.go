@@ -134,7 +134,8 @@ func (b *Book) dropSpent() {
 		return true
 	})
 	if spent := slices.IndexFunc(b.Entries, func(e entry) bool { return !needed[e.ID] }); excess == 0 {
-		b.DroppedMs = max(b.DroppedMs, b.Entries[spent].EffectMs)
+		b.ActsDroppedMs = max(b.ActsDroppedMs, b.Entries[spent].EffectMs)
+		b.DroppedMs = max(b.DroppedMs, b.ActsDroppedMs)
 	}
 }
 

@@ -24,6 +24,8 @@ type Book struct {
 	Entries    []entry      `json:"acts"`   // oldest first
 	// DroppedMs is the last time of which the book has lost something. An older book has it.
 	DroppedMs int64 `json:"dropped_ms"`
+	// ActsDroppedMs is the same for acts alone, which outlast the alerts of a busy coast by far. It is at most DroppedMs.
+	ActsDroppedMs int64 `json:"acts_dropped_ms"`
 }
 
 func (b Book) withAlerts(changed []api.Alert) Book {
@@ -60,7 +62,7 @@ func (b Book) withAlerts(changed []api.Alert) Book {
 func (b Book) Extended(older Book) Book {
 	b.Raised = union(b.Raised, older.Raised, func(a *api.Alert) (string, int64) { return a.ID, a.RaisedMs })
 	b.Entries = union(b.Entries, older.Entries, func(e entry) (string, int64) { return e.ID, e.EffectMs })
-	b.DroppedMs = older.DroppedMs
+	b.DroppedMs, b.ActsDroppedMs = older.DroppedMs, older.ActsDroppedMs
 	return b
 }
 

@@ -2,6 +2,7 @@ package desk
 
 import (
 	"context"
+	"time"
 
 	"coastpic/internal/alerts"
 )
@@ -12,6 +13,8 @@ import (
 const (
 	// mostBooks are read for one question.
 	mostBooks = 16
+	// extendWithin is how long that may take. Then the answer has what was found, and says from when it is complete.
+	extendWithin = 15 * time.Second
 	// settledMs after a range, nearly all of its alerts have ended.
 	settledMs = 600_000
 )
@@ -20,33 +23,46 @@ const (
 // them all, completeFromMs says from when it does.
 func (d *Desk) reachBack(ctx context.Context, index int, newest *alerts.Memory, q question) (_ *alerts.Memory, completeFromMs int64, err error) {
 	if q.isRange() {
-		return d.extend(ctx, index, newest, q)
+		extended, completeFromMs := d.extend(ctx, index, newest, q)
+		return extended, completeFromMs, nil
 	}
-	if q.AtMs > newest.DroppedMs || newest.DroppedMs == 0 {
+	if q.AtMs > q.droppedMs(newest) || q.droppedMs(newest) == 0 {
 		return newest, 0, nil
 	}
 	then, err := d.memoryAt(ctx, index, q.AtMs)
 	if then == nil {
-		return newest, newest.DroppedMs + 1, err
+		return newest, q.droppedMs(newest) + 1, err
 	}
 	return then, 0, nil
 }
 
-func (d *Desk) extend(ctx context.Context, index int, newest *alerts.Memory, q question) (_ *alerts.Memory, completeFromMs int64, err error) {
+// droppedMs is the last time of which a book has lost something that the question needs.
+func (q question) droppedMs(memory *alerts.Memory) int64 {
+	switch q.Topic {
+	case acts, zones, notes:
+		return memory.ActsDroppedMs
+	default:
+		return memory.DroppedMs
+	}
+}
+
+func (d *Desk) extend(ctx context.Context, index int, newest *alerts.Memory, q question) (_ *alerts.Memory, completeFromMs int64) {
+	ctx, cancel := context.WithTimeout(ctx, extendWithin)
+	defer cancel()
 	extended := *newest
 	timeMs := min(q.ToMs, newest.TimeMs) + settledMs
 	for range mostBooks {
-		if extended.DroppedMs < max(q.FromMs, 1) {
-			return &extended, 0, nil
+		if q.droppedMs(&extended) < max(q.FromMs, 1) {
+			return &extended, 0
 		}
-		timeMs = min(timeMs-1000, extended.DroppedMs)
-		older, err := d.memoryAt(ctx, index, timeMs)
+		timeMs = min(timeMs-1000, q.droppedMs(&extended))
+		older, _ := d.memoryAt(ctx, index, timeMs) // with history busy, the recent part is still worth having
 		if older == nil {
-			return &extended, extended.DroppedMs + 1, err
+			break
 		}
 		extended.Book = extended.Extended(older.Book)
 	}
-	return &extended, extended.DroppedMs + 1, nil
+	return &extended, q.droppedMs(&extended) + 1
 }
 
 // memoryAt returns the watch's memory at a time or just after, or nil if history lacks it.
