@@ -30,6 +30,11 @@ owner (`holders.go`), and a test shuffles labels and arrivals at random.
 
 The checker found a second fault in outages. A coasting track listed all its ended strands, even one whose label had since gone to another vessel. The scorer excuses coasting tracks, and so had passed it.
 
+## A turn between two fixes
+A generator written from the contract alone had fast craft with class B transponders, which send every 30 s. With receivers only, one that turned between two fixes came out
+270 m and 16 m/s from its prediction, beyond its label's gate, and got a new id with no former one listed: 4 times in 4 minutes among 200 vessels, where 901194a had none.
+A fix with the same label and MMSI now continues its strand if turning about could have put it there (`hasTurned`). That gave none, and left the three AIS recordings' scores as they were.
+
 ## Results
 Commit 72118ce, on seeds 7001 to 7005, which nothing had been tuned on. Each cell is the worst seed's, with commit 901194a's in brackets; bold misses its limit.
 Errors and areas are over the oracle's, "dark" means dark vessels in the strait, and ids are changes a vessel-hour. These are the scenarios of points; hulls and wrong sites have their own entries.

@@ -198,8 +198,7 @@ func applyFloors(cov *gaussian.Matrix, site *coast.Site) (inflation float64) {
 func manoeuvres(r *Reading, broadcast bool) gaussian.Acceleration {
 	const anyWay, atRest, sideways = 0.025, 1e-4, 0.003 // in m²/s³, twice, and in 1/s
 	const restSpeed2 = 0.3 * 0.3
-	speed2 := float64(r.Ve*r.Ve) + float64(r.Vn*r.Vn)
-	if broadcast && speed2 < restSpeed2 {
+	if broadcast && r.speed2() < restSpeed2 {
 		return gaussian.Acceleration{EE: atRest, NN: atRest}
 	}
 	return gaussian.Acceleration{EE: anyWay + float64(sideways*r.Vn*r.Vn), EN: -sideways * r.Ve * r.Vn, NN: anyWay + float64(sideways*r.Ve*r.Ve)}

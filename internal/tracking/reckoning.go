@@ -40,7 +40,7 @@ func (t *strand) measuredMs() int64 { return min(t.seenMs(), t.updatedMs) }
 func (t *strand) unseenTurn(timeMs int64, broadcast bool) (positionM2, speed2 float64) {
 	const fastMps, fastTurn, widestTurn = 20, 0.2, 1.5 // turns are in radians, and radians a second
 	const lagMs = 1000                                 // by which a radar's tracker follows such a turn
-	speed2 = float64(t.report.Ve*t.report.Ve) + float64(t.report.Vn*t.report.Vn)
+	speed2 = t.report.speed2()
 	fastness, unmeasuredMs := min(1, speed2/(fastMps*fastMps)), float64(max(0, min(timeMs, t.timeMs)-t.measuredMs()))
 	if broadcast { // a ship's transponder sends more often in a turn, so its silence is news
 		fastness *= fastness * fastness

@@ -30,8 +30,10 @@ func usualGap(beforeMs int32, nowMs int64) int32 {
 	return max(int32(min(nowMs, 2*int64(max(beforeMs, secondMs)), slowestScanMs)), beforeMs*3/4)
 }
 
+func (r *Reading) speed2() float64 { return float64(r.Ve*r.Ve) + float64(r.Vn*r.Vn) }
+
 // isStill reports whether a vessel is too slow to count as under way.
-func (r *Reading) isStill() bool { return float64(r.Ve*r.Ve)+float64(r.Vn*r.Vn) < 1.5*1.5 }
+func (r *Reading) isStill() bool { return r.speed2() < 1.5*1.5 }
 
 // broadcastGapMs is the longest that a transponder takes to send again after a report.
 func (r *Reading) broadcastGapMs() int64 {

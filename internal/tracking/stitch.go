@@ -124,11 +124,12 @@ func (s *stitcher) followLabels() float64 {
 			continue
 		}
 		s.loose = append(s.loose, at)
-		if distance > max(labelGate, relabelJitters*jitter) {
-			if !s.hasJumped(&old[k], &h, d) {
-				continue
-			}
+		switch {
+		case distance <= max(labelGate, relabelJitters*jitter):
+		case s.hasJumped(&old[k], &h, d):
 			jumps++
+		case !s.hasTurned(&old[k], &h, d):
+			continue
 		}
 		s.pairs = append(s.pairs, pair{jitter + distance, at, int32(k)})
 	}
@@ -180,6 +181,16 @@ func (s *stitcher) hasJumped(t *strand, h *heard, d gaussian.Vector) bool {
 		return false
 	}
 	return d.LengthM2() < jumpM*jumpM && moveAlike(d, (*gaussian.Matrix)(&t.report.Cov), (*gaussian.Matrix)(&h.reading().Cov))
+}
+
+// hasTurned reports whether a broadcast is no further from its prediction than turning about since its last fix would put it.
+func (s *stitcher) hasTurned(t *strand, h *heard, d gaussian.Vector) bool {
+	from, to := t.report, h.reading()
+	if !s.site.isBroadcast(to, s.described) || from.MMSI != to.MMSI {
+		return false
+	}
+	outAndBackS := 2 * float64(h.batch.TimeMs-t.updatedMs) / 1000
+	return d.LengthM2() < min(outAndBackS*outAndBackS*max(from.speed2(), to.speed2()), jumpM*jumpM)
 }
 
 // pairLoose matches the loose reports to the strands that are left, cheapest first.

@@ -178,3 +178,15 @@ func TestAReceiverThatGivesNoMMSIsStillHearsBroadcasts(t *testing.T) {
 	s.steadily(1, receiver, ship{})
 	s.wantFlags(ship{}, 0)
 }
+
+func TestABroadcastKeepsItsIDThroughATurnBetweenTwoFixes(t *testing.T) {
+	s, both := newSea(t), []string{"ais", "ais2"}
+	eastward, northward := ship{ve: 14, mmsi: mmsi1}, ship{e: 14 * 10, n: -14 * 10, vn: 14, mmsi: mmsi1}
+	s.steadily(1, both, eastward)
+	s.run(29, nil)
+	id := s.trackOf(eastward).ID
+	s.steadily(1, both, northward)
+	s.run(finalLagS+3, nil)
+	s.wantTracks(1)
+	s.wantID(northward, id)
+}
