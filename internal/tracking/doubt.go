@@ -136,7 +136,13 @@ func followOffsets(v *vessel, g *scene.Group, s *scene.Scene, sites siteList) (a
 			t.astray = false
 			continue
 		}
-		d := source.From(&g.Point, g.Scale)
+		// A radar that outclaims all the rest would take the weight, so it is held against them alone.
+		others := &g.Consensus
+		if !source.Hearsay && source.Area*source.Area < g.Cov.PositionDet() {
+			others = new(scene.Consensus)
+			s.Without(others, g, source.Site)
+		}
+		d := source.From(&others.Point, others.Scale)
 		east, north := float64(t.offset[0]), float64(t.offset[1])
 		east, north = east+float64(gain*(d.E-east)), north+float64(gain*(d.N-north))
 		t.offset = [2]float32{float32(east), float32(north)}

@@ -141,13 +141,16 @@ func doubled(vessels []vessel, s *scene.Scene, g int32) int32 {
 	// One feed's track is held against its neighbours up to this squared distance.
 	const shadowGate, longestHalfM, typicalM2 = 120, 250, 10 * 10
 	group := &s.Groups[g]
-	if group.Voices == 0 || group.MMSI != 0 {
+	if group.Voices == 0 || group.MMSI != 0 || vessels[g].feeds >= corroborated {
 		return none
 	}
 	eastM := max(longestHalfM, math.Sqrt(shadowGate*(group.Cov[gaussian.EE]+typicalM2)))
 	northM := max(longestHalfM, math.Sqrt(shadowGate*(group.Cov[gaussian.NN]+typicalM2)))
 	host, least := int32(none), math.Inf(1)
 	for h := range s.Around(&group.Point, group.Scale, eastM, northM) {
+		if vessels[h].feeds < corroborated {
+			continue
+		}
 		other := &s.Groups[h]
 		if other.Standing != scene.Current || !outranks(vessels, s, h, g) || associate.Distinct(group, other) {
 			continue
@@ -159,8 +162,7 @@ func doubled(vessels []vessel, s *scene.Scene, g int32) int32 {
 		if distance >= least {
 			continue
 		}
-		lone := vessels[g].feeds < corroborated && vessels[h].feeds >= corroborated
-		if lone && distance < shadowGate && associate.Poll(s, group, other, 0) < 0 {
+		if distance < shadowGate && associate.Poll(s, group, other, 0) < 0 {
 			host, least = h, distance
 		}
 	}
