@@ -20,6 +20,7 @@ An entry whose figures are from that time says so at its top. Where it says "a r
 | [association](association.md) | Which sites' tracks are one vessel, when labels cannot be trusted? |
 | [hulls](hulls.md) | Where is a ship's centre, when it describes itself wrongly and radars split it? |
 | [audit](audit.md) | How is a wrong site found, with no truth to check it against? |
+| [false-broadcasts](false-broadcasts.md) | How is a spoofed position told from an honest vessel that radars miss? |
 | [versions](versions.md) | How can a final have the same bytes under any order of arrival, on any processor? |
 | [offline](offline.md) | Which of a recording's seconds are written, so that delays change no final? |
 

@@ -1,17 +1,61 @@
 # The audit: finding wrong sites with no truth to check against
 
+**Outcome.** With 30% of the sites wrong (`bay+mixed`, seeds 101 to 132, revision 0), the worst seed reads ANEES 0.53, with 99.0% of truths inside the
+99% ellipse, no gross error and no honest site accused. The area is within 1.22 times the oracle's on 31 seeds, and 2.4 on seed 113, as it was before this
+rewriting. On 8 seeds, wrong sites were suspect for under 95% of their time (77% at worst).
+
 ## The problem
 Before there was an audit, one radar 0.9° out gave `wrong-bearing` an ANEES of 50 and doubled 53% of the vessels. Relays that multiply
-their neighbours' tracks claim the smallest ellipses on the coast, so the weights go to them.
+their neighbours' tracks claim the smallest ellipses on the coast, so the weights go to them. The first audit mended that, and grew a special case for each
+run that failed. It had no tests, and it blamed sites for their vessels: for long hulls, for spoofed fixes, and for one odd buoy.
 
 ## The design
-Each final second, up to 48 of each site's tracks are compared with a reference made of the *other feeds* in their groups. From that come,
+Each final second, up to 48 of each site's tracks, of different vessels, are compared with a reference made of the *other feeds* in their groups. From that come,
 in order: which sites are alike; offsets of bearing, range and clock, by robust least squares; and an inflation for what is left. A site
 whose tracks have no partners is searched for, by letting each plausible pairing propose offsets and the samples vote. The site that quarrels
 most is judged first, and those that were mainly compared with it wait a second.
 
-Offsets, frozen trackers and a misaligned feed with four copies were all caught by the first version (b3d9412). The hard case was the one that
-matters: a site that is overconfident *and* the sharpest on the coast, so that no reference is sharp enough to contradict it.
+The measure is a *ratio*: the disagreement that a site shows, over what it claims. Honest sites read about 0.7.
+
+- **A vessel is blamed before a site.** An area spoof once inflated both receivers of `small+attacked` a thousand times, and 11% of tracks then had the wrong MMSI.
+  With displaced broadcasts left out it was 1.6%. Leaving out hulls of over 50 m, with the changes below, took the honest sites ever accused in `bay+hulls` from 21% to 7%.
+- **One feed's word accuses nobody.** In `attack-pair`, the honest radar was suspect on two seeds of three. Now neither is, though both may be inflated. We found no way to tell which lies.
+- **Relays are held to more than sensors** (below).
+
+## Taking out the special cases
+We switched them off, together and one by one. Worst of three seeds, revision 0:
+
+| | `bay+mixed`: ANEES, area | `wrong-relay-mild`: ANEES, inside |
+| --- | --- | --- |
+| the ported audit | 0.51, 1.28 | 0.77, 98.6% |
+| without boasting, the coast's typical ratio, the receivers' allowance, the closer look, and rivals | 0.51, 1.27 | 0.78, 98.5% |
+| nor bold claims | 0.51, 1.27 | 0.78, 98.4% |
+
+They seemed to buy nothing, so we deleted them all (their last commit is 0ee3b61). **That was too hasty.** We had not run the two scenarios that they were made for: `wrong-strait`
+went from ANEES 0.35 to 2.0, and the area of `foreign-vague` from 1.18 to 1.27. The allowance for receivers came back. No single one of the others mended the strait (1.5 to 2.2 with each alone).
+
+So we printed every site's ratio. Members of a mild loop read 0.93 to 1.18, which honest sensors of other makes also reach. But honest *relays* read only 0.55 to 0.75,
+because what they pass on has been intersected or has aged. And a relay can be recognised: its tracks are like those of a site of another kind. One rule now stands for the five.
+
+| means of seeds 1 to 3, revision 0 | `wrong-strait`: ANEES, inside | `wrong-relay-mild`: ANEES, inside, caught | `foreign-vague`: area |
+| --- | --- | --- | --- |
+| the ported audit | 0.35, 99.9% | 0.74, 98.5%, 20% | 1.18 |
+| no special cases | | 0.87, 97.9%, 0% | |
+| a relay whose mean ratio over 20 s is 1.2 times the middle site's is inflated 2.5 times | 2.02, 91.5% | 0.71, 98.5%, 43% | 1.28 (without the allowance) |
+| over 8 s, by a margin that falls with the number of vessels; its kin need less evidence | 0.36, 99.8% | 0.45, 99.5%, 68% | **1.53** |
+| and the allowance only where the reference is 6 times vaguer (dropped) | 0.40, 99.6% (two seeds) | 0.45, 99.5%, 68% | 1.79 |
+| **the fourth row, but only while some receiver reads low** (kept) | 0.36, 99.8% | 0.51, 99.2%, 47% | 1.11 |
+
+Beside vague radars that hop between moored boats, every sharp site reads about 1, honest or not. Satellite fixes are of known quality, so the best receiver tells whether the references are sound.
+
+## What it still gets wrong
+- Sites that are honest but poor are accused: 15% in `foreign-vague`, 13% in `small+real`, 10% in `attack-all`. Some of them do misstate their covariances or are slightly misaligned; we did not check each.
+- A receiver that understates is held by the floor on claims, and may never be called suspect (seed 113).
+- The package is hardly smaller: about 1,210 lines. Finding offsets is a third of it, and was not touched.
+- The search for a displaced site, the floor on claims and the rule about kin have no test of their own. The short trials cover them.
+
+# The first audit's record
+What follows was measured on the first tracker (up to commit 85ac058). Boasting, bold claims, rivals and the closer look are gone, and false broadcasts are now [handled otherwise](false-broadcasts.md).
 
 ## The sharpest site
 Seed 1 of `wrong-relay`, revision 0. The last column is the test statistic of the nine wrong sites against the honest ones'.
@@ -152,7 +196,7 @@ loop does. One was inflated, its relatives then needed less evidence, and all st
 
 An offset must also stand out further where the reference is the vaguer side. On a strait of such radars that took the honest sites ever accused from 13–27% to 0–7%.
 
-## What it still gets wrong
+## What it still got wrong
 - In `foreign-vague` up to a third of the honest sites are still suspect at some time, and 4 to 5% of vessels are doubled. The picture stays consistent.
 - Loops that overcount only a little (`wrong-relay-mild`, whose sites' own ANEES is 1.0–1.5) are mostly not called suspect. The picture's ANEES stays near 1.
 - A false broadcast that cannot be tied to one dark track is shown, flagged, with an ellipse that reaches the candidates. Our scorer counts it as

@@ -68,5 +68,6 @@ The cores are means that include some calm seconds. With three such clusters at 
   the stored tracks of its open stretch (600 MB under `memory`, in the overloaded run, most of it for vessels that last a second), and the collector doubles all that. To meet 256 MiB, a site's allowance would have to be below what the contract promises,
   or those stages much leaner. An administrator who knows the sites should set their limits near what they send.
 - **Hidden vessels.** `coastpic siege --attack hidden --seed 14` made up to 34 of the bay's 600 vessels merge with their honest neighbours in revision 0, for five seconds. With `--for 30` the most was 50. The attacker claims a sigma of 2 m
-  on top of real vessels. We think that the audit then inflates every honest site, and did not confirm it.
+  on top of real vessels. We thought that the audit then inflated every honest site. It was association: the heap made itself the middle source of each group,
+  which blurred the group until it merged with its neighbours. Since a site's labels share one say (1e1c579), seeds 14 and 15 hide 0 and 1 in 30 s.
 - Late and invalid reports are logged and kept in history, bounded only by the gateway's 30,000 a second at each node.
