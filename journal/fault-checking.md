@@ -5,6 +5,66 @@
 The checker and the faults were written from the contract and the public interface, apart from the service. [docs/promises.md](../docs/promises.md)
 says what is checked and how to run it. This is what was run, what it found, and where the checker itself was wrong. The newest comes first.
 
+## After the new log, tracker and scheduler
+
+Somebody who had written none of the service ran these on virtual machines, once each. **No acknowledged report was lost or counted twice in any run that gave findings.
+But four cores do not meet the hard load's deadlines, and do not recover from an outage while it lasts.** Three other failures were found.
+
+- **A coasting track listed old reports of a label** beside or in place of the newest, some 6 s into any silence. It broke *each revision holds what was acknowledged* 55 times in three runs. `db2b4f1` mends it, and the seed that we ran again passes.
+- **Lists of alerts and of acts took 42 to 51 s** on an idle cluster, and over 90 s during the audit. The hard load raises about 25 collision alerts a second, so the book drops some within six minutes. Any range that begins before that
+  recomputes old seconds, even a range of acts, none of which was dropped.
+- A scan whose body timed out was answered 400, which tells a site not to send it again. `90b0fd0` makes that a 503.
+
+### The hard load, on three machines 15 ms apart
+
+The machines' network takes about half a core of each, and their speeds differ: one set of four cores (marked \*) lost up to 15% of its time to its host. *Checked* runs also read every second from every node, and one old picture
+every 3 s. The others measure only deadlines. Delays are the 99th percentile.
+
+| commit | cores | seed, seconds | faults | result |
+| --- | --- | --- | --- | --- |
+| `901194a` | 4\* | 7103, 120 | none | picture 1.4 s, and three consoles got none; late scan 11.4 s; final 11.7 s; acknowledgement 730 ms; 2.3 cores, 2.6 GiB |
+| `5c9dde1` | 4 | 7103, 120 | none | 1.1 s; 10.6 s; 12.2 s; 756 ms; 2.6 cores, 2.7 GiB |
+| `4b740df` | 4 | 7103, 120 | none | 1.25 s; 11.7 s; 12.2 s; 259 ms; 2.7 cores, 2.4 GiB |
+| `e4f51a3` | 4\*, checked | 7101, 135 | none | **one row broken,** by the old reports. Picture 2.6 s, 4.4 GiB. One node fell behind until the load ended |
+| `5c9dde1` | 4 | 7105, 150 | one kill | ready in 17 s; picture 0.94 s; nothing timely refused |
+| `3e5c043` | 4 | 7103, 135 | one kill | not ready until the load ended; picture 1.45 s; 0.03% refused |
+| `e4f51a3` | 4, checked | 7102, stopped at 210 | one machine at a time | **collapsed:** a restarted node never caught up, nor did the next. Old pictures took more of its cores than its own steps. No findings |
+| `3e5c043` | 4\*, checked | 7108, 200 | the same | **collapsed** at the third restart. No findings |
+| `5c9dde1` | 8, checked | 7104, 420 | 12, one machine at a time | picture 1.55 s; ready in 9 to 21 s, an empty disk in 33 s and an old one in 36 s. No findings: **the checker ran out of 32 GiB** in its audit |
+| `3e5c043` | 8, checked | 7109, 200 | the same | spoiled by our script, which started a node before the last had let go of its port, and so took the majority. No findings |
+| `54fccbb` | 8, checked | 7114, 160 | restart, freeze, two partitions, power, empty disk, old disk, then power on all | **every row kept,** over 20.7 million reports, 92 acts and all alerts. Ready in 5 to 11 s, an empty or old disk in 27 and 25 s, and after the power on all in 6 to 22 s. Before that cut, pictures took over 2 s in 28 seconds; 0.6% refused; 4.5 GiB |
+| `7db32ed` | 8, checked | 7107, 330 | 5 outages of 4 to 10 s | 14 rows kept, over 39 million reports. **Alerts and acts were not listed in time,** so their two rows examined nothing. 9.6% refused; 72 s without a picture; 5 GiB |
+| `7db32ed` | 4\* | 7106, 400 | 6 outages | 49 s to be ready after the first, and **never after the second** |
+| `54fccbb` | 4\* | 7112, 170 | power on all for 5 s, then on two | **no picture until the load ended;** 72% refused; 4.7 GiB. The sites made 6,700 attempts a second |
+| `54fccbb` | 4 | 7113, 135 | twice the reports for a minute | picture 2.4 s; nothing timely refused; 5.3 GiB |
+
+Under the ordinary load (seed 7111, the same machines) the three nodes of `3e5c043` took 5.9 cores, and those of `901194a` 5.7. Pictures took 627 and 419 ms, and acknowledgements 113 and 266 ms.
+
+### Small clusters, on machines of their own
+
+| commit | `coastpic faults` | seeds | faults | result |
+| --- | --- | --- | --- | --- |
+| `e4f51a3` | 3 nodes | 7110 to 7113 | 161 | kept. While one machine alone failed, every deadline was met |
+| `e4f51a3` | `--divide` | 7130 | 25 | kept |
+| `e4f51a3` | `borders`, 5 nodes | 7120, 7121 | 63 | **both broke one row,** by the old reports |
+| `5c9dde1` | 3 nodes; 5 nodes | 7140, 7141; 7150 | 122 | kept |
+| `56ee89b` | `borders`, 9 nodes, `--sectors`; `--divide`, 5 nodes | 7160; 7161 | 13 | kept |
+| `7db32ed` | `borders`, 5 nodes; `--outages` | 7120; 7170, 7171 | 48 | kept |
+| `3e5c043` | 3 nodes | 2 | 41 | kept |
+| `54fccbb` | 3 nodes; `borders`, 5 nodes, `--divide` | 7180, 7181; 7190 | 89 | kept |
+
+From `5c9dde1` on the checker also acted as an operator, and held acts and alerts against every node. It makes no merge, split or undo. With no list of faults, a run on separate machines does not examine *nothing is acknowledged without a majority*.
+
+### The tests that changed since `901194a`
+
+The ported tests of the log, the archive and live clusters keep their steps and limits, or are stricter. Those deleted went with their mechanisms, except that nothing tested the resending of a record until `c4c2de0`. **Three things are looser:**
+
+- A late report may wait 1,400 ms for its cut, and not 1,040. The service changed, not just the test: revision 9 and the final are that far apart, which leaves 0.6 s of the 2 s for all else.
+- A vessel shown twice by two sectors, or missing between them, is only counted. Between two regions' logs that used to fail a run. While whole sectors were down, 9 of 38 crossings were not shown exactly once in the finals.
+- Replicas no longer compare their records, only their finals.
+
+We read the log's core and store, and the resuming of a sector, and found no way to lose an acknowledged record.
+
 ## After that mending was taken back
 
 Somebody who had written none of it repeated the [21 runs](#after-the-changes-to-the-gate) on `5980241`, once each. **All kept every row of safety:** 541 faults, and 15.2 million acknowledged reports.
