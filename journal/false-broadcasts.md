@@ -33,4 +33,5 @@ A moored boat that says it is under 20 m long is never doubted, since radars mis
 ANEES of 1.2 and 1.4 on four seeds; it was 0.4 and 0.5 on three of them. The one case that we traced was such a boat. We chose that over an ellipse of 900 m on every small boat that radars miss.
 
 `attack-all` still reads ANEES 5.4, with about 230 gross errors in a run. Those that we looked at are dragged tracks that had come loose from their vessels, mostly flagged as ghosts; and broadcasts that rode on
-another vessel's echo for longer than a bond lasts. A pull of 50 m is neither refused nor flagged 2.6% of the time.
+another vessel's echo for longer than a bond lasts. A pull of 50 m is neither refused nor flagged 2.6% of the time; it was 4.9% until a radar that outclaims all the others was held against them alone. A pull along the course
+can still pass for a long hull: in a scripted case, one of 34 m moved the track by 32 m.

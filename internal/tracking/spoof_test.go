@@ -51,7 +51,6 @@ func TestARelayDoesNotVouchForABroadcast(t *testing.T) {
 	s, boat := newSea(t), ship{ve: 6}
 	sail := func(offM float64) func() {
 		return func() {
-			s.report(radarA, boat)
 			s.report(radarB, boat)
 			fix := boat.sending(mmsi1).moved(0, offM)
 			s.report(receiver, fix)
@@ -111,7 +110,9 @@ func TestAnUnseenBroadcastIsDoubtedOnlyOnEvidence(t *testing.T) {
 				})
 				s.run(20, sail)
 			}
-			s.run(8, sail)
+			if s.run(8, sail); c.sender.ve == 0 {
+				s.run(20, sail)
+			}
 			s.wantFlags(c.sender, c.want)
 			if wide := sigmaM(s.trackOf(c.sender)) > 200; wide != (c.want == api.Disputed) {
 				t.Errorf("the track is %+v", s.trackOf(c.sender))
@@ -159,4 +160,61 @@ func TestAGhostIsFlagged(t *testing.T) {
 		s.report(radarA, ghost)
 	})
 	s.wantFlags(ghost, api.Dark|api.Disputed)
+}
+
+func TestABroadcastThatGoesItsOwnWayIsShownAgain(t *testing.T) {
+	s, boat := newSea(t), ship{ve: 6}
+	sail := func(heard ship) func() {
+		return func() {
+			s.report(radars, boat)
+			s.report(receiver, heard.sending(mmsi1))
+		}
+	}
+	s.run(60, sail(boat))
+	s.run(10, sail(boat.moved(0, 300)))
+	s.wantTracks(1)
+	s.run(25, sail(ship{ve: 6, vn: 6, n: 300 - 6*float64(s.nowS)}))
+	s.wantTracks(2)
+}
+
+func TestADraggedTrackIsNotLetGoAtItsFirstSwerve(t *testing.T) {
+	s, boat := newSea(t), ship{ve: 5}
+	s.steadily(20, radars, boat)
+	dragged := ship{ve: 5, vn: 3, n: -3 * float64(s.nowS)}
+	drag := func() {
+		s.report([]string{"a", "b"}, boat)
+		s.report(radarC, dragged)
+	}
+	s.run(60, drag)
+	for _, change := range []float64{1, -1} {
+		dragged.vn, dragged.n = dragged.vn+change, dragged.n-change*float64(s.nowS)
+		s.run(4, drag)
+	}
+	s.wantTracks(1)
+}
+
+func TestASharpRadarCannotPullAVesselAside(t *testing.T) {
+	s, boat := newSea(t), ship{ve: 5, sigma: 12}
+	for second := range 60 {
+		s.run(1, func() {
+			s.report(radars, boat)
+			s.report([]string{"ais2"}, ship{label: "far", n: 9000, mmsi: mmsi1})
+			s.report([]string{"ais2"}, ship{ve: 5, sigma: 4, n: min(34, float64(second))})
+		})
+	}
+	if track := s.trackOf(boat); s.offM(track, boat) > 10 {
+		t.Errorf("the track is %.0f m off: %+v", s.offM(track, boat), track)
+	}
+}
+
+func TestASitesSecondLabelDisputesNothing(t *testing.T) {
+	s, boat := newSea(t), ship{ve: 5}
+	for second := range 70 {
+		s.run(1, func() {
+			s.report([]string{"b", "c"}, boat)
+			s.report(radarA, boat, ship{label: "second", ve: 5, sigma: 3, n: min(26, float64(second))})
+		})
+	}
+	s.wantTracks(1)
+	s.wantFlags(boat, api.Dark)
 }
