@@ -1,10 +1,21 @@
-import { pause } from "./clock";
 import type { Link, Query } from "./link";
 
 /** What to ask, or nothing while nobody needs the answer. */
 export type Question = [path: string, query?: Query] | undefined;
 
 const lookEveryMs = 100;
+let look: Promise<void> | undefined;
+
+/** All polls share one timer, since waking the page costs far more than looking whether one is due. */
+function nextLook(): Promise<void> {
+  look ??= new Promise((resolve) =>
+    setTimeout(() => {
+      look = undefined;
+      resolve();
+    }, lookEveryMs),
+  );
+  return look;
+}
 
 /** Keeps an answer up to date. It has one request in flight at most, so answers cannot overtake each other. */
 export class Poll<T> {
@@ -46,7 +57,7 @@ export class Poll<T> {
   }
 
   async run(heard: (answer: T) => void, closed: AbortSignal) {
-    for (; !closed.aborted; await pause(lookEveryMs, closed)) {
+    for (; !closed.aborted; await nextLook()) {
       const [question, era] = [this.question(), this.era];
       const fresh = JSON.stringify(question) === this.asked && performance.now() - this.askedMs < this.everyMs;
       if (!question || fresh) continue;

@@ -1,4 +1,4 @@
-import { useMemo, useRef } from "preact/hooks";
+import { useMemo, useRef, useState } from "preact/hooks";
 import { type Alert, type AlertKind, type Alerts, emergency } from "../cluster/records";
 import type { Desk } from "../desk";
 import * as words from "../picture/words";
@@ -10,6 +10,8 @@ const takenOn = ({ acknowledged, rank }: Alert) => Number(!!acknowledged && rank
 
 // A pointer that has lain still for this long has been left there.
 const holdMs = 20_000;
+// Laying out every row of a flood would take a third of the page's time.
+const rowsAtFirst = 25;
 const dayMs = 86_400_000;
 
 export function AlertsTab({ desk }: { desk: Desk }) {
@@ -22,6 +24,8 @@ export function AlertsTab({ desk }: { desk: Desk }) {
   const held = performance.now() < shown.heldUntilMs ? shown.rows : [];
   const rows = [...new Map([...held, ...ranked].map((alert) => [alert.id, alert])).values()];
   shown.rows = rows;
+  const [mostRows, setMostRows] = useState(rowsAtFirst);
+  const folded = rows.length - mostRows;
   return (
     <>
       <Waters desk={desk} />
@@ -33,7 +37,7 @@ export function AlertsTab({ desk }: { desk: Desk }) {
         onPointerMove={() => (shown.heldUntilMs = performance.now() + holdMs)}
         onPointerLeave={() => (shown.heldUntilMs = 0)}
       >
-        {rows.map((alert) => (
+        {rows.slice(0, mostRows).map((alert) => (
           <li key={alert.id} inert={!open.has(alert.id)}>
             <AlertRow desk={desk} alert={alert} />
           </li>
@@ -41,6 +45,13 @@ export function AlertsTab({ desk }: { desk: Desk }) {
         {rows.length === 0 && (
           <li class="note empty">
             {answer ? `No alerts ${desk.kind ? "of this kind " : ""}in these waters.` : "Asking the cluster…"}
+          </li>
+        )}
+        {folded > 0 && (
+          <li class="note">
+            <button type="button" class="link" onClick={() => setMostRows(Infinity)}>
+              Show the next {words.count(folded)}
+            </button>
           </li>
         )}
         {answer && answer.total > ranked.length && (
@@ -100,7 +111,7 @@ function Kinds({ desk, counts }: { desk: Desk; counts: NonNullable<Alerts["kinds
   );
 }
 
-/** The page is drawn several times a second, and has hundreds of these. One is drawn again only when it has changed. */
+/** The page is drawn several times a second, but a row is drawn again only when it has changed. */
 export function AlertRow({ desk, alert }: { desk: Desk; alert: Alert }) {
   const { selection, logbook, picture, mayAct } = desk;
   const current = selection !== undefined && logbook.tracksOf(alert).some((id) => selection.ids.has(id));

@@ -3,7 +3,7 @@ import type { Region } from "../cluster/messages";
 
 const trailStepMs = 10_000;
 const trailPoints = 18;
-// A vessel that crosses a seam may be missing for a moment. It keeps its trail and name this long.
+// A vessel that passes into another region may be missing for a moment. It keeps its trail and name this long.
 const rememberedMs = 15_000;
 
 export class Vessel implements CompactTrack {
