@@ -31,8 +31,24 @@ The alerts of the present are still fetched, and sounded, during a replay.
 
 A vector file made by tippecanoe 2.72 from the demonstration's coast drew correctly. No real S-57 chart has been tried.
 
+## A flood drowned other alerts
+
+Only the first 200 alerts were heard, and a sound within 3 s of a graver one was dropped. So among many collisions a caution made no sound.
+Now a rise in the count of any kind sounds too, and a rank that could not sound waits its turn. An alert beyond the list's end always sounds as a caution,
+since its rank is not known. One that is raised in the very second in which another of its kind leaves is still not heard.
+
 ## A miss
 
-The page's main thread may take 50 ms for a second of 12,000 vessels, and [took 28](console.md). With the alerts it took **77 ms** (p99 108), in
-one minute of `make bench-console` at a load average of 130. The document had 2,818 nodes where it had under 180, so the likely cause is
-the list of 200 alerts, which is rendered at every change. That has not been profiled. Try fewer rows at first, and skipping rows that have not changed.
+The page's main thread may take 50 ms at p99 for a second of 12,000 vessels, and [took 42](console.md) before it had alerts. **It now takes 63, with a median of 47.**
+
+We guessed that the cause was rendering 200 rows at every change. Skipping unchanged rows gained little. A trace showed that our script was under a third of the time:
+the browser spent 17 ms a second on laying out and painting, and the polls woke the page about 90 times a second to see whether they were due.
+
+| `make bench-console`, on a busy machine | load average | median | p99 |
+| --- | --- | --- | --- |
+| 200 rows | 130 | 77 | 108 |
+| unchanged rows are skipped | about 60 | 68 | 92 |
+| also one timer for all polls, and 25 rows until more are asked for (kept) | about 35 | 47 | 63 |
+
+The load differs, so the options also ran side by side on one cluster, for 10 s. One timer with `content-visibility` on 200 rows took a mean of 53 ms against 65 with neither.
+In a second run it took 47, where 25 rows took 40, and no rows at all 33. No run was on a quiet machine.
