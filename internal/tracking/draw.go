@@ -14,7 +14,7 @@ import (
 
 // draw fuses some vessels at a time. It leaves out those that had no report by then.
 func (s *Step) draw(timeMs int64, listings []listing) []api.Track {
-	const usualLabelBytes = 4
+	const usualLabelBytes, fetchedTogether = 4, 16
 	heardMs := make([]int64, len(s.now.Sites))
 	for site := range heardMs {
 		heardMs[site] = s.now.heardMs(s.newestScanMs(site, timeMs))
@@ -29,7 +29,9 @@ func (s *Step) draw(timeMs int64, listings []listing) []api.Track {
 		p := painter{Step: s, timeMs: timeMs, heardMs: heardMs, sources: make([]api.Source, 0, count)}
 		p.letters.Grow(usualLabelBytes * count)
 		for k := first; k < end; k++ {
-			p.fetch(&listings[min(k+1, end-1)])
+			if (k-first)%fetchedTogether == 0 {
+				p.fetch(listings[k:min(k+fetchedTogether, end)])
+			}
 			p.paint(&tracks[k], &listings[k])
 		}
 	})
@@ -48,6 +50,7 @@ type painter struct {
 	inputs    []input
 	estimates []fuse.Estimate
 	fuser     fuse.Fuser
+	ahead     []*Reading
 	fetched   float64 // means nothing
 }
 
@@ -66,11 +69,22 @@ const (
 	darkBudget, broadcastBudget = 1.17, 1.12
 )
 
-// fetch reads ahead in a vessel's strands. They lie all over the memory, and this lets the waits overlap.
-func (p *painter) fetch(l *listing) {
-	for _, m := range l.members {
-		p.fetched += float64(p.memory.strand(m).key) + float64(p.memory.strand(m).vessel)
+// fetch reads ahead in some vessels' strands, and then in their reports. They lie all over the memory, and short loops
+// let the waits overlap.
+func (p *painter) fetch(listings []listing) {
+	ahead, sum := p.ahead[:0], 0.0
+	for k := range listings {
+		for _, m := range listings[k].members {
+			t := p.memory.strand(m)
+			ahead, sum = append(ahead, t.report), sum+float64(t.updatedMs)+float64(t.vessel)
+		}
 	}
+	if p.timeMs == p.now.TimeMs { // or else most are newer than those that will be drawn
+		for _, report := range ahead {
+			sum += report.Lat + report.Cov[gaussian.NN] + report.Existence + float64(report.MMSI)
+		}
+	}
+	p.ahead, p.fetched = ahead, sum
 }
 
 func (p *painter) paint(track *api.Track, l *listing) {

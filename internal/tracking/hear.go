@@ -62,6 +62,7 @@ func unread(batches []*Batch, read []scanCount, closedMs int64) (news []*Batch, 
 // hear appends each label's newest report among one site's batches, in order of key. How the reports were batched does not matter.
 func hear(list []heard, batches []*Batch) []heard {
 	for _, batch := range batches {
+		list = slices.Grow(list, len(batch.Keys))
 		for at, key := range batch.Keys {
 			list = append(list, heard{key: key, batch: batch, at: at, firstMs: batch.TimeMs})
 		}

@@ -35,6 +35,7 @@ func release(s *scene.Scene) {
 
 // predict returns the scene of a moment: a source for each strand, in the group of its vessel or else in a fresh one.
 func predict(sites siteList, vessels []vessel, now *moment) *scene.Scene {
+	const fetchedTogether = 32
 	s := borrowScene()
 	layOut(s, sites, vessels, now)
 	parallel.Each(len(sites), 2, func(number int) {
@@ -42,6 +43,9 @@ func predict(sites siteList, vessels []vessel, now *moment) *scene.Scene {
 		relays := now.relaysBroadcasts(number)
 		heardMs := now.heardMs(site.newestMs)
 		for k, i := range s.Sites[number].Sources {
+			if k%fetchedTogether == 0 {
+				s.Fetch(s.Sites[number].Sources[k:min(k+fetchedTogether, len(site.strands))])
+			}
 			t, source := &site.strands[k], &s.Sources[i]
 			source.Strand, source.Site, source.MMSI, source.Side = site.first+int32(k), int32(number), t.report.sender(), 0
 			source.Broadcast, source.Beacon = site.isBroadcast(t.report, described), isBeacon(t.report.MMSI)
@@ -81,11 +85,13 @@ func span(fromMs, toMs int64) int32 { return int32(min(toMs-fromMs, 86_400_000))
 
 // layOut gives each strand a source and a group. The sources lie vessel by vessel, since that is how most stages read them.
 func layOut(s *scene.Scene, sites siteList, vessels []vessel, now *moment) {
-	next, count := make([]int32, len(vessels)+1), 0 // the last is for the strands without a vessel
+	next, count, fresh := make([]int32, len(vessels)+1), 0, 0 // the last of next is for the fresh strands, which have no vessel
 	for number := range sites {
 		for k := range sites[number].strands {
 			if v := sites[number].strands[k].vessel; v != none {
 				next[v+1]++
+			} else {
+				fresh++
 			}
 		}
 		count += len(sites[number].strands)
@@ -94,7 +100,7 @@ func layOut(s *scene.Scene, sites siteList, vessels []vessel, now *moment) {
 	for i := range members {
 		members[i] = int32(i)
 	}
-	s.Sources, s.Groups, s.Sites, s.Likeness = slices.Grow(s.Sources[:0], count)[:count], s.Groups[:0], s.Sites[:0], now.known.likeness
+	s.Sources, s.Groups, s.Sites, s.Likeness = emptied(s.Sources, count)[:count], emptied(s.Groups, len(vessels)+fresh), s.Sites[:0], now.known.likeness
 	for v := range vessels {
 		next[v+1] += next[v]
 		s.Groups = append(s.Groups, scene.Group{
@@ -117,6 +123,14 @@ func layOut(s *scene.Scene, sites siteList, vessels []vessel, now *moment) {
 		}
 		s.Sites = append(s.Sites, scene.Site{Sources: own, Doubling: now.known.site(number, &now.Sites[number]).doubling})
 	}
+}
+
+// emptied returns an empty list with room for so many, and some to spare if it has to be a new one. Unlike slices.Grow, it copies nothing.
+func emptied[T any](list []T, room int) []T {
+	if cap(list) < room {
+		return make([]T, 0, room+room/4)
+	}
+	return list[:0]
 }
 
 // estimate is a report as fusion takes it.

@@ -57,6 +57,7 @@ func newStep(memory, final *Memory, vessels []vessel, s *scene.Scene, now *momen
 		}
 	}
 	step.shown = make([]listing, len(groups))
+	ranks := ranksByID(groups, vessels)
 	parallel.Ranges(len(groups), 512, func(first, end int) {
 		count := 0
 		for _, g := range groups[first:end] {
@@ -72,11 +73,27 @@ func newStep(memory, final *Memory, vessels []vessel, s *scene.Scene, now *momen
 					members = append(members, member{source.Site, source.Strand - memory.sites[source.Site].first, source.Worth, guest})
 				}
 			}
-			step.shown[first+k] = listing{s.Groups[g].Point, vessels[g].id, &memory.vessels[places[first+k]], members[start:]}
+			step.shown[ranks[first+k]] = listing{s.Groups[g].Point, vessels[g].id, &memory.vessels[places[first+k]], members[start:]}
 		}
 	})
-	slices.SortFunc(step.shown, func(a, b listing) int { return cmp.Compare(a.id, b.id) })
 	return step
+}
+
+// ranksByID returns the place that each of some groups' vessels has among them, in order of id.
+func ranksByID(groups []int32, vessels []vessel) []int {
+	type entry struct {
+		id ID
+		at int
+	}
+	entries, ranks := make([]entry, len(groups)), make([]int, len(groups))
+	for at, g := range groups {
+		entries[at] = entry{vessels[g].id, at}
+	}
+	slices.SortFunc(entries, func(a, b entry) int { return cmp.Compare(a.id, b.id) })
+	for rank, e := range entries {
+		ranks[e.at] = rank
+	}
+	return ranks
 }
 
 func (m *Memory) strand(of member) *strand { return &m.sites[of.site].strands[of.at] }

@@ -97,7 +97,7 @@ func (s *stitcher) followLabels() float64 {
 	const remembered, outlier, fewestJumps = 30, 8, 6
 	old, jitter := s.site.strands, s.site.jitter
 	s.taken = append(s.taken[:0], make([]bool, len(old))...)
-	s.continues, s.loose, s.pairs = s.continues[:0], s.loose[:0], s.pairs[:0]
+	s.continues, s.loose, s.pairs = emptied(s.continues, len(s.heard)), s.loose[:0], s.pairs[:0]
 	news, k, sum, count := s.heard[:0], 0, float64(remembered*jitter), float64(remembered)
 	jumps := 0
 	for _, h := range s.heard {

@@ -47,7 +47,13 @@ func (x *Index) Sort() {
 		if a.strip != b.strip {
 			return int(a.strip - b.strip)
 		}
-		return cmp.Or(cmp.Compare(a.lon, b.lon), int(a.item-b.item))
+		if a.lon < b.lon {
+			return -1
+		}
+		if a.lon > b.lon {
+			return 1
+		}
+		return int(a.item - b.item)
 	})
 	x.strips = x.strips[:0]
 	for i := range x.entries {
