@@ -123,15 +123,19 @@ func follow(before []vessel, s *scene.Scene, now *moment) []vessel {
 	return vessels
 }
 
-// remember returns the memory that a step leaves. It drops the vessels of empty groups, and ties the strands to the rest.
-func remember(vessels []vessel, s *scene.Scene, sites siteList, known knowledge, now *moment) *Memory {
-	m := &Memory{timeMs: now.TimeMs, sites: sites, vessels: make([]vessel, 0, len(vessels)), known: known}
+// remember returns the memory that a step leaves, and the place in it of each group's vessel, or none. It takes the list of
+// vessels over, drops those of empty groups, and ties the strands to the rest.
+func remember(vessels []vessel, s *scene.Scene, sites siteList, known knowledge, now *moment) (*Memory, []int32) {
+	m := &Memory{timeMs: now.TimeMs, sites: sites, vessels: vessels[:0], known: known}
 	places := make([]int32, len(vessels)+1) // by group, after one for none
 	places[0] = none
 	for g := range vessels {
 		if places[g+1] = none; len(s.Groups[g].Members) > 0 {
 			places[g+1], m.vessels = int32(len(m.vessels)), append(m.vessels, vessels[g])
 		}
+	}
+	if len(m.vessels) < len(vessels)/2 { // as after a cold start, when every strand began as a group
+		m.vessels = slices.Clone(m.vessels)
 	}
 	for k := range m.vessels {
 		v := &m.vessels[k]
@@ -143,7 +147,7 @@ func remember(vessels []vessel, s *scene.Scene, sites siteList, known knowledge,
 			t.vessel, t.tenureS = places[source.Group+1], min(source.TenureS+1, math.MaxInt8)
 		}
 	})
-	return m
+	return m, places[1:]
 }
 
 // Names returns the ids of the vessels that are shown, with their labels, in order of id.

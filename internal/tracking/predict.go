@@ -44,7 +44,7 @@ func predict(sites siteList, vessels []vessel, now *moment) *scene.Scene {
 		heardMs := now.heardMs(site.newestMs)
 		for k, i := range s.Sites[number].Sources {
 			if k%fetchedTogether == 0 {
-				s.Fetch(s.Sites[number].Sources[k:min(k+fetchedTogether, len(site.strands))])
+				fetch(s, s.Sites[number].Sources[k:], site.strands[k:min(k+fetchedTogether, len(site.strands))])
 			}
 			t, source := &site.strands[k], &s.Sources[i]
 			source.Strand, source.Site, source.MMSI, source.Side = site.first+int32(k), int32(number), t.report.sender(), 0
@@ -68,6 +68,18 @@ func predict(sites siteList, vessels []vessel, now *moment) *scene.Scene {
 	})
 	markSplits(s, sites, now)
 	return s
+}
+
+// fetch reads ahead in some strands' reports and sources, so that the waits for memory overlap. What it returns means nothing.
+//
+//go:noinline
+func fetch(s *scene.Scene, sources []int32, strands []strand) (sum float64) {
+	for k := range strands {
+		report, source := strands[k].report, &s.Sources[sources[k]]
+		sum += report.Lat + report.Cov[gaussian.NN] + report.Existence + float64(report.MMSI)
+		sum += float64(source.Strand) + source.Lat + source.Cov[gaussian.EN] + source.Cov[gaussian.VV] + source.Info[gaussian.NN] + source.Info[gaussian.VV]
+	}
+	return sum
 }
 
 // relaysBroadcasts reports whether a site is a receiver, or its tracks are too like a receiver's to be all its own.
@@ -161,7 +173,8 @@ func (m *moment) estimate(t *strand, site int, broadcast bool, v *vessel, timeMs
 
 // carry sets e to a strand's report at a time, with no correction but its site's stated floor.
 func (m *moment) carry(e *estimate, t *strand, site *coast.Site, broadcast bool, timeMs int64) {
-	e.Point, e.scale, e.cov = m.pointOf(t.report, t.timeMs, timeMs), geo.ScaleAt(t.report.Lat), t.report.Cov
+	e.cov = t.report.Cov
+	e.scale = m.setPoint(&e.Point, t.report, t.timeMs, timeMs)
 	e.inflation = applyFloors(&e.cov, site)
 	e.cov.Predict(float64(timeMs-t.timeMs)/1000, manoeuvres(t.report, broadcast))
 	e.cov.AddRound(t.unseenTurn(timeMs, broadcast))
@@ -183,10 +196,17 @@ func (m *moment) centre(e *estimate, t *strand, v *vessel) (shift gaussian.Vecto
 // meridian is where longitudes are measured from, so that they can simply be subtracted.
 func (m *moment) meridian() float64 { return m.Sites[0].Lon }
 
+// setPoint sets a point to where a report of one time puts its vessel at another, and returns the scale at the report.
+func (m *moment) setPoint(point *gaussian.Point, r *Reading, fromMs, toMs int64) geo.Scale {
+	scale := geo.ScaleAt(r.Lat)
+	point.Lat, point.Lon, point.Ve, point.Vn = r.Lat, geo.WrapLon(r.Lon-m.meridian()), r.Ve, r.Vn
+	point.Advance(float64(toMs-fromMs)/1000, scale)
+	return scale
+}
+
 // pointOf returns where a report of one time puts its vessel at another.
-func (m *moment) pointOf(r *Reading, fromMs, toMs int64) gaussian.Point {
-	point := gaussian.Point{Lat: r.Lat, Lon: geo.WrapLon(r.Lon - m.meridian()), Ve: r.Ve, Vn: r.Vn}
-	point.Advance(float64(toMs-fromMs)/1000, geo.ScaleAt(r.Lat))
+func (m *moment) pointOf(r *Reading, fromMs, toMs int64) (point gaussian.Point) {
+	m.setPoint(&point, r, fromMs, toMs)
 	return point
 }
 

@@ -27,7 +27,6 @@ type Step struct {
 // listing is a vessel that is shown.
 type listing struct {
 	gaussian.Point // its consensus
-	id             ID
 	vessel         *vessel
 	members        []member
 }
@@ -39,59 +38,55 @@ type member struct {
 	guest    bool    // and not of a piece of its hull, which is fused with the rest
 }
 
-func newStep(memory, final *Memory, vessels []vessel, s *scene.Scene, now *moment) *Step {
+func newStep(memory, final *Memory, places []int32, s *scene.Scene, now *moment) *Step {
 	step := &Step{memory: memory, final: final, now: now}
 	step.batches = sync.OnceValue(func() [][]*Batch { return bySite(now.Batches, len(now.Sites)) })
 	step.holders = sync.OnceValue(func() []holders { return holdersOf(memory.sites, final.timeMs) })
-	var groups, places []int32 // of the vessels that are shown, in the scene and in the memory
-	guests := map[int32][]int32{}
-	place := int32(0)
-	for g := range vessels {
-		if v := &vessels[g]; v.shown {
-			groups, places = append(groups, int32(g)), append(places, place)
+	var groups []int32            // of the vessels that are shown
+	var ids []ID                  // beside them
+	guests := map[int32][]int32{} // by the host's place
+	for g, place := range places {
+		if place == none {
+			continue
+		}
+		if v := &memory.vessels[place]; v.shown {
+			groups, ids = append(groups, int32(g)), append(ids, v.id)
 		} else if v.host != none {
 			guests[v.host] = append(guests[v.host], s.Groups[g].Members...)
 		}
-		if len(s.Groups[g].Members) > 0 {
-			place++
-		}
 	}
 	step.shown = make([]listing, len(groups))
-	ranks := ranksByID(groups, vessels)
+	ranks := ranksOf(ids)
 	parallel.Ranges(len(groups), 512, func(first, end int) {
 		count := 0
 		for _, g := range groups[first:end] {
-			count += len(s.Groups[g].Members) + len(guests[g])
+			count += len(s.Groups[g].Members) + len(guests[places[g]])
 		}
 		members := make([]member, 0, count)
 		for k, g := range groups[first:end] {
 			start := len(members)
-			for part, sources := range [...][]int32{s.Groups[g].Members, guests[g]} {
+			for part, sources := range [...][]int32{s.Groups[g].Members, guests[places[g]]} {
 				for _, i := range sources {
 					source := &s.Sources[i]
-					guest := part == 1 && !vessels[source.Group].piece
+					guest := part == 1 && !memory.vessels[places[source.Group]].piece
 					members = append(members, member{source.Site, source.Strand - memory.sites[source.Site].first, source.Worth, guest})
 				}
 			}
-			step.shown[ranks[first+k]] = listing{s.Groups[g].Point, vessels[g].id, &memory.vessels[places[first+k]], members[start:]}
+			step.shown[ranks[first+k]] = listing{s.Groups[g].Point, &memory.vessels[places[g]], members[start:]}
 		}
 	})
 	return step
 }
 
-// ranksByID returns the place that each of some groups' vessels has among them, in order of id.
-func ranksByID(groups []int32, vessels []vessel) []int {
-	type entry struct {
-		id ID
-		at int
+// ranksOf returns the place that each of some ids has in their order.
+func ranksOf(ids []ID) []int {
+	order, ranks := make([]int, len(ids)), make([]int, len(ids))
+	for at := range order {
+		order[at] = at
 	}
-	entries, ranks := make([]entry, len(groups)), make([]int, len(groups))
-	for at, g := range groups {
-		entries[at] = entry{vessels[g].id, at}
-	}
-	slices.SortFunc(entries, func(a, b entry) int { return cmp.Compare(a.id, b.id) })
-	for rank, e := range entries {
-		ranks[e.at] = rank
+	slices.SortFunc(order, func(a, b int) int { return cmp.Compare(ids[a], ids[b]) })
+	for rank, at := range order {
+		ranks[at] = rank
 	}
 	return ranks
 }

@@ -61,7 +61,8 @@ func take(before, final *Memory, now *moment) *Step {
 	if now.learns {
 		known = learn(vessels, scene, sites, now)
 	}
-	return newStep(remember(vessels, scene, sites, known, now), final, vessels, scene, now)
+	memory, places := remember(vessels, scene, sites, known, now)
+	return newStep(memory, final, places, scene, now)
 }
 
 // moment is what every stage knows of the time and the sites.

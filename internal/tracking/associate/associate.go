@@ -7,6 +7,8 @@
 package associate
 
 import (
+	"sync/atomic"
+
 	"coastpic/internal/tracking/parallel"
 	"coastpic/internal/tracking/scene"
 )
@@ -46,13 +48,14 @@ const InitialDoubling = 0.03
 // Doublings returns each site's rate of doubling, brought up to date with a scene.
 func Doublings(s *scene.Scene) []float64 {
 	const memory, least, most = 200, 0.02, 0.8 // memory is in labels
-	rates := make([]float64, len(s.Sites))
-	for g := range s.Groups {
+	rates, counts := make([]float64, len(s.Sites)), make([]atomic.Int32, len(s.Sites))
+	parallel.Each(len(s.Groups), 512, func(g int) {
 		for source := range s.Doubles(&s.Groups[g]) {
-			rates[source.Site]++
+			counts[source.Site].Add(1)
 		}
-	}
-	for site, doubled := range rates {
+	})
+	for site := range rates {
+		doubled := float64(counts[site].Load())
 		vessels := float64(len(s.Sites[site].Sources)) - doubled
 		rates[site] = max(least, min(most, (float64(memory*s.Sites[site].Doubling)+doubled)/(memory+vessels)))
 	}

@@ -100,17 +100,6 @@ func (s *Scene) Around(p *gaussian.Point, scale geo.Scale, eastM, northM float64
 	return s.index.Within(p, scale, eastM, northM)
 }
 
-// Fetch reads ahead in some sources that lie apart, so that the waits for memory overlap. What it returns means nothing.
-//
-//go:noinline
-func (s *Scene) Fetch(sources []int32) (sum float64) {
-	for _, i := range sources {
-		source := &s.Sources[i]
-		sum += float64(source.Strand) + source.Lat + source.Cov[gaussian.EN] + source.Cov[gaussian.VV] + source.Info[gaussian.NN] + source.Info[gaussian.VV]
-	}
-	return sum
-}
-
 // Reports reports whether a site has a current source in a group.
 func (s *Scene) Reports(g *Group, site int32) bool {
 	for _, i := range g.Members {
