@@ -20,8 +20,8 @@ type logbook struct {
 
 // telling is an alert as some list had it.
 type telling struct {
-	id, raised string // all that is fixed when it is raised
-	endedMs    int64
+	id, raised        string // all that is fixed when it is raised
+	raisedMs, endedMs int64
 }
 
 func newLogbook() *logbook {
@@ -31,7 +31,7 @@ func newLogbook() *logbook {
 func tellingOf(alert api.Alert) telling {
 	endedMs := alert.EndedMs
 	alert.EndedMs, alert.Acknowledged = 0, nil
-	return telling{alert.ID, fmt.Sprintf("%+v", alert), endedMs}
+	return telling{alert.ID, fmt.Sprintf("%+v", alert), alert.RaisedMs, endedMs}
 }
 
 // confirm takes what was asked for, and the answer's signature. Without one, the act is found in no list.
@@ -124,10 +124,13 @@ func (a audit) checkAlerts(node string, b book) {
 	for _, alert := range b.Alerts {
 		kept[alert.ID] = tellingOf(alert)
 	}
-	a.findings.examined(OneSetOfAlerts, len(a.logbook.alerts))
 	for told, teller := range a.logbook.alerts {
-		now, ended := kept[told.id], told.endedMs != 0 && told.endedMs <= a.endMs
-		if now.raised != told.raised || ended && now.endedMs != told.endedMs {
+		now, listed := kept[told.id]
+		if !listed && told.raisedMs < b.CompleteFromMs {
+			continue // the node has said that it left some out
+		}
+		a.findings.examined(OneSetOfAlerts, 1)
+		if ended := told.endedMs != 0 && told.endedMs <= a.endMs; now.raised != told.raised || ended && now.endedMs != told.endedMs {
 			a.findings.broken(OneSetOfAlerts, "%s listed %v, and in the end %s has %v", teller, told, node, now)
 		}
 	}

@@ -37,6 +37,8 @@ type book struct {
 	Notes          []api.Note  `json:"notes"`
 	Zones          []api.Zone  `json:"zones"`
 	MissingSectors []string    `json:"missing_sectors"`
+	// CompleteFromMs is set by a list that lacks what ended before it.
+	CompleteFromMs int64 `json:"complete_from_ms"`
 }
 
 // ask makes one attempt. Only a write has a key.

@@ -132,6 +132,9 @@ var breaks = []planted{
 	{"a node does not show a note", NoActLost, relist(func(b *book) { b.Notes = nil })},
 	{"a node has forgotten an acknowledgement", NoActLost, relist(func(b *book) { b.Alerts[0].Acknowledged = nil })},
 	{"a node has lost an alert", OneSetOfAlerts, relist(func(b *book) { b.Alerts = nil })},
+	{"a node has lost an alert since its list is complete", OneSetOfAlerts, func(s *story) {
+		relist(func(b *book) { b.Alerts, b.CompleteFromMs = nil, b.Alerts[0].RaisedMs })(s)
+	}},
 	{"a node has an alert of its own", OneSetOfAlerts, relist(func(b *book) { b.Alerts = append(b.Alerts, api.Alert{ID: "A2"}) })},
 	{"a node raised an alert later", OneSetOfAlerts, relist(func(b *book) { b.Alerts[0].RaisedMs += 1000 })},
 	{"a node has not ended an alert", OneSetOfAlerts, relist(func(b *book) { b.Alerts[0].EndedMs = 0 })},
