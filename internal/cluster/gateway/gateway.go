@@ -5,6 +5,7 @@ package gateway
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"net/http"
 	"sync"
@@ -132,7 +133,11 @@ func (g *Gateway) take(w http.ResponseWriter, r *http.Request, siteID string, me
 		if g.storm.countRefusal(); g.InStorm() && s.underWay.Load() > connectionsKept && r.ProtoMajor == 1 {
 			w.Header().Set("Connection", "close")
 		}
-		s.pace(r.Context(), arrived)
+		hold := waitWithin
+		if refusal != nil && errors.Is(refusal.error, errLateInStorm) {
+			hold = holdLateFor
+		}
+		s.pace(r.Context(), hold-time.Since(arrived))
 	}
 	return refusal
 }
@@ -142,6 +147,9 @@ func (g *Gateway) takeInTurn(ctx context.Context, s *site, home int, body *buffe
 	c := &claim{share: &s.share, timeMs: skim.TimeMs(), reports: min(max(reports, leastReportsPerScan, len(skim.Data)/bytesPerReport), mostPerScan)}
 	delayMs := g.logs.NowMs() - c.timeMs
 	if err := g.admit(ctx, s, c); err != nil {
+		if delayMs > sector.LateAfterMs && g.InStorm() {
+			return &unusable{http.StatusServiceUnavailable, errLateInStorm}
+		}
 		if retryAll(skim.Labels(), err, ack); ack.Counts.Retry == 0 {
 			return &unusable{http.StatusServiceUnavailable, err}
 		}

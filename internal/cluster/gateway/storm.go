@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"errors"
 	"sync/atomic"
 	"time"
 
@@ -14,6 +15,12 @@ const (
 	// In a storm a site keeps about this many connections: enough for all that can be logged.
 	connectionsKept = 2
 )
+
+// Most of a long storm is scans that are too late to change any picture. To name each of their reports would take a quarter
+// of a core, so they are refused as a whole, and slowly.
+const holdLateFor = 3 * time.Second
+
+var errLateInStorm = errors.New("the node is overloaded, and this scan is already late: send all of it again later")
 
 type storm struct {
 	refusals *rate.Limiter

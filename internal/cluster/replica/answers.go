@@ -14,6 +14,7 @@ import (
 	"coastpic/api"
 	"coastpic/internal/cluster/packed"
 	"coastpic/internal/sector"
+	"coastpic/internal/sleep"
 )
 
 const (
@@ -121,6 +122,10 @@ func (s *Set) answer(ctx context.Context, index int, sequence uint64) (answer []
 
 // Judge logs a scan, and returns its reports' verdicts. After an error it may or may not be in the log.
 func (s *Set) Judge(ctx context.Context, index int, scan *api.Scan) ([]sector.Judgement, error) {
+	// While all the replicas are starting, a scan keeps its place. Or the gateway would decode a whole backlog each second, only to refuse it.
+	for s.allRecovering(index) && sleep.For(ctx, surveyEvery) {
+		continue
+	}
 	sequence, err := s.Append(ctx, index, sector.Record{Scan: scan})
 	if err != nil || len(scan.Tracks) == 0 {
 		return nil, err

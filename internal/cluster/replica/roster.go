@@ -99,6 +99,11 @@ func (s *Set) furthest(index int) (newest Status) {
 	return newest
 }
 
+func (s *Set) allRecovering(index int) bool {
+	statuses := s.Statuses(index)
+	return len(statuses) > 0 && !slices.ContainsFunc(statuses, func(s Status) bool { return s.Phase != Recovering })
+}
+
 // agrees says why this node must not write to a sector, if it must not. A node with another layout
 // would send scans to the wrong sectors, so the rules in force must be known to be its own.
 func (s *Set) agrees(index int) error {
