@@ -940,7 +940,7 @@ components:
         tracks: {type: array, items: {$ref: "#/components/schemas/Report"}}
     Verdict:
       description: |
-        - `accepted`: durable on a majority of its region's replicas, and it counts.
+        - `accepted`: durable on a majority of its sector's replicas, and it counts.
         - `duplicate`: accepted before. It is saved, and does not count again.
         - `conflict`: its identity was accepted with other values, which stand.
         - `late`: logged more than 10 s after its time. It is kept, and never merged.

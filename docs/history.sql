@@ -1,5 +1,5 @@
 -- For DuckDB. Load it with `.read docs/history.sql`, and then:
---   FROM reports('/var/lib/coastpic/history/*/*/*.parquet') WHERE mmsi = 235000001 ORDER BY time_ms;
+--   FROM reports('/var/lib/coastpic/data/history/*/*/*.parquet') WHERE mmsi = 235000001 ORDER BY time_ms;
 
 -- Each report once, as its site's sector logged it. history.md says how exact the numbers are.
 CREATE MACRO reports(files) AS TABLE
