@@ -51,6 +51,28 @@ The assignment can be certain while the site's tracker has itself been following
 cost over 10% of area where sites are vague, for nothing that we could measure, so there it is slight. Beside a broadcast it is strong, and costs little,
 because it moves the gains to the broadcast. Letting a broadcast count as three times sharper than the middle source halved wrong MMSIs again.
 
+## Crossings
+`foreign-dense` had gross errors on honest sites (over 500 m off, with a NEES over 100). All that we read were of one kind. A camera's track is 150 m long and 8 m wide,
+and in a crowd it lies across the tracks of other vessels. Leftover tracks of three or four vessels then make a group of their own. Each is honest, but the rule is safe only
+for reports of one vessel, and their intersection was a 20 m ellipse where no vessel was.
+
+Such a group is usually new, or unseen by the other sites. So a group without a broadcast that is either, and that has another vessel within reach of its sources, is widened
+by up to half of the spread that it would have if only one source were right (`crossing.go`). The false track is still shown, but no longer claims to be sharp.
+
+| `foreign-dense`, gross errors in revision 0 and the final | before | after |
+| --- | --- | --- |
+| seeds 1 to 3, on which we tuned (after: with one constant at 0.2, since rounded to 0.25) | 26 and 19 | 1 and 3 |
+| seeds 4 to 6 | 15 and 5 | 0 and 1 |
+
+On seeds 4 to 6 the share inside the 99% ellipse rose from 99.3% to 99.7%, and the area of dark vessels in the strait by 1.5%. On seeds 1 and 2, area rose by under 0.1% in `bay`,
+0.3% in `strait+labels` and 0.6% in `small+real`, with as many missed and doubled as before. **The limit of no gross errors is still missed**, and we have not explained the last few.
+
+- Counting all silence, with none excused by the feeds that do report, made the dark vessels' area in `foreign-dense` 1.6 times the oracle's: in a crowd some site always misses a real vessel.
+- Silence without newness left a third to a half more gross errors. Presuming that a site sees where nothing is known of its view changed nothing.
+- **Hiding crossings trades doubles for misses,** so we did not. `judge.go` ignores silence from 3.4 feeds on. With no such limit, `foreign-vague` (seed 2, revision 0) doubled 1.3% in place of 3.8%,
+  but missed 3.2% of dark vessels in place of 1.3%. A milder form gave 2.3% and 1.8%. `foreign-dense` hardly changed with either.
+- The longest-lived false tracks in `patchy` (seed 1) are not crossings. They are one site's clutter, or copies of it, shown for 11 to 19 s. We left them.
+
 ## Tried, and dropped
 - A penalty for joining a vessel that nobody reports any more changed nothing.
 - Reviewing sound links every 5 s in place of 3 saved little, and cost 7% more late changes of id.

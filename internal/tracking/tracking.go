@@ -56,6 +56,7 @@ func take(before, final *Memory, now *moment) *Step {
 	judge(vessels, scene, sites, now)
 	findConflicts(vessels)
 	doubt(vessels, scene, sites)
+	widenCrossings(vessels, scene, sites, now)
 	name(vessels, scene, sites, final, now)
 	var known knowledge
 	if now.learns {
