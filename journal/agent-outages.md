@@ -1,5 +1,7 @@
 # The site agent through an outage
 
+*The figures here are of [the first version](README.md#the-first-version). The decision still stands.*
+
 **The problem.** A sensor's feed cannot wait, and after an outage an old scan is worth little beside a
 new one. The agent must lose nothing that it has stored, and still be live again at once.
 

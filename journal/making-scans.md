@@ -1,5 +1,7 @@
 # From messages to scans
 
+*The figures here are of [the first version](README.md#the-first-version). The decision still stands.*
+
 **The problem.** A sensor speaks of one target at a time, each at its own moment. A scan has one time,
 and a report that is over 10 s old is late. The agent must choose what goes in a scan, and how often.
 

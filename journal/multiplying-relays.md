@@ -1,5 +1,7 @@
 # Making a multiplying loop collapse
 
+*The figures here are of [the first version](README.md#the-first-version). The decision still stands.*
+
 **Problem.** The fault that matters most is a loop of relays that multiply each other's tracks. Earlier
 measurements, not ours, put intersection of such inputs at ANEES 81 with 13% of truths in the 99% ellipse.
 Our first loop, Y = Y_own + k Y_neighbour with k from 1 to 1.2, was nowhere near: its sites read 1.4 to 3.5.

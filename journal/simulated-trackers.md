@@ -1,5 +1,7 @@
 # Making the simulated sites honest
 
+*The figures here are of [the first version](README.md#the-first-version). The decision still stands.*
+
 **Problem.** Intersection is only as honest as its inputs. If the simulator's "honest" sites were
 overconfident, the service would fail for no fault of its own; if they were timid, it would pass for
 nothing. The easy way out, adding Gaussian noise to the truth, is exactly calibrated but has no lag in
