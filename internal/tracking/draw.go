@@ -81,7 +81,7 @@ func (p *painter) fetch(listings []listing) {
 	}
 	if p.timeMs == p.now.TimeMs { // or else most are newer than those that will be drawn
 		for _, report := range ahead {
-			sum += report.Lat + report.Cov[gaussian.NN] + report.Existence + float64(report.MMSI)
+			sum += report.touch()
 		}
 	}
 	p.ahead, p.fetched = ahead, sum
@@ -124,7 +124,7 @@ func (p *painter) recall(l *listing) {
 	for _, m := range l.members {
 		if in := &p.inputs[:len(p.inputs)+1][len(p.inputs)]; p.strandAt(&in.strand, m, p.timeMs) {
 			p.inputs, in.member = p.inputs[:len(p.inputs)+1], m
-			p.fetched += in.report.Lat + in.report.Cov[gaussian.NN] + float64(in.report.MMSI)
+			p.fetched += in.report.touch()
 		}
 	}
 }

@@ -72,8 +72,11 @@ func isCrowded(g int32, vessels []vessel, s *scene.Scene) bool {
 		} else if vessels[h].shown {
 			count++
 		}
+		if count >= crowd {
+			return true
+		}
 	}
-	return count >= crowd
+	return false
 }
 
 // lengthen takes in one second's echoes, by how much more they are scattered along the hull than a point's would be. That

@@ -44,7 +44,7 @@ func predict(sites siteList, vessels []vessel, now *moment) *scene.Scene {
 		heardMs := now.heardMs(site.newestMs)
 		for k, i := range s.Sites[number].Sources {
 			if k%fetchedTogether == 0 {
-				fetch(s, s.Sites[number].Sources[k:], site.strands[k:min(k+fetchedTogether, len(site.strands))])
+				fetchSources(s, s.Sites[number].Sources[k:], site.strands[k:min(k+fetchedTogether, len(site.strands))])
 			}
 			t, source := &site.strands[k], &s.Sources[i]
 			source.Strand, source.Site, source.MMSI, source.Side = site.first+int32(k), int32(number), t.report.sender(), 0
@@ -68,18 +68,6 @@ func predict(sites siteList, vessels []vessel, now *moment) *scene.Scene {
 	})
 	markSplits(s, sites, now)
 	return s
-}
-
-// fetch reads ahead in some strands' reports and sources, so that the waits for memory overlap. What it returns means nothing.
-//
-//go:noinline
-func fetch(s *scene.Scene, sources []int32, strands []strand) (sum float64) {
-	for k := range strands {
-		report, source := strands[k].report, &s.Sources[sources[k]]
-		sum += report.Lat + report.Cov[gaussian.NN] + report.Existence + float64(report.MMSI)
-		sum += float64(source.Strand) + source.Lat + source.Cov[gaussian.EN] + source.Cov[gaussian.VV] + source.Info[gaussian.NN] + source.Info[gaussian.VV]
-	}
-	return sum
 }
 
 // relaysBroadcasts reports whether a site is a receiver, or its tracks are too like a receiver's to be all its own.

@@ -2,7 +2,6 @@
 package nearby
 
 import (
-	"cmp"
 	"iter"
 	"math"
 	"slices"
@@ -21,15 +20,14 @@ const (
 // harbour and an empty ocean alike. Add them all, then Sort, and then any goroutine may search.
 type Index struct {
 	entries []entry
-	strips  []strip // ends with one beyond every latitude
+	strips  []int32 // the numbers of those that hold something, and then one beyond every latitude
+	firsts  []int32 // beside strips: where each begins among the entries
 }
 
 type entry struct {
 	lat, lon    float64
 	strip, item int32
 }
-
-type strip struct{ number, first int32 }
 
 func stripOf(lat float64) int32 { return int32(math.Floor(max(-91, min(91, lat)) * stripsPerDegree)) }
 
@@ -55,23 +53,22 @@ func (x *Index) Sort() {
 		}
 		return int(a.item - b.item)
 	})
-	x.strips = x.strips[:0]
+	x.strips, x.firsts = x.strips[:0], x.firsts[:0]
 	for i := range x.entries {
 		if i == 0 || x.entries[i].strip != x.entries[i-1].strip {
-			x.strips = append(x.strips, strip{x.entries[i].strip, int32(i)})
+			x.strips, x.firsts = append(x.strips, x.entries[i].strip), append(x.firsts, int32(i))
 		}
 	}
-	x.strips = append(x.strips, strip{math.MaxInt32, int32(len(x.entries))})
+	x.strips, x.firsts = append(x.strips, math.MaxInt32), append(x.firsts, int32(len(x.entries)))
 }
 
 // Within yields the things in a box that reaches so far to each side of a point.
 func (x *Index) Within(p *gaussian.Point, scale geo.Scale, eastM, northM float64) iter.Seq[int32] {
 	return func(yield func(int32) bool) {
 		width, height := min(eastM, furthestM)/scale.EastM, min(northM, furthestM)/scale.NorthM
-		first := stripOf(p.Lat - height)
-		k, _ := slices.BinarySearchFunc(x.strips, first, func(s strip, number int32) int { return cmp.Compare(s.number, number) })
-		for seen, last := 0, stripOf(p.Lat+height); x.strips[k].number <= last; k++ {
-			row := x.entries[x.strips[k].first:x.strips[k+1].first]
+		k, _ := slices.BinarySearch(x.strips, stripOf(p.Lat-height))
+		for seen, last := 0, stripOf(p.Lat+height); x.strips[k] <= last; k++ {
+			row := x.entries[x.firsts[k]:x.firsts[k+1]]
 			for i := firstEastOf(row, p.Lon-width); i < len(row) && row[i].lon <= p.Lon+width; i++ {
 				if seen++; seen > mostFound {
 					return
