@@ -76,7 +76,7 @@ func (p *painter) fetch(listings []listing) {
 	for k := range listings {
 		for _, m := range listings[k].members {
 			t := p.memory.strand(m)
-			ahead, sum = append(ahead, t.report), sum+float64(t.updatedMs)+float64(t.vessel)
+			ahead, sum = append(ahead, t.report), sum+float64(t.updatedMs)+float64(t.offset[1])
 		}
 	}
 	if p.timeMs == p.now.TimeMs { // or else most are newer than those that will be drawn
