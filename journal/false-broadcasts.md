@@ -29,8 +29,15 @@ The rest of the way to 94% came with the work on hulls. In `quiet-drift`, one ra
 - **Letting a dragged track move faster and still be its vessel's.** It more than doubled the needless flags beside vague radars, whose tracks wander off by themselves.
 
 ## The price
-A moored boat that says it is under 20 m long is never doubted, since radars miss many honest ones. If it lies from the first, it is believed. `wrong-identity` and `wrong-all` now have a mean
-ANEES of 1.2 and 1.4 on four seeds; it was 0.4 and 0.5 on three of them. The one case that we traced was such a boat. We chose that over an ellipse of 900 m on every small boat that radars miss.
+For a while a moored boat that said it was under 20 m long was never doubted, since radars miss many honest ones. One that lied from the first was then believed.
+We tried both ways, and took the exception out again (revision 0, mean of seeds 1 to 3; its last commit is 36c5b3c):
+
+| | `wrong-identity` ANEES | `wrong-all` ANEES | `disputed` in `bay`, `patchy`, `small+real` |
+| --- | --- | --- | --- |
+| moored small boats believed | 1.51 | 1.74 | 0.10%, 0.19%, 0.34% |
+| **doubted like others** | 0.31 | 0.36 | 0.10%, 0.19%, 0.35% |
+
+Our simulated radars miss few moored boats. In a real marina more honest ones will be flagged and widened. That errs on the safe side, and is unmeasured.
 
 `attack-all` still reads ANEES 5.4, with about 230 gross errors in a run. Those that we looked at are dragged tracks that had come loose from their vessels, mostly flagged as ghosts; and broadcasts that rode on
 another vessel's echo for longer than a bond lasts. A pull of 50 m is neither refused nor flagged 2.6% of the time; it was 4.9% until a radar that outclaims all the others was held against them alone. A pull along the course

@@ -29,8 +29,6 @@ func (v *vessel) isSuspect(g *scene.Group) bool {
 		return false
 	case v.sightings > 0, v.firmness >= firmBond:
 		return false
-	case v.isSmall() && isStill(g): // every moored boat moves like any other, so there can be no evidence
-		return false
 	}
 	return v.silence > leastSilence
 }

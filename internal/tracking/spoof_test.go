@@ -90,7 +90,7 @@ func TestAnUnseenBroadcastIsDoubtedOnlyOnEvidence(t *testing.T) {
 		{"a ship that nothing moves like", ferry.ofLength(80), ship{n: 500}, false, 0},
 		{"a ship that radars saw and have lost", moored.ofLength(80), ship{n: 500}, true, 0},
 		{"a ship alongside another", moored.ofLength(30), ship{n: 48, sigma: 3}, false, 0},
-		{"a small boat at its mooring", moored.ofLength(8), ship{n: 500}, false, 0},
+		{"a small boat, with a dark one that has kept its station", moored.ofLength(8), ship{n: 500}, false, api.Disputed},
 		{"a small boat that a dark one passes", ferry.ofLength(8), ship{n: 500, ve: 4}, false, 0},
 		{"a beacon", ship{}.sending(beacon), ship{n: 500}, false, api.Distress},
 		{"a ship in distress", ship{status: api.Some[uint8](14)}.sending(mmsi1), ship{n: 500}, false, api.Distress},
