@@ -92,3 +92,10 @@ The headline, dark vessels' error in `strait` in revision 0, is 0.797 in the mea
 ## Cost
 One second of the full coast, on one core of a machine that was fully busy: 160 ms for the live step, 200 ms for the final's, 75 ms to draw either, and 125 ms to redraw an earlier second.
 A memory is 13 MB as bytes. We had aimed at 150 ms, and offline fusion costs about half as much again as it did. Most of it is waiting for memory: a site's strands lie together, and a vessel's do not.
+
+A later pass (86ea20e, c4fa66c, 83553ba, 5418792) took off 8%, and changed no byte of the pictures of `coast`, `bay+real` or `attack-all`. Fusing 30 s of the coast went from 26.1 and 25.2 core-seconds to 24.2 and 23.0,
+with the two programs side by side on a busy machine. Drawing is about 20% faster, the steps about 5%, and redrawing no faster. A live step allocates 32 MB, down from 40, and the final's 43, down from 50.
+- **What helped:** reading ahead for 16 vessels or 32 strands in one short loop (`fetch`), so that the waits overlap; one list of vessels through a step, in place of two; growing a scene without copying the old one;
+  sorting ids in place of whole listings; and leaving a crowd's count as soon as it is a crowd.
+- **What did not:** reading ahead in the reports of a redraw, since each must be searched for first; reading ahead in `followOffsets`; and more huge pages, which the heap already has. A quick test of distance in `appendNear` saved under 0.5%, and was left out.
+- **What is left** is flat: no function has more than about 2% of the time to itself. A large gain has to change the output, by auditing fewer sites each second, or by fewer rounds for the weights.
