@@ -79,7 +79,11 @@ Offline, `fuse` took 33.8 core-seconds to 21.7 for 40 s of the coast, side by si
 At 4b740df, with no fault: pictures 1.25 s, late scans 11.7 s, finals 12.2 s, acknowledgements 259 ms, 2.7 cores and 2.5 GiB. At 54fccbb, twice the scans for a minute lost no timely report, with pictures at 2.4 s and 5.4 GiB.
 
 **After a power cut on all three,** 54fccbb showed no picture until the load ended. With the longer queue of steps (928910d), on one shared machine with four cores for each node, a kill of all for 7 s had pictures back 16 s after the start,
-at 3.2 GiB, and 6.9% of that minute's timely reports were refused. Since then a storm is also cheaper: scans that are already late are refused as a whole, after 3 s. That has been run only at 40% of the coast, and neither change on separate machines.
+at 3.2 GiB, and 6.9% of that minute's timely reports were refused. Then a storm was made cheaper (a537d62): scans that are already late are refused as a whole, after 3 s.
+The same kill then gave 12 s and 2.9%. **On the virtual machines, a power cut of 5 s took 35 s for acknowledgements and 85 s for pictures,** where the limit is 8, with 8.5% refused and 4.2 GiB.
+
+We guessed that the gateway's bound on reports awaiting a verdict kept the backlog from shrinking, and doubled it, with eight times the room for late scans and every refusal held (3ff3ba7). It was worse, and was taken back: no picture in 130 s,
+four times the duplicates, and 5.5 GiB. Each of these is one run, and the tracker changed between the last two.
 
 **The bottleneck is processor time.** Of a node's 2.5 cores under the hard load, about 0.7 is the two steps with their pictures, 0.45 drawing revisions, 0.2 to 0.35 the collector, 0.3 history and 0.15 JSON.
 A replica that has fallen behind must repeat every step since its checkpoint, up to 19 s of them and the outage, with what is left. These would remove work, and none is built:

@@ -137,7 +137,7 @@ func (g *Gateway) take(w http.ResponseWriter, r *http.Request, siteID string, me
 		if refusal != nil && errors.Is(refusal.error, errLateInStorm) {
 			hold = holdLateFor
 		}
-		s.pace(r.Context(), hold-time.Since(arrived), g.InStorm())
+		s.pace(r.Context(), hold-time.Since(arrived))
 	}
 	return refusal
 }

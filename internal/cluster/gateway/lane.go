@@ -102,8 +102,8 @@ func (l *lane) pay(cost int) error {
 
 // pace holds a refusal back. Many clients send again the moment that they are refused, whatever
 // Retry-After says, and to keep them waiting is the only way to slow them that costs nothing.
-func (l *lane) pace(ctx context.Context, left time.Duration, inStorm bool) {
-	if prompt := !inStorm && l.refusals.Allow(); !prompt {
+func (l *lane) pace(ctx context.Context, left time.Duration) {
+	if left > 0 && !l.refusals.Allow() {
 		sleep.For(ctx, left)
 	}
 }

@@ -17,15 +17,14 @@ import (
 // The bounds are fixed. One that narrows when answers are slow cannot tell overload from a slow disk
 // or an election, and is still narrow when they are over. journal/overload.md has the measurements.
 const (
-	// Two seconds of a node's share of the coast, while another is down. In a storm a verdict takes most of a second,
-	// and with half of this a backlog never shrank.
-	mostInside = 131_072
+	// A second of a node's share of the coast, while another node is down.
+	mostInside = 65_536
 	// Sites whose last scan met trouble share half, so a sector without a majority cannot shut the others out.
 	mostTroubled = mostInside / 2
-	// A site with an eighth gets no more, and one scan has at most a quarter. So no site can fill the queue.
-	mostOfOneSite, mostPerScan = mostInside / 8, mostInside / 4
-	// Late scans change no picture, but their sites send them again and again until they have been answered.
-	mostLate = mostInside / 4
+	// A site with a quarter gets no more, and one scan has at most half. So no site can fill the queue.
+	mostOfOneSite, mostPerScan = mostInside / 4, mostInside / 2
+	// Late scans change no picture. They get just enough to be worked off while answers are quick.
+	mostLate = mostInside / 16
 )
 
 var errOverloaded = errors.New("the node is overloaded")
