@@ -42,3 +42,27 @@ Our simulated radars miss few moored boats. In a real marina more honest ones wi
 `attack-all` still reads ANEES 5.4, with about 230 gross errors in a run. Those that we looked at are dragged tracks that had come loose from their vessels, mostly flagged as ghosts; and broadcasts that rode on
 another vessel's echo for longer than a bond lasts. A pull of 50 m is neither refused nor flagged 2.6% of the time; it was 4.9% until a radar that outclaims all the others was held against them alone. A pull along the course
 can still pass for a long hull: in a scripted case, one of 34 m moved the track by 32 m.
+
+## False from the first, and still believed
+**Partly mended.** Three seeds had hidden this. Over 50 seeds of `wrong-identity`, 13 had an ANEES above 1.1. In each that we followed, a vessel's broadcast was false from the run's first second, so it had no bond,
+and it was shown hundreds of metres out with a sigma of 4 to 8 m.
+
+The commonest cause was the excuse for tugs. An unseen broadcast was cleared if it lay within 50 m plus half a length of a vessel that moved like it, since radars take such a pair for one.
+A false broadcast that falls in a lane often has such a neighbour, and keeps it for minutes. Now, under way, only a vessel within 40 m abeam clears it outright. One further to the side does so only while
+fewer than five unrelated feeds miss the broadcast. Beyond that it is widened and flagged once a twin has kept station for 10 s. It is never hidden, since it may be a vessel after all.
+
+| revision 0, on seeds not used to find or tune the rule | before | after |
+| --- | --- | --- |
+| `wrong-identity`, seeds 201 to 250: gross errors in all | 681 | 387 |
+| the same: mean ANEES, worst ANEES, seeds above 1.1 | 5.9, 103, 13 | 2.4, 31, 11 |
+| `wrong-all`, seeds 201 to 218: gross errors in all | 183 | 183 |
+| `disputed` and area in `small+real` (301 to 306), `bay` and `patchy` (201 to 203) | | the same on every seed |
+
+Two bolder rules mended more seeds, and flagged honest vessels in `small+real`. Letting no neighbour clear a broadcast under way took `disputed` from 0.50% to 0.64% on one seed of two. The 40 m rule without the count
+of feeds raised it on four seeds of six, at worst from 0.50% to 0.83% in the finals. The count of five was chosen on those seeds, and it gives up a case that the bolder rules caught (seed 134).
+
+**What is left**, with a seed of `wrong-identity` for each. The worst seeds of `wrong-all` (209: ANEES 10.7) were not looked into.
+- **Too little silence** (16, 115, 120). Where radars are few, or are learned not to see, less than half a feed counts as missing the broadcast, and it is not suspected. In 120 a twin had kept station
+  for 15 s, and the suspicion was dropped when the silence fell from 0.86 to 0.42. A standing suspicion should perhaps end only on a sighting.
+- **A bond with itself** (137). A stray sighting, probably of the neighbour, gives the false broadcast's own group a firm bond, which clears it.
+- **A false broadcast within 40 m abeam of another vessel, or moored beside one,** is taken for a tug.

@@ -56,11 +56,7 @@ func doubt(vessels []vessel, s *scene.Scene, sites siteList) {
 		}
 		unseen := v.mostFeeds < corroborated && v.dark && v.silence > unseenVotes
 		v.unseenS = count(v.unseenS, unseen, 2*unseenForS)
-		if v.host == none && v.isSuspect(group) && !isMasked(int32(g), vessels, s) {
-			v.suspicion = v.renewed(group, senders, s, v.isSmall())
-		} else {
-			v.suspicion = v.allayed(v.sightings)
-		}
+		v.suspicion = suspicionOf(int32(g), vessels, senders, s)
 		const sigmas = 2
 		v.doubtM2 = v.reachM2 / (sigmas * sigmas)
 		if v.echo != none || v.sightings < corroborated && v.feeds < corroborated+1 { // one feed against another: either may be right

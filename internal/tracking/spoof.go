@@ -21,6 +21,27 @@ type suspicion struct {
 	reachM2 float64
 }
 
+// A twin that has kept station for this long is not merely passing.
+const passingS = 10
+
+// suspicionOf returns what stands against a vessel's broadcast after one more second.
+func suspicionOf(g int32, vessels []vessel, senders []bool, s *scene.Scene) suspicion {
+	v, group := &vessels[g], &s.Groups[g]
+	if v.host != none || !v.isSuspect(group) {
+		return v.allayed(v.sightings)
+	}
+	const mostMasked = 5 // a vessel abreast may fool a few feeds, but not this many
+	switch mask := maskOf(g, vessels, s); {
+	case mask == unmasked:
+		return v.renewed(group, senders, s, v.isSmall())
+	case mask == alongside, v.silence < mostMasked:
+		return v.allayed(v.sightings)
+	}
+	next := v.renewed(group, senders, s, true)
+	next.keptS = min(next.keptS, passingS) // too short to convict, since it may be a vessel after all
+	return next
+}
+
 // isSuspect reports whether a vessel is a broadcast that radars should see, and never have.
 func (v *vessel) isSuspect(g *scene.Group) bool {
 	const leastSilence = 0.5
@@ -33,18 +54,35 @@ func (v *vessel) isSuspect(g *scene.Group) bool {
 	return v.silence > leastSilence
 }
 
-// isMasked reports whether a broadcast lies so close to a vessel that radars see that they may take the two for one.
-func isMasked(g int32, vessels []vessel, s *scene.Scene) bool {
-	const resolutionM, longestHalfM = 50, 200
+// mask says how well a neighbour that moves like a broadcast explains why radars do not see it.
+type mask int
+
+const (
+	unmasked  mask = iota
+	abreast        // near, but off to the side, as a false broadcast that falls in a lane often is
+	alongside      // so close to its hull that radars may take the two for one
+)
+
+// maskOf returns the best mask that any vessel which radars see gives a broadcast. Only a course says which way a hull lies.
+func maskOf(g int32, vessels []vessel, s *scene.Scene) (best mask) {
+	const resolutionM, longestHalfM, abeamM = 50, 200, 40
 	group := &s.Groups[g]
 	for h := range s.Around(&group.Point, group.Scale, resolutionM+longestHalfM, resolutionM+longestHalfM) {
 		d, other := group.From(&s.Groups[h].Point, group.Scale), &vessels[h]
 		reachM := resolutionM + float64(other.hull.LengthM/2)
-		if other.sightings > 0 && d.LengthM2() < reachM*reachM && moveAlike(d, &group.Cov, &s.Groups[h].Cov) {
-			return true
+		if other.sightings == 0 || d.LengthM2() >= reachM*reachM {
+			continue
 		}
+		if !moveAlike(d, &group.Cov, &s.Groups[h].Cov) {
+			continue
+		}
+		across := float64(d.E*group.Vn) - float64(d.N*group.Ve) // times the speed
+		if isStill(group) || across*across < abeamM*abeamM*group.Speed2() {
+			return alongside
+		}
+		best = abreast
 	}
-	return false
+	return best
 }
 
 // isSmall reports whether a vessel says that it is a boat which radars may well miss.
@@ -64,10 +102,10 @@ func (c suspicion) allayed(sightings float64) suspicion {
 	return c
 }
 
-// renewed returns a suspicion after one more second in which the broadcast has gone unseen. A small boat is
+// renewed returns a suspicion after one more second in which the broadcast has gone unseen. One that radars may well miss is
 // doubted only once its twin has kept station.
-func (c suspicion) renewed(g *scene.Group, senders []bool, s *scene.Scene, small bool) suspicion {
-	const alikeGate, stationGate, leastM, fading, passingS = 9, 16, 50, 0.95, 10
+func (c suspicion) renewed(g *scene.Group, senders []bool, s *scene.Scene, missable bool) suspicion {
+	const alikeGate, stationGate, leastM, fading = 9, 16, 50, 0.95
 	next := suspicion{twin: none, standsS: min(c.standsS+1, passingS)}
 	least, alike := math.Inf(1), 0
 	for h := range s.Around(&g.Point, g.Scale, jumpM, jumpM) {
@@ -93,7 +131,7 @@ func (c suspicion) renewed(g *scene.Group, senders []bool, s *scene.Scene, small
 			next.twin, next.stationM, next.keptS = c.twin, c.stationM, c.keptS+1
 		}
 	}
-	if small && next.keptS < passingS && c.reachM2 == 0 {
+	if missable && next.keptS < passingS && c.reachM2 == 0 {
 		next.reachM2 = 0
 	}
 	if faded := fading * c.reachM2; faded > leastM*leastM {

@@ -2,9 +2,11 @@ package tracking_test
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"testing"
 
 	"coastpic/api"
+	"coastpic/internal/coast"
 )
 
 // watched returns a sea whose radars are known to see all around its middle, and the traffic that they have learned that from.
@@ -132,6 +134,39 @@ func TestATwinThatKeepsStationIsTakenForTheSender(t *testing.T) {
 	s.wantFlags(boat, api.Disputed)
 	if s.trackOf(boat).MMSI != mmsi1 || s.shows(boat.moved(0, -400)) {
 		t.Errorf("the tracks are %+v", s.tracks)
+	}
+}
+
+func TestAVesselAbreastDoesNotClearABroadcastThatManyRadarsMiss(t *testing.T) {
+	for _, c := range []struct {
+		radars int
+		abeamM float64
+		want   api.Flags
+	}{{12, 55, api.Disputed}, {12, 30, 0}, {3, 55, 0}} {
+		s, watchers, noise := newSea(t), []string{}, rand.New(rand.NewPCG(1, 2))
+		s.sites = s.sites[len(s.sites)-2:] // the receivers
+		for k := range c.radars {
+			watchers = append(watchers, fmt.Sprint("r", k))
+			s.sites = append(s.sites, coast.Site{ID: watchers[k], Kind: coast.Radar, Lat: seaLat - 0.1, Lon: seaLon + 0.01, RangeM: 30_000})
+		}
+		heard := ship{ve: 4, sigma: 2}.sending(mmsi1)
+		neighbour := ship{label: "neighbour", e: 30, n: c.abeamM, ve: 4, sigma: 4}.sending(mmsi1 + 1).ofLength(60)
+		s.run(100, func() {
+			for k := range watchers {
+				var seen []ship
+				for place, n := range []float64{c.abeamM, 500, 900, 1300} {
+					v := ship{label: fmt.Sprint(place), e: 30, n: n, ve: 4 + 0.35*noise.NormFloat64(), vn: 0.35 * noise.NormFloat64()}
+					v.e, v.n = v.e-(v.ve-4)*float64(s.nowS), v.n-v.vn*float64(s.nowS)
+					seen = append(seen, v.moved(11*noise.NormFloat64(), 11*noise.NormFloat64()))
+				}
+				s.report(watchers[k:k+1], seen...)
+			}
+			s.report(receiver, heard, neighbour)
+		})
+		s.wantFlags(heard, c.want)
+		if track := s.trackOf(heard); track.MMSI != mmsi1 || sigmaM(track) > 200 != (c.want == api.Disputed) {
+			t.Errorf("with %+v the track is %+v", c, track)
+		}
 	}
 }
 
