@@ -91,9 +91,11 @@ type offer struct {
 // Each source with the MMSI adds 1 to an offer's strength, and each broadcast this much more.
 const heardStrength = 100
 
+// Within this distance, two tracks that give one MMSI are not taken for two vessels that use it.
+const mixedUpM = 200
+
 // yieldsTo reports whether an offer is a mistake, given a stronger one so far away. If not, two vessels use one MMSI.
 func (o *offer) yieldsTo(stronger *offer, apart gaussian.Vector) bool {
-	const mixedUpM = 200
 	if o.strand == nil || apart.LengthM2() < mixedUpM*mixedUpM {
 		return true
 	}

@@ -190,3 +190,13 @@ func TestABroadcastKeepsItsIDThroughATurnBetweenTwoFixes(t *testing.T) {
 	s.wantTracks(1)
 	s.wantID(northward, id)
 }
+
+func TestReceiversThatDisagreeALittleAboutOneMMSIShowOneVessel(t *testing.T) {
+	s, v := newSea(t), ship{ve: 3, mmsi: mmsi1}
+	s.steadily(10, receiver, v)
+	s.run(3, func() {
+		s.report(receiver, v)
+		s.report([]string{"ais2"}, ship{n: 110, vn: 5, mmsi: mmsi1})
+	})
+	s.wantTracks(1)
+}

@@ -72,7 +72,7 @@ func tetherStale(hosts []int32, vessels []vessel, s *scene.Scene, sites siteList
 		}
 		freshest[group.MMSI] = fresh
 		reachM := max(fastestMps, 2*math.Sqrt(group.Speed2())) * float64(gapMs) / 1000
-		reachM += max(vessels[g].hull.LengthM, vessels[h].hull.LengthM)
+		reachM = max(mixedUpM, reachM+max(vessels[g].hull.LengthM, vessels[h].hull.LengthM))
 		if group.From(&s.Groups[h].Point, group.Scale).LengthM2() > reachM*reachM {
 			continue
 		}
