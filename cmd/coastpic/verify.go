@@ -23,7 +23,7 @@ func init() {
 		Long: "Recompute kept pictures from the kept reports, and compare them with the digests that were recorded\n" +
 			"when they were served. It also checks every checksum and verdict. It changes nothing, so the node may be running.\n\n" +
 			"With --evidence it checks a file that was exported from the console and, if a cluster is named, has that make it again.",
-		Example: "  coastpic verify --coast coast.json --dir /var/lib/coastpic --from 2027-01-04T10:00:00Z --to 2027-01-04T10:05:00Z",
+		Example: "  coastpic verify --coast coast.json --dir /var/lib/coastpic/data --from 2027-01-04T10:00:00Z --to 2027-01-04T10:05:00Z",
 		Args:    cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			if evidencePath != "" {
