@@ -50,6 +50,7 @@ acknowledgement *after* the others have answered the doubted node, and then die;
 
 **One stall is not mended.** The final core had run 5.5 million faults, 846,000 of them bad disks, with no record lost, when seed 200832 stalled. A node's disk was emptied, and then an image of the old one put back.
 It was current again, but the leader's removal of it took effect afterwards. Another disk was lost while it was a learner, which left one voter of two. Every record was still on two disks, and the log needs `admit`.
+That run ended at 5.77 million. A second, from seed 5000001, added 4.30 million with no failure. So 10.07 million faults lost nothing, and stalled once.
 
 Three of its first failures were its own mistakes. It counted a bad disk as made good while the log still had two voters, took the image of a once empty disk for an empty one, and kept the first of two charters.
 
@@ -87,3 +88,4 @@ Nothing here was measured on separate machines.
 Two of its disks were emptied a minute apart, and the third's copy was destroyed. Each node had been ready again within seconds, which now says only that its logs are whole: none had yet copied that old stretch.
 The log lost nothing there that we could see, but that run's check never ended.
 Seed 10, at a lower load, also logged a stretch that could not be repaired. It was stopped before its check had ended, and its cause was not traced.
+[History is now refilled at once](refilling-history.md). Both seeds then kept every promise of safety, once each, but on a less busy machine.

@@ -30,6 +30,10 @@ Other work shared the machine, and more of it while 901194a ran, so only the cor
 | picture p50 and p99, ms | 140, 254 | 187, 227 |
 | peak memory of a node, MiB | 1,684 | 1,785 |
 
+**The new tracker then spent that gain.** With it and the new log, three separate machines took 5.9 cores where 901194a took 5.7, once each ([fault-checking](fault-checking.md)).
+Commits 901194a and 80b0cf4 also ran in turn, three times each, for a minute of the coast on seed 8301. Nodes, load and scorer together took 594 to 636 core-seconds, and 614 to 658.
+Vessels shown twice in revision 0 fell from 0.16–0.17% to 0.07–0.08%.
+
 ## The choices inside a sector
 
 These were made by reasoning, and the tests in `internal/sector` hold them. None was measured against its alternative.
