@@ -8,12 +8,31 @@ says what is checked and how to run it. This is what was run, what it found, and
 ## After the new log, tracker and scheduler
 
 Somebody who had written none of the service ran these on virtual machines, once each. **No acknowledged report was lost or counted twice in any run that gave findings.
-But four cores do not meet the hard load's deadlines, and do not recover from an outage while it lasts.** Three other failures were found.
+But four cores do not meet the hard load's deadlines, and need 85 s to recover from a power cut.** Four other failures were found, and the last is not mended.
 
 - **A coasting track listed old reports of a label** beside or in place of the newest, some 6 s into any silence. It broke *each revision holds what was acknowledged* 55 times in three runs. `db2b4f1` mends it, and the seed that we ran again passes.
 - **Lists of alerts and of acts took 42 to 51 s** on an idle cluster, and over 90 s during the audit. The hard load raises about 25 collision alerts a second, so the book drops some within six minutes. Any range that begins before that
-  recomputes old seconds, even a range of acts, none of which was dropped.
+  recomputes old seconds, even a range of acts, none of which was dropped. `70ce95e` mends it.
 - A scan whose body timed out was answered 400, which tells a site not to send it again. `90b0fd0` makes that a 503.
+- **Just after an outage, a revision can still list an old report of a label** though the next was saved: once in 126 million sources (`d642e58`, seed 7107), and three times in 80 million (`14851ed`, seed 7303).
+  Each time it was revision 8, the weight was under 0.001, and the final was right. Both labels were fading, to an existence of 0.2, and had reports up to 9 s late. In the second case the newer report was logged first.
+  We guess that the live memory then holds two strands of the label, and does not mark the older as replaced. That is unproven.
+
+### The last check
+
+On three machines 15 ms apart under the hard load, and on small clusters. `80b0cf4` was to be the last commit of the service; `14851ed` has two more changes to the tracker.
+
+| commit | where | seed | faults | result |
+| --- | --- | --- | --- | --- |
+| `80b0cf4` | 4 cores, 120 s, not checked | 7201 | none | at the 99th percentile: picture 1.3 s, late scan 11.2 s, final 12.1 s, acknowledgement 437 ms. 2.4 GiB. Honest, but ids changed 0.82 times a vessel-hour (limit 0.5) |
+| `80b0cf4` | 8 cores, 260 s | 7202 | 14, one machine at a time | **every row kept,** over 33 million reports. **Deadlines missed,** also between faults: worst picture 6.4 s, revision 13.9 s; 0.18% refused. Ready in 6 to 23 s, an old disk in 29 s and an empty one in 83 s; 5.1 GiB |
+| `80b0cf4` | 8 cores, 260 s | 7203 | 5 outages | **every row kept,** over 32 million. Ready in 12 to 25 s; worst picture 32 s; 6.2% refused; 4.5 GiB |
+| `80b0cf4` | small: 3 nodes; `borders` on 5; `--divide` | 7210 to 7213; 7220; 7230 | 202 | every row kept |
+| `14851ed` | 8 cores, 160 s | 7302 | 7, one machine at a time | **every row kept,** over 21 million. Worst picture 7.5 s; 0.04% refused. An empty disk took 67 s |
+| `14851ed` | 8 cores, 160 s | 7303 | 3 outages | **one row broken three times,** by one label's old report in revision 8. The others kept, over 20 million. Worst picture 18 s; 3.0% refused |
+| `14851ed` | small: the same three | 7310 to 7313; 7320; 7330 | 198 | every row kept |
+
+That is 29 faults on separate machines, and not the 100 that we meant to strike. The tables below are of the runs before these.
 
 ### The hard load, on three machines 15 ms apart
 
@@ -36,6 +55,10 @@ every 3 s. The others measure only deadlines. Delays are the 99th percentile.
 | `7db32ed` | 8, checked | 7107, 330 | 5 outages of 4 to 10 s | 14 rows kept, over 39 million reports. **Alerts and acts were not listed in time,** so their two rows examined nothing. 9.6% refused; 72 s without a picture; 5 GiB |
 | `7db32ed` | 4\* | 7106, 400 | 6 outages | 49 s to be ready after the first, and **never after the second** |
 | `54fccbb` | 4\* | 7112, 170 | power on all for 5 s, then on two | **no picture until the load ended;** 72% refused; 4.7 GiB. The sites made 6,700 attempts a second |
+| `d642e58` | 4 | 7112, 170 | the same | no picture until the load ended; 61% refused |
+| `6403132` | 4 | 7112, 170 | power on all for 5 s | acknowledgements back in 35 s, and **pictures in 85 s;** 8.5% refused; 4.2 GiB |
+| `4da39d6` | 4 | 7112, 170 | the same, with a wider queue of scans | no picture until the load ended; 7.5% refused; 5.5 GiB. `80b0cf4` took that back |
+| `d642e58` | 8, checked | 7107, 330 | 5 outages | **one row broken,** by that revision. Alerts and acts kept. 4.4% refused; 30 s without a picture |
 | `54fccbb` | 4 | 7113, 135 | twice the reports for a minute | picture 2.4 s; nothing timely refused; 5.3 GiB |
 
 Under the ordinary load (seed 7111, the same machines) the three nodes of `3e5c043` took 5.9 cores, and those of `901194a` 5.7. Pictures took 627 and 419 ms, and acknowledgements 113 and 266 ms.
@@ -53,7 +76,7 @@ Under the ordinary load (seed 7111, the same machines) the three nodes of `3e5c0
 | `3e5c043` | 3 nodes | 2 | 41 | kept |
 | `54fccbb` | 3 nodes; `borders`, 5 nodes, `--divide` | 7180, 7181; 7190 | 89 | kept |
 
-From `5c9dde1` on the checker also acted as an operator, and held acts and alerts against every node. It makes no merge, split or undo. With no list of faults, a run on separate machines does not examine *nothing is acknowledged without a majority*.
+From `5c9dde1` on the checker also acted as an operator, and held acts and alerts against every node. It makes no merge, split or undo. On separate machines, only the last check's outages examined *nothing is acknowledged without a majority*.
 
 ### The tests that changed since `901194a`
 
