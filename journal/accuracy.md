@@ -68,3 +68,19 @@ Seconds summed over all MMSIs, in revision 0, on the worst of five patterns of d
 - `attack-pair` has one honest radar beside the attacker, and nothing can say which is right. The track is nevertheless overconfident, and mostly unflagged.
 - The rule for split boats was written while looking at `autoferry`, so that row is not a blind test.
 - We do not know why the worst area of `bay+mixed` and `wrong-all` rose so far, nor why `wrong-feed` changes more ids.
+
+## Alerts on the same commit
+
+`coastpic drill`, on seeds 8301 to 8303, which nothing was tuned on. We did not trace the late distress alert.
+
+| | limit | `bay+incidents` | `bay+real+incidents` |
+| --- | --- | --- | --- |
+| distress within 2 s | all | **23 of 24** | 24 of 24 |
+| zone entries within 10 s | 95% | 100% | **93.5%** |
+| passes within 50 m, 30 s ahead | 80% | 80.4% | **68.5%** |
+| collision alerts for each pass within 100 m | 3 | 1.2 | 1.3 |
+| AIS switched off, within 3 minutes | 90% | **82%** | **83%** |
+| spoofers | 70% | 100% | 97% |
+| needless, in 10 minutes for 500 vessels | 1 | 0.3 | **3.4** |
+
+The real Solent recording raised 8 alerts, where 8.5 are allowed, and the Australian **3**, where 2.1 are. The thresholds were tuned on both.

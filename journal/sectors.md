@@ -34,6 +34,15 @@ Other work shared the machine, and more of it while 901194a ran, so only the cor
 Commits 901194a and 80b0cf4 also ran in turn, three times each, for a minute of the coast on seed 8301. Nodes, load and scorer together took 594 to 636 core-seconds, and 614 to 658.
 Vessels shown twice in revision 0 fell from 0.16–0.17% to 0.07–0.08%.
 
+Last, on a quiet machine: three runs each in turn, 40 s of the coast on seed 8302, nodes of 4 cores. The verdicts' counts were the same in all six.
+
+| | 901194a | 3017cac |
+| --- | --- | --- |
+| cores of the three nodes together | 4.4 to 4.9 | 4.5 to 4.8 |
+| acknowledgement p99, ms | 41 to 62 | 32 to 39 |
+| picture p99, ms | 174 to 185 | **303 to 314** |
+| peak memory of a node, MiB | 1,685 | 1,757 |
+
 ## The choices inside a sector
 
 These were made by reasoning, and the tests in `internal/sector` hold them. None was measured against its alternative.
