@@ -8,15 +8,17 @@ says what is checked and how to run it. This is what was run, what it found, and
 ## After the new log, tracker and scheduler
 
 Somebody who had written none of the service ran these on virtual machines, once each. **No acknowledged report was lost or counted twice in any run that gave findings.
-But four cores do not meet the hard load's deadlines, and need 85 s to recover from a power cut.** Four other failures were found, and the last is not mended.
+But four cores do not meet the hard load's deadlines, and need 85 s to recover from a power cut.** Four other failures were found, and mended.
 
 - **A coasting track listed old reports of a label** beside or in place of the newest, some 6 s into any silence. It broke *each revision holds what was acknowledged* 55 times in three runs. `db2b4f1` mends it, and the seed that we ran again passes.
 - **Lists of alerts and of acts took 42 to 51 s** on an idle cluster, and over 90 s during the audit. The hard load raises about 25 collision alerts a second, so the book drops some within six minutes. Any range that begins before that
   recomputes old seconds, even a range of acts, none of which was dropped. `70ce95e` mends it.
 - A scan whose body timed out was answered 400, which tells a site not to send it again. `90b0fd0` makes that a 503.
-- **Just after an outage, a revision can still list an old report of a label** though the next was saved: once in 126 million sources (`d642e58`, seed 7107), and three times in 80 million (`14851ed`, seed 7303).
+- **Just after an outage, a revision could still list an old report of a label** though the next was saved: once in 126 million sources (`d642e58`, seed 7107), and three times in 80 million (`14851ed`, seed 7303).
   Each time it was revision 8, the weight was under 0.001, and the final was right. Both labels were fading, to an existence of 0.2, and had reports up to 9 s late. In the second case the newer report was logged first.
-  We guess that the live memory then holds two strands of the label, and does not mark the older as replaced. That is unproven.
+  `TestEveryRevisionListsOnlyTheNewestReportOfALabel` sends restless labels through a sector, late and across outages, and found two causes. A strand remembers only its last change of label, so after two changes
+  a late report of the first label was taken for news (1,664 breaches in 200 seeds). And a revision that looked a label up in the final memory took a strand that had been replaced (69 in 1,000 seeds, most in
+  revisions 7 to 9). With both mended, 1,000 seeds have none. We cannot say which of the two the checker met.
 
 ### The last check
 

@@ -3,6 +3,7 @@ package tracking
 import (
 	"cmp"
 	"slices"
+	"sort"
 )
 
 // heard is the newest of one label's reports among those that a step reads for the first time.
@@ -12,6 +13,7 @@ type heard struct {
 	at    int
 	// firstMs is the time of the oldest of them, and previousMs that of the last but one, or 0.
 	firstMs, previousMs int64
+	overtaken           bool
 }
 
 func (h *heard) reading() *Reading { return &h.batch.readings[h.at] }
@@ -85,6 +87,27 @@ func hear(list []heard, batches []*Batch) []heard {
 		newest = append(newest, h)
 	}
 	return newest
+}
+
+// withoutOvertaken drops the late reports whose labels have a newer one among the batches up to a time. The strands cannot
+// tell: that report's may have had two other labels since.
+func withoutOvertaken(list []heard, batches []*Batch, throughMs int64) []heard {
+	oldestMs := throughMs
+	for i := range list {
+		oldestMs = min(oldestMs, list[i].batch.TimeMs)
+	}
+	for _, batch := range batches {
+		if batch.TimeMs <= oldestMs || batch.TimeMs > throughMs {
+			continue
+		}
+		for _, key := range batch.Keys {
+			at := sort.Search(len(list), func(i int) bool { return list[i].key >= key })
+			if at < len(list) && list[at].key == key && list[at].batch.TimeMs < batch.TimeMs {
+				list[at].overtaken = true
+			}
+		}
+	}
+	return slices.DeleteFunc(list, func(h heard) bool { return h.overtaken })
 }
 
 // newestOf shortens a list to its newest reports, and keeps their order. A live step may read ten seconds of a

@@ -172,6 +172,7 @@ func (s *Step) lookUp(t *strand, site int, timeMs int64, share float64) bool {
 		return false
 	}
 	at, found := s.final.sites[site].find(t.key)
+	found = found && !s.final.sites[site].strands[at].superseded // or its key has had a newer report, whose strand has moved on
 	if found {
 		closed := &s.final.sites[site].strands[at]
 		t.report, t.particulars, t.longLabel, t.timeMs = closed.report, closed.particulars, closed.longLabel, closed.timeMs

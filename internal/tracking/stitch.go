@@ -79,8 +79,9 @@ func (s *stitcher) stitch(batches []*Batch) {
 		*s.site = site{}
 		return
 	}
-	batches, s.site.read = unread(batches, s.site.read, s.now.closedMs)
-	s.heard, s.leftMs = newestOf(hear(s.heard[:0], batches), mostStrands), nil
+	open := batches
+	batches, s.site.read = unread(open, s.site.read, s.now.closedMs)
+	s.heard, s.leftMs = newestOf(withoutOvertaken(hear(s.heard[:0], batches), open, s.site.newestMs), mostStrands), nil
 	s.site.jitter = cmp.Or(s.site.jitter, firstJitter)
 	jitter := s.followLabels()
 	s.pairLoose()

@@ -1,0 +1,64 @@
+package sector_test
+
+import (
+	"cmp"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"coastpic/api"
+	"coastpic/internal/sector"
+)
+
+// restlessLog has labels that go round a few close vessels, scans that come late and out of order, and outages.
+func restlessLog(random *rand.Rand) (entries []logEntry) {
+	const outageEveryS = 30
+	labels, missedOneIn := random.Perm(9), 2+random.IntN(5)
+	outageS := 4 + random.IntN(12)
+	for second := range 90 {
+		if i, j := random.IntN(9), random.IntN(9); random.IntN(2) == 0 {
+			labels[i], labels[j] = labels[j], labels[i]
+		}
+		for _, site := range []string{"a", "b", "c"} {
+			scan := &api.Scan{Site: site, TimeMs: milliseconds(float64(second))}
+			for k := range 6 {
+				if random.IntN(missedOneIn) > 0 {
+					scan.Tracks = append(scan.Tracks, parseReport(fmt.Sprintf("%d,e=%d,ve=3", labels[k], 60*k+3000*(k/4)), float64(second)))
+				}
+			}
+			arrivalS := second + random.IntN(9)*random.IntN(2)
+			if leftS := outageEveryS - arrivalS%outageEveryS; leftS <= outageS {
+				arrivalS += leftS + random.IntN(3)
+			}
+			entries = append(entries, logEntry{milliseconds(float64(arrivalS) + random.Float64()), sector.Record{Scan: scan}})
+		}
+	}
+	slices.SortStableFunc(entries, func(a, b logEntry) int { return cmp.Compare(a.stampMs, b.stampMs) })
+	return entries
+}
+
+func TestEveryRevisionListsOnlyTheNewestReportOfALabel(t *testing.T) {
+	for seed := uint64(145); seed < 165; seed++ { // three of these reach a label that has moved on in the final memory
+		s, accepted := sector.New(smallCoast(), 0), map[[2]string][]int64{}
+		for _, entry := range restlessLog(rand.New(rand.NewPCG(seed, 0))) {
+			outcome := s.Apply(entry.stampMs, entry.record)
+			for _, cut := range outcome.Cuts {
+				for _, track := range cut.Tiles[0].Tracks() {
+					for _, source := range track.Sources {
+						for _, timeMs := range accepted[[2]string{source.Site, source.Label}] {
+							if source.TimeMs < timeMs && timeMs <= cut.TimeMs {
+								t.Errorf("seed %d: revision %d of %d lists %+v, though that label's report of %d was accepted", seed, cut.Revision, cut.TimeMs, source, timeMs)
+							}
+						}
+					}
+				}
+			}
+			for k, verdict := range outcome.Verdicts {
+				if label := [2]string{entry.record.Scan.Site, entry.record.Scan.Tracks[k].Label}; verdict == api.Accepted {
+					accepted[label] = append(accepted[label], entry.record.Scan.TimeMs)
+				}
+			}
+		}
+	}
+}
