@@ -3,7 +3,6 @@ package log
 import (
 	"cmp"
 	"crypto/tls"
-	"crypto/x509"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -35,8 +34,8 @@ type Config struct {
 	// FirstSequence says where one of those begins if it has to be made, as after a restore; 1 if absent.
 	FirstSequence map[string]uint64
 
-	Certificate tls.Certificate // for both ends of a connection; it names this node's host
-	Authority   *x509.CertPool  // signs nodes' certificates and nothing else
+	// TLS is mutual, for both ends of a connection. Its VerifyConnection is asked again about open ones, twice a second.
+	TLS *tls.Config
 
 	WallClock func() time.Time // time.Now if nil
 	Logger    *slog.Logger     // slog.Default if nil
@@ -60,7 +59,7 @@ func (c *Config) complete() error {
 		return fmt.Errorf("node %q is not among its peers: list every node, this one too", c.Name)
 	case len(c.voters()) == 0:
 		return errors.New("no node holds logs: give some of them a log address")
-	case len(c.Peers) > 1 && (c.Authority == nil || len(c.Certificate.Certificate) == 0):
+	case len(c.Peers) > 1 && c.TLS == nil:
 		return errors.New("nodes speak to each other only under mutual TLS: give this one a certificate and the cluster's authority")
 	}
 	return nil
@@ -87,16 +86,9 @@ func (c *Config) holdsLogs() bool { return slices.Contains(c.voters(), c.Name) }
 
 func (c *Config) firstSequence(log string) uint64 { return max(1, c.FirstSequence[log]) }
 
-func (c *Config) mutualTLS() *tls.Config {
-	return &tls.Config{
-		MinVersion: tls.VersionTLS13, Certificates: []tls.Certificate{c.Certificate},
-		RootCAs: c.Authority, ClientCAs: c.Authority, ClientAuth: tls.RequireAndVerifyClientCert,
-	}
-}
-
 func (c *Config) bus() broker.Config {
 	address := c.self().BusAddress
-	b := broker.Config{Name: c.Name, Logger: c.Logger, Address: address, Listen: cmp.Or(c.Listen.BusAddress, address), TLS: c.mutualTLS()}
+	b := broker.Config{Name: c.Name, Logger: c.Logger, Address: address, Listen: cmp.Or(c.Listen.BusAddress, address), TLS: c.TLS}
 	for _, p := range c.Peers {
 		if p.BusAddress != "" {
 			b.Routes = append(b.Routes, p.BusAddress)

@@ -83,7 +83,7 @@ func (l *Log) start(ctx context.Context) (err error) {
 	}
 	l.mesh, err = mesh.Start(mesh.Config{
 		Name: l.config.Name, Listen: cmp.Or(l.config.Listen.LogAddress, l.config.self().LogAddress),
-		TLS: l.config.mutualTLS(), Logger: l.config.Logger, Receive: l.receive, Broken: l.disconnected,
+		TLS: l.config.TLS, Logger: l.config.Logger, Receive: l.receive, Broken: l.disconnected,
 	})
 	if err != nil {
 		return err
@@ -91,6 +91,7 @@ func (l *Log) start(ctx context.Context) (err error) {
 	if err := errors.Join(l.exchangeBeats(ctx), l.compareClocks(ctx)); err != nil {
 		return err
 	}
+	l.running.Go(func() { every(ctx, 5*beatInterval, l.recheck) })
 	if l.store != nil {
 		l.store.Load(l.startGroups)
 		for _, duty := range []func(context.Context){l.tick, l.keepDirectory, l.shareLeads, l.awaitAdmission, l.patrol} {
@@ -99,6 +100,14 @@ func (l *Log) start(ctx context.Context) (err error) {
 		l.running.Go(func() { l.pace.measure(ctx, l.config.Dir) })
 	}
 	return nil
+}
+
+// recheck ends the connections of a node whose certificate has been revoked.
+func (l *Log) recheck() {
+	l.mesh.Recheck()
+	if err := l.bus.Recheck(); err != nil {
+		l.config.Logger.Error("restart this node", "why", err)
+	}
 }
 
 // Close stops the node's part and releases its ports and files.

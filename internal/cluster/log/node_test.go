@@ -74,7 +74,11 @@ func (spec NodeSpec) config(wallClock func() time.Time) (Config, error) {
 	authority.AppendCertsFromPEM(spec.CertificatePEM)
 	return Config{
 		Name: spec.Name, Dir: spec.Dir, Peers: spec.Peers, Listen: spec.Listen, Logs: spec.Logs, Replicas: spec.Replicas,
-		Certificate: certificate, Authority: authority, WallClock: wallClock,
+		TLS: &tls.Config{
+			MinVersion: tls.VersionTLS13, Certificates: []tls.Certificate{certificate},
+			RootCAs: authority, ClientCAs: authority, ClientAuth: tls.RequireAndVerifyClientCert,
+		},
+		WallClock:  wallClock,
 		StartAgain: func(string) { panic(syscall.Exec(os.Args[0], os.Args, os.Environ())) },
 		Logger:     slog.New(slog.NewTextHandler(os.Stderr, nil)),
 	}, err

@@ -26,9 +26,6 @@ var errTurnedAway = errors.New("this node is too busy for more connections")
 
 // rationHandshakes returns a configuration that answers only so many handshakes a second while the node is busy.
 func rationHandshakes(config *tls.Config, busy func() bool) *tls.Config {
-	if config == nil {
-		return nil
-	}
 	rationed, ration := config.Clone(), rate.NewLimiter(handshakesPerSecond, handshakesAtOnce)
 	var lately addresses
 	rationed.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {

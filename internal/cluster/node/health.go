@@ -53,9 +53,8 @@ func profile(w http.ResponseWriter, r *http.Request) {
 }
 
 func (n *node) expiryGauge() prometheus.Collector {
-	expiry := n.mutualTLS.Certificates[0].Leaf.NotAfter
 	options := prometheus.GaugeOpts{Name: "coastpic_certificate_expiry_timestamp_seconds", Help: "When the other nodes will stop trusting this one."}
-	return prometheus.NewGaugeFunc(options, func() float64 { return float64(expiry.Unix()) })
+	return prometheus.NewGaugeFunc(options, func() float64 { return float64(n.identity.Certificate().NotAfter.Unix()) })
 }
 
 // suspectGauges gives this node's own view of the sites, so that a scrape waits for no other node.

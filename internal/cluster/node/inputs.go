@@ -1,7 +1,6 @@
 package node
 
 import (
-	"crypto/tls"
 	"encoding/json"
 	"fmt"
 	"os"
@@ -17,9 +16,9 @@ type inputs struct {
 	founding    *coast.Layout
 	land        []byte
 	credentials []credential.Credential
-	authority   []byte // PEM
-	mutualTLS   *tls.Config
-	servingTLS  *tls.Config      // nil on loopback without TLS
+	authority   []byte           // PEM
+	identity    *pki.Identity    // towards the other nodes
+	public      *pki.Identity    // towards sites and consoles, which may be the same
 	provider    *signin.Provider // nil without "sign_in"
 }
 
@@ -52,20 +51,24 @@ func readInputs(c Config) (*inputs, error) {
 	if in.credentials, err = readCredentials(c.Credentials); err != nil {
 		return nil, err
 	}
-	if in.mutualTLS, err = pki.Mutual(c.TLS.Authority, c.TLS.Certificate, c.TLS.Key); err != nil {
-		return nil, err
+	return in, in.readCertificates(c.TLS)
+}
+
+func (in *inputs) readCertificates(files TLS) error {
+	trust, err := pki.Trusting(files.Authority)
+	if err != nil {
+		return err
 	}
-	if in.authority, err = os.ReadFile(c.TLS.Authority); err != nil {
-		return nil, err
+	if in.authority, err = os.ReadFile(files.Authority); err != nil {
+		return err
 	}
-	switch {
-	case !c.secure():
-	case c.TLS.PublicCertificate != "":
-		in.servingTLS, err = pki.Serving(c.TLS.PublicCertificate, c.TLS.PublicKey)
-	default:
-		in.servingTLS, err = pki.Serving(c.TLS.Certificate, c.TLS.Key)
+	if in.identity, err = pki.ReadIdentity(files.Certificate, files.Key, trust.RootCAs); err != nil {
+		return err
 	}
-	return in, err
+	if in.public = in.identity; files.PublicCertificate != "" {
+		in.public, err = pki.ReadIdentity(files.PublicCertificate, files.PublicKey, nil)
+	}
+	return err
 }
 
 // ReadLand reads the GeoJSON that consoles draw as land.

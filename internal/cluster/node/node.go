@@ -5,6 +5,7 @@ package node
 import (
 	"cmp"
 	"context"
+	"crypto/x509"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -71,8 +72,8 @@ func Run(ctx context.Context, config Config, logger *slog.Logger) error {
 func (n *node) logConfig(ctx context.Context) log.Config {
 	c := log.Config{
 		Name: n.config.Name, Dir: n.config.LogDir(), Replicas: n.config.Replicas,
-		Listen:      log.Peer{BusAddress: n.config.Listen.Bus, LogAddress: n.config.Listen.Log},
-		Certificate: n.mutualTLS.Certificates[0], Authority: n.mutualTLS.RootCAs,
+		Listen:     log.Peer{BusAddress: n.config.Listen.Bus, LogAddress: n.config.Listen.Log},
+		TLS:        n.identity.Mutual(func(*x509.Certificate) error { return nil }),
 		StartAgain: func(why string) { n.startAgain(ctx, why) }, WallClock: wallClock(), Logger: n.logger,
 	}
 	for _, s := range n.founding.Sectors {

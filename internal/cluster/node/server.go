@@ -20,7 +20,7 @@ const (
 func (n *node) serveHTTP(ctx context.Context, listener net.Listener) error {
 	server := &http.Server{
 		Handler:           n.handler(),
-		TLSConfig:         rationHandshakes(n.servingTLS, func() bool { return n.gateway.InStorm() || n.ledger.Ready() != nil }),
+		TLSConfig:         rationHandshakes(n.public.Serving(), func() bool { return n.gateway.InStorm() || n.ledger.Ready() != nil }),
 		ReadHeaderTimeout: headersWithin,
 		IdleTimeout:       idleFor,
 		MaxHeaderBytes:    headerBytes,
@@ -30,7 +30,7 @@ func (n *node) serveHTTP(ctx context.Context, listener net.Listener) error {
 	newConnections(n.config.Limits).attach(server)
 	failed := make(chan error, 1)
 	go func() {
-		if n.servingTLS != nil {
+		if n.config.secure() {
 			failed <- server.ServeTLS(listener, "", "")
 		} else {
 			failed <- server.Serve(listener)

@@ -20,9 +20,11 @@ func TestSitesAndConsolesGetOnlyAuthenticatedCiphers(t *testing.T) {
 		t.Fatal(err)
 	}
 	server := httptest.NewUnstartedServer(http.NotFoundHandler())
-	if server.TLS, err = Serving(file, file); err != nil {
+	identity, err := ReadIdentity(file, file, nil)
+	if err != nil {
 		t.Fatal(err)
 	}
+	server.TLS = identity.Serving()
 	server.StartTLS()
 	defer server.Close()
 	accepted := 0

@@ -76,12 +76,13 @@ func (undivided) FirstSequence(int) uint64     { return 1 }
 func startSets(t *testing.T, layout *coast.Layout, witnesses []*witness) (sets []*Set) {
 	authority, _ := pki.NewAuthority("test")
 	pair, _ := pki.IssueNode(authority, "node", "127.0.0.1")
-	config := log.Config{Authority: x509.NewCertPool(), Logger: slog.New(slog.DiscardHandler)}
+	own, _ := tls.X509KeyPair(pair.Certificate, pair.Key)
+	roots := x509.NewCertPool()
+	roots.AppendCertsFromPEM(authority.Certificate)
+	config := log.Config{TLS: &tls.Config{Certificates: []tls.Certificate{own}, RootCAs: roots}, Logger: slog.New(slog.DiscardHandler)}
 	for _, r := range layout.Sectors {
 		config.Logs = append(config.Logs, r.ID)
 	}
-	config.Authority.AppendCertsFromPEM(authority.Certificate)
-	config.Certificate, _ = tls.X509KeyPair(pair.Certificate, pair.Key)
 	for i := range witnesses {
 		config.Peers = append(config.Peers, log.Peer{Name: fmt.Sprint("n", i), BusAddress: ports.ReserveAddress(), LogAddress: ports.ReserveAddress()})
 	}

@@ -35,10 +35,15 @@ type Config struct {
 type Broker struct {
 	Conn   *nats.Conn
 	server *server.Server
+
+	config     Config
+	handshakes *handshakes
 }
 
 // Start returns once the broker listens. It does not wait for its peers.
 func Start(c Config) (*Broker, error) {
+	handshakes := &handshakes{}
+	c.TLS = handshakes.watch(c.TLS)
 	options, err := c.options()
 	if err != nil {
 		return nil, err
@@ -70,7 +75,7 @@ func Start(c Config) (*Broker, error) {
 		s.Shutdown()
 		return nil, fmt.Errorf("connect to the bus: %w", err)
 	}
-	return &Broker{Conn: conn, server: s}, nil
+	return &Broker{Conn: conn, server: s, config: c, handshakes: handshakes}, nil
 }
 
 // Stop returns once the broker has let go of its port.

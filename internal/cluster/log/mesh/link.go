@@ -36,6 +36,8 @@ type link struct {
 	secure *tls.Conn
 	buffer []byte // the reader's
 
+	handshake tls.ConnectionState // once it has greeted
+
 	mu     sync.Mutex
 	queue  []Frame
 	bytes  int           // of the queue
@@ -54,7 +56,7 @@ func (l *link) greet(name string) (peer string, err error) {
 		return "", err
 	}
 	frame, err := l.read()
-	l.socket.patience = silentAfter
+	l.socket.patience, l.handshake = silentAfter, l.secure.ConnectionState()
 	return string(frame), err
 }
 

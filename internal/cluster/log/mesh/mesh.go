@@ -91,6 +91,19 @@ func (m *Mesh) Send(peer string, frame Frame) bool {
 	return len(links) > 0 && links[len(links)-1].send(frame) // an older one may lead to a process that is gone
 }
 
+// Recheck ends the connections that the TLS settings' VerifyConnection would now refuse.
+func (m *Mesh) Recheck() {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	for _, links := range m.links {
+		for _, l := range links {
+			if verify := m.config.TLS.VerifyConnection; verify != nil && verify(l.handshake) != nil {
+				_ = l.socket.Close()
+			}
+		}
+	}
+}
+
 func (m *Mesh) accept(listener net.Listener) {
 	for m.ctx.Err() == nil {
 		if conn, err := listener.Accept(); err == nil {
