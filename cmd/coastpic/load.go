@@ -15,9 +15,9 @@ import (
 	"coastpic/client"
 	"coastpic/internal/coast"
 	"coastpic/internal/trial/load"
-	"coastpic/internal/trial/promises"
 	"coastpic/internal/trial/scenario"
 	"coastpic/internal/trial/simulate"
+	"coastpic/internal/trial/tally"
 )
 
 // loadFlags are the flags of every command that measures a cluster under load.
@@ -89,7 +89,7 @@ func showLoad(cmd *cobra.Command, result *load.Result, out string) error {
 
 func init() {
 	var f loadFlags
-	var clusterFile, site, answersFile string
+	var clusterFile, site, tallyFile string
 	share := &f.options.Simulation
 	cmd := &cobra.Command{
 		Use:   "load --cluster CLUSTER.JSON --scenario NAME",
@@ -110,12 +110,12 @@ docs/load.md defines each figure.`,
 					return err
 				}
 			}
-			if answersFile == "" {
+			if tallyFile == "" {
 				return f.run(cmd, clusterFile)
 			}
-			var book promises.AnswerBook
+			var book tally.Book
 			f.options.Witness = &book
-			return errors.Join(f.run(cmd, clusterFile), os.WriteFile(answersFile, book.Lines.Bytes(), 0o644))
+			return errors.Join(f.run(cmd, clusterFile), writeTally(tallyFile, book.Tally()))
 		},
 	}
 	f.addTo(cmd)
@@ -125,7 +125,7 @@ docs/load.md defines each figure.`,
 	flags.IntVar(&share.Share, "share", 0, "which of them this is, from 0")
 	flags.StringVar(&site, "site", "", "be the share of the site with this `id`, where each site is a share")
 	flags.Int64Var(&share.StartMs, "start-ms", 0, "when all shares start, in Unix milliseconds (default: as soon as possible)")
-	flags.StringVar(&answersFile, "answers", "", "write every answer that the sites got to this `file`, for check --answers")
+	flags.StringVar(&tallyFile, "tally", "", "sum up what the sites were told is saved in this `file`, for coastpic tally")
 	flags.BoolVar(&f.options.NoSites, "no-sites", false, "run only the consoles, while other processes run the sites with --consoles 0")
 	cmd.MarkFlagsMutuallyExclusive("site", "no-sites")
 	cmd.MarkFlagsMutuallyExclusive("site", "shares")
