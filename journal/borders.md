@@ -84,6 +84,8 @@ A crossing is judged only if its vessel was shown at both ends of its 40 s, whic
 - A band of 25 m in which both sectors may take a new vessel, so that one moored on the line is not left to neither, doubled vessels at birth. The two estimates differ by far less, and 5 m is enough.
 - A vessel that was being given away counted as already foreign, and so took the neighbour's younger id, while the neighbour took the older. Both then hid it for 13 s. Only real hulls and labels brought that out.
 - The list of a sector's sites lost its guests in one place where a memory names sites by their places. An upgrade at a border would have handed over wrong labels.
+- New rules that began from an old handover did not know of the ids given away since, and showed them beside the neighbour for seconds. We thought of logging each gift in the giver's own log first,
+  which costs a write a second for ever. Instead a handover lists the ids near a border, and new rules that have missed a final drop those. A rolling upgrade misses none.
 - `/readyz` wanted every sector to be running, so one that was down would have taken every node out of a load balancer.
 - A node served only while it heard most of the cluster. With five of nine down, a sector that had all its own nodes stopped for 7.7 s, and so would either of two sectors on six nodes if the other failed.
   Now most replicas of its own log are enough.

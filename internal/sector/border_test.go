@@ -277,3 +277,15 @@ func TestMemoriesThatBeginAgainKeepTheIDsOfVesselsAtABorder(t *testing.T) {
 		}
 	}
 }
+
+func TestNewRulesShowNoIDThatWasGivenAwayAfterTheirHandover(t *testing.T) {
+	for handoverS := int64(12); handoverS < 30; handoverS += 3 {
+		p, restartS := newPair(borderedCoast(), promptly), int(handoverS)+20
+		p.sail(0, restartS)
+		handover := cutAt(p.cuts[0], float64(handoverS), sector.FinalRevision).Handover()
+		p.sectors[0] = must(sector.TakeOver(p.layout, 0, milliseconds(float64(restartS)), sector.Record{Handover: handover}))
+		replay(p.sectors[0], p.logs[0], 0)
+		p.sail(restartS, voyageS)
+		checkSteady(t, p.shown(t), 80, voyageS-12)
+	}
+}

@@ -5,6 +5,7 @@ import (
 	"compress/gzip"
 	"encoding/json"
 	"fmt"
+	"slices"
 
 	"coastpic/internal/alerts"
 	"coastpic/internal/coast"
@@ -34,6 +35,8 @@ type handover struct {
 	// The titles at the borders name regions, so they hold only while the layout has this fingerprint.
 	Layout   string          `json:"layout"`
 	Register border.Register `json:"register"`
+	// Claimed are the ids near enough to a border for a later final to have given them away.
+	Claimed []string `json:"claimed"`
 }
 
 type namedVessel struct {
@@ -48,6 +51,9 @@ func (c *Cut) Handover() []byte {
 		ClockMs: CutMs(c.TimeMs, FinalRevision), Sites: saved.Sites, Receipts: saved.Receipts,
 		Orders: saved.Orders.after(watch.owed), Watch: watch.memory.Handover(everywhere),
 		Divisions: saved.Divisions, Layout: c.after.layout.Fingerprint(), Register: c.after.border().Register,
+	}
+	for _, claim := range c.after.border().notice.Claims {
+		h.Claimed = append(h.Claimed, claim.ID)
 	}
 	for _, name := range namesIn(orElse(c.after.live, c.after.sound)(), c.sites.At(maxTimeMs)) {
 		vessel := namedVessel{ID: name.ID}
@@ -106,6 +112,9 @@ func TakeOver(layout *coast.Layout, index int, clockMs int64, record Record) (*S
 	h, err := unpackHandover(record.Handover)
 	if err != nil {
 		return nil, err
+	}
+	if lastFinalMs(clockMs) > lastFinalMs(h.ClockMs) { // a neighbour may be showing them by now
+		h.Vessels = slices.DeleteFunc(h.Vessels, func(v namedVessel) bool { return slices.Contains(h.Claimed, v.ID) })
 	}
 	var names []tracking.Name
 	for _, vessel := range h.Vessels {

@@ -37,6 +37,11 @@ func (n *node) divide(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	whole := layout.Sectors[index]
+	// The new half could be left on nodes that cannot run the rules under which it began.
+	if other, found := n.replicas.OtherRules(); found {
+		answer.Errorf(w, http.StatusConflict, "node %s runs the rules %s, and this node others: finish the upgrade, and then divide", other.Node, other.Rules)
+		return
+	}
 	if err := n.createHeir(r.Context(), layout.Heir(whole.ID)); err != nil {
 		answer.Errorf(w, http.StatusServiceUnavailable, "the new sector's log cannot be made just now, so nothing has changed: %v", err)
 		return

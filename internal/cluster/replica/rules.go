@@ -62,6 +62,18 @@ func differentRules(inForce, own string) error {
 		"run the same version of coastpic with the same coast file on every node", inForce, own)
 }
 
+// OtherRules returns a replica of any sector whose node has other rules than this one, as during an upgrade.
+func (s *Set) OtherRules() (other Status, found bool) {
+	for index := range s.Layout().Sectors {
+		for _, status := range s.Statuses(index) {
+			if status.Rules != s.rules {
+				return status, true
+			}
+		}
+	}
+	return other, false
+}
+
 // ruling brings a log under this node's rules, where that is allowed.
 type ruling struct {
 	*replica
