@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"time"
 
 	"github.com/spf13/cobra"
 
@@ -17,7 +16,7 @@ import (
 func init() {
 	var f loadFlags
 	var options promises.Options
-	var clusterFile, answersFile string
+	var clusterFile string
 	cmd := &cobra.Command{
 		Use:   "check --cluster CLUSTER.JSON --scenario NAME",
 		Short: "Load a fresh cluster while you break it, and hold all that happens against the promises",
@@ -33,9 +32,6 @@ faults you like meanwhile, and bring every node back before the end.`,
 			}
 			if err := f.resolve(); err != nil {
 				return err
-			}
-			if answersFile != "" {
-				options.Answers = func() ([]byte, error) { return awaitFile(cmd, answersFile) }
 			}
 			options.Load = f.options
 			options.Load.Progress = func(seconds int, line string) {
@@ -54,22 +50,11 @@ faults you like meanwhile, and bring every node back before the end.`,
 	f.addTo(cmd)
 	flags := cmd.Flags()
 	flags.StringVar(&clusterFile, "cluster", "", "the cluster.json `file` that up or init wrote")
-	flags.StringVar(&answersFile, "answers", "", "leave the sites to load --answers on other machines, and afterwards wait for this `file` of all their answers")
 	flags.BoolVar(&options.OneExport, "one-export", false, "read each stretch of reports from one node in turn, and not from all")
 	flags.Int64Var(&f.options.Simulation.StartMs, "start-ms", 0, "when the sites start, in Unix milliseconds (default: as soon as possible)")
 	cobra.CheckErr(cmd.MarkFlagRequired("cluster"))
 	cmd.AddCommand(explainCommand(), checkHistoryCommand())
 	root.AddCommand(cmd)
-}
-
-func awaitFile(cmd *cobra.Command, path string) ([]byte, error) {
-	cmd.PrintErrf("waiting for %s: join the sites' answers in one file, and then give it that name\n", path)
-	for ; cmd.Context().Err() == nil; time.Sleep(time.Second) {
-		if text, err := os.ReadFile(path); !errors.Is(err, os.ErrNotExist) {
-			return text, err
-		}
-	}
-	return nil, cmd.Context().Err()
 }
 
 func explainCommand() *cobra.Command {

@@ -66,6 +66,9 @@ func TestAChangedCoastTakesEffectOnceMostNodesHaveIt(t *testing.T) {
 	awaitRefusal(0)
 	traffic.awaitMore(t, 4)
 	c.AwaitReady(1, 2)
+	if status, why := c.Request(1, http.MethodPost, "/v1/sectors/s1/divide", c.AdminToken, nil); status != http.StatusConflict {
+		t.Errorf("a division while the rules differ gets %d %s", status, why)
+	}
 
 	restartChanged(1)
 	c.AwaitReady(0, 1)

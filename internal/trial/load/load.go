@@ -36,7 +36,7 @@ type Options struct {
 	Simulation simulate.Options
 	WarmUpS    int  // at the start, not measured
 	Consoles   Mix  // over all shares
-	NoSites    bool // other processes run them; a witness still hears what they are due to send
+	NoSites    bool // other processes run them
 	JSONSites  bool
 	// PlainTimeout, if set, makes each site a plain client that waits this long for every answer.
 	PlainTimeout time.Duration
@@ -147,7 +147,7 @@ func (r *run) drive(ctx context.Context) error {
 	r.tasks.Go(func() { r.measureCosts(ctx, &http.Client{Transport: transport}) })
 	r.tasks.Go(func() { r.settleLateScans(ctx) })
 	r.tasks.Go(func() { r.reportProgress(ctx) })
-	if !r.NoSites || r.Witness != (NoWitness{}) {
+	if !r.NoSites {
 		r.sendAll(ctx, sites, first)
 	}
 	if r.readsFinals() || len(r.consoles) > 0 {

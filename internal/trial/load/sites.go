@@ -117,9 +117,7 @@ func (r *run) post(ctx context.Context, site site, arrival *api.Arrival) {
 	scan, dueMs, sentMs := &arrival.Scan, arrival.ReceivedMs, nowMs()
 	trying, cancel := context.WithDeadline(ctx, time.UnixMilli(r.giveUpAtMs(dueMs)))
 	defer cancel()
-	if r.Witness.Sending(scan); r.NoSites {
-		return
-	}
+	r.Witness.Sending(scan)
 	var followed *followedScan
 	if r.measured(scan.TimeMs) {
 		followed = r.late.follow(scan)

@@ -41,9 +41,6 @@ type Options struct {
 	Enough <-chan struct{}
 	// OneExport has each stretch exported by one node, in turn, and not by all of them.
 	OneExport bool
-	// Answers, if set, leaves the sites to other processes, which each keep an [AnswerBook]. It is called
-	// after the load, for all of their books.
-	Answers func() ([]byte, error)
 }
 
 // keeper is what the audit needs of a node. Each call keeps trying until its context ends.
@@ -75,11 +72,7 @@ func Check(ctx context.Context, options Options) (*Result, error) {
 		case <-loading.Done():
 		}
 	}()
-	options.Load.NoSites = options.Answers != nil
 	o, measured, err := observe(loading, options.Load)
-	if err == nil && options.Answers != nil {
-		err = o.enterAnswers(options.Answers)
-	}
 	if err != nil {
 		return nil, err
 	}

@@ -73,6 +73,10 @@ func (e *export) addRun(shared, reports []byte) error {
 
 // checkRepeats holds that the region accepted each identity once.
 func (e *export) checkRepeats(id string, f *findings) {
+	type scanName struct {
+		Site   string
+		TimeMs int64
+	}
 	byScan := map[scanName][]*run{}
 	for _, lines := range e.runs {
 		if name := (scanName{Site: lines.Site, TimeMs: lines.TimeMs}); lines.Verdict == api.Accepted {

@@ -40,7 +40,6 @@ type observer struct {
 
 	record *record
 	grader *grader
-	remote *remoteScans // nil unless other processes run the sites
 }
 
 // node is a console's and an operator's connection to one node alone.
@@ -55,9 +54,6 @@ func observe(ctx context.Context, options load.Options) (*observer, *load.Result
 	running, stop := context.WithCancel(ctx)
 	defer stop()
 	o := &observer{ctx: running, sites: map[string]*client.Client{}}
-	if options.NoSites {
-		o.remote = &remoteScans{}
-	}
 	if err := o.connect(options.Cluster); err != nil {
 		return nil, nil, err
 	}
@@ -126,9 +122,6 @@ func (o *observer) Truth(second *truth.Second) {
 func (o *observer) Sending(sent *api.Scan) {
 	o.record.sending(sent, nowMs())
 	o.grader.sending(sent, nowMs())
-	if o.remote != nil {
-		o.remote.Store(nameOf(sent), sent)
-	}
 }
 
 func (o *observer) Answered(sent *api.Scan, ack *api.Acknowledgement) {
