@@ -15,8 +15,10 @@ import (
 // Fuser fuses one vessel after another, with one scratch space.
 type Fuser struct {
 	estimates []Estimate
+	scratch   []float64
 	shares    []float64
 	sharpest  []float64 // the shares of about the least area
+	copies    []float64 // 1 over each worth
 	// What measure last found: √gᵢ for each share, where gᵢ is how fast weight on it shrinks the ellipse;
 	// Σ aᵢ√gᵢ and Σ aᵢ²gᵢ/worthᵢ; and the intersection with those shares.
 	roots             []float64
@@ -31,7 +33,8 @@ func (f *Fuser) Fuse(estimates []Estimate, budget float64) (mean gaussian.Vector
 	const honest, rounding = 8, 1.0002
 	const slack = 1.02 // over the budget
 	n := len(estimates)
-	f.estimates, f.shares, f.roots = estimates, slices.Grow(f.shares[:0], n)[:n], slices.Grow(f.roots[:0], n)[:n]
+	f.estimates, f.scratch = estimates, slices.Grow(f.scratch[:0], 4*n)[:4*n]
+	f.shares, f.sharpest, f.copies, f.roots = f.scratch[:n], f.scratch[n:2*n], f.scratch[2*n:3*n], f.scratch[3*n:]
 	if n == 1 {
 		f.shares[0] = 1
 		cov.SetInverse(estimates[0].Info)
@@ -39,18 +42,17 @@ func (f *Fuser) Fuse(estimates []Estimate, budget float64) (mean gaussian.Vector
 		return estimates[0].Mean, cov, f.shares
 	}
 	least := float64(f.leastArea())
-	f.sharpest = append(f.sharpest[:0], f.shares...)
 	if area, most := f.trade(budget*least), float64(slack*budget*least); area > most {
 		f.retreat((area - most) / (area - least))
 	}
-	var inner gaussian.Matrix
+	weights, spread := f.weigh(), f.sharpest
 	var pull gaussian.Vector
-	weights = f.roots
 	for i, share := range f.shares {
-		weights[i] = share * f.roots[i] / f.rootSum // which makes the bound least
-		inner.AddScaled(share*share/weights[i], estimates[i].Info)
+		spread[i] = share * share / weights[i]
 		pull = pull.Plus(share, estimates[i].Info.Times(estimates[i].Mean))
 	}
+	var inner gaussian.Matrix
+	information(&inner, estimates, spread)
 	mean = f.cov.Times(pull)
 	cov.SetSandwich(&f.cov, &inner)
 	cov.Scale(max(rounding, Disagreement(estimates, f.shares, &mean)/honest))
@@ -62,23 +64,27 @@ func (f *Fuser) Fuse(estimates []Estimate, budget float64) (mean gaussian.Vector
 // the weight to and fro for ever. No weights can beat area·2/max gᵢ (Kiefer and Wolfowitz 1960).
 func (f *Fuser) leastArea() float64 {
 	const mostSteps, closeEnough, likelyGap = 6, 1.03, 1.15
-	for i := range f.estimates { // the sharpest have a head start
-		f.shares[i] = f.estimates[i].Worth * f.estimates[i].Info.PositionDet()
+	estimates, shares, total := f.estimates, f.sharpest[:len(f.estimates)], 0.0
+	for i := range estimates { // the sharpest have a head start
+		shares[i] = float64(estimates[i].Worth * estimates[i].Info.PositionDet())
+		total += shares[i]
 	}
-	normalise(f.shares)
 	least, bound := math.Inf(1), 0.0
+	var gradient gaussian.Matrix
 	for step := 0; step < mostSteps && least > closeEnough*bound; step++ {
-		area, steepest := f.measure(), 0.0
-		for i, root := range f.roots {
-			g := root * root
+		area, steepest := f.intersect(normalise(shares, total), &gradient), 0.0
+		total = 0
+		for i := range estimates {
+			g := slope(&gradient, estimates[i].Info)
 			if steepest = max(steepest, g); step%2 == 0 {
 				g *= g * g
 			}
-			f.shares[i] *= g
+			shares[i] = float64(shares[i] * g)
+			total += shares[i]
 		}
-		normalise(f.shares)
 		least, bound = min(least, area), max(bound, 2*area/steepest)
 	}
+	normalise(shares, total)
 	return math.Sqrt(least * max(bound, least/likelyGap))
 }
 
@@ -87,20 +93,25 @@ func (f *Fuser) leastArea() float64 {
 // what it gains over what it costs, which is in proportion to gᵢ over √gᵢ / Σ aⱼ√gⱼ + price · (aᵢgᵢ/worthᵢ) / Σ aⱼ²gⱼ/worthⱼ.
 func (f *Fuser) trade(target float64) (area float64) {
 	const steps, firstPrice = 3, 0.8
-	f.shareByWorth()
+	shares, copies, total := f.shares[:len(f.roots)], f.copies[:len(f.roots)], 0.0
+	for i := range shares {
+		worth := f.estimates[i].Worth
+		shares[i], copies[i], total = worth, 1/worth, total+worth
+	}
 	price := firstPrice
 	for step := 0; ; step++ {
-		area = f.measure() * f.rootSum * f.rootSum / 2
-		if step == steps {
+		normalise(shares, total)
+		if area = f.measure(); step == steps {
 			return area
 		}
 		price *= target / area * math.Sqrt(target/area)
 		perRoot, perError := 1/f.rootSum, price/f.errorSum
+		total = 0
 		for i, root := range f.roots {
-			ratio := root / (perRoot + float64(perError*root*f.shares[i]/f.estimates[i].Worth))
-			f.shares[i] *= ratio * ratio * ratio
+			ratio := root / (perRoot + float64(perError*root*shares[i]*copies[i]))
+			shares[i] = float64(shares[i] * ratio * ratio * ratio)
+			total += shares[i]
 		}
-		normalise(f.shares)
 	}
 }
 
@@ -112,43 +123,69 @@ func (f *Fuser) retreat(way float64) {
 	f.measure()
 }
 
-func (f *Fuser) shareByWorth() {
-	for i := range f.estimates {
-		f.shares[i] = f.estimates[i].Worth
+// measure returns the area, over π, of the bound that the shares give with their best weights.
+func (f *Fuser) measure() float64 {
+	var gradient gaussian.Matrix
+	area, rootSum, errorSum := f.intersect(f.shares, &gradient), 0.0, 0.0
+	estimates, roots, copies := f.estimates[:len(f.shares)], f.roots[:len(f.shares)], f.copies[:len(f.shares)]
+	for i := range estimates { // apart, so that the square roots overlap
+		roots[i] = slope(&gradient, estimates[i].Info)
 	}
-	normalise(f.shares)
+	for i, share := range f.shares {
+		root := math.Sqrt(roots[i])
+		part := float64(share * root)
+		roots[i], rootSum, errorSum = root, rootSum+part, errorSum+float64(part*part*copies[i])
+	}
+	f.rootSum, f.errorSum = rootSum, errorSum
+	return area * rootSum * rootSum / 2
 }
 
-// measure intersects with the shares, and returns the area of the position's ellipse, over π. With G the covariance less
-// the inverse of its information's speed block, gᵢ = tr(G Yᵢ), and Σ aᵢgᵢ = 2.
-func (f *Fuser) measure() float64 {
-	const leastGradient = 1e-9 // so that rounding cannot make it negative
+// intersect sets the covariance to the intersection with some shares, and returns the area of its position's ellipse, over π.
+// It sets the gradient G to that covariance less the inverse of its information's speed block.
+func (f *Fuser) intersect(shares []float64, gradient *gaussian.Matrix) float64 {
 	var info gaussian.Matrix
-	information(&info, f.estimates, f.shares)
+	information(&info, f.estimates, shares)
 	f.cov.SetInverse(&info)
-	gradient, speed := f.cov, info.Speed().Inverse()
+	speed := info.Speed().Inverse()
+	*gradient = f.cov
 	gradient[gaussian.UU] -= speed.EE
 	gradient[gaussian.UV] -= speed.EN
 	gradient[gaussian.VV] -= speed.NN
-	rootSum, errorSum := 0.0, 0.0
-	for i, share := range f.shares {
-		g := max(gradient.TraceWith(f.estimates[i].Info), leastGradient)
-		f.roots[i] = math.Sqrt(g)
-		rootSum, errorSum = rootSum+float64(share*f.roots[i]), errorSum+share*share*g/f.estimates[i].Worth
-	}
-	f.rootSum, f.errorSum = rootSum, errorSum
 	return math.Sqrt(f.cov.PositionDet())
 }
 
-// normalise makes some shares sum to 1, and none so small that nothing can be divided by it.
-func normalise(shares []float64) {
-	const leastShare = 1e-12
-	sum := 0.0
-	for _, share := range shares {
-		sum += share
+// slope returns gᵢ = tr(G Yᵢ). Σ aᵢgᵢ = 2.
+func slope(gradient, info *gaussian.Matrix) float64 {
+	const least = 1e-9 // so that rounding cannot make it negative
+	if g := gradient.TraceWith(info); g > least {
+		return g
 	}
-	r := 1 / sum
+	return least
+}
+
+// normalise makes some shares sum to 1, and none so small that nothing can be divided by it.
+func normalise(shares []float64, total float64) []float64 {
+	const leastShare = 1e-12
+	r := 1 / total
 	for i := range shares {
 		shares[i] = float64(shares[i]*r) + leastShare
 	}
+	return shares
+}
+
+// weigh returns the weights that make the bound least, wᵢ ∝ aᵢ√gᵢ. They are whole millionths, which are short to write, and none is 0.
+func (f *Fuser) weigh() []float64 {
+	weights, whole := f.roots, max(1_000_000, 2*len(f.roots))
+	left, heaviest, unitsPerPart := whole, 0, float64(whole-len(weights))/f.rootSum
+	for i, share := range f.shares {
+		units := 1 + int(share*f.roots[i]*unitsPerPart)
+		if weights[i], left = float64(units), left-units; weights[i] > weights[heaviest] {
+			heaviest = i
+		}
+	}
+	weights[heaviest] += float64(left)
+	for i := range weights {
+		weights[i] /= float64(whole)
+	}
+	return weights
 }
