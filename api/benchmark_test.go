@@ -52,13 +52,13 @@ func BenchmarkScan(b *testing.B) {
 	}
 }
 
-// BenchmarkPicture writes 500 tracks of ten sources, of which three have weight.
+// BenchmarkPicture writes 500 tracks of ten sources.
 func BenchmarkPicture(b *testing.B) {
 	picture := &api.Picture{Region: "r07"}
 	for _, r := range typicalScan().Tracks {
 		track := api.Track{ID: "7K2M9Q0A", State: r.State, Existence: r.Existence}
 		for i := range 10 {
-			track.Sources = append(track.Sources, api.Source{Site: "radar-017", Label: r.Label, TimeMs: 1798761600420, Weight: r.Existence * float64(i/7)})
+			track.Sources = append(track.Sources, api.Source{Site: "radar-017", Label: r.Label, TimeMs: 1798761600420, Weight: float64(1234*i) / 1e6})
 		}
 		picture.Tracks = append(picture.Tracks, track)
 	}

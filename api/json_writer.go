@@ -21,11 +21,14 @@ func writeDouble(b []byte, before string, value float64) []byte {
 
 func appendDouble(b []byte, value float64) []byte {
 	switch size := math.Abs(value); {
-	case size >= leastPlain && size < mostQuick:
+	case size >= leastPlain && size < mostShort:
 		if value < 0 {
 			b = append(b, '-')
 		}
-		return appendQuick(b, size)
+		if text, ok := appendShort(b, size); ok {
+			return text
+		}
+		value = size
 	case math.Float64bits(value) == 0:
 		return append(b, '0')
 	case !finite(value):
@@ -53,7 +56,7 @@ func appendString(b []byte, value string) []byte {
 	letters := quoted[len(b)+1:][:len(value)]
 	for i := range letters {
 		c := value[i]
-		if letters[i] = c; !isPlain(c) {
+		if letters[i] = c; !plain[c] {
 			return writeAny(b, "", value)
 		}
 	}
@@ -61,8 +64,13 @@ func appendString(b []byte, value string) []byte {
 	return quoted
 }
 
-// isPlain reports whether a byte is ASCII that JSON need not escape.
-func isPlain(c byte) bool { return c-' ' < utf8.RuneSelf-' ' && c != '"' && c != '\\' }
+// plain says which bytes are ASCII that JSON need not escape.
+var plain = func() (table [256]bool) {
+	for c := ' '; c < utf8.RuneSelf; c++ {
+		table[c] = c != '"' && c != '\\'
+	}
+	return table
+}()
 
 // writeKnown writes an optional field, unless it is zero.
 func writeKnown[T comparable](b []byte, before string, value T, write func([]byte, string, T) []byte) []byte {

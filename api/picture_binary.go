@@ -1,11 +1,14 @@
 package api
 
 import (
+	"bytes"
 	"crypto/sha256"
 	"encoding/hex"
 	"fmt"
+	"iter"
 	"math/bits"
 	"slices"
+	"sync"
 
 	"google.golang.org/protobuf/encoding/protowire"
 )
@@ -14,58 +17,53 @@ const (
 	tracksField  = 6
 	sourcesField = 12 // of a track
 	digestField  = 15
-
-	typicalHeaderBytes = 128
 )
 
+// drafts lends the buffers in which a picture is written, before its length is known.
+var drafts = sync.Pool{New: func() any { return new([]byte) }}
+
 // Seal sets the picture's digest and returns its Protocol Buffers form.
-func (p *Picture) Seal() []byte {
-	b := p.putContent(nil)
+func (p *Picture) Seal() []byte { return p.SealWith(p.eachTrack) }
+
+// SealWith is Seal for a picture whose tracks come one by one, and need not be kept.
+func (p *Picture) SealWith(tracks iter.Seq[*Track]) []byte {
+	draft := drafts.Get().(*[]byte)
+	defer drafts.Put(draft)
+	b := p.putContent((*draft)[:0], tracks)
 	sum := sha256.Sum256(b)
 	p.Digest = hex.EncodeToString(sum[:])
-	return putString(b, digestField, p.Digest)
+	*draft = putString(b, digestField, p.Digest)
+	return bytes.Clone(*draft)
+}
+
+func (p *Picture) eachTrack(yield func(*Track) bool) {
+	for i := 0; i < len(p.Tracks) && yield(&p.Tracks[i]); i++ {
+		continue
+	}
 }
 
 // AppendBinary appends the picture's Protocol Buffers form, with the digest as it stands. It never fails.
 func (p *Picture) AppendBinary(b []byte) ([]byte, error) {
-	return putString(p.putContent(b), digestField, p.Digest), nil
+	return putString(p.putContent(b, p.eachTrack), digestField, p.Digest), nil
 }
 
-func (p *Picture) putContent(b []byte) []byte {
-	b = putString(slices.Grow(b, p.likelyBytes()), 1, p.Region)
+func (p *Picture) putContent(b []byte, tracks iter.Seq[*Track]) []byte {
+	b = putString(b, 1, p.Region)
 	b = putInteger(b, 2, p.TimeMs)
 	b = putInteger(b, 3, p.Version)
 	b = putInteger(b, 4, p.Revision)
 	if p.Final {
 		b = putInteger(b, 5, 1)
 	}
-	for i := range p.Tracks {
+	for track := range tracks {
 		var start int
 		b, start = openNested(b, tracksField)
-		b = closeNested(p.Tracks[i].put(b), start)
+		b = closeNested(track.put(b), start)
 	}
 	if p.Stored {
 		b = putInteger(b, 7, 1)
 	}
 	return b
-}
-
-// likelyBytes is a little over the size of the binary form. If it were under, megabytes would be copied.
-func (p *Picture) likelyBytes() int {
-	const track, particulars, source, correction = 180, 120, 22, 27
-	size := typicalHeaderBytes + track*len(p.Tracks)
-	for i := range p.Tracks {
-		if p.Tracks[i].Particulars != nil {
-			size += particulars
-		}
-		for k := range p.Tracks[i].Sources {
-			s := &p.Tracks[i].Sources[k]
-			if size += source + len(s.Site) + len(s.Label); s.Inflation != 0 || s.ShiftM != [2]float64{} {
-				size += correction
-			}
-		}
-	}
-	return size
 }
 
 // UnmarshalBinary reads a picture's Protocol Buffers form. It does not check the digest.
@@ -81,7 +79,8 @@ func (p *Picture) UnmarshalBinary(data []byte) error {
 	for w.next() {
 		if w.field == tracksField {
 			p.Tracks = p.Tracks[:len(p.Tracks)+1]
-			w.fail(p.Tracks[len(p.Tracks)-1].take(w.bytes(), &parts, true))
+			_, err := p.Tracks[len(p.Tracks)-1].take(w.bytes(), &parts, true)
+			w.fail(err)
 		} else {
 			p.takeHeader(&w, &parts)
 		}
@@ -119,16 +118,15 @@ func (t *Track) put(b []byte) []byte {
 		b = protowire.AppendString(putTag(b, 11, protowire.BytesType), id)
 	}
 	for i := range t.Sources {
-		var start int
-		b, start = openNested(b, sourcesField)
-		b = closeNested(t.Sources[i].put(b), start)
+		b = t.Sources[i].put(b)
 	}
 	return putLatest(b, t.HeadingDeg, t.Status, t.SeenMs)
 }
 
-func (t *Track) take(data []byte, parts *arena, withSources bool) error {
+// take reads a track. Unless it is to read the sources too, it returns the fields from the first of them on.
+func (t *Track) take(data []byte, parts *arena, withSources bool) (sources []byte, err error) {
 	w, covCount := wireReader{rest: data}, 0
-	for w.next() {
+	for before := data; w.next(); before = w.rest {
 		switch w.field {
 		case 1:
 			t.ID = w.text(parts, "id")
@@ -146,6 +144,8 @@ func (t *Track) take(data []byte, parts *arena, withSources bool) error {
 			if withSources {
 				t.Sources = parts.addSource(t.Sources)
 				w.fail(t.Sources[len(t.Sources)-1].take(w.bytes(), parts))
+			} else if w.skipShort(sourcesField); sources == nil {
+				sources = before
 			}
 		case 13:
 			t.HeadingDeg = Some(w.double())
@@ -158,7 +158,7 @@ func (t *Track) take(data []byte, parts *arena, withSources bool) error {
 		}
 	}
 	w.fail(checkLength("cov", covCount, len(t.Cov)))
-	return w.err
+	return sources, w.err
 }
 
 // put writes each flag as the place of its bit, counted from 1.
@@ -189,15 +189,16 @@ func takeFlags(w *wireReader) (flags Flags) {
 }
 
 func (s *Source) put(b []byte) []byte {
+	b, start := openNested(b, sourcesField)
 	b = putString(b, 1, s.Site)
 	b = putString(b, 2, s.Label)
-	b = putInteger(b, 3, s.TimeMs)
+	b = putTime(b, 3, s.TimeMs)
 	b = putDouble(b, 4, s.Weight)
 	b = putDouble(b, 5, s.Inflation)
 	if s.ShiftM != [2]float64{} {
 		b = putDoubles(b, 6, s.ShiftM[:])
 	}
-	return b
+	return closeNested(b, start)
 }
 
 func (s *Source) take(data []byte, parts *arena) error {

@@ -1,8 +1,10 @@
 package api
 
 import (
+	"bytes"
 	"encoding/binary"
 	"fmt"
+	"math"
 )
 
 // pieceBytes of a binary picture take about a millisecond to write as JSON.
@@ -63,37 +65,51 @@ func (p *JSONPieces) Append(b []byte, piece int) ([]byte, error) {
 // and go from one form to the other without being decoded.
 func appendTrackJSON(b []byte, picture *wireReader, parts *arena) []byte {
 	var track Track
-	picture.fail(track.take(picture.bytes(), parts, false))
+	particulars := parts.particulars
+	sources, err := track.take(picture.bytes(), parts, false)
+	picture.fail(err)
 	b = track.AppendJSON(b)
 	b = b[:len(b)-len("]}")]
-	w, separator := wireReader{rest: picture.bytes()}, ""
-	for w.next() {
-		if w.field == sourcesField {
-			b, separator = appendSourceJSON(append(b, separator...), &w, parts), ","
+	if len(particulars) > 0 { // the next track can have the same room
+		particulars[0], parts.particulars = Particulars{}, particulars
+	}
+	for w := (wireReader{rest: sources}); len(w.rest) > 0 && picture.err == nil; picture.fail(w.err) {
+		if w.next() && w.field == sourcesField {
+			b = append(appendSourceJSON(b, &w, parts), ',')
 		}
 	}
-	picture.fail(w.err)
-	return append(b, "]}"...)
+	return append(bytes.TrimSuffix(b, []byte(",")), "]}"...)
 }
 
 func appendSourceJSON(b []byte, track *wireReader, parts *arena) []byte {
-	const siteTag, labelTag, timeTag = 1<<3 | 2, 2<<3 | 2, 3 << 3
+	const siteTag, labelTag, timeTag, weightTag = 1<<3 | 2, 2<<3 | 2, 3 << 3, 4<<3 | 1
 	var source Source
 	site, rest := cutPlainText(track.bytes(), siteTag)
 	label, rest := cutPlainText(rest, labelTag)
-	if len(rest) > 1 && rest[0] == timeTag {
-		if timeMs, n := binary.Uvarint(rest[1:]); n > 0 {
-			if rest = rest[1+n:]; len(rest) > 0 {
-				track.fail(source.take(rest, parts))
-			}
-			source.TimeMs = int64(timeMs)
-			b = append(append(b, `{"site":"`...), site...)
-			b = append(append(b, `","label":"`...), label...)
-			return source.writeUse(append(b, '"'))
-		}
+	timeMs, n := binary.Uvarint(rest[min(1, len(rest)):])
+	if n <= 0 || rest[0] != timeTag {
+		track.fail(source.take(track.bytes(), parts))
+		return source.write(b)
 	}
-	track.fail(source.take(track.bytes(), parts))
-	return source.write(b)
+	if source.TimeMs, rest = int64(timeMs), rest[1+n:]; len(rest) > 8 && rest[0] == weightTag {
+		source.Weight, rest = math.Float64frombits(binary.LittleEndian.Uint64(rest[1:])), rest[9:]
+	}
+	if len(rest) > 0 {
+		track.fail(source.take(rest, parts))
+	}
+	b = appendLetters(append(b, `{"site":"`...), site)
+	b = appendLetters(append(b, `","label":"`...), label)
+	return source.writeUse(append(b, '"'))
+}
+
+// appendLetters is append for a short text. A copy of a fixed size is two instructions, and any other a call.
+func appendLetters(b, text []byte) []byte {
+	const size = 16
+	if len(text) > size || cap(text) < size || cap(b)-len(b) < size {
+		return append(b, text...)
+	}
+	*(*[size]byte)(b[len(b) : len(b)+size]) = [size]byte(text[:size])
+	return b[:len(b)+len(text)]
 }
 
 // cutPlainText reads a first field that has some tag, and is short text that JSON need not escape. Otherwise it gives nothing.
@@ -103,7 +119,7 @@ func cutPlainText(b []byte, tag byte) (text, rest []byte) {
 	}
 	text, rest = b[2:2+b[1]], b[2+b[1]:]
 	for _, c := range text {
-		if !isPlain(c) {
+		if !plain[c] {
 			return nil, nil
 		}
 	}

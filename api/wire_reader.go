@@ -53,6 +53,15 @@ func (w *wireReader) next() bool {
 	return true
 }
 
+// skipShort passes over the next fields for as long as they are short messages with one number.
+func (w *wireReader) skipShort(field protowire.Number) {
+	tag, rest := byte(protowire.EncodeTag(field, protowire.BytesType)), w.rest
+	for len(rest) > 1 && rest[0] == tag && int(rest[1]) <= min(0x7f, len(rest)-2) {
+		rest = rest[2+int(rest[1]):]
+	}
+	w.rest = rest
+}
+
 // shortLength reads a length of one or two bytes, as nearly all are. Its size is 0 for any other.
 func shortLength(b []byte) (length, size int) {
 	switch {

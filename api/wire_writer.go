@@ -21,6 +21,15 @@ func putInteger[T int | int64 | uint32](b []byte, field protowire.Number, value 
 	return protowire.AppendVarint(putTag(b, field, protowire.VarintType), uint64(value))
 }
 
+// putTime is putInteger, but quicker for the milliseconds from 1971 to 2109, which take six bytes.
+func putTime(b []byte, field protowire.Number, timeMs int64) []byte {
+	if timeMs < 1<<35 || timeMs >= 1<<42 {
+		return putInteger(b, field, timeMs)
+	}
+	t, more := timeMs, byte(0x80)
+	return append(b, byte(protowire.EncodeTag(field, protowire.VarintType)), byte(t)|more, byte(t>>7)|more, byte(t>>14)|more, byte(t>>21)|more, byte(t>>28)|more, byte(t>>35))
+}
+
 func putDouble(b []byte, field protowire.Number, value float64) []byte {
 	bits := math.Float64bits(value)
 	if bits == 0 {

@@ -89,6 +89,24 @@ func (l *Layout) RegionAt(sector int, lat, lon float64) int {
 	return l.find(l.Sectors[sector].root, lat, lon)
 }
 
+// Reach is all the points for which RegionAt gives one region.
+type Reach struct {
+	Layout         *Layout
+	Sector, Region int
+}
+
+// Overlaps reports whether any of those points may lie in a box. For a box that is one point, it is exact.
+func (r Reach) Overlaps(box Bounds) bool { return r.meets(r.Layout.Sectors[r.Sector].root, &box) }
+
+func (r Reach) meets(t *tile, box *Bounds) bool {
+	if t.below == nil {
+		return t.region == r.Region
+	}
+	low, high := r.Layout.along(t.seam.byLat, box.South, box.West), r.Layout.along(t.seam.byLat, box.North, box.East)
+	both := low > high || !t.seam.byLat && box.WidthDeg() > 180 // it goes round the back of the earth
+	return (both || low < t.seam.at) && r.meets(t.below, box) || (both || high >= t.seam.at) && r.meets(t.over, box)
+}
+
 // SitesOf returns the coast file's sites whose home is a sector: those that stand in it.
 func (l *Layout) SitesOf(sector int) []Site {
 	return slices.DeleteFunc(slices.Clone(l.Coast.Sites), func(s Site) bool { return l.SectorAt(s.Lat, s.Lon) != sector })

@@ -36,6 +36,13 @@ func TestRegionsTileAnyCoast(t *testing.T) {
 			if !layout.Regions[home].Bounds.Widened(1).Contains(lat, lon) {
 				t.Fatalf("%v, %v is at home in %v", lat, lon, layout.Regions[home].Bounds)
 			}
+			spot := Bounds{lon, lat, lon, lat}
+			for _, region := range layout.Sectors[sector].Regions {
+				reach := Reach{layout, sector, region}
+				if reach.Overlaps(spot) != (region == home) || region == home && !reach.Overlaps(spot.Widened(50_000)) {
+					t.Fatalf("%v, %v is at home in region %d, and the reach of %d says otherwise", lat, lon, home, region)
+				}
+			}
 			for other := range layout.Sectors {
 				if region := layout.RegionAt(other, lat, lon); !slices.Contains(layout.Sectors[other].Regions, region) {
 					t.Fatalf("sector %d puts %v, %v in region %d, which is not its own", other, lat, lon, region)

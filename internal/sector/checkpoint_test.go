@@ -124,7 +124,7 @@ func TestReplicasThatDrawDifferentSubsetsAgree(t *testing.T) {
 	random := rand.New(rand.NewPCG(3, 4))
 	for _, i := range random.Perm(len(some))[:len(some)/3] {
 		tile := random.IntN(2)
-		_, got := some[i].Tiles[tile].Picture()
+		got := some[i].Tiles[tile].Binary()
 		if _, want := all[i].Tiles[tile].Picture(); !slices.Equal(got, want) {
 			t.Errorf("revision %d of %d differs", some[i].Revision, some[i].TimeMs)
 		}

@@ -3,6 +3,8 @@ package sector
 import (
 	"crypto/sha256"
 	"encoding/hex"
+	"iter"
+	"slices"
 	"strings"
 	"sync"
 
@@ -41,6 +43,8 @@ type Tile struct {
 	Tracks func() []api.Track
 	// Picture returns the picture and its binary form.
 	Picture func() (*api.Picture, []byte)
+	// Binary returns the binary form alone. For a revision in between, that is all that Err computes.
+	Binary func() []byte
 }
 
 func (s *Sector) finalCut() *Cut {
@@ -57,7 +61,7 @@ func (s *Sector) liveCut(timeMs int64, revision int) *Cut {
 		c.watch = s.watch.step
 		c.tile(s.layout, s.index, c.sortedInto(s.layout, s.index))
 	} else {
-		c.tile(s.layout, s.index, c.redrawnIn(s.layout, s.index))
+		c.redraw(s.layout, s.index)
 	}
 	return c
 }
@@ -87,10 +91,38 @@ func (c *Cut) sortedInto(layout *coast.Layout, sector int) func(region int) []ap
 	return func(region int) []api.Track { return byRegion()[region] }
 }
 
-// redrawnIn draws an earlier second than the step's, one region at a time.
-func (c *Cut) redrawnIn(layout *coast.Layout, sector int) func(region int) []api.Track {
-	return func(region int) []api.Track {
-		return c.own(c.step().Redraw(c.TimeMs, func(lat, lon float64) bool { return layout.RegionAt(sector, lat, lon) == region }))
+// redraw makes the tiles of an earlier second than the step's, which are drawn one by one.
+func (c *Cut) redraw(layout *coast.Layout, sector int) {
+	tracksIn := func(region int) iter.Seq[*api.Track] {
+		return func(yield func(*api.Track) bool) {
+			register := c.border().Register
+			for track := range c.step().Redraw(c.TimeMs, coast.Reach{Layout: layout, Sector: sector, Region: region}) {
+				if register.Owns(c.side, c.TimeMs, track) && !yield(track) {
+					return
+				}
+			}
+		}
+	}
+	c.tile(layout, sector, func(region int) (tracks []api.Track) {
+		for track := range tracksIn(region) {
+			track.Sources = slices.Clone(track.Sources)
+			tracks = append(tracks, *track)
+		}
+		return tracks
+	})
+	if c.Eager() {
+		return
+	}
+	// Streams want nine of these a second, and only as bytes. So each track is written while it is in the cache, and is not kept.
+	for _, t := range c.Tiles {
+		var binary []byte
+		t.Err = sync.OnceValue(func() error {
+			return try(func() { binary = c.header(layout, t.Region).SealWith(tracksIn(t.Region)) })
+		})
+		t.Binary = func() []byte {
+			_ = t.Err()
+			return binary
+		}
 	}
 }
 
@@ -100,22 +132,30 @@ func (c *Cut) own(tracks []api.Track) []api.Track { return c.border().Own(c.side
 func (c *Cut) tile(layout *coast.Layout, sector int, tracksIn func(region int) []api.Track) {
 	for _, region := range layout.Sectors[sector].Regions {
 		var tracks []api.Track
-		t := &Tile{Region: region, Err: sync.OnceValue(func() error { return try(func() { tracks = tracksIn(region) }) })}
+		draw := sync.OnceValue(func() error { return try(func() { tracks = tracksIn(region) }) })
+		t := &Tile{Region: region, Err: draw}
 		t.Tracks = func() []api.Track {
-			_ = t.Err()
+			_ = draw()
 			return tracks
 		}
 		t.Picture = sync.OnceValues(func() (*api.Picture, []byte) {
-			if t.Err() != nil {
+			if draw() != nil {
 				return nil, nil
 			}
-			picture := &api.Picture{
-				Region: layout.Regions[region].ID, TimeMs: c.TimeMs, Version: c.Version, Revision: c.Revision, Final: c.Final, Tracks: t.Tracks(),
-			}
+			picture := c.header(layout, region)
+			picture.Tracks = tracks
 			return picture, picture.Seal()
 		})
+		t.Binary = func() []byte {
+			_, binary := t.Picture()
+			return binary
+		}
 		c.Tiles = append(c.Tiles, t)
 	}
+}
+
+func (c *Cut) header(layout *coast.Layout, region int) *api.Picture {
+	return &api.Picture{Region: layout.Regions[region].ID, TimeMs: c.TimeMs, Version: c.Version, Revision: c.Revision, Final: c.Final}
 }
 
 // Eager reports whether the cut is a revision 0 or a final. Every replica prepares those, read or not.

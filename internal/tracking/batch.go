@@ -72,11 +72,11 @@ func (b *Batch) longLabel(k int) string {
 	return b.longLabels[k]
 }
 
-func (b *Batch) particularsOf(k int) *api.Particulars {
-	if b.directory == nil || b.readings[k].entry == 0 {
+func (b *Batch) particularsOf(r *Reading) *api.Particulars {
+	if b.directory == nil || r.entry == 0 {
 		return nil
 	}
-	return b.directory[b.readings[k].entry-1]
+	return b.directory[r.entry-1]
 }
 
 // Report returns the report with a key, as it was sent.
@@ -85,7 +85,7 @@ func (b *Batch) Report(key Key) (api.Report, bool) {
 	if !found {
 		return api.Report{}, false
 	}
-	return b.readings[k].report(key.label(b.longLabel(k)), b.particularsOf(k)), true
+	return b.readings[k].report(key.label(b.longLabel(k)), b.particularsOf(&b.readings[k])), true
 }
 
 func (r *Reading) report(label string, particulars *api.Particulars) api.Report {

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"testing"
 
+	"coastpic/api"
 	"coastpic/internal/tracking"
 	"coastpic/internal/trial/scenario"
 	"coastpic/internal/trial/simulate"
@@ -51,7 +52,7 @@ func BenchmarkCoast(b *testing.B) {
 		{"advance", func() { advance() }},
 		{"close", func() { closing() }},
 		{"tracks", func() { step.Tracks() }},
-		{"redraw", func() { step.Redraw(startMs+1000*(seconds-4), everywhere) }},
+		{"redraw", func() { new(api.Picture).SealWith(step.Redraw(startMs+1000*(seconds-4), everywhere)) }},
 		{"marshal", func() { must(final.MarshalBinary()) }},
 		{"unmarshal", func() { _ = new(tracking.Memory).UnmarshalBinary(saved) }},
 	} {

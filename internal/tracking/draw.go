@@ -1,63 +1,70 @@
 package tracking
 
 import (
+	"iter"
 	"math"
 	"slices"
 	"strings"
 
 	"coastpic/api"
+	"coastpic/internal/coast"
 	"coastpic/internal/tracking/fuse"
 	"coastpic/internal/tracking/gaussian"
 	"coastpic/internal/tracking/parallel"
+	"coastpic/internal/tracking/prefetch"
 	"coastpic/internal/tracking/scene"
 )
 
-// draw fuses some vessels at a time. It leaves out those that had no report by then.
-func (s *Step) draw(timeMs int64, listings []listing) []api.Track {
-	const usualLabelBytes, fetchedTogether = 4, 16
-	heardMs := make([]int64, len(s.now.Sites))
-	for site := range heardMs {
-		heardMs[site] = s.now.heardMs(s.newestScanMs(site, timeMs))
-	}
-	tracks := make([]api.Track, len(listings))
-	parallel.Ranges(len(listings), 128, func(first, end int) {
+// Tracks fuses the step's own second: revision 0, or the final. The tracks are in order of id.
+func (s *Step) Tracks() []api.Track {
+	tracks, then := make([]api.Track, len(s.shown)), s.at(s.now.TimeMs)
+	parallel.Ranges(len(tracks), 256, func(first, end int) {
 		// Go clears what it allocates. A little at a time, that is still in the cache when it is filled.
 		count := 0
 		for k := first; k < end; k++ {
-			count += len(listings[k].members)
+			count += len(s.shown[k].members)
 		}
-		p := painter{Step: s, timeMs: timeMs, heardMs: heardMs, sources: make([]api.Source, 0, count)}
-		p.letters.Grow(usualLabelBytes * count)
-		for k := first; k < end; k++ {
-			if (k-first)%fetchedTogether == 0 {
-				p.fetch(listings[k:min(k+fetchedTogether, end)])
-			}
-			p.paint(&tracks[k], &listings[k])
+		p := painter{instant: then, sources: make([]api.Source, 0, count)}
+		for k := range p.each(s.shown[first:end]) {
+			p.paint(&tracks[first+k], &s.shown[first+k])
 		}
 	})
 	return slices.DeleteFunc(tracks, func(t api.Track) bool { return t.ID == "" })
 }
 
+// Redraw fuses one of the ten seconds before the step's, from the vessels as this step left them and the reports that it had up to
+// that second. It yields the tracks that then lie within an area, in order of id. Each, with its list of sources, lasts only until the next.
+func (s *Step) Redraw(timeMs int64, area Area) iter.Seq[*api.Track] {
+	return func(yield func(*api.Track) bool) {
+		p, near := painter{instant: s.at(timeMs)}, s.near(area)
+		var track api.Track
+		for k := range p.each(near) {
+			track, p.sources = api.Track{}, p.sources[:0]
+			p.paint(&track, &near[k])
+			if track.ID != "" && area.Overlaps(coast.Bounds{West: track.Lon, South: track.Lat, East: track.Lon, North: track.Lat}) && !yield(&track) {
+				return
+			}
+		}
+	}
+}
+
 // painter fuses one vessel after another, with one scratch space.
 type painter struct {
-	*Step
-	timeMs  int64
-	heardMs []int64 // by site
+	*instant
 
 	sources []api.Source    // of all its tracks, end to end
 	letters strings.Builder // of their labels, which lie together for whoever encodes them
 
-	inputs    []input
-	estimates []fuse.Estimate
-	fuser     fuse.Fuser
-	ahead     []*Reading
-	fetched   float64 // means nothing
+	inputs, next []input // of this vessel, and of the one after
+	estimates    []fuse.Estimate
+	fuser        fuse.Fuser
 }
 
 // input is one of a vessel's strands, as it was at the time that is drawn.
 type input struct {
 	strand
 	member
+	batch     *Batch // of its report, unless that is the strand's own
 	standing  scene.Standing
 	broadcast bool
 	fused     int // its place among the estimates, or none
@@ -69,26 +76,28 @@ const (
 	darkBudget, broadcastBudget = 1.17, 1.12
 )
 
-// fetch reads ahead in some vessels' strands, and then in their reports. They lie all over the memory, and short loops
-// let the waits overlap.
-func (p *painter) fetch(listings []listing) {
-	ahead, sum := p.ahead[:0], 0.0
-	for k := range listings {
-		for _, m := range listings[k].members {
-			t := p.memory.strand(m)
-			ahead, sum = append(ahead, t.report), sum+float64(t.updatedMs)+float64(t.offset[1])
+// each yields the place of each of some vessels, with the inputs set to its own. Meanwhile the next one's reports are on their
+// way from memory, and the strands of the one after.
+func (p *painter) each(listings []listing) iter.Seq[int] {
+	return func(yield func(int) bool) {
+		for k := -2; k < len(listings); k++ {
+			if k+2 < len(listings) {
+				prefetch.Value(listings[k+2].vessel)
+				for _, m := range listings[k+2].members {
+					prefetch.Value(p.memory.strand(m))
+				}
+			}
+			if p.inputs, p.next = p.next, p.inputs; k+1 >= 0 && k+1 < len(listings) {
+				p.recall(&listings[k+1])
+			}
+			if k >= 0 && !yield(k) {
+				return
+			}
 		}
 	}
-	if p.timeMs == p.now.TimeMs { // or else most are newer than those that will be drawn
-		for _, report := range ahead {
-			sum += report.touch()
-		}
-	}
-	p.ahead, p.fetched = ahead, sum
 }
 
 func (p *painter) paint(track *api.Track, l *listing) {
-	p.recall(l)
 	standing := p.sift()
 	if len(p.inputs) == 0 {
 		return
@@ -107,7 +116,7 @@ func (p *painter) paint(track *api.Track, l *listing) {
 	cov.AddRound(l.vessel.doubtM2, 0)
 	track.State = api.State{Ve: origin.Ve, Vn: origin.Vn, Cov: cov}
 	track.Lat, track.Lon = p.now.place(&origin)
-	dropNegativeZeros(&track.State)
+	shorten(&track.State)
 
 	for k := range p.inputs {
 		if in := &p.inputs[k]; in.fused != none {
@@ -118,15 +127,17 @@ func (p *painter) paint(track *api.Track, l *listing) {
 	track.Flags |= flagIf(api.Ambiguous, l.vessel.ambiguous) | flagIf(api.Coasting, standing != scene.Current)
 }
 
-// recall sets the inputs to a vessel's strands as they were at the painter's time, and reads ahead in their reports.
+// recall sets the next inputs to a vessel's strands as they were at the painter's time.
 func (p *painter) recall(l *listing) {
-	p.inputs = slices.Grow(p.inputs[:0], len(l.members))
+	next := slices.Grow(p.next[:0], len(l.members))
 	for _, m := range l.members {
-		if in := &p.inputs[:len(p.inputs)+1][len(p.inputs)]; p.strandAt(&in.strand, m, p.timeMs) {
-			p.inputs, in.member = p.inputs[:len(p.inputs)+1], m
-			p.fetched += in.report.touch()
+		if in := &next[:len(next)+1][len(next)]; p.setBack(in, m) {
+			next = next[:len(next)+1]
+			prefetch.Value(in.report)
+			prefetch.Value(in.particulars)
 		}
 	}
+	p.next = next
 }
 
 // sift keeps the inputs that count, and returns the best standing among the vessel's own. If all of those have ended, it
@@ -138,6 +149,9 @@ func (p *painter) sift() scene.Standing {
 	}
 	for k := range p.inputs {
 		in := &p.inputs[k]
+		if in.batch != nil {
+			in.particulars = in.batch.particularsOf(in.report)
+		}
 		site, described := &p.memory.sites[in.site], &p.now.Sites[in.site]
 		in.standing, in.broadcast = site.standing(&in.strand, described, p.heardMs[in.site]), site.isBroadcast(in.report, described)
 		if worst = max(worst, in.standing); !in.guest {
@@ -158,7 +172,7 @@ func (p *painter) sift() scene.Standing {
 // list returns a source for each input, as yet without weights, and sets the estimates of those that are fused.
 func (p *painter) list(v *vessel, origin *gaussian.Point) []api.Source {
 	start, echo := len(p.sources), p.now.blurOf(v).Plus(1, v.confusion)
-	p.estimates = p.estimates[:0]
+	p.estimates, p.sources = p.estimates[:0], slices.Grow(p.sources, len(p.inputs))[:start+len(p.inputs)]
 	anySound := false
 	for k := range p.inputs {
 		anySound = anySound || !p.inputs[k].guest && !p.inputs[k].astray
@@ -170,7 +184,13 @@ func (p *painter) list(v *vessel, origin *gaussian.Point) []api.Source {
 		if !in.key.hashed() {
 			label = in.key.spell(&p.letters)
 		}
-		p.sources = append(p.sources, api.Source{Site: p.now.Sites[in.site].ID, Label: label, TimeMs: in.timeMs, Inflation: e.inflation, ShiftM: e.shiftM})
+		source := &p.sources[start+k]
+		source.Site, source.Label, source.TimeMs = p.now.Sites[in.site].ID, label, in.timeMs
+		source.Weight, source.Inflation, source.ShiftM = 0, 0, [2]float64{}
+		if e.inflation != 0 || e.shiftM != source.ShiftM {
+			// The floor is reckoned from the stated inflation, so that is never more than the true one.
+			source.Inflation, source.ShiftM = math.Floor(e.inflation*1e6)/1e6, [2]float64{rounded(e.shiftM[0], 1e3), rounded(e.shiftM[1], 1e3)}
+		}
 		if in.fused = none; in.guest || in.astray && anySound {
 			continue
 		}
@@ -206,16 +226,15 @@ func flagIf(flag api.Flags, holds bool) api.Flags {
 	return 0
 }
 
-// dropNegativeZeros makes the bytes independent of the sign of a zero, which the log does not keep.
-func dropNegativeZeros(state *api.State) {
-	for _, x := range []*float64{&state.Lat, &state.Lon, &state.Ve, &state.Vn} {
-		if *x == 0 {
-			*x = 0
-		}
-	}
+// shorten rounds a state to far below what any sensor knows, since short numbers are quick to write and to read. Each entry of the
+// covariance moves by at most half a millionth, so with three more on its diagonal it is no smaller in any direction (Gershgorin).
+func shorten(state *api.State) {
+	state.Lat, state.Lon, state.Ve, state.Vn = rounded(state.Lat, 1e9), rounded(state.Lon, 1e9), rounded(state.Ve, 1e6), rounded(state.Vn, 1e6)
+	(*gaussian.Matrix)(&state.Cov).AddRound(3e-6, 3e-6)
 	for i, x := range state.Cov {
-		if x == 0 {
-			state.Cov[i] = 0
-		}
+		state.Cov[i] = rounded(x, 1e6)
 	}
 }
+
+// rounded returns the nearest multiple of 1/parts. It is never −0, whose sign the log does not keep.
+func rounded(x, parts float64) float64 { return math.RoundToEven(x*parts)/parts + 0 }

@@ -27,10 +27,13 @@ func (k Key) hashed() bool { return k>>63 == 1 }
 
 // spell undoes KeyOf, for a key that is not hashed. The label is written after others, and shares their memory.
 func (k Key) spell(letters *strings.Builder) string {
-	start := letters.Len()
-	for left := k >> 56; left > 0; left-- {
-		letters.WriteByte(byte(k >> (8 * (left - 1))))
+	const blockBytes = 4096
+	if letters.Cap()-letters.Len() < 8 {
+		letters.Reset()
+		letters.Grow(blockBytes)
 	}
+	start := letters.Len()
+	letters.Write(k.letters(new([8]byte)))
 	return letters.String()[start:]
 }
 
@@ -39,5 +42,10 @@ func (k Key) label(long string) string {
 	if k.hashed() {
 		return long
 	}
-	return k.spell(new(strings.Builder))
+	return string(k.letters(new([8]byte)))
+}
+
+func (k Key) letters(room *[8]byte) []byte {
+	binary.BigEndian.PutUint64(room[:], uint64(k))
+	return room[8-room[0]:]
 }

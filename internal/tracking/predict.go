@@ -10,6 +10,7 @@ import (
 	"coastpic/internal/tracking/geo"
 	"coastpic/internal/tracking/hull"
 	"coastpic/internal/tracking/parallel"
+	"coastpic/internal/tracking/prefetch"
 	"coastpic/internal/tracking/scene"
 )
 
@@ -35,7 +36,7 @@ func release(s *scene.Scene) {
 
 // predict returns the scene of a moment: a source for each strand, in the group of its vessel or else in a fresh one.
 func predict(sites siteList, vessels []vessel, now *moment) *scene.Scene {
-	const fetchedTogether = 32
+	const ahead = 6
 	s := borrowScene()
 	layOut(s, sites, vessels, now)
 	parallel.Each(len(sites), 2, func(number int) {
@@ -43,8 +44,9 @@ func predict(sites siteList, vessels []vessel, now *moment) *scene.Scene {
 		relays := now.relaysBroadcasts(number)
 		heardMs := now.heardMs(site.newestMs)
 		for k, i := range s.Sites[number].Sources {
-			if k%fetchedTogether == 0 {
-				fetchSources(s, s.Sites[number].Sources[k:], site.strands[k:min(k+fetchedTogether, len(site.strands))])
+			if k+ahead < len(site.strands) {
+				prefetch.Value(site.strands[k+ahead].report)
+				prefetch.Value(&s.Sources[s.Sites[number].Sources[k+ahead]])
 			}
 			t, source := &site.strands[k], &s.Sources[i]
 			source.Strand, source.Site, source.MMSI, source.Side = site.first+int32(k), int32(number), t.report.sender(), 0

@@ -2,10 +2,12 @@ package tracking
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"sync"
 
 	"coastpic/api"
+	"coastpic/internal/coast"
 	"coastpic/internal/tracking/gaussian"
 	"coastpic/internal/tracking/geo"
 	"coastpic/internal/tracking/parallel"
@@ -22,6 +24,8 @@ type Step struct {
 	batches func() [][]*Batch
 	// holders is by site.
 	holders func() []holders
+	// nearby has the vessels that may lie in each Area, which serve all the seconds that are redrawn there.
+	nearby sync.Map
 }
 
 // listing is a vessel that is shown.
@@ -96,20 +100,8 @@ func (m *Memory) strand(of member) *strand { return &m.sites[of.site].strands[of
 // Memory returns the memory that the step leaves.
 func (s *Step) Memory() *Memory { return s.memory }
 
-// Tracks fuses the step's own second: revision 0, or the final. The tracks are in order of id.
-func (s *Step) Tracks() []api.Track { return s.draw(s.now.TimeMs, s.shown) }
-
-// Redraw fuses an earlier second that is still open, from the vessels as this step left them and the reports that it
-// had up to that second. It returns the tracks that then lie within some area, which must be over a kilometre across.
-func (s *Step) Redraw(timeMs int64, within func(lat, lon float64) bool) []api.Track {
-	var near []listing
-	for k := range s.shown {
-		if s.mayLieWithin(&s.shown[k], timeMs, within) {
-			near = append(near, s.shown[k])
-		}
-	}
-	return slices.DeleteFunc(s.draw(timeMs, near), func(t api.Track) bool { return !within(t.Lat, t.Lon) })
-}
+// Area is a part of the sea. It must be comparable.
+type Area interface{ Overlaps(coast.Bounds) bool }
 
 // A redrawn vessel is left out if it lies further than this from where it is expected, in any area alike.
 const redrawnWithinM = 500
@@ -121,16 +113,27 @@ func (s *Step) expected(l *listing, timeMs int64) (gaussian.Point, geo.Scale) {
 	return point, scale
 }
 
-func (s *Step) mayLieWithin(l *listing, timeMs int64, within func(lat, lon float64) bool) bool {
-	point, scale := s.expected(l, timeMs)
-	for _, corner := range [...]gaussian.Vector{{}, {E: 1, N: 1}, {E: 1, N: -1}, {E: -1, N: 1}, {E: -1, N: -1}} {
-		at := point
-		at.Move(gaussian.Vector{}.Plus(redrawnWithinM, corner), scale)
-		if within(s.now.place(&at)) {
-			return true
+// near returns the vessels that may be redrawn within an area.
+func (s *Step) near(area Area) []listing {
+	const longestRedrawnMs = 10_000
+	find, _ := s.nearby.LoadOrStore(area, sync.OnceValue(func() (near []listing) {
+		for k := range s.shown {
+			l := &s.shown[k]
+			then, scale := s.expected(l, s.now.TimeMs-longestRedrawnMs)
+			lat, lon := redrawnWithinM/scale.NorthM, redrawnWithinM/scale.EastM
+			box := coast.Bounds{West: -180, East: 180}
+			south, west := s.now.place(&gaussian.Point{Lat: min(l.Lat, then.Lat) - lat, Lon: min(l.Lon, then.Lon) - lon})
+			north, east := s.now.place(&gaussian.Point{Lat: max(l.Lat, then.Lat) + lat, Lon: max(l.Lon, then.Lon) + lon})
+			if box.South, box.North = south, north; math.Abs(l.Lon-then.Lon)+lon < 90 { // as it is but at a pole
+				box.West, box.East = west, east
+			}
+			if area.Overlaps(box) {
+				near = append(near, *l)
+			}
 		}
-	}
-	return false
+		return near
+	}))
+	return find.(func() []listing)()
 }
 
 // place returns a point's latitude and longitude.
@@ -138,33 +141,57 @@ func (m *moment) place(p *gaussian.Point) (lat, lon float64) {
 	return max(-90, min(90, p.Lat)), geo.WrapLon(p.Lon + m.meridian())
 }
 
-// strandAt sets t to a member's strand as it was at a time, and reports whether it had a report then that was the
-// newest of its label.
-func (s *Step) strandAt(t *strand, m member, timeMs int64) bool {
-	newest := s.memory.strand(m)
-	if *t = *newest; t.timeMs <= timeMs {
-		return !t.superseded
-	}
-	t.key, t.superseded = t.keyAt(timeMs), false
-	if t.sinceMs > timeMs || !s.lookUp(t, int(m.site), timeMs, float64(m.at)/float64(len(s.memory.sites[m.site].strands))) {
-		return false
-	}
-	return newest.had(t.key, t.timeMs) && s.owns(m, t)
+// instant is a step, looking at a time that may be before its own.
+type instant struct {
+	*Step
+	timeMs int64
+	// By site: its batches up to that time, and the time up to which it has said all that it will.
+	upTo    [][]*Batch
+	heardMs []int64
 }
 
-// lookUp gives a strand the newest report with its key up to a time, and reports whether there is one.
+func (s *Step) at(timeMs int64) *instant {
+	then := &instant{s, timeMs, slices.Clone(s.batches()), make([]int64, len(s.now.Sites))}
+	for site, batches := range then.upTo {
+		end, _ := slices.BinarySearchFunc(batches, timeMs+1, func(b *Batch, timeMs int64) int { return cmp.Compare(b.TimeMs, timeMs) })
+		newestMs := s.memory.sites[site].newestMs
+		switch {
+		case newestMs <= timeMs:
+		case end > 0:
+			newestMs = batches[end-1].TimeMs
+		default:
+			newestMs = min(timeMs, s.final.timeMs)
+		}
+		then.upTo[site], then.heardMs[site] = batches[:end], s.now.heardMs(newestMs)
+	}
+	return then
+}
+
+// setBack sets an input to a member's strand as it was at the instant, and reports whether it had a report then that was the
+// newest of its label. It reads nothing of that report, which is seldom in the cache.
+func (s *instant) setBack(in *input, m member) bool {
+	newest := s.memory.strand(m)
+	if in.strand, in.member, in.batch = *newest, m, nil; in.timeMs <= s.timeMs {
+		return !in.superseded
+	}
+	in.key, in.superseded = in.keyAt(s.timeMs), false
+	if in.sinceMs > s.timeMs || !s.lookUp(in, float64(m.at)/float64(len(s.memory.sites[m.site].strands))) {
+		return false
+	}
+	return newest.had(in.key, in.timeMs) && s.owns(m, &in.strand)
+}
+
+// lookUp gives an input the newest report with its key, and reports whether there is one.
 // The key is likely to lie some share of the way through a scan's.
-func (s *Step) lookUp(t *strand, site int, timeMs int64, share float64) bool {
+func (s *instant) lookUp(in *input, share float64) bool {
 	const mostSearched = 64
-	batches := s.batches()[site]
-	end, _ := slices.BinarySearchFunc(batches, timeMs+1, func(b *Batch, timeMs int64) int { return cmp.Compare(b.TimeMs, timeMs) })
-	for k := end - 1; k >= 0; k-- {
-		b := batches[k]
-		if end-k > mostSearched && b.TimeMs != batches[k+1].TimeMs {
+	t, site, batches := &in.strand, int(in.site), s.upTo[in.site]
+	for k, b := range slices.Backward(batches) {
+		if len(batches)-k > mostSearched && b.TimeMs != batches[k+1].TimeMs {
 			return false
 		}
 		if at, found := searchNear(b.Keys, t.key, share); found {
-			t.report, t.particulars, t.longLabel, t.timeMs = &b.readings[at], b.particularsOf(at), b.longLabel(at), b.TimeMs
+			t.report, in.batch, t.longLabel, t.timeMs = &b.readings[at], b, b.longLabel(at), b.TimeMs
 			return true
 		}
 	}
@@ -191,26 +218,16 @@ func searchNear(keys []Key, key Key, share float64) (at int, found bool) {
 	return slices.BinarySearch(keys, key)
 }
 
-// newestScanMs returns the time of a site's newest scan up to a time.
-func (s *Step) newestScanMs(site int, timeMs int64) int64 {
-	if newestMs := s.memory.sites[site].newestMs; newestMs <= timeMs {
-		return newestMs
-	}
-	for _, b := range slices.Backward(s.batches()[site]) {
-		if b.TimeMs <= timeMs {
-			return b.TimeMs
-		}
-	}
-	return min(timeMs, s.final.timeMs)
-}
-
 // Report returns the report, as it was sent, that a source of one of the step's pictures names.
 func (s *Step) Report(site int, label string, timeMs int64) (api.Report, bool) {
 	if site >= len(s.memory.sites) {
 		return api.Report{}, false
 	}
-	t := strand{key: KeyOf(label)}
-	if s.lookUp(&t, site, timeMs, 0) && t.timeMs == timeMs {
+	t := input{strand: strand{key: KeyOf(label)}, member: member{site: int32(site)}}
+	if s.at(timeMs).lookUp(&t, 0) && t.timeMs == timeMs {
+		if t.batch != nil {
+			return t.batch.Report(t.key)
+		}
 		return t.report.report(label, t.particulars), true
 	}
 	for _, kept := range s.memory.sites[site].strands {

@@ -8,17 +8,26 @@ import (
 	"testing"
 
 	"coastpic/api"
+	"coastpic/internal/coast"
 	"coastpic/internal/tracking"
 )
 
-func everywhere(_, _ float64) bool { return true }
+var everywhere = coast.Bounds{West: -180, South: -90, East: 180, North: 90}
+
+func redraw(step *tracking.Step, timeMs int64, area tracking.Area) (tracks []api.Track) {
+	for track := range step.Redraw(timeMs, area) {
+		track.Sources = slices.Clone(track.Sources)
+		tracks = append(tracks, *track)
+	}
+	return tracks
+}
 
 func TestARedrawUsesTheReportsUpToItsOwnSecond(t *testing.T) {
 	s, v, newcomer := newSea(t), ship{ve: 5}, ship{label: "2", e: 4000}
 	s.steadily(20, radarA, v)
 	s.steadily(4, radarA, v.called("9"), newcomer)
 	s.run(1, func() { s.reportAt(18, "b", v) })
-	tracks := s.step.Redraw(msAt(19), everywhere)
+	tracks := redraw(s.step, msAt(19), everywhere)
 	if len(tracks) != 1 {
 		t.Fatalf("the tracks are %+v", tracks)
 	}
@@ -39,10 +48,10 @@ func TestRedrawnAreasAddUpToTheWhole(t *testing.T) {
 		fleet = append(fleet, ship{label: string(rune('A' + k)), e: float64(10*k - 300), n: float64(400 * k), ve: 8})
 	}
 	s.steadily(20, radars, fleet...)
-	west := s.step.Redraw(msAt(12), func(_, lon float64) bool { return lon < seaLon })
-	east := s.step.Redraw(msAt(12), func(_, lon float64) bool { return lon >= seaLon })
+	west := redraw(s.step, msAt(12), coast.Bounds{West: seaLon - 1, South: -90, East: seaLon - 1e-12, North: 90})
+	east := redraw(s.step, msAt(12), coast.Bounds{West: seaLon, South: -90, East: seaLon + 1, North: 90})
 	both := slices.SortedFunc(slices.Values(slices.Concat(west, east)), func(a, b api.Track) int { return slices.Compare([]byte(a.ID), []byte(b.ID)) })
-	if whole := s.step.Redraw(msAt(12), everywhere); min(len(west), len(east)) < 10 || len(whole) != 40 || !reflect.DeepEqual(both, whole) {
+	if whole := redraw(s.step, msAt(12), everywhere); min(len(west), len(east)) < 10 || len(whole) != 40 || !reflect.DeepEqual(both, whole) {
 		t.Errorf("the west has %d tracks, the east %d, and the whole %d", len(west), len(east), len(whole))
 	}
 }
@@ -90,7 +99,7 @@ func TestNoReportCountsTwiceHoweverLabelsChange(t *testing.T) {
 			})
 			for past := max(1, second-finalLagS+1); past <= second; past++ {
 				counted := map[api.ReportID]bool{}
-				for _, track := range s.step.Redraw(msAt(past), everywhere) {
+				for _, track := range redraw(s.step, msAt(past), everywhere) {
 					for _, report := range reportsOf(track.Sources) {
 						if counted[report] {
 							t.Fatalf("seed %d: in second %d, %v counts twice for second %d", seed, second, report, past)

@@ -325,6 +325,6 @@ func (t *strand) take(h *heard) {
 		t.key, t.formerKey, t.relabelledMs = h.key, t.key, max(h.firstMs, t.timeMs+1)
 	}
 	t.updatedMs = t.updatedAfter(h.reading(), h.batch.TimeMs)
-	t.report, t.particulars, t.longLabel = h.reading(), h.batch.particularsOf(h.at), h.batch.longLabel(h.at)
+	t.report, t.particulars, t.longLabel = h.reading(), h.batch.particularsOf(h.reading()), h.batch.longLabel(h.at)
 	t.timeMs, t.superseded, t.detached = h.batch.TimeMs, false, false
 }

@@ -45,7 +45,9 @@ func (t *tile) shrink() int {
 // sealed returns the binary form.
 func (t *tile) sealed() ([]byte, error) {
 	cut, binary, err := t.parts()
-	if cut != nil {
+	if cut != nil && cut.Binary != nil {
+		binary = cut.Binary()
+	} else if cut != nil {
 		_, binary = cut.Picture()
 	}
 	return binary, err

@@ -1,0 +1,14 @@
+// Package prefetch asks the processor for memory that is about to be needed. It changes no result.
+//
+// Reports arrive site by site and are fused vessel by vessel, so somewhere each must cross from one order to the other, in
+// tens of megabytes that no cache holds. Asked for a little ahead, they come while the arithmetic goes on.
+package prefetch
+
+import "unsafe"
+
+// Value starts to bring what a pointer points at into the cache. The pointer may be nil.
+func Value[T any](p *T) {
+	if p != nil {
+		lines(unsafe.Pointer(p), unsafe.Sizeof(*p))
+	}
+}
