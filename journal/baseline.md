@@ -1,5 +1,7 @@
 # Baseline: the first run of the full coast
 
+**Outcome.** The untuned coast kept its promises, but missed the target for pictures (646 ms at p99, against 500) and took nearly 4 GiB a node.
+
 *These figures are of an early commit of [the first version](README.md#the-first-version).*
 
 Commit `45b7fcf663878bf19b1214958b9b617d5132df1e`, tagged `baseline`. Nothing had been tuned for speed, and the

@@ -1,5 +1,7 @@
 # Tests on a small, busy machine
 
+**Outcome.** Running the tests on a few busy cores found one real bug, three faults in tests, and one failure that we never explained. So a test waits for a condition, and never for a time.
+
 *These runs were of [the first version](README.md#the-first-version), and some of the tests have gone with its mechanisms.*
 
 `make test` passed on 24 cores at the first try. To find what depended on a quiet machine, we ran it pinned to two, six or eight

@@ -1,5 +1,7 @@
 # How long a client waits
 
+**Outcome.** A client waits twice as long as its last answer took, so that it does not bury a slow cluster in resends. It leaves a dead node within a second all the same, by asking `/healthz`.
+
 *The figures here are of [the first version](README.md#the-first-version). The decision still stands.*
 
 A machine that loses power sends no reset, so only silence tells a client to move on. To keep a picture within 2 s, the

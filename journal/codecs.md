@@ -1,5 +1,7 @@
 # Reading and writing the messages
 
+**Outcome.** Both codecs are written by hand, and tested against the standard ones. They read JSON six times as fast as Go's own. The better reason is that they can refuse one bad report and keep the rest of its scan.
+
 *The figures here are of [the first version](README.md#the-first-version). The decision still stands.*
 
 ## The problem

@@ -1,5 +1,7 @@
 # The console: 12,000 vessels without a graphics card, and never a silent freeze
 
+**Outcome.** A worker paints a plain 2D canvas, which took the main thread from 186 ms a second to 30. The page tells a picture's age by the cluster's clock, and says when it is stale.
+
 *The figures here are of [the first version](README.md#the-first-version), and some details have changed since. The decision still stands.*
 
 ## Drawing

@@ -1,5 +1,7 @@
 # Sending the picture to other displays
 
+**Outcome.** Feeds are a process of their own, which reads the picture as a console does. They pace their datagrams, and round every uncertainty so that it can only grow.
+
 *The figures here are of [the first version](README.md#the-first-version), and some details have changed since. The decision still stands.*
 
 Figures are from single runs of the full coast (12,033 tracks, three nodes) on 32 cores that other work kept busy.

@@ -1,4 +1,6 @@
-# Moving regions while live
+# Moving logs while live
+
+**Outcome.** Raft's membership is the only record of where a log is. Logs move by the bytes that they take, and a move waits until the history has followed.
 
 *Written for [the first version](README.md#the-first-version). What moves now is a sector, and [our own Raft](raft.md) moves its log. The rest still stands.*
 

@@ -1,5 +1,7 @@
 # Thirty bytes for a report, without losing a bit
 
+**Outcome.** Each number is kept as a decimal and an exact remainder, in Parquet's delta encoding: 30 bytes a report if sites round their numbers, and 118 if they do not.
+
 *The figures here are of [the first version](README.md#the-first-version). The decision still stands.*
 
 A report is 15 float64s and an identity, about 140 bytes in the log. History may take 48, must be readable by DuckDB, and

@@ -1,5 +1,7 @@
 # Old pictures are recomputed, and the log stays short
 
+**Outcome.** History keeps reports and checkpoints, and a whole old picture is computed again from them. Restarts read the same files, so the log need hold only about a minute.
+
 *The figures here are of [the first version](README.md#the-first-version), and some details have changed since. The decision still stands.*
 
 Since [history-tracks](history-tracks.md), the tracks that were shown are kept as well, and a stretch is 15 s with one checkpoint.

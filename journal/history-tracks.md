@@ -1,6 +1,6 @@
 # History keeps the tracks that were shown
 
-Each revision 0 and final is now kept without its sources, rounded to a centimetre, in a Parquet file beside the reports. For the
+**Outcome.** Each revision 0 and final is now kept without its sources, rounded to a centimetre, in a Parquet file beside the reports. For the
 full coast that is **4.9 bytes for each report, on top of 45: 11% more disk**, and 0.03 of a core. Pictures outlive the rules that made
 them, a trail is a search of those files, and a console replays the past without any fusion.
 

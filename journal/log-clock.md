@@ -1,5 +1,7 @@
 # Where stamps come from
 
+**Outcome.** The node that appends a record stamps it, from its monotonic clock and an offset that a majority confirms. No wall clock's step can reach the log.
+
 *The figures here are of [the first version](README.md#the-first-version). The decision still stands.*
 
 A region's clock is the running maximum of its stamps. One stamp an hour ahead would make every report late for an

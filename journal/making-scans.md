@@ -1,5 +1,7 @@
 # From messages to scans
 
+**Outcome.** The agent sends one scan for each whole second. A vessel is in it after each of its messages, and otherwise every 5 s, which lost no vessel for a quarter of the cost of every second.
+
 *The figures here are of [the first version](README.md#the-first-version). The decision still stands.*
 
 **The problem.** A sensor speaks of one target at a time, each at its own moment. A scan has one time,

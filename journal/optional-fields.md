@@ -1,6 +1,6 @@
 # A report whose optional field is wrong
 
-**A number that cannot be true is dropped, and the report counts without it.** The decoders do this (`api/tidy.go`), so
+**Outcome.** A number that cannot be true is dropped, and the report counts without it. The decoders do this (`api/tidy.go`), so
 nothing behind them meets a heading of 511.
 
 The contract says that heading, status, `seen_ms` and the particulars may all be wrong. There were three choices.

@@ -1,5 +1,7 @@
 # From a replica's cuts to 400 consoles
 
+**Outcome.** Every replica announces its versions to every node, which fetches each picture once, from whoever has it first. Consoles read a compact form: 20 MB a second for 400 of them, against 1,255 MB of JSON.
+
 *The figures here are of [the first version](README.md#the-first-version), and some details have changed since. The decision still stands.*
 
 Since this was written, announcements and windows are kept for a sector and not for each region, and the tiles below are called clusters: see [scheduler](scheduler.md).

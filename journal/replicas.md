@@ -1,5 +1,7 @@
 # Replicas: verdicts, staleness, dissent and changes of rules
 
+**Outcome.** Any replica may give a verdict. One that is behind, or that a majority contradicts, stops answering. The rules change when a majority of the replicas has the new ones.
+
 *Written for [the first version](README.md#the-first-version). There are no seams now, and a change of rules is [a handover](handover.md). The rest still stands.*
 
 These were settled by argument and by tests on real processes. Where no figure is given, the other option was not built.

@@ -1,5 +1,7 @@
 # Uncertainty for formats that state none
 
+**Outcome.** A fix's uncertainty grows as if the vessel had been turning or braking ever since, which keeps the ANEES under 1 on real traffic. Terms that a format leaves out are covered by doubling. The radars' defaults rest on judgement alone.
+
 **The problem.** Covariance intersection is honest only if its inputs are, and it gives most weight
 to whoever claims most. AIS has one bit of accuracy, TTM none, and CAT062 at best five of a covariance's
 ten entries. The models are in `docs/site-agent.md`; this is how they were chosen.

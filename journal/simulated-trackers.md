@@ -1,5 +1,7 @@
 # Making the simulated sites honest
 
+**Outcome.** Each simulated site runs a real tracker, with the least noise at which turning vessels read an ANEES of about 1. They are a little timid, which flatters us.
+
 *The figures here are of [the first version](README.md#the-first-version). The decision still stands.*
 
 **Problem.** Intersection is only as honest as its inputs. If the simulator's "honest" sites were

@@ -1,5 +1,7 @@
 # From 3.9 GiB a node to 1.9
 
+**Outcome.** Reports without pointers, records of half the size and fewer kept revisions took a node from 3.9 GiB to 1.9.
+
 *The figures here are of [the first version](README.md#the-first-version), and some of the code that they measure has gone.*
 
 A heap profile of the full coast showed 1.85 GB alive, and Go lets the heap grow to twice that.

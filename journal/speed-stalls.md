@@ -1,5 +1,7 @@
 # Acknowledgements stalled while cores stood idle
 
+**Outcome.** Go's scheduler made acknowledgements wait behind fusion. Three threads for each core took their p99 from 332 ms to 121.
+
 *The figures here are of [the first version](README.md#the-first-version). The decision still stands.*
 
 The baseline used a third of its cores, yet one acknowledgement in a hundred took 600 ms. We suspected the disk: the log's
