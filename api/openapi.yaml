@@ -761,7 +761,31 @@ paths:
           description: The revocation is durable.
           content:
             application/json: {schema: {$ref: "#/components/schemas/Credential"}}
-        "409": {$ref: "#/components/responses/Problem", description: It is the last administrator's.}
+        "409": {$ref: "#/components/responses/Problem", description: "It is the last administrator's, or a node's newest certificate."}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /v1/logbook:
+    get:
+      tags: [administration]
+      operationId: readLogbook
+      summary: Who signed in, was refused, exported, or changed anything
+      parameters:
+        - {name: from_ms, in: query, schema: {type: integer}}
+        - {name: to_ms, in: query, schema: {type: integer}}
+        - {name: who, in: query, description: "A holder's name, or a credential's id.", schema: {type: string}}
+        - {name: kind, in: query, schema: {enum: [sign-in, refusal, export, change]}}
+        - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 10000, default: 1000}}
+      responses:
+        "200":
+          description: The newest entries that are selected, oldest first.
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  entries: {type: array, items: {$ref: "#/components/schemas/LogbookEntry"}}
+                  older: {type: integer, description: How many more are selected. Ask for them with `to_ms`.}
+                  kept_from_ms: {type: integer, description: The logbook has nothing from before.}
         default: {$ref: "#/components/responses/Problem"}
 
   /v1/sectors/{sector}/divide:
@@ -1246,12 +1270,29 @@ components:
         applied: {type: integer}
         lag_ms: {type: integer}
         final_ms: {type: integer}
+    LogbookEntry:
+      type: object
+      required: [time_ms, kind, from, node, request, status, count]
+      properties:
+        time_ms: {type: integer}
+        kind: {enum: [sign-in, refusal, export, change]}
+        who: {type: string, description: Absent for a stranger.}
+        credential: {type: string, description: Its id.}
+        from: {type: string, description: An IP address.}
+        node: {type: string}
+        request: {type: string, description: "The method, path and query."}
+        status: {type: integer, description: "The answer's. After a 503, a change may or may not have been made."}
+        detail: {type: string, description: "What was done, or the first 400 bytes of a change's body."}
+        count: {type: integer, description: "Above 1, these came too fast for an entry each, and the other fields are of the first."}
+        until_ms: {type: integer, description: The time of the last of them.}
+
     Credential:
       type: object
       required: [role]
       properties:
         id: {type: string, readOnly: true}
-        role: {enum: [site, console, operator, admin]}
+        role: {enum: [site, console, operator, admin, node], description: "A `node`'s is its certificate, and cannot be issued here."}
+        member: {type: object, readOnly: true, description: "For a node: its `authority`, and its `url`, `bus` and `log` addresses."}
         name: {type: string, description: "The holder's, shown beside what the holder does."}
         site: {type: string, description: For the role `site` alone.}
         note: {type: string}

@@ -6,6 +6,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"coastpic/internal/cluster/archive"
+	"coastpic/internal/cluster/credential"
 )
 
 func init() {
@@ -13,8 +14,8 @@ func init() {
 	var to string
 	cmd := &cobra.Command{
 		Use:   "backup --dir DATA --to BACKUP",
-		Short: "Copy a node's history, checking every byte",
-		Long: "Copy a node's history, checking every byte. The node may be running. A backup into the same place\n" +
+		Short: "Copy a node's history and credentials, checking every byte",
+		Long: "Copy a node's history and credentials, checking every byte. The node may be running. A backup into the same place\n" +
 			"copies only what is new, and deletes nothing. Several nodes may back up into one place.",
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
@@ -22,9 +23,10 @@ func init() {
 			for _, dir := range dirs {
 				sources = append(sources, archive.In(dir))
 			}
-			return copyHistory(cmd, func(progress func()) (archive.Copied, error) {
+			err := copyHistory(cmd, func(progress func()) (archive.Copied, error) {
 				return archive.Backup(cmd.Context(), sources, archive.In(to), progress)
 			})
+			return errors.Join(err, copyCredentials(cmd, dirs, to))
 		},
 	}
 	cmd.Flags().StringArrayVar(&dirs, "dir", nil, "a node's data `directory`; repeat it for more nodes")
@@ -38,5 +40,13 @@ func copyHistory(cmd *cobra.Command, run func(progress func()) (archive.Copied, 
 	copied, err := run(func() { _ = bar.Add(1) })
 	bar.Finish()
 	cmd.Printf("copied %d stretches (%.1f MB); %d were there already\n", copied.New, float64(copied.Bytes)/1e6, copied.Present)
+	return err
+}
+
+func copyCredentials(cmd *cobra.Command, from []string, to string, further ...credential.Credential) error {
+	count, err := credential.Backup(from, to, further...)
+	if err == nil {
+		cmd.Printf("%s holds %d credentials that were issued or revoked\n", to, count)
+	}
 	return err
 }

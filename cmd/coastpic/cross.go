@@ -2,17 +2,20 @@ package main
 
 import (
 	"errors"
+	"fmt"
+	"os"
 
 	"github.com/spf13/cobra"
 
 	"coastpic/internal/cluster/archive"
 	"coastpic/internal/cluster/archive/crossing"
+	"coastpic/internal/cluster/credential"
 )
 
 func init() {
-	var coastPath, from, to string
+	var coastPath, listPath, from, to string
 	cmd := &cobra.Command{
-		Use:   "cross --coast COAST --from OLD --to NEW",
+		Use:   "cross --coast COAST --credentials LIST --from OLD --to NEW",
 		Short: "Rewrite a backup of the first version, so that this one can restore it",
 		Long: "The first version kept a log for each region. This writes its reports and verdicts as a backup with a log for each\n" +
 			"sector. Pictures do not cross. It changes nothing in OLD, and if it is interrupted it goes on when run again.",
@@ -20,6 +23,17 @@ func init() {
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			layout, err := readLayout(coastPath)
 			if err != nil {
+				return err
+			}
+			listing, err := os.ReadFile(listPath)
+			if err != nil {
+				return err
+			}
+			revoked, err := credential.RevokedIn(string(listing))
+			if err != nil {
+				return fmt.Errorf("%s: %w", listPath, err)
+			}
+			if err := copyCredentials(cmd, nil, to, revoked...); err != nil {
 				return err
 			}
 			bar := newProgressBar("rewriting", 0)
@@ -30,8 +44,9 @@ func init() {
 		},
 	}
 	cmd.Flags().StringVar(&coastPath, "coast", "", "the coast `file` that the new cluster will run with")
+	cmd.Flags().StringVar(&listPath, "credentials", "", "a `file` of what the old program's \"credential list\" printed, so that revoked tokens stay revoked")
 	cmd.Flags().StringVar(&from, "from", "", "the old backup's `directory`")
 	cmd.Flags().StringVar(&to, "to", "", "the new backup's `directory`")
-	cobra.CheckErr(errors.Join(cmd.MarkFlagRequired("coast"), cmd.MarkFlagRequired("from"), cmd.MarkFlagRequired("to")))
+	cobra.CheckErr(errors.Join(cmd.MarkFlagRequired("coast"), cmd.MarkFlagRequired("credentials"), cmd.MarkFlagRequired("from"), cmd.MarkFlagRequired("to")))
 	root.AddCommand(cmd)
 }

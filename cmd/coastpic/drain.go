@@ -12,14 +12,14 @@ func init() {
 	command := &cobra.Command{
 		Use:   "drain --cluster DIR NODE",
 		Short: "Move every sector off a node, running or dead, and remove it from the cluster",
-		Long: "Move every sector off a node, one at a time and with its history, and then remove the node from the cluster.\n" +
+		Long: "Move every sector off a node, one at a time and with its history, and then remove the node and revoke its certificates.\n" +
 			"To replace a dead node, add another first. It is safe to interrupt this, and to run it again.",
 		Args: cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			if err := cluster.direct(cmd, "/v1/nodes/"+url.PathEscape(args[0])+"/drain"); err != nil {
 				return err
 			}
-			fmt.Fprintf(cmd.OutOrStdout(), "The cluster no longer needs %s, nor its disk.\n", args[0])
+			fmt.Fprintf(cmd.OutOrStdout(), "The cluster no longer needs %s, nor its disk, and refuses its certificate. Stop it.\n", args[0])
 			return nil
 		},
 	}

@@ -19,7 +19,8 @@ func init() {
 		Short: "Write the configuration, certificates and credentials for a cluster of several machines",
 		Long: "Write a folder for each node, to be copied to its machine, and the cluster's certificate authority and tokens,\n" +
 			"which stay with you. A node serves HTTPS at its PORT (8401 unless given), and its peers at the next two.\n" +
-			"Run again on the same DIR, it keeps the authority and the tokens, and renews the nodes' certificates.",
+			"Run again on the same DIR, it keeps the authority and the tokens, and renews the nodes' certificates.\n" +
+			"A running node takes up a renewed node.pem and node.key by itself.",
 		Example: "  coastpic init --coast coast.json --dir cluster --node n1=10.0.0.1 --node n2=10.0.0.2 --node n3=10.0.0.3",
 		Args:    cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) (err error) {

@@ -51,7 +51,7 @@ func init() {
 		},
 	}
 	cluster.addTo(command.Flags())
-	command.Flags().BoolVar(&allSites, "sites", false, "list the sites that are ok too")
+	command.Flags().BoolVar(&allSites, "sites", false, "list every site")
 	command.Flags().BoolVar(&asJSON, "json", false, "print JSON")
 	root.AddCommand(command)
 }

@@ -21,11 +21,15 @@ func PrintCredentials(out io.Writer, credentials []credential.Credential, nowMs 
 	printTable(out, "ID\tROLE\tHOLDER\tSTATE\tISSUED\tEXPIRES\tNOTE", rows)
 }
 
-// PrintExpiring warns of tokens that have expired, or soon will.
+// PrintExpiring warns of tokens and certificates that have expired, or soon will.
 func PrintExpiring(out io.Writer, credentials []credential.Credential, nowMs int64) {
 	var expiriesMs []int64
 	for _, c := range credentials {
-		if c.NeedsReplacing(nowMs) {
+		switch {
+		case !c.NeedsReplacing(nowMs):
+		case c.Role == credential.Node:
+			fmt.Fprintf(out, "WARNING: certificate %s of node %s ends at %s. Renew it with `coastpic init`, and revoke it.\n", c.ID, c.Name, clock(c.ExpiresMs))
+		default:
 			expiriesMs = append(expiriesMs, c.ExpiresMs)
 		}
 	}

@@ -67,25 +67,47 @@ func describeReplicas(r node.SectorStatus) string {
 	return strings.Join(words, ", ")
 }
 
-// PrintSites prints a count of the sites in each state, and then each site or only those that are not ok.
+// troubledShown is how many sites are listed unasked, so that the nodes stay on the screen.
+const troubledShown = 10
+
+// PrintSites prints a count of the sites in each state, and then each site, or only the first few that are not ok.
 func PrintSites(out io.Writer, sites node.Sites, all bool) {
 	counts := map[string]int{}
-	var rows []string
+	var rows, silent []string
 	for _, s := range sites.Sites {
 		counts[s.State]++
-		if all || s.State != "ok" {
+		if !all && s.State == "silent" {
+			silent = append(silent, s.ID)
+		} else if all || s.State != "ok" {
 			refused := s.Counts.Late + s.Counts.Conflict + s.Counts.Invalid
 			rows = append(rows, fmt.Sprintf("%s\t%s\t%d ms\t%d\t%d\t%.1f\t%+.2f°\t%+.0f m\t%+.0f ms\t%s", s.ID, s.State, s.DelayMs,
 				s.Counts.Accepted, refused, s.Inflation, s.BearingOffsetDeg, s.RangeOffsetM, s.ClockOffsetMs, cmp.Or(s.Reason, s.LastRefusal)))
 		}
 	}
 	fmt.Fprintf(out, "\nSites: %d ok, %d suspect, %d silent, %d quarantined\n", counts["ok"], counts["suspect"], counts["silent"], counts["quarantined"])
+	var groups []string
+	for _, group := range sites.Groups {
+		groups = append(groups, "These appear to share inputs: "+strings.Join(group, ", "))
+	}
+	if !all {
+		silent, rows, groups = firstFew(silent), firstFew(rows), firstFew(groups)
+	}
+	if len(silent) > 0 {
+		fmt.Fprintf(out, "Silent: %s\n", strings.Join(silent, ", "))
+	}
 	if len(rows) > 0 {
 		printTable(out, "SITE\tSTATE\tDELAY\tACCEPTED\tREFUSED\tINFLATION\tBEARING\tRANGE\tCLOCK\t", rows)
 	}
-	for _, group := range sites.Groups {
-		fmt.Fprintf(out, "These appear to share inputs: %s\n", strings.Join(group, ", "))
+	for _, group := range groups {
+		fmt.Fprintln(out, group)
 	}
+}
+
+func firstFew(items []string) []string {
+	if len(items) <= troubledShown {
+		return items
+	}
+	return append(items[:troubledShown], fmt.Sprintf("and %d more: see --sites", len(items)-troubledShown))
 }
 
 func clock(ms int64) string { return time.UnixMilli(ms).UTC().Format(time.RFC3339) }

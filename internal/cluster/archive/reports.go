@@ -12,7 +12,7 @@ import (
 	"coastpic/internal/sector"
 )
 
-const concurrentExports = 2
+const concurrentExports = 4
 
 // Reports calls each for every report logged that is wanted, whatever its verdict, in the order of the log.
 // It fails rather than leave out one that counts. Each is stamped with the log's clock, which decided its

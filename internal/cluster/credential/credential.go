@@ -22,6 +22,7 @@ const (
 	Console  Role = "console"  // reads, and writes nothing
 	Operator Role = "operator" // reads, and acts on alerts, notes, zones and tracks
 	Admin    Role = "admin"    // does all that an operator does, and changes sites, nodes and credentials
+	Node     Role = "node"     // joins the bus and the logs; it is a key, and no token has it
 )
 
 // Credential is what the cluster knows about a token. It never holds the token itself.
@@ -36,6 +37,8 @@ type Credential struct {
 	ExpiresMs int64  `json:"expires_ms,omitempty"` // never, if a hand-written file leaves it out
 	Revoked   bool   `json:"revoked"`
 	SHA256    string `json:"sha256,omitempty"`
+
+	Member *Membership `json:"member,omitempty"` // for the role Node alone
 }
 
 // Issued is a new credential with its token, which is shown this once.
@@ -73,6 +76,9 @@ func Issue(wanted Credential, nowMs int64) Issued {
 
 // IsSignIn reports whether a person got the credential through the sign-in provider.
 func (c Credential) IsSignIn() bool { return c.Subject != "" }
+
+// key is the same for a hash and for its id, which is all that the first version's lists give.
+func (c Credential) key() string { return c.SHA256[:min(len(c.SHA256), idDigits)] }
 
 // Check says what is wrong with the credential's role, site or name, if anything.
 func (c Credential) Check() error {

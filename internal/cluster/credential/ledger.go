@@ -5,7 +5,9 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"log/slog"
 	"strconv"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -14,34 +16,62 @@ import (
 	"coastpic/internal/cluster/log"
 )
 
-// LogName names the replicated log of credentials that were issued or revoked on the running cluster.
-// It is small, and never trimmed.
+// LogName names the replicated log of the credentials that were issued or revoked on the running cluster.
+// The logbook's entries are in it too, so its length is what bounds them.
 const LogName = "credentials"
 
 const (
+	keptRecords   = 250_000
 	ledgerSubject = "credential.ledger"
 	pollEvery     = 250 * time.Millisecond
+	appendWithin  = 2 * time.Second
 )
 
 // Ledger keeps a node's Table in step with the cluster's. A node that holds the log follows it, and
 // any other asks those that do.
 type Ledger struct {
 	*Table
-	log *log.Log
+	dir  string
+	kept uint64 // records, and up to a tenth more
+	log  *log.Log
 
-	through atomic.Uint64 // the table has every record up to this one
-	barrier atomic.Uint64 // a record that this process appended; 0 until it has
+	restored []Credential  // from a backup, so the log may lack them
+	through  atomic.Uint64 // the table has every record up to this one
+	barrier  atomic.Uint64 // a record that this process appended; 0 until it has
+
+	saving sync.Mutex
+	saved  uint64 // the table's edition in the copy
 }
 
-// snapshot is one node's table, for another.
+// snapshot is a table, or a part of one. Through is 0 in a backup, which belongs to no log.
 type snapshot struct {
 	Through     uint64       `json:"through"`
 	Credentials []Credential `json:"credentials"`
 }
 
-// NewLedger returns a ledger that starts from the credentials that the cluster was set up with.
-func NewLedger(l *log.Log, first []Credential) *Ledger {
-	return &Ledger{Table: NewTable(first), log: l}
+// OpenLedger starts from the credentials that the cluster was set up with, and the copy in a node's data directory.
+func OpenLedger(dir string, first []Credential, logger *slog.Logger) *Ledger {
+	l := &Ledger{Table: NewTable(first), dir: dir, kept: keptRecords}
+	s, err := readCopy(dir)
+	if err != nil {
+		logger.Warn("the copy of the credentials cannot be read, and will be made again from the log", "error", err)
+	}
+	if l.Enter(0, s.Credentials...); s.Through == 0 {
+		l.restored = s.Credentials
+	}
+	return l
+}
+
+// Restored reports, before Run, whether the copy came from a backup.
+func (l *Ledger) Restored() bool { return len(l.restored) > 0 }
+
+// Join must come before Run and Record.
+func (l *Ledger) Join(logs *log.Log) error {
+	l.log = logs
+	if _, err := logs.Conn().Subscribe(ledgerSubject, l.offer); err != nil {
+		return fmt.Errorf("offering credentials to the other nodes: %w", err)
+	}
+	return nil
 }
 
 // Ready says why the table cannot be trusted yet: until it has read past a record of its own,
@@ -55,31 +85,44 @@ func (l *Ledger) Ready() error {
 
 // Record makes a new or revoked credential durable. Other nodes know of it within a second.
 func (l *Ledger) Record(ctx context.Context, c Credential) error {
-	text, err := json.Marshal(c)
+	sequence, err := l.append(ctx, c)
 	if err != nil {
-		return err
-	}
-	if _, err := l.log.Append(ctx, LogName, text); err != nil {
 		return fmt.Errorf("logging the credential: %w", err)
 	}
-	l.Enter(c)
+	l.Enter(sequence, c)
+	l.save()
 	return nil
 }
 
-// Run keeps the table in step until ctx ends.
-func (l *Ledger) Run(ctx context.Context) error {
-	if _, err := l.log.Conn().Subscribe(ledgerSubject, l.offer); err != nil {
-		return fmt.Errorf("offering credentials to the other nodes: %w", err)
+func (l *Ledger) append(ctx context.Context, record any) (sequence uint64, err error) {
+	text, err := json.Marshal(record)
+	if err != nil {
+		return 0, err
 	}
-	go every(ctx, func() { l.appendBarrier(ctx) })
+	return l.log.Append(ctx, LogName, text)
+}
+
+// Run keeps the table in step until ctx ends. It logs the node's own key, and again whenever that changes.
+func (l *Ledger) Run(ctx context.Context, own func() Credential) {
+	var running sync.WaitGroup
+	defer running.Wait()
+	running.Go(func() {
+		var announced string
+		every(ctx, func() {
+			if key := own(); key.ID != announced && l.announce(ctx, key) == nil {
+				announced = key.ID
+			}
+			l.save()
+			_ = l.trim(ctx) // the next round tries again
+		})
+	})
 	every(ctx, func() {
-		if l.log.Holds(LogName) {
-			_ = l.log.Follow(ctx, LogName, l.through.Load()+1, l.read) // whatever ended it, the next round goes on
+		if first, last, err := l.log.Span(LogName); err == nil {
+			l.follow(ctx, first, last)
 		} else {
 			l.ask(ctx)
 		}
 	})
-	return nil
 }
 
 func every(ctx context.Context, step func()) {
@@ -94,25 +137,57 @@ func every(ctx context.Context, step func()) {
 	}
 }
 
-func (l *Ledger) appendBarrier(ctx context.Context) {
-	if l.barrier.Load() != 0 {
-		return
-	}
-	ctx, cancel := context.WithTimeout(ctx, 2*time.Second)
+func (l *Ledger) announce(ctx context.Context, key Credential) error {
+	ctx, cancel := context.WithTimeout(ctx, appendWithin)
 	defer cancel()
-	if sequence, err := l.log.Append(ctx, LogName, []byte("{}")); err == nil {
-		l.barrier.Store(sequence)
+	sequence, err := l.append(ctx, snapshot{Credentials: append([]Credential{key}, l.restored...)})
+	if err == nil {
+		l.restored = nil
+		l.barrier.CompareAndSwap(0, sequence)
+	}
+	return err
+}
+
+// save waits for Ready, so that a restored copy is replaced only once the log has all of it.
+func (l *Ledger) save() {
+	l.saving.Lock()
+	defer l.saving.Unlock()
+	edition := l.edition.Load()
+	if edition != l.saved && l.Ready() == nil && writeCopy(l.dir, snapshot{l.through.Load(), l.since(0)}) == nil {
+		l.saved = edition
 	}
 }
 
-// read takes one record. Those that are not credentials are barriers, this package's or the log's own.
-func (l *Ledger) read(entry log.Entry) error {
-	var c Credential
-	if json.Unmarshal(entry.Data, &c) == nil && c.SHA256 != "" {
-		l.Enter(c)
+// trim logs the whole table, which then stands for the records that it drops.
+func (l *Ledger) trim(ctx context.Context) error {
+	first, _, err := l.log.Span(LogName)
+	through := l.through.Load()
+	if err != nil || through < first+l.kept+l.kept/10 {
+		return err
 	}
-	l.through.Store(entry.Sequence)
-	return nil
+	ctx, cancel := context.WithTimeout(ctx, appendWithin)
+	defer cancel()
+	if _, err := l.append(ctx, snapshot{Credentials: l.since(0)}); err != nil {
+		return err
+	}
+	return l.log.Trim(ctx, LogName, through+1-l.kept)
+}
+
+// follow returns when it must be begun again. What stands for any trimmed records is no later than last.
+func (l *Ledger) follow(ctx context.Context, first, last uint64) {
+	_ = l.log.Follow(ctx, LogName, max(first, l.through.Load()+1), func(entry log.Entry) error {
+		var record struct {
+			Credential
+			snapshot
+		}
+		if json.Unmarshal(entry.Data, &record) == nil { // the logbook's are not JSON
+			l.Enter(entry.Sequence, append(record.Credentials, record.Credential)...)
+		}
+		if entry.Sequence >= last {
+			l.through.Store(entry.Sequence)
+		}
+		return nil
+	})
 }
 
 func (l *Ledger) ask(ctx context.Context) {
@@ -123,9 +198,7 @@ func (l *Ledger) ask(ctx context.Context) {
 	if err != nil || json.Unmarshal(reply.Data, &s) != nil {
 		return // nobody has news
 	}
-	for _, c := range s.Credentials {
-		l.Enter(c)
-	}
+	l.Enter(s.Through, s.Credentials...)
 	l.through.Store(s.Through)
 }
 
@@ -136,7 +209,7 @@ func (l *Ledger) offer(question *nats.Msg) {
 	if err != nil || through <= theirs || !l.log.Holds(LogName) {
 		return
 	}
-	if text, err := json.Marshal(snapshot{through, l.List()}); err == nil {
+	if text, err := json.Marshal(snapshot{through, l.since(theirs)}); err == nil {
 		_ = question.Respond(text) // it asks again
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -15,14 +16,17 @@ import (
 // one never returns, so the same entries in any order, with any repeats, admit the same tokens.
 type Table struct {
 	mu      sync.RWMutex
-	byHash  map[string]*entry
+	byKey   map[string]*entry
 	sweptMs int64 // sign-ins that had expired by then have been forgotten
+
+	edition atomic.Uint64 // rises with each change
 }
 
 type entry struct {
 	Credential
-	valid  context.Context
-	revoke context.CancelFunc
+	sequence uint64 // no record that this node knows to mention it is later
+	valid    context.Context
+	revoke   context.CancelFunc
 }
 
 const sweepEvery = time.Hour
@@ -31,23 +35,30 @@ var errUnknown = errors.New("the token is unknown or revoked: ask the administra
 
 // NewTable returns a table of the credentials that the cluster was set up with.
 func NewTable(first []Credential) *Table {
-	t := &Table{byHash: make(map[string]*entry, len(first))}
-	for _, c := range first {
-		t.Enter(c)
-	}
+	t := &Table{byKey: make(map[string]*entry, len(first))}
+	t.Enter(0, first...)
 	return t
 }
 
-// Enter adds a credential, or revokes it if it says so.
-func (t *Table) Enter(c Credential) {
+// Enter adds credentials, or revokes those that say so. The sequence is their record's, or 0 if they come from a file.
+func (t *Table) Enter(sequence uint64, credentials ...Credential) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	e := t.byHash[c.SHA256]
+	for _, c := range credentials {
+		if c.SHA256 != "" && !c.lapsed(t.sweptMs) {
+			t.enter(sequence, c)
+		}
+	}
+}
+
+func (t *Table) enter(sequence uint64, c Credential) {
+	e := t.byKey[c.key()]
 	if e == nil {
 		e = &entry{Credential: c}
 		e.valid, e.revoke = context.WithCancel(context.Background())
-		t.byHash[c.SHA256] = e
+		t.byKey[c.key()] = e
 	}
+	e.sequence = max(e.sequence, sequence)
 	if c.Revoked {
 		e.Revoked = true
 		e.revoke()
@@ -55,38 +66,60 @@ func (t *Table) Enter(c Credential) {
 	if c.IssuedMs > t.sweptMs+sweepEvery.Milliseconds() {
 		t.sweep(c.IssuedMs)
 	}
+	t.edition.Add(1)
 }
+
+func (c Credential) lapsed(nowMs int64) bool { return c.IsSignIn() && c.Expired(nowMs) }
 
 // sweep forgets expired sign-ins, of which every watch leaves hundreds.
 func (t *Table) sweep(nowMs int64) {
-	maps.DeleteFunc(t.byHash, func(_ string, e *entry) bool { return e.IsSignIn() && e.Expired(nowMs) })
+	maps.DeleteFunc(t.byKey, func(_ string, e *entry) bool { return e.lapsed(nowMs) })
 	t.sweptMs = nowMs
 }
 
 // Identify returns a token's credential, and a context that ends when it is revoked, so that open
-// streams can be closed. It fails for a token that is unknown, revoked or expired.
+// streams can be closed. It fails for a token that is unknown, revoked or expired, and still says whose it was.
 func (t *Table) Identify(token string, nowMs int64) (c Credential, valid context.Context, err error) {
 	sum := hash(token)
 	t.mu.RLock()
 	defer t.mu.RUnlock()
-	switch e := t.byHash[sum]; {
-	case e == nil, e.Revoked:
+	switch e := t.byKey[sum[:idDigits]]; {
+	case e == nil, e.SHA256 != sum, e.Role == Node:
 		return c, nil, errUnknown
+	case e.Revoked:
+		return e.Credential, nil, errUnknown
 	case e.Expired(nowMs):
-		return c, nil, fmt.Errorf("the token expired at %s: sign in again, or ask the administrator for a new one",
+		return e.Credential, nil, fmt.Errorf("the token expired at %s: sign in again, or ask the administrator for a new one",
 			time.UnixMilli(e.ExpiresMs).UTC().Format(time.RFC3339))
 	default:
 		return e.Credential, e.valid, nil
 	}
 }
 
-// List returns every credential, the revoked too, in order of role, site and age.
-func (t *Table) List() []Credential {
+// Revoked reports whether a credential has been revoked.
+func (t *Table) Revoked(c Credential) bool {
 	t.mu.RLock()
 	defer t.mu.RUnlock()
-	all := make([]Credential, 0, len(t.byHash))
-	for _, e := range t.byHash {
-		all = append(all, e.Credential)
+	e := t.byKey[c.key()]
+	return e != nil && e.Revoked
+}
+
+// List returns every credential, the revoked too, in order of role, site and age.
+func (t *Table) List() []Credential { return t.list(func(*entry) bool { return true }) }
+
+// since returns those that were issued or revoked from a record on. That leaves out the good tokens of set-up, which are each node's own.
+func (t *Table) since(sequence uint64) []Credential {
+	return t.list(func(e *entry) bool { return e.sequence >= sequence && (e.IssuedMs != 0 || e.Revoked) })
+}
+
+func (t *Table) list(wanted func(*entry) bool) []Credential {
+	t.mu.RLock()
+	defer t.mu.RUnlock()
+	all := []Credential{}
+	for _, e := range t.byKey {
+		if wanted(e) {
+			all = append(all, e.Credential)
+		}
 	}
 	slices.SortFunc(all, func(a, b Credential) int {
 		return cmp.Or(cmp.Compare(a.Role, b.Role), cmp.Compare(a.Site, b.Site), cmp.Compare(a.IssuedMs, b.IssuedMs), cmp.Compare(a.ID, b.ID))

@@ -1,14 +1,17 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
+	"fmt"
 	"net/http"
 	"slices"
 	"time"
 
 	"coastpic/internal/cluster/answer"
 	"coastpic/internal/cluster/credential"
+	"coastpic/internal/cluster/logbook"
 )
 
 const (
@@ -54,15 +57,20 @@ func (n *node) issueCredential(w http.ResponseWriter, r *http.Request) {
 		answer.Errorf(w, http.StatusBadRequest, `"expires_ms" has passed already: leave it out for a year`)
 		return
 	}
-	wanted.Subject = "" // only the provider can name one
-	n.issue(w, r, wanted)
+	wanted.Subject, wanted.Member = "", nil // only the provider and a node can give those
+	n.issue(w, r, credential.Issue(wanted, n.log.NowMs()))
 }
 
-func (n *node) issue(w http.ResponseWriter, r *http.Request, wanted credential.Credential) {
-	if issued := credential.Issue(wanted, n.log.NowMs()); n.record(w, r, issued.Credential) {
+func (n *node) issue(w http.ResponseWriter, r *http.Request, issued credential.Issued) {
+	logbook.Describe(r.Context(), describe(issued.Credential))
+	if n.record(w, r, issued.Credential) {
 		issued.SHA256 = ""
 		answer.JSON(w, http.StatusCreated, issued)
 	}
+}
+
+func describe(c credential.Credential) string {
+	return fmt.Sprintf("%s credential %s of %s", c.Role, c.ID, cmp.Or(c.Site, c.Who()))
 }
 
 func (n *node) revokeCredential(w http.ResponseWriter, r *http.Request) {
@@ -79,10 +87,15 @@ func (n *node) revokeCredential(w http.ResponseWriter, r *http.Request) {
 		answer.Errorf(w, http.StatusConflict, "this is the last administrator's credential: issue another first")
 		return
 	}
+	if c.Role == credential.Node && !c.Revoked && !slices.ContainsFunc(all, func(other credential.Credential) bool { return other.Renews(c) }) {
+		answer.Errorf(w, http.StatusConflict, "this is the newest certificate of node %s: renew it first, or drain the node", c.Name)
+		return
+	}
 	n.revoke(w, r, c)
 }
 
 func (n *node) revoke(w http.ResponseWriter, r *http.Request, c credential.Credential) {
+	logbook.Describe(r.Context(), describe(c))
 	if c.Revoked = true; n.record(w, r, c) {
 		c.SHA256 = ""
 		answer.JSON(w, http.StatusOK, c)
@@ -97,6 +110,5 @@ func (n *node) record(w http.ResponseWriter, r *http.Request, c credential.Crede
 		answer.Errorf(w, http.StatusServiceUnavailable, "%v: try again when a majority of the nodes is up", err)
 		return false
 	}
-	n.logger.Info("credential changed", "id", c.ID, "role", c.Role, "holder", c.Who(), "revoked", c.Revoked, "by", r.RemoteAddr)
 	return true
 }

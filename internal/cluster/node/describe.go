@@ -97,7 +97,7 @@ func (n *node) nodes(w http.ResponseWriter, _ *http.Request) {
 			all.Stalled = append(all.Stalled, Stall{s.ID, why})
 		}
 	}
-	for _, state := range n.log.Nodes() {
+	for _, state := range n.members() {
 		if !state.Reachable && !state.Drained {
 			all.Down = append(all.Down, state.Name)
 		}
@@ -117,7 +117,7 @@ func (n *node) serveLand(w http.ResponseWriter, _ *http.Request) {
 func (n *node) status(w http.ResponseWriter, r *http.Request) {
 	status := Status{Coast: n.layout().Coast.Name, SeenBy: n.config.Name, Unapplied: n.unappliedSites(), NowMs: n.log.NowMs()}
 	returns := n.census.take(r.Context())
-	for _, state := range n.log.Nodes() {
+	for _, state := range n.members() {
 		s := NodeStatus{Address: Address{state.Name, state.URL}, HoldsLogs: state.HoldsLogs, Reason: "it cannot be heard"}
 		if i := slices.IndexFunc(returns, func(r censusReturn) bool { return r.Node == state.Name }); i >= 0 {
 			s.Reachable, s.Ready, s.Reason, s.ClockOffsetMs = true, returns[i].NotReady == "", returns[i].NotReady, state.ClockOffsetMs

@@ -16,7 +16,7 @@ import (
 const (
 	// evidenceSettlesMs ago, every replica that may answer has all that was logged.
 	evidenceSettlesMs = 3000
-	evidenceAtOnce    = 2
+	evidenceAtOnce    = 2 * exportsPerHolder
 	// A reader that takes nothing for this long loses its turn.
 	evidenceStallsAfter = 30 * time.Second
 )
@@ -36,7 +36,6 @@ func (n *node) exportEvidence() http.HandlerFunc {
 			answer.Errorf(w, http.StatusServiceUnavailable, "this node is making %d exports already: try again, or another node", evidenceAtOnce)
 			return
 		}
-		n.logger.Info("exporting evidence", "by", request.By, "bbox", request.Box, "from_ms", request.FromMs, "to_ms", request.ToMs)
 		w.Header().Set("Content-Type", "application/zip")
 		w.Header().Set("Content-Disposition", fmt.Sprintf(`attachment; filename="evidence-%s.zip"`, time.UnixMilli(request.FromMs).UTC().Format("20060102T150405Z")))
 		own := func(ctx context.Context, path string) (*http.Response, error) {

@@ -9,6 +9,7 @@ import (
 	"slices"
 
 	"coastpic/internal/cluster/answer"
+	"coastpic/internal/cluster/credential"
 	"coastpic/internal/cluster/log"
 	"coastpic/internal/cluster/replica"
 )
@@ -30,7 +31,30 @@ func (n *node) drain(w http.ResponseWriter, r *http.Request) {
 		answer.Errorf(w, http.StatusServiceUnavailable, "node %s cannot drain itself: ask another", name)
 		return
 	}
-	n.moveSectors(w, r, func(m log.Mover) error { return m.Drain(r.Context(), name) })
+	n.moveSectors(w, r, func(m log.Mover) error {
+		if !n.holdsNothing(name) {
+			if err := m.Drain(r.Context(), name); err != nil {
+				return err
+			}
+		}
+		return n.dismiss(r.Context(), name)
+	})
+}
+
+// holdsNothing reports whether a node is a gateway, or has lost its vote already.
+func (n *node) holdsNothing(name string) bool {
+	for _, state := range n.log.Nodes() {
+		if state.Name == name {
+			return !state.HoldsLogs || state.Drained
+		}
+	}
+	return slices.ContainsFunc(n.config.Nodes, func(m Member) bool { return m.Name == name }) ||
+		slices.ContainsFunc(n.ledger.OfNodes(n.authorityID()), func(c credential.Credential) bool { return c.Name == name })
+}
+
+// members describes the nodes that have not been dismissed.
+func (n *node) members() []log.NodeState {
+	return slices.DeleteFunc(n.log.Nodes(), func(state log.NodeState) bool { return !state.HoldsLogs && n.dismissed(state.Name) })
 }
 
 // defaultMoveAbove is in bytes logged a second: some 50,000 reports. A node with less is not worth relieving.
@@ -84,7 +108,7 @@ func (n *node) whole(ctx context.Context, id string, nodes []string) error {
 
 // addresses lists the cluster's nodes as they are now, which the configuration may not.
 func (n *node) addresses() (all []Address) {
-	for _, state := range n.log.Nodes() {
+	for _, state := range n.members() {
 		if state.URL != "" {
 			all = append(all, Address{state.Name, state.URL})
 		}

@@ -14,6 +14,7 @@ import (
 
 	"coastpic/internal/cluster/answer"
 	"coastpic/internal/cluster/credential"
+	"coastpic/internal/cluster/logbook"
 )
 
 // Thousands of consoles may share one credential, each with a stream and a few requests.
@@ -50,6 +51,7 @@ func (g *guard) admit(w http.ResponseWriter, r *http.Request, roles ...credentia
 		return c, nil, false
 	}
 	c, valid, err := g.ledger.Identify(strings.TrimSpace(token), g.nowMs())
+	logbook.Attribute(r.Context(), c)
 	if err != nil {
 		w.Header().Set("WWW-Authenticate", `Bearer error="invalid_token"`)
 		answer.Errorf(w, http.StatusUnauthorized, "%v", err)

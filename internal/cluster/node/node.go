@@ -5,7 +5,6 @@ package node
 import (
 	"cmp"
 	"context"
-	"crypto/x509"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -21,6 +20,7 @@ import (
 	"coastpic/internal/cluster/deadline"
 	"coastpic/internal/cluster/gateway"
 	"coastpic/internal/cluster/log"
+	"coastpic/internal/cluster/logbook"
 	"coastpic/internal/cluster/process"
 	"coastpic/internal/cluster/replica"
 	"coastpic/internal/cluster/watch"
@@ -37,6 +37,7 @@ type node struct {
 	cores    *deadline.Queue
 	log      *log.Log
 	ledger   *credential.Ledger
+	book     *logbook.Book
 	replicas *replica.Set
 	gateway  *gateway.Gateway
 	hub      *watch.Hub
@@ -59,6 +60,13 @@ func Run(ctx context.Context, config Config, logger *slog.Logger) error {
 		return fmt.Errorf(`cannot listen at %s: is the node running already, or should "listen.http" name another address? %w`, address, err)
 	}
 	defer listener.Close()
+	n.ledger = credential.OpenLedger(config.DataDir, n.credentials, n.logger)
+	if n.dismissed(config.Name) {
+		return fmt.Errorf("node %s has been drained: to use its machine again, add it under a new name", config.Name)
+	}
+	if n.ledger.Restored() {
+		n.config.Nodes = n.restoredMembers()
+	}
 	logConfig := n.logConfig(ctx)
 	if logConfig.FirstSequence, err = archive.FirstSequences(config.HistoryDir()); err != nil {
 		return fmt.Errorf("reading the history: %w", err)
@@ -73,7 +81,7 @@ func (n *node) logConfig(ctx context.Context) log.Config {
 	c := log.Config{
 		Name: n.config.Name, Dir: n.config.LogDir(), Replicas: n.config.Replicas,
 		Listen:     log.Peer{BusAddress: n.config.Listen.Bus, LogAddress: n.config.Listen.Log},
-		TLS:        n.identity.Mutual(func(*x509.Certificate) error { return nil }),
+		TLS:        n.identity.Mutual(n.ledger.CheckPeer),
 		StartAgain: func(why string) { n.startAgain(ctx, why) }, WallClock: wallClock(), Logger: n.logger,
 	}
 	for _, s := range n.founding.Sectors {
@@ -87,7 +95,7 @@ func (n *node) logConfig(ctx context.Context) log.Config {
 }
 
 func (n *node) serve(ctx context.Context, listener net.Listener) error {
-	if err := n.assemble(); err != nil {
+	if err := n.assemble(ctx); err != nil {
 		return err
 	}
 	defer n.hub.Close()
@@ -102,7 +110,9 @@ func (n *node) serve(ctx context.Context, listener net.Listener) error {
 	// The replicas outlive the server, so that scans under way still get their verdicts.
 	parts, stopParts := context.WithCancel(context.Background())
 	tasks, ctx := errgroup.WithContext(ctx)
-	tasks.Go(func() error { return n.ledger.Run(parts) })
+	tasks.Go(func() error { n.ledger.Run(parts, n.ownKey); return nil })
+	tasks.Go(func() error { n.book.Run(parts); return nil })
+	tasks.Go(func() error { n.followCertificates(ctx); return nil })
 	tasks.Go(func() error { return n.replicas.Run(parts) })
 	tasks.Go(func() error { return n.followCoastFile(ctx) })
 	tasks.Go(func() error { return n.relieve(ctx) })
@@ -113,11 +123,14 @@ func (n *node) serve(ctx context.Context, listener net.Listener) error {
 	return tasks.Wait()
 }
 
-func (n *node) assemble() (err error) {
+func (n *node) assemble(ctx context.Context) (err error) {
 	n.registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}), n.readyGauge())
 	n.cores = deadline.NewQueue(parallel.Cores)
 	n.peers = peerTransport(n.authority)
-	n.ledger = credential.NewLedger(n.log, n.credentials)
+	n.book = logbook.New(n.config.Name, n.log, n.logger)
+	if err := errors.Join(n.ledger.Join(n.log), logbook.Offer(ctx, n.log, n.config.Name)); err != nil {
+		return err
+	}
 	n.history = archive.Open(n.historyConfig())
 	n.registry.MustRegister(n.history.Metrics(), n.expiryGauge(), n.ledger.Expiries())
 	n.replicas = replica.NewSet(replica.Config{

@@ -26,11 +26,11 @@ func (n *node) routes() map[string]http.HandlerFunc {
 		"GET /v1/land":    g.console(n.serveLand),
 		"GET /v1/chart":   g.console(n.serveChart),
 
-		"GET /v1/regions/{region}/reports": g.console(n.atReplica(n.history.ServeReports)),
-		"GET /v1/regions/{region}/mail":    g.console(n.atReplica(n.history.ServeMail)),
+		"GET /v1/regions/{region}/reports": g.console(n.atReplica(inTurn(n.history.ServeReports))),
+		"GET /v1/regions/{region}/mail":    g.console(n.atReplica(inTurn(n.history.ServeMail))),
 		"GET /v1/regions/{region}/changes": g.console(n.atReplica(n.changes)),
 
-		"GET /v1/evidence": g.console(n.exportEvidence()),
+		"GET /v1/evidence": g.console(inTurn(n.exportEvidence())),
 
 		"GET /v1/sign-in":             n.withProvider(n.beginSignIn),
 		"POST /v1/sign-in":            n.withProvider(n.finishSignIn),
@@ -39,6 +39,7 @@ func (n *node) routes() map[string]http.HandlerFunc {
 		"GET /v1/credentials":         g.admin(n.listCredentials),
 		"POST /v1/credentials":        g.admin(n.issueCredential),
 		"DELETE /v1/credentials/{id}": g.admin(n.revokeCredential),
+		"GET /v1/logbook":             g.admin(n.readLogbook),
 
 		"PUT /v1/sites/{id}":             g.admin(n.putSite),
 		"DELETE /v1/sites/{id}":          g.admin(n.actOnSite(api.RemoveSite)),
@@ -71,7 +72,7 @@ func (n *node) routes() map[string]http.HandlerFunc {
 func (n *node) handler() http.Handler {
 	mux, page := http.NewServeMux(), console.Handler(console.Options{NodeURLs: n.urls, SignIn: n.config.SignIn != nil, Chart: n.config.Chart != ""})
 	for pattern, handler := range n.routes() {
-		mux.HandleFunc(pattern, handler)
+		mux.HandleFunc(pattern, n.book.Watch(kindOf(pattern), handler))
 	}
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		w.Header().Set("X-Content-Type-Options", "nosniff")

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"log/slog"
 	"net/http"
 	"net/http/httptest"
 	"os"
@@ -10,12 +11,19 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 	"sigs.k8s.io/yaml"
+
+	"coastpic/internal/cluster/logbook"
 )
 
 // bare is enough of a node to list its routes, and to refuse requests without a token.
 func bare() *node {
-	return &node{registry: prometheus.NewRegistry(), config: Config{Name: "n1", Nodes: []Member{{Name: "n1", URL: "https://n1:8401"}}}}
+	book := logbook.New("n1", stoppedLog{}, slog.Default())
+	return &node{registry: prometheus.NewRegistry(), book: book, config: Config{Name: "n1", Nodes: []Member{{Name: "n1", URL: "https://n1:8401"}}}}
 }
+
+type stoppedLog struct{ logbook.Appender }
+
+func (stoppedLog) NowMs() int64 { return 0 }
 
 func TestRoutesAndTheirDescriptionAgree(t *testing.T) {
 	text, err := os.ReadFile("../../../api/openapi.yaml")

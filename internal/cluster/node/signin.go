@@ -9,6 +9,7 @@ import (
 
 	"coastpic/internal/cluster/answer"
 	"coastpic/internal/cluster/credential"
+	"coastpic/internal/cluster/logbook"
 	"coastpic/internal/cluster/signin"
 )
 
@@ -57,11 +58,14 @@ func (n *node) finishSignIn(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	person.ExpiresMs = n.log.NowMs() + n.config.SignIn.Lifetime().Milliseconds()
-	n.issue(w, r, person)
+	issued := credential.Issue(person, n.log.NowMs())
+	logbook.Attribute(r.Context(), issued.Credential)
+	n.issue(w, r, issued)
 }
 
 func (n *node) refuseSignIn(w http.ResponseWriter, r *http.Request, err error) {
 	n.logger.Warn("sign-in failed", "from", r.RemoteAddr, "error", err)
+	logbook.Describe(r.Context(), err.Error())
 	switch {
 	case errors.Is(err, signin.ErrUnproven):
 		answer.Errorf(w, http.StatusUnauthorized, "%v", err)

@@ -18,6 +18,7 @@ func Add(dir, model string, member node.Member) error {
 		return err
 	}
 	plan := Plan{Dir: dir, CoastFile: existing.Coast, LandFile: existing.Land, Nodes: append(existing.Nodes, member), Replicas: existing.Replicas}
+	plan.only = member.Name
 	if _, err := Write(plan); err != nil {
 		return err
 	}

@@ -32,6 +32,8 @@ type Plan struct {
 	Nodes        []node.Member
 	Replicas     int           // 0 for the default
 	Retention    time.Duration // of history; 0 for the default
+
+	only string // if it is not empty, the other nodes keep their certificates
 }
 
 // ConfigFile is the path of a node's configuration.
@@ -71,7 +73,7 @@ func Write(plan Plan) (Tokens, error) {
 	}
 	shared["ca.pem"], shared["credentials.json"] = authority.Certificate, indented(node.Credentials{Credentials: credentials})
 	for i, config := range configs {
-		if err := writeNode(filepath.Join(plan.Dir, config.Name), config, plan.Nodes[i], authority, shared); err != nil {
+		if err := plan.writeNode(config, plan.Nodes[i], authority, shared); err != nil {
 			return Tokens{}, err
 		}
 	}
@@ -126,16 +128,20 @@ func (plan Plan) applySettings(c *node.Config) error {
 	return nil
 }
 
-func writeNode(dir string, config node.Config, m node.Member, authority pki.Pair, shared files) error {
-	own, err := pki.IssueNode(authority, m.Name, hosts(m)...)
-	if err != nil {
-		return err
-	}
+func (plan Plan) writeNode(config node.Config, m node.Member, authority pki.Pair, shared files) error {
 	text, err := yaml.Marshal(config)
 	if err != nil {
 		return err
 	}
-	return errors.Join(shared.write(dir), files{"node.yaml": text, "node.pem": own.Certificate, "node.key": own.Key}.write(dir))
+	dir, own := filepath.Join(plan.Dir, m.Name), files{"node.yaml": text}
+	if plan.only == "" || plan.only == m.Name {
+		pair, err := pki.IssueNode(authority, m.Name, hosts(m)...)
+		if err != nil {
+			return err
+		}
+		own["node.pem"], own["node.key"] = pair.Certificate, pair.Key
+	}
+	return errors.Join(shared.write(dir), own.write(dir))
 }
 
 // hosts returns the names by which a valid member is reached.

@@ -1,11 +1,13 @@
 package live_test
 
 import (
+	"bufio"
 	"bytes"
 	"encoding/json"
 	"fmt"
 	"io"
 	"io/fs"
+	"net"
 	"net/http"
 	"os"
 	"os/exec"
@@ -14,6 +16,7 @@ import (
 	"testing"
 	"time"
 
+	"coastpic/internal/cluster/logbook"
 	"coastpic/internal/trial/rig"
 )
 
@@ -47,6 +50,7 @@ func TestCredentials(t *testing.T) {
 	t.Run("each allows only its own", func(t *testing.T) { checkRoles(t, c) })
 	t.Run("no node's disk holds a token", func(t *testing.T) { checkNoTokensKept(t, c) })
 	t.Run("a token expires, with warning", func(t *testing.T) { checkExpiry(t, c) })
+	t.Run("unread exports delay nobody else's", func(t *testing.T) { checkUnreadExports(t, c) })
 
 	token := coastpic(t, "credential", "issue", "console", "--note", "night-watch", "--cluster", c.Dir)
 	for node := range c.Nodes {
@@ -81,6 +85,67 @@ func TestCredentials(t *testing.T) {
 	})
 	for node := range c.Nodes {
 		awaitStatus(t, c, node, http.MethodGet, "/v1/regions", token, nil, http.StatusUnauthorized)
+	}
+	t.Run("the logbook outlives the node that wrote it", func(t *testing.T) { checkLogbook(t, c) })
+}
+
+func checkLogbook(t *testing.T, c *rig.Cluster) {
+	c.AwaitReady(0, 1, 2)
+	awaitStatus(t, c, 0, http.MethodPut, "/v1/limits", c.AdminToken, []byte(`{"reports": 5432}`), http.StatusOK)
+	c.Kill(0)
+	var page logbook.Page
+	rig.Await(t, "the logbook, through a node that holds no log", func() error {
+		if status, answer := c.Request(3, http.MethodGet, "/v1/logbook", c.AdminToken, nil); status != http.StatusOK || json.Unmarshal(answer, &page) != nil {
+			return fmt.Errorf("%d %s", status, answer)
+		}
+		return nil
+	})
+	var lines string
+	for _, e := range page.Entries {
+		lines += fmt.Sprintln(e.Kind, e.Who, e.Status, e.Request, e.Detail)
+	}
+	for _, wanted := range []string{
+		"sign-in operator 200 GET /v1/me", "refusal  401 POST /v1/scans", "refusal east 403 POST /v1/scans", "export operator 200 GET /v1/regions/r01/reports?",
+		"change admin 201 POST /v1/credentials console credential", "change admin 200 DELETE /v1/credentials/", `change admin 200 PUT /v1/limits {"reports": 5432}`,
+	} {
+		if !strings.Contains(lines, wanted) {
+			t.Errorf("the logbook lacks %q:\n%s", wanted, lines)
+		}
+	}
+	if said := coastpic(t, "logbook", "--cluster", c.Dir, "--who", "operator", "--kind", "refusal"); strings.Count(said, "127.0.0.1") != 1 {
+		t.Errorf("the operator was refused once, and the command says:\n%s", said)
+	}
+	awaitStatus(t, c, 1, http.MethodGet, "/v1/logbook", c.OperatorToken, nil, http.StatusForbidden)
+}
+
+// checkUnreadExports needs no clock: if the operator's export had waited, the node would have broken off the console's.
+func checkUnreadExports(t *testing.T, c *rig.Cluster) {
+	scan := scanAt("west", time.Now().UnixMilli()-60_000) // late, so it is logged and not fused
+	for len(scan.Tracks) < 10_000 {
+		report := scan.Tracks[0]
+		report.Label = fmt.Sprintf("%0200d", len(scan.Tracks))
+		scan.Tracks = append(scan.Tracks, report)
+	}
+	post(t, c.Client(c.SiteTokens["west"]), scan)
+	var unread []net.Conn
+	for range 6 {
+		conn, err := net.Dial("tcp", strings.TrimPrefix(c.Nodes[0].URL, "http://"))
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer conn.Close()
+		fmt.Fprintf(conn, "GET /v1/regions/r01/reports HTTP/1.1\r\nHost: node\r\nAuthorization: Bearer %s\r\n\r\n", c.ConsoleToken)
+		unread = append(unread, conn)
+		time.Sleep(100 * time.Millisecond) // so that the first is first
+	}
+	awaitStatus(t, c, 0, http.MethodGet, "/v1/regions/r01/reports?from_ms=0", c.OperatorToken, nil, http.StatusOK)
+	first, err := http.ReadResponse(bufio.NewReader(unread[0]), nil)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer first.Body.Close()
+	if _, err := io.Copy(io.Discard, first.Body); err != nil {
+		t.Errorf("the operator waited until the console's export was broken off: %v", err)
 	}
 }
 

@@ -1,0 +1,136 @@
+package logbook
+
+import (
+	"context"
+	"encoding/json"
+	"log/slog"
+	"sync"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"coastpic/internal/cluster/credential"
+	"coastpic/internal/sleep"
+)
+
+// The log is of a fixed length, so whoever could fill it could erase what they had done. So each credential has a ration for
+// each kind of entry, and all strangers share one. What is beyond it is counted, and entered as one when the ration allows.
+const (
+	rationEvery    = time.Minute
+	refusalsAtOnce = 20
+	othersAtOnce   = 1000 // a whole coast's sites may be applied, or all its consoles opened with one token
+
+	maxWaiting = 10_000
+	writers    = 16 // so that entries share a sync
+	// mark begins each record. It tells them from the credentials', which are JSON.
+	mark = "L"
+)
+
+// Appender is the replicated log.
+type Appender interface {
+	Append(ctx context.Context, log string, data []byte) (uint64, error)
+	NowMs() int64
+}
+
+// Book writes one node's entries.
+type Book struct {
+	node    string
+	log     Appender
+	logger  *slog.Logger
+	waiting chan draft
+
+	mu      sync.Mutex
+	sources map[source]*ration
+}
+
+type draft struct {
+	Entry
+	durable chan struct{}
+}
+
+type source struct {
+	kind       Kind
+	credential string
+}
+
+type ration struct {
+	*rate.Limiter
+	beyond Entry // its Count is 0 if there is nothing
+}
+
+// New returns a book, whose entries wait until it is Run.
+func New(node string, log Appender, logger *slog.Logger) *Book {
+	return &Book{node: node, log: log, logger: logger, waiting: make(chan draft, maxWaiting), sources: map[source]*ration{}}
+}
+
+// note returns a channel that is closed once the entry is durable, or nil if it has only been counted.
+func (b *Book) note(e Entry) <-chan struct{} {
+	e.TimeMs, e.Node, e.Count = b.log.NowMs(), b.node, 1
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	r := b.rationOf(source{e.Kind, e.Credential})
+	if r.beyond.Count > 0 {
+		r.beyond.Count, r.beyond.UntilMs = r.beyond.Count+1, e.TimeMs
+		return nil
+	}
+	r.beyond = e
+	return b.release(r)
+}
+
+func (b *Book) rationOf(s source) *ration {
+	if b.sources[s] == nil {
+		atOnce := othersAtOnce
+		if s.kind == Refusal {
+			atOnce = refusalsAtOnce
+		}
+		b.sources[s] = &ration{Limiter: rate.NewLimiter(rate.Every(rationEvery), atOnce)}
+	}
+	return b.sources[s]
+}
+
+// release hands what a ration holds to the writers, if it may. The caller holds the lock, so nothing else fills the queue.
+func (b *Book) release(r *ration) <-chan struct{} {
+	if r.beyond.Count == 0 || len(b.waiting) == cap(b.waiting) || !r.Allow() {
+		return nil
+	}
+	d := draft{r.beyond, make(chan struct{})}
+	b.waiting <- d
+	r.beyond = Entry{}
+	return d.durable
+}
+
+// Run writes the entries until ctx ends.
+func (b *Book) Run(ctx context.Context) {
+	var running sync.WaitGroup
+	defer running.Wait()
+	for range writers {
+		running.Go(func() { b.write(ctx) })
+	}
+	for sleep.For(ctx, time.Second) {
+		b.mu.Lock()
+		for s, r := range b.sources {
+			if b.release(r); r.beyond.Count == 0 && r.Tokens() >= float64(r.Burst()) {
+				delete(b.sources, s)
+			}
+		}
+		b.mu.Unlock()
+	}
+}
+
+func (b *Book) write(ctx context.Context) {
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case d := <-b.waiting:
+			b.logger.Info("logbook", "entry", d.Entry)
+			text, _ := json.Marshal(d.Entry) // it has only strings and numbers
+			for ok := true; ok; ok = sleep.For(ctx, time.Second) {
+				if _, err := b.log.Append(ctx, credential.LogName, append([]byte(mark), text...)); err == nil {
+					close(d.durable)
+					break
+				}
+			}
+		}
+	}
+}

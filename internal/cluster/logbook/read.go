@@ -1,0 +1,128 @@
+package logbook
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/nats-io/nats.go"
+
+	"coastpic/internal/cluster/credential"
+	"coastpic/internal/cluster/log"
+)
+
+const (
+	// MaxLimit is the most entries in a page.
+	MaxLimit    = 10_000
+	readSubject = "logbook."
+	readWithin  = 6 * time.Second
+)
+
+// Question selects entries. Who and Kind select all if they are empty.
+type Question struct {
+	FromMs, ToMs int64
+	Who          string // a name, or a credential's id
+	Kind         Kind
+	Limit        int
+}
+
+func (q Question) selects(e Entry) bool {
+	during := max(e.TimeMs, e.UntilMs) >= q.FromMs && e.TimeMs <= q.ToMs
+	whose := q.Who == "" || q.Who == e.Who || q.Who == e.Credential
+	return during && whose && cmp.Or(q.Kind, e.Kind) == e.Kind
+}
+
+// Page is the newest entries that a question selects, oldest first.
+type Page struct {
+	Entries    []Entry `json:"entries"`
+	Older      int     `json:"older"`        // how many more it selects
+	KeptFromMs int64   `json:"kept_from_ms"` // there are no entries from before
+}
+
+type reply struct {
+	Page
+	Error string
+}
+
+// Offer lets the other nodes read the logbook through this one.
+func Offer(ctx context.Context, l *log.Log, node string) error {
+	_, err := l.Conn().Subscribe(readSubject+node, func(m *nats.Msg) {
+		var q Question
+		var r reply
+		err := json.Unmarshal(m.Data, &q)
+		if err == nil {
+			r.Page, err = scan(ctx, l, q)
+		}
+		if err != nil {
+			r.Error = err.Error()
+		}
+		text, _ := json.Marshal(r) // it has only strings and numbers
+		_ = m.Respond(text)        // the administrator asks again
+	})
+	return err
+}
+
+// Read asks the log's leader, and gets every entry that was durable before the call.
+func Read(ctx context.Context, l *log.Log, q Question) (Page, error) {
+	logs := l.Logs()
+	leader := logs[slices.IndexFunc(logs, func(s log.State) bool { return s.ID == credential.LogName })].Leader
+	if leader == "" {
+		return Page{}, errors.New("the logbook's log has no leader")
+	}
+	ctx, cancel := context.WithTimeout(ctx, readWithin)
+	defer cancel()
+	text, _ := json.Marshal(q) // it has only strings and numbers
+	message, err := l.Conn().RequestWithContext(ctx, readSubject+leader, text)
+	if err != nil {
+		return Page{}, fmt.Errorf("asking %s for the logbook: %w", leader, err)
+	}
+	var r reply
+	if err := json.Unmarshal(message.Data, &r); err != nil || r.Error != "" {
+		return Page{}, errors.Join(errors.New(r.Error), err)
+	}
+	return r.Page, nil
+}
+
+var errReached = errors.New("the end of the logbook has been reached")
+
+// scan reads up to a record of its own, so that a replica which lags cannot leave anything out.
+func scan(ctx context.Context, l *log.Log, q Question) (Page, error) {
+	ctx, cancel := context.WithTimeout(ctx, readWithin)
+	defer cancel()
+	barrier, err := l.Append(ctx, credential.LogName, []byte("{}"))
+	if err != nil {
+		return Page{}, err
+	}
+	first, _, _ := l.Span(credential.LogName) // if it fails, so does Follow
+	page := Page{Entries: []Entry{}}
+	err = l.Follow(ctx, credential.LogName, first, func(record log.Entry) error {
+		page.KeptFromMs = cmp.Or(page.KeptFromMs, record.StampMs)
+		var e Entry
+		if text, marked := bytes.CutPrefix(record.Data, []byte(mark)); marked && json.Unmarshal(text, &e) == nil && q.selects(e) {
+			page.Entries = append(page.Entries, e)
+		}
+		if len(page.Entries) > 2*MaxLimit {
+			page.keepNewest(q.Limit)
+		}
+		if record.Sequence >= barrier {
+			return errReached
+		}
+		return nil
+	})
+	if !errors.Is(err, errReached) {
+		return Page{}, err
+	}
+	page.keepNewest(q.Limit)
+	return page, nil
+}
+
+func (p *Page) keepNewest(limit int) {
+	slices.SortStableFunc(p.Entries, func(a, b Entry) int { return cmp.Compare(a.TimeMs, b.TimeMs) })
+	older := max(0, len(p.Entries)-limit)
+	p.Entries, p.Older = slices.Delete(p.Entries, 0, older), p.Older+older
+}

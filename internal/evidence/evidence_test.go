@@ -1,0 +1,92 @@
+package evidence
+
+import (
+	"archive/zip"
+	"bytes"
+	"context"
+	"fmt"
+	"io/fs"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"testing"
+	"testing/fstest"
+
+	"coastpic/api"
+	"coastpic/internal/coast"
+)
+
+// oneVessel is a cluster with one region, in which one vessel lies still.
+func oneVessel(_ context.Context, path string) (*http.Response, error) {
+	answer := httptest.NewRecorder()
+	picture := api.Picture{Region: "r01", Tracks: []api.Track{{ID: "7K2M9Q", Existence: 1, State: api.State{
+		Lat: 50.25, Lon: 0.5, Cov: [10]float64{400, 0, 0, 0, 400, 0, 0, 4, 0, 4},
+	}}}}
+	_, notPicture := fmt.Sscanf(path, "/v1/regions/r01/pictures/%d", &picture.TimeMs)
+	switch {
+	case notPicture == nil:
+		picture.Seal()
+		answer.Body.Write(picture.AppendJSON(nil))
+	case strings.Contains(path, "/reports"):
+		answer.Body.WriteString(`{"site":"radar","label":"1","lat":50.25,"lon":0.5}` + "\n")
+	default:
+		answer.Body.WriteString(`{"regions": [{"id": "r01", "bounds": {"west": 0, "south": 50, "east": 1, "north": 51}}]}`)
+	}
+	return answer.Result(), nil
+}
+
+func exported(t *testing.T) fstest.MapFS {
+	var packed bytes.Buffer
+	request := Request{Box: coast.Bounds{West: 0, South: 50, East: 1, North: 51}, FromMs: 1000, ToMs: 3000, AsOfMs: 9000, By: "jsmith"}
+	if err := Write(t.Context(), &packed, oneVessel, request); err != nil {
+		t.Fatal(err)
+	}
+	archive, err := zip.NewReader(bytes.NewReader(packed.Bytes()), int64(packed.Len()))
+	if err != nil {
+		t.Fatal(err)
+	}
+	files := fstest.MapFS{}
+	for _, file := range archive.File {
+		content, err := fs.ReadFile(archive, file.Name)
+		if err != nil {
+			t.Fatal(err)
+		}
+		files[file.Name] = &fstest.MapFile{Data: content}
+	}
+	return files
+}
+
+func TestATamperedExportFails(t *testing.T) {
+	move := func(name string) func(fstest.MapFS) {
+		return func(files fstest.MapFS) {
+			files[name].Data = bytes.Replace(files[name].Data, []byte("50.25"), []byte("50.26"), 1)
+		}
+	}
+	for _, test := range []struct {
+		name     string
+		tamper   func(fstest.MapFS)
+		resummed bool
+		found    string // by Verify, or else by Compare
+	}{
+		{"untouched", func(fstest.MapFS) {}, false, "<nil>"},
+		{"a report moved", move(reportsFile), false, "a file has been changed"},
+		{"a file removed", func(files fstest.MapFS) { delete(files, alertsFile) }, false, "a file has been changed"},
+		{"a track moved, with new checksums", move(picturesFile), true, "does not match its digest"},
+		{"a report moved, with new checksums", move(reportsFile), true, "[reports.jsonl] differ"},
+		{"a row moved, with new checksums", move(tracksFile), true, "[tracks.csv] differ"},
+		{"a file added, with new checksums", func(files fstest.MapFS) { files["more.txt"] = &fstest.MapFile{} }, true, "a file was added"},
+	} {
+		files := exported(t)
+		if test.tamper(files); test.resummed {
+			sums, _ := sumsOf(files)
+			files[sumsFile].Data = []byte(sums.String())
+		}
+		v, err := Verify(files)
+		if err == nil {
+			err = v.Compare(t.Context(), oneVessel)
+		}
+		if !strings.Contains(fmt.Sprint(err), test.found) || err == nil && v.Pictures != 3 {
+			t.Errorf("%s: %d pictures, and %v", test.name, v.Pictures, err)
+		}
+	}
+}
