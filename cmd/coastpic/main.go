@@ -13,10 +13,14 @@ import (
 	"coastpic/internal/coast"
 )
 
+// version is set by make/release.
+var version = "unreleased"
+
 // root is the program. Each command adds itself from its own file.
 var root = &cobra.Command{
 	Use:           "coastpic",
 	Short:         "One trustworthy picture of every vessel along a coast",
+	Version:       version,
 	SilenceUsage:  true,
 	SilenceErrors: true,
 }
