@@ -11,7 +11,6 @@ type Beat struct {
 	Last    Position `json:",omitzero"`  // with entries that are not synced yet: a leader may commit those
 	Commit  uint64   `json:",omitempty"` // as synced
 	Leads   bool     `json:",omitempty"`
-	Old     bool     `json:",omitempty"`
 	Current bool     `json:",omitempty"`
 
 	// A beat that answers a Question was sent after it was asked. Nothing else shows that a beat is fresh.
@@ -25,7 +24,7 @@ type Answer struct{ Question, Commit uint64 }
 type hearing struct {
 	life, count, question uint64
 	heard                 map[string]*heard // by node; never this one
-	ledAt                 int               // when the log was last known to be founded and led
+	ledAt                 int               // when the log was last known to be founded and led, or to be catching up
 }
 
 type heard struct {
@@ -42,7 +41,7 @@ func (g *Group) Beat() Beat {
 	g.count++
 	b := Beat{
 		Life: g.life, Count: g.count, Roster: g.state.Roster, ID: g.state.ID, Term: g.state.Term, Last: g.state.Last,
-		Leads: g.leading != nil, Old: g.state.Trust == Old, Current: g.current,
+		Leads: g.leading != nil, Current: g.current,
 	}
 	if g.durable.ID == g.state.ID {
 		b.Commit = g.durable.Commit
@@ -82,11 +81,11 @@ func (g *Group) Hear(node string, b Beat) {
 	if b.ID != h.ID {
 		h.highestCommit = 0
 	}
-	h.Beat, h.at, h.highestCommit = b, g.now, max(h.highestCommit, b.Commit)
-	g.Offer(b.Roster)
-	if b.Leads && b.Roster.Founded() {
+	if b.Leads && b.Roster.Founded() || b.Commit > h.highestCommit {
 		g.ledAt = g.now
 	}
+	h.Beat, h.at, h.highestCommit = b, g.now, max(h.highestCommit, b.Commit)
+	g.Offer(b.Roster)
 	g.tend()
 }
 

@@ -7,17 +7,18 @@ import (
 	"strings"
 
 	"go.etcd.io/raft/v3"
-	pb "go.etcd.io/raft/v3/raftpb"
 )
 
 // A disk that has been through a reboot cannot be told from an old image of itself. To make its replica a new member
-// would leave no voters after a power cut on all the nodes. So it stays a member, and is doubted until it has caught up.
+// would leave no voters after a power cut on all the nodes. So it stays a member, and is silent until it has caught up.
 // Whatever it acknowledged and forgot is in another voter's log, and whomever it voted for has that term on its disk.
 type doubt struct {
 	floored bool
 	floor   Position // the end of the best of the other voters' logs, at some time since this start
+	copyDue int      // the tick at which it may ask for a copy again
 	// freshCommit is an index that a leader has confirmed since this start, or zero.
 	freshCommit uint64
+	openedWith  uint64 // its last index when Raft was opened
 	current     bool
 }
 
@@ -27,10 +28,10 @@ func (g *Group) asking() bool {
 	if g.state.Roster != nil && g.chartered() {
 		return true
 	}
-	return g.state.ID != 0 && (g.raft == nil || g.doubted())
+	return g.state.ID != 0 && g.raft == nil
 }
 
-// judge keeps a replica silent until enough of the members have answered it.
+// judge keeps a replica silent until enough of the members have answered it, and it has all that it may have forgotten.
 func (g *Group) judge() {
 	if !g.asking() {
 		return
@@ -48,15 +49,22 @@ func (g *Group) judge() {
 	if enough && g.doubted() {
 		g.findFloor(roster, answers)
 	}
-	if g.raft == nil && len(g.pending) == 0 {
-		if g.floored || enough && !g.doubted() {
+	switch {
+	case !g.doubted():
+		if len(g.pending) == 0 && (enough || g.floored) {
 			g.open()
 		}
-	}
-	if g.doubted() && g.floored && g.state.Last.compare(g.floor) >= 0 {
+	case !g.floored:
+	case g.reachesFloor():
 		g.state.Trust = Trusted
 		g.save()
+	default:
+		g.askCopy()
 	}
+}
+
+func (g *Group) reachesFloor() bool {
+	return g.state.Last.compare(g.floor) >= 0 || !g.keeps(copyToFloor)
 }
 
 // majorityAnswers is for a disk that seems current. It can do nothing without a majority, which may know better.
@@ -71,7 +79,7 @@ func (g *Group) majorityAnswers(roster *Roster, answers map[string]Beat) bool {
 
 // recall finds out from the others' memories whether this disk has gone back in time.
 func (g *Group) recall(answers map[string]Beat) {
-	if g.raft != nil || g.state.Trust == Old || !g.keeps(rememberCommits) {
+	if g.floored || g.state.Trust == Old || !g.keeps(rememberCommits) {
 		return
 	}
 	for _, b := range answers {
@@ -98,45 +106,13 @@ func (g *Group) findFloor(roster *Roster, answers map[string]Beat) {
 	if g.state.Trust == Old && (len(answers) == 0 || remembered > max(floor.Index, g.state.Last.Index)) {
 		return // nobody can make good what it has lost, so it waits for an administrator
 	}
-	if !g.floored && g.keeps(raiseTerm) {
-		// It has not voted in this term. And the leader must be elected again, and so forget what this replica had.
-		g.state.Term, g.state.Vote = term+1, 0
+	if !g.floored && g.keeps(abstainInTerm) {
+		g.state.Term, g.state.Vote = term, g.state.ID // it may have voted in this term, and in none after
 		g.save()
 	}
 	if !g.floored || floor.compare(g.floor) < 0 {
 		g.floored, g.floor = true, floor
 	}
-}
-
-// refuses reports whether a message asks for more than a doubted replica may give.
-func (g *Group) refuses(m *pb.Message) bool {
-	switch kind := m.GetType(); {
-	case kind == pb.MsgTimeoutNow:
-		return !g.mayStand()
-	case !g.doubted(), kind != pb.MsgVote && kind != pb.MsgPreVote:
-		return false
-	case g.state.Trust == Old && g.othersCanElect():
-		return true
-	}
-	return Position{m.GetLogTerm(), m.GetIndex()}.compare(g.floor) < 0 && g.keeps(voteAboveFloor)
-}
-
-// othersCanElect is false only if a second disk is bad too. Without a leader an old disk cannot catch up, so
-// it then votes as a doubted one does, which is as safe.
-func (g *Group) othersCanElect() bool {
-	voters, sound := g.state.Roster.Voters(), 0
-	for _, node := range voters {
-		b, fresh := g.answer(node)
-		bad := b.Old || !g.state.Roster.hasVoter(node, b.ID)
-		if node != g.config.Node {
-			sound += count(!fresh || !bad)
-		}
-	}
-	return sound > len(voters)/2
-}
-
-func (g *Group) mayStand() bool {
-	return g.state.Last.Index > 0 && (!g.doubted() || !g.keeps(standAboveFloor))
 }
 
 // catchUp makes a replica current once it is a sound voter, and has all that was committed before it started.
@@ -147,8 +123,8 @@ func (g *Group) catchUp() {
 		g.raft.ReadIndex(binary.BigEndian.AppendUint64(nil, g.life))
 		g.advance()
 	case g.state.Applied < g.freshCommit:
-	case g.state.Applied < g.state.Last.Index && len(g.obeyed.Members) == 1: // Raft takes a lone voter's word for its commit index
-	case g.durable.Trust != Trusted && g.keeps(doubtUnprovenDisks):
+	case g.state.Applied < min(g.openedWith, g.state.Last.Index) && g.keeps(readAllItHeld): // its own removal may be among those
+	case !g.state.Roster.hasVoter(g.config.Node, g.state.ID) && g.keeps(readAsNewestVoter): // its removal may not be synced yet
 	default:
 		g.current = g.durable.Roster.Founded() && g.durable.Roster.hasVoter(g.config.Node, g.state.ID)
 	}

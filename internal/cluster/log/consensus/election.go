@@ -36,7 +36,7 @@ func (g *Group) stand() {
 			g.open() // the members that could tell it of that commit may be gone
 		}
 		g.timer = g.soon()
-		if g.mayStand() {
+		if g.state.Last.Index > 0 {
 			g.preVotes++
 			_ = g.raft.Campaign() // Raft lets only voters
 		}
@@ -92,7 +92,7 @@ func (g *Group) changeRole(soft *raft.SoftState) {
 	case !leads && g.leading != nil:
 		g.resign()
 		if soft.Lead == raft.None {
-			g.timer = 1 // most often a doubted replica has raised the term, and wants no more than an election
+			g.timer = 1 // most often a replica has come back with a higher term, and wants no more than an election
 		}
 	}
 }

@@ -133,6 +133,7 @@ func (w *world) kill(n *node) {
 func (n *node) losePower() {
 	n.stop()
 	n.distrust(Doubted)
+	n.owes = n.w.committed
 }
 
 func (n *node) distrust(trust Trust) {
@@ -154,7 +155,7 @@ func (w *world) spoil(verb string, n *node) {
 		n.distrust(Old)
 	case "rewind": // behind the machine's back, so that only the other nodes can tell
 	}
-	n.bad, n.spoiled, n.full = true, true, false
+	n.bad, n.owes, n.full = true, w.committed, false
 	w.faults++
 	w.badDisks++
 	n.start()

@@ -26,7 +26,7 @@ type Disk interface {
 	Entries(from, to, maxBytes uint64) []*pb.Entry
 }
 
-// Message is Raft's, from one node to another. It may be lost, late or doubled.
+// Message is Raft's or a copy's, from one node to another. It may be lost, late or doubled.
 type Message struct {
 	From, To string
 	Raft     *pb.Message
@@ -102,10 +102,11 @@ func (g *Group) Tick(patience int) {
 // Step takes a message from another node.
 func (g *Group) Step(m Message) {
 	switch {
+	case m.Raft.GetType() >= msgAskCopy:
+		g.stepCopy(m)
 	case g.raft == nil, m.Raft.GetTo() != g.state.ID:
 	case m.Raft.GetType() == pb.MsgReadIndex && g.leading == nil: // Raft would pass it on, and so seem to be its sender
 	case g.overwhelmed():
-	case g.refuses(m.Raft):
 	default:
 		g.nodeOf[m.Raft.GetFrom()] = m.From
 		g.contest(m.Raft)

@@ -52,6 +52,11 @@ func (g *Group) keepsUp(id uint64) bool {
 	return match > 0 && match >= g.settled
 }
 
+// hasCaughtUp asks more of a learner: it also has all that was committed before it joined.
+func (g *Group) hasCaughtUp(id uint64) bool {
+	return g.keepsUp(id) && g.progress(id).Match >= g.obeyed.Index || !g.keeps(promoteCaughtUp)
+}
+
 // found opens a log to records, once it has all the copies that its charter names.
 func (g *Group) found() {
 	lags := func(m Member) bool { return !g.keepsUp(m.ID) }
@@ -70,7 +75,7 @@ func (g *Group) move() {
 		switch {
 		case m.Learner && (lost || unwanted):
 			g.remove(m)
-		case m.Learner && known && g.keepsUp(m.ID):
+		case m.Learner && known && g.hasCaughtUp(m.ID):
 			g.enrol(Member{Node: m.Node, ID: m.ID}, pb.ConfChangeAddNode)
 		case m.Learner:
 			continue

@@ -11,12 +11,13 @@ import (
 type harm string
 
 const (
-	lost    harm = "a record is lost or changed"
-	doubled harm = "a record is logged twice"
-	stale   harm = "a stale replica is read"
-	unsound harm = "a vote or a leader is unsound"
-	broken  harm = "it panics"
-	stalled harm = "it stalls"
+	lost     harm = "a record is lost or changed"
+	doubled  harm = "a record is logged twice"
+	stale    harm = "a stale replica is read"
+	unsound  harm = "a vote or a leader is unsound"
+	voteless harm = "a ready replica has no vote"
+	broken   harm = "it panics"
+	stalled  harm = "it stalls"
 )
 
 type failure struct {
@@ -52,6 +53,7 @@ type reader struct {
 	startedAfter uint64 // what was confirmed when the node started
 	read         uint64 // an index
 	ledIn        uint64
+	moved        bool // whether the log has been wanted elsewhere
 }
 
 func (w *world) noteWrite(n *node, write Write) {
@@ -73,6 +75,9 @@ func (w *world) check(n *node, output Output) {
 			w.beginEpoch(roster)
 		}
 		w.roster = roster
+		for _, other := range w.nodes {
+			other.moved = other.moved || !roster.wants(other.name)
+		}
 	}
 	if g.state.ID == 0 || g.state.Epoch != w.roster.Epoch {
 		return
@@ -116,6 +121,9 @@ func (w *world) checkReads(n *node) {
 	if !n.group.current {
 		n.read = 0
 		return
+	}
+	if !n.moved && !w.roster.hasVoter(n.name, state.ID) {
+		w.fail(voteless, "%s was taken for made good, and has no vote", n.name)
 	}
 	if last := state.SequenceAt(state.Applied); last < n.startedAfter {
 		w.fail(stale, "%s is current with %d records, though %d were confirmed before it started", n.name, last, n.startedAfter)
@@ -162,26 +170,19 @@ func (w *world) trimmed() (sequence uint64) {
 	return sequence
 }
 
+// judgedByLoss are the rules whose waivers run on past an unsound vote, to show the record that it loses.
+var judgedByLoss = []rule{doubtUnprovenDisks, askEveryMember, askNewestRoster, copyToFloor}
+
+// checkVote holds an empty, damaged, old or rebooted disk to its debt, whatever the replica thinks of itself.
 func (w *world) checkVote(n *node, m *pb.Message) {
-	state := &n.group.state
 	stands := m.GetType() == pb.MsgVote || m.GetType() == pb.MsgPreVote
-	if stands && state.Trust != Trusted && w.waived != doubtUnprovenDisks {
-		w.fail(unsound, "%s stands while it is doubted", n.name)
-	}
-	if m.GetType() != pb.MsgVoteResp || m.GetReject() {
+	grants := (m.GetType() == pb.MsgVoteResp || m.GetType() == pb.MsgPreVoteResp) && !m.GetReject()
+	if !stands && !grants || slices.Contains(judgedByLoss, w.waived) {
 		return
 	}
-	if state.Trust == Old && w.onlyBadDisk(n) && w.waived != doubtUnprovenDisks {
-		w.fail(unsound, "%s votes with an old disk", n.name)
+	if last := n.group.durable.Last; last.Index == 0 || last.compare(n.owes) < 0 {
+		w.fail(unsound, "%s votes with a log that ends at %v, before it has caught up with %v", n.name, last, n.owes)
 	}
-	if state.Last.Index == 0 && state.Trust == Trusted { // the image of a disk that was once empty is doubted
-		w.fail(unsound, "%s votes with an empty log", n.name)
-	}
-}
-
-// onlyBadDisk counts every disk that has ever been bad, since late beats may still tell of it.
-func (w *world) onlyBadDisk(n *node) bool {
-	return w.roster.Founded() && w.admissions == 0 && !slices.ContainsFunc(w.nodes, func(other *node) bool { return other != n && other.spoiled })
 }
 
 // beginEpoch gives up the records that no member of an administrator's charter holds, and no others.
@@ -201,7 +202,7 @@ func (w *world) beginEpoch(charter *Roster) {
 		delete(w.records, w.confirmed)
 	}
 	for _, n := range w.nodes {
-		n.startedAfter = min(n.startedAfter, kept)
+		n.startedAfter, n.owes = min(n.startedAfter, kept), Position{}
 		n.bad = n.bad || slices.Contains(w.roster.Nodes(), n.name)
 	}
 	w.committed, w.committedIn = Position{}, 0

@@ -38,7 +38,7 @@ func (g *Group) open() {
 		MaxSizePerMsg: maxMessageBytes, MaxInflightMsgs: maxInflightMessages, MaxInflightBytes: maxInflightBytes,
 		MaxUncommittedEntriesSize: maxUncommittedBytes, MaxCommittedSizePerReady: maxInflightBytes,
 	}))
-	g.timer = g.soon()
+	g.timer, g.openedWith = g.soon(), g.state.Last.Index
 	g.advance()
 }
 

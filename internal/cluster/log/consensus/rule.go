@@ -9,15 +9,17 @@ const (
 	askEveryMember
 	askNewestRoster
 	askAgainAfterRestarts
-	raiseTerm
-	voteAboveFloor
-	standAboveFloor
+	abstainInTerm
+	copyToFloor
+	promoteCaughtUp
 	rememberCommits
 	syncBeforeStanding
 	obeyNewestRoster
 	foundWithAll
 	dropRepeats
 	readAfterFreshCommit
+	readAllItHeld
+	readAsNewestVoter
 )
 
 func (g *Group) keeps(r rule) bool { return g.waived != r }

@@ -1,6 +1,10 @@
 package consensus
 
-import "testing"
+import (
+	"testing"
+
+	pb "go.etcd.io/raft/v3/raftpb"
+)
 
 // ledByA begins most scripts. Where one crashes a bystander, that is so that it remembers nothing of the bad disk.
 const ledByA = "smooth calm hand:a . "
@@ -14,14 +18,14 @@ var waivers = map[string]struct {
 	"a new log is a new member":       {newLogNewMember, unsound, ledByA + "cut:c . off:a empty:b crash:c heal . . ."},
 	"unproven disks are doubted":      {doubtUnprovenDisks, lost, ledByA + "image:b cut:c . off:a restore:b heal . . ."},
 	"every member is asked":           {askEveryMember, lost, ledByA + "image:b cut:c . off:a restore:b crash:c heal . . ."},
-	"the term is raised":              {raiseTerm, broken, ledByA + "image:b . restore:b . ."},
-	"the doubted do not stand":        {standAboveFloor, unsound, ledByA + "cut:b . reboot:b heal . ."},
+	"the doubted abstain":             {abstainInTerm, unsound, ledByA + "image:b cut:a elected kill:c restore:b on:c heal apart:ac . ."},
+	"a learner catches up first":      {promoteCaughtUp, unsound, ledByA + "empty:b amended amended crash:ac amended cut:b , crash:ac heal . ."},
 	"peers remember commits":          {rememberCommits, broken, ledByA + "image:b . rewind:b . ."},
 	"repeats are dropped":             {dropRepeats, doubled, "calm . . ."},
 	"readers wait for a fresh commit": {readAfterFreshCommit, stale, ledByA + "kill:c . on:c ."},
 	"a log is founded with all":       {foundWithAll, stalled, "smooth full:c . . . crash:c on:c empty:a"},
-	"votes go only above the floor": {
-		voteAboveFloor, lost, ledByA + "image:b cut:c . kill:a restore:b crash:c heal apart:ac on:a . .",
+	"the doubted copy to their floor": {
+		copyToFloor, lost, ledByA + "image:b cut:c . kill:a restore:b crash:c heal apart:ac on:a . .",
 	},
 	"the newest roster is asked": {
 		askNewestRoster, lost, ledByA + "image:b want:bde . . . . cut:d . off:e restore:b crash:acd heal . . .",
@@ -29,6 +33,9 @@ var waivers = map[string]struct {
 	"the newest roster is obeyed": {
 		obeyNewestRoster, stalled, ledByA + "want:abd amended amended amended amended apart:ab apart:ad wait:30 empty:a",
 	},
+	// b's disk is emptied and then put back, while its removal waits for c.
+	"a removal in the log is awaited":         {readAllItHeld, voteless, ledByA + "image:b full:c empty:b . restore:b . ."},
+	"a removal on its way to the disk counts": {readAsNewestVoter, voteless, ledByA + "image:b full:c empty:b . restore:b wait:25 full:b on:c . ."},
 	// c wins a term that it never syncs, and then wins it again.
 	"a candidate syncs first": {
 		syncBeforeStanding, unsound, ledByA + "full:c hand:c elected cut:c crash:c on:c wait:3 heal . .",
@@ -58,7 +65,7 @@ func TestEachRuleIsNeeded(t *testing.T) {
 	}
 }
 
-func TestAnOldDiskVotesOnlyBesideAnotherBadOne(t *testing.T) {
+func TestAnOldDiskCatchesUpWithOrWithoutALeader(t *testing.T) {
 	for seed := range uint64(20) {
 		if _, failed := simulate(seed, 3, 0, ledByA+"image:b . restore:b apart:ac . . ."); failed != nil {
 			t.Errorf("alone, with seed %d, %s: %s", seed, failed.harm, failed.what)
@@ -69,6 +76,21 @@ func TestAnOldDiskVotesOnlyBesideAnotherBadOne(t *testing.T) {
 		w.spoil("empty", w.node("a"))
 		w.spoil("restore", w.node("b"))
 		w.recover()
+	}
+}
+
+func TestACopyFromBelowTheFloorReplacesNothing(t *testing.T) {
+	w := newWorld(1, 3, 0)
+	w.play(ledByA + "off:b . on:b")
+	b := w.node("b").group
+	for !b.floored {
+		w.run(1)
+	}
+	before, rival := b.state, b.state.Replica
+	entry := &pb.Entry{Term: new(before.Last.Term), Index: new(before.Last.Index + 1)}
+	rival.put(entry)
+	if b.takeCopy(rival, []*pb.Entry{entry}); b.state.Last != before.Last {
+		t.Errorf("with a floor of %v, it copied a log that ends at %v", b.floor, rival.Last)
 	}
 }
 

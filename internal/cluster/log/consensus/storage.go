@@ -53,8 +53,12 @@ func (s storage) Snapshot() (*pb.Snapshot, error) {
 
 func (g *Group) restore(from *pb.Snapshot) {
 	content := decode[snapshot](from.GetData())
-	base := Position{from.GetMetadata().GetTerm(), from.GetMetadata().GetIndex()}
-	g.recent.dropAfter(g.state.Applied)
-	g.state.Shape, g.state.Applied, g.tail = Shape{Base: base, Trimmed: content.Trimmed, Last: base}, base.Index, nil
+	g.beginAt(Position{from.GetMetadata().GetTerm(), from.GetMetadata().GetIndex()}, content.Trimmed)
 	g.obey(content.Roster)
+}
+
+// beginAt drops every entry, for a log that was trimmed at a committed position.
+func (g *Group) beginAt(base Position, trimmed uint64) {
+	g.recent.dropAfter(g.state.Applied)
+	g.state.Shape, g.state.Applied, g.tail = Shape{Base: base, Trimmed: trimmed, Last: base}, base.Index, nil
 }

@@ -42,18 +42,18 @@ type packet struct {
 }
 
 type node struct {
-	w       *world
-	name    string
-	group   *Group // nil while it is down
-	disk    disk
-	images  []disk
-	queue   []Write // asked for, and not yet synced
-	syncAt  int     // the step at which the queue is next synced
-	full    bool
-	frozen  bool
-	bad     bool // its disk has lost something, and the log has yet to make that good
-	spoiled bool // ever
-	asked   []*request
+	w      *world
+	name   string
+	group  *Group // nil while it is down
+	disk   disk
+	images []disk
+	queue  []Write // asked for, and not yet synced
+	syncAt int     // the step at which the queue is next synced
+	full   bool
+	frozen bool
+	bad    bool     // its disk has lost something, and the log has yet to make that good
+	owes   Position // what was committed when its disk was last spoiled, or lost power
+	asked  []*request
 	reader
 }
 
@@ -121,7 +121,7 @@ func (n *node) start() {
 		}
 	}
 	n.group = New(Config{n.name, n, n.w.Rand}, n.disk.state, recent)
-	n.group.waived, n.frozen, n.reader = n.w.waived, false, reader{startedAfter: n.w.confirmed}
+	n.group.waived, n.frozen, n.reader = n.w.waived, false, reader{startedAfter: n.w.confirmed, moved: !n.w.roster.wants(n.name)}
 	n.group.obeyed = n.disk.state.Roster // matters only if askNewestRoster is waived
 	n.do(func(g *Group) { g.Offer(n.w.charter) })
 }
