@@ -107,6 +107,8 @@ type Archive struct {
 	clockMs     atomic.Int64                // the log's clock there
 	firstMs     atomic.Int64                // the first stamp that it added
 	lastRestart atomic.Pointer[table.Entry] // the newest change to this program's rules that it has seen
+	recoveredMs atomic.Int64                // the stretch from which it last recovered
+	refilledMs  atomic.Int64                // the stretch up to which none is known to be missing
 	unsealed    unsealed
 	health      health
 

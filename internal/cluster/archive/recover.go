@@ -37,6 +37,7 @@ func (a *Archive) Recover(ctx context.Context) (state *sector.Sector, next uint6
 	}
 	if newest != nil {
 		a.recent.forgetThrough(newest.ClockMs)
+		a.recoveredMs.Store(newest.StartMs)
 	}
 	if newest != nil && newest.Rules != a.rules {
 		_, _ = a.ledgersTo(ctx, newest) // fetched now, so that a Restart need not wait for them

@@ -1,8 +1,12 @@
 package archive
 
 import (
+	"context"
 	"os"
 	"testing"
+	"time"
+
+	"coastpic/internal/cluster/deadline"
 )
 
 // Three disks that failed one after another once lost a stretch: the emptied ones left it to a scrub that never got its turn.
@@ -17,11 +21,12 @@ func TestAnEmptyDiskIsRefilledWithoutTheScrub(t *testing.T) {
 	if r.shelf.Has(beginMs) {
 		t.Fatal("the start copied old history, which must not delay it")
 	}
+	if r.Whole() == nil {
+		t.Error("it passes for whole before it has looked")
+	}
 	(&refill{Archive: r.Archive}).pass(t.Context())
 	r.requireWhole(9)
-	if r.health.read().Refilling {
-		t.Error("the status says that it is still copying")
-	}
+	w.must(r.Whole())
 }
 
 func TestARefillAsksAgainForWhatOnlyAnAbsentPeerHas(t *testing.T) {
@@ -34,11 +39,24 @@ func TestARefillAsksAgainForWhatOnlyAnAbsentPeerHas(t *testing.T) {
 		w.must(other.shelf.Remove(beginMs + stretchMs))
 	}
 	task := &refill{Archive: r.Archive}
-	if task.pass(t.Context()); !r.health.read().Refilling {
+	if task.pass(t.Context()); !r.status().Refilling || r.Whole() == nil {
 		t.Fatal("the status hides that a stretch is missing")
 	}
 	absent.start()
 	if task.pass(t.Context()); !r.shelf.Has(beginMs + stretchMs) {
 		t.Error("the stretch was not copied when its holder came back")
 	}
+	w.must(r.Whole())
+}
+
+func TestTheScrubAdvancesWhileEveryStepIsLate(t *testing.T) {
+	w := newWorld(t, 1)
+	w.run(20)
+	r := w.replicas[0]
+	go repeat(t.Context(), time.Millisecond, func(ctx context.Context) {
+		_ = r.config.Queue.Spread(ctx, deadline.In(-time.Second), func() { time.Sleep(100 * time.Millisecond) })
+	})
+	w.eventually("a late step", func() bool { return r.config.Queue.Lateness() > 0 })
+	go r.scrub(t.Context())
+	w.eventually("the end of a pass", func() bool { return r.status().ScrubbedMs > 0 })
 }

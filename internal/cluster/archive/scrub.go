@@ -17,32 +17,22 @@ const (
 	maxScrubIdle    = time.Second
 )
 
-// scrub reads every kept stretch, newest first, and takes from the peers those that are damaged or
-// missing. Each seal names the stretch before it, so a gap shows.
+// scrub reads every kept stretch, and takes from the peers those that are damaged or missing.
 func (a *Archive) scrub(ctx context.Context) {
 	if !a.config.Log.Holds(a.id) {
 		return
 	}
-	keptFromMs := a.keptFromMs()
 	var lost []int64
-	for startMs := a.startBefore(ctx, endOfTime); startMs > 0 && startMs >= keptFromMs; {
-		seal, err := a.scrubStretch(ctx, startMs)
-		switch {
-		case ctx.Err() != nil:
-			return
-		case err == nil:
-			startMs = seal.PreviousMs
-		default:
-			older := a.startBefore(ctx, startMs)
-			// History that no node has, with none before it, has expired or was not restored.
-			wanted := older > 0 || startMs == slices.Max(append(firstOf(a.shelf.BackFrom(startMs)), 0))
-			if wanted && a.lostForGood(startMs, err) {
-				lost = append(lost, startMs)
-			}
-			startMs = older
+	for gap, err := range a.failures(ctx, span{startMs: a.ownAtOrBefore(endOfTime)}, a.scrubStretch) {
+		// History that no node has, with none before it, has expired or was not restored.
+		wanted := gap.afterMs > 0 || a.ownAtOrBefore(gap.startMs) == gap.startMs
+		if wanted && a.lostForGood(gap.startMs, err) {
+			lost = append(lost, gap.startMs)
 		}
 	}
-	a.health.update(func(s *SectorStatus) { s.ScrubbedMs, s.LostMs = time.Now().UnixMilli(), lost })
+	if ctx.Err() == nil {
+		a.health.update(func(s *SectorStatus) { s.ScrubbedMs, s.LostMs = time.Now().UnixMilli(), lost })
+	}
 }
 
 // lostForGood logs a failed repair. A stretch is lost only once every peer has been heard to lack it.
@@ -53,15 +43,6 @@ func (a *Archive) lostForGood(startMs int64, err error) bool {
 	}
 	a.logger.Warn("could not yet repair a stretch of history, and will try again", "start_ms", startMs, "error", err)
 	return slices.Contains(a.health.read().LostMs, startMs)
-}
-
-// startBefore returns the start of the last stretch before a time that any node lists, or 0. The newest is this node's own.
-func (a *Archive) startBefore(ctx context.Context, ms int64) int64 {
-	starts := firstOf(a.shelf.BackFrom(ms - 1))
-	if ms == endOfTime {
-		return slices.Max(append(starts, 0)) // a peer's newer one is being closed here too
-	}
-	return slices.Max(append(append(starts, 0), a.askForStarts(ctx, request{Ask: askAtOrBefore, Ms: ms - 1})...))
 }
 
 func (a *Archive) scrubStretch(ctx context.Context, startMs int64) (*shelf.Seal, error) {

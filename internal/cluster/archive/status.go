@@ -60,6 +60,7 @@ func (h *History) Status() Status {
 
 func (a *Archive) status() SectorStatus {
 	status := a.health.read()
+	status.Refilling = a.refilling()
 	status.ID, status.FromMs = a.id, cmp.Or(a.recomputableFromMs(), a.firstMs.Load())
 	status.FromMs = (status.FromMs + 999) / 1000 * 1000
 	status.LogFrom, _, _ = a.config.Log.Span(a.id) // 0 without a replica

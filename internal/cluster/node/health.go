@@ -16,8 +16,10 @@ func (n *node) takesReports() error {
 	return cmp.Or(n.log.Ready(), n.ledger.Ready(), n.replicas.Ready())
 }
 
-// ready also wants the pictures to advance.
-func (n *node) ready() error { return cmp.Or(n.takesReports(), n.replicas.Advancing()) }
+// ready also wants the pictures to advance, and the history to be whole. It is what to wait for before the next node is touched.
+func (n *node) ready() error {
+	return cmp.Or(n.takesReports(), n.replicas.Advancing(), n.history.Whole())
+}
 
 func (n *node) readyz(w http.ResponseWriter, r *http.Request) {
 	check := n.ready

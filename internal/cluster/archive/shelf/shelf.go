@@ -109,8 +109,11 @@ func (s *Shelf) Seal(startMs int64) (*Seal, error) {
 // Has reports whether a stretch's files are there at their full sizes, without reading them through.
 func (s *Shelf) Has(startMs int64) bool {
 	seal, err := s.Seal(startMs)
-	return err == nil && seal.checkSizes(s.pathsOf(startMs)) == nil
+	return err == nil && s.HasFiles(seal)
 }
+
+// HasFiles is Has for a seal that has been read.
+func (s *Shelf) HasFiles(seal *Seal) bool { return seal.checkSizes(s.pathsOf(seal.StartMs)) == nil }
 
 // Lacks reports whether there is no trace of a stretch.
 func (s *Shelf) Lacks(startMs int64) bool {
