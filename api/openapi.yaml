@@ -811,6 +811,19 @@ paths:
         "200": {$ref: "#/components/responses/Moves"}
         default: {$ref: "#/components/responses/Problem"}
 
+  /v1/move:
+    post:
+      tags: [administration]
+      operationId: move
+      summary: Move one replica of a sector from one node to another
+      parameters:
+        - {name: sector, in: query, required: true, schema: {type: string}}
+        - {name: from, in: query, required: true, schema: {type: string}}
+        - {name: to, in: query, required: true, schema: {type: string}}
+      responses:
+        "200": {$ref: "#/components/responses/Moves"}
+        default: {$ref: "#/components/responses/Problem"}
+
   /v1/nodes/{node}/drain:
     post:
       tags: [administration]
@@ -847,10 +860,10 @@ paths:
     get:
       tags: [monitoring]
       operationId: readiness
-      summary: Whether the node is caught up and answering, and its pictures advance
+      summary: Whether the node is caught up and answering, its pictures advance, and its history is whole
       security: []
       parameters:
-        - {name: for, in: query, description: "`reports` leaves the pictures out. Use it for a load balancer in front of the sites.", schema: {enum: [reports]}}
+        - {name: for, in: query, description: "`reports` leaves the pictures and the history out. Use it for a load balancer.", schema: {enum: [reports]}}
       responses:
         "200": {description: It is.}
         "503": {description: It is not. The text says why.}

@@ -1,8 +1,12 @@
-.PHONY: faults faults-sectors faults-repeats
+.PHONY: faults faults-five faults-sectors faults-repeats
 
 faults: build ## Strike six small clusters with 240 faults, and check the promises (FAULTS_FLAGS="--seed 7")
 	bin/coastpic faults --dir out/faults $(FAULTS_FLAGS)
 	go test -count 10 -run HoweverEarly ./internal/cluster/log
+
+faults-five: build ## Strike clusters of five nodes: with three replicas that move, and with five replicas
+	bin/coastpic faults --dir out/faults --clusters 3 --nodes 5 $(FAULTS_FLAGS)
+	bin/coastpic faults --dir out/faults --clusters 3 --nodes 5 --replicas 5 $(FAULTS_FLAGS)
 
 faults-sectors: build ## Strike three sectors on nine nodes, take whole sectors away, and divide some (twenty minutes)
 	bin/coastpic faults --dir out/faults --scenario borders --clusters 1 --nodes 9 $(FAULTS_FLAGS)

@@ -26,8 +26,8 @@ fault in docs/promises.md. A cluster that breaks a promise leaves its nodes' dis
 Power loss and slow or full disks need the right to mount a loop device, and are left out without it.`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) (err error) {
-			if clusters < 1 || o.Faults < 1 || o.Nodes < 3 {
-				return errors.New("give at least one cluster, one fault and three nodes")
+			if clusters < 1 || o.Faults < 1 || o.Nodes < max(3, o.Replicas) {
+				return errors.New("give at least one cluster, one fault, three nodes, and a node for each replica")
 			}
 			if o.Scenario, err = chosen.load(); err != nil {
 				return err
@@ -52,7 +52,8 @@ Power loss and slow or full disks need the right to mount a loop device, and are
 	flags.Uint64Var(&o.Seed, "seed", 1, "the first cluster's; the others take the next ones")
 	flags.IntVar(&clusters, "clusters", 6, "how many run side by side")
 	flags.IntVar(&o.Faults, "faults", 40, "how many strike each cluster")
-	flags.IntVar(&o.Nodes, "nodes", 3, "in each cluster; with more than three, single sectors fail too, and replicas move")
+	flags.IntVar(&o.Nodes, "nodes", 3, "in each cluster; with more than replicas, single sectors fail too, and replicas move")
+	flags.IntVar(&o.Replicas, "replicas", 3, "of each sector; with five, two nodes also fail at once, disks included")
 	flags.StringToIntVar(&o.Settings, "set", nil, "numbers for every node's configuration, such as move_above_bytes_per_second=50000")
 	flags.DurationVar(&o.PlainTimeout, "plain-clients", 0, "sites and consoles use only JSON, and sites resend a scan at once after this `timeout`, such as 2s")
 	flags.BoolVar(&o.Outages, "outages", false, "make every fault a loss of the majority for 8 to 35 s")

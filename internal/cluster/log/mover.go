@@ -40,6 +40,17 @@ func (m Mover) Rebalance(ctx context.Context) error {
 	})
 }
 
+// Move makes one move that an administrator has chosen.
+func (m Mover) Move(ctx context.Context, move placement.Move) error {
+	defer m.direct(ctx)()
+	replicas := m.Log.state(move.Log).wanted
+	if !slices.Contains(replicas, move.From) || slices.Contains(replicas, move.To) || !slices.Contains(m.Log.targets(""), move.To) {
+		return fmt.Errorf("%q is on %v: move it from one of those to another of %v, which are ready", move.Log, replicas, m.Log.targets(""))
+	}
+	_, err := m.move(ctx, replicas, move)
+	return err
+}
+
 // Drain moves every log off another node, whether that runs or is dead, and takes away its vote.
 func (m Mover) Drain(ctx context.Context, node string) error {
 	defer m.direct(ctx)()

@@ -11,6 +11,7 @@ import (
 	"coastpic/internal/cluster/answer"
 	"coastpic/internal/cluster/credential"
 	"coastpic/internal/cluster/log"
+	"coastpic/internal/cluster/log/placement"
 	"coastpic/internal/cluster/replica"
 )
 
@@ -23,6 +24,12 @@ type Progress struct {
 
 func (n *node) rebalance(w http.ResponseWriter, r *http.Request) {
 	n.moveSectors(w, r, func(m log.Mover) error { return m.Rebalance(r.Context()) })
+}
+
+func (n *node) move(w http.ResponseWriter, r *http.Request) {
+	query := r.URL.Query()
+	move := placement.Move{Log: query.Get("sector"), From: query.Get("from"), To: query.Get("to")}
+	n.moveSectors(w, r, func(m log.Mover) error { return m.Move(r.Context(), move) })
 }
 
 func (n *node) drain(w http.ResponseWriter, r *http.Request) {

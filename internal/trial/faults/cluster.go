@@ -21,13 +21,11 @@ import (
 	"coastpic/internal/trial/promises"
 )
 
-// replicaCount is how many nodes hold each region.
-const replicaCount = 3
-
 // cluster is the nodes and all that lies under them.
 type cluster struct {
 	machines []*machine
 	network  *network
+	replicas int // of each sector
 }
 
 // machine is one node's process, disk and clock.
@@ -43,7 +41,7 @@ type machine struct {
 // start leaves the cluster to be stopped, even if it fails.
 func (c *cluster) start(ctx context.Context, o Options, described coast.Coast) error {
 	c.network = &network{pids: c.pids, links: map[[2]int]condition{}}
-	plan := setup.Plan{Dir: o.Dir, CoastFile: filepath.Join(o.Dir, "coast.json")}
+	plan := setup.Plan{Dir: o.Dir, CoastFile: filepath.Join(o.Dir, "coast.json"), Replicas: c.replicas}
 	for i := range o.Nodes {
 		m := &machine{Member: node.Member{Name: fmt.Sprintf("n%d", i+1), URL: "http://" + ports.ReserveAddress()}, program: o.Program}
 		m.dir, c.machines = filepath.Join(o.Dir, m.Name), append(c.machines, m)
@@ -146,7 +144,7 @@ func (c *cluster) named(name string) int {
 }
 
 // wide reports whether some nodes hold no replica of some regions.
-func (c *cluster) wide() bool { return len(c.machines) > replicaCount }
+func (c *cluster) wide() bool { return len(c.machines) > c.replicas }
 
 func (m *machine) configFile() string { return setup.ConfigFile(filepath.Dir(m.dir), m.Name) }
 func (m *machine) dataDir() string    { return filepath.Join(m.dir, "disk", "data") }

@@ -52,6 +52,9 @@ func (d *director) longSet() []episode {
 		} else {
 			episodes = append(episodes, overlapping(k, anyPassing()))
 		}
+		if d.replicas == 5 {
+			episodes = append(episodes, twoAtOnce(k))
+		}
 		if k.name == powerLost.name {
 			episodes = append(episodes, everyNode(k), everyNode(k), whileArchiving(k))
 		}
@@ -89,6 +92,16 @@ func overlapping(first, second kind) episode {
 	}
 }
 
+// twoAtOnce is still a minority of five replicas, even if both disks are lost.
+func twoAtOnce(k kind) episode {
+	return func(d *director) {
+		one := d.victim()
+		end := d.strike(k, "of two", one, d.another(one))
+		d.wait(1, 6)
+		end()
+	}
+}
+
 // duringCatchUp takes away a node that a returning one is copying from.
 func duringCatchUp(first, second kind) episode {
 	return func(d *director) {
@@ -107,13 +120,16 @@ func duringCatchUp(first, second kind) episode {
 // never had them and one that has forgotten them could outvote it.
 func forgetfulMajority(k kind) episode {
 	return func(d *director) {
-		lagging := d.victim()
-		forgetting := d.another(lagging)
-		remembering := d.third(lagging, forgetting)
-		endLag := d.strike(cutOff, "overlapping", lagging)
+		lagging := []int{d.victim()}
+		forgetting := d.another(lagging[0])
+		remembering := []int{d.third(lagging[0], forgetting)}
+		if rest := d.others(lagging[0], forgetting, remembering[0]); d.replicas == 5 {
+			lagging, remembering = append(lagging, rest[0]), append(remembering, rest[1])
+		}
+		endLag := d.strike(cutOff, "overlapping", lagging...)
 		d.wait(2, 3)
 		endForgetting := d.strike(k, "overlapping", forgetting)
-		endKill := d.strike(killed, "overlapping", remembering)
+		endKill := d.strike(killed, "overlapping", remembering...)
 		endForgetting()
 		endLag()
 		d.wait(3, 4)
@@ -193,8 +209,8 @@ func (d *director) strike(k kind, circumstance string, nodes ...int) (end func()
 	if d.over() {
 		return func() {}
 	}
-	fault := promises.Fault{Kind: k.name, NoMajority: len(d.others(nodes...)) <= replicaCount/2}
-	if !fault.NoMajority && len(nodes) > replicaCount/2 {
+	fault := promises.Fault{Kind: k.name, NoMajority: len(d.others(nodes...)) <= d.replicas/2}
+	if !fault.NoMajority && len(nodes) > d.replicas/2 {
 		fault.NoMajorityIn = d.heldMostlyBy(nodes)
 	}
 	fault.FromMs = time.Now().UnixMilli()

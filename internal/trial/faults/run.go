@@ -34,6 +34,7 @@ type Options struct {
 	Scenario scenario.Scenario
 	Seed     uint64
 	Nodes    int            // three or more
+	Replicas int            // three if zero, or five
 	Settings map[string]int // for every node's configuration
 	Faults   int            // at least this many of the long set; 0 for the short set
 	Volumes  bool           // give each node a file system of its own, without which some kinds are left out
@@ -72,7 +73,7 @@ func Run(ctx context.Context, o Options) (result *promises.Result, err error) {
 	if o.Dir, err = filepath.Abs(o.Dir); err != nil {
 		return nil, err
 	}
-	c := &cluster{}
+	c := &cluster{replicas: cmp.Or(o.Replicas, 3)}
 	defer func() { err = errors.Join(err, c.stop()) }()
 	if err := c.start(ctx, o, described.Coast()); err != nil {
 		return nil, fmt.Errorf("starting the cluster: %w", err)

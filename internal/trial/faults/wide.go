@@ -2,6 +2,7 @@ package faults
 
 import (
 	"io"
+	"net/url"
 	"slices"
 	"time"
 
@@ -45,7 +46,7 @@ func cutOffPair(t target) (mend, error) {
 // loseMajorityOfOne takes two of a sector's replicas, often for longer than a report may wait.
 func loseMajorityOfOne(k kind) episode {
 	return func(d *director) {
-		nodes, spared := d.anySectorsNodes(), d.chance.IntN(replicaCount)
+		nodes, spared := d.anySectorsNodes(), d.chance.IntN(d.replicas)
 		end := d.strike(k, "of a sector's majority", slices.Delete(nodes, spared, spared+1)...)
 		d.wait(3, 25)
 		end()
@@ -61,7 +62,7 @@ func loseMostNodes(k kind) episode {
 }
 
 // whileMoving strikes a node of a sector that is moving. It waits for longer than a cluster must be calm
-// before it moves one unasked, and then asks. If nothing moves, the fault is an ordinary one.
+// before it moves one unasked, and then asks for a rebalance, and then for any move.
 func whileMoving(k kind) episode {
 	return func(d *director) {
 		victim, pick, circumstance := d.victim(), d.chance.Int(), ""
@@ -69,6 +70,10 @@ func whileMoving(k kind) episode {
 		if nodes == nil {
 			go func() { _ = d.admin.Direct(d.ctx, "/v1/rebalance", io.Discard) }() // the fault may end it
 			nodes = d.awaitMove(3 * time.Second)
+		}
+		if nodes == nil {
+			d.askForMove()
+			nodes = d.awaitMove(10 * time.Second)
 		}
 		if nodes != nil {
 			victim, circumstance = nodes[pick%len(nodes)], "during a move"
@@ -79,12 +84,23 @@ func whileMoving(k kind) episode {
 	}
 }
 
+func (d *director) askForMove() {
+	regions := d.regionsAtRest()
+	if len(regions) == 0 {
+		return
+	}
+	r := regions[d.moves%len(regions)]
+	free := d.others(d.holders(r)...)
+	move := url.Values{"sector": {r.Sector}, "from": {r.Replicas[d.moves%d.replicas]}, "to": {d.machines[free[d.moves%len(free)]].Name}}
+	go func() { _ = d.admin.Direct(d.ctx, "/v1/move?"+move.Encode(), io.Discard) }() // the fault may end it
+}
+
 // awaitMove returns the nodes of a sector that is moving, or nil if none began to.
 func (d *director) awaitMove(patience time.Duration) []int {
 	for deadline := time.Now().Add(patience); time.Now().Before(deadline) && !d.over(); d.sleep(30 * time.Millisecond) {
 		for _, r := range d.regions() {
 			// A small log is copied between two looks, and its history follows it.
-			if before := d.placed[r.ID]; len(r.Replicas) > replicaCount || before != nil && len(r.Replicas) > 0 && !slices.Equal(before, r.Replicas) {
+			if before := d.placed[r.ID]; len(r.Replicas) > d.replicas || before != nil && len(r.Replicas) > 0 && !slices.Equal(before, r.Replicas) {
 				return d.holders(r)
 			}
 		}
@@ -110,7 +126,7 @@ func (d *director) countMoves() {
 }
 
 func (d *director) regionsAtRest() []client.Region {
-	return slices.DeleteFunc(d.regions(), func(r client.Region) bool { return len(r.Replicas) != replicaCount })
+	return slices.DeleteFunc(d.regions(), func(r client.Region) bool { return len(r.Replicas) != d.replicas })
 }
 
 func (d *director) holders(r client.Region) (nodes []int) {
@@ -123,7 +139,7 @@ func (d *director) holders(r client.Region) (nodes []int) {
 // heldMostlyBy returns the regions that have no majority without some nodes.
 func (d *director) heldMostlyBy(nodes []int) (ids []string) {
 	for _, r := range d.regionsAtRest() {
-		if left := slices.DeleteFunc(d.holders(r), func(index int) bool { return slices.Contains(nodes, index) }); len(left) <= replicaCount/2 {
+		if left := slices.DeleteFunc(d.holders(r), func(index int) bool { return slices.Contains(nodes, index) }); len(left) <= d.replicas/2 {
 			ids = append(ids, r.ID)
 		}
 	}

@@ -25,7 +25,7 @@ type Fault struct {
 	Where   string `json:"where,omitempty"`
 	FromMs  int64  `json:"from_ms"`
 	UntilMs int64  `json:"until_ms"`
-	// NoMajority says that no two of three replicas could reach each other at any time in between.
+	// NoMajority says that no majority of replicas could reach each other at any time in between.
 	NoMajority bool `json:"no_majority,omitempty"`
 	// NoMajorityIn says the same of some regions only.
 	NoMajorityIn []string `json:"no_majority_in,omitempty"`
