@@ -62,15 +62,13 @@ func tetherDisplaced(hosts []int32, vessels []vessel, s *scene.Scene) {
 		}
 		// A stray sighting does not clear a broadcast. With more, it lies on another vessel, which must still be shown.
 		const outnumbered = 3
-		if outnumbered*v.sightings >= sender.sightings {
-			continue
-		}
-		if alike {
+		rides := outnumbered*v.sightings >= sender.sightings
+		if alike && (!rides || v.echo != none && isUnderWay(group)) {
 			sends[echo], v.bond = mmsi, bond{}
-		} else if v.echo != none { // it goes its own way, so it may be a vessel after all
+		} else if !alike && v.echo != none { // it goes its own way, so it may be a vessel after all
 			sender.firmness = max(0, sender.firmness-partingLoss)
 		}
-		if v.echo == none {
+		if v.echo == none || rides {
 			continue
 		}
 		if hosts[echo] == g && sender.sightings >= corroborated {

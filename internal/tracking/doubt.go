@@ -13,12 +13,11 @@ import (
 type doubts struct {
 	bond
 	suspicion
+	course
 	// confusion is added to the covariance of its radar and camera tracks. Each second finds it afresh, and the next three too.
 	confusion gaussian.Plane
 	ambiguous bool
 	echo      int32 // the vessel that its broadcast has left, or none
-	// doubtM2 is added to the variance of its position, so that its ellipse reaches the other places where it may be.
-	doubtM2 float64
 	// These count the seconds for which sites that should see it have not, and for which one of its sources has been astray.
 	unseenS, quarrelS int32
 }
@@ -30,18 +29,19 @@ const (
 	plainlyApartM = 150
 	// It is unseen if this many feeds are silent about it.
 	unseenVotes = 1.5
+	// Where one feed stands against another, these are the odds of the other's place, which is then two sigmas off.
+	eitherWay = 1. / 3
 )
 
-func (d *doubts) disputed() bool {
-	return d.quarrelS >= quarrelForS || d.unseenS >= unseenForS || d.reachM2 > 0
+func (v *vessel) disputed() bool {
+	return v.quarrelS >= quarrelForS || v.unseenS >= unseenForS || v.isSuspect()
 }
 
 // doubt finds what stands against each vessel that is reported now.
-func doubt(vessels []vessel, s *scene.Scene, sites siteList) {
-	shown, senders, driftsM2 := make([]bool, len(vessels)), make([]bool, len(vessels)), driftsOf(vessels, s)
+func doubt(vessels []vessel, s *scene.Scene, sites siteList, now *moment) {
+	shown, drifts, inquiry := make([]bool, len(vessels)), driftsOf(vessels, s), newInquiry(vessels, s, now)
 	for g := range vessels {
-		v := &vessels[g]
-		shown[g], senders[g] = v.shown, v.shown && v.sightings > 0 && (v.dark || v.conflict || s.Groups[g].MMSI == 0 && v.firmness < leastBond)
+		shown[g] = vessels[g].shown
 	}
 	parallel.Each(len(vessels), 256, func(g int) {
 		v, group := &vessels[g], &s.Groups[g]
@@ -50,18 +50,18 @@ func doubt(vessels []vessel, s *scene.Scene, sites siteList) {
 		}
 		v.confusion, v.ambiguous = confusion(int32(g), shown, s)
 		astray := followOffsets(v, group, s, sites)
-		v.quarrelS = count(v.quarrelS, astray || driftsM2[g] > 0, 2*quarrelForS)
-		if driftsM2[g] > plainlyApartM*plainlyApartM {
+		drift, drifted := drifts[int32(g)]
+		v.quarrelS = count(v.quarrelS, astray || drifted, 2*quarrelForS)
+		if drift.LengthM2() > plainlyApartM*plainlyApartM {
 			v.quarrelS = max(v.quarrelS, quarrelForS)
 		}
 		unseen := v.mostFeeds < corroborated && v.dark && v.silence > unseenVotes
 		v.unseenS = count(v.unseenS, unseen, 2*unseenForS)
-		v.suspicion = suspicionOf(int32(g), vessels, senders, s)
-		const sigmas = 2
-		v.doubtM2 = v.reachM2 / (sigmas * sigmas)
-		if v.echo != none || v.sightings < corroborated && v.feeds < corroborated+1 { // one feed against another: either may be right
-			v.doubtM2 = max(v.reachM2, driftsM2[g]) / (sigmas * sigmas)
+		odds := inquiry.oddsAgainst(int32(g))
+		if drifted && (v.echo != none || v.sightings < corroborated && v.feeds < corroborated+1) {
+			odds.add(eitherWay, drift)
 		}
+		v.weigh(&odds)
 	})
 	for g := range vessels {
 		if isConvicted(vessels, s, int32(g)) {
@@ -70,10 +70,10 @@ func doubt(vessels []vessel, s *scene.Scene, sites siteList) {
 	}
 }
 
-// driftsOf returns, for each vessel, the squared distance of the furthest source that has drifted from it, or of the echo that it has left.
-func driftsOf(vessels []vessel, s *scene.Scene) []float64 {
-	driftsM2 := make([]float64, len(vessels))
-	for g := range vessels {
+// driftsOf returns the way from each vessel to the furthest source that has drifted from it, or to the echo that it has left.
+func driftsOf(vessels []vessel, s *scene.Scene) map[int32]gaussian.Vector {
+	drifts := map[int32]gaussian.Vector{}
+	for g := range int32(len(vessels)) {
 		v, group := &vessels[g], &s.Groups[g]
 		left := v.echo
 		if left == none && v.parent != none && v.strayS == 0 {
@@ -82,10 +82,14 @@ func driftsOf(vessels []vessel, s *scene.Scene) []float64 {
 		if left == none || group.Standing == scene.Ended {
 			continue
 		}
-		apartM2 := group.From(&s.Groups[left].Point, group.Scale).LengthM2()
-		driftsM2[g], driftsM2[left] = max(driftsM2[g], apartM2), max(driftsM2[left], apartM2)
+		d := group.From(&s.Groups[left].Point, group.Scale)
+		for _, end := range [...]int32{g, left} {
+			if d.LengthM2() > drifts[end].LengthM2() {
+				drifts[end] = d
+			}
+		}
 	}
-	return driftsM2
+	return drifts
 }
 
 // count counts up while something holds, and down faster when it does not.

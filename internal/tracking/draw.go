@@ -113,7 +113,7 @@ func (p *painter) paint(track *api.Track, l *listing) {
 		return
 	}
 	origin.Move(mean, scale)
-	cov.AddRound(l.vessel.doubtM2, 0)
+	cov.AddPosition(l.vessel.elsewhere)
 	track.State = api.State{Ve: origin.Ve, Vn: origin.Vn, Cov: cov}
 	track.Lat, track.Lon = p.now.place(&origin)
 	shorten(&track.State)

@@ -153,7 +153,7 @@ func examined(vessels []vessel, s *scene.Scene, sites siteList, now *moment) *au
 func isExcused(source *scene.Source, vessels []vessel, s *scene.Scene, now *moment) bool {
 	const longM = 50
 	v := &vessels[source.Group]
-	falseFix := v.echo != none || v.reachM2 > 0
+	falseFix := v.echo != none || v.isSuspect()
 	if v.host != none {
 		falseFix = falseFix || s.Groups[v.host].MMSI == 0
 		v = &vessels[v.host]

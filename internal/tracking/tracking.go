@@ -55,7 +55,7 @@ func take(before, final *Memory, now *moment) *Step {
 	identify(vessels, scene, sites, now)
 	judge(vessels, scene, sites, now)
 	findConflicts(vessels)
-	doubt(vessels, scene, sites)
+	doubt(vessels, scene, sites, now)
 	widenCrossings(vessels, scene, sites, now)
 	name(vessels, scene, sites, final, now)
 	var known knowledge

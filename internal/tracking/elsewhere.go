@@ -1,0 +1,224 @@
+package tracking
+
+import (
+	"math"
+	"slices"
+
+	"coastpic/internal/coast"
+	"coastpic/internal/tracking/gaussian"
+	"coastpic/internal/tracking/geo"
+	"coastpic/internal/tracking/nearby"
+	"coastpic/internal/tracking/portable"
+	"coastpic/internal/tracking/scene"
+)
+
+// A false broadcast, or a dragged track, leaves two traces: a claim that other sites do not bear out, and nearby a vessel that
+// they see and the claimant does not. Neither proves anything, since land and larger hulls hide honest vessels. So nothing is
+// decided. Each such vessel gets a probability p of being the one that is meant, and Σ p dd' is added to the claim's covariance,
+// where d is the way to it. A wrong guess then costs a squared distance of 1/p, and not one of many thousands.
+
+// suspicion is what stands against a vessel's being where it is shown.
+type suspicion struct {
+	falseness float64        // the probability that it is elsewhere; or for one second, the odds
+	elsewhere gaussian.Plane // Σ p dd'
+	// twin is the vessel that it more likely is than not, or none, and has been for keptS seconds.
+	twin, keptS int32
+}
+
+// add allows for one more place, with some odds.
+func (c *suspicion) add(odds float64, d gaussian.Vector) {
+	const roundness = 0.01 // since that place moves, and may be a wrong guess too
+	c.falseness += odds
+	c.elsewhere = c.elsewhere.Plus(odds, gaussian.Outer(d.E, d.N).Plus(roundness, gaussian.Round(d.LengthM2())))
+}
+
+// weigh moves a vessel's suspicion towards one second's odds. A doubt outlasts passing clutter, but not being borne out.
+func (v *vessel) weigh(odds *suspicion) {
+	const usualGain, borneOutGain, faintest = 0.2, 0.7, 1e-4
+	gain := usualGain
+	if v.isBorneOut() {
+		gain = borneOutGain
+	}
+	share := gain / (1 + odds.falseness)
+	v.falseness = float64((1-gain)*v.falseness) + float64(share*odds.falseness)
+	v.elsewhere = gaussian.Plane{}.Plus(1-gain, v.elsewhere).Plus(share, odds.elsewhere)
+	if v.falseness < faintest {
+		v.falseness, v.elsewhere = 0, gaussian.Plane{}
+	}
+	if v.keptS++; odds.twin == none || odds.twin != v.twin {
+		v.twin, v.keptS = odds.twin, 0
+	}
+}
+
+// isBorneOut reports whether several feeds see a vessel, and no more are silent about it.
+func (v *vessel) isBorneOut() bool { return v.sightings >= max(corroborated, v.silence) }
+
+// isSuspect reports whether a vessel's broadcast is likely enough to be false for the operator to be told.
+func (v *vessel) isSuspect() bool { return v.falseness > 0.3 && !v.dark }
+
+// isConvicted reports whether a broadcast's twin has been so for long enough to be taken for its sender. That hides a
+// track, so it takes more than one radar, and a vessel under way.
+func isConvicted(vessels []vessel, s *scene.Scene, g int32) bool {
+	const enoughS, stillMps = 10, 0.7
+	v, group := &vessels[g], &s.Groups[g]
+	if v.twin == none || v.keptS < enoughS || group.MMSI == 0 {
+		return false
+	}
+	return group.Speed2() > stillMps*stillMps && s.Groups[v.twin].Voices >= 2
+}
+
+// course is a vessel's mean velocity. Two that keep station have the same one, more exactly than any report can say.
+type course struct{ meanVe, meanVn, precision float64 }
+
+func (c *course) steer(g *scene.Group) {
+	const keep, sharpest = 0.96, 0.1 // each second; in m²/s²
+	precision := 1 / (sharpest + float64((g.Cov[gaussian.UU]+g.Cov[gaussian.VV])/2))
+	c.precision = float64(keep*c.precision) + precision
+	gain := precision / c.precision
+	c.meanVe, c.meanVn = c.meanVe+float64(gain*(g.Ve-c.meanVe)), c.meanVn+float64(gain*(g.Vn-c.meanVn))
+}
+
+// inquiry looks for the other places where a scene's vessels may be.
+type inquiry struct {
+	*scene.Scene
+	vessels []vessel
+	now     *moment
+	senders nearby.Index // the vessels that are seen, and have no broadcast that is surely their own
+}
+
+// newInquiry also brings the vessels' courses up to date.
+func newInquiry(vessels []vessel, s *scene.Scene, now *moment) *inquiry {
+	q := &inquiry{Scene: s, vessels: vessels, now: now}
+	for g := range vessels {
+		v, group := &vessels[g], &s.Groups[g]
+		if group.Voices > 0 {
+			v.steer(group)
+		}
+		if v.shown && v.sightings > 0 && (v.dark || v.conflict || group.MMSI == 0) {
+			q.senders.Add(&group.Point, int32(g))
+		}
+	}
+	q.senders.Sort()
+	return q
+}
+
+// oddsAgainst returns the odds of each other place where a vessel may be. Slight ones are passed over, so that the honest stay sharp.
+func (q *inquiry) oddsAgainst(g int32) (odds suspicion) {
+	const slight = 0.03
+	switch v, group := &q.vessels[g], &q.Groups[g]; {
+	case v.host != none, v.isBorneOut(), group.Beacon, v.inDistress():
+	case group.MMSI != 0, group.Passed != 0 && v.sightings == 0:
+		odds = q.sendersOf(g)
+	case v.silence > unseenVotes*v.feeds:
+		odds = q.missedBy(g)
+	}
+	if odds.falseness < slight {
+		return suspicion{twin: none}
+	}
+	return odds
+}
+
+// sendersOf returns the odds that each dark vessel nearby is the one that sends a broadcast.
+func (q *inquiry) sendersOf(g int32) suspicion {
+	const likely = 0.6
+	group, prior := &q.Groups[g], q.oddsOfLying(g)
+	each, count, best := suspicion{twin: none}, 0.0, 0.0
+	if prior == 0 {
+		return each
+	}
+	for h := range q.senders.Within(&group.Point, group.Scale, jumpM, jumpM) {
+		if h == g {
+			continue
+		}
+		fit, rarity := q.compareCourses(g, h)
+		each.add(fit*rarity, q.Groups[h].From(&group.Point, group.Scale))
+		if count++; fit*rarity > best {
+			each.twin, best = h, fit*rarity
+		}
+	}
+	prior /= math.Sqrt(max(1, count)) // among many, some keep station by chance
+	odds := suspicion{falseness: prior * each.falseness, elsewhere: gaussian.Plane{}.Plus(prior, each.elsewhere), twin: none}
+	if prior*best > likely*(1+odds.falseness) {
+		odds.twin = each.twin
+	}
+	return odds
+}
+
+// oddsOfLying returns the odds that a broadcast is false, from who does and does not see it. Votes count by their
+// square root, since what hides a vessel from one radar, or misleads it, often does the same to the next.
+func (q *inquiry) oddsOfLying(g int32) float64 {
+	const prior, perSilence, most, perSighting, perFirmness, relayed = 0.01, 4.8, 7, 3.5, 0.02, 0.6
+	v, silence := &q.vessels[g], q.vessels[g].silence
+	for source := range q.Voices(&q.Groups[g]) {
+		if v.sightings == 0 && q.now.isRelayedFromCover(source) {
+			silence += float64(relayed * float64(source.Worth))
+		}
+	}
+	if silence == 0 {
+		return 0
+	}
+	masked, unseen := q.surroundings(g)
+	against := min((portable.Exp(min(perSilence*math.Sqrt(silence), most))-1)/unseen, 1/masked)
+	return prior * against * portable.Exp(-float64(perSighting*math.Sqrt(v.sightings))-float64(perFirmness*float64(v.firmness)))
+}
+
+// isRelayedFromCover reports whether a source is a broadcast that a radar passes on from within its range. Whether that radar
+// also sees the vessel cannot be told.
+func (m *moment) isRelayedFromCover(source *scene.Source) bool {
+	const surely = 0.9
+	site := &m.Sites[source.Site]
+	mast, rangeM := gaussian.Point{Lat: site.Lat, Lon: geo.WrapLon(site.Lon - m.meridian())}, surely*site.RangeM
+	return site.Kind == coast.Radar && source.Hearsay && source.From(&mast, source.Scale).LengthM2() < rangeM*rangeM
+}
+
+// surroundings returns the chance that radars take a broadcasting vessel and a neighbour for one; and the number of broadcasts
+// around it, with its own, that nothing sees, as in a harbour behind a headland.
+func (q *inquiry) surroundings(g int32) (masked, unseen float64) {
+	const reachM, pointM, hullM = 300, 12, 25
+	group, blurM := &q.Groups[g], pointM+float64(hullM*q.now.known.solidity.share())
+	unseen = 1
+	for h := range q.Around(&group.Point, group.Scale, reachM, reachM) {
+		switch other := &q.Groups[h]; {
+		case h == g:
+		case q.vessels[h].sightings > 0:
+			d := other.From(&group.Point, group.Scale)
+			fit, _ := q.compareCourses(g, h)
+			masked = max(masked, fit*portable.Exp(-gaussian.Round(blurM*blurM).Plus(2, other.Spread).Distance(d.E, d.N)/2))
+		case other.MMSI != 0 && q.vessels[h].host == none:
+			unseen++
+		}
+	}
+	return masked, unseen
+}
+
+// compareCourses says how well two vessels keep station, from 0 to about 1, and how seldom two of their speed do so by chance.
+// A turn or a mix-up upsets the means for a while, so the present velocities count a little, and the tails are Student's.
+func (q *inquiry) compareCourses(g, h int32) (fit, rarity float64) {
+	const correlatedS, present, variety = 4, 0.03, 0.15 // the last is how much traffic differs, as a share of its speed
+	student := func(squared float64) float64 {
+		tail := 1 + float64(squared/4)
+		return 1 / (tail * tail * tail)
+	}
+	a, b, own, other := &q.vessels[g], &q.vessels[h], &q.Groups[g], &q.Groups[h]
+	variance := correlatedS/a.precision + correlatedS/b.precision
+	fit = student(gaussian.Round(variance).Distance(a.meanVe-b.meanVe, a.meanVn-b.meanVn))
+	fit += float64(present * student(own.Cov.Speed().Plus(1, other.Cov.Speed()).Distance(own.Ve-other.Ve, own.Vn-other.Vn)))
+	return fit, 1 + variety*variety*own.Speed2()/variance
+}
+
+// missedBy returns the odds that a lone track is its site's wrong idea of each vessel that others see and that site does not.
+func (q *inquiry) missedBy(g int32) suspicion {
+	const each, reachM, driftMps, gate = 0.3, 1000, 2, 10
+	odds, group := suspicion{twin: none}, &q.Groups[g]
+	within := group.Cov.Speed().Plus(1, gaussian.Round(driftMps*driftMps))
+	for h := range q.Around(&group.Point, group.Scale, reachM, reachM) {
+		other := &q.Groups[h]
+		if h == g || q.vessels[h].feeds < corroborated || within.Distance(other.Ve-group.Ve, other.Vn-group.Vn) > gate {
+			continue
+		}
+		if slices.ContainsFunc(group.Members, func(i int32) bool { return !q.Reports(other, q.Sources[i].Site) }) {
+			odds.add(each, other.From(&group.Point, group.Scale))
+		}
+	}
+	return odds
+}
