@@ -147,7 +147,7 @@ func (q *inquiry) sendersOf(g int32) suspicion {
 // oddsOfLying returns the odds that a broadcast is false, from who does and does not see it. Votes count by their
 // square root, since what hides a vessel from one radar, or misleads it, often does the same to the next.
 func (q *inquiry) oddsOfLying(g int32) float64 {
-	const prior, perSilence, most, perSighting, perFirmness, relayed = 0.01, 4.8, 7, 3.5, 0.02, 0.6
+	const prior, perSilence, most, perSighting, perFirmness, relayed = 0.01, 4.8, 7, 3.5, 0.035, 0.6
 	v, silence := &q.vessels[g], q.vessels[g].silence
 	for source := range q.Voices(&q.Groups[g]) {
 		if v.sightings == 0 && q.now.isRelayedFromCover(source) {
@@ -159,7 +159,7 @@ func (q *inquiry) oddsOfLying(g int32) float64 {
 	}
 	masked, unseen := q.surroundings(g)
 	against := min((portable.Exp(min(perSilence*math.Sqrt(silence), most))-1)/unseen, 1/masked)
-	return prior * against * portable.Exp(-float64(perSighting*math.Sqrt(v.sightings))-float64(perFirmness*float64(v.firmness)))
+	return prior * against * portable.Exp(-max(perSighting*math.Sqrt(v.sightings), perFirmness*float64(v.firmness)))
 }
 
 // isRelayedFromCover reports whether a source is a broadcast that a radar passes on from within its range. Whether that radar
@@ -171,8 +171,8 @@ func (m *moment) isRelayedFromCover(source *scene.Source) bool {
 	return site.Kind == coast.Radar && source.Hearsay && source.From(&mast, source.Scale).LengthM2() < rangeM*rangeM
 }
 
-// surroundings returns the chance that radars take a broadcasting vessel and a neighbour for one; and the number of broadcasts
-// around it, with its own, that nothing sees, as in a harbour behind a headland.
+// surroundings returns how well a neighbour explains that radars miss a broadcasting vessel, by taking the two for one;
+// and the number of broadcasts around it, with its own, that nothing sees, as in a harbour behind a headland.
 func (q *inquiry) surroundings(g int32) (masked, unseen float64) {
 	const reachM, pointM, hullM = 300, 12, 25
 	group, blurM := &q.Groups[g], pointM+float64(hullM*q.now.known.solidity.share())
@@ -182,8 +182,8 @@ func (q *inquiry) surroundings(g int32) (masked, unseen float64) {
 		case h == g:
 		case q.vessels[h].sightings > 0:
 			d := other.From(&group.Point, group.Scale)
-			fit, _ := q.compareCourses(g, h)
-			masked = max(masked, fit*portable.Exp(-gaussian.Round(blurM*blurM).Plus(2, other.Spread).Distance(d.E, d.N)/2))
+			fit, rarity := q.compareCourses(g, h)
+			masked = max(masked, fit*rarity*portable.Exp(-gaussian.Round(blurM*blurM).Plus(2, other.Spread).Distance(d.E, d.N)/2))
 		case other.MMSI != 0 && q.vessels[h].host == none:
 			unseen++
 		}

@@ -2,11 +2,11 @@ package tracking_test
 
 import (
 	"fmt"
-	"math/rand/v2"
 	"testing"
 
 	"coastpic/api"
-	"coastpic/internal/coast"
+	"coastpic/internal/tracking/gaussian"
+	"coastpic/internal/tracking/geo"
 )
 
 // watched returns a sea whose radars are known to see all around its middle, and the traffic that they have learned that from.
@@ -93,7 +93,7 @@ func TestAnUnseenBroadcastIsDoubtedOnlyOnEvidence(t *testing.T) {
 		{"a ship that radars saw and have lost", moored.ofLength(80), ship{n: 500}, true, 0},
 		{"a ship alongside another", moored.ofLength(30), ship{n: 48, sigma: 3}, false, 0},
 		{"a small boat, with a dark one that has kept its station", moored.ofLength(8), ship{n: 500}, false, api.Disputed},
-		{"a small boat that a dark one passes", ferry.ofLength(8), ship{n: 500, ve: 4}, false, 0},
+		{"a small boat that a dark one passes", ferry.ofLength(8), ship{n: 500, ve: 7}, false, 0},
 		{"a beacon", ship{}.sending(beacon), ship{n: 500}, false, api.Distress},
 		{"a ship in distress", ship{status: api.Some[uint8](14)}.sending(mmsi1), ship{n: 500}, false, api.Distress},
 	} {
@@ -106,7 +106,7 @@ func TestAnUnseenBroadcastIsDoubtedOnlyOnEvidence(t *testing.T) {
 				s.report(radars, c.dark.called("dark"))
 			}
 			if c.seenFirst {
-				s.run(20, func() {
+				s.run(60, func() {
 					sail()
 					s.report(radars, c.sender.sending(0))
 				})
@@ -137,36 +137,92 @@ func TestATwinThatKeepsStationIsTakenForTheSender(t *testing.T) {
 	}
 }
 
-func TestAVesselAbreastDoesNotClearABroadcastThatManyRadarsMiss(t *testing.T) {
+// covers reports whether a ship is inside a track's 99% ellipse.
+func (s *sea) covers(track api.Track, v ship) bool {
+	scale, t := geo.ScaleAt(seaLat), float64(s.nowS-1)
+	cov := gaussian.Matrix(track.Cov)
+	return cov.Position().Distance((track.Lon-seaLon)*scale.EastM-v.e-v.ve*t, (track.Lat-seaLat)*scale.NorthM-v.n-v.vn*t) < 9.2
+}
+
+func TestOnlyANeighbourThatKeepsCloseStationHidesABroadcast(t *testing.T) {
 	for _, c := range []struct {
-		radars int
-		abeamM float64
-		want   api.Flags
-	}{{12, 55, api.Disputed}, {12, 30, 0}, {3, 55, 0}} {
-		s, watchers, noise := newSea(t), []string{}, rand.New(rand.NewPCG(1, 2))
-		s.sites = s.sites[len(s.sites)-2:] // the receivers
-		for k := range c.radars {
-			watchers = append(watchers, fmt.Sprint("r", k))
-			s.sites = append(s.sites, coast.Site{ID: watchers[k], Kind: coast.Radar, Lat: seaLat - 0.1, Lon: seaLon + 0.01, RangeM: 30_000})
-		}
-		heard := ship{ve: 4, sigma: 2}.sending(mmsi1)
-		neighbour := ship{label: "neighbour", e: 30, n: c.abeamM, ve: 4, sigma: 4}.sending(mmsi1 + 1).ofLength(60)
-		s.run(100, func() {
-			for k := range watchers {
-				var seen []ship
-				for place, n := range []float64{c.abeamM, 500, 900, 1300} {
-					v := ship{label: fmt.Sprint(place), e: 30, n: n, ve: 4 + 0.35*noise.NormFloat64(), vn: 0.35 * noise.NormFloat64()}
-					v.e, v.n = v.e-(v.ve-4)*float64(s.nowS), v.n-v.vn*float64(s.nowS)
-					seen = append(seen, v.moved(11*noise.NormFloat64(), 11*noise.NormFloat64()))
-				}
-				s.report(watchers[k:k+1], seen...)
-			}
-			s.report(receiver, heard, neighbour)
+		name      string
+		neighbour ship
+		doubted   bool
+	}{
+		{"alongside", ship{n: 35, ve: 4}, false},
+		{"abreast", ship{n: 150, ve: 4}, true},
+		{"overtaking", ship{e: -100, n: 35, ve: 7}, true},
+	} {
+		s, traffic := watched(t)
+		heard, dark := ship{ve: 4, sigma: 2}.sending(mmsi1), ship{label: "dark", n: -600, ve: 4}
+		c.neighbour.sigma = 3
+		neighbour := c.neighbour.called("neighbour")
+		s.run(9, func() {
+			traffic()
+			s.report(radars, neighbour, dark)
+			s.report(receiver, heard, neighbour.sending(mmsi1+1))
 		})
-		s.wantFlags(heard, c.want)
-		if track := s.trackOf(heard); track.MMSI != mmsi1 || sigmaM(track) > 200 != (c.want == api.Disputed) {
-			t.Errorf("with %+v the track is %+v", c, track)
+		if track := s.trackOf(heard); s.covers(track, dark) != c.doubted {
+			t.Errorf("%s: the track is %+v", c.name, track)
 		}
+	}
+}
+
+func TestPassingClutterDoesNotClearABroadcast(t *testing.T) {
+	s, traffic := watched(t)
+	heard, dark := ship{sigma: 4}.sending(mmsi1), ship{label: "dark", n: -600}
+	for second := range 90 {
+		s.run(1, func() {
+			traffic()
+			s.report(radars, dark)
+			if s.report(receiver, heard); second > 20 && second < 45 {
+				s.report(radarA, ship{label: "clutter"})
+			}
+		})
+		if track := s.trackOf(heard); second > 5 && sigmaM(track) < 100 {
+			t.Fatalf("after %d s the track is %+v", second, track)
+		}
+	}
+}
+
+func TestAHiddenHarbourIsNotFlagged(t *testing.T) {
+	s, traffic := watched(t)
+	var moored []ship
+	for k := range 40 {
+		moored = append(moored, ship{label: fmt.Sprint(k), e: float64(k%8) * 40, n: float64(k/8) * 40, sigma: 3}.sending(mmsi1+uint32(k)))
+	}
+	s.run(20, func() {
+		traffic()
+		s.report(receiver, moored...)
+		s.report(radars, ship{label: "dark", n: -600})
+	})
+	s.wantFlags(moored[0], 0)
+}
+
+func TestABroadcastThatSailsOnAnothersEchoStaysInDoubt(t *testing.T) {
+	s, boat, other := newSea(t), ship{ve: 6}, ship{label: "other", n: 500, ve: 6}
+	for second := range 200 {
+		s.run(1, func() {
+			s.report(radars, boat, other)
+			s.report(receiver, boat.sending(mmsi1).moved(0, 500*float64(min(1, second/30))))
+		})
+	}
+	if track := s.trackOf(other); track.Flags&api.Disputed == 0 || !s.covers(track, boat) {
+		t.Errorf("the track is %+v", track)
+	}
+}
+
+func TestALoneTrackCoversTheVesselThatItsSiteLacks(t *testing.T) {
+	s, traffic := watched(t)
+	boat, dragged := ship{e: 600, n: 100, ve: 1}, ship{label: "dragged", ve: 1, vn: 3}
+	s.run(70, func() {
+		traffic()
+		s.report([]string{"b", "c"}, boat)
+		s.report(radarA, dragged)
+	})
+	if track := s.trackOf(dragged); !s.covers(track, boat) {
+		t.Errorf("the track is %+v", track)
 	}
 }
 
