@@ -83,7 +83,7 @@ func TestARadarThatIsPutRightIsNoLongerShifted(t *testing.T) {
 func TestPassingClutterDoesNotClearAFalseBroadcast(t *testing.T) {
 	const falseNorthM = 1000
 	random := rand.New(rand.NewPCG(1, 1))
-	shown := firstRevisions(t, 45, func(site string, second float64) []api.Report {
+	shown := firstRevisions(t, 70, func(site string, second float64) []api.Report {
 		claimed := observed(random, "claimed", 5*second, falseNorthM, 5)
 		if site == "receiver" {
 			claimed.MMSI = 235000001
@@ -134,7 +134,7 @@ func TestOneRadarIsEnoughToDoubtAMovingBroadcast(t *testing.T) {
 // No radar sees the vessel that broadcasts. Its reports stop just as a dark one that moves alike is found.
 func TestAnOldBroadcastIsNotPinnedOnAnotherVessel(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 1))
-	shown := firstRevisions(t, 45, func(site string, second float64) []api.Report {
+	shown := firstRevisions(t, 70, func(site string, second float64) []api.Report {
 		switch {
 		case site == "receiver" && second < 30:
 			honest := observed(random, "honest", 5*second, 2000, 5)
@@ -173,7 +173,7 @@ func TestAnHonestBroadcastIsClearedOnceARadarSeesItAgain(t *testing.T) {
 // A label that is reused far away, and then lapses, must not keep the vessel that it left alive.
 func TestAReusedLabelDoesNotOutliveItsVessel(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 1))
-	shown := firstRevisions(t, 45, func(site string, second float64) []api.Report {
+	shown := firstRevisions(t, 70, func(site string, second float64) []api.Report {
 		reports := []api.Report{observed(random, "other", 5*second, -5000, 5)}
 		switch {
 		case site == "receiver":

@@ -57,14 +57,15 @@ func (v *vessel) isBorneOut() bool { return v.sightings >= max(corroborated, v.s
 func (v *vessel) isSuspect() bool { return v.falseness > 0.3 && !v.dark }
 
 // isConvicted reports whether a broadcast's twin has been so for long enough to be taken for its sender. That hides a
-// track, so it takes more than one radar, and a vessel under way.
+// track, so it takes more than one radar, a vessel under way, and a fix that has not merely been reckoned on.
 func isConvicted(vessels []vessel, s *scene.Scene, g int32) bool {
-	const enoughS, stillMps = 10, 0.7
+	const enoughS, stillMps = 16, 0.7
 	v, group := &vessels[g], &s.Groups[g]
-	if v.twin == none || v.keptS < enoughS || group.MMSI == 0 {
+	if v.twin == none || v.keptS < enoughS {
 		return false
 	}
-	return group.Speed2() > stillMps*stillMps && s.Groups[v.twin].Voices >= 2
+	isFresh := func(i int32) bool { return s.Sources[i].Broadcast && s.Sources[i].SeenAgoMs < v.keptS*secondMs/2 }
+	return group.Speed2() > stillMps*stillMps && s.Groups[v.twin].Voices >= 2 && slices.ContainsFunc(group.Members, isFresh)
 }
 
 // course is a vessel's mean velocity. Two that keep station have the same one, more exactly than any report can say.
