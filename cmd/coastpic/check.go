@@ -50,7 +50,7 @@ faults you like meanwhile, and bring every node back before the end.`,
 	f.addTo(cmd)
 	flags := cmd.Flags()
 	flags.StringVar(&clusterFile, "cluster", "", "the cluster.json `file` that up or init wrote")
-	flags.BoolVar(&options.OneExport, "one-export", false, "read each stretch of reports from one node in turn, and not from all")
+	flags.BoolVar(&options.OneExport, "one-export", false, "read each stretch of reports from one node in turn, and only a sample from the others")
 	flags.Int64Var(&f.options.Simulation.StartMs, "start-ms", 0, "when the sites start, in Unix milliseconds (default: as soon as possible)")
 	cobra.CheckErr(cmd.MarkFlagRequired("cluster"))
 	cmd.AddCommand(explainCommand(), checkHistoryCommand())

@@ -22,6 +22,10 @@ import (
 const (
 	// stretchMs is how much of a region's history is exported at once.
 	stretchMs = 30_000
+	// readersOfANode is how many exports are asked for at once, for each node.
+	readersOfANode = 2
+	// Where each stretch is exported by one node, each of the others is still compared with it once in comparedEvery.
+	comparedEvery = 10
 	// earlyMs covers the scans that were made before the start, and delivered after it.
 	earlyMs = 60_000
 	// closedAfterMs after the end, nothing more is logged for the times before it, and so exports can be
@@ -39,7 +43,7 @@ type Options struct {
 	Load load.Options // on a cluster that has had no reports before
 	// Enough, if set, ends the load when it is closed.
 	Enough <-chan struct{}
-	// OneExport has each stretch exported by one node, in turn, and not by all of them.
+	// OneExport has each stretch exported by one node, in turn, and only a sample by the others.
 	OneExport bool
 }
 
@@ -62,7 +66,12 @@ type audit struct {
 }
 
 // Check loads a cluster, records what happens, and holds the record against the promises.
-func Check(ctx context.Context, options Options) (*Result, error) {
+func Check(ctx context.Context, options Options) (_ *Result, err error) {
+	shelf, err := newShelf()
+	if err != nil {
+		return nil, err
+	}
+	defer func() { err = cmp.Or(err, shelf.close()) }()
 	loading, stop := context.WithCancel(ctx)
 	defer stop()
 	go func() {
@@ -72,7 +81,7 @@ func Check(ctx context.Context, options Options) (*Result, error) {
 		case <-loading.Done():
 		}
 	}()
-	o, measured, err := observe(loading, options.Load)
+	o, measured, err := observe(loading, options.Load, shelf)
 	if err != nil {
 		return nil, err
 	}
@@ -101,38 +110,40 @@ func (a audit) run(ctx context.Context, g *grader) *Result {
 	unseen := a.unseenFinals(timeline)
 	var tasks sync.WaitGroup
 	checkScore(scored, a.findings)
+	a.checkBooks(ctx) // while history is idle, since old alerts come from there
 	for index := range recomputed {
 		tasks.Go(func() { recomputed[index] = a.readSector(ctx, index) })
 	}
 	for name := range a.nodes {
 		tasks.Go(func() { a.revisit(ctx, name, seen) })
 	}
-	tasks.Go(func() { a.checkBooks(ctx) })
 	tasks.Go(func() { a.fetchUnseen(ctx, unseen) })
 	tasks.Wait()
 	for _, c := range recomputed {
 		c.check(a.findings)
 	}
-	a.checkReports(a.findings)
-	a.checkSources(a.findings)
-	a.checkContents(a.findings)
-	a.checkStored(a.findings)
-	a.checkOrder(a.findings)
+	for _, check := range []func(*findings){a.checkReports, a.checkSources, a.checkContents, a.checkStored, a.checkOrder} {
+		tasks.Go(func() { check(a.findings) })
+	}
 	counted := append(a.checkWholePictures(a.findings), a.countCrossings(a.layout)...)
+	tasks.Wait()
 	a.addReports(timeline)
 	a.addRevisions(timeline)
 	return &Result{Findings: a.findings.all, Counted: counted, Notes: a.findings.notes, Timeline: timeline}
 }
 
 // readSector enters the exports of all the regions of one of the coast's first sectors in the record, and recomputes its finals from them.
+// Each stretch is read while the one before is recomputed.
 func (a audit) readSector(ctx context.Context, index int) *recomputation {
 	recomputed := newRecomputation(a.record, index)
 	regions := recomputed.regions
 	answering := slices.Repeat([][]string{slices.Sorted(maps.Keys(a.nodes))}, len(regions))
+	var recomputing sync.WaitGroup
+	defer recomputing.Wait()
 	for fromMs := (a.startMs - earlyMs) / stretchMs * stretchMs; fromMs <= a.endMs+clockSlackMs; fromMs += stretchMs {
 		runs := make([][]*run, len(regions))
 		var readers errgroup.Group
-		readers.SetLimit(len(a.nodes))
+		readers.SetLimit(readersOfANode * len(a.nodes))
 		for i, region := range regions {
 			readers.Go(func() error {
 				runs[i], answering[i] = a.readRegion(ctx, region, fromMs, answering[i])
@@ -140,11 +151,12 @@ func (a audit) readSector(ctx context.Context, index int) *recomputation {
 			})
 		}
 		_ = readers.Wait() // none fails
+		recomputing.Wait()
 		for i, region := range regions {
 			recomputed.addReports(region, runs[i])
 		}
 		a.readMail(ctx, recomputed, fromMs)
-		recomputed.feedUntil(fromMs + stretchMs - 1)
+		recomputing.Go(func() { recomputed.feedUntil(fromMs + stretchMs - 1) })
 	}
 	return recomputed
 }
@@ -168,7 +180,7 @@ func (a audit) readRegion(ctx context.Context, region int, fromMs int64, names [
 func (a audit) exportStretch(ctx context.Context, id string, fromMs int64, names []string) (e *export, answering []string) {
 	var first string
 	for _, name := range names {
-		if first != "" && a.oneExport {
+		if first != "" && a.oneExport && rand.IntN(comparedEvery) != 0 {
 			answering = append(answering, name)
 			continue
 		}

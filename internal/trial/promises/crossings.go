@@ -87,7 +87,7 @@ func (r *record) showings(timeMs int64, revision int, wanted map[int32]bool) map
 		if len(contents) == 0 {
 			return nil
 		}
-		p, sources := contents[0], contents[0].sources
+		p, sources := contents[0], r.shelf.take(contents[0].sources)
 		for i := range p.tracks {
 			votes := map[int32]int32{}
 			for _, one := range sources[:p.tracks[i].sources] {

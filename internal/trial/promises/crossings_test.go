@@ -10,11 +10,11 @@ import (
 )
 
 // crossedOnce counts a vessel that crosses a border in second 50, and is shown under some ids each second.
-func crossedOnce(ids func(second int) []string) []Finding {
+func crossedOnce(t *testing.T, ids func(second int) []string) []Finding {
 	layout := coast.NewLayout(coast.Coast{Bounds: coast.Bounds{West: -1, South: 50, East: 1, North: 51}, SitesPerSector: 1, Sites: []coast.Site{
 		{ID: "east", Lat: 50.5, Lon: 0.5}, {ID: "west", Lat: 50.5, Lon: -0.5},
 	}})
-	r := newRecord(layout, 0)
+	r := newRecord(layout, 0, shelfFor(t))
 	for second := range 80 {
 		timeMs, lon := 1000*int64(second), (float64(second)-49.5)/10_000
 		r.endMs = timeMs
@@ -48,7 +48,7 @@ func TestEachFlawOfACrossingIsCounted(t *testing.T) {
 		"none": {from(0, 0, "A"), "0/1 0/1"}, "renamed": {from(55, 80, "B"), "1/1 0/1"},
 		"doubled": {from(55, 55, "A", "B"), "0/1 1/1"}, "dropped": {from(45, 45), "0/1 1/1"},
 	} {
-		rows := crossedOnce(c.ids)
+		rows := crossedOnce(t, c.ids)
 		if got := fmt.Sprintf("%d/%d %d/%d", rows[0].Broken, rows[0].Examined, rows[1].Broken, rows[1].Examined); got != c.want {
 			t.Errorf("%s: the rows are %s, not %s", name, got, c.want)
 		}

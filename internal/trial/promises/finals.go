@@ -4,11 +4,16 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
 
 	"coastpic/api"
 	"coastpic/internal/coast"
 	"coastpic/internal/sector"
 )
+
+const drawnAtOnce = 4
 
 // recomputation makes the finals of one of the coast's first sectors again, and of those that it divides into, from the set
 // of reports that they accepted. It feeds them in order of their own times, as if none had been delayed, so that neither the
@@ -20,7 +25,8 @@ type recomputation struct {
 	layout  *coast.Layout // as far as it has been fed
 	sectors map[int]*sector.Sector
 	waiting []entry
-	digests map[pictureName]string
+	drawing errgroup.Group // the finals are drawn while later steps run
+	digests sync.Map       // by pictureName
 	// From this second on, the finals are of other rules, or rest on a handover.
 	untilMs int64
 }
@@ -38,8 +44,9 @@ func newRecomputation(r *record, index int) *recomputation {
 	first.FinalsOnly = true
 	c := &recomputation{
 		record: r, regions: layout.Sectors[index].Regions, layout: layout,
-		sectors: map[int]*sector.Sector{index: first}, digests: map[pictureName]string{},
+		sectors: map[int]*sector.Sector{index: first},
 	}
+	c.drawing.SetLimit(drawnAtOnce)
 	c.untilMs = r.endMs + 1
 	for _, change := range r.changes[index].Changes {
 		if change.Act.Kind == api.NewRules {
@@ -122,25 +129,30 @@ func (c *recomputation) apply(e entry) {
 
 func (c *recomputation) note(outcome sector.Outcome) {
 	for _, final := range outcome.Cuts {
-		for _, tile := range final.Tiles {
-			if made, _ := tile.Picture(); made != nil {
-				c.digests[pictureName{made.Region, made.TimeMs, made.Revision}] = made.Digest
+		c.drawing.Go(func() error {
+			for _, tile := range final.Tiles {
+				if made, _ := tile.Picture(); made != nil {
+					c.digests.Store(pictureName{made.Region, made.TimeMs, made.Revision}, made.Digest)
+				}
 			}
-		}
+			return nil
+		})
 	}
 }
 
 // check compares the finals that were served, in order of time, since the first that differs says most.
 func (c *recomputation) check(f *findings) {
+	_ = c.drawing.Wait() // none fails
 	if c.untilMs <= c.record.endMs {
 		f.note(fmt.Sprintf("the rules changed at %d, and the later finals are not recomputed", c.untilMs))
 	}
 	for timeMs := c.record.startMs; timeMs < c.untilMs; timeMs += 1000 {
 		for _, region := range c.regions {
 			name := pictureName{c.layout.Regions[region].ID, timeMs, sector.FinalRevision}
+			digest, _ := c.digests.LoadOrStore(name, "")
 			for _, p := range c.record.pictures[name] {
-				if f.examined(FinalsRecompute, 1); p.digest != c.digests[name] {
-					f.broken(FinalsRecompute, "%v came from %s as %.12s, and recomputes to %.12q", name, p.from, p.digest, c.digests[name])
+				if f.examined(FinalsRecompute, 1); p.digest != digest {
+					f.broken(FinalsRecompute, "%v came from %s as %.12s, and recomputes to %.12q", name, p.from, p.digest, digest)
 				}
 			}
 		}

@@ -125,10 +125,7 @@ func (a audit) checkAlerts(node string, b book) {
 		kept[alert.ID] = tellingOf(alert)
 	}
 	for told, teller := range a.logbook.alerts {
-		now, listed := kept[told.id]
-		if !listed && told.raisedMs < b.CompleteFromMs {
-			continue // the node has said that it left some out
-		}
+		now := kept[told.id]
 		a.findings.examined(OneSetOfAlerts, 1)
 		if ended := told.endedMs != 0 && told.endedMs <= a.endMs; now.raised != told.raised || ended && now.endedMs != told.endedMs {
 			a.findings.broken(OneSetOfAlerts, "%s listed %v, and in the end %s has %v", teller, told, node, now)

@@ -3,6 +3,7 @@ package promises
 import (
 	"context"
 	"fmt"
+	"hash/maphash"
 	"math"
 	"math/rand/v2"
 	"net/http"
@@ -10,6 +11,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"coastpic/api"
 	"coastpic/client"
@@ -26,6 +29,8 @@ const (
 	attemptsFor               = 10 * time.Second
 	// overdueMs after a cut, the observer stops asking for its picture.
 	overdueMs = 4000
+	// readAtOnce is about a second's pictures.
+	readAtOnce = 64
 )
 
 // observer is a load's witness. It adds the requests that an ordinary load lacks: it reads every
@@ -35,9 +40,13 @@ type observer struct {
 	nodes []node
 	sites map[string]*client.Client
 	tasks sync.WaitGroup
+	// The consoles' pictures are read apart, so that the check delays no console. texts has the hashes of those that came.
+	reading errgroup.Group
+	texts   sync.Map
 	// vessel is one from a recent picture, for the operator to act on.
 	vessel atomic.Pointer[api.Track]
 
+	shelf  *shelf
 	record *record
 	grader *grader
 }
@@ -50,13 +59,14 @@ type node struct {
 }
 
 // observe runs a load until it or its context ends.
-func observe(ctx context.Context, options load.Options) (*observer, *load.Result, error) {
+func observe(ctx context.Context, options load.Options, shelf *shelf) (*observer, *load.Result, error) {
 	running, stop := context.WithCancel(ctx)
 	defer stop()
-	o := &observer{ctx: running, sites: map[string]*client.Client{}}
+	o := &observer{ctx: running, shelf: shelf, sites: map[string]*client.Client{}}
 	if err := o.connect(options.Cluster); err != nil {
 		return nil, nil, err
 	}
+	o.reading.SetLimit(readAtOnce)
 	options.Witness = o
 	measured, err := load.Run(running, options)
 	if o.record != nil {
@@ -64,6 +74,7 @@ func observe(ctx context.Context, options load.Options) (*observer, *load.Result
 	}
 	stop()
 	o.tasks.Wait()
+	_ = o.reading.Wait() // none fails
 	return o, measured, err
 }
 
@@ -91,7 +102,7 @@ func (o *observer) connect(cluster *client.Cluster) error {
 
 func (o *observer) Begin(c coast.Coast, run truth.Run) {
 	layout := coast.NewLayout(c)
-	o.record, o.grader = newRecord(layout, run.StartMs), newGrader(layout, run)
+	o.record, o.grader = newRecord(layout, run.StartMs, o.shelf), newGrader(layout, run)
 	o.eachSecond(run.StartMs+1000, 0, func(timeMs int64) {
 		o.grader.scoreThrough(timeMs - sector.CutMs(0, sector.FinalRevision) - overdueMs - 1000)
 	})
@@ -137,17 +148,25 @@ func (o *observer) Watching(console int, box coast.Bounds, revisions bool) {
 }
 
 func (o *observer) Shown(console int, event client.Event) {
-	o.record.shown(console, event.Header, nowMs())
+	atMs := nowMs()
+	o.record.shown(console, event.Header, atMs)
 	if event.JSON == nil {
 		return
 	}
-	// What cannot be read is recorded as far as it could be, and then fails on its digest.
-	got, _ := event.Picture()
-	o.served(got, fmt.Sprintf("console %d", console))
+	if _, seen := o.texts.LoadOrStore(maphash.Bytes(hashSeed, event.JSON), true); seen {
+		return // the same bytes are the same picture
+	}
+	event.JSON = slices.Clone(event.JSON)
+	o.reading.Go(func() error {
+		// What cannot be read is recorded as far as it could be, and then fails on its digest.
+		got, _ := event.Picture()
+		o.served(got, fmt.Sprintf("console %d", console), atMs)
+		return nil
+	})
 }
 
-func (o *observer) served(got *api.Picture, from string) {
-	if o.record.served(got, from, nowMs()) {
+func (o *observer) served(got *api.Picture, from string, atMs int64) {
+	if o.record.served(got, from, atMs) {
 		o.grader.picture(got)
 	}
 }
@@ -199,7 +218,7 @@ func (o *observer) fetchLive(n node, name pictureName) {
 	defer cancel()
 	for more := true; more; more = sleep.Until(ctx, nowMs()+askAgainMs) {
 		if got, err := n.Picture(ctx, name.region, name.timeMs, name.revision); err == nil {
-			o.served(got, n.name)
+			o.served(got, n.name, nowMs())
 			o.pickVessel(got)
 			return
 		}
@@ -219,7 +238,7 @@ func (o *observer) browse(n node) {
 		timeMs := (o.record.startMs + rand.Int64N(nowMs()-o.record.startMs)) / 1000 * 1000
 		ctx, cancel := context.WithTimeout(o.ctx, attemptsFor)
 		if got, err := n.Picture(ctx, regions[rand.IntN(len(regions))].ID, timeMs, []int{0, client.Newest}[rand.IntN(2)]); err == nil {
-			o.served(got, n.name+"'s history")
+			o.served(got, n.name+"'s history", nowMs())
 		}
 		cancel()
 	}

@@ -83,7 +83,7 @@ func (r *record) checkSources(f *findings) {
 		for _, p := range contents {
 			workers.Go(func() error {
 				then, own := r.layoutOf(p.pictureName), r.sectorOf(p.pictureName)
-				p.checkSources(scans, func(one *report) bool { return then.Regions[one.home].Sector == own }, f)
+				p.checkSources(r.shelf.take(p.sources), scans, func(one *report) bool { return then.Regions[one.home].Sector == own }, f)
 				return nil
 			})
 		}
@@ -91,11 +91,11 @@ func (r *record) checkSources(f *findings) {
 	_ = workers.Wait() // none fails
 }
 
-func (p *picture) checkSources(scans [][]*scan, isOwn func(*report) bool, f *findings) {
-	f.examined(NoneRefusedMerged, len(p.sources))
-	f.examined(NothingLeftOut, len(p.sources))
-	listed := make(map[source]bool, len(p.sources))
-	for _, one := range p.sources {
+func (p *picture) checkSources(sources []source, scans [][]*scan, isOwn func(*report) bool, f *findings) {
+	f.examined(NoneRefusedMerged, len(sources))
+	f.examined(NothingLeftOut, len(sources))
+	listed := make(map[source]bool, len(sources))
+	for _, one := range sources {
 		if one.site < 0 || one.ageMs < 0 {
 			f.broken(NoneRefusedMerged, "%v lists a site that the coast lacks, or a report from after its time", p.pictureName)
 			continue

@@ -91,6 +91,7 @@ var breaks = []planted{
 	}},
 	{"two regions have one id in revision 0", EachIDOnce, double(sameID)},
 	{"two regions have one vessel in revision 0", EachVesselOnce, double(otherID)},
+	{"a later revision has an id twice", EachIDOnce, alter(3, func(p *api.Picture) { p.Tracks[1].ID = p.Tracks[0].ID })},
 	{"two regions' finals have one id", EachIDOnce, repeatAnID},
 	{"a final that nobody saw has a neighbour's id", EachIDOnce, func(s *story) {
 		repeatAnID(s)
@@ -132,9 +133,7 @@ var breaks = []planted{
 	{"a node does not show a note", NoActLost, relist(func(b *book) { b.Notes = nil })},
 	{"a node has forgotten an acknowledgement", NoActLost, relist(func(b *book) { b.Alerts[0].Acknowledged = nil })},
 	{"a node has lost an alert", OneSetOfAlerts, relist(func(b *book) { b.Alerts = nil })},
-	{"a node has lost an alert since its list is complete", OneSetOfAlerts, func(s *story) {
-		relist(func(b *book) { b.Alerts, b.CompleteFromMs = nil, b.Alerts[0].RaisedMs })(s)
-	}},
+	{"a node says that it has left an alert out", OneSetOfAlerts, relist(func(b *book) { b.Alerts, b.CompleteFromMs = nil, b.Alerts[0].RaisedMs+1 })},
 	{"a node has an alert of its own", OneSetOfAlerts, relist(func(b *book) { b.Alerts = append(b.Alerts, api.Alert{ID: "A2"}) })},
 	{"a node raised an alert later", OneSetOfAlerts, relist(func(b *book) { b.Alerts[0].RaisedMs += 1000 })},
 	{"a node has not ended an alert", OneSetOfAlerts, relist(func(b *book) { b.Alerts[0].EndedMs = 0 })},

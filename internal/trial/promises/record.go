@@ -29,6 +29,7 @@ type record struct {
 	changes        []api.Changes // by sector, once the load is over
 	voyages        voyages       // for the one goroutine that is told the truth
 	logbook        *logbook
+	shelf          *shelf
 
 	mutex    sync.Mutex
 	scans    []map[int64]*scan // by site, then by time
@@ -105,10 +106,9 @@ type picture struct {
 	from            string // where it first came from
 	atMs            int64  // when
 	sightings       int
-	sources         []source
-	// These are kept of revision 0 and the final only.
-	tracks    []track
-	renamings []renaming
+	sources         shelved
+	tracks          []track
+	renamings       []renaming
 }
 
 type source struct {
@@ -117,9 +117,9 @@ type source struct {
 	site  int32 // -1 if the coast has none of that name
 }
 
-func newRecord(layout *coast.Layout, startMs int64) *record {
+func newRecord(layout *coast.Layout, startMs int64, shelf *shelf) *record {
 	r := &record{
-		layout: layout, startMs: startMs, logbook: newLogbook(),
+		layout: layout, startMs: startMs, logbook: newLogbook(), shelf: shelf,
 		streams: map[int]*stream{}, pictures: map[pictureName][]*picture{},
 		retries: map[retry]int{}, revisionsDue: map[pictureName]int64{},
 	}
@@ -247,9 +247,8 @@ func (r *record) served(got *api.Picture, from string, atMs int64) bool {
 	}
 	r.pictures[name] = append(r.pictures[name], p)
 	r.mutex.Unlock()
-	if p.sources = r.sourcesOf(got); got.Final || got.Revision == 0 {
-		p.tracks, p.renamings = tracksOf(got)
-	}
+	p.sources = r.shelf.put(r.sourcesOf(got))
+	p.tracks, p.renamings = tracksOf(got)
 	return true
 }
 
@@ -263,5 +262,5 @@ func (r *record) sourcesOf(got *api.Picture) (sources []source) {
 			sources = append(sources, source{maphash.String(hashSeed, listed.Label), int32(got.TimeMs - listed.TimeMs), int32(site)})
 		}
 	}
-	return slices.Clone(sources) // without the spare room
+	return sources
 }

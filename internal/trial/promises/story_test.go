@@ -100,7 +100,7 @@ func (s *story) clone() *story {
 
 // check tells the story to the checker.
 func (s *story) check(t *testing.T) *Result {
-	r, g := newRecord(s.layout, s.run.StartMs), newGrader(s.layout, s.run)
+	r, g := newRecord(s.layout, s.run.StartMs, shelfFor(t)), newGrader(s.layout, s.run)
 	r.endMs = s.run.EndMs
 	r.watching(0, s.layout.Coast.Bounds, !s.ordinary)
 	for _, second := range s.truths {
@@ -174,4 +174,17 @@ func (s *story) find(id string, timeMs int64, revision int) *api.Picture {
 		}
 	}
 	return nil
+}
+
+func shelfFor(t *testing.T) *shelf {
+	s, err := newShelf()
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() {
+		if err := s.close(); err != nil {
+			t.Error(err)
+		}
+	})
+	return s
 }

@@ -3,6 +3,7 @@ package promises
 import (
 	"cmp"
 	"fmt"
+	"sync"
 	"unique"
 
 	"coastpic/api"
@@ -86,8 +87,14 @@ type career struct {
 // checkWholePictures holds the regions' pictures of one revision, put together, to showing each vessel once. It
 // returns what is only counted: any tracker now and then loses a vessel or its name.
 func (r *record) checkWholePictures(f *findings) (counted []Finding) {
-	first, final := r.chart(0), r.chart(sector.FinalRevision)
-	for _, c := range []*chart{first, final} {
+	var charts [sector.FinalRevision + 1]*chart
+	var charting sync.WaitGroup
+	for revision := range charts {
+		charting.Go(func() { charts[revision] = r.chart(revision) })
+	}
+	charting.Wait()
+	first, final := charts[0], charts[sector.FinalRevision]
+	for _, c := range charts {
 		f.add(c.row(EachIDOnce, c.idTwice), c.row(EachVesselOnce, c.vesselTwice), c.row(EachReportOnce, c.reportTwice))
 	}
 	counted = []Finding{first.row(firstRenamesOpenly, first.renamed), final.row(finalRenamesOpenly, final.renamed), final.row(finalLosesNone, final.missing)}
@@ -126,7 +133,7 @@ func (c *chart) enterSecond(pictures []*picture) {
 	var successions []succession
 	for _, p := range pictures {
 		c.tracks += len(p.tracks)
-		sources := p.sources
+		sources := c.shelf.take(p.sources)
 		for i := range p.tracks {
 			own := shownTrack{&p.tracks[i], p}
 			if former, found := c.predecessor(own, sources[:own.sources]); found {
@@ -148,7 +155,7 @@ func (c *chart) enterSecond(pictures []*picture) {
 func (c *chart) enterID(own shownTrack) {
 	last, shown := c.byID[own.id]
 	if shown && last.in.timeMs == own.in.timeMs {
-		c.idTwice.breach("the pictures of %d have %v and %v", own.in.timeMs, last.shownTrack, own)
+		c.idTwice.breach("revision %d of %d has %v and %v", c.revision, own.in.timeMs, last.shownTrack, own)
 	}
 	c.byID[own.id] = career{own, cmp.Or(last.firstMs, own.in.timeMs)}
 }
@@ -168,14 +175,14 @@ func (c *chart) enterLabels(own shownTrack, sources []source) {
 		c.byLabel[one.ageless()] = listing{own, one.ageMs}
 	}
 	if labels > 0 && c.sectorOf(own.in.pictureName) != c.sectorOf(rival.in.pictureName) {
-		c.straddling.breach("in the pictures of %d, %v shares %d labels with %v", own.in.timeMs, own, labels, rival)
+		c.straddling.breach("in revision %d of %d, %v shares %d labels with %v", c.revision, own.in.timeMs, own, labels, rival)
 		return
 	}
 	if labels > 0 && 2*labels >= min(own.sources, rival.sources) {
-		c.vesselTwice.breach("in the pictures of %d, %v shares %d labels with %v", own.in.timeMs, own, labels, rival)
+		c.vesselTwice.breach("in revision %d of %d, %v shares %d labels with %v", c.revision, own.in.timeMs, own, labels, rival)
 	}
 	if reports > 0 {
-		c.reportTwice.breach("in the pictures of %d, %v shares %d reports with %v", own.in.timeMs, own, reports, rival)
+		c.reportTwice.breach("in revision %d of %d, %v shares %d reports with %v", c.revision, own.in.timeMs, own, reports, rival)
 	}
 }
 
