@@ -76,7 +76,7 @@ func (c *console) watch(ctx context.Context, connection *client.Client) error {
 	}
 	return connection.View(ctx, selection, func(h compact.Header, tracks []byte) {
 		c.receive(h, len(tracks), nowMs())
-		c.run.Witness.Shown(c.number, client.Event{Header: h})
+		c.run.Witness.Drawn(c.number, h, tracks)
 	})
 }
 

@@ -2,6 +2,7 @@ package load
 
 import (
 	"coastpic/api"
+	"coastpic/api/compact"
 	"coastpic/client"
 	"coastpic/internal/coast"
 	"coastpic/internal/trial/truth"
@@ -17,8 +18,10 @@ type Witness interface {
 	Answered(*api.Scan, *api.Acknowledgement)
 	// Watching comes before a console's first picture.
 	Watching(console int, box coast.Bounds, revisions bool)
-	// Shown gives what a console received. The event has no JSON if the console reads the compact stream.
+	// Shown gives a whole picture that a console received.
 	Shown(console int, event client.Event)
+	// Drawn is Shown for the compact stream. The bytes are good until it returns.
+	Drawn(console int, header compact.Header, tracks []byte)
 }
 
 // NoWitness is a witness that hears nothing. Embed it to hear only some things.
@@ -32,3 +35,4 @@ func (noWitness) Sending(*api.Scan)                        {}
 func (noWitness) Answered(*api.Scan, *api.Acknowledgement) {}
 func (noWitness) Watching(int, coast.Bounds, bool)         {}
 func (noWitness) Shown(int, client.Event)                  {}
+func (noWitness) Drawn(int, compact.Header, []byte)        {}

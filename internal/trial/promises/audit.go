@@ -122,7 +122,7 @@ func (a audit) run(ctx context.Context, g *grader) *Result {
 	for _, c := range recomputed {
 		c.check(a.findings)
 	}
-	for _, check := range []func(*findings){a.checkReports, a.checkSources, a.checkContents, a.checkStored, a.checkOrder} {
+	for _, check := range []func(*findings){a.checkReports, a.checkSources, a.checkContents, a.checkStored, a.checkDrawings, a.checkOrder} {
 		tasks.Go(func() { check(a.findings) })
 	}
 	counted := append(a.checkWholePictures(a.findings), a.countCrossings(a.layout)...)

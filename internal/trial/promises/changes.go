@@ -3,7 +3,6 @@ package promises
 import (
 	"context"
 	"maps"
-	"math"
 	"slices"
 
 	"coastpic/api"
@@ -48,10 +47,6 @@ func (r *record) keepStored(got *api.Picture, from string) {
 
 // checkStored holds the pictures that came from stored tracks against those that were served whole.
 func (r *record) checkStored(f *findings) {
-	const roundingDeg = 1e-4
-	alike := func(a, b track) bool {
-		return a.id == b.id && math.Abs(float64(a.lat-b.lat))+math.Abs(float64(a.lon-b.lon)) < roundingDeg
-	}
 	for _, p := range r.stored {
 		if !r.ofOlderRules(p.pictureName) {
 			f.broken(OneContent, "%s gave %v without its sources, though the rules have not changed since", p.from, p.pictureName)

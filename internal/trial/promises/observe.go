@@ -15,6 +15,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"coastpic/api"
+	"coastpic/api/compact"
 	"coastpic/client"
 	"coastpic/internal/coast"
 	"coastpic/internal/sector"
@@ -150,9 +151,6 @@ func (o *observer) Watching(console int, box coast.Bounds, revisions bool) {
 func (o *observer) Shown(console int, event client.Event) {
 	atMs := nowMs()
 	o.record.shown(console, event.Header, atMs)
-	if event.JSON == nil {
-		return
-	}
 	if _, seen := o.texts.LoadOrStore(maphash.Bytes(hashSeed, event.JSON), true); seen {
 		return // the same bytes are the same picture
 	}
@@ -163,6 +161,11 @@ func (o *observer) Shown(console int, event client.Event) {
 		o.served(got, fmt.Sprintf("console %d", console), atMs)
 		return nil
 	})
+}
+
+func (o *observer) Drawn(console int, header compact.Header, tracks []byte) {
+	o.record.shown(console, header, nowMs())
+	o.record.drawn(console, header, tracks)
 }
 
 func (o *observer) served(got *api.Picture, from string, atMs int64) {

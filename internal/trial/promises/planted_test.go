@@ -78,6 +78,8 @@ var breaks = []planted{
 			return altered(p, func(p *api.Picture) { p.Tracks = nil }), nil
 		}
 	}},
+	{"the compact stream lacks a track", OneContent, func(s *story) { s.redraw = func(p *api.Picture) { p.Tracks = p.Tracks[1:] } }},
+	{"the compact stream misplaces a track", OneContent, func(s *story) { s.redraw = func(p *api.Picture) { p.Tracks[0].Lat += 0.001 } }},
 	{"a replica exports other reports", OneContent, func(s *story) { s.secondNodeSkips = 1 }},
 	{"a console goes back", NeverBack, func(s *story) { s.pictures = append(s.pictures, s.picture(0)) }},
 	{"revision 0 is behind", NothingLeftOut, func(s *story) {

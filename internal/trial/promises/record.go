@@ -35,7 +35,8 @@ type record struct {
 	scans    []map[int64]*scan // by site, then by time
 	streams  map[int]*stream   // by console
 	pictures map[pictureName][]*picture
-	stored   []*picture    // those that came without their sources
+	stored   []*picture // those that came without their sources
+	drawings []drawing
 	retries  map[retry]int // reports
 	// revisionsDue has, for each revision that late reports call for, when the first of them was acknowledged.
 	revisionsDue map[pictureName]int64

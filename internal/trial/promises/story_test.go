@@ -27,6 +27,7 @@ type story struct {
 	unsent          func(*api.Picture) bool // to the console
 	unseen          *api.Picture            // is only in history
 	recall          func(*api.Picture) (*api.Picture, error)
+	redraw          func(*api.Picture) // changes what the compact stream has
 	secondNodeSkips int
 	faults          []Fault
 	secondBook      func(*book) // changes what the second node lists
@@ -120,7 +121,9 @@ func (s *story) check(t *testing.T) *Result {
 			atMs += 2000
 		}
 		if s.unsent == nil || !s.unsent(p) {
-			r.shown(0, compact.Header{Region: p.Region, TimeMs: p.TimeMs, Version: p.Version, Revision: p.Revision}, atMs)
+			header := compact.Header{Region: p.Region, TimeMs: p.TimeMs, Version: p.Version, Revision: p.Revision}
+			r.shown(0, header, atMs)
+			r.drawn(0, header, s.draw(p))
 		}
 		r.served(p, "n1", atMs)
 		g.picture(p)
@@ -134,6 +137,16 @@ func (s *story) check(t *testing.T) *Result {
 	result := audit{record: r, nodes: nodes, findings: newFindings()}.run(t.Context(), g)
 	result.AddFaults(s.faults)
 	return result
+}
+
+func (s *story) draw(p *api.Picture) (drawn []byte) {
+	if s.redraw != nil && len(p.Tracks) > 0 {
+		p = altered(p, s.redraw)
+	}
+	for i := range p.Tracks {
+		drawn = compact.AppendTrack(drawn, &p.Tracks[i], p.TimeMs)
+	}
+	return drawn
 }
 
 // book has one alert, which was acknowledged, and a note.
