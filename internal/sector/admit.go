@@ -1,11 +1,12 @@
 package sector
 
 import (
-	"cmp"
+	"iter"
 	"slices"
 
 	"coastpic/api"
 	"coastpic/internal/tracking"
+	"coastpic/internal/tracking/radix"
 )
 
 const (
@@ -37,7 +38,7 @@ func (s *Sector) admit(scan *api.Scan) []Judgement {
 		quota.expect(room)
 	}
 	news, values := make([]keyed, 0, room), make([]uint32, 0, room)
-	for _, k := range inOrderOfKey(len(judgements), func(i int) tracking.Key { return tracking.KeyOf(scan.Tracks[i].Label) }) {
+	for k := range inOrderOfKey(scan) {
 		report, judgement := &scan.Tracks[k.place], &judgements[k.place]
 		value := report.Fingerprint()
 		first, repeated := before.find(k.key)
@@ -99,25 +100,19 @@ func (s *Sector) judgeFresh(site string, timeMs int64) Judgement {
 // secondOf returns the first second whose steps read a report of some time.
 func secondOf(timeMs int64) int64 { return (timeMs + 999) / 1000 * 1000 }
 
+// keyed is a report's key, and its place in its scan.
 type keyed struct {
 	key   tracking.Key
-	place int
+	place int32
 }
 
-func inOrderOfKey(count int, keyOf func(place int) tracking.Key) []keyed {
-	order := make([]keyed, count)
-	sorted := true
-	for i := range order {
-		order[i] = keyed{keyOf(i), i}
-		sorted = sorted && (i == 0 || order[i-1].key <= order[i].key)
-	}
-	if !sorted {
-		slices.SortFunc(order, func(a, b keyed) int {
-			if a.key == b.key {
-				return a.place - b.place
+// inOrderOfKey yields a scan's reports, and those of one label in the order sent.
+func inOrderOfKey(scan *api.Scan) iter.Seq[keyed] {
+	return func(yield func(keyed) bool) {
+		for _, item := range radix.Order(len(scan.Tracks), func(i int) uint64 { return uint64(tracking.KeyOf(scan.Tracks[i].Label)) }) {
+			if !yield(keyed{tracking.Key(item.Key), item.Place}) {
+				return
 			}
-			return cmp.Compare(a.key, b.key)
-		})
+		}
 	}
-	return order
 }

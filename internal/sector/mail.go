@@ -10,7 +10,6 @@ import (
 	"coastpic/api"
 	"coastpic/internal/coast"
 	"coastpic/internal/sector/border"
-	"coastpic/internal/tracking"
 )
 
 // Sectors speak only by mail. Each is given the accepted reports that lie in or near its waters, and its neighbours'
@@ -163,7 +162,7 @@ func (s *Sector) read(letter Letter, tally *Tally) {
 	// A site that has moved in a division had some reports accepted here.
 	brought, accepted := s.post.brought.accepted(siteID, scan.TimeMs), s.ledger.accepted(siteID, scan.TimeMs)
 	var fresh []keyed
-	for _, k := range inOrderOfKey(len(scan.Tracks), func(i int) tracking.Key { return tracking.KeyOf(scan.Tracks[i].Label) }) {
+	for k := range inOrderOfKey(scan) {
 		if !brought.has(k.key) && !accepted.has(k.key) {
 			fresh = append(fresh, k)
 		}

@@ -25,7 +25,7 @@ func AppendLedgerLine(b []byte, record Record, verdicts []api.Verdict) []byte {
 	}
 	scan := record.Scan
 	keys, values := make([]tracking.Key, 0, len(verdicts)), make([]byte, 0, 4*len(verdicts))
-	for _, k := range inOrderOfKey(len(verdicts), func(i int) tracking.Key { return tracking.KeyOf(scan.Tracks[i].Label) }) {
+	for k := range inOrderOfKey(scan) {
 		if verdicts[k.place] == api.Accepted {
 			keys, values = append(keys, k.key), binary.LittleEndian.AppendUint32(values, scan.Tracks[k.place].Fingerprint())
 		}

@@ -4,8 +4,8 @@ import (
 	"math"
 
 	"coastpic/internal/tracking/gaussian"
-	"coastpic/internal/tracking/parallel"
 	"coastpic/internal/tracking/portable"
+	"coastpic/internal/tracking/prefetch"
 	"coastpic/internal/tracking/scene"
 )
 
@@ -43,7 +43,7 @@ func doubt(vessels []vessel, s *scene.Scene, sites siteList, now *moment) {
 	for g := range vessels {
 		shown[g] = vessels[g].shown
 	}
-	parallel.Each(len(vessels), 256, func(g int) {
+	s.EachAfter(func(source *scene.Source) { prefetch.Value(source); prefetch.Value(sites.strandOf(source)) }, func(g int) {
 		v, group := &vessels[g], &s.Groups[g]
 		if group.Voices == 0 || group.Standing != scene.Current {
 			return

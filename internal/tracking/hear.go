@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"slices"
 	"sort"
+
+	"coastpic/internal/tracking/radix"
 )
 
 // heard is the newest of one label's reports among those that a step reads for the first time.
@@ -61,32 +63,36 @@ func unread(batches []*Batch, read []scanCount, closedMs int64) (news []*Batch, 
 	return news, counts
 }
 
-// hear appends each label's newest report among one site's batches, in order of key. How the reports were batched does not matter.
+// hear appends each label's newest report among one site's batches, which are in order of time. The list is in order of key.
+// How the reports were batched does not matter.
 func hear(list []heard, batches []*Batch) []heard {
-	for _, batch := range batches {
-		list = slices.Grow(list, len(batch.Keys))
-		for at, key := range batch.Keys {
-			list = append(list, heard{key: key, batch: batch, at: at, firstMs: batch.TimeMs})
+	if len(batches) == 1 {
+		for at, key := range batches[0].Keys {
+			list = append(list, heard{key: key, batch: batches[0], at: at, firstMs: batches[0].TimeMs})
 		}
-	}
-	if len(batches) <= 1 {
 		return list
 	}
-	slices.SortFunc(list, func(a, b heard) int {
-		if a.key != b.key {
-			return cmp.Compare(a.key, b.key)
-		}
-		return cmp.Compare(a.firstMs, b.firstMs)
-	})
-	newest := list[:0]
-	for _, h := range list {
-		if last := len(newest) - 1; last >= 0 && newest[last].key == h.key {
-			h.firstMs, h.previousMs = newest[last].firstMs, newest[last].batch.TimeMs
-			newest = newest[:last]
-		}
-		newest = append(newest, h)
+	type place struct{ batch, at int32 }
+	count := 0
+	for _, batch := range batches {
+		count += len(batch.Keys)
 	}
-	return newest
+	places, order := make([]place, 0, count), make([]radix.Item, 0, 2*count)
+	for k, batch := range batches {
+		for at, key := range batch.Keys {
+			order, places = append(order, radix.Item{Key: uint64(key), Place: int32(len(places))}), append(places, place{int32(k), int32(at)})
+		}
+	}
+	radix.Sort(order)
+	for _, item := range order {
+		batch, at := batches[places[item.Place].batch], int(places[item.Place].at)
+		if last := len(list) - 1; last >= 0 && list[last].key == Key(item.Key) {
+			list[last].batch, list[last].at, list[last].previousMs = batch, at, list[last].batch.TimeMs
+		} else {
+			list = append(list, heard{key: Key(item.Key), batch: batch, at: at, firstMs: batch.TimeMs})
+		}
+	}
+	return list
 }
 
 // withoutOvertaken drops the late reports whose labels have a newer one among the batches up to a time. The strands cannot

@@ -6,7 +6,7 @@ import (
 	"coastpic/api"
 	"coastpic/internal/tracking/gaussian"
 	"coastpic/internal/tracking/hull"
-	"coastpic/internal/tracking/parallel"
+	"coastpic/internal/tracking/prefetch"
 	"coastpic/internal/tracking/scene"
 )
 
@@ -33,7 +33,7 @@ func measureHulls(vessels []vessel, s *scene.Scene, sites siteList, now *moment)
 			pieces[v.host] = append(pieces[v.host], int32(g))
 		}
 	}
-	parallel.Each(len(vessels), 512, func(g int) {
+	s.EachAfter(prefetch.Value, func(g int) {
 		v, group := &vessels[g], &s.Groups[g]
 		particulars, heading, fix := v.particulars, api.Optional[float64]{}, newestBroadcast(group, s, sites)
 		if fix != nil {

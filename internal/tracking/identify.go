@@ -44,7 +44,7 @@ func (i *identity) inDistress() bool {
 // identify gives each vessel its MMSI, and what goes with it.
 func identify(vessels []vessel, s *scene.Scene, sites siteList, now *moment) {
 	fixes := make([]*strand, len(vessels))
-	parallel.Each(len(vessels), 512, func(g int) { fixes[g] = newestBroadcast(&s.Groups[g], s, sites) })
+	s.Each(func(g int) { fixes[g] = newestBroadcast(&s.Groups[g], s, sites) })
 	for g := range vessels {
 		if host := vessels[g].host; host != none && fixes[host] == nil {
 			fixes[host] = fixes[g]
@@ -54,7 +54,7 @@ func identify(vessels []vessel, s *scene.Scene, sites siteList, now *moment) {
 		}
 	}
 	offers := make([]offer, len(vessels))
-	parallel.Each(len(vessels), 512, func(g int) { offers[g] = offerOf(&vessels[g], fixes[g], &s.Groups[g], s, sites) })
+	s.Each(func(g int) { offers[g] = offerOf(&vessels[g], fixes[g], &s.Groups[g], s, sites) })
 	best := make(map[uint32]int, len(vessels))
 	for g, o := range offers {
 		if rival, known := best[o.mmsi]; o.mmsi != 0 && (!known || o.strength > offers[rival].strength) {

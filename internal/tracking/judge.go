@@ -4,7 +4,6 @@ import (
 	"math"
 
 	"coastpic/internal/tracking/gaussian"
-	"coastpic/internal/tracking/parallel"
 	"coastpic/internal/tracking/portable"
 	"coastpic/internal/tracking/scene"
 )
@@ -23,7 +22,7 @@ const showAbove, hideBelow = 0.5, 0.45
 // judge decides how likely each vessel is to exist, and which are shown.
 func judge(vessels []vessel, s *scene.Scene, sites siteList, now *moment) {
 	watchers := watchersOf(sites, now)
-	parallel.Each(len(vessels), 256, func(g int) {
+	s.Each(func(g int) {
 		v, group := &vessels[g], &s.Groups[g]
 		if group.Voices == 0 {
 			v.shown = false

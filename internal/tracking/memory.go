@@ -8,6 +8,7 @@ import (
 	"coastpic/api"
 	"coastpic/internal/coast"
 	"coastpic/internal/tracking/parallel"
+	"coastpic/internal/tracking/prefetch"
 	"coastpic/internal/tracking/scene"
 )
 
@@ -113,7 +114,7 @@ func follow(before []vessel, s *scene.Scene, now *moment) []vessel {
 		}
 		vessels = append(vessels, v)
 	}
-	parallel.Each(len(vessels), 512, func(g int) {
+	s.Each(func(g int) {
 		const plenty = 4 // beyond which the exact number decides nothing, and need not be found every second
 		if v, group := &vessels[g], &s.Groups[g]; v.feeds < plenty || group.Voices < plenty || group.Standing != scene.Current || now.isTurnOf(int64(g)) {
 			v.feeds = s.Feeds(group)
@@ -142,7 +143,10 @@ func remember(vessels []vessel, s *scene.Scene, sites siteList, known knowledge,
 		v.parent, v.host, v.twin, v.echo = places[v.parent+1], places[v.host+1], places[v.twin+1], places[v.echo+1]
 	}
 	parallel.Each(len(sites), 8, func(number int) {
-		for k, i := range s.Sites[number].Sources {
+		const ahead = 12
+		own := s.Sites[number].Sources
+		for k, i := range own {
+			prefetch.Head(&s.Sources[own[min(k+ahead, len(own)-1)]])
 			t, source := &sites[number].strands[k], &s.Sources[i]
 			t.vessel, t.tenureS = places[source.Group+1], min(source.TenureS+1, math.MaxInt8)
 		}

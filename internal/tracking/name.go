@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"slices"
 
-	"coastpic/internal/tracking/parallel"
 	"coastpic/internal/tracking/scene"
 )
 
@@ -55,7 +54,7 @@ func name(vessels []vessel, s *scene.Scene, sites siteList, final *Memory, now *
 	bequeath(vessels, s, now.TimeMs)
 	claims := make([]claim, len(vessels))
 	if live {
-		parallel.Each(len(vessels), 512, func(g int) { claims[g] = finalName(&vessels[g], &s.Groups[g], s, sites, final, now) })
+		s.Each(func(g int) { claims[g] = finalName(&vessels[g], &s.Groups[g], s, sites, final, now) })
 	}
 	followBroadcasts(claims, vessels, s)
 	claimGiven(claims, s, sites, now)

@@ -87,18 +87,23 @@ func span(fromMs, toMs int64) int32 { return int32(min(toMs-fromMs, 86_400_000))
 
 // layOut gives each strand a source and a group. The sources lie vessel by vessel, since that is how most stages read them.
 func layOut(s *scene.Scene, sites siteList, vessels []vessel, now *moment) {
-	next, count, fresh := make([]int32, len(vessels)+1), 0, 0 // the last of next is for the fresh strands, which have no vessel
+	count := 0
 	for number := range sites {
-		for k := range sites[number].strands {
-			if v := sites[number].strands[k].vessel; v != none {
-				next[v+1]++
-			} else {
-				fresh++
-			}
-		}
 		count += len(sites[number].strands)
 	}
-	members, places := make([]int32, count), make([]int32, count)
+	members, places := make([]int32, count), make([]int32, count) // a strand's place holds its vessel at first
+	parallel.Each(len(sites), 8, func(number int) {
+		site := &sites[number]
+		for k := range site.strands {
+			places[int(site.first)+k] = site.strands[k].vessel
+		}
+	})
+	next := make([]int32, len(vessels)+1) // the last is for the fresh strands, which have no vessel
+	for _, v := range places {
+		next[v+1]++
+	}
+	fresh := int(next[0])
+	next[0] = 0
 	for i := range members {
 		members[i] = int32(i)
 	}
@@ -111,8 +116,7 @@ func layOut(s *scene.Scene, sites siteList, vessels []vessel, now *moment) {
 	}
 	for number := range sites {
 		own := places[sites[number].first:][:len(sites[number].strands)]
-		for k := range own {
-			g := sites[number].strands[k].vessel
+		for k, g := range own {
 			at := &next[len(vessels)]
 			if g == none {
 				s.Sources[*at].Group = int32(len(s.Groups))

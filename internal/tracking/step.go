@@ -11,6 +11,8 @@ import (
 	"coastpic/internal/tracking/gaussian"
 	"coastpic/internal/tracking/geo"
 	"coastpic/internal/tracking/parallel"
+	"coastpic/internal/tracking/prefetch"
+	"coastpic/internal/tracking/radix"
 	"coastpic/internal/tracking/scene"
 )
 
@@ -60,7 +62,10 @@ func newStep(memory, final *Memory, places []int32, s *scene.Scene, now *moment)
 		}
 	}
 	step.shown = make([]listing, len(groups))
-	ranks := ranksOf(ids)
+	ranks := make([]int32, len(ids))
+	for rank, item := range radix.Order(len(ids), func(k int) uint64 { return uint64(ids[k]) }) {
+		ranks[item.Place] = int32(rank)
+	}
 	parallel.Ranges(len(groups), 512, func(first, end int) {
 		count := 0
 		for _, g := range groups[first:end] {
@@ -68,6 +73,9 @@ func newStep(memory, final *Memory, places []int32, s *scene.Scene, now *moment)
 		}
 		members := make([]member, 0, count)
 		for k, g := range groups[first:end] {
+			for _, i := range s.Groups[groups[min(first+k+2, end-1)]].Members {
+				prefetch.Head(&s.Sources[i])
+			}
 			start := len(members)
 			for part, sources := range [...][]int32{s.Groups[g].Members, guests[places[g]]} {
 				for _, i := range sources {
@@ -80,19 +88,6 @@ func newStep(memory, final *Memory, places []int32, s *scene.Scene, now *moment)
 		}
 	})
 	return step
-}
-
-// ranksOf returns the place that each of some ids has in their order.
-func ranksOf(ids []ID) []int {
-	order, ranks := make([]int, len(ids)), make([]int, len(ids))
-	for at := range order {
-		order[at] = at
-	}
-	slices.SortFunc(order, func(a, b int) int { return cmp.Compare(ids[a], ids[b]) })
-	for rank, at := range order {
-		ranks[at] = rank
-	}
-	return ranks
 }
 
 func (m *Memory) strand(of member) *strand { return &m.sites[of.site].strands[of.at] }

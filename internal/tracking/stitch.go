@@ -11,6 +11,7 @@ import (
 	"coastpic/internal/tracking/geo"
 	"coastpic/internal/tracking/nearby"
 	"coastpic/internal/tracking/parallel"
+	"coastpic/internal/tracking/prefetch"
 	"coastpic/internal/tracking/scene"
 )
 
@@ -101,7 +102,13 @@ func (s *stitcher) followLabels() float64 {
 	s.continues, s.loose, s.pairs = emptied(s.continues, len(s.heard)), s.loose[:0], s.pairs[:0]
 	news, k, sum, count := s.heard[:0], 0, float64(remembered*jitter), float64(remembered)
 	jumps := 0
-	for _, h := range s.heard {
+	for i, h := range s.heard {
+		const ahead = 6
+		if i+ahead < len(s.heard) && k+2*ahead < len(old) {
+			prefetch.Value(s.heard[i+ahead].reading())
+			prefetch.Value(old[k+ahead].report)
+			prefetch.Value(&old[k+2*ahead])
+		}
 		for k < len(old) && old[k].key < h.key {
 			k++
 		}
@@ -307,11 +314,11 @@ func (s *stitcher) weave() []strand {
 
 // keep tends the last of some strands, which has no new report.
 func (s *stitcher) keep(strands []strand) {
-	const batchesLiveMs = 15_000
+	const usualGapMs = 1000 // a strand that goes longer without a report would keep a closed batch alive
 	last := len(strands) - 1
 	t := &strands[last]
 	t.superseded = t.superseded || last > 0 && strands[last-1].key == t.key
-	if !t.detached && s.now.TimeMs-t.timeMs > batchesLiveMs {
+	if !t.detached && t.timeMs < s.now.closedMs-usualGapMs {
 		t.report, t.detached, t.longLabel = new(*t.report), true, strings.Clone(t.longLabel)
 	}
 }

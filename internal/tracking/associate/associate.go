@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 
 	"coastpic/internal/tracking/parallel"
+	"coastpic/internal/tracking/prefetch"
 	"coastpic/internal/tracking/scene"
 )
 
@@ -18,7 +19,7 @@ const none = scene.None
 // Associate regroups a scene's sources. A group keeps its number, though it may be left empty, and new ones are
 // appended. Afterwards every group is settled and indexed. Groups that are due are looked over even if nothing seems amiss.
 func Associate(s *scene.Scene, due func(group int32) bool) {
-	parallel.Each(len(s.Groups), 256, func(g int) { s.Settle(&s.Groups[g]) })
+	s.EachAfter(prefetch.Value, func(g int) { s.Settle(&s.Groups[g]) })
 	s.Index()
 	clusters := clustersOf(s, screen(s, due))
 	founded := make([][]scene.Group, len(clusters))
@@ -49,7 +50,7 @@ const InitialDoubling = 0.03
 func Doublings(s *scene.Scene) []float64 {
 	const memory, least, most = 200, 0.02, 0.8 // memory is in labels
 	rates, counts := make([]float64, len(s.Sites)), make([]atomic.Int32, len(s.Sites))
-	parallel.Each(len(s.Groups), 512, func(g int) {
+	s.Each(func(g int) {
 		for source := range s.Doubles(&s.Groups[g]) {
 			counts[source.Site].Add(1)
 		}

@@ -5,7 +5,7 @@ import (
 	"slices"
 
 	"coastpic/internal/tracking/gaussian"
-	"coastpic/internal/tracking/parallel"
+	"coastpic/internal/tracking/prefetch"
 	"coastpic/internal/tracking/scene"
 )
 
@@ -34,20 +34,13 @@ type tie struct {
 
 // screen returns the ties of the groups that may need changing, in an order that no timing affects.
 func screen(s *scene.Scene, due func(group int32) bool) []tie {
-	const grain = 256
-	parts := make([][]tie, len(s.Groups)/grain+1)
-	parallel.Ranges(len(s.Groups), grain, func(first, end int) {
-		var ties []tie
-		for g := int32(first); g < int32(end); g++ {
-			ties = tiesOf(ties[:0], s, g, due(g))
-			parts[first/grain] = append(parts[first/grain], ties...)
-		}
-	})
-	return slices.Concat(parts...)
+	byGroup := make([][]tie, len(s.Groups))
+	s.EachAfter(prefetch.Value, func(g int) { byGroup[g] = tiesOf(s, int32(g), due(int32(g))) })
+	return slices.Concat(byGroup...)
 }
 
 // tiesOf ties a group to those that some source of it might belong to, and to itself if it may have to part.
-func tiesOf(rivals []tie, s *scene.Scene, g int32, due bool) []tie {
+func tiesOf(s *scene.Scene, g int32, due bool) (rivals []tie) {
 	group := &s.Groups[g]
 	few := group.Voices <= fewVoices
 	troubled := due && isDoubled(s, group)

@@ -8,6 +8,7 @@ import (
 
 	"coastpic/internal/tracking/gaussian"
 	"coastpic/internal/tracking/geo"
+	"coastpic/internal/tracking/radix"
 )
 
 const (
@@ -20,6 +21,8 @@ const (
 // harbour and an empty ocean alike. Add them all, then Sort, and then any goroutine may search.
 type Index struct {
 	entries []entry
+	added   []entry
+	order   []radix.Item
 	strips  []int32 // the numbers of those that hold something, and then one beyond every latitude
 	firsts  []int32 // beside strips: where each begins among the entries
 }
@@ -32,27 +35,27 @@ type entry struct {
 func stripOf(lat float64) int32 { return int32(math.Floor(max(-91, min(91, lat)) * stripsPerDegree)) }
 
 // Reset empties the index.
-func (x *Index) Reset() { x.entries = x.entries[:0] }
+func (x *Index) Reset() { x.added = x.added[:0] }
 
 // Add puts a thing in the index.
 func (x *Index) Add(p *gaussian.Point, item int32) {
-	x.entries = append(x.entries, entry{p.Lat, p.Lon, stripOf(p.Lat), item})
+	x.added = append(x.added, entry{p.Lat, p.Lon, stripOf(p.Lat), item})
 }
 
 // Sort makes the index ready to search.
 func (x *Index) Sort() {
-	slices.SortFunc(x.entries, func(a, b entry) int {
-		if a.strip != b.strip {
-			return int(a.strip - b.strip)
-		}
-		if a.lon < b.lon {
-			return -1
-		}
-		if a.lon > b.lon {
-			return 1
-		}
-		return int(a.item - b.item)
-	})
+	x.order, x.entries = slices.Grow(x.order[:0], 2*len(x.added)), x.entries[:0]
+	for i := range x.added {
+		x.order = append(x.order, radix.Item{Key: radix.Float(x.added[i].lon), Place: int32(i)})
+	}
+	radix.Sort(x.order)
+	for i := range x.order {
+		x.order[i].Key = uint64(int64(x.added[x.order[i].Place].strip) - math.MinInt32)
+	}
+	radix.Sort(x.order)
+	for _, item := range x.order {
+		x.entries = append(x.entries, x.added[item.Place])
+	}
 	x.strips, x.firsts = x.strips[:0], x.firsts[:0]
 	for i := range x.entries {
 		if i == 0 || x.entries[i].strip != x.entries[i-1].strip {

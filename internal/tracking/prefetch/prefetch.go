@@ -12,3 +12,6 @@ func Value[T any](p *T) {
 		lines(unsafe.Pointer(p), unsafe.Sizeof(*p))
 	}
 }
+
+// Head is Value for as much of the start of a value as one line of the cache holds.
+func Head[T any](p *T) { lines(unsafe.Pointer(p), 64) }

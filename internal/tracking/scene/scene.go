@@ -9,6 +9,8 @@ import (
 	"coastpic/internal/tracking/gaussian"
 	"coastpic/internal/tracking/geo"
 	"coastpic/internal/tracking/nearby"
+	"coastpic/internal/tracking/parallel"
+	"coastpic/internal/tracking/prefetch"
 )
 
 // None stands for no group.
@@ -82,6 +84,24 @@ type Group struct {
 	Parent int32
 	// Fresh means that it is only a new source that has not been placed yet.
 	Fresh bool
+}
+
+// Each calls work for each group, on all the cores. Meanwhile it asks memory for the first fields of the next groups' sources.
+func (s *Scene) Each(work func(g int)) { s.EachAfter(prefetch.Head, work) }
+
+// EachAfter is Each for work that wants more of a source. It calls prepare for each, a little before its group's turn.
+func (s *Scene) EachAfter(prepare func(*Source), work func(g int)) {
+	const grain, ahead = 256, 2
+	parallel.Ranges(len(s.Groups), grain, func(first, end int) {
+		for g := first; g < end; g++ {
+			if g+ahead < end {
+				for _, i := range s.Groups[g+ahead].Members {
+					prepare(&s.Sources[i])
+				}
+			}
+			work(g)
+		}
+	})
 }
 
 // Index notes where the groups now are, for Around.
