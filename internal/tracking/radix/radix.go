@@ -19,7 +19,7 @@ func Sort(items []Item) {
 	const fewestCounted = 48
 	varying, sorted := uint64(0), true
 	for i := 1; i < len(items); i++ {
-		varying, sorted = varying|items[i].Key^items[0].Key, sorted && items[i-1].Key <= items[i].Key
+		varying, sorted = varying|(items[i].Key^items[0].Key), sorted && items[i-1].Key <= items[i].Key
 	}
 	if sorted {
 		return
