@@ -201,7 +201,7 @@ func (r *Run) apply(index int, record sector.Record) sector.Outcome {
 	outcome := r.sectors[index].Apply(r.clockMs, record)
 	for _, cut := range outcome.Cuts {
 		unwanted := r.finishing && cut.TimeMs > r.LastSecondMs()
-		if cut.Eager() && !unwanted {
+		if (cut.Revision == 0 || cut.Final) && !unwanted {
 			r.pipeline.start(cut, r.clockMs)
 		}
 	}

@@ -32,6 +32,7 @@ type Cut struct {
 	border func() reviewed
 	watch  func() watched // nil but for the revision 0 of a live step's own second
 	after  *state         // nil but for a final
+	missed bool           // see missedAfterMs
 }
 
 // Tile is one region's part of a cut: the tracks whose positions lie in it.
@@ -158,8 +159,8 @@ func (c *Cut) header(layout *coast.Layout, region int) *api.Picture {
 	return &api.Picture{Region: layout.Regions[region].ID, TimeMs: c.TimeMs, Version: c.Version, Revision: c.Revision, Final: c.Final}
 }
 
-// Eager reports whether the cut is a revision 0 or a final. Every replica prepares those, read or not.
-func (c *Cut) Eager() bool { return c.Revision == 0 || c.Final }
+// Eager reports whether the cut is a final, or a revision 0 that no outage has passed over. Every replica prepares those, read or not.
+func (c *Cut) Eager() bool { return c.Revision == 0 && !c.missed || c.Final }
 
 // Prepare runs the cut's step now, and any before it that have not run. Later cuts rest on them.
 func (c *Cut) Prepare() {

@@ -19,6 +19,9 @@ const (
 	// still have their vessels, and a checkpoint can always be taken there.
 	roundMs = 5000
 
+	// A revision 0 that is cut so long after its time, with a later one, is of no use to a console.
+	missedAfterMs = 2500
+
 	versionsPerSecond = 16
 	maxTimeMs         = 1 << 47 // keeps versions exact in JSON
 )
@@ -98,7 +101,9 @@ func (s *Sector) cutLive(cuts []*Cut, timeMs int64) []*Cut {
 		s.stepLive(timeMs, min(newestDueMs, endOfRoundMs))
 		s.stepWatch()
 	}
-	cuts = append(cuts, s.liveCut(timeMs, 0))
+	first := s.liveCut(timeMs, 0)
+	first.missed = timeMs < s.live.timeMs && s.now.ClockMs > timeMs+missedAfterMs
+	cuts = append(cuts, first)
 	if timeMs < s.live.timeMs {
 		return cuts
 	}
@@ -118,6 +123,5 @@ func (s *Sector) cutFinal(cuts []*Cut, timeMs int64) []*Cut {
 	}
 	s.batches = slices.DeleteFunc(slices.Clone(s.batches), func(b acceptedBatch) bool { return b.TimeMs <= timeMs })
 	s.post.forget(timeMs)
-	s.ledger.forgetBefore(timeMs + LateAfterMs - rememberMs)
 	return cuts
 }

@@ -91,6 +91,10 @@ func (s *Sector) Sites() Sites { return s.sites }
 func (s *Sector) Apply(stampMs int64, record Record) Outcome {
 	s.now.Place++
 	if clockMs := min(stampMs, maxTimeMs); clockMs > s.now.ClockMs {
+		// The ledger forgets by the clock and not with each final, since a replay makes none before its checkpoint.
+		if finalMs := lastFinalMs(clockMs); finalMs > lastFinalMs(s.now.ClockMs) {
+			s.ledger.forgetBefore(finalMs + LateAfterMs - rememberMs)
+		}
 		s.now = position{ClockMs: clockMs}
 	}
 	outcome := Outcome{Cuts: s.cutDue()}

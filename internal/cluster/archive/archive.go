@@ -66,6 +66,8 @@ type Config struct {
 	Peers    func() []string          // the other nodes that may hold history
 	Replicas func(index int) []string // the nodes whose majority must hold what is trimmed
 	Standby  func(index int) bool     // another node leads the sector; optional
+	// HasTurn shares out some work among the replicas, by its number. It is optional.
+	HasTurn func(index, turn int) bool
 }
 
 // History is one node's archives.
@@ -100,11 +102,14 @@ type Archive struct {
 
 	queue       queue
 	owed        owedProofs
+	opening     opening
+	bookmarks   chan dueBookmark
 	writingMs   atomic.Int64  // the stamp of the entry that the writer is at, or 0 if it has none
 	run         atomic.Uint64 // counts the replica's recoveries
 	distrusted  atomic.Bool
 	applied     atomic.Uint64               // the last sequence that the replica has added
 	clockMs     atomic.Int64                // the log's clock there
+	computedMs  atomic.Int64                // when the newest cut that it has computed was due
 	firstMs     atomic.Int64                // the first stamp that it added
 	lastRestart atomic.Pointer[table.Entry] // the newest change to this program's rules that it has seen
 	recoveredMs atomic.Int64                // the stretch from which it last recovered
@@ -129,6 +134,9 @@ func Open(config Config) *History {
 	if config.Peers == nil {
 		config.Peers = func() []string { return nil }
 	}
+	if config.HasTurn == nil {
+		config.HasTurn = func(_, _ int) bool { return true }
+	}
 	config.Logger = cmp.Or(config.Logger, slog.Default())
 	config.Queue = cmp.Or(config.Queue, deadline.NewQueue(parallel.Cores))
 	h := &History{
@@ -148,8 +156,8 @@ func Open(config Config) *History {
 func (h *History) newArchive(index int, id string) *Archive {
 	return &Archive{
 		History: h, index: index, id: id, shelf: shelf.At(filepath.Join(h.config.Dir, id)),
-		logger: h.config.Logger.With("sector", id),
-		queue:  queue{make(chan *queued, maxQueuedEntries), &h.queuedReports},
+		logger: h.config.Logger.With("sector", id), bookmarks: make(chan dueBookmark, 1),
+		queue: queue{make(chan *queued, maxQueuedEntries), &h.queuedReports},
 	}
 }
 
@@ -172,6 +180,7 @@ func (h *History) Start() (stop func(), err error) {
 	var running sync.WaitGroup
 	h.start = func(a *Archive) {
 		running.Go(func() { a.keepWriting(ctx) })
+		running.Go(func() { a.keepBookmarks(ctx) })
 		running.Go(func() { repeat(ctx, trimEvery, a.trim) })
 		running.Go(func() { repeat(ctx, refillEvery, (&refill{Archive: a}).pass) })
 		running.Go(func() { repeat(ctx, scrubRest, a.scrub) })

@@ -12,9 +12,11 @@ import (
 // spare cores, and one that falls behind leaves its stretch to the leader and takes a copy.
 
 const (
-	// The leader's writer gives way for only this long, even to a replica that is catching up: outages that
-	// come close together would otherwise each begin from the same checkpoint, further and further back.
+	// The leader's writer gives way to other work for this long.
 	leadWithin = 3 * time.Second
+	// It waits for a replica that is catching up, but not for ever: outages that come close together
+	// would each begin from the same stretch, further and further back.
+	catchUpWithin, catchUpEvery = 8 * time.Second, 30 * time.Second
 	// A writer that is this far behind looks for a peer's copy.
 	leaveAfter = 8 * time.Second
 	// A writer is behind once it is later than the replica's finals can make it.
@@ -54,6 +56,17 @@ func (a *Archive) writeWithin() time.Duration {
 		return leaveAfter - a.longestDelay()
 	}
 	return leadWithin - a.longestDelay()
+}
+
+func (w *writer) awaitCatchUp(ctx context.Context) {
+	catchingUp := func() bool { return w.config.Log.NowMs()-w.computedMs.Load() > firstWithinMs }
+	if !catchingUp() || time.Since(w.gaveWay) < catchUpEvery {
+		return
+	}
+	w.stopEncoding()
+	for w.gaveWay = time.Now(); catchingUp() && time.Since(w.gaveWay) < catchUpWithin && sleep.For(ctx, lookAgainAfter); {
+		continue
+	}
 }
 
 // leaveToPeers spares a writer that is behind from writing an entry, if a peer has closed its stretch or soon will.

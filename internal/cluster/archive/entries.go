@@ -5,12 +5,14 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	"coastpic/internal/cluster/archive/shelf"
 	"coastpic/internal/cluster/archive/table"
 	"coastpic/internal/cluster/log"
 	"coastpic/internal/cluster/packed"
 	"coastpic/internal/sector"
+	"coastpic/internal/tracking/parallel"
 )
 
 // errEnd says that there are no more entries for now.
@@ -19,8 +21,8 @@ var errEnd = errors.New("the end of the log")
 // errEnough stops a read of the log.
 var errEnough = errors.New("enough")
 
-// logBatchReports bounds what is read from the log at a time.
-const logBatchReports = 20_000
+// logBatchBytes bounds what is read from the log at a time.
+const logBatchBytes = 2 << 20
 
 // entries reads a sector's records in order, from the files and then from the log. It gives
 // consecutive sequences or an error, and a gap only where records are lost on every node.
@@ -36,6 +38,7 @@ type entries struct {
 	clockMs   int64 // the log's, at the entry that was last read
 
 	logged     uint64 // the log is known to reach here, though the replica may not have
+	fromLog    bool   // the log goes before the files, since it is three times as quick to read
 	passedLoss bool   // see acceptLoss
 
 	only *shelf.Times // if set, stretches without reports of these times are passed over
@@ -88,7 +91,9 @@ func (e *entries) refill(ctx context.Context) (err error) {
 		e.group++
 		return err
 	}
-	e.file = nil
+	if e.file = nil; e.fromLog && e.readLog(ctx) == nil {
+		return nil
+	}
 	if len(firstOf(e.shelf.From(e.stretchMs+1))) == 0 {
 		// Peers are asked only once the log has failed, so that a frozen one delays nothing recent.
 		if err := e.readLog(ctx); !errors.Is(err, log.ErrTrimmed) {
@@ -170,24 +175,33 @@ func (a *Archive) openTable(ctx context.Context, startMs int64) (*table.Reader, 
 
 // readLog reads no further than the replica has applied.
 func (e *entries) readLog(ctx context.Context) error {
-	last, reports := max(e.applied.Load(), e.logged), 0
+	last, bytes := max(e.applied.Load(), e.logged), 0
 	if e.next > last {
 		return errEnd
 	}
-	err := e.config.Log.Follow(ctx, e.id, e.next, func(logged log.Entry) (err error) {
-		entry := table.Entry{Sequence: logged.Sequence, StampMs: logged.StampMs}
-		if len(e.waiting) == 0 && logged.StampMs < e.skipMs {
+	var batch []log.Entry
+	err := e.config.Log.Follow(ctx, e.id, e.next, func(logged log.Entry) error {
+		if len(batch) == 0 && logged.StampMs < e.skipMs {
 			e.next++
-		} else if entry.Record, err = packed.Decode(logged.Data); err == nil {
-			e.waiting = append(e.waiting, entry)
+		} else {
+			logged.Data = slices.Clone(logged.Data)
+			batch, bytes = append(batch, logged), bytes+len(logged.Data)
 		}
-		if reports += len(entry.Reports()) + 1; err == nil && (logged.Sequence == last || reports >= logBatchReports) {
+		if logged.Sequence == last || bytes >= logBatchBytes {
 			return errEnough
 		}
-		return err
-	})
-	if errors.Is(err, errEnough) || len(e.waiting) > 0 {
 		return nil
+	})
+	if len(batch) == 0 && !errors.Is(err, errEnough) {
+		return err
+	}
+	decoded, problems := make([]table.Entry, len(batch)), make([]error, len(batch))
+	parallel.Each(len(batch), 4, func(i int) {
+		decoded[i] = table.Entry{Sequence: batch[i].Sequence, StampMs: batch[i].StampMs}
+		decoded[i].Record, problems[i] = packed.Decode(batch[i].Data)
+	})
+	if err = cmp.Or(problems...); err == nil {
+		e.waiting = decoded
 	}
 	return err
 }

@@ -17,8 +17,8 @@ import (
 )
 
 const (
-	// chunkBytes of a file cross the bus at a time, so that live pictures never wait long behind them.
-	chunkBytes = 512 << 10
+	// Only so much of a file crosses the bus at a time, so that live pictures never wait long behind it.
+	chunkBytes, chunksAhead = 512 << 10, 4
 
 	// A frozen peer costs a search this long, and a transfer or a count of holders the longer time.
 	searchTimeout = 500 * time.Millisecond
@@ -34,8 +34,11 @@ const (
 	askHolds      = "holds"        // whether it has the stretch at Ms whole, and ending at Sequence
 	askCount      = "count"        // how many stretches it has that start from FromMs to Ms
 	askToSave     = "save"         // that it write its UnsealedFile
+	askBookmark   = "bookmark"     // the first line of its BookmarkFile
 	askChunk      = "chunk"        // a part of a file of the stretch at Ms
 )
+
+var sharedFiles = []shelf.File{shelf.TableFile, shelf.TracksFile, shelf.SealFile, shelf.LedgerFile, shelf.UnsealedFile, shelf.BookmarkFile}
 
 type request struct {
 	Ask      string     `json:"ask"`
@@ -91,9 +94,11 @@ func (h *History) answer(question []byte) ([]byte, error) {
 		return json.Marshal(a.count(r.FromMs, r.Ms))
 	case r.Ask == askToSave:
 		return nil, a.saveUnsealed()
+	case r.Ask == askBookmark:
+		return a.shelf.PeekBookmark()
 	case r.Ask == askHolds:
 		return nil, a.holds(r.Ms, r.Sequence)
-	case r.Ask == askChunk && slices.Contains([]shelf.File{shelf.TableFile, shelf.TracksFile, shelf.SealFile, shelf.LedgerFile, shelf.UnsealedFile}, r.File):
+	case r.Ask == askChunk && slices.Contains(sharedFiles, r.File):
 		return readChunk(a.shelf.Path(r.Ms, r.File), r.Offset)
 	}
 	return nil, fmt.Errorf("unknown question %q", r.Ask)
@@ -105,7 +110,12 @@ func readChunk(path string, offset int64) ([]byte, error) {
 		return nil, err
 	}
 	defer file.Close()
-	return io.ReadAll(io.NewSectionReader(file, offset, chunkBytes))
+	chunk := make([]byte, chunkBytes)
+	n, err := file.ReadAt(chunk, offset)
+	if errors.Is(err, io.EOF) {
+		err = nil
+	}
+	return chunk[:n], err
 }
 
 func (a *Archive) ask(ctx context.Context, node string, r request, timeout time.Duration) ([]byte, error) {
@@ -193,13 +203,27 @@ func (a *Archive) fetch(ctx context.Context, startMs int64) error {
 	return errors.Join(problems...)
 }
 
+// download asks for one chunk, since many files are no more, and then for several at a time, to hide the round trip.
 func (a *Archive) download(ctx context.Context, node string, r request, to io.Writer) error {
-	for ; ; r.Offset += chunkBytes {
-		chunk, err := a.ask(ctx, node, r, workTimeout)
-		if err != nil {
-			return err
+	type answer struct {
+		chunk []byte
+		err   error
+	}
+	var awaited []chan answer
+	for ahead := 1; ; ahead = chunksAhead {
+		for ; len(awaited) < ahead; r.Offset += chunkBytes {
+			next, question := make(chan answer, 1), r
+			awaited = append(awaited, next)
+			go func() {
+				chunk, err := a.ask(ctx, node, question, workTimeout)
+				next <- answer{chunk, err}
+			}()
 		}
-		if _, err := to.Write(chunk); err != nil || len(chunk) < chunkBytes {
+		got := <-awaited[0]
+		if awaited = awaited[1:]; got.err != nil {
+			return got.err
+		}
+		if _, err := to.Write(got.chunk); err != nil || len(got.chunk) < chunkBytes {
 			return err
 		}
 	}

@@ -24,10 +24,11 @@ type proof struct {
 	cutMs int64
 	done  chan struct{}
 
-	computed    bool
-	tracks      *shown.Picture // nil if its step panicked
-	digest      *shelf.Digest
-	checkpoints []shelf.Checkpoint
+	computed   bool
+	tracks     *shown.Picture // nil if its step panicked
+	digest     *shelf.Digest
+	checkpoint []byte       // the writer compresses it, unless it takes a peer's stretch
+	bookmark   *dueBookmark // if one is to be saved after it
 }
 
 func newProof(cut *sector.Cut) *proof {
@@ -42,7 +43,7 @@ func (a *Archive) fill(p *proof, cut *sector.Cut) *proof {
 	}
 	if cut.Resumable() && cut.TimeMs%stretchMs == closingFinalMs {
 		defer a.packing.await()()
-		p.checkpoints = append(p.checkpoints, shelf.NewCheckpoint(cut.TimeMs, cut.Checkpoint()))
+		p.checkpoint = cut.Checkpoint()
 	}
 	close(p.done)
 	return p
@@ -86,8 +87,7 @@ type owedProofs struct {
 	proofs []*proof
 }
 
-func (o *owedProofs) add(cut *sector.Cut) *proof {
-	p := newProof(cut)
+func (o *owedProofs) add(p *proof) *proof {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
 	o.proofs = append(o.proofs, p)
@@ -118,8 +118,12 @@ func (o *owedProofs) abandon() {
 
 // Computed takes each final and each revision 0 that was given to Add, once the replica has computed it.
 func (a *Archive) Computed(cut *sector.Cut) {
-	if p := a.owed.take(sector.CutMs(cut.TimeMs, cut.Revision)); p != nil {
-		a.fill(p, cut)
+	dueMs := sector.CutMs(cut.TimeMs, cut.Revision)
+	a.computedMs.Store(dueMs)
+	if p := a.owed.take(dueMs); p != nil {
+		if a.fill(p, cut); p.bookmark != nil {
+			a.offerBookmark(*p.bookmark, cut)
+		}
 	} else { // the queue had no room, so the writer will replay it
 		a.keepTracks(cut)
 	}
@@ -129,4 +133,5 @@ func (a *Archive) Computed(cut *sector.Cut) {
 func (a *Archive) beginRun() {
 	a.run.Add(1)
 	a.owed.abandon()
+	a.opening = opening{}
 }

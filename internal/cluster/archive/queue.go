@@ -44,13 +44,21 @@ func (a *Archive) Add(sequence uint64, stampMs int64, record sector.Record, outc
 	a.unsealed.noteVerdicts(sequence, item.verdicts)
 	a.applied.Store(sequence)
 	a.firstMs.CompareAndSwap(0, stampMs)
+	if stretchOf(stampMs) > stretchOf(a.clockMs.Load()) {
+		a.opening.after, a.opening.proofs = sequence-1, nil
+	}
 	a.clockMs.Store(max(a.clockMs.Load(), stampMs))
-	if len(a.queue.items) == cap(a.queue.items) { // only this goroutine adds to it
+	item.proofs = a.opening.takeSpared(stampMs)
+	full := len(a.queue.items) == cap(a.queue.items) // only this goroutine adds to it
+	if full || record.Rules != "" {
+		a.opening.after = 0
+	}
+	if full {
 		return
 	}
 	for _, cut := range outcome.Cuts {
 		if cut.Eager() {
-			item.proofs = append(item.proofs, a.owed.add(cut))
+			item.proofs = append(item.proofs, a.owe(cut, item))
 		}
 	}
 	if reports := int64(len(outcome.Verdicts)); a.queue.reports.Load()+reports <= maxQueuedReports {

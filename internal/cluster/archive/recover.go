@@ -3,6 +3,9 @@ package archive
 import (
 	"context"
 	"fmt"
+	"os"
+
+	"golang.org/x/sync/errgroup"
 
 	"coastpic/internal/cluster/archive/shelf"
 	"coastpic/internal/cluster/archive/table"
@@ -43,7 +46,7 @@ func (a *Archive) Recover(ctx context.Context) (state *sector.Sector, next uint6
 		_, _ = a.ledgersTo(ctx, newest) // fetched now, so that a Restart need not wait for them
 		return sector.New(a.Layout(), a.index), 1, nil
 	}
-	r, err := a.recallAfter(ctx, newest)
+	r, err := a.recallAtBookmark(ctx, newest)
 	if err != nil {
 		return nil, 0, err
 	}
@@ -57,6 +60,39 @@ func (a *Archive) Recover(ctx context.Context) (state *sector.Sector, next uint6
 	a.applied.Store(r.next - 1)
 	a.clockMs.Store(r.state.ClockMs())
 	return r.state, r.next, nil
+}
+
+// recallAtBookmark is recallAfter, but if there is a bookmark the sector makes no cut before that.
+func (a *Archive) recallAtBookmark(ctx context.Context, seal *shelf.Seal) (*replay, error) {
+	if seal == nil {
+		return a.recallAfter(ctx, seal)
+	}
+	var lines [][]byte
+	var recalling errgroup.Group
+	recalling.Go(func() (err error) {
+		lines, err = a.ledgersTo(ctx, seal)
+		return err
+	})
+	state, spared := a.resumeAtBookmark(ctx, seal)
+	if recalling.Wait() != nil || state == nil {
+		return a.recallAfter(ctx, seal)
+	}
+	entries, err := a.entriesFrom(ctx, sector.OpenFromMs(seal.ClockMs))
+	if err != nil {
+		return nil, err
+	}
+	r := &replay{entries: entries, state: state, checkpointCutMs: endOfTime}
+	if err := r.finish(ctx, seal); err != nil {
+		return nil, err
+	}
+	for _, p := range spared {
+		if p.tracks != nil {
+			a.recent.put(p.tracks)
+		}
+	}
+	a.opening.spared = spared
+	a.logger.Info("resumed at a bookmark", "cuts_spared", len(spared))
+	return r, state.Recall(lines)
 }
 
 // Restart returns a sector that begins anew at a record, and is ready for it. It has only what was handed
@@ -104,6 +140,7 @@ func (a *Archive) trustedNewest(ctx context.Context) (*shelf.Seal, error) {
 				return nil, fmt.Errorf("replacing stretch %d, which this node may have computed wrongly: %w", startMs, err)
 			}
 		}
+		_ = os.Remove(a.shelf.Path(0, shelf.BookmarkFile)) // it may have none
 		a.leftovers.dropIdle(0)
 		a.distrusted.Store(false)
 	}

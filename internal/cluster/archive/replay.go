@@ -123,10 +123,23 @@ func (a *Archive) entriesFor(ctx context.Context, state *sector.Sector, d depth)
 // resumeAfter returns a replay that has applied a stretch to its end, or a new one if that is nil.
 func (a *Archive) resumeAfter(ctx context.Context, seal *shelf.Seal, d depth) (*replay, error) {
 	r, err := a.resume(ctx, seal, endOfTime, d)
-	for err == nil && seal != nil && r.next <= seal.LastSequence {
+	if err != nil || seal == nil {
+		return r, err
+	}
+	return r, r.finish(ctx, seal)
+}
+
+// finish applies the records up to the end of a stretch.
+func (r *replay) finish(ctx context.Context, seal *shelf.Seal) (err error) {
+	if r.config.Log != nil {
+		_, last, _ := r.config.Log.Span(r.id) // 0 if it has moved to other nodes
+		r.fromLog, r.logged = last >= seal.LastSequence, min(last, seal.LastSequence)
+	}
+	for err == nil && r.next <= seal.LastSequence {
 		_, err = r.step(ctx)
 	}
-	return r, err
+	r.fromLog = false // whoever goes on may want the verdicts that were kept
+	return err
 }
 
 // step returns the next record, applied.

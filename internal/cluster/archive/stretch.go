@@ -29,6 +29,7 @@ type writer struct {
 	pace                  *deadline.Pace
 	endTurn               func() // nil unless it has a turn at encoding
 	turnBegan, askedPeers time.Time
+	gaveWay               time.Time // when it last began to wait for a catch-up
 }
 
 func newWriter(a *Archive) *writer {
@@ -85,21 +86,25 @@ func (w *writer) add(ctx context.Context, item table.Entry, proofs []*proof) err
 		seal.Times, seal.HourTimes = seal.Times.With(timeMs), seal.HourTimes.With(timeMs)
 	}
 	for _, p := range proofs {
-		w.addProof(p)
+		w.addProof(ctx, p)
 	}
 	w.unsealed.noteVerdicts(item.Sequence, runsOf(item.Verdicts))
 	w.next++
 	return cmp.Or(w.open.table.Add(item), w.open.ledger.add(item))
 }
 
-func (w *writer) addProof(p *proof) {
+func (w *writer) addProof(ctx context.Context, p *proof) {
 	if p.digest != nil {
 		w.open.digests = append(w.open.digests, *p.digest)
 	}
 	if p.tracks != nil {
 		w.open.pictures = append(w.open.pictures, p.tracks)
 	}
-	w.open.checkpoints = append(w.open.checkpoints, p.checkpoints...)
+	if p.checkpoint != nil {
+		w.encodeMore(ctx)
+		w.open.checkpoints = append(w.open.checkpoints, shelf.NewCheckpoint(p.digest.TimeMs, p.checkpoint))
+		p.checkpoint = nil
+	}
 }
 
 // encodeMore comes before each step of encoding a group, and waits for a turn and a spare core.

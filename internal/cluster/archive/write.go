@@ -75,6 +75,7 @@ func (w *writer) take(ctx context.Context, item *queued) error {
 			return err
 		}
 	}
+	w.awaitCatchUp(ctx)
 	if w.leaveToPeers(ctx, item); item.sequence != w.next {
 		return nil
 	}

@@ -5,7 +5,6 @@ package gateway
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"net/http"
 	"sync"
@@ -97,6 +96,9 @@ func (g *Gateway) Post(w http.ResponseWriter, r *http.Request, siteID string) {
 		status = http.StatusServiceUnavailable
 	}
 	g.metrics.observe(status, time.Since(began))
+	if status == http.StatusServiceUnavailable && r.Context().Err() != nil {
+		panic(http.ErrAbortHandler) // the site has gone, or the node is stopping: either way it sends the scan again
+	}
 	acknowledge(w, r, status, ack)
 }
 
@@ -134,8 +136,8 @@ func (g *Gateway) take(w http.ResponseWriter, r *http.Request, siteID string, me
 			w.Header().Set("Connection", "close")
 		}
 		hold := waitWithin
-		if refusal != nil && errors.Is(refusal.error, errLateInStorm) {
-			hold = holdLateFor
+		if g.logs.Reach().Err() == nil {
+			hold = g.patience()
 		}
 		s.pace(r.Context(), hold-time.Since(arrived))
 	}
@@ -147,8 +149,8 @@ func (g *Gateway) takeInTurn(ctx context.Context, s *site, home int, body *buffe
 	c := &claim{share: &s.share, timeMs: skim.TimeMs(), reports: min(max(reports, leastReportsPerScan, len(skim.Data)/bytesPerReport), mostPerScan)}
 	delayMs := g.logs.NowMs() - c.timeMs
 	if err := g.admit(ctx, s, c); err != nil {
-		if delayMs > sector.LateAfterMs && g.InStorm() {
-			return &unusable{http.StatusServiceUnavailable, errLateInStorm}
+		if ctx.Err() != nil { // nobody would read the labels
+			return &unusable{http.StatusServiceUnavailable, err}
 		}
 		if retryAll(skim.Labels(), err, ack); ack.Counts.Retry == 0 {
 			return &unusable{http.StatusServiceUnavailable, err}
@@ -187,7 +189,7 @@ func (g *Gateway) read(scan *api.Scan, skim api.Skim, reports int, siteID string
 
 // admit waits for a place in the queue, or says why the scan must be sent again.
 func (g *Gateway) admit(request context.Context, s *site, c *claim) error {
-	reach, patience := g.logs.Reach(), waitWithin
+	reach, patience := g.logs.Reach(), g.patience()
 	if reach.Err() != nil {
 		return context.Cause(reach)
 	}

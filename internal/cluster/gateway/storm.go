@@ -1,7 +1,6 @@
 package gateway
 
 import (
-	"errors"
 	"sync/atomic"
 	"time"
 
@@ -11,16 +10,14 @@ import (
 // A node that refuses more scans than this, for long enough, is in a storm of repeats. One election does not make one.
 const (
 	refusalsPerSecond, refusalsAtOnce = 25, 250
-	stormLasts                        = 2 * time.Second
+	stormLasts                        = waitInStorm + time.Second
 	// In a storm a site keeps about this many connections: enough for all that can be logged.
 	connectionsKept = 2
 )
 
-// Most of a long storm is scans that are too late to change any picture. To name each of their reports would take a quarter
-// of a core, so they are refused as a whole, and slowly.
-const holdLateFor = 3 * time.Second
-
-var errLateInStorm = errors.New("the node is overloaded, and this scan is already late: send all of it again later")
+// A scan that is refused comes straight back, and must be received again. So in a storm it waits for this long
+// instead, or until its site gives up, and then it needs no answer.
+const waitInStorm = 4 * time.Second
 
 type storm struct {
 	refusals *rate.Limiter
@@ -33,6 +30,14 @@ func (s *storm) countRefusal() {
 	if !s.refusals.Allow() {
 		s.seen.Store(new(time.Now()))
 	}
+}
+
+// patience is how long a scan may wait for its place, and how long its refusal is held back.
+func (g *Gateway) patience() time.Duration {
+	if g.InStorm() {
+		return waitInStorm
+	}
+	return waitWithin
 }
 
 // InStorm reports whether sites are sending far more than this node can take. Merely to receive a backlog

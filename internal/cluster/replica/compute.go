@@ -2,6 +2,7 @@ package replica
 
 import (
 	"context"
+	"errors"
 	"sync"
 	"time"
 
@@ -9,13 +10,15 @@ import (
 	"coastpic/internal/sector"
 )
 
+var errMissed = errors.New("nothing follows a revision 0 that an outage has passed over")
+
 // step is a revision 0 or a final, and then the revisions of earlier seconds that are drawn from it.
 type step []*sector.Cut
 
 // stepsOf divides a record's cuts.
 func stepsOf(cuts []*sector.Cut) (steps []step) {
 	for _, cut := range cuts {
-		if cut.Eager() {
+		if cut.Revision == 0 || cut.Final {
 			steps = append(steps, nil)
 		}
 		steps[len(steps)-1] = append(steps[len(steps)-1], cut)
@@ -37,7 +40,7 @@ func (r *replica) compute(ctx context.Context, steps <-chan step) {
 	stages.Wait()
 }
 
-// relay is one stage. Its work fails only if ctx has ended.
+// relay is one stage. A step goes no further if its work fails.
 func relay(ctx context.Context, in <-chan step, work func(context.Context, step) error, out chan<- step) {
 	for ctx.Err() == nil {
 		select {
@@ -53,7 +56,7 @@ func relay(ctx context.Context, in <-chan step, work func(context.Context, step)
 // track returns the stage that runs the steps of one memory.
 func (r *replica) track(final bool) func(context.Context, step) error {
 	return func(ctx context.Context, s step) error {
-		if s[0].Final != final {
+		if s[0].Final != final || !s[0].Eager() {
 			return nil
 		}
 		return r.spread(ctx, s[0], s[0].RunStep)
@@ -75,7 +78,7 @@ func (r *replica) spread(ctx context.Context, cut *sector.Cut, work func()) erro
 // show draws a step, and gives its cuts to their readers.
 func (r *replica) show(ctx context.Context, s step) error {
 	return r.spread(ctx, s[0], func() {
-		if s[0].HasPictures() {
+		if s[0].Eager() && s[0].HasPictures() {
 			r.observe(s[0])
 		}
 		for _, cut := range s {
@@ -89,6 +92,8 @@ func (r *replica) conclude(ctx context.Context, s step) error {
 	cut, memory := s[0], &r.firsts
 	if cut.Final {
 		memory = &r.finals
+	} else if !cut.Eager() {
+		return errMissed
 	}
 	return r.Queue.Do(ctx, r.due(cut, deadline.Alerts), func() {
 		if r.runStep(cut, memory) && cut.Watched() {
@@ -116,9 +121,9 @@ func (r *replica) due(cut *sector.Cut, within time.Duration) time.Time {
 	return deadline.In(within - age)
 }
 
-func give(ctx context.Context, queue chan<- step, s step) error {
+func give[T any](ctx context.Context, queue chan<- T, item T) error {
 	select {
-	case queue <- s:
+	case queue <- item:
 		return nil
 	case <-ctx.Done():
 		return context.Cause(ctx)

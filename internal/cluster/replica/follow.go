@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 
+	"golang.org/x/sync/errgroup"
+
 	"coastpic/internal/cluster/log"
 	"coastpic/internal/cluster/packed"
 	"coastpic/internal/sector"
@@ -20,45 +22,67 @@ const stepsQueued = 120
 type follower struct {
 	*replica
 	state   *sector.Sector // nil while the log is under other rules
-	next    uint64
-	edition int64 // of its sites, as last told
+	first   uint64         // the sequence that it begins with
+	edition int64          // of its sites, as last told
 
 	steps chan step // that have not run
 }
 
 func newFollower(r *replica, state *sector.Sector, next uint64) *follower {
 	r.clockMs.Store(0)
-	return &follower{replica: r, state: state, next: next, steps: make(chan step, stepsQueued)}
+	return &follower{replica: r, state: state, first: next, steps: make(chan step, stepsQueued)}
 }
 
-// follow applies records until that fails or ctx ends.
+// decoded is a record of the log, without its bytes.
+type decoded struct {
+	log.Entry
+	record     sector.Record
+	holdsRules bool
+	unreadable error
+}
+
+// follow applies records until that fails or ctx ends. To decode one takes as long, and is done meanwhile.
 func (f *follower) follow(ctx context.Context) error {
+	const recordsAhead = 32
+	records := make(chan decoded, recordsAhead)
+	tasks, ctx := errgroup.WithContext(ctx)
+	tasks.Go(func() error { return f.read(ctx, f.first, records) })
+	tasks.Go(func() (err error) {
+		for err == nil {
+			select {
+			case d := <-records:
+				err = f.apply(ctx, d)
+			case <-ctx.Done():
+				err = context.Cause(ctx)
+			}
+		}
+		return err
+	})
+	return fmt.Errorf("following the log: %w", tasks.Wait())
+}
+
+func (r *replica) read(ctx context.Context, next uint64, records chan<- decoded) error {
 	for {
-		err := f.Log.Follow(ctx, f.id, f.next, func(entry log.Entry) error { return f.apply(ctx, entry) })
+		err := r.Log.Follow(ctx, r.id, next, func(entry log.Entry) error {
+			d := decoded{Entry: entry, holdsRules: sector.HoldsRules(entry.Data)}
+			d.record, d.unreadable = packed.Decode(entry.Data)
+			d.Data, next = nil, entry.Sequence+1
+			return give(ctx, records, d)
+		})
 		// Committed records never change, so what has been applied stays good while the log catches up again.
 		if !errors.Is(err, log.ErrNotHeld) || !sleep.For(ctx, surveyEvery) {
-			return fmt.Errorf("following the log: %w", err)
+			return err
 		}
 	}
 }
 
-// decode returns a tick for all but the rules, while the log is under other rules.
-func (f *follower) decode(entry log.Entry) (sector.Record, error) {
-	if f.state == nil && !sector.HoldsRules(entry.Data) {
-		return sector.Record{}, nil
-	}
-	record, err := packed.Decode(entry.Data)
-	if err != nil {
+func (f *follower) apply(ctx context.Context, d decoded) error {
+	entry, record := d.Entry, d.record
+	if f.state == nil && !d.holdsRules { // under other rules, all else counts as a tick
+		record = sector.Record{}
+	} else if d.unreadable != nil {
 		// To skip it would give other pictures than a replica that can read it.
-		return record, fmt.Errorf("record %d cannot be read: %w", entry.Sequence, err)
-	}
-	return record, nil
-}
-
-func (f *follower) apply(ctx context.Context, entry log.Entry) error {
-	record, err := f.decode(entry)
-	if err != nil {
-		return err
+		return fmt.Errorf("record %d cannot be read: %w", entry.Sequence, d.unreadable)
 	}
 	if record.Rules != "" {
 		if err := f.obey(ctx, entry, record); err != nil {
@@ -68,7 +92,6 @@ func (f *follower) apply(ctx context.Context, entry log.Entry) error {
 	if err := f.noteDivision(entry.Sequence, entry.StampMs); err != nil {
 		return err
 	}
-	f.next = entry.Sequence + 1
 	defer f.applied.Store(entry.Sequence)
 	if f.state == nil {
 		f.clockMs.Store(max(f.clockMs.Load(), entry.StampMs))

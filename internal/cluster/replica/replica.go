@@ -140,7 +140,7 @@ func (r *replica) recover(ctx context.Context) (*follower, error) {
 	f := newFollower(r, state, next)
 	switch {
 	case next < first:
-		f.state, f.next = nil, first
+		f.state, f.first = nil, first
 		r.rule("", Waiting, "no replica has offered a checkpoint under this node's rules")
 	case next == 1:
 		r.rule("", Founding, "the log does not yet say which rules are in force")

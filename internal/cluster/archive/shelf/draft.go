@@ -8,6 +8,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"slices"
 )
 
 const (
@@ -37,7 +38,17 @@ func (s *Shelf) NewDraft() (*Draft, error) {
 // DiscardDrafts deletes what a crash left half written.
 func (s *Shelf) DiscardDrafts() error { return os.RemoveAll(filepath.Join(s.dir, draftsDir)) }
 
-func (d *Draft) Write(b []byte) (int, error) {
+func (d *Draft) Write(b []byte) (written int, err error) {
+	for part := range slices.Chunk(b, syncEveryBytes) {
+		n, err := d.write(part)
+		if written += n; err != nil {
+			return written, err
+		}
+	}
+	return written, nil
+}
+
+func (d *Draft) write(b []byte) (int, error) {
 	n, err := d.file.Write(b)
 	d.hash.Write(b[:n])
 	d.blocks = d.blocks.add(d.bytes, b[:n])
@@ -112,7 +123,9 @@ func (s *Shelf) Import(sector string, startMs int64, fetch func(File, io.Writer)
 }
 
 // PutUnsealed replaces the UnsealedFile.
-func (s *Shelf) PutUnsealed(write func(io.Writer) error) error {
+func (s *Shelf) PutUnsealed(write func(io.Writer) error) error { return s.replace(UnsealedFile, write) }
+
+func (s *Shelf) replace(file File, write func(io.Writer) error) error {
 	draft, err := s.NewDraft()
 	if err != nil {
 		return err
@@ -121,7 +134,7 @@ func (s *Shelf) PutUnsealed(write func(io.Writer) error) error {
 	if err := write(draft); err != nil {
 		return err
 	}
-	return draft.rename(s.Path(0, UnsealedFile))
+	return draft.rename(s.Path(0, file))
 }
 
 func (s *Shelf) place(startMs int64, drafts map[File]*Draft) error {

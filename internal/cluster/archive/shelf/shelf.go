@@ -34,6 +34,7 @@ const (
 	LedgerFile File = ".ledger"
 	// UnsealedFile is of no one stretch. It has the tracks that a program had not yet sealed when it stopped.
 	UnsealedFile File = "unsealed.tracks"
+	BookmarkFile File = "bookmark"
 )
 
 const hourLayout = "2006-01-02T15"
@@ -54,7 +55,7 @@ func At(dir string) *Shelf { return &Shelf{dir: dir} }
 func (s *Shelf) Path(startMs int64, file File) string {
 	name, dir := strconv.FormatInt(startMs, 10), s.keeper(startMs).dir
 	switch file {
-	case UnsealedFile:
+	case UnsealedFile, BookmarkFile:
 		return filepath.Join(s.dir, string(file))
 	case LedgerFile:
 		return filepath.Join(dir, ledgerDir, name+string(file))

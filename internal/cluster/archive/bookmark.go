@@ -1,0 +1,211 @@
+package archive
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"maps"
+	"os"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"coastpic/internal/cluster/archive/shelf"
+	"coastpic/internal/cluster/archive/shown"
+	"coastpic/internal/cluster/deadline"
+	"coastpic/internal/cluster/log"
+	"coastpic/internal/sector"
+)
+
+// A restart must repeat every step since its checkpoint, with the cores that the present leaves over. So between the
+// checkpoints of two seals the replicas take turns to save a bookmark, and whoever restarts takes the newest from any of them.
+// It has the digests and tracks of the steps that it spares, or the writer would have to repeat those after all.
+
+const (
+	bookmarkEveryMs = 5000
+	// A replica that is further behind than this has no core to spare for a bookmark.
+	bookmarkWithinMs = 5000
+)
+
+// opening is the open stretch, as the replica has added it. It belongs to the replica's goroutine.
+type opening struct {
+	after  uint64   // the last sequence of the stretch before; 0 if this one can have no bookmark
+	proofs []*proof // of all its cuts so far
+	// spared are the proofs that came with a bookmark, and whose records have yet to be added.
+	spared []*proof
+}
+
+// dueBookmark is a bookmark that has yet to be saved.
+type dueBookmark struct {
+	shelf.Bookmark
+	proofs []*proof
+	cut    *sector.Cut
+}
+
+// takeSpared returns the proofs of the cuts that a record would have made, but for the bookmark.
+func (o *opening) takeSpared(clockMs int64) []*proof {
+	count := 0
+	for count < len(o.spared) && o.spared[count].cutMs <= clockMs {
+		count++
+	}
+	taken := slices.Clone(o.spared[:count])
+	o.spared, o.proofs = slices.Delete(o.spared, 0, count), append(o.proofs, taken...)
+	return taken
+}
+
+// owe returns the proof of a cut that the replica will compute.
+func (a *Archive) owe(cut *sector.Cut, item *queued) *proof {
+	p, o := newProof(cut), &a.opening
+	o.proofs = append(o.proofs, p)
+	if sinceClosingMs := (cut.TimeMs - closingFinalMs) % stretchMs; o.after != 0 && cut.Resumable() && sinceClosingMs%bookmarkEveryMs == 0 {
+		if turn := int(sinceClosingMs / bookmarkEveryMs); turn > 0 && a.config.HasTurn(a.index, turn) {
+			mark := shelf.Bookmark{Rules: a.rules, After: o.after, TimeMs: cut.TimeMs, Sequence: item.sequence, StampMs: item.stampMs}
+			p.bookmark = &dueBookmark{Bookmark: mark, proofs: slices.Clip(o.proofs)}
+		}
+	}
+	return a.owed.add(p)
+}
+
+// offerBookmark never waits: if the last is still being saved, this one is left out.
+func (a *Archive) offerBookmark(due dueBookmark, cut *sector.Cut) {
+	if due.cut = cut; a.config.Log.NowMs()-sector.CutMs(cut.TimeMs, cut.Revision) < bookmarkWithinMs {
+		select {
+		case a.bookmarks <- due:
+		default:
+		}
+	}
+}
+
+func (a *Archive) keepBookmarks(ctx context.Context) {
+	for ctx.Err() == nil {
+		select {
+		case due := <-a.bookmarks:
+			if err := a.saveBookmark(ctx, due); err != nil && ctx.Err() == nil {
+				a.logger.Warn("could not save a bookmark, so a restart may take longer", "error", err)
+			}
+		case <-ctx.Done():
+		}
+	}
+}
+
+func (a *Archive) saveBookmark(ctx context.Context, due dueBookmark) error {
+	if err := a.checkRoom(); err != nil {
+		return err
+	}
+	var pictures []*shown.Picture
+	for _, p := range due.proofs {
+		if p.digest != nil {
+			due.Digests = append(due.Digests, *p.digest)
+		}
+		if p.tracks != nil {
+			pictures = append(pictures, p.tracks)
+		}
+	}
+	var tracks bytes.Buffer
+	var writeErr error
+	release := a.packing.await()
+	err := a.config.Queue.Do(ctx, deadline.In(deadline.Digest), func() {
+		due.State, writeErr = due.cut.Checkpoint(), shown.Write(&tracks, pictures, func() {})
+	})
+	if release(); cmp.Or(err, writeErr) != nil || a.distrusted.Load() {
+		return cmp.Or(err, writeErr)
+	}
+	due.Tracks, due.cut = tracks.Bytes(), nil
+	return a.shelf.PutBookmark(&due.Bookmark)
+}
+
+// resumeAtBookmark returns a sector with the newest bookmark that any node has after a stretch, and the proofs that come with it.
+// If there is none to be had, the sector is nil.
+func (a *Archive) resumeAtBookmark(ctx context.Context, seal *shelf.Seal) (*sector.Sector, []*proof) {
+	for _, node := range a.bookmarkHolders(ctx, seal) {
+		state, proofs, err := a.readBookmark(ctx, node, seal)
+		if err == nil {
+			return state, proofs
+		}
+		a.logger.Info("passed over a bookmark", "of", node, "because", err)
+	}
+	return nil, nil
+}
+
+// bookmarkHolders lists the nodes whose bookmarks follow a stretch, the newest first.
+func (a *Archive) bookmarkHolders(ctx context.Context, seal *shelf.Seal) []string {
+	lines, timesMs := a.askAll(ctx, a.config.Peers(), request{Ask: askBookmark}, searchTimeout), map[string]int64{}
+	lines[a.config.Node], _ = a.shelf.PeekBookmark()
+	for node, line := range lines {
+		var b shelf.Bookmark
+		if json.Unmarshal(line, &b) == nil && a.follows(&b, seal) {
+			timesMs[node] = b.TimeMs
+		}
+	}
+	return slices.SortedFunc(maps.Keys(timesMs), func(x, y string) int { return cmp.Compare(timesMs[y], timesMs[x]) })
+}
+
+func (a *Archive) follows(b *shelf.Bookmark, seal *shelf.Seal) bool {
+	return b.Rules == a.rules && b.After == seal.LastSequence
+}
+
+func (a *Archive) readBookmark(ctx context.Context, node string, seal *shelf.Seal) (*sector.Sector, []*proof, error) {
+	content, err := a.bookmarkOf(ctx, node)
+	if err != nil {
+		return nil, nil, err
+	}
+	b, err := shelf.ParseBookmark(content)
+	if err != nil {
+		return nil, nil, err
+	}
+	if !a.follows(b, seal) || !a.hasLogged(ctx, b.Sequence, b.StampMs) {
+		return nil, nil, errors.New("it has just been replaced, or is of another log")
+	}
+	var pictures []*shown.Picture
+	var reading errgroup.Group
+	reading.Go(func() (err error) {
+		pictures, err = shown.Read(bytes.NewReader(b.Tracks), int64(len(b.Tracks)), func() {})
+		return err
+	})
+	state, err := sector.Resume(a.Layout(), a.index, b.State)
+	if err := cmp.Or(reading.Wait(), err); err != nil {
+		return nil, nil, err
+	}
+	return state, proofsOf(b.Digests, pictures), nil
+}
+
+func (a *Archive) bookmarkOf(ctx context.Context, node string) ([]byte, error) {
+	if node == a.config.Node {
+		return os.ReadFile(a.shelf.Path(0, shelf.BookmarkFile))
+	}
+	var content bytes.Buffer
+	err := a.download(ctx, node, request{Ask: askChunk, File: shelf.BookmarkFile}, &content)
+	return content.Bytes(), err
+}
+
+// hasLogged reports whether this node's log has a record with some stamp, or soon gets it.
+func (a *Archive) hasLogged(ctx context.Context, sequence uint64, stampMs int64) (has bool) {
+	ctx, cancel := context.WithTimeout(ctx, searchTimeout)
+	defer cancel()
+	_ = a.config.Log.Follow(ctx, a.id, sequence, func(entry log.Entry) error {
+		has = entry.StampMs == stampMs
+		return errEnough
+	})
+	return has
+}
+
+// proofsOf returns a bookmark's, in the order of their cuts.
+func proofsOf(digests []shelf.Digest, pictures []*shown.Picture) []*proof {
+	done, byCut := make(chan struct{}), map[int64]*proof{}
+	close(done)
+	at := func(cutMs int64) *proof {
+		if byCut[cutMs] == nil {
+			byCut[cutMs] = &proof{cutMs: cutMs, done: done, computed: true}
+		}
+		return byCut[cutMs]
+	}
+	for i, d := range digests {
+		at(sector.CutMs(d.TimeMs, d.Revision)).digest = &digests[i]
+	}
+	for _, p := range pictures {
+		at(cutMs(p.Moment)).tracks = p
+	}
+	return slices.SortedFunc(maps.Values(byCut), func(a, b *proof) int { return cmp.Compare(a.cutMs, b.cutMs) })
+}
