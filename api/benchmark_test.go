@@ -62,7 +62,7 @@ func BenchmarkPicture(b *testing.B) {
 		}
 		picture.Tracks = append(picture.Tracks, track)
 	}
-	pieces, _ := api.NewJSONPieces(picture.Seal())
+	binary := picture.Seal()
 	var text []byte
 	measure := func(name string, run func()) {
 		b.Run(name, func(b *testing.B) {
@@ -73,9 +73,5 @@ func BenchmarkPicture(b *testing.B) {
 		})
 	}
 	measure("write JSON", func() { text = picture.AppendJSON(text[:0]) })
-	measure("binary to JSON", func() {
-		for i := range pieces.Count() {
-			text, _ = pieces.Append(text[:0], i)
-		}
-	})
+	measure("binary to JSON", func() { text, _ = api.PictureJSON(binary) })
 }

@@ -42,19 +42,15 @@ func checkWritten(t *testing.T, numbers ...float64) {
 	}
 }
 
-func TestJSONPiecesMakeUpThePicture(t *testing.T) {
+func TestTheBinaryFormGivesTheSameJSON(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		picture := drawPicture(t)
 		for range rapid.SampledFrom([]int{0, 0, 0, 8}).Draw(t, "doublings") {
 			picture.Tracks = append(picture.Tracks, picture.Tracks...)
 		}
-		pieces, err := api.NewJSONPieces(picture.Seal())
-		var text []byte
-		for i := 0; err == nil && i < pieces.Count(); i++ {
-			text, err = pieces.Append(text, i)
-		}
+		text, err := api.PictureJSON(picture.Seal())
 		if want := picture.AppendJSON(nil); err != nil || !bytes.Equal(text, want) {
-			t.Fatalf("the pieces are %d bytes, and the picture %d: %v", len(text), len(want), err)
+			t.Fatalf("it has %d bytes, and the picture %d: %v", len(text), len(want), err)
 		}
 	})
 }

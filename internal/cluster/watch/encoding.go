@@ -2,10 +2,12 @@ package watch
 
 import (
 	"context"
+	"errors"
 	"maps"
 	"sync"
 	"time"
 
+	"coastpic/api"
 	"coastpic/internal/cluster/deadline"
 )
 
@@ -101,6 +103,12 @@ func (h *Hub) fill(e *encoding, name encodingName) {
 	}
 	close(e.done)
 	h.audiences[name.region].wake(name.revision() == 0)
+}
+
+// toJSON turns a picture's binary form into JSON, in its turn.
+func (h *Hub) toJSON(ctx context.Context, due time.Time, binary []byte) (text []byte, err error) {
+	late := h.config.Queue.Do(ctx, due, func() { text, err = api.PictureJSON(binary) })
+	return text, errors.Join(late, err)
 }
 
 // fetch gets the binary or the compact form from a replica.

@@ -7,58 +7,29 @@ import (
 	"math"
 )
 
-// pieceBytes of a binary picture take about a millisecond to write as JSON.
-const pieceBytes = 128 << 10
-
-// JSONPieces turns a picture's binary form into its JSON form, in pieces that can be written side by
-// side. It holds one track at a time, where a decoded picture would be megabytes of pointers.
-type JSONPieces struct {
-	header Picture
-	runs   [][]byte // of whole fields; each but the first begins with a track
-}
-
-// NewJSONPieces divides a picture's binary form, which must not change while it is in use.
-func NewJSONPieces(encoded []byte) (*JSONPieces, error) {
-	var p JSONPieces
+// PictureJSON turns a picture's binary form into what [Picture.AppendJSON] writes. It holds one track at a time,
+// where a decoded picture would be megabytes of pointers.
+func PictureJSON(encoded []byte) ([]byte, error) {
+	var header Picture
 	var parts arena
-	w, start, tracks := wireReader{rest: encoded}, 0, 0
-	for at := 0; w.next(); at = len(encoded) - len(w.rest) {
-		if w.field != tracksField {
-			p.header.takeHeader(&w, &parts)
-		} else if tracks++; tracks > 1 && at-start >= pieceBytes {
-			p.runs, start = append(p.runs, encoded[start:at]), at
+	for w := (wireReader{rest: encoded}); w.next(); {
+		header.takeHeader(&w, &parts)
+	}
+	draft := drafts.Get().(*[]byte)
+	defer drafts.Put(draft)
+	b, w := append(header.writeHeader((*draft)[:0]), `,"tracks":[`...), wireReader{rest: encoded}
+	for w.next() {
+		if w.field == tracksField {
+			b = append(appendTrackJSON(b, &w, &parts), ',')
+		} else {
+			header.takeHeader(&w, &parts) // again, for its faults
 		}
 	}
 	if w.err != nil {
 		return nil, fmt.Errorf("the picture: %w", w.err)
 	}
-	p.runs = append(p.runs, encoded[start:])
-	return &p, nil
-}
-
-// Count returns the number of pieces. Put together in order, they are what [Picture.AppendJSON] writes.
-func (p *JSONPieces) Count() int { return len(p.runs) }
-
-// Append appends one piece. Any number of calls may run at once.
-func (p *JSONPieces) Append(b []byte, piece int) ([]byte, error) {
-	separator := ","
-	if piece == 0 {
-		b, separator = append(p.header.writeHeader(b), `,"tracks":[`...), ""
-	}
-	var parts arena
-	w := wireReader{rest: p.runs[piece]}
-	for w.next() {
-		if w.field == tracksField {
-			b, separator = appendTrackJSON(append(b, separator...), &w, &parts), ","
-		}
-	}
-	if w.err != nil {
-		return b, fmt.Errorf("the picture: %w", w.err)
-	}
-	if piece == len(p.runs)-1 {
-		b = append(b, "]}"...)
-	}
-	return b, nil
+	*draft = append(bytes.TrimSuffix(b, []byte(",")), "]}"...)
+	return bytes.Clone(*draft), nil
 }
 
 // appendTrackJSON writes the track that is a reader's current field. Its sources are most of a picture,
