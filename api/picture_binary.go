@@ -8,7 +8,6 @@ import (
 	"iter"
 	"math/bits"
 	"slices"
-	"sync"
 
 	"google.golang.org/protobuf/encoding/protowire"
 )
@@ -19,21 +18,40 @@ const (
 	digestField  = 15
 )
 
-// drafts lends the buffers in which a picture is written, before its length is known.
-var drafts = sync.Pool{New: func() any { return new([]byte) }}
+// drafts lends the buffers in which a picture is written, before its length is known. A sync.Pool lost them to the collector.
+var drafts = make(chan []byte, 6)
+
+// drafted returns a copy, of the exact size, of what write appends.
+func drafted(write func([]byte) []byte) []byte {
+	const mostKeptBytes = 16 << 20
+	var draft []byte
+	select {
+	case draft = <-drafts:
+	default:
+	}
+	draft = write(draft[:0])
+	if cap(draft) > mostKeptBytes {
+		return draft
+	}
+	exact := bytes.Clone(draft)
+	select {
+	case drafts <- draft:
+	default:
+	}
+	return exact
+}
 
 // Seal sets the picture's digest and returns its Protocol Buffers form.
 func (p *Picture) Seal() []byte { return p.SealWith(p.eachTrack) }
 
 // SealWith is Seal for a picture whose tracks come one by one, and need not be kept.
 func (p *Picture) SealWith(tracks iter.Seq[*Track]) []byte {
-	draft := drafts.Get().(*[]byte)
-	defer drafts.Put(draft)
-	b := p.putContent((*draft)[:0], tracks)
-	sum := sha256.Sum256(b)
-	p.Digest = hex.EncodeToString(sum[:])
-	*draft = putString(b, digestField, p.Digest)
-	return bytes.Clone(*draft)
+	return drafted(func(b []byte) []byte {
+		b = p.putContent(b, tracks)
+		sum := sha256.Sum256(b)
+		p.Digest = hex.EncodeToString(sum[:])
+		return putString(b, digestField, p.Digest)
+	})
 }
 
 func (p *Picture) eachTrack(yield func(*Track) bool) {

@@ -12,24 +12,23 @@ import (
 func PictureJSON(encoded []byte) ([]byte, error) {
 	var header Picture
 	var parts arena
-	for w := (wireReader{rest: encoded}); w.next(); {
+	w := wireReader{rest: encoded}
+	for w.next() {
 		header.takeHeader(&w, &parts)
 	}
-	draft := drafts.Get().(*[]byte)
-	defer drafts.Put(draft)
-	b, w := append(header.writeHeader((*draft)[:0]), `,"tracks":[`...), wireReader{rest: encoded}
-	for w.next() {
-		if w.field == tracksField {
-			b = append(appendTrackJSON(b, &w, &parts), ',')
-		} else {
-			header.takeHeader(&w, &parts) // again, for its faults
+	text := drafted(func(b []byte) []byte {
+		b = append(header.writeHeader(b), `,"tracks":[`...)
+		for w.rest = encoded; w.next(); {
+			if w.field == tracksField {
+				b = append(appendTrackJSON(b, &w, &parts), ',')
+			}
 		}
-	}
+		return append(bytes.TrimSuffix(b, []byte(",")), "]}"...)
+	})
 	if w.err != nil {
 		return nil, fmt.Errorf("the picture: %w", w.err)
 	}
-	*draft = append(bytes.TrimSuffix(b, []byte(",")), "]}"...)
-	return bytes.Clone(*draft), nil
+	return text, nil
 }
 
 // appendTrackJSON writes the track that is a reader's current field. Its sources are most of a picture,

@@ -103,7 +103,7 @@ func secondOf(timeMs int64) int64 { return (timeMs + 999) / 1000 * 1000 }
 // keyed is a report's key, and its place in its scan.
 type keyed struct {
 	key   tracking.Key
-	place int32
+	place int
 }
 
 // inOrderOfKey yields a scan's reports, and those of one label in the order sent.

@@ -2,6 +2,7 @@ package tracking
 
 import (
 	"cmp"
+	"math/bits"
 	"slices"
 	"sort"
 
@@ -65,27 +66,29 @@ func unread(batches []*Batch, read []scanCount, closedMs int64) (news []*Batch, 
 
 // hear appends each label's newest report among one site's batches, which are in order of time. The list is in order of key.
 // How the reports were batched does not matter.
-func hear(list []heard, batches []*Batch) []heard {
+func hear(list []heard, batches []*Batch, order *[]radix.Item) []heard {
 	if len(batches) == 1 {
+		list = slices.Grow(list, len(batches[0].Keys))
 		for at, key := range batches[0].Keys {
 			list = append(list, heard{key: key, batch: batches[0], at: at, firstMs: batches[0].TimeMs})
 		}
 		return list
 	}
-	type place struct{ batch, at int32 }
-	count := 0
+	// A report's place is that of its batch, above its own in the batch.
+	longest, count := 0, 0
 	for _, batch := range batches {
-		count += len(batch.Keys)
+		longest, count = max(longest, len(batch.Keys)), count+len(batch.Keys)
 	}
-	places, order := make([]place, 0, count), make([]radix.Item, 0, 2*count)
+	shift, items := bits.Len(uint(longest)), slices.Grow((*order)[:0], 2*count)
 	for k, batch := range batches {
 		for at, key := range batch.Keys {
-			order, places = append(order, radix.Item{Key: uint64(key), Place: int32(len(places))}), append(places, place{int32(k), int32(at)})
+			items = append(items, radix.Item{Key: uint64(key), Place: k<<shift | at})
 		}
 	}
-	radix.Sort(order)
-	for _, item := range order {
-		batch, at := batches[places[item.Place].batch], int(places[item.Place].at)
+	radix.Sort(items)
+	*order, list = items, slices.Grow(list, longest+longest/4)
+	for _, item := range items {
+		batch, at := batches[item.Place>>shift], item.Place&(1<<shift-1)
 		if last := len(list) - 1; last >= 0 && list[last].key == Key(item.Key) {
 			list[last].batch, list[last].at, list[last].previousMs = batch, at, list[last].batch.TimeMs
 		} else {

@@ -132,8 +132,9 @@ func layOut(s *scene.Scene, sites siteList, vessels []vessel, now *moment) {
 }
 
 // emptied returns an empty list with room for so many, and some to spare if it has to be a new one. Unlike slices.Grow, it copies nothing.
+// It lets go of one that is far too long, as after a cold start, which the collector would read through for ever.
 func emptied[T any](list []T, room int) []T {
-	if cap(list) < room {
+	if cap(list) < room || cap(list) > 4*room+1024 {
 		return make([]T, 0, room+room/4)
 	}
 	return list[:0]

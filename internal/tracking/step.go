@@ -143,10 +143,12 @@ type instant struct {
 	// By site: its batches up to that time, and the time up to which it has said all that it will.
 	upTo    [][]*Batch
 	heardMs []int64
+	// plain is by site, and made when first needed. See plainPlaces.
+	plain [][]int32
 }
 
 func (s *Step) at(timeMs int64) *instant {
-	then := &instant{s, timeMs, slices.Clone(s.batches()), make([]int64, len(s.now.Sites))}
+	then := &instant{s, timeMs, slices.Clone(s.batches()), make([]int64, len(s.now.Sites)), make([][]int32, len(s.now.Sites))}
 	for site, batches := range then.upTo {
 		end, _ := slices.BinarySearchFunc(batches, timeMs+1, func(b *Batch, timeMs int64) int { return cmp.Compare(b.TimeMs, timeMs) })
 		newestMs := s.memory.sites[site].newestMs
@@ -170,23 +172,59 @@ func (s *instant) setBack(in *input, m member) bool {
 		return !in.superseded
 	}
 	in.key, in.superseded = in.keyAt(s.timeMs), false
-	if in.sinceMs > s.timeMs || !s.lookUp(in, float64(m.at)/float64(len(s.memory.sites[m.site].strands))) {
+	if at := s.plainPlaces(m.site)[m.at]; at != none {
+		in.takeFrom(s.upTo[m.site][len(s.upTo[m.site])-1], int(at))
+		return true
+	}
+	if in.sinceMs > s.timeMs || !s.lookUp(in) {
 		return false
 	}
 	return newest.had(in.key, in.timeMs) && s.owns(m, &in.strand)
 }
 
+// plainPlaces returns the place of each of a site's strands in its last batch up to the instant, or none where that takes a closer
+// look. Both are in order of key, so one pass finds them all, at a tenth of the cost of a search for each.
+func (s *instant) plainPlaces(site int32) []int32 {
+	if s.plain[site] != nil {
+		return s.plain[site]
+	}
+	strands, last := s.memory.sites[site].strands, new(Batch)
+	if batches := s.upTo[site]; len(batches) > 0 {
+		last = batches[len(batches)-1]
+	}
+	places, at := make([]int32, len(strands)), 0
+	for k := range strands {
+		t := &strands[k]
+		for at < len(last.Keys) && last.Keys[at] < t.key {
+			at++
+		}
+		if places[k] = none; at < len(last.Keys) && last.Keys[at] == t.key && max(t.sinceMs, t.relabelledMs) <= last.TimeMs {
+			places[k] = int32(at)
+		}
+	}
+	for _, contested := range s.holders()[site] {
+		for _, k := range contested {
+			places[k] = none
+		}
+	}
+	s.plain[site] = places
+	return places
+}
+
+func (in *input) takeFrom(b *Batch, at int) {
+	in.report, in.batch, in.longLabel, in.timeMs = &b.readings[at], b, b.longLabel(at), b.TimeMs
+}
+
 // lookUp gives an input the newest report with its key, and reports whether there is one.
-// The key is likely to lie some share of the way through a scan's.
-func (s *instant) lookUp(in *input, share float64) bool {
+func (s *instant) lookUp(in *input) bool {
 	const mostSearched = 64
 	t, site, batches := &in.strand, int(in.site), s.upTo[in.site]
 	for k, b := range slices.Backward(batches) {
 		if len(batches)-k > mostSearched && b.TimeMs != batches[k+1].TimeMs {
 			return false
 		}
-		if at, found := searchNear(b.Keys, t.key, share); found {
-			t.report, in.batch, t.longLabel, t.timeMs = &b.readings[at], b, b.longLabel(at), b.TimeMs
+		if at, found := slices.BinarySearch(b.Keys, t.key); found {
+			in.takeFrom(b, at)
 			return true
 		}
 	}
@@ -202,24 +240,13 @@ func (s *instant) lookUp(in *input, share float64) bool {
 	return found
 }
 
-// searchNear is a binary search that first tries the keys around some share of the way, which saves most of its misses of the cache.
-func searchNear(keys []Key, key Key, share float64) (at int, found bool) {
-	const reach = 12
-	guess := int(share * float64(len(keys)))
-	if low, high := max(0, guess-reach), min(len(keys), guess+reach); low < high && keys[low] <= key && key <= keys[high-1] {
-		at, found = slices.BinarySearch(keys[low:high], key)
-		return low + at, found
-	}
-	return slices.BinarySearch(keys, key)
-}
-
 // Report returns the report, as it was sent, that a source of one of the step's pictures names.
 func (s *Step) Report(site int, label string, timeMs int64) (api.Report, bool) {
 	if site >= len(s.memory.sites) {
 		return api.Report{}, false
 	}
 	t := input{strand: strand{key: KeyOf(label)}, member: member{site: int32(site)}}
-	if s.at(timeMs).lookUp(&t, 0) && t.timeMs == timeMs {
+	if s.at(timeMs).lookUp(&t) && t.timeMs == timeMs {
 		if t.batch != nil {
 			return t.batch.Report(t.key)
 		}

@@ -12,6 +12,7 @@ import (
 	"coastpic/internal/tracking/nearby"
 	"coastpic/internal/tracking/parallel"
 	"coastpic/internal/tracking/prefetch"
+	"coastpic/internal/tracking/radix"
 	"coastpic/internal/tracking/scene"
 )
 
@@ -38,7 +39,7 @@ const mostStrands = 24_000
 func stitch(before siteList, vessels []vessel, now *moment) siteList {
 	sites, batches := make(siteList, len(now.Sites)), bySite(now.Batches, len(now.Sites))
 	copy(sites, before)
-	parallel.Ranges(len(sites), 4, func(first, end int) {
+	parallel.Ranges(len(sites), 8, func(first, end int) {
 		s := stitcher{now: now, vessels: vessels}
 		for number := first; number < end; number++ {
 			s.site, s.described = &sites[number], &now.Sites[number]
@@ -61,6 +62,7 @@ type stitcher struct {
 	described *coast.Site
 
 	heard     []heard
+	order     []radix.Item
 	continues []int32 // beside heard: a strand, or none
 	taken     []bool  // beside the strands
 	loose     []int32 // of heard: those that their labels do not settle
@@ -82,7 +84,7 @@ func (s *stitcher) stitch(batches []*Batch) {
 	}
 	open := batches
 	batches, s.site.read = unread(open, s.site.read, s.now.closedMs)
-	s.heard, s.leftMs = newestOf(withoutOvertaken(hear(s.heard[:0], batches), open, s.site.newestMs), mostStrands), nil
+	s.heard, s.leftMs = newestOf(withoutOvertaken(hear(s.heard[:0], batches, &s.order), open, s.site.newestMs), mostStrands), nil
 	s.site.jitter = cmp.Or(s.site.jitter, firstJitter)
 	jitter := s.followLabels()
 	s.pairLoose()

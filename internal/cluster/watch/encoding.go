@@ -21,9 +21,9 @@ const (
 )
 
 const (
-	// An encoding is dropped once nobody has asked for it for this long: JSON is large.
-	// The readers of a revision all want it at once, and there can be nine a second.
-	encodingIdle, revisionIdle = 1500 * time.Millisecond, 400 * time.Millisecond
+	// An encoding is dropped once nobody has asked for it for this long. JSON is large, and so are nine revisions a second.
+	// Their readers all want them at once.
+	encodingIdle, briefIdle = 1500 * time.Millisecond, 400 * time.Millisecond
 	// A version that is still not to be had after this long is of no use to a stream.
 	encodingTimeout, revisionTimeout = 5 * time.Second, 1200 * time.Millisecond
 )
@@ -133,9 +133,9 @@ func (all *encodings) sweep() {
 			return false
 		case e.err != nil:
 			return true
-		case name.eager():
+		case name.eager() && name.form != jsonForm:
 			return time.Since(e.wanted) > encodingIdle
 		}
-		return time.Since(e.wanted) > revisionIdle
+		return time.Since(e.wanted) > briefIdle
 	})
 }

@@ -46,7 +46,7 @@ func (x *Index) Add(p *gaussian.Point, item int32) {
 func (x *Index) Sort() {
 	x.order, x.entries = slices.Grow(x.order[:0], 2*len(x.added)), x.entries[:0]
 	for i := range x.added {
-		x.order = append(x.order, radix.Item{Key: radix.Float(x.added[i].lon), Place: int32(i)})
+		x.order = append(x.order, radix.Item{Key: radix.Float(x.added[i].lon), Place: i})
 	}
 	radix.Sort(x.order)
 	for i := range x.order {

@@ -11,7 +11,7 @@ import (
 // Item is a thing's key, and its place in some list.
 type Item struct {
 	Key   uint64
-	Place int32
+	Place int
 }
 
 // Sort puts items in order of key, and leaves equals in the order that they had. It uses the room beyond them, if there is as much again.
@@ -59,7 +59,7 @@ func deal(to, from []Item, shift int) {
 func Order(count int, keyOf func(place int) uint64) []Item {
 	items := make([]Item, count, 2*count)
 	for place := range items {
-		items[place] = Item{keyOf(place), int32(place)}
+		items[place] = Item{keyOf(place), place}
 	}
 	Sort(items)
 	return items

@@ -12,13 +12,13 @@ import (
 func TestOrderIsThatOfAStableSort(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 1))
 	for count := range 300 {
-		numbers, want := make([]float64, count), make([]int32, count)
+		numbers, want := make([]float64, count), make([]int, count)
 		for i := range numbers {
-			numbers[i], want[i] = float64(random.IntN(count+1)-count/2)/float64(1+count%7), int32(i)
+			numbers[i], want[i] = float64(random.IntN(count+1)-count/2)/float64(1+count%7), i
 		}
-		slices.SortStableFunc(want, func(a, b int32) int { return cmp.Compare(numbers[a], numbers[b]) })
+		slices.SortStableFunc(want, func(a, b int) int { return cmp.Compare(numbers[a], numbers[b]) })
 		got := radix.Order(count, func(i int) uint64 { return radix.Float(numbers[i]) })
-		if !slices.EqualFunc(got, want, func(item radix.Item, place int32) bool { return item.Place == place }) {
+		if !slices.EqualFunc(got, want, func(item radix.Item, place int) bool { return item.Place == place }) {
 			t.Fatalf("%v were put in the order %v", numbers, got)
 		}
 	}
