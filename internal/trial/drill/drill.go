@@ -3,6 +3,7 @@
 package drill
 
 import (
+	"cmp"
 	"slices"
 
 	"coastpic/api"
@@ -18,8 +19,10 @@ type Judge struct {
 
 	origins   map[label]int32 // the vessel that each label last followed
 	sightedMs map[int32]int64 // when a report last followed each vessel
-	// distressMs is when the first report in distress arrived, for each vessel.
-	distressMs map[int32]int64
+	// distressMs is when the first report in distress arrived, for each MMSI. Its label says less: a radar may
+	// pin a beacon's MMSI and status on a ship that passes.
+	distressMs map[uint32]int64
+	mmsis      map[int32]uint32
 	spoofers   map[int32]int64 // when each began
 	farOff     map[int32]bool  // the spoofers that came to lie by more than a hull could explain, or share an MMSI
 	moored     map[int32]bool  // as each was last
@@ -43,7 +46,7 @@ type alert struct {
 func NewJudge(run truth.Run, zones []api.Zone) *Judge {
 	return &Judge{
 		run: run, zones: zones, origins: map[label]int32{}, sightedMs: map[int32]int64{},
-		distressMs: map[int32]int64{}, spoofers: map[int32]int64{}, farOff: map[int32]bool{}, moored: map[int32]bool{},
+		distressMs: map[uint32]int64{}, mmsis: map[int32]uint32{}, spoofers: map[int32]int64{}, farOff: map[int32]bool{}, moored: map[int32]bool{},
 	}
 }
 
@@ -64,7 +67,7 @@ func (j *Judge) Truth(second truth.Second) {
 		if v.SpoofedM > spoofM || v.Strata.Has(truth.SharedMMSI) {
 			j.farOff[v.ID] = true
 		}
-		j.moored[v.ID] = v.Strata.Has(truth.Moored)
+		j.moored[v.ID], j.mmsis[v.ID] = v.Strata.Has(truth.Moored), cmp.Or(v.MMSI, j.mmsis[v.ID])
 	}
 	j.vesselS += float64(len(second.Vessels))
 	j.passes.follow(second.TimeMs, slices.DeleteFunc(slices.Clone(second.Vessels), j.unreported(second.TimeMs)))
@@ -89,8 +92,8 @@ func (j *Judge) Arrival(arrival *api.Arrival) {
 		if report.Status.Value != aground && report.Status.Value != beaconActive {
 			continue
 		}
-		if vessel := j.origins[label{arrival.Scan.Site, report.Label}]; j.distressMs[vessel] == 0 {
-			j.distressMs[vessel] = arrival.ReceivedMs
+		if j.distressMs[report.MMSI] == 0 {
+			j.distressMs[report.MMSI] = arrival.ReceivedMs
 		}
 	}
 }

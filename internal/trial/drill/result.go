@@ -126,7 +126,7 @@ func (j *Judge) judgeIncidents(r *Result) {
 		vessel, atMs := incident.Vessels[0], incident.AtMs
 		switch incident.Kind {
 		case truth.Beacon, truth.Grounding:
-			if reportMs := j.distressMs[vessel]; reportMs != 0 {
+			if reportMs := j.distressMs[j.mmsis[vessel]]; reportMs != 0 {
 				r.count(Distress, j.alerted(api.AlertDistress, atMs, reportMs+2000, vessel))
 			}
 		case truth.SwitchOff:
