@@ -11,7 +11,7 @@ import (
 )
 
 // pinned is the rules' number, and the digest of what they make of one recording.
-const pinned = "fusion-68 101c87e9b8a10551"
+const pinned = "fusion-69 da415bf9ce905702"
 
 // Replicas under one number must publish the same bytes, so no change of output may pass without a new one.
 func TestTheRulesHaveNotChangedUnderTheirNumber(t *testing.T) {

@@ -38,13 +38,16 @@ func TestADoubleThatIsPassedOnGetsNoMoreVotes(t *testing.T) {
 
 func TestADoubleTooFarOffToFuseIsListedAtNoWeight(t *testing.T) {
 	s, v := newSea(t), ship{ve: 5}
-	s.run(20, func() {
+	scans := func() {
 		s.report(radarA, v, ship{label: "2", e: 100, ve: 5})
 		s.report([]string{"b", "c"}, v)
-	})
+	}
+	s.run(14, scans)
 	if s.wantTracks(1); s.tracks[0].Sources[3].Weight != 0 {
 		t.Errorf("the sources are %+v", s.tracks[0].Sources)
 	}
+	s.run(6, scans)
+	s.wantTracks(2) // one that lasts is a craft that the others cannot see
 }
 
 func TestTwoMMSIsAreTwoVesselsHoweverClose(t *testing.T) {

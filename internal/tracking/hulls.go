@@ -13,16 +13,21 @@ import (
 // shape is what is remembered of a vessel's hull.
 type shape struct {
 	hull     hull.Hull
-	excessM2 float64 // the slow mean of its echoes' squared scatter along the hull, beyond what they allow
+	excessM2 float64        // the slow mean of its echoes' squared scatter along the hull, beyond what they allow
+	scatter  gaussian.Plane // the same in all directions, which shows how a still ship lies
 	// echoesM is the mean way, east and north, from where its broadcast puts its centre to its echoes, over checkedS seconds.
 	echoesM  [2]float64
 	checkedS int32
 	// misplaced is added to its broadcast's covariance, for the chance that it describes itself wrongly. Only fusion does so:
 	// association would let the broadcast wander off to a neighbour's echoes, which would then bear the doubt out.
 	misplaced gaussian.Plane
-	stated    bool // its broadcast gives a length
-	crowded   bool // it lies still among others
-	piece     bool // it is only a part of its host's hull
+	// ownOdds is the mean, over weighedS seconds, of the log odds that it is not a piece of another's hull.
+	ownOdds  float64
+	weighedS int32
+	partOf   gaussian.Plane // is added to its echoes' covariance, for the chance that it is
+	stated   bool           // its broadcast gives a length
+	crowded  bool           // it lies still among others
+	piece    bool           // it is only a part of its host's hull
 }
 
 // measureHulls brings each vessel's size and axis up to date, with the pieces that it had a second ago.
@@ -41,7 +46,7 @@ func measureHulls(vessels []vessel, s *scene.Scene, sites siteList, now *moment)
 				particulars = fix.particulars
 			}
 		}
-		v.hull = hull.Stated(particulars, hull.AxisOf(heading, group.Ve, group.Vn))
+		v.hull = hull.Stated(particulars, v.axis(heading, group))
 		v.stated = v.hull.LengthM > 0
 		seen := echoesOf(int32(g), pieces[int32(g)], s)
 		v.crowded = !isUnderWay(group) && isCrowded(int32(g), vessels, s)
@@ -52,10 +57,19 @@ func measureHulls(vessels []vessel, s *scene.Scene, sites siteList, now *moment)
 		if fix == nil {
 			v.checkedS, v.misplaced = 0, gaussian.Plane{}
 		} else {
-			v.check(&seen, broadcastFrom(group, s), fix.report.Status.Given, now)
+			v.check(&seen, broadcastFrom(group, s), particulars, fix.report.Status.Given, now)
 		}
 		group.Spread = now.echoOf(v)
 	})
+}
+
+// axis returns the way that a vessel points. The course of one that may be still is only its trackers' noise.
+func (h *shape) axis(heading api.Optional[float64], g *scene.Group) hull.Axis {
+	const mostNoiseMps = 2
+	if heading.Given || isUnderWay(g) || g.Speed2() > mostNoiseMps*mostNoiseMps {
+		return hull.AxisOf(heading, g.Ve, g.Vn)
+	}
+	return hull.AxisAlong(h.scatter)
 }
 
 // isCrowded reports whether a still vessel has too little room to be a long ship at anchor. What looks like a hull is then a row of boats.
@@ -82,7 +96,8 @@ func isCrowded(g int32, vessels []vessel, s *scene.Scene) bool {
 // lengthen takes in one second's echoes, by how much more they are scattered along the hull than a point's would be. That
 // takes more scatter where hulls are in doubt. A hull shows its length only now and then, and keeps it in between.
 func (h *shape) lengthen(seen *echoes, now *moment) {
-	const amongHulls, amongPoints, upGain, downGain = 2.0, 3.5, 0.1, 0.03
+	const amongHulls, amongPoints, upGain, downGain, axisGain = 2.0, 3.5, 0.1, 0.03, 0.08
+	h.scatter = h.scatter.Plus(axisGain, seen.scatter.Plus(-1, seen.cov).Plus(-1, h.scatter))
 	allowance := amongPoints
 	if !h.crowded {
 		allowance += float64(now.known.solidity.proven() * (amongHulls - amongPoints))
@@ -95,7 +110,7 @@ func (h *shape) lengthen(seen *echoes, now *moment) {
 }
 
 // check holds the centre that a broadcast gives against the echoes.
-func (h *shape) check(seen *echoes, centre gaussian.Vector, isShip bool, now *moment) {
+func (h *shape) check(seen *echoes, centre gaussian.Vector, particulars *api.Particulars, isShip bool, now *moment) {
 	const longestS, noiseShare = 20, 0.7
 	if seen.feeds == 0 {
 		h.checkedS, h.misplaced = 0, gaussian.Plane{}.Plus(now.known.solidity.share(), h.hull.Unchecked(isShip))
@@ -106,7 +121,7 @@ func (h *shape) check(seen *echoes, centre gaussian.Vector, isShip bool, now *mo
 	h.echoesM[0] += float64(gain * (seen.mean.E - centre.E - h.echoesM[0]))
 	h.echoesM[1] += float64(gain * (seen.mean.N - centre.N - h.echoesM[1]))
 	noise := gaussian.Plane{}.Plus(noiseShare/math.Sqrt(max(1, seen.feeds)), seen.cov)
-	h.misplaced = gaussian.Plane{}.Plus(now.known.solidity.proven(), h.hull.Misplaced(h.stated, h.echoesM, noise))
+	h.misplaced = gaussian.Plane{}.Plus(now.known.solidity.proven(), h.hull.Misplaced(particulars, h.echoesM, noise))
 }
 
 // broadcastFrom returns the way from a group's consensus to its sharpest broadcast, which it must have.
@@ -185,21 +200,13 @@ func (m *moment) echoOf(v *vessel) gaussian.Plane {
 	return gaussian.Plane{}.Plus(m.known.solidity.share(), v.hull.Echo())
 }
 
-// blurOf is echoOf as fusion takes it. A vessel whose size is not stated may be longer than it has yet shown.
+// blurOf is echoOf as fusion takes it: less, since the gates must hold the ends, but ends seen together make a middle.
+// A vessel whose size is not stated may be longer than it has yet shown, or a piece of its neighbour.
 func (m *moment) blurOf(v *vessel) gaussian.Plane {
-	const likelyM = 30
+	const likelyM, fused = 32, 0.5
 	lengthM := likelyM * m.known.solidity.proven()
 	if v.stated || v.hull.LengthM >= lengthM {
-		return m.echoOf(v)
+		return v.partOf.Plus(fused, m.echoOf(v))
 	}
-	return v.hull.Of(lengthM).Echo()
-}
-
-// splitting returns a vessel's length if it is long enough for a radar to make two tracks of it, or else 0.
-func (m *moment) splitting(v *vessel) float64 {
-	const shipM = 60
-	if v.hull.LengthM > shipM && m.known.solidity.proven() > 0.5 {
-		return v.hull.LengthM
-	}
-	return 0
+	return v.partOf.Plus(fused, v.hull.Of(lengthM).Echo())
 }

@@ -241,20 +241,60 @@ func TestADarkVesselAmongHullsIsNotTakenForAPoint(t *testing.T) {
 	s.wantCovered(ship{})
 }
 
-// Two radars of three tell a craft from the ship that it is beside, which by itself leaves the matter in doubt.
-func TestDoubtAboutAPieceGoesByWhatItWas(t *testing.T) {
-	heard := []ship{tanker.broadcast(bridgeAft)}
-	for _, test := range []struct {
-		asideM               float64
-		radarsBefore, tracks int
-	}{{52, 1, 2}, {35, 3, 3}} {
-		s, both := newSea(t), []ship{tanker, tanker.moved(130, test.asideM).called("craft")}
-		seen := [][]ship{wholeHull, wholeHull, wholeHull}
-		for k := range test.radarsBefore {
-			seen[k] = both
+// Two radars of three see two things, 150 m apart in line. It is the third that tells what they are.
+func TestTwoTracksAreOneHullIfAnotherRadarHasOneBetweenThem(t *testing.T) {
+	both := []ship{tanker, tanker.moved(150, 0).called("2")}
+	for thirdM, tracks := range map[float64]int{0: 3, 60: 2} {
+		s := newSea(t)
+		s.amongHulls(10, nil)
+		s.run(30, func() {
+			s.report(radarA, both...)
+			s.report(radarB, both...)
+			s.report([]string{"c"}, tanker.moved(thirdM, 0))
+		})
+		if shown := slices.DeleteFunc(s.tracks, func(t api.Track) bool { return t.MMSI != 0 }); len(shown) != tracks-1 {
+			t.Errorf("with the third %v m from the first, %d are shown", thirdM, len(shown))
 		}
-		s.amongHulls(30, heard, seen...)
-		s.amongHulls(20, heard, both, both, wholeHull)
-		s.wantTracks(test.tracks)
 	}
+}
+
+func TestACraftThatHasBeenToldFromAShipIsNotSwallowedInAMoment(t *testing.T) {
+	s, heard := newSea(t), []ship{tanker.broadcast(bridgeAft)}
+	both := []ship{tanker, tanker.moved(130, 35).called("craft")}
+	s.amongHulls(30, heard, both, both, both)
+	s.amongHulls(2, heard, both, both, both[1:]) // one radar loses the ship
+	s.wantTracks(3)
+}
+
+func TestAnAnchoredShipWhoseCompassIsOutIsOneTrack(t *testing.T) {
+	s, heard, echo := newSea(t), ship{}.broadcast(bridgeAft), []ship{{}}
+	heard.heading = api.Some(0.0)
+	s.amongHulls(30, []ship{heard}, echo, echo, echo)
+	s.wantTracks(2)
+}
+
+func TestAStillShipLiesAlongItsEchoesWhateverCourseTheirNoiseGivesIt(t *testing.T) {
+	s, still := newSea(t), ship{vn: 0.9, sigmaMps: 2}
+	ends := []ship{still.moved(-70, 0).called("stern"), still.moved(70, 0).called("bow")}
+	s.amongHulls(30, nil, ends, []ship{still}, []ship{still})
+	s.wantTracks(2)
+	if cov := s.wantCovered(still).Cov; cov[gaussian.EE] < 2*cov[gaussian.NN] {
+		t.Errorf("its covariance is %.0f", cov)
+	}
+}
+
+func TestAnAntennaSaidToBeExactlyAmidshipsIsSoonDoubted(t *testing.T) {
+	s, heard := newSea(t), tanker.broadcast(&api.Particulars{ToBowM: 150, ToSternM: 150}).moved(55, 0)
+	s.amongHulls(30, []ship{heard}, wholeHull, wholeHull, wholeHull)
+	s.wantCovered(tanker)
+}
+
+func TestABoatIsNotTheWakeOfOneThatCameLater(t *testing.T) {
+	s, first, second := newSea(t), ship{ve: 1, sigma: 3}, ship{label: "2", n: 28, ve: 1, sigma: 2}
+	s.steadily(20, radarA, first)
+	s.run(20, func() {
+		s.report(radarA, first, second)
+		s.report(radarB, second)
+	})
+	s.wantTracks(2)
 }

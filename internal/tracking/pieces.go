@@ -1,18 +1,53 @@
 package tracking
 
 import (
+	"math"
+
 	"coastpic/internal/tracking/associate"
+	"coastpic/internal/tracking/gaussian"
 	"coastpic/internal/tracking/parallel"
+	"coastpic/internal/tracking/portable"
 	"coastpic/internal/tracking/scene"
 )
 
 // A radar makes two tracks of a long hull, one for each end, and each radar splits it in its own time. Two small craft
-// look the same to that radar. The other sites tell which it is: they report both craft, and one hull.
+// look the same to that radar. The other sites tell which it is: of a hull they have one track, in the middle.
+//
+// A length that was learned from pieces has no say here. It would bear itself out, until a row of boats was one ship.
+
+// These are natural logarithms of the odds that a group is a vessel of its own. They began as a logistic regression's (journal/hulls.md).
+const (
+	// It lies on a hull of stated length; or beside a vessel that states none; or within a boat's length of one that more sites see.
+	onStated, onUnstated, onBoat = -4.0, -3.2, -1.0
+	// The less likely a dark hull is to be so long; and what looks like one in a crowd is a row of boats.
+	perUnstatedM, inCrowd = 0.008, 3.5
+	// Craft keep company with a ship under way, and keep clear of one at anchor.
+	underWay = 0.8
+	// For each squared sigma that it lies to the side of the hull; each feed that sees two; and each that sees one.
+	perAside, perBoth, perOne = 0.4, 0.47, -0.55
+	// What a feed that sees one says by where it sees that counts for this much, and a broadcast for the second.
+	byEcho, byBroadcast = 0.4, 0.7
+	// No second counts for more than the first, and a piece stays one up to the second.
+	surelyOwn, staying = 4.0, 0.5
+)
 
 // tetherPieces makes each group that is only a part of some hull a guest of that hull's vessel.
 func tetherPieces(hosts []int32, vessels []vessel, s *scene.Scene, now *moment) {
+	const doubtful, kept = 2, 0.92
 	wholes := make([]int32, len(vessels))
-	parallel.Each(len(vessels), 256, func(g int) { wholes[g] = wholeOf(int32(g), vessels, s, now) })
+	parallel.Each(len(vessels), 256, func(g int) {
+		v := &vessels[g]
+		whole, odds := wholeOf(int32(g), vessels, s, now)
+		if wholes[g] = none; v.isPiece(odds) {
+			wholes[g] = whole
+		}
+		if whole != none && v.ownOdds < doubtful { // if it is a piece, the centre lies at least half way there
+			d := s.Groups[g].From(&s.Groups[whole].Point, s.Groups[g].Scale)
+			v.partOf = gaussian.Plane{}.Plus(0.5/(1+portable.Exp(v.ownOdds)), gaussian.Outer(d.E, d.N))
+		} else if v.partOf = (gaussian.Plane{}).Plus(kept, v.partOf); v.partOf.EE+v.partOf.NN < 1 { // the rest may only be out of sight
+			v.partOf = gaussian.Plane{}
+		}
+	})
 	for g, whole := range wholes {
 		if vessels[g].piece = whole != none && !leadsTo(hosts, whole, int32(g)); vessels[g].piece {
 			hosts[g] = whole
@@ -20,97 +55,121 @@ func tetherPieces(hosts []int32, vessels []vessel, s *scene.Scene, now *moment) 
 	}
 }
 
-// wholeOf returns the vessel that a group is likeliest to be a part of, or none.
-func wholeOf(g int32, vessels []vessel, s *scene.Scene, now *moment) int32 {
-	const reachM = 300
-	group := &s.Groups[g]
-	if group.Voices == 0 || group.MMSI != 0 || group.Standing == scene.Ended {
-		return none
+// isPiece takes one second's odds into their slow mean, and reports whether that makes the group a piece.
+func (h *shape) isPiece(odds float64) bool {
+	const longestS = 8
+	h.weighedS = min(h.weighedS+1, longestS)
+	h.ownOdds += (odds - h.ownOdds) / float64(h.weighedS)
+	return h.ownOdds < 0 || h.piece && h.ownOdds < staying
+}
+
+// wholeOf returns the vessel that a group is likeliest to be a part of, or none, and the odds against that.
+func wholeOf(g int32, vessels []vessel, s *scene.Scene, now *moment) (whole int32, least float64) {
+	const boatM, longestM = 30, 300
+	group, solid, reachM := &s.Groups[g], now.known.solidity.proven() >= 0.5, float64(boatM)
+	if whole, least = none, surelyOwn; group.Voices == 0 || group.MMSI != 0 || group.Standing == scene.Ended {
+		return whole, least
 	}
-	whole, least := int32(none), 0.0
+	if solid {
+		reachM = longestM
+	}
 	for h := range s.Around(&group.Point, group.Scale, reachM, reachM) {
 		other := &s.Groups[h]
-		if h == g || other.Standing != scene.Current || associate.Distinct(group, other) {
+		if h == g || other.Standing != scene.Current || associate.Distinct(group, other) || !leads(vessels, s, h, g) {
 			continue
 		}
-		if other.MMSI == 0 && !outranks(vessels, s, h, g) {
-			continue
+		d, odds := group.From(&other.Point, group.Scale), surelyOwn
+		lone := vessels[g].feeds < corroborated && group.Voices < other.Voices
+		cameFirst := vessels[g].shown && vessels[g].foundedMs < vessels[h].foundedMs
+		if lone && !cameFirst && d.LengthM2() < boatM*boatM { // however it moves, since it may be the wake
+			const splitChance = 0.3
+			odds = onBoat + associate.Poll(s, group, other, splitChance)
+		} else if byPlace, possible := vessels[h].offHull(group, other, d); solid && possible {
+			odds = byPlace + testimony(group, other, d, s)
 		}
-		if odds, possible := offHull(g, h, vessels, s, now); possible && odds < least {
+		if odds < least {
 			whole, least = h, odds
 		}
 	}
-	return whole
+	return whole, least
 }
 
-// These are natural logarithms of the odds that a group is a vessel of its own.
-const (
-	// It is on a hull of known length. Among still vessels the vote starts from other odds, which a hull leaves no room for.
-	withinHull, withinStill = -3.0, -5.0
-	// It is within a boat's length of a vessel that more sites see.
-	withinBoat = -1.0
-	// For each metre that the hull would have to be longer than is known, and each squared sigma that it lies to the side.
-	perUnknownM, perAside = 0.01, 0.5
-	// It was a piece a second ago; or it has been shown for some time.
-	staying, established = -1.5, 2.0
-)
-
-// A radar splits a long hull this often; and so seldom in a way that leaves one track in the middle.
-const splitChance, centredChance = 0.3, 0.08
-
-// offHull returns the log odds that one group is a vessel of its own, and not a part of another's hull, if it can be that.
-func offHull(g, h int32, vessels []vessel, s *scene.Scene, now *moment) (odds float64, possible bool) {
-	part, whole, v := &s.Groups[g], &s.Groups[h], &vessels[g]
-	if odds, possible = byPlace(part, whole, v, &vessels[h], now); !possible {
-		return 0, false
+// leads reports whether one group would be the whole, and another the part, if they were one hull. Once they are, they keep their roles.
+func leads(vessels []vessel, s *scene.Scene, a, b int32) bool {
+	switch {
+	case s.Groups[a].MMSI != 0, vessels[b].piece && vessels[b].host == a:
+		return true
+	case vessels[a].piece && vessels[a].host == b:
+		return false
 	}
-	if v.piece {
-		odds += staying
-	} else if v.shown && now.TimeMs-v.namedMs > youngMs {
-		odds += established
-	}
-	splitting := splitChance
-	if whole.MMSI != 0 && isCentred(part, whole, s) {
-		splitting = centredChance
-	}
-	return odds + associate.Poll(s, part, whole, splitting), true
+	return outranks(vessels, s, a, b) || a < b && !outranks(vessels, s, b, a)
 }
 
-// byPlace returns what a part's place and motion add to the odds of offHull.
-func byPlace(part, whole *scene.Group, v, host *vessel, now *moment) (odds float64, possible bool) {
-	const boatM, asideGate, shortestM, longestM = 30, 12, 30, 400
-	d := part.From(&whole.Point, part.Scale)
-	lone := v.feeds < corroborated && part.Voices < whole.Voices
-	if lone && d.LengthM2() < boatM*boatM { // however it moves, since it may be the wake
-		return withinBoat, true
-	}
-	neededM, aside := host.hull.Place(d.E, d.N, part.Cov.Position().Plus(1, whole.Cov.Position()))
-	if aside > asideGate || !moveAlike(d, &part.Cov, &whole.Cov) {
+// offHull returns the odds that a part is not of this hull, by the way to it from the whole, if it can be.
+func (h *shape) offHull(part, whole *scene.Group, d gaussian.Vector) (odds float64, possible bool) {
+	const asideGate, shipM, longestM = 12, 60, 400
+	if h.stated && h.hull.LengthM < shipM || !moveAlike(d, &part.Cov, &whole.Cov) {
 		return 0, false
 	}
-	switch lengthM := max(now.splitting(host), now.splitting(v)); {
-	case lengthM > 0 && neededM < lengthM:
-		if odds = withinHull; !isUnderWay(whole) {
-			odds = withinStill
+	neededM, aside := h.hull.Place(d.E, d.N, part.Cov.Position().Plus(1, whole.Cov.Position()))
+	apartM := math.Sqrt(d.LengthM2())
+	switch {
+	case !h.stated:
+		odds, possible = onUnstated+float64(perUnstatedM*apartM), aside <= asideGate && neededM <= longestM
+		if h.crowded {
+			odds += inCrowd
 		}
-	case host.stated, host.crowded, neededM < shortestM, neededM > longestM, now.known.solidity.proven() < 0.5:
-		return 0, false
-	default:
-		odds = float64(perUnknownM * (neededM - lengthM))
+	case aside <= asideGate && neededM <= h.hull.LengthM:
+		odds, possible = onStated, true
+	default: // a still ship has no course to show that its compass is out
+		odds, aside, possible = onStated, asideGate, !isUnderWay(whole) && apartM < h.hull.LengthM
 	}
-	return odds + float64(perAside*aside), true
+	if isUnderWay(whole) {
+		odds += underWay
+	}
+	return odds + float64(perAside*aside), possible
 }
 
-// isCentred reports whether the sites that see both a part and a broadcasting ship have the ship's track in its middle.
-// Those that split a hull do not: they have one track towards each end.
-func isCentred(part, whole *scene.Group, s *scene.Scene) bool {
-	const nearer = 0.4
-	centre := broadcastFrom(whole, s)
-	limitM2, beyondM2 := float64(nearer*nearer*part.From(&whole.Point, whole.Scale).Plus(-1, centre).LengthM2()), 0.0
-	for source := range s.Voices(whole) {
-		if source.MMSI == 0 && source.Standing == scene.Current && s.Reports(part, source.Site) {
-			beyondM2 += source.From(&whole.Point, whole.Scale).Plus(-1, centre).LengthM2() - limitM2
+// testimony returns what the sites add to those odds. Those that see two say where the ends are. Each of the others speaks
+// for one hull if its track is nearer to the middle than to its own group's end.
+func testimony(part, whole *scene.Group, d gaussian.Vector, s *scene.Scene) (odds float64) {
+	const wander, mostSaid = 0.02, 2 // the first is a share of the squared distance between the ends
+	type sighting struct{ atM, varianceM2, weight float64 }
+	var ends, infos [2]float64
+	singles := [2][]sighting{make([]sighting, 0, 16), make([]sighting, 0, 16)}
+	way := gaussian.Vector{}.Plus(1/math.Sqrt(1+d.LengthM2()), d)
+	groups := [2]*scene.Group{part, whole}
+	for k, g := range groups {
+		for source := range s.Voices(g) {
+			if passedOn := source.MMSI != 0 && g.MMSI != 0 && !source.Broadcast; passedOn || source.Standing != scene.Current {
+				continue
+			}
+			from, worth := source.From(&whole.Point, whole.Scale), float64(source.Worth)
+			atM, varianceM2 := float64(from.E*way.E)+float64(from.N*way.N), 1+source.Cov.Position().Quadratic(way.E, way.N)
+			switch {
+			case source.Broadcast:
+				singles[k] = append(singles[k], sighting{atM, varianceM2, byBroadcast * worth})
+			case !s.Reports(groups[1-k], source.Site):
+				singles[k], odds = append(singles[k], sighting{atM, varianceM2, byEcho * worth}), odds+float64(perOne*worth)
+			default:
+				ends[k], infos[k] = ends[k]+worth*atM/varianceM2, infos[k]+worth/varianceM2
+				if g == part {
+					odds += float64(perBoth * worth)
+				}
+			}
 		}
 	}
-	return beyondM2 < 0
+	if infos[0] == 0 || infos[1] == 0 {
+		return odds
+	}
+	ends[0], ends[1] = ends[0]/infos[0], ends[1]/infos[1]
+	middleM, doubtM2 := float64((ends[0]+ends[1])/2), 1/infos[1]+float64(wander*(ends[0]-ends[1])*(ends[0]-ends[1]))
+	for k := range singles {
+		for _, one := range singles[k] {
+			toMiddleM, toEndM := one.atM-middleM, one.atM-ends[k]
+			said := (float64(toMiddleM*toMiddleM) - float64(toEndM*toEndM)) / (2 * (one.varianceM2 + doubtM2))
+			odds += float64(one.weight * max(-mostSaid, min(mostSaid, said)))
+		}
+	}
+	return odds
 }

@@ -11,8 +11,8 @@ import (
 // and to allow for it twice would only blur the picture.
 type solidity struct{ excess, ships float64 }
 
-// Hulls show in full from this excess for each ship.
-const fullAt = 0.2
+// Hulls show in full from this excess for each ship, and no look at one counts for more than the second.
+const fullAt, mostExcess = 0.2, 2
 
 // share is the part of the usual allowance for a hull that is made.
 func (s solidity) share() float64 {
@@ -20,15 +20,15 @@ func (s solidity) share() float64 {
 	return max(0, min(1, (s.excess/fullAt+assumedShips)/(s.ships+assumedShips)))
 }
 
-// proven is the share that the evidence alone supports.
+// proven is the share that the evidence alone supports. One look at a ship proves nothing: it may be of a neighbour.
 func (s solidity) proven() float64 {
-	return max(0, min(1, s.excess/fullAt/(s.ships+1)))
+	return max(0, min(1, (s.excess-mostExcess)/fullAt/(s.ships+1)))
 }
 
 // after adds a scene's evidence: how much further the middle radar is from each long ship's antenna than their covariances
 // allow. In a crowd some are on a neighbour; to take that for a hull would widen the gate to more neighbours, and run away.
 func (s solidity) after(vessels []vessel, sc *scene.Scene, sites siteList, now *moment) solidity {
-	const longM, keep, most = 80, 0.9, 2
+	const longM, keep = 80, 0.9
 	next := solidity{float64(keep * s.excess), float64(keep * s.ships)}
 	var excesses []float64
 	for g := range vessels {
@@ -45,7 +45,7 @@ func (s solidity) after(vessels []vessel, sc *scene.Scene, sites siteList, now *
 		for _, i := range group.Members {
 			if source := &sc.Sources[i]; source.MMSI == 0 && source.Standing == scene.Current && source.Area < echo.EE+echo.NN {
 				allowed := source.Cov[gaussian.EE] + source.Cov[gaussian.NN] + fix.report.Cov[gaussian.EE] + fix.report.Cov[gaussian.NN]
-				excesses = append(excesses, max(-1, min(most, (source.From(&antenna, source.Scale).LengthM2()-allowed)/(echo.EE+echo.NN))))
+				excesses = append(excesses, max(-1, min(mostExcess, (source.From(&antenna, source.Scale).LengthM2()-allowed)/(echo.EE+echo.NN))))
 			}
 		}
 		if slices.Sort(excesses); len(excesses) > 0 {

@@ -31,7 +31,7 @@ func tether(vessels []vessel, s *scene.Scene, sites siteList, now *moment) {
 			v.parent, v.strayS = none, 0
 		}
 		if hosts[g] == none && s.Groups[g].Standing != scene.Ended {
-			hosts[g] = doubled(vessels, s, int32(g))
+			hosts[g] = doubled(vessels, s, int32(g), now)
 		}
 	})
 	tetherPieces(hosts, vessels, s, now)
@@ -137,9 +137,11 @@ func hasDrifted(vessels []vessel, s *scene.Scene, g int32) bool {
 }
 
 // doubled returns the vessel that a group without a broadcast is only a second track of, or none.
-func doubled(vessels []vessel, s *scene.Scene, g int32) int32 {
+func doubled(vessels []vessel, s *scene.Scene, g int32, now *moment) int32 {
 	// One feed's track is held against its neighbours up to this squared distance.
 	const shadowGate, longestHalfM, typicalM2 = 120, 250, 10 * 10
+	// But a double soon dies or comes back. What a site goes on holding beyond this, beside its own track of the neighbour, is a small craft.
+	const apartGate = 10
 	group := &s.Groups[g]
 	if group.Voices == 0 || group.MMSI != 0 || vessels[g].feeds >= corroborated {
 		return none
@@ -160,6 +162,9 @@ func doubled(vessels []vessel, s *scene.Scene, g int32) int32 {
 		sum.AddPosition(other.Spread)
 		distance, _ := sum.Distance(d)
 		if distance >= least {
+			continue
+		}
+		if distance > apartGate && now.TimeMs-vessels[g].foundedMs > youngMs && s.Reports(other, s.Sources[group.Members[0]].Site) {
 			continue
 		}
 		if distance < shadowGate && associate.Poll(s, group, other, 0) < 0 {

@@ -36,6 +36,19 @@ func AxisOf(headingDeg api.Optional[float64], ve, vn float64) Axis {
 	return Axis{ve / speed, vn / speed, leeway + sidewaysMps2/(speed*speed)}
 }
 
+// AxisAlong returns the axis along which some echoes are scattered, if they plainly are.
+func AxisAlong(scatter gaussian.Plane) Axis {
+	const leastM2, roundest, leastDoubt = 200, 0.4, 0.02
+	mean, half := float64((scatter.EE+scatter.NN)/2), float64((scatter.EE-scatter.NN)/2)
+	radius := math.Sqrt(float64(half*half) + float64(scatter.EN*scatter.EN))
+	along, across := mean+radius, max(0, mean-radius)
+	if along < leastM2 || across > roundest*along {
+		return Axis{}
+	}
+	east, north := math.Sqrt(max(0, 1+half/radius)/2), math.Sqrt(max(0, 1-half/radius)/2)
+	return Axis{east, math.Copysign(north, scatter.EN), leastDoubt + across/(4*along)}
+}
+
 func (a Axis) known() bool { return a != Axis{} }
 
 // ellipse returns the covariance with these deviations along the hull and across it.
@@ -90,7 +103,7 @@ func (h Hull) AtLeast(alongM2 float64) Hull {
 	return h
 }
 
-const seenAlong, usualShipM, slenderness = 0.12, 100.0, 7
+const seenAlong, usualShipM, slenderness = 0.17, 100.0, 7
 
 // Of returns a usual hull of some length that lies along the axis.
 func (a Axis) Of(lengthM float64) Hull { return Hull{lengthM, lengthM / slenderness, a} }
@@ -128,11 +141,13 @@ func (h Hull) Unchecked(isShip bool) gaussian.Plane {
 
 // Misplaced returns what to add to a broadcast's covariance when the echoes lie so far from the centre that it gives,
 // with some noise. That is the chance that it is wrong, by Bayes' rule, times the error that it would then have.
-func (h Hull) Misplaced(stated bool, echoesM [2]float64, noise gaussian.Plane) gaussian.Plane {
-	const meanAlong, meanAcross, unstatedChance = 0.08, 0.45, 0.25
+func (h Hull) Misplaced(particulars *api.Particulars, echoesM [2]float64, noise gaussian.Plane) gaussian.Plane {
+	const meanAlong, meanAcross, unstatedChance, centredChance, centredFromM = 0.08, 0.45, 0.25, 0.5, 30
 	chance, lengthM := wrongChance, h.LengthM
-	if !stated { // then it is wrong if it is a ship at all
+	if statedM, _ := particulars.SizeM(); statedM == 0 { // then it is wrong if it is a ship at all
 		chance, lengthM = max(unstatedChance, min(0.9, lengthM/usualShipM)), max(lengthM, usualShipM)
+	} else if particulars.ToBowM > centredFromM && math.Abs(particulars.ToBowM-particulars.ToSternM) <= 1 { // few antennas really are
+		chance = centredChance
 	}
 	east, north := echoesM[0], echoesM[1]
 	right, offset := noise.Plus(1, h.ellipse(meanAlong*h.LengthM, meanAcross*h.BeamM)), h.ellipse(wrongAlong*lengthM, wrongAcross*lengthM)
