@@ -69,7 +69,7 @@ func (s *site) code(c *codec) {
 	integers(c, &s.newestMs, &s.jumpedMs)
 	integers(c, &s.first, &s.gapMs, &s.motion.stuckScans)
 	c.floats(&s.jitter)
-	c.flags(&s.givesMMSI, &s.motion.hasMoved, &s.motion.frozen)
+	c.flags(&s.motion.hasMoved, &s.motion.frozen)
 	list(c, &s.read, func(scan *scanCount) {
 		integers(c, &scan.timeMs)
 		integers(c, &scan.reports)
@@ -115,7 +115,9 @@ func (v *vessel) code(c *codec) {
 	c.floats(&v.scatter.EE, &v.scatter.EN, &v.scatter.NN, &v.partOf.EE, &v.partOf.EN, &v.partOf.NN)
 	c.floats(&v.echoesM[0], &v.echoesM[1], &v.misplaced.EE, &v.misplaced.EN, &v.misplaced.NN)
 	c.flags(&v.stated, &v.piece, &v.crowded)
-	integers(c, &v.checkedS, &v.weighedS)
+	integers(c, &v.checkedS, &v.weighedS, &v.disownedS)
+	c.floats(&v.latest.ve, &v.latest.vn, &v.latest.variance)
+	integers(c, &v.latest.fromMs)
 }
 
 func (k *siteKnowledge) code(c *codec) {

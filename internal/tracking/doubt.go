@@ -108,6 +108,9 @@ func confusion(g int32, neighbours []bool, s *scene.Scene) (spread gaussian.Plan
 	const darkChance, broadcastChance, falloff, gate = 0.015, 0.6, 10, 36
 	group, mostChance := &s.Groups[g], darkChance
 	if group.MMSI != 0 {
+		if onlyBroadcasts(group, s) {
+			return spread, false
+		}
 		mostChance = broadcastChance
 	}
 	eastM, northM := math.Sqrt(2*gate*group.Cov[gaussian.EE]), math.Sqrt(2*gate*group.Cov[gaussian.NN])

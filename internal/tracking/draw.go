@@ -153,7 +153,7 @@ func (p *painter) sift() scene.Standing {
 			in.particulars = in.batch.particularsOf(in.report)
 		}
 		site, described := &p.memory.sites[in.site], &p.now.Sites[in.site]
-		in.standing, in.broadcast = site.standing(&in.strand, described, p.heardMs[in.site]), site.isBroadcast(in.report, described)
+		in.standing, in.broadcast = site.standing(&in.strand, described, p.heardMs[in.site]), in.report.isBroadcast(described)
 		if worst = max(worst, in.standing); !in.guest {
 			best, newestMs = min(best, in.standing), max(newestMs, in.timeMs)
 		}

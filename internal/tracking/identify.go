@@ -135,7 +135,7 @@ func (i *identity) hear(fix *strand, nowMs int64) {
 		i.heardFromMs = min(fix.seenMs(), nowMs)
 	}
 	i.take(fix)
-	i.heardUntilMs, i.dark = nowMs, nowMs-fix.seenMs() > 2*fix.report.broadcastGapMs()+secondMs
+	i.heardUntilMs, i.dark = nowMs, nowMs-fix.measuredMs() > 2*fix.report.broadcastGapMs()+secondMs
 }
 
 // borrowParticulars takes the particulars that a guest with the vessel's MMSI gives, if it has none. They are sent

@@ -35,10 +35,9 @@ type site struct {
 	jumpedMs int64    // the last second in which most of its tracks jumped at once
 	gapMs    int32    // how long its tracks usually go between reports; 0 until one has had two
 	// jitter is how far its tracks usually move from one report to the next, as a squared distance in their own covariances.
-	jitter    float64
-	givesMMSI bool
-	motion    motion
-	read      []scanCount // the scans that are still open, and how much of each has been read
+	jitter float64
+	motion motion
+	read   []scanCount // the scans that are still open, and how much of each has been read
 }
 
 // strand is one of a site's tracks, followed through changes of its label.
@@ -96,6 +95,7 @@ type vessel struct {
 	verdict
 	doubts
 	shape
+	latest latest
 	// parent is the vessel that it has drifted from, and host the one that it is listed with. Either may be none.
 	parent, host int32
 	strayS       int32   // for how long it has not seemed to be its parent
@@ -119,7 +119,7 @@ func follow(before []vessel, s *scene.Scene, now *moment) []vessel {
 		if v, group := &vessels[g], &s.Groups[g]; v.feeds < plenty || group.Voices < plenty || group.Standing != scene.Current || now.isTurnOf(int64(g)) {
 			v.feeds = s.Feeds(group)
 		}
-		vessels[g].sightings = sightingsOf(&s.Groups[g], s)
+		vessels[g].sightings, vessels[g].latest = sightingsOf(&s.Groups[g], s), latestOf(&s.Groups[g], s, now.TimeMs)
 	})
 	return vessels
 }

@@ -15,6 +15,7 @@ type naming struct {
 	renamedMs int64 // when the last of those was added
 	// provisional means that the live memory has made the id up, and the final has not yet confirmed it.
 	provisional bool
+	disownedS   int32 // for how long the final has not given it this id
 }
 
 // A former id is listed for this long.
@@ -28,8 +29,11 @@ func (n *naming) rename(id ID, namedMs, nowMs int64) {
 }
 
 func (n *naming) noteFormer(id ID, nowMs int64) {
-	if id != 0 && id != n.id && !slices.Contains(n.was[:], id) {
-		n.was, n.renamedMs = [3]ID{id, n.was[0], n.was[1]}, nowMs
+	if id == 0 || id == n.id {
+		return
+	}
+	if n.renamedMs = nowMs; !slices.Contains(n.was[:], id) {
+		n.was = [3]ID{id, n.was[0], n.was[1]}
 	}
 }
 
@@ -43,7 +47,6 @@ type claim struct {
 // The strengths of claims. The weakest is the number of strands that bear one out.
 const (
 	byHolding = 1 << (12 + 4*iota) // is added where the vessel has the id already
-	byMove                         // a broadcast has brought it from a neighbour
 	byName                         // it is given from outside
 )
 
@@ -54,9 +57,12 @@ func name(vessels []vessel, s *scene.Scene, sites siteList, final *Memory, now *
 	bequeath(vessels, s, now.TimeMs)
 	claims := make([]claim, len(vessels))
 	if live {
-		s.Each(func(g int) { claims[g] = finalName(&vessels[g], &s.Groups[g], s, sites, final, now) })
+		s.Each(func(g int) {
+			if v := &vessels[g]; v.shown {
+				claims[g] = v.heed(finalName(v, &s.Groups[g], s, sites, final, now), now)
+			}
+		})
 	}
-	followBroadcasts(claims, vessels, s)
 	claimGiven(claims, s, sites, now)
 	taken := grant(claims, vessels, now.TimeMs)
 	for g := range vessels {
@@ -144,13 +150,23 @@ func (v *vessel) inherit(from *vessel, nowMs int64) {
 // An id may change freely for this long.
 const youngMs = 15_000
 
-// finalName returns the id that the final memory gives to most of a live vessel's strands, if it is fit to judge.
+// heed returns a live vessel's claim, given the id that the final has for it. Either memory may mix up two neighbours for a few
+// seconds, and the final sees only what is past. So an established vessel holds its id until the final has caught up, and still differs.
+func (n *naming) heed(theirs claim, now *moment) claim {
+	if n.disownedS++; theirs.id == n.id {
+		n.disownedS = 0
+	}
+	patient := now.TimeMs-n.namedMs > youngMs && secondMs*int64(n.disownedS) <= now.TimeMs-now.closedMs
+	if !n.provisional && theirs.id != n.id && (patient || n.renamedMs > now.closedMs) {
+		return claim{n.id, n.namedMs, 0}
+	}
+	return theirs
+}
+
+// finalName returns the id that the final memory gives to most of a live vessel's strands.
 func finalName(v *vessel, g *scene.Group, s *scene.Scene, sites siteList, final *Memory, now *moment) claim {
 	// Two strands that bear out the id are enough, which saves looking up the rest.
 	const enough = 2
-	if !v.shown || !v.provisional && v.renamedMs > final.timeMs {
-		return claim{}
-	}
 	var votes tally
 	for _, i := range g.Members {
 		source := &s.Sources[i]
@@ -179,30 +195,6 @@ func finalName(v *vessel, g *scene.Group, s *scene.Scene, sites siteList, final 
 		return claim{final.vessels[winner].id, final.vessels[winner].namedMs, votes.most()}
 	}
 	return claim{}
-}
-
-// followBroadcasts has two groups exchange ids when a broadcast has passed from one to the other. Where a radar's tracks
-// and a broadcast disagree about which of two neighbours is which, an operator goes by the broadcast.
-func followBroadcasts(claims []claim, vessels []vessel, s *scene.Scene) {
-	const neighbourM = 100
-	left := map[uint32]int{}
-	for g := range vessels {
-		if known := s.Groups[g].Known; known != 0 && known != vessels[g].mmsi && vessels[g].id != 0 {
-			left[known] = g
-		}
-	}
-	for g := range vessels {
-		from, moved := left[s.Groups[g].MMSI]
-		if !moved || vessels[g].id == 0 || s.Groups[g].MMSI != vessels[g].mmsi {
-			continue
-		}
-		if s.Groups[g].From(&s.Groups[from].Point, s.Groups[g].Scale).LengthM2() < neighbourM*neighbourM {
-			claims[g] = claim{vessels[from].id, vessels[from].namedMs, byMove}
-			if claims[from].strength < byMove {
-				claims[from] = claim{vessels[g].id, vessels[g].namedMs, byMove - 1}
-			}
-		}
-	}
 }
 
 // claimGiven claims each id that is given from outside for the vessel that has most of its labels.

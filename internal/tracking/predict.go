@@ -50,13 +50,10 @@ func predict(sites siteList, vessels []vessel, now *moment) *scene.Scene {
 			}
 			t, source := &site.strands[k], &s.Sources[i]
 			source.Strand, source.Site, source.MMSI, source.Side = site.first+int32(k), int32(number), t.report.sender(), 0
-			source.Broadcast, source.Beacon = site.isBroadcast(t.report, described), isBeacon(t.report.MMSI)
+			source.Broadcast, source.Beacon = t.report.isBroadcast(described), isBeacon(t.report.MMSI)
 			source.Hearsay = source.Broadcast || relays && source.MMSI != 0
 			source.Former, source.TenureS, source.Existence = t.vessel, t.tenureS, float32(t.report.Existence)
-			source.AgeMs, source.SeenAgoMs, source.HeldMs = span(t.timeMs, now.TimeMs), span(t.seenMs(), now.TimeMs), span(t.sinceMs, t.timeMs)
-			if !source.Broadcast {
-				source.SeenAgoMs = span(t.measuredMs(), now.TimeMs)
-			}
+			source.AgeMs, source.SeenAgoMs, source.HeldMs = span(t.timeMs, now.TimeMs), span(t.measuredMs(), now.TimeMs), span(t.sinceMs, t.timeMs)
 			source.Standing = site.standing(t, described, heardMs)
 			var v *vessel
 			if t.vessel != none {
@@ -160,6 +157,9 @@ func (m *moment) estimate(t *strand, site int, broadcast bool, v *vessel, timeMs
 	if broadcast {
 		centre := m.centre(&e, t, v)
 		shift = shift.Plus(1, centre)
+	}
+	if v != nil {
+		v.latest.widen(&e, t, timeMs)
 	}
 	e.shiftM = [2]float64{shift.E + 0, shift.N + 0}
 	e.cov.Load()

@@ -22,7 +22,7 @@ func TestAReceiverThatReportsEverySecondIsHeldToThat(t *testing.T) {
 }
 
 func TestAnOldReportIsVaguerAcrossItsCourseThanAlongIt(t *testing.T) {
-	s, v := newSea(t), ship{ve: 15, mmsi: mmsi1}
+	s, v := newSea(t), ship{ve: 10, mmsi: mmsi1}
 	s.steadily(1, receiver, v)
 	s.run(20, nil)
 	if cov := s.trackOf(v).Cov; cov[4] < 3*cov[0] {

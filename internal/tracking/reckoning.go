@@ -28,6 +28,8 @@ func (t *strand) updatedAfter(report *Reading, timeMs int64) int64 {
 		return timeMs
 	case report.isReckonedFrom(t.report):
 		return t.updatedMs
+	case report.MMSI != 0: // a fix is never clutter
+		return timeMs
 	}
 	return timeMs - max(0, t.timeMs-t.measuredMs()-usualGapMs)*4/5
 }
@@ -41,7 +43,11 @@ func (t *strand) unseenTurn(timeMs int64, broadcast bool) (positionM2, speed2 fl
 	const fastMps, fastTurn, widestTurn = 20, 0.2, 1.5 // turns are in radians, and radians a second
 	const lagMs = 1000                                 // by which a radar's tracker follows such a turn
 	speed2 = t.report.speed2()
-	fastness, unmeasuredMs := min(1, speed2/(fastMps*fastMps)), float64(max(0, min(timeMs, t.timeMs)-t.measuredMs()))
+	reportedMs := min(timeMs, t.timeMs)
+	if broadcast { // a fix is as old whether or not its receiver has reckoned it on
+		reportedMs = timeMs
+	}
+	fastness, unmeasuredMs := min(1, speed2/(fastMps*fastMps)), float64(max(0, reportedMs-t.measuredMs()))
 	if broadcast { // a ship's transponder sends more often in a turn, so its silence is news
 		fastness *= fastness * fastness
 	} else {
@@ -50,6 +56,6 @@ func (t *strand) unseenTurn(timeMs int64, broadcast bool) (positionM2, speed2 fl
 	seconds := unmeasuredMs / 1000
 	turn := min(widestTurn, fastTurn*fastness*seconds)
 	speed2 *= turn * turn
-	seconds = float64(seconds/2) + float64(max(0, timeMs-t.timeMs))/1000 // for which the error of speed has lasted, on the whole
+	seconds = float64(seconds/2) + float64(timeMs-reportedMs)/1000 // for which the error of speed has lasted, on the whole
 	return speed2 * seconds * seconds, speed2
 }

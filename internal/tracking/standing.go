@@ -43,9 +43,9 @@ func (r *Reading) broadcastGapMs() int64 {
 	return movingBroadcastMs
 }
 
-// isBroadcast reports whether a report is a receiver's. One that gives any MMSIs has its other tracks from somewhere else.
-func (s *site) isBroadcast(report *Reading, described *coast.Site) bool {
-	return described.Kind == coast.AIS && (report.sender() != 0 || !s.givesMMSI)
+// isBroadcast reports whether a report is a receiver's, of a transponder. It has its other tracks from somewhere else.
+func (r *Reading) isBroadcast(described *coast.Site) bool {
+	return described.Kind == coast.AIS && r.sender() != 0
 }
 
 // expectedGapMs is how long a strand may go between reports. A receiver that passes on each message as it comes is as
@@ -53,7 +53,7 @@ func (s *site) isBroadcast(report *Reading, described *coast.Site) bool {
 func (s *site) expectedGapMs(t *strand, described *coast.Site) int64 {
 	const steadyGapMs, steadyForMs = 1500, 4000
 	steady := t.gapMs <= steadyGapMs && t.timeMs-t.sinceMs >= steadyForMs
-	if !steady && s.isBroadcast(t.report, described) {
+	if !steady && t.report.isBroadcast(described) {
 		return t.report.broadcastGapMs()
 	}
 	return int64(max(cmp.Or(t.gapMs, s.gapMs), secondMs))

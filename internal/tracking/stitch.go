@@ -196,7 +196,7 @@ func (s *stitcher) hasJumped(t *strand, h *heard, d gaussian.Vector) bool {
 // hasTurned reports whether a broadcast is no further from its prediction than turning about since its last fix would put it.
 func (s *stitcher) hasTurned(t *strand, h *heard, d gaussian.Vector) bool {
 	from, to := t.report, h.reading()
-	if !s.site.isBroadcast(to, s.described) || from.MMSI != to.MMSI {
+	if !to.isBroadcast(s.described) || from.MMSI != to.MMSI {
 		return false
 	}
 	outAndBackS := 2 * float64(h.batch.TimeMs-t.updatedMs) / 1000
@@ -256,7 +256,6 @@ func (s *stitcher) noteHabits(jitter float64) {
 	moving, stuck := 0, 0
 	for at, k := range s.continues {
 		h := &s.heard[at]
-		s.site.givesMMSI = s.site.givesMMSI || h.reading().MMSI != 0
 		if k == none {
 			continue
 		}

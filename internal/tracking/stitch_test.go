@@ -173,10 +173,12 @@ func TestAnOutageDoesNotMakeASiteSeemSlow(t *testing.T) {
 	s.wantFlags(v, api.Dark|api.Coasting)
 }
 
-func TestAReceiverThatGivesNoMMSIsStillHearsBroadcasts(t *testing.T) {
-	s := newSea(t)
+func TestAReceiversTrackIsDarkUnlessItIsOfATransponder(t *testing.T) {
+	s, nameless := newSea(t), ship{label: "2", e: 900, status: api.Some[uint8](0)}
 	s.steadily(1, receiver, ship{})
-	s.wantFlags(ship{}, 0)
+	s.wantFlags(ship{}, api.Dark)
+	s.steadily(1, receiver, ship{}, nameless)
+	s.wantFlags(nameless, 0)
 }
 
 func TestABroadcastKeepsItsIDThroughATurnBetweenTwoFixes(t *testing.T) {

@@ -126,6 +126,9 @@ func hasDrifted(vessels []vessel, s *scene.Scene, g int32) bool {
 	if parent.Standing != scene.Current || outranks(vessels, s, g, v.parent) || associate.Distinct(group, parent) {
 		return false
 	}
+	if vessels[v.parent].sightings == 0 && group.MMSI == parent.MMSI && v.latest.fromMs < vessels[v.parent].latest.fromMs {
+		return false // it is only an older fix
+	}
 	seesBoth := func(i int32) bool {
 		return s.Sources[i].Standing == scene.Current && s.Reports(parent, s.Sources[i].Site)
 	}

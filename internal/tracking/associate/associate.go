@@ -1,9 +1,9 @@
 // Package associate decides which sites' tracks are the same vessel.
 //
 // The groups of the second before are the start. Most are plainly still right, and are left alone. The rest
-// fall into small clusters that have nothing to do with each other, and each cluster is solved apart by three
-// moves: one site's sources are reassigned against everybody else's consensus, a group that is really two
-// vessels is split, and two groups that are really one are merged.
+// fall into small clusters that have nothing to do with each other, and each cluster is solved apart by four
+// moves: one site's sources are reassigned against everybody else's consensus, neighbours exchange their echoes,
+// a group that is really two vessels is split, and two groups that are really one are merged.
 package associate
 
 import (

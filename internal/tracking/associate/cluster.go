@@ -15,11 +15,12 @@ type cluster struct {
 	groups  []scene.Group
 	shaken  []int32 // groups whose members have changed since they were settled
 
-	current []int32   // the current sources, site by site
-	turns   [][]int32 // each site's part of them
-	others  []scene.Consensus
+	reported []int32   // the sources that have not ended, site by site
+	turns    [][]int32 // each site's part of them
+	others   []scene.Consensus
 	assignment
 	halves [2]scene.Group
+	parts  [2]parts
 }
 
 const (
@@ -37,6 +38,7 @@ func (c *cluster) solve(numbers []int32) (founded []scene.Group) {
 		for _, turn := range c.turns {
 			changed = c.reassign(turn) || changed
 		}
+		changed = c.exchange() || changed
 		changed = c.split() || changed
 		changed = c.merge() || changed
 		if !changed {
@@ -57,26 +59,31 @@ func (c *cluster) solve(numbers []int32) (founded []scene.Group) {
 	return founded
 }
 
-// load takes up some groups, and gives their sites turns. The sharpest goes first, since it tells vessels apart best.
+// load takes up some groups, and gives their sites turns. Between neighbours the vaguest goes first, so that it is the one
+// to give way. Otherwise the sharpest does: it places new sources best, and its claim would do most harm if it were wrong.
 func (c *cluster) load(numbers []int32) {
-	c.numbers, c.groups, c.current, c.turns = numbers, c.groups[:0], c.current[:0], c.turns[:0]
+	c.numbers, c.groups, c.reported, c.turns = numbers, c.groups[:0], c.reported[:0], c.turns[:0]
 	for g, number := range numbers {
 		c.groups = append(c.groups, c.Groups[number])
 		for _, i := range c.groups[g].Members {
-			if c.Sources[i].Group = int32(g); c.Sources[i].Standing == scene.Current {
-				c.current = append(c.current, i)
+			if c.Sources[i].Group = int32(g); c.Sources[i].Standing != scene.Ended {
+				c.reported = append(c.reported, i)
 			}
 		}
 	}
-	slices.SortFunc(c.current, c.byStrand)
-	for rest := c.current; len(rest) > 0; {
+	slices.SortFunc(c.reported, c.byStrand)
+	for rest := c.reported; len(rest) > 0; {
 		count := 1
 		for count < len(rest) && c.Sources[rest[count]].Site == c.Sources[rest[0]].Site {
 			count++
 		}
 		c.turns, rest = append(c.turns, rest[:count]), rest[count:]
 	}
-	slices.SortStableFunc(c.turns, func(a, b []int32) int { return cmp.Compare(c.Sources[a[0]].Area, c.Sources[b[0]].Area) })
+	order := -1
+	if len(c.groups) == 1 || slices.ContainsFunc(c.groups, func(g scene.Group) bool { return g.Fresh }) {
+		order = 1
+	}
+	slices.SortStableFunc(c.turns, func(a, b []int32) int { return order * cmp.Compare(c.Sources[a[0]].Area, c.Sources[b[0]].Area) })
 }
 
 func (c *cluster) byStrand(i, j int32) int { return int(c.Sources[i].Strand - c.Sources[j].Strand) }

@@ -4,6 +4,7 @@ import (
 	"math"
 	"slices"
 
+	"coastpic/internal/tracking/gaussian"
 	"coastpic/internal/tracking/portable"
 	"coastpic/internal/tracking/scene"
 )
@@ -20,7 +21,7 @@ const (
 	sameBroadcast, samePassed = 16.0, 5.0
 )
 
-// reassign finds the best groups for one site's current sources, and reports whether anything has changed.
+// reassign finds the best groups for one site's sources, and reports whether anything has changed.
 // Each group takes one of them freely, and more at the price of the site's doubling.
 func (c *cluster) reassign(turn []int32) bool {
 	c.others = slices.Grow(c.others[:0], len(c.groups))[:len(c.groups)]
@@ -65,8 +66,8 @@ func (c *cluster) addRow(i int32) {
 	own := source.Group
 	r := row{source: i, first: int32(len(c.options)), fallbackGroup: none}
 	r.fallback = max(aloneCost, portable.Log(16*source.Cov.Det())+leastGate)
-	alone := c.others[own].Voices == 0 || c.others[own].Standing == scene.Ended
-	if alone {
+	alone := c.isLone(own)
+	if alone && !c.isOld(own) {
 		r.fallbackGroup = own
 	}
 	// Whether a track that has stood alone is its site's double of another is for the vote in merge.
@@ -74,6 +75,12 @@ func (c *cluster) addRow(i int32) {
 	doubling := float64(-2 * portable.Log(c.Sites[source.Site].Doubling))
 	limit, compared := r.fallback, 0
 	for g := range int32(len(c.groups)) {
+		if c.isLone(g) && c.isOld(g) && c.groups[g].Standing != scene.Ended {
+			if cost := c.loneCost(source, g); cost < 0 {
+				c.options = append(c.options, option{g, limit + cost})
+			}
+			continue
+		}
 		if c.others[g].Voices == 0 || alone && g == own {
 			continue
 		}
@@ -96,6 +103,31 @@ func (c *cluster) addRow(i int32) {
 	}
 	r.end = int32(len(c.options))
 	c.rows = append(c.rows, r)
+}
+
+// isLone reports whether no site reports a group, except perhaps the one whose turn it is.
+func (c *cluster) isLone(g int32) bool {
+	return c.others[g].Voices == 0 || c.others[g].Standing == scene.Ended
+}
+
+// isOld reports whether a group was there a second ago.
+func (c *cluster) isOld(g int32) bool {
+	return int(g) < len(c.numbers) && !c.Groups[c.numbers[g]].Fresh
+}
+
+// loneCost returns what it costs, beyond standing alone, to put a source in a group that only its own site reports. There is nobody
+// else to hold it against, so it is held against where the group was. Otherwise the group's id would go to any track of that site.
+func (c *cluster) loneCost(source *scene.Source, g int32) float64 {
+	const loneGate, leastGain = 14, 0.1
+	before := &c.Groups[c.numbers[g]]
+	squared, _ := before.Misfit(source, gaussian.Plane{})
+	switch {
+	case g == source.Group:
+		return min(squared-loyalty-loneGate, -leastGain)
+	case clashes(source, &before.Consensus):
+		return math.Inf(1)
+	}
+	return squared - loneGate
 }
 
 // hasRoom reports whether a group can take a source beside others of its site. A receiver's labels are different

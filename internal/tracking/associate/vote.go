@@ -35,13 +35,10 @@ func Distinct(a, b *scene.Group) bool {
 
 // apart returns the log odds that two settled groups are different vessels.
 func apart(s *scene.Scene, a, b *scene.Group) float64 {
-	if Distinct(a, b) {
+	if Distinct(a, b) || isTooVague(a, b) || isTooVague(b, a) {
 		return math.Inf(1)
 	}
-	sum := a.Cov
-	sum.AddScaled(1, &b.Cov)
-	sum.AddPosition(a.Spread.Plus(1, b.Spread))
-	distance, _ := sum.Distance(a.From(&b.Point, a.Scale))
+	distance, _ := fit(a, b, a.Spread.Plus(1, b.Spread))
 	if distance > gate {
 		return distance
 	}
@@ -50,6 +47,12 @@ func apart(s *scene.Scene, a, b *scene.Group) float64 {
 		odds += identical
 	}
 	return odds + float64(perDistance*(distance-neutralDistance))
+}
+
+// isTooVague reports whether a group's broadcast is so old that it says nothing of which vessel sent it.
+func isTooVague(g, other *scene.Group) bool {
+	const vagueM = 50
+	return g.MMSI != 0 && g.MMSI != other.MMSI && g.MMSI != other.Known && g.Cov[gaussian.EE]+g.Cov[gaussian.NN] > 2*vagueM*vagueM
 }
 
 // Poll returns the log odds that two groups are different vessels, whatever the distance between them.
@@ -65,14 +68,14 @@ func Poll(s *scene.Scene, a, b *scene.Group, splitting float64) float64 {
 	}
 	var two, one ballots
 	for source := range voters(s, a) {
-		if s.Reports(b, source.Site) {
+		if seesBoth(s, source, b) {
 			two.add(source)
 		} else if !source.Broadcast { // a receiver misses a dark neighbour anyway
 			one.add(source)
 		}
 	}
 	for source := range voters(s, b) {
-		if !source.Broadcast && !s.Reports(a, source.Site) {
+		if !source.Broadcast && !seesBoth(s, source, a) {
 			one.add(source)
 		}
 	}
@@ -85,13 +88,28 @@ func Poll(s *scene.Scene, a, b *scene.Group, splitting float64) float64 {
 	return odds
 }
 
-// voters yields one current source for each site of a group.
+// seesBoth reports whether a source's site has had a track in a group at the same time as that source. One missed scan does not undo that.
+func seesBoth(s *scene.Scene, source *scene.Source, g *scene.Group) bool {
+	for _, i := range g.Members {
+		other := &s.Sources[i]
+		if other.Site != source.Site || other.Standing == scene.Ended {
+			continue
+		}
+		overlap := min(source.AgeMs+source.HeldMs, other.AgeMs+other.HeldMs) >= max(source.AgeMs, other.AgeMs)
+		if overlap || max(source.Standing, other.Standing) == scene.Current {
+			return true
+		}
+	}
+	return false
+}
+
+// voters yields one source for each site that still reports a group.
 func voters(s *scene.Scene, g *scene.Group) func(yield func(*scene.Source) bool) {
 	return func(yield func(*scene.Source) bool) {
 		last := int32(none)
 		for _, i := range g.Members[:min(len(g.Members), mostMembers)] {
 			source := &s.Sources[i]
-			if source.Standing != scene.Current || source.Site == last {
+			if source.Standing == scene.Ended || source.Site == last {
 				continue
 			}
 			if last = source.Site; !yield(source) {
@@ -197,9 +215,12 @@ func (c *cluster) arePair(i, j int32) bool {
 	return a.Site == b.Site && max(a.Standing, b.Standing) == scene.Current
 }
 
-// reach bounds a group's variance of position in any direction.
-func reach(g *scene.Group) float64 {
-	return g.Cov[gaussian.EE] + g.Cov[gaussian.NN] + g.Spread.EE + g.Spread.NN
+// areNear is a quick test that passes every two groups within the gate.
+func areNear(a, b *scene.Group) bool {
+	reach := func(g *scene.Group) float64 {
+		return g.Cov[gaussian.EE] + g.Cov[gaussian.NN] + g.Spread.EE + g.Spread.NN
+	}
+	return a.From(&b.Point, a.Scale).LengthM2() <= gate*(reach(a)+reach(b))
 }
 
 // merge merges the groups that are one vessel, and reports whether there were any.
@@ -212,8 +233,7 @@ func (c *cluster) merge() (merged bool) {
 			if other.Voices == 0 || len(group.Members)+len(other.Members) > mostMembers {
 				continue
 			}
-			d := group.From(&other.Point, group.Scale)
-			if d.LengthM2() > gate*(reach(group)+reach(other)) {
+			if !areNear(group, other) {
 				continue
 			}
 			compared++

@@ -4,7 +4,7 @@ package gaussian
 type Plane struct{ EE, EN, NN float64 }
 
 // Round returns the plane with one variance in every direction.
-func Round(variance float64) Plane { return Plane{EE: variance, NN: variance} }
+func Round(variance float64) Plane { return Plane{EE: float64(variance), NN: float64(variance)} }
 
 // Outer returns vv' for v = (east, north).
 func Outer(east, north float64) Plane {

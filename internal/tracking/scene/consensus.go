@@ -72,9 +72,9 @@ func (s *Scene) Settle(g *Group) {
 	s.Without(&g.Consensus, g, None)
 }
 
-// Without sets c to the consensus of a settled group without one site's current sources. The site may be None.
+// Without sets c to the consensus of a settled group without one site's sources that have not ended. The site may be None.
 func (s *Scene) Without(c *Consensus, g *Group, site int32) {
-	isLeft := func(source *Source) bool { return source.Site == site && source.Standing == Current }
+	isLeft := func(source *Source) bool { return source.Site == site && source.Standing != Ended }
 	*c = Consensus{Standing: Ended}
 	for _, i := range g.Members {
 		if source := &s.Sources[i]; !isLeft(source) {

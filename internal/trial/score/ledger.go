@@ -15,8 +15,8 @@ const (
 	// listedKeptMs is how long a superseded report is kept after a picture last listed it. A coasting
 	// track keeps its last sources, and revision 0 may take them from a final 11 s before it.
 	listedKeptMs = 15_000
-	// silentKeptMs is how long a label's last report is kept if no picture lists it.
-	silentKeptMs = 60_000
+	// silentKeptMs is how long a label's last report is kept if no picture lists it. A moored transponder's counts for six minutes.
+	silentKeptMs = 480_000
 	// forgetEveryMs spaces out the sweeps, since each touches every report.
 	forgetEveryMs = 8000
 	// neverMs is when a report was saved whose outcome is unknown: a picture may use it, but need not.
