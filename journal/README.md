@@ -43,7 +43,9 @@ An entry whose figures are from that time says so at its top. Where it says "a r
 | [client-patience](client-patience.md) | How long should a client wait for a silent node? |
 | [pictures-to-consoles](pictures-to-consoles.md) | How does a picture reach 400 consoles, and never go back? |
 | [codecs](codecs.md) | How are 120,000 reports a second read cheaply, even as JSON? |
-| [credentials](credentials.md) | How does a token stay revoked on a node that was down? |
+| [credentials](credentials.md) | How does a token, or a node's key, stay revoked on a node that was down, and after a restore? |
+| [logbook](logbook.md) | Where is it kept who did what, and why can a flood not erase it? |
+| [installing](installing.md) | What is in a release, and what of it has been run? |
 | [sign-in](sign-in.md) | How does a person's sign-in outlive its node, when do tokens expire, and what stops idle strangers from shutting everyone out? |
 | [growth](growth.md) | Who moves logs between nodes, and how does their history follow? |
 

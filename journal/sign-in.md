@@ -18,8 +18,7 @@ node when its own dies, perhaps in an emergency, so a sign-in cannot live in one
 Only the last was built, since it adds no mechanism. The page keeps the flow's state (PKCE's verifier), so nodes keep none. The nonce is
 the verifier's hash, which ties a code to its browser even at a provider that ignores PKCE.
 
-The price: a record of about 250 bytes for each sign-in, in a log that is never trimmed. For 400 people twice a day that is about 70 MB
-a year (reckoned, not measured), which a node reads when it starts. Nodes forget expired sign-ins, so their memory does not grow.
+The price: a record of about 250 bytes for each sign-in, which a node reads when it starts, until the log is [trimmed](credentials.md#trimming). Nodes forget expired sign-ins, so their memory does not grow.
 Taking a person out of a group at the provider has no effect until their sign-in ends, or is revoked here.
 
 The page used to sign out at the first 401. A node that lags may not know of a new sign-in, so it now takes 2 s of nothing but refusals,

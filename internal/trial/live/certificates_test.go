@@ -141,7 +141,7 @@ func awaitJoining(t *testing.T, c *rig.Cluster, key pki.Pair, wanted bool) {
 			if refused := strings.Contains(fmt.Sprint(err), "bad certificate"); wanted && err == nil || !wanted && refused {
 				return nil
 			}
-			return fmt.Errorf("the first read gave %w", err)
+			return errors.Join(errors.New("it is not"), err)
 		})
 	}
 }

@@ -12,6 +12,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"testing"
 	"time"
@@ -47,6 +48,7 @@ func awaitStatus(t *testing.T, c *rig.Cluster, node int, method, path, token str
 func TestCredentials(t *testing.T) {
 	t.Parallel()
 	c := rig.Start(t, sound, 3, "--gateway-nodes", "1")
+	t.Run("a new cluster warns of nothing", func(t *testing.T) { checkNoWarnings(t, c) })
 	t.Run("each allows only its own", func(t *testing.T) { checkRoles(t, c) })
 	t.Run("no node's disk holds a token", func(t *testing.T) { checkNoTokensKept(t, c) })
 	t.Run("a token expires, with warning", func(t *testing.T) { checkExpiry(t, c) })
@@ -89,6 +91,17 @@ func TestCredentials(t *testing.T) {
 	t.Run("the logbook outlives the node that wrote it", func(t *testing.T) { checkLogbook(t, c) })
 }
 
+// checkNoWarnings looks only for those that were once given falsely, since a busy machine may cause true ones.
+func checkNoWarnings(t *testing.T, c *rig.Cluster) {
+	said := coastpic(t, "status", "--cluster", c.Dir)
+	for _, n := range c.Nodes {
+		said += string(readFile(t, c.Dir, n.Name, "node.log"))
+	}
+	if warning := regexp.MustCompile(`"WARN".*connect to route.*|.*(damaged|WARNING|CANNOT).*`).FindString(said); warning != "" {
+		t.Error(warning)
+	}
+}
+
 func checkLogbook(t *testing.T, c *rig.Cluster) {
 	c.AwaitReady(0, 1, 2)
 	awaitStatus(t, c, 0, http.MethodPut, "/v1/limits", c.AdminToken, []byte(`{"reports": 5432}`), http.StatusOK)
@@ -129,12 +142,8 @@ func checkUnreadExports(t *testing.T, c *rig.Cluster) {
 	post(t, c.Client(c.SiteTokens["west"]), scan)
 	var unread []net.Conn
 	for range 6 {
-		conn, err := net.Dial("tcp", strings.TrimPrefix(c.Nodes[0].URL, "http://"))
-		if err != nil {
-			t.Fatal(err)
-		}
-		defer conn.Close()
-		fmt.Fprintf(conn, "GET /v1/regions/r01/reports HTTP/1.1\r\nHost: node\r\nAuthorization: Bearer %s\r\n\r\n", c.ConsoleToken)
+		conn := dial(t, c)
+		ask(conn, "/v1/regions/r01/reports", c.ConsoleToken)
 		unread = append(unread, conn)
 		time.Sleep(100 * time.Millisecond) // so that the first is first
 	}
@@ -216,4 +225,39 @@ func checkNoTokensKept(t *testing.T, c *rig.Cluster) {
 	if err != nil {
 		t.Error(err)
 	}
+}
+
+func TestAtItsLimitANodeClosesStrangersFirst(t *testing.T) {
+	t.Parallel()
+	settings := filepath.Join(t.TempDir(), "settings.yaml")
+	writeFile(t, settings, []byte("limits: {connections: 10}"))
+	c := rig.Start(t, sound, 1, "--settings", settings)
+	served := func(conn net.Conn) bool {
+		ask(conn, "/v1/regions", c.ConsoleToken)
+		response, err := http.ReadResponse(bufio.NewReader(conn), nil)
+		return err == nil && response.Body.Close() == nil
+	}
+	console := dial(t, c)
+	served(console)
+	stranger := dial(t, c)
+	for range 30 {
+		dial(t, c)
+	}
+	if newcomer, known, idle := served(dial(t, c)), served(console), served(stranger); !newcomer || !known || idle {
+		t.Errorf("it served a newcomer: %v, an earlier console: %v, and the oldest stranger: %v", newcomer, known, idle)
+	}
+}
+
+// dial connects to the first node until the test ends.
+func dial(t *testing.T, c *rig.Cluster) net.Conn {
+	conn, err := net.Dial("tcp", strings.TrimPrefix(c.Nodes[0].URL, "http://"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { conn.Close() })
+	return conn
+}
+
+func ask(conn net.Conn, path, token string) {
+	fmt.Fprintf(conn, "GET %s HTTP/1.1\r\nHost: node\r\nAuthorization: Bearer %s\r\n\r\n", path, token)
 }

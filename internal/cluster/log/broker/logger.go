@@ -3,6 +3,7 @@ package broker
 import (
 	"fmt"
 	"log/slog"
+	"strings"
 	"sync/atomic"
 
 	"github.com/nats-io/nats.go"
@@ -18,7 +19,14 @@ func (l *logger) Noticef(format string, v ...any) { l.to.Debug(fmt.Sprintf(forma
 func (l *logger) Debugf(string, ...any)           {}
 func (l *logger) Tracef(string, ...any)           {}
 func (l *logger) Warnf(format string, v ...any)   { l.to.Info(fmt.Sprintf(format, v...)) }
-func (l *logger) Errorf(format string, v ...any)  { l.to.Warn(fmt.Sprintf(format, v...)) }
+
+func (l *logger) Errorf(format string, v ...any) {
+	if text := fmt.Sprintf(format, v...); strings.Contains(text, "connect to route (attempt 1)") {
+		l.to.Info(text) // some node must start first
+	} else {
+		l.to.Warn(text)
+	}
+}
 
 func (l *logger) Fatalf(format string, v ...any) {
 	err := fmt.Errorf(format, v...)
