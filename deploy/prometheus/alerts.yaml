@@ -53,7 +53,7 @@ groups:
         expr: coastpic_certificate_expiry_timestamp_seconds - time() < 60 * 86400
         labels: {severity: warn}
         annotations:
-          summary: "The certificate of {{ $labels.instance }} ends within 60 days. Run coastpic init again to renew it."
+          summary: "The certificate of {{ $labels.instance }} ends within 60 days. Run coastpic init again, and copy its node.pem and node.key."
       - alert: CoastpicTokenExpires
         expr: min by (id, holder) (coastpic_credential_expiry_timestamp_seconds) - time() < 30 * 86400
         labels: {severity: warn}
