@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"maps"
+	"math"
 	"os"
 	"slices"
 
@@ -14,6 +15,7 @@ import (
 	"coastpic/internal/trial/realdata"
 	"coastpic/internal/trial/score"
 	"coastpic/internal/trial/score/feed"
+	"coastpic/internal/trial/score/reference"
 )
 
 // Real AIS has no truth but identity: a track belongs to the MMSIs that its sources broadcast.
@@ -82,10 +84,19 @@ func (t trial) write(plan coast.Coast, arrivals []*api.Arrival) error {
 // transponder is one MMSI.
 type transponder struct {
 	label   string
-	shared  bool           // an agent heard it in two places, so that it may rightly have two tracks
+	shared  bool // it was heard in two places, by one agent or by two, so that it may rightly have two tracks
+	first   api.State
+	firstMs int64
 	heardAt map[int64]bool // the seconds in which it counts as reported
 	spell   spell
 	name    name
+}
+
+// isOutOfReach reports whether nothing afloat could have come to a place from where the transponder was first heard.
+func (v *transponder) isOutOfReach(at api.State, timeMs int64) bool {
+	const fastestMps, slackM = 50, 10_000
+	plane := reference.PlaneAt(v.first)
+	return math.Hypot(plane.OffsetM(at.Lat, at.Lon)) > slackM+fastestMps*math.Abs(float64(timeMs-v.firstMs))/1000
 }
 
 // airwaves is what the agents said, within the coast's bounds.
@@ -106,10 +117,10 @@ func listen(r revision, arrivals []*api.Arrival, bounds coast.Bounds) airwaves {
 			}
 			air.mmsiOf[report.Label] = report.MMSI
 			if air.transponders[report.MMSI] == nil {
-				air.transponders[report.MMSI] = &transponder{label: report.Label, heardAt: map[int64]bool{}}
+				air.transponders[report.MMSI] = &transponder{label: report.Label, first: report.State, firstMs: a.Scan.TimeMs, heardAt: map[int64]bool{}}
 			}
 			v := air.transponders[report.MMSI]
-			v.shared = v.shared || report.Label != v.label
+			v.shared = v.shared || report.Label != v.label || v.isOutOfReach(report.State, a.Scan.TimeMs)
 			for timeMs := knownMs; timeMs < knownMs+reportedMs; timeMs += 1000 {
 				v.heardAt[timeMs] = true
 			}

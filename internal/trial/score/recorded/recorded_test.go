@@ -119,3 +119,17 @@ func TestWithoutTheRecordingsItSaysWhatToSet(t *testing.T) {
 		t.Errorf("the error is %v", err)
 	}
 }
+
+func TestAnMMSIThatTwoAgentsHearFarApartMayHaveTwoTracks(t *testing.T) {
+	twice := func(_ int, tracks []api.Track) []api.Track {
+		return append(tracks, api.Track{ID: "twin", MMSI: 1, Sources: tracks[0].Sources})
+	}
+	for apartM, want := range map[float64]string{2000: "dbl", 50_000: ""} {
+		_, arrivals, final := twoVessels("near", twice)
+		far := api.Scan{Site: "far", TimeMs: startMs, Tracks: []api.Report{{Label: "1", MMSI: 1, State: at(apartM)}}}
+		var o Outcome
+		if scoreMMSIs(&o, final, append(arrivals, &api.Arrival{Scan: far}), coast.Bounds{West: -2, South: 50, East: 0, North: 51}); missed(&o) != want {
+			t.Errorf("%v m apart, it misses %q, want %q", apartM, missed(&o), want)
+		}
+	}
+}
