@@ -41,6 +41,21 @@ func (i *identity) inDistress() bool {
 	return i.status == api.Some[uint8](active) || isBeacon(i.mmsi) && i.status != api.Some[uint8](test)
 }
 
+// isCall reports whether a status asks for help.
+func isCall(status api.Optional[uint8]) bool {
+	const aground, active = 6, 14
+	return status.Given && (status.Value == aground || status.Value == active)
+}
+
+// heedCalls takes a call for help from whichever site has it first, receiver or not.
+func (i *identity) heedCalls(g *scene.Group, s *scene.Scene, sites siteList) {
+	for _, k := range g.Members {
+		if source := &s.Sources[k]; source.Calling && source.MMSI == i.mmsi && source.Standing == scene.Current {
+			i.status = sites.strandOf(source).report.Status
+		}
+	}
+}
+
 // identify gives each vessel its MMSI, and what goes with it.
 func identify(vessels []vessel, s *scene.Scene, sites siteList, now *moment) {
 	fixes := make([]*strand, len(vessels))
@@ -77,6 +92,9 @@ func identify(vessels []vessel, s *scene.Scene, sites siteList, now *moment) {
 			v.heardFromMs, v.heardUntilMs, v.dark = 0, 0, false
 		case group.Standing != scene.Ended:
 			v.dark, v.heading = true, api.Optional[float64]{}
+		}
+		if v.mmsi != 0 {
+			v.heedCalls(group, s, sites)
 		}
 	})
 }

@@ -38,7 +38,8 @@ func judge(vessels []vessel, s *scene.Scene, sites siteList, now *moment) {
 		}
 		v.mostFeeds = max(v.feeds, float64(0.97*v.mostFeeds))
 		v.existence = 1 / (1 + portable.Exp(-v.logOdds(&e)))
-		v.shown = v.host == none && (v.existence >= showAbove || v.shown && v.existence >= hideBelow)
+		calls := v.inDistress() || isCall(v.status) // which is shown however doubtful
+		v.shown = v.host == none && (calls || v.existence >= showAbove || v.shown && v.existence >= hideBelow)
 		v.everShown = v.everShown || v.shown
 	})
 }

@@ -194,3 +194,20 @@ func TestASiteCannotEarnASayWithTracksThatOnlyItSees(t *testing.T) {
 	})
 	s.trackOf(v)
 }
+
+func TestACallForHelpIsShownAtOnceWhicheverSiteHasItFirst(t *testing.T) {
+	s, v := newSea(t), ship{mmsi: mmsi1, status: api.Some[uint8](0)}
+	s.run(20, func() {
+		s.report(receiver, v)
+		s.report(radars, ship{})
+	})
+	aground, beacon := v, ship{label: "2", n: 900, mmsi: 972_000_001, existence: 0.2}
+	aground.status = api.Some[uint8](6)
+	s.run(1, func() {
+		s.report(receiver, v)
+		s.report(radarA, aground, beacon)
+	})
+	if s.trackOf(v).Status != aground.status || s.trackOf(beacon).Flags&api.Distress == 0 {
+		t.Errorf("the tracks are %+v", s.tracks)
+	}
+}

@@ -51,6 +51,7 @@ func predict(sites siteList, vessels []vessel, now *moment) *scene.Scene {
 			t, source := &site.strands[k], &s.Sources[i]
 			source.Strand, source.Site, source.MMSI, source.Side = site.first+int32(k), int32(number), t.report.sender(), 0
 			source.Broadcast, source.Beacon = t.report.isBroadcast(described), isBeacon(t.report.MMSI)
+			source.Calling = isCall(t.report.Status)
 			source.Hearsay = source.Broadcast || relays && source.MMSI != 0
 			source.Former, source.TenureS, source.Existence = t.vessel, t.tenureS, float32(t.report.Existence)
 			source.AgeMs, source.SeenAgoMs, source.HeldMs = span(t.timeMs, now.TimeMs), span(t.measuredMs(), now.TimeMs), span(t.sinceMs, t.timeMs)

@@ -54,7 +54,9 @@ type Source struct {
 	Discredited bool
 	// Beacon means a distress beacon, which is never taken for the ship beside it.
 	Beacon bool
-	Area   float64 // of its position's ellipse, over π
+	// Calling means that its status asks for help.
+	Calling bool
+	Area    float64 // of its position's ellipse, over π
 
 	gaussian.Point
 	Scale     geo.Scale
