@@ -61,8 +61,8 @@ func Run(ctx context.Context, config Config, logger *slog.Logger) error {
 	}
 	defer listener.Close()
 	n.ledger = credential.OpenLedger(config.DataDir, n.credentials, n.logger)
-	if n.dismissed(config.Name) {
-		return fmt.Errorf("node %s has been drained: to use its machine again, add it under a new name", config.Name)
+	if err := n.ledger.CheckPeer(n.identity.Certificate()); err != nil {
+		return fmt.Errorf("%w: give it the renewed one, or if it was drained, add its machine under a new name", err)
 	}
 	if n.ledger.Restored() {
 		n.config.Nodes = n.restoredMembers()
