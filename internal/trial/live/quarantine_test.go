@@ -70,6 +70,7 @@ func TestASiteIsQuarantinedReleasedLimitedAndRemoved(t *testing.T) {
 	c.AwaitReady(0, 1, 2)
 	checkRefused()
 
+	time.Sleep(time.Until(time.UnixMilli(quarantine.EffectMs + 1000))) // a release in the same second would leave it no time in force
 	coastpic(t, "release", "--cluster", c.Dir, "west")
 	coastpic(t, "limits", "--cluster", c.Dir, "east", "--reports", "5")
 	releasedMs := thisSecondMs() + 3000
