@@ -73,5 +73,5 @@ func BenchmarkPicture(b *testing.B) {
 		})
 	}
 	measure("write JSON", func() { text = picture.AppendJSON(text[:0]) })
-	measure("binary to JSON", func() { text, _ = api.PictureJSON(binary) })
+	measure("binary to JSON", func() { text, _ = api.AppendPictureJSON(text[:0], binary) })
 }

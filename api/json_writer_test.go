@@ -48,7 +48,7 @@ func TestTheBinaryFormGivesTheSameJSON(t *testing.T) {
 		for range rapid.SampledFrom([]int{0, 0, 0, 8}).Draw(t, "doublings") {
 			picture.Tracks = append(picture.Tracks, picture.Tracks...)
 		}
-		text, err := api.PictureJSON(picture.Seal())
+		text, err := api.AppendPictureJSON(nil, picture.Seal())
 		if want := picture.AppendJSON(nil); err != nil || !bytes.Equal(text, want) {
 			t.Fatalf("it has %d bytes, and the picture %d: %v", len(text), len(want), err)
 		}

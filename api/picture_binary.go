@@ -18,8 +18,8 @@ const (
 	digestField  = 15
 )
 
-// drafts lends the buffers in which a picture is written, before its length is known. A sync.Pool lost them to the collector.
-var drafts = make(chan []byte, 6)
+// drafts lends the buffers in which a picture is sealed, before its length is known. A sync.Pool lost them to the collector.
+var drafts = make(chan []byte, 4)
 
 // drafted returns a copy, of the exact size, of what write appends.
 func drafted(write func([]byte) []byte) []byte {

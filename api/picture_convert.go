@@ -7,28 +7,25 @@ import (
 	"math"
 )
 
-// PictureJSON turns a picture's binary form into what [Picture.AppendJSON] writes. It holds one track at a time,
+// AppendPictureJSON turns a picture's binary form into what [Picture.AppendJSON] writes. It holds one track at a time,
 // where a decoded picture would be megabytes of pointers.
-func PictureJSON(encoded []byte) ([]byte, error) {
+func AppendPictureJSON(b, encoded []byte) ([]byte, error) {
 	var header Picture
 	var parts arena
 	w := wireReader{rest: encoded}
 	for w.next() {
 		header.takeHeader(&w, &parts)
 	}
-	text := drafted(func(b []byte) []byte {
-		b = append(header.writeHeader(b), `,"tracks":[`...)
-		for w.rest = encoded; w.next(); {
-			if w.field == tracksField {
-				b = append(appendTrackJSON(b, &w, &parts), ',')
-			}
+	b = append(header.writeHeader(b), `,"tracks":[`...)
+	for w.rest = encoded; w.next(); {
+		if w.field == tracksField {
+			b = append(appendTrackJSON(b, &w, &parts), ',')
 		}
-		return append(bytes.TrimSuffix(b, []byte(",")), "]}"...)
-	})
+	}
 	if w.err != nil {
 		return nil, fmt.Errorf("the picture: %w", w.err)
 	}
-	return text, nil
+	return append(bytes.TrimSuffix(b, []byte(",")), "]}"...), nil
 }
 
 // appendTrackJSON writes the track that is a reader's current field. Its sources are most of a picture,

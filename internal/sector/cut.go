@@ -46,7 +46,22 @@ type Tile struct {
 	Picture func() (*api.Picture, []byte)
 	// Binary returns the binary form alone. For a revision in between, that is all that Err computes.
 	Binary func() []byte
+	// Since says, without drawing anything, what a revision in between has that an earlier one of its second lacks. It is nil for other cuts.
+	Since func(revision int) News
 }
+
+// News is what a revision tells a reader who has an earlier one.
+type News int
+
+// The kinds of news, from the least.
+const (
+	// NoNews means that no site which reports the region's vessels has had a scan accepted for the second, or one before it.
+	NoNews News = iota
+	// OlderScans are late ones of earlier seconds, which are also the newest that their sites have for this one.
+	OlderScans
+	// OwnScans are late ones of this very second. No earlier second can show them.
+	OwnScans
+)
 
 func (s *Sector) finalCut() *Cut {
 	c := s.newCut(s.final.timeMs, FinalRevision, s.final.step)
@@ -62,7 +77,7 @@ func (s *Sector) liveCut(timeMs int64, revision int) *Cut {
 		c.watch = s.watch.step
 		c.tile(s.layout, s.index, c.sortedInto(s.layout, s.index))
 	} else {
-		c.redraw(s.layout, s.index)
+		c.redraw(s.layout, s.index, s.batches)
 	}
 	return c
 }
@@ -93,7 +108,7 @@ func (c *Cut) sortedInto(layout *coast.Layout, sector int) func(region int) []ap
 }
 
 // redraw makes the tiles of an earlier second than the step's, which are drawn one by one.
-func (c *Cut) redraw(layout *coast.Layout, sector int) {
+func (c *Cut) redraw(layout *coast.Layout, sector int, batches []acceptedBatch) {
 	tracksIn := func(region int) iter.Seq[*api.Track] {
 		return func(yield func(*api.Track) bool) {
 			register := c.border().Register
@@ -124,7 +139,29 @@ func (c *Cut) redraw(layout *coast.Layout, sector int) {
 			_ = t.Err()
 			return binary
 		}
+		t.Since = func(revision int) (news News) {
+			area := coast.Reach{Layout: layout, Sector: sector, Region: t.Region}
+			if try(func() { news = c.newsSince(CutMs(c.TimeMs, revision), c.step().SitesIn(area), batches) }) != nil {
+				return OwnScans // so that the reader learns of the panic
+			}
+			return news
+		}
 	}
+}
+
+func (c *Cut) newsSince(clockMs int64, sites []bool, batches []acceptedBatch) (news News) {
+	for _, b := range slices.Backward(batches) {
+		switch {
+		case b.acceptedMs < clockMs:
+			return news
+		case b.TimeMs > c.TimeMs || b.Site >= len(sites) || !sites[b.Site]:
+		case secondOf(b.TimeMs) == c.TimeMs:
+			return OwnScans
+		default:
+			news = OlderScans
+		}
+	}
+	return news
 }
 
 // own leaves out the tracks that a neighbour shows.

@@ -62,3 +62,39 @@ func TestEveryRevisionListsOnlyTheNewestReportOfALabel(t *testing.T) {
 		}
 	}
 }
+
+func TestARevisionKnowsItsNewsWithoutBeingDrawn(t *testing.T) {
+	seen := map[sector.News]int{}
+	for seed := range uint64(5) {
+		s, sources := sector.New(smallCoast(), 0), map[int64]map[int][]api.ReportID{}
+		for _, entry := range restlessLog(rand.New(rand.NewPCG(seed, 0))) {
+			for _, cut := range s.Apply(entry.stampMs, entry.record).Cuts {
+				if cut.Revision == 0 {
+					sources[cut.TimeMs] = map[int][]api.ReportID{}
+				}
+				var scans []api.ReportID // of its own second
+				for _, track := range cut.Tiles[0].Tracks() {
+					for _, source := range track.Sources {
+						if source.TimeMs > cut.TimeMs-1000 {
+							scans = append(scans, api.ReportID{Site: source.Site, TimeMs: source.TimeMs})
+						}
+					}
+				}
+				if cut.Final || sources[cut.TimeMs] == nil {
+					continue
+				}
+				for revision, had := range sources[cut.TimeMs] {
+					news := cut.Tiles[0].Since(revision)
+					isNew := func(scan api.ReportID) bool { return !slices.Contains(had, scan) }
+					if seen[news]++; news != sector.OwnScans && slices.ContainsFunc(scans, isNew) {
+						t.Errorf("seed %d: revision %d of %d has %v, and revision %d had %v, but the news is %d", seed, cut.Revision, cut.TimeMs, scans, revision, had, news)
+					}
+				}
+				sources[cut.TimeMs][cut.Revision] = scans
+			}
+		}
+	}
+	if seen[sector.OlderScans] == 0 || seen[sector.OwnScans] == 0 {
+		t.Errorf("the kinds of news were %v", seen)
+	}
+}

@@ -36,7 +36,7 @@ func (s *Step) Tracks() []api.Track {
 // that second. It yields the tracks that then lie within an area, in order of id. Each, with its list of sources, lasts only until the next.
 func (s *Step) Redraw(timeMs int64, area Area) iter.Seq[*api.Track] {
 	return func(yield func(*api.Track) bool) {
-		p, near := painter{instant: s.at(timeMs)}, s.near(area)
+		p, near := painter{instant: s.at(timeMs)}, s.partIn(area).near
 		var track api.Track
 		for k := range p.each(near) {
 			track, p.sources = api.Track{}, p.sources[:0]

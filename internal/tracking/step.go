@@ -26,8 +26,8 @@ type Step struct {
 	batches func() [][]*Batch
 	// holders is by site.
 	holders func() []holders
-	// nearby has the vessels that may lie in each Area, which serve all the seconds that are redrawn there.
-	nearby sync.Map
+	// parts has the part of each Area, which serves all the seconds that are redrawn there.
+	parts sync.Map
 }
 
 // listing is a vessel that is shown.
@@ -108,10 +108,19 @@ func (s *Step) expected(l *listing, timeMs int64) (gaussian.Point, geo.Scale) {
 	return point, scale
 }
 
-// near returns the vessels that may be redrawn within an area.
-func (s *Step) near(area Area) []listing {
+// part is what a step has of an area.
+type part struct {
+	near  []listing // the vessels that may be redrawn within it
+	sites []bool    // by site: whether it reports any of those
+}
+
+// SitesIn says of each site whether its reports can be among the sources of a track that is redrawn in an area.
+func (s *Step) SitesIn(area Area) []bool { return s.partIn(area).sites }
+
+func (s *Step) partIn(area Area) part {
 	const longestRedrawnMs = 10_000
-	find, _ := s.nearby.LoadOrStore(area, sync.OnceValue(func() (near []listing) {
+	find, _ := s.parts.LoadOrStore(area, sync.OnceValue(func() part {
+		p := part{sites: make([]bool, len(s.now.Sites))}
 		for k := range s.shown {
 			l := &s.shown[k]
 			then, scale := s.expected(l, s.now.TimeMs-longestRedrawnMs)
@@ -123,12 +132,15 @@ func (s *Step) near(area Area) []listing {
 				box.West, box.East = west, east
 			}
 			if area.Overlaps(box) {
-				near = append(near, *l)
+				p.near = append(p.near, *l)
+				for _, m := range l.members {
+					p.sites[m.site] = true
+				}
 			}
 		}
-		return near
+		return p
 	}))
-	return find.(func() []listing)()
+	return find.(func() part)()
 }
 
 // place returns a point's latitude and longitude.

@@ -21,6 +21,7 @@ const (
 	LiveStep  = 300 * time.Millisecond  // after its cut
 	FinalStep = 500 * time.Millisecond  // after its cut, as the next live step needs it
 	Alerts    = 600 * time.Millisecond  // after the cut of their live step
+	LateScan  = 700 * time.Millisecond  // after its cut: the revision that is the first to show it
 	Revision  = 1000 * time.Millisecond // after its cut, for which a report may have waited a second
 	Digest    = 1200 * time.Millisecond // after its cut, and whatever else history keeps of that
 	Past      = 3 * time.Second         // each part of an old picture or an export

@@ -16,6 +16,8 @@ import (
 // ErrBusy says that to answer now would delay more urgent work.
 var ErrBusy = errors.New("there are no cores to spare for this picture: ask again shortly")
 
+var errNoNews = errors.New("no late report has changed this region since the revision that the stream has had")
+
 // answer answers a question from this node's own replica.
 func (h *Hub) answer(ctx context.Context, q question) (answer []byte, err error) {
 	if h.sectorOf(q.Region).window.reach(ctx, q.Version).newest() < q.Version {
@@ -25,10 +27,12 @@ func (h *Hub) answer(ctx context.Context, q question) (answer []byte, err error)
 	if err != nil {
 		return nil, err
 	}
-	switch q.Kind {
-	case wholePicture:
+	switch {
+	case q.Kind == wholePicture && q.RecentOnly:
+		return h.revise(ctx, t, t.since(q.Streamed))
+	case q.Kind == wholePicture:
 		return inTurn(ctx, h, t, t.sealed)
-	case compactPicture:
+	case q.Kind == compactPicture:
 		return h.frame(ctx, q.Region, t)
 	}
 	picture, err := h.whole(ctx, t)
@@ -97,19 +101,43 @@ func (h *Hub) frame(ctx context.Context, region int, t *tile) (frame []byte, err
 	return t.frame, err
 }
 
+// revise draws a revision for streams, as urgently as its news deserves. A late scan must show within 2 s, so the revision of its own second
+// goes even before the final step. If cores are short, those of the seconds after are the ones to be left out.
+func (h *Hub) revise(ctx context.Context, t *tile, news sector.News) ([]byte, error) {
+	due := h.due(t.stamp)
+	patience := min(time.Until(due), deadline.Revision)
+	switch left := h.left(t.stamp); {
+	case news == sector.NoNews:
+		return nil, errNoNews
+	case news == sector.OlderScans:
+		patience = max(left-deadline.Picture, idleWithin) // it must not hold up the stream's next
+	case left >= 0:
+		due, patience = deadline.In(max(left-deadline.Revision+deadline.LateScan, deadline.Picture)), deadline.Revision
+	}
+	return within(ctx, h, due, patience, t.sealed)
+}
+
+// idleWithin is enough to get a turn on a node that has nothing else to do.
+const idleWithin = 20 * time.Millisecond
+
+// left is how long a version has until a revision that was cut with it is due.
+func (h *Hub) left(s stamp) time.Duration {
+	return deadline.Revision - time.Duration(h.config.NowMs()-sector.CutMs(s.timeMs(), s.revision()))*time.Millisecond
+}
+
 // due returns when a recent version is due at its readers. A revision that is as good as late has only idle cores, so
 // that a node which has fallen behind spends the rest on catching up.
 func (h *Hub) due(s stamp) time.Time {
-	left := deadline.Revision - time.Duration(h.config.NowMs()-sector.CutMs(s.timeMs(), s.revision()))*time.Millisecond
-	switch {
+	switch left := h.left(s); {
 	case s.revision() == 0:
 		return deadline.In(deadline.Picture)
 	case s.final() && left > -deadline.Past: // nothing will make up for it
 		return deadline.In(left)
 	case left < deadline.Picture:
 		return deadline.In(deadline.Past)
+	default:
+		return deadline.In(left)
 	}
-	return deadline.In(left)
 }
 
 // inTurn does some work on a tile. Only a recent revision 0 or final is still begun once it is overdue. Readers choose
@@ -121,6 +149,11 @@ func inTurn[T any](ctx context.Context, h *Hub, t *tile, work func() (T, error))
 	} else if !t.eager() {
 		patience = min(time.Until(due), deadline.Revision)
 	}
+	return within(ctx, h, due, patience, work)
+}
+
+// within does some work in its turn, if that comes within some patience.
+func within[T any](ctx context.Context, h *Hub, due time.Time, patience time.Duration, work func() (T, error)) (result T, err error) {
 	waiting, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
 	if h.config.Queue.Do(waiting, due, func() { result, err = work() }) != nil {

@@ -19,6 +19,8 @@ type question struct {
 	Version stamp
 	// RecentOnly keeps a question from history. A stream that lags would otherwise have each revision recomputed, and lag the more.
 	RecentOnly bool
+	// Streamed is the revision of that second which the stream has had, if RecentOnly is set.
+	Streamed int
 
 	Track        string // for an explanation
 	AllRevisions bool
@@ -85,7 +87,7 @@ func (o outcome) settles(q question) bool {
 	if errors.Is(o.err, ErrBusy) {
 		return q.RecentOnly
 	}
-	return o.err == nil || errors.Is(o.err, errNoSuchTrack)
+	return o.err == nil || errors.Is(o.err, errNoSuchTrack) || errors.Is(o.err, errNoNews)
 }
 
 // likelier chooses what to tell a reader. A replica that is busy may well have what another has not kept.

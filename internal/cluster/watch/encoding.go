@@ -3,8 +3,9 @@ package watch
 import (
 	"context"
 	"errors"
-	"maps"
+	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"coastpic/api"
@@ -32,18 +33,23 @@ const (
 type encodings struct {
 	mu     sync.Mutex
 	byName map[encodingName]*encoding
+	spare  [][]byte // that JSON has been sent from. At 60 MB a second, it was a sixth of a node's garbage
 }
 
 type encodingName struct {
 	region int
 	stamp
 	form form
+	// streamed is, for a revision in between, the last of its second that the reader has had. Readers that keep up all have the same.
+	streamed int
 }
 
 // encoding is a picture in one form. Its content may be read once done is closed.
 type encoding struct {
 	done   chan struct{}
 	wanted time.Time // guarded by the encodings
+	// holders have yet to send it. If one never says that it has, the bytes are only left to the collector.
+	holders atomic.Int32
 
 	bytes    []byte
 	clusters clusters // for the compact form
@@ -68,8 +74,8 @@ func (e *encoding) wait(ctx context.Context) error {
 	}
 }
 
-// encode starts on an encoding, unless somebody already has. It does not wait.
-func (h *Hub) encode(name encodingName) *encoding {
+// encode starts on an encoding, unless somebody already has. It does not wait. Whoever will read the JSON must hold it.
+func (h *Hub) encode(name encodingName, hold bool) *encoding {
 	h.encodings.mu.Lock()
 	defer h.encodings.mu.Unlock()
 	e := h.encodings.byName[name]
@@ -78,7 +84,9 @@ func (h *Hub) encode(name encodingName) *encoding {
 		h.encodings.byName[name] = e
 		go h.fill(e, name)
 	}
-	e.wanted = time.Now()
+	if e.wanted = time.Now(); hold {
+		e.holders.Add(1)
+	}
 	return e
 }
 
@@ -91,14 +99,14 @@ func (h *Hub) fill(e *encoding, name encodingName) {
 	ctx, cancel := context.WithTimeout(h.running, timeout)
 	defer cancel()
 	if name.form == jsonForm {
-		binary := h.encode(encodingName{name.region, name.stamp, binaryForm})
+		binary := h.encode(encodingName{name.region, name.stamp, binaryForm, name.streamed}, false)
 		if e.err = binary.wait(ctx); e.err == nil {
 			// Before further revisions are drawn, or a node that is short of cores would draw them all and send none.
 			e.bytes, e.err = h.toJSON(ctx, deadline.In(deadline.Picture), binary.bytes)
 		}
 	} else {
 		q := about(name.region, name.stamp)
-		q.RecentOnly = !name.eager()
+		q.RecentOnly, q.Streamed = !name.eager(), name.streamed
 		e.bytes, e.clusters, e.err = h.fetch(ctx, q, name.form)
 	}
 	close(e.done)
@@ -107,7 +115,7 @@ func (h *Hub) fill(e *encoding, name encodingName) {
 
 // toJSON turns a picture's binary form into JSON, in its turn.
 func (h *Hub) toJSON(ctx context.Context, due time.Time, binary []byte) (text []byte, err error) {
-	late := h.config.Queue.Do(ctx, due, func() { text, err = api.PictureJSON(binary) })
+	late := h.config.Queue.Do(ctx, due, func() { text, err = api.AppendPictureJSON(h.encodings.room(len(binary)*9/4), binary) })
 	return text, errors.Join(late, err)
 }
 
@@ -124,18 +132,41 @@ func (h *Hub) fetch(ctx context.Context, q question, f form) ([]byte, clusters, 
 	return answer, indexed, err
 }
 
+// room returns an empty buffer that holds some bytes, and not very many more.
+func (all *encodings) room(bytes int) []byte {
+	all.mu.Lock()
+	at := slices.IndexFunc(all.spare, func(b []byte) bool { return bytes <= cap(b) && cap(b) <= 2*bytes })
+	if at < 0 {
+		all.mu.Unlock()
+		return make([]byte, 0, bytes+bytes/8)
+	}
+	defer all.mu.Unlock()
+	b := all.spare[at]
+	all.spare = slices.Delete(all.spare, at, at+1)
+	return b[:0]
+}
+
 func (all *encodings) sweep() {
+	const mostSpareBytes = 96 << 20
 	all.mu.Lock()
 	defer all.mu.Unlock()
-	maps.DeleteFunc(all.byName, func(name encodingName, e *encoding) bool {
-		switch {
-		case !e.ready():
-			return false
-		case e.err != nil:
-			return true
-		case name.eager() && name.form != jsonForm:
-			return time.Since(e.wanted) > encodingIdle
+	for name, e := range all.byName {
+		idle := briefIdle
+		if name.eager() && name.form != jsonForm {
+			idle = encodingIdle
 		}
-		return time.Since(e.wanted) > briefIdle
-	})
+		if !e.ready() || e.err == nil && time.Since(e.wanted) <= idle {
+			continue
+		}
+		if delete(all.byName, name); name.form == jsonForm && e.err == nil && e.holders.Load() == 0 {
+			all.spare = append(all.spare, e.bytes)
+		}
+	}
+	bytes := 0
+	for at, b := range slices.Backward(all.spare) {
+		if bytes += cap(b); bytes > mostSpareBytes {
+			all.spare = slices.Delete(all.spare, 0, at+1)
+			break
+		}
+	}
 }

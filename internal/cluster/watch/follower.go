@@ -41,6 +41,18 @@ type progress struct {
 	// up would otherwise chase the newest for ever, and send nothing.
 	awaited  stamp
 	encoding *encoding // of that, or nil if none is awaited
+	// sent is the last version that was sent of each recent second.
+	sent [feedMs / 1000]stamp
+}
+
+func (p *progress) sentOf(timeMs int64) *stamp { return &p.sent[timeMs/1000%int64(len(p.sent))] }
+
+// streamed returns the revision that the reader has of a version's second, where that matters.
+func (p *progress) streamed(s stamp) int {
+	if sent := *p.sentOf(s.timeMs()); !s.eager() && sent.timeMs() == s.timeMs() {
+		return sent.revision()
+	}
+	return 0
 }
 
 // follow streams pictures until the reader leaves, or would be better served by another node.
@@ -131,7 +143,7 @@ func (f *follower) prepare(region int, p *progress) {
 		return
 	}
 	for _, s := range f.due(f.hub.sectorOf(region).feed.known(), stamp(f.cursor[region]), p.skip) {
-		if e := f.hub.encode(encodingName{region, s, f.form}); p.encoding == nil {
+		if e := f.hub.encode(encodingName{region, s, f.form, p.streamed(s)}, p.encoding == nil); p.encoding == nil {
 			p.awaited, p.encoding, p.skip = s, e, false
 		}
 	}
@@ -164,8 +176,9 @@ func (f *follower) deliver(out *http.ResponseController, region int, s stamp, e 
 	}
 	f.cursor[region] = int64(s)
 	if e.err != nil {
-		return nil // a later revision will make up for it
+		return nil // it had no news, or a later revision will make up for it
 	}
+	*f.progress[region].sentOf(s.timeMs()) = s
 	start := time.Now()
 	_ = out.SetWriteDeadline(start.Add(writeTimeout)) // if the connection is broken, the write says so
 	if err := f.send(e); err != nil {
@@ -174,6 +187,7 @@ func (f *follower) deliver(out *http.ResponseController, region int, s stamp, e 
 	if err := out.Flush(); err != nil {
 		return err
 	}
+	e.holders.Add(-1)
 	_ = out.SetWriteDeadline(time.Time{}) // over HTTP/2 it would end a stream that is merely idle
 	if time.Since(start) > slowWrite {
 		f.hub.metrics.slowWrites.Inc()

@@ -39,6 +39,8 @@ type Cut struct {
 	Picture func() (*api.Picture, []byte)
 	// Binary returns the binary form alone, which may be cheaper. It may be nil.
 	Binary func() []byte
+	// Since says what a revision in between has that an earlier one lacks. It may be nil.
+	Since func(revision int) sector.News
 	// Tracks returns the picture's tracks a little sooner, as it does not wait for the binary form.
 	Tracks func() []api.Track
 	// Report returns the report, as its site sent it, that a source of the picture names. It may be nil.
@@ -49,7 +51,7 @@ type Cut struct {
 func CutsOf(cut *sector.Cut) []Cut {
 	cuts := make([]Cut, len(cut.Tiles))
 	for i, t := range cut.Tiles {
-		cuts[i] = Cut{Region: t.Region, Version: cut.Version, Err: t.Err, Picture: t.Picture, Binary: t.Binary, Tracks: t.Tracks, Report: cut.Report}
+		cuts[i] = Cut{Region: t.Region, Version: cut.Version, Err: t.Err, Picture: t.Picture, Binary: t.Binary, Since: t.Since, Tracks: t.Tracks, Report: cut.Report}
 	}
 	return cuts
 }

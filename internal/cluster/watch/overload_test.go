@@ -8,6 +8,8 @@ import (
 	"sync/atomic"
 	"testing"
 	"time"
+
+	"coastpic/internal/sector"
 )
 
 func TestARevisionThatIsNotComputedHoldsUpNoLaterSecond(t *testing.T) {
@@ -75,4 +77,52 @@ func TestOnlyARequestAndNeverAStreamHasARevisionRecomputed(t *testing.T) {
 		t.Error("a stream had a revision recomputed")
 	}
 	c.get(http.StatusOK, fmt.Sprintf("%s/v1/regions/r01/pictures/%d?revision=1", c.nodes[3].url, firstMs+9000))
+}
+
+// withNews publishes a revision that brings some news to whoever has less than one revision, and none to others.
+func (c *testCluster) withNews(second, revision int, news sector.News, newIn int) {
+	for _, n := range c.replicas() {
+		cuts := c.cutsOf(second, revision, func() {})
+		for i := range cuts {
+			cuts[i].Since = func(had int) sector.News {
+				if had < newIn {
+					return news
+				}
+				return sector.NoNews
+			}
+		}
+		n.Publish(cuts)
+	}
+}
+
+func TestAStreamIsSentOnlyRevisionsThatAreNewsToIt(t *testing.T) {
+	c := startCluster(t, nil)
+	c.publish(c.replicas(), 10, 0)
+	all := c.watch(c.nodes[3], "regions=r01&revisions=all", "")
+	all.expect("r01", 10, 0)
+	c.withNews(9, 1, sector.OwnScans, 1)
+	all.expect("r01", 9, 1)
+	c.publish(c.replicas(), 11, 0)
+	all.expect("r01", 11, 0)
+	late := c.watch(c.nodes[3], "regions=r01&revisions=all", "")
+	late.expect("r01", 11, 0)
+	c.withNews(9, 2, sector.OwnScans, 1)
+	late.expect("r01", 9, 2)
+	c.publish(c.replicas(), 12, 0)
+	all.expect("r01", 12, 0)
+	c.get(http.StatusOK, c.nodes[3].url+picturePath(9)+"?revision=2")
+}
+
+func TestJSONIsNotWrittenOverWhileAReaderHoldsIt(t *testing.T) {
+	all := encodings{byName: map[encodingName]*encoding{}}
+	for holders := range int32(2) {
+		e := &encoding{done: make(chan struct{}), bytes: make([]byte, 100<<(4*holders))}
+		close(e.done)
+		e.holders.Store(holders)
+		all.byName[encodingName{form: jsonForm}] = e
+		all.sweep()
+		if reused := &all.room(len(e.bytes))[:1][0] == &e.bytes[0]; reused != (holders == 0) {
+			t.Errorf("with %d holders, reuse is %v", holders, reused)
+		}
+	}
 }

@@ -37,7 +37,9 @@ func (h *Hub) servePicture(w http.ResponseWriter, r *http.Request) error {
 		return err
 	}
 	w.Header().Add("Vary", "Accept")
-	send(w, contentType, e.bytes)
+	if send(w, contentType, e.bytes) { // or the connection may still be reading them
+		e.holders.Add(-1)
+	}
 	return nil
 }
 
@@ -61,7 +63,7 @@ func (h *Hub) recent(q question) bool {
 // obtain returns a picture in one form.
 func (h *Hub) obtain(ctx context.Context, q question, f form) (*encoding, error) {
 	if h.recent(q) {
-		e := h.encode(encodingName{q.Region, q.Version, f})
+		e := h.encode(encodingName{q.Region, q.Version, f, 0}, true)
 		if err := e.wait(ctx); err == nil || q.Version.eager() || ctx.Err() != nil { // a revision that streams have passed over can still be had
 			return e, err
 		}
@@ -73,13 +75,15 @@ func (h *Hub) obtain(ctx context.Context, q question, f form) (*encoding, error)
 	return e, e.err
 }
 
-func send(w http.ResponseWriter, contentType string, body []byte) {
+// send reports whether the body has gone out.
+func send(w http.ResponseWriter, contentType string, body []byte) bool {
 	w.Header().Set("Content-Type", contentType)
 	w.Header().Set("Content-Length", strconv.Itoa(len(body)))
 	out := http.NewResponseController(w)
 	// Errors mean that the reader has gone, and there is nobody to tell.
 	_ = out.SetWriteDeadline(time.Now().Add(writeTimeout))
-	_, _ = w.Write(body)
-	_ = out.Flush()
+	_, err := w.Write(body)
+	err = errors.Join(err, out.Flush())
 	_ = out.SetWriteDeadline(time.Time{})
+	return err == nil
 }

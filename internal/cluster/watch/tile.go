@@ -4,6 +4,7 @@ import (
 	"sync"
 
 	"coastpic/api"
+	"coastpic/internal/sector"
 )
 
 // tile is one region's part of a cut. Its methods may have to draw it.
@@ -28,6 +29,17 @@ func (t *tile) parts() (*Cut, []byte, error) {
 		return cut, binary, nil
 	}
 	return cut, nil, cut.Err()
+}
+
+// since is Cut.Since. Where that is not known, the news is taken to be of the greatest kind.
+func (t *tile) since(revision int) sector.News {
+	t.mu.Lock()
+	cut := t.cut
+	t.mu.Unlock()
+	if cut == nil || cut.Since == nil {
+		return sector.OwnScans
+	}
+	return cut.Since(revision)
 }
 
 // shrink lets go of the cut, and returns the size of its binary form.
