@@ -37,6 +37,7 @@ func (g *Group) open() {
 		HeartbeatTick: 1, ElectionTick: quorumTicks, PreVote: true, CheckQuorum: true, DisableProposalForwarding: true,
 		MaxSizePerMsg: maxMessageBytes, MaxInflightMsgs: maxInflightMessages, MaxInflightBytes: maxInflightBytes,
 		MaxUncommittedEntriesSize: maxUncommittedBytes, MaxCommittedSizePerReady: maxInflightBytes,
+		StepDownOnRemoval: g.keeps(resignIfRemoved), // none proposes its own removal, but one may inherit it
 	}))
 	g.timer, g.openedWith = g.soon(), g.state.Last.Index
 	g.advance()

@@ -15,6 +15,7 @@ const (
 	rememberCommits
 	syncBeforeStanding
 	obeyNewestRoster
+	resignIfRemoved
 	foundWithAll
 	dropRepeats
 	readAfterFreshCommit

@@ -36,6 +36,7 @@ var waivers = map[string]struct {
 	// b's disk is emptied and then put back, while its removal waits for c.
 	"a removal in the log is awaited":         {readAllItHeld, voteless, ledByA + "image:b full:c empty:b . restore:b . ."},
 	"a removal on its way to the disk counts": {readAsNewestVoter, voteless, ledByA + "image:b full:c empty:b . restore:b wait:25 full:b on:c . ."},
+	"a removed leader resigns":                {resignIfRemoved, stalled, ledByA + "image:b full:c empty:b . restore:b wait:15 , cut:a crash:ac on:c . ."},
 	// c wins a term that it never syncs, and then wins it again.
 	"a candidate syncs first": {
 		syncBeforeStanding, unsound, ledByA + "full:c hand:c elected cut:c crash:c on:c wait:3 heal . .",
