@@ -121,6 +121,7 @@ type Archive struct {
 	recent   recent
 	rescuing sync.Mutex
 
+	recovering  sync.RWMutex // read-locked during a recovery
 	repairing   sync.Mutex
 	recomputing singleflight.Group // by wanted cut
 }

@@ -21,6 +21,8 @@ func (a *Archive) Recover(ctx context.Context) (state *sector.Sector, next uint6
 	if !a.config.Log.Holds(a.id) {
 		return nil, 0, log.ErrNotHeld
 	}
+	a.recovering.RLock()
+	defer a.recovering.RUnlock()
 	a.beginRun()
 	if heir := a.takeHeir(); heir != nil {
 		return heir, a.origin.FirstSequence, nil

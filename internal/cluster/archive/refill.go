@@ -13,7 +13,7 @@ import (
 
 // While a node lacks a stretch, the cluster has a copy too few of reports that cannot be replaced. The
 // scrub would find the gap in the end, but it reads every byte and gives way to all other work. So
-// gaps have a task of their own, which looks only at sizes, waits for nothing, and never starts over.
+// gaps have a task of their own, which looks only at sizes, waits for no turn, and never starts over.
 
 const refillEvery = 250 * time.Millisecond
 
@@ -52,7 +52,14 @@ func (r *refill) copyIfMissing(ctx context.Context, startMs int64) (*shelf.Seal,
 		return seal, nil
 	}
 	r.refilledMs.Store(gapFound)
+	r.awaitRecovery()
 	return r.checkWhole(ctx, startMs)
+}
+
+// awaitRecovery leaves the links to the few files that the live picture waits for.
+func (a *Archive) awaitRecovery() {
+	a.recovering.Lock()
+	defer a.recovering.Unlock()
 }
 
 // gapFound is before any stretch from which a replica can have recovered.

@@ -29,6 +29,21 @@ func TestAnEmptyDiskIsRefilledWithoutTheScrub(t *testing.T) {
 	w.must(r.Whole())
 }
 
+func TestARefillWaitsForARecovery(t *testing.T) {
+	w := newWorld(t, 2)
+	w.run(50)
+	r := w.replicas[0]
+	w.must(r.shelf.Remove(beginMs))
+	r.recovering.RLock()
+	go (&refill{Archive: r.Archive}).pass(t.Context())
+	w.eventually("a gap", r.refilling)
+	if time.Sleep(200 * time.Millisecond); r.shelf.Has(beginMs) {
+		t.Error("old history was copied meanwhile")
+	}
+	r.recovering.RUnlock()
+	w.eventually("a whole history", func() bool { return r.Whole() == nil })
+}
+
 func TestARefillAsksAgainForWhatOnlyAnAbsentPeerHas(t *testing.T) {
 	w := newWorld(t, 3)
 	w.run(150)
