@@ -48,7 +48,8 @@ func doubt(vessels []vessel, s *scene.Scene, sites siteList, now *moment) {
 		if group.Voices == 0 || group.Standing != scene.Current {
 			return
 		}
-		v.confusion, v.ambiguous = confusion(int32(g), shown, s)
+		spread, likely := confusion(int32(g), shown, s)
+		v.confusion, v.ambiguous = v.confusion.Plus(1, spread), likely
 		astray := followOffsets(v, group, s, sites)
 		drift, drifted := drifts[int32(g)]
 		v.quarrelS = count(v.quarrelS, astray || drifted, 2*quarrelForS)

@@ -83,7 +83,7 @@ func isCrowded(g int32, vessels []vessel, s *scene.Scene) bool {
 		}
 		if other.MMSI != 0 {
 			count += byMMSI
-		} else if vessels[h].shown {
+		} else if vessels[h].host == none {
 			count++
 		}
 		if count >= crowd {

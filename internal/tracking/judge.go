@@ -33,13 +33,23 @@ func judge(vessels []vessel, s *scene.Scene, sites siteList, now *moment) {
 			v.shown = v.host == none && v.coasts(&e, group.Standing)
 			return
 		}
-		if v.silence = 0; v.feeds < 2*corroborated || v.sightings == 0 {
+		near := company{distance: companyGate}
+		if !e.broadcast {
+			near = companyOf(int32(g), vessels, s)
+		}
+		if v.silence = 0; v.feeds < 2*corroborated || v.sightings == 0 || near.distance < companyGate {
 			v.silence = silence(group, s, watchers, e.broadcast && e.underWay)
 		}
 		v.mostFeeds = max(v.feeds, float64(0.97*v.mostFeeds))
-		v.existence = 1 / (1 + portable.Exp(-v.logOdds(&e)))
-		calls := v.inDistress() || isCall(v.status) // which is shown however doubtful
-		v.shown = v.host == none && (calls || v.existence >= showAbove || v.shown && v.existence >= hideBelow)
+		unseen := v.silence / (v.silence + v.feeds)
+		leftOver := near.leftOver(unseen, e.area)
+		v.existence = probability(v.logOdds(&e, unseen)) * (1 - leftOver)
+		if v.confusion = (gaussian.Plane{}); group.Voices > 1 {
+			v.confusion = near.crossing(leftOver)
+		}
+		// A call for help, and what an operator has parted from another vessel, are shown however doubtful.
+		wanted := v.inDistress() || isCall(v.status) || group.Side != 0
+		v.shown = v.host == none && (wanted || v.existence >= showAbove || v.shown && v.existence >= hideBelow)
 		v.everShown = v.everShown || v.shown
 	})
 }
@@ -47,7 +57,7 @@ func judge(vessels []vessel, s *scene.Scene, sites siteList, now *moment) {
 // evidence is what a vessel's sources say for its existence.
 type evidence struct {
 	claimed    float64 // the greatest probability that any of them gives, so that no site has a veto
-	clutter    float64 // the worst of their sites' records
+	clutter    float64 // the best of their sites' records
 	ageS       float64 // for how long it has been reported
 	unheardMs  int32   // since its newest report
 	reckonedMs int32   // for how long all its sites have only carried it on
@@ -58,7 +68,7 @@ type evidence struct {
 
 func evidenceOf(v *vessel, g *scene.Group, s *scene.Scene, now *moment) evidence {
 	const copyLagMs = 1500
-	e, heldMs := evidence{unheardMs: math.MaxInt32, reckonedMs: math.MaxInt32, area: math.Inf(1), underWay: isUnderWay(g)}, int32(0)
+	e, heldMs := evidence{unheardMs: math.MaxInt32, reckonedMs: math.MaxInt32, area: math.Inf(1), clutter: 1, underWay: isUnderWay(g)}, int32(0)
 	for source := range s.Voices(g) {
 		e.unheardMs = min(e.unheardMs, source.AgeMs)
 	}
@@ -69,7 +79,7 @@ func evidenceOf(v *vessel, g *scene.Group, s *scene.Scene, now *moment) evidence
 		}
 		e.reckonedMs = min(e.reckonedMs, source.SeenAgoMs-source.AgeMs)
 		heldMs = max(heldMs, source.HeldMs+source.AgeMs-e.unheardMs)
-		e.clutter = max(e.clutter, now.known.site(int(source.Site), &now.Sites[source.Site]).clutter)
+		e.clutter = min(e.clutter, now.known.site(int(source.Site), &now.Sites[source.Site]).clutter)
 		e.area, e.broadcast = min(e.area, source.Area), e.broadcast || source.Broadcast
 	}
 	e.ageS = float64(min(int64(heldMs), now.TimeMs+secondMs-v.foundedMs)) / 1000
@@ -82,42 +92,32 @@ func isUnderWay(g *scene.Group) bool {
 	return g.Speed2() > sigmas*sigmas*(g.Cov[gaussian.UU]+g.Cov[gaussian.VV])/2
 }
 
-// logOdds returns the log odds that a vessel exists. With nothing against it, they are what its sites claim, and more for
-// each further feed. The factors are a logistic regression's, rounded (journal/existence.md).
-func (v *vessel) logOdds(e *evidence) float64 {
+// logOdds returns the log odds that a group is not clutter, given the share of the feeds that should see it and do not. With nothing
+// against it, they are what its sites claim, and more for each further feed. Age outweighs all that is against it, so a small craft
+// that one radar goes on holding is shown in the end. The factors are a logistic regression's, rounded (journal/existence.md).
+func (v *vessel) logOdds(e *evidence, unseen float64) float64 {
 	const (
-		leastDoubt, credibleOdds, mostFeeds = 0.005, 3, 4
-		perFeed                             = 2.4
-		perClutter, perClutterAndDoubt      = -7.3, -1.9
-		perReckonedMs, slowTurnMs           = 0.0005, 5000
-		underWay, oldAge, oldAgeS           = 2.3, 4.6, 60
+		leastDoubt, credibleOdds, perDoubt   = 0.005, 3, 0.2
+		perReckonedMs, slowTurnMs            = 0.0005, 5000
+		perClutter, clutterLastsS, perUnseen = 14, 18, 9
+		underWay, oldAge, oldAgeS, perFeeds  = 1.7, 4.6, 60, 5
 	)
 	claimed := max(leastDoubt, min(1-leastDoubt, e.claimed))
-	claim, others := portable.Log(claimed/(1-claimed)), min(v.mostFeeds, mostFeeds)-1
+	claim := portable.Log(claimed / (1 - claimed))
 	if !e.broadcast {
-		credible := min(claim, credibleOdds)
-		tested := credible + float64(e.clutter*(perClutter+float64(perClutterAndDoubt*(credibleOdds-credible))))
-		tested += float64(oldAge*min(1, e.ageS/oldAgeS)) - v.unseenOdds(e)
+		credible, age := min(claim, credibleOdds), min(1, e.ageS/oldAgeS)
+		against := float64(perClutter*e.clutter*portable.Exp(-e.ageS/clutterLastsS)) + float64(perUnseen*unseen*(1-age/2))
+		tested := credible - float64(against*(1+float64(perDoubt*(credibleOdds-credible)))) + float64(oldAge*age)
 		tested -= float64(perReckonedMs * float64(max(0, e.reckonedMs-slowTurnMs)))
 		if e.underWay {
 			tested += underWay
 		}
 		claim = min(claim, tested)
 	}
-	return claim + float64(perFeed*others)
+	return claim + float64(perFeeds*portable.Log(v.mostFeeds))
 }
 
-// unseenOdds returns what silence takes from a vessel's log odds. It undoes much of what speaks for a track, since a tracker
-// that has lost its vessel also moves, and vague ones cross by chance. But it is bounded, so that age outweighs it: a small
-// craft that one radar goes on holding is shown in the end.
-func (v *vessel) unseenOdds(e *evidence) float64 {
-	const perVote, underWay, perFeed, perVagueness, mostVotes, sharpM2, vagueM2 = 2.0, 1.5, 0.75, 0.65, 4, 100, 2000
-	factor := perVote + float64(perFeed*(v.feeds-1)) + float64(perVagueness*portable.Log(max(sharpM2/2, min(vagueM2, e.area))/sharpM2))
-	if e.underWay {
-		factor += underWay
-	}
-	return float64(factor * math.Sqrt(min(v.silence, mostVotes)))
-}
+func probability(logOdds float64) float64 { return 1 / (1 + portable.Exp(-logOdds)) }
 
 // coasts reports whether a vessel that no site reports now is still shown.
 func (v *vessel) coasts(e *evidence, standing scene.Standing) bool {

@@ -51,7 +51,7 @@ func TestSilenceDelaysATrackWhereOthersAreKnownToSee(t *testing.T) {
 	if s.run(2, scans); s.shows(seen) || !s.shows(hidden) {
 		t.Errorf("a track is shown where others see: %v; and where they do not: %v", s.shows(seen), s.shows(hidden))
 	}
-	s.run(30, scans)
+	s.run(45, scans)
 	s.wantFlags(seen, api.Dark|api.Disputed)
 }
 
@@ -68,8 +68,14 @@ func TestASiteWhoseTracksComeToNothingMustWait(t *testing.T) {
 	s.run(60, func() {
 		s.report(radarA, ship{label: strconv.Itoa(int(s.nowS / 3)), e: float64(3000 * (s.nowS / 3 % 7))})
 	})
-	unsure := ship{label: "unsure", n: -5000, ve: 5, existence: 0.88}
+	unsure := ship{label: "unsure", n: -5000, ve: 5, existence: 0.8}
 	s.steadily(1, radarA, still, moving, unsure)
+	if len(s.tracks) > 0 {
+		t.Errorf("a new track of such a site is shown at once: %+v", s.tracks)
+	}
+	for !s.shows(moving) && s.nowS < 80 {
+		s.steadily(1, radarA, still, moving, unsure)
+	}
 	if s.shows(unsure) {
 		t.Error("a track that such a site is not sure of is shown")
 	}
@@ -165,7 +171,7 @@ func TestASlowCopyDoesNotKeepAFadedTrackAlive(t *testing.T) {
 }
 
 func TestAVesselThatSeveralHaveJustSeenOutlastsTheirSilence(t *testing.T) {
-	s, v := newSea(t), ship{e: 700, existence: 0.6}
+	s, v := newSea(t), ship{e: 700, existence: 0.9}
 	s.steadily(40, radars, traffic()...)
 	s.steadily(3, radars, append(traffic(), v)...)
 	s.run(3, func() {

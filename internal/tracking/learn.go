@@ -95,16 +95,16 @@ func learn(vessels []vessel, s *scene.Scene, sites siteList, now *moment) knowle
 	return next
 }
 
-// clutterOf returns the share of a site's uncorroborated strands that have ended young.
+// clutterOf returns the share of a site's young, uncorroborated strands that have ended.
 func clutterOf(site int, vessels []vessel, s *scene.Scene, sites siteList) float64 {
 	const youngMs = 30_000
 	lone, stillborn := 1.0, 0.0
 	for k, i := range s.Sites[site].Sources {
 		source, t := &s.Sources[i], &sites[site].strands[k]
-		if vessels[source.Group].mostFeeds >= corroborated || t.report.MMSI != 0 {
+		if vessels[source.Group].mostFeeds >= corroborated || t.report.MMSI != 0 || t.timeMs-t.sinceMs >= youngMs {
 			continue
 		}
-		if lone++; source.Standing != scene.Current && t.timeMs-t.sinceMs < youngMs {
+		if lone++; source.Standing != scene.Current {
 			stillborn++
 		}
 	}

@@ -85,8 +85,8 @@ func name(vessels []vessel, s *scene.Scene, sites siteList, final *Memory, now *
 		}
 		if v.id == 0 {
 			v.namedMs, v.provisional = now.TimeMs, live
-			if parent := s.Groups[g].Parent; parent != none {
-				v.noteFormer(vessels[parent].id, now.TimeMs)
+			if v.parent != none {
+				v.noteFormer(vessels[v.parent].id, now.TimeMs)
 			}
 		}
 		taken[id] = true

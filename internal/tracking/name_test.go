@@ -53,9 +53,9 @@ func TestAMergeKeepsOneIDAndListsTheOther(t *testing.T) {
 	s, v := newSea(t), ship{}
 	scans := func() {
 		s.report([]string{"a", "b"}, v)
-		s.report(radarC, ship{e: max(0, 400-8*float64(s.nowS))})
+		s.report(radarC, ship{e: max(0, min(320, 640-8*float64(s.nowS)))})
 	}
-	s.run(10, scans)
+	s.run(40, scans)
 	before := []string{s.trackOf(v).ID, s.trackOf(ship{e: 320}).ID}
 	s.run(45, scans)
 	s.wantTracks(1)

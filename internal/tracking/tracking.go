@@ -56,7 +56,6 @@ func take(before, final *Memory, now *moment) *Step {
 	judge(vessels, scene, sites, now)
 	findConflicts(vessels)
 	doubt(vessels, scene, sites, now)
-	widenCrossings(vessels, scene, sites, now)
 	name(vessels, scene, sites, final, now)
 	var known knowledge
 	if now.learns {

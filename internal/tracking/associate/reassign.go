@@ -19,6 +19,8 @@ const (
 	loyalty, loyaltyPerS, mostEarned, stillSpeed2 = 3, 0.5, 4, 0.7 * 0.7
 	// An MMSI is firm evidence from a receiver, and weak from a site that only passes it on.
 	sameBroadcast, samePassed = 16.0, 5.0
+	// A copy follows its original, and not the other way, or they would hold each other wherever they were.
+	sameReport = 8
 )
 
 // reassign finds the best groups for one site's sources, and reports whether anything has changed.
@@ -154,6 +156,9 @@ func (c *cluster) cost(source *scene.Source, g int32) float64 {
 	}
 	squared, det := others.Misfit(source, group.Spread)
 	cost := squared + portable.Log(det) + mmsiCost(source, others, group.Known)
+	if c.hasOriginal(group, source) {
+		cost -= sameReport
+	}
 	if g == source.Group {
 		cost -= loyalty
 		if others.Speed2() > stillSpeed2 {
@@ -161,6 +166,21 @@ func (c *cluster) cost(source *scene.Source, g int32) float64 {
 		}
 	}
 	return cost
+}
+
+// hasOriginal reports whether a source seems to be a copy of another site's in a group: all but equal to it, and no sharper.
+func (c *cluster) hasOriginal(g *scene.Group, source *scene.Source) bool {
+	const mostVaguer, copyDistance = 2, 0.5
+	for _, i := range g.Members {
+		other := &c.Sources[i]
+		if other.Site == source.Site || other.Area > source.Area || mostVaguer*other.Area < source.Area {
+			continue
+		}
+		if d := source.From(&other.Point, source.Scale); source.Info.Quadratic(d) < copyDistance {
+			return true
+		}
+	}
+	return false
 }
 
 // clashes reports whether a source cannot be of the same vessel as some others, wherever they are.

@@ -9,6 +9,7 @@ func varianceOfPair(t *testing.T, seconds int, neighbour ship, sharpSites ...str
 	s.run(seconds, func() {
 		s.report(radarA, vague, neighbour)
 		s.report(sharpSites, sharp, neighbour)
+		s.report(receiver, neighbour)
 	})
 	s.wantTracks(2)
 	return s.trackOf(sharp).Cov[0]
@@ -27,14 +28,22 @@ func TestANewGroupInACrowdMayBeACrossing(t *testing.T) {
 	}
 }
 
-func TestAGroupThatOtherSitesDoNotSeeMayBeACrossing(t *testing.T) {
-	s, sharp, vague := newSea(t), ship{label: "x", n: 250}, ship{label: "x", e: 300, n: 50, sigma: 200}
-	s.run(90, func() {
-		s.report(radarA, append(traffic(), vague)...)
-		s.report(radarB, append(traffic(), sharp)...)
-		s.report(radarC, traffic()...)
+// leftOverOf has radars a and b report a pair of tracks north of the traffic, which all sites see, and c report some ships.
+func leftOverOf(t *testing.T, pair ship, byC ...ship) *sea {
+	s := newSea(t)
+	s.steadily(40, radars, traffic()...)
+	s.run(60, func() {
+		s.report([]string{"a", "b"}, append(traffic(), pair)...)
+		s.report(radarC, append(traffic(), byC...)...)
 	})
-	if got := s.trackOf(sharp).Cov[0]; got < 30*30 {
-		t.Errorf("the variance is %v", got)
+	return s
+}
+
+func TestAVagueGroupBesideABetterOneIsLeftOverUnlessAllSeeIt(t *testing.T) {
+	beside, away := ship{label: "x", e: 600, n: 610, sigma: 60}, ship{label: "x", e: 600, n: 1500, sigma: 60}
+	leftOverOf(t, away).wantTracks(len(traffic()) + 1)
+	leftOverOf(t, beside, beside).wantTracks(len(traffic()) + 1)
+	if got := leftOverOf(t, beside).trackOf(beside); got.Existence > 0.9 || got.Cov[0] < 1.1*leftOverOf(t, away).trackOf(away).Cov[0] {
+		t.Errorf("the track is %+v", got)
 	}
 }

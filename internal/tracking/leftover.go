@@ -1,0 +1,62 @@
+package tracking
+
+import (
+	"math"
+
+	"coastpic/internal/tracking/gaussian"
+	"coastpic/internal/tracking/portable"
+	"coastpic/internal/tracking/scene"
+)
+
+// In a crowd the sites' trackers lose their vessels and start again, so there are more tracks than vessels. Those left over cross,
+// and make a group of their own. Each is honest, but their intersection is sharp, and may lie far from any vessel. What gives such
+// a group away is a better one within reach of its sources, and that it is vague, does not last, and is unseen by other sites.
+
+// company is how a group without a broadcast lies among its neighbours.
+type company struct {
+	spread   gaussian.Plane // of a vessel about its consensus, if only one of its sources were of that vessel
+	tenureS  float64        // for how long its sources have been in it, on average
+	distance float64        // squared, in that spread, to the nearest group with more feeds
+}
+
+// A group has no company beyond this squared distance.
+const companyGate = 36
+
+func companyOf(g int32, vessels []vessel, s *scene.Scene) company {
+	group, c, total := &s.Groups[g], company{distance: companyGate}, 0.0
+	for source := range s.Voices(group) {
+		d, worth := source.From(&group.Point, group.Scale), float64(source.Worth)
+		c.spread = c.spread.Plus(worth, source.Cov.Position()).Plus(worth, gaussian.Outer(d.E, d.N))
+		total, c.tenureS = total+worth, c.tenureS+float64(worth*float64(source.TenureS))
+	}
+	c.spread, c.tenureS = gaussian.Plane{}.Plus(1/total, c.spread), c.tenureS/total
+	for h := range s.Around(&group.Point, group.Scale, math.Sqrt(companyGate*c.spread.EE), math.Sqrt(companyGate*c.spread.NN)) {
+		if other := &s.Groups[h]; vessels[h].feeds > vessels[g].feeds {
+			d := other.From(&group.Point, group.Scale)
+			c.distance = min(c.distance, c.spread.Plus(1, other.Cov.Position()).Distance(d.E, d.N))
+		}
+	}
+	return c
+}
+
+// leftOver returns the probability that a group is only what is left over of its neighbours, given the share of the feeds that
+// should see it and do not, and the area of its sharpest source. The factors are a logistic regression's (journal/existence.md).
+func (c *company) leftOver(unseen, area float64) float64 {
+	const usual, perUnseen, perTenure, perDistance = 0.5, 7.3, 1.25, 1.25
+	const mostTenureS, usualM2, sharpM2, vagueM2 = 30, 100, 50, 2000
+	if c.distance >= companyGate {
+		return 0
+	}
+	odds := float64(perUnseen*unseen) + portable.Log(max(sharpM2, min(vagueM2, area))/usualM2) + usual
+	odds -= float64(perTenure*portable.Log(1+min(c.tenureS, mostTenureS))) + float64(perDistance*portable.Log(1+c.distance))
+	return probability(odds)
+}
+
+// crossing returns what the chance of being left over adds to the covariance of each of a group's sources. A new group has not shown that it lasts.
+func (c *company) crossing(leftOver float64) gaussian.Plane {
+	const leastChance, mostChance, provenS = 0.1, 0.5, 3
+	if c.distance >= companyGate {
+		return gaussian.Plane{}
+	}
+	return gaussian.Plane{}.Plus(min(mostChance, max(0, leftOver-leastChance, mostChance*(1-c.tenureS/provenS))), c.spread)
+}
