@@ -105,6 +105,7 @@ These mechanisms are gone. Each entry names the last commit that had its own.
 
 | entry | the question |
 | --- | --- |
+| [fault-checking](superseded/fault-checking.md) | What broke when the first version was struck, where was the checker wrong, and which tests got looser? |
 | [seams](superseded/seams.md) | Why did one id show in two regions, and how is one identity kept from being accepted in two? |
 | [settlement](superseded/settlement.md) | Two logs cannot be written together. How can two regions' finals still never show one vessel, and be on time? |
 | [courses](superseded/courses.md) | How do two regions agree on who shows a vessel in revision 0, when they do not even agree on its name? |

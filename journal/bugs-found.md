@@ -30,7 +30,7 @@ Each bug that could have lost data or given a wrong answer, how it showed, and w
 
 ## Under faults
 
-These were found by the checker ([fault-checking.md](fault-checking.md)).
+These were found by the checker ([fault-checking.md](superseded/fault-checking.md)).
 
 - **After a power cut on all three nodes, two or three called their logs damaged, and the cluster waited for ever.** Nothing was
   lost. In a quiet region all that the last snapshot had synced was trimmed, so the stream's one block held only a mark of that

@@ -27,7 +27,7 @@ were answered. None of the three says how JSON sites fare on a quiet machine.
 ## Dead, or only slow?
 Under faults on separate machines, reports that were sent 8 s late were refused, because leaving a silent node took 1.5 s of the two that they had.
 A shorter patience would bring the storm back. So after 0.3 s of silence the client asks that node's `/healthz`, and leaves only if that is silent
-for 0.5 s too. [fault-checking.md](fault-checking.md) has the runs before and after.
+for 0.5 s too. [fault-checking.md](superseded/fault-checking.md) has the runs before and after.
 
 That turned out to work only over plain HTTP ([bugs-found.md](bugs-found.md#in-failing-over)). It now works over HTTPS, and for fetches too. A stream takes
 the pulse when any one region's picture is 0.2 s overdue, since a node that dies halfway through sending a second has only just been heard.

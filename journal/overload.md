@@ -84,7 +84,7 @@ felt, but not by much. The budget has to let an honest site send a minute again 
 
 ## The problem
 
-The second fault check saw one fault take three clusters of 4 cores to 2% of their reports, for good ([fault-checking.md](fault-checking.md)). We had
+The second fault check saw one fault take three clusters of 4 cores to 2% of their reports, for good ([fault-checking.md](superseded/fault-checking.md)). We had
 relieved that in our own client, but sites will write their own. So we wrote the worst that is still reasonable: JSON over HTTP/1.1 and TLS, a
 fixed timeout of 1.5 s, and every scan sent again, whole, to the next node, 100 ms after each failure, for 30 s. That harness was thrown away; `coastpic load --plain-sites 1.5s` is much the same.
 

@@ -39,7 +39,7 @@ ANEES of 0.37, 0.39 and 0.37, with 99.97% or more inside the 99% ellipse, and no
 | cores | 2 | **2.07,** 1.98, **2.12** |
 | peak MiB | 2048 | 1719, **2252, 2305** |
 
-A first attempt sent nothing, because we gave it a start that had passed. These runs were not scored, and we did not run `baseline` on this load, or plain JSON sites. [fault-checking.md](fault-checking.md#on-separate-machines) has what failures cost on machines of this kind.
+A first attempt sent nothing, because we gave it a start that had passed. These runs were not scored, and we did not run `baseline` on this load, or plain JSON sites. [fault-checking.md](superseded/fault-checking.md#on-separate-machines) has what failures cost on machines of this kind.
 
 **These machines vary, by up to a factor of two.** The tunnels that carry their traffic take 0.6 to 1 core besides the node's. So compare columns, and not this table with the [earlier one](#earlier-on-slower-machines).
 

@@ -82,7 +82,7 @@ A kill, a freeze and a partition then cost 471, 457 and 467 ms (medians of 3; th
 850 ms, and one for which there is no heir up to 1.2 s.
 
 ## A slow disk
-Run D ([fault-checking.md](../fault-checking.md)) lost 6.5 s to one slow disk, though a slow node was meant to hand its regions over. By reading: it timed its seal,
+Run D ([fault-checking.md](fault-checking.md)) lost 6.5 s to one slow disk, though a slow node was meant to hand its regions over. By reading: it timed its seal,
 which first waits for all 17 groups' locks, so the samples grew rare just when the disk was slow. And each handover is several synced writes on that very disk.
 
 Now a write of its own times the disk, and the heirs take the regions without the slow node's help. We made a disk slow by freezing its file system in turns,

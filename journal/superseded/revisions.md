@@ -4,7 +4,7 @@
 
 ## The problem
 
-On three virtual machines, revisions missed their 2 s in [74% of the seconds](../fault-checking.md#one-machine-at-a-time), by up to 11 s, and seven pictures missed theirs. We had blamed a shortage of cores.
+On three virtual machines, revisions missed their 2 s in [74% of the seconds](fault-checking.md#one-machine-at-a-time), by up to 11 s, and seven pictures missed theirs. We had blamed a shortage of cores.
 But idle clusters of 100 vessels took up to 1.8 s too.
 
 ## Where the time went
@@ -63,7 +63,7 @@ and 25% of the checker's. The old code then behaves much as it did on the virtua
 
 **So the deadline holds where there are cores to spare, and still does not where there are none.** With two cores, the two misses came as the last node returned. At 1.4, two nodes must carry all and serve a third's recovery,
 and revisions give way. The rows from "with declining" on also have the settling of finals, and the machine's load varied, so **these runs do not show that declining or thinning helps.** On a slower machine, overloaded throughout, thinning gave median delays of 6.0, 9.6 and 11.2 s, against 8.2, 10.6 and 11.3 s without.
-On separate machines, at the full coast and under faults, revisions then missed in [49% of the seconds](../fault-checking.md#one-machine-at-a-time), and no picture did.
+On separate machines, at the full coast and under faults, revisions then missed in [49% of the seconds](fault-checking.md#one-machine-at-a-time), and no picture did.
 
 ## What it costs an overloaded node
 

@@ -42,7 +42,7 @@ Those that were still left to each other were mostly no matter of seams, but [ho
 from different sites, both restored it. A vessel is no longer restored beside a neighbour's that could be the same.
 
 An independent reviewer made a build whose regions pick owners at random near seams, so that nearly every final is amended, and struck it with faults. Its 2,657 amended finals never had two contents, or a double.
-[fault-checking.md](../fault-checking.md) has the live runs of the real one.
+[fault-checking.md](fault-checking.md) has the live runs of the real one.
 
 **The cost** is one more small record a second in each log, and about 4% of `coastpic fuse`'s processor time, half for the proposals and half for comparing them. A final is now as late as the latest of its neighbours'.
 

@@ -6,7 +6,7 @@
 
 ## The problem
 
-In [the fault check before this work](../fault-checking.md#the-full-coast-on-446813c-and-3849910) one kill took three nearly full machines to 13 to 38% of the reports, for as long as the load lasted. One node grew to 12.6 GiB.
+In [the fault check before this work](fault-checking.md#the-full-coast-on-446813c-and-3849910) one kill took three nearly full machines to 13 to 38% of the reports, for as long as the load lasted. One node grew to 12.6 GiB.
 A shortage of perhaps a fifth had cost two thirds, so something was feeding on it.
 
 To get that on one machine we pinned each node to two cores, and ran beside each core a real-time process that takes a set share of every 2 ms. With 42% taken, `coastpic check` on the
