@@ -2,10 +2,12 @@ package main
 
 import (
 	"cmp"
+	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"os"
+	"os/signal"
 
 	"github.com/spf13/cobra"
 
@@ -22,7 +24,7 @@ func init() {
 		Short: "Load a fresh cluster while you break it, and hold all that happens against the promises",
 		Long: `Drive a cluster as load does, record what its sites and consoles send and get, and hold the record
 against each promise in docs/promises.md. The cluster must have had no reports before. Make whatever
-faults you like meanwhile, and bring every node back before the end.`,
+faults you like meanwhile, and bring every node back before the end. An interrupt ends the load early.`,
 		Example: `  coastpic check --cluster cluster.json --scenario coast --seconds 300 --one-export --out result.json
   coastpic check explain result.json faults.json`,
 		Args: cobra.NoArgs,
@@ -39,7 +41,10 @@ faults you like meanwhile, and bring every node back before the end.`,
 					fmt.Fprintf(cmd.ErrOrStderr(), "%d s: %s\n", seconds, line)
 				}
 			}
-			result, err := promises.Check(cmd.Context(), options)
+			// The first interrupt ends the load, and what was recorded is still checked. The second ends the program.
+			options.Enough = cmd.Context().Done()
+			context.AfterFunc(cmd.Context(), func() { signal.Reset() })
+			result, err := promises.Check(context.WithoutCancel(cmd.Context()), options)
 			if err != nil {
 				return err
 			}

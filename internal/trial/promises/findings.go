@@ -27,6 +27,7 @@ const (
 	AboveTheFloor     Promise = "no track is below the floor"
 	NoActLost         Promise = "no confirmed act is lost"
 	OneSetOfAlerts    Promise = "an alert is the same everywhere, and stays"
+	WholeLists        Promise = "a list of alerts has all that were raised"
 	Recovers          Promise = "every node recovers, with its history"
 )
 
@@ -43,7 +44,7 @@ const (
 var allPromises = []Promise{
 	NoneLost, NoneWithoutQuorum, NoneTwice, NoneRefusedMerged, TrueVerdicts, OneContent,
 	NeverBack, NothingLeftOut, FinalsRecompute, EachIDOnce, EachVesselOnce, EachReportOnce, Consistent, AboveTheFloor,
-	NoActLost, OneSetOfAlerts, Recovers,
+	NoActLost, OneSetOfAlerts, WholeLists, Recovers,
 }
 
 // Finding is how one promise fared.

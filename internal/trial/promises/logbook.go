@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"sync"
 
 	"coastpic/api"
 )
@@ -56,18 +57,12 @@ func (l *logbook) listed(node string, alerts []api.Alert) {
 
 // checkBooks holds every node's lists against what the operator was told, and against each other.
 func (a audit) checkBooks(ctx context.Context) {
-	const effectWithinMs = 1000 + clockSlackMs
-	books := map[string]book{}
-	for name, n := range a.nodes {
-		asking, cancel := context.WithTimeout(ctx, RecoverWithin)
-		b, err := n.Book(asking, a.endMs+effectWithinMs)
-		cancel()
-		if a.findings.examined(Recovers, 1); err != nil {
-			a.findings.broken(Recovers, "%s does not list the alerts and acts: %v", name, err)
-			continue
-		}
-		books[name] = b
+	books := a.readBooks(ctx)
+	for name, b := range books {
 		a.logbook.listed(name, b.Alerts)
+		if a.findings.examined(WholeLists, 1); b.CompleteFromMs != 0 {
+			a.findings.broken(WholeLists, "%s lists %d alerts, and may lack those before %d", name, len(b.Alerts), b.CompleteFromMs)
+		}
 	}
 	names := slices.Sorted(maps.Keys(books))
 	for _, name := range names {
@@ -80,6 +75,35 @@ func (a audit) checkBooks(ctx context.Context) {
 	for _, example := range a.logbook.forgotten {
 		a.findings.broken(NoActLost, "%s", example)
 	}
+}
+
+// readBooks gives a node a second chance if it leaves something out.
+func (a audit) readBooks(ctx context.Context) map[string]book {
+	const effectWithinMs = 1000 + clockSlackMs
+	books := map[string]book{}
+	var readers sync.WaitGroup
+	var mutex sync.Mutex
+	for name, n := range a.nodes {
+		readers.Go(func() {
+			asking, cancel := context.WithTimeout(ctx, RecoverWithin)
+			defer cancel()
+			b, err := n.Book(asking, a.endMs+effectWithinMs)
+			if err == nil && b.CompleteFromMs != 0 {
+				if again, err := n.Book(asking, a.endMs+effectWithinMs); err == nil {
+					b = again
+				}
+			}
+			if a.findings.examined(Recovers, 1); err != nil {
+				a.findings.broken(Recovers, "%s does not list the alerts and acts: %v", name, err)
+				return
+			}
+			mutex.Lock()
+			defer mutex.Unlock()
+			books[name] = b
+		})
+	}
+	readers.Wait()
+	return books
 }
 
 // standing leaves out the tracks of notes, which several sectors may know under different ids.
@@ -125,7 +149,10 @@ func (a audit) checkAlerts(node string, b book) {
 		kept[alert.ID] = tellingOf(alert)
 	}
 	for told, teller := range a.logbook.alerts {
-		now := kept[told.id]
+		now, listed := kept[told.id]
+		if !listed && told.raisedMs < b.CompleteFromMs {
+			continue // that breaks a row of its own
+		}
 		a.findings.examined(OneSetOfAlerts, 1)
 		if ended := told.endedMs != 0 && told.endedMs <= a.endMs; now.raised != told.raised || ended && now.endedMs != told.endedMs {
 			a.findings.broken(OneSetOfAlerts, "%s listed %v, and in the end %s has %v", teller, told, node, now)

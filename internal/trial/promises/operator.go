@@ -62,13 +62,13 @@ func (d desk) ask(ctx context.Context, method, path, key string, body, into any)
 	return json.Unmarshal(text, into)
 }
 
-// list adds one list to a book, if it is complete.
+// list adds one list to a book, if every sector answered.
 func (d desk) list(ctx context.Context, path string, into *book) error {
-	into.MissingSectors, into.CompleteFromMs = nil, 0
-	if err := d.ask(ctx, http.MethodGet, path, "", nil, into); err != nil || len(into.MissingSectors) == 0 && into.CompleteFromMs == 0 {
+	into.MissingSectors = nil
+	if err := d.ask(ctx, http.MethodGet, path, "", nil, into); err != nil || len(into.MissingSectors) == 0 {
 		return err
 	}
-	return fmt.Errorf("%s lacks the sectors %v, or what is older than %d", path, into.MissingSectors, into.CompleteFromMs)
+	return fmt.Errorf("%s lacks %v", path, into.MissingSectors)
 }
 
 // Book returns all the acts, and the alerts, notes and zones up to a time.
