@@ -130,6 +130,7 @@ func (c *recomputation) apply(e entry) {
 func (c *recomputation) note(outcome sector.Outcome) {
 	for _, final := range outcome.Cuts {
 		c.drawing.Go(func() error {
+			final.Prepare() // or the sector keeps every memory that it has had
 			for _, tile := range final.Tiles {
 				if made, _ := tile.Picture(); made != nil {
 					c.digests.Store(pictureName{made.Region, made.TimeMs, made.Revision}, made.Digest)
