@@ -161,7 +161,7 @@ func (s *Sector) Heir() *Sector {
 	for secondMs, bySite := range s.usage {
 		heir.usage[secondMs] = map[string]*usage{}
 		for site, used := range bySite {
-			heir.usage[secondMs][site] = &usage{used.reports, used.textBytes, maps.Clone(used.crowds)}
+			heir.usage[secondMs][site] = &usage{used.reports, used.textBytes, slices.Clone(used.cells), used.rough, maps.Clone(used.crowds)}
 		}
 	}
 	return &heir

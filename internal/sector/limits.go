@@ -5,6 +5,7 @@ import (
 	"errors"
 	"maps"
 	"math"
+	"slices"
 
 	"coastpic/api"
 	"coastpic/internal/tracking/gaussian"
@@ -48,7 +49,11 @@ func (s *Sector) setLimits(act *api.Act) (effectMs int64, err error) {
 // usage is what has been accepted from one site for one second.
 type usage struct {
 	reports, textBytes int
-	crowds             map[cell]int32
+	// Few sites come near the limit on a crowd, and a map for each was 20 MB. So cells are only listed, and counted by a few
+	// bits of their hashes, until one of those counts reaches the limit.
+	cells  []cell
+	rough  [64]int32
+	crowds map[cell]int32 // nil until then
 }
 
 // quota is a site's usage for a second, and its limits there.
@@ -75,8 +80,20 @@ func (s *Sector) quotaOf(site string, timeMs int64) quota {
 // expect makes room for the reports of a scan.
 func (q quota) expect(reports int) {
 	if q.crowds == nil {
-		q.crowds = make(map[cell]int32, reports)
+		q.cells = slices.Grow(q.cells, reports)
 	}
+}
+
+// isFull reports whether a cell has as many reports as a crowd may.
+func (q quota) isFull(place cell) bool {
+	if q.crowds == nil && int(q.rough[place>>26]) >= q.limits.Crowd {
+		q.crowds = make(map[cell]int32, len(q.cells))
+		for _, listed := range q.cells {
+			q.crowds[listed]++
+		}
+		q.cells = nil
+	}
+	return q.crowds != nil && int(q.crowds[place]) >= q.limits.Crowd
 }
 
 // take counts a report, unless it is over a limit.
@@ -87,12 +104,17 @@ func (q quota) take(report *api.Report) Judgement {
 		return overReports
 	case q.textBytes+textBytes > q.limits.TextBytes:
 		return overTextBytes
-	case int(q.crowds[place]) >= q.limits.Crowd:
+	case q.isFull(place):
 		return overCrowd
 	}
 	q.reports++
 	q.textBytes += textBytes
-	q.crowds[place]++
+	if q.crowds != nil {
+		q.crowds[place]++
+	} else {
+		q.cells = append(q.cells, place)
+		q.rough[place>>26]++
+	}
 	return inTime
 }
 

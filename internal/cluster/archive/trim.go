@@ -27,8 +27,12 @@ func (a *Archive) trim(ctx context.Context) {
 	if err != nil || !a.config.Log.Holds(a.id) {
 		return
 	}
+	keptMs := int64(logKeepsMs)
+	if a.standsBy() { // each try has every replica read the stretch, so the leader's comes first
+		keptMs += 2 * trimEvery.Milliseconds()
+	}
 	for _, seal := range a.stretchesInLog(ctx, first) {
-		if seal.FirstSequence > first || seal.StartMs+stretchMs+logKeepsMs > a.clockMs.Load() || !a.majorityHolds(ctx, seal) {
+		if seal.FirstSequence > first || seal.StartMs+stretchMs+keptMs > a.clockMs.Load() || !a.majorityHolds(ctx, seal) {
 			return
 		}
 		first = seal.LastSequence + 1

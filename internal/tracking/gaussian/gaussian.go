@@ -49,6 +49,12 @@ func (m *Matrix) AddScaled(k float64, other *Matrix) {
 	m[VV] += float64(k * other[VV])
 }
 
+// SetSum sets m to a + b.
+func (m *Matrix) SetSum(a, b *Matrix) {
+	m[EE], m[EN], m[EU], m[EV], m[NN] = a[EE]+b[EE], a[EN]+b[EN], a[EU]+b[EU], a[EV]+b[EV], a[NN]+b[NN]
+	m[NU], m[NV], m[UU], m[UV], m[VV] = a[NU]+b[NU], a[NV]+b[NV], a[UU]+b[UU], a[UV]+b[UV], a[VV]+b[VV]
+}
+
 // AddOuter adds k·vv' to m.
 func (m *Matrix) AddOuter(k float64, v *Vector) {
 	m.AddScaled(k, &Matrix{

@@ -34,32 +34,24 @@ func (s *Scene) Settle(g *Group) {
 	}
 	// A site's labels share one say, and a heap of them cannot make itself the middle source.
 	const mostOfOneSite = 2 // its own track, and one that it passes on
-	var sources [mostCompared]*Source
+	var others [mostCompared]voice
 	var areas [mostCompared]float64
-	var labels [mostCompared]float32 // that each stands for
 	count := 0
 	for _, i := range g.Members {
 		switch source := &s.Sources[i]; {
 		case source.Standing == Ended:
-		case count >= mostOfOneSite && sources[count-mostOfOneSite].Site == source.Site:
-			labels[count-1]++
+		case count >= mostOfOneSite && others[count-mostOfOneSite].site == source.Site:
+			others[count-1].labels++
 		case count < mostCompared:
-			sources[count], areas[count], labels[count] = source, source.Area, 1
+			others[count], areas[count] = voice{source.Site, 1, source.Broadcast}, source.Area
 			count++
 		}
 	}
 	slices.Sort(areas[:count])
 	middle := areas[max(0, count-1)/2]
 	for _, i := range g.Members {
-		source, copies := &s.Sources[i], float32(0)
-		for k, other := range sources[:count] {
-			if other.Site == source.Site {
-				copies += labels[k]
-			} else {
-				copies += s.Likeness.Alike(source, other)
-			}
-		}
-		source.Worth = 1 / max(1, copies)
+		source := &s.Sources[i]
+		source.Worth = 1 / max(1, s.Likeness.copiesAmong(source, others[:count]))
 		source.Say = source.Worth
 		sharpest := middle
 		if source.Broadcast {
@@ -124,8 +116,8 @@ func (c *Consensus) note(source *Source) {
 // Misfit returns the squared Mahalanobis distance of a source from a consensus on a hull of some spread,
 // and the determinant of the covariance that measures it.
 func (c *Consensus) Misfit(source *Source, spread gaussian.Plane) (squared, det float64) {
-	sum := source.Cov
-	sum.AddScaled(1, &c.Cov)
+	var sum gaussian.Matrix
+	sum.SetSum(&source.Cov, &c.Cov)
 	sum.AddPosition(spread)
 	return sum.Distance(source.From(&c.Point, c.Scale))
 }

@@ -51,6 +51,32 @@ func (l *Likeness) Alike(a, b *Source) float32 {
 	return l.Of(a.Site, b.Site)
 }
 
+// voice is a source that stands for some labels of its site.
+type voice struct {
+	site      int32
+	labels    float32
+	broadcast bool
+}
+
+// copiesAmong sums Alike over some voices, in which a source's own site counts for all its labels.
+func (l *Likeness) copiesAmong(source *Source, voices []voice) (copies float32) {
+	var row []float32
+	if int(source.Site) < l.sites {
+		row = l.table[int(source.Site)*l.sites:][:l.sites]
+	}
+	for _, other := range voices {
+		switch {
+		case other.site == source.Site:
+			copies += other.labels
+		case source.Broadcast && other.broadcast:
+			copies++
+		case uint(other.site) < uint(len(row)):
+			copies += row[other.site]
+		}
+	}
+	return copies
+}
+
 // Copies returns among how many of some sources of one vessel a source, which is one of them, shares its vote.
 // This is stricter than Alike, since a site that passes on only some of another's tracks passes on its false ones too.
 func (s *Scene) Copies(source *Source, among []*Source) (copies float64) {

@@ -20,48 +20,55 @@ type Writer struct {
 
 // NewWriter starts a file. It calls beforeStep every millisecond or so while it encodes, and that may wait.
 func NewWriter(to io.Writer, schema *Schema, beforeStep func()) *Writer {
-	return &Writer{schema, parquet.NewGenericWriter[any](to, schema.parquet, parquet.Compression(compression),
-		parquet.WriteBufferSize(0), parquet.DataPageStatistics(false), parquet.PageBufferSize(pageBytes)), beforeStep}
+	options := []parquet.WriterOption{
+		schema.parquet, parquet.Compression(compression), parquet.WriteBufferSize(0), parquet.DataPageStatistics(false), parquet.PageBufferSize(pageBytes),
+	}
+	for _, column := range schema.texts { // in a group of all the sites, the least and greatest text would rule nothing out
+		options = append(options, parquet.SkipPageBounds(column.Name))
+	}
+	return &Writer{schema, parquet.NewGenericWriter[any](to, options...), beforeStep}
 }
 
 // WriteGroup writes a row group. Each row is zero when fill gets it.
 func (w *Writer) WriteGroup(rows int, fill func(i int, row *Row)) error {
 	batch, values := make([]Row, min(rows, batchRows)), make([]parquet.Value, min(rows, batchRows))
+	wide, long := len(w.schema.integers), len(w.schema.texts)
+	integers, texts := make([]int64, wide*len(batch)), make([]string, long*len(batch))
 	for i := range batch {
-		batch[i] = w.schema.newRow()
+		batch[i] = Row{integers[i*wide:][:wide], texts[i*long:][:long]}
 	}
 	for first := 0; first < rows; first += len(batch) {
 		w.beforeStep()
 		batch = batch[:min(len(batch), rows-first)]
+		clear(integers)
+		clear(texts)
 		for i := range batch {
-			clear(batch[i].Integers)
-			clear(batch[i].Texts)
 			fill(first+i, &batch[i])
 		}
-		if err := w.writeBatch(batch, values[:len(batch)]); err != nil {
+		if err := w.writeBatch(integers, texts, values[:len(batch)]); err != nil {
 			return err
 		}
 	}
 	return w.file.Flush()
 }
 
-func (w *Writer) writeBatch(rows []Row, values []parquet.Value) error {
+func (w *Writer) writeBatch(integers []int64, texts []string, values []parquet.Value) error {
 	write := func(c Column) error {
 		leaf, _ := w.schema.parquet.Lookup(c.Name)
 		_, err := w.file.ColumnWriters()[leaf.ColumnIndex].WriteRowValues(values)
 		return err
 	}
 	for c, column := range w.schema.integers {
-		for i := range rows {
-			values[i] = parquet.Int64Value(rows[i].Integers[c])
+		for i, at, stride := 0, c, len(w.schema.integers); i < len(values); i, at = i+1, at+stride {
+			values[i] = parquet.Int64Value(integers[at])
 		}
 		if err := write(column); err != nil {
 			return err
 		}
 	}
 	for c, column := range w.schema.texts {
-		for i := range rows {
-			text := rows[i].Texts[c]
+		for i := range values {
+			text := texts[i*len(w.schema.texts)+c]
 			values[i] = parquet.ByteArrayValue(unsafe.Slice(unsafe.StringData(text), len(text)))
 		}
 		if err := write(column); err != nil {

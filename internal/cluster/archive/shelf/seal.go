@@ -97,7 +97,7 @@ var (
 
 // NewCheckpoint compresses a sector's checkpoint.
 func NewCheckpoint(timeMs int64, state []byte) Checkpoint {
-	return Checkpoint{timeMs, packer.EncodeAll(state, make([]byte, 0, len(state)/4))}
+	return Checkpoint{timeMs, packer.EncodeAll(state, make([]byte, 0, len(state)*2/3))}
 }
 
 // State returns the bytes that the checkpoint was made from.

@@ -41,7 +41,7 @@ func (p *Picture) Equal(other *Picture) bool {
 // Rounder makes pictures that share their vessels with the one before. The zero value is ready, on any goroutine.
 type Rounder struct {
 	mutex  sync.Mutex
-	before []met // in order of id
+	before [2][]met // of the last revision 0 and the last final, whose ids may differ; in order of id
 }
 
 // met is a vessel, and the particulars that it was made from.
@@ -62,7 +62,7 @@ func (r *Rounder) Round(moment Moment, regions [][]api.Track) *Picture {
 	p := &Picture{Moment: moment, tracks: make([]track, len(all))}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	before, now := r.before, make([]met, len(all))
+	before, now := r.before[bit(moment.Final)], make([]met, len(all))
 	for i, from := range all {
 		for len(before) > 0 && before[0].id < from.ID {
 			before = before[1:]
@@ -75,7 +75,7 @@ func (r *Rounder) Round(moment Moment, regions [][]api.Track) *Picture {
 		p.tracks[i].vessel = now[i].vessel
 		p.tracks[i].round(from)
 	}
-	r.before = now
+	r.before[bit(moment.Final)] = now
 	return p
 }
 

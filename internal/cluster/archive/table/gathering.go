@@ -17,11 +17,13 @@ type gathering struct {
 	firstStampMs int64
 	rows         int
 
-	scans       []gatheredScan
-	sites       []*gatheredSite
-	bySite      map[string]*gatheredSite
-	verdicts    []api.Verdict
-	particulars []api.Particulars
+	scans         []gatheredScan
+	sites         []*gatheredSite
+	bySite        map[string]*gatheredSite
+	verdicts      []api.Verdict
+	particulars   []*api.Particulars
+	room          []gatheredReport   // for the next scans' reports
+	blocks, spare [][]gatheredReport // that it has used, and that the group before did
 }
 
 type gatheredScan struct {
@@ -60,7 +62,7 @@ type gatheredReport struct {
 
 func (g *gathering) add(entry *Entry) {
 	if len(g.Sizes) == 0 {
-		g.FirstSequence, g.firstStampMs, g.bySite = entry.Sequence, entry.StampMs, map[string]*gatheredSite{}
+		g.FirstSequence, g.firstStampMs = entry.Sequence, entry.StampMs
 	}
 	g.LastSequence, g.MaxStampMs = entry.Sequence, max(g.MaxStampMs, entry.StampMs)
 	g.Sizes = append(g.Sizes, len(entry.Reports()))
@@ -75,7 +77,7 @@ func (g *gathering) addScan(entry *Entry) {
 	sent := entry.Record.Scan
 	scan := gatheredScan{
 		site: g.site(sent.Site), sequence: entry.Sequence, stampMs: entry.StampMs, timeMs: sent.TimeMs,
-		reports: make([]gatheredReport, len(sent.Tracks)),
+		reports: g.roomFor(len(sent.Tracks)),
 	}
 	var previous int32
 	for i := range sent.Tracks {
@@ -91,6 +93,41 @@ func (g *gathering) addScan(entry *Entry) {
 	}
 	scan.site.along = cmp.Or(scan.site.along, alongCurve(&scan.reports[0].rounded))
 	g.scans = append(g.scans, scan)
+}
+
+// roomFor returns some reports that are zero.
+func (g *gathering) roomFor(count int) (reports []gatheredReport) {
+	const blockReports = 1 << 14
+	if count > blockReports/4 {
+		return make([]gatheredReport, count)
+	}
+	if count > len(g.room) {
+		if last := len(g.spare) - 1; last >= 0 {
+			g.room, g.spare = g.spare[last], g.spare[:last]
+		} else {
+			g.room = make([]gatheredReport, blockReports)
+		}
+		g.blocks = append(g.blocks, g.room)
+	}
+	reports, g.room = g.room[:count], g.room[count:]
+	clear(reports)
+	return reports
+}
+
+// next returns an empty gathering with the room of one that has been written. It keeps the labels too, if they are of the kind that
+// comes again and again: to enter them anew was half of the garbage of writing.
+func (g *gathering) next() gathering {
+	labels := 0
+	for _, site := range g.sites {
+		labels += len(site.labels)
+		for i := range site.labels {
+			site.labels[i].rows = 0
+		}
+	}
+	if max(labels, len(g.particulars)) > g.rows/2 {
+		return gathering{bySite: map[string]*gatheredSite{}, spare: g.blocks}
+	}
+	return gathering{sites: g.sites, bySite: g.bySite, particulars: g.particulars, spare: g.blocks}
 }
 
 // Strings are cloned here and below, since each is a slice of all the text of its scan.
@@ -135,10 +172,10 @@ func (g *gathering) verdict(verdict api.Verdict) uint8 {
 
 // share keeps one copy of a label's particulars for as long as they stay the same.
 func (g *gathering) share(p *api.Particulars, label *gatheredLabel) int32 {
-	if label.particulars == 0 || g.particulars[label.particulars-1] != *p {
+	if label.particulars == 0 || *g.particulars[label.particulars-1] != *p {
 		own := *p
 		own.Name, own.CallSign, own.Destination = strings.Clone(p.Name), strings.Clone(p.CallSign), strings.Clone(p.Destination)
-		g.particulars = append(g.particulars, own)
+		g.particulars = append(g.particulars, &own)
 		label.particulars = int32(len(g.particulars))
 	}
 	return label.particulars

@@ -77,7 +77,7 @@ func (r *row) set(g *gathering, at position) {
 	r.Integers[hasHeadingColumn], r.Integers[headingColumn] = bit(report.hasHeading), int64(report.heading)
 	r.Integers[hasStatusColumn], r.Integers[statusColumn] = bit(report.status.Given), int64(report.status.Value)
 	if report.particulars > 0 {
-		r.setParticulars(&g.particulars[report.particulars-1])
+		r.setParticulars(g.particulars[report.particulars-1])
 	}
 	for i, digits := range report.fixed {
 		r.Integers[fixed[i].column] = int64(digits)

@@ -62,7 +62,7 @@ type Writer struct {
 
 // NewWriter starts a file. See columnar.NewWriter for beforeStep.
 func NewWriter(to io.Writer, beforeStep func()) *Writer {
-	return &Writer{file: columnar.NewWriter(to, schema, beforeStep)}
+	return &Writer{file: columnar.NewWriter(to, schema, beforeStep), open: gathering{bySite: map[string]*gatheredSite{}}}
 }
 
 // Add takes the next entry of the log.
@@ -93,6 +93,6 @@ func (w *Writer) writeGroup() error {
 	w.groups = append(w.groups, w.open.Group)
 	order := w.open.byLabel()
 	err := w.file.WriteGroup(len(order), func(i int, r *columnar.Row) { (*row)(r).set(&w.open, order[i]) })
-	w.open = gathering{}
+	w.open = w.open.next()
 	return err
 }
