@@ -158,3 +158,39 @@ func TestLongHullsAreNotHeldAgainstASite(t *testing.T) {
 	s.watch(40, "a", func(_ int, v *ship) { v.e, v.n = v.e+22*v.ve, v.n+22*v.vn }, "b", "ais")
 	s.wantTrusted("a", "b", "ais")
 }
+
+func TestAPullerCannotHaveItsOnlyWitnessDiscounted(t *testing.T) {
+	s := newSurvey(t, 40)
+	s.watch(20, "a", nil, "b")
+	start := s.nowS
+	s.watch(70, "a", func(k int, v *ship) {
+		sin, cos := math.Sincos(float64(3 * k))
+		pullM := min(110, 5*float64(s.nowS-start))
+		v.sigma, v.e, v.n = 5, s.fleet[k].e+pullM*sin, s.fleet[k].n+pullM*cos
+	}, "b")
+	s.wantSuspects()
+	if a, b := s.audit("a"), s.audit("b"); a.Inflation < 20 || b.Inflation < 20 {
+		t.Errorf("both should be inflated: %+v and %+v", a, b)
+	}
+}
+
+func TestASiteThatHasLongBeenRightIsStillWatched(t *testing.T) {
+	s := newSurvey(t, 40)
+	timid := func(_ int, v *ship) { v.sigma = 20 }
+	s.watch(40, "a", timid, "b", "c")
+	s.watch(finalLagS+14, "a", understate, "b", "c")
+	s.wantSuspects("a")
+}
+
+func TestASharpRadarAgainstOneOtherIsWidenedTowardsIt(t *testing.T) {
+	s, boat := newSea(t), ship{ve: 5, sigma: 12}
+	for second := range 60 {
+		s.run(1, func() {
+			s.report(radarB, boat)
+			s.report(radarA, ship{ve: 5, sigma: 4, n: min(32, float64(second))})
+		})
+	}
+	if s.wantTracks(1); !s.covers(s.tracks[0], boat) {
+		t.Errorf("the track is %+v", s.tracks[0])
+	}
+}

@@ -98,7 +98,7 @@ func (t *strand) code(c *codec, newestMs int64) {
 		c.floats(&r.Cov[k])
 	}
 	integers(c, &r.MMSI)
-	integers(c, &r.Status.Value)
+	integers(c, &r.Status.Value, &t.strain)
 }
 
 func (v *vessel) code(c *codec) {

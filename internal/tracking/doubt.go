@@ -130,30 +130,41 @@ func confusion(g int32, neighbours []bool, s *scene.Scene) (spread gaussian.Plan
 }
 
 // followOffsets brings up to date each source's slow offset from the others, and reports whether any is astray.
-// It takes three feeds to say which one is.
+// It takes three feeds to say which one is. With fewer, or a smaller offset, one that far outclaims the rest is widened towards them.
 func followOffsets(v *vessel, g *scene.Group, s *scene.Scene, sites siteList) (astray bool) {
-	const gain, fewestFeeds, astrayAbove = 0.2, 2.5, 12
+	const gain, fewestFeeds, sharp = 0.2, 2.5, 4
+	const strainedFrom, strainedFully, astrayAbove = 4, 9, 12 // squared distances
 	for _, i := range g.Members {
 		source := &s.Sources[i]
 		t := sites.strandOf(source)
-		if v.feeds < fewestFeeds || source.Standing != scene.Current {
-			t.astray = false
+		if t.astray, t.strain = false, 0; v.feeds < corroborated || source.Standing != scene.Current {
 			continue
 		}
-		// A radar that outclaims all the rest would take the weight, so it is held against them alone.
+		// A radar about as sharp as all the rest together would take the weight, so it is held against them alone.
 		others := &g.Consensus
-		if !source.Hearsay && source.Area*source.Area < g.Cov.PositionDet() {
+		if !source.Hearsay && source.Area*source.Area < sharp*g.Cov.PositionDet() {
 			others = new(scene.Consensus)
-			s.Without(others, g, source.Site)
+			if s.Without(others, g, source.Site); others.Voices == 0 {
+				continue
+			}
 		}
 		d := source.From(&others.Point, others.Scale)
 		east, north := float64(t.offset[0]), float64(t.offset[1])
 		east, north = east+float64(gain*(d.E-east)), north+float64(gain*(d.N-north))
 		t.offset = [2]float32{float32(east), float32(north)}
-		t.astray = source.Cov.Position().Plus(1, g.Cov.Position()).Plus(1, g.Spread).Distance(east, north) > astrayAbove
+		misfit := source.Cov.Position().Plus(1, others.Cov.Position()).Plus(1, g.Spread).Distance(east, north)
+		if !source.Hearsay && sharp*source.Area*source.Area < others.Cov.PositionDet() {
+			t.strain = uint8(math.MaxUint8 * max(0, min(1, (misfit-strainedFrom)/(strainedFully-strainedFrom))))
+		}
+		t.astray = misfit > astrayAbove && v.feeds >= fewestFeeds
 		astray = astray || t.astray && !hasOther(g, s, source)
 	}
 	return astray
+}
+
+// strained returns what is added to a strand's covariance for the chance that its offset is its own error.
+func (t *strand) strained() gaussian.Plane {
+	return gaussian.Plane{}.Plus(float64(t.strain)/math.MaxUint8, gaussian.Outer(float64(t.offset[0]), float64(t.offset[1])))
 }
 
 // hasOther reports whether a source's site has another current one in its group. Such a site says nothing against the others.

@@ -195,7 +195,7 @@ func (p *painter) list(v *vessel, origin *gaussian.Point) []api.Source {
 			continue
 		}
 		if !in.broadcast {
-			e.cov.AddPosition(echo)
+			e.cov.AddPosition(echo.Plus(1, in.strained()))
 		}
 		if in.broadcast || in.report.MMSI != 0 {
 			e.cov.AddPosition(v.misplaced)

@@ -135,6 +135,10 @@ func examined(vessels []vessel, s *scene.Scene, sites siteList, now *moment) *au
 		return g
 	}
 	second.Excused = func(i int32) bool { return isExcused(&s.Sources[i], vessels, s, now) }
+	second.Blur = func(g int32) gaussian.Plane {
+		const antenna = 3 // a relay may follow that, which lies further from the centre than an echo does
+		return gaussian.Plane{}.Plus(antenna, now.blurOf(&vessels[g]))
+	}
 	second.Uncorrected = func(i int32) (gaussian.Point, gaussian.Matrix) {
 		source := &s.Sources[i]
 		var e estimate

@@ -58,6 +58,7 @@ type strand struct {
 	tenureS      int32      // for how long it has been with that vessel
 	offset       [2]float32 // its slow mean distance from its vessel's consensus, east and north
 	astray       bool       // that offset is more than its covariance allows
+	strain       uint8      // how nearly so it is, from 0 to 255
 	superseded   bool       // its label has gone to another strand
 	detached     bool       // its report is a copy, which keeps no batch alive
 }

@@ -1,7 +1,7 @@
 // Package audit finds the sites that are wrong about themselves, and corrects them.
 //
 // Covariance intersection is safe only if each input is, and its weights go to whoever claims most.
-// There is no ground truth to check a claim against, so each final second a sample of every site's
+// There is no ground truth to check a claim against, so every few seconds a sample of every site's
 // tracks is held against what other feeds say of the same vessels. One vessel is too little evidence,
 // so it is pooled over vessels and time. A steady error of bearing, range or clock is removed; whatever
 // disagreement is left beyond the site's own claim inflates its covariances.
@@ -27,6 +27,10 @@ type Record struct {
 	WrongFor int
 	// Unproven means that it has mostly been compared with one other feed, which may as well be the wrong one.
 	Unproven bool
+	// Looks is the number of seconds in which it has been examined.
+	Looks int
+	// Quarrels means that it was far from the others at the last look.
+	Quarrels bool
 	// Peers are the sites that it has been compared with, in order of number.
 	Peers []Peer
 
@@ -45,6 +49,8 @@ type Second struct {
 	Host func(group int32) int32
 	// Excused reports whether a source may disagree with the others through no fault of its site.
 	Excused func(source int32) bool
+	// Blur returns the covariance of the points of a group's hull that sites follow.
+	Blur func(group int32) gaussian.Plane
 	// Uncorrected returns a source as it would be if nothing were known of its site.
 	Uncorrected func(source int32) (gaussian.Point, gaussian.Matrix)
 }
@@ -74,21 +80,31 @@ type examination struct {
 	next    Record
 }
 
-// Examine returns each site's record after a final second.
+// Examine returns each site's record after a final second. Calm sites are looked at only every few seconds. But no site
+// is first blamed without them, since the fault may be theirs.
 func Examine(second *Second) []Record {
+	const roundS = 4
+	if second.TimeMs/1000%roundS == 0 {
+		return examine(second, true)
+	}
+	records := examine(second, false)
+	for place := range records {
+		if records[place].corrects() && !second.Sites[place].corrects() {
+			return examine(second, true)
+		}
+	}
+	return records
+}
+
+func examine(second *Second, everyone bool) []Record {
 	const grain = 4
 	cases := make([]examination, len(second.Sites))
 	parallel.Each(len(cases), grain, func(place int) {
 		e := &cases[place]
 		*e = examination{Second: second, place: int32(place), site: &second.Sites[place], next: second.Sites[place].Record}
-		if len(second.Scene.Sites[place].Sources) == 0 {
-			return
+		if everyone || !e.mayRest() {
+			e.look()
 		}
-		e.findSharing()
-		e.sample()
-		e.comparePeers()
-		e.recoverLost()
-		e.measureQuarrel()
 	})
 	records := make([]Record, len(cases))
 	parallel.Each(len(cases), grain, func(place int) {
@@ -104,8 +120,33 @@ func Examine(second *Second) []Record {
 		records[place] = e.next
 	})
 	anchorClocks(records)
-	followClaims(cases, records)
+	if everyone {
+		followClaims(cases, records)
+	}
 	return records
+}
+
+// look compares a sample of the site's tracks with the other feeds.
+func (e *examination) look() {
+	if len(e.Scene.Sites[e.place].Sources) == 0 {
+		return
+	}
+	e.findSharing()
+	e.sample()
+	e.comparePeers()
+	e.recoverLost()
+	e.measureQuarrel()
+	e.next.Looks, e.next.Quarrels = e.site.Looks+1, e.quarrel > unsettledQuarrel || e.moved
+}
+
+// mayRest reports whether the site is well enough known, and agrees well enough, to be examined only when all are.
+// A relay never is, since a loop that begins to multiply takes over the picture within seconds.
+func (e *examination) mayRest() bool {
+	const enoughLooks, calmRatio = 10, 0.85
+	if e.site.Looks < enoughLooks || e.site.Quarrels || e.site.corrects() {
+		return false
+	}
+	return (e.site.Spread.Count == 0 || e.site.Spread.ratio(0) < calmRatio) && !e.isRelay()
 }
 
 // forgive lets a site's inflation fade while there is too little to judge it by.

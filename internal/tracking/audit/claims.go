@@ -24,7 +24,7 @@ func Stranger(kind coast.Kind) Record {
 
 // followClaims moves the sharpest claim that is believed of each site slowly towards what its kind claims.
 func followClaims(cases []examination, records []Record) {
-	const allowance, pace, leastM2, mostM2 = 0.5, 1.05, 0.25, 7
+	const allowance, pace, leastM2, mostM2 = 0.5, 1.2, 0.25, 7
 	claims := map[coast.Kind][]float64{}
 	for place := range cases {
 		if e := &cases[place]; len(e.samples) >= fewestVessels {

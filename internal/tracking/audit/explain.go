@@ -10,18 +10,18 @@ import (
 	"coastpic/internal/tracking/scene"
 )
 
-// A correction is used at once, since it can only widen an ellipse. Operators are told of it only
-// when it has lasted this many seconds, and of an inflation only from this size.
-const suspectAfter, suspectInflation = 5, 2.5
+// A site is called overconfident from this inflation.
+const suspectInflation = 2.5
 
 func (r *Record) corrects() bool { return r.Inflation > 0 || r.registered() }
 
+// isSuspect reports whether operators are told of a correction. It is used at once, since it can only widen an ellipse.
 func (r *Record) isSuspect() bool {
-	if r.WrongFor < suspectAfter {
-		return false
+	const overconfidentS, misalignedS = 5, 8
+	if r.Inflation >= suspectInflation && !r.Unproven && r.WrongFor >= overconfidentS {
+		return true
 	}
-	overconfident := r.Inflation >= suspectInflation && !r.Unproven
-	return overconfident || r.registered()
+	return r.WrongFor >= misalignedS && len(r.faults()) > 0
 }
 
 // Explain puts the record into figures and words. name gives a site's id from its number.
@@ -40,19 +40,27 @@ func (r *Record) Explain(site string, name func(number int) string) api.SiteAudi
 	if !a.Suspect {
 		return a
 	}
-	var reasons []string
-	for k, words := range [...]string{
-		bearing:  fmt.Sprintf("its bearings are off by %+.2f°", a.BearingOffsetDeg),
-		distance: fmt.Sprintf("its ranges are off by %+.0f m", a.RangeOffsetM),
-		clock:    fmt.Sprintf("its clock is off by %+.1f s", r.Offsets[clock]),
-	} {
-		if offset := r.Offsets[k]; math.Abs(offset) > smallest[k]/2 && offset*offset > r.Unknown[k] {
-			reasons = append(reasons, words+", which is corrected")
-		}
-	}
+	reasons := r.faults()
 	if r.Inflation > 0 {
 		reasons = append(reasons, fmt.Sprintf("it disagrees with other feeds more than it claims it can, so its covariances are multiplied by %.3g", r.Inflation))
 	}
 	a.Reason = strings.Join(reasons, "; ")
 	return a
+}
+
+// faults describes the offsets that are large enough to need mending. Every sensor is a little out.
+func (r *Record) faults() (faults []string) {
+	for k, kind := range [...]struct {
+		words       string
+		unit, least float64
+	}{
+		bearing:  {"its bearings are off by %+.2f°", geo.RadiansPerDegree, 0.14},
+		distance: {"its ranges are off by %+.0f m", 1, 25},
+		clock:    {"its clock is off by %+.1f s", 1, 0.8},
+	} {
+		if offset := r.Offsets[k] / kind.unit; math.Abs(offset) > kind.least {
+			faults = append(faults, fmt.Sprintf(kind.words+", which is corrected", offset))
+		}
+	}
+	return faults
 }

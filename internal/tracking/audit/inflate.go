@@ -27,15 +27,12 @@ const (
 	honestRatio = 0.7
 	// A site is inflated above the first ratio, and trusted again below the second.
 	suspectRatio, trustedRatio = 1.15, 0.95
-	// Where radars quarrel a little with a satellite fix, they are the likelier to be wrong, by this much.
-	broadcastAllowance = 1.3
 )
 
 // inflate pools the disagreement that the site's offsets leave, and sets its inflation.
 func (e *examination) inflate(keep, independent float64) {
 	next := &e.next
 	next.Spread.scale(keep)
-	tainted := e.witnessesAreSound() && e.hasInflatedKin()
 	registration := Correction{Offsets: next.Offsets, Unknown: next.Unknown, Mast: next.Mast}
 	for k := range e.samples {
 		s := &e.samples[k]
@@ -46,19 +43,16 @@ func (e *examination) inflate(keep, independent float64) {
 		// What the correction adds is not the site's own claim, so it is not multiplied.
 		cov.AddScaled(-1, &s.cov)
 		cov.AddScaled(1, &s.reference.cov)
-		if e.Scene.Sources[s.source].Broadcast && !tainted {
-			cov.Scale(broadcastAllowance)
-		}
 		next.Spread.add(&d, &s.cov, &cov)
 	}
 
 	// The more wrong a site is, the less one factor describes it, so the further it is set back.
-	const sigmas, distrust = 3, 1.25
+	const sigmas, distrust, relayMargin = 3, 1.25, 0.3
 	limit := suspectRatio + sigmas/math.Sqrt(independent)
 	if e.site.Inflation > 0 {
 		limit = trustedRatio
-	} else if tainted {
-		limit = 1
+	} else if e.isRelay() {
+		limit -= relayMargin - e.confusion()
 	}
 	next.Inflation, next.Floor = 0, [2]float64{}
 	if next.Spread.ratio(0) > limit {
@@ -95,6 +89,9 @@ func (r *Record) level() float64 {
 	switch {
 	case r.Evidence < enough:
 		return 1
+	case r.Inflation > 0 && r.Unproven:
+		// It is one word against another, so each is held against what the other claims, and both are inflated.
+		return 1 / r.Inflation
 	case r.Inflation > 0:
 		// It is set back far more than its usual track needs. Taken at that word, it would excuse any neighbour.
 		return inflatedLevel

@@ -19,15 +19,12 @@ func (u usualRatio) after(ratio float64) usualRatio {
 
 // overcounts reports whether the site passes on others' tracks, and disagrees with the rest clearly more than is usual on its coast.
 func (e *examination) overcounts() bool {
-	const fewestS, least, aboveMiddle, sigmas, leniency = 5, 0.92, 1.05, 2, 0.1
+	const fewestS, least, aboveMiddle, sigmas, byKin = 5, 0.92, 1.05, 2, 0.15
 	usual := e.next.Usual
-	if e.site.Inflation > 0 {
-		usual.Mean += leniency
+	if e.hasInflatedKin() {
+		usual.Mean += byKin
 	}
 	if usual.Seconds < fewestS || usual.Mean < least || !e.isRelay() {
-		return false
-	}
-	if !e.witnessesAreSound() {
 		return false
 	}
 	var means []float64
@@ -38,22 +35,23 @@ func (e *examination) overcounts() bool {
 	}
 	slices.Sort(means)
 	vessels := float64(len(e.Scene.Sites[e.place].Sources))
-	return usual.Mean > float64(aboveMiddle*means[len(means)/2])+sigmas/math.Sqrt(vessels)
+	return usual.Mean > max(least, float64(aboveMiddle*means[len(means)/2])+sigmas/math.Sqrt(vessels))+e.confusion()
 }
 
-// witnessesAreSound reports whether the coast's references can be taken at their word. Vague radars that confuse neighbours make
-// every sharp site read high. Satellite fixes are of known quality, so that shows as no receiver reading low.
-func (e *examination) witnessesAreSound() bool {
-	const low = 0.6
-	receivers := 0
+// confusion returns what a sharp site is allowed for the faults of its witnesses, since vague radars that confuse neighbours
+// make it read high. Satellite fixes are of known quality, so the best receiver shows by how much.
+func (e *examination) confusion() float64 {
+	const low, most = 0.55, 0.12
+	receivers, excess := 0, most
 	for place := range e.Sites {
 		if other := &e.Sites[place]; !other.rotates() && other.Usual.Seconds > 0 {
-			if receivers++; other.Usual.Mean < low {
-				return true
-			}
+			receivers, excess = receivers+1, min(excess, other.Usual.Mean-low)
 		}
 	}
-	return receivers < 2
+	if receivers < 2 {
+		return 0
+	}
+	return float64(2 * max(0, excess))
 }
 
 // hasInflatedKin reports whether the site, or one whose tracks it may be passing on, has been found overconfident.

@@ -39,7 +39,7 @@ func (e *examination) sample() {
 	stride := len(sources)/samplesPerSecond + 1
 	e.samples = make([]sample, 0, min(samplesPerSecond, len(sources)))
 	taken := make([]int32, 0, samplesPerSecond)
-	for k := int(uint64(e.TimeMs/1000) % uint64(stride)); k < len(sources); k += stride {
+	for k := e.site.Looks % stride; k < len(sources); k += stride {
 		i := sources[k]
 		g := e.Host(e.Scene.Sources[i].Group)
 		if e.Scene.Sources[i].Standing != scene.Current || e.Excused(i) || slices.Contains(taken, g) {
@@ -96,7 +96,7 @@ func (e *examination) refer(s *sample, g int32, reliance []float64) (reference, 
 	r.offset = r.cov.Times(pull)
 	r.cov.Scale(level / total)
 	r.cov.AddRound(slackM2, slackSpeed2)
-	r.cov.AddPosition(e.Scene.Groups[g].Spread)
+	r.cov.AddPosition(e.Blur(g))
 	return r, true
 }
 
