@@ -32,11 +32,21 @@ and 1.02 on Dragonboat. We took Pebble over the file so as not to write a storag
 
 Replicas no longer compare hashes of their records. That guarded against JetStream's own divergence; Pebble checks every block, and replicas still compare pictures.
 
-**One rule is bent.** A disk that is known to be old does not vote, unless a second disk is bad. We first made that absolute, and an old test stalled: one disk empty, one old, and the third with every record but
-no way to be elected. The vote is as safe as a rebooted node's, so it is now given there, unless some node remembers a commit that no log has.
+## No vote before a catch-up
+The design let a doubted replica vote for any log at or above its floor, since after a power cut on all nodes there is no leader to catch up from. That is safe, but it is a vote before a catch-up.
+
+| we tried | |
+| --- | --- |
+| a disk that is known to be old does not vote | an old test stalled: one disk empty, one old, and the third with every record but no way to be elected |
+| it votes if a second disk is bad (until 725d5d3) | no stall, but an exception to the promise, and a second kind of doubt in every vote |
+| **every doubted replica copies from a peer that reaches its floor, and only then opens Raft** | kept. No vote needs filtering, and that test passes unchanged |
+
+The copy must not run beside Raft: it may replace entries that a leader counts on. It drops only entries that a log at the floor lacks, since a rebooted disk may hold the last other copy of the rest.
+It also did away with the raised term. That made the leader forget what the replica had matched, which the replica now has again, so a node returns without an election.
+The price is one megabyte for each round trip and sync, until the floor, where Raft would keep eight in flight.
 
 ## What the simulation found
-It runs `consensus` itself on five or seven nodes, and checks after every step. Each of 14 rules can be waived, and a short script then loses a record, stalls or panics (`TestEachRuleIsNeeded`).
+It runs `consensus` itself on five or seven nodes, and checks after every step. Each of 17 rules can be waived, and a short script then loses a record, stalls or panics (`TestEachRuleIsNeeded`).
 
 | found | after | mending |
 | --- | --- | --- |
@@ -48,9 +58,16 @@ It runs `consensus` itself on five or seven nodes, and checks after every step. 
 Two holes were found by reasoning about writes that are not yet synced, and then shown by scripts. A candidate can win a term that it never syncs, and win it again after a crash. And a leader can commit an entry on a forgotten
 acknowledgement *after* the others have answered the doubted node, and then die; so that node asks again whenever anybody restarts.
 
-**One stall is not mended.** The final core had run 5.5 million faults, 846,000 of them bad disks, with no record lost, when seed 200832 stalled. A node's disk was emptied, and then an image of the old one put back.
-It was current again, but the leader's removal of it took effect afterwards. Another disk was lost while it was a learner, which left one voter of two. Every record was still on two disks, and the log needs `admit`.
-That run ended at 5.77 million. A second, from seed 5000001, added 4.30 million with no failure. So 10.07 million faults lost nothing, and stalled once.
+Four more came with two stricter invariants: no disk votes before it has all that was committed when it went bad, and a replica that is current stays a voter.
+
+| found | after | mending |
+| --- | --- | --- |
+| An emptied disk got its vote with only a snapshot, from a leader that had just started and so thought that anything kept up | at once | a learner must have the entry that added it |
+| A disk was emptied and then put back. It became current while its own removal was applied but not yet synced, and the loss of a second disk left one voter of two. We had blamed a late commit, and were wrong | 5.8 million | it must be a voter in the newest roster, and have applied all that it began with |
+| An administrator's repeated `admit` began a new epoch while the last was still copying, for ever | at once | a log whose commits advance is not stuck |
+| A replica was elected with its own removal in its log, and went on leading a log that it was no part of | twice in 10 million | it steps down |
+
+**The final core then ran those 10.0 million faults again (seeds 0 to 41384, 1.37 million bad disks) with no loss and no stall.** That takes 2.3 core-hours.
 
 Three of its first failures were its own mistakes. It counted a bad disk as made good while the log still had two voters, took the image of a once empty disk for an empty one, and kept the first of two charters.
 
@@ -61,26 +78,25 @@ Three of its first failures were its own mistakes. It counted a bad disk as made
 - Of 30 files removed, cut or flipped, 14 made the store fail its check, 14 did no harm, and 2 opened short without an error. The seal caught those.
 
 ## Beside JetStream
-The log's own benchmarks ran on each in turn: three processes under mutual TLS on one disk, and one log of 240 records of 80 KB a second. The machine was very busy (a load of 70 to 160 on 32 cores),
-so trust the order more than the sizes. JetStream's tree is 2f68bee.
+The log's own benchmarks ran on b2cc901 and 9445557 in turn, three times each, on an idle machine of 32 cores: three processes under mutual TLS on one disk, and one log of 240 records of 80 KB a second.
+No tracker runs in them. `go test ./internal/cluster/log -run '^$' -bench FullLoad -benchtime 25x` gives the first table, and `-bench Failover -benchtime 3x -args -round-trip 15ms` the second.
 
-| each node; three runs of 25 s | JetStream | now |
+| each node; the range of three runs | JetStream | now |
 | --- | --- | --- |
-| cores | 0.35 to 0.42 | **0.28 to 0.31** |
-| acknowledgement p50; p99, ms | 6.8 to 8.4; 39 to 54 | **3.2 to 4.2; 12 to 19** |
-| peak MiB | 89 | 85 to 86 |
-| written, MB/s | 39.5 | 41 to 41.5 |
-| 16 logs, 1,500 records of 13 KB a second, one run: cores; p99; MiB | 0.91; 35; 194 | **0.78; 24; 90** |
+| cores | 0.42 to 0.52 | **0.34 to 0.35** |
+| acknowledgement p50; p99, ms | 4.7 to 4.9; 12 to 17 | **2.5 to 2.7; 4.9 to 5.6** |
+| peak MiB | 83 to 85 | 83 to 85 |
+| written, MB/s | 39.5 | 41 |
 
-| the longest wait of any write in ms, with nodes 15 ms apart: median / worst of 6 | JetStream | now | as it returns: JetStream | now |
-| --- | --- | --- | --- | --- |
-| the leader is killed | 647 / 729 | **142 / 226** | 98 / 204 | 55 / 71 |
-| frozen | 655 / 746 | **530 / 627** | 133 / 440 | 126 / 263 |
-| cut off | 622 / 661 | **560 / 611** | 297 / 471 | 136 / 297 |
-| emptied (at a load of 130 to 190) | 812 / 1,083 | **147 / 783** | 182 / 820 | 85 / 352 |
+| the longest wait of any write in ms: median / worst of 9 | JetStream | now | as it returns: JetStream | now | s until it is current: JetStream | now |
+| --- | --- | --- | --- | --- | --- | --- |
+| the leader is killed | 612 / 637 | **107 / 114** | 66 / 136 | 59 / 83 | 1.8 | 0.6 |
+| frozen | 583 / 631 | **503 / 517** | 49 / 95 | 69 / 89 | 0.9 | 0.4 |
+| cut off | 583 / 739 | **513 / 548** | 249 / 369 | 108 / 145 | 0.8 | 1.3 |
+| emptied | 621 / 856 | **114 / 118** | 48 / 120 | 79 / 93 | 3.6 | 1.7 |
 
-A killed node was current again in 0.7 s, against 3.1, and an emptied one in 3.2 s, against 10 (medians). Twenty stalls of 250 to 650 ms caused one election, against none.
-**An earlier run of the cut, at a load of about 200, missed both limits:** 838 / 1,170, and 538 / 1,342 on the return, where JetStream had 660 / 795 and 538 / 1,219 at a load of 120 to 185.
+A node that was cut off is current later than before, probably because a silent connection is replaced only after 2 s. No write waits for that.
+On a machine with two to six times more work than cores the order was the same, but **one run of the cut missed both limits there:** 1,170 ms, and 1,342 on the return, where JetStream had 795 and 1,219.
 Nothing here was measured on separate machines.
 
 ## What the fault runs showed
@@ -89,3 +105,5 @@ Two of its disks were emptied a minute apart, and the third's copy was destroyed
 The log lost nothing there that we could see, but that run's check never ended.
 Seed 10, at a lower load, also logged a stretch that could not be repaired. It was stopped before its check had ended, and its cause was not traced.
 [History is now refilled at once](refilling-history.md). Both seeds then kept every promise of safety, once each, but on a less busy machine.
+
+No replica had moved because the small coast is one sector, which no rebalance can improve. The fault run now asks for a move, and `--replicas 5` strikes logs of five.
