@@ -106,7 +106,7 @@ func (v *vessel) logOdds(e *evidence, unseen float64) float64 {
 	claim := portable.Log(claimed / (1 - claimed))
 	if !e.broadcast {
 		credible, age := min(claim, credibleOdds), min(1, e.ageS/oldAgeS)
-		against := float64(perClutter*e.clutter*portable.Exp(-e.ageS/clutterLastsS)) + float64(perUnseen*unseen*(1-age/2))
+		against := float64(perClutter*e.clutter*portable.Exp(-e.ageS/clutterLastsS)) + float64(perUnseen*unseen*(1-float64(age/2)))
 		tested := credible - float64(against*(1+float64(perDoubt*(credibleOdds-credible)))) + float64(oldAge*age)
 		tested -= float64(perReckonedMs * float64(max(0, e.reckonedMs-slowTurnMs)))
 		if e.underWay {

@@ -10,13 +10,13 @@ import (
 
 // Left alone, Go lets the heap grow to twice what is alive. A fixed limit would hold it down, but a
 // node that needed more than the limit would do little but collect. So the room for garbage shrinks
-// as the heap nears its budget, and never below a share of what is alive.
-const leastRoomPercent, mostRoomPercent = 40, 100
+// as the heap nears its budget. Once that cannot be kept with the least room, it is given up, and the room is a fair one again.
+const leastRoomPercent, fairRoomPercent, mostRoomPercent = 20, 40, 100
 
 // The heaps that a node and `coastpic fuse` aim for.
 const (
-	NodeHeapBytes = 1500 << 20
-	FuseHeapBytes = 800 << 20
+	NodeHeapBytes = 1650 << 20
+	FuseHeapBytes = 1200 << 20
 )
 
 // A backlog makes the heap grow, and collecting it in so little room would take the cores that could end the backlog.
@@ -43,5 +43,9 @@ func PaceCollector(ctx context.Context, budgetBytes int64, hurried func() bool) 
 }
 
 func roomPercent(budgetBytes, liveBytes int64) int {
-	return int(min(max(100*(budgetBytes-liveBytes)/max(liveBytes, 1), leastRoomPercent), mostRoomPercent))
+	percent := 100 * (budgetBytes - liveBytes) / max(liveBytes, 1)
+	if percent < leastRoomPercent { // it grows back as fast as it shrank
+		return int(min(2*leastRoomPercent-percent, fairRoomPercent))
+	}
+	return int(min(percent, mostRoomPercent))
 }

@@ -147,7 +147,7 @@ func (all *encodings) room(bytes int) []byte {
 }
 
 func (all *encodings) sweep() {
-	const mostSpareBytes = 96 << 20
+	const mostSpareBytes = 64 << 20
 	all.mu.Lock()
 	defer all.mu.Unlock()
 	for name, e := range all.byName {
