@@ -31,7 +31,7 @@ func (n *node) serveHTTP(ctx context.Context, listener net.Listener) error {
 	failed := make(chan error, 1)
 	go func() {
 		if n.config.secure() {
-			failed <- server.ServeTLS(listener, "", "")
+			failed <- server.ServeTLS(gatherRecords{listener}, "", "")
 		} else {
 			failed <- server.Serve(listener)
 		}
