@@ -15,7 +15,7 @@ const leastRoomPercent, fairRoomPercent, mostRoomPercent = 20, 40, 100
 
 // The heaps that a node and `coastpic fuse` aim for.
 const (
-	NodeHeapBytes = 1650 << 20
+	NodeHeapBytes = 1550 << 20
 	FuseHeapBytes = 1200 << 20
 )
 
