@@ -32,6 +32,7 @@ type Cut struct {
 	border func() reviewed
 	watch  func() watched // nil but for the revision 0 of a live step's own second
 	after  *state         // nil but for a final
+	supply func(*Sector)  // nil but for the final that ends a round
 	missed bool           // see missedAfterMs
 }
 
@@ -65,6 +66,9 @@ const (
 
 func (s *Sector) finalCut() *Cut {
 	c := s.newCut(s.final.timeMs, FinalRevision, s.final.step)
+	if endsRound(c.TimeMs) && !s.FinalsOnly {
+		c.supply = s.openShortcuts()
+	}
 	c.tracks, c.border, c.after = s.final.tracks, s.final.border, s.state()
 	c.tile(s.layout, s.index, c.sortedInto(s.layout, s.index))
 	return c
@@ -195,6 +199,9 @@ func (c *Cut) tile(layout *coast.Layout, sector int, tracksIn func(region int) [
 func (c *Cut) header(layout *coast.Layout, region int) *api.Picture {
 	return &api.Picture{Region: layout.Regions[region].ID, TimeMs: c.TimeMs, Version: c.Version, Revision: c.Revision, Final: c.Final}
 }
+
+// DueMs is the time at which the cut fell due.
+func (c *Cut) DueMs() int64 { return CutMs(c.TimeMs, c.Revision) }
 
 // Eager reports whether the cut is a final, or a revision 0 that no outage has passed over. Every replica prepares those, read or not.
 func (c *Cut) Eager() bool { return c.Revision == 0 && !c.missed || c.Final }

@@ -14,6 +14,7 @@ type Record struct {
 	Scan     *api.Scan
 	Mail     *Mail
 	Act      *api.Act
+	Hurry    bool         // with a tick: every replica is behind, so nobody would see the next live pictures
 	Rules    string       // the fingerprint of the rules in force from here on
 	Sites    []coast.Site // with rules: the sites that the sector begins with
 	Zones    []api.Zone   // and its zones
@@ -61,6 +62,8 @@ func (r Record) Append(b []byte) []byte {
 	case r.Rules != "":
 		text, _ := json.Marshal(rulesBody{r.Rules, r.Sites, r.Zones, r.Handover}) // checked sites are finite
 		return append(append(b, rulesRecord), text...)
+	case r.Hurry:
+		return append(b, tickRecord, 1)
 	}
 	return append(b, tickRecord)
 }
@@ -75,7 +78,7 @@ func DecodeRecord(b []byte) (Record, error) {
 	}
 	switch kind, body := b[0], b[1:]; kind {
 	case tickRecord:
-		return Record{}, nil
+		return Record{Hurry: len(body) > 0}, nil
 	case scanRecord:
 		scan := new(api.Scan)
 		return Record{Scan: scan}, scan.UnmarshalBinary(body)

@@ -19,6 +19,8 @@ const (
 	// still have their vessels, and a checkpoint can always be taken there.
 	roundMs = 5000
 
+	// HurryForMs after a tick that says hurry, only the last second of a round has a live step and a revision 0.
+	HurryForMs = 1000
 	// A revision 0 that is cut so long after its time, with a later one, is of no use to a console.
 	missedAfterMs = 2500
 
@@ -94,9 +96,14 @@ func (s *Sector) skipTo(clockMs int64) {
 	s.nextCutMs, s.final.timeMs = NextCutMs(clockMs), lastFinalMs(clockMs)
 }
 
+func endsRound(timeMs int64) bool { return timeMs%roundMs == roundMs-1000 }
+
 // cutLive appends a second's revision 0, and the revisions of earlier seconds that its step calls for.
 func (s *Sector) cutLive(cuts []*Cut, timeMs int64) []*Cut {
 	if timeMs > s.live.timeMs {
+		if s.nextCutMs <= s.hurryUntilMs && !endsRound(timeMs) {
+			return cuts
+		}
 		newestDueMs, endOfRoundMs := (s.now.ClockMs-GraceMs)/1000*1000, timeMs/roundMs*roundMs+roundMs-1000
 		s.stepLive(timeMs, min(newestDueMs, endOfRoundMs))
 		s.stepWatch()

@@ -25,6 +25,8 @@ type Sector struct {
 	resumedMs int64    // the acts that were logged before this clock came with a checkpoint
 	nextCutMs int64    // every cut before this time has been made; 0 before the first record
 
+	hurryUntilMs int64
+
 	sites     Sites
 	receipts  receipts
 	ledger    *ledger
@@ -103,6 +105,8 @@ func (s *Sector) Apply(stampMs int64, record Record) Outcome {
 	case record.Scan != nil:
 		outcome.Judgements = s.admit(record.Scan)
 		outcome.Verdicts = verdictsOf(outcome.Judgements)
+	case record.Hurry:
+		s.hurryUntilMs = s.now.ClockMs + HurryForMs
 	case record.Mail != nil:
 		outcome.Tally = s.receive(record.Mail)
 	case s.now.ClockMs < s.resumedMs:

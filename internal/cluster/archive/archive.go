@@ -65,8 +65,7 @@ type Config struct {
 	Bus      *nats.Conn
 	Peers    func() []string          // the other nodes that may hold history
 	Replicas func(index int) []string // the nodes whose majority must hold what is trimmed
-	Standby  func(index int) bool     // another node leads the sector; optional
-	// HasTurn shares out some work among the replicas, by its number. It is optional.
+	// HasTurn shares out some work among the replicas, by its number. Turn 0 is to write the stretches. It is optional.
 	HasTurn func(index, turn int) bool
 }
 

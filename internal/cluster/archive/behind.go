@@ -48,7 +48,7 @@ func (h *History) longestDelay() (delay time.Duration) {
 	return delay
 }
 
-func (a *Archive) standsBy() bool { return a.config.Standby != nil && a.config.Standby(a.index) }
+func (a *Archive) standsBy() bool { return !a.config.HasTurn(a.index, 0) }
 
 // writeWithin is how soon the writer's next step is due.
 func (a *Archive) writeWithin() time.Duration {

@@ -27,6 +27,8 @@ const (
 	bookmarkEveryMs = 5000
 	// A replica that is further behind than this has no core to spare for a bookmark.
 	bookmarkWithinMs = 5000
+	// To take a bookmark costs as much as a second or two of steps.
+	leastLeapMs = 3000
 )
 
 // opening is the open stretch, as the replica has added it. It belongs to the replica's goroutine.
@@ -65,12 +67,12 @@ func (a *Archive) owe(cut *sector.Cut, item *queued) *proof {
 			p.bookmark = &dueBookmark{Bookmark: mark, proofs: slices.Clip(o.proofs)}
 		}
 	}
-	return a.owed.add(p)
+	return a.owed.add(p, cut)
 }
 
 // offerBookmark never waits: if the last is still being saved, this one is left out.
 func (a *Archive) offerBookmark(due dueBookmark, cut *sector.Cut) {
-	if due.cut = cut; a.config.Log.NowMs()-sector.CutMs(cut.TimeMs, cut.Revision) < bookmarkWithinMs {
+	if due.cut = cut; a.config.Log.NowMs()-cut.DueMs() < bookmarkWithinMs {
 		select {
 		case a.bookmarks <- due:
 		default:
@@ -91,7 +93,7 @@ func (a *Archive) keepBookmarks(ctx context.Context) {
 }
 
 func (a *Archive) saveBookmark(ctx context.Context, due dueBookmark) error {
-	if err := a.checkRoom(); err != nil {
+	if err := a.checkRoom(); err != nil || !awaitProofs(ctx, due.proofs) {
 		return err
 	}
 	var pictures []*shown.Picture
@@ -116,37 +118,63 @@ func (a *Archive) saveBookmark(ctx context.Context, due dueBookmark) error {
 	return a.shelf.PutBookmark(&due.Bookmark)
 }
 
-// resumeAtBookmark returns a sector with the newest bookmark that any node has after a stretch, and the proofs that come with it.
-// If there is none to be had, the sector is nil.
-func (a *Archive) resumeAtBookmark(ctx context.Context, seal *shelf.Seal) (*sector.Sector, []*proof) {
-	for _, node := range a.bookmarkHolders(ctx, seal) {
-		state, proofs, err := a.readBookmark(ctx, node, seal)
-		if err == nil {
-			return state, proofs
+// Leap spares the replica the steps up to a bookmark, if a peer has one that is well ahead of them.
+// It returns when the last of those was due, or 0.
+func (a *Archive) Leap(ctx context.Context) (throughMs int64) {
+	var last *sector.Cut
+	state, proofs := a.resumeAtBookmark(ctx, func(b *shelf.Bookmark) bool {
+		throughMs = sector.CutMs(b.TimeMs, sector.FinalRevision)
+		last = a.owed.suppliable(throughMs)
+		return last != nil
+	})
+	if state == nil {
+		return 0
+	}
+	last.Supply(state)
+	for _, p := range a.owed.takeThrough(throughMs) {
+		// Those of an earlier stretch stay without, and the writer takes that from a peer.
+		if at := slices.IndexFunc(proofs, func(given *proof) bool { return given.cutMs == p.cutMs }); at >= 0 {
+			p.computed, p.digest, p.tracks = true, proofs[at].digest, proofs[at].tracks
 		}
-		a.logger.Info("passed over a bookmark", "of", node, "because", err)
+		close(p.done)
+	}
+	return throughMs
+}
+
+// resumeAtBookmark returns a sector with the newest bookmark that fits, from any node, and the proofs that come with it.
+// If there is none to be had, the sector is nil.
+func (a *Archive) resumeAtBookmark(ctx context.Context, fits func(*shelf.Bookmark) bool) (*sector.Sector, []*proof) {
+	for _, node := range a.bookmarkHolders(ctx, fits) {
+		state, proofs, err := a.readBookmark(ctx, node, fits)
+		if err != nil {
+			a.logger.Info("passed over a bookmark", "of", node, "because", err)
+			continue
+		}
+		for _, p := range proofs {
+			if p.tracks != nil {
+				a.recent.put(p.tracks)
+			}
+		}
+		a.logger.Info("took a bookmark", "of", node)
+		return state, proofs
 	}
 	return nil, nil
 }
 
-// bookmarkHolders lists the nodes whose bookmarks follow a stretch, the newest first.
-func (a *Archive) bookmarkHolders(ctx context.Context, seal *shelf.Seal) []string {
+// bookmarkHolders lists the nodes whose bookmarks fit, the newest first.
+func (a *Archive) bookmarkHolders(ctx context.Context, fits func(*shelf.Bookmark) bool) []string {
 	lines, timesMs := a.askAll(ctx, a.config.Peers(), request{Ask: askBookmark}, searchTimeout), map[string]int64{}
 	lines[a.config.Node], _ = a.shelf.PeekBookmark()
 	for node, line := range lines {
 		var b shelf.Bookmark
-		if json.Unmarshal(line, &b) == nil && a.follows(&b, seal) {
+		if json.Unmarshal(line, &b) == nil && b.Rules == a.rules && fits(&b) {
 			timesMs[node] = b.TimeMs
 		}
 	}
 	return slices.SortedFunc(maps.Keys(timesMs), func(x, y string) int { return cmp.Compare(timesMs[y], timesMs[x]) })
 }
 
-func (a *Archive) follows(b *shelf.Bookmark, seal *shelf.Seal) bool {
-	return b.Rules == a.rules && b.After == seal.LastSequence
-}
-
-func (a *Archive) readBookmark(ctx context.Context, node string, seal *shelf.Seal) (*sector.Sector, []*proof, error) {
+func (a *Archive) readBookmark(ctx context.Context, node string, fits func(*shelf.Bookmark) bool) (*sector.Sector, []*proof, error) {
 	content, err := a.bookmarkOf(ctx, node)
 	if err != nil {
 		return nil, nil, err
@@ -155,8 +183,8 @@ func (a *Archive) readBookmark(ctx context.Context, node string, seal *shelf.Sea
 	if err != nil {
 		return nil, nil, err
 	}
-	if !a.follows(b, seal) || !a.hasLogged(ctx, b.Sequence, b.StampMs) {
-		return nil, nil, errors.New("it has just been replaced, or is of another log")
+	if b.Rules != a.rules || !fits(b) || !a.hasLogged(ctx, b.Sequence, b.StampMs) {
+		return nil, nil, errors.New("it no longer fits, or is of another log")
 	}
 	var pictures []*shown.Picture
 	var reading errgroup.Group

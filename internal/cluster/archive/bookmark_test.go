@@ -7,6 +7,7 @@ import (
 
 	"coastpic/api"
 	"coastpic/internal/cluster/archive/shelf"
+	"coastpic/internal/cluster/log"
 	"coastpic/internal/sector"
 )
 
@@ -67,6 +68,37 @@ func TestARestartAtABookmarkRepeatsFewStepsAndWritesTheSameHistory(t *testing.T)
 	r.requireWhole(int(w.nowMs-beginMs-1) / stretchMs)
 	r.requireExport(beginMs, w.nowMs)
 	r.requireSameLedger()
+}
+
+func TestAReplicaThatIsBehindLeapsToAPeersBookmark(t *testing.T) {
+	w := newWorld(t, 2)
+	r := w.replicas[0]
+	w.runWithBookmarks(20)
+	all := w.replicas
+	w.replicas = all[1:]
+	w.runWithBookmarks(22)
+	w.replicas = all
+	var backlog []*sector.Cut
+	w.must(w.log.Follow(t.Context(), "", r.next, func(entry log.Entry) error {
+		record, err := sector.DecodeRecord(entry.Data)
+		outcome := r.state.Apply(entry.StampMs, record)
+		r.Add(entry.Sequence, entry.StampMs, record, outcome)
+		backlog, r.next = append(backlog, outcome.Cuts...), r.next+1
+		return err
+	}))
+	throughMs := r.Leap(t.Context())
+	if throughMs != beginMs+39_500 {
+		t.Fatalf("it leapt to %d", throughMs-beginMs)
+	}
+	for _, cut := range backlog {
+		if cut.Eager() && cut.DueMs() > throughMs {
+			w.requireServed(cut)
+			r.Computed(cut)
+		}
+	}
+	w.runWithBookmarks(20)
+	r.requireWhole(4)
+	r.requireExport(beginMs, w.nowMs)
 }
 
 func TestABookmarkComesFromAPeerUnlessItIsDamagedOrOfAnotherLog(t *testing.T) {

@@ -96,7 +96,7 @@ func TestAWriterWhoseLogHasMovedAwayHoldsUpNoOther(t *testing.T) {
 }
 
 func TestAWriterThatWaitsForItsLeaderGivesUpItsTurn(t *testing.T) {
-	h := Open(Config{Dir: t.TempDir(), Layout: testLayout, Standby: func(int) bool { return true }})
+	h := Open(Config{Dir: t.TempDir(), Layout: testLayout, HasTurn: func(_, _ int) bool { return false }})
 	w := newWriter(h.Sector(0))
 	w.clockMs.Store(beginMs + 30_000)
 	w.encodeMore(t.Context())

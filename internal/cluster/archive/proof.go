@@ -2,6 +2,7 @@ package archive
 
 import (
 	"context"
+	"slices"
 	"sync"
 
 	"coastpic/api"
@@ -32,7 +33,7 @@ type proof struct {
 }
 
 func newProof(cut *sector.Cut) *proof {
-	return &proof{cutMs: sector.CutMs(cut.TimeMs, cut.Revision), done: make(chan struct{})}
+	return &proof{cutMs: cut.DueMs(), done: make(chan struct{})}
 }
 
 // fill takes a turn for a checkpoint, since every sector makes one in the same second.
@@ -85,12 +86,13 @@ func awaitProofs(ctx context.Context, proofs []*proof) bool {
 type owedProofs struct {
 	mutex  sync.Mutex
 	proofs []*proof
+	cuts   []*sector.Cut // beside them
 }
 
-func (o *owedProofs) add(p *proof) *proof {
+func (o *owedProofs) add(p *proof, cut *sector.Cut) *proof {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
-	o.proofs = append(o.proofs, p)
+	o.proofs, o.cuts = append(o.proofs, p), append(o.cuts, cut)
 	return p
 }
 
@@ -98,40 +100,56 @@ func (o *owedProofs) add(p *proof) *proof {
 func (o *owedProofs) take(cutMs int64) *proof {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
+	i := slices.IndexFunc(o.proofs, func(p *proof) bool { return p.cutMs == cutMs })
+	if i < 0 {
+		return nil
+	}
+	p := o.proofs[i]
+	o.proofs, o.cuts = slices.Delete(o.proofs, i, i+1), slices.Delete(o.cuts, i, i+1)
+	return p
+}
+
+// takeThrough removes the proofs of the cuts up to a time.
+func (o *owedProofs) takeThrough(cutMs int64) []*proof {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	count := 0
+	for count < len(o.proofs) && o.proofs[count].cutMs <= cutMs {
+		count++
+	}
+	taken := slices.Clone(o.proofs[:count])
+	o.proofs, o.cuts = slices.Delete(o.proofs, 0, count), slices.Delete(o.cuts, 0, count)
+	return taken
+}
+
+// suppliable returns the cut of some time, if it is worth a leap.
+func (o *owedProofs) suppliable(cutMs int64) *sector.Cut {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
 	for i, p := range o.proofs {
-		if p.cutMs == cutMs {
-			o.proofs = append(o.proofs[:i], o.proofs[i+1:]...)
-			return p
+		if p.cutMs == cutMs && o.cuts[i].Suppliable() && cutMs-o.proofs[0].cutMs >= leastLeapMs {
+			return o.cuts[i]
 		}
 	}
 	return nil
 }
 
-func (o *owedProofs) abandon() {
-	o.mutex.Lock()
-	defer o.mutex.Unlock()
-	for _, p := range o.proofs {
-		close(p.done)
-	}
-	o.proofs = nil
-}
-
 // Computed takes each final and each revision 0 that was given to Add, once the replica has computed it.
 func (a *Archive) Computed(cut *sector.Cut) {
-	dueMs := sector.CutMs(cut.TimeMs, cut.Revision)
+	dueMs := cut.DueMs()
 	a.computedMs.Store(dueMs)
-	if p := a.owed.take(dueMs); p != nil {
-		if a.fill(p, cut); p.bookmark != nil {
-			a.offerBookmark(*p.bookmark, cut)
-		}
-	} else { // the queue had no room, so the writer will replay it
+	if p := a.owed.take(dueMs); p == nil { // the queue had no room, so the writer will replay it
 		a.keepTracks(cut)
+	} else if a.fill(p, cut); p.bookmark != nil {
+		a.offerBookmark(*p.bookmark, cut)
 	}
 }
 
 // beginRun sets aside all that the replica has added so far.
 func (a *Archive) beginRun() {
 	a.run.Add(1)
-	a.owed.abandon()
+	for _, p := range a.owed.takeThrough(endOfTime) {
+		close(p.done)
+	}
 	a.opening = opening{}
 }

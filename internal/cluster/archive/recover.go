@@ -75,7 +75,7 @@ func (a *Archive) recallAtBookmark(ctx context.Context, seal *shelf.Seal) (*repl
 		lines, err = a.ledgersTo(ctx, seal)
 		return err
 	})
-	state, spared := a.resumeAtBookmark(ctx, seal)
+	state, spared := a.resumeAtBookmark(ctx, func(b *shelf.Bookmark) bool { return b.After == seal.LastSequence })
 	if recalling.Wait() != nil || state == nil {
 		return a.recallAfter(ctx, seal)
 	}
@@ -87,13 +87,7 @@ func (a *Archive) recallAtBookmark(ctx context.Context, seal *shelf.Seal) (*repl
 	if err := r.finish(ctx, seal); err != nil {
 		return nil, err
 	}
-	for _, p := range spared {
-		if p.tracks != nil {
-			a.recent.put(p.tracks)
-		}
-	}
 	a.opening.spared = spared
-	a.logger.Info("resumed at a bookmark", "cuts_spared", len(spared))
 	return r, state.Recall(lines)
 }
 

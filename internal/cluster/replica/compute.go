@@ -28,24 +28,37 @@ func stepsOf(cuts []*sector.Cut) (steps []step) {
 
 // compute takes steps through its stages until ctx ends. Each stage takes them in order, and they overlap, so a
 // replica that is behind uses all its cores. Few cuts wait between the stages, since each pins its step.
-func (r *replica) compute(ctx context.Context, steps <-chan step) {
-	closed, advanced, shown := make(chan step), make(chan step), make(chan step)
+func (r *replica) compute(ctx context.Context, records <-chan []step) {
+	steps, closed, advanced, shown := make(chan step), make(chan step), make(chan step), make(chan step)
 	concluded := make(chan step, 2) // a checkpoint takes as long as several steps
 	var stages sync.WaitGroup
-	stages.Go(func() { relay(ctx, steps, r.track(true), closed) })
-	stages.Go(func() { relay(ctx, closed, r.track(false), advanced) })
-	stages.Go(func() { relay(ctx, advanced, r.show, shown) })
-	stages.Go(func() { relay(ctx, shown, r.conclude, concluded) })
-	stages.Go(func() { relay(ctx, concluded, r.keep, nil) })
+	stages.Go(func() { deal(ctx, records, steps) })
+	stages.Go(func() { r.relay(ctx, steps, r.track(true), closed) })
+	stages.Go(func() { r.relay(ctx, closed, r.track(false), advanced) })
+	stages.Go(func() { r.relay(ctx, advanced, r.show, shown) })
+	stages.Go(func() { r.relay(ctx, shown, r.conclude, concluded) })
+	stages.Go(func() { r.relay(ctx, concluded, r.keep, nil) })
 	stages.Wait()
 }
 
+func deal(ctx context.Context, records <-chan []step, out chan<- step) {
+	for ctx.Err() == nil {
+		select {
+		case steps := <-records:
+			for i := range steps {
+				_, steps[i] = give(ctx, out, steps[i]), nil // each pins its results
+			}
+		case <-ctx.Done():
+		}
+	}
+}
+
 // relay is one stage. A step goes no further if its work fails.
-func relay(ctx context.Context, in <-chan step, work func(context.Context, step) error, out chan<- step) {
+func (r *replica) relay(ctx context.Context, in <-chan step, work func(context.Context, step) error, out chan<- step) {
 	for ctx.Err() == nil {
 		select {
 		case s := <-in:
-			if work(ctx, s) == nil && out != nil {
+			if s[0].DueMs() > r.leaptMs.Load() && work(ctx, s) == nil && out != nil {
 				_ = give(ctx, out, s)
 			}
 		case <-ctx.Done():
@@ -112,12 +125,13 @@ func (r *replica) keep(ctx context.Context, s step) error {
 			r.final.Store(cut)
 		}
 		r.memory.Computed(cut)
+		r.doneMs.Store(cut.DueMs())
 	})
 }
 
 // due is some time after a cut.
 func (r *replica) due(cut *sector.Cut, within time.Duration) time.Time {
-	age := time.Duration(r.NowMs()-sector.CutMs(cut.TimeMs, cut.Revision)) * time.Millisecond
+	age := time.Duration(r.NowMs()-cut.DueMs()) * time.Millisecond
 	return deadline.In(within - age)
 }
 

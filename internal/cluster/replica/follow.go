@@ -13,7 +13,7 @@ import (
 	"coastpic/internal/sleep"
 )
 
-// stepsQueued is a minute of both memories' steps. Each pins its reports. Only a replica whose fusion is this far behind
+// stepsQueued is a minute of both memories' steps, and any gaps among them. Each pins its reports. Only a replica whose fusion is this far behind
 // stops reading its log. That must be well beyond the backlog after an outage: without verdicts, sites send everything
 // again and again, which takes the cores that would clear it.
 const stepsQueued = 120
@@ -25,12 +25,12 @@ type follower struct {
 	first   uint64         // the sequence that it begins with
 	edition int64          // of its sites, as last told
 
-	steps chan step // that have not run
+	steps chan []step // that have not run, by record
 }
 
 func newFollower(r *replica, state *sector.Sector, next uint64) *follower {
 	r.clockMs.Store(0)
-	return &follower{replica: r, state: state, first: next, steps: make(chan step, stepsQueued)}
+	return &follower{replica: r, state: state, first: next, steps: make(chan []step, stepsQueued)}
 }
 
 // decoded is a record of the log, without its bytes.
@@ -105,10 +105,9 @@ func (f *follower) apply(ctx context.Context, d decoded) error {
 	f.outbox.setLetters(f.state.Letters())
 	f.observeMail(outcome.Tally)
 	f.memory.Add(entry.Sequence, entry.StampMs, record, outcome)
-	for _, s := range stepsOf(outcome.Cuts) {
-		if err := give(ctx, f.steps, s); err != nil {
-			return err
-		}
+	if len(outcome.Cuts) == 0 {
+		return nil
 	}
-	return nil
+	f.doneMs.CompareAndSwap(0, outcome.Cuts[0].DueMs())
+	return give(ctx, f.steps, stepsOf(outcome.Cuts))
 }

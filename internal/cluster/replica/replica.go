@@ -32,6 +32,8 @@ type Memory interface {
 	Add(sequence uint64, stampMs int64, record sector.Record, outcome sector.Outcome)
 	// Computed takes the cuts that this node computes unasked, once it has: every final and every revision 0.
 	Computed(cut *sector.Cut)
+	// Leap spares the replica some steps that it has queued, if it can. It returns when the last of those was due, or 0.
+	Leap(ctx context.Context) (throughMs int64)
 	// Distrust makes the next Recover ignore what this node computed, and ask the other replicas.
 	Distrust()
 }
@@ -66,6 +68,8 @@ type replica struct {
 	barrier sync.Mutex // one at a time, so that readers cannot flood the log
 	applied atomic.Uint64
 	clockMs atomic.Int64
+	doneMs  atomic.Int64 // when the newest step that has run was due; before the first, when that is
+	leaptMs atomic.Int64 // the steps that were due up to then need not run
 	keptMs  atomic.Int64 // the log's clock at the handover on this disk
 
 	mu      sync.Mutex
@@ -108,6 +112,8 @@ func (r *replica) runOnce(ctx context.Context) error {
 	r.firsts.forget()
 	r.finals.forget()
 	r.applied.Store(0)
+	r.doneMs.Store(0)
+	r.leaptMs.Store(0)
 
 	f, err := r.recover(ctx)
 	if err != nil {
@@ -116,6 +122,8 @@ func (r *replica) runOnce(ctx context.Context) error {
 	var tasks sync.WaitGroup
 	tasks.Go(func() { r.compute(ctx, f.steps) })
 	tasks.Go(func() { r.tick(ctx) })
+	tasks.Go(func() { r.leap(ctx) })
+	tasks.Go(func() { r.hurry(ctx) })
 	tasks.Go(func() { r.carryMail(ctx) })
 	tasks.Go(func() { r.giveWay(ctx) })
 	tasks.Go(func() { r.supervise(ctx, abort, f) })
@@ -160,7 +168,7 @@ func (r *replica) supervise(ctx context.Context, abort context.CancelCauseFunc, 
 				abort(err)
 			}
 		case CatchingUp:
-			if len(f.steps) == 0 && r.behind(caughtUpWithinMs) == nil {
+			if len(f.steps) == 0 && !r.stepsBehind() && r.behind(caughtUpWithinMs) == nil {
 				r.move(CatchingUp, Current, "")
 			}
 		case Current:

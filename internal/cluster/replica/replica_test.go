@@ -61,6 +61,7 @@ func (w sectorWitness) Restart(_ context.Context, _ uint64, stampMs int64, recor
 
 func (*witness) Add(uint64, int64, sector.Record, sector.Outcome) {}
 func (w *witness) Distrust()                                      { w.corrupt.Store(false) }
+func (*witness) Leap(context.Context) int64                       { return 0 }
 func (*witness) Computed(*sector.Cut)                             {}
 func (*witness) Publish(*sector.Cut)                              {}
 func (w *witness) SetCurrent(_ int, current bool)                 { w.current.Store(current) }
@@ -175,5 +176,14 @@ func TestVerdictsAreGivenForTheirOwnRecordOrNotAtAll(t *testing.T) {
 	window.add(7+answersKept, encodeAnswer(sector.Outcome{Judgements: []sector.Judgement{2}}))
 	if codes := window.await(t.Context(), 7); codes != nil {
 		t.Errorf("a forgotten record got %v", codes)
+	}
+}
+
+func TestHistoryIsWrittenByTheLeaderUnlessItIsBehind(t *testing.T) {
+	for leaderMs, want := range map[int64][]string{9000: {"n2", "n1", "n3"}, 5000: {"n1", "n3"}} {
+		statuses := []Status{{Node: "n1", FinalMs: 9000}, {Node: "n2", FinalMs: leaderMs}, {Node: "n3", FinalMs: 10_000}}
+		if got := foremost(statuses, "n2"); !slices.Equal(got, want) {
+			t.Errorf("with the leader at %d, the turns go to %v", leaderMs, got)
+		}
 	}
 }

@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"log/slog"
@@ -188,23 +187,6 @@ func (s *Set) placement(index int) log.State {
 func (s *Set) Placement(index int) (replicas []string, leader string) {
 	p := s.placement(index)
 	return append([]string{}, p.Replicas...), p.Leader
-}
-
-// Leads reports whether this node leads a sector's log, or none does.
-func (s *Set) Leads(index int) bool { return cmp.Or(s.placement(index).Leader, s.Node) == s.Node }
-
-// HasTurn shares out numbered work among a sector's current replicas. The leader, which has other work, has turn 0.
-func (s *Set) HasTurn(index, turn int) bool {
-	_, leader := s.Placement(index)
-	var nodes []string
-	for _, status := range s.Statuses(index) {
-		if status.Phase == Current && status.Node != leader {
-			nodes = append(nodes, status.Node)
-		}
-	}
-	slices.Sort(nodes)
-	nodes = slices.Insert(nodes, 0, leader)
-	return nodes[turn%len(nodes)] == s.Node
 }
 
 // Current reports whether this node has a replica of the sector that may answer.

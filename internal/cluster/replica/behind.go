@@ -1,0 +1,77 @@
+package replica
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"coastpic/internal/sector"
+	"coastpic/internal/sleep"
+)
+
+// A replica with few cores to spare gains slowly on the present, or not at all, so it does not work off a backlog of steps if
+// it can help it. It leaps to the bookmark of one that is ahead. If none is, it has the log leave out most live steps,
+// whose pictures nobody would see in time. Neither changes any picture that is made.
+
+const (
+	// Steps are behind when the newest that has run was due this long before the log's clock.
+	stepsBehindMs = 2500
+	// A hurry outlasts its cause by a second or two, so it ends while some steps are left.
+	hurryBehindMs = 4000
+	hurryEvery    = sector.HurryForMs * time.Millisecond / 2
+	leapEvery     = 250 * time.Millisecond
+)
+
+func (r *replica) stepsBehind() bool {
+	doneMs := max(r.doneMs.Load(), r.leaptMs.Load())
+	return doneMs != 0 && r.clockMs.Load()-doneMs > stepsBehindMs
+}
+
+func (r *replica) leap(ctx context.Context) {
+	for sleep.For(ctx, leapEvery) {
+		if r.stepsBehind() {
+			r.leaptMs.Store(max(r.leaptMs.Load(), r.memory.Leap(ctx)))
+		}
+	}
+}
+
+// hurry looks twice, since all seem to be behind for a moment after a gap.
+func (r *replica) hurry(ctx context.Context) {
+	for before := false; sleep.For(ctx, hurryEvery); {
+		now := r.stepsBehind() && r.noneKeepsUp()
+		if now && before {
+			_ = r.append(ctx, sector.Record{Hurry: true}, hurryEvery) // or the next will do
+		}
+		before = now
+	}
+}
+
+func (r *replica) noneKeepsUp() bool {
+	statuses, dueMs := r.Statuses(r.index), r.NowMs()-hurryBehindMs
+	keepsUp := func(s Status) bool { return sector.CutMs(s.FinalMs, sector.FinalRevision) >= dueMs }
+	return len(statuses) > len(r.placement(r.index).Replicas)/2 && !slices.ContainsFunc(statuses, keepsUp)
+}
+
+// HasTurn shares out numbered work among the replicas of a sector that are furthest ahead. Turn 0 is the leader's, if it is one of them.
+func (s *Set) HasTurn(index, turn int) bool {
+	statuses := slices.DeleteFunc(s.Statuses(index), func(status Status) bool { return status.Rules != s.rules })
+	nodes := foremost(statuses, s.placement(index).Leader)
+	return len(nodes) == 0 || nodes[turn%len(nodes)] == s.Node
+}
+
+func foremost(statuses []Status, leader string) (nodes []string) {
+	var newestMs int64
+	for _, status := range statuses {
+		newestMs = max(newestMs, status.FinalMs)
+	}
+	for _, status := range statuses {
+		switch {
+		case status.FinalMs < newestMs-stepsBehindMs:
+		case status.Node == leader:
+			nodes = slices.Insert(nodes, 0, status.Node)
+		default:
+			nodes = append(nodes, status.Node)
+		}
+	}
+	return nodes
+}

@@ -1,0 +1,38 @@
+package sector
+
+import (
+	"sync"
+	"sync/atomic"
+)
+
+// Every replica's steps give the same results. So one that is behind need not run those that it has queued: it can
+// be supplied with another's checkpoint, and the steps after that final then rest on it.
+
+// shortcut puts a switch in a chain of links, and returns the means to throw it.
+func shortcut[T any](link *func() T) (supply func(result func() T)) {
+	var way atomic.Pointer[func() T]
+	way.Store(new(*link))
+	*link = sync.OnceValue(func() T { return (*way.Swap(nil))() })
+	return func(result func() T) { way.Store(&result) }
+}
+
+// openShortcuts comes after a final step, and returns what Supply does.
+func (s *Sector) openShortcuts() (supply func(*Sector)) {
+	final, sound, border := shortcut(&s.final.memory), shortcut(&s.final.sound), shortcut(&s.final.border)
+	live, watch, pending := shortcut(&s.live.memory), shortcut(&s.watch.step), len(s.watch.Pending)
+	return func(from *Sector) {
+		final(from.final.memory)
+		sound(from.final.sound)
+		border(from.final.border)
+		live(from.live.memory)
+		// A checkpoint lists the acts that a failed step owes before those that are pending.
+		after := watched{memory: from.watch.step().memory, owed: from.watch.Pending[:len(from.watch.Pending)-pending]}
+		watch(func() watched { return after })
+	}
+}
+
+// Suppliable reports whether the cut is a final that ends a round.
+func (c *Cut) Suppliable() bool { return c.supply != nil }
+
+// Supply takes a sector that has just been resumed from this cut's checkpoint. No later cut then needs any step up to this one.
+func (c *Cut) Supply(resumed *Sector) { c.supply(resumed) }
