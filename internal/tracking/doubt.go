@@ -137,7 +137,7 @@ func followOffsets(v *vessel, g *scene.Group, s *scene.Scene, sites siteList) (a
 	for _, i := range g.Members {
 		source := &s.Sources[i]
 		t := sites.strandOf(source)
-		if t.astray, t.strain = false, 0; v.feeds < corroborated || source.Standing != scene.Current {
+		if t.astray, t.strain = source.Discredited, 0; t.astray || v.feeds < corroborated || source.Standing != scene.Current {
 			continue
 		}
 		// A radar about as sharp as all the rest together would take the weight, so it is held against them alone.

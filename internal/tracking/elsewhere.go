@@ -121,20 +121,23 @@ func (q *inquiry) oddsAgainst(g int32) (odds suspicion) {
 
 // sendersOf returns the odds that each dark vessel nearby is the one that sends a broadcast.
 func (q *inquiry) sendersOf(g int32) suspicion {
-	const likely = 0.6
+	const reachM, usualM, likely = 2500, 1200, 0.6
 	group, prior := &q.Groups[g], q.oddsOfLying(g)
 	each, count, best := suspicion{twin: none}, 0.0, 0.0
 	if prior == 0 {
 		return each
 	}
-	for h := range q.senders.Within(&group.Point, group.Scale, jumpM, jumpM) {
+	for h := range q.senders.Within(&group.Point, group.Scale, reachM, reachM) {
 		if h == g {
 			continue
 		}
 		fit, rarity := q.compareCourses(g, h)
-		each.add(fit*rarity, q.Groups[h].From(&group.Point, group.Scale))
-		if count++; fit*rarity > best {
-			each.twin, best = h, fit*rarity
+		d := q.Groups[h].From(&group.Point, group.Scale)
+		nearness := usualM / max(usualM, math.Sqrt(d.LengthM2())) // a longer offset is spread over a longer ring
+		odds := float64(nearness * fit * rarity)
+		each.add(odds, d)
+		if count += nearness; odds > best {
+			each.twin, best = h, odds
 		}
 	}
 	prior /= math.Sqrt(max(1, count)) // among many, some keep station by chance
