@@ -2,6 +2,7 @@ package main
 
 import (
 	"fmt"
+	"path/filepath"
 
 	"github.com/spf13/cobra"
 
@@ -16,7 +17,7 @@ func init() {
 		Use:   "add --cluster DIR NAME=HOST[:PORT]",
 		Short: "Write the folder of one more node, which joins the running cluster when it starts",
 		Long: "Write the folder of one more node in the folder that init or up wrote. No running node needs a change or a restart.\n" +
-			"The new node holds no region until `coastpic rebalance` or `coastpic drain` gives it some.",
+			"The new node holds no sector until `coastpic rebalance` or `coastpic drain` gives it some.",
 		Example: "  coastpic add --cluster cluster n4=10.0.0.4",
 		Args:    cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
@@ -31,7 +32,8 @@ func init() {
 			if err != nil {
 				return err
 			}
-			fmt.Fprintf(cmd.OutOrStdout(), "Copy the folder of %s to its machine, and run there:\n  coastpic node --config FOLDER/node.yaml\n", config)
+			fmt.Fprintf(cmd.OutOrStdout(), "Copy %s to its machine, with any secret or chart that its node.yaml names, and run there:\n"+
+				"  coastpic node --config FOLDER/node.yaml\n", filepath.Dir(config))
 			return nil
 		},
 	}

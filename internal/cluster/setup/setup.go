@@ -33,7 +33,7 @@ type Plan struct {
 	Replicas     int           // 0 for the default
 	Retention    time.Duration // of history; 0 for the default
 
-	only string // if it is not empty, the other nodes keep their certificates
+	added, model string // a new node, which alone gets a certificate, and the node whose settings it takes
 }
 
 // ConfigFile is the path of a node's configuration.
@@ -84,14 +84,9 @@ func Write(plan Plan) (Tokens, error) {
 func (plan Plan) configs() ([]node.Config, error) {
 	var configs []node.Config
 	for _, m := range plan.Nodes {
-		c := node.Config{
-			Name: m.Name, DataDir: "data", Coast: "coast.json", Credentials: "credentials.json",
-			TLS: node.TLS{Authority: "ca.pem", Certificate: "node.pem", Key: "node.key"},
-		}
-		if old, err := os.ReadFile(ConfigFile(plan.Dir, m.Name)); err == nil {
-			if err := yaml.UnmarshalStrict(old, &c); err != nil {
-				return nil, fmt.Errorf("%s: %w", ConfigFile(plan.Dir, m.Name), err)
-			}
+		c, err := plan.earlierConfig(m.Name)
+		if err != nil {
+			return nil, err
 		}
 		if err := plan.applySettings(&c); err != nil {
 			return nil, err
@@ -114,6 +109,28 @@ func (plan Plan) configs() ([]node.Config, error) {
 	return configs, nil
 }
 
+// earlierConfig returns the settings that a node starts from, with their paths as they are written.
+func (plan Plan) earlierConfig(name string) (node.Config, error) {
+	fresh := node.Config{
+		Name: name, DataDir: "data", Coast: "coast.json", Credentials: "credentials.json",
+		TLS: node.TLS{Authority: "ca.pem", Certificate: "node.pem", Key: "node.key"},
+	}
+	c, path := fresh, ConfigFile(plan.Dir, name)
+	if name == plan.added {
+		path = ConfigFile(plan.Dir, plan.model)
+	}
+	if old, err := os.ReadFile(path); err == nil {
+		if err := yaml.UnmarshalStrict(old, &c); err != nil {
+			return c, fmt.Errorf("%s: %w", path, err)
+		}
+	}
+	if name == plan.added { // these belong to the model's machine, or name files that Write makes
+		c.Name, c.DataDir, c.Listen, c.TLS = name, fresh.DataDir, fresh.Listen, fresh.TLS
+		c.Coast, c.Credentials = fresh.Coast, fresh.Credentials
+	}
+	return c, nil
+}
+
 func (plan Plan) applySettings(c *node.Config) error {
 	if plan.SettingsFile == "" {
 		return nil
@@ -134,7 +151,7 @@ func (plan Plan) writeNode(config node.Config, m node.Member, authority pki.Pair
 		return err
 	}
 	dir, own := filepath.Join(plan.Dir, m.Name), files{"node.yaml": text}
-	if plan.only == "" || plan.only == m.Name {
+	if plan.added == "" || plan.added == m.Name {
 		pair, err := pki.IssueNode(authority, m.Name, hosts(m)...)
 		if err != nil {
 			return err
