@@ -70,7 +70,7 @@ func (c *clusterFlags) ask(ctx context.Context, method, path string, question, r
 	return client.Ask(ctx, method, path, question, reply)
 }
 
-// direct has the cluster move regions, and prints its progress.
+// direct has the cluster move sectors, and prints its progress.
 func (c *clusterFlags) direct(cmd *cobra.Command, path string) error {
 	client, err := c.client()
 	if err != nil {

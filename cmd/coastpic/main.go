@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"os"
 	"os/signal"
+	"slices"
+	"strings"
 	"syscall"
 
 	"github.com/spf13/cobra"
@@ -25,7 +27,30 @@ var root = &cobra.Command{
 	SilenceErrors: true,
 }
 
+// chapters sorts the commands in the help by who needs them.
+var chapters = []struct{ title, commands string }{
+	{"Start", "demo up init node"},
+	{"Connect sensors and displays", "site feed"},
+	{"Administer", "status credential logbook apply-sites remove-site quarantine release limits"},
+	{"Change the nodes", "add rebalance move drain divide"},
+	{"Back up and recover", "backup restore verify admit skip cross"},
+	{"Work offline", "fuse convert"},
+	{"Put it on trial", "simulate score drill bench load tally check faults siege"},
+}
+
+func sortIntoChapters() {
+	for _, chapter := range chapters {
+		root.AddGroup(&cobra.Group{ID: chapter.title, Title: chapter.title + ":"})
+		for _, command := range root.Commands() {
+			if slices.Contains(strings.Fields(chapter.commands), command.Name()) {
+				command.GroupID = chapter.title
+			}
+		}
+	}
+}
+
 func main() {
+	sortIntoChapters()
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	err := root.ExecuteContext(ctx)
 	stop()

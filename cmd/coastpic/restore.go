@@ -17,7 +17,8 @@ func init() {
 		Use:   "restore --from BACKUP --dir DATA",
 		Short: "Make a node's data directory from a backup, after the loss of a whole cluster",
 		Long: "Make a node's data directory from a backup, after the loss of a whole cluster. Restore every node from\n" +
-			"the same backup before starting any. One lost node needs no restore: start it with an empty directory.",
+			"the same backup before starting any. They wait for each other, so if a machine is gone for good, first run init\n" +
+			"again with the nodes that you have. One lost node needs no restore: start it with an empty directory.",
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			present, _ := os.ReadDir(dir) // it need not exist

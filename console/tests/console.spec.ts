@@ -66,7 +66,7 @@ test("a click on a vessel says why it is there, and the address keeps it", async
   await page.getByRole("application").click();
   await expect(vesselCard(page)).toContainText(words.mmsi(vessel.mmsi ?? 0));
   await expect(page.getByRole("table", { name: "Sources" })).toContainText(/radar-\d+.*\d s\d+ × \d+ m\d+%/);
-  await page.getByText("What the naive product would claim").click();
+  await page.getByText("What a plain average would claim").click();
   await expect(vesselCard(page).locator("svg .naive")).toBeVisible();
   await expect(async () => {
     await page.getByRole("button", { name: "Update" }).click();

@@ -74,7 +74,7 @@ export function CloseUp({
       <figcaption>
         <span class="fused">The picture</span>
         <span class="report">A site’s report</span>
-        {withNaive && <span class="naive">Naive product</span>}
+        {withNaive && <span class="naive">Plain average</span>}
       </figcaption>
     </figure>
   );

@@ -30,9 +30,9 @@ export function Evidence({ desk, explanation }: { desk: Desk; explanation: Expla
       </h3>
       <CloseUp key={track.id} explanation={explanation} withNaive={desk.layers.naive} pointed={pointed} />
       <Switch on={desk.layers.naive} set={(on) => desk.set({ layers: { ...desk.layers, naive: on } })}>
-        What the naive product would claim
+        What a plain average would claim
         {desk.layers.naive && naive && (
-          <small>±{words.ellipse(ellipseOf(naive.cov))}, by counting every echo as news</small>
+          <small>±{words.ellipse(ellipseOf(naive.cov))}, if no site repeated another</small>
         )}
       </Switch>
       <table aria-label="Sources" onPointerLeave={() => setPointed(undefined)}>

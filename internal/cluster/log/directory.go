@@ -100,7 +100,7 @@ func (l *Log) whyNoDirectory() error {
 		return slices.ContainsFunc(beats, func(b heardBeat) bool { return b.Name == node && b.fresh() && b.Storing })
 	})
 	if len(silent) > 0 {
-		return fmt.Errorf("its disk is empty, and only %v can say whether the cluster is new", silent)
+		return fmt.Errorf("its disk is empty, and only %v can say whether the cluster is new: start every node that node.yaml lists", silent)
 	}
 	if _, err := os.Stat(filepath.Join(l.config.Dir, store.AsideFolder)); err == nil && !l.admitted() {
 		return errors.New("its logs were damaged, and no other node has any")

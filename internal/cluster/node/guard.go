@@ -47,7 +47,7 @@ func (g *guard) admit(w http.ResponseWriter, r *http.Request, roles ...credentia
 		return c, nil, false
 	}
 	if err := g.ledger.Ready(); err != nil {
-		answer.Errorf(w, http.StatusServiceUnavailable, "%v: try again, or another node", err)
+		answer.Errorf(w, http.StatusServiceUnavailable, "%v: try again, or another node. If it lasts, /readyz says why", err)
 		return c, nil, false
 	}
 	c, valid, err := g.ledger.Identify(strings.TrimSpace(token), g.nowMs())
