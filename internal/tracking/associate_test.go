@@ -219,3 +219,99 @@ func TestASiteThatOftenDoublesHasLessOfAVote(t *testing.T) {
 	s.run(5, scans)
 	s.wantTracks(len(fleet))
 }
+
+// The broadcasts begin on each other's echoes, and every copy holds the others there.
+func TestCrossedBroadcastsExchangeTheirEchoes(t *testing.T) {
+	s, one, other := newSea(t), ship{label: "1"}, ship{label: "2", e: 40}
+	scans := func() {
+		e := max(0, min(40, 4*float64(20-s.nowS)))
+		first, second := ship{label: "1", e: e, sigma: 8}, ship{label: "2", e: 40 - e, sigma: 8}
+		s.report(radars, one, other)
+		s.report([]string{"ais", "ais2"}, first.sending(mmsi1), second.sending(mmsi1+1))
+		s.report([]string{"copy"}, first.moved(0, -8), second.moved(0, -8))
+	}
+	s.run(5, scans)
+	id := s.trackOf(other).ID
+	s.run(20, scans)
+	s.wantSources(s.trackOf(one), "a:1", "b:1", "c:1", "copy:1", "ais:1", "ais2:1")
+	s.wantID(one, id)
+}
+
+func TestACopyGoesWithItsOriginalThoughANeighbourIsCloser(t *testing.T) {
+	s, one, other := newSea(t), ship{label: "1", sigma: 8}, ship{label: "2", e: 30, sigma: 8}
+	scans := func() {
+		s.report([]string{"b", "c"}, one, other)
+		s.report(radarA, one.moved(17, -8), other.moved(12, -8))
+	}
+	s.run(5, scans)
+	s.run(1, func() {
+		scans()
+		s.report([]string{"copy"}, ship{e: 17, n: -10})
+	})
+	s.wantSources(s.trackOf(one), "a:1", "b:1", "c:1", "copy:1")
+}
+
+// Radar b has one vague track, which wanders from one of a's to the other.
+func TestAVagueTrackCarriesNoIDFromOneVesselToAnother(t *testing.T) {
+	s, one, other := newSea(t), ship{label: "1", sigma: 6}, ship{label: "2", e: 60, sigma: 6}
+	scans := func() {
+		s.report(radarA, one, other)
+		s.report(radarB, ship{e: max(0, min(70, 3*float64(s.nowS-20))) - 13, n: 8, sigma: 15})
+	}
+	s.run(20, scans)
+	ids := []string{s.trackOf(one).ID, s.trackOf(other).ID}
+	for range 30 {
+		s.run(1, scans)
+		s.wantID(one, ids[0])
+		s.wantID(other, ids[1])
+	}
+}
+
+func TestOneMissedScanMergesNoNeighbours(t *testing.T) {
+	s, one, other := newSea(t), ship{label: "1"}, ship{label: "2", e: 32}
+	for range 30 {
+		s.run(1, func() {
+			if s.nowS%5 == 0 {
+				s.report(radarA, []ship{one, other}[s.nowS%2])
+			} else {
+				s.report(radarA, one, other)
+			}
+		})
+		if s.wantTracks(2); len(s.tracks[0].Was)+len(s.tracks[1].Was) > 0 {
+			t.Fatalf("in second %d the tracks are %+v", s.nowS-1, s.tracks)
+		}
+	}
+}
+
+func TestOneReceiversTwoMMSIsAreTwoVesselsThoughRadarsSeeOne(t *testing.T) {
+	s := newSea(t)
+	s.steadily(5, radars, ship{})
+	s.run(1, func() {
+		s.report(radars, ship{})
+		s.report(receiver, ship{label: "1", mmsi: mmsi1}, ship{label: "2", e: 5, mmsi: mmsi1 + 1})
+	})
+	s.wantTracks(2)
+}
+
+func TestNeighboursThatOnlyReceiversReportAreNotAmbiguous(t *testing.T) {
+	s, v := newSea(t), ship{label: "1", mmsi: mmsi1}
+	s.steadily(5, receiver, v, ship{label: "2", e: 15, mmsi: mmsi1 + 1})
+	s.wantFlags(v, 0)
+}
+
+func TestBesideANeighbourTheWeightGoesToTheBroadcast(t *testing.T) {
+	s, v := newSea(t), ship{label: "1"}
+	s.run(10, func() {
+		s.report(radars, v, ship{label: "2", e: 30})
+		s.report(receiver, ship{mmsi: mmsi1, sigma: 11})
+	})
+	if sources := s.trackOf(v).Sources; sources[3].Weight < 0.4 {
+		t.Errorf("the sources are %+v", sources)
+	}
+}
+
+func TestOneSitesTwoLabelsPartAsSoonAsTheyDrawApart(t *testing.T) {
+	s := newSea(t)
+	s.run(22, func() { s.report(radarA, ship{label: "1"}, ship{label: "2", e: min(30, 2*float64(s.nowS-1))}) })
+	s.wantTracks(2)
+}

@@ -57,7 +57,7 @@ func judge(vessels []vessel, s *scene.Scene, sites siteList, now *moment) {
 // evidence is what a vessel's sources say for its existence.
 type evidence struct {
 	claimed    float64 // the greatest probability that any of them gives, so that no site has a veto
-	clutter    float64 // the best of their sites' records
+	clutter    float64 // the worst of their sites' records
 	ageS       float64 // for how long it has been reported
 	unheardMs  int32   // since its newest report
 	reckonedMs int32   // for how long all its sites have only carried it on
@@ -68,7 +68,7 @@ type evidence struct {
 
 func evidenceOf(v *vessel, g *scene.Group, s *scene.Scene, now *moment) evidence {
 	const copyLagMs = 1500
-	e, heldMs := evidence{unheardMs: math.MaxInt32, reckonedMs: math.MaxInt32, area: math.Inf(1), clutter: 1, underWay: isUnderWay(g)}, int32(0)
+	e, heldMs := evidence{unheardMs: math.MaxInt32, reckonedMs: math.MaxInt32, area: math.Inf(1), underWay: isUnderWay(g)}, int32(0)
 	for source := range s.Voices(g) {
 		e.unheardMs = min(e.unheardMs, source.AgeMs)
 	}
@@ -79,7 +79,7 @@ func evidenceOf(v *vessel, g *scene.Group, s *scene.Scene, now *moment) evidence
 		}
 		e.reckonedMs = min(e.reckonedMs, source.SeenAgoMs-source.AgeMs)
 		heldMs = max(heldMs, source.HeldMs+source.AgeMs-e.unheardMs)
-		e.clutter = min(e.clutter, now.known.site(int(source.Site), &now.Sites[source.Site]).clutter)
+		e.clutter = max(e.clutter, now.known.site(int(source.Site), &now.Sites[source.Site]).clutter)
 		e.area, e.broadcast = min(e.area, source.Area), e.broadcast || source.Broadcast
 	}
 	e.ageS = float64(min(int64(heldMs), now.TimeMs+secondMs-v.foundedMs)) / 1000
@@ -99,7 +99,7 @@ func (v *vessel) logOdds(e *evidence, unseen float64) float64 {
 	const (
 		leastDoubt, credibleOdds, perDoubt   = 0.005, 3, 0.2
 		perReckonedMs, slowTurnMs            = 0.0005, 5000
-		perClutter, clutterLastsS, perUnseen = 14, 18, 9
+		perClutter, clutterLastsS, perUnseen = 16, 18, 9
 		underWay, oldAge, oldAgeS, perFeeds  = 1.7, 4.6, 60, 5
 	)
 	claimed := max(leastDoubt, min(1-leastDoubt, e.claimed))

@@ -217,3 +217,16 @@ func TestACallForHelpIsShownAtOnceWhicheverSiteHasItFirst(t *testing.T) {
 		t.Errorf("the tracks are %+v", s.tracks)
 	}
 }
+
+func TestASitesSteadyTracksDoNotExcuseItsClutter(t *testing.T) {
+	s, fleet, v := newSea(t), make([]ship, 40), ship{label: "v", n: -3000, existence: 0.95}
+	for k := range fleet {
+		fleet[k] = ship{label: "t" + strconv.Itoa(k), e: float64(200 * k), n: 500}
+	}
+	s.run(90, func() {
+		s.report(radarA, append(fleet, ship{label: strconv.Itoa(int(s.nowS / 3)), e: float64(3000 * (s.nowS / 3 % 7)), n: 4000})...)
+	})
+	if s.steadily(1, []string{"a", "copy"}, append(fleet, v)...); s.shows(v) {
+		t.Error("its new track is shown, on the word of a site that passes it on")
+	}
+}

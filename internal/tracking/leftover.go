@@ -54,7 +54,7 @@ func (c *company) leftOver(unseen, area float64) float64 {
 
 // crossing returns what the chance of being left over adds to the covariance of each of a group's sources. A new group has not shown that it lasts.
 func (c *company) crossing(leftOver float64) gaussian.Plane {
-	const leastChance, mostChance, provenS = 0.1, 0.5, 3
+	const leastChance, mostChance, provenS = 0.12, 0.5, 3
 	if c.distance >= companyGate {
 		return gaussian.Plane{}
 	}

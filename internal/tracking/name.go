@@ -183,10 +183,7 @@ func finalName(v *vessel, g *scene.Group, s *scene.Scene, sites siteList, final 
 		if !found || site.strands[k].timeMs < t.sinceMs {
 			continue
 		}
-		theirs := &final.vessels[site.strands[k].vessel]
-		if theirs.mmsi == 0 || theirs.mmsi == v.mmsi {
-			votes.add(site.strands[k].vessel)
-		}
+		votes.add(site.strands[k].vessel)
 		if votes.count == 1 && votes.most() == enough && final.vessels[votes.winner()].id == v.id {
 			return claim{v.id, v.namedMs, int32(len(g.Members))}
 		}

@@ -181,3 +181,16 @@ func TestAVesselKeepsItsIDUntilTheFinalHasSeenASplit(t *testing.T) {
 		s.wantID(v, id)
 	}
 }
+
+func TestAnEstablishedVesselTakesTheFinalsIDOnlyIfThatLasts(t *testing.T) {
+	s, other, v := newSea(t), newSea(t), ship{ve: 5}
+	s.steadily(40, radars, v)
+	other.run(3, nil)
+	other.steadily(37, radars, v)
+	id := s.trackOf(v).ID
+	s.final = other.final
+	s.steadily(finalLagS, radars, v)
+	s.wantID(v, id)
+	s.steadily(1, radars, v)
+	s.wantID(v, other.trackOf(v).ID)
+}

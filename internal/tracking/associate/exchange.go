@@ -60,7 +60,7 @@ func (c *cluster) partnerOf(g int32, ours, theirs *parts) int32 {
 			after, afterDet := fit(&theirs.told, &ours.seen, other.Spread)
 			saving += before - after + portable.Log(beforeDet/afterDet)
 		}
-		if saving > most && crossed < own {
+		if saving > most {
 			best, most = h, saving
 		}
 	}
@@ -70,7 +70,7 @@ func (c *cluster) partnerOf(g int32, ours, theirs *parts) int32 {
 // takeApart reports whether a group has echoes that it may give away.
 func (c *cluster) takeApart(g int32, into *parts) bool {
 	group := &c.groups[g]
-	if group.Side != 0 || group.Beacon {
+	if group.Side != 0 {
 		return false
 	}
 	var fix *scene.Source

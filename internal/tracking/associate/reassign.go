@@ -72,8 +72,6 @@ func (c *cluster) addRow(i int32) {
 	if alone && !c.isOld(own) {
 		r.fallbackGroup = own
 	}
-	// Whether a track that has stood alone is its site's double of another is for the vote in merge.
-	mayDouble := !alone || c.groups[own].Fresh
 	doubling := float64(-2 * portable.Log(c.Sites[source.Site].Doubling))
 	limit, compared := r.fallback, 0
 	for g := range int32(len(c.groups)) {
@@ -99,7 +97,7 @@ func (c *cluster) addRow(i int32) {
 		c.options = append(c.options, option{g, cost})
 		// A site that gives one MMSI to two tracks has most likely pinned it on a neighbour too.
 		second := cost - min(0, mmsiCost(source, &c.others[g], c.groups[g].Known)) + doubling
-		if mayDouble && second < r.fallback && c.hasRoom(g, source) {
+		if second < r.fallback && c.hasRoom(g, source) {
 			r.fallback, r.fallbackGroup = second, g
 		}
 	}
@@ -201,8 +199,6 @@ func mmsiCost(source *scene.Source, others *scene.Consensus, known uint32) float
 		return -sameBroadcast
 	case source.MMSI == others.MMSI, source.MMSI == others.Passed, source.MMSI == known:
 		return -samePassed
-	case others.MMSI != 0:
-		return samePassed
 	}
 	return 0
 }

@@ -55,7 +55,6 @@ func tiesOf(s *scene.Scene, g int32, due bool) (rivals []tie) {
 		}
 		switch {
 		case few:
-			troubled = troubled || own > uneasy/3
 			rivals = appendNear(rivals, s, source, gate)
 		case due, own > uneasy:
 			rivals = appendNear(rivals, s, source, min(gate, own+rivalry))

@@ -184,7 +184,11 @@ func (c *cluster) divide(g, a, b *scene.Group) bool {
 	if seedA == nil {
 		return false
 	}
-	leaning := func(i int32) float64 { return c.Sources[i].Distance(seedA) - c.Sources[i].Distance(seedB) }
+	if seedB.TenureS > seedA.TenureS {
+		seedA, seedB = seedB, seedA
+	}
+	const unsure = 1 // a source too vague to tell goes with the one that has been there longer
+	leaning := func(i int32) float64 { return c.Sources[i].Distance(seedA) - c.Sources[i].Distance(seedB) - unsure }
 	a.Members, b.Members, a.Spread = a.Members[:0], b.Members[:0], g.Spread
 	for k := 0; k < len(g.Members); k++ {
 		i := g.Members[k]

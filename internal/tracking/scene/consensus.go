@@ -23,9 +23,6 @@ type Consensus struct {
 	Standing Standing
 }
 
-// A broadcast may count as this many times sharper than the middle source, since it alone cannot be of a neighbour.
-const broadcastEdge = 3
-
 // Settle brings a group's consensus, and its members' Worth and Say, up to date.
 func (s *Scene) Settle(g *Group) {
 	if len(g.Members) == 0 {
@@ -53,12 +50,8 @@ func (s *Scene) Settle(g *Group) {
 		source := &s.Sources[i]
 		source.Worth = 1 / max(1, s.Likeness.copiesAmong(source, others[:count]))
 		source.Say = source.Worth
-		sharpest := middle
-		if source.Broadcast {
-			sharpest /= broadcastEdge
-		}
-		if source.Area < sharpest {
-			source.Say = float32(source.Say * float32(source.Area/sharpest))
+		if source.Area < middle {
+			source.Say = float32(source.Say * float32(source.Area/middle))
 		}
 	}
 	s.Without(&g.Consensus, g, None)
