@@ -1,6 +1,7 @@
 package alerts
 
 import (
+	"fmt"
 	"slices"
 
 	"coastpic/api"
@@ -43,7 +44,7 @@ func detectBlindness(s *scene) {
 
 func (s *scene) holdBlackout(silent []int, heard int) {
 	s.hold(subject{Kind: api.AlertBlind}, 0, s.sensors.sites[silent[0]].mast(), func() api.Alert {
-		alert := reason(api.Warning, "%d of %d sites are silent. The picture cannot be relied on.", len(silent), heard)
+		alert := reason(api.Warning, "%d of %d sites are silent or left out. The picture cannot be relied on.", len(silent), heard)
 		for _, i := range silent {
 			alert.Sites = append(alert.Sites, s.sensors.sites[i].ID)
 		}
@@ -61,8 +62,11 @@ func (s *scene) checkWaters(place int) {
 		return
 	}
 	s.hold(subject{Kind: api.AlertBlind, Place: site.ID}, 0, site.mast(), func() api.Alert {
-		alert := reason(api.Caution, "%s has been silent for %d s. About %.0f%% of its waters are out of the range of any site like it.",
-			site.ID, (s.timeMs-s.sensors.all[place].HeardMs)/1000, 100*share)
+		what := fmt.Sprintf("has been silent for %d s", (s.timeMs-s.sensors.all[place].HeardMs)/1000)
+		if site.Excluded {
+			what = "has been taken out of the picture by an administrator"
+		}
+		alert := reason(api.Caution, "%s %s. About %.0f%% of its waters are out of the range of any site like it.", site.ID, what, 100*share)
 		alert.Sites = []string{site.ID}
 		return alert
 	})

@@ -17,8 +17,9 @@ var defaultLimits = limits{gapM: 50, aheadS: 45}
 const (
 	// leastClosingMps leaves out vessels that keep company, such as two in one lane.
 	leastClosingMps = 1.5
-	// A pass must have this chance of being too close to raise an alert, and a tenth of it to keep one.
-	leastChance = 0.3
+	// A pass must have this chance of being too close to raise an alert: the first if both vessels broadcast, since they
+	// can then see each other's course, and often shave it fine on purpose. The third keeps an alert open.
+	heardChance, darkChance, keptChance = 0.45, 0.12, 0.03
 	// helmMps is the sigma of the speed sideways that a pair may pick up unforeseen.
 	helmMps = 0.2
 	// togetherM keeps a pair's alert open, so that an escort raises one and not one for each turn.
@@ -94,8 +95,12 @@ func (s *scene) checkPass(i, j int, l limits) bool {
 	a, b := &s.tracks[i], &s.tracks[j]
 	p := passOf(a, b)
 	chance := p.chance(a, b, l)
-	if p.apartM > togetherM && chance < leastChance/10 {
+	if p.apartM > togetherM && chance < keptChance {
 		return false
+	}
+	leastChance := darkChance
+	if broadcasts(a) && broadcasts(b) {
+		leastChance = heardChance
 	}
 	pair := between(api.AlertCollision, a.ID, b.ID)
 	switch {

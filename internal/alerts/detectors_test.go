@@ -1,6 +1,8 @@
 package alerts
 
 import (
+	"slices"
+	"strings"
 	"testing"
 
 	"coastpic/api"
@@ -43,14 +45,16 @@ func TestWhatMakesAPassTooClose(t *testing.T) {
 		alter  func(a, b *api.Track)
 		raised bool
 	}{
-		"clear":              {150, nil, asIs, false},
-		"by a zone's limit":  {150, []api.Zone{wide}, asIs, true},
-		"muted":              {20, []api.Zone{muted}, asIs, false},
-		"a tug":              {20, nil, func(a, b *api.Track) { overtake(a, b); a.Particulars = &api.Particulars{ShipType: 52} }, false},
-		"overtaking":         {20, nil, overtake, true},
-		"too vague to tell":  {20, nil, func(a, _ *api.Track) { a.Cov[4] = 1e6 }, false},
-		"keeping company":    {20, nil, func(a, b *api.Track) { b.Lon, b.Ve = a.Lon+0.0003, 5.5 }, false},
-		"a long hull across": {150, nil, func(_, b *api.Track) { lieAcross(b) }, true},
+		"clear":                {150, nil, asIs, false},
+		"by a zone's limit":    {150, []api.Zone{wide}, asIs, true},
+		"muted":                {20, []api.Zone{muted}, asIs, false},
+		"a tug":                {20, nil, func(a, b *api.Track) { overtake(a, b); a.Particulars = &api.Particulars{ShipType: 52} }, false},
+		"overtaking":           {20, nil, overtake, true},
+		"too vague to tell":    {20, nil, func(a, _ *api.Track) { a.Cov[4] = 1e6 }, false},
+		"keeping company":      {20, nil, func(a, b *api.Track) { b.Lon, b.Ve = a.Lon+0.0003, 5.5 }, false},
+		"fine, and both heard": {65, nil, func(a, b *api.Track) { a.MMSI, a.Flags, b.MMSI, b.Flags = 235_000_001, 0, 235_000_002, 0 }, false},
+		"fine, and one dark":   {65, nil, func(a, _ *api.Track) { a.MMSI, a.Flags = 0, api.Dark }, true},
+		"a long hull across":   {150, nil, func(_, b *api.Track) { lieAcross(b) }, true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			s := newStage(t, c.zones...)
@@ -135,8 +139,49 @@ func TestASwitchOffIsRaisedUnlessTheReceiverFailed(t *testing.T) {
 	}
 }
 
+func TestASwitchOffIsRaisedThoughARelayKeepsTheMMSI(t *testing.T) {
+	for _, switchesOff := range []bool{true, false} {
+		s := newStage(t)
+		s.sites = append(s.sites, s.sites[2])
+		s.sites[3].ID = "relay"
+		ship := s.add("A", 235_000_001, vector{}, vector{4, 0})
+		for i, id := range []string{"B", "C", "D", "E"} {
+			s.add(id, 0, vector{float64(1000 * i), 2000}, vector{})
+		}
+		passOnAll := func(site string) {
+			for _, track := range s.tracks {
+				track.Sources = append(track.Sources, api.Source{Site: site})
+			}
+		}
+		passOnAll("relay")
+		s.run(30)
+		if switchesOff {
+			ship.Sources = slices.Delete(ship.Sources, 2, 3)
+		} else { // the receiver still hears it, and only begins to pass tracks on
+			passOnAll("ais")
+		}
+		if s.run(110); switchesOff {
+			s.expect("ais_off [A]")
+		} else {
+			s.expect()
+		}
+	}
+}
+
+func TestAQuarantinedSiteIsNotCalledSilent(t *testing.T) {
+	s := newStage(t)
+	s.add("A", 235_000_001, vector{}, vector{})
+	s.run(10)
+	s.sites[2].Excluded, s.silent["ais"] = true, true
+	s.run(40)
+	if why := s.expect("blind []")[0].Reason; !strings.Contains(why, "administrator") {
+		t.Errorf("the reason is %q", why)
+	}
+}
+
 func TestWhatMakesASpoof(t *testing.T) {
 	dispute := func(_ *stage, ship *api.Track) { ship.Flags = api.Disputed }
+	overrule := func(s *stage, ship *api.Track) { dispute(s, ship); ship.Sources[2].Weight = 0 }
 	leap := func(_ *stage, ship *api.Track) { ship.Lat += 0.02 }
 	unsight := func(ship *api.Track) { ship.Sources = ship.Sources[2:] }
 	twin := func(flags api.Flags) func(*stage, *api.Track) {
@@ -154,7 +199,9 @@ func TestWhatMakesASpoof(t *testing.T) {
 		"where few radars reach":        {1, 170, func(s *stage, ship *api.Track) { dispute(s, ship); s.silent["radar-1"] = true }, nil},
 		"seen there, and then hidden":   {30, 70, dispute, nil},
 		"hidden for too long":           {30, 160, dispute, []string{"spoof [A]"}},
-		"overruled by radars":           {30, 25, func(s *stage, ship *api.Track) { dispute(s, ship); ship.Sources[2].Weight = 0 }, []string{"spoof [A]"}},
+		"overruled by radars":           {30, 50, overrule, []string{"spoof [A]"}},
+		"overruled for a moment":        {30, 30, overrule, nil},
+		"a tug in a ship's echo":        {30, 170, func(s *stage, tug *api.Track) { overrule(s, tug); tug.Particulars = &api.Particulars{ShipType: 52} }, nil},
 		"a jump that no radar follows":  {30, 50, func(s *stage, ship *api.Track) { leap(s, ship); unsight(ship) }, []string{"spoof [A]"}},
 		"a jump that the radars follow": {30, 50, leap, nil},
 		"one MMSI in two places":        {30, 50, twin(api.MMSIConflict), []string{"spoof [A B]"}},

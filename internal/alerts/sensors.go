@@ -16,27 +16,32 @@ const (
 	bearings = 8
 	// mostMasts that sight one vessel are counted.
 	mostMasts = 8
+	// A receiver that holds this many vessels without an MMSI has them from other sites. Fewer may be the tracker's mix-ups.
+	relaysFrom = 4
 )
 
 // sensor is what the watch remembers of a site.
 type sensor struct {
 	HeardMs   int64
 	WorkingMs int64 // since when it has worked without a break; 0 while it does not
+	RelayedMs int64 // when it, a receiver, last passed on other sites' tracks
 	// Waters is the way to the furthest vessel that it has held in each direction. Nothing else tells sea from land.
 	Waters [bearings]vector
 }
 
 // sensors are the sites in one step.
 type sensors struct {
-	timeMs int64
-	sites  []Site
-	all    []sensor
-	places map[string]int32
+	timeMs  int64
+	sites   []Site
+	all     []sensor
+	places  map[string]int32
+	unnamed []int // by site: the vessels without an MMSI that it holds
 }
 
 func watchSensors(before []sensor, second Second) *sensors {
 	s := &sensors{timeMs: second.TimeMs, sites: second.Sites, places: make(map[string]int32, len(second.Sites))}
 	s.all = make([]sensor, len(second.Sites))
+	s.unnamed = make([]int, len(second.Sites))
 	copy(s.all, before)
 	for i, site := range second.Sites {
 		s.places[site.ID] = int32(i)
@@ -61,7 +66,8 @@ type witness struct {
 // testimony is who holds a vessel now: the radar or camera, and the receiver, in whose range it lies deepest.
 type testimony struct {
 	sighted, heard witness
-	masts          int // the different places from which it is sighted
+	direct         witness // is like heard, but among the receivers that pass on nothing from other sites
+	masts          int     // the different places from which it is sighted
 }
 
 // testify reads a track's sources, and learns their sites' waters from it.
@@ -80,7 +86,13 @@ func (s *sensors) testify(t *api.Track) (said testimony) {
 			s.all[place].learn(way)
 		}
 		if site.Kind == coast.AIS {
-			said.heard = deeper(said.heard, w)
+			if said.heard = deeper(said.heard, w); t.MMSI == 0 && !t.Status.Given {
+				if s.unnamed[place]++; s.unnamed[place] >= relaysFrom {
+					s.all[place].RelayedMs = s.timeMs
+				}
+			} else if s.timeMs-s.all[place].RelayedMs > silentMs {
+				said.direct = deeper(said.direct, w)
+			}
 			continue
 		}
 		said.sighted = deeper(said.sighted, w)

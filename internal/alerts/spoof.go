@@ -50,8 +50,10 @@ func (s *scene) suspicionOf(i int) (why string, proofMs int64) {
 		return "Its MMSI is broadcast from two places at once", 40_000
 	case t.Flags&api.Disputed == 0, s.timeMs-v.SeenMs > freshMs:
 		return "", 0
+	case comesAlongside(t): // and so is lost in a ship's echo for minutes on end
+		return unseen, 400_000
 	case !s.isStopped(i) && s.sensors.overrule(t):
-		return "Radars or cameras put it somewhere else than it says", 20_000
+		return "Radars or cameras put it somewhere else than it says", 45_000
 	case s.sensors.covering(s.position(i), coast.Radar) < enoughRadars:
 		return unseen, 400_000
 	case s.isStopped(i), v.ConfirmedS >= confirmedS: // it is more likely hidden, by a quay or a larger hull

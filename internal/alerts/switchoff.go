@@ -34,12 +34,27 @@ func detectSwitchOffs(s *scene) {
 func (s *scene) fellSilent(i int) bool {
 	t, v := &s.tracks[i], &s.vessels[i]
 	switch {
-	case !v.Dark, !v.isNamed(), t.MMSI != v.MMSI, t.Flags&api.Coasting != 0:
+	case !v.isNamed(), t.MMSI != v.MMSI, t.Flags&api.Coasting != 0:
 		return false
 	case s.timeMs-v.Sighted.TimeMs > 2*currentMs:
 		return false
 	}
+	if !v.Dark {
+		return s.isOnlyRelayed(i)
+	}
 	return !broadcasts(&s.tracks[s.byMMSI[v.MMSI]])
+}
+
+// isOnlyRelayed reports whether the receivers that surely hear for themselves have dropped a vessel under way. One in
+// a loop of relays may keep its MMSI for ever, on a radar's track, so that it never turns dark.
+func (s *scene) isOnlyRelayed(i int) bool {
+	const overdueMs = 80_000 // with the proof, three of a small craft's broadcasts
+	last := s.vessels[i].Direct
+	if s.timeMs-last.TimeMs <= overdueMs || s.isStopped(i) {
+		return false
+	}
+	// One that has since begun to relay may only have stopped counting.
+	return s.sensors.wouldStillHold(last, s.position(i)) && s.sensors.all[last.Site].RelayedMs < last.TimeMs
 }
 
 func (v *vessel) isNamed() bool { return v.MMSI != 0 && v.BroadcastMs-v.NamedMs >= steadyMs }

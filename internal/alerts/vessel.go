@@ -33,6 +33,7 @@ type vessel struct {
 	ConfirmedS           int // the steps in which its broadcast was sighted and not disputed
 
 	Sighted, Heard witness // a radar or camera, and a receiver, that held it last
+	Direct         witness // the last receiver that surely heard it for itself
 	// Masts is the most places from which it was lately sighted at once, which was at MastsMs.
 	Masts   int
 	MastsMs int64
@@ -56,7 +57,7 @@ func (v *vessel) observe(t *api.Track, said testimony, timeMs int64) {
 			v.ConfirmedS++
 		}
 		v.Particulars, v.BroadcastMs = cmp.Or(t.Particulars, v.Particulars), timeMs
-		v.Heard = v.Heard.after(said.heard)
+		v.Heard, v.Direct = v.Heard.after(said.heard), v.Direct.after(said.direct)
 	}
 	v.Sighted = v.Sighted.after(said.sighted)
 	if said.masts >= v.Masts || v.SeenMs-v.MastsMs > 2*currentMs {
@@ -86,6 +87,7 @@ func (v *vessel) absorb(other *vessel, timeMs int64) {
 		*v = *other
 	case v.MMSI == 0:
 		v.MMSI, v.Particulars, v.NamedMs, v.BroadcastMs, v.Heard = other.MMSI, other.Particulars, other.NamedMs, other.BroadcastMs, other.Heard
+		v.Direct = other.Direct
 	}
 	was = slices.DeleteFunc(was, func(former string) bool { return former == id })
 	v.ID, v.Was, v.BornMs = id, was[max(0, len(was)-mostFormerIDs):], min(v.BornMs, other.BornMs)
