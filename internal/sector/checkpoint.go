@@ -99,6 +99,15 @@ func Resume(layout *coast.Layout, index int, data []byte) (*Sector, error) {
 	return s, nil
 }
 
+// WatchIn returns only the watch's memory of a checkpoint, which is far quicker than to Resume it.
+func WatchIn(data []byte) (*alerts.Memory, error) {
+	var saved struct{ Watch *alerts.Memory }
+	if err := gob.NewDecoder(bytes.NewReader(data)).Decode(&saved); err != nil {
+		return nil, fmt.Errorf("the checkpoint is damaged: %w", err)
+	}
+	return saved.Watch, nil
+}
+
 // Restart returns a sector that has forgotten its tracks at a time, and begins with the sites of a rules record.
 // Fed its log from ReplayFromMs on, it still knows which reports were accepted.
 func Restart(layout *coast.Layout, index int, clockMs int64, sites []coast.Site) *Sector {

@@ -15,9 +15,9 @@ const (
 	// The final step is cut this long after a whole second, so that the two steps do not want the cores at once.
 	finalPhaseMs = 500
 
-	// One live step spans a gap in the stamps, but never beyond the last second of a round. So the gap's pictures
+	// RoundMs is the length of a round. One live step spans a gap in the stamps, but never beyond the last second of a round. So the gap's pictures
 	// still have their vessels, and a checkpoint can always be taken there.
-	roundMs = 5000
+	RoundMs = 5000
 
 	// HurryForMs after a tick that says hurry, only the last second of a round has a live step and a revision 0.
 	HurryForMs = 1000
@@ -96,7 +96,7 @@ func (s *Sector) skipTo(clockMs int64) {
 	s.nextCutMs, s.final.timeMs = NextCutMs(clockMs), lastFinalMs(clockMs)
 }
 
-func endsRound(timeMs int64) bool { return timeMs%roundMs == roundMs-1000 }
+func endsRound(timeMs int64) bool { return timeMs%RoundMs == RoundMs-1000 }
 
 // cutLive appends a second's revision 0, and the revisions of earlier seconds that its step calls for.
 func (s *Sector) cutLive(cuts []*Cut, timeMs int64) []*Cut {
@@ -104,7 +104,7 @@ func (s *Sector) cutLive(cuts []*Cut, timeMs int64) []*Cut {
 		if s.nextCutMs <= s.hurryUntilMs && !endsRound(timeMs) {
 			return cuts
 		}
-		newestDueMs, endOfRoundMs := (s.now.ClockMs-GraceMs)/1000*1000, timeMs/roundMs*roundMs+roundMs-1000
+		newestDueMs, endOfRoundMs := (s.now.ClockMs-GraceMs)/1000*1000, timeMs/RoundMs*RoundMs+RoundMs-1000
 		s.stepLive(timeMs, min(newestDueMs, endOfRoundMs))
 		s.stepWatch()
 	}

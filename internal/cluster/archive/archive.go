@@ -61,10 +61,11 @@ type Config struct {
 	Logger    *slog.Logger
 	Queue     *deadline.Queue // optional
 
-	Node     string
-	Bus      *nats.Conn
-	Peers    func() []string          // the other nodes that may hold history
-	Replicas func(index int) []string // the nodes whose majority must hold what is trimmed
+	Node       string
+	Bus        *nats.Conn
+	Peers      func() []string          // the other nodes that may hold history
+	Replicas   func(index int) []string // the nodes whose majority must hold what is trimmed
+	Recovering func(index int) bool     // some replica has yet to read the log up to the present; optional
 	// HasTurn shares out some work among the replicas, by its number. Turn 0 is to write the stretches. It is optional.
 	HasTurn func(index, turn int) bool
 }

@@ -24,7 +24,7 @@ import (
 // It has the digests and tracks of the steps that it spares, or the writer would have to repeat those after all.
 
 const (
-	bookmarkEveryMs = 5000
+	bookmarkEveryMs = sector.RoundMs
 	// A replica that is further behind than this has no core to spare for a bookmark.
 	bookmarkWithinMs = 5000
 	// To take a bookmark costs as much as a second or two of steps.

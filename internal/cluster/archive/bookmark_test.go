@@ -122,3 +122,25 @@ func TestABookmarkComesFromAPeerUnlessItIsDamagedOrOfAnotherLog(t *testing.T) {
 	w.runWithBookmarks(10)
 	r.requireWhole(int(w.nowMs-beginMs-1) / stretchMs)
 }
+
+func TestTheWatchIsReadFromTheNextCheckpoint(t *testing.T) {
+	w := newWorld(t, 1)
+	w.run(50)
+	for fromMs, wantMs := range map[int64]int64{3000: 14_000, 14_000: 14_000, 14_001: 29_000, 46_000: 0} {
+		memory, err := w.replicas[0].WatchAfter(t.Context(), beginMs+fromMs)
+		if w.must(err); (memory == nil) != (wantMs == 0) || memory != nil && memory.TimeMs != beginMs+wantMs {
+			t.Errorf("from %d it read %+v", fromMs, memory)
+		}
+	}
+}
+
+func TestTheLogWaitsForAReplicaThatIsRecoveringButNotForEver(t *testing.T) {
+	w := newWorld(t, 1)
+	w.replicas[0].config.Recovering = func(int) bool { return true }
+	if w.run(70); w.trim() != 1 {
+		t.Error("it was trimmed")
+	}
+	if w.run(40); w.trim() == 1 {
+		t.Error("it was never trimmed")
+	}
+}

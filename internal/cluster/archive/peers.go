@@ -18,7 +18,7 @@ import (
 
 const (
 	// Only so much of a file crosses the bus at a time, so that live pictures never wait long behind it.
-	chunkBytes, chunksAhead = 512 << 10, 4
+	chunkBytes, chunksAhead = 512 << 10, 12
 
 	// A frozen peer costs a search this long, and a transfer or a count of holders the longer time.
 	searchTimeout = 500 * time.Millisecond

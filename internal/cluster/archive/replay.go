@@ -19,6 +19,8 @@ var ErrNotKept = errors.New("it is not kept")
 // errMissing says that records which should be kept cannot be had just now.
 var errMissing = errors.New("no node that answers has that part of the history: try again, and see coastpic status")
 
+var errRepaired = errors.New("a repair has just changed the checkpoints: try again")
+
 // replay is a sector that is fed from the history, and does as the replicas did.
 type replay struct {
 	*entries
@@ -79,7 +81,7 @@ func (a *Archive) resumeIn(ctx context.Context, seal *shelf.Seal, byMs int64, d 
 	checkpoint, err := readWhole(ctx, a, seal.StartMs, func(seal *shelf.Seal) (shelf.Checkpoint, error) {
 		index := checkpointBy(seal, byMs)
 		if index < 0 || seal.Rules != a.rules {
-			return shelf.Checkpoint{}, errors.New("a repair has just changed the checkpoints: try again")
+			return shelf.Checkpoint{}, errRepaired
 		}
 		return a.shelf.Checkpoint(seal, seal.Checkpoints[index])
 	})

@@ -14,6 +14,8 @@ const (
 	// logKeepsMs of closed stretches stay in the log, so that a replica that was away only briefly
 	// can go on from where it was.
 	logKeepsMs = 20_000
+	// While a replica is recovering it keeps this much, or a slow one would lose its place again and again.
+	logKeepsForRecoveryMs = 80_000
 
 	expireEvery = 10 * time.Second
 	// expiryMarginMs is kept beyond the retention, to recompute its oldest second and to restart.
@@ -28,6 +30,9 @@ func (a *Archive) trim(ctx context.Context) {
 		return
 	}
 	keptMs := int64(logKeepsMs)
+	if a.config.Recovering != nil && a.config.Recovering(a.index) {
+		keptMs = logKeepsForRecoveryMs
+	}
 	if a.standsBy() { // each try has every replica read the stretch, so the leader's comes first
 		keptMs += 2 * trimEvery.Milliseconds()
 	}

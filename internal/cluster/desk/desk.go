@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"coastpic/api"
+	"coastpic/internal/alerts"
 	"coastpic/internal/cluster/answer"
 	"coastpic/internal/cluster/replica"
 	"coastpic/internal/coast"
@@ -26,6 +27,8 @@ import (
 type Node interface {
 	// Watched is as in replica.Set.
 	Watched(ctx context.Context, index int, sure bool) (*sector.Cut, error)
+	// WatchAfter reads the watch's memory from a checkpoint soon after a time, or returns nil if there is none.
+	WatchAfter(ctx context.Context, index int, timeMs int64) (*alerts.Memory, error)
 	// Past recomputes a second's revision 0, or returns nil if that is not kept.
 	Past(ctx context.Context, index int, timeMs int64) (*sector.Cut, error)
 	// Sightings searches the tracks that a sector has shown.

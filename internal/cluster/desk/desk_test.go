@@ -11,6 +11,7 @@ import (
 	"testing"
 
 	"coastpic/api"
+	"coastpic/internal/alerts"
 	"coastpic/internal/cluster/archive/shown"
 	"coastpic/internal/cluster/replica"
 	"coastpic/internal/coast"
@@ -85,6 +86,8 @@ func (n *twoSectors) Watched(ctx context.Context, index int, sure bool) (*sector
 	}
 	return peerOf{n}.Watched(ctx, index, sure)
 }
+
+func (*twoSectors) WatchAfter(context.Context, int, int64) (*alerts.Memory, error) { return nil, nil }
 
 func (n *twoSectors) Past(_ context.Context, index int, timeMs int64) (*sector.Cut, error) {
 	return n.cuts[index][timeMs], nil

@@ -5,14 +5,15 @@ import (
 	"time"
 
 	"coastpic/internal/alerts"
+	"coastpic/internal/sector"
 )
 
-// The watch's book is bounded, but it is in every checkpoint. So what it has dropped is found by
-// having history recompute a second at which it had not.
+// The watch's book is bounded, but it is in every checkpoint. So what it has dropped is found in
+// an older one, or failing that by having history recompute a second.
 
 const (
 	// mostBooks are read for one question.
-	mostBooks = 16
+	mostBooks = 64
 	// extendWithin is how long that may take. Then the answer has what was found, and says from when it is complete.
 	extendWithin = 15 * time.Second
 	// settledMs after a range, nearly all of its alerts have ended.
@@ -23,8 +24,7 @@ const (
 // them all, completeFromMs says from when it does.
 func (d *Desk) reachBack(ctx context.Context, index int, newest *alerts.Memory, q question) (_ *alerts.Memory, completeFromMs int64, err error) {
 	if q.isRange() {
-		extended, completeFromMs := d.extend(ctx, index, newest, q)
-		return extended, completeFromMs, nil
+		return d.extend(ctx, index, newest, q)
 	}
 	if q.AtMs > q.droppedMs(newest) || q.droppedMs(newest) == 0 {
 		return newest, 0, nil
@@ -46,35 +46,42 @@ func (q question) droppedMs(memory *alerts.Memory) int64 {
 	}
 }
 
-func (d *Desk) extend(ctx context.Context, index int, newest *alerts.Memory, q question) (_ *alerts.Memory, completeFromMs int64) {
+func (d *Desk) extend(ctx context.Context, index int, newest *alerts.Memory, q question) (_ *alerts.Memory, completeFromMs int64, _ error) {
 	ctx, cancel := context.WithTimeout(ctx, extendWithin)
 	defer cancel()
 	extended := *newest
 	timeMs := min(q.ToMs, newest.TimeMs) + settledMs
 	for range mostBooks {
 		if q.droppedMs(&extended) < max(q.FromMs, 1) {
-			return &extended, 0
+			return &extended, 0, nil
 		}
 		timeMs = min(timeMs-1000, q.droppedMs(&extended))
-		older, _ := d.memoryAt(ctx, index, timeMs) // with history busy, the recent part is still worth having
-		if older == nil {
+		older, err := d.node.WatchAfter(ctx, index, timeMs)
+		if err == nil && (older == nil || q.droppedMs(older) >= q.droppedMs(&extended)) { // as in a flood
+			older, err = d.memoryAt(ctx, index, timeMs)
+		}
+		if err != nil && ctx.Err() == nil {
+			return nil, 0, err
+		}
+		if older == nil || ctx.Err() != nil {
 			break
 		}
 		extended.Book = extended.Extended(older.Book)
 	}
-	return &extended, q.droppedMs(&extended) + 1
+	return &extended, q.droppedMs(&extended) + 1, nil
 }
 
 // memoryAt returns the watch's memory at a time or just after, or nil if history lacks it.
 func (d *Desk) memoryAt(ctx context.Context, index int, timeMs int64) (*alerts.Memory, error) {
-	for secondMs := (timeMs + 999) / 1000 * 1000; ; secondMs += 1000 { // a gap in the log has a step only at its end
-		cut, err := d.node.Past(ctx, index, secondMs)
-		if cut == nil {
+	for later := range int64(sector.RoundMs / 1000) { // in a gap or a hurry, only the end of a round has a step
+		cut, err := d.node.Past(ctx, index, (timeMs+999)/1000*1000+1000*later)
+		if err != nil {
 			return nil, err
 		}
-		if cut.Watched() {
+		if cut != nil && cut.Watched() {
 			memory, _ := cut.Watch()
 			return memory, nil
 		}
 	}
+	return nil, nil
 }

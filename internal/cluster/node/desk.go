@@ -7,6 +7,7 @@ import (
 	"net/http"
 
 	"coastpic/api"
+	"coastpic/internal/alerts"
 	"coastpic/internal/cluster/archive"
 	"coastpic/internal/cluster/desk"
 	"coastpic/internal/sector"
@@ -28,6 +29,10 @@ type deskNode struct{ *node }
 
 func (n deskNode) Watched(ctx context.Context, index int, sure bool) (*sector.Cut, error) {
 	return n.replicas.Watched(ctx, index, sure)
+}
+
+func (n deskNode) WatchAfter(ctx context.Context, index int, timeMs int64) (*alerts.Memory, error) {
+	return n.history.Sector(index).WatchAfter(ctx, timeMs)
 }
 
 func (n deskNode) Past(ctx context.Context, index int, timeMs int64) (*sector.Cut, error) {

@@ -19,7 +19,8 @@ func (n *node) historyConfig() archive.Config {
 	return archive.Config{
 		Dir: n.config.HistoryDir(), Layout: n.founding, Retention: time.Duration(n.config.RetentionDays * float64(24*time.Hour)),
 		Log: n.sectorLogs(), Queue: n.cores, Logger: n.logger, Node: n.config.Name, Bus: n.log.Conn(), Peers: n.logPeers, Replicas: n.replicasOf,
-		HasTurn: func(index, turn int) bool { return n.replicas.HasTurn(index, turn) },
+		Recovering: func(index int) bool { return n.replicas.AnyRecovering(index) },
+		HasTurn:    func(index, turn int) bool { return n.replicas.HasTurn(index, turn) },
 	}
 }
 

@@ -52,6 +52,13 @@ func (r *replica) noneKeepsUp() bool {
 	return len(statuses) > len(r.placement(r.index).Replicas)/2 && !slices.ContainsFunc(statuses, keepsUp)
 }
 
+// AnyRecovering reports whether some replica of a sector has yet to read its log up to the present.
+func (s *Set) AnyRecovering(index int) bool {
+	return slices.ContainsFunc(s.Statuses(index), func(status Status) bool {
+		return status.Phase == Recovering || status.Phase == CatchingUp && (status.Applied == 0 || status.LagMs > staleAfterMs)
+	})
+}
+
 // HasTurn shares out numbered work among the replicas of a sector that are furthest ahead. Turn 0 is the leader's, if it is one of them.
 func (s *Set) HasTurn(index, turn int) bool {
 	statuses := slices.DeleteFunc(s.Statuses(index), func(status Status) bool { return status.Rules != s.rules })
