@@ -47,13 +47,10 @@ func (e *examination) register(keep, independent float64) {
 
 	// To be taken up an offset must be this many sigmas, and a visible share of the site's own error.
 	// One that is in use is held to less, so that it does not come and go.
-	sigmas, share, size := 5.0, 0.06, 1.0
+	sigmas, share, size := 5.0, 0.24, 1.0
 	if e.site.registered() {
-		sigmas, share, size = 3, 0.03, 0.7
+		sigmas, share, size = 3, 0.12, 0.7
 	}
-	// Vague trackers lag a little, which makes any sharp site's clock seem slow beside them.
-	const blurred = 6
-	share *= 1 + float64(blurred*e.blur())
 	next.Offsets, next.Unknown = Offsets{}, Offsets{}
 	stands := false
 	for k, offset := range offsets {
@@ -72,15 +69,6 @@ func (e *examination) register(keep, independent float64) {
 			next.Unknown[k] = margin * variances[k]
 		}
 	}
-}
-
-// blur is the share of the samples' expected disagreement that is their references' own.
-func (e *examination) blur() (share float64) {
-	for k := range e.samples {
-		own, theirs := e.samples[k].cov.Position(), e.samples[k].reference.cov.Position()
-		share += own.Plus(1, theirs).Inverse().TraceWith(theirs)
-	}
-	return share / float64(2*len(e.samples))
 }
 
 // accumulate adds the samples' positions to the equations, with Cauchy's weights about some offsets.
