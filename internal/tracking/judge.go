@@ -82,6 +82,9 @@ func evidenceOf(v *vessel, g *scene.Group, s *scene.Scene, now *moment) evidence
 		e.clutter = max(e.clutter, now.known.site(int(source.Site), &now.Sites[source.Site]).clutter)
 		e.area, e.broadcast = min(e.area, source.Area), e.broadcast || source.Broadcast
 	}
+	// No tracker is sure of the velocity of a few chance echoes.
+	const vagueSpeed2, leastShare = 1, 0.3
+	e.clutter *= max(leastShare, min(1, (g.Cov[gaussian.UU]+g.Cov[gaussian.VV])/(2*vagueSpeed2)))
 	e.ageS = float64(min(int64(heldMs), now.TimeMs+secondMs-v.foundedMs)) / 1000
 	return e
 }
@@ -99,8 +102,9 @@ func (v *vessel) logOdds(e *evidence, unseen float64) float64 {
 	const (
 		leastDoubt, credibleOdds, perDoubt   = 0.005, 3, 0.2
 		perReckonedMs, slowTurnMs            = 0.0005, 5000
-		perClutter, clutterLastsS, perUnseen = 16, 18, 9
-		underWay, oldAge, oldAgeS, perFeeds  = 1.7, 4.6, 60, 5
+		perClutter, clutterLastsS, perUnseen = 22, 15, 9
+		underWay, oldAge, oldAgeS            = 1.7, 4.6, 60
+		perFeed, mostFeeds                   = 3, 4
 	)
 	claimed := max(leastDoubt, min(1-leastDoubt, e.claimed))
 	claim := portable.Log(claimed / (1 - claimed))
@@ -114,7 +118,7 @@ func (v *vessel) logOdds(e *evidence, unseen float64) float64 {
 		}
 		claim = min(claim, tested)
 	}
-	return claim + float64(perFeeds*portable.Log(v.mostFeeds))
+	return claim + float64(perFeed*(min(v.mostFeeds, mostFeeds)-1))
 }
 
 func probability(logOdds float64) float64 { return 1 / (1 + portable.Exp(-logOdds)) }

@@ -64,16 +64,16 @@ func TestASiteThatIsDownIsNotSilentAboutAnything(t *testing.T) {
 }
 
 func TestASiteWhoseTracksComeToNothingMustWait(t *testing.T) {
-	s, still, moving := newSea(t), ship{label: "still", n: -3000, existence: 0.95}, ship{label: "moving", n: -4000, ve: 5, existence: 0.95}
+	s, still, moving := newSea(t), ship{label: "still", n: -3000, sigmaMps: 1, existence: 0.95}, ship{label: "moving", n: -4000, ve: 5, sigmaMps: 1, existence: 0.95}
 	s.run(60, func() {
 		s.report(radarA, ship{label: strconv.Itoa(int(s.nowS / 3)), e: float64(3000 * (s.nowS / 3 % 7))})
 	})
-	unsure := ship{label: "unsure", n: -5000, ve: 5, existence: 0.8}
+	unsure := ship{label: "unsure", n: -5000, ve: 5, sigmaMps: 1, existence: 0.8}
 	s.steadily(1, radarA, still, moving, unsure)
 	if len(s.tracks) > 0 {
 		t.Errorf("a new track of such a site is shown at once: %+v", s.tracks)
 	}
-	for !s.shows(moving) && s.nowS < 80 {
+	for !s.shows(moving) && s.nowS < 100 {
 		s.steadily(1, radarA, still, moving, unsure)
 	}
 	if s.shows(unsure) {
@@ -219,7 +219,7 @@ func TestACallForHelpIsShownAtOnceWhicheverSiteHasItFirst(t *testing.T) {
 }
 
 func TestASitesSteadyTracksDoNotExcuseItsClutter(t *testing.T) {
-	s, fleet, v := newSea(t), make([]ship, 40), ship{label: "v", n: -3000, existence: 0.95}
+	s, fleet, v := newSea(t), make([]ship, 40), ship{label: "v", n: -3000, sigmaMps: 1.5, existence: 0.99}
 	for k := range fleet {
 		fleet[k] = ship{label: "t" + strconv.Itoa(k), e: float64(200 * k), n: 500}
 	}
@@ -228,5 +228,15 @@ func TestASitesSteadyTracksDoNotExcuseItsClutter(t *testing.T) {
 	})
 	if s.steadily(1, []string{"a", "copy"}, append(fleet, v)...); s.shows(v) {
 		t.Error("its new track is shown, on the word of a site that passes it on")
+	}
+}
+
+func TestOneBriefTrackDoesNotHideASitesNextSharpOne(t *testing.T) {
+	s, steady, sharp, vague := newSea(t), ship{label: "0", n: 5000}, ship{label: "2", e: 3000}, ship{label: "3", e: 6000, sigmaMps: 1.5}
+	s.steadily(40, radarA, steady)
+	s.steadily(5, radarA, steady, ship{})
+	s.steadily(22, radarA, steady)
+	if s.steadily(1, radarA, steady, sharp, vague); !s.shows(sharp) || s.shows(vague) {
+		t.Errorf("the tracks are %+v", s.tracks)
 	}
 }

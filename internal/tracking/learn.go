@@ -83,7 +83,7 @@ func learn(vessels []vessel, s *scene.Scene, sites siteList, now *moment) knowle
 	parallel.Each(len(sites), 8, func(number int) {
 		gain := max(0.1, 1/float64(next.seconds))
 		known := &next.sites[number]
-		known.clutter += float64(gain * (clutterOf(number, known.clutter, vessels, s, sites) - known.clutter))
+		known.clutter += float64(gain * (clutterOf(number, vessels, s, sites) - known.clutter))
 	})
 	landmarks, watchers := landmarksOf(vessels, s), watchersOf(sites, now)
 	parallel.Each(len(watchers), 4, func(k int) {
@@ -95,10 +95,10 @@ func learn(vessels []vessel, s *scene.Scene, sites siteList, now *moment) knowle
 	return next
 }
 
-// clutterOf returns the share of a site's young, uncorroborated strands that have ended. With few, it stays near what it was before.
-func clutterOf(site int, before float64, vessels []vessel, s *scene.Scene, sites siteList) float64 {
+// clutterOf returns the share of a site's young, uncorroborated strands that have ended.
+func clutterOf(site int, vessels []vessel, s *scene.Scene, sites siteList) float64 {
 	const youngMs = 30_000
-	lone, stillborn := 1.0, before
+	lone, stillborn := 1.0, 0.0
 	for k, i := range s.Sites[site].Sources {
 		source, t := &s.Sources[i], &sites[site].strands[k]
 		if vessels[source.Group].mostFeeds >= corroborated || t.report.MMSI != 0 || t.timeMs-t.sinceMs >= youngMs {
