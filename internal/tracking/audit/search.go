@@ -29,7 +29,7 @@ type candidate struct {
 	tolerance gaussian.Plane // the inverse of the covariance within which the two agree
 }
 
-// recoverLost finds references for a radar or camera that has lost many of its vessels to the other feeds.
+// recoverLost finds references for a site that has lost many of its vessels to the other feeds.
 func (e *examination) recoverLost() {
 	const fewest = 3
 	lost := 0
@@ -38,9 +38,14 @@ func (e *examination) recoverLost() {
 			lost++
 		}
 	}
-	if e.site.rotates() && lost >= fewest && 5*lost >= len(e.samples) {
-		e.displace(e.candidates())
+	if lost < fewest || 5*lost < len(e.samples) {
+		return
 	}
+	candidates := e.candidates()
+	if e.site.rotates() && e.displace(candidates) {
+		return
+	}
+	e.takeNearest(candidates)
 }
 
 // candidates lists, sample by sample, its own group and the nearby ones that move like it.
@@ -88,7 +93,7 @@ func moveAlike(s *sample, p *gaussian.Point, cov *gaussian.Matrix) bool {
 
 // displace looks for offsets that far more samples agree with than with the present ones. If there
 // are such, it pairs the samples accordingly. A copy of a feed turns about the original's mast.
-func (e *examination) displace(candidates []candidate) {
+func (e *examination) displace(candidates []candidate) bool {
 	best := e.site.Correction
 	if !best.registered() {
 		best.Mast = e.site.Mast
@@ -115,6 +120,7 @@ func (e *examination) displace(candidates []candidate) {
 		e.support(e.effects(best.Mast), candidates, &best.Offsets, e.pair)
 		e.next.Offsets, e.next.Mast = best.Offsets, best.Mast
 	}
+	return e.moved
 }
 
 func (e *examination) pair(c *candidate) {
@@ -169,4 +175,30 @@ func (e *examination) support(effects []effects, candidates []candidate, offsets
 		}
 	}
 	return total
+}
+
+// takeNearest pairs each lost sample with the nearest vessel that lacks this site, as it would be if
+// the site were merely overconfident. A site that sees what others do not finds few such, and is left alone.
+func (e *examination) takeNearest(candidates []candidate) {
+	const reachM2 = 250 * 250
+	nearest := make([]*candidate, len(e.samples))
+	squared := func(c *candidate) float64 { return c.offset.LengthM2() }
+	count := 0
+	for k := range candidates {
+		c := &candidates[k]
+		if e.samples[c.sample].found || e.Scene.Sources[e.samples[c.sample].source].Hearsay || squared(c) > reachM2 || e.Scene.Reports(&e.Scene.Groups[c.group], e.place) {
+			continue
+		}
+		if nearest[c.sample] == nil {
+			count++
+		} else if squared(c) >= squared(nearest[c.sample]) {
+			continue
+		}
+		nearest[c.sample] = c
+	}
+	for _, c := range nearest {
+		if c != nil && 6*count >= len(e.samples) {
+			e.pair(c)
+		}
+	}
 }
