@@ -51,7 +51,7 @@ func limitsCommand() *cobra.Command {
 		Use:   "limits --cluster DIR [SITE]",
 		Short: "Set what is accepted for each second from one site, or from every site",
 		Long: "Set what is accepted for each second from one site, or from every site. These limits replace the last ones:\n" +
-			"one that is left out goes back to that of every site, or to the default. `coastpic status --json` shows each site's.",
+			"one that is 0 or left out goes back to that of every site, or to the default. `coastpic status --json` shows each site's.",
 		Args: cobra.MaximumNArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			if len(args) == 0 {
@@ -64,6 +64,7 @@ func limitsCommand() *cobra.Command {
 	command.Flags().IntVar(&limits.Reports, "reports", 0, "the most reports")
 	command.Flags().IntVar(&limits.Crowd, "crowd", 0, "the most reports in one place")
 	command.Flags().IntVar(&limits.TextBytes, "text-bytes", 0, "the most bytes of labels and particulars")
+	command.MarkFlagsOneRequired("reports", "crowd", "text-bytes") // with none it looks like a question, but would reset them all
 	return command
 }
 
