@@ -1,7 +1,12 @@
 -- For DuckDB. Load it with `.read docs/history.sql`, and then:
 --   FROM reports('/var/lib/coastpic/data/history/*/*/*.parquet') WHERE mmsi = 235000001 ORDER BY time_ms;
 
--- Each report once, as its site's sector logged it. history.md says how exact the numbers are.
+-- Each report once, as its site's sector logged it. Positions have 7 decimal places, speeds 3, existence 4 and headings 2.
+-- An element of the covariance is digits × 10^exponent, to at least four digits. An mmsi or a seen_ms of 0 is none.
+-- The files also have the other particulars, and the report's record in the log (sequence) and place in that record.
+-- logged_ms is the record's own stamp; the log's clock, which an export gives, is the running maximum of those.
+-- remainders is empty if the columns are exact. Otherwise it holds 16 zigzag varints, for lat, lon, ve, vn, existence,
+-- the covariance and the heading, each to be added to the bits of its column's float64 to give the one that was sent.
 CREATE MACRO reports(files) AS TABLE
     SELECT
         site, time_ms, label, lat, lon, ve, vn,

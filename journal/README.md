@@ -84,6 +84,7 @@ An entry whose figures are from that time says so at its top. Where it says "a r
 | [what-averages-hid](what-averages-hid.md) | The picture met our limits and was wrong on other data. What must a scorer count? |
 | [fault-checking](fault-checking.md) | Do the promises hold while nodes fail under load, and would the checker notice if not? |
 | [busy-machines](busy-machines.md) | Which tests passed only on a large, quiet machine, and was it the test or the system? |
+| [newcomer](newcomer.md) | Can a stranger run it from the guides alone, and does it keep its contract when tested from outside? |
 | [bugs-found](bugs-found.md) | Which bugs could have lost data or given a wrong answer, and what guards against each now? |
 
 ## Results and speed of the first version

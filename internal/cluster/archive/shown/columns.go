@@ -1,6 +1,6 @@
 // Package shown keeps what consoles were shown: the tracks of each revision 0 and final, without their sources.
 // Unlike the reports they are rounded, to about a centimetre, and their uncertainty only ever upwards.
-// docs/history.md describes the columns, and journal/history-tracks.md why they are these.
+// docs/history.sql describes the columns, and journal/history-tracks.md why they are these.
 package shown
 
 import (

@@ -1,6 +1,6 @@
 // Package table writes a stretch of a sector's log as a Parquet file, and reads it back bit for
 // bit. Each report is a row. The few records without reports ride in the file's metadata.
-// docs/history.md describes the columns, and journal/history-encoding.md why they are these.
+// docs/history.sql describes the columns, and journal/history-encoding.md why they are these.
 package table
 
 import (
