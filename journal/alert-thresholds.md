@@ -1,26 +1,45 @@
 # What raises an alert, and what quiet costs
 
-**Outcome.** With vessels as points, the alerts meet their limits except for switch-offs, where vessels at rest pull the share under 90%.
-With real hulls and untrustworthy labels they also miss a few points of the passes, and raise twice the needless alerts allowed.
-Where radars leave gaps they raise over five times as many.
+**Outcome.** Every distress and zone entry is raised in time, and the real Solent and Australian recordings are within their allowance.
+**Still missed:** close passes; and with real hulls, switch-offs by two points, and needless alerts by nearly three times.
 
-`coastpic drill`, seeds 8201 to 8203, ten minutes each. Nothing was tuned on them. The needless alerts are from the same scenarios with `+long` and no incidents.
+`coastpic drill`, seeds 201 to 205, ten minutes each. Nothing was tuned on them. This is commit a597e12, with 725d5d3 in brackets.
 
 | | limit | `bay+incidents` | `bay+real+incidents` |
 | --- | --- | --- | --- |
-| distress within 2 s | all | 24 of 24 | 24 of 24 |
-| zone entries within 10 s | 95% | 40 of 40 | 46 of 46 |
-| passes within 50 m, 30 s ahead (with both under way) | 80% | 82% (92%) | **77%** (85%) |
-| collision alerts for each pass within 100 m | 3 | 1.3 | 1.7 |
-| switch-offs within 3 minutes (under way) | 90% | **88%** (96%) | **80%** (91%) |
-| spoofers by over 150 m | 70% | 30 of 30 | 27 of 30 |
-| sinkings; dragging anchors; rendezvous | | 20 of 24; 8 of 9; 8 of 9 | 15 of 24; 6 of 9; 7 of 9 |
-| needless, in ten minutes for 500 vessels | 1 | 0.3 | **2.0** |
+| distress within 2 s | all | 40 of 40 (35) | 40 of 40 (39) |
+| zone entries within 10 s | 95% | 100% (100) | 100% (100) |
+| passes within 50 m, 30 s ahead | 80% | **77%** (76) | **72%** (68) |
+| the same, with both under way | | 88% (87) | 82% (77) |
+| collision alerts for each pass within 100 m | 3 | 1.4 (1.3) | 1.6 (1.4) |
+| switch-offs within 3 minutes | 90% | 93% (87) | **88%** (88) |
+| the same, under way | | 100% (94) | 98% (98) |
+| spoofers by over 150 m | 70% | 98% (98) | 96% (98) |
+| sinkings; dragging anchors; rendezvous | | 85%; 93%; 93% | 63%; 60%; 53% |
+| needless, in ten minutes for 500 vessels | 1 | 0.2 (0.3) | **2.8** (3.9) |
 
-The real Solent raised 7 alerts where 8.5 are allowed, and Australia **3** where 2.1 are, all for collision. `patchy+long` raised **5.7** needless ones.
-The passes vary with the seed: one commit earlier, seeds 8101 to 8103 gave 76% and 67%, and `harbour` 51%. On seed 8101 `strait` gave 87% of
-passes, 1.6 needless alerts, and only **60%** of switch-offs: a receiver in a relay loop passes the MMSI round for ever, so the track never turns dark.
-On `attack-all`, seed 1, **57%** of vessels in a spoofed area were caught, since relays repeat the false position and the tracker does not dispute it.
+The Solent raises 7 or 8 alerts where 8.5 are allowed, and Australia 2 where 2.1 are (3 before). The thresholds were tuned on both, and neither has a dark vessel.
+The Danish minute was held out. It raises no collision, and three alerts for ships that state distress themselves.
+On earlier commits `patchy+long` raised **5.7** needless alerts, `harbour` gave 51% of passes, and `attack-all` 57% of spoofers. Those were not run again.
+
+## Distress
+We traced the one call in 48 that was late, and it was the drill's mistake. A radar had pinned a beacon's MMSI and status on a ship, 26 s before that ship grounded.
+The drill now goes by MMSI. But another seed then showed a real defect, with 1 call of 8 in time. A radar passed the beacons on before a slow receiver reported them,
+and their tracks were judged like any lone echo, and hidden for 3 to 5 s. A call for help is now shown at once, from any site.
+
+## Switch-offs
+A receiver in a loop of relays keeps an MMSI on a radar's track for ever, so the vessel never turns dark. Such a receiver gives itself away by holding vessels that have no MMSI.
+So a vessel under way has also switched off once the other receivers have dropped it. Seeds 6 to 10:
+
+| | points | real hulls | needless switch-offs in five runs, real hulls |
+| --- | --- | --- | --- |
+| without the rule | 74% | 82% | 2 |
+| after 65 s | 91% | 89% | 11 |
+| the same, only for hulls of 30 m and more | 82% | 85% | 2 |
+| **after 80 s** | 91% | 89% | 4 |
+
+Our first try took one such vessel for proof of relaying. A mix-up then struck an honest receiver off, and raised 85 alerts in one run.
+It now takes four, and a receiver that has been struck off accuses nobody. What remains is vessels at rest, which broadcast only every three minutes.
 
 ## Collisions: harbours against recall
 
@@ -39,11 +58,23 @@ The rows are from two sweeps, on seeds 1 and 2, so compare within each. The shar
 We expected a longer look ahead to buy recall. It bought little, since most of the misses that remain are vessels that turn in the last 30 s.
 So 80% of *all* passes and a quiet Solent cannot both be had where many passes are among berths.
 
+Between vessels under way, the chance that is asked matters more. With `bay+real+incidents`, seeds 1 to 5:
+
+| chance asked, of two broadcasts; with a dark vessel | Solent | Australia | passes | alerts for each |
+| --- | --- | --- | --- | --- |
+| 30%; 30% | 8 | 3 | 73% | 1.4 |
+| 15%; 15%, and 60 s ahead | 22 | 3 | 81% | 2.3 |
+| 50%; 12%, and 60 s ahead | 10 | 2 | 78% | 2.0 |
+| **45%; 12%** | 8 | 2 | 76% | 1.7 |
+
+So the limit on passes can be had for nearly three times the Solent's alerts. No recording says what the lower chance costs among real dark craft.
+
 ## Wrong guesses
 
 - **"Not under command" is distress.** Seventeen ships off Australia said so in seven minutes. Now only a change to that status counts.
 - **A lasting `disputed` flag is a spoof.** On `bay+real` that gave 28 needless alerts in ten minutes: boats at berths, tugs in a ship's echo, and beacons.
-  Now a broadcast that jumped, or that radars overrule, needs 20 s. One that is merely unseen needs 60 s; 150 s if it is stopped or radars once agreed with it; and 400 s
-  where fewer than four are in range. Asking 400 s everywhere cut the spoofers caught on `wrong-identity` from 88% to 72%.
+  Now a broadcast that jumped needs 20 s, and one that radars overrule 45 s. One that is merely unseen needs 60 s; 150 s if it is stopped or radars once agreed with it; and 400 s
+  for a tug, or where fewer than four are in range. Asking 400 s everywhere cut the spoofers caught on `wrong-identity` from 88% to 72%.
+  Most needless alerts are still spoofs: honest craft beside a long dark ship, and ships that describe themselves wrongly, which the tracker disputes for minutes.
 - **Two sites that lose a dark vessel together have lost something real.** Relays pass false echoes on. It now takes up to four, and 80 s of track.
 - **A switch-off can rest on the watch's own memory of the MMSI.** That caught no more than the tracker's, and raised 9 needless alerts against 5.
