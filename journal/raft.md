@@ -68,6 +68,8 @@ Four more came with two stricter invariants: no disk votes before it has all tha
 | A replica was elected with its own removal in its log, and went on leading a log that it was no part of | twice in 10 million | it steps down |
 
 **The final core then ran those 10.0 million faults again (seeds 0 to 41384, 1.37 million bad disks) with no loss and no stall.** That takes 2.3 core-hours.
+Another 10.0 million, from seed 100000, had no stall and one alarm (seed 110664), which was the simulation's own mistake. After an `admit` it demanded a record that only the abandoned node had,
+because a survivor held the *next* one by chance, from a deposed leader. It now reads a survivor's log only as far as that agrees. The 20 million were not run again after that.
 
 Three of its first failures were its own mistakes. It counted a bad disk as made good while the log still had two voters, took the image of a once empty disk for an empty one, and kept the first of two charters.
 
@@ -107,3 +109,4 @@ Seed 10, at a lower load, also logged a stretch that could not be repaired. It w
 [History is now refilled at once](refilling-history.md). Both seeds then kept every promise of safety, once each, but on a less busy machine.
 
 No replica had moved because the small coast is one sector, which no rebalance can improve. The fault run now asks for a move, and `--replicas 5` strikes logs of five.
+Then 92 faults with 30 moves, and 161 faults on five replicas, kept every promise of safety. Two of five killed at once held one picture for 1.3 s, and missed the deadlines.

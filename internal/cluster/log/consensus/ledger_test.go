@@ -191,8 +191,11 @@ func (w *world) beginEpoch(charter *Roster) {
 	for _, m := range charter.Members {
 		d := w.node(m.Node).disk
 		kept = max(kept, d.state.Trimmed)
-		for index, e := range d.entries {
-			if sequence := d.state.SequenceAt(index); kindOf(e) == recordKind && w.records[sequence] == Proposal(e.Data).ID() {
+		for sequence := d.state.Trimmed + 1; sequence <= d.state.SequenceAt(d.state.Last.Index); sequence++ {
+			id, known := w.records[sequence]
+			if known && id != Proposal(d.entries[d.state.IndexOf(sequence)].Data).ID() {
+				break // a deposed leader's entries: a later one may match only because its client sent it to both leaders
+			} else if known {
 				kept = max(kept, sequence)
 			}
 		}
