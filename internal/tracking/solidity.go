@@ -27,13 +27,17 @@ func (s solidity) proven() float64 {
 
 // after adds a scene's evidence: how much further the middle radar is from each long ship's antenna than their covariances
 // allow. In a crowd some are on a neighbour; to take that for a hull would widen the gate to more neighbours, and run away.
+// So a new ship that may be mixed up with another is left out.
 func (s solidity) after(vessels []vessel, sc *scene.Scene, sites siteList, now *moment) solidity {
-	const longM, keep = 80, 0.9
+	const longM, keep, sortedOutMs = 80, 0.9, 10_000
 	next := solidity{float64(keep * s.excess), float64(keep * s.ships)}
 	var excesses []float64
 	for g := range vessels {
 		v, group := &vessels[g], &sc.Groups[g]
 		if v.hull.LengthM < longM || !now.isTurnOf(int64(g)) {
+			continue
+		}
+		if now.TimeMs-v.foundedMs < sortedOutMs && v.confusion != (gaussian.Plane{}) {
 			continue
 		}
 		fix := newestBroadcast(group, sc, sites)
