@@ -36,6 +36,7 @@ An entry whose figures are from that time says so at its top. Where it says "a r
 | [log-clock](log-clock.md) | Where do stamps come from, if one wrong clock must not make every report late? |
 | [replicas](replicas.md) | When may a replica answer, and what if it dissents or its rules change? |
 | [scheduler](scheduler.md) | What goes first when a node has too little processor time, and who draws a revision? |
+| [catching-up](catching-up.md) | How does a replica with no cores to spare reach the present after an outage? |
 | [overload](overload.md) | Why did the cluster not come back after a few seconds of overload, and how is a client slowed that never pauses? |
 | [hostile-bodies](hostile-bodies.md) | How did 7 kB take a node to gigabytes, and what may one site cost a gateway? |
 | [limits](limits.md) | What may one site send, how is it shut out, and what is the worst that it can still do? |

@@ -62,6 +62,9 @@ Three nodes of four threads each, on one busy machine, with the bay's load. The 
 
 The cores are means that include some calm seconds. With three such clusters at once, and the machine several times overloaded, both attacks put the pictures 15 s or more behind. No honest report was refused then either.
 
+Later `memory` ran for a minute beside the plain full coast, on four cores a node (b0126a4). The worst picture took 0.67 s and no honest report was refused, but a node grew from 1.7 GiB to between 3.0 and 3.3.
+The live heap grew by about 620 MB: 100 in pictures kept for readers, 110 in stored tracks, 90 in vessels, 160 in open reports with their names and ledger, and 70 in history's writer. No one saving would come near the limit.
+
 ## What is still missed
 
 - **Memory.** A site at its allowance has twice the tracks of the whole coast, and each stage pays for them. Offline the sector holds up to 190 MiB more. A node also keeps its recent steps for readers, and

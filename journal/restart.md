@@ -53,7 +53,7 @@ That run never showed the full coast's 20 s, so it does not say what is left of 
 ## What is left
 
 Of the 4.5 s, 1.4 went on starting the logs and electing leaders, 0.8 on the recovery above, and 2.1 on the open stretch, whose finals must all be computed again. Saving that stretch's checkpoints as they are
-made would bring pictures back sooner. It would not save the work, since the seal needs the digest of every final, so we left it.
+made would bring pictures back sooner. It would not save the work, since the seal needs the digest of every final, so we left it. [Bookmarks](catching-up.md) now do it, and carry those digests.
 
 ## How we know that the verdicts are the same
 

@@ -86,7 +86,7 @@ We guessed that the gateway's bound on reports awaiting a verdict kept the backl
 four times the duplicates, and 5.5 GiB. Each of these is one run, and the tracker changed between the last two.
 
 **The bottleneck is processor time.** Of a node's 2.5 cores under the hard load, about 0.7 is the two steps with their pictures, 0.45 drawing revisions, 0.2 to 0.35 the collector, 0.3 history and 0.15 JSON.
-A replica that has fallen behind must repeat every step since its checkpoint, up to 19 s of them and the outage, with what is left. These would remove work, and none is built:
+A replica that has fallen behind must repeat every step since its checkpoint, up to 19 s of them and the outage, with what is left. These would remove work. The first has since been built, with more: see [catching-up.md](catching-up.md).
 
 - **A fresher checkpoint** from a peer that is current, which would make a single restart nearly free; and one every 5 s, with the replicas in turn, for when all have failed.
 - **Only the leader writing history,** always, and not just when the others are behind.

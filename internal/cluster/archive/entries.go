@@ -38,7 +38,7 @@ type entries struct {
 	clockMs   int64 // the log's, at the entry that was last read
 
 	logged     uint64 // the log is known to reach here, though the replica may not have
-	fromLog    bool   // the log goes before the files, since it is three times as quick to read
+	fromLog    bool   // the log goes before the files, since it is twice as quick to read
 	passedLoss bool   // see acceptLoss
 
 	only *shelf.Times // if set, stretches without reports of these times are passed over
