@@ -55,6 +55,8 @@ On two, 12 seconds of 110 had a picture over 2 s, the worst 2.9 s, and nothing w
 
 - **Bookmarks alone looked enough** on the shared machine. On separate 4-core machines b0126a4 still collapsed at the third outage, in two trios of three. One node ran at the speed of the present,
   and so stayed behind for good. It was the leader, so no stretch was closed, no bookmark had a seal to follow, and the next restart began 100 s back. The leap, the hurry and the choice of writer came of that.
+- **The first hurry broke a promise.** A late report could be accepted and closed between two live steps, so none read it, and its label's older report stayed in the picture. The checker found it,
+  3 times in 45 million sources, on nodes of one core. The next live step now reads what has closed meanwhile, and the test of restless labels has hurries.
 - **The ledger forgot with each final.** A replica that is spared some finals then remembered a few seconds more than the others, and called a repeat `duplicate` where they said `late`. It now forgets by the clock.
 - **The queue of steps was counted in cuts.** A gap's cuts pin no reports, yet filled it, and a full queue stops the verdicts. It is now counted in records.
 - **Four chunks in flight** gave about 20 MB/s between busy machines. We suppose that each hop waits for a core, and have not measured twelve there.

@@ -13,7 +13,7 @@ import (
 )
 
 // algorithm must be raised by any change that can alter a verdict or a bit of a picture.
-const algorithm = 81
+const algorithm = 82
 
 // Rules is a fingerprint of all that a sector's output depends on besides its log. The sites are in the log.
 func Rules(layout *coast.Layout) string {
@@ -42,6 +42,7 @@ type checkpoint struct {
 // state is a sector just after a final. Its memories may not have been computed yet.
 type state struct {
 	saved              checkpoint // without them
+	hurried            bool
 	layout             *coast.Layout
 	inherited          inheritance
 	final, sound, live func() *tracking.Memory
@@ -55,14 +56,16 @@ func (s *Sector) state() *state {
 		Sites: s.sites.list, Receipts: s.receipts, Orders: s.watch.orders, Divisions: s.agreed, Inbox: s.post.inbox,
 	}
 	return &state{
-		saved: saved, layout: s.layout, inherited: s.inherited,
+		saved: saved, hurried: s.live.hurried, layout: s.layout, inherited: s.inherited,
 		final: s.final.memory, sound: s.final.sound, live: s.live.memory, watch: s.watch.step, border: s.final.border,
 	}
 }
 
 // Resumable reports whether the cut has a Checkpoint. A final has, unless it lies within a gap that one live step
-// spans. The final of the last second of a round never does.
-func (c *Cut) Resumable() bool { return c.Final && c.after.saved.LiveMs <= c.TimeMs+LateAfterMs }
+// spans, or within a hurry. The final of the last second of a round never does.
+func (c *Cut) Resumable() bool {
+	return c.Final && !c.after.hurried && c.after.saved.LiveMs <= c.TimeMs+LateAfterMs
+}
 
 // Checkpoint returns the state after a final, with both memories, for Resume.
 func (c *Cut) Checkpoint() []byte {

@@ -11,8 +11,9 @@ import (
 	"coastpic/internal/sector"
 )
 
-// restlessLog has labels that go round a few close vessels, scans that come late and out of order, and outages.
-func restlessLog(random *rand.Rand) (entries []logEntry) {
+// restlessLog has labels that go round a few close vessels, scans that come late and out of order, and outages,
+// after which it may hurry.
+func restlessLog(random *rand.Rand, hurried bool) (entries []logEntry) {
 	const outageEveryS = 30
 	labels, missedOneIn := random.Perm(9), 2+random.IntN(5)
 	outageS := 4 + random.IntN(12)
@@ -32,6 +33,9 @@ func restlessLog(random *rand.Rand) (entries []logEntry) {
 				arrivalS += leftS + random.IntN(3)
 			}
 			entries = append(entries, logEntry{milliseconds(float64(arrivalS) + random.Float64()), sector.Record{Scan: scan}})
+			if hurried && arrivalS%outageEveryS < 12 {
+				entries = append(entries, logEntry{entries[len(entries)-1].stampMs, sector.Record{Hurry: true}})
+			}
 		}
 	}
 	slices.SortStableFunc(entries, func(a, b logEntry) int { return cmp.Compare(a.stampMs, b.stampMs) })
@@ -39,9 +43,14 @@ func restlessLog(random *rand.Rand) (entries []logEntry) {
 }
 
 func TestEveryRevisionListsOnlyTheNewestReportOfALabel(t *testing.T) {
+	checkNewestReports(t, false)
+	checkNewestReports(t, true)
+}
+
+func checkNewestReports(t *testing.T, hurried bool) {
 	for seed := uint64(145); seed < 165; seed++ { // three of these reach a label that has moved on in the final memory
 		s, accepted := sector.New(smallCoast(), 0), map[[2]string][]int64{}
-		for _, entry := range restlessLog(rand.New(rand.NewPCG(seed, 0))) {
+		for _, entry := range restlessLog(rand.New(rand.NewPCG(seed, 0)), hurried) {
 			outcome := s.Apply(entry.stampMs, entry.record)
 			for _, cut := range outcome.Cuts {
 				for _, track := range cut.Tiles[0].Tracks() {
@@ -67,7 +76,7 @@ func TestARevisionKnowsItsNewsWithoutBeingDrawn(t *testing.T) {
 	seen := map[sector.News]int{}
 	for seed := range uint64(5) {
 		s, sources := sector.New(smallCoast(), 0), map[int64]map[int][]api.ReportID{}
-		for _, entry := range restlessLog(rand.New(rand.NewPCG(seed, 0))) {
+		for _, entry := range restlessLog(rand.New(rand.NewPCG(seed, 0)), seed%2 == 1) {
 			for _, cut := range s.Apply(entry.stampMs, entry.record).Cuts {
 				if cut.Revision == 0 {
 					sources[cut.TimeMs] = map[int][]api.ReportID{}
@@ -97,4 +106,9 @@ func TestARevisionKnowsItsNewsWithoutBeingDrawn(t *testing.T) {
 	if seen[sector.OlderScans] == 0 || seen[sector.OwnScans] == 0 {
 		t.Errorf("the kinds of news were %v", seen)
 	}
+}
+
+func TestASectorResumesToTheSameBytesAmongHurries(t *testing.T) {
+	layout, entries := smallCoast(), restlessLog(rand.New(rand.NewPCG(1, 0)), true)
+	checkResumes(t, layout, entries, replay(sector.New(layout, 0), entries, 0))
 }

@@ -102,6 +102,7 @@ func endsRound(timeMs int64) bool { return timeMs%RoundMs == RoundMs-1000 }
 func (s *Sector) cutLive(cuts []*Cut, timeMs int64) []*Cut {
 	if timeMs > s.live.timeMs {
 		if s.nextCutMs <= s.hurryUntilMs && !endsRound(timeMs) {
+			s.live.hurried = true
 			return cuts
 		}
 		newestDueMs, endOfRoundMs := (s.now.ClockMs-GraceMs)/1000*1000, timeMs/RoundMs*RoundMs+RoundMs-1000
@@ -127,6 +128,10 @@ func (s *Sector) cutFinal(cuts []*Cut, timeMs int64) []*Cut {
 	if timeMs > s.final.timeMs {
 		s.stepFinal(timeMs)
 		cuts = append(cuts, s.finalCut())
+	}
+	if s.live.hurried {
+		closing := slices.DeleteFunc(slices.Clone(s.batches), func(b acceptedBatch) bool { return b.TimeMs > timeMs })
+		s.live.closed = slices.Concat(s.live.closed, closing)
 	}
 	s.batches = slices.DeleteFunc(slices.Clone(s.batches), func(b acceptedBatch) bool { return b.TimeMs <= timeMs })
 	s.post.forget(timeMs)

@@ -33,10 +33,13 @@ type liveStep struct {
 	firstMs, timeMs int64
 	// revisedMs is the time of the oldest report that no live step has read before.
 	revisedMs int64
-	step      func() *tracking.Step
-	memory    func() *tracking.Memory
-	tracks    func() []api.Track // the neighbours' too
-	border    func() reviewed    // that of the final which it read
+	// If a hurry has left out a step since, the next must read the batches that have closed meanwhile. Some came after this one.
+	hurried bool
+	closed  []acceptedBatch
+	step    func() *tracking.Step
+	memory  func() *tracking.Memory
+	tracks  func() []api.Track // the neighbours' too
+	border  func() reviewed    // that of the final which it read
 }
 
 // reviewed is what came of a final at the borders.
@@ -68,9 +71,9 @@ func memoryAfter(step func() *tracking.Step) func() *tracking.Memory {
 }
 
 // second returns what a step reads.
-func (s *Sector) second(timeMs int64) tracking.Second {
+func (s *Sector) second(timeMs int64, batches []acceptedBatch) tracking.Second {
 	second := tracking.Second{TimeMs: timeMs, Sites: s.sites.At(timeMs), Mint: s.side.Mint, Rulings: s.watch.Rulings.at(timeMs)}
-	for _, b := range s.batches {
+	for _, b := range batches {
 		if b.TimeMs <= timeMs && s.sites.admits(second.Sites[b.Site].ID, b.TimeMs, timeMs) {
 			second.Batches = append(second.Batches, b.Batch)
 		}
@@ -81,7 +84,7 @@ func (s *Sector) second(timeMs int64) tracking.Second {
 // stepFinal runs no step in a long silence. Whether it does depends on the accepted reports alone, so the
 // finals are the same however many of the silent seconds were cut.
 func (s *Sector) stepFinal(timeMs int64) {
-	before, borderBefore, second, inherited := s.final.memory, s.final.border, s.second(timeMs), s.inherited
+	before, borderBefore, second, inherited := s.final.memory, s.final.border, s.second(timeMs, s.batches), s.inherited
 	s.final.timeMs, s.final.step = timeMs, nil
 	for _, b := range second.Batches {
 		s.final.heardMs = max(s.final.heardMs, b.TimeMs)
@@ -114,9 +117,10 @@ func (s *Sector) stepBorder() {
 func (f finalStep) silent() bool { return f.timeMs > f.heardMs+tracking.ForgetAfterMs }
 
 func (s *Sector) stepLive(firstMs, timeMs int64) {
-	before, final, second, inherited := s.live.memory, s.final.memory, s.second(timeMs), s.inherited
+	batches := slices.Concat(s.live.closed, s.batches)
+	before, final, second, inherited := s.live.memory, s.final.memory, s.second(timeMs, batches), s.inherited
 	next := liveStep{firstMs: firstMs, timeMs: timeMs, revisedMs: firstMs, border: s.final.border}
-	for _, b := range s.batches {
+	for _, b := range batches {
 		if b.acceptedMs >= CutMs(s.live.timeMs, 0) {
 			next.revisedMs = min(next.revisedMs, b.TimeMs)
 		}

@@ -19,6 +19,7 @@ type Second struct {
 	// Sites are as in force at TimeMs. Batch.Site indexes them, and the list only grows.
 	Sites []coast.Site
 	// Batches are the accepted reports with times after the final memory's and up to TimeMs, in any order.
+	// A live step that comes over a second after the last also gets those that have closed since.
 	Batches []*Batch
 	Names   []Name
 	// Mint is mixed into new ids. Two fusions that share reports, and have different mints, never make the same one.
