@@ -19,7 +19,8 @@ the hard load half of the late scans missed their 2 s, with no fault at all.
 | a live step, and then its alerts | 0.3 s and 0.6 s after its cut |
 | a region's revision 0, and the JSON of anything that has been drawn | 0.25 s after it could begin |
 | a final step | 0.5 s after its cut |
-| a revision in between | 1 s after its cut; if it has not begun by then, it is left out |
+| a revision that is the first to show a late scan | 0.7 s after its cut, and so before that second's final step |
+| any other revision in between | 1 s after its cut; if it has not begun by 0.75 s, it is left out |
 | digests, and what history keeps of a cut | 1.2 s after its cut |
 | writing history | 3 s after the record on the sector's leader; the others use spare cores, and at 8 s take the leader's copy |
 | old pictures and exports | admitted only to a spare core; then each part within 3 s |
@@ -91,3 +92,5 @@ A replica that has fallen behind must repeat every step since its checkpoint, up
 - **A fresher checkpoint** from a peer that is current, which would make a single restart nearly free; and one every 5 s, with the replicas in turn, for when all have failed.
 - **Only the leader writing history,** always, and not just when the others are behind.
 - **Revisions that reuse the weights** of the live step.
+
+[speed-steady](speed-steady.md) says what became of the last two.
