@@ -1,8 +1,7 @@
 # The audit: finding wrong sites with no truth to check against
 
-**Outcome.** With 30% of the sites wrong (`bay+mixed`, seeds 101 to 132, revision 0), the worst seed reads ANEES 0.53, with 99.0% of truths inside the
-99% ellipse, no gross error and no honest site accused. The area is within 1.22 times the oracle's on 31 seeds, and 2.4 on seed 113, as it was before this
-rewriting. On 8 seeds, wrong sites were suspect for under 95% of their time (77% at worst).
+**Outcome.** With 30% of the sites wrong (`bay+mixed`, seeds 301 to 332, revision 0), the worst seed reads ANEES 0.53, with 99.3% of truths inside the
+99% ellipse, no gross error and no honest site accused. The area is 1.16 times the oracle's on average, and **2.5** at worst (3.9 on commit 725d5d3). Wrong sites are suspect for 91% of their time, and **47%** on the worst seed.
 
 ## The problem
 Before there was an audit, one radar 0.9° out gave `wrong-bearing` an ANEES of 50 and doubled 53% of the vessels. Relays that multiply
@@ -10,7 +9,7 @@ their neighbours' tracks claim the smallest ellipses on the coast, so the weight
 run that failed. It had no tests, and it blamed sites for their vessels: for long hulls, for spoofed fixes, and for one odd buoy.
 
 ## The design
-Each final second, up to 48 of each site's tracks, of different vessels, are compared with a reference made of the *other feeds* in their groups. From that come,
+Each final second (or each fourth, for a calm sensor), up to 48 of each site's tracks, of different vessels, are compared with a reference made of the *other feeds* in their groups. From that come,
 in order: which sites are alike; offsets of bearing, range and clock, by robust least squares; and an inflation for what is left. A site
 whose tracks have no partners is searched for, by letting each plausible pairing propose offsets and the samples vote. The site that quarrels
 most is judged first, and those that were mainly compared with it wait a second.
@@ -19,7 +18,7 @@ The measure is a *ratio*: the disagreement that a site shows, over what it claim
 
 - **A vessel is blamed before a site.** An area spoof once inflated both receivers of `small+attacked` a thousand times, and 11% of tracks then had the wrong MMSI.
   With displaced broadcasts left out it was 1.6%. Leaving out hulls of over 50 m, with the changes below, took the honest sites ever accused in `bay+hulls` from 21% to 7%.
-- **One feed's word accuses nobody.** In `attack-pair`, the honest radar was suspect on two seeds of three. Now neither is, though both may be inflated. We found no way to tell which lies.
+- **One feed's word accuses nobody.** In `attack-pair`, the honest radar was suspect on two seeds of three. Now neither is, and both are inflated (below). We found no way to tell which lies.
 - **Relays are held to more than sensors** (below).
 
 ## Taking out the special cases
@@ -48,11 +47,41 @@ because what they pass on has been intersected or has aged. And a relay can be r
 
 Beside vague radars that hop between moored boats, every sharp site reads about 1, honest or not. Satellite fixes are of known quality, so the best receiver tells whether the references are sound.
 
+That gate has since become a margin, which grows with what the best receiver reads. As a switch it was off whenever most receivers were wrong, and a loop then went free for 20 s.
+With the margin, the receivers' allowance and the lower limit for kin bought nothing, and are gone.
+
+## One word against another
+In `attack-pair` the site that was judged first got inflated, and beside so vague a witness the other read as honest for good. On a quarter of the seeds the attacker won so.
+A witness that was inflated on one feed's word is now taken at its own claim, and both end up inflated. It is consistent, and very vague.
+
+| `attack-pair`, ten tuning seeds | worst ANEES | mean area ÷ oracle's |
+| --- | --- | --- |
+| as it was | 110 | 1.8 |
+| inflate neither, and widen each vessel alone | 5.3 | 4.3 |
+| inflate both, by ten at most | 5.5 | 6.8 |
+| **inflate both** (7fc3bc9) | 3.0 | 57 |
+
+On seeds 301 to 320 the worst is 0.91 (it was 130). The tracks are not flagged, and up to 16% of vessels are missed (30% before).
+
+## The pull
+A radar that claims 5 m takes all the weight while its 50 m stay inside what vaguer witnesses allow. So a source that far outclaims the rest is now widened along its slow offset from them, by degrees.
+With three pulling radars on a dark coast, the pull misled 7.1% of the time before, and 2.7% after. In `attack-all` it is 1.4% on average and 5% at worst, against a limit of 1%. Widening *every* source so took honest textbook sites past the limit on area.
+
+## Honest sites among hulls
+Honest relays read above 1, because they pass on the antenna's place, and because a dark vessel's hull is seldom known. The reference now allows for both.
+Honest sites ever suspect in `attack-all` fell from 14% to 5% (33% to 15% at worst). Offsets too small to need mending are still corrected, and no longer reported.
+
+## Resting
+A sensor that agrees well is looked at every fourth second. On 40 s of `coast`, half of which is the cold start, the audit's share of `fuse` fell from 5.2% to 3.7%.
+- **Relays may not rest.** When they did, a loop that began mid-run was caught later, and coverage fell to 98.3%.
+- **Nobody is first blamed while others rest.** An honest site was inflated for the fault of its resting witness. Such a second is now examined again, with everyone.
+
 ## What it still gets wrong
-- Sites that are honest but poor are accused: 15% in `foreign-vague`, 13% in `small+real`, 10% in `attack-all`. Some of them do misstate their covariances or are slightly misaligned; we did not check each.
-- A receiver that understates is held by the floor on claims, and may never be called suspect (seed 113).
-- The package is hardly smaller: about 1,210 lines. Finding offsets is a third of it, and was not touched.
-- The search for a displaced site, the floor on claims and the rule about kin have no test of their own. The short trials cover them.
+- Honest sites are still accused: up to 18% beside vague radars, and 20% on one seed of `bay+traffic`. The limit is 2%.
+- A mild loop is suspect for about half of its time, and on some seeds never. Its members read 0.75 to 0.93, as honest sites do. The picture stays consistent.
+- Where most receivers are wrong, their sound tracks are inflated with the rest. That was the cause of the large areas that we traced. Halving the floor took one from 1.91 to 1.76 only, and cost coverage.
+- A receiver that understates two or three times may never be called suspect. A floor of 0.9 times the middle receiver's claim showed no clear gain, and doubled more vessels.
+- The package is no smaller: about 1,250 lines. We tried it without pairing lost tracks with their nearest vessels (f059db2). Fifty runs were no worse, and then one cold start cost a third more area.
 
 # The first audit's record
 What follows was measured on the first tracker (up to commit 85ac058). Boasting, bold claims, rivals and the closer look are gone, and false broadcasts are now [handled otherwise](false-broadcasts.md).

@@ -1,17 +1,58 @@
-# False broadcasts: the echo remembers
+# False broadcasts and dragged tracks: cover every place, each by its probability
 
-**Outcome.** In `attack-all` (seeds 1 to 4, revision 0), broadcasts spoofed by over 150 m are flagged 89% of the time, and the vessel is inside its ellipse 94%, against a
-target of 95%. Honest vessels are flagged 0.4% of the time. A distress call is never doubted.
+**Outcome.** A broadcast that is false from its first second is now seldom believed. Revision 0, on seeds that nothing was tuned on, with commit 725d5d3 in brackets.
+The tracker and the hulls changed in between too.
+
+| | seeds | worst ANEES | gross errors: in all, worst seed | seeds above 1.1 or with a gross error |
+| --- | --- | --- | --- | --- |
+| `wrong-identity` | 301 to 332 | 0.35 (22) | 0, 0 (171, 61) | 0 (7) |
+| `wrong-all` | 301 to 332 | 0.49 (17) | **41, 25** (158, 50) | **3** (8) |
+| `attack-all` | 301 to 308 | **1.35** (2.95) | 0, 0 (483, 210) | 1 (4) |
+
+In `attack-all`, dragged tracks mislead 1.6% of the time at worst (3.1%). The price is area where radars leave gaps: `patchy` went from 1.10 times the oracle's to 1.17.
 
 ## The problem
+The old code *decided* whether an unseen broadcast was suspect, by a chain of excuses: too little silence, a neighbour that might hide it, a small boat, a radar that once saw it.
+Each excuse was right for most honest vessels. But one wrong "no" leaves a track a kilometre out with a sigma of 4 m, and a squared distance of 60,000 outweighs a whole run.
+Every patch moved one threshold, and the next seed found another. The first version (901194a) did better mainly by having fewer excuses, and flagged more honest vessels for it.
+
+## The design
+Nothing is decided. Each dark vessel within 2.5 km gets a probability p of being the sender, and the covariance gains Σ p dd′, where d is the way to it. That is the second moment of the mixture about the claimed place.
+An excuse now only makes p smaller, and **a wrong guess costs a squared distance of 1/p**: 30, say, and not 60,000. The ellipse points at the candidates, and is not round.
+- **Silence** raises the odds, and a sighting or a firm bond lowers them. So do a neighbour that keeps station alongside, and other unseen broadcasts close by, as in a hidden harbour.
+- **Keeping station** is judged by each vessel's slow mean velocity. That needs no memory of pairs, so all candidates are followed at once.
+- **A dragged track is the same case reversed:** a track that others do not see, and nearby a vessel that its site lacks. It gets the same treatment.
+- Only hiding a broadcast is still a decision (a *conviction*), since no ellipse can do it.
+
+We tuned on `bay` with 24 spoofers, 19 of them from the first second. Each row adds to the one above.
+
+| seeds 1 to 21 | mean and worst ANEES | gross errors a run | `patchy`: area |
+| --- | --- | --- | --- |
+| the chain of excuses | 11, 96 | 28 | 1.10 |
+| probabilities; the log odds rise in step with silence | 2.1, 12 | 34 | 1.12 |
+| they rise with its square root, so one silent radar counts for much | 0.45, 2.8 | 5 | 1.31 |
+| slight odds are dropped; hidden harbours; means weighted by precision; relays count as a little silent (53bdd29) | 0.33, 0.91 | 0.6 | 1.19 |
+
+### What failed
+- **A plain mean of velocity.** A new track's first speeds are wild, and put the true sender 1 m/s out for half a minute.
+- **Leaving out radars that pass broadcasts on.** Nothing shows whether they see the vessel too. It saves 0.07 of area in `patchy`, and three seeds of four that we knew to be hard read up to 23.
+- **Searching exactly 2 km.** One spoofer was 2,010 m out, and its seed read 49. With 3 km `patchy` read 1.23, so it is 2.5 km, and far candidates count for less.
+- **Letting a bond fade while many radars are silent.** It changed nothing that mattered.
+
+### What is left
+- **A false broadcast that lies on another vessel,** or at one end of a long hull, is borne out by radars, and is believed. That is the 1.35 above. With real hulls and 24 spoofers, one seed of four read 19.
+- **An old fix of a fast craft, carried on by a multiplying loop** after the vessel changed its MMSI, gives 40 of the 41 gross errors in `wrong-all` (seeds 321, 331). Those tracks are flagged.
+- A moored liar is never convicted, so it counts as a double, and on some seeds its broadcast is scored as the main track. The limits on doubles (1.1 to 1.2%, against 1) and on error are then missed.
+- The constants were fitted to our simulator alone.
+
+## Broadcasts that go wrong later: the echo remembers
 The rebuilt tracker doubted a broadcast that radars did not see, if any dark vessel within 2 km moved like it. That failed both ways.
 - **It missed over half of an area spoof.** Radars that pass on broadcasts counted as seeing them. And the suspicion was kept on the broadcast's own group, which jumps, breaks up as
   receivers miss messages, and passes over other vessels.
 - **It doubted the honest.** Every moored boat moves like any other. In the demonstration, a distress beacon that no radar saw got an ellipse of 900 m.
 
-## The design
 The best evidence had been thrown away: a moment ago, this broadcast lay on that echo. So a group that radars see keeps a *bond* with the MMSI that lies on it. When the broadcast
-turns up elsewhere, moving alike, it is listed with the echo at once. The older test of keeping station is left for broadcasts that were false from the first, and all that it does is to make a bond.
+turns up elsewhere, moving alike, it is listed with the echo at once. A conviction, above, only makes such a bond. Under way, the bond also holds while the broadcast sails on another vessel's echo.
 
 | means of seeds 1 to 3 | `attack-all`: flagged, inside, ANEES | `wrong-all`: ANEES, error ÷ oracle's | `patchy`: missed, flagged |
 | --- | --- | --- | --- |
@@ -22,13 +63,13 @@ turns up elsewhere, moving alike, it is listed with the echo at once. The older 
 
 The rest of the way to 94% came with the work on hulls. In `quiet-drift`, one radar against one drifting fix, ANEES fell from 14 to 0.24: nothing says which is right, so the ellipse reaches both.
 
-## What failed
+### What failed
 - **Letting a radar's own MMSI make a bond.** Radars pin MMSIs on the wrong track for minutes, and honest vessels were hidden behind their dark neighbours.
 - **Asking that a small boat be surely under way.** A slow boat's fix is old, so its speed is never sure. One such spoofer, 2 km out, made a whole run's ANEES 41.
 - **A bond that only fades.** An honest vessel that had been taken for a twin stayed hidden for two minutes after turning away. A bond now breaks seven times faster while the two move differently.
 - **Letting a dragged track move faster and still be its vessel's.** It more than doubled the needless flags beside vague radars, whose tracks wander off by themselves.
 
-## The price
+### The price
 For a while a moored boat that said it was under 20 m long was never doubted, since radars miss many honest ones. One that lied from the first was then believed.
 We tried both ways, and took the exception out again (revision 0, mean of seeds 1 to 3; its last commit is 36c5b3c):
 
@@ -38,31 +79,3 @@ We tried both ways, and took the exception out again (revision 0, mean of seeds 
 | **doubted like others** | 0.31 | 0.36 | 0.10%, 0.19%, 0.35% |
 
 Our simulated radars miss few moored boats. In a real marina more honest ones will be flagged and widened. That errs on the safe side, and is unmeasured.
-
-`attack-all` still reads ANEES 5.4, with about 230 gross errors in a run. Those that we looked at are dragged tracks that had come loose from their vessels, mostly flagged as ghosts; and broadcasts that rode on
-another vessel's echo for longer than a bond lasts. A pull of 50 m is neither refused nor flagged 2.6% of the time; it was 4.9% until a radar that outclaims all the others was held against them alone. A pull along the course
-can still pass for a long hull: in a scripted case, one of 34 m moved the track by 32 m.
-
-## False from the first, and still believed
-**Partly mended.** Three seeds had hidden this. Over 50 seeds of `wrong-identity`, 13 had an ANEES above 1.1. In each that we followed, a vessel's broadcast was false from the run's first second, so it had no bond,
-and it was shown hundreds of metres out with a sigma of 4 to 8 m.
-
-The commonest cause was the excuse for tugs. An unseen broadcast was cleared if it lay within 50 m plus half a length of a vessel that moved like it, since radars take such a pair for one.
-A false broadcast that falls in a lane often has such a neighbour, and keeps it for minutes. Now, under way, only a vessel within 40 m abeam clears it outright. One further to the side does so only while
-fewer than five unrelated feeds miss the broadcast. Beyond that it is widened and flagged once a twin has kept station for 10 s. It is never hidden, since it may be a vessel after all.
-
-| revision 0, on seeds not used to find or tune the rule | before | after |
-| --- | --- | --- |
-| `wrong-identity`, seeds 201 to 250: gross errors in all | 681 | 387 |
-| the same: mean ANEES, worst ANEES, seeds above 1.1 | 5.9, 103, 13 | 2.4, 31, 11 |
-| `wrong-all`, seeds 201 to 218: gross errors in all | 183 | 183 |
-| `disputed` and area in `small+real` (301 to 306), `bay` and `patchy` (201 to 203) | | the same on every seed |
-
-Two bolder rules mended more seeds, and flagged honest vessels in `small+real`. Letting no neighbour clear a broadcast under way took `disputed` from 0.50% to 0.64% on one seed of two. The 40 m rule without the count
-of feeds raised it on four seeds of six, at worst from 0.50% to 0.83% in the finals. The count of five was chosen on those seeds, and it gives up a case that the bolder rules caught (seed 134).
-
-**What is left**, with a seed of `wrong-identity` for each. The worst seeds of `wrong-all` (209: ANEES 10.7) were not looked into.
-- **Too little silence** (16, 115, 120). Where radars are few, or are learned not to see, less than half a feed counts as missing the broadcast, and it is not suspected. In 120 a twin had kept station
-  for 15 s, and the suspicion was dropped when the silence fell from 0.86 to 0.42. A standing suspicion should perhaps end only on a sighting.
-- **A bond with itself** (137). A stray sighting, probably of the neighbour, gives the false broadcast's own group a firm bond, which clears it.
-- **A false broadcast within 40 m abeam of another vessel, or moored beside one,** is taken for a tug.
