@@ -237,20 +237,6 @@ func TestCrossedBroadcastsExchangeTheirEchoes(t *testing.T) {
 	s.wantID(one, id)
 }
 
-func TestACopyGoesWithItsOriginalThoughANeighbourIsCloser(t *testing.T) {
-	s, one, other := newSea(t), ship{label: "1", sigma: 8}, ship{label: "2", e: 30, sigma: 8}
-	scans := func() {
-		s.report([]string{"b", "c"}, one, other)
-		s.report(radarA, one.moved(17, -8), other.moved(12, -8))
-	}
-	s.run(5, scans)
-	s.run(1, func() {
-		scans()
-		s.report([]string{"copy"}, ship{e: 17, n: -10})
-	})
-	s.wantSources(s.trackOf(one), "a:1", "b:1", "c:1", "copy:1")
-}
-
 // Radar b has one vague track, which wanders from one of a's to the other.
 func TestAVagueTrackCarriesNoIDFromOneVesselToAnother(t *testing.T) {
 	s, one, other := newSea(t), ship{label: "1", sigma: 6}, ship{label: "2", e: 60, sigma: 6}

@@ -4,7 +4,6 @@ import (
 	"math"
 	"slices"
 
-	"coastpic/internal/tracking/gaussian"
 	"coastpic/internal/tracking/portable"
 	"coastpic/internal/tracking/scene"
 )
@@ -17,10 +16,10 @@ const (
 	// A source stays where it is unless another place is this much cheaper; the more so, the longer it has been there.
 	// But not with a vessel that lies still, since trackers wander between neighbours at their moorings.
 	loyalty, loyaltyPerS, mostEarned, stillSpeed2 = 3, 0.5, 4, 0.7 * 0.7
+	// A track that has stood alone is slow to join others: it is for theirs to come to it. Otherwise it would leave its id behind.
+	loneLoyalty = 17
 	// An MMSI is firm evidence from a receiver, and weak from a site that only passes it on.
 	sameBroadcast, samePassed = 16.0, 5.0
-	// A copy follows its original, and not the other way, or they would hold each other wherever they were.
-	sameReport = 8
 )
 
 // reassign finds the best groups for one site's sources, and reports whether anything has changed.
@@ -68,19 +67,16 @@ func (c *cluster) addRow(i int32) {
 	own := source.Group
 	r := row{source: i, first: int32(len(c.options)), fallbackGroup: none}
 	r.fallback = max(aloneCost, portable.Log(16*source.Cov.Det())+leastGate)
-	alone := c.isLone(own)
-	if alone && !c.isOld(own) {
+	alone := c.others[own].Voices == 0 || c.others[own].Standing == scene.Ended
+	if alone {
 		r.fallbackGroup = own
+	}
+	if alone && source.TenureS > 0 {
+		r.fallback -= loneLoyalty
 	}
 	doubling := float64(-2 * portable.Log(c.Sites[source.Site].Doubling))
 	limit, compared := r.fallback, 0
 	for g := range int32(len(c.groups)) {
-		if c.isLone(g) && c.isOld(g) && c.groups[g].Standing != scene.Ended {
-			if cost := c.loneCost(source, g); cost < 0 {
-				c.options = append(c.options, option{g, limit + cost})
-			}
-			continue
-		}
 		if c.others[g].Voices == 0 || alone && g == own {
 			continue
 		}
@@ -103,31 +99,6 @@ func (c *cluster) addRow(i int32) {
 	}
 	r.end = int32(len(c.options))
 	c.rows = append(c.rows, r)
-}
-
-// isLone reports whether no site reports a group, except perhaps the one whose turn it is.
-func (c *cluster) isLone(g int32) bool {
-	return c.others[g].Voices == 0 || c.others[g].Standing == scene.Ended
-}
-
-// isOld reports whether a group was there a second ago.
-func (c *cluster) isOld(g int32) bool {
-	return int(g) < len(c.numbers) && !c.Groups[c.numbers[g]].Fresh
-}
-
-// loneCost returns what it costs, beyond standing alone, to put a source in a group that only its own site reports. There is nobody
-// else to hold it against, so it is held against where the group was. Otherwise the group's id would go to any track of that site.
-func (c *cluster) loneCost(source *scene.Source, g int32) float64 {
-	const loneGate, leastGain = 14, 0.1
-	before := &c.Groups[c.numbers[g]]
-	squared, _ := before.Misfit(source, gaussian.Plane{})
-	switch {
-	case g == source.Group:
-		return min(squared-loyalty-loneGate, -leastGain)
-	case clashes(source, &before.Consensus):
-		return math.Inf(1)
-	}
-	return squared - loneGate
 }
 
 // hasRoom reports whether a group can take a source beside others of its site. A receiver's labels are different
@@ -154,9 +125,6 @@ func (c *cluster) cost(source *scene.Source, g int32) float64 {
 	}
 	squared, det := others.Misfit(source, group.Spread)
 	cost := squared + portable.Log(det) + mmsiCost(source, others, group.Known)
-	if c.hasOriginal(group, source) {
-		cost -= sameReport
-	}
 	if g == source.Group {
 		cost -= loyalty
 		if others.Speed2() > stillSpeed2 {
@@ -164,21 +132,6 @@ func (c *cluster) cost(source *scene.Source, g int32) float64 {
 		}
 	}
 	return cost
-}
-
-// hasOriginal reports whether a source seems to be a copy of another site's in a group: all but equal to it, and no sharper.
-func (c *cluster) hasOriginal(g *scene.Group, source *scene.Source) bool {
-	const mostVaguer, copyDistance = 2, 0.5
-	for _, i := range g.Members {
-		other := &c.Sources[i]
-		if other.Site == source.Site || other.Area > source.Area || mostVaguer*other.Area < source.Area {
-			continue
-		}
-		if d := source.From(&other.Point, source.Scale); source.Info.Quadratic(d) < copyDistance {
-			return true
-		}
-	}
-	return false
 }
 
 // clashes reports whether a source cannot be of the same vessel as some others, wherever they are.
