@@ -49,7 +49,7 @@ vessels that lie still: there it held trackers on the neighbour that they had wa
 
 The assignment can be certain while the site's tracker has itself been following a mixture of the two vessels. On dark vessels the same widening
 cost over 10% of area where sites are vague, for nothing that we could measure, so there it is slight. Beside a broadcast it is strong, and costs little,
-because it moves the gains to the broadcast. Letting a broadcast count as three times sharper than the middle source halved wrong MMSIs again.
+because it moves the gains to the broadcast. Letting a broadcast count as three times sharper than the middle source halved wrong MMSIs again, until the exchange of echoes made it needless.
 
 ## Crossings
 `foreign-dense` had gross errors on honest sites (over 500 m off, with a NEES over 100). All that we read were of one kind. A camera's track is 150 m long and 8 m wide,
@@ -57,7 +57,7 @@ and in a crowd it lies across the tracks of other vessels. Leftover tracks of th
 for reports of one vessel, and their intersection was a 20 m ellipse where no vessel was.
 
 Such a group is usually new, or unseen by the other sites. So a group without a broadcast that is either, and that has another vessel within reach of its sources, is widened
-by up to half of the spread that it would have if only one source were right (`crossing.go`). The false track is still shown, but no longer claims to be sharp.
+by up to half of the spread that it would have if only one source were right (now in `leftover.go`). The false track is still shown, but no longer claims to be sharp.
 
 | `foreign-dense`, gross errors in revision 0 and the final | before | after |
 | --- | --- | --- |
@@ -81,6 +81,6 @@ On seeds 4 to 6 the share inside the 99% ellipse rose from 99.3% to 99.7%, and t
 We then switched off 75 rules, one at a time, to see whether a test failed. For the 48 that none caught we wrote a test, or first scored the tracker without the rule.
 Four changed no figure by more than about 1%, and were deleted: leaving a source's copies out of the consensus that it is held against; slack for trackers that lag a fast
 craft; a bonus for merging two groups with one MMSI; and letting a broadcast outvote the other strands for the final's id. The one that mattered most was the
-least likely: which half of a split keeps the id. Without it there were 15% more late changes. Six small rules still have no test of their own:
+least likely: which half of a split keeps the id. Without it there were 15% more late changes. [A later pass](turns-and-crowds.md) added some rules and deleted others. At this one, six small rules had no test of their own:
 the broadcast's edge in the consensus, the wider gate for a very vague source, close ties going first, a lone track never becoming a double by reassignment, the older id winning over a new group's,
 and the extra doubt of a cluttered site's unsure tracks.

@@ -1,8 +1,8 @@
 # Existence: what a site says, less what tells against it
 
-**Outcome.** `existence` starts from the surest site's figure. Further feeds raise it; a site's record for clutter and other sites' silence lower it;
-motion and age win that back. False tracks on `foreign-trackers` fell from 2.5% to about 0.1%, with no more missed. The figure is still not well
-calibrated between 0.5 and 0.9, and on a coast with gaps in its cover (`patchy`) 1% of tracks are false.
+**Outcome.** `existence` is the chance that a group is not clutter, times the chance that it is not left over from its neighbours. The first starts from the surest
+site's figure. Further feeds raise it; a site's record for clutter and other sites' silence lower it; motion and age win that back. `patchy` shows about 0.3% false tracks, where the first fit showed 1.1%,
+and `foreign-vague` doubles 1% in place of 4%. [The figures](turns-and-crowds.md) say what that cost. The worst band of `existence` can still be 0.3 or more from the share that is real.
 
 ## The problem
 The old tracker had seven rules of probation, and stated the mean of the sites' odds. Tracks that stated 0.6 were real 4% of the time.
@@ -22,6 +22,23 @@ about 385,000 track-seconds from eleven scenarios, on seeds 3 and 4.
 The surprise was the doubles. In a crowd a camera's tracker loses its vessel and runs off at 10 m/s, and two such tracks cross. That looks like a moving
 vessel with two feeds. What gives it away is that four sharp radars say nothing. So silence must undo motion and feeds, and not only stand beside them.
 On `bay+labels+makes` that took doubles from 0.44% to 0.24%, and false tracks from 0.55% to 0.34%.
+
+## The second fit
+One formula had to explain both clutter and doubles, and ignored silence from 3.4 feeds on, where most of a crowd's doubles are. We fitted the two apart, to 700,000 track-seconds
+from 14 scenarios, three of them from another generator.
+
+| model | log loss | real but hidden | clutter shown | doubles shown |
+| --- | --- | --- | --- | --- |
+| the first fit | 0.111 | 690 | 6,854 | 8,864 |
+| one new regression, of ten terms | 0.038 | 2,930 | 1,551 | 3,740 |
+| **clutter and leftovers apart**, with a clean site taken at its word | 0.040 | 2,051 | 2,438 | 4,246 |
+| boosted trees, as a bound (half of these rows were its training) | 0.019 | 1,720 | 419 | 1,929 |
+
+- Silence tells most as a **share** of the feeds that should see the place, and not as a count.
+- A site's record should count only its **young** lone tracks. Its steady ones had hidden how few of the new ones last.
+- A leftover has a better group within reach of its sources. With none near, nothing is hidden for that reason, so a lone craft in open water is safe (`leftover.go`).
+
+We then moved the factors by whole runs, since hiding a track changes what is learned. The scorer counts a double as real, so a crowd's leftovers that are still shown read as too modest.
 
 ## Where we overruled the fit
 - **A clean site is taken at its word.** The fit hid a track of existence 0.7 for half a minute, because our simulated trackers say 0.7 only of newborn tracks. That is

@@ -40,3 +40,8 @@ coast: 1.03 with three sites, 1.34 in `echo`. We want a promise that holds on co
 ## Where it stops
 Seeds differ more than methods do, from 0.76 to 0.85, by where the sites happen to stand. Where a dark vessel has two or three sources
 (`foreign-few`, `patchy`) there is little to average, and the figure stays at 0.93 to 0.98.
+
+The limit of 0.80 cannot be met on such seeds by any choice of gains that we know. On three of the worst (`strait` with 1,200 vessels, seeds 3, 6 and 8) we read 0.818, and 0.797 with a budget of 1.5.
+The naive product, told the true association and free of any budget, reads 0.79, 0.81 and 0.85. More steps, another price and counting copies otherwise each moved it by 0.006 or less.
+Turning vessels are an eighth of the seconds and a quarter of the squared error, and on them the figure is 0.90: every tracker lags the same way, and no average removes that.
+A correction for the lag would have to be learned for each site, since sites that do not filter have none. We did not try it.
