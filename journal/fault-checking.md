@@ -1,11 +1,9 @@
 # Checking the promises under faults
 
-OUTCOME
+**No run has lost an acknowledged report, or counted one twice.** Three machines of 4 cores have not yet met the hard load's deadlines.
 
 The checker and the faults were written from the contract and the public interface, by people who wrote none of the service. [docs/promises.md](../docs/promises.md) says what is checked, and [docs/load.md](../docs/load.md) how to run it.
 The first version's runs, the checker's early mistakes and the reviews of its tests are in [an entry of their own](superseded/fault-checking.md). **A clean run is weak evidence:** there, nearly every bug came after one.
-
-LAST
 
 ## What the checks found
 
@@ -18,6 +16,10 @@ LAST
   `TestEveryRevisionListsOnlyTheNewestReportOfALabel` sends restless labels through a sector, late and across outages, and found two causes. A strand remembers only its last change of label, so after two changes
   a late report of the first label was taken for news (1,664 breaches in 200 seeds). And a revision that looked a label up in the final memory took a strand that had been replaced (69 in 1,000 seeds, most in
   revisions 7 to 9). With both mended, 1,000 seeds have none. We cannot say which of the two the checker met.
+- **Leaving out live steps in a hurry left reports unread.** `351ec8c` let overloaded replicas skip four live steps in five. A report that came 9 s late could then close before any had read it, so revision 9 listed the label's older one:
+  3 times in 45 million sources, with weights up to 0.019. The faults on small clusters did not show it, since those are never overloaded. It took the strait on one core a node. `53775f0` mends it.
+- **After ten minutes of the hard load no node could list all the alerts,** even when idle. Four of six gave up within 3 s, as history's error was dropped. The row of alerts had excused that. `9f84339` reads them from checkpoints.
+- **Replaying ran no faster than real time on 4 cores,** so outages added up, and an empty disk twice found the log trimmed past what it had just copied. [restart](restart.md) has what was done.
 
 ## Every run before the last check
 
@@ -26,7 +28,15 @@ Newest first, and once each. *Cores* are those of each of three virtual machines
 
 | commit | where | seed | faults | result |
 | --- | --- | --- | --- | --- |
-NEWROWS
+| `1a13a1e` | the strait, one core a node, checked, 200 s | 7681, 7683 | 3 outages, a freeze and an empty disk in each | every row kept |
+| `60c35db` | the same, `+late`, 170 s | 7682 | the same | every row kept, by luck |
+| `5ff0ae8` | the same, 200 s | 7681 | the same | **one row broken three times,** by the hurry |
+| `365f0ab` to `f4794d2` | small: 3 nodes; 5 nodes; 5 replicas | 7601 to 7651 | 444 | every row kept |
+| `b0126a4` | 4 cores, 620 s; two more checked | 7511 to 7513 | 10 outages | **all three collapsed.** After the first, pictures were back in 31 s and the last node in 36 s or more. 80% refused; 5.2 GiB. No findings: the unanswered scans filled the checker's memory |
+| `b0126a4` | 4 cores, checked, 620 s | 7502, 7503 | 20, one machine at a time | both fell behind for good from about the tenth fault: a restart took 27 to 243 s. No findings: **the audit ran out of 32 GiB** |
+| `b0126a4` | 4 cores, 620 s | 7501 | 20, one machine at a time | picture 1.5 s, and late in 150 seconds; late scan 11.5 s; final 12.6 s; acknowledgement 812 ms; 0.006% refused; 4.1 GiB. Ready in 10 to 17 s, an empty disk in 100 s |
+| `725d5d3` | 4 cores, 135 s; two checked | 7411 to 7413 | twice the reports for a minute | every row kept. Picture 0.8 to 2.3 s; at most 0.003% refused; 4.9 GiB |
+| `725d5d3` | 4 cores, 135 s; two checked | 7401 to 7403 | none | every row kept. Picture 1.2 to 1.6 s; late scan 8.6 to 13 s; final 12.4 s; acknowledgement 678 ms; 2.9 cores; 2.6 GiB, or 4.3 when checked |
 | `14851ed` | small: 3 nodes; `borders` on 5; `--divide` | 7310 to 7313; 7320; 7330 | 198 | every row kept |
 | `14851ed` | 8 cores, checked, 160 s | 7303 | 3 outages | **one row broken three times,** by one label's old report in revision 8. The others kept, over 20 million. Worst picture 18 s; 3.0% refused |
 | `14851ed` | 8 cores, checked, 160 s | 7302 | 7, one machine at a time | **every row kept,** over 21 million. Worst picture 7.5 s; 0.04% refused. An empty disk took 67 s |
@@ -70,8 +80,9 @@ From `5c9dde1` on the checker also acted as an operator. Up to `14851ed`, 29 fau
 **Hashes, not a recording.** Ten minutes of the hard load are 80 million reports. A report is kept as 32 bytes: hashes of its label and values, and when it was sent and answered.
 A picture is kept as its digest, its tracks' ids and places, and 16 bytes for each source. The price is that a record cannot be checked again later.
 
-**Sources go to a file.** Nine minutes of the first version's plain coast peaked at 13.5 GiB and 2 cores, and took three minutes to audit. The hard load's revisions have five times the sources, and 420 s of it died on 32 GiB.
-SPILL
+**Sources go to a file.** Nine minutes of the first version's plain coast peaked at 13.5 GiB and 2 cores, and took three minutes to audit. The hard load's revisions have more sources, and 420 s of it died on 32 GiB.
+**We took the record for the cause, and were wrong.** With the sources in a file, 0.7 GB a minute, two audits of 620 s still died, though the record was by then under 5 GB. The recomputation of finals never called `Cut.Prepare`,
+so its sector kept every memory that it had ever had: 10 MB for each second of the strait alone. One line mended that. We had measured a run of 60 s, which was too short to show it.
 
 **The audit comes after the load,** and not beside it. That would be quicker, but an export read early says nothing of a report that a later fault loses, and it would load the nodes whose deadlines are being measured.
 
@@ -92,9 +103,15 @@ We read the log's core and store, and the resuming of a sector, and found no way
 | A late report may wait 1,400 ms for its cut, and not 1,040 | **still so.** The service changed, not just the test: revision 9 and the final are that far apart, which leaves 0.6 s of the 2 s for all else. The checker holds the whole wait to 2 s |
 | A vessel shown twice by two sectors, or missing between them, is only counted. While whole sectors were down, 9 of 38 crossings were not shown exactly once in the finals | **still so.** Sectors do not wait for each other, so no sound row can forbid it. One id shown twice does fail a run |
 | Replicas no longer compare their records, only their finals | still so in the service. The checker compares every node's export, byte for byte. `--one-export` used to skip that, and now compares a tenth |
-| The row of alerts excused what a list said it had left out | no excuse: such a list is asked for again, and after 90 s fails the run |
+| The row of alerts excused what a list said it had left out | such a list is asked for once more, and then breaks a row of its own |
 
 Listing the promises afresh showed two more holes, each of which now has a planted break. Revisions 1 to 9 were never searched for an id, a vessel or a report shown twice.
 And nobody looked inside the compact stream, which is what operators see: a sample of its frames is now held against the whole pictures.
 
-REVIEWS
+Three fault tests were changed since `725d5d3`, and read by somebody who had not written them. None is looser.
+
+| change | finding |
+| --- | --- |
+| the log's simulation holds every vote to what was committed when the disk was spoiled or lost power | stricter: a second bad disk is no longer an exception. The scripts of the rules that went are kept for those that replace them |
+| after `admit`, it holds a survivor only to the part of its log that agrees (seed 110664) | sound: a log can keep only a prefix, and on any true prefix the demand is the same |
+| the quarantine's test waits a second before it releases the site | as strict. Three nodes had restarted within 0.8 s, which left no second in quarantine |
