@@ -27,6 +27,9 @@ Three versions in turn, on one machine of 32 AMD EPYC threads, with each node pi
 **On the second seed the plain coast and `fuse` were dearer than before,** and on the third a sixth cheaper. The machine's speed drifts by that much, so on those two we claim no gain. On our own machine one `fuse` read 1.8 times 901194a's.
 The load counted up to 1.3% of 901194a's pictures as missed, a whole console at a time. That is probably the load's doing, [as before](speed-results.md).
 
+One longer run of the hard load, 135 s of 1a13a1e on our own shared machine with seed 4711, had less slack: 1,935 MiB, and acknowledgements at 94 ms, while the load itself sent up to 48 ms late.
+Pictures took 294 ms and the latest revision 1,615. It was scored, and met the limits on honesty. Its dark vessels' error (0.84) and late changes of id (0.53) missed theirs.
+
 ## The problem
 Under [the hard load](../docs/load.md), three virtual machines of 4 cores missed every limit, with no fault ([scheduler](scheduler.md#the-figures)). Only a third of the revisions reached their readers.
 Those machines are about 1.3 times slower than ours, and their network takes three quarters of a core, mostly for the bytes that consoles read. So we aimed at half the processor time.
@@ -58,10 +61,10 @@ One node under the hard load, from 30 s of profile on each of three, on a shared
 | The revision that first shows a late scan goes before the final step, and those that only carry one on are shed first | not measured apart |
 | JSON is written into the room of JSON that has been sent; history's writer keeps its room and labels; a closed batch is let go at once | 480 MB of garbage a second became 320, and what is alive 1.36 GB became 1.07 |
 | Full TLS records go out eight at a time (1d4252b) | 13% less for 2 MB over loopback, both ends together. It should count for more where each packet costs, but we have not measured that |
-| The heap keeps to its budget with as little as 20% of room, and has more when less is alive | a run of 140 s peaked at 1,978 MiB with a budget of 1,650, so it is 1,550. We did not repeat so long a run |
+| The heap keeps to its budget with as little as 20% of room, and has more when less is alive | a run of 140 s peaked at 1,978 MiB with a budget of 1,650, so it is 1,550 |
 | Radix sorts, and the processor's own prefetch instruction | 8% of a step |
 
-**The prefetch** replaced sums of fields that meant nothing, which the compiler could have dropped at any release. We looked for a layout that needs neither, and there is none: reports come site by site and are fused vessel by vessel,
+**The prefetch** replaced sums of fields that meant nothing, which the compiler could have dropped at any release. We looked for a layout that needs neither, and found none: reports come site by site and are fused vessel by vessel,
 so each must cross from one order to the other somewhere. It is ten lines of assembly for each of two processors, and nothing on others.
 
 ## What we tried, and dropped
@@ -69,6 +72,7 @@ so each must cross from one order to the other somewhere. It is ten lines of ass
 | | result |
 | --- | --- |
 | **Reusing a track whose sources have not changed** since the revision before | We expected most. In the strait, on four seeds, 96 to 100% of tracks change in revisions 1 and 2, and 64 to 88% still in revision 5: a site that is always 5 s late changes five seconds with every scan. It would save under a third, and each revision would rest on the one before. Not built |
+| Reusing the live step's weights | Not built. There a late site's report is stale and has little weight, so a revision would not gain from the very report that it is made for |
 | **The search for weights in the plane,** with speeds projected out | The rounds are far cheaper, but the strait's error over the oracle's went from 0.81 to 0.87. With each report's own projection it was 0.85. A report's speed matters more to the position than we thought |
 | Three or four rounds for the least area, in place of six | the same scores on average, but one random vessel in fifty was 1.32 times the least area, where the test allows 1.25 |
 | Ending that search once it is within a fifth | about 2% of a node. Two sources then state 1.19 times the least area, too near the limit of 1.2. With a tolerance by the number of sources, `echo` read 1.196 for 1.187 |
