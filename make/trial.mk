@@ -1,8 +1,8 @@
 .PHONY: trial check-peers bench-peers echo-plot
 
-# Seeds from 7001 are for acceptance alone. Tune on others.
-TRIAL_SEEDS ?= 7001,7002,7003,7004,7005
-TRIAL_WRONG_SEEDS ?= $(shell seq -s , 7001 7032)
+# Seeds from 8001 are for acceptance alone. Tune on others.
+TRIAL_SEEDS ?= 8001,8002,8003,8004,8005
+TRIAL_WRONG_SEEDS ?= $(shell seq -s , 8001 8032)
 TRIAL_HONEST ?= echo bay strait coast antimeridian foreign-dense foreign-few foreign-motion foreign-trackers foreign-vague \
 	patchy strait+labels+makes bay+labels+makes+long bay+traffic harbour harbour+long
 TRIAL_HOSTILE ?= attack-all attack-pair bay+makes+dark+pull small+veto
