@@ -53,9 +53,11 @@ func TestAStreamResumesOnAnotherNodeWhereItLeftOff(t *testing.T) {
 			_, err := first.next()
 			check(t, err)
 		}
+		c.publish(c.replicas(), second-10, 10)
 	}
 
 	c.publish(c.replicas(), 2, 0)
+	c.publish(c.replicas(), 2-10, 10)
 	c.publish(c.replicas(), 3, 0)
 	second := c.watch(c.nodes[3], "regions=r01", first.lastID)
 	second.expect("r01", 2, 0)
@@ -174,6 +176,7 @@ func (c *testCluster) publishUnheard(fromSecond, toSecond int) {
 	for _, n := range c.replicas() {
 		n.SetCurrent(0, false)
 		for second := fromSecond; second <= toSecond; second++ {
+			n.Publish(c.cutsOf(second-11, 10, func() {}))
 			n.Publish(c.cutsOf(second, 0, func() {}))
 		}
 		n.SetCurrent(0, true)

@@ -46,7 +46,7 @@ func (w *window) add(cuts []Cut) {
 	if w.replica = true; s <= w.stamps.newest() {
 		return // a replica that starts again repeats itself
 	}
-	if s.dueMs() > w.stamps.newest().dueMs()+1000 {
+	if !s.mayFollow(w.stamps.newest()) {
 		w.stamps = nil // the replica leapt to a checkpoint
 	}
 	c := &held{tiles: make(map[int]*tile, len(cuts)), lasting: s.final()}

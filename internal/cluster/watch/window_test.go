@@ -43,3 +43,19 @@ func TestRunsAreJoinedOnlyWhereTheyMeet(t *testing.T) {
 		}
 	}
 }
+
+func TestAFinalThatAReplicaLeaptOverIsNotDenied(t *testing.T) {
+	leapt, steady := newWindow(), newWindow()
+	final := stamp(versionOf(0, 10))
+	for _, version := range []int64{versionOf(10, 0), int64(final), versionOf(11, 0)} {
+		if steady.add([]Cut{{Version: version}}); version != int64(final) {
+			leapt.add([]Cut{{Version: version}})
+		}
+	}
+	if _, absent := leapt.find(final, 0); absent {
+		t.Error("the replica says that there never was such a final")
+	}
+	if !join(steady.stamps, leapt.stamps).has(final) {
+		t.Error("a node that hears both replicas forgets the final, and its streams pass over it")
+	}
+}
