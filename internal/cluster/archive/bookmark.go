@@ -135,6 +135,8 @@ func (a *Archive) Leap(ctx context.Context) (throughMs int64) {
 		// Those of an earlier stretch stay without, and the writer takes that from a peer.
 		if at := slices.IndexFunc(proofs, func(given *proof) bool { return given.cutMs == p.cutMs }); at >= 0 {
 			p.computed, p.digest, p.tracks = true, proofs[at].digest, proofs[at].tracks
+		} else {
+			a.recent.lack(p.cutMs)
 		}
 		close(p.done)
 	}

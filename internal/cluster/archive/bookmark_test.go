@@ -70,25 +70,25 @@ func TestARestartAtABookmarkRepeatsFewStepsAndWritesTheSameHistory(t *testing.T)
 	r.requireSameLedger()
 }
 
-func TestAReplicaThatIsBehindLeapsToAPeersBookmark(t *testing.T) {
-	w := newWorld(t, 2)
+// leapFrom has the first replica fall behind from a second to second 42, leap, and compute the rest.
+func (w *world) leapFrom(second int) {
 	r := w.replicas[0]
-	w.runWithBookmarks(20)
+	w.runWithBookmarks(second)
 	all := w.replicas
 	w.replicas = all[1:]
-	w.runWithBookmarks(22)
+	w.runWithBookmarks(42 - second)
 	w.replicas = all
 	var backlog []*sector.Cut
-	w.must(w.log.Follow(t.Context(), "", r.next, func(entry log.Entry) error {
+	w.must(w.log.Follow(w.Context(), "", r.next, func(entry log.Entry) error {
 		record, err := sector.DecodeRecord(entry.Data)
 		outcome := r.state.Apply(entry.StampMs, record)
 		r.Add(entry.Sequence, entry.StampMs, record, outcome)
 		backlog, r.next = append(backlog, outcome.Cuts...), r.next+1
 		return err
 	}))
-	throughMs := r.Leap(t.Context())
+	throughMs := r.Leap(w.Context())
 	if throughMs != beginMs+39_500 {
-		t.Fatalf("it leapt to %d", throughMs-beginMs)
+		w.Fatalf("it leapt to %d", throughMs-beginMs)
 	}
 	for _, cut := range backlog {
 		if cut.Eager() && cut.DueMs() > throughMs {
@@ -96,9 +96,21 @@ func TestAReplicaThatIsBehindLeapsToAPeersBookmark(t *testing.T) {
 			r.Computed(cut)
 		}
 	}
+}
+
+func TestAReplicaThatIsBehindLeapsToAPeersBookmark(t *testing.T) {
+	w := newWorld(t, 2)
+	r := w.replicas[0]
+	w.leapFrom(20)
 	w.runWithBookmarks(20)
 	r.requireWhole(4)
 	r.requireExport(beginMs, w.nowMs)
+}
+
+func TestATrailHasNoHoleWhereAReplicaHasJustLeapt(t *testing.T) {
+	w := newWorld(t, 2)
+	w.leapFrom(16)
+	w.replicas[0].requireTrail(beginMs+5000, beginMs+40_000) // its writer has yet to take the peer's stretch
 }
 
 func TestABookmarkComesFromAPeerUnlessItIsDamagedOrOfAnotherLog(t *testing.T) {

@@ -18,7 +18,7 @@ type recent struct {
 	mutex    sync.Mutex
 	pictures map[shown.Moment]*shown.Picture
 	sealedMs int64 // those that were cut up to then are in files
-	// droppedMs is the newest cut that was dropped for want of room. Until it is sealed, some pictures are in neither place.
+	// droppedMs is the newest cut that was dropped for want of room, or leapt over. Until it is sealed, some pictures are in neither place.
 	droppedMs int64
 }
 
@@ -48,6 +48,13 @@ func (r *recent) put(p *shown.Picture) {
 		r.droppedMs = max(r.droppedMs, cutMs(oldest.Moment))
 		delete(r.pictures, oldest.Moment)
 	}
+}
+
+// lack takes note of a cut whose picture will never be put.
+func (r *recent) lack(cutMs int64) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.droppedMs = max(r.droppedMs, cutMs)
 }
 
 // find returns nil if the picture is not here.
