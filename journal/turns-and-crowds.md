@@ -68,8 +68,17 @@ We switched off 66 rules, one at a time. Of those that no test caught, we scored
 a penalty for passing on another MMSI, keeping a lone track from becoming a double, a stricter look at groups of few sources, a guard in the exchange, and a check of the MMSI before taking the final's id.
 So was the rule by which an id followed its broadcast to a neighbour, which the exchange replaces.
 
-Sixteen of those that we tried still fail no test in `tracking`. Most only shift the odds in a crowd, and those that we scored earn a little:
+Sixteen of those that we tried then failed no test in `tracking`. **Each now has a test that we saw fail without it**, most of them in `neighbours_test.go`:
 - in the vote: that a receiver which hears one of two has no say (two places), that copies share the vote for one, and which group survives a merge;
 - in the assignment: the wider gate for a vague source, a skipped track keeping its place, an MMSI that others pass on, the sharpest going first among new sources, close ties going first, and the limit of three labels;
 - in the exchange: the other group's broadcast, and an operator's split;
 - in naming: three rules about which id stands; and a new ship teaching nothing about hulls.
+
+We had not noted which three rules of naming those were, so we switched off 22 conditions in `name.go`. Twelve went unnoticed, not three, and all twelve now have tests.
+Four of the new tests hand the live memory a final from another run, which is the shortest way to make the two disagree.
+
+Most of these rules decide only near a threshold, so a scene picked by eye misses them. We ran each scene over a range of distances, with the rule and without, and set the test
+inside the band where the two differ. Some bands are only 4 to 8 m wide, so a retuned constant can move one off its test. Such a test shows that a rule acts as meant, not that it earns its keep. Two rules cut both ways:
+- **Close ties going first** helps in a loose crowd and can harm in a tight one. Two radars join a third over a grid of 300 boats, with sigmas of 10 m. A second later all 300 have their own three tracks
+  at 85 m apart, against 202 without the rule; but at 45 m it is 129, against 198. Probably the neighbours' ties then count as close too.
+- **The limit of three labels** shows 8 boats of a raft of 9 after two seconds, in place of 4, when they lie 50 to 70 m apart around one vague track. With that track twice as vague, and 75 m, it shows 4 in place of 7.

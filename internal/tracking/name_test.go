@@ -4,6 +4,7 @@ import (
 	"slices"
 	"testing"
 
+	"coastpic/api"
 	"coastpic/internal/tracking"
 )
 
@@ -123,19 +124,21 @@ func TestAnIDGoesWithItsBroadcastBetweenNeighbours(t *testing.T) {
 	}
 }
 
-// Every site's tracks pass from each vessel to the other, one site after another.
+// Every site's tracks pass from each vessel to the other, one site after another. A young vessel has no patience to shield it.
 func TestStrandsThatHaveMovedDoNotBringTheirIDs(t *testing.T) {
-	s, one, other := newSea(t), ship{}, ship{e: 90}
-	s.run(30, func() { s.report(radars, one.called("1"), other.called("2")) })
-	id := s.trackOf(one).ID
-	for range 25 {
-		s.run(1, func() {
-			for k, site := range radars {
-				wayM := max(0, min(90, 18*float64(s.nowS-30-3*int64(k))))
-				s.report([]string{site}, ship{label: "1", e: wayM, n: min(wayM, 90-wayM)}, ship{label: "2", e: 90 - wayM, n: -min(wayM, 90-wayM)})
-			}
-		})
-		s.wantID(one, id)
+	for _, ageS := range []int{7, 30} {
+		s, one, other := newSea(t), ship{}, ship{e: 90}
+		s.run(ageS, func() { s.report(radars, one.called("1"), other.called("2")) })
+		id := s.trackOf(one).ID
+		for range 25 {
+			s.run(1, func() {
+				for k, site := range radars {
+					wayM := max(0, min(90, 18*float64(s.nowS-int64(ageS+3*k))))
+					s.report([]string{site}, ship{label: "1", e: wayM, n: min(wayM, 90-wayM)}, ship{label: "2", e: 90 - wayM, n: -min(wayM, 90-wayM)})
+				}
+			})
+			s.wantID(one, id)
+		}
 	}
 }
 
@@ -193,4 +196,149 @@ func TestAnEstablishedVesselTakesTheFinalsIDOnlyIfThatLasts(t *testing.T) {
 	s.wantID(v, id)
 	s.steadily(1, radars, v)
 	s.wantID(v, other.trackOf(v).ID)
+}
+
+// merge has an operator call two ships one vessel.
+func (s *sea) merge(one, other ship) {
+	s.rulings = []tracking.Ruling{{Parts: [2][]api.ReportID{reportsOf(s.trackOf(one).Sources), reportsOf(s.trackOf(other).Sources)}}}
+}
+
+func TestAnOlderIDReplacesOnlyAYoungOneInAMerge(t *testing.T) {
+	for ageS, replaced := range map[int]bool{5: true, 30: false} {
+		s, older, host := newSea(t), ship{e: 300}, ship{}
+		scans := func() {
+			s.report(radarA, older)
+			s.report([]string{"b", "c"}, host)
+		}
+		s.steadily(20, radarA, older)
+		id := s.trackOf(older).ID
+		if s.run(ageS, scans); !replaced {
+			id = s.trackOf(host).ID
+		}
+		s.merge(older, host)
+		s.run(1, scans)
+		s.wantTracks(1)
+		s.wantID(host, id)
+	}
+}
+
+func TestAFormerIDIsListedForAMinute(t *testing.T) {
+	s, bow, stern := newSea(t), ship{label: "1"}, ship{label: "2", e: -300}
+	s.steadily(20, radars, bow, stern)
+	s.merge(bow, stern)
+	if s.steadily(60, radars, bow, stern); len(s.tracks[0].Was) != 1 {
+		t.Errorf("within a minute was is %v", s.tracks[0].Was)
+	}
+	if s.steadily(2, radars, bow, stern); len(s.tracks[0].Was) != 0 {
+		t.Errorf("after a minute was is %v", s.tracks[0].Was)
+	}
+}
+
+// disagree makes the final memory give a ship, which the radars have been reporting, another id. It returns that id.
+func (s *sea) disagree(v ship, firstSite string) string {
+	other := newSea(s.T)
+	other.steadily(1, []string{firstSite}, v)
+	other.steadily(int(s.nowS)-2, radars, v)
+	s.final = other.final
+	return other.trackOf(v).ID
+}
+
+func TestAYoungVesselTakesTheFinalsIDAtOnce(t *testing.T) {
+	s, v := newSea(t), ship{ve: 5}
+	s.steadily(finalLagS+2, radars, v)
+	id := s.disagree(v, "b")
+	s.steadily(1, radars, v)
+	s.wantID(v, id)
+}
+
+func TestAChangedIDStandsUntilTheFinalHasReachedTheChange(t *testing.T) {
+	s, v := newSea(t), ship{ve: 5}
+	s.steadily(finalLagS+2, radars, v)
+	id := s.disagree(v, "b")
+	s.steadily(1, radars, v)
+	s.disagree(v, "c")
+	s.steadily(finalLagS-1, radars, v)
+	s.wantID(v, id)
+}
+
+func TestAnIDIsProvisionalUntilTheSlowestFounderIsHeard(t *testing.T) {
+	s, v := newSea(t), ship{ve: 5}
+	scans := func() {
+		if s.report(radarC, v); s.nowS > 2 {
+			s.reportAt(s.nowS-2, "b", v)
+		}
+		if s.nowS > 6 {
+			s.reportAt(s.nowS-6, "a", v)
+		}
+	}
+	s.run(7, scans)
+	id := s.trackOf(v).ID
+	if s.run(10, scans); id != s.finals[1][0].ID {
+		t.Errorf("the id was %s, and the final has %s", id, s.finals[1][0].ID)
+	}
+}
+
+func TestAGivenIDLeavesTheVesselThatHadIt(t *testing.T) {
+	s, one, other := newSea(t), ship{label: "1"}, ship{label: "2", e: 900}
+	s.steadily(5, radars, one, other)
+	id := s.trackOf(one).ID
+	s.names = []tracking.Name{{ID: id, Labels: []tracking.Label{{Site: "a", Label: "2"}}}}
+	s.steadily(1, radars, one, other)
+	if s.wantID(other, id); s.trackOf(one).ID == id {
+		t.Errorf("both are %s", id)
+	}
+}
+
+func TestAnIDThatIsGivenTwiceGoesToTheVesselWithMoreOfItsLabels(t *testing.T) {
+	const id = "ABCDEFGH"
+	s, one, other := newSea(t), ship{label: "1"}, ship{label: "2", e: 900}
+	s.names = []tracking.Name{
+		{ID: id, Labels: []tracking.Label{{Site: "a", Label: "1"}}},
+		{ID: id, Labels: []tracking.Label{{Site: "a", Label: "2"}, {Site: "b", Label: "2"}}},
+	}
+	s.steadily(1, radars, one, other)
+	s.wantID(other, id)
+}
+
+// The strands of a vessel that is new to the live memory have all only just come to it, and must still be heard.
+func TestAProvisionalIDGivesWayToTheFinalsInASecond(t *testing.T) {
+	s, v := newSea(t), ship{ve: 5}
+	s.steadily(30, radars, v)
+	s.live = nil
+	id := s.disagree(v, "b")
+	s.steadily(2, radars, v)
+	s.wantID(v, id)
+}
+
+// The final has taken the tracks of a and b for another vessel's, and those have ended since.
+func TestEndedStrandsDoNotBringTheirID(t *testing.T) {
+	s, other, v := newSea(t), newSea(t), ship{}
+	ending, lasting := []string{"a", "b"}, []string{"c", "copy"}
+	scans := func(s *sea, ended ship) func() {
+		return func() {
+			if s.report(lasting, v); s.nowS <= 2 {
+				s.report(ending, ended)
+			} else {
+				s.report(ending)
+			}
+		}
+	}
+	other.run(finalLagS+2, scans(other, ship{e: 900}))
+	s.run(finalLagS+2, scans(s, v))
+	s.final = other.final
+	s.run(1, scans(s, v))
+	s.wantID(v, other.trackOf(v).ID)
+}
+
+// After two changes of label, the only former one that is remembered is one that the final still has for a vessel that is gone.
+func TestAReusedLabelDoesNotBringItsFormerVesselsID(t *testing.T) {
+	s, v := newSea(t), ship{ve: 5}
+	s.steadily(1, radars, ship{label: "reused", n: 5000})
+	s.steadily(6, radars, v)
+	id := s.trackOf(v).ID
+	s.steadily(3, radars, v.called("reused"))
+	for range 10 {
+		s.steadily(1, radars, v.called("last"))
+		s.wantID(v, id)
+	}
 }

@@ -43,3 +43,15 @@ func TestAnOperatorsSplitHoldsUntilItIsUndone(t *testing.T) {
 	s.steadily(4, radars, v)
 	s.wantTracks(1)
 }
+
+func TestAnOperatorsSplitHoldsThoughTheBroadcastFitsTheOtherEchoesBetter(t *testing.T) {
+	s, v, neighbour := newSea(t), ship{label: "1"}, ship{label: "2", e: 40}
+	scans := func() {
+		s.report(radars, v, neighbour)
+		s.report(receiver, ship{e: max(0, min(36, 4*float64(s.nowS-10))), mmsi: mmsi1})
+	}
+	s.run(10, scans)
+	s.rulings = []tracking.Ruling{{Split: true, Parts: [2][]api.ReportID{reportsOf(s.trackOf(v).Sources), reportsOf(s.trackOf(neighbour).Sources)}}}
+	s.run(20, scans)
+	s.wantSources(s.trackOf(v), "a:1", "b:1", "c:1", "ais:1")
+}
