@@ -31,6 +31,30 @@ Those incidents had two radars and one receiver, with plain white noise. At comm
 - With late AIS, two stopped vessels 40 m apart swapped ids in revision 0. In 7 runs of 12 their rendezvous gave both the same name.
 - A broadcast that no radar saw was tied to a vessel 1 km abeam, whose own broadcast had jumped. That vessel took its MMSI, and one alert stood for both.
 
+## Mending the first two
+We ran the same generator on six seeds, each with four kinds of delay: 24 runs, with 48 switch-offs.
+
+| | before | after |
+| --- | --- | --- |
+| `ais_off` comes after 81 s | 14 | 0; all within 31 s |
+| the broadcast changes its id, in revision 0 | 47 times | 4 |
+| the same, in the final | 25 times | 0 |
+| runs that end with it under another id, in revision 0 and the final | 8 and 11 | 0 and 0 |
+
+**The switch-off.** It looked as if a late scan revived a dropped label, but none did. A receiver that reports a vessel every second is given 3 s of patience, and any other a minute.
+A scan that was still on its way looked like a gap, and so earned the minute. The final reads the scans in order, so the live memory now takes its gap (`takeUpGaps`).
+Doing that at once was wrong: where the receiver also skipped a report in ten, lit vessels showed dark 1.2% of the time, in place of 0.14%. Waiting until three scans have left the vessel out gives 0.20%.
+A report that really is skipped just before the switch-off can still earn the minute: once in 48, with those skips.
+
+**The swap** needed no late AIS, and the final had it too. Noise crossed the two vessels' echoes for a second, and then the broadcast followed its own echoes into the other group, whose id it took.
+[The exchange](turns-and-crowds.md) keeps a broadcast in its group, but runs only after each site's own move. Now, if a broadcast has gone to a nameless neighbour, the two groups change places (`followBroadcasts`).
+Which sources lie together is not touched in that second. The four changes that remain came in two pairs, of 1 s and 16 s. Two dark vessels can still swap.
+
+On seeds 101 and 102, revision 0's changes of id fell from 22 an hour to 19 in `foreign-dense`, and by 2 to 5% in `strait+labels+makes`. `harbour` moved both ways over six seeds:
+in the mean, late changes went from 4.57 to 4.64, and large ships doubled from 4.15% to 4.31% in revision 0, and from 4.03% to 3.82% in the final.
+
+A rendezvous or a collision between two vessels of one name now gives their ids too.
+
 ## Wrong guesses
 We took a missing `lost` alert for a bug. The radar that had held that vessel best was quarantined for 4 s meanwhile, and the alert asks that it has worked without a break, even if another has.
 We first blamed the shared name on an MMSI that had moved. It was the ids that had.

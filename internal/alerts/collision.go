@@ -114,7 +114,7 @@ func (s *scene) checkPass(i, j int, l limits) bool {
 		if gapM := math.Abs(p.missM) - reachM(a, p.across) - reachM(b, p.across); gapM > touchingM {
 			rank, what = api.Caution, fmt.Sprintf("will pass with about %.0f m between their hulls", gapM)
 		}
-		return reason(rank, "%s and %s %s in %.0f s, closing at %.0f knots.", s.vessels[i].name(), s.vessels[j].name(), what, p.inS, p.closingMps/knotMps)
+		return reason(rank, "%s %s in %.0f s, closing at %.0f knots.", nameBoth(&s.vessels[i], &s.vessels[j]), what, p.inS, p.closingMps/knotMps)
 	})
 	return true
 }

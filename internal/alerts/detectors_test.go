@@ -237,6 +237,18 @@ func TestARendezvousIsAMeetingAwayFromOthers(t *testing.T) {
 	}
 }
 
+func TestAReasonTellsTwoVesselsOfOneNameApart(t *testing.T) {
+	s := newStage(t)
+	a, b := s.add("A", 235_000_001, vector{-60, 0}, vector{3, 0}), s.add("B", 235_000_002, vector{-60, 40}, vector{3, 0})
+	a.Particulars, b.Particulars = &api.Particulars{Name: "Tern"}, &api.Particulars{Name: "Tern"}
+	s.run(20)
+	a.Ve, b.Ve = 0, 0
+	s.run(200)
+	if got := s.expect("rendezvous [A B]")[0].Reason; !strings.HasPrefix(got, "Tern (track A) and track B of the same name have met") {
+		t.Errorf("the reason is %q", got)
+	}
+}
+
 func TestAnAnchorDragsOnlyBeyondItsSwingAndBelowSteerageWay(t *testing.T) {
 	s := newStage(t)
 	dragging, leaving := s.add("A", 235_000_001, vector{}, vector{}), s.add("B", 235_000_002, vector{0, 2000}, vector{})

@@ -35,8 +35,8 @@ func detectRendezvous(s *scene) {
 		}
 		if apartM <= withinM {
 			s.hold(meeting, togetherMs, s.position(i), func() api.Alert {
-				return reason(api.Caution, "%s and %s have met, and have lain together for %d minutes, away from other vessels.",
-					s.vessels[i].name(), s.vessels[j].name(), togetherMs/60_000)
+				return reason(api.Caution, "%s have met, and have lain together for %d minutes, away from other vessels.",
+					nameBoth(&s.vessels[i], &s.vessels[j]), togetherMs/60_000)
 			})
 		}
 	}

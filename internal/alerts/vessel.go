@@ -110,3 +110,11 @@ func (v *vessel) name() string {
 	}
 	return "Track " + v.ID
 }
+
+// nameBoth is what a reason calls two vessels. Their ids tell them apart if their names do not, as when a broadcast has lain on both.
+func nameBoth(a, b *vessel) string {
+	if a.name() == b.name() {
+		return a.name() + " (track " + a.ID + ") and track " + b.ID + " of the same name"
+	}
+	return a.name() + " and " + b.name()
+}

@@ -106,3 +106,30 @@ func TestBroadcastsSeldomLieOnTheirNeighboursEchoes(t *testing.T) {
 	})
 	m.wantAtMost(1250, 24)
 }
+
+func TestAnIDStaysWithItsBroadcastWhenTheEchoesCross(t *testing.T) {
+	s := newSea(t)
+	lit, dark := ship{label: "lit", sigma: 15}, ship{label: "dark", e: 40, sigma: 15}
+	fix := ship{sigma: 8, mmsi: mmsi1}
+	random, id := rand.New(rand.NewPCG(1, 0)), ""
+	noisy := func(site string, v ship) ship {
+		v.e, v.n = v.e+v.sigma*(random.NormFloat64()-siteErrors[site][0]), v.sigma*(random.NormFloat64()-siteErrors[site][1])
+		return v
+	}
+	for range 600 {
+		s.run(1, func() {
+			s.report(radarA, noisy("a", lit), noisy("a", dark))
+			s.report(radarB, noisy("b", lit), noisy("b", dark))
+			s.report(receiver, noisy("ais", fix))
+		})
+		for _, track := range s.tracks {
+			if track.MMSI != mmsi1 || len(track.Sources) == 1 {
+				continue
+			}
+			if s.nowS > 30 && track.ID != id {
+				t.Fatalf("in second %d the broadcast has gone from %s to %s", s.nowS-1, id, track.ID)
+			}
+			id = track.ID
+		}
+	}
+}

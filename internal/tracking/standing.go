@@ -48,15 +48,40 @@ func (r *Reading) isBroadcast(described *coast.Site) bool {
 	return described.Kind == coast.AIS && r.sender() != 0
 }
 
+// isSteady reports whether a strand has been reported in every second lately.
+func (t *strand) isSteady() bool {
+	const steadyGapMs, steadyForMs = 1500, 4000
+	return t.gapMs <= steadyGapMs && t.timeMs-t.sinceMs >= steadyForMs
+}
+
 // expectedGapMs is how long a strand may go between reports. A receiver that passes on each message as it comes is as
 // slow as the transponders; one that has been reporting every second is held to that.
 func (s *site) expectedGapMs(t *strand, described *coast.Site) int64 {
-	const steadyGapMs, steadyForMs = 1500, 4000
-	steady := t.gapMs <= steadyGapMs && t.timeMs-t.sinceMs >= steadyForMs
-	if !steady && t.report.isBroadcast(described) {
+	if !t.isSteady() && t.report.isBroadcast(described) {
 		return t.report.broadcastGapMs()
 	}
 	return int64(max(cmp.Or(t.gapMs, s.gapMs), secondMs))
+}
+
+// takeUpGaps gives the final's gap to a live broadcast that several scans have left out. A scan that is still on its way looks
+// like a gap, and would make a steady receiver seem as slow as the transponders. The final reads the scans in order.
+func (l siteList) takeUpGaps(final siteList, now *moment) {
+	const leftOutOf = 3
+	for number := range final {
+		live, closed := &l[number], &final[number]
+		if now.Sites[number].Kind != coast.AIS || len(live.read) < leftOutOf {
+			continue
+		}
+		for k := range live.strands {
+			t := &live.strands[k]
+			if t.isSteady() || t.timeMs <= now.closedMs || t.timeMs >= live.read[len(live.read)-leftOutOf].timeMs {
+				continue
+			}
+			if at, found := closed.find(t.keyAt(now.closedMs)); found && closed.strands[at].isSteady() {
+				t.gapMs = closed.strands[at].gapMs
+			}
+		}
+	}
 }
 
 // patienceMs is how long a strand that is expected every so often may go unreported before it has ended.

@@ -46,6 +46,9 @@ func Advance(live, final *Memory, second Second) *Step {
 // take runs the stages in order. The last one, fusion, is left to the Step, since nobody may want it.
 func take(before, final *Memory, now *moment) *Step {
 	sites := stitch(before.sites, before.vessels, now)
+	if now.closedMs < now.TimeMs {
+		sites.takeUpGaps(final.sites, now)
+	}
 	now.known = now.known.sinceJumps(sites)
 	scene := predict(sites, before.vessels, now)
 	defer release(scene)

@@ -45,6 +45,7 @@ func (c *cluster) solve(numbers []int32) (founded []scene.Group) {
 			break
 		}
 	}
+	c.followBroadcasts()
 	for g, number := range numbers {
 		c.Groups[number] = c.groups[g]
 		for _, i := range c.groups[g].Members {

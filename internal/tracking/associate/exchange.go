@@ -1,6 +1,8 @@
 package associate
 
 import (
+	"slices"
+
 	"coastpic/internal/tracking/gaussian"
 	"coastpic/internal/tracking/portable"
 	"coastpic/internal/tracking/scene"
@@ -38,6 +40,38 @@ func (c *cluster) exchange() bool {
 		c.Settle(&c.groups[h])
 	}
 	return c.settle()
+}
+
+// followBroadcasts makes an exchange of the other moves, where they have taken a broadcast from its own echoes to those of
+// a nameless neighbour. The sources stay as they are grouped, but the two groups change places.
+func (c *cluster) followBroadcasts() {
+	for _, i := range c.reported {
+		fix := &c.Sources[i]
+		if !fix.Broadcast || fix.TenureS > 0 {
+			continue
+		}
+		g, h := int32(slices.Index(c.numbers, fix.Former)), fix.Group
+		if g == none || g == h || !c.hasLost(g, h, fix.MMSI) {
+			continue
+		}
+		left, joined := slices.Clone(c.groups[g].Members), slices.Clone(c.groups[h].Members)
+		for _, j := range left {
+			c.move(j, h)
+		}
+		for _, j := range joined {
+			c.move(j, g)
+		}
+		c.settle()
+	}
+}
+
+// hasLost reports whether all that gave one group its MMSI has gone to another that had none, and both have echoes.
+func (c *cluster) hasLost(g, h int32, mmsi uint32) bool {
+	left, joined := &c.groups[g], &c.groups[h]
+	if left.Known != mmsi || joined.Known != 0 || left.MMSI != 0 || left.Passed == mmsi {
+		return false
+	}
+	return c.takeApart(g, &c.parts[0]) && c.takeApart(h, &c.parts[1])
 }
 
 // partnerOf returns the group that saves most by an exchange with one that has been taken apart, or none.
