@@ -79,6 +79,15 @@ func TestASkippedTrackKeepsItsPlaceAgainstItsSitesOtherTrack(t *testing.T) {
 	s.wantSources(s.trackOf(v), "a:1", "b:1")
 }
 
+// From 10 to 24 m. The skipped track is no evidence from another site, which its neighbour might join.
+func TestALoneRadarsSkippedTrackDoesNotDrawItsNeighbourIn(t *testing.T) {
+	s, v, neighbour := newSea(t), ship{label: "1"}, ship{label: "2", e: 17}
+	s.steadily(20, radarA, v, neighbour)
+	s.steadily(2, radarA, neighbour)
+	s.steadily(1, radarA, v, neighbour)
+	s.wantTracks(2)
+}
+
 // From -6 to 0 m. No receiver hears the MMSI, and it is new to both vessels.
 func TestTwoRadarsThatPassOnOneMMSIAreDrawnToOneVessel(t *testing.T) {
 	s, v, neighbour := newSea(t), ship{label: "1", e: 30}, ship{label: "2"}
