@@ -194,3 +194,14 @@ func TestASharpRadarAgainstOneOtherIsWidenedTowardsIt(t *testing.T) {
 		t.Errorf("the track is %+v", s.tracks[0])
 	}
 }
+
+func TestAVagueWitnessDoesNotDragASharpRadar(t *testing.T) {
+	s, boat := newSea(t), ship{ve: 5, sigma: 4}
+	s.run(60, func() {
+		s.report(radarA, boat)
+		s.report(radarB, ship{ve: 5, sigma: 40, e: 61, n: -35})
+	})
+	if s.wantTracks(1); sigmaM(s.tracks[0]) > 10 {
+		t.Errorf("the track is %+v", s.tracks[0])
+	}
+}

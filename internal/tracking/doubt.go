@@ -64,9 +64,20 @@ func doubt(vessels []vessel, s *scene.Scene, sites siteList, now *moment) {
 		}
 		v.weigh(&odds)
 	})
+	convict(vessels, s)
+}
+
+// convict bonds each convicted broadcast to its twin, unless another broadcast has left that echo. A vessel sends only one.
+func convict(vessels []vessel, s *scene.Scene) {
+	isLeft := make([]bool, len(vessels))
 	for g := range vessels {
-		if isConvicted(vessels, s, int32(g)) {
-			vessels[vessels[g].twin].bond = bond{s.Groups[g].MMSI, mostBond}
+		if echo := vessels[g].echo; echo != none {
+			isLeft[echo] = true
+		}
+	}
+	for g := range int32(len(vessels)) {
+		if v := &vessels[g]; isConvicted(vessels, s, g) && (v.echo == v.twin || !isLeft[v.twin]) {
+			vessels[v.twin].bond = bond{s.Groups[g].MMSI, mostBond}
 		}
 	}
 }
@@ -153,13 +164,20 @@ func followOffsets(v *vessel, g *scene.Group, s *scene.Scene, sites siteList) (a
 		east, north = east+float64(gain*(d.E-east)), north+float64(gain*(d.N-north))
 		t.offset = [2]float32{float32(east), float32(north)}
 		misfit := source.Cov.Position().Plus(1, others.Cov.Position()).Plus(1, g.Spread).Distance(east, north)
-		if !source.Hearsay && sharp*source.Area*source.Area < others.Cov.PositionDet() {
+		if !source.Hearsay && sharp*source.Area*source.Area < others.Cov.PositionDet() && canTell(others, east, north) {
 			t.strain = uint8(math.MaxUint8 * max(0, min(1, (misfit-strainedFrom)/(strainedFully-strainedFrom))))
 		}
 		t.astray = misfit > astrayAbove && v.feeds >= fewestFeeds
 		astray = astray || t.astray && !hasOther(g, s, source)
 	}
 	return astray
+}
+
+// canTell reports whether witnesses are sharp enough along an offset for it to be held against a sharper source.
+// A lone camera's range is often a hundred metres out for a minute, and would drag an honest radar's track half as far.
+func canTell(witnesses *scene.Consensus, east, north float64) bool {
+	const vaguestM = 25
+	return vaguestM*vaguestM*witnesses.Cov.Position().Distance(east, north) > float64(east*east)+float64(north*north)
 }
 
 // strained returns what is added to a strand's covariance for the chance that its offset is its own error.

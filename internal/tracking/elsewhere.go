@@ -85,11 +85,12 @@ type inquiry struct {
 	vessels []vessel
 	now     *moment
 	senders nearby.Index // the vessels that are seen, and have no broadcast that is surely their own
+	unseen  []float64    // by site: the broadcasts that it passes on from within its range, and that nothing sees
 }
 
 // newInquiry also brings the vessels' courses up to date.
 func newInquiry(vessels []vessel, s *scene.Scene, now *moment) *inquiry {
-	q := &inquiry{Scene: s, vessels: vessels, now: now}
+	q := &inquiry{Scene: s, vessels: vessels, now: now, unseen: make([]float64, len(s.Sites))}
 	for g := range vessels {
 		v, group := &vessels[g], &s.Groups[g]
 		if group.Voices > 0 {
@@ -97,6 +98,14 @@ func newInquiry(vessels []vessel, s *scene.Scene, now *moment) *inquiry {
 		}
 		if v.shown && v.sightings > 0 && (v.dark || v.conflict || group.MMSI == 0) {
 			q.senders.Add(&group.Point, int32(g))
+		}
+		if v.sightings > 0 {
+			continue
+		}
+		for source := range s.Voices(group) {
+			if now.isRelayedFromCover(source) {
+				q.unseen[source.Site]++
+			}
 		}
 	}
 	q.senders.Sort()
@@ -151,11 +160,11 @@ func (q *inquiry) sendersOf(g int32) suspicion {
 // oddsOfLying returns the odds that a broadcast is false, from who does and does not see it. Votes count by their
 // square root, since what hides a vessel from one radar, or misleads it, often does the same to the next.
 func (q *inquiry) oddsOfLying(g int32) float64 {
-	const prior, perSilence, most, perSighting, perFirmness, relayed = 0.01, 4.8, 7, 3.5, 0.035, 0.6
+	const prior, perSilence, most, perSighting, perFirmness = 0.01, 4.8, 7, 3.5, 0.035
 	v, silence := &q.vessels[g], q.vessels[g].silence
 	for source := range q.Voices(&q.Groups[g]) {
 		if v.sightings == 0 && q.now.isRelayedFromCover(source) {
-			silence += float64(relayed * float64(source.Worth))
+			silence += float64(q.silenceOfRelay(source.Site) * float64(source.Worth))
 		}
 	}
 	if silence == 0 {
@@ -164,6 +173,13 @@ func (q *inquiry) oddsOfLying(g int32) float64 {
 	masked, unseen := q.surroundings(g)
 	against := min((portable.Exp(min(perSilence*math.Sqrt(silence), most))-1)/unseen, 1/masked)
 	return prior * against * portable.Exp(-max(perSighting*math.Sqrt(v.sightings), perFirmness*float64(v.firmness)))
+}
+
+// silenceOfRelay returns how much it says against a broadcast that a radar passes it on and nothing sees it.
+// Liars are few, so it says less where that is the lot of many of the radar's tracks.
+func (q *inquiry) silenceOfRelay(site int32) float64 {
+	const most, rare = 0.6, 0.1
+	return most * min(1, rare*float64(len(q.Sites[site].Sources))/q.unseen[site])
 }
 
 // isRelayedFromCover reports whether a source is a broadcast that a radar passes on from within its range. Whether that radar

@@ -309,3 +309,44 @@ func TestASitesSecondLabelDisputesNothing(t *testing.T) {
 	s.wantTracks(1)
 	s.wantFlags(boat, api.Dark)
 }
+
+func TestAnEchoWhoseBroadcastHasLeftItTakesNoOther(t *testing.T) {
+	s, traffic := watched(t)
+	boat, ghost := ship{ve: 4}, ship{label: "ghost", n: -1000, ve: 4}.sending(mmsi1+1)
+	for second := range 90 {
+		s.run(1, func() {
+			traffic()
+			s.report(radars, boat)
+			s.report(receiver, boat.sending(mmsi1).moved(0, 400*float64(min(1, second/40))), ghost)
+		})
+	}
+	if track := s.trackOf(boat); track.MMSI != mmsi1 || !s.shows(ghost) {
+		t.Errorf("the track is %+v, and the ghost is shown: %v", track, s.shows(ghost))
+	}
+}
+
+func TestARadarThatPassesOnManyUnseenBroadcastsCastsLessDoubtOnEach(t *testing.T) {
+	sigmaAmong := func(unseen int) float64 {
+		s, heard := newSea(t), ship{sigma: 4}.sending(mmsi1)
+		passed, seen := []ship{heard}, []ship{{label: "dark", n: -600}}
+		for k := range 11 {
+			other := ship{label: fmt.Sprint("o", k), e: float64(500*k - 2500), n: 4000, sigma: 4}
+			if k < unseen {
+				passed = append(passed, other.sending(mmsi1+1+uint32(k)))
+			} else {
+				seen = append(seen, other)
+			}
+		}
+		s.run(30, func() {
+			s.report(receiver, passed...)
+			s.report(radarA, seen...)
+			for _, v := range passed {
+				s.report(radarA, v.moved(0, -v.sigma)) // which undoes its own error
+			}
+		})
+		return sigmaM(s.trackOf(heard))
+	}
+	if alone, among := sigmaAmong(0), sigmaAmong(11); alone < 100 || among > alone/2 {
+		t.Errorf("the sigma is %.0f m alone, and %.0f m among many", alone, among)
+	}
+}

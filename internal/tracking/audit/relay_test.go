@@ -4,6 +4,8 @@ import (
 	"testing"
 
 	"coastpic/internal/coast"
+	"coastpic/internal/tracking/gaussian"
+	"coastpic/internal/tracking/geo"
 	"coastpic/internal/tracking/scene"
 )
 
@@ -34,6 +36,22 @@ func TestARelayIsHeldToMoreThanASensor(t *testing.T) {
 		e := examination{Second: second, site: &second.Sites[0], next: second.Sites[0].Record}
 		if got := e.overcounts(); got != c.want {
 			t.Errorf("%s: overcounts is %v", c.name, got)
+		}
+	}
+}
+
+func TestAReceiverIsAllowedForWitnessesThatMakeAllReadHigh(t *testing.T) {
+	for usual, want := range map[float64]bool{0.5: true, 0.8: false} {
+		receiver := Site{Kind: coast.AIS, Record: Record{Usual: usualRatio{usual, 8}}}
+		second := &Second{
+			Sites: []Site{receiver, receiver},
+			Scene: &scene.Scene{Sources: []scene.Source{{Broadcast: true}}, Likeness: scene.NewLikeness(2)},
+		}
+		second.Scene.Sources[0].Scale = geo.ScaleAt(0)
+		e := examination{Second: second, site: &second.Sites[0]}
+		e.samples = []sample{{cov: round(3), reference: reference{offset: gaussian.Vector{E: 18}, cov: round(10)}}}
+		if e.inflate(0, 1000); e.next.Inflation > 0 != want {
+			t.Errorf("where receivers read %v the inflation is %v", usual, e.next.Inflation)
 		}
 	}
 }
