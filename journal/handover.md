@@ -62,3 +62,10 @@ The first second shows some clutter and doubles that the old memory had learned 
 - The new memories have learned nothing about the sites, and know only the last 10 s. A vessel that is reported less often is missing until its next report, and keeps its id only if that comes within 30 s.
 - The open seconds are judged again by the new rules. If those refuse what the old accepted, the report is kept but not merged.
 - The checker holds one set of rules too, and so recomputes no final after an upgrade. `fuse` cannot give the ids that came with a handover.
+
+## At the full coast
+
+The first two tries of a rolling upgrade under the full load did not finish: one node never caught up, and once the checker ran out of time. With [quicker restarts](catching-up.md) it passes:
+`TRIAL_SCENARIO=coast go test ./internal/trial/live -run ChangeUnderLoad`, once, on 16 cores of a busy machine. A site was added, another quarantined and released, and the three nodes upgraded in turn.
+Every row of safety was kept, over 14.9 million reports, and the old pictures were still served. Of 11,794 tracks under the new rules, 11,711 had their old id.
+**The deadlines were missed:** the worst picture took 3.5 s, and 330 timely reports were refused. We did not trace when.
