@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"net/http"
 	"net/url"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -67,12 +68,16 @@ func issueCredential(cluster *clusterFlags) *cobra.Command {
 
 func revokeCredential(cluster *clusterFlags) *cobra.Command {
 	return &cobra.Command{
-		Use:   "revoke ID",
+		Use:   "revoke ID|TOKEN",
 		Short: "Revoke a credential on every node, and end its streams",
 		Args:  cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
+			id := args[0]
+			if strings.HasPrefix(id, "cp_") { // a path goes into the logbook
+				id = credential.Of(id, credential.Credential{}).ID
+			}
 			var revoked credential.Credential
-			if err := cluster.ask(cmd.Context(), http.MethodDelete, "/v1/credentials/"+url.PathEscape(args[0]), nil, &revoked); err != nil {
+			if err := cluster.ask(cmd.Context(), http.MethodDelete, "/v1/credentials/"+url.PathEscape(id), nil, &revoked); err != nil {
 				return err
 			}
 			admin.PrintCredentials(cmd.OutOrStdout(), []credential.Credential{revoked}, time.Now().UnixMilli())

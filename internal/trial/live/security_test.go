@@ -66,6 +66,7 @@ func TestCredentials(t *testing.T) {
 	}
 	defer stream.Body.Close()
 
+	t.Run("a token that is given for its id is revoked, and not kept", func(t *testing.T) { checkRevokingByToken(t, c) })
 	c.Kill(2) // it misses the revocation
 	for line := range strings.Lines(coastpic(t, "credential", "list", "--cluster", c.Dir)) {
 		if strings.Contains(line, "night-watch") {
@@ -89,6 +90,18 @@ func TestCredentials(t *testing.T) {
 		awaitStatus(t, c, node, http.MethodGet, "/v1/regions", token, nil, http.StatusUnauthorized)
 	}
 	t.Run("the logbook outlives the node that wrote it", func(t *testing.T) { checkLogbook(t, c) })
+}
+
+func checkRevokingByToken(t *testing.T, c *rig.Cluster) {
+	token := coastpic(t, "credential", "issue", "console", "--cluster", c.Dir)
+	awaitStatus(t, c, 0, http.MethodGet, "/v1/regions", token, nil, http.StatusOK)
+	said, err := exec.Command(rig.Program, "credential", "revoke", token, "--cluster", c.Dir).CombinedOutput()
+	if err != nil {
+		t.Errorf("%v: %s", err, said)
+	}
+	if strings.Contains(coastpic(t, "logbook", "--cluster", c.Dir), token) {
+		t.Error("the logbook has the token")
+	}
 }
 
 // checkNoWarnings looks only for those that were once given falsely, since a busy machine may cause true ones.
