@@ -57,6 +57,10 @@ On two, 12 seconds of 110 had a picture over 2 s, the worst 2.9 s, and nothing w
   and so stayed behind for good. It was the leader, so no stretch was closed, no bookmark had a seal to follow, and the next restart began 100 s back. The leap, the hurry and the choice of writer came of that.
 - **The first hurry broke a promise.** A late report could be accepted and closed between two live steps, so none read it, and its label's older report stayed in the picture. The checker found it,
   3 times in 45 million sources, on nodes of one core. The next live step now reads what has closed meanwhile, and the test of restless labels has hurries.
+- **A leap left two holes that passed for answers.** If it dropped only a final, the replica's list of versions said that there never was one, and streams on any node could pass over it.
+  If it crossed the end of a stretch, trails lacked seconds until the writer had the peer's copy. Reading the code found both; no fault run had.
+- **A checkpoint lacked when each site was last heard,** since the watch's memory has that. But a skip clears that memory, and a replica that had restarted then ended an alert of blind water
+  that the others kept. No digest covers alerts, so nothing would have noticed. Random hurries, gaps, acts, restarts and leaps against a witness showed it in 5 seeds of 60, and in none since.
 - **The ledger forgot with each final.** A replica that is spared some finals then remembered a few seconds more than the others, and called a repeat `duplicate` where they said `late`. It now forgets by the clock.
 - **The queue of steps was counted in cuts.** A gap's cuts pin no reports, yet filled it, and a full queue stops the verdicts. It is now counted in records.
 - **Four chunks in flight** gave about 20 MB/s between busy machines. We suppose that each hop waits for a core, and have not measured twelve there.
