@@ -33,7 +33,9 @@ func (s *Sector) admit(scan *api.Scan) []Judgement {
 	before, room := s.ledger.accepted(siteID, scan.TimeMs), 0
 	var quota quota
 	if fresh == inTime {
-		s.watch.hear(site, scan.TimeMs)
+		if scan.TimeMs > s.final.timeMs { // replays differ in how much older they read
+			s.watch.hear(site, scan.TimeMs)
+		}
 		quota, room = s.quotaOf(siteID, scan.TimeMs), len(judgements)
 		quota.expect(room)
 	}

@@ -13,7 +13,7 @@ import (
 )
 
 // algorithm must be raised by any change that can alter a verdict or a bit of a picture.
-const algorithm = 85
+const algorithm = 86
 
 // Rules is a fingerprint of all that a sector's output depends on besides its log. The sites are in the log.
 func Rules(layout *coast.Layout) string {
@@ -30,6 +30,7 @@ type checkpoint struct {
 	Inbox                    inbox
 	FinalMs, HeardMs, LiveMs int64
 	Sites                    siteList
+	SitesHeardMs             []int64 // the watch's memory has them too, but not after a panic or a skip
 	Receipts                 receipts
 	Final, Live              *tracking.Memory
 	FinalPanic, LivePanic    string // if so, Final is the last that was sound, and Live is nil
@@ -54,6 +55,7 @@ func (s *Sector) state() *state {
 	saved := checkpoint{
 		Rules: Rules(s.layout), Sector: s.id(), FinalMs: s.final.timeMs, HeardMs: s.final.heardMs, LiveMs: s.live.timeMs,
 		Sites: s.sites.list, Receipts: s.receipts, Orders: s.watch.orders, Divisions: s.agreed, Inbox: s.post.inbox,
+		SitesHeardMs: slices.Clone(s.watch.heardMs),
 	}
 	return &state{
 		saved: saved, hurried: s.live.hurried, layout: s.layout, inherited: s.inherited,
@@ -99,6 +101,7 @@ func Resume(layout *coast.Layout, index int, data []byte) (*Sector, error) {
 	s.final.memory, s.final.sound = resumed(saved.Final, saved.FinalPanic), remembered(saved.Final)
 	s.live = liveStep{timeMs: saved.LiveMs, memory: resumed(saved.Live, saved.LivePanic)}
 	s.watch, s.inherited = newWatch(saved.Orders, saved.Watch), inherit(saved.Inherited, saved.InheritedUntilMs)
+	s.watch.heardMs = saved.SitesHeardMs
 	return s, nil
 }
 

@@ -84,7 +84,7 @@ func describe(cuts []*sector.Cut) (all []string) {
 		line := fmt.Sprint(cut.Version, cut.Digest())
 		if cut.Watched() {
 			memory, _ := cut.Watch()
-			line += asJSON(memory)
+			line += strings.ReplaceAll(asJSON(memory), `"tracks":null`, `"tracks":[]`) // as an alert is served
 		}
 		all = append(all, line)
 	}

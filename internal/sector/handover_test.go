@@ -86,6 +86,26 @@ func TestAPanicStopsOnlyThePicturesAndOnlyUntilASkip(t *testing.T) {
 	}
 }
 
+func TestASkipLeavesEveryReplicaTheSameAlertsAboutASilentSite(t *testing.T) {
+	for name, poisonedAt := range map[string]int{"it fell silent before the panic": 30, "during the panic": 10} {
+		t.Run(name, func(t *testing.T) {
+			sector.PanicAt(t, "poison", true, true)
+			poison := scanOf("a", float64(poisonedAt)-0.1)
+			poison.Scan.Tracks[0].Label = "poison"
+			entries := slices.DeleteFunc(steadyLog(65, map[int]sector.Record{poisonedAt: poison, 55: actOn("skip", api.Skip, "")}), func(e logEntry) bool {
+				return e.record.Scan != nil && e.stampMs > milliseconds(20) && e.record.Scan.Tracks[0].Label != "poison"
+			})
+			layout := halvedCoast()
+			cuts := replay(sector.New(layout, 0), entries, 0)
+			watch, _ := cutAt(cuts, 64, 0).Watch()
+			if !slices.ContainsFunc(watch.Raised, func(a *api.Alert) bool { return a.Kind == api.AlertBlind && a.EndedMs == 0 }) {
+				t.Error("no alert says that the sites are silent")
+			}
+			checkResumes(t, layout, entries, cuts)
+		})
+	}
+}
+
 // takeOver does as a replica does at a restart record.
 func takeOver(entries []logEntry, second float64, handover []byte) (*sector.Sector, []*sector.Cut) {
 	s := must(sector.TakeOver(halvedCoast(), 0, milliseconds(second), sector.Record{Handover: handover}))
@@ -113,6 +133,19 @@ func TestNewRulesCarryOnFromAHandoverAndTheActsSince(t *testing.T) {
 	}
 	if got := s.Apply(milliseconds(390), events[6]).Receipt; got.Verdict != api.Duplicate {
 		t.Errorf("an act from before gets %+v", got)
+	}
+}
+
+func TestNewRulesRaiseTheSameAlertsHoweverFarBackTheyReplay(t *testing.T) {
+	entries := slices.DeleteFunc(steadyLog(90, map[int]sector.Record{}), func(e logEntry) bool { return e.record.Scan != nil && e.stampMs > milliseconds(30) })
+	handover := cutAt(replay(sector.New(halvedCoast(), 0), entries, 0), 39, sector.FinalRevision).Handover()
+	raised := func(fromSecond float64) string {
+		s := must(sector.TakeOver(halvedCoast(), 0, milliseconds(50), sector.Record{Handover: handover}))
+		watch, _ := cutAt(replay(s, entries, milliseconds(fromSecond)), 89, 0).Watch()
+		return asJSON(watch.Raised)
+	}
+	if near, far := raised(35), raised(20); near != far { // that depends on the newest stretch that a replica has
+		t.Errorf("one replica has\n%s\nand another\n%s", near, far)
 	}
 }
 

@@ -13,7 +13,7 @@ import (
 // watch is the newest link of that chain, and what the next will read.
 type watch struct {
 	orders
-	heardMs []int64 // by site: its newest timely scan since the sector began or was resumed
+	heardMs []int64 // by site: its newest timely scan since the sector began or was restarted
 	step    func() watched
 }
 
