@@ -172,13 +172,14 @@ var causes = map[api.AlertKind][]truth.IncidentKind{
 	api.AlertRendezvous: {truth.Rendezvous},
 }
 
+// accountsFor reports whether something had happened, by the time of an alert, that makes it a fair one.
 func (j *Judge) accountsFor(a *alert) bool {
-	for vessel := range j.spoofers {
-		if slices.Contains(a.vessels, vessel) {
+	for vessel, beganMs := range j.spoofers {
+		if beganMs <= a.RaisedMs && slices.Contains(a.vessels, vessel) {
 			return true // its broadcast has left it, whatever the alert calls that
 		}
 	}
 	return slices.ContainsFunc(j.run.Incidents, func(incident truth.Incident) bool {
-		return slices.Contains(causes[a.Kind], incident.Kind) && a.concerns(a.Kind, incident.Vessels[0])
+		return incident.AtMs <= a.RaisedMs && slices.Contains(causes[a.Kind], incident.Kind) && a.concerns(a.Kind, incident.Vessels[0])
 	})
 }
