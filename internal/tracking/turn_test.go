@@ -76,6 +76,22 @@ func TestAVesselIsDarkOnlyOnceItsFixesStop(t *testing.T) {
 	s.wantFlags(v, api.Dark)
 }
 
+func TestAShipThatSwitchesOffUnderRadarKeepsItsName(t *testing.T) {
+	s, v := newSea(t), ship{ve: 5}
+	s.run(20, func() {
+		s.report(radars, v)
+		s.report(receiver, ship{ve: 5, sigma: 4, mmsi: mmsi1, particulars: &api.Particulars{Name: "ALBA"}})
+	})
+	s.run(300, func() {
+		s.report(radars, v)
+		s.report(receiver)
+	})
+	s.wantFlags(v, api.Dark)
+	if got := s.trackOf(v); got.MMSI != mmsi1 || got.Particulars == nil || got.Particulars.Name != "ALBA" {
+		t.Errorf("after five minutes it has the MMSI %d and the particulars %+v", got.MMSI, got.Particulars)
+	}
+}
+
 func TestAReceiverThatMissedTheNewestFixDisputesNothing(t *testing.T) {
 	s, before := newSea(t), ship{ve: 3, sigma: 3, mmsi: mmsi1}
 	s.steadily(20, []string{"ais2", "ais"}, before)
