@@ -1,6 +1,6 @@
 import { type Address, readAddress, writeAddress } from "./address";
 import { Camera } from "./chart/camera";
-import { pause } from "./cluster/clock";
+import { beat, repeat } from "./cluster/beat";
 import type { Link } from "./cluster/link";
 import { Logbook } from "./cluster/logbook";
 import type { Bounds, Coast, Credential, Position, Region, Settings, Sites } from "./cluster/messages";
@@ -14,9 +14,11 @@ import { type Freshness, judge } from "./picture/freshness";
 import { Picture } from "./picture/picture";
 import { Selection } from "./picture/selection";
 import { savedWaters, saveWaters } from "./picture/waters";
+import { clockTime } from "./picture/words";
 import type { Target, Tool } from "./tools/tool";
 
 const surveyEveryMs = 3000;
+const tickMs = 150;
 
 /** Everything that one operator's console shows, and all that the operator can do to it. */
 export class Desk {
@@ -40,6 +42,8 @@ export class Desk {
   readonly watchers = new Set<() => void>();
 
   private readonly closing = new AbortController();
+  /** What time alone could change, as it stood when the page was last drawn, or nothing if it must be drawn again. */
+  private drawn = "";
 
   constructor(
     readonly link: Link,
@@ -155,13 +159,26 @@ export class Desk {
   private explain() {
     this.selection?.refresh(this.picture);
     this.set();
+    if (document.hidden) beat();
+  }
+
+  /** The picture grows old precisely when nothing arrives, so the page is also drawn by the clock. */
+  private tick() {
+    const due = [
+      clockTime(this.link.clock.nowMs()),
+      this.freshness,
+      this.picture.gaps.length,
+      this.link.node.name,
+    ].join();
+    if (due !== this.drawn) this.set();
+    this.drawn = due;
   }
 
   private keepUp() {
     const { link, closing, logbook } = this;
     const { signal } = closing;
     const bell = new Bell();
-    for (const poll of logbook.polls) poll.run(() => this.set(), signal);
+    for (const poll of logbook.polls) poll.run(() => (this.drawn = ""), signal);
     logbook.present.run((answer) => {
       const rank = bell.hear(answer, performance.now());
       if (rank) this.speaker.play(rank);
@@ -169,19 +186,15 @@ export class Desk {
     }, signal);
     new Poll<Sites>(link, surveyEveryMs, () => ["/v1/sites"]).run((sites) => {
       this.sites = sites;
-      this.set();
+      this.drawn = "";
     }, signal);
     const tiling = new Poll<{ regions: Region[] }>(link, 5000, () => ["/v1/regions"]);
     tiling.run(({ regions }) => this.picture.retile(regions), signal);
-    this.repeat(500, () => writeAddress(this.address()));
-    this.repeat(surveyEveryMs, () => link.survey().catch(() => {}));
+    repeat(tickMs, () => this.tick(), signal);
+    repeat(500, () => writeAddress(this.address()), signal);
+    repeat(surveyEveryMs, () => link.survey().catch(() => {}), signal);
     // A node may send pictures and yet have no alerts to give.
-    this.repeat(surveyEveryMs, () => logbook.present.silentMs > surveyEveryMs && link.moveOnFrom(link.node));
-  }
-
-  private async repeat(everyMs: number, step: () => unknown) {
-    const { signal } = this.closing;
-    for (await pause(everyMs, signal); !signal.aborted; await pause(everyMs, signal)) await step();
+    repeat(surveyEveryMs, () => logbook.present.silentMs > surveyEveryMs && link.moveOnFrom(link.node), signal);
   }
 
   private address(): Address {

@@ -86,6 +86,19 @@ test("an alert is listed and sounded for the waters that are watched, wherever t
   await expect(list(page, "Alerts")).toContainText("No alerts");
 });
 
+test("a hidden tab, whose timers the browser holds back, still hears of an alert", async ({ page }) => {
+  await cluster.open(page, "", ana);
+  await tab(page, "Alerts");
+  await page.evaluate(() => {
+    const set = window.setTimeout;
+    Object.defineProperty(document, "hidden", { value: true });
+    Object.assign(window, { setTimeout: (step: () => void, ms = 0) => set(step, ms > 0 ? 600_000 : 0) });
+  });
+  await page.waitForTimeout(200); // for the last timer that was not held back
+  stage.actors.set("unwatched", beacon(970000004, -1.3));
+  await expect(distress(page, 970000004)).toContainText("Distress");
+});
+
 test("a viewer is offered no way to write, and is refused if it tries", async ({ page }) => {
   stage.actors.set("inside", beacon(970000002, -1.2));
   await cluster.open(page);

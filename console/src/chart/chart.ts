@@ -33,6 +33,8 @@ export class Chart {
   private unsent: Partial<Scene>;
   /** When the painter was given a scene that it has yet to paint. It gets no other until then. */
   private paintingSinceMs?: number;
+  /** Something changed while it painted. */
+  private behind = false;
   /** A hidden page is not painted, which is no failure. */
   private shownSinceMs = 0;
 
@@ -45,7 +47,7 @@ export class Chart {
     this.unsent = { canvases: { land: sheet(), sites: sheet(), vessels: sheet(), marks: sheet() } };
     this.painter.onmessage = () => {
       this.paintingSinceMs = undefined;
-      this.update();
+      if (this.behind) this.update();
     };
     document.onvisibilitychange = () => {
       this.shownSinceMs = document.hidden ? Infinity : performance.now();
@@ -94,7 +96,8 @@ export class Chart {
   }
 
   private readonly update = () => {
-    if (this.paintingSinceMs !== undefined || !this.desk.camera.placed) return;
+    this.behind = this.paintingSinceMs !== undefined;
+    if (this.behind || !this.desk.camera.placed) return;
     this.noteChanges();
     if (Object.keys(this.unsent).length === 0) return;
     const { canvases, fleet } = this.unsent;

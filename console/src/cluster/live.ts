@@ -1,4 +1,5 @@
 import { type Area, boxText } from "../picture/area";
+import { repeat } from "./beat";
 import { pause } from "./clock";
 import { type Frame, readFrames } from "./frames";
 import type { Link } from "./link";
@@ -42,10 +43,11 @@ export class Live {
     const connection = new AbortController();
     const hangUp = () => connection.abort();
     const heardMs = new Map(area.regions.map(({ id }) => [id, performance.now()]));
-    const watchdog = setInterval(() => {
+    const checkSilence = () => {
       const silences = [...heardMs.values()].map((ms) => performance.now() - ms);
       if (Math.min(...silences) > silentNodeMs || Math.max(...silences) > silentRegionMs) hangUp();
-    }, 100);
+    };
+    repeat(0, checkSilence, connection.signal);
     stopped.addEventListener("abort", hangUp);
     let anyNew = false;
     try {
@@ -62,7 +64,7 @@ export class Live {
     } catch {
       // However it failed, the remedy is another node.
     }
-    clearInterval(watchdog);
+    hangUp();
     stopped.removeEventListener("abort", hangUp);
     return anyNew;
   }

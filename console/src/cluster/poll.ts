@@ -1,21 +1,8 @@
+import { nextBeat } from "./beat";
 import type { Link, Query } from "./link";
 
 /** What to ask, or nothing while nobody needs the answer. */
 export type Question = [path: string, query?: Query] | undefined;
-
-const lookEveryMs = 100;
-let look: Promise<void> | undefined;
-
-/** All polls share one timer, since waking the page costs far more than looking whether one is due. */
-function nextLook(): Promise<void> {
-  look ??= new Promise((resolve) =>
-    setTimeout(() => {
-      look = undefined;
-      resolve();
-    }, lookEveryMs),
-  );
-  return look;
-}
 
 /** Keeps an answer up to date. It has one request in flight at most, so answers cannot overtake each other. */
 export class Poll<T> {
@@ -57,7 +44,7 @@ export class Poll<T> {
   }
 
   async run(heard: (answer: T) => void, closed: AbortSignal) {
-    for (; !closed.aborted; await nextLook()) {
+    for (; !closed.aborted; await nextBeat()) {
       const [question, era] = [this.question(), this.era];
       const fresh = JSON.stringify(question) === this.asked && performance.now() - this.askedMs < this.everyMs;
       if (!question || fresh) continue;

@@ -1,7 +1,6 @@
 import { useEffect, useState } from "preact/hooks";
 import { readAddress } from "../address";
 import type { Desk } from "../desk";
-import { clockTime } from "../picture/words";
 import { Banners } from "./banners";
 import { ChartView } from "./chart-view";
 import { ReplayBar } from "./replay-bar";
@@ -11,9 +10,6 @@ import { SiteCard } from "./site-card";
 import { ToolCard } from "./tool-card";
 import { TopBar } from "./top-bar";
 import { VesselCard } from "./vessel-card";
-
-// The picture grows old precisely when nothing arrives, so the page is also drawn on a timer.
-const tickMs = 250;
 
 function useKeys(desk: Desk) {
   useEffect(() => {
@@ -45,19 +41,7 @@ export function Console({ desk, signOut }: { desk: Desk; signOut: () => void }) 
   const [, setChanges] = useState(0);
   useEffect(() => {
     const changed = () => setChanges((changes) => changes + 1);
-    let shown = "";
-    const timer = setInterval(() => {
-      const due = [
-        clockTime(desk.link.clock.nowMs()),
-        desk.freshness,
-        desk.picture.gaps.length,
-        desk.link.node.name,
-      ].join();
-      if (due !== shown) desk.set();
-      shown = due;
-    }, tickMs);
     desk.watchers.add(changed);
-    return () => clearInterval(timer);
   }, [desk]);
   useKeys(desk);
   const waiting = desk.logbook.present.answer?.alerts.filter(({ acknowledged }) => !acknowledged).length;
