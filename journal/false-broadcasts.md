@@ -79,3 +79,23 @@ We tried both ways, and took the exception out again (revision 0, mean of seeds 
 | **doubted like others** | 0.31 | 0.36 | 0.10%, 0.19%, 0.35% |
 
 Our simulated radars miss few moored boats. In a real marina more honest ones will be flagged and widened. That errs on the safe side, and is unmeasured.
+
+## Jumps of over 3 km: shown, and widened
+A bond used to reach 3 km. The spoofers of `+incidents` jump by up to 5 km, and we had used that scenario to try the alerts. Beyond the reach, the broadcast became a track of its own,
+flagged `mmsi_conflict` at most, with a sigma of 4 to 7 m and an error of 4 km. Three such vessels made every gross error on seeds 101 and 102.
+The scorer was right, and the sensors could tell: the echo sailed on with its bond, and no radar saw the new place. Our first guess, a staged incident that the scorer mistook, was wrong.
+
+Now the bond reaches 20 km. Beyond 3 km the broadcast is not hidden, since it may be a second vessel with the same MMSI, and a missed vessel is worse than a double.
+If it is unseen and moves like the echo, both are `disputed`, and the broadcast's ellipse reaches the echo, which stays sharp. A namesake that radars see is left alone.
+
+| `bay+incidents`, revision 0: ANEES, gross errors | seed 101 | 102 | 105 |
+| --- | --- | --- | --- |
+| 901194a | 303, 493 | 173, 145 | |
+| 725d5d3 | 750, 1,250 | 208, 283 | |
+| a reach of 3 km | 303, 493 | 62, 378 | 235, 1,268 |
+| **shown and widened, to 20 km** | 0.26, 0 | 0.31, 0 | 0.31, 0 |
+
+Seeds 103, 104 and 106 read 0.32 at worst, with no gross error. Revision 0 of `wrong-identity`, `attack-all` and `strait` did not change on seeds 1 to 3.
+- **A variant's list replaces the one before,** so `bay+spoofed+incidents` has no area spoof, and is `bay+incidents`. `bay+spoofed` alone read 0.31 at worst.
+- **The error is still missed on seed 105,** at 8.5 times the oracle's as before: at times the far broadcast is scored as the vessel's main track.
+- **The 20 km are a guess,** meant to spare the many boats that share a default MMSI. An unseen moored namesake within them gets an ellipse of kilometres. How often that happens is unmeasured.

@@ -19,6 +19,10 @@ type bond struct {
 // A bond grows by so much in a second of agreement, and otherwise fades by one. It loses more while the two move differently.
 const bondGain, partingLoss, leastBond, firmBond, mostBond = 2, 6, 10, 30, 120
 
+// A broadcast that has left its echo is listed with it, up to the first distance. Further off it may well be a second vessel
+// with that MMSI, so it is shown; but up to the second distance, if it is unseen, its ellipse reaches the echo.
+const hiddenWithinM, doubtedWithinM = 3000, 20_000
+
 // sightingsOf returns about how many feeds see a group for themselves.
 func sightingsOf(g *scene.Group, s *scene.Scene) (sightings float64) {
 	for _, i := range g.Members {
@@ -56,19 +60,16 @@ func tetherDisplaced(hosts []int32, vessels []vessel, s *scene.Scene) {
 		}
 		sender := &vessels[echo]
 		d := group.From(&s.Groups[echo].Point, group.Scale)
-		alike := moveAlike(d, &group.Cov, &s.Groups[echo].Cov)
+		alike, rides := moveAlike(d, &group.Cov, &s.Groups[echo].Cov), v.ridesAnother(sender)
 		if left || alike && v.isApart(sender, d) {
 			v.echo = echo
 		}
-		// A stray sighting does not clear a broadcast. With more, it lies on another vessel, which must still be shown.
-		const outnumbered = 3
-		rides := outnumbered*v.sightings >= sender.sightings
 		if alike && (!rides || v.echo != none && isUnderWay(group)) {
 			sends[echo], v.bond = mmsi, bond{}
 		} else if !alike && v.echo != none { // it goes its own way, so it may be a vessel after all
 			sender.firmness = max(0, sender.firmness-partingLoss)
 		}
-		if v.echo == none || rides {
+		if v.echo == none || rides || d.LengthM2() > hiddenWithinM*hiddenWithinM {
 			continue
 		}
 		if hosts[echo] == g && sender.sightings >= corroborated {
@@ -103,7 +104,6 @@ func echoesByMMSI(vessels []vessel, s *scene.Scene) map[uint32]int32 {
 
 // maySend reports whether a group with an MMSI may be only the false position of an echo.
 func maySend(vessels []vessel, s *scene.Scene, echo, g int32) bool {
-	const furthestM = 3000
 	group, sender := &s.Groups[g], &s.Groups[echo]
 	switch {
 	case g == echo, group.Standing == scene.Ended:
@@ -115,7 +115,14 @@ func maySend(vessels []vessel, s *scene.Scene, echo, g int32) bool {
 	case group.MMSI == 0 && vessels[g].sightings > 0: // a radar has put the MMSI on the wrong track
 		return false
 	}
-	return group.From(&sender.Point, group.Scale).LengthM2() < furthestM*furthestM
+	apartM2 := group.From(&sender.Point, group.Scale).LengthM2()
+	return apartM2 <= hiddenWithinM*hiddenWithinM || apartM2 < doubtedWithinM*doubtedWithinM && !vessels[g].ridesAnother(&vessels[echo])
+}
+
+// ridesAnother reports whether a broadcast lies on a vessel other than its echo, which must still be shown. A stray sighting is not enough.
+func (v *vessel) ridesAnother(echo *vessel) bool {
+	const outnumbered = 3
+	return outnumbered*v.sightings >= echo.sightings
 }
 
 // isApart reports whether a broadcast is too far from an echo to be on its hull, or a neighbour that radars take for it.

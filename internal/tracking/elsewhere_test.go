@@ -49,6 +49,38 @@ func TestABroadcastThatLeavesItsEchoStaysWithItAtNoWeight(t *testing.T) {
 	}
 }
 
+func TestABroadcastThatJumpsFarIsShownAndCoversItsEcho(t *testing.T) {
+	for _, ve := range []float64{0, 6} {
+		s, boat := newSea(t), ship{ve: ve}
+		far := boat.moved(0, 4500)
+		sail := func(heard ship) func() {
+			return func() {
+				s.report(radars, boat)
+				s.report(receiver, heard.sending(mmsi1))
+			}
+		}
+		s.run(20, sail(boat))
+		s.run(150, sail(far))
+		s.wantTracks(2)
+		if track := s.trackOf(far); track.Flags&api.Disputed == 0 || !s.covers(track, boat) {
+			t.Errorf("at %v m/s the broadcast's track is %+v", ve, track)
+		}
+		if track := s.trackOf(boat); sigmaM(track) > 15 {
+			t.Errorf("at %v m/s the echo's track is %+v", ve, track)
+		}
+	}
+}
+
+func TestAFarNamesakeThatRadarsSeeIsNotDoubted(t *testing.T) {
+	s, boat, namesake := newSea(t), ship{label: "a"}, ship{label: "b", n: 4500}
+	s.run(60, func() {
+		s.report(radars, boat, namesake)
+		s.report(receiver, boat.sending(mmsi1), namesake.sending(mmsi1))
+	})
+	s.wantFlags(boat, api.MMSIConflict)
+	s.wantFlags(namesake, api.MMSIConflict)
+}
+
 func TestARelayDoesNotVouchForABroadcast(t *testing.T) {
 	s, boat := newSea(t), ship{ve: 6}
 	sail := func(offM float64) func() {
