@@ -4,7 +4,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net/http"
 	"slices"
+	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
 
@@ -67,6 +69,7 @@ type history struct {
 	scorer      *score.Scorer
 	fromMs      int64
 	simulatedMs int64
+	undrawn     atomic.Int64 // first revisions that history does not have, as when the log hurried
 }
 
 // simulateThrough gives the scorer the truth, and every scan as one that may have counted.
@@ -94,6 +97,10 @@ func (h *history) read(ctx context.Context, tile client.Region, fromMs, toMs int
 	for timeMs := fromMs; timeMs <= toMs; timeMs += 1000 {
 		for _, revision := range []int{0, sector.FinalRevision} {
 			got, err := h.console.Picture(ctx, tile.ID, timeMs, revision)
+			if refusal, is := errors.AsType[*client.StatusError](err); is && refusal.Status == http.StatusNotFound && revision == 0 {
+				h.undrawn.Add(1)
+				continue
+			}
 			if err == nil {
 				err = h.scorer.Picture(got)
 			}
@@ -110,6 +117,9 @@ func (h *history) result(regions []client.Region) *Result {
 	f, scored := newFindings(), h.scorer.Finish()
 	for _, tile := range regions {
 		f.note(fmt.Sprintf("%s was scored for %d s", tile.ID, scored.Seconds))
+	}
+	if count := h.undrawn.Load(); count > 0 {
+		f.note(fmt.Sprintf("revision 0: %d of %d pictures do not exist, and were not scored", count, scored.Seconds*len(regions)))
 	}
 	checkScore(scored, f)
 	if count := scored.Revisions[0].Breaches[score.RepeatedID]; count > 0 {
