@@ -8,6 +8,10 @@ radars: {count: 9, patches: 2}
 cameras: {count: 4}
 receivers: {count: 3}
 feeds: {sensors: 2, copies: 1}
+habits: # the usual ones, but every site says when it last measured a vessel
+  - {says_seen: true, relabels_per_hour: 1, swaps_per_hour: 0.5}
+  - {says_seen: true, relabels_per_hour: 2, swaps_per_hour: 0.5, labels: reused, process_noise: 1.3, scan_each_look: true}
+  - {says_seen: true, relabels_per_hour: 0.5, swaps_per_hour: 1, process_noise: 0.9, scan_each_look: true}
 relays: {loops: 2}
 faults:
   - {kind: bearing_offset, count: 1, size: [0.8, 1.2], from_s: 60}
