@@ -50,6 +50,7 @@ An entry whose figures are from that time says so at its top. Where it says "a r
 | [logbook](logbook.md) | Where is it kept who did what, and why can a flood not erase it? |
 | [installing](installing.md) | What is in a release, and what of it has been run? |
 | [sign-in](sign-in.md) | How does a person's sign-in outlive its node, when do tokens expire, and what stops idle strangers from shutting everyone out? |
+| [scale](scale.md) | Do ten coasts fit on 20 small machines, and how is a run of that size checked? |
 | [growth](growth.md) | Who moves logs between nodes, and how does their history follow? |
 
 ## History
@@ -101,7 +102,6 @@ An entry whose figures are from that time says so at its top. Where it says "a r
 | [speed-offline](speed-offline.md) | Why did more threads make each dearer, and what did `fuse` do that it need not? |
 | [speed-lean](speed-lean.md) | Where does a whole machine's time go, and which work need not be done? |
 | [speed-results](speed-results.md) | What did one coast cost in the end, and which limits did it miss? |
-| [scale](scale.md) | Do ten coasts fit on 32 small machines, and what grows with the cluster? |
 
 ## Superseded
 

@@ -1,12 +1,47 @@
 # Scale: from one coast to ten
 
-*These figures are of [the first version](README.md#the-first-version). Ten coasts have not been run since [sectors](borders.md) replaced its regions.*
+**Outcome.** Twelve sectors carry ten coasts from a cold start, with no report lost and no picture over 2 s, on 20 machines of **eight** cores.
+**The limits are missed:** picture p99 was 0.60 s against 0.5, and the limit allows only four cores a machine. The bottleneck is the strait's sector, which has twice a coast's reports.
 
-The question is whether ten coasts fit on 32 machines of four cores, and whether a report costs the same there as on three.
-**They do, once the cluster has had two minutes to find the strait.** Picture p99 was 358 to 408 ms against a limit of 500. Through failures the worst picture took
+## The problem
+
+Ten coasts are 1,000 sites, 120,000 vessels, 1.2 million reports a second and 4,000 consoles. One strait holds 10,000 of the vessels, and a quarter of the consoles watch it.
+They should fit on 20 machines of four cores, from a cold start, with a picture p99 of 0.5 s, and 2 s through one failure. [The first version](#the-first-version) needed 32, and two minutes to find the strait.
+
+## Ten coasts on eight cores
+
+`725d5d3` ran on 20 virtual machines of eight cores, with TLS. The load had ten machines of its own. `sites_per_sector` was 120, which gives 12 sectors, and so one or two replicas to a node.
+Each run measures 50 s after 20 s of warm-up, at 1.21 million reports a second, with the consoles reading 546 MB/s. The first began on empty disks, and the second followed on the same cluster.
+
+| seed | fault | picture p50 / p99 / worst, ms | the strait's | acknowledgement p99, ms | worst final, s | `retry` | timely reports refused |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 41 | none | 269 / **601** / 1,161 | 455 / 689 / 1,096 | 146 | 11.2 | 0 | 0 |
+| 42 | one node killed for 6 s | 283 / **633** / 1,250 | 471 / 707 / 1,084 | 174 | 11.2 | 0.096% | 0 |
+
+- In seed 41 the nodes used 2.5 to 4.7 cores, 66 in all, or 5.5 for each 100,000 reports a second. Their peaks were 2,363 to 4,089 MiB.
+- [The tally](#why-there-is-a-tally) found all 82,521,112 acknowledged reports of seed 41 once and unchanged.
+- The strait's last 9 s read ANEES 0.32, with 99.97% inside the 99% ellipse, and no track below the floor.
+- In seed 42 the killed node was current 10 s after its start.
+
+A profile of a node of the strait gives tracking about 45%, history 18%, the garbage collector 9% and alerts 6%.
+
+## Why there is a tally
+
+To check that no acknowledged report is lost, we first copied every site's answers to the checker. They were too large to copy: [with 240 sites](#240-sites-as-processes-of-their-own-over-bad-links), only half arrived in time.
+Now each process of the load keeps a count and a checksum for each site and second, and other processes sum up the cluster's exports in the same way. For 82 million reports the sites' sums take 3 MB.
+Reading the exports took 70 s in 36 processes. [docs/load.md](../docs/load.md#on-many-machines) has the commands.
+
+The tally checks promises 1 and 2. Where a site never had a verdict, it can check only the count of that second. It does not compare the replicas' pictures, or recompute them, as the whole checker does.
+
+## The first version
+
+*All that follows is of [the first version](README.md#the-first-version), whose regions [sectors](borders.md) have replaced.*
+
+The question was whether ten coasts fit on 32 machines of four cores, and whether a report cost the same there as on three.
+**They did, once the cluster had had two minutes to find the strait.** Picture p99 was 358 to 408 ms against a limit of 500. Through failures the worst picture took
 1.6 s in one run and **2.1 s** in the other, against a limit of 2.
 
-## Ten coasts now
+### Ten coasts at `887e09f`
 
 `887e09f`, with no setting and no command: regions [split, move and change leader by themselves](superseded/hot-regions.md). The machines were as [below](#how-it-was-measured), but the load had 16 of its own.
 Each of our runs starts from empty disks and measures 40 s after **135 s** of warm-up, in which the strait split once or twice and 23 to 30 regions moved. We did not time those first two minutes.
@@ -36,9 +71,9 @@ Two further loads ran on 9403's cluster, for 50 s each. The leader of the strait
 
 That is two runs and not three. Three coasts were not run again, so the rise in cost from one coast to ten is that [measured earlier](#the-cost-of-a-report).
 
-The rest of this page is the earlier round, which found the bottleneck: one region on three machines.
+What follows is the earlier round, which found the bottleneck: one region on three machines.
 
-## How it was measured
+### How it was measured
 
 The commit was `2d55cf8`. Each node had a virtual machine of four cores to itself, with TLS on every connection and the regions as first dealt, six to a node.
 Sites and consoles ran on 20 further machines (`coastpic load --consoles 0` and `--no-sites`), none of which used over 0.8 core. The consoles had a few
@@ -49,7 +84,7 @@ that runs on their own cores, and with the kernel's share it added about 0.9 cor
 
 The `three-coasts` scenario is ours: 480 sites, 36,000 vessels, 5,000 of them in the strait, and 1,200 consoles.
 
-## Ten coasts at `2d55cf8`: 1.2 million reports a second, and 4,000 consoles reading 440 MB/s
+### Ten coasts at `2d55cf8`: 1.2 million reports a second, and 4,000 consoles reading 440 MB/s
 
 | seed | picture p50 / p99 / worst, ms | strait's p99 | acknowledgement p99 | `retry` | never answered | busiest node's cores | largest, MiB |
 | --- | --- | --- | --- | --- | --- | --- | --- |
@@ -80,7 +115,7 @@ In 8103, n11 also drew every revision 0, on a machine that was 87% busy with 7% 
 slow disk, and not for a slow processor. Its profile from 8101's warm-up has no one hot spot: fusion 22%, the log and bus 17%, the collector 11%, decoding its own
 pictures to answer peers 10%, history 8%. The votes on claims took 1.5% of a node or less, and the repair of seams 0.6% on the one that we looked at.
 
-## Through failures at `2d55cf8`: missed
+### Through failures at `2d55cf8`: missed
 
 One run, seed 8104, measured for 53 s. Each failure hit whichever node then led the strait's larger region. Its pictures already took 0.6 to 1.1 s before the first.
 
@@ -98,7 +133,7 @@ were never answered. No version went back and no digests differed. We did not ch
 The first alone breaks the limit, and it is the return that does so. Our guess, unprofiled, is that feeding a replica that is behind takes what little the other two have to spare.
 From second 51 both also logged that a subscription on the bus had overflowed. The log does not say which.
 
-## The cost of a report
+### The cost of a report
 
 Cores are those of the nodes' processes, for each 100,000 reports a second. The six small clusters ran at the same time, each on its own machines.
 
@@ -112,7 +147,7 @@ Cores are those of the nodes' processes, for each 100,000 reports a second. The 
 
 The limit is a rise of 25%, and the medians meet it. The dearest run of ten coasts is 26% above the cheapest of one, as is the dearest of one. None of the small runs was scored.
 
-## Earlier, at `1703878`
+### Earlier, at `1703878`
 
 | | picture p99, ms | cores for 100,000 |
 | --- | --- | --- |
@@ -128,7 +163,7 @@ Before that, four runs in a row collapsed (`77869b8`, `805be87`), with 26 to 90%
 Log records then shrank from 143 to 62 bytes a report, and the machines changed too. Under that overload, `rebalance` never finished its first move.
 We had also expected gateways that hold no replica of a site's region to be costly, but all of a gateway's work was 3% of a node's.
 
-## What grew with the cluster
+### What grew with the cluster
 
 We found these by reading, and from the profile of 32 nodes with almost no reports. None was measured alone.
 
@@ -143,7 +178,7 @@ We found these by reading, and from the profile of 32 nodes with almost no repor
 node to all. With 2,181 consoles and no reports, a node of 32 used 0.40 core, against 0.1 to 0.3 for an idle node of three. We left them, because the detection of old disks and
 of partitions rests on the beats. Hundreds of nodes would need beats between neighbours only. A gateway's bound on reports under way is also its own, so their sum grows with the nodes.
 
-## 240 sites as processes of their own, over bad links
+### 240 sites as processes of their own, over bad links
 
 **Safety held, but the deadlines did not: all three clusters were overloaded.** And the run was not the one that we wanted. We could not get 240 machines,
 so 30 of two cores ran the sites, eight to a machine for each cluster, with one process for each site. **A machine for each site is still not measured.**

@@ -23,7 +23,7 @@ about 320,000 reports a second, with the strait in two regions of about 80,000 a
 
 Only the last four share a commit, and the warm-ups differ, so the first two flatter the change. Most of the gain in the strait's median is from leads and moves. Splits take
 another 100 ms off its tail, for 18% more processor time here, where the strait is nearly half of the coast. The failures were the strait's leader frozen for 8 s, and later
-killed for 5, as seen by 15 consoles. **The stand-in never reproduced the 5.9 s of ten coasts,** so it does not show that this is mended. [Ten coasts were run afterwards](../scale.md#ten-coasts-now).
+killed for 5, as seen by 15 consoles. **The stand-in never reproduced the 5.9 s of ten coasts,** so it does not show that this is mended. [Ten coasts were run afterwards](../scale.md#ten-coasts-at-887e09f).
 
 One more run of all three (seed 3) collapsed from about second 150: p99 1,823 ms, and 42% `retry`. Its host kept the cores waiting for 1,158 s in all, against 5 to 96 in the
 rest, so we left it out of the table. A move was under way at the time, and cannot have helped. On seven nodes of four quick cores with no slow one, the strait's p99 went only from 315 to 281 ms.
