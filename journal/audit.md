@@ -48,7 +48,7 @@ because what they pass on has been intersected or has aged. And a relay can be r
 Beside vague radars that hop between moored boats, every sharp site reads about 1, honest or not. Satellite fixes are of known quality, so the best receiver tells whether the references are sound.
 
 That gate has since become a margin, which grows with what the best receiver reads. As a switch it was off whenever most receivers were wrong, and a loop then went free for 20 s.
-With the margin, the receivers' allowance and the lower limit for kin bought nothing, and are gone.
+With the margin, the receivers' allowance and the lower limit for kin seemed to buy nothing, and went. The allowance [had to come back again](price-of-doubt.md).
 
 ## One word against another
 In `attack-pair` the site that was judged first got inflated, and beside so vague a witness the other read as honest for good. On a quarter of the seeds the attacker won so.

@@ -46,7 +46,7 @@ The first two commits cost 2.7% and 1.7% more for `coastpic fuse` on the strait.
 **What got worse, and what it bought.** A leftover group is sometimes the only track of a dark vessel, so `foreign-vague` misses more. Waiting out a cluttered site's new tracks
 makes `patchy` miss more dark vessels, for a third as many false tracks; on seeds 101 to 103 it missed 2.5% of them in place of 1.8%. `echo`'s late changes (a handful among 110 vessels)
 and `solent`'s in the final (13.3 for 9.0) rose, and bought nothing.
-`patchy`'s area had risen before these commits. Its dark error and `foreign-vague`'s area rose between two of them, in the stretch that holds the audit's 7fc3bc9.
+`patchy`'s area had risen before these commits. Its dark error and `foreign-vague`'s area rose between two of them, in the stretch that holds the audit's 7fc3bc9. [Most of that has since been had back.](price-of-doubt.md)
 
 **What is left.** Most late changes are between two vessels closer than the sites resolve. The sites' own trackers pass from one to the other, and the scorer, which goes by who fed the weight, counts two changes
 though neither of our tracks has moved. The gross errors that we read in `foreign-dense` are the same effect: a leftover group in the first seconds, with a third of its weight on a camera's track of a vessel 600 m away.

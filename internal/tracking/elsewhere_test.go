@@ -382,3 +382,17 @@ func TestARadarThatPassesOnManyUnseenBroadcastsCastsLessDoubtOnEach(t *testing.T
 		t.Errorf("the sigma is %.0f m alone, and %.0f m among many", alone, among)
 	}
 }
+
+func TestABroadcastThatJumpsOntoANeighbourLeavesTheIDWithItsEcho(t *testing.T) {
+	s, boat, other := newSea(t), ship{ve: 6, sigma: 20}, ship{label: "other", n: 130, ve: 6, sigma: 20}
+	sail := func(offM float64) func() {
+		return func() {
+			s.report(radars, boat, other)
+			s.report(receiver, ship{ve: 6, n: offM, sigma: 5, mmsi: mmsi1})
+		}
+	}
+	s.run(40, sail(0))
+	id := s.trackOf(boat).ID
+	s.run(80, sail(130))
+	s.wantID(boat, id)
+}

@@ -65,10 +65,15 @@ func (c *cluster) followBroadcasts() {
 	}
 }
 
-// hasLost reports whether all that gave one group its MMSI has gone to another that had none, and both have echoes.
+// hasLost reports whether all that gave one group its MMSI has gone to another that had none, and both have echoes
+// close enough to have crossed. Further apart it is the broadcast that has moved, and its old echo must go on remembering it.
 func (c *cluster) hasLost(g, h int32, mmsi uint32) bool {
 	left, joined := &c.groups[g], &c.groups[h]
 	if left.Known != mmsi || joined.Known != 0 || left.MMSI != 0 || left.Passed == mmsi {
+		return false
+	}
+	const crossedWithinM = 60
+	if left.From(&joined.Point, left.Scale).LengthM2() > crossedWithinM*crossedWithinM {
 		return false
 	}
 	return c.takeApart(g, &c.parts[0]) && c.takeApart(h, &c.parts[1])

@@ -33,7 +33,6 @@ const (
 func (e *examination) inflate(keep, independent float64) {
 	next := &e.next
 	next.Spread.scale(keep)
-	confusion := e.confusion()
 	registration := Correction{Offsets: next.Offsets, Unknown: next.Unknown, Mast: next.Mast}
 	for k := range e.samples {
 		s := &e.samples[k]
@@ -44,9 +43,6 @@ func (e *examination) inflate(keep, independent float64) {
 		// What the correction adds is not the site's own claim, so it is not multiplied.
 		cov.AddScaled(-1, &s.cov)
 		cov.AddScaled(1, &s.reference.cov)
-		if e.Scene.Sources[s.source].Broadcast {
-			cov.Scale(1 + float64(2*confusion)) // witnesses that make every receiver read high are vaguer than they say
-		}
 		next.Spread.add(&d, &s.cov, &cov)
 	}
 
@@ -56,10 +52,10 @@ func (e *examination) inflate(keep, independent float64) {
 	if e.site.Inflation > 0 {
 		limit = trustedRatio
 	} else if e.isRelay() {
-		limit -= relayMargin - confusion
+		limit -= relayMargin - e.confusion()
 	}
 	next.Inflation, next.Floor = 0, [2]float64{}
-	if next.Spread.ratio(0) > limit {
+	if next.Spread.ratio(0) > limit+e.allowance() {
 		next.Inflation = portable.Exp(distrust * next.Spread.logInflationFor(honestRatio))
 	}
 	if next.Usual = next.Usual.after(next.Spread.ratio(0)); e.overcounts() {

@@ -35,7 +35,16 @@ func (e *examination) overcounts() bool {
 	}
 	slices.Sort(means)
 	vessels := float64(len(e.Scene.Sites[e.place].Sources))
-	return usual.Mean > max(least, float64(aboveMiddle*means[len(means)/2])+sigmas/math.Sqrt(vessels))+e.confusion()
+	return usual.Mean > max(least, float64(aboveMiddle*means[len(means)/2])+sigmas/math.Sqrt(vessels))+e.confusion()+e.allowance()
+}
+
+// allowance is what a receiver may read above any limit, since its fixes are likelier to be right than confused witnesses,
+// until it or its kin are found overconfident. It is not taken off what it reads, which is the measure of the confusion.
+func (e *examination) allowance() float64 {
+	if e.site.rotates() || e.hasInflatedKin() {
+		return 0
+	}
+	return e.confusion()
 }
 
 // confusion returns what a sharp site is allowed for the faults of its witnesses, since vague radars that confuse neighbours

@@ -49,7 +49,7 @@ func TestAReceiverIsAllowedForWitnessesThatMakeAllReadHigh(t *testing.T) {
 		}
 		second.Scene.Sources[0].Scale = geo.ScaleAt(0)
 		e := examination{Second: second, site: &second.Sites[0]}
-		e.samples = []sample{{cov: round(3), reference: reference{offset: gaussian.Vector{E: 18}, cov: round(10)}}}
+		e.samples = []sample{{cov: round(3), reference: reference{offset: gaussian.Vector{E: 17}, cov: round(10)}}}
 		if e.inflate(0, 1000); e.next.Inflation > 0 != want {
 			t.Errorf("where receivers read %v the inflation is %v", usual, e.next.Inflation)
 		}
