@@ -47,7 +47,7 @@ Doing that at once was wrong: where the receiver also skipped a report in ten, l
 A report that really is skipped just before the switch-off can still earn the minute: once in 48, with those skips.
 
 **The swap** needed no late AIS, and the final had it too. Noise crossed the two vessels' echoes for a second, and then the broadcast followed its own echoes into the other group, whose id it took.
-[The exchange](turns-and-crowds.md) keeps a broadcast in its group, but runs only after each site's own move. Now, if a broadcast has gone to a nameless neighbour [within 60 m](price-of-doubt.md), the two groups change places (`followBroadcasts`).
+[The exchange](turns-and-crowds.md) keeps a broadcast in its group, but runs only after each site's own move. Now, if a broadcast has gone to a nameless neighbour [within 80 m](price-of-doubt.md), the two groups change places (`followBroadcasts`).
 Which sources lie together is not touched in that second. The four changes that remain came in two pairs, of 1 s and 16 s. Two dark vessels can still swap.
 
 On seeds 101 and 102, revision 0's changes of id fell from 22 an hour to 19 in `foreign-dense`, and by 2 to 5% in `strait+labels+makes`. `harbour` moved both ways over six seeds:

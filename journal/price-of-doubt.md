@@ -13,7 +13,7 @@ Revision 0, worst seed. We found the causes on seeds 201 to 203, so those are no
 | `wrong-identity`, 309 to 316: ANEES | | 0.32 | 0.32 |
 | `wrong-all`, 317 to 332: ANEES, inside | | 0.57, 98.5% | 0.57, 98.5% |
 | `attack-pair`, 311 to 316: ANEES | | 0.91 | 0.91 |
-| `attack-all`, 305 to 316: ANEES | | 1.23, and 4.75 since 2087779 | 1.22 |
+| `attack-all`, 305 to 316: ANEES | | 1.23, and 4.75 since 2087779 | 1.23 |
 
 We had blamed the rule that holds two lone feeds against each other, among others. Switching it off changed nothing in `patchy`.
 
@@ -48,7 +48,7 @@ Both broadcasts get their own alert. The first to come keeps the echo, also if i
 
 ## An id followed a spoofed broadcast
 Commit 2087779 keeps an id with its broadcast when close neighbours' echoes cross. But all that an echo remembers went with the id, also when a spoofed broadcast landed on a dark vessel 200 m away.
-On seed 312 of `attack-all` the ANEES went from 0.69 to 4.75. The rule now holds only within 60 m. Holding it only for still vessels left seed 309 at 1.28, against 0.62.
+On seed 312 of `attack-all` the ANEES went from 0.69 to 4.75. The rule now holds only within 80 m. With 60 m, the two vessels that it was made for changed ids 20 times in twelve runs, against 9 now and 8 with no bound. Holding it only for still vessels left seed 309 at 1.28, against 0.62.
 A broadcast that *creeps* onto a neighbour 80 to 200 m away can still take the id along.
 
 ## What is left

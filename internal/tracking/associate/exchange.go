@@ -72,7 +72,7 @@ func (c *cluster) hasLost(g, h int32, mmsi uint32) bool {
 	if left.Known != mmsi || joined.Known != 0 || left.MMSI != 0 || left.Passed == mmsi {
 		return false
 	}
-	const crossedWithinM = 60
+	const crossedWithinM = 80
 	if left.From(&joined.Point, left.Scale).LengthM2() > crossedWithinM*crossedWithinM {
 		return false
 	}
