@@ -39,7 +39,7 @@ since its rank is not known. One that is raised in the very second in which anot
 
 ## A miss
 
-The page's main thread may take 50 ms at p99 for a second of 12,000 vessels, and [took 42](console.md) before it had alerts. **It now takes 63, with a median of 47.**
+The page's main thread may take 50 ms at p99 for a second of 12,000 vessels, and [took 42](console.md) before it had alerts. **It now takes 57, with a median of 39.**
 
 We guessed that the cause was rendering 200 rows at every change. Skipping unchanged rows gained little. A trace showed that our script was under a third of the time:
 the browser spent 17 ms a second on laying out and painting, and the polls woke the page about 90 times a second to see whether they were due.
@@ -52,3 +52,13 @@ the browser spent 17 ms a second on laying out and painting, and the polls woke 
 
 The load differs, so the options also ran side by side on one cluster, for 10 s. One timer with `content-visibility` on 200 rows took a mean of 53 ms against 65 with neither.
 In a second run it took 47, where 25 rows took 40, and no rows at all 33. No run was on a quiet machine.
+
+We then blamed the busy machine, wrongly: on cores kept for the run, with a load of about 90 beside them, two minutes read a median of 46 and a p99 of 70. The page still woke 28 times a second for its timers,
+and drew itself again for every answer. Now all share one timer, and lists that seldom change wait for the next tick: **39 and 57**, in one run.
+Side by side on one cluster the gain was smaller, from 38 to 34. Twelve rows in place of 25, `content-visibility`, and two ways of decoding with less garbage each moved the median by 2 ms or less, or made it worse.
+What remains is spread thin: decoding, packing for the painter, the panels, and layout take 5 to 8 ms each. Decoding in the painter's thread is the next thing to try.
+
+## A hidden tab
+
+Chrome lets a tab that has been hidden for five minutes run its timers only once a minute, and the polls for alerts ran on a timer. Pictures come by the network and are not held back,
+so in a hidden tab each picture now prompts the polls. The test imitates the browser's rule; we have not watched a real hidden tab.
