@@ -1,26 +1,32 @@
 # What raises an alert, and what quiet costs
 
-**Outcome.** Every distress and zone entry is raised in time, and the real Solent and Australian recordings are within their allowance.
-**Still missed:** close passes; and with real hulls, switch-offs by two points, and needless alerts by nearly three times.
+**Outcome.** Distress, zone entries and spoofers meet their limits, and the real Solent and Australian recordings are within their allowance.
+**Still missed:** switch-offs by one point; and with real hulls, close passes, and needless alerts by nearly three times.
 
-`coastpic drill`, seeds 201 to 205, ten minutes each. Nothing was tuned on them. This is commit a597e12, with 725d5d3 in brackets.
+`coastpic drill` at commit ac3f3de, on seeds 8001 to 8005, ten minutes each. No alert was tuned on them, and we ran them once.
+In brackets are seeds 201 to 205 at a597e12. Seeds differ by several points, so the passes of `bay+incidents` are at their limit, not safely over it.
 
 | | limit | `bay+incidents` | `bay+real+incidents` |
 | --- | --- | --- | --- |
-| distress within 2 s | all | 40 of 40 (35) | 40 of 40 (39) |
-| zone entries within 10 s | 95% | 100% (100) | 100% (100) |
-| passes within 50 m, 30 s ahead | 80% | **77%** (76) | **72%** (68) |
-| the same, with both under way | | 88% (87) | 82% (77) |
-| collision alerts for each pass within 100 m | 3 | 1.4 (1.3) | 1.6 (1.4) |
-| switch-offs within 3 minutes | 90% | 93% (87) | **88%** (88) |
-| the same, under way | | 100% (94) | 98% (98) |
-| spoofers by over 150 m | 70% | 98% (98) | 96% (98) |
-| sinkings; dragging anchors; rendezvous | | 85%; 93%; 93% | 63%; 60%; 53% |
-| needless, in ten minutes for 500 vessels | 1 | 0.2 (0.3) | **2.8** (3.9) |
+| distress within 2 s | all | 40 of 40 (40) | 40 of 40 (40) |
+| zone entries within 10 s | 95% | 100% (100) | 97% (100) |
+| passes within 50 m, 30 s ahead | 80% | 82% (77) | **76%** (72) |
+| the same, with both under way | | 93% (88) | 85% (82) |
+| collision alerts for each pass within 100 m | 3 | 1.4 (1.4) | 1.7 (1.6) |
+| switch-offs within 3 minutes | 90% | **89%** (93) | **89%** (88) |
+| the same, under way | | 95% (100) | 98% (98) |
+| spoofers by over 150 m | 70% | 98% (98) | 90% (96) |
+| sinkings; dragging anchors; rendezvous | | 80%; 93%; 80% | 60%; 67%; 53% |
+| needless, in ten minutes for 500 vessels | 1 | 0 (0.2) | **2.7** (2.8) |
 
-The Solent raises 7 or 8 alerts where 8.5 are allowed, and Australia 2 where 2.1 are (3 before). The thresholds were tuned on both, and neither has a dark vessel.
+Of the 21 needless alerts, 17 are spoofs. The Solent raises 7 or 8 alerts where 8.5 are allowed, and Australia 2 where 2.1 are. The thresholds were tuned on both, and neither has a dark vessel.
 The Danish minute was held out. It raises no collision, and three alerts for ships that state distress themselves.
 On earlier commits `patchy+long` raised **5.7** needless alerts, `harbour` gave 51% of passes, and `attack-all` 57% of spoofers. Those were not run again.
+
+## Can the drill be believed?
+Its tests plant alerts that are a second late, of another vessel or kind, or needless. They found one fault: an incident excused an alert that came before it.
+Mending that changed no figure of `bay+real+incidents` on seeds 201 to 205. It is still lenient in three ways. An alert is timed by its picture's second, not by when a console hears it.
+A second alert for one incident is not needless, nor is any alert about a spoofer. And a collision alert counts if it is open at any time from 60 to 30 s before the pass.
 
 ## Distress
 We traced the one call in 48 that was late, and it was the drill's mistake. A radar had pinned a beacon's MMSI and status on a ship, 26 s before that ship grounded.
