@@ -130,3 +130,4 @@ These mechanisms are gone. Each entry names the last commit that had its own.
 | [speed-fusion](superseded/speed-fusion.md) | Why was the fusion slow, when no function stood out? |
 | [one-memory](superseded/one-memory.md) | Why was every open picture one step from the last final, and who first showed a vessel on a seam? |
 | [offline-regions](superseded/offline-regions.md) | How did a recording's regions use every core, and still give one result? |
+| [accuracy-at-14851ed](superseded/accuracy-at-14851ed.md) | What did the rebuilt tracker reach at its first trial? |

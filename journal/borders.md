@@ -79,6 +79,18 @@ A crossing is judged only if its vessel was shown at both ends of its 40 s, whic
 - The full coast was divided under its whole load and the checker twice, with no acknowledged report lost, no version going back and no id twice. With the copy in memory, no picture was skipped and no timely report refused.
   One id changed without `was`, in 2.2 million tracks of revision 0. The checker does not count changes with `was`; `TestADivisionRenamesNoVesselAndForgetsNoReport` allows none.
 
+We ran them again at 980a0a3, and the fourth row at ac3f3de, with a load average of 25 to 150. All 18 rows of safety were kept in each.
+
+| run | crossings | lost their id | doubled or dropped | an id twice |
+| --- | --- | --- | --- | --- |
+| three sectors on nine nodes, no fault, in 40 spells of 30 s | 307 (303) | 0 (0) | 0 (0) | 0 |
+| the same, under 40 faults | 65 (80) | 0 (0) | 4 (10) | 0 |
+| the same, with all of one sector's nodes lost six times | 35 (50) | 1 (1) | 13 (24) | 0 |
+| that again | 23 (48) | 0 (0) | 8 (10) | 0 |
+| five nodes, with seven divisions | 46 (43) | 0 (0) | 0 (2) | 0 |
+
+While a sector was down, another's picture was late at a console in 4 cases of 412, in each of the two runs. We take those for consoles moving off frozen nodes, as above, but did not trace them.
+
 ## Wrong guesses and bugs
 
 - A band of 25 m in which both sectors may take a new vessel, so that one moored on the line is not left to neither, doubled vessels at birth. The two estimates differ by far less, and 5 m is enough.
