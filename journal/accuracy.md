@@ -1,6 +1,7 @@
 # Accuracy of the second version
 
-**Outcome.** On the worst seed of every scenario, revision 0's ANEES is at most 0.75, where the first version's reached 113. All the limits on real recordings are met.
+**Outcome.** On the worst seed of every scenario but one, revision 0's ANEES is at most 0.75, where the first version's reached 113. The scorer's limits on real recordings are met.
+**The exception is `wrong-strait`:** on 7 seeds of 32, fewer than 98.5% of vessels are inside their ellipse, and on the worst only 94.7%. That is not traced.
 **Many limits on doubles, misses and changes of id are not,** and a few gross errors remain: under attack, beside a frozen radar, and one in the harbour.
 
 These are the runs of `make trial` on commit ac3f3de, with seeds from 8001. Nothing was tuned on them, and no rule changed after they were seen.
@@ -45,7 +46,7 @@ These are the runs of `make trial` on commit ac3f3de, with seeds from 8001. Noth
 | `wrong-relay` | 32 | 0.38 (0.41) | 99.57% (99.59%) | 0 (0) | 1.18 (1.18) | 0.87 (0.93) | 0.11% (0.14%) | 0.16% (0.18%) | 0.05% (0.42%) | 0.26% (0.37%) | 2.26 (3.60) | 2.26 (3.60) | 0.34 (0.36) |  |
 | `wrong-relay-mild` | 32 | 0.67 (0.92) | 98.85% (97.44%) | 0 (0) | 1.08 (0.97) | 0.97 (1.10) | 0.19% (0.23%) | 0.34% (0.35%) | 0.05% (0.40%) | 0.33% (0.59%) | 2.49 (2.82) | 2.49 (2.72) | 0.58 (0.85) |  |
 | `wrong-relay-spells` | 32 | 0.58 (0.70) | 98.64% (98.05%) | 0 (0) | 1.26 (1.26) | 0.86 (0.88) | 0.14% (0.15%) | 0.15% (0.19%) | 0.04% (0.38%) | 0.23% (0.34%) | 2.06 (3.37) | 1.73 (3.27) | 0.36 (0.48) |  |
-| `wrong-strait` | 32 | 1.01 | **94.74%** | 0 | **1.43** | 0.91 | 0.22% | 0.33% | 0.02% | 0.20% | 3.73 | 3.14 | **1.14** |  |
+| `wrong-strait` | 32 | 1.01 (0.94) | **94.74%** (95.97%) | 0 (0) | **1.43** (1.43) | 0.91 (1.19) | 0.22% (0.19%) | 0.33% (0.26%) | 0.02% (0.08%) | 0.20% (0.54%) | 3.73 (5.54) | 3.14 (5.21) | **1.14** (0.96) |  |
 | `wrong-understated` | 32 | 0.35 (0.39) | 99.95% (99.96%) | 0 (0) | 1.22 (1.22) | 0.88 (0.91) | 0.14% (0.15%) | 0.16% (0.22%) | 0.04% (0.41%) | 0.33% (0.33%) | 2.63 (2.89) | 1.45 (1.68) | 0.33 (0.36) |  |
 
 No track was below the floor, and no id was shown twice. The finals had gross errors in `attack-all` (110), `foreign-dense` (3), `wrong-identity` (2), `harbour`, `harbour+long` and `wrong-frozen` (1 each).
