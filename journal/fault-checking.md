@@ -1,9 +1,49 @@
 # Checking the promises under faults
 
-**No run has lost an acknowledged report, or counted one twice.** Three machines of 4 cores have not yet met the hard load's deadlines.
+**Under 108 faults on separate machines at full load, and 1,738 on small clusters, no acknowledged report was lost or counted twice, and every final recomputed.
+One row is broken: after ten minutes of the hard load no node can list all the alerts.** Three machines of 4 cores do far better under that load than `901194a`, which collapses when one fails.
+But they miss its deadlines even with no fault, and one run of three collapsed at its eighth outage.
 
 The checker and the faults were written from the contract and the public interface, by people who wrote none of the service. [docs/promises.md](../docs/promises.md) says what is checked, and [docs/load.md](../docs/load.md) how to run it.
 The first version's runs, the checker's early mistakes and the reviews of its tests are in [an entry of their own](superseded/fault-checking.md). **A clean run is weak evidence:** there, nearly every bug came after one.
+
+## The last check
+
+`86ead06` ran under [the hard load](../docs/load.md) on three virtual machines of 4 cores, 15 ms apart, with the load on a fourth. Each figure is the worst of three runs, and delays are the 99th percentile.
+The machines' network takes about 0.75 of a core of each. `901194a` ran earlier that day on others of the same kind, whose speeds can differ by two times.
+
+| | limit | `86ead06` | `901194a` |
+| --- | --- | --- | --- |
+| **No fault,** 120 s: picture | 500 ms | **734** | 1,374 |
+| late scan, until shown | all in 2 s | **4.8 s** | 11.3 s |
+| final | all in 12 s | 11.4 s, and **12.8 at worst** | 11.8 s |
+| acknowledgement | 100 ms | **309** | 1,014 |
+| a node's memory, and cores | 2 GiB | **2.1 GiB,** 2.3 | 2.9 GiB, 2.3 |
+| **One machine fails 20 times,** 615 s: seconds in which some console's picture was late or skipped | 0 | **164;** picture 1.4 s | 447 |
+| late scan; final; acknowledgement | as above | **11.6 s; 12.5 s; 732 ms** | collapsed |
+| timely reports refused | 0 | **0.019%** | 69% |
+| ready after a restart; an empty disk | 10 s; 30 s | 4 to **14 s; 43 s,** serving after 25 | up to 224 s; 209 s |
+| memory | 2 GiB | **5.1** | 14.6 |
+| **Ten outages,** 615 s: pictures back | 8 s | **7 to 37 s** in two runs. **The third had none from its eighth outage on** | 53 s or more, and seldom after the third |
+| timely reports refused | 4% | 3.5% and **5.7%;** the third not known | 97% |
+| memory | 2.5 GiB | **5.4** | 3.4 |
+| **Twice the reports for a minute:** picture | goes on | 836 ms, and late in 2 seconds | late in 71 seconds |
+| timely reports refused | | none; but **16% of late scans were never shown** in a revision | 70% |
+
+The seeds were 7621, 7821 and 7921 with no fault, one more for the surge, 7801 to 7803 for one machine, and 7811 to 7813 for outages. Revision 0's ANEES was 0.32 to 0.36 throughout.
+
+- **The two columns are not quite alike.** The new fault runs were checked, and the others were not. Checking reads every second from every node, and an old picture from each every 3 s. With no fault (seed 7721) that cost half a core and 1.5 GiB a node:
+  picture 878 ms, late scan 5.2 s, acknowledgement 398 ms. A checked surge (7722) had 1,248 ms and 4.5 GiB. Both kept all 18 rows.
+- **`901194a`'s figures under faults and the surge say only that it collapsed.** Once it had, the unanswered scans overwhelmed the load's machine too, which fell up to a minute behind.
+- **Ten minutes under every kind of fault** ran on the plain coast, on 8 cores (seed 7808). It had 28 faults, five of which took the majority. Of 75 million reports none was lost, 10,147 finals recomputed bit for bit, and no id or report was in two tracks of a revision.
+  Pictures were back 7 s after all three nodes had been down, and 0.6% of timely reports were refused. With one machine failing, the worst picture took 2.1 s, and a revision 4.8 s.
+- **Six of the seven fault runs gave findings,** over 481 million reports, and kept 17 rows of 18. The audit of the one that collapsed was still fetching its unseen finals when we gave the machines back. Its nodes were all ready 40 s after the load ended.
+- **The row of alerts' lists broke in all six, on every node.** The load raises about 42 alerts a second, and a sector keeps 8,192 ended ones of a kind. A node's 15 s of looking found about 3,000 more, of some 26,000, and it said so with `complete_from_ms`.
+  Asked for 30 s from early in the run, it gave 14 alerts. Why reading checkpoints takes that long is not traced.
+- **Only counted,** at worst in a run: 15 changes of id without `was`, and 205 track-seconds missing from finals, of 8.4 million.
+- **The bottleneck is processor time.** The machines were 73 to 83% busy in the fault runs, and a node that is catching up competes with the sites' resent scans. In the collapse all three were 92 s or more behind, and answered every scan with 503.
+
+The service changed after `86ead06`, in the tracker. On `25f3c72` only the small clusters ran again: 406 faults on three and five nodes (seeds 7911 to 7932) kept every row. Nothing has run at full load for more than 630 s: our one longer run was spoiled by a second load.
 
 ## What the checks found
 
@@ -18,16 +58,18 @@ The first version's runs, the checker's early mistakes and the reviews of its te
   revisions 7 to 9). With both mended, 1,000 seeds have none. We cannot say which of the two the checker met.
 - **Leaving out live steps in a hurry left reports unread.** `351ec8c` let overloaded replicas skip four live steps in five. A report that came 9 s late could then close before any had read it, so revision 9 listed the label's older one:
   3 times in 45 million sources, with weights up to 0.019. The faults on small clusters did not show it, since those are never overloaded. It took the strait on one core a node. `53775f0` mends it.
-- **After ten minutes of the hard load no node could list all the alerts,** even when idle. Four of six gave up within 3 s, as history's error was dropped. The row of alerts had excused that. `9f84339` reads them from checkpoints.
+- **After ten minutes of the hard load no node could list all the alerts,** even when idle. Four of six gave up within 3 s, as history's error was dropped. The row of alerts had excused that. `9f84339` reads them from checkpoints, **which was not enough.**
 - **Replaying ran no faster than real time on 4 cores,** so outages added up, and an empty disk twice found the log trimmed past what it had just copied. [restart](restart.md) has what was done.
 
-## Every run before the last check
+## Every run before those
 
 Newest first, and once each. *Cores* are those of each of three virtual machines 15 ms apart, under the hard load. Their network takes half a core of each or more, and their speeds differ: one set (\*) lost up to 15% of its time to its host.
 *Checked* runs also read every second from every node, and one old picture every 3 s; the others measure only deadlines. *Small* clusters are those of `coastpic faults`. Delays are the 99th percentile unless called worst.
 
 | commit | where | seed | faults | result |
 | --- | --- | --- | --- | --- |
+| `87193c2` to `86ead06` | small: 3 nodes; 5 nodes | 7661 to 7676, 7901 to 7904; 7691, 7692 | 888 | every row kept |
+| `980a0a3` | the strait, one core a node, checked, 200 s | 7681, 7684 | 3 outages, a freeze and an empty disk in each | every row kept, with hurries that left out 4 and 10 seconds |
 | `1a13a1e` | the strait, one core a node, checked, 200 s | 7681, 7683 | 3 outages, a freeze and an empty disk in each | every row kept |
 | `60c35db` | the same, `+late`, 170 s | 7682 | the same | every row kept, by luck |
 | `5ff0ae8` | the same, 200 s | 7681 | the same | **one row broken three times,** by the hurry |
@@ -82,7 +124,7 @@ A picture is kept as its digest, its tracks' ids and places, and 16 bytes for ea
 
 **Sources go to a file.** Nine minutes of the first version's plain coast peaked at 13.5 GiB and 2 cores, and took three minutes to audit. The hard load's revisions have more sources, and 420 s of it died on 32 GiB.
 **We took the record for the cause, and were wrong.** With the sources in a file, 0.7 GB a minute, two audits of 620 s still died, though the record was by then under 5 GB. The recomputation of finals never called `Cut.Prepare`,
-so its sector kept every memory that it had ever had: 10 MB for each second of the strait alone. One line mended that. We had measured a run of 60 s, which was too short to show it.
+so its sector kept every memory that it had ever had: 10 MB for each second of the strait alone. One line mended that: 630 s now take 14 GiB, and 6 to 9 minutes to audit on 8 cores, mostly in reading the exports. We had measured a run of 60 s, which was too short to show it.
 
 **The audit comes after the load,** and not beside it. That would be quicker, but an export read early says nothing of a report that a later fault loses, and it would load the nodes whose deadlines are being measured.
 
