@@ -24,7 +24,7 @@ The machines' network takes about 0.75 of a core of each. `901194a` ran earlier 
 | timely reports refused | 0 | **0.019%** | 69% |
 | ready after a restart; an empty disk | 10 s; 30 s | 4 to **14 s; 43 s,** serving after 25 | up to 224 s; 209 s |
 | memory | 2 GiB | **5.1** | 14.6 |
-| **Ten outages,** 615 s: pictures back | 8 s | **7 to 37 s** in two runs. **The third had none from its eighth outage on** | 53 s or more, and seldom after the third |
+| **Ten outages,** 615 s: pictures back | 8 s | **7 to 37 s** in two runs. **The third collapsed at its eighth outage** | 53 s or more, and seldom after the third |
 | timely reports refused | 4% | 3.5% and **5.7%;** the third not known | 97% |
 | memory | 2.5 GiB | **5.4** | 3.4 |
 | **Twice the reports for a minute:** picture | goes on | 836 ms, and late in 2 seconds | late in 71 seconds |
@@ -38,10 +38,10 @@ The seeds were 7621, 7821 and 7921 with no fault, one more for the surge, 7801 t
 - **Ten minutes under every kind of fault** ran on the plain coast, on 8 cores (seed 7808). It had 28 faults, five of which took the majority. Of 75 million reports none was lost, 10,147 finals recomputed bit for bit, and no id or report was in two tracks of a revision.
   Pictures were back 7 s after all three nodes had been down, and 0.6% of timely reports were refused. With one machine failing, the worst picture took 2.1 s, and a revision 4.8 s.
 - **Six of the seven fault runs gave findings,** over 481 million reports, and kept 17 rows of 18. The audit of the one that collapsed was still fetching its unseen finals when we gave the machines back. Its nodes were all ready 40 s after the load ended.
-- **The row of alerts' lists broke in all six, on every node.** The load raises about 42 alerts a second, and a sector keeps 8,192 ended ones of a kind. A node's 15 s of looking found about 3,000 more, of some 26,000, and it said so with `complete_from_ms`.
+- **The row of alerts' lists broke in all six, on every node.** The load raises about 42 alerts a second, and a sector keeps 8,192 ended ones of a kind. A node's 15 s of looking found up to 3,900 more, of some 26,000, and it said so with `complete_from_ms`.
   Asked for 30 s from early in the run, it gave 14 alerts. Why reading checkpoints takes that long is not traced.
 - **Only counted,** at worst in a run: 15 changes of id without `was`, and 205 track-seconds missing from finals, of 8.4 million.
-- **The bottleneck is processor time.** The machines were 73 to 83% busy in the fault runs, and a node that is catching up competes with the sites' resent scans. In the collapse all three were 92 s or more behind, and answered every scan with 503.
+- **The bottleneck is processor time.** The machines were 73 to 83% busy in the fault runs, and a node that is catching up competes with the sites' resent scans. In the collapse, the node that we looked at was 92 s behind, and answered every scan with 503.
 
 The service changed after `86ead06`, in the tracker. On `25f3c72` only the small clusters ran again: 406 faults on three and five nodes (seeds 7911 to 7932) kept every row. Nothing has run at full load for more than 630 s: our one longer run was spoiled by a second load.
 
