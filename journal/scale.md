@@ -1,12 +1,40 @@
 # Scale: from one coast to ten
 
-**Outcome.** Twelve sectors carry ten coasts from a cold start, with no report lost and no picture over 2 s, on 20 machines of **eight** cores.
-**The limits are missed:** picture p99 was 0.60 s against 0.5, and the limit allows only four cores a machine. The bottleneck is the strait's sector, which has twice a coast's reports.
+**Outcome.** **Ten coasts do not fit on 20 machines of four cores.** In one run every machine but one was full, and 35% of the consoles' pictures never came. No acknowledged report was lost, and no timely one refused.
+On 20 machines of **eight** cores, no picture took over 1.3 s, and p99 was 0.60 s against a limit of 0.5. The bottleneck is processor time: the nodes want about 66 cores, and four-core machines gave them 54.
+**1,000 sites on machines of their own [were not run](#what-was-not-run).**
 
 ## The problem
 
 Ten coasts are 1,000 sites, 120,000 vessels, 1.2 million reports a second and 4,000 consoles. One strait holds 10,000 of the vessels, and a quarter of the consoles watch it.
 They should fit on 20 machines of four cores, from a cold start, with a picture p99 of 0.5 s, and 2 s through one failure. [The first version](#the-first-version) needed 32, and two minutes to find the strait.
+
+## Ten coasts on four cores: missed
+
+`25f3c72` ran once, with seed 4301, on 20 virtual machines of four cores, from empty disks. The load had five of eight cores, which were 40% busy. All else was as [below](#ten-coasts-on-eight-cores).
+The leader of the strait's sector was killed at 45 s, and started again at 51.
+
+| | limit | measured |
+| --- | --- | --- |
+| picture | p99 0.5 s | **p50 3.7 s; 69,868 of 200,000 missed,** and 74% of the strait's |
+| through the kill | 2 s | **missed,** as in every second before it |
+| final | 12 s | **p50 12.0 s; 235 of 3,200 not there after 15 s** |
+| acknowledgement p50 / p99 / worst | | 92 / 830 / 2,261 ms |
+| `retry`; timely reports refused | | 0.22%; none of 60 million |
+| the tally | all | all 82,901,670 acknowledged reports, once and unchanged |
+| versions that went back; finals whose digests differed by 70 s | none | none; none |
+| the killed node ready | 10 s | **45 s after its start,** when the load was over |
+| a node's peak memory | | 2,372 to 6,735 MiB |
+| cores for 100,000 reports a second | | 4.4, which is what they could get, and not what they needed |
+| the strait's honesty | | **not scored** |
+
+**The whole cluster is short of processor time, and not only the strait.** Before the kill, 18 of the 20 machines were 85 to 89% busy, with 4 to 8% more stolen by other tenants, and another lost 19% in that way.
+A node got 2.3 to 2.8 cores, 53.5 in all. Most of the rest goes to these machines' network, a tunnel that runs on their own cores.
+At 42 s, 16 of the 36 replicas were stalled, in eight sectors, and among them all three of the strait's and of the next largest. In four profiles, tracking took 41 to 46%, history 7 to 13%, HTTP 9 to 13% and the garbage collector 5 to 11%.
+So moving replicas cannot help: the cluster began two moves by itself, and finished only one before the kill. We expect about 30 such machines to carry the quiet sectors, but have not tried. The strait's needs larger ones, or dividing.
+
+**The strait could not be scored in the time that we had.** While the tally read its exports, `check history` waited 90 s for the first old picture, and gave up. Alone, it had not got past the third second after 70 s.
+We did not trace why old pictures were so slow. Every replica was current again when we looked, two minutes after the load. One coast was not run on these machines, so the rise in cost from one to ten is unknown.
 
 ## Ten coasts on eight cores
 
@@ -24,6 +52,11 @@ Each run measures 50 s after 20 s of warm-up, at 1.21 million reports a second, 
 - In seed 42 the killed node was current 10 s after its start.
 
 A profile of a node of the strait gives tracking about 45%, history 18%, the garbage collector 9% and alerts 6%.
+
+## What was not run
+
+We asked for 1,000 machines, one for each site, and could not get them. A smaller form, with 1,000 processes on 200 machines over links of 30 to 600 ms, was prepared, and dropped because machines were still scarce.
+So this version has not been tried with that many separate sites over bad links. `coastpic load --shares 1000` is ready for it: a share needs 0.09 core and 420 MB.
 
 ## Why there is a tally
 
