@@ -3,6 +3,7 @@ package archive
 import (
 	"context"
 	"os"
+	"sync"
 	"testing"
 	"time"
 
@@ -68,10 +69,14 @@ func TestTheScrubAdvancesWhileEveryStepIsLate(t *testing.T) {
 	w := newWorld(t, 1)
 	w.run(20)
 	r := w.replicas[0]
-	go repeat(t.Context(), time.Millisecond, func(ctx context.Context) {
-		_ = r.config.Queue.Spread(ctx, deadline.In(-time.Second), func() { time.Sleep(100 * time.Millisecond) })
+	var tasks sync.WaitGroup
+	t.Cleanup(tasks.Wait) // before the world's own cleanup takes the archive away
+	tasks.Go(func() {
+		repeat(t.Context(), time.Millisecond, func(ctx context.Context) {
+			_ = r.config.Queue.Spread(ctx, deadline.In(-time.Second), func() { time.Sleep(100 * time.Millisecond) })
+		})
 	})
 	w.eventually("a late step", func() bool { return r.config.Queue.Lateness() > 0 })
-	go r.scrub(t.Context())
+	tasks.Go(func() { r.scrub(t.Context()) })
 	w.eventually("the end of a pass", func() bool { return r.status().ScrubbedMs > 0 })
 }
