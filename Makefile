@@ -2,7 +2,7 @@
 # The files in make/ add the targets of single parts.
 
 .DEFAULT_GOAL := build
-.PHONY: help build test lint lint-go lint-proto format test-go fuzz clean
+.PHONY: help build test lint lint-go lint-proto format test-go test-long fuzz clean
 
 GOLANGCI_LINT := .tools/golangci-lint-v2.15.0
 BUF := .tools/buf-v1.75.0
@@ -12,7 +12,7 @@ BUF := .tools/buf-v1.75.0
 RACY := ^coastpic/(client|internal/(cluster|feed|offline|recording|site|trial/load))
 # The log's simulation has one goroutine for each run, and only slows under the race detector.
 RACY_PACKAGES = $(shell go list ./... | grep -E '$(RACY)' | grep -v /log/consensus)
-GO_TEST := go test -count=1 -timeout 9m
+GO_TEST := go test -count=1 -timeout 40m
 FUZZ_TIME ?= 20s
 
 help: ## List the targets
@@ -21,7 +21,7 @@ help: ## List the targets
 build: ## Build bin/coastpic
 	CGO_ENABLED=0 go build -o bin/coastpic ./cmd/coastpic
 
-test: lint test-go ## Check formatting, lint, and run every test
+test: lint test-go ## Check formatting, lint, and run every test but the long ones
 
 lint: lint-go lint-proto ## Check formatting and lint
 
@@ -41,6 +41,10 @@ test-go: ## Run the Go tests alone
 	@make/install-missing cc:build-essential curl:curl ps:procps
 	$(GO_TEST) $(filter-out $(RACY_PACKAGES),$(shell go list ./...)); plain=$$?; \
 	$(GO_TEST) -race $(RACY_PACKAGES) && exit $$plain
+
+test-long: ## Run the tests on real nodes that take long, or that flood one
+	@make/install-missing curl:curl ps:procps taskset:util-linux
+	make/long-tests
 
 fuzz: ## Run each fuzz test for FUZZ_TIME
 	@grep -rE --include='*_test.go' -o '^func Fuzz\w+' . | while IFS=': ' read -r file _ name; do \

@@ -1,7 +1,6 @@
 package live_test
 
 import (
-	"flag"
 	"os"
 	"path/filepath"
 	"slices"
@@ -11,8 +10,6 @@ import (
 	"coastpic/api"
 	"coastpic/internal/trial/rig"
 )
-
-var long = flag.Bool("long", false, "run the tests that take minutes of the clock")
 
 // After 150 s the first reports are in no log, and a node that starts has only its files to know repeats by.
 func TestALateRestartStillKnowsRepeats(t *testing.T) {

@@ -1,0 +1,131 @@
+// What the page says must be true, against three real nodes.
+import { expect, type Page } from "@playwright/test";
+import type { Sites } from "../src/cluster/messages";
+import { Cluster } from "./cluster";
+import { freshness, test, vesselCard } from "./fixtures";
+import { centre, coast, Stage } from "./stage";
+
+let cluster: Cluster;
+
+test.beforeEach(async () => {
+  cluster = await Cluster.up(coast);
+});
+
+test.afterEach(() => cluster.stop());
+
+/** Sends every site's scan each second. It returns the way to stop. */
+function report(scan: (site: string) => { time_ms: number; tracks: object[] }): () => void {
+  const timer = setInterval(() => {
+    for (const { id: site } of coast.sites) {
+      cluster.request("/v1/scans", cluster.manifest.site_tokens[site], "POST", { site, ...scan(site) }).catch(() => {}); // another follows
+    }
+  }, 1000);
+  return () => clearInterval(timer);
+}
+
+const still = (sigmaM: number) => ({
+  ...{ label: "1", ...centre, ve: 0, vn: 0, existence: 0.99 },
+  cov: [sigmaM ** 2, 0, 0, 0, sigmaM ** 2, 0, 0, 0.25, 0, 0.25],
+});
+
+test("the badge does not say Live while every report is refused", async ({ page }) => {
+  test.fail(); // W-6
+  let behindMs = 0;
+  const stop = report(() => ({ time_ms: Date.now() - behindMs, tracks: [still(20)] }));
+  try {
+    await cluster.open(page, `at=${centre.lat},${centre.lon},12`);
+    behindMs = 15_000; // the links have a backlog, or the sites' clocks are wrong
+    await expect(page.getByTestId("tally")).toHaveText("0 vessels");
+    await page.waitForTimeout(10_000);
+    const { sites } = await cluster.json<Sites>("/v1/sites");
+    expect(sites.every(({ counts }) => counts.late > 15)).toBe(true);
+    expect.soft(sites.map(({ state }) => state)).not.toContain("ok");
+    await expect(freshness(page)).not.toContainText("Live", { timeout: 5000 });
+  } finally {
+    stop();
+  }
+});
+
+test("a vessel's card shows no note of another vessel whose id it lists as a former one", async ({ page }) => {
+  test.fail(); // W-7
+  const stage = new Stage(cluster);
+  const write = async (method: string, path: string, body?: object) => {
+    const response = await cluster.request(path, cluster.manifest.operator_token, method, body);
+    expect(response.status).toBe(200);
+    return response.json();
+  };
+  const count = () => expect.poll(async () => (await cluster.tracks()).length);
+  try {
+    stage.actors.set("one", { ...centre, ve: 1, sites: ["radar-1", "radar-2"] });
+    stage.actors.set("other", { ...centre, lat: centre.lat + 0.003, ve: 1, sites: ["radar-1", "radar-2"] });
+    await count().toBe(2);
+    await page.waitForTimeout(16_000); // until their ids are settled
+    const merge = await write("POST", "/v1/tracks/merge", {
+      tracks: (await cluster.tracks()).map(({ id }) => ({ id })),
+    });
+    await count().toBe(1);
+    const [host] = await cluster.tracks();
+    await write("POST", `/v1/acts/${merge.id}/undo`);
+    await count().toBe(2);
+    const other = (await cluster.tracks()).find(({ id }) => id !== host.id)?.id;
+    await write("PUT", `/v1/tracks/${other}/note`, { text: "Cleared by customs" });
+    expect((await cluster.request(`/v1/tracks/${host.id}/note`)).status).toBe(404);
+
+    const notes = page.waitForResponse(/\/v1\/notes/);
+    await cluster.open(page, `at=${centre.lat},${centre.lon},15&vessel=${host.id}`);
+    await notes;
+    await expect(vesselCard(page)).toContainText("Last measured");
+    await page.waitForTimeout(2000);
+    await expect(vesselCard(page)).not.toContainText("Cleared by customs", { timeout: 3000 });
+  } finally {
+    stage.stop();
+  }
+});
+
+/** The chart without the numbers in its margin. */
+const photograph = async (page: Page) =>
+  (await page.getByRole("application").screenshot({ mask: [page.locator(".banners, .margin-notes")] })).toString("hex");
+
+test("an ellipse that is far larger than its symbol is drawn at any zoom", async ({ page }) => {
+  test.fail(); // W-23
+  const stop = report((site) => ({
+    time_ms: Date.now(),
+    tracks: site === "ais-1" ? [{ ...still(3000), mmsi: 235000001 }] : [],
+  }));
+  try {
+    for (const zoom of [9.1, 8.9]) {
+      await page.goto("about:blank");
+      await cluster.open(page, `at=${centre.lat},${centre.lon},${zoom}`);
+      await page.getByRole("tab", { name: "Display" }).click();
+      const painted = async () => {
+        await page.waitForTimeout(2500);
+        return photograph(page);
+      };
+      const withEllipses = await painted();
+      await page.screenshot({ path: test.info().outputPath(`${zoom}.png`) });
+      await page.getByRole("checkbox", { name: /ellipse|uncertainty/i }).uncheck();
+      expect(withEllipses !== (await painted()), `an ellipse 15 km across is drawn at zoom ${zoom}`).toBe(true);
+    }
+  } finally {
+    stop();
+  }
+});
+
+test("a note that could not be saved says so, though the operator has turned to another vessel", async ({ page }) => {
+  test.fail(); // W-19
+  const stage = new Stage(cluster);
+  try {
+    stage.actors.set("one", { ...centre, ve: 0, sites: ["radar-1", "radar-2"] });
+    await expect.poll(async () => (await cluster.tracks()).length).toBe(1);
+    await cluster.open(page, `at=${centre.lat},${centre.lon},13`, cluster.manifest.operator_token);
+    await page.getByRole("application").click();
+    await page.getByRole("button", { name: "Write a note" }).click();
+    await page.getByLabel("Note, for").fill("Armed: do not board");
+    await page.route("**/note", (route) => route.abort()); // as while the sector has no majority
+    await page.getByRole("button", { name: "Save the note" }).click();
+    await page.getByRole("application").click({ position: { x: 100, y: 600 } });
+    await expect(page.getByText(/may not be saved/)).toBeVisible({ timeout: 30_000 });
+  } finally {
+    stage.stop();
+  }
+});

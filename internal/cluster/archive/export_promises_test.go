@@ -1,0 +1,116 @@
+package archive
+
+import (
+	"errors"
+	"os"
+	"slices"
+	"testing"
+
+	"coastpic/api"
+	"coastpic/internal/cluster/archive/shelf"
+	"coastpic/internal/cluster/archive/table"
+	"coastpic/internal/known"
+)
+
+func (r *testReplica) exportedBetween(fromMs, toMs int64) (reports []api.LoggedReport, err error) {
+	err = r.Reports(r.world.Context(), table.Selection{FromMs: fromMs, ToMs: toMs, Within: anywhere}, func(report *api.LoggedReport) error {
+		reports = append(reports, *report)
+		return nil
+	})
+	return reports, err
+}
+
+// runOnTime logs one scan a second, with no repeats and nothing late.
+func (w *world) runOnTime(seconds int, eachSecond func()) {
+	for range seconds {
+		w.append(w.nowMs+100, scan("a", w.nowMs))
+		eachSecond()
+		w.nowMs += 1000
+	}
+	w.run(0)
+}
+
+// history.md, when every copy of a stretch is damaged: "exports of its times answer 503; the rest work".
+func TestOneDamagedSealStopsOnlyTheExportsOfItsOwnTimes(t *testing.T) {
+	known.Bug(t, "H-18")
+	w := newWorld(t, 1)
+	r := w.replicas[0]
+	w.runOnTime(400, func() {})
+	w.trim()
+	w.flipBit(r.shelf.Path(beginMs, shelf.SealFile), 0) // the first of its hour
+	if _, err := r.exportedBetween(w.nowMs-10_000, w.nowMs); err != nil {
+		t.Errorf("an export of the last ten seconds, six minutes after that stretch, gives: %v", err)
+	}
+}
+
+// A site whose clock is a year ahead is refused, but is logged. It must not make every export read every file.
+func TestASiteWithAWrongClockDoesNotMakeAnExportReadAllHistory(t *testing.T) {
+	known.Bug(t, "H-16")
+	const yearMs = 365 * 86_400_000
+	w := newWorld(t, 1)
+	r := w.replicas[0]
+	w.runOnTime(600, func() {
+		wrong := scan("b", w.nowMs)
+		wrong.Scan.TimeMs += yearMs
+		w.append(w.nowMs+200, wrong)
+	})
+	w.trim()
+	// Each file that is read costs the full coast 90 MB. To see which are, the old ones are emptied.
+	var opened, all int
+	for startMs := range r.shelf.From(0) {
+		if all++; startMs > w.nowMs-120_000 {
+			continue
+		}
+		path := r.shelf.Path(startMs, shelf.TableFile)
+		content, err := os.ReadFile(path)
+		w.must(errors.Join(err, os.Truncate(path, 0)))
+		if _, err := r.exportedBetween(w.nowMs-10_000, w.nowMs); err != nil {
+			opened++
+		}
+		w.must(os.WriteFile(path, content, 0o600))
+	}
+	if opened > 0 {
+		t.Errorf("an export of the last ten seconds reads %d older files of %d, which have no report of those times", opened, all)
+	}
+}
+
+// promises.md: "An export holds everything acknowledged before it, as sent, or fails", and a late report is kept.
+func TestAnExportDoesNotLeaveOutALateReportInSilence(t *testing.T) {
+	known.Bug(t, "H-17")
+	w := newWorld(t, 3)
+	r := w.replicas[2]
+	w.runOnTime(50, func() {})
+	r.stop()
+	w.runOnTime(70, func() {})
+	w.append(w.nowMs, scan("b", beginMs+5000))
+	w.runOnTime(200, func() {})
+	w.trim()
+	r.start()
+	r.follow()
+	// It has yet to copy what it missed, and for half a second its peers do not answer.
+	w.replicas[0].stop()
+	w.replicas[1].stop()
+	got, err := r.exportedBetween(beginMs+5000, beginMs+5000)
+	if err == nil && !slices.ContainsFunc(got, func(l api.LoggedReport) bool { return l.Verdict == api.Late }) {
+		t.Errorf("the export succeeds with %d reports of 8, and without the late ones", len(got))
+	}
+}
+
+// A replica starts again inside its process when it stands down, or loses its place in the log. It is then some seconds behind.
+func TestAnExportDoesNotEndEarlyWhenItsReplicaStartsAgain(t *testing.T) {
+	known.Bug(t, "H-17")
+	w := newWorld(t, 1)
+	r := w.replicas[0]
+	w.runOnTime(40, func() {})
+	listed := 0
+	err := r.Reports(t.Context(), table.Selection{FromMs: 0, ToMs: endOfTime, Within: anywhere}, func(*api.LoggedReport) (err error) {
+		if listed++; listed == 1 {
+			r.state, r.next, err = r.Recover(t.Context())
+			w.must(err)
+		}
+		return nil
+	})
+	if err == nil && listed != len(w.logged) {
+		t.Errorf("the export succeeds with %d of the %d reports that were acknowledged before it", listed, len(w.logged))
+	}
+}

@@ -1,0 +1,322 @@
+package desk
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"maps"
+	"net/http"
+	"net/http/httptest"
+	"slices"
+	"strings"
+	"testing"
+
+	"coastpic/api"
+	"coastpic/internal/alerts"
+	"coastpic/internal/coast"
+	"coastpic/internal/known"
+	"coastpic/internal/sector"
+	"coastpic/internal/trail"
+)
+
+const dutyStartMs = 1_800_000_000_000
+
+// dutyNode holds real sectors, with a history that is whole and answers at once: a checkpoint every 15 s, and every second's step.
+type dutyNode struct {
+	*testing.T
+	layout  *coast.Layout
+	sectors []*sector.Sector
+	cuts    []map[int64]*sector.Cut
+	second  int
+	reports func(site string, second int) []api.Report
+	silent  map[string]bool
+	handler http.Handler
+
+	raised     map[string]api.Alert // every alert, as its step last gave it
+	recomputed int                  // seconds that history was asked for
+	refusing   int                  // the number, from 1, of a sector whose log takes no act
+	meanwhile  func()               // is called once, after the next act is logged
+}
+
+func newDutyNode(t *testing.T, sitesPerSector int, reports func(site string, second int) []api.Report) *dutyNode {
+	n := &dutyNode{T: t, reports: reports, raised: map[string]api.Alert{}, layout: coast.NewLayout(coast.Coast{
+		Bounds: coast.Bounds{West: -1, South: 50, East: 1, North: 51}, SitesPerSector: sitesPerSector, SitesPerRegion: 1,
+		Sites: []coast.Site{{ID: "west", Kind: coast.AIS, Lat: 50.5, Lon: -0.5, RangeM: 30_000}, {ID: "east", Kind: coast.AIS, Lat: 50.5, Lon: 0.5, RangeM: 30_000}},
+	})}
+	for i := range n.layout.Sectors {
+		n.sectors, n.cuts = append(n.sectors, sector.New(n.layout, i)), append(n.cuts, map[int64]*sector.Cut{})
+	}
+	d, mux := New(n, func() *coast.Layout { return n.layout }), http.NewServeMux()
+	for _, routes := range []map[string]http.HandlerFunc{d.Reads(), d.Writes()} {
+		for pattern, handler := range routes {
+			mux.HandleFunc(pattern, handler)
+		}
+	}
+	n.handler = mux
+	return n
+}
+
+func (n *dutyNode) nowMs() int64 { return dutyStartMs + 1000*int64(n.second) }
+
+func (n *dutyNode) run(seconds int) {
+	for range seconds {
+		n.second++
+		if d, agreed := n.sectors[0].NextDivision(); agreed && d.AtMs <= n.nowMs() {
+			n.layout, n.sectors, n.cuts = n.layout.Divided(d), append(n.sectors, n.sectors[0].Heir()), append(n.cuts, map[int64]*sector.Cut{})
+			// both halves have the history of the whole
+			maps.Copy(n.cuts[1], n.cuts[0])
+		}
+		for i, s := range n.sectors {
+			for _, site := range n.layout.Coast.Sites {
+				if !n.silent[site.ID] {
+					s.Apply(n.nowMs(), sector.Record{Scan: &api.Scan{Site: site.ID, TimeMs: n.nowMs(), Tracks: n.reports(site.ID, n.second)}})
+				}
+			}
+			for _, cut := range slices.Concat(s.Apply(n.nowMs()+100, sector.Record{}).Cuts, s.Apply(n.nowMs()+500, sector.Record{}).Cuts) {
+				if cut.Prepare(); cut.Watched() {
+					n.cuts[i][cut.TimeMs] = cut
+					_, changed := cut.Watch()
+					for _, alert := range changed {
+						n.raised[alert.ID] = alert
+					}
+				}
+			}
+		}
+	}
+}
+
+func (n *dutyNode) Watched(_ context.Context, index int, _ bool) (*sector.Cut, error) {
+	return n.cuts[index][n.nowMs()], nil
+}
+
+func (n *dutyNode) WatchAfter(_ context.Context, index int, timeMs int64) (memory *alerts.Memory, _ error) {
+	if cut := n.cuts[index][(timeMs+1000+14_999)/15_000*15_000-1000]; cut != nil {
+		memory, _ = cut.Watch()
+	}
+	return memory, nil
+}
+
+func (n *dutyNode) Past(_ context.Context, index int, timeMs int64) (*sector.Cut, error) {
+	if index == 0 {
+		n.recomputed++
+	}
+	return n.cuts[index][timeMs], nil
+}
+
+func (*dutyNode) Sightings(context.Context, int, trail.Question) ([]trail.Sighting, error) {
+	return nil, nil
+}
+
+func (*dutyNode) AskPeer(context.Context, *http.Request, int, string) (*http.Response, error) {
+	return nil, errors.New("there is no peer")
+}
+
+func (n *dutyNode) Act(w http.ResponseWriter, r *http.Request, index int, act api.Act) (api.Act, bool) {
+	if n.refusing == index+1 {
+		http.Error(w, `{"error": "it may or may not have been logged"}`, http.StatusServiceUnavailable)
+		return act, false
+	}
+	act.ID, act.By = r.Header.Get("Idempotency-Key"), "jo"
+	act.EffectMs = n.sectors[index].Apply(n.nowMs()+600, sector.Record{Act: &act}).Receipt.EffectMs
+	n.run(1)
+	if meanwhile := n.meanwhile; meanwhile != nil {
+		n.meanwhile = nil
+		meanwhile()
+	}
+	return act, true
+}
+
+func (n *dutyNode) ask(line, body string) (status int, got reply) {
+	method, path, _ := strings.Cut(line, " ")
+	recorder := httptest.NewRecorder()
+	n.handler.ServeHTTP(recorder, httptest.NewRequest(method, path, strings.NewReader(body)))
+	_ = json.Unmarshal(recorder.Body.Bytes(), &got)
+	return recorder.Code, got
+}
+
+func (n *dutyNode) must(line, body string) reply {
+	n.Helper()
+	status, got := n.ask(line, body)
+	if status != http.StatusOK {
+		n.Fatalf("%s: %d %s", line, status, got.Error)
+	}
+	return got
+}
+
+func dutyShip(label string, mmsi uint32, lat, lon float64) api.Report {
+	return api.Report{Label: label, MMSI: mmsi, Existence: 0.99, State: api.State{Lat: lat, Lon: lon, Cov: [10]float64{0: 100, 4: 100, 7: 0.04, 9: 0.04}}}
+}
+
+// dutyChurn has some ships lie 200 m apart about the western site, and as many about the eastern.
+func dutyChurn(ships int) func(string, int) []api.Report {
+	return func(site string, _ int) (reports []api.Report) {
+		first, lon := 0, -0.7
+		if site == "east" {
+			first, lon = ships, 0.3
+		}
+		for k := range ships {
+			reports = append(reports, dutyShip(fmt.Sprint(k), uint32(235_000_000+first+k), 50.4+0.002*float64(k/50), lon+0.003*float64(k%50)))
+		}
+		return reports
+	}
+}
+
+// flood raises an alert for each ship each second, by drawing a zone for a second. One alert in each second lasts much longer.
+func (n *dutyNode) flood(seconds, longS int) {
+	put := func(id string, polygon [][2]float64) {
+		n.sectors[0].Apply(n.nowMs()+600, sector.Record{Act: &api.Act{ID: "put " + id, Kind: api.PutZone, Operation: api.Operation{Zone: &api.Zone{ID: id, Polygon: polygon}}}})
+	}
+	remove := func(id string) {
+		n.sectors[0].Apply(n.nowMs()+600, sector.Record{Act: &api.Act{ID: "remove " + id, Kind: api.RemoveZone, Operation: api.Operation{Zone: &api.Zone{ID: id}}}})
+	}
+	for second := range seconds {
+		put(fmt.Sprint("brief ", second), [][2]float64{{-1, 50}, {1, 50}, {1, 51}, {-1, 51}})
+		remove(fmt.Sprint("brief ", second-1))
+		if longS > 0 {
+			put(fmt.Sprint("long ", second), [][2]float64{{-0.701, 50.399}, {-0.699, 50.399}, {-0.699, 50.401}, {-0.701, 50.401}})
+			remove(fmt.Sprint("long ", second-longS))
+		}
+		n.run(1)
+	}
+	remove(fmt.Sprint("brief ", seconds-1))
+}
+
+// check holds a list against the alerts that the steps raised in its range.
+func (n *dutyNode) check(query string, wanted func(api.Alert) bool) {
+	n.Helper()
+	n.recomputed = 0
+	list, listed := n.must("GET /v1/alerts?"+query, ""), map[string]bool{}
+	want, twice, unended := 0, 0, 0
+	for _, alert := range n.raised {
+		if wanted(alert) {
+			want++
+		}
+	}
+	for _, alert := range list.Alerts {
+		if listed[alert.ID] {
+			twice++
+		}
+		if listed[alert.ID] = true; alert.EndedMs != n.raised[alert.ID].EndedMs {
+			unended++
+		}
+	}
+	if len(listed) != want || twice+unended > 0 || list.CompleteFromMs != 0 {
+		n.Errorf("?%s lists %d of %d alerts, %d twice, and %d as open that have ended. complete_from_ms is %d. History recomputed %d seconds",
+			query, len(listed), want, twice, unended, list.CompleteFromMs, n.recomputed)
+	}
+}
+
+// It is ten minutes at 42 alerts a second. It needs no load: one alert in 43 that lasts four minutes is enough.
+func TestEveryAlertIsListedWhenSomeLastLong(t *testing.T) {
+	known.Bug(t, "W-20")
+	for _, longS := range []int{0, 230} {
+		n := newDutyNode(t, 0, dutyChurn(21))
+		n.run(5)
+		n.flood(600, longS)
+		n.check("from_ms=0", func(api.Alert) bool { return true })
+	}
+}
+
+// The evidence export asks like this.
+func TestAnOldRangeOfAlertsSaysWhichHaveEnded(t *testing.T) {
+	known.Bug(t, "W-20")
+	n := newDutyNode(t, 0, dutyChurn(21))
+	n.run(5)
+	n.must("PUT /v1/zones/range", everywhere)
+	toMs := n.nowMs()
+	n.run(700)
+	n.must("DELETE /v1/zones/range", "")
+	n.run(20)
+	n.flood(250, 0)
+	n.check(fmt.Sprint("from_ms=0&to_ms=", toMs), func(a api.Alert) bool { return a.RaisedMs <= toMs })
+}
+
+func TestADivisionListsNoAlertTwice(t *testing.T) {
+	known.Bug(t, "W-20")
+	n := newDutyNode(t, 0, dutyChurn(21))
+	n.run(5)
+	n.flood(250, 0)
+	n.sectors[0].Apply(n.nowMs()+600, sector.Record{Act: &api.Act{ID: "divide", Kind: api.Divide, Sector: "s1"}})
+	n.run(40)
+	n.check("from_ms=0", func(api.Alert) bool { return true })
+}
+
+// A ship gets a note in the west, sails out of range, and comes in again in the east.
+func TestANoteFollowsItsMMSIIntoAnotherSector(t *testing.T) {
+	known.Bug(t, "W-15")
+	for name, sitesPerSector := range map[string]int{"one sector": 0, "two sectors": 1} {
+		n := newDutyNode(t, sitesPerSector, func(site string, second int) []api.Report {
+			switch {
+			case site == "west" && second < 40:
+				return []api.Report{dutyShip("1", 235_000_001, 50.5, -0.3)}
+			case site == "east" && second > 1500:
+				return []api.Report{dutyShip("7", 235_000_001, 50.5, 0.3)}
+			}
+			return nil
+		})
+		n.run(20)
+		n.must("PUT /v1/tracks/"+n.cuts[0][n.nowMs()].LiveTracks()[0].ID+"/note", `{"text": "crew is armed"}`)
+		n.run(1520)
+		id := n.cuts[len(n.cuts)-1][n.nowMs()].LiveTracks()[0].ID
+		if status, got := n.ask("GET /v1/tracks/"+id+"/note", ""); got.Text != "crew is armed" {
+			t.Errorf("%s: the ship is back as %s, and its note is %d %s", name, id, status, got.Error)
+		}
+	}
+}
+
+// The eastern sector loses its majority between the desk's question and its write.
+func TestAZoneThatIsListedIsInForce(t *testing.T) {
+	known.Bug(t, "W-11")
+	n := newDutyNode(t, 1, dutyChurn(1))
+	n.run(20)
+	n.refusing = 2
+	if status, _ := n.ask("PUT /v1/zones/range", `{"polygon": [[0.2, 50.3], [0.4, 50.3], [0.4, 50.5], [0.2, 50.5]]}`); status != http.StatusServiceUnavailable {
+		t.Fatalf("the write got %d", status)
+	}
+	n.refusing = 0
+	n.run(60)
+	zones, acts, list := n.must("GET /v1/zones", ""), n.must("GET /v1/acts", ""), n.must("GET /v1/alerts", "")
+	if len(zones.Zones) > 0 && len(zones.MissingSectors) == 0 && len(list.Alerts) == 0 {
+		t.Errorf("%d zone and %d act are listed with no sector missing, a ship has lain in the zone for a minute, and there is no alert", len(zones.Zones), len(acts.Acts))
+	}
+}
+
+// A desk watches only the eastern waters. Their site falls silent, and then so does the western.
+func TestADeskIsToldThatItsWatersAreBlind(t *testing.T) {
+	known.Bug(t, "W-18")
+	n := newDutyNode(t, 0, dutyChurn(1))
+	n.run(20)
+	for _, silent := range []map[string]bool{{"east": true}, {"west": true}, {"east": true, "west": true}} {
+		n.silent = silent
+		n.run(90)
+		for site, box := range map[string]string{"west": "-1,50,0,51", "east": "0,50,1,51"} {
+			open := slices.ContainsFunc(n.must("GET /v1/alerts?kind=blind&bbox="+box, "").Alerts, func(a api.Alert) bool { return a.EndedMs == 0 })
+			if silent[site] && !open {
+				t.Errorf("the silent sites are %v, and the waters about %s have no open alert", silent, site)
+			}
+		}
+	}
+}
+
+// The ship never leaves the western sector. It is out of range for a while, and comes back under a new id.
+func TestARemovedNoteStaysRemoved(t *testing.T) {
+	known.Bug(t, "W-15")
+	for name, sitesPerSector := range map[string]int{"one sector": 0, "two sectors": 1} {
+		n := newDutyNode(t, sitesPerSector, func(site string, second int) []api.Report {
+			if site == "west" && (second < 40 || second > 600) {
+				return []api.Report{dutyShip(fmt.Sprint(second/600), 235_000_001, 50.5, -0.3)}
+			}
+			return nil
+		})
+		path := func() string { return "/v1/tracks/" + n.cuts[0][n.nowMs()].LiveTracks()[0].ID + "/note" }
+		n.run(20)
+		first := path()
+		n.must("PUT "+first, `{"text": "suspected of smuggling"}`)
+		n.run(620)
+		n.must("PUT "+path(), `{"text": ""}`)
+		if _, got := n.ask("GET "+first, ""); got.Text != "" || len(n.must("GET /v1/notes", "").Notes) > 0 {
+			t.Errorf("%s: the note was removed, and its former id gives %q. The notes are %+v", name, got.Text, n.must("GET /v1/notes", "").Notes)
+		}
+	}
+}

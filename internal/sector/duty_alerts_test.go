@@ -1,0 +1,166 @@
+package sector_test
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+
+	"coastpic/api"
+	"coastpic/internal/known"
+)
+
+// An MMSI that begins with 99 is a buoy's. Anybody can type one into a transponder.
+func TestAVesselUnderWayWithABuoysMMSIRaisesAlerts(t *testing.T) {
+	known.Bug(t, "W-8")
+	for _, mmsi := range []int{235_000_001, 992_350_001, 999_999_999} {
+		f := newDuty(t)
+		f.reports = func(site string, second int) []api.Report {
+			switch {
+			case dutyRadar(site):
+				return dutyReports(second, "1,e=-600,ve=10", "2,e=600,ve=-5")
+			case site == "ais":
+				return dutyReports(second, fmt.Sprint("1,e=-600,ve=10,mmsi=", mmsi), "2,e=600,ve=-5,mmsi=235000002")
+			}
+			return nil
+		}
+		f.run(2)
+		f.act(api.PutZone, api.Operation{Zone: dutyBox("range", -400, -500, 0, 500)})
+		f.run(75)
+		if zone, collision := len(f.alerts(api.AlertZone)), len(f.alerts(api.AlertCollision)); zone != 1 || collision != 1 {
+			t.Errorf("MMSI %d crosses a zone at 19 knots, head on to a ship, under three radars: %d zone alerts and %d of collision", mmsi, zone, collision)
+		}
+	}
+}
+
+func TestACraftThatCrossesAZoneBetweenTwoStepsRaisesAnAlert(t *testing.T) {
+	known.Bug(t, "W-8")
+	for _, c := range []struct {
+		widthM  float64
+		hurried bool
+	}{{100, false}, {12, false}, {90, true}} {
+		f := newDuty(t)
+		f.reports = func(site string, second int) []api.Report {
+			if dutyRadar(site) {
+				return dutyReports(second, "1,e=-584,ve=20,sigma=3")
+			}
+			return nil
+		}
+		f.run(2)
+		f.act(api.PutZone, api.Operation{Zone: dutyBox("boom", 0, -500, c.widthM, 500)})
+		f.run(18)
+		f.hurried = c.hurried
+		f.run(20)
+		f.hurried = false
+		f.run(20)
+		if len(f.alerts(api.AlertZone)) != 1 {
+			t.Errorf("a craft at 39 knots went straight through a zone %.0f m wide (in a hurry: %v), and raised no alert", c.widthM, c.hurried)
+		}
+	}
+}
+
+func TestOneSiteCannotHideACollisionThatOthersSee(t *testing.T) {
+	known.Bug(t, "W-16")
+	for _, heap := range []int{0, 1100} {
+		f := newDuty(t)
+		f.reports = func(site string, second int) (reports []api.Report) {
+			switch {
+			case dutyRadar(site):
+				return dutyReports(second, "1,e=-900,ve=12", "2,e=600,ve=-8")
+			case site == "ais":
+				return dutyReports(second, "1,e=-900,ve=12,mmsi=235000001", "2,e=600,ve=-8,mmsi=235000002")
+			}
+			for k := range heap {
+				reports = append(reports, dutyReports(second, fmt.Sprintf("%d,e=%d,n=%d,sigma=2,ve=12,mmsi=%d", k, -900+k%110*9, -530+k/110*9, 236_000_000+k))...)
+			}
+			return reports
+		}
+		f.run(80)
+		one, other := f.trackOf("a", "1").ID, f.trackOf("a", "2").ID
+		if !slices.ContainsFunc(f.alerts(api.AlertCollision), func(a api.Alert) bool { return slices.Contains(a.Tracks, one) && slices.Contains(a.Tracks, other) }) {
+			t.Errorf("four sites saw two ships meet head on, and there was no alert, since a fifth put %d tracks 500 m to the south", heap)
+		}
+	}
+}
+
+func TestBlindWaterStaysOnTheListThroughAnUpgrade(t *testing.T) {
+	known.Bug(t, "W-10")
+	f := newDuty(t)
+	f.reports = func(string, int) []api.Report { return nil }
+	f.run(20)
+	f.silent["far-ais"] = true
+	f.run(60)
+	before := f.alerts(api.AlertBlind)
+	if len(before) != 1 || before[0].EndedMs != 0 {
+		t.Fatalf("before the upgrade the alerts are %s", asJSON(before))
+	}
+	f.upgrade()
+	f.run(300)
+	if after := f.alerts(api.AlertBlind); after[len(after)-1].EndedMs != 0 {
+		t.Errorf("the site has been silent for six minutes, and after an upgrade at second 80 the alerts are %s", asJSON(after))
+	}
+}
+
+func TestASiteThatHasNeverSpokenLeavesBlindWater(t *testing.T) {
+	known.Bug(t, "W-18")
+	f := newDuty(t)
+	f.reports, f.silent["far-ais"] = func(string, int) []api.Report { return nil }, true
+	f.run(300)
+	if len(f.alerts(api.AlertBlind)) == 0 {
+		t.Error("a site that no other covers has been silent for five minutes, and there is no alert")
+	}
+}
+
+func TestASwitchOffStaysOpenThroughAnUpgradeOrASkip(t *testing.T) {
+	known.Bug(t, "W-10")
+	for name, event := range map[string]func(*duty){
+		"nothing": func(*duty) {}, "an upgrade": (*duty).upgrade, "a skip": func(f *duty) { f.act(api.Skip, api.Operation{}) },
+	} {
+		f := newDuty(t)
+		f.reports = func(site string, second int) []api.Report {
+			switch {
+			case dutyRadar(site):
+				return dutyReports(second, "1,ve=5")
+			case site == "ais" && second < 40:
+				return dutyReports(second, "1,ve=5,mmsi=235000001,status=0")
+			}
+			return nil
+		}
+		f.run(150)
+		if len(f.alerts(api.AlertAISOff)) != 1 {
+			t.Fatal("the switch-off raised nothing")
+		}
+		event(f)
+		f.run(120)
+		if all := f.alerts(api.AlertAISOff); all[len(all)-1].EndedMs != 0 {
+			t.Errorf("after %s the ship is as dark as before, its track has the MMSI %d, and its alert has ended", name, f.trackOf("a", "1").MMSI)
+		}
+	}
+}
+
+// Two ships shave past each other, the watch acknowledges the caution, and they keep company. Then one turns into the other.
+func TestACloseQuartersCautionDoesNotHideALaterCollisionCourse(t *testing.T) {
+	known.Bug(t, "W-2")
+	f := newDuty(t)
+	f.reports = func(site string, second int) []api.Report {
+		other := "2,e=-400,n=40,ve=10,sigma=3" // overtakes, and from second 80 keeps 40 m abeam
+		if second >= 80 {
+			other = "2,n=40,ve=5,sigma=3"
+		}
+		if second >= 200 { // sheers, to meet the first at second 220
+			other = "2,n=440,ve=5,vn=-2,sigma=3"
+		}
+		switch {
+		case dutyRadar(site):
+			return dutyReports(second, "1,ve=5,sigma=3", other)
+		case site == "ais":
+			return dutyReports(second, "1,ve=5,sigma=3,mmsi=235000001", other+",mmsi=235000002")
+		}
+		return nil
+	}
+	f.run(70)
+	f.act(api.Acknowledge, api.Operation{Alert: f.alerts(api.AlertCollision)[0].ID})
+	f.run(150)
+	if all := f.alerts(api.AlertCollision); !slices.ContainsFunc(all, func(a api.Alert) bool { return a.Rank == api.Warning && a.Acknowledged == nil }) {
+		t.Errorf("the two have collided, and the only alerts are %s", asJSON(all))
+	}
+}

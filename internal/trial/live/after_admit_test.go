@@ -1,0 +1,149 @@
+package live_test
+
+import (
+	"context"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"coastpic/internal/known"
+	"coastpic/internal/trial/rig"
+)
+
+// exportedBy counts the reports that one node exports, and says why if it cannot.
+func exportedBy(t *testing.T, c *rig.Cluster, node int) string {
+	ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
+	defer cancel()
+	count := 0
+	for _, region := range regions {
+		reports, err := c.Client(c.ConsoleToken, node).Reports(ctx, region, sailedMs-60_000, time.Now().UnixMilli()+5000)
+		if err != nil {
+			return fmt.Sprintf("fails: %q", err)
+		}
+		count += len(reports)
+	}
+	return fmt.Sprint(count, " reports")
+}
+
+// "A missing node may return at any time." What admit gave up may be lost, but nothing that was acknowledged after it.
+func TestANodeThatReturnsAfterAnAdmitAnswersAsTheOthersDo(t *testing.T) {
+	takesLong(t)
+	t.Parallel()
+	known.Bug(t, "L-7")
+	c := rig.Start(t, sound, 3)
+	c.Kill(2)
+	givenUp := startTraffic(t, c)
+	givenUp.awaitMore(t, 4*35) // n1 and n2 close a stretch or two that n3 has never had
+	givenUp.stop()
+	c.Kill(0, 1)
+
+	// Two of three are gone, so one of their folders is started on an empty disk, as docs/administration.md says.
+	if err := os.RemoveAll(c.Nodes[1].DataDir); err != nil {
+		t.Fatal(err)
+	}
+	c.Restart(1, 2)
+	time.Sleep(2 * time.Second)
+	coastpic(t, "admit", "--config", filepath.Join(c.Dir, "n3", "node.yaml"), "--accept-loss")
+	c.AwaitReady(1, 2)
+	later := startTraffic(t, c)
+	later.awaitMore(t, 4*45)
+
+	later.stop()
+
+	c.Restart(0)
+	c.AwaitReady(0)
+	time.Sleep(10 * time.Second) // for the nodes to copy history from each other
+	agree := func() error {
+		exports := []string{exportedBy(t, c, 0), exportedBy(t, c, 1), exportedBy(t, c, 2)}
+		if len(slices.Compact(slices.Clone(exports))) > 1 || strings.HasPrefix(exports[0], "fails") {
+			return fmt.Errorf("the exports at n1, n2 and n3 are:\n  %s", strings.Join(exports, "\n  "))
+		}
+		return nil
+	}
+	if err := holdsWithin(20*time.Second, agree); err != nil {
+		t.Fatalf("%v%s", err, readinessOf(t, c, 0, 1, 2))
+	}
+	checkKept(t, c, 0, later.scans())
+}
+
+// "No other replica has what it has lost: admit". The history is whole, and so is most of what was acknowledged.
+func TestALoneNodeServesAgainAfterDamageAndAnAdmit(t *testing.T) {
+	takesLong(t)
+	t.Parallel()
+	known.Bug(t, "L-7")
+	c := rig.Start(t, sound, 1)
+	traffic := startTraffic(t, c)
+	traffic.awaitMore(t, 4)
+	inHistory := traffic.scans()
+	traffic.awaitMore(t, 4*35)
+	traffic.stop()
+	c.Kill(0)
+	damageManifests(t, c, 0)
+	c.Restart(0)
+	time.Sleep(3 * time.Second)
+	t.Log("before admit:", readinessOf(t, c, 0))
+	coastpic(t, "admit", "--config", filepath.Join(c.Dir, "n1", "node.yaml"), "--accept-loss")
+	if err := holdsWithin(40*time.Second, func() error { return acceptsScanAged(c, 0, 0) }); err != nil {
+		t.Fatalf("%v%s", err, readinessOf(t, c, 0))
+	}
+	checkKept(t, c, 0, inHistory)
+}
+
+// Promise 1. An admit gives up what the absent nodes hold. It does not make two of five a majority.
+func TestAfterAnAdmitTwoOfFiveReplicasAcknowledgeNothing(t *testing.T) {
+	t.Parallel()
+	known.Bug(t, "L-10")
+	c := rig.Start(t, sound, 5, "--replicas", "5")
+	passForRebooted(t, c, 0, 1, 2, 3, 4) // a power cut, which n4 and n5 do not survive
+	c.Restart(0, 1, 2)
+	coastpic(t, "admit", "--config", filepath.Join(c.Dir, "n1", "node.yaml"), "--accept-loss")
+	c.AwaitReady(0, 1, 2)
+	c.Kill(2)
+	if holdsWithin(10*time.Second, func() error { return acceptsScanAged(c, 0, 0, 1) }) == nil {
+		t.Errorf("a scan is accepted on two disks of five%s", readinessOf(t, c, 0, 1))
+	}
+	c.Restart(2)
+	rig.Await(t, "three of five to accept a scan", func() error { return acceptsScanAged(c, 0, 0, 1, 2) })
+}
+
+// "Damaged ones stay in log/set-aside until next time." Here they are the only copy.
+func TestLogsThatWereSetAsideOutlastARestart(t *testing.T) {
+	t.Parallel()
+	known.Bug(t, "L-2")
+	c := rig.Start(t, sound, 1)
+	if err := acceptsScanAged(c, 0, 0); err != nil {
+		t.Fatal(err)
+	}
+	c.Kill(0)
+	damageManifests(t, c, 0)
+	for start := range 3 {
+		c.Restart(0)
+		time.Sleep(3 * time.Second)
+		c.Kill(0)
+		kept := false
+		_ = filepath.WalkDir(c.Nodes[0].DataDir, func(path string, _ fs.DirEntry, err error) error {
+			kept = kept || filepath.Base(path) == "mark"
+			return err
+		})
+		if !kept {
+			t.Fatalf("after start %d, the damaged logs are gone", start+1)
+		}
+	}
+}
+
+// damageManifests spoils a node's store, and leaves a file in it by which it can be known.
+func damageManifests(t *testing.T, c *rig.Cluster, node int) {
+	t.Helper()
+	store := filepath.Join(c.Nodes[node].DataDir, "log", "store")
+	paths, _ := filepath.Glob(filepath.Join(store, "MANIFEST-*"))
+	for _, path := range append(paths, filepath.Join(store, "mark")) {
+		if err := os.WriteFile(path, []byte("not what it was, by a long way"), 0o600); err != nil {
+			t.Fatal(err)
+		}
+	}
+}

@@ -1,0 +1,205 @@
+package live_test
+
+import (
+	"bytes"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"net/http"
+	"os"
+	"path/filepath"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"coastpic/api"
+	"coastpic/internal/cluster/launch"
+	"coastpic/internal/known"
+	"coastpic/internal/trial/rig"
+)
+
+// dutyWrite sends one request under an Idempotency-Key.
+func dutyWrite(c *rig.Cluster, node int, token, key, line, body string) (status int, answer []byte) {
+	method, path, _ := strings.Cut(line, " ")
+	request := must(http.NewRequest(method, c.Nodes[node].URL+path, strings.NewReader(body)))
+	request.Header.Set("Authorization", "Bearer "+token)
+	request.Header.Set("Idempotency-Key", key)
+	response, err := (&http.Client{Timeout: 20 * time.Second}).Do(request)
+	if err != nil {
+		return 0, []byte(err.Error())
+	}
+	defer response.Body.Close()
+	answer, _ = io.ReadAll(response.Body)
+	return response.StatusCode, bytes.TrimSpace(answer)
+}
+
+// dutyTracks waits until the vessels of startTraffic have ids that last.
+func dutyTracks(t *testing.T, c *rig.Cluster) (tracks []api.Track) {
+	startTraffic(t, c).awaitMore(t, 4*17)
+	for _, region := range regions {
+		tracks = append(tracks, decode[api.Picture](t, c.Get(0, "/v1/regions/"+region+"/pictures/latest")).Tracks...)
+	}
+	return tracks
+}
+
+// dutyLattice is a scan of still vessels 200 m apart, away from those of startTraffic.
+func dutyLattice(site string, first, count int, describe func(k int, r *api.Report)) *api.Scan {
+	scan := &api.Scan{Site: site, TimeMs: time.Now().UnixMilli()}
+	for k := first; k < first+count; k++ {
+		r := api.Report{Label: fmt.Sprint("x", k), Existence: 0.99, State: api.State{
+			Lat: 50.34 + 0.0018*float64(k/300), Lon: -0.45 + 0.003*float64(k%300), Cov: [10]float64{0: 100, 4: 100, 7: 0.04, 9: 0.04},
+		}}
+		describe(k, &r)
+		scan.Tracks = append(scan.Tracks, r)
+	}
+	return scan
+}
+
+// Two operators' programs each number their requests from 1.
+func TestAWriteThatIsConfirmedIsSavedWhateverItsKey(t *testing.T) {
+	t.Parallel()
+	known.Bug(t, "W-12")
+	c := rig.Start(t, sound, 3)
+	tracks := dutyTracks(t, c)
+	_, issued := c.Request(2, http.MethodPost, "/v1/credentials", c.AdminToken, []byte(`{"role": "operator", "name": "ben"}`))
+	other := decode[struct{ Token string }](t, issued).Token
+	if status, text := dutyWrite(c, 0, c.OperatorToken, "1", "PUT /v1/zones/south", southernZone); status != http.StatusOK {
+		t.Fatalf("%d %s", status, text)
+	}
+	path := "/v1/tracks/" + tracks[0].ID + "/note"
+	status, text := dutyWrite(c, 2, other, "1", "PUT "+path, `{"text": "crew is armed"}`)
+	if again, read := c.Request(2, http.MethodGet, path, c.ConsoleToken, nil); status == http.StatusOK && again != http.StatusOK {
+		t.Errorf("the note was answered %d %s, and reading it gives %d %s", status, text, again, read)
+	}
+	status, text = dutyWrite(c, 2, c.AdminToken, "1", "POST /v1/sites/west/quarantine", "")
+	if sites := c.Get(2, "/v1/sites"); status == http.StatusOK && !bytes.Contains(sites, []byte(`"quarantined"`)) {
+		t.Errorf("the administrator's quarantine was answered %d %s, and no site is in quarantine", status, text)
+	}
+}
+
+// The first answer was lost, as when a node dies, and the console sends the same request to the next node.
+func TestARetryOfAnActThatWasSavedSaysSo(t *testing.T) {
+	takesLong(t)
+	t.Parallel()
+	known.Bug(t, "W-12")
+	c := rig.Start(t, sound, 3)
+	tracks := dutyTracks(t, c)
+	administer(t, c, http.MethodPut, "/v1/zones/south", southernZone)
+	requests := [][2]string{
+		{"DELETE /v1/zones/south", ""},
+		{"POST /v1/tracks/merge", fmt.Sprintf(`{"tracks": [{"id": %q}, {"id": %q}]}`, tracks[0].ID, tracks[1].ID)},
+	}
+	for key, request := range requests {
+		first, _ := dutyWrite(c, 0, c.OperatorToken, fmt.Sprint("key-", key), request[0], request[1])
+		time.Sleep(2 * time.Second)
+		if second, text := dutyWrite(c, 1, c.OperatorToken, fmt.Sprint("key-", key), request[0], request[1]); first != http.StatusOK || second != http.StatusOK {
+			t.Errorf("%s gets %d, and its retry %d %s", request[0], first, second, text)
+		}
+	}
+}
+
+// For some seconds one site reports vessels with long names, within all its limits. It is then put in quarantine.
+func TestAnUpgradeGoesThroughWhateverTheWatchHolds(t *testing.T) {
+	takesLong(t)
+	t.Parallel()
+	known.Bug(t, "W-13")
+	program, c := otherRules(t), rig.Start(t, sound, 3)
+	added := decode[struct{ Token string }](t, administer(t, c, http.MethodPut, "/v1/sites/rogue", `{"kind": "ais", "lat": 50.4, "lon": 0, "range_m": 60000}`))
+	traffic := startTraffic(t, c)
+	random := rand.New(rand.NewPCG(1, 1))
+	text := func() string {
+		letters := make([]byte, 256)
+		for i := range letters {
+			letters[i] = byte('(' + random.IntN('z'-'('))
+		}
+		return string(letters)
+	}
+	for part := range 4 {
+		scan := dutyLattice("rogue", 2048*part, 2048, func(k int, r *api.Report) {
+			r.MMSI, r.Status, r.Particulars = uint32(236_000_000+k), api.Some[uint8](6), &api.Particulars{Name: text(), CallSign: text(), Destination: text()}
+		})
+		if counts := post(t, c.Client(added.Token), scan); counts.Accepted != 2048 {
+			t.Fatalf("the scan gets %+v", counts)
+		}
+		time.Sleep(1500 * time.Millisecond)
+	}
+	administer(t, c, http.MethodPost, "/v1/sites/rogue/quarantine", "")
+	traffic.awaitMore(t, 4*20)
+	traffic.stop()
+
+	dutyUpgradeInTurn(t, c, program)
+}
+
+func dutyUpgradeInTurn(t *testing.T, c *rig.Cluster, program string) {
+	for node := range c.Nodes {
+		upgrade(c, program, syscall.SIGTERM, node)
+		time.Sleep(8 * time.Second)
+	}
+	rig.Await(t, "the new rules to take over", func() error { return launch.Ready(t.Context(), c.Nodes[0].URL) })
+}
+
+// One node's watch goes wrong, as bad memory or a bad build would make it. A final that differed would stand the node down.
+func TestANodeWhoseAlertsDifferDoesNotServeThem(t *testing.T) {
+	takesLong(t)
+	t.Parallel()
+	known.Bug(t, "W-22")
+	deaf := rig.BuildWith(t, map[string][]byte{
+		must(filepath.Abs("../../alerts/deaf.go")): []byte("package alerts\n\nfunc init() { detectors = nil }\n"),
+	})
+	c := rig.Start(t, sound, 3)
+	traffic := startTraffic(t, c)
+	upgrade(c, deaf, syscall.SIGTERM, 2)
+	c.AwaitReady(2)
+	dutyWrite(c, 0, c.OperatorToken, "south", "PUT /v1/zones/south", southernZone)
+	rig.Await(t, "n1 to list an alert", func() error {
+		if len(decode[lists](t, c.Get(0, "/v1/alerts?kind=zone")).Alerts) == 0 {
+			return os.ErrNotExist
+		}
+		return nil
+	})
+	traffic.awaitMore(t, 4*30)
+	if status, text := c.Request(2, http.MethodGet, "/v1/alerts?kind=zone", c.ConsoleToken, nil); status == http.StatusOK && len(decode[lists](t, text).Alerts) == 0 {
+		t.Errorf("n1 has listed an alert for 30 s, and n3 answers %s. Its /readyz has the error %v", bytes.TrimSpace(text), launch.Ready(t.Context(), c.Nodes[2].URL))
+	}
+}
+
+func TestMergesSplitsAndUndosOutlastFaultsAndAnUpgrade(t *testing.T) {
+	takesLong(t)
+	t.Parallel()
+	known.Bug(t, "W-5")
+	program, c := otherRules(t), rig.Start(t, sound, 3)
+	tracks := dutyTracks(t, c)
+	merge := func(a, b api.Track) string {
+		return decode[api.Act](t, administer(t, c, http.MethodPost, "/v1/tracks/merge", fmt.Sprintf(`{"tracks": [{"id": %q}, {"id": %q}]}`, a.ID, b.ID))).ID
+	}
+	merge(tracks[0], tracks[1])
+	merge(tracks[2], tracks[3])
+	undone, source := merge(tracks[4], tracks[5]), tracks[6].Sources[0]
+	administer(t, c, http.MethodPost, "/v1/tracks/"+tracks[6].ID+"/split", fmt.Sprintf(`{"reports": [{"site": %q, "label": %q, "time_ms": %d}]}`, source.Site, source.Label, source.TimeMs))
+	administer(t, c, http.MethodPost, "/v1/acts/"+undone+"/undo", "")
+	check := func(when string) {
+		c.AwaitReady(0, 1, 2)
+		timeMs := thisSecondMs() + 8000
+		time.Sleep(18 * time.Second)
+		for node := range c.Nodes {
+			if shown := len(tracksAt(t, c, node, timeMs)); shown != vessels-2+1 {
+				t.Errorf("%s, %s shows %d tracks of %d vessels, with two merges and a split in force", when, c.Nodes[node].Name, shown, vessels)
+			}
+		}
+	}
+	wiped := leader(t, c, 0)
+	c.Kill(wiped)
+	must(0, os.RemoveAll(c.Nodes[wiped].DataDir))
+	c.Restart(wiped)
+	check("after the leader has lost its disk")
+	c.Kill(0, 1, 2)
+	time.Sleep(15 * time.Second)
+	c.Restart(0, 1, 2)
+	check("after an outage")
+	upgrade(c, program, syscall.SIGTERM, 0)
+	upgrade(c, program, syscall.SIGTERM, 1)
+	c.AwaitReady(0, 1)
+	upgrade(c, program, syscall.SIGTERM, 2)
+	check("after an upgrade")
+}

@@ -1,0 +1,117 @@
+package live_test
+
+import (
+	"fmt"
+	"math"
+	"net/http"
+	"os/exec"
+	"slices"
+	"strings"
+	"sync"
+	"syscall"
+	"testing"
+	"time"
+
+	"coastpic/api"
+	"coastpic/internal/known"
+	"coastpic/internal/trial/rig"
+)
+
+// The new program has been installed, and the power fails before the nodes have been restarted. A beacon has been heard each second.
+func TestAnUpgradeByAPowerCutKeepsEveryDistressAlert(t *testing.T) {
+	takesLong(t)
+	t.Parallel()
+	known.Bug(t, "W-10")
+	program, c := otherRules(t), rig.Start(t, sound, 3)
+	for k := range 15 {
+		post(t, c.Client(c.SiteTokens["east"]), dutyLattice("east", 10*k, 1, func(_ int, r *api.Report) { r.MMSI = uint32(972_000_000 + k) }))
+		time.Sleep(time.Second)
+	}
+	before := decode[lists](t, c.Get(0, "/v1/alerts?kind=distress")).Alerts
+	if len(before) == 0 {
+		t.Fatal("the beacons raised nothing")
+	}
+	c.Signal(syscall.SIGKILL, 0, 1, 2)
+	time.Sleep(15 * time.Second)
+	for node := range c.Nodes {
+		c.Nodes[node].Command[0] = program
+	}
+	c.AwaitGone(0, 1, 2)
+	c.Restart(0, 1, 2)
+	c.AwaitReady(0, 1, 2)
+	time.Sleep(5 * time.Second)
+	after, all := decode[lists](t, c.Get(0, "/v1/alerts?kind=distress")).Alerts, len(before)
+	gone := slices.DeleteFunc(before, func(was api.Alert) bool {
+		return slices.ContainsFunc(after, func(is api.Alert) bool { return is.Reason == was.Reason })
+	})
+	if len(gone) > 0 {
+		t.Errorf("%d of %d emergencies that nobody had acknowledged are gone, such as %q", len(gone), all, gone[0].Reason)
+	}
+}
+
+// A program moves one zone, such as the limit of a drifting slick, 400 times.
+func TestAnUpgradeGoesThroughThoughAZoneWasOftenRedrawn(t *testing.T) {
+	takesLong(t)
+	t.Parallel()
+	known.Bug(t, "W-13")
+	const programs, times, corners = 20, 20, 2000
+	program, c := otherRules(t), rig.Start(t, sound, 3)
+	var tasks sync.WaitGroup
+	for p := range programs {
+		tasks.Go(func() {
+			for k := p * times; k < (p+1)*times; k++ {
+				var polygon []string
+				for corner := range corners {
+					sin, cos := math.Sincos(2*math.Pi*float64(corner)/corners + float64(k))
+					polygon = append(polygon, fmt.Sprintf("[%v,%v]", 0.1*cos, 50.4+0.05*sin))
+				}
+				rig.Await(t, "the zone to be saved", func() error {
+					if status, text := dutyWrite(c, k%3, c.OperatorToken, fmt.Sprint(k), "PUT /v1/zones/slick", `{"polygon": [`+strings.Join(polygon, ",")+`]}`); status != http.StatusOK {
+						return fmt.Errorf("%d %s", status, text)
+					}
+					return nil
+				})
+			}
+		})
+	}
+	tasks.Wait()
+	dutyUpgradeInTurn(t, c, program)
+	if zones := decode[lists](t, c.Get(0, "/v1/zones")).Zones; len(zones) != 1 {
+		t.Errorf("there are %d zones", len(zones))
+	}
+}
+
+// The whole cluster is lost, and is rebuilt from its backup with the program of the day. That may refuse the backup, for its rules.
+func TestARestoreUnderNewRulesKeepsWhatPeopleDid(t *testing.T) {
+	takesLong(t)
+	t.Parallel()
+	known.Bug(t, "W-9")
+	program, c, backup := otherRules(t), rig.Start(t, sound, 3), t.TempDir()
+	traffic := startTraffic(t, c)
+	administer(t, c, http.MethodPut, "/v1/zones/south", southernZone)
+	administer(t, c, http.MethodPut, "/v1/sites/added", `{"kind": "radar", "lat": 50.3, "lon": 0.3, "range_m": 60000}`)
+	administer(t, c, http.MethodPost, "/v1/sites/added/quarantine", "")
+	traffic.awaitMore(t, 4*50)
+	traffic.stop()
+	coastpic(t, "backup", "--dir", c.Nodes[0].DataDir, "--to", backup)
+	c.Kill(0, 1, 2)
+	for node := range c.Nodes {
+		removeData(t, c, node)
+		said, err := exec.Command(program, "restore", "--from", backup, "--dir", c.Nodes[node].DataDir).CombinedOutput()
+		if err != nil && strings.Contains(string(said), "rules") {
+			return
+		} else if err != nil {
+			t.Fatalf("%v: %s", err, said)
+		}
+		c.Nodes[node].Command[0] = program
+	}
+	c.Restart(0, 1, 2)
+	c.AwaitReady(0, 1, 2)
+	if zones := decode[lists](t, c.Get(0, "/v1/zones")).Zones; len(zones) != 1 {
+		t.Errorf("the zones are %+v", zones)
+	}
+	type site struct{ ID, State string }
+	if sites := decode[struct{ Sites []site }](t, c.Get(0, "/v1/sites")).Sites; !slices.Contains(sites, site{"added", "quarantined"}) {
+		t.Errorf("a site was added and put in quarantine, and the sites are %v", sites)
+	}
+}

@@ -1,0 +1,172 @@
+package feed
+
+import (
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"coastpic/internal/known"
+	"coastpic/internal/trial/scenario"
+	"coastpic/internal/trial/score"
+	"coastpic/internal/trial/simulate"
+)
+
+// wantPromiseFive scores a scenario, given as the text of its file, and holds revision 0 and the final to promise 5 of
+// docs/promises.md: an ANEES of at most 1, and 98.5% of vessels inside their 99% ellipse. It allows no gross error either.
+// Each run is a function of its seed, so a failure is never chance.
+func wantPromiseFive(t *testing.T, text string, seeds ...uint64) {
+	t.Helper()
+	holdToPromiseFive(t, text, 0, seeds...)
+}
+
+func holdToPromiseFive(t *testing.T, text string, mostGross int, seeds ...uint64) {
+	t.Helper()
+	path := filepath.Join(t.TempDir(), "scenario.yaml")
+	if err := os.WriteFile(path, []byte(text), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	for _, seed := range seeds {
+		simulator := must(simulate.New(must(scenario.Load(path)), simulate.Options{Seed: seed}))
+		for _, revision := range must(Simulated(t.Context(), simulator, score.Options{}, func() {})).Revisions {
+			tracks := &revision.Strata[score.All].Tracks
+			if tracks.PositionANEES() > 1 || tracks.Coverage() < 0.985 || tracks.Gross > mostGross {
+				t.Errorf("seed %d, %s: ANEES %.2f, %.1f%% inside the 99%% ellipse, %d gross errors",
+					seed, revision.Name, tracks.PositionANEES(), 100*tracks.Coverage(), tracks.Gross)
+			}
+		}
+	}
+}
+
+// A third of the sites relay each other and multiply, as in wrong-relay, but on a coast whose radars leave gaps.
+func TestMultiplyingLoopsLeaveASparseCoastConsistent(t *testing.T) {
+	known.Bug(t, "T-1")
+	wantPromiseFive(t, `
+extends: patchy
+relays: {loops: 2}
+faults:
+  - {kind: multiplying_relay, count: 2, size: [1, 1.2]}
+`, 3, 4)
+}
+
+// One tracker hangs in the 50th second. The audit says so, and says that its reports are left out.
+func TestAHungTrackerLeavesASparseCoastConsistent(t *testing.T) {
+	known.Bug(t, "T-4")
+	wantPromiseFive(t, `
+extends: patchy
+faults:
+  - {kind: frozen, count: 1, from_s: 50}
+`, 5, 8)
+}
+
+// The same where the site has only two vessels under way.
+func TestAHungTrackerWithFewVesselsLeavesTheCoastConsistent(t *testing.T) {
+	known.Bug(t, "T-4")
+	wantPromiseFive(t, `
+extends: patchy
+faults:
+  - {kind: frozen, count: 1, from_s: 50}
+`, 10)
+}
+
+// On this seed one of the two receivers is in the loop, and the other comes to understate four times.
+func TestAReceiverThatUnderstatesBesideALoopIsCaught(t *testing.T) {
+	known.Bug(t, "T-7")
+	wantPromiseFive(t, "extends: wrong-strait\n", 16)
+}
+
+// A loop carries a fast craft's old fix straight on for a minute.
+func TestAnOldFixThatALoopCarriesOnIsNoGrossError(t *testing.T) {
+	known.Bug(t, "T-1")
+	wantPromiseFive(t, "extends: wrong-all\n", 321, 331)
+}
+
+// On each seed a spoofed broadcast sails 600 m from its ship, where six radars see nothing. The few gross errors that are
+// allowed are for the seconds in which it lies on another vessel's echo.
+func TestAnOldBondDoesNotVouchForAnUnseenBroadcast(t *testing.T) {
+	known.Bug(t, "T-5")
+	holdToPromiseFive(t, "extends: attack-all\n", 14, 8001, 8003)
+}
+
+const (
+	quietCoast = `
+duration_s: 300
+sea: {length_m: 16000, width_m: 6000, harbours: 0}
+strait: {length_m: 5000, width_m: 3000}
+fleet: {vessels: 11, dark_share: 0.7}
+radars: {count: 8}
+cameras: {count: 1}
+receivers: {count: 1}
+relays: {loops: 1}
+`
+	darkCoast = `
+sea: {length_m: 16000, width_m: 6000, harbours: 0}
+strait: {length_m: 5000, width_m: 3000, vessels: 40}
+fleet: {vessels: 40, dark_share: 1}
+relays: {loops: 1}
+`
+	oneLoop = "faults: [{kind: multiplying_relay, count: 1, size: [1, 1.2]}]\n"
+)
+
+// Eleven vessels are one fewer than the audit judges a site on.
+func TestAMultiplyingLoopLeavesAQuietCoastConsistent(t *testing.T) {
+	known.Bug(t, "T-2")
+	wantPromiseFive(t, quietCoast+oneLoop, 1, 4, 5)
+}
+
+func TestSitesThatUnderstateLeaveAQuietCoastConsistent(t *testing.T) {
+	known.Bug(t, "T-2")
+	wantPromiseFive(t, quietCoast+"faults: [{kind: understated, count: 2, size: [2, 100]}]\n", 5, 6)
+}
+
+// Three radars are in the loop. The others are honest, and see the same 80 vessels.
+func TestALoopOfRadarsLeavesADarkCoastConsistent(t *testing.T) {
+	known.Bug(t, "T-1")
+	wantPromiseFive(t, darkCoast+"radars: {count: 4}\n"+oneLoop, 1, 5)
+	wantPromiseFive(t, darkCoast+"radars: {count: 6}\n"+oneLoop, 1, 7)
+}
+
+// The fault of wrong-relay, where ships have hulls and trackers are of several makes.
+func TestAMultiplyingLoopAmongHullsLeavesTheCoastConsistent(t *testing.T) {
+	known.Bug(t, "T-1")
+	wantPromiseFive(t, "extends: small+hulls\n"+oneLoop, 1, 5)
+}
+
+// Every site is honest. No vessel broadcasts, so nothing proves to the tracker that ships have hulls.
+func TestLongShipsAreInsideTheirEllipsesWhereNoneBroadcasts(t *testing.T) {
+	known.Bug(t, "T-8")
+	wantPromiseFive(t, "extends: hulls"+strings.Replace(quietCoast, "dark_share: 0.7", "dark_share: 1", 1), 4)
+}
+
+// After a minute ten fixes leap by 150 to 2,000 m. No vessel can, so no radar is needed to tell.
+func TestABroadcastThatLeapsIsNotBelieved(t *testing.T) {
+	known.Bug(t, "T-5")
+	wantPromiseFive(t, `
+extends: patchy
+deceits: [{spoofers: 10, offset_m: [150, 2000], from_s: 60}]
+`, 3)
+}
+
+// The contract: a track is `disputed` if its broadcast disagrees with radar. Here five radars see each vessel up to 290 m from its fix.
+func TestASlowSpoofOfAWholeAreaIsFlagged(t *testing.T) {
+	known.Bug(t, "T-10")
+	path := filepath.Join(t.TempDir(), "scenario.yaml")
+	text := `
+extends: small+makes
+duration_s: 600
+strait: {vessels: 60}
+fleet: {vessels: 30}
+feeds: {sensors: 0}
+relays: {loops: 0}
+deceits: [{area_m: 4000, offset_m: [300, 300], drift_mps: [0.5, 0.5], from_s: 20}]
+`
+	if err := os.WriteFile(path, []byte(text), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	simulator := must(simulate.New(must(scenario.Load(path)), simulate.Options{Seed: 1}))
+	for _, revision := range must(Simulated(t.Context(), simulator, score.Options{}, func() {})).Revisions {
+		if far := &revision.Strata[score.SpoofedFar]; far.Share(far.Flagged) < 0.7 {
+			t.Errorf("%s: %.1f%% of broadcasts over 150 m out are flagged, want 70%%", revision.Name, 100*far.Share(far.Flagged))
+		}
+	}
+}
