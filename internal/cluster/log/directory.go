@@ -2,6 +2,7 @@ package log
 
 import (
 	"context"
+	"crypto/rand"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -20,6 +21,8 @@ const directoryLog = "directory"
 
 // directory lists the cluster's voters and logs. Only a copy from directoryIn may be changed.
 type directory struct {
+	// Cluster is chosen at random when the first nodes are listed. A cluster that was founded before there were ids has none.
+	Cluster string   `json:",omitempty"`
 	Nodes   []string // in order of name
 	Drained []string `json:",omitempty"`
 	Logs    []listing
@@ -39,6 +42,8 @@ func directoryIn(roster *consensus.Roster) (d directory) {
 	}
 	return d
 }
+
+func (d directory) begun() bool { return len(d.Nodes) > 0 }
 
 func (d directory) drained(node string) bool { return slices.Contains(d.Drained, node) }
 
@@ -114,9 +119,8 @@ func (l *Log) leadsDirectory() bool {
 }
 
 func (l *Log) enlist(d *directory) {
-	begins := len(d.Nodes) == 0
-	if begins {
-		d.Nodes = l.config.voters()
+	if !d.begun() {
+		d.Cluster, d.Nodes = rand.Text(), l.config.voters()
 	}
 	for _, b := range l.peers.beats() {
 		if b.Storing && b.fresh() && !slices.Contains(d.Nodes, b.Name) && !d.drained(b.Name) {

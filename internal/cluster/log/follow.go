@@ -41,6 +41,16 @@ func (l *Log) Span(log string) (first, last uint64, err error) {
 	return 0, 0, ErrNotHeld
 }
 
+// Epoch returns the epoch of this node's replica of a log, if it Holds one. Each admit raises it, and may give
+// the log's last sequences to other records.
+func (l *Log) Epoch(log string) (number uint32, held bool) {
+	if g := l.groups.all()[log]; g != nil {
+		now, _ := g.look()
+		return now.epoch, now.id != 0
+	}
+	return 0, false
+}
+
 // Follow calls each for every record from a sequence on, in order and without gaps, as this node's
 // replica commits them. An entry's Data must not be changed, and is valid only during the call. Follow returns
 // each's error, the context's, ErrTrimmed or ErrNotHeld.

@@ -80,7 +80,10 @@ type group struct {
 }
 
 // shown is what readers see of a replica. It is zero unless that is current.
-type shown struct{ id, first, last uint64 }
+type shown struct {
+	id, first, last uint64
+	epoch           uint32
+}
 
 func newGroup(l *Log, name string, saved store.Saved) *group {
 	g := &group{l: l, name: name, changed: make(chan struct{})}
@@ -144,7 +147,7 @@ func (g *group) show() {
 	var now shown
 	state := g.core.State()
 	if g.core.Current() {
-		now, g.readIn = shown{state.ID, state.Trimmed + 1, state.SequenceAt(state.Applied)}, state.Roster
+		now, g.readIn = shown{state.ID, state.Trimmed + 1, state.SequenceAt(state.Applied), state.Epoch.Number}, state.Roster
 	}
 	if g.readIn != nil && state.Roster.Epoch != g.readIn.Epoch && state.Last.Index == 0 {
 		g.l.config.StartAgain("an administrator has let another history go on, and what this process has read may be no part of it")
