@@ -1022,7 +1022,7 @@ components:
         shift_m: {type: array, items: {type: number}, minItems: 2, maxItems: 2, description: "East and north, if it was corrected."}
     Flags:
       type: array
-      items: {enum: [dark, coasting, ambiguous, disputed, mmsi_conflict, distress]}
+      items: {enum: [dark, coasting, ambiguous, disputed, mmsi_conflict, distress, unconfirmed]}
     Track:
       allOf:
         - $ref: "#/components/schemas/State"

@@ -37,7 +37,7 @@ CREATE MACRO tracks(files) AS TABLE
         ] AS cov,
         existence, nullif(mmsi, 0) AS mmsi, nullif(heading_deg, -0.01) AS heading_deg, nullif(status, -1) AS status, seen_ms,
         list_filter(
-            ['dark', 'coasting', 'ambiguous', 'disputed', 'mmsi_conflict', 'distress'],
+            ['dark', 'coasting', 'ambiguous', 'disputed', 'mmsi_conflict', 'distress', 'unconfirmed'],
             lambda name, place: (flags >> (place - 1)) & 1 = 1
         ) AS flags,
         regexp_extract_all(was, '[^ ]+') AS was, particulars ->> 'name' AS name, particulars

@@ -4,9 +4,11 @@
 TRIAL_SEEDS ?= 8001,8002,8003,8004,8005
 TRIAL_WRONG_SEEDS ?= $(shell seq -s , 8001 8032)
 TRIAL_HONEST ?= echo bay strait coast antimeridian foreign-dense foreign-few foreign-motion foreign-trackers foreign-vague \
-	patchy strait+labels+makes bay+labels+makes+long bay+traffic harbour harbour+long
-TRIAL_HOSTILE ?= attack-all attack-pair bay+makes+dark+pull small+veto
-TRIAL_WRONG ?= $(basename $(notdir $(wildcard scenarios/wrong-*.yaml))) wrong-all+dark bay+mixed quiet-buoy quiet-drift
+	patchy strait+labels+makes bay+labels+makes+long bay+traffic harbour harbour+long few few+hulls few+hulls+dark small+hulls+dark lively-late
+TRIAL_HOSTILE ?= attack-all attack-pair bay+makes+dark+pull small+veto hull-spoofers patchy-jumps patchy-drifts patchy-spoofers \
+	slow-area-spoof slow-area-spoof-relayed
+TRIAL_WRONG ?= $(basename $(notdir $(wildcard $(addprefix scenarios/,wrong-* loop-* few-* lone-*)))) \
+	patchy-loops patchy-frozen patchy-understated patchy+mixed wrong-all+dark bay+mixed quiet-buoy quiet-drift
 TRIAL_REAL ?= $(if $(COASTPIC_RECORDINGS),solent recorded)
 
 # To compare with another build: score it into a folder of its own, then name that folder as the baseline.

@@ -101,6 +101,7 @@ what "simulate" wrote there.`,
 
 func (s *scoreCommand) run(cmd *cobra.Command) error {
 	s.options.Examples = s.examples
+	s.options.Between = s.dir == "" && s.program == "" // files hold revision 0 and the final alone
 	bar := newProgressBar("scoring", 0)
 	runs, err := s.measure(cmd.Context(), func() { _ = bar.Add(1) })
 	bar.Finish()

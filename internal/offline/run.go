@@ -30,6 +30,8 @@ type Options struct {
 	// second of the log's time after the cut. Seconds in a long silence without tracks are left out, and so
 	// is revision 0 of those that Finish runs through.
 	OnPicture func(Result) error
+	// Between, unless it is nil, chooses the revisions in between that OnPicture gets too.
+	Between func(*sector.Cut) bool
 	// OnAlert, unless it is nil, gets each alert when it is raised and when it ends, with its second's cut.
 	OnAlert func(api.Alert, *sector.Cut) error
 }
@@ -48,6 +50,7 @@ type Run struct {
 	sectors   []*sector.Sector
 	homes     map[string]int // of the sites
 	pipeline  *pipeline
+	between   func(*sector.Cut) bool
 	onPicture func(Result) error
 	onAlert   func(api.Alert, *sector.Cut) error
 
@@ -66,6 +69,7 @@ func New(layout *coast.Layout, options Options) *Run {
 		layout:      layout,
 		pipeline:    &pipeline{workers: make(chan struct{}, cmp.Or(options.Workers, runtime.GOMAXPROCS(0)))},
 		homes:       map[string]int{},
+		between:     options.Between,
 		onPicture:   options.OnPicture,
 		onAlert:     options.OnAlert,
 		firstScanMs: latestMs,
@@ -201,11 +205,15 @@ func (r *Run) apply(index int, record sector.Record) sector.Outcome {
 	outcome := r.sectors[index].Apply(r.clockMs, record)
 	for _, cut := range outcome.Cuts {
 		unwanted := r.finishing && cut.TimeMs > r.LastSecondMs()
-		if (cut.Revision == 0 || cut.Final) && !unwanted {
+		if r.draws(cut) && !unwanted {
 			r.pipeline.start(cut, r.clockMs)
 		}
 	}
 	return outcome
+}
+
+func (r *Run) draws(cut *sector.Cut) bool {
+	return cut.Revision == 0 || cut.Final || r.between != nil && r.between(cut)
 }
 
 // collect waits for the cuts that were made by a time, and hands out their pictures.

@@ -95,6 +95,9 @@ func (s Scenario) checkFaults() error {
 		if fault.Kind != truth.Frozen && min(fault.Size[0], fault.Size[1]) <= 0 {
 			return fmt.Errorf(`a %s fault needs a "size": two numbers above 0`, fault.Kind)
 		}
+		if fault.EveryS != 0 && (fault.UntilS <= fault.FromS || fault.EveryS < fault.UntilS-fault.FromS) {
+			return fmt.Errorf(`a %s fault with "every_s" needs an "until_s" that ends each spell before the next`, fault.Kind)
+		}
 		if fault.Kind.IsAttack() && fault.Victims < 1 {
 			return fmt.Errorf(`a %s fault needs "victims": how many vessels it touches`, fault.Kind)
 		}

@@ -97,7 +97,7 @@ func (g *grader) reportLine(r *report, source *api.Source, plane *reference.Plan
 	note(r.spoofed, "spoofed")
 	note(r.attack != "", "forged by %s", r.attack)
 	note(r.offsetM != [2]float64{}, "follows %.0f", r.offsetM)
-	note(r.label.newest(g.timeMs, g.timeMs+g.kind.cutMs).report != r, "not the newest")
+	note(r.label.newest(g.timeMs, g.cutMs()).report != r, "not the newest")
 	note(source.Inflation != 0, "inflated ×%.1f", source.Inflation)
 	note(source.ShiftM != [2]float64{}, "shifted %.0f", source.ShiftM)
 	for _, fault := range r.label.site.truth.Faults {

@@ -11,22 +11,32 @@ import (
 
 // revisionKind says which pictures a grader takes, and which reports they could have used.
 type revisionKind struct {
-	name    string
-	index   int
-	takes   func(*api.Picture) bool
-	cutMs   int64 // reports saved up to this long after the second were available
-	boundMs int64 // and those saved up to this long after it must have been used
+	name  string
+	index int
+	takes func(*api.Picture) bool
+	// delayMs is how long after a second its revision is cut. Reports saved before then must have been used.
+	delayMs func(timeMs int64) int64
 }
+
+// cutAfterMs is how much later still a report may be saved, and be used.
+const cutAfterMs = 100
+
+// RevisionBetween is the one revision in between that is scored of a second. Each has its turn, at a ninth of the cost of drawing them all.
+func RevisionBetween(timeMs int64) int { return 1 + int(timeMs/1000%9) }
 
 var (
 	firstRevision = revisionKind{
-		name: "revision 0", index: 0, cutMs: 100, boundMs: -1,
+		name: "revision 0", index: 0, delayMs: func(int64) int64 { return 0 },
 		takes: func(p *api.Picture) bool { return p.Revision == 0 },
 	}
 	// Whatever is saved at all counts in the final, however long its acknowledgement took.
 	finalRevision = revisionKind{
-		name: "final", index: 1, cutMs: 3_600_000, boundMs: 3_600_000,
+		name: "final", index: 1, delayMs: func(int64) int64 { return 3_600_000 },
 		takes: func(p *api.Picture) bool { return p.Final },
+	}
+	revisionsBetween = revisionKind{
+		name: "in between", index: 2, delayMs: func(timeMs int64) int64 { return 1000 * int64(RevisionBetween(timeMs)) },
+		takes: func(p *api.Picture) bool { return p.Revision == RevisionBetween(p.TimeMs) },
 	}
 )
 
@@ -87,6 +97,9 @@ func (g *grader) keep(picture *api.Picture) {
 // grade goes through one second. One that does not count still moves each vessel's history on.
 func (g *grader) grade(second *truth.Second, counts bool) {
 	g.timeMs = second.TimeMs
+	if g.kind.index == revisionsBetween.index && g.pictures[g.timeMs] == nil { // such a revision is cut only if a late report calls for it
+		counts = false
+	}
 	g.placeVessels(second)
 	g.handOutReports()
 	g.collectTracks()
@@ -139,7 +152,7 @@ func (g *grader) handOutReports() {
 	g.oldGhosts = g.oldGhosts[:0]
 	for _, one := range g.scorer.sites {
 		for _, l := range one.labels {
-			newest := l.newest(g.timeMs, g.timeMs+g.kind.cutMs)
+			newest := l.newest(g.timeMs, g.cutMs())
 			if newest.timeMs < g.timeMs-oldestUsedMs {
 				continue
 			}
@@ -149,11 +162,15 @@ func (g *grader) handOutReports() {
 			}
 			if v := g.vessel(r.vessel); v != nil {
 				v.reports = append(v.reports, r)
-				v.reported = v.reported || g.isRecent(newest)
+				v.reported = v.reported || g.isRecent(newest) && !r.isHung()
 			}
 		}
 	}
 }
+
+// cutMs and boundMs are the latest that a report can have been saved, for the picture in hand to be able to use it, and bound to.
+func (g *grader) cutMs() int64   { return g.timeMs + g.kind.delayMs(g.timeMs) + cutAfterMs }
+func (g *grader) boundMs() int64 { return g.timeMs + g.kind.delayMs(g.timeMs) - 1 }
 
 func (g *grader) isRecent(e entry) bool {
 	if g.kind.index == firstRevision.index {

@@ -28,13 +28,25 @@ type report struct {
 	api.State
 	timeMs   int64
 	madeMs   int64    // true time, to the nearest half second: what a site's faults are looked up by
-	listedMs [2]int64 // the last second at which revision 0, and the final, had it as a source
+	listedMs [3]int64 // the last second at which each kind of revision had it as a source
 	label    *label
 	vessel   int32
+	mmsi     uint32
 	relayed  bool
 	spoofed  bool
 	attack   truth.FaultKind
 	offsetM  [2]float64 // of the point that it follows, from the hull's centre
+}
+
+// isBroadcast reports whether a receiver heard it from the vessel itself.
+func (r *report) isBroadcast() bool {
+	return r.label.site.Kind == coast.AIS && r.mmsi != 0 && !r.relayed
+}
+
+// isHung reports whether it only repeats what its tracker said before it hung.
+func (r *report) isHung() bool {
+	_, hung := r.label.site.truth.FaultAt(truth.Frozen, r.madeMs)
+	return hung
 }
 
 // label is one site's track.
@@ -109,7 +121,7 @@ func (s *site) save(arrival *api.Arrival, ack *api.Acknowledgement) {
 		}
 		s.label(sent.Label).insert(savedMs, &report{
 			State: sent.State, timeMs: arrival.Scan.TimeMs, madeMs: made.madeMs,
-			vessel: origin.Vessel, relayed: origin.Relayed, spoofed: origin.Spoofed, attack: origin.Attack, offsetM: origin.OffsetM,
+			mmsi: sent.MMSI, vessel: origin.Vessel, relayed: origin.Relayed, spoofed: origin.Spoofed, attack: origin.Attack, offsetM: origin.OffsetM,
 		})
 	}
 }
@@ -172,7 +184,7 @@ func (s *site) forget(scoredMs int64) {
 	s.labels = slices.DeleteFunc(s.labels, func(l *label) bool {
 		keptFromMs := max(scoredMs-silentKeptMs, l.newest(scoredMs, scoredMs).timeMs)
 		l.reports = slices.DeleteFunc(l.reports, func(e entry) bool {
-			return e.timeMs < keptFromMs && max(e.report.listedMs[0], e.report.listedMs[1]) < scoredMs-listedKeptMs
+			return e.timeMs < keptFromMs && slices.Max(e.report.listedMs[:]) < scoredMs-listedKeptMs
 		})
 		if len(l.reports) == 0 {
 			delete(s.byName, l.name)

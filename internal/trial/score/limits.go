@@ -17,21 +17,20 @@ func (l limits) of(m Measure) float64 {
 }
 
 var (
-	contractLimits = limits{"floor": 0, "wts": 0, "src": 0, "twice": 0, "accused": 0.02}
+	// Promise 5 and the contract bind every revision of every run.
+	contractLimits = limits{"anees": 1, "anees4": 1, "in": 0.985, "gross": 0, "floor": 0, "wts": 0, "src": 0, "twice": 0, "accused": 0.02}
 	honestLimits   = limits{
-		"anees": 1, "anees4": 1, "aneesW": 1.1, "in": 0.99, "gross": 0,
+		"aneesW": 1.1, "in": 0.99,
 		"err": 1, "area": 1.2, "errDS": 0.8, "areaDS": 1.2,
 		"miss": 0.005, "missS": 0.002, "missD": 0.015, "dbl": 0.002, "false": 0.003, "mmsi": 0.002, "disp": 0.005,
 		"ids": 2, "ids15": 0.5,
 	}
 	// The limit on misses keeps a picture from meeting the others by leaving the hard vessels out.
 	hullLimits = limits{
-		"anees": 1.2, "anees4": 1.2, "gross": 0, "err": 1.3, "miss": 0.005,
+		"err": 1.3, "miss": 0.005,
 		"dblL": 0.03, "inL": 0.97, "flagL": 0.04, "inTug": 0.93, "inShad": 0.96,
 	}
-	wrongSiteLimits = limits{
-		"anees": 1.1, "anees4": 1.1, "in": 0.985, "gross": 0, "err": 1.1, "area": 1.3, "miss": 0.01, "dbl": 0.01, "caught": 0.95,
-	}
+	wrongSiteLimits = limits{"err": 1.1, "area": 1.3, "miss": 0.01, "dbl": 0.01, "caught": 0.95}
 	// A pull that is refused leaves a 99% ellipse, which may be wrong 1% of the time.
 	attackLimits = limits{"flagSp": 0.7, "inSp": 0.95, "drag": 0.1, "ghost": 0.25, "pull": 0.01, "flag": 0.04, "miss": 0.01}
 	quietLimits  = limits{"missB": 0, "infl": 2}
@@ -83,11 +82,15 @@ func (t Troubles) limits() limits {
 
 // Sheet reads every measure, and holds each to the limit that it has in a run with these troubles.
 func (r *Result) Sheet() Sheet {
-	limit, sheet := r.Troubles.limits(), Sheet{Scenario: r.Scenario, Seed: r.Seed}
-	addShare := func(revision string, m Measure, part, whole int) {
+	sheet := Sheet{Scenario: r.Scenario, Seed: r.Seed}
+	addShare := func(revision string, m Measure, limit limits, part, whole int) {
 		sheet.Checks = append(sheet.Checks, m.Check(revision, share(part, whole), limit.of(m)).ifAny(whole))
 	}
 	for _, revision := range r.Revisions {
+		limit := r.Troubles.limits()
+		if revision.Name == revisionsBetween.name { // they are a sample, in which ids and misses cannot be followed
+			limit = contractLimits
+		}
 		for _, g := range gauges {
 			tally := &revision.Strata[g.stratum]
 			check := g.Check(revision.Name, g.read(revision, tally), limit.of(g.Measure))
@@ -96,10 +99,10 @@ func (r *Result) Sheet() Sheet {
 			}
 			sheet.Checks = append(sheet.Checks, check)
 		}
-		addShare(revision.Name, ghostsUnflagged, revision.Ghosts.Unflagged, revision.Ghosts.Seconds)
+		addShare(revision.Name, ghostsUnflagged, limit, revision.Ghosts.Unflagged, revision.Ghosts.Seconds)
 	}
-	addShare("", sitesCaught, r.Sites.CaughtSeconds, r.Sites.WrongSeconds)
-	addShare("", sitesAccused, r.Sites.Accused, r.Sites.Honest)
+	addShare("", sitesCaught, r.Troubles.limits(), r.Sites.CaughtSeconds, r.Sites.WrongSeconds)
+	addShare("", sitesAccused, contractLimits, r.Sites.Accused, r.Sites.Honest)
 	return sheet
 }
 

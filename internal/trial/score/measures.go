@@ -31,21 +31,27 @@ func atLeast(g gauge) gauge {
 	return g
 }
 
-func inside(t *Tally) float64     { return t.Tracks.Coverage() }
-func errorRatio(t *Tally) float64 { return t.InformedOracle().RMSERatio() }
-func areaRatio(t *Tally) float64  { return t.InformedOracle().AreaRatio() }
-func missed(t *Tally) float64     { return t.Share(t.Missed) }
-func doubled(t *Tally) float64    { return t.Share(t.Doubled) }
-func flagged(t *Tally) float64    { return t.Share(t.Flagged) }
-func misleading(t *Tally) float64 { return t.Share(t.Misleading) }
+func positionANEES(t *Tally) float64 { return t.Tracks.PositionANEES() }
+func gross(t *Tally) float64         { return float64(t.Tracks.Gross) }
+func inside(t *Tally) float64        { return t.Tracks.Coverage() }
+func errorRatio(t *Tally) float64    { return t.InformedOracle().RMSERatio() }
+func areaRatio(t *Tally) float64     { return t.InformedOracle().AreaRatio() }
+func missed(t *Tally) float64        { return t.Share(t.Missed) }
+func doubled(t *Tally) float64       { return t.Share(t.Doubled) }
+func flagged(t *Tally) float64       { return t.Share(t.Flagged) }
+func misleading(t *Tally) float64    { return t.Share(t.Misleading) }
 
 // gauges lists every measure, in the order in which they are reported. Limits name them by their short names.
 var gauges = []gauge{
-	ofTally(All, "anees", "ANEES, position", Ratio, func(t *Tally) float64 { return t.Tracks.PositionANEES() }),
+	ofTally(All, "anees", "ANEES, position", Ratio, positionANEES),
 	ofTally(All, "anees4", "ANEES, 4-D", Ratio, func(t *Tally) float64 { return t.Tracks.StateANEES() }),
 	ofRevision("aneesW", "ANEES, worst stratum", Ratio, (*Revision).worstANEES),
 	atLeast(ofTally(All, "in", "inside the 99% ellipse", Share, inside)),
-	ofTally(All, "gross", "gross errors", Count, func(t *Tally) float64 { return float64(t.Tracks.Gross) }),
+	ofTally(All, "gross", "gross errors", Count, gross),
+	ofTally(All, "exc", "excused", Share, func(t *Tally) float64 { return share(t.Excused, t.Due+t.Excused) }),
+	ofTally(Unexcused, "aneesU", "nothing excused: ANEES, position", Ratio, positionANEES),
+	atLeast(ofTally(Unexcused, "inU", "nothing excused: inside", Share, inside)),
+	ofTally(Unexcused, "grossU", "nothing excused: gross errors", Count, gross),
 	ofTally(All, "err", "error / oracle's", Ratio, errorRatio),
 	ofTally(All, "area", "area / oracle's", Ratio, areaRatio),
 	ofTally(DarkInStrait, "errDS", "dark in the strait: error / oracle's", Ratio, errorRatio),
@@ -100,7 +106,7 @@ func (t *Tally) InformedOracle() *Comparison {
 
 func (r *Revision) worstANEES() float64 {
 	worst := math.Inf(-1)
-	for s := range r.Strata {
+	for s := range r.Strata[:NewFault] {
 		if tracks := &r.Strata[s].Tracks; tracks.Count > 0 {
 			worst = max(worst, tracks.PositionANEES(), tracks.StateANEES())
 		}

@@ -12,11 +12,11 @@ type Result struct {
 	Seed      uint64      `json:"seed"`
 	Seconds   int         `json:"seconds"`
 	Troubles  Troubles    `json:"troubles"`
-	Revisions []*Revision `json:"revisions"` // revision 0, then the final
+	Revisions []*Revision `json:"revisions"` // revision 0, then the final, then those in between
 	Sites     SiteScore   `json:"sites"`
 }
 
-// Revision is the score of revision 0, or of the final.
+// Revision is the score of revision 0, of the final, or of those in between.
 type Revision struct {
 	Name      string                `json:"name"`
 	Strata    [StratumCount]Tally   `json:"strata"`
@@ -36,7 +36,7 @@ type Revision struct {
 type Tally struct {
 	Stratum     string  `json:"stratum"`
 	Due         int     `json:"due"`     // vessels that some site had reported for 5 s
-	Excused     int     `json:"excused"` // due too, but left out because a fault was new; counted in All alone
+	Excused     int     `json:"excused"` // due too, but excused; counted in All alone
 	Missed      int     `json:"missed"`
 	Doubled     int     `json:"doubled"`
 	False       int     `json:"false"` // a false track has no vessel, so is counted in All alone

@@ -23,10 +23,11 @@ import (
 // journal/scoring.md says how it was chosen.
 const OracleNoise = 0.05
 
-// Options adjust a Scorer. The zero value scores both revisions of every second.
+// Options adjust a Scorer. The zero value scores revision 0 and the final of every second.
 type Options struct {
 	FromMs, UntilMs int64   // the first and last seconds that count; 0 for no bound
 	SkipFinals      bool    // for a client that watches revision 0 alone
+	Between         bool    // a revision in between is scored too: RevisionBetween says which
 	Examples        int     // how many of the worst cases of each defect to describe
 	Follow          []int32 // vessels to describe at every second
 	OracleNoise     float64 // 0 for OracleNoise
@@ -70,6 +71,9 @@ func New(layout *coast.Layout, run truth.Run, options Options) *Scorer {
 	if !options.SkipFinals {
 		s.graders = append(s.graders, newGrader(s, finalRevision))
 	}
+	if options.Between {
+		s.graders = append(s.graders, newGrader(s, revisionsBetween))
+	}
 	return s
 }
 
@@ -102,8 +106,8 @@ func (s *Scorer) Arrival(arrival *api.Arrival, ack *api.Acknowledgement) {
 	}
 }
 
-// Picture gives one region's picture, with its sources. Repeats do no harm, and revisions between
-// the first and the final are passed over. It is an error if its second has been scored.
+// Picture gives one region's picture, with its sources. Repeats do no harm, and revisions that are
+// not scored are passed over. It is an error if its second has been scored.
 func (s *Scorer) Picture(picture *api.Picture) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()

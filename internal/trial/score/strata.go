@@ -30,6 +30,9 @@ const (
 	Pulled     // for 20 s or more
 	SpoofedFar // from here on, strata count from a lie's first second
 	DraggedFar
+	NewFault     // excused: a fault or a lie that touches it began in the last 20 s
+	Undetectable // excused: its broadcast was always false, no tracker could place it, and its flags say so
+	Unexcused    // all, with nothing excused
 	StratumCount
 )
 
@@ -37,6 +40,7 @@ var stratumNames = [StratumCount]string{
 	"all", "honest", "broadcasting", "dark", "strait", "dark in the strait", "open sea", "turning", "moored", "anchored",
 	"over 100 m", "alongside", "shadowing", "weaving", "misdescribed", "stealthy", "relayed",
 	"wrong site", "site recovering", "spoofing", "pulled", "spoofed over 150 m", "dragged over 150 m",
+	"excused: new fault", "excused: undetectable", "all, with nothing excused",
 }
 
 // farM is the displacement beyond which a spoof or a drag must be noticed.
@@ -49,7 +53,7 @@ type strataSet [StratumCount]bool
 func strataOf(vessel *truth.Vessel) strataSet {
 	has, hasNone := vessel.Strata.Has, func(s truth.Strata) bool { return vessel.Strata&s == 0 }
 	return strataSet{
-		All: true, Honest: hasNone(falseBroadcasts|truth.Pulled|truth.Odd) && vessel.DraggedM == 0,
+		All: true, Unexcused: true, Honest: hasNone(falseBroadcasts|truth.Pulled|truth.Odd) && vessel.DraggedM == 0,
 		Broadcasting: !has(truth.Dark), Dark: has(truth.Dark), Strait: has(truth.InStrait), DarkInStrait: has(truth.Dark | truth.InStrait),
 		OpenSea: hasNone(truth.InStrait | truth.Moored), Turning: has(truth.Turning), Moored: has(truth.Moored), Anchored: has(truth.Anchored),
 		Long: has(truth.Long), Alongside: has(truth.Alongside), Shadowing: has(truth.Shadowing), Weaving: has(truth.Weaving),

@@ -29,7 +29,7 @@ func (g *grader) tally() {
 
 func (g *grader) tallyVessel(v *vessel, second *Tally) {
 	one, firstStratum := v.tally(), All+1
-	if v.excused {
+	if v.isExcused() {
 		second.Excused += one.Due
 		firstStratum = SpoofedFar
 	} else {

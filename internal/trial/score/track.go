@@ -49,7 +49,7 @@ func (g *grader) examine(t *track) {
 	if t.Flags&api.Coasting == 0 && slices.ContainsFunc(t.reports, g.isStale) {
 		t.breaches = append(t.breaches, StaleSource)
 	}
-	id, support := t.vote()
+	id, support := t.match()
 	if v := g.vessel(id); v != nil && determinant > 0 {
 		t.vessel, t.support, t.sample = v, support, sampleOf(v.plane.Error(v.plane.Place(&t.State)))
 	}
@@ -103,12 +103,26 @@ func (g *grader) isStale(r *report) bool {
 	if r == nil {
 		return false
 	}
-	return r.label.newest(g.timeMs, g.timeMs+g.kind.boundMs).timeMs > r.timeMs
+	return r.label.newest(g.timeMs, g.boundMs()).timeMs > r.timeMs
 }
 
-// vote returns the vessel, or the clutter, that fed the greatest weight of the sources, and how
-// many of them it fed. A tie goes to the one that fed more.
-func (t *track) vote() (winner int32, support int) {
+// match returns the track's vessel, and how many of the sources that vessel fed. A track that bears the MMSI of a broadcast among its
+// sources is the sender's, as an operator would take it: a tug's track may have most of its weight from the ship's echoes.
+func (t *track) match() (vessel int32, support int) {
+	isOwnBroadcast := func(r *report) bool { return r != nil && r.mmsi == t.MMSI && r.isBroadcast() }
+	if slices.ContainsFunc(t.reports, isOwnBroadcast) {
+		vessel = t.vote(isOwnBroadcast)
+	} else {
+		vessel = t.vote(func(r *report) bool { return r != nil })
+	}
+	for _, r := range t.reports {
+		support += oneIf(r != nil && r.vessel == vessel)
+	}
+	return vessel, support
+}
+
+// vote returns the vessel, or the clutter, that fed the greatest weight of some of the sources. A tie goes to the one that fed more.
+func (t *track) vote(counts func(*report) bool) int32 {
 	type ballot struct {
 		vessel  int32
 		weight  float64
@@ -116,7 +130,7 @@ func (t *track) vote() (winner int32, support int) {
 	}
 	ballots := append(make([]ballot, 0, 8), ballot{vessel: truth.Clutter})
 	for i, r := range t.reports {
-		if r == nil {
+		if !counts(r) {
 			continue
 		}
 		at := slices.IndexFunc(ballots, func(b ballot) bool { return b.vessel == r.vessel })
@@ -129,5 +143,5 @@ func (t *track) vote() (winner int32, support int) {
 	best := slices.MaxFunc(ballots, func(a, b ballot) int {
 		return cmp.Or(cmp.Compare(a.weight, b.weight), cmp.Compare(a.sources, b.sources))
 	})
-	return best.vessel, best.sources
+	return best.vessel
 }

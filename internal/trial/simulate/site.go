@@ -101,6 +101,8 @@ func (s *site) scan(w *world.World, timeMs int64) {
 	if _, frozen := s.FaultAt(truth.Frozen, timeMs); !frozen {
 		s.latest = snapshot{timeMs, s.believe(timeMs)}
 		s.labels.churn(s.latest.tracks, s.scanMs)
+	} else if s.relay != nil { // its loop gets the old tracks under new times too
+		s.latest.timeMs = timeMs
 	}
 	if s.attacker != nil {
 		s.latest.tracks = s.attacker.alter(s.latest.tracks, w, timeMs)
@@ -150,7 +152,7 @@ func (s *site) believe(timeMs int64) []tracker.Track {
 // share shows the site's newest tracks to its loop. No site may be stepping meanwhile.
 func (s *site) share() {
 	if s.relay != nil && s.latest.timeMs != s.shared.timeMs && s.latest.tracks != nil {
-		s.shared, s.latest = s.latest, snapshot{s.latest.timeMs, s.shared.tracks[:0]}
+		s.shared = snapshot{s.latest.timeMs, append(s.shared.tracks[:0], s.latest.tracks...)}
 	}
 }
 

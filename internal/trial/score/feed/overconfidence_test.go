@@ -12,7 +12,7 @@ import (
 	"coastpic/internal/trial/simulate"
 )
 
-// wantPromiseFive scores a scenario, given as the text of its file, and holds revision 0 and the final to promise 5 of
+// wantPromiseFive scores a scenario, given as the text of its file, and holds each kind of revision to promise 5 of
 // docs/promises.md: an ANEES of at most 1, and 98.5% of vessels inside their 99% ellipse. It allows no gross error either.
 // Each run is a function of its seed, so a failure is never chance.
 func wantPromiseFive(t *testing.T, text string, seeds ...uint64) {
@@ -28,7 +28,7 @@ func holdToPromiseFive(t *testing.T, text string, mostGross int, seeds ...uint64
 	}
 	for _, seed := range seeds {
 		simulator := must(simulate.New(must(scenario.Load(path)), simulate.Options{Seed: seed}))
-		for _, revision := range must(Simulated(t.Context(), simulator, score.Options{}, func() {})).Revisions {
+		for _, revision := range must(Simulated(t.Context(), simulator, score.Options{Between: true}, func() {})).Revisions {
 			tracks := &revision.Strata[score.All].Tracks
 			if tracks.PositionANEES() > 1 || tracks.Coverage() < 0.985 || tracks.Gross > mostGross {
 				t.Errorf("seed %d, %s: ANEES %.2f, %.1f%% inside the 99%% ellipse, %d gross errors",

@@ -8,6 +8,7 @@ import (
 
 	"coastpic/internal/coast"
 	"coastpic/internal/offline"
+	"coastpic/internal/sector"
 	"coastpic/internal/trial/score"
 	"coastpic/internal/trial/simulate"
 	"coastpic/internal/trial/truth"
@@ -42,7 +43,7 @@ func Simulated(ctx context.Context, simulator Simulation, options score.Options,
 	})
 	stages.Go(func() error {
 		defer close(calls)
-		return fuse(layout, steps, scorer, func(call func() error) error { return send(ctx, calls, call) })
+		return fuse(layout, steps, scorer, options, func(call func() error) error { return send(ctx, calls, call) })
 	})
 	stages.Go(func() error {
 		for call := range calls {
@@ -59,8 +60,11 @@ func Simulated(ctx context.Context, simulator Simulation, options score.Options,
 }
 
 // fuse runs the regions over the steps, and queues the calls that tell the scorer of it.
-func fuse(layout *coast.Layout, steps <-chan *simulate.Step, scorer *score.Scorer, queue func(func() error) error) error {
-	run := offline.New(layout, offline.Options{OnPicture: func(made offline.Result) error {
+func fuse(layout *coast.Layout, steps <-chan *simulate.Step, scorer *score.Scorer, options score.Options, queue func(func() error) error) error {
+	between := func(cut *sector.Cut) bool {
+		return options.Between && cut.Revision == score.RevisionBetween(cut.TimeMs)
+	}
+	run := offline.New(layout, offline.Options{Between: between, OnPicture: func(made offline.Result) error {
 		return queue(func() error {
 			if made.Picture.Final { // finals come in order of time, so the second before is complete
 				scorer.ScoreThrough(made.Picture.TimeMs - 1)

@@ -29,7 +29,7 @@ func TestShortTrial(t *testing.T) {
 	} {
 		t.Run(trial.scenario, func(t *testing.T) {
 			t.Parallel()
-			result := must(Simulated(t.Context(), simulator(trial.scenario, trial.durationS), score.Options{}, func() {}))
+			result := must(Simulated(t.Context(), simulator(trial.scenario, trial.durationS), score.Options{Between: true}, func() {}))
 			for _, miss := range result.Misses() {
 				tell := t.Errorf
 				if reached, known := notYetMet[miss.Short]; known && miss.Value <= reached {

@@ -14,7 +14,7 @@ func Text(runs []*score.Result, brief bool) string {
 	all := &pooled.Revisions[0].Strata[score.All]
 	parts := []string{fmt.Sprintf("%s: %d seconds, %d vessel-seconds due in revision 0\n", pooled.Scenario, pooled.Seconds, all.Due)}
 	if all.Excused > 0 {
-		parts[0] += fmt.Sprintf("%d more are left out, within 20 s of the start of a fault\n", all.Excused)
+		parts[0] += fmt.Sprintf("%d more are excused, and have strata of their own\n", all.Excused)
 	}
 	if !brief {
 		for _, t := range detailTables(pooled) {
