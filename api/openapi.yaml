@@ -638,6 +638,8 @@ paths:
       tags: [consoles]
       operationId: listNodes
       summary: The nodes to fail over to
+      parameters:
+        - {name: keys, in: query, schema: {type: string, enum: [all]}, description: Also list the keys that may have signed evidence.}
       responses:
         "200":
           description: Every configured node, up or down.
@@ -653,6 +655,10 @@ paths:
                     type: array
                     description: The sectors whose picture is not advancing on any node.
                     items: {type: object, properties: {sector: {type: string}, reason: {type: string}}}
+                  keys:
+                    type: array
+                    description: Every key that a node has had, by the SHA-256 of its public part in DER.
+                    items: {type: object, properties: {node: {type: string}, sha256: {type: string}, revoked: {type: boolean}}}
         default: {$ref: "#/components/responses/Problem"}
 
   /v1/status:

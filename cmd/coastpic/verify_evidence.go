@@ -25,8 +25,8 @@ func verifyEvidence(cmd *cobra.Command, path string, cluster *clusterFlags) erro
 		return fmt.Errorf("%s: %w", path, err)
 	}
 	out := cmd.OutOrStdout()
-	fmt.Fprintf(out, "Exported by %s. It has %d pictures, for %d of the %d seconds from %s. Every checksum and digest holds.\n",
-		v.By, v.Pictures, v.Seconds, v.ToMs/1000-(v.FromMs-1)/1000, time.UnixMilli(v.FromMs).UTC().Format(time.RFC3339))
+	fmt.Fprintf(out, "It has %d pictures, for %d of the %d seconds from %s. Every checksum and digest holds.\n",
+		v.Pictures, v.Seconds, v.ToMs/1000-(v.FromMs-1)/1000, time.UnixMilli(v.FromMs).UTC().Format(time.RFC3339))
 	if cluster.manifest == "" && len(cluster.urls) == 0 {
 		_, err := fmt.Fprintln(out, "That does not rule out a forgery. To do so, name the cluster with --cluster or --url.")
 		return err
@@ -35,11 +35,27 @@ func verifyEvidence(cmd *cobra.Command, path string, cluster *clusterFlags) erro
 	if err != nil {
 		return err
 	}
+	key, err := v.Origin(cmd.Context(), source)
+	if err != nil {
+		return fmt.Errorf("%s: %w", path, err)
+	}
+	fmt.Fprintln(out, describeOrigin(v, key))
 	if err := v.Compare(cmd.Context(), source); err != nil {
 		return fmt.Errorf("%s: %w", path, err)
 	}
 	_, err = fmt.Fprintln(out, "The cluster makes the same files again, byte for byte.")
 	return err
+}
+
+func describeOrigin(v evidence.Verified, key evidence.Key) string {
+	if key.Node == "" {
+		return "It is not signed, so nothing shows who exported it, or when. What became of its alerts later may be missing."
+	}
+	origin := fmt.Sprintf("Exported by %s at %s, and signed by node %s.", v.By, time.UnixMilli(v.AsOfMs).UTC().Format(time.RFC3339), key.Node)
+	if key.Revoked {
+		origin += " That key has since been revoked: if it was stolen, the thief could have chosen the name and the time."
+	}
+	return origin
 }
 
 // evidenceSource reads from the first node that answers.

@@ -1,7 +1,7 @@
 // Package evidence exports an area and a time as one zip file of plain formats, and checks such a file.
 //
 // It reads only the public interface. What it writes is a function of the log and of the request,
-// so a file is proved genuine by making it again.
+// so its content is proved genuine by making it again. A signature proves the request.
 package evidence
 
 import (
@@ -36,6 +36,8 @@ const (
 	notesFile    = "notes.jsonl"
 	zonesFile    = "zones.geojson"
 	sumsFile     = "SHA256SUMS"
+
+	signatureFile = "signature.json" // of all the others' checksums
 )
 
 // Request says what an export holds.
@@ -46,6 +48,8 @@ type Request struct {
 	// AsOfMs is when it was made. What was logged later is left out.
 	AsOfMs int64  `json:"as_of_ms"`
 	By     string `json:"by"`
+
+	Signer Signer `json:"-"` // optional
 }
 
 // Check says what is wrong with a request, if anything.
@@ -53,6 +57,8 @@ func (r Request) Check() error {
 	switch {
 	case r.FromMs <= 0, r.ToMs < r.FromMs:
 		return errors.New("give from_ms and to_ms, in order, of a time that has passed")
+	case r.AsOfMs < r.ToMs:
+		return errors.New("it claims to have been made before its own end")
 	case r.ToMs-r.FromMs > LongestMs:
 		return fmt.Errorf("one export covers at most %d minutes", LongestMs/60_000)
 	}
@@ -100,6 +106,12 @@ func Write(ctx context.Context, to io.Writer, source Source, request Request) er
 	if err != nil {
 		return err
 	}
+	if request.Signer != nil {
+		sign := func(to io.Writer) error { return writeSignature(to, request.Signer, sums) }
+		if err := sums.add(signatureFile, create, sign); err != nil {
+			return err
+		}
+	}
 	file, err := create(sumsFile)
 	if err != nil {
 		return err
@@ -119,6 +131,20 @@ func (c checksums) String() (text string) {
 	return text
 }
 
+// add writes a file, and notes its checksum.
+func (c checksums) add(name string, create func(name string) (io.Writer, error), write func(io.Writer) error) error {
+	out, err := create(name)
+	if err != nil {
+		return err
+	}
+	hash := sha256.New()
+	if err := write(io.MultiWriter(out, hash)); err != nil {
+		return fmt.Errorf("%s: %w", name, err)
+	}
+	c[name] = fmt.Sprintf("%x", hash.Sum(nil))
+	return nil
+}
+
 func writeFiles(ctx context.Context, source Source, request Request, create func(name string) (io.Writer, error)) (checksums, error) {
 	e := &export{Request: request, source: source, table: newTable(request.Box)}
 	sums := checksums{}
@@ -135,15 +161,9 @@ func writeFiles(ctx context.Context, source Source, request Request, create func
 		{notesFile, e.writeNotes},
 		{zonesFile, e.writeZones},
 	} {
-		out, err := create(file.name)
-		if err != nil {
+		if err := sums.add(file.name, create, func(to io.Writer) error { return file.write(ctx, to) }); err != nil {
 			return nil, err
 		}
-		hash := sha256.New()
-		if err := file.write(ctx, io.MultiWriter(out, hash)); err != nil {
-			return nil, fmt.Errorf("%s: %w", file.name, err)
-		}
-		sums[file.name] = fmt.Sprintf("%x", hash.Sum(nil))
 	}
 	return sums, nil
 }

@@ -29,15 +29,19 @@ func oneVessel(_ context.Context, path string) (*http.Response, error) {
 		answer.Body.Write(picture.AppendJSON(nil))
 	case strings.Contains(path, "/reports"):
 		answer.Body.WriteString(`{"site":"radar","label":"1","lat":50.25,"lon":0.5}` + "\n")
+		answer.Body.WriteString(`{"site":"radar","label":"late","lat":50.25,"lon":0.5,"logged_ms":8000}` + "\n")
 	default:
 		answer.Body.WriteString(`{"regions": [{"id": "r01", "bounds": {"west": 0, "south": 50, "east": 1, "north": 51}}]}`)
 	}
 	return answer.Result(), nil
 }
 
-func exported(t *testing.T) fstest.MapFS {
+func exported(t *testing.T, changes ...func(*Request)) fstest.MapFS {
 	var packed bytes.Buffer
 	request := Request{Box: coast.Bounds{West: 0, South: 50, East: 1, North: 51}, FromMs: 1000, ToMs: 3000, AsOfMs: 9000, By: "jsmith"}
+	for _, change := range changes {
+		change(&request)
+	}
 	if err := Write(t.Context(), &packed, oneVessel, request); err != nil {
 		t.Fatal(err)
 	}

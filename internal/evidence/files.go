@@ -24,6 +24,7 @@ type export struct {
 	Request
 	source Source
 	table  *table
+	later  int // reports that are left out because they were logged after AsOfMs
 }
 
 func (e *export) writeRequest(_ context.Context, to io.Writer) error {
@@ -94,7 +95,11 @@ func (e *export) writeReport(to io.Writer, line []byte) error {
 		return err
 	}
 	wanted := e.Box.Contains(report.Lat, report.Lon) || e.table.labels[[2]string{report.Site, report.Label}]
-	if !wanted || report.LoggedMs > e.AsOfMs {
+	if !wanted {
+		return nil
+	}
+	if report.LoggedMs > e.AsOfMs {
+		e.later++
 		return nil
 	}
 	_, err := fmt.Fprintf(to, "%s\n", line)

@@ -12,17 +12,19 @@ import (
 	"slices"
 
 	"coastpic/api"
+	"coastpic/internal/cluster/pki"
 )
 
 // Verified is what a sound export holds.
 type Verified struct {
 	Request
 	Pictures, Seconds int
-	sums              checksums
+	sums              checksums // of all but the signature
+	signature         *pki.Signature
 }
 
 // Verify checks an export on its own: every file against its checksum, and every picture against
-// its digest. That finds damage and careless changes. Only Compare finds a forgery.
+// its digest. That finds damage and careless changes. Only Compare and Origin find a forgery.
 func Verify(files fs.FS) (v Verified, err error) {
 	listed, err := fs.ReadFile(files, sumsFile)
 	if err != nil {
@@ -33,6 +35,10 @@ func Verify(files fs.FS) (v Verified, err error) {
 	}
 	if string(listed) != v.sums.String() {
 		return v, fmt.Errorf("a file has been changed, added or removed. %s lists\n%sand the files are\n%s", sumsFile, listed, v.sums)
+	}
+	delete(v.sums, signatureFile)
+	if v.signature, err = readSignature(files); err != nil {
+		return v, err
 	}
 	request, err := fs.ReadFile(files, requestFile)
 	if err := errors.Join(err, json.Unmarshal(request, &v.Request), v.Check()); err != nil {

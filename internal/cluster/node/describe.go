@@ -8,6 +8,7 @@ import (
 	"coastpic/internal/cluster/archive"
 	"coastpic/internal/cluster/replica"
 	"coastpic/internal/coast"
+	"coastpic/internal/evidence"
 )
 
 // Regions is the answer to GET /v1/regions.
@@ -31,6 +32,8 @@ type Nodes struct {
 	Down    []string  `json:"down"`   // the names of those that this node cannot hear
 	NowMs   int64     `json:"now_ms"` // by the cluster's clock, from which a console tells a picture's age
 	Stalled []Stall   `json:"stalled"`
+
+	Keys []evidence.Key `json:"keys,omitempty"` // only when they are asked for
 }
 
 // Stall is a sector whose picture is not advancing on any node.
@@ -90,7 +93,7 @@ func (n *node) regions(w http.ResponseWriter, _ *http.Request) {
 	answer.JSON(w, http.StatusOK, all)
 }
 
-func (n *node) nodes(w http.ResponseWriter, _ *http.Request) {
+func (n *node) nodes(w http.ResponseWriter, r *http.Request) {
 	all := Nodes{Nodes: n.addresses(), Down: []string{}, NowMs: n.log.NowMs(), Stalled: []Stall{}}
 	for index, s := range n.layout().Sectors {
 		if why := n.replicas.Stalled(index); why != "" {
@@ -101,6 +104,9 @@ func (n *node) nodes(w http.ResponseWriter, _ *http.Request) {
 		if !state.Reachable && !state.Drained {
 			all.Down = append(all.Down, state.Name)
 		}
+	}
+	if r.FormValue("keys") == "all" {
+		all.Keys = n.keys()
 	}
 	answer.JSON(w, http.StatusOK, all)
 }

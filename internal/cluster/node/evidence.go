@@ -50,6 +50,7 @@ func (n *node) exportEvidence() http.HandlerFunc {
 
 func (n *node) evidenceRequest(r *http.Request) (request evidence.Request, err error) {
 	request.By, request.AsOfMs = credential.Caller(r.Context()).Who(), (n.log.NowMs()-evidenceSettlesMs)/1000*1000
+	request.Signer = n.identity
 	if request.Box, err = coast.ParseBox(r.FormValue("bbox")); err != nil {
 		return request, err
 	}
@@ -58,6 +59,16 @@ func (n *node) evidenceRequest(r *http.Request) (request evidence.Request, err e
 	request.ToMs, _ = strconv.ParseInt(r.FormValue("to_ms"), 10, 64)
 	request.ToMs = min(request.ToMs, request.AsOfMs)
 	return request, request.Check()
+}
+
+// keys lists every key that a node has had, under any authority, since evidence outlasts a restore.
+func (n *node) keys() (keys []evidence.Key) {
+	for _, c := range n.ledger.List() {
+		if c.Role == credential.Node && c.IssuedMs != 0 {
+			keys = append(keys, evidence.Key{Node: c.Name, SHA256: c.SHA256, Revoked: c.Revoked})
+		}
+	}
+	return keys
 }
 
 type steadyWriter struct{ http.ResponseWriter }

@@ -16,14 +16,12 @@ import (
 	"time"
 
 	"coastpic/internal/evidence"
-	"coastpic/internal/known"
 	"coastpic/internal/trial/rig"
 )
 
 // The forger needs nothing but the file: no token, and no cluster.
 func TestVerifyFindsEvidenceFromWhichTheReportsWereRemoved(t *testing.T) {
 	t.Parallel()
-	known.Bug(t, "A-3")
 	c := rig.Start(t, sound, 1)
 	traffic := startTraffic(t, c)
 	traffic.awaitMore(t, 8)
@@ -70,5 +68,8 @@ func TestVerifyFindsEvidenceFromWhichTheReportsWereRemoved(t *testing.T) {
 	})
 	if err == nil {
 		t.Errorf("all %d reports were removed, and verify says:\n%s", bytes.Count(genuine["reports.jsonl"], []byte("\n")), said)
+	}
+	if said, err := verify(func(_ map[string][]byte, request *evidence.Request) { request.By = "somebody else" }); err == nil {
+		t.Errorf("its author was changed, and verify says:\n%s", said)
 	}
 }
