@@ -14,11 +14,13 @@ const dayMs = 86_400_000
 // printHistory prints each disk's room and forecast, and then whatever is wrong with the history on it.
 func printHistory(out io.Writer, status node.Status) {
 	var rows, warnings []string
+	retentions := map[int64]bool{}
 	for _, n := range status.Nodes {
 		h := n.History
 		if len(h.Sectors) == 0 {
 			continue
 		}
+		retentions[h.RetentionMs] = true
 		fromMs, repairs := status.NowMs, 0
 		for _, r := range h.Sectors {
 			fromMs, repairs = min(fromMs, r.FromMs), repairs+r.Repairs
@@ -35,6 +37,9 @@ func printHistory(out io.Writer, status node.Status) {
 		}
 		rows = append(rows, fmt.Sprintf("%s\t%s\t%.3g days\t%d\t%.1f GB\t%.2f GB a day\t%s", n.Name, minute(fromMs),
 			float64(h.RetentionMs)/dayMs, repairs, float64(h.FreeBytes)/1e9, float64(h.BytesPerDay)/1e9, forecast(h, status.NowMs)))
+	}
+	if len(retentions) > 1 {
+		warnings = append(warnings, `the nodes' RETENTIONS DIFFER: give all of them the same "retention_days"`)
 	}
 	printTable(out, "NODE\tHISTORY FROM\tKEPT FOR\tREPAIRS\tFREE\tGROWS BY\tDISK FULL", rows)
 	for _, warning := range warnings {

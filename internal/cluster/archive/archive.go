@@ -115,6 +115,7 @@ type Archive struct {
 	recoveredMs atomic.Int64                // the stretch from which it last recovered
 	refilledMs  atomic.Int64                // the stretch up to which none is known to be missing
 	unsealed    unsealed
+	expiry      expiry
 	health      health
 
 	rounder  shown.Rounder
@@ -185,7 +186,7 @@ func (h *History) Start() (stop func(), err error) {
 		running.Go(func() { repeat(ctx, trimEvery, a.trim) })
 		running.Go(func() { repeat(ctx, refillEvery, (&refill{Archive: a}).pass) })
 		running.Go(func() { repeat(ctx, scrubRest, a.scrub) })
-		running.Go(func() { repeat(ctx, expireEvery, a.expire) })
+		running.Go(func() { a.keepExpiring(ctx) })
 	}
 	for _, a := range h.archives() {
 		h.start(a)

@@ -4,7 +4,6 @@ import (
 	"os"
 	"slices"
 	"testing"
-	"time"
 
 	"coastpic/api"
 	"coastpic/internal/cluster/archive/shelf"
@@ -84,32 +83,3 @@ func TestARestartDoesNotTakeACheckpointThatOnlyOneReplicaVouchesFor(t *testing.T
 	restarting.start()
 	restarting.follow() // which holds its pictures against those of the log
 }
-
-// A node from which a sector has moved keeps a month of its files, and GET /v1/history offers their times.
-func TestHistoryExpiresOnANodeThatNoLongerHoldsItsSector(t *testing.T) {
-	known.Bug(t, "H-20")
-	w := newWorld(t, 2)
-	left := w.replicas[0]
-	w.run(100)
-	w.replicas = w.replicas[1:]
-	w.run(600)
-	w.log.setNow(w.nowMs)
-	left.config.Log = logMovedAway{w.log}
-	for _, r := range []*testReplica{w.replicas[0], left} {
-		r.config.Retention = time.Minute
-		r.expire(t.Context())
-	}
-	if left.shelf.Has(beginMs) {
-		t.Error("with a retention of one minute, it still has a stretch that is eleven minutes old")
-	}
-}
-
-func (l *memoryLog) setNow(ms int64) {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	l.nowMs = ms
-}
-
-type logMovedAway struct{ *memoryLog }
-
-func (logMovedAway) Holds(string) bool { return false }

@@ -26,7 +26,7 @@ func (a *Archive) mail(ctx context.Context, fromMs, toMs int64, each func(sector
 	}
 	defer done()
 	last := a.applied.Load()
-	e, err := a.entriesFrom(ctx, max(fromMs, a.keptFromMs()+stretchMs)) // the one before may expire at any moment
+	e, err := a.entriesFrom(ctx, max(fromMs, a.wantedFromMs()+stretchMs)) // the one before may expire at any moment
 	if err != nil {
 		return err
 	}

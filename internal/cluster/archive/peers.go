@@ -33,6 +33,7 @@ const (
 	askAtOrAfter  = "at_or_after"  // its oldest stretch that starts at Ms or later
 	askHolds      = "holds"        // whether it has the stretch at Ms whole, and ending at Sequence
 	askCount      = "count"        // how many stretches it has that start from FromMs to Ms
+	askExpired    = "expired"      // the time before which it would let history go, if it is a replica
 	askToSave     = "save"         // that it write its UnsealedFile
 	askBookmark   = "bookmark"     // the first line of its BookmarkFile
 	askChunk      = "chunk"        // a part of a file of the stretch at Ms
@@ -92,6 +93,8 @@ func (h *History) answer(question []byte) ([]byte, error) {
 		return json.Marshal(firstOf(a.shelf.From(r.Ms)))
 	case r.Ask == askCount:
 		return json.Marshal(a.count(r.FromMs, r.Ms))
+	case r.Ask == askExpired:
+		return json.Marshal(a.expiry.voteMs.Load())
 	case r.Ask == askToSave:
 		return nil, a.saveUnsealed()
 	case r.Ask == askBookmark:

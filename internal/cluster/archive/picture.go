@@ -32,7 +32,7 @@ func (a *Archive) Cut(ctx context.Context, timeMs int64, revision int) (*sector.
 		return nil, ErrNotKept
 	}
 	cut, err := share(ctx, &a.recomputing, fmt.Sprint(want), func(ctx context.Context) (*sector.Cut, error) { return a.recompute(ctx, want) })
-	if errors.Is(err, errMissing) && timeMs < a.keptFromMs()+expiryMarginMs {
+	if errors.Is(err, errMissing) && timeMs < a.wantedFromMs()+expiryMarginMs {
 		return nil, ErrNotKept
 	}
 	return cut, err

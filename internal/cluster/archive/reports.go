@@ -82,7 +82,7 @@ func (a *Archive) entriesOf(ctx context.Context, times shelf.Times) (*entries, e
 		return e, err
 	}
 	// What all lack has expired under a shorter retention, or was not restored.
-	if oldest.PreviousMs >= fromMs && times.MinMs <= oldest.StartMs+sector.FutureMs &&
+	if oldest.PreviousMs >= a.wantedFromMs()+stretchMs && times.MinMs <= oldest.StartMs+sector.FutureMs &&
 		!a.allLack(ctx, request{Ask: askAtOrBefore, Ms: oldest.PreviousMs}) {
 		return nil, fmt.Errorf("sector %s before %d: %w", a.id, oldest.StartMs, errMissing)
 	}

@@ -54,7 +54,7 @@ func (a *Archive) picturesCutAt(ctx context.Context, clockMs int64) ([]*shown.Pi
 	if seal == nil {
 		return nil, err
 	}
-	if seal.PreviousMs >= stretchOf(clockMs) && seal.PreviousMs >= a.keptFromMs()+expiryMarginMs {
+	if seal.PreviousMs >= stretchOf(clockMs) && seal.PreviousMs >= a.wantedFromMs()+expiryMarginMs {
 		if _, err := a.seal(ctx, seal.PreviousMs); err != nil {
 			return nil, fmt.Errorf("%w: %w", errMissing, err)
 		}

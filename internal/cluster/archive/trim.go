@@ -16,10 +16,6 @@ const (
 	logKeepsMs = 20_000
 	// While a replica is recovering it keeps this much, or a slow one would lose its place again and again.
 	logKeepsForRecoveryMs = 80_000
-
-	expireEvery = 10 * time.Second
-	// expiryMarginMs is kept beyond the retention, to recompute its oldest second and to restart.
-	expiryMarginMs = 180_000
 )
 
 // trim drops from the log, oldest first, each stretch that a majority of the replicas have just
@@ -86,31 +82,4 @@ func (a *Archive) holds(startMs int64, lastSequence uint64) error {
 		return fmt.Errorf("stretch %d ends at record %d here, not %d", startMs, seal.LastSequence, lastSequence)
 	}
 	return a.shelf.Check(seal)
-}
-
-// expire deletes the stretches that are past the retention.
-func (a *Archive) expire(context.Context) {
-	keptFromMs := a.keptFromMs()
-	for startMs := range a.shelf.From(0) {
-		if startMs >= keptFromMs {
-			return
-		}
-		if err := a.shelf.Remove(startMs); err != nil {
-			a.logger.Error("could not delete expired history", "error", err)
-			return
-		}
-	}
-}
-
-// keptFromMs is the start of the oldest stretch that must be kept. Age is measured from the
-// earlier of this machine's clock and the newest checkpoint, so neither a clock that leaps nor a
-// long outage deletes what a restart needs.
-func (a *Archive) keptFromMs() int64 {
-	for startMs := range a.shelf.BackFrom(endOfTime) {
-		if seal, err := a.shelf.Seal(startMs); err == nil && len(seal.Checkpoints) > 0 {
-			nowMs := min(time.Now().UnixMilli(), seal.Checkpoints[0].TimeMs)
-			return stretchOf(nowMs - a.config.Retention.Milliseconds() - expiryMarginMs)
-		}
-	}
-	return 0
 }

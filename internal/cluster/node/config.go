@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"regexp"
 	"slices"
+	"time"
 
 	"sigs.k8s.io/yaml"
 
@@ -228,3 +229,9 @@ func (c Config) url() *url.URL {
 }
 
 func (c Config) secure() bool { return c.url().Scheme == "https" }
+
+// retention takes any longer time for 270 years, which is about all that a time.Duration holds.
+func (c Config) retention() time.Duration {
+	const mostDays = 100_000
+	return time.Duration(min(c.RetentionDays, mostDays) * float64(24*time.Hour))
+}

@@ -6,7 +6,6 @@ import (
 	"net/http"
 	"slices"
 	"sync"
-	"time"
 
 	"coastpic/api"
 	"coastpic/internal/cluster/answer"
@@ -17,7 +16,7 @@ import (
 
 func (n *node) historyConfig() archive.Config {
 	return archive.Config{
-		Dir: n.config.HistoryDir(), Layout: n.founding, Retention: time.Duration(n.config.RetentionDays * float64(24*time.Hour)),
+		Dir: n.config.HistoryDir(), Layout: n.founding, Retention: n.config.retention(),
 		Log: n.sectorLogs(), Queue: n.cores, Logger: n.logger, Node: n.config.Name, Bus: n.log.Conn(), Peers: n.logPeers, Replicas: n.replicasOf,
 		Recovering: func(index int) bool { return n.replicas.AnyRecovering(index) },
 		HasTurn:    func(index, turn int) bool { return n.replicas.HasTurn(index, turn) },

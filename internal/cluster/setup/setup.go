@@ -115,20 +115,40 @@ func (plan Plan) earlierConfig(name string) (node.Config, error) {
 		Name: name, DataDir: "data", Coast: "coast.json", Credentials: "credentials.json",
 		TLS: node.TLS{Authority: "ca.pem", Certificate: "node.pem", Key: "node.key"},
 	}
-	c, path := fresh, ConfigFile(plan.Dir, name)
-	if name == plan.added {
-		path = ConfigFile(plan.Dir, plan.model)
-	}
+	model := plan.modelFor(name)
+	c, path := fresh, ConfigFile(plan.Dir, model)
 	if old, err := os.ReadFile(path); err == nil {
 		if err := yaml.UnmarshalStrict(old, &c); err != nil {
 			return c, fmt.Errorf("%s: %w", path, err)
 		}
 	}
-	if name == plan.added { // these belong to the model's machine, or name files that Write makes
+	if model != name { // these belong to the model's machine, or name files that Write makes
 		c.Name, c.DataDir, c.Listen, c.TLS = name, fresh.DataDir, fresh.Listen, fresh.TLS
 		c.Coast, c.Credentials = fresh.Coast, fresh.Credentials
 	}
 	return c, nil
+}
+
+// modelFor returns the node whose settings a node starts from: its own, or else another's. With the defaults, a node
+// with a new name would keep less history than the rest. One that stays is a better model than one that is gone.
+func (plan Plan) modelFor(name string) string {
+	if name == plan.added {
+		return plan.model
+	}
+	candidates := []string{name}
+	for _, m := range plan.Nodes {
+		candidates = append(candidates, m.Name)
+	}
+	folders, _ := os.ReadDir(plan.Dir) // there are none the first time
+	for _, folder := range folders {
+		candidates = append(candidates, folder.Name())
+	}
+	for _, candidate := range candidates {
+		if _, err := os.Stat(ConfigFile(plan.Dir, candidate)); err == nil {
+			return candidate
+		}
+	}
+	return name
 }
 
 func (plan Plan) applySettings(c *node.Config) error {

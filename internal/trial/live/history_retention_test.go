@@ -11,7 +11,6 @@ import (
 	"time"
 
 	"coastpic/internal/cluster/launch"
-	"coastpic/internal/known"
 	"coastpic/internal/trial/rig"
 )
 
@@ -19,7 +18,6 @@ import (
 func TestAVeryLongRetentionDeletesNothing(t *testing.T) {
 	takesLong(t)
 	t.Parallel()
-	known.Bug(t, "H-1")
 	c := rig.Start(t, sound, 3)
 	traffic := startTraffic(t, c)
 	traffic.awaitMore(t, 8)
@@ -67,7 +65,6 @@ func TestAVeryLongRetentionDeletesNothing(t *testing.T) {
 func TestNothingIsDeletedWhenEveryClockLeaps(t *testing.T) {
 	takesLong(t)
 	t.Parallel()
-	known.Bug(t, "H-2")
 	const leap = 40 * 24 * time.Hour
 	step := filepath.Join(t.TempDir(), "step")
 	must(0, os.WriteFile(step, []byte((-leap).String()), 0o600))
@@ -108,7 +105,6 @@ func TestNothingIsDeletedWhenEveryClockLeaps(t *testing.T) {
 // fall back on 30 days, and delete the rest of what was restored.
 func TestInitGivesANodeWithANewNameTheOthersRetention(t *testing.T) {
 	t.Parallel()
-	known.Bug(t, "H-19")
 	dir := t.TempDir()
 	coastFile, settings, cluster := filepath.Join(dir, "coast.json"), filepath.Join(dir, "settings.yaml"), filepath.Join(dir, "cluster")
 	rig.WriteCoast(t, coastFile, sound)

@@ -7,18 +7,15 @@ package shelf
 
 import (
 	"bytes"
-	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
 	"io/fs"
-	"iter"
 	"os"
 	"path/filepath"
 	"slices"
 	"strconv"
-	"strings"
 	"sync"
 	"time"
 )
@@ -35,14 +32,17 @@ const (
 	// UnsealedFile is of no one stretch. It has the tracks that a program had not yet sealed when it stopped.
 	UnsealedFile File = "unsealed.tracks"
 	BookmarkFile File = "bookmark"
+	// BeginningFile says from when the shelf should have every stretch.
+	BeginningFile File = "beginning"
 )
 
 const hourLayout = "2006-01-02T15"
 
 // Shelf is the directory of one sector's stretches.
 type Shelf struct {
-	dir     string
-	placing sync.Mutex // so that a stretch's files come from one writer
+	dir       string
+	placing   sync.Mutex // so that a stretch's files come from one writer
+	beginning sync.Mutex // so that it never moves back
 
 	parent    *Shelf // nil unless its sector came of a division
 	ownFromMs int64
@@ -55,7 +55,7 @@ func At(dir string) *Shelf { return &Shelf{dir: dir} }
 func (s *Shelf) Path(startMs int64, file File) string {
 	name, dir := strconv.FormatInt(startMs, 10), s.keeper(startMs).dir
 	switch file {
-	case UnsealedFile, BookmarkFile:
+	case UnsealedFile, BookmarkFile, BeginningFile:
 		return filepath.Join(s.dir, string(file))
 	case LedgerFile:
 		return filepath.Join(dir, ledgerDir, name+string(file))
@@ -71,31 +71,6 @@ func EndOfHour(ms int64) int64 {
 }
 
 func hourOf(ms int64) string { return time.UnixMilli(ms).UTC().Format(hourLayout) }
-
-// walk skips what it cannot list: to its callers that is missing, like any other loss.
-func (s *Shelf) walk(ms int64, direction int) iter.Seq[int64] {
-	names := func(dir string) []fs.DirEntry {
-		entries, _ := os.ReadDir(dir)
-		if direction < 0 {
-			slices.Reverse(entries)
-		}
-		return entries
-	}
-	return func(yield func(int64) bool) {
-		for _, hour := range names(s.dir) {
-			begins, err := time.Parse(hourLayout, hour.Name())
-			if err != nil || direction > 0 && begins.Add(time.Hour).UnixMilli() <= ms || direction < 0 && begins.UnixMilli() > ms {
-				continue
-			}
-			for _, file := range names(filepath.Join(s.dir, hour.Name())) {
-				startMs, err := strconv.ParseInt(strings.TrimSuffix(file.Name(), string(SealFile)), 10, 64)
-				if err == nil && cmp.Compare(startMs, ms) != -direction && !yield(startMs) {
-					return
-				}
-			}
-		}
-	}
-}
 
 // Seal reads the description of a stretch.
 func (s *Shelf) Seal(startMs int64) (*Seal, error) {

@@ -1,0 +1,130 @@
+package shelf
+
+import (
+	"cmp"
+	"errors"
+	"io/fs"
+	"iter"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+)
+
+// A directory that cannot be listed is not an empty one. Whoever concludes something from a stretch's absence
+// uses List or Nearest, which fail. From and BackFrom are for those who only make use of what they find.
+
+// Direction is the order of a listing.
+type Direction int
+
+// The directions.
+const (
+	Forward  Direction = +1
+	Backward Direction = -1
+)
+
+// From lists the stretches that start at ms or later, oldest first.
+func (s *Shelf) From(ms int64) iter.Seq[int64] { return listable(s.list(ms, Forward)) }
+
+// BackFrom lists the stretches that start at ms or earlier, newest first.
+func (s *Shelf) BackFrom(ms int64) iter.Seq[int64] { return listable(s.list(ms, Backward)) }
+
+// List returns the starts of all the stretches, oldest first.
+func (s *Shelf) List() (starts []int64, err error) {
+	for startMs, err := range s.list(0, Forward) {
+		if err != nil {
+			return nil, err
+		}
+		starts = append(starts, startMs)
+	}
+	return starts, nil
+}
+
+// Nearest returns the start of the first stretch at ms or beyond it in some direction, or 0 if there is none.
+func (s *Shelf) Nearest(ms int64, direction Direction) (startMs int64, err error) {
+	for startMs, err := range s.list(ms, direction) {
+		return startMs, err
+	}
+	return 0, nil
+}
+
+func listable(listing iter.Seq2[int64, error]) iter.Seq[int64] {
+	return func(yield func(int64) bool) {
+		for startMs, err := range listing {
+			if err == nil && !yield(startMs) {
+				return
+			}
+		}
+	}
+}
+
+// list takes in the stretches that the shelf has inherited.
+func (s *Shelf) list(ms int64, direction Direction) iter.Seq2[int64, error] {
+	parts := []iter.Seq2[int64, error]{s.listOwn(ms, direction)}
+	if s.parent != nil && direction == Backward {
+		parts = append(parts, s.parent.list(min(ms, s.ownFromMs-1), Backward))
+	} else if s.keeper(ms) != s {
+		parts = slices.Insert(parts, 0, before(s.ownFromMs, s.parent.list(ms, Forward)))
+	}
+	return func(yield func(int64, error) bool) {
+		for _, part := range parts {
+			for startMs, err := range part {
+				if !yield(startMs, err) {
+					return
+				}
+			}
+		}
+	}
+}
+
+func before(endMs int64, listing iter.Seq2[int64, error]) iter.Seq2[int64, error] {
+	return func(yield func(int64, error) bool) {
+		listing(func(startMs int64, err error) bool { return startMs < endMs && yield(startMs, err) })
+	}
+}
+
+func (s *Shelf) listOwn(ms int64, direction Direction) iter.Seq2[int64, error] {
+	return func(yield func(int64, error) bool) {
+		hours, err := entriesOf(s.dir, direction)
+		if err != nil && !yield(0, err) {
+			return
+		}
+		for _, hour := range hours {
+			begins, err := time.Parse(hourLayout, hour.Name())
+			if err != nil || isPassed(begins, ms, direction) {
+				continue
+			}
+			files, err := entriesOf(filepath.Join(s.dir, hour.Name()), direction)
+			if err != nil && !yield(0, err) {
+				return
+			}
+			for _, file := range files {
+				startMs, err := strconv.ParseInt(strings.TrimSuffix(file.Name(), string(SealFile)), 10, 64)
+				if err == nil && cmp.Compare(startMs, ms) != -int(direction) && !yield(startMs, nil) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// isPassed reports whether a whole hour lies behind one who sets out from ms.
+func isPassed(hour time.Time, ms int64, direction Direction) bool {
+	if direction == Forward {
+		return hour.Add(time.Hour).UnixMilli() <= ms
+	}
+	return hour.UnixMilli() > ms
+}
+
+func entriesOf(dir string, direction Direction) ([]fs.DirEntry, error) {
+	entries, err := os.ReadDir(dir)
+	if direction == Backward {
+		slices.Reverse(entries)
+	}
+	if errors.Is(err, fs.ErrNotExist) { // it is yet to be made, or has just expired
+		return nil, nil
+	}
+	return entries, err
+}
