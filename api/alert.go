@@ -16,6 +16,8 @@ type Alert struct {
 	Rank         Rank       `json:"rank"`
 	Reason       string     `json:"reason"`          // a sentence for the operator, true when it was raised
 	Sites        []string   `json:"sites,omitempty"` // those whose silence left water unseen
+	// Witness is the site on whose word alone it was raised, if there is one.
+	Witness string `json:"witness,omitempty"`
 }
 
 // AlertKind is what an alert is about.

@@ -1073,7 +1073,7 @@ components:
       properties:
         id: {type: string}
         kind: {$ref: "#/components/schemas/AlertKind"}
-        tracks: {type: array, items: {type: string}, description: Their ids when it was raised.}
+        tracks: {type: array, items: {type: string}, description: "Their ids when it was raised. Blind water has none, nor has a call for help that no track shows."}
         lat: {type: number}
         lon: {type: number}
         raised_ms: {type: integer}
@@ -1083,6 +1083,7 @@ components:
         rank: {enum: [1, 2, 3], description: "Emergency, warning, caution."}
         reason: {type: string}
         sites: {type: array, items: {type: string}, description: Those whose silence left water unseen.}
+        witness: {type: string, description: "The site on whose word alone it was raised, if there is one."}
     Zone:
       type: object
       required: [polygon]

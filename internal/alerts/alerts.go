@@ -18,8 +18,10 @@ type Second struct {
 	Sites  []Site
 	Zones  []api.Zone // the coast file's
 	Acts   []api.Act  // the operators' that take effect now, in the log's order
-	// Owns tells the sector's tracks from its neighbours'. If it is nil, all are its own.
-	Owns func(*api.Track) bool
+	Calls  []Call     // for help, that no step has read
+	// Owns tells the sector's tracks from its neighbours', and Within its waters from theirs. If they are nil, all are its own.
+	Owns   func(*api.Track) bool
+	Within func(lat, lon float64) bool
 }
 
 // Site is a site, and when it last spoke.
@@ -50,6 +52,7 @@ func (m *Memory) Advance(second Second) (next *Memory, changed []api.Alert) {
 	book.CoastZones = second.Zones
 
 	s := newScene(fleet, sensors, book.Zones(Now))
+	s.calls, s.waters = second.Calls, second.Within
 	s.conditions = resume(m.Conditions, fleet.renamed, second.TimeMs)
 	for _, detect := range detectors {
 		detect(s)

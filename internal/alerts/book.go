@@ -13,7 +13,7 @@ import (
 const Now = math.MaxInt64
 
 // mostEnded alerts of each kind stay in the book, so that a flood of one kind pushes out no other.
-const mostEnded = 8192
+const mostEnded, reservedEnded = 8192, 256
 
 // Book is the record of the watch: its alerts, and what operators did. Zones, notes and
 // acknowledgements are all read off the acts, so it can say how they stood at an earlier time, and
@@ -41,21 +41,40 @@ func (b Book) withAlerts(changed []api.Alert) Book {
 			ended[alert.ID] = &alert
 		}
 	}
-	excess := map[api.AlertKind]int{}
+	over := map[api.AlertKind][]*api.Alert{}
 	for i, alert := range b.Raised {
 		if b.Raised[i] = cmp.Or(ended[alert.ID], alert); b.Raised[i].EndedMs != 0 {
-			excess[alert.Kind]++
+			over[alert.Kind] = append(over[alert.Kind], b.Raised[i])
 		}
 	}
-	b.Raised = slices.DeleteFunc(b.Raised, func(alert *api.Alert) bool {
-		if alert.EndedMs == 0 || excess[alert.Kind] <= mostEnded {
-			return false
+	dropped := map[*api.Alert]bool{}
+	for _, ofKind := range over {
+		for _, alert := range b.excess(ofKind) {
+			dropped[alert], b.DroppedMs = true, max(b.DroppedMs, alert.EndedMs)
 		}
-		excess[alert.Kind]--
-		b.DroppedMs = max(b.DroppedMs, alert.EndedMs)
-		return true
-	})
+	}
+	b.Raised = slices.DeleteFunc(b.Raised, func(alert *api.Alert) bool { return dropped[alert] })
 	return b
+}
+
+// excess returns those of one kind's ended alerts for which there is no room. Those that ended first go first, but each site
+// keeps a reserve of those that nobody has acknowledged, so that a flood pushes out only its own.
+func (b *Book) excess(ended []*api.Alert) []*api.Alert {
+	if len(ended) <= mostEnded {
+		return nil
+	}
+	slices.SortStableFunc(ended, func(x, y *api.Alert) int { return cmp.Compare(y.EndedMs, x.EndedMs) })
+	acknowledged, counts := b.acknowledgements(Now), map[string]int{}
+	var reserved, rest []*api.Alert // newest first
+	for _, alert := range ended {
+		if acknowledged[alert.ID] != nil || counts[alert.Witness] == reservedEnded {
+			rest = append(rest, alert)
+		} else {
+			reserved = append(reserved, alert)
+			counts[alert.Witness]++
+		}
+	}
+	return rest[max(0, mostEnded-len(reserved)):]
 }
 
 // Extended returns a book that also has what this one has dropped, as far as an older one has it.

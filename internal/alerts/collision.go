@@ -36,9 +36,9 @@ func detectCollisions(s *scene) {
 		if speed < underWayMps || s.isDoubtful(i) || spent.exhausted(i) {
 			continue
 		}
-		const fastestMps = 40
+		const fastestCraftMps = 40
 		t, l := &s.tracks[i], s.limitsAt(s.position(i))
-		runM := float64(min(speed, fastestMps) * l.aheadS)
+		runM := float64(min(speed, fastestCraftMps) * l.aheadS)
 		ahead := s.position(i).moved(velocityOf(&t.State).times(runM / speed))
 		for j := range s.grid.near(ahead, runM+l.gapM+float64(lengthM(t)/2)) {
 			spent.charge(i, 1)
@@ -103,16 +103,22 @@ func (s *scene) checkPass(i, j int, l limits) bool {
 		leastChance = heardChance
 	}
 	pair := between(api.AlertCollision, a.ID, b.ID)
-	switch {
-	case s.conditions.raised(pair):
-	case chance < leastChance, s.isDoubtful(i), s.isDoubtful(j), s.isRoutine(i, j, p):
+	alarming := chance >= leastChance && !s.isDoubtful(i) && !s.isDoubtful(j) && !s.isRoutine(i, j, p)
+	if !alarming && !s.conditions.raised(pair) {
 		return false
 	}
-	const proofMs, touchingM = 1000, 20
+	const proofMs, worseProofMs, touchingM = 1000, 3000, 20
+	rank, gapM := api.Warning, math.Abs(p.missM)-reachM(a, p.across)-reachM(b, p.across)
+	if gapM > touchingM {
+		rank = api.Caution
+	}
+	if alarming && !s.isForeign(a.ID) {
+		s.conditions.worsen(pair, rank, worseProofMs)
+	}
 	s.hold(pair, proofMs, s.position(i), func() api.Alert {
-		rank, what := api.Warning, "are on course to collide"
-		if gapM := math.Abs(p.missM) - reachM(a, p.across) - reachM(b, p.across); gapM > touchingM {
-			rank, what = api.Caution, fmt.Sprintf("will pass with about %.0f m between their hulls", gapM)
+		what := "are on course to collide"
+		if rank == api.Caution {
+			what = fmt.Sprintf("will pass with about %.0f m between their hulls", gapM)
 		}
 		return reason(rank, "%s %s in %.0f s, closing at %.0f knots.", nameBoth(&s.vessels[i], &s.vessels[j]), what, p.inS, p.closingMps/knotMps)
 	})

@@ -31,6 +31,10 @@ type condition struct {
 	ProofMs int64      // how long it must hold to raise its alert
 	HeldMs  int64      // the last second in which it held
 	Alert   *api.Alert // as it was raised; nil until then
+	Site    string     // on whose word alone it began, if on one's
+	Caller  Caller     // of distress, as last heard
+	// It has been graver than its alert says in each step from the first of these times to the second.
+	WorseSinceMs, WorseMs int64
 }
 
 // endAfterMs is how long the condition of an alert must be absent for that to end.
@@ -40,15 +44,23 @@ var endAfterMs = map[api.AlertKind]int64{
 	api.AlertAnchor: 60_000, api.AlertLost: 5000, api.AlertBlind: 5000,
 }
 
-// mostConditions of one kind are followed at once, so that a flood of one kind hides no other.
-const mostConditions = 20_000
+// Of one kind, so many conditions are followed at once that rest on several sites, and as many that rest on one. Even then
+// each site has its reserve. So a flood hides no other kind, and nothing that another site reports.
+const mostConditions, reservedConditions = 20_000, 256
+
+// share is the conditions of one kind that rest on one site, or with no site on several.
+type share struct {
+	kind api.AlertKind
+	site string
+}
 
 // conditions are those of one step.
 type conditions struct {
 	timeMs  int64
 	all     []condition
 	places  map[subject]int
-	counts  map[api.AlertKind]int
+	shares  map[share]int
+	lone    map[api.AlertKind]int // the sum of the sites' shares
 	changed []api.Alert
 }
 
@@ -56,7 +68,7 @@ type conditions struct {
 func resume(before []condition, renamed map[string]string, timeMs int64) *conditions {
 	c := &conditions{
 		timeMs: timeMs, all: make([]condition, 0, len(before)),
-		places: make(map[subject]int, len(before)), counts: map[api.AlertKind]int{},
+		places: make(map[subject]int, len(before)), shares: map[share]int{}, lone: map[api.AlertKind]int{},
 	}
 	for _, old := range before {
 		old.Subject = old.Subject.renamed(renamed)
@@ -87,8 +99,17 @@ func (s subject) renamed(ids map[string]string) subject {
 
 func (c *conditions) add(one condition) {
 	c.places[one.Subject] = len(c.all)
-	c.counts[one.Subject.Kind]++
 	c.all = append(c.all, one)
+	if c.shares[share{one.Subject.Kind, one.Site}]++; one.Site != "" {
+		c.lone[one.Subject.Kind]++
+	}
+}
+
+func (c *conditions) hasRoom(s share) bool {
+	if s.site == "" {
+		return c.shares[s] < mostConditions
+	}
+	return c.lone[s.kind] < mostConditions || c.shares[s] < reservedConditions
 }
 
 // raised reports whether an alert is open. A detector asks less of a condition then, so that a
@@ -98,24 +119,44 @@ func (c *conditions) raised(s subject) bool {
 	return ok && c.all[place].Alert != nil
 }
 
-// hold notes that a condition holds in this second. Once it has held for proofMs, describe gives its
-// alert's tracks, position, rank and reason.
-func (c *conditions) hold(s subject, proofMs int64, describe func() api.Alert) {
+// hold notes that a condition holds in this second, on the word of one site or else of several. Once it has held for proofMs,
+// describe gives its alert's tracks, position, rank and reason. It returns the condition, or nil if that site has filled its share.
+func (c *conditions) hold(s subject, site string, proofMs int64, describe func() api.Alert) *condition {
 	if _, known := c.places[s]; !known {
-		if c.counts[s.Kind] >= mostConditions {
-			return
+		if !c.hasRoom(share{s.Kind, site}) {
+			return nil
 		}
-		c.add(condition{Subject: s, SinceMs: c.timeMs})
+		c.add(condition{Subject: s, SinceMs: c.timeMs, Site: site})
 	}
 	held := &c.all[c.places[s]]
 	held.HeldMs, held.ProofMs = c.timeMs, proofMs
 	if held.Alert != nil || c.timeMs-held.SinceMs < proofMs {
-		return
+		return held
 	}
 	alert := describe()
-	alert.ID, alert.Kind, alert.RaisedMs = alertID(s, c.timeMs), s.Kind, c.timeMs
+	alert.ID, alert.Kind, alert.RaisedMs, alert.Witness = alertID(s, alert.Rank, c.timeMs), s.Kind, c.timeMs, site
 	held.Alert = &alert
 	c.changed = append(c.changed, alert)
+	return held
+}
+
+// worsen ends an open alert whose condition has had a graver rank for proofMs, so that hold raises a new one.
+// To change the alert would not do: it may be acknowledged, and a console sounds only for a new id.
+func (c *conditions) worsen(s subject, rank api.Rank, proofMs int64) {
+	if !c.raised(s) {
+		return
+	}
+	held := &c.all[c.places[s]]
+	if rank >= held.Alert.Rank {
+		return
+	}
+	if held.WorseMs != held.HeldMs {
+		held.WorseSinceMs = c.timeMs
+	}
+	if held.WorseMs = c.timeMs; c.timeMs-held.WorseSinceMs >= proofMs {
+		c.end(*held)
+		held.Alert = nil
+	}
 }
 
 // conclude forgets the conditions that are over, and returns every alert that was raised or ended.
@@ -152,8 +193,8 @@ func (c *conditions) end(over condition) {
 var idDigits = base32.NewEncoding("0123456789ABCDEFGHJKMNPQRSTVWXYZ")
 
 // alertID needs no counter, so it is unique across sectors and across changes of the rules.
-func alertID(s subject, raisedMs int64) string {
+func alertID(s subject, rank api.Rank, raisedMs int64) string {
 	const digits = 10
-	sum := sha256.Sum256(fmt.Appendf(nil, "%q %q %q %d", s.Kind, s.Tracks, s.Place, raisedMs))
+	sum := sha256.Sum256(fmt.Appendf(nil, "%q %q %q %d %d", s.Kind, s.Tracks, s.Place, rank, raisedMs))
 	return idDigits.EncodeToString(sum[:])[:digits]
 }

@@ -22,6 +22,7 @@ type OpenAlert struct {
 	ID     string    `json:"id"`
 	Tracks [2]string `json:"tracks"`
 	Place  string    `json:"place,omitempty"`
+	Caller Caller    `json:"caller,omitzero"`
 }
 
 // HandedVessel is as much of a vessel's past as keeps its alerts open.
@@ -41,7 +42,7 @@ func (m *Memory) Handover(within func(lat, lon float64) bool) Handover {
 	concerned := map[string]bool{} // tracks' ids, and MMSIs
 	for _, c := range m.Conditions {
 		if c.Alert != nil && within(c.Alert.Lat, c.Alert.Lon) {
-			h.Open = append(h.Open, OpenAlert{c.Alert.ID, c.Subject.Tracks, c.Subject.Place})
+			h.Open = append(h.Open, OpenAlert{c.Alert.ID, c.Subject.Tracks, c.Subject.Place, c.Caller})
 			concerned[cmp.Or(c.Subject.Tracks[0], c.Subject.Place)] = true
 		}
 	}
@@ -79,7 +80,8 @@ func (h Handover) Resume(timeMs int64) *Memory {
 	}
 	for _, open := range h.Open {
 		if alert := raised[open.ID]; alert != nil {
-			m.Conditions = append(m.Conditions, condition{Subject: subject{alert.Kind, open.Tracks, open.Place}, HeldMs: timeMs, Alert: alert})
+			about := subject{alert.Kind, open.Tracks, open.Place}
+			m.Conditions = append(m.Conditions, condition{Subject: about, HeldMs: timeMs, Alert: alert, Site: alert.Witness, Caller: open.Caller})
 		}
 	}
 	for _, handed := range h.Vessels {

@@ -23,7 +23,7 @@ type lost struct {
 }
 
 func (l *lost) couldHaveReached(t *api.Track, timeMs int64) bool {
-	const fastestMps, slackM = 35, 500
+	const slackM = 500
 	reachM := slackM + float64(fastestMps*secondsOf(timeMs-l.Vessel.SeenMs)) + float64(3*(sigmaM(&l.Vessel.Fix)+sigmaM(&t.State)))
 	return positionOf(&l.Vessel.Fix).distanceM(positionOf(&t.State)) <= reachM
 }

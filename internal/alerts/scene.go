@@ -3,6 +3,7 @@ package alerts
 import (
 	"fmt"
 	"slices"
+	"strconv"
 
 	"coastpic/api"
 	"coastpic/internal/coast"
@@ -14,6 +15,8 @@ type scene struct {
 	sensors    *sensors
 	zones      []zone
 	speeds     []float64
+	calls      []Call
+	waters     func(lat, lon float64) bool
 	conditions *conditions
 }
 
@@ -43,7 +46,7 @@ func (s *scene) hold(subject subject, proofMs int64, at point, describe func() a
 			return
 		}
 	}
-	s.conditions.hold(subject, proofMs, func() api.Alert {
+	s.conditions.hold(subject, s.witnessOf(subject), proofMs, func() api.Alert {
 		alert := describe()
 		alert.Lat, alert.Lon = at.Lat, at.Lon
 		if alert.Tracks == nil {
@@ -52,6 +55,22 @@ func (s *scene) hold(subject subject, proofMs int64, at point, describe func() a
 		return alert
 	})
 }
+
+// witnessOf returns the site that alone shows one of a subject's vessels, or "".
+func (s *scene) witnessOf(about subject) string {
+	for _, id := range about.Tracks {
+		if i, shown := s.place(id); shown && onlySite(&s.tracks[i]) != "" {
+			return onlySite(&s.tracks[i])
+		}
+	}
+	if about.Kind == api.AlertSpoof || about.Kind == api.AlertAISOff {
+		mmsi, _ := strconv.ParseUint(about.Place, 10, 32) // formatMMSI wrote it
+		return onlySite(&s.tracks[s.byMMSI[uint32(mmsi)]])
+	}
+	return ""
+}
+
+func (s *scene) within(lat, lon float64) bool { return s.waters == nil || s.waters(lat, lon) }
 
 func (s *scene) position(i int) point { return positionOf(&s.tracks[i].State) }
 

@@ -19,14 +19,14 @@ type spending []*int
 func newSpending(tracks []api.Track) spending {
 	spent, bySite := make(spending, len(tracks)), map[string]*int{}
 	for i := range tracks {
-		sources := tracks[i].Sources
-		if len(sources) == 0 || slices.ContainsFunc(sources, func(s api.Source) bool { return s.Site != sources[0].Site }) {
+		site := onlySite(&tracks[i])
+		if site == "" {
 			continue
 		}
-		if bySite[sources[0].Site] == nil {
-			bySite[sources[0].Site] = new(int)
+		if bySite[site] == nil {
+			bySite[site] = new(int)
 		}
-		spent[i] = bySite[sources[0].Site]
+		spent[i] = bySite[site]
 	}
 	return spent
 }
@@ -38,3 +38,11 @@ func (s spending) charge(track, cost int) {
 }
 
 func (s spending) exhausted(track int) bool { return s[track] != nil && *s[track] >= siteBudget }
+
+// onlySite returns the site that all of a track's sources are of, or "".
+func onlySite(t *api.Track) string {
+	if len(t.Sources) == 0 || slices.ContainsFunc(t.Sources, func(s api.Source) bool { return s.Site != t.Sources[0].Site }) {
+		return ""
+	}
+	return t.Sources[0].Site
+}

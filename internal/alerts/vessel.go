@@ -10,6 +10,7 @@ import (
 const (
 	underWayMps = 1.5 // about 3 knots
 	stoppedMps  = 0.75
+	fastestMps  = 35
 	// mostFormerIDs are remembered for a vessel.
 	mostFormerIDs = 16
 )

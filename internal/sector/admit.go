@@ -62,6 +62,7 @@ func (s *Sector) admit(scan *api.Scan) []Judgement {
 	if len(values) > 0 {
 		s.ledger.add(scanID{siteID, scan.TimeMs}, acceptedOf(news, values))
 		if scan.TimeMs > s.final.timeMs { // a replay passes over the seconds that its checkpoint holds
+			s.takeCalls(scan, callsIn(scan, news))
 			s.merge(site, scan, news)
 			s.send(site, scan, judgements)
 		}

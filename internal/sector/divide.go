@@ -129,6 +129,7 @@ func (s *Sector) divideBy(timeMs int64) {
 			return layout.Regions[whole.RegionAt(wholeIndex, lat, lon)].Sector == index
 		}
 		s.sites = s.sites.keeping(within, d.AtMs)
+		s.watch.dropCalls(func(c pendingCall) bool { return !within(c.Lat, c.Lon) })
 		before := s.watch.step
 		s.watch.step = sync.OnceValue(func() watched { return watched{memory: before().memory.Half(within), owed: before().owed} })
 	}

@@ -139,7 +139,6 @@ func TestASwitchOffStaysOpenThroughAnUpgradeOrASkip(t *testing.T) {
 
 // Two ships shave past each other, the watch acknowledges the caution, and they keep company. Then one turns into the other.
 func TestACloseQuartersCautionDoesNotHideALaterCollisionCourse(t *testing.T) {
-	known.Bug(t, "W-2")
 	f := newDuty(t)
 	f.reports = func(site string, second int) []api.Report {
 		other := "2,e=-400,n=40,ve=10,sigma=3" // overtakes, and from second 80 keeps 40 m abeam

@@ -38,7 +38,6 @@ func dutyAcross(kind api.AlertKind, seconds int, delaysMs func(int64) []int64, r
 
 // The western receiver alone hears a beacon in the eastern waters, for 30 s. The eastern sector gets no mail meanwhile.
 func TestADistressCallIsRaisedThoughTheMailIsStopped(t *testing.T) {
-	known.Bug(t, "W-1")
 	stopped := func(nowMs int64) []int64 {
 		if milliseconds(25) <= nowMs && nowMs < milliseconds(90) {
 			return nil

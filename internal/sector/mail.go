@@ -34,6 +34,8 @@ type Letter struct {
 	Number int64      `json:"-"`
 	Site   coast.Site `json:"site"`
 	Scan   *api.Scan  `json:"scan"`
+	// Returned makes it the receipt for some calls for help, which goes back to the sector that sent them.
+	Returned bool `json:"returned,omitempty"`
 }
 
 // Logged is a line of a sector's export of what it was told, besides its own sites' reports.
@@ -56,7 +58,9 @@ type Tally struct {
 func (m Mail) For(layout *coast.Layout, index int) (own Mail) {
 	reach, claimed := layout.Waters(index, border.ReachM), layout.Waters(index, border.ClaimM)
 	for _, letter := range m.Letters {
-		if letter.Scan = partOf(letter.Scan, func(_ int, r *api.Report) bool { return reach.Contains(r.Lat, r.Lon) }); letter.Scan != nil {
+		if letter.Returned { // a site's home may not be where it stands, and other sectors ignore it
+			own.Letters = append(own.Letters, letter)
+		} else if letter.Scan = partOf(letter.Scan, func(_ int, r *api.Report) bool { return reach.Contains(r.Lat, r.Lon) }); letter.Scan != nil {
 			own.Letters = append(own.Letters, letter)
 		}
 	}
@@ -124,14 +128,21 @@ func (s *Sector) send(site int, scan *api.Scan, judgements []Judgement) {
 	}
 	shared := partOf(scan, func(i int, r *api.Report) bool { return judgements[i] == inTime && s.side.Shares(r.Lat, r.Lon) })
 	if shared != nil {
-		number := s.now.ClockMs<<placeBits + int64(min(s.now.Place, 1<<placeBits-1))
-		s.post.letters = append(s.post.letters, Letter{number, s.sites.during(site, scan.TimeMs), shared})
+		s.post.letters = append(s.post.letters, Letter{Number: s.letterNumber(), Site: s.sites.during(site, scan.TimeMs), Scan: shared})
 	}
+}
+
+func (s *Sector) letterNumber() int64 {
+	return s.now.ClockMs<<placeBits + int64(min(s.now.Place, 1<<placeBits-1))
 }
 
 func (s *Sector) receive(mail *Mail) (tally Tally) {
 	for _, letter := range mail.Letters {
-		s.read(letter, &tally)
+		if letter.Returned {
+			s.dropReturnedCalls(letter.Scan)
+		} else {
+			s.read(letter, &tally)
+		}
 	}
 	if s.now.ClockMs < s.resumedMs {
 		return tally
@@ -170,6 +181,7 @@ func (s *Sector) read(letter Letter, tally *Tally) {
 	tally.Merged, tally.Repeated = tally.Merged+len(fresh), tally.Repeated+len(scan.Tracks)-len(fresh)
 	if len(fresh) > 0 {
 		s.post.brought.add(scanID{siteID, scan.TimeMs}, acceptedOf(fresh, make([]uint32, len(fresh))))
+		s.takeMailedCalls(letter, fresh)
 		s.merge(site, scan, fresh)
 		s.watch.hear(site, scan.TimeMs)
 	}
@@ -200,16 +212,19 @@ func (p *post) forget(finalMs int64) {
 
 // In the log, mail is its notices and its letters' sites in JSON, and then each letter's scan. Each part follows its length.
 type envelope struct {
-	Sites   []coast.Site    `json:"sites,omitempty"`
-	Notices []border.Notice `json:"notices,omitempty"`
+	Sites    []coast.Site    `json:"sites,omitempty"`
+	Notices  []border.Notice `json:"notices,omitempty"`
+	Returned []int           `json:"returned,omitempty"` // the places of those letters
 }
 
 var errBadMail = errors.New("the mail is malformed")
 
 func (m *Mail) append(b []byte) []byte {
 	cover := envelope{Notices: m.Notices}
-	for _, letter := range m.Letters {
-		cover.Sites = append(cover.Sites, letter.Site)
+	for place, letter := range m.Letters {
+		if cover.Sites = append(cover.Sites, letter.Site); letter.Returned {
+			cover.Returned = append(cover.Returned, place)
+		}
 	}
 	part, _ := json.Marshal(cover) // its numbers are finite
 	b = append(binary.AppendUvarint(b, uint64(len(part))), part...)
@@ -227,12 +242,12 @@ func decodeMail(b []byte) (*Mail, error) {
 		return nil, errBadMail
 	}
 	m := &Mail{Notices: cover.Notices}
-	for _, site := range cover.Sites {
+	for place, site := range cover.Sites {
 		scan := new(api.Scan)
 		if part, b, whole = cutField(b); !whole || scan.UnmarshalBinary(part) != nil {
 			return nil, errBadMail
 		}
-		m.Letters = append(m.Letters, Letter{Site: site, Scan: scan})
+		m.Letters = append(m.Letters, Letter{Site: site, Scan: scan, Returned: slices.Contains(cover.Returned, place)})
 	}
 	return m, nil
 }

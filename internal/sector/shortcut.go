@@ -19,14 +19,13 @@ func shortcut[T any](link *func() T) (supply func(result func() T)) {
 // openShortcuts comes after a final step, and returns what Supply does.
 func (s *Sector) openShortcuts() (supply func(*Sector)) {
 	final, sound, border := shortcut(&s.final.memory), shortcut(&s.final.sound), shortcut(&s.final.border)
-	live, watch, pending := shortcut(&s.live.memory), shortcut(&s.watch.step), len(s.watch.Pending)
+	live, watch, pending := shortcut(&s.live.memory), shortcut(&s.watch.step), s.watch.orders
 	return func(from *Sector) {
 		final(from.final.memory)
 		sound(from.final.sound)
 		border(from.final.border)
 		live(from.live.memory)
-		// A checkpoint lists the acts that a failed step owes before those that are pending.
-		after := watched{memory: from.watch.step().memory, owed: from.watch.Pending[:len(from.watch.Pending)-pending]}
+		after := watched{memory: from.watch.step().memory, owed: pending.arrearsIn(from.watch.orders)}
 		watch(func() watched { return after })
 	}
 }

@@ -19,24 +19,64 @@ type watch struct {
 
 // orders are what the log has told the watch. Checkpoints share the lists, so they are only appended to or replaced.
 type orders struct {
-	Zones   []api.Zone `json:"zones"`   // the coast file's
-	Pending []api.Act  `json:"pending"` // operators' acts that no step has read
-	Rulings rulings    `json:"rulings"` // for tracking, which cannot wait for the watch
+	Zones   []api.Zone    `json:"zones"`   // the coast file's
+	Pending []api.Act     `json:"pending"` // operators' acts that no step has read
+	Rulings rulings       `json:"rulings"` // for tracking, which cannot wait for the watch
+	Calls   []pendingCall `json:"calls,omitempty"`
 }
 
-// after returns the orders with some older acts pending too.
-func (o orders) after(older []api.Act) orders {
-	o.Pending = slices.Concat(older, o.Pending)
+// arrears are what a step that failed should have read.
+type arrears struct {
+	acts  []api.Act
+	calls []alerts.Call
+}
+
+// after returns the orders with some arrears pending too.
+func (o orders) after(older arrears) orders {
+	var calls []pendingCall
+	for _, call := range older.calls {
+		calls = append(calls, pendingCall{Call: call})
+	}
+	o.Pending, o.Calls = slices.Concat(older.acts, o.Pending), slices.Concat(calls, o.Calls)
 	return o
+}
+
+// arrearsIn undoes after.
+func (o orders) arrearsIn(all orders) arrears {
+	owed := arrears{acts: all.Pending[:len(all.Pending)-len(o.Pending)]}
+	for _, call := range all.Calls[:len(all.Calls)-len(o.Calls)] {
+		owed.calls = append(owed.calls, call.Call)
+	}
+	return owed
+}
+
+// takeDue gives a step the acts and the calls that are due by its second.
+func (o *orders) takeDue(second *alerts.Second) {
+	acts, calls := o.Pending, o.Calls
+	o.Pending, o.Calls = nil, nil
+	for _, act := range acts {
+		if act.EffectMs <= second.TimeMs {
+			second.Acts = append(second.Acts, act)
+		} else {
+			o.Pending = append(o.Pending, act)
+		}
+	}
+	for _, call := range calls {
+		if call.DueMs <= second.TimeMs {
+			second.Calls = append(second.Calls, call.Call)
+		} else {
+			o.Calls = append(o.Calls, call)
+		}
+	}
 }
 
 // watched is what came of one step.
 type watched struct {
 	memory  *alerts.Memory
 	changed []api.Alert
-	// If the step panicked, or the live step did, the memory is the one before, and the acts are owed to the next step.
+	// If the step panicked, or the live step did, the memory is the one before, and what it was to read is owed to the next step.
 	failure error
-	owed    []api.Act
+	owed    arrears
 }
 
 func newWatch(o orders, memory *alerts.Memory) watch {
@@ -62,28 +102,22 @@ func (s *Sector) operate(act api.Act) (effectMs int64, err error) {
 // stepWatch follows the newest live step.
 func (s *Sector) stepWatch() {
 	w, live := &s.watch, s.live
-	second := alerts.Second{TimeMs: live.timeMs, Zones: w.Zones}
+	second := alerts.Second{TimeMs: live.timeMs, Zones: w.Zones, Within: s.side.Holds}
 	for place, site := range s.sites.At(live.timeMs) {
 		w.hear(place, 0)
 		second.Sites = append(second.Sites, alerts.Site{Site: site, HeardMs: w.heardMs[place], Excluded: site.Ignored, Guest: s.sites.isGuest(site.ID, live.timeMs)})
 	}
-	var later []api.Act
-	for _, act := range w.Pending {
-		if act.EffectMs <= live.timeMs {
-			second.Acts = append(second.Acts, act)
-		} else {
-			later = append(later, act)
-		}
-	}
+	w.takeDue(&second)
 	before, side := w.step, s.side
-	w.Pending, w.step = later, sync.OnceValue(func() (next watched) {
-		second.Acts = slices.Concat(before().owed, second.Acts)
+	w.step = sync.OnceValue(func() (next watched) {
+		owed := before().owed
+		second.Acts, second.Calls = slices.Concat(owed.acts, second.Acts), alerts.NewestCalls(slices.Concat(owed.calls, second.Calls))
 		if err := try(func() {
 			register := live.border().Register
 			second.Tracks, second.Owns = live.tracks(), func(t *api.Track) bool { return register.Owns(side, live.timeMs, t) }
 			next.memory, next.changed = before().memory.Advance(second)
 		}); err != nil {
-			return watched{memory: before().memory, failure: err, owed: second.Acts}
+			return watched{memory: before().memory, failure: err, owed: arrears{second.Acts, second.Calls}}
 		}
 		return next
 	})

@@ -93,6 +93,9 @@ func (s *Side) Reaches(lat, lon float64) bool { return s.reach.Contains(lat, lon
 // Shares reports whether a neighbour may.
 func (s *Side) Shares(lat, lon float64) bool { return !s.unshared.Contains(lat, lon) }
 
+// Holds reports whether a point lies in the sector's own waters.
+func (s *Side) Holds(lat, lon float64) bool { return s.has(s.layout.Locate(lat, lon)) }
+
 func (s *Side) has(region int) bool { return s.layout.Regions[region].Sector == s.index }
 
 // Register is the titles that a sector knows after one final. It never changes once made.
@@ -114,7 +117,7 @@ func (r Register) Owns(side *Side, timeMs int64, track *api.Track) bool {
 	if entry, titled := r.Titles[track.ID]; titled {
 		return side.has(entry.regionAt(timeMs))
 	}
-	return side.has(side.layout.Locate(track.Lat, track.Lon))
+	return side.Holds(track.Lat, track.Lon)
 }
 
 // Own returns those of a second's tracks that a sector owns. It does not change the list.

@@ -1,0 +1,78 @@
+package sector
+
+import (
+	"slices"
+
+	"coastpic/api"
+	"coastpic/internal/alerts"
+)
+
+// Every accepted call for help goes to a watch, whatever the fusion makes of it. It is raised by the sector in whose waters
+// it lies, so that one call gives one alert. But mail may be lost. So a sector that is sent a call returns it, and
+// the sector that accepted the call raises it itself unless that receipt comes in time.
+
+const receiptWithinMs = 1500
+
+// pendingCall is a call that no step has read.
+type pendingCall struct {
+	alerts.Call
+	DueMs int64 `json:"due_ms"` // the first second whose step reads it
+}
+
+// callsIn returns the calls among some of a scan's reports.
+func callsIn(scan *api.Scan, reports []keyed) (calls []api.Report) {
+	for _, k := range reports {
+		if r := &scan.Tracks[k.place]; alerts.IsCall(r) {
+			calls = append(calls, *r)
+		}
+	}
+	return calls
+}
+
+// takeCalls keeps some calls of one scan for the watch.
+func (s *Sector) takeCalls(scan *api.Scan, calls []api.Report) {
+	if len(calls) == 0 || s.FinalsOnly || s.now.ClockMs < s.resumedMs {
+		return
+	}
+	pending := slices.Clip(s.watch.Calls)
+	for i := range calls {
+		call := pendingCall{callOf(scan, &calls[i]), scan.TimeMs}
+		if !s.side.Holds(call.Lat, call.Lon) {
+			call.DueMs = max(call.DueMs, s.now.ClockMs+receiptWithinMs)
+		}
+		pending = append(pending, call)
+	}
+	s.watch.Calls = pending
+}
+
+func callOf(scan *api.Scan, r *api.Report) alerts.Call {
+	return alerts.Call{Caller: alerts.Caller{MMSI: r.MMSI, Site: scan.Site, Label: r.Label, Lat: r.Lat, Lon: r.Lon}, Status: r.Status, TimeMs: scan.TimeMs}
+}
+
+// takeMailedCalls takes and returns those among a letter's new reports that lie in the sector's waters.
+func (s *Sector) takeMailedCalls(letter Letter, fresh []keyed) {
+	scan := letter.Scan
+	calls := slices.DeleteFunc(callsIn(scan, fresh), func(r api.Report) bool { return !s.side.Holds(r.Lat, r.Lon) })
+	if len(calls) == 0 {
+		return
+	}
+	s.takeCalls(scan, calls)
+	receipt := &api.Scan{Site: scan.Site, TimeMs: scan.TimeMs, Tracks: calls}
+	s.post.letters = append(s.post.letters, Letter{Number: s.letterNumber(), Site: letter.Site, Scan: receipt, Returned: true})
+}
+
+// dropReturnedCalls leaves some calls to the neighbour that has returned them.
+func (s *Sector) dropReturnedCalls(receipt *api.Scan) {
+	if s.now.ClockMs < s.resumedMs {
+		return
+	}
+	returned := make(map[alerts.Call]bool, len(receipt.Tracks))
+	for i := range receipt.Tracks {
+		returned[callOf(receipt, &receipt.Tracks[i])] = true
+	}
+	s.watch.dropCalls(func(c pendingCall) bool { return returned[c.Call] && !s.side.Holds(c.Lat, c.Lon) })
+}
+
+func (o *orders) dropCalls(drop func(pendingCall) bool) {
+	o.Calls = slices.DeleteFunc(slices.Clone(o.Calls), drop)
+}
