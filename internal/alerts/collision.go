@@ -112,7 +112,7 @@ func (s *scene) checkPass(i, j int, l limits) bool {
 	if gapM > touchingM {
 		rank = api.Caution
 	}
-	if alarming && !s.isForeign(a.ID) {
+	if alarming && gapM <= 0 && !s.isForeign(a.ID) { // well past the threshold, so that a pass which wavers about it raises one alert
 		s.conditions.worsen(pair, rank, worseProofMs)
 	}
 	s.hold(pair, proofMs, s.position(i), func() api.Alert {

@@ -134,7 +134,7 @@ func (c *conditions) hold(s subject, site string, proofMs int64, describe func()
 		return held
 	}
 	alert := describe()
-	alert.ID, alert.Kind, alert.RaisedMs, alert.Witness = alertID(s, alert.Rank, c.timeMs), s.Kind, c.timeMs, site
+	alert.ID, alert.Kind, alert.RaisedMs, alert.Witness = alertID(s, c.timeMs), s.Kind, c.timeMs, site
 	held.Alert = &alert
 	c.changed = append(c.changed, alert)
 	return held
@@ -147,7 +147,7 @@ func (c *conditions) worsen(s subject, rank api.Rank, proofMs int64) {
 		return
 	}
 	held := &c.all[c.places[s]]
-	if rank >= held.Alert.Rank {
+	if rank >= held.Alert.Rank || held.Alert.RaisedMs == c.timeMs { // the two would have one id
 		return
 	}
 	if held.WorseMs != held.HeldMs {
@@ -193,8 +193,8 @@ func (c *conditions) end(over condition) {
 var idDigits = base32.NewEncoding("0123456789ABCDEFGHJKMNPQRSTVWXYZ")
 
 // alertID needs no counter, so it is unique across sectors and across changes of the rules.
-func alertID(s subject, rank api.Rank, raisedMs int64) string {
+func alertID(s subject, raisedMs int64) string {
 	const digits = 10
-	sum := sha256.Sum256(fmt.Appendf(nil, "%q %q %q %d %d", s.Kind, s.Tracks, s.Place, rank, raisedMs))
+	sum := sha256.Sum256(fmt.Appendf(nil, "%q %q %q %d", s.Kind, s.Tracks, s.Place, raisedMs))
 	return idDigits.EncodeToString(sum[:])[:digits]
 }

@@ -66,11 +66,18 @@ func NewestCalls(calls []Call) (newest []Call) {
 // detectDistress asks for no proof: one report is enough, however doubtful its track, and no zone mutes it.
 func detectDistress(s *scene) {
 	d := newDistress(s)
-	for i := range s.tracks {
-		d.heedTrack(i)
+	for _, call := range s.calls {
+		if s.sensors.isReceiver(call.Site) {
+			d.heedReport(call)
+		}
 	}
 	for _, call := range s.calls {
-		d.heedReport(call)
+		if !s.sensors.isReceiver(call.Site) && !d.isMisplaced(call) {
+			d.heedReport(call)
+		}
+	}
+	for i := range s.tracks {
+		d.heedTrack(i)
 	}
 }
 
@@ -152,6 +159,12 @@ func (d *distress) heedReport(call Call) {
 		return // a radar passes on the MMSI of a beacon under test, and not its status
 	}
 	d.heed(call.Caller, i, call.Site, api.Emergency, call.Status)
+}
+
+// isMisplaced reports whether a radar or a camera has put the MMSI of a known caller on some other track, as they now and then do.
+func (d *distress) isMisplaced(call Call) bool {
+	_, open := d.find(call.Caller, "")
+	return !open && call.MMSI != 0 && len(d.byNumber[call.MMSI]) > 0
 }
 
 const noTrack = -1

@@ -56,6 +56,11 @@ func watchSensors(before []sensor, second Second) *sensors {
 	return s
 }
 
+func (s *sensors) isReceiver(id string) bool {
+	place, known := s.places[id]
+	return known && s.sites[place].Kind == coast.AIS
+}
+
 // witness is a site that held a vessel.
 type witness struct {
 	Site   int32

@@ -12,7 +12,9 @@ func (r *Run) deliver(from int, mail sector.Mail) {
 			continue
 		}
 		if own := mail.For(r.layout, to); !own.Empty() {
+			posted := len(r.sectors[to].Letters())
 			r.apply(to, sector.Record{Mail: &own})
+			r.deliver(to, sector.Mail{Letters: r.sectors[to].Letters()[posted:]}) // its receipts for calls
 		}
 	}
 }

@@ -1,0 +1,13 @@
+# W-2 A mild alert hid a grave one about the same vessel
+
+**How it showed.** A ship lost command, the watch acknowledged the warning, and the ship ran aground with no emergency. Two ships collided under an acknowledged caution.
+
+**Cause.** An alert was described once, when it was raised.
+
+**Fix.** When a condition has become graver than its alert, that alert ends and a new one is raised, with a new id, so that consoles sound and list it.
+Distress worsens at once. A close pass must have the two hulls on course to touch for 3 s.
+
+**Cost.** The drill counts 5% more collision alerts (`bay+real+incidents` and `harbour+real+incidents`, seeds 1 to 3), and no more needless ones.
+To worsen at the threshold of a warning, 20 m between the hulls, gave 15% more, since passes waver about it.
+
+**Tests.** `TestAShipThatGroundsAfterLosingCommandRaisesAnEmergency` and `TestACloseQuartersCautionDoesNotHideALaterCollisionCourse`.
