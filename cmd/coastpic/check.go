@@ -67,16 +67,14 @@ func explainCommand() *cobra.Command {
 		Use:   "explain RESULT FAULTS",
 		Short: "Show what each kind of fault cost, given a list of when they struck",
 		Long: `FAULTS is a JSON list such as [{"kind": "power loss", "from_ms": 1798761600000, "until_ms": 1798761605000}].
-Add "no_majority": true to one that should have stopped all acknowledgements, and that is checked too.`,
+Add "no_majority": true to one that should have stopped all acknowledgements, and that is checked too.
+That, or "not_alone": true on one that struck while another node was away, excuses the seconds with no revision 0 that follow.`,
 		Args: cobra.ExactArgs(2),
 		RunE: func(cmd *cobra.Command, paths []string) error {
 			var result promises.Result
 			var faults []promises.Fault
-			for i, into := range []any{&result, &faults} {
-				text, err := os.ReadFile(paths[i])
-				if err = cmp.Or(err, json.Unmarshal(text, into)); err != nil {
-					return fmt.Errorf("%s: %w", paths[i], err)
-				}
+			if err := errors.Join(readJSON(paths[0], &result), readJSON(paths[1], &faults)); err != nil {
+				return err
 			}
 			if len(result.Findings) == 0 {
 				return fmt.Errorf("%s has no findings: give what check --out wrote", paths[0])
@@ -87,6 +85,14 @@ Add "no_majority": true to one that should have stopped all acknowledgements, an
 	}
 }
 
+func readJSON(path string, into any) error {
+	text, err := os.ReadFile(path)
+	if err = cmp.Or(err, json.Unmarshal(text, into)); err != nil {
+		return fmt.Errorf("%s: %w", path, err)
+	}
+	return nil
+}
+
 func saveFindings(path string, result *promises.Result) error {
 	if path == "" {
 		return nil
@@ -95,11 +101,11 @@ func saveFindings(path string, result *promises.Result) error {
 	return cmp.Or(err, os.WriteFile(path, append(text, '\n'), 0o644))
 }
 
-// showFindings fails if a promise of safety was broken. A missed deadline is only shown.
+// showFindings fails if a promise of safety was broken, or anything else that is owed. A missed deadline is only shown.
 func showFindings(cmd *cobra.Command, results ...*promises.Result) error {
 	fmt.Fprint(cmd.OutOrStdout(), promises.Text(results...))
 	for _, result := range results {
-		if !result.Safe() {
+		if !result.Passed() {
 			return errors.New("a promise was not kept")
 		}
 	}

@@ -15,7 +15,7 @@ func checkHistoryCommand() *cobra.Command {
 	var chosen scenarioFlags
 	var run simulate.Options
 	var sample promises.Sample
-	var clusterFile string
+	var clusterFile, faultsFile string
 	var warmUpS int64
 	var hard bool
 	cmd := &cobra.Command{
@@ -29,6 +29,11 @@ Give the scenario, seed, seconds and start that its load had. This is how a run 
 			s, scenarioErr := chosen.load()
 			if err := errors.Join(clusterErr, scenarioErr); err != nil {
 				return err
+			}
+			if faultsFile != "" {
+				if err := readJSON(faultsFile, &sample.Faults); err != nil {
+					return err
+				}
 			}
 			if hard {
 				s = load.Busier(s)
@@ -49,6 +54,7 @@ Give the scenario, seed, seconds and start that its load had. This is how a run 
 	chosen.addTo(cmd, "coast")
 	flags := cmd.Flags()
 	flags.StringVar(&clusterFile, "cluster", "", "the cluster.json `file` that up or init wrote")
+	flags.StringVar(&faultsFile, "faults", "", "a `file` that lists what struck the run, as for explain; without one, a second with no revision 0 fails")
 	flags.Uint64Var(&run.Seed, "seed", 1, "the run's seed")
 	flags.Int64Var(&run.StartMs, "start-ms", 0, "when the run started, in Unix milliseconds")
 	flags.BoolVar(&hard, "hard", false, "the run was the hard load")

@@ -93,7 +93,7 @@ func runOneCluster(cmd *cobra.Command, o faults.Options) (_ *promises.Result, er
 	if err != nil {
 		return nil, err
 	}
-	if result.Notes = slices.Insert(result.Notes, 0, fmt.Sprintf("seed %d", o.Seed)); result.Safe() {
+	if result.Notes = slices.Insert(result.Notes, 0, fmt.Sprintf("seed %d", o.Seed)); result.Passed() {
 		err = os.RemoveAll(o.Dir)
 	}
 	return result, errors.Join(err, saveFindings(filepath.Clean(o.Dir)+".json", result))

@@ -210,6 +210,7 @@ func (d *director) strike(k kind, circumstance string, nodes ...int) (end func()
 		return func() {}
 	}
 	fault := promises.Fault{Kind: k.name, NoMajority: len(d.others(nodes...)) <= d.replicas/2}
+	fault.NotAlone = len(nodes) > 1 || circumstance == "overlapping"
 	if !fault.NoMajority && len(nodes) > d.replicas/2 {
 		fault.NoMajorityIn = d.heldMostlyBy(nodes)
 	}

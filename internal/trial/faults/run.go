@@ -93,12 +93,16 @@ func Run(ctx context.Context, o Options) (result *promises.Result, err error) {
 	if d.admin, err = newAdmin(o.Dir); err != nil {
 		return nil, err
 	}
+	revoker, err := newAdmin(o.Dir) // a client is for one goroutine
+	if err != nil {
+		return nil, err
+	}
 	enough := make(chan struct{})
 	go func() {
 		defer close(enough)
 		d.direct(o)
 	}()
-	result, err = promises.Check(ctx, promises.Options{Enough: enough, Load: load.Options{
+	result, err = promises.Check(ctx, promises.Options{Enough: enough, Admin: revoker, Load: load.Options{
 		Cluster: manifest, Scenario: o.Scenario, Simulation: simulate.Options{Seed: o.Seed, Endless: true, Workers: 1},
 		Consoles: load.Mix{Coast: o.Nodes, Revisions: o.Nodes}, PlainTimeout: o.PlainTimeout, JSONViews: o.PlainTimeout > 0,
 	}})

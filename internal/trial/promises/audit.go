@@ -45,6 +45,8 @@ type Options struct {
 	Enough <-chan struct{}
 	// OneExport has each stretch exported by one node, in turn, and only a sample by the others.
 	OneExport bool
+	// Admin, if set, issues and revokes tokens meanwhile.
+	Admin Administrator
 }
 
 // keeper is what the audit needs of a node. Each call keeps trying until its context ends.
@@ -55,6 +57,7 @@ type keeper interface {
 	Changes(ctx context.Context, region string) (api.Changes, error)
 	Picture(ctx context.Context, region string, timeMs int64, revision int) (*api.Picture, error)
 	Book(ctx context.Context, untilMs int64) (book, error)
+	Admits(ctx context.Context, token string) (bool, error)
 }
 
 // audit is the part of a check that comes after the load, when every node should be back.
@@ -81,7 +84,7 @@ func Check(ctx context.Context, options Options) (_ *Result, err error) {
 		case <-loading.Done():
 		}
 	}()
-	o, measured, err := observe(loading, options.Load, shelf)
+	o, measured, err := observe(loading, options.Load, options.Admin, shelf)
 	if err != nil {
 		return nil, err
 	}
@@ -117,19 +120,23 @@ func (a audit) run(ctx context.Context, g *grader) *Result {
 	for name := range a.nodes {
 		tasks.Go(func() { a.revisit(ctx, name, seen) })
 	}
+	tasks.Go(func() { a.checkTokens(ctx) })
 	tasks.Go(func() { a.fetchUnseen(ctx, unseen) })
 	tasks.Wait()
 	for _, c := range recomputed {
 		c.check(a.findings)
 	}
-	for _, check := range []func(*findings){a.checkReports, a.checkSources, a.checkContents, a.checkStored, a.checkDrawings, a.checkOrder} {
+	for _, check := range []func(*findings){a.checkReports, a.checkSources, a.checkContents, a.checkStored, a.checkDrawings, a.checkOrder, a.checkRevisions, a.checkDistress, a.checkFreshExports} {
 		tasks.Go(func() { check(a.findings) })
 	}
 	counted := append(a.checkWholePictures(a.findings), a.countCrossings(a.layout)...)
 	tasks.Wait()
 	a.addReports(timeline)
 	a.addRevisions(timeline)
-	return &Result{Findings: a.findings.all, Counted: counted, Notes: a.findings.notes, Timeline: timeline}
+	firsts := a.takeCensus(ctx, timeline)
+	result := &Result{Findings: a.findings.all, Counted: counted, Notes: a.findings.notes, Timeline: timeline}
+	firsts.addTo(result)
+	return result
 }
 
 // readSector enters the exports of all the regions of one of the coast's first sectors in the record, and recomputes its finals from them.

@@ -31,6 +31,23 @@ const (
 	Recovers          Promise = "every node recovers, with its history"
 )
 
+// What else is owed. These fail a run too, but stand apart from safety: a machine that is short of cores can
+// break the first with no fault, and the tracker now and then loses an id.
+const (
+	EverySecond     Promise = "every second has its revision 0"
+	NoLabelLeftOut  Promise = "no revision leaves a label out"
+	BroadcastsShown Promise = "an accepted broadcast is shown"
+	IDsLast         Promise = "an id stays, or is listed in was"
+	DistressAlerted Promise = "an accepted distress call raises an alert"
+	WholeExports    Promise = "an export has all that was acknowledged"
+	RevokedForGood  Promise = "a revoked token stays refused"
+)
+
+var owed = []Promise{EverySecond, NoLabelLeftOut, BroadcastsShown, IDsLast, DistressAlerted, WholeExports, RevokedForGood}
+
+// occasional are the promises about a fault, a console, a vessel or an administrator that a run need not have.
+var occasional = []Promise{NoneWithoutQuorum, NoLabelLeftOut, BroadcastsShown, DistressAlerted, RevokedForGood}
+
 // What is counted, and fails no run.
 const (
 	firstRenamesOpenly Promise = "a new id lists the former in revision 0"
@@ -41,7 +58,9 @@ const (
 	outageDelaysNone   Promise = "a sector that is down makes no other late"
 )
 
-var allPromises = []Promise{
+var allPromises = slices.Concat(safety, owed)
+
+var safety = []Promise{
 	NoneLost, NoneWithoutQuorum, NoneTwice, NoneRefusedMerged, TrueVerdicts, OneContent,
 	NeverBack, NothingLeftOut, FinalsRecompute, EachIDOnce, EachVesselOnce, EachReportOnce, Consistent, AboveTheFloor,
 	NoActLost, OneSetOfAlerts, WholeLists, Recovers,
@@ -55,10 +74,9 @@ type Finding struct {
 	Examples []string `json:"examples,omitempty"`
 }
 
-// Kept is false too if there was nothing to examine, so that an empty run cannot pass. The one
-// exception is a promise about a fault that a run need not have.
+// Kept is false too if there was nothing to examine, so that an empty run cannot pass.
 func (f Finding) Kept() bool {
-	return f.Broken == 0 && (f.Examined > 0 || f.Promise == NoneWithoutQuorum)
+	return f.Broken == 0 && (f.Examined > 0 || slices.Contains(occasional, f.Promise))
 }
 
 func (f *Finding) breach(format string, values ...any) {

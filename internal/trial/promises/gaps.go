@@ -6,6 +6,7 @@ import (
 
 	"coastpic/internal/coast"
 	"coastpic/internal/sector"
+	"coastpic/internal/trial/truth"
 )
 
 // A vessel is followed from second to second by its labels, since its id is among the things to be checked.
@@ -20,7 +21,10 @@ const (
 )
 
 // succession is a track, and an earlier one of the same vessel.
-type succession struct{ former, own shownTrack }
+type succession struct {
+	former, own shownTrack
+	certain     bool // the truth says so too
+}
 
 // predecessor returns the earlier track that last listed most of a track's labels, and half of its own.
 func (c *chart) predecessor(own shownTrack, sources []source) (shownTrack, bool) {
@@ -104,5 +108,18 @@ func (c *chart) checkRenaming(s succession) {
 	ended, known := last.in.timeMs == s.former.in.timeMs, last.in.timeMs-last.firstMs >= sector.LateAfterMs
 	if ended && known && c.whole[s.own.in.timeMs] && !slices.Contains(s.own.in.renamings, renaming{s.former.id, s.own.id}) {
 		c.renamed.breach("%v of %d is %v of %d", s.former, s.former.in.timeMs, s.own, s.own.in.timeMs)
+		if s.certain && last.in.timeMs-last.firstMs >= youngMs {
+			c.lostIDs.breach("%v of %d is %v of %d", s.former, s.former.in.timeMs, s.own, s.own.in.timeMs)
+		}
 	}
+}
+
+// oneVessel reports whether every label of a track follows one true vessel, as it did when the former track listed it.
+func (c *chart) oneVessel(former, own shownTrack, sources []source) bool {
+	vessel := c.voyages.origin(sources[0], own.in.timeMs)
+	return vessel != truth.Clutter && !slices.ContainsFunc(sources, func(one source) bool {
+		last, then := c.byLabel[one.ageless()], one
+		then.ageMs = last.ageMs
+		return c.voyages.origin(one, own.in.timeMs) != vessel || last.shownTrack == former && c.voyages.origin(then, former.in.timeMs) != vessel
+	})
 }

@@ -4,9 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"net/http"
 	"slices"
-	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
 
@@ -25,6 +23,7 @@ const heardBeyondM = 2000
 type Sample struct {
 	Regions         []string // the strait's, if none are named
 	FromMs, UntilMs int64
+	Faults          []Fault // what struck the run, which alone can excuse a second with no revision 0
 }
 
 // ScoreHistory holds some regions' kept pictures against the truth of a run that is over. It needs only
@@ -60,7 +59,7 @@ func ScoreHistory(ctx context.Context, console *client.Client, simulator *simula
 		}
 		h.scorer.ScoreThrough(toMs)
 	}
-	return h.result(regions), nil
+	return h.result(regions, sample.Faults), nil
 }
 
 type history struct {
@@ -69,7 +68,7 @@ type history struct {
 	scorer      *score.Scorer
 	fromMs      int64
 	simulatedMs int64
-	undrawn     atomic.Int64 // first revisions that history does not have, as when the log hurried
+	firsts      census
 }
 
 // simulateThrough gives the scorer the truth, and every scan as one that may have counted.
@@ -97,9 +96,10 @@ func (h *history) read(ctx context.Context, tile client.Region, fromMs, toMs int
 	for timeMs := fromMs; timeMs <= toMs; timeMs += 1000 {
 		for _, revision := range []int{0, sector.FinalRevision} {
 			got, err := h.console.Picture(ctx, tile.ID, timeMs, revision)
-			if refusal, is := errors.AsType[*client.StatusError](err); is && refusal.Status == http.StatusNotFound && revision == 0 {
-				h.undrawn.Add(1)
-				continue
+			if revision == 0 {
+				if h.firsts.note(tile.Sector, pictureName{tile.ID, timeMs, 0}, err == nil); isNotFound(err) {
+					continue
+				}
 			}
 			if err == nil {
 				err = h.scorer.Picture(got)
@@ -113,13 +113,10 @@ func (h *history) read(ctx context.Context, tile client.Region, fromMs, toMs int
 }
 
 // result has only the promises that a track can be held to by itself: vessels elsewhere would count as missed.
-func (h *history) result(regions []client.Region) *Result {
+func (h *history) result(regions []client.Region, faults []Fault) *Result {
 	f, scored := newFindings(), h.scorer.Finish()
 	for _, tile := range regions {
 		f.note(fmt.Sprintf("%s was scored for %d s", tile.ID, scored.Seconds))
-	}
-	if count := h.undrawn.Load(); count > 0 {
-		f.note(fmt.Sprintf("revision 0: %d of %d pictures do not exist, and were not scored", count, scored.Seconds*len(regions)))
 	}
 	checkScore(scored, f)
 	if count := scored.Revisions[0].Breaches[score.RepeatedID]; count > 0 {
@@ -127,9 +124,11 @@ func (h *history) result(regions []client.Region) *Result {
 	}
 	checkIDs(scored.Revisions[len(scored.Revisions)-1], f)
 	honesty := slices.DeleteFunc(f.all, func(f Finding) bool {
-		return !slices.Contains([]Promise{Consistent, AboveTheFloor, EachIDOnce}, f.Promise)
+		return !slices.Contains([]Promise{Consistent, AboveTheFloor, EachIDOnce, EverySecond}, f.Promise)
 	})
-	return &Result{Findings: honesty, Notes: f.notes}
+	result := &Result{Findings: honesty, Notes: f.notes, Faults: faults}
+	h.firsts.addTo(result)
+	return result
 }
 
 func checkIDs(final *score.Revision, f *findings) {

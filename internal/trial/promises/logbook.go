@@ -14,9 +14,10 @@ import (
 // logbook is what one operator was told. It is for that operator's goroutine, and then for the audit.
 type logbook struct {
 	confirmed    []api.Act
-	acknowledged map[string]bool    // by alert
-	alerts       map[telling]string // each with the node that first told it so
-	forgotten    []string           // acknowledgements that a later list lacked
+	acknowledged map[string]bool      // by alert
+	alerts       map[telling]string   // each with the node that first told it so
+	forgotten    []string             // acknowledgements that a later list lacked
+	distress     map[string]api.Alert // by id
 }
 
 // telling is an alert as some list had it.
@@ -26,7 +27,7 @@ type telling struct {
 }
 
 func newLogbook() *logbook {
-	return &logbook{acknowledged: map[string]bool{}, alerts: map[telling]string{}}
+	return &logbook{acknowledged: map[string]bool{}, alerts: map[telling]string{}, distress: map[string]api.Alert{}}
 }
 
 func tellingOf(alert api.Alert) telling {
@@ -49,6 +50,9 @@ func (l *logbook) listed(node string, alerts []api.Alert) {
 	for _, alert := range alerts {
 		told := tellingOf(alert)
 		l.alerts[told] = cmp.Or(l.alerts[told], node)
+		if alert.Kind == api.AlertDistress {
+			l.distress[alert.ID] = alert
+		}
 		if l.acknowledged[alert.ID] && alert.Acknowledged == nil {
 			l.forgotten = append(l.forgotten, fmt.Sprintf("%s listed alert %s as unacknowledged, after that was confirmed", node, alert.ID))
 		}

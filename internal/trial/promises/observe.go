@@ -39,6 +39,7 @@ const (
 type observer struct {
 	ctx   context.Context
 	nodes []node
+	admin Administrator // may be nil
 	sites map[string]*client.Client
 	tasks sync.WaitGroup
 	// The consoles' pictures are read apart, so that the check delays no console. texts has the hashes of those that came.
@@ -46,6 +47,8 @@ type observer struct {
 	texts   sync.Map
 	// vessel is one from a recent picture, for the operator to act on.
 	vessel atomic.Pointer[api.Track]
+	// saved is the scan that was last acknowledged.
+	saved atomic.Pointer[api.Scan]
 
 	shelf  *shelf
 	record *record
@@ -60,10 +63,10 @@ type node struct {
 }
 
 // observe runs a load until it or its context ends.
-func observe(ctx context.Context, options load.Options, shelf *shelf) (*observer, *load.Result, error) {
+func observe(ctx context.Context, options load.Options, admin Administrator, shelf *shelf) (*observer, *load.Result, error) {
 	running, stop := context.WithCancel(ctx)
 	defer stop()
-	o := &observer{ctx: running, shelf: shelf, sites: map[string]*client.Client{}}
+	o := &observer{ctx: running, admin: admin, shelf: shelf, sites: map[string]*client.Client{}}
 	if err := o.connect(options.Cluster); err != nil {
 		return nil, nil, err
 	}
@@ -112,8 +115,13 @@ func (o *observer) Begin(c coast.Coast, run truth.Run) {
 	}
 	for _, n := range o.nodes {
 		o.tasks.Go(func() { o.browse(n) })
+		o.tasks.Go(func() { o.tryRevokedTokens(n) })
 	}
 	o.tasks.Go(o.operate)
+	o.tasks.Go(o.exportThePresent)
+	if o.admin != nil {
+		o.tasks.Go(func() { o.revokeTokens(o.admin) })
+	}
 }
 
 // follow reads each second of a region from every node.
@@ -139,6 +147,9 @@ func (o *observer) Sending(sent *api.Scan) {
 func (o *observer) Answered(sent *api.Scan, ack *api.Acknowledgement) {
 	o.record.answered(sent, ack, nowMs())
 	o.grader.answered(sent, ack, nowMs())
+	if ack.Counts.Accepted > 0 {
+		o.saved.Store(new(*sent))
+	}
 	if len(ack.Refused) == 0 && rand.IntN(replayEvery) == 0 {
 		o.tasks.Go(func() { o.replay(*sent) })
 	}

@@ -147,7 +147,7 @@ var breaks = []planted{
 
 func TestEachPlantedBreakIsCaught(t *testing.T) {
 	for _, promise := range allPromises {
-		if !slices.ContainsFunc(breaks, func(b planted) bool { return b.promise == promise }) {
+		if !slices.ContainsFunc(slices.Concat(breaks, owedBreaks), func(b planted) bool { return b.promise == promise }) {
 			t.Errorf("plant a break of %q", promise)
 		}
 	}
@@ -155,14 +155,16 @@ func TestEachPlantedBreakIsCaught(t *testing.T) {
 }
 
 func plantEach(t *testing.T, perfect *story, breaks []planted) {
-	if result := perfect.clone().check(t); !result.Safe() || !costOf(result).OnTime() {
-		t.Fatalf("a perfect cluster fails:\n%s", Text(result))
+	before := perfect.clone().check(t)
+	if !before.Safe() || !costOf(before).OnTime() {
+		t.Fatalf("a perfect cluster fails:\n%s", Text(before))
 	}
 	for _, b := range breaks {
 		t.Run(b.name, func(t *testing.T) {
 			s := perfect.clone()
 			b.plant(s)
-			if result := s.check(t); result.finding(b.promise).Broken == 0 || result.Safe() {
+			result := s.check(t)
+			if result.finding(b.promise).Broken <= before.finding(b.promise).Broken || result.Passed() || slices.Contains(safety, b.promise) && result.Safe() {
 				t.Errorf("%q was not found broken:\n%s", b.promise, Text(result))
 			}
 		})
@@ -266,6 +268,8 @@ func (n teller) Book(context.Context, int64) (book, error) {
 }
 
 func (teller) Mail(context.Context, string, int64, int64, func(io.Reader) error) error { return nil }
+
+func (n teller) Admits(context.Context, string) (bool, error) { return n.admitsInTheEnd, nil }
 
 func (teller) Divisions(context.Context) ([]client.Division, error) { return nil, nil }
 

@@ -30,6 +30,7 @@ type record struct {
 	voyages        voyages       // for the one goroutine that is told the truth
 	logbook        *logbook
 	shelf          *shelf
+	revoked        *revocations
 
 	mutex    sync.Mutex
 	scans    []map[int64]*scan // by site, then by time
@@ -37,6 +38,8 @@ type record struct {
 	pictures map[pictureName][]*picture
 	stored   []*picture // those that came without their sources
 	drawings []drawing
+	calls    map[uint32]call // by MMSI
+	exports  []freshExport
 	retries  map[retry]int // reports
 	// revisionsDue has, for each revision that late reports call for, when the first of them was acknowledged.
 	revisionsDue map[pictureName]int64
@@ -64,6 +67,7 @@ type report struct {
 	refusedMs int32 // the first answer that said so
 	refusal   refusal
 	sure      bool // that its vessel exists
+	broadcast bool // it has an MMSI, and is an AIS receiver's
 
 	home uint16 // the region whose export has it as accepted
 	// How many lines of the exports give it as accepted, and as late.
@@ -120,9 +124,9 @@ type source struct {
 
 func newRecord(layout *coast.Layout, startMs int64, shelf *shelf) *record {
 	r := &record{
-		layout: layout, startMs: startMs, logbook: newLogbook(), shelf: shelf,
+		layout: layout, startMs: startMs, logbook: newLogbook(), shelf: shelf, revoked: &revocations{refused: map[attempt]bool{}},
 		streams: map[int]*stream{}, pictures: map[pictureName][]*picture{},
-		retries: map[retry]int{}, revisionsDue: map[pictureName]int64{},
+		calls: map[uint32]call{}, retries: map[retry]int{}, revisionsDue: map[pictureName]int64{},
 	}
 	for range layout.Coast.Sites {
 		r.scans = append(r.scans, map[int64]*scan{})
@@ -177,6 +181,7 @@ func (r *record) sending(sent *api.Scan, atMs int64) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	var fresh []report
+	site, _ := r.layout.SiteIndex(sent.Site)
 	for i := range sent.Tracks {
 		track := &sent.Tracks[i]
 		if s.find(track) != nil {
@@ -185,6 +190,7 @@ func (r *record) sending(sent *api.Scan, atMs int64) {
 		one := identify(track)
 		one.sentMs, one.savedMs, one.refusedMs = int32(atMs-s.timeMs), never, never
 		one.sure = track.Existence >= sureExistence
+		one.broadcast = track.MMSI != 0 && r.layout.Coast.Sites[site].Kind == coast.AIS
 		fresh = append(fresh, one)
 	}
 	s.reports = slices.Concat(s.reports, fresh)

@@ -15,6 +15,7 @@ type Result struct {
 	Counted  []Finding    `json:"counted,omitempty"` // these fail no run
 	Notes    []string     `json:"notes"`
 	Faults   []Fault      `json:"faults"`
+	Gaps     []Gap        `json:"gaps,omitempty"`
 	Timeline Timeline     `json:"timeline"`
 	Load     *load.Result `json:"load,omitempty"`
 }
@@ -29,12 +30,17 @@ type Fault struct {
 	NoMajority bool `json:"no_majority,omitempty"`
 	// NoMajorityIn says the same of some regions only.
 	NoMajorityIn []string `json:"no_majority_in,omitempty"`
+	// NotAlone says that another node had failed too, or was still recovering.
+	NotAlone bool `json:"not_alone,omitempty"`
 }
 
 // AddFaults tells the result what struck, and checks that nothing was acknowledged without a majority.
 func (r *Result) AddFaults(faults []Fault) {
 	r.Faults = append(r.Faults, faults...)
 	r.addOutages(faults)
+	if r.Gaps != nil {
+		r.judgeGaps()
+	}
 	finding := r.finding(NoneWithoutQuorum)
 	for _, fault := range faults {
 		for _, second := range r.Timeline {
@@ -60,6 +66,11 @@ func (r *Result) finding(promise Promise) *Finding {
 
 // Safe reports whether every promise of safety was examined and kept.
 func (r *Result) Safe() bool {
+	return !slices.ContainsFunc(r.Findings, func(f Finding) bool { return !f.Kept() && slices.Contains(safety, f.Promise) })
+}
+
+// Passed reports whether it is safe, and gave all else that is owed.
+func (r *Result) Passed() bool {
 	return !slices.ContainsFunc(r.Findings, func(f Finding) bool { return !f.Kept() })
 }
 

@@ -31,6 +31,10 @@ type story struct {
 	secondNodeSkips int
 	faults          []Fault
 	secondBook      func(*book) // changes what the second node lists
+	alerts          []api.Alert // beside the one that every story has
+	freshSkips      int         // as secondNodeSkips, for an export of the present
+	admissions      []bool      // of a revoked token by one node, during the run
+	admitsInTheEnd  bool
 }
 
 type post struct {
@@ -40,12 +44,14 @@ type post struct {
 }
 
 // perfectStory runs the sector of a small coast without a network.
-func perfectStory(t *testing.T) *story {
-	small, err := scenario.Load("faults")
+func perfectStory(t *testing.T) *story { return storyIn(t, "faults", 24) }
+
+func storyIn(t *testing.T, name string, seconds int) *story {
+	small, err := scenario.Load(name)
 	if err != nil {
 		t.Fatal(err)
 	}
-	small.DurationS = 24
+	small.DurationS = seconds
 	sim, err := simulate.New(small, simulate.Options{Seed: 1})
 	if err != nil {
 		t.Fatal(err)
@@ -106,6 +112,7 @@ func (s *story) check(t *testing.T) *Result {
 	r.watching(0, s.layout.Coast.Bounds, !s.ordinary)
 	for _, second := range s.truths {
 		g.truth(second)
+		r.voyages.note(s.layout, second)
 	}
 	for _, p := range s.posts {
 		r.sending(p.scan, p.atMs)
@@ -127,6 +134,16 @@ func (s *story) check(t *testing.T) *Result {
 		}
 		r.served(p, "n1", atMs)
 		g.picture(p)
+	}
+	fresh := s.post(func(p *post) bool {
+		return p.ack.Counts.Accepted > 0 && s.layout.Locate(p.scan.Tracks[0].Lat, p.scan.Tracks[0].Lon) == 0
+	})
+	if fresh != nil {
+		r.exportFresh(t.Context(), "n1", teller{story: s, skips: s.freshSkips}, fresh.scan, fresh.atMs)
+	}
+	r.revoked.add(token{ID: "revoked"})
+	for _, admitted := range s.admissions {
+		r.revoked.tried(attempt{"n1", "revoked"}, admitted)
 	}
 	watch := s.book()
 	r.logbook.listed("n1", watch.Alerts)
@@ -155,7 +172,7 @@ func (s *story) book() book {
 	note := api.Act{ID: "noted", Kind: api.PutNote, By: "kim", EffectMs: s.run.StartMs + 6000, Operation: api.Operation{Text: "boarded"}}
 	return book{
 		Acts:   []api.Act{seen, note},
-		Alerts: []api.Alert{{ID: "A1", Kind: api.AlertZone, RaisedMs: s.run.StartMs + 3000, EndedMs: s.run.StartMs + 9000, Acknowledged: new(seen.Signature())}},
+		Alerts: append([]api.Alert{{ID: "A1", Kind: api.AlertZone, RaisedMs: s.run.StartMs + 3000, EndedMs: s.run.StartMs + 9000, Acknowledged: new(seen.Signature())}}, s.alerts...),
 		Notes:  []api.Note{{Track: "T1", Text: note.Text, Signature: note.Signature()}},
 	}
 }
@@ -172,7 +189,10 @@ func (s *story) line(wanted func(*api.LoggedReport) bool) *api.LoggedReport {
 }
 
 func (s *story) post(wanted func(*post) bool) *post {
-	return &s.posts[slices.IndexFunc(s.posts, func(p post) bool { return wanted(&p) })]
+	if at := slices.IndexFunc(s.posts, func(p post) bool { return wanted(&p) }); at >= 0 {
+		return &s.posts[at]
+	}
+	return nil
 }
 
 // picture returns a revision of the first region, from the middle of the run.

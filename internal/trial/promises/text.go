@@ -37,6 +37,9 @@ func writeSafety(table io.Writer, results []*Result) {
 		return
 	}
 	for _, row := range results[0].Findings {
+		if row.Promise == owed[0] {
+			fmt.Fprintln(table, "\nalso owed\texamined\tbroken\t")
+		}
 		var sum Finding
 		word := "kept"
 		for _, r := range results {

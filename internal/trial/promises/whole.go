@@ -76,6 +76,7 @@ type chart struct {
 	tracks                                              int
 	idTwice, vesselTwice, reportTwice, missing, renamed Finding
 	straddling                                          Finding // the doubles whose two tracks are in different sectors
+	lostIDs                                             Finding // those of the renamed that were past their youth, and that the truth bears out
 }
 
 // career is an id's last showing, and the time of its first.
@@ -97,6 +98,8 @@ func (r *record) checkWholePictures(f *findings) (counted []Finding) {
 	for _, c := range charts {
 		f.add(c.row(EachIDOnce, c.idTwice), c.row(EachVesselOnce, c.vesselTwice), c.row(EachReportOnce, c.reportTwice))
 	}
+	f.add(final.row(IDsLast, final.lostIDs))
+	final.checkShown(f)
 	counted = []Finding{first.row(firstRenamesOpenly, first.renamed), final.row(finalRenamesOpenly, final.renamed), final.row(finalLosesNone, final.missing)}
 	if len(r.layout.Sectors) > 1 {
 		counted = append(counted, first.row(firstOnOneSide, first.straddling), final.row(finalOnOneSide, final.straddling))
@@ -139,7 +142,7 @@ func (c *chart) enterSecond(pictures []*picture) {
 			if former, found := c.predecessor(own, sources[:own.sources]); found {
 				c.checkGap(former, own, sources[:own.sources])
 				if former.id != own.id {
-					successions = append(successions, succession{former, own})
+					successions = append(successions, succession{former, own, c.oneVessel(former, own, sources[:own.sources])})
 				}
 			}
 			c.enterID(own)

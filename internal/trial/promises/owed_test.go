@@ -1,0 +1,134 @@
+package promises
+
+import (
+	"slices"
+	"testing"
+
+	"coastpic/api"
+	"coastpic/internal/coast"
+	"coastpic/internal/known"
+	"coastpic/internal/sector"
+)
+
+// owedBreaks need a story in which the finals go on until ids have come of age.
+var owedBreaks = []planted{
+	{"a hurry with no fault", EverySecond, shed(10)},
+	{"a hurry under a single fault", EverySecond, func(s *story) {
+		shed(10)(s)
+		s.faults = []Fault{{Kind: "kill", FromMs: s.run.StartMs + 5000, UntilMs: s.run.StartMs + 8000}}
+	}},
+	{"one region lacks a revision 0 after two faults", EverySecond, func(s *story) {
+		lost := s.picture(0)
+		s.pictures, s.faults = slices.DeleteFunc(s.pictures, func(p *api.Picture) bool { return p == lost }), s.twoFaults()
+	}},
+	{"a revision leaves a vessel out", NoLabelLeftOut, alter(3, func(p *api.Picture) { p.Tracks = p.Tracks[:len(p.Tracks)/2] })},
+	{"a revision leaves labels out", NoLabelLeftOut, alter(3, func(p *api.Picture) {
+		for i := range p.Tracks {
+			p.Tracks[i].Sources = p.Tracks[i].Sources[:1]
+		}
+	})},
+	{"a receiver's reports are never shown", BroadcastsShown, func(s *story) {
+		sites := s.layout.Coast.Sites
+		receiver := sites[slices.IndexFunc(sites, func(site coast.Site) bool { return site.Kind == coast.AIS })].ID
+		s.alterTracks(func(_ *api.Picture, t *api.Track) {
+			t.Sources = slices.DeleteFunc(t.Sources, func(one api.Source) bool { return one.Site == receiver })
+		})
+	}},
+	{"an id changes without was", IDsLast, renameForGood(false)},
+	{"a distress call raises no alert", DistressAlerted, func(s *story) { s.callForHelp() }},
+	{"an export of the present is short", WholeExports, func(s *story) { s.freshSkips = len(s.lines[0]) }},
+	{"a revoked token works in the end", RevokedForGood, func(s *story) { s.admitsInTheEnd = true }},
+	{"a revoked token returns for a while", RevokedForGood, func(s *story) { s.admissions = []bool{true, false, true, false} }},
+}
+
+func TestEachPlantedOmissionIsCaught(t *testing.T) { plantEach(t, longStory(t), owedBreaks) }
+
+func TestWhatThePromisesAllowRaisesNoAlarm(t *testing.T) {
+	perfect := longStory(t)
+	leftOut := perfect.clone().check(t).finding(NoLabelLeftOut).Broken // has a test of its own
+	for name, plant := range map[string]func(*story){
+		"a hurry after two faults at once":   func(s *story) { shed(10, 11)(s); s.faults = s.twoFaults() },
+		"a change of id that was lists":      renameForGood(true),
+		"a node learns of a revocation late": func(s *story) { s.admissions = []bool{true, true, false} },
+		"a distress call with its alert": func(s *story) {
+			call := s.callForHelp()
+			s.alerts = []api.Alert{{ID: "A9", Kind: api.AlertDistress, Lat: call.Lat, Lon: call.Lon, RaisedMs: call.TimeMs + 1000}}
+		},
+	} {
+		s := perfect.clone()
+		plant(s)
+		result := s.check(t)
+		for _, promise := range owed {
+			if row := result.finding(promise); !row.Kept() && (promise != NoLabelLeftOut || row.Broken > leftOut) {
+				t.Errorf("%s broke %q:\n%s", name, promise, Text(result))
+			}
+		}
+	}
+}
+
+func TestNoRevisionLeavesOutALabelOfRealShips(t *testing.T) {
+	known.Bug(t, "S-20")
+	if row := storyIn(t, "small+real", 24).check(t).finding(NoLabelLeftOut); row.Broken > 0 || row.Examined == 0 {
+		t.Errorf("%d of %d were left out, such as %q", row.Broken, row.Examined, row.Examples)
+	}
+}
+
+func TestAHurryIsExcusedOnlyUntilItFirstEnds(t *testing.T) {
+	r := &Result{Findings: newFindings().all}
+	for _, second := range []int64{28, 30, 31, 32, 33, 35, 50} {
+		r.Gaps = append(r.Gaps, Gap{TimeMs: 1000 * second, Regions: []string{"r01"}})
+	}
+	r.AddFaults([]Fault{{Kind: "kill", UntilMs: 10_000, NoMajority: true}})
+	if row := r.finding(EverySecond); row.Broken != 1 {
+		t.Errorf("the last gap alone is unexcused, and it found %+v", row)
+	}
+}
+
+func longStory(t *testing.T) *story { return storyIn(t, "faults", 32) }
+
+// shed takes away every region's revision 0 of some seconds, as a hurry does.
+func shed(seconds ...int64) func(*story) {
+	return func(s *story) {
+		s.pictures = slices.DeleteFunc(s.pictures, func(p *api.Picture) bool {
+			return p.Revision == 0 && slices.Contains(seconds, (p.TimeMs-s.run.StartMs)/1000)
+		})
+	}
+}
+
+func (s *story) twoFaults() []Fault {
+	return []Fault{{Kind: "kill, overlapping", FromMs: s.run.StartMs + 5000, UntilMs: s.run.StartMs + 8000, NotAlone: true}}
+}
+
+func (s *story) alterTracks(change func(*api.Picture, *api.Track)) {
+	for i, p := range s.pictures {
+		s.pictures[i] = altered(p, func(p *api.Picture) {
+			for k := range p.Tracks {
+				change(p, &p.Tracks[k])
+			}
+		})
+	}
+}
+
+func renameForGood(listed bool) func(*story) {
+	return func(s *story) {
+		id := s.traveller()
+		s.alterTracks(func(p *api.Picture, t *api.Track) {
+			if t.ID == id && p.Revision == sector.FinalRevision && p.TimeMs > s.run.StartMs+18_000 {
+				if otherID(t); listed {
+					t.Was = []string{id}
+				}
+			}
+		})
+	}
+}
+
+// callForHelp adds an accepted report of a beacon, of which the pictures know nothing.
+func (s *story) callForHelp() api.LoggedReport {
+	line := *s.line(func(l *api.LoggedReport) bool { return atHome(l) && l.TimeMs > s.run.StartMs })
+	line.Label, line.MMSI, line.Status = "beacon", 970000001, api.Some[uint8](beaconActive)
+	sent := post{scan: &api.Scan{Site: line.Site, TimeMs: line.TimeMs, Tracks: []api.Report{line.Report}}, atMs: line.LoggedMs}
+	sent.ack.Add(line.Label, api.Accepted, "")
+	region := s.layout.RegionAt(0, line.Lat, line.Lon)
+	s.posts, s.lines[region] = append(s.posts, sent), append(s.lines[region], line)
+	return line
+}
