@@ -26,7 +26,6 @@ func withEveryTick(entries []logEntry, untilS float64, outageS ...float64) []log
 // The receiver passes on each message as it comes: 200 vessels, each heard every 10 s, so 20 scans a second.
 // A radar elsewhere is 8 s late, which is what makes the revisions.
 func TestARevisionLosesNoVesselOfASiteThatSendsEachMessageAsAScan(t *testing.T) {
-	known.Bug(t, "S-2")
 	const vessels, everyS = 200, 10
 	var entries []logEntry
 	for message := range 60 * vessels / everyS {

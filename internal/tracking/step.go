@@ -22,8 +22,8 @@ type Step struct {
 	final  *Memory // that its batches follow
 	now    *moment
 	shown  []listing // in order of id
-	// batches are the moment's, by site and then by time.
-	batches func() [][]*Batch
+	// scans are the moment's batches, by site.
+	scans func() []openScans
 	// holders is by site.
 	holders func() []holders
 	// parts has the part of each Area, which serves all the seconds that are redrawn there.
@@ -46,7 +46,7 @@ type member struct {
 
 func newStep(memory, final *Memory, places []int32, s *scene.Scene, now *moment) *Step {
 	step := &Step{memory: memory, final: final, now: now}
-	step.batches = sync.OnceValue(func() [][]*Batch { return bySite(now.Batches, len(now.Sites)) })
+	step.scans = sync.OnceValue(func() []openScans { return openScansOf(now.Batches, len(now.Sites)) })
 	step.holders = sync.OnceValue(func() []holders { return holdersOf(memory.sites, final.timeMs) })
 	var groups []int32            // of the vessels that are shown
 	var ids []ID                  // beside them
@@ -160,8 +160,9 @@ type instant struct {
 }
 
 func (s *Step) at(timeMs int64) *instant {
-	then := &instant{s, timeMs, slices.Clone(s.batches()), make([]int64, len(s.now.Sites)), make([][]int32, len(s.now.Sites))}
-	for site, batches := range then.upTo {
+	then := &instant{s, timeMs, make([][]*Batch, len(s.now.Sites)), make([]int64, len(s.now.Sites)), make([][]int32, len(s.now.Sites))}
+	for site, scans := range s.scans() {
+		batches := scans.batches
 		end, _ := slices.BinarySearchFunc(batches, timeMs+1, func(b *Batch, timeMs int64) int { return cmp.Compare(b.TimeMs, timeMs) })
 		newestMs := s.memory.sites[site].newestMs
 		switch {
@@ -229,16 +230,10 @@ func (in *input) takeFrom(b *Batch, at int) {
 
 // lookUp gives an input the newest report with its key, and reports whether there is one.
 func (s *instant) lookUp(in *input) bool {
-	const mostSearched = 64
-	t, site, batches := &in.strand, int(in.site), s.upTo[in.site]
-	for k, b := range slices.Backward(batches) {
-		if len(batches)-k > mostSearched && b.TimeMs != batches[k+1].TimeMs {
-			return false
-		}
-		if at, found := slices.BinarySearch(b.Keys, t.key); found {
-			in.takeFrom(b, at)
-			return true
-		}
+	t, site := &in.strand, int(in.site)
+	if batch, at := s.scans()[site].newest(t.key, len(s.upTo[site])); batch != nil {
+		in.takeFrom(batch, at)
+		return true
 	}
 	if site >= len(s.final.sites) {
 		return false

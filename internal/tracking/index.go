@@ -1,0 +1,63 @@
+package tracking
+
+import (
+	"cmp"
+	"slices"
+	"sync"
+)
+
+// openScans finds reports among one site's batches. Most sites have a batch or two a second, and those are searched in
+// turn. A receiver that posts each message as it comes has thousands, so its reports are indexed, once for a step.
+type openScans struct {
+	batches []*Batch // in order of time
+	index   func() []indexed
+}
+
+// mostSearched batches are searched without an index. It changes no result.
+const mostSearched = 32
+
+// indexed is where one report is. A list of them is in order of key, and then of batch.
+type indexed struct {
+	key       Key
+	batch, at int32
+}
+
+func (a indexed) compare(b indexed) int {
+	return cmp.Or(cmp.Compare(a.key, b.key), cmp.Compare(a.batch, b.batch))
+}
+
+func openScansOf(batches []*Batch, sites int) []openScans {
+	all := make([]openScans, sites)
+	for site, own := range bySite(batches, sites) {
+		all[site] = openScans{own, sync.OnceValue(func() []indexed { return indexOf(own) })}
+	}
+	return all
+}
+
+func indexOf(batches []*Batch) (index []indexed) {
+	for k, batch := range batches {
+		for at, key := range batch.Keys {
+			index = append(index, indexed{key, int32(k), int32(at)})
+		}
+	}
+	slices.SortFunc(index, indexed.compare)
+	return index
+}
+
+// newest returns the batch and the place of a key's newest report among the first so many batches, or nil.
+func (o openScans) newest(key Key, among int) (_ *Batch, at int) {
+	if among > mostSearched {
+		index := o.index()
+		end, _ := slices.BinarySearchFunc(index, indexed{key: key, batch: int32(among)}, indexed.compare)
+		if end == 0 || index[end-1].key != key {
+			return nil, 0
+		}
+		return o.batches[index[end-1].batch], int(index[end-1].at)
+	}
+	for _, batch := range slices.Backward(o.batches[:among]) {
+		if at, found := slices.BinarySearch(batch.Keys, key); found {
+			return batch, at
+		}
+	}
+	return nil, 0
+}
