@@ -33,6 +33,9 @@ func init() {
 			if err != nil {
 				return err
 			}
+			if layout, _, err = archive.LayOut(archive.In(dir), layout.Coast); err != nil {
+				return err
+			}
 			return verify(cmd, layout, dir, only, int64(fromMs), int64(toMs))
 		},
 	}

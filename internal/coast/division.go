@@ -15,16 +15,22 @@ type Division struct {
 }
 
 // nameHeirs names in advance every sector that divisions can make, so that two that divide at once need not agree on anything.
-func (l *Layout) nameHeirs() {
+// So many names have been given already.
+func (l *Layout) nameHeirs(named int) {
 	var tiles []*tile
 	for _, s := range l.Sectors {
 		tiles = append(tiles, s.root)
 	}
-	for named := len(l.Sectors); len(tiles) > 0; tiles = tiles[1:] {
-		if t := tiles[0]; t.below != nil {
-			named++
-			t.heir, tiles = fmt.Sprint("s", named), append(tiles, t.below, t.over)
+	for ; len(tiles) > 0; tiles = tiles[1:] {
+		t := tiles[0]
+		if t.below == nil {
+			continue
 		}
+		if t.heir == "" {
+			named++
+			t.heir = fmt.Sprint("s", named)
+		}
+		tiles = append(tiles, t.below, t.over)
 	}
 }
 

@@ -11,7 +11,8 @@ import (
 const defaultSitesPerSector, defaultSitesPerRegion = 240, 24
 
 // Layout is a coast divided into sectors, and those tiled with regions. It is a function of the coast
-// file, whatever the order of its sites, and of the divisions since. No region's edge ever moves. It is never changed.
+// file, whatever the order of its sites, of the Shape in which that is laid out, and of the divisions since.
+// No region's edge ever moves. It is never changed.
 type Layout struct {
 	Coast   Coast // with its sites in order of id
 	Sectors []Sector
@@ -19,9 +20,10 @@ type Layout struct {
 	// Divisions have each added one to the end of Sectors. So only ids mean the same in every layout of a coast.
 	Divisions []Division
 
-	siteIndex map[string]int
-	root      *tile
-	founding  *Layout
+	siteIndex      map[string]int
+	root           *tile
+	founding       *Layout
+	sitesPerRegion int
 }
 
 // Sector is a part of the coast with one log and one fusion.
@@ -50,13 +52,19 @@ type tile struct {
 
 // NewLayout cuts a valid coast in two, again and again, until no tile holds too many sites.
 func NewLayout(c Coast) *Layout {
+	l := blankLayout(c)
+	l.root = l.cutAlong(c.Borders, c.Bounds, l.Coast.Sites)
+	l.nameHeirs(len(l.Sectors))
+	return l
+}
+
+func blankLayout(c Coast) *Layout {
 	c.Sites = slices.SortedFunc(slices.Values(c.Sites), func(a, b Site) int { return strings.Compare(a.ID, b.ID) })
-	l := &Layout{Coast: c, siteIndex: make(map[string]int, len(c.Sites))}
+	l := &Layout{Coast: c, siteIndex: make(map[string]int, len(c.Sites)), sitesPerRegion: cmp.Or(c.SitesPerRegion, defaultSitesPerRegion)}
 	for i, site := range c.Sites {
 		l.siteIndex[site.ID] = i
 	}
-	l.root, l.founding = l.cutAlong(c.Borders, c.Bounds, c.Sites), l
-	l.nameHeirs()
+	l.founding = l
 	return l
 }
 
@@ -141,7 +149,7 @@ func (l *Layout) divide(b Bounds, sites []Site, most int, whole func(Bounds, []S
 	return l.cut(b, sites, line, func(b Bounds, sites []Site) *tile { return l.divide(b, sites, most, whole) })
 }
 
-// cut parts a box and its sites at a seam.
+// cut parts a box and its sites at a seam. It makes the half below first.
 func (l *Layout) cut(b Bounds, sites []Site, line seam, half func(Bounds, []Site) *tile) *tile {
 	below, over := l.halves(b, line)
 	isBelow := func(s Site) bool { return l.isBelow(line, s.Lat, s.Lon) }
@@ -152,9 +160,13 @@ func (l *Layout) cut(b Bounds, sites []Site, line seam, half func(Bounds, []Site
 }
 
 func (l *Layout) addSector(b Bounds, sites []Site) *tile {
+	return l.addSectorOf(func() *tile { return l.divide(b, sites, l.sitesPerRegion, l.addRegion) })
+}
+
+func (l *Layout) addSectorOf(addRegions func() *tile) *tile {
 	index := len(l.Sectors)
 	l.Sectors = append(l.Sectors, Sector{ID: fmt.Sprint("s", index+1)})
-	l.Sectors[index].root = l.divide(b, sites, cmp.Or(l.Coast.SitesPerRegion, defaultSitesPerRegion), l.addRegion)
+	l.Sectors[index].root = addRegions()
 	return l.Sectors[index].root
 }
 

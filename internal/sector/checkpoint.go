@@ -122,7 +122,7 @@ func Restart(layout *coast.Layout, index int, clockMs int64, sites []coast.Site)
 	s.resumedMs, s.agreed = clockMs, s.among(layout.Divisions)
 	if sites != nil {
 		then := s.at(clockMs)
-		s.sites = s.sites.found(sites, clockMs, then.layout, then.index)
+		s.sites = s.sites.found(sites, nil, clockMs, then.layout, then.index)
 	}
 	return s
 }

@@ -14,10 +14,10 @@ import (
 const guestsWithinM = 100_000
 
 // withNeighbours returns the sites with which a sector begins.
-func (s Sites) withNeighbours(layout *coast.Layout, index int) Sites {
+func (s Sites) withNeighbours(others []coast.Site, layout *coast.Layout, index int) Sites {
 	list := s.list
 	list.Histories, list.Guests = slices.Clone(list.Histories), map[string]int64{}
-	for _, site := range layout.Coast.Sites {
+	for _, site := range others {
 		if _, known := s.places[site.ID]; known || layout.SectorAt(site.Lat, site.Lon) == index {
 			continue
 		}

@@ -17,6 +17,7 @@ type Record struct {
 	Hurry    bool         // with a tick: every replica is behind, so nobody would see the next live pictures
 	Rules    string       // the fingerprint of the rules in force from here on
 	Sites    []coast.Site // with rules: the sites that the sector begins with
+	Others   []coast.Site // and the other sectors' then. Earlier versions left them to each node's coast file
 	Zones    []api.Zone   // and its zones
 	Handover []byte       // with a restart: what the rules before have left, which goes before Sites
 }
@@ -44,6 +45,7 @@ const (
 type rulesBody struct {
 	Rules    string       `json:"rules"`
 	Sites    []coast.Site `json:"sites,omitempty"`
+	Others   []coast.Site `json:"others,omitempty"`
 	Zones    []api.Zone   `json:"zones,omitempty"`
 	Handover []byte       `json:"handover,omitempty"`
 }
@@ -60,7 +62,7 @@ func (r Record) Append(b []byte) []byte {
 		text, _ := json.Marshal(r.Act) // it came as JSON, so its numbers are finite
 		return append(append(b, actRecord), text...)
 	case r.Rules != "":
-		text, _ := json.Marshal(rulesBody{r.Rules, r.Sites, r.Zones, r.Handover}) // checked sites are finite
+		text, _ := json.Marshal(rulesBody{r.Rules, r.Sites, r.Others, r.Zones, r.Handover}) // checked sites are finite
 		return append(append(b, rulesRecord), text...)
 	case r.Hurry:
 		return append(b, tickRecord, 1)
@@ -91,7 +93,7 @@ func DecodeRecord(b []byte) (Record, error) {
 	case rulesRecord:
 		var rules rulesBody
 		err := json.Unmarshal(body, &rules)
-		return Record{Rules: rules.Rules, Sites: rules.Sites, Zones: rules.Zones, Handover: rules.Handover}, err
+		return Record{Rules: rules.Rules, Sites: rules.Sites, Others: rules.Others, Zones: rules.Zones, Handover: rules.Handover}, err
 	default:
 		return Record{}, fmt.Errorf("the record is of the unknown kind %q: a newer version wrote it, so upgrade this node", kind)
 	}

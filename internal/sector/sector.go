@@ -75,7 +75,7 @@ type Outcome struct {
 // The log of a sector that came of a division begins with that of the whole.
 func New(layout *coast.Layout, index int) *Sector {
 	s := &Sector{lineage: lineageOf(layout, index), ledger: new(ledger), post: post{brought: new(ledger)}}
-	s.sites = newSites(s.layout.SitesOf(s.index)).withNeighbours(s.layout, s.index)
+	s.sites = newSites(s.layout.SitesOf(s.index)).withNeighbours(s.layout.Coast.Sites, s.layout, s.index)
 	s.final.border = reviewedAs(border.Register{})
 	s.final.memory, s.final.sound, s.live.memory = remembered(nil), remembered(nil), remembered(nil)
 	s.inherited = inherit(nil, 0)
@@ -113,7 +113,7 @@ func (s *Sector) Apply(stampMs int64, record Record) Outcome {
 	case record.Act != nil:
 		outcome.Receipt = s.takeAct(record.Act)
 	case record.Sites != nil:
-		s.sites = s.sites.found(record.Sites, s.now.ClockMs, s.layout, s.index)
+		s.sites = s.sites.found(record.Sites, record.Others, s.now.ClockMs, s.layout, s.index)
 		s.watch.Zones = record.Zones
 		s.noteRestart(record.Rules)
 	}

@@ -52,11 +52,14 @@ func (l siteList) indexed() Sites {
 }
 
 // found returns the sites with which the log begins. Only the first record that names them counts.
-func (s Sites) found(first []coast.Site, clockMs int64, layout *coast.Layout, index int) Sites {
+func (s Sites) found(first, others []coast.Site, clockMs int64, layout *coast.Layout, index int) Sites {
 	if s.list.Edition != 0 {
 		return s
 	}
-	s = newSites(first).withNeighbours(layout, index)
+	if others == nil {
+		others = layout.Coast.Sites
+	}
+	s = newSites(first).withNeighbours(others, layout, index)
 	s.list.Edition = clockMs
 	return s
 }

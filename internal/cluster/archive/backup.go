@@ -51,7 +51,7 @@ func Backup(ctx context.Context, sources []string, target string, progress func(
 			progress()
 		}
 	}
-	return copied, errors.Join(append(problems, copyForks(sources, target))...)
+	return copied, errors.Join(append(problems, copyShape(sources, target), copyForks(sources, target))...)
 }
 
 func (c *Copied) copyStretch(sector string, startMs int64, from []*shelf.Shelf, to *shelf.Shelf) (err error) {

@@ -31,6 +31,8 @@ type Config struct {
 	Listen   Peer     // addresses to bind, where they are not those that the others dial
 	Logs     []string // those that the cluster makes by itself
 	Replicas int      // of each new log; 3 if zero, and never more than the nodes that hold logs
+	// Tentative reports whether one of those must not be made yet, since the node may be wrong about it. It is optional.
+	Tentative func(log string) bool
 	// FirstSequence says where one of those begins if it has to be made, as after a restore; 1 if absent.
 	FirstSequence map[string]uint64
 
@@ -47,6 +49,9 @@ func (c *Config) complete() error {
 	c.Replicas, c.Logger = cmp.Or(c.Replicas, 3), cmp.Or(c.Logger, slog.Default())
 	if c.WallClock == nil {
 		c.WallClock = time.Now
+	}
+	if c.Tentative == nil {
+		c.Tentative = func(string) bool { return false }
 	}
 	if c.StartAgain == nil {
 		c.StartAgain = func(why string) { panic(why) }

@@ -128,7 +128,7 @@ func (l *Log) enlist(d *directory) {
 		}
 	}
 	for i, name := range l.config.Logs {
-		if !d.lists(name) {
+		if !d.lists(name) && !l.config.Tentative(name) {
 			d.Logs = append(d.Logs, listing{Name: name, Nodes: placement.Initial(i, d.Nodes, l.config.Replicas), First: l.config.firstSequence(name)})
 		}
 	}

@@ -25,6 +25,9 @@ func (n *node) createHeir(ctx context.Context, id string) error {
 	}
 	ctx, cancel := context.WithTimeout(ctx, actWithin)
 	defer cancel()
+	if err := n.logRegions(ctx); err != nil {
+		return err
+	}
 	return n.log.Create(ctx, id, 1)
 }
 

@@ -2,6 +2,7 @@ package node
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"net/http"
 	"net/http/pprof"
@@ -13,7 +14,16 @@ func healthz(w http.ResponseWriter, _ *http.Request) { fmt.Fprintln(w, "ok") }
 
 // takesReports says why the node is not caught up and answering, if it is not.
 func (n *node) takesReports() error {
-	return cmp.Or(n.log.Ready(), n.ledger.Ready(), n.replicas.Ready())
+	return cmp.Or(n.logReady(), n.ledger.Ready(), n.replicas.Ready())
+}
+
+// logReady puts first the reason that an administrator can act on: a log may be waiting for the shape, or the shape for the logs.
+func (n *node) logReady() error {
+	doubt := n.shape.settled()
+	if errors.Is(doubt, errNoShape) {
+		return cmp.Or(n.log.Ready(), doubt)
+	}
+	return cmp.Or(doubt, n.log.Ready())
 }
 
 // ready also wants the pictures to advance, and the history to be whole. It is what to wait for before the next node is touched.

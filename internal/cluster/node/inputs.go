@@ -13,7 +13,7 @@ import (
 
 // inputs is the content of the files that a configuration names.
 type inputs struct {
-	founding    *coast.Layout
+	coastFile   coast.Coast
 	land        []byte
 	credentials []credential.Credential
 	authority   []byte           // PEM
@@ -28,11 +28,9 @@ func readInputs(c Config) (*inputs, error) {
 	if err != nil {
 		return nil, fmt.Errorf(`reading the file that "coast" names: %w`, err)
 	}
-	parsed, err := coast.Parse(text)
-	if err != nil {
+	if in.coastFile, err = coast.Parse(text); err != nil {
 		return nil, fmt.Errorf("%s: %w", c.Coast, err)
 	}
-	in.founding = coast.NewLayout(parsed)
 	if c.Land != "" {
 		if in.land, err = ReadLand(c.Land); err != nil {
 			return nil, err

@@ -24,6 +24,7 @@ import (
 	"coastpic/internal/cluster/process"
 	"coastpic/internal/cluster/replica"
 	"coastpic/internal/cluster/watch"
+	"coastpic/internal/coast"
 	"coastpic/internal/sector"
 	"coastpic/internal/tracking/parallel"
 )
@@ -31,6 +32,8 @@ import (
 type node struct {
 	config Config
 	*inputs
+	founding *coast.Layout
+	shape    shaping
 	logger   *slog.Logger
 	registry *prometheus.Registry
 
@@ -60,6 +63,9 @@ func Run(ctx context.Context, config Config, logger *slog.Logger) error {
 		return fmt.Errorf(`cannot listen at %s: is the node running already, or should "listen.http" name another address? %w`, address, err)
 	}
 	defer listener.Close()
+	if err := n.layOut(); err != nil {
+		return err
+	}
 	n.ledger = credential.OpenLedger(config.DataDir, n.credentials, n.logger)
 	if err := n.ledger.CheckPeer(n.identity.Certificate()); err != nil {
 		return fmt.Errorf("%w: give it the renewed one, or if it was drained, add its machine under a new name", err)
@@ -79,7 +85,7 @@ func Run(ctx context.Context, config Config, logger *slog.Logger) error {
 
 func (n *node) logConfig(ctx context.Context) log.Config {
 	c := log.Config{
-		Name: n.config.Name, Dir: n.config.LogDir(), Replicas: n.config.Replicas,
+		Name: n.config.Name, Dir: n.config.LogDir(), Replicas: n.config.Replicas, Tentative: n.tentative,
 		Listen:     log.Peer{BusAddress: n.config.Listen.Bus, LogAddress: n.config.Listen.Log},
 		TLS:        n.identity.Mutual(n.ledger.CheckPeer),
 		StartAgain: func(why string) { n.startAgain(ctx, why) }, WallClock: wallClock(), Logger: n.logger,
@@ -114,6 +120,7 @@ func (n *node) serve(ctx context.Context, listener net.Listener) error {
 	tasks.Go(func() error { n.book.Run(parts); return nil })
 	tasks.Go(func() error { n.followCertificates(ctx); return nil })
 	tasks.Go(func() error { return n.replicas.Run(parts) })
+	tasks.Go(func() error { return n.followShape(ctx) })
 	tasks.Go(func() error { return n.followCoastFile(ctx) })
 	tasks.Go(func() error { return n.relieve(ctx) })
 	tasks.Go(func() error {
@@ -135,7 +142,7 @@ func (n *node) assemble(ctx context.Context) (err error) {
 	n.registry.MustRegister(n.history.Metrics(), n.expiryGauge(), n.ledger.Expiries())
 	n.replicas = replica.NewSet(replica.Config{
 		Node: n.config.Name, Dir: n.config.handoverDir(), Atlas: n.history, Log: n.sectorLogs(), Show: show{n}, Queue: n.cores, Metrics: n.registry, Logger: n.logger,
-		Memory: func(index int) replica.Memory { return n.history.Sector(index) },
+		Memory: func(index int) replica.Memory { return n.history.Sector(index) }, Shaped: n.shape.settled,
 	})
 	n.registry.MustRegister(n.suspectGauges())
 	n.gateway = gateway.New(n.replicas, n.layout().Coast.Bounds, n.config.Limits.Site, n.registry)

@@ -21,6 +21,17 @@ const keepHandoverEvery = 20 * time.Second
 
 func (r *replica) handoverFile() string { return filepath.Join(r.Dir, r.id+".json.gz") }
 
+// TracesIn returns those in all of a node's handovers.
+func TracesIn(dir string) (traces sector.Traces) {
+	files, _ := os.ReadDir(dir) // it may have none
+	for _, file := range files {
+		if packed, err := os.ReadFile(filepath.Join(dir, file.Name())); err == nil {
+			traces.Read(packed)
+		}
+	}
+	return traces
+}
+
 // handover returns the newest that this node has, or nil.
 func (r *replica) handover() []byte {
 	if final := r.final.Load(); final != nil && sector.CutMs(final.TimeMs, final.Revision) >= r.keptMs.Load() {

@@ -99,6 +99,9 @@ func (s *Set) furthest(index int) (newest Status) {
 	return newest
 }
 
+// InForce returns the rules of a sector's log, or "" if no replica that knows them can be heard.
+func (s *Set) InForce(index int) string { return s.furthest(index).InForce }
+
 func (s *Set) allRecovering(index int) bool {
 	statuses := s.Statuses(index)
 	return len(statuses) > 0 && !slices.ContainsFunc(statuses, func(s Status) bool { return s.Phase != Recovering })

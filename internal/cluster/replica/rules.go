@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"coastpic/internal/cluster/log"
+	"coastpic/internal/coast"
 	"coastpic/internal/sector"
 	"coastpic/internal/sleep"
 )
@@ -19,7 +20,7 @@ import (
 //   - The first founding record of a log sets its rules and its first sites. Later ones are ignored.
 //   - A restart record sets new rules, under which every replica begins the sector anew, from the record's handover. It
 //     is written once a majority of the replicas have the same new rules, by the replica that has the newest handover:
-//     one that still runs the old rules, if there is any. So an upgrade, or a coast file with other regions, takes
+//     one that still runs the old rules, if there is any. So an upgrade, or a coast file with other bounds, takes
 //     effect when most nodes have been restarted with it, and one wrongly set up node changes nothing.
 
 const (
@@ -99,6 +100,7 @@ func (r *ruling) advance(ctx context.Context, phase Phase) error {
 
 func (r *replica) propose(ctx context.Context, text string, handover []byte) {
 	record := sector.Record{Rules: text, Sites: r.sites.of(r.index).Sites, Zones: r.Layout().Coast.Zones, Handover: handover}
+	record.Others = slices.DeleteFunc(r.Coast().Sites, func(site coast.Site) bool { return slices.Contains(record.Sites, site) })
 	if err := r.append(ctx, record, proposeWithin); err != nil {
 		r.logger.Warn("could not log the rules", "error", err)
 	} else {

@@ -32,6 +32,7 @@ type Config struct {
 	Node string
 	Dir  string // for the handovers
 	Atlas
+	Shaped  func() error // says why the layout may not be the cluster's. No replica starts until it is
 	Log     Log
 	Show    Show
 	Queue   *deadline.Queue
@@ -84,7 +85,7 @@ func (s *Set) Run(ctx context.Context) error {
 	tasks.Go(func() { s.repeatSites(ctx) })
 	tasks.Go(func() { s.watchReach(ctx) })
 	for kept := 0; sleep.For(ctx, surveyEvery); {
-		for ; kept < len(s.Layout().Sectors); kept++ {
+		for ; kept < len(s.Layout().Sectors) && s.Shaped() == nil; kept++ {
 			index := kept
 			tasks.Go(func() { s.found(ctx, index) })
 			tasks.Go(func() { s.keep(ctx, index) })

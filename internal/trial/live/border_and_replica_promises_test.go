@@ -113,7 +113,6 @@ func postOnceKnown(t *testing.T, c *rig.Cluster, scan *api.Scan) (counts api.Cou
 // The guide says that a site which is added to the coast file joins at the next start, and that all that people did is kept.
 func TestA241stSiteInTheCoastFileLiftsNoQuarantineAndForgetsNoReport(t *testing.T) {
 	t.Parallel()
-	known.Bug(t, "S-1")
 	c := rig.Start(t, fullSector(240), 1)
 	const shut, honest = "site-230", "site-231"
 	administerFirst := func(method, path, body string) {
@@ -146,7 +145,6 @@ func TestA241stSiteInTheCoastFileLiftsNoQuarantineAndForgetsNoReport(t *testing.
 func TestTakingThe241stSiteOutOfTheCoastFileLosesNoReportAndNoOtherSite(t *testing.T) {
 	takesLong(t)
 	t.Parallel()
-	known.Bug(t, "S-1")
 	c := rig.Start(t, fullSector(241), 1)
 	sites := []string{"site-001", "site-230"}
 	report := func(when string) {

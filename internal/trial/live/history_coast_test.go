@@ -1,6 +1,8 @@
 package live_test
 
 import (
+	"fmt"
+	"os"
 	"path/filepath"
 	"slices"
 	"syscall"
@@ -9,7 +11,6 @@ import (
 
 	"coastpic/internal/cluster/launch"
 	"coastpic/internal/coast"
-	"coastpic/internal/known"
 	"coastpic/internal/trial/rig"
 )
 
@@ -18,7 +19,6 @@ import (
 func TestACoastFileWithFewerSectorsLosesNoReport(t *testing.T) {
 	takesLong(t)
 	t.Parallel()
-	known.Bug(t, "H-6")
 	larger, smaller := sound, sound
 	larger.SitesPerSector, smaller.SitesPerSector = 2, 2
 	larger.Sites = append(slices.Clone(sound.Sites), coast.Site{ID: "disused", Kind: coast.Radar, Lat: 50.25, Lon: 0.15, RangeM: 30_000})
@@ -50,6 +50,33 @@ func TestACoastFileWithFewerSectorsLosesNoReport(t *testing.T) {
 	for site, count := range saved {
 		if listed[site] < count {
 			t.Errorf("%d reports of %s were acknowledged, and all the regions' exports answer 200 with %d", count, site, listed[site])
+		}
+	}
+}
+
+// One node has lost its disk, and the others their copies of the shape, while the file has come to call for one sector.
+func TestTheBordersOutlastAnEditedFileOnAnEmptyDiskAndWithoutAShape(t *testing.T) {
+	t.Parallel()
+	c := rig.Start(t, sitesInARow(3, 2), 3)
+	borders := func(node int) (all []string) {
+		for _, region := range regionsOfTheRow(t, c, node) {
+			all = append(all, fmt.Sprint(region.ID, region.Sector, region.Bounds))
+		}
+		return all
+	}
+	want, edited := borders(0), sitesInARow(3, 2)
+	edited.Sites = edited.Sites[1:]
+	c.Kill(0, 1, 2)
+	for _, n := range c.Nodes {
+		must(0, os.Remove(filepath.Join(n.DataDir, "history", "shape.json")))
+		rig.WriteCoast(t, filepath.Join(c.Dir, n.Name, "coast.json"), edited)
+	}
+	removeData(t, c, 0)
+	c.Restart(0, 1, 2)
+	c.AwaitReady(0, 1, 2)
+	for node := range c.Nodes {
+		if got := borders(node); !slices.Equal(got, want) {
+			t.Errorf("the regions were %v, and on node %d are %v", want, node, got)
 		}
 	}
 }

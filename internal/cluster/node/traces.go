@@ -1,0 +1,41 @@
+package node
+
+import (
+	"cmp"
+	"context"
+	"io"
+
+	"coastpic/internal/cluster/archive"
+	"coastpic/internal/cluster/log"
+	"coastpic/internal/cluster/replica"
+	"coastpic/internal/sector"
+)
+
+// traces returns what there is of the layout of a cluster which has logged no shape, as one of an earlier version has
+// not. There are none if the cluster is new. It returns an error while this node cannot tell.
+func (n *node) traces(ctx context.Context) (sector.Traces, error) {
+	t := replica.TracesIn(n.config.handoverDir())
+	t.Layout = cmp.Or(sector.LayoutOf(n.replicas.InForce(0)), t.Layout, sector.LayoutOf(archive.NewestRules(n.config.HistoryDir())))
+	if t.Layout != "" {
+		return t, nil
+	}
+	first, last, err := n.log.Span(shapeLog)
+	if err != nil || first != 1 {
+		return t, errNoShape
+	}
+	if last == 0 {
+		return t, nil
+	}
+	// The cluster was stopped in its first moments, so the log still begins with its founding.
+	_ = n.log.Follow(ctx, shapeLog, first, func(entry log.Entry) error {
+		if sector.HoldsRules(entry.Data) {
+			record, _ := sector.DecodeRecord(entry.Data)
+			t.Layout, t.First = sector.LayoutOf(record.Rules), record.Sites
+		}
+		if t.Layout != "" || entry.Sequence == last {
+			return io.EOF
+		}
+		return nil
+	})
+	return t, nil
+}
