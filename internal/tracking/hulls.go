@@ -147,7 +147,7 @@ func echoesOf(g int32, pieces []int32, s *scene.Scene) (e echoes) {
 	group, says := &s.Groups[g], 0.0
 	add := func(part *scene.Group) {
 		for source := range s.Voices(part) {
-			if source.MMSI != 0 || source.Broadcast || source.Standing == scene.Ended {
+			if source.MMSI != 0 || source.Broadcast || source.Mixed || source.Standing == scene.Ended {
 				continue
 			}
 			d, cov := source.From(&group.Point, group.Scale), source.Cov.Position()
@@ -173,7 +173,7 @@ func newestBroadcast(g *scene.Group, s *scene.Scene, sites siteList) *strand {
 	var newest *scene.Source
 	for _, i := range g.Members {
 		if source := &s.Sources[i]; source.Broadcast && source.Standing != scene.Ended {
-			if newest == nil || source.SeenAgoMs < newest.SeenAgoMs {
+			if newest == nil || isBetterFix(source, newest) {
 				newest = source
 			}
 		}
@@ -182,6 +182,14 @@ func newestBroadcast(g *scene.Group, s *scene.Scene, sites siteList) *strand {
 		return nil
 	}
 	return sites.strandOf(newest)
+}
+
+// isBetterFix puts the fresher of two broadcasts first, unless it alone may be displaced.
+func isBetterFix(a, b *scene.Source) bool {
+	if a.Mixed != b.Mixed {
+		return b.Mixed
+	}
+	return a.SeenAgoMs < b.SeenAgoMs
 }
 
 // seenMs is when the strand's sensor last measured its vessel.

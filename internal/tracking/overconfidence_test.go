@@ -175,7 +175,6 @@ func (s *sea) aneesOf(ships []ship) (sum float64) {
 // Radar a's ranges are 130 m long. It and `copy` pass on each other's tracks, and those of b, so each reports every ship twice.
 // Two sound radars see the ships where they are.
 func TestAMisalignedRadarIsNotBorneOutByItsOwnRelay(t *testing.T) {
-	known.Bug(t, "T-3")
 	s, ships := newSea(t), shipsAbreast(30, 0)
 	both := slices.Clone(ships)
 	for _, v := range ships {

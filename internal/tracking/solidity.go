@@ -41,13 +41,14 @@ func (s solidity) after(vessels []vessel, sc *scene.Scene, sites siteList, now *
 			continue
 		}
 		fix := newestBroadcast(group, sc, sites)
-		if fix == nil {
+		isSound := func(i int32) bool { return sc.Sources[i].Broadcast && !sc.Sources[i].Mixed }
+		if fix == nil || !slices.ContainsFunc(group.Members, isSound) { // a displaced fix would pass for a hull
 			continue
 		}
 		antenna, echo := now.pointOf(fix.report, fix.timeMs, now.TimeMs), v.hull.Echo()
 		excesses = excesses[:0]
 		for _, i := range group.Members {
-			if source := &sc.Sources[i]; source.MMSI == 0 && source.Standing == scene.Current && source.Area < echo.EE+echo.NN {
+			if source := &sc.Sources[i]; source.MMSI == 0 && !source.Mixed && source.Standing == scene.Current && source.Area < echo.EE+echo.NN {
 				allowed := source.Cov[gaussian.EE] + source.Cov[gaussian.NN] + fix.report.Cov[gaussian.EE] + fix.report.Cov[gaussian.NN]
 				excesses = append(excesses, max(-1, min(mostExcess, (source.From(&antenna, source.Scale).LengthM2()-allowed)/(echo.EE+echo.NN))))
 			}

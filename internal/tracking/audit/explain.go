@@ -13,7 +13,7 @@ import (
 // A site is called overconfident from this inflation.
 const suspectInflation = 2.5
 
-func (r *Record) corrects() bool { return r.Inflation > 0 || r.registered() }
+func (r *Record) corrects() bool { return r.Inflation > 0 || r.registered() || r.IsMixed() }
 
 // isSuspect reports whether operators are told of a correction. It is used at once, since it can only widen an ellipse.
 func (r *Record) isSuspect() bool {
@@ -60,6 +60,8 @@ func (r *Record) faults() (faults []string) {
 	} {
 		if offset := r.Offsets[k] / kind.unit; math.Abs(offset) > kind.least {
 			faults = append(faults, fmt.Sprintf(kind.words+", which is corrected", offset))
+		} else if offset := r.Mixture.Offsets[k] / kind.unit; r.Mixture.Own && math.Abs(offset) > kind.least {
+			faults = append(faults, fmt.Sprintf(kind.words+" beside the tracks that it passes on, so its covariances are widened", offset))
 		}
 	}
 	return faults

@@ -33,7 +33,7 @@ const (
 func (e *examination) inflate(keep, independent float64) {
 	next := &e.next
 	next.Spread.scale(keep)
-	registration := Correction{Offsets: next.Offsets, Unknown: next.Unknown, Mast: next.Mast}
+	registration := Correction{Offsets: next.Offsets, Unknown: next.Unknown, Mast: next.Mast, Mixture: next.Mixture}
 	for k := range e.samples {
 		s := &e.samples[k]
 		point, cov, scale := s.point, s.cov, e.Scene.Sources[s.source].Scale

@@ -103,7 +103,7 @@ func (e *examination) displace(candidates []candidate) bool {
 	for _, mast := range e.masts() {
 		effects := e.effects(mast)
 		for k := 0; k < len(candidates); k += len(candidates)/maxProposals + 1 {
-			offsets, plausible := propose(&candidates[k], &effects[candidates[k].sample])
+			offsets, plausible := propose(candidates[k].offset, &effects[candidates[k].sample])
 			if !plausible {
 				continue
 			}
@@ -146,11 +146,11 @@ func (e *examination) effects(mast Mast) []effects {
 	return all
 }
 
-// propose returns the offsets of bearing and range that would put a sample exactly on a candidate.
-func propose(c *candidate, effect *effects) (offsets Offsets, plausible bool) {
+// propose returns the offsets of bearing and range that would displace a track by exactly so much.
+func propose(d gaussian.Vector, effect *effects) (offsets Offsets, plausible bool) {
 	for k := range clock {
 		along := &effect[k]
-		offsets[k] = (float64(c.offset.E*along.E) + float64(c.offset.N*along.N)) / (along.LengthM2() + 1e-9)
+		offsets[k] = (float64(d.E*along.E) + float64(d.N*along.N)) / (along.LengthM2() + 1e-9)
 	}
 	return offsets, math.Abs(offsets[bearing]) < maxBearing && math.Abs(offsets[distance]) < maxRangeM
 }

@@ -25,10 +25,13 @@ func (p *Peer) Likeness() float64 {
 	return max(0, 1-p.Difference/independent)
 }
 
+// findSharing finds the sites that are no witnesses of this one. Once its tracks are known to be passed on, even distant kin may have its fault.
 func (e *examination) findSharing() {
+	passedOn := e.passedOn() != nil
 	e.sharing = make([]bool, len(e.Sites))
 	for place := range e.sharing {
-		e.sharing[place] = e.Scene.Likeness.Share(e.place, int32(place))
+		kin := e.Scene.Likeness.Relate(e.place, int32(place)) || e.Sites[place].Mast == e.site.Mast
+		e.sharing[place] = e.Scene.Likeness.Share(e.place, int32(place)) || passedOn && kin
 	}
 }
 

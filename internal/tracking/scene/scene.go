@@ -52,6 +52,8 @@ type Source struct {
 	Hearsay                  bool // it is a broadcast, or may be one that a radar or a camera has only passed on
 	// Discredited means that its site is far too sure of itself. It then bears nothing out, since it is made to fit anything.
 	Discredited bool
+	// Mixed means that its site has many vessels twice, at one offset, and that it may be either of two such tracks.
+	Mixed bool
 	// Beacon means a distress beacon, which is never taken for the ship beside it.
 	Beacon bool
 	// Calling means that its status asks for help.
