@@ -2,6 +2,7 @@ package tracking
 
 import (
 	"math"
+	"slices"
 
 	"coastpic/api"
 	"coastpic/internal/tracking/gaussian"
@@ -182,6 +183,11 @@ func newestBroadcast(g *scene.Group, s *scene.Scene, sites siteList) *strand {
 		return nil
 	}
 	return sites.strandOf(newest)
+}
+
+// mayBeDisplaced reports whether a group has no broadcast but those that mixed sites pass on.
+func mayBeDisplaced(g *scene.Group, s *scene.Scene) bool {
+	return !slices.ContainsFunc(g.Members, func(i int32) bool { return s.Sources[i].Broadcast && !s.Sources[i].Mixed })
 }
 
 // isBetterFix puts the fresher of two broadcasts first, unless it alone may be displaced.

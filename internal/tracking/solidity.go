@@ -41,8 +41,7 @@ func (s solidity) after(vessels []vessel, sc *scene.Scene, sites siteList, now *
 			continue
 		}
 		fix := newestBroadcast(group, sc, sites)
-		isSound := func(i int32) bool { return sc.Sources[i].Broadcast && !sc.Sources[i].Mixed }
-		if fix == nil || !slices.ContainsFunc(group.Members, isSound) { // a displaced fix would pass for a hull
+		if fix == nil || mayBeDisplaced(group, sc) { // a displaced fix would pass for a hull
 			continue
 		}
 		antenna, echo := now.pointOf(fix.report, fix.timeMs, now.TimeMs), v.hull.Echo()

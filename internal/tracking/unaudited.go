@@ -10,7 +10,7 @@ import (
 
 // isUnaudited reports whether a group rests only on sites that the audit has hardly looked at.
 func (q *inquiry) isUnaudited(g *scene.Group) bool {
-	const enoughLooks = 3
+	const enoughLooks = 5
 	for source := range q.Voices(g) {
 		if q.now.known.site(int(source.Site), &q.now.Sites[source.Site]).record.Looks >= enoughLooks {
 			return false

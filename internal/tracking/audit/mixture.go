@@ -1,6 +1,10 @@
 package audit
 
-import "coastpic/internal/tracking/gaussian"
+import (
+	"math"
+
+	"coastpic/internal/tracking/gaussian"
+)
 
 // A site that passes on a misaligned radar's tracks beside sound ones has many vessels twice, at one offset of bearing and range.
 // It is mixed. No shift can mend it, since nothing in a report says which kind it is. So each of its reports is widened along that
@@ -44,7 +48,10 @@ func (e *examination) findMixture() {
 		e.mix(passed.Offsets, passed.Mast)
 		return
 	}
-	pairs, sampled := e.findTwins()
+	if e.adoptFromRadar() {
+		return
+	}
+	pairs, sampled := e.findTwins(plainTwins)
 	enough := max(fewestVotes, leastShare*float64(sampled))
 	toBeat := enough / 2
 	for _, known := range e.knownOffsets() {
@@ -62,6 +69,32 @@ func (e *examination) findMixture() {
 			toBeat = votes
 		}
 	}
+}
+
+// adoptFromRadar looks for the offsets of each peer that is shifted as a whole, and reports whether the site has some vessels twice at those.
+// Nothing is fitted, so few twins agree by chance, and a few are enough: a relay may have little of its water in common with that radar.
+func (e *examination) adoptFromRadar() (found bool) {
+	toBeat := 2.5
+	var pairs pairing
+	for _, peer := range e.site.Peers {
+		radar := &e.Sites[peer.Number]
+		if !radar.rotates() || !radar.isMisaligned() || e.site.registered() && e.pivot() == radar.Correction.Mast {
+			continue
+		}
+		if pairs == nil {
+			pairs, _ = e.findTwins(allTwins)
+		}
+		offsets := Offsets{bearing: radar.Offsets[bearing], distance: radar.Offsets[distance]}
+		if votes := pairs.about(radar.Correction.Mast).lead(&offsets); votes > toBeat {
+			e.mix(offsets, radar.Correction.Mast)
+			toBeat, found = votes, true
+		}
+	}
+	return found
+}
+
+func (c *Correction) isMisaligned() bool {
+	return math.Abs(c.Offsets[bearing]) > smallest[bearing] || math.Abs(c.Offsets[distance]) > smallest[distance]
 }
 
 func (e *examination) mix(offsets Offsets, mast Mast) {

@@ -28,9 +28,17 @@ type twins struct {
 // pairing is a site's twins, with those of one ghost together.
 type pairing []twins
 
+// scope says which twins are looked for.
+type scope bool
+
+const (
+	// A search leaves out vessels at rest, which all move alike, and the word of receivers, which miss a dark vessel anyway.
+	plainTwins scope = false
+	allTwins   scope = true
+)
+
 // findTwins pairs a sample of the site's tracks with its others nearby, and says how large the sample was.
-// Only vessels under way count, since those at rest all move alike.
-func (e *examination) findTwins() (pairs pairing, sampled int) {
+func (e *examination) findTwins(wanted scope) (pairs pairing, sampled int) {
 	const underWaySpeed2 = 1.5 * 1.5
 	sources := e.Scene.Sites[e.place].Sources
 	stride := len(sources)/(3*samplesPerSecond) + 1
@@ -40,12 +48,12 @@ func (e *examination) findTwins() (pairs pairing, sampled int) {
 			continue
 		}
 		s.point, s.cov = e.Uncorrected(s.source)
-		if s.point.Speed2() < underWaySpeed2+float64(2*(s.cov[gaussian.UU]+s.cov[gaussian.VV])) {
+		if wanted == plainTwins && s.point.Speed2() < underWaySpeed2+float64(2*(s.cov[gaussian.UU]+s.cov[gaussian.VV])) {
 			continue
 		}
 		sampled++
 		for other := range e.ownAround(&s) {
-			if pair, lopsided := e.twinsOf(&s, other); lopsided {
+			if pair, lopsided := e.twinsOf(&s, other, wanted); lopsided {
 				pairs = append(pairs, pair)
 			}
 		}
@@ -77,7 +85,7 @@ func (e *examination) ownAround(s *sample) iter.Seq[int32] {
 }
 
 // twinsOf pairs a sample, as the ghost, with another source. It reports whether they lie apart, and the ghost is the less seen.
-func (e *examination) twinsOf(s *sample, i int32) (twins, bool) {
+func (e *examination) twinsOf(s *sample, i int32, wanted scope) (twins, bool) {
 	const apartDistance, allowedM2, leastWeight = 6, 25, 0.2
 	ghost, other := &e.Scene.Sources[s.source], &e.Scene.Sources[i]
 	point, cov := e.Uncorrected(i)
@@ -85,20 +93,19 @@ func (e *examination) twinsOf(s *sample, i int32) (twins, bool) {
 	if within.Distance(d.E, d.N) < apartDistance {
 		return twins{}, false
 	}
-	ofGhost, ofOther := e.echoesNearer(ghost, other)
+	ofGhost, ofOther := e.witnessesNearer(ghost, other, wanted)
 	if ofGhost >= (1-leastWeight)*ofOther {
 		return twins{}, false
 	}
 	return twins{s.source, s.point, ghost.Scale, d, within.Plus(1, gaussian.Round(allowedM2)).Inverse(), 1 - ofGhost/ofOther}, true
 }
 
-// echoesNearer counts the other feeds in the groups of two sources, by which of the two each is nearer to.
-// A receiver misses a dark vessel anyway, so it says nothing.
-func (e *examination) echoesNearer(a, b *scene.Source) (toA, toB float64) {
+// witnessesNearer counts the other feeds in the groups of two sources, by which of the two each is nearer to.
+func (e *examination) witnessesNearer(a, b *scene.Source, wanted scope) (toA, toB float64) {
 	for _, g := range slices.Compact([]int32{a.Group, b.Group}) {
 		for _, i := range e.Scene.Groups[g].Members {
 			w := &e.Scene.Sources[i]
-			if w.Site == e.place || w.Standing != scene.Current || w.Broadcast || w.Mixed {
+			if w.Site == e.place || w.Standing != scene.Current || w.Mixed || w.Broadcast && wanted == plainTwins {
 				continue
 			}
 			fromA, fromB, within := a.From(&w.Point, w.Scale), b.From(&w.Point, w.Scale), w.Cov.Position()
