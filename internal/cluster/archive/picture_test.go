@@ -2,6 +2,7 @@ package archive
 
 import (
 	"errors"
+	"sync"
 	"testing"
 	"time"
 
@@ -126,11 +127,13 @@ func TestANodeWhoseStepsAreLateRecomputesNothing(t *testing.T) {
 	if _, _, err := c.advance(t.Context(), wanted{beginMs + 1000, 0, 0}); !errors.Is(err, ErrBusy) {
 		t.Errorf("one that was under way got %v", err)
 	}
-	go func() {
+	var stepping sync.WaitGroup
+	t.Cleanup(stepping.Wait)
+	stepping.Go(func() {
 		for sleep.For(t.Context(), 50*time.Millisecond) {
 			lateStep()
 		}
-	}()
+	})
 	if _, err := r.admit(t.Context(), r.reading); !errors.Is(err, ErrBusy) {
 		t.Errorf("a new one got %v", err)
 	}

@@ -32,7 +32,7 @@ type Config struct {
 	Node string
 	Dir  string // for the handovers
 	Atlas
-	Shaped  func() error // says why the layout may not be the cluster's. No replica starts until it is
+	Shaped  func() error // says why the layout may not be the cluster's. No replica starts until it is. Optional
 	Log     Log
 	Show    Show
 	Queue   *deadline.Queue
@@ -61,6 +61,9 @@ const surveyEvery = 100 * time.Millisecond
 
 // NewSet returns a set whose replicas start with Run.
 func NewSet(config Config) *Set {
+	if config.Shaped == nil {
+		config.Shaped = func() error { return nil }
+	}
 	s := &Set{
 		Config: config, began: time.Now(), rules: sector.Rules(config.Layout()), questions: make(chan struct{}, questionsAtOnce),
 		replicas: make([]atomic.Pointer[replica], len(config.Layout().Regions)), // the most sectors that there can be
