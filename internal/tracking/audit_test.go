@@ -83,6 +83,12 @@ func (s *survey) wantTrusted(sites ...string) {
 
 func understate(_ int, v *ship) { v.sigma = 3 }
 
+// understateSteadily gives each vessel an error that never changes, so that only another feed can show it.
+func (s *survey) understateSteadily(k int, v *ship) {
+	sin, cos := math.Sincos(float64(3 * k))
+	v.sigma, v.e, v.n = 3, s.fleet[k].e+14*sin, s.fleet[k].n+14*cos
+}
+
 func TestAnOverconfidentSiteIsInflatedUntilItMends(t *testing.T) {
 	s := newSurvey(t, 40)
 	s.watch(30, "a", understate, "b", "c")
@@ -109,7 +115,7 @@ func TestOffsetsAreFoundAndRemoved(t *testing.T) {
 
 func TestOneFeedsWordAccusesNobody(t *testing.T) {
 	s := newSurvey(t, 40)
-	s.watch(30, "a", understate, "b")
+	s.watch(30, "a", s.understateSteadily, "b")
 	s.wantSuspects()
 	if a := s.audit("a"); a.Inflation < 4 {
 		t.Errorf("it should be inflated all the same: %+v", a)
@@ -122,9 +128,23 @@ func TestBroadcastsAreEnoughToAccuseARadar(t *testing.T) {
 	s.wantSuspects("a")
 }
 
-func TestASiteIsNotJudgedOnAFewVessels(t *testing.T) {
+func TestAFewVesselsWidenASiteButNeverDiscreditIt(t *testing.T) {
 	s := newSurvey(t, 8)
 	s.watch(40, "a", understate, "b", "c")
+	s.wantTrusted("b", "c")
+	s.wantTracks(8)
+	if a := s.audit("a"); a.Inflation < 4 || a.Inflation >= 10 {
+		t.Errorf("the audit is %+v", a)
+	}
+}
+
+func TestOneOddVesselAmongAFewIsNotHeldAgainstASite(t *testing.T) {
+	s := newSurvey(t, 8)
+	s.watch(40, "a", func(k int, v *ship) {
+		if k == 0 {
+			v.n += 45
+		}
+	}, "b", "c")
 	s.wantTrusted("a", "b", "c")
 }
 
@@ -132,13 +152,13 @@ func TestManyLabelsOnAVesselAreOneSample(t *testing.T) {
 	s := newSurvey(t, 8)
 	s.run(40, func() {
 		for _, twin := range []string{"x", "y", "z"} {
-			s.scan("a", func(_ int, v *ship) { v.label, v.sigma = v.label+twin, 5 })
+			s.scan("a", func(_ int, v *ship) { v.label, v.sigma = v.label+twin, 2 })
 		}
 		s.scan("b", nil)
 		s.scan("c", nil)
 	})
-	if a := s.audit("a"); a.Evidence > 0 {
-		t.Errorf("it was judged: %+v", a)
+	if a := s.audit("a"); a.Inflation >= 10 {
+		t.Errorf("it was discredited, as if on 24 vessels: %+v", a)
 	}
 }
 

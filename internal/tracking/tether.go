@@ -136,6 +136,9 @@ func hasDrifted(vessels []vessel, s *scene.Scene, g int32) bool {
 		return false
 	}
 	d := group.From(&parent.Point, group.Scale)
+	if v.leap.isPlain() && d.Plus(1, v.leap.back()).LengthM2() > d.LengthM2() {
+		return false // it only passed over that vessel, after it had leapt from its own
+	}
 	return d.LengthM2() < jumpM*jumpM && moveAlike(d, &group.Cov, &parent.Cov)
 }
 

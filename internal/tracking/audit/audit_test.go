@@ -61,7 +61,7 @@ func TestNoSiteIsBelievedFarSharperThanItsKind(t *testing.T) {
 	var cases []examination
 	for _, sigmaM := range []float64{1, 3, 5} {
 		e := examination{site: &Site{Kind: coast.Camera}}
-		for range fewestVessels {
+		for range manyVessels {
 			e.samples = append(e.samples, sample{cov: round(sigmaM)})
 		}
 		cases = append(cases, e)

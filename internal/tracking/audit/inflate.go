@@ -84,10 +84,12 @@ func (e *examination) setFloor() {
 var parts = [...]func(*gaussian.Matrix) gaussian.Plane{(*gaussian.Matrix).Position, (*gaussian.Matrix).Speed}
 
 // level is the share of its stated position variance that a site really shows, as far as that is known.
-func (r *Record) level() float64 {
+func (r *Site) level() float64 {
 	const enough, least, inflatedLevel = 30, 0.3, 0.5
 	switch {
-	case r.Evidence < enough:
+	case r.Slips:
+		return inflatedLevel
+	case r.Evidence < enough, r.Flattered && r.Inflation == 0:
 		return 1
 	case r.Inflation > 0 && r.Unproven:
 		// It is one word against another, so each is held against what the other claims, and both are inflated.

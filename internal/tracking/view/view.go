@@ -36,14 +36,15 @@ func CellAt(eastM, northM, rangeM float64) (Cell, bool) {
 	return Cell{int(turn*bearings/4) % bearings, min(int(math.Sqrt(squared)/limitM*rings), rings-1)}, true
 }
 
-// Note records whether the site reported a vessel in a cell.
-func (f *Field) Note(at Cell, seen bool) {
+// Note records whether the site reported a vessel in a cell. A whole look has a weight of 1.
+func (f *Field) Note(at Cell, seen bool, weight float32) {
 	t := &f[at.bearing][at.ring]
 	if t.Looks >= remembered {
-		t.Looks, t.Seen = float32(t.Looks*(1-1./remembered)), float32(t.Seen*(1-1./remembered))
+		keep := 1 - weight/remembered
+		t.Looks, t.Seen = float32(t.Looks*keep), float32(t.Seen*keep)
 	}
-	if t.Looks++; seen {
-		t.Seen++
+	if t.Looks += weight; seen {
+		t.Seen += weight
 	}
 }
 

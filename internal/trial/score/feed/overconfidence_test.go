@@ -40,7 +40,6 @@ func holdToPromiseFive(t *testing.T, text string, mostGross int, seeds ...uint64
 
 // A third of the sites relay each other and multiply, as in wrong-relay, but on a coast whose radars leave gaps.
 func TestMultiplyingLoopsLeaveASparseCoastConsistent(t *testing.T) {
-	known.Bug(t, "T-1")
 	wantPromiseFive(t, `
 extends: patchy
 relays: {loops: 2}
@@ -51,7 +50,6 @@ faults:
 
 // One tracker hangs in the 50th second. The audit says so, and says that its reports are left out.
 func TestAHungTrackerLeavesASparseCoastConsistent(t *testing.T) {
-	known.Bug(t, "T-4")
 	wantPromiseFive(t, `
 extends: patchy
 faults:
@@ -61,7 +59,6 @@ faults:
 
 // The same where the site has only two vessels under way.
 func TestAHungTrackerWithFewVesselsLeavesTheCoastConsistent(t *testing.T) {
-	known.Bug(t, "T-4")
 	wantPromiseFive(t, `
 extends: patchy
 faults:
@@ -71,13 +68,11 @@ faults:
 
 // On this seed one of the two receivers is in the loop, and the other comes to understate four times.
 func TestAReceiverThatUnderstatesBesideALoopIsCaught(t *testing.T) {
-	known.Bug(t, "T-7")
 	wantPromiseFive(t, "extends: wrong-strait\n", 16)
 }
 
 // A loop carries a fast craft's old fix straight on for a minute.
 func TestAnOldFixThatALoopCarriesOnIsNoGrossError(t *testing.T) {
-	known.Bug(t, "T-1")
 	wantPromiseFive(t, "extends: wrong-all\n", 321, 331)
 }
 
@@ -110,25 +105,21 @@ relays: {loops: 1}
 
 // Eleven vessels are one fewer than the audit judges a site on.
 func TestAMultiplyingLoopLeavesAQuietCoastConsistent(t *testing.T) {
-	known.Bug(t, "T-2")
 	wantPromiseFive(t, quietCoast+oneLoop, 1, 4, 5)
 }
 
 func TestSitesThatUnderstateLeaveAQuietCoastConsistent(t *testing.T) {
-	known.Bug(t, "T-2")
 	wantPromiseFive(t, quietCoast+"faults: [{kind: understated, count: 2, size: [2, 100]}]\n", 5, 6)
 }
 
 // Three radars are in the loop. The others are honest, and see the same 80 vessels.
 func TestALoopOfRadarsLeavesADarkCoastConsistent(t *testing.T) {
-	known.Bug(t, "T-1")
 	wantPromiseFive(t, darkCoast+"radars: {count: 4}\n"+oneLoop, 1, 5)
 	wantPromiseFive(t, darkCoast+"radars: {count: 6}\n"+oneLoop, 1, 7)
 }
 
 // The fault of wrong-relay, where ships have hulls and trackers are of several makes.
 func TestAMultiplyingLoopAmongHullsLeavesTheCoastConsistent(t *testing.T) {
-	known.Bug(t, "T-1")
 	wantPromiseFive(t, "extends: small+hulls\n"+oneLoop, 1, 5)
 }
 
@@ -140,7 +131,6 @@ func TestLongShipsAreInsideTheirEllipsesWhereNoneBroadcasts(t *testing.T) {
 
 // After a minute ten fixes leap by 150 to 2,000 m. No vessel can, so no radar is needed to tell.
 func TestABroadcastThatLeapsIsNotBelieved(t *testing.T) {
-	known.Bug(t, "T-5")
 	wantPromiseFive(t, `
 extends: patchy
 deceits: [{spoofers: 10, offset_m: [150, 2000], from_s: 60}]
@@ -149,7 +139,6 @@ deceits: [{spoofers: 10, offset_m: [150, 2000], from_s: 60}]
 
 // The contract: a track is `disputed` if its broadcast disagrees with radar. Here five radars see each vessel up to 290 m from its fix.
 func TestASlowSpoofOfAWholeAreaIsFlagged(t *testing.T) {
-	known.Bug(t, "T-10")
 	path := filepath.Join(t.TempDir(), "scenario.yaml")
 	text := `
 extends: small+makes
