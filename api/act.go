@@ -1,6 +1,9 @@
 package api
 
-import "encoding/json"
+import (
+	"cmp"
+	"encoding/json"
+)
 
 // Act is something that a person did: a change of the coast, or an operator's decision. It is a record in a
 // sector's log, and a line of a recording. Its kind says which of the optional fields it has.
@@ -12,12 +15,23 @@ type Act struct {
 	// EffectMs is the first second whose pictures take account of it. If it is left out, the sector chooses.
 	// A second that is final already is replaced by the first that is not.
 	EffectMs int64 `json:"effect_ms,omitempty"`
+	// Order places an operator's act among the whole coast's, whose sectors may log them in different orders. It may be left out.
+	Order int64 `json:"order,omitempty"`
+	// Request is a digest of the request that made it, and of its caller. Another request with the same id is refused.
+	Request string `json:"request,omitempty"`
+	// SetAside says why the act is listed but has no effect: it made a step panic, and that was skipped.
+	SetAside string `json:"set_aside,omitempty"`
 
 	Site   *Site   `json:"site,omitempty"`    // put_site
 	SiteID string  `json:"site_id,omitempty"` // remove_site, quarantine, release; limits, unless they are for every site
 	Limits *Limits `json:"limits,omitempty"`  // limits
 	Sector string  `json:"sector,omitempty"`  // divide
 	Operation
+}
+
+// Compare gives the coast's order of two acts. One that has no Order goes by its second of effect.
+func (a *Act) Compare(b *Act) int {
+	return cmp.Or(cmp.Compare(cmp.Or(a.Order, a.EffectMs), cmp.Or(b.Order, b.EffectMs)), cmp.Compare(a.ID, b.ID))
 }
 
 func (a *Act) text() []byte {

@@ -1105,7 +1105,11 @@ components:
       properties: {site: {type: string}, label: {type: string}, time_ms: {type: integer}}
     Sighting:
       type: object
-      properties: {id: {type: string}, reports: {type: array, items: {$ref: "#/components/schemas/ReportId"}}}
+      properties:
+        id: {type: string}
+        reports: {type: array, items: {$ref: "#/components/schemas/ReportId"}}
+        mmsi: {type: integer}
+        seen_ms: {type: integer}
     Act:
       type: object
       properties:
@@ -1118,6 +1122,10 @@ components:
         text: {type: string}
         tracks: {type: array, items: {$ref: "#/components/schemas/Sighting"}}
         undoes: {type: string}
+        replaces: {type: array, items: {type: string}, description: The notes that a note was written over.}
+        order: {type: integer, description: "Its place among the whole coast's acts. Of two that change one thing, the higher stands."}
+        request: {type: string, description: A digest of the request and its caller.}
+        set_aside: {type: string, description: "Why it has no effect: it made a step panic, and that was skipped."}
         site: {$ref: "#/components/schemas/Site"}
         site_id: {type: string}
         limits: {$ref: "#/components/schemas/Limits"}

@@ -7,12 +7,17 @@ type Operation struct {
 	Text   string     `json:"text,omitempty"`   // note; empty removes it
 	Tracks []Sighting `json:"tracks,omitempty"` // note: the vessel; merge: the two tracks; split: the two parts
 	Undoes string     `json:"undoes,omitempty"` // undo: an act's id
+	// Replaces has the ids of the notes that a note is written over, for the sectors that do not see its vessel.
+	Replaces []string `json:"replaces,omitempty"`
 }
 
 // Sighting is a track as an operator saw it. An act holds the reports, because an id may change.
 type Sighting struct {
 	ID      string     `json:"id"`
 	Reports []ReportID `json:"reports,omitempty"`
+	// For a note: the vessel's MMSI, if it has one, and when it was last measured.
+	MMSI   uint32 `json:"mmsi,omitempty"`
+	SeenMs int64  `json:"seen_ms,omitempty"`
 }
 
 // ReportID is a report's identity.

@@ -48,8 +48,9 @@ type Memory struct {
 func (m *Memory) Advance(second Second) (next *Memory, changed []api.Alert) {
 	sensors := watchSensors(m.Sensors, second)
 	fleet := followVessels(m, second, sensors)
-	book := m.withActs(second.Acts, fleet).followingNotes(fleet)
+	book := m.followingNotes(fleet)
 	book.CoastZones = second.Zones
+	book = book.withActs(second.Acts, fleet)
 
 	s := newScene(fleet, sensors, book.Zones(Now))
 	s.calls, s.waters = second.Calls, second.Within

@@ -2,11 +2,11 @@ package alerts
 
 import (
 	"cmp"
+	"maps"
 	"math"
 	"slices"
 
 	"coastpic/api"
-	"coastpic/internal/coast"
 )
 
 // Now stands for a time after every other, to ask how things stand.
@@ -21,11 +21,13 @@ const mostEnded, reservedEnded = 8192, 256
 type Book struct {
 	CoastZones []api.Zone   `json:"coast_zones"`
 	Raised     []*api.Alert `json:"alerts"` // oldest first, without acknowledgements
-	Entries    []entry      `json:"acts"`   // oldest first
+	Entries    []entry      `json:"acts"`   // in the coast's order
 	// DroppedMs is the last time of which the book has lost something. An older book has it.
 	DroppedMs int64 `json:"dropped_ms"`
 	// ActsDroppedMs is the same for acts alone, which outlast the alerts of a busy coast by far. It is at most DroppedMs.
 	ActsDroppedMs int64 `json:"acts_dropped_ms"`
+	// DroppedOrder is the highest order of an act that it has dropped, other than an acknowledgement.
+	DroppedOrder int64 `json:"dropped_order,omitempty"`
 }
 
 func (b Book) withAlerts(changed []api.Alert) Book {
@@ -132,17 +134,20 @@ func (b *Book) acknowledgements(atMs int64) map[string]*api.Signature {
 	return first
 }
 
-// Zones returns those in force at a time, in order of id.
+// Zones returns those in force at a time, in order of id. It is for whoever logs an act to keep them within their bounds.
 func (b *Book) Zones(atMs int64) []api.Zone {
-	zones := append([]api.Zone{}, b.CoastZones...)
+	byID := map[string]api.Zone{}
+	for _, zone := range b.CoastZones {
+		byID[zone.ID] = zone
+	}
 	for e := range b.inForce(atMs, api.PutZone, api.RemoveZone) {
-		zones = slices.DeleteFunc(zones, func(z api.Zone) bool { return z.ID == e.Zone.ID })
-		if e.Kind == api.PutZone && len(zones) < coast.MostZones {
+		if delete(byID, e.Zone.ID); e.Kind == api.PutZone {
 			drawn := *e.Zone
 			drawn.Drawn = new(e.Signature())
-			zones = append(zones, drawn)
+			byID[drawn.ID] = drawn
 		}
 	}
+	zones := slices.AppendSeq([]api.Zone{}, maps.Values(byID))
 	slices.SortFunc(zones, func(a, b api.Zone) int { return cmp.Compare(a.ID, b.ID) })
 	return zones
 }

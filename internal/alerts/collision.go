@@ -28,27 +28,43 @@ const (
 	harbourMps = 7
 )
 
-// detectCollisions looks at each pair once, from the faster vessel's side, since that bounds how
-// far off the other can be.
+// detectCollisions looks at each pair once, from the faster vessel's side, since that bounds how far off the other can be.
+// A search has its bounds. So all look as far as the default limits first, and only then as far as some zones' wider ones.
 func detectCollisions(s *scene) {
-	spent := newSpending(s.tracks)
+	spent, further := newSpending(s.tracks), []int(nil)
 	for i, speed := range s.speeds {
-		if speed < underWayMps || s.isDoubtful(i) || spent.exhausted(i) {
+		if speed < underWayMps || s.isDoubtful(i) {
 			continue
 		}
-		const fastestCraftMps = 40
-		t, l := &s.tracks[i], s.limitsAt(s.position(i))
-		runM := float64(min(speed, fastestCraftMps) * l.aheadS)
-		ahead := s.position(i).moved(velocityOf(&t.State).times(runM / speed))
-		for j := range s.grid.near(ahead, runM+l.gapM+float64(lengthM(t)/2)) {
-			spent.charge(i, 1)
-			if slower := cmp.Or(cmp.Compare(s.speeds[j], speed), j-i) < 0; !slower || spent.exhausted(j) {
-				continue
-			}
-			if s.checkPass(min(i, j), max(i, j), l) {
-				spent.charge(i, closePassCost)
-				spent.charge(j, closePassCost)
-			}
+		l := s.limitsAt(s.position(i))
+		usual := limits{min(l.gapM, defaultLimits.gapM), min(l.aheadS, defaultLimits.aheadS)}
+		if s.lookOut(i, usual, l, spent); usual != l {
+			further = append(further, i)
+		}
+	}
+	for _, i := range further {
+		l := s.limitsAt(s.position(i))
+		s.lookOut(i, l, l, spent)
+	}
+}
+
+// lookOut holds a vessel's passes to some limits, with the slower vessels that it could meet within a reach.
+func (s *scene) lookOut(i int, reach, l limits, spent spending) {
+	const fastestCraftMps = 40
+	if spent.exhausted(i) {
+		return
+	}
+	t, speed := &s.tracks[i], s.speeds[i]
+	runM := float64(min(speed, fastestCraftMps) * reach.aheadS)
+	ahead := s.position(i).moved(velocityOf(&t.State).times(runM / speed))
+	for j := range s.grid.near(ahead, runM+reach.gapM+float64(lengthM(t)/2)) {
+		spent.charge(i, 1)
+		if slower := cmp.Or(cmp.Compare(s.speeds[j], speed), j-i) < 0; !slower || spent.exhausted(j) {
+			continue
+		}
+		if s.checkPass(min(i, j), max(i, j), l) {
+			spent.charge(i, closePassCost)
+			spent.charge(j, closePassCost)
 		}
 	}
 }

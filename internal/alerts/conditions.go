@@ -150,7 +150,7 @@ func (c *conditions) worsen(s subject, rank api.Rank, proofMs int64) {
 	if rank >= held.Alert.Rank || held.Alert.RaisedMs == c.timeMs { // the two would have one id
 		return
 	}
-	if held.WorseMs != held.HeldMs {
+	if held.WorseMs < held.HeldMs {
 		held.WorseSinceMs = c.timeMs
 	}
 	if held.WorseMs = c.timeMs; c.timeMs-held.WorseSinceMs >= proofMs {

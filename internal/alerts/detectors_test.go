@@ -296,3 +296,11 @@ func TestWaterIsBlindOnlyIfNoOtherSiteCoversIt(t *testing.T) {
 	s.run(10)
 	s.expect("blind [] ended")
 }
+
+func TestOnlyWhatKeepsItsPlaceIsABuoy(t *testing.T) {
+	s := newStage(t, square("range", 1000))
+	s.add("BUOY", 992_350_001, vector{}, vector{})
+	s.add("SLOW", 992_350_002, vector{-600, 200}, vector{0.5, 0})
+	s.run(220)
+	s.expect("zone [SLOW]")
+}

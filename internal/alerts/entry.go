@@ -7,24 +7,33 @@ import (
 	"coastpic/api"
 )
 
-// detectEntries raises an alert when a hull's centre is inside a zone. It lasts until the hull and
-// its uncertainty are clear, so that a vessel on the boundary raises only one.
+// detectEntries raises an alert when a hull's centre is inside a zone, or has been since the last step. It lasts until
+// the hull and its uncertainty are clear, so that a vessel on the boundary raises only one.
 func detectEntries(s *scene) {
 	for z := range s.zones {
 		zone := &s.zones[z]
 		if zone.Entry == api.EntryNone {
 			continue
 		}
-		around := zone.ring.Bounds.Widened(widestMarginM)
+		around := zone.ring.Bounds.Widened(fastestMps * straightMs / 1000)
 		for i := range s.tracks {
 			if t := &s.tracks[i]; around.Contains(t.Lat, t.Lon) && !zone.admits(t) {
 				s.checkEntry(zone, i)
 			}
 		}
 	}
+	for i := range s.vessels {
+		if v := &s.vessels[i]; !s.isDoubtful(i) {
+			v.Wake, v.WakeMs = s.position(i), s.timeMs
+		}
+	}
 }
 
-const widestMarginM = 500
+const (
+	widestMarginM = 500
+	// A vessel is taken to have kept a straight course between two steps that are up to this far apart.
+	straightMs = 30_000
+)
 
 func (z *zone) admits(t *api.Track) bool {
 	return broadcasts(t) && (z.Entry == api.EntryDark || slices.Contains(z.ExemptMMSI, t.MMSI))
@@ -33,18 +42,36 @@ func (z *zone) admits(t *api.Track) bool {
 func (s *scene) checkEntry(z *zone, i int) {
 	t := &s.tracks[i]
 	entry := subject{Kind: api.AlertZone, Tracks: [2]string{t.ID}, Place: z.ID}
-	if s.conditions.raised(entry) {
+	what := "is inside"
+	switch {
+	case s.conditions.raised(entry):
 		if !z.touches(t) {
 			return
 		}
-	} else if s.isDoubtful(i) || !z.ring.Contains(t.Lat, t.Lon) {
+	case s.isDoubtful(i):
+		return
+	case z.ring.Contains(t.Lat, t.Lon):
+	case s.hasCrossed(z, i):
+		what = "has passed through"
+	default:
 		return
 	}
 	s.hold(entry, 0, s.position(i), func() api.Alert {
-		alert := reason(api.Warning, "%s is inside %s, at %.0f knots.", s.vessels[i].name(), cmp.Or(z.Name, z.ID), speedOf(&t.State)/knotMps)
+		alert := reason(api.Warning, "%s %s %s, at %.0f knots.", s.vessels[i].name(), what, cmp.Or(z.Name, z.ID), s.speeds[i]/knotMps)
 		alert.Zone = z.ID
 		return alert
 	})
+}
+
+// hasCrossed reports whether a vessel that is outside a zone has sailed through it from its wake. A track that jumps has not.
+func (s *scene) hasCrossed(z *zone, i int) bool {
+	const slackM = 20
+	t, v := &s.tracks[i], &s.vessels[i]
+	if s.timeMs-v.WakeMs > straightMs || !z.ring.Crosses(v.Wake.Lat, v.Wake.Lon, t.Lat, t.Lon) || z.ring.Contains(v.Wake.Lat, v.Wake.Lon) {
+		return false
+	}
+	runM := float64(2 * s.speeds[i] * secondsOf(s.timeMs-v.WakeMs))
+	return v.Wake.distanceM(s.position(i)) <= runM+slackM+float64(3*sigmaM(&t.State))
 }
 
 // touches reports whether some of the hull may be inside.

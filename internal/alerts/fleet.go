@@ -3,6 +3,7 @@ package alerts
 import (
 	"slices"
 	"strings"
+	"sync"
 
 	"coastpic/api"
 )
@@ -17,6 +18,11 @@ type fleet struct {
 	// renamed gives the present id for each that went out of use, or was found again, in this step.
 	renamed map[string]string
 	byMMSI  map[uint32]int // a track that has it: one that broadcasts it, if any does
+	// namesakes are some of the other tracks that have it.
+	namesakes map[uint32][]int
+	// These are made when a note first needs them: the lost vessels by id, and the places of the tracks that have just appeared.
+	lostByID func() map[string]*lost
+	newborn  func() []int
 }
 
 // followVessels finds each vessel of the last step among the tracks: by its id, by a track that
@@ -25,15 +31,10 @@ func followVessels(before *Memory, second Second, sensors *sensors) *fleet {
 	f := &fleet{
 		timeMs: second.TimeMs, tracks: second.Tracks, vessels: make([]vessel, len(second.Tracks)),
 		grid: newGrid(second.Tracks), renamed: map[string]string{}, byMMSI: make(map[uint32]int, len(second.Tracks)),
+		namesakes: map[uint32][]int{},
 	}
 	vanished := f.matchIDs(before.Vessels)
-	for i := range f.tracks {
-		t := &f.tracks[i]
-		if _, taken := f.byMMSI[t.MMSI]; !taken || broadcasts(t) {
-			f.byMMSI[t.MMSI] = i
-		}
-	}
-	delete(f.byMMSI, 0)
+	f.indexMMSIs()
 	f.lost = f.recognise(slices.Concat(before.Lost, vanished))
 	f.lost = slices.DeleteFunc(f.lost, func(l *lost) bool { return l.Vessel.Foreign })
 	f.linkAcrossShadows()
@@ -43,7 +44,44 @@ func followVessels(before *Memory, second Second, sensors *sensors) *fleet {
 		f.vessels[i].observe(&f.tracks[i], sensors.testify(&f.tracks[i]), f.timeMs)
 	}
 	f.markForeign(second.Owns)
+	f.lostByID, f.newborn = sync.OnceValue(f.indexLost), sync.OnceValue(f.findNewborn)
 	return f
+}
+
+func (f *fleet) indexMMSIs() {
+	const mostNamesakes = 8
+	for i := range f.tracks {
+		t := &f.tracks[i]
+		if t.MMSI == 0 {
+			continue
+		}
+		other, taken := f.byMMSI[t.MMSI]
+		if !taken || broadcasts(t) {
+			f.byMMSI[t.MMSI] = i
+		} else {
+			other = i
+		}
+		if taken && len(f.namesakes[t.MMSI]) < mostNamesakes {
+			f.namesakes[t.MMSI] = append(f.namesakes[t.MMSI], other)
+		}
+	}
+}
+
+func (f *fleet) indexLost() map[string]*lost {
+	byID := make(map[string]*lost, len(f.lost))
+	for _, l := range f.lost {
+		byID[l.Vessel.ID] = l
+	}
+	return byID
+}
+
+func (f *fleet) findNewborn() (places []int) {
+	for i := range f.vessels {
+		if f.timeMs-f.vessels[i].BornMs <= partedForMs {
+			places = append(places, i)
+		}
+	}
+	return places
 }
 
 // matchIDs gives each track the vessel with its id, or a new one, and returns those left over.
@@ -81,14 +119,29 @@ func (f *fleet) recognise(missing []*lost) []*lost {
 	return slices.DeleteFunc(missing, func(l *lost) bool {
 		heir, found := heirs[l.Vessel.ID]
 		if !found {
-			heir, found = f.byMMSI[l.Vessel.MMSI]
-			found = found && l.couldHaveReached(&f.tracks[heir], f.timeMs)
+			heir, found = f.heirByMMSI(l)
 		}
 		if found {
 			f.join(heir, &l.Vessel)
 		}
 		return found
 	})
+}
+
+// heirByMMSI finds a track with a missing vessel's MMSI, within its reach. One that was shown beside it must have been so from the
+// moment of the loss, or else in time a vessel would reach any namesake.
+func (f *fleet) heirByMMSI(l *lost) (heir int, found bool) {
+	mmsi := l.Vessel.MMSI
+	fits := func(i int) bool {
+		return (l.LostMs == f.timeMs || !f.vessels[i].wasThereAt(mmsi, l.Vessel.SeenMs)) && l.couldHaveReached(&f.tracks[i], f.timeMs)
+	}
+	if heir, found = f.byMMSI[mmsi]; !found || fits(heir) {
+		return heir, found
+	}
+	if k := slices.IndexFunc(f.namesakes[mmsi], fits); k >= 0 {
+		return f.namesakes[mmsi][k], true
+	}
+	return 0, false
 }
 
 func (f *fleet) join(heir int, former *vessel) {

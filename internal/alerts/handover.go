@@ -15,6 +15,8 @@ type Handover struct {
 	Open    []OpenAlert      `json:"open"`
 	Vessels []HandedVessel   `json:"vessels"` // in order of id
 	Lost    []api.LostVessel `json:"lost"`    // oldest first
+	// Linked means that the book says what each act has replaced. The first version's did not.
+	Linked bool `json:"linked,omitempty"`
 }
 
 // OpenAlert says what an alert that has not ended is about now.
@@ -25,7 +27,7 @@ type OpenAlert struct {
 	Caller Caller    `json:"caller,omitzero"`
 }
 
-// HandedVessel is as much of a vessel's past as keeps its alerts open.
+// HandedVessel is as much of a vessel's past as keeps its alerts open, and its note its own.
 type HandedVessel struct {
 	ID        string      `json:"id"`
 	MMSI      uint32      `json:"mmsi"`
@@ -33,11 +35,14 @@ type HandedVessel struct {
 	SeenMs    int64       `json:"seen_ms"`
 	JumpedMs  int64       `json:"jumped_ms,omitempty"`
 	Anchorage *[2]float64 `json:"anchorage,omitempty"` // as [lon, lat]
+	ArrivedMs int64       `json:"arrived_ms,omitempty"`
+	// NeverUnderCommand is set unless it has stated some other status than "not under command".
+	NeverUnderCommand bool `json:"never_under_command,omitempty"`
 }
 
 // Handover returns the alerts and lost vessels that lie within some waters, and all the acts.
 func (m *Memory) Handover(within func(lat, lon float64) bool) Handover {
-	h := Handover{Book: m.Book}
+	h := Handover{Book: m.Book, Linked: true}
 	h.Book.Raised = slices.DeleteFunc(slices.Clone(m.Raised), func(a *api.Alert) bool { return !within(a.Lat, a.Lon) })
 	concerned := map[string]bool{} // tracks' ids, and MMSIs
 	for _, c := range m.Conditions {
@@ -45,6 +50,9 @@ func (m *Memory) Handover(within func(lat, lon float64) bool) Handover {
 			h.Open = append(h.Open, OpenAlert{c.Alert.ID, c.Subject.Tracks, c.Subject.Place, c.Caller})
 			concerned[cmp.Or(c.Subject.Tracks[0], c.Subject.Place)] = true
 		}
+	}
+	for _, note := range m.standingNotes(Now) {
+		concerned[formatMMSI(note.MMSI)] = true // so that a namesake is still known for one
 	}
 	for i := range m.Vessels {
 		if v := &m.Vessels[i]; v.MMSI != 0 && (concerned[v.ID] || concerned[formatMMSI(v.MMSI)]) {
@@ -60,7 +68,7 @@ func (m *Memory) Handover(within func(lat, lon float64) bool) Handover {
 }
 
 func (v *vessel) handed() HandedVessel {
-	h := HandedVessel{ID: v.ID, MMSI: v.MMSI, Fix: v.Fix, SeenMs: v.SeenMs, JumpedMs: v.Jump.TimeMs}
+	h := HandedVessel{ID: v.ID, MMSI: v.MMSI, Fix: v.Fix, SeenMs: v.SeenMs, JumpedMs: v.Jump.TimeMs, ArrivedMs: v.ArrivedMs, NeverUnderCommand: !v.WasUnderCommand}
 	if v.Anchorage.SinceMs != 0 {
 		h.Anchorage = &[2]float64{v.Anchorage.At.Lon, v.Anchorage.At.Lat}
 	}
@@ -70,6 +78,9 @@ func (v *vessel) handed() HandedVessel {
 // Resume returns the memory of a watch that takes over at a time.
 func (h Handover) Resume(timeMs int64) *Memory {
 	m := &Memory{TimeMs: timeMs, Book: h.Book}
+	if !h.Linked {
+		m.Book = h.Book.linked()
+	}
 	raised := make(map[string]*api.Alert, len(m.Raised))
 	for _, alert := range m.Raised {
 		raised[alert.ID] = alert
@@ -92,10 +103,44 @@ func (h Handover) Resume(timeMs int64) *Memory {
 
 func (h HandedVessel) vessel(timeMs int64) vessel {
 	v := vessel{
-		ID: h.ID, Fix: h.Fix, SeenMs: h.SeenMs, MMSI: h.MMSI, BroadcastMs: timeMs, Jump: jump{h.JumpedMs, mostMasts}, WasUnderCommand: true,
+		ID: h.ID, Fix: h.Fix, SeenMs: h.SeenMs, MMSI: h.MMSI, BroadcastMs: timeMs, Jump: jump{h.JumpedMs, mostMasts},
+		ArrivedMs: cmp.Or(h.ArrivedMs, timeMs), WasUnderCommand: !h.NeverUnderCommand,
 	}
 	if h.Anchorage != nil {
 		v.Anchorage = anchorage{point{h.Anchorage[1], h.Anchorage[0]}, timeMs - settleMs}
 	}
 	return v
+}
+
+// linked gives the first version's book what that worked out anew each time, so that the same notes stand.
+func (b Book) linked() Book {
+	b.Entries = slices.Clone(b.Entries)
+	drawn, standing := map[string]bool{}, map[string][]*entry{} // by the zone's id, and by the note's last holder
+	for i := range b.Entries {
+		e, replaces := &b.Entries[i], true
+		switch e.Kind {
+		case api.PutZone, api.RemoveZone:
+			replaces, drawn[e.Zone.ID] = drawn[e.Zone.ID], true
+		case api.PutNote:
+			standing[e.holderAt(Now)] = e.link(standing[e.holderAt(Now)])
+			replaces = len(e.Over) > 0
+		}
+		e.Irreversible = b.ActsDroppedMs != 0 && !replaces // or else it may have replaced one that was dropped
+	}
+	return b
+}
+
+// link takes the older notes that stand on a note's last holder, and returns those that stand after it.
+func (e *entry) link(standing []*entry) []*entry {
+	e.Line, e.Over = slices.Compact([]string{e.holderAt(e.EffectMs), e.holderAt(Now)}), nil
+	isReplaced := func(older *entry) bool { return older.holderAt(e.EffectMs) == e.holderAt(e.EffectMs) }
+	for _, older := range standing {
+		if isReplaced(older) {
+			e.Over = append(e.Over, older.key())
+		}
+	}
+	if e.UndoneMs != 0 {
+		return standing
+	}
+	return append(slices.DeleteFunc(standing, isReplaced), e)
 }

@@ -69,5 +69,5 @@ func hasStatus(t *api.Track, status uint8) bool { return t.Status == api.Some(st
 
 func broadcasts(t *api.Track) bool { return t.MMSI != 0 && t.Flags&api.Dark == 0 }
 
-// isAid reports whether a track is a buoy or another aid to navigation, which is there to be passed closely.
-func isAid(t *api.Track) bool { return t.MMSI/10_000_000 == 99 }
+// hasAidsMMSI reports whether a track says that it is a buoy or another aid to navigation.
+func hasAidsMMSI(t *api.Track) bool { return t.MMSI/10_000_000 == 99 }

@@ -6,120 +6,54 @@ import (
 	"coastpic/api"
 )
 
-// mostHoldings are remembered for a note: the first, and the newest.
-const mostHoldings = 64
-
-// holding is an id that a note's vessel has had.
-type holding struct {
-	ID     string `json:"id"`
-	FromMs int64  `json:"from_ms"`
-}
-
-// attach puts a new note on the vessel that the operator saw.
-func (e *entry) attach(f *fleet) {
-	seen := e.Tracks[0]
-	e.Holdings = []holding{{seen.ID, e.EffectMs}}
-	if i, found := f.findSighting(seen); found {
-		e.MMSI = f.vessels[i].MMSI
-		e.moveTo(f.vessels[i].ID, e.EffectMs)
-	} else if i := slices.IndexFunc(f.lost, func(l *lost) bool { return l.Vessel.ID == seen.ID }); i >= 0 {
-		e.MMSI = f.lost[i].Vessel.MMSI
-	}
-}
-
-// findSighting returns the track that has most of the labels that an operator saw. If none has
-// any, it goes by the id.
-func (f *fleet) findSighting(seen api.Sighting) (place int, found bool) {
-	most := 0
-	for i := range f.tracks {
-		shared := 0
-		for _, source := range f.tracks[i].Sources {
-			if slices.ContainsFunc(seen.Reports, api.ReportID{Site: source.Site, Label: source.Label}.SameLabel) {
-				shared++
-			}
-		}
-		if shared > most {
-			place, most = i, shared
-		}
-	}
-	if most > 0 {
-		return place, true
-	}
-	if place, found = f.place(seen.ID); found {
-		return place, true
-	}
-	place = slices.IndexFunc(f.vessels, func(v vessel) bool { return v.answersTo(seen.ID) })
-	return place, place >= 0
-}
-
-func (e *entry) moveTo(id string, timeMs int64) {
-	if e.holderAt(Now) == id {
-		return
-	}
-	newest := e.Holdings[max(1, len(e.Holdings)-mostHoldings+2):]
-	e.Holdings = slices.Concat(e.Holdings[:1], newest, []holding{{id, timeMs}})
-}
-
-func (e *entry) holderAt(timeMs int64) string {
-	for _, h := range slices.Backward(e.Holdings) {
-		if h.FromMs <= timeMs {
-			return h.ID
-		}
-	}
-	return e.Holdings[0].ID
-}
-
-// followingNotes moves each note with its vessel.
-func (b Book) followingNotes(f *fleet) Book {
-	shared := true
-	for i := range b.Entries {
-		e := &b.Entries[i]
-		if e.Kind != api.PutNote {
+// writeOver settles which notes a new one replaces, and which replace it because they come later in the coast's order.
+func (b *Book) writeOver(place int) {
+	note, covered := &b.Entries[place], map[actKey]bool{}
+	for i := len(b.Entries) - 1; i >= 0; i-- {
+		other := &b.Entries[i]
+		if other.Kind != api.PutNote || i == place || !other.isInForce(Now) {
 			continue
 		}
-		id := f.holderOf(e)
-		if id == e.holderAt(Now) {
+		older, newer := other, note
+		if i > place {
+			older, newer = note, other
+		}
+		if !newer.isWrittenOver(older) {
 			continue
 		}
-		if shared {
-			b.Entries, shared = slices.Clone(b.Entries), false
+		if !covered[older.key()] {
+			newer.Over = append(slices.Clip(newer.Over), older.key())
 		}
-		b.Entries[i].moveTo(id, f.timeMs)
+		for _, key := range older.Over {
+			covered[key] = true
+		}
 	}
-	return b
 }
 
-// holderOf returns the id that a note's vessel has now. The MMSI goes before the track, so that
-// a note finds its ship again after two tracks were confused, or after weeks at sea.
-func (f *fleet) holderOf(note *entry) string {
-	id := note.holderAt(Now)
-	if now, ok := f.renamed[id]; ok {
-		id = now
-	}
-	if i, shown := f.place(id); shown && f.vessels[i].MMSI == note.MMSI {
-		return id
-	}
-	if i, shown := f.byMMSI[note.MMSI]; shown && f.tracks[i].Flags&api.MMSIConflict == 0 {
-		return f.tracks[i].ID
-	}
-	return id
+// isWrittenOver reports whether a note's act names an older one, or else that was on the track that the operator saw.
+// One on a track with which it has merged since was never seen.
+func (e *entry) isWrittenOver(older *entry) bool {
+	return slices.Contains(e.Replaces, older.ID) || older.holderAt(Now) == e.holderAt(Now) && slices.Contains(older.Line, e.Line[0])
 }
 
 // standingNotes returns the notes that nobody had written over by a time, oldest first.
 func (b *Book) standingNotes(atMs int64) (standing []*entry) {
-	later := map[string][]*entry{}
-	for _, e := range slices.Backward(slices.Collect(b.inForce(atMs, api.PutNote))) {
-		id := e.holderAt(atMs)
-		replaced := slices.ContainsFunc(later[id], func(newer *entry) bool {
-			return newer.holderAt(newer.EffectMs) == e.holderAt(newer.EffectMs)
-		})
-		later[id] = append(later[id], e)
-		if !replaced && e.Text != "" {
+	for i, successor := range b.successors(atMs) {
+		if e := &b.Entries[i]; e.Kind == api.PutNote && successor == 0 && e.Text != "" && e.isInForce(atMs) {
 			standing = append(standing, e)
 		}
 	}
-	slices.Reverse(standing)
 	return standing
+}
+
+// NoteActs returns the ids of the acts that make up a track's note.
+func (b *Book) NoteActs(track string) (ids []string) {
+	for _, e := range b.standingNotes(Now) {
+		if e.holderAt(Now) == track {
+			ids = append(ids, e.ID)
+		}
+	}
+	return ids
 }
 
 // Notes returns each vessel's note as it stood at a time. Where two tracks with notes have merged,

@@ -82,12 +82,22 @@ func (s *scene) isDoubtful(i int) bool {
 	const youngMs, leastExistence = 5000, 0.5
 	t := &s.tracks[i]
 	switch {
-	case t.Flags&api.Coasting != 0, t.Existence < leastExistence, isAid(t):
+	case t.Flags&api.Coasting != 0, t.Existence < leastExistence, s.isAid(i):
 		return true
 	case broadcasts(t):
 		return false
 	}
 	return s.ageMs(i) < youngMs
+}
+
+// isAid reports whether a track is a buoy, which is there to be passed closely. Anybody can type a buoy's MMSI, so it must also keep its place.
+func (s *scene) isAid(i int) bool {
+	const swingM = 60
+	t := &s.tracks[i]
+	if !hasAidsMMSI(t) || s.speeds[i] > stoppedMps+float64(2*sigmaMps(&t.State)) {
+		return false
+	}
+	return s.vessels[i].Origin.distanceM(s.position(i)) <= swingM+float64(3*sigmaM(&t.State))
 }
 
 func (s *scene) isStopped(i int) bool {

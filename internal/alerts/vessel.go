@@ -25,11 +25,16 @@ type vessel struct {
 	Fix    api.State // as it was shown when a sensor last measured it
 	SeenMs int64
 	Dark   bool
+	Origin point // where it was first shown
+	// Wake is where the last step that was sure of it showed it, at WakeMs. Until one is, it is the origin.
+	Wake   point
+	WakeMs int64
 
 	// MMSI and Particulars are the last that it broadcast, from NamedMs until BroadcastMs.
 	MMSI                 uint32
 	Particulars          *api.Particulars
 	NamedMs, BroadcastMs int64
+	ArrivedMs            int64 // since when it has had that MMSI, without being away for long
 	Jump                 jump
 	ConfirmedS           int // the steps in which its broadcast was sighted and not disputed
 
@@ -47,12 +52,15 @@ type vessel struct {
 // observe brings a vessel up to date with its track.
 func (v *vessel) observe(t *api.Track, said testimony, timeMs int64) {
 	v.ID, v.Dark = t.ID, !broadcasts(t)
+	if v.WakeMs == 0 {
+		v.Origin, v.Wake, v.WakeMs = positionOf(&t.State), positionOf(&t.State), timeMs
+	}
 	if seenMs := cmp.Or(t.SeenMs, newestSourceMs(t)); seenMs > v.SeenMs {
 		v.Fix, v.SeenMs = t.State, seenMs
 	}
 	if !v.Dark {
 		if t.MMSI != v.MMSI {
-			v.MMSI, v.Particulars, v.NamedMs, v.ConfirmedS = t.MMSI, nil, timeMs, 0
+			v.MMSI, v.Particulars, v.NamedMs, v.ArrivedMs, v.ConfirmedS = t.MMSI, nil, timeMs, timeMs, 0
 		}
 		if said.masts > 0 && t.Flags&api.Disputed == 0 {
 			v.ConfirmedS++
@@ -85,10 +93,12 @@ func (v *vessel) absorb(other *vessel, timeMs int64) {
 	id, was := v.ID, slices.Concat(other.Was, []string{other.ID}, v.Was)
 	switch {
 	case v.BornMs == timeMs: // it has no past of its own
-		*v = *other
+		if *v = *other; timeMs-other.SeenMs > longestShadowMs {
+			v.ArrivedMs = timeMs
+		}
 	case v.MMSI == 0:
 		v.MMSI, v.Particulars, v.NamedMs, v.BroadcastMs, v.Heard = other.MMSI, other.Particulars, other.NamedMs, other.BroadcastMs, other.Heard
-		v.Direct = other.Direct
+		v.Direct, v.ArrivedMs = other.Direct, other.ArrivedMs
 	}
 	was = slices.DeleteFunc(was, func(former string) bool { return former == id })
 	v.ID, v.Was, v.BornMs = id, was[max(0, len(was)-mostFormerIDs):], min(v.BornMs, other.BornMs)
@@ -97,6 +107,11 @@ func (v *vessel) absorb(other *vessel, timeMs int64) {
 // expected is where it would be, had it held its course and speed since it was measured.
 func (v *vessel) expected(timeMs int64) point {
 	return positionOf(&v.Fix).moved(velocityOf(&v.Fix).times(secondsOf(timeMs - v.SeenMs)))
+}
+
+// wasThereAt reports whether the vessel was already shown with an MMSI at a time.
+func (v *vessel) wasThereAt(mmsi uint32, timeMs int64) bool {
+	return v.MMSI == mmsi && v.ArrivedMs < timeMs
 }
 
 func (v *vessel) answersTo(id string) bool { return v.ID == id || slices.Contains(v.Was, id) }

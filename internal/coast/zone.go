@@ -6,7 +6,6 @@ import (
 	"slices"
 
 	"coastpic/api"
-	"coastpic/internal/tracking/geo"
 )
 
 // MostZones may be in force at once.
@@ -85,58 +84,4 @@ func checkPolygon(corners [][2]float64) error {
 		return errors.New("the polygon's corners are in a line, so it encloses nothing")
 	}
 	return nil
-}
-
-// Ring is a polygon, which may cross the antimeridian. Its edges are straight in latitude and longitude.
-type Ring struct {
-	Bounds Bounds
-	// corners have their longitudes measured from the first one's, and none is the same as the next.
-	corners  [][2]float64
-	meridian float64
-}
-
-// NewRing takes corners as [lon, lat]. The first may be repeated at the end.
-func NewRing(corners [][2]float64) Ring {
-	if len(corners) == 0 {
-		return Ring{}
-	}
-	r := Ring{meridian: corners[0][0]}
-	west, east, south, north := 0.0, 0.0, corners[0][1], corners[0][1]
-	for i, c := range corners {
-		if c != corners[(i+1)%len(corners)] {
-			lon := geo.WrapLon(c[0] - r.meridian)
-			r.corners = append(r.corners, [2]float64{lon, c[1]})
-			west, east, south, north = min(west, lon), max(east, lon), min(south, c[1]), max(north, c[1])
-		}
-	}
-	r.Bounds = Bounds{West: geo.WrapLon(r.meridian + west), South: south, East: geo.WrapLon(r.meridian + east), North: north}
-	return r
-}
-
-// Contains reports whether a point is inside, by counting the edges that a line due east from it crosses.
-func (r *Ring) Contains(lat, lon float64) (inside bool) {
-	if !r.Bounds.Contains(lat, lon) {
-		return false
-	}
-	p := [2]float64{geo.WrapLon(lon - r.meridian), lat}
-	for i := range r.corners {
-		e := r.edge(i)
-		if northward := e.to[1] > lat; northward != (e.from[1] > lat) && northward == (e.side(p) > 0) {
-			inside = !inside
-		}
-	}
-	return inside
-}
-
-type edge struct{ from, to [2]float64 }
-
-func (r *Ring) edge(i int) edge { return edge{r.corners[i], r.corners[(i+1)%len(r.corners)]} }
-
-// side is positive for a point to the left of the edge's line.
-func (e edge) side(p [2]float64) float64 {
-	return float64((e.to[0]-e.from[0])*(p[1]-e.from[1])) - float64((e.to[1]-e.from[1])*(p[0]-e.from[0]))
-}
-
-func (e edge) crosses(other edge) bool {
-	return e.side(other.from)*e.side(other.to) < 0 && other.side(e.from)*other.side(e.to) < 0
 }

@@ -6,7 +6,6 @@ import (
 
 	"coastpic/api"
 	"coastpic/internal/alerts"
-	"coastpic/internal/known"
 	"coastpic/internal/sector"
 )
 
@@ -35,7 +34,6 @@ func dutyWithRuling(t *testing.T, kind api.ActKind) (f *duty, tracks int) {
 }
 
 func TestAMergeOrSplitHoldsWhileTheSitesKeepTheirLabels(t *testing.T) {
-	known.Bug(t, "W-5")
 	silence := func(seconds int) func(*duty) {
 		return func(f *duty) {
 			f.silent = map[string]bool{"a": true, "b": true, "c": true}
@@ -69,7 +67,6 @@ func TestAMergeOrSplitHoldsWhileTheSitesKeepTheirLabels(t *testing.T) {
 
 // "Split…" is offered on the merged track's card, and is the natural cure for a wrong merge.
 func TestASplitPartsWhatWasMerged(t *testing.T) {
-	known.Bug(t, "W-5")
 	f, _ := dutyWithRuling(t, api.Merge)
 	var sides [2]api.Sighting
 	for _, report := range dutySighting(f.trackOf("a", "1")).Reports {
@@ -83,7 +80,6 @@ func TestASplitPartsWhatWasMerged(t *testing.T) {
 }
 
 func TestASecondSplitKeepsTheFirst(t *testing.T) {
-	known.Bug(t, "W-5")
 	f, _ := dutyWithRuling(t, api.Split)
 	rest := f.trackOf("b", "1")
 	f.act(api.Split, api.Operation{Tracks: []api.Sighting{dutySighting(rest, "b"), dutySighting(rest, "c")}})
@@ -94,7 +90,6 @@ func TestASecondSplitKeepsTheFirst(t *testing.T) {
 
 // A zone and a note are old, as most are, and operators have since done 4,100 other things.
 func TestAnUndoBringsBackWhatWasThere(t *testing.T) {
-	known.Bug(t, "W-3")
 	moved := dutyBox("range", 0, 0, 500, 500)
 	for name, mistake := range map[string]func(*duty) string{
 		"a zone is removed": func(f *duty) string { return f.act(api.RemoveZone, api.Operation{Zone: &api.Zone{ID: "range"}}) },
@@ -132,7 +127,6 @@ func TestAnUndoBringsBackWhatWasThere(t *testing.T) {
 
 // Two vessels 20 km apart broadcast one MMSI. The one with the note passes behind an island.
 func TestANoteStaysWithItsVesselAndNotItsNamesake(t *testing.T) {
-	known.Bug(t, "W-4")
 	f, hidden := newDuty(t), false
 	f.reports = func(site string, second int) []api.Report {
 		texts := []string{"namesake,e=10000,ve=3", "noted,e=-10000,ve=-4"}
@@ -166,7 +160,6 @@ func TestANoteStaysWithItsVesselAndNotItsNamesake(t *testing.T) {
 
 // A client numbers its requests from 1, and begins again when it is restarted.
 func TestNoActStopsTheAlerts(t *testing.T) {
-	known.Bug(t, "W-21")
 	const firstRun, secondRun = 4600, 4096
 	f := newDuty(t)
 	f.reports = func(site string, second int) []api.Report {
@@ -193,7 +186,6 @@ func TestNoActStopsTheAlerts(t *testing.T) {
 }
 
 func TestUndoingAMergeGivesEachVesselItsOwnNoteBack(t *testing.T) {
-	known.Bug(t, "W-4")
 	f := newDuty(t)
 	f.reports = func(site string, second int) []api.Report {
 		if dutyRadar(site) {
@@ -216,7 +208,6 @@ func TestUndoingAMergeGivesEachVesselItsOwnNoteBack(t *testing.T) {
 
 // The desk logs a merge in every sector, since the vessel may sail there.
 func TestAMergeHoldsAcrossABorder(t *testing.T) {
-	known.Bug(t, "W-5")
 	p := newPair(borderedCoast(), promptly)
 	sail := func(fromS, untilS int) (shown int) {
 		for tenth := 10 * fromS; tenth < 10*untilS; tenth++ {
@@ -239,5 +230,28 @@ func TestAMergeHoldsAcrossABorder(t *testing.T) {
 	}
 	if before, after := sail(20, 100), sail(100, 290); before != 1 || after != 1 {
 		t.Errorf("the merged vessel is %d track before the border, and %d beyond it", before, after)
+	}
+}
+
+func TestASkipSetsAsideOnlyTheActsThatPanic(t *testing.T) {
+	sector.PanicAtAct(t, "poison")
+	f := newDuty(t)
+	f.reports = func(string, int) []api.Report { return nil }
+	for k, text := range []string{"one", "poison", "two", "poison", "three"} {
+		f.run(2)
+		f.act(api.PutNote, api.Operation{Text: text, Tracks: []api.Sighting{{ID: fmt.Sprint(k)}}})
+	}
+	if f.run(2); f.live.Err() == nil {
+		t.Fatal("nothing has panicked")
+	}
+	f.act(api.Skip, api.Operation{})
+	f.run(2)
+	for _, act := range f.watch().Acts() {
+		if _, stands := f.watch().NoteOn(act.Tracks[0].ID, alerts.Now); stands == (act.Text == "poison") || stands != (act.SetAside == "") {
+			t.Errorf("the act %s stands: %v", asJSON(act), stands)
+		}
+	}
+	if acts := f.watch().Acts(); len(acts) != 5 {
+		t.Errorf("the acts are %s", asJSON(acts))
 	}
 }

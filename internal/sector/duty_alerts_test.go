@@ -11,7 +11,6 @@ import (
 
 // An MMSI that begins with 99 is a buoy's. Anybody can type one into a transponder.
 func TestAVesselUnderWayWithABuoysMMSIRaisesAlerts(t *testing.T) {
-	known.Bug(t, "W-8")
 	for _, mmsi := range []int{235_000_001, 992_350_001, 999_999_999} {
 		f := newDuty(t)
 		f.reports = func(site string, second int) []api.Report {
@@ -33,7 +32,6 @@ func TestAVesselUnderWayWithABuoysMMSIRaisesAlerts(t *testing.T) {
 }
 
 func TestACraftThatCrossesAZoneBetweenTwoStepsRaisesAnAlert(t *testing.T) {
-	known.Bug(t, "W-8")
 	for _, c := range []struct {
 		widthM  float64
 		hurried bool
@@ -59,7 +57,6 @@ func TestACraftThatCrossesAZoneBetweenTwoStepsRaisesAnAlert(t *testing.T) {
 }
 
 func TestOneSiteCannotHideACollisionThatOthersSee(t *testing.T) {
-	known.Bug(t, "W-16")
 	for _, heap := range []int{0, 1100} {
 		f := newDuty(t)
 		f.reports = func(site string, second int) (reports []api.Report) {

@@ -42,7 +42,6 @@ func TestARemovedNoteStaysRemovedThroughManyChangesOfID(t *testing.T) {
 
 // One zone is removed to make room for another, and then the removal is undone. The sector may refuse that.
 func TestAnUndoPushesNoConfirmedZoneOutOfForce(t *testing.T) {
-	known.Bug(t, "W-3")
 	f := newDuty(t)
 	f.reports = func(string, int) []api.Report { return nil }
 	f.run(2)
@@ -61,7 +60,6 @@ func TestAnUndoPushesNoConfirmedZoneOutOfForce(t *testing.T) {
 
 // Two ships meet head on, just north of an anchorage of 1,100 boats. "Large ships want more than the defaults."
 func TestLookingFurtherAheadHidesNoCollision(t *testing.T) {
-	known.Bug(t, "W-16")
 	for _, aheadS := range []float64{0, 300} {
 		f := newDuty(t)
 		f.reports = func(site string, second int) (reports []api.Report) {
@@ -93,7 +91,6 @@ func TestLookingFurtherAheadHidesNoCollision(t *testing.T) {
 
 // The guide allows 256 zones of 2,000 corners. These are 40, such as the limits of fisheries along a coast. No vessel is inside one.
 func TestZonesWithinTheirLimitsCostLittleOfEachSecond(t *testing.T) {
-	known.Bug(t, "W-17")
 	const zones, corners, ships = 40, 2000, 12_000
 	f := newDuty(t)
 	f.reports = func(site string, second int) (reports []api.Report) {

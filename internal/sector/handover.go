@@ -113,6 +113,7 @@ func TakeOver(layout *coast.Layout, index int, clockMs int64, record Record) (*S
 	if err != nil {
 		return nil, err
 	}
+	h.Orders.Rulings = h.Orders.Rulings.handedOver(h.Vessels, h.ClockMs)
 	if lastFinalMs(clockMs) > lastFinalMs(h.ClockMs) { // a neighbour may be showing them by now
 		h.Vessels = slices.DeleteFunc(h.Vessels, func(v namedVessel) bool { return slices.Contains(h.Claimed, v.ID) })
 	}

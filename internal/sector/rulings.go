@@ -5,11 +5,9 @@ import (
 	"slices"
 
 	"coastpic/api"
+	"coastpic/internal/alerts"
 	"coastpic/internal/tracking"
 )
-
-// rulingsKept are the newest. A ruling lapses by itself once the sites have dropped the labels that it names.
-const rulingsKept = 256
 
 // ruling is an operator's merge or split, and the seconds in which it holds.
 type ruling struct {
@@ -18,9 +16,12 @@ type ruling struct {
 	Act      string            `json:"act"`
 	FromMs   int64             `json:"from_ms"`
 	UndoneMs int64             `json:"undone_ms"` // 0 unless it has been
+	Order    int64             `json:"order,omitempty"`
+	// Fixes are beside the parts' reports. They are empty until a final has followed them.
+	Fixes [2][]fix `json:"fixes,omitzero"`
 }
 
-// rulings are in order of effect, and so the same in whatever order they were logged.
+// rulings are the newest, in the coast's order, and so the same in whatever order they were logged.
 type rulings []ruling
 
 // with returns the rulings after an operator's act.
@@ -28,9 +29,9 @@ func (r rulings) with(act *api.Act) rulings {
 	switch act.Kind {
 	case api.Merge, api.Split:
 		parts := [2][]api.ReportID{act.Tracks[0].Reports, act.Tracks[1].Reports}
-		r = append(slices.Clone(r), ruling{Split: act.Kind == api.Split, Parts: parts, Act: act.ID, FromMs: act.EffectMs})
-		slices.SortFunc(r, func(a, b ruling) int { return cmp.Or(cmp.Compare(a.FromMs, b.FromMs), cmp.Compare(a.Act, b.Act)) })
-		return r[max(0, len(r)-rulingsKept):]
+		r = append(slices.Clone(r), ruling{Split: act.Kind == api.Split, Parts: parts, Act: act.ID, FromMs: act.EffectMs, Order: act.Order})
+		slices.SortFunc(r, func(a, b ruling) int { return a.act().Compare(b.act()) })
+		return r[max(0, len(r)-alerts.MostRulings):]
 	case api.Undo:
 		if i := slices.IndexFunc(r, func(one ruling) bool { return one.Act == act.Undoes && one.UndoneMs == 0 }); i >= 0 {
 			r = slices.Clone(r)
@@ -40,11 +41,24 @@ func (r rulings) with(act *api.Act) rulings {
 	return r
 }
 
+func (r *ruling) act() *api.Act { return &api.Act{ID: r.Act, EffectMs: r.FromMs, Order: r.Order} }
+
+func (r *ruling) holdsAt(timeMs int64) bool {
+	return r.FromMs <= timeMs && timeMs < cmp.Or(r.UndoneMs, maxTimeMs)
+}
+
 func (r rulings) at(timeMs int64) (inForce []tracking.Ruling) {
 	for _, one := range r {
-		if one.FromMs <= timeMs && timeMs < cmp.Or(one.UndoneMs, maxTimeMs) {
-			inForce = append(inForce, tracking.Ruling{Split: one.Split, Parts: one.Parts})
+		if !one.holdsAt(timeMs) {
+			continue
 		}
+		ruling := tracking.Ruling{Split: one.Split, Parts: one.Parts}
+		for part, fixes := range one.Fixes {
+			for _, t := range fixes {
+				ruling.Sequels[part] = append(ruling.Sequels[part], t.sequel())
+			}
+		}
+		inForce = append(inForce, ruling)
 	}
 	return inForce
 }

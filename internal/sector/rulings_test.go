@@ -1,10 +1,15 @@
 package sector_test
 
 import (
+	"bytes"
+	"compress/gzip"
+	"encoding/json"
+	"errors"
 	"fmt"
 	"testing"
 
 	"coastpic/api"
+	"coastpic/internal/alerts"
 	"coastpic/internal/sector"
 )
 
@@ -38,6 +43,114 @@ func TestAnOperatorsRulingChangesThePictureUntilItIsUndone(t *testing.T) {
 		}
 		if first, final := fmt.Sprint(counts[false]), fmt.Sprint(counts[true]); first != c.tracks || final != c.tracks {
 			t.Errorf("%s: revision 0 has %s tracks and the final %s, want %s", c.kind, first, final, c.tracks)
+		}
+	}
+}
+
+// twoInLine has every radar hold two vessels 300 m apart, as a text says for the second. It merges them, and returns the act's id.
+func twoInLine(t *testing.T, other *string) (f *duty, merge string) {
+	f = newDuty(t)
+	f.reports = func(site string, second int) []api.Report {
+		switch {
+		case !dutyRadar(site):
+			return nil
+		case *other == "":
+			return dutyReports(second, "1,ve=5")
+		}
+		return dutyReports(second, "1,ve=5", *other)
+	}
+	f.run(20)
+	sides := []api.Sighting{dutySighting(f.trackOf("a", "1")), dutySighting(f.trackOf("a", "2"))}
+	f.act(api.PutNote, api.Operation{Text: "ahead", Tracks: sides[:1]})
+	f.act(api.PutNote, api.Operation{Text: "astern", Tracks: sides[1:]})
+	merge = f.act(api.Merge, api.Operation{Tracks: sides})
+	f.run(20)
+	return f, merge
+}
+
+func (f *duty) wantTracks(count int) {
+	f.Helper()
+	for range 25 {
+		if f.run(1); len(f.live.LiveTracks()) > count {
+			break
+		}
+	}
+	if live, final := len(f.live.LiveTracks()), len(f.final.LiveTracks()); live != count || final != count {
+		f.Errorf("after %d s there are %d tracks, and %d in the final, want %d", f.second, live, final, count)
+	}
+}
+
+func TestAMergeDoesNotPassToAVesselThatGetsOneOfItsLabels(t *testing.T) {
+	for _, unusedS := range []int{0, 30, 600} {
+		for _, upgraded := range []bool{false, true} {
+			other := "2,e=-300,ve=5"
+			f, _ := twoInLine(t, &other)
+			other = ""
+			f.run(unusedS)
+			other = "2,n=1500,ve=5"
+			if f.run(20); upgraded {
+				f.upgrade()
+			}
+			f.run(20)
+			f.wantTracks(2)
+		}
+	}
+}
+
+func TestAMergeOutlastsALongOutage(t *testing.T) {
+	other := "2,e=-300,ve=5"
+	f, _ := twoInLine(t, &other)
+	f.second += 900
+	f.run(5)
+	f.wantTracks(1)
+}
+
+// The first version's handover has rulings without fixes.
+func TestAMergeThatWasHandedOverWithoutFixesHolds(t *testing.T) {
+	other := "2,e=-3000,vn=2"
+	f, _ := twoInLine(t, &other)
+	f.run(400)
+	var handover map[string]any
+	must(0, json.NewDecoder(must(gzip.NewReader(bytes.NewReader(f.final.Handover())))).Decode(&handover))
+	delete(handover["orders"].(map[string]any)["rulings"].([]any)[0].(map[string]any), "fixes")
+	var packed bytes.Buffer
+	zipped := gzip.NewWriter(&packed)
+	must(0, errors.Join(json.NewEncoder(zipped).Encode(handover), zipped.Close()))
+	f.sector = must(sector.TakeOver(f.layout, 0, milliseconds(float64(f.second)-0.3), sector.Record{Handover: packed.Bytes()}))
+	_, fromMs := f.sector.ReplayFromMs()
+	f.take(replay(f.sector, f.log, fromMs))
+	f.wantTracks(1)
+}
+
+func TestTheNewestOfSomeMergesAndSplitsStands(t *testing.T) {
+	other := "2,e=-300,ve=5"
+	f, _ := twoInLine(t, &other)
+	var sides [2]api.Sighting
+	for _, report := range dutySighting(f.trackOf("a", "1")).Reports {
+		side := &sides[int(number(report.Label))-1]
+		side.Reports = append(side.Reports, report)
+	}
+	for _, kind := range []api.ActKind{api.Split, api.Merge, api.Split} {
+		f.act(kind, api.Operation{Tracks: sides[:]})
+		f.run(15)
+		f.wantTracks(map[api.ActKind]int{api.Merge: 1, api.Split: 2}[kind])
+	}
+}
+
+func TestNotesPartWithTheirVesselsLongAfterAMerge(t *testing.T) {
+	for _, upgraded := range []bool{false, true} {
+		other := "2,e=-300,ve=5"
+		f, merge := twoInLine(t, &other)
+		if f.run(200); upgraded {
+			f.upgrade()
+		}
+		f.run(100)
+		f.act(api.Undo, api.Operation{Undoes: merge})
+		f.run(70)
+		for label, want := range map[string]string{"1": "ahead", "2": "astern"} {
+			if note, _ := f.watch().NoteOn(f.trackOf("a", label).ID, alerts.Now); note.Text != want {
+				t.Errorf("vessel %s has the note %q, want %q (upgraded: %v)", label, note.Text, want, upgraded)
+			}
 		}
 	}
 }

@@ -2,8 +2,11 @@ package sector
 
 import (
 	"slices"
+	"sort"
 	"sync"
 
+	"coastpic/api"
+	"coastpic/internal/alerts"
 	"coastpic/internal/tracking"
 )
 
@@ -38,4 +41,25 @@ func (s *Sector) skip() (effectMs int64) {
 	s.final.memory, s.live.memory = remembered(nil), remembered(nil)
 	s.watch.beginAnew()
 	return lastFinalMs(s.now.ClockMs) + 1000
+}
+
+// setAside returns a second's acts, with a mark on each that makes the watch's step panic. They are owed to every later step,
+// and so would outlast any skip.
+func setAside(memory *alerts.Memory, second alerts.Second) []api.Act {
+	acts := slices.Clone(second.Acts)
+	tryFirst := func(count int) error {
+		second.Acts = acts[:count]
+		return try(func() { advanceWatch(memory, second) })
+	}
+	for range acts {
+		if tryFirst(len(acts)) == nil {
+			break
+		}
+		count := sort.Search(len(acts), func(count int) bool { return tryFirst(count) != nil })
+		if count == 0 { // no act is to blame
+			break
+		}
+		acts[count-1].SetAside = tryFirst(count).Error()
+	}
+	return acts
 }

@@ -70,22 +70,25 @@ func memoryAfter(step func() *tracking.Step) func() *tracking.Memory {
 	return sync.OnceValue(func() *tracking.Memory { return step().Memory() })
 }
 
-// second returns what a step reads.
-func (s *Sector) second(timeMs int64, batches []acceptedBatch) tracking.Second {
-	second := tracking.Second{TimeMs: timeMs, Sites: s.sites.At(timeMs), Mint: s.side.Mint, Rulings: s.watch.Rulings.at(timeMs)}
+// second returns what a step reads, and the rulings after it.
+func (s *Sector) second(timeMs int64, batches []acceptedBatch) (tracking.Second, rulings) {
+	second := tracking.Second{TimeMs: timeMs, Sites: s.sites.At(timeMs), Mint: s.side.Mint}
 	for _, b := range batches {
 		if b.TimeMs <= timeMs && s.sites.admits(second.Sites[b.Site].ID, b.TimeMs, timeMs) {
 			second.Batches = append(second.Batches, b.Batch)
 		}
 	}
-	return second
+	followed := s.watch.Rulings.following(&second)
+	second.Rulings = followed.at(timeMs)
+	return second, followed
 }
 
 // stepFinal runs no step in a long silence. Whether it does depends on the accepted reports alone, so the
 // finals are the same however many of the silent seconds were cut.
 func (s *Sector) stepFinal(timeMs int64) {
-	before, borderBefore, second, inherited := s.final.memory, s.final.border, s.second(timeMs, s.batches), s.inherited
-	s.final.timeMs, s.final.step = timeMs, nil
+	before, borderBefore, inherited := s.final.memory, s.final.border, s.inherited
+	second, followed := s.second(timeMs, s.batches)
+	s.final.timeMs, s.final.step, s.watch.Rulings = timeMs, nil, followed
 	for _, b := range second.Batches {
 		s.final.heardMs = max(s.final.heardMs, b.TimeMs)
 	}
@@ -118,7 +121,8 @@ func (f finalStep) silent() bool { return f.timeMs > f.heardMs+tracking.ForgetAf
 
 func (s *Sector) stepLive(firstMs, timeMs int64) {
 	batches := slices.Concat(s.live.closed, s.batches)
-	before, final, second, inherited := s.live.memory, s.final.memory, s.second(timeMs, batches), s.inherited
+	before, final, inherited := s.live.memory, s.final.memory, s.inherited
+	second, _ := s.second(timeMs, batches)
 	next := liveStep{firstMs: firstMs, timeMs: timeMs, revisedMs: firstMs, border: s.final.border}
 	for _, b := range batches {
 		if b.acceptedMs >= CutMs(s.live.timeMs, 0) {

@@ -10,6 +10,9 @@ import (
 
 // The watch is a third chain of steps, with a link after each live step. No picture waits for it.
 
+// Tests replace this with a step that panics.
+var advanceWatch = (*alerts.Memory).Advance
+
 // watch is the newest link of that chain, and what the next will read.
 type watch struct {
 	orders
@@ -23,6 +26,8 @@ type orders struct {
 	Pending []api.Act     `json:"pending"` // operators' acts that no step has read
 	Rulings rulings       `json:"rulings"` // for tracking, which cannot wait for the watch
 	Calls   []pendingCall `json:"calls,omitempty"`
+	// Skipped means that the next step follows a skip, and so sets aside any act that makes it panic.
+	Skipped bool `json:"skipped,omitempty"`
 }
 
 // arrears are what a step that failed should have read.
@@ -108,14 +113,18 @@ func (s *Sector) stepWatch() {
 		second.Sites = append(second.Sites, alerts.Site{Site: site, HeardMs: w.heardMs[place], Excluded: site.Ignored, Guest: s.sites.isGuest(site.ID, live.timeMs)})
 	}
 	w.takeDue(&second)
-	before, side := w.step, s.side
+	before, side, skipped := w.step, s.side, w.Skipped
+	w.Skipped = false
 	w.step = sync.OnceValue(func() (next watched) {
 		owed := before().owed
 		second.Acts, second.Calls = slices.Concat(owed.acts, second.Acts), alerts.NewestCalls(slices.Concat(owed.calls, second.Calls))
 		if err := try(func() {
 			register := live.border().Register
 			second.Tracks, second.Owns = live.tracks(), func(t *api.Track) bool { return register.Owns(side, live.timeMs, t) }
-			next.memory, next.changed = before().memory.Advance(second)
+			if skipped {
+				second.Acts = setAside(before().memory, second)
+			}
+			next.memory, next.changed = advanceWatch(before().memory, second)
 		}); err != nil {
 			return watched{memory: before().memory, failure: err, owed: arrears{second.Acts, second.Calls}}
 		}
@@ -126,7 +135,7 @@ func (s *Sector) stepWatch() {
 // beginAnew leaves the watch with what it would hand over to new rules. It then misses no vessel that it has not seen since.
 func (w *watch) beginAnew() {
 	before := w.step
-	w.step = sync.OnceValue(func() watched {
+	w.Skipped, w.step = true, sync.OnceValue(func() watched {
 		memory := before().memory
 		return watched{memory: memory.Handover(everywhere).Resume(memory.TimeMs), owed: before().owed}
 	})

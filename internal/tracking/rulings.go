@@ -9,15 +9,19 @@ import (
 	"coastpic/internal/tracking/scene"
 )
 
-// sourcesOf yields the sources whose strands had some reports.
-func sourcesOf(reports []api.ReportID, s *scene.Scene, sites siteList, now *moment) iter.Seq[*scene.Source] {
+// sourcesOf yields the sources of one part of a ruling.
+func (r *Ruling) sourcesOf(part int, s *scene.Scene, sites siteList, now *moment) iter.Seq[*scene.Source] {
 	return func(yield func(*scene.Source) bool) {
-		for _, report := range reports {
+		for i, report := range r.Parts[part] {
 			number := now.siteNumber(report.Site)
 			if number == none {
 				continue
 			}
-			if k, found := sites[number].holder(KeyOf(report.Label), report.TimeMs); found && !yield(&s.Sources[s.Sites[number].Sources[k]]) {
+			sequel := Sequel{NewestMs: report.TimeMs}
+			if i < len(r.Sequels[part]) {
+				sequel = r.Sequels[part][i]
+			}
+			if k, found := sites[number].ruled(report, sequel); found && !yield(&s.Sources[s.Sites[number].Sources[k]]) {
 				return
 			}
 		}
@@ -26,6 +30,20 @@ func sourcesOf(reports []api.ReportID, s *scene.Scene, sites siteList, now *mome
 
 func (m *moment) siteNumber(id string) int {
 	return slices.IndexFunc(m.Sites, func(site coast.Site) bool { return site.ID == id })
+}
+
+// ruled returns the place of the strand that a ruling means by a report: the one that had it, unless that has been outlived
+// by one with the same label and vessel.
+func (s *site) ruled(report api.ReportID, sequel Sequel) (int, bool) {
+	key := KeyOf(report.Label)
+	k, found := s.holder(key, report.TimeMs)
+	if !found || s.strands[k].timeMs < sequel.NewestMs {
+		k, found = s.holder(key, sequel.NewestMs)
+	}
+	if found && sequel.Reused && s.strands[k].key == key && s.strands[k].timeMs > sequel.NewestMs {
+		return 0, false
+	}
+	return k, found
 }
 
 // holder returns the place of the strand that had a key at a time.
@@ -44,33 +62,49 @@ func (s *site) holder(key Key, timeMs int64) (int, bool) {
 
 // markSplits puts the sources that operators have parted on opposite sides.
 func markSplits(s *scene.Scene, sites siteList, now *moment) {
-	for k, ruling := range now.Rulings {
+	for k := range now.Rulings {
+		ruling := &now.Rulings[k]
 		if !ruling.Split {
 			continue
 		}
-		for part, side := range [...]int32{int32(k + 1), -int32(k + 1)} {
-			for source := range sourcesOf(ruling.Parts[part], s, sites, now) {
-				source.Side = side
+		var parts [2][]*scene.Source
+		var taken scene.Sides
+		for part := range parts {
+			for source := range ruling.sourcesOf(part, s, sites, now) {
+				parts[part], taken = append(parts[part], source), taken|source.Side
+			}
+		}
+		for part, side := range taken.Unused(k) {
+			for _, source := range parts[part] {
+				source.Side |= side
 			}
 		}
 	}
 }
 
-// ruledMerges yields each two groups that an operator has called one vessel.
+// ruledMerges yields each two groups that an operator has called one vessel, and has not parted since.
 func ruledMerges(s *scene.Scene, sites siteList, now *moment) iter.Seq2[int32, int32] {
-	groupOf := func(reports []api.ReportID) int32 {
-		var votes tally
-		for source := range sourcesOf(reports, s, sites, now) {
-			votes.add(source.Group)
+	votes := make([][2]tally, len(now.Rulings)) // for groups
+	for k := range now.Rulings {
+		for part := range votes[k] {
+			for source := range now.Rulings[k].sourcesOf(part, s, sites, now) {
+				votes[k][part].add(source.Group)
+			}
 		}
-		return votes.winner()
+	}
+	partedSince := func(merge int, a, b int32) bool {
+		for k := merge + 1; k < len(votes); k++ {
+			leaning := func(g int32) int32 { return votes[k][0].of(g) - votes[k][1].of(g) }
+			if now.Rulings[k].Split && leaning(a)*leaning(b) < 0 {
+				return true
+			}
+		}
+		return false
 	}
 	return func(yield func(a, b int32) bool) {
-		for _, ruling := range now.Rulings {
-			if ruling.Split {
-				continue
-			}
-			if a, b := groupOf(ruling.Parts[0]), groupOf(ruling.Parts[1]); min(a, b) != none && a != b && !yield(a, b) {
+		for k := range now.Rulings {
+			a, b := votes[k][0].winner(), votes[k][1].winner()
+			if !now.Rulings[k].Split && min(a, b) != none && a != b && !partedSince(k, a, b) && !yield(a, b) {
 				return
 			}
 		}
@@ -92,6 +126,14 @@ func (t *tally) add(candidate int32) {
 	if at >= 0 {
 		t.votes[at]++
 	}
+}
+
+// of returns a candidate's votes.
+func (t *tally) of(candidate int32) int32 {
+	if at := slices.Index(t.candidates[:t.count], candidate); at >= 0 {
+		return t.votes[at]
+	}
+	return 0
 }
 
 // winner returns the first candidate with the most votes, or none.

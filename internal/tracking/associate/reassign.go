@@ -136,7 +136,7 @@ func (c *cluster) cost(source *scene.Source, g int32) float64 {
 
 // clashes reports whether a source cannot be of the same vessel as some others, wherever they are.
 func clashes(source *scene.Source, others *scene.Consensus) bool {
-	if source.Side != 0 && source.Side == -others.Side {
+	if source.Side.Parted(others.Side) {
 		return true
 	}
 	return source.Beacon != others.Beacon || source.Broadcast && differ(source.MMSI, others.MMSI)

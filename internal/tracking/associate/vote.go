@@ -29,8 +29,7 @@ const mostMembers, heapAbove = 256, 32
 
 // Distinct reports whether two groups are known to be different vessels, wherever they are.
 func Distinct(a, b *scene.Group) bool {
-	parted := a.Side != 0 && a.Side == -b.Side
-	return parted || a.Beacon != b.Beacon || differ(a.MMSI, b.MMSI)
+	return a.Side.Parted(b.Side) || a.Beacon != b.Beacon || differ(a.MMSI, b.MMSI)
 }
 
 // apart returns the log odds that two settled groups are different vessels.

@@ -17,7 +17,7 @@ type Consensus struct {
 	Cov      gaussian.Matrix
 	MMSI     uint32 // that a receiver among the sources gives
 	Passed   uint32 // that some other site among them gives
-	Side     int32
+	Side     Sides
 	Voices   int32 // the number of sources that it rests on; with 0, all else is meaningless
 	Beacon   bool
 	Standing Standing
@@ -94,9 +94,10 @@ func (s *Scene) Without(c *Consensus, g *Group, site int32) {
 
 func (c *Consensus) note(source *Source) {
 	c.Beacon = c.Beacon || source.Beacon
-	if source.Side != 0 {
-		c.Side = source.Side
+	if c.Side.Parted(source.Side) { // the group is yet to part, and goes with the last
+		c.Side = 0
 	}
+	c.Side |= source.Side
 	switch {
 	case source.MMSI == 0:
 	case source.Broadcast:

@@ -40,8 +40,8 @@ type Source struct {
 	Former      int32 // the group that it was in a second ago, or None
 	TenureS     int32 // for how long it has been in its group
 	MMSI        uint32
-	// Side is not 0 if an operator has parted it from the sources whose Side is the opposite.
-	Side int32
+	// Side is not 0 if an operator has parted it from some other sources.
+	Side Sides
 	// Worth is 1 over the number of copies of it in its group. Say is its weight in their consensus.
 	Worth, Say float32
 	Existence  float32

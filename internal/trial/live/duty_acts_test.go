@@ -167,7 +167,6 @@ func TestANodeWhoseAlertsDifferDoesNotServeThem(t *testing.T) {
 func TestMergesSplitsAndUndosOutlastFaultsAndAnUpgrade(t *testing.T) {
 	takesLong(t)
 	t.Parallel()
-	known.Bug(t, "W-5")
 	program, c := otherRules(t), rig.Start(t, sound, 3)
 	tracks := dutyTracks(t, c)
 	merge := func(a, b api.Track) string {

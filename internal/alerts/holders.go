@@ -1,0 +1,186 @@
+package alerts
+
+import (
+	"cmp"
+	"slices"
+
+	"coastpic/api"
+)
+
+// A note belongs to a vessel, and is shown on a track: its holder. The two part ways when tracks merge, by mistake or by hand,
+// and when two vessels use one MMSI. So a note keeps the line of ids that it has passed through, and goes back as soon as it can.
+
+const (
+	// mostHoldings are remembered for a note: the first, and the newest. The same goes for the ids of its line.
+	mostHoldings, longestLine = 64, 8
+	// A track that has parted from a merged one is known by its labels for so long after it appears.
+	partedForMs = 30_000
+)
+
+// holding is an id that a note's vessel has had.
+type holding struct {
+	ID     string `json:"id"`
+	FromMs int64  `json:"from_ms"`
+}
+
+// attach puts a new note on the vessel that the operator saw.
+func (e *entry) attach(f *fleet) {
+	seen := e.Tracks[0]
+	e.Holdings, e.Line, e.MMSI = []holding{{seen.ID, e.EffectMs}}, []string{seen.ID}, seen.MMSI
+	if i, found := f.findSighting(seen); found {
+		if _, inUse := f.place(seen.ID); inUse {
+			e.Line, e.MMSI = nil, 0
+		}
+		e.MMSI = cmp.Or(e.MMSI, f.vessels[i].MMSI)
+		e.follow(append(e.Line, f.vessels[i].ID), e.EffectMs)
+	} else if l := f.lostByID()[seen.ID]; l != nil {
+		e.MMSI = l.Vessel.MMSI
+	}
+}
+
+// findSighting returns the track that an operator saw: the one with its id, if that still has one of its labels, or else the one
+// that has most of those. If none has any, it goes by the id.
+func (f *fleet) findSighting(seen api.Sighting) (place int, found bool) {
+	named, inUse := f.place(seen.ID)
+	if inUse && labelsShared(&f.tracks[named], seen.Reports) > 0 {
+		return named, true
+	}
+	most := 0
+	for i := range f.tracks {
+		if shared := labelsShared(&f.tracks[i], seen.Reports); shared > most {
+			place, most = i, shared
+		}
+	}
+	switch {
+	case most > 0:
+		return place, true
+	case inUse:
+		return named, true
+	}
+	place = slices.IndexFunc(f.vessels, func(v vessel) bool { return v.answersTo(seen.ID) })
+	return place, place >= 0
+}
+
+func labelsShared(t *api.Track, reports []api.ReportID) (shared int) {
+	for _, source := range t.Sources {
+		if slices.ContainsFunc(reports, api.ReportID{Site: source.Site, Label: source.Label}.SameLabel) {
+			shared++
+		}
+	}
+	return shared
+}
+
+// rememberLabels tells the notes of two tracks that are being merged which labels are their own.
+func (b *Book) rememberLabels(sides []api.Sighting) {
+	for e := range b.inForce(Now, api.PutNote) {
+		for _, id := range e.Line {
+			if side := slices.IndexFunc(sides, func(s api.Sighting) bool { return s.ID == id }); side >= 0 {
+				if e.Line[0] == id || len(e.Labels) == 0 {
+					e.Labels = sides[side].Reports
+				}
+				break
+			}
+		}
+	}
+}
+
+// follow gives a note a new line, whose last id holds it.
+func (e *entry) follow(line []string, timeMs int64) {
+	e.Line = slices.Concat(line[:1], line[max(1, len(line)-longestLine+1):])
+	if id := line[len(line)-1]; id != e.holderAt(Now) {
+		newest := e.Holdings[max(1, len(e.Holdings)-mostHoldings+2):]
+		e.Holdings = slices.Concat(e.Holdings[:1], newest, []holding{{id, timeMs}})
+	}
+}
+
+func (e *entry) holderAt(timeMs int64) string {
+	for _, h := range slices.Backward(e.Holdings) {
+		if h.FromMs <= timeMs {
+			return h.ID
+		}
+	}
+	return e.Holdings[0].ID
+}
+
+// followingNotes moves each note with its vessel.
+func (b Book) followingNotes(f *fleet) Book {
+	shared := true
+	for i := range b.Entries {
+		e := &b.Entries[i]
+		if e.Kind != api.PutNote || len(e.Line) == 0 {
+			continue
+		}
+		line := f.lineOf(e)
+		holder, shown := f.place(line[len(line)-1])
+		stale := len(e.Labels) > 0 && (!shown || labelsShared(&f.tracks[holder], e.Labels) == 0) // a site may use them again
+		if slices.Equal(line, e.Line) && !stale {
+			continue
+		}
+		if shared {
+			b.Entries, shared = slices.Clone(b.Entries), false
+		}
+		if b.Entries[i].follow(line, f.timeMs); stale {
+			b.Entries[i].Labels = nil
+		}
+	}
+	return b
+}
+
+// lineOf returns a note's line after this step. The MMSI goes before the track, so that
+// a note finds its ship again after two tracks were confused, or after weeks at sea.
+func (f *fleet) lineOf(note *entry) []string {
+	line, holder := f.retrace(note.Line, func(v *vessel) bool { return note.MMSI == 0 || v.MMSI == note.MMSI })
+	if holder != noTrack && note.MMSI != 0 {
+		return line
+	}
+	if holder == noTrack {
+		if i, back := f.returned(note); back {
+			return append(slices.Clip(note.Line), f.tracks[i].ID)
+		}
+		line, holder = f.retrace(note.Line, func(*vessel) bool { return true })
+	}
+	if i, parted := f.partedFrom(holder, note.Labels); parted {
+		return []string{f.tracks[i].ID}
+	}
+	return line
+}
+
+// retrace cuts a line short at its first id that a fitting vessel has, or has just given up, and returns that vessel's place.
+func (f *fleet) retrace(line []string, fits func(*vessel) bool) (_ []string, holder int) {
+	for k, id := range line {
+		if i, shown := f.place(id); shown && fits(&f.vessels[i]) {
+			return line[:k+1], i
+		}
+		if i, shown := f.place(f.renamed[id]); shown && fits(&f.vessels[i]) {
+			return append(line[:k+1:k+1], f.renamed[id]), i
+		}
+	}
+	return line, noTrack
+}
+
+// returned finds a note's ship by its MMSI. One that was already there when that ship was last seen is only a namesake.
+func (f *fleet) returned(note *entry) (place int, back bool) {
+	i, shown := f.byMMSI[note.MMSI]
+	if !shown || f.tracks[i].Flags&api.MMSIConflict != 0 || f.tracks[i].ID == note.holderAt(Now) {
+		return 0, false
+	}
+	seenMs := note.Tracks[0].SeenMs
+	if l := f.lostByID()[note.holderAt(Now)]; l != nil && l.Vessel.MMSI == note.MMSI {
+		seenMs = max(seenMs, l.Vessel.SeenMs)
+	}
+	return i, !f.vessels[i].wasThereAt(note.MMSI, seenMs)
+}
+
+// partedFrom finds the new track that has taken some labels away from a merged one. It need not have got its old id back.
+func (f *fleet) partedFrom(merged int, labels []api.ReportID) (place int, parted bool) {
+	if merged == noTrack || len(labels) == 0 || labelsShared(&f.tracks[merged], labels) > 0 {
+		return 0, false
+	}
+	const withinM = 5000
+	for _, i := range f.newborn() {
+		if labelsShared(&f.tracks[i], labels) > 0 && positionOf(&f.tracks[i].State).distanceM(positionOf(&f.tracks[merged].State)) < withinM {
+			return i, true
+		}
+	}
+	return 0, false
+}

@@ -1,0 +1,169 @@
+package sector
+
+import (
+	"cmp"
+	"math"
+	"slices"
+
+	"coastpic/api"
+	"coastpic/internal/tracking"
+	"coastpic/internal/tracking/geo"
+)
+
+// A ruling holds while the sites keep its labels. The fusion cannot tell that alone, since it forgets its strands at an upgrade, a skip
+// or a long silence, and has none for a vessel that is yet to cross the border. Nor will the label alone do: a site may give it to
+// another vessel. So the sector follows each ruled label's reports, for as long as they go on from one another.
+
+const (
+	// After a longer gap, a label's last report says nothing about where its next should be.
+	longestReckonedMs = 180_000
+	// After a gap, labels that lie this near and move this much alike are still what the operator saw.
+	companyGapMs, companyM, companyMps = 10_000, 500, 2
+)
+
+// fix is the newest report of a ruled label that is surely of the vessel that the operator saw.
+type fix struct {
+	TimeMs int64 `json:"time_ms"`
+	// State is zero while that is the operator's own report, of which an act has only the identity.
+	State api.State `json:"state,omitzero"`
+	MMSI  uint32    `json:"mmsi,omitempty"`
+	// StrayMs is the time of the label's newest report, if that did not go on from this one.
+	StrayMs int64 `json:"stray_ms,omitempty"`
+}
+
+// sequel takes a label for another vessel's only after more than a stray report or two.
+func (t *fix) sequel() tracking.Sequel {
+	const strayForMs = 5000
+	return tracking.Sequel{NewestMs: t.TimeMs, Reused: t.State != api.State{} && t.StrayMs-t.TimeMs > strayForMs}
+}
+
+// following returns the rulings once they have read the batches of a step. Only the finals' are kept, so the order of arrival has no part in them.
+func (r rulings) following(second *tracking.Second) rulings {
+	if len(r) == 0 {
+		return r
+	}
+	bySite := map[string][]*tracking.Batch{}
+	for _, b := range slices.SortedStableFunc(slices.Values(second.Batches), func(a, b *tracking.Batch) int { return cmp.Compare(a.TimeMs, b.TimeMs) }) {
+		bySite[second.Sites[b.Site].ID] = append(bySite[second.Sites[b.Site].ID], b)
+	}
+	r = slices.Clone(r)
+	for i := range r {
+		if r[i].holdsAt(second.TimeMs) {
+			r[i].follow(bySite)
+		}
+	}
+	return r
+}
+
+func (r *ruling) follow(bySite map[string][]*tracking.Batch) {
+	var reports [2][][]fix // by part and label, oldest first
+	for part, labels := range r.Parts {
+		for _, label := range labels {
+			reports[part] = append(reports[part], fixesIn(bySite[label.Site], label.Label))
+		}
+	}
+	for part := range r.Parts {
+		r.Fixes[part] = r.fixesOf(part)
+		for k := range r.Fixes[part] {
+			last := &r.Fixes[part][k]
+			for _, next := range reports[part][k] {
+				switch gapMs := next.TimeMs - last.TimeMs; {
+				case gapMs <= 0:
+				case last.leadsTo(&next), gapMs > companyGapMs && next.keepsCompany(reports[1-part]):
+					*last = next
+				default:
+					last.StrayMs = next.TimeMs
+				}
+			}
+		}
+	}
+}
+
+// fixesOf returns a part's fixes in a list of their own.
+func (r *ruling) fixesOf(part int) []fix {
+	if len(r.Fixes[part]) == len(r.Parts[part]) {
+		return slices.Clone(r.Fixes[part])
+	}
+	var first []fix
+	for _, report := range r.Parts[part] {
+		first = append(first, fix{TimeMs: min(report.TimeMs, r.FromMs)})
+	}
+	return first
+}
+
+func fixesIn(batches []*tracking.Batch, label string) (fixes []fix) {
+	key := tracking.KeyOf(label)
+	for _, b := range batches {
+		if report, found := b.Report(key); found {
+			fixes = append(fixes, fix{TimeMs: b.TimeMs, State: report.State, MMSI: report.MMSI})
+		}
+	}
+	return fixes
+}
+
+// leadsTo reports whether a label's later report can be of the same vessel.
+func (t *fix) leadsTo(next *fix) bool {
+	const slackM, slackMps, sigmas = 100, 1, 4
+	switch {
+	case t.MMSI != 0 && next.MMSI != 0:
+		return t.MMSI == next.MMSI
+	case next.TimeMs-t.TimeMs > longestReckonedMs:
+		return false
+	case t.State == api.State{}:
+		return true
+	}
+	gapS := float64(next.TimeMs-max(t.TimeMs, t.StrayMs)) / 1000
+	turnMps := slackMps + float64(lengthOf(t.State.Ve, t.State.Vn)/2)
+	sigmaM := math.Sqrt(t.State.Cov[0] + t.State.Cov[4] + next.State.Cov[0] + next.State.Cov[4])
+	return t.missM(next) <= slackM+float64(turnMps*gapS)+float64(sigmas*sigmaM)
+}
+
+// keepsCompany reports whether a report lies beside one of the other part's, and moves as that does.
+func (t *fix) keepsCompany(others [][]fix) bool {
+	for _, reports := range others {
+		for _, other := range reports {
+			if t.missM(&other) <= companyM && lengthOf(t.State.Ve-other.State.Ve, t.State.Vn-other.State.Vn) <= companyMps {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// missM is how far another report lies from where this one's course leads.
+func (t *fix) missM(other *fix) float64 {
+	scale, gapS := geo.ScaleAt(t.State.Lat), float64(other.TimeMs-t.TimeMs)/1000
+	eastM := float64(geo.WrapLon(other.State.Lon-t.State.Lon)*scale.EastM) - float64(t.State.Ve*gapS)
+	northM := float64((other.State.Lat-t.State.Lat)*scale.NorthM) - float64(t.State.Vn*gapS)
+	return lengthOf(eastM, northM)
+}
+
+func lengthOf(east, north float64) float64 {
+	return math.Sqrt(float64(east*east) + float64(north*north))
+}
+
+// handedOver gives fixes to the first version's rulings, which had none. One was in force at its handover if its labels were
+// then shown as it had ruled: on one vessel for a merge, and on two for a split.
+func (r rulings) handedOver(vessels []namedVessel, clockMs int64) rulings {
+	holders := map[[2]string]string{}
+	for _, v := range vessels {
+		for _, label := range v.Labels {
+			holders[label] = v.ID
+		}
+	}
+	for i := range r {
+		one, shown := &r[i], map[string]bool{}
+		for _, report := range slices.Concat(one.Parts[:]...) {
+			if id, held := holders[[2]string{report.Site, report.Label}]; held {
+				shown[id] = true
+			}
+		}
+		if len(one.Fixes[0]) > 0 || len(shown) == 0 || one.Split != (len(shown) > 1) {
+			continue
+		}
+		for part, reports := range one.Parts {
+			one.Fixes[part] = slices.Repeat([]fix{{TimeMs: lastFinalMs(clockMs)}}, len(reports))
+		}
+	}
+	return r
+}
