@@ -1,0 +1,12 @@
+# W-16 A crowd to the south hid a collision
+
+**How it showed.** With a zone's `collision_s` at 300, two ships met head on just north of 1,100 boats, with no alert. One site's 1,100 false tracks hid a collision that four others saw.
+
+**Cause.** The search for neighbours stopped after 1,024, counted from the south.
+
+**Fix.** Every vessel first looks as far as the default limits, and only then as far as a zone's. A search takes the nearest rows first, up to 4,096 tracks.
+What one site alone heaps up, beyond 32 tracks in a square of about 400 m, is searched afterwards and has its own bound.
+
+**Cost.** None that the drill shows: it finds the same passes.
+
+**Tests.** `TestLookingFurtherAheadHidesNoCollision` and `TestOneSiteCannotHideACollisionThatOthersSee`.

@@ -1,0 +1,12 @@
+# W-8 A vessel entered a zone and raised nothing
+
+**How it showed.** A ship whose MMSI began with 99 crossed a zone at 19 knots, head on to another, with no alert. A fast craft crossed a narrow zone between two steps.
+
+**Cause.** Such an MMSI was believed to be a buoy's. And only one point was tested in each step.
+
+**Fix.** A track is a buoy only while it is stopped, and within 60 m of where it was first shown, beyond its uncertainty. A zone also tests the straight way since the last step
+that was sure of the vessel, up to 30 s before, unless the track has jumped.
+
+**Cost.** A buoy that drifts off, or is moved, is a vessel until its track ends. The drill finds the same entries and needless alerts as before.
+
+**Tests.** `TestAVesselUnderWayWithABuoysMMSIRaisesAlerts`, `TestOnlyWhatKeepsItsPlaceIsABuoy` and `TestACraftThatCrossesAZoneBetweenTwoStepsRaisesAnAlert`.
