@@ -3,6 +3,7 @@ package trail
 
 import (
 	"cmp"
+	"fmt"
 	"maps"
 	"slices"
 	"strings"
@@ -16,6 +17,28 @@ type Question struct {
 	// IDs are those that the vessel is known to have had. The one that was asked for is first.
 	IDs          []string
 	FromMs, ToMs int64
+}
+
+// mostKnownIDs is how many a question may name.
+const mostKnownIDs = 2 * mostIDs
+
+// Know adds ids that the vessel has had, as far as there is room.
+func (q *Question) Know(ids ...string) { q.add(mostKnownIDs, ids) }
+
+func (q *Question) add(most int, ids []string) {
+	for _, id := range ids {
+		if len(q.IDs) < most && !slices.Contains(q.IDs, id) {
+			q.IDs = append(q.IDs, id)
+		}
+	}
+}
+
+// Check says what is wrong with a question, if anything.
+func (q Question) Check() error {
+	if nameless := q.MMSI == 0 && len(q.IDs) == 0; nameless || len(q.IDs) > mostKnownIDs {
+		return fmt.Errorf("name a vessel by its MMSI, or by 1 to %d ids", mostKnownIDs)
+	}
+	return nil
 }
 
 // Sighting is one track in one picture.
@@ -71,13 +94,7 @@ func (s *Search) Add(sighting Sighting) {
 	}
 }
 
-func (s *Search) learn(ids ...string) {
-	for _, id := range ids {
-		if len(s.IDs) < mostIDs && !slices.Contains(s.IDs, id) {
-			s.IDs = append(s.IDs, id)
-		}
-	}
-}
+func (s *Search) learn(ids ...string) { s.add(mostIDs, ids) }
 
 // Sightings returns all that were found, oldest first.
 func (s *Search) Sightings() []Sighting {

@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -9,6 +10,7 @@ import (
 
 	"coastpic/internal/cluster/archive/shelf"
 	"coastpic/internal/cluster/archive/shown"
+	"coastpic/internal/cluster/deadline"
 	"coastpic/internal/sector"
 	"coastpic/internal/trail"
 )
@@ -25,8 +27,11 @@ func (a *Archive) Sightings(ctx context.Context, q trail.Question) ([]trail.Sigh
 	// In this order, a stretch that closes meanwhile is read twice and not missed.
 	pictures, restMs := a.recent.list()
 	for _, p := range slices.Backward(pictures) {
-		if p.TimeMs >= q.FromMs {
-			p.Search(search)
+		if p.TimeMs < q.FromMs {
+			continue
+		}
+		if err := cmp.Or(ctx.Err(), a.config.Queue.Do(ctx, deadline.In(deadline.Past), func() { p.Search(search) })); err != nil {
+			return nil, err
 		}
 	}
 	if q.FromMs >= restMs {

@@ -4,6 +4,7 @@
 package desk
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -106,6 +107,14 @@ func (d *Desk) answerPeer(w http.ResponseWriter, r *http.Request) {
 	var q question
 	if err := json.Unmarshal([]byte(r.FormValue("question")), &q); err != nil || !known {
 		answer.Errorf(w, http.StatusBadRequest, "this route is for nodes: give a sector and a question")
+		return
+	}
+	err := q.check()
+	if q.Topic == sightings {
+		err = cmp.Or(err, q.Trail.Check())
+	}
+	if err != nil {
+		answer.Errorf(w, http.StatusBadRequest, "%v", err)
 		return
 	}
 	ctx, cancel := context.WithTimeout(r.Context(), q.patience())

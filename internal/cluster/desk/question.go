@@ -15,6 +15,9 @@ import (
 	"coastpic/internal/trail"
 )
 
+// textBytes is the longest name that a report may carry, and so the longest that is worth searching for.
+const textBytes = 256
+
 // topic is what a question is about.
 type topic string
 
@@ -55,20 +58,28 @@ func parse(w http.ResponseWriter, r *http.Request, t topic) (q question, ok bool
 	q = about(t, r.PathValue("id"))
 	q.Text, q.Kind = r.FormValue("q"), api.AlertKind(r.FormValue("kind"))
 	var limit int64
-	err := cmp.Or(readNumber(r, "from_ms", &q.FromMs), readNumber(r, "to_ms", &q.ToMs), readNumber(r, "at_ms", &q.AtMs), readNumber(r, "limit", &limit), q.checkKind())
+	err := cmp.Or(readNumber(r, "from_ms", &q.FromMs), readNumber(r, "to_ms", &q.ToMs), readNumber(r, "at_ms", &q.AtMs), readNumber(r, "limit", &limit))
 	if q.Limit = int(limit); err == nil && r.Form.Has("bbox") {
 		q.Box = new(coast.Bounds)
 		*q.Box, err = coast.ParseBox(r.FormValue("bbox"))
 	}
-	if err != nil {
+	if err = cmp.Or(err, q.check()); err != nil {
 		answer.Errorf(w, http.StatusBadRequest, "%v", err)
 	}
 	return q, err == nil
 }
 
-func (q question) checkKind() error {
-	if !slices.ContainsFunc(api.AlertKinds, q.wants) {
+// check serves for a peer's question too, since any viewer's token can pose as one.
+func (q question) check() error {
+	switch {
+	case !slices.ContainsFunc(api.AlertKinds, q.wants):
 		return fmt.Errorf("kind is %.40q: give one of %v", q.Kind, api.AlertKinds)
+	case len(q.Text) > textBytes:
+		return fmt.Errorf("q has %d bytes: give at most %d", len(q.Text), textBytes)
+	case q.Limit < 0:
+		return fmt.Errorf("limit is %d: give 0 or more", q.Limit)
+	case q.Box != nil:
+		return q.Box.Check()
 	}
 	return nil
 }

@@ -3,7 +3,6 @@ package desk
 import (
 	"math"
 	"net/http"
-	"slices"
 
 	"coastpic/api"
 	"coastpic/internal/cluster/answer"
@@ -46,7 +45,8 @@ func (d *Desk) nameVessel(w http.ResponseWriter, r *http.Request, q *trail.Quest
 	q.IDs = []string{id}
 	for _, found := range s.bySector {
 		if found.Identity != nil {
-			q.IDs = slices.Concat(q.IDs, []string{found.Identity.ID}, found.Identity.Was)
+			q.Know(found.Identity.ID)
+			q.Know(found.Identity.Was...)
 		}
 	}
 	return ok

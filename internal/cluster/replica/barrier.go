@@ -2,6 +2,8 @@ package replica
 
 import (
 	"context"
+	"errors"
+	"sync"
 	"time"
 
 	"coastpic/internal/cluster/log"
@@ -16,13 +18,13 @@ func (s *Set) CatchUp(ctx context.Context, index int) error {
 	if r == nil {
 		return log.ErrNotHeld
 	}
-	r.barrier.Lock()
-	sequence, err := s.Append(ctx, index, sector.Record{})
-	r.barrier.Unlock()
-	if err != nil {
-		return err
-	}
-	return r.awaitApplied(ctx, sequence)
+	return r.barrier.pass(ctx, func(ctx context.Context) error {
+		sequence, err := s.Append(ctx, index, sector.Record{})
+		if err != nil {
+			return err
+		}
+		return r.awaitApplied(ctx, sequence)
+	})
 }
 
 func (r *replica) awaitApplied(ctx context.Context, sequence uint64) error {
@@ -32,4 +34,63 @@ func (r *replica) awaitApplied(ctx context.Context, sequence uint64) error {
 		}
 	}
 	return nil
+}
+
+// barrier runs one crossing at a time, so that readers cannot flood the log. All who wait share the next, so that
+// they do not queue either. One that began before a caller came proves nothing for that caller.
+type barrier struct {
+	mu      sync.Mutex
+	next    *crossing // nil if nobody waits for one
+	running bool
+}
+
+type crossing struct {
+	ended chan struct{}
+	err   error
+}
+
+// crossingWithin ends one that nobody may be waiting for any more.
+const crossingWithin = 5 * time.Second
+
+func (b *barrier) pass(ctx context.Context, cross func(context.Context) error) error {
+	for {
+		c := b.join(cross)
+		select {
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-c.ended:
+		}
+		if !errors.Is(c.err, context.DeadlineExceeded) {
+			return c.err
+		}
+	}
+}
+
+func (b *barrier) join(cross func(context.Context) error) *crossing {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if b.next == nil {
+		b.next = &crossing{ended: make(chan struct{})}
+	}
+	if !b.running {
+		b.running = true
+		go b.run(cross)
+	}
+	return b.next
+}
+
+func (b *barrier) run(cross func(context.Context) error) {
+	for c := b.begin(); c != nil; c = b.begin() {
+		ctx, cancel := context.WithTimeout(context.Background(), crossingWithin)
+		c.err = cross(ctx)
+		cancel()
+		close(c.ended)
+	}
+}
+
+func (b *barrier) begin() (c *crossing) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	c, b.next, b.running = b.next, nil, b.next != nil
+	return c
 }

@@ -65,7 +65,7 @@ type replica struct {
 	changes        atomic.Pointer[api.Changes]
 	actMs          atomic.Int64 // the second of effect of the newest act that is about to take effect, or has
 
-	barrier sync.Mutex // one at a time, so that readers cannot flood the log
+	barrier barrier
 	applied atomic.Uint64
 	clockMs atomic.Int64
 	doneMs  atomic.Int64 // when the newest step that has run was due; before the first, when that is
