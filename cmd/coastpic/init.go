@@ -7,6 +7,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"coastpic/internal/cluster/credential"
 	"coastpic/internal/cluster/launch"
 	"coastpic/internal/cluster/setup"
 )
@@ -14,6 +15,7 @@ import (
 func init() {
 	var plan setup.Plan
 	var nodes, gatewayNodes []string
+	var newAdminToken bool
 	command := &cobra.Command{
 		Use:   "init --coast COAST --dir DIR --node NAME=HOST ...",
 		Short: "Write the configuration, certificates and credentials for a cluster of several machines",
@@ -26,6 +28,9 @@ func init() {
 		RunE: func(cmd *cobra.Command, _ []string) (err error) {
 			if plan.Nodes, err = setup.ParseMembers(nodes, gatewayNodes); err != nil {
 				return err
+			}
+			if newAdminToken {
+				plan.Renew = []credential.Role{credential.Admin}
 			}
 			if err := launch.Prepare(plan); err != nil {
 				return err
@@ -42,6 +47,7 @@ func init() {
 	flags.StringSliceVar(&nodes, "node", nil, "a node that holds logs, as NAME=HOST[:PORT]; give it once for each")
 	flags.StringSliceVar(&gatewayNodes, "gateway-node", nil, "a node that only serves sites and consoles, in the same form")
 	flags.IntVar(&plan.Replicas, "replicas", 0, "replicas of each sector: 1, 3 or 5 (default 3, or all the nodes if there are fewer)")
+	flags.BoolVar(&newAdminToken, "new-admin-token", false, "replace the administrator's token, if it has been revoked and no other works")
 	flags.StringVar(&plan.LandFile, "land", "", "GeoJSON of the land, for consoles to draw")
 	flags.StringVar(&plan.SettingsFile, "settings", "", settingsHelp)
 	for _, name := range []string{"coast", "dir", "node"} {

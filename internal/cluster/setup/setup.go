@@ -18,6 +18,7 @@ import (
 
 	"sigs.k8s.io/yaml"
 
+	"coastpic/internal/cluster/credential"
 	"coastpic/internal/cluster/node"
 	"coastpic/internal/cluster/pki"
 	"coastpic/internal/coast"
@@ -32,6 +33,9 @@ type Plan struct {
 	Nodes        []node.Member
 	Replicas     int           // 0 for the default
 	Retention    time.Duration // of history; 0 for the default
+
+	// Renew names the roles whose tokens of set-up are replaced. Nothing here can know that one has been revoked.
+	Renew []credential.Role
 
 	added, model string // a new node, which alone gets a certificate, and the node whose settings it takes
 }
@@ -67,7 +71,7 @@ func Write(plan Plan) (Tokens, error) {
 	if err != nil {
 		return Tokens{}, err
 	}
-	tokens, credentials, err := keepTokens(plan.Dir, c, time.Now())
+	tokens, credentials, err := keepTokens(plan.Dir, c, time.Now(), plan.Renew...)
 	if err != nil {
 		return Tokens{}, err
 	}

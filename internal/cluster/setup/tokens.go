@@ -8,6 +8,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"coastpic/internal/cluster/credential"
@@ -28,8 +29,8 @@ type tokensFile struct {
 	ExpiresMs map[string]int64 `json:"expires_ms"` // by the credential's id
 }
 
-// keepTokens issues the tokens that are missing or expired, and returns them all with their credentials.
-func keepTokens(dir string, c coast.Coast, now time.Time) (Tokens, []credential.Credential, error) {
+// keepTokens issues the tokens that are missing, expired or of a role to renew, and returns them all with their credentials.
+func keepTokens(dir string, c coast.Coast, now time.Time, renew ...credential.Role) (Tokens, []credential.Credential, error) {
 	file := tokensFile{Tokens{SiteTokens: map[string]string{}}, map[string]int64{}}
 	path := filepath.Join(dir, "tokens.json")
 	text, err := os.ReadFile(path)
@@ -44,7 +45,7 @@ func keepTokens(dir string, c coast.Coast, now time.Time) (Tokens, []credential.
 		wanted := credential.Credential{Role: role, Site: site, Name: cmp.Or(site, string(role)), Note: "from set-up"}
 		kept := credential.Of(token, wanted)
 		kept.ExpiresMs = file.ExpiresMs[kept.ID]
-		if token == "" || kept.Expired(now.UnixMilli()) {
+		if token == "" || kept.Expired(now.UnixMilli()) || slices.Contains(renew, role) {
 			token = credential.NewToken()
 			kept = credential.Of(token, wanted)
 		}

@@ -25,3 +25,15 @@ func TestSettingUpAgainKeepsATokenAndItsExpiryUntilItExpires(t *testing.T) {
 		t.Errorf("after a year, %+v became %+v", first, renewed)
 	}
 }
+
+func TestOnlyTheAdministratorsTokenIsReplacedWhenThatIsAskedFor(t *testing.T) {
+	dir := t.TempDir()
+	first, _, errFirst := keepTokens(dir, coast.Coast{}, time.Now())
+	second, credentials, err := keepTokens(dir, coast.Coast{}, time.Now(), credential.Admin)
+	if errFirst != nil || err != nil || second.AdminToken == first.AdminToken || second.ConsoleToken != first.ConsoleToken {
+		t.Fatalf("%+v became %+v: %v, %v", first, second, errFirst, err)
+	}
+	if c, _, err := credential.NewTable(credentials).Identify(second.AdminToken, 0); err != nil || c.Role != credential.Admin {
+		t.Errorf("the nodes would take the new token for %+v: %v", c, err)
+	}
+}
