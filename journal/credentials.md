@@ -13,7 +13,7 @@ A revoked token must stay revoked on every node, also on one that was down at th
 
 Only the last was built. The log already deals with old and empty disks, so credentials inherit that.
 
-Entries are only added or revoked, so order and repeats do not matter, and a node without the log can take any other's table whole. A node takes no token
+Entries are only added or revoked, so order and repeats do not matter, and a node without the log can take what two others' tables have ([why two](bugs/A-6-drained-key.md)). A node takes no token
 until it has read past a record that it appended itself after starting. The test revokes a token while a node is dead, and asks that node from the moment that it is started again.
 
 The price: a node that starts without a majority refuses everything, `status` too, and only `/readyz` says why. A node that is cut off while running goes on taking a revoked token, but can

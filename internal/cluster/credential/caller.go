@@ -15,6 +15,14 @@ func Caller(ctx context.Context) Credential {
 	return c
 }
 
+// Holder names who is charged for what the credential uses. A person has a new one with each sign-in.
+func (c Credential) Holder() string {
+	if c.IsSignIn() {
+		return "person " + c.Subject
+	}
+	return "credential " + c.ID
+}
+
 // Who is the name under which the holder's acts are logged.
 func (c Credential) Who() string {
 	if c.Name != "" {

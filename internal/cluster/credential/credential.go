@@ -10,6 +10,7 @@ import (
 	"encoding/hex"
 	"errors"
 	"fmt"
+	"regexp"
 	"slices"
 )
 
@@ -57,6 +58,14 @@ func NewToken() string {
 	var secret [32]byte
 	_, _ = rand.Read(secret[:]) // it never fails
 	return "cp_" + base64.RawURLEncoding.EncodeToString(secret[:])
+}
+
+// tokenText also finds a token that has been cut short, or whose underscore was escaped for a URL.
+var tokenText = regexp.MustCompile(`cp(?:_|%5[Ff])(?:[\w-]|%[0-9A-Fa-f]{2}){32,}`)
+
+// Redact replaces whatever looks like a token with its id.
+func Redact(text string) string {
+	return tokenText.ReplaceAllStringFunc(text, func(token string) string { return "(token " + hash(token)[:idDigits] + ")" })
 }
 
 // Of returns the credential that gives a token what is wanted.

@@ -1,19 +1,17 @@
 package credential
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
-	"errors"
 	"fmt"
 	"log/slog"
-	"strconv"
 	"sync"
 	"sync/atomic"
 	"time"
 
-	"github.com/nats-io/nats.go"
-
 	"coastpic/internal/cluster/log"
+	"coastpic/internal/cluster/pki"
 )
 
 // LogName names the replicated log of the credentials that were issued or revoked on the running cluster.
@@ -21,23 +19,33 @@ import (
 const LogName = "credentials"
 
 const (
-	keptRecords   = 250_000
-	ledgerSubject = "credential.ledger"
-	pollEvery     = 250 * time.Millisecond
-	appendWithin  = 2 * time.Second
+	keptRecords  = 250_000
+	pollEvery    = 250 * time.Millisecond
+	appendWithin = 2 * time.Second
+	// After an admission the log may be shorter, and never reach the barrier.
+	announceAgainAfter = 5 * time.Second
 )
 
 // Ledger keeps a node's Table in step with the cluster's. A node that holds the log follows it, and
-// any other asks those that do.
+// every node polls those that do.
 type Ledger struct {
 	*Table
 	dir  string
 	kept uint64 // records, and up to a tenth more
 	log  *log.Log
 
+	name      string
+	identity  *pki.Identity
+	witnesses int // how many nodes must vouch for a credential
+	rounds    rounds
+
 	restored []Credential  // from a backup, so the log may lack them
-	through  atomic.Uint64 // the table has every record up to this one
+	through  atomic.Uint64 // the table has every record of this node's replica up to this one; 0 without a replica
 	barrier  atomic.Uint64 // a record that this process appended; 0 until it has
+	ready    atomic.Bool   // the table has had every record up to the barrier
+
+	olderPeers   atomic.Bool   // an older program wrote the copy, and no signed poll has been answered since
+	olderThrough atomic.Uint64 // how far such a program has just said that the log goes
 
 	saving sync.Mutex
 	saved  uint64 // the table's edition in the copy
@@ -47,11 +55,13 @@ type Ledger struct {
 type snapshot struct {
 	Through     uint64       `json:"through"`
 	Credentials []Credential `json:"credentials"`
+	Polled      bool         `json:"polled,omitempty"` // in a copy: its cluster answers signed polls
 }
 
 // OpenLedger starts from the credentials that the cluster was set up with, and the copy in a node's data directory.
 func OpenLedger(dir string, first []Credential, logger *slog.Logger) *Ledger {
 	l := &Ledger{Table: NewTable(first), dir: dir, kept: keptRecords}
+	l.rounds.next, l.rounds.wanted = newRound(), make(chan struct{}, 1)
 	s, err := readCopy(dir)
 	if err != nil {
 		logger.Warn("the copy of the credentials cannot be read, and will be made again from the log", "error", err)
@@ -59,6 +69,7 @@ func OpenLedger(dir string, first []Credential, logger *slog.Logger) *Ledger {
 	if l.Enter(0, s.Credentials...); s.Through == 0 {
 		l.restored = s.Credentials
 	}
+	l.olderPeers.Store(s.Through != 0 && !s.Polled)
 	return l
 }
 
@@ -68,7 +79,16 @@ func (l *Ledger) Restored() bool { return len(l.restored) > 0 }
 // Join must come before Run and Record.
 func (l *Ledger) Join(logs *log.Log) error {
 	l.log = logs
-	if _, err := logs.Conn().Subscribe(ledgerSubject, l.offer); err != nil {
+	if _, err := logs.Conn().Subscribe(olderSubject, l.answerOlder); err != nil {
+		return fmt.Errorf("offering credentials to the other nodes: %w", err)
+	}
+	return nil
+}
+
+// Poll comes between Join and Run, and makes the ledger ask and answer the other nodes. The log is meant to have some replicas.
+func (l *Ledger) Poll(name string, identity *pki.Identity, replicas int) error {
+	l.name, l.identity, l.witnesses = name, identity, min(max(replicas, 1), 2)
+	if _, err := l.log.Conn().Subscribe(pollSubject, l.testify); err != nil {
 		return fmt.Errorf("offering credentials to the other nodes: %w", err)
 	}
 	return nil
@@ -77,21 +97,43 @@ func (l *Ledger) Join(logs *log.Log) error {
 // Ready says why the table cannot be trusted yet: until it has read past a record of its own,
 // it may lack a revocation.
 func (l *Ledger) Ready() error {
-	if barrier := l.barrier.Load(); barrier == 0 || l.through.Load() < barrier {
-		return errors.New("the node has not yet read which credentials are revoked")
+	if !l.ready.Load() {
+		return ErrUnsure
 	}
 	return nil
 }
 
+// reach notes that the table has every record up to one.
+func (l *Ledger) reach(through uint64) {
+	if barrier := l.barrier.Load(); barrier != 0 && through >= barrier {
+		l.ready.Store(true)
+	}
+}
+
 // Record makes a new or revoked credential durable. Other nodes know of it within a second.
+// It fails for a new one if an earlier record has revoked ctx's caller. Its token must then be shown to nobody.
 func (l *Ledger) Record(ctx context.Context, c Credential) error {
 	sequence, err := l.append(ctx, c)
 	if err != nil {
 		return fmt.Errorf("logging the credential: %w", err)
 	}
+	if caller := Caller(ctx); caller.ID != "" && !c.Revoked {
+		if err := l.confirmAt(ctx, caller, sequence); err != nil {
+			l.withdraw(ctx, c)
+			return err
+		}
+	}
 	l.Enter(sequence, c)
 	l.save()
 	return nil
+}
+
+// withdraw keeps a credential whose token nobody has from being listed as good.
+func (l *Ledger) withdraw(ctx context.Context, c Credential) {
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), appendWithin)
+	defer cancel()
+	c.Revoked = true
+	_, _ = l.append(ctx, c) // without its token it lets nobody in
 }
 
 func (l *Ledger) append(ctx context.Context, record any) (sequence uint64, err error) {
@@ -108,19 +150,24 @@ func (l *Ledger) Run(ctx context.Context, own func() Credential) {
 	defer running.Wait()
 	running.Go(func() {
 		var announced string
+		var announcedAt time.Time
 		every(ctx, func() {
-			if key := own(); key.ID != announced && l.announce(ctx, key) == nil {
-				announced = key.ID
+			overdue := !l.ready.Load() && time.Since(announcedAt) > announceAgainAfter
+			if key := own(); (key.ID != announced || overdue) && l.announce(ctx, key) == nil {
+				announced, announcedAt = key.ID, time.Now()
 			}
 			l.save()
 			_ = l.trim(ctx) // the next round tries again
 		})
 	})
+	if l.identity != nil {
+		running.Go(func() { l.keepPolling(ctx) })
+	}
 	every(ctx, func() {
 		if first, last, err := l.log.Span(LogName); err == nil {
 			l.follow(ctx, first, last)
 		} else {
-			l.ask(ctx)
+			l.askOlder(ctx)
 		}
 	})
 }
@@ -141,11 +188,13 @@ func (l *Ledger) announce(ctx context.Context, key Credential) error {
 	ctx, cancel := context.WithTimeout(ctx, appendWithin)
 	defer cancel()
 	sequence, err := l.append(ctx, snapshot{Credentials: append([]Credential{key}, l.restored...)})
-	if err == nil {
-		l.restored = nil
-		l.barrier.CompareAndSwap(0, sequence)
+	if err != nil {
+		return err
 	}
-	return err
+	l.restored = nil
+	l.barrier.Store(min(sequence, cmp.Or(l.barrier.Load(), sequence)))
+	l.reach(l.through.Load())
+	return nil
 }
 
 // save waits for Ready, so that a restored copy is replaced only once the log has all of it.
@@ -153,7 +202,10 @@ func (l *Ledger) save() {
 	l.saving.Lock()
 	defer l.saving.Unlock()
 	edition := l.edition.Load()
-	if edition != l.saved && l.Ready() == nil && writeCopy(l.dir, snapshot{l.through.Load(), l.since(0)}) == nil {
+	if edition == l.saved || l.Ready() != nil {
+		return
+	}
+	if writeCopy(l.dir, snapshot{Through: l.barrier.Load(), Credentials: l.since(0), Polled: !l.olderPeers.Load()}) == nil {
 		l.saved = edition
 	}
 }
@@ -173,9 +225,11 @@ func (l *Ledger) trim(ctx context.Context) error {
 	return l.log.Trim(ctx, LogName, through+1-l.kept)
 }
 
-// follow returns when it must be begun again. What stands for any trimmed records is no later than last.
+// follow returns when it must be begun again, and then from the start: after an admission, the same sequences hold other records.
+// What stands for any trimmed records is no later than last.
 func (l *Ledger) follow(ctx context.Context, first, last uint64) {
-	_ = l.log.Follow(ctx, LogName, max(first, l.through.Load()+1), func(entry log.Entry) error {
+	defer l.through.Store(0)
+	_ = l.log.Follow(ctx, LogName, first, func(entry log.Entry) error {
 		var record struct {
 			Credential
 			snapshot
@@ -185,31 +239,8 @@ func (l *Ledger) follow(ctx context.Context, first, last uint64) {
 		}
 		if entry.Sequence >= last {
 			l.through.Store(entry.Sequence)
+			l.reach(entry.Sequence)
 		}
 		return nil
 	})
-}
-
-func (l *Ledger) ask(ctx context.Context) {
-	ctx, cancel := context.WithTimeout(ctx, 2*pollEvery)
-	defer cancel()
-	reply, err := l.log.Conn().RequestWithContext(ctx, ledgerSubject, strconv.AppendUint(nil, l.through.Load(), 10))
-	var s snapshot
-	if err != nil || json.Unmarshal(reply.Data, &s) != nil {
-		return // nobody has news
-	}
-	l.Enter(s.Through, s.Credentials...)
-	l.through.Store(s.Through)
-}
-
-// offer answers a node that has read less than this one.
-func (l *Ledger) offer(question *nats.Msg) {
-	theirs, err := strconv.ParseUint(string(question.Data), 10, 64)
-	through := l.through.Load()
-	if err != nil || through <= theirs || !l.log.Holds(LogName) {
-		return
-	}
-	if text, err := json.Marshal(snapshot{through, l.since(theirs)}); err == nil {
-		_ = question.Respond(text) // it asks again
-	}
 }

@@ -92,7 +92,7 @@ func TestARevocationOutlastsARestoreAndThenAnEmptyDisk(t *testing.T) {
 func TestADamagedCopyStopsABackupAndNoNode(t *testing.T) {
 	t.Parallel()
 	dir := t.TempDir()
-	must(t, writeCopy(dir, snapshot{1, []Credential{Issue(Credential{Role: Console}, 1).Credential}}))
+	must(t, writeCopy(dir, snapshot{Through: 1, Credentials: []Credential{Issue(Credential{Role: Console}, 1).Credential}}))
 	packed, err := os.ReadFile(filepath.Join(dir, CopyFile))
 	must(t, err)
 	packed[len(packed)/2] ^= 1

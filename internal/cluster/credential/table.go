@@ -17,7 +17,7 @@ import (
 type Table struct {
 	mu      sync.RWMutex
 	byKey   map[string]*entry
-	sweptMs int64 // sign-ins that had expired by then have been forgotten
+	sweptMs int64 // when expired sign-ins were last forgotten
 
 	edition atomic.Uint64 // rises with each change
 }
@@ -31,7 +31,11 @@ type entry struct {
 
 const sweepEvery = time.Hour
 
-var errUnknown = errors.New("the token is unknown or revoked: ask the administrator for a new one")
+var (
+	// ErrUnknown is for a token that the table has never had, though another node's may.
+	ErrUnknown = errors.New("the token is unknown or revoked: ask the administrator for a new one")
+	errRevoked = errors.New(ErrUnknown.Error())
+)
 
 // NewTable returns a table of the credentials that the cluster was set up with.
 func NewTable(first []Credential) *Table {
@@ -45,7 +49,7 @@ func (t *Table) Enter(sequence uint64, credentials ...Credential) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	for _, c := range credentials {
-		if c.SHA256 != "" && !c.lapsed(t.sweptMs) {
+		if c.SHA256 != "" {
 			t.enter(sequence, c)
 		}
 	}
@@ -53,6 +57,9 @@ func (t *Table) Enter(sequence uint64, credentials ...Credential) {
 
 func (t *Table) enter(sequence uint64, c Credential) {
 	e := t.byKey[c.key()]
+	if e == nil || c.Revoked && !e.Revoked {
+		t.edition.Add(1)
+	}
 	if e == nil {
 		e = &entry{Credential: c}
 		e.valid, e.revoke = context.WithCancel(context.Background())
@@ -63,10 +70,10 @@ func (t *Table) enter(sequence uint64, c Credential) {
 		e.Revoked = true
 		e.revoke()
 	}
-	if c.IssuedMs > t.sweptMs+sweepEvery.Milliseconds() {
-		t.sweep(c.IssuedMs)
+	// A credential from a time when the clocks were ahead must not make the good ones look old.
+	if nowMs := min(c.IssuedMs, time.Now().UnixMilli()); nowMs > t.sweptMs+sweepEvery.Milliseconds() {
+		t.sweep(nowMs)
 	}
-	t.edition.Add(1)
 }
 
 func (c Credential) lapsed(nowMs int64) bool { return c.IsSignIn() && c.Expired(nowMs) }
@@ -85,9 +92,9 @@ func (t *Table) Identify(token string, nowMs int64) (c Credential, valid context
 	defer t.mu.RUnlock()
 	switch e := t.byKey[sum[:idDigits]]; {
 	case e == nil, e.SHA256 != sum, e.Role == Node:
-		return c, nil, errUnknown
+		return c, nil, ErrUnknown
 	case e.Revoked:
-		return e.Credential, nil, errUnknown
+		return e.Credential, nil, errRevoked
 	case e.Expired(nowMs):
 		return e.Credential, nil, fmt.Errorf("the token expired at %s: sign in again, or ask the administrator for a new one",
 			time.UnixMilli(e.ExpiresMs).UTC().Format(time.RFC3339))
@@ -104,12 +111,18 @@ func (t *Table) Revoked(c Credential) bool {
 	return e != nil && e.Revoked
 }
 
+func (t *Table) has(id string) bool {
+	t.mu.RLock()
+	defer t.mu.RUnlock()
+	return t.byKey[id] != nil
+}
+
 // List returns every credential, the revoked too, in order of role, site and age.
 func (t *Table) List() []Credential { return t.list(func(*entry) bool { return true }) }
 
-// since returns those that were issued or revoked from a record on. That leaves out the good tokens of set-up, which are each node's own.
+// since returns those that were issued or revoked from a record on.
 func (t *Table) since(sequence uint64) []Credential {
-	return t.list(func(e *entry) bool { return e.sequence >= sequence && (e.IssuedMs != 0 || e.Revoked) })
+	return t.list(func(e *entry) bool { return e.sequence >= sequence && e.shared() })
 }
 
 func (t *Table) list(wanted func(*entry) bool) []Credential {

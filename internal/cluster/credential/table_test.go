@@ -56,3 +56,29 @@ func TestOnlyExpiredSignInsAreForgotten(t *testing.T) {
 		t.Errorf("the table should hold the token and two sign-ins: %+v", all)
 	}
 }
+
+func TestASignInFromTheFutureCostsNoOther(t *testing.T) {
+	nowMs := time.Now().UnixMilli()
+	signIn := func(atMs int64) Issued {
+		return Issue(Credential{Role: Console, Subject: "17", ExpiresMs: atMs + dayMs}, atMs)
+	}
+	before, after := signIn(nowMs), signIn(nowMs)
+	table := NewTable([]Credential{before.Credential, signIn(nowMs + 30*dayMs).Credential, after.Credential})
+	for _, issued := range []Issued{before, after} {
+		if _, _, err := table.Identify(issued.Token, nowMs); err != nil {
+			t.Error(err)
+		}
+	}
+}
+
+func TestATokenIsRedactedAlsoWhenItIsCutShortOrEscaped(t *testing.T) {
+	issued := Issue(Credential{Role: Console}, 0)
+	if got := Redact("/v1/credentials/" + issued.Token + "?x"); got != "/v1/credentials/(token "+issued.ID+")?x" {
+		t.Error(got)
+	}
+	for _, text := range []string{issued.Token[:40], "Bearer%20" + strings.Replace(issued.Token, "_", "%5F", 1)} {
+		if got := Redact(text); strings.Contains(got, issued.Token[3:20]) {
+			t.Error(got)
+		}
+	}
+}

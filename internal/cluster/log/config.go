@@ -12,6 +12,9 @@ import (
 	"coastpic/internal/cluster/log/broker"
 )
 
+// DefaultReplicas survive the loss of any one.
+const DefaultReplicas = 3
+
 // Peer is a node and its two addresses, each host:port. A lone node needs neither.
 type Peer struct {
 	Name string
@@ -46,7 +49,7 @@ type Config struct {
 }
 
 func (c *Config) complete() error {
-	c.Replicas, c.Logger = cmp.Or(c.Replicas, 3), cmp.Or(c.Logger, slog.Default())
+	c.Replicas, c.Logger = cmp.Or(c.Replicas, DefaultReplicas), cmp.Or(c.Logger, slog.Default())
 	if c.WallClock == nil {
 		c.WallClock = time.Now
 	}

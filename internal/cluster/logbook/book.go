@@ -13,7 +13,7 @@ import (
 	"coastpic/internal/sleep"
 )
 
-// The log is of a fixed length, so whoever could fill it could erase what they had done. So each credential has a ration for
+// The log is of a fixed length, so whoever could fill it could erase what they had done. So each holder has a ration for
 // each kind of entry, and all strangers share one. What is beyond it is counted, and entered as one when the ration allows.
 const (
 	rationEvery    = time.Minute
@@ -49,8 +49,8 @@ type draft struct {
 }
 
 type source struct {
-	kind       Kind
-	credential string
+	kind   Kind
+	holder string
 }
 
 type ration struct {
@@ -68,7 +68,7 @@ func (b *Book) note(e Entry) <-chan struct{} {
 	e.TimeMs, e.Node, e.Count = b.log.NowMs(), b.node, 1
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	r := b.rationOf(source{e.Kind, e.Credential})
+	r := b.rationOf(source{e.Kind, e.holder})
 	if r.beyond.Count > 0 {
 		r.beyond.Count, r.beyond.UntilMs = r.beyond.Count+1, e.TimeMs
 		return nil

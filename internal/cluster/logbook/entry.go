@@ -33,19 +33,25 @@ type Entry struct {
 	Detail     string `json:"detail,omitempty"`
 	Count      int    `json:"count"`
 	UntilMs    int64  `json:"until_ms,omitempty"` // of the last, if there were several
+
+	holder string // whose ration it takes
 }
 
 // textBytes bounds each text that a client chooses.
 const textBytes = 400
 
-func clip(text string) string { return strings.ToValidUTF8(text[:min(len(text), textBytes)], "") }
+// clip also takes out any token that was sent by mistake.
+func clip(text string) string {
+	text = credential.Redact(text)
+	return strings.ToValidUTF8(text[:min(len(text), textBytes)], "")
+}
 
 type entryKey struct{}
 
 // Attribute says whose a request is. Like Describe, it must come before the answer.
 func Attribute(request context.Context, c credential.Credential) {
 	if e, watched := request.Value(entryKey{}).(*Entry); watched && c.ID != "" {
-		e.Who, e.Credential = c.Who(), c.ID
+		e.Who, e.Credential, e.holder = c.Who(), c.ID, c.Holder()
 	}
 }
 

@@ -79,6 +79,6 @@ type opening struct {
 
 func (o *opening) Read(b []byte) (int, error) {
 	n, err := o.ReadCloser.Read(b)
-	o.kept = append(o.kept, b[:min(n, textBytes-len(o.kept))]...)
+	o.kept = append(o.kept, b[:min(n, 2*textBytes-len(o.kept))]...) // more than is entered, so that no token is cut in two
 	return n, err
 }

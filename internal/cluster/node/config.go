@@ -16,6 +16,7 @@ import (
 
 	"coastpic/internal/cluster/archive"
 	"coastpic/internal/cluster/gateway"
+	"coastpic/internal/cluster/log"
 	"coastpic/internal/cluster/signin"
 )
 
@@ -98,6 +99,12 @@ func ReadConfig(path string) (Config, error) {
 		}
 	}
 	return c, nil
+}
+
+// replicas is how many each log has, once all the configured nodes have joined.
+func (c Config) replicas() int {
+	holders := slices.DeleteFunc(slices.Clone(c.Nodes), func(m Member) bool { return m.Log == "" })
+	return min(len(holders), cmp.Or(c.Replicas, log.DefaultReplicas))
 }
 
 // Check says what is wrong with the configuration, if anything.

@@ -2,23 +2,30 @@ package node
 
 import (
 	"cmp"
-	"container/list"
 	"context"
 	"crypto/tls"
+	"math"
 	"net"
 	"net/http"
 	"sync"
+	"syscall"
+
+	"coastpic/internal/cluster/credential"
+	"coastpic/internal/cluster/share"
 )
 
-// A whole operations centre may come from one address.
 const (
+	// A whole operations centre may come from one address.
 	defaultConnectionsPerAddress = 16_384
 	defaultConnections           = 49_152
+	// An honest client shows its token within a round trip or two, so a whole coast that connects at once needs far fewer.
+	mostStrangers = 2048
+	// spareFiles are for the logs, the history and the other nodes. A process that may open few keeps half of them.
+	spareFiles = 8192
 )
 
-// connections keeps the server's connections within the limits. Refusing the newest would let anyone
-// shut everyone out, by opening connections and doing nothing. So room is made by closing the oldest
-// that has never shown a good token, which is the newcomer only if there is no other.
+// connections keeps the server's connections within the limits. Each is charged to the holder of the last good token
+// that it has shown. Until then, and once that is revoked, it is a stranger's, and is charged to its address.
 type connections struct {
 	limits Limits
 
@@ -29,99 +36,168 @@ type connections struct {
 }
 
 // pool is the connections that share a limit.
-type pool struct {
-	count     int
-	anonymous list.List // of net.Conn, oldest first
-}
+type pool struct{ strangers, known share.Account[*connection] }
 
 type connection struct {
+	net.Conn
+	owner   *connections
 	address string
-	places  map[*pool]*list.Element // where it stands among the anonymous; empty once it has shown a token
+
+	holder  string // empty for a stranger
+	claims  []*share.Claim[*connection]
+	unwatch func() bool // stops waiting for the token's revocation
 }
 
-type vouchKey struct{}
+type connectionKey struct{}
 
 func newConnections(limits Limits) *connections {
+	limits.Connections = cmp.Or(limits.Connections, defaultConnections)
+	limits.ConnectionsPerAddress = cmp.Or(limits.ConnectionsPerAddress, defaultConnectionsPerAddress)
 	return &connections{limits: limits, open: map[net.Conn]*connection{}, byAddress: map[string]*pool{}}
+}
+
+// fitOpenFiles lowers the limit to what this process can afford, and reports whether it had to.
+func (c *connections) fitOpenFiles() (lowered bool) {
+	var limit syscall.Rlimit
+	if syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit) != nil {
+		return false
+	}
+	files := int(min(limit.Cur, math.MaxInt32))
+	affordable := max(files-spareFiles, files/2)
+	lowered = affordable < c.limits.Connections
+	c.limits.Connections = min(c.limits.Connections, affordable)
+	return lowered
 }
 
 // attach makes a server's connections count.
 func (c *connections) attach(server *http.Server) {
 	server.ConnContext = func(ctx context.Context, conn net.Conn) context.Context {
-		c.add(conn)
-		return context.WithValue(ctx, vouchKey{}, sync.OnceFunc(func() { c.keep(conn) }))
+		return context.WithValue(ctx, connectionKey{}, c.add(conn))
 	}
-	server.ConnState = func(conn net.Conn, state http.ConnState) {
-		if state == http.StateClosed || state == http.StateHijacked {
-			c.mu.Lock()
-			defer c.mu.Unlock()
-			c.remove(conn)
+	server.ConnState = c.noteState
+}
+
+func (c *connections) add(conn net.Conn) *connection {
+	added := &connection{Conn: conn, owner: c, address: share.Address(conn.RemoteAddr().String())}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	own := cmp.Or(c.byAddress[added.address], &pool{})
+	c.open[conn], c.byAddress[added.address] = added, own
+	c.charge(added, "")
+	if own.count() > c.limits.ConnectionsPerAddress {
+		c.close(own.dispensable())
+	}
+	if c.all.count() > c.limits.Connections {
+		c.close(c.all.dispensable())
+	}
+	if c.all.strangers.Total() > mostStrangers {
+		oldest, _ := c.all.strangers.Greatest()
+		c.close(oldest)
+	}
+	return added
+}
+
+func (p *pool) count() int { return p.strangers.Total() + p.known.Total() }
+
+// dispensable returns the connection to close. Strangers pay first, but every newcomer is one, so they keep an
+// eighth of the pool against a holder that has several.
+func (p *pool) dispensable() *connection {
+	known, held := p.known.Greatest()
+	if held > 1 && p.strangers.Total() <= max(1, p.count()/8) {
+		return known
+	}
+	stranger, _ := p.strangers.Greatest()
+	return stranger
+}
+
+func (c *connections) noteState(conn net.Conn, state http.ConnState) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	noted := c.open[conn]
+	if noted == nil {
+		return // it was closed to make room
+	}
+	if state == http.StateClosed || state == http.StateHijacked {
+		c.forget(noted)
+		return
+	}
+	for _, claim := range noted.claims {
+		if state == http.StateIdle {
+			claim.Offer()
+		} else if noted.holder != "" {
+			claim.Keep()
 		}
 	}
 }
 
-// vouchFor notes that a request's connection has shown a good token.
+// vouchFor charges a request's connection to the holder of the good token that it bears.
 func vouchFor(r *http.Request) {
-	if vouch, ok := r.Context().Value(vouchKey{}).(func()); ok {
-		vouch()
-	}
-}
-
-func (c *connections) add(conn net.Conn) {
-	address, _, _ := net.SplitHostPort(conn.RemoteAddr().String())
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	own := cmp.Or(c.byAddress[address], &pool{})
-	c.byAddress[address] = own
-	c.open[conn] = &connection{address, map[*pool]*list.Element{own: own.add(conn), &c.all: c.all.add(conn)}}
-	c.trim(own, cmp.Or(c.limits.ConnectionsPerAddress, defaultConnectionsPerAddress))
-	c.trim(&c.all, cmp.Or(c.limits.Connections, defaultConnections))
-}
-
-func (p *pool) add(conn net.Conn) *list.Element {
-	p.count++
-	return p.anonymous.PushBack(conn)
-}
-
-// trim relies on the pool having been within its limit before its newest connection, which is anonymous.
-func (c *connections) trim(p *pool, limit int) {
-	if p.count <= limit {
+	conn, counted := r.Context().Value(connectionKey{}).(*connection)
+	if !counted {
 		return
 	}
-	oldest := p.anonymous.Front().Value.(net.Conn)
-	c.remove(oldest)
-	if secure, ok := oldest.(*tls.Conn); ok {
-		oldest = secure.NetConn() // a polite goodbye could wait for a peer that does not read
-	}
-	_ = oldest.Close()
-}
-
-func (c *connections) keep(conn net.Conn) {
+	c, holder := conn.owner, credential.Caller(r.Context()).Holder()
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if known := c.open[conn]; known != nil {
-		known.leaveAnonymous()
+	if c.open[conn.Conn] == nil || conn.holder == holder {
+		return
+	}
+	c.charge(conn, holder)
+	conn.unwatch = context.AfterFunc(validOf(r.Context()), func() {
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		if c.open[conn.Conn] != nil {
+			c.charge(conn, "") // to close it would cut off the others behind a proxy
+		}
+	})
+}
+
+func (c *connections) charge(conn *connection, holder string) {
+	conn.release()
+	conn.holder = holder
+	for _, p := range []*pool{&c.all, c.byAddress[conn.address]} {
+		if holder == "" {
+			conn.claims = append(conn.claims, p.strangers.Claim(conn.address, conn, 1))
+		} else {
+			conn.claims = append(conn.claims, p.known.Claim(holder, conn, 1))
+		}
 	}
 }
 
-func (c *connections) remove(conn net.Conn) {
-	known := c.open[conn]
-	if known == nil {
-		return // it was closed to make room
+func (c *connection) release() {
+	for _, claim := range c.claims {
+		claim.Release()
 	}
-	known.leaveAnonymous()
-	delete(c.open, conn)
-	c.all.count--
-	own := c.byAddress[known.address]
-	own.count--
-	if own.count == 0 {
-		delete(c.byAddress, known.address)
+	if c.unwatch != nil {
+		c.unwatch()
+	}
+	c.claims, c.unwatch = nil, nil
+}
+
+func (c *connections) forget(conn *connection) {
+	conn.release()
+	delete(c.open, conn.Conn)
+	if c.byAddress[conn.address].count() == 0 {
+		delete(c.byAddress, conn.address)
 	}
 }
 
-func (c *connection) leaveAnonymous() {
-	for p, place := range c.places {
-		p.anonymous.Remove(place)
+func (c *connections) close(conn *connection) {
+	c.forget(conn)
+	socket := conn.Conn
+	if secure, ok := socket.(*tls.Conn); ok {
+		socket = secure.NetConn() // a polite goodbye could wait for a peer that does not read
 	}
-	c.places = nil
+	_ = socket.Close()
+}
+
+// hangUp closes a request's connection. Nothing less is sure to end a write to a client that does not read.
+func hangUp(request context.Context) {
+	if conn, counted := request.Value(connectionKey{}).(*connection); counted {
+		conn.owner.mu.Lock()
+		defer conn.owner.mu.Unlock()
+		if conn.owner.open[conn.Conn] != nil {
+			conn.owner.close(conn)
+		}
+	}
 }

@@ -74,10 +74,14 @@ func describe(c credential.Credential) string {
 }
 
 func (n *node) revokeCredential(w http.ResponseWriter, r *http.Request) {
+	if err := n.ledger.AwaitID(r.Context(), r.PathValue("id")); err != nil {
+		refuseCaller(w, err)
+		return
+	}
 	all := n.ledger.List()
 	i := slices.IndexFunc(all, func(c credential.Credential) bool { return c.ID == r.PathValue("id") })
 	if i < 0 {
-		answer.Errorf(w, http.StatusNotFound, "there is no credential %.40q: `coastpic credential list` shows their ids", r.PathValue("id"))
+		answer.Errorf(w, http.StatusNotFound, "there is no credential %.40q: `coastpic credential list` shows their ids", credential.Redact(r.PathValue("id")))
 		return
 	}
 	c, nowMs := all[i], n.log.NowMs()
@@ -104,7 +108,11 @@ func (n *node) revoke(w http.ResponseWriter, r *http.Request, c credential.Crede
 
 // record makes a change durable. If it cannot, it answers the request.
 func (n *node) record(w http.ResponseWriter, r *http.Request, c credential.Credential) bool {
-	ctx, cancel := context.WithTimeout(r.Context(), credentialWithin)
+	ctx := r.Context()
+	if c.ID == credential.Caller(ctx).ID { // its own revocation ends the request
+		ctx = context.WithoutCancel(ctx)
+	}
+	ctx, cancel := context.WithTimeout(ctx, credentialWithin)
 	defer cancel()
 	if err := n.ledger.Record(ctx, c); err != nil {
 		answer.Errorf(w, http.StatusServiceUnavailable, "%v: try again when a majority of the nodes is up", err)

@@ -15,7 +15,7 @@ import (
 )
 
 func (n *node) deskRoutes(g *guard, routes map[string]http.HandlerFunc) {
-	d := desk.New(deskNode{n}, n.layout)
+	d := desk.New(deskNode{n, new(turns)}, n.layout)
 	for pattern, handler := range d.Reads() {
 		routes[pattern] = g.console(handler)
 	}
@@ -25,7 +25,10 @@ func (n *node) deskRoutes(g *guard, routes map[string]http.HandlerFunc) {
 }
 
 // deskNode is the node as its desk sees it.
-type deskNode struct{ *node }
+type deskNode struct {
+	*node
+	searches *turns
+}
 
 func (n deskNode) Watched(ctx context.Context, index int, sure bool) (*sector.Cut, error) {
 	return n.replicas.Watched(ctx, index, sure)
@@ -46,6 +49,11 @@ func (n deskNode) Past(ctx context.Context, index int, timeMs int64) (*sector.Cu
 }
 
 func (n deskNode) Sightings(ctx context.Context, index int, q trail.Question) ([]trail.Sighting, error) {
+	done, err := n.searches.take(ctx)
+	if err != nil {
+		return nil, err
+	}
+	defer done()
 	return n.history.Sector(index).Sightings(ctx, q)
 }
 

@@ -17,8 +17,6 @@ const (
 	// evidenceSettlesMs ago, every replica that may answer has all that was logged.
 	evidenceSettlesMs = 3000
 	evidenceAtOnce    = 2 * exportsPerHolder
-	// A reader that takes nothing for this long loses its turn.
-	evidenceStallsAfter = 30 * time.Second
 )
 
 func (n *node) exportEvidence() http.HandlerFunc {
@@ -41,7 +39,7 @@ func (n *node) exportEvidence() http.HandlerFunc {
 		own := func(ctx context.Context, path string) (*http.Response, error) {
 			return n.getAs(ctx, r, n.config.url().String()+path)
 		}
-		if err := evidence.Write(r.Context(), steadyWriter{w}, own, request); err != nil {
+		if err := evidence.Write(r.Context(), w, own, request); err != nil {
 			n.logger.Warn("an export of evidence failed", "error", err)
 			panic(http.ErrAbortHandler) // so that half a file is not taken for a whole one
 		}
@@ -69,14 +67,4 @@ func (n *node) keys() (keys []evidence.Key) {
 		}
 	}
 	return keys
-}
-
-type steadyWriter struct{ http.ResponseWriter }
-
-func (s steadyWriter) Write(b []byte) (int, error) {
-	control := http.NewResponseController(s.ResponseWriter)
-	_ = control.SetWriteDeadline(time.Now().Add(evidenceStallsAfter)) // every server here supports it
-	n, err := s.ResponseWriter.Write(b)
-	_ = control.SetWriteDeadline(time.Time{}) // the next part may take longer than that to make
-	return n, err
 }

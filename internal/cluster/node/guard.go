@@ -1,13 +1,15 @@
 package node
 
 import (
+	"bytes"
 	"cmp"
 	"context"
+	"errors"
+	"io"
 	"net/http"
 	"slices"
 	"strings"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -15,6 +17,7 @@ import (
 	"coastpic/internal/cluster/answer"
 	"coastpic/internal/cluster/credential"
 	"coastpic/internal/cluster/logbook"
+	"coastpic/internal/cluster/share"
 )
 
 // Thousands of consoles may share one credential, each with a stream and a few requests.
@@ -24,86 +27,142 @@ const (
 	readBurstSeconds      = 3
 )
 
+// writeBytes is more than any route but the scans' takes.
+const writeBytes = 1 << 20
+
 // guard lets a request through only with a credential that allows it.
 type guard struct {
-	ledger  *credential.Ledger
-	nowMs   func() int64 // the cluster's time, so that one wrong clock expires nothing
-	limits  Limits
-	readers sync.Map // of *reader, by credential id
+	ledger *credential.Ledger
+	nowMs  func() int64 // the cluster's time, so that one wrong clock expires nothing
+	atOnce int
+	reads  *share.Rations
+
+	mu   sync.Mutex
+	open map[string]int // requests, by holder; none is 0
 }
 
-// reader is one credential's share of a node's reading.
-type reader struct {
-	open   atomic.Int64
-	budget *rate.Limiter
+func (n *node) guard() *guard {
+	limits := n.config.Limits
+	perSecond := cmp.Or(limits.ReadsPerSecond, defaultReadsPerSecond)
+	return &guard{
+		ledger: n.ledger, nowMs: n.log.NowMs, atOnce: cmp.Or(limits.ReadsAtOnce, defaultReadsAtOnce),
+		reads: share.NewRations(rate.Limit(perSecond), readBurstSeconds*perSecond), open: map[string]int{},
+	}
 }
 
-// admit returns the request's credential if it has one of the roles. Otherwise it answers the request.
-func (g *guard) admit(w http.ResponseWriter, r *http.Request, roles ...credential.Role) (c credential.Credential, valid context.Context, ok bool) {
+type validKey struct{}
+
+// validOf returns a context that ends when an admitted request's token is revoked.
+func validOf(request context.Context) context.Context {
+	if valid, admitted := request.Value(validKey{}).(context.Context); admitted {
+		return valid
+	}
+	return context.Background()
+}
+
+func bearerToken(r *http.Request) (token string, given bool) {
 	scheme, token, _ := strings.Cut(r.Header.Get("Authorization"), " ")
-	if !strings.EqualFold(scheme, "Bearer") {
+	return strings.TrimSpace(token), strings.EqualFold(scheme, "Bearer")
+}
+
+// identify returns the request with its caller, to whom it and its connection are charged from now on.
+// If the token is no good, it still says whose that was.
+func (g *guard) identify(r *http.Request, token string) (*http.Request, credential.Credential, error) {
+	c, valid, err := g.ledger.Identify(token, g.nowMs())
+	if err == nil && credential.Caller(r.Context()).ID == "" {
+		r = r.WithContext(context.WithValue(credential.WithCaller(r.Context(), c), validKey{}, valid))
+		vouchFor(r)
+		chargeToCaller(r)
+	}
+	return r, c, err
+}
+
+// recognise comes before all else, so that a request which waits for the node to be ready is not charged as a stranger's.
+func (g *guard) recognise(next http.Handler) http.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) {
+		if token, given := bearerToken(r); given {
+			r, _, _ = g.identify(r, token) // admit judges it
+		}
+		next.ServeHTTP(w, r)
+	}
+}
+
+// admit returns the request with its caller, if that has one of the roles. Otherwise it answers the request.
+func (g *guard) admit(w http.ResponseWriter, r *http.Request, roles ...credential.Role) (_ *http.Request, ok bool) {
+	token, given := bearerToken(r)
+	if !given {
 		w.Header().Set("WWW-Authenticate", "Bearer")
 		answer.Errorf(w, http.StatusUnauthorized, "send your token in the header Authorization: Bearer TOKEN")
-		return c, nil, false
+		return r, false
 	}
-	if err := g.ledger.Ready(); err != nil {
-		answer.Errorf(w, http.StatusServiceUnavailable, "%v: try again, or another node. If it lasts, /readyz says why", err)
-		return c, nil, false
+	r, c, err := g.identify(r, token)
+	if errors.Is(err, credential.ErrUnknown) {
+		if err = g.ledger.AwaitNews(r.Context(), token); err == nil {
+			r, c, err = g.identify(r, token)
+		}
 	}
-	c, valid, err := g.ledger.Identify(strings.TrimSpace(token), g.nowMs())
-	logbook.Attribute(r.Context(), c)
+	if logbook.Attribute(r.Context(), c); err == nil {
+		err = g.ledger.Honour(r.Context(), c)
+	}
 	if err != nil {
-		w.Header().Set("WWW-Authenticate", `Bearer error="invalid_token"`)
-		answer.Errorf(w, http.StatusUnauthorized, "%v", err)
-		return c, nil, false
+		refuseCaller(w, cmp.Or(g.ledger.Ready(), err))
+		return r, false
 	}
-	vouchFor(r)
 	if ok = slices.Contains(roles, c.Role); !ok {
 		answer.Errorf(w, http.StatusForbidden, "this token's role is %s, and the request needs the role %s", c.Role, roles[0])
 	}
-	return c, valid, ok
+	return r, ok
+}
+
+// refuseCaller answers 401 only where every node would.
+func refuseCaller(w http.ResponseWriter, err error) {
+	if errors.Is(err, credential.ErrUnsure) {
+		answer.Errorf(w, http.StatusServiceUnavailable, "%v: try again, or another node. If it lasts, /readyz says why", err)
+		return
+	}
+	w.Header().Set("WWW-Authenticate", `Bearer error="invalid_token"`)
+	answer.Errorf(w, http.StatusUnauthorized, "%v", err)
 }
 
 // site guards the one thing that a site may do. Its limits are the gateway's.
 func (g *guard) site(next func(w http.ResponseWriter, r *http.Request, site string)) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
-		if c, _, ok := g.admit(w, r, credential.Site); ok {
-			next(w, r, c.Site)
+		if r, ok := g.admit(w, r, credential.Site); ok {
+			next(w, r, credential.Caller(r.Context()).Site)
 		}
 	}
 }
 
-func (g *guard) admin(next http.HandlerFunc) http.HandlerFunc { return g.only(next, credential.Admin) }
+func (g *guard) admin(next http.HandlerFunc) http.HandlerFunc {
+	return g.only(g.confirmed(next), credential.Admin)
+}
 
 // operator guards what people do to the picture.
 func (g *guard) operator(next http.HandlerFunc) http.HandlerFunc {
-	return g.only(next, credential.Operator, credential.Admin)
+	return g.only(g.confirmed(next), credential.Operator, credential.Admin)
 }
 
+// console guards reading.
+func (g *guard) console(next http.HandlerFunc) http.HandlerFunc {
+	return g.only(next, credential.Console, credential.Operator, credential.Admin)
+}
+
+// only lets some roles through. A request, such as a stream, ends when its credential is revoked, or expires.
 func (g *guard) only(next http.HandlerFunc, roles ...credential.Role) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
-		if c, _, ok := g.admit(w, r, roles...); ok {
-			next(w, r.WithContext(credential.WithCaller(r.Context(), c)))
-		}
-	}
-}
-
-// console guards reading. A stream ends when its credential is revoked, or expires.
-func (g *guard) console(next http.HandlerFunc) http.HandlerFunc {
-	return func(w http.ResponseWriter, r *http.Request) {
-		c, valid, ok := g.admit(w, r, credential.Console, credential.Operator, credential.Admin)
+		r, ok := g.admit(w, r, roles...)
 		if !ok {
 			return
 		}
-		share := g.reader(c.ID)
-		defer share.open.Add(-1)
-		if share.open.Add(1) > int64(cmp.Or(g.limits.ReadsAtOnce, defaultReadsAtOnce)) || !share.budget.Allow() {
+		c := credential.Caller(r.Context())
+		defer g.count(c.Holder(), -1)
+		if g.count(c.Holder(), 1) > g.atOnce || !g.reads.Allow(c.Holder()) {
 			answer.Errorf(w, http.StatusTooManyRequests, "this credential has too many requests at this node: slow down, or use another node")
 			return
 		}
-		ctx, cancel := context.WithCancel(credential.WithCaller(r.Context(), c))
+		ctx, cancel := context.WithCancel(r.Context())
 		defer cancel()
-		defer context.AfterFunc(valid, cancel)()
+		defer context.AfterFunc(validOf(ctx), cancel)()
 		if c.ExpiresMs != 0 {
 			defer time.AfterFunc(time.UnixMilli(c.ExpiresMs).Sub(time.UnixMilli(g.nowMs())), cancel).Stop()
 		}
@@ -111,11 +170,33 @@ func (g *guard) console(next http.HandlerFunc) http.HandlerFunc {
 	}
 }
 
-func (g *guard) reader(id string) *reader {
-	share, known := g.readers.Load(id)
-	if !known {
-		perSecond := cmp.Or(g.limits.ReadsPerSecond, defaultReadsPerSecond)
-		share, _ = g.readers.LoadOrStore(id, &reader{budget: rate.NewLimiter(rate.Limit(perSecond), readBurstSeconds*perSecond)})
+// confirmed judges a write again once its body has come, and by what the other nodes know.
+func (g *guard) confirmed(next http.HandlerFunc) http.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) {
+		if r.Method == http.MethodGet || r.Method == http.MethodHead {
+			next(w, r)
+			return
+		}
+		body, err := io.ReadAll(http.MaxBytesReader(w, r.Body, writeBytes))
+		if err != nil {
+			answer.Errorf(w, http.StatusBadRequest, "reading the request: %v", err)
+			return
+		}
+		if err := g.ledger.Confirm(context.WithoutCancel(r.Context()), credential.Caller(r.Context())); err != nil {
+			refuseCaller(w, err)
+			return
+		}
+		r.Body = io.NopCloser(bytes.NewReader(body))
+		next(w, r)
 	}
-	return share.(*reader)
+}
+
+func (g *guard) count(holder string, change int) (open int) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	open = g.open[holder] + change
+	if g.open[holder] = open; open == 0 {
+		delete(g.open, holder)
+	}
+	return open
 }

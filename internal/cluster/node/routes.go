@@ -13,7 +13,7 @@ import (
 
 // routes returns the whole HTTP interface, by pattern. api/openapi.yaml describes each route.
 func (n *node) routes() map[string]http.HandlerFunc {
-	g := &guard{ledger: n.ledger, nowMs: n.log.NowMs, limits: n.config.Limits}
+	g := n.guard()
 	routes := map[string]http.HandlerFunc{
 		"POST /v1/scans": g.site(n.gateway.Post),
 
@@ -33,7 +33,7 @@ func (n *node) routes() map[string]http.HandlerFunc {
 		"GET /v1/evidence": g.console(inTurn(n.exportEvidence())),
 
 		"GET /v1/sign-in":             n.withProvider(n.beginSignIn),
-		"POST /v1/sign-in":            n.withProvider(n.finishSignIn),
+		"POST /v1/sign-in":            n.withProvider(n.finishSignIn()),
 		"DELETE /v1/sign-in":          g.console(n.signOut),
 		"GET /v1/me":                  g.console(me),
 		"GET /v1/credentials":         g.admin(n.listCredentials),

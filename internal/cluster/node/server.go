@@ -14,20 +14,26 @@ const (
 	bodyWithin    = 20 * time.Second
 	idleFor       = 2 * time.Minute
 	headerBytes   = 64 << 10
+	frameBytes    = 16 << 10 // a connection keeps a buffer for the largest that it has been sent
 	drainWithin   = 2 * time.Second
 )
 
 func (n *node) serveHTTP(ctx context.Context, listener net.Listener) error {
 	server := &http.Server{
-		Handler:           n.handler(),
+		Handler:           chargeExchanges(n.guard().recognise(n.handler()), newMemory(strangersBytes), newMemory(holdersBytes)),
 		TLSConfig:         rationHandshakes(n.public.Serving(), func() bool { return n.gateway.InStorm() || n.ledger.Ready() != nil }),
 		ReadHeaderTimeout: headersWithin,
 		IdleTimeout:       idleFor,
 		MaxHeaderBytes:    headerBytes,
+		HTTP2:             &http.HTTP2Config{MaxReadFrameSize: frameBytes, WriteByteTimeout: pieceWithin},
 		BaseContext:       func(net.Listener) context.Context { return ctx }, // which ends the streams
 		ErrorLog:          slog.NewLogLogger(n.logger.Handler(), slog.LevelDebug),
 	}
-	newConnections(n.config.Limits).attach(server)
+	connections := newConnections(n.config.Limits)
+	if connections.fitOpenFiles() {
+		n.logger.Warn("the limit on connections is lowered, since the process may open few files: raise `ulimit -n`", "connections", connections.limits.Connections)
+	}
+	connections.attach(server)
 	failed := make(chan error, 1)
 	go func() {
 		if n.config.secure() {

@@ -4,32 +4,37 @@ import (
 	"encoding/json"
 	"errors"
 	"net/http"
+	"time"
 
 	"golang.org/x/time/rate"
 
 	"coastpic/internal/cluster/answer"
 	"coastpic/internal/cluster/credential"
 	"coastpic/internal/cluster/logbook"
+	"coastpic/internal/cluster/share"
 	"coastpic/internal/cluster/signin"
 )
 
 const (
 	proofBytes = 16 << 10
-	// Anyone may ask, and each request is passed to the provider. A whole watch may change at once.
+	// Anyone may ask, and each request is passed to the provider. A whole watch may change at once, at one address.
 	signInsPerSecond = 50
 	signInsAtOnce    = 1000
+	// Each sign-in is a record, and the logbook keeps only so many. A whole watch may share one account.
+	personSignsInEvery  = time.Minute
+	personSignInsAtOnce = 500
 )
 
 // withProvider guards the two routes that need no token, since they are how a person gets one.
 func (n *node) withProvider(next http.HandlerFunc) http.HandlerFunc {
-	ration := rate.NewLimiter(signInsPerSecond, signInsAtOnce)
+	byAddress := share.NewRations(signInsPerSecond, signInsAtOnce)
 	return func(w http.ResponseWriter, r *http.Request) {
 		w.Header().Set("Cache-Control", "no-store")
 		switch {
 		case n.config.SignIn == nil:
 			answer.Errorf(w, http.StatusNotFound, "this cluster has no sign-in provider: use a token")
-		case !ration.Allow():
-			answer.Errorf(w, http.StatusTooManyRequests, "too many are signing in at this node: try again, or another node")
+		case !byAddress.Allow(share.Address(r.RemoteAddr)):
+			answer.Errorf(w, http.StatusTooManyRequests, "too many are signing in from this address: try again, or another node")
 		default:
 			next(w, r)
 		}
@@ -46,21 +51,28 @@ func (n *node) beginSignIn(w http.ResponseWriter, r *http.Request) {
 }
 
 // finishSignIn gives a person a credential that is logged like any other, so every node honours it.
-func (n *node) finishSignIn(w http.ResponseWriter, r *http.Request) {
-	var proof signin.Proof
-	if err := json.NewDecoder(http.MaxBytesReader(w, r.Body, proofBytes)).Decode(&proof); err != nil {
-		answer.Errorf(w, http.StatusBadRequest, "send code, code_verifier and redirect_uri as JSON: %v", err)
-		return
+func (n *node) finishSignIn() http.HandlerFunc {
+	byPerson := share.NewRations(rate.Every(personSignsInEvery), personSignInsAtOnce)
+	return func(w http.ResponseWriter, r *http.Request) {
+		var proof signin.Proof
+		if err := json.NewDecoder(http.MaxBytesReader(w, r.Body, proofBytes)).Decode(&proof); err != nil {
+			answer.Errorf(w, http.StatusBadRequest, "send code, code_verifier and redirect_uri as JSON: %v", err)
+			return
+		}
+		person, err := n.provider.Identify(r.Context(), proof)
+		if err != nil {
+			n.refuseSignIn(w, r, err)
+			return
+		}
+		if !byPerson.Allow(person.Holder()) {
+			answer.Errorf(w, http.StatusTooManyRequests, "this person has signed in too often: try again in a minute")
+			return
+		}
+		person.ExpiresMs = n.log.NowMs() + n.config.SignIn.Lifetime().Milliseconds()
+		issued := credential.Issue(person, n.log.NowMs())
+		logbook.Attribute(r.Context(), issued.Credential)
+		n.issue(w, r, issued)
 	}
-	person, err := n.provider.Identify(r.Context(), proof)
-	if err != nil {
-		n.refuseSignIn(w, r, err)
-		return
-	}
-	person.ExpiresMs = n.log.NowMs() + n.config.SignIn.Lifetime().Milliseconds()
-	issued := credential.Issue(person, n.log.NowMs())
-	logbook.Attribute(r.Context(), issued.Credential)
-	n.issue(w, r, issued)
 }
 
 func (n *node) refuseSignIn(w http.ResponseWriter, r *http.Request, err error) {

@@ -16,7 +16,6 @@ import (
 	"time"
 
 	"coastpic/api"
-	"coastpic/internal/known"
 )
 
 // keepAsking keeps some requests of one token open at each of some nodes, until stop is called or two minutes have passed.
@@ -56,7 +55,6 @@ func (s *secured) keepAsking(nodes []int, atOnce int, path, token string) (stop 
 // The viewer stays within its limits, of 16,384 open requests and 10,000 a second at each node.
 func TestAViewerCannotStopOperatorsActing(t *testing.T) {
 	floods(t)
-	known.Bug(t, "A-11")
 	s := startSecured(t, 3, 0, "")
 	const tries = 6
 	draw := func() (done int, last string) {
@@ -84,7 +82,6 @@ func TestAViewerCannotStopOperatorsActing(t *testing.T) {
 // GET /v1/sectors/S/watch is meant for nodes, but takes any viewer's token and any question.
 func TestAViewersQuestionsCannotStopThePicture(t *testing.T) {
 	floodsFourCores(t)
-	known.Bug(t, "A-9")
 	s := startSecured(t, 3, 0, "")
 	const ships = 3000
 	var lateScans, scans atomic.Int64
@@ -157,7 +154,6 @@ func TestAViewersQuestionsCannotStopThePicture(t *testing.T) {
 // Each unread answer is kept whole, and most have no deadline. The viewer stays within its 16,384 open requests.
 func TestAViewersUnreadAnswersCannotTakeANodesMemory(t *testing.T) {
 	floods(t)
-	known.Bug(t, "A-10")
 	const zones, unread, mostMiB = 20, 1500, 300
 	s := startSecured(t, 1, 0, "")
 	var drawing sync.WaitGroup

@@ -16,7 +16,6 @@ import (
 	"coastpic/api"
 	"coastpic/client"
 	"coastpic/internal/cluster/credential"
-	"coastpic/internal/known"
 )
 
 // A revocation is promised within a second. These tests allow far longer, so that a busy machine cannot fail them.
@@ -26,7 +25,6 @@ const revocationSpreadsWithin = 10 * time.Second
 func TestARevokedTokenStopsAtANodeWhoseLogStandsStill(t *testing.T) {
 	takesLong(t)
 	t.Parallel()
-	known.Bug(t, "A-2")
 	t.Run("its log port is cut", func(t *testing.T) {
 		s := prepareSecured(t, 3, 0, "")
 		links := s.linkLogs(2, 0, 1)
@@ -100,7 +98,6 @@ func checkRevokedDuring(t *testing.T, s *secured, fault func()) {
 
 func TestARevokedAdministratorCannotIssueAnotherToken(t *testing.T) {
 	t.Parallel()
-	known.Bug(t, "A-4")
 	s := startSecured(t, 3, 0, "")
 	const body = `{"role": "admin"}`
 	head := func(token string) string {
@@ -150,7 +147,6 @@ func TestARevokedAdministratorCannotIssueAnotherToken(t *testing.T) {
 // docs/integration.md: "Any other 4xx would be the same at every node". So clients do not try another.
 func TestANodeThatIsBehindDoesNotDenyAConfirmedCredential(t *testing.T) {
 	t.Parallel()
-	known.Bug(t, "A-5")
 	s := prepareSecured(t, 3, 0, "")
 	links := s.linkLogs(2, 0, 1)
 	s.startAll()

@@ -67,7 +67,6 @@ func TestAStrangerCannotTakeANodesMemory(t *testing.T) {
 // The limit is lowered only to keep the test small. At the default, three addresses can do the same.
 func TestOneSiteCannotTakeEveryConnection(t *testing.T) {
 	t.Parallel()
-	known.Bug(t, "A-12")
 	const limit = 60
 	s := startSecured(t, 1, 0, fmt.Sprintf("limits: {connections: %d, connections_per_address: %d}", limit, limit/3))
 	held := 0
@@ -93,7 +92,6 @@ func TestOneSiteCannotTakeEveryConnection(t *testing.T) {
 
 func TestARevokedTokenHoldsNoConnections(t *testing.T) {
 	t.Parallel()
-	known.Bug(t, "A-12")
 	const limit = 30
 	s := startSecured(t, 1, 0, fmt.Sprintf("limits: {connections: %d}", limit))
 	s.await(0, http.MethodGet, "/v1/regions", s.AdminToken, "", http.StatusOK) // so that this connection is kept

@@ -22,7 +22,6 @@ import (
 	"coastpic/internal/cluster/answer"
 	"coastpic/internal/cluster/credential"
 	"coastpic/internal/cluster/signin"
-	"coastpic/internal/known"
 )
 
 // viewersProvider starts a provider. It returns a node's settings for it, and what a viewer's browser brings back from it.
@@ -53,7 +52,6 @@ func viewersProvider(t *testing.T) (settings string, proofOf func(person string)
 
 func TestAStrangerCannotStopPeopleSigningIn(t *testing.T) {
 	t.Parallel()
-	known.Bug(t, "A-14")
 	settings, proofOf := viewersProvider(t)
 	s := startSecured(t, 1, 0, settings)
 	s.await(0, http.MethodPost, "/v1/sign-in", "", proofOf("ana"), http.StatusCreated)
@@ -96,7 +94,6 @@ func TestAStrangerCannotStopPeopleSigningIn(t *testing.T) {
 func TestAViewerCannotEraseTheLogbook(t *testing.T) {
 	floods(t)
 	t.Parallel()
-	known.Bug(t, "A-15")
 	settings, proofOf := viewersProvider(t)
 	s := startSecured(t, 1, 0, settings)
 	s.await(0, http.MethodPut, "/v1/limits", s.AdminToken, `{"reports": 5432}`, http.StatusOK)
@@ -132,7 +129,6 @@ func TestAViewerCannotEraseTheLogbook(t *testing.T) {
 
 // journal/sign-in.md: "a wrong clock does no lasting harm".
 func TestSigningInWorksAgainOnceTheClockIsRight(t *testing.T) {
-	known.Bug(t, "A-16")
 	step := filepath.Join(t.TempDir(), "step")
 	t.Setenv("COASTPIC_CLOCK_STEP_FILE", step)
 	settings, proofOf := viewersProvider(t)

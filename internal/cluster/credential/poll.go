@@ -1,0 +1,159 @@
+package credential
+
+import (
+	"cmp"
+	"context"
+	"crypto/x509"
+	"encoding/json"
+	"slices"
+	"time"
+
+	"github.com/nats-io/nats.go"
+
+	"coastpic/internal/cluster/log"
+	"coastpic/internal/cluster/pki"
+)
+
+// A node's own replica of the log may stand still, and most nodes of a large cluster have none. So every node keeps
+// asking the log's replicas what its table lacks. The bus is no proof of who answers: a node on an empty disk lets
+// in a key that has been revoked. So answers are signed, and a new credential takes two nodes' word.
+
+const (
+	pollSubject = "credential.poll"
+	pollPurpose = "credentials"
+	pollWithin  = 500 * time.Millisecond
+)
+
+type question struct {
+	NowMs int64   `json:"now_ms"`
+	Sums  summary `json:"sums"`
+}
+
+// reply has a snapshot of the parts of a table whose sums differ. Its Through is 0 if the node has no current replica.
+type reply struct {
+	Snapshot  json.RawMessage `json:"snapshot"`
+	Signature pki.Signature   `json:"signature"` // of the question too, and of its inbox, which is never used twice
+}
+
+// testimony is a reply whose signature holds.
+type testimony struct {
+	snapshot
+	signer *x509.Certificate
+}
+
+// findings are what one poll has shown.
+type findings struct {
+	sure      bool            // most replicas have answered, so the table lacks nothing that was confirmed before
+	through   uint64          // and enough of them had read this far
+	undecided map[string]bool // keys for which too few have vouched as yet
+}
+
+func signedPart(inbox string, asked, answered []byte) []byte {
+	return slices.Concat([]byte(inbox), asked, answered)
+}
+
+func (l *Ledger) testify(m *nats.Msg) {
+	var q question
+	if json.Unmarshal(m.Data, &q) != nil || !slices.Contains(l.state().Replicas, l.name) {
+		return
+	}
+	s := snapshot{Through: l.through.Load()} // before the table, which then has at least that
+	if s.Through != 0 {
+		s.Credentials = l.differing(q.Sums, q.NowMs)
+	}
+	text, _ := json.Marshal(s) // it has only strings and numbers
+	signature, err := l.identity.Sign(pollPurpose, signedPart(m.Reply, m.Data, text))
+	if err == nil {
+		text, _ = json.Marshal(reply{text, signature})
+		_ = m.Respond(text) // it asks again
+	}
+}
+
+func (l *Ledger) state() log.State {
+	logs := l.log.Logs()
+	return logs[slices.IndexFunc(logs, func(s log.State) bool { return s.ID == LogName })]
+}
+
+// poll asks the replicas once, and enters what it can believe.
+func (l *Ledger) poll(ctx context.Context) findings {
+	replicas := l.state().Replicas
+	heard := 0
+	for _, node := range l.log.Nodes() {
+		if node.Reachable && slices.Contains(replicas, node.Name) {
+			heard++
+		}
+	}
+	f, answered := l.weigh(l.gather(ctx, heard))
+	f.sure = f.sure && 2*answered >= len(replicas) // of an even number, as during a move, half meet every majority
+	return f
+}
+
+// gather returns once some nodes have answered, or the time is up.
+func (l *Ledger) gather(ctx context.Context, nodes int) (all []testimony) {
+	ctx, cancel := context.WithTimeout(ctx, pollWithin)
+	defer cancel()
+	inbox, err := l.log.Conn().SubscribeSync(nats.NewInbox())
+	if err != nil {
+		return nil
+	}
+	defer func() { _ = inbox.Unsubscribe() }() // it fails only once the bus has stopped
+	nowMs := l.log.NowMs()
+	asked, _ := json.Marshal(question{nowMs, l.summary(nowMs)}) // it has only numbers
+	for err = l.log.Conn().PublishRequest(pollSubject, inbox.Subject, asked); err == nil && len(all) < nodes; {
+		var m *nats.Msg
+		if m, err = inbox.NextMsgWithContext(ctx); err != nil {
+			break
+		}
+		t, sound := l.check(m.Data, inbox.Subject, asked)
+		if sound && !slices.ContainsFunc(all, t.sameNode) {
+			all = append(all, t)
+		}
+	}
+	return all
+}
+
+func (l *Ledger) check(text []byte, inbox string, asked []byte) (t testimony, sound bool) {
+	var r reply
+	if json.Unmarshal(text, &r) != nil || json.Unmarshal(r.Snapshot, &t.snapshot) != nil {
+		return t, false
+	}
+	signer, err := l.identity.Peer(r.Signature, pollPurpose, signedPart(inbox, asked, r.Snapshot))
+	t.signer = signer
+	return t, err == nil && l.CheckPeer(signer) == nil
+}
+
+func (t testimony) sameNode(other testimony) bool {
+	return t.signer.Subject.CommonName == other.signer.Subject.CommonName
+}
+
+// weigh enters what enough nodes say, and returns how many had anything to say.
+func (l *Ledger) weigh(all []testimony) (f findings, answered int) {
+	rumours := NewTable(nil)
+	for _, t := range all {
+		rumours.Enter(0, t.Credentials...)
+	}
+	all = slices.DeleteFunc(all, func(t testimony) bool { return t.Through == 0 || rumours.CheckPeer(t.signer) != nil })
+
+	vouchers := map[Credential]map[*x509.Certificate]bool{}
+	f.undecided = map[string]bool{}
+	for _, t := range all {
+		for _, c := range t.Credentials {
+			said := c
+			said.Member = nil // a node's addresses may have changed under one key
+			if vouchers[said] == nil {
+				vouchers[said] = map[*x509.Certificate]bool{}
+			}
+			vouchers[said][t.signer] = true
+			// A ledger that is ready knows whose word is void, so one node's is enough to take a right away.
+			believed := len(vouchers[said]) >= l.witnesses || c.Revoked && l.ready.Load()
+			if f.undecided[c.key()] = !believed; believed {
+				l.Enter(0, c)
+			}
+		}
+	}
+	if f.sure = len(all) >= l.witnesses; f.sure {
+		slices.SortFunc(all, func(a, b testimony) int { return cmp.Compare(b.Through, a.Through) })
+		f.through = all[l.witnesses-1].Through
+	}
+	return f, len(all)
+}

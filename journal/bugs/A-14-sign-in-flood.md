@@ -1,0 +1,11 @@
+# A-14 A stranger could stop everybody from signing in
+
+**How it showed.** One address sent 2,600 empty requests a second, and none of 30 people elsewhere could sign in.
+
+**Cause.** One ration served all.
+
+**Fix.** Each address has its own, as large as the old one, in a table of bounded size.
+
+**Cost.** None.
+
+**Test.** `TestAStrangerCannotStopPeopleSigningIn`, `TestAFloodUsesUpOnlyItsOwnRationAndLittleMemory`.
