@@ -1297,6 +1297,7 @@ components:
         in_force: {type: string, description: Its log's.}
         applied: {type: integer}
         lag_ms: {type: integer}
+        sent_ms: {type: integer, description: When the replica said all this.}
         final_ms: {type: integer}
     LogbookEntry:
       type: object

@@ -107,3 +107,9 @@ func (w *Waters) Contains(lat, lon float64) bool {
 	east := w.layout.along(false, lat, lon)
 	return w.south <= lat && lat < w.north && w.west <= east && east < w.east
 }
+
+// Meets reports whether the waters have a point in common with the box of which two points are opposite corners.
+func (w *Waters) Meets(lat, lon, otherLat, otherLon float64) bool {
+	east, otherEast := w.layout.along(false, lat, lon), w.layout.along(false, otherLat, otherLon)
+	return w.south <= max(lat, otherLat) && min(lat, otherLat) < w.north && w.west <= max(east, otherEast) && min(east, otherEast) < w.east
+}

@@ -11,9 +11,11 @@ func (r *Run) deliver(from int, mail sector.Mail) {
 		if to == from {
 			continue
 		}
-		if own := mail.For(r.layout, to); !own.Empty() {
+		for sack := (sector.Sack{}).With(mail.For(r.layout, to), r.clockMs); len(sack) > 0; {
+			var parcel sector.Mail
+			parcel, sack = sack.Next()
 			posted := len(r.sectors[to].Letters())
-			r.apply(to, sector.Record{Mail: &own})
+			r.apply(to, sector.Record{Mail: &parcel})
 			r.deliver(to, sector.Mail{Letters: r.sectors[to].Letters()[posted:]}) // its receipts for calls
 		}
 	}

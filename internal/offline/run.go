@@ -122,24 +122,34 @@ func (r *Run) feedAct(act *api.Act, receivedMs int64) (*api.Acknowledgement, err
 	if err := r.advance(receivedMs); err != nil {
 		return nil, err
 	}
-	home := r.homeOf(act)
-	if act.Kind == api.SetLimits && act.SiteID == "" {
+	receipt := r.act(r.homeOf(act), act)
+	if _, named := r.layout.SectorIndex(act.Sector); sector.ForEverySector(act) && !named {
 		for other := 1; other < len(r.sectors); other++ {
-			r.apply(other, sector.Record{Act: act})
+			if said := r.act(other, act); receipt.Verdict == api.Invalid {
+				receipt = said
+			}
 		}
-	}
-	receipt := r.apply(home, sector.Record{Act: act}).Receipt
-	if receipt.Verdict == api.Accepted && act.Kind == api.PutSite {
-		r.homes[act.Site.ID] = home
 	}
 	return &api.Acknowledgement{Error: receipt.Reason}, nil
 }
 
-// homeOf returns the sector whose log an act is for.
+func (r *Run) act(index int, act *api.Act) *sector.Receipt {
+	receipt := r.apply(index, sector.Record{Act: act}).Receipt
+	if receipt.Verdict == api.Accepted && act.Kind == api.PutSite {
+		r.homes[act.Site.ID] = index
+	}
+	r.deliver(index, sector.Mail{Standings: r.sectors[index].Roll().Standings()})
+	return receipt
+}
+
+// homeOf returns the sector whose log an act is for, or the first of those.
 func (r *Run) homeOf(act *api.Act) int {
 	if act.Site == nil {
 		if index, named := r.layout.SectorIndex(act.Sector); named {
 			return index
+		}
+		if sector.ForEverySector(act) {
+			return 0
 		}
 		return r.homes[act.SiteID]
 	}

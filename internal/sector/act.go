@@ -58,6 +58,11 @@ func (s *Sector) perform(act *api.Act) (effectMs int64, err error) {
 
 var operations = []api.ActKind{api.PutZone, api.RemoveZone, api.Acknowledge, api.PutNote, api.Merge, api.Split, api.Undo}
 
+// ForEverySector reports whether an act is logged in every sector. What an operator does is, since a vessel may sail anywhere.
+func ForEverySector(act *api.Act) bool {
+	return slices.Contains(operations, act.Kind) || act.Kind == api.SetLimits && act.SiteID == ""
+}
+
 func (s *Sector) administer(act *api.Act) (effectMs int64, err error) {
 	switch act.Kind {
 	case api.PutSite:
@@ -99,7 +104,8 @@ func (s *Sector) putSite(act *api.Act) (effectMs int64, err error) {
 	if _, known := s.sites.places[site.ID]; !known {
 		usualMs = 0 // a new site's first scans may be as late as any other's
 	}
-	s.sites, effectMs = s.sites.with(siteVersion{Site: site, EffectMs: s.effectOf(act, usualMs), Logged: s.now})
+	sites, effectMs := s.sites.with(siteVersion{Site: site, EffectMs: s.effectOf(act, usualMs), Logged: s.now})
+	s.setSites(sites)
 	if s.sites.Standing(site.ID) == Removed {
 		s.stand(site.ID, Admitted, effectMs)
 	}

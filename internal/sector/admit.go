@@ -27,7 +27,7 @@ func (s *Sector) admit(scan *api.Scan) []Judgement {
 	if !known {
 		return slices.Repeat([]Judgement{beforeItsSite}, len(scan.Tracks))
 	}
-	siteID := s.sites.list.Histories[site][0].Site.ID // the scan's own shares its memory with the labels
+	siteID := s.sites.idOf(site) // the scan's own shares its memory with the labels
 	fresh := s.judgeFresh(siteID, scan.TimeMs)
 	judgements := slices.Repeat([]Judgement{fresh}, len(scan.Tracks))
 	before, room := s.ledger.accepted(siteID, scan.TimeMs), 0
@@ -63,21 +63,31 @@ func (s *Sector) admit(scan *api.Scan) []Judgement {
 		s.ledger.add(scanID{siteID, scan.TimeMs}, acceptedOf(news, values))
 		if scan.TimeMs > s.final.timeMs { // a replay passes over the seconds that its checkpoint holds
 			s.takeCalls(scan, callsIn(scan, news))
+			s.send(site, scan, judgements, news)
 			s.merge(site, scan, news)
-			s.send(site, scan, judgements)
 		}
 	}
 	return judgements
 }
 
-// merge keeps some of a scan's reports for the steps, but for those that lie far within another sector.
+// merge keeps some of a scan's reports for the steps. Of those that lie far within another sector, it keeps only the keys.
 func (s *Sector) merge(site int, scan *api.Scan, reports []keyed) {
-	reports = slices.DeleteFunc(reports, func(k keyed) bool { return !s.side.Reaches(scan.Tracks[k.place].Lat, scan.Tracks[k.place].Lon) })
+	var far []tracking.Key
+	reports = slices.DeleteFunc(reports, func(k keyed) bool {
+		reached := s.side.Reaches(&scan.Tracks[k.place].State)
+		if !reached {
+			far = append(far, k.key)
+		}
+		return !reached
+	})
+	if far != nil {
+		s.departures = append(s.departures, tracking.Departure{Site: s.sites.idOf(site), TimeMs: scan.TimeMs, Keys: far})
+	}
 	if len(reports) == 0 {
 		return
 	}
 	s.directory.Trim()
-	batch := tracking.NewBatch(site, scan.TimeMs, len(reports))
+	batch := tracking.NewBatch(s.sites.numbers[site], scan.TimeMs, len(reports))
 	for _, k := range reports {
 		batch.Add(k.key, &scan.Tracks[k.place], &s.directory)
 	}

@@ -289,3 +289,25 @@ func TestNewRulesShowNoIDThatWasGivenAwayAfterTheirHandover(t *testing.T) {
 		checkSteady(t, p.shown(t), 80, voyageS-12)
 	}
 }
+
+// The east is down from second 20, and the vessel leaves its waters at second 50.
+func TestAVesselThatLeavesADeadSectorIsShownAtOnceAndRenamedOnlyOnce(t *testing.T) {
+	p := newPair(borderedCoast(), func(nowMs int64) []int64 {
+		if nowMs < milliseconds(20) {
+			return promptly(nowMs)
+		}
+		return nil
+	})
+	for tenth := range 1100 {
+		nowMs, second := milliseconds(float64(tenth)/10), float64(tenth/10)
+		if p.tick(nowMs); tenth%10 == 0 {
+			p.apply(0, nowMs, sector.Record{Scan: &api.Scan{Site: "a", TimeMs: nowMs, Tracks: []api.Report{parseReport("1,e=400,ve=-8", second)}}})
+		}
+	}
+	want := cutAt(p.cuts[0], 90, sector.FinalRevision).Tiles[0].Tracks()[0].ID
+	for second := 52.0; second < 100; second++ {
+		if tracks := cutAt(p.cuts[0], second, 0).Tiles[0].Tracks(); len(tracks) != 1 || tracks[0].ID != want {
+			t.Fatalf("it ends as %s, and revision 0 of second %g has %v", want, second, tracks)
+		}
+	}
+}

@@ -58,7 +58,7 @@ func (s *Sector) takeMailedCalls(letter Letter, fresh []keyed) {
 	}
 	s.takeCalls(scan, calls)
 	receipt := &api.Scan{Site: scan.Site, TimeMs: scan.TimeMs, Tracks: calls}
-	s.post.letters = append(s.post.letters, Letter{Number: s.letterNumber(), Site: letter.Site, Scan: receipt, Returned: true})
+	s.post.letters = append(s.post.letters, Letter{Number: s.now.number(), Site: letter.Site, Scan: receipt, Returned: true})
 }
 
 // dropReturnedCalls leaves some calls to the neighbour that has returned them.

@@ -28,6 +28,7 @@ type checkpoint struct {
 	Divisions                []coast.Division
 	Register                 border.Register
 	Inbox                    inbox
+	Whereabouts              whereabouts
 	FinalMs, HeardMs, LiveMs int64
 	Sites                    siteList
 	SitesHeardMs             []int64 // the watch's memory has them too, but not after a panic or a skip
@@ -55,7 +56,7 @@ func (s *Sector) state() *state {
 	saved := checkpoint{
 		Rules: Rules(s.layout), Sector: s.id(), FinalMs: s.final.timeMs, HeardMs: s.final.heardMs, LiveMs: s.live.timeMs,
 		Sites: s.sites.list, Receipts: s.receipts, Orders: s.watch.orders, Divisions: s.agreed, Inbox: s.post.inbox,
-		SitesHeardMs: slices.Clone(s.watch.heardMs),
+		SitesHeardMs: slices.Clone(s.watch.heardMs), Whereabouts: s.post.whereabouts.clone(),
 	}
 	return &state{
 		saved: saved, hurried: s.live.hurried, layout: s.layout, inherited: s.inherited,
@@ -101,7 +102,7 @@ func Resume(layout *coast.Layout, index int, data []byte) (*Sector, error) {
 	s.final.memory, s.final.sound = resumed(saved.Final, saved.FinalPanic), remembered(saved.Final)
 	s.live = liveStep{timeMs: saved.LiveMs, memory: resumed(saved.Live, saved.LivePanic)}
 	s.watch, s.inherited = newWatch(saved.Orders, saved.Watch), inherit(saved.Inherited, saved.InheritedUntilMs)
-	s.watch.heardMs = saved.SitesHeardMs
+	s.watch.heardMs, s.post.whereabouts = saved.SitesHeardMs, saved.Whereabouts.clone()
 	return s, nil
 }
 

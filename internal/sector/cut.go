@@ -200,6 +200,9 @@ func (c *Cut) header(layout *coast.Layout, region int) *api.Picture {
 	return &api.Picture{Region: layout.Regions[region].ID, TimeMs: c.TimeMs, Version: c.Version, Revision: c.Revision, Final: c.Final}
 }
 
+// RegionAt returns the region in which the cut shows a track that lies at a point.
+func (c *Cut) RegionAt(lat, lon float64) int { return c.side.RegionAt(lat, lon) }
+
 // DueMs is the time at which the cut fell due.
 func (c *Cut) DueMs() int64 { return CutMs(c.TimeMs, c.Revision) }
 
@@ -269,5 +272,5 @@ func (c *Cut) Report(source api.Source) (api.Report, bool) {
 	if !known || c.step == nil {
 		return api.Report{}, false
 	}
-	return c.step().Report(site, source.Label, source.TimeMs)
+	return c.step().Report(c.sites.numbers[site], source.Label, source.TimeMs)
 }

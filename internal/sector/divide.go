@@ -140,9 +140,6 @@ func (s Sites) keeping(within func(lat, lon float64) bool, fromMs int64) Sites {
 	for _, site := range s.Own() {
 		if !within(site.Lat, site.Lon) {
 			s.list.Guests = with(s.list.Guests, site.ID, fromMs)
-			if site.Ignored { // this half would not hear of its release, and gets no mail of it until then
-				s.list.Standings = s.list.Standings.with(setting[Standing]{site.ID, Admitted, fromMs + FutureMs + 1000, position{ClockMs: fromMs}})
-			}
 		}
 	}
 	s.list = s.list.nextEdition(fromMs)
@@ -158,6 +155,7 @@ func (s *Sector) Heir() *Sector {
 	heir.ledger, heir.post.brought, heir.directory = s.ledger.clone(), s.post.brought.clone(), tracking.Directory{}
 	heir.batches, heir.post.letters, heir.receipts = slices.Clip(s.batches), slices.Clip(s.post.letters), slices.Clip(s.receipts)
 	heir.watch.heardMs = slices.Clone(s.watch.heardMs)
+	heir.departures, heir.post.whereabouts = slices.Clip(s.departures), s.post.whereabouts.clone()
 	heir.usage = map[int64]map[string]*usage{}
 	for secondMs, bySite := range s.usage {
 		heir.usage[secondMs] = map[string]*usage{}

@@ -9,8 +9,7 @@ import (
 
 // A guest is another sector's site, whose reports come by mail. It has a place among the sites like any other.
 
-// guestsWithinM beyond its range, a site of the coast file is a guest from the start. The order of the places touches
-// the pictures' last digits, and so should not be that in which the first letters happen to come.
+// guestsWithinM beyond its range, a site of the coast file is a guest from the start.
 const guestsWithinM = 100_000
 
 // withNeighbours returns the sites with which a sector begins.
@@ -28,14 +27,21 @@ func (s Sites) withNeighbours(others []coast.Site, layout *coast.Layout, index i
 	return list.indexed()
 }
 
-// withGuest returns the sites with a guest as a letter describes it for a second. A new one counts from the first open second.
-func (s Sites) withGuest(site coast.Site, timeMs, openMs int64) Sites {
+// withGuest returns the sites with a guest as a letter describes it for an open second. One that was not there from the
+// start counts from the second of its earliest letter, whenever that comes.
+func (s Sites) withGuest(site coast.Site, timeMs int64) Sites {
 	place, known := s.places[site.ID]
 	switch {
 	case !known:
-		s, _ = s.with(siteVersion{Site: site, EffectMs: openMs})
+		s, _ = s.with(siteVersion{Site: site, EffectMs: timeMs})
 		s.list.Guests = with(s.list.Guests, site.ID, 0)
-	case s.isGuest(site.ID, maxTimeMs) && s.during(place, timeMs) != site:
+	case !s.isGuest(site.ID, maxTimeMs):
+	case timeMs < s.list.Histories[place][0].EffectMs:
+		list := s.list
+		list.Histories = slices.Clone(list.Histories)
+		list.Histories[place] = slices.Concat(siteHistory{{Site: site, EffectMs: timeMs}}, list.Histories[place])
+		s = list.indexed()
+	case s.during(place, timeMs) != site:
 		s, _ = s.with(siteVersion{Site: site, EffectMs: timeMs})
 	}
 	return s

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"slices"
 
 	"coastpic/api"
@@ -13,7 +14,8 @@ import (
 )
 
 // Sectors speak only by mail. Each is given the accepted reports that lie in or near its waters, and its neighbours'
-// notices. Whoever carries mail may repeat it: a report is known by its identity, and a notice by its second.
+// notices, and hears of labels that have left and of sites that are barred. Whoever carries mail may repeat it: a
+// report is known by its identity, and a notice by its second.
 
 const (
 	// outboxMs outlasts the seconds that a letter could still be merged in.
@@ -24,8 +26,9 @@ const (
 
 // Mail is what one sector has for another.
 type Mail struct {
-	Letters []Letter        `json:"letters,omitempty"`
-	Notices []border.Notice `json:"notices,omitempty"`
+	Letters   []Letter        `json:"letters,omitempty"`
+	Notices   []border.Notice `json:"notices,omitempty"`
+	Standings []SiteStandings `json:"standings,omitempty"`
 }
 
 // Letter is accepted reports of one scan.
@@ -34,6 +37,7 @@ type Letter struct {
 	Number int64      `json:"-"`
 	Site   coast.Site `json:"site"`
 	Scan   *api.Scan  `json:"scan"`
+	Moves  []Move     `json:"moves,omitempty"` // of the site's labels, for every sector
 	// Returned makes it the receipt for some calls for help, which goes back to the sector that sent them.
 	Returned bool `json:"returned,omitempty"`
 }
@@ -58,25 +62,27 @@ type Tally struct {
 func (m Mail) For(layout *coast.Layout, index int) (own Mail) {
 	reach, claimed := layout.Waters(index, border.ReachM), layout.Waters(index, border.ClaimM)
 	for _, letter := range m.Letters {
-		if letter.Returned { // a site's home may not be where it stands, and other sectors ignore it
-			own.Letters = append(own.Letters, letter)
-		} else if letter.Scan = partOf(letter.Scan, func(_ int, r *api.Report) bool { return reach.Contains(r.Lat, r.Lon) }); letter.Scan != nil {
+		if !letter.Returned { // a receipt goes whole: a site's home may not be where it stands, and other sectors ignore it
+			letter.Scan = partOf(letter.Scan, func(_ int, r *api.Report) bool { return border.CourseOf(&r.State).Meets(&reach) })
+		}
+		if !letter.empty() {
 			own.Letters = append(own.Letters, letter)
 		}
 	}
 	for _, notice := range m.Notices {
 		notice.Claims = slices.DeleteFunc(slices.Clone(notice.Claims), func(c border.Claim) bool { return !claimed.Contains(c.Lat, c.Lon) })
-		if len(notice.Claims) > 0 {
-			own.Notices = append(own.Notices, notice)
-		}
+		own.Notices = append(own.Notices, partsOf(notice)...)
 	}
+	own.Standings = m.Standings
 	return own
 }
 
-// Empty reports whether there is nothing to deliver.
-func (m Mail) Empty() bool { return len(m.Letters)+len(m.Notices) == 0 }
+func (l Letter) empty() bool { return len(l.Scan.Tracks)+len(l.Moves) == 0 }
 
-// partOf returns a scan with only some of another's reports, or nil if that is none.
+// Empty reports whether there is nothing to deliver.
+func (m Mail) Empty() bool { return len(m.Letters)+len(m.Notices)+len(m.Standings) == 0 }
+
+// partOf returns a scan with only some of another's reports.
 func partOf(scan *api.Scan, wanted func(place int, r *api.Report) bool) *api.Scan {
 	var reports []api.Report
 	for i := range scan.Tracks {
@@ -84,9 +90,10 @@ func partOf(scan *api.Scan, wanted func(place int, r *api.Report) bool) *api.Sca
 			reports = append(reports, scan.Tracks[i])
 		}
 	}
-	if reports == nil {
-		return nil
-	}
+	return scanWith(scan, reports)
+}
+
+func scanWith(scan *api.Scan, reports []api.Report) *api.Scan {
 	return &api.Scan{Site: scan.Site, TimeMs: scan.TimeMs, Tracks: reports}
 }
 
@@ -108,32 +115,30 @@ func (c *Cut) Mail() (m Mail) {
 	return m
 }
 
-// post is a sector's mail. A replay rebuilds all of it but the inbox.
+// post is a sector's mail. A replay rebuilds all of it but the inbox and the whereabouts.
 type post struct {
-	letters []Letter // only appended to or shortened
-	brought *ledger  // the reports that came by mail, while their seconds are open
+	letters     []Letter // only appended to or shortened
+	brought     *ledger  // the reports that came by mail, while their seconds are open
+	whereabouts whereabouts
 	inbox
 }
 
 // inbox is the notices that no final has read. Checkpoints share it, so its parts are only ever replaced.
 type inbox struct {
 	Notices  []border.Notice
-	NewestMs map[string]int64 // by sender
+	NewestMs map[string]int64 // by sender, and part
 }
 
-// send posts those of a scan's accepted reports that a neighbour needs.
-func (s *Sector) send(site int, scan *api.Scan, judgements []Judgement) {
+// send posts what other sectors need of a scan's newly accepted reports.
+func (s *Sector) send(site int, scan *api.Scan, judgements []Judgement, reports []keyed) {
 	if len(s.layout.Sectors) == 1 {
 		return
 	}
-	shared := partOf(scan, func(i int, r *api.Report) bool { return judgements[i] == inTime && s.side.Shares(r.Lat, r.Lon) })
-	if shared != nil {
-		s.post.letters = append(s.post.letters, Letter{Number: s.letterNumber(), Site: s.sites.during(site, scan.TimeMs), Scan: shared})
+	letter := Letter{Number: s.now.number(), Site: s.sites.during(site, scan.TimeMs), Moves: s.track(site, scan, reports)}
+	letter.Scan = partOf(scan, func(i int, r *api.Report) bool { return judgements[i] == inTime && s.side.Shares(&r.State) })
+	if !letter.empty() {
+		s.post.letters = append(s.post.letters, letter)
 	}
-}
-
-func (s *Sector) letterNumber() int64 {
-	return s.now.ClockMs<<placeBits + int64(min(s.now.Place, 1<<placeBits-1))
 }
 
 func (s *Sector) receive(mail *Mail) (tally Tally) {
@@ -142,34 +147,48 @@ func (s *Sector) receive(mail *Mail) (tally Tally) {
 			s.dropReturnedCalls(letter.Scan)
 		} else {
 			s.read(letter, &tally)
+			s.readMoves(letter)
 		}
 	}
 	if s.now.ClockMs < s.resumedMs {
 		return tally
 	}
 	for _, notice := range mail.Notices {
-		if in := &s.post.inbox; notice.TimeMs > in.NewestMs[notice.From] {
-			in.Notices, in.NewestMs = append(slices.Clip(in.Notices), notice), with(in.NewestMs, notice.From, notice.TimeMs)
-		}
+		s.post.inbox.take(notice)
+	}
+	for _, word := range mail.Standings {
+		s.hearStandings(word)
 	}
 	return tally
+}
+
+func (in *inbox) take(notice border.Notice) {
+	if from := fmt.Sprint(notice.From, "/", notice.Part); notice.TimeMs > in.NewestMs[from] {
+		in.Notices, in.NewestMs = append(slices.Clip(in.Notices), notice), with(in.NewestMs, from, notice.TimeMs)
+	}
+}
+
+// isOpen reports whether mail about some time can still count.
+func (s *Sector) isOpen(timeMs int64) bool {
+	return s.final.timeMs < timeMs && timeMs <= s.now.ClockMs+FutureMs
 }
 
 // read merges a letter's reports. Its site's own sector has given their verdicts.
 func (s *Sector) read(letter Letter, tally *Tally) {
 	scan := letter.Scan
-	if scan.TimeMs <= s.final.timeMs || scan.TimeMs > s.now.ClockMs+FutureMs {
+	if len(scan.Tracks) == 0 || !s.isOpen(scan.TimeMs) {
 		tally.Late += len(scan.Tracks)
 		return
 	}
 	if s.now.ClockMs >= s.resumedMs {
-		s.sites = s.sites.withGuest(letter.Site, max(s.final.timeMs+1000, secondOf(scan.TimeMs)), s.final.timeMs+1000)
+		s.setSites(s.sites.withGuest(letter.Site, secondOf(scan.TimeMs)))
+		s.inferRelease(letter.Site.ID, scan.TimeMs)
 	}
 	site, known := s.sites.places[letter.Site.ID]
 	if !known {
 		return // only in a replay, for a second that its checkpoint holds
 	}
-	siteID := s.sites.list.Histories[site][0].Site.ID
+	siteID := s.sites.idOf(site)
 	// A site that has moved in a division had some reports accepted here.
 	brought, accepted := s.post.brought.accepted(siteID, scan.TimeMs), s.ledger.accepted(siteID, scan.TimeMs)
 	var fresh []keyed
@@ -199,7 +218,7 @@ func (p *post) takeNotices(timeMs int64) (due []border.Notice) {
 	}
 	p.Notices = later
 	slices.SortFunc(due, func(a, b border.Notice) int {
-		return cmp.Or(cmp.Compare(a.TimeMs, b.TimeMs), cmp.Compare(a.From, b.From))
+		return cmp.Or(cmp.Compare(a.TimeMs, b.TimeMs), cmp.Compare(a.From, b.From), cmp.Compare(a.Part, b.Part))
 	})
 	return due
 }
@@ -210,20 +229,25 @@ func (p *post) forget(finalMs int64) {
 	p.letters = LettersAfter(p.letters, (finalMs+LateAfterMs-outboxMs)<<placeBits)
 }
 
-// In the log, mail is its notices and its letters' sites in JSON, and then each letter's scan. Each part follows its length.
+// In the log, mail is all but its scans in JSON, and then each letter's scan. Each part follows its length.
 type envelope struct {
-	Sites    []coast.Site    `json:"sites,omitempty"`
-	Notices  []border.Notice `json:"notices,omitempty"`
-	Returned []int           `json:"returned,omitempty"` // the places of those letters
+	Sites     []coast.Site    `json:"sites,omitempty"`
+	Notices   []border.Notice `json:"notices,omitempty"`
+	Returned  []int           `json:"returned,omitempty"` // the places of those letters
+	Moves     map[int][]Move  `json:"moves,omitempty"`    // by the letter's place
+	Standings []SiteStandings `json:"standings,omitempty"`
 }
 
 var errBadMail = errors.New("the mail is malformed")
 
 func (m *Mail) append(b []byte) []byte {
-	cover := envelope{Notices: m.Notices}
+	cover := envelope{Notices: m.Notices, Moves: map[int][]Move{}, Standings: m.Standings}
 	for place, letter := range m.Letters {
 		if cover.Sites = append(cover.Sites, letter.Site); letter.Returned {
 			cover.Returned = append(cover.Returned, place)
+		}
+		if letter.Moves != nil {
+			cover.Moves[place] = letter.Moves
 		}
 	}
 	part, _ := json.Marshal(cover) // its numbers are finite
@@ -241,13 +265,13 @@ func decodeMail(b []byte) (*Mail, error) {
 	if !whole || json.Unmarshal(part, &cover) != nil {
 		return nil, errBadMail
 	}
-	m := &Mail{Notices: cover.Notices}
+	m := &Mail{Notices: cover.Notices, Standings: cover.Standings}
 	for place, site := range cover.Sites {
 		scan := new(api.Scan)
 		if part, b, whole = cutField(b); !whole || scan.UnmarshalBinary(part) != nil {
 			return nil, errBadMail
 		}
-		m.Letters = append(m.Letters, Letter{Site: site, Scan: scan, Returned: slices.Contains(cover.Returned, place)})
+		m.Letters = append(m.Letters, Letter{Site: site, Scan: scan, Moves: cover.Moves[place], Returned: slices.Contains(cover.Returned, place)})
 	}
 	return m, nil
 }

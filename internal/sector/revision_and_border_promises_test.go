@@ -49,7 +49,6 @@ func TestARevisionLosesNoVesselOfASiteThatSendsEachMessageAsAScan(t *testing.T) 
 }
 
 func TestTheOrderInWhichTwoSitesWereAddedChangesNoFinal(t *testing.T) {
-	known.Bug(t, "S-17")
 	finalOf := func(order ...string) *api.Picture {
 		var entries []logEntry
 		for _, id := range order {
@@ -177,7 +176,6 @@ func TestAVesselKeepsItsIDOrListsItAfterAnOutageOfTwoMinutes(t *testing.T) {
 
 // A transponder's first fix is 10 km wrong, on the far side of the border. From second 20 on it is right.
 func TestALabelThatMovesFarAcrossABorderLeavesNoVesselBehind(t *testing.T) {
-	known.Bug(t, "S-9")
 	for name, sitesPerSector := range map[string]int{"one sector": 0, "two sectors": 1} {
 		c := halvedCoast().Coast
 		c.SitesPerSector, c.Sites[0].Kind = sitesPerSector, coast.AIS

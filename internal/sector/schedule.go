@@ -74,7 +74,7 @@ func (s *Sector) cutDue() (cuts []*Cut) {
 		s.divideBy(s.nextCutMs)
 		if s.nextCutMs%1000 == finalPhaseMs {
 			cuts = s.cutFinal(cuts, s.nextCutMs-CutMs(0, FinalRevision))
-		} else if !s.FinalsOnly {
+		} else if !s.FinalsOnly && s.nextCutMs > GraceMs { // no report is of second 0 or before
 			cuts = s.cutLive(cuts, s.nextCutMs-GraceMs)
 		}
 	}
@@ -135,5 +135,6 @@ func (s *Sector) cutFinal(cuts []*Cut, timeMs int64) []*Cut {
 	}
 	s.batches = slices.DeleteFunc(slices.Clone(s.batches), func(b acceptedBatch) bool { return b.TimeMs <= timeMs })
 	s.post.forget(timeMs)
+	s.forgetMoves(timeMs)
 	return cuts
 }

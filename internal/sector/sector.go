@@ -36,10 +36,12 @@ type Sector struct {
 	// batches are those accepted for the seconds after the final step's, in the log's order.
 	// Steps share the list, so it is only ever appended to or replaced.
 	batches []acceptedBatch
-	final   finalStep
-	live    liveStep
-	watch   watch
-	post    post
+	// departures are those of the same seconds, and are shared in the same way.
+	departures []tracking.Departure
+	final      finalStep
+	live       liveStep
+	watch      watch
+	post       post
 
 	inherited inheritance
 }
@@ -56,6 +58,9 @@ func (p position) before(other position) bool {
 	}
 	return p.Place < other.Place
 }
+
+// number rises through a log, and is the same on all its replicas.
+func (p position) number() int64 { return p.ClockMs<<placeBits + int64(min(p.Place, 1<<placeBits-1)) }
 
 type acceptedBatch struct {
 	*tracking.Batch
@@ -74,7 +79,7 @@ type Outcome struct {
 // New returns a sector whose log is empty. Until that names its sites, they are the layout's.
 // The log of a sector that came of a division begins with that of the whole.
 func New(layout *coast.Layout, index int) *Sector {
-	s := &Sector{lineage: lineageOf(layout, index), ledger: new(ledger), post: post{brought: new(ledger)}}
+	s := &Sector{lineage: lineageOf(layout, index), ledger: new(ledger), post: post{brought: new(ledger), whereabouts: whereabouts{}}}
 	s.sites = newSites(s.layout.SitesOf(s.index)).withNeighbours(s.layout.Coast.Sites, s.layout, s.index)
 	s.final.border = reviewedAs(border.Register{})
 	s.final.memory, s.final.sound, s.live.memory = remembered(nil), remembered(nil), remembered(nil)

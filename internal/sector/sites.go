@@ -1,28 +1,36 @@
 package sector
 
 import (
+	"cmp"
 	"slices"
+	"sync"
 
 	"coastpic/api"
 	"coastpic/internal/coast"
+	"coastpic/internal/tracking"
 )
 
 // Sites is a sector's sites through time. It is never changed once made, so cuts and other goroutines can share it.
 type Sites struct {
 	list   siteList
 	places map[string]int // in the list
+	// The fusion's numbers for the sites touch ids and last digits, so they must not follow the order of the log. They follow
+	// the second of effect, and then the id. Only those of sites that no final has seen can still change.
+	order, numbers []int // the places by number, and the numbers by place
 }
 
 // siteList is the part of Sites that a checkpoint and a handover hold.
 type siteList struct {
 	Edition int64 `json:"edition"`
-	// Histories only grows, since batches and memories name a site by its place. Each takes effect no sooner than the one before.
+	// Histories only grows, since the watch names a site by its place.
 	Histories []siteHistory        `json:"histories"`
 	Standings timeline[Standing]   `json:"standings"`
 	Limits    timeline[api.Limits] `json:"limits"`
 	Changes   []api.Change         `json:"changes"`
 	// Guests has the log's clock from which each has been another sector's. It is only ever replaced.
 	Guests map[string]int64 `json:"guests"`
+	// Told has the AsOf of the newest word on each guest's standings. It too is only ever replaced.
+	Told map[string]int64 `json:"told,omitempty"`
 }
 
 // siteHistory is one site's versions, in order of effect. It has at least one.
@@ -46,9 +54,39 @@ func newSites(first []coast.Site) Sites {
 func (l siteList) indexed() Sites {
 	s := Sites{list: l, places: make(map[string]int, len(l.Histories))}
 	for place, history := range l.Histories {
-		s.places[history[0].Site.ID] = place
+		s.places[history[0].Site.ID], s.order = place, append(s.order, place)
+	}
+	slices.SortStableFunc(s.order, func(i, j int) int {
+		a, b := l.Histories[i][0], l.Histories[j][0]
+		if a.EffectMs == 0 && b.EffectMs == 0 {
+			return 0
+		}
+		return cmp.Or(cmp.Compare(a.EffectMs, b.EffectMs), cmp.Compare(a.Site.ID, b.Site.ID))
+	})
+	s.numbers = make([]int, len(s.order))
+	for number, place := range s.order {
+		s.numbers[place] = number
 	}
 	return s
+}
+
+func (s Sites) idOf(place int) string { return s.list.Histories[place][0].Site.ID }
+
+// setSites replaces the sites by some that may have one more, or have one sooner, and so number others anew.
+func (s *Sector) setSites(sites Sites) {
+	before, kept := s.sites, 0
+	for s.sites = sites; kept < len(before.order) && before.order[kept] == sites.order[kept]; {
+		kept++
+	}
+	if kept == len(before.order) {
+		return
+	}
+	s.batches = slices.Clone(s.batches)
+	for i, b := range s.batches {
+		s.batches[i].Batch = b.Of(sites.numbers[before.order[b.Site]])
+	}
+	live := s.live.memory
+	s.live.memory = sync.OnceValue(func() *tracking.Memory { return live().WithFirstSites(kept) })
 }
 
 // found returns the sites with which the log begins. Only the first record that names them counts.
@@ -72,20 +110,25 @@ func (l siteList) nextEdition(clockMs int64) siteList {
 	return l
 }
 
-// At returns the sites in force at a second, each in its place.
+// At returns the sites in force at a second, each at its number.
 func (s Sites) At(timeMs int64) []coast.Site {
-	sites := make([]coast.Site, 0, len(s.list.Histories))
-	for _, history := range s.list.Histories {
-		if inForce := history.through(timeMs); inForce > 0 {
-			site := history[inForce-1].Site
-			site.Ignored = s.list.Standings.of(site.ID, timeMs, endOfLog) != Admitted
-			sites = append(sites, site)
+	sites := make([]coast.Site, 0, len(s.order))
+	for _, place := range s.order {
+		if s.list.Histories[place][0].EffectMs <= timeMs {
+			sites = append(sites, s.at(place, timeMs))
 		}
 	}
 	return sites
 }
 
-// Own returns the sites but for the guests, and so not in their places, as they will be once every change has taken effect.
+// at returns a site as it is at a second. It is ignored until it takes effect.
+func (s Sites) at(place int, timeMs int64) coast.Site {
+	site := s.during(place, timeMs)
+	site.Ignored = timeMs < s.list.Histories[place][0].EffectMs || s.list.Standings.of(site.ID, timeMs, endOfLog) != Admitted
+	return site
+}
+
+// Own returns the sites but for the guests, and so not at their numbers, as they will be once every change has taken effect.
 func (s Sites) Own() []coast.Site {
 	return slices.DeleteFunc(s.At(maxTimeMs), func(site coast.Site) bool { return s.isGuest(site.ID, maxTimeMs) })
 }
@@ -117,7 +160,6 @@ func (s Sites) with(v siteVersion) (_ Sites, effectMs int64) {
 		v.EffectMs = max(v.EffectMs, history[0].EffectMs)
 		list.Histories[place] = slices.Insert(slices.Clone(history), history.through(v.EffectMs), v)
 	} else {
-		v.EffectMs = max(v.EffectMs, list.Histories[len(list.Histories)-1][0].EffectMs)
 		list.Histories = append(list.Histories, siteHistory{v})
 	}
 	return list.indexed(), v.EffectMs

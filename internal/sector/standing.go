@@ -63,6 +63,7 @@ func (s *Sector) stand(site string, standing Standing, effectMs int64) {
 	s.sites.list.Standings = s.sites.list.Standings.with(setting[Standing]{site, standing, effectMs, s.now})
 }
 
+// check returns an error unless a site is the sector's own.
 func (s Sites) check(site string) error {
 	if _, known := s.places[site]; !known || s.isGuest(site, maxTimeMs) {
 		return fmt.Errorf(`"site_id" is %.80q, and there is no such site`, site)

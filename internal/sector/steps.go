@@ -73,6 +73,7 @@ func memoryAfter(step func() *tracking.Step) func() *tracking.Memory {
 // second returns what a step reads, and the rulings after it.
 func (s *Sector) second(timeMs int64, batches []acceptedBatch) (tracking.Second, rulings) {
 	second := tracking.Second{TimeMs: timeMs, Sites: s.sites.At(timeMs), Mint: s.side.Mint}
+	second.Departures, second.Keeps = s.departures, s.side.Keeps
 	for _, b := range batches {
 		if b.TimeMs <= timeMs && s.sites.admits(second.Sites[b.Site].ID, b.TimeMs, timeMs) {
 			second.Batches = append(second.Batches, b.Batch)
@@ -129,9 +130,10 @@ func (s *Sector) stepLive(firstMs, timeMs int64) {
 			next.revisedMs = min(next.revisedMs, b.TimeMs)
 		}
 	}
-	reviewed := next.border
+	reviewed, side := next.border, s.side
 	next.step = link(func() *tracking.Step {
 		second.Names = slices.Concat(reviewed().Names, inherited.at(timeMs))
+		second.Lapsed, second.Holds = reviewed().Lapsed, side.Holds
 		return advanceLive(before(), final(), second)
 	})
 	next.memory, next.tracks = memoryAfter(next.step), tracksOf(next.step)

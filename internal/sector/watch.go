@@ -108,7 +108,8 @@ func (s *Sector) operate(act api.Act) (effectMs int64, err error) {
 func (s *Sector) stepWatch() {
 	w, live := &s.watch, s.live
 	second := alerts.Second{TimeMs: live.timeMs, Zones: w.Zones, Within: s.side.Holds}
-	for place, site := range s.sites.At(live.timeMs) {
+	for place := range s.sites.list.Histories {
+		site := s.sites.at(place, live.timeMs)
 		w.hear(place, 0)
 		second.Sites = append(second.Sites, alerts.Site{Site: site, HeardMs: w.heardMs[place], Excluded: site.Ignored, Guest: s.sites.isGuest(site.ID, live.timeMs)})
 	}

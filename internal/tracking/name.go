@@ -64,6 +64,7 @@ func name(vessels []vessel, s *scene.Scene, sites siteList, final *Memory, now *
 		})
 	}
 	claimGiven(claims, s, sites, now)
+	claimForLapsed(claims, vessels, s, now)
 	taken := grant(claims, vessels, now.TimeMs)
 	for g := range vessels {
 		v := &vessels[g]
@@ -199,10 +200,7 @@ func claimGiven(claims []claim, s *scene.Scene, sites siteList, now *moment) {
 	if len(now.Names) == 0 {
 		return
 	}
-	numbers := make(map[string]int, len(now.Sites))
-	for number := range now.Sites {
-		numbers[now.Sites[number].ID] = number
-	}
+	numbers := now.numbers()
 	for _, name := range now.Names {
 		var votes tally
 		for _, label := range name.Labels {
@@ -214,6 +212,19 @@ func claimGiven(claims []claim, s *scene.Scene, sites siteList, now *moment) {
 		}
 		if g, id := votes.winner(), parseID(name.ID); g != none && id != 0 && byName+votes.most() > claims[g].strength {
 			claims[g] = claim{id, now.TimeMs - youngMs, byName + votes.most()}
+		}
+	}
+}
+
+// claimForLapsed claims another id for each vessel that has a lapsed one, or is about to be given it back.
+func claimForLapsed(claims []claim, vessels []vessel, s *scene.Scene, now *moment) {
+	if len(now.Lapsed) == 0 {
+		return
+	}
+	for g := range vessels {
+		next, lapsed := now.Lapsed[cmp.Or(claims[g].id, vessels[g].id).String()]
+		if lapsed && vessels[g].shown && now.Holds(now.place(&s.Groups[g].Point)) {
+			claims[g] = claim{parseID(next), now.TimeMs - youngMs, byName}
 		}
 	}
 }

@@ -62,7 +62,7 @@ func (a *Archive) keepTracks(cut *sector.Cut) *shown.Picture {
 func round(rounder *shown.Rounder, cut *sector.Cut) *shown.Picture {
 	regions := make([][]api.Track, len(cut.Tiles))
 	for i, tile := range cut.Tiles {
-		regions[i] = tile.Tracks()
+		regions[i] = shown.Within(tile.Tracks(), func(lat, lon float64) bool { return cut.RegionAt(lat, lon) == tile.Region })
 	}
 	return rounder.Round(shown.Moment{TimeMs: cut.TimeMs, Final: cut.Final}, regions)
 }

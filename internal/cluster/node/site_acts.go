@@ -6,6 +6,7 @@ import (
 
 	"coastpic/api"
 	"coastpic/internal/cluster/answer"
+	"coastpic/internal/sector"
 )
 
 // actOnSite returns the handler of an act that names only a site.
@@ -35,7 +36,7 @@ func (n *node) putLimits(w http.ResponseWriter, r *http.Request) {
 		answer.Errorf(w, http.StatusBadRequest, `the body is not an object of "reports", "crowd" and "text_bytes": %v`, err)
 		return
 	}
-	if asked.SiteID != "" {
+	if !sector.ForEverySector(&asked) {
 		n.actAtHome(w, r, asked)
 		return
 	}

@@ -97,6 +97,10 @@ func (s *Set) Append(ctx context.Context, index int, record sector.Record) (sequ
 	if err := s.agrees(index); err != nil {
 		return 0, err
 	}
+	return s.logRecord(ctx, index, record)
+}
+
+func (s *Set) logRecord(ctx context.Context, index int, record sector.Record) (sequence uint64, err error) {
 	sequence, err = s.Log.Append(ctx, s.idOf(index), packed.Append(nil, record))
 	if err == nil {
 		s.reach.confirmed.Add(1)

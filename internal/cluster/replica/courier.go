@@ -12,40 +12,37 @@ import (
 	"coastpic/internal/sleep"
 )
 
-// Every replica has its sector's recent mail, and one of them carries it. It logs one parcel at a time in each
-// neighbour, so they arrive in order, and sends one again until that is confirmed. The next courier begins where
-// the last was heard to be. The neighbour knows a repeat, so two at once do no harm. Nothing waits for any of this.
+// Every replica has its sector's recent mail, and one of them carries it. It logs one parcel at a time in each other
+// sector, so each site's letters arrive in order, and sends mail again until that is confirmed. The next courier begins where
+// the last was heard to be. A sector knows a repeat, so two at once do no harm. Nothing waits for any of this.
 
 const (
 	parcelEvery  = 40 * time.Millisecond
 	parcelWithin = 1500 * time.Millisecond
-	// These keep a parcel well under the log's limit for a record.
-	parcelReports, parcelClaims = 8192, 2048
 	// Like a letter, a notice is given up once it is of no more use.
 	noticesKept = 15
+	// The sites' standings are sent when they change, and again for a sector that could not take note of them.
+	repeatStandingsEvery = 5 * time.Second
 )
 
-// Postmark says how far a neighbour's mail has been delivered.
-type Postmark struct {
-	Letter   int64 `json:"letter"`
-	NoticeMs int64 `json:"notice_ms"`
-}
-
-func (p Postmark) orLater(other Postmark) Postmark {
-	return Postmark{max(p.Letter, other.Letter), max(p.NoticeMs, other.NoticeMs)}
-}
-
-// outbox is a replica's mail for all its neighbours. Its lists and its map are only ever replaced.
+// outbox is a replica's mail for all the other sectors. Its lists and its map are only ever replaced.
 type outbox struct {
 	mu        sync.Mutex
 	mail      sector.Mail
-	delivered map[string]Postmark // by sector
+	roll      sector.Roll
+	delivered map[string]sector.Postmark // by sector
 }
 
-func (o *outbox) setLetters(letters []sector.Letter) {
+func (o *outbox) follow(state *sector.Sector) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	o.mail.Letters = letters
+	o.mail.Letters, o.roll = state.Letters(), state.Roll()
+}
+
+func (o *outbox) read() (sector.Mail, sector.Roll) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	return o.mail, o.roll
 }
 
 func (o *outbox) addNotices(notices []border.Notice) {
@@ -54,38 +51,18 @@ func (o *outbox) addNotices(notices []border.Notice) {
 	o.mail.Notices = slices.Concat(o.mail.Notices[max(0, len(o.mail.Notices)-noticesKept):], notices)
 }
 
-func (o *outbox) mark(to string, p Postmark) {
+func (o *outbox) mark(to string, p sector.Postmark) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	marks := map[string]Postmark{}
+	marks := map[string]sector.Postmark{}
 	maps.Copy(marks, o.delivered)
 	marks[to], o.delivered = p, marks
 }
 
-func (o *outbox) marks() map[string]Postmark {
+func (o *outbox) marks() map[string]sector.Postmark {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	return o.delivered
-}
-
-// parcelAfter returns the next of the mail, and its postmark.
-func (o *outbox) parcelAfter(p Postmark) (parcel sector.Mail, _ Postmark) {
-	o.mu.Lock()
-	mail := o.mail
-	o.mu.Unlock()
-	reports, claims := 0, 0
-	for _, letter := range sector.LettersAfter(mail.Letters, p.Letter) {
-		if reports >= parcelReports {
-			break
-		}
-		parcel.Letters, p.Letter, reports = append(parcel.Letters, letter), letter.Number, reports+len(letter.Scan.Tracks)
-	}
-	for _, notice := range mail.Notices {
-		if notice.TimeMs > p.NoticeMs && claims < parcelClaims {
-			parcel.Notices, p.NoticeMs, claims = append(parcel.Notices, notice), notice.TimeMs, claims+len(notice.Claims)
-		}
-	}
-	return parcel, p
 }
 
 // carryMail serves each other sector apart, so that one which is down holds up no other's mail.
@@ -101,45 +78,82 @@ func (r *replica) carryMail(ctx context.Context) {
 	couriers.Wait()
 }
 
+// courier carries a replica's mail to one sector.
+type courier struct {
+	*replica
+	to int
+
+	sack    sector.Sack
+	sacked  sector.Postmark // all the mail up to this has been put in the sack
+	edition int64           // of the sites, when their standings last were
+	told    time.Time
+}
+
 func (r *replica) carryTo(ctx context.Context, to int) {
-	layout := r.Layout()
-	if !layout.Sectors[to].Bounds().Overlaps(layout.Sectors[r.index].Bounds().Widened(2 * border.ReachM)) {
-		return // sectors only ever shrink
-	}
-	for id := r.idOf(to); sleep.For(ctx, parcelEvery); {
+	for c := (courier{replica: r, to: to}); sleep.For(ctx, parcelEvery); {
 		statuses := r.Statuses(r.index)
-		if !r.isCourier(statuses) {
+		if courierAmong(statuses, r.placement(r.index).Leader) != r.Node {
+			c = courier{replica: r, to: to}
 			continue
 		}
-		var from Postmark
+		c.collect(statuses)
+		if parcel, rest := c.sack.Next(); c.deliver(ctx, parcel) == nil {
+			c.sack = rest
+			r.outbox.mark(r.idOf(to), rest.Delivered(c.sacked))
+		}
+	}
+}
+
+// courierAmong picks one of the replicas that are nearest to the present, and the leader's if it can. Reports are
+// accepted even while none is current.
+func courierAmong(statuses []Status, leader string) (node string) {
+	for _, fit := range []func(Status) bool{
+		func(s Status) bool { return s.Phase == Current },
+		func(s Status) bool { return s.Phase == CatchingUp && s.Applied > 0 && s.LagMs <= staleAfterMs },
+		func(s Status) bool { return s.Phase == CatchingUp },
+	} {
 		for _, s := range statuses {
-			from = from.orLater(s.Delivered[id])
+			if fit(s) && (node == "" || s.Node == leader) {
+				node = s.Node
+			}
 		}
-		if parcel, next := r.outbox.parcelAfter(from); next != from && r.deliver(ctx, to, parcel.For(r.Layout(), to)) == nil {
-			r.outbox.mark(id, next)
+		if node != "" {
+			break
 		}
 	}
+	return node
 }
 
-// isCourier picks the leader's replica if that is current, and otherwise the first that is.
-func (r *replica) isCourier(statuses []Status) bool {
-	current := slices.DeleteFunc(slices.Clone(statuses), func(s Status) bool { return s.Phase != Current })
-	if len(current) == 0 {
-		return false
+// collect puts the new mail in the sack.
+func (c *courier) collect(statuses []Status) {
+	for _, s := range statuses {
+		c.sacked = c.sacked.OrLater(s.Delivered[c.idOf(c.to)])
 	}
-	leader := slices.IndexFunc(current, func(s Status) bool { return s.Node == r.placement(r.index).Leader })
-	return current[max(0, leader)].Node == r.Node
+	mail, roll := c.outbox.read()
+	mail, c.sacked = mail.After(c.sacked)
+	if roll.Edition() != c.edition || time.Since(c.told) > repeatStandingsEvery {
+		mail.Standings, c.edition, c.told = roll.Standings(), roll.Edition(), time.Now()
+	}
+	nowMs := c.clockMs.Load()
+	c.sack = c.sack.With(mail.For(c.Layout(), c.to), nowMs).Fresh(nowMs)
 }
 
-func (r *replica) deliver(ctx context.Context, to int, parcel sector.Mail) error {
+// deliver logs a parcel whatever rules are in force there, since every version reads mail.
+func (c *courier) deliver(ctx context.Context, parcel sector.Mail) error {
 	if parcel.Empty() {
 		return nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, parcelWithin)
 	defer cancel()
-	_, err := r.Append(ctx, to, sector.Record{Mail: &parcel})
+	rules, err := c.rulesOf(c.to)
+	if sector.LayoutOf(rules) != sector.LayoutOf(c.rules) {
+		parcel.Notices = nil // their titles name regions by number
+	}
+	if err == nil {
+		_, err = c.logRecord(ctx, c.to, sector.Record{Mail: &parcel})
+	}
 	if err != nil {
-		r.metrics.undelivered.WithLabelValues(r.id, r.idOf(to)).Inc()
+		c.metrics.undelivered.WithLabelValues(c.id, c.idOf(c.to)).Inc()
 	}
 	return err
 }

@@ -102,7 +102,7 @@ func (f *follower) apply(ctx context.Context, d decoded) error {
 	f.noteSites(f.state.Sites()) // before the answer, whose reader relies on it
 	f.noteAct(outcome.Receipt)
 	f.answers.add(entry.Sequence, encodeAnswer(outcome))
-	f.outbox.setLetters(f.state.Letters())
+	f.outbox.follow(f.state)
 	f.observeMail(outcome.Tally)
 	f.memory.Add(entry.Sequence, entry.StampMs, record, outcome)
 	if len(outcome.Cuts) == 0 {

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -29,17 +30,18 @@ type roster struct {
 
 type word struct {
 	Status
-	heard time.Time
+	// A word may wait for long in the socket of a node that is paused, or behind a slow link.
+	heard, sent time.Time
 }
 
 func (s *Set) hear(message *nats.Msg) {
 	var statuses []Status
 	if json.Unmarshal(message.Data, &statuses) == nil {
-		s.roster.note(statuses)
+		s.roster.note(statuses, s.NowMs())
 	}
 }
 
-func (r *roster) note(statuses []Status) {
+func (r *roster) note(statuses []Status, nowMs int64) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if r.bySector == nil {
@@ -49,7 +51,9 @@ func (r *roster) note(statuses []Status) {
 		if r.bySector[s.Sector] == nil {
 			r.bySector[s.Sector] = map[string]word{}
 		}
-		r.bySector[s.Sector][s.Node] = word{s, time.Now()}
+		s.SentMs = cmp.Or(s.SentMs, nowMs) // earlier versions do not say
+		age := time.Duration(max(0, nowMs-s.SentMs)) * time.Millisecond
+		r.bySector[s.Sector][s.Node] = word{s, time.Now(), time.Now().Add(-age)}
 	}
 }
 
@@ -72,8 +76,12 @@ func (s *Set) gossip(ctx context.Context) {
 	}
 }
 
-// Statuses returns the status of each replica of a sector that has been heard lately, in order of node.
+// Statuses returns the status of each replica of a sector that has spoken lately, in order of node.
 func (s *Set) Statuses(index int) []Status {
+	return s.statusesSince(index, func(w word) time.Time { return w.sent })
+}
+
+func (s *Set) statusesSince(index int, since func(word) time.Time) []Status {
 	statuses := []Status{}
 	if r := s.local(index); r != nil {
 		statuses = append(statuses, r.status())
@@ -81,7 +89,7 @@ func (s *Set) Statuses(index int) []Status {
 	s.roster.mu.RLock()
 	defer s.roster.mu.RUnlock()
 	for node, w := range s.roster.bySector[s.idOf(index)] {
-		if node != s.Node && time.Since(w.heard) < forgetAfter {
+		if node != s.Node && time.Since(since(w)) < forgetAfter {
 			statuses = append(statuses, w.Status)
 		}
 	}
@@ -89,9 +97,10 @@ func (s *Set) Statuses(index int) []Status {
 	return statuses
 }
 
-// furthest returns the status of the replica that has read the most of a sector's log.
+// furthest returns the status of the replica that has read the most of a sector's log. Rules seldom change, so word of
+// them is taken however long it was on its way.
 func (s *Set) furthest(index int) (newest Status) {
-	for _, status := range s.Statuses(index) {
+	for _, status := range s.statusesSince(index, func(w word) time.Time { return w.heard }) {
 		if status.InForce != "" && status.Applied >= newest.Applied {
 			newest = status
 		}
@@ -110,19 +119,24 @@ func (s *Set) allRecovering(index int) bool {
 // agrees says why this node must not write to a sector, if it must not. A node with another layout
 // would send scans to the wrong sectors, so the rules in force must be known to be its own.
 func (s *Set) agrees(index int) error {
-	newest := s.furthest(index)
-	switch newest.InForce {
-	case s.rules:
-		return nil
-	case "":
-		// A sector that is still recovering from its division can log scans already, so that they do not become late.
-		if origin, divided := s.Layout().Origin(s.idOf(index)); divided {
-			whole, _ := s.Layout().SectorIndex(origin.From)
-			return s.agrees(whole)
-		}
-		return fmt.Errorf("no replica of sector %s can be heard from node %s", s.idOf(index), s.Node)
+	rules, err := s.rulesOf(index)
+	if err == nil && rules != s.rules {
+		return differentRules(rules, s.rules)
 	}
-	return differentRules(newest.InForce, s.rules)
+	return err
+}
+
+// rulesOf returns the rules under which a record that is logged in a sector will be read.
+func (s *Set) rulesOf(index int) (string, error) {
+	if rules := s.InForce(index); rules != "" {
+		return rules, nil
+	}
+	// A sector that is still recovering from its division can log scans already, so that they do not become late.
+	if origin, divided := s.Layout().Origin(s.idOf(index)); divided {
+		whole, _ := s.Layout().SectorIndex(origin.From)
+		return s.rulesOf(whole)
+	}
+	return "", fmt.Errorf("no replica of sector %s can be heard from node %s", s.idOf(index), s.Node)
 }
 
 // startingFor is how long a node that has just started waits to hear of the sectors that it does not hold.

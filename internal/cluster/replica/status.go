@@ -3,6 +3,8 @@ package replica
 import (
 	"context"
 	"log/slog"
+
+	"coastpic/internal/sector"
 )
 
 // Phase is where a replica is in its life.
@@ -22,6 +24,7 @@ const (
 type Status struct {
 	Node    string `json:"node"`
 	Sector  string `json:"sector"`
+	SentMs  int64  `json:"sent_ms"` // by the agreed clock
 	Phase   Phase  `json:"phase"`
 	Reason  string `json:"reason"`
 	Rules   string `json:"rules"`    // its node's
@@ -34,15 +37,15 @@ type Status struct {
 	Stalled    string `json:"stalled"`
 	HandoverMs int64  `json:"handover_ms"` // the log's clock at the newest handover that it could give to new rules
 
-	Digests   []Digest            `json:"digests,omitempty"`
-	Delivered map[string]Postmark `json:"delivered,omitempty"` // the mail that it has carried, by neighbour
+	Digests   []Digest                   `json:"digests,omitempty"`
+	Delivered map[string]sector.Postmark `json:"delivered,omitempty"` // the mail that it has carried, by neighbour
 }
 
 func (r *replica) status() Status {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	s := Status{
-		Node: r.Node, Sector: r.id, Phase: r.phase, Reason: r.reason, Rules: r.rules, InForce: r.inForce,
+		Node: r.Node, Sector: r.id, SentMs: r.Log.NowMs(), Phase: r.phase, Reason: r.reason, Rules: r.rules, InForce: r.inForce,
 		Applied: r.applied.Load(), HandoverMs: r.handoverMs(), Stalled: r.stall(), Delivered: r.outbox.marks(),
 	}
 	s.PictureMs, _ = r.firsts.read()

@@ -5,7 +5,7 @@
 // and a sector shows the ids of its own regions, wherever they lie. Only the holder can change a title, and only from a
 // second that nobody has drawn yet. No two sectors make the same id. So no id is shown twice, whatever becomes of the mail.
 //
-// Titles follow the final memory. The live one only obeys them.
+// Titles follow the final memory. The live one obeys them, but for those that have lapsed.
 package border
 
 import (
@@ -65,6 +65,7 @@ type Claim struct {
 type Notice struct {
 	From   string  `json:"from"`
 	TimeMs int64   `json:"time_ms"`
+	Part   int     `json:"part,omitempty"` // of one that is too long for a parcel
 	Claims []Claim `json:"claims"`
 }
 
@@ -75,7 +76,7 @@ type Side struct {
 	// Mint is mixed into the ids that the sector makes. It is 0 for the first.
 	Mint uint64
 
-	reach, titled, kept, unclaimed, unshared coast.Waters
+	reach, near, titled, kept, unclaimed, unshared coast.Waters
 }
 
 // SideOf returns the side of one of a layout's sectors.
@@ -83,15 +84,12 @@ func SideOf(layout *coast.Layout, index int) *Side {
 	return &Side{
 		layout: layout, index: index, Mint: uint64(layout.Sectors[index].Regions[0]), // which no other has, or ever had as its first
 		reach: layout.Waters(index, ReachM), titled: layout.Waters(index, titledBeyondM), kept: layout.Waters(index, givenBeyondM),
-		unclaimed: layout.Waters(index, -ClaimM), unshared: layout.Waters(index, -ReachM),
+		unclaimed: layout.Waters(index, -ClaimM), unshared: layout.Waters(index, -ReachM), near: layout.Waters(index, keptM),
 	}
 }
 
-// Reaches reports whether the sector fuses a report at a point.
-func (s *Side) Reaches(lat, lon float64) bool { return s.reach.Contains(lat, lon) }
-
-// Shares reports whether a neighbour may.
-func (s *Side) Shares(lat, lon float64) bool { return !s.unshared.Contains(lat, lon) }
+// RegionAt returns the one of the sector's regions in which a point lies, or one at its edge.
+func (s *Side) RegionAt(lat, lon float64) int { return s.layout.RegionAt(s.index, lat, lon) }
 
 // Holds reports whether a point lies in the sector's own waters.
 func (s *Side) Holds(lat, lon float64) bool { return s.has(s.layout.Locate(lat, lon)) }
@@ -103,6 +101,8 @@ type Register struct {
 	Titles map[string]Entry `json:"titles"`
 	// Names are for the next steps of both memories to take over.
 	Names []tracking.Name `json:"-"`
+	// Lapsed has, for each id whose holder has fallen silent, the one that its vessel gets in this sector's waters.
+	Lapsed map[string]string `json:"-"`
 }
 
 // Entry is a title, with the last seconds in which its holder spoke for it, and in which anybody saw its vessel.

@@ -73,7 +73,7 @@ func (v *review) match(claims []Claim, tracks []api.Track) map[int]*Claim {
 	best := map[*Claim]suitor{}
 	for i := range tracks {
 		track := &tracks[i]
-		if !v.Shares(track.Lat, track.Lon) {
+		if !v.Shares(&track.State) {
 			continue
 		}
 		claim, shared := mostShared(track, byLabel)
@@ -140,9 +140,8 @@ func (v *review) enter(track *api.Track) (_ Claim, made bool) {
 	case v.timeMs < entry.FromMs:
 	case own:
 		entry.Title, entry.HeardMs = v.steer(entry.Title, track), v.timeMs
-	case v.timeMs-max(entry.HeardMs, entry.FromMs) > lapsesAfterMs && v.has(v.layout.Locate(track.Lat, track.Lon)):
-		// Its holder may still be showing the id, so it needs another.
-		v.rename(track, tracking.AnotherID(track.ID, v.Mint, v.timeMs))
+	case v.timeMs-max(entry.HeardMs, entry.FromMs) > lapsesAfterMs:
+		v.lapse(track, entry)
 	}
 	entry.SeenMs = v.timeMs
 	v.Titles[track.ID] = entry
@@ -150,6 +149,18 @@ func (v *review) enter(track *api.Track) (_ Claim, made bool) {
 		return Claim{}, false
 	}
 	return Claim{ID: track.ID, Title: entry.Title, Lat: track.Lat, Lon: track.Lon, Labels: labelsOf(track)}, true
+}
+
+// lapse ends a title whose holder is silent, once its vessel is in the sector's waters. The holder may still be showing the
+// id, so the vessel needs another. That is fixed beforehand, so that the live memory can take it without waiting for the final.
+func (v *review) lapse(track *api.Track, entry Entry) {
+	if v.Lapsed == nil {
+		v.Lapsed = map[string]string{}
+	}
+	v.Lapsed[track.ID] = tracking.AnotherID(track.ID, v.Mint, max(entry.HeardMs, entry.FromMs))
+	if v.Holds(track.Lat, track.Lon) {
+		v.rename(track, v.Lapsed[track.ID])
+	}
 }
 
 // steer keeps an own title with the region in which its vessel lies, and gives it away if that is about to be a neighbour's.

@@ -50,7 +50,6 @@ func regionsOfTheRow(t *testing.T, c *rig.Cluster, node int) []client.Region {
 // A receiver on a hill, or a satellite feed, reports vessels two sectors away.
 func TestAnAcceptedReportCountsInASectorThatIsNoNeighbourOfItsSite(t *testing.T) {
 	t.Parallel()
-	known.Bug(t, "S-3")
 	c := rig.Start(t, sitesInARow(3, 1), 3)
 	site, lons := c.Client(c.SiteTokens["a"]), []float64{0.2, 0.6, 1.0}
 	var lastMs int64
@@ -71,7 +70,6 @@ func TestAnAcceptedReportCountsInASectorThatIsNoNeighbourOfItsSite(t *testing.T)
 func TestAQuarantinedSitesTracksLeaveTheNeighboursPictureToo(t *testing.T) {
 	takesLong(t)
 	t.Parallel()
-	known.Bug(t, "S-5")
 	c := rig.Start(t, sitesInARow(2, 1), 3)
 	site := c.Client(c.SiteTokens["a"])
 	for range 3 { // as seldom as a moored vessel broadcasts, give or take
@@ -172,7 +170,6 @@ func TestTakingThe241stSiteOutOfTheCoastFileLosesNoReportAndNoOtherSite(t *testi
 func TestReportsCrossABorderWhileOnlyOneOfItsSectorsHasBeenUpgraded(t *testing.T) {
 	takesLong(t)
 	t.Parallel()
-	known.Bug(t, "S-4")
 	program, c := otherRules(t), rig.Start(t, sitesInARow(2, 1), 6)
 	replicas := regionsOfTheRow(t, c, 0)[0].Replicas
 	var western, eastern []int
@@ -207,7 +204,6 @@ func TestReportsCrossABorderWhileOnlyOneOfItsSectorsHasBeenUpgraded(t *testing.T
 // Site a stays within its default limits: 3,500 reports and 3.6 MB of text for each second. Site b is honest, and has the same home.
 func TestOneSitesLongTextsDoNotStopItsSectorsMail(t *testing.T) {
 	t.Parallel()
-	known.Bug(t, "S-6")
 	row := sitesInARow(3, 2)
 	row.Borders = []coast.Border{{Lat: 50.1, Lon: 0.8, Runs: coast.NorthSouth}}
 	c := rig.Start(t, row, 3)
@@ -258,7 +254,6 @@ func startWithAGlitch(t *testing.T, label string, mmsi uint32) (c *rig.Cluster, 
 func TestAReplicaThatWasOutvotedNoLongerServesItsWrongFinal(t *testing.T) {
 	takesLong(t)
 	t.Parallel()
-	known.Bug(t, "S-12")
 	c, secondMs := startWithAGlitch(t, "final", 235_000_001)
 	want := final(t, c, 1, "r01", secondMs-1000)
 	rig.Await(t, "the odd replica to stand down", func() error {

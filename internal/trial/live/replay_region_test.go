@@ -5,12 +5,11 @@ import (
 	"testing"
 
 	"coastpic/api"
-	"coastpic/internal/known"
 	"coastpic/internal/trial/rig"
 )
 
 func TestAReplayKeepsAVesselInTheRegionThatShowedIt(t *testing.T) {
-	known.Bug(t, "P-6")
+	t.Parallel()
 	c, timeMs := rig.Start(t, sound, 1), thisSecondMs()
 	for second := int64(-5); second <= 0; second++ { // it lies 2 mm west of the seam
 		post(t, c.Client(c.SiteTokens["west"], 0), &api.Scan{Site: "west", TimeMs: timeMs + 1000*second, Tracks: []api.Report{{

@@ -2,6 +2,7 @@ package shown
 
 import (
 	"encoding/json"
+	"math"
 	"slices"
 	"strings"
 	"sync"
@@ -48,6 +49,28 @@ type Rounder struct {
 type met struct {
 	*vessel
 	stated *api.Particulars
+}
+
+// Within returns a region's tracks, with any that rounding would take out of the region rounded the other way. A kept
+// track's region is found from its position. It does not change the list.
+func Within(tracks []api.Track, inRegion func(lat, lon float64) bool) []api.Track {
+	unit, moved := math.Pow10(degreePlaces), tracks
+	for i := range tracks {
+		lat, lon := math.Round(tracks[i].Lat*unit), math.Round(tracks[i].Lon*unit)
+		if inRegion(lat/unit, lon/unit) {
+			continue
+		}
+		if &moved[0] == &tracks[0] {
+			moved = slices.Clone(tracks)
+		}
+		for _, step := range [][2]float64{{0, -1}, {0, 1}, {-1, 0}, {1, 0}, {-1, -1}, {-1, 1}, {1, -1}, {1, 1}} {
+			if lat, lon := (lat+step[0])/unit, (lon+step[1])/unit; inRegion(lat, lon) {
+				moved[i].Lat, moved[i].Lon = lat, lon
+				break
+			}
+		}
+	}
+	return moved
 }
 
 // Round takes the tracks of each of a sector's regions.

@@ -1,0 +1,25 @@
+package replica
+
+import (
+	"testing"
+	"time"
+)
+
+func TestAStatusIsAsOldAsItsSending(t *testing.T) {
+	const nowMs = 1_000_000
+	var r roster
+	r.note([]Status{{Node: "paused", SentMs: nowMs - 4000}, {Node: "of an earlier version"}}, nowMs)
+	if w := r.bySector[""]["paused"]; time.Since(w.sent) < 4*time.Second {
+		t.Errorf("one that was sent 4 s ago counts as sent at %v", w.sent)
+	}
+	if w := r.bySector[""]["of an earlier version"]; w.sent.Before(w.heard) {
+		t.Errorf("one that does not say counts as sent at %v, and was heard at %v", w.sent, w.heard)
+	}
+}
+
+func TestMailIsCarriedWhileNoReplicaIsCurrent(t *testing.T) {
+	statuses := []Status{{Node: "n1", Phase: Recovering}, {Node: "n2", Phase: CatchingUp, Applied: 1, LagMs: 60_000}, {Node: "n3", Phase: CatchingUp, Applied: 9}}
+	if got := courierAmong(statuses, "n2"); got != "n3" {
+		t.Errorf("the courier is %q, and not the one that has read its log", got)
+	}
+}

@@ -1,0 +1,113 @@
+package offline_test
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"coastpic/api"
+	"coastpic/internal/coast"
+	"coastpic/internal/offline"
+)
+
+// Its borders are at longitudes 0, 3 and 6, so the first site is no guest of the last two sectors until it writes to them.
+var fourSectors = coast.NewLayout(coast.Coast{
+	Bounds: coast.Bounds{West: -3, South: 50, East: 9, North: 51}, SitesPerSector: 1,
+	Sites: []coast.Site{
+		{ID: "a", Kind: coast.AIS, Lat: 50.5, Lon: -1.5}, {ID: "b", Kind: coast.AIS, Lat: 50.5, Lon: 1.5},
+		{ID: "c", Kind: coast.AIS, Lat: 50.5, Lon: 4.5}, {ID: "d", Kind: coast.AIS, Lat: 50.5, Lon: 7.5},
+	},
+})
+
+func broadcast(site string, second int, lon, speed float64) *api.Arrival {
+	state := api.State{Lat: 50.4, Lon: lon, Ve: speed, Cov: [10]float64{100, 0, 0, 0, 100, 0, 0, 1, 0, 1}}
+	timeMs := startMs + 1000*int64(second)
+	return &api.Arrival{ReceivedMs: timeMs, Scan: api.Scan{Site: site, TimeMs: timeMs, Tracks: []api.Report{{Label: "1", MMSI: 235_000_001, State: state, Existence: 0.99}}}}
+}
+
+// wholeCoast returns the tracks of the finals and of the revisions 0, by second.
+func wholeCoast(arrivals []*api.Arrival) (finals, firsts map[int][]api.Track) {
+	finals, firsts = map[int][]api.Track{}, map[int][]api.Track{}
+	run := offline.New(fourSectors, offline.Options{OnPicture: func(r offline.Result) error {
+		into, second := firsts, int(r.Picture.TimeMs-startMs)/1000
+		if r.Picture.Final {
+			into = finals
+		}
+		if len(r.Picture.Tracks) > 0 {
+			into[second] = append(into[second], r.Picture.Tracks...)
+		}
+		return nil
+	}})
+	for _, arrival := range slices.SortedStableFunc(slices.Values(arrivals), func(a, b *api.Arrival) int { return int(a.ReceivedMs - b.ReceivedMs) }) {
+		must(run.Feed(arrival))
+	}
+	must(0, run.Finish())
+	return finals, firsts
+}
+
+func TestALabelThatLeapsBetweenAnySectorsIsShownOnceInWhateverOrderItsReportsCome(t *testing.T) {
+	for seed := range uint64(8) {
+		chance := rand.New(rand.NewPCG(seed, 0))
+		var arrivals []*api.Arrival
+		for second := 0; second < 80; {
+			lon := []float64{-1, 1, 4, 7}[chance.IntN(4)] + float64(second)/100
+			for range 1 + chance.IntN(4) {
+				arrivals, second = append(arrivals, broadcast("a", second, lon, 0), broadcast("b", second, 6.5, 0)), second+2
+				arrivals[len(arrivals)-1].Scan.Tracks[0].MMSI++
+			}
+		}
+		want, _ := wholeCoast(arrivals)
+		for second, tracks := range want {
+			if len(tracks) > 2 {
+				t.Fatalf("seed %d: the final of second %d shows two labels in %d tracks", seed, second, len(tracks))
+			}
+		}
+		for _, arrival := range arrivals {
+			arrival.ReceivedMs += chance.Int64N(9000)
+		}
+		got, _ := wholeCoast(arrivals)
+		for second := range 80 {
+			if asJSON(got[second]) != asJSON(want[second]) {
+				t.Fatalf("seed %d: the final of second %d was %s, and with late reports is %s", seed, second, asJSON(want[second]), asJSON(got[second]))
+			}
+		}
+	}
+}
+
+func asJSON(tracks []api.Track) string { return string((&api.Picture{Tracks: tracks}).AppendJSON(nil)) }
+
+func TestAFastCraftThatIsSeldomReportedCrossesABorderUnderOneID(t *testing.T) {
+	const metresPerDegree, crossesS = 70_950, 200
+	for _, c := range []struct{ speed, everyS int }{{45, 50}, {45, 59}, {80, 30}, {100, 30}} {
+		for phaseS := 0; phaseS < c.everyS; phaseS += 7 {
+			var arrivals []*api.Arrival
+			for second := phaseS; second < 2*crossesS; second += c.everyS {
+				arrivals = append(arrivals, broadcast("a", second, float64(c.speed*(second-crossesS))/metresPerDegree, float64(c.speed)))
+			}
+			finals, _ := wholeCoast(arrivals)
+			for second := crossesS - 60; second < crossesS+100; second++ {
+				if tracks := finals[second]; len(tracks) != 1 || tracks[0].ID != finals[crossesS-60][0].ID {
+					t.Errorf("%+v from second %d: the final of second %d has %s", c, phaseS, second, fmt.Sprint(len(tracks), " tracks, or another id"))
+					break
+				}
+			}
+		}
+	}
+}
+
+func TestAQuarantineAndAReleaseHoldInEverySectorFromTheirSeconds(t *testing.T) {
+	act := func(kind api.ActKind, second int64) *api.Arrival {
+		return &api.Arrival{ReceivedMs: startMs + 1000*second - 500, Act: &api.Act{ID: string(kind), Kind: kind, SiteID: "a"}}
+	}
+	arrivals := []*api.Arrival{act(api.Quarantine, 20), act(api.Release, 40)}
+	for second := 0; second < 60; second += 2 {
+		arrivals = append(arrivals, broadcast("a", second, 7, 0))
+	}
+	finals, firsts := wholeCoast(arrivals)
+	for second, want := range map[int]int{19: 1, 20: 0, 39: 0, 48: 1} {
+		if len(finals[second]) != want || len(firsts[second]) != want {
+			t.Errorf("second %d has %d tracks in revision 0 and %d in the final", second, len(firsts[second]), len(finals[second]))
+		}
+	}
+}

@@ -1,0 +1,156 @@
+package sector
+
+import (
+	"maps"
+	"slices"
+
+	"coastpic/api"
+	"coastpic/internal/sector/border"
+	"coastpic/internal/tracking"
+)
+
+// A sector fuses only the reports within its reach. If a label's next report lies beyond that, the sector would go on
+// showing the last one. So it is told of the move: that the label has a later report, somewhere. That is true of any
+// report, and changes nothing unless the sector still keeps an earlier one. So to tell too many does no harm, and the
+// finals do not depend on the order in which the reports came.
+//
+// A site's home sees all its reports, and notes those beyond its own reach. For the other sectors it remembers where it
+// last sent each label, and tells them all when one leaps.
+
+// Move says that a site's label has a report of some time.
+type Move struct {
+	Label  string `json:"label"`
+	TimeMs int64  `json:"time_ms"`
+}
+
+// whereabouts has, by site, the newest report of each label that another sector may be keeping.
+type whereabouts map[string]labelsAbroad
+
+type labelsAbroad map[tracking.Key]whereabout
+
+type whereabout struct {
+	border.Course
+	TimeMs int64
+	Shared bool // if not, the label has come home, and is remembered only while an earlier report can still come
+}
+
+const (
+	// Beyond so many labels of one site, the rest are remembered as one. Every report of any of those counts as a move.
+	mostAbroad = 50_000
+	// otherLabels is the key of no label.
+	otherLabels tracking.Key = 0
+)
+
+func (w whereabouts) clone() whereabouts {
+	next := make(whereabouts, len(w))
+	for site, labels := range w {
+		next[site] = maps.Clone(labels)
+	}
+	return next
+}
+
+// track notes a scan's newly accepted reports, and returns the moves that other sectors must hear of. It comes before merge.
+func (s *Sector) track(site int, scan *api.Scan, reports []keyed) (moves []Move) {
+	id := s.sites.idOf(site)
+	if s.post.whereabouts[id] == nil {
+		s.post.whereabouts[id] = labelsAbroad{}
+	}
+	abroad, later := s.post.whereabouts[id], s.scansAfter(site, scan.TimeMs)
+	_, overflowed := abroad[otherLabels]
+	for _, k := range reports {
+		report := &scan.Tracks[k.place]
+		now := whereabout{border.CourseOf(&report.State), scan.TimeMs, s.side.Shares(&report.State)}
+		before, known := abroad[k.key]
+		if !known && overflowed {
+			moves = append(moves, Move{report.Label, now.TimeMs})
+		}
+		if !known && !now.Shared {
+			continue
+		}
+		nextMs, overtaken := later.first(k.key)
+		// Of a report that comes out of its turn, it is not known where the ones before and after it lay.
+		if known && (overtaken || before.TimeMs >= now.TimeMs || before.Shared && !now.Follows(before.Course)) {
+			moves = append(moves, Move{report.Label, now.TimeMs})
+		}
+		if overtaken && now.Shared {
+			moves = append(moves, Move{report.Label, nextMs})
+			now = whereabout{TimeMs: nextMs}
+		} else if !now.Shared && !before.Shared {
+			continue
+		}
+		abroad.note(k.key, now)
+	}
+	return moves
+}
+
+func (l labelsAbroad) note(key tracking.Key, w whereabout) {
+	if _, known := l[key]; !known && len(l) >= mostAbroad {
+		key, w.Shared = otherLabels, true
+	}
+	if w.TimeMs > l[key].TimeMs {
+		l[key] = w
+	}
+}
+
+// scanKeys are the keys of some of a scan's reports, in order.
+type scanKeys struct {
+	timeMs int64
+	keys   []tracking.Key
+}
+
+type laterScans []scanKeys
+
+// scansAfter returns a site's accepted reports that are later than a time. There are none unless its scans come out of order.
+func (s *Sector) scansAfter(site int, timeMs int64) (later laterScans) {
+	if site >= len(s.watch.heardMs) || s.watch.heardMs[site] <= timeMs {
+		return nil
+	}
+	for _, b := range s.batches {
+		if b.Site == s.sites.numbers[site] && b.TimeMs > timeMs {
+			later = append(later, scanKeys{b.TimeMs, b.Keys})
+		}
+	}
+	for _, d := range s.departures {
+		if d.TimeMs > timeMs && d.Site == s.sites.idOf(site) {
+			later = append(later, scanKeys{d.TimeMs, d.Keys})
+		}
+	}
+	return later
+}
+
+// first returns the time of a label's earliest report.
+func (l laterScans) first(key tracking.Key) (timeMs int64, found bool) {
+	for _, scan := range l {
+		if found && scan.timeMs >= timeMs {
+			continue
+		}
+		if _, has := slices.BinarySearch(scan.keys, key); has {
+			timeMs, found = scan.timeMs, true
+		}
+	}
+	return timeMs, found
+}
+
+// readMoves takes those that a letter tells of.
+func (s *Sector) readMoves(letter Letter) {
+	byTime := map[int64][]tracking.Key{}
+	for _, move := range letter.Moves {
+		if s.isOpen(move.TimeMs) {
+			byTime[move.TimeMs] = append(byTime[move.TimeMs], tracking.KeyOf(move.Label))
+		}
+	}
+	for _, timeMs := range slices.Sorted(maps.Keys(byTime)) {
+		slices.Sort(byTime[timeMs])
+		s.departures = append(s.departures, tracking.Departure{Site: letter.Site.ID, TimeMs: timeMs, Keys: byTime[timeMs]})
+	}
+}
+
+// forgetMoves lets go of what only the seconds up to a final needed.
+func (s *Sector) forgetMoves(finalMs int64) {
+	s.departures = slices.DeleteFunc(slices.Clone(s.departures), func(d tracking.Departure) bool { return d.TimeMs <= finalMs })
+	for _, labels := range s.post.whereabouts {
+		maps.DeleteFunc(labels, func(_ tracking.Key, w whereabout) bool {
+			return w.TimeMs <= finalMs-tracking.ForgetAfterMs || !w.Shared && w.TimeMs <= finalMs
+		})
+	}
+}

@@ -1,0 +1,173 @@
+package sector
+
+import (
+	"cmp"
+	"encoding/json"
+	"slices"
+
+	"coastpic/api"
+	"coastpic/internal/sector/border"
+)
+
+const (
+	// parcelBytes is far under the log's limit for a record. A letter is cut into pieces, so that others can go between them.
+	parcelBytes, letterBytes = 2 << 20, 256 << 10
+	// Besides their texts, a report, a move and a letter take no more than this in the log.
+	plainBytes = 320
+	// JSON takes up to six bytes for one of text.
+	escapedBytes = 6
+	// So many labels of one vessel fit in a parcel, however long they are.
+	mostClaimedLabels = 1024
+)
+
+// Sack is the mail that waits for one sector, in the order in which it was posted. Its methods return a new one.
+type Sack []piece
+
+// piece is one letter, notice or ruling on a site, or a part of one.
+type piece struct {
+	Mail
+	sender  string // those of one sender go in order, and senders share each parcel
+	bytes   int    // at most
+	untilMs int64  // after that it is of no use
+}
+
+// With returns the sack with more mail, which For has chosen.
+func (s Sack) With(m Mail, nowMs int64) Sack {
+	s = slices.Clip(s)
+	for _, letter := range m.Letters {
+		s = append(s, letter.pieces()...)
+	}
+	for _, notice := range m.Notices {
+		s = append(s, piece{Mail{Notices: []border.Notice{notice}}, "notices", jsonBytes(notice), nowMs + outboxMs})
+	}
+	for _, standings := range m.Standings {
+		s = append(s, piece{Mail{Standings: []SiteStandings{standings}}, "standings", jsonBytes(standings), nowMs + outboxMs})
+	}
+	return s
+}
+
+func jsonBytes(value any) int {
+	text, _ := json.Marshal(value) // mail's numbers are finite
+	return len(text) + 1
+}
+
+func (l Letter) pieces() (pieces []piece) {
+	add := func(part Letter, bytes int) {
+		bytes += 2*plainBytes + (escapedBytes+1)*len(l.Site.ID)
+		pieces = append(pieces, piece{Mail{Letters: []Letter{part}}, "site " + l.Site.ID, bytes, l.Number>>placeBits + outboxMs})
+	}
+	inParts(l.Scan.Tracks, letterBytes, reportBytes, func(reports []api.Report, bytes int) {
+		part := l
+		part.Scan, part.Moves = scanWith(l.Scan, reports), nil
+		add(part, bytes)
+	})
+	inParts(l.Moves, letterBytes, func(m *Move) int { return plainBytes + escapedBytes*len(m.Label) }, func(moves []Move, bytes int) {
+		add(Letter{Number: l.Number, Site: l.Site, Scan: scanWith(l.Scan, nil), Moves: moves}, bytes)
+	})
+	return pieces
+}
+
+func reportBytes(r *api.Report) int {
+	bytes := plainBytes + len(r.Label)
+	if p := r.Particulars; p != nil {
+		bytes += len(p.Name) + len(p.CallSign) + len(p.Destination)
+	}
+	return bytes
+}
+
+// inParts cuts a list into parts of at most so many bytes, or else of one item.
+func inParts[T any](list []T, most int, bytesOf func(*T) int, each func(part []T, bytes int)) {
+	first, bytes := 0, 0
+	for i := range list {
+		more := bytesOf(&list[i])
+		if bytes+more > most && i > first {
+			each(list[first:i:i], bytes)
+			first, bytes = i, 0
+		}
+		bytes += more
+	}
+	if first < len(list) {
+		each(list[first:], bytes)
+	}
+}
+
+// partsOf returns a notice in parts that each fit in a parcel, or none if it has no claims.
+func partsOf(notice border.Notice) (parts []border.Notice) {
+	for i := range notice.Claims {
+		labels := &notice.Claims[i].Labels
+		*labels = (*labels)[:min(len(*labels), mostClaimedLabels)]
+	}
+	inParts(notice.Claims, parcelBytes, func(c *border.Claim) int { return jsonBytes(c) }, func(claims []border.Claim, _ int) {
+		parts = append(parts, border.Notice{From: notice.From, TimeMs: notice.TimeMs, Part: len(parts), Claims: claims})
+	})
+	return parts
+}
+
+// Fresh returns the sack without the mail that is of no more use.
+func (s Sack) Fresh(nowMs int64) Sack {
+	return slices.DeleteFunc(slices.Clone(s), func(p piece) bool { return p.untilMs < nowMs })
+}
+
+// Next returns as much as one record should hold, and what is left. Senders with little waiting go before those with
+// much, so a site that floods delays only itself.
+func (s Sack) Next() (parcel Mail, rest Sack) {
+	queued, order, bySender := make([]int, len(s)), make([]int, len(s)), map[string]int{}
+	for i, p := range s {
+		bySender[p.sender] += p.bytes
+		queued[i], order[i] = bySender[p.sender], i
+	}
+	slices.SortStableFunc(order, func(i, j int) int { return cmp.Compare(queued[i], queued[j]) })
+	taken, bytes := make([]bool, len(s)), 0
+	for k, i := range order {
+		if bytes += s[i].bytes; bytes > parcelBytes && k > 0 {
+			break
+		}
+		taken[i] = true
+	}
+	for i, p := range s {
+		if !taken[i] {
+			rest = append(rest, p)
+			continue
+		}
+		parcel.Letters, parcel.Notices = append(parcel.Letters, p.Letters...), append(parcel.Notices, p.Notices...)
+		parcel.Standings = append(parcel.Standings, p.Standings...)
+	}
+	return parcel, rest
+}
+
+// Postmark says how far a sector's mail has been delivered to another.
+type Postmark struct {
+	Letter   int64 `json:"letter"`
+	NoticeMs int64 `json:"notice_ms"`
+}
+
+// OrLater returns the further of two.
+func (p Postmark) OrLater(other Postmark) Postmark {
+	return Postmark{max(p.Letter, other.Letter), max(p.NoticeMs, other.NoticeMs)}
+}
+
+// Delivered returns the postmark of a sack that has been given all the mail up to one.
+func (s Sack) Delivered(given Postmark) Postmark {
+	for _, p := range s {
+		for _, letter := range p.Letters {
+			given.Letter = min(given.Letter, letter.Number-1)
+		}
+		for _, notice := range p.Notices {
+			given.NoticeMs = min(given.NoticeMs, notice.TimeMs-1)
+		}
+	}
+	return given
+}
+
+// After returns the letters and notices that a postmark does not cover, and one that does.
+func (m Mail) After(p Postmark) (news Mail, _ Postmark) {
+	if news.Letters = LettersAfter(m.Letters, p.Letter); len(news.Letters) > 0 {
+		p.Letter = news.Letters[len(news.Letters)-1].Number
+	}
+	for _, notice := range m.Notices {
+		if notice.TimeMs > p.NoticeMs {
+			news.Notices, p.NoticeMs = append(news.Notices, notice), notice.TimeMs
+		}
+	}
+	return news, p
+}

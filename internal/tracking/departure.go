@@ -1,0 +1,67 @@
+package tracking
+
+import (
+	"slices"
+
+	"coastpic/api"
+)
+
+// Departure says that some of a site's labels have reports of a time, which this fusion may never be given: they can lie
+// in another's waters. An earlier report of such a label is no longer its newest.
+type Departure struct {
+	Site   string
+	TimeMs int64
+	Keys   []Key
+}
+
+// depart supersedes the strands whose labels have gone elsewhere, of those that the fusion keeps. The rest are on their
+// way out of its waters, and just lapse.
+func (l siteList) depart(now *moment) {
+	if len(now.Departures) == 0 {
+		return
+	}
+	numbers := now.numbers()
+	for _, d := range now.Departures {
+		number, known := numbers[d.Site]
+		if !known || d.TimeMs > now.TimeMs {
+			continue
+		}
+		for _, key := range d.Keys {
+			if k, found := l[number].find(key); found {
+				l[number].strands[k].depart(d.TimeMs, now.Keeps)
+			}
+		}
+	}
+}
+
+func (t *strand) depart(timeMs int64, keeps func(*api.State) bool) {
+	t.superseded = t.superseded || t.timeMs < timeMs && keeps(&t.report.State)
+}
+
+// numbers returns the sites' places, by id.
+func (m *moment) numbers() map[string]int {
+	numbers := make(map[string]int, len(m.Sites))
+	for number := range m.Sites {
+		numbers[m.Sites[number].ID] = number
+	}
+	return numbers
+}
+
+// WithFirstSites returns the memory without what it has of all but the first so many sites, which are to be numbered
+// anew. A live step reads their open reports again.
+func (m *Memory) WithFirstSites(count int) *Memory {
+	if m == nil || len(m.sites) <= count {
+		return m
+	}
+	next := *m
+	next.sites = slices.Clip(m.sites[:count])
+	return &next
+}
+
+// Of returns the batch as that of a site with another number.
+func (b *Batch) Of(site int) *Batch {
+	if b.Site == site {
+		return b
+	}
+	return &Batch{Site: site, TimeMs: b.TimeMs, Keys: b.Keys, readings: b.readings, longLabels: b.longLabels, directory: b.directory}
+}
