@@ -15,8 +15,10 @@ import (
 var fourSectors = coast.NewLayout(coast.Coast{
 	Bounds: coast.Bounds{West: -3, South: 50, East: 9, North: 51}, SitesPerSector: 1,
 	Sites: []coast.Site{
-		{ID: "a", Kind: coast.AIS, Lat: 50.5, Lon: -1.5}, {ID: "b", Kind: coast.AIS, Lat: 50.5, Lon: 1.5},
-		{ID: "c", Kind: coast.AIS, Lat: 50.5, Lon: 4.5}, {ID: "d", Kind: coast.AIS, Lat: 50.5, Lon: 7.5},
+		{ID: "a", Kind: coast.AIS, Lat: 50.5, Lon: -1.5},
+		{ID: "b", Kind: coast.AIS, Lat: 50.5, Lon: 1.5},
+		{ID: "c", Kind: coast.AIS, Lat: 50.5, Lon: 4.5},
+		{ID: "d", Kind: coast.AIS, Lat: 50.5, Lon: 7.5},
 	},
 })
 

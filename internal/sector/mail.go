@@ -154,7 +154,7 @@ func (s *Sector) receive(mail *Mail) (tally Tally) {
 		return tally
 	}
 	for _, notice := range mail.Notices {
-		s.post.inbox.take(notice)
+		s.post.take(notice)
 	}
 	for _, word := range mail.Standings {
 		s.hearStandings(word)

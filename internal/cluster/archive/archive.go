@@ -61,6 +61,9 @@ type Config struct {
 	Logger    *slog.Logger
 	Queue     *deadline.Queue // optional
 
+	// Gateway means that the node holds no logs. It is not restored with the rest, so it must remember no division.
+	Gateway bool
+
 	Node       string
 	Bus        *nats.Conn
 	Peers      func() []string          // the other nodes that may hold history

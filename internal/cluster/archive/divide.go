@@ -58,7 +58,7 @@ func (h *History) Divide(fork sector.Fork) error {
 	if !divided {
 		return nil
 	}
-	if h.config.Log != nil {
+	if h.config.Log != nil && !h.config.Gateway {
 		if err := writeForks(h.config.Dir, next.forks); err != nil {
 			return err
 		}
@@ -85,6 +85,9 @@ func (h *History) after(fork sector.Fork) (next *edition, divided bool) {
 
 // recallForks does without a file that cannot be read: the other nodes and the checkpoints tell of the same.
 func (h *History) recallForks() {
+	if h.config.Gateway {
+		return
+	}
 	forks, err := readForks(h.config.Dir)
 	if err != nil {
 		h.config.Logger.Warn("the list of divisions cannot be read, and will be learned again", "error", err)
@@ -164,8 +167,12 @@ func (a *Archive) learnForks(ctx context.Context, state *sector.Sector) error {
 	return nil
 }
 
-// FirstSequence says where a new sector's log must begin: after the fork, or after its history if that has been restored.
+// FirstSequence says where a new sector's log must begin after a restore: after the fork, and after its history.
+// It returns 0 unless this history has been restored, since no other can tell.
 func (h *History) FirstSequence(index int) uint64 {
+	if firsts, _ := FirstSequences(h.config.Dir); firsts == nil { // a node does not start if that cannot be read
+		return 0
+	}
 	a := h.Sector(index)
 	return max(a.origin.FirstSequence, lastSequenceOf(a.ownNewest())+1)
 }

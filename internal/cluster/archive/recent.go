@@ -71,6 +71,16 @@ func (r *recent) list() (pictures []*shown.Picture, restMs int64) {
 	return slices.SortedFunc(maps.Values(r.pictures), inOrderOfCut), max(r.sealedMs, r.droppedMs)
 }
 
+// distrust drops all the pictures, since some may be wrong.
+func (r *recent) distrust() {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	for moment := range r.pictures {
+		r.droppedMs = max(r.droppedMs, cutMs(moment))
+	}
+	clear(r.pictures)
+}
+
 func (r *recent) forgetThrough(sealedMs int64) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()

@@ -126,6 +126,7 @@ func (a *Archive) Restart(ctx context.Context, sequence uint64, stampMs int64, r
 func (a *Archive) Distrust() {
 	a.beginRun()
 	a.distrusted.Store(true)
+	a.recent.distrust()
 }
 
 func (a *Archive) trustedNewest(ctx context.Context) (*shelf.Seal, error) {

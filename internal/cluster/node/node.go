@@ -168,3 +168,5 @@ type show struct{ *node }
 func (s show) Publish(cut *sector.Cut) { s.hub.Publish(watch.CutsOf(cut)) }
 
 func (s show) SetCurrent(index int, current bool) { s.hub.SetCurrent(index, current) }
+
+func (s show) Retract(index int) { s.hub.Retract(index) }

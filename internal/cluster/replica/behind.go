@@ -47,8 +47,8 @@ func (r *replica) hurry(ctx context.Context) {
 }
 
 func (r *replica) noneKeepsUp() bool {
-	statuses, dueMs := r.Statuses(r.index), r.NowMs()-hurryBehindMs
-	keepsUp := func(s Status) bool { return sector.CutMs(s.FinalMs, sector.FinalRevision) >= dueMs }
+	statuses := r.Statuses(r.index)
+	keepsUp := func(s Status) bool { return sector.CutMs(s.FinalMs, sector.FinalRevision) >= s.SentMs-hurryBehindMs }
 	return len(statuses) > len(r.placement(r.index).Replicas)/2 && !slices.ContainsFunc(statuses, keepsUp)
 }
 

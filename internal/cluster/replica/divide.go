@@ -21,7 +21,7 @@ type Atlas interface {
 	Divide(sector.Fork) error
 	// Bequeath offers a new sector's replica its state at the fork.
 	Bequeath(index int, heir *sector.Sector)
-	// FirstSequence says where a new sector's log must begin, if it has to be made.
+	// FirstSequence says where a new sector's log must begin, if it has to be made. It is 0 if this node cannot tell.
 	FirstSequence(index int) uint64
 }
 
@@ -58,7 +58,7 @@ func (s *Set) learnForks(forks []sector.Fork) error {
 // found makes a new sector's log again if the cluster has been restored from a backup. Otherwise it exists.
 func (s *Set) found(ctx context.Context, index int) {
 	id := s.idOf(index)
-	if _, divided := s.Layout().Origin(id); !divided {
+	if _, divided := s.Layout().Origin(id); !divided || s.FirstSequence(index) == 0 {
 		return
 	}
 	for s.Log.Create(ctx, id, s.FirstSequence(index)) != nil && sleep.For(ctx, surveyEvery) {

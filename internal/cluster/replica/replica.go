@@ -91,6 +91,7 @@ func (r *replica) run(ctx context.Context) {
 		switch {
 		case errors.Is(err, errDissent):
 			r.enter(StoodDown, err.Error())
+			r.Show.Retract(r.index)
 			r.memory.Distrust()
 			r.final.Store(nil)
 			pause = rerunAfterDissent

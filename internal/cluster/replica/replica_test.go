@@ -64,6 +64,7 @@ func (w *witness) Distrust()                                      { w.corrupt.St
 func (*witness) Leap(context.Context) int64                       { return 0 }
 func (*witness) Computed(*sector.Cut)                             {}
 func (*witness) Publish(*sector.Cut)                              {}
+func (w *witness) Retract(int)                                    {}
 func (w *witness) SetCurrent(_ int, current bool)                 { w.current.Store(current) }
 
 type undivided struct{ layout *coast.Layout }

@@ -19,12 +19,14 @@ import (
 	"coastpic/internal/sleep"
 )
 
-// Show takes the pictures to their readers. Neither method may block.
+// Show takes the pictures to their readers. No method may block.
 type Show interface {
 	// Publish takes every cut of a sector in order, once its step has run. After a recovery, cuts may come again.
 	Publish(cut *sector.Cut)
 	// SetCurrent says whether this node's cuts of a sector are the newest there are.
 	SetCurrent(index int, current bool)
+	// Retract withdraws all the cuts of a sector so far, since some are wrong.
+	Retract(index int)
 }
 
 // Config is what a Set needs.

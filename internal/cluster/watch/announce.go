@@ -1,6 +1,7 @@
 package watch
 
 import (
+	"cmp"
 	"encoding/json"
 	"time"
 
@@ -15,14 +16,38 @@ const (
 // announcement is what a replica tells every node, after each step and on a heartbeat. It repeats all
 // that a feed holds, so losing one does no harm.
 type announcement struct {
-	Node   string
+	Node     string
+	SectorID string
+	// Sector is for earlier versions, which know no ids. It is a place in the sender's layout, and may not be in another's.
 	Sector int
 	Stamps run // none while the replica is catching up
+	// SentMs is by the agreed clock. An announcement may wait for long in the socket of a node that is paused.
+	SentMs int64
+	// RetractedMs is when the replica last found that it had computed wrongly, or 0.
+	RetractedMs int64
+}
+
+// earlierSentWithinMs of its newest version, a replica of an earlier version would have said that it was catching up.
+const earlierSentWithinMs = 3500
+
+// age is how long ago it was sent.
+func (a announcement) age(nowMs int64) time.Duration {
+	sentMs := a.SentMs
+	if sentMs == 0 && len(a.Stamps) > 0 {
+		sentMs = a.Stamps.newest().dueMs() + earlierSentWithinMs
+	}
+	return time.Duration(max(0, nowMs-cmp.Or(sentMs, nowMs))) * time.Millisecond
+}
+
+func (h *Hub) announcementOf(s *waters) announcement {
+	a := s.window.announcement()
+	a.Node, a.SectorID, a.Sector, a.SentMs = h.config.Node, h.config.Layout().Sectors[s.index].ID, s.index, h.config.NowMs()
+	return a
 }
 
 // announce tells this node at once, and the others as soon as the connection allows: a replica must not wait for it.
 func (h *Hub) announce(s *waters) {
-	h.hear(s.window.announcement(h.config.Node, s.index))
+	h.hear(h.announcementOf(s))
 	notify(h.unannounced)
 }
 
@@ -37,7 +62,7 @@ func (h *Hub) sendAnnouncements() {
 		case <-beats.C:
 		}
 		for _, s := range h.replicated() {
-			a := s.window.announcement(h.config.Node, s.index)
+			a := h.announcementOf(s)
 			h.hear(a)
 			text, _ := json.Marshal(a)                            // it cannot fail
 			_ = h.config.Peers.Publish(announcementSubject, text) // the next one makes up for it
@@ -54,14 +79,22 @@ func (h *Hub) hearAnnouncement(message *nats.Msg) {
 
 func (h *Hub) hear(a announcement) {
 	layout := h.config.Layout()
-	if a.Sector < 0 || a.Sector >= len(layout.Sectors) {
+	index, known := layout.SectorIndex(a.SectorID)
+	if a.SectorID == "" {
+		index, known = a.Sector, 0 <= a.Sector && a.Sector < len(layout.Sectors)
+	}
+	if !known {
 		return
 	}
-	news := h.sector(a.Sector).feed.hear(a)
+	feed := h.sector(index).feed
+	if a.RetractedMs > feed.heardFrom(a.Node).retractedMs {
+		h.encodings.drop(layout.Sectors[index].Regions)
+	}
+	news := feed.hear(a, time.Now().Add(-a.age(h.config.NowMs())))
 	if len(news) == 0 {
 		return
 	}
-	for _, region := range layout.Sectors[a.Sector].Regions {
+	for _, region := range layout.Sectors[index].Regions {
 		h.audiences[region].wake(news.latest() != 0)
 	}
 }

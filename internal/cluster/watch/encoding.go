@@ -3,6 +3,7 @@ package watch
 import (
 	"context"
 	"errors"
+	"maps"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -144,6 +145,13 @@ func (all *encodings) room(bytes int) []byte {
 	b := all.spare[at]
 	all.spare = slices.Delete(all.spare, at, at+1)
 	return b[:0]
+}
+
+// drop forgets those of some regions. Whoever waits for one still gets it.
+func (all *encodings) drop(regions []int) {
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	maps.DeleteFunc(all.byName, func(name encodingName, _ *encoding) bool { return slices.Contains(regions, name.region) })
 }
 
 func (all *encodings) sweep() {

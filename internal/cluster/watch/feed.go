@@ -7,6 +7,8 @@ import (
 	"slices"
 	"sync"
 	"time"
+
+	"coastpic/internal/sector"
 )
 
 const (
@@ -18,6 +20,8 @@ const (
 	silentSector = 2 * longestGap
 	// No election takes this long, even with a majority in reach.
 	deadSector = 8 * time.Second
+	// A picture is due at its readers within this long.
+	staleCutMs = 2000
 )
 
 // feed is what this node knows of one sector's newest versions, from all of its replicas.
@@ -31,22 +35,23 @@ type feed struct {
 
 // hearing is the last that was heard from one replica.
 type hearing struct {
-	at     time.Time
-	newest stamp // 0 while it is catching up
+	at          time.Time // when it was sent
+	retractedMs int64
+	newest      stamp // 0 while it is catching up
 }
 
 func newFeed() *feed { return &feed{grown: make(chan struct{}), replicas: map[string]hearing{}} }
 
 // hear returns the versions that are newer than any heard before.
-func (f *feed) hear(a announcement) (news run) {
+func (f *feed) hear(a announcement, sent time.Time) (news run) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	f.replicas[a.Node] = hearing{at: time.Now(), newest: a.Stamps.newest()}
+	f.replicas[a.Node] = hearing{at: sent, retractedMs: a.RetractedMs, newest: a.Stamps.newest()}
 	news = a.Stamps.from(f.stamps.newest() + 1)
 	f.stamps = join(f.stamps, a.Stamps).recent()
 	if len(news) > 0 {
 		close(f.grown)
-		f.grew, f.grown = time.Now(), make(chan struct{})
+		f.grew, f.grown = sent, make(chan struct{})
 	}
 	return news
 }
@@ -88,11 +93,14 @@ func (f *feed) silence() time.Duration {
 
 // alive tells an election, which consoles should sit out, from being cut off, when they should move:
 // both are silent, but during an election most replicas can still be heard.
-func (f *feed) alive(replicas int, cutOff bool) bool {
+// A replica that works off a backlog has news that is old, and is believed only while most can be heard.
+func (f *feed) alive(replicas int, cutOff bool, nowMs int64) bool {
+	newest := f.known().newest()
+	timely := nowMs-sector.CutMs(newest.timeMs(), newest.revision()) < staleCutMs
 	switch silence := f.silence(); {
 	case cutOff: // it may still hear them, and be unable to ask them for anything
-		return silence < longestGap
-	case silence < silentSector:
+		return timely && silence < longestGap
+	case timely && silence < silentSector:
 		return true
 	default:
 		return silence < deadSector && len(f.inReach()) > replicas/2

@@ -161,6 +161,14 @@ func (h *Hub) SetCurrent(sector int, current bool) {
 	h.announce(s)
 }
 
+// Retract forgets all that this node's replica has cut, since some of it is wrong, and has every node forget what it has
+// encoded. The replica answers nothing until it has cut again, and then takes the older pictures from its history.
+func (h *Hub) Retract(sector int) {
+	s := h.sector(sector)
+	s.window.retract(h.config.NowMs())
+	h.announce(s)
+}
+
 // Routes returns the handlers by their patterns. They expect a console's credential to have been checked.
 func (h *Hub) Routes() map[string]http.HandlerFunc {
 	return map[string]http.HandlerFunc{
@@ -185,7 +193,7 @@ func (h *Hub) keepHouse() {
 // alive reports whether this node can expect to go on hearing of the region's newest pictures.
 func (h *Hub) alive(region int) bool {
 	s := h.sectorOf(region)
-	return s.feed.alive(len(h.config.Replicas(s.index)), h.config.Reach().Err() != nil)
+	return s.feed.alive(len(h.config.Replicas(s.index)), h.config.Reach().Err() != nil, h.config.NowMs())
 }
 
 // awaitFirstPicture spares a reader an error from a node that has only just started.

@@ -25,6 +25,8 @@ type window struct {
 	keepMs  int64
 	replica bool // this node has, or had, a replica
 	current bool
+
+	retractedMs int64
 }
 
 // held is what is left of a cut.
@@ -112,16 +114,22 @@ func (w *window) setCurrent(current bool) {
 	w.replica, w.current = true, current
 }
 
+func (w *window) retract(nowMs int64) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.stamps, w.held, w.retractedMs = nil, map[stamp]*held{}, max(nowMs, w.retractedMs+1)
+}
+
 func (w *window) hasReplica() bool {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	return w.replica
 }
 
-func (w *window) announcement(node string, sector int) announcement {
+func (w *window) announcement() announcement {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	a := announcement{Node: node, Sector: sector}
+	a := announcement{RetractedMs: w.retractedMs}
 	if w.current {
 		a.Stamps = w.stamps
 	}

@@ -15,7 +15,6 @@ import (
 func TestADividedCoastIsRestoredInAClusterWithGatewayNodes(t *testing.T) {
 	takesLong(t)
 	t.Parallel()
-	known.Bug(t, "H-9")
 	c := rig.Start(t, sound, 3, "--gateway-nodes", "3")
 	all := []int{0, 1, 2, 3, 4, 5}
 	traffic := startTraffic(t, c)

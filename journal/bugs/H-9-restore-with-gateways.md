@@ -1,0 +1,13 @@
+# H-9 With gateway nodes, a divided coast might not start after a restore
+
+**How it showed.** After a restore, the new half's history reached further than its log. A gateway could also remember a division that the
+backup lacked.
+
+**Cause.** Any node could make that log, beginning where its own history ended, and a gateway has none.
+
+**Fix.** Only a node whose history has been restored makes it. A gateway keeps no list of divisions, and learns them from the replicas at
+each start.
+
+**Cost.** A gateway that has just started may answer `retry` for a second, as one with an empty disk did before.
+
+**Test.** `TestADividedCoastIsRestoredInAClusterWithGatewayNodes`.
