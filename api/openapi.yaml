@@ -650,7 +650,7 @@ paths:
                 properties:
                   nodes: {type: array, items: {$ref: "#/components/schemas/Address"}}
                   down: {type: array, items: {type: string}, description: The names of those that this node cannot hear.}
-                  now_ms: {type: integer, description: The cluster's clock.}
+                  now_ms: {type: integer, description: "The cluster's clock, or the nodes' own if they have leapt ahead of it: no picture is older than this makes it."}
                   stalled:
                     type: array
                     description: The sectors whose picture is not advancing on any node.
@@ -1243,6 +1243,7 @@ components:
       properties:
         coast: {type: string}
         seen_by: {type: string}
+        warnings: {type: array, items: {type: string}, description: What an administrator should know before the next fault. Absent if there is nothing.}
         now_ms: {type: integer}
         nodes:
           type: array

@@ -45,6 +45,9 @@ func PrintStatus(out io.Writer, status node.Status) {
 	printTable(out, "SECTOR\tLEADER\tREPLICAS, WITH THE AGE OF THEIR NEWEST RECORD", rows)
 	fmt.Fprintln(out)
 	printHistory(out, status)
+	for _, warning := range status.Warnings {
+		fmt.Fprintf(out, "\nWARNING: %s\n", warning)
+	}
 	if len(status.Unapplied) > 0 {
 		fmt.Fprintf(out, "\nThe coast file of %s is NOT IN FORCE for %s: see `coastpic apply-sites --help`\n", status.SeenBy, strings.Join(status.Unapplied, ", "))
 	}

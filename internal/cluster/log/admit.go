@@ -17,39 +17,72 @@ const (
 )
 
 // Admit tells the node that keeps its logs in dir to give up on the absent replicas of its logs that have no leader.
-// Records that only those hold are then lost. It lasts until the node is ready.
+// Records that only those hold are then lost. It lasts for each log until that has a leader.
 func Admit(dir string) error {
 	return os.WriteFile(filepath.Join(dir, admitFile), nil, 0o600)
 }
 
-func (l *Log) admitted() bool {
+// admittedAt returns when an administrator gave the word, if it still holds.
+func (l *Log) admittedAt() (time.Time, bool) {
 	info, err := os.Stat(filepath.Join(l.config.Dir, admitFile))
-	return err == nil && time.Since(info.ModTime()) < admitLasts
+	if err != nil {
+		return time.Time{}, false
+	}
+	return info.ModTime(), time.Since(info.ModTime()).Abs() < admitLasts
+}
+
+func (l *Log) admitted() bool {
+	_, holds := l.admittedAt()
+	return holds
 }
 
 func (l *Log) awaitAdmission(ctx context.Context) {
-	checking := func(b heardBeat) bool { return b.fresh() && b.HoldsLogs && !b.Storing } // and so would seem absent
+	var givenAt time.Time
+	spent := map[string]bool{} // the logs that have gone on since then
 	every(ctx, 5*beatInterval, func() {
-		switch {
-		case !l.admitted():
-		case l.Ready() == nil && !slices.ContainsFunc(l.Logs(), l.stuck):
+		if !l.groups.started() {
+			return
+		}
+		l.surveyEnds()
+		at, holds := l.admittedAt()
+		if !holds {
+			return
+		}
+		if !at.Equal(givenAt) {
+			givenAt, spent = at, map[string]bool{}
+		}
+		if l.admit(spent) {
 			_ = os.Remove(filepath.Join(l.config.Dir, admitFile)) // otherwise it lapses
-		case !slices.ContainsFunc(l.peers.beats(), checking):
-			l.admit()
 		}
 	})
 }
 
-func (l *Log) stuck(s State) bool {
-	return s.Leader == "" && slices.Contains(s.Replicas, l.config.Name)
-}
-
-func (l *Log) admit() {
-	for name, g := range l.groups.all() {
-		g.do(func(core *consensus.Group) {
-			if core.Admit(l.config.firstSequence(name)) {
-				l.config.Logger.Warn("an administrator has let a log go on without its absent replicas", "log", name, "with", core.State().Roster.Voters())
+// admit acts on the logs for which the word is not yet spent, and reports whether it is for all.
+func (l *Log) admit(spent map[string]bool) (done bool) {
+	checking := func(b heardBeat) bool { return b.fresh() && b.HoldsLogs && !b.Storing && !b.Failed } // and so would seem absent
+	if slices.ContainsFunc(l.peers.beats(), checking) {
+		return false
+	}
+	done = true
+	for _, s := range l.allLogs() {
+		if spent[s.ID] = spent[s.ID] || l.goesOn(s); spent[s.ID] {
+			continue
+		}
+		done = false
+		first := l.firstSequence(s.ID)
+		l.groups.named(l, s.ID).do(func(core *consensus.Group) {
+			if core.Admit(first) {
+				l.config.Logger.Warn("an administrator has let a log go on without its absent replicas", "log", s.ID, "with", core.State().Roster.Voters())
 			}
 		})
 	}
+	return done
+}
+
+// goesOn reports whether a log has no use for an administrator's word on this node.
+func (l *Log) goesOn(s State) bool {
+	if !slices.Contains(s.Replicas, l.config.Name) {
+		return len(s.Replicas) > 0
+	}
+	return s.Leader != "" && l.Holds(s.ID)
 }

@@ -7,20 +7,26 @@ import (
 
 	"github.com/nats-io/nats.go"
 
+	"coastpic/internal/cluster/log/clock"
 	"coastpic/internal/cluster/log/consensus"
 )
 
 const (
 	beatSubject  = "log.beat"
 	beatInterval = 100 * time.Millisecond
+	// protocol is raised when nodes come to ask something of each other that an older program does not answer.
+	protocol = 1
 )
 
 // beat is what each node tells all the others, on the bus. It is how they know where logs live and who leads them.
 type beat struct {
 	Name, URL     string
+	Protocol      int    `json:",omitempty"`
+	Voters        int    `json:",omitempty"` // how many its directory lists
 	LogAddress    string `json:",omitempty"`
 	HoldsLogs     bool
 	Storing       bool               `json:",omitempty"` // it has read its disk, so Logs is all that it knows
+	Failed        bool               `json:",omitempty"` // its store has, so it will not be Storing
 	WriteTime     time.Duration      `json:",omitempty"` // of its disk, lately
 	SlowDisk      bool               `json:",omitempty"`
 	Busy          bool               `json:",omitempty"`
@@ -28,6 +34,8 @@ type beat struct {
 	Unheard       []string           `json:",omitempty"` // the voters that it cannot hear
 	NotReady      string             `json:",omitempty"`
 	ClockOffsetMs int64              `json:",omitempty"`
+	Testimony     clock.Testimony    `json:",omitzero"`
+	Ends          map[string]ends    `json:",omitempty"` // of the logs that have no leader
 	Logs          map[string]logBeat `json:",omitempty"` // each has a roster
 }
 
@@ -76,6 +84,12 @@ func (l *Log) beat() {
 }
 
 func (l *Log) hear(b beat) {
+	if !l.knowsOwnCluster() {
+		b.Storing, b.Logs = false, nil
+	}
+	if !l.peers.screen(b, l.store != nil) {
+		return
+	}
 	before := l.peers.last(b.Name)
 	for name, heard := range b.Logs {
 		if heard.Leads {
@@ -94,18 +108,19 @@ func (l *Log) hear(b beat) {
 func (l *Log) ownBeat() beat {
 	self := l.config.self()
 	b := beat{Name: self.Name, URL: self.URL, LogAddress: self.LogAddress, HoldsLogs: l.store != nil, Storing: l.groups.started()}
+	b.Protocol, b.Voters, b.Failed = protocol, len(l.peers.directory().Nodes), l.failure.Load() != nil
 	if err := l.Ready(); err != nil {
 		b.NotReady = err.Error()
 	}
 	ahead, _ := l.clock.Error()
-	b.ClockOffsetMs = ahead.Milliseconds()
+	b.ClockOffsetMs, b.Testimony = ahead.Milliseconds(), l.clock.Testimony()
 	if !b.Storing {
 		return b
 	}
 	_, b.Unheard = l.peers.attendance()
 	b.Busy, b.Directing, b.WriteTime = l.busy.Load(), l.directing.Load() > 0, l.pace.writeTime()
 	b.SlowDisk = l.pace.slow(b.WriteTime, l.peers.usualWriteTime())
-	b.Logs = map[string]logBeat{}
+	b.Ends, b.Logs = *l.ends.Load(), map[string]logBeat{}
 	for name, g := range l.groups.all() {
 		g.do(func(core *consensus.Group) {
 			if own := core.Beat(); own.Roster != nil {

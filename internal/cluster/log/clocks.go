@@ -3,10 +3,15 @@ package log
 import (
 	"context"
 	"encoding/json"
+	"os"
+	"path/filepath"
 	"slices"
 	"time"
 
 	"github.com/nats-io/nats.go"
+
+	"coastpic/internal/cluster/log/clock"
+	"coastpic/internal/cluster/log/consensus"
 )
 
 const (
@@ -16,16 +21,25 @@ const (
 	// Every voter answers, so a node whose clock agrees waits this long for each before it asks again.
 	// Its own clock's leaps need no asking: they show against its monotonic clock.
 	clockRestPerVoter = 60 * time.Millisecond
+
+	// clockFile keeps the time through a restart.
+	clockFile, saveClockEvery = "clock", 10 * time.Second
+	// confirmFile is an administrator's word that the clocks are right.
+	confirmFile, confirmLasts = "confirm-time", time.Minute
 )
 
 type clockReading struct {
 	Node        string
 	Asked, Wall time.Duration // on the asker's monotonic clock; on the answerer's wall clock
+	Kept        time.Duration `json:",omitempty"` // the time in the answerer's clock.Memory, if it has any
+	Unbroken    bool          `json:",omitempty"`
 }
 
 // compareClocks keeps asking the voters for the time, and answers them if this node is one.
 func (l *Log) compareClocks(ctx context.Context) error {
 	if l.store != nil {
+		l.clock.Recall(filepath.Join(l.config.Dir, clockFile))
+		l.running.Go(func() { l.saveClock(ctx) })
 		if _, err := l.bus.Conn.Subscribe(clockSubject, l.tellTime); err != nil {
 			return err
 		}
@@ -38,21 +52,89 @@ func (l *Log) compareClocks(ctx context.Context) error {
 		var asked time.Time
 		every(ctx, 200*time.Millisecond, func() {
 			voters, _ := l.peers.attendance()
-			if _, err := l.clock.Error(); err != nil || time.Since(asked) > time.Duration(len(voters))*clockRestPerVoter {
+			_, wrong := l.clock.Error()
+			if _, held := l.clock.Leap(); wrong != nil || held != nil || time.Since(asked) > time.Duration(len(voters))*clockRestPerVoter {
 				asked = time.Now()
-				offsets, heard := l.readClocks(answers, voters)
-				l.unanswered.Store(!l.inTouch(voters, func(node string) bool { return heard[node] }))
-				l.clock.Adjust(offsets, len(voters))
+				l.adjustClock(answers)
 			}
 		})
 	})
 	return nil
 }
 
+func (l *Log) adjustClock(answers *nats.Subscription) {
+	listed := l.peers.directory().begun() // the configuration may name too few voters
+	voters, _ := l.peers.attendance()
+	offsets, memories, heard := l.readClocks(answers, voters)
+	l.unanswered.Store(!l.inTouch(voters, func(node string) bool { return heard[node] }))
+	if !listed {
+		return
+	}
+	_, before := l.clock.Leap()
+	if before != nil {
+		l.weighLeap()
+	}
+	l.clock.Adjust(offsets, len(voters), memories...)
+	if _, now := l.clock.Leap(); now != nil && before == nil {
+		l.config.Logger.Warn("the clocks have leapt", "why", now)
+	}
+}
+
+func (l *Log) weighLeap() {
+	var all clock.Testimony
+	for _, b := range l.peers.beats() {
+		if b.fresh() {
+			all.For, all.Against = all.For+b.Testimony.For, all.Against+b.Testimony.Against
+		}
+	}
+	l.clock.Weigh(all)
+	path := filepath.Join(l.config.Dir, confirmFile)
+	if info, err := os.Stat(path); err == nil && os.Remove(path) == nil && time.Since(info.ModTime()).Abs() < confirmLasts {
+		l.clock.Confirm()
+	}
+}
+
+// ConfirmTime tells the node that keeps its logs in dir that the clocks are right, if it is holding a leap of theirs.
+func ConfirmTime(dir string) error { return os.WriteFile(filepath.Join(dir, confirmFile), nil, 0o600) }
+
+// Witness takes the time in a site's scan as evidence of the present. After an error the scan must be sent again.
+func (l *Log) Witness(site string, timeMs int64) error { return l.clock.Witness(site, timeMs) }
+
+// LatestMs is the latest that the time may be. It is ahead of NowMs while a leap of the clocks is held.
+func (l *Log) LatestMs() int64 {
+	nowMs, unset := l.clock.NowMs()
+	if ahead, _ := l.clock.Leap(); unset == nil {
+		return nowMs + ahead.Milliseconds()
+	}
+	return nowMs
+}
+
+// saveClock also saves at once when the clock is set, or has leapt forward.
+func (l *Log) saveClock(ctx context.Context) {
+	var saved time.Time
+	every(ctx, beatInterval, func() {
+		nowMs, unset := l.clock.NowMs()
+		if unset == nil && time.UnixMilli(nowMs).Sub(saved).Abs() > saveClockEvery {
+			saved = time.UnixMilli(nowMs)
+			_ = l.clock.Save(filepath.Join(l.config.Dir, clockFile)) // an older one serves nearly as well
+		}
+	})
+}
+
+// stampedAhead keeps out a record from a node whose clock has run fast while it heard nobody. It is sent again, with a new stamp.
+func (l *Log) stampedAhead(p consensus.Proposal) bool {
+	body, isRecord := p.Body()
+	nowMs, unset := l.clock.NowMs()
+	return isRecord && unset == nil && stampOf(body)-nowMs > 2*clock.Tolerance.Milliseconds()
+}
+
 func (l *Log) tellTime(question *nats.Msg) {
 	var reading clockReading
 	if json.Unmarshal(question.Data, &reading) == nil {
 		reading.Node, reading.Wall = l.config.Name, l.clock.Wall()
+		if memory, has := l.clock.Memory(); has {
+			reading.Kept, reading.Unbroken = l.clock.Elapsed()+memory.Offset, memory.Unbroken
+		}
 		data, _ := json.Marshal(reading)
 		_ = question.Respond(data) // the next round asks again
 	}
@@ -62,14 +144,14 @@ func (l *Log) tellTime(question *nats.Msg) {
 // the first sign of being cut off, in either direction. A busy voter is not silent: it answers an earlier question.
 func (l *Log) Unanswered() bool { return l.unanswered.Load() }
 
-// readClocks returns the offset of each voter that answers promptly. A late answer, such as one that
+// readClocks returns the offset and memory of each voter that answers promptly. A late answer, such as one that
 // waited while this process was frozen, says little about the time, but its voter has been heard.
-func (l *Log) readClocks(answers *nats.Subscription, voters []string) (offsets []time.Duration, heard map[string]bool) {
+func (l *Log) readClocks(answers *nats.Subscription, voters []string) (offsets []time.Duration, memories []clock.Memory, heard map[string]bool) {
 	heard = map[string]bool{}
 	asked := l.clock.Elapsed()
 	question, _ := json.Marshal(clockReading{Asked: asked})
 	if l.bus.Conn.PublishRequest(clockSubject, answers.Subject, question) != nil {
-		return nil, nil
+		return nil, nil, nil
 	}
 	for len(offsets) < len(voters) {
 		m, err := answers.NextMsg(clockRound - (l.clock.Elapsed() - asked))
@@ -78,15 +160,19 @@ func (l *Log) readClocks(answers *nats.Subscription, voters []string) (offsets [
 			break
 		}
 		var reading clockReading
-		if json.Unmarshal(m.Data, &reading) != nil || !slices.Contains(voters, reading.Node) {
+		if json.Unmarshal(m.Data, &reading) != nil || !slices.Contains(voters, reading.Node) || l.peers.foreign(reading.Node) {
 			continue
 		}
 		if heard[reading.Node] = true; len(heard) > len(voters)/2 {
 			l.unanswered.Store(false)
 		}
-		if reading.Asked == asked {
-			offsets = append(offsets, l.clock.Offset(reading.Wall, asked, asked+roundTrip))
+		if reading.Asked != asked {
+			continue
+		}
+		offsets = append(offsets, l.clock.Offset(reading.Wall, asked, asked+roundTrip))
+		if reading.Kept != 0 {
+			memories = append(memories, clock.Memory{Offset: l.clock.Offset(reading.Kept, asked, asked+roundTrip), Unbroken: reading.Unbroken})
 		}
 	}
-	return offsets, heard
+	return offsets, memories, heard
 }

@@ -28,16 +28,19 @@ type Peer struct {
 
 // Config describes this node and the cluster that it starts in. Nodes that join later need not be listed.
 type Config struct {
-	Name     string
-	Dir      string
-	Peers    []Peer   // this node too
-	Listen   Peer     // addresses to bind, where they are not those that the others dial
-	Logs     []string // those that the cluster makes by itself
-	Replicas int      // of each new log; 3 if zero, and never more than the nodes that hold logs
+	Name      string
+	Dir       string
+	Authority string   // tells this node from those of its name that other clusters have on its machine
+	Peers     []Peer   // this node too
+	Listen    Peer     // addresses to bind, where they are not those that the others dial
+	Logs      []string // those that the cluster makes by itself
+	Replicas  int      // of each new log; 3 if zero, and never more than the nodes that hold logs
 	// Tentative reports whether one of those must not be made yet, since the node may be wrong about it. It is optional.
 	Tentative func(log string) bool
 	// FirstSequence says where one of those begins if it has to be made, as after a restore; 1 if absent.
 	FirstSequence map[string]uint64
+	// History says how far this node keeps the records of each log elsewhere. It may be nil.
+	History func() map[string]End
 
 	// TLS is mutual, for both ends of a connection. Its VerifyConnection is asked again about open ones, twice a second.
 	TLS *tls.Config
@@ -55,6 +58,9 @@ func (c *Config) complete() error {
 	}
 	if c.Tentative == nil {
 		c.Tentative = func(string) bool { return false }
+	}
+	if c.History == nil {
+		c.History = func() map[string]End { return nil }
 	}
 	if c.StartAgain == nil {
 		c.StartAgain = func(why string) { panic(why) }
@@ -92,7 +98,10 @@ func (c *Config) voters() (names []string) {
 
 func (c *Config) holdsLogs() bool { return slices.Contains(c.voters(), c.Name) }
 
-func (c *Config) firstSequence(log string) uint64 { return max(1, c.FirstSequence[log]) }
+// keyOnMachine is the same whichever folder the node runs in.
+func (c *Config) keyOnMachine() string {
+	return fmt.Sprintf("%q", []string{c.Authority, c.Name, c.self().URL, c.Listen.LogAddress})
+}
 
 func (c *Config) bus() broker.Config {
 	address := c.self().BusAddress

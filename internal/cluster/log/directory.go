@@ -2,13 +2,14 @@ package log
 
 import (
 	"context"
-	"crypto/rand"
 	"encoding/json"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"slices"
+	"strconv"
 
 	"coastpic/internal/cluster/log/consensus"
 	"coastpic/internal/cluster/log/placement"
@@ -21,8 +22,6 @@ const directoryLog = "directory"
 
 // directory lists the cluster's voters and logs. Only a copy from directoryIn may be changed.
 type directory struct {
-	// Cluster is chosen at random when the first nodes are listed. A cluster that was founded before there were ids has none.
-	Cluster string   `json:",omitempty"`
 	Nodes   []string // in order of name
 	Drained []string `json:",omitempty"`
 	Logs    []listing
@@ -44,6 +43,15 @@ func directoryIn(roster *consensus.Roster) (d directory) {
 }
 
 func (d directory) begun() bool { return len(d.Nodes) > 0 }
+
+// cluster returns the id that was chosen at random when the directory was begun, or "" if that was before there were ids.
+// It is kept as the First of the directory's own listing, since an older program would drop a new field.
+func (d directory) cluster() string {
+	if len(d.Logs) == 0 || d.Logs[0].Name != directoryLog {
+		return ""
+	}
+	return strconv.FormatUint(d.Logs[0].First, 16)
+}
 
 func (d directory) drained(node string) bool { return slices.Contains(d.Drained, node) }
 
@@ -100,6 +108,9 @@ func (l *Log) offer(log string, nodes []string, first uint64) {
 
 // whyNoDirectory returns nil if this node may take the cluster to be new.
 func (l *Log) whyNoDirectory() error {
+	if l.peers.hearsOfCluster() {
+		return errors.New("its disk is empty, and it has yet to hear which cluster most nodes are of")
+	}
 	beats := l.peers.beats()
 	silent := slices.DeleteFunc(l.config.voters(), func(node string) bool {
 		return slices.ContainsFunc(beats, func(b heardBeat) bool { return b.Name == node && b.fresh() && b.Storing })
@@ -108,9 +119,9 @@ func (l *Log) whyNoDirectory() error {
 		return fmt.Errorf("its disk is empty, and only %v can say whether the cluster is new: start every node that node.yaml lists", silent)
 	}
 	if _, err := os.Stat(filepath.Join(l.config.Dir, store.AsideFolder)); err == nil && !l.admitted() {
-		return errors.New("its logs were damaged, and no other node has any")
+		return errors.New("its logs were damaged, and no other node has any: `coastpic admit` goes on from the end of the history")
 	}
-	return nil
+	return l.whyNotAlone()
 }
 
 func (l *Log) leadsDirectory() bool {
@@ -120,7 +131,7 @@ func (l *Log) leadsDirectory() bool {
 
 func (l *Log) enlist(d *directory) {
 	if !d.begun() {
-		d.Cluster, d.Nodes = rand.Text(), l.config.voters()
+		d.Nodes, d.Logs = l.config.voters(), []listing{{Name: directoryLog, First: rand.Uint64() | 1}}
 	}
 	for _, b := range l.peers.beats() {
 		if b.Storing && b.fresh() && !slices.Contains(d.Nodes, b.Name) && !d.drained(b.Name) {
@@ -129,14 +140,14 @@ func (l *Log) enlist(d *directory) {
 	}
 	for i, name := range l.config.Logs {
 		if !d.lists(name) && !l.config.Tentative(name) {
-			d.Logs = append(d.Logs, listing{Name: name, Nodes: placement.Initial(i, d.Nodes, l.config.Replicas), First: l.config.firstSequence(name)})
+			d.Logs = append(d.Logs, listing{Name: name, Nodes: placement.Initial(i, d.Nodes, l.config.Replicas), First: l.firstSequence(name)})
 		}
 	}
 }
 
 // topUp gives a log that was made in too small a cluster one more replica.
 func (l *Log) topUp() {
-	for _, s := range append(l.Logs(), l.state(directoryLog)) {
+	for _, s := range l.allLogs() {
 		others := slices.DeleteFunc(l.targets(""), func(node string) bool { return slices.Contains(s.wanted, node) })
 		if len(s.wanted) < l.config.Replicas && len(s.Lag) == len(s.wanted) && len(others) > 0 {
 			more := append(placement.Lightest(weigh(l.Logs()), others, 1), s.wanted...)
@@ -182,7 +193,7 @@ func (l *Log) Create(ctx context.Context, log string, firstSequence uint64) erro
 			}
 			l.amendDirectory(func(d *directory) {
 				if !d.lists(log) {
-					d.Logs = append(d.Logs, listing{log, nodes, max(1, firstSequence), true})
+					d.Logs = append(d.Logs, listing{log, nodes, max(firstSequence, l.firstSequence(log)), true})
 				}
 			})
 		}

@@ -158,7 +158,6 @@ func TestAFullDiskLosesNothingAndRecovers(t *testing.T) {
 	c.check(full, c.nodes[2])
 }
 
-// requireNothingSetAside reads what the node has said, since a full disk deletes what was set aside.
 func (p *process) requireNothingSetAside() {
 	if output, _ := os.ReadFile(p.spec.Dir + ".txt"); bytes.Contains(output, []byte("sets its logs aside")) {
 		p.c.t.Errorf("%s took its logs for damaged", p.spec.Name)

@@ -3,13 +3,11 @@ package log
 import (
 	"context"
 	"encoding/binary"
-	"fmt"
 	"time"
 
 	pb "go.etcd.io/raft/v3/raftpb"
 
 	"coastpic/internal/cluster/log/consensus"
-	"coastpic/internal/cluster/log/store"
 	"coastpic/internal/sleep"
 )
 
@@ -20,6 +18,8 @@ type Entry struct {
 	StampMs  int64
 	Data     []byte
 }
+
+func stampOf(body []byte) int64 { return int64(binary.BigEndian.Uint64(body)) }
 
 // readBytes is the most that is read from the disk at a time, unless one record is larger.
 const readBytes = 1 << 20
@@ -68,7 +68,7 @@ func (l *Log) Follow(ctx context.Context, log string, from uint64, each func(Ent
 		}
 		for _, e := range entries {
 			if body, is := consensus.Body(e); is && ctx.Err() == nil {
-				if err := each(Entry{next, int64(binary.BigEndian.Uint64(body)), body[stampBytes:]}); err != nil {
+				if err := each(Entry{next, stampOf(body), body[stampBytes:]}); err != nil {
 					return err
 				}
 				next++
@@ -108,7 +108,7 @@ func (g *group) read(id, sequence, maxBytes uint64) ([]*pb.Entry, <-chan struct{
 		return nil, g.changed, err
 	}
 	state := g.core.State()
-	from, to := state.IndexOf(sequence), state.Applied+1
+	from, to := state.IndexOf(sequence), g.core.Shown()+1
 	entries := g.core.Cached(from, to, maxBytes)
 	g.mu.Unlock()
 	if entries != nil {
@@ -118,7 +118,7 @@ func (g *group) read(id, sequence, maxBytes uint64) ([]*pb.Entry, <-chan struct{
 	now, _ := g.look()
 	err := now.keeps(id, sequence) // the replica may have been trimmed or dropped meanwhile
 	if err == nil && readErr != nil {
-		g.l.fail(fmt.Errorf("%w: %w", store.ErrDamaged, readErr))
+		g.l.fail(readErr)
 	}
 	return entries, nil, err
 }

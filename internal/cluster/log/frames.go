@@ -66,6 +66,9 @@ func (l *Log) send(node string, kind byte, log string, body []byte) bool {
 }
 
 func (l *Log) receive(from string, frame []byte) {
+	if l.peers.foreign(from) {
+		return
+	}
 	log, body, _ := bytes.Cut(frame[1:], []byte{0})
 	l.take(from, frame[0], string(log), body)
 }
@@ -80,6 +83,8 @@ func (l *Log) take(from string, kind byte, log string, body []byte) {
 			l.proposals.settle(outcome)
 		}
 	case g == nil:
+	case kind == proposalKind && l.stampedAhead(body):
+		l.tell(log, consensus.Outcome{To: from, ID: consensus.Proposal(body).ID()})
 	case kind == proposalKind:
 		g.do(func(core *consensus.Group) { core.Propose(from, body) })
 	case kind == raftKind:

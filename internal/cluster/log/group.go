@@ -3,7 +3,6 @@ package log
 import (
 	"context"
 	"errors"
-	"fmt"
 	"maps"
 	"math/rand/v2"
 	"sync"
@@ -147,7 +146,7 @@ func (g *group) show() {
 	var now shown
 	state := g.core.State()
 	if g.core.Current() {
-		now, g.readIn = shown{state.ID, state.Trimmed + 1, state.SequenceAt(state.Applied), state.Epoch.Number}, state.Roster
+		now, g.readIn = shown{state.ID, state.Trimmed + 1, state.SequenceAt(g.core.Shown()), state.Epoch.Number}, state.Roster
 	}
 	if g.readIn != nil && state.Roster.Epoch != g.readIn.Epoch && state.Last.Index == 0 {
 		g.l.config.StartAgain("an administrator has let another history go on, and what this process has read may be no part of it")
@@ -173,7 +172,7 @@ func (g *group) close() {
 func (g *group) Entries(from, to, maxBytes uint64) []*pb.Entry {
 	entries, err := g.l.store.Entries(g.name, from, to, maxBytes)
 	if err != nil {
-		g.l.fail(fmt.Errorf("%w: %w", store.ErrDamaged, err))
+		g.l.fail(err)
 	}
 	return entries
 }

@@ -49,7 +49,8 @@ type Log struct {
 
 	caughtUp         atomic.Bool // at some time since the start
 	unanswered, busy atomic.Bool
-	directing        atomic.Int32 // how many administrators' commands move logs from here
+	directing        atomic.Int32                    // how many administrators' commands move logs from here
+	ends             atomic.Pointer[map[string]ends] // replaced, never changed
 	failure          atomic.Pointer[error]
 
 	closed  <-chan struct{}
@@ -77,6 +78,7 @@ func (l *Log) start(ctx context.Context) (err error) {
 		if l.store, err = store.Open(l.config.Dir, l.config.Logger, l.fail); err != nil {
 			return err
 		}
+		l.store.Claim(l.config.Name, l.config.keyOnMachine())
 	}
 	if l.bus, err = broker.Start(l.config.bus()); err != nil {
 		return err
@@ -93,6 +95,7 @@ func (l *Log) start(ctx context.Context) (err error) {
 	}
 	l.running.Go(func() { every(ctx, 5*beatInterval, l.recheck) })
 	if l.store != nil {
+		l.surveyEnds()
 		l.store.Load(l.startGroups)
 		for _, duty := range []func(context.Context){l.tick, l.keepDirectory, l.shareLeads, l.awaitAdmission, l.patrol} {
 			l.running.Go(func() { duty(ctx) })
@@ -127,18 +130,6 @@ func (l *Log) Close() error {
 		return l.store.Close()
 	}
 	return nil
-}
-
-// fail ends the process, since its store cannot go on.
-func (l *Log) fail(why error) {
-	if !l.failure.CompareAndSwap(nil, &why) {
-		select {}
-	}
-	if !errors.Is(why, store.ErrDamaged) || l.store.SetAside(why) != nil {
-		l.config.Logger.Error("the logs' store has failed", "why", why)
-		time.Sleep(time.Second) // a new process may fare no better
-	}
-	l.config.StartAgain(why.Error())
 }
 
 // Conn carries other traffic between all the nodes, at most once. Subjects under "log." are taken.
@@ -178,7 +169,7 @@ func (l *Log) replicasReady() error {
 	case !l.groups.started():
 		return errors.New("it is checking its logs")
 	}
-	if err := cmp.Or(l.catchingUp(), l.peers.hearMajority()); err != nil {
+	if err := cmp.Or(l.checkCluster(), l.catchingUp(), l.peers.hearMajority()); err != nil {
 		return err
 	}
 	l.caughtUp.Store(true)
@@ -193,7 +184,7 @@ func (l *Log) catchingUp() error {
 	directory := l.peers.directory()
 	for _, name := range append([]string{directoryLog}, directory.names(l.config.Logs)...) {
 		if err := l.groups.named(l, name).whyNotReady(directory.added(name)); err != nil {
-			return fmt.Errorf("log %s: %w", name, err)
+			return fmt.Errorf("log %s: %w%s", name, err, l.peers.olderPrograms())
 		}
 	}
 	return nil

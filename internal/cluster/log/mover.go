@@ -2,6 +2,7 @@ package log
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -47,8 +48,7 @@ func (m Mover) Move(ctx context.Context, move placement.Move) error {
 	if !slices.Contains(replicas, move.From) || slices.Contains(replicas, move.To) || !slices.Contains(m.Log.targets(""), move.To) {
 		return fmt.Errorf("%q is on %v: move it from one of those to another of %v, which are ready", move.Log, replicas, m.Log.targets(""))
 	}
-	_, err := m.move(ctx, replicas, move)
-	return err
+	return m.move(ctx, move)
 }
 
 // Drain moves every log off another node, whether that runs or is dead, and takes away its vote.
@@ -57,29 +57,41 @@ func (m Mover) Drain(ctx context.Context, node string) error {
 	if voters, _ := m.Log.peers.attendance(); !slices.Contains(voters, node) || node == m.Log.config.Name {
 		return fmt.Errorf("%q is not another of the nodes that hold logs, which are %v", node, voters)
 	}
-	all := func() []State { return append(m.Log.Logs(), m.Log.state(directoryLog)) }
-	err := m.moveAll(ctx, all, func(logs []placement.Log) (placement.Move, bool) {
-		return placement.Vacate(logs, node, m.Log.targets(node))
-	})
-	if err != nil {
+	if err := m.vacate(ctx, node); err != nil {
 		return err
 	}
-	for _, log := range all() {
-		if slices.Contains(log.wanted, node) {
-			return fmt.Errorf("no ready node can take %s from %s: add a node first", log.ID, node)
-		}
-		if err := m.await(ctx, func() error { return m.arrived(ctx, log.ID, log.wanted) }); err != nil {
-			return err
-		}
-	}
-	err = m.await(ctx, func() error {
+	err := m.await(ctx, func() error {
 		if !m.Log.amendDirectory(func(d *directory) { d.drain(node) }) {
 			return fmt.Errorf("%s still votes", node)
 		}
 		return nil
 	})
-	sleep.For(ctx, newsTakes) // until they have heard, the others would wait for it after a restart
-	return err
+	if err != nil {
+		return err
+	}
+	sleep.For(ctx, newsTakes)  // until they have heard, the others would wait for it after a restart
+	return m.vacate(ctx, node) // until now, another drain could choose it
+}
+
+// vacate returns nil once no log is on a node, and every log is whole where it is.
+func (m Mover) vacate(ctx context.Context, node string) error {
+	for {
+		err := m.moveAll(ctx, m.Log.allLogs, func(logs []placement.Log) (placement.Move, bool) {
+			return placement.Vacate(logs, node, m.Log.targets(node))
+		})
+		for _, log := range m.Log.allLogs() {
+			if err == nil && !slices.Contains(log.wanted, node) {
+				err = m.await(ctx, func() error { return m.arrived(ctx, log.ID) })
+			}
+		}
+		left := slices.DeleteFunc(m.Log.allLogs(), func(log State) bool { return !slices.Contains(log.wanted, node) })
+		if err != nil || len(left) == 0 {
+			return err
+		}
+		if _, movable := placement.Vacate(weigh(left), node, m.Log.targets(node)); !movable {
+			return fmt.Errorf("no ready node can take %s from %s: add a node first", left[0].ID, node)
+		}
+	}
 }
 
 // direct stops Relieve on every node, until done is called.
@@ -97,8 +109,12 @@ func (m Mover) moveAll(ctx context.Context, states func() []State, next func([]p
 		return err
 	})
 	for move, more := next(logs); more && err == nil; move, more = next(logs) {
-		i := slices.IndexFunc(logs, func(log placement.Log) bool { return log.ID == move.Log })
-		logs[i].Replicas, err = m.move(ctx, logs[i].Replicas, move)
+		if err = m.move(ctx, move); errors.Is(err, errOvertaken) {
+			err = nil
+		}
+		for i, log := range logs {
+			logs[i].Replicas = m.Log.state(log.ID).wanted // another Mover may have changed any
+		}
 	}
 	return err
 }
@@ -119,36 +135,75 @@ func weigh(states []State) (logs []placement.Log) {
 	return placement.WithHeadroom(logs)
 }
 
-// move returns the log's new replicas, once all of them are whole and the old one is gone.
-func (m Mover) move(ctx context.Context, replicas []string, move placement.Move) ([]string, error) {
-	staying := slices.DeleteFunc(slices.Clone(replicas), func(node string) bool { return node == move.From })
-	wanted := slices.Sorted(slices.Values(append(slices.Clone(staying), move.To)))
-	for _, step := range []func() error{
-		func() error { return m.whole(ctx, move.Log, staying) },
-		func() error { return m.Log.place(move.Log, wanted) },
-		func() error { return m.arrived(ctx, move.Log, wanted) },
-	} {
-		if err := m.await(ctx, step); err != nil {
-			return nil, err
-		}
+// errOvertaken ends a move that no longer fits where its log is.
+var errOvertaken = errors.New("another command has moved the log meanwhile: see where it is, and ask again")
+
+// move returns nil once the new replica is whole and the old one is gone. Each step goes by the newest roster, as
+// another Mover may be at work on the same log.
+func (m Mover) move(ctx context.Context, move placement.Move) error {
+	if err := m.await(ctx, func() error { return m.begin(ctx, move) }); err != nil {
+		return err
+	}
+	if err := m.await(ctx, func() error { return m.arrived(ctx, move.Log, move.To) }); err != nil {
+		return err
 	}
 	m.Say(fmt.Sprintf("moved %s from %s to %s", move.Log, move.From, move.To))
-	return wanted, nil
+	return nil
 }
 
-// arrived returns nil once a log is on these nodes alone, and whole on each.
-func (m Mover) arrived(ctx context.Context, log string, nodes []string) error {
-	if state := m.Log.state(log); !slices.Equal(state.Replicas, nodes) || len(state.Lag) < len(nodes) {
-		return fmt.Errorf("%s is on %v, and is to be current on %v", log, state.Replicas, nodes)
+// begin returns nil once a log's roster wants the move. Its leader then makes it, whatever becomes of the Mover.
+func (m Mover) begin(ctx context.Context, move placement.Move) error {
+	roster := m.Log.peers.roster(move.Log)
+	switch from, to := slices.Contains(roster.Wanted, move.From), slices.Contains(roster.Wanted, move.To); {
+	case to && !from:
+		return nil
+	case to || !from || m.Log.peers.directory().drained(move.To):
+		return errOvertaken
 	}
-	return m.whole(ctx, log, nodes)
+	staying := those(roster.Wanted, func(node string) bool { return node != move.From })
+	if err := m.whole(ctx, move.Log, staying, roster.Majority()-1); err != nil {
+		return err
+	}
+	wanted := slices.Sorted(slices.Values(append(staying, move.To)))
+	m.Log.amend(move.Log, func(newest *consensus.Roster) {
+		if slices.Equal(newest.Wanted, roster.Wanted) {
+			newest.Wanted = wanted
+		}
+	})
+	return fmt.Errorf("the leader of %s has yet to take up its move to %v", move.Log, wanted)
 }
 
-func (m Mover) whole(ctx context.Context, log string, nodes []string) error {
+// arrived returns nil once a log is on its wanted nodes alone, and whole on a majority that includes any newcomer that is still wanted.
+func (m Mover) arrived(ctx context.Context, log string, newcomers ...string) error {
+	roster := m.Log.peers.roster(log)
+	if !slices.Equal(roster.Nodes(), slices.Sorted(slices.Values(roster.Wanted))) {
+		return fmt.Errorf("%s is on %v, and is to be on %v", log, roster.Nodes(), roster.Wanted)
+	}
+	for _, node := range newcomers {
+		if slices.Contains(roster.Wanted, node) && !m.Log.peers.last(node).fresh() {
+			return fmt.Errorf("%s, which is to take %s, cannot be heard", node, log)
+		}
+	}
+	return m.whole(ctx, log, roster.Wanted, roster.Majority())
+}
+
+// whole returns nil if at least so many of these replicas can be heard, and each of those is current and whole. The rest may
+// be dead, and waiting for a drain of their own.
+func (m Mover) whole(ctx context.Context, log string, replicas []string, least int) error {
+	heard := those(replicas, func(node string) bool { return m.Log.peers.last(node).fresh() })
+	if len(heard) < least {
+		return fmt.Errorf("of the replicas of %s on %v, only %v can be heard", log, replicas, heard)
+	}
+	lag := m.Log.state(log).Lag
+	for _, node := range heard {
+		if _, current := lag[node]; !current {
+			return fmt.Errorf("%s's replica of %s is not current", node, log)
+		}
+	}
 	if log == directoryLog {
 		return nil
 	}
-	return m.Whole(ctx, log, nodes)
+	return m.Whole(ctx, log, heard)
 }
 
 // targets returns the nodes that can take a log.
@@ -162,11 +217,11 @@ func (l *Log) targets(except string) (names []string) {
 	return names
 }
 
-// await repeats a step until it succeeds. It has no limit of its own: a month of history takes long to copy.
+// await repeats a step until it succeeds, or is overtaken. It has no limit of its own: a month of history takes long to copy.
 func (m Mover) await(ctx context.Context, step func() error) error {
 	for said := time.Now(); ; {
 		err := step()
-		if err == nil || !sleep.For(ctx, 2*beatInterval) {
+		if err == nil || errors.Is(err, errOvertaken) || !sleep.For(ctx, 2*beatInterval) {
 			return err
 		}
 		if time.Since(said) > 5*time.Second {

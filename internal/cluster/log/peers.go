@@ -25,6 +25,9 @@ type peers struct {
 	lateness lateness
 	listing  *consensus.Roster // the directory's newest
 	listed   directory         // its note
+
+	allegiances map[string]allegiance // of the other nodes
+	listening   time.Time             // since it first heard of a cluster
 }
 
 type heardBeat struct {
@@ -35,7 +38,7 @@ type heardBeat struct {
 func (b heardBeat) fresh() bool { return time.Since(b.at) < silentAfter }
 
 func newPeers(config *Config) *peers {
-	p := &peers{self: config.Name, configured: config.Peers, founders: config.voters(), heard: map[string]heardBeat{}}
+	p := &peers{self: config.Name, configured: config.Peers, founders: config.voters(), heard: map[string]heardBeat{}, allegiances: map[string]allegiance{}}
 	for _, peer := range config.Peers {
 		p.heard[peer.Name] = heardBeat{beat: beat{Name: peer.Name, URL: peer.URL, HoldsLogs: slices.Contains(p.founders, peer.Name)}}
 	}
@@ -75,10 +78,10 @@ func (p *peers) roster(log string) *consensus.Roster {
 	return p.newest(log)
 }
 
-func (p *peers) last(node string) beat {
+func (p *peers) last(node string) heardBeat {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	return p.heard[node].beat
+	return p.heard[node]
 }
 
 func (p *peers) directory() directory {
@@ -107,6 +110,20 @@ func (p *peers) hearMajority() error {
 		return fmt.Errorf("it cannot hear a majority of the nodes: %v are silent", absent)
 	}
 	return nil
+}
+
+// olderPrograms ends a reason for waiting, if some nodes may not understand all that this one asks.
+func (p *peers) olderPrograms() string {
+	var older []string
+	for _, b := range p.beats() {
+		if b.fresh() && b.Storing && b.Protocol < protocol {
+			older = append(older, b.Name)
+		}
+	}
+	if len(older) == 0 {
+		return ""
+	}
+	return fmt.Sprintf(" (%v run an older program: if this lasts, upgrade them, and reboot none before that)", older)
 }
 
 // beats returns each node's latest beat, in order of name.

@@ -51,7 +51,7 @@ func (m Mover) moveWhileCalm(ctx context.Context, move placement.Move) {
 		}
 		cancel()
 	}()
-	if _, err := m.move(ctx, m.Log.state(move.Log).wanted, move); err != nil {
+	if err := m.move(ctx, move); err != nil {
 		m.Say("stopped waiting: " + err.Error())
 	}
 }

@@ -1,6 +1,11 @@
 package log
 
-import "slices"
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+)
 
 // State is a log as the nodes last described it, a tenth of a second ago or so.
 type State struct {
@@ -33,6 +38,9 @@ func (l *Log) Logs() (states []State) {
 	}
 	return states
 }
+
+// allLogs adds the directory.
+func (l *Log) allLogs() []State { return append(l.Logs(), l.state(directoryLog)) }
 
 func (l *Log) state(log string) State {
 	state, roster := State{ID: log, Lag: map[string]uint64{}}, l.peers.roster(log)
@@ -68,9 +76,47 @@ func (l *Log) Nodes() (states []NodeState) {
 			if state.Drained {
 				continue
 			}
-			state.NotReady = "it cannot be heard"
+			if state.NotReady = "it cannot be heard"; l.peers.foreign(b.Name) {
+				state.NotReady = "its disk is of another cluster"
+			}
 		}
 		states = append(states, state)
 	}
 	return states
+}
+
+// Warnings says what an administrator should know before the next fault.
+func (l *Log) Warnings() (warnings []string) {
+	if _, held := l.clock.Leap(); held != nil {
+		warnings = append(warnings, held.Error())
+	}
+	if voters, _ := l.peers.attendance(); len(voters) > 1 && len(l.config.voters()) == 1 && l.store != nil {
+		warnings = append(warnings, fmt.Sprintf("the node.yaml of %s lists no other node with logs, so on an empty disk it could found a second cluster: "+
+			"give it the one that `coastpic add` has written", l.config.Name))
+	}
+	fragile := map[string][]string{} // logs, by their absent nodes
+	for _, s := range l.allLogs() {
+		if absent := l.bareMajority(s.ID); len(absent) > 0 {
+			nodes := strings.Join(absent, " and ")
+			fragile[nodes] = append(fragile[nodes], s.ID)
+		}
+	}
+	for _, nodes := range slices.Sorted(maps.Keys(fragile)) {
+		warnings = append(warnings, fmt.Sprintf("without %s, a reboot of another replica's machine stops the logs %s until an administrator acts: "+
+			"first start what is down, or replace it with `coastpic add` and `coastpic drain`", nodes, strings.Join(fragile[nodes], ", ")))
+	}
+	return warnings
+}
+
+// bareMajority returns a log's absent nodes, if it cannot spare another.
+func (l *Log) bareMajority(log string) []string {
+	roster := l.peers.roster(log)
+	if roster == nil {
+		return nil
+	}
+	absent := those(roster.Wanted, func(node string) bool { return !l.peers.last(node).fresh() })
+	if len(roster.Wanted)-len(absent) != roster.Majority() {
+		return nil
+	}
+	return absent
 }

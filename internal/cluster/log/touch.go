@@ -10,13 +10,16 @@ func (l *Log) inTouch(voters []string, heard func(node string) bool) bool {
 	}
 	return slices.ContainsFunc(l.peers.directory().names(l.config.Logs), func(log string) bool {
 		roster := l.peers.roster(log)
-		return roster.Founded() && slices.Contains(roster.Voters(), l.config.Name) && mostOf(roster.Voters(), heard)
+		return roster.Founded() && slices.Contains(roster.Voters(), l.config.Name) && len(those(roster.Voters(), heard)) >= max(roster.Majority(), len(roster.Voters())/2+1)
 	})
 }
 
+func those(nodes []string, are func(node string) bool) []string {
+	return slices.DeleteFunc(slices.Clone(nodes), func(node string) bool { return !are(node) })
+}
+
 func mostOf(nodes []string, heard func(node string) bool) bool {
-	unheard := slices.DeleteFunc(slices.Clone(nodes), heard)
-	return 2*len(unheard) < len(nodes)
+	return len(those(nodes, heard)) > len(nodes)/2
 }
 
 // checkInTouch says why the node is cut off, if it is.

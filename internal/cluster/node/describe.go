@@ -57,6 +57,7 @@ type Status struct {
 	Sectors []SectorStatus `json:"sectors"`
 	// Unapplied are the sites that the node's coast file describes otherwise than the running coast does.
 	Unapplied []string `json:"unapplied_sites"`
+	Warnings  []string `json:"warnings,omitempty"`
 }
 
 // NodeStatus is how one node is.
@@ -94,7 +95,7 @@ func (n *node) regions(w http.ResponseWriter, _ *http.Request) {
 }
 
 func (n *node) nodes(w http.ResponseWriter, r *http.Request) {
-	all := Nodes{Nodes: n.addresses(), Down: []string{}, NowMs: n.log.NowMs(), Stalled: []Stall{}}
+	all := Nodes{Nodes: n.addresses(), Down: []string{}, NowMs: n.log.LatestMs(), Stalled: []Stall{}}
 	for index, s := range n.layout().Sectors {
 		if why := n.replicas.Stalled(index); why != "" {
 			all.Stalled = append(all.Stalled, Stall{s.ID, why})
@@ -121,7 +122,7 @@ func (n *node) serveLand(w http.ResponseWriter, _ *http.Request) {
 }
 
 func (n *node) status(w http.ResponseWriter, r *http.Request) {
-	status := Status{Coast: n.layout().Coast.Name, SeenBy: n.config.Name, Unapplied: n.unappliedSites(), NowMs: n.log.NowMs()}
+	status := Status{Coast: n.layout().Coast.Name, SeenBy: n.config.Name, Unapplied: n.unappliedSites(), NowMs: n.log.NowMs(), Warnings: n.log.Warnings()}
 	returns := n.census.take(r.Context())
 	for _, state := range n.members() {
 		s := NodeStatus{Address: Address{state.Name, state.URL}, HoldsLogs: state.HoldsLogs, Reason: "it cannot be heard"}

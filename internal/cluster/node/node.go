@@ -85,11 +85,12 @@ func Run(ctx context.Context, config Config, logger *slog.Logger) error {
 
 func (n *node) logConfig(ctx context.Context) log.Config {
 	c := log.Config{
-		Name: n.config.Name, Dir: n.config.LogDir(), Replicas: n.config.Replicas, Tentative: n.tentative,
+		Name: n.config.Name, Dir: n.config.LogDir(), Authority: n.authorityID(), Replicas: n.config.Replicas, Tentative: n.tentative,
 		Listen:     log.Peer{BusAddress: n.config.Listen.Bus, LogAddress: n.config.Listen.Log},
 		TLS:        n.identity.Mutual(n.ledger.CheckPeer),
 		StartAgain: func(why string) { n.startAgain(ctx, why) }, WallClock: wallClock(), Logger: n.logger,
 	}
+	c.History = func() map[string]log.End { return archive.Ends(n.config.HistoryDir()) }
 	for _, s := range n.founding.Sectors {
 		c.Logs = append(c.Logs, s.ID)
 	}

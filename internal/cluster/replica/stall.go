@@ -68,6 +68,9 @@ func (r *replica) runStep(cut *sector.Cut, p *progress) bool {
 
 // stall says why this node's pictures are not advancing, if they are not.
 func (r *replica) stall() string {
+	if aheadMs := r.clockMs.Load() - r.Log.NowMs(); aheadMs > stalledAfterMs {
+		return fmt.Sprintf("its log is %d s ahead of the nodes' clocks, and takes the present for the past: see docs/administration.md, under Clocks", aheadMs/1000)
+	}
 	for _, memory := range []struct {
 		*progress
 		what     string

@@ -11,7 +11,6 @@ import (
 	"testing"
 	"time"
 
-	"coastpic/internal/known"
 	"coastpic/internal/trial/rig"
 )
 
@@ -34,7 +33,6 @@ func exportedBy(t *testing.T, c *rig.Cluster, node int) string {
 func TestANodeThatReturnsAfterAnAdmitAnswersAsTheOthersDo(t *testing.T) {
 	takesLong(t)
 	t.Parallel()
-	known.Bug(t, "L-7")
 	c := rig.Start(t, sound, 3)
 	c.Kill(2)
 	givenUp := startTraffic(t, c)
@@ -75,7 +73,6 @@ func TestANodeThatReturnsAfterAnAdmitAnswersAsTheOthersDo(t *testing.T) {
 func TestALoneNodeServesAgainAfterDamageAndAnAdmit(t *testing.T) {
 	takesLong(t)
 	t.Parallel()
-	known.Bug(t, "L-7")
 	c := rig.Start(t, sound, 1)
 	traffic := startTraffic(t, c)
 	traffic.awaitMore(t, 4)
@@ -97,7 +94,6 @@ func TestALoneNodeServesAgainAfterDamageAndAnAdmit(t *testing.T) {
 // Promise 1. An admit gives up what the absent nodes hold. It does not make two of five a majority.
 func TestAfterAnAdmitTwoOfFiveReplicasAcknowledgeNothing(t *testing.T) {
 	t.Parallel()
-	known.Bug(t, "L-10")
 	c := rig.Start(t, sound, 5, "--replicas", "5")
 	passForRebooted(t, c, 0, 1, 2, 3, 4) // a power cut, which n4 and n5 do not survive
 	c.Restart(0, 1, 2)
@@ -114,7 +110,6 @@ func TestAfterAnAdmitTwoOfFiveReplicasAcknowledgeNothing(t *testing.T) {
 // "Damaged ones stay in log/set-aside until next time." Here they are the only copy.
 func TestLogsThatWereSetAsideOutlastARestart(t *testing.T) {
 	t.Parallel()
-	known.Bug(t, "L-2")
 	c := rig.Start(t, sound, 1)
 	if err := acceptsScanAged(c, 0, 0); err != nil {
 		t.Fatal(err)

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"coastpic/internal/cluster/launch"
-	"coastpic/internal/known"
 	"coastpic/internal/trial/rig"
 )
 
@@ -15,7 +14,6 @@ import (
 func TestFiveReplicasSurviveOneDeadMachineAndRebootsInTurn(t *testing.T) {
 	takesLong(t)
 	t.Parallel()
-	known.Bug(t, "L-9")
 	c := rig.Start(t, sound, 5, "--replicas", "5")
 	traffic := startTraffic(t, c)
 	traffic.awaitMore(t, 4)
@@ -41,7 +39,6 @@ func TestFiveReplicasSurviveOneDeadMachineAndRebootsInTurn(t *testing.T) {
 func TestADeadNodeCanBeDrainedWhileARebootedOneWaitsForIt(t *testing.T) {
 	takesLong(t)
 	t.Parallel()
-	known.Bug(t, "L-9")
 	c := rig.Start(t, sound, 5, "--replicas", "5")
 	addNode(t, c, "n6")
 	c.Kill(4)
@@ -58,7 +55,6 @@ func TestADeadNodeCanBeDrainedWhileARebootedOneWaitsForIt(t *testing.T) {
 func TestTwoDeadNodesOfFiveCanBeReplaced(t *testing.T) {
 	takesLong(t)
 	t.Parallel()
-	known.Bug(t, "L-11")
 	c := rig.Start(t, sound, 5, "--replicas", "5")
 	traffic := startTraffic(t, c)
 	traffic.awaitMore(t, 4)

@@ -16,7 +16,6 @@ import (
 	"golang.org/x/sys/unix"
 
 	"coastpic/api"
-	"coastpic/internal/known"
 	"coastpic/internal/trial/rig"
 )
 
@@ -51,7 +50,6 @@ func awaitStoreFlush(c *rig.Cluster, node int) {
 func TestAShortageOfOpenFilesLosesNoAcknowledgedReport(t *testing.T) {
 	takesLong(t)
 	t.Parallel()
-	known.Bug(t, "L-1")
 	c := rig.Start(t, sound, 3)
 	var crowds sync.WaitGroup
 	var crowded atomic.Bool

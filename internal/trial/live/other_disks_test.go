@@ -5,14 +5,16 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
 
 	"coastpic/client"
 	"coastpic/internal/cluster/launch"
+	"coastpic/internal/cluster/node"
 	"coastpic/internal/cluster/ports"
-	"coastpic/internal/known"
+	"coastpic/internal/cluster/setup"
 	"coastpic/internal/trial/rig"
 )
 
@@ -20,7 +22,6 @@ import (
 // No file of the original was touched, and the machine was not rebooted.
 func TestAnOriginalFolderThatIsPutBackCatchesUpBeforeItVotes(t *testing.T) {
 	t.Parallel()
-	known.Bug(t, "L-4")
 	c := rig.Start(t, sound, 3)
 	dir := c.Nodes[1].DataDir
 	c.Kill(1)
@@ -60,7 +61,6 @@ func tryWithItsDisk(t *testing.T, c *rig.Cluster, node int) (stop func()) {
 func TestACopyOfAnotherNodesDiskHarmsNobody(t *testing.T) {
 	takesLong(t)
 	t.Parallel()
-	known.Bug(t, "L-5")
 	c := rig.Start(t, sound, 3)
 	traffic := startTraffic(t, c)
 	traffic.awaitMore(t, 8)
@@ -90,7 +90,6 @@ func TestACopyOfAnotherNodesDiskHarmsNobody(t *testing.T) {
 func TestADiskFromBeforeTheClusterBeganAnewReplacesNothing(t *testing.T) {
 	takesLong(t)
 	t.Parallel()
-	known.Bug(t, "L-6")
 	c := rig.Start(t, sound, 3)
 	trial := startTraffic(t, c)
 	trial.awaitMore(t, 4*35) // so that its history has more records than the new log will
@@ -123,10 +122,14 @@ func startGrown(t *testing.T) *rig.Cluster {
 	c := rig.Start(t, sound, 1, "--gateway-nodes", "1")
 	path := filepath.Join(c.Dir, "n1", "node.yaml")
 	first := must(os.ReadFile(path))
-	if err := commandWithin(rig.Patience, "add", "--cluster", c.Dir, fmt.Sprint("n3=127.0.0.1:", ports.Reserve(3))); err != nil {
-		t.Skip("such a cluster cannot grow, which is safe too: ", err)
-	}
-	added := must(launch.ReadManifest(c.Dir)).Nodes[2]
+	// add would refuse, as earlier programs did not.
+	existing := must(node.ReadConfig(path))
+	third := must(setup.ParseMembers([]string{fmt.Sprint("n3=127.0.0.1:", ports.Reserve(3))}, nil))[0]
+	third.URL = strings.Replace(third.URL, "https", "http", 1)
+	must(setup.Write(setup.Plan{Dir: c.Dir, CoastFile: existing.Coast, Nodes: append(existing.Nodes, third)}))
+	added, manifest := launch.Node{Name: third.Name, URL: third.URL}, must(launch.ReadManifest(c.Dir))
+	manifest.Nodes = append(manifest.Nodes, added)
+	must(0, setup.WriteJSON(launch.ManifestFile(c.Dir), manifest))
 	added.Command = []string{rig.Program, "node", "--config", filepath.Join(c.Dir, "n3", "node.yaml")}
 	c.Nodes = append(c.Nodes, added)
 	c.Restart(2)
@@ -143,10 +146,18 @@ func startGrown(t *testing.T) *rig.Cluster {
 	return c
 }
 
+func TestAClusterOfOneNodeWithLogsIsGivenNoSecond(t *testing.T) {
+	t.Parallel()
+	c := rig.Start(t, sound, 1, "--gateway-nodes", "1")
+	if err := commandWithin(rig.Patience, "add", "--cluster", c.Dir, "n3=127.0.0.1:9"); err == nil || !strings.Contains(err.Error(), "restore") {
+		t.Errorf("adding one gave %v", err)
+	}
+	coastpic(t, "add", "--cluster", c.Dir, "--gateway", "n3=127.0.0.1:9")
+}
+
 func TestTheFirstNodeOfAGrownClusterFoundsNoOtherOnAnEmptyDisk(t *testing.T) {
 	takesLong(t)
 	t.Parallel()
-	known.Bug(t, "L-12")
 	c := startGrown(t)
 	c.Kill(0)
 	must(0, os.RemoveAll(c.Nodes[0].DataDir))
@@ -166,7 +177,6 @@ func TestTheFirstNodeOfAGrownClusterFoundsNoOtherOnAnEmptyDisk(t *testing.T) {
 func TestTheFirstNodeOfAGrownClusterDoesNotSetTheTimeAlone(t *testing.T) {
 	takesLong(t)
 	t.Parallel()
-	known.Bug(t, "L-12")
 	c := startGrown(t)
 	step := filepath.Join(t.TempDir(), "ahead")
 	must(0, os.WriteFile(step, []byte("1h"), 0o600))

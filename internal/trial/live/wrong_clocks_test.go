@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"coastpic/internal/cluster/launch"
-	"coastpic/internal/known"
 	"coastpic/internal/trial/rig"
 )
 
@@ -44,7 +43,6 @@ func buildWithOneOscillator(t *testing.T) string {
 func TestOneClockThatRunsFastMakesNoReportLate(t *testing.T) {
 	takesLong(t)
 	t.Parallel()
-	known.Bug(t, "L-8")
 	program := buildWithOneOscillator(t)
 	c := rig.Start(t, sound, 3)
 	setAhead := restartWithClockFile(t, c, 0, program)
@@ -68,7 +66,6 @@ func TestOneClockThatRunsFastMakesNoReportLate(t *testing.T) {
 func TestOneWrongClockTakesNoOtherNodeOutOfService(t *testing.T) {
 	takesLong(t)
 	t.Parallel()
-	known.Bug(t, "L-8")
 	c := rig.Start(t, sound, 3)
 	var clocks []func(time.Duration)
 	for node := range c.Nodes {
@@ -95,7 +92,6 @@ func TestOneWrongClockTakesNoOtherNodeOutOfService(t *testing.T) {
 func TestReportsCountAgainOnceTheClocksAreRight(t *testing.T) {
 	takesLong(t)
 	t.Parallel()
-	known.Bug(t, "L-3")
 	c := rig.Start(t, sound, 3)
 	var clocks []func(time.Duration)
 	for node := range c.Nodes {

@@ -3,6 +3,7 @@
 // A log's clock is the running maximum of its stamps, so one stamp an hour ahead would make every
 // report late for an hour. No stamp is therefore read from a wall clock. It is read from the
 // machine's monotonic clock, which cannot step, plus an offset that a majority of wall clocks confirm.
+// That majority corrects it backwards at once, and forwards by small steps. A leap needs a witness besides.
 package clock
 
 import (
@@ -24,10 +25,13 @@ type Clock struct {
 	wall  func() time.Time
 	start time.Time
 
-	mu     sync.Mutex
-	set    bool
-	offset time.Duration // Unix time minus Elapsed
-	lastMs int64
+	mu       sync.Mutex
+	set      bool
+	offset   time.Duration // Unix time minus Elapsed
+	lastMs   int64
+	reached  time.Duration // the offset from which it last leapt back, and to which it may return
+	recalled Memory        // matters until it is set
+	leap     *leap         // nil unless one is held
 }
 
 // New returns a clock that is not yet set.
@@ -44,7 +48,7 @@ func (c *Clock) NowMs() (int64, error) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if !c.set {
-		return c.Wall().Milliseconds(), ErrUnset
+		return c.Wall().Milliseconds(), c.whyUnset()
 	}
 	c.lastMs = max(c.lastMs, (c.Elapsed() + c.offset).Milliseconds())
 	return c.lastMs, nil
@@ -62,34 +66,123 @@ func (c *Clock) Offset(wall, asked, answered time.Duration) time.Duration {
 	return min(max(c.offset, wall-answered), wall-asked)
 }
 
-// Adjust takes each answering voter's wall clock minus Elapsed, and follows the median of a majority
-// that agrees. Once set, the clock leaps only if no voter objects; otherwise it runs on as it was.
-func (c *Clock) Adjust(offsets []time.Duration, voters int) {
+// Adjust takes each answering voter's wall clock minus Elapsed, and their memories. It follows the median of a
+// majority that agrees, unless that is a leap forward. Otherwise the clock runs on as it was.
+func (c *Clock) Adjust(offsets []time.Duration, voters int, memories ...Memory) {
 	agreeing := largestAgreement(offsets)
+	c.mu.Lock()
+	defer c.mu.Unlock()
 	if len(agreeing) <= voters/2 {
+		c.keepBehind(unbroken(memories), voters)
 		return
 	}
 	median := agreeing[(len(agreeing)-1)/2]
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	if leaps := (median - c.offset).Abs() > Tolerance; leaps {
-		if c.set && len(agreeing) < len(offsets) {
-			return
-		}
-		c.lastMs = 0
+	present, known := c.present(memories)
+	disputed := slices.ContainsFunc(offsets, func(offset time.Duration) bool {
+		return offset < agreeing[0] && present.allows(offset)
+	})
+	if known && !c.mayFollow(median, present, disputed, memories) {
+		c.hold(median, present, disputed)
+		c.keepBehind(unbroken(memories), voters)
+		return
 	}
-	c.set, c.offset = true, median
+	if known && present.Offset-median > longestStep {
+		c.reached = max(c.reached, present.Offset)
+	}
+	c.leap = nil
+	c.setTo(median)
 }
 
-// Error returns how far this machine's wall clock is ahead of the agreed time, and says so if too far.
+// present returns the time that has been kept: by this clock, or until that is set, by the voters.
+func (c *Clock) present(memories []Memory) (present Memory, known bool) {
+	if c.set {
+		return Memory{c.offset, true}, true
+	}
+	if kept := unbroken(memories); len(kept) > 0 {
+		return Memory{kept[(len(kept)-1)/2], true}, true
+	}
+	for _, m := range memories {
+		present.Offset = max(present.Offset, m.Offset)
+	}
+	return present, len(memories) > 0
+}
+
+// allows reports whether a wall clock fits a memory. Only one that does may dispute the others.
+func (m Memory) allows(offset time.Duration) bool {
+	return offset >= m.Offset-Tolerance && (offset <= m.Offset+Tolerance || !m.Unbroken)
+}
+
+func (c *Clock) mayFollow(to time.Duration, present Memory, disputed bool, memories []Memory) bool {
+	ahead := to - max(present.Offset, c.reached)
+	switch {
+	case ahead <= Tolerance:
+		return true
+	case c.leap.isTo(to) && c.leap.confirmed:
+		return true
+	case slices.ContainsFunc(unbroken(memories), func(kept time.Duration) bool { return (to - kept).Abs() <= Tolerance }):
+		return true // another voter has followed it, or this machine was suspended
+	case !present.Unbroken:
+		return ahead <= longestStop
+	}
+	return ahead <= longestStep && !disputed
+}
+
+// hold goes on with the time that has been kept, if that is unbroken.
+func (c *Clock) hold(to time.Duration, present Memory, disputed bool) {
+	if !c.leap.isTo(to) {
+		c.leap = &leap{since: c.Elapsed(), quietSince: c.Elapsed(), sites: map[string]sighting{}}
+	}
+	c.leap.from, c.leap.to, c.leap.disputed = present.Offset, to, disputed
+	if present.Unbroken {
+		c.setTo(present.Offset)
+	}
+}
+
+// keepBehind is for a clock that runs on by itself, and may run fast. It stays no later than a majority of the voters'.
+func (c *Clock) keepBehind(kept []time.Duration, voters int) {
+	if c.set && len(kept) > voters/2 {
+		if most := kept[len(kept)-1-voters/2]; c.offset-most > Tolerance {
+			c.setTo(most)
+		}
+	}
+}
+
+func (c *Clock) setTo(offset time.Duration) {
+	if c.offset-offset > Tolerance {
+		c.lastMs = 0
+	}
+	c.set, c.offset = true, offset
+}
+
+// unbroken returns the offsets of such memories, in order.
+func unbroken(memories []Memory) (offsets []time.Duration) {
+	for _, m := range memories {
+		if m.Unbroken {
+			offsets = append(offsets, m.Offset)
+		}
+	}
+	slices.Sort(offsets)
+	return offsets
+}
+
+func (c *Clock) whyUnset() error {
+	if c.leap != nil {
+		return c.leap.explain()
+	}
+	return ErrUnset
+}
+
+// Error returns how far this machine's wall clock is ahead of the agreed time, and says so if too far. One that
+// has leapt with the majority is excused: the nodes must serve on, or no scan could tell them who is right.
 func (c *Clock) Error() (time.Duration, error) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if !c.set {
-		return 0, ErrUnset
+		return 0, c.whyUnset()
 	}
-	ahead := c.ownOffset() - c.offset
-	if ahead.Abs() > Tolerance {
+	own := c.ownOffset()
+	ahead := own - c.offset
+	if ahead.Abs() > Tolerance && (c.leap == nil || (own-c.leap.to).Abs() > Tolerance) {
 		return ahead, fmt.Errorf("this machine's clock is %+.1f s from the other nodes': set it right, and the node resumes by itself", ahead.Seconds())
 	}
 	return ahead, nil

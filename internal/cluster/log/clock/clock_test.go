@@ -20,8 +20,9 @@ func TestTheClockFollowsOnlyAMajority(t *testing.T) {
 		{"alone, it runs on", []time.Duration{right + hour}, right},
 		{"with no agreement, it runs on", []time.Duration{right, right - hour}, right},
 		{"one objection stops a leap", []time.Duration{right, right + hour, right + hour}, right},
-		{"all may leap together", []time.Duration{right + hour, right + hour, right + hour}, right + hour},
-		{"and back", []time.Duration{right, right}, right},
+		{"nor may all leap together", []time.Duration{right + hour, right + hour, right + hour}, right},
+		{"nobody can stop a correction", []time.Duration{right, right - hour, right - hour}, right - hour},
+		{"and it may return to where it was", []time.Duration{right, right}, right},
 	} {
 		c.Adjust(step.offsets, 3)
 		nowMs, err := c.NowMs()

@@ -1,5 +1,7 @@
 package consensus
 
+import "cmp"
+
 // Beat is what every node tells every other of a log, about ten times a second. It may be lost, late or doubled.
 type Beat struct {
 	Life   uint64 // new at each start
@@ -12,6 +14,10 @@ type Beat struct {
 	Commit  uint64   `json:",omitempty"` // as synced
 	Leads   bool     `json:",omitempty"`
 	Current bool     `json:",omitempty"`
+	Next    uint64   `json:",omitempty"` // the sequence after its last record
+	Saved   uint64   `json:",omitempty"` // from a leader after an admit: see saved.go
+	// Leaving is sent in place of ID by a replica that asks to be removed. So a leader of any version takes it for lost.
+	Leaving uint64 `json:",omitempty"`
 
 	// A beat that answers a Question was sent after it was asked. Nothing else shows that a beat is fresh.
 	Question uint64            `json:",omitempty"`
@@ -41,7 +47,13 @@ func (g *Group) Beat() Beat {
 	g.count++
 	b := Beat{
 		Life: g.life, Count: g.count, Roster: g.state.Roster, ID: g.state.ID, Term: g.state.Term, Last: g.state.Last,
-		Leads: g.leading != nil, Current: g.current,
+		Leads: g.leading != nil, Current: g.current, Next: g.state.next(),
+	}
+	if g.leaving {
+		b.ID, b.Leaving = 0, g.state.ID
+	}
+	if g.leading != nil && g.admitted() {
+		b.Saved = max(1, g.saved)
 	}
 	if g.durable.ID == g.state.ID {
 		b.Commit = g.durable.Commit
@@ -78,7 +90,7 @@ func (g *Group) Hear(node string, b Beat) {
 		// A leader may commit an entry that it never syncs, and die. The answers given before that do not show the entry.
 		g.question = g.nonce()
 	}
-	if b.ID != h.ID {
+	if b.ID = cmp.Or(b.ID, b.Leaving); b.ID != h.ID {
 		h.highestCommit = 0
 	}
 	if b.Leads && b.Roster.Founded() || b.Commit > h.highestCommit {
@@ -86,6 +98,7 @@ func (g *Group) Hear(node string, b Beat) {
 	}
 	h.Beat, h.at, h.highestCommit = b, g.now, max(h.highestCommit, b.Commit)
 	g.Offer(b.Roster)
+	g.hearSaved(b)
 	g.tend()
 }
 

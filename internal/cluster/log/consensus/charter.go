@@ -42,24 +42,27 @@ const admitTicks = 2 * presentTicks
 
 // Admit gives up on the absent members of a log that cannot elect a leader, and on whatever they alone hold. It
 // charters a new epoch among the nodes that are present, which must be a majority, and the best of their logs
-// goes on. If they have none, a new one begins at first. It reports whether it has done so.
+// goes on. If that ends before the sequence first, or they have none, a new one begins there. It reports whether it has done so.
 func (g *Group) Admit(first uint64) bool {
 	roster := g.state.Roster
 	if !g.Concerned() || g.now-g.ledAt < admitTicks {
 		return false
 	}
 	present := []string{g.config.Node}
-	anyLog := g.state.Last.Index > 0
+	best := Beat{Last: g.state.Last, Next: g.state.next()}
 	for _, node := range slices.DeleteFunc(roster.Nodes(), func(node string) bool { return !g.present(node) }) {
 		if g.heard[node].Roster.Compare(roster) != 0 { // it may still hold a log of an epoch before this one
 			return false
 		}
-		present, anyLog = append(present, node), anyLog || g.heard[node].Last.Index > 0
+		if present = append(present, node); g.heard[node].Last.compare(best.Last) > 0 {
+			best = g.heard[node].Beat
+		}
 	}
-	if len(present) <= len(roster.Wanted)/2 {
+	if len(present) < roster.Majority() {
 		return false
 	}
-	if anyLog {
+	first = max(first, roster.First)
+	if best.Last.Index > 0 && (best.Next >= first || best.Next == 0) { // an older program does not say where its log ends
 		first = 0
 	}
 	next := charter(roster.Epoch.Number+1, present, first)

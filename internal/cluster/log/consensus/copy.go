@@ -32,6 +32,7 @@ func (g *Group) askCopy() {
 	})
 	if len(sources) > 0 {
 		g.copyDue = g.now + copyTicks
+		g.unansweredAsks++
 		g.sendState(sources[g.config.Chance.IntN(len(sources))], msgAskCopy, nil)
 	}
 }
@@ -47,6 +48,7 @@ func (g *Group) stepCopy(m Message) {
 	case m.Raft.GetType() == msgAskCopy:
 		g.giveCopy(m.From, theirs.Shape)
 	default:
+		g.unansweredAsks = 0
 		g.Offer(theirs.Roster) // it stands for the changes of members that the copy passes over
 		g.takeCopy(theirs.Replica, m.Raft.Entries)
 		g.tend()

@@ -13,13 +13,16 @@ import (
 // would leave no voters after a power cut on all the nodes. So it stays a member, and is silent until it has caught up.
 // Whatever it acknowledged and forgot is in another voter's log, and whomever it voted for has that term on its disk.
 type doubt struct {
-	floored bool
-	floor   Position // the end of the best of the other voters' logs, at some time since this start
-	copyDue int      // the tick at which it may ask for a copy again
+	floored        bool
+	floor          Position // the end of the best of the other voters' logs, at some time since this start
+	copyDue        int      // the tick at which it may ask for a copy again
+	unansweredAsks int
+	departure
 	// freshCommit is an index that a leader has confirmed since this start, or zero.
 	freshCommit uint64
 	openedWith  uint64 // its last index when Raft was opened
 	current     bool
+	saved       uint64 // an index; kept only after an admit
 }
 
 func (g *Group) doubted() bool { return g.state.Trust != Trusted && g.keeps(doubtUnprovenDisks) }
@@ -42,6 +45,9 @@ func (g *Group) judge() {
 	}
 	answers, silent := g.ask(roster)
 	g.recall(answers)
+	if g.weighLeaving(answers, silent); g.leaving {
+		return
+	}
 	enough := len(silent) == 0
 	if !g.doubted() || !g.keeps(askEveryMember) {
 		enough = g.majorityAnswers(roster, answers)
@@ -122,7 +128,7 @@ func (g *Group) catchUp() {
 	case g.freshCommit == 0 && g.keeps(readAfterFreshCommit):
 		g.raft.ReadIndex(binary.BigEndian.AppendUint64(nil, g.life))
 		g.advance()
-	case g.state.Applied < g.freshCommit:
+	case g.Shown() < g.freshCommit:
 	case g.state.Applied < min(g.openedWith, g.state.Last.Index) && g.keeps(readAllItHeld): // its own removal may be among those
 	case !g.state.Roster.hasVoter(g.config.Node, g.state.ID) && g.keeps(readAsNewestVoter): // its removal may not be synced yet
 	default:
@@ -139,22 +145,27 @@ func (g *Group) hearFreshCommit(read raft.ReadState) {
 // Current reports whether the replica may be read. If it stops being so, it is no longer the same replica.
 func (g *Group) Current() bool { return g.current }
 
+const wayOut = ": start what is down. If it is lost for good and this lasts, run `coastpic admit`, which loses nothing if the disks " +
+	"are untouched, and otherwise the reports that only the absent nodes hold"
+
 // WhyNotCurrent is for an administrator, and for a log that is Concerned.
 func (g *Group) WhyNotCurrent() error {
 	roster := g.state.Roster
 	_, nodes := g.ask(roster)
 	silent := strings.Join(nodes, " and ")
 	switch {
+	case g.leaving:
+		return errors.New("its disk may be an old copy: it is being given a new one by the other replicas")
 	case !roster.Founded() && silent != "" && g.raft == nil:
 		return fmt.Errorf("it cannot begin without %v", silent)
 	case g.state.Trust == Old && !g.floored && silent == "":
-		return errors.New("its disk has lost writes, and no other replica has them")
+		return errors.New("its disk has lost writes, and no other replica has them: `coastpic admit` goes on without them")
 	case g.state.Trust == Old && g.floored:
 		return errors.New("its disk is older than it should be, or damaged: it has no vote until it has caught up")
 	case g.state.Trust == Old:
-		return fmt.Errorf("its disk is older than it should be, or damaged, and only %v can say what it lacks", silent)
+		return fmt.Errorf("its disk is older than it should be, or damaged, and only %v can say what it lacks%s", silent, wayOut)
 	case g.doubted() && !g.floored && roster.hasVoter(g.config.Node, g.state.ID):
-		return fmt.Errorf("its disk may be an old copy, and only %v can say", silent)
+		return fmt.Errorf("its disk may be an old copy, and only %v can say%s", silent, wayOut)
 	case !roster.hasVoter(g.config.Node, g.state.ID):
 		return errors.New("its disk is empty or was damaged: it has no vote until it has copied the other replicas")
 	}

@@ -67,6 +67,9 @@ func (g *Group) contest(m *pb.Message) {
 	}
 	_ = g.raft.Step(m) // it refuses only answers from strangers
 	g.advance()
+	if g.admitted() {
+		g.confirm() // one more copy of what is committed is no news to Raft
+	}
 }
 
 // outranks says which of two that stand at once should go on.

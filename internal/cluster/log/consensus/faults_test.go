@@ -243,5 +243,8 @@ func (w *world) disaster() {
 			w.fail(stalled, "the administrator's word has founded no epoch")
 		}
 	}
+	if w.IntN(2) == 0 { // those that went on are a bare majority, and one more fails
+		w.play(". " + []string{"kill:", "cut:", "full:", "freeze:"}[w.IntN(4)] + lagging + " . , ,")
+	}
 	w.play(", , heal on:* , ,")
 }

@@ -68,7 +68,7 @@ func (g *Group) found() {
 // move takes one step towards a voter on each wanted node and nowhere else. A node whose disk was lost returns this way too.
 func (g *Group) move() {
 	roster := g.obeyed
-	surplus := len(roster.Voters()) - len(roster.Wanted)
+	surplus := roster.surplus()
 	for _, m := range roster.Members {
 		id, known := g.replicaOn(m.Node)
 		lost, unwanted := known && id != m.ID, !roster.wants(m.Node)
@@ -87,7 +87,7 @@ func (g *Group) move() {
 		return
 	}
 	for _, node := range roster.Wanted {
-		if id, _ := g.replicaOn(node); id != 0 && roster.on(node).ID == 0 {
+		if id, _ := g.replicaOn(node); id != 0 && roster.on(node).ID == 0 && roster.NodeOf(id) == "" { // a copied disk brings another node's id
 			g.enrol(Member{Node: node, ID: id, Learner: true}, pb.ConfChangeAddLearnerNode)
 			return
 		}
@@ -97,6 +97,9 @@ func (g *Group) move() {
 // replicaOn returns the id of a node's replica, or zero, if the node has said so in its present life, and under the present roster.
 func (g *Group) replicaOn(node string) (id uint64, known bool) {
 	if b, fresh := g.answer(node); fresh && g.present(node) && b.Roster.Compare(g.obeyed) == 0 {
+		if b.Leaving != 0 {
+			return 0, true
+		}
 		return b.ID, true
 	}
 	return 0, false

@@ -79,6 +79,7 @@ func (w *world) check(n *node, output Output) {
 			other.moved = other.moved || !roster.wants(other.name)
 		}
 	}
+	n.bad = n.bad || g.leaving // it is about to drop its copy
 	if g.state.ID == 0 || g.state.Epoch != w.roster.Epoch {
 		return
 	}
@@ -125,16 +126,20 @@ func (w *world) checkReads(n *node) {
 	if !n.moved && !w.roster.hasVoter(n.name, state.ID) {
 		w.fail(voteless, "%s was taken for made good, and has no vote", n.name)
 	}
-	if last := state.SequenceAt(state.Applied); last < n.startedAfter {
+	if last := state.SequenceAt(n.group.Shown()); last < n.startedAfter {
 		w.fail(stale, "%s is current with %d records, though %d were confirmed before it started", n.name, last, n.startedAfter)
 	}
-	for n.read = max(n.read, state.Base.Index); n.read < state.Applied; n.read++ {
+	if n.group.Shown() < n.read {
+		w.fail(stale, "%s has taken back entry %d", n.name, n.read)
+	}
+	for n.read = max(n.read, state.Base.Index); n.read < n.group.Shown(); n.read++ {
 		e := n.Entries(n.read+1, n.read+2, 0)[0]
 		if _, is := Body(e); is {
 			sequence := state.SequenceAt(e.GetIndex())
 			if state.IndexOf(sequence) != e.GetIndex() || state.TermAt(e.GetIndex()) != e.GetTerm() {
 				w.fail(lost, "%s misplaces entry %d", n.name, e.GetIndex())
 			}
+			w.checkCopies(n, sequence, Proposal(e.Data).ID())
 			w.agree(n, sequence, Proposal(e.Data).ID())
 		}
 	}
@@ -144,11 +149,16 @@ func (w *world) checkOutcome(n *node, o Outcome) {
 	if !o.Committed {
 		return
 	}
-	if copies := bits.OnesCount(w.synced[o.ID]); copies <= w.replicas/2 && w.roster.Epoch.Number == 0 {
-		w.fail(lost, "%s confirms record %d, which only %d nodes have synced", n.name, o.Sequence, copies)
-	}
+	w.checkCopies(n, o.Sequence, o.ID)
 	if slices.ContainsFunc(w.node(o.To).asked, func(r *request) bool { return r.proposal.ID() == o.ID }) {
 		w.agree(n, o.Sequence, o.ID)
+	}
+}
+
+// checkCopies holds in every epoch, however few its voters.
+func (w *world) checkCopies(n *node, sequence, id uint64) {
+	if copies := bits.OnesCount(w.synced[id]); copies <= w.replicas/2 {
+		w.fail(lost, "%s confirms or shows record %d, which only %d nodes have synced", n.name, sequence, copies)
 	}
 }
 
@@ -219,7 +229,7 @@ func (w *world) recover() {
 	goal := w.confirmed + 5
 	behind := func(name string) bool {
 		g := w.node(name).group
-		return !g.current || g.state.SequenceAt(g.state.Applied) < goal
+		return !g.current || g.state.SequenceAt(g.Shown()) < goal
 	}
 	for range 30 {
 		w.run(stepsPerSecond)

@@ -30,6 +30,9 @@ func NewTrim(id, before uint64) Proposal {
 // ID must be unique in the cluster, for ever.
 func (p Proposal) ID() uint64 { return binary.BigEndian.Uint64(p[1:]) }
 
+// Body returns a record's body, and false for a trim.
+func (p Proposal) Body() ([]byte, bool) { return p[bodyAt:], p[0] == recordKind }
+
 // Body returns a record's body, and false for any other entry.
 func Body(e *pb.Entry) ([]byte, bool) {
 	if kindOf(e) != recordKind {
@@ -57,7 +60,7 @@ type Outcome struct {
 func (g *Group) Propose(from string, p Proposal) {
 	logged, repeat := g.recent.find(p.ID())
 	switch {
-	case g.leading == nil:
+	case g.leading == nil, !g.canSave():
 	case !g.obeyed.Founded() && g.keeps(foundWithAll):
 	case repeat && g.keeps(dropRepeats):
 		g.leading.waiting = append(g.leading.waiting, waiter{from, logged})
@@ -82,8 +85,9 @@ func (g *Group) confirm() {
 	if g.leading == nil {
 		return
 	}
+	saved := g.countSaved()
 	g.leading.waiting = slices.DeleteFunc(g.leading.waiting, func(w waiter) bool {
-		committed := w.Index <= g.state.Commit
+		committed := w.Index <= saved
 		if committed {
 			g.output.Outcomes = append(g.output.Outcomes, Outcome{w.node, w.ID, w.Sequence, true})
 		}

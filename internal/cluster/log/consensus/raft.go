@@ -162,6 +162,7 @@ func (g *Group) append(entries []*pb.Entry) {
 func (g *Group) apply(m *pb.Message) {
 	for _, e := range m.Entries {
 		g.state.Applied = e.GetIndex()
+		g.noteCommitted(e.GetIndex())
 		if e.GetType() == pb.EntryConfChangeV2 {
 			g.applyRoster(e)
 		} else if kindOf(e) == trimKind {

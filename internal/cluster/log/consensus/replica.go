@@ -21,7 +21,7 @@ func (g *Group) tend() {
 	}
 }
 
-// obsolete reports whether the replica has been moved away, or left out of a new epoch.
+// obsolete reports whether the replica has been moved away, removed as it asked, or left out of a new epoch.
 func (g *Group) obsolete() bool {
 	roster := g.state.Roster
 	switch {
@@ -29,6 +29,8 @@ func (g *Group) obsolete() bool {
 		return false
 	case g.state.Epoch != roster.Epoch:
 		return !g.chartered()
+	case g.leaving && roster.on(g.config.Node).ID == 0:
+		return true
 	}
 	return !roster.wants(g.config.Node) && roster.on(g.config.Node).ID != g.state.ID
 }
@@ -41,6 +43,7 @@ func (g *Group) join() {
 		id = former.ID
 	}
 	g.replace(Replica{ID: id, Epoch: g.state.Roster.Epoch})
+	g.question = g.nonce() // the answers so far may tell of the commits of a replica that it has dropped
 }
 
 func (g *Group) replace(replica Replica) {

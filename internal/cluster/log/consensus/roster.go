@@ -90,6 +90,11 @@ func (r *Roster) Voters() (nodes []string) {
 	return nodes
 }
 
+// Majority is how many replicas must have a record before it is saved.
+func (r *Roster) Majority() int { return len(r.Wanted)/2 + 1 }
+
+func (r *Roster) surplus() int { return len(r.Voters()) - len(r.Wanted) }
+
 // Nodes lists those that have a member or are to get one, in order of name.
 func (r *Roster) Nodes() []string {
 	nodes := slices.Clone(r.Wanted)
@@ -110,6 +115,16 @@ func (r *Roster) on(node string) Member {
 		}
 	}
 	return Member{}
+}
+
+// NodeOf returns the node of a member, or "" if there is no such member.
+func (r *Roster) NodeOf(id uint64) string {
+	for _, m := range r.Members {
+		if m.ID == id {
+			return m.Node
+		}
+	}
+	return ""
 }
 
 func (r *Roster) hasVoter(node string, id uint64) bool {

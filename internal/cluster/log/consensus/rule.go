@@ -21,6 +21,8 @@ const (
 	readAfterFreshCommit
 	readAllItHeld
 	readAsNewestVoter
+	leaveWhenStuck
+	saveOnMostWanted
 )
 
 func (g *Group) keeps(r rule) bool { return g.waived != r }

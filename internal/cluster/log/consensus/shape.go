@@ -44,6 +44,14 @@ func (s Shape) SequenceAt(index uint64) uint64 {
 	return s.Trimmed + index - s.Base.Index - uint64(s.marksThrough(index))
 }
 
+// next returns the sequence after the last record, or zero in a replica that has had nothing.
+func (s Shape) next() uint64 {
+	if s.Last.Index == 0 {
+		return 0
+	}
+	return s.SequenceAt(s.Last.Index) + 1
+}
+
 // IndexOf takes the sequence of a kept record.
 func (s Shape) IndexOf(sequence uint64) uint64 {
 	marksBefore := sort.Search(len(s.Marks), func(i int) bool { return s.SequenceAt(s.Marks[i].Index) >= sequence })

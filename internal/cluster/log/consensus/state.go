@@ -56,6 +56,7 @@ func (g *Group) Written(writes int) {
 		g.deliver(p.held...)
 	}
 	g.advance()
+	g.confirm()
 	g.tend()
 }
 

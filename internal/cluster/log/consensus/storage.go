@@ -62,3 +62,12 @@ func (g *Group) beginAt(base Position, trimmed uint64) {
 	g.recent.dropAfter(g.state.Applied)
 	g.state.Shape, g.state.Applied, g.tail = Shape{Base: base, Trimmed: trimmed, Last: base}, base.Index, nil
 }
+
+// LastRecord returns the body of the last record that the replica keeps, committed or not.
+func (g *Group) LastRecord() ([]byte, bool) {
+	if g.state.next() <= g.state.Trimmed+1 {
+		return nil, false
+	}
+	index := g.state.IndexOf(g.state.next() - 1)
+	return Body(must(storage{g}.Entries(index, index+1, 1))[0])
+}

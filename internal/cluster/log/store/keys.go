@@ -90,7 +90,7 @@ func (s *Store) scan(log string, from, to uint64, each func(*pb.Entry) bool) (er
 	return nil
 }
 
-// Entries returns synced entries, as consensus.Disk does. An error is damage, unless they have been dropped meanwhile.
+// Entries returns synced entries, as consensus.Disk does. ErrDamaged may also mean that they have been dropped meanwhile.
 func (s *Store) Entries(log string, from, to, maxBytes uint64) (entries []*pb.Entry, err error) {
 	s.using.RLock()
 	defer s.using.RUnlock()
@@ -103,7 +103,10 @@ func (s *Store) Entries(log string, from, to, maxBytes uint64) (entries []*pb.En
 		entries, size = append(entries, e), size+dataAt+uint64(len(e.Data))
 		return size < maxBytes
 	})
-	return entries, err
+	if err != nil {
+		return nil, damage(err)
+	}
+	return entries, nil
 }
 
 // Flush moves the newest entries from memory, where reading them proves nothing, to files that reads check.

@@ -6,7 +6,6 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
-	"syscall"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -18,11 +17,8 @@ import (
 // The folders in a node's directory of logs.
 const (
 	Folder      = "store"
-	AsideFolder = "set-aside" // the last store that was given up, for a post-mortem
+	AsideFolder = "set-aside" // has a folder for each store that was given up
 )
-
-// ErrDamaged marks a failure after which the store must be set aside.
-var ErrDamaged = errors.New("its logs are damaged")
 
 // Saved is what a disk holds of one log.
 type Saved struct {
@@ -43,7 +39,7 @@ func Open(dir string, logger *slog.Logger, failed func(error)) (*Store, error) {
 		return nil, err
 	}
 	s := &Store{dir: dir, logger: logger, seal: seal, queued: make(chan struct{}, 1), closed: make(chan struct{})}
-	s.files = newPatientFS(filepath.Join(dir, AsideFolder), s.closed, failed)
+	s.files = newPatientFS(s.closed, failed)
 	return s, nil
 }
 
@@ -51,30 +47,47 @@ func Open(dir string, logger *slog.Logger, failed func(error)) (*Store, error) {
 // short, without an error. It doubts the replicas in a store that it cannot prove current.
 func (s *Store) Load(loaded func(map[string]Saved)) {
 	s.running.Go(func() {
-		_, missing := os.Stat(filepath.Join(s.dir, Folder))
-		found := s.seal.read()
-		if missing != nil {
-			found = evidence{}
+		logs, err := s.load()
+		if err != nil {
+			s.files.halt(err)
 		}
-		logs, err := s.load(found)
-		switch {
-		case err == nil:
-			loaded(logs)
-			s.keepWriting()
-		case missing != nil || outside(err):
-			s.files.halt(fmt.Errorf("its logs cannot be opened: %w", err))
-		default:
-			s.files.halt(fmt.Errorf("%w: %w", ErrDamaged, err))
-		}
+		_ = os.Remove(filepath.Join(s.dir, unreadableFile)) // most often there is none
+		loaded(logs)
+		s.keepWriting()
 	})
 }
 
-func (s *Store) load(found evidence) (map[string]Saved, error) {
+func (s *Store) load() (map[string]Saved, error) {
+	found := s.seal.read()
+	if _, err := s.files.Stat(filepath.Join(s.dir, Folder)); err != nil {
+		found = evidence{}
+		if err := s.renewSeal(); err != nil { // or the old seal would make the new store look as if it had lost everything
+			return nil, failedWrite(err)
+		}
+	}
 	logs, err := s.openWhole(found)
 	if err != nil {
+		return nil, damage(err)
+	}
+	owner, err := s.readOwner()
+	if err != nil {
+		return nil, damage(err)
+	}
+	if err := s.checkOwner(owner.Node); err != nil {
 		return nil, err
 	}
-	trust := found.trust(s.writes())
+	found.superseded = found.superseded || s.superseded(owner)
+	if err := s.lower(logs, found.trust(s.writes(), owner.Node != "")); err != nil {
+		return nil, failedWrite(err)
+	}
+	if err := s.writeOwner(); err != nil {
+		return nil, failedWrite(err)
+	}
+	return logs, nil
+}
+
+// lower saves that no replica deserves more than this trust. Only then is the seal renewed.
+func (s *Store) lower(logs map[string]Saved, trust consensus.Trust) error {
 	if trust == consensus.Old {
 		s.logger.Warn("its logs are damaged or older than their seal: they have lost their last writes")
 	}
@@ -85,20 +98,7 @@ func (s *Store) load(found evidence) (map[string]Saved, error) {
 		}
 		logs[log], lowered = saved, append(lowered, queued{log: log, writes: []consensus.Write{{State: saved.State}}})
 	}
-	if err := s.commit(lowered); err != nil { // only now is the seal renewed
-		return nil, err
-	}
-	return logs, nil
-}
-
-// outside reports whether an error is the machine's, and says nothing of the files.
-func outside(err error) bool {
-	for _, cause := range []error{os.ErrPermission, syscall.EROFS, syscall.EMFILE, syscall.ENFILE, syscall.ENOMEM, syscall.ENOSPC} {
-		if errors.Is(err, cause) {
-			return true
-		}
-	}
-	return false
+	return s.commit(lowered)
 }
 
 func (s *Store) openWhole(found evidence) (logs map[string]Saved, err error) {
@@ -143,28 +143,6 @@ func (s *Store) check(log string, shape consensus.Shape) (recent []consensus.Log
 	return recent, errors.Join(err, scanErr)
 }
 
-// SetAside gives the files up. Only a new process can go on.
-func (s *Store) SetAside(why error) error {
-	aside := filepath.Join(s.dir, AsideFolder)
-	s.logger.Warn("the node sets its logs aside and copies the other replicas'", "why", why, "to", aside)
-	if err := os.RemoveAll(aside); err != nil {
-		return err
-	}
-	return errors.Join(os.Rename(filepath.Join(s.dir, Folder), aside), syncDir(s.dir))
-}
-
-// preserve keeps a copy of the store before it drops records for a new epoch. They may be the only ones, so only
-// an administrator deletes it.
-func (s *Store) preserve(log string) {
-	if s.preserved {
-		return
-	}
-	s.preserved = true
-	aside := filepath.Join(s.dir, "given-up-"+time.Now().UTC().Format("20060102T150405"))
-	err := s.db.Checkpoint(aside)
-	s.logger.Warn("the node sets its logs aside: an administrator has let another history go on", "log", log, "to", aside, "error", err)
-}
-
 func (s *Store) options() *pebble.Options {
 	o := &pebble.Options{
 		FS: s.files, Logger: logger{s}, FormatMajorVersion: pebble.FormatValueSeparation,
@@ -192,5 +170,5 @@ func (l logger) Errorf(format string, values ...any) {
 
 // Fatalf must not return. The file system halts on its own errors, so this is about what the files hold.
 func (l logger) Fatalf(format string, values ...any) {
-	l.files.halt(fmt.Errorf("%w: %s", ErrDamaged, fmt.Sprintf(format, values...)))
+	l.files.halt(damage(fmt.Errorf(format, values...)))
 }

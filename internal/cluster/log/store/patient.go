@@ -1,33 +1,30 @@
 package store
 
 import (
-	"errors"
-	"fmt"
 	"io"
 	"os"
 	"sync"
 	"sync/atomic"
-	"syscall"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
-// Pebble cannot survive a refused write. So it never sees one: on a full disk a write waits for room, as it would for a slow
-// disk, and after any other failure it never returns.
+// Pebble cannot survive a refused write, and takes a refused read for damage. So it sees neither: in a shortage a call
+// waits, as it would for a slow disk, and after any other failure it never returns.
 type patientFS struct {
 	vfs.FS
-	expendable string // a folder to delete when there is no room
-	closed     <-chan struct{}
-	failed     func(error)
+	closed <-chan struct{}
+	failed func(error)
 
 	waiting   atomic.Int32
-	stuck     chan struct{} // closed once some call is never to return
+	waitsFor  atomic.Pointer[error] // the last shortage
+	stuck     chan struct{}         // closed once some call is never to return
 	stuckOnce sync.Once
 }
 
-func newPatientFS(expendable string, closed <-chan struct{}, failed func(error)) *patientFS {
-	return &patientFS{FS: vfs.Default, expendable: expendable, closed: closed, failed: failed, stuck: make(chan struct{})}
+func newPatientFS(closed <-chan struct{}, failed func(error)) *patientFS {
+	return &patientFS{FS: vfs.Default, closed: closed, failed: failed, stuck: make(chan struct{})}
 }
 
 // halt reports a failure, unless it is nil, and never returns.
@@ -39,60 +36,97 @@ func (p *patientFS) halt(failure error) {
 	select {}
 }
 
-// patiently repeats a call for as long as the disk is full.
+// patiently repeats a call for as long as the machine is short of space, files or memory.
 func (p *patientFS) patiently(call func() error) error {
 	err := call()
-	if !full(err) {
+	if !shortage(err) {
 		return err
 	}
+	p.waitsFor.Store(new(err))
 	p.waiting.Add(1)
 	defer p.waiting.Add(-1)
-	for ; full(err); err = call() {
-		_ = os.RemoveAll(p.expendable) // the call says whether that has helped
+	for ; shortage(err); err = call() {
 		select {
 		case <-p.closed:
 			p.halt(nil)
-		case <-time.After(100 * time.Millisecond):
+		case <-time.After(20 * time.Millisecond): // others compete for each file that is closed
 		}
 	}
 	return err
 }
 
-func full(err error) bool { return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) }
+// do returns only errors that tell how the files are. It describes any other as a failure, and halts.
+func (p *patientFS) do(describe func(error) error, call func() error) error {
+	err := p.patiently(call)
+	if !ofTheFiles(err) {
+		p.halt(describe(err))
+	}
+	return err
+}
 
-func (p *patientFS) open(open func() (vfs.File, error)) (vfs.File, error) {
-	var file vfs.File
-	err := p.patiently(func() (err error) {
-		file, err = open()
+func fetch[T any](p *patientFS, describe func(error) error, call func() (T, error)) (value T, err error) {
+	err = p.do(describe, func() (err error) {
+		value, err = call()
 		return err
 	})
+	return value, err
+}
+
+func (p *patientFS) open(describe func(error) error, open func() (vfs.File, error)) (vfs.File, error) {
+	file, err := fetch(p, describe, open)
 	if err != nil {
 		return nil, err
 	}
 	return patientFile{file, p}, nil
 }
 
+func (p *patientFS) Open(name string, options ...vfs.OpenOption) (vfs.File, error) {
+	return p.open(failedRead, func() (vfs.File, error) { return p.FS.Open(name, options...) })
+}
+
+func (p *patientFS) OpenDir(name string) (vfs.File, error) {
+	return p.open(failedRead, func() (vfs.File, error) { return p.FS.OpenDir(name) })
+}
+
+func (p *patientFS) List(dir string) ([]string, error) {
+	return fetch(p, failedRead, func() ([]string, error) { return p.FS.List(dir) })
+}
+
+func (p *patientFS) Stat(name string) (vfs.FileInfo, error) {
+	return fetch(p, failedRead, func() (vfs.FileInfo, error) { return p.FS.Stat(name) })
+}
+
 func (p *patientFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
-	return p.open(func() (vfs.File, error) { return p.FS.Create(name, category) })
+	return p.open(failedWrite, func() (vfs.File, error) { return p.FS.Create(name, category) })
+}
+
+func (p *patientFS) OpenReadWrite(name string, category vfs.DiskWriteCategory, options ...vfs.OpenOption) (vfs.File, error) {
+	return p.open(failedWrite, func() (vfs.File, error) { return p.FS.OpenReadWrite(name, category, options...) })
 }
 
 func (p *patientFS) ReuseForWrite(old, name string, category vfs.DiskWriteCategory) (vfs.File, error) {
 	if err := p.Rename(old, name); err != nil {
 		return nil, err
 	}
-	return p.open(func() (vfs.File, error) { return p.OpenReadWrite(name, category) })
-}
-
-func (p *patientFS) OpenDir(name string) (vfs.File, error) {
-	return p.open(func() (vfs.File, error) { return p.FS.OpenDir(name) })
+	return p.OpenReadWrite(name, category)
 }
 
 func (p *patientFS) Rename(old, name string) error {
-	return p.patiently(func() error { return p.FS.Rename(old, name) })
+	return p.do(failedWrite, func() error { return p.FS.Rename(old, name) })
 }
 
 func (p *patientFS) MkdirAll(dir string, mode os.FileMode) error {
-	return p.patiently(func() error { return p.FS.MkdirAll(dir, mode) })
+	return p.do(failedWrite, func() error { return p.FS.MkdirAll(dir, mode) })
+}
+
+// Pebble copies a file that it cannot link, and carries on past one that it cannot remove.
+
+func (p *patientFS) Link(old, name string) error {
+	return p.patiently(func() error { return p.FS.Link(old, name) })
+}
+
+func (p *patientFS) Remove(name string) error {
+	return p.patiently(func() error { return p.FS.Remove(name) })
 }
 
 // Lock is needless, as the store has locked its directory.
@@ -102,6 +136,16 @@ type patientFile struct {
 	vfs.File
 	fs *patientFS
 }
+
+func (f patientFile) Read(data []byte) (int, error) {
+	return fetch(f.fs, failedRead, func() (int, error) { return f.File.Read(data) })
+}
+
+func (f patientFile) ReadAt(data []byte, offset int64) (int, error) {
+	return fetch(f.fs, failedRead, func() (int, error) { return f.File.ReadAt(data, offset) })
+}
+
+func (f patientFile) Stat() (vfs.FileInfo, error) { return fetch(f.fs, failedRead, f.File.Stat) }
 
 func (f patientFile) Write(data []byte) (written int, _ error) {
 	f.check(f.fs.patiently(func() error {
@@ -131,6 +175,6 @@ func (f patientFile) SyncTo(length int64) (bool, error) {
 
 func (f patientFile) check(err error) {
 	if err != nil {
-		f.fs.halt(fmt.Errorf("its disk refused a write: %w", err))
+		f.fs.halt(failedWrite(err))
 	}
 }

@@ -37,6 +37,7 @@ type sealer struct {
 	files      [2]*os.File
 	boot       [36]byte // zero if the system does not say, and then every start counts as a reboot
 	generation uint64
+	witness    *witness // nil unless the store is claimed
 }
 
 func openSealer(dir string) (s *sealer, err error) {
@@ -61,13 +62,16 @@ func openSealer(dir string) (s *sealer, err error) {
 type evidence struct {
 	writes    uint64 // that it must have, at least
 	untouched bool
+	// The machine's witness has seen a newer seal, or none at all.
+	superseded, unwitnessed bool
 }
 
-func (e evidence) trust(writes uint64) consensus.Trust {
+// trust excuses a store from before there were witnesses for having none, so that an upgrade is no reboot.
+func (e evidence) trust(writes uint64, hasHadWitness bool) consensus.Trust {
 	switch {
 	case writes < e.writes:
 		return consensus.Old
-	case !e.untouched:
+	case !e.untouched, e.superseded, e.unwitnessed && hasHadWitness:
 		return consensus.Doubted
 	}
 	return consensus.Trusted
@@ -84,8 +88,13 @@ func (s *sealer) read() evidence {
 		}
 	}
 	s.generation = newest.Generation
-	untouched := s.boot != [36]byte{} && newest.Other == s.identify(s.files[(s.generation+1)%2])
-	return evidence{newest.Writes, untouched}
+	e := evidence{writes: newest.Writes, untouched: s.boot != [36]byte{} && newest.Other == s.identify(s.files[(s.generation+1)%2])}
+	if s.witness != nil {
+		seen := s.witness.generation(newestAt)
+		e.superseded, e.unwitnessed = seen > s.generation, seen == 0
+		s.generation = max(s.generation, seen) // so that this disk in turn supersedes the one that the witness saw
+	}
+	return e
 }
 
 func (s *sealer) write(writes uint64) error {
@@ -96,7 +105,9 @@ func (s *sealer) write(writes uint64) error {
 	if _, err := s.files[(s.generation+1)%2].WriteAt(withChecksum(text), 0); err != nil {
 		return err
 	}
-	s.generation++
+	if s.generation++; s.witness != nil {
+		return s.witness.note(newestAt, s.generation)
+	}
 	return nil
 }
 
@@ -114,6 +125,9 @@ func (s *sealer) identify(file *os.File) identity {
 }
 
 func (s *sealer) close() error {
+	if s.witness != nil {
+		s.witness.close()
+	}
 	return errors.Join(s.files[0].Close(), s.files[1].Close(), s.lock.Close())
 }
 

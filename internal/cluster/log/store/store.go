@@ -12,9 +12,10 @@ import (
 	"coastpic/internal/cluster/log/consensus"
 )
 
-// Store is safe for concurrent use. Its methods other than Trouble, SetAside and Close must wait until it is loaded.
+// Store is safe for concurrent use. Its methods that read or write logs must wait until it is loaded.
 type Store struct {
 	dir    string
+	node   string // whose it is, once it is claimed
 	logger *slog.Logger
 	files  *patientFS
 	seal   *sealer
@@ -27,7 +28,7 @@ type Store struct {
 
 	// The writer's alone.
 	states    map[string]consensus.State // as on the disk, by log
-	preserved bool                       // whether a copy has been made of records that an administrator gave up
+	preserved map[string]consensus.State // as in the last copy of what an administrator gave up
 
 	running sync.WaitGroup
 	closed  chan struct{}
@@ -62,7 +63,7 @@ func (s *Store) keepWriting() {
 		s.queue = nil
 		s.mu.Unlock()
 		if err := s.commit(queue); err != nil {
-			s.files.halt(fmt.Errorf("its disk refused a write: %w", err))
+			s.files.halt(failedWrite(err))
 		}
 		for _, q := range queue {
 			q.synced(len(q.writes))
@@ -80,7 +81,7 @@ func (s *Store) commit(queue []queued) (err error) {
 		for _, write := range q.writes {
 			before := s.states[q.log]
 			if write.State.Roster.Epoch != before.Epoch && before.Last.Index > write.State.Last.Index {
-				s.preserve(q.log)
+				err = errors.Join(err, s.preserve(q.log, before))
 			}
 			err = errors.Join(err, putEntries(batch, q.log, before.Shape, write))
 			s.states[q.log], changed[q.log] = write.State, true
@@ -95,6 +96,10 @@ func (s *Store) commit(queue []queued) (err error) {
 	if err := batch.Commit(pebble.Sync); err != nil {
 		return err
 	}
+	return s.renewSeal()
+}
+
+func (s *Store) renewSeal() error {
 	return s.files.patiently(func() error { return s.seal.write(s.writes()) })
 }
 
@@ -105,12 +110,15 @@ func (s *Store) writes() (total uint64) {
 	return total
 }
 
-// Trouble says why writes are waiting, if they are.
+// Trouble says why reads or writes are waiting, if they are.
 func (s *Store) Trouble() error {
-	if s.files.waiting.Load() > 0 {
-		return fmt.Errorf("its disk is full: free some space under %s, and it resumes by itself", s.dir)
+	if s.files.waiting.Load() == 0 {
+		return nil
 	}
-	return nil
+	if why := *s.files.waitsFor.Load(); !full(why) {
+		return fmt.Errorf("its logs wait for open files or memory, and it resumes by itself: %w", why)
+	}
+	return fmt.Errorf("its disk is full: free some space under %s, and it resumes by itself", s.dir)
 }
 
 // Close drops the writes that have not begun. If the disk holds one up, it leaves the files to the end of the process.

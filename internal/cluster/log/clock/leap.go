@@ -1,0 +1,129 @@
+package clock
+
+import (
+	"fmt"
+	"time"
+)
+
+// The wall clocks may share one time service, and so be wrong together. A stamp cannot be taken back, so a leap
+// forward is held until something else bears it out: the times in the sites' scans, or an administrator.
+const (
+	// longestStep is followed without that. Reports bear as much, since they have 10 s to arrive.
+	longestStep = 5 * time.Second
+	// longestStop is the same for a cluster whose machines have all been off, and so have counted no time.
+	longestStop = time.Minute
+
+	// A leap must last for settlesIn, as the sites may share the time service too.
+	settlesIn = 5 * time.Second
+	// A scan bears a time out if it is at most lateBy before it, or earlyBy after. It counts for testimonyLasts.
+	lateBy, earlyBy, testimonyLasts = 10 * time.Second, 2 * time.Second, 10 * time.Second
+
+	// A cluster that has been off for up to longestOutage must resume even if no site can reach it. So it believes
+	// its clocks once no site has contradicted them for quietFor, or for disputedFor if one of its own does.
+	longestOutage         = 30 * 24 * time.Hour
+	quietFor, disputedFor = 20 * time.Second, 10 * time.Minute
+)
+
+// leap is a time that a majority of the wall clocks show, and that the clock has not followed.
+type leap struct {
+	from, to          time.Duration // offsets
+	disputed          bool          // by a wall clock
+	since, quietSince time.Duration // by Elapsed
+	sites             map[string]sighting
+	confirmed         bool
+}
+
+// sighting is a site's newest scan.
+type sighting struct {
+	timeMs   int64
+	at       time.Duration // by Elapsed
+	bearsOut bool
+}
+
+// Testimony counts the sites whose scans have lately borne a leap out, and those whose scans have not.
+type Testimony struct{ For, Against int }
+
+func (l *leap) isTo(offset time.Duration) bool { return l != nil && (l.to-offset).Abs() <= longestStep }
+
+func (l *leap) explain() error {
+	return fmt.Errorf("most of the nodes' clocks are %v ahead of the time that the cluster has kept, which follows them once the sites' scans agree: "+
+		"if they are wrong, set them right, and if they are right, you may also run `coastpic confirm-time`", (l.to - l.from).Round(time.Second))
+}
+
+// Leap returns how far most wall clocks are ahead of a clock that has not followed them, and says what to do. It returns nil if they are not.
+func (c *Clock) Leap() (time.Duration, error) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.leap == nil {
+		return 0, nil
+	}
+	return c.leap.to - c.leap.from, c.leap.explain()
+}
+
+// Witness notes the time in a site's scan. It returns an error if the scan's verdict depends on a leap that is held.
+func (c *Clock) Witness(site string, timeMs int64) error {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	l, now := c.leap, c.Elapsed()
+	if l == nil || timeMs > (now+l.to+earlyBy).Milliseconds() {
+		return nil
+	}
+	old := timeMs < (now + l.to - lateBy).Milliseconds()
+	ahead := timeMs > (now + l.from + earlyBy).Milliseconds()
+	// An old scan that is sent again and again is a backlog, and tells nothing of the present.
+	if (old || ahead) && timeMs > l.sites[site].timeMs {
+		l.sites[site] = sighting{timeMs, now, !old}
+	}
+	if ahead || !c.set {
+		return l.explain()
+	}
+	return nil
+}
+
+// Testimony is that of the scans that have come to this node.
+func (c *Clock) Testimony() (t Testimony) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.leap == nil {
+		return t
+	}
+	for _, s := range c.leap.sites {
+		switch {
+		case c.Elapsed()-s.at > testimonyLasts:
+		case s.bearsOut:
+			t.For++
+		default:
+			t.Against++
+		}
+	}
+	return t
+}
+
+// Weigh takes the testimony of all the nodes, and confirms a leap that it bears out.
+func (c *Clock) Weigh(t Testimony) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	l, now := c.leap, c.Elapsed()
+	if l == nil {
+		return
+	}
+	if t.Against > 0 {
+		l.quietSince = now
+	}
+	wait := quietFor
+	if l.disputed {
+		wait = disputedFor
+	}
+	borneOut := t.For > t.Against && now-l.since >= settlesIn
+	unopposedOutage := !c.set && l.to-l.from <= longestOutage && now-l.quietSince >= wait
+	l.confirmed = l.confirmed || borneOut || unopposedOutage
+}
+
+// Confirm lets the next Adjust follow the leap that is held now, if there is one.
+func (c *Clock) Confirm() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.leap != nil {
+		c.leap.confirmed = true
+	}
+}
