@@ -3,8 +3,10 @@ package log
 import (
 	"errors"
 	"os"
+	"path/filepath"
 	"slices"
 	"testing"
+	"time"
 )
 
 // The node with the old history never restarts here: it runs all along, behind a partition.
@@ -163,6 +165,22 @@ func awaitHearingAll(p *process) {
 		nodes := p.status().Nodes
 		if len(nodes) == 0 || slices.ContainsFunc(nodes, func(n NodeState) bool { return !n.Reachable }) {
 			return errors.New("some node is not heard")
+		}
+		return nil
+	})
+}
+
+// A wrong clock keeps the node from being ready, and that must not keep the word in force for the next fault.
+func TestAnOverrideIsSpentOnceItsLogsGoOn(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 3, 1, 3)
+	p := c.nodes[0]
+	must(t, p.call("StepClock", Order{Duration: time.Hour}, nil))
+	p.awaitRefusal("clock")
+	must(t, Admit(p.spec.Dir))
+	eventually(t, func() error {
+		if _, err := os.Stat(filepath.Join(p.spec.Dir, admitFile)); err == nil {
+			return errors.New("the word still holds")
 		}
 		return nil
 	})

@@ -111,3 +111,17 @@ func TestALoneNodeGrowsIntoThree(t *testing.T) {
 	kill(first)
 	c.check(c.nodes[1:]...)
 }
+
+func TestTwoDrainsAtOnceBothFinish(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 3, 3, 3)
+	added := []*process{c.join(true), c.join(true)}
+	failures := make(chan error)
+	for i, p := range added {
+		p.awaitHearingReady(added[1-i])
+		go func() { failures <- p.call("Move", Order{Text: c.nodes[i].spec.Name}, new([]string)) }()
+	}
+	must(t, errors.Join(<-failures, <-failures))
+	kill(c.nodes[:2]...)
+	c.check(c.nodes[2:]...)
+}

@@ -15,7 +15,7 @@ type Beat struct {
 	Leads   bool     `json:",omitempty"`
 	Current bool     `json:",omitempty"`
 	Next    uint64   `json:",omitempty"` // the sequence after its last record
-	Saved   uint64   `json:",omitempty"` // from a leader after an admit: see saved.go
+	Saved   uint64   `json:",omitempty"` // from the leader of a Short roster
 	// Leaving is sent in place of ID by a replica that asks to be removed. So a leader of any version takes it for lost.
 	Leaving uint64 `json:",omitempty"`
 
@@ -52,7 +52,7 @@ func (g *Group) Beat() Beat {
 	if g.leaving {
 		b.ID, b.Leaving = 0, g.state.ID
 	}
-	if g.leading != nil && g.admitted() {
+	if g.leading != nil && g.short() {
 		b.Saved = max(1, g.saved)
 	}
 	if g.durable.ID == g.state.ID {

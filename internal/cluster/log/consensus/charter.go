@@ -67,6 +67,7 @@ func (g *Group) Admit(first uint64) bool {
 	}
 	next := charter(roster.Epoch.Number+1, present, first)
 	next.Wanted, next.Note = roster.Wanted, roster.Note
+	next.Short = next.lacksVoters()
 	g.Offer(next)
 	g.ledAt = g.now
 	return true

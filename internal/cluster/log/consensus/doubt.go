@@ -22,7 +22,7 @@ type doubt struct {
 	freshCommit uint64
 	openedWith  uint64 // its last index when Raft was opened
 	current     bool
-	saved       uint64 // an index; kept only after an admit
+	saved       uint64 // an index; kept only under a Short roster
 }
 
 func (g *Group) doubted() bool { return g.state.Trust != Trusted && g.keeps(doubtUnprovenDisks) }

@@ -67,7 +67,7 @@ func (g *Group) contest(m *pb.Message) {
 	}
 	_ = g.raft.Step(m) // it refuses only answers from strangers
 	g.advance()
-	if g.admitted() {
+	if g.short() {
 		g.confirm() // one more copy of what is committed is no news to Raft
 	}
 }

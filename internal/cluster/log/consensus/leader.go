@@ -37,6 +37,10 @@ func (g *Group) lead() {
 	case !g.mayChange():
 	case !g.obeyed.Founded():
 		g.found()
+	case g.obeyed.Short != g.obeyed.lacksVoters():
+		next := *g.obeyed
+		next.Short = !next.Short
+		g.change(next, pb.ConfChangeUpdateNode, 0)
 	default:
 		g.move()
 	}

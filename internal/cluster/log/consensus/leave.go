@@ -28,16 +28,14 @@ func (g *Group) weighLeaving(answers map[string]Beat, silent []string) {
 	}
 }
 
-// removable reports whether there is a leader, and it could spare a voter.
+// removable reports whether there is a leader, and most of the other voters are sound. A leader alone proves nothing: it may have been cut off.
 func (g *Group) removable(answers map[string]Beat) bool {
 	roster := g.state.Roster
-	if !roster.Founded() || roster.surplus() < 0 {
-		return false
-	}
+	led, sound := false, 0
 	for node, b := range answers {
-		if b.Leads && g.present(node) && b.Roster.Compare(roster) == 0 {
-			return true
+		if g.present(node) && b.Roster.Compare(roster) == 0 {
+			led, sound = led || b.Leads, sound+count(b.Current && roster.hasVoter(node, b.ID))
 		}
 	}
-	return false
+	return led && sound >= roster.Majority() && roster.surplus() >= 0
 }

@@ -53,6 +53,9 @@ func (g *Group) silence() {
 }
 
 func (g *Group) obey(roster *Roster) {
+	if g.current && !g.short() {
+		g.saved = g.state.Applied // it has been shown
+	}
 	g.obeyed = roster
 	for _, m := range roster.Members {
 		g.nodeOf[m.ID] = m.Node
@@ -162,7 +165,6 @@ func (g *Group) append(entries []*pb.Entry) {
 func (g *Group) apply(m *pb.Message) {
 	for _, e := range m.Entries {
 		g.state.Applied = e.GetIndex()
-		g.noteCommitted(e.GetIndex())
 		if e.GetType() == pb.EntryConfChangeV2 {
 			g.applyRoster(e)
 		} else if kindOf(e) == trimKind {

@@ -20,6 +20,8 @@ type Roster struct {
 	Wanted  []string // the nodes that the leader is to move the log to
 	// First is the sequence at which a charter begins a new log, or zero if its members bring the log with them.
 	First uint64 `json:",omitempty"`
+	// Short means that what Raft commits may not yet be saved: see saved.go.
+	Short bool `json:",omitempty"`
 	// Note is the caller's. It gets agreement, and a place on every node's disk.
 	Note json.RawMessage `json:",omitempty"`
 }

@@ -147,3 +147,26 @@ func (w *world) longestGap() (longest int) {
 	}
 	return longest
 }
+
+func TestAReplicaThatIsGivenNoCopyJoinsAnew(t *testing.T) {
+	w := newWorld(1, 3, 0)
+	w.play(ledByA + "off:b . on:b")
+	w.noCopies = true
+	w.recover()
+}
+
+// c has a copy of b's disk, as it would say in its beats.
+func TestALeaderEnrolsNoIDTwice(t *testing.T) {
+	w := newWorld(1, 3, 0)
+	w.play(ledByA + "off:c")
+	a, copied := w.node("a"), w.roster.on("b").ID
+	for count := range uint64(50) {
+		a.do(func(g *Group) {
+			g.Hear("c", Beat{Life: 1, Count: count + 1, Roster: g.state.Roster, ID: copied, Answers: map[string]Answer{"a": {Question: g.question}}})
+		})
+		w.run(2 * stepsPerTick)
+	}
+	if w.roster.on("c").ID != 0 {
+		t.Errorf("the roster is %+v", *w.roster)
+	}
+}

@@ -6,15 +6,15 @@ import "slices"
 // node could join. But a record is confirmed and shown only once it is saved: on a majority of the wanted replicas.
 // The leader counts those, and tells the others in its beats.
 
-// admitted reports whether the replica is of an epoch that an administrator began.
-func (g *Group) admitted() bool { return g.state.Epoch.Number > 0 && g.keeps(saveOnMostWanted) }
+// lacksVoters reports whether a majority of the voters is less than a majority of the wanted replicas, after an admit.
+// The leader keeps Short so. It clears it in an entry of its own, since what follows a promotion may yet be committed by the few.
+func (r *Roster) lacksVoters() bool { return r.Epoch.Number > 0 && len(r.Voters())/2+1 < r.Majority() }
 
-// shortOfVoters reports whether a majority of the voters may be less than a majority of the wanted replicas.
-func (r *Roster) shortOfVoters() bool { return len(r.Voters())/2+1 < r.Majority() }
+func (g *Group) short() bool { return g.obeyed != nil && g.obeyed.Short && g.keeps(saveOnMostWanted) }
 
 // countSaved returns the index of the last entry that this leader knows to be saved.
 func (g *Group) countSaved() uint64 {
-	if !g.admitted() {
+	if !g.short() {
 		return g.state.Commit
 	}
 	var matches []uint64
@@ -29,7 +29,7 @@ func (g *Group) countSaved() uint64 {
 
 // canSave keeps a leader from piling up records that it could not confirm.
 func (g *Group) canSave() bool {
-	if !g.admitted() || !g.obeyed.shortOfVoters() {
+	if !g.short() {
 		return true
 	}
 	present := 0
@@ -41,7 +41,7 @@ func (g *Group) canSave() bool {
 
 // hearSaved takes the commit of a leader whose program does not count copies.
 func (g *Group) hearSaved(b Beat) {
-	if !g.admitted() || !b.Leads || b.Roster.Epoch != g.state.Epoch {
+	if !g.short() || !b.Leads || b.Roster.Epoch != g.state.Epoch {
 		return
 	}
 	if b.Saved == 0 {
@@ -50,16 +50,9 @@ func (g *Group) hearSaved(b Beat) {
 	g.saved = max(g.saved, b.Saved)
 }
 
-// noteCommitted spares a replica the wait for a beat, once there are enough voters and all before their roster is saved.
-func (g *Group) noteCommitted(index uint64) {
-	if g.admitted() && g.saved >= g.obeyed.Index && !g.obeyed.shortOfVoters() {
-		g.saved = max(g.saved, index)
-	}
-}
-
 // Shown returns the index up to which a Current replica may be read.
 func (g *Group) Shown() uint64 {
-	if !g.admitted() {
+	if !g.short() {
 		return g.state.Applied
 	}
 	return max(g.state.Base.Index, min(g.state.Applied, g.saved))

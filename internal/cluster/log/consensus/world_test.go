@@ -29,6 +29,7 @@ type world struct {
 	wire     [4*stepsPerSecond + 1][]packet // by the step of arrival
 	cut      map[[2]*node]bool              // from, to
 	rough    bool                           // whether messages are lost, doubled and late
+	noCopies bool                           // whether requests for a copy go unanswered, as by an older program
 	wanted   []string
 	ledger
 
@@ -157,7 +158,9 @@ func (n *node) do(step func(*Group)) {
 			w.fail(broken, "%s speaks for member %d", n.name, from)
 		}
 		w.trace = w.trace*31 + uint64(m.Raft.GetType()) + m.Raft.GetIndex() + m.Raft.GetTo()
-		w.send(n, w.node(m.To), func(g *Group) { g.Step(m) })
+		if !w.noCopies || m.Raft.GetType() != msgAskCopy {
+			w.send(n, w.node(m.To), func(g *Group) { g.Step(m) })
+		}
 	}
 	for _, o := range output.Outcomes {
 		w.send(n, w.node(o.To), func(*Group) { w.node(o.To).hear(o) })

@@ -27,19 +27,12 @@ func must(t *testing.T, err error) {
 
 // load returns no store if it gave up as damaged, after which a node sets it aside.
 func load(t *testing.T, dir string) (*Store, Saved) {
-	failed, loaded := make(chan error, 1), make(chan map[string]Saved, 1)
-	s, err := Open(dir, slog.New(slog.DiscardHandler), func(err error) { failed <- err })
-	must(t, err)
-	s.Load(func(logs map[string]Saved) { loaded <- logs })
-	select {
-	case logs := <-loaded:
-		return s, logs[name]
-	case err := <-failed:
-		if !errors.Is(err, ErrDamaged) {
-			t.Fatal(err)
-		}
+	s, saved, err := tryLoad(t, dir, func(*Store) {})
+	if errors.Is(err, ErrDamaged) {
 		return nil, Saved{}
 	}
+	must(t, err)
+	return s, saved
 }
 
 func entryAt(index uint64) *pb.Entry {

@@ -1,0 +1,191 @@
+package clock
+
+import (
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+)
+
+const day = 24 * time.Hour
+
+// voters are three nodes that hear each other at once, on simulated time.
+type voters struct {
+	t      *testing.T
+	clocks [3]*Clock
+	ahead  [3]time.Duration // of each wall clock
+	sites  map[string]time.Duration
+}
+
+func withVoters(t *testing.T, test func(*voters)) {
+	synctest.Test(t, func(t *testing.T) {
+		v := &voters{t: t}
+		for i := range v.clocks {
+			v.clocks[i] = New(func() time.Time { return time.Now().Add(v.ahead[i]) })
+		}
+		v.run(time.Second)
+		test(v)
+	})
+}
+
+func (v *voters) run(lasts time.Duration) {
+	for until := time.Now().Add(lasts); time.Now().Before(until); time.Sleep(200 * time.Millisecond) {
+		for site, ahead := range v.sites {
+			_ = v.clocks[0].Witness(site, time.Now().Add(ahead).UnixMilli())
+		}
+		for _, c := range v.clocks {
+			var offsets []time.Duration
+			var memories []Memory
+			for _, other := range v.clocks {
+				offsets = append(offsets, other.Wall()-c.Elapsed())
+				if m, has := other.Memory(); has {
+					memories = append(memories, Memory{m.Offset + other.Elapsed() - c.Elapsed(), m.Unbroken})
+				}
+			}
+			c.Weigh(v.clocks[0].Testimony())
+			c.Adjust(offsets, len(v.clocks), memories...)
+		}
+	}
+}
+
+// powerCut stops every machine for a while.
+func (v *voters) powerCut(lasts time.Duration) {
+	path := filepath.Join(v.t.TempDir(), "clock")
+	err := v.clocks[0].Save(path)
+	text, _ := os.ReadFile(path)
+	if err != nil || os.WriteFile(path, []byte(strings.Replace(string(text), `"Boot":"`, `"Boot":"another`, 1)), 0o600) != nil {
+		v.t.Fatal("the time was not saved: ", err)
+	}
+	time.Sleep(lasts)
+	for i, old := range v.clocks {
+		v.clocks[i] = New(old.wall)
+		v.clocks[i].Recall(path)
+	}
+}
+
+func (v *voters) requireAhead(why string, want time.Duration) {
+	v.t.Helper()
+	for i, c := range v.clocks {
+		if nowMs, err := c.NowMs(); err != nil || (time.Until(time.UnixMilli(nowMs))-want).Abs() > Tolerance {
+			v.t.Fatalf("%s: clock %d is %v ahead, %v", why, i, time.Until(time.UnixMilli(nowMs)), err)
+		}
+	}
+}
+
+func (v *voters) requireUnset(why string) {
+	v.t.Helper()
+	for i, c := range v.clocks {
+		if _, err := c.NowMs(); err == nil {
+			v.t.Fatalf("%s: clock %d is set", why, i)
+		}
+	}
+}
+
+func all(ahead time.Duration) [3]time.Duration { return [3]time.Duration{ahead, ahead, ahead} }
+
+func TestALeapIsHeldForAsLongAsNothingBearsItOut(t *testing.T) {
+	for _, sites := range []map[string]time.Duration{nil, {"a": 0, "b": -8 * time.Second}, {"a": 0, "b": 0, "wrong": time.Hour}} {
+		withVoters(t, func(v *voters) {
+			v.ahead, v.sites = all(time.Hour), sites
+			v.run(20 * time.Minute)
+			v.requireAhead("while the clocks are wrong", 0)
+			if _, err := v.clocks[0].Error(); err != nil || v.clocks[0].Witness("a", time.Now().UnixMilli()) != nil {
+				v.t.Errorf("the node does not serve on: %v", err)
+			}
+		})
+	}
+}
+
+func TestSitesOrAnAdministratorBearALeapOut(t *testing.T) {
+	withVoters(t, func(v *voters) {
+		v.ahead, v.sites = all(day), map[string]time.Duration{"a": day, "b": day - 8*time.Second, "slow": 0}
+		v.run(3 * time.Second)
+		v.requireAhead("the sites may be as wrong, for a moment", 0)
+		if v.clocks[0].Witness("a", time.Now().Add(day).UnixMilli()) == nil {
+			v.t.Error("a scan would be refused for good, as from the future")
+		}
+		v.run(3 * time.Second)
+		v.requireAhead("most sites agree", day)
+
+		v.ahead, v.sites = all(2*day), nil
+		v.run(time.Second)
+		v.clocks[1].Confirm()
+		v.run(time.Second)
+		v.requireAhead("an administrator has told one node", 2*day)
+	})
+}
+
+func TestAClusterResumesUnaidedAfterDaysWithoutPower(t *testing.T) {
+	withVoters(t, func(v *voters) {
+		v.powerCut(30 * time.Second)
+		v.run(time.Second)
+		v.requireAhead("after a short stop", 0)
+
+		v.powerCut(3 * day)
+		v.sites = map[string]time.Duration{"a": 0}
+		v.run(6 * time.Second)
+		v.requireAhead("a site agrees", 0)
+
+		v.powerCut(3 * day)
+		v.sites = nil
+		backlog := time.Now().Add(-day).UnixMilli()
+		for range 35 {
+			_ = v.clocks[0].Witness("a", backlog)
+			v.run(time.Second)
+		}
+		v.requireAhead("no site has news", 0)
+	})
+}
+
+func TestClocksThatStartAheadAreNotBelieved(t *testing.T) {
+	for why, start := range map[string]struct {
+		ahead [3]time.Duration
+		sites map[string]time.Duration
+		lasts time.Duration
+	}{
+		"the time service soon corrects them": {all(time.Hour), nil, 15 * time.Second},
+		"the sites contradict them":           {all(time.Hour), map[string]time.Duration{"a": 0}, time.Hour},
+		"one clock contradicts them":          {[3]time.Duration{time.Hour, time.Hour, 0}, nil, 5 * time.Minute},
+		"no outage is so long":                {all(365 * day), nil, time.Hour},
+	} {
+		withVoters(t, func(v *voters) {
+			v.powerCut(10 * time.Second)
+			v.ahead, v.sites = start.ahead, start.sites
+			v.run(start.lasts)
+			v.requireUnset(why)
+			v.ahead = all(0)
+			v.run(time.Second)
+			v.requireAhead(why, 0)
+		})
+	}
+}
+
+func TestARestartWithoutARebootKeepsTheTime(t *testing.T) {
+	if readUptime().Boot == "" {
+		t.Skip("this system does not tell its uptime")
+	}
+	path, before := filepath.Join(t.TempDir(), "clock"), New(time.Now)
+	before.Adjust([]time.Duration{before.ownOffset()}, 1)
+	if err := before.Save(path); err != nil {
+		t.Fatal(err)
+	}
+	c := New(func() time.Time { return time.Now().Add(time.Hour) })
+	c.Recall(path)
+	memory, _ := c.Memory()
+	c.Adjust([]time.Duration{c.ownOffset()}, 1, memory)
+	if nowMs, err := c.NowMs(); err != nil || time.Until(time.UnixMilli(nowMs)).Abs() > time.Minute {
+		t.Errorf("it is %v ahead, %v", time.Until(time.UnixMilli(nowMs)), err)
+	}
+}
+
+func TestAClockThatRunsOnAloneStaysBehindAMajority(t *testing.T) {
+	const right = time.Hour
+	c := New(time.Now)
+	c.Adjust([]time.Duration{right + 3*time.Second}, 1)
+	c.Adjust([]time.Duration{right + 3*time.Second, right}, 3, Memory{right + 3*time.Second, true}, Memory{right, true})
+	if memory, _ := c.Memory(); memory.Offset != right {
+		t.Errorf("it is %v ahead of the only other voter", memory.Offset-right)
+	}
+}

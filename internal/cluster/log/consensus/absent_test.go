@@ -1,0 +1,54 @@
+package consensus
+
+import "testing"
+
+func TestRebootedReplicasOfFiveRejoinBesideADeadOne(t *testing.T) {
+	rejoin := func(seed uint64, waived rule) bool {
+		w := newWorld(seed, 5, waived)
+		w.play(ledByA + "off:e reboot:d . . . . . . reboot:c . . . . . .")
+		return w.node("c").group.current && w.node("d").group.current
+	}
+	for seed := range uint64(10) {
+		if !rejoin(seed, 0) || rejoin(seed, leaveWhenStuck) {
+			t.Errorf("with seed %d, leaving does not decide whether they rejoin", seed)
+		}
+	}
+}
+
+// admitted leaves a, b and c to go on without d and e.
+func admitted(seed uint64, waived rule) *world {
+	w := newWorld(seed, 5, waived)
+	w.play(ledByA + "off:* on:abc . . . .")
+	w.node("a").do(func(g *Group) { g.Admit(firstSequence) })
+	w.play(". . . hand:a .")
+	return w
+}
+
+func TestAfterAnAdmitARecordNeedsThreeOfFiveAndAnyThreeWillDo(t *testing.T) {
+	for seed := range uint64(10) {
+		w := admitted(seed, 0)
+		w.play("full:c . . . kill:c .") // the ledger counts the copies of each record
+		before := w.confirmed
+		if w.play("on:d . . ."); w.confirmed == before || !w.node("d").group.current {
+			t.Errorf("with seed %d, nothing is confirmed once d has returned", seed)
+		}
+	}
+	defer func() {
+		if failed, _ := recover().(*failure); failed == nil || failed.harm != lost {
+			t.Errorf("without the rule, the ledger found %v", failed)
+		}
+	}()
+	admitted(0, saveOnMostWanted).play("full:c . .")
+}
+
+func TestAnAdmitBeginsAfterAHistoryThatIsLongerThanEveryLog(t *testing.T) {
+	for _, beyond := range []uint64{0, 1} {
+		w := newWorld(1, 3, 0)
+		w.play(ledByA + "off:* on:ab . . . .")
+		a := w.node("a").group
+		first := max(a.state.next(), w.node("b").group.state.next()) + beyond
+		if a.Admit(first); a.state.Roster.First != first*beyond {
+			t.Errorf("with a history %d records longer, the charter is %+v", beyond, a.state.Roster)
+		}
+	}
+}
