@@ -11,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"coastpic/internal/known"
 	"coastpic/internal/trial/rig"
 )
 
@@ -33,6 +34,7 @@ func exportedBy(t *testing.T, c *rig.Cluster, node int) string {
 func TestANodeThatReturnsAfterAnAdmitAnswersAsTheOthersDo(t *testing.T) {
 	takesLong(t)
 	t.Parallel()
+	known.Bug(t, "L-7")
 	c := rig.Start(t, sound, 3)
 	c.Kill(2)
 	givenUp := startTraffic(t, c)

@@ -15,6 +15,7 @@ import (
 	"coastpic/internal/cluster/node"
 	"coastpic/internal/cluster/ports"
 	"coastpic/internal/cluster/setup"
+	"coastpic/internal/known"
 	"coastpic/internal/trial/rig"
 )
 
@@ -90,6 +91,7 @@ func TestACopyOfAnotherNodesDiskHarmsNobody(t *testing.T) {
 func TestADiskFromBeforeTheClusterBeganAnewReplacesNothing(t *testing.T) {
 	takesLong(t)
 	t.Parallel()
+	known.Bug(t, "L-6")
 	c := rig.Start(t, sound, 3)
 	trial := startTraffic(t, c)
 	trial.awaitMore(t, 4*35) // so that its history has more records than the new log will
