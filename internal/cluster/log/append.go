@@ -28,7 +28,7 @@ func (l *Log) Append(ctx context.Context, log string, data []byte) (uint64, erro
 		return 0, fmt.Errorf("a record of %d bytes is too large: send at most %d at a time", len(data), maxRecordBytes)
 	}
 	return l.propose(ctx, log, func(id uint64) (consensus.Proposal, error) {
-		nowMs, err := l.clock.NowMs()
+		nowMs, err := l.clock.StampMs()
 		return consensus.NewRecord(id, binary.BigEndian.AppendUint64(nil, uint64(nowMs)), data), err
 	})
 }

@@ -63,5 +63,8 @@ func (l *Log) firstSequence(log string) uint64 {
 	if newest.ClockMs < replicaMs {
 		newest = End{}
 	}
-	return max(1, l.config.FirstSequence[log], newest.Next)
+	if slices.Contains(l.config.Logs, log) {
+		return max(1, l.config.FirstSequence[log], newest.Next)
+	}
+	return max(1, newest.Next)
 }

@@ -1,7 +1,11 @@
 package live_test
 
 import (
+	"bytes"
+	"errors"
+	"fmt"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
@@ -112,8 +116,20 @@ func TestAnAdmitAfterARebootBesideADeadMachineLosesNothing(t *testing.T) {
 	traffic := startTraffic(t, c)
 	traffic.awaitMore(t, 8)
 	traffic.stop()
+	rig.Await(t, "status to warn of a reboot", func() error {
+		if status := c.Get(0, "/v1/status"); !bytes.Contains(status, []byte("without n3, a reboot")) {
+			return fmt.Errorf("it is %s", status)
+		}
+		return nil
+	})
 	passForRebooted(t, c, 1)
 	c.Restart(1)
+	rig.Await(t, "n2 to name the way out", func() error {
+		if said := readinessOf(t, c, 1); !strings.Contains(said, "coastpic admit") {
+			return errors.New(said)
+		}
+		return nil
+	})
 	coastpic(t, "admit", "--config", filepath.Join(c.Dir, "n2", "node.yaml"), "--accept-loss")
 	c.AwaitReady(0, 1)
 	addNode(t, c, "n4")

@@ -86,6 +86,7 @@ func TestNothingIsDeletedWhenEveryClockLeaps(t *testing.T) {
 	before := historySeals(c, 0)
 
 	must(0, os.Remove(step))
+	coastpic(t, "confirm-time", "--config", filepath.Join(c.Dir, "n1", "node.yaml")) // or the log would not leap with them
 	leapt := time.Now()
 	for time.Since(leapt) < time.Minute {
 		time.Sleep(time.Second)

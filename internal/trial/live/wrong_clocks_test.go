@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -107,4 +108,39 @@ func TestReportsCountAgainOnceTheClocksAreRight(t *testing.T) {
 		_, latest := c.Request(0, "GET", "/v1/regions/r01/pictures/latest", c.ConsoleToken, nil)
 		t.Fatalf("every clock has been right for 30 s, but %v%s\nThe latest picture is %.100s", err, readinessOf(t, c, 0, 1, 2), latest)
 	}
+}
+
+// The nodes begin three days behind, so that the right time is to them the end of a long power cut.
+func TestAfterAPowerCutTheSitesDecideWhetherTheClocksAreRight(t *testing.T) {
+	t.Parallel()
+	step := filepath.Join(t.TempDir(), "ahead")
+	c := rig.Start(t, sound, 3)
+	c.Kill(0, 1, 2)
+	writeFile(t, step, []byte("-72h"))
+	for node := range c.Nodes {
+		removeData(t, c, node)
+		c.Nodes[node].Command = append([]string{"env", "COASTPIC_CLOCK_STEP_FILE=" + step}, c.Nodes[node].Command...)
+	}
+	c.Restart(0, 1, 2)
+	c.AwaitReady(0, 1, 2)
+	for _, n := range c.Nodes {
+		rig.Await(t, "the time to be saved", func() error { _, err := os.Stat(filepath.Join(n.DataDir, "log", "clock")); return err })
+	}
+	passForRebooted(t, c, 0, 1, 2)
+	for _, n := range c.Nodes {
+		path := filepath.Join(n.DataDir, "log", "clock")
+		writeFile(t, path, bytes.Replace(must(os.ReadFile(path)), []byte(`"Boot":"`), []byte(`"Boot":"another`), 1))
+	}
+
+	writeFile(t, step, []byte("1h"))
+	c.Restart(0, 1, 2)
+	rig.Await(t, "the nodes to doubt their clocks", func() error {
+		if err := acceptsScanAged(c, 0, 0); err == nil || !strings.Contains(err.Error(), "most of the nodes' clocks") {
+			return fmt.Errorf("a scan gets %w", err)
+		}
+		return nil
+	})
+	must(0, os.Remove(step))
+	rig.Await(t, "a scan to count", func() error { return acceptsScanAged(c, 0, 0, 1, 2) })
+	c.AwaitReady(0, 1, 2)
 }

@@ -54,6 +54,18 @@ func (c *Clock) NowMs() (int64, error) {
 	return c.lastMs, nil
 }
 
+// StampMs is NowMs, or while a leap is held after a reboot, the least that the time can be. A node must log something
+// before it can take the scans that settle the matter, and a stamp that is behind does no harm.
+func (c *Clock) StampMs() (int64, error) {
+	nowMs, unset := c.NowMs()
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if unset != nil && c.leap != nil {
+		return (c.Elapsed() + c.leap.from).Milliseconds(), nil
+	}
+	return nowMs, unset
+}
+
 // Offset returns a voter's wall clock minus Elapsed, given a reading made at some time between two. Of the
 // offsets that fit, it is the nearest to the present one, or at first the lowest. To take the middle would
 // put the clock ahead whenever a question is held up, and one stamp that is ahead cuts a picture early.

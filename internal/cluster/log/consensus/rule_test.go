@@ -151,8 +151,11 @@ func (w *world) longestGap() (longest int) {
 func TestAReplicaThatIsGivenNoCopyJoinsAnew(t *testing.T) {
 	w := newWorld(1, 3, 0)
 	w.play(ledByA + "off:b . on:b")
+	before := w.roster.on("b").ID
 	w.noCopies = true
-	w.recover()
+	if w.recover(); w.roster.on("b").ID == before {
+		t.Error("it is the same member")
+	}
 }
 
 // c has a copy of b's disk, as it would say in its beats.
