@@ -896,7 +896,7 @@ components:
     To: {name: to_ms, in: query, schema: {type: integer}}
     At: {name: at_ms, in: query, description: As things stood then., schema: {type: integer}}
     Limit: {name: limit, in: query, schema: {type: integer}}
-    IdempotencyKey: {name: Idempotency-Key, in: header, description: A request with the same key is a repeat and does nothing., schema: {type: string}}
+    IdempotencyKey: {name: Idempotency-Key, in: header, description: "The same request with the same key is a repeat, and gets the first answer. Any other request with that key gets 409.", schema: {type: string}}
     Region: {name: region, in: path, required: true, schema: {type: string}, example: r07}
     Time: {name: time, in: path, required: true, description: "A whole second in milliseconds, or `latest`.", schema: {type: string}}
     Revision: {name: revision, in: query, description: The newest if left out., schema: {type: integer, minimum: 0}}

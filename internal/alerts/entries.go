@@ -24,6 +24,8 @@ type entry struct {
 	Holdings []holding `json:"holdings,omitempty"`
 	// Line is the id of a note's own vessel, and then each that it has passed into and not come back from.
 	Line []string `json:"line,omitempty"`
+	// FoundMs is when a note last went to a track by its MMSI alone.
+	FoundMs int64 `json:"found_ms,omitempty"`
 	// Labels are those that a note's own vessel had when an operator merged it, for as long as its holder has any of them.
 	Labels []api.ReportID `json:"labels,omitempty"`
 	// Over is the notes that a note was written over.
@@ -49,6 +51,9 @@ func (b Book) withActs(acts []api.Act, f *fleet) Book {
 	b.Entries = slices.Clone(b.Entries)
 	for _, act := range acts {
 		place := b.placeFor(&act)
+		if place > 0 && act.Order != 0 && b.Entries[place-1].Compare(&act) == 0 {
+			continue // a repeat that has outlived its receipt
+		}
 		b.Entries = slices.Insert(b.Entries, place, entry{Act: act})
 		switch e := &b.Entries[place]; {
 		case act.SetAside != "":
@@ -92,6 +97,14 @@ func (b *Book) find(id string) *entry {
 		}
 	}
 	return nil
+}
+
+// Act returns the newest act with an id.
+func (b *Book) Act(id string) (act api.Act, listed bool) {
+	if e := b.find(id); e != nil {
+		return e.Act, true
+	}
+	return act, false
 }
 
 func (b *Book) strikeOut(id string, timeMs int64) {

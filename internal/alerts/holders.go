@@ -119,8 +119,12 @@ func (b Book) followingNotes(f *fleet) Book {
 		if shared {
 			b.Entries, shared = slices.Clone(b.Entries), false
 		}
-		if b.Entries[i].follow(line, f.timeMs); stale {
-			b.Entries[i].Labels = nil
+		e = &b.Entries[i]
+		if len(line) > len(e.Line) && f.renamed[e.holderAt(Now)] != line[len(line)-1] {
+			e.FoundMs = f.timeMs
+		}
+		if e.follow(line, f.timeMs); stale {
+			e.Labels = nil
 		}
 	}
 	return b

@@ -46,6 +46,17 @@ func (b *Book) standingNotes(atMs int64) (standing []*entry) {
 	return standing
 }
 
+// NotesFoundMs gives, by its act's id, when each note last went to a track by its MMSI alone, if it has.
+func (b *Book) NotesFoundMs() map[string]int64 {
+	foundMs := map[string]int64{}
+	for _, e := range b.standingNotes(Now) {
+		if e.FoundMs != 0 {
+			foundMs[e.ID] = e.FoundMs
+		}
+	}
+	return foundMs
+}
+
 // NoteActs returns the ids of the acts that make up a track's note.
 func (b *Book) NoteActs(track string) (ids []string) {
 	for _, e := range b.standingNotes(Now) {

@@ -31,6 +31,27 @@ func checkZones(zones []api.Zone) error {
 	return nil
 }
 
+// mostTangle of all the zones together keeps their tests within a fraction of each second, wherever the vessels lie.
+const mostTangle = 8192
+
+// CheckRoom says why the zones in force cannot become some others. Zones that are beyond a bound already may still be cut down.
+func CheckRoom(before, after []api.Zone) error {
+	if len(after) > max(MostZones, len(before)) {
+		return fmt.Errorf("there are %d zones already: remove one first", len(before))
+	}
+	if tangle := tangleOf(after); tangle > mostTangle && tangle > tangleOf(before) {
+		return fmt.Errorf("the zones would be %d%% too intricate to test each second: simplify or remove one that winds to and fro, or has many corners", 1+100*(tangle-mostTangle)/mostTangle)
+	}
+	return nil
+}
+
+func tangleOf(zones []api.Zone) (sum int) {
+	for _, zone := range zones {
+		sum += new(NewRing(zone.Polygon)).Tangle()
+	}
+	return sum
+}
+
 // CheckZone says what is wrong with a zone, if anything.
 func CheckZone(z api.Zone) error {
 	switch {

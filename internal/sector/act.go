@@ -21,20 +21,36 @@ type Receipt struct {
 	Verdict  api.Verdict `json:"verdict"` // accepted, duplicate or invalid
 	EffectMs int64       `json:"effect_ms,omitempty"`
 	Reason   string      `json:"reason,omitempty"` // why it is invalid
+	// Request is the act's. Taken means that it is invalid because its id is another request's.
+	Request string `json:"request,omitempty"`
+	Taken   bool   `json:"taken,omitempty"`
 }
 
 // receipts are those of the newest accepted acts. Checkpoints share the list, so it is only appended to or shortened.
 type receipts []Receipt
 
+func (all receipts) find(id string) (Receipt, bool) {
+	if at := slices.IndexFunc(all, func(r Receipt) bool { return r.ID == id }); at >= 0 {
+		return all[at], true
+	}
+	return Receipt{}, false
+}
+
+// Receipt returns that of an act which was accepted before a cut that is Watched, if a repeat of it would be recognised.
+func (c *Cut) Receipt(id string) (Receipt, bool) { return c.receipts.find(id) }
+
 func (s *Sector) takeAct(act *api.Act) *Receipt {
-	if at := slices.IndexFunc(s.receipts, func(r Receipt) bool { return r.ID == act.ID }); at >= 0 {
-		return &Receipt{ID: act.ID, Verdict: api.Duplicate, EffectMs: s.receipts[at].EffectMs}
+	switch first, repeated := s.receipts.find(act.ID); {
+	case repeated && first.Request != act.Request:
+		return &Receipt{ID: act.ID, Verdict: api.Invalid, Taken: true, Reason: "its id, or Idempotency-Key, was used for another request: give each its own, such as a UUID"}
+	case repeated:
+		return &Receipt{ID: act.ID, Verdict: api.Duplicate, EffectMs: first.EffectMs}
 	}
 	effectMs, err := s.perform(act)
 	if err != nil {
 		return &Receipt{ID: act.ID, Verdict: api.Invalid, Reason: err.Error()}
 	}
-	receipt := Receipt{ID: act.ID, Verdict: api.Accepted, EffectMs: effectMs}
+	receipt := Receipt{ID: act.ID, Verdict: api.Accepted, EffectMs: effectMs, Request: act.Request}
 	s.receipts = append(s.receipts[max(0, len(s.receipts)+1-receiptsKept):], receipt)
 	return &receipt
 }

@@ -34,6 +34,10 @@ type Cut struct {
 	after  *state         // nil but for a final
 	supply func(*Sector)  // nil but for the final that ends a round
 	missed bool           // see missedAfterMs
+
+	// These go with the watch.
+	receipts receipts
+	heirs    []string
 }
 
 // Tile is one region's part of a cut: the tracks whose positions lie in it.
@@ -78,7 +82,7 @@ func (s *Sector) liveCut(timeMs int64, revision int) *Cut {
 	c := s.newCut(timeMs, revision, s.live.step)
 	c.tracks, c.border = s.live.tracks, s.live.border
 	if timeMs == s.live.timeMs {
-		c.watch = s.watch.step
+		c.watch, c.receipts, c.heirs = s.watch.step, s.receipts, s.heirs()
 		c.tile(s.layout, s.index, c.sortedInto(s.layout, s.index))
 	} else {
 		c.redraw(s.layout, s.index, s.batches)

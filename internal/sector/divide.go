@@ -94,6 +94,18 @@ func (l *lineage) NextDivision() (d coast.Division, agreed bool) {
 // Divisions returns those that the log has passed.
 func (l *lineage) Divisions() []coast.Division { return l.layout.Divisions }
 
+func (l *lineage) heirs() (ids []string) {
+	for _, d := range l.Divisions() {
+		if d.From == l.id() {
+			ids = append(ids, d.To)
+		}
+	}
+	return ids
+}
+
+// Heirs returns the sectors that had divided from this one by a cut that is Watched.
+func (c *Cut) Heirs() []string { return c.heirs }
+
 // bordered reports whether a final is to keep titles.
 func (l *lineage) bordered(timeMs int64) bool {
 	next, agreed := l.NextDivision()

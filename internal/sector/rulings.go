@@ -28,6 +28,9 @@ type rulings []ruling
 func (r rulings) with(act *api.Act) rulings {
 	switch act.Kind {
 	case api.Merge, api.Split:
+		if act.Order != 0 && slices.ContainsFunc(r, func(one ruling) bool { return one.act().Compare(act) == 0 }) {
+			return r // a repeat that has outlived its receipt
+		}
 		parts := [2][]api.ReportID{act.Tracks[0].Reports, act.Tracks[1].Reports}
 		r = append(slices.Clone(r), ruling{Split: act.Kind == api.Split, Parts: parts, Act: act.ID, FromMs: act.EffectMs, Order: act.Order})
 		slices.SortFunc(r, func(a, b ruling) int { return a.act().Compare(b.act()) })

@@ -68,13 +68,13 @@ func (d *Desk) Reads() map[string]http.HandlerFunc {
 // Writes returns the routes that need an operator.
 func (d *Desk) Writes() map[string]http.HandlerFunc {
 	return map[string]http.HandlerFunc{
-		"POST /v1/alerts/{id}/acknowledge": d.acknowledge,
-		"PUT /v1/zones/{id}":               d.putZone,
-		"DELETE /v1/zones/{id}":            d.removeZone,
-		"PUT /v1/tracks/{id}/note":         d.putNote,
-		"POST /v1/tracks/merge":            d.merge,
-		"POST /v1/tracks/{id}/split":       d.split,
-		"POST /v1/acts/{id}/undo":          d.undo,
+		"POST /v1/alerts/{id}/acknowledge": d.writing((*write).acknowledge),
+		"PUT /v1/zones/{id}":               d.writing((*write).putZone),
+		"DELETE /v1/zones/{id}":            d.writing((*write).removeZone),
+		"PUT /v1/tracks/{id}/note":         d.writing((*write).putNote),
+		"POST /v1/tracks/merge":            d.writing((*write).merge),
+		"POST /v1/tracks/{id}/split":       d.writing((*write).split),
+		"POST /v1/acts/{id}/undo":          d.writing((*write).undo),
 	}
 }
 
@@ -141,26 +141,61 @@ type gaps struct {
 	CompleteFromMs int64 `json:"complete_from_ms,omitempty"`
 }
 
-// gather asks all the sectors at once. If none answers, it answers the request.
-func (d *Desk) gather(w http.ResponseWriter, r *http.Request, q question) (s survey, ok bool) {
-	sectors := d.layout().Sectors
-	s.bySector = make([]findings, len(sectors))
-	problems := make([]error, len(sectors))
+// askEach puts a question to some sectors at once.
+func (d *Desk) askEach(r *http.Request, sectors []int, q question) ([]findings, []error) {
+	found, problems := make([]findings, len(sectors)), make([]error, len(sectors))
 	var asking sync.WaitGroup
-	for index := range sectors {
-		asking.Go(func() { s.bySector[index], problems[index] = d.ask(r, index, q) })
+	for i, index := range sectors {
+		asking.Go(func() { found[i], problems[i] = d.ask(r, index, q) })
 	}
 	asking.Wait()
+	return found, problems
+}
+
+// survey asks all the sectors.
+func (d *Desk) survey(r *http.Request, q question) (s survey) {
+	layout := d.layout()
+	all := make([]int, len(layout.Sectors))
+	for index := range all {
+		all[index] = index
+	}
+	var problems []error
+	s.bySector, problems = d.askEach(r, all, q)
 	for index, err := range problems {
-		s.CompleteFromMs = max(s.CompleteFromMs, s.bySector[index].CompleteFromMs)
-		if s.bySector[index].answered = err == nil; err != nil {
-			s.MissingSectors, s.problem = append(s.MissingSectors, sectors[index].ID), err
+		found := &s.bySector[index]
+		s.CompleteFromMs = max(s.CompleteFromMs, found.CompleteFromMs)
+		if found.answered = err == nil; err != nil {
+			s.MissingSectors, s.problem = append(s.MissingSectors, layout.Sectors[index].ID), err
+		}
+		for _, id := range found.Heirs {
+			if _, asked := layout.SectorIndex(id); !asked {
+				s.MissingSectors, s.problem = append(s.MissingSectors, id), errUnheardOf(id)
+			}
 		}
 	}
-	if ok = len(s.MissingSectors) < len(sectors); !ok {
+	return s
+}
+
+// gather is survey, but if no sector answers it answers the request.
+func (d *Desk) gather(w http.ResponseWriter, r *http.Request, q question) (s survey, ok bool) {
+	if s = d.survey(r, q); !s.anyAnswered() {
 		s.unavailable(w)
 	}
-	return s, ok
+	return s, s.anyAnswered()
+}
+
+// having lists the sectors whose findings pass a test.
+func (s *survey) having(test func(findings) bool) (sectors []int) {
+	for index, found := range s.bySector {
+		if test(found) {
+			sectors = append(sectors, index)
+		}
+	}
+	return sectors
+}
+
+func (s *survey) anyAnswered() bool {
+	return len(s.having(func(f findings) bool { return f.answered })) > 0
 }
 
 func (s *survey) unavailable(w http.ResponseWriter) {

@@ -32,11 +32,13 @@ type dutyNode struct {
 	reports func(site string, second int) []api.Report
 	silent  map[string]bool
 	handler http.Handler
+	key     string // of the next requests
 
 	raised     map[string]api.Alert // every alert, as its step last gave it
 	recomputed int                  // seconds that history was asked for
 	refusing   int                  // the number, from 1, of a sector whose log takes no act
 	meanwhile  func()               // is called once, after the next act is logged
+	beforehand func()               // and this before
 }
 
 func newDutyNode(t *testing.T, sitesPerSector int, reports func(site string, second int) []api.Report) *dutyNode {
@@ -113,6 +115,10 @@ func (*dutyNode) AskPeer(context.Context, *http.Request, int, string) (*http.Res
 }
 
 func (n *dutyNode) Act(w http.ResponseWriter, r *http.Request, index int, act api.Act) (api.Act, bool) {
+	if beforehand := n.beforehand; beforehand != nil {
+		n.beforehand = nil
+		beforehand()
+	}
 	if n.refusing == index+1 {
 		http.Error(w, `{"error": "it may or may not have been logged"}`, http.StatusServiceUnavailable)
 		return act, false
@@ -129,8 +135,9 @@ func (n *dutyNode) Act(w http.ResponseWriter, r *http.Request, index int, act ap
 
 func (n *dutyNode) ask(line, body string) (status int, got reply) {
 	method, path, _ := strings.Cut(line, " ")
-	recorder := httptest.NewRecorder()
-	n.handler.ServeHTTP(recorder, httptest.NewRequest(method, path, strings.NewReader(body)))
+	recorder, request := httptest.NewRecorder(), httptest.NewRequest(method, path, strings.NewReader(body))
+	request.Header.Set("Idempotency-Key", n.key)
+	n.handler.ServeHTTP(recorder, request)
 	_ = json.Unmarshal(recorder.Body.Bytes(), &got)
 	return recorder.Code, got
 }
@@ -244,7 +251,6 @@ func TestADivisionListsNoAlertTwice(t *testing.T) {
 
 // A ship gets a note in the west, sails out of range, and comes in again in the east.
 func TestANoteFollowsItsMMSIIntoAnotherSector(t *testing.T) {
-	known.Bug(t, "W-15")
 	for name, sitesPerSector := range map[string]int{"one sector": 0, "two sectors": 1} {
 		n := newDutyNode(t, sitesPerSector, func(site string, second int) []api.Report {
 			switch {
@@ -267,7 +273,6 @@ func TestANoteFollowsItsMMSIIntoAnotherSector(t *testing.T) {
 
 // The eastern sector loses its majority between the desk's question and its write.
 func TestAZoneThatIsListedIsInForce(t *testing.T) {
-	known.Bug(t, "W-11")
 	n := newDutyNode(t, 1, dutyChurn(1))
 	n.run(20)
 	n.refusing = 2
@@ -301,7 +306,6 @@ func TestADeskIsToldThatItsWatersAreBlind(t *testing.T) {
 
 // The ship never leaves the western sector. It is out of range for a while, and comes back under a new id.
 func TestARemovedNoteStaysRemoved(t *testing.T) {
-	known.Bug(t, "W-15")
 	for name, sitesPerSector := range map[string]int{"one sector": 0, "two sectors": 1} {
 		n := newDutyNode(t, sitesPerSector, func(site string, second int) []api.Report {
 			if site == "west" && (second < 40 || second > 600) {

@@ -27,6 +27,21 @@ type findings struct {
 	Reports        []api.ReportID        `json:",omitempty"` // the sources of its track
 	Sightings      []trail.Sighting      `json:",omitempty"`
 	CompleteFromMs int64                 `json:",omitempty"`
+	// Heirs are the sectors that have divided from this one.
+	Heirs []string `json:",omitempty"`
+	// Settled means that no write of a zone can still be under way.
+	Settled bool             `json:",omitempty"`
+	FoundMs map[string]int64 `json:",omitempty"` // as NotesFoundMs gives
+	Stamps  []stamp          `json:",omitempty"`
+
+	// These are for a write.
+	Earlier     *api.Act `json:",omitempty"` // that has its key as its id
+	NewestOrder int64    `json:",omitempty"`
+	MMSI        uint32   `json:",omitempty"` // of its track
+	SeenMs      int64    `json:",omitempty"`
+	NoteActs    []string `json:",omitempty"` // that make up its track's note
+	NoteCount   int      `json:",omitempty"`
+	Refusal     string   `json:",omitempty"` // why its act cannot be undone
 
 	answered bool
 }
@@ -50,13 +65,15 @@ func (d *Desk) find(ctx context.Context, index int, q question) (found findings,
 	case oneAlert:
 		found.Alerts = slices.DeleteFunc(memory.Alerts(alerts.Now), func(a api.Alert) bool { return a.ID != q.ID })
 	case zones:
-		found.Zones = memory.Zones(q.AtMs)
+		found.Zones, found.Settled = memory.Zones(q.AtMs), q.AtMs == alerts.Now && areZonesSettled(memory)
 	case notes:
 		found.Notes = memory.Notes(q.AtMs)
 	case acts:
 		found.Acts = slices.DeleteFunc(memory.Acts(), func(a api.Act) bool { return !q.spans(a.EffectMs) })
 	case oneAct:
 		found.Acts = slices.DeleteFunc(memory.Acts(), func(a api.Act) bool { return a.ID != q.ID })
+	case stamps:
+		found.Stamps = stampsIn(memory)
 	case lostVessels:
 		found.Lost = limited(q, slices.DeleteFunc(memory.SearchLost(q.Text), func(l api.LostVessel) bool { return !q.covers(l.Lat, l.Lon) }))
 	case sightings:
@@ -64,16 +81,46 @@ func (d *Desk) find(ctx context.Context, index int, q question) (found findings,
 	case oneTrack:
 		found.describeTrack(memory, cut.LiveTracks(), q)
 	}
-	found.markShown(cut)
+	if q.Key != "" {
+		found.prepareWrite(cut, memory, q)
+	}
+	found.markShown(cut, memory)
+	found.Heirs = cut.Heirs()
 	return found, err
 }
 
-func (f *findings) markShown(cut *sector.Cut) {
+func areZonesSettled(memory *alerts.Memory) bool {
+	return !slices.ContainsFunc(memory.Acts(), func(act api.Act) bool {
+		return (act.Zone != nil || act.Kind == api.Undo) && act.EffectMs > memory.TimeMs-underWayMs
+	})
+}
+
+func (f *findings) prepareWrite(cut *sector.Cut, memory *alerts.Memory, q question) {
+	f.NewestOrder = memory.NewestOrder()
+	if act, listed := memory.Act(q.Key); listed {
+		f.Earlier = &act
+	} else if receipt, used := cut.Receipt(q.Key); used { // as by an administrator
+		f.Earlier = &api.Act{ID: q.Key, Request: receipt.Request}
+	}
+	switch {
+	case q.Topic == oneAct:
+		if err := checkUndo(&memory.Book, q.ID); err != nil {
+			f.Refusal = err.Error()
+		}
+	case q.Topic == oneTrack && f.Identity != nil:
+		f.NoteCount = len(memory.Notes(alerts.Now))
+		if len(f.Notes) > 0 {
+			f.NoteActs = memory.NoteActs(f.Notes[0].Track)
+		}
+	}
+}
+
+func (f *findings) markShown(cut *sector.Cut, memory *alerts.Memory) {
 	if len(f.Notes) == 0 {
 		return
 	}
 	tracks := cut.LiveTracks()
-	f.Shown = map[string]bool{}
+	f.Shown, f.FoundMs = map[string]bool{}, memory.NotesFoundMs()
 	for _, note := range f.Notes {
 		_, f.Shown[note.Track] = slices.BinarySearchFunc(tracks, note.Track, compareID)
 	}
@@ -89,8 +136,11 @@ func (f *findings) describeTrack(memory *alerts.Memory, tracks []api.Track, q qu
 	if !known {
 		return
 	}
-	f.Identity = &identity
+	if f.Identity = &identity; identity.Lost != nil {
+		f.MMSI, f.SeenMs = identity.Lost.MMSI, identity.Lost.SeenMs
+	}
 	if i, shown := slices.BinarySearchFunc(tracks, identity.ID, compareID); shown {
+		f.MMSI, f.SeenMs = tracks[i].MMSI, cmp.Or(tracks[i].SeenMs, memory.TimeMs)
 		for _, source := range tracks[i].Sources {
 			f.Reports = append(f.Reports, api.ReportID{Site: source.Site, Label: source.Label, TimeMs: source.TimeMs})
 		}

@@ -30,6 +30,7 @@ const (
 	notes             topic = "notes"
 	acts              topic = "acts"
 	oneAct            topic = "act"
+	stamps            topic = "stamps" // of the acts that every sector should have
 	lostVessels       topic = "lost"
 	sightings         topic = "sightings"
 	oneTrack          topic = "track" // its identity, its sources and its note
@@ -40,6 +41,8 @@ type question struct {
 	Topic topic
 	// Sure asks for all that any node has answered for. The lists that consoles poll do without.
 	Sure bool
+	// Key is that of a write. It also asks what the key has been used for, and what a new act must know.
+	Key string `json:",omitempty"`
 
 	ID, Text           string
 	FromMs, ToMs, AtMs int64

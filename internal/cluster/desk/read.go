@@ -10,6 +10,7 @@ import (
 	"slices"
 
 	"coastpic/api"
+	"coastpic/internal/alerts"
 	"coastpic/internal/cluster/answer"
 )
 
@@ -72,12 +73,27 @@ func (d *Desk) poll(w http.ResponseWriter, r *http.Request, t topic) (survey, bo
 
 func (d *Desk) getZones(w http.ResponseWriter, r *http.Request) {
 	if s, ok := d.poll(w, r, zones); ok {
+		for _, index := range s.lackingZones() {
+			s.MissingSectors = append(s.MissingSectors, d.layout().Sectors[index].ID)
+		}
 		answerPoll(w, r, struct {
 			Zones []api.Zone `json:"zones"`
 			gaps
 		}{s.zones(), s.gaps})
 	}
 }
+
+// lackingZones returns the sectors in which some zone that is listed is not in force, because a write has stopped halfway.
+func (s survey) lackingZones() []int {
+	if slices.ContainsFunc(s.bySector, func(f findings) bool { return f.answered && !f.Settled }) {
+		return nil
+	}
+	listed := s.zones()
+	isSame := func(a, b api.Zone) bool { return a.ID == b.ID && signatureOf(a).Act == signatureOf(b).Act }
+	return s.having(func(f findings) bool { return f.answered && !slices.EqualFunc(f.Zones, listed, isSame) })
+}
+
+func signatureOf(z api.Zone) api.Signature { return *cmp.Or(z.Drawn, new(api.Signature)) }
 
 // zones gives each once, though every sector has them all.
 func (s survey) zones() []api.Zone {
@@ -96,14 +112,16 @@ func (d *Desk) getNotes(w http.ResponseWriter, r *http.Request) {
 }
 
 // notes gives each once, though every sector has them all. The one that shows a note's vessel knows its id best.
+// If two do, then the one that found it later by its MMSI shows only a namesake.
 func (s survey) notes() []api.Note {
-	all, places := []api.Note{}, map[string]int{}
+	all, places, shownMs := []api.Note{}, map[string]int{}, map[string]int64{}
 	for _, f := range s.bySector {
 		for _, note := range f.Notes {
-			if place, listed := places[note.Act]; !listed {
+			if _, listed := places[note.Act]; !listed {
 				places[note.Act], all = len(all), append(all, note)
-			} else if f.Shown[note.Track] {
-				all[place] = note
+			}
+			if firstMs, shown := shownMs[note.Act]; f.Shown[note.Track] && (!shown || f.FoundMs[note.Act] < firstMs) {
+				all[places[note.Act]], shownMs[note.Act] = note, f.FoundMs[note.Act]
 			}
 		}
 	}
@@ -148,28 +166,23 @@ func (d *Desk) getLost(w http.ResponseWriter, r *http.Request) {
 }
 
 func (d *Desk) getTrack(w http.ResponseWriter, r *http.Request) {
-	if _, found, ok := d.locate(w, r, r.PathValue("id")); ok {
+	s := d.survey(r, about(oneTrack, r.PathValue("id")))
+	if _, found, ok := s.locate(w, r.PathValue("id")); ok {
 		answer.JSON(w, http.StatusOK, found.Identity)
 	}
 }
 
-// locate finds a vessel in the sector that shows it, or else in one that has lost it. If none knows it, it answers the request.
-// It also returns all the sectors that answered, with that one last. What is done to a vessel is logged in each, since it may sail there.
-func (d *Desk) locate(w http.ResponseWriter, r *http.Request, id string) (sectors []int, found findings, ok bool) {
-	s, ok := d.gather(w, r, about(oneTrack, id))
-	if !ok {
-		return nil, found, false
-	}
-	for index, f := range s.bySector {
-		if f.answered {
-			sectors = append(sectors, index)
+// locate finds the vessel that was asked about, in the sector that shows it or else in one that has lost it. If none knows it, it answers the request.
+func (s *survey) locate(w http.ResponseWriter, id string) (index int, found findings, ok bool) {
+	for i, f := range s.bySector {
+		if f.acquaintance() >= found.acquaintance() {
+			index, found = i, f
 		}
 	}
-	slices.SortStableFunc(sectors, func(a, b int) int { return s.bySector[a].acquaintance() - s.bySector[b].acquaintance() })
-	if found = s.bySector[sectors[len(sectors)-1]]; found.Identity == nil {
+	if found.Identity == nil {
 		s.notFound(w, "no vessel has, or lately had, the id %.40q", id)
 	}
-	return sectors, found, found.Identity != nil
+	return index, found, found.Identity != nil
 }
 
 // acquaintance ranks how well a sector knows the vessel that it was asked about.
@@ -194,9 +207,20 @@ func (d *Desk) getNote(w http.ResponseWriter, r *http.Request) {
 	if !ok {
 		return
 	}
-	if written := s.notes(); len(written) > 0 {
+	if written := slices.DeleteFunc(s.notes(), func(note api.Note) bool { return d.isOnNamesake(r, s, note, q) }); len(written) > 0 {
 		answer.JSON(w, http.StatusOK, slices.MaxFunc(written, func(a, b api.Note) int { return cmp.Compare(a.TimeMs, b.TimeMs) }))
 	} else {
 		s.notFound(w, "there is no note on %.40q", q.ID)
 	}
+}
+
+// isOnNamesake reports whether a sector has put a note on a track by its MMSI, while another still shows the note's own vessel.
+func (d *Desk) isOnNamesake(r *http.Request, s survey, note api.Note, q question) bool {
+	holders := s.having(func(f findings) bool { return f.Shown[note.Track] })
+	if len(s.bySector) == 1 || len(holders) == 0 || q.AtMs != alerts.Now {
+		return false
+	}
+	all := d.survey(r, question{Topic: notes, AtMs: alerts.Now})
+	all.bySector[holders[0]] = s.bySector[holders[0]] // which is the newer
+	return slices.ContainsFunc(all.notes(), func(listed api.Note) bool { return listed.Act == note.Act && listed.Track != note.Track })
 }

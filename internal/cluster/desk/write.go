@@ -1,9 +1,11 @@
 package desk
 
 import (
-	"crypto/rand"
+	"bytes"
+	"cmp"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"net/http"
 	"slices"
 
@@ -13,243 +15,218 @@ import (
 	"coastpic/internal/coast"
 )
 
-const bodyBytes = 128 << 10
-
-// decode reads a request's body, or answers with what it should have been.
-func decode(w http.ResponseWriter, r *http.Request, into any, wanted string) bool {
-	decoder := json.NewDecoder(http.MaxBytesReader(w, r.Body, bodyBytes))
+// decode reads the request's body, or answers with what it should have been.
+func (x *write) decode(into any, wanted string) bool {
+	decoder := json.NewDecoder(bytes.NewReader(x.body))
 	decoder.DisallowUnknownFields()
 	if err := decoder.Decode(into); err != nil {
-		answer.Errorf(w, http.StatusBadRequest, "the body is not %s: %v", wanted, err)
+		answer.Errorf(x.w, http.StatusBadRequest, "the body is not %s: %v", wanted, err)
 		return false
 	}
 	return true
 }
 
-// refuse answers if there is an error.
-func refuse(w http.ResponseWriter, err error) bool {
-	if err != nil {
-		answer.Errorf(w, http.StatusBadRequest, "%v", err)
-	}
-	return err != nil
-}
-
-// do logs one act in some sectors, and returns once it shows in the last of them, with that one's
-// answer to a question. Otherwise it answers the request.
-func (d *Desk) do(w http.ResponseWriter, r *http.Request, sectors []int, act api.Act, then question) (logged api.Act, found findings, done bool) {
-	if refuse(w, alerts.Check(&act)) {
-		return act, found, false
-	}
-	if r.Header.Get("Idempotency-Key") == "" {
-		r.Header.Set("Idempotency-Key", rand.Text()) // one id in every sector
-	}
-	for _, index := range sectors {
-		if logged, done = d.node.Act(w, r, index, act); !done {
-			return act, found, false
-		}
-	}
-	found, err := d.ask(r, sectors[len(sectors)-1], then)
-	if err != nil {
-		answer.Errorf(w, http.StatusServiceUnavailable, "it is logged as act %s, but does not show yet: %v", logged.ID, err)
-	}
-	return logged, found, err == nil
-}
-
-// answerWithAct is do, for an act that is its own answer.
-func (d *Desk) answerWithAct(w http.ResponseWriter, r *http.Request, sectors []int, kind api.ActKind, operation api.Operation) {
-	if logged, _, done := d.do(w, r, sectors, api.Act{Kind: kind, Operation: operation}, about(nothing, "")); done {
-		answer.JSON(w, http.StatusOK, logged)
+// answerWithAct is saveEverywhere, for an act that is its own answer.
+func (x *write) answerWithAct(kind api.ActKind, compose func() (api.Operation, bool)) {
+	if logged, done := x.saveEverywhere(kind, compose); done {
+		answer.JSON(x.w, http.StatusOK, logged)
 	}
 }
 
-// having lists the sectors whose findings pass a test.
-func (s survey) having(test func(findings) bool) (sectors []int) {
-	for index, found := range s.bySector {
-		if test(found) {
-			sectors = append(sectors, index)
-		}
-	}
-	return sectors
-}
-
-// gatherAll is gather, for an act that may concern every sector and so cannot do without one.
-func (d *Desk) gatherAll(w http.ResponseWriter, r *http.Request, q question) (survey, bool) {
-	s, ok := d.gather(w, r, q)
-	if ok && s.problem != nil {
-		s.unavailable(w)
-		return s, false
-	}
-	return s, ok
-}
-
-func (d *Desk) acknowledge(w http.ResponseWriter, r *http.Request) {
-	q := about(oneAlert, r.PathValue("id"))
-	s, ok := d.gather(w, r, q)
-	if !ok {
-		return
-	}
-	sectors := s.having(func(f findings) bool { return len(f.Alerts) > 0 })
+func (x *write) acknowledge() {
+	id := x.r.PathValue("id")
+	x.look(oneAlert, id)
+	sectors := x.before.having(func(f findings) bool { return len(f.Alerts) > 0 })
 	if len(sectors) == 0 {
-		s.notFound(w, "there is no alert %.40q, or it ended long ago", q.ID)
+		x.before.notFound(x.w, "there is no alert %.40q, or it ended long ago", id)
 		return
 	}
-	alert := s.bySector[sectors[0]].Alerts[0]
-	if alert.Acknowledged == nil {
-		_, found, done := d.do(w, r, sectors, api.Act{Kind: api.Acknowledge, Operation: api.Operation{Alert: q.ID}}, q)
+	alert := x.before.bySector[sectors[0]].Alerts[0]
+	if slices.ContainsFunc(sectors, func(index int) bool { return x.before.bySector[index].Alerts[0].Acknowledged == nil }) {
+		act, ok := x.act(api.Acknowledge, func() (api.Operation, bool) { return api.Operation{Alert: id}, true })
+		if !ok {
+			return
+		}
+		act, after, done := x.save(act, sectors, about(oneAlert, id))
 		if !done {
 			return
 		}
-		alert = append(found.Alerts, alert)[0] // unless the book has just dropped it
+		alert.Acknowledged = new(act.Signature()) // in case the book has just dropped it
+		alert = append(joined(survey{bySector: after}, func(f findings) []api.Alert { return f.Alerts }), alert)[0]
 	}
-	answer.JSON(w, http.StatusOK, alert)
+	answer.JSON(x.w, http.StatusOK, alert)
 }
 
-func (d *Desk) putZone(w http.ResponseWriter, r *http.Request) {
-	zone := api.Zone{ID: r.PathValue("id")}
-	if !decode(w, r, &zone, `a zone, such as {"polygon": [[lon, lat], ...]}`) || refuse(w, d.checkZone(zone, r.PathValue("id"))) {
-		return
-	}
-	s, ok := d.gatherAll(w, r, about(zones, ""))
-	if !ok {
-		return
-	}
-	if others := slices.DeleteFunc(s.zones(), isCalled(zone.ID)); len(others) >= coast.MostZones {
-		answer.Errorf(w, http.StatusBadRequest, "there are %d zones already: remove one first", len(others))
+func (x *write) putZone() {
+	zone := api.Zone{ID: x.r.PathValue("id")}
+	if !x.decode(&zone, `a zone, such as {"polygon": [[lon, lat], ...]}`) || x.refuse(x.checkZone(zone)) || !x.lookEverywhere(zones, "") {
 		return
 	}
 	zone.Drawn = nil
-	everywhere := s.having(func(findings) bool { return true })
-	if act, _, done := d.do(w, r, everywhere, api.Act{Kind: api.PutZone, Operation: api.Operation{Zone: &zone}}, about(nothing, "")); done {
+	act, done := x.saveEverywhere(api.PutZone, func() (api.Operation, bool) {
+		standing := x.before.zones()
+		others := slices.DeleteFunc(slices.Clone(standing), isCalled(zone.ID))
+		return api.Operation{Zone: new(zone)}, !x.refuse(coast.CheckRoom(standing, append(others, zone)))
+	})
+	if done {
 		zone.Drawn = new(act.Signature())
-		answer.JSON(w, http.StatusOK, zone)
+		answer.JSON(x.w, http.StatusOK, zone)
 	}
 }
 
 func isCalled(id string) func(api.Zone) bool { return func(z api.Zone) bool { return z.ID == id } }
 
-func (d *Desk) checkZone(zone api.Zone, id string) error {
+func (x *write) checkZone(zone api.Zone) error {
 	if err := coast.CheckZone(zone); err != nil {
 		return err
 	}
 	switch {
-	case zone.ID != id:
+	case zone.ID != x.r.PathValue("id"):
 		return errors.New(`the body's "id" is not the path's`)
-	case !coast.NewRing(zone.Polygon).Bounds.Overlaps(d.layout().Coast.Bounds):
+	case !coast.NewRing(zone.Polygon).Bounds.Overlaps(x.layout().Coast.Bounds):
 		return errors.New("the zone lies outside the coast's bounds: write each corner as [longitude, latitude]")
 	}
 	return nil
 }
 
-func (d *Desk) removeZone(w http.ResponseWriter, r *http.Request) {
-	id := r.PathValue("id")
-	s, ok := d.gatherAll(w, r, about(zones, ""))
-	if !ok {
-		return
-	}
-	if sectors := s.having(func(f findings) bool { return slices.ContainsFunc(f.Zones, isCalled(id)) }); len(sectors) > 0 {
-		d.answerWithAct(w, r, sectors, api.RemoveZone, api.Operation{Zone: &api.Zone{ID: id}})
-	} else {
-		s.notFound(w, "there is no zone %.40q", id)
-	}
+// removeZone goes ahead though a watch does not answer, since the zone may be what holds that up.
+func (x *write) removeZone() {
+	id := x.r.PathValue("id")
+	x.look(zones, "")
+	x.answerWithAct(api.RemoveZone, func() (api.Operation, bool) {
+		absent := x.before.anyAnswered() && !slices.ContainsFunc(x.before.zones(), isCalled(id))
+		if absent {
+			x.before.notFound(x.w, "there is no zone %.40q", id)
+		}
+		return api.Operation{Zone: &api.Zone{ID: id}}, !absent
+	})
 }
 
-func (d *Desk) putNote(w http.ResponseWriter, r *http.Request) {
+func (x *write) putNote() {
 	var body struct {
 		Text *string `json:"text"`
 		// A note that was read can be sent back.
 		Track string `json:"track"`
 		api.Signature
 	}
-	if !decode(w, r, &body, `a note, such as {"text": "boarded"}`) {
+	if !x.decode(&body, `a note, such as {"text": "boarded"}`) {
 		return
 	}
 	if body.Text == nil {
-		answer.Errorf(w, http.StatusBadRequest, `the note has no "text": give an empty one to remove it`)
+		answer.Errorf(x.w, http.StatusBadRequest, `the note has no "text": give an empty one to remove it`)
 		return
 	}
-	sectors, found, ok := d.locate(w, r, r.PathValue("id"))
-	if !ok {
+	if !x.lookEverywhere(oneTrack, x.r.PathValue("id")) {
 		return
 	}
-	if !d.hasRoomForNote(w, r, sectors[len(sectors)-1], found) {
-		return
-	}
-	operation := api.Operation{Text: *body.Text, Tracks: []api.Sighting{found.sighting()}}
-	if act, _, done := d.do(w, r, sectors, api.Act{Kind: api.PutNote, Operation: operation}, about(nothing, "")); done {
-		answer.JSON(w, http.StatusOK, api.Note{Track: found.Identity.ID, Text: act.Text, Signature: act.Signature()})
+	act, done := x.saveEverywhere(api.PutNote, func() (api.Operation, bool) {
+		_, found, ok := x.before.locate(x.w, x.r.PathValue("id"))
+		if !ok || len(found.Notes) == 0 && *body.Text != "" && x.refuse(checkNotes(found.NoteCount+1)) {
+			return api.Operation{}, false
+		}
+		return api.Operation{Text: *body.Text, Tracks: []api.Sighting{found.sighting()}, Replaces: found.NoteActs}, true
+	})
+	if done {
+		answer.JSON(x.w, http.StatusOK, api.Note{Track: act.Tracks[0].ID, Text: act.Text, Signature: act.Signature()})
 	}
 }
 
-func (d *Desk) hasRoomForNote(w http.ResponseWriter, r *http.Request, index int, vessel findings) bool {
-	all, _ := d.ask(r, index, question{Topic: notes, AtMs: alerts.Now}) // if this fails, so will the act
-	if len(all.Notes)-len(vessel.Notes) >= alerts.MostNotes {
-		answer.Errorf(w, http.StatusBadRequest, "there are %d notes already: remove one first", len(all.Notes))
-		return false
+func checkNotes(count int) error {
+	if count > alerts.MostNotes {
+		return fmt.Errorf("there are %d notes already: remove one first", count-1)
 	}
-	return true
+	return nil
 }
 
 func (f findings) sighting() api.Sighting {
-	return api.Sighting{ID: f.Identity.ID, Reports: f.Reports[:min(len(f.Reports), alerts.MostReports)]}
+	return api.Sighting{ID: f.Identity.ID, Reports: f.Reports[:min(len(f.Reports), alerts.MostReports)], MMSI: f.MMSI, SeenMs: f.SeenMs}
 }
 
-func (d *Desk) merge(w http.ResponseWriter, r *http.Request) {
+func (x *write) merge() {
 	var body struct {
 		Tracks []api.Sighting `json:"tracks"`
 	}
-	if !decode(w, r, &body, `two tracks, such as {"tracks": [{"id": "A"}, {"id": "B"}]}`) {
+	if !x.decode(&body, `two tracks, such as {"tracks": [{"id": "A"}, {"id": "B"}]}`) {
 		return
 	}
 	if len(body.Tracks) != 2 {
-		answer.Errorf(w, http.StatusBadRequest, `a merge needs two "tracks", not %d`, len(body.Tracks))
+		answer.Errorf(x.w, http.StatusBadRequest, `a merge needs two "tracks", not %d`, len(body.Tracks))
 		return
 	}
-	var sectors []int
-	var owners [2]int
-	for i, seen := range body.Tracks {
-		answering, found, ok := d.locate(w, r, seen.ID)
-		if !ok {
-			return
-		}
-		if sectors, owners[i] = answering, answering[len(answering)-1]; len(seen.Reports) == 0 {
-			body.Tracks[i] = found.sighting()
-		}
-	}
-	if owners[0] != owners[1] {
-		answer.Errorf(w, http.StatusBadRequest, "the tracks are in different sectors, and cannot be merged")
+	if !x.lookEverywhere(oneTrack, body.Tracks[0].ID) {
 		return
 	}
-	d.answerWithAct(w, r, sectors, api.Merge, api.Operation{Tracks: body.Tracks})
+	x.answerWithAct(api.Merge, func() (_ api.Operation, ok bool) {
+		var owners [2]int
+		for i, s := range []survey{x.before, x.survey(x.r, about(oneTrack, body.Tracks[1].ID))} {
+			var found findings
+			if owners[i], found, ok = s.locate(x.w, body.Tracks[i].ID); !ok {
+				return api.Operation{}, false
+			}
+			if len(body.Tracks[i].Reports) == 0 {
+				body.Tracks[i] = found.sighting()
+			}
+		}
+		if owners[0] != owners[1] {
+			answer.Errorf(x.w, http.StatusBadRequest, "the tracks are in different sectors, and cannot be merged")
+		}
+		return api.Operation{Tracks: body.Tracks}, owners[0] == owners[1]
+	})
 }
 
-func (d *Desk) split(w http.ResponseWriter, r *http.Request) {
+func (x *write) split() {
 	var body struct {
 		Reports []api.ReportID `json:"reports"`
 	}
-	if !decode(w, r, &body, `some of a track's sources, such as {"reports": [{"site": "radar-1", "label": "7", "time_ms": 1798761600420}]}`) {
+	wanted := `some of a track's sources, such as {"reports": [{"site": "radar-1", "label": "7", "time_ms": 1798761600420}]}`
+	if !x.decode(&body, wanted) || !x.lookEverywhere(oneTrack, x.r.PathValue("id")) {
 		return
 	}
-	sectors, found, ok := d.locate(w, r, r.PathValue("id"))
-	if !ok {
-		return
-	}
-	rest := found.sighting()
-	rest.Reports = slices.DeleteFunc(rest.Reports, func(report api.ReportID) bool { return slices.ContainsFunc(body.Reports, report.SameLabel) })
-	d.answerWithAct(w, r, sectors, api.Split, api.Operation{Tracks: []api.Sighting{rest, {ID: rest.ID, Reports: body.Reports}}})
+	x.answerWithAct(api.Split, func() (api.Operation, bool) {
+		_, found, ok := x.before.locate(x.w, x.r.PathValue("id"))
+		if !ok {
+			return api.Operation{}, false
+		}
+		rest := found.sighting()
+		rest.Reports = slices.DeleteFunc(rest.Reports, func(report api.ReportID) bool { return slices.ContainsFunc(body.Reports, report.SameLabel) })
+		return api.Operation{Tracks: []api.Sighting{rest, {ID: rest.ID, Reports: body.Reports}}}, true
+	})
 }
 
-func (d *Desk) undo(w http.ResponseWriter, r *http.Request) {
-	id := r.PathValue("id")
-	s, ok := d.gatherAll(w, r, about(oneAct, id))
+// undo goes only to the sectors that have the act, so that it never comes before it. Any other is later given both.
+func (x *write) undo() {
+	id := x.r.PathValue("id")
+	if !x.lookEverywhere(oneAct, id) {
+		return
+	}
+	sectors := x.before.having(func(f findings) bool { return len(f.Acts) > 0 })
+	if len(sectors) == 0 {
+		x.before.notFound(x.w, "there is no operator's act %.40q, or it is too old to be undone", id)
+		return
+	}
+	act, ok := x.act(api.Undo, func() (api.Operation, bool) {
+		refusal := cmp.Or(joined(x.before, func(f findings) []string { return []string{f.Refusal} })...)
+		if refusal != "" {
+			answer.Errorf(x.w, http.StatusBadRequest, "%s", refusal)
+		}
+		return api.Operation{Undoes: id}, refusal == ""
+	})
 	if !ok {
 		return
 	}
-	switch sectors := s.having(func(f findings) bool { return len(f.Acts) > 0 }); {
-	case len(sectors) == 0:
-		s.notFound(w, "there is no operator's act %.40q, or it is too old to be undone", id)
-	case s.bySector[sectors[0]].Acts[0].Kind == api.Undo:
-		answer.Errorf(w, http.StatusBadRequest, "an undo cannot be undone: do the act again")
-	default:
-		d.answerWithAct(w, r, sectors, api.Undo, api.Operation{Undoes: id})
+	if logged, _, done := x.save(act, sectors, about(nothing, "")); done {
+		answer.JSON(x.w, http.StatusOK, logged)
 	}
+}
+
+// checkUndo says why an act cannot be undone, if so.
+func checkUndo(book *alerts.Book, id string) error {
+	without, err := book.Without(id)
+	if err != nil {
+		return err
+	}
+	if notes := len(without.Notes(alerts.Now)); notes > len(book.Notes(alerts.Now)) {
+		return checkNotes(notes)
+	}
+	return coast.CheckRoom(book.Zones(alerts.Now), without.Zones(alerts.Now))
 }

@@ -4,12 +4,14 @@ import (
 	"cmp"
 	"context"
 	"crypto/rand"
+	"encoding/json"
 	"net/http"
 	"time"
 
 	"coastpic/api"
 	"coastpic/internal/cluster/answer"
 	"coastpic/internal/cluster/credential"
+	"coastpic/internal/cluster/desk"
 )
 
 const (
@@ -17,16 +19,29 @@ const (
 	actBytes  = 64 << 10
 )
 
-// act logs a request's act in a sector, and returns it with its id, its author and its second of effect once a majority
+// act is logAct, for an administrator's act.
+func (n *node) act(w http.ResponseWriter, r *http.Request, sector int, act api.Act) (_ api.Act, done bool) {
+	if r.Header.Get("Idempotency-Key") != "" {
+		content, _ := json.Marshal(act) // it came as JSON
+		act.Request = desk.Digest(r, content)
+	}
+	return n.logAct(w, r, sector, act)
+}
+
+// logAct logs a request's act in a sector, and returns it with its id, its author and its second of effect once a majority
 // has it and this node has applied it. If it cannot, or the sector refuses the act, it answers the request.
 // The header Idempotency-Key becomes the act's id, so that a request can safely be sent again.
-func (n *node) act(w http.ResponseWriter, r *http.Request, sector int, act api.Act) (_ api.Act, done bool) {
+func (n *node) logAct(w http.ResponseWriter, r *http.Request, sector int, act api.Act) (_ api.Act, done bool) {
 	act.ID, act.By = cmp.Or(r.Header.Get("Idempotency-Key"), rand.Text()), credential.Caller(r.Context()).Who()
 	ctx, cancel := context.WithTimeout(r.Context(), actWithin)
 	defer cancel()
 	receipt, err := n.replicas.Act(ctx, sector, act)
 	if err != nil {
 		answer.Errorf(w, http.StatusServiceUnavailable, "it may or may not have been logged: send it again, to another node if you can: %v", err)
+		return act, false
+	}
+	if receipt.Taken {
+		answer.Errorf(w, http.StatusConflict, "%s", receipt.Reason)
 		return act, false
 	}
 	if receipt.Verdict == api.Invalid {

@@ -9,17 +9,15 @@ import (
 	"coastpic/api"
 	"coastpic/internal/alerts"
 	"coastpic/internal/cluster/archive"
-	"coastpic/internal/cluster/desk"
 	"coastpic/internal/sector"
 	"coastpic/internal/trail"
 )
 
 func (n *node) deskRoutes(g *guard, routes map[string]http.HandlerFunc) {
-	d := desk.New(deskNode{n, new(turns)}, n.layout)
-	for pattern, handler := range d.Reads() {
+	for pattern, handler := range n.desk.Reads() {
 		routes[pattern] = g.console(handler)
 	}
-	for pattern, handler := range d.Writes() {
+	for pattern, handler := range n.desk.Writes() {
 		routes[pattern] = g.operator(handler)
 	}
 }
@@ -76,5 +74,5 @@ func (n *node) getAs(ctx context.Context, r *http.Request, address string) (*htt
 }
 
 func (n deskNode) Act(w http.ResponseWriter, r *http.Request, index int, act api.Act) (api.Act, bool) {
-	return n.act(w, r, index, act)
+	return n.logAct(w, r, index, act)
 }

@@ -18,6 +18,7 @@ import (
 	"coastpic/internal/cluster/archive"
 	"coastpic/internal/cluster/credential"
 	"coastpic/internal/cluster/deadline"
+	"coastpic/internal/cluster/desk"
 	"coastpic/internal/cluster/gateway"
 	"coastpic/internal/cluster/log"
 	"coastpic/internal/cluster/logbook"
@@ -46,6 +47,7 @@ type node struct {
 	hub      *watch.Hub
 	history  *archive.History
 	census   *census
+	desk     *desk.Desk
 	peers    http.RoundTripper
 }
 
@@ -124,6 +126,7 @@ func (n *node) serve(ctx context.Context, listener net.Listener) error {
 	tasks.Go(func() error { return n.followShape(ctx) })
 	tasks.Go(func() error { return n.followCoastFile(ctx) })
 	tasks.Go(func() error { return n.relieve(ctx) })
+	tasks.Go(func() error { return n.finishWrites(ctx) })
 	tasks.Go(func() error {
 		defer stopParts()
 		return n.serveHTTP(ctx, listener)
@@ -147,6 +150,7 @@ func (n *node) assemble(ctx context.Context) (err error) {
 	})
 	n.registry.MustRegister(n.suspectGauges())
 	n.gateway = gateway.New(n.replicas, n.layout().Coast.Bounds, n.config.Limits.Site, n.registry)
+	n.desk = desk.New(deskNode{n, new(turns)}, n.layout)
 	n.census = &census{bus: n.log.Conn(), own: n.censusReturn, reachable: n.reachable}
 	if _, err := n.log.Conn().Subscribe(censusSubject, n.census.answer); err != nil {
 		return fmt.Errorf("listening to the other nodes: %w", err)

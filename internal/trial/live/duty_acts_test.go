@@ -59,7 +59,6 @@ func dutyLattice(site string, first, count int, describe func(k int, r *api.Repo
 // Two operators' programs each number their requests from 1.
 func TestAWriteThatIsConfirmedIsSavedWhateverItsKey(t *testing.T) {
 	t.Parallel()
-	known.Bug(t, "W-12")
 	c := rig.Start(t, sound, 3)
 	tracks := dutyTracks(t, c)
 	_, issued := c.Request(2, http.MethodPost, "/v1/credentials", c.AdminToken, []byte(`{"role": "operator", "name": "ben"}`))
@@ -82,7 +81,6 @@ func TestAWriteThatIsConfirmedIsSavedWhateverItsKey(t *testing.T) {
 func TestARetryOfAnActThatWasSavedSaysSo(t *testing.T) {
 	takesLong(t)
 	t.Parallel()
-	known.Bug(t, "W-12")
 	c := rig.Start(t, sound, 3)
 	tracks := dutyTracks(t, c)
 	administer(t, c, http.MethodPut, "/v1/zones/south", southernZone)

@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"coastpic/api"
-	"coastpic/internal/known"
 	"coastpic/internal/trial/rig"
 )
 
@@ -17,7 +16,6 @@ import (
 func TestAZoneThatIsDrawnDuringADivisionHoldsInBothHalves(t *testing.T) {
 	takesLong(t)
 	t.Parallel()
-	known.Bug(t, "W-11")
 	const operators, most = 24, 8
 	c := rig.Start(t, sound, 3)
 	go func() {
