@@ -1,6 +1,7 @@
 package tracking
 
 import (
+	"cmp"
 	"math"
 
 	"coastpic/internal/tracking/gaussian"
@@ -43,39 +44,85 @@ func (t *strand) noteLeap(to *Reading, step [2]float64, seconds float64) {
 	t.leap.wayM = [2]float32{t.leap.wayM[0] + float32(step[0]), t.leap.wayM[1] + float32(step[1])}
 }
 
-// followLeap brings a vessel's leap up to date, and returns the way back to where its broadcast would be without it. The receivers that
-// heard the vessel before the leap vote on it. Those that came later know nothing, so they take it up, and can then see it undone.
-func (v *vessel) followLeap(g *scene.Group, s *scene.Scene, sites siteList) (back gaussian.Vector, leapt bool) {
-	settled := v.sightings > 0 && v.bondMMSI == g.MMSI && v.firmness == mostBond && v.echo == none
-	if settled || g.MMSI == 0 || g.MMSI != g.Known {
+// leapFrom gives a new strand the leap that it has made from the last one with its label: one too far, or too unlike, to be continued.
+func (t *strand) leapFrom(former strand) {
+	former.slipTo(t.report, t.timeMs)
+	t.leap = former.leap
+}
+
+// followLeap brings a vessel's leap up to date. The sites that heard it before the leap vote on it. Those that came later know
+// nothing, so they take it up, and can then see it undone.
+func (q *inquiry) followLeap(g int32, sites siteList) {
+	v, group := &q.vessels[g], &q.Groups[g]
+	mmsi := cmp.Or(group.MMSI, group.Passed)
+	votes := func(source *scene.Source) bool {
+		return source.Hearsay && source.MMSI == mmsi && (source.Broadcast || group.MMSI == 0 && v.sightings == 0)
+	}
+	if mmsi == 0 || mmsi != group.Known {
 		v.leap = leap{}
 	}
-	for source := range s.Voices(g) {
-		if t := sites.strandOf(source); settled {
-			t.leap = leap{}
-		} else if source.Broadcast && t.leap.isPlain() && !v.leap.isPlain() {
+	for source := range q.Voices(group) {
+		if t := sites.strandOf(source); t.leap.isPlain() && votes(source) && !v.leap.isPlain() {
 			v.leap = t.leap
 		}
 	}
 	if !v.leap.isPlain() {
-		return back, false
+		return
 	}
-	votes := 0
-	for source := range s.Voices(g) {
-		if !source.Broadcast {
-			continue
-		}
+	settled, majority, before := q.isSettled(g), 0, v.leap
+	for source := range q.Voices(group) {
 		t := sites.strandOf(source)
-		if t.leap == (leap{}) && t.sinceMs > v.leap.afterMs {
-			t.leap = v.leap
-		}
-		if votes--; t.leap.isPlain() {
-			v.leap.wayM, votes = t.leap.wayM, votes+2
+		switch {
+		case settled:
+			t.leap = leap{}
+		case !votes(source):
+		case t.leap.isPlain():
+			v.leap, majority = t.leap, majority+1
+		case t.leap == leap{} && t.sinceMs > before.afterMs:
+			t.leap, majority = before, majority+1
+		default:
+			majority--
 		}
 	}
-	if votes < 0 {
+	if majority < 0 || settled {
 		v.leap = leap{}
 	}
-	back = v.leap.back()
-	return back, votes >= 0 && back.LengthM2() < doubtedWithinM*doubtedWithinM
+}
+
+// isSettled reports whether radars have long seen a vessel where its broadcast has leapt to, and see none where it would have been.
+// The first alone is not enough: in a lane, a false fix often lies on another vessel's echo.
+func (q *inquiry) isSettled(g int32) bool {
+	v, group := &q.vessels[g], &q.Groups[g]
+	if v.sightings == 0 || v.firmnessWith(group) < 2*firmBond || v.echo != none {
+		return false
+	}
+	const uncounted = 0.25 // of a leap, since its first steps may have been within bounds
+	former, reachM := group.Point, leapM+float64(uncounted*math.Sqrt(length2(v.leap.wayM)))
+	former.Move(v.leap.back(), group.Scale)
+	for h := range q.Around(&former, group.Scale, reachM, reachM) {
+		other := &q.Groups[h]
+		if h != g && q.vessels[h].sightings > 0 && moveAlike(other.From(&former, group.Scale), &group.Cov, &other.Cov) {
+			return false
+		}
+	}
+	return true
+}
+
+// hasLeapt reports whether a vessel may as well be where its broadcast leapt from. If its MMSI is still heard elsewhere, a receiver may
+// have taken a namesake for it. So then it must be unseen, and near enough.
+func (v *vessel) hasLeapt() bool {
+	if !v.leap.isPlain() || v.inDistress() {
+		return false
+	}
+	return !v.conflict || v.sightings == 0 && length2(v.leap.wayM) < doubtedWithinM*doubtedWithinM
+}
+
+// otherPlaces returns what is added to a vessel's covariance for the other places where it may be.
+func (v *vessel) otherPlaces() gaussian.Plane {
+	if !v.hasLeapt() {
+		return v.elsewhere
+	}
+	var either suspicion
+	either.add(1./2, v.leap.back())
+	return v.elsewhere.Plus(1, either.elsewhere)
 }

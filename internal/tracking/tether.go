@@ -139,7 +139,7 @@ func hasDrifted(vessels []vessel, s *scene.Scene, g int32) bool {
 	if v.leap.isPlain() && d.Plus(1, v.leap.back()).LengthM2() > d.LengthM2() {
 		return false // it only passed over that vessel, after it had leapt from its own
 	}
-	return d.LengthM2() < jumpM*jumpM && moveAlike(d, &group.Cov, &parent.Cov)
+	return d.LengthM2() < jumpM*jumpM && moveAlike(d, &group.Cov, &parent.Cov) && !v.partsFrom(&vessels[v.parent].course)
 }
 
 // doubled returns the vessel that a group without a broadcast is only a second track of, or none.
