@@ -37,6 +37,7 @@ type checkpoint struct {
 	FinalPanic, LivePanic    string // if so, Final is the last that was sound, and Live is nil
 	Inherited                []tracking.Name
 	InheritedUntilMs         int64
+	Lessons                  []tracking.Lesson // that were inherited
 	Orders                   orders
 	Watch                    *alerts.Memory
 }
@@ -76,6 +77,7 @@ func (c *Cut) Checkpoint() []byte {
 	saved.Final, saved.FinalPanic = orElse(c.after.final, c.after.sound)(), panicOf(c.after.final)
 	saved.Live, saved.LivePanic = orElse(c.after.live, remembered(nil))(), panicOf(c.after.live)
 	saved.Inherited, saved.InheritedUntilMs = c.after.inherited.at(c.TimeMs), c.after.inherited.untilMs
+	saved.Lessons = c.after.inherited.lessons()
 	saved.Watch, saved.Orders = watch.memory, saved.Orders.after(watch.owed)
 	saved.Register = c.after.border().Register
 	var b bytes.Buffer
@@ -101,7 +103,7 @@ func Resume(layout *coast.Layout, index int, data []byte) (*Sector, error) {
 	s.final = finalStep{timeMs: saved.FinalMs, heardMs: saved.HeardMs, border: reviewedAs(saved.Register)}
 	s.final.memory, s.final.sound = resumed(saved.Final, saved.FinalPanic), remembered(saved.Final)
 	s.live = liveStep{timeMs: saved.LiveMs, memory: resumed(saved.Live, saved.LivePanic)}
-	s.watch, s.inherited = newWatch(saved.Orders, saved.Watch), inherit(saved.Inherited, saved.InheritedUntilMs)
+	s.watch, s.inherited = newWatch(saved.Orders, saved.Watch), inherit(saved.Inherited, saved.InheritedUntilMs, saved.Lessons)
 	s.watch.heardMs, s.post.whereabouts = saved.SitesHeardMs, saved.Whereabouts.clone()
 	return s, nil
 }

@@ -30,6 +30,8 @@ type handover struct {
 	Orders   orders          `json:"orders"`
 	Watch    alerts.Handover `json:"watch"`
 	Vessels  []namedVessel   `json:"vessels"`
+	// Lessons keep a site that has been found wrong from being trusted again.
+	Lessons []tracking.Lesson `json:"lessons,omitempty"`
 
 	Divisions []coast.Division `json:"divisions"`
 	// The titles at the borders name regions, so they hold only while the layout has this fingerprint.
@@ -52,6 +54,7 @@ func (c *Cut) Handover() []byte {
 		Orders: saved.Orders.after(watch.owed), Watch: watch.memory.Handover(everywhere),
 		Divisions: saved.Divisions, Layout: c.after.layout.Fingerprint(), Register: c.after.border().Register,
 	}
+	h.Lessons = c.after.inherited.lessonsAfter(c.after.sound(), c.sites.At(maxTimeMs))
 	for _, claim := range c.after.border().notice.Claims {
 		h.Claimed = append(h.Claimed, claim.ID)
 	}
@@ -130,6 +133,6 @@ func TakeOver(layout *coast.Layout, index int, clockMs int64, record Record) (*S
 	if h.Layout == layout.Fingerprint() {
 		s.agreed, s.final.border = h.Divisions, reviewedAs(h.Register)
 	}
-	s.watch, s.inherited = newWatch(h.Orders, h.Watch.Resume(clockMs)), inherit(names, clockMs+inheritedForMs)
+	s.watch, s.inherited = newWatch(h.Orders, h.Watch.Resume(clockMs)), inherit(names, clockMs+inheritedForMs, h.Lessons)
 	return s, nil
 }

@@ -83,7 +83,7 @@ func New(layout *coast.Layout, index int) *Sector {
 	s.sites = newSites(s.layout.SitesOf(s.index)).withNeighbours(s.layout.Coast.Sites, s.layout, s.index)
 	s.final.border = reviewedAs(border.Register{})
 	s.final.memory, s.final.sound, s.live.memory = remembered(nil), remembered(nil), remembered(nil)
-	s.inherited = inherit(nil, 0)
+	s.inherited = inherit(nil, 0, nil)
 	s.watch = newWatch(orders{Zones: layout.Coast.Zones}, new(alerts.Memory))
 	return s
 }

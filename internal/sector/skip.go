@@ -7,20 +7,30 @@ import (
 
 	"coastpic/api"
 	"coastpic/internal/alerts"
+	"coastpic/internal/coast"
 	"coastpic/internal/tracking"
 )
 
 // inheritedForMs is how long new memories are offered the ids of the old, for vessels that are slow to be shown again.
 const inheritedForMs = 30_000
 
-// inheritance is the ids that the steps take over from memories which are gone.
+// inheritance is what the steps take over from memories which are gone: the ids for a time, and what was learned against the sites.
 type inheritance struct {
 	names   func() []tracking.Name
 	untilMs int64
+	lessons func() []tracking.Lesson
 }
 
-func inherit(names []tracking.Name, untilMs int64) inheritance {
-	return inheritance{func() []tracking.Name { return names }, untilMs}
+func inherit(names []tracking.Name, untilMs int64, lessons []tracking.Lesson) inheritance {
+	return inheritance{func() []tracking.Name { return names }, untilMs, func() []tracking.Lesson { return lessons }}
+}
+
+// lessonsAfter returns a final memory's lessons, or the inherited ones if it has not begun.
+func (i inheritance) lessonsAfter(final *tracking.Memory, sites []coast.Site) []tracking.Lesson {
+	if final == nil {
+		return i.lessons()
+	}
+	return final.Lessons(sites)
 }
 
 // at returns those for the step of a second.
@@ -38,6 +48,7 @@ func (s *Sector) skip() (effectMs int64) {
 	s.inherited = inheritance{untilMs: max(older.untilMs, s.now.ClockMs+inheritedForMs), names: sync.OnceValue(func() []tracking.Name {
 		return slices.Concat(namesIn(sound(), sites), older.at(finalMs))
 	})}
+	s.inherited.lessons = sync.OnceValue(func() []tracking.Lesson { return older.lessonsAfter(sound(), sites) })
 	s.final.memory, s.live.memory = remembered(nil), remembered(nil)
 	s.watch.beginAnew()
 	return lastFinalMs(s.now.ClockMs) + 1000

@@ -95,7 +95,7 @@ func (s *Sector) stepFinal(timeMs int64) {
 	}
 	if !s.final.silent() {
 		s.final.step = link(func() *tracking.Step {
-			second.Names = slices.Concat(borderBefore().Names, inherited.at(timeMs))
+			second.Names, second.Lessons = slices.Concat(borderBefore().Names, inherited.at(timeMs)), inherited.lessons()
 			return closeFinal(before(), second)
 		})
 		s.final.memory = memoryAfter(s.final.step)
@@ -132,7 +132,7 @@ func (s *Sector) stepLive(firstMs, timeMs int64) {
 	}
 	reviewed, side := next.border, s.side
 	next.step = link(func() *tracking.Step {
-		second.Names = slices.Concat(reviewed().Names, inherited.at(timeMs))
+		second.Names, second.Lessons = slices.Concat(reviewed().Names, inherited.at(timeMs)), inherited.lessons()
 		second.Lapsed, second.Holds = reviewed().Lapsed, side.Holds
 		return advanceLive(before(), final(), second)
 	})

@@ -66,6 +66,30 @@ func (e *examination) inflate(keep, independent float64) {
 	}
 }
 
+// hold keeps the variance that a plainly overconfident site really has on its middle track. Once the site is mended that is about
+// what it claims, so the floor costs little while it fades.
+func (e *examination) hold() {
+	const plainlyFrom, mostM2 = 4, 30 * 30
+	if e.next.Inflation < plainlyFrom || e.next.Spread.ratio(0) <= 1 || !e.next.isSuspect() {
+		return
+	}
+	claims := make([]float64, len(e.samples))
+	for k := range e.samples {
+		claims[k] = math.Sqrt(max(0, e.samples[k].cov.PositionDet()))
+	}
+	slices.Sort(claims)
+	factor := min(e.next.Inflation, portable.Exp(e.next.Spread.logInflationFor(1)))
+	e.next.HeldM2 = max(e.next.HeldM2, min(mostM2, factor*claims[len(claims)/2]))
+}
+
+// release lets the held floor fade for a second. It halves in a little over two minutes.
+func (r *Record) release() {
+	const kept, leastM2 = 0.995, 1
+	if r.HeldM2 *= kept; r.HeldM2 < leastM2 {
+		r.HeldM2 = 0
+	}
+}
+
 // setFloor keeps an overconfident site from claiming more than the check that caught it. A loop of
 // relays is far more wrong about some vessels than about others, which no one factor covers.
 func (e *examination) setFloor() {

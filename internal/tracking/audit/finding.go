@@ -1,0 +1,53 @@
+package audit
+
+import (
+	"math"
+	"slices"
+
+	"coastpic/internal/tracking/geo"
+)
+
+// Finding is what the audit holds against a site, without the evidence. It passes from one set of rules to the next, so a field
+// may be added, but none is ever renamed or given another meaning. Offsets are of bearing, range and clock, and masts are latitude and longitude.
+type Finding struct {
+	Inflation     float64    `json:"inflation,omitzero"`
+	Floor         [2]float64 `json:"floor,omitzero"`
+	HeldM2        float64    `json:"held_m2,omitzero"`
+	SharpestFixM2 float64    `json:"sharpest_fix_m2,omitzero"`
+	Unproven      bool       `json:"unproven,omitzero"`
+	Offsets       Offsets    `json:"offsets,omitzero"`
+	Unknown       Offsets    `json:"unknown,omitzero"`
+	Mast          [2]float64 `json:"mast,omitzero"`
+	MixedOffsets  Offsets    `json:"mixed_offsets,omitzero"`
+	MixedMast     [2]float64 `json:"mixed_mast,omitzero"`
+	MixedOwn      bool       `json:"mixed_own,omitzero"`
+}
+
+// Finding returns the record's. Its masts' longitudes are measured from some meridian. A number that JSON cannot hold voids it.
+func (r *Record) Finding(meridian float64) Finding {
+	place := func(m Mast) [2]float64 { return [2]float64{m.Lat, geo.WrapLon(m.Lon + meridian)} }
+	f := Finding{Inflation: r.Inflation, Floor: r.Floor, HeldM2: r.HeldM2, SharpestFixM2: r.SharpestFixM2, Unproven: r.Unproven}
+	if r.registered() {
+		f.Offsets, f.Unknown, f.Mast = r.Offsets, r.Unknown, place(r.Mast)
+	}
+	if r.IsMixed() {
+		f.MixedOffsets, f.MixedMast, f.MixedOwn = r.Mixture.Offsets, place(r.Mixture.Mast), r.Mixture.Own
+	}
+	numbers := slices.Concat([]float64{f.Inflation, f.HeldM2, f.SharpestFixM2}, f.Floor[:], f.Offsets[:], f.Unknown[:], f.MixedOffsets[:])
+	if slices.ContainsFunc(numbers, func(x float64) bool { return math.IsNaN(x) || math.IsInf(x, 0) }) {
+		return Finding{}
+	}
+	return f
+}
+
+// TakeUp corrects a site by a finding, until there is new evidence.
+func (r *Record) TakeUp(f *Finding, meridian float64) {
+	mast := func(place [2]float64) Mast { return Mast{place[0], geo.WrapLon(place[1] - meridian)} }
+	r.Inflation, r.Floor, r.HeldM2, r.SharpestFixM2, r.Unproven = f.Inflation, f.Floor, f.HeldM2, f.SharpestFixM2, f.Unproven
+	if r.Offsets, r.Unknown = f.Offsets, f.Unknown; r.registered() {
+		r.Mast = mast(f.Mast)
+	}
+	if f.MixedOffsets != (Offsets{}) {
+		r.Mixture = Mixture{Offsets: f.MixedOffsets, Mast: mast(f.MixedMast), Own: f.MixedOwn, LeftS: mixtureLastsS}
+	}
+}
