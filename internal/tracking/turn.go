@@ -53,3 +53,18 @@ func (c *latest) widen(e *estimate, t *strand, timeMs int64) {
 	added.Predict(seconds, gaussian.Acceleration(gaussian.Round(anyWay*change2).Plus(1, gaussian.Outer(east, north))))
 	e.cov.AddScaled(share/seconds, &added)
 }
+
+// widenForWeaving adds to an estimate of some age the turns that a vessel which weaves goes on making. Its newest velocity is then
+// far from its mean one, and the white acceleration that would take it so far in the time that the mean spans is added.
+func (v *vessel) widenForWeaving(e *estimate, ageMs int64) {
+	const noise, spanS = 4, 16
+	if ageMs <= 0 || v.precision == 0 || v.latest.variance == 0 {
+		return
+	}
+	swing := gaussian.Vector{E: v.latest.ve - v.meanVe, N: v.latest.vn - v.meanVn}
+	if excess := swing.LengthM2() - float64(noise*v.latest.variance); excess > 0 {
+		var added gaussian.Matrix
+		added.Predict(float64(ageMs)/1000, gaussian.Acceleration(gaussian.Round(excess/spanS)))
+		e.cov.AddScaled(1, &added)
+	}
+}
