@@ -149,6 +149,35 @@ func TestNewRulesRaiseTheSameAlertsHoweverFarBackTheyReplay(t *testing.T) {
 	}
 }
 
+// Site a states a sigma of 10 m, and its tracks swing by 60 m every few seconds.
+func TestNewRulesDoNotTrustASiteThatWasFoundWrong(t *testing.T) {
+	var entries []logEntry
+	for second := range 70 {
+		now := float64(second)
+		scan := &api.Scan{Site: "a", TimeMs: milliseconds(now)}
+		for k := range 8 {
+			scan.Tracks = append(scan.Tracks, parseReport(fmt.Sprintf("%d,e=%d,n=%d,ve=4", k, -5000+60*((second+k)/5%2), 900*k), now))
+		}
+		if second < 45 || second > 62 {
+			entries = append(entries, logEntry{milliseconds(now), sector.Record{Scan: scan}})
+		}
+		entries = append(entries, logEntry{stampMs: milliseconds(now + 0.5)})
+	}
+	old := replay(sector.New(halvedCoast(), 0), entries, 0)
+	_, cuts := takeOver(entries, 60, cutAt(old, 44, sector.FinalRevision).Handover())
+	first := cutAt(cuts, 63, 0)
+	if len(idsOf(first)) != 8 {
+		t.Fatalf("the ids are %v", idsOf(first))
+	}
+	for _, tile := range first.Tiles {
+		for _, track := range tile.Tracks() {
+			if track.Cov[0] < 30*30 {
+				t.Errorf("in the first second under new rules, a track is %+v", track)
+			}
+		}
+	}
+}
+
 // The file stands for every program that has been released. It must never be written again.
 func TestTheFirstFormOfHandoverIsStillRead(t *testing.T) {
 	var packed bytes.Buffer

@@ -26,6 +26,12 @@ func (l *leap) back() gaussian.Vector {
 	return gaussian.Vector{E: -float64(l.wayM[0]), N: -float64(l.wayM[1])}
 }
 
+// reachM returns how far from the end of the way back the vessel may be, since a leap's first steps may have been within bounds.
+func (l *leap) reachM() float64 {
+	const uncounted = 0.25
+	return leapM + float64(uncounted*math.Sqrt(length2(l.wayM)))
+}
+
 // noteLeap adds a step to a broadcast's leap, if that step leaves its slip beyond all bounds.
 func (t *strand) noteLeap(to *Reading, step [2]float64, seconds float64) {
 	const sigmas = 2
@@ -89,6 +95,20 @@ func (q *inquiry) followLeap(g int32, sites siteList) {
 	}
 }
 
+// lendLeaps passes a guest's leap to a host that bears its MMSI, unless the host is about where it leapt from.
+func lendLeaps(vessels []vessel, s *scene.Scene) {
+	for g := range vessels {
+		v, group := &vessels[g], &s.Groups[g]
+		if v.host == none || !v.leap.isPlain() || vessels[v.host].mmsi != group.MMSI || vessels[v.host].leap.isPlain() {
+			continue
+		}
+		way := s.Groups[v.host].From(&group.Point, group.Scale).Plus(-1, v.leap.back())
+		if reachM := v.leap.reachM(); way.LengthM2() > reachM*reachM {
+			vessels[v.host].leap = leap{[2]float32{float32(way.E), float32(way.N)}, v.leap.afterMs}
+		}
+	}
+}
+
 // isSettled reports whether radars have long seen a vessel where its broadcast has leapt to, and see none where it would have been.
 // The first alone is not enough: in a lane, a false fix often lies on another vessel's echo.
 func (q *inquiry) isSettled(g int32) bool {
@@ -96,8 +116,7 @@ func (q *inquiry) isSettled(g int32) bool {
 	if v.sightings == 0 || v.firmnessWith(group) < 2*firmBond || v.echo != none {
 		return false
 	}
-	const uncounted = 0.25 // of a leap, since its first steps may have been within bounds
-	former, reachM := group.Point, leapM+float64(uncounted*math.Sqrt(length2(v.leap.wayM)))
+	former, reachM := group.Point, v.leap.reachM()
 	former.Move(v.leap.back(), group.Scale)
 	for h := range q.Around(&former, group.Scale, reachM, reachM) {
 		other := &q.Groups[h]
@@ -109,12 +128,16 @@ func (q *inquiry) isSettled(g int32) bool {
 }
 
 // hasLeapt reports whether a vessel may as well be where its broadcast leapt from. If its MMSI is still heard elsewhere, a receiver may
-// have taken a namesake for it. So then it must be unseen, and near enough.
+// have taken a namesake for it. So then it must be near, or else unseen and not very far.
 func (v *vessel) hasLeapt() bool {
 	if !v.leap.isPlain() || v.inDistress() {
 		return false
 	}
-	return !v.conflict || v.sightings == 0 && length2(v.leap.wayM) < doubtedWithinM*doubtedWithinM
+	withinM := float64(hiddenWithinM)
+	if v.sightings == 0 {
+		withinM = doubtedWithinM
+	}
+	return !v.conflict || length2(v.leap.wayM) < withinM*withinM
 }
 
 // otherPlaces returns what is added to a vessel's covariance for the other places where it may be.

@@ -136,10 +136,11 @@ func hasDrifted(vessels []vessel, s *scene.Scene, g int32) bool {
 		return false
 	}
 	d := group.From(&parent.Point, group.Scale)
-	if v.leap.isPlain() && d.Plus(1, v.leap.back()).LengthM2() > d.LengthM2() {
-		return false // it only passed over that vessel, after it had leapt from its own
+	leaptFromAnother := v.leap.isPlain() && d.Plus(1, v.leap.back()).LengthM2() > d.LengthM2()
+	if leaptFromAnother || group.MMSI != 0 && v.partsFrom(&vessels[v.parent].course) {
+		return false // it is a false fix that only passed over that vessel
 	}
-	return d.LengthM2() < jumpM*jumpM && moveAlike(d, &group.Cov, &parent.Cov) && !v.partsFrom(&vessels[v.parent].course)
+	return d.LengthM2() < jumpM*jumpM && moveAlike(d, &group.Cov, &parent.Cov)
 }
 
 // doubled returns the vessel that a group without a broadcast is only a second track of, or none.

@@ -79,7 +79,6 @@ func TestAnOldFixThatALoopCarriesOnIsNoGrossError(t *testing.T) {
 // On each seed a spoofed broadcast sails 600 m from its ship, where six radars see nothing. The few gross errors that are
 // allowed are for the seconds in which it lies on another vessel's echo.
 func TestAnOldBondDoesNotVouchForAnUnseenBroadcast(t *testing.T) {
-	known.Bug(t, "T-5")
 	holdToPromiseFive(t, "extends: attack-all\n", 14, 8001, 8003)
 }
 
