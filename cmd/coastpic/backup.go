@@ -1,12 +1,18 @@
 package main
 
 import (
+	"cmp"
 	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"time"
 
 	"github.com/spf13/cobra"
 
 	"coastpic/internal/cluster/archive"
 	"coastpic/internal/cluster/credential"
+	"coastpic/internal/cluster/node"
 )
 
 func init() {
@@ -24,7 +30,8 @@ func init() {
 				sources = append(sources, archive.In(dir))
 			}
 			err := copyHistory(cmd, func(progress func()) (archive.Copied, error) {
-				return archive.Backup(cmd.Context(), sources, archive.In(to), progress)
+				copied, err := archive.Backup(cmd.Context(), sources, archive.In(to), progress)
+				return copied, cmp.Or(err, checkFresh(copied, dirs))
 			})
 			return errors.Join(err, copyCredentials(cmd, dirs, to))
 		},
@@ -35,11 +42,29 @@ func init() {
 	root.AddCommand(cmd)
 }
 
+// checkFresh fails a backup that ends long before the nodes last wrote to their logs: then history is not being written.
+func checkFresh(copied archive.Copied, dirs []string) error {
+	const mostBehind = 5 * time.Minute
+	for _, dir := range dirs {
+		files, _ := filepath.Glob(filepath.Join(node.Config{DataDir: dir}.LogDir(), "store", "*.log")) // a backup has none
+		for _, file := range files {
+			if info, err := os.Stat(file); err == nil && copied.ReachesMs > 0 && info.ModTime().Sub(time.UnixMilli(copied.ReachesMs)) > mostBehind {
+				return fmt.Errorf("the node of %s has run until %s, long after the copy ends: see coastpic status, and back up every node into the same place",
+					dir, info.ModTime().UTC().Format(time.RFC3339))
+			}
+		}
+	}
+	return nil
+}
+
 func copyHistory(cmd *cobra.Command, run func(progress func()) (archive.Copied, error)) error {
 	bar := newProgressBar("copying", 0)
 	copied, err := run(func() { _ = bar.Add(1) })
 	bar.Finish()
 	cmd.Printf("copied %d stretches (%.1f MB); %d were there already\n", copied.New, float64(copied.Bytes)/1e6, copied.Present)
+	if copied.ReachesMs > 0 {
+		cmd.Printf("the copy reaches %s\n", time.UnixMilli(copied.ReachesMs).UTC().Format(time.RFC3339))
+	}
 	return err
 }
 

@@ -66,9 +66,10 @@ type Config struct {
 
 	Node       string
 	Bus        *nats.Conn
-	Peers      func() []string          // the other nodes that may hold history
-	Replicas   func(index int) []string // the nodes whose majority must hold what is trimmed
-	Recovering func(index int) bool     // some replica has yet to read the log up to the present; optional
+	Cluster    func() (id string, known bool) // optional: history is shared only within one cluster
+	Peers      func() []string                // the other nodes that may hold history
+	Replicas   func(index int) []string       // the nodes whose majority must hold what is trimmed
+	Recovering func(index int) bool           // some replica has yet to read the log up to the present; optional
 	// HasTurn shares out some work among the replicas, by its number. Turn 0 is to write the stretches. It is optional.
 	HasTurn func(index, turn int) bool
 }
@@ -115,8 +116,9 @@ type Archive struct {
 	computedMs  atomic.Int64                // when the newest cut that it has computed was due
 	firstMs     atomic.Int64                // the first stamp that it added
 	lastRestart atomic.Pointer[table.Entry] // the newest change to this program's rules that it has seen
-	recoveredMs atomic.Int64                // the stretch from which it last recovered
-	refilledMs  atomic.Int64                // the stretch up to which none is known to be missing
+	mostApplied atomic.Uint64               // applied, but a recovery does not take it back
+	wholeBefore atomic.Uint64               // the sequence before which this disk has all that there is to have; 0 while that is in doubt
+	finals      finals
 	unsealed    unsealed
 	expiry      expiry
 	health      health
@@ -126,6 +128,7 @@ type Archive struct {
 	rescuing sync.Mutex
 
 	recovering  sync.RWMutex // read-locked during a recovery
+	pruning     sync.Mutex
 	repairing   sync.Mutex
 	recomputing singleflight.Group // by wanted cut
 }
@@ -138,6 +141,9 @@ func Open(config Config) *History {
 	config.Retention = cmp.Or(config.Retention, DefaultRetention)
 	if config.Peers == nil {
 		config.Peers = func() []string { return nil }
+	}
+	if config.Cluster == nil {
+		config.Cluster = func() (string, bool) { return "", true }
 	}
 	if config.HasTurn == nil {
 		config.HasTurn = func(_, _ int) bool { return true }

@@ -1,82 +1,250 @@
 package archive
 
 import (
+	"cmp"
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
-	"io/fs"
 	"os"
 	"path/filepath"
 	"slices"
+	"time"
 
 	"coastpic/internal/cluster/archive/shelf"
 )
 
 // A backup is a history directory like any node's. Stretches never change, so it can be taken
-// from a running node, and a later one copies only what is new.
+// from a running node, and a later one copies only what is new. It holds one chain for each sector.
 
-// restoredFile, in a restored history, says at which sequence each sector's new log must begin.
-const restoredFile = "restored.json"
+// ErrIncomplete says that all was copied that could be, and that the copy is not whole.
+var ErrIncomplete = errors.New("the copy is not whole")
+
+var errOtherHistory = errors.New("it does not continue the history that is there, as after an admit, a new beginning or a restore " +
+	"from elsewhere: back this cluster up into a new directory")
+
+const (
+	// recheckedBytes of a sector's backup are read through at each run, from where the last run stopped.
+	recheckedBytes = 512 << 20
+	recheckedFile  = "rechecked"
+
+	mostFlawsNamed = 10 // of one sector
+)
 
 // Copied counts the stretches that a backup or a restore has dealt with.
 type Copied struct {
 	New, Present int
 	Bytes        int64 // of the new ones
+	ReachesMs    int64 // the copy has every sector up to then; 0 if it is empty
 }
 
-// Backup copies each stretch that the target lacks from the first source that has it whole.
-// It goes on past a stretch that no source has whole, and reports it in the end.
+// Backup copies each stretch that the target lacks from the first source that has it whole. It goes on past
+// one that is damaged, missing or of another history, and then fails with ErrIncomplete.
 func Backup(ctx context.Context, sources []string, target string, progress func()) (copied Copied, err error) {
 	sectors, err := sectorsIn(sources)
 	if err != nil {
 		return copied, err
 	}
-	var problems []error
+	var backups []*sectorBackup
 	for _, id := range sectors {
-		to := shelf.At(filepath.Join(target, id))
-		var from []*shelf.Shelf
-		var starts []int64
+		b := &sectorBackup{Copied: &copied, id: id, dir: filepath.Join(target, id), refused: map[int64]bool{}}
+		b.to, backups = shelf.At(b.dir), append(backups, b)
 		for _, source := range sources {
-			from = append(from, shelf.At(filepath.Join(source, id)))
-			starts = slices.AppendSeq(starts, from[len(from)-1].From(0))
+			b.from = append(b.from, shelf.At(filepath.Join(source, id)))
 		}
-		slices.Sort(starts)
-		for _, startMs := range slices.Compact(starts) {
-			if err := ctx.Err(); err != nil {
-				return copied, err
-			}
-			problems = append(problems, copied.copyStretch(id, startMs, from, to))
-			progress()
+		if err := b.copy(ctx, progress); err != nil {
+			return copied, fmt.Errorf("copying the history of %s: %w", id, err)
 		}
 	}
-	return copied, errors.Join(append(problems, copyShape(sources, target), copyForks(sources, target))...)
+	if err := errors.Join(copyShape(sources, target), copyForks(sources, target)); err != nil {
+		return copied, err
+	}
+	return copied, checkChains(backups, target)
 }
 
-func (c *Copied) copyStretch(sector string, startMs int64, from []*shelf.Shelf, to *shelf.Shelf) (err error) {
-	if to.Has(startMs) {
-		c.Present++
+// sectorBackup is one run's work on one sector.
+type sectorBackup struct {
+	*Copied
+	id, dir string
+	from    []*shelf.Shelf
+	to      *shelf.Shelf
+
+	refused map[int64]bool // the starts of another history's stretches
+	flaws   []error
+}
+
+func (b *sectorBackup) copy(ctx context.Context, progress func()) error {
+	var starts []int64
+	for _, source := range b.from {
+		listed, err := source.List()
+		if err != nil {
+			return err
+		}
+		starts = append(starts, listed...)
+	}
+	damaged, err := b.recheck()
+	if err != nil {
+		return err
+	}
+	for _, startMs := range slices.Compact(slices.Sorted(slices.Values(append(starts, damaged...)))) {
+		err := cmp.Or(ctx.Err(), b.copyStretch(startMs, slices.Contains(damaged, startMs)))
+		if errors.Is(err, shelf.ErrDamaged) || errors.Is(err, errOtherHistory) {
+			b.flaws = append(b.flaws, fmt.Errorf("stretch %d of %s was not copied: %w", startMs, b.id, err))
+		} else if err != nil {
+			return err
+		}
+		progress()
+	}
+	return nil
+}
+
+// recheck returns the stretches that it finds damaged in the backup itself, while a node may still have them.
+func (b *sectorBackup) recheck() (damaged []int64, err error) {
+	starts, err := b.to.List()
+	if len(starts) == 0 {
+		return nil, err
+	}
+	var lastMs, bytes int64
+	text, _ := os.ReadFile(filepath.Join(b.dir, recheckedFile))
+	_, _ = fmt.Sscan(string(text), &lastMs) // otherwise it begins at the oldest
+	next, _ := slices.BinarySearch(starts, lastMs+1)
+	for _, lastMs = range slices.Concat(starts[next:], starts[:next]) {
+		seal, err := b.to.Seal(lastMs)
+		if err == nil {
+			bytes, err = bytes+seal.Bytes(), b.to.Check(seal)
+		}
+		if errors.Is(err, shelf.ErrDamaged) {
+			damaged = append(damaged, lastMs)
+		}
+		if bytes >= recheckedBytes {
+			break
+		}
+	}
+	return damaged, os.WriteFile(filepath.Join(b.dir, recheckedFile), fmt.Appendln(nil, lastMs), 0o600)
+}
+
+func (b *sectorBackup) copyStretch(startMs int64, damaged bool) (problem error) {
+	if kept, err := b.to.Seal(startMs); err == nil && b.to.HasFiles(kept) && !damaged {
+		b.Present++
+		for _, source := range b.from {
+			if seal, err := source.Seal(startMs); err == nil && !seal.SameRecords(kept) {
+				b.refused[startMs] = true
+				return errOtherHistory
+			}
+		}
 		return nil
 	}
-	for _, source := range from {
+	for _, source := range b.from {
+		if source.Lacks(startMs) {
+			continue
+		}
 		var bytes int64
-		err = to.Import(sector, startMs, func(file shelf.File, draft io.Writer) error {
-			original, err := os.Open(source.Path(startMs, file))
-			if err != nil {
-				return err
-			}
-			defer original.Close()
-			n, err := io.Copy(draft, original)
-			bytes += n
-			return err
-		})
-		if err == nil {
-			c.New, c.Bytes = c.New+1, c.Bytes+bytes
+		accept := func(seal *shelf.Seal) error {
+			bytes = seal.Bytes()
+			return b.checkContinues(source, seal)
+		}
+		problem = b.to.Import(b.id, startMs, accept, func(file shelf.File, to io.Writer) error { return source.Export(startMs, file, to) })
+		if problem == nil {
+			b.New, b.Bytes = b.New+1, b.Bytes+bytes
+			delete(b.refused, startMs)
 			return nil
 		}
 	}
-	return fmt.Errorf("stretch %d of %s was not copied: %w", startMs, sector, err)
+	if problem == nil && damaged {
+		return fmt.Errorf("the backup's copy is %w, and there is no other", shelf.ErrDamaged)
+	}
+	return problem // nil if it has just expired
+}
+
+// checkContinues holds a stretch against its neighbours in the backup.
+func (b *sectorBackup) checkContinues(source *shelf.Shelf, seal *shelf.Seal) error {
+	fits := !b.refused[seal.PreviousMs]
+	if same, err := b.to.Seal(seal.StartMs); err == nil {
+		fits = fits && same.SameRecords(seal)
+	}
+	if before := nearestSeal(b.to, b.to.BackFrom(seal.StartMs-1)); before != nil {
+		// Where neither has the stretches between, sequences can fit by chance. A restore gives a new id, but leaves no such gap.
+		apart := seal.PreviousMs > before.StartMs && firstOf(source.BackFrom(seal.StartMs-1)) == nil
+		fits = fits && seal.CanFollow(before) && (!apart || seal.Cluster == before.Cluster)
+	}
+	if after := nearestSeal(b.to, b.to.From(seal.StartMs+1)); after != nil {
+		fits = fits && after.CanFollow(seal)
+	}
+	if !fits {
+		b.refused[seal.StartMs] = true
+		return errOtherHistory
+	}
+	return nil
+}
+
+// checkChains looks for gaps once all is copied, since the chain of a divided sector's new half begins in the old.
+func checkChains(backups []*sectorBackup, target string) error {
+	shelves := map[string]*shelf.Shelf{}
+	for _, b := range backups {
+		shelves[b.id] = b.to
+	}
+	forks, _ := readForks(target) // without them, the gap shows
+	for _, fork := range forks {
+		if shelves[fork.To] != nil {
+			shelves[fork.To].Inherit(cmp.Or(shelves[fork.From], shelf.At(filepath.Join(target, fork.From))), fork.AtMs)
+		}
+	}
+	var flaws []error
+	for _, b := range backups {
+		if err := b.findGaps(); err != nil {
+			return fmt.Errorf("checking the copy of %s: %w", b.id, err)
+		}
+		if more := len(b.flaws) - mostFlawsNamed; more > 0 {
+			b.flaws = append(b.flaws[:mostFlawsNamed], fmt.Errorf("and %d more of %s", more, b.id))
+		}
+		flaws = append(flaws, b.flaws...)
+	}
+	if len(flaws) > 0 {
+		return fmt.Errorf("%w:\n%w", ErrIncomplete, errors.Join(flaws...))
+	}
+	return nil
+}
+
+// findGaps follows the copy's chain, and notes from when that should be whole. What had expired before it could be copied is no gap.
+func (b *sectorBackup) findGaps() error {
+	starts, err := b.to.List()
+	if len(starts) == 0 {
+		return err
+	}
+	wantedMs, beginsMs := b.wantedFromMs(), int64(0)
+	for _, startMs := range starts {
+		seal, err := b.to.Seal(startMs)
+		if err != nil || seal.PreviousMs == 0 {
+			continue // the recheck tells of damage
+		}
+		if _, kept := slices.BinarySearch(starts, seal.PreviousMs); kept {
+			continue
+		}
+		if seal.PreviousMs < wantedMs {
+			beginsMs = startMs
+			continue
+		}
+		b.flaws = append(b.flaws, fmt.Errorf("%s lacks the history just before %s: a node that is still copying it, or has lost it, says so in coastpic status",
+			b.id, time.UnixMilli(startMs).UTC().Format(time.RFC3339)))
+	}
+	endMs := starts[len(starts)-1] + stretchMs
+	b.ReachesMs = min(cmp.Or(b.ReachesMs, endMs), endMs)
+	return b.to.Begin(beginsMs)
+}
+
+// wantedFromMs is where the sector's history begins. If no source has noted that, it is at their oldest stretch.
+func (b *sectorBackup) wantedFromMs() int64 {
+	var notedMs, oldestMs []int64
+	for _, source := range b.from {
+		if ms, noted := source.Beginning(); noted {
+			notedMs = append(notedMs, ms)
+		}
+		oldestMs = append(oldestMs, firstOf(source.From(0))...)
+	}
+	if len(notedMs) > 0 {
+		return slices.Max(notedMs)
+	}
+	return slices.Min(append(oldestMs, endOfTime))
 }
 
 func sectorsIn(dirs []string) (sectors []string, err error) {
@@ -93,60 +261,4 @@ func sectorsIn(dirs []string) (sectors []string, err error) {
 	}
 	slices.Sort(sectors)
 	return slices.Compact(sectors), nil
-}
-
-// Restore copies a backup into the history of a node that has no log yet, and notes where each
-// sector's log must go on. Every node of the new cluster must be restored from the same backup.
-func Restore(ctx context.Context, backup, target string, progress func()) (Copied, error) {
-	copied, err := Backup(ctx, []string{backup}, target, progress)
-	if err != nil {
-		return copied, err
-	}
-	if copied.New+copied.Present == 0 {
-		return copied, fmt.Errorf("%s holds no history: give the directory that coastpic backup wrote", backup)
-	}
-	sectors, err := sectorsIn([]string{target})
-	if err != nil {
-		return copied, err
-	}
-	firsts := map[string]uint64{}
-	for _, id := range sectors {
-		restored := shelf.At(filepath.Join(target, id))
-		for _, startMs := range firstOf(restored.BackFrom(endOfTime)) {
-			seal, err := restored.Seal(startMs)
-			if err != nil {
-				return copied, err
-			}
-			firsts[id] = seal.LastSequence + 1
-		}
-	}
-	text, err := json.Marshal(firsts)
-	if err != nil {
-		return copied, err
-	}
-	return copied, writeSynced(filepath.Join(target, restoredFile), text)
-}
-
-func writeSynced(path string, content []byte) error {
-	file, err := os.Create(path)
-	if err != nil {
-		return err
-	}
-	_, err = file.Write(content)
-	return errors.Join(err, file.Sync(), file.Close())
-}
-
-// FirstSequences returns, for a restored history, where each sector's log begins if it is new.
-func FirstSequences(dir string) (firsts map[string]uint64, err error) {
-	text, err := os.ReadFile(filepath.Join(dir, restoredFile))
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil, nil
-	}
-	if err == nil {
-		err = json.Unmarshal(text, &firsts)
-	}
-	if err != nil {
-		return nil, fmt.Errorf("%s in %s: %w: run coastpic restore again", restoredFile, dir, err)
-	}
-	return firsts, nil
 }

@@ -95,13 +95,12 @@ func (w *writer) adopt(ctx context.Context, stampMs int64) {
 	if w.open != nil {
 		startMs = w.open.seal.StartMs
 	}
-	if !w.shelf.Has(startMs) {
-		if holders, _ := w.holders(ctx, startMs); len(holders) == 0 || w.fetch(ctx, startMs) != nil {
-			return
-		}
+	seal, err := w.peek(ctx, startMs)
+	if err != nil || w.pollSeal(ctx, seal) != upheld || !w.shelf.Has(startMs) && w.fetch(ctx, startMs) != nil {
+		return
 	}
-	seal, err := w.shelf.Seal(startMs)
-	if err != nil || seal.FirstSequence != w.previous.LastSequence+1 {
+	seal, err = w.shelf.Seal(startMs)
+	if err != nil || seal.FirstSequence != w.previous.LastSequence+1 || !seal.CanFollow(&w.previous) {
 		return
 	}
 	_, _ = w.ledger(ctx, seal)          // without it, a restart only takes longer

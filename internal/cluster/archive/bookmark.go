@@ -15,7 +15,6 @@ import (
 	"coastpic/internal/cluster/archive/shelf"
 	"coastpic/internal/cluster/archive/shown"
 	"coastpic/internal/cluster/deadline"
-	"coastpic/internal/cluster/log"
 	"coastpic/internal/sector"
 )
 
@@ -185,8 +184,11 @@ func (a *Archive) readBookmark(ctx context.Context, node string, fits func(*shel
 	if err != nil {
 		return nil, nil, err
 	}
-	if b.Rules != a.rules || !fits(b) || !a.hasLogged(ctx, b.Sequence, b.StampMs) {
+	if stampMs, _ := a.stampOf(ctx, b.Sequence, searchTimeout); b.Rules != a.rules || !fits(b) || stampMs != b.StampMs {
 		return nil, nil, errors.New("it no longer fits, or is of another log")
+	}
+	if a.poll(ctx, b.Rules, lastFinal(b.Digests), 0) != upheld {
+		return nil, nil, errDisputed
 	}
 	var pictures []*shown.Picture
 	var reading errgroup.Group
@@ -208,17 +210,6 @@ func (a *Archive) bookmarkOf(ctx context.Context, node string) ([]byte, error) {
 	var content bytes.Buffer
 	err := a.download(ctx, node, request{Ask: askChunk, File: shelf.BookmarkFile}, &content)
 	return content.Bytes(), err
-}
-
-// hasLogged reports whether this node's log has a record with some stamp, or soon gets it.
-func (a *Archive) hasLogged(ctx context.Context, sequence uint64, stampMs int64) (has bool) {
-	ctx, cancel := context.WithTimeout(ctx, searchTimeout)
-	defer cancel()
-	_ = a.config.Log.Follow(ctx, a.id, sequence, func(entry log.Entry) error {
-		has = entry.StampMs == stampMs
-		return errEnough
-	})
-	return has
 }
 
 // proofsOf returns a bookmark's, in the order of their cuts.

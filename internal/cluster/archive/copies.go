@@ -2,39 +2,98 @@ package archive
 
 import (
 	"context"
-	"encoding/json"
+	"errors"
 	"fmt"
+	"io"
 	"slices"
+
+	"coastpic/internal/cluster/archive/shelf"
 )
 
-// CopiedTo returns nil if each of some nodes has as many of the sector's kept stretches as any node
-// has. A sector must not leave one replica before the others can do without it.
-func (a *Archive) CopiedTo(ctx context.Context, nodes []string) error {
-	nowMs := a.config.Log.NowMs()
-	// What is newer is still in the log.
-	question := request{Ask: askCount, FromMs: nowMs - a.config.Retention.Milliseconds(), Ms: nowMs - logKeepsMs - stretchMs}
-	everyone := slices.Compact(slices.Sorted(slices.Values(slices.Concat(nodes, a.config.Peers(), []string{a.config.Node}))))
-	counts, most := map[string]int{}, 0
-	for node, answer := range a.askAll(ctx, everyone, question, workTimeout) {
-		var count int
-		if json.Unmarshal(answer, &count) == nil {
-			counts[node], most = count, max(most, count)
-		}
-	}
-	for _, node := range nodes {
-		if count, answered := counts[node]; !answered || count < most {
-			return fmt.Errorf("%s has shown %d of the %d stretches of %s's history", node, count, most, a.id)
-		}
-	}
-	return nil
+// errNoCopy says that every peer has been heard, and that none has a stretch whole. Any other failure leaves that unknown.
+var errNoCopy = errors.New("no peer has a whole copy")
+
+func nobodyHas(err error) bool { return errors.Is(err, errNoCopy) }
+
+// sealStartBytes is far more than the two lines with which a seal file begins.
+const sealStartBytes = 128 << 10
+
+// offer is a node's answer when it is asked for a stretch's seal.
+type offer struct {
+	node string
+	seal *shelf.Seal // nil if there is an error
+	err  error
 }
 
-func (a *Archive) count(fromMs, toMs int64) (count int) {
-	for startMs := range a.shelf.From(fromMs) {
-		if startMs > toMs {
-			break
+// offersOf lists first the nodes whose pictures most others agree with, and last those that gave no seal.
+func (a *Archive) offersOf(ctx context.Context, nodes []string, startMs int64) (offers []offer) {
+	question := request{Ask: askChunk, Ms: startMs, File: shelf.SealFile, Bytes: sealStartBytes}
+	for reply := range a.replies(ctx, nodes, question, searchTimeout) {
+		o := offer{node: reply.node, err: reply.err}
+		if o.err == nil {
+			o.seal, o.err = shelf.ParseSeal(o.node, startMs, reply.data)
 		}
-		count++
+		offers = append(offers, o)
 	}
-	return count
+	support := map[string]int{}
+	for _, o := range offers {
+		for _, other := range offers {
+			if o.seal != nil && other.seal != nil && !o.seal.Disputes(other.seal) {
+				support[o.node]++
+			}
+		}
+	}
+	slices.SortStableFunc(offers, func(x, y offer) int { return support[y.node] - support[x.node] })
+	return offers
+}
+
+// fromPeers calls take for one offer after another, until that succeeds.
+func (a *Archive) fromPeers(ctx context.Context, startMs int64, take func(offer) error) error {
+	var problems []error
+	outcome := errNoCopy
+	for _, o := range a.offersOf(ctx, a.config.Peers(), startMs) {
+		err := take(o)
+		if err == nil {
+			return nil
+		}
+		if !errors.Is(err, errLacks) && !errors.Is(err, shelf.ErrDamaged) && !errors.Is(err, errStray) {
+			outcome = errMissing
+		}
+		problems = append(problems, err)
+	}
+	return errors.Join(append([]error{outcome}, problems...)...)
+}
+
+// fetch replaces a stretch with a peer's copy. A peer that was silent gets a second chance, and longer.
+func (a *Archive) fetch(ctx context.Context, startMs int64) error {
+	if err := a.checkRoom(); err != nil {
+		return err
+	}
+	return a.fromPeers(ctx, startMs, func(o offer) error {
+		if errors.Is(o.err, errLacks) {
+			return o.err
+		}
+		accept := func(seal *shelf.Seal) error { return a.checkOffer(ctx, seal) }
+		return a.shelf.Import(a.authorOf(startMs), startMs, accept, func(file shelf.File, to io.Writer) error {
+			return a.download(ctx, o.node, request{Ask: askChunk, Ms: startMs, File: file}, to)
+		})
+	})
+}
+
+// peek is seal without the copying of a stretch that this node lacks, which a replica that is starting leaves to the refill.
+func (a *Archive) peek(ctx context.Context, startMs int64) (*shelf.Seal, error) {
+	seal, err := a.shelf.Seal(startMs)
+	if err == nil {
+		return seal, nil
+	}
+	peersErr := a.fromPeers(ctx, startMs, func(o offer) error {
+		if seal = o.seal; o.err != nil {
+			return o.err
+		}
+		return a.checkOffer(ctx, seal)
+	})
+	if peersErr != nil {
+		return nil, fmt.Errorf("%w; %w", err, peersErr)
+	}
+	return seal, nil
 }

@@ -29,9 +29,10 @@ const logBatchBytes = 2 << 20
 // Entries from the log have no verdicts.
 type entries struct {
 	*Archive
-	next      uint64 // the sequence that is due
-	skipMs    int64  // entries are passed over until a stamp reaches this
-	stretchMs int64  // the start of the last stretch that was opened
+	next      uint64      // the sequence that is due
+	skipMs    int64       // entries are passed over until a stamp reaches this
+	stretchMs int64       // the start of the last stretch that was opened
+	opened    *shelf.Seal // and its seal, once one has been
 	file      *table.Reader
 	group     int // the next one of file
 	waiting   []table.Entry
@@ -54,7 +55,7 @@ func (a *Archive) entriesFrom(ctx context.Context, clockMs int64) (*entries, err
 	switch {
 	case seal == nil:
 	case seal.ClockMs < clockMs:
-		e.next, e.stretchMs = seal.LastSequence+1, seal.StartMs
+		e.next, e.stretchMs, e.opened = seal.LastSequence+1, seal.StartMs, seal
 	default:
 		e.next, e.stretchMs = seal.FirstSequence, seal.StartMs-stretchMs
 	}
@@ -104,27 +105,44 @@ func (e *entries) refill(ctx context.Context) (err error) {
 }
 
 func (e *entries) openStretch(ctx context.Context) error {
-	seal, err := e.atOrAfter(ctx, e.stretchMs+stretchMs)
+	found, _, err := e.findFrom(ctx, e.stretchMs+stretchMs)
 	if err != nil {
 		return err
 	}
+	seal := found.seal
 	if seal == nil && e.acceptLoss(ctx) {
 		return nil
 	}
 	if seal != nil && seal.FirstSequence > e.next && seal.AfterLoss && seal.PreviousMs == e.stretchMs && e.only == nil {
 		e.passedLoss = true
-	} else if seal == nil || seal.FirstSequence > e.next && !e.mayPassGap(seal) {
+	} else if seal == nil || seal.FirstSequence > e.next && !e.mayPassGap(e.stretchMs+stretchMs, found) {
 		return fmt.Errorf("record %d of sector %s: %w", e.next, e.id, errMissing)
 	}
-	e.next = max(e.next, seal.FirstSequence)
-	e.stretchMs, e.group = seal.StartMs, 0
-	if e.only != nil && !e.only.Meets(seal.Times) {
-		seal = e.lastUnwanted(seal)
-		e.next, e.stretchMs, e.clockMs = max(e.next, seal.LastSequence+1), seal.StartMs, max(e.clockMs, seal.ClockMs)
-		return nil
+	if e.opened != nil && !seal.CanFollow(e.opened) {
+		return fmt.Errorf("stretch %d of %s: %w", e.opened.StartMs, e.id, errStray)
 	}
-	e.file, err = e.openTable(ctx, seal.StartMs)
-	return err
+	e.next, e.group = max(e.next, seal.FirstSequence), 0
+	if e.only != nil && !seal.MayHold(*e.only) {
+		seal = e.lastUnwanted(seal)
+		e.next, e.clockMs = max(e.next, seal.LastSequence+1), max(e.clockMs, seal.ClockMs)
+	} else if e.file, err = e.openTable(ctx, seal.StartMs); err != nil {
+		return err
+	}
+	if e.stretchMs, e.opened = seal.StartMs, seal; e.standingOf(ctx, seal) == contradicted {
+		return fmt.Errorf("stretch %d of %s: %w", seal.StartMs, e.id, errStray)
+	}
+	return nil
+}
+
+// findFrom finds the next stretch. An export passes over those whose seals nobody has whole, the first of which starts at lostMs.
+func (e *entries) findFrom(ctx context.Context, ms int64) (found finding, lostMs int64, err error) {
+	for allHeard := true; ; ms, allHeard = found.startMs+stretchMs, found.allHeard {
+		found, err = e.find(ctx, ms, shelf.Forward, e.seal)
+		if found.allHeard = found.allHeard && allHeard; e.only == nil || !nobodyHas(err) {
+			return found, lostMs, err
+		}
+		lostMs = cmp.Or(lostMs, found.startMs)
+	}
 }
 
 // acceptLoss goes on from the start of the log if every node says that it has no file of the records
@@ -137,25 +155,30 @@ func (e *entries) acceptLoss(ctx context.Context) bool {
 		return false
 	}
 	first, _, err := e.config.Log.Span(e.id)
-	after := request{Ask: askAtOrAfter, Ms: e.stretchMs + 1}
-	if err != nil || first <= e.next || !e.allLack(ctx, after) || firstOf(e.shelf.From(after.Ms)) != nil {
+	if err != nil || first <= e.next || !e.nobodyLists(ctx, e.stretchMs+1, shelf.Forward) {
 		return false
 	}
 	e.next, e.passedLoss = first, true
 	return true
 }
 
-// mayPassGap reports whether the missing stretches before one are too far from the wanted times to
-// hold any report of them that counts. One loss must not put an end to all exports.
-func (e *entries) mayPassGap(after *shelf.Seal) bool {
-	gap := shelf.Times{MinMs: e.stretchMs + stretchMs - sector.LateAfterMs, MaxMs: after.StartMs + sector.FutureMs}
-	return e.only != nil && !e.only.Meets(gap)
+// mayPassGap reports whether an export can do without the stretches from a time up to one that it has found. One loss must
+// not put an end to all exports. But they may hold late reports of any time, so they must be known to be lost.
+func (e *entries) mayPassGap(fromMs int64, after finding) bool {
+	if e.only == nil {
+		return false
+	}
+	if !after.seal.AfterLoss && after.seal.PreviousMs < e.wantedFromMs() {
+		return true // they have expired
+	}
+	counting := shelf.Times{MinMs: fromMs - sector.LateAfterMs, MaxMs: after.startMs + sector.FutureMs}
+	return (after.allHeard || after.seal.AfterLoss) && !e.only.Meets(counting)
 }
 
 // lastUnwanted returns the last stretch of a stretch's hour if none from it to there is wanted.
 func (e *entries) lastUnwanted(seal *shelf.Seal) *shelf.Seal {
 	for _, startMs := range firstOf(e.shelf.BackFrom(shelf.EndOfHour(seal.StartMs))) {
-		if last, err := e.shelf.Seal(startMs); err == nil && startMs > seal.StartMs && !e.only.Meets(last.HourTimes) {
+		if last, err := e.shelf.Seal(startMs); err == nil && startMs > seal.StartMs && !last.HourMayHold(*e.only) {
 			return last
 		}
 	}

@@ -113,5 +113,5 @@ func (a *Archive) keptFromMs() int64 { return a.expiry.keptFromMs.Load() }
 // wantedFromMs is the time from which a stretch that cannot be found is missing, and not merely gone.
 func (a *Archive) wantedFromMs() int64 {
 	beginsMs, _ := a.shelf.Beginning()
-	return max(beginsMs, a.keptFromMs())
+	return max(beginsMs, a.keptFromMs()+stretchMs) // the one before may expire at any moment
 }

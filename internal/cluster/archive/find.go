@@ -1,12 +1,12 @@
 package archive
 
 import (
-	"bytes"
+	"cmp"
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"iter"
-	"slices"
 
 	"coastpic/internal/cluster/archive/shelf"
 )
@@ -14,35 +14,95 @@ import (
 // Any file may be missing here, so whatever needs a stretch gets it through these functions, which
 // turn to the peers where the disk cannot be shown to have the answer.
 
-// atOrBefore returns the newest stretch that starts by a time, or nil if there is none.
-func (a *Archive) atOrBefore(ctx context.Context, ms int64) (*shelf.Seal, error) {
-	starts := firstOf(a.shelf.BackFrom(ms))
-	if !slices.Contains(starts, stretchOf(ms)) {
-		starts = append(starts, a.askForStarts(ctx, request{Ask: askAtOrBefore, Ms: ms})...)
-	}
-	if len(starts) == 0 {
-		return nil, nil
-	}
-	return a.seal(ctx, slices.Max(starts))
+// finding is the outcome of a search. Without a seal, and if all were heard, there is no such stretch on any node.
+type finding struct {
+	startMs  int64 // set too if the stretch is listed, and cannot be read
+	seal     *shelf.Seal
+	allHeard bool // otherwise a nearer one may exist
 }
 
-// atOrAfter returns the oldest stretch that starts at a time or later, or nil if there is none.
+// find looks for the first stretch at ms or beyond it in some direction, and passes over strays.
+func (a *Archive) find(ctx context.Context, ms int64, direction shelf.Direction, read func(context.Context, int64) (*shelf.Seal, error)) (finding, error) {
+	for allHeard := true; ; {
+		found, err := a.locate(ctx, ms, direction)
+		if found.allHeard = found.allHeard && allHeard; found.startMs == 0 {
+			return found, err
+		}
+		if found.seal, err = read(ctx, found.startMs); !errors.Is(err, errStray) || !a.shelf.Lacks(found.startMs) {
+			return found, err
+		}
+		ms, allHeard = found.startMs+int64(direction), found.allHeard && nobodyHas(err)
+	}
+}
+
+// locate is find by the names of files alone.
+func (a *Archive) locate(ctx context.Context, ms int64, direction shelf.Direction) (finding, error) {
+	ownMs, err := a.shelf.Nearest(ms, direction)
+	if err != nil {
+		return finding{}, fmt.Errorf("%w: %w", errMissing, err)
+	}
+	found := finding{startMs: ownMs, allHeard: true}
+	if a.isNearest(ownMs, ms, direction) {
+		return found, nil
+	}
+	question := request{Ask: askAtOrAfter, Ms: ms}
+	if direction == shelf.Backward {
+		question.Ask = askAtOrBefore
+	}
+	for reply := range a.replies(ctx, a.config.Peers(), question, searchTimeout) {
+		var starts []int64
+		if reply.err != nil || json.Unmarshal(reply.data, &starts) != nil {
+			found.allHeard = false
+		}
+		for _, startMs := range starts {
+			if found.startMs == 0 || cmp.Compare(found.startMs, startMs) == int(direction) {
+				found.startMs = startMs
+			}
+		}
+	}
+	return found, nil
+}
+
+// isNearest reports whether the chain leaves no room for a stretch between a time and the nearest on this disk.
+func (a *Archive) isNearest(ownMs, ms int64, direction shelf.Direction) bool {
+	if direction == shelf.Forward {
+		seal, err := a.shelf.Seal(ownMs)
+		return ownMs != 0 && ownMs-stretchMs < ms || err == nil && seal.PreviousMs < ms && !seal.AfterLoss
+	}
+	if ownMs == stretchOf(ms) {
+		return true
+	}
+	nextMs, _ := a.shelf.Nearest(ownMs+1, shelf.Forward)
+	next, err := a.shelf.Seal(nextMs)
+	return err == nil && next.PreviousMs == ownMs && !next.AfterLoss
+}
+
+// nobodyLists reports whether every node is heard to have no stretch at ms or beyond it.
+func (a *Archive) nobodyLists(ctx context.Context, ms int64, direction shelf.Direction) bool {
+	found, _ := a.locate(ctx, ms, direction)
+	return found.startMs == 0 && found.allHeard
+}
+
+// atOrBefore returns the newest stretch to be had that starts by a time, or nil.
+func (a *Archive) atOrBefore(ctx context.Context, ms int64) (*shelf.Seal, error) {
+	found, err := a.find(ctx, ms, shelf.Backward, a.seal)
+	return found.seal, err
+}
+
+// atOrAfter returns the oldest stretch to be had that starts at a time or later, or nil.
 func (a *Archive) atOrAfter(ctx context.Context, ms int64) (*shelf.Seal, error) {
-	starts := firstOf(a.shelf.From(ms))
-	if !slices.Contains(starts, ms) {
-		starts = append(starts, a.askForStarts(ctx, request{Ask: askAtOrAfter, Ms: ms})...)
-	}
-	if len(starts) == 0 {
-		return nil, nil
-	}
-	return a.seal(ctx, slices.Min(starts))
+	found, err := a.find(ctx, ms, shelf.Forward, a.seal)
+	return found.seal, err
 }
 
 // ownNewest returns the newest stretch on this disk whose seal can be read, or nil.
 func (a *Archive) ownNewest() *shelf.Seal { return newestOn(a.shelf) }
 
-func newestOn(s *shelf.Shelf) *shelf.Seal {
-	for startMs := range s.BackFrom(endOfTime) {
+func newestOn(s *shelf.Shelf) *shelf.Seal { return nearestSeal(s, s.BackFrom(endOfTime)) }
+
+// nearestSeal returns the first of some stretches' seals that can be read, or nil.
+func nearestSeal(s *shelf.Shelf, starts iter.Seq[int64]) *shelf.Seal {
+	for startMs := range starts {
 		if seal, err := s.Seal(startMs); err == nil {
 			return seal
 		}
@@ -59,22 +119,6 @@ func firstOf(starts iter.Seq[int64]) []int64 {
 
 func (a *Archive) seal(ctx context.Context, startMs int64) (*shelf.Seal, error) {
 	return readWhole(ctx, a, startMs, func(seal *shelf.Seal) (*shelf.Seal, error) { return seal, nil })
-}
-
-// peek is seal without the copying of a stretch that this node lacks, which a replica that is starting leaves to the refill.
-func (a *Archive) peek(ctx context.Context, startMs int64) (*shelf.Seal, error) {
-	seal, err := a.shelf.Seal(startMs)
-	if err == nil {
-		return seal, nil
-	}
-	holders, _ := a.holders(ctx, startMs)
-	for _, node := range holders {
-		start, _ := a.ask(ctx, node, request{Ask: askChunk, Ms: startMs, File: shelf.SealFile}, workTimeout) // then it fails its checksum
-		if seal, err := shelf.ParseSeal(node, bytes.NewReader(start)); err == nil && seal.StartMs == startMs {
-			return seal, nil
-		}
-	}
-	return nil, err
 }
 
 // readWhole reads something of a stretch. If that finds damage, it repairs the stretch and reads again.

@@ -108,10 +108,12 @@ func (a *Archive) ledger(ctx context.Context, seal *shelf.Seal) ([]byte, error) 
 	if err == nil || a.checkRoom() != nil {
 		return lines, err
 	}
-	holders, _ := a.holders(ctx, seal.StartMs)
-	for _, node := range holders {
+	for _, o := range a.offersOf(ctx, a.config.Peers(), seal.StartMs) {
+		if o.err != nil {
+			continue
+		}
 		err = a.shelf.ImportLedger(seal.StartMs, func(to io.Writer) error {
-			return a.download(ctx, node, request{Ask: askChunk, Ms: seal.StartMs, File: shelf.LedgerFile}, to)
+			return a.download(ctx, o.node, request{Ask: askChunk, Ms: seal.StartMs, File: shelf.LedgerFile}, to)
 		})
 		if err != nil {
 			continue

@@ -25,8 +25,8 @@ func (a *Archive) mail(ctx context.Context, fromMs, toMs int64, each func(sector
 		return err
 	}
 	defer done()
-	last := a.applied.Load()
-	e, err := a.entriesFrom(ctx, max(fromMs, a.wantedFromMs()+stretchMs)) // the one before may expire at any moment
+	last := a.answeredThrough()
+	e, err := a.entriesFrom(ctx, max(fromMs, a.wantedFromMs()))
 	if err != nil {
 		return err
 	}
@@ -34,7 +34,10 @@ func (a *Archive) mail(ctx context.Context, fromMs, toMs int64, each func(sector
 	for e.next <= last {
 		pace.Yield(ctx)
 		entry, err := e.read(ctx)
-		if errors.Is(err, errEnd) || e.clockMs > toMs {
+		if errors.Is(err, errEnd) {
+			return errStartedAgain
+		}
+		if e.clockMs > toMs {
 			break
 		}
 		if record := entry.Record; err == nil && (record.Mail != nil || record.Act != nil) {

@@ -1,14 +1,18 @@
 package archive
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
+	"iter"
 	"os"
 	"slices"
+	"strings"
 	"sync"
+	"syscall"
 	"time"
 
 	"github.com/nats-io/nats.go"
@@ -31,7 +35,10 @@ const (
 const (
 	askAtOrBefore = "at_or_before" // its newest stretch that starts by Ms
 	askAtOrAfter  = "at_or_after"  // its oldest stretch that starts at Ms or later
-	askHolds      = "holds"        // whether it has the stretch at Ms whole, and ending at Sequence
+	askHolds      = "holds"        // whether it has the stretch at Ms whole, and as the asker has it
+	askWhole      = "whole"        // whether its history is whole
+	askBeginning  = "beginning"    // the time before which stretches have expired, or are on no node
+	askFinal      = "final"        // its own digest of Final, which is the last of the stretch at Ms if that has closed
 	askCount      = "count"        // how many stretches it has that start from FromMs to Ms
 	askExpired    = "expired"      // the time before which it would let history go, if it is a replica
 	askToSave     = "save"         // that it write its UnsealedFile
@@ -49,12 +56,17 @@ type request struct {
 	Sequence uint64     `json:"sequence,omitempty"`
 	File     shelf.File `json:"file,omitempty"`
 	Offset   int64      `json:"offset,omitempty"`
+
+	// Earlier programs neither send nor heed these.
+	Cluster string        `json:"cluster,omitempty"`
+	Bytes   int           `json:"bytes,omitempty"` // if less than a chunk will do
+	Records string        `json:"records,omitempty"`
+	Rules   string        `json:"rules,omitempty"`
+	Final   *shelf.Digest `json:"final,omitempty"`
 }
 
-// errUnanswered says nothing about what a peer has: it may be down, or only slow.
-var errUnanswered = errors.New("did not answer")
-
-var errNoCopy = errors.New("no peer gave a whole copy")
+// errLacks is the only refusal that says anything about what a peer has.
+var errLacks = errors.New("it has no such file")
 
 // refusalHeader marks an answer that is an error's text.
 const refusalHeader = "Refusal"
@@ -82,38 +94,61 @@ func (h *History) answer(question []byte) ([]byte, error) {
 	if err := json.Unmarshal(question, &r); err != nil {
 		return nil, err
 	}
+	if cluster, known := h.config.Cluster(); !known || cluster != r.Cluster {
+		return nil, errors.New("its disk is not known to be of this cluster")
+	}
 	index, known := h.Layout().SectorIndex(r.Sector)
 	if !known {
 		return nil, fmt.Errorf("no sector %q in this node's coast", r.Sector)
 	}
-	switch a := h.archives()[index]; {
+	return h.Sector(index).answerFor(r)
+}
+
+func (a *Archive) answerFor(r request) ([]byte, error) {
+	switch {
 	case r.Ask == askAtOrBefore:
-		return json.Marshal(firstOf(a.shelf.BackFrom(r.Ms)))
+		return a.answerSearch(r.Ms, shelf.Backward)
 	case r.Ask == askAtOrAfter:
-		return json.Marshal(firstOf(a.shelf.From(r.Ms)))
+		return a.answerSearch(r.Ms, shelf.Forward)
 	case r.Ask == askCount:
 		return json.Marshal(a.count(r.FromMs, r.Ms))
+	case r.Ask == askWhole:
+		return nil, a.whole()
+	case r.Ask == askBeginning:
+		beginsMs, _ := a.shelf.Beginning()
+		return json.Marshal(beginsMs)
 	case r.Ask == askExpired:
 		return json.Marshal(a.expiry.voteMs.Load())
+	case r.Ask == askFinal && r.Final != nil:
+		return []byte(a.ownFinal(r)), nil
 	case r.Ask == askToSave:
 		return nil, a.saveUnsealed()
 	case r.Ask == askBookmark:
 		return a.shelf.PeekBookmark()
 	case r.Ask == askHolds:
-		return nil, a.holds(r.Ms, r.Sequence)
+		return nil, a.holds(r)
 	case r.Ask == askChunk && slices.Contains(sharedFiles, r.File):
-		return readChunk(a.shelf.Path(r.Ms, r.File), r.Offset)
+		return readChunk(a.shelf.Path(r.Ms, r.File), r.Offset, min(max(cmp.Or(r.Bytes, chunkBytes), 0), chunkBytes))
 	}
 	return nil, fmt.Errorf("unknown question %q", r.Ask)
 }
 
-func readChunk(path string, offset int64) ([]byte, error) {
+// answerSearch gives a list of one start, or of none.
+func (a *Archive) answerSearch(ms int64, direction shelf.Direction) ([]byte, error) {
+	startMs, err := a.shelf.Nearest(ms, direction)
+	if startMs == 0 {
+		return []byte("null"), err
+	}
+	return json.Marshal([]int64{startMs})
+}
+
+func readChunk(path string, offset int64, bytes int) ([]byte, error) {
 	file, err := os.Open(path)
 	if err != nil {
 		return nil, err
 	}
 	defer file.Close()
-	chunk := make([]byte, chunkBytes)
+	chunk := make([]byte, bytes)
 	n, err := file.ReadAt(chunk, offset)
 	if errors.Is(err, io.EOF) {
 		err = nil
@@ -123,6 +158,7 @@ func readChunk(path string, offset int64) ([]byte, error) {
 
 func (a *Archive) ask(ctx context.Context, node string, r request, timeout time.Duration) ([]byte, error) {
 	r.Sector = a.id
+	r.Cluster, _ = a.config.Cluster() // if it is unknown, so that this is wrong, the peer refuses
 	question, err := json.Marshal(r)
 	if err != nil {
 		return nil, err
@@ -131,79 +167,55 @@ func (a *Archive) ask(ctx context.Context, node string, r request, timeout time.
 	defer cancel()
 	reply, err := a.config.Bus.RequestWithContext(ctx, subjectOf(node), question)
 	if err != nil {
-		return nil, fmt.Errorf("%s %w: %w", node, errUnanswered, err)
+		return nil, fmt.Errorf("%s did not answer: %w", node, err)
 	}
-	if refusal := reply.Header.Get(refusalHeader); refusal != "" {
+	switch refusal := reply.Header.Get(refusalHeader); {
+	case strings.HasSuffix(refusal, syscall.ENOENT.Error()): // the text is all that earlier programs give
+		return nil, fmt.Errorf("%s: %w", node, errLacks)
+	case refusal != "":
 		return nil, fmt.Errorf("%s: %s", node, refusal)
 	}
 	return reply.Data, nil
 }
 
+// reply is a node's answer, or why there is none.
+type reply struct {
+	node string
+	data []byte
+	err  error
+}
+
+// replies asks some nodes at once, and yields one reply for each, as they come.
+func (a *Archive) replies(ctx context.Context, nodes []string, r request, timeout time.Duration) iter.Seq[reply] {
+	return func(yield func(reply) bool) {
+		ctx, cancel := context.WithCancel(ctx)
+		var asking sync.WaitGroup
+		defer asking.Wait()
+		defer cancel()
+		come := make(chan reply, len(nodes))
+		for _, node := range nodes {
+			asking.Go(func() {
+				data, err := a.ask(ctx, node, r, timeout)
+				come <- reply{node, data, err}
+			})
+		}
+		for range nodes {
+			if !yield(<-come) {
+				return
+			}
+		}
+	}
+}
+
 // askAll returns the answers of those nodes that gave one.
 func (a *Archive) askAll(ctx context.Context, nodes []string, r request, timeout time.Duration) map[string][]byte {
 	answers := map[string][]byte{}
-	var mutex sync.Mutex
-	var asking sync.WaitGroup
-	for _, node := range nodes {
-		asking.Go(func() {
-			if answer, err := a.ask(ctx, node, r, timeout); err == nil {
-				mutex.Lock()
-				defer mutex.Unlock()
-				answers[node] = answer
-			}
-		})
+	for reply := range a.replies(ctx, nodes, r, timeout) {
+		if reply.err == nil {
+			answers[reply.node] = reply.data
+		}
 	}
-	asking.Wait()
 	return answers
-}
-
-func (a *Archive) askForStarts(ctx context.Context, r request) (starts []int64) {
-	for _, answer := range a.askAll(ctx, a.config.Peers(), r, searchTimeout) {
-		var found []int64
-		if json.Unmarshal(answer, &found) == nil {
-			starts = append(starts, found...)
-		}
-	}
-	return starts
-}
-
-// allLack reports whether every peer answers a search, and finds nothing.
-func (a *Archive) allLack(ctx context.Context, search request) bool {
-	peers := a.config.Peers()
-	answers := a.askAll(ctx, peers, search, searchTimeout)
-	return !slices.ContainsFunc(peers, func(peer string) bool { return string(answers[peer]) != "null" })
-}
-
-// holders parts the peers into those that say promptly that they have a stretch, and the others.
-func (a *Archive) holders(ctx context.Context, startMs int64) (prompt, others []string) {
-	answers := a.askAll(ctx, a.config.Peers(), request{Ask: askAtOrBefore, Ms: startMs}, searchTimeout)
-	for _, node := range a.config.Peers() {
-		if string(answers[node]) == fmt.Sprintf("[%d]", startMs) {
-			prompt = append(prompt, node)
-		} else {
-			others = append(others, node)
-		}
-	}
-	return prompt, others
-}
-
-// fetch replaces a stretch with a peer's copy, trying first the peers that are sure to have one.
-func (a *Archive) fetch(ctx context.Context, startMs int64) error {
-	if err := a.checkRoom(); err != nil {
-		return err
-	}
-	prompt, others := a.holders(ctx, startMs)
-	problems := []error{errNoCopy}
-	for _, node := range append(prompt, others...) {
-		err := a.shelf.Import(a.authorOf(startMs), startMs, func(file shelf.File, to io.Writer) error {
-			return a.download(ctx, node, request{Ask: askChunk, Ms: startMs, File: file}, to)
-		})
-		if err == nil {
-			return nil
-		}
-		problems = append(problems, err)
-	}
-	return errors.Join(problems...)
 }
 
 // download asks for one chunk, since many files are no more, and then for several at a time, to hide the round trip.

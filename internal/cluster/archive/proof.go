@@ -42,6 +42,9 @@ func (a *Archive) fill(p *proof, cut *sector.Cut) *proof {
 	if cut.Final || a.config.Log.NowMs()-cut.TimeMs < firstWithinMs {
 		p.digest = &shelf.Digest{TimeMs: cut.TimeMs, Revision: cut.Revision, Digest: cut.Digest()}
 	}
+	if cut.Final {
+		a.finals.note(*p.digest)
+	}
 	if cut.Resumable() && cut.TimeMs%stretchMs == closingFinalMs {
 		defer a.packing.await()()
 		p.checkpoint = cut.Checkpoint()

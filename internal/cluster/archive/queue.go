@@ -41,8 +41,9 @@ type queue struct {
 // given may change afterwards.
 func (a *Archive) Add(sequence uint64, stampMs int64, record sector.Record, outcome sector.Outcome) {
 	item := &queued{sequence: sequence, stampMs: stampMs, run: a.run.Load(), verdicts: runsOf(outcome.Verdicts)}
-	a.unsealed.noteVerdicts(sequence, item.verdicts)
+	a.unsealed.noteAdded(sequence, item.verdicts)
 	a.applied.Store(sequence)
+	a.mostApplied.Store(max(a.mostApplied.Load(), sequence))
 	a.firstMs.CompareAndSwap(0, stampMs)
 	if stretchOf(stampMs) > stretchOf(a.clockMs.Load()) {
 		a.opening.after, a.opening.proofs = sequence-1, nil

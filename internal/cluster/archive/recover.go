@@ -3,7 +3,6 @@ package archive
 import (
 	"context"
 	"fmt"
-	"os"
 
 	"golang.org/x/sync/errgroup"
 
@@ -24,6 +23,7 @@ func (a *Archive) Recover(ctx context.Context) (state *sector.Sector, next uint6
 	a.recovering.RLock()
 	defer a.recovering.RUnlock()
 	a.beginRun()
+	_ = a.shelf.Begin(0) // so that a backup can tell that a new disk lacks something; the present must not wait for a full one
 	if heir := a.takeHeir(); heir != nil {
 		return heir, a.origin.FirstSequence, nil
 	}
@@ -37,12 +37,10 @@ func (a *Archive) Recover(ctx context.Context) (state *sector.Sector, next uint6
 	if _, last, err := a.config.Log.Span(a.id); err != nil {
 		return nil, 0, err
 	} else if newest != nil && newest.LastSequence > last {
-		return nil, 0, fmt.Errorf("the history reaches record %d, and the log only %d: if every copy of the log is lost, "+
-			"back the history up and restore it, as docs/history.md says", newest.LastSequence, last)
+		return nil, 0, fmt.Errorf("the history reaches record %d, and the log only %d: %s", newest.LastSequence, last, lostLogAdvice)
 	}
 	if newest != nil {
 		a.recent.forgetThrough(newest.ClockMs)
-		a.recoveredMs.Store(newest.StartMs)
 	}
 	if newest != nil && newest.Rules != a.rules {
 		_, _ = a.ledgersTo(ctx, newest) // fetched now, so that a Restart need not wait for them
@@ -122,24 +120,16 @@ func (a *Archive) Restart(ctx context.Context, sequence uint64, stampMs int64, r
 	}
 }
 
-// Distrust makes the next Recover replace this node's recent stretches with its peers'.
-func (a *Archive) Distrust() {
-	a.beginRun()
-	a.distrusted.Store(true)
-	a.recent.distrust()
-}
-
 func (a *Archive) trustedNewest(ctx context.Context) (*shelf.Seal, error) {
-	if a.distrusted.Load() {
-		// Replicas compare digests within seconds, so older stretches were closed in agreement.
-		for startMs := range a.shelf.From(stretchOf(a.clockMs.Load()) - stretchMs) {
-			if err := a.fetch(ctx, startMs); err != nil {
-				return nil, fmt.Errorf("replacing stretch %d, which this node may have computed wrongly: %w", startMs, err)
-			}
-		}
-		_ = os.Remove(a.shelf.Path(0, shelf.BookmarkFile)) // it may have none
-		a.leftovers.dropIdle(0)
-		a.distrusted.Store(false)
+	if _, _, err := a.ownHead(ctx); err != nil {
+		return nil, err
 	}
-	return a.atOrBefore(ctx, endOfTime)
+	if err := a.replaceMiscomputed(ctx); err != nil {
+		return nil, err
+	}
+	newest, err := a.newestUpheld(ctx)
+	if newest == nil {
+		return nil, err
+	}
+	return newest, a.pruneRecent(ctx, newest)
 }

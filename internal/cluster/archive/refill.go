@@ -1,11 +1,13 @@
 package archive
 
 import (
+	"cmp"
 	"context"
-	"errors"
+	"encoding/json"
 	"fmt"
 	"iter"
 	"slices"
+	"strings"
 	"time"
 
 	"coastpic/internal/cluster/archive/shelf"
@@ -20,38 +22,85 @@ const refillEvery = 250 * time.Millisecond
 // span is the stretches from one back to, but without, another.
 type span struct{ startMs, afterMs int64 }
 
-// refill copies from the peers the stretches that a new or returning disk lacks.
+// refill follows the chain back from the log. It copies the stretches that this disk lacks, and sets aside its strays.
 type refill struct {
 	*Archive
-	// Every stretch up to throughMs is on this disk, on no node's, or in a gap.
+	// Every stretch up to throughMs is on this disk, on no node's, or in a walk that is stuck.
 	throughMs int64
-	gaps      []span
+	stuck     []walk
+}
+
+// walk is a span that the refill has yet to get through.
+type walk struct {
+	span
+	chained bool // nothing is missing between the log and its start, so what it passes over is a stray
+	retry   bool
 }
 
 func (r *refill) pass(ctx context.Context) {
 	if !r.config.Log.Holds(r.id) {
 		return
 	}
-	newestMs := r.ownAtOrBefore(endOfTime) // a peer's newer one is being closed here too
-	spans := slices.Insert(r.gaps, 0, span{newestMs, r.throughMs})
-	r.gaps, r.throughMs = nil, newestMs
-	for _, s := range spans {
-		for gap, err := range r.failures(ctx, s, r.copyIfMissing) {
-			if !nobodyHas(err) {
-				r.gaps = append(r.gaps, gap)
-			}
+	head, standing, err := r.ownHead(ctx) // a peer's newer one is being closed here too
+	if err != nil || standing != confirmed {
+		return
+	}
+	headMs := cmp.Or(head, new(shelf.Seal)).StartMs
+	walks := slices.Insert(r.stuck, 0, walk{span: span{headMs, r.throughMs}, chained: true})
+	r.stuck, r.throughMs = nil, headMs
+	for _, w := range walks {
+		r.follow(ctx, w)
+	}
+	if len(r.stuck) == 0 && ctx.Err() == nil {
+		r.health.update(func(s *SectorStatus) { s.waitsFor = "" })
+		r.wholeBefore.Store(lastSequenceOf(head) + 1)
+	}
+}
+
+// follow copies what it can beyond a stretch that is not to be had just now. A retry gets no further until that one is.
+func (r *refill) follow(ctx context.Context, w walk) {
+	stuck := false
+	read := func(ctx context.Context, startMs int64) (*shelf.Seal, error) {
+		seal, err := r.copyIfMissing(ctx, startMs)
+		if err == nil && w.chained {
+			err = r.pruneBefore(seal)
+		}
+		return seal, err
+	}
+	for gap, err := range r.failures(ctx, w.span, r.wantedFromMs(), read) {
+		if !stuck && !r.hasEnded(ctx, gap.startMs) && !nobodyHas(err) {
+			stuck, r.stuck = true, append(r.stuck, walk{span{gap.startMs, w.afterMs}, w.chained, true})
+			r.wholeBefore.Store(0)
+			r.health.update(func(s *SectorStatus) { s.waitsFor = fmt.Sprintf(" (%s)", strings.ReplaceAll(err.Error(), "\n", "; ")) })
+		}
+		if w.chained = false; stuck && w.retry {
+			return
 		}
 	}
-	if len(r.gaps) == 0 && ctx.Err() == nil {
-		r.refilledMs.Store(newestMs)
+}
+
+// hasEnded reports whether a missing stretch is from before the history's beginning, which it learns from the peers.
+// They may be the only ones to know, if a node that is now dead has had its say.
+func (r *refill) hasEnded(ctx context.Context, startMs int64) bool {
+	var beginsMs int64
+	for _, answer := range r.askAll(ctx, r.config.Peers(), request{Ask: askBeginning}, searchTimeout) {
+		var notedMs int64
+		if json.Unmarshal(answer, &notedMs) == nil {
+			beginsMs = max(beginsMs, notedMs)
+		}
 	}
+	if r.nobodyLists(ctx, startMs, shelf.Backward) {
+		beginsMs = max(beginsMs, startMs+1)
+	}
+	_ = r.shelf.Begin(beginsMs) // or else it is learned again
+	return startMs < beginsMs
 }
 
 func (r *refill) copyIfMissing(ctx context.Context, startMs int64) (*shelf.Seal, error) {
 	if seal, err := r.shelf.Seal(startMs); err == nil && r.shelf.HasFiles(seal) {
 		return seal, nil
 	}
-	r.refilledMs.Store(gapFound)
+	r.wholeBefore.Store(0)
 	r.awaitRecovery()
 	return r.checkWhole(ctx, startMs)
 }
@@ -62,40 +111,22 @@ func (a *Archive) awaitRecovery() {
 	defer a.recovering.Unlock()
 }
 
-// gapFound is before any stretch from which a replica can have recovered.
-const gapFound = -1
-
-// refilling also holds from a recovery until the refill has looked, since that may have leapt over any amount of history.
-func (a *Archive) refilling() bool {
-	return a.refilledMs.Load() < a.recoveredMs.Load() && a.config.Log.Holds(a.id)
-}
-
-// Whole returns nil if the node lacks no history of its sectors that a peer may have. Until then its disk counts as failed.
-func (h *History) Whole() error {
-	for _, a := range h.archives() {
-		if a.refilling() {
-			return fmt.Errorf("it serves, but is still checking or copying the history of %s: replace no other disk until it has", a.id)
-		}
-	}
-	return nil
-}
-
-// failures reads a span's kept stretches, newest first. Each seal names the stretch before it, so a gap shows.
+// failures reads a span's stretches from a time on, newest first. Each seal names the stretch before it, so a gap shows.
 // It yields what it passes over after each that cannot be read: as far back as the next that any node lists.
-func (a *Archive) failures(ctx context.Context, s span, read func(context.Context, int64) (*shelf.Seal, error)) iter.Seq2[span, error] {
+func (a *Archive) failures(ctx context.Context, s span, fromMs int64, read func(context.Context, int64) (*shelf.Seal, error)) iter.Seq2[span, error] {
 	return func(yield func(span, error) bool) {
 		if s.startMs <= s.afterMs {
 			return
 		}
-		afterMs := max(s.afterMs, a.keptFromMs()-1, 0)
+		afterMs := max(s.afterMs, fromMs-1, 0)
 		for startMs := s.startMs; startMs > afterMs && ctx.Err() == nil; {
 			seal, err := read(ctx, startMs)
 			if err == nil {
 				startMs = seal.PreviousMs
 				continue
 			}
-			listed := a.askForStarts(ctx, request{Ask: askAtOrBefore, Ms: startMs - 1})
-			olderMs := slices.Max(append(listed, a.ownAtOrBefore(startMs-1), s.afterMs))
+			older, _ := a.locate(ctx, startMs-1, shelf.Backward)
+			olderMs := max(older.startMs, s.afterMs)
 			if ctx.Err() != nil || !yield(span{startMs, olderMs}, err) {
 				return
 			}
@@ -108,6 +139,3 @@ func (a *Archive) failures(ctx context.Context, s span, read func(context.Contex
 func (a *Archive) ownAtOrBefore(ms int64) int64 {
 	return slices.Max(append(firstOf(a.shelf.BackFrom(ms)), 0))
 }
-
-// nobodyHas reports whether a repair failed because every peer was heard to lack the stretch.
-func nobodyHas(err error) bool { return errors.Is(err, errNoCopy) && !errors.Is(err, errUnanswered) }

@@ -9,10 +9,11 @@ import (
 	"coastpic/api"
 	"coastpic/internal/cluster/archive/shelf"
 	"coastpic/internal/cluster/archive/table"
-	"coastpic/internal/sector"
 )
 
 const concurrentExports = 4
+
+var errStartedAgain = errors.New("this node's replica has started again, and has yet to catch up: try again")
 
 // Reports calls each for every report logged that is wanted, whatever its verdict, in the order of the log.
 // It fails rather than leave out one that counts. Each is stamped with the log's clock, which decided its
@@ -23,7 +24,7 @@ func (a *Archive) Reports(ctx context.Context, wanted table.Selection, each func
 		return err
 	}
 	defer done()
-	last := a.applied.Load()
+	last := a.answeredThrough()
 	e, err := a.entriesOf(ctx, shelf.Times{MinMs: wanted.FromMs, MaxMs: wanted.ToMs})
 	if err != nil {
 		return err
@@ -42,10 +43,13 @@ func (a *Archive) Reports(ctx context.Context, wanted table.Selection, each func
 		err = cmp.Or(err, ctx.Err())
 	}
 	if errors.Is(err, errEnd) {
-		return nil
+		return errStartedAgain
 	}
 	return err
 }
+
+// answeredThrough is the last record that an export must reach: its caller has waited for the replica to apply all that was committed.
+func (a *Archive) answeredThrough() uint64 { return max(a.applied.Load(), a.mostApplied.Load()) }
 
 func (e *entries) exportGroup(wanted table.Selection, each func(*api.LoggedReport) error) error {
 	group := e.file.Groups[e.group]
@@ -76,14 +80,18 @@ func (e *entries) exportGroup(wanted table.Selection, each func(*api.LoggedRepor
 // kept, since a report may be logged at any distance from its time.
 func (a *Archive) entriesOf(ctx context.Context, times shelf.Times) (*entries, error) {
 	e := &entries{Archive: a, next: 1, only: &times}
-	fromMs := a.keptFromMs() + stretchMs // the one before may expire at any moment
-	oldest, err := a.atOrAfter(ctx, fromMs)
+	fromMs := a.wantedFromMs()
+	for _, ownMs := range firstOf(a.shelf.From(a.keptFromMs() + stretchMs)) {
+		fromMs = min(fromMs, ownMs) // this node may keep more than most
+	}
+	found, lostMs, err := e.findFrom(ctx, fromMs)
+	oldest := found.seal
 	if oldest == nil {
 		return e, err
 	}
-	// What all lack has expired under a shorter retention, or was not restored.
-	if oldest.PreviousMs >= a.wantedFromMs()+stretchMs && times.MinMs <= oldest.StartMs+sector.FutureMs &&
-		!a.allLack(ctx, request{Ask: askAtOrBefore, Ms: oldest.PreviousMs}) {
+	// What nobody lists has expired under a shorter retention, or was not restored.
+	begins := oldest.PreviousMs < a.wantedFromMs() || found.allHeard
+	if lostMs == 0 && !begins || lostMs != 0 && !e.mayPassGap(lostMs, found) {
 		return nil, fmt.Errorf("sector %s before %d: %w", a.id, oldest.StartMs, errMissing)
 	}
 	e.next, e.stretchMs = oldest.FirstSequence, oldest.StartMs-stretchMs

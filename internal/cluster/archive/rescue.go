@@ -3,11 +3,15 @@ package archive
 import (
 	"bytes"
 	"context"
+	"encoding/binary"
 	"errors"
+	"fmt"
+	"hash/crc32"
 	"io"
 	"io/fs"
 	"os"
 
+	"coastpic/internal/cluster/archive/columnar"
 	"coastpic/internal/cluster/archive/shelf"
 	"coastpic/internal/cluster/archive/shown"
 )
@@ -25,7 +29,34 @@ func (a *Archive) saveUnsealed() error {
 	if len(pictures) == 0 {
 		return nil
 	}
-	return a.shelf.PutUnsealed(func(to io.Writer) error { return shown.Write(to, pictures, func() {}) })
+	return a.shelf.PutUnsealed(func(to io.Writer) error {
+		sum := crc32.NewIEEE()
+		if err := shown.Write(io.MultiWriter(to, sum), pictures, func() {}); err != nil {
+			return err
+		}
+		_, err := to.Write(append(sum.Sum(nil), summedMark...))
+		return err
+	})
+}
+
+// The UnsealedFile is Parquet, its CRC, and summedMark. Earlier programs wrote only the first, which ends in a mark of its own.
+const summedMark = "/crc"
+
+func readUnsealed(content []byte) (pictures []*shown.Picture, err error) {
+	defer func() { // the library trusts its input
+		if why := recover(); why != nil {
+			pictures, err = nil, fmt.Errorf("they are damaged: %v", why)
+		}
+	}()
+	if summed, is := bytes.CutSuffix(content, []byte(summedMark)); is {
+		content = summed[:max(len(summed)-crc32.Size, 0)]
+		if !bytes.Equal(summed[len(content):], binary.BigEndian.AppendUint32(nil, crc32.ChecksumIEEE(content))) {
+			return nil, errors.New("they fail their checksum")
+		}
+	} else if err := columnar.CheckFooter(content); err != nil {
+		return nil, err
+	}
+	return shown.Read(bytes.NewReader(content), int64(len(content)), func() {})
 }
 
 // rescue adds to the recent pictures those that any node has saved.
@@ -46,7 +77,7 @@ func (a *Archive) takeOwnUnsealed() {
 }
 
 func (a *Archive) takeUnsealed(node string, content []byte) {
-	pictures, err := shown.Read(bytes.NewReader(content), int64(len(content)), func() {})
+	pictures, err := readUnsealed(content)
 	if err != nil {
 		a.logger.Warn("could not read the tracks that a node saved before it sealed them", "of", node, "error", err)
 		return

@@ -23,7 +23,7 @@ func (a *Archive) scrub(ctx context.Context) {
 		return
 	}
 	var lost []int64
-	for gap, err := range a.failures(ctx, span{startMs: a.ownAtOrBefore(endOfTime)}, a.scrubStretch) {
+	for gap, err := range a.failures(ctx, span{startMs: a.ownAtOrBefore(endOfTime)}, a.keptFromMs(), a.scrubStretch) {
 		// History that no node has, with none before it, has expired or was not restored.
 		wanted := gap.afterMs > 0 || a.ownAtOrBefore(gap.startMs) == gap.startMs
 		if wanted && a.lostForGood(gap.startMs, err) {

@@ -41,6 +41,8 @@ type SectorStatus struct {
 	Refilling  bool    `json:"refilling"`   // it lacks stretches that a peer may have: until then its disk counts as failed
 	ScrubbedMs int64   `json:"scrubbed_ms"` // when the last whole pass ended
 	LostMs     []int64 `json:"lost_ms"`     // stretches that this pass could not repair
+
+	waitsFor string // what keeps the refill from going on, as the end of a sentence
 }
 
 // Status describes the sectors of which this node has any history.

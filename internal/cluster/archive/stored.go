@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -44,7 +45,10 @@ func (a *Archive) closingAt(ctx context.Context, clockMs int64) (*shelf.Seal, er
 	}
 	seal, err := a.atOrAfter(ctx, stretchOf(clockMs))
 	if seal != nil && seal.ClockMs < clockMs {
-		return a.atOrAfter(ctx, seal.StartMs+stretchMs)
+		seal, err = a.atOrAfter(ctx, seal.StartMs+stretchMs)
+	}
+	if seal == nil {
+		return nil, cmp.Or(err, errMissing)
 	}
 	return seal, err
 }

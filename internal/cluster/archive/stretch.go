@@ -3,7 +3,11 @@ package archive
 import (
 	"cmp"
 	"context"
+	"crypto/sha256"
+	"encoding/binary"
+	"encoding/hex"
 	"fmt"
+	"hash"
 	"time"
 
 	"coastpic/internal/cluster/archive/shelf"
@@ -44,6 +48,7 @@ type openStretch struct {
 	digests     []shelf.Digest
 	checkpoints []shelf.Checkpoint
 	pictures    []*shown.Picture
+	records     hash.Hash
 	foreign     bool // some of its pictures were made under other rules
 }
 
@@ -80,15 +85,17 @@ func (w *writer) add(ctx context.Context, item table.Entry, proofs []*proof) err
 		}
 	}
 	seal := &w.open.seal
-	seal.LastSequence, seal.ClockMs = item.Sequence, max(seal.ClockMs, item.StampMs)
+	seal.LastSequence, seal.LastStampMs, seal.ClockMs = item.Sequence, item.StampMs, max(seal.ClockMs, item.StampMs)
 	seal.Reports += int64(len(item.Reports()))
 	if timeMs, timed := item.Record.TimeMs(); timed {
-		seal.Times, seal.HourTimes = seal.Times.With(timeMs), seal.HourTimes.With(timeMs)
+		seal.AddTime(timeMs)
 	}
+	// Stamps tell two logs apart, and unlike the rest of a record they read the same to every program.
+	_ = binary.Write(w.open.records, binary.BigEndian, []int64{int64(item.Sequence), item.StampMs}) // it cannot fail
 	for _, p := range proofs {
 		w.addProof(ctx, p)
 	}
-	w.unsealed.noteVerdicts(item.Sequence, runsOf(item.Verdicts))
+	w.unsealed.noteWritten(item.Sequence, runsOf(item.Verdicts))
 	w.next++
 	return cmp.Or(w.open.table.Add(item), w.open.ledger.add(item))
 }
@@ -143,17 +150,16 @@ func (w *writer) begin(ctx context.Context, clockMs int64) error {
 		draft.Discard()
 		return err
 	}
-	w.open = &openStretch{draft: draft, ledger: openLedger{draft: ledgerDraft}, seal: shelf.Seal{
+	w.open = &openStretch{draft: draft, records: sha256.New(), ledger: openLedger{draft: ledgerDraft}, seal: shelf.Seal{
 		Sector: w.id, Rules: w.rules, LedgerForm: sector.LedgerForm(), StartMs: stretchOf(clockMs), PreviousMs: w.previous.StartMs,
-		BeginMs: clockMs, ClockMs: clockMs, FirstSequence: w.next, Times: shelf.NoTimes, HourTimes: w.previous.HourTimes,
+		BeginMs: clockMs, ClockMs: clockMs, FirstSequence: w.next, PreviousRecords: w.previous.Records,
 	}}
+	w.open.seal.Cluster, _ = w.config.Cluster()
+	w.open.seal.BeginTimes(&w.previous)
 	w.open.table = table.NewWriter(draft, func() { w.encodeMore(ctx) })
 	if w.open.seal.AfterLoss = w.next != w.previous.LastSequence+1; w.open.seal.AfterLoss {
 		w.logger.Error("history has been deleted on every node, and goes on after a gap", "from_ms", w.previous.ClockMs, "to_ms", clockMs)
 		w.unsealed.forgetBefore(w.next)
-	}
-	if shelf.EndOfHour(clockMs) != shelf.EndOfHour(w.previous.StartMs) {
-		w.open.seal.HourTimes = shelf.NoTimes
 	}
 	return nil
 }
@@ -177,6 +183,7 @@ func (w *writer) close(ctx context.Context) error {
 	if err := cmp.Or(err, open.ledger.close(w.shelf, &open.seal)); err != nil {
 		return err
 	}
+	open.seal.Records, open.seal.Final = hex.EncodeToString(open.records.Sum(nil)), lastFinal(open.digests)
 	if err := w.shelf.Put(&open.seal, open.draft, tracks, open.digests, open.checkpoints); err != nil {
 		return err
 	}

@@ -44,7 +44,7 @@ func (a *Archive) Sightings(ctx context.Context, q trail.Question) ([]trail.Sigh
 	defer done()
 	newest, err := a.closingAt(ctx, min(sector.CutMs(min(q.ToMs, restMs), sector.FinalRevision), restMs))
 	if newest == nil {
-		return nil, errors.Join(errMissing, err)
+		return nil, cmp.Or(err, errMissing)
 	}
 	err = a.searchBackFrom(ctx, newest, search)
 	return search.Sightings(), err
@@ -82,7 +82,7 @@ func (a *Archive) before(ctx context.Context, seal *shelf.Seal, strideMs int64) 
 		return previous, nil
 	}
 	// What all lack has expired under a shorter retention, or was not restored.
-	if firstOf(a.shelf.BackFrom(seal.PreviousMs)) == nil && a.allLack(ctx, request{Ask: askAtOrBefore, Ms: seal.PreviousMs}) {
+	if seal.PreviousMs < a.wantedFromMs() || a.nobodyLists(ctx, seal.PreviousMs, shelf.Backward) {
 		return nil, nil
 	}
 	return nil, fmt.Errorf("%w: %w", errMissing, err)

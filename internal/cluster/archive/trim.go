@@ -66,20 +66,23 @@ func (a *Archive) stretchesInLog(ctx context.Context, first uint64) (seals []*sh
 
 func (a *Archive) majorityHolds(ctx context.Context, seal *shelf.Seal) bool {
 	replicas := a.config.Replicas(a.index)
-	holders := a.askAll(ctx, replicas, request{Ask: askHolds, Ms: seal.StartMs, Sequence: seal.LastSequence}, workTimeout)
+	question := request{Ask: askHolds, Ms: seal.StartMs, Sequence: seal.LastSequence, Records: seal.Records, Rules: seal.Rules, Final: seal.Final}
+	holders := a.askAll(ctx, replicas, question, workTimeout)
 	if _, whole := holders[a.config.Node]; !whole {
 		_, _ = a.checkWhole(ctx, seal.StartMs) // repaired, it counts next time
 	}
 	return len(holders) > len(replicas)/2
 }
 
-func (a *Archive) holds(startMs int64, lastSequence uint64) error {
-	seal, err := a.shelf.Seal(startMs)
-	if err != nil {
+func (a *Archive) holds(r request) error {
+	seal, err := a.shelf.Seal(r.Ms)
+	switch {
+	case err != nil:
 		return err
-	}
-	if seal.LastSequence != lastSequence {
-		return fmt.Errorf("stretch %d ends at record %d here, not %d", startMs, seal.LastSequence, lastSequence)
+	case seal.LastSequence != r.Sequence || !shelf.MayMatch(seal.Records, r.Records):
+		return fmt.Errorf("stretch %d has other records here", r.Ms)
+	case seal.Disputes(&shelf.Seal{Rules: r.Rules, Final: r.Final}):
+		return errDisputed
 	}
 	return a.shelf.Check(seal)
 }

@@ -11,30 +11,50 @@ import (
 // unsealed is what the log does not say about the records that are in no file yet.
 type unsealed struct {
 	mutex sync.Mutex
-	// The verdicts are known of the records from from up to, but not including, next. Under other
-	// rules a replica passes over records, and next then waits for the writer to replay them.
-	from, next uint64
-	refusals   map[uint64]verdictRuns // of the records that were not accepted whole
+	// The verdicts are known of the records from from up to, but not including, next. Those that the replica has lately
+	// added join them once the writer has replayed any that lie between, which the replica passed over under other rules.
+	from, next           uint64
+	addedFrom, addedNext uint64
+	refusals             map[uint64]verdictRuns // of the records that were not accepted whole
 }
 
-func (u *unsealed) noteVerdicts(sequence uint64, verdicts verdictRuns) {
+func (u *unsealed) noteWritten(sequence uint64, verdicts verdictRuns) {
 	u.mutex.Lock()
 	defer u.mutex.Unlock()
 	if sequence == u.next {
 		u.next++
 	}
-	if sequence >= u.from && !verdicts.allAccepted() {
-		if u.refusals == nil {
-			u.refusals = map[uint64]verdictRuns{}
-		}
-		u.refusals[sequence] = verdicts
+	u.note(sequence, verdicts)
+}
+
+func (u *unsealed) noteAdded(sequence uint64, verdicts verdictRuns) {
+	u.mutex.Lock()
+	defer u.mutex.Unlock()
+	if sequence != u.addedNext {
+		u.addedFrom = sequence
 	}
+	u.addedNext = sequence + 1
+	u.note(sequence, verdicts)
+}
+
+func (u *unsealed) note(sequence uint64, verdicts verdictRuns) {
+	if sequence < u.from || verdicts.allAccepted() {
+		delete(u.refusals, sequence) // a replica that has stood down judges again
+		return
+	}
+	if u.refusals == nil {
+		u.refusals = map[uint64]verdictRuns{}
+	}
+	u.refusals[sequence] = verdicts
 }
 
 // verdicts returns nil if they are not known here.
 func (u *unsealed) verdicts(sequence uint64, reports int) []api.Verdict {
 	u.mutex.Lock()
 	defer u.mutex.Unlock()
+	if u.addedFrom <= u.next {
+		u.next = max(u.next, u.addedNext)
+	}
 	if verdicts := u.refusals[sequence]; verdicts != nil || sequence < u.from || sequence >= u.next {
 		return verdicts.list()
 	}

@@ -129,6 +129,9 @@ func (c *comparison) compareNext(ctx context.Context, r *replay) error {
 		return err
 	}
 	c.foreign = item.foreign
+	if item.foreign { // its verdicts were given by other rules, and by sites that only those could tell of
+		return nil
+	}
 	c.v.Reports += int64(len(item.Verdicts))
 	if !slices.Equal(item.Verdicts, item.keptVerdicts) {
 		c.problems = append(c.problems, fmt.Errorf("record %d gets other verdicts than were given", item.Sequence))

@@ -9,6 +9,7 @@ import (
 	"coastpic/internal/cluster/archive/shelf"
 	"coastpic/internal/cluster/archive/shown"
 	"coastpic/internal/cluster/archive/table"
+	"coastpic/internal/coast"
 	"coastpic/internal/sector"
 )
 
@@ -133,5 +134,26 @@ func (w *world) restore(backup string) {
 	w.log = &memoryLog{first: firsts[w.layout.Sectors[0].ID]}
 	for _, r := range w.replicas {
 		r.start()
+	}
+}
+
+// history.md: "Of history from before an upgrade, verify checks only the checksums." The stretch of the upgrade begins with such records.
+func TestVerifyPassesASoundHistoryWithASiteAddedBeforeAnUpgrade(t *testing.T) {
+	w := newWorld(t, 1)
+	r := w.replicas[0]
+	w.run(5)
+	w.addSite("c")
+	w.run(50)
+	r.stop()
+	changed := testLayout.Coast
+	changed.Bounds.North++
+	w.layout = coast.NewLayout(changed)
+	r.start()
+	w.restartFrom(w.layout, w.served[revisionOf{w.nowMs - 11_000, sector.FinalRevision}].Handover())
+	w.run(40)
+
+	offline := Open(Config{Dir: r.dir, Layout: w.layout}).Sector(0) // as the command does
+	if v := offline.Verify(t.Context(), offline.Stretches(0, endOfTime), func() {}); len(v.Problems) > 0 || v.Pictures == 0 {
+		t.Errorf("verification gives %+v", v)
 	}
 }

@@ -110,7 +110,7 @@ func (w *writer) reach(ctx context.Context, sequence uint64) error {
 		return nil
 	}
 	w.awaitInherited(ctx)
-	newest, err := w.atOrBefore(ctx, endOfTime)
+	newest, err := w.newestUpheld(ctx)
 	if err != nil {
 		return err
 	}

@@ -8,6 +8,8 @@ import (
 	"net/http/pprof"
 
 	"github.com/prometheus/client_golang/prometheus"
+
+	"coastpic/internal/cluster/credential"
 )
 
 func healthz(w http.ResponseWriter, _ *http.Request) { fmt.Fprintln(w, "ok") }
@@ -28,7 +30,21 @@ func (n *node) logReady() error {
 
 // ready also wants the pictures to advance, and the history to be whole. It is what to wait for before the next node is touched.
 func (n *node) ready() error {
-	return cmp.Or(n.takesReports(), n.replicas.Advancing(), n.history.Whole())
+	return cmp.Or(n.takesReports(), n.replicas.Advancing(), n.knowsItsSectors(), n.history.Whole())
+}
+
+// knowsItsSectors fails while an emptied node holds the log of a division's new half, and has yet to hear of the division.
+// That log is made beforehand, and stays empty until then.
+func (n *node) knowsItsSectors() error {
+	for _, state := range n.log.Logs() {
+		if _, known := n.layout().SectorIndex(state.ID); known || state.ID == credential.LogName {
+			continue
+		}
+		if _, last, err := n.log.Span(state.ID); err == nil && last > 0 {
+			return fmt.Errorf("it has yet to hear of sector %s, whose log it holds", state.ID)
+		}
+	}
+	return nil
 }
 
 func (n *node) readyz(w http.ResponseWriter, r *http.Request) {

@@ -34,7 +34,6 @@ func exportedBy(t *testing.T, c *rig.Cluster, node int) string {
 func TestANodeThatReturnsAfterAnAdmitAnswersAsTheOthersDo(t *testing.T) {
 	takesLong(t)
 	t.Parallel()
-	known.Bug(t, "L-7")
 	c := rig.Start(t, sound, 3)
 	c.Kill(2)
 	givenUp := startTraffic(t, c)

@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"coastpic/internal/known"
 	"coastpic/internal/trial/rig"
 )
 
@@ -14,7 +13,6 @@ import (
 func TestReportsAcknowledgedAfterAnAdmitAreExportedWhenTheAbsentNodeReturns(t *testing.T) {
 	takesLong(t)
 	t.Parallel()
-	known.Bug(t, "H-4")
 	c := rig.Start(t, sound, 3)
 	traffic := startTraffic(t, c)
 	traffic.awaitMore(t, 4*5)

@@ -9,7 +9,6 @@ import (
 	"testing"
 	"time"
 
-	"coastpic/internal/known"
 	"coastpic/internal/trial/rig"
 )
 
@@ -34,7 +33,6 @@ func historyExportsThePresent(t *testing.T, c *rig.Cluster, when, region string)
 func TestTheNewHalfOfADividedSectorExportsUpToThePresent(t *testing.T) {
 	takesLong(t)
 	t.Parallel()
-	known.Bug(t, "H-11")
 	c := rig.Start(t, sound, 3)
 	traffic := startTraffic(t, c)
 	traffic.awaitMore(t, 8)
@@ -49,7 +47,6 @@ func TestTheNewHalfOfADividedSectorExportsUpToThePresent(t *testing.T) {
 func TestAnUpgradedSectorExportsUpToThePresent(t *testing.T) {
 	takesLong(t)
 	t.Parallel()
-	known.Bug(t, "H-11")
 	program, c := otherRules(t), rig.Start(t, sound, 3)
 	// A hundred scans a second: a real coast has 240.
 	ctx, stop := context.WithCancel(t.Context())

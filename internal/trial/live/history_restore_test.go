@@ -52,7 +52,6 @@ func TestADividedCoastIsRestoredInAClusterWithGatewayNodes(t *testing.T) {
 func TestABackupIsNotSpoiledByANodeThatBeganAnew(t *testing.T) {
 	takesLong(t)
 	t.Parallel()
-	known.Bug(t, "H-5")
 	c := rig.Start(t, sound, 1)
 	traffic := startTraffic(t, c)
 	traffic.awaitMore(t, 4*35)

@@ -3,9 +3,11 @@ package shelf
 import (
 	"crypto/sha256"
 	"encoding/hex"
+	"errors"
 	"fmt"
 	"hash"
 	"io"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"slices"
@@ -82,11 +84,11 @@ func (s *Shelf) Put(seal *Seal, table, tracks *Draft, digests []Digest, checkpoi
 	if _, err := draft.Write(content); err != nil {
 		return err
 	}
-	return s.place(seal.StartMs, map[File]*Draft{TableFile: table, TracksFile: tracks, SealFile: draft})
+	return s.place(seal, map[File]*Draft{TableFile: table, TracksFile: tracks, SealFile: draft})
 }
 
-// Import takes a stretch from elsewhere, and replaces its own only once the copy has proved whole.
-func (s *Shelf) Import(sector string, startMs int64, fetch func(File, io.Writer) error) error {
+// Import takes a stretch from elsewhere, and replaces its own only once the copy has proved whole and been accepted.
+func (s *Shelf) Import(sector string, startMs int64, accept func(*Seal) error, fetch func(File, io.Writer) error) error {
 	drafts := map[File]*Draft{}
 	defer func() {
 		for _, draft := range drafts {
@@ -104,12 +106,15 @@ func (s *Shelf) Import(sector string, startMs int64, fetch func(File, io.Writer)
 	if err := take(SealFile); err != nil {
 		return err
 	}
-	seal, err := readSeal(drafts[SealFile].file.Name())
+	seal, err := readSeal(drafts[SealFile].file.Name(), startMs)
 	if err != nil {
 		return err
 	}
-	if seal.Sector != sector || seal.StartMs != startMs {
-		return fmt.Errorf("wanted stretch %d of %s, and got stretch %d of %s", startMs, sector, seal.StartMs, seal.Sector)
+	if seal.Sector != sector {
+		return damaged(fmt.Sprint("stretch ", startMs, " of ", sector), fmt.Errorf("its seal is of %s", seal.Sector))
+	}
+	if err := accept(seal); err != nil {
+		return err
 	}
 	for file := range seal.Tables() {
 		if err := take(file); err != nil {
@@ -119,7 +124,22 @@ func (s *Shelf) Import(sector string, startMs int64, fetch func(File, io.Writer)
 	if err := seal.check(func(file File) string { return drafts[file].file.Name() }); err != nil {
 		return err
 	}
-	return s.place(startMs, drafts)
+	return s.place(seal, drafts)
+}
+
+// Export writes out one of a stretch's files, for Import.
+func (s *Shelf) Export(startMs int64, file File, to io.Writer) error {
+	path := s.Path(startMs, file)
+	original, err := os.Open(path)
+	if err != nil {
+		return damaged(path, err)
+	}
+	defer original.Close()
+	_, err = io.Copy(to, original)
+	if failed, is := errors.AsType[*fs.PathError](err); is && failed.Path == path {
+		return damaged(path, err)
+	}
+	return err
 }
 
 // PutUnsealed replaces the UnsealedFile.
@@ -137,10 +157,17 @@ func (s *Shelf) replace(file File, write func(io.Writer) error) error {
 	return draft.rename(s.Path(0, file))
 }
 
-func (s *Shelf) place(startMs int64, drafts map[File]*Draft) error {
+// place never overwrites other records.
+func (s *Shelf) place(seal *Seal, drafts map[File]*Draft) error {
+	startMs := seal.StartMs
 	s = s.keeper(startMs)
 	s.placing.Lock()
 	defer s.placing.Unlock()
+	if present, err := s.Seal(startMs); err == nil && !present.SameRecords(seal) {
+		if _, err := s.setAside(startMs); err != nil {
+			return err
+		}
+	}
 	if err := os.MkdirAll(filepath.Dir(s.Path(startMs, TracksFile)), 0o750); err != nil {
 		return err
 	}

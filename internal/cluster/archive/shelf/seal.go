@@ -2,6 +2,7 @@ package shelf
 
 import (
 	"bufio"
+	"bytes"
 	"cmp"
 	"crypto/sha256"
 	"encoding/hex"
@@ -9,9 +10,9 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"math"
 	"os"
 	"strings"
+	"syscall"
 
 	"github.com/klauspost/compress/zstd"
 )
@@ -39,6 +40,15 @@ type Seal struct {
 	// HourTimes covers this stretch and those before it in its hour, so that a search can pass over them all.
 	HourTimes Times `json:"hour_times"`
 
+	// Earlier programs wrote none of these.
+	Cluster         string  `json:"cluster,omitempty"`          // the id of the cluster that logged it
+	Records         string  `json:"records,omitempty"`          // a hash that tells its records from any other log's
+	PreviousRecords string  `json:"previous_records,omitempty"` // and that of the stretch before it
+	LastStampMs     int64   `json:"last_stamp_ms,omitempty"`
+	Final           *Digest `json:"final,omitempty"`       // the last that it cut
+	Ranges          Ranges  `json:"ranges,omitempty"`      // within Times
+	HourRanges      Ranges  `json:"hour_ranges,omitempty"` // within HourTimes
+
 	Table       Part   `json:"table"`                  // the whole file of reports
 	Tracks      *Part  `json:"tracks,omitempty"`       // and of tracks, which the first version did not keep
 	TrackBlocks []byte `json:"track_blocks,omitempty"` // see blockSums
@@ -49,24 +59,6 @@ type Seal struct {
 
 	headerBytes int64
 }
-
-// Times is the range of some reports' times, which may lie at any distance from when they were logged.
-type Times struct {
-	MinMs int64 `json:"min_ms"`
-	MaxMs int64 `json:"max_ms"`
-}
-
-// NoTimes is the range of no reports.
-var NoTimes = Times{math.MaxInt64, math.MinInt64}
-
-// With widens the range to take in a time.
-func (t Times) With(ms int64) Times { return Times{min(t.MinMs, ms), max(t.MaxMs, ms)} }
-
-// Holds reports whether a time is in the range.
-func (t Times) Holds(ms int64) bool { return t.MinMs <= ms && ms <= t.MaxMs }
-
-// Meets reports whether two ranges have a time in common.
-func (t Times) Meets(other Times) bool { return max(t.MinMs, other.MinMs) <= min(t.MaxMs, other.MaxMs) }
 
 // Part is a run of bytes and its checksum.
 type Part struct {
@@ -157,17 +149,21 @@ func (s *Seal) encode(digests []Digest, checkpoints []Checkpoint) ([]byte, error
 	return append(header, body...), err
 }
 
-func readSeal(path string) (*Seal, error) {
+func readSeal(path string, startMs int64) (*Seal, error) {
 	file, err := os.Open(path)
 	if err != nil {
 		return nil, damaged(path, err)
 	}
 	defer file.Close()
-	return ParseSeal(path, file)
+	return parseSeal(path, startMs, file)
 }
 
-// ParseSeal reads only the start of a seal file.
-func ParseSeal(path string, file io.Reader) (*Seal, error) {
+// ParseSeal needs only the start of a seal file.
+func ParseSeal(source string, startMs int64, content []byte) (*Seal, error) {
+	return parseSeal(source, startMs, bytes.NewReader(content))
+}
+
+func parseSeal(path string, startMs int64, file io.Reader) (*Seal, error) {
 	lines := bufio.NewReader(io.LimitReader(file, 1<<20))
 	sum, sumErr := lines.ReadString('\n')
 	line, lineErr := lines.ReadBytes('\n')
@@ -175,7 +171,13 @@ func ParseSeal(path string, file io.Reader) (*Seal, error) {
 		return nil, damaged(path, errors.New("its header fails its checksum"))
 	}
 	seal := &Seal{headerBytes: int64(len(sum) + len(line))}
-	return seal, json.Unmarshal(line, seal)
+	if err := json.Unmarshal(line, seal); err != nil {
+		return nil, err
+	}
+	if seal.StartMs != startMs {
+		return nil, damaged(path, fmt.Errorf("it is the seal of stretch %d", seal.StartMs))
+	}
+	return seal, nil
 }
 
 // copyPart copies a part of a file, and fails at the end if it was not what the seal says.
@@ -230,4 +232,10 @@ func checkSize(path string, bytes int64) error {
 	return nil
 }
 
-func damaged(path string, why error) error { return fmt.Errorf("%s is %w: %w", path, ErrDamaged, why) }
+// damaged does not blame a file for the machine's want of descriptors or memory, which passes.
+func damaged(path string, why error) error {
+	if errors.Is(why, syscall.EMFILE) || errors.Is(why, syscall.ENFILE) || errors.Is(why, syscall.ENOMEM) {
+		return why
+	}
+	return fmt.Errorf("%s is %w: %w", path, ErrDamaged, why)
+}

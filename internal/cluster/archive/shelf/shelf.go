@@ -9,7 +9,6 @@ import (
 	"bytes"
 	"encoding/json"
 	"errors"
-	"fmt"
 	"io"
 	"io/fs"
 	"os"
@@ -74,12 +73,7 @@ func hourOf(ms int64) string { return time.UnixMilli(ms).UTC().Format(hourLayout
 
 // Seal reads the description of a stretch.
 func (s *Shelf) Seal(startMs int64) (*Seal, error) {
-	path := s.Path(startMs, SealFile)
-	seal, err := readSeal(path)
-	if err == nil && seal.StartMs != startMs {
-		return nil, damaged(path, fmt.Errorf("it is the seal of stretch %d", seal.StartMs))
-	}
-	return seal, err
+	return readSeal(s.Path(startMs, SealFile), startMs)
 }
 
 // Has reports whether a stretch's files are there at their full sizes, without reading them through.

@@ -4,8 +4,7 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
-
-	"coastpic/internal/known"
+	"time"
 )
 
 // refuseNewFiles stands for any failure to write, such as a quota, an I/O error, or 70 MB free for a stretch of 90.
@@ -19,7 +18,6 @@ func (r *testReplica) refuseNewFiles() (relent func()) {
 
 // promises.md: /readyz says ok "only once old history has been copied back too".
 func TestANewDiskThatFailedToCopyHistoryIsNotWhole(t *testing.T) {
-	known.Bug(t, "H-7")
 	w := newWorld(t, 3)
 	w.run(150)
 	w.trim()
@@ -43,7 +41,6 @@ func TestANewDiskThatFailedToCopyHistoryIsNotWhole(t *testing.T) {
 
 // administration.md: /readyz says that "its history is whole, or why not: wait for that before you touch the next node".
 func TestANodeThatHasStoppedWritingHistoryIsNotWhole(t *testing.T) {
-	known.Bug(t, "H-7")
 	w := newWorld(t, 3)
 	w.run(35)
 	r := w.replicas[2]
@@ -60,7 +57,6 @@ func TestANodeThatHasStoppedWritingHistoryIsNotWhole(t *testing.T) {
 // With one replica, the node that is being drained has the only copy. If it is paused or restarts during the copying,
 // drain must wait for it: afterwards its key is revoked, and the guide lets its disk go.
 func TestADrainWaitsForTheOnlyNodeThatHasTheHistory(t *testing.T) {
-	known.Bug(t, "H-8")
 	w := newWorld(t, 2)
 	leaving, arriving := w.replicas[0], w.replicas[1]
 	arriving.stop()
@@ -75,4 +71,24 @@ func TestADrainWaitsForTheOnlyNodeThatHasTheHistory(t *testing.T) {
 	if arriving.CopiedTo(t.Context(), []string{arriving.name}) == nil {
 		t.Errorf("the move counts as done with %d of %d stretches copied", arriving.count(0, endOfTime), kept)
 	}
+}
+
+func TestADeadNodeHoldsUpNoDrainOfAHistoryThatHasBegunToExpire(t *testing.T) {
+	w := newWorld(t, 4)
+	dead, arriving := w.replicas[2], w.replicas[3]
+	arriving.stop()
+	w.run(300)
+	w.trim()
+	for _, r := range w.replicas[:3] {
+		r.config.Retention = time.Second
+	}
+	w.expire()
+	dead.stop()
+	arriving.start()
+	var staying []string
+	for _, r := range []*testReplica{w.replicas[0], w.replicas[1], arriving} {
+		(&refill{Archive: r.Archive}).pass(t.Context())
+		staying = append(staying, r.name)
+	}
+	w.must(arriving.CopiedTo(t.Context(), staying))
 }

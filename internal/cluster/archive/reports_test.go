@@ -9,7 +9,6 @@ import (
 	"coastpic/api"
 	"coastpic/internal/cluster/archive/shelf"
 	"coastpic/internal/cluster/archive/table"
-	"coastpic/internal/known"
 )
 
 func (r *testReplica) exportedBetween(fromMs, toMs int64) (reports []api.LoggedReport, err error) {
@@ -32,7 +31,6 @@ func (w *world) runOnTime(seconds int, eachSecond func()) {
 
 // history.md, when every copy of a stretch is damaged: "exports of its times answer 503; the rest work".
 func TestOneDamagedSealStopsOnlyTheExportsOfItsOwnTimes(t *testing.T) {
-	known.Bug(t, "H-18")
 	w := newWorld(t, 1)
 	r := w.replicas[0]
 	w.runOnTime(400, func() {})
@@ -45,7 +43,6 @@ func TestOneDamagedSealStopsOnlyTheExportsOfItsOwnTimes(t *testing.T) {
 
 // A site whose clock is a year ahead is refused, but is logged. It must not make every export read every file.
 func TestASiteWithAWrongClockDoesNotMakeAnExportReadAllHistory(t *testing.T) {
-	known.Bug(t, "H-16")
 	const yearMs = 365 * 86_400_000
 	w := newWorld(t, 1)
 	r := w.replicas[0]
@@ -76,7 +73,6 @@ func TestASiteWithAWrongClockDoesNotMakeAnExportReadAllHistory(t *testing.T) {
 
 // promises.md: "An export holds everything acknowledged before it, as sent, or fails", and a late report is kept.
 func TestAnExportDoesNotLeaveOutALateReportInSilence(t *testing.T) {
-	known.Bug(t, "H-17")
 	w := newWorld(t, 3)
 	r := w.replicas[2]
 	w.runOnTime(50, func() {})
@@ -98,7 +94,6 @@ func TestAnExportDoesNotLeaveOutALateReportInSilence(t *testing.T) {
 
 // A replica starts again inside its process when it stands down, or loses its place in the log. It is then some seconds behind.
 func TestAnExportDoesNotEndEarlyWhenItsReplicaStartsAgain(t *testing.T) {
-	known.Bug(t, "H-17")
 	w := newWorld(t, 1)
 	r := w.replicas[0]
 	w.runOnTime(40, func() {})
@@ -112,5 +107,32 @@ func TestAnExportDoesNotEndEarlyWhenItsReplicaStartsAgain(t *testing.T) {
 	})
 	if err == nil && listed != len(w.logged) {
 		t.Errorf("the export succeeds with %d of the %d reports that were acknowledged before it", listed, len(w.logged))
+	}
+}
+
+func TestAnExportOfADamagedSealsTimesFails(t *testing.T) {
+	w := newWorld(t, 1)
+	r := w.replicas[0]
+	w.runOnTime(100, func() {})
+	w.trim()
+	for _, startMs := range []int64{beginMs + 2*stretchMs, beginMs} {
+		w.flipBit(r.shelf.Path(startMs, shelf.SealFile), 0)
+		if got, err := r.exportedBetween(startMs+5000, startMs+6000); err == nil {
+			t.Errorf("it succeeds with %d reports", len(got))
+		}
+	}
+}
+
+func TestReportsOfAnyTimeAreExported(t *testing.T) {
+	w := newWorld(t, 1)
+	var timesMs []int64
+	w.runOnTime(50, func() {
+		wrong := scan("b", w.nowMs)
+		wrong.Scan.TimeMs += w.random.Int64N(2e12) - 1e12
+		w.append(w.nowMs+200, wrong)
+		timesMs = append(timesMs, wrong.Scan.TimeMs)
+	})
+	for _, timeMs := range timesMs {
+		w.replicas[0].requireExport(timeMs, timeMs)
 	}
 }

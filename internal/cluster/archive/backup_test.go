@@ -1,0 +1,83 @@
+package archive
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"coastpic/internal/cluster/archive/shelf"
+)
+
+// One flipped bit in a month of backup must cost 15 s of it at most, and not the whole restore.
+func TestABackupWithOneDamagedStretchStillRestoresTheRest(t *testing.T) {
+	w := newWorld(t, 1)
+	w.run(400)
+	backup, target, progress := t.TempDir(), t.TempDir(), func() {}
+	_, err := Backup(t.Context(), []string{w.replicas[0].dir}, backup, progress)
+	w.must(err)
+	w.flipBit(shelf.At(filepath.Join(backup, "s1")).Path(beginMs, shelf.TableFile), 0.5)
+
+	_, said := Restore(t.Context(), backup, target, progress)
+	firsts, err := FirstSequences(target)
+	if w.must(err); firsts["s1"] != w.replicas[0].ownNewest().LastSequence+1 {
+		t.Errorf("the nodes will begin the log at record 1, and so never start: %v", said)
+	}
+}
+
+// A backup that succeeds must be one that can be restored.
+func TestABackupOfANodeThatLacksHistorySaysSo(t *testing.T) {
+	w := newWorld(t, 2)
+	w.run(200)
+	w.trim()
+	r := w.replicas[1]
+	r.stop()
+	w.must(os.RemoveAll(r.dir))
+	r.start() // and has yet to copy the older stretches
+	backup := t.TempDir()
+	copied, err := Backup(t.Context(), []string{r.dir}, backup, func() {})
+	if err == nil && copied.New < w.replicas[0].count(0, endOfTime) {
+		t.Errorf("the backup succeeds with %d of %d stretches", copied.New, w.replicas[0].count(0, endOfTime))
+	}
+}
+
+func TestWhatHasExpiredIsNoGapInABackup(t *testing.T) {
+	w := newWorld(t, 1)
+	r, backup := w.replicas[0], t.TempDir()
+	r.config.Retention = time.Second
+	for _, seconds := range []int{50, 400} { // the second comes too late for some stretches
+		w.run(seconds)
+		w.expire()
+		_, err := Backup(t.Context(), []string{r.dir}, backup, func() {})
+		w.must(err)
+	}
+	_, err := Restore(t.Context(), backup, t.TempDir(), func() {})
+	w.must(err)
+}
+
+func TestDamageInABackupIsMended(t *testing.T) {
+	w := newWorld(t, 1)
+	w.run(50)
+	sources, backup := []string{w.replicas[0].dir}, t.TempDir()
+	_, err := Backup(t.Context(), sources, backup, func() {})
+	w.must(err)
+	w.flipBit(shelf.At(filepath.Join(backup, "s1")).Path(beginMs, shelf.TableFile), 0.5)
+	if copied, err := Backup(t.Context(), sources, backup, func() {}); err != nil || copied.New != 1 {
+		t.Errorf("the next backup gives %+v, %v", copied, err)
+	}
+}
+
+func TestAFolderThatCannotBeListedIsNotEmpty(t *testing.T) {
+	w := newWorld(t, 2)
+	w.run(50)
+	r, peer := w.replicas[0], w.replicas[1]
+	hour := filepath.Dir(r.shelf.Path(beginMs, shelf.SealFile))
+	w.must(errors.Join(os.RemoveAll(hour), os.WriteFile(hour, nil, 0o600), peer.shelf.Remove(beginMs)))
+	if _, err := Backup(t.Context(), []string{r.dir}, t.TempDir(), func() {}); err == nil {
+		t.Error("its backup succeeds")
+	}
+	if (&refill{Archive: peer.Archive}).pass(t.Context()); peer.Whole() == nil {
+		t.Error("its peer takes it that nobody has the first stretch")
+	}
+}

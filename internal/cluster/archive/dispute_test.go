@@ -1,0 +1,83 @@
+package archive
+
+import (
+	"testing"
+
+	"coastpic/api"
+	"coastpic/internal/cluster/log"
+	"coastpic/internal/sector"
+)
+
+// One replica of three miscomputes once. Another, which was restarting, must not take that state from it:
+// the two would then be a majority, and the sound replica would stand down and take it too.
+func TestARestartDoesNotTakeACheckpointThatOnlyOneReplicaVouchesFor(t *testing.T) {
+	w := newWorld(t, 3)
+	faulty, restarting := w.replicas[0], w.replicas[1]
+	w.run(20)
+	restarting.stop()
+	w.replicas = w.replicas[2:]
+	w.runWithFaulty(faulty, 27)
+	w.eventually("it closes its stretch", func() bool { return faulty.shelf.Has(beginMs + 2*stretchMs) })
+	w.replicas = []*testReplica{faulty, restarting, w.replicas[0]}
+	restarting.start()
+	restarting.follow() // which holds its pictures against those of the log
+}
+
+// runWithFaulty is run for a replica that is not among the world's, and that miscomputes from second 30 on.
+func (w *world) runWithFaulty(faulty *testReplica, seconds int) {
+	for range seconds {
+		w.run(1)
+		w.must(w.log.Follow(w.Context(), "", faulty.next, func(entry log.Entry) error {
+			record, err := sector.DecodeRecord(entry.Data)
+			seen := record
+			if entry.StampMs == beginMs+30_100 { // its memory fails, and it takes a site to be quarantined
+				seen = sector.Record{Act: &api.Act{ID: "fault", Kind: api.Quarantine, SiteID: "b"}}
+			}
+			outcome := faulty.state.Apply(entry.StampMs, seen)
+			faulty.Add(entry.Sequence, entry.StampMs, record, outcome)
+			for _, cut := range outcome.Cuts {
+				if cut.Eager() {
+					faulty.Computed(cut)
+				}
+			}
+			faulty.next++
+			return err
+		}))
+		if len(faulty.bookmarks) > 0 {
+			w.must(faulty.saveBookmark(w.Context(), <-faulty.bookmarks))
+		}
+		w.eventually("its writer keeps up", func() bool { return len(faulty.queue.items) == 0 })
+	}
+}
+
+func TestARestartDoesNotTakeABookmarkThatAnotherReplicaDisputes(t *testing.T) {
+	w := newWorld(t, 3)
+	all := w.replicas
+	w.run(20)
+	all[1].stop()
+	w.replicas = all[2:]
+	w.runWithFaulty(all[0], 22)
+	w.replicas = all
+	all[1].start()
+	all[1].follow()
+}
+
+func TestAReplicaThatStandsDownReplacesEveryStretchThatDiffers(t *testing.T) {
+	w := newWorld(t, 3)
+	all, faulty := w.replicas, w.replicas[0]
+	w.run(20)
+	all[1].stop()
+	w.replicas = all[2:]
+	w.runWithFaulty(faulty, 90)
+	w.eventually("it closes its stretch", func() bool { return faulty.shelf.Has(beginMs + 6*stretchMs) })
+	w.replicas = all
+	w.trim() // which must leave what is disputed
+	all[1].start()
+	all[1].follow()
+	faulty.Distrust()
+	var err error
+	faulty.state, faulty.next, err = faulty.Recover(t.Context())
+	w.must(err)
+	w.run(1)
+	faulty.requireWhole(7)
+}
