@@ -3,6 +3,7 @@ package main
 import (
 	"archive/zip"
 	"context"
+	"errors"
 	"fmt"
 	"net/http"
 	"strings"
@@ -40,7 +41,11 @@ func verifyEvidence(cmd *cobra.Command, path string, cluster *clusterFlags) erro
 		return fmt.Errorf("%s: %w", path, err)
 	}
 	fmt.Fprintln(out, describeOrigin(v, key))
-	if err := v.Compare(cmd.Context(), source); err != nil {
+	err = v.Compare(cmd.Context(), source)
+	if errors.Is(err, evidence.ErrUpgraded) && key.Node != "" && !key.Revoked {
+		_, err = fmt.Fprintf(out, "Its signature shows it to be genuine, though %v.\n", err)
+		return err
+	} else if err != nil {
 		return fmt.Errorf("%s: %w", path, err)
 	}
 	_, err = fmt.Fprintln(out, "The cluster makes the same files again, byte for byte.")

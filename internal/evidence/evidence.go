@@ -102,7 +102,7 @@ func Write(ctx context.Context, to io.Writer, source Source, request Request) er
 	create := func(name string) (io.Writer, error) {
 		return archive.CreateHeader(&zip.FileHeader{Name: name, Method: zip.Deflate, Modified: time.UnixMilli(request.AsOfMs).UTC()})
 	}
-	sums, err := writeFiles(ctx, source, request, create)
+	sums, err := (&export{Request: request, source: source}).writeFiles(ctx, create)
 	if err != nil {
 		return err
 	}
@@ -145,8 +145,8 @@ func (c checksums) add(name string, create func(name string) (io.Writer, error),
 	return nil
 }
 
-func writeFiles(ctx context.Context, source Source, request Request, create func(name string) (io.Writer, error)) (checksums, error) {
-	e := &export{Request: request, source: source, table: newTable(request.Box)}
+func (e *export) writeFiles(ctx context.Context, create func(name string) (io.Writer, error)) (checksums, error) {
+	e.table = newTable(e.Box)
 	sums := checksums{}
 	for _, file := range []struct {
 		name  string

@@ -10,7 +10,6 @@ import (
 	"slices"
 
 	"coastpic/api"
-	"coastpic/internal/coast"
 )
 
 const (
@@ -25,31 +24,18 @@ type export struct {
 	source Source
 	table  *table
 	later  int // reports that are left out because they were logged after AsOfMs
+
+	claimed *claimed // nil unless it is made to be compared
+	narrow  bool     // as earlier programs did, it reads only the regions that overlap the area
 }
 
 func (e *export) writeRequest(_ context.Context, to io.Writer) error {
 	return json.NewEncoder(to).Encode(e.Request)
 }
 
-func (e *export) regions(ctx context.Context, box coast.Bounds) (ids []string, err error) {
-	var listed struct {
-		Regions []struct {
-			ID     string
-			Bounds coast.Bounds
-		}
-	}
-	err = e.source.decode(ctx, "/v1/regions", &listed)
-	for _, region := range listed.Regions {
-		if region.Bounds.Overlaps(box) {
-			ids = append(ids, region.ID)
-		}
-	}
-	return ids, err
-}
-
 // writePictures writes revision 0, which is what consoles showed. Each is whole, so that its digest holds.
 func (e *export) writePictures(ctx context.Context, to io.Writer) error {
-	regions, err := e.regions(ctx, e.Box)
+	regions, err := e.regions(ctx, e.showsTracks)
 	if err != nil {
 		return err
 	}
@@ -62,8 +48,9 @@ func (e *export) writePictures(ctx context.Context, to io.Writer) error {
 			} else if err != nil {
 				return err
 			}
-			e.table.add(&picture)
-			if _, err := to.Write(append(picture.AppendJSON(nil), '\n')); err != nil {
+			written, line := e.claimed.standIn(&picture)
+			e.table.add(written)
+			if _, err := to.Write(line); err != nil {
 				return err
 			}
 		}
@@ -75,7 +62,7 @@ func (e *export) writeTracks(_ context.Context, to io.Writer) error { return e.t
 
 // writeReports writes those in the area, and those of every label that fed a track in it.
 func (e *export) writeReports(ctx context.Context, to io.Writer) error {
-	regions, err := e.regions(ctx, e.Box.Widened(marginM))
+	regions, err := e.regions(ctx, e.listsReports)
 	for i := 0; i < len(regions) && err == nil; i++ {
 		path := fmt.Sprintf("/v1/regions/%s/reports?from_ms=%d&to_ms=%d", regions[i], e.FromMs-marginMs, e.ToMs)
 		err = e.source.read(ctx, path, func(body io.Reader) error {

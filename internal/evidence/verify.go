@@ -1,15 +1,12 @@
 package evidence
 
 import (
-	"context"
 	"crypto/sha256"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
 	"io/fs"
-	"maps"
-	"slices"
 
 	"coastpic/api"
 	"coastpic/internal/cluster/pki"
@@ -21,11 +18,13 @@ type Verified struct {
 	Pictures, Seconds int
 	sums              checksums // of all but the signature
 	signature         *pki.Signature
+	files             fs.FS
 }
 
 // Verify checks an export on its own: every file against its checksum, and every picture against
 // its digest. That finds damage and careless changes. Only Compare and Origin find a forgery.
 func Verify(files fs.FS) (v Verified, err error) {
+	v.files = files
 	listed, err := fs.ReadFile(files, sumsFile)
 	if err != nil {
 		return v, fmt.Errorf("it is no export of evidence: %w", err)
@@ -86,17 +85,4 @@ func (v *Verified) checkPictures(files fs.FS) error {
 		}
 		return nil
 	})
-}
-
-// Compare makes the export again from a cluster's own record, and holds every file against that.
-func (v Verified) Compare(ctx context.Context, source Source) error {
-	genuine, err := writeFiles(ctx, source, v.Request, func(string) (io.Writer, error) { return io.Discard, nil })
-	if err != nil {
-		return fmt.Errorf("the cluster cannot make it again: %w", err)
-	}
-	if !maps.Equal(genuine, v.sums) {
-		differing := slices.DeleteFunc(slices.Sorted(maps.Keys(genuine)), func(name string) bool { return genuine[name] == v.sums[name] })
-		return fmt.Errorf("it is not what the cluster has: %v differ, or a file was added", differing)
-	}
-	return nil
 }

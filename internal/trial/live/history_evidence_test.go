@@ -12,14 +12,12 @@ import (
 	"testing"
 	"time"
 
-	"coastpic/internal/known"
 	"coastpic/internal/trial/rig"
 )
 
 // The western radar sees a vessel 14 km within the eastern sector. Evidence of that place has "the reports" of it (docs/operators.md).
 func TestEvidenceHasTheReportsOfItsAreaFromEverySector(t *testing.T) {
 	t.Parallel()
-	known.Bug(t, "H-10")
 	parted := sound
 	parted.SitesPerSector = 1
 	c := rig.Start(t, parted, 3)
@@ -47,7 +45,6 @@ func TestEvidenceHasTheReportsOfItsAreaFromEverySector(t *testing.T) {
 func TestGenuineEvidenceIsNotCalledFalseUnderANewProgram(t *testing.T) {
 	takesLong(t)
 	t.Parallel()
-	known.Bug(t, "H-14")
 	program, c := otherRules(t), rig.Start(t, sound, 1)
 	traffic := startTraffic(t, c)
 	traffic.awaitMore(t, 8)

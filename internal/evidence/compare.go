@@ -1,0 +1,89 @@
+package evidence
+
+import (
+	"bufio"
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+
+	"coastpic/api"
+	"coastpic/internal/cluster/archive/shown"
+)
+
+// ErrUpgraded says that nothing in an export contradicts the cluster, and that not all of it can be made again.
+var ErrUpgraded = errors.New("the cluster has had an upgrade or new rules since")
+
+// Compare makes the export again from a cluster's own record, and holds every file against that.
+func (v Verified) Compare(ctx context.Context, source Source) error {
+	err := v.compare(ctx, &export{Request: v.Request, source: source})
+	if err == nil || errors.Is(err, ErrUpgraded) || v.signature != nil {
+		return err
+	}
+	// The programs that did not sign also left out what other sectors had of the area.
+	if again := v.compare(ctx, &export{Request: v.Request, source: source, narrow: true}); errors.Is(again, ErrUpgraded) {
+		return fmt.Errorf("%w. It also lacks what other sectors have of the area: export it again", again)
+	}
+	return err
+}
+
+func (v Verified) compare(ctx context.Context, e *export) error {
+	file, err := v.files.Open(picturesFile)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	e.claimed = &claimed{lines: bufio.NewReader(file)}
+	genuine, err := e.writeFiles(ctx, func(string) (io.Writer, error) { return io.Discard, nil })
+	if err != nil {
+		return fmt.Errorf("the cluster cannot make it again: %w", err)
+	}
+	differing := slices.DeleteFunc(slices.Sorted(maps.Keys(genuine)), func(name string) bool { return genuine[name] == v.sums[name] })
+	lasting := func(name string) bool {
+		return slices.Contains([]string{requestFile, picturesFile, tracksFile, reportsFile}, name)
+	}
+	switch upgraded := e.claimed.stored > 0; {
+	case len(genuine) != len(v.sums), slices.ContainsFunc(differing, lasting), !upgraded && len(differing) > 0:
+		return fmt.Errorf("it is not what the cluster has: %v differ, or a file was added", differing)
+	case upgraded && len(differing) > 0:
+		return fmt.Errorf("%w. Its reports and rounded tracks are the cluster's, but the tracks' sources and %v can no longer be checked", ErrUpgraded, differing)
+	case upgraded:
+		return fmt.Errorf("%w. Its reports, lists and rounded tracks are the cluster's, but the tracks' sources can no longer be checked", ErrUpgraded)
+	}
+	return nil
+}
+
+// claimed reads an export's pictures in step with the cluster's.
+type claimed struct {
+	lines  *bufio.Reader
+	stored int // of them, those of which the cluster now has only the rounded tracks
+}
+
+// standIn returns the export's next picture in the place of a stored one, if it rounds to that. The tracks and the reports
+// are then made from it, and so are checked too. Otherwise it returns the cluster's.
+func (c *claimed) standIn(genuine *api.Picture) (_ *api.Picture, line []byte) {
+	genuineLine := append(genuine.AppendJSON(nil), '\n')
+	if c == nil {
+		return genuine, genuineLine
+	}
+	line, _ = c.lines.ReadBytes('\n') // if there is none, the checksums differ
+	var own api.Picture
+	if !genuine.Stored || bytes.Equal(line, genuineLine) || json.Unmarshal(line, &own) != nil || !roundsTo(own, genuine) {
+		return genuine, genuineLine
+	}
+	c.stored++
+	return &own, line
+}
+
+func roundsTo(whole api.Picture, stored *api.Picture) bool {
+	rounded := new(shown.Rounder).Round(shown.Moment{}, [][]api.Track{whole.Tracks}).Tracks(func(_, _ float64) bool { return true })
+	made := api.Picture{
+		Region: whole.Region, TimeMs: whole.TimeMs, Version: whole.Version, Revision: whole.Revision, Final: whole.Final, Stored: true, Tracks: rounded,
+	}
+	made.Seal()
+	return made.Digest == stored.Digest
+}
