@@ -1,0 +1,16 @@
+# H-12 A restart took a checkpoint that nobody had compared
+
+**How it showed.** One replica miscomputed while another was down. That one returned with the wrong state, so the sound replica stood down, and all
+three kept a wrong picture.
+
+**Cause.** A restart took the first peer's checkpoint or bookmark. A replica that stood down replaced only its last two stretches.
+
+**Fix.** Before a replica takes a checkpoint, a bookmark or a peer's stretch, it polls the replicas about the last final in it (`archive/dispute.go`).
+If they differ and there is no majority, it goes back to the last stretch that they share, and computes for itself. The log is not trimmed of a
+stretch until a majority have the same final in it. A replica that is outvoted replaces every stretch that differs, and a copy comes from the peer
+that most agree with. If the only other replica that answers is the faulty one, nobody objects, and its state is still taken.
+
+**Cost.** Two or three more questions in a recovery, each of which waits up to 0.5 s for a frozen peer. While two replicas differ and the third is
+away, the log grows. Seals have a new field, `final`.
+
+**Tests.** Those in `archive/dispute_test.go`.

@@ -1,0 +1,11 @@
+# H-23 After an upgrade, `verify` failed a sound history
+
+**How it showed.** If a site had been added before an upgrade, `verify` said of the upgrade's stretch that records got other verdicts than were given.
+
+**Cause.** It compared the verdicts of records under the earlier rules, without knowing what administrators had done.
+
+**Fix.** It compares no verdicts while other rules are in force.
+
+**Cost.** None.
+
+**Tests.** `TestVerifyPassesASoundHistoryWithASiteAddedBeforeAnUpgrade`.
