@@ -103,8 +103,10 @@ func TestHistoryIsNotSetAsideForALogThatHasBeenLost(t *testing.T) {
 func TestANodeOfAnotherClusterIsNotAnswered(t *testing.T) {
 	w := newWorld(t, 2)
 	w.run(20)
-	stranger := Open(Config{Dir: t.TempDir(), Layout: w.layout, Bus: w.replicas[0].config.Bus, Peers: w.replicas[0].config.Peers,
-		Cluster: func() (string, bool) { return "another", true }}).Sector(0)
+	stranger := Open(Config{
+		Dir: t.TempDir(), Layout: w.layout, Bus: w.replicas[0].config.Bus, Peers: w.replicas[0].config.Peers,
+		Cluster: func() (string, bool) { return "another", true },
+	}).Sector(0)
 	if err := stranger.fetch(t.Context(), beginMs); !errors.Is(err, errMissing) {
 		t.Errorf("asked for a stretch, it gives %v", err)
 	}

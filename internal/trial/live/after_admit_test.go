@@ -11,7 +11,6 @@ import (
 	"testing"
 	"time"
 
-	"coastpic/internal/known"
 	"coastpic/internal/trial/rig"
 )
 

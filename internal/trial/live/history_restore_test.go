@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"coastpic/api"
-	"coastpic/internal/known"
 	"coastpic/internal/trial/rig"
 )
 
