@@ -117,7 +117,7 @@ func TestABadBinaryReportSpoilsOnlyItself(t *testing.T) {
 		`"cov" must have 10 numbers, not 0`:  good[:3],
 		`"cov" must have 10 numbers, not 11`: with(6<<3|1, 0, 0, 0, 0, 0, 0, 0, 0),
 		`field 2 is of the wrong type`:       with(2<<3, 1),
-		`"mmsi" must be a whole number`:      protowire.AppendVarint(with(8<<3), 1<<32),
+		`field 8 is of the wrong type`:       with(8<<3|2, 0),
 		`"label" must be UTF-8`:              with(1<<3|2, 1, 0xff),
 		`not Protocol Buffers`:               good[:20],
 	} {
@@ -137,5 +137,22 @@ func TestAScanOfCountlessEmptyReportsIsRefused(t *testing.T) {
 	}
 	if scan.UnmarshalJSON([]byte(`{"site":"a","time_ms":1,"tracks":[`+strings.Repeat("{},", api.MaxTracks)+`{}]}`)) == nil {
 		t.Error("the JSON form was read")
+	}
+}
+
+func TestAnMMSIThatCannotBeTrueIsDroppedInEitherForm(t *testing.T) {
+	good, _ := (&api.Report{Label: "7"}).AppendBinary(nil)
+	for _, mmsi := range []uint64{1<<32 + 5, 1<<64 - 1} {
+		var report api.Report
+		if err := report.UnmarshalBinary(protowire.AppendVarint(slices.Concat(good, []byte{8 << 3}), mmsi)); err != nil || report.MMSI != 0 {
+			t.Errorf("%d is read as %d: %v", mmsi, report.MMSI, err)
+		}
+	}
+	for _, mmsi := range []string{"-1", "4294967296", "2.5"} {
+		var scan api.Scan
+		err := scan.UnmarshalJSON(scanAround(strings.Replace(reportText, "235000001", mmsi, 1)))
+		if err != nil || scan.Tracks[1].MMSI != 0 || scan.Tracks[1].Malformed != "" {
+			t.Errorf("%s is read as %+v: %v", mmsi, scan.Tracks, err)
+		}
 	}
 }

@@ -61,11 +61,11 @@ func takeParticulars(outer *wireReader, names *arena, earlier *Particulars) *Par
 		case 2:
 			p.CallSign = w.text(names, "call_sign")
 		case 3:
-			p.ShipType = w.unsigned("ship_type")
+			p.ShipType = exactUnsigned(float64(w.integer()))
 		case 4:
-			p.LengthM = w.unsigned("length_m")
+			p.LengthM = exactUnsigned(float64(w.integer()))
 		case 5:
-			p.BeamM = w.unsigned("beam_m")
+			p.BeamM = exactUnsigned(float64(w.integer()))
 		case 6:
 			p.ToBowM = w.double()
 		case 7:
@@ -75,7 +75,7 @@ func takeParticulars(outer *wireReader, names *arena, earlier *Particulars) *Par
 		case 9:
 			p.ToStarboardM = w.double()
 		case 10:
-			p.IMO = w.unsigned("imo")
+			p.IMO = exactUnsigned(float64(w.integer()))
 		case 11:
 			p.Destination = w.text(names, "destination")
 		case 12:

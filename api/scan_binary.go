@@ -128,7 +128,7 @@ func (r *Report) take(data []byte, names *arena) {
 		case 7:
 			r.Existence = w.double()
 		case 8:
-			r.MMSI = w.unsigned("mmsi")
+			r.MMSI = exactUnsigned(float64(w.integer()))
 		case 9:
 			r.Particulars = takeParticulars(&w, names, r.Particulars)
 		case 13:

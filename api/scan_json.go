@@ -5,6 +5,8 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"strings"
+	"unicode/utf8"
 )
 
 // AppendJSON appends the arrival's JSON form, on one line.
@@ -130,7 +132,7 @@ func (r *Report) read(j *jsonReader) {
 		case "existence":
 			r.Existence, seen = j.double("existence"), seen|seenExistence
 		case "mmsi":
-			r.MMSI = j.unsigned("mmsi")
+			r.MMSI = exactUnsigned(j.optional("mmsi").Value)
 		case "heading_deg":
 			r.HeadingDeg = j.optional("heading_deg")
 		case "status":
@@ -179,6 +181,9 @@ func readLabel(j *jsonReader) string {
 	label := j.text("label")
 	if isNumber && j.syntax == nil {
 		return string(j.data[start:j.at])
+	}
+	if strings.ContainsRune(label, utf8.RuneError) && hasLoneSurrogate(j.data[start:j.at]) {
+		j.fail(errors.New(`"label" must be UTF-8, and has half of a surrogate pair`)) // mended, two labels could be one
 	}
 	return label
 }

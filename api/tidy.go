@@ -28,6 +28,14 @@ func statusOf(value float64) Optional[uint8] {
 	return Some(uint8(value))
 }
 
+// exactUnsigned gives 0, for unknown, unless a number is whole and fits. To round an MMSI would name another vessel.
+func exactUnsigned(value float64) uint32 {
+	if value != math.Trunc(value) {
+		return 0
+	}
+	return nearestUnsigned(value)
+}
+
 // tidy ends the reading of a scan in either form. Doing it twice changes nothing.
 func (s *Scan) tidy() {
 	for i := range s.Tracks {

@@ -34,7 +34,7 @@ func (g *Gateway) receive(w http.ResponseWriter, r *http.Request, body *buffer) 
 	if reports = skim.Reports(); reports > mostPerScan {
 		return skim, 0, &unusable{http.StatusRequestEntityTooLarge, fmt.Errorf("the scan has over %d tracks: send it in parts", mostPerScan)}
 	}
-	if err := body.charge.add(refusalBytes * (reports + mostUnlabelled)); err != nil {
+	if err := body.charge.add(refusalBytes * reports); err != nil {
 		return skim, 0, &unusable{http.StatusServiceUnavailable, err}
 	}
 	return skim, reports, nil

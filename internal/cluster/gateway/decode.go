@@ -25,13 +25,9 @@ func (r *room) giveBack() {
 	}
 }
 
-// mostUnlabelled is how many reports a scan may have beyond those that were skimmed, and so paid for.
-const mostUnlabelled = 256
-
+// decode reads no more reports than were skimmed, and so paid for.
 func decode(scan *api.Scan, skim api.Skim, skimmedReports int, siteID string) *unusable {
-	switch err := skim.Decode(scan, skimmedReports+mostUnlabelled); {
-	case errors.Is(err, api.ErrTooManyTracks):
-		return &unusable{http.StatusBadRequest, fmt.Errorf(`over %d of the scan's tracks have no "label"`, mostUnlabelled)}
+	switch err := skim.Decode(scan, skimmedReports); {
 	case err != nil:
 		return &unusable{http.StatusBadRequest, fmt.Errorf("the body is not a scan: %w", err)}
 	case scan.Site == "":
