@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"maps"
+	"math"
 	"slices"
 	"time"
 
@@ -68,7 +69,7 @@ func (s *stage) run(ctx context.Context, pictures <-chan *api.Picture, lists <-c
 		case picture := <-pictures:
 			if !waiting {
 				waiting = true
-				due.Reset(stragglerWait)
+				due.Reset(min(stragglerWait, s.untilStale()))
 			}
 			if s.newest[picture.Region] = picture; !s.level(picture.TimeMs) {
 				continue
@@ -77,8 +78,19 @@ func (s *stage) run(ctx context.Context, pictures <-chan *api.Picture, lists <-c
 		}
 		show(s.scene(time.Now().UnixMilli()))
 		waiting = false
-		due.Reset(silence)
+		due.Reset(min(silence, s.untilStale()))
 	}
+}
+
+// untilStale is how long it is until the next picture is too old to show, so that no scene outlives one of its pictures.
+func (s *stage) untilStale() time.Duration {
+	least := time.Duration(math.MaxInt64)
+	for _, picture := range s.newest {
+		if left := time.Until(time.UnixMilli(picture.TimeMs + staleAfterMs + 1)); left > 0 {
+			least = min(least, left)
+		}
+	}
+	return least
 }
 
 // level reports whether every region has reached a time.

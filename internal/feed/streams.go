@@ -6,13 +6,15 @@ import (
 	"net"
 	"sync"
 	"time"
+
+	"golang.org/x/sys/unix"
 )
 
 const (
 	mostReaders = 256
-	// A reader that cannot take one second's tracks in this time would only ever draw the past, and is dropped.
-	writeTimeout = 10 * time.Second
-	// What waits in the kernel cannot be skipped, and it would hold megabytes if it were left to choose.
+	// A reader that cannot take one second's tracks in this time would be sent stale ones, and is dropped.
+	writeTimeout = 4 * time.Second
+	// The kernel would hold megabytes for each reader if it were left to choose.
 	sendBufferBytes = 64 << 10
 )
 
@@ -53,8 +55,25 @@ func stream(ctx context.Context, conn *net.TCPConn, batches *latest[[]byte], m m
 	for batch := range coming {
 		_ = conn.SetWriteDeadline(time.Now().Add(writeTimeout))
 		written, err := conn.Write(batch)
-		if m.bytes.Add(float64(written)); err != nil {
+		if m.bytes.Add(float64(written)); err != nil || awaitSent(conn) != nil {
 			return
 		}
 	}
+}
+
+// awaitSent waits until all that was written has left the kernel, or the write's deadline has passed.
+// Only then is the next batch chosen, so that none grows old behind another.
+func awaitSent(conn *net.TCPConn) error {
+	raw, err := conn.SyscallConn()
+	if err != nil {
+		return err
+	}
+	return raw.Write(func(fd uintptr) (done bool) {
+		// With this, a socket is ready for writing only when it holds nothing unsent.
+		if unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, 1) != nil {
+			return true
+		}
+		ready, err := unix.Poll([]unix.PollFd{{Fd: int32(fd), Events: unix.POLLOUT}}, 0)
+		return ready > 0 || err != nil
+	})
 }

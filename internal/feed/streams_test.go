@@ -31,7 +31,7 @@ func TestAStalledReaderSlowsNobodyAndSkipsToTheNewest(t *testing.T) {
 			t.Fatal(err)
 		}
 		t.Cleanup(func() { conn.Close() })
-		_ = conn.SetDeadline(time.Now().Add(writeTimeout))
+		_ = conn.SetDeadline(time.Now().Add(10 * time.Second))
 		lines := bufio.NewReader(conn)
 		return func() (batch int) {
 			line, err := lines.ReadBytes('\n')
