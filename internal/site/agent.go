@@ -8,6 +8,7 @@ package site
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"os"
@@ -50,6 +51,8 @@ type agent struct {
 	client *client.Client
 	tally  *tally
 	stored chan struct{} // tells the sender of a new scan
+
+	formatFits bool // the feed has given a fix
 }
 
 // Run runs an agent until the context ends, or until its feed does and every scan has its verdicts.
@@ -108,26 +111,52 @@ func (a *agent) take(ctx context.Context) error {
 	return a.follow(ctx, read)
 }
 
-func (a *agent) read(frame []byte, arrivedMs int64) []fix.Fix {
+var errOtherFormat = errors.New("it is of another kind of sensor, and no target has come in this one's format: check --format")
+
+// read returns a frame's fixes, and what it shows of the sensor apart from them.
+func (a *agent) read(frame []byte, arrivedMs int64) ([]fix.Fix, sign) {
 	a.tally.frames.Add(1)
 	fixes, err := a.Format.reader.Read(frame, arrivedMs)
+	a.formatFits = a.formatFits || len(fixes) > 0
+	if err == nil && len(fixes) == 0 && a.Format.foreign(frame) {
+		if a.formatFits { // two sensors share the feed
+			return nil, noSign
+		}
+		err = errOtherFormat
+	}
 	if err != nil {
 		a.tally.badFrames.note("the feed sent something that cannot be used", "error", err, "frame", fmt.Sprintf("%+.120q", frame))
+		return fixes, refused
 	}
-	return fixes
+	return fixes, beating
 }
 
-func (a *agent) hear(f fix.Fix, nowMs int64) {
-	if err := a.plot.hear(f, nowMs); err != nil {
-		a.tally.unusedFixes.note("a fix is not used", "error", err)
+// hear plots a frame's fixes. It returns what the frame shows of the sensor, given what it did without them.
+func (a *agent) hear(fixes []fix.Fix, shown sign, nowMs int64) sign {
+	used := false
+	for _, f := range fixes {
+		if err := a.plot.hear(f, nowMs); err != nil {
+			shown = a.refuse(err)
+		} else if !f.Ends {
+			used = true
+		}
 	}
+	if used {
+		return seeing
+	}
+	return shown
 }
 
-// scan stores the reports that are due. With none, and a feed that is alive, it says so with an empty scan.
-func (a *agent) scan(timeMs int64, alive bool) {
+func (a *agent) refuse(why error) sign {
+	a.tally.unusedFixes.note("a fix is not used", "error", why)
+	return refused
+}
+
+// scan stores the reports that are due. With none, and a sensor that is watching, it says so with an empty scan.
+func (a *agent) scan(timeMs int64, watching bool) {
 	const mostReportsInPart = 1000 // some 50 kB, which a thin link can carry within the client's patience
 	parts := slices.Collect(slices.Chunk(a.plot.reports(timeMs), mostReportsInPart))
-	if len(parts) == 0 && alive {
+	if len(parts) == 0 && watching {
 		parts = [][]api.Report{nil}
 	}
 	dropped := a.spool.Status().Dropped

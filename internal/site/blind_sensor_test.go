@@ -7,16 +7,15 @@ import (
 	"testing/synctest"
 	"time"
 
+	"coastpic/internal/formats/asterix"
 	"coastpic/internal/formats/nmea"
 	"coastpic/internal/formats/radar"
-	"coastpic/internal/known"
 	"coastpic/internal/site/spool"
 )
 
 // An empty scan tells the cluster "this site watches its waters, and they are empty". The site is then `ok`, no `blind` alert
 // is raised, and its silence counts against other sites' vessels. An agent that can use nothing of its feed must not say that.
 func TestASensorThatCannotBeUnderstoodIsNotPassedOffAsAnEmptySea(t *testing.T) {
-	known.Bug(t, "E-1")
 	target := func(clockError time.Duration, reference string) []byte {
 		stated := time.Now().UTC().Add(clockError).Format("150405.00")
 		return nmea.Append(nil, "$RATTM", "07", "6.00", "30.0", reference, "9.0", "90.0", "T", "", "", "N", "", "T", "", stated, "A")
@@ -27,30 +26,76 @@ func TestASensorThatCannotBeUnderstoodIsNotPassedOffAsAnEmptySea(t *testing.T) {
 		"it is set to relative bearing": func() []byte { return target(0, "R") },
 		"its port has the wrong speed":  func() []byte { return []byte("\xfe\x80\x18\xe0\x9e") },
 	} {
-		t.Run(fault, func(t *testing.T) {
-			synctest.Test(t, func(t *testing.T) {
-				store, err := spool.Open(t.TempDir(), 1<<20)
-				if err != nil {
-					t.Fatal(err)
-				}
-				defer store.Close()
-				format := Radar(radar.Typical)
-				a := &agent{Config: Config{Site: "radar", Format: format}, plot: newPlot(format), spool: store, tally: newTally(slog.New(slog.DiscardHandler))}
-				ctx, stop := context.WithTimeout(t.Context(), 10*time.Minute)
-				defer stop()
-				_ = a.follow(ctx, func(ctx context.Context, deliver func([]byte)) error {
-					for ticks := time.Tick(time.Second); ctx.Err() == nil; <-ticks {
-						deliver(line())
-					}
-					return nil
-				})
-				if entry := store.TakeLive(time.Now().UnixMilli() - 5000); entry != nil {
-					scan, _ := store.Read(entry)
-					t.Errorf("for ten minutes the agent has refused all %d frames (%d bad, %d unused), and it still sends a scan of %d tracks each second",
-						a.tally.frames.Load(), a.tally.badFrames.Load(), a.tally.unusedFixes.Load(), len(scan.Tracks))
-				}
-				time.Sleep(time.Second) // for the feed to end
-			})
-		})
+		for _, between := range [][]byte{nil, heartbeat} {
+			if lastScans(t, Radar(radar.Typical), func(int) [][]byte { return [][]byte{line(), between} }) > 0 {
+				t.Errorf("%s, with %q in between: the agent has refused every target for ten minutes, and still sends scans", fault, between)
+			}
+		}
 	}
+}
+
+var heartbeat = nmea.Append(nil, "$RAHBT", "1", "A", "0")
+
+func TestWhichFeedsShowThatTheSeaIsEmpty(t *testing.T) {
+	target := nmea.Append(nil, "$RATTM", "07", "6.00", "30.0", "R", "9.0", "90.0", "T", "", "", "N", "", "T", "", "", "A")
+	broadcast := broadcastOf(235000001, placeAt(0, 0, 0, 0), 0, placesBeganMs, 0)
+	for name, c := range map[string]struct {
+		format       Format
+		always, some []byte
+		everyS       int
+		empty        bool
+	}{
+		"a radar's heartbeat":             {Radar(radar.Typical), heartbeat, nil, 1, true},
+		"that, and a little noise":        {Radar(radar.Typical), heartbeat, []byte("$RAH"), 83, true},
+		"that, and a target now and then": {Radar(radar.Typical), heartbeat, target, 20, false},
+		"AIS, read as a radar":            {Radar(radar.Typical), heartbeat, broadcast, 10, false},
+		"a radar, read as AIS":            {AIS(false), heartbeat, target, 3, false},
+		"a tracker's status":              {ASTERIX(asterix.Typical), []byte{65, 0, 4, 0}, nil, 1, true},
+		"plots, read as tracks":           {ASTERIX(asterix.Typical), []byte{34, 0, 4, 0}, []byte{48, 0, 4, 0}, 3, false},
+	} {
+		scans := lastScans(t, c.format, func(second int) [][]byte {
+			if second%c.everyS == 0 {
+				return [][]byte{c.some, c.always}
+			}
+			return [][]byte{c.always}
+		})
+		if (scans > 0) != c.empty {
+			t.Errorf("%s: %d empty scans are sent at the end", name, scans)
+		}
+	}
+}
+
+// lastScans follows a feed for ten minutes, and counts the scans of the last 5 s.
+func lastScans(t *testing.T, format Format, frames func(second int) [][]byte) (scans int) {
+	synctest.Test(t, func(t *testing.T) {
+		store, err := spool.Open(t.TempDir(), 1<<20)
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer store.Close()
+		a := agentOf(format)
+		a.spool = store
+		ctx, stop := context.WithTimeout(t.Context(), 10*time.Minute)
+		defer stop()
+		_ = a.follow(ctx, func(ctx context.Context, deliver func([]byte)) error {
+			for second := 0; ctx.Err() == nil; second++ {
+				for _, frame := range frames(second) {
+					if frame != nil {
+						deliver(frame)
+					}
+				}
+				time.Sleep(time.Second)
+			}
+			return nil
+		})
+		for store.TakeLive(time.Now().UnixMilli()-5000) != nil {
+			scans++
+		}
+		time.Sleep(time.Second) // for the feed to end
+	})
+	return scans
+}
+
+func agentOf(format Format) *agent {
+	return &agent{Config: Config{Site: "radar", Format: format}, plot: newPlot(format), tally: newTally(slog.New(slog.DiscardHandler))}
 }

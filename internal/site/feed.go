@@ -64,7 +64,7 @@ func (a *agent) listen(address string) (feed, error) {
 	}
 	var socket *net.UDPConn
 	if local.IP.IsMulticast() {
-		socket, err = net.ListenMulticastUDP("udp", nil, local)
+		socket, err = listenToGroup(local)
 	} else {
 		socket, err = net.ListenUDP("udp", local)
 	}

@@ -3,10 +3,12 @@ package site
 import (
 	"bufio"
 	"bytes"
+	"slices"
 
 	"coastpic/internal/formats/ais"
 	"coastpic/internal/formats/asterix"
 	"coastpic/internal/formats/fix"
+	"coastpic/internal/formats/nmea"
 	"coastpic/internal/formats/radar"
 )
 
@@ -14,6 +16,10 @@ import (
 type Format struct {
 	reader fix.Reader
 	split  bufio.SplitFunc
+	// foreign tells a sound frame that is of another kind of sensor, and so no sign of this one's life.
+	foreign func(frame []byte) bool
+	// delaySigmaS is the doubt about when a target was seen, if it is timed by its arrival. AIS's own model has that already.
+	delaySigmaS float64
 	// A target is reported when it has a new fix, but no sooner than leastGapMs after its last report,
 	// and otherwise every repeatMs. journal/making-scans.md compares the choices.
 	leastGapMs, repeatMs int64
@@ -24,17 +30,30 @@ type Format struct {
 // AIS reads AIS sentences. Reports are two seconds apart at least, since the cluster expects a
 // label that came in two seconds running to come in every second.
 func AIS(withAids bool) Format {
-	return Format{reader: ais.NewReader(withAids), split: scanLines, leastGapMs: 2000, repeatMs: 5000}
+	return Format{reader: ais.NewReader(withAids), split: scanLines, foreign: sentenceOf("TTM", "TLL", "TTD"), leastGapMs: 2000, repeatMs: 5000}
 }
 
 // Radar reads TTM and TLL sentences.
 func Radar(sensor radar.Sensor) Format {
-	return Format{reader: radar.NewReader(sensor), split: scanLines, repeatMs: 1000, numbered: true}
+	return Format{
+		reader: radar.NewReader(sensor), split: scanLines, foreign: sentenceOf("VDM", "VDO", "TTD"),
+		delaySigmaS: fix.ArrivalSigmaS, repeatMs: 1000, numbered: true,
+	}
 }
 
 // ASTERIX reads data blocks of category 062.
 func ASTERIX(sensor asterix.Sensor) Format {
-	return Format{reader: asterix.NewReader(sensor), split: asterix.ScanBlocks, repeatMs: 1000, numbered: true}
+	return Format{
+		reader: asterix.NewReader(sensor), split: asterix.ScanBlocks, foreign: asterix.Foreign,
+		delaySigmaS: fix.ArrivalSigmaS, repeatMs: 1000, numbered: true,
+	}
+}
+
+func sentenceOf(types ...string) func(line []byte) bool {
+	return func(line []byte) bool {
+		s, err := nmea.Parse(line)
+		return err == nil && slices.Contains(types, s.Type)
+	}
 }
 
 // scanLines cuts at either line ending, passes over empty lines, and cuts noise that has no ending

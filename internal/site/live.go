@@ -12,8 +12,6 @@ const (
 	stalledAfter = 2500 * time.Millisecond
 	// What piled up meanwhile is read within this time. When any of it came is not known.
 	catchUp = time.Second
-	// A feed that has said nothing for this long gets no empty scans, so the cluster shows the site as silent.
-	quietAfterMs = 60_000
 )
 
 // follow makes a scan of a live feed at each whole second, until the feed or the context ends.
@@ -28,17 +26,18 @@ func (a *agent) follow(ctx context.Context, read feed) error {
 		})
 	}()
 	var watch stallWatch
-	var heardMs, scannedMs int64
+	var sensor vigil
+	var scannedMs int64
 	tick := time.NewTimer(untilWholeSecond())
 	for feeding := true; feeding || a.plot.hasNews(); {
 		select {
 		case frame := <-frames:
-			heardMs = time.Now().UnixMilli()
-			a.hearLive(frame, heardMs, watch.wake(time.Now()))
+			now := time.Now()
+			sensor.note(a.hearLive(frame, now.UnixMilli(), watch.wake(now)), now)
 		case <-tick.C:
 			watch.wake(time.Now())
 			if secondMs := time.Now().Truncate(time.Second).UnixMilli(); secondMs != scannedMs {
-				a.scan(secondMs, secondMs-heardMs < quietAfterMs)
+				a.scan(secondMs, sensor.watching(time.Now()))
 				scannedMs = secondMs
 			}
 			tick.Reset(untilWholeSecond())
@@ -57,21 +56,23 @@ func untilWholeSecond() time.Duration {
 	return time.Until(time.Now().Truncate(time.Second).Add(time.Second))
 }
 
-func (a *agent) hearLive(frame []byte, nowMs int64, prompt bool) {
+func (a *agent) hearLive(frame []byte, nowMs int64, prompt bool) sign {
+	a.plot.keepTime(nowMs)
 	arrivedMs := nowMs
 	if !prompt {
 		arrivedMs = fix.Untimed
 	}
-	for _, f := range a.read(frame, arrivedMs) {
-		if a.OwnClock && !prompt {
-			a.tally.unusedFixes.note("a fix is not used", "error", fix.ErrUntimed)
-			continue
-		}
-		if a.OwnClock {
-			f.Shift(nowMs - f.SentMs)
-		}
-		a.hear(f, nowMs)
+	fixes, shown := a.read(frame, arrivedMs)
+	if a.OwnClock && !prompt && len(fixes) > 0 {
+		return a.refuse(fix.ErrUntimed)
 	}
+	for i := range fixes {
+		if f := &fixes[i]; a.OwnClock && f.SentMs != nowMs { // or else the reader has timed it by its arrival already
+			f.Shift(nowMs - f.SentMs)
+			f.AddTimeError(a.Format.delaySigmaS)
+		}
+	}
+	return a.hear(fixes, shown, nowMs)
 }
 
 // stallWatch notices that the agent has been stopped. Stamping what waited for it with the time at

@@ -12,13 +12,11 @@ import (
 	"time"
 
 	"coastpic/internal/formats/radar"
-	"coastpic/internal/known"
 )
 
 // Two radars send to two groups, on the usual port, and one machine runs both their agents.
 // A TTM is a range and a bearing, so an agent that hears the other radar puts its targets around the wrong antenna.
 func TestAnAgentHearsOnlyItsOwnMulticastGroup(t *testing.T) {
-	known.Bug(t, "E-6")
 	const inside = "COASTPIC_TEST_HAS_ITS_OWN_NETWORK"
 	if os.Getenv(inside) == "" {
 		const network = `ip link set lo up multicast on && ip route add 224.0.0.0/4 dev lo src 127.0.0.1`
@@ -48,7 +46,7 @@ func TestAnAgentHearsOnlyItsOwnMulticastGroup(t *testing.T) {
 		listening.Go(func() { _ = read(ctx, func(frame []byte) { heard[i] <- string(frame) }) })
 	}
 	for _, what := range []string{"a target of ", "the last word of "} {
-		for _, group := range groups {
+		for _, group := range append([]string{"127.0.0.1:10110"}, groups...) { // a stranger sends straight to the port
 			sensor, err := net.Dial("udp", group)
 			if err == nil {
 				_, err = sensor.Write([]byte(what + group + "\r\n"))

@@ -19,6 +19,8 @@ const (
 	aheadMs = 5000
 	// This bounds memory under a flood of forgeries.
 	mostTargets = 100_000
+	// The plot is told the time every second, rounded down for a scan. Beyond these, the clock was set, or the agent was stopped.
+	mostBackMs, mostOnMs = 1000, 2500
 )
 
 var errCrowded = errors.New("the feed has more targets at once than any sensor can see")
@@ -28,6 +30,7 @@ var errCrowded = errors.New("the feed has more targets at once than any sensor c
 type plot struct {
 	format  Format
 	targets map[string]*target // by the sensor's name for them
+	nowMs   int64              // as it was last told
 }
 
 type target struct {
@@ -35,9 +38,28 @@ type target struct {
 	label      string
 	news       bool // the fix has not been reported
 	reportedMs int64
+	mistimed   bool // the clock has leapt since the fix came, so its age is not known
 }
 
 func newPlot(format Format) *plot { return &plot{format: format, targets: map[string]*target{}} }
+
+// keepTime notices a leap of the clock. To reckon a fix across one would misplace its target by the way that it makes in that time,
+// so each target keeps its label and waits for its next fix. One that lies still is where it was, whatever the time.
+func (p *plot) keepTime(nowMs int64) {
+	leapMs := nowMs - cmp.Or(p.nowMs, nowMs)
+	if p.nowMs = nowMs; leapMs >= -mostBackMs && leapMs <= mostOnMs {
+		return
+	}
+	p.format.reader.ForgetTimes()
+	for _, t := range p.targets {
+		if leapMs < 0 {
+			t.Shift(leapMs)
+		}
+		if t.WanderM2PerS3 == 0 {
+			t.mistimed, t.news = true, false
+		}
+	}
+}
 
 // hear takes in a fix. One that is older than the target's newest, or is the same again from a
 // second receiver, changes nothing.
@@ -49,9 +71,9 @@ func (p *plot) hear(f fix.Fix, nowMs int64) error {
 	switch {
 	case t == nil && len(p.targets) >= mostTargets:
 		return errCrowded
-	case t != nil && f.TimeMs < t.TimeMs:
+	case t != nil && !t.mistimed && f.TimeMs < t.TimeMs:
 		return nil
-	case t != nil && f.TimeMs == t.TimeMs && !f.Ends && samePointee(f.Particulars, t.Particulars):
+	case t != nil && !t.mistimed && f.TimeMs == t.TimeMs && !f.Ends && samePointee(f.Particulars, t.Particulars):
 		return nil
 	case t == nil || t.Ends || f.Begins:
 		t = &target{label: f.Label}
@@ -61,9 +83,9 @@ func (p *plot) hear(f fix.Fix, nowMs int64) error {
 		p.targets[f.Label] = t
 	}
 	if f.Coasting && t.TimeMs != 0 {
-		f.UnseenMs = f.TimeMs - (t.TimeMs - t.UnseenMs)
+		f.UnseenMs = max(0, f.TimeMs-(t.TimeMs-t.UnseenMs))
 	}
-	t.Fix, t.news = f, !f.Ends
+	t.Fix, t.news, t.mistimed = f, !f.Ends, false
 	return nil
 }
 
@@ -71,6 +93,7 @@ func samePointee(a, b *api.Particulars) bool { return a == b || a != nil && b !=
 
 // reports returns those that are due at a time, in order of label, and forgets the targets that are overdue.
 func (p *plot) reports(timeMs int64) (reports []api.Report) {
+	p.keepTime(timeMs)
 	for name, t := range p.targets {
 		// A report from the future was made before the clock was set back.
 		sinceMs := max(timeMs-t.reportedMs, t.reportedMs-timeMs)
@@ -78,6 +101,7 @@ func (p *plot) reports(timeMs int64) (reports []api.Report) {
 		case !t.news && max(timeMs-t.TimeMs, t.TimeMs-timeMs) > t.HoldMs:
 			delete(p.targets, name)
 		case t.Ends: // it is remembered only so that a fix that comes out of order cannot revive it
+		case t.mistimed:
 		case sinceMs >= p.format.repeatMs || t.news && sinceMs >= p.format.leastGapMs:
 			report := t.Reckon(timeMs)
 			report.Label, t.reportedMs, t.news = t.label, timeMs, false

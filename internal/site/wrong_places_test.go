@@ -50,7 +50,6 @@ func sigmasOff(r *api.Report, truth api.State) (sigmas, metres float64) {
 
 // docs/site-agent.md: the label is "MMSI-2 for a second vessel that uses it elsewhere". Both lie at their berths for an hour.
 func TestTwoMooredVesselsWithOneMMSIAreBothReported(t *testing.T) {
-	known.Bug(t, "E-11")
 	const moored, apartM = 5, 4000
 	var recording strings.Builder
 	for i := range int64(40) { // each sends every three minutes
@@ -77,11 +76,9 @@ func TestTwoMooredVesselsWithOneMMSIAreBothReported(t *testing.T) {
 
 // The agent's clock is fast, so the cluster refuses its scans. Then NTP sets it right, and they count again.
 func TestNoVesselIsMisplacedOnceTheAgentsClockIsSetRight(t *testing.T) {
-	known.Bug(t, "E-12")
 	const speed, setRightAfterS = 8, 100
-	for _, fastS := range []int64{20, 50, 58} {
-		format := AIS(false)
-		a := &agent{Config: Config{Format: format}, plot: newPlot(format), tally: newTally(slog.New(slog.DiscardHandler))}
+	for _, fastS := range []int64{20, 50, 58, 4, 60, 3600, -58, -60} {
+		a := agentOf(AIS(false))
 		wrong, worst, worstM := 0, 0.0, 0.0
 		for second := range int64(200) {
 			trueMs, truth := placesBeganMs+1000*second, placeAt(speed*float64(second), 0, speed, 0)
@@ -90,7 +87,7 @@ func TestNoVesselIsMisplacedOnceTheAgentsClockIsSetRight(t *testing.T) {
 				clockMs += 1000 * fastS
 			}
 			for _, r := range a.plot.reports(clockMs) {
-				if sigmas, metres := sigmasOff(&r, truth); second >= setRightAfterS+15 && sigmas > 3 { // by then the vessel has been heard again
+				if sigmas, metres := sigmasOff(&r, truth); second >= setRightAfterS && sigmas > 3 {
 					wrong, worst, worstM = wrong+1, max(worst, sigmas), max(worstM, metres)
 				}
 			}
@@ -104,10 +101,31 @@ func TestNoVesselIsMisplacedOnceTheAgentsClockIsSetRight(t *testing.T) {
 	}
 }
 
+func TestAMooredVesselThatHasMovedUnheardKeepsItsLabel(t *testing.T) {
+	reader := ais.NewReader(false)
+	for i, eastM := range []float64{0, 4000} {
+		timeMs := placesBeganMs + 300_000*int64(i)
+		if got, err := reader.Read(broadcastOf(235000001, placeAt(eastM, 0, 0, 0), 5, timeMs, 0), timeMs); err != nil || got[0].Label != "235000001" {
+			t.Fatal(got, err)
+		}
+	}
+}
+
+func TestAFixThatIsTimedByItsArrivalIsAsUnsureAsOneThatStatesNoTime(t *testing.T) {
+	variance := func(stated string) float64 {
+		a := agentOf(Radar(radar.Typical))
+		a.OwnClock = true
+		a.hearLive(nmea.Append(nil, "$RATTM", "07", "1.00", "0.0", "T", "30.0", "90.0", "T", "", "", "N", "", "T", "", stated, "A"), placesBeganMs, true)
+		return a.plot.reports(placesBeganMs)[0].Cov[0]
+	}
+	if stated, unstated := variance("101010.00"), variance(""); stated < unstated {
+		t.Errorf("its variance along its course is %.0f, against %.0f", stated, unstated)
+	}
+}
+
 // A TLL has no velocity, so the agent supplies one. docs/site-agent.md: it "errs on the large side".
 // A pilot boat of 20 knots turns at 3 degrees a second, two miles from a shore radar.
 func TestTheVelocityThatIsGivenToATurningTLLTargetIsHonest(t *testing.T) {
-	known.Bug(t, "E-15")
 	const speed, turnPerS = 10.3, 3 * math.Pi / 180
 	reader := radar.NewReader(radar.Sensor{Lat: 50.5, Lon: -1, RangeSigmaM: 8, BearingSigmaDegrees: 0.1, SpeedSigma: 0.3})
 	eastM, northM, course := 0.0, 3700.0, 0.0
@@ -139,27 +157,46 @@ func TestTheVelocityThatIsGivenToATurningTLLTargetIsHonest(t *testing.T) {
 
 // Nothing protects a time that follows the checksum. Here one digit of one such time is wrong, in ten minutes of recording.
 func TestOneWrongTimeInARecordingCostsNoOtherMessage(t *testing.T) {
-	known.Bug(t, "E-16")
-	var recording strings.Builder
-	for i := range int64(60) {
-		timeMs := placesBeganMs + 10_000*i
-		stamp := timeMs / 1000
-		if i == 6 {
-			stamp += 10_000
+	for _, c := range []struct{ line, wrongS int64 }{{6, 10_000}, {6, 100}, {6, -10_000}, {0, 10_000}, {0, -10_000}, {59, 10_000}} {
+		scans := replayOf(t, func(line int64) (truthS, stampS int64) {
+			if line == c.line {
+				return 10 * line, 10*line + c.wrongS
+			}
+			return 10 * line, 10 * line
+		})
+		if reported := reportsIn(scans); len(scans) > 600 || reported < 110 {
+			t.Errorf("with line %d wrong by %d s, the vessel is reported %d times, and the replay lasts %d s in place of 600", c.line, c.wrongS, reported, len(scans))
 		}
-		fmt.Fprintf(&recording, "%s,%d\n", strings.TrimSpace(string(broadcastOf(235000001, placeAt(50*float64(i), 0, 5, 0), 0, timeMs, 0))), stamp)
+	}
+}
+
+func TestAGapInARecordingIsBelieved(t *testing.T) {
+	scans := replayOf(t, func(line int64) (truthS, stampS int64) { return 10*line + line/30*3600, 10*line + line/30*3600 })
+	if len(scans) < 4190 || reportsIn(scans[3900:]) < 55 {
+		t.Errorf("the replay lasts %d s, with %d reports", len(scans), reportsIn(scans))
+	}
+}
+
+// replayOf plays sixty messages of one vessel, each with a time after its checksum.
+func replayOf(t *testing.T, times func(line int64) (truthS, stampS int64)) []api.Scan {
+	var recording strings.Builder
+	for line := range int64(60) {
+		truthS, stampS := times(line)
+		sentence := broadcastOf(235000001, placeAt(5*float64(truthS), 0, 5, 0), 0, placesBeganMs+1000*truthS, 0)
+		fmt.Fprintf(&recording, "%s,%d\n", strings.TrimSpace(string(sentence)), placesBeganMs/1000+stampS)
 	}
 	scans, err := Scans(t.Context(), "ais", AIS(false), strings.NewReader(recording.String()), placesBeganMs)
 	if err != nil {
 		t.Fatal(err)
 	}
-	reported := 0
-	for _, scan := range scans[min(len(scans), 200):min(len(scans), 580)] {
-		reported += len(scan.Tracks)
+	return scans
+}
+
+func reportsIn(scans []api.Scan) (reports int) {
+	for _, scan := range scans {
+		reports += len(scan.Tracks)
 	}
-	if reported == 0 {
-		t.Errorf("the vessel is not reported again after that line, and the replay lasts %d s in place of 600", len(scans))
-	}
+	return reports
 }
 
 // docs/site-agent.md: the agent "keeps the scan on disk until the cluster has given its verdicts".

@@ -11,6 +11,7 @@ import (
 type holder struct {
 	position position
 	sentMs   int64
+	mistimed bool // the clock has leapt since
 	// drift is the sigma of its speed, in m/s, if it is resting, and otherwise 0. A resting vessel lies still and
 	// sends every three minutes. It would send sooner if it left, so its silence says that it has not.
 	drift float64
@@ -32,12 +33,20 @@ func (h *holder) follow(p position, sentMs int64) {
 	default:
 		h.drift = 0
 	}
-	h.position, h.sentMs = p, sentMs
+	h.position, h.sentMs, h.mistimed = p, sentMs, false
 }
 
+// couldReach goes by the speeds that both messages state, for as long as the holder is reported. After that it may have gone
+// anywhere unheard, and to give it a second label would show no conflict.
 func (h *holder) couldReach(p *position, sentMs int64) bool {
-	const fastest, slackM = 40, 2000 // m/s; the slack covers half a minute of doubt about the time
-	return h.distanceM(p) < slackM+fastest*math.Abs(float64(sentMs-h.sentMs))/1000
+	const fastest, spareSpeed = 40, 2 // m/s
+	const slackM, timeDoubtS, overdueMs = 500, 30, 10_000
+	gapMs := max(sentMs-h.sentMs, h.sentMs-sentMs)
+	speed := 1.5*max(h.position.speed, p.speed) + spareSpeed
+	if math.IsNaN(speed) || h.position.longRange || p.longRange || h.mistimed || gapMs > h.position.holdMs()+overdueMs {
+		speed = fastest
+	}
+	return h.distanceM(p) < slackM+3*(h.position.sigmaM()+p.sigmaM())+min(speed, fastest)*(float64(gapMs)/1000+timeDoubtS)
 }
 
 func (h *holder) distanceM(to *position) float64 {

@@ -51,3 +51,13 @@ func (r *Reader) Read(line []byte, arrivedMs int64) ([]fix.Fix, error) {
 	}
 	return r.register.hear(*message, sentMs), nil
 }
+
+// ForgetTimes keeps the vessels' particulars, but gives no position again that came before now.
+func (r *Reader) ForgetTimes() {
+	r.register.prunedMs = 0
+	for _, v := range r.register.vessels {
+		for i := range v.holders {
+			v.holders[i].mistimed = true
+		}
+	}
+}

@@ -1,7 +1,6 @@
 package ais
 
 import (
-	"slices"
 	"strconv"
 
 	"coastpic/api"
@@ -21,6 +20,7 @@ const (
 type register struct {
 	vessels  map[uint32]*vessel
 	prunedMs int64
+	lastMs   int64 // of the last message
 }
 
 type vessel struct {
@@ -30,7 +30,8 @@ type vessel struct {
 }
 
 func (r *register) hear(message bits, sentMs int64) (fixes []fix.Fix) {
-	r.prune(sentMs)
+	r.prune(min(sentMs, r.lastMs)) // so that one wrong time forgets nobody
+	r.lastMs = sentMs
 	mmsi := message.mmsi()
 	v := r.vessels[mmsi]
 	if v == nil {
@@ -44,7 +45,7 @@ func (r *register) hear(message bits, sentMs int64) (fixes []fix.Fix) {
 		return []fix.Fix{v.fix(mmsi, v.place(p, sentMs))}
 	}
 	for i, h := range v.holders {
-		if v.particulars != before && sentMs-h.sentMs < h.position.holdMs() {
+		if v.particulars != before && !h.mistimed && sentMs-h.sentMs < h.position.holdMs() {
 			fixes = append(fixes, v.fix(mmsi, i))
 			fixes[len(fixes)-1].SentMs = sentMs
 		}
@@ -52,10 +53,15 @@ func (r *register) hear(message bits, sentMs int64) (fixes []fix.Fix) {
 	return fixes
 }
 
-// place files a position under the holder that could have got there. Under one label, two vessels
+// place files a position under the nearest holder that could have got there. Under one label, two vessels
 // would make one track that jumps, and the operator would never be told of the conflict.
 func (v *vessel) place(p position, sentMs int64) int {
-	i := slices.IndexFunc(v.holders, func(h holder) bool { return h.couldReach(&p, sentMs) })
+	i := -1
+	for k := range v.holders {
+		if h := &v.holders[k]; h.couldReach(&p, sentMs) && (i < 0 || h.distanceM(&p) < v.holders[i].distanceM(&p)) {
+			i = k
+		}
+	}
 	if i < 0 {
 		i = min(len(v.holders), mostHolders-1)
 		v.holders = append(v.holders[:i], holder{})

@@ -4,17 +4,17 @@ import (
 	"bufio"
 	"bytes"
 	"fmt"
+	"slices"
 	"testing"
+	"testing/iotest"
 
 	"coastpic/api"
 	"coastpic/internal/formats/fix"
-	"coastpic/internal/known"
 )
 
 // A serial port, or a server that passes one on over TCP, is joined wherever it happens to be, and may lose a byte.
 // The reader may lose that block and a few more, but not the minutes that follow.
 func TestAStreamThatIsJoinedWithinABlockIsPickedUpAgain(t *testing.T) {
-	known.Bug(t, "E-7")
 	const tracks, seconds, beganMs = 20, 600, 20_000 * fix.DayMs
 	var stream []byte
 	for second := range int64(seconds) {
@@ -52,5 +52,27 @@ func TestAStreamThatIsJoinedWithinABlockIsPickedUpAgain(t *testing.T) {
 	}
 	if slow > 0 {
 		t.Errorf("of %d places to join, %d lose over two minutes; %d lose all ten, %d of those with no bad block counted", joins, slow, never, uncounted)
+	}
+}
+
+func TestAStreamOfSeveralCategoriesThatLosesAByteLosesFewBlocks(t *testing.T) {
+	const seconds, beganMs = 30, 20_000 * fix.DayMs
+	track := &api.Track{State: api.State{Lat: 50.5, Cov: [10]float64{0: 400, 4: 400, 7: 1, 9: 1}}}
+	var stream []byte
+	for second := range int64(seconds) {
+		stream = append(stream, Blocks(Identity{1, 2}, []Update{{Track: track, TimeMs: beganMs + 1000*second}}, 1400)[0]...)
+		stream = append(stream, 65, 0, 8, Category, 0, 4, 0, Category)
+	}
+	for lost := range len(stream) / seconds {
+		blocks, reader := bufio.NewScanner(iotest.OneByteReader(bytes.NewReader(slices.Concat(stream[:lost], stream[lost+1:])))), NewReader(Typical)
+		blocks.Split(ScanBlocks)
+		fixes := 0
+		for blocks.Scan() {
+			got, _ := reader.Read(blocks.Bytes(), beganMs)
+			fixes += len(got)
+		}
+		if fixes < seconds-6 { // a spoiled length can claim some blocks before another header bears one out
+			t.Errorf("without byte %d, %d of %d tracks are read", lost, fixes, seconds)
+		}
 	}
 }

@@ -18,17 +18,8 @@ type Reader struct {
 // NewReader returns a reader that falls back on the sensor's errors where a track states none.
 func NewReader(sensor Sensor) *Reader { return &Reader{sensor: sensor} }
 
-// ScanBlocks is a [bufio.SplitFunc] that cuts a stream or a datagram into data blocks.
-func ScanBlocks(data []byte, atEOF bool) (advance int, block []byte, err error) {
-	if len(data) >= headerBytes && blockLength(data) <= len(data) {
-		length := max(blockLength(data), headerBytes) // Read refuses one that is shorter than its header
-		return length, data[:length], nil
-	}
-	if atEOF && len(data) > 0 {
-		return len(data), data, nil
-	}
-	return 0, nil, nil
-}
+// ForgetTimes has nothing to forget: each track states its own.
+func (r *Reader) ForgetTimes() {}
 
 // Read takes one data block. Those of other categories, which often share a feed, give nothing.
 // A track that lacks what a report needs is an error, but the block's other tracks are returned with it.

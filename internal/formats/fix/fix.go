@@ -16,6 +16,8 @@ import (
 type Reader interface {
 	// Read takes the time at which the frame arrived, or Untimed.
 	Read(frame []byte, arrivedMs int64) ([]Fix, error)
+	// ForgetTimes says that the clock has leapt, so that no time from before can be held against one from after.
+	ForgetTimes()
 }
 
 // Untimed stands for an arrival time that nobody knows, as in a recording. The frame must carry its own.

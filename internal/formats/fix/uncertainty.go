@@ -9,6 +9,9 @@ import (
 // UnknownSpeed is the sigma, in m/s, of a velocity that nobody has measured.
 const UnknownSpeed = 10
 
+// ArrivalSigmaS is the doubt about the time of a radar's fix that is timed by its arrival: it is of some moment of the antenna's last turn.
+const ArrivalSigmaS = 3.0
+
 // AddPositionError adds an independent error with one sigma along a direction and another across it.
 func (f *Fix) AddPositionError(degrees, alongM, acrossM float64) {
 	var first, second gaussian.Vector

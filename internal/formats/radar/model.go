@@ -30,8 +30,7 @@ const (
 	courseSigmaDegrees = 5
 
 	trackedExistence, acquiringExistence = 0.95, 0.4
-	// Without a time, a target was seen at some moment of the antenna's last turn.
-	statedTimeSigmaS, unstatedTimeSigmaS = 0.5, 3.0
+	statedTimeSigmaS                     = 0.5
 )
 
 // locate follows a bearing from the antenna over the ellipsoid, by Gauss's mid-latitude formulas.
@@ -59,9 +58,13 @@ func (s *Sensor) addPositionError(f *fix.Fix, rangeStepM, bearingStep float64) {
 	f.AddPositionError(bearing, alongM, max(acrossM, s.RangeSigmaM))
 }
 
-// estimateVelocity gives a TLL the velocity that it lacks: the way made in the last 20 to 40 s.
+// estimateVelocity gives a TLL the velocity that it lacks: the way made in the last 20 to 40 s. That is the
+// velocity of half that time ago, and a turn since then has moved the true one in proportion to the speed.
 func (t *target) estimateVelocity(f *fix.Fix) {
-	const shortestMs, baselineMs, manoeuvreSigma = 10_000, 20_000, 1.0
+	const shortestMs, baselineMs = 10_000, 20_000
+	const leastManoeuvreSigma, turnSigmaPerS = 1.0, 1.25 * geo.RadiansPerDegree
+	lastSpeed := leastSpeedBetween(&t.last, f)
+	t.last = *f
 	switch sinceMs := f.TimeMs - t.recent.TimeMs; {
 	case sinceMs > baselineMs+holdMs || sinceMs < 0:
 		t.earlier, t.recent = *f, *f
@@ -83,6 +86,17 @@ func (t *target) estimateVelocity(f *fix.Fix) {
 	for position, velocity := range map[int]int{gaussian.EE: gaussian.UU, gaussian.EN: gaussian.UV, gaussian.NN: gaussian.VV} {
 		f.Cov[velocity] = (f.Cov[position] + t.earlier.Cov[position]) / (seconds * seconds)
 	}
+	speed := max(math.Hypot(f.Ve, f.Vn), lastSpeed) // a target that circles makes little way
+	manoeuvreSigma := leastManoeuvreSigma + speed*turnSigmaPerS*seconds/2
 	f.AddVelocityError(0, manoeuvreSigma, manoeuvreSigma)
 	f.AllowForAnyCorrelation()
+}
+
+// leastSpeedBetween is the part of the speed from one fix to the next that their errors do not explain.
+func leastSpeedBetween(from, to *fix.Fix) float64 {
+	if to.TimeMs <= from.TimeMs {
+		return 0
+	}
+	errorM := 2 * math.Sqrt(to.Cov[gaussian.EE]+to.Cov[gaussian.NN])
+	return max(0, math.Hypot(fix.Offset(&from.State, &to.State))-errorM) * 1000 / float64(to.TimeMs-from.TimeMs)
 }

@@ -23,10 +23,14 @@ type target struct {
 	trackedMs int64   // of its last TTM
 	earlier   fix.Fix // TLLs: the fix that velocities are measured from,
 	recent    fix.Fix // and the one that will be next
+	last      fix.Fix // the newest
 }
 
 // NewReader returns a reader for a radar.
 func NewReader(sensor Sensor) *Reader { return &Reader{sensor: sensor, targets: map[string]*target{}} }
+
+// ForgetTimes drops the places that velocities are measured from.
+func (r *Reader) ForgetTimes() { clear(r.targets) }
 
 // Where the fields that both sentences have are.
 var layouts = map[string]struct{ status, time int }{"TTM": {11, 13}, "TLL": {7, 6}}
@@ -46,7 +50,7 @@ func (r *Reader) Read(line []byte, arrivedMs int64) ([]fix.Fix, error) {
 	}
 	timeSigmaS := statedTimeSigmaS
 	if f.TimeMs == 0 {
-		f.TimeMs, timeSigmaS = arrivedMs, unstatedTimeSigmaS
+		f.TimeMs, timeSigmaS = arrivedMs, fix.ArrivalSigmaS
 	}
 	if f.SentMs = f.TimeMs; f.TimeMs == fix.Untimed {
 		in.fail(fix.ErrUntimed)

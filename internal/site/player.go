@@ -1,0 +1,119 @@
+package site
+
+import (
+	"context"
+	"errors"
+	"io"
+	"time"
+
+	"coastpic/internal/formats/fix"
+)
+
+const (
+	// A recording's clock is the greatest time in it, and no checksum need protect that. So it leaps only as far as these many frames bear out.
+	lookAhead = 4
+	// With no frame on one side to bear it out, a gap is believed up to this length.
+	longestLoneGapMs = 600_000
+)
+
+var errStrayTime = errors.New("its time does not fit those of the messages around it")
+
+// player is a recording that is being played.
+type player struct {
+	*agent
+	scan                     func(timeMs int64, watching bool)
+	startMs, shiftMs, nextMs int64
+	clockMs                  int64 // 0 until a frame has been played
+	waiting                  []timedFrame
+	untimed                  interlude // since the last of those
+}
+
+// timedFrame is one that gave fixes.
+type timedFrame struct {
+	fixes  []fix.Fix
+	sentMs int64
+	before interlude
+}
+
+// interlude counts the frames that gave no fix, and so have no time.
+type interlude struct{ beats, refusals int }
+
+// watching is a [vigil] for the time since the last fix, in which only the order of the frames is known.
+func (i interlude) watching(sinceMs int64) bool {
+	since := time.Duration(sinceMs) * time.Millisecond
+	const stray = 1 // a refusal that noise explains
+	return i.refusals <= stray && (i.beats > 0 || since < quietAfter)
+}
+
+// run feeds the plot, and calls scan for each second once the recording has passed it.
+func (p *player) run(ctx context.Context, recording io.ReadCloser) error {
+	p.nextMs = p.startMs + 1000
+	err := p.readAll(ctx, recording, func(frame []byte) {
+		if p.take(frame); len(p.waiting) > lookAhead {
+			p.playNext(ctx)
+		}
+	})
+	for len(p.waiting) > 0 {
+		p.playNext(ctx)
+	}
+	for ; p.plot.hasNews() && ctx.Err() == nil; p.nextMs += 1000 {
+		p.scan(p.nextMs, true)
+	}
+	if err == nil && p.clockMs == 0 {
+		return errors.New("the recording holds no position with a time: check --format, and see the warnings above")
+	}
+	return err
+}
+
+func (p *player) take(frame []byte) {
+	switch fixes, shown := p.read(frame, fix.Untimed); {
+	case len(fixes) > 0:
+		p.waiting, p.untimed = append(p.waiting, timedFrame{fixes, fixes[0].SentMs, p.untimed}), interlude{}
+	case shown == beating:
+		p.untimed.beats++
+	case shown == refused:
+		p.untimed.refusals++
+	}
+}
+
+func (p *player) playNext(ctx context.Context) {
+	frame := p.waiting[0]
+	if p.waiting = p.waiting[1:]; p.strays(frame.sentMs) {
+		p.refuse(errStrayTime)
+		return
+	}
+	if p.clockMs == 0 {
+		p.shiftMs = p.startMs - frame.sentMs/1000*1000
+	}
+	for _, f := range frame.fixes {
+		f.Shift(p.shiftMs)
+		lastMs := p.clockMs
+		for p.clockMs = max(p.clockMs, f.SentMs); p.nextMs < p.clockMs && ctx.Err() == nil; p.nextMs += 1000 {
+			p.scan(p.nextMs, frame.before.watching(p.nextMs-lastMs))
+		}
+		if err := p.plot.hear(f, p.clockMs); err != nil {
+			p.refuse(err)
+		}
+	}
+}
+
+// strays reports whether a frame's time would move the clock to where the frames that wait behind it are not.
+func (p *player) strays(sentMs int64) bool {
+	earlier, farLater := 0, 0
+	for _, next := range p.waiting {
+		if next.sentMs < sentMs-aheadMs {
+			earlier++
+		} else if next.sentMs > sentMs+longestLoneGapMs {
+			farLater++
+		}
+	}
+	contradicted := earlier > 0 && 2*earlier >= len(p.waiting)
+	switch leapMs := sentMs + p.shiftMs - p.clockMs; {
+	case p.clockMs == 0:
+		return contradicted || farLater == lookAhead
+	case len(p.waiting) == 0:
+		return leapMs > longestLoneGapMs
+	default:
+		return leapMs > aheadMs && contradicted
+	}
+}
