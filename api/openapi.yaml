@@ -1222,7 +1222,7 @@ components:
             state: {enum: [ok, silent, suspect, quarantined]}
             limits: {$ref: "#/components/schemas/Limits"}
             reason: {type: string}
-            last_heard_ms: {type: integer}
+            last_heard_ms: {type: integer, description: "When its last scan that counted came: one with an accepted report, or one that was sent empty and came in time."}
             delay_ms: {type: integer, description: How old its scans are when they first arrive.}
             counts: {$ref: "#/components/schemas/Counts"}
             unusable_scans: {type: integer}

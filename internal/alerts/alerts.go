@@ -27,7 +27,7 @@ type Second struct {
 // Site is a site, and when it last spoke.
 type Site struct {
 	coast.Site
-	HeardMs  int64 // the time of its newest timely scan, empty or not. It may be 0 if an earlier step was told
+	HeardMs  int64 // the time of its newest scan that counted, empty or not. It may be 0 if an earlier step was told
 	Excluded bool  // an administrator removed or quarantined it
 	Guest    bool  // it is another sector's, and is heard only while it has tracks near the border
 }

@@ -18,23 +18,24 @@ const (
 // cause is common, and there is one alert for them all.
 func detectBlindness(s *scene) {
 	var silent, out []int
-	heard := 0
-	for i, site := range s.sensors.all {
-		if site.HeardMs == 0 || s.sensors.sites[i].Guest {
+	expected := 0
+	for i, site := range s.sensors.sites {
+		quietMs := s.quietMs(i)
+		if site.Guest || site.Excluded && s.sensors.all[i].HeardMs == 0 && quietMs < outageMs {
 			continue
 		}
-		heard++
-		if site.WorkingMs == 0 {
+		expected++
+		if site.Excluded || quietMs > silentMs {
 			silent = append(silent, i)
 		}
-		if s.timeMs-site.HeardMs >= outageMs {
+		if quietMs >= outageMs {
 			out = append(out, i)
 		}
 	}
 	switch {
 	case len(out) == 0:
-	case len(silent) > 1 && 2*len(silent) > heard:
-		s.holdBlackout(silent, heard)
+	case len(silent) > 1 && 2*len(silent) > expected:
+		s.holdBlackout(silent, expected)
 	default:
 		for _, i := range out {
 			s.checkWaters(i)
@@ -42,14 +43,39 @@ func detectBlindness(s *scene) {
 	}
 }
 
-func (s *scene) holdBlackout(silent []int, heard int) {
-	s.hold(subject{Kind: api.AlertBlind}, 0, s.sensors.sites[silent[0]].mast(), func() api.Alert {
-		alert := reason(api.Warning, "%d of %d sites are silent or left out. The picture cannot be relied on.", len(silent), heard)
+var blackout = subject{Kind: api.AlertBlind}
+
+func blindAt(site string) subject { return subject{Kind: api.AlertBlind, Place: site} }
+
+// quietMs is how long a site has been silent. One that has never been heard counts from when it was first expected,
+// unless this watch has taken over an alert that says it was silent before.
+func (s *scene) quietMs(place int) int64 {
+	site, id := &s.sensors.all[place], s.sensors.sites[place].ID
+	if site.HeardMs != 0 {
+		return s.timeMs - site.HeardMs
+	}
+	if s.conditions.namesSite(blindAt(id), id) || s.conditions.namesSite(blackout, id) {
+		return max(s.timeMs-site.AwaitedMs, outageMs)
+	}
+	return s.timeMs - site.AwaitedMs
+}
+
+func (c *conditions) namesSite(s subject, site string) bool {
+	return c.raised(s) && slices.Contains(c.all[c.places[s]].Alert.Sites, site)
+}
+
+// holdBlackout puts its alert at the first silent mast at which no zone mutes it.
+func (s *scene) holdBlackout(silent []int, expected int) {
+	describe := func() api.Alert {
+		alert := reason(api.Warning, "%d of %d sites are silent or left out. The picture cannot be relied on.", len(silent), expected)
 		for _, i := range silent {
 			alert.Sites = append(alert.Sites, s.sensors.sites[i].ID)
 		}
 		return alert
-	})
+	}
+	for _, i := range silent {
+		s.hold(blackout, 0, s.sensors.sites[i].mast(), describe)
+	}
 }
 
 func (s *scene) checkWaters(place int) {
@@ -61,8 +87,8 @@ func (s *scene) checkWaters(place int) {
 	if share < leastUnseen {
 		return
 	}
-	s.hold(subject{Kind: api.AlertBlind, Place: site.ID}, 0, site.mast(), func() api.Alert {
-		what := fmt.Sprintf("has been silent for %d s", (s.timeMs-s.sensors.all[place].HeardMs)/1000)
+	s.hold(blindAt(site.ID), 0, site.mast(), func() api.Alert {
+		what := fmt.Sprintf("has been silent for %d s", s.quietMs(place)/1000)
 		if site.Excluded {
 			what = "has been taken out of the picture by an administrator"
 		}

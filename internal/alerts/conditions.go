@@ -134,6 +134,9 @@ func (c *conditions) hold(s subject, site string, proofMs int64, describe func()
 		return held
 	}
 	alert := describe()
+	if len(alert.Sites) > 0 {
+		s.Place = alert.Sites[0] // or two sectors' blackouts in one second would share an id
+	}
 	alert.ID, alert.Kind, alert.RaisedMs, alert.Witness = alertID(s, c.timeMs), s.Kind, c.timeMs, site
 	held.Alert = &alert
 	c.changed = append(c.changed, alert)

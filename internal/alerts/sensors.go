@@ -23,6 +23,7 @@ const (
 // sensor is what the watch remembers of a site.
 type sensor struct {
 	HeardMs   int64
+	AwaitedMs int64 // since when the watch has expected its scans
 	WorkingMs int64 // since when it has worked without a break; 0 while it does not
 	RelayedMs int64 // when it, a receiver, last passed on other sites' tracks
 	// Waters is the way to the furthest vessel that it has held in each direction. Nothing else tells sea from land.
@@ -46,6 +47,9 @@ func watchSensors(before []sensor, second Second) *sensors {
 	for i, site := range second.Sites {
 		s.places[site.ID] = int32(i)
 		s.all[i].HeardMs = max(s.all[i].HeardMs, site.HeardMs)
+		if s.all[i].AwaitedMs == 0 || site.Guest || site.Excluded {
+			s.all[i].AwaitedMs = second.TimeMs
+		}
 		switch {
 		case site.Excluded, second.TimeMs-s.all[i].HeardMs > silentMs:
 			s.all[i].WorkingMs = 0

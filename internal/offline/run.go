@@ -108,6 +108,9 @@ func (r *Run) Feed(arrival *api.Arrival) (*api.Acknowledgement, error) {
 	if unusable != nil {
 		return refuse(scan, unusable), nil
 	}
+	if sound == nil {
+		return ack, nil
+	}
 	home := r.homes[scan.Site]
 	posted := len(r.sectors[home].Letters())
 	for i, judgement := range r.apply(home, sector.Record{Scan: sound}).Judgements {

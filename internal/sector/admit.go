@@ -33,9 +33,6 @@ func (s *Sector) admit(scan *api.Scan) []Judgement {
 	before, room := s.ledger.accepted(siteID, scan.TimeMs), 0
 	var quota quota
 	if fresh == inTime {
-		if scan.TimeMs > s.final.timeMs { // replays differ in how much older they read
-			s.watch.hear(site, scan.TimeMs)
-		}
 		quota, room = s.quotaOf(siteID, scan.TimeMs), len(judgements)
 		quota.expect(room)
 	}
@@ -58,6 +55,10 @@ func (s *Sector) admit(scan *api.Scan) []Judgement {
 		if *judgement == inTime {
 			news, values = append(news, k), append(values, value)
 		}
+	}
+	counts := len(values) > 0 || len(scan.Tracks) == 0 && fresh == inTime
+	if counts && scan.TimeMs > s.final.timeMs { // replays differ in how much older they read
+		s.watch.hear(site, scan.TimeMs)
 	}
 	if len(values) > 0 {
 		s.ledger.add(scanID{siteID, scan.TimeMs}, acceptedOf(news, values))

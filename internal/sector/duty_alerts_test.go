@@ -98,7 +98,6 @@ func TestBlindWaterStaysOnTheListThroughAnUpgrade(t *testing.T) {
 }
 
 func TestASiteThatHasNeverSpokenLeavesBlindWater(t *testing.T) {
-	known.Bug(t, "W-18")
 	f := newDuty(t)
 	f.reports, f.silent["far-ais"] = func(string, int) []api.Report { return nil }, true
 	f.run(300)

@@ -12,6 +12,7 @@ import (
 
 // Screen returns what must be logged of a scan: the scan itself, if all its reports are sound. The others need
 // no log to be refused, and go into the acknowledgement. An error means that the whole scan is unusable.
+// If it has reports and none is sound, the result is nil, since an empty scan would say that the site's waters are empty.
 func Screen(bounds coast.Bounds, scan *api.Scan, ack *api.Acknowledgement) (*api.Scan, error) {
 	if scan.TimeMs <= 0 || scan.TimeMs >= maxTimeMs {
 		return nil, fmt.Errorf("time_ms is %d: give Unix milliseconds", scan.TimeMs)
@@ -27,6 +28,9 @@ func Screen(bounds coast.Bounds, scan *api.Scan, ack *api.Acknowledgement) (*api
 		} else if sound != scan {
 			sound.Tracks = append(sound.Tracks, *report)
 		}
+	}
+	if sound != scan && len(sound.Tracks) == 0 {
+		return nil, nil
 	}
 	return sound, nil
 }

@@ -16,7 +16,7 @@ var advanceWatch = (*alerts.Memory).Advance
 // watch is the newest link of that chain, and what the next will read.
 type watch struct {
 	orders
-	heardMs []int64 // by site: its newest timely scan since the sector began or was restarted
+	heardMs []int64 // by site: its newest scan that counted since the sector began or was restarted
 	step    func() watched
 }
 

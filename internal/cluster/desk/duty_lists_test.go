@@ -289,7 +289,6 @@ func TestAZoneThatIsListedIsInForce(t *testing.T) {
 
 // A desk watches only the eastern waters. Their site falls silent, and then so does the western.
 func TestADeskIsToldThatItsWatersAreBlind(t *testing.T) {
-	known.Bug(t, "W-18")
 	n := newDutyNode(t, 0, dutyChurn(1))
 	n.run(20)
 	for _, silent := range []map[string]bool{{"east": true}, {"west": true}, {"east": true, "west": true}} {

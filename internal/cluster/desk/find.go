@@ -8,6 +8,7 @@ import (
 
 	"coastpic/api"
 	"coastpic/internal/alerts"
+	"coastpic/internal/coast"
 	"coastpic/internal/sector"
 	"coastpic/internal/trail"
 )
@@ -56,11 +57,12 @@ func (d *Desk) find(ctx context.Context, index int, q question) (found findings,
 	if memory, found.CompleteFromMs, err = d.reachBack(ctx, index, memory, q); err != nil {
 		return found, err
 	}
+	inBox := func(a *api.Alert) bool { return q.covers(a.Lat, a.Lon) || d.blinds(a, index, *q.Box) }
 	switch q.Topic {
 	case outstandingAlerts:
-		found.listFirst(d.outstanding(index, memory, q.AtMs), q)
+		found.listFirst(d.outstanding(index, memory, q.AtMs), q, inBox)
 	case raisedAlerts:
-		found.Alerts = slices.DeleteFunc(memory.Alerts(q.AtMs), func(a api.Alert) bool { return !q.spans(a.RaisedMs) || !q.covers(a.Lat, a.Lon) || !q.wants(a.Kind) })
+		found.Alerts = slices.DeleteFunc(memory.Alerts(q.AtMs), func(a api.Alert) bool { return !q.spans(a.RaisedMs) || !inBox(&a) || !q.wants(a.Kind) })
 		found.Alerts, found.Total = limited(q, found.Alerts), len(found.Alerts)
 	case oneAlert:
 		found.Alerts = slices.DeleteFunc(memory.Alerts(alerts.Now), func(a api.Alert) bool { return a.ID != q.ID })
@@ -115,6 +117,24 @@ func (f *findings) prepareWrite(cut *sector.Cut, memory *alerts.Memory, q questi
 	}
 }
 
+// blinds reports whether an alert is of blind water that may lie in a box, though its mast does not.
+// A blackout concerns all its sector's waters, since it also stands for the sites that fall silent later.
+func (d *Desk) blinds(a *api.Alert, index int, box coast.Bounds) bool {
+	layout := d.layout()
+	overlaps := func(region int) bool { return layout.Regions[region].Bounds.Overlaps(box) }
+	if len(a.Sites) > 1 && slices.ContainsFunc(layout.Sectors[index].Regions, overlaps) {
+		return true
+	}
+	return slices.ContainsFunc(a.Sites, func(id string) bool {
+		place, known := layout.SiteIndex(id)
+		if !known {
+			return false
+		}
+		site := &layout.Coast.Sites[place]
+		return box.Widened(site.RangeM).Contains(site.Lat, site.Lon)
+	})
+}
+
 func (f *findings) markShown(cut *sector.Cut, memory *alerts.Memory) {
 	if len(f.Notes) == 0 {
 		return
@@ -166,11 +186,11 @@ func (d *Desk) outstanding(index int, memory *alerts.Memory, atMs int64) *outsta
 	return list
 }
 
-func (f *findings) listFirst(o *outstanding, q question) {
+func (f *findings) listFirst(o *outstanding, q question, inBox func(*api.Alert) bool) {
 	f.Kinds, f.Renamed = map[api.AlertKind]int{}, map[string]string{}
 	for i := range o.alerts {
 		a := &o.alerts[i]
-		if !q.covers(a.Lat, a.Lon) {
+		if !inBox(a) {
 			continue
 		}
 		f.Kinds[a.Kind]++

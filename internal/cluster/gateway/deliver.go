@@ -2,11 +2,13 @@ package gateway
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
 
 	"coastpic/api"
+	"coastpic/internal/sector"
 )
 
 // reportsPerRecord keeps a record well under the log's limit, and one huge scan from holding a log up.
@@ -15,13 +17,21 @@ const reportsPerRecord = 2048
 const departEveryMs = 25
 
 // deliver logs a scan in its site's home sector, and adds every report's verdict to ack.
-func (g *Gateway) deliver(home int, scan *api.Scan, limit time.Duration, ack *api.Acknowledgement) {
+// It returns why the scan does not show that its site watches its waters now, or nil if it does.
+func (g *Gateway) deliver(home int, scan *api.Scan, limit time.Duration, ack *api.Acknowledgement) (uncounted error) {
+	if scan == nil {
+		return errNoneAccepted
+	}
+	untimely := checkTimely(g.logs.NowMs() - scan.TimeMs)
 	logging, stopLogging := context.WithTimeout(g.logs.Reach(), limit)
 	defer stopLogging()
 	g.awaitDeparture()
 	if len(scan.Tracks) == 0 {
 		// It says that the site still watches its waters. It has no verdicts, and the next will say the same.
-		_, _ = g.logs.Judge(logging, home, &api.Scan{Site: scan.Site, TimeMs: scan.TimeMs})
+		if _, err := g.logs.Judge(logging, home, &api.Scan{Site: scan.Site, TimeMs: scan.TimeMs}); err != nil {
+			return fmt.Errorf("%s: %w", api.Retry, err)
+		}
+		return untimely
 	}
 	// In turn, so that of two reports with one label it is the first that stands.
 	for reports := range slices.Chunk(scan.Tracks, reportsPerRecord) {
@@ -34,6 +44,25 @@ func (g *Gateway) deliver(home int, scan *api.Scan, limit time.Duration, ack *ap
 			ack.Add(reports[i].Label, judgement.Verdict(), judgement.Reason())
 		}
 	}
+	switch {
+	case ack.Counts.Accepted > 0:
+		return nil
+	case ack.Counts.Duplicate > 0: // perhaps its first answer was lost, with the node that took it
+		return untimely
+	}
+	return errNoneAccepted
+}
+
+var errNoneAccepted = errors.New("none of its reports was accepted")
+
+func checkTimely(ageMs int64) error {
+	switch {
+	case ageMs > sector.LateAfterMs:
+		return fmt.Errorf("%s: the scan came %d s after its time", api.Late, ageMs/1000)
+	case ageMs < -sector.FutureMs:
+		return fmt.Errorf("%s: the scan came %d s before its time", api.Invalid, -ageMs/1000)
+	}
+	return nil
 }
 
 // awaitDeparture holds a scan on a busy node until a moment that all nodes agree on. Scans that leave together share

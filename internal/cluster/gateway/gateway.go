@@ -170,12 +170,12 @@ func (g *Gateway) takeInTurn(ctx context.Context, s *site, home int, body *buffe
 		// The logs are working through a full queue. To give up on them would only have this logged twice.
 		limit *= 2
 	}
-	g.deliver(home, sound, limit, ack)
+	s.hear(g.deliver(home, sound, limit, ack), g.logs.NowMs())
 	s.count(delayMs, ack)
 	return nil
 }
 
-// read decodes a scan, and returns the part of it that is worth logging. It adds the verdicts on the rest to ack.
+// read decodes a scan, and returns the part of it that is worth logging, or nil. It adds the verdicts on the rest to ack.
 func (g *Gateway) read(scan *api.Scan, skim api.Skim, reports int, siteID string, ack *api.Acknowledgement) (*api.Scan, *unusable) {
 	if refusal := decode(scan, skim, reports, siteID); refusal != nil {
 		return nil, refusal

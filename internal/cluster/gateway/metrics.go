@@ -27,7 +27,7 @@ func (m metrics) observe(status int, took time.Duration) {
 
 var (
 	reportsCounter = prometheus.NewDesc("coastpic_reports_total", "Reports that this node answered, by site and verdict.", []string{"site", "verdict"}, nil)
-	lastHeardGauge = prometheus.NewDesc("coastpic_site_heard_timestamp_seconds", "When a site's last usable scan reached this node.", []string{"site"}, nil)
+	lastHeardGauge = prometheus.NewDesc("coastpic_site_heard_timestamp_seconds", "When a site's last scan that counted reached this node.", []string{"site"}, nil)
 	siteDelayGauge = prometheus.NewDesc("coastpic_site_delay_seconds", "How old a site's scans are when they reach this node.", []string{"site"}, nil)
 )
 

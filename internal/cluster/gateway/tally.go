@@ -9,7 +9,7 @@ import (
 
 // Traffic is what gateways have had from one site since their nodes started.
 type Traffic struct {
-	LastHeardMs int64 `json:"last_heard_ms"` // when its last usable scan came; 0 if none has
+	LastHeardMs int64 `json:"last_heard_ms"` // when its last scan that counted came, by the logs' clock; 0 if none has
 	// DelayMs is a running mean of how old its scans are when they first arrive.
 	DelayMs       int64      `json:"delay_ms"`
 	Counts        api.Counts `json:"counts"`
@@ -22,9 +22,10 @@ type Traffic struct {
 func (t *Traffic) Add(other Traffic) {
 	t.Counts.Add(other.Counts)
 	t.UnusableScans += other.UnusableScans
-	if other.LastHeardMs > t.LastHeardMs {
-		t.LastHeardMs, t.DelayMs = other.LastHeardMs, other.DelayMs
+	if max(other.LastHeardMs, other.LastRefusalMs) > max(t.LastHeardMs, t.LastRefusalMs) {
+		t.DelayMs = other.DelayMs
 	}
+	t.LastHeardMs = max(t.LastHeardMs, other.LastHeardMs)
 	if other.LastRefusalMs > t.LastRefusalMs {
 		t.LastRefusalMs, t.LastRefusal = other.LastRefusalMs, other.LastRefusal
 	}
@@ -48,6 +49,7 @@ const delaySmoothing = 4
 type tally struct {
 	mu      sync.Mutex
 	traffic Traffic
+	begun   bool // the mean delay rests on a scan
 }
 
 func (t *tally) snapshot() Traffic {
@@ -56,16 +58,26 @@ func (t *tally) snapshot() Traffic {
 	return t.traffic
 }
 
+// hear notes that a scan counted, or else why it did not. An empty one has no verdicts to say so.
+func (t *tally) hear(uncounted error, nowMs int64) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if uncounted == nil {
+		t.traffic.LastHeardMs = nowMs
+	} else {
+		t.traffic.LastRefusal, t.traffic.LastRefusalMs = uncounted.Error(), nowMs
+	}
+}
+
 func (t *tally) count(delayMs int64, ack *api.Acknowledgement) {
 	nowMs := time.Now().UnixMilli()
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if t.traffic.LastHeardMs == 0 {
-		t.traffic.DelayMs = delayMs
+	if !t.begun {
+		t.traffic.DelayMs, t.begun = delayMs, true
 	} else if ack.Counts.Duplicate == 0 {
 		t.traffic.DelayMs += (delayMs - t.traffic.DelayMs) / delaySmoothing
 	}
-	t.traffic.LastHeardMs = nowMs
 	t.traffic.Counts.Add(ack.Counts)
 	if len(ack.Refused) > 0 {
 		first := ack.Refused[0]

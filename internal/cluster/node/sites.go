@@ -68,10 +68,12 @@ func (s *Site) judge(standing sector.Standing, nowMs int64) {
 	switch quietMs := nowMs - s.LastHeardMs; {
 	case standing == sector.Quarantined:
 		s.State, s.Reason = "quarantined", "an administrator has put it in quarantine, so its reports are refused"
+	case quietMs > silentAfterMs && s.LastRefusalMs > s.LastHeardMs && nowMs-s.LastRefusalMs <= silentAfterMs:
+		s.State, s.Reason = "silent", fmt.Sprintf("nothing that it sends counts (%s)", s.LastRefusal)
 	case s.LastHeardMs == 0:
-		s.State, s.Reason = "silent", "no running node has had a scan from it"
+		s.State, s.Reason = "silent", "no running node has had a scan from it that counted"
 	case quietMs > silentAfterMs:
-		s.State, s.Reason = "silent", fmt.Sprintf("its last scan came %d s ago", quietMs/1000)
+		s.State, s.Reason = "silent", fmt.Sprintf("its last scan that counted came %d s ago", quietMs/1000)
 	case s.Suspect:
 		s.State = "suspect"
 	default:

@@ -7,6 +7,7 @@ import (
 	"coastpic/api"
 	"coastpic/internal/cluster/gateway"
 	"coastpic/internal/coast"
+	"coastpic/internal/sector"
 )
 
 func TestSitesAreDescribedFromEveryNodesReturn(t *testing.T) {
@@ -32,5 +33,13 @@ func TestSitesAreDescribedFromEveryNodesReturn(t *testing.T) {
 	}
 	if groups := fmt.Sprint(described.Groups); groups != "[[a b c]]" || described.Sites[1].Reason != "biased" {
 		t.Errorf("the groups are %s, and b's reason is %q", groups, described.Sites[1].Reason)
+	}
+}
+
+func TestASiteSaysWhyNothingThatItSendsCounts(t *testing.T) {
+	const nowMs = 100_000
+	site := Site{Traffic: gateway.Traffic{LastHeardMs: nowMs - 11_000, LastRefusalMs: nowMs - 500, LastRefusal: "late: too old"}}
+	if site.judge(sector.Terms{}.Standing, nowMs); site.State != "silent" || site.Reason != "nothing that it sends counts (late: too old)" {
+		t.Errorf("it is %s: %s", site.State, site.Reason)
 	}
 }

@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"coastpic/internal/known"
 	"coastpic/internal/trial/rig"
 )
 
@@ -15,7 +14,6 @@ import (
 func TestASiteWhoseEveryReportIsInvalidLeavesBlindWater(t *testing.T) {
 	takesLong(t)
 	t.Parallel()
-	known.Bug(t, "E-2")
 	c := rig.Start(t, sound, 1)
 	send := func(swapped bool) (invalid int) {
 		for _, s := range sound.Sites {
