@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
@@ -65,6 +66,19 @@ func TestAReadThatFailsIsNoDamage(t *testing.T) {
 		if outcome := judge(t, dir); outcome != "whole" {
 			t.Errorf("once %v has passed, the store is %s", cause, outcome)
 		}
+	}
+}
+
+func TestAFolderThatIsAwayForAMomentIsAwaited(t *testing.T) {
+	dir := written(t)
+	s, _, err := tryLoad(t, dir, func(*Store) {
+		must(t, os.Rename(dir, dir+".away"))
+		time.AfterFunc(100*time.Millisecond, func() { _ = os.Rename(dir+".away", dir) })
+	})
+	must(t, err)
+	must(t, s.Close())
+	if outcome := judge(t, dir); outcome != "whole" {
+		t.Errorf("the store is %s", outcome)
 	}
 }
 

@@ -39,7 +39,7 @@ func Open(dir string, logger *slog.Logger, failed func(error)) (*Store, error) {
 		return nil, err
 	}
 	s := &Store{dir: dir, logger: logger, seal: seal, queued: make(chan struct{}, 1), closed: make(chan struct{})}
-	s.files = newPatientFS(s.closed, failed)
+	s.files = newPatientFS(seal.files[0].Name(), s.closed, failed)
 	return s, nil
 }
 

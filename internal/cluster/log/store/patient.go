@@ -1,6 +1,7 @@
 package store
 
 import (
+	"errors"
 	"io"
 	"os"
 	"sync"
@@ -14,8 +15,9 @@ import (
 // waits, as it would for a slow disk, and after any other failure it never returns.
 type patientFS struct {
 	vfs.FS
-	closed <-chan struct{}
-	failed func(error)
+	landmark string // a file that is missing only if the whole folder is
+	closed   <-chan struct{}
+	failed   func(error)
 
 	waiting   atomic.Int32
 	waitsFor  atomic.Pointer[error] // the last shortage
@@ -23,8 +25,8 @@ type patientFS struct {
 	stuckOnce sync.Once
 }
 
-func newPatientFS(closed <-chan struct{}, failed func(error)) *patientFS {
-	return &patientFS{FS: vfs.Default, closed: closed, failed: failed, stuck: make(chan struct{})}
+func newPatientFS(landmark string, closed <-chan struct{}, failed func(error)) *patientFS {
+	return &patientFS{FS: vfs.Default, landmark: landmark, closed: closed, failed: failed, stuck: make(chan struct{})}
 }
 
 // halt reports a failure, unless it is nil, and never returns.
@@ -46,18 +48,38 @@ func (p *patientFS) patiently(call func() error) error {
 	p.waiting.Add(1)
 	defer p.waiting.Add(-1)
 	for ; shortage(err); err = call() {
-		select {
-		case <-p.closed:
-			p.halt(nil)
-		case <-time.After(20 * time.Millisecond): // others compete for each file that is closed
-		}
+		p.pause()
 	}
 	return err
+}
+
+func (p *patientFS) pause() {
+	select {
+	case <-p.closed:
+		p.halt(nil)
+	case <-time.After(20 * time.Millisecond): // others compete for each file that is closed
+	}
+}
+
+// awayLimit is how long a folder that has vanished may take to come back. A new process would begin an empty one.
+const awayLimit = 30 * time.Second
+
+func (p *patientFS) away() bool {
+	_, err := os.Stat(p.landmark)
+	return errors.Is(err, os.ErrNotExist)
 }
 
 // do returns only errors that tell how the files are. It describes any other as a failure, and halts.
 func (p *patientFS) do(describe func(error) error, call func() error) error {
 	err := p.patiently(call)
+	if errors.Is(err, os.ErrNotExist) {
+		for began := time.Now(); p.away(); p.pause() {
+			if time.Since(began) > awayLimit {
+				p.halt(describe(err))
+			}
+		}
+		err = p.patiently(call)
+	}
 	if !ofTheFiles(err) {
 		p.halt(describe(err))
 	}

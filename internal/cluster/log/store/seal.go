@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"hash/crc32"
+	"io"
 	"os"
 	"path/filepath"
 
@@ -80,7 +81,7 @@ func (e evidence) trust(writes uint64, hasHadWitness bool) consensus.Trust {
 func (s *sealer) read() evidence {
 	var newest seal
 	for _, file := range s.files {
-		text, _ := os.ReadFile(file.Name()) // an unreadable seal is no seal
+		text, _ := io.ReadAll(io.NewSectionReader(file, 0, 1<<10)) // an unreadable seal is no seal
 		var found seal
 		size, err := binary.Decode(text, binary.BigEndian, &found)
 		if err == nil && bytes.Equal(text, withChecksum(bytes.Clone(text[:size]))) && found.Generation > newest.Generation {
