@@ -1,0 +1,12 @@
+# L-10 After `admit`, two disks of five acknowledged a report
+
+**How it showed.** Three of five went on after an `admit`. One more was killed, and the last two answered `accepted`.
+
+**Cause.** Only the present nodes become voters, so Raft committed with two of three. The simulation skipped its count of copies after an admission.
+
+**Fix.** Raft still commits so, or an absent node could not rejoin while one of the three is down. But the roster is marked `Short`, and a record is then confirmed and shown only once `Roster.Majority` replicas have it.
+The leader clears the mark in an entry of its own: with seed 3159 the simulation showed that what follows a promotion may still be committed by the few.
+
+**Cost.** While a roster is short, followers show a record up to a beat later, which is 0.1 s. Rosters and beats have a new field each.
+
+**Test.** `TestAfterAnAdmitTwoOfFiveReplicasAcknowledgeNothing` and `TestAfterAnAdmitARecordNeedsThreeOfFiveAndAnyThreeWillDo`. The simulation counts the copies of all that is confirmed or shown, in every epoch.

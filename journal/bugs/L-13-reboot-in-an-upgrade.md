@@ -1,0 +1,12 @@
+# L-13 A node that was rebooted during an upgrade from 725d5d3 did not vote
+
+**How it showed.** It said "it is catching up" until a second node had been upgraded, and meanwhile the cluster lost its majority.
+
+**Cause.** The old program does not answer a request for a copy.
+
+**Fix.** A replica whose requests go unanswered for 5 s leaves and joins anew, as in L-9. It asks for that by sending no id, which a leader of any version takes for a lost disk.
+Beats carry a protocol number, and a node that waits names those with an older one. The guide says to upgrade first and reboot afterwards.
+
+**Cost.** Such a node copies its logs again.
+
+**Test.** `TestAReplicaThatIsGivenNoCopyJoinsAnew`, and by hand `TestARollingUpgradeKeepsEveryReport` with the old program.

@@ -1,0 +1,11 @@
+# L-15 `admit` stayed in force for the next fault
+
+**How it showed.** It was found by reading: on a node that was not ready for some other reason, it acted for ten minutes on any log that lost its leader.
+
+**Cause.** It lapsed only when the whole node was ready.
+
+**Fix.** It is spent for each log once that has a leader and is current on the node, and its file goes when it is spent for all.
+
+**Cost.** None.
+
+**Test.** `TestAnOverrideIsSpentOnceItsLogsGoOn`.
