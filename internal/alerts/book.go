@@ -27,7 +27,16 @@ type Book struct {
 	// ActsDroppedMs is the same for acts alone, which outlast the alerts of a busy coast by far. It is at most DroppedMs.
 	ActsDroppedMs int64 `json:"acts_dropped_ms"`
 	// DroppedOrder is the highest order of an act that it has dropped, other than an acknowledgement.
-	DroppedOrder int64 `json:"dropped_order,omitempty"`
+	DroppedOrder int64      `json:"dropped_order,omitempty"`
+	Overlooked   Overlooked `json:"overlooked,omitzero"`
+}
+
+// Overlooked counts the alerts that a book has dropped though nobody had acknowledged them.
+type Overlooked struct {
+	Count int `json:"count"`
+	// The place of the last decides which half of a divided sector keeps the count.
+	Lat float64 `json:"lat"`
+	Lon float64 `json:"lon"`
 }
 
 func (b Book) withAlerts(changed []api.Alert) Book {
@@ -53,6 +62,15 @@ func (b Book) withAlerts(changed []api.Alert) Book {
 	for _, ofKind := range over {
 		for _, alert := range b.excess(ofKind) {
 			dropped[alert], b.DroppedMs = true, max(b.DroppedMs, alert.EndedMs)
+		}
+	}
+	if len(dropped) == 0 {
+		return b
+	}
+	acknowledged := b.acknowledgements(Now)
+	for _, alert := range b.Raised {
+		if dropped[alert] && acknowledged[alert.ID] == nil {
+			b.Overlooked = Overlooked{b.Overlooked.Count + 1, alert.Lat, alert.Lon}
 		}
 	}
 	b.Raised = slices.DeleteFunc(b.Raised, func(alert *api.Alert) bool { return dropped[alert] })
@@ -82,10 +100,29 @@ func (b *Book) excess(ended []*api.Alert) []*api.Alert {
 // Extended returns a book that also has what this one has dropped, as far as an older one has it.
 func (b Book) Extended(older Book) Book {
 	b.Raised = union(b.Raised, older.Raised, func(a *api.Alert) (string, int64) { return a.ID, a.RaisedMs })
-	b.Entries = union(b.Entries, older.Entries, func(e entry) (string, int64) { return e.ID, e.EffectMs })
+	b.Entries = union(b.Entries, older.Entries, entry.idAndTime)
 	b.DroppedMs, b.ActsDroppedMs = older.DroppedMs, older.ActsDroppedMs
 	return b
 }
+
+// WithOutcomes returns a book in which some alerts have ended as they say, and which has the acts of a later one too.
+func (b Book) WithOutcomes(alerts []api.Alert, later Book) Book {
+	endedMs := map[string]int64{}
+	for _, alert := range alerts {
+		endedMs[alert.ID] = alert.EndedMs
+	}
+	b.Raised = slices.Clone(b.Raised)
+	for i, raised := range b.Raised {
+		if raised.EndedMs == 0 && endedMs[raised.ID] != 0 {
+			b.Raised[i] = new(*raised)
+			b.Raised[i].EndedMs = endedMs[raised.ID]
+		}
+	}
+	b.Entries = union(b.Entries, later.Entries, entry.idAndTime)
+	return b
+}
+
+func (e entry) idAndTime() (string, int64) { return e.ID, e.EffectMs }
 
 // union keeps the newer of two with one id, and sorts them all by time.
 func union[T any](newer, older []T, key func(T) (id string, timeMs int64)) []T {

@@ -27,6 +27,9 @@ func (m *Memory) Half(within func(lat, lon float64) bool) *Memory {
 	half.Raised = slices.DeleteFunc(slices.Clone(m.Raised), func(a *api.Alert) bool { return !m.isWithin(a, within) })
 	half.Conditions = slices.DeleteFunc(slices.Clone(m.Conditions), func(c condition) bool { return c.Alert != nil && !m.isWithin(c.Alert, within) })
 	half.Lost = slices.DeleteFunc(slices.Clone(m.Lost), func(l *lost) bool { return !within(l.Vessel.Fix.Lat, l.Vessel.Fix.Lon) })
+	if !within(m.Overlooked.Lat, m.Overlooked.Lon) {
+		half.Overlooked = Overlooked{}
+	}
 	return &half
 }
 

@@ -31,6 +31,8 @@ export interface Alerts {
   alerts: Alert[];
   /** How many there are, with those beyond the limit asked for. */
   total: number;
+  /** How many ended alerts have left the list for lack of room, though nobody had acknowledged them. */
+  dropped?: number;
   /** How many there are of each kind, whichever was asked for. */
   kinds?: Partial<Record<AlertKind, number>>;
   /** The present ids of their tracks, where those have changed. */

@@ -59,6 +59,12 @@ export function AlertsTab({ desk }: { desk: Desk }) {
             {words.count(answer.total - ranked.length)} more, ranked lower. Choose a kind, or watch less water.
           </li>
         )}
+        {answer?.dropped !== undefined && (
+          <li class="note">
+            {words.count(answer.dropped)} older alerts of the coast ended and were never acknowledged. They are in the
+            history.
+          </li>
+        )}
       </ul>
       {desk.mayAct && ended.length > 1 && (
         <footer>

@@ -119,15 +119,16 @@ func (n *twoSectors) Act(_ http.ResponseWriter, r *http.Request, index int, act 
 
 // reply has the fields of every answer that the tests read.
 type reply struct {
-	Alerts []api.Alert
-	Zones  []api.Zone
-	Acts   []api.Act
-	Notes  []api.Note
-	Drawn  api.Signature
-	Total  int
-	Kinds  map[api.AlertKind]int
-	Text   string
-	Error  string
+	Dropped int
+	Alerts  []api.Alert
+	Zones   []api.Zone
+	Acts    []api.Act
+	Notes   []api.Note
+	Drawn   api.Signature
+	Total   int
+	Kinds   map[api.AlertKind]int
+	Text    string
+	Error   string
 	gaps
 }
 

@@ -17,6 +17,7 @@ import (
 type findings struct {
 	Alerts         []api.Alert           `json:",omitempty"`
 	Total          int                   `json:",omitempty"` // of the alerts, before the limit
+	Overlooked     int                   `json:",omitempty"` // outstanding alerts that the book has had to drop
 	Kinds          map[api.AlertKind]int `json:",omitempty"` // of the outstanding alerts, whichever kind was asked for
 	Renamed        map[string]string     `json:",omitempty"` // the present ids of their tracks, where those have changed
 	Zones          []api.Zone            `json:",omitempty"`
@@ -61,6 +62,7 @@ func (d *Desk) find(ctx context.Context, index int, q question) (found findings,
 	switch q.Topic {
 	case outstandingAlerts:
 		found.listFirst(d.outstanding(index, memory, q.AtMs), q, inBox)
+		found.Overlooked = memory.Overlooked.Count
 	case raisedAlerts:
 		found.Alerts = slices.DeleteFunc(memory.Alerts(q.AtMs), func(a api.Alert) bool { return !q.spans(a.RaisedMs) || !inBox(&a) || !q.wants(a.Kind) })
 		found.Alerts, found.Total = limited(q, found.Alerts), len(found.Alerts)

@@ -24,7 +24,12 @@ const (
 // them all, completeFromMs says from when it does.
 func (d *Desk) reachBack(ctx context.Context, index int, newest *alerts.Memory, q question) (_ *alerts.Memory, completeFromMs int64, err error) {
 	if q.isRange() {
-		return d.extend(ctx, index, newest, q)
+		extended, completeFromMs, err := d.extend(ctx, index, newest, q)
+		if err != nil || q.Topic != raisedAlerts || newest.DroppedMs < max(q.FromMs, 1) {
+			return extended, completeFromMs, err
+		}
+		settled, knownFromMs, err := d.settle(ctx, index, extended, newest, q)
+		return settled, max(completeFromMs, knownFromMs), err
 	}
 	if q.AtMs > q.droppedMs(newest) || q.droppedMs(newest) == 0 {
 		return newest, 0, nil

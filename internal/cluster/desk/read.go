@@ -23,14 +23,20 @@ func (d *Desk) getAlerts(w http.ResponseWriter, r *http.Request) {
 	if !r.Form.Has("from_ms") && !r.Form.Has("to_ms") {
 		q.Topic, q.Sure, order = outstandingAlerts, false, byUrgency
 	}
-	s, ok := d.gather(w, r, q)
+	asked := q
+	if q.isRange() && len(d.layout().Sectors) > 1 {
+		asked.Limit = 0 // two sectors may have one alert, so the total can be counted only here
+	}
+	s, ok := d.gather(w, r, asked)
 	if !ok {
 		return
 	}
-	all, total := joined(s, func(f findings) []api.Alert { return f.Alerts }), 0
+	listed := joined(s, func(f findings) []api.Alert { return f.Alerts })
+	all := onceEach(listed)
+	total, overlooked := len(all)-len(listed), 0
 	kinds, renamed := map[api.AlertKind]int{}, map[string]string{}
 	for _, found := range s.bySector {
-		total += found.Total
+		total, overlooked = total+found.Total, overlooked+found.Overlooked
 		maps.Copy(renamed, found.Renamed)
 		for kind, count := range found.Kinds {
 			kinds[kind] += count
@@ -42,8 +48,9 @@ func (d *Desk) getAlerts(w http.ResponseWriter, r *http.Request) {
 		Total   int                   `json:"total"`
 		Kinds   map[api.AlertKind]int `json:"kinds,omitempty"`
 		Renamed map[string]string     `json:"renamed,omitempty"`
+		Dropped int                   `json:"dropped,omitempty"`
 		gaps
-	}{limited(q, all), total, kinds, renamed, s.gaps})
+	}{limited(q, all), total, kinds, renamed, overlooked, s.gaps})
 }
 
 // answerPoll spares a client the list that it already has.

@@ -120,9 +120,11 @@ func (r *replica) keep(ctx context.Context, s step) error {
 	cut := s[0]
 	return r.Queue.Do(ctx, r.due(cut, deadline.Digest), func() {
 		if cut.Final {
-			r.digests.add(Digest{TimeMs: cut.TimeMs, Digest: cut.Digest()})
+			r.digests.add(Digest{TimeMs: cut.DueMs(), Digest: cut.Digest()})
 			r.outbox.addNotices(cut.Mail().Notices)
 			r.final.Store(cut)
+		} else if cut.Watched() && cut.Err() == nil {
+			r.digests.add(Digest{TimeMs: cut.DueMs(), Digest: cut.LiveDigest()})
 		}
 		r.memory.Computed(cut)
 		r.doneMs.Store(cut.DueMs())

@@ -7,15 +7,15 @@ import (
 	"sync"
 )
 
-// Each replica keeps, and tells the others, the digests of this many finals. A final is the base of the
-// next, so a difference lasts, and replicas that are a few seconds apart still have times in common.
-const digestsKept = 4
+// Each replica keeps, and tells the others, the digests of this many steps: a final and a live one for each second.
+// Each is the base of the next, so a difference lasts, and replicas that are a few seconds apart still have steps in common.
+const digestsKept = 8
 
-var errDissent = errors.New("its picture differs from that of a majority of the replicas")
+var errDissent = errors.New("its pictures or alerts differ from those of a majority of the replicas")
 
-// Digest is the digest of one final picture.
+// Digest is the digest of a final, or of a revision 0 and its alerts.
 type Digest struct {
-	TimeMs int64  `json:"time_ms"`
+	TimeMs int64  `json:"time_ms"` // when the step was due, which tells the two apart
 	Digest string `json:"digest"`
 }
 
@@ -53,14 +53,14 @@ func (w *digestWindow) count(timeMs int64) bool {
 	return news
 }
 
-// compareDigests stands the replica down if a majority agree on another final than its own.
+// compareDigests stands the replica down if a majority agree on another step than its own.
 func (r *replica) compareDigests() {
 	others, replicas := r.Statuses(r.index), len(r.placement(r.index).Replicas)
 	for _, own := range r.digests.list() {
 		against := opposition(own, r.rules, others)
 		if against > 0 && r.digests.count(own.TimeMs) {
 			r.metrics.mismatches.WithLabelValues(r.id).Inc()
-			r.logger.Error("replicas differ about a final picture", "time_ms", own.TimeMs, "digest", own.Digest)
+			r.logger.Error("replicas differ about a picture or its alerts", "time_ms", own.TimeMs, "digest", own.Digest)
 		}
 		if replicas > 0 && against > replicas/2 {
 			r.dissent(own.TimeMs)

@@ -271,7 +271,6 @@ func TestAReplicaThatWasOutvotedNoLongerServesItsWrongFinal(t *testing.T) {
 func TestAReplicaWithOtherAlertsThanTheMajorityDoesNotGoOnServingThem(t *testing.T) {
 	takesLong(t)
 	t.Parallel()
-	known.Bug(t, "S-13")
 	c, secondMs := startWithAGlitch(t, "live", 970_000_001) // a search and rescue transponder
 	final(t, c, 1, "r01", secondMs+15_000)
 	alertsAt := func(node int) (status int, kinds []api.AlertKind) {

@@ -141,7 +141,6 @@ func dutyUpgradeInTurn(t *testing.T, c *rig.Cluster, program string) {
 func TestANodeWhoseAlertsDifferDoesNotServeThem(t *testing.T) {
 	takesLong(t)
 	t.Parallel()
-	known.Bug(t, "W-22")
 	deaf := rig.BuildWith(t, map[string][]byte{
 		must(filepath.Abs("../../alerts/deaf.go")): []byte("package alerts\n\nfunc init() { detectors = nil }\n"),
 	})
