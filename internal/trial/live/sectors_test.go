@@ -94,12 +94,11 @@ func awaitLeadersApart(t *testing.T, c *rig.Cluster, node int) {
 	})
 }
 
-func TestASectorGoesOnWhileHalfOfAllTheNodesAreDown(t *testing.T) {
-	t.Parallel()
+// startTwoSectorsApart returns the nodes that hold each.
+func startTwoSectorsApart(t *testing.T) (c *rig.Cluster, western, eastern []int) {
 	parted := sound
 	parted.SitesPerSector = 1
-	c := rig.Start(t, parted, 6)
-	var western, eastern []int
+	c = rig.Start(t, parted, 6)
 	replicas := decode[struct{ Regions []client.Region }](t, c.Get(0, "/v1/regions")).Regions[0].Replicas
 	for node := range c.Nodes {
 		if slices.Contains(replicas, c.Nodes[node].Name) {
@@ -108,6 +107,12 @@ func TestASectorGoesOnWhileHalfOfAllTheNodesAreDown(t *testing.T) {
 			eastern = append(eastern, node)
 		}
 	}
+	return c, western, eastern
+}
+
+func TestASectorGoesOnWhileHalfOfAllTheNodesAreDown(t *testing.T) {
+	t.Parallel()
+	c, western, eastern := startTwoSectorsApart(t)
 	c.Kill(eastern...)
 	time.Sleep(3 * time.Second) // until they are known to be gone
 	c.AwaitReady(western...)
@@ -116,4 +121,28 @@ func TestASectorGoesOnWhileHalfOfAllTheNodesAreDown(t *testing.T) {
 	if picture := final(t, c, western[0], "r01", scan.TimeMs/1000*1000+1000); len(picture.Tracks) == 0 {
 		t.Error("the west shows nothing")
 	}
+}
+
+// A zone's removal is the one write that goes ahead while a sector is down.
+func TestAWriteThatStoppedHalfwayIsFinishedWhenItsSectorReturns(t *testing.T) {
+	t.Parallel()
+	c, western, eastern := startTwoSectorsApart(t)
+	administer(t, c, http.MethodPut, "/v1/zones/south", southernZone)
+	c.Kill(eastern...)
+	rig.Await(t, "the west to remove the zone", func() error {
+		if status, text := c.Request(western[0], http.MethodDelete, "/v1/zones/south", c.OperatorToken, nil); status != http.StatusServiceUnavailable {
+			t.Fatalf("without the east, the removal gets %d %s", status, text)
+		}
+		return wantNoZones(decode[lists](t, c.Get(western[0], "/v1/zones")).Zones)
+	})
+	c.Restart(eastern...)
+	c.AwaitReady(eastern...)
+	rig.Await(t, "the east to remove it", func() error { return wantNoZones(decode[lists](t, c.Get(eastern[0], "/v1/zones")).Zones) })
+}
+
+func wantNoZones(zones []api.Zone) error {
+	if len(zones) > 0 {
+		return fmt.Errorf("the zones are %+v", zones)
+	}
+	return nil
 }
