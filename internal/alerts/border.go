@@ -16,6 +16,26 @@ func (f *fleet) markForeign(owns func(*api.Track) bool) {
 	}
 }
 
+// markAdrift takes a neighbour's word for what happened beyond this sector's sight, so that the alert is raised again when a vessel changes hands.
+func (f *fleet) markAdrift(ids []string) {
+	for _, id := range ids {
+		if i, shown := f.place(id); shown {
+			f.vessels[i].WasUnderCommand = true
+		}
+	}
+}
+
+// Adrift returns the ids of the vessels that have an open alert of distress. For one of those, to be out of command is news.
+func (m *Memory) Adrift() map[string]bool {
+	ids := map[string]bool{}
+	for _, c := range m.Conditions {
+		if c.Subject.Kind == api.AlertDistress {
+			ids[c.Subject.Tracks[0]] = true
+		}
+	}
+	return ids
+}
+
 func (f *fleet) isForeign(id string) bool {
 	i, shown := f.place(id)
 	return shown && f.vessels[i].Foreign

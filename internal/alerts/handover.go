@@ -75,6 +75,24 @@ func (v *vessel) handed() HandedVessel {
 	return h
 }
 
+// SwitchedOff gives the MMSI of each track that has an open alert for having stopped broadcasting it.
+func (h Handover) SwitchedOff() map[string]uint32 {
+	open, mmsis := map[string]bool{}, map[string]uint32{}
+	for _, alert := range h.Book.Raised {
+		open[alert.ID] = alert.Kind == api.AlertAISOff && alert.EndedMs == 0
+	}
+	silent := map[string]bool{}
+	for _, o := range h.Open {
+		silent[o.Place] = silent[o.Place] || open[o.ID]
+	}
+	for _, v := range h.Vessels {
+		if silent[formatMMSI(v.MMSI)] {
+			mmsis[v.ID] = v.MMSI
+		}
+	}
+	return mmsis
+}
+
 // Resume returns the memory of a watch that takes over at a time.
 func (h Handover) Resume(timeMs int64) *Memory {
 	m := &Memory{TimeMs: timeMs, Book: h.Book}

@@ -5,6 +5,7 @@ import (
 
 	"coastpic/api"
 	"coastpic/internal/alerts"
+	"coastpic/internal/sector/border"
 )
 
 // Every accepted call for help goes to a watch, whatever the fusion makes of it. It is raised by the sector in whose waters
@@ -45,6 +46,17 @@ func (s *Sector) takeCalls(scan *api.Scan, calls []api.Report) {
 	s.watch.Calls = pending
 }
 
+// takeCallsAgain is for a timely scan whose second is final, which only a sector that has taken over can meet. The old rules have
+// raised its calls, but after their handover. It goes by no ledger, since replays differ in how much of that they have.
+func (s *Sector) takeCallsAgain(scan *api.Scan, wanted func(*api.Report) bool) {
+	if s.now.ClockMs < s.resumedMs {
+		return
+	}
+	if calls := partOf(scan, func(_ int, r *api.Report) bool { return alerts.IsCall(r) && wanted(r) }); calls != nil {
+		s.takeCalls(scan, calls.Tracks)
+	}
+}
+
 func callOf(scan *api.Scan, r *api.Report) alerts.Call {
 	return alerts.Call{Caller: alerts.Caller{MMSI: r.MMSI, Site: scan.Site, Label: r.Label, Lat: r.Lat, Lon: r.Lon}, Status: r.Status, TimeMs: scan.TimeMs}
 }
@@ -75,4 +87,21 @@ func (s *Sector) dropReturnedCalls(receipt *api.Scan) {
 
 func (o *orders) dropCalls(drop func(pendingCall) bool) {
 	o.Calls = slices.DeleteFunc(slices.Clone(o.Calls), drop)
+}
+
+// markAdrift returns some claims, with a mark on those of the vessels that have lost command.
+func markAdrift(claims []border.Claim, memory *alerts.Memory) []border.Claim {
+	adrift, marked := memory.Adrift(), slices.Clone(claims)
+	for i := range marked {
+		marked[i].Adrift = adrift[marked[i].ID]
+	}
+	return marked
+}
+
+func (s *Sector) hearOfAdrift(notice border.Notice) {
+	for _, claim := range notice.Claims {
+		if claim.Adrift && !s.FinalsOnly {
+			s.watch.Adrift = append(slices.Clip(s.watch.Adrift), claim.ID)
+		}
+	}
 }

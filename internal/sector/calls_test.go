@@ -70,3 +70,31 @@ func TestACallThatIsAcceptedWhileAStepPanicsIsRaisedAfterTheSkip(t *testing.T) {
 		t.Errorf("the alerts are %s", asJSON(f.alerts(api.AlertDistress)))
 	}
 }
+
+// The nodes lose power, and start with new rules from a handover that is older than the call.
+func TestACallThatCameAfterTheHandoverIsRaisedByTheNewRules(t *testing.T) {
+	f := newDuty(t)
+	f.reports = func(site string, second int) []api.Report {
+		if site == "ais" && second == 25 {
+			return dutyReports(second, "overboard,mmsi=972000001,status=14")
+		}
+		return nil
+	}
+	f.run(20)
+	old := f.final
+	f.run(10)
+	f.second, f.final = 300, old
+	f.upgrade()
+	if f.run(5); len(f.alerts(api.AlertDistress)) != 1 {
+		t.Errorf("the alerts are %s", asJSON(f.alerts(api.AlertDistress)))
+	}
+}
+
+func TestAShipThatWasNeverUnderCommandRaisesNothingAcrossABorder(t *testing.T) {
+	all := dutyAcross(api.AlertDistress, 300, promptly, func(_ string, second int) []api.Report {
+		return dutyReports(second, "1,e=-400,ve=3,mmsi=235000001,status=2")
+	})
+	if len(all) > 0 {
+		t.Errorf("the alerts are %s", asJSON(all))
+	}
+}

@@ -80,7 +80,6 @@ func TestOneSiteCannotHideACollisionThatOthersSee(t *testing.T) {
 }
 
 func TestBlindWaterStaysOnTheListThroughAnUpgrade(t *testing.T) {
-	known.Bug(t, "W-10")
 	f := newDuty(t)
 	f.reports = func(string, int) []api.Report { return nil }
 	f.run(20)
@@ -107,7 +106,6 @@ func TestASiteThatHasNeverSpokenLeavesBlindWater(t *testing.T) {
 }
 
 func TestASwitchOffStaysOpenThroughAnUpgradeOrASkip(t *testing.T) {
-	known.Bug(t, "W-10")
 	for name, event := range map[string]func(*duty){
 		"nothing": func(*duty) {}, "an upgrade": (*duty).upgrade, "a skip": func(f *duty) { f.act(api.Skip, api.Operation{}) },
 	} {

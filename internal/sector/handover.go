@@ -2,23 +2,21 @@ package sector
 
 import (
 	"bytes"
+	"cmp"
 	"compress/gzip"
 	"encoding/json"
 	"fmt"
 	"slices"
 
+	"coastpic/api"
 	"coastpic/internal/alerts"
 	"coastpic/internal/coast"
 	"coastpic/internal/sector/border"
 	"coastpic/internal/tracking"
 )
 
-const (
-	// maxHandoverBytes keeps a rules record within what the log takes.
-	maxHandoverBytes = 5 << 20
-	// A few labels are enough to find a vessel again.
-	labelsHandedOver = 6
-)
+// A few labels are enough to find a vessel again.
+const labelsHandedOver = 6
 
 // handover is all that passes from one set of rules to the next. Its form is gzipped JSON, and any version must be able
 // to read any other's: a field may be added, but none is ever renamed or given another meaning.
@@ -44,6 +42,9 @@ type handover struct {
 type namedVessel struct {
 	ID     string      `json:"id"`
 	Labels [][2]string `json:"labels"` // site and label
+	// If it has stopped broadcasting, no report says these any more.
+	MMSI        uint32           `json:"mmsi,omitempty"`
+	Particulars *api.Particulars `json:"particulars,omitempty"`
 }
 
 // Handover returns what new rules need of the state after a final, for TakeOver.
@@ -59,17 +60,13 @@ func (c *Cut) Handover() []byte {
 		h.Claimed = append(h.Claimed, claim.ID)
 	}
 	for _, name := range namesIn(orElse(c.after.live, c.after.sound)(), c.sites.At(maxTimeMs)) {
-		vessel := namedVessel{ID: name.ID}
+		vessel := namedVessel{ID: name.ID, MMSI: name.MMSI, Particulars: name.Particulars}
 		for _, l := range name.Labels[:min(len(name.Labels), labelsHandedOver)] {
 			vessel.Labels = append(vessel.Labels, [2]string{l.Site, l.Label})
 		}
 		h.Vessels = append(h.Vessels, vessel)
 	}
-	packed := h.pack()
-	for ; len(packed) > maxHandoverBytes && len(h.Vessels) > 0; packed = h.pack() {
-		h.Vessels = h.Vessels[:len(h.Vessels)/2] // it is better to rename vessels than never to upgrade
-	}
-	return packed
+	return h.pack()
 }
 
 func everywhere(_, _ float64) bool { return true }
@@ -121,8 +118,9 @@ func TakeOver(layout *coast.Layout, index int, clockMs int64, record Record) (*S
 		h.Vessels = slices.DeleteFunc(h.Vessels, func(v namedVessel) bool { return slices.Contains(h.Claimed, v.ID) })
 	}
 	var names []tracking.Name
+	switchedOff := h.Watch.SwitchedOff() // all that the first version says of dark vessels
 	for _, vessel := range h.Vessels {
-		name := tracking.Name{ID: vessel.ID}
+		name := tracking.Name{ID: vessel.ID, MMSI: cmp.Or(vessel.MMSI, switchedOff[vessel.ID]), Particulars: vessel.Particulars}
 		for _, l := range vessel.Labels {
 			name.Labels = append(name.Labels, tracking.Label{Site: l[0], Label: l[1]})
 		}

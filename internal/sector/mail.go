@@ -110,6 +110,7 @@ func (s *Sector) Letters() []Letter { return s.post.letters }
 // Mail returns the sector's notice after a final, if that has any claims.
 func (c *Cut) Mail() (m Mail) {
 	if notice := c.border().notice; len(notice.Claims) > 0 {
+		notice.Claims = markAdrift(notice.Claims, c.after.watch().memory)
 		m.Notices = []border.Notice{notice}
 	}
 	return m
@@ -155,6 +156,7 @@ func (s *Sector) receive(mail *Mail) (tally Tally) {
 	}
 	for _, notice := range mail.Notices {
 		s.post.take(notice)
+		s.hearOfAdrift(notice)
 	}
 	for _, word := range mail.Standings {
 		s.hearStandings(word)
@@ -176,6 +178,9 @@ func (s *Sector) isOpen(timeMs int64) bool {
 // read merges a letter's reports. Its site's own sector has given their verdicts.
 func (s *Sector) read(letter Letter, tally *Tally) {
 	scan := letter.Scan
+	if lastFinalMs(s.now.ClockMs) < scan.TimeMs && scan.TimeMs <= s.final.timeMs {
+		s.takeCallsAgain(scan, func(r *api.Report) bool { return s.side.Holds(r.Lat, r.Lon) })
+	}
 	if len(scan.Tracks) == 0 || !s.isOpen(scan.TimeMs) {
 		tally.Late += len(scan.Tracks)
 		return

@@ -19,7 +19,7 @@ type Record struct {
 	Sites    []coast.Site // with rules: the sites that the sector begins with
 	Others   []coast.Site // and the other sectors' then. Earlier versions left them to each node's coast file
 	Zones    []api.Zone   // and its zones
-	Handover []byte       // with a restart: what the rules before have left, which goes before Sites
+	Handover []byte       // with a restart: what the rules before have left, which goes before Sites. Without rules: a part of one
 }
 
 // TimeMs returns the time of a record's reports, if it has any.
@@ -61,7 +61,7 @@ func (r Record) Append(b []byte) []byte {
 	case r.Act != nil:
 		text, _ := json.Marshal(r.Act) // it came as JSON, so its numbers are finite
 		return append(append(b, actRecord), text...)
-	case r.Rules != "":
+	case r.Rules != "", r.Handover != nil:
 		text, _ := json.Marshal(rulesBody{r.Rules, r.Sites, r.Others, r.Zones, r.Handover}) // checked sites are finite
 		return append(append(b, rulesRecord), text...)
 	case r.Hurry:

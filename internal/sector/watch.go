@@ -26,6 +26,7 @@ type orders struct {
 	Pending []api.Act     `json:"pending"` // operators' acts that no step has read
 	Rulings rulings       `json:"rulings"` // for tracking, which cannot wait for the watch
 	Calls   []pendingCall `json:"calls,omitempty"`
+	Adrift  []string      `json:"adrift,omitempty"` // the ids of neighbours' vessels that have lost command
 	// Skipped means that the next step follows a skip, and so sets aside any act that makes it panic.
 	Skipped bool `json:"skipped,omitempty"`
 }
@@ -58,7 +59,7 @@ func (o orders) arrearsIn(all orders) arrears {
 // takeDue gives a step the acts and the calls that are due by its second.
 func (o *orders) takeDue(second *alerts.Second) {
 	acts, calls := o.Pending, o.Calls
-	o.Pending, o.Calls = nil, nil
+	second.Adrift, o.Pending, o.Calls, o.Adrift = o.Adrift, nil, nil, nil
 	for _, act := range acts {
 		if act.EffectMs <= second.TimeMs {
 			second.Acts = append(second.Acts, act)

@@ -19,6 +19,18 @@ type identity struct {
 	conflict                  bool // another vessel broadcasts its MMSI too
 }
 
+// steadyMs is how long a receiver must have given a vessel its MMSI, for it to keep that when its broadcast stops.
+const steadyMs = 5000
+
+func (i *identity) isSteady() bool { return i.heardUntilMs-i.heardFromMs >= steadyMs }
+
+// remember gives a vessel without an MMSI the one that it had in a memory that is gone.
+func (i *identity) remember(name *Name, nowMs int64) {
+	if name.MMSI != 0 && i.mmsi == 0 {
+		*i = identity{mmsi: name.MMSI, particulars: name.Particulars, heardFromMs: nowMs - steadyMs, heardUntilMs: nowMs, dark: true}
+	}
+}
+
 // sender returns a report's MMSI. Some transponders send 0, but their status shows that they are transponders. They get a
 // number that no other has, so that they are never taken for the ship beside them.
 func (r *Reading) sender() uint32 {
@@ -123,13 +135,12 @@ func (o *offer) yieldsTo(stronger *offer, apart gaussian.Vector) bool {
 // offerOf returns the MMSI that a receiver gives a vessel; failing that, the one that it had for long enough before its
 // broadcast stopped; and failing that, the one that another kind of site passes on.
 func offerOf(v *vessel, fix *strand, g *scene.Group, s *scene.Scene, sites siteList) (o offer) {
-	const steadyMs = 5000
 	switch {
 	case g.Voices == 0, v.host != none:
 		return o
 	case fix != nil:
 		o = offer{fix.report.MMSI, heardStrength, fix}
-	case g.Standing == scene.Ended, v.heardUntilMs-v.heardFromMs >= steadyMs:
+	case g.Standing == scene.Ended, v.isSteady():
 		return offer{mmsi: v.mmsi}
 	default:
 		if o.strand = passedOn(g, s, sites); o.strand != nil {

@@ -63,7 +63,7 @@ func name(vessels []vessel, s *scene.Scene, sites siteList, final *Memory, now *
 			}
 		})
 	}
-	claimGiven(claims, s, sites, now)
+	claimGiven(claims, vessels, s, sites, now)
 	claimForLapsed(claims, vessels, s, now)
 	taken := grant(claims, vessels, now.TimeMs)
 	for g := range vessels {
@@ -196,7 +196,7 @@ func finalName(v *vessel, g *scene.Group, s *scene.Scene, sites siteList, final 
 }
 
 // claimGiven claims each id that is given from outside for the vessel that has most of its labels.
-func claimGiven(claims []claim, s *scene.Scene, sites siteList, now *moment) {
+func claimGiven(claims []claim, vessels []vessel, s *scene.Scene, sites siteList, now *moment) {
 	if len(now.Names) == 0 {
 		return
 	}
@@ -211,7 +211,9 @@ func claimGiven(claims []claim, s *scene.Scene, sites siteList, now *moment) {
 			}
 		}
 		if g, id := votes.winner(), parseID(name.ID); g != none && id != 0 && byName+votes.most() > claims[g].strength {
-			claims[g] = claim{id, now.TimeMs - youngMs, byName + votes.most()}
+			if claims[g] = (claim{id, now.TimeMs - youngMs, byName + votes.most()}); vessels[g].id != id {
+				vessels[g].remember(&name, now.TimeMs)
+			}
 		}
 	}
 }

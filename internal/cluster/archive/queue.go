@@ -51,7 +51,7 @@ func (a *Archive) Add(sequence uint64, stampMs int64, record sector.Record, outc
 	a.clockMs.Store(max(a.clockMs.Load(), stampMs))
 	item.proofs = a.opening.takeSpared(stampMs)
 	full := len(a.queue.items) == cap(a.queue.items) // only this goroutine adds to it
-	if full || record.Rules != "" {
+	if full || record.Rules != "" || record.Handover != nil {
 		a.opening.after = 0
 	}
 	if full {

@@ -92,6 +92,10 @@ func (a *Archive) recallAtBookmark(ctx context.Context, seal *shelf.Seal) (*repl
 // Restart returns a sector that begins anew at a record, and is ready for it. It has only what was handed
 // over, and still recognises a repeat of any report that was accepted before.
 func (a *Archive) Restart(ctx context.Context, sequence uint64, stampMs int64, record sector.Record) (*sector.Sector, error) {
+	record, err := a.withWholeHandover(ctx, sequence, record)
+	if err != nil {
+		return nil, err
+	}
 	state, err := sector.TakeOver(a.Layout(), a.index, stampMs, record)
 	if err != nil {
 		return nil, err
@@ -117,6 +121,29 @@ func (a *Archive) Restart(ctx context.Context, sequence uint64, stampMs int64, r
 			return state, err
 		}
 		state.Apply(entry.StampMs, entry.Record)
+	}
+}
+
+// withWholeHandover gives a restart record the handover that was logged before it in parts, if it was.
+func (a *Archive) withWholeHandover(ctx context.Context, sequence uint64, restart sector.Record) (sector.Record, error) {
+	parts := sector.PartsOf(restart)
+	if parts == nil {
+		return restart, nil
+	}
+	before, err := a.entriesFrom(ctx, parts.FromMs)
+	if err != nil {
+		return restart, err
+	}
+	for before.logged = sequence; ; {
+		entry, err := before.read(ctx)
+		if err != nil {
+			return restart, err
+		}
+		if entry.Sequence >= sequence {
+			restart.Handover, err = parts.Whole()
+			return restart, err
+		}
+		parts.Add(entry.Record)
 	}
 }
 

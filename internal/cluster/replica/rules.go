@@ -28,8 +28,8 @@ const (
 	restartAfter   = 2 * time.Second
 	lookAgainAfter = 4 * time.Second
 	// While other rules run there is none to find, but the look also fetches the history that a restart will need.
-	lookAgainAnywayAfter = 30 * time.Second
-	proposeWithin        = 3 * time.Second
+	lookAgainAnywayAfter      = 30 * time.Second
+	proposeWithin, partWithin = 3 * time.Second, 15 * time.Second
 	// The old rules give way this far into a second: just after a final, and long before the next cut.
 	giveWayAtMs = 700
 )
@@ -91,11 +91,28 @@ func (r *ruling) advance(ctx context.Context, phase Phase) error {
 	case phase == Founding && r.majority(Founding):
 		r.propose(ctx, r.rules, nil)
 	case phase == Waiting && waited > restartAfter && r.majority(Waiting) && r.handsOver():
-		r.propose(ctx, sector.RestartPrefix+r.rules, r.handover())
+		if handover, ready := r.prepareHandover(ctx); ready {
+			r.propose(ctx, sector.RestartPrefix+r.rules, handover)
+		}
 	case phase == Waiting && waited > lookAgainAfter && !r.otherRulesRun(), phase == Waiting && waited > lookAgainAnywayAfter:
 		return errLookAgain
 	}
 	return nil
+}
+
+// prepareHandover returns a restart record's handover, once it has logged any parts of it. That takes time, in which
+// another replica may restart the sector.
+func (r *replica) prepareHandover(ctx context.Context) (handover []byte, ready bool) {
+	before := r.status()
+	parts, handover := sector.SplitHandover(r.handover(), r.clockMs.Load())
+	for _, part := range parts {
+		if err := r.append(ctx, part, partWithin); err != nil {
+			r.logger.Warn("could not log a part of the handover", "error", err)
+			return nil, false
+		}
+	}
+	after := r.status()
+	return handover, after.Phase == before.Phase && after.InForce == before.InForce
 }
 
 func (r *replica) propose(ctx context.Context, text string, handover []byte) {
@@ -170,8 +187,7 @@ func (r *replica) giveWay(ctx context.Context) {
 		if rules == "" || !r.handsOver() {
 			continue
 		}
-		handover := r.handover()
-		if r.append(ctx, sector.Record{}, tickLimit) == nil {
+		if handover, ready := r.prepareHandover(ctx); ready && r.append(ctx, sector.Record{}, tickLimit) == nil {
 			r.propose(ctx, sector.RestartPrefix+rules, handover)
 		}
 	}

@@ -59,6 +59,8 @@ type Claim struct {
 	Lat    float64          `json:"lat"`
 	Lon    float64          `json:"lon"`
 	Labels []tracking.Label `json:"labels"`
+	// Adrift means that it has an open alert for having lost command, which the neighbour may not have seen happen.
+	Adrift bool `json:"adrift,omitempty"`
 }
 
 // Notice is all of a sector's claims after one final. Each repeats what still holds, so none is needed by the next.

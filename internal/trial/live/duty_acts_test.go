@@ -101,7 +101,6 @@ func TestARetryOfAnActThatWasSavedSaysSo(t *testing.T) {
 func TestAnUpgradeGoesThroughWhateverTheWatchHolds(t *testing.T) {
 	takesLong(t)
 	t.Parallel()
-	known.Bug(t, "W-13")
 	program, c := otherRules(t), rig.Start(t, sound, 3)
 	added := decode[struct{ Token string }](t, administer(t, c, http.MethodPut, "/v1/sites/rogue", `{"kind": "ais", "lat": 50.4, "lon": 0, "range_m": 60000}`))
 	traffic := startTraffic(t, c)
@@ -117,7 +116,7 @@ func TestAnUpgradeGoesThroughWhateverTheWatchHolds(t *testing.T) {
 		scan := dutyLattice("rogue", 2048*part, 2048, func(k int, r *api.Report) {
 			r.MMSI, r.Status, r.Particulars = uint32(236_000_000+k), api.Some[uint8](6), &api.Particulars{Name: text(), CallSign: text(), Destination: text()}
 		})
-		if counts := post(t, c.Client(added.Token), scan); counts.Accepted != 2048 {
+		if counts := post(t, c.Client(added.Token), scan); counts.Accepted+counts.Duplicate != 2048 { // the client may have had to send it again
 			t.Fatalf("the scan gets %+v", counts)
 		}
 		time.Sleep(1500 * time.Millisecond)

@@ -21,7 +21,6 @@ import (
 func TestAnUpgradeByAPowerCutKeepsEveryDistressAlert(t *testing.T) {
 	takesLong(t)
 	t.Parallel()
-	known.Bug(t, "W-10")
 	program, c := otherRules(t), rig.Start(t, sound, 3)
 	for k := range 15 {
 		post(t, c.Client(c.SiteTokens["east"]), dutyLattice("east", 10*k, 1, func(_ int, r *api.Report) { r.MMSI = uint32(972_000_000 + k) }))
@@ -53,7 +52,6 @@ func TestAnUpgradeByAPowerCutKeepsEveryDistressAlert(t *testing.T) {
 func TestAnUpgradeGoesThroughThoughAZoneWasOftenRedrawn(t *testing.T) {
 	takesLong(t)
 	t.Parallel()
-	known.Bug(t, "W-13")
 	const programs, times, corners = 20, 20, 2000
 	program, c := otherRules(t), rig.Start(t, sound, 3)
 	var tasks sync.WaitGroup

@@ -1,0 +1,15 @@
+# W-10 Alerts vanished or ended at an upgrade, a skip or a border
+
+**How it showed.** After a power cut and a new program, 15 of 15 man overboard alerts were gone. An upgrade ended the alerts of a site that was still silent, and of a ship that was still dark,
+which also lost its MMSI. A ship that was not under command drifted over a border, and had no open alert.
+
+**Cause.** The handover on disk is up to 20 s old, and lacked dark vessels' MMSIs. A neighbour did not know that a ship had once been under command.
+
+**Fix.** New rules raise every call that the log has after the handover. A dark vessel takes its MMSI and particulars over with its id; from the first version's handover, one with an open alert takes its MMSI.
+A notice marks the vessels that have an open alert of distress. A silent site's alert stays open by the fix of W-18.
+
+**Cost.** New fields in handovers and notices. A notice now waits for the watch's last step. A call that is raised again has a new id, so it must be acknowledged again.
+Alerts of other kinds that were raised in the last 20 s before a power cut, and whose cause is over when new rules start, are still not raised again: only the old rules could draw those tracks.
+
+**Tests.** `TestAnUpgradeByAPowerCutKeepsEveryDistressAlert`, `TestACallThatCameAfterTheHandoverIsRaisedByTheNewRules`, `TestBlindWaterStaysOnTheListThroughAnUpgrade`,
+`TestASwitchOffStaysOpenThroughAnUpgradeOrASkip` and `TestAShipThatIsNotUnderCommandKeepsAnAlertAcrossABorder`.
