@@ -1,10 +1,12 @@
 package sector_test
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 
 	"coastpic/api"
+	"coastpic/internal/alerts"
 	"coastpic/internal/sector"
 )
 
@@ -54,5 +56,55 @@ func TestAnAddedSiteCountsAndRenamesNothing(t *testing.T) {
 	}
 	if before, after := sources[milliseconds(14)], sources[milliseconds(17)]; len(ids) != 4 || before != 0 || after != 4 {
 		t.Errorf("4 vessels had %d ids; the site was a source of %d before it was added, and of %d after", len(ids), before, after)
+	}
+}
+
+// A client numbers its requests from 1, and begins again when it is restarted.
+func TestNoActStopsTheAlerts(t *testing.T) {
+	const firstRun, secondRun = 4600, 4096
+	f := newDuty(t)
+	f.reports = func(site string, second int) []api.Report {
+		if site == "far-ais" {
+			return dutyBeacons(second, 0, firstRun+secondRun)
+		}
+		return nil
+	}
+	f.run(3)
+	all := f.alerts(api.AlertDistress)
+	for _, run := range [][]api.Alert{all[:firstRun], all[firstRun:]} {
+		for k, alert := range run {
+			f.offer(api.Act{ID: fmt.Sprint(k + 1), Kind: api.Acknowledge, By: "script", Operation: api.Operation{Alert: alert.ID}})
+		}
+		f.run(2)
+	}
+	if err := f.live.Err(); err != nil {
+		t.Errorf("the watch has stopped: %v", err)
+		f.act(api.Skip, api.Operation{})
+		if f.run(3); f.live.Err() != nil {
+			t.Errorf("after a skip: %v", f.live.Err())
+		}
+	}
+}
+
+func TestASkipSetsAsideOnlyTheActsThatPanic(t *testing.T) {
+	sector.PanicAtAct(t, "poison")
+	f := newDuty(t)
+	f.reports = func(string, int) []api.Report { return nil }
+	for k, text := range []string{"one", "poison", "two", "poison", "three"} {
+		f.run(2)
+		f.act(api.PutNote, api.Operation{Text: text, Tracks: []api.Sighting{{ID: fmt.Sprint(k)}}})
+	}
+	if f.run(2); f.live.Err() == nil {
+		t.Fatal("nothing has panicked")
+	}
+	f.act(api.Skip, api.Operation{})
+	f.run(2)
+	for _, act := range f.watch().Acts() {
+		if _, stands := f.watch().NoteOn(act.Tracks[0].ID, alerts.Now); stands == (act.Text == "poison") || stands != (act.SetAside == "") {
+			t.Errorf("the act %s stands: %v", asJSON(act), stands)
+		}
+	}
+	if acts := f.watch().Acts(); len(acts) != 5 {
+		t.Errorf("the acts are %s", asJSON(acts))
 	}
 }

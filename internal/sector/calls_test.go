@@ -1,10 +1,14 @@
 package sector_test
 
 import (
+	"fmt"
 	"slices"
+	"strings"
 	"testing"
 
 	"coastpic/api"
+	"coastpic/internal/alerts"
+	"coastpic/internal/coast"
 	"coastpic/internal/sector"
 )
 
@@ -96,5 +100,269 @@ func TestAShipThatWasNeverUnderCommandRaisesNothingAcrossABorder(t *testing.T) {
 	})
 	if len(all) > 0 {
 		t.Errorf("the alerts are %s", asJSON(all))
+	}
+}
+
+func dutyHasEmergency(all []api.Alert, words string) bool {
+	return slices.ContainsFunc(all, func(a api.Alert) bool {
+		return a.Rank == api.Emergency && a.Acknowledged == nil && strings.Contains(a.Reason, words)
+	})
+}
+
+// An engine fails, the watch acknowledges that, and the ship then drifts aground or calls for help.
+func TestAShipThatGroundsAfterLosingCommandRaisesAnEmergency(t *testing.T) {
+	for words, worse := range map[string]int{"aground": 6, "in distress": 14} {
+		t.Run(words, func(t *testing.T) {
+			f, status := newDuty(t), 0
+			f.reports = func(site string, second int) []api.Report {
+				switch {
+				case dutyRadar(site):
+					return dutyReports(second, "1,ve=0.5")
+				case site == "ais":
+					return dutyReports(second, fmt.Sprint("1,ve=0.5,mmsi=235000001,status=", status))
+				}
+				return nil
+			}
+			f.run(20)
+			status = 2
+			f.run(5)
+			f.act(api.Acknowledge, api.Operation{Alert: f.alerts(api.AlertDistress)[0].ID})
+			f.run(60)
+			status = worse
+			f.run(120)
+			if all := f.alerts(api.AlertDistress); !dutyHasEmergency(all, words) {
+				t.Errorf("for two minutes the ship has had the status %v, and the only distress alerts are %s", f.trackOf("ais", "1").Status.Value, asJSON(all))
+			}
+		})
+	}
+}
+
+// A receiver's scans come over a link that may delay any of them by up to 8 s. One scan holds a beacon's burst.
+func TestADistressCallThatComesLateRaisesAnAlert(t *testing.T) {
+	for _, call := range []string{"sart,e=3000,mmsi=970000001,status=14", "ship,ve=4,mmsi=235000001,status=14"} {
+		for _, lateS := range []int{0, 1, 8} {
+			t.Run(fmt.Sprintf("%s %d s late", call[:4], lateS), func(t *testing.T) {
+				const calledS = 20
+				scanAt := func(second int) []api.Report {
+					switch {
+					case second != calledS:
+						return dutyReports(second, "ship,ve=4,mmsi=235000001,status=0")
+					case call[:4] == "ship":
+						return dutyReports(second, call)
+					}
+					return dutyReports(second, "ship,ve=4,mmsi=235000001,status=0", call)
+				}
+				f, flagged := newDuty(t), 0
+				f.silent["ais"], f.reports = true, func(string, int) []api.Report { return nil }
+				for second := range 60 {
+					if second != calledS {
+						f.scan(float64(second), "ais", float64(second), scanAt(second))
+					}
+					if second == calledS+lateS {
+						f.scan(float64(second), "ais", calledS, scanAt(calledS))
+					}
+					if f.run(1); f.final != nil && slices.ContainsFunc(f.final.LiveTracks(), func(t api.Track) bool { return t.Flags&api.Distress != 0 }) {
+						flagged++
+					}
+				}
+				if len(f.alerts(api.AlertDistress)) == 0 {
+					t.Errorf("the call was accepted, %d final pictures flag it as distress, and no alert was raised", flagged)
+				}
+			})
+		}
+	}
+}
+
+func TestAShortDistressCallDuringAHurryRaisesAnAlert(t *testing.T) {
+	f := newDuty(t)
+	f.reports = func(site string, second int) []api.Report {
+		switch {
+		case site != "ais":
+			return nil
+		case 25 <= second && second < 28:
+			return dutyReports(second, "1,ve=4,mmsi=235000001,status=14")
+		}
+		return dutyReports(second, "1,ve=4,mmsi=235000001,status=0")
+	}
+	f.run(20)
+	f.hurried = true
+	f.run(15)
+	f.hurried = false
+	f.run(30)
+	if len(f.alerts(api.AlertDistress)) == 0 {
+		t.Error("three accepted reports said that the ship was in distress, and no alert was raised")
+	}
+}
+
+// The contract makes mmsi optional, and some transponders send 0.
+func TestADistressCallWithoutAnMMSIRaisesAnAlert(t *testing.T) {
+	for _, status := range []int{6, 14} {
+		f := newDuty(t)
+		f.reports = func(site string, second int) []api.Report {
+			switch {
+			case dutyRadar(site):
+				return dutyReports(second, "1")
+			case site == "ais":
+				return dutyReports(second, fmt.Sprint("1,status=", status))
+			}
+			return nil
+		}
+		f.run(60)
+		if track := f.trackOf("ais", "1"); len(f.alerts(api.AlertDistress)) == 0 {
+			t.Errorf("status %d was reported for a minute, and no alert was raised. The track has the status %+v and the flags %s", status, track.Status, asJSON(track.Flags))
+		}
+	}
+}
+
+// dutyBeacons are a broken or hostile receiver's, far from the origin and within its default limits.
+func dutyBeacons(second, first, count int) (reports []api.Report) {
+	for k := first; k < first+count; k++ {
+		reports = append(reports, dutyReports(second, fmt.Sprintf("%d,e=%d,n=%d,mmsi=%d,status=14", k, 90_000+k%200*200, k/200*200-20_000, 972_000_000+k))...)
+	}
+	return reports
+}
+
+func TestOneSiteCannotKeepAnotherSitesDistressFromBeingRaised(t *testing.T) {
+	f := newDuty(t)
+	f.reports = func(site string, second int) []api.Report {
+		switch {
+		case site == "far-ais":
+			return dutyBeacons(second, min(second, 1)*10_000, 10_000)
+		case site == "ais" && second >= 5:
+			return dutyReports(second, "sart,mmsi=970000001,status=14")
+		}
+		return nil
+	}
+	f.run(20)
+	if all := f.alerts(api.AlertDistress); !dutyHasEmergency(all, "970000001") {
+		t.Errorf("a real beacon 90 km from the flooding site is shown with the flags %s for 15 s, and is in none of the %d distress alerts",
+			asJSON(f.trackOf("ais", "sart").Flags), len(all))
+	}
+}
+
+func TestOneSiteCannotPushAnUnacknowledgedDistressOffTheList(t *testing.T) {
+	f := newDuty(t)
+	f.reports = func(site string, second int) []api.Report {
+		switch {
+		case site == "far-ais" && 10 <= second && second < 16:
+			return dutyBeacons(second, 0, 8200)
+		case site == "ais" && second < 8:
+			return dutyReports(second, "overboard,mmsi=970000001,status=14")
+		}
+		return nil
+	}
+	f.run(9)
+	if !dutyHasEmergency(f.alerts(api.AlertDistress), "970000001") {
+		t.Fatal("the real beacon raised nothing")
+	}
+	f.run(90)
+	if all := f.alerts(api.AlertDistress); !dutyHasEmergency(all, "970000001") {
+		t.Errorf("nobody acknowledged the real beacon, and it is in none of the %d distress alerts", len(all))
+	}
+}
+
+func TestAMergeHidesNoDistress(t *testing.T) {
+	f, status := newDuty(t), 0
+	f.reports = func(site string, second int) []api.Report {
+		switch {
+		case dutyRadar(site):
+			return dutyReports(second, "1,ve=4")
+		case site == "ais":
+			return dutyReports(second, "1,ve=4,mmsi=235000001,status=0", fmt.Sprint("2,ve=4,e=-100,mmsi=982350001,status=", status))
+		}
+		return nil
+	}
+	f.run(20)
+	f.act(api.Merge, api.Operation{Tracks: []api.Sighting{dutySighting(f.trackOf("ais", "1")), dutySighting(f.trackOf("ais", "2"))}})
+	f.run(10)
+	status = 14
+	f.run(60)
+	if len(f.alerts(api.AlertDistress)) == 0 {
+		t.Errorf("a ship's boat that was merged with it has broadcast distress for a minute, and no alert was raised")
+	}
+}
+
+// A second receiver gives the ship's MMSI 150 m astern, a little more freshly, and never its status.
+func TestOneSiteCannotHideADistressCallThatAnotherHears(t *testing.T) {
+	f := newDuty(t)
+	f.reports = func(site string, second int) (reports []api.Report) {
+		switch {
+		case site == "far-ais":
+			return dutyReports(second, "1,e=-150,ve=4,mmsi=235000001,status=0")
+		case site == "ais" && second < 30:
+			reports = dutyReports(second, "1,ve=4,mmsi=235000001,status=0")
+		case site == "ais":
+			reports = dutyReports(second, "1,ve=4,mmsi=235000001,status=14")
+		}
+		for i := range reports {
+			reports[i].SeenMs = milliseconds(float64(second) - 1)
+		}
+		return reports
+	}
+	f.run(90)
+	if len(f.alerts(api.AlertDistress)) == 0 {
+		t.Errorf("a receiver has reported distress for a minute, and no alert was raised. The picture is %s", asJSON(f.live.LiveTracks()))
+	}
+}
+
+// dutyAcross has a receiver on each side of the border at the origin, and returns both sectors' alerts of a kind at the end.
+func dutyAcross(kind api.AlertKind, seconds int, delaysMs func(int64) []int64, reports func(site string, second int) []api.Report) (all []api.Alert) {
+	c := borderedCoast().Coast
+	c.Sites = slices.Clone(c.Sites)
+	for i := range c.Sites {
+		c.Sites[i].Kind = coast.AIS
+	}
+	p := newPair(coast.NewLayout(c), delaysMs)
+	for tenth := range 10 * seconds {
+		nowMs := milliseconds(float64(tenth) / 10)
+		if p.tick(nowMs); tenth%10 != 0 {
+			continue
+		}
+		for index, site := range []string{"a", "b"} {
+			p.apply(index, nowMs, sector.Record{Scan: &api.Scan{Site: site, TimeMs: nowMs, Tracks: reports(site, tenth/10)}})
+		}
+	}
+	for _, cuts := range p.cuts {
+		memory, _ := cutAt(cuts, float64(seconds-1), 0).Watch()
+		all = append(all, slices.DeleteFunc(memory.Alerts(alerts.Now), func(a api.Alert) bool { return a.Kind != kind })...)
+	}
+	return all
+}
+
+// The western receiver alone hears a beacon in the eastern waters, for 30 s. The eastern sector gets no mail meanwhile.
+func TestADistressCallIsRaisedThoughTheMailIsStopped(t *testing.T) {
+	stopped := func(nowMs int64) []int64 {
+		if milliseconds(25) <= nowMs && nowMs < milliseconds(90) {
+			return nil
+		}
+		return promptly(nowMs)
+	}
+	for name, delaysMs := range map[string]func(int64) []int64{"prompt": promptly, "stopped": stopped} {
+		all := dutyAcross(api.AlertDistress, 120, delaysMs, func(site string, second int) []api.Report {
+			if site == "a" && 30 <= second && second < 60 {
+				return dutyReports(second, "overboard,e=1500,mmsi=972000001,status=14")
+			}
+			return nil
+		})
+		if len(all) == 0 {
+			t.Errorf("the mail was %s, 30 reports of a man overboard were accepted, and neither sector has an alert", name)
+		}
+	}
+}
+
+// "An alert ends when its vessel changes hands, and the other sector raises its own."
+func TestAShipThatIsNotUnderCommandKeepsAnAlertAcrossABorder(t *testing.T) {
+	all := dutyAcross(api.AlertDistress, 1000, promptly, func(site string, second int) []api.Report {
+		status := 2
+		if second < 20 {
+			status = 0
+		}
+		if site == "b" && second < 500 { // it is out of range until then
+			return nil
+		}
+		return dutyReports(second, fmt.Sprint("1,e=-2400,ve=3,mmsi=235000001,status=", status))
+	})
+	if !slices.ContainsFunc(all, func(a api.Alert) bool { return a.EndedMs == 0 }) {
+		t.Errorf("the ship has drifted 600 m over the border, still not under command, and the alerts are %s", asJSON(all))
 	}
 }

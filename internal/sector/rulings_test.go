@@ -9,7 +9,6 @@ import (
 	"testing"
 
 	"coastpic/api"
-	"coastpic/internal/alerts"
 	"coastpic/internal/sector"
 )
 
@@ -137,20 +136,108 @@ func TestTheNewestOfSomeMergesAndSplitsStands(t *testing.T) {
 	}
 }
 
-func TestNotesPartWithTheirVesselsLongAfterAMerge(t *testing.T) {
-	for _, upgraded := range []bool{false, true} {
-		other := "2,e=-300,ve=5"
-		f, merge := twoInLine(t, &other)
-		if f.run(200); upgraded {
-			f.upgrade()
+// dutyWithRuling has an operator merge two tracks, or split one, and returns how many tracks that leaves. No label ever changes.
+func dutyWithRuling(t *testing.T, kind api.ActKind) (f *duty, tracks int) {
+	f = newDuty(t)
+	f.reports = func(site string, second int) []api.Report {
+		switch {
+		case !dutyRadar(site):
+			return nil
+		case kind == api.Merge:
+			return dutyReports(second, "1,ve=5", "2,e=-300,ve=5")
 		}
-		f.run(100)
-		f.act(api.Undo, api.Operation{Undoes: merge})
-		f.run(70)
-		for label, want := range map[string]string{"1": "ahead", "2": "astern"} {
-			if note, _ := f.watch().NoteOn(f.trackOf("a", label).ID, alerts.Now); note.Text != want {
-				t.Errorf("vessel %s has the note %q, want %q (upgraded: %v)", label, note.Text, want, upgraded)
+		return dutyReports(second, "1,ve=5")
+	}
+	f.run(20)
+	sides, tracks := []api.Sighting{dutySighting(f.trackOf("a", "1"), "a"), dutySighting(f.trackOf("a", "1"), "b", "c")}, 2
+	if kind == api.Merge {
+		sides, tracks = []api.Sighting{dutySighting(f.trackOf("a", "1")), dutySighting(f.trackOf("a", "2"))}, 1
+	}
+	f.act(kind, api.Operation{Tracks: sides})
+	if f.run(30); len(f.live.LiveTracks()) != tracks {
+		t.Fatalf("the %s leaves %d tracks", kind, len(f.live.LiveTracks()))
+	}
+	return f, tracks
+}
+
+func TestAMergeOrSplitHoldsWhileTheSitesKeepTheirLabels(t *testing.T) {
+	silence := func(seconds int) func(*duty) {
+		return func(f *duty) {
+			f.silent = map[string]bool{"a": true, "b": true, "c": true}
+			f.run(seconds)
+			f.silent = nil
+		}
+	}
+	outage := func(seconds int) func(*duty) { return func(f *duty) { f.second += seconds } }
+	for name, event := range map[string]func(*duty){
+		"nothing":           func(*duty) {},
+		"an upgrade":        (*duty).upgrade,
+		"a skip":            func(f *duty) { f.act(api.Skip, api.Operation{}) },
+		"a hurry":           func(f *duty) { f.hurried = true; f.run(20); f.hurried = false },
+		"an outage of 5 s":  outage(5),
+		"an outage of 20 s": outage(20),
+		"an outage of 60 s": outage(60),
+		"a silence of 20 s": silence(20),
+	} {
+		for _, kind := range []api.ActKind{api.Merge, api.Split} {
+			t.Run(fmt.Sprint(kind, " and ", name), func(t *testing.T) {
+				f, want := dutyWithRuling(t, kind)
+				event(f)
+				f.run(40)
+				if live, final := len(f.live.LiveTracks()), len(f.final.LiveTracks()); live != want || final != want {
+					t.Errorf("the %s made %d tracks, and now there are %d, and %d in the final", kind, want, live, final)
+				}
+			})
+		}
+	}
+}
+
+// "Split…" is offered on the merged track's card, and is the natural cure for a wrong merge.
+func TestASplitPartsWhatWasMerged(t *testing.T) {
+	f, _ := dutyWithRuling(t, api.Merge)
+	var sides [2]api.Sighting
+	for _, report := range dutySighting(f.trackOf("a", "1")).Reports {
+		side := &sides[int(number(report.Label))-1]
+		side.Reports = append(side.Reports, report)
+	}
+	f.act(api.Split, api.Operation{Tracks: sides[:]})
+	if f.run(40); len(f.live.LiveTracks()) != 2 {
+		t.Errorf("two vessels 300 m apart were merged and then split, and 40 s later are %d track", len(f.live.LiveTracks()))
+	}
+}
+
+func TestASecondSplitKeepsTheFirst(t *testing.T) {
+	f, _ := dutyWithRuling(t, api.Split)
+	rest := f.trackOf("b", "1")
+	f.act(api.Split, api.Operation{Tracks: []api.Sighting{dutySighting(rest, "b"), dutySighting(rest, "c")}})
+	if f.run(40); len(f.live.LiveTracks()) != 3 {
+		t.Errorf("a was split from b and c, and then b from c, which leaves %d tracks", len(f.live.LiveTracks()))
+	}
+}
+
+// The desk logs a merge in every sector, since the vessel may sail there.
+func TestAMergeHoldsAcrossABorder(t *testing.T) {
+	p := newPair(borderedCoast(), promptly)
+	sail := func(fromS, untilS int) (shown int) {
+		for tenth := 10 * fromS; tenth < 10*untilS; tenth++ {
+			nowMs := milliseconds(float64(tenth) / 10)
+			if p.tick(nowMs); tenth%10 == 0 {
+				p.apply(0, nowMs, sector.Record{Scan: &api.Scan{Site: "a", TimeMs: nowMs, Tracks: dutyReports(tenth/10, "1,e=-3000,ve=15", "2,e=-3200,ve=15")}})
 			}
 		}
+		for _, cuts := range p.cuts {
+			shown += len(cutAt(cuts, float64(untilS-1), 0).LiveTracks())
+		}
+		return shown
+	}
+	sail(0, 20)
+	side := func(label string) api.Sighting {
+		return api.Sighting{Reports: []api.ReportID{{Site: "a", Label: label, TimeMs: milliseconds(19)}}}
+	}
+	for index := range p.sectors {
+		p.apply(index, milliseconds(20), sector.Record{Act: &api.Act{ID: "merge", Kind: api.Merge, Operation: api.Operation{Tracks: []api.Sighting{side("1"), side("2")}}}})
+	}
+	if before, after := sail(20, 100), sail(100, 290); before != 1 || after != 1 {
+		t.Errorf("the merged vessel is %d track before the border, and %d beyond it", before, after)
 	}
 }

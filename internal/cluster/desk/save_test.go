@@ -148,25 +148,6 @@ func TestANoteIsNotConfirmedWithoutASector(t *testing.T) {
 	n.request(http.StatusServiceUnavailable, "PUT /v1/tracks/"+n.trackID(0, 0)+"/note", `{"text": "seen"}`)
 }
 
-func TestANamesakeInAnotherSectorGetsNoNote(t *testing.T) {
-	for _, fromS := range []int{0, 40} {
-		n := newDutyNode(t, 1, func(site string, second int) []api.Report {
-			if site == "east" && second < fromS {
-				return nil
-			}
-			return []api.Report{dutyShip("1", 123_456_789, 50.5, map[string]float64{"west": -0.5, "east": 0.5}[site])}
-		})
-		n.run(20)
-		n.must("PUT /v1/tracks/"+n.trackIn(0, 0)+"/note", `{"text": "crew is armed"}`)
-		n.run(40)
-		n.wantStatus(http.StatusNotFound, "GET /v1/tracks/"+n.trackIn(1, 0)+"/note", "")
-		n.wantStatus(http.StatusOK, "GET /v1/tracks/"+n.trackIn(0, 0)+"/note", "")
-		if notes := n.must("GET /v1/notes", "").Notes; len(notes) != 1 || notes[0].Track != n.trackIn(0, 0) {
-			t.Errorf("the note was written on %s, and the notes are %+v", n.trackIn(0, 0), notes)
-		}
-	}
-}
-
 func TestAnUndoThatWouldPassTheBoundOnZonesIsRefused(t *testing.T) {
 	n := newDutyNode(t, 0, dutyChurn(0))
 	n.run(2)
@@ -214,5 +195,21 @@ func TestAZoneIsRemovedThoughAWatchDoesNotAnswer(t *testing.T) {
 	n.peerDown = false
 	if zones := n.request(http.StatusOK, "GET /v1/zones", "").Zones; len(zones) > 0 {
 		t.Errorf("the zones are %+v", zones)
+	}
+}
+
+// The eastern sector loses its majority between the desk's question and its write.
+func TestAZoneThatIsListedIsInForce(t *testing.T) {
+	n := newDutyNode(t, 1, dutyChurn(1))
+	n.run(20)
+	n.refusing = 2
+	if status, _ := n.ask("PUT /v1/zones/range", `{"polygon": [[0.2, 50.3], [0.4, 50.3], [0.4, 50.5], [0.2, 50.5]]}`); status != http.StatusServiceUnavailable {
+		t.Fatalf("the write got %d", status)
+	}
+	n.refusing = 0
+	n.run(60)
+	zones, acts, list := n.must("GET /v1/zones", ""), n.must("GET /v1/acts", ""), n.must("GET /v1/alerts", "")
+	if len(zones.Zones) > 0 && len(zones.MissingSectors) == 0 && len(list.Alerts) == 0 {
+		t.Errorf("%d zone and %d act are listed with no sector missing, a ship has lain in the zone for a minute, and there is no alert", len(zones.Zones), len(acts.Acts))
 	}
 }

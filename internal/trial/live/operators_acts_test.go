@@ -4,18 +4,18 @@ import (
 	"bytes"
 	"fmt"
 	"io"
-	"math/rand/v2"
 	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
+	"sync"
 	"syscall"
 	"testing"
 	"time"
 
 	"coastpic/api"
 	"coastpic/internal/cluster/launch"
-	"coastpic/internal/known"
 	"coastpic/internal/trial/rig"
 )
 
@@ -97,45 +97,6 @@ func TestARetryOfAnActThatWasSavedSaysSo(t *testing.T) {
 	}
 }
 
-// For some seconds one site reports vessels with long names, within all its limits. It is then put in quarantine.
-func TestAnUpgradeGoesThroughWhateverTheWatchHolds(t *testing.T) {
-	takesLong(t)
-	t.Parallel()
-	program, c := otherRules(t), rig.Start(t, sound, 3)
-	added := decode[struct{ Token string }](t, administer(t, c, http.MethodPut, "/v1/sites/rogue", `{"kind": "ais", "lat": 50.4, "lon": 0, "range_m": 60000}`))
-	traffic := startTraffic(t, c)
-	random := rand.New(rand.NewPCG(1, 1))
-	text := func() string {
-		letters := make([]byte, 256)
-		for i := range letters {
-			letters[i] = byte('(' + random.IntN('z'-'('))
-		}
-		return string(letters)
-	}
-	for part := range 4 {
-		scan := dutyLattice("rogue", 2048*part, 2048, func(k int, r *api.Report) {
-			r.MMSI, r.Status, r.Particulars = uint32(236_000_000+k), api.Some[uint8](6), &api.Particulars{Name: text(), CallSign: text(), Destination: text()}
-		})
-		if counts := post(t, c.Client(added.Token), scan); counts.Accepted+counts.Duplicate != 2048 { // the client may have had to send it again
-			t.Fatalf("the scan gets %+v", counts)
-		}
-		time.Sleep(1500 * time.Millisecond)
-	}
-	administer(t, c, http.MethodPost, "/v1/sites/rogue/quarantine", "")
-	traffic.awaitMore(t, 4*20)
-	traffic.stop()
-
-	dutyUpgradeInTurn(t, c, program)
-}
-
-func dutyUpgradeInTurn(t *testing.T, c *rig.Cluster, program string) {
-	for node := range c.Nodes {
-		upgrade(c, program, syscall.SIGTERM, node)
-		time.Sleep(8 * time.Second)
-	}
-	rig.Await(t, "the new rules to take over", func() error { return launch.Ready(t.Context(), c.Nodes[0].URL) })
-}
-
 // One node's watch goes wrong, as bad memory or a bad build would make it. A final that differed would stand the node down.
 func TestANodeWhoseAlertsDifferDoesNotServeThem(t *testing.T) {
 	takesLong(t)
@@ -197,4 +158,47 @@ func TestMergesSplitsAndUndosOutlastFaultsAndAnUpgrade(t *testing.T) {
 	c.AwaitReady(0, 1)
 	upgrade(c, program, syscall.SIGTERM, 2)
 	check("after an upgrade")
+}
+
+// Operators draw zones while the sector forks. Each holds a ship in the eastern waters, which go to the new half.
+func TestAZoneThatIsDrawnDuringADivisionHoldsInBothHalves(t *testing.T) {
+	takesLong(t)
+	t.Parallel()
+	const operators, most = 24, 8
+	c := rig.Start(t, sound, 3)
+	go func() {
+		for site := c.Client(c.SiteTokens["east"]); t.Context().Err() == nil; time.Sleep(time.Second) {
+			_, _ = site.Post(t.Context(), dutyLattice("east", 250, 1, func(_ int, r *api.Report) { r.MMSI = 235_000_001 }))
+		}
+	}()
+	forkMs := decode[struct {
+		AtMs int64 `json:"at_ms"`
+	}](t, administer(t, c, http.MethodPost, "/v1/sectors/s1/divide", "")).AtMs
+	var mu sync.Mutex
+	var confirmed []string
+	var tasks sync.WaitGroup
+	for operator := range operators {
+		tasks.Go(func() {
+			time.Sleep(time.Until(time.UnixMilli(forkMs - 3000 + 40*int64(operator))))
+			for k := 0; k < most && time.Now().UnixMilli() < forkMs+3000; k++ {
+				id := fmt.Sprint(operator, "-", k)
+				if status, _ := dutyWrite(c, operator%3, c.OperatorToken, id, "PUT /v1/zones/"+id, `{"polygon": [[0.2, 50.3], [0.4, 50.3], [0.4, 50.4], [0.2, 50.4]]}`); status == http.StatusOK {
+					mu.Lock()
+					confirmed = append(confirmed, id)
+					mu.Unlock()
+				}
+				time.Sleep(time.Duration(40*operator) * time.Millisecond)
+			}
+		})
+	}
+	tasks.Wait()
+	time.Sleep(20 * time.Second)
+	c.AwaitReady(0, 1, 2)
+	all, raised := len(confirmed), decode[lists](t, c.Get(0, "/v1/alerts?kind=zone")).Alerts
+	idle := slices.DeleteFunc(confirmed, func(id string) bool {
+		return slices.ContainsFunc(raised, func(a api.Alert) bool { return a.Zone == id && a.EndedMs == 0 })
+	})
+	if all == 0 || len(idle) > 0 {
+		t.Errorf("%d of %d confirmed zones have no open alert for the ship in them: %v", len(idle), all, idle)
+	}
 }

@@ -3,6 +3,7 @@ package live_test
 import (
 	"fmt"
 	"math"
+	"math/rand/v2"
 	"net/http"
 	"os/exec"
 	"slices"
@@ -13,9 +14,49 @@ import (
 	"time"
 
 	"coastpic/api"
+	"coastpic/internal/cluster/launch"
 	"coastpic/internal/known"
 	"coastpic/internal/trial/rig"
 )
+
+// For some seconds one site reports vessels with long names, within all its limits. It is then put in quarantine.
+func TestAnUpgradeGoesThroughWhateverTheWatchHolds(t *testing.T) {
+	takesLong(t)
+	t.Parallel()
+	program, c := otherRules(t), rig.Start(t, sound, 3)
+	added := decode[struct{ Token string }](t, administer(t, c, http.MethodPut, "/v1/sites/rogue", `{"kind": "ais", "lat": 50.4, "lon": 0, "range_m": 60000}`))
+	traffic := startTraffic(t, c)
+	random := rand.New(rand.NewPCG(1, 1))
+	text := func() string {
+		letters := make([]byte, 256)
+		for i := range letters {
+			letters[i] = byte('(' + random.IntN('z'-'('))
+		}
+		return string(letters)
+	}
+	for part := range 4 {
+		scan := dutyLattice("rogue", 2048*part, 2048, func(k int, r *api.Report) {
+			r.MMSI, r.Status, r.Particulars = uint32(236_000_000+k), api.Some[uint8](6), &api.Particulars{Name: text(), CallSign: text(), Destination: text()}
+		})
+		if counts := post(t, c.Client(added.Token), scan); counts.Accepted+counts.Duplicate != 2048 { // the client may have had to send it again
+			t.Fatalf("the scan gets %+v", counts)
+		}
+		time.Sleep(1500 * time.Millisecond)
+	}
+	administer(t, c, http.MethodPost, "/v1/sites/rogue/quarantine", "")
+	traffic.awaitMore(t, 4*20)
+	traffic.stop()
+
+	dutyUpgradeInTurn(t, c, program)
+}
+
+func dutyUpgradeInTurn(t *testing.T, c *rig.Cluster, program string) {
+	for node := range c.Nodes {
+		upgrade(c, program, syscall.SIGTERM, node)
+		time.Sleep(8 * time.Second)
+	}
+	rig.Await(t, "the new rules to take over", func() error { return launch.Ready(t.Context(), c.Nodes[0].URL) })
+}
 
 // The new program has been installed, and the power fails before the nodes have been restarted. A beacon has been heard each second.
 func TestAnUpgradeByAPowerCutKeepsEveryDistressAlert(t *testing.T) {

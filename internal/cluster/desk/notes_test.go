@@ -1,0 +1,71 @@
+package desk
+
+import (
+	"fmt"
+	"net/http"
+	"testing"
+
+	"coastpic/api"
+)
+
+// A ship gets a note in the west, sails out of range, and comes in again in the east.
+func TestANoteFollowsItsMMSIIntoAnotherSector(t *testing.T) {
+	for name, sitesPerSector := range map[string]int{"one sector": 0, "two sectors": 1} {
+		n := newDutyNode(t, sitesPerSector, func(site string, second int) []api.Report {
+			switch {
+			case site == "west" && second < 40:
+				return []api.Report{dutyShip("1", 235_000_001, 50.5, -0.3)}
+			case site == "east" && second > 1500:
+				return []api.Report{dutyShip("7", 235_000_001, 50.5, 0.3)}
+			}
+			return nil
+		})
+		n.run(20)
+		n.must("PUT /v1/tracks/"+n.cuts[0][n.nowMs()].LiveTracks()[0].ID+"/note", `{"text": "crew is armed"}`)
+		n.run(1520)
+		id := n.cuts[len(n.cuts)-1][n.nowMs()].LiveTracks()[0].ID
+		if status, got := n.ask("GET /v1/tracks/"+id+"/note", ""); got.Text != "crew is armed" {
+			t.Errorf("%s: the ship is back as %s, and its note is %d %s", name, id, status, got.Error)
+		}
+	}
+}
+
+// The ship never leaves the western sector. It is out of range for a while, and comes back under a new id.
+func TestARemovedNoteStaysRemoved(t *testing.T) {
+	for name, sitesPerSector := range map[string]int{"one sector": 0, "two sectors": 1} {
+		n := newDutyNode(t, sitesPerSector, func(site string, second int) []api.Report {
+			if site == "west" && (second < 40 || second > 600) {
+				return []api.Report{dutyShip(fmt.Sprint(second/600), 235_000_001, 50.5, -0.3)}
+			}
+			return nil
+		})
+		path := func() string { return "/v1/tracks/" + n.cuts[0][n.nowMs()].LiveTracks()[0].ID + "/note" }
+		n.run(20)
+		first := path()
+		n.must("PUT "+first, `{"text": "suspected of smuggling"}`)
+		n.run(620)
+		n.must("PUT "+path(), `{"text": ""}`)
+		if _, got := n.ask("GET "+first, ""); got.Text != "" || len(n.must("GET /v1/notes", "").Notes) > 0 {
+			t.Errorf("%s: the note was removed, and its former id gives %q. The notes are %+v", name, got.Text, n.must("GET /v1/notes", "").Notes)
+		}
+	}
+}
+
+func TestANamesakeInAnotherSectorGetsNoNote(t *testing.T) {
+	for _, fromS := range []int{0, 40} {
+		n := newDutyNode(t, 1, func(site string, second int) []api.Report {
+			if site == "east" && second < fromS {
+				return nil
+			}
+			return []api.Report{dutyShip("1", 123_456_789, 50.5, map[string]float64{"west": -0.5, "east": 0.5}[site])}
+		})
+		n.run(20)
+		n.must("PUT /v1/tracks/"+n.trackIn(0, 0)+"/note", `{"text": "crew is armed"}`)
+		n.run(40)
+		n.wantStatus(http.StatusNotFound, "GET /v1/tracks/"+n.trackIn(1, 0)+"/note", "")
+		n.wantStatus(http.StatusOK, "GET /v1/tracks/"+n.trackIn(0, 0)+"/note", "")
+		if notes := n.must("GET /v1/notes", "").Notes; len(notes) != 1 || notes[0].Track != n.trackIn(0, 0) {
+			t.Errorf("the note was written on %s, and the notes are %+v", n.trackIn(0, 0), notes)
+		}
+	}
+}

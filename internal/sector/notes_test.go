@@ -1,0 +1,107 @@
+package sector_test
+
+import (
+	"fmt"
+	"testing"
+
+	"coastpic/api"
+	"coastpic/internal/alerts"
+)
+
+// Two vessels 20 km apart broadcast one MMSI. The one with the note passes behind an island.
+func TestANoteStaysWithItsVesselAndNotItsNamesake(t *testing.T) {
+	f, hidden := newDuty(t), false
+	f.reports = func(site string, second int) []api.Report {
+		texts := []string{"namesake,e=10000,ve=3", "noted,e=-10000,ve=-4"}
+		if hidden {
+			texts = texts[:1]
+		}
+		for i := range texts {
+			if site == "ais" {
+				texts[i] += ",mmsi=123456789"
+			}
+		}
+		if site == "far-ais" {
+			return nil
+		}
+		return dutyReports(second, texts...)
+	}
+	f.run(30)
+	noted := f.trackOf("a", "noted")
+	f.act(api.PutNote, api.Operation{Text: "crew is armed", Tracks: []api.Sighting{dutySighting(noted)}})
+	f.run(10)
+	hidden = true
+	f.run(15)
+	hidden = false
+	f.run(60)
+	back, namesake := f.trackOf("a", "noted").ID, f.trackOf("a", "namesake").ID
+	_, found := f.watch().NoteOn(noted.ID, alerts.Now)
+	if notes := f.watch().Notes(alerts.Now); notes[0].Track != back || !found {
+		t.Errorf("the note was written on %s, which is now %s. It is on %s, and the namesake is %s. Found by its first id: %v", noted.ID, back, notes[0].Track, namesake, found)
+	}
+}
+
+func TestUndoingAMergeGivesEachVesselItsOwnNoteBack(t *testing.T) {
+	f := newDuty(t)
+	f.reports = func(site string, second int) []api.Report {
+		if dutyRadar(site) {
+			return dutyReports(second, "1,ve=5", "2,e=-300,ve=5")
+		}
+		return nil
+	}
+	f.run(30)
+	sides := []api.Sighting{dutySighting(f.trackOf("a", "1")), dutySighting(f.trackOf("a", "2"))}
+	f.act(api.PutNote, api.Operation{Text: "cleared by customs", Tracks: sides[:1]})
+	f.act(api.PutNote, api.Operation{Text: "crew is armed", Tracks: sides[1:]})
+	f.run(2)
+	want, merge := asJSON(f.watch().Notes(alerts.Now)), f.act(api.Merge, api.Operation{Tracks: sides})
+	f.run(5)
+	f.act(api.Undo, api.Operation{Undoes: merge})
+	if f.run(70); asJSON(f.watch().Notes(alerts.Now)) != want {
+		t.Errorf("the tracks are %v again, and the notes are\n%s\nin place of\n%s", idsOf(f.live), asJSON(f.watch().Notes(alerts.Now)), want)
+	}
+}
+
+// A ferry is out of range between its calls, and has a new id each time. Its note is removed at its second call.
+func TestARemovedNoteStaysRemovedThroughManyChangesOfID(t *testing.T) {
+	f, call := newDuty(t), 0
+	f.reports = func(site string, second int) []api.Report {
+		if site == "ais" && call >= 0 {
+			return dutyReports(second, fmt.Sprint(call, ",mmsi=235000001,status=0"))
+		}
+		return nil
+	}
+	for k := range 100 {
+		call = k
+		f.run(5)
+		if text, writes := map[int]string{0: "suspected of smuggling", 1: ""}[k]; writes {
+			f.act(api.PutNote, api.Operation{Text: text, Tracks: []api.Sighting{dutySighting(f.trackOf("ais", fmt.Sprint(k)))}})
+			f.run(2)
+		}
+		if notes := f.watch().Notes(alerts.Now); k > 0 && len(notes) > 0 {
+			t.Fatalf("at its call number %d the ferry has the notes %s", k+1, asJSON(notes))
+		}
+		call = -1
+		f.run(15)
+		f.second += 900
+		f.run(15)
+	}
+}
+
+func TestNotesPartWithTheirVesselsLongAfterAMerge(t *testing.T) {
+	for _, upgraded := range []bool{false, true} {
+		other := "2,e=-300,ve=5"
+		f, merge := twoInLine(t, &other)
+		if f.run(200); upgraded {
+			f.upgrade()
+		}
+		f.run(100)
+		f.act(api.Undo, api.Operation{Undoes: merge})
+		f.run(70)
+		for label, want := range map[string]string{"1": "ahead", "2": "astern"} {
+			if note, _ := f.watch().NoteOn(f.trackOf("a", label).ID, alerts.Now); note.Text != want {
+				t.Errorf("vessel %s has the note %q, want %q (upgraded: %v)", label, note.Text, want, upgraded)
+			}
+		}
+	}
+}
