@@ -399,7 +399,7 @@ paths:
       tags: [consoles]
       operationId: getTrail
       summary: Where a vessel was shown, oldest first, also after it is gone
-      description: A point a second, from the final or else revision 0. Points over an hour older than the newest may be thinned.
+      description: A point a second, from the final or else revision 0. Points over an hour older than the newest may be thinned. A brief visit may be missing only before complete_from_ms.
       parameters:
         - {name: mmsi, in: query, description: Give this or an id., schema: {type: integer}}
         - {name: id, in: query, description: "A present or former id. The trail follows the vessel through merges and splits.", schema: {type: string}}

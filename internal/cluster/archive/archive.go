@@ -195,6 +195,7 @@ func (h *History) Start() (stop func(), err error) {
 		running.Go(func() { repeat(ctx, trimEvery, a.trim) })
 		running.Go(func() { repeat(ctx, refillEvery, (&refill{Archive: a}).pass) })
 		running.Go(func() { repeat(ctx, scrubRest, a.scrub) })
+		running.Go(func() { repeat(ctx, rollEvery, (&roller{a, map[int64]bool{}}).pass) })
 		running.Go(func() { a.keepExpiring(ctx) })
 	}
 	for _, a := range h.archives() {

@@ -3,7 +3,6 @@ package archive
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"io"
 	"slices"
@@ -16,12 +15,13 @@ import (
 )
 
 const (
-	// A search reads every stretch for six hours, and then as many again, spread over the rest of its range.
+	// A search reads six hours of the stretches that may have its vessel, and then as many again, spread over the rest of its range.
 	stretchesInTurn    = 6 * 3_600_000 / stretchMs
 	concurrentSearches = 3
 )
 
 // Sightings finds the tracks that may be a vessel's, in all that the sector has shown up to the present.
+// With a trail.PartialError, it returns what it has found too.
 func (a *Archive) Sightings(ctx context.Context, q trail.Question) ([]trail.Sighting, error) {
 	search := trail.NewSearch(q)
 	// In this order, a stretch that closes meanwhile is read twice and not missed.
@@ -46,36 +46,90 @@ func (a *Archive) Sightings(ctx context.Context, q trail.Question) ([]trail.Sigh
 	if newest == nil {
 		return nil, cmp.Or(err, errMissing)
 	}
-	err = a.searchBackFrom(ctx, newest, search)
+	fromMs := max(stretchOf(q.FromMs), a.keptFromMs()+stretchMs) // the one before may expire at any moment
+	err = (&trailSearch{Archive: a, search: search, fromMs: fromMs, inTurn: stretchesInTurn}).backFrom(ctx, newest)
 	return search.Sightings(), err
 }
 
-func (a *Archive) searchBackFrom(ctx context.Context, seal *shelf.Seal, search *trail.Search) (err error) {
-	fromMs := max(stretchOf(search.FromMs), a.keptFromMs()+stretchMs) // the one before may expire at any moment
-	pace := a.requestPace()
-	var strideMs int64
-	read := func(file io.ReaderAt, bytes int64) error { return shown.SearchFile(file, bytes, search) }
-	for inTurn := stretchesInTurn; ; inTurn-- {
+// trailSearch goes back through the stretches.
+type trailSearch struct {
+	*Archive
+	search   *trail.Search
+	fromMs   int64
+	inTurn   int   // how many more it may read before it strides
+	strideMs int64 // 0 until then
+
+	hourMs  int64 // the start of the hour that it is in
+	roll    shown.Roll
+	rolled  bool // that hour has a roll
+	partial error
+}
+
+func (s *trailSearch) backFrom(ctx context.Context, seal *shelf.Seal) (err error) {
+	pace := s.requestPace()
+	for seal != nil {
 		pace.Yield(ctx)
-		if err := errors.Join(ctx.Err(), a.readTracks(ctx, seal.StartMs, read)); err != nil {
+		if err := cmp.Or(ctx.Err(), s.read(ctx, seal)); err != nil {
 			return err
 		}
-		if inTurn == 0 {
-			strideMs = (seal.StartMs - max(fromMs, a.recomputableFromMs())) / stretchesInTurn
+		nextMs := s.nextAfter(seal)
+		if seal.PreviousMs < s.fromMs || nextMs < s.fromMs {
+			break
 		}
-		if seal.PreviousMs == 0 || seal.PreviousMs < fromMs {
-			return nil
-		}
-		if seal, err = a.before(ctx, seal, strideMs); seal == nil {
+		if seal, err = s.before(ctx, seal, nextMs); err != nil {
 			return err
 		}
 	}
+	return s.partial
 }
 
-// before returns the stretch before one, or an earlier one if the stride is longer. It is nil where history begins.
-func (a *Archive) before(ctx context.Context, seal *shelf.Seal, strideMs int64) (*shelf.Seal, error) {
-	if seal.StartMs-strideMs < seal.PreviousMs {
-		return a.atOrBefore(ctx, seal.StartMs-strideMs)
+// candidates returns the starts between which the stretches of one's hour may have the vessel. If none has, the first is the greater.
+func (s *trailSearch) candidates(seal *shelf.Seal) (firstMs, lastMs int64) {
+	if beginsMs := hourOf(seal.StartMs); beginsMs != s.hourMs {
+		s.roll, s.rolled = s.rollOf(beginsMs)
+		s.hourMs = beginsMs
+	}
+	if !s.rolled {
+		return s.hourMs, s.hourMs + hourMs
+	}
+	places := s.roll.Find(s.search)
+	return s.hourMs + int64(places.First)*stretchMs, s.hourMs + int64(places.Last)*stretchMs
+}
+
+func (s *trailSearch) read(ctx context.Context, seal *shelf.Seal) error {
+	if firstMs, lastMs := s.candidates(seal); seal.StartMs < firstMs || seal.StartMs > lastMs {
+		return nil
+	}
+	if s.inTurn--; s.inTurn == 0 {
+		s.strideMs = (seal.StartMs - max(s.fromMs, s.recomputableFromMs())) / stretchesInTurn
+	}
+	return s.readTracks(ctx, seal.StartMs, func(file io.ReaderAt, bytes int64) error { return shown.SearchFile(file, bytes, s.search) })
+}
+
+// nextAfter returns the time by which the next stretch to look at starts. No stride passes the vessel's first or last in an hour.
+func (s *trailSearch) nextAfter(seal *shelf.Seal) int64 {
+	switch firstMs, lastMs := s.candidates(seal); {
+	case firstMs > lastMs, seal.StartMs <= firstMs:
+		return s.hourMs - 1
+	case seal.StartMs > lastMs:
+		return lastMs
+	default:
+		nextMs := max(seal.StartMs-max(s.strideMs, 1), firstMs, s.fromMs)
+		if !s.rolled && nextMs < seal.PreviousMs && s.partial == nil {
+			s.partial = trail.PartialError{CompleteFromMs: seal.StartMs}
+		}
+		return nextMs
+	}
+}
+
+// before returns the newest stretch that is older than one, and starts by a time. It is nil where history begins.
+func (a *Archive) before(ctx context.Context, seal *shelf.Seal, byMs int64) (*shelf.Seal, error) {
+	if byMs < seal.PreviousMs {
+		found, err := a.find(ctx, byMs, shelf.Backward, a.seal)
+		if !found.allHeard && found.startMs != stretchOf(byMs) && byMs >= a.wantedFromMs() {
+			return nil, errMissing
+		}
+		return found.seal, err
 	}
 	previous, err := a.seal(ctx, seal.PreviousMs)
 	if err == nil {

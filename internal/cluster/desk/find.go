@@ -3,6 +3,7 @@ package desk
 import (
 	"cmp"
 	"context"
+	"errors"
 	"slices"
 	"strings"
 
@@ -82,6 +83,9 @@ func (d *Desk) find(ctx context.Context, index int, q question) (found findings,
 		found.Lost = limited(q, slices.DeleteFunc(memory.SearchLost(q.Text), func(l api.LostVessel) bool { return !q.covers(l.Lat, l.Lon) }))
 	case sightings:
 		found.Sightings, err = d.node.Sightings(ctx, index, q.Trail)
+		if partial, is := errors.AsType[trail.PartialError](err); is {
+			found.CompleteFromMs, err = partial.CompleteFromMs, nil
+		}
 	case oneTrack:
 		found.describeTrack(memory, cut.LiveTracks(), q)
 	}

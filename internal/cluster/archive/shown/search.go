@@ -53,15 +53,18 @@ func SearchFile(content io.ReaderAt, bytes int64, search *trail.Search) error {
 	return rows.Err()
 }
 
-func spansFor(index []byte, search *trail.Search) (spans []span, err error) {
-	var terms []string
+func termsOf(search *trail.Search) (terms []string) {
 	if search.MMSI != 0 {
 		terms = append(terms, mmsiTerm(search.MMSI))
 	}
 	for _, id := range search.IDs {
 		terms = append(terms, idTerm(id), formerTerm(id))
 	}
-	for _, term := range terms {
+	return terms
+}
+
+func spansFor(index []byte, search *trail.Search) (spans []span, err error) {
+	for _, term := range termsOf(search) {
 		more, err := lookUp(index, term)
 		if err != nil {
 			return nil, err

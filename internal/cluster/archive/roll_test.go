@@ -1,0 +1,50 @@
+package archive
+
+import (
+	"errors"
+	"slices"
+	"testing"
+
+	"coastpic/api"
+	"coastpic/internal/trail"
+)
+
+func TestASearchThatStridesFindsABriefVisitOrSaysThatItMayNotHave(t *testing.T) {
+	const visitor = firstMMSI + 99
+	w := newWorld(t, 1)
+	r := w.replicas[0]
+	w.run(90)
+	visitMs := w.nowMs
+	w.eachSecond = func() {
+		visit := scan("a", w.nowMs+800)
+		visit.Scan.Tracks = visit.Scan.Tracks[:1]
+		visit.Scan.Tracks[0].Label, visit.Scan.Tracks[0].MMSI, visit.Scan.Tracks[0].Lat = "visitor", visitor, 50.7
+		w.append(w.nowMs+900, visit)
+	}
+	w.run(10)
+	w.eachSecond = nil
+	w.run(200)
+	w.nowMs += 2 * hourMs
+	w.run(50)
+	// With six hours' worth behind it, a search of a month strides half an hour.
+	search := func() ([]api.TrailPoint, error) {
+		q := trail.Question{MMSI: visitor, ToMs: endOfTime}
+		s := &trailSearch{Archive: r.Archive, search: trail.NewSearch(q), fromMs: stretchMs, strideMs: hourMs / 2}
+		err := s.backFrom(t.Context(), r.ownNewest())
+		return trail.Join(q, s.search.Sightings()), err
+	}
+	isPartial := func(err error) bool {
+		partial, is := errors.AsType[trail.PartialError](err)
+		return is && partial.CompleteFromMs > visitMs
+	}
+	if _, err := search(); !isPartial(err) {
+		t.Errorf("without rolls it gives %v", err)
+	}
+	(&refill{Archive: r.Archive}).pass(t.Context())
+	(&roller{r.Archive, map[int64]bool{}}).pass(t.Context())
+	points, _ := search() // the newest hour has no roll yet
+	if !slices.ContainsFunc(points, func(p api.TrailPoint) bool { return p.TimeMs < visitMs+10_000 }) {
+		t.Errorf("with rolls it finds %d points, and none of the visit's start", len(points))
+	}
+	r.requireTrail(beginMs+5000, beginMs+280_000)
+}
