@@ -119,6 +119,7 @@ type Archive struct {
 	mostApplied atomic.Uint64               // applied, but a recovery does not take it back
 	wholeBefore atomic.Uint64               // the sequence before which this disk has all that there is to have; 0 while that is in doubt
 	finals      finals
+	given       given
 	unsealed    unsealed
 	expiry      expiry
 	health      health

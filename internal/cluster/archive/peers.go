@@ -41,12 +41,12 @@ const (
 	askFinal      = "final"        // its own digest of Final, which is the last of the stretch at Ms if that has closed
 	askCount      = "count"        // how many stretches it has that start from FromMs to Ms
 	askExpired    = "expired"      // the time before which it would let history go, if it is a replica
-	askToSave     = "save"         // that it write its UnsealedFile
+	askToSave     = "save"         // that it write its UnsealedFile and VerdictsFile
 	askBookmark   = "bookmark"     // the first line of its BookmarkFile
 	askChunk      = "chunk"        // a part of a file of the stretch at Ms
 )
 
-var sharedFiles = []shelf.File{shelf.TableFile, shelf.TracksFile, shelf.SealFile, shelf.LedgerFile, shelf.UnsealedFile, shelf.BookmarkFile}
+var sharedFiles = []shelf.File{shelf.TableFile, shelf.TracksFile, shelf.SealFile, shelf.LedgerFile, shelf.UnsealedFile, shelf.VerdictsFile, shelf.BookmarkFile}
 
 type request struct {
 	Ask      string     `json:"ask"`

@@ -42,6 +42,7 @@ type queue struct {
 func (a *Archive) Add(sequence uint64, stampMs int64, record sector.Record, outcome sector.Outcome) {
 	item := &queued{sequence: sequence, stampMs: stampMs, run: a.run.Load(), verdicts: runsOf(outcome.Verdicts)}
 	a.unsealed.noteAdded(sequence, item.verdicts)
+	a.given.note(sequence, givenVerdicts{stampMs, item.verdicts})
 	a.applied.Store(sequence)
 	a.mostApplied.Store(max(a.mostApplied.Load(), sequence))
 	a.firstMs.CompareAndSwap(0, stampMs)

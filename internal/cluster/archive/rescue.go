@@ -3,10 +3,8 @@ package archive
 import (
 	"bytes"
 	"context"
-	"encoding/binary"
 	"errors"
 	"fmt"
-	"hash/crc32"
 	"io"
 	"io/fs"
 	"os"
@@ -17,62 +15,76 @@ import (
 )
 
 // The stretch in which the rules change is closed by a program that cannot compute its first pictures. Only the old
-// programs had them, in memory. So a program saves its unsealed tracks when it stops and when a peer asks, and a writer
+// programs had them, in memory. So a program saves its unsealed tracks and verdicts when it stops and when a peer asks, and a writer
 // that meets records under other rules gathers what every node has saved.
 
-// saveUnsealed writes the UnsealedFile. It keeps what the file had, unless that is sealed by now.
+// saveUnsealed writes the UnsealedFile and the VerdictsFile. It keeps what they had, unless that is sealed by now.
 func (a *Archive) saveUnsealed() error {
 	a.rescuing.Lock()
 	defer a.rescuing.Unlock()
 	a.takeOwnUnsealed()
-	pictures, _ := a.recent.list()
-	if len(pictures) == 0 {
-		return nil
-	}
-	return a.shelf.PutUnsealed(func(to io.Writer) error {
-		sum := crc32.NewIEEE()
-		if err := shown.Write(io.MultiWriter(to, sum), pictures, func() {}); err != nil {
+	var err error
+	if text := a.given.encode(); text != nil {
+		err = a.shelf.PutSummed(shelf.VerdictsFile, func(to io.Writer) error {
+			_, err := to.Write(text)
 			return err
-		}
-		_, err := to.Write(append(sum.Sum(nil), summedMark...))
-		return err
-	})
+		})
+	}
+	if pictures, _ := a.recent.list(); len(pictures) > 0 {
+		err = errors.Join(err, a.shelf.PutSummed(shelf.UnsealedFile, func(to io.Writer) error { return shown.Write(to, pictures, func() {}) }))
+	}
+	return err
 }
 
-// The UnsealedFile is Parquet, its CRC, and summedMark. Earlier programs wrote only the first, which ends in a mark of its own.
-const summedMark = "/crc"
-
+// readUnsealed also reads an earlier program's file, which has no checksum.
 func readUnsealed(content []byte) (pictures []*shown.Picture, err error) {
 	defer func() { // the library trusts its input
 		if why := recover(); why != nil {
 			pictures, err = nil, fmt.Errorf("they are damaged: %v", why)
 		}
 	}()
-	if summed, is := bytes.CutSuffix(content, []byte(summedMark)); is {
-		content = summed[:max(len(summed)-crc32.Size, 0)]
-		if !bytes.Equal(summed[len(content):], binary.BigEndian.AppendUint32(nil, crc32.ChecksumIEEE(content))) {
-			return nil, errors.New("they fail their checksum")
-		}
-	} else if err := columnar.CheckFooter(content); err != nil {
+	content, err = shelf.CutSum(content)
+	if errors.Is(err, shelf.ErrNoSum) {
+		err = columnar.CheckFooter(content)
+	}
+	if err != nil {
 		return nil, err
 	}
 	return shown.Read(bytes.NewReader(content), int64(len(content)), func() {})
 }
 
-// rescue adds to the recent pictures those that any node has saved.
+// rescue adds to the recent pictures, and to the given verdicts, those that any node has saved.
 func (a *Archive) rescue(ctx context.Context) {
 	a.takeOwnUnsealed()
 	for node := range a.askAll(ctx, a.config.Peers(), request{Ask: askToSave}, workTimeout) {
-		var content bytes.Buffer
-		if a.download(ctx, node, request{Ask: askChunk, File: shelf.UnsealedFile}, &content) == nil { // it may have none
-			a.takeUnsealed(node, content.Bytes())
+		for file, take := range a.takers() {
+			var content bytes.Buffer
+			if a.download(ctx, node, request{Ask: askChunk, File: file}, &content) == nil { // it may have none
+				take(node, content.Bytes())
+			}
 		}
 	}
 }
 
+func (a *Archive) takers() map[shelf.File]func(node string, content []byte) {
+	return map[shelf.File]func(string, []byte){shelf.UnsealedFile: a.takeUnsealed, shelf.VerdictsFile: a.takeVerdicts}
+}
+
 func (a *Archive) takeOwnUnsealed() {
-	if content, err := os.ReadFile(a.shelf.Path(0, shelf.UnsealedFile)); !errors.Is(err, fs.ErrNotExist) {
-		a.takeUnsealed(a.config.Node, content)
+	for file, take := range a.takers() {
+		if content, err := os.ReadFile(a.shelf.Path(0, file)); !errors.Is(err, fs.ErrNotExist) {
+			take(a.config.Node, content)
+		}
+	}
+}
+
+func (a *Archive) takeVerdicts(node string, content []byte) {
+	text, err := shelf.CutSum(content)
+	if err == nil {
+		err = a.given.take(text, lastSequenceOf(a.ownNewest())+1)
+	}
+	if err != nil {
+		a.logger.Warn("could not read the verdicts that a node saved before it sealed them", "of", node, "error", err)
 	}
 }
 

@@ -6,6 +6,8 @@ import (
 	"testing"
 
 	"coastpic/internal/cluster/archive/shelf"
+	"coastpic/internal/coast"
+	"coastpic/internal/known"
 )
 
 // The file of unsealed tracks has no checksum of its own. Each node reads its own when it stops, and every node's at an upgrade.
@@ -51,7 +53,8 @@ func TestUnsealedTracksWithoutAChecksumAreReadAndNeverFatal(t *testing.T) {
 	w.must(r.saveUnsealed())
 	content, err := os.ReadFile(r.shelf.Path(0, shelf.UnsealedFile))
 	w.must(err)
-	content = content[:len(content)-4-len(summedMark)]
+	content, err = shelf.CutSum(content)
+	w.must(err)
 	if pictures, err := readUnsealed(content); len(pictures) == 0 {
 		t.Fatal("an earlier program's file is not read: ", err)
 	}
@@ -60,4 +63,35 @@ func TestUnsealedTracksWithoutAChecksumAreReadAndNeverFatal(t *testing.T) {
 		damaged[at] ^= 1 << (at % 8)
 		_, _ = readUnsealed(damaged)
 	}
+}
+
+func TestRecordsThatAreUnsealedAtAnUpgradeKeepTheVerdictsThatWereGiven(t *testing.T) {
+	w := newWorld(t, 1)
+	w.run(55)
+	w.replicas[0].stop()
+	w.requireVerdictsAfterAnUpgrade()
+}
+
+func TestVerdictsOutlastAKillJustBeforeAnUpgrade(t *testing.T) {
+	known.Bug(t, "H-24")
+	w := newWorld(t, 1)
+	w.run(55)
+	saved := w.replicas[0].shelf.Path(0, shelf.VerdictsFile)
+	w.replicas[0].stop()
+	w.must(os.Remove(saved))
+	w.requireVerdictsAfterAnUpgrade()
+}
+
+func (w *world) requireVerdictsAfterAnUpgrade() {
+	r := w.replicas[0]
+	changed := testLayout.Coast
+	changed.Bounds.North++
+	changed.Sites = changed.Sites[:1] // so the new rules judge otherwise
+	w.layout = coast.NewLayout(changed)
+	r.start()
+	untilMs := w.nowMs - 1
+	w.restartUnder(w.layout)
+	w.run(20)
+	r.awaitVerdicts()
+	r.requireExport(0, untilMs)
 }

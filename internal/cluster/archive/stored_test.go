@@ -11,6 +11,7 @@ import (
 	"coastpic/internal/cluster/archive/shelf"
 	"coastpic/internal/cluster/archive/shown"
 	"coastpic/internal/coast"
+	"coastpic/internal/known"
 	"coastpic/internal/sector"
 	"coastpic/internal/trail"
 )
@@ -118,4 +119,17 @@ func TestTheLastPicturesOfOldRulesComeFromANodeThatStillHasThem(t *testing.T) {
 	w.run(20)
 	old.stop()
 	upgraded.requireStored(beginMs, w.nowMs)
+}
+
+func TestARevision0ThatAnOutagePassedOverIsNotGivenAsShown(t *testing.T) {
+	known.Bug(t, "H-25")
+	w := newWorld(t, 1)
+	w.run(20)
+	missedMs := w.nowMs + 2000
+	w.nowMs += 9000
+	w.run(40)
+	_, stored := w.replicas[0].Stored(t.Context(), missedMs, 0)
+	if _, err := w.replicas[0].Cut(t.Context(), missedMs, 0); err == nil && errors.Is(stored, ErrNotKept) {
+		t.Error("it was never shown, and history gives it like any other")
+	}
 }

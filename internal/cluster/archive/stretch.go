@@ -58,6 +58,7 @@ func (w *writer) follow(previous *shelf.Seal) {
 	w.previous = *cmp.Or(previous, &shelf.Seal{})
 	w.next = w.previous.LastSequence + 1
 	w.unsealed.forgetBefore(w.next)
+	w.given.forgetBefore(w.next)
 	w.recent.forgetThrough(w.previous.ClockMs)
 }
 

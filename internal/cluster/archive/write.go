@@ -148,13 +148,16 @@ func (w *writer) addReplayed(ctx context.Context, item *applied) error {
 			proofs = append(proofs, w.fill(newProof(cut), cut))
 		}
 	}
+	if item.foreign {
+		if w.open == nil || !w.open.foreign {
+			w.rescue(ctx)
+		}
+		item.Verdicts = w.given.or(item.Sequence, item.StampMs, item.Verdicts)
+	}
 	if err := w.add(ctx, item.Entry, proofs); err != nil {
 		return err
 	}
-	if item.foreign && !w.open.foreign {
-		w.open.foreign = true
-		w.rescue(ctx)
-	}
+	w.open.foreign = w.open.foreign || item.foreign
 	return nil
 }
 

@@ -142,10 +142,11 @@ func (s *Shelf) Export(startMs int64, file File, to io.Writer) error {
 	return err
 }
 
-// PutUnsealed replaces the UnsealedFile.
-func (s *Shelf) PutUnsealed(write func(io.Writer) error) error { return s.replace(UnsealedFile, write) }
-
 func (s *Shelf) replace(file File, write func(io.Writer) error) error {
+	return s.replaceAt(s.Path(0, file), write)
+}
+
+func (s *Shelf) replaceAt(path string, write func(io.Writer) error) error {
 	draft, err := s.NewDraft()
 	if err != nil {
 		return err
@@ -154,7 +155,7 @@ func (s *Shelf) replace(file File, write func(io.Writer) error) error {
 	if err := write(draft); err != nil {
 		return err
 	}
-	return draft.rename(s.Path(0, file))
+	return draft.rename(path)
 }
 
 // place never overwrites other records.

@@ -1,10 +1,8 @@
 package shelf
 
 import (
-	"bytes"
-	"encoding/binary"
 	"errors"
-	"hash/crc32"
+	"io"
 	"os"
 	"path/filepath"
 	"strconv"
@@ -19,26 +17,22 @@ func (s *Shelf) rollPath(hourMs int64) string {
 
 // PutRoll keeps the list of an hour's vessels.
 func (s *Shelf) PutRoll(hourMs int64, roll []byte) error {
-	draft, err := s.NewDraft()
-	if err != nil {
+	if err := os.MkdirAll(filepath.Join(s.dir, rollsDir), 0o750); err != nil {
 		return err
 	}
-	defer draft.Discard()
-	_, err = draft.Write(binary.BigEndian.AppendUint32(roll, crc32.ChecksumIEEE(roll)))
-	if err := errors.Join(err, os.MkdirAll(filepath.Join(s.dir, rollsDir), 0o750)); err != nil {
+	return s.replaceAt(s.rollPath(hourMs), summed(func(to io.Writer) error {
+		_, err := to.Write(roll)
 		return err
-	}
-	return draft.rename(s.rollPath(hourMs))
+	}))
 }
 
 // Roll returns it, verified.
 func (s *Shelf) Roll(hourMs int64) ([]byte, error) {
 	content, err := os.ReadFile(s.rollPath(hourMs))
-	roll := content[:max(len(content)-crc32.Size, 0)]
-	if err == nil && !bytes.Equal(content[len(roll):], binary.BigEndian.AppendUint32(nil, crc32.ChecksumIEEE(roll))) {
-		err = damaged(s.rollPath(hourMs), errors.New("it fails its checksum"))
+	if err != nil {
+		return nil, err
 	}
-	return roll, err
+	return CutSum(content)
 }
 
 // RemoveRolls deletes those of the hours before one.

@@ -30,6 +30,7 @@ const (
 	LedgerFile File = ".ledger"
 	// UnsealedFile is of no one stretch. It has the tracks that a program had not yet sealed when it stopped.
 	UnsealedFile File = "unsealed.tracks"
+	VerdictsFile File = "unsealed.verdicts" // likewise
 	BookmarkFile File = "bookmark"
 	// BeginningFile says from when the shelf should have every stretch.
 	BeginningFile File = "beginning"
@@ -54,7 +55,7 @@ func At(dir string) *Shelf { return &Shelf{dir: dir} }
 func (s *Shelf) Path(startMs int64, file File) string {
 	name, dir := strconv.FormatInt(startMs, 10), s.keeper(startMs).dir
 	switch file {
-	case UnsealedFile, BookmarkFile, BeginningFile:
+	case UnsealedFile, VerdictsFile, BookmarkFile, BeginningFile:
 		return filepath.Join(s.dir, string(file))
 	case LedgerFile:
 		return filepath.Join(dir, ledgerDir, name+string(file))

@@ -1,0 +1,73 @@
+package archive
+
+import (
+	"encoding/json"
+	"maps"
+	"sync"
+
+	"coastpic/api"
+)
+
+// New rules may judge a record otherwise than it was acknowledged. So the verdicts of unsealed records are rescued like their tracks.
+
+// given are the verdicts that replicas have given to records which are in no file yet.
+type given struct {
+	mutex    sync.Mutex
+	verdicts map[uint64]givenVerdicts // by sequence
+}
+
+type givenVerdicts struct {
+	StampMs int64       `json:"stamp_ms"` // tells the record from one that an admit has given up
+	Runs    verdictRuns `json:"runs"`
+}
+
+func (g *given) note(sequence uint64, verdicts givenVerdicts) {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	if g.verdicts == nil {
+		g.verdicts = map[uint64]givenVerdicts{}
+	}
+	if len(verdicts.Runs) > 0 && len(g.verdicts) < maxQueuedEntries && verdicts.StampMs >= g.verdicts[sequence].StampMs {
+		g.verdicts[sequence] = verdicts
+	}
+}
+
+// or returns a record's verdicts as they were given, or else those that it has been given anew.
+func (g *given) or(sequence uint64, stampMs int64, anew []api.Verdict) []api.Verdict {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	noted := g.verdicts[sequence]
+	if verdicts := noted.Runs.list(); noted.StampMs == stampMs && len(verdicts) == len(anew) {
+		return verdicts
+	}
+	return anew
+}
+
+func (g *given) forgetBefore(sequence uint64) {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	maps.DeleteFunc(g.verdicts, func(s uint64, _ givenVerdicts) bool { return s < sequence })
+}
+
+// encode returns nil if there are none.
+func (g *given) encode() []byte {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	if len(g.verdicts) == 0 {
+		return nil
+	}
+	text, _ := json.Marshal(g.verdicts) // it cannot fail
+	return text
+}
+
+// take adds those of the records from a sequence on.
+func (g *given) take(text []byte, from uint64) error {
+	var saved map[uint64]givenVerdicts
+	err := json.Unmarshal(text, &saved)
+	for sequence, verdicts := range saved {
+		if sequence >= from {
+			g.note(sequence, verdicts)
+		}
+	}
+	return err
+}
