@@ -45,6 +45,9 @@ func (r *refill) pass(ctx context.Context) {
 	if err != nil || standing != confirmed {
 		return
 	}
+	if head != nil && r.throughMs == 0 {
+		r.learnBeginning(ctx) // exports need it long before the refill gets there
+	}
 	headMs := cmp.Or(head, new(shelf.Seal)).StartMs
 	walks := slices.Insert(r.stuck, 0, walk{span: span{headMs, r.throughMs}, chained: true})
 	r.stuck, r.throughMs = nil, headMs
@@ -79,21 +82,25 @@ func (r *refill) follow(ctx context.Context, w walk) {
 	}
 }
 
-// hasEnded reports whether a missing stretch is from before the history's beginning, which it learns from the peers.
-// They may be the only ones to know, if a node that is now dead has had its say.
+// hasEnded reports whether a missing stretch is from before the history's beginning.
 func (r *refill) hasEnded(ctx context.Context, startMs int64) bool {
-	var beginsMs int64
+	if r.nobodyLists(ctx, startMs, shelf.Backward) {
+		_ = r.shelf.Begin(startMs + 1) // or else it is learned again
+		return true
+	}
+	return startMs < r.learnBeginning(ctx)
+}
+
+// learnBeginning takes the latest that a peer has noted. Only they may know it, if a node that is now dead has had its say.
+func (r *refill) learnBeginning(ctx context.Context) (beginsMs int64) {
 	for _, answer := range r.askAll(ctx, r.config.Peers(), request{Ask: askBeginning}, searchTimeout) {
 		var notedMs int64
 		if json.Unmarshal(answer, &notedMs) == nil {
 			beginsMs = max(beginsMs, notedMs)
 		}
 	}
-	if r.nobodyLists(ctx, startMs, shelf.Backward) {
-		beginsMs = max(beginsMs, startMs+1)
-	}
 	_ = r.shelf.Begin(beginsMs) // or else it is learned again
-	return startMs < beginsMs
+	return beginsMs
 }
 
 func (r *refill) copyIfMissing(ctx context.Context, startMs int64) (*shelf.Seal, error) {
