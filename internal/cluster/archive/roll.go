@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"cmp"
 	"context"
 	"io"
 	"time"
@@ -44,8 +45,8 @@ func hourOf(ms int64) int64 { return ms - ms%hourMs }
 // makeRoll follows the chain through an hour, and fails if any of it is missing.
 func (a *Archive) makeRoll(ctx context.Context, beginsMs int64) error {
 	after, err := a.atOrAfter(ctx, beginsMs+hourMs)
-	if after == nil || a.checkRoom() != nil {
-		return errMissing
+	if err := cmp.Or(err, a.checkRoom()); err != nil || after == nil {
+		return cmp.Or(err, errMissing)
 	}
 	roll := shown.Roller{}
 	wantedMs := a.wantedFromMs()
