@@ -11,7 +11,7 @@ import (
 type Departure struct {
 	Site   string
 	TimeMs int64
-	Keys   []Key
+	Keys   []Key // in order
 }
 
 // depart supersedes the strands whose labels have gone elsewhere, of those that the fusion keeps. The rest are on their
@@ -20,18 +20,26 @@ func (l siteList) depart(now *moment) {
 	if len(now.Departures) == 0 {
 		return
 	}
-	numbers := now.numbers()
-	for _, d := range now.Departures {
-		number, known := numbers[d.Site]
-		if !known || d.TimeMs > now.TimeMs {
-			continue
-		}
-		for _, key := range d.Keys {
-			if k, found := l[number].find(key); found {
-				l[number].strands[k].depart(d.TimeMs, now.Keeps)
+	for number, departures := range now.departuresBySite() {
+		for _, d := range departures {
+			for _, key := range d.Keys {
+				if k, found := l[number].find(key); found {
+					l[number].strands[k].depart(d.TimeMs, now.Keeps)
+				}
 			}
 		}
 	}
+}
+
+// departuresBySite returns those up to the moment.
+func (m *moment) departuresBySite() [][]Departure {
+	bySite, numbers := make([][]Departure, len(m.Sites)), m.numbers()
+	for _, d := range m.Departures {
+		if number, known := numbers[d.Site]; known && d.TimeMs <= m.TimeMs {
+			bySite[number] = append(bySite[number], d)
+		}
+	}
+	return bySite
 }
 
 func (t *strand) depart(timeMs int64, keeps func(*api.State) bool) {

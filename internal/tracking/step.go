@@ -24,8 +24,9 @@ type Step struct {
 	shown  []listing // in order of id
 	// scans are the moment's batches, by site.
 	scans func() []openScans
-	// holders is by site.
-	holders func() []holders
+	// holders and departures are by site.
+	departures func() [][]Departure
+	holders    func() []holders
 	// parts has the part of each Area, which serves all the seconds that are redrawn there.
 	parts sync.Map
 }
@@ -47,6 +48,7 @@ type member struct {
 func newStep(memory, final *Memory, places []int32, s *scene.Scene, now *moment) *Step {
 	step := &Step{memory: memory, final: final, now: now}
 	step.scans = sync.OnceValue(func() []openScans { return openScansOf(now.Batches, len(now.Sites)) })
+	step.departures = sync.OnceValue(now.departuresBySite)
 	step.holders = sync.OnceValue(func() []holders { return holdersOf(memory.sites, final.timeMs) })
 	var groups []int32            // of the vessels that are shown
 	var ids []ID                  // beside them
@@ -181,7 +183,8 @@ func (s *Step) at(timeMs int64) *instant {
 // newest of its label. It reads nothing of that report, which is seldom in the cache.
 func (s *instant) setBack(in *input, m member) bool {
 	newest := s.memory.strand(m)
-	if in.strand, in.member, in.batch = *newest, m, nil; in.timeMs <= s.timeMs {
+	in.strand, in.member, in.batch = *newest, m, nil
+	if s.timeMs == s.now.TimeMs || in.timeMs <= s.timeMs && !in.superseded {
 		return !in.superseded
 	}
 	in.key, in.superseded = in.keyAt(s.timeMs), false
@@ -189,10 +192,36 @@ func (s *instant) setBack(in *input, m member) bool {
 		in.takeFrom(s.upTo[m.site][len(s.upTo[m.site])-1], int(at))
 		return true
 	}
-	if in.sinceMs > s.timeMs || !s.lookUp(in) {
+	owns := in.sinceMs <= s.timeMs && s.lookUp(in) && s.ownerOf(m.site, &in.strand) == m.at
+	return owns && (!newest.superseded || !s.hadDeparted(in))
+}
+
+// adopt sets an input to the report that a member's present label had at the instant, if no vessel that is shown owns that,
+// and it lies nearby. A label leaves its strand when its reports jump, though its vessel goes on. The report is fused only
+// for want of a better.
+func (s *instant) adopt(in *input, m member) bool {
+	newest := s.memory.strand(m)
+	if newest.superseded || newest.timeMs <= s.timeMs || s.plainPlaces(m.site)[m.at] != none {
 		return false
 	}
-	return newest.had(in.key, in.timeMs) && s.owns(m, &in.strand)
+	in.strand, in.member, in.batch = *newest, m, nil
+	if !s.lookUp(in) || s.ownerOf(m.site, &in.strand) != none || s.hadDeparted(in) {
+		return false
+	}
+	ended := s.memory.sites[in.site].standing(&in.strand, &s.now.Sites[in.site], s.heardMs[in.site]) == scene.Ended
+	in.astray = true
+	return !ended && s.now.apartM2(newest, &in.strand) < redrawnWithinM*redrawnWithinM
+}
+
+// hadDeparted reports whether an input's label had a later report by the instant, in another fusion's waters.
+func (s *instant) hadDeparted(in *input) bool {
+	return slices.ContainsFunc(s.departures()[in.site], func(d Departure) bool {
+		if d.TimeMs <= in.timeMs || d.TimeMs > s.timeMs {
+			return false
+		}
+		_, found := slices.BinarySearch(d.Keys, in.key)
+		return found
+	})
 }
 
 // plainPlaces returns the place of each of a site's strands in its last batch up to the instant, or none where that takes a closer

@@ -6,7 +6,6 @@ import (
 
 	"coastpic/api"
 	"coastpic/internal/coast"
-	"coastpic/internal/known"
 	"coastpic/internal/sector"
 )
 
@@ -67,7 +66,6 @@ func TestWhatThePromisesAllowRaisesNoAlarm(t *testing.T) {
 }
 
 func TestNoRevisionLeavesOutALabelOfRealShips(t *testing.T) {
-	known.Bug(t, "S-20")
 	if row := storyIn(t, "small+real", 24).check(t).finding(NoLabelLeftOut); row.Broken > 0 || row.Examined == 0 {
 		t.Errorf("%d of %d were left out, such as %q", row.Broken, row.Examined, row.Examples)
 	}
