@@ -60,7 +60,7 @@ func (s *Sector) state() *state {
 		SitesHeardMs: slices.Clone(s.watch.heardMs), Whereabouts: s.post.whereabouts.clone(),
 	}
 	return &state{
-		saved: saved, hurried: s.live.hurried, layout: s.layout, inherited: s.inherited,
+		saved: saved, hurried: s.live.hurried || s.live.handed, layout: s.layout, inherited: s.inherited,
 		final: s.final.memory, sound: s.final.sound, live: s.live.memory, watch: s.watch.step, border: s.final.border,
 	}
 }

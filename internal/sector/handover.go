@@ -30,6 +30,7 @@ type handover struct {
 	Vessels  []namedVessel   `json:"vessels"`
 	// Lessons keep a site that has been found wrong from being trusted again.
 	Lessons []tracking.Lesson `json:"lessons,omitempty"`
+	Slow    []api.Scan        `json:"slow,omitempty"` // the last reports of the labels that are seldom reported
 
 	Divisions []coast.Division `json:"divisions"`
 	// The titles at the borders name regions, so they hold only while the layout has this fingerprint.
@@ -42,6 +43,7 @@ type handover struct {
 type namedVessel struct {
 	ID     string      `json:"id"`
 	Labels [][2]string `json:"labels"` // site and label
+	Sender uint32      `json:"sender,omitempty"`
 	// If it has stopped broadcasting, no report says these any more.
 	MMSI        uint32           `json:"mmsi,omitempty"`
 	Particulars *api.Particulars `json:"particulars,omitempty"`
@@ -60,12 +62,13 @@ func (c *Cut) Handover() []byte {
 		h.Claimed = append(h.Claimed, claim.ID)
 	}
 	for _, name := range namesIn(orElse(c.after.live, c.after.sound)(), c.sites.At(maxTimeMs)) {
-		vessel := namedVessel{ID: name.ID, MMSI: name.MMSI, Particulars: name.Particulars}
+		vessel := namedVessel{ID: name.ID, Sender: name.Sender, MMSI: name.MMSI, Particulars: name.Particulars}
 		for _, l := range name.Labels[:min(len(name.Labels), labelsHandedOver)] {
 			vessel.Labels = append(vessel.Labels, [2]string{l.Site, l.Label})
 		}
 		h.Vessels = append(h.Vessels, vessel)
 	}
+	h.Slow = slowReportsIn(c.after.sound(), c.sites)
 	return h.pack()
 }
 
@@ -120,7 +123,7 @@ func TakeOver(layout *coast.Layout, index int, clockMs int64, record Record) (*S
 	var names []tracking.Name
 	switchedOff := h.Watch.SwitchedOff() // all that the first version says of dark vessels
 	for _, vessel := range h.Vessels {
-		name := tracking.Name{ID: vessel.ID, MMSI: cmp.Or(vessel.MMSI, switchedOff[vessel.ID]), Particulars: vessel.Particulars}
+		name := tracking.Name{ID: vessel.ID, Sender: vessel.Sender, MMSI: cmp.Or(vessel.MMSI, switchedOff[vessel.ID]), Particulars: vessel.Particulars}
 		for _, l := range vessel.Labels {
 			name.Labels = append(name.Labels, tracking.Label{Site: l[0], Label: l[1]})
 		}
@@ -132,5 +135,6 @@ func TakeOver(layout *coast.Layout, index int, clockMs int64, record Record) (*S
 		s.agreed, s.final.border = h.Divisions, reviewedAs(h.Register)
 	}
 	s.watch, s.inherited = newWatch(h.Orders, h.Watch.Resume(clockMs)), inherit(names, clockMs+inheritedForMs, h.Lessons)
+	s.takeSlowReports(h.Slow)
 	return s, nil
 }

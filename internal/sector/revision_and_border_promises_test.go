@@ -121,7 +121,6 @@ func TestAHurryCostsNoFinalAndNoAlert(t *testing.T) {
 
 // A moored ship broadcasts every 3 minutes, and its receiver passes on each message as it comes.
 func TestAMooredShipOutlastsAnUpgradeAndKeepsItsIDThroughASkip(t *testing.T) {
-	known.Bug(t, "S-10")
 	const beginsAgainS = 200.7
 	var entries []logEntry
 	for second := 0.0; second <= 360; second += 180 {
@@ -158,7 +157,6 @@ func TestAMooredShipOutlastsAnUpgradeAndKeepsItsIDThroughASkip(t *testing.T) {
 
 // Its label and its MMSI are the same, and it is where it was heading.
 func TestAVesselKeepsItsIDOrListsItAfterAnOutageOfTwoMinutes(t *testing.T) {
-	known.Bug(t, "S-14")
 	const fromS, untilS = 40, 160
 	var entries []logEntry
 	for second := 0.0; second < untilS+20; second++ {

@@ -129,7 +129,7 @@ func (s *Sector) cutFinal(cuts []*Cut, timeMs int64) []*Cut {
 		s.stepFinal(timeMs)
 		cuts = append(cuts, s.finalCut())
 	}
-	if s.live.hurried {
+	if s.live.hurried || s.live.handed {
 		closing := slices.DeleteFunc(slices.Clone(s.batches), func(b acceptedBatch) bool { return b.TimeMs > timeMs })
 		s.live.closed = slices.Concat(s.live.closed, closing)
 	}

@@ -12,6 +12,7 @@ import (
 )
 
 // inheritedForMs is how long new memories are offered the ids of the old, for vessels that are slow to be shown again.
+// After that they go only to broadcasts that have no id yet, for as long as a report would have been remembered.
 const inheritedForMs = 30_000
 
 // inheritance is what the steps take over from memories which are gone: the ids for a time, and what was learned against the sites.
@@ -33,12 +34,26 @@ func (i inheritance) lessonsAfter(final *tracking.Memory, sites []coast.Site) []
 	return final.Lessons(sites)
 }
 
-// at returns those for the step of a second.
+// at returns those that are still of use at a second.
 func (i inheritance) at(timeMs int64) []tracking.Name {
+	if timeMs > i.untilMs+tracking.ForgetAfterMs {
+		return nil
+	}
+	return i.names()
+}
+
+// fresh returns those that go to whichever vessels have their labels. Later, a label may have gone to another vessel.
+func (i inheritance) fresh(timeMs int64) []tracking.Name {
 	if timeMs > i.untilMs {
 		return nil
 	}
 	return i.names()
+}
+
+// offer gives a step all that is inherited, and the ids that the neighbours have given.
+func (i inheritance) offer(second *tracking.Second, given []tracking.Name) {
+	second.Names, second.Awaited = slices.Concat(given, i.fresh(second.TimeMs)), i.at(second.TimeMs)
+	second.Lessons = i.lessons()
 }
 
 // skip starts both memories from nothing, as new rules do, at the first second that is not final.
@@ -46,7 +61,7 @@ func (i inheritance) at(timeMs int64) []tracking.Name {
 func (s *Sector) skip() (effectMs int64) {
 	sound, sites, older, finalMs := s.final.sound, s.sites.At(maxTimeMs), s.inherited, s.final.timeMs
 	s.inherited = inheritance{untilMs: max(older.untilMs, s.now.ClockMs+inheritedForMs), names: sync.OnceValue(func() []tracking.Name {
-		return slices.Concat(namesIn(sound(), sites), older.at(finalMs))
+		return slices.Concat(namesIn(sound(), sites), older.fresh(finalMs))
 	})}
 	s.inherited.lessons = sync.OnceValue(func() []tracking.Lesson { return older.lessonsAfter(sound(), sites) })
 	s.final.memory, s.live.memory = remembered(nil), remembered(nil)

@@ -35,6 +35,7 @@ type liveStep struct {
 	revisedMs int64
 	// If a hurry has left out a step since, the next must read the batches that have closed meanwhile. Some came after this one.
 	hurried bool
+	handed  bool // so must the first after a handover
 	closed  []acceptedBatch
 	step    func() *tracking.Step
 	memory  func() *tracking.Memory
@@ -95,7 +96,7 @@ func (s *Sector) stepFinal(timeMs int64) {
 	}
 	if !s.final.silent() {
 		s.final.step = link(func() *tracking.Step {
-			second.Names, second.Lessons = slices.Concat(borderBefore().Names, inherited.at(timeMs)), inherited.lessons()
+			inherited.offer(&second, borderBefore().Names)
 			return closeFinal(before(), second)
 		})
 		s.final.memory = memoryAfter(s.final.step)
@@ -132,7 +133,7 @@ func (s *Sector) stepLive(firstMs, timeMs int64) {
 	}
 	reviewed, side := next.border, s.side
 	next.step = link(func() *tracking.Step {
-		second.Names, second.Lessons = slices.Concat(reviewed().Names, inherited.at(timeMs)), inherited.lessons()
+		inherited.offer(&second, reviewed().Names)
 		second.Lapsed, second.Holds = reviewed().Lapsed, side.Holds
 		return advanceLive(before(), final(), second)
 	})

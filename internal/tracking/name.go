@@ -52,7 +52,7 @@ const (
 
 // name gives every shown vessel an id of its own. A group keeps its id for as long as it lives, so this has only to hand on
 // the ids of groups that have ended, take up those that are given from outside, and make new ones.
-func name(vessels []vessel, s *scene.Scene, sites siteList, final *Memory, now *moment) {
+func name(vessels []vessel, forgotten []gone, s *scene.Scene, sites siteList, final *Memory, now *moment) {
 	live := now.closedMs < now.TimeMs
 	bequeath(vessels, s, now.TimeMs)
 	claims := make([]claim, len(vessels))
@@ -64,7 +64,9 @@ func name(vessels []vessel, s *scene.Scene, sites siteList, final *Memory, now *
 		})
 	}
 	claimGiven(claims, vessels, s, sites, now)
+	claimForgotten(claims, vessels, forgotten, s, sites, now)
 	claimForLapsed(claims, vessels, s, now)
+	believeGiven(claims, vessels, s)
 	taken := grant(claims, vessels, now.TimeMs)
 	for g := range vessels {
 		v := &vessels[g]
@@ -214,6 +216,16 @@ func claimGiven(claims []claim, vessels []vessel, s *scene.Scene, sites siteList
 			if claims[g] = (claim{id, now.TimeMs - youngMs, byName + votes.most()}); vessels[g].id != id {
 				vessels[g].remember(&name, now.TimeMs)
 			}
+		}
+	}
+}
+
+// believeGiven has a vessel coast that comes with an id and a report which is overdue, since the memory before this showed it.
+func believeGiven(claims []claim, vessels []vessel, s *scene.Scene) {
+	const likely = 0.9
+	for g := range vessels {
+		if v := &vessels[g]; claims[g].strength >= byName && v.existence == 0 && s.Groups[g].Standing == scene.Missed {
+			v.existence, v.everShown, v.shown = likely, true, v.host == none
 		}
 	}
 }
