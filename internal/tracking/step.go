@@ -100,7 +100,7 @@ func (s *Step) Memory() *Memory { return s.memory }
 // Area is a part of the sea. It must be comparable.
 type Area interface{ Overlaps(coast.Bounds) bool }
 
-// A redrawn vessel is left out if it lies further than this from where it is expected, in any area alike.
+// An area redraws the vessels that are expected within this of it. One that lay further off, across its edge, is left out.
 const redrawnWithinM = 500
 
 // expected returns where a vessel's consensus puts it at a time.
