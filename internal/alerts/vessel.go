@@ -101,7 +101,8 @@ func (v *vessel) absorb(other *vessel, timeMs int64) {
 		v.Direct, v.ArrivedMs = other.Direct, other.ArrivedMs
 	}
 	was = slices.DeleteFunc(was, func(former string) bool { return former == id })
-	v.ID, v.Was, v.BornMs = id, was[max(0, len(was)-mostFormerIDs):], min(v.BornMs, other.BornMs)
+	v.ID, v.BornMs = id, min(v.BornMs, other.BornMs)
+	v.Was = append([]string(nil), was[max(0, len(was)-mostFormerIDs):]...) // nil if empty, as it is after a checkpoint
 }
 
 // expected is where it would be, had it held its course and speed since it was measured.

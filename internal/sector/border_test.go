@@ -311,3 +311,31 @@ func TestAVesselThatLeavesADeadSectorIsShownAtOnceAndRenamedOnlyOnce(t *testing.
 		}
 	}
 }
+
+// A transponder's first fix is 10 km wrong, on the far side of the border. From second 20 on it is right.
+func TestALabelThatMovesFarAcrossABorderLeavesNoVesselBehind(t *testing.T) {
+	for name, sitesPerSector := range map[string]int{"one sector": 0, "two sectors": 1} {
+		c := halvedCoast().Coast
+		c.SitesPerSector, c.Sites[0].Kind = sitesPerSector, coast.AIS
+		p := newPair(coast.NewLayout(c), promptly)
+		for tenth := range 1500 {
+			nowMs, second := milliseconds(float64(tenth)/10), float64(tenth/10)
+			if p.tick(nowMs); tenth%100 == 0 {
+				text := "1,mmsi=235000001,e=5000"
+				if second < 20 {
+					text = "1,mmsi=235000001,e=-5000"
+				}
+				p.apply(0, nowMs, sector.Record{Scan: &api.Scan{Site: "a", TimeMs: nowMs, Tracks: []api.Report{parseReport(text, second)}}})
+			}
+		}
+		var twice []int64
+		for at, byLabel := range p.shown(t) {
+			if at.revision == sector.FinalRevision && len(byLabel["1"]) > 1 {
+				twice = append(twice, at.second)
+			}
+		}
+		if twice != nil {
+			t.Errorf("with %s, the finals of the seconds from %d to %d show the label in two tracks", name, slices.Min(twice), slices.Max(twice))
+		}
+	}
+}

@@ -10,6 +10,7 @@ import (
 
 	"coastpic/api"
 	"coastpic/internal/alerts"
+	"coastpic/internal/known"
 	"coastpic/internal/sector"
 )
 
@@ -191,5 +192,21 @@ func TestTheFirstFormOfHandoverIsStillRead(t *testing.T) {
 		watch.Raised[0].ID, watch.Raised[0].EndedMs, watch.Notes(alerts.Now)[0].Text, watch.Zones(alerts.Now)[0].ID)
 	if want := "[033TQDM7 N2FZSXF7 N5JZNH53 W8RHW4YV] 77 quarantined JYSAVXE2XG 0 board her z\n"; got != want {
 		t.Errorf("got %s, not %s", got, want)
+	}
+}
+
+// Every node is stopped at second 30.7, and the new rules begin 20 s later.
+func TestTheLastSecondsBeforeEveryNodeIsStoppedForAnUpgradeGetTheirFinals(t *testing.T) {
+	known.Bug(t, "S-21")
+	var entries []logEntry
+	for second := range 31 {
+		entries = append(entries, scanEntry("a", float64(second), "1,ve=2"))
+	}
+	entries = withEveryTick(entries, 30.7)
+	last := cutAt(replay(sector.New(smallCoast(), 0), entries, 0), 20, sector.FinalRevision)
+	s := must(sector.TakeOver(smallCoast(), 0, milliseconds(50.7), sector.Record{Handover: last.Handover()}))
+	cuts := replay(s, append(entries, logEntry{stampMs: milliseconds(52)}), 0)
+	if !slices.ContainsFunc(cuts, func(c *sector.Cut) bool { return c.Final && c.TimeMs == milliseconds(25) }) {
+		t.Error("second 25 has accepted reports, and no final under either rules")
 	}
 }

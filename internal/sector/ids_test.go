@@ -52,3 +52,77 @@ func TestAnOverdueBroadcastIsShownThroughAnUpgrade(t *testing.T) {
 		}
 	}
 }
+
+func TestTheOrderInWhichTwoSitesWereAddedChangesNoFinal(t *testing.T) {
+	finalOf := func(order ...string) *api.Picture {
+		var entries []logEntry
+		for _, id := range order {
+			site := newcomer
+			site.ID = id
+			act := putSite(id, site)
+			act.Act.EffectMs = milliseconds(5)
+			entries = append(entries, logEntry{milliseconds(1), act})
+		}
+		for second := 5.0; second < 40; second++ {
+			entries = append(entries, logEntry{milliseconds(second), scanOf("x", second)}, logEntry{milliseconds(second), scanOf("y", second)})
+		}
+		picture, _ := cutAt(replay(sector.New(smallCoast(), 0), withEveryTick(entries, 45), 0), 30, sector.FinalRevision).Tiles[0].Picture()
+		return picture
+	}
+	if one, other := finalOf("x", "y"), finalOf("y", "x"); one.Digest != other.Digest {
+		t.Errorf("the same records give two finals: the first track is %s in one and %s in the other", one.Tracks[0].ID, other.Tracks[0].ID)
+	}
+}
+
+// A moored ship broadcasts every 3 minutes, and its receiver passes on each message as it comes.
+func TestAMooredShipOutlastsAnUpgradeAndKeepsItsIDThroughASkip(t *testing.T) {
+	const beginsAgainS = 200.7
+	var entries []logEntry
+	for second := 0.0; second <= 360; second += 180 {
+		scan := &api.Scan{Site: "ais", TimeMs: milliseconds(second), Tracks: []api.Report{parseReport("1,mmsi=235000001", second)}}
+		entries = append(entries, logEntry{scan.TimeMs, sector.Record{Scan: scan}})
+	}
+	entries = withEveryTick(entries, 380)
+	earlier := slices.DeleteFunc(slices.Clone(entries), func(e logEntry) bool { return e.stampMs > milliseconds(beginsAgainS) })
+	for _, how := range []string{"an upgrade", "a skip"} {
+		s := sector.New(smallCoast(), 0)
+		last := cutAt(replay(s, earlier, 0), 190, sector.FinalRevision)
+		id := last.Tiles[0].Tracks()[0].ID
+		if how == "a skip" {
+			s.Apply(milliseconds(beginsAgainS), sector.Record{Act: &api.Act{ID: "skip", Kind: api.Skip}})
+		} else {
+			s = must(sector.TakeOver(smallCoast(), 0, milliseconds(beginsAgainS), sector.Record{Handover: last.Handover()}))
+			picturesMs, verdictsMs := s.ReplayFromMs()
+			replay(s, earlier, min(picturesMs, verdictsMs))
+		}
+		cuts, missing := replay(s, entries[len(earlier):], 0), 0
+		for second := 210.0; second < 360; second++ {
+			if len(cutAt(cuts, second, sector.FinalRevision).Tiles[0].Tracks()) == 0 {
+				missing++
+			}
+		}
+		if missing > 0 && how == "an upgrade" {
+			t.Errorf("after %s, the ship is missing from %d finals", how, missing)
+		}
+		if after := cutAt(cuts, 365, sector.FinalRevision).Tiles[0].Tracks()[0]; after.ID != id && !slices.Contains(after.Was, id) {
+			t.Errorf("after %s, %s has become %s, which was %v", how, id, after.ID, after.Was)
+		}
+	}
+}
+
+// Its label and its MMSI are the same, and it is where it was heading.
+func TestAVesselKeepsItsIDOrListsItAfterAnOutageOfTwoMinutes(t *testing.T) {
+	const fromS, untilS = 40, 160
+	var entries []logEntry
+	for second := 0.0; second < untilS+20; second++ {
+		if second < fromS || second >= untilS {
+			scan := &api.Scan{Site: "ais", TimeMs: milliseconds(second), Tracks: []api.Report{parseReport("1,ve=8,mmsi=235000001", second)}}
+			entries = append(entries, logEntry{milliseconds(second), sector.Record{Scan: scan}})
+		}
+	}
+	cuts := replay(sector.New(smallCoast(), 0), withEveryTick(entries, untilS+25, fromS, untilS), 0)
+	before, after := cutAt(cuts, fromS-5, sector.FinalRevision).Tiles[0].Tracks()[0], cutAt(cuts, untilS+5, sector.FinalRevision).Tiles[0].Tracks()[0]
+	if after.ID != before.ID && !slices.Contains(after.Was, before.ID) {
+		t.Errorf("%s has become %s, which was %v", before.ID, after.ID, after.Was)
+	}
+}

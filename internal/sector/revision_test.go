@@ -112,3 +112,39 @@ func TestASectorResumesToTheSameBytesAmongHurries(t *testing.T) {
 	layout, entries := smallCoast(), restlessLog(rand.New(rand.NewPCG(1, 0)), true)
 	checkResumes(t, layout, entries, replay(sector.New(layout, 0), entries, 0))
 }
+
+// withEveryTick puts a log in order, and adds a tick at each cut up to some second, but for those of an outage.
+func withEveryTick(entries []logEntry, untilS float64, outageS ...float64) []logEntry {
+	for tickMs := int64(epochMs); tickMs <= milliseconds(untilS); tickMs = sector.NextCutMs(tickMs) {
+		if outageS == nil || tickMs < milliseconds(outageS[0]) || tickMs >= milliseconds(outageS[1]) {
+			entries = append(entries, logEntry{stampMs: tickMs})
+		}
+	}
+	slices.SortStableFunc(entries, func(a, b logEntry) int { return cmp.Compare(a.stampMs, b.stampMs) })
+	return entries
+}
+
+// The receiver passes on each message as it comes: 200 vessels, each heard every 10 s, so 20 scans a second.
+// A radar elsewhere is 8 s late, which is what makes the revisions.
+func TestARevisionLosesNoVesselOfASiteThatSendsEachMessageAsAScan(t *testing.T) {
+	const vessels, everyS = 200, 10
+	var entries []logEntry
+	for message := range 60 * vessels / everyS {
+		vessel, second := message%vessels, float64(message)*everyS/vessels
+		report := parseReport(fmt.Sprintf("%d,mmsi=%d,n=%d,ve=5", vessel, 235_000_000+vessel, 400*vessel), second)
+		entries = append(entries, logEntry{milliseconds(second + 0.02), sector.Record{Scan: &api.Scan{Site: "ais", TimeMs: milliseconds(second), Tracks: []api.Report{report}}}})
+	}
+	for second := range 52 {
+		scan := &api.Scan{Site: "a", TimeMs: milliseconds(float64(second)), Tracks: []api.Report{parseReport("1,n=-40000", 0)}}
+		entries = append(entries, logEntry{milliseconds(float64(second) + 7.9), sector.Record{Scan: scan}})
+	}
+	var counts []int
+	for _, cut := range replay(sector.New(smallCoast(), 0), withEveryTick(entries, 60), 0) {
+		if cut.TimeMs == milliseconds(45) {
+			counts = append(counts, len(cut.Tiles[0].Tracks()))
+		}
+	}
+	if len(counts) < 5 || slices.Min(counts) < vessels {
+		t.Errorf("of %d vessels, the revisions of one second show %v, from revision 0 to the final", vessels+1, counts)
+	}
+}

@@ -14,4 +14,5 @@ nearby, and has weight only for want of a better. Reports that draw a vessel far
 
 **Cost.** A second look-up for each strand whose label has changed, in revisions in between alone.
 
-**Test.** `TestNoRevisionLeavesOutALabelOfRealShips`. REST
+**Test.** `TestNoRevisionLeavesOutALabelOfRealShips`. Runs of 30 s of eight scenarios, with 3.1 million labels owed, then lacked none. A vessel is still left out if it lay
+in another region than where the live step expects it, and over 500 m away.
