@@ -148,3 +148,23 @@ func TestARevisionLosesNoVesselOfASiteThatSendsEachMessageAsAScan(t *testing.T) 
 		t.Errorf("of %d vessels, the revisions of one second show %v, from revision 0 to the final", vessels+1, counts)
 	}
 }
+
+// Site b is late, which makes the revisions.
+func TestNoRevisionAfterAReleaseListsAReportFromBeforeTheQuarantine(t *testing.T) {
+	entries := []logEntry{{milliseconds(20.5), actOn("q", api.Quarantine, "ais")}, {milliseconds(22.5), actOn("r", api.Release, "ais")}}
+	for second := 0.0; second < 40; second++ {
+		late := scanEntry("b", second, "1,n=9000")
+		late.stampMs += 8000
+		entries = append(entries, late, scanEntry("ais", second, "1,mmsi=235000001"))
+	}
+	entries = slices.DeleteFunc(entries, func(e logEntry) bool { // so slow a label does not lapse
+		return e.record.Scan != nil && e.record.Scan.Site == "ais" && (e.stampMs-epochMs)%4000 != 0
+	})
+	for _, cut := range replay(sector.New(smallCoast(), 0), withEveryTick(entries, 40), 0) {
+		for _, track := range cut.Tiles[0].Tracks() {
+			if source := track.Sources[0]; source.Site == "ais" && !cut.Final && cut.DueMs() > milliseconds(21) && source.TimeMs < milliseconds(21) {
+				t.Errorf("revision %d of %d lists %+v", cut.Revision, cut.TimeMs, source)
+			}
+		}
+	}
+}

@@ -205,7 +205,10 @@ func (s *instant) adopt(in *input, m member) bool {
 		return false
 	}
 	in.strand, in.member, in.batch = *newest, m, nil
-	if !s.lookUp(in) || s.ownerOf(m.site, &in.strand) != none || s.hadDeparted(in) {
+	if !s.lookUp(in) || in.timeMs <= s.memory.sites[m.site].ignoredMs {
+		return false
+	}
+	if s.ownerOf(m.site, &in.strand) != none || s.hadDeparted(in) {
 		return false
 	}
 	ended := s.memory.sites[in.site].standing(&in.strand, &s.now.Sites[in.site], s.heardMs[in.site]) == scene.Ended
