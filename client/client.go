@@ -12,12 +12,10 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"math/rand/v2"
 	"net/http"
 	"net/url"
 	"os"
 	"slices"
-	"strings"
 	"sync/atomic"
 	"time"
 
@@ -29,8 +27,6 @@ const (
 	binaryType = "application/x-protobuf"
 
 	defaultPatience = 1500 * time.Millisecond
-	firstPause      = 50 * time.Millisecond
-	longestPause    = time.Second
 )
 
 var errSilent = errors.New("the node was silent for too long")
@@ -91,15 +87,6 @@ func (e *StatusError) reason() string {
 	return fmt.Sprintf("%q", bytes.TrimSpace(e.Body))
 }
 
-// lasting reports whether every node would give the same answer, however often asked.
-func lasting(err error) bool {
-	if _, untrusted := errors.AsType[*tls.CertificateVerificationError](err); untrusted {
-		return true
-	}
-	e, ok := errors.AsType[*StatusError](err)
-	return ok && e.Status < 500 && e.Status != http.StatusTooManyRequests && e.Status != http.StatusRequestTimeout
-}
-
 // New makes a client. It does not connect yet.
 func New(config Config) (*Client, error) {
 	if len(config.URLs) == 0 {
@@ -116,6 +103,7 @@ func New(config Config) (*Client, error) {
 	if err != nil {
 		return nil, err
 	}
+	transport.DialContext = dialLines(transport.DialContext)
 	c := &Client{config: config, http: &http.Client{Transport: transport}, repeating: make(chan struct{}, 1)}
 	c.current.Store(int64(max(config.First, 0)))
 	// Half go round the other way, or all of a failed node's clients would land on one other.
@@ -146,39 +134,6 @@ func (config Config) Transport() (*http.Transport, error) {
 // Close releases the connections that are not in use.
 func (c *Client) Close() { c.http.CloseIdleConnections() }
 
-// persist calls attempt with one node's URL after another, until it succeeds or fails for good.
-// One failure may be one node's, so the next is tried at once. After more it pauses, for longer each time.
-func (c *Client) persist(ctx context.Context, attempt func(node string) error) error {
-	nodes := int64(len(c.config.URLs))
-	for pause := time.Duration(0); ; pause = min(max(2*pause, firstPause), longestPause) {
-		index, start := c.current.Load(), time.Now()
-		node := strings.TrimSuffix(c.config.URLs[index%nodes], "/")
-		next := index + c.step
-		err := attempt(node)
-		if err == nil || lasting(err) {
-			return err
-		}
-		if err = fmt.Errorf("%s: %w", node, err); ctx.Err() != nil {
-			if errors.Is(ctx.Err(), context.DeadlineExceeded) { // or callers with short deadlines would never leave a dead node
-				c.current.CompareAndSwap(index, next)
-			}
-			return errors.Join(ctx.Err(), err)
-		}
-		if c.config.OnFailure != nil {
-			c.config.OnFailure(err)
-		}
-		c.current.CompareAndSwap(index, next) // requests that fail together move on by one node, not by one each
-		if time.Since(start) > longestPause {
-			pause = 0 // a long attempt, such as a stream that ran, was pause enough
-		}
-		select {
-		case <-time.After(pause/2 + rand.N(pause/2+1)):
-		case <-ctx.Done():
-			return errors.Join(ctx.Err(), err)
-		}
-	}
-}
-
 // expect sets the wait for the next answers from how long the last took, or went unanswered.
 func (c *Client) expect(took time.Duration) {
 	c.wait.Store(int64(min(max(2*took, c.config.Patience), 8*c.config.Patience)))
@@ -199,11 +154,13 @@ type request struct {
 func (c *Client) send(ctx context.Context, r request, read func(io.Reader) error) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
+	p := &pulse{client: c, node: r.node, ctx: ctx, giveUp: cancel}
+	defer p.checkLine(r)
 	method := http.MethodGet
 	if r.body != nil {
 		method = http.MethodPost
 	}
-	out, err := http.NewRequestWithContext(ctx, method, r.node+r.path, bytes.NewReader(r.body))
+	out, err := http.NewRequestWithContext(traceLine(ctx, &p.line), method, r.node+r.path, bytes.NewReader(r.body))
 	if err != nil {
 		return err
 	}
@@ -211,7 +168,6 @@ func (c *Client) send(ctx context.Context, r request, read func(io.Reader) error
 	start := time.Now()
 	alarm := time.AfterFunc(cmp.Or(r.patience, time.Duration(c.wait.Load())), func() { cancel(errSilent) })
 	defer alarm.Stop()
-	p := &pulse{client: c, node: r.node, ctx: ctx, giveUp: cancel}
 	answer, err := c.begin(out, r, p)
 	if err != nil && errors.Is(context.Cause(ctx), errSilent) {
 		err = errSilent // HTTP/2 says only that the request was cancelled

@@ -88,9 +88,34 @@ func TestASlowClusterIsWaitedFor(t *testing.T) {
 }
 
 func TestARefusalIsNotTriedAgain(t *testing.T) {
-	_, err := connect(t, false, status(http.StatusForbidden), accepting).Post(t.Context(), scan)
-	if refusal, ok := errors.AsType[*client.StatusError](err); !ok || refusal.Status != http.StatusForbidden {
+	_, err := connect(t, false, status(http.StatusBadRequest), accepting).Post(t.Context(), scan)
+	if refusal, ok := errors.AsType[*client.StatusError](err); !ok || refusal.Status != http.StatusBadRequest {
 		t.Errorf("got %v", err)
+	}
+}
+
+func TestOneNodesRefusalIsNotTheClusters(t *testing.T) {
+	for _, code := range []int{http.StatusUnauthorized, http.StatusForbidden, http.StatusNotFound, http.StatusOK} {
+		if _, err := connect(t, false, status(code), status(code), accepting).Post(t.Context(), scan); err != nil {
+			t.Errorf("after two nodes had answered %d with no verdicts: %v", code, err)
+		}
+	}
+}
+
+func TestATokenThatTheNodesDenyEndsInAnErrorEvenIfOneIsDown(t *testing.T) {
+	denying := status(http.StatusUnauthorized)
+	for _, third := range []http.HandlerFunc{denying, crashed} {
+		c := connect(t, false, denying, denying, third)
+		var posts sync.WaitGroup
+		for range 6 { // which move each other on
+			posts.Go(func() {
+				_, err := c.Post(t.Context(), scan)
+				if refusal, ok := errors.AsType[*client.StatusError](err); !ok || refusal.Status != http.StatusUnauthorized {
+					t.Errorf("got %v", err)
+				}
+			})
+		}
+		posts.Wait()
 	}
 }
 
@@ -215,10 +240,10 @@ func TestOnlyTheClustersAuthorityIsTrusted(t *testing.T) {
 func TestADeadNodeIsLeftBeforePatienceRunsOut(t *testing.T) {
 	t.Parallel()
 	const long = 9 * time.Second
-	dead, alive := httptest.NewServer(http.HandlerFunc(frozen)), httptest.NewServer(status(http.StatusOK))
+	dead, alive := httptest.NewServer(http.HandlerFunc(frozen)), httptest.NewServer(http.HandlerFunc(accepting))
 	defer dead.Close()
 	defer alive.Close()
-	c, err := client.New(client.Config{URLs: []string{dead.URL, alive.URL}, Patience: long})
+	c, err := client.New(client.Config{URLs: []string{dead.URL, alive.URL}, Token: "secret", Patience: long})
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -260,7 +285,7 @@ func TestRefusedScansAreSentAgainOneAtATime(t *testing.T) {
 	var asked, repeating atomic.Int64
 	var first sync.WaitGroup
 	first.Add(scans)
-	node := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+	node := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if asked.Add(1) <= scans {
 			first.Done()
 			first.Wait()
@@ -272,9 +297,10 @@ func TestRefusedScansAreSentAgainOneAtATime(t *testing.T) {
 			t.Error("two scans were sent again at once")
 		}
 		time.Sleep(20 * time.Millisecond)
+		accepting(w, r)
 	}))
 	defer node.Close()
-	c, err := client.New(client.Config{URLs: []string{node.URL}, Patience: time.Minute})
+	c, err := client.New(client.Config{URLs: []string{node.URL}, Token: "secret", Patience: time.Minute})
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -343,13 +369,16 @@ func TestAReaderOfRevisionsLeavesADeadNodeBeforeAPictureIsOverdue(t *testing.T) 
 func TestAFailedNodesClientsGoToBothOthers(t *testing.T) {
 	var taken [2]atomic.Int64
 	var urls []string
-	for _, node := range []http.HandlerFunc{crashed, func(http.ResponseWriter, *http.Request) { taken[0].Add(1) }, func(http.ResponseWriter, *http.Request) { taken[1].Add(1) }} {
+	counting := func(i int) http.HandlerFunc {
+		return func(w http.ResponseWriter, r *http.Request) { taken[i].Add(1); accepting(w, r) }
+	}
+	for _, node := range []http.HandlerFunc{crashed, counting(0), counting(1)} {
 		server := httptest.NewServer(node)
 		defer server.Close()
 		urls = append(urls, server.URL)
 	}
 	for _, first := range []int{0, 3} {
-		c, _ := client.New(client.Config{URLs: urls, First: first})
+		c, _ := client.New(client.Config{URLs: urls, Token: "secret", First: first})
 		_, _ = c.Post(t.Context(), scan)
 	}
 	if taken[0].Load() != 1 || taken[1].Load() != 1 {

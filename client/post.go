@@ -6,7 +6,9 @@ import (
 	"encoding"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"io"
+	"net/http"
 	"sync"
 
 	"github.com/klauspost/compress/zstd"
@@ -33,13 +35,16 @@ func (c *Client) Post(ctx context.Context, scan *api.Scan) (*api.Acknowledgement
 	defer func() { leaveTurn() }()
 	err := c.persist(ctx, func(node string) error {
 		r.node = node
-		err := c.send(ctx, r, func(body io.Reader) error { return decode(body, r.form, ack) })
+		err := c.send(ctx, r, func(body io.Reader) error { return readVerdicts(body, r.form, scan, ack) })
 		leaveTurn()
 		refusal, refused := errors.AsType[*StatusError](err)
+		if refused && (refusal.Status == http.StatusNotFound || refusal.Status == http.StatusMethodNotAllowed) {
+			err = fmt.Errorf("%w: %w", errNoNode, err)
+		}
 		if err != nil {
 			c.tellFailure(scan, refusal)
 		}
-		if refused && !lasting(err) {
+		if refused && !lasting(err) && !refuses(err) {
 			leaveTurn = c.awaitTurn(ctx)
 		}
 		return err
@@ -48,6 +53,18 @@ func (c *Client) Post(ctx context.Context, scan *api.Scan) (*api.Acknowledgement
 		return nil, err
 	}
 	return ack, nil
+}
+
+// readVerdicts fails unless every report has one. In the binary form even an empty body, such as a proxy may give, is an acknowledgement.
+func readVerdicts(body io.Reader, form string, scan *api.Scan, ack *api.Acknowledgement) error {
+	*ack = api.Acknowledgement{}
+	if err := decode(body, form, ack); err != nil {
+		return err
+	}
+	if verdicts := ack.Counts.Total() - ack.Counts.Retry; verdicts < len(scan.Tracks) {
+		return fmt.Errorf("the answer has verdicts on %d of %d reports, so it is probably not a node's", verdicts, len(scan.Tracks))
+	}
+	return nil
 }
 
 // tellFailure tells the hooks of a failed attempt. Its refusal is nil if no answer came.

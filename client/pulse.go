@@ -23,6 +23,7 @@ type pulse struct {
 
 	signs  atomic.Int64 // of life: parts of the answer. It is odd while the caller is busy with one.
 	taking atomic.Bool
+	line   atomic.Pointer[line] // once the request has one that it shares with others
 }
 
 func (p *pulse) take() {
@@ -30,10 +31,25 @@ func (p *pulse) take() {
 		return
 	}
 	defer p.taking.Store(false)
-	signs, alive := p.signs.Load(), request{node: p.node, path: "/healthz", patience: time.Duration(p.client.wait.Load()) / 3}
-	err := p.client.send(p.ctx, alive, func(io.Reader) error { return nil })
-	if errors.Is(err, errSilent) && p.signs.Load() == signs && signs%2 == 0 {
+	signs, line := p.signs.Load(), p.line.Load()
+	heard := line.heardSoFar() // on a thin link the question waits behind a scan, whose parts the node acknowledges meanwhile
+	err := p.client.askAlive(p.ctx, p.node, time.Duration(p.client.wait.Load())/3)
+	if errors.Is(err, errSilent) && p.signs.Load() == signs && signs%2 == 0 && line.heardSoFar() == heard {
 		p.giveUp(errSilent)
+	}
+}
+
+const alivePath = "/healthz"
+
+func (c *Client) askAlive(ctx context.Context, node string, patience time.Duration) error {
+	return c.send(ctx, request{node: node, path: alivePath, patience: patience}, func(io.Reader) error { return nil })
+}
+
+// checkLine is for when a request has ended. If it went unanswered, its connection may have died in silence.
+func (p *pulse) checkLine(r request) {
+	cause, line := context.Cause(p.ctx), p.line.Load()
+	if line != nil && r.path != alivePath && (errors.Is(cause, errSilent) || errors.Is(cause, context.DeadlineExceeded)) {
+		go line.closeIfSilent(func() error { return p.client.askAlive(context.Background(), p.node, p.client.config.Patience) })
 	}
 }
 

@@ -32,6 +32,7 @@ func runAgent(t *testing.T, config Config, status func(*api.Scan) int) <-chan *a
 		}
 		code := status(scan)
 		if w.WriteHeader(code); code == http.StatusOK {
+			_ = (&api.Acknowledgement{Counts: api.Counts{Accepted: len(scan.Tracks)}}).WriteBinary(w)
 			answered <- scan
 		}
 	}))

@@ -11,33 +11,41 @@ import (
 )
 
 const (
-	// With several under way, a link whose round trip is over a second still keeps up.
-	liveAtOnce = 4
 	// A scan that is refused, or cannot be read, is not followed by the next at once.
 	failurePause = time.Second
 	// The spool is looked at this often even if nothing happens, as scans grow old or are due again.
 	lookAgain = 250 * time.Millisecond
 )
 
-type outcome struct{ live, answered bool }
+type outcome struct {
+	live, answered bool
+	took           time.Duration
+}
 
 // send posts what the spool holds, until the context ends, or until finished is closed and the spool
 // is empty. Scans that can still count go first, the newest foremost. The backlog goes one scan at
 // a time, and only while the link has shown that it works and no live scan waits.
 func (a *agent) send(ctx context.Context, finished <-chan struct{}) {
-	outcomes := make(chan outcome, liveAtOnce+1)
+	outcomes := make(chan outcome, mostAtOnce+1)
+	window := newWindow(a.Cluster.Patience)
 	live, backlog, flowing, last := 0, 0, false, false
-	start := func(entry *spool.Entry, isLive bool) { go func() { outcomes <- outcome{isLive, a.post(ctx, entry)} }() }
+	start := func(entry *spool.Entry, isLive bool) {
+		go func() {
+			began := time.Now()
+			answered := a.post(ctx, entry)
+			outcomes <- outcome{isLive, answered, time.Since(began)}
+		}()
+	}
 	for live+backlog > 0 || ctx.Err() == nil && (!last || a.spool.Status().Scans > 0) {
 		lateMs := time.Now().UnixMilli() - sector.LateAfterMs
-		for ; ctx.Err() == nil && live < liveAtOnce; live++ {
+		for ; ctx.Err() == nil && live < window.scans; live++ {
 			entry := a.spool.TakeLive(lateMs)
 			if entry == nil {
 				break
 			}
 			start(entry, true)
 		}
-		if ctx.Err() == nil && backlog == 0 && (live == 0 || flowing && live < liveAtOnce) {
+		if ctx.Err() == nil && backlog == 0 && (live == 0 || flowing && live < window.scans) {
 			if entry := a.spool.TakeBacklog(lateMs); entry != nil {
 				start(entry, false)
 				backlog++
@@ -47,6 +55,7 @@ func (a *agent) send(ctx context.Context, finished <-chan struct{}) {
 		case o := <-outcomes:
 			if flowing = o.answered; o.live {
 				live--
+				window.learn(o)
 			} else {
 				backlog--
 			}

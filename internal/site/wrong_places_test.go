@@ -203,7 +203,6 @@ func reportsIn(scans []api.Scan) (reports int) {
 // A proxy in front of the nodes is being set up, and answers everything with an empty 200.
 func TestAScanIsKeptUntilEachOfItsReportsHasAVerdict(t *testing.T) {
 	t.Parallel()
-	known.Bug(t, "E-14")
 	dir := t.TempDir()
 	stored := func(put int64) int64 {
 		store, err := spool.Open(dir, 1<<20)

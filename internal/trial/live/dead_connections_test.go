@@ -12,7 +12,6 @@ import (
 
 	"coastpic/api"
 	"coastpic/client"
-	"coastpic/internal/known"
 	"coastpic/internal/trial/rig"
 )
 
@@ -21,7 +20,6 @@ import (
 func TestAnAgentIsLiveAgainSoonAfterItsConnectionsHaveDiedInSilence(t *testing.T) {
 	takesLong(t)
 	t.Parallel()
-	known.Bug(t, "E-4")
 	for name, c := range map[string]struct{ nodes, restarts int }{"one address": {1, 1}, "three nodes and a link that flaps": {3, 3}} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

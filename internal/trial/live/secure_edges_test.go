@@ -11,7 +11,6 @@ import (
 	"coastpic/internal/cluster/pki"
 	"coastpic/internal/cluster/ports"
 	"coastpic/internal/cluster/setup"
-	"coastpic/internal/known"
 	"coastpic/internal/trial/rig"
 )
 
@@ -19,7 +18,6 @@ import (
 func TestOneNodesBadCertificateStopsNoAgentAndNoFeed(t *testing.T) {
 	takesLong(t)
 	t.Parallel()
-	known.Bug(t, "E-3")
 	s := prepareSecured(t, 3, 0, "")
 	issue := func(host string) {
 		key, err := pki.IssueNode(pki.Pair{Certificate: readFile(t, s.dir, "authority", "ca.pem"), Key: readFile(t, s.dir, "authority", "ca.key")}, "n1", host)

@@ -16,7 +16,6 @@ import (
 	"coastpic/api"
 	"coastpic/client"
 	"coastpic/internal/formats/nmea"
-	"coastpic/internal/known"
 	"coastpic/internal/trial/rig"
 )
 
@@ -48,7 +47,6 @@ func (l *thinLink) occupy(bytes int, pause time.Duration) {
 func TestAnAgentOnAThinLinkIsLiveAgainAfterAStall(t *testing.T) {
 	takesLong(t)
 	t.Parallel()
-	known.Bug(t, "E-5")
 	s := startSecured(t, 1, 0, "")
 	link := &thinLink{}
 	node := serve(t, func(near net.Conn) {

@@ -1,0 +1,108 @@
+package client
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"net/http"
+	"slices"
+	"strings"
+	"time"
+)
+
+const (
+	firstPause   = 50 * time.Millisecond
+	longestPause = time.Second
+)
+
+// errNoNode marks a status that no node gives to that request, and so came from something in front of it.
+var errNoNode = errors.New("what answers at this URL is not a node")
+
+// lasting reports whether every node would give the same answer, however often asked.
+func lasting(err error) bool {
+	e, ok := errors.AsType[*StatusError](err)
+	return ok && e.Status < 500 && e.Status != http.StatusTooManyRequests && e.Status != http.StatusRequestTimeout && !refuses(err)
+}
+
+// refuses reports whether a node will fail so until a person mends something. That may be the one node, or this client.
+func refuses(err error) bool {
+	_, untrusted := errors.AsType[*tls.CertificateVerificationError](err)
+	return untrusted || deniesToken(err) || errors.Is(err, errNoNode)
+}
+
+func deniesToken(err error) bool {
+	e, ok := errors.AsType[*StatusError](err)
+	return ok && (e.Status == http.StatusUnauthorized || e.Status == http.StatusForbidden)
+}
+
+// round is how each node has failed one request, since all had last been tried.
+type round []error
+
+// refusal returns some node's refusal, or nil.
+func (r round) refusal() error {
+	if i := slices.IndexFunc(r, refuses); i >= 0 {
+		return r[i]
+	}
+	return nil
+}
+
+// hopeless reports whether every node has refused. That most deny the token is enough, or one dead node would hide that it is revoked.
+func (r round) hopeless() bool {
+	refused, denied := 0, 0
+	for _, err := range r {
+		if refuses(err) {
+			refused++
+		}
+		if deniesToken(err) {
+			denied++
+		}
+	}
+	return refused == len(r) || denied > len(r)/2
+}
+
+// persist calls attempt with one node's URL after another, until it succeeds or fails for good.
+// One failure may be one node's, so the next is tried at once. After more it pauses, for longer each time.
+func (c *Client) persist(ctx context.Context, attempt func(node string) error) error {
+	nodes := int64(len(c.config.URLs))
+	failures := make(round, nodes)
+	for pause := time.Duration(0); ; pause = min(max(2*pause, firstPause), longestPause) {
+		index, start := c.current.Load(), time.Now()
+		for refuses(failures[index%nodes]) { // other requests have come round to it again
+			index += c.step
+		}
+		node := strings.TrimSuffix(c.config.URLs[index%nodes], "/")
+		err := attempt(node)
+		if err == nil || lasting(err) {
+			return err
+		}
+		// Also at a deadline, or callers with short ones would never leave a dead node.
+		if !errors.Is(ctx.Err(), context.Canceled) {
+			c.current.CompareAndSwap(index, index+c.step) // requests that fail together move on by one node, not by one each
+		}
+		if err = fmt.Errorf("%s: %w", node, err); ctx.Err() != nil {
+			return errors.Join(ctx.Err(), err, failures.refusal())
+		}
+		if time.Since(start) > historyPatience { // a stream has run, and what went before is out of date
+			clear(failures)
+		}
+		if failures[index%nodes] = err; !slices.Contains(failures, nil) {
+			if failures.hopeless() {
+				return failures.refusal()
+			}
+			clear(failures)
+		}
+		if c.config.OnFailure != nil {
+			c.config.OnFailure(err)
+		}
+		if time.Since(start) > longestPause {
+			pause = 0 // a long attempt was pause enough
+		}
+		select {
+		case <-time.After(pause/2 + rand.N(pause/2+1)):
+		case <-ctx.Done():
+			return errors.Join(ctx.Err(), err, failures.refusal())
+		}
+	}
+}
