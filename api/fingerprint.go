@@ -5,9 +5,8 @@ import (
 	"math/bits"
 )
 
-// Fingerprint tells a repeat from a conflict. One conflict in four thousand million would be called a
-// duplicate; the first report stands either way.
-func (r *Report) Fingerprint() uint32 {
+// Fingerprint tells a repeat from a conflict.
+func (r *Report) Fingerprint() uint64 {
 	c := &r.Cov
 	sum := fold(uint64(r.MMSI), r.Existence, 0) + fold(bitsOf(r.Lat), r.Lon, 1) + fold(bitsOf(r.Ve), r.Vn, 2) +
 		fold(bitsOf(c[0]), c[1], 3) + fold(bitsOf(c[2]), c[3], 4) + fold(bitsOf(c[4]), c[5], 5) + fold(bitsOf(c[6]), c[7], 6) + fold(bitsOf(c[8]), c[9], 7)
@@ -23,7 +22,7 @@ func (r *Report) Fingerprint() uint32 {
 	if p := r.Particulars; p != nil && *p != (Particulars{}) {
 		sum = p.foldInto(sum)
 	}
-	return uint32(fold(sum, 0, 12))
+	return fold(sum, 0, 12)
 }
 
 func (p *Particulars) foldInto(sum uint64) uint64 {

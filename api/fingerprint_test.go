@@ -10,7 +10,7 @@ import (
 // By reflection, so that a field that is added later cannot be forgotten.
 func TestEveryValueOfAReportChangesItsFingerprint(t *testing.T) {
 	report := api.Report{HeadingDeg: api.Some(0.0), Status: api.Some[uint8](0), Particulars: &api.Particulars{}}
-	changed := map[uint32]string{report.Fingerprint(): "nothing"}
+	changed := map[uint64]string{report.Fingerprint(): "nothing"}
 	forEachValue(reflect.ValueOf(&report), "", func(name string, value reflect.Value) {
 		if name == ".Label" || name == ".Malformed" {
 			return

@@ -36,7 +36,7 @@ func (s *Sector) admit(scan *api.Scan) []Judgement {
 		quota, room = s.quotaOf(siteID, scan.TimeMs), len(judgements)
 		quota.expect(room)
 	}
-	news, values := make([]keyed, 0, room), make([]uint32, 0, room)
+	news, values := make([]keyed, 0, room), make([]uint64, 0, room)
 	for k := range inOrderOfKey(scan) {
 		report, judgement := &scan.Tracks[k.place], &judgements[k.place]
 		value := report.Fingerprint()

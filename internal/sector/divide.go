@@ -179,7 +179,7 @@ func (s *Sector) Heir() *Sector {
 }
 
 func (l *ledger) clone() *ledger {
-	c := &ledger{seconds: maps.Clone(l.seconds), open: maps.Clone(l.open), oldestSecond: l.oldestSecond}
+	c := &ledger{seconds: maps.Clone(l.seconds), oldestSecond: l.oldestSecond}
 	for second, scans := range c.seconds {
 		c.seconds[second] = maps.Clone(scans)
 	}

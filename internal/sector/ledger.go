@@ -4,26 +4,19 @@ import (
 	"encoding/binary"
 	"maps"
 	"slices"
+	"sort"
 	"sync"
 
 	"coastpic/internal/tracking"
 )
 
-// ledger remembers which reports have been accepted in the last two minutes, in about 6 bytes each.
-// It can be read from any goroutine.
+// ledger remembers which reports have been accepted in the last two minutes, in about 10 bytes each. What
+// a record costs here goes by its own size, whatever its site has sent before. It can be read from any goroutine.
 type ledger struct {
 	mutex   sync.Mutex
-	seconds map[int64]map[scanID]packed
-	// open is the scan that each site added to last, with all that has been accepted of it. It stays
-	// unpacked, since a scan can come in dozens of parts and each is held against those before.
-	open map[string]openScan
+	seconds map[int64]map[scanID]runs
 	// oldestSecond is the first that has not been forgotten.
 	oldestSecond int64
-}
-
-type openScan struct {
-	timeMs int64
-	accepted
 }
 
 type scanID struct {
@@ -31,107 +24,132 @@ type scanID struct {
 	timeMs int64
 }
 
-// accepted is the accepted reports of one scan: their keys in order, and their fingerprints.
+// runs is the accepted reports of one scan, which can come in any number of parts. Each run is over
+// twice as long as the next, so there are few, and a small part is not merged into a long run. It is never changed.
+type runs []packed
+
+// accepted is some accepted reports of one scan: their keys in order, and their fingerprints.
 type accepted struct {
 	keys   []tracking.Key
-	values []uint32
+	values []uint64
 }
 
-// packed is accepted, with each key as a varint of its step from the one before. Few scans come twice,
-// so few are ever unpacked.
+// packed is accepted, with each key as a varint of its step from the one before.
 type packed struct {
 	steps  []byte
-	values []uint32
+	values []uint64
+	marks  []mark // after each markEvery keys, so that one is found without unpacking the rest
 }
 
-func (a accepted) pack() packed {
-	steps, last := make([]byte, 0, 3*len(a.keys)/2+2*binary.MaxVarintLen64), tracking.Key(0)
-	for _, key := range a.keys {
+// mark is a key, and where the step from it begins.
+type mark struct {
+	key  tracking.Key
+	next int
+}
+
+const markEvery = 32
+
+func stepsBetween(keys []tracking.Key) []byte {
+	steps, last := make([]byte, 0, 3*len(keys)/2+2*binary.MaxVarintLen64), tracking.Key(0)
+	for _, key := range keys {
 		steps, last = binary.AppendUvarint(steps, uint64(key-last)), key
 	}
-	return packed{steps, a.values}
+	return steps
 }
 
-func (p packed) unpack() accepted {
-	keys, last, steps := make([]tracking.Key, len(p.values)), tracking.Key(0), p.steps
+func newPacked(steps []byte, values []uint64) packed {
+	p, at := packed{steps, values, make([]mark, len(values)/markEvery)}, mark{}
+	for m := range p.marks {
+		for range markEvery {
+			at = p.after(at)
+		}
+		p.marks[m] = at
+	}
+	return p
+}
+
+func (p *packed) after(m mark) mark {
+	step, size := binary.Uvarint(p.steps[m.next:])
+	return mark{m.key + tracking.Key(step), m.next + size}
+}
+
+func (p *packed) find(key tracking.Key) (value uint64, found bool) {
+	at, passed := mark{}, sort.Search(len(p.marks), func(m int) bool { return p.marks[m].key >= key })
+	if passed > 0 {
+		at = p.marks[passed-1]
+	}
+	for k := passed * markEvery; k < len(p.values); k++ {
+		if at = p.after(at); at.key >= key {
+			return p.values[k], at.key == key
+		}
+	}
+	return 0, false
+}
+
+func (p *packed) unpack() accepted {
+	keys, at := make([]tracking.Key, len(p.values)), mark{}
 	for k := range keys {
-		step, size := binary.Uvarint(steps)
-		last, steps = last+tracking.Key(step), steps[size:]
-		keys[k] = last
+		at = p.after(at)
+		keys[k] = at.key
 	}
 	return accepted{keys, p.values}
 }
 
-func (l *ledger) accepted(site string, timeMs int64) accepted {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	return l.find(scanID{site, timeMs})
+func (a accepted) pack() packed { return newPacked(stepsBetween(a.keys), a.values) }
+
+func (r runs) find(key tracking.Key) (value uint64, found bool) {
+	for i := range r {
+		if value, found := r[i].find(key); found {
+			return value, true
+		}
+	}
+	return 0, false
 }
 
-func (l *ledger) find(id scanID) accepted {
-	if open, found := l.open[id.site]; found && open.timeMs == id.timeMs {
-		return open.accepted
+func (r runs) has(key tracking.Key) bool {
+	_, found := r.find(key)
+	return found
+}
+
+func (r runs) with(run packed) runs {
+	for len(r) > 0 && len(r[len(r)-1].values) <= 2*len(run.values) {
+		r, run = r[:len(r)-1], r[len(r)-1].unpack().with(run.unpack()).pack()
 	}
-	return l.seconds[id.timeMs/1000][id].unpack()
+	return append(slices.Clip(r), run)
+}
+
+func (l *ledger) accepted(site string, timeMs int64) runs {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.seconds[timeMs/1000][scanID{site, timeMs}]
 }
 
 // add takes reports that the ledger does not hold yet, and which must not be changed afterwards.
-func (l *ledger) add(id scanID, reports accepted) {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	if before := l.find(id); len(before.keys) > 0 {
-		reports = before.with(reports)
-	}
-	if last, found := l.open[id.site]; found && last.timeMs != id.timeMs {
-		l.scansAt(last.timeMs)[scanID{id.site, last.timeMs}] = last.pack()
-	} else if l.open == nil {
-		l.open = map[string]openScan{}
-	}
-	l.open[id.site] = openScan{id.timeMs, reports}
-}
+func (l *ledger) add(id scanID, reports accepted) { l.file(id, reports.pack()) }
 
-// file is add for packed reports, while no scan is open.
+// file is add for packed reports.
 func (l *ledger) file(id scanID, reports packed) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	scans := l.scansAt(id.timeMs)
-	if before, again := scans[id]; again {
-		reports = before.unpack().with(reports.unpack()).pack()
-	}
-	scans[id] = reports
-}
-
-func (l *ledger) scansAt(timeMs int64) map[scanID]packed {
 	if l.seconds == nil {
-		l.seconds = map[int64]map[scanID]packed{}
+		l.seconds = map[int64]map[scanID]runs{}
 	}
-	if l.seconds[timeMs/1000] == nil {
-		l.seconds[timeMs/1000] = map[scanID]packed{}
+	scans := l.seconds[id.timeMs/1000]
+	if scans == nil {
+		scans = map[scanID]runs{}
+		l.seconds[id.timeMs/1000] = scans
 	}
-	return l.seconds[timeMs/1000]
+	scans[id] = scans[id].with(reports)
 }
 
 func (l *ledger) forgetBefore(timeMs int64) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.oldestSecond = timeMs / 1000
-	maps.DeleteFunc(l.seconds, func(second int64, _ map[scanID]packed) bool { return second < l.oldestSecond })
-	maps.DeleteFunc(l.open, func(_ string, scan openScan) bool { return scan.timeMs/1000 < l.oldestSecond })
+	maps.DeleteFunc(l.seconds, func(second int64, _ map[scanID]runs) bool { return second < l.oldestSecond })
 }
 
-func (a accepted) find(key tracking.Key) (value uint32, found bool) {
-	if at, found := slices.BinarySearch(a.keys, key); found {
-		return a.values[at], true
-	}
-	return 0, false
-}
-
-func (a accepted) has(key tracking.Key) bool {
-	_, found := a.find(key)
-	return found
-}
-
-func acceptedOf(reports []keyed, values []uint32) accepted {
+func acceptedOf(reports []keyed, values []uint64) accepted {
 	keys := make([]tracking.Key, len(reports))
 	for i, k := range reports {
 		keys[i] = k.key
@@ -142,7 +160,7 @@ func acceptedOf(reports []keyed, values []uint32) accepted {
 // with returns the union of two sets that have no key in common, and changes neither.
 func (a accepted) with(b accepted) accepted {
 	size := len(a.keys) + len(b.keys)
-	union := accepted{make([]tracking.Key, 0, size), make([]uint32, 0, size)}
+	union := accepted{make([]tracking.Key, 0, size), make([]uint64, 0, size)}
 	for k, key := range b.keys {
 		at, _ := slices.BinarySearch(a.keys, key)
 		union.keys = append(append(union.keys, a.keys[:at]...), key)

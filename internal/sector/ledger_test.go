@@ -2,6 +2,7 @@ package sector
 
 import (
 	"maps"
+	"math/rand/v2"
 	"slices"
 	"testing"
 
@@ -10,7 +11,7 @@ import (
 	"coastpic/internal/tracking"
 )
 
-// Parts of different scans come in any order, so a scan is opened, packed and opened again.
+// Parts of different scans come in any order, so a scan is added to again and again.
 func TestTheLedgerHoldsWhatAMapWould(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		var l ledger
@@ -20,7 +21,7 @@ func TestTheLedgerHoldsWhatAMapWould(t *testing.T) {
 		t.Repeat(map[string]func(*rapid.T){
 			"add": func(t *rapid.T) {
 				if id, key := drawID(), tracking.Key(rapid.Uint64().Draw(t, "key")); !slices.Contains(twin[id], key) {
-					l.add(id, accepted{[]tracking.Key{key}, []uint32{uint32(key)}})
+					l.add(id, accepted{[]tracking.Key{key}, []uint64{uint64(key)}})
 					twin[id] = append(twin[id], key)
 				}
 			},
@@ -32,13 +33,49 @@ func TestTheLedgerHoldsWhatAMapWould(t *testing.T) {
 			"": func(t *rapid.T) {
 				id := drawID()
 				held := l.accepted(id.site, id.timeMs)
-				if !slices.EqualFunc(held.values, slices.Sorted(slices.Values(twin[id])), func(value uint32, key tracking.Key) bool {
-					found, _ := held.find(key)
-					return value == uint32(key) && found == value
-				}) {
-					t.Fatalf("%v holds %v, not %v", id, held.keys, twin[id])
+				count := 0
+				for _, run := range held {
+					count += len(run.values)
+				}
+				for _, key := range twin[id] {
+					if value, found := held.find(key); !found || value != uint64(key) {
+						t.Fatalf("%v gives %d, %v for %d", id, value, found, key)
+					}
+				}
+				if count != len(twin[id]) {
+					t.Fatalf("%v holds %d keys, not %v", id, count, twin[id])
 				}
 			},
 		})
 	})
+}
+
+func TestTheLedgerFindsWhatAMapWouldHoweverAScanIsParted(t *testing.T) {
+	random, id := rand.New(rand.NewPCG(1, 2)), scanID{"a", 1000}
+	var l ledger
+	twin := map[tracking.Key]uint64{}
+	for range 300 {
+		var part accepted
+		for range 1 << random.IntN(8) {
+			if key := tracking.Key(random.Uint64() >> random.IntN(64)); twin[key] == 0 {
+				twin[key], part.keys = 1+random.Uint64N(1<<60), append(part.keys, key)
+			}
+		}
+		slices.Sort(part.keys)
+		for _, key := range part.keys {
+			part.values = append(part.values, twin[key])
+		}
+		l.add(id, part)
+	}
+	held := l.accepted(id.site, id.timeMs)
+	if len(held) > 15 {
+		t.Errorf("%d reports lie in %d runs", len(twin), len(held))
+	}
+	for key := range twin {
+		for _, near := range []tracking.Key{key - 1, key, key + 1} {
+			if value, found := held.find(near); value != twin[near] || found != (twin[near] != 0) {
+				t.Fatalf("key %d gives %d, %v, want %d", near, value, found, twin[near])
+			}
+		}
+	}
 }

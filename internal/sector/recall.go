@@ -12,7 +12,7 @@ import (
 )
 
 // To rebuild the ledger from two minutes of whole records is most of a restart. So what each record added
-// to it can be written down, in a seventh of the bytes, and recalled without decoding or judging anything.
+// to it can be written down, in a quarter of the bytes, and recalled without decoding or judging anything.
 //
 // A line is a site, a time, the steps between the keys, and the fingerprints. All but the time follow their length.
 
@@ -24,14 +24,14 @@ func AppendLedgerLine(b []byte, record Record, verdicts []api.Verdict) []byte {
 		return b
 	}
 	scan := record.Scan
-	keys, values := make([]tracking.Key, 0, len(verdicts)), make([]byte, 0, 4*len(verdicts))
+	keys, values := make([]tracking.Key, 0, len(verdicts)), make([]byte, 0, 8*len(verdicts))
 	for k := range inOrderOfKey(scan) {
 		if verdicts[k.place] == api.Accepted {
-			keys, values = append(keys, k.key), binary.LittleEndian.AppendUint32(values, scan.Tracks[k.place].Fingerprint())
+			keys, values = append(keys, k.key), binary.LittleEndian.AppendUint64(values, scan.Tracks[k.place].Fingerprint())
 		}
 	}
 	b = binary.LittleEndian.AppendUint64(b, uint64(scan.TimeMs))
-	for _, field := range [][]byte{[]byte(scan.Site), accepted{keys: keys}.pack().steps, values} {
+	for _, field := range [][]byte{[]byte(scan.Site), stepsBetween(keys), values} {
 		b = append(binary.AppendUvarint(b, uint64(len(field))), field...)
 	}
 	return b
@@ -56,7 +56,7 @@ func LedgerForm() string {
 // Recall replaces the ledger with the lines of every record from LedgerFromMs to the last that was applied.
 // A resumed sector that was fed only enough of its log for pictures is then fit to give verdicts.
 func (s *Sector) Recall(lines [][]byte) error {
-	s.ledger.seconds, s.ledger.open = nil, nil
+	s.ledger.seconds = nil
 	for _, b := range lines {
 		for len(b) > 0 {
 			id, reports, rest, err := cutLedgerLine(b)
@@ -84,11 +84,12 @@ func cutLedgerLine(b []byte) (id scanID, reports packed, rest []byte, err error)
 			return id, reports, nil, errBadLines
 		}
 	}
-	id.site, reports = string(fields[0]), packed{slices.Clone(fields[1]), make([]uint32, len(fields[2])/4)}
-	for k := range reports.values {
-		reports.values[k] = binary.LittleEndian.Uint32(fields[2][4*k:])
+	values := make([]uint64, len(fields[2])/8)
+	for k := range values {
+		values[k] = binary.LittleEndian.Uint64(fields[2][8*k:])
 	}
-	return id, reports, rest, nil
+	id.site = string(fields[0])
+	return id, newPacked(slices.Clone(fields[1]), values), rest, nil
 }
 
 // cutField reads bytes that follow their length.
