@@ -17,7 +17,15 @@ var powersOfTen = [...]uint64{
 
 // number reads a number if one is next, correctly rounded. NaN and Infinity are not JSON, but
 // Python writes them, so they are read as numbers that are not finite and spoil only their report.
-func (j *jsonReader) number() (value float64, ok bool) {
+func (j *jsonReader) number() (value float64, ok bool) { return j.readNumber(true) }
+
+// skipNumber is number for a value that is not wanted, and checks only its form.
+func (j *jsonReader) skipNumber() (ok bool) {
+	_, ok = j.readNumber(false)
+	return ok
+}
+
+func (j *jsonReader) readNumber(wanted bool) (value float64, ok bool) {
 	sign := 0
 	if j.peek() == '-' {
 		sign = 1
@@ -35,14 +43,21 @@ func (j *jsonReader) number() (value float64, ok bool) {
 	if end == point+1 || data[first] == '0' && point > first+1 {
 		return 0, false
 	}
-	if end < len(data) && data[end]|0x20 == 'e' {
-		return j.slowNumber(endOfExponent(data, end+1))
+	if hasExponent := end < len(data) && data[end]|0x20 == 'e'; hasExponent || point-first+decimals >= len(powersOfTen) {
+		exponent := 0
+		if j.at = end; hasExponent {
+			if exponent, ok = j.exponent(); !ok {
+				j.at = first - sign
+				return 0, false
+			}
+		}
+		if wanted {
+			value = longNumber(data[first:j.at], data[first:end], exponent-decimals)
+		}
+	} else {
+		j.at, value = end, divide(mantissa, powersOfTen[decimals])
 	}
-	if point-first+decimals >= len(powersOfTen) {
-		return j.slowNumber(end)
-	}
-	j.at = end
-	return math.Float64frombits(math.Float64bits(divide(mantissa, powersOfTen[decimals])) | uint64(sign)<<63), true
+	return math.Float64frombits(math.Float64bits(value) | uint64(sign)<<63), true
 }
 
 // divide returns the float64 nearest to n over a power of ten.
@@ -68,21 +83,19 @@ func readDigits(data []byte, at int, value uint64) (_ uint64, end int) {
 	return value, at
 }
 
-func endOfExponent(data []byte, at int) int {
-	if at < len(data) && (data[at] == '+' || data[at] == '-') {
-		at++
+// exponent reads one, from its letter on. It is held to a size at which any body's number is zero or infinite.
+func (j *jsonReader) exponent() (exponent int, ok bool) {
+	sign := 1
+	if j.at++; j.at < len(j.data) && (j.data[j.at] == '+' || j.data[j.at] == '-') {
+		if j.data[j.at] == '-' {
+			sign = -1
+		}
+		j.at++
 	}
-	_, end := readDigits(data, at, 0)
-	return end
-}
-
-func (j *jsonReader) slowNumber(end int) (float64, bool) {
-	value, err := strconv.ParseFloat(string(j.data[j.at:end]), 64)
-	if err != nil && !math.IsInf(value, 0) {
-		return 0, false
+	for ; j.at < len(j.data) && j.data[j.at]-'0' <= 9; j.at++ {
+		exponent, ok = min(10*exponent+int(j.data[j.at]-'0'), 1<<40), true
 	}
-	j.at = end
-	return value, true
+	return sign * exponent, ok
 }
 
 func (j *jsonReader) double(name string) float64 {
@@ -98,8 +111,10 @@ func (j *jsonReader) double(name string) float64 {
 func (j *jsonReader) doubles(name string, into []float64) {
 	count := 0
 	for ok := j.open('[', ']', name, "a list"); ok; ok = j.take(',') || j.more(']') {
-		if value := j.double(name); count < len(into) {
-			into[count] = value
+		if count < len(into) {
+			into[count] = j.double(name)
+		} else {
+			j.skip()
 		}
 		count++
 	}

@@ -166,7 +166,7 @@ func (j *jsonReader) skip() {
 	case '"':
 		j.quoted()
 	default:
-		if _, ok := j.number(); !ok && !j.null() && !j.takeWord("true") && !j.takeWord("false") {
+		if !j.skipNumber() && !j.null() && !j.takeWord("true") && !j.takeWord("false") {
 			j.broken("a value")
 		}
 	}

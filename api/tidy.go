@@ -87,3 +87,19 @@ func (p *Particulars) tidy() error {
 var errLongText = fmt.Errorf("a text has over %d bytes", MaxTextBytes)
 
 func errNotFinite(name string) error { return fmt.Errorf("%q is not finite", name) }
+
+// TextBytes is the length of a report's label and of the texts of its particulars.
+func (r *Report) TextBytes() int {
+	if p := r.Particulars; p != nil {
+		return len(r.Label) + len(p.Name) + len(p.CallSign) + len(p.Destination)
+	}
+	return len(r.Label)
+}
+
+// TextBytes is that of all the scan's reports.
+func (s *Scan) TextBytes() (bytes int) {
+	for i := range s.Tracks {
+		bytes += s.Tracks[i].TextBytes()
+	}
+	return bytes
+}

@@ -98,7 +98,7 @@ func (q quota) isFull(place cell) bool {
 
 // take counts a report, unless it is over a limit.
 func (q quota) take(report *api.Report) Judgement {
-	place, textBytes := cellOf(report), textBytesOf(report)
+	place, textBytes := cellOf(report), report.TextBytes()
 	switch {
 	case q.reports >= q.limits.Reports:
 		return overReports
@@ -116,13 +116,6 @@ func (q quota) take(report *api.Report) Judgement {
 		q.rough[place>>26]++
 	}
 	return inTime
-}
-
-func textBytesOf(report *api.Report) int {
-	if p := report.Particulars; p != nil {
-		return len(report.Label) + len(p.Name) + len(p.CallSign) + len(p.Destination)
-	}
-	return len(report.Label)
 }
 
 // cell is a hash of a square of latitude and longitude. A vague report could be of any vessel within its ellipse, so

@@ -19,6 +19,8 @@ import (
 const (
 	maxQueuedEntries = 1 << 15 // of one sector
 	maxQueuedReports = 1 << 19 // of all a node's sectors
+	// So much text counts as one more report, since it takes as much memory.
+	textBytesPerReport = 128
 )
 
 // queued is an entry that waits for the writer.
@@ -29,7 +31,7 @@ type queued struct {
 	verdicts verdictRuns
 	proofs   []*proof
 	record   *sector.Record // nil if it must be read from the log
-	reports  int64          // in record
+	reports  int64          // in record, by weightOf
 }
 
 type queue struct {
@@ -63,11 +65,19 @@ func (a *Archive) Add(sequence uint64, stampMs int64, record sector.Record, outc
 			item.proofs = append(item.proofs, a.owe(cut, item))
 		}
 	}
-	if reports := int64(len(outcome.Verdicts)); a.queue.reports.Load()+reports <= maxQueuedReports {
+	if reports := weightOf(record); a.queue.reports.Load()+reports <= maxQueuedReports {
 		item.record, item.reports = &record, reports
 		a.queue.reports.Add(reports)
 	}
 	a.queue.items <- item
+}
+
+// weightOf is about how much memory a record holds, in reports.
+func weightOf(record sector.Record) int64 {
+	if record.Scan == nil {
+		return 0
+	}
+	return int64(len(record.Scan.Tracks) + record.Scan.TextBytes()/textBytesPerReport)
 }
 
 func (q queue) take(ctx context.Context) (*queued, error) {

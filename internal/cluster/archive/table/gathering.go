@@ -16,6 +16,7 @@ type gathering struct {
 	Group
 	firstStampMs int64
 	rows         int
+	textBytes    int // that it holds
 
 	scans         []gatheredScan
 	sites         []*gatheredSite
@@ -85,7 +86,11 @@ func (g *gathering) addScan(entry *Entry) {
 		scan.remainders = kept.round(report, scan.remainders)
 		kept.remaindersEnd, kept.mmsi = int32(len(scan.remainders)), report.MMSI
 		kept.hasHeading, kept.status, kept.seenMs = report.HeadingDeg.Given, report.Status, report.SeenMs
+		labels := len(scan.site.labels)
 		kept.verdict, kept.label = g.verdict(entry.Verdicts[i]), scan.site.count(report.Label, previous)
+		if len(scan.site.labels) > labels {
+			g.textBytes += len(report.Label)
+		}
 		previous = kept.label
 		if report.Particulars != nil {
 			kept.particulars = g.share(report.Particulars, &scan.site.labels[kept.label])
@@ -124,10 +129,10 @@ func (g *gathering) next() gathering {
 			site.labels[i].rows = 0
 		}
 	}
-	if max(labels, len(g.particulars)) > g.rows/2 {
+	if max(labels, len(g.particulars)) > g.rows/2 || g.textBytes > maxGroupTextBytes/2 {
 		return gathering{bySite: map[string]*gatheredSite{}, spare: g.blocks}
 	}
-	return gathering{sites: g.sites, bySite: g.bySite, particulars: g.particulars, spare: g.blocks}
+	return gathering{sites: g.sites, bySite: g.bySite, particulars: g.particulars, textBytes: g.textBytes, spare: g.blocks}
 }
 
 // Strings are cloned here and below, since each is a slice of all the text of its scan.
@@ -176,6 +181,7 @@ func (g *gathering) share(p *api.Particulars, label *gatheredLabel) int32 {
 		own := *p
 		own.Name, own.CallSign, own.Destination = strings.Clone(p.Name), strings.Clone(p.CallSign), strings.Clone(p.Destination)
 		g.particulars = append(g.particulars, &own)
+		g.textBytes += len(p.Name) + len(p.CallSign) + len(p.Destination)
 		label.particulars = int32(len(g.particulars))
 	}
 	return label.particulars

@@ -47,10 +47,11 @@ const (
 	groupsKey = "coastpic.groups.v1"
 
 	// A group lasts groupMs, but a quiet sector's waits for minGroupRows, to share the cost of the
-	// columns' headers, and a flood's is cut at maxGroupRows, to bound memory.
-	groupMs      = 10_000
-	minGroupRows = 20_000
-	maxGroupRows = 500_000
+	// columns' headers, and a flood's is cut at maxGroupRows or maxGroupTextBytes, to bound memory.
+	groupMs           = 10_000
+	minGroupRows      = 20_000
+	maxGroupRows      = 500_000
+	maxGroupTextBytes = 16 << 20
 )
 
 // Writer writes one file. Its bytes are a function of the entries alone.
@@ -67,7 +68,8 @@ func NewWriter(to io.Writer, beforeStep func()) *Writer {
 
 // Add takes the next entry of the log.
 func (w *Writer) Add(entry Entry) error {
-	if w.open.rows >= maxGroupRows || w.open.rows >= minGroupRows && entry.StampMs/groupMs > w.open.firstStampMs/groupMs {
+	full := w.open.rows >= maxGroupRows || w.open.textBytes >= maxGroupTextBytes
+	if full || w.open.rows >= minGroupRows && entry.StampMs/groupMs > w.open.firstStampMs/groupMs {
 		if err := w.writeGroup(); err != nil {
 			return err
 		}
