@@ -38,6 +38,7 @@ func (f *loadFlags) addTo(cmd *cobra.Command) {
 	flags.IntVar(&f.options.Consoles.Revisions, "revision-consoles", 0, "how many more consoles read every revision of the strait, as whole pictures")
 	flags.BoolVar(&f.options.JSONSites, "json-sites", false, "sites send JSON in place of Protocol Buffers")
 	flags.DurationVar(&f.options.PlainTimeout, "plain-sites", 0, "sites are plain JSON clients with this `timeout`, such as 2s, that resend every failed scan at once")
+	flags.BoolVar(&f.options.OwnAddresses, "own-addresses", false, "each plain site sends from a loopback address of its own, to nodes on this machine")
 	flags.BoolVar(&f.options.JSONViews, "json-consoles", false, "consoles watch whole pictures in JSON in place of the compact stream")
 	flags.BoolVar(&f.hard, "hard", false, "the hard load: a tenth more vessels, plain sites of which a tenth are far, and six more consoles that read JSON")
 	flags.BoolVar(&f.options.Score, "score", false, "score the pictures received against the truth, with one more console that reads them whole")

@@ -17,14 +17,15 @@ import (
 
 // How soon each kind of work is due.
 const (
-	Picture   = 250 * time.Millisecond  // a region's revision 0, once a reader wants it
-	LiveStep  = 300 * time.Millisecond  // after its cut
-	FinalStep = 500 * time.Millisecond  // after its cut, as the next live step needs it
-	Alerts    = 600 * time.Millisecond  // after the cut of their live step
-	LateScan  = 700 * time.Millisecond  // after its cut: the revision that is the first to show it
-	Revision  = 1000 * time.Millisecond // after its cut, for which a report may have waited a second
-	Digest    = 1200 * time.Millisecond // after its cut, and whatever else history keeps of that
-	Past      = 3 * time.Second         // each part of an old picture or an export
+	Picture    = 250 * time.Millisecond  // a region's revision 0, once a reader wants it
+	LiveStep   = 300 * time.Millisecond  // after its cut
+	FinalStep  = 500 * time.Millisecond  // after its cut, as the next live step needs it
+	Alerts     = 600 * time.Millisecond  // after the cut of their live step
+	LateScan   = 700 * time.Millisecond  // after its cut: the revision that is the first to show it
+	Revision   = 1000 * time.Millisecond // after its cut, for which a report may have waited a second
+	Digest     = 1200 * time.Millisecond // after its cut, and whatever else history keeps of that
+	LateRecord = 500 * time.Millisecond  // a scan that is too late to count, once it has its place in the gateway's queue
+	Past       = 3 * time.Second         // each part of an old picture or an export
 )
 
 // longestTurn is how long work may keep its cores from other work. After that it goes on, and the kernel shares

@@ -14,7 +14,9 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"coastpic/api"
+	"coastpic/internal/cluster/deadline"
 	"coastpic/internal/cluster/process"
+	"coastpic/internal/cluster/throttle"
 	"coastpic/internal/coast"
 	"coastpic/internal/sector"
 )
@@ -25,8 +27,10 @@ const (
 	waitWithin   = time.Second
 	answerWithin = 1500 * time.Millisecond
 	// A late scan may wait only while the node holds less than this, and so the longest backlog leaves
-	// room for scans that can still count. It is about a second's work.
-	mostWaitingBytes = mostHeldBytes / 8
+	// room for scans that can still count. It is about one of each site.
+	mostWaitingBytes = mostHeldBytes / 4
+	// A scan that is only just late is no sign of a backlog, and should not wait behind one.
+	backlogAfterMs = 2 * sector.LateAfterMs
 )
 
 // Logs is the sectors' logs, as a gateway sees them.
@@ -43,6 +47,11 @@ type Logs interface {
 
 // Gateway answers POST /v1/scans.
 type Gateway struct {
+	// Cores, if set, is the node's queue of work. A late scan changes no picture, and gives way to what does.
+	Cores *deadline.Queue
+	// LimitsOf, if set, gives what administrators have allowed a site.
+	LimitsOf func(site string) api.Limits
+
 	logs    Logs
 	limits  Limits
 	bounds  coast.Bounds
@@ -58,13 +67,15 @@ type Gateway struct {
 // New returns a gateway.
 func New(logs Logs, bounds coast.Bounds, limits Limits, registry prometheus.Registerer) *Gateway {
 	g := &Gateway{logs: logs, bounds: bounds, limits: limits.orDefaults(), storm: newStorm()}
-	g.queue.perSite, g.queue.nowMs = g.limits.ScansAtOnce, logs.NowMs
+	g.queue.perSite, g.queue.nowMs, g.queue.storm = g.limits.ScansAtOnce, logs.NowMs, g.storm
 	g.metrics = newMetrics(g, registry)
 	return g
 }
 
 type site struct {
 	id string
+	// A backlog has a door of its own, so that it holds up no scan that can still count.
+	timely, late door
 	*lane
 	share
 	tally
@@ -73,7 +84,8 @@ type site struct {
 func (g *Gateway) site(id string) *site {
 	s, known := g.sites.Load(id)
 	if !known {
-		s, _ = g.sites.LoadOrStore(id, &site{id: id, lane: newLane(g.limits)})
+		timelyAtOnce := func() int { return g.limits.ScansAtOnce }
+		s, _ = g.sites.LoadOrStore(id, &site{id: id, lane: newLane(g.limits), timely: door{width: timelyAtOnce}, late: door{width: g.lateAtOnce}})
 	}
 	return s.(*site)
 }
@@ -103,44 +115,70 @@ func (g *Gateway) Post(w http.ResponseWriter, r *http.Request, siteID string) {
 }
 
 func (g *Gateway) take(w http.ResponseWriter, r *http.Request, siteID string, memory *charge, ack *api.Acknowledgement) *unusable {
-	home, known := g.logs.Home(siteID)
-	if !known {
-		// Its token was issued for a known site, so this node has probably yet to hear of it.
-		return &unusable{http.StatusServiceUnavailable, fmt.Errorf("this node knows no site %q: send the scan again, and if this lasts, ask the administrator", siteID)}
-	}
 	s, arrived := g.site(siteID), time.Now()
 	defer s.leave()
-	var endTurn func()
-	if s.enter() {
-		endTurn = s.awaitTurn(r)
+	late, endTurn, refusal := g.awaitTurn(r, s)
+	defer endTurn() // after any refusal has been held back, or the next scan would be read only to be refused too
+	if refusal == nil {
+		refusal = g.takeBody(w, r, s, memory, ack)
 	}
-	if endTurn == nil {
-		return &unusable{http.StatusServiceUnavailable, errLaneFull}
-	}
-	memory.site = s.memory
-	body := &buffer{charge: memory, node: &g.heldBytes}
-	defer body.release()
-	skim, reports, refusal := g.receive(w, r, body)
-	if endTurn(); refusal == nil {
-		refusal = g.takeInTurn(r.Context(), s, home, body, skim, reports, ack)
-	}
-	body.release()
-	memory.reduceTo(answerBytes(ack))
 	mustRetry := ack.Counts.Retry > 0
 	if refusal != nil {
 		s.countUnusable(refusal.Error())
 		mustRetry = refusal.status == http.StatusServiceUnavailable
 	}
 	if mustRetry {
-		if g.storm.countRefusal(); g.InStorm() && s.underWay.Load() > connectionsKept && r.ProtoMajor == 1 {
-			w.Header().Set("Connection", "close")
-		}
-		hold := waitWithin
-		if g.logs.Reach().Err() == nil {
-			hold = g.patience()
-		}
-		s.pace(r.Context(), hold-time.Since(arrived))
+		g.brake(w, r, s, late, arrived)
 	}
+	return refusal
+}
+
+// awaitTurn waits until a scan may be received, and says whether its head shows it to be late. Whatever it returns, the caller must end the turn.
+func (g *Gateway) awaitTurn(r *http.Request, s *site) (late bool, endTurn func(), _ *unusable) {
+	endTurn = func() {}
+	if !s.enter() {
+		return false, endTurn, &unusable{http.StatusServiceUnavailable, errLaneFull}
+	}
+	g.cutIfSpare(r, s)
+	timeMs, err := peekTimeMs(r)
+	if err != nil {
+		return false, endTurn, &unusable{http.StatusServiceUnavailable, err}
+	}
+	door := &s.timely
+	if late = timeMs != 0 && timeMs < g.logs.NowMs()-backlogAfterMs; late {
+		door = &s.late
+	}
+	if door.isFull() {
+		throttle.Narrow(r)
+	}
+	if !door.enter(r.Context(), throttle.CanWait(r)) {
+		return late, endTurn, &unusable{http.StatusServiceUnavailable, errLaneFull}
+	}
+	return late, door.leave, nil
+}
+
+// lateAtOnce is how many of one site's late scans may be read and unanswered.
+func (g *Gateway) lateAtOnce() int {
+	if g.InStorm() || g.heldBytes.Load() > mostWaitingBytes {
+		return 1
+	}
+	return g.limits.ScansAtOnce
+}
+
+func (g *Gateway) takeBody(w http.ResponseWriter, r *http.Request, s *site, memory *charge, ack *api.Acknowledgement) *unusable {
+	home, known := g.logs.Home(s.id)
+	if !known {
+		// Its token was issued for a known site, so this node has probably yet to hear of it.
+		return &unusable{http.StatusServiceUnavailable, fmt.Errorf("this node knows no site %q: send the scan again, and if this lasts, ask the administrator", s.id)}
+	}
+	memory.site = s.memory
+	body := &buffer{charge: memory, node: &g.heldBytes}
+	defer body.release()
+	skim, reports, refusal := g.receive(w, r, body)
+	if refusal == nil {
+		refusal = g.takeInTurn(r.Context(), s, home, body, skim, reports, ack)
+	}
+	memory.reduceTo(answerBytes(ack))
 	return refusal
 }
 
@@ -161,9 +199,14 @@ func (g *Gateway) takeInTurn(ctx context.Context, s *site, home int, body *buffe
 	defer func() { g.queue.leave(c, ack.Counts.Retry > 0) }()
 	room := rooms.Get().(*room)
 	defer room.giveBack()
-	sound, refusal := g.read(&room.scan, skim, reports, s.id, ack)
+	var sound *api.Scan
+	var refusal *unusable
+	s.decode(func() { sound, refusal = g.read(&room.scan, skim, reports, s.id, ack) })
 	if body.release(); refusal != nil {
 		return refusal
+	}
+	if sound != nil { // the log and history hold the text of reports that the sector refuses, too
+		s.text.add(time.Duration(sound.TextBytes()) * time.Second / time.Duration(g.textBytesPerSecond(s.id)))
 	}
 	limit := answerWithin
 	if c.waited {
@@ -173,6 +216,14 @@ func (g *Gateway) takeInTurn(ctx context.Context, s *site, home int, body *buffe
 	s.hear(g.deliver(home, sound, limit, ack), g.logs.NowMs())
 	s.count(delayMs, ack)
 	return nil
+}
+
+func (g *Gateway) textBytesPerSecond(site string) int {
+	if g.LimitsOf == nil {
+		return sector.DefaultLimits.TextBytes
+	}
+	// A lower limit is the sector's to enforce: it says `invalid`, which ends the matter, where this could only say `retry`.
+	return max(g.LimitsOf(site).TextBytes, sector.DefaultLimits.TextBytes)
 }
 
 // read decodes a scan, and returns the part of it that is worth logging, or nil. It adds the verdicts on the rest to ack.
@@ -202,8 +253,13 @@ func (g *Gateway) admit(request context.Context, s *site, c *claim) error {
 	if err := g.queue.enter(waiting, c); err != nil {
 		return cmp.Or(context.Cause(reach), err)
 	}
-	// Only now, or a site's budget would go on scans that it had to send again.
-	err := s.pay(c.reports)
+	var err error
+	if c.counted.late > 0 && g.Cores != nil && !g.InStorm() {
+		err = g.Cores.GiveWay(request, deadline.In(deadline.LateRecord))
+	}
+	if err == nil { // only now, or a site's budget would go on scans that it had to send again
+		err = s.pay(c.reports)
+	}
 	if err != nil {
 		g.queue.leave(c, true)
 	}

@@ -2,22 +2,19 @@ package gateway
 
 import (
 	"cmp"
-	"context"
 	"errors"
-	"net/http"
+	"sync"
 	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
-
-	"coastpic/internal/sleep"
 )
 
 // Limits bound what one site may ask of one node. A zero stands for the default.
 type Limits struct {
 	ScanBytes        int64 `json:"scan_bytes,omitempty"`         // of one body, unpacked
 	ReportsPerSecond int   `json:"reports_per_second,omitempty"` // sustained; a site may save up burstSeconds of it
-	ScansAtOnce      int   `json:"scans_at_once,omitempty"`      // being received, and as many being logged
+	ScansAtOnce      int   `json:"scans_at_once,omitempty"`      // being received or logged, and as many late ones
 	ScansWaiting     int   `json:"scans_waiting,omitempty"`      // for their turn
 }
 
@@ -37,14 +34,18 @@ const (
 	// and padding costs as much as the reports that would fill it.
 	leastReportsPerScan = 50
 	bytesPerReport      = 512
-	// longestTurn is how long a scan waits to be received. By then its site has given up on it.
-	longestTurn = 4 * time.Second
+	// To decode a site's scans may take a quarter of a core. It may save up some seconds of that, and of its limit on text.
+	decodingShare, credit = 4, 10 * time.Second
+	// So many seconds of its part in a storm may a site save up.
+	stormPartSeconds = 4
 	// So many of a site's refusals a second are answered at once, so that it can try another node.
 	promptRefusals = 2
 )
 
 var (
 	errLaneFull = errors.New("this site has too many scans under way at this node: wait for their answers, then send this one again")
+	errTooDear  = errors.New("this site's scans take too long to read: write its numbers plainly, or send them in binary")
+	errTooWordy = errors.New("this site is sending more text a second than its limit")
 	errTooFast  = errors.New("this site is sending more reports a second than its limit")
 )
 
@@ -53,16 +54,19 @@ type lane struct {
 	limits    Limits
 	underWay  atomic.Int64
 	memory    *allowance
-	receiving chan struct{}
 	budget    *rate.Limiter
-	refusals  *rate.Limiter
+	refusals  *rate.Limiter // that are answered at once
+	stormPart *rate.Limiter // of its refusals, those that count towards a storm
+
+	decoding   sync.Mutex // one scan at a time, so that a site never has more than a core
+	work, text debt
 }
 
 func newLane(limits Limits) *lane {
 	return &lane{
 		limits:    limits,
 		memory:    newAllowance(limits.ScanBytes),
-		receiving: make(chan struct{}, limits.ScansAtOnce),
+		stormPart: rate.NewLimiter(rate.Limit(limits.ScansAtOnce), limits.ScansAtOnce*stormPartSeconds),
 		budget:    rate.NewLimiter(rate.Limit(limits.ReportsPerSecond), limits.ReportsPerSecond*burstSeconds),
 		refusals:  rate.NewLimiter(promptRefusals, 2*promptRefusals),
 	}
@@ -75,35 +79,24 @@ func (l *lane) enter() bool {
 
 func (l *lane) leave() { l.underWay.Add(-1) }
 
-// awaitTurn waits until a scan may be received, and returns nil if it may not.
-//
-// Over HTTP/2 it may at once. A connection's streams share one window, so the bodies that waited would
-// fill it, and those whose turn it was would never arrive. The site's allowance still bounds them.
-func (l *lane) awaitTurn(r *http.Request) (endTurn func()) {
-	if r.ProtoMajor > 1 {
-		return func() {}
-	}
-	select {
-	case l.receiving <- struct{}{}:
-		return func() { <-l.receiving }
-	case <-time.After(longestTurn):
-	case <-r.Context().Done():
-	}
-	return nil
-}
-
 // pay takes a scan's cost from the site's budget, or says why the scan must be sent again.
 func (l *lane) pay(cost int) error {
-	if !l.budget.AllowN(time.Now(), min(cost, l.budget.Burst())) {
+	switch {
+	case l.work.over(credit):
+		return errTooDear
+	case l.text.over(credit):
+		return errTooWordy
+	case !l.budget.AllowN(time.Now(), min(cost, l.budget.Burst())):
 		return errTooFast
 	}
 	return nil
 }
 
-// pace holds a refusal back. Many clients send again the moment that they are refused, whatever
-// Retry-After says, and to keep them waiting is the only way to slow them that costs nothing.
-func (l *lane) pace(ctx context.Context, left time.Duration) {
-	if left > 0 && !l.refusals.Allow() {
-		sleep.For(ctx, left)
-	}
+// decode runs work that reads one of the site's scans, and charges the site for the time.
+func (l *lane) decode(work func()) {
+	l.decoding.Lock()
+	defer l.decoding.Unlock()
+	began := time.Now()
+	work()
+	l.work.add(decodingShare * time.Since(began))
 }

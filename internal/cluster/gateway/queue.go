@@ -24,7 +24,8 @@ const (
 	// A site with a quarter gets no more, and one scan has at most half. So no site can fill the queue.
 	mostOfOneSite, mostPerScan = mostInside / 4, mostInside / 2
 	// Late scans change no picture. They get just enough to be worked off while answers are quick.
-	mostLate = mostInside / 16
+	// But in a storm each comes again and again, which soon costs more than to log it, and nothing else ends the storm.
+	mostLate, mostLateInStorm = mostInside / 16, mostInside * 3 / 8
 )
 
 var errOverloaded = errors.New("the node is overloaded")
@@ -35,6 +36,7 @@ type load struct{ all, troubled, late int }
 type queue struct {
 	perSite int // the most scans of one site inside
 	nowMs   func() int64
+	storm   *storm
 
 	mu      sync.Mutex
 	inside  load
@@ -108,7 +110,7 @@ func (q *queue) grant() {
 	for len(q.waiting) > 0 && q.inside.all < mostInside {
 		late := q.firstAfter(q.nowMs() - sector.LateAfterMs - 1)
 		next := q.choose(late, len(q.waiting), q.oldest)
-		if next < 0 && q.inside.late < mostLate {
+		if next < 0 && (q.inside.late < mostLate || q.inside.late < mostLateInStorm && q.storm.rages()) {
 			next = q.choose(0, late, false)
 		}
 		if next < 0 {

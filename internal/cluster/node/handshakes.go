@@ -16,7 +16,7 @@ import (
 // Until its handshake is answered it can send nothing, so that is the one place where it can be slowed for free.
 const (
 	handshakesPerSecond = 50
-	handshakesAtOnce    = 300 // a failed node's consoles
+	handshakesAtOnce    = 1000 // a whole coast's sites and consoles
 	turnAwayAfter       = time.Second
 	// Each address has one more this often, so that sites cannot shut out a monitor or an administrator.
 	newcomerAfter = 10 * time.Second
@@ -24,12 +24,21 @@ const (
 
 var errTurnedAway = errors.New("this node is too busy for more connections")
 
-// rationHandshakes returns a configuration that answers only so many handshakes a second while the node is busy.
-func rationHandshakes(config *tls.Config, busy func() bool) *tls.Config {
+// handshakeCost charges everybody while the node cannot check tokens, and so cannot tell whose the repeats are.
+func (n *node) handshakeCost(host string) int {
+	if n.ledger.Ready() != nil {
+		return 1
+	}
+	return n.gateway.HandshakeCost(host)
+}
+
+// rationHandshakes returns a configuration that answers only so many handshakes a second from the hosts that keep the node busy.
+func rationHandshakes(config *tls.Config, costOf func(host string) int) *tls.Config {
 	rationed, ration := config.Clone(), rate.NewLimiter(handshakesPerSecond, handshakesAtOnce)
 	var lately addresses
 	rationed.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
-		if !busy() || lately.add(hello.Conn.RemoteAddr()) || ration.Allow() {
+		host, _, _ := net.SplitHostPort(hello.Conn.RemoteAddr().String())
+		if cost := costOf(host); cost == 0 || lately.add(host) || ration.AllowN(time.Now(), cost) {
 			return nil, nil //nolint:nilnil // which means this configuration
 		}
 		sleep.For(hello.Context(), turnAwayAfter)
@@ -46,8 +55,7 @@ type addresses struct {
 }
 
 // add reports whether an address is new.
-func (a *addresses) add(address net.Addr) bool {
-	host, _, _ := net.SplitHostPort(address.String())
+func (a *addresses) add(host string) bool {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	if time.Since(a.since) > newcomerAfter {

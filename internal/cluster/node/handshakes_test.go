@@ -10,8 +10,8 @@ import (
 
 func TestHandshakesAreRationedOnlyWhileBusy(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		busy := false
-		config := rationHandshakes(&tls.Config{}, func() bool { return busy })
+		cost := 0
+		config := rationHandshakes(&tls.Config{}, func(string) int { return cost })
 		turnedAway := func() bool {
 			near, far := net.Pipe()
 			defer near.Close()
@@ -24,7 +24,7 @@ func TestHandshakesAreRationedOnlyWhileBusy(t *testing.T) {
 				t.Fatal("a node that is not busy turned a client away")
 			}
 		}
-		busy = true
+		cost = 1
 		answered := 0
 		for answered < 2*handshakesAtOnce && !turnedAway() {
 			answered++

@@ -15,7 +15,7 @@ import (
 func (n *node) routes() map[string]http.HandlerFunc {
 	g := n.guard()
 	routes := map[string]http.HandlerFunc{
-		"POST /v1/scans": g.site(n.gateway.Post),
+		"POST /v1/scans": n.gateway.OnceReady(n.ledger.Ready, g.site(n.gateway.Post)),
 
 		"GET /v1/regions": g.console(n.regions),
 		"GET /v1/sites":   g.console(n.sites),

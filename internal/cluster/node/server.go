@@ -7,6 +7,8 @@ import (
 	"net"
 	"net/http"
 	"time"
+
+	"coastpic/internal/cluster/throttle"
 )
 
 const (
@@ -21,7 +23,7 @@ const (
 func (n *node) serveHTTP(ctx context.Context, listener net.Listener) error {
 	server := &http.Server{
 		Handler:           chargeExchanges(n.guard().recognise(n.handler()), newMemory(strangersBytes), newMemory(holdersBytes)),
-		TLSConfig:         rationHandshakes(n.public.Serving(), func() bool { return n.gateway.InStorm() || n.ledger.Ready() != nil }),
+		TLSConfig:         rationHandshakes(n.public.Serving(), n.handshakeCost),
 		ReadHeaderTimeout: headersWithin,
 		IdleTimeout:       idleFor,
 		MaxHeaderBytes:    headerBytes,
@@ -34,6 +36,7 @@ func (n *node) serveHTTP(ctx context.Context, listener net.Listener) error {
 		n.logger.Warn("the limit on connections is lowered, since the process may open few files: raise `ulimit -n`", "connections", connections.limits.Connections)
 	}
 	connections.attach(server)
+	throttle.Install(server)
 	failed := make(chan error, 1)
 	go func() {
 		if n.config.secure() {

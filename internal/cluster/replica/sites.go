@@ -145,6 +145,16 @@ func (s *Set) Home(site string) (index int, known bool) {
 	return index, known
 }
 
+// LimitsOf returns a site's limits, or zeros if this node has not heard of any.
+func (s *Set) LimitsOf(site string) api.Limits {
+	index, _ := s.Home(site)
+	news := s.sites.of(index)
+	if place := slices.IndexFunc(news.Sites, func(listed coast.Site) bool { return listed.ID == site }); place >= 0 && place < len(news.Terms) {
+		return news.Terms[place].Limits
+	}
+	return api.Limits{}
+}
+
 // Terms returns each site's standing and limits, as far as this node has heard.
 func (s *Set) Terms() map[string]sector.Terms {
 	all := map[string]sector.Terms{}

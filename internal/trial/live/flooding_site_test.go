@@ -6,14 +6,11 @@ import (
 	"sync"
 	"testing"
 	"time"
-
-	"coastpic/internal/known"
 )
 
 // docs/promises.md: "A flooding site or a slow console delays only itself".
 func TestAFloodingSiteDoesNotStopConsolesConnecting(t *testing.T) {
 	floods(t)
-	known.Bug(t, "A-13")
 	s := startSecured(t, 1, 0, "limits: {site: {reports_per_second: 100}}") // lowered, so that a small flood is over it
 	const consoles = 20                                                     // of one operations centre, which has one address
 	connect := func() (connected int) {

@@ -19,7 +19,6 @@ import (
 
 	"coastpic/api"
 	"coastpic/client"
-	"coastpic/internal/known"
 	"coastpic/internal/trial/rig"
 )
 
@@ -110,7 +109,6 @@ func (f siteFlood) checkDelaysOnlyItself(t *testing.T, c *rig.Cluster) {
 // The two cases differ by one millisecond in the empty scans' time, so a busy machine would fail both.
 func TestAFloodOfEmptyScansStopsNoOtherSiteAndNoPicture(t *testing.T) {
 	floods(t)
-	known.Bug(t, "E-8")
 	for name, afterMs := range map[string]int64{"of another time": 1, "of the time of a full scan": 0} {
 		t.Run(name, func(t *testing.T) {
 			c := rig.Start(t, sound, 3)
@@ -132,7 +130,6 @@ func TestAFloodOfEmptyScansStopsNoOtherSiteAndNoPicture(t *testing.T) {
 // The same promise. Every body is refused with a 400 or a 503, and nothing is logged. The two cases differ by one digit.
 func TestAFloodOfTinyNumbersStopsNoOtherSiteAndNoPicture(t *testing.T) {
 	floodsFourCores(t)
-	known.Bug(t, "E-10")
 	for _, number := range []string{"5e-024", "5e-324"} {
 		t.Run(number, func(t *testing.T) {
 			var packed bytes.Buffer
@@ -151,7 +148,6 @@ func TestAFloodOfTinyNumbersStopsNoOtherSiteAndNoPicture(t *testing.T) {
 // quarantine, and none of its reports counts. To spare the machine there is one replica, and the test ends at 1.5 GiB.
 func TestRefusedReportsCannotTakeAReplicasMemory(t *testing.T) {
 	floods(t)
-	known.Bug(t, "E-9")
 	c := rig.Start(t, sound, 1, "--gateway-nodes", "2")
 	residentMiB := func() int {
 		status, err := os.ReadFile(fmt.Sprintf("/proc/%d/status", c.Nodes[0].PID))
@@ -188,7 +184,9 @@ func TestRefusedReportsCannotTakeAReplicasMemory(t *testing.T) {
 			return scan
 		}).send(flooding, t, c)
 	})
-	for most := before; flooding.Err() == nil; time.Sleep(100 * time.Millisecond) {
+	most := before
+	defer func() { t.Logf("the replica grew from %d to %d MiB", before, most) }()
+	for ; flooding.Err() == nil; time.Sleep(100 * time.Millisecond) {
 		if most = max(most, residentMiB()); most > 1536 {
 			t.Fatalf("in %.0f s a quarantined site has grown the replica from %d to %d MiB", time.Since(began).Seconds(), before, most)
 		}

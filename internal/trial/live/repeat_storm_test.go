@@ -18,7 +18,6 @@ import (
 	"coastpic/internal/cluster/launch"
 	"coastpic/internal/cluster/ports"
 	"coastpic/internal/coast"
-	"coastpic/internal/known"
 	"coastpic/internal/trial/rig"
 )
 
@@ -27,7 +26,6 @@ import (
 // is refusing scans bounds how many it is sent, whatever the backlog and the protocol.
 func TestAnOverloadedNodeBoundsTheRepeatsThatItIsSent(t *testing.T) {
 	floods(t)
-	known.Bug(t, "P-2")
 	const sites, backlog, mostPerSecond = 20, 150, 600
 	for _, protocol := range []string{"HTTP1", "HTTP2"} {
 		t.Run(protocol, func(t *testing.T) {

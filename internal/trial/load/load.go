@@ -41,6 +41,7 @@ type Options struct {
 	// PlainTimeout, if set, makes each site a plain client that waits this long for every answer.
 	PlainTimeout time.Duration
 	FarSites     bool // a tenth of the plain sites are behind satellite links
+	OwnAddresses bool // each plain site sends from a loopback address of its own
 	JSONFinals   bool // finals are fetched as JSON
 	JSONViews    bool // consoles read whole pictures in place of the compact stream
 	Score        bool

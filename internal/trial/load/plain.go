@@ -6,9 +6,9 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
+	"net"
 	"net/http"
 	"sync/atomic"
-	"time"
 
 	"coastpic/api"
 	"coastpic/client"
@@ -26,14 +26,17 @@ type plainSite struct {
 	current atomic.Int64 // the node that last gave verdicts
 }
 
-func newPlainSite(config client.Config, timeout time.Duration, far bool) (*plainSite, error) {
+func (r *run) newPlainSite(config client.Config, number int) (*plainSite, error) {
 	transport, err := config.Transport()
 	if err != nil {
 		return nil, err
 	}
-	s := &plainSite{config: config, http: &http.Client{Transport: transport, Timeout: timeout}}
-	if far {
-		s.http = &http.Client{Transport: newFarLink(transport), Timeout: timeout + farAllowance}
+	if r.OwnAddresses {
+		transport.DialContext = (&net.Dialer{LocalAddr: &net.TCPAddr{IP: net.IPv4(127, 1, byte(number/250), byte(1+number%250))}}).DialContext
+	}
+	s := &plainSite{config: config, http: &http.Client{Transport: transport, Timeout: r.PlainTimeout}}
+	if r.isFar(number) {
+		s.http = &http.Client{Transport: newFarLink(transport), Timeout: r.PlainTimeout + farAllowance}
 	}
 	s.current.Store(int64(config.First))
 	return s, nil

@@ -65,7 +65,7 @@ func (r *run) connectSite(token string, first int) (sender, error) {
 		r.Witness.Answered(scan, ack)
 	}
 	if r.PlainTimeout > 0 {
-		return newPlainSite(config, r.PlainTimeout, r.isFar(first))
+		return r.newPlainSite(config, first)
 	}
 	return client.New(config)
 }

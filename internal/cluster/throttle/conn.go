@@ -1,0 +1,198 @@
+package throttle
+
+import (
+	"crypto/tls"
+	"encoding/binary"
+	"io"
+	"net"
+	"net/http"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+// What is needed here of RFC 9113.
+const (
+	prefaceBytes, headerBytes = 24, 9
+
+	headersFrame, settingsFrame, windowFrame, continuationFrame = 1, 4, 8, 9
+	ackFlag, endHeadersFlag                                     = 1, 4
+	requestsSetting, windowSetting                              = 3, 4
+)
+
+type frameHeader [headerBytes]byte
+
+func (h *frameHeader) length() int    { return int(binary.BigEndian.Uint32(h[:]) >> 8) }
+func (h *frameHeader) kind() byte     { return h[3] }
+func (h *frameHeader) stream() uint32 { return binary.BigEndian.Uint32(h[5:]) }
+
+func (h *frameHeader) acknowledgesSettings() bool {
+	return h.kind() == settingsFrame && h[4]&ackFlag != 0 && h.length() == 0
+}
+
+// mustContinue reports whether no other frame may come next.
+func (h *frameHeader) mustContinue() bool {
+	return (h.kind() == headersFrame || h.kind() == continuationFrame) && h[4]&endHeadersFlag == 0
+}
+
+func appendFrame(to []byte, kind byte, stream uint32, payload []byte) []byte {
+	to = append(binary.BigEndian.AppendUint32(to, uint32(len(payload))<<8|uint32(kind)), 0)
+	return append(binary.BigEndian.AppendUint32(to, stream), payload...)
+}
+
+// Conn is a connection that adds settings and windows of its own to what the server writes. The server knows nothing of them.
+// It reads from one goroutine at a time, and writes so too.
+type Conn struct {
+	net.Conn
+	handler      http.Handler
+	wideRequests int
+	closed       chan struct{}
+	markClosed   func()
+
+	requests    atomic.Int64
+	narrowUntil atomic.Pointer[time.Time]
+	// The added settings narrow and widen by turns. These count those that were sent, and those that the client has acknowledged.
+	told, heeded atomic.Int64
+
+	in  incoming
+	out outgoing
+}
+
+type incoming struct {
+	header       frameHeader
+	unread       []byte // of the header
+	left         int    // of the payload
+	acknowledged bool   // the server's own settings, which come first
+}
+
+type outgoing struct {
+	header frameHeader
+	filled int // of the header
+	left   int // of the payload
+
+	opened []uint32 // the last streams whose windows were opened
+}
+
+// newConn begins narrow, since a site that connects after an outage sends its whole backlog at once.
+func newConn(secure *tls.Conn, handler http.Handler, wideRequests int) *Conn {
+	c := &Conn{Conn: secure, handler: handler, wideRequests: wideRequests, closed: make(chan struct{}), in: incoming{left: prefaceBytes}}
+	c.markClosed = sync.OnceFunc(func() { close(c.closed) })
+	c.narrowUntil.Store(new(time.Now().Add(narrowFor)))
+	return c
+}
+
+func (c *Conn) serve(w http.ResponseWriter, r *http.Request) {
+	c.requests.Add(1)
+	defer c.requests.Add(-1)
+	c.handler.ServeHTTP(w, r)
+}
+
+// isNarrow reports whether the client keeps to the narrow window. Until it has the first settings it may send very little.
+func (c *Conn) isNarrow() bool {
+	told := c.told.Load()
+	return told <= 1 || told%2 == 1 && c.heeded.Load() == told
+}
+
+// Requests is how many are being handled.
+func (c *Conn) Requests() int64 { return c.requests.Load() }
+
+// Cut ends the connection at once. A polite goodbye could wait for a peer that does not read.
+func (c *Conn) Cut() { _ = c.Conn.(*tls.Conn).NetConn().Close() }
+
+// Close is as in net.Conn.
+func (c *Conn) Close() error {
+	defer c.markClosed()
+	return c.Conn.Close()
+}
+
+// Read leaves out the acknowledgements of added settings, for which the server would end the connection.
+func (c *Conn) Read(p []byte) (n int, err error) {
+	in := &c.in
+	for len(in.unread) == 0 && in.left == 0 {
+		if _, err := io.ReadFull(c.Conn, in.header[:]); err != nil {
+			return 0, err
+		}
+		if in.header.acknowledgesSettings() && in.acknowledged && c.heeded.Load() < c.told.Load() {
+			c.heeded.Add(1)
+			continue
+		}
+		in.acknowledged = in.acknowledged || in.header.acknowledgesSettings()
+		in.unread, in.left = in.header[:], in.header.length()
+	}
+	if len(in.unread) > 0 {
+		n = copy(p, in.unread)
+		in.unread = in.unread[n:]
+		return n, nil
+	}
+	n, err = c.Conn.Read(p[:min(len(p), in.left)])
+	in.left -= n
+	return n, err
+}
+
+// Write adds frames between the server's.
+func (c *Conn) Write(p []byte) (int, error) {
+	var mixed []byte // p[:copied], with what was added to it
+	copied := 0
+	for at := 0; at < len(p); {
+		n, ended := c.out.pass(p[at:])
+		if at += n; !ended {
+			continue
+		}
+		if added := c.afterFrame(); added != nil {
+			mixed, copied = append(append(mixed, p[copied:at]...), added...), at
+		}
+	}
+	if mixed == nil {
+		return c.Conn.Write(p)
+	}
+	if _, err := c.Conn.Write(append(mixed, p[copied:]...)); err != nil {
+		return 0, err
+	}
+	return len(p), nil
+}
+
+// pass goes over p until a frame ends, and says how far it went.
+func (o *outgoing) pass(p []byte) (n int, ended bool) {
+	if o.filled < headerBytes {
+		n = copy(o.header[o.filled:], p)
+		if o.filled += n; o.filled < headerBytes {
+			return n, false
+		}
+		o.left = o.header.length()
+	}
+	payload := min(o.left, len(p)-n)
+	if o.left -= payload; o.left == 0 {
+		o.filled = 0
+	}
+	return n + payload, o.left == 0
+}
+
+// afterFrame returns the frames to add after the one that has just ended.
+func (c *Conn) afterFrame() (added []byte) {
+	o := &c.out
+	if o.header.mustContinue() {
+		return nil
+	}
+	narrow := time.Now().Before(*c.narrowUntil.Load())
+	if toldNarrow := c.told.Load()%2 == 1; narrow != toldNarrow {
+		c.told.Add(1)
+		added = c.settings(narrow)
+	}
+	// The server gives some of a stream's window back only once its handler has read well beyond the head.
+	if stream := o.header.stream(); narrow && o.header.kind() == windowFrame && stream != 0 && !slices.Contains(o.opened, stream) {
+		o.opened = append(o.opened[max(0, len(o.opened)-2*NarrowRequests):], stream)
+		added = appendFrame(added, windowFrame, stream, binary.BigEndian.AppendUint32(nil, openedBytes))
+	}
+	return added
+}
+
+func (c *Conn) settings(narrow bool) []byte {
+	requests, window := c.wideRequests, wideBytes
+	if narrow {
+		requests, window = min(requests, NarrowRequests), narrowBytes
+	}
+	payload := binary.BigEndian.AppendUint32([]byte{0, requestsSetting}, uint32(requests))
+	payload = binary.BigEndian.AppendUint32(append(payload, 0, windowSetting), uint32(window))
+	return appendFrame(nil, settingsFrame, 0, payload)
+}
