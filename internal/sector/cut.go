@@ -213,6 +213,9 @@ func (c *Cut) DueMs() int64 { return CutMs(c.TimeMs, c.Revision) }
 // Eager reports whether the cut is a final, or a revision 0 that no outage has passed over. Every replica prepares those, read or not.
 func (c *Cut) Eager() bool { return c.Revision == 0 && !c.missed || c.Final }
 
+// PassedOver reports whether the cut is a revision 0 that an outage has made useless. A cluster does not publish those.
+func (c *Cut) PassedOver() bool { return c.missed }
+
 // Prepare runs the cut's step now, and any before it that have not run. Later cuts rest on them.
 func (c *Cut) Prepare() {
 	switch {

@@ -14,7 +14,6 @@ import (
 // A hurry may leave out the revision 0 of its own seconds, and nothing else. At second 25 a craft runs through a zone,
 // and a ship says for three seconds that it is in distress.
 func TestAHurryCostsNoFinalAndNoAlert(t *testing.T) {
-	known.Bug(t, "S-7")
 	const fromS, untilS = 20, 35
 	west, east := parseReport("1,e=0,n=-500", 0), parseReport("1,e=60,n=500", 0)
 	c := smallCoast().Coast

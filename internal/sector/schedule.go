@@ -106,8 +106,12 @@ func (s *Sector) cutLive(cuts []*Cut, timeMs int64) []*Cut {
 			return cuts
 		}
 		newestDueMs, endOfRoundMs := (s.now.ClockMs-GraceMs)/1000*1000, timeMs/RoundMs*RoundMs+RoundMs-1000
+		shedMs := timeMs
+		if s.live.hurried {
+			shedMs = max(s.live.timeMs+1000, timeMs/RoundMs*RoundMs)
+		}
 		s.stepLive(timeMs, min(newestDueMs, endOfRoundMs))
-		s.stepWatch()
+		s.stepWatch(shedMs)
 	}
 	first := s.liveCut(timeMs, 0)
 	first.missed = timeMs < s.live.timeMs && s.now.ClockMs > timeMs+missedAfterMs

@@ -5,6 +5,7 @@ import (
 	"sync"
 
 	"coastpic/api"
+	"coastpic/internal/coast"
 	"coastpic/internal/sector/border"
 	"coastpic/internal/tracking"
 )
@@ -41,6 +42,15 @@ type liveStep struct {
 	memory  func() *tracking.Memory
 	tracks  func() []api.Track // the neighbours' too
 	border  func() reviewed    // that of the final which it read
+}
+
+// redrawn returns the tracks of a second before the step's own, the neighbours' too.
+func (l liveStep) redrawn(timeMs int64) (tracks []api.Track) {
+	for track := range l.step().Redraw(timeMs, coast.Bounds{West: -180, South: -90, East: 180, North: 90}) {
+		track.Sources = slices.Clone(track.Sources)
+		tracks = append(tracks, *track)
+	}
+	return tracks
 }
 
 // reviewed is what came of a final at the borders.

@@ -80,6 +80,7 @@ func (o *orders) takeDue(second *alerts.Second) {
 type watched struct {
 	memory  *alerts.Memory
 	changed []api.Alert
+	shed    bool // its second has no cut, so the next step tells of its changes
 	// If the step panicked, or the live step did, the memory is the one before, and what it was to read is owed to the next step.
 	failure error
 	owed    arrears
@@ -105,14 +106,22 @@ func (s *Sector) operate(act api.Act) (effectMs int64, err error) {
 	return act.EffectMs, nil
 }
 
-// stepWatch follows the newest live step.
-func (s *Sector) stepWatch() {
+// stepWatch follows the newest live step. It first reads the seconds from shedMs on, which a hurry has left without a step of their own.
+func (s *Sector) stepWatch(shedMs int64) {
+	live := s.live
+	for timeMs := shedMs; timeMs < live.firstMs; timeMs += 1000 {
+		s.watchSecond(timeMs, func() []api.Track { return live.redrawn(timeMs) })
+	}
+	s.watchSecond(live.timeMs, live.tracks)
+}
+
+func (s *Sector) watchSecond(timeMs int64, tracks func() []api.Track) {
 	w, live := &s.watch, s.live
-	second := alerts.Second{TimeMs: live.timeMs, Zones: w.Zones, Within: s.side.Holds}
+	second := alerts.Second{TimeMs: timeMs, Zones: w.Zones, Within: s.side.Holds}
 	for place := range s.sites.list.Histories {
-		site := s.sites.at(place, live.timeMs)
+		site := s.sites.at(place, timeMs)
 		w.hear(place, 0)
-		second.Sites = append(second.Sites, alerts.Site{Site: site, HeardMs: w.heardMs[place], Excluded: site.Ignored, Guest: s.sites.isGuest(site.ID, live.timeMs)})
+		second.Sites = append(second.Sites, alerts.Site{Site: site, HeardMs: w.heardMs[place], Excluded: site.Ignored, Guest: s.sites.isGuest(site.ID, timeMs)})
 	}
 	w.takeDue(&second)
 	before, side, skipped := w.step, s.side, w.Skipped
@@ -122,14 +131,18 @@ func (s *Sector) stepWatch() {
 		second.Acts, second.Calls = slices.Concat(owed.acts, second.Acts), alerts.NewestCalls(slices.Concat(owed.calls, second.Calls))
 		if err := try(func() {
 			register := live.border().Register
-			second.Tracks, second.Owns = live.tracks(), func(t *api.Track) bool { return register.Owns(side, live.timeMs, t) }
+			second.Tracks, second.Owns = tracks(), func(t *api.Track) bool { return register.Owns(side, timeMs, t) }
 			if skipped {
 				second.Acts = setAside(before().memory, second)
 			}
 			next.memory, next.changed = advanceWatch(before().memory, second)
 		}); err != nil {
-			return watched{memory: before().memory, failure: err, owed: arrears{second.Acts, second.Calls}}
+			next = watched{memory: before().memory, failure: err, owed: arrears{second.Acts, second.Calls}}
 		}
+		if before().shed {
+			next.changed = slices.Concat(before().changed, next.changed)
+		}
+		next.shed = timeMs < live.timeMs
 		return next
 	})
 }

@@ -4,10 +4,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/singleflight"
 
+	"coastpic/internal/cluster/archive/shelf"
 	"coastpic/internal/sector"
 )
 
@@ -31,11 +33,30 @@ func (a *Archive) Cut(ctx context.Context, timeMs int64, revision int) (*sector.
 	if timeMs <= 0 || timeMs%1000 != 0 || timeMs > a.clockMs.Load() || want.first < 0 || want.last > sector.FinalRevision {
 		return nil, ErrNotKept
 	}
+	if revision == 0 && a.sealedWithoutFirst(ctx, timeMs) {
+		return nil, ErrNeverPublished
+	}
 	cut, err := share(ctx, &a.recomputing, fmt.Sprint(want), func(ctx context.Context) (*sector.Cut, error) { return a.recompute(ctx, want) })
 	if errors.Is(err, errMissing) && timeMs < a.wantedFromMs()+expiryMarginMs {
 		return nil, ErrNotKept
 	}
 	return cut, err
+}
+
+// sealedWithoutFirst reports whether the stretch that cut a second lists no revision 0 of it. That spares a replay, which in a gap is a long one.
+func (a *Archive) sealedWithoutFirst(ctx context.Context, timeMs int64) bool {
+	dueMs := sector.CutMs(timeMs, 0)
+	seal, err := a.closingAt(ctx, dueMs)
+	if err != nil || seal == nil || seal.AfterLoss {
+		return false
+	}
+	if seal.BeginMs >= dueMs { // then the stretch before must be known to have ended sooner
+		if previous, err := a.seal(ctx, seal.PreviousMs); err != nil || previous == nil || previous.ClockMs >= dueMs {
+			return false
+		}
+	}
+	digests, err := readWhole(ctx, a, seal.StartMs, a.shelf.Digests)
+	return err == nil && !slices.ContainsFunc(digests, func(d shelf.Digest) bool { return d.TimeMs == timeMs && d.Revision == 0 })
 }
 
 // share does work once for all who want it at once, as a view does for each of its regions. It belongs to none of them, since the first may leave.
@@ -75,6 +96,9 @@ func (a *Archive) recompute(ctx context.Context, want wanted) (*sector.Cut, erro
 		return nil, err
 	}
 	defer a.leftovers.cursors.put(c)
+	if cut == nil && want.last == 0 && c.reachedMs >= sector.CutMs(want.timeMs, 0) {
+		return nil, ErrNeverPublished
+	}
 	if cut == nil || cut.Eager() && !cut.HasPictures() {
 		return nil, ErrNotKept
 	}
@@ -100,5 +124,5 @@ type wanted struct {
 func (w wanted) final() bool { return w.first == sector.FinalRevision }
 
 func (w wanted) matches(cut *sector.Cut) bool {
-	return cut.TimeMs == w.timeMs && w.first <= cut.Revision && cut.Revision <= w.last
+	return cut.TimeMs == w.timeMs && w.first <= cut.Revision && cut.Revision <= w.last && !cut.PassedOver()
 }

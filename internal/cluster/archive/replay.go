@@ -16,6 +16,9 @@ import (
 // ErrNotKept says that what was asked for is not in the history: too old, too new, or never made.
 var ErrNotKept = errors.New("it is not kept")
 
+// ErrNeverPublished is ErrNotKept for a revision 0 that an outage passed over, or a hurry left out.
+var ErrNeverPublished = fmt.Errorf("%w, and was never published", ErrNotKept)
+
 // errMissing says that records which should be kept cannot be had just now.
 var errMissing = errors.New("no node that answers has that part of the history: try again, and see coastpic status")
 

@@ -46,8 +46,11 @@ func (n *node) kept(w http.ResponseWriter, r *http.Request) {
 func (n *node) pastCut(ctx context.Context, region int, timeMs int64, revision int) (watch.Cut, error) {
 	cut, err := n.history.Sector(n.layout().Regions[region].Sector).Cut(ctx, timeMs, revision)
 	if errors.Is(err, archive.ErrNotKept) {
-		return n.storedCut(ctx, region, timeMs, revision)
-	} else if err != nil {
+		if stored, err := n.storedCut(ctx, region, timeMs, revision); !errors.Is(err, watch.ErrNotKept) {
+			return stored, err
+		}
+	}
+	if err != nil {
 		return watch.Cut{}, forHub(err)
 	}
 	tile := slices.IndexFunc(cut.Tiles, func(t *sector.Tile) bool { return t.Region == region })
@@ -79,6 +82,8 @@ func (n *node) storedCut(ctx context.Context, region int, timeMs int64, revision
 
 func forHub(err error) error {
 	switch {
+	case errors.Is(err, archive.ErrNeverPublished):
+		return watch.ErrNeverPublished
 	case errors.Is(err, archive.ErrNotKept):
 		return watch.ErrNotKept
 	case errors.Is(err, archive.ErrBusy):

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"time"
@@ -43,6 +44,37 @@ func (r *replica) hurry(ctx context.Context) {
 			_ = r.append(ctx, sector.Record{Hurry: true}, hurryEvery) // or the next will do
 		}
 		before = now
+	}
+}
+
+// noteHurry counts and logs the beginning of a hurry.
+func (f *follower) noteHurry(record sector.Record) {
+	if !record.Hurry {
+		return
+	}
+	clockMs := f.clockMs.Load()
+	if clockMs-f.hurryMs > sector.RoundMs {
+		f.metrics.hurries.WithLabelValues(f.id).Inc()
+		f.logger.Warn("every replica is behind, so the log hurries: four seconds in five get no revision 0", "from_ms", clockMs)
+	}
+	f.hurryMs = clockMs
+}
+
+// noteUnpublished counts and logs the seconds that have gone without a revision 0, in a hurry or an outage. Each is a broken promise.
+func (f *follower) noteUnpublished(cuts []*sector.Cut) {
+	var fromMs, toMs, seconds int64
+	for _, cut := range cuts {
+		if cut.Revision != 0 || cut.PassedOver() {
+			continue
+		}
+		if f.firstMs != 0 && cut.TimeMs > f.firstMs+1000 {
+			fromMs, toMs, seconds = cmp.Or(fromMs, f.firstMs+1000), cut.TimeMs-1000, seconds+(cut.TimeMs-f.firstMs)/1000-1
+		}
+		f.firstMs = cut.TimeMs
+	}
+	if seconds > 0 {
+		f.metrics.unpublished.WithLabelValues(f.id).Add(float64(seconds))
+		f.logger.Warn("some seconds' revision 0 was never published", "seconds", seconds, "from_ms", fromMs, "to_ms", toMs)
 	}
 }
 

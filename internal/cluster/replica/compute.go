@@ -90,8 +90,11 @@ func (r *replica) spread(ctx context.Context, cut *sector.Cut, work func()) erro
 
 // show draws a step, and gives its cuts to their readers.
 func (r *replica) show(ctx context.Context, s step) error {
+	if s[0].PassedOver() {
+		return errMissed
+	}
 	return r.spread(ctx, s[0], func() {
-		if s[0].Eager() && s[0].HasPictures() {
+		if s[0].HasPictures() {
 			r.observe(s[0])
 		}
 		for _, cut := range s {
@@ -105,8 +108,6 @@ func (r *replica) conclude(ctx context.Context, s step) error {
 	cut, memory := s[0], &r.firsts
 	if cut.Final {
 		memory = &r.finals
-	} else if !cut.Eager() {
-		return errMissed
 	}
 	return r.Queue.Do(ctx, r.due(cut, deadline.Alerts), func() {
 		if r.runStep(cut, memory) && cut.Watched() {

@@ -25,6 +25,8 @@ type follower struct {
 	first   uint64         // the sequence that it begins with
 	edition int64          // of its sites, as last told
 
+	firstMs, hurryMs int64 // the newest revision 0, and the log's clock at the newest hurry
+
 	steps chan []step // that have not run, by record
 }
 
@@ -105,6 +107,8 @@ func (f *follower) apply(ctx context.Context, d decoded) error {
 	f.outbox.follow(f.state)
 	f.observeMail(outcome.Tally)
 	f.memory.Add(entry.Sequence, entry.StampMs, record, outcome)
+	f.noteHurry(record)
+	f.noteUnpublished(outcome.Cuts)
 	if len(outcome.Cuts) == 0 {
 		return nil
 	}

@@ -8,12 +8,13 @@ import (
 )
 
 type metrics struct {
-	delay              *prometheus.HistogramVec
-	fusion, mismatches *prometheus.CounterVec
-	overLimit          *prometheus.CounterVec
-	mail, undelivered  *prometheus.CounterVec
-	tracks             *prometheus.GaugeVec
-	ticks              prometheus.Counter
+	delay                *prometheus.HistogramVec
+	fusion, mismatches   *prometheus.CounterVec
+	overLimit            *prometheus.CounterVec
+	mail, undelivered    *prometheus.CounterVec
+	hurries, unpublished *prometheus.CounterVec
+	tracks               *prometheus.GaugeVec
+	ticks                prometheus.Counter
 }
 
 func newMetrics(s *Set) metrics {
@@ -39,6 +40,12 @@ func newMetrics(s *Set) metrics {
 		undelivered: f.NewCounterVec(prometheus.CounterOpts{
 			Name: "coastpic_mail_failures_total", Help: "Attempts to log mail in a neighbouring sector that failed. While they do, the border may double or drop vessels.",
 		}, []string{"sector", "to"}),
+		hurries: f.NewCounterVec(prometheus.CounterOpts{
+			Name: "coastpic_hurries_total", Help: "Times that every replica was so far behind that the log left live steps out.",
+		}, []string{"sector"}),
+		unpublished: f.NewCounterVec(prometheus.CounterOpts{
+			Name: "coastpic_unpublished_seconds_total", Help: "Seconds that got no revision 0, in a hurry or an outage. Promised: none.",
+		}, []string{"sector"}),
 		tracks: f.NewGaugeVec(prometheus.GaugeOpts{
 			Name: "coastpic_tracks", Help: "Tracks in the region's newest final.",
 		}, []string{"region"}),
@@ -48,6 +55,8 @@ func newMetrics(s *Set) metrics {
 	}
 	for _, r := range s.Layout().Sectors {
 		m.mismatches.WithLabelValues(r.ID) // an alert needs to see the zero
+		m.hurries.WithLabelValues(r.ID)
+		m.unpublished.WithLabelValues(r.ID)
 	}
 	s.Metrics.MustRegister(statusCollector{s})
 	return m

@@ -55,6 +55,8 @@ func (h *Hub) lookUp(ctx context.Context, q question) (*tile, error) {
 		t, absent := h.sectorOf(q.Region).window.find(q.Version, q.Region)
 		if t != nil {
 			return t, nil
+		} else if absent && q.Revision == 0 {
+			return nil, ErrNeverPublished
 		} else if absent {
 			return nil, ErrNotKept
 		}
@@ -75,7 +77,7 @@ func recall(ctx context.Context, past Past, q question) (*tile, error) {
 		return nil, ErrNotKept
 	}
 	cut, err := past(ctx, q.Region, q.TimeMs, q.Revision)
-	if errors.Is(err, ErrNotKept) {
+	if errors.Is(err, ErrNotKept) && !errors.Is(err, ErrNeverPublished) {
 		return nil, ErrNotKept
 	} else if err != nil {
 		return nil, err

@@ -87,7 +87,7 @@ func (o outcome) settles(q question) bool {
 	if errors.Is(o.err, ErrBusy) {
 		return q.RecentOnly
 	}
-	return o.err == nil || errors.Is(o.err, errNoSuchTrack) || errors.Is(o.err, errNoNews)
+	return o.err == nil || errors.Is(o.err, errNoSuchTrack) || errors.Is(o.err, errNoNews) || errors.Is(o.err, ErrNeverPublished)
 }
 
 // likelier chooses what to tell a reader. A replica that is busy may well have what another has not kept.

@@ -62,6 +62,9 @@ const Newest = -1
 // ErrNotKept says that a picture never existed, or exists no longer.
 var ErrNotKept = errors.New("no such picture is kept")
 
+// ErrNeverPublished is ErrNotKept for a revision 0 that an outage passed over, or a hurry left out.
+var ErrNeverPublished = fmt.Errorf("%w: that second's revision 0 was never published, as the cluster was down or behind. Ask for its final", ErrNotKept)
+
 // Past finds a cut of one of this node's replicas that has left the recent window.
 type Past func(ctx context.Context, region int, timeMs int64, revision int) (Cut, error)
 

@@ -81,7 +81,7 @@ func (h *Hub) servePastView(w http.ResponseWriter, r *http.Request) error {
 		body = append(body, part...)
 	}
 	if len(parts) > 0 && len(body) == 0 {
-		return ErrNotKept
+		return failures[0]
 	}
 	send(w, compact.ContentType, body)
 	return nil

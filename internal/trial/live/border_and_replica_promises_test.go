@@ -101,7 +101,6 @@ func firstRevisionAt(t *testing.T, c *rig.Cluster, node int, secondMs int64) (st
 func TestEveryNodeSaysThatARevision0WhichWasShedWasNeverPublished(t *testing.T) {
 	takesLong(t)
 	t.Parallel()
-	known.Bug(t, "S-7")
 	c, secondsMs := startWithSlowSteps(t, 0, 1, 2)
 	saysNever := func(status int, answer []byte) bool {
 		return (status == http.StatusNotFound || status == http.StatusGone) && bytes.Contains(answer, []byte("never published"))
