@@ -162,7 +162,7 @@ func (g *Gateway) lateAtOnce() int {
 	if g.InStorm() || g.heldBytes.Load() > mostWaitingBytes {
 		return 1
 	}
-	return g.limits.ScansAtOnce
+	return max(1, g.limits.ScansAtOnce/2) // the rest of its places in the queue are for scans that can still count
 }
 
 func (g *Gateway) takeBody(w http.ResponseWriter, r *http.Request, s *site, memory *charge, ack *api.Acknowledgement) *unusable {
@@ -186,7 +186,7 @@ func (g *Gateway) takeBody(w http.ResponseWriter, r *http.Request, s *site, memo
 func (g *Gateway) takeInTurn(ctx context.Context, s *site, home int, body *buffer, skim api.Skim, reports int, ack *api.Acknowledgement) *unusable {
 	c := &claim{share: &s.share, timeMs: skim.TimeMs(), reports: min(max(reports, leastReportsPerScan, len(skim.Data)/bytesPerReport), mostPerScan)}
 	delayMs := g.logs.NowMs() - c.timeMs
-	if err := g.admit(ctx, s, c); err != nil {
+	if err := g.admit(ctx, s, c, len(skim.Data)); err != nil {
 		if ctx.Err() != nil { // nobody would read the labels
 			return &unusable{http.StatusServiceUnavailable, err}
 		}
@@ -239,7 +239,7 @@ func (g *Gateway) read(scan *api.Scan, skim api.Skim, reports int, siteID string
 }
 
 // admit waits for a place in the queue, or says why the scan must be sent again.
-func (g *Gateway) admit(request context.Context, s *site, c *claim) error {
+func (g *Gateway) admit(request context.Context, s *site, c *claim, bodyBytes int) error {
 	reach, patience := g.logs.Reach(), g.patience()
 	if reach.Err() != nil {
 		return context.Cause(reach)
@@ -253,8 +253,8 @@ func (g *Gateway) admit(request context.Context, s *site, c *claim) error {
 	if err := g.queue.enter(waiting, c); err != nil {
 		return cmp.Or(context.Cause(reach), err)
 	}
-	var err error
-	if c.counted.late > 0 && g.Cores != nil && !g.InStorm() {
+	err := s.owes(bodyBytes)
+	if err == nil && c.counted.late > 0 && g.Cores != nil && !g.InStorm() {
 		err = g.Cores.GiveWay(request, deadline.In(deadline.LateRecord))
 	}
 	if err == nil { // only now, or a site's budget would go on scans that it had to send again

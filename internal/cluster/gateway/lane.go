@@ -14,7 +14,7 @@ import (
 type Limits struct {
 	ScanBytes        int64 `json:"scan_bytes,omitempty"`         // of one body, unpacked
 	ReportsPerSecond int   `json:"reports_per_second,omitempty"` // sustained; a site may save up burstSeconds of it
-	ScansAtOnce      int   `json:"scans_at_once,omitempty"`      // being received or logged, and as many late ones
+	ScansAtOnce      int   `json:"scans_at_once,omitempty"`      // being received or logged, and half as many of a backlog
 	ScansWaiting     int   `json:"scans_waiting,omitempty"`      // for their turn
 }
 
@@ -81,13 +81,21 @@ func (l *lane) leave() { l.underWay.Add(-1) }
 
 // pay takes a scan's cost from the site's budget, or says why the scan must be sent again.
 func (l *lane) pay(cost int) error {
+	if !l.budget.AllowN(time.Now(), min(cost, l.budget.Burst())) {
+		return errTooFast
+	}
+	return nil
+}
+
+// owes says why a site's debts keep a scan from being read, if they do. The budget alone bounds what small ones can cost.
+func (l *lane) owes(bodyBytes int) error {
+	const smallBytes = 2 << 10
 	switch {
+	case bodyBytes <= smallBytes:
 	case l.work.over(credit):
 		return errTooDear
 	case l.text.over(credit):
 		return errTooWordy
-	case !l.budget.AllowN(time.Now(), min(cost, l.budget.Burst())):
-		return errTooFast
 	}
 	return nil
 }
