@@ -20,6 +20,7 @@ const (
 )
 
 // A backlog makes the heap grow, and collecting it in so little room would take the cores that could end the backlog.
+// That holds up to twice the budget, which a small machine still has.
 const hurriedRoomPercent = 80
 
 // PaceCollector holds the heap near a budget until ctx ends, unless GOGC or GOMEMLIMIT say otherwise.
@@ -31,9 +32,10 @@ func PaceCollector(ctx context.Context, budgetBytes int64, hurried func() bool) 
 	live, inForce := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}, mostRoomPercent
 	for ticks := time.Tick(100 * time.Millisecond); ctx.Err() == nil; <-ticks {
 		metrics.Read(live)
-		percent := roomPercent(budgetBytes, int64(live[0].Value.Uint64()))
+		liveBytes := int64(live[0].Value.Uint64())
+		percent := roomPercent(budgetBytes, liveBytes)
 		if hurried() {
-			percent = max(percent, hurriedRoomPercent)
+			percent = max(percent, min(hurriedRoomPercent, roomPercent(2*budgetBytes, liveBytes)))
 		}
 		if percent != inForce {
 			debug.SetGCPercent(percent)
