@@ -76,4 +76,4 @@ On two, 12 seconds of 110 had a picture over 2 s, the worst 2.9 s, and nothing w
 ## What is left
 
 - A node that is behind holds 22 MB for each second, and its collector is given 80% of room meanwhile.
-- Over HTTP/2 nothing bounds how fast a site can send its backlog again, so the cost of a storm grows with the outage.
+- Over HTTP/2 nothing bounds how fast a site can send its backlog again, so the cost of a storm grows with the outage. [P-2](bugs/P-2-repeats.md) took that up.

@@ -171,4 +171,4 @@ Two bugs were behind the late finals, and each showed as the same delay to the m
   We had each node recover its own third of the regions first, expecting a third of the time. It took 20 s again, so we did not keep that. We suspect the strait's replay, which is one goroutine's work.
   The ledger is now recalled instead ([restart.md](restart.md)).
 - Repeats are still logged. In a storm they were 10 to 40% of the reports saved. Answering them from a replica's ledger would save that, but must also prove that their copies reached the neighbours.
-- A client that speaks HTTP/2 needs no new connections, so rationing does not slow it. We did not try a plain client of that kind.
+- A client that speaks HTTP/2 needs no new connections, so rationing does not slow it. That later kept a cluster down: see [P-2](bugs/P-2-repeats.md).

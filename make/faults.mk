@@ -1,4 +1,4 @@
-.PHONY: faults faults-five faults-sectors faults-repeats
+.PHONY: faults faults-five faults-sectors faults-repeats outages
 
 faults: build ## Strike six small clusters with 240 faults, and check the promises (FAULTS_FLAGS="--seed 7")
 	bin/coastpic faults --dir out/faults $(FAULTS_FLAGS)
@@ -15,3 +15,8 @@ faults-sectors: build ## Strike three sectors on nine nodes, take whole sectors 
 
 faults-repeats: ## Restart nodes late in a run, and check that they still know repeats (five minutes)
 	go test -count 1 -run LateRestart ./internal/trial/live -long
+
+outages: build ## Take a busy cluster away twice, and see it come back under the sites' repeats (eight minutes, and 12 cores)
+	@mkdir -p out && rm -rf out/outages out/outages-apart
+	make/outages out/outages
+	make/outages out/outages-apart --own-addresses

@@ -1,0 +1,12 @@
+# S-18 A report with other values could be called a duplicate
+
+**How it showed.** A search found two reports, 20.8 km apart, with one fingerprint. The second was answered `duplicate`, which says that it is saved.
+
+**Cause.** The ledger kept 32 bits of each report's values.
+
+**Fix.** It keeps 64.
+
+**Cost.** Four bytes for each report of the last two minutes, which is about 60 MB on the full coast. The ledger's files in history have a new form, which their seals name.
+A node that finds the old form rebuilds its ledger from the records, so the first start after an upgrade is slower.
+
+**Test.** `TestAReportWithOtherValuesIsNeverCalledADuplicate`.
