@@ -56,6 +56,7 @@ type Gateway struct {
 	limits  Limits
 	bounds  coast.Bounds
 	sites   sync.Map // of *site, by id
+	stalls  sync.Map // of *stall, by sector
 	queue   queue
 	storm   *storm
 	usage   process.Usage
@@ -120,7 +121,7 @@ func (g *Gateway) take(w http.ResponseWriter, r *http.Request, siteID string, me
 	late, endTurn, refusal := g.awaitTurn(r, s)
 	defer endTurn() // after any refusal has been held back, or the next scan would be read only to be refused too
 	if refusal == nil {
-		refusal = g.takeBody(w, r, s, memory, ack)
+		refusal = g.takeBody(w, r, s, late, memory, ack)
 	}
 	mustRetry := ack.Counts.Retry > 0
 	if refusal != nil {
@@ -165,11 +166,16 @@ func (g *Gateway) lateAtOnce() int {
 	return max(1, g.limits.ScansAtOnce/2) // the rest of its places in the queue are for scans that can still count
 }
 
-func (g *Gateway) takeBody(w http.ResponseWriter, r *http.Request, s *site, memory *charge, ack *api.Acknowledgement) *unusable {
+func (g *Gateway) takeBody(w http.ResponseWriter, r *http.Request, s *site, late bool, memory *charge, ack *api.Acknowledgement) *unusable {
 	home, known := g.logs.Home(s.id)
 	if !known {
 		// Its token was issued for a known site, so this node has probably yet to hear of it.
 		return &unusable{http.StatusServiceUnavailable, fmt.Errorf("this node knows no site %q: send the scan again, and if this lasts, ask the administrator", s.id)}
+	}
+	// A node that is cut off must say so at once, while the scan can still count at another.
+	refusedAtOnce := !late && g.logs.Reach().Err() != nil && s.refusals.Tokens() >= 1
+	if g.InStorm() && throttle.CanWait(r) && !refusedAtOnce && !g.stallOf(home).await(r.Context()) {
+		return &unusable{http.StatusServiceUnavailable, errStalled}
 	}
 	memory.site = s.memory
 	body := &buffer{charge: memory, node: &g.heldBytes}
@@ -187,6 +193,9 @@ func (g *Gateway) takeInTurn(ctx context.Context, s *site, home int, body *buffe
 	c := &claim{share: &s.share, timeMs: skim.TimeMs(), reports: min(max(reports, leastReportsPerScan, len(skim.Data)/bytesPerReport), mostPerScan)}
 	delayMs := g.logs.NowMs() - c.timeMs
 	if err := g.admit(ctx, s, c, len(skim.Data)); err != nil {
+		if g.logs.Reach().Err() != nil {
+			g.stallOf(home).note(false)
+		}
 		if ctx.Err() != nil { // nobody would read the labels
 			return &unusable{http.StatusServiceUnavailable, err}
 		}
@@ -214,6 +223,9 @@ func (g *Gateway) takeInTurn(ctx context.Context, s *site, home int, body *buffe
 		limit *= 2
 	}
 	s.hear(g.deliver(home, sound, limit, ack), g.logs.NowMs())
+	if sound != nil && len(sound.Tracks) > 0 {
+		g.stallOf(home).note(ack.Counts.Retry < len(sound.Tracks))
+	}
 	s.count(delayMs, ack)
 	return nil
 }

@@ -77,6 +77,17 @@ func TestABacklogWaitsUnreadAndHoldsUpNoFreshScan(t *testing.T) {
 	}
 }
 
+func TestWhileNoVerdictsComeAStormIsHardlyRead(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var offered atomic.Int64
+		logs := &memoryLogs{before: func(*api.Scan) error { offered.Add(1); return errors.New("no majority") }}
+		g := New(logs, sound.Coast.Bounds, oneForMany, prometheus.NewRegistry())
+		if stream(t, g, 100, 12); offered.Load() > 600 {
+			t.Errorf("%d scans of 1,200 were read for a log that took none", offered.Load())
+		}
+	})
+}
+
 func TestOneSiteMakesNoStormButManyDo(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		g := New(&memoryLogs{before: func(*api.Scan) error { return errors.New("no majority") }}, sound.Coast.Bounds, Limits{}, prometheus.NewRegistry())
