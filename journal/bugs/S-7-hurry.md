@@ -8,7 +8,7 @@ A revision 0 from within an outage, which no console had been shown, took up to 
 **Fix.**
 - The next live step draws the seconds that were shed, as it would a revision, and the watch reads each in turn. Their alerts are up to 4 s late.
 - A revision 0 that an outage has passed over is not published, and is treated like one that was shed.
-- Every node answers for both with a 404 that says "never published". History knows from the stretch's list of digests, without a replay.
+- Every node answers for both with a 404 that says "never published". History knows from the stretch's stored tracks, without a replay.
 - `coastpic_hurries_total` and `coastpic_unpublished_seconds_total` count them, and each replica logs a warning.
 
 **Cost.** A hurry saves less, since tracks are drawn and alerts run for every second. A second that an outage passed over can no longer be had as revision 0; its final can.

@@ -18,6 +18,7 @@ import (
 
 	"github.com/nats-io/nats.go"
 	"golang.org/x/sync/singleflight"
+	"golang.org/x/time/rate"
 
 	"coastpic/internal/cluster/archive/shelf"
 	"coastpic/internal/cluster/archive/shown"
@@ -72,6 +73,8 @@ type Config struct {
 	Recovering func(index int) bool           // some replica has yet to read the log up to the present; optional
 	// HasTurn shares out some work among the replicas, by its number. Turn 0 is to write the stretches. It is optional.
 	HasTurn func(index, turn int) bool
+	// FarAhead reports whether another replica of a sector is away, or has far more steps left than this one. It is optional.
+	FarAhead func(index int) bool
 }
 
 // History is one node's archives.
@@ -108,6 +111,7 @@ type Archive struct {
 	owed        owedProofs
 	opening     opening
 	bookmarks   chan dueBookmark
+	forPeers    *rate.Limiter // of the bookmarks that it saves while it is behind
 	writingMs   atomic.Int64  // the stamp of the entry that the writer is at, or 0 if it has none
 	run         atomic.Uint64 // counts the replica's recoveries
 	distrusted  atomic.Bool
@@ -168,7 +172,7 @@ func Open(config Config) *History {
 func (h *History) newArchive(index int, id string) *Archive {
 	return &Archive{
 		History: h, index: index, id: id, shelf: shelf.At(filepath.Join(h.config.Dir, id)),
-		logger: h.config.Logger.With("sector", id), bookmarks: make(chan dueBookmark, 1),
+		logger: h.config.Logger.With("sector", id), bookmarks: make(chan dueBookmark, 1), forPeers: rate.NewLimiter(rate.Every(bookmarkForPeersEvery), 1),
 		queue: queue{make(chan *queued, maxQueuedEntries), &h.queuedReports},
 	}
 }

@@ -9,6 +9,7 @@ import (
 	"maps"
 	"os"
 	"slices"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -26,6 +27,8 @@ const (
 	bookmarkEveryMs = sector.RoundMs
 	// A replica that is further behind than this has no core to spare for a bookmark.
 	bookmarkWithinMs = 5000
+	// But now and then it saves one for a peer that is far behind it, or away, and would otherwise repeat all its steps.
+	bookmarkForPeersEvery = 8 * time.Second
 	// To take a bookmark costs as much as a second or two of steps.
 	leastLeapMs = 3000
 )
@@ -71,11 +74,13 @@ func (a *Archive) owe(cut *sector.Cut, item *queued) *proof {
 
 // offerBookmark never waits: if the last is still being saved, this one is left out.
 func (a *Archive) offerBookmark(due dueBookmark, cut *sector.Cut) {
-	if due.cut = cut; a.config.Log.NowMs()-cut.DueMs() < bookmarkWithinMs {
-		select {
-		case a.bookmarks <- due:
-		default:
-		}
+	if a.config.Log.NowMs()-cut.DueMs() >= bookmarkWithinMs && (a.config.FarAhead == nil || !a.config.FarAhead(a.index) || !a.forPeers.Allow()) {
+		return
+	}
+	due.cut = cut
+	select {
+	case a.bookmarks <- due:
+	default:
 	}
 }
 

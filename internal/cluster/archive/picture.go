@@ -4,12 +4,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"time"
 
 	"golang.org/x/sync/singleflight"
 
-	"coastpic/internal/cluster/archive/shelf"
 	"coastpic/internal/sector"
 )
 
@@ -43,11 +41,11 @@ func (a *Archive) Cut(ctx context.Context, timeMs int64, revision int) (*sector.
 	return cut, err
 }
 
-// sealedWithoutFirst reports whether the stretch that cut a second lists no revision 0 of it. That spares a replay, which in a gap is a long one.
+// sealedWithoutFirst reports whether the stretch that cut a second stores no revision 0 of it. That spares a replay, which in a gap is a long one.
 func (a *Archive) sealedWithoutFirst(ctx context.Context, timeMs int64) bool {
 	dueMs := sector.CutMs(timeMs, 0)
 	seal, err := a.closingAt(ctx, dueMs)
-	if err != nil || seal == nil || seal.AfterLoss {
+	if err != nil || seal == nil || seal.AfterLoss || seal.Tracks == nil {
 		return false
 	}
 	if seal.BeginMs >= dueMs { // then the stretch before must be known to have ended sooner
@@ -55,8 +53,8 @@ func (a *Archive) sealedWithoutFirst(ctx context.Context, timeMs int64) bool {
 			return false
 		}
 	}
-	digests, err := readWhole(ctx, a, seal.StartMs, a.shelf.Digests)
-	return err == nil && !slices.ContainsFunc(digests, func(d shelf.Digest) bool { return d.TimeMs == timeMs && d.Revision == 0 })
+	_, err = a.Stored(ctx, timeMs, 0)
+	return errors.Is(err, ErrNotKept)
 }
 
 // share does work once for all who want it at once, as a view does for each of its regions. It belongs to none of them, since the first may leave.

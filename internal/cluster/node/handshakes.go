@@ -38,13 +38,45 @@ func rationHandshakes(config *tls.Config, costOf func(host string) int) *tls.Con
 	var lately addresses
 	rationed.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
 		host, _, _ := net.SplitHostPort(hello.Conn.RemoteAddr().String())
-		if cost := costOf(host); cost == 0 || lately.add(host) || ration.AllowN(time.Now(), cost) {
+		conn, _ := hello.Context().Value(connectionKey{}).(*connection)
+		cost := costOf(host)
+		if cost == 0 && conn != nil && conn.isInCrowd() {
+			cost = 1
+		}
+		if cost == 0 || lately.add(host) || ration.AllowN(time.Now(), cost) {
 			return nil, nil //nolint:nilnil // which means this configuration
+		}
+		if conn != nil {
+			conn.offer() // or those that wait to be turned away would crowd out those that were answered
 		}
 		sleep.For(hello.Context(), turnAwayAfter)
 		return nil, errTurnedAway
 	}
 	return rationed
+}
+
+// isInCrowd reports whether strangers' connections are about to be closed to make room, with this one's address among the foremost.
+// Were every handshake answered then, each would be closed before its client could use it, and no request would ever come.
+func (conn *connection) isInCrowd() bool {
+	const leastCrowd = 4
+	c := conn.owner
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	own := c.byAddress[conn.address]
+	if own == nil || c.all.strangers.Total() < mostStrangers/2 {
+		return false
+	}
+	_, most := c.all.strangers.Greatest()
+	return own.strangers.Total() >= max(leastCrowd, most/2)
+}
+
+// offer makes a connection the first that its address loses.
+func (conn *connection) offer() {
+	conn.owner.mu.Lock()
+	defer conn.owner.mu.Unlock()
+	for _, claim := range conn.claims {
+		claim.Offer()
+	}
 }
 
 // addresses are the hosts that have been seen lately.

@@ -22,6 +22,7 @@ func (n *node) historyConfig() archive.Config {
 		Cluster:    n.log.Cluster,
 		Recovering: func(index int) bool { return n.replicas.AnyRecovering(index) },
 		HasTurn:    func(index, turn int) bool { return n.replicas.HasTurn(index, turn) },
+		FarAhead:   func(index int) bool { return n.replicas.FarAhead(index) },
 	}
 }
 
