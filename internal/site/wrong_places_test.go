@@ -21,7 +21,6 @@ import (
 	"coastpic/internal/formats/fix"
 	"coastpic/internal/formats/nmea"
 	"coastpic/internal/formats/radar"
-	"coastpic/internal/known"
 	"coastpic/internal/site/spool"
 )
 
