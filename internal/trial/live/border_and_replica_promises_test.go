@@ -13,7 +13,6 @@ import (
 	"time"
 
 	"coastpic/api"
-	"coastpic/internal/known"
 	"coastpic/internal/trial/rig"
 )
 
