@@ -2,6 +2,7 @@ package archive
 
 import (
 	"context"
+	"errors"
 	"slices"
 
 	"coastpic/internal/alerts"
@@ -9,20 +10,49 @@ import (
 	"coastpic/internal/sector"
 )
 
-// WatchAfter returns the watch's memory in the first checkpoint from a time on, which takes no fusion. It is nil if
-// there is none yet, or if that is of other rules.
+// The watch's part of a checkpoint can be read under any rules, and takes no fusion.
+
+// WatchAfter returns the watch's memory in the first checkpoint from a time on, or nil if there is none yet.
 func (a *Archive) WatchAfter(ctx context.Context, timeMs int64) (*alerts.Memory, error) {
 	reaches := func(part shelf.Part) bool { return part.TimeMs+sector.LateAfterMs >= timeMs }
 	seal, err := a.atOrAfter(ctx, stretchOf(timeMs))
 	for seal != nil && !slices.ContainsFunc(seal.Checkpoints, reaches) {
 		seal, err = a.atOrAfter(ctx, seal.StartMs+stretchMs)
 	}
-	if seal == nil || seal.Rules != a.rules {
+	if seal == nil {
 		return nil, err
 	}
+	saved, err := a.firstCheckpoint(ctx, seal, reaches)
+	if err != nil {
+		return nil, err
+	}
+	return sector.WatchIn(saved)
+}
+
+// Salvage returns a handover made of the newest checkpoint that can be read, or nil if the history has none.
+func (a *Archive) Salvage(ctx context.Context) ([]byte, error) {
+	for beforeMs := int64(endOfTime); ; {
+		found, err := a.find(ctx, beforeMs, shelf.Backward, a.seal)
+		if found.startMs == 0 {
+			return nil, err
+		}
+		if err == nil && len(found.seal.Checkpoints) > 0 {
+			var saved []byte
+			if saved, err = a.firstCheckpoint(ctx, found.seal, func(shelf.Part) bool { return true }); err == nil {
+				return sector.Salvage(saved)
+			}
+		}
+		if err != nil && !errors.Is(err, shelf.ErrDamaged) {
+			return nil, err
+		}
+		beforeMs = found.startMs - 1 // an older one does as well, since the later acts are in the history
+	}
+}
+
+func (a *Archive) firstCheckpoint(ctx context.Context, seal *shelf.Seal, wanted func(shelf.Part) bool) ([]byte, error) {
 	defer a.searching.await()()
 	checkpoint, err := readWhole(ctx, a, seal.StartMs, func(seal *shelf.Seal) (shelf.Checkpoint, error) {
-		at := slices.IndexFunc(seal.Checkpoints, reaches)
+		at := slices.IndexFunc(seal.Checkpoints, wanted)
 		if at < 0 {
 			return shelf.Checkpoint{}, errRepaired
 		}
@@ -31,9 +61,5 @@ func (a *Archive) WatchAfter(ctx context.Context, timeMs int64) (*alerts.Memory,
 	if err != nil {
 		return nil, err
 	}
-	saved, err := checkpoint.State()
-	if err != nil {
-		return nil, err
-	}
-	return sector.WatchIn(saved)
+	return checkpoint.State()
 }

@@ -147,6 +147,7 @@ func (n *node) assemble(ctx context.Context) (err error) {
 	n.replicas = replica.NewSet(replica.Config{
 		Node: n.config.Name, Dir: n.config.handoverDir(), Atlas: n.history, Log: n.sectorLogs(), Show: show{n}, Queue: n.cores, Metrics: n.registry, Logger: n.logger,
 		Memory: func(index int) replica.Memory { return n.history.Sector(index) }, Shaped: n.shape.settled,
+		Salvage: func(ctx context.Context, index int) ([]byte, error) { return n.history.Sector(index).Salvage(ctx) },
 	})
 	n.registry.MustRegister(n.suspectGauges())
 	n.gateway = gateway.New(n.replicas, n.layout().Coast.Bounds, n.config.Limits.Site, n.registry)

@@ -63,6 +63,23 @@ func (r *replica) readHandover() (packed []byte, clockMs int64) {
 	return nil, 0
 }
 
+// salvage gives a replica that has no handover one from history, as after a restore. It reports whether the sector may
+// begin anew: without one it would forget all that people did.
+func (r *replica) salvage(ctx context.Context) bool {
+	if r.Salvage == nil || r.handover() != nil {
+		return true
+	}
+	packed, err := r.Salvage(ctx, r.index)
+	if err == nil && packed != nil {
+		err = wholefile.Write(r.handoverFile(), packed)
+	}
+	if err != nil {
+		r.logger.Error("the sector cannot begin under this node's rules: run the program that wrote its history for a minute first", "error", err)
+		sleep.For(ctx, lookAgainAfter)
+	}
+	return err == nil
+}
+
 func (r *replica) keepHandovers(ctx context.Context) {
 	_, keptMs := r.readHandover()
 	r.keptMs.Store(keptMs)

@@ -90,7 +90,7 @@ func (r *ruling) advance(ctx context.Context, phase Phase) error {
 	switch {
 	case phase == Founding && r.majority(Founding):
 		r.propose(ctx, r.rules, nil)
-	case phase == Waiting && waited > restartAfter && r.majority(Waiting) && r.handsOver():
+	case phase == Waiting && waited > restartAfter && r.majority(Waiting) && r.handsOver() && r.salvage(ctx):
 		if handover, ready := r.prepareHandover(ctx); ready {
 			r.propose(ctx, sector.RestartPrefix+r.rules, handover)
 		}

@@ -34,11 +34,13 @@ type Config struct {
 	Node string
 	Dir  string // for the handovers
 	Atlas
-	Shaped  func() error // says why the layout may not be the cluster's. No replica starts until it is. Optional
-	Log     Log
-	Show    Show
-	Queue   *deadline.Queue
-	Memory  func(index int) Memory
+	Shaped func() error // says why the layout may not be the cluster's. No replica starts until it is. Optional
+	Log    Log
+	Show   Show
+	Queue  *deadline.Queue
+	Memory func(index int) Memory
+	// Salvage makes a handover from a sector's history, or returns nil if that has none. Optional.
+	Salvage func(ctx context.Context, index int) ([]byte, error)
 	Metrics prometheus.Registerer
 	Logger  *slog.Logger
 }

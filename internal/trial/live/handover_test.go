@@ -15,7 +15,6 @@ import (
 
 	"coastpic/api"
 	"coastpic/internal/cluster/launch"
-	"coastpic/internal/known"
 	"coastpic/internal/trial/rig"
 )
 
@@ -124,7 +123,6 @@ func TestAnUpgradeGoesThroughThoughAZoneWasOftenRedrawn(t *testing.T) {
 func TestARestoreUnderNewRulesKeepsWhatPeopleDid(t *testing.T) {
 	takesLong(t)
 	t.Parallel()
-	known.Bug(t, "W-9")
 	program, c, backup := otherRules(t), rig.Start(t, sound, 3), t.TempDir()
 	traffic := startTraffic(t, c)
 	administer(t, c, http.MethodPut, "/v1/zones/south", southernZone)

@@ -1,0 +1,46 @@
+package sector_test
+
+import (
+	"os"
+	"testing"
+
+	"coastpic/api"
+	"coastpic/internal/alerts"
+	"coastpic/internal/coast"
+	"coastpic/internal/sector"
+)
+
+// The program of rules 89 wrote the file, after a zone had been drawn about a moored ship, a note put on that, and a site added.
+func TestWhatPeopleDidIsSalvagedFromACheckpointOfOlderRules(t *testing.T) {
+	checkpoint, err := os.ReadFile("testdata/fusion-89.checkpoint")
+	if err != nil {
+		t.Fatal(err)
+	}
+	handover, err := sector.Salvage(checkpoint)
+	if err != nil {
+		t.Fatal(err)
+	}
+	layout := coast.NewLayout(coast.Coast{
+		Bounds: coast.Bounds{West: -1, South: 50, East: 1, North: 51}, Sites: []coast.Site{{ID: "ais", Kind: coast.AIS, Lat: 50.5, RangeM: 30_000}},
+	})
+	const restoredMs = 1_800_003_600_000
+	s, err := sector.TakeOver(layout, 0, restoredMs, sector.Record{Handover: handover})
+	if err != nil {
+		t.Fatal(err)
+	}
+	var memory *alerts.Memory
+	for nowMs := int64(restoredMs); nowMs < restoredMs+5000; nowMs += 1000 {
+		for _, cut := range s.Apply(nowMs, sector.Record{Scan: &api.Scan{Site: "added", TimeMs: nowMs}}).Cuts {
+			if cut.Prepare(); cut.Watched() {
+				memory, _ = cut.Watch()
+			}
+		}
+	}
+	zones, notes, raised := memory.Zones(alerts.Now), memory.Notes(alerts.Now), memory.Alerts(alerts.Now)
+	if len(zones) != 1 || len(notes) != 1 || notes[0].Text != "hailed" || len(raised) == 0 || len(memory.Sensors) != 2 {
+		t.Errorf("there are %d sites, the zones %+v, the notes %+v and the alerts %+v", len(memory.Sensors), zones, notes, raised)
+	}
+	if older, err := sector.WatchIn(checkpoint); err != nil || len(older.Alerts(alerts.Now)) != 1 {
+		t.Errorf("its past alerts cannot be listed: %v", err)
+	}
+}
