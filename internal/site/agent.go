@@ -169,6 +169,9 @@ func (a *agent) scan(timeMs int64, watching bool) {
 		default:
 		}
 	}
+	if a.spool.Lagging() {
+		a.tally.diskFailures.note("the disk is slow, or hangs: scans are sent from memory meanwhile")
+	}
 	a.spool.Expire(time.Now().UnixMilli() - sector.LateAfterMs)
 	if a.spool.Status().Dropped > dropped {
 		a.tally.drops.note("scans are dropped without a verdict: the spool is full, or its disk fails")

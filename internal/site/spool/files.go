@@ -48,8 +48,11 @@ func Open(dir string, limitBytes int64) (*Spool, error) {
 	return s, nil
 }
 
-// Close lets go of the folder.
-func (s *Spool) Close() error { return s.folder.Close() }
+// Close waits for the disk, and lets go of the folder.
+func (s *Spool) Close() error {
+	s.disk.jobs.Wait()
+	return s.folder.Close()
+}
 
 func (s *Spool) load() error {
 	if err := unix.Flock(int(s.folder.Fd()), unix.LOCK_EX|unix.LOCK_NB); err != nil {

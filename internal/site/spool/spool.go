@@ -19,6 +19,7 @@ import (
 type Spool struct {
 	folder     *os.File // open for as long as it is locked
 	limitBytes int64
+	disk       disk
 
 	mutex   sync.Mutex
 	entries []*Entry // in order of time and name
@@ -33,6 +34,8 @@ type Entry struct {
 	bytes  int64     // of disk
 	memory *api.Scan // set if the scan is not on the disk
 
+	storing   bool // its write has yet to end
+	answered  bool
 	taken     bool
 	refusals  int
 	notBefore time.Time
@@ -48,24 +51,64 @@ type Status struct {
 // picture needs the newest most. If the disk fails, the scan is still offered, from memory, for as
 // long as it can count; the error is returned. A scan without tracks is only a sign of life, and is
 // kept that way too.
-func (s *Spool) Put(scan *api.Scan) (err error) {
-	entry := &Entry{TimeMs: scan.TimeMs}
-	if len(scan.Tracks) > 0 {
-		err = s.write(entry, scan)
+//
+// So is one that takes the disk too long, until it is written. It may then be sent a second time.
+func (s *Spool) Put(scan *api.Scan) error {
+	stored, held := &Entry{TimeMs: scan.TimeMs}, &Entry{TimeMs: scan.TimeMs, memory: scan}
+	if len(scan.Tracks) == 0 {
+		return s.add(held)
 	}
-	if len(scan.Tracks) == 0 || err != nil {
-		entry.memory, entry.bytes = scan, 0
+	added := make(chan struct{})
+	defer close(added)
+	err := s.disk.do(func() error { return s.write(stored, scan) }, func(err error) {
+		<-added
+		s.settle(held, stored, err)
+	})
+	if err == nil {
+		return s.add(stored)
 	}
+	if held.storing = errors.Is(err, errSlowDisk); held.storing {
+		err = nil
+	}
+	return errors.Join(err, s.add(held))
+}
+
+// settle ends a write that took too long, and whose scan was offered from memory meanwhile.
+func (s *Spool) settle(held, stored *Entry, err error) {
 	s.mutex.Lock()
-	defer s.mutex.Unlock()
+	held.storing = false
+	at, answered := slices.Index(s.entries, held), held.answered
+	switch {
+	case err == nil && at >= 0 && !held.taken:
+		s.forget(at)
+	case err != nil && at < 0 && !answered:
+		s.status.Dropped++
+	}
+	s.mutex.Unlock()
+	// A file that cannot be removed is only sent again.
+	if err == nil && answered {
+		_ = s.unlink(stored)
+	} else if err == nil {
+		_ = s.add(stored)
+	}
+}
+
+// add lists an entry, and drops the oldest that it leaves no room for.
+func (s *Spool) add(entry *Entry) (err error) {
+	var dropped []*Entry
+	s.mutex.Lock()
 	s.insert(entry)
 	for s.status.Bytes > s.limitBytes {
 		oldest := slices.IndexFunc(s.entries, func(e *Entry) bool { return !e.taken && e.memory == nil && e != entry })
 		if oldest < 0 {
 			break
 		}
-		err = errors.Join(err, s.remove(oldest))
+		dropped = append(dropped, s.forget(oldest))
 		s.status.Dropped++
+	}
+	s.mutex.Unlock()
+	for _, e := range dropped {
+		err = errors.Join(err, s.unlink(e))
 	}
 	return err
 }
@@ -112,7 +155,7 @@ func (s *Spool) Expire(beforeMs int64) {
 	defer s.mutex.Unlock()
 	s.entries = slices.DeleteFunc(s.entries, func(e *Entry) bool {
 		expired := e.memory != nil && !e.taken && e.TimeMs < beforeMs
-		if expired && len(e.memory.Tracks) > 0 {
+		if expired && len(e.memory.Tracks) > 0 && !e.storing {
 			s.status.Dropped++
 		}
 		return expired
@@ -134,9 +177,13 @@ func (s *Spool) Return(e *Entry, refused bool) {
 // Remove forgets a scan that was lent out, and has its verdict.
 func (s *Spool) Remove(e *Entry) error {
 	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	return s.remove(slices.Index(s.entries, e))
+	s.forget(slices.Index(s.entries, e)).answered = true
+	s.mutex.Unlock()
+	return s.unlink(e)
 }
+
+// Lagging reports whether the disk has jobs that nobody could wait for.
+func (s *Spool) Lagging() bool { return s.disk.overdue.Load() > 0 }
 
 // Status returns the spool's figures.
 func (s *Spool) Status() Status {
@@ -148,25 +195,31 @@ func (s *Spool) Status() Status {
 }
 
 // insert does nothing for a scan that is there already, as one from a replay that is run again may be.
+// The parts of one second that are only in memory have no names to tell them apart, and are all kept.
 func (s *Spool) insert(entry *Entry) {
 	at, found := slices.BinarySearchFunc(s.entries, entry, func(a, b *Entry) int {
 		return cmp.Or(cmp.Compare(a.TimeMs, b.TimeMs), cmp.Compare(a.name, b.name))
 	})
-	if !found {
+	if !found || entry.memory != nil {
 		s.entries = slices.Insert(s.entries, at, entry)
 		s.status.Bytes += entry.bytes
 	}
 }
 
-func (s *Spool) remove(at int) error {
+func (s *Spool) forget(at int) *Entry {
 	e := s.entries[at]
 	s.entries = slices.Delete(s.entries, at, at+1)
 	s.status.Bytes -= e.bytes
+	return e
+}
+
+func (s *Spool) unlink(e *Entry) error {
 	if e.memory != nil {
 		return nil
 	}
-	if err := os.Remove(s.path(e.name)); !errors.Is(err, os.ErrNotExist) {
-		return err
+	err := s.disk.do(func() error { return os.Remove(s.path(e.name)) }, func(error) {})
+	if errors.Is(err, os.ErrNotExist) || errors.Is(err, errSlowDisk) {
+		return nil
 	}
-	return nil
+	return err
 }
