@@ -1,6 +1,6 @@
 import { type Address, readAddress, writeAddress } from "./address";
 import { Camera } from "./chart/camera";
-import { beat, repeat } from "./cluster/beat";
+import { repeat } from "./cluster/beat";
 import type { Link } from "./cluster/link";
 import { Logbook } from "./cluster/logbook";
 import type { Bounds, Coast, Credential, Position, Region, Settings, Sites } from "./cluster/messages";
@@ -18,6 +18,7 @@ import { clockTime } from "./picture/words";
 import type { Target, Tool } from "./tools/tool";
 
 const surveyEveryMs = 3000;
+const sitesKnownForMs = 12_000;
 const tickMs = 150;
 
 /** Everything that one operator's console shows, and all that the operator can do to it. */
@@ -41,6 +42,7 @@ export class Desk {
   /** Called when anything that is shown has changed. */
   readonly watchers = new Set<() => void>();
 
+  private readonly survey: Poll<Sites>;
   private readonly closing = new AbortController();
   /** What time alone could change, as it stood when the page was last drawn, or nothing if it must be drawn again. */
   private drawn = "";
@@ -58,13 +60,18 @@ export class Desk {
     });
     this.picture = new Picture(link, this.camera, regions, () => this.explain());
     this.waters = savedWaters(coast);
-    this.logbook = new Logbook(link, () => ({
-      atMs: this.picture.replay?.timeMs,
-      waters: this.waters,
-      kind: this.kind,
-      needsActs: this.tab === "log" || this.selection !== undefined,
-      needsLost: this.tab === "vessels",
-    }));
+    this.logbook = new Logbook(
+      link,
+      () => ({
+        atMs: this.picture.replay?.timeMs,
+        waters: this.waters,
+        kind: this.kind,
+        needsActs: this.tab === "log" || this.selection !== undefined,
+        needsLost: this.tab === "vessels",
+      }),
+      () => this.set(),
+    );
+    this.survey = new Poll(link, surveyEveryMs, () => ["/v1/sites"]);
     this.keepUp();
     this.goTo(readAddress());
   }
@@ -86,10 +93,21 @@ export class Desk {
     return this.me.role !== "console" && !this.picture.replay;
   }
 
+  /** Whether what the console last heard of the sites is recent enough to go by. */
+  get sitesAreKnown(): boolean {
+    return this.survey.silentMs < sitesKnownForMs;
+  }
+
   get freshness(): Freshness {
     const { replay, moment, ageMs, gaps } = this.picture;
     const onCoast = overlaps(this.coast.bounds, this.camera.bounds());
-    return judge({ replayedMs: replay && moment.timeMs, ageMs, gaps, sites: this.sites.sites, onCoast });
+    return judge({
+      replayedMs: replay && moment.timeMs,
+      ageMs,
+      gaps,
+      sites: this.sitesAreKnown ? this.sites.sites : [],
+      onCoast,
+    });
   }
 
   watch(waters?: Bounds) {
@@ -159,7 +177,6 @@ export class Desk {
   private explain() {
     this.selection?.refresh(this.picture);
     this.set();
-    if (document.hidden) beat();
   }
 
   /** The picture grows old precisely when nothing arrives, so the page is also drawn by the clock. */
@@ -184,13 +201,14 @@ export class Desk {
       if (rank) this.speaker.play(rank);
       this.set();
     }, signal);
-    new Poll<Sites>(link, surveyEveryMs, () => ["/v1/sites"]).run((sites) => {
+    this.survey.run((sites) => {
       this.sites = sites;
       this.drawn = "";
     }, signal);
     const tiling = new Poll<{ regions: Region[] }>(link, 5000, () => ["/v1/regions"]);
     tiling.run(({ regions }) => this.picture.retile(regions), signal);
     repeat(tickMs, () => this.tick(), signal);
+    repeat(1000, () => this.selection?.check(logbook.mentionedIds).catch(() => {}), signal); // it is asked again
     repeat(500, () => writeAddress(this.address()), signal);
     repeat(surveyEveryMs, () => link.survey().catch(() => {}), signal);
     // A node may send pictures and yet have no alerts to give.

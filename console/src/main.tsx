@@ -44,7 +44,7 @@ function Page({ settings }: { settings: Settings }) {
 
   function signOut(from: Desk) {
     leave(from);
-    if (from.me.subject) from.link.write("DELETE", "/v1/sign-in").catch(() => {}); // at worst it expires
+    if (from.me.subject) from.link.write(crypto.randomUUID(), "DELETE", "/v1/sign-in").catch(() => {}); // at worst it expires
   }
 
   async function enter(token: string) {

@@ -1,4 +1,5 @@
 import type { GeoJSON } from "geojson";
+import { beat } from "../cluster/beat";
 import { pause } from "../cluster/clock";
 import type { Position } from "../cluster/messages";
 import type { Desk } from "../desk";
@@ -45,7 +46,8 @@ export class Chart {
   ) {
     const sheet = () => surface.appendChild(document.createElement("canvas")).transferControlToOffscreen();
     this.unsent = { canvases: { land: sheet(), sites: sheet(), vessels: sheet(), marks: sheet() } };
-    this.painter.onmessage = () => {
+    this.painter.onmessage = ({ data }) => {
+      if (data === "pulse") return document.hidden && beat();
       this.paintingSinceMs = undefined;
       if (this.behind) this.update();
     };

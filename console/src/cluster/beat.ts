@@ -9,7 +9,7 @@ export function nextBeat(): Promise<void> {
   return new Promise((resolve) => waiting.push(resolve));
 }
 
-/** In a hidden tab each picture also calls this, because a browser lets its timers run only once a minute. */
+/** In a hidden tab the painter's pulse calls this, because a browser lets the page's own timers run only once a minute. */
 export function beat() {
   clearTimeout(timer);
   const due = waiting;

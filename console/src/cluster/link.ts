@@ -22,6 +22,8 @@ export const isMissing = (error: unknown) => error instanceof Refusal && error.s
 export const isFinal = (error: unknown) =>
   error instanceof Refusal && error.status < 500 && ![401, 429].includes(error.status);
 
+export type Method = "POST" | "PUT" | "DELETE";
+
 export type Query = Record<string, string | number | undefined>;
 
 const answerWithinMs = 15_000;
@@ -116,8 +118,8 @@ export class Link {
   }
 
   /** Writes through whichever node will take it. Every attempt has the same key, so it counts once. */
-  async write<T>(method: "POST" | "PUT" | "DELETE", path: string, body?: unknown): Promise<T> {
-    const headers = { "Content-Type": "application/json", "Idempotency-Key": crypto.randomUUID() };
+  async write<T>(key: string, method: Method, path: string, body?: unknown): Promise<T> {
+    const headers = { "Content-Type": "application/json", "Idempotency-Key": key };
     const request = { method, headers, body: JSON.stringify(body), withinMs: attemptWithinMs };
     for (const startMs = performance.now(); performance.now() - startMs < writeWithinMs; await pause(300)) {
       const { node } = this;

@@ -1,8 +1,8 @@
 import { boxText } from "../picture/area";
-import type { Link } from "./link";
+import type { Link, Method } from "./link";
 import type { Bounds } from "./messages";
 import { Poll, type Question } from "./poll";
-import type { Act, Alert, AlertKind, Alerts, LostVessel, Note, ReportId, Sighting, Zone } from "./records";
+import type { Act, Alert, AlertKind, Alerts, Gaps, LostVessel, Note, ReportId, Sighting, Zone } from "./records";
 
 const mostAlerts = 200;
 const mostLost = 100;
@@ -21,20 +21,33 @@ export interface Reader {
   needsLost: boolean;
 }
 
+/** Something that an operator has asked to be saved. */
+export interface Write {
+  name: string;
+  text?: string;
+  /** Every attempt has the same, so it counts once. */
+  key: string;
+  request: [method: Method, path: string, body?: unknown];
+  failure?: Error;
+}
+
 /** What the sector knows besides the picture, now or at a replayed second, and the ways to add to it. */
 export class Logbook {
   /** The open alerts of the present. They are kept up during a replay too, since the watch goes on. */
   readonly present: Poll<Alerts>;
   /** Those that are listed instead: of a replayed second, or of one kind. */
   private readonly other: Poll<Alerts>;
-  readonly zones: Poll<{ zones: Zone[] }>;
-  readonly notes: Poll<{ notes: Note[] }>;
+  readonly zones: Poll<{ zones: Zone[] } & Gaps>;
+  readonly notes: Poll<{ notes: Note[] } & Gaps>;
   readonly acts: Poll<{ acts: Act[] }>;
   readonly lost: Poll<{ vessels: LostVessel[] }>;
+  /** The writes that are not known to be saved, by name. */
+  private readonly newest = new Map<string, Write>();
 
   constructor(
     private readonly link: Link,
     private readonly reader: () => Reader,
+    private readonly changed: () => void,
   ) {
     const then = () => ({ at_ms: reader().atMs });
     const waters = ({ waters } = reader()) => ({ bbox: waters && boxText(waters) });
@@ -82,43 +95,87 @@ export class Logbook {
     return [...new Set(polls)].flatMap(({ answer }) => answer ?? []);
   }
 
-  noteOn(ids: Set<string>): Note | undefined {
-    return this.notes.answer?.notes.find(({ track }) => ids.has(track));
+  /** The ids of the tracks that the alerts and acts speak of. */
+  get mentionedIds(): string[] {
+    const acted = this.acts.answer?.acts.flatMap(({ tracks = [] }) => tracks.map(({ id }) => id)) ?? [];
+    return [...this.alerts.flatMap((alert) => this.tracksOf(alert)), ...acted];
+  }
+
+  /** A note is listed under its vessel's newest id. One under a former id is another vessel's. */
+  noteOn(id: string): Note | undefined {
+    return this.notes.answer?.notes.find(({ track }) => track === id);
   }
 
   async acknowledge(alerts: Alert[]) {
+    const acknowledge = ({ id, reason }: Alert) =>
+      this.act(
+        `The acknowledgement of alert ${id}`,
+        ["POST", `/v1/alerts/${encodeURIComponent(id)}/acknowledge`],
+        reason,
+      );
     for (let i = 0; i < alerts.length; i += actsAtOnce) {
-      const some = alerts.slice(i, i + actsAtOnce);
-      await Promise.all(some.map(({ id }) => this.act("POST", `/v1/alerts/${encodeURIComponent(id)}/acknowledge`)));
+      await Promise.all(alerts.slice(i, i + actsAtOnce).map(acknowledge));
     }
   }
 
   writeNote(track: string, text: string) {
-    return this.act("PUT", `/v1/tracks/${encodeURIComponent(track)}/note`, { text });
+    return this.act(`The note on ${track}`, ["PUT", `/v1/tracks/${encodeURIComponent(track)}/note`, { text }], text);
   }
 
   putZone(zone: Zone) {
-    return this.act("PUT", `/v1/zones/${encodeURIComponent(zone.id)}`, zone);
+    return this.act(
+      `The change to zone ${zone.id}`,
+      ["PUT", `/v1/zones/${encodeURIComponent(zone.id)}`, zone],
+      zone.name,
+    );
   }
 
   removeZone(id: string) {
-    return this.act("DELETE", `/v1/zones/${encodeURIComponent(id)}`);
+    return this.act(`The change to zone ${id}`, ["DELETE", `/v1/zones/${encodeURIComponent(id)}`], "Remove it");
   }
 
   merge(tracks: Sighting[]) {
-    return this.act("POST", "/v1/tracks/merge", { tracks });
+    return this.act(`The merge of ${tracks.map(({ id }) => id).join(" and ")}`, [
+      "POST",
+      "/v1/tracks/merge",
+      { tracks },
+    ]);
   }
 
   split(track: string, reports: ReportId[]) {
-    return this.act("POST", `/v1/tracks/${encodeURIComponent(track)}/split`, { reports });
+    return this.act(`The split of ${track}`, ["POST", `/v1/tracks/${encodeURIComponent(track)}/split`, { reports }]);
   }
 
   undo(act: string) {
-    return this.act("POST", `/v1/acts/${encodeURIComponent(act)}/undo`);
+    return this.act(`The undoing of act ${act}`, ["POST", `/v1/acts/${encodeURIComponent(act)}/undo`]);
   }
 
-  private async act(...request: Parameters<Link["write"]>) {
-    await this.link.write(...request);
+  /** Sends a write, or sends it again. A later one of the same name takes its place. */
+  async send(write: Write) {
+    this.newest.set(write.name, write);
+    try {
+      await this.link.write(write.key, ...write.request);
+      if (this.newest.get(write.name) === write) this.dismiss(write);
+    } catch (error) {
+      write.failure = error as Error;
+      throw error;
+    } finally {
+      this.changed();
+    }
     for (const poll of [this.present, ...this.polls]) poll.refresh();
+  }
+
+  /** The writes that have failed. They are kept here, since the form that made one may be gone by then. */
+  get unconfirmed(): Write[] {
+    return [...this.newest.values()].filter(({ failure }) => failure);
+  }
+
+  dismiss({ name }: Write) {
+    this.newest.delete(name);
+    this.changed();
+  }
+
+  private act(name: string, request: Write["request"], text?: string) {
+    return this.send({ name, text, request, key: crypto.randomUUID() });
   }
 }

@@ -27,7 +27,12 @@ export interface Alert extends Position {
   acknowledged?: Signature;
 }
 
-export interface Alerts {
+export interface Gaps {
+  /** Sectors that could not be asked. */
+  missing_sectors?: string[];
+}
+
+export interface Alerts extends Gaps {
   alerts: Alert[];
   /** How many there are, with those beyond the limit asked for. */
   total: number;
@@ -37,8 +42,6 @@ export interface Alerts {
   kinds?: Partial<Record<AlertKind, number>>;
   /** The present ids of their tracks, where those have changed. */
   renamed?: Record<string, string>;
-  /** Sectors that could not be asked. */
-  missing_sectors?: string[];
   /** Set if history no longer has all that was asked for. */
   complete_from_ms?: number;
 }

@@ -113,6 +113,9 @@ self.onmessage = ({ data: changes }: MessageEvent<Partial<Scene>>) => {
   schedule(...Object.keys(changes));
 };
 
+// A worker's timers keep their pace in a hidden tab, where alerts must still be fetched and sounded.
+setInterval(() => postMessage("pulse"), 500);
+
 const face = new FontFace("Inter", `url(${fontAddress})`, { weight: "100 900" });
 const useFace = () => {
   (self as unknown as { fonts: FontFaceSet }).fonts.add(face);

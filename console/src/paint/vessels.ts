@@ -8,6 +8,7 @@ import { colourOf, drawSymbol, drawWarnings, fullSizePx } from "./symbols";
 
 export const vectorMinutes = 1;
 const leastShapePx = 2.5;
+const speckPx = 1.3;
 
 /** Symbols shrink as the chart takes in more sea, and in a crowd. */
 export function symbolSizePx(zoom: number, vessels: number): number {
@@ -16,14 +17,14 @@ export function symbolSizePx(zoom: number, vessels: number): number {
 
 export function drawVessels(pen: Pen, vessels: Plot[], layers: Layers, sizePx: number) {
   const { context, projection, colours } = pen;
-  if (sizePx < leastShapePx) return drawSpecks(pen, vessels);
+  const specks = sizePx < leastShapePx;
+  if (layers.ellipses) drawEllipses(pen, vessels, specks ? speckPx : sizePx);
+  if (specks) return drawSpecks(pen, vessels);
   for (const vessel of vessels) {
     const pxPerM = projection.pxPerM(vessel.lat);
     const minutePx = 60 * pxPerM * Math.hypot(vessel.ve, vessel.vn);
     if (layers.trails && minutePx > 2) drawTrail(pen, vessel);
     drawHull(pen, vessel, pxPerM);
-    // An ellipse that is not drawn lies within the symbol.
-    if (layers.ellipses && sigmas95 * vessel.majorM * pxPerM > sizePx) drawEllipse(pen, vessel, pxPerM);
     if (layers.vectors && vectorMinutes * minutePx > 2 * sizePx) drawVector(pen, vessel, pxPerM, sizePx);
   }
   for (const vessel of vessels) drawSymbol(context, colours, vessel, vessel.xPx, vessel.yPx, sizePx);
@@ -34,7 +35,7 @@ export function drawVessels(pen: Pen, vessels: Plot[], layers: Layers, sizePx: n
 function drawSpecks({ context, colours }: Pen, vessels: Plot[]) {
   context.globalAlpha = 0.6;
   for (const vessel of vessels) {
-    const sidePx = vessel.flags & flagBits.dark ? 1.8 : 1.3;
+    const sidePx = vessel.flags & flagBits.dark ? 1.8 : speckPx;
     context.fillStyle = colourOf(vessel, colours);
     context.fillRect(vessel.xPx - sidePx / 2, vessel.yPx - sidePx / 2, sidePx, sidePx);
   }
@@ -50,11 +51,16 @@ function drawTrail({ context, projection, colours }: Pen, vessel: Plot) {
   stroke(context, colourOf(vessel, colours), { widthPx: 1.5, opacity: 0.22 });
 }
 
-function drawEllipse({ context, colours }: Pen, vessel: Plot, pxPerM: number) {
-  context.beginPath();
-  traceEllipse(context, vessel.xPx, vessel.yPx, vessel, pxPerM);
-  fill(context, colourOf(vessel, colours), 0.1);
-  stroke(context, colourOf(vessel, colours), { opacity: 0.45 });
+/** An ellipse that is not drawn lies within the symbol. */
+function drawEllipses({ context, projection, colours }: Pen, vessels: Plot[], symbolPx: number) {
+  for (const vessel of vessels) {
+    const pxPerM = projection.pxPerM(vessel.lat);
+    if (sigmas95 * vessel.majorM * pxPerM <= symbolPx) continue;
+    context.beginPath();
+    traceEllipse(context, vessel.xPx, vessel.yPx, vessel, pxPerM);
+    fill(context, colourOf(vessel, colours), 0.1);
+    stroke(context, colourOf(vessel, colours), { opacity: 0.45 });
+  }
 }
 
 function drawVector({ context, colours }: Pen, vessel: Plot, pxPerM: number, sizePx: number) {

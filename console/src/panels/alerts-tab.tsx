@@ -120,7 +120,7 @@ function Kinds({ desk, counts }: { desk: Desk; counts: NonNullable<Alerts["kinds
 /** The page is drawn several times a second, but a row is drawn again only when it has changed. */
 export function AlertRow({ desk, alert }: { desk: Desk; alert: Alert }) {
   const { selection, logbook, picture, mayAct } = desk;
-  const current = selection !== undefined && logbook.tracksOf(alert).some((id) => selection.ids.has(id));
+  const current = selection !== undefined && logbook.tracksOf(alert).some((id) => selection.answersTo(id));
   const today = Math.floor(picture.nowMs / dayMs);
   return useMemo(
     () => <Row desk={desk} alert={alert} current={current} />,

@@ -1,4 +1,5 @@
 import type { ComponentChildren } from "preact";
+import { isFinal } from "../cluster/link";
 import { emergency } from "../cluster/records";
 import { beginSignIn } from "../cluster/sign-in";
 import type { Desk } from "../desk";
@@ -17,15 +18,23 @@ const Banner = ({ grave, children }: { grave?: boolean; children: ComponentChild
 export function Banners({ desk }: { desk: Desk }) {
   const { link, logbook, speaker } = desk;
   const { silentMs, answer } = logbook.present;
+  const unasked = [...new Set([logbook.notes, logbook.zones].flatMap((poll) => poll.answer?.missing_sectors ?? []))];
   return (
     <section class="banners" aria-label="Notices" aria-live="polite">
       <Emergency desk={desk} />
       {desk.freshness[0] === "Blind" && (
-        <Banner grave>Every site is silent. Nothing on the chart is being measured.</Banner>
+        <Banner grave>
+          Every site is silent, or has all that it sends refused. Nothing on the chart is being measured.
+        </Banner>
       )}
       {silentMs > alertsSilentMs && <Banner grave>Alerts are not arriving. There may be new ones.</Banner>}
       {answer?.missing_sectors && (
         <Banner grave>The alerts of sector {answer.missing_sectors.join(", ")} are missing.</Banner>
+      )}
+      <Unconfirmed desk={desk} />
+      {!desk.sitesAreKnown && <Banner grave>The state of the sites is not arriving. They may be silent.</Banner>}
+      {unasked.length > 0 && (
+        <Banner>Notes and zones may be out of date: sector {unasked.join(", ")} does not answer.</Banner>
       )}
       {link.stalled.map(({ sector, reason }) => (
         <Banner grave key={sector}>
@@ -62,6 +71,23 @@ function Emergency({ desk }: { desk: Desk }) {
       </span>
       <button type="button" class="outlined" onClick={show}>
         Show
+      </button>
+    </Banner>
+  );
+}
+
+function Unconfirmed({ desk: { logbook } }: { desk: Desk }) {
+  const [write, ...others] = logbook.unconfirmed;
+  if (!write) return null;
+  return (
+    <Banner grave key={write.key}>
+      <span>
+        {write.name} {isFinal(write.failure) ? `was refused (${write.failure?.message})` : "may not be saved"}
+        {write.text ? `: “${write.text}”` : "."} {others.length > 0 && `And ${others.length} more.`}
+      </span>
+      {!isFinal(write.failure) && <DeedButton deed={() => logbook.send(write)}>Send it again</DeedButton>}
+      <button type="button" class="outlined" onClick={() => logbook.dismiss(write)}>
+        Dismiss
       </button>
     </Banner>
   );

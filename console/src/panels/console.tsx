@@ -60,7 +60,7 @@ export function Console({ desk, signOut }: { desk: Desk; signOut: () => void }) 
       </main>
       <div class="cards">
         <ToolCard desk={desk} />
-        {desk.selection && <VesselCard key={[...desk.selection.ids][0]} desk={desk} selection={desk.selection} />}
+        {desk.selection && <VesselCard key={desk.selection.firstId} desk={desk} selection={desk.selection} />}
         {site && <SiteCard desk={desk} site={site} />}
       </div>
       {desk.picture.replay && <ReplayBar desk={desk} replay={desk.picture.replay} />}

@@ -7,7 +7,7 @@ import { DeedForm, Field } from "./deed";
 /** The selected vessel's note, which an operator can write or change. */
 export function VesselNote({ desk, selection }: { desk: Desk; selection: Selection }) {
   const [draft, setDraft] = useState<string>();
-  const note = desk.logbook.noteOn(selection.ids);
+  const note = desk.logbook.noteOn(selection.lastId);
   if (draft !== undefined && desk.mayAct) {
     const close = () => setDraft(undefined);
     const deed = () => desk.logbook.writeNote(selection.id, draft.trim()).then(close);

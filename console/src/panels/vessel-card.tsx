@@ -19,10 +19,13 @@ const mostAlerts = 3;
 const gravestFirst = Object.keys(words.flags) as FlagName[];
 
 export function VesselCard({ desk, selection }: { desk: Desk; selection: Selection }) {
-  const { explanation, lost, absent, ids } = selection;
+  const { explanation, lost, absent } = selection;
   const vessel = lost ?? explanation?.track;
-  const alerts = desk.logbook.alerts.filter((alert) => desk.logbook.tracksOf(alert).some((id) => ids.has(id)));
-  const acts = desk.logbook.acts.answer?.acts.filter(({ tracks }) => tracks?.some(({ id }) => ids.has(id))) ?? [];
+  const alerts = desk.logbook.alerts.filter((alert) =>
+    desk.logbook.tracksOf(alert).some((id) => selection.answersTo(id)),
+  );
+  const acts =
+    desk.logbook.acts.answer?.acts.filter(({ tracks }) => tracks?.some(({ id }) => selection.answersTo(id))) ?? [];
   return (
     <section class="card" aria-label="Selected vessel">
       <header>

@@ -37,10 +37,14 @@ export class Selection {
   lost?: LostVessel;
   revisions?: { timeMs: number; list?: TrackRevision[]; failed?: boolean };
   trail?: TrailPoint[];
-  /** Every id that it is known to have had. */
-  readonly ids: Set<string>;
+  /** The id by which it was selected. */
+  readonly firstId: string;
   /** Called once, when it is first known where the vessel is, or was. */
   onFound?: (position: Position) => void;
+  /** Every id that it is known to have had. Another track may have one of them again, as after a merge is undone. */
+  private readonly pastIds: Set<string>;
+  /** Those that the cluster last said were still this vessel's. */
+  private ownIds = new Set<string>();
   private wanted?: Shown;
   private explained = "";
   private asking = false;
@@ -50,7 +54,31 @@ export class Selection {
     private readonly link: Link,
     private readonly changed: () => void,
   ) {
-    this.ids = new Set([id]);
+    this.firstId = id;
+    this.pastIds = new Set([id]);
+  }
+
+  /** Its id in the picture, or its last if it is lost. */
+  get lastId(): string {
+    return this.lost?.id ?? this.id;
+  }
+
+  /** Whether an id means this vessel, as far as has been checked. */
+  answersTo(id: string): boolean {
+    return id === this.id || id === this.lastId || this.ownIds.has(id);
+  }
+
+  /** Asks which of some ids still mean this vessel. The chart cannot tell, since another that has one may be out of view. */
+  async check(ids: string[]) {
+    const doubted = [...new Set(ids)].filter((id) => id !== this.id && this.pastIds.has(id));
+    const own = new Set<string>();
+    const present = doubted.length > 0 ? ((await this.fateOf(this.id))?.id ?? this.id) : this.id;
+    for (const id of doubted) {
+      if (((await this.fateOf(id))?.id ?? present) === present) own.add(id);
+    }
+    if ([...own].join() === [...this.ownIds].join()) return;
+    this.ownIds = own;
+    this.changed();
   }
 
   /** Brings the explanation up to the chart's moment, with one question in flight at most. */
@@ -99,7 +127,7 @@ export class Selection {
     this.absent = !found;
     if (found) {
       [this.explanation, this.lost, this.id] = [found, undefined, found.track.id]; // another id, after a merge or a split
-      for (const id of [this.id, ...(found.track.was ?? [])]) this.ids.add(id);
+      for (const id of [this.id, ...(found.track.was ?? [])]) this.pastIds.add(id);
     }
     const position = found?.track ?? this.lost;
     if (position) {
@@ -111,12 +139,16 @@ export class Selection {
 
   /** Asks what has become of a track that is not in the picture: it may be lost, or go on under another id. */
   private async enquire(shown: Shown): Promise<Explanation | undefined> {
-    const fate = await this.link.json<Fate>(`/v1/tracks/${encodeURIComponent(this.id)}`).catch(unlessMissing);
+    const fate = await this.fateOf(this.id);
     if (!fate) return undefined;
-    for (const id of [fate.id, ...fate.was]) this.ids.add(id);
+    for (const id of [fate.id, ...fate.was]) this.pastIds.add(id);
     this.lost = fate.lost && fate.lost.lost_ms <= shown.moment.timeMs ? fate.lost : undefined;
     const idThen = fate.was.find((id) => shown.fleet.find(id)) ?? fate.id; // a replay may show a former one
     return this.lost || idThen === this.id ? undefined : this.explain(idThen, shown);
+  }
+
+  private fateOf(id: string): Promise<Fate | undefined> {
+    return this.link.json<Fate>(`/v1/tracks/${encodeURIComponent(id)}`).catch(unlessMissing);
   }
 
   private async explain(id: string, { fleet, moment }: Shown): Promise<Explanation | undefined> {

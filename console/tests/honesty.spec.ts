@@ -2,7 +2,7 @@
 import { expect, type Page } from "@playwright/test";
 import type { Sites } from "../src/cluster/messages";
 import { Cluster } from "./cluster";
-import { freshness, test, vesselCard } from "./fixtures";
+import { freshness, notices, test, vesselCard } from "./fixtures";
 import { centre, coast, Stage } from "./stage";
 
 let cluster: Cluster;
@@ -29,7 +29,6 @@ const still = (sigmaM: number) => ({
 });
 
 test("the badge does not say Live while every report is refused", async ({ page }) => {
-  test.fail(); // W-6
   let behindMs = 0;
   const stop = report(() => ({ time_ms: Date.now() - behindMs, tracks: [still(20)] }));
   try {
@@ -47,7 +46,6 @@ test("the badge does not say Live while every report is refused", async ({ page 
 });
 
 test("a vessel's card shows no note of another vessel whose id it lists as a former one", async ({ page }) => {
-  test.fail(); // W-7
   const stage = new Stage(cluster);
   const write = async (method: string, path: string, body?: object) => {
     const response = await cluster.request(path, cluster.manifest.operator_token, method, body);
@@ -77,6 +75,7 @@ test("a vessel's card shows no note of another vessel whose id it lists as a for
     await expect(vesselCard(page)).toContainText("Last measured");
     await page.waitForTimeout(2000);
     await expect(vesselCard(page)).not.toContainText("Cleared by customs", { timeout: 3000 });
+    await expect(vesselCard(page)).toContainText("What operators did");
   } finally {
     stage.stop();
   }
@@ -87,7 +86,6 @@ const photograph = async (page: Page) =>
   (await page.getByRole("application").screenshot({ mask: [page.locator(".banners, .margin-notes")] })).toString("hex");
 
 test("an ellipse that is far larger than its symbol is drawn at any zoom", async ({ page }) => {
-  test.fail(); // W-23
   const stop = report((site) => ({
     time_ms: Date.now(),
     tracks: site === "ais-1" ? [{ ...still(3000), mmsi: 235000001 }] : [],
@@ -112,7 +110,6 @@ test("an ellipse that is far larger than its symbol is drawn at any zoom", async
 });
 
 test("a note that could not be saved says so, though the operator has turned to another vessel", async ({ page }) => {
-  test.fail(); // W-19
   const stage = new Stage(cluster);
   try {
     stage.actors.set("one", { ...centre, ve: 0, sites: ["radar-1", "radar-2"] });
@@ -125,7 +122,43 @@ test("a note that could not be saved says so, though the operator has turned to 
     await page.getByRole("button", { name: "Save the note" }).click();
     await page.getByRole("application").click({ position: { x: 100, y: 600 } });
     await expect(page.getByText(/may not be saved/)).toBeVisible({ timeout: 30_000 });
+    await page.unroute("**/note");
+    await page.getByRole("button", { name: "Send it again" }).click();
+    await expect(notices(page)).not.toContainText("Armed");
+    await page.getByRole("application").click();
+    await expect(vesselCard(page)).toContainText("Armed: do not board");
   } finally {
     stage.stop();
+  }
+});
+
+test("the page says so when it cannot learn the state of the sites, or every sector's notes", async ({ page }) => {
+  const stop = report(() => ({ time_ms: Date.now(), tracks: [still(20)] }));
+  try {
+    await cluster.open(page, `at=${centre.lat},${centre.lon},12`);
+    await page.route("**/v1/sites", (route) => route.abort());
+    await page.route("**/v1/notes*", (route) =>
+      route.fulfill({ json: { notes: [], missing_sectors: ["s2"] }, headers: { "Access-Control-Allow-Origin": "*" } }),
+    );
+    await expect(notices(page)).toContainText("sector s2 does not answer");
+    await expect(notices(page)).toContainText("The state of the sites is not arriving");
+    await expect(freshness(page)).not.toContainText("Live");
+  } finally {
+    stop();
+  }
+});
+
+test("a hidden tab goes on fetching alerts though no picture comes", async ({ page }) => {
+  const stop = report(() => ({ time_ms: Date.now(), tracks: [still(20)] }));
+  try {
+    await cluster.open(page, `at=${centre.lat},${centre.lon},12`);
+    await page.evaluate(() => {
+      location.hash = "at=-40,100,12"; // far from any region
+      Object.defineProperty(document, "hidden", { value: true });
+      Object.assign(window, { setTimeout: () => 0 }); // a browser would let it run once a minute
+    });
+    for (let polls = 0; polls < 5; polls++) await page.waitForRequest(/\/v1\/alerts/, { timeout: 30_000 });
+  } finally {
+    stop();
   }
 });
