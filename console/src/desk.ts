@@ -1,6 +1,6 @@
 import { type Address, readAddress, writeAddress } from "./address";
 import { Camera } from "./chart/camera";
-import { repeat } from "./cluster/beat";
+import { beat, repeat } from "./cluster/beat";
 import type { Link } from "./cluster/link";
 import { Logbook } from "./cluster/logbook";
 import type { Bounds, Coast, Credential, Position, Region, Settings, Sites } from "./cluster/messages";
@@ -177,6 +177,7 @@ export class Desk {
   private explain() {
     this.selection?.refresh(this.picture);
     this.set();
+    if (document.hidden) beat();
   }
 
   /** The picture grows old precisely when nothing arrives, so the page is also drawn by the clock. */

@@ -7,7 +7,7 @@ was green.
 
 **Fix.** A site is heard by an accepted report, a timely repeat, or a timely empty scan that was logged. Otherwise it is `silent` after
 10 s, and its `reason` gives the last refusal. The console also stops saying Live when `/v1/sites` has not answered for 12 s, and names
-a sector that is missing from its notes or zones. In a hidden tab the painter's worker now keeps the polls going: only pictures did,
+a sector that is missing from its notes or zones. In a hidden tab the painter's worker also keeps the polls going: only pictures did,
 and a paused replay has none.
 
 **Cost.** `last_heard_ms`, and its metric, are now of the last scan that counted. A node that is not yet upgraded still reports any

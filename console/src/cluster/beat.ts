@@ -9,7 +9,7 @@ export function nextBeat(): Promise<void> {
   return new Promise((resolve) => waiting.push(resolve));
 }
 
-/** In a hidden tab the painter's pulse calls this, because a browser lets the page's own timers run only once a minute. */
+/** In a hidden tab each picture and the painter's pulse call this, since the page's timers may run only once a minute. */
 export function beat() {
   clearTimeout(timer);
   const due = waiting;
