@@ -3,7 +3,6 @@ package live_test
 import (
 	"context"
 	"fmt"
-	"io/fs"
 	"os"
 	"path/filepath"
 	"slices"
@@ -105,40 +104,4 @@ func TestAfterAnAdmitTwoOfFiveReplicasAcknowledgeNothing(t *testing.T) {
 	}
 	c.Restart(2)
 	rig.Await(t, "three of five to accept a scan", func() error { return acceptsScanAged(c, 0, 0, 1, 2) })
-}
-
-// "Damaged ones stay in log/set-aside until next time." Here they are the only copy.
-func TestLogsThatWereSetAsideOutlastARestart(t *testing.T) {
-	t.Parallel()
-	c := rig.Start(t, sound, 1)
-	if err := acceptsScanAged(c, 0, 0); err != nil {
-		t.Fatal(err)
-	}
-	c.Kill(0)
-	damageManifests(t, c, 0)
-	for start := range 3 {
-		c.Restart(0)
-		time.Sleep(3 * time.Second)
-		c.Kill(0)
-		kept := false
-		_ = filepath.WalkDir(c.Nodes[0].DataDir, func(path string, _ fs.DirEntry, err error) error {
-			kept = kept || filepath.Base(path) == "mark"
-			return err
-		})
-		if !kept {
-			t.Fatalf("after start %d, the damaged logs are gone", start+1)
-		}
-	}
-}
-
-// damageManifests spoils a node's store, and leaves a file in it by which it can be known.
-func damageManifests(t *testing.T, c *rig.Cluster, node int) {
-	t.Helper()
-	store := filepath.Join(c.Nodes[node].DataDir, "log", "store")
-	paths, _ := filepath.Glob(filepath.Join(store, "MANIFEST-*"))
-	for _, path := range append(paths, filepath.Join(store, "mark")) {
-		if err := os.WriteFile(path, []byte("not what it was, by a long way"), 0o600); err != nil {
-			t.Fatal(err)
-		}
-	}
 }

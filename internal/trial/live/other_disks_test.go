@@ -2,6 +2,7 @@ package live_test
 
 import (
 	"fmt"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"slices"
@@ -15,7 +16,6 @@ import (
 	"coastpic/internal/cluster/node"
 	"coastpic/internal/cluster/ports"
 	"coastpic/internal/cluster/setup"
-	"coastpic/internal/known"
 	"coastpic/internal/trial/rig"
 )
 
@@ -91,7 +91,6 @@ func TestACopyOfAnotherNodesDiskHarmsNobody(t *testing.T) {
 func TestADiskFromBeforeTheClusterBeganAnewReplacesNothing(t *testing.T) {
 	takesLong(t)
 	t.Parallel()
-	known.Bug(t, "L-6")
 	c := rig.Start(t, sound, 3)
 	trial := startTraffic(t, c)
 	trial.awaitMore(t, 4*35) // so that its history has more records than the new log will
@@ -189,5 +188,41 @@ func TestTheFirstNodeOfAGrownClusterDoesNotSetTheTimeAlone(t *testing.T) {
 	time.Sleep(10 * time.Second)
 	if err := holdsWithin(10*time.Second, func() error { return acceptsScanAged(c, 0, 2, 3) }); err != nil {
 		t.Fatalf("only n1's clock is wrong, but %v%s", err, readinessOf(t, c, 0, 2, 3))
+	}
+}
+
+// "Damaged ones stay in log/set-aside until you delete them." Here they are the only copy.
+func TestLogsThatWereSetAsideOutlastARestart(t *testing.T) {
+	t.Parallel()
+	c := rig.Start(t, sound, 1)
+	if err := acceptsScanAged(c, 0, 0); err != nil {
+		t.Fatal(err)
+	}
+	c.Kill(0)
+	damageManifests(t, c, 0)
+	for start := range 3 {
+		c.Restart(0)
+		time.Sleep(3 * time.Second)
+		c.Kill(0)
+		kept := false
+		_ = filepath.WalkDir(c.Nodes[0].DataDir, func(path string, _ fs.DirEntry, err error) error {
+			kept = kept || filepath.Base(path) == "mark"
+			return err
+		})
+		if !kept {
+			t.Fatalf("after start %d, the damaged logs are gone", start+1)
+		}
+	}
+}
+
+// damageManifests spoils a node's store, and leaves a file in it by which it can be known.
+func damageManifests(t *testing.T, c *rig.Cluster, node int) {
+	t.Helper()
+	store := filepath.Join(c.Nodes[node].DataDir, "log", "store")
+	paths, _ := filepath.Glob(filepath.Join(store, "MANIFEST-*"))
+	for _, path := range append(paths, filepath.Join(store, "mark")) {
+		if err := os.WriteFile(path, []byte("not what it was, by a long way"), 0o600); err != nil {
+			t.Fatal(err)
+		}
 	}
 }
