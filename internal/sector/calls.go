@@ -17,7 +17,7 @@ const receiptWithinMs = 1500
 // pendingCall is a call that no step has read.
 type pendingCall struct {
 	alerts.Call
-	DueMs int64 `json:"due_ms"` // the first second whose step reads it
+	DueMs int64 `json:"due_ms"` // the first second whose step reads it; 0 if one has, and failed
 }
 
 // callsIn returns the calls among some of a scan's reports.
@@ -82,7 +82,7 @@ func (s *Sector) dropReturnedCalls(receipt *api.Scan) {
 	for i := range receipt.Tracks {
 		returned[callOf(receipt, &receipt.Tracks[i])] = true
 	}
-	s.watch.dropCalls(func(c pendingCall) bool { return returned[c.Call] && !s.side.Holds(c.Lat, c.Lon) })
+	s.watch.dropCalls(func(c pendingCall) bool { return c.DueMs != 0 && returned[c.Call] && !s.side.Holds(c.Lat, c.Lon) })
 }
 
 func (o *orders) dropCalls(drop func(pendingCall) bool) {

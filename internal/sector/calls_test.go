@@ -366,3 +366,27 @@ func TestAShipThatIsNotUnderCommandKeepsAnAlertAcrossABorder(t *testing.T) {
 		t.Errorf("the ship has drifted 600 m over the border, still not under command, and the alerts are %s", asJSON(all))
 	}
 }
+
+func TestOnlyOneHalfRaisesACallThatWasOwedAtADivision(t *testing.T) {
+	sector.PanicAt(t, "poison", true, true)
+	p := newPair(halvedCoast(), promptly)
+	p.apply(0, milliseconds(0), sector.Record{Act: &api.Act{ID: "divide", Kind: api.Divide, Sector: "s1"}})
+	for tenth := range 500 {
+		nowMs := milliseconds(float64(tenth) / 10)
+		p.tick(nowMs)
+		if text, sent := map[int]string{50: "poison", 100: "overboard,e=4000,mmsi=972000001,status=14"}[tenth]; sent {
+			p.apply(0, nowMs, sector.Record{Scan: &api.Scan{Site: "a", TimeMs: nowMs, Tracks: dutyReports(tenth/10, text)}})
+		}
+		for index := 0; tenth == 400 && index < 2; index++ {
+			p.apply(index, nowMs, sector.Record{Act: &api.Act{ID: "skip", Kind: api.Skip}})
+		}
+	}
+	raised := 0
+	for _, cuts := range p.cuts {
+		memory, _ := cutAt(cuts, 48, 0).Watch()
+		raised += len(slices.DeleteFunc(memory.Alerts(alerts.Now), func(a api.Alert) bool { return a.Kind != api.AlertDistress }))
+	}
+	if raised != 1 {
+		t.Errorf("the call raised %d alerts", raised)
+	}
+}

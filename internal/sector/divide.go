@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"maps"
 	"slices"
-	"sync"
 
 	"coastpic/api"
 	"coastpic/internal/coast"
@@ -141,9 +140,7 @@ func (s *Sector) divideBy(timeMs int64) {
 			return layout.Regions[whole.RegionAt(wholeIndex, lat, lon)].Sector == index
 		}
 		s.sites = s.sites.keeping(within, d.AtMs)
-		s.watch.dropCalls(func(c pendingCall) bool { return !within(c.Lat, c.Lon) })
-		before := s.watch.step
-		s.watch.step = sync.OnceValue(func() watched { return watched{memory: before().memory.Half(within), owed: before().owed} })
+		s.watch.halve(within)
 	}
 }
 

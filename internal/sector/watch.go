@@ -156,6 +156,17 @@ func (w *watch) beginAnew() {
 	})
 }
 
+// halve leaves the watch with the alerts and the calls within the waters of one half of a sector that divides.
+func (w *watch) halve(within func(lat, lon float64) bool) {
+	w.dropCalls(func(c pendingCall) bool { return !within(c.Lat, c.Lon) })
+	before := w.step
+	w.step = sync.OnceValue(func() watched {
+		owed := before().owed
+		owed.calls = slices.DeleteFunc(slices.Clone(owed.calls), func(c alerts.Call) bool { return !within(c.Lat, c.Lon) })
+		return watched{memory: before().memory.Half(within), owed: owed}
+	})
+}
+
 // Watched reports whether a step of the watch follows the cut. Each revision 0 has one, except within a gap.
 func (c *Cut) Watched() bool { return c.watch != nil }
 
