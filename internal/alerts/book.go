@@ -188,3 +188,13 @@ func (b *Book) Zones(atMs int64) []api.Zone {
 	slices.SortFunc(zones, func(a, b api.Zone) int { return cmp.Compare(a.ID, b.ID) })
 	return zones
 }
+
+// ZonesChangedMs is the last time at which an act may have changed the zones.
+func (b *Book) ZonesChangedMs() (timeMs int64) {
+	for i := range b.Entries {
+		if e := &b.Entries[i]; e.Zone != nil {
+			timeMs = max(timeMs, e.EffectMs, e.UndoneMs)
+		}
+	}
+	return timeMs
+}

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"coastpic/api"
+	"coastpic/internal/known"
 )
 
 // Two ships meet head on, just north of an anchorage of 1,100 boats. "Large ships want more than the defaults."
@@ -221,5 +222,29 @@ func TestACloseQuartersCautionDoesNotHideALaterCollisionCourse(t *testing.T) {
 	f.run(150)
 	if all := f.alerts(api.AlertCollision); !slices.ContainsFunc(all, func(a api.Alert) bool { return a.Rank == api.Warning && a.Acknowledged == nil }) {
 		t.Errorf("the two have collided, and the only alerts are %s", asJSON(all))
+	}
+}
+
+// The nodes lose power, and start with new rules from a handover that is older than the alert.
+func TestAnAlertThatCameAfterTheHandoverOutlastsAPowerCut(t *testing.T) {
+	known.Bug(t, "W-24")
+	f := newDuty(t)
+	f.reports = func(site string, second int) []api.Report {
+		if dutyRadar(site) {
+			return dutyReports(second, "1,e=-250,ve=10")
+		}
+		return nil
+	}
+	f.run(2)
+	f.act(api.PutZone, api.Operation{Zone: dutyBox("range", 0, -500, 50, 500)})
+	f.run(18)
+	old := f.final
+	if f.run(12); len(f.alerts(api.AlertZone)) != 1 {
+		t.Fatal("the entry raised nothing")
+	}
+	f.second, f.final = 300, old
+	f.upgrade()
+	if f.run(20); len(f.alerts(api.AlertZone)) != 1 {
+		t.Error("nobody had acknowledged the alert, and it is gone")
 	}
 }

@@ -9,7 +9,7 @@ which also lost its MMSI. A ship that was not under command drifted over a borde
 A notice marks the vessels that have an open alert of distress. A silent site's alert stays open by the fix of W-18.
 
 **Cost.** New fields in handovers and notices. A notice now waits for the watch's last step. A call that is raised again has a new id, so it must be acknowledged again.
-Alerts of other kinds that were raised in the last 20 s before a power cut, and whose cause is over when new rules start, are still not raised again: only the old rules could draw those tracks.
+Alerts of other kinds can still be lost in a power cut: see [W-24](W-24-last-alerts-before-a-power-cut.md).
 
 **Tests.** `TestAnUpgradeByAPowerCutKeepsEveryDistressAlert`, `TestACallThatCameAfterTheHandoverIsRaisedByTheNewRules`, `TestBlindWaterStaysOnTheListThroughAnUpgrade`,
 `TestASwitchOffStaysOpenThroughAnUpgradeOrASkip` and `TestAShipThatIsNotUnderCommandKeepsAnAlertAcrossABorder`.

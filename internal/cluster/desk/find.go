@@ -70,7 +70,7 @@ func (d *Desk) find(ctx context.Context, index int, q question) (found findings,
 	case oneAlert:
 		found.Alerts = slices.DeleteFunc(memory.Alerts(alerts.Now), func(a api.Alert) bool { return a.ID != q.ID })
 	case zones:
-		found.Zones, found.Settled = memory.Zones(q.AtMs), q.AtMs == alerts.Now && areZonesSettled(memory)
+		found.Zones, found.Settled = memory.Zones(q.AtMs), q.AtMs == alerts.Now && memory.ZonesChangedMs() <= memory.TimeMs-underWayMs
 	case notes:
 		found.Notes = memory.Notes(q.AtMs)
 	case acts:
@@ -95,12 +95,6 @@ func (d *Desk) find(ctx context.Context, index int, q question) (found findings,
 	found.markShown(cut, memory)
 	found.Heirs = cut.Heirs()
 	return found, err
-}
-
-func areZonesSettled(memory *alerts.Memory) bool {
-	return !slices.ContainsFunc(memory.Acts(), func(act api.Act) bool {
-		return (act.Zone != nil || act.Kind == api.Undo) && act.EffectMs > memory.TimeMs-underWayMs
-	})
 }
 
 func (f *findings) prepareWrite(cut *sector.Cut, memory *alerts.Memory, q question) {
