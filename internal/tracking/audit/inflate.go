@@ -29,6 +29,12 @@ const (
 	suspectRatio, trustedRatio = 1.15, 0.95
 )
 
+// limitFor returns the ratio above which so many independent samples show that a site is overconfident.
+func limitFor(independent float64) float64 {
+	const sigmas = 3
+	return suspectRatio + sigmas/math.Sqrt(independent)
+}
+
 // inflate pools the disagreement that the site's offsets leave, and sets its inflation.
 func (e *examination) inflate(keep, independent float64) {
 	next := &e.next
@@ -47,8 +53,8 @@ func (e *examination) inflate(keep, independent float64) {
 	}
 
 	// The more wrong a site is, the less one factor describes it, so the further it is set back.
-	const sigmas, distrust, relayMargin = 3, 1.25, 0.3
-	limit := suspectRatio + sigmas/math.Sqrt(independent)
+	const distrust, relayMargin = 1.25, 0.3
+	limit := limitFor(independent)
 	if e.site.Inflation > 0 {
 		limit = trustedRatio
 	} else if e.isRelay() {
