@@ -225,3 +225,130 @@ func TestAVagueWitnessDoesNotDragASharpRadar(t *testing.T) {
 		t.Errorf("the track is %+v", s.tracks[0])
 	}
 }
+
+// Site c states 3 m and errs by 30. It is caught, loses its link for a minute, and comes back as wrong as ever.
+func TestAnOverconfidentSiteIsNotTrustedAfterAnOutage(t *testing.T) {
+	s, ships, random := newSea(t), shipsAbreast(40, 0), rand.New(rand.NewPCG(1, 0))
+	for k := range ships {
+		ships[k].sigma = 20
+	}
+	errors := make([][2]float64, len(ships))
+	for k := range errors {
+		errors[k] = [2]float64{30 * random.NormFloat64(), 30 * random.NormFloat64()}
+	}
+	scans := func(withC bool) func() {
+		return func() {
+			s.report([]string{"a", "b"}, ships...)
+			wrong := slices.Clone(ships)
+			for k := range wrong {
+				wrong[k].e, wrong[k].n, wrong[k].sigma = wrong[k].e+errors[k][0], wrong[k].n+errors[k][1], 3
+			}
+			if withC {
+				s.report(radarC, wrong...)
+			}
+		}
+	}
+	anees := func() (sum float64) {
+		for _, track := range s.tracks {
+			least := math.Inf(1)
+			for _, v := range ships {
+				least = min(least, squaredSigmasOff(track, v, s.nowS-1))
+			}
+			sum += least / 2 / float64(len(s.tracks))
+		}
+		return sum
+	}
+	s.run(60, scans(true))
+	if before := anees(); before > 1 {
+		t.Fatalf("the site was not caught in the first place: ANEES %.1f", before)
+	}
+	s.run(60, scans(false))
+	worst, seconds := 0.0, 0
+	for range 30 {
+		if s.run(1, scans(true)); anees() > 1 {
+			worst, seconds = max(worst, anees()), seconds+1
+		}
+	}
+	if seconds > 0 {
+		t.Errorf("after the outage revision 0 was overconfident for %d s, with an ANEES of up to %.1f", seconds, worst)
+	}
+}
+
+// The contract: a track is `disputed` if its sources disagree. These two state 5 m, and are 60 m apart on every vessel.
+func TestTwoRadarsThatContradictEachOtherAreDisputed(t *testing.T) {
+	s, ships := newSea(t), shipsAbreast(30, 0)
+	pulled := slices.Clone(ships)
+	for k := range ships {
+		ships[k].sigma, pulled[k].sigma = 5, 5
+		sin, cos := math.Sincos(2.4 * float64(k))
+		pulled[k].e, pulled[k].n = pulled[k].e+60*sin, pulled[k].n+60*cos
+	}
+	s.run(20, func() { s.report([]string{"a", "b"}, ships...) })
+	s.run(90, func() {
+		s.report(radarA, ships...)
+		s.report(radarB, pulled...)
+	})
+	flagged := 0
+	for _, track := range s.tracks {
+		if track.Flags&api.Disputed != 0 {
+			flagged++
+		}
+	}
+	suspect := slices.ContainsFunc(s.final.Audit(s.sites), func(a api.SiteAudit) bool { return a.Suspect })
+	if 2*flagged < len(s.tracks) {
+		t.Errorf("%d of %d tracks are disputed, their sigma is %.0f m, and that a site is suspect is %v",
+			flagged, len(s.tracks), math.Sqrt(s.tracks[0].Cov[0]), suspect)
+	}
+}
+
+// Radar a's ranges are 130 m long. It and `copy` pass on each other's tracks, and those of b, so each reports every ship twice.
+// Two sound radars see the ships where they are.
+func TestAMisalignedRadarIsNotBorneOutByItsOwnRelay(t *testing.T) {
+	s, ships := newSea(t), shipsAbreast(30, 0)
+	both := slices.Clone(ships)
+	for _, v := range ships {
+		v.label, v.n = "own "+v.label, v.n+130
+		both = append(both, v)
+	}
+	s.run(120, func() {
+		s.report([]string{"b", "c"}, ships...)
+		s.report([]string{"a", "copy"}, both...)
+	})
+	suspect := slices.ContainsFunc(s.final.Audit(s.sites), func(a api.SiteAudit) bool { return a.Suspect && a.Site == "a" })
+	if len(s.tracks) > len(ships)+1 || s.aneesOf(ships) > 1 {
+		t.Errorf("after two minutes %d ships have %d tracks, with an ANEES of %.1f; that a is suspect is %v", len(ships), len(s.tracks), s.aneesOf(ships), suspect)
+	}
+}
+
+// The errors never change, so they make no slip, and only the other radars show them.
+func TestASteadyFaultThatComesBackIsNotTrustedMeanwhile(t *testing.T) {
+	s := newSurvey(t, 40)
+	honest := func(k int, v *ship) {
+		s.understateSteadily(k, v)
+		v.sigma = 10
+	}
+	s.watch(40, "a", s.understateSteadily, "b", "c")
+	s.watch(60, "a", honest, "b", "c")
+	s.wantTrusted("a")
+	if s.watch(2, "a", s.understateSteadily, "b", "c"); s.aneesOf(s.fleet) > 1 {
+		t.Errorf("as the fault comes back, the ANEES is %.1f", s.aneesOf(s.fleet))
+	}
+}
+
+func TestANewMemoryStartsWithTheLessonsOfTheOld(t *testing.T) {
+	for name, alter := range map[string]func(*survey, int, *ship){
+		"errors that slip": func(_ *survey, k int, v *ship) { understate(k, v) },
+		"steady errors":    (*survey).understateSteadily,
+		"a late clock":     func(_ *survey, _ int, v *ship) { v.e, v.n, v.sigma = v.e-6*v.ve, v.n-6*v.vn, 9 },
+	} {
+		s := newSurvey(t, 40)
+		wrong := func(k int, v *ship) { alter(s, k, v) }
+		s.watch(40, "a", wrong, "b", "c")
+		s.lessons, s.live, s.final = s.final.Lessons(s.sites), nil, nil
+		for range 25 {
+			if s.watch(1, "a", wrong, "b", "c"); s.aneesOf(s.fleet) > 1 {
+				t.Fatalf("with %s, the ANEES in second %d is %.1f", name, s.nowS-1, s.aneesOf(s.fleet))
+			}
+		}
+	}
+}

@@ -2,6 +2,7 @@ package tracking_test
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 
 	"coastpic/api"
@@ -395,4 +396,21 @@ func TestABroadcastThatJumpsOntoANeighbourLeavesTheIDWithItsEcho(t *testing.T) {
 	id := s.trackOf(boat).ID
 	s.run(80, sail(130))
 	s.wantID(boat, id)
+}
+
+// The contract: a track is `disputed` if sites that should see it do not. Three radars see all the other traffic around this one.
+func TestABroadcastThatThreeRadarsDoNotSeeIsDisputed(t *testing.T) {
+	s, traffic := newSea(t), shipsAbreast(15, 0)
+	for k := range traffic {
+		traffic[k].mmsi = mmsi1 + 1 + uint32(k)
+	}
+	phantom := ship{label: "phantom", e: 300, n: 2200, ve: 6, sigma: 4, mmsi: mmsi1, particulars: &api.Particulars{LengthM: 200, BeamM: 30}}
+	s.run(180, func() {
+		s.report(radars, shipsAbreast(15, 0)...)
+		s.report(receiver, append(slices.Clone(traffic), phantom)...)
+	})
+	if track := s.trackOf(phantom); track.Flags&api.Disputed == 0 {
+		t.Errorf("a 200 m ship that no radar has seen in three minutes has the flags %s and an existence of %g",
+			must(track.Flags.MarshalJSON()), track.Existence)
+	}
 }

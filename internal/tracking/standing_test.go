@@ -1,9 +1,11 @@
 package tracking_test
 
 import (
+	"math"
 	"testing"
 
 	"coastpic/api"
+	"coastpic/internal/tracking/geo"
 )
 
 // outOfOrder has the radars report a ship at once, and the receiver deliver three scans in four 6 s late.
@@ -43,5 +45,41 @@ func TestOneSkippedReportAmongLateScansIsNoSwitchOff(t *testing.T) {
 	for range 20 {
 		s.run(1, scans)
 		s.wantFlags(v, 0)
+	}
+}
+
+// hungAt returns the ships as a tracker that hung in some second goes on reporting them now.
+func (s *sea) hungAt(second int64, ships []ship) {
+	scale := geo.ScaleAt(seaLat)
+	var reports []api.Report
+	for _, v := range ships {
+		reports = append(reports, api.Report{Label: v.label, Existence: 0.98, State: api.State{
+			Lat: seaLat + (v.n+10)/scale.NorthM, Lon: seaLon + (v.e+v.ve*float64(second))/scale.EastM,
+			Ve: v.ve, Cov: [10]float64{0: 100, 4: 100, 7: 0.1, 9: 0.1},
+		}})
+	}
+	s.batches = append(s.batches, batchOf(s.number("a"), msAt(s.nowS), reports, &s.directory))
+}
+
+// docs/fusion.md: the reports of a tracker that has hung are left out, and a track whose reports stop coasts for 10 s.
+func TestAHungTrackersVesselsAreNotShownForEver(t *testing.T) {
+	for _, count := range []int{5, 2} {
+		s, ships := newSea(t), shipsAbreast(count, 0)
+		s.run(30, func() {
+			s.report(radarA, ships...)
+			s.report(radarB, shipsAbreast(5, 9000)...)
+		})
+		s.run(300, func() {
+			s.hungAt(30, ships)
+			s.report(radarB, shipsAbreast(5, 9000)...)
+		})
+		second := s.nowS - 1 - finalLagS
+		for _, track := range s.finals[second] {
+			if track.Sources[0].Site == "a" {
+				t.Errorf("with %d vessels, %d s after the tracker hung, the final shows one %.0f m behind its place, with a sigma of %.0f m and seen %d s ago",
+					count, second-30, 5*float64(second-30), math.Sqrt(track.Cov[0]), (msAt(second)-track.SeenMs)/1000)
+				break
+			}
+		}
 	}
 }

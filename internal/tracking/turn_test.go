@@ -2,9 +2,13 @@ package tracking_test
 
 import (
 	"math"
+	"math/rand/v2"
+	"strconv"
 	"testing"
 
 	"coastpic/api"
+	"coastpic/internal/tracking/gaussian"
+	"coastpic/internal/tracking/geo"
 )
 
 // turning returns a craft as it is now, which sails east until second 20, turns north in 10 s, and sails on.
@@ -103,4 +107,52 @@ func TestAReceiverThatMissedTheNewestFixDisputesNothing(t *testing.T) {
 	})
 	s.wantTracks(1)
 	s.wantFlags(after, 0)
+}
+
+// The craft are driven by white acceleration of 2 m²/s³, and the radar runs the exact Kalman filter for that. Its link takes 7 s.
+func TestLivelyCraftBehindALateLinkAreInsideTheirEllipses(t *testing.T) {
+	const craft, q, noiseM2, lateS = 40, 2.0, 100.0, 7
+	s, random, scale := newSea(t), rand.New(rand.NewPCG(1, 0)), geo.ScaleAt(seaLat)
+	var truth, estimate [craft][2][2]float64 // by craft and axis: place and speed
+	for k := range craft {
+		truth[k] = [2][2]float64{{float64(k%8) * 4000, 8}, {float64(k/8) * 4000, 0}}
+		estimate[k] = truth[k]
+	}
+	pp, pv, vv := 1.0, 0.0, 1.0
+	sent, sum, count := map[int64][]api.Report{}, 0.0, 0.0
+	for range 90 {
+		pp, pv, vv = pp+2*pv+vv+q/3, pv+vv+q/2, vv+q
+		gain := [2]float64{pp / (pp + noiseM2), pv / (pp + noiseM2)}
+		pp, pv, vv = pp*(1-gain[0]), pv*(1-gain[0]), vv-gain[1]*pv
+		for k := range craft {
+			for axis := range 2 {
+				x, e, push := &truth[k][axis], &estimate[k][axis], math.Sqrt(q)*random.NormFloat64()
+				x[0], x[1] = x[0]+x[1]+push/2+math.Sqrt(q/12)*random.NormFloat64(), x[1]+push
+				news := x[0] + math.Sqrt(noiseM2)*random.NormFloat64() - e[0] - e[1]
+				e[0], e[1] = e[0]+e[1]+gain[0]*news, e[1]+gain[1]*news
+			}
+			e := &estimate[k]
+			sent[s.nowS] = append(sent[s.nowS], api.Report{Label: strconv.Itoa(k), Existence: 0.98, State: api.State{
+				Lat: seaLat + e[1][0]/scale.NorthM, Lon: seaLon + e[0][0]/scale.EastM, Ve: e[0][1], Vn: e[1][1],
+				Cov: [10]float64{0: pp, 2: pv, 4: pp, 6: pv, 7: vv, 9: vv},
+			}})
+		}
+		s.run(1, func() {
+			if reports := sent[s.nowS-lateS]; reports != nil {
+				s.batches = append(s.batches, batchOf(s.number("a"), msAt(s.nowS-lateS), reports, &s.directory))
+			}
+		})
+		for _, track := range s.tracks {
+			x := &truth[must(strconv.Atoi(track.Sources[0].Label))]
+			miss := gaussian.Vector{
+				E: (track.Lon-seaLon)*scale.EastM - x[0][0], N: (track.Lat-seaLat)*scale.NorthM - x[1][0], U: track.Ve - x[0][1], V: track.Vn - x[1][1],
+			}
+			if distance, _ := (*gaussian.Matrix)(&track.Cov).Distance(miss); s.nowS > 30 {
+				sum, count = sum+distance/4, count+1
+			}
+		}
+	}
+	if !(sum/count <= 1.1) {
+		t.Errorf("revision 0 has an ANEES of %.1f, in position and speed", sum/count)
+	}
 }

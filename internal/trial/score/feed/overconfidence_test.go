@@ -158,3 +158,7 @@ deceits: [{area_m: 4000, offset_m: [300, 300], drift_mps: [0.5, 0.5], from_s: 20
 		}
 	}
 }
+
+func TestWeavingCraftBehindLateLinksLeaveTheCoastConsistent(t *testing.T) {
+	wantPromiseFive(t, "extends: lively-late\n", 3)
+}

@@ -1,0 +1,58 @@
+package tracking_test
+
+import (
+	"slices"
+	"testing"
+
+	"coastpic/api"
+)
+
+// wantDoubted checks that some track is disputed, and has a ship within its ellipse; and that no other claims its MMSI.
+func (s *sea) wantDoubted(v ship) {
+	s.Helper()
+	bearers := slices.DeleteFunc(slices.Clone(s.tracks), func(t api.Track) bool { return t.MMSI != v.mmsi })
+	if len(bearers) != 1 || bearers[0].Flags&api.Disputed == 0 || !s.covers(bearers[0], v) {
+		s.Errorf("in second %d the tracks are %+v", s.nowS-1, bearers)
+	}
+}
+
+func (v ship) movedNorth(byM float64) ship {
+	v.n += byM
+	return v
+}
+
+func TestALeapOfAnySizeIsDoubtedUntilItIsUndone(t *testing.T) {
+	for _, byM := range []float64{300, 1500, 8000, 60_000} {
+		s, v := newSea(t), ship{ve: 5, sigma: 4, mmsi: mmsi1}
+		s.steadily(30, receiver, v)
+		s.steadily(200, receiver, v.movedNorth(byM))
+		s.wantDoubted(v)
+		s.steadily(40, receiver, v)
+		if track := s.trackOf(v); track.Flags&api.Disputed != 0 || sigmaM(track) > 20 {
+			t.Errorf("after a leap of %v m and back, the track is %+v", byM, track)
+		}
+	}
+}
+
+func TestALeapOutlastsTheReceiverThatHeardIt(t *testing.T) {
+	s, v, other := newSea(t), ship{ve: 5, sigma: 4, mmsi: mmsi1}, []string{"ais2"}
+	s.steadily(30, receiver, v)
+	s.steadily(10, receiver, v.movedNorth(800))
+	s.steadily(10, slices.Concat(receiver, other), v.movedNorth(800))
+	s.steadily(100, other, v.movedNorth(800))
+	s.wantDoubted(v)
+	s.steadily(10, other, v)
+	if track := s.trackOf(v); track.Flags&api.Disputed != 0 {
+		t.Errorf("after the leap back, the track is %+v", track)
+	}
+}
+
+func TestALeapOntoItsOwnEchoIsBelievedInTheEnd(t *testing.T) {
+	s, v := newSea(t), ship{ve: 5}
+	s.steadily(30, receiver, v.movedNorth(5000).sending(mmsi1))
+	s.run(90, func() {
+		s.report(radars, v)
+		s.report(receiver, v.sending(mmsi1))
+	})
+	s.wantFlags(v, 0)
+}
