@@ -5,8 +5,9 @@
 **Cause.** A hung site's tracks counted as ended, but their times were new, so a vessel that nobody else saw coasted on them without end. And a site with under three vessels under way was never called hung.
 
 **Fix.** Those reports count as old, and are left out of the drawing. One or two stuck vessels show a hung tracker too, in 15 scans where three take 3.
+A revision leaves out what a tracker said while it hung, though it has come back since.
 A single track that sticks while its site's others move is widened by the way that it should have gone.
 
 **Cost.** A vessel that only a hung site reports is no longer shown.
 
-**Test.** `TestAHungTrackersVesselsAreNotShownForEver`, `TestAHungTrackerLeavesASparseCoastConsistent`, `TestAHungTrackerWithFewVesselsLeavesTheCoastConsistent` and `TestOneStuckTrackAmongMovingOnesIsWidened`.
+**Test.** `TestAHungTrackersVesselsAreNotShownForEver`, `TestAHungTrackerLeavesASparseCoastConsistent`, `TestAHungTrackerWithFewVesselsLeavesTheCoastConsistent`, `TestARevisionLeavesOutWhatATrackerSaidWhileItHung` and `TestOneStuckTrackAmongMovingOnesIsWidened`.

@@ -162,3 +162,25 @@ deceits: [{area_m: 4000, offset_m: [300, 300], drift_mps: [0.5, 0.5], from_s: 20
 func TestWeavingCraftBehindLateLinksLeaveTheCoastConsistent(t *testing.T) {
 	wantPromiseFive(t, "extends: lively-late\n", 3)
 }
+
+// The loop is caught on eleven vessels only if a new site gets little benefit of the doubt.
+func TestALoopIsCaughtSoonAfterAColdStart(t *testing.T) {
+	wantPromiseFive(t, quietCoast+oneLoop, 2)
+}
+
+// A hung receiver comes back. A revision then redraws the seconds before from reports that were still stale.
+func TestARevisionLeavesOutWhatATrackerSaidWhileItHung(t *testing.T) {
+	wantPromiseFive(t, "extends: patchy+mixed\n", 2)
+}
+
+// One of eight radars understates 2.5 times, and sees only eleven vessels.
+func TestASiteThatUnderstatesALittleOnAQuietCoastIsCaught(t *testing.T) {
+	known.Bug(t, "T-15")
+	wantPromiseFive(t, "extends: few-understated\n", 11)
+}
+
+// Every fix in a crowded strait drifts 300 m, and some come to be listed with other vessels.
+func TestFalseFixesInACrowdNameNoOtherVessel(t *testing.T) {
+	known.Bug(t, "T-16")
+	wantPromiseFive(t, "extends: slow-area-spoof\n", 4)
+}
