@@ -10,3 +10,4 @@ The leader clears the mark in an entry of its own: with seed 3159 the simulation
 **Cost.** While a roster is short, followers show a record up to a beat later, which is 0.1 s. Rosters and beats have a new field each.
 
 **Test.** `TestAfterAnAdmitTwoOfFiveReplicasAcknowledgeNothing` and `TestAfterAnAdmitARecordNeedsThreeOfFiveAndAnyThreeWillDo`. The simulation counts the copies of all that is confirmed or shown, in every epoch.
+With this fix and that of L-9 it ran 5,208,779 faults, with 4,645 admissions, and found no loss and no stall: 4,160 storms from seed 1000, and 17,384 from seed 10000.
