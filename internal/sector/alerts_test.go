@@ -248,3 +248,19 @@ func TestAnAlertThatCameAfterTheHandoverOutlastsAPowerCut(t *testing.T) {
 		t.Error("nobody had acknowledged the alert, and it is gone")
 	}
 }
+
+func TestSitesThatComeUpWithinHalfAMinuteRaiseNoBlackout(t *testing.T) {
+	for startS, wanted := range map[int]int{25: 0, 40: 1} {
+		f := newDuty(t)
+		f.reports = func(string, int) []api.Report { return nil }
+		for _, site := range f.layout.Coast.Sites {
+			f.silent[site.ID] = true
+		}
+		f.run(startS)
+		clear(f.silent)
+		f.run(60)
+		if blind := f.alerts(api.AlertBlind); len(blind) != wanted || wanted > 0 && blind[0].EndedMs == 0 {
+			t.Errorf("the sites first speak after %d s, and the alerts are %s", startS, asJSON(blind))
+		}
+	}
+}
