@@ -36,4 +36,18 @@ The worst ANEES and least share inside, over the seeds and all revisions. Area i
 | `patchy-drifts`, 1-10 | 142, 98.6% | 0.65, 99.6% | 1.17 |
 | `lone-understated`, 1-8 | 7.6, 51% | 1.95, 90.6% on one seed | 6.9 |
 
+On eight fresh seeds each, `loop-3-of-4` reads 0.79 and 99.5%, and `loop-3-of-3` 0.48 and 98.9%. Sixteen of `few-loop` read 0.50 and 98.9%. Of sixteen of `few-understated`, one has only 94.9% inside.
+
+## What it costs
+Means of revision 0 over seeds 1 to 4, before and after, with the changes for T-2, T-5, T-7, T-10 and T-11.
+
+| honest coast | error over the oracle's | area over the oracle's | missed, % | doubled, % |
+| --- | --- | --- | --- | --- |
+| `bay` | 0.791, 0.799 | 1.136, 1.155 | 0.10, 0.10 | 0.11, 0.10 |
+| `echo` | 0.816, 0.819 | 1.163, 1.174 | 0.01, 0.01 | 0.02, 0.02 |
+| `patchy` | 1.110, 1.113 | 1.137, 1.145 | 0.30, 0.32 | 0.12, 0.12 |
+
+A minute of `bay` took 4.1 and 3.5 s of processor time before, and 3.7 s twice after. The machine was busy, so a tenth would not have shown.
+The real recordings meet their limits. But 0.3% of the Solent's seconds are now flagged, where none were, and `autoferry` has 6 changes of id in revision 0, which is just at its limit.
+
 [T-15](bugs/T-15-faint-faults.md) and [T-16](bugs/T-16-false-fixes-in-a-crowd.md) are what is left.
