@@ -37,6 +37,7 @@ The worst ANEES and least share inside, over the seeds and all revisions. Area i
 | `lone-understated`, 1-8 | 7.6, 51% | 1.95, 90.6% on one seed | 6.9 |
 
 On eight fresh seeds each, `loop-3-of-4` reads 0.79 and 99.5%, and `loop-3-of-3` 0.48 and 98.9%. Sixteen of `few-loop` read 0.50 and 98.9%. Of sixteen of `few-understated`, one has only 94.9% inside.
+Three other fresh seeds miss promise 5, and have not been traced: `loop-hulls` 504 (1.2), `loop-receivers` 501 (1.7), and `patchy+mixed` 503 (1.2, 97.4%).
 
 ## What it costs
 Means of revision 0 over seeds 1 to 4, before and after, with the changes for T-2, T-5, T-7, T-10 and T-11.
