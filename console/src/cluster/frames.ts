@@ -8,6 +8,7 @@ export const flagBits: Record<FlagName, number> = {
   disputed: 8,
   mmsi_conflict: 16,
   distress: 32,
+  unconfirmed: 64,
 };
 
 /** The flags that may mean danger or deceit. No filter or crowd hides them. */

@@ -94,7 +94,7 @@ export interface Particulars {
   draught_m?: number;
 }
 
-export type FlagName = "dark" | "coasting" | "ambiguous" | "disputed" | "mmsi_conflict" | "distress";
+export type FlagName = "dark" | "coasting" | "ambiguous" | "disputed" | "mmsi_conflict" | "distress" | "unconfirmed";
 
 export interface Source {
   site: string;

@@ -44,9 +44,11 @@ export function DisplayOptions({ desk }: { desk: Desk }) {
         name="Broadcasting"
         meaning="It sends AIS. The triangle points along its heading, or else its course."
       />
-      {entries(flags).map(([flag, { name, meaning }]) => (
-        <Key key={flag} flags={[flag]} name={name} meaning={meaning} />
-      ))}
+      {entries(flags)
+        .filter(([flag]) => flag !== "unconfirmed") // it has no symbol, and shows only on the card
+        .map(([flag, { name, meaning }]) => (
+          <Key key={flag} flags={[flag]} name={name} meaning={meaning} />
+        ))}
       <p class="row">
         <LostGlyph />
         <strong>

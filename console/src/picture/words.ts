@@ -71,6 +71,7 @@ export const flags: Record<FlagName, { name: string; meaning: string }> = {
   dark: { name: "Dark", meaning: "Sensors see it, but it does not broadcast." },
   ambiguous: { name: "Ambiguous", meaning: "Some of its reports could be a neighbour’s." },
   coasting: { name: "Coasting", meaning: "No site reports it now: this is dead reckoning." },
+  unconfirmed: { name: "Unconfirmed", meaning: "No radar or camera bears out its broadcast: this is its own word." },
 };
 
 export const alertKinds: Record<AlertKind, string> = {

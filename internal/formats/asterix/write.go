@@ -126,11 +126,12 @@ func (u Update) status() []byte {
 		}
 		return 0
 	}
+	flagged := func(flag api.Flags, bit byte) byte { return when(u.Flags&flag != 0, bit) }
 	return []byte{
 		when(oneSite, 0x80) | more,                      // MON
 		when(u.Last, 0x40) | when(u.First, 0x20) | more, // TSE, TSB
 		more,
-		when(u.Flags&api.Coasting != 0, 0x80) | noSecondaryRadar | noModeS | when(u.Flags&api.Dark != 0, 0x08) | more, // CST, ADS
-		when(u.Flags&api.Distress != 0, generalEmergency),                                                             // EMS
+		flagged(api.Coasting, 0x80) | flagged(api.Unconfirmed, 0x40) | noSecondaryRadar | noModeS | flagged(api.Dark, 0x08) | more, // CST, PSR, ADS
+		flagged(api.Distress, generalEmergency), // EMS
 	}
 }
