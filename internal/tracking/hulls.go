@@ -22,13 +22,12 @@ type shape struct {
 	// misplaced is added to its broadcast's covariance, for the chance that it describes itself wrongly. Only fusion does so:
 	// association would let the broadcast wander off to a neighbour's echoes, which would then bear the doubt out.
 	misplaced gaussian.Plane
-	// ownOdds is the mean, over weighedS seconds, of the log odds that it is not a piece of another's hull.
-	ownOdds  float64
-	weighedS int32
-	partOf   gaussian.Plane // is added to its echoes' covariance, for the chance that it is
-	stated   bool           // its broadcast gives a length
-	crowded  bool           // it lies still among others
-	piece    bool           // it is only a part of its host's hull
+	// asPiece weighs whether it is a part of another's hull, by what is proven of hulls. asEnd does so by what is only assumed.
+	asPiece, asEnd ownness
+	partOf         gaussian.Plane // is added to its echoes' covariance, for the chance that it is
+	stated         bool           // its broadcast gives a length
+	crowded        bool           // it lies still among others
+	piece          bool           // it is only a part of its host's hull
 }
 
 // measureHulls brings each vessel's size and axis up to date, with the pieces that it had a second ago.
@@ -101,7 +100,7 @@ func (h *shape) lengthen(seen *echoes, now *moment) {
 	h.scatter = h.scatter.Plus(axisGain, seen.scatter.Plus(-1, seen.cov).Plus(-1, h.scatter))
 	allowance := amongPoints
 	if !h.crowded {
-		allowance += float64(now.known.solidity.proven() * (amongHulls - amongPoints))
+		allowance += float64(now.known.solidity.likely() * (amongHulls - amongPoints))
 	}
 	news, gain := h.hull.Along(seen.scatter.Plus(-allowance, seen.cov))-h.excessM2, downGain
 	if news > 0 || h.crowded {
@@ -122,7 +121,7 @@ func (h *shape) check(seen *echoes, centre gaussian.Vector, particulars *api.Par
 	h.echoesM[0] += float64(gain * (seen.mean.E - centre.E - h.echoesM[0]))
 	h.echoesM[1] += float64(gain * (seen.mean.N - centre.N - h.echoesM[1]))
 	noise := gaussian.Plane{}.Plus(noiseShare/math.Sqrt(max(1, seen.feeds)), seen.cov)
-	h.misplaced = gaussian.Plane{}.Plus(now.known.solidity.proven(), h.hull.Misplaced(particulars, h.echoesM, noise))
+	h.misplaced = gaussian.Plane{}.Plus(now.known.solidity.share(), h.hull.Misplaced(particulars, h.echoesM, noise))
 }
 
 // broadcastFrom returns the way from a group's consensus to its sharpest broadcast, which it must have.
@@ -218,7 +217,7 @@ func (m *moment) echoOf(v *vessel) gaussian.Plane {
 // A vessel whose size is not stated may be longer than it has yet shown, or a piece of its neighbour.
 func (m *moment) blurOf(v *vessel) gaussian.Plane {
 	const likelyM, fused = 32, 0.5
-	lengthM := likelyM * m.known.solidity.proven()
+	lengthM := likelyM * m.known.solidity.likely()
 	if v.stated || v.hull.LengthM >= lengthM {
 		return v.partOf.Plus(fused, m.echoOf(v))
 	}

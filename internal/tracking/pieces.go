@@ -29,21 +29,22 @@ const (
 	byEcho, byBroadcast = 0.4, 0.7
 	// No second counts for more than the first, and a piece stays one up to the second.
 	surelyOwn, staying = 4.0, 0.5
+	// Below this its ellipse is widened.
+	doubtful = 2
 )
 
 // tetherPieces makes each group that is only a part of some hull a guest of that hull's vessel.
 func tetherPieces(hosts []int32, vessels []vessel, s *scene.Scene, now *moment) {
-	const doubtful, kept = 2, 0.92
-	wholes := make([]int32, len(vessels))
+	const kept = 0.92
+	wholes, proven := make([]int32, len(vessels)), now.known.solidity.proven() >= 0.5
 	parallel.Each(len(vessels), 256, func(g int) {
 		v := &vessels[g]
-		whole, odds := wholeOf(int32(g), vessels, s, now)
+		whole, odds := wholeOf(int32(g), vessels, s, proven)
 		if wholes[g] = none; v.isPiece(odds) {
 			wholes[g] = whole
 		}
-		if whole != none && v.ownOdds < doubtful { // if it is a piece, the centre lies at least half way there
-			d := s.Groups[g].From(&s.Groups[whole].Point, s.Groups[g].Scale)
-			v.partOf = gaussian.Plane{}.Plus(0.5/(1+portable.Exp(v.ownOdds)), gaussian.Outer(d.E, d.N))
+		if whole != none && v.asPiece.ownOdds < doubtful {
+			v.partOf = v.asPiece.towards(&s.Groups[g], &s.Groups[whole])
 		} else if v.partOf = (gaussian.Plane{}).Plus(kept, v.partOf); v.partOf.EE+v.partOf.NN < 1 { // the rest may only be out of sight
 			v.partOf = gaussian.Plane{}
 		}
@@ -53,20 +54,66 @@ func tetherPieces(hosts []int32, vessels []vessel, s *scene.Scene, now *moment) 
 			hosts[g] = whole
 		}
 	}
+	if !proven && now.known.solidity.isAssumed() {
+		widenEnds(vessels, s, now)
+	}
+}
+
+// widenEnds widens, towards each other, the groups that would be one ship if hulls were proven. Both are still shown.
+func widenEnds(vessels []vessel, s *scene.Scene, now *moment) {
+	others := make([]int32, len(vessels))
+	parallel.Each(len(vessels), 256, func(g int) {
+		whole, odds := wholeOf(int32(g), vessels, s, true)
+		vessels[g].asEnd.weigh(odds)
+		others[g] = whole
+	})
+	for g, other := range others {
+		end := &vessels[g].asEnd
+		if other == none || vessels[g].piece || end.ownOdds >= doubtful*now.known.solidity.likely() {
+			continue
+		}
+		spread := end.towards(&s.Groups[g], &s.Groups[other])
+		vessels[g].widenPart(spread)
+		if end.ownOdds < 0 {
+			vessels[other].widenPart(spread)
+		}
+	}
+}
+
+func (h *shape) widenPart(spread gaussian.Plane) {
+	if spread.EE+spread.NN > h.partOf.EE+h.partOf.NN {
+		h.partOf = spread
+	}
+}
+
+// ownness is the mean, over weighedS seconds, of the log odds that a group is not a part of another's hull.
+type ownness struct {
+	ownOdds  float64
+	weighedS int32
+}
+
+func (o *ownness) weigh(odds float64) {
+	const longestS = 8
+	o.weighedS = min(o.weighedS+1, longestS)
+	o.ownOdds += (odds - o.ownOdds) / float64(o.weighedS)
+}
+
+// towards returns what the chance of being a part adds to a covariance. The centre would lie at least half way to the whole.
+func (o *ownness) towards(part, whole *scene.Group) gaussian.Plane {
+	d := part.From(&whole.Point, part.Scale)
+	return gaussian.Plane{}.Plus(0.5/(1+portable.Exp(o.ownOdds)), gaussian.Outer(d.E, d.N))
 }
 
 // isPiece takes one second's odds into their slow mean, and reports whether that makes the group a piece.
 func (h *shape) isPiece(odds float64) bool {
-	const longestS = 8
-	h.weighedS = min(h.weighedS+1, longestS)
-	h.ownOdds += (odds - h.ownOdds) / float64(h.weighedS)
-	return h.ownOdds < 0 || h.piece && h.ownOdds < staying
+	h.asPiece.weigh(odds)
+	return h.asPiece.ownOdds < 0 || h.piece && h.asPiece.ownOdds < staying
 }
 
-// wholeOf returns the vessel that a group is likeliest to be a part of, or none, and the odds against that.
-func wholeOf(g int32, vessels []vessel, s *scene.Scene, now *moment) (whole int32, least float64) {
+// wholeOf returns the vessel that a group is likeliest to be a part of, or none, and the odds against that. Unless ships are solid, only a boat has parts.
+func wholeOf(g int32, vessels []vessel, s *scene.Scene, solid bool) (whole int32, least float64) {
 	const boatM, longestM = 30, 300
-	group, solid, reachM := &s.Groups[g], now.known.solidity.proven() >= 0.5, float64(boatM)
+	group, reachM := &s.Groups[g], float64(boatM)
 	if whole, least = none, surelyOwn; group.Voices == 0 || group.MMSI != 0 || group.Standing == scene.Ended {
 		return whole, least
 	}

@@ -8,8 +8,15 @@ import (
 )
 
 // solidity says whether long ships show their length on this coast. They do not where the sites already allow for it,
-// and to allow for it twice would only blur the picture.
-type solidity struct{ excess, ships float64 }
+// and to allow for it twice would only blur the picture. Real ships have hulls, so they are assumed until the reports show none.
+//
+// How much evidence each measure takes depends on what a mistake would cost. What may be one end of a ship is widened as long as hulls
+// are assumed. Every dark vessel is widened once they are likely. But a track is hidden as a piece only once they are proven.
+type solidity struct {
+	excess, ships float64 // sums over the long ships that broadcast
+	// These are slow means of the number of other vessels that several feeds see, and of those whose echoes are spread like a ship's.
+	unstated, long float64
+}
 
 // Hulls show in full from this excess for each ship, and no look at one counts for more than the second.
 const fullAt, mostExcess = 0.2, 2
@@ -20,17 +27,61 @@ func (s solidity) share() float64 {
 	return max(0, min(1, (s.excess/fullAt+assumedShips)/(s.ships+assumedShips)))
 }
 
-// proven is the share that the evidence alone supports. One look at a ship proves nothing: it may be of a neighbour.
+// proven is the share that the broadcasts alone support. One look at a ship proves nothing: it may be of a neighbour.
 func (s solidity) proven() float64 {
 	return max(0, min(1, (s.excess-mostExcess)/fullAt/(s.ships+1)))
 }
 
-// after adds a scene's evidence: how much further the middle radar is from each long ship's antenna than their covariances
+// likely is the share that the evidence supports, with that of dark vessels. One that looks long may be a mix-up.
+func (s solidity) likely() float64 { return s.supportedBy((s.long - 0.5) / (s.unstated + 1)) }
+
+// isAssumed reports whether hulls are likely, or too few vessels have been well seen to show that none is long.
+func (s solidity) isAssumed() bool {
+	const assumedVessels, assumedLong = 10, 1
+	return s.supportedBy((s.long+assumedLong)/(s.unstated+assumedVessels)) >= 0.5
+}
+
+// supportedBy returns the share of the allowance, given the share of vessels that look long. Among points a few do, through being mixed up.
+func (s solidity) supportedBy(longShare float64) float64 {
+	const mixedUp, plain = 0.012, 0.025
+	return max(s.proven(), s.share()*min(1, (longShare-mixedUp)/(plain-mixedUp)))
+}
+
+// after adds a scene's evidence.
+func (s solidity) after(vessels []vessel, sc *scene.Scene, sites siteList, now *moment) solidity {
+	s.excess, s.ships = s.afterBroadcasts(vessels, sc, sites, now)
+	s.countLong(vessels)
+	return s
+}
+
+// countLong takes in the vessels that state no length, and that several feeds see clear of others.
+func (s *solidity) countLong(vessels []vessel) {
+	const longM, upGain, downGain = 50, 0.2, 0.01 // a hull shows its length only now and then
+	follow := func(mean *float64, count float64) {
+		if count > *mean {
+			*mean += float64(upGain * (count - *mean))
+		} else {
+			*mean += float64(downGain * (count - *mean))
+		}
+	}
+	long, all := 0.0, 0.0
+	for g := range vessels {
+		if v := &vessels[g]; v.shown && !v.stated && !v.crowded && v.feeds >= corroborated {
+			if all++; v.hull.LengthM > longM {
+				long++
+			}
+		}
+	}
+	follow(&s.unstated, all)
+	follow(&s.long, long)
+}
+
+// afterBroadcasts adds a scene's evidence: how much further the middle radar is from each long ship's antenna than their covariances
 // allow. In a crowd some are on a neighbour; to take that for a hull would widen the gate to more neighbours, and run away.
 // So a new ship that may be mixed up with another is left out.
-func (s solidity) after(vessels []vessel, sc *scene.Scene, sites siteList, now *moment) solidity {
+func (s solidity) afterBroadcasts(vessels []vessel, sc *scene.Scene, sites siteList, now *moment) (excess, ships float64) {
 	const longM, keep, sortedOutMs = 80, 0.9, 10_000
-	next := solidity{float64(keep * s.excess), float64(keep * s.ships)}
+	next := solidity{excess: float64(keep * s.excess), ships: float64(keep * s.ships)}
 	var excesses []float64
 	for g := range vessels {
 		v, group := &vessels[g], &sc.Groups[g]
@@ -58,7 +109,7 @@ func (s solidity) after(vessels []vessel, sc *scene.Scene, sites siteList, now *
 		}
 	}
 	if next.ships < float64(keep*s.ships)+1 { // without news, nothing is forgotten
-		return s
+		return s.excess, s.ships
 	}
-	return next
+	return next.excess, next.ships
 }

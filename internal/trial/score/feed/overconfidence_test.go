@@ -124,7 +124,6 @@ func TestAMultiplyingLoopAmongHullsLeavesTheCoastConsistent(t *testing.T) {
 
 // Every site is honest. No vessel broadcasts, so nothing proves to the tracker that ships have hulls.
 func TestLongShipsAreInsideTheirEllipsesWhereNoneBroadcasts(t *testing.T) {
-	known.Bug(t, "T-8")
 	wantPromiseFive(t, "extends: hulls"+strings.Replace(quietCoast, "dark_share: 0.7", "dark_share: 1", 1), 4)
 }
 
