@@ -24,7 +24,7 @@ type shape struct {
 	misplaced gaussian.Plane
 	// asPiece weighs whether it is a part of another's hull, by what is proven of hulls. asEnd does so by what is only assumed.
 	asPiece, asEnd ownness
-	partOf         gaussian.Plane // is added to its echoes' covariance, for the chance that it is
+	partOf, endOf  gaussian.Plane // are added to its echoes' covariance, for the chance that it is
 	stated         bool           // its broadcast gives a length
 	crowded        bool           // it lies still among others
 	piece          bool           // it is only a part of its host's hull
@@ -218,8 +218,9 @@ func (m *moment) echoOf(v *vessel) gaussian.Plane {
 func (m *moment) blurOf(v *vessel) gaussian.Plane {
 	const likelyM, fused = 32, 0.5
 	lengthM := likelyM * m.known.solidity.likely()
+	part := v.partOf.Plus(1, v.endOf)
 	if v.stated || v.hull.LengthM >= lengthM {
-		return v.partOf.Plus(fused, m.echoOf(v))
+		return part.Plus(fused, m.echoOf(v))
 	}
-	return v.partOf.Plus(fused, v.hull.Of(lengthM).Echo())
+	return part.Plus(fused, v.hull.Of(lengthM).Echo())
 }

@@ -35,7 +35,6 @@ const (
 
 // tetherPieces makes each group that is only a part of some hull a guest of that hull's vessel.
 func tetherPieces(hosts []int32, vessels []vessel, s *scene.Scene, now *moment) {
-	const kept = 0.92
 	wholes, proven := make([]int32, len(vessels)), now.known.solidity.proven() >= 0.5
 	parallel.Each(len(vessels), 256, func(g int) {
 		v := &vessels[g]
@@ -45,8 +44,8 @@ func tetherPieces(hosts []int32, vessels []vessel, s *scene.Scene, now *moment) 
 		}
 		if whole != none && v.asPiece.ownOdds < doubtful {
 			v.partOf = v.asPiece.towards(&s.Groups[g], &s.Groups[whole])
-		} else if v.partOf = (gaussian.Plane{}).Plus(kept, v.partOf); v.partOf.EE+v.partOf.NN < 1 { // the rest may only be out of sight
-			v.partOf = gaussian.Plane{}
+		} else {
+			v.partOf = faded(v.partOf)
 		}
 	})
 	for g, whole := range wholes {
@@ -54,36 +53,57 @@ func tetherPieces(hosts []int32, vessels []vessel, s *scene.Scene, now *moment) 
 			hosts[g] = whole
 		}
 	}
-	if !proven && now.known.solidity.isAssumed() {
-		widenEnds(vessels, s, now)
-	}
+	weighEnds(vessels, s, now)
 }
 
-// widenEnds widens, towards each other, the groups that would be one ship if hulls were proven. Both are still shown.
-func widenEnds(vessels []vessel, s *scene.Scene, now *moment) {
-	others := make([]int32, len(vessels))
+// weighEnds finds the groups that would be one ship if hulls were proven. While they are assumed, it widens those towards each other.
+func weighEnds(vessels []vessel, s *scene.Scene, now *moment) {
+	solidity, others := now.known.solidity, make([]int32, len(vessels))
+	open, assumed := solidity.proven() < 0.5 && solidity.share() >= 0.5, solidity.isAssumed()
 	parallel.Each(len(vessels), 256, func(g int) {
+		v := &vessels[g]
+		if v.endOf = faded(v.endOf); !assumed {
+			v.endOf = gaussian.Plane{}
+		}
+		if others[g] = none; !open {
+			v.asEnd = ownness{}
+			return
+		}
 		whole, odds := wholeOf(int32(g), vessels, s, true)
-		vessels[g].asEnd.weigh(odds)
-		others[g] = whole
+		if v.asEnd.weigh(odds); assumed && !v.piece && v.asEnd.ownOdds < doubtful*solidity.likely() {
+			others[g] = whole
+		}
 	})
 	for g, other := range others {
-		end := &vessels[g].asEnd
-		if other == none || vessels[g].piece || end.ownOdds >= doubtful*now.known.solidity.likely() {
+		if other == none {
 			continue
 		}
-		spread := end.towards(&s.Groups[g], &s.Groups[other])
-		vessels[g].widenPart(spread)
-		if end.ownOdds < 0 {
-			vessels[other].widenPart(spread)
+		spread := vessels[g].asEnd.towards(&s.Groups[g], &s.Groups[other])
+		if vessels[g].widenEnd(spread); vessels[g].asEnd.ownOdds < 0 {
+			vessels[other].widenEnd(spread)
 		}
 	}
 }
 
-func (h *shape) widenPart(spread gaussian.Plane) {
-	if spread.EE+spread.NN > h.partOf.EE+h.partOf.NN {
-		h.partOf = spread
+func (h *shape) widenEnd(spread gaussian.Plane) {
+	if spread.EE+spread.NN > h.endOf.EE+h.endOf.NN {
+		h.endOf = spread
 	}
+}
+
+// looksLong reports whether a vessel's echoes are spread like a ship's, or it is plainly one end of one.
+func (h *shape) looksLong() bool {
+	const longM, plainly = 50, -2
+	return h.hull.LengthM > longM || h.asEnd.ownOdds < plainly && h.asEnd.weighedS > 2
+}
+
+// faded returns what is left after a second of a part's widening. The rest of its hull may only be out of sight.
+func faded(spread gaussian.Plane) gaussian.Plane {
+	const kept = 0.92
+	if spread = (gaussian.Plane{}).Plus(kept, spread); spread.EE+spread.NN < 1 {
+		return gaussian.Plane{}
+	}
+	return spread
 }
 
 // ownness is the mean, over weighedS seconds, of the log odds that a group is not a part of another's hull.

@@ -14,7 +14,7 @@ import (
 // are assumed. Every dark vessel is widened once they are likely. But a track is hidden as a piece only once they are proven.
 type solidity struct {
 	excess, ships float64 // sums over the long ships that broadcast
-	// These are slow means of the number of other vessels that several feeds see, and of those whose echoes are spread like a ship's.
+	// These are slow means of the number of other vessels that several feeds see, and of those that look long.
 	unstated, long float64
 }
 
@@ -56,7 +56,7 @@ func (s solidity) after(vessels []vessel, sc *scene.Scene, sites siteList, now *
 
 // countLong takes in the vessels that state no length, and that several feeds see clear of others.
 func (s *solidity) countLong(vessels []vessel) {
-	const longM, upGain, downGain = 50, 0.2, 0.01 // a hull shows its length only now and then
+	const upGain, downGain = 0.2, 0.01 // a hull shows its length only now and then
 	follow := func(mean *float64, count float64) {
 		if count > *mean {
 			*mean += float64(upGain * (count - *mean))
@@ -67,7 +67,7 @@ func (s *solidity) countLong(vessels []vessel) {
 	long, all := 0.0, 0.0
 	for g := range vessels {
 		if v := &vessels[g]; v.shown && !v.stated && !v.crowded && v.feeds >= corroborated {
-			if all++; v.hull.LengthM > longM {
+			if all++; v.looksLong() {
 				long++
 			}
 		}
