@@ -10,6 +10,7 @@ import (
 type Sheet struct {
 	Scenario string  `json:"scenario"`
 	Seed     uint64  `json:"seed"`
+	Drawn    string  `json:"drawn,omitempty"`
 	Checks   []Check `json:"checks"`
 }
 

@@ -82,7 +82,7 @@ func (t Troubles) limits() limits {
 
 // Sheet reads every measure, and holds each to the limit that it has in a run with these troubles.
 func (r *Result) Sheet() Sheet {
-	sheet := Sheet{Scenario: r.Scenario, Seed: r.Seed}
+	sheet := Sheet{Scenario: r.Scenario, Seed: r.Seed, Drawn: r.Drawn}
 	addShare := func(revision string, m Measure, limit limits, part, whole int) {
 		sheet.Checks = append(sheet.Checks, m.Check(revision, share(part, whole), limit.of(m)).ifAny(whole))
 	}

@@ -10,6 +10,7 @@ import (
 type Result struct {
 	Scenario  string      `json:"scenario"`
 	Seed      uint64      `json:"seed"`
+	Drawn     string      `json:"drawn,omitempty"` // what the seed drew, if the scenario is random
 	Seconds   int         `json:"seconds"`
 	Troubles  Troubles    `json:"troubles"`
 	Revisions []*Revision `json:"revisions"` // revision 0, then the final, then those in between

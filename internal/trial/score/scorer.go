@@ -54,7 +54,7 @@ type Scorer struct {
 func New(layout *coast.Layout, run truth.Run, options Options) *Scorer {
 	options.OracleNoise = cmp.Or(options.OracleNoise, OracleNoise)
 	options.UntilMs = cmp.Or(options.UntilMs, math.MaxInt64)
-	s := &Scorer{options: options, startMs: run.StartMs, sitesByID: map[string]*site{}, result: Result{Scenario: run.Scenario, Seed: run.Seed}}
+	s := &Scorer{options: options, startMs: run.StartMs, sitesByID: map[string]*site{}, result: Result{Scenario: run.Scenario, Seed: run.Seed, Drawn: run.Drawn}}
 	for _, described := range layout.Coast.Sites {
 		one := &site{Site: described, byName: map[string]*label{}, origins: map[int64]*madeScan{}}
 		s.sites, s.sitesByID[described.ID] = append(s.sites, one), one

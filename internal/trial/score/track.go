@@ -106,14 +106,12 @@ func (g *grader) isStale(r *report) bool {
 	return r.label.newest(g.timeMs, g.boundMs()).timeMs > r.timeMs
 }
 
-// match returns the track's vessel, and how many of the sources that vessel fed. A track that bears the MMSI of a broadcast among its
-// sources is the sender's, as an operator would take it: a tug's track may have most of its weight from the ship's echoes.
+// match returns the track's vessel, and how many of the sources that vessel fed. A track that bears the MMSI of a broadcast that it
+// rests on is the sender's, as an operator would take it: a tug's track may have most of its weight from the ship's echoes.
 func (t *track) match() (vessel int32, support int) {
-	isOwnBroadcast := func(r *report) bool { return r != nil && r.mmsi == t.MMSI && r.isBroadcast() }
-	if slices.ContainsFunc(t.reports, isOwnBroadcast) {
-		vessel = t.vote(isOwnBroadcast)
-	} else {
-		vessel = t.vote(func(r *report) bool { return r != nil })
+	vessel, sent := t.vote(func(r *report) bool { return r != nil && r.mmsi == t.MMSI && r.isBroadcast() })
+	if sent == 0 {
+		vessel, _ = t.vote(func(r *report) bool { return r != nil })
 	}
 	for _, r := range t.reports {
 		support += oneIf(r != nil && r.vessel == vessel)
@@ -121,8 +119,8 @@ func (t *track) match() (vessel int32, support int) {
 	return vessel, support
 }
 
-// vote returns the vessel, or the clutter, that fed the greatest weight of some of the sources. A tie goes to the one that fed more.
-func (t *track) vote(counts func(*report) bool) int32 {
+// vote returns the vessel, or the clutter, that fed the greatest weight of some of the sources, and that weight. A tie goes to the one that fed more.
+func (t *track) vote(counts func(*report) bool) (winner int32, weight float64) {
 	type ballot struct {
 		vessel  int32
 		weight  float64
@@ -143,5 +141,5 @@ func (t *track) vote(counts func(*report) bool) int32 {
 	best := slices.MaxFunc(ballots, func(a, b ballot) int {
 		return cmp.Or(cmp.Compare(a.weight, b.weight), cmp.Compare(a.sources, b.sources))
 	})
-	return best.vessel
+	return best.vessel, best.weight
 }

@@ -123,7 +123,13 @@ func Terse(sheets []score.Sheet) string {
 			t.add(row...)
 		}
 	}
-	return t.text()
+	text := t.text()
+	for _, sheet := range sheets {
+		if sheet.Drawn != "" {
+			text += fmt.Sprintf("seed %d drew %s\n", sheet.Seed, sheet.Drawn)
+		}
+	}
+	return text
 }
 
 // Worst returns a Markdown table for each scenario, with the worst seed's figure for each limit, and
