@@ -414,3 +414,29 @@ func TestABroadcastThatThreeRadarsDoNotSeeIsDisputed(t *testing.T) {
 			must(track.Flags.MarshalJSON()), track.Existence)
 	}
 }
+
+func TestABroadcastIsUnconfirmedUntilARadarBearsItOut(t *testing.T) {
+	s, ferry := newSea(t), ship{ve: 5, sigma: 4, mmsi: mmsi1}
+	want := func(when string, unconfirmed bool) {
+		t.Helper()
+		if flags := s.trackOf(ferry).Flags; flags&api.Unconfirmed != 0 != unconfirmed {
+			t.Errorf("%s its flags are %v", when, flags.Names())
+		}
+	}
+	seenBy := func(sites []string, echo ship) func() {
+		return func() {
+			s.report(receiver, ferry)
+			s.report(sites, echo)
+		}
+	}
+	s.steadily(40, receiver, ferry)
+	want("only heard,", true)
+	passedOn := ferry
+	passedOn.status = api.Some[uint8](0)
+	s.run(20, seenBy(radarB, passedOn))
+	want("passed on by a radar,", true)
+	s.run(3, seenBy(radarA, ship{ve: 5}))
+	want("glimpsed,", true)
+	s.run(20, seenBy(radarA, ship{ve: 5}))
+	want("seen,", false)
+}

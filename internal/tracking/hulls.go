@@ -26,6 +26,7 @@ type shape struct {
 	asPiece, asEnd ownness
 	partOf, endOf  gaussian.Plane // are added to its echoes' covariance, for the chance that it is
 	stated         bool           // its broadcast gives a length
+	gauged bool // enough feeds see it for its length to show
 	crowded        bool           // it lies still among others
 	piece          bool           // it is only a part of its host's hull
 }
@@ -49,6 +50,7 @@ func measureHulls(vessels []vessel, s *scene.Scene, sites siteList, now *moment)
 		v.hull = hull.Stated(particulars, v.axis(heading, group))
 		v.stated = v.hull.LengthM > 0
 		seen := echoesOf(int32(g), pieces[int32(g)], s)
+		v.gauged = v.feeds >= corroborated && !now.mayBeOneSensor(group, s)
 		v.crowded = !isUnderWay(group) && isCrowded(int32(g), vessels, s)
 		if v.feeds >= corroborated || len(pieces[int32(g)]) > 0 {
 			v.lengthen(&seen, now)
@@ -70,6 +72,16 @@ func (h *shape) axis(heading api.Optional[float64], g *scene.Group) hull.Axis {
 		return hull.AxisOf(heading, g.Ve, g.Vn)
 	}
 	return hull.AxisAlong(h.scatter)
+}
+
+// mayBeOneSensor reports whether a group has many sources, all from one mast. What little each copy differs by then adds up to feeds.
+func (m *moment) mayBeOneSensor(g *scene.Group, s *scene.Scene) bool {
+	const many = 4
+	first := &m.Sites[s.Sources[g.Members[0]].Site]
+	return len(g.Members) > many && !slices.ContainsFunc(g.Members, func(i int32) bool {
+		site := &m.Sites[s.Sources[i].Site]
+		return site.Lat != first.Lat || site.Lon != first.Lon
+	})
 }
 
 // isCrowded reports whether a still vessel has too little room to be a long ship at anchor. What looks like a hull is then a row of boats.
@@ -223,4 +235,14 @@ func (m *moment) blurOf(v *vessel) gaussian.Plane {
 		return part.Plus(fused, m.echoOf(v))
 	}
 	return part.Plus(fused, v.hull.Of(lengthM).Echo())
+}
+
+// unknownHullOf returns what fusion adds for a vessel whose length nothing could show, unless it is too fast or too crowded to be a ship.
+func (m *moment) unknownHullOf(v *vessel) gaussian.Plane {
+	const lengthM, share, fastestMps = 70, 0.5, 15
+	fast := float64(v.meanVe*v.meanVe)+float64(v.meanVn*v.meanVn) > fastestMps*fastestMps
+	if v.stated || v.gauged || v.crowded || fast || !m.known.solidity.isAssumed() {
+		return gaussian.Plane{}
+	}
+	return gaussian.Plane{}.Plus(share, v.hull.Of(lengthM).Echo())
 }

@@ -33,6 +33,9 @@ const (
 	doubtful = 2
 )
 
+// Within this distance a group may be a piece of a boat, whether or not ships show their hulls.
+const boatM = 30
+
 // tetherPieces makes each group that is only a part of some hull a guest of that hull's vessel.
 func tetherPieces(hosts []int32, vessels []vessel, s *scene.Scene, now *moment) {
 	wholes, proven := make([]int32, len(vessels)), now.known.solidity.proven() >= 0.5
@@ -44,8 +47,8 @@ func tetherPieces(hosts []int32, vessels []vessel, s *scene.Scene, now *moment) 
 		}
 		if whole != none && v.asPiece.ownOdds < doubtful {
 			v.partOf = v.asPiece.towards(&s.Groups[g], &s.Groups[whole])
-		} else {
-			v.partOf = faded(v.partOf)
+		} else if v.partOf = faded(v.partOf); !proven && v.partOf.EE+v.partOf.NN > boatM*boatM { // the proof was mistaken
+			v.partOf = gaussian.Plane{}
 		}
 	})
 	for g, whole := range wholes {
@@ -79,7 +82,7 @@ func weighEnds(vessels []vessel, s *scene.Scene, now *moment) {
 			continue
 		}
 		spread := vessels[g].asEnd.towards(&s.Groups[g], &s.Groups[other])
-		if vessels[g].widenEnd(spread); vessels[g].asEnd.ownOdds < 0 {
+		if vessels[g].widenEnd(spread); vessels[g].asEnd.ownOdds < solidity.likely()-1 { // the less is known of hulls, the more it takes
 			vessels[other].widenEnd(spread)
 		}
 	}
@@ -132,7 +135,7 @@ func (h *shape) isPiece(odds float64) bool {
 
 // wholeOf returns the vessel that a group is likeliest to be a part of, or none, and the odds against that. Unless ships are solid, only a boat has parts.
 func wholeOf(g int32, vessels []vessel, s *scene.Scene, solid bool) (whole int32, least float64) {
-	const boatM, longestM = 30, 300
+	const longestM = 300
 	group, reachM := &s.Groups[g], float64(boatM)
 	if whole, least = none, surelyOwn; group.Voices == 0 || group.MMSI != 0 || group.Standing == scene.Ended {
 		return whole, least

@@ -183,3 +183,21 @@ func TestFalseFixesInACrowdNameNoOtherVessel(t *testing.T) {
 	known.Bug(t, "T-16")
 	wantPromiseFive(t, "extends: slow-area-spoof\n", 4)
 }
+
+// Five radars watch the false places. A relay's copy of a broadcast, or a neighbour's echo that it passes over, once vouched for it.
+func TestABroadcastThatWasAlwaysFalseIsNotBelievedAmongHulls(t *testing.T) {
+	t.Parallel()
+	wantPromiseFive(t, "extends: hull-spoofers\n", 2, 5)
+}
+
+// The receiver in the loop has little of its water in common with the radar, and most of that is a harbour.
+func TestAMisalignedRadarInALoopLeavesASparseCoastConsistent(t *testing.T) {
+	t.Parallel()
+	wantPromiseFive(t, "extends: patchy\nfaults: [{kind: range_offset, count: 1, size: [40, 250], in_loop: true}]\n", 3)
+}
+
+// The loop's scans come before the radar's first, so its displaced tracks are shown before anything can have been learned.
+func TestAColdStartWithAMisalignedRadarBeginsWide(t *testing.T) {
+	t.Parallel()
+	wantPromiseFive(t, "extends: loop-range\nduration_s: 40\n", 7, 302)
+}
