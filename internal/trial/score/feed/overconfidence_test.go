@@ -201,3 +201,9 @@ func TestAColdStartWithAMisalignedRadarBeginsWide(t *testing.T) {
 	t.Parallel()
 	wantPromiseFive(t, "extends: loop-range\nduration_s: 40\n", 7, 302)
 }
+
+// A false broadcast keeps station on another vessel's echo for over half a minute.
+func TestAFalseBroadcastThatRidesAnotherVesselIsNotBelieved(t *testing.T) {
+	known.Bug(t, "T-6")
+	wantPromiseFive(t, "extends: hull-spoofers\n", 6)
+}

@@ -1,0 +1,20 @@
+# T-3 A misaligned radar in an honest relay loop doubled most vessels
+
+**How it showed.** With `loop-range`, up to 72% of vessels were shown twice, at an ANEES of up to 236.
+
+**Cause.** Each site of the loop reports every vessel twice: the radar's displaced track, and a sound one. The displaced tracks had
+witnesses, which were their own copies, so no offset was looked for. Nor could one offset for a whole site have been right.
+
+**Fix.** The audit looks for an offset among a site's own tracks (`audit/twins.go`). A site that has one is *mixed* (`audit/mixture.go`).
+Each of its reports is widened along the offset, so that both kinds join their vessel, and it is no witness. The radar's offset is then found as usual.
+- Once a radar is shifted, its peers are tried against its offsets on three twins, moored ones too. That is what finds a receiver with little water in common with it.
+- A broadcast that only mixed sites pass on makes no bond, and teaches nothing about hulls.
+- For a site's first five looks, its tracks start wide towards neighbours that move alike and have other witnesses (`unaudited.go`).
+  With nothing excused, `wrong-range` then read an ANEES of 0.4 where it had read 4.2.
+
+**Cost.** None was seen on honest coasts, but for wide ellipses in a crowd in the first 5 s of a cold start. With the fault, area is about 1.3 times the oracle's.
+
+**Left.** Among hulls, or on a sparse coast, some seeds still miss: see [the random coasts](../random-coasts.md).
+
+**Tests.** `TestAMisalignedRadarIsNotBorneOutByItsOwnRelay`, `TestAMisalignedRadarInALoopLeavesASparseCoastConsistent` and
+`TestAColdStartWithAMisalignedRadarBeginsWide`. `TestVesselsInFormationAreNotTakenForAMisalignedRadar` guards against the fix going too far.
