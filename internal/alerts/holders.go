@@ -31,11 +31,20 @@ func (e *entry) attach(f *fleet) {
 		if _, inUse := f.place(seen.ID); inUse {
 			e.Line, e.MMSI = nil, 0
 		}
-		e.MMSI = cmp.Or(e.MMSI, f.vessels[i].MMSI)
+		e.MMSI = cmp.Or(e.MMSI, f.ownMMSI(i))
 		e.follow(append(e.Line, f.vessels[i].ID), e.EffectMs)
 	} else if l := f.lostByID()[seen.ID]; l != nil {
 		e.MMSI = l.Vessel.MMSI
 	}
+}
+
+// ownMMSI returns the MMSI that a vessel has or has had, unless it has lost that to another track: it was then only its neighbour's.
+func (f *fleet) ownMMSI(place int) uint32 {
+	mmsi := f.vessels[place].MMSI
+	if _, borne := f.byMMSI[mmsi]; borne && f.tracks[place].MMSI != mmsi {
+		return 0
+	}
+	return mmsi
 }
 
 // findSighting returns the track that an operator saw: the one with its id, if that still has one of its labels, or else the one

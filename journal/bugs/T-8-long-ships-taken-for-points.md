@@ -18,3 +18,6 @@ and `small+dark` from 1.16 to under 1.2. A lone report with a sigma of 10 m is s
 **Left.** Where only one or two radars see long ships and none broadcasts, about 97% are inside on some coasts: see [the random coasts](../random-coasts.md).
 
 **Test.** `TestLongShipsAreInsideTheirEllipsesWhereNoneBroadcasts`.
+
+**Found on the way.** With the changed pictures, `TestANoteStaysOnAVesselThatKeepsItsID` lost one note. Its dark vessel had borne a neighbour's MMSI for its first seconds,
+and the note was tied to that MMSI, though the neighbour had long had it back. A new note no longer takes an MMSI that its track has lost to another.
