@@ -1,0 +1,35 @@
+package tracking
+
+import (
+	"coastpic/internal/tracking/hull"
+	"coastpic/internal/tracking/scene"
+)
+
+// A craft right beside another may be taken for a part of it, or for a radar's double. The sensors cannot settle that,
+// so it is not shown. But the track that may hide it says so: it is ambiguous.
+
+// flagHiders marks the vessels that may be hiding another.
+func flagHiders(vessels []vessel, s *scene.Scene, now *moment) {
+	for g := range vessels {
+		v := &vessels[g]
+		if v.host != none && v.mayBeAVessel(&s.Groups[g], now) {
+			vessels[v.host].ambiguous = true
+		}
+		if v.dwarfsItsBroadcast() {
+			v.ambiguous = true
+		}
+	}
+}
+
+// mayBeAVessel reports whether a guest has outlived a tracker's usual double, and is not plainly a piece of its host.
+func (v *vessel) mayBeAVessel(g *scene.Group, now *moment) bool {
+	const plainlyAPiece = -2
+	lasting := g.Standing == scene.Current && now.TimeMs-v.foundedMs > youngMs
+	return lasting && g.MMSI == 0 && g.Passed == 0 && !(v.piece && v.asPiece.ownOdds < plainlyAPiece)
+}
+
+// dwarfsItsBroadcast reports whether a vessel's echoes are those of a ship, and its broadcast that of a far smaller craft.
+func (v *vessel) dwarfsItsBroadcast() bool {
+	const shipM = 60
+	return v.stated && !v.crowded && hull.Hull{}.AtLeast(v.excessM2).LengthM > max(shipM, v.hull.LengthM)
+}
