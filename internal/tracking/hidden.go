@@ -8,11 +8,14 @@ import (
 // A craft right beside another may be taken for a part of it, or for a radar's double. The sensors cannot settle that,
 // so it is not shown. But the track that may hide it says so: it is ambiguous.
 
+// From this length a hull may give a radar two echoes.
+const shipM = 60
+
 // flagHiders marks the vessels that may be hiding another.
 func flagHiders(vessels []vessel, s *scene.Scene, now *moment) {
 	for g := range vessels {
 		v := &vessels[g]
-		if v.host != none && v.mayBeAVessel(&s.Groups[g], now) {
+		if v.host != none && v.mayBeAVessel(&s.Groups[g], &vessels[v.host], now) {
 			vessels[v.host].ambiguous = true
 		}
 		if v.dwarfsItsBroadcast() {
@@ -21,15 +24,15 @@ func flagHiders(vessels []vessel, s *scene.Scene, now *moment) {
 	}
 }
 
-// mayBeAVessel reports whether a guest has outlived a tracker's usual double, and is not plainly a piece of its host.
-func (v *vessel) mayBeAVessel(g *scene.Group, now *moment) bool {
+// mayBeAVessel reports whether a guest has outlived a tracker's usual double, and is not plainly a piece of a ship.
+func (v *vessel) mayBeAVessel(g *scene.Group, host *vessel, now *moment) bool {
 	const plainlyAPiece = -2
 	lasting := g.Standing == scene.Current && now.TimeMs-v.foundedMs > youngMs
-	return lasting && g.MMSI == 0 && g.Passed == 0 && !(v.piece && v.asPiece.ownOdds < plainlyAPiece)
+	ofShip := v.piece && v.asPiece.ownOdds < plainlyAPiece && host.hull.LengthM >= shipM
+	return lasting && g.MMSI == 0 && g.Passed == 0 && !ofShip
 }
 
 // dwarfsItsBroadcast reports whether a vessel's echoes are those of a ship, and its broadcast that of a far smaller craft.
 func (v *vessel) dwarfsItsBroadcast() bool {
-	const shipM = 60
 	return v.stated && !v.crowded && hull.Hull{}.AtLeast(v.excessM2).LengthM > max(shipM, v.hull.LengthM)
 }

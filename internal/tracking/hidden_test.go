@@ -7,11 +7,11 @@ import (
 	"coastpic/internal/known"
 )
 
-// One radar holds a craft 28 m from a boat, for a minute. The others see one vessel.
+// One radar holds a craft 22 m from a boat, for a minute. The others see one vessel.
 func besideABoat(t *testing.T) *sea {
 	s, boat := newSea(t), ship{ve: 5, sigma: 3}
 	s.run(60, func() {
-		s.report(radarA, boat, ship{label: "craft", n: 28, ve: 5, sigma: 3})
+		s.report(radarA, boat, ship{label: "craft", n: 22, ve: 5, sigma: 3})
 		s.report([]string{"b", "c"}, boat)
 		s.report(receiver, boat.sending(mmsi1))
 	})
@@ -19,7 +19,7 @@ func besideABoat(t *testing.T) *sea {
 }
 
 func TestATrackThatMayHideACraftIsAmbiguous(t *testing.T) {
-	if s := besideABoat(t); len(s.tracks) < 2 && s.tracks[0].Flags&api.Ambiguous == 0 {
+	if s := besideABoat(t); s.tracks[0].Flags&api.Ambiguous == 0 {
 		t.Errorf("the only track has the flags %v", s.tracks[0].Flags.Names())
 	}
 }

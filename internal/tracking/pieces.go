@@ -177,7 +177,7 @@ func leads(vessels []vessel, s *scene.Scene, a, b int32) bool {
 
 // offHull returns the odds that a part is not of this hull, by the way to it from the whole, if it can be.
 func (h *shape) offHull(part, whole *scene.Group, d gaussian.Vector) (odds float64, possible bool) {
-	const asideGate, shipM, longestM = 12, 60, 400
+	const asideGate, longestM = 12, 400
 	if h.stated && h.hull.LengthM < shipM || !moveAlike(d, &part.Cov, &whole.Cov) {
 		return 0, false
 	}

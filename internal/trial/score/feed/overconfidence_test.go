@@ -207,3 +207,15 @@ func TestAFalseBroadcastThatRidesAnotherVesselIsNotBelieved(t *testing.T) {
 	known.Bug(t, "T-6")
 	wantPromiseFive(t, "extends: hull-spoofers\n", 6)
 }
+
+// Four radars watch four vessels, and the ranges of one are 230 m short.
+func TestAMisalignedRadarLeavesAQuietCoastConsistent(t *testing.T) {
+	known.Bug(t, "T-20")
+	wantPromiseFive(t, "extends: random\n", 15)
+}
+
+// Three honest radars with blind arcs watch 17 vessels on 140 km, and there is no receiver.
+func TestLongShipsThatOneRadarSeesAreInsideTheirEllipses(t *testing.T) {
+	known.Bug(t, "T-8")
+	wantPromiseFive(t, "extends: random\n", 116)
+}
