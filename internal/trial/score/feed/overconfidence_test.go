@@ -210,7 +210,7 @@ func TestAFalseBroadcastThatRidesAnotherVesselIsNotBelieved(t *testing.T) {
 
 // Four radars watch four vessels, and the ranges of one are 230 m short.
 func TestAMisalignedRadarLeavesAQuietCoastConsistent(t *testing.T) {
-	known.Bug(t, "T-20")
+	known.Bug(t, "T-17")
 	wantPromiseFive(t, "extends: random\n", 15)
 }
 
