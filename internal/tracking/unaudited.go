@@ -7,23 +7,29 @@ import (
 
 // The audit needs a few looks at a site to find an offset. Until then, as after a cold start, any of its tracks may be a displaced
 // copy of another. So they start wide: towards each vessel nearby that moves alike, and that has witnesses which they lack.
+//
+// On a quiet coast it never has enough to look at. There the same is done for good, but only for two groups that
+// have no site in common, though each lies in the range of the other's.
 
-// isUnaudited reports whether a group rests only on sites that the audit has hardly looked at.
-func (q *inquiry) isUnaudited(g *scene.Group) bool {
+// auditOf reports whether a group rests only on sites that the audit has hardly looked at, or only on those that it has too little of.
+func (q *inquiry) auditOf(g *scene.Group) (young, sparse bool) {
 	const enoughLooks = 5
+	young, sparse = true, true
 	for source := range q.Voices(g) {
-		if q.now.known.site(int(source.Site), &q.now.Sites[source.Site]).record.Looks >= enoughLooks {
-			return false
+		record := &q.now.known.site(int(source.Site), &q.now.Sites[source.Site]).record
+		if young, sparse = young && record.Looks < enoughLooks, sparse && record.Sparse; !young && !sparse {
+			break
 		}
 	}
-	return true
+	return young, sparse
 }
 
 // originalsOf returns Σ p dd' over the vessels that an unaudited group may be a displaced copy of.
 func (q *inquiry) originalsOf(g int32) (spread gaussian.Plane) {
 	const chance, reachM, leastShare = 0.4, 1000, 0.25
 	group := &q.Groups[g]
-	if !q.vessels[g].shown || !q.isUnaudited(group) {
+	young, sparse := q.auditOf(group)
+	if !q.vessels[g].shown || !young && !sparse {
 		return spread
 	}
 	for h := range q.Around(&group.Point, group.Scale, reachM, reachM) {
@@ -32,11 +38,22 @@ func (q *inquiry) originalsOf(g int32) (spread gaussian.Plane) {
 		if h == g || group.MMSI != 0 && group.MMSI != other.MMSI || !moveAlike(d, &group.Cov, &other.Cov) {
 			continue
 		}
-		if share := q.shareLacking(group, other); share >= leastShare {
+		if share := q.shareLacking(group, other); share >= leastShare && (young || q.misses(group, other) && q.misses(other, group)) {
 			spread = spread.Plus(chance*share, gaussian.Outer(d.E, d.N))
 		}
 	}
 	return spread
+}
+
+// misses reports whether no site of a current group reports another, though some radar among them has it well within range.
+func (q *inquiry) misses(g, other *scene.Group) (inRange bool) {
+	for source := range q.Voices(g) {
+		if q.Reports(other, source.Site) {
+			return false
+		}
+		inRange = inRange || q.now.isInCover(source.Site, &other.Point, other.Scale)
+	}
+	return inRange && g.Standing == scene.Current
 }
 
 // shareLacking returns the share of another group's witnesses that do not report a group. A receiver misses a dark vessel anyway.

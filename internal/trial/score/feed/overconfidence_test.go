@@ -210,8 +210,13 @@ func TestAFalseBroadcastThatRidesAnotherVesselIsNotBelieved(t *testing.T) {
 
 // Four radars watch four vessels, and the ranges of one are 230 m short.
 func TestAMisalignedRadarLeavesAQuietCoastConsistent(t *testing.T) {
-	known.Bug(t, "T-17")
 	wantPromiseFive(t, "extends: random\n", 15)
+}
+
+// Two radars watch six vessels. One has its ranges off, and is never shifted, so the vessels that only it sees stay wrong.
+func TestAMisalignedRadarIsCorrectedOnAQuietCoast(t *testing.T) {
+	known.Bug(t, "T-17")
+	wantPromiseFive(t, "extends: random\n", 11)
 }
 
 // Three honest radars with blind arcs watch 17 vessels on 140 km, and there is no receiver.
