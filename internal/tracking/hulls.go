@@ -26,7 +26,7 @@ type shape struct {
 	asPiece, asEnd ownness
 	partOf, endOf  gaussian.Plane // are added to its echoes' covariance, for the chance that it is
 	stated         bool           // its broadcast gives a length
-	gauged bool // enough feeds see it for its length to show
+	gauged         bool           // enough feeds see it for its length to show
 	crowded        bool           // it lies still among others
 	piece          bool           // it is only a part of its host's hull
 }

@@ -57,7 +57,7 @@ func (s solidity) after(vessels []vessel, sc *scene.Scene, sites siteList, now *
 // countLong takes in the vessels that state no length, and that several feeds see clear of others.
 func (s *solidity) countLong(vessels []vessel) {
 	const upGain, downGain = 0.2, 0.01 // a hull shows its length only now and then
-	const telling = 1.9 // further feeds: with two in all, a long ship mostly passes for two vessels
+	const telling = 1.9                // further feeds: with two in all, a long ship mostly passes for two vessels
 	follow := func(mean *float64, count float64) {
 		if count > *mean {
 			*mean += float64(upGain * (count - *mean))

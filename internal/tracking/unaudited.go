@@ -29,13 +29,13 @@ func (q *inquiry) originalsOf(g int32) (spread gaussian.Plane) {
 	const chance, reachM, leastShare = 0.4, 1000, 0.25
 	group := &q.Groups[g]
 	young, sparse := q.auditOf(group)
-	if !q.vessels[g].shown || !young && !sparse {
+	if v := &q.vessels[g]; !v.shown || !young && (!sparse || v.isBorneOut()) {
 		return spread
 	}
 	for h := range q.Around(&group.Point, group.Scale, reachM, reachM) {
 		other := &q.Groups[h]
 		d := other.From(&group.Point, group.Scale)
-		if h == g || group.MMSI != 0 && group.MMSI != other.MMSI || !moveAlike(d, &group.Cov, &other.Cov) {
+		if h == g || !young && q.vessels[h].host != none || group.MMSI != 0 && group.MMSI != other.MMSI || !moveAlike(d, &group.Cov, &other.Cov) {
 			continue
 		}
 		if share := q.shareLacking(group, other); share >= leastShare && (young || q.misses(group, other) && q.misses(other, group)) {

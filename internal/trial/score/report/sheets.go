@@ -123,13 +123,14 @@ func Terse(sheets []score.Sheet) string {
 			t.add(row...)
 		}
 	}
-	text := t.text()
+	var out strings.Builder
+	out.WriteString(t.text())
 	for _, sheet := range sheets {
 		if sheet.Drawn != "" {
-			text += fmt.Sprintf("seed %d drew %s\n", sheet.Seed, sheet.Drawn)
+			fmt.Fprintf(&out, "seed %d drew %s\n", sheet.Seed, sheet.Drawn)
 		}
 	}
-	return text
+	return out.String()
 }
 
 // Worst returns a Markdown table for each scenario, with the worst seed's figure for each limit, and
