@@ -213,7 +213,7 @@ func TestAMisalignedRadarLeavesAQuietCoastConsistent(t *testing.T) {
 	wantPromiseFive(t, "extends: random\n", 15)
 }
 
-// Two radars watch six vessels. One has its ranges off, and is never shifted, so the vessels that only it sees stay wrong.
+// Two radars watch six vessels. One has its ranges off and is never shifted, and a site understates too.
 func TestAMisalignedRadarIsCorrectedOnAQuietCoast(t *testing.T) {
 	known.Bug(t, "T-17")
 	wantPromiseFive(t, "extends: random\n", 11)
@@ -223,4 +223,10 @@ func TestAMisalignedRadarIsCorrectedOnAQuietCoast(t *testing.T) {
 func TestLongShipsThatOneRadarSeesAreInsideTheirEllipses(t *testing.T) {
 	known.Bug(t, "T-8")
 	wantPromiseFive(t, "extends: random\n", 116)
+}
+
+// The loop's other sites pass on the stale tracks beside their own, so they never seem hung.
+func TestATrackerThatHangsInALoopLeavesTheCoastConsistent(t *testing.T) {
+	known.Bug(t, "T-18")
+	wantPromiseFive(t, "extends: random\n", 19)
 }
