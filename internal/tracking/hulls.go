@@ -230,19 +230,19 @@ func (m *moment) echoOf(v *vessel) gaussian.Plane {
 func (m *moment) blurOf(v *vessel) gaussian.Plane {
 	const likelyM, fused = 32, 0.5
 	lengthM := likelyM * m.known.solidity.likely()
-	part := v.partOf.Plus(1, v.endOf)
 	if v.stated || v.hull.LengthM >= lengthM {
-		return part.Plus(fused, m.echoOf(v))
+		return v.partOf.Plus(fused, m.echoOf(v))
 	}
-	return part.Plus(fused, v.hull.Of(lengthM).Echo())
+	return v.partOf.Plus(fused, v.hull.Of(lengthM).Echo())
 }
 
-// unknownHullOf returns what fusion adds for a vessel whose length nothing could show, unless it is too fast or too crowded to be a ship.
-func (m *moment) unknownHullOf(v *vessel) gaussian.Plane {
+// assumedHullOf returns what fusion alone adds for a hull that is only assumed: the audit would be blinded by it. A vessel may be
+// one end of a ship, or have a length that nothing could show, unless it is too fast or too crowded for that.
+func (m *moment) assumedHullOf(v *vessel) gaussian.Plane {
 	const lengthM, share, fastestMps = 70, 0.5, 15
 	fast := float64(v.meanVe*v.meanVe)+float64(v.meanVn*v.meanVn) > fastestMps*fastestMps
 	if v.stated || v.gauged || v.crowded || fast || !m.known.solidity.isAssumed() {
-		return gaussian.Plane{}
+		return v.endOf
 	}
-	return gaussian.Plane{}.Plus(share, v.hull.Of(lengthM).Echo())
+	return v.endOf.Plus(share, v.hull.Of(lengthM).Echo())
 }
