@@ -6,7 +6,7 @@ under 98.5% inside, or a gross error. It is counted as faulty if a fault was dra
 | seeds | when | honest coasts that miss | faulty coasts that miss |
 | --- | --- | --- | --- |
 | 1 to 120 | before the later fixes of T-8 and T-17, which were traced on them | 9 of 40, at worst 2.2 | 26 of 80, at worst 1,752 |
-| 64 of those from 1001 | with all of T-8, but before T-17 and the last changes to the slip; nothing was tuned on them | 6 of 25, at worst 7.6 | 16 of 39 |
+| 64 of those from 1001 | with all of T-8, but before T-17 and the last changes to the slip; nothing was tuned on them | 6 of 25, at worst 7.6 | 16 of 39, at worst 76 |
 
 The aim was 500 coasts, with no honest one missing. The machine was too busy for more, and the largest coasts are the ones that did not finish.
 
