@@ -22,6 +22,7 @@ const (
 	pollSubject = "credential.poll"
 	pollPurpose = "credentials"
 	pollWithin  = 500 * time.Millisecond
+	mostReplies = 32
 )
 
 type question struct {
@@ -92,21 +93,25 @@ func (l *Ledger) poll(ctx context.Context) findings {
 func (l *Ledger) gather(ctx context.Context, nodes int) (all []testimony) {
 	ctx, cancel := context.WithTimeout(ctx, pollWithin)
 	defer cancel()
-	inbox, err := l.log.Conn().SubscribeSync(nats.NewInbox())
+	replies := make(chan *nats.Msg, mostReplies)
+	inbox, err := l.log.Conn().ChanSubscribe(nats.NewInbox(), replies)
 	if err != nil {
 		return nil
 	}
 	defer func() { _ = inbox.Unsubscribe() }() // it fails only once the bus has stopped
 	nowMs := l.log.NowMs()
 	asked, _ := json.Marshal(question{nowMs, l.summary(nowMs)}) // it has only numbers
-	for err = l.log.Conn().PublishRequest(pollSubject, inbox.Subject, asked); err == nil && len(all) < nodes; {
-		var m *nats.Msg
-		if m, err = inbox.NextMsgWithContext(ctx); err != nil {
-			break
-		}
-		t, sound := l.check(m.Data, inbox.Subject, asked)
-		if sound && !slices.ContainsFunc(all, t.sameNode) {
-			all = append(all, t)
+	if l.log.Conn().PublishRequest(pollSubject, inbox.Subject, asked) != nil {
+		return nil
+	}
+	for len(all) < nodes {
+		select {
+		case m := <-replies:
+			if t, sound := l.check(m.Data, inbox.Subject, asked); sound && !slices.ContainsFunc(all, t.sameNode) {
+				all = append(all, t)
+			}
+		case <-ctx.Done():
+			return all
 		}
 	}
 	return all

@@ -8,12 +8,13 @@ import (
 
 	"coastpic/internal/cluster/credential"
 	"coastpic/internal/cluster/share"
+	"coastpic/internal/cluster/throttle"
 )
 
 // A request holds its headers until it ends, and an answer stays in memory until it is read. Neither need cost
 // the client more than a few bytes, and the client chooses when they end. So both are charged to it.
 const (
-	strangersBytes = 64 << 20
+	strangersBytes = 48 << 20
 	holdersBytes   = 96 << 20
 	// exchangeBytes is for a goroutine, its buffers and the server's record of a stream.
 	exchangeBytes = 16 << 10
@@ -91,12 +92,14 @@ type exchangeKey struct{}
 // chargeExchanges bounds the memory of a handler's requests and answers, and the time for which they wait to be read.
 func chargeExchanges(next http.Handler, strangers, holders *memory) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
+		r.Header.Del("Cookie") // nothing here reads any, and the server has joined what may be one, sent once and named many times
 		x := &exchange{
 			ResponseWriter: w, request: r.Context(), headBytes: bytesOfHead(r), holders: holders,
 			memory: strangers, holder: share.Address(r.RemoteAddr), valid: context.Background(),
 		}
 		x.releaseHead = strangers.hold(x.request, x.holder, exchangeBytes+x.headBytes, nil)
 		defer func() { x.releaseHead() }()
+		throttle.Charged(r)
 		next.ServeHTTP(x, r.WithContext(context.WithValue(x.request, exchangeKey{}, x)))
 
 		// The server sends what is buffered once this returns, where nothing would charge it.

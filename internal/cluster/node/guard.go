@@ -18,6 +18,7 @@ import (
 	"coastpic/internal/cluster/credential"
 	"coastpic/internal/cluster/logbook"
 	"coastpic/internal/cluster/share"
+	"coastpic/internal/cluster/throttle"
 )
 
 // Thousands of consoles may share one credential, each with a stream and a few requests.
@@ -73,6 +74,7 @@ func (g *guard) identify(r *http.Request, token string) (*http.Request, credenti
 		r = r.WithContext(context.WithValue(credential.WithCaller(r.Context(), c), validKey{}, valid))
 		vouchFor(r)
 		chargeToCaller(r)
+		throttle.Trust(r)
 	}
 	return r, c, err
 }

@@ -36,7 +36,7 @@ func (n *node) serveHTTP(ctx context.Context, listener net.Listener) error {
 		n.logger.Warn("the limit on connections is lowered, since the process may open few files: raise `ulimit -n`", "connections", connections.limits.Connections)
 	}
 	connections.attach(server)
-	throttle.Install(server)
+	throttle.InstallPaced(server)
 	failed := make(chan error, 1)
 	go func() {
 		if n.config.secure() {

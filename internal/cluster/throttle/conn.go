@@ -55,6 +55,8 @@ type Conn struct {
 	// The added settings narrow and widen by turns. These count those that were sent, and those that the client has acknowledged.
 	told, heeded atomic.Int64
 
+	pacing pacing
+
 	in  incoming
 	out outgoing
 }
@@ -77,6 +79,7 @@ type outgoing struct {
 // newConn begins narrow, since a site that connects after an outage sends its whole backlog at once.
 func newConn(secure *tls.Conn, handler http.Handler, wideRequests int) *Conn {
 	c := &Conn{Conn: secure, handler: handler, wideRequests: wideRequests, closed: make(chan struct{}), in: incoming{left: prefaceBytes}}
+	c.pacing.begin()
 	c.markClosed = sync.OnceFunc(func() { close(c.closed) })
 	c.narrowUntil.Store(new(time.Now().Add(narrowFor)))
 	return c
@@ -116,6 +119,9 @@ func (c *Conn) Read(p []byte) (n int, err error) {
 		if in.header.acknowledgesSettings() && in.acknowledged && c.heeded.Load() < c.told.Load() {
 			c.heeded.Add(1)
 			continue
+		}
+		if in.header.kind() == headersFrame && !c.pacing.await(c.closed) {
+			return 0, errUnhandled
 		}
 		in.acknowledged = in.acknowledged || in.header.acknowledgesSettings()
 		in.unread, in.left = in.header[:], in.header.length()

@@ -35,12 +35,20 @@ type connKey struct{}
 // Install has a server with TLS serve HTTP/2 on connections that can be narrowed. Call it once the server is configured.
 //
 // The standard library lets nothing stand between its TLS and its HTTP/2. So a second server speaks HTTP/2 in the clear, inside the first's TLS.
-func Install(outer *http.Server) {
+func Install(outer *http.Server) { install(outer, true) }
+
+// InstallPaced is Install for a handler that calls Charged for each request, and Trust once it knows the client.
+func InstallPaced(outer *http.Server) { install(outer, false) }
+
+func install(outer *http.Server, trusting bool) {
 	inner := newInnerServer(outer)
 	outer.RegisterOnShutdown(func() { _ = inner.Shutdown(context.Background()) }) // it ends when the outer has closed its connections
 	outer.TLSNextProto = map[string]func(*http.Server, *tls.Conn, http.Handler){
 		"h2": func(_ *http.Server, secure *tls.Conn, handler http.Handler) {
 			c := newConn(secure, handler, inner.HTTP2.MaxConcurrentStreams)
+			if trusting {
+				c.pacing.trust()
+			}
 			if outer.ReadHeaderTimeout > 0 {
 				_ = c.SetReadDeadline(time.Now().Add(outer.ReadHeaderTimeout)) // for the client's preface
 			}

@@ -9,13 +9,13 @@ import (
 	"strings"
 	"testing"
 	"time"
-
-	"coastpic/internal/known"
 )
 
 // unreadRequests returns what an HTTP/2 client sends to open some requests whose answers it has no room for.
 // Each has a large cookie, which after the first costs a few bytes.
-func unreadRequests(path string, count int) []byte {
+func unreadRequests(path string, count int) []byte { return unreadWithCookies(path, count, 14) }
+
+func unreadWithCookies(path string, count, cookies int) []byte {
 	frame := func(to []byte, kind, flags byte, stream int, payload []byte) []byte {
 		to = append(to, byte(len(payload)>>16), byte(len(payload)>>8), byte(len(payload)), kind, flags)
 		return append(binary.BigEndian.AppendUint32(to, uint32(stream)), payload...)
@@ -33,7 +33,7 @@ func unreadRequests(path string, count int) []byte {
 		if i == 0 {
 			block = text(append(block, 0x60), strings.Repeat("a", 4000))
 		}
-		block = append(block, strings.Repeat("\xbe", 14)...) // that cookie again
+		block = append(block, strings.Repeat("\xbe", cookies)...) // that cookie again
 		out = frame(out, headers, whole, 2*i+1, block)
 	}
 	return out
@@ -41,7 +41,17 @@ func unreadRequests(path string, count int) []byte {
 
 func TestAStrangerCannotTakeANodesMemory(t *testing.T) {
 	t.Parallel()
-	known.Bug(t, "A-1")
+	checkStrangersCost(t, unreadRequests("/healthz", 250))
+}
+
+// The server answers these itself, so no handler sees them.
+func TestAStrangerCannotTakeANodesMemoryWithHeadersThatAreTooLong(t *testing.T) {
+	t.Parallel()
+	checkStrangersCost(t, unreadWithCookies("/healthz", 250, 17))
+}
+
+func checkStrangersCost(t *testing.T, requests []byte) {
+	t.Helper()
 	const connections, mostMiB = 60, 200 // a node allows 16,384 connections from one address
 	s := startSecured(t, 1, 0, "")
 	before, sent := s.residentMiB(0), 0
@@ -50,7 +60,7 @@ func TestAStrangerCannotTakeANodesMemory(t *testing.T) {
 		if err != nil {
 			continue // a node may turn strangers away
 		}
-		n, _ := conn.Write(unreadRequests("/healthz", 250))
+		n, _ := conn.Write(requests)
 		sent += n
 		go func() { _, _ = io.Copy(io.Discard, conn) }()
 	}
