@@ -21,6 +21,7 @@ import (
 
 	"coastpic/internal/cluster/answer"
 	"coastpic/internal/cluster/credential"
+	"coastpic/internal/cluster/setup"
 	"coastpic/internal/cluster/signin"
 )
 
@@ -146,6 +147,7 @@ func TestSigningInWorksAgainOnceTheClockIsRight(t *testing.T) {
 		t.Fatal("the cluster's clock did not follow")
 	}
 	awaitClock(30 * 24 * time.Hour)
+	coastpic(t, "confirm-time", "--config", setup.ConfigFile(s.dir, "n1")) // or the leap would be held back
 	s.await(0, http.MethodPost, "/v1/sign-in", "", proofOf("ana"), http.StatusCreated)
 	awaitClock(0)
 	for i := range s.Nodes {
