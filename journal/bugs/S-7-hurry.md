@@ -11,8 +11,8 @@ A revision 0 from within an outage, which no console had been shown, took up to 
 - Every node answers for both with a 404 that says "never published". History knows from the stretch's stored tracks, without a replay.
 - `coastpic_hurries_total` and `coastpic_unpublished_seconds_total` count them, and each replica logs a warning.
 
-**Cost.** A hurry saves less, since tracks are drawn and alerts run for every second. A second that an outage passed over can no longer be had as revision 0; its final can.
+**Cost.** A hurry saves less, since tracks are drawn and alerts run for every second: that took about a tenth of a recovering node's 2 cores. A second that an outage passed over can no longer be had as revision 0; its final can.
 
-**Tests.** `TestAHurryCostsNoFinalAndNoAlert` and `TestEveryNodeSaysThatARevision0WhichWasShedWasNeverPublished`.
+**Tests.** `TestAHurryCostsNoFinalAndNoAlert`, `TestEveryNodeSaysThatARevision0WhichWasShedWasNeverPublished` and `TestASecondThatAnOutagePassedOverIsCountedAndWasNeverPublished`.
 
 **Still open (P-3).** A hurry still sets in after long outages on busy nodes, and four seconds in five then have no revision 0.
