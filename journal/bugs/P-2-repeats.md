@@ -27,7 +27,7 @@ To be sent only the head of a scan still costs about 0.2 ms, every 2 s, and to l
 | full | those, and other fixes that cost the steps more, S-7's among them | one; many | **73 s; 76 s** | 52 s; 54 s | 35%; 34% | 3,900; 3,969 |
 | full | and the storm left unread | one | **the 100 s that were left** | the same | | 3,366 |
 | three tenths | bd2a8d3 | one | the 100 s that were left | the same | 89% | 2,818 |
-| three tenths | the whole fix | one; many | 27 s; 25 s | 16 s; 12 s | 31%; 31% | 1,753; 1,730 |
+| three tenths | the whole fix | one; many; one | 27 s; 25 s; 46 s | 16 s; 12 s; 54 s | 31%; 31%; 33% | 1,753; 1,730; 1,845 |
 
 In the fourth row two nodes answered handshakes and got almost no requests, which is why crowds are rationed. The third is why a replica that is behind saves bookmarks.
 
