@@ -16,6 +16,8 @@ import (
 // ErrBusy says that to answer now would delay more urgent work.
 var ErrBusy = errors.New("there are no cores to spare for this picture: ask again shortly")
 
+var errPanicked = fmt.Errorf("%w: the step that was to make it panicked", ErrNotKept)
+
 var errNoNews = errors.New("no late report has changed this region since the revision that the stream has had")
 
 // answer answers a question from this node's own replica.

@@ -90,9 +90,10 @@ func (o outcome) settles(q question) bool {
 	return o.err == nil || errors.Is(o.err, errNoSuchTrack) || errors.Is(o.err, errNoNews) || errors.Is(o.err, ErrNeverPublished)
 }
 
-// likelier chooses what to tell a reader. A replica that is busy may well have what another has not kept.
+// likelier chooses what to tell a reader. A replica that is busy may well have what another has not kept,
+// but would only panic as another did.
 func likelier(a, b error) error {
-	for _, known := range []error{ErrBusy, ErrNotKept} {
+	for _, known := range []error{errPanicked, ErrBusy, ErrNotKept} {
 		if errors.Is(a, known) || errors.Is(b, known) {
 			return known
 		}

@@ -3,13 +3,16 @@ package watch
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
+	"io"
 	"net/http"
 	"testing"
 
 	"github.com/nats-io/nats.go"
 
 	"coastpic/api"
+	"coastpic/internal/sector"
 )
 
 func picturePath(second int) string {
@@ -145,4 +148,43 @@ func TestADeadReplicaDoesNotHoldUpAReaderWhoAsksEarly(t *testing.T) {
 	c.publish(c.replicas(), 0, 0)
 	c.freeze(c.nodes[2])
 	c.get(http.StatusNotFound, c.nodes[0].url+picturePath(0)+"?revision=10")
+}
+
+// The replicas that ran the step still have it in their windows. One that has started since must ask its history, which may be busy.
+func TestEveryNodeSaysThatASecondWhoseStepPanickedHasNoPicture(t *testing.T) {
+	c := startCluster(t, func(context.Context, int, int64, int) (Cut, error) { return Cut{}, ErrBusy })
+	for _, n := range []*testNode{c.nodes[0], c.nodes[2]} {
+		cuts := c.cutsOf(0, sector.FinalRevision, func() {})
+		for i := range cuts {
+			cuts[i].Err = func() error { return errors.New("poison") }
+		}
+		n.Publish(cuts)
+	}
+	c.publish(c.replicas(), 13, 0)
+	for _, n := range c.nodes {
+		eventually(t, "word that the step panicked", func() bool {
+			response, err := http.Get(n.url + picturePath(0))
+			check(t, err)
+			defer response.Body.Close()
+			text, err := io.ReadAll(response.Body)
+			return err == nil && response.StatusCode == http.StatusNotFound && bytes.Contains(text, []byte("panicked"))
+		})
+	}
+}
+
+func TestAStepThatPanickedOnOneReplicaHidesNoPicture(t *testing.T) {
+	c := startCluster(t, nil)
+	cuts := c.cutsOf(0, sector.FinalRevision, func() {})
+	cuts[west].Err = func() error { return errors.New("a flipped bit") }
+	c.nodes[0].Publish(cuts)
+	c.publish(c.nodes[1:3], 0, sector.FinalRevision)
+	c.publish(c.replicas(), 13, 0)
+	eventually(t, "the cut to be let go", func() bool {
+		failed, _ := c.nodes[0].sector(0).window.find(stamp(cuts[west].Version), west)
+		cut, _, _ := failed.parts()
+		return cut == nil
+	})
+	for _, n := range c.nodes {
+		c.expectVersion(n.url+picturePath(0), 0, sector.FinalRevision)
+	}
 }

@@ -15,6 +15,7 @@ type tile struct {
 	mu     sync.Mutex
 	cut    *Cut   // nil once shrunk
 	binary []byte // nil until then
+	lost   error  // why there is no binary form, once shrunk
 
 	framing sync.Mutex // guards the frame
 	frame   []byte
@@ -23,10 +24,10 @@ type tile struct {
 // parts returns the cut, or else its binary form. It fails if a step has panicked.
 func (t *tile) parts() (*Cut, []byte, error) {
 	t.mu.Lock()
-	cut, binary := t.cut, t.binary
+	cut, binary, lost := t.cut, t.binary, t.lost
 	t.mu.Unlock()
 	if cut == nil || cut.Err == nil {
-		return cut, binary, nil
+		return cut, binary, lost
 	}
 	return cut, nil, cut.Err()
 }
@@ -42,15 +43,16 @@ func (t *tile) since(revision int) sector.News {
 	return cut.Since(revision)
 }
 
-// shrink lets go of the cut, and returns the size of its binary form.
+// shrink lets go of the cut, and returns the size of its binary form. A step that panicked is no longer a stall
+// by then, but a second without a picture, as it is in history.
 func (t *tile) shrink() int {
 	binary, err := t.sealed()
 	if err != nil {
-		return 0
+		binary, err = nil, errPanicked
 	}
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	t.cut, t.binary = nil, binary
+	t.cut, t.binary, t.lost = nil, binary, err
 	return len(binary)
 }
 
@@ -72,6 +74,9 @@ func (t *tile) picture() (*api.Picture, error) {
 		return picture, err
 	}
 	picture := new(api.Picture)
+	if err != nil {
+		return picture, err
+	}
 	return picture, picture.UnmarshalBinary(binary)
 }
 

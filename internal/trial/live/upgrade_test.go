@@ -230,15 +230,20 @@ func TestAllSurvivesAnUpgradeOfEveryNodeAtOnceAndThenAStepThatPanics(t *testing.
 	traffic.awaitMore(t, 4*35) // until history has closed the stretch of the skip
 	traffic.stop()
 	checkKept(t, c, 1, append(traffic.scans(), poison))
+	poisonedMs := poison.TimeMs/1000*1000 + 1000
+	checkNoPicture := func(when string) {
+		t.Helper()
+		if status, text := c.Request(1, http.MethodGet, fmt.Sprint("/v1/regions/r01/pictures/", poisonedMs), c.ConsoleToken, nil); status != http.StatusNotFound {
+			t.Errorf("%s, the second that panicked gives %d %s", when, status, text)
+		}
+	}
+	checkNoPicture("before a restart")
 	c.Kill(1)
 	c.Restart(1)
 	if again := final(t, c, 1, "r01", skippedMs); again.Digest != served.Digest || len(served.Tracks) == 0 {
 		t.Error("history does not give the picture that followed the skip")
 	}
-	poisonedMs := poison.TimeMs/1000*1000 + 1000
-	if status, text := c.Request(1, http.MethodGet, fmt.Sprint("/v1/regions/r01/pictures/", poisonedMs), c.ConsoleToken, nil); status != http.StatusNotFound {
-		t.Errorf("the second that panicked gives %d %s", status, text)
-	}
+	checkNoPicture("after a restart")
 	verify := exec.Command(program, "verify", "--coast", c.CoastFile, "--dir", c.Nodes[0].DataDir, "--from", fmt.Sprint(poisonedMs))
 	if said, err := verify.CombinedOutput(); err != nil {
 		t.Errorf("verify: %v: %s", err, said)
