@@ -8,6 +8,10 @@
 latest only while most replicas are heard, which covers a woken replica that works off its own backlog. A hurry is judged by how far behind
 each replica was when it spoke, so one node behind a slow link cannot start one.
 
-**Cost.** New fields in announcements and statuses. A node whose bus is over a second late sends its readers to another.
+**Cost.** New fields in announcements and statuses. A node whose bus is over a second late sends the readers of `latest` and of streams to another.
 
 **Test.** `TestANodeThatHearsOldNewsGivesNoOldPictureAsTheLatest`, `TestAStatusIsAsOldAsItsSending`.
+
+**Attacked.** Reading found no way to an old `latest`, but the fix had cost more than it needed to: a node that heard its peers over a second late would
+ask none of them even for a version that the reader had named, and gave 503 where the old program gave the picture. A replica answers only for a version that it has reached,
+so any that is heard is now asked. `TestANodeThatHearsOldNewsStillGivesAVersionThatIsNamed` holds that.

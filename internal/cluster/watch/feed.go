@@ -36,6 +36,7 @@ type feed struct {
 // hearing is the last that was heard from one replica.
 type hearing struct {
 	at          time.Time // when it was sent
+	arrived     time.Time
 	retractedMs int64
 	newest      stamp // 0 while it is catching up
 }
@@ -46,7 +47,7 @@ func newFeed() *feed { return &feed{grown: make(chan struct{}), replicas: map[st
 func (f *feed) hear(a announcement, sent time.Time) (news run) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	f.replicas[a.Node] = hearing{at: sent, retractedMs: a.RetractedMs, newest: a.Stamps.newest()}
+	f.replicas[a.Node] = hearing{at: sent, arrived: time.Now(), retractedMs: a.RetractedMs, newest: a.Stamps.newest()}
 	news = a.Stamps.from(f.stamps.newest() + 1)
 	f.stamps = join(f.stamps, a.Stamps).recent()
 	if len(news) > 0 {
@@ -103,16 +104,29 @@ func (f *feed) alive(replicas int, cutOff bool, nowMs int64) bool {
 	case timely && silence < silentSector:
 		return true
 	default:
-		return silence < deadSector && len(f.inReach()) > replicas/2
+		return silence < deadSector && f.speaking() > replicas/2
 	}
 }
 
-// inReach returns the replicas that have been heard lately, the most advanced first and equals at random.
+// speaking counts the replicas whose last word is fresh.
+func (f *feed) speaking() (replicas int) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	for _, heard := range f.replicas {
+		if time.Since(heard.at) < silentReplica {
+			replicas++
+		}
+	}
+	return replicas
+}
+
+// inReach returns the replicas that have been heard lately, the most advanced first and equals at random. Their word
+// may be old: a replica answers only for a version that it has reached, so it is safe to ask.
 func (f *feed) inReach() (nodes []string) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	for node, heard := range f.replicas {
-		if time.Since(heard.at) < silentReplica {
+		if time.Since(heard.arrived) < silentReplica {
 			nodes = append(nodes, node)
 		}
 	}
