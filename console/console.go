@@ -2,12 +2,17 @@
 package console
 
 import (
+	"cmp"
 	"embed"
 	"encoding/json"
 	"io/fs"
+	"mime"
 	"net/http"
 	"net/url"
+	"path"
+	"strconv"
 	"strings"
+	"sync"
 )
 
 //go:embed built
@@ -28,6 +33,7 @@ func Handler(options Options) http.Handler {
 
 func serve(page fs.FS, options Options) http.Handler {
 	files := http.FileServerFS(page)
+	assets := sync.OnceValue(func() map[string][]byte { return readAssets(page) })
 	_, unbuilt := fs.Stat(page, "index.html")
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		w.Header().Set("Content-Security-Policy", securityPolicy(options))
@@ -39,13 +45,32 @@ func serve(page fs.FS, options Options) http.Handler {
 		case r.URL.Path == "/settings.json":
 			w.Header().Set("Content-Type", "application/json")
 			_ = json.NewEncoder(w).Encode(map[string]bool{"sign_in": options.SignIn, "chart": options.Chart}) // fails only if the browser has gone
-		case strings.HasPrefix(r.URL.Path, "/assets/"):
-			w.Header().Set("Cache-Control", "max-age=31536000, immutable") // their names hold their hashes
-			fallthrough
+		case assets()[r.URL.Path] != nil:
+			sendAsset(w, r.URL.Path, assets()[r.URL.Path])
 		default:
 			files.ServeHTTP(w, r)
 		}
 	})
+}
+
+// readAssets returns them by their paths in a URL. All readers are sent the same bytes. A file server would give each
+// a buffer, and a watch that loads the page on slow links would then have more memory than a node allows strangers.
+func readAssets(page fs.FS) map[string][]byte {
+	assets := map[string][]byte{}
+	names, _ := fs.Glob(page, "assets/*") // fails only for a malformed pattern
+	for _, name := range names {
+		if asset, err := fs.ReadFile(page, name); err == nil {
+			assets["/"+name] = asset
+		}
+	}
+	return assets
+}
+
+func sendAsset(w http.ResponseWriter, name string, asset []byte) {
+	w.Header().Set("Cache-Control", "max-age=31536000, immutable") // their names hold their hashes
+	w.Header().Set("Content-Type", cmp.Or(mime.TypeByExtension(path.Ext(name)), http.DetectContentType(asset)))
+	w.Header().Set("Content-Length", strconv.Itoa(len(asset)))
+	_, _ = w.Write(asset) // fails only if the browser has gone
 }
 
 // securityPolicy lets the page run only its own files and talk only to its own cluster. Trusted types

@@ -33,3 +33,32 @@ func TestAProgramWithoutThePageSaysHowToBuildIt(t *testing.T) {
 		t.Errorf("got %q", answer.Body)
 	}
 }
+
+// firstBytes notes where each buffer begins that it is given.
+type firstBytes struct {
+	*httptest.ResponseRecorder
+	seen map[*byte]bool
+}
+
+func (f firstBytes) Write(b []byte) (int, error) {
+	f.seen[&b[0]] = true
+	return f.ResponseRecorder.Write(b)
+}
+
+// A node charges a buffer once, however many are being sent it, and hangs up on those who hold too much.
+func TestAllWhoLoadThePageShareItsBuffers(t *testing.T) {
+	script := strings.Repeat("x();", 25_000)
+	handler := serve(fstest.MapFS{"index.html": {}, "assets/a.js": {Data: []byte(script)}}, Options{NodeURLs: func() []string { return nil }})
+	seen := map[*byte]bool{}
+	for range 10 {
+		answer := httptest.NewRecorder()
+		handler.ServeHTTP(firstBytes{answer, seen}, httptest.NewRequest(http.MethodGet, "/assets/a.js", nil))
+		if head := answer.Header(); answer.Body.String() != script || !strings.Contains(head.Get("Content-Type"), "javascript") ||
+			!strings.Contains(head.Get("Cache-Control"), "immutable") {
+			t.Fatalf("got %d bytes, with %v", answer.Body.Len(), head)
+		}
+	}
+	if len(seen) != 1 {
+		t.Errorf("ten browsers were sent %d buffers", len(seen))
+	}
+}
