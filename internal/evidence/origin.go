@@ -53,7 +53,8 @@ func readSignature(files fs.FS) (signature *pki.Signature, err error) {
 }
 
 // Origin returns the key of the cluster's that has signed the export, and so vouches for its author and its time.
-// An export that is not signed gets the zero Key, and passes only if its stated time leaves no report out.
+// An export that is not signed gets the zero Key. It passes only if its stated time leaves no report out, and so does
+// one whose key has been revoked, since whoever has kept that key can sign any time.
 func (v Verified) Origin(ctx context.Context, source Source) (Key, error) {
 	if v.signature == nil {
 		return Key{}, v.checkNothingLater(ctx, source)
@@ -71,7 +72,10 @@ func (v Verified) Origin(ctx context.Context, source Source) (Key, error) {
 	if i < 0 {
 		return Key{}, errors.New("it is signed by a key that no node of this cluster has had")
 	}
-	return nodes.Keys[i], nil
+	if nodes.Keys[i].Revoked {
+		err = v.checkNothingLater(ctx, source)
+	}
+	return nodes.Keys[i], err
 }
 
 func (v Verified) checkNothingLater(ctx context.Context, source Source) error {
@@ -80,7 +84,7 @@ func (v Verified) checkNothingLater(ctx context.Context, source Source) error {
 		return fmt.Errorf("the cluster cannot make it again: %w", err)
 	}
 	if e.later > 0 {
-		return fmt.Errorf("it lacks %d reports that were logged after its stated time, and no signature shows that time to be true: export it again", e.later)
+		return fmt.Errorf("it lacks %d reports that were logged after its stated time, and no signature of a key that is still good shows that time to be true: export it again", e.later)
 	}
 	return nil
 }

@@ -14,13 +14,14 @@ import (
 )
 
 func TestAForgerCannotChooseAnExportsTimeOrAuthor(t *testing.T) {
-	identities := pkitest.Identities(t, "n1", "forger")
+	identities := pkitest.Identities(t, "n1", "forger", "drained")
 	cluster := func(ctx context.Context, path string) (*http.Response, error) {
 		if !strings.HasPrefix(path, "/v1/nodes") {
 			return oneVessel(ctx, path)
 		}
 		answer := httptest.NewRecorder()
-		fmt.Fprintf(answer, `{"keys": [{"node": "n1", "sha256": "%x"}]}`, sha256.Sum256(identities[0].Certificate().RawSubjectPublicKeyInfo))
+		fmt.Fprintf(answer, `{"keys": [{"node": "n1", "sha256": "%x"}, {"node": "drained", "sha256": "%x", "revoked": true}]}`,
+			sha256.Sum256(identities[0].Certificate().RawSubjectPublicKeyInfo), sha256.Sum256(identities[2].Certificate().RawSubjectPublicKeyInfo))
 		return answer.Result(), nil
 	}
 	genuine := exported(t, func(r *Request) { r.Signer = identities[0] })
@@ -41,6 +42,8 @@ func TestAForgerCannotChooseAnExportsTimeOrAuthor(t *testing.T) {
 		"an earlier time":          {withItsSignature(exported(t, earlier)), "changed since it was signed"},
 		"an earlier time unsigned": {exported(t, earlier), "lacks 1 reports"},
 		"signed anew":              {exported(t, earlier, func(r *Request) { r.Signer = identities[1] }), "no node of this cluster"},
+		"of a node that is gone":   {exported(t, func(r *Request) { r.Signer = identities[2] }), `"drained" <nil>`},
+		"signed with that key":     {exported(t, earlier, func(r *Request) { r.Signer = identities[2] }), "lacks 1 reports"},
 	} {
 		v, err := Verify(test.files)
 		if err != nil {
