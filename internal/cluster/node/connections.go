@@ -33,6 +33,7 @@ type connections struct {
 	open      map[net.Conn]*connection
 	all       pool
 	byAddress map[string]*pool // none is empty
+	heads     share.Account[*connection]
 }
 
 // pool is the connections that share a limit.
@@ -46,6 +47,7 @@ type connection struct {
 	holder  string // empty for a stranger
 	claims  []*share.Claim[*connection]
 	unwatch func() bool // stops waiting for the token's revocation
+	head    head
 }
 
 type connectionKey struct{}
@@ -79,6 +81,7 @@ func (c *connections) attach(server *http.Server) {
 
 func (c *connections) add(conn net.Conn) *connection {
 	added := &connection{Conn: conn, owner: c, address: share.Address(conn.RemoteAddr().String())}
+	added.meterHeads()
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	own := cmp.Or(c.byAddress[added.address], &pool{})
@@ -111,6 +114,7 @@ func (p *pool) dispensable() *connection {
 }
 
 func (c *connections) noteState(conn net.Conn, state http.ConnState) {
+	headFollows := state == http.StateNew || state == http.StateIdle && !speaksHTTP2(conn)
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	noted := c.open[conn]
@@ -121,6 +125,7 @@ func (c *connections) noteState(conn net.Conn, state http.ConnState) {
 		c.forget(noted)
 		return
 	}
+	noted.head.reset(headFollows)
 	for _, claim := range noted.claims {
 		if state == http.StateIdle {
 			claim.Offer()
@@ -176,6 +181,7 @@ func (c *connection) release() {
 
 func (c *connections) forget(conn *connection) {
 	conn.release()
+	conn.head.reset(false)
 	delete(c.open, conn.Conn)
 	if c.byAddress[conn.address].count() == 0 {
 		delete(c.byAddress, conn.address)

@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"io"
 	"net/http"
 	"sync"
 	"time"
@@ -79,6 +80,7 @@ type exchange struct {
 	http.ResponseWriter
 	request   context.Context
 	headBytes int
+	body      io.Closer // nil over HTTP/1, where what is unread stays in the socket
 	holders   *memory
 
 	memory      *memory // the strangers', until its token is recognised
@@ -96,6 +98,9 @@ func chargeExchanges(next http.Handler, strangers, holders *memory) http.Handler
 		x := &exchange{
 			ResponseWriter: w, request: r.Context(), headBytes: bytesOfHead(r), holders: holders,
 			memory: strangers, holder: share.Address(r.RemoteAddr), valid: context.Background(),
+		}
+		if r.ProtoMajor > 1 {
+			x.body = r.Body
 		}
 		x.releaseHead = strangers.hold(x.request, x.holder, exchangeBytes+x.headBytes, nil)
 		defer func() { x.releaseHead() }()
@@ -161,6 +166,9 @@ func (x *exchange) await(buffer []byte) (stalled *time.Timer, done func()) {
 	bytes := exchangeBytes
 	if x.memory != x.holders {
 		bytes = 0 // a stranger has paid for that already
+		if x.body != nil {
+			_ = x.body.Close() // but not for the megabyte that it may send meanwhile
+		}
 	}
 	release := x.memory.hold(x.request, x.holder, bytes, buffer)
 	waiting, stop := context.WithCancel(context.Background())

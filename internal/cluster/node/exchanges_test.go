@@ -2,6 +2,7 @@ package node
 
 import (
 	"bufio"
+	"errors"
 	"fmt"
 	"io"
 	"net"
@@ -54,4 +55,17 @@ func TestWhoeverLeavesMostUnreadIsCutOff(t *testing.T) {
 			t.Error("one of many slow readers of one picture was cut off:", err)
 		}
 	}
+}
+
+func TestAStrangersBodyIsNotKeptWhileItsAnswerWaits(t *testing.T) {
+	body, sender := io.Pipe()
+	request := httptest.NewRequest(http.MethodGet, "/page", body)
+	request.ProtoMajor = 2
+	chargeExchanges(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		_, _ = w.Write([]byte("the start of a long answer"))
+		sender.Close()
+		if _, err := body.Read(nil); !errors.Is(err, io.ErrClosedPipe) {
+			t.Error("the body is still open:", err)
+		}
+	}), newMemory(strangersBytes), nil)(httptest.NewRecorder(), request)
 }

@@ -30,11 +30,20 @@ func (l gatherRecords) Accept() (net.Conn, error) {
 
 type gatheringConn struct {
 	net.Conn
+	noteRead func(bytes int) // if it is set, then before the first read
 
 	mu    sync.Mutex
 	held  []byte // nil, or the start of one of the gatherings
 	timer *time.Timer
 	err   error // of a write that nobody was waiting for
+}
+
+func (c *gatheringConn) Read(p []byte) (int, error) {
+	n, err := c.Conn.Read(p)
+	if c.noteRead != nil {
+		c.noteRead(n)
+	}
+	return n, err
 }
 
 func (c *gatheringConn) Write(record []byte) (int, error) {

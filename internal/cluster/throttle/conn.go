@@ -16,9 +16,9 @@ import (
 const (
 	prefaceBytes, headerBytes = 24, 9
 
-	headersFrame, settingsFrame, windowFrame, continuationFrame = 1, 4, 8, 9
-	ackFlag, endHeadersFlag                                     = 1, 4
-	requestsSetting, windowSetting                              = 3, 4
+	dataFrame, headersFrame, settingsFrame, windowFrame, continuationFrame = 0, 1, 4, 8, 9
+	ackFlag, endHeadersFlag                                                = 1, 4
+	requestsSetting, windowSetting                                         = 3, 4
 )
 
 type frameHeader [headerBytes]byte
@@ -120,7 +120,7 @@ func (c *Conn) Read(p []byte) (n int, err error) {
 			c.heeded.Add(1)
 			continue
 		}
-		if in.header.kind() == headersFrame && !c.pacing.await(c.closed) {
+		if kind := in.header.kind(); kind == headersFrame && !c.pacing.await(c.closed) || kind == dataFrame && !c.pacing.awaitHandler(c.closed) {
 			return 0, errUnhandled
 		}
 		in.acknowledged = in.acknowledged || in.header.acknowledgesSettings()

@@ -39,13 +39,28 @@ func (p *pacing) await(closed <-chan struct{}) bool {
 	return true
 }
 
+// awaitHandler reports whether a body may be read. A request that the server answers itself would keep it, unread.
+func (p *pacing) awaitHandler(closed <-chan struct{}) bool {
+	select {
+	case <-p.trusted:
+		return true
+	default:
+	}
+	defer p.handled()
+	return p.await(closed)
+}
+
+func (p *pacing) handled() {
+	select {
+	case <-p.unhandled:
+	default:
+	}
+}
+
 // Charged says that the handler has taken account of a request, so that the next may be read.
 func Charged(r *http.Request) {
 	if c := Of(r); c != nil {
-		select {
-		case <-c.pacing.unhandled:
-		default:
-		}
+		c.pacing.handled()
 	}
 }
 

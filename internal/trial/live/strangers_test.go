@@ -9,59 +9,98 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"coastpic/internal/known"
 )
+
+// What is needed here of HTTP/2.
+const (
+	dataFrame, headersFrame, settingsFrame = 0, 1, 4
+	bodyFollows, wholeRequest              = 4, 5
+	// tooManyCookies make headers so long that the server answers the request itself, and no handler sees it.
+	tooManyCookies = 17
+)
+
+func appendFrame(to []byte, kind, flags byte, stream int, payload []byte) []byte {
+	to = append(to, byte(len(payload)>>16), byte(len(payload)>>8), byte(len(payload)), kind, flags)
+	return append(binary.BigEndian.AppendUint32(to, uint32(stream)), payload...)
+}
+
+func appendHeaderText(to []byte, value string) []byte {
+	if len(value) < 127 {
+		return append(append(to, byte(len(value))), value...)
+	}
+	return append(binary.AppendUvarint(append(to, 127), uint64(len(value)-127)), value...)
+}
+
+// prefaceWithoutRoom begins a connection whose window is 0.
+func prefaceWithoutRoom() []byte {
+	return appendFrame([]byte("PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n"), settingsFrame, 0, 0, []byte{0, 4, 0, 0, 0, 0})
+}
+
+// headersOf names one large cookie some times. Only a connection's first request must send it.
+func headersOf(path string, first bool, cookies int) []byte {
+	block := appendHeaderText(append(appendHeaderText([]byte{0x82, 0x87, 0x04}, path), 0x01), "node") // GET, https, :path, :authority
+	if first {
+		block = appendHeaderText(append(block, 0x60), strings.Repeat("a", 4000))
+	}
+	return append(block, strings.Repeat("\xbe", cookies)...)
+}
 
 // unreadRequests returns what an HTTP/2 client sends to open some requests whose answers it has no room for.
 // Each has a large cookie, which after the first costs a few bytes.
 func unreadRequests(path string, count int) []byte { return unreadWithCookies(path, count, 14) }
 
 func unreadWithCookies(path string, count, cookies int) []byte {
-	frame := func(to []byte, kind, flags byte, stream int, payload []byte) []byte {
-		to = append(to, byte(len(payload)>>16), byte(len(payload)>>8), byte(len(payload)), kind, flags)
-		return append(binary.BigEndian.AppendUint32(to, uint32(stream)), payload...)
-	}
-	text := func(to []byte, value string) []byte {
-		if len(value) < 127 {
-			return append(append(to, byte(len(value))), value...)
-		}
-		return append(binary.AppendUvarint(append(to, 127), uint64(len(value)-127)), value...)
-	}
-	const settings, headers, whole = 4, 1, 0x5
-	out := frame([]byte("PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n"), settings, 0, 0, []byte{0, 4, 0, 0, 0, 0}) // a window of 0
+	out := prefaceWithoutRoom()
 	for i := range count {
-		block := text(append(text([]byte{0x82, 0x87, 0x04}, path), 0x01), "node") // GET, https, :path, :authority
-		if i == 0 {
-			block = text(append(block, 0x60), strings.Repeat("a", 4000))
-		}
-		block = append(block, strings.Repeat("\xbe", cookies)...) // that cookie again
-		out = frame(out, headers, whole, 2*i+1, block)
+		out = appendFrame(out, headersFrame, wholeRequest, 2*i+1, headersOf(path, i == 0, cookies))
 	}
 	return out
 }
 
 func TestAStrangerCannotTakeANodesMemory(t *testing.T) {
 	t.Parallel()
-	checkStrangersCost(t, unreadRequests("/healthz", 250))
+	checkCost(startSecured(t, 1, 0, ""), 60, unreadRequests("/healthz", 250))
 }
 
-// The server answers these itself, so no handler sees them.
 func TestAStrangerCannotTakeANodesMemoryWithHeadersThatAreTooLong(t *testing.T) {
 	t.Parallel()
-	checkStrangersCost(t, unreadWithCookies("/healthz", 250, 17))
+	checkCost(startSecured(t, 1, 0, ""), 60, unreadWithCookies("/healthz", 250, tooManyCookies))
 }
 
-func checkStrangersCost(t *testing.T, requests []byte) {
-	t.Helper()
-	const connections, mostMiB = 60, 200 // a node allows 16,384 connections from one address
+func TestAStrangerCannotTakeANodesMemoryWithBodiesThatNoHandlerSees(t *testing.T) {
+	t.Parallel()
+	request := appendFrame(prefaceWithoutRoom(), headersFrame, bodyFollows, 1, headersOf("/healthz", true, tooManyCookies))
+	for range 62 { // which all but fill the connection's window
+		request = appendFrame(request, dataFrame, 0, 1, make([]byte, 16<<10))
+	}
+	checkCost(startSecured(t, 1, 0, ""), 300, request)
+}
+
+func TestAViewerCannotTakeANodesMemoryWithHeadersThatAreTooLong(t *testing.T) {
+	t.Parallel()
+	known.Bug(t, "A-22")
 	s := startSecured(t, 1, 0, "")
-	before, sent := s.residentMiB(0), 0
+	withToken := appendHeaderText(append(headersOf("/v1/me", true, 0), 0x0f, 8), "Bearer "+s.ConsoleToken) // authorization
+	requests := appendFrame(prefaceWithoutRoom(), headersFrame, wholeRequest, 1, withToken)
+	for i := range 249 {
+		requests = appendFrame(requests, headersFrame, wholeRequest, 2*i+3, headersOf("/healthz", false, tooManyCookies))
+	}
+	checkCost(s, 30, requests)
+}
+
+// checkCost sends the same on each of some connections. A node allows 16,384 from one address.
+func checkCost(s *secured, connections int, requests []byte) {
+	s.t.Helper()
+	const mostMiB = 200
+	before := s.residentMiB(0)
 	for range connections {
 		conn, err := s.dialFrom("127.0.0.2", 0, "h2")
 		if err != nil {
 			continue // a node may turn strangers away
 		}
-		n, _ := conn.Write(requests)
-		sent += n
+		go func() { _, _ = conn.Write(requests) }() // or leave it unread
 		go func() { _, _ = io.Copy(io.Discard, conn) }()
 	}
 	peak := before
@@ -70,7 +109,7 @@ func checkStrangersCost(t *testing.T, requests []byte) {
 		peak = max(peak, s.residentMiB(0))
 	}
 	if peak-before > mostMiB {
-		t.Errorf("a client with no token sent %d KiB on %d connections, and the node grew from %d to %d MiB", sent>>10, connections, before, peak)
+		s.t.Errorf("a client sent %d KiB on each of %d connections, and the node grew from %d to %d MiB", len(requests)>>10, connections, before, peak)
 	}
 }
 

@@ -1,0 +1,18 @@
+# A-20 A stranger could still take gigabytes, with heads that never end and bodies that nobody reads
+
+**How it showed.** After the fix of A-1, on a node of some 68 MiB:
+
+| A stranger's connections | Peak before | After |
+| --- | --- | --- |
+| 2,048 over HTTP/1.1, each with an unfinished head of 13,000 short lines | 2,182 MiB | 294 MiB |
+| 1,000, each with headers that are too long and a body of 1 MB | 1,320 MiB | 223 MiB |
+| 1,000, each with a body of 1 MB in a request for the page, whose answer it does not read | 1,277 MiB | 263 MiB |
+
+**Cause.** A head was charged only once it was whole. Over HTTP/2 the server takes in a body whether or not anybody will read it, and nothing charged that.
+
+**Fix.** What a connection receives before its request begins is charged to its address, beyond 4 KiB, and all may have 6 MiB (`node/heads.go`).
+A stranger's body is not read from the socket until a handler has its request, and is dropped once the answer begins.
+
+**Cost.** None to an honest client. Heads are not charged over plain HTTP, which is for loopback alone.
+
+**Test.** `TestHeadsThatNeverEndAreCutOff`, `TestNoBodyIsTakenForAHead`, `TestAStrangersBodyIsNotKeptWhileItsAnswerWaits` and `TestAStrangerCannotTakeANodesMemoryWithBodiesThatNoHandlerSees`.
