@@ -11,7 +11,6 @@ import (
 	"coastpic/internal/cluster/archive/shelf"
 	"coastpic/internal/cluster/archive/shown"
 	"coastpic/internal/coast"
-	"coastpic/internal/known"
 	"coastpic/internal/sector"
 	"coastpic/internal/trail"
 )
@@ -122,7 +121,6 @@ func TestTheLastPicturesOfOldRulesComeFromANodeThatStillHasThem(t *testing.T) {
 }
 
 func TestARevision0ThatAnOutagePassedOverIsNotGivenAsShown(t *testing.T) {
-	known.Bug(t, "H-25")
 	w := newWorld(t, 1)
 	w.run(20)
 	missedMs := w.nowMs + 2000

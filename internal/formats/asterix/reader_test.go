@@ -12,6 +12,7 @@ import (
 	"coastpic/api"
 	"coastpic/internal/formats/fix"
 	"coastpic/internal/formats/fix/fixtest"
+	"coastpic/internal/known"
 	"coastpic/internal/tracking/gaussian"
 )
 
@@ -38,6 +39,18 @@ func TestAgeHeadingAndSizeComeBack(t *testing.T) {
 	f := fixtest.One(t, NewReader(Typical), Blocks(Identity{}, []Update{{Track: &track, TimeMs: arrivalMs}}, 1400)[0], arrivalMs)
 	if want := (api.Particulars{LengthM: longestM, BeamM: 40}); f.UnseenMs != 2500 || f.HeadingDeg != api.Some(0.0) || *f.Particulars != want {
 		t.Errorf("read %+v, %+v", f, f.Particulars)
+	}
+}
+
+func TestTheGreatestLengthIsNotTakenForExact(t *testing.T) {
+	known.Bug(t, "E-20")
+	read := func(lengthM uint32) api.Particulars {
+		track := api.Track{SeenMs: arrivalMs, Particulars: &api.Particulars{LengthM: lengthM, BeamM: 40}}
+		track.Cov = [10]float64{0: 100, 4: 100, 7: 1, 9: 1}
+		return *fixtest.One(t, NewReader(Typical), Blocks(Identity{}, []Update{{Track: &track, TimeMs: arrivalMs}}, 1400)[0], arrivalMs).Particulars
+	}
+	if got := read(300); got == (api.Particulars{LengthM: longestM, BeamM: 40}) {
+		t.Errorf("a ship of 300 m is passed on as %+v, with nothing to say that it may be longer", got)
 	}
 }
 

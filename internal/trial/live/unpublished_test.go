@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net/http"
 	"regexp"
+	"slices"
 	"testing"
 	"time"
 
@@ -34,7 +35,8 @@ func TestASecondThatAnOutagePassedOverIsCountedAndWasNeverPublished(t *testing.T
 		}
 	}
 	check("just after the outage")
-	if !regexp.MustCompile(`coastpic_unpublished_seconds_total\S* [1-9]`).Match(c.Get(0, "/metrics")) {
+	// A replica that takes a peer's bookmark never comes to those seconds. That peer has counted them.
+	if !regexp.MustCompile(`coastpic_unpublished_seconds_total\S* [1-9]`).Match(slices.Concat(c.Get(0, "/metrics"), c.Get(1, "/metrics"), c.Get(2, "/metrics"))) {
 		t.Error("no second is counted")
 	}
 	final(t, c, 0, "r01", thisSecondMs()+20_000) // by then that stretch is closed

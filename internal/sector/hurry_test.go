@@ -7,6 +7,7 @@ import (
 
 	"coastpic/api"
 	"coastpic/internal/coast"
+	"coastpic/internal/known"
 	"coastpic/internal/sector"
 )
 
@@ -56,5 +57,24 @@ func TestAHurryCostsNoFinalAndNoAlert(t *testing.T) {
 		if !slices.Contains(wantRaised, kind) || !slices.Contains(raised, kind) {
 			t.Errorf("an alert of the kind %s is raised without a hurry: %v, and with one: %v", kind, slices.Contains(wantRaised, kind), slices.Contains(raised, kind))
 		}
+	}
+}
+
+// The contract promises a picture for every second.
+func TestEverySecondHasARevision0InAHurry(t *testing.T) {
+	known.Bug(t, "P-3")
+	var entries []logEntry
+	for second := 0.0; second < 30; second++ {
+		scan := &api.Scan{Site: "a", TimeMs: milliseconds(second), Tracks: []api.Report{parseReport("1,ve=2", second)}}
+		entries = append(entries, logEntry{scan.TimeMs, sector.Record{Scan: scan}}, logEntry{scan.TimeMs, sector.Record{Hurry: second >= 10}})
+	}
+	published := 0
+	for _, cut := range replay(sector.New(smallCoast(), 0), withEveryTick(entries, 30), 0) {
+		if second := (cut.TimeMs - epochMs) / 1000; cut.Revision == 0 && 10 <= second && second < 25 {
+			published++
+		}
+	}
+	if published != 15 {
+		t.Errorf("%d of 15 seconds have a revision 0", published)
 	}
 }
