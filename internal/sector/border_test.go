@@ -339,3 +339,24 @@ func TestALabelThatMovesFarAcrossABorderLeavesNoVesselBehind(t *testing.T) {
 		}
 	}
 }
+
+// The site is quarantined just before it moves to the new half, which then tells the old one so.
+func TestAHalfThatIsRestoredRefusesWhatTheWholeRefused(t *testing.T) {
+	p := newPair(halvedCoast(), promptly)
+	p.apply(0, milliseconds(0), sector.Record{Act: &api.Act{ID: "divide", Kind: api.Divide, Sector: "s1"}})
+	p.sail(0, 26)
+	p.apply(0, milliseconds(26), sector.Record{Act: &api.Act{ID: "bar", Kind: api.Quarantine, SiteID: "b"}})
+	late := sector.Record{Scan: &api.Scan{Site: "b", TimeMs: milliseconds(25.5), Tracks: dutyReports(25, "overboard,e=-5000,mmsi=972000001,status=14")}}
+	if outcome := p.apply(0, milliseconds(26), late); outcome.Verdicts[0] != api.Invalid {
+		t.Fatalf("a quarantined site's report is %v", outcome.Verdicts[0])
+	}
+	p.sail(26, 31)
+	p.apply(0, milliseconds(31), sector.Record{Mail: &sector.Mail{Standings: p.sectors[1].Roll().Standings()}})
+	p.sail(31, 50)
+	at := slices.Index(p.cuts[0], cutAt(p.cuts[0], 24, sector.FinalRevision))
+	restored := must(sector.Resume(p.layout, 0, p.cuts[0][at].Checkpoint()))
+	_, fromMs := restored.ReplayFromMs()
+	if why := firstStormyDifference(describeStormy(replay(restored, p.logs[0], fromMs)), describeStormy(p.cuts[0][at+1:])); why != "" {
+		t.Error(why)
+	}
+}

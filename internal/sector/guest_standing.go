@@ -55,7 +55,8 @@ func (s *Sector) hearStandings(word SiteStandings) {
 	s.sites.list.Told = with(s.sites.list.Told, word.Site, word.AsOf)
 	finalMs := s.final.timeMs
 	s.sites.list.Standings = slices.DeleteFunc(slices.Clone(s.sites.list.Standings), func(set setting[Standing]) bool {
-		return set.Site == word.Site && set.EffectMs > finalMs
+		// One that was set before the site moved stays, since a replay judges the site's scans by it.
+		return set.Site == word.Site && set.EffectMs > finalMs && set.Logged.ClockMs >= s.sites.list.Guests[word.Site]
 	})
 	past, changes := Admitted, word.Changes
 	for ; len(changes) > 0 && changes[0].EffectMs <= finalMs; changes = changes[1:] {
