@@ -19,6 +19,8 @@ const (
 	longestReckonedMs = 180_000
 	// After a gap, labels that lie this near and move this much alike are still what the operator saw.
 	companyGapMs, companyM, companyMps = 10_000, 500, 2
+	// That is no longer so once a label has missed this many steps. Its site has let it go, and may give it to a neighbour.
+	mostMissed = 60
 )
 
 // fix is the newest report of a ruled label that is surely of the vessel that the operator saw.
@@ -29,6 +31,8 @@ type fix struct {
 	MMSI  uint32    `json:"mmsi,omitempty"`
 	// StrayMs is the time of the label's newest report, if that did not go on from this one.
 	StrayMs int64 `json:"stray_ms,omitempty"`
+	// Missed counts the steps since in which its site spoke, and the other part was reported in the sector's waters.
+	Missed int `json:"missed,omitempty"`
 }
 
 // sequel takes a label for another vessel's only after more than a stray report or two.
@@ -38,7 +42,7 @@ func (t *fix) sequel() tracking.Sequel {
 }
 
 // following returns the rulings once they have read the batches of a step. Only the finals' are kept, so the order of arrival has no part in them.
-func (r rulings) following(second *tracking.Second) rulings {
+func (r rulings) following(second *tracking.Second, within func(lat, lon float64) bool) rulings {
 	if len(r) == 0 {
 		return r
 	}
@@ -49,13 +53,13 @@ func (r rulings) following(second *tracking.Second) rulings {
 	r = slices.Clone(r)
 	for i := range r {
 		if r[i].holdsAt(second.TimeMs) {
-			r[i].follow(bySite)
+			r[i].follow(bySite, within)
 		}
 	}
 	return r
 }
 
-func (r *ruling) follow(bySite map[string][]*tracking.Batch) {
+func (r *ruling) follow(bySite map[string][]*tracking.Batch, within func(lat, lon float64) bool) {
 	var reports [2][][]fix // by part and label, oldest first
 	for part, labels := range r.Parts {
 		for _, label := range labels {
@@ -64,12 +68,17 @@ func (r *ruling) follow(bySite map[string][]*tracking.Batch) {
 	}
 	for part := range r.Parts {
 		r.Fixes[part] = r.fixesOf(part)
-		for k := range r.Fixes[part] {
+		others := slices.Concat(reports[1-part]...)
+		expected := slices.ContainsFunc(others, func(other fix) bool { return within(other.State.Lat, other.State.Lon) })
+		for k, label := range r.Parts[part] {
 			last := &r.Fixes[part][k]
+			if expected && len(bySite[label.Site]) > 0 {
+				last.Missed++
+			}
 			for _, next := range reports[part][k] {
-				switch gapMs := next.TimeMs - last.TimeMs; {
-				case gapMs <= 0:
-				case last.leadsTo(&next), gapMs > companyGapMs && next.keepsCompany(reports[1-part]):
+				switch {
+				case next.TimeMs <= last.TimeMs:
+				case last.leadsTo(&next), last.mayReturnAs(&next) && next.keepsCompany(others):
 					*last = next
 				default:
 					last.StrayMs = next.TimeMs
@@ -103,31 +112,42 @@ func fixesIn(batches []*tracking.Batch, label string) (fixes []fix) {
 
 // leadsTo reports whether a label's later report can be of the same vessel.
 func (t *fix) leadsTo(next *fix) bool {
-	const slackM, slackMps, sigmas = 100, 1, 4
 	switch {
 	case t.MMSI != 0 && next.MMSI != 0:
 		return t.MMSI == next.MMSI
 	case next.TimeMs-t.TimeMs > longestReckonedMs:
 		return false
-	case t.State == api.State{}:
-		return true
 	}
-	gapS := float64(next.TimeMs-max(t.TimeMs, t.StrayMs)) / 1000
-	turnMps := slackMps + float64(lengthOf(t.State.Ve, t.State.Vn)/2)
-	sigmaM := math.Sqrt(t.State.Cov[0] + t.State.Cov[4] + next.State.Cov[0] + next.State.Cov[4])
-	return t.missM(next) <= slackM+float64(turnMps*gapS)+float64(sigmas*sigmaM)
+	return t.reaches(next, max(t.TimeMs, t.StrayMs), float64(t.speedMps()/2))
 }
 
-// keepsCompany reports whether a report lies beside one of the other part's, and moves as that does.
-func (t *fix) keepsCompany(others [][]fix) bool {
-	for _, reports := range others {
-		for _, other := range reports {
-			if t.missM(&other) <= companyM && lengthOf(t.State.Ve-other.State.Ve, t.State.Vn-other.State.Vn) <= companyMps {
-				return true
-			}
-		}
+// mayReturnAs reports whether a label's report after a gap can be of the same vessel, however that has turned.
+func (t *fix) mayReturnAs(next *fix) bool {
+	renamed := t.MMSI != 0 && next.MMSI != 0 && t.MMSI != next.MMSI
+	if renamed || t.Missed > mostMissed || next.TimeMs-t.TimeMs <= companyGapMs {
+		return false
 	}
-	return false
+	return t.reaches(next, t.TimeMs, t.speedMps()+next.speedMps())
+}
+
+// reaches reports whether a vessel could be at a later report, if it has strayed from its course since some time at up to some speed.
+func (t *fix) reaches(next *fix, sinceMs int64, strayMps float64) bool {
+	const slackM, slackMps, sigmas = 100, 1, 4
+	if t.State == (api.State{}) {
+		return true
+	}
+	gapS := float64(next.TimeMs-sinceMs) / 1000
+	sigmaM := math.Sqrt(t.State.Cov[0] + t.State.Cov[4] + next.State.Cov[0] + next.State.Cov[4])
+	return t.missM(next) <= slackM+float64((slackMps+strayMps)*gapS)+float64(sigmas*sigmaM)
+}
+
+func (t *fix) speedMps() float64 { return lengthOf(t.State.Ve, t.State.Vn) }
+
+// keepsCompany reports whether a report lies beside one of the other part's, and moves as that does.
+func (t *fix) keepsCompany(others []fix) bool {
+	return slices.ContainsFunc(others, func(other fix) bool {
+		return t.missM(&other) <= companyM && lengthOf(t.State.Ve-other.State.Ve, t.State.Vn-other.State.Vn) <= companyMps
+	})
 }
 
 // missM is how far another report lies from where this one's course leads.

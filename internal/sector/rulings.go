@@ -21,7 +21,7 @@ type ruling struct {
 	Fixes [2][]fix `json:"fixes,omitzero"`
 }
 
-// rulings are the newest, in the coast's order, and so the same in whatever order they were logged.
+// rulings are in the coast's order, and so the same in whatever order they were logged.
 type rulings []ruling
 
 // with returns the rulings after an operator's act.
@@ -34,7 +34,7 @@ func (r rulings) with(act *api.Act) rulings {
 		parts := [2][]api.ReportID{act.Tracks[0].Reports, act.Tracks[1].Reports}
 		r = append(slices.Clone(r), ruling{Split: act.Kind == api.Split, Parts: parts, Act: act.ID, FromMs: act.EffectMs, Order: act.Order})
 		slices.SortFunc(r, func(a, b ruling) int { return a.act().Compare(b.act()) })
-		return r[max(0, len(r)-alerts.MostRulings):]
+		return r.withinBound()
 	case api.Undo:
 		if i := slices.IndexFunc(r, func(one ruling) bool { return one.Act == act.Undoes && one.UndoneMs == 0 }); i >= 0 {
 			r = slices.Clone(r)
@@ -42,6 +42,26 @@ func (r rulings) with(act *api.Act) rulings {
 		}
 	}
 	return r
+}
+
+// withinBound drops the ruling that has been of no use for longest, if there are too many. Most are soon about labels that have gone.
+func (r rulings) withinBound() rulings {
+	if len(r) <= alerts.MostRulings {
+		return r
+	}
+	stalest := slices.MinFunc(r, func(a, b ruling) int { return cmp.Compare(a.usedMs(), b.usedMs()) })
+	return slices.DeleteFunc(r, func(one ruling) bool { return one.Act == stalest.Act && one.FromMs == stalest.FromMs })
+}
+
+// usedMs is when the finals last had a report of both parts. One that is new counts as used just before the last final.
+func (r *ruling) usedMs() int64 {
+	var newestMs [2]int64
+	for part, fixes := range r.Fixes {
+		for _, t := range fixes {
+			newestMs[part] = max(newestMs[part], t.TimeMs)
+		}
+	}
+	return max(r.FromMs-LateAfterMs, min(newestMs[0], newestMs[1]))
 }
 
 func (r *ruling) act() *api.Act { return &api.Act{ID: r.Act, EffectMs: r.FromMs, Order: r.Order} }

@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"coastpic/api"
+	"coastpic/internal/alerts"
 	"coastpic/internal/sector"
 )
 
@@ -94,6 +95,35 @@ func TestAMergeDoesNotPassToAVesselThatGetsOneOfItsLabels(t *testing.T) {
 			f.wantTracks(2)
 		}
 	}
+}
+
+func TestAMergeDoesNotPassToANeighbourThatGetsOneOfItsLabels(t *testing.T) {
+	for name, meanwhile := range map[string]string{"unused": "", "on a vessel far away": "2,n=9000"} {
+		t.Run(name, func(t *testing.T) {
+			other := "2,e=-300,ve=5"
+			f, _ := twoInLine(t, &other)
+			other = meanwhile
+			f.run(240)
+			other = "2,n=400,ve=5"
+			f.run(40)
+			f.wantTracks(2)
+		})
+	}
+}
+
+// The radars restart, and give the labels to two boats that lie side by side, 5 km away.
+func TestAMergeDoesNotPassToTwoNeighboursThatGetItsLabels(t *testing.T) {
+	other := "2,e=-300,ve=5"
+	f, _ := twoInLine(t, &other)
+	f.second += 60
+	f.reports = func(site string, second int) []api.Report {
+		if !dutyRadar(site) {
+			return nil
+		}
+		return dutyReports(second, "1,n=5000", "2,n=5300")
+	}
+	f.run(900)
+	f.wantTracks(2)
 }
 
 func TestAMergeOutlastsALongOutage(t *testing.T) {
@@ -240,4 +270,19 @@ func TestAMergeHoldsAcrossABorder(t *testing.T) {
 	if before, after := sail(20, 100), sail(100, 290); before != 1 || after != 1 {
 		t.Errorf("the merged vessel is %d track before the border, and %d beyond it", before, after)
 	}
+}
+
+func TestAMergeOutlastsAnyNumberOfRulingsOnVesselsThatHaveGone(t *testing.T) {
+	other := "2,e=-300,ve=5"
+	f, _ := twoInLine(t, &other)
+	for k := range 2 * alerts.MostRulings {
+		gone := func(site string) api.Sighting {
+			return api.Sighting{Reports: []api.ReportID{{Site: site, Label: fmt.Sprint("gone", k), TimeMs: milliseconds(float64(f.second - 1))}}}
+		}
+		if f.act(api.Merge, api.Operation{Tracks: []api.Sighting{gone("a"), gone("b")}}); k%8 == 0 {
+			f.run(1)
+		}
+	}
+	f.run(60)
+	f.wantTracks(1)
 }

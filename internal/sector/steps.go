@@ -90,7 +90,7 @@ func (s *Sector) second(timeMs int64, batches []acceptedBatch) (tracking.Second,
 			second.Batches = append(second.Batches, b.Batch)
 		}
 	}
-	followed := s.watch.Rulings.following(&second)
+	followed := s.watch.Rulings.following(&second, s.side.Holds)
 	second.Rulings = followed.at(timeMs)
 	return second, followed
 }
