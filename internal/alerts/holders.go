@@ -15,6 +15,8 @@ const (
 	mostHoldings, longestLine = 64, 8
 	// A track that has parted from a merged one is known by its labels for so long after it appears.
 	partedForMs = 30_000
+	// An act can reach a watch late, after an outage. Beyond this, the labels that it names may be another vessel's.
+	labelsLastMs = 180_000
 )
 
 // holding is an id that a note's vessel has had.
@@ -26,6 +28,9 @@ type holding struct {
 // attach puts a new note on the vessel that the operator saw.
 func (e *entry) attach(f *fleet) {
 	seen := e.Tracks[0]
+	if f.timeMs-cmp.Or(e.Order, e.EffectMs) > labelsLastMs {
+		seen.Reports = nil
+	}
 	e.Holdings, e.Line, e.MMSI = []holding{{seen.ID, e.EffectMs}}, []string{seen.ID}, seen.MMSI
 	if i, found := f.findSighting(seen); found {
 		if _, inUse := f.place(seen.ID); inUse {

@@ -105,3 +105,23 @@ func TestNotesPartWithTheirVesselsLongAfterAMerge(t *testing.T) {
 		}
 	}
 }
+
+// A write stopped halfway, and this sector is given the act long after, when the radars use the labels again.
+func TestANoteThatComesLateDoesNotGoByLabels(t *testing.T) {
+	f, text := newDuty(t), "1,ve=5"
+	f.reports = func(site string, second int) []api.Report {
+		if !dutyRadar(site) {
+			return nil
+		}
+		return dutyReports(second, text)
+	}
+	f.run(20)
+	seen := dutySighting(f.trackOf("a", "1"))
+	f.second, text = 3600, "1,n=8000"
+	f.run(20)
+	f.offer(api.Act{ID: "late", Kind: api.PutNote, Order: milliseconds(20), Operation: api.Operation{Text: "armed", Tracks: []api.Sighting{seen}}})
+	f.run(5)
+	if notes := f.watch().Notes(alerts.Now); len(notes) != 1 || notes[0].Track != seen.ID {
+		t.Errorf("the note was on %s, another vessel is %s, and the notes are %s", seen.ID, f.trackOf("a", "1").ID, asJSON(notes))
+	}
+}

@@ -1,0 +1,11 @@
+# W-28 A note that reached a sector late went to another vessel
+
+**How it showed.** A sector was given a note an hour after it was written, as it is when a write has stopped halfway. The note went to the vessel that had the same radar labels by then, 8 km away.
+
+**Cause.** A note finds its vessel by the labels that the operator saw, however long ago that was.
+
+**Fix.** After three minutes it goes only by the id and the MMSI.
+
+**Cost.** None.
+
+**Test.** `TestANoteThatComesLateDoesNotGoByLabels`.
