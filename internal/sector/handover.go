@@ -136,5 +136,6 @@ func TakeOver(layout *coast.Layout, index int, clockMs int64, record Record) (*S
 	}
 	s.watch, s.inherited = newWatch(h.Orders, h.Watch.Resume(clockMs)), inherit(names, clockMs+inheritedForMs, h.Lessons)
 	s.takeSlowReports(h.Slow)
+	s.live.handed = true
 	return s, nil
 }

@@ -210,3 +210,21 @@ func TestTheLastSecondsBeforeEveryNodeIsStoppedForAnUpgradeGetTheirFinals(t *tes
 		t.Error("second 25 has accepted reports, and no final under either rules")
 	}
 }
+
+// The first cut under the new rules is a final, which closes the second of the ship's one broadcast.
+func TestTheFirstPictureAfterAnUpgradeHasWhatClosedJustBeforeIt(t *testing.T) {
+	f := newDuty(t)
+	f.reports = func(site string, second int) []api.Report {
+		if site == "ais" && second == 20 {
+			return dutyReports(second, "moored,mmsi=235000001,status=5")
+		}
+		return nil
+	}
+	f.run(30)
+	f.sector = must(sector.TakeOver(f.layout, 0, milliseconds(30.3), sector.Record{Handover: f.final.Handover()}))
+	_, fromMs := f.sector.ReplayFromMs()
+	replay(f.sector, f.log, fromMs)
+	f.second++
+	f.run(5)
+	f.trackOf("ais", "moored")
+}

@@ -133,7 +133,7 @@ func (s *Sector) cutFinal(cuts []*Cut, timeMs int64) []*Cut {
 		s.stepFinal(timeMs)
 		cuts = append(cuts, s.finalCut())
 	}
-	if s.live.hurried || s.live.handed {
+	if (s.live.hurried || s.live.handed) && !s.FinalsOnly {
 		closing := slices.DeleteFunc(slices.Clone(s.batches), func(b acceptedBatch) bool { return b.TimeMs > timeMs })
 		s.live.closed = slices.Concat(s.live.closed, closing)
 	}

@@ -26,6 +26,5 @@ func (s *Sector) takeSlowReports(scans []api.Scan) {
 			continue
 		}
 		s.merge(site, scan, slices.Collect(inOrderOfKey(scan)))
-		s.live.handed = true
 	}
 }
