@@ -48,14 +48,18 @@ func newDutyNode(t *testing.T, sitesPerSector int, reports func(site string, sec
 	for i := range n.layout.Sectors {
 		n.sectors, n.cuts = append(n.sectors, sector.New(n.layout, i)), append(n.cuts, map[int64]*sector.Cut{})
 	}
-	d, mux := New(n, func() *coast.Layout { return n.layout }), http.NewServeMux()
+	n.handler = routesOf(New(n, func() *coast.Layout { return n.layout }))
+	return n
+}
+
+func routesOf(d *Desk) http.Handler {
+	mux := http.NewServeMux()
 	for _, routes := range []map[string]http.HandlerFunc{d.Reads(), d.Writes()} {
 		for pattern, handler := range routes {
 			mux.HandleFunc(pattern, handler)
 		}
 	}
-	n.handler = mux
-	return n
+	return mux
 }
 
 func (n *dutyNode) nowMs() int64 { return dutyStartMs + 1000*int64(n.second) }
