@@ -20,6 +20,8 @@ type Second struct {
 	Acts   []api.Act  // the operators' that take effect now, in the log's order
 	Calls  []Call     // for help, that no step has read
 	Adrift []string   // the ids of the vessels that a neighbour has seen lose command
+	// SwitchedOff is the same for those that it has heard stop broadcasting.
+	SwitchedOff []string
 	// Owns tells the sector's tracks from its neighbours', and Within its waters from theirs. If they are nil, all are its own.
 	Owns   func(*api.Track) bool
 	Within func(lat, lon float64) bool

@@ -36,6 +36,27 @@ func (m *Memory) Adrift() map[string]bool {
 	return ids
 }
 
+// markSwitchedOff is markAdrift for the vessels that this sector has never heard broadcast.
+func (f *fleet) markSwitchedOff(ids []string) {
+	for _, id := range ids {
+		if i, shown := f.place(id); shown && f.vessels[i].MMSI == 0 && f.tracks[i].MMSI != 0 {
+			v := &f.vessels[i]
+			v.MMSI, v.Particulars, v.BroadcastMs, v.ArrivedMs, v.CameDark = f.tracks[i].MMSI, f.tracks[i].Particulars, f.timeMs, f.timeMs, true
+		}
+	}
+}
+
+// SwitchedOff returns the MMSIs that have an open alert for no longer being broadcast, or are about to.
+func (m *Memory) SwitchedOff() map[uint32]bool {
+	mmsis := map[uint32]bool{}
+	for _, c := range m.Conditions {
+		if c.Subject.Kind == api.AlertAISOff {
+			mmsis[c.Subject.mmsi()] = true
+		}
+	}
+	return mmsis
+}
+
 func (f *fleet) isForeign(id string) bool {
 	i, shown := f.place(id)
 	return shown && f.vessels[i].Foreign

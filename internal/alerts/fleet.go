@@ -45,6 +45,7 @@ func followVessels(before *Memory, second Second, sensors *sensors) *fleet {
 	}
 	f.markForeign(second.Owns)
 	f.markAdrift(second.Adrift)
+	f.markSwitchedOff(second.SwitchedOff)
 	f.lostByID, f.newborn = sync.OnceValue(f.indexLost), sync.OnceValue(f.findNewborn)
 	return f
 }

@@ -64,8 +64,7 @@ func (s *scene) witnessOf(about subject) string {
 		}
 	}
 	if about.Kind == api.AlertSpoof || about.Kind == api.AlertAISOff {
-		mmsi, _ := strconv.ParseUint(about.Place, 10, 32) // formatMMSI wrote it
-		return onlySite(&s.tracks[s.byMMSI[uint32(mmsi)]])
+		return onlySite(&s.tracks[s.byMMSI[about.mmsi()]])
 	}
 	return ""
 }
@@ -124,3 +123,9 @@ func reason(rank api.Rank, format string, values ...any) api.Alert {
 func secondsOf(ms int64) float64 { return float64(ms) / 1000 }
 
 func formatMMSI(mmsi uint32) string { return fmt.Sprintf("%09d", mmsi) }
+
+// mmsi is for a subject whose place is one.
+func (s subject) mmsi() uint32 {
+	mmsi, _ := strconv.ParseUint(s.Place, 10, 32) // formatMMSI wrote it
+	return uint32(mmsi)
+}

@@ -14,7 +14,7 @@ func detectSwitchOffs(s *scene) {
 			continue
 		}
 		silence := subject{Kind: api.AlertAISOff, Place: formatMMSI(v.MMSI)}
-		if !s.conditions.raised(silence) && !s.sensors.wouldStillHold(v.Heard, s.position(i)) {
+		if !s.conditions.raised(silence) && !v.CameDark && !s.sensors.wouldStillHold(v.Heard, s.position(i)) {
 			continue
 		}
 		proofMs := int64(20_000)
@@ -22,8 +22,11 @@ func detectSwitchOffs(s *scene) {
 			proofMs = 130_000 // a small craft at rest broadcasts every three minutes, and a receiver may drop it meanwhile
 		}
 		s.hold(silence, proofMs, s.position(i), func() api.Alert {
-			alert := reason(api.Caution, "%s has stopped broadcasting, within the range of %s. %s still follows it.",
-				v.name(), s.sensors.sites[v.Heard.Site].ID, s.sensors.sites[v.Sighted.Site].ID)
+			where := "before it entered this sector"
+			if !v.CameDark {
+				where = "within the range of " + s.sensors.sites[v.Heard.Site].ID
+			}
+			alert := reason(api.Caution, "%s has stopped broadcasting, %s. %s still follows it.", v.name(), where, s.sensors.sites[v.Sighted.Site].ID)
 			alert.Tracks = []string{v.ID}
 			return alert
 		})

@@ -35,6 +35,7 @@ type vessel struct {
 	Particulars          *api.Particulars
 	NamedMs, BroadcastMs int64
 	ArrivedMs            int64 // since when it has had that MMSI, without being away for long
+	CameDark             bool  // it has its MMSI only on a neighbour's word that it switched off
 	Jump                 jump
 	ConfirmedS           int // the steps in which its broadcast was sighted and not disputed
 
@@ -65,7 +66,7 @@ func (v *vessel) observe(t *api.Track, said testimony, timeMs int64) {
 		if said.masts > 0 && t.Flags&api.Disputed == 0 {
 			v.ConfirmedS++
 		}
-		v.Particulars, v.BroadcastMs = cmp.Or(t.Particulars, v.Particulars), timeMs
+		v.Particulars, v.BroadcastMs, v.CameDark = cmp.Or(t.Particulars, v.Particulars), timeMs, false
 		v.Heard, v.Direct = v.Heard.after(said.heard), v.Direct.after(said.direct)
 	}
 	v.Sighted = v.Sighted.after(said.sighted)

@@ -8,7 +8,10 @@ import (
 	"time"
 
 	"coastpic/api"
+	"coastpic/internal/alerts"
+	"coastpic/internal/coast"
 	"coastpic/internal/known"
+	"coastpic/internal/sector"
 )
 
 // Two ships meet head on, just north of an anchorage of 1,100 boats. "Large ships want more than the defaults."
@@ -261,6 +264,44 @@ func TestSitesThatComeUpWithinHalfAMinuteRaiseNoBlackout(t *testing.T) {
 		f.run(60)
 		if blind := f.alerts(api.AlertBlind); len(blind) != wanted || wanted > 0 && blind[0].EndedMs == 0 {
 			t.Errorf("the sites first speak after %d s, and the alerts are %s", startS, asJSON(blind))
+		}
+	}
+}
+
+// "An alert ends when its vessel changes hands, and the other sector raises its own."
+func TestAShipThatHasSwitchedOffKeepsItsMMSIAndAnAlertAcrossABorder(t *testing.T) {
+	t.Run("calm", func(t *testing.T) { crossInTheDark(t, "1,ve=8,e=-3000", false) })
+	for second := range 5 { // a hurry has one live step in five
+		t.Run("hurried", func(t *testing.T) { crossInTheDark(t, fmt.Sprint("1,ve=8,e=", -3000+8*second), true) })
+	}
+}
+
+func crossInTheDark(t *testing.T, ship string, hurried bool) {
+	c := borderedCoast().Coast
+	c.Sites = append(slices.Clone(c.Sites), coast.Site{ID: "ais", Kind: coast.AIS, Lat: originLat, Lon: originLon - 0.05, RangeM: 50_000})
+	c.SitesPerSector, c.Borders = 0, []coast.Border{{Lat: originLat, Lon: originLon, Runs: coast.NorthSouth}}
+	p := newPair(coast.NewLayout(c), promptly)
+	const seconds = 520
+	for second := range seconds {
+		nowMs, heard := milliseconds(float64(second)), dutyReports(second, "other,n=5000,e=-1000,mmsi=235000002,status=0")
+		if second < 60 {
+			heard = append(heard, dutyReports(second, ship+",mmsi=235000001,status=0")...)
+		}
+		p.apply(0, nowMs, sector.Record{Scan: &api.Scan{Site: "ais", TimeMs: nowMs, Tracks: heard}})
+		for index, site := range []string{"a", "b"} {
+			p.apply(index, nowMs, sector.Record{Scan: &api.Scan{Site: site, TimeMs: nowMs, Tracks: dutyReports(second, ship)}})
+			p.apply(index, nowMs, sector.Record{Hurry: hurried && second > 200})
+		}
+		p.tick(nowMs + 100)
+		p.tick(nowMs + 500)
+	}
+	for index, second := range []float64{299, seconds - 1} {
+		cut := cutAt(p.cuts[index], second, 0)
+		memory, _ := cut.Watch()
+		named := slices.ContainsFunc(cut.LiveTracks(), func(t api.Track) bool { return t.MMSI == 235000001 })
+		open := slices.ContainsFunc(memory.Alerts(alerts.Now), func(a api.Alert) bool { return a.Kind == api.AlertAISOff && a.EndedMs == 0 })
+		if !named || !open {
+			t.Errorf("at %v s, sector %d shows the ship. That it has its MMSI is %v, and that it has an open alert %v", second, index, named, open)
 		}
 	}
 }

@@ -5,7 +5,6 @@ import (
 
 	"coastpic/api"
 	"coastpic/internal/alerts"
-	"coastpic/internal/sector/border"
 )
 
 // Every accepted call for help goes to a watch, whatever the fusion makes of it. It is raised by the sector in whose waters
@@ -87,21 +86,4 @@ func (s *Sector) dropReturnedCalls(receipt *api.Scan) {
 
 func (o *orders) dropCalls(drop func(pendingCall) bool) {
 	o.Calls = slices.DeleteFunc(slices.Clone(o.Calls), drop)
-}
-
-// markAdrift returns some claims, with a mark on those of the vessels that have lost command.
-func markAdrift(claims []border.Claim, memory *alerts.Memory) []border.Claim {
-	adrift, marked := memory.Adrift(), slices.Clone(claims)
-	for i := range marked {
-		marked[i].Adrift = adrift[marked[i].ID]
-	}
-	return marked
-}
-
-func (s *Sector) hearOfAdrift(notice border.Notice) {
-	for _, claim := range notice.Claims {
-		if claim.Adrift && !s.FinalsOnly {
-			s.watch.Adrift = append(slices.Clip(s.watch.Adrift), claim.ID)
-		}
-	}
 }

@@ -110,7 +110,7 @@ func (s *Sector) Letters() []Letter { return s.post.letters }
 // Mail returns the sector's notice after a final, if that has any claims.
 func (c *Cut) Mail() (m Mail) {
 	if notice := c.border().notice; len(notice.Claims) > 0 {
-		notice.Claims = markAdrift(notice.Claims, c.after.watch().memory)
+		notice.Claims = markAlerts(notice.Claims, c.after.watch().memory)
 		m.Notices = []border.Notice{notice}
 	}
 	return m
@@ -156,7 +156,7 @@ func (s *Sector) receive(mail *Mail) (tally Tally) {
 	}
 	for _, notice := range mail.Notices {
 		s.post.take(notice)
-		s.hearOfAdrift(notice)
+		s.hearOfAlerts(notice)
 	}
 	for _, word := range mail.Standings {
 		s.hearStandings(word)

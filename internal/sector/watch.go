@@ -27,6 +27,8 @@ type orders struct {
 	Rulings rulings       `json:"rulings"` // for tracking, which cannot wait for the watch
 	Calls   []pendingCall `json:"calls,omitempty"`
 	Adrift  []string      `json:"adrift,omitempty"` // the ids of neighbours' vessels that have lost command
+	// SwitchedOff is the same for those that have stopped broadcasting.
+	SwitchedOff []string `json:"switched_off,omitempty"`
 	// Skipped means that the next step follows a skip, and so sets aside any act that makes it panic.
 	Skipped bool `json:"skipped,omitempty"`
 }
@@ -60,6 +62,7 @@ func (o orders) arrearsIn(all orders) arrears {
 func (o *orders) takeDue(second *alerts.Second) {
 	acts, calls := o.Pending, o.Calls
 	second.Adrift, o.Pending, o.Calls, o.Adrift = o.Adrift, nil, nil, nil
+	second.SwitchedOff, o.SwitchedOff = o.SwitchedOff, nil
 	for _, act := range acts {
 		if act.EffectMs <= second.TimeMs {
 			second.Acts = append(second.Acts, act)

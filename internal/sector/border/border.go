@@ -61,6 +61,10 @@ type Claim struct {
 	Labels []tracking.Label `json:"labels"`
 	// Adrift means that it has an open alert for having lost command, which the neighbour may not have seen happen.
 	Adrift bool `json:"adrift,omitempty"`
+	// If it has stopped broadcasting, no report tells the neighbour these. SwitchedOff means that the watch takes that amiss.
+	MMSI        uint32           `json:"mmsi,omitempty"`
+	Particulars *api.Particulars `json:"particulars,omitempty"`
+	SwitchedOff bool             `json:"switched_off,omitempty"`
 }
 
 // Notice is all of a sector's claims after one final. Each repeats what still holds, so none is needed by the next.

@@ -39,9 +39,16 @@ func (r Register) Review(side *Side, timeMs int64, tracks []api.Track, notices [
 	var claims []Claim
 	for i := range tracks {
 		track := &tracks[i]
-		if claim := matched[i]; claim != nil && v.yields(track, claim) {
-			v.rename(track, claim.ID)
-		} else if claim, made := v.enter(track); made {
+		theirs := matched[i]
+		yields := theirs != nil && v.yields(track, theirs)
+		// A live memory in a hurry reads only some registers. It would get the id from the final, but not the MMSI, so that is given again.
+		if yields || theirs != nil && theirs.ID == track.ID && theirs.MMSI != 0 {
+			v.rename(track, tracking.Name{ID: theirs.ID, MMSI: theirs.MMSI, Particulars: theirs.Particulars})
+		}
+		if yields {
+			continue
+		}
+		if claim, made := v.enter(track); made {
 			claims = append(claims, claim)
 		}
 	}
@@ -121,8 +128,9 @@ func (v *review) yields(track *api.Track, claim *Claim) bool {
 	return claim.ID < track.ID
 }
 
-func (v *review) rename(track *api.Track, id string) {
-	v.Names = append(v.Names, tracking.Name{ID: id, Labels: labelsOf(track)})
+func (v *review) rename(track *api.Track, name tracking.Name) {
+	name.Labels = labelsOf(track)
+	v.Names = append(v.Names, name)
 }
 
 // enter brings a track's title up to date, and returns a claim if a neighbour needs one.
@@ -148,7 +156,11 @@ func (v *review) enter(track *api.Track) (_ Claim, made bool) {
 	if !own || v.unclaimed.Contains(track.Lat, track.Lon) {
 		return Claim{}, false
 	}
-	return Claim{ID: track.ID, Title: entry.Title, Lat: track.Lat, Lon: track.Lon, Labels: labelsOf(track)}, true
+	claim := Claim{ID: track.ID, Title: entry.Title, Lat: track.Lat, Lon: track.Lon, Labels: labelsOf(track)}
+	if track.Flags&api.Dark != 0 && track.MMSI != 0 {
+		claim.MMSI, claim.Particulars = track.MMSI, track.Particulars
+	}
+	return claim, true
 }
 
 // lapse ends a title whose holder is silent, once its vessel is in the sector's waters. The holder may still be showing the
@@ -159,7 +171,7 @@ func (v *review) lapse(track *api.Track, entry Entry) {
 	}
 	v.Lapsed[track.ID] = tracking.AnotherID(track.ID, v.Mint, max(entry.HeardMs, entry.FromMs))
 	if v.Holds(track.Lat, track.Lon) {
-		v.rename(track, v.Lapsed[track.ID])
+		v.rename(track, tracking.Name{ID: v.Lapsed[track.ID]})
 	}
 }
 

@@ -1,0 +1,34 @@
+package sector
+
+import (
+	"slices"
+
+	"coastpic/internal/alerts"
+	"coastpic/internal/sector/border"
+)
+
+// An alert ends when its vessel changes hands, and the other sector raises its own. Two kinds rest on a change that
+// may have come about beyond that sector's sight, so the vessel's claim tells of them.
+
+// markAlerts returns some claims, with marks on those of the vessels that have lost command or have switched off.
+func markAlerts(claims []border.Claim, memory *alerts.Memory) []border.Claim {
+	adrift, switchedOff, marked := memory.Adrift(), memory.SwitchedOff(), slices.Clone(claims)
+	for i := range marked {
+		marked[i].Adrift, marked[i].SwitchedOff = adrift[marked[i].ID], switchedOff[marked[i].MMSI]
+	}
+	return marked
+}
+
+func (s *Sector) hearOfAlerts(notice border.Notice) {
+	if s.FinalsOnly {
+		return
+	}
+	for _, claim := range notice.Claims {
+		if claim.Adrift {
+			s.watch.Adrift = append(slices.Clip(s.watch.Adrift), claim.ID)
+		}
+		if claim.SwitchedOff {
+			s.watch.SwitchedOff = append(slices.Clip(s.watch.SwitchedOff), claim.ID)
+		}
+	}
+}
