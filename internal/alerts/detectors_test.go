@@ -184,6 +184,11 @@ func TestWhatMakesASpoof(t *testing.T) {
 	overrule := func(s *stage, ship *api.Track) { dispute(s, ship); ship.Sources[2].Weight = 0 }
 	leap := func(_ *stage, ship *api.Track) { ship.Lat += 0.02 }
 	unsight := func(ship *api.Track) { ship.Sources = ship.Sources[2:] }
+	leapAndWiden := func(s *stage, ship *api.Track) { // as the tracker shows a leap: its ellipse reaches both places
+		leap(s, ship)
+		unsight(ship)
+		ship.Flags, ship.Cov[4] = api.Disputed, 2200*2200/2
+	}
 	twin := func(flags api.Flags) func(*stage, *api.Track) {
 		return func(s *stage, ship *api.Track) {
 			ship.Flags = api.MMSIConflict
@@ -203,6 +208,7 @@ func TestWhatMakesASpoof(t *testing.T) {
 		"overruled for a moment":        {30, 30, overrule, nil},
 		"a tug in a ship's echo":        {30, 170, func(s *stage, tug *api.Track) { overrule(s, tug); tug.Particulars = &api.Particulars{ShipType: 52} }, nil},
 		"a jump that no radar follows":  {30, 50, func(s *stage, ship *api.Track) { leap(s, ship); unsight(ship) }, []string{"spoof [A]"}},
+		"a jump, and a wide ellipse":    {30, 25, leapAndWiden, []string{"spoof [A]"}},
 		"a jump that the radars follow": {30, 50, leap, nil},
 		"one MMSI in two places":        {30, 50, twin(api.MMSIConflict), []string{"spoof [A B]"}},
 		"its own track, left to coast":  {30, 50, twin(api.MMSIConflict | api.Coasting), nil},

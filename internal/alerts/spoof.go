@@ -130,5 +130,9 @@ func (f *fleet) markJumps(before *Memory) {
 func (v *vessel) isFarFrom(t *api.Track, timeMs int64) bool {
 	const slackM, turnMs = 200, 20_000
 	turnedM := float64(speedOf(&v.Fix) * secondsOf(turnMs+timeMs-v.SeenMs))
-	return v.expected(timeMs).distanceM(positionOf(&t.State)) > slackM+turnedM+float64(3*(sigmaM(&v.Fix)+sigmaM(&t.State)))
+	beforeM, nowM := sigmaM(&v.Fix), sigmaM(&t.State)
+	if t.Flags&api.Disputed != 0 { // its ellipse reaches back to where it leapt from, and would excuse any leap
+		nowM = min(nowM, beforeM)
+	}
+	return v.expected(timeMs).distanceM(positionOf(&t.State)) > slackM+turnedM+float64(3*(beforeM+nowM))
 }
