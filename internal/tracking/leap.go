@@ -32,12 +32,22 @@ func (l *leap) reachM() float64 {
 	return leapM + float64(uncounted*math.Sqrt(length2(l.wayM)))
 }
 
+// isUndoneBy reports whether a step takes a broadcast back to about where it leapt from.
+func (l *leap) isUndoneBy(step [2]float64) bool {
+	left := leap{wayM: [2]float32{l.wayM[0] + float32(step[0]), l.wayM[1] + float32(step[1])}}
+	return l.isPlain() && !left.isPlain() && length2(left.wayM) < length2(l.wayM)/4
+}
+
 // noteLeap adds a step to a broadcast's leap, if that step leaves its slip beyond all bounds.
 func (t *strand) noteLeap(to *Reading, step [2]float64, seconds float64) {
 	const sigmas = 2
 	const usualGapS, weaving = 3, 0.1 // in a longer gap, a vessel may stray by this share of its run
 	if to.MMSI == 0 || to.MMSI != t.report.MMSI {
 		t.leap = leap{}
+		return
+	}
+	if t.leap.isUndoneBy(step) { // the two steps nearly cancel in the slip, and what is left of them is no fault of the site's
+		t.leap.wayM, t.slip.sumM, t.slip.smoothM = [2]float32{}, [2]float32{}, [2]float32{}
 		return
 	}
 	boundM := t.slip.boundM(to) + float64(weaving*max(0, seconds-usualGapS)*math.Sqrt(to.speed2()))

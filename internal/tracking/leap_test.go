@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"coastpic/api"
+	"coastpic/internal/known"
 )
 
 // wantDoubted checks that some track is disputed, and has a ship within its ellipse; and that no other claims its MMSI.
@@ -55,4 +56,29 @@ func TestALeapOntoItsOwnEchoIsBelievedInTheEnd(t *testing.T) {
 		s.report(receiver, v.sending(mmsi1))
 	})
 	s.wantFlags(v, 0)
+}
+
+func TestOneStrayFixLeavesNoDoubtBehind(t *testing.T) {
+	for _, byM := range []float64{120, 200, 600} {
+		for _, sigma := range []float64{4, 10} {
+			s, v := newSea(t), ship{ve: 5, sigma: sigma, sigmaMps: sigma / 20, mmsi: mmsi1}
+			s.steadily(30, receiver, v)
+			s.steadily(1, receiver, v.movedNorth(byM))
+			s.steadily(20, receiver, v)
+			if track := s.trackOf(v); track.Flags&api.Disputed != 0 || sigmaM(track) > 2*sigma {
+				t.Errorf("20 s after one fix strayed by %v m, the track is %+v", byM, track)
+			}
+		}
+	}
+}
+
+// The first fix is 600 m out, or a namesake's. Ten minutes of fixes then agree with each other.
+func TestAStrayFirstFixIsForgottenInTheEnd(t *testing.T) {
+	known.Bug(t, "T-21")
+	s, v := newSea(t), ship{ve: 5, sigma: 4, mmsi: mmsi1}
+	s.steadily(1, receiver, v.movedNorth(600))
+	s.steadily(600, receiver, v)
+	if track := s.trackOf(v); track.Flags&api.Disputed != 0 {
+		t.Errorf("it is still disputed, with a sigma of %.0f m", sigmaM(track))
+	}
 }

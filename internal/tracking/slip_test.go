@@ -5,6 +5,8 @@ import (
 	"math/rand/v2"
 	"slices"
 	"testing"
+
+	"coastpic/internal/known"
 )
 
 func TestOneStuckTrackAmongMovingOnesIsWidened(t *testing.T) {
@@ -47,5 +49,33 @@ func TestAFaultThatComesAndGoesIsNotTrustedInBetween(t *testing.T) {
 	}
 	if sum/seconds > 1 {
 		t.Errorf("from the third spell on, revision 0 has an ANEES of %.1f", sum/seconds)
+	}
+}
+
+// From second 40 each of the only three radars multiplies its own measurement with what the other two last said, velocities too.
+// The ships then turn by a degree a second. The loop's velocities lag as its positions do, so it slips far less than it errs.
+func TestALoopWithNoWitnessIsNotBelievedThroughATurn(t *testing.T) {
+	known.Bug(t, "T-19")
+	const ownM2, ownSpeed2, addedM2, addedSpeed2 = 225, 0.36, 0.5, 0.01
+	s, ships := newSea(t), shipsAbreast(20, 0)
+	said, saidM2, saidSpeed2 := slices.Clone(ships), float64(ownM2), ownSpeed2
+	s.run(100, func() {
+		now, kept, keptSpeed := float64(s.nowS), 0.0, 0.0
+		if s.nowS > 40 {
+			kept, keptSpeed = 2*ownM2/(2*ownM2+saidM2+addedM2), 2*ownSpeed2/(2*ownSpeed2+saidSpeed2+addedSpeed2)
+		}
+		saidM2, saidSpeed2 = (1-kept)*ownM2, (1-keptSpeed)*ownSpeed2
+		sin, cos := math.Sincos(max(0, min(30, now-60)) * math.Pi / 180)
+		for k := range ships {
+			v, w := &ships[k], &said[k]
+			v.e, v.n, v.ve, v.vn = v.e+now*(v.ve-5*cos), v.n+now*(v.vn-5*sin), 5*cos, 5*sin
+			east, north := kept*(w.e+now*w.ve)+(1-kept)*(v.e+now*v.ve), kept*(w.n+now*w.vn)+(1-kept)*(v.n+now*v.vn)
+			w.ve, w.vn = keptSpeed*w.ve+(1-keptSpeed)*v.ve, keptSpeed*w.vn+(1-keptSpeed)*v.vn
+			w.e, w.n, w.sigma, w.sigmaMps = east-now*w.ve, north-now*w.vn, math.Sqrt(saidM2), math.Sqrt(saidSpeed2)
+		}
+		s.report(radars, said...)
+	})
+	if anees := s.aneesOf(ships); anees > 1 {
+		t.Errorf("10 s after the turn the ANEES is %.0f", anees)
 	}
 }

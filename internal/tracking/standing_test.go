@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"coastpic/api"
+	"coastpic/internal/known"
 	"coastpic/internal/tracking/geo"
 )
 
@@ -81,5 +82,38 @@ func TestAHungTrackersVesselsAreNotShownForEver(t *testing.T) {
 				break
 			}
 		}
+	}
+}
+
+// The radar looks every 5 s, and repeats what it saw in the scans between.
+func TestATrackerThatRepeatsItselfBetweenLooksKeepsItsVessels(t *testing.T) {
+	s, ships := newSea(t), shipsAbreast(5, 0)
+	repeating := func() { s.hungAt(s.nowS/5*5, ships) }
+	s.run(30, repeating)
+	for range 30 {
+		s.run(1, repeating)
+		if s.wantTracks(len(ships)); s.aneesOf(ships) > 1 {
+			t.Fatalf("in second %d the ANEES is %.1f", s.nowS-1, s.aneesOf(ships))
+		}
+	}
+	s.run(20, func() { s.hungAt(60, ships) })
+	s.wantTracks(0)
+}
+
+// The only radar's tracker stops taking echoes, and carries its tracks straight on with the same ellipses. The ships turn north.
+func TestATrackerThatHangsAndReckonsOnIsNotBelieved(t *testing.T) {
+	known.Bug(t, "T-20")
+	s := newSurvey(t, 15)
+	s.watch(40, "a", func(_ int, v *ship) {
+		east, north, at := 0.3*s.random.NormFloat64(), 0.3*s.random.NormFloat64(), float64(s.nowS)
+		v.ve, v.vn, v.e, v.n = v.ve+east, v.vn+north, v.e-at*east, v.n-at*north
+	})
+	s.steadily(60, radarA, s.fleet...)
+	for k := range s.fleet {
+		v := &s.fleet[k]
+		v.e, v.n, v.ve, v.vn = v.e+40*v.ve, v.n+40*(v.vn-6), 0, 6
+	}
+	if anees := s.aneesOf(s.fleet); anees > 1 {
+		t.Errorf("after a minute the ANEES is %.0f", anees)
 	}
 }

@@ -12,3 +12,6 @@ that it may have been carried through. A site that has just joined takes the flo
 **Cost.** Area and processor time, as in [the slip](../slip.md). Each strand is larger in a checkpoint, which only the same rules read.
 
 **Test.** `TestALoopOfRadarsLeavesADarkCoastConsistent`, `TestMultiplyingLoopsLeaveASparseCoastConsistent`, `TestAMultiplyingLoopAmongHullsLeavesTheCoastConsistent` and `TestAnOldFixThatALoopCarriesOnIsNoGrossError`.
+
+**Attacked.** Honest radars with errors of speed that last, rounded positions, jittery times and velocities that lag stayed consistent. A lone one with lasting errors of speed was widened five times in sigma, and of three such, one was called suspect.
+Odd but valid reports caused no panic and no track sharper than its sources allow, and scans up to 8 s late changed no final. A loop of all the radars that began in mid-run broke it: [T-19](T-19-loop-with-no-witness.md).

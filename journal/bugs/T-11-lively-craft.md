@@ -9,3 +9,5 @@
 **Cost.** Revision 0 of `lively-late` has 2.2 times the oracle's area, where it had 1.36. The oracle itself is overconfident there.
 
 **Test.** `TestLivelyCraftBehindALateLinkAreInsideTheirEllipses` and `TestWeavingCraftBehindLateLinksLeaveTheCoastConsistent`.
+
+**Attacked.** Vessels of 7 m/s that turn by 4 degrees a second, heard only by a receiver, read 0.81 with a fix every 10 s. With one every 30 s they read 3.1, and 82% were inside: a turn between two such fixes is not covered.

@@ -10,5 +10,6 @@ and each lies in the range of the other's radars (`unaudited.go`). Seeds 15 and 
 **Cost.** None was seen on `few` or `patchy`.
 
 **Still open.** The vessels are still shown twice, and those that only the misaligned radar sees are as wrong as before.
+On `patchy+mixed`, seed 503, a radar whose ranges are 154 m short lies among a multiplying loop. It is widened nine times and never shifted, and the run reads 1.2, with 97.4% inside.
 
-**Tests.** `TestAMisalignedRadarLeavesAQuietCoastConsistent`. `TestAMisalignedRadarIsCorrectedOnAQuietCoast` shows what is left.
+**Tests.** `TestAMisalignedRadarLeavesAQuietCoastConsistent`. `TestAMisalignedRadarIsCorrectedOnAQuietCoast` and `TestAMisalignedRadarIsCorrectedAmongWrongSites` show what is left.

@@ -12,3 +12,6 @@ A false fix is no longer listed with a vessel that it only passed over, and a bo
 **Cost.** Outside radar cover, a transponder whose fix was wrong and then came right stays `disputed`, since nothing says which of the two was true.
 
 **Test.** `TestABroadcastThatLeapsIsNotBelieved`, `TestAnOldBondDoesNotVouchForAnUnseenBroadcast`, and the three in `leap_test.go`. What is left is [T-16](T-16-false-fixes-in-a-crowd.md).
+
+**Attacked.** Honest fixes every 1 to 30 s through hard turns, and a fast ferry's with times up to 5 s out, made no leap. One stray fix, or a namesake's under the same label, did: [T-21](T-21-honest-broadcast-disputed-for-good.md).
+The wider ellipse also hid leaps from the watch: [T-23](T-23-leap-raised-no-alert.md).

@@ -175,7 +175,7 @@ func TestARevisionLeavesOutWhatATrackerSaidWhileItHung(t *testing.T) {
 // One of eight radars understates 2.5 times, and sees only eleven vessels.
 func TestASiteThatUnderstatesALittleOnAQuietCoastIsCaught(t *testing.T) {
 	known.Bug(t, "T-15")
-	wantPromiseFive(t, "extends: few-understated\n", 11)
+	wantPromiseFive(t, "extends: few-understated\n", 11, 511)
 }
 
 // Every fix in a crowded strait drifts 300 m, and some come to be listed with other vessels.
@@ -229,4 +229,16 @@ func TestLongShipsThatOneRadarSeesAreInsideTheirEllipses(t *testing.T) {
 func TestATrackerThatHangsInALoopLeavesTheCoastConsistent(t *testing.T) {
 	known.Bug(t, "T-18")
 	wantPromiseFive(t, "extends: random\n", 19)
+}
+
+// Three receivers multiply in a loop, and no radar checks them.
+func TestALoopOfReceiversLeavesTheCoastConsistent(t *testing.T) {
+	known.Bug(t, "T-19")
+	wantPromiseFive(t, "extends: loop-receivers\n", 501)
+}
+
+// A radar's ranges are 154 m short, and most of its neighbours are wrong too.
+func TestAMisalignedRadarIsCorrectedAmongWrongSites(t *testing.T) {
+	known.Bug(t, "T-17")
+	wantPromiseFive(t, "extends: patchy+mixed\n", 503)
 }
