@@ -20,3 +20,9 @@ start.
 **Test.** `TestA241stSiteInTheCoastFileLiftsNoQuarantineAndForgetsNoReport`,
 `TestTakingThe241stSiteOutOfTheCoastFileLosesNoReportAndNoOtherSite`, `TestTheBordersOutlastAnEditedFileOnAnEmptyDiskAndWithoutAShape`, and
 `internal/coast/shape_test.go`.
+
+**Attacked.** These kept the borders, a quarantine and every saved report: a rolling upgrade from the last release on a divided coast, with an edited file and a gateway on an empty disk;
+an upgrade of all nodes at once with an edited file and an empty disk; a restore of that release's backup; and wider bounds with a lower `sites_per_region`, then a division, another edit and an empty disk.
+Four nodes that were founded with four different files agreed on one shape, three times out of three.
+One case failed. That release's backup under an edited file waited for the old file for good, since a restored node has no handover to find the old sites in. It now finds them in the
+newest checkpoints. `TestABackupWithoutAShapeIsRestoredUnderAnEditedFile` holds that.

@@ -10,6 +10,7 @@ import (
 	"coastpic/internal/cluster/archive/shelf"
 	"coastpic/internal/cluster/wholefile"
 	"coastpic/internal/coast"
+	"coastpic/internal/sector"
 )
 
 // shapeFile says which waters each of a history's sectors has. It is a copy of what the cluster has logged, so that a node
@@ -72,4 +73,32 @@ func NewestRules(dir string) string {
 		}
 	}
 	return newest.Rules
+}
+
+// TracesIn returns those in the newest checkpoint of each of a history's sectors. A history that has been restored has no others.
+func TracesIn(dir string) (traces sector.Traces) {
+	sectors, _ := sectorsIn([]string{dir}) // there may be no history yet
+	for _, id := range sectors {
+		traces.Read(salvageFrom(shelf.At(filepath.Join(dir, id))))
+	}
+	return traces
+}
+
+// salvageFrom is Salvage for a shelf that no archive has opened. It returns nil if it cannot read the newest checkpoint.
+func salvageFrom(s *shelf.Shelf) (handover []byte) {
+	for startMs := range s.BackFrom(endOfTime) {
+		seal, err := s.Seal(startMs)
+		if err != nil || len(seal.Checkpoints) == 0 {
+			continue
+		}
+		checkpoint, err := s.Checkpoint(seal, seal.Checkpoints[0])
+		if err != nil {
+			continue
+		}
+		if saved, err := checkpoint.State(); err == nil {
+			handover, _ = sector.Salvage(saved) // then the coast file must fit as it is
+		}
+		return handover
+	}
+	return nil
 }

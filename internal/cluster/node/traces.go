@@ -15,6 +15,10 @@ import (
 // not. There are none if the cluster is new. It returns an error while this node cannot tell.
 func (n *node) traces(ctx context.Context) (sector.Traces, error) {
 	t := replica.TracesIn(n.config.handoverDir())
+	if t.Layout == "" {
+		past := n.shape.inHistory()
+		t.First, t.Added = past.First, past.Added
+	}
 	t.Layout = cmp.Or(sector.LayoutOf(n.replicas.InForce(0)), t.Layout, sector.LayoutOf(archive.NewestRules(n.config.HistoryDir())))
 	if t.Layout != "" {
 		return t, nil

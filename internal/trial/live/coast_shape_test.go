@@ -62,13 +62,7 @@ func TestACoastFileWithFewerSectorsLosesNoReport(t *testing.T) {
 func TestTheBordersOutlastAnEditedFileOnAnEmptyDiskAndWithoutAShape(t *testing.T) {
 	t.Parallel()
 	c := rig.Start(t, sitesInARow(3, 2), 3)
-	borders := func(node int) (all []string) {
-		for _, region := range regionsOfTheRow(t, c, node) {
-			all = append(all, fmt.Sprint(region.ID, region.Sector, region.Bounds))
-		}
-		return all
-	}
-	want, edited := borders(0), sitesInARow(3, 2)
+	want, edited := bordersOf(t, c, 0), sitesInARow(3, 2)
 	edited.Sites = edited.Sites[1:]
 	c.Kill(0, 1, 2)
 	for _, n := range c.Nodes {
@@ -79,10 +73,42 @@ func TestTheBordersOutlastAnEditedFileOnAnEmptyDiskAndWithoutAShape(t *testing.T
 	c.Restart(0, 1, 2)
 	c.AwaitReady(0, 1, 2)
 	for node := range c.Nodes {
-		if got := borders(node); !slices.Equal(got, want) {
+		if got := bordersOf(t, c, node); !slices.Equal(got, want) {
 			t.Errorf("the regions were %v, and on node %d are %v", want, node, got)
 		}
 	}
+}
+
+func bordersOf(t *testing.T, c *rig.Cluster, node int) (all []string) {
+	for _, region := range regionsOfTheRow(t, c, node) {
+		all = append(all, fmt.Sprint(region.ID, region.Sector, region.Bounds))
+	}
+	return all
+}
+
+// An earlier version's backup has no shape, and the coast file that it ran with may be long gone.
+func TestABackupWithoutAShapeIsRestoredUnderAnEditedFile(t *testing.T) {
+	takesLong(t)
+	t.Parallel()
+	c, backup, edited := rig.Start(t, sound, 1), t.TempDir(), sound
+	traffic, want := startTraffic(t, c), bordersOf(t, c, 0)
+	traffic.awaitMore(t, 4*35)
+	traffic.stop()
+	historyAwaitSealed(t, c, 0)
+	coastpic(t, "backup", "--dir", c.Nodes[0].DataDir, "--to", backup)
+	must(0, os.Remove(filepath.Join(backup, "history", "shape.json")))
+
+	c.Kill(0)
+	removeData(t, c, 0)
+	edited.Sites = append(slices.Clone(sound.Sites), coast.Site{ID: "new", Kind: coast.Radar, Lat: 50.25, Lon: 0.4, RangeM: 30_000})
+	rig.WriteCoast(t, filepath.Join(c.Dir, "n1", "coast.json"), edited)
+	coastpic(t, "restore", "--from", backup, "--dir", c.Nodes[0].DataDir)
+	c.Restart(0)
+	c.AwaitReady(0)
+	if got := bordersOf(t, c, 0); !slices.Equal(got, want) {
+		t.Errorf("the regions were %v, and are %v", want, got)
+	}
+	checkKept(t, c, 0, traffic.scans())
 }
 
 // fullSector has as many sites as one sector holds by default, or one more.
