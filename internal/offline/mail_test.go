@@ -2,13 +2,17 @@ package offline_test
 
 import (
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"testing"
 
 	"coastpic/api"
 	"coastpic/internal/coast"
+	"coastpic/internal/known"
 	"coastpic/internal/offline"
+	"coastpic/internal/trial/scenario"
+	"coastpic/internal/trial/simulate"
 )
 
 // Its borders are at longitudes 0, 3 and 6, so the first site is no guest of the last two sectors until it writes to them.
@@ -30,8 +34,12 @@ func broadcast(site string, second int, lon, speed float64) *api.Arrival {
 
 // wholeCoast returns the tracks of the finals and of the revisions 0, by second.
 func wholeCoast(arrivals []*api.Arrival) (finals, firsts map[int][]api.Track) {
+	return wholeCoastOf(fourSectors, arrivals)
+}
+
+func wholeCoastOf(layout *coast.Layout, arrivals []*api.Arrival) (finals, firsts map[int][]api.Track) {
 	finals, firsts = map[int][]api.Track{}, map[int][]api.Track{}
-	run := offline.New(fourSectors, offline.Options{OnPicture: func(r offline.Result) error {
+	run := offline.New(layout, offline.Options{OnPicture: func(r offline.Result) error {
 		into, second := firsts, int(r.Picture.TimeMs-startMs)/1000
 		if r.Picture.Final {
 			into = finals
@@ -77,6 +85,20 @@ func TestALabelThatLeapsBetweenAnySectorsIsShownOnceInWhateverOrderItsReportsCom
 	}
 }
 
+// The coast divides at second 30, between a transponder's last wrong fix and its first right one.
+func TestALabelThatLeapsAcrossANewBorderLeavesNoVesselBehind(t *testing.T) {
+	known.Bug(t, "S-23")
+	whole := fourSectors.Coast
+	whole.SitesPerSector, whole.SitesPerRegion = 4, 1
+	arrivals := []*api.Arrival{{ReceivedMs: startMs + 1000, Act: &api.Act{ID: "divide", Kind: api.Divide, Sector: "s1"}}}
+	for second, lon := range map[int]float64{0: 7, 10: 7, 20: 7, 40: -1, 50: -1, 60: -1} {
+		arrivals = append(arrivals, broadcast("a", second, lon, 0))
+	}
+	if finals, _ := wholeCoastOf(coast.NewLayout(whole), arrivals); len(finals[60]) != 1 {
+		t.Errorf("one label is in %d tracks", len(finals[60]))
+	}
+}
+
 func asJSON(tracks []api.Track) string { return string((&api.Picture{Tracks: tracks}).AppendJSON(nil)) }
 
 func TestAFastCraftThatIsSeldomReportedCrossesABorderUnderOneID(t *testing.T) {
@@ -112,4 +134,55 @@ func TestAQuarantineAndAReleaseHoldInEverySectorFromTheirSeconds(t *testing.T) {
 			t.Errorf("second %d has %d tracks in revision 0 and %d in the final", second, len(firsts[second]), len(finals[second]))
 		}
 	}
+}
+
+// Only a sensor's own track may go unlisted, as clutter, and where the borders lie has next to no say in that.
+func TestBordersKeepNoAcceptedLabelOutOfThePictures(t *testing.T) {
+	s := must(scenario.Load("borders"))
+	s.DurationS, s.Strait.Vessels, s.Fleet.Vessels = 20, 120, 30
+	sim := must(simulate.New(s, simulate.Options{Seed: 5, NoTruth: true}))
+	var arrivals []api.Arrival
+	for step, more := sim.Next(); more; step, more = sim.Next() {
+		arrivals = append(arrivals, step.Arrivals...)
+	}
+	whole := sim.Coast()
+	whole.Borders = nil
+	parted, accepted := unlistedLabels(coast.NewLayout(sim.Coast()), arrivals)
+	unparted, _ := unlistedLabels(coast.NewLayout(whole), arrivals)
+	lost := 0
+	for label, report := range parted {
+		if _, also := unparted[label]; !also {
+			lost++
+		}
+		if report.MMSI != 0 {
+			t.Errorf("no picture lists the broadcast %v", label)
+		}
+	}
+	if accepted < 1000 || lost > accepted/500 || len(parted) > accepted/10 {
+		t.Errorf("of %d labels, three sectors list all but %d, and one sector lists %d of those", accepted, len(parted), lost)
+	}
+}
+
+// unlistedLabels returns the last report of each site's label that was accepted and is in no picture, and counts all that were accepted.
+func unlistedLabels(layout *coast.Layout, arrivals []api.Arrival) (unlisted map[[2]string]api.Report, accepted int) {
+	unlisted, listed := map[[2]string]api.Report{}, map[[2]string]bool{}
+	run := offline.New(layout, offline.Options{OnPicture: func(r offline.Result) error {
+		for _, track := range r.Picture.Tracks {
+			for _, source := range track.Sources {
+				listed[[2]string{source.Site, source.Label}] = true
+			}
+		}
+		return nil
+	}})
+	for _, arrival := range arrivals {
+		if must(run.Feed(&arrival)).Counts.Accepted == len(arrival.Scan.Tracks) {
+			for _, report := range arrival.Scan.Tracks {
+				unlisted[[2]string{arrival.Scan.Site, report.Label}] = report
+			}
+		}
+	}
+	must(0, run.Finish())
+	accepted = len(unlisted)
+	maps.DeleteFunc(unlisted, func(label [2]string, _ api.Report) bool { return listed[label] })
+	return unlisted, accepted
 }

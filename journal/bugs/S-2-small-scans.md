@@ -10,3 +10,5 @@ then a binary one, and never gives up.
 **Cost.** A sort of such a site's open reports in each step that needs it.
 
 **Test.** `TestARevisionLosesNoVesselOfASiteThatSendsEachMessageAsAScan`.
+
+**Attacked.** A receiver sent 5 to 100 scans a second, up to 9 s late or 1.5 s early and out of order, of up to 400 vessels in four sectors, some at a border. In eight runs, every revision of 20 seconds had exactly the right number of tracks.

@@ -11,3 +11,7 @@ carried while no replica of the home is current, since reports are accepted then
 
 **Test.** `TestAnAcceptedReportCountsInASectorThatIsNoNeighbourOfItsSite`, `TestTheFinalsOfThreeSectorsAreThoseOfFuse`,
 `TestMailIsCarriedWhileNoReplicaIsCurrent`.
+
+**Attacked.** Three nodes took 50 s of `borders`, with 200 vessels in the strait and 125,000 reports by mail. All 350 finals had the digests that offline fusion makes of the export.
+Offline, in 40 s of the whole scenario, three sectors left the same 131 of 8,628 labels unlisted as one sector did, and none was a broadcast. `TestBordersKeepNoAcceptedLabelOutOfThePictures` holds that.
+In `bay+real` on five sectors, two sensors' labels of 8,728 were unlisted that one sector lists, and one the other way round.

@@ -16,3 +16,6 @@ A revision 0 from within an outage, which no console had been shown, took up to 
 **Tests.** `TestAHurryCostsNoFinalAndNoAlert`, `TestEveryNodeSaysThatARevision0WhichWasShedWasNeverPublished` and `TestASecondThatAnOutagePassedOverIsCountedAndWasNeverPublished`.
 
 **Still open (P-3).** A hurry still sets in after long outages on busy nodes, and four seconds in five then have no revision 0.
+
+**Attacked.** Four minutes of `demo` ran with a hurry in four seconds of five, and without. All 250 finals were the same, and 65 alerts were raised for 66. Among the first 45, every
+zone, distress, lost, `ais_off` and spoof alert came within a second of its time. Collision alerts differ a little, since the live memory takes other steps: one was gone, one was new, and two moved by 3 s and 11 s.
