@@ -7,6 +7,7 @@ import (
 	"maps"
 	"os"
 	"sync"
+	"time"
 
 	"coastpic/internal/cluster/archive/shelf"
 	"coastpic/internal/sector"
@@ -17,6 +18,9 @@ import (
 // has left its mark. If they differ, it computes for itself. The log keeps a stretch until a majority agree on it.
 
 var errDisputed = errors.New("the replicas have computed different pictures from it")
+
+// pollTimeout is long, since a sound replica that is only slow must not leave a faulty one unopposed. A majority ends the wait.
+const pollTimeout = 3 * time.Second
 
 // finalsKeptMs reaches back beyond the open stretch, even for a writer that is overdue.
 const finalsKeptMs = 300_000
@@ -84,7 +88,7 @@ func (a *Archive) poll(ctx context.Context, rules string, final *shelf.Digest, s
 		return upheld
 	}
 	replicas, votes, result := a.config.Replicas(a.index), map[string]int{}, upheld
-	for reply := range a.replies(ctx, replicas, request{Ask: askFinal, Ms: startMs, Rules: rules, Final: final}, searchTimeout) {
+	for reply := range a.replies(ctx, replicas, request{Ask: askFinal, Ms: startMs, Rules: rules, Final: final}, pollTimeout) {
 		digest := string(reply.data)
 		if digest == "" {
 			continue

@@ -83,6 +83,9 @@ func startClusterOn(t testing.TB, history Past, layout *coast.Layout) *testClust
 	for _, n := range c.replicas() {
 		n.SetCurrent(0, true)
 	}
+	for _, n := range c.nodes { // the clock stands still, so a node believes a picture only while it hears most replicas
+		eventually(c, "every replica to be heard", func() bool { return n.sector(0).feed.speaking() == len(c.replicas()) })
+	}
 	return c
 }
 

@@ -45,11 +45,11 @@ func TestAgeHeadingAndSizeComeBack(t *testing.T) {
 func TestTheGreatestLengthIsNotTakenForExact(t *testing.T) {
 	known.Bug(t, "E-20")
 	read := func(lengthM uint32) api.Particulars {
-		track := api.Track{SeenMs: arrivalMs, Particulars: &api.Particulars{LengthM: lengthM, BeamM: 40}}
+		track := api.Track{SeenMs: arrivalMs, Particulars: &api.Particulars{LengthM: lengthM}}
 		track.Cov = [10]float64{0: 100, 4: 100, 7: 1, 9: 1}
 		return *fixtest.One(t, NewReader(Typical), Blocks(Identity{}, []Update{{Track: &track, TimeMs: arrivalMs}}, 1400)[0], arrivalMs).Particulars
 	}
-	if got := read(300); got == (api.Particulars{LengthM: longestM, BeamM: 40}) {
+	if got := read(300); got == (api.Particulars{LengthM: longestM}) {
 		t.Errorf("a ship of 300 m is passed on as %+v, with nothing to say that it may be longer", got)
 	}
 }
