@@ -15,6 +15,7 @@ Each of its reports is widened along the offset, so that both kinds join their v
 **Cost.** None was seen on honest coasts, but for wide ellipses in a crowd in the first 5 s of a cold start. With the fault, area is about 1.3 times the oracle's.
 
 **Left.** Among hulls, or on a sparse coast, some seeds still miss: see [the random coasts](../random-coasts.md).
+`TestAMisalignedRadarInALoopLeavesACoastOfHullsConsistent`, marked as expected to fail, shows one that reads 1.3.
 
 **Tests.** `TestAMisalignedRadarIsNotBorneOutByItsOwnRelay`, `TestAMisalignedRadarInALoopLeavesASparseCoastConsistent` and
 `TestAColdStartWithAMisalignedRadarBeginsWide`. `TestVesselsInFormationAreNotTakenForAMisalignedRadar` guards against the fix going too far.

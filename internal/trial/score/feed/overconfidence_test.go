@@ -242,3 +242,16 @@ func TestAMisalignedRadarIsCorrectedAmongWrongSites(t *testing.T) {
 	known.Bug(t, "T-17")
 	wantPromiseFive(t, "extends: patchy+mixed\n", 503)
 }
+
+func TestAMisalignedRadarInALoopLeavesACoastOfHullsConsistent(t *testing.T) {
+	t.Parallel()
+	known.Bug(t, "T-3")
+	wantPromiseFive(t, "extends: loop-range+hulls\n", 4)
+}
+
+// One receiver is in a multiplying loop, and the other understates. A fast craft's broadcast comes to be listed with another vessel.
+func TestADiscreditedBroadcastNamesNoDistantVessel(t *testing.T) {
+	t.Parallel()
+	known.Bug(t, "T-24")
+	wantPromiseFive(t, "extends: wrong-strait\n", 8013)
+}
