@@ -58,13 +58,18 @@ func TestADrainedNodeIsNotMissedOnceItStops(t *testing.T) {
 
 func addNode(t *testing.T, c *rig.Cluster, name string) {
 	t.Helper()
+	addNodeRunning(t, c, name, rig.Program)
+}
+
+func addNodeRunning(t *testing.T, c *rig.Cluster, name, program string) {
+	t.Helper()
 	coastpic(t, "add", "--cluster", c.Dir, fmt.Sprintf("%s=127.0.0.1:%d", name, ports.Reserve(3)))
 	manifest, err := launch.ReadManifest(c.Dir)
 	if err != nil {
 		t.Fatal(err)
 	}
 	added := manifest.Nodes[len(manifest.Nodes)-1]
-	added.Command = []string{rig.Program, "node", "--config", filepath.Join(c.Dir, name, "node.yaml")}
+	added.Command = []string{program, "node", "--config", filepath.Join(c.Dir, name, "node.yaml")}
 	c.Nodes = append(c.Nodes, added)
 	c.Restart(len(c.Nodes) - 1)
 	c.AwaitReady(len(c.Nodes) - 1)
