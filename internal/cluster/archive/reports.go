@@ -49,7 +49,11 @@ func (a *Archive) Reports(ctx context.Context, wanted table.Selection, each func
 }
 
 // answeredThrough is the last record that an export must reach: its caller has waited for the replica to apply all that was committed.
-func (a *Archive) answeredThrough() uint64 { return max(a.applied.Load(), a.mostApplied.Load()) }
+// That may have been the replica of a sector that has since divided, while this half has yet to apply anything.
+func (a *Archive) answeredThrough() uint64 {
+	inherited := max(a.origin.FirstSequence, 1) - 1
+	return max(a.applied.Load(), a.mostApplied.Load(), inherited)
+}
 
 func (e *entries) exportGroup(wanted table.Selection, each func(*api.LoggedReport) error) error {
 	group := e.file.Groups[e.group]

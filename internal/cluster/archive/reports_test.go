@@ -9,6 +9,8 @@ import (
 	"coastpic/api"
 	"coastpic/internal/cluster/archive/shelf"
 	"coastpic/internal/cluster/archive/table"
+	"coastpic/internal/coast"
+	"coastpic/internal/sector"
 )
 
 func (r *testReplica) exportedBetween(fromMs, toMs int64) (reports []api.LoggedReport, err error) {
@@ -134,5 +136,24 @@ func TestReportsOfAnyTimeAreExported(t *testing.T) {
 	})
 	for _, timeMs := range timesMs {
 		w.replicas[0].requireExport(timeMs, timeMs)
+	}
+}
+
+// The request has passed its barrier in the whole, which then divides.
+func TestTheNewHalfOfASectorExportsWhatItInheritsBeforeItHasRecovered(t *testing.T) {
+	w := newWorld(t, 1)
+	w.runOnTime(50, func() {})
+	r := w.replicas[0]
+	r.stop()
+	layout := halvedLayout()
+	h := Open(Config{Dir: r.dir, Layout: layout, Log: w.log})
+	last := h.Sector(0).ownNewest()
+	division := coast.Division{From: "s1", To: layout.Heir("s1"), AtMs: last.StartMs + stretchMs}
+	w.must(h.Divide(sector.Fork{Division: division, FirstSequence: last.LastSequence + 1}))
+
+	listed, all := 0, table.Selection{ToMs: endOfTime, Within: func(_, _ float64) bool { return true }}
+	err := h.Sector(1).Reports(t.Context(), all, func(*api.LoggedReport) error { listed++; return nil })
+	if err != nil || listed == 0 {
+		t.Errorf("it lists %d reports: %v", listed, err)
 	}
 }

@@ -33,7 +33,7 @@ func (n *node) atReplica(next http.HandlerFunc) http.HandlerFunc {
 		}
 		index := n.layout().Regions[region].Sector
 		if n.replicas.Current(index) {
-			n.afterBarrier(w, r, index, next)
+			n.afterBarrier(w, r, region, index, next)
 			return
 		}
 		target := n.currentPeer(index)
@@ -57,11 +57,15 @@ func (n *node) atReplica(next http.HandlerFunc) http.HandlerFunc {
 }
 
 // afterBarrier runs a handler once the local replica has all that was acknowledged before the request.
-func (n *node) afterBarrier(w http.ResponseWriter, r *http.Request, index int, next http.HandlerFunc) {
+func (n *node) afterBarrier(w http.ResponseWriter, r *http.Request, region, index int, next http.HandlerFunc) {
 	ctx, cancel := context.WithTimeout(r.Context(), barrierWithin)
 	defer cancel()
 	if err := n.replicas.CatchUp(ctx, index); err != nil {
 		answer.Errorf(w, http.StatusServiceUnavailable, "node %s cannot be sure that it has everything: try again, or another node: %v", n.config.Name, err)
+		return
+	}
+	if n.layout().Regions[region].Sector != index { // the barrier says nothing of the new half
+		answer.Errorf(w, http.StatusServiceUnavailable, "the region's sector has just divided: try again")
 		return
 	}
 	next(w, r)
