@@ -75,6 +75,8 @@ type Config struct {
 	HasTurn func(index, turn int) bool
 	// FarAhead reports whether another replica of a sector is away, or has far more steps left than this one. It is optional.
 	FarAhead func(index int) bool
+	// StartAgain is called when only a new process can go on. It is optional.
+	StartAgain func(why string)
 }
 
 // History is one node's archives.

@@ -58,16 +58,21 @@ func (h *History) Divide(fork sector.Fork) error {
 	if !divided {
 		return nil
 	}
-	if h.config.Log != nil && !h.config.Gateway {
-		if err := writeForks(h.config.Dir, next.forks); err != nil {
-			return err
-		}
+	if err := h.keepForks(next.forks); err != nil {
+		return err
 	}
 	h.present.Store(next)
 	if h.start != nil {
 		h.start(next.archives[len(next.archives)-1])
 	}
 	return nil
+}
+
+func (h *History) keepForks(forks []sector.Fork) error {
+	if h.config.Log == nil || h.config.Gateway {
+		return nil
+	}
+	return writeForks(h.config.Dir, forks)
 }
 
 func (h *History) after(fork sector.Fork) (next *edition, divided bool) {

@@ -49,6 +49,7 @@ func (r *refill) pass(ctx context.Context) {
 		r.learnBeginning(ctx) // exports need it long before the refill gets there
 	}
 	headMs := cmp.Or(head, new(shelf.Seal)).StartMs
+	grown := headMs != r.throughMs || len(r.stuck) > 0
 	walks := slices.Insert(r.stuck, 0, walk{span: span{headMs, r.throughMs}, chained: true})
 	r.stuck, r.throughMs = nil, headMs
 	for _, w := range walks {
@@ -57,6 +58,9 @@ func (r *refill) pass(ctx context.Context) {
 	if len(r.stuck) == 0 && ctx.Err() == nil {
 		r.health.update(func(s *SectorStatus) { s.waitsFor = "" })
 		r.wholeBefore.Store(lastSequenceOf(head) + 1)
+		if grown {
+			r.checkForks()
+		}
 	}
 }
 

@@ -14,12 +14,13 @@ import (
 	"coastpic/internal/sector"
 )
 
-func (n *node) historyConfig() archive.Config {
+func (n *node) historyConfig(ctx context.Context) archive.Config {
 	return archive.Config{
 		Dir: n.config.HistoryDir(), Layout: n.founding, Retention: n.config.retention(),
 		Log: n.sectorLogs(), Queue: n.cores, Logger: n.logger, Node: n.config.Name, Bus: n.log.Conn(), Peers: n.logPeers, Replicas: n.replicasOf,
 		Gateway:    n.config.own().Log == "" && len(n.config.Nodes) > 1,
 		Cluster:    n.log.Cluster,
+		StartAgain: func(why string) { n.startAgain(ctx, why) },
 		Recovering: func(index int) bool { return n.replicas.AnyRecovering(index) },
 		HasTurn:    func(index, turn int) bool { return n.replicas.HasTurn(index, turn) },
 		FarAhead:   func(index int) bool { return n.replicas.FarAhead(index) },

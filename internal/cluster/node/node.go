@@ -142,11 +142,12 @@ func (n *node) assemble(ctx context.Context) (err error) {
 	if err := errors.Join(n.ledger.Join(n.log), n.ledger.Poll(n.config.Name, n.identity, n.config.replicas()), logbook.Offer(ctx, n.log, n.config.Name)); err != nil {
 		return err
 	}
-	n.history = archive.Open(n.historyConfig())
+	n.history = archive.Open(n.historyConfig(ctx))
 	n.registry.MustRegister(n.history.Metrics(), n.expiryGauge(), n.ledger.Expiries())
 	n.replicas = replica.NewSet(replica.Config{
 		Node: n.config.Name, Dir: n.config.handoverDir(), Atlas: n.history, Log: n.sectorLogs(), Show: show{n}, Queue: n.cores, Metrics: n.registry, Logger: n.logger,
-		Memory: func(index int) replica.Memory { return n.history.Sector(index) }, Shaped: n.shape.settled,
+		HearForks: n.history.HearForks,
+		Memory:    func(index int) replica.Memory { return n.history.Sector(index) }, Shaped: n.shape.settled,
 		Salvage: func(ctx context.Context, index int) ([]byte, error) { return n.history.Sector(index).Salvage(ctx) },
 	})
 	n.registry.MustRegister(n.suspectGauges())

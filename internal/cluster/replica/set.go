@@ -34,6 +34,9 @@ type Config struct {
 	Node string
 	Dir  string // for the handovers
 	Atlas
+	// HearForks is given the divisions that a replica of a sector knows of. It is optional.
+	HearForks func(index int, told []sector.Fork)
+
 	Shaped func() error // says why the layout may not be the cluster's. No replica starts until it is. Optional
 	Log    Log
 	Show   Show

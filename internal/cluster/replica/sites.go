@@ -105,6 +105,9 @@ func (s *Set) hearSites(message *nats.Msg) {
 		return
 	}
 	if index, known := s.Layout().SectorIndex(news.Sector); known {
+		if s.HearForks != nil {
+			s.HearForks(index, news.Forks)
+		}
 		s.learnSites(index, news)
 	}
 }

@@ -1,0 +1,64 @@
+package archive
+
+import (
+	"testing"
+
+	"coastpic/internal/coast"
+	"coastpic/internal/sector"
+)
+
+// The node was away at an admit. The log has since reached the division again, at another sequence.
+func TestADivisionThatWasNotedAtAGivenUpRecordIsCorrected(t *testing.T) {
+	w := newWorld(t, 1)
+	w.run(80)
+	r := w.replicas[0]
+	r.stop()
+	layout, atMs := halvedLayout(), int64(beginMs+2*stretchMs)
+	startsAgain := false
+	open := func() *History {
+		return Open(Config{Dir: r.dir, Layout: layout, Log: w.log, StartAgain: func(string) { startsAgain = true }})
+	}
+	first, err := open().Sector(0).shelf.Seal(atMs)
+	w.must(err)
+	fork := sector.Fork{Division: coast.Division{From: "s1", To: layout.Heir("s1"), AtMs: atMs}, FirstSequence: first.FirstSequence + 7}
+	w.must(open().Divide(fork))
+
+	for _, wanted := range []bool{true, false} {
+		startsAgain = false
+		(&refill{Archive: open().Sector(0)}).pass(t.Context())
+		if noted := open().Forks()[0].FirstSequence; noted != first.FirstSequence || startsAgain != wanted {
+			t.Fatalf("the division is noted at record %d, and was made at %d; the node starts again: %v", noted, first.FirstSequence, startsAgain)
+		}
+	}
+}
+
+func TestANodeWithoutAReplicaTakesADivisionAsTheReplicasTellIt(t *testing.T) {
+	layout := halvedLayout()
+	right := sector.Fork{Division: coast.Division{From: "s1", To: layout.Heir("s1"), AtMs: beginMs}, FirstSequence: 100}
+	givenUp := sector.Fork{Division: right.Division, FirstSequence: 107}
+	for _, c := range []struct {
+		node   string
+		teller int
+		told   sector.Fork
+		wanted bool
+	}{{"gateway", 0, right, true}, {"gateway", 0, givenUp, false}, {"gateway", 1, right, false}, {"replica", 0, right, false}} {
+		startsAgain := false
+		h := Open(Config{
+			Dir: t.TempDir(), Layout: layout, Node: c.node,
+			Replicas: func(int) []string { return []string{"replica"} }, StartAgain: func(string) { startsAgain = true },
+		})
+		if err := h.Divide(givenUp); err != nil {
+			t.Fatal(err)
+		}
+		if h.HearForks(c.teller, []sector.Fork{c.told}); startsAgain != c.wanted {
+			t.Errorf("%+v: the node starts again: %v", c, startsAgain)
+		}
+	}
+}
+
+// halvedLayout has two regions, and so can be divided.
+func halvedLayout() *coast.Layout {
+	halved := testLayout.Coast
+	halved.SitesPerRegion = 1
+	return coast.NewLayout(halved)
+}
