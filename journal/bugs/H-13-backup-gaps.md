@@ -13,3 +13,5 @@ reads 512 MB of each sector's backup through, in turn, and mends damage from the
 **Cost.** A backup reads up to 512 MB more for each sector, and has two more small files in each sector's folder.
 
 **Tests.** Those in `archive/backup_test.go`, and `TestABackupThatEndsLongBeforeItsNodeLastRanFails`.
+
+**Attacked.** A cluster was backed up from four nodes into one place after a move, with and without a division, and restored under traffic. Every node then exported every report.

@@ -11,3 +11,5 @@ has been heard to lack it.
 **Cost.** While a stretch is lost on the nodes that answer, and another node is silent, every export of that sector answers 503.
 
 **Tests.** `TestAnExportDoesNotEndEarlyWhenItsReplicaStartsAgain`, `TestAnExportDoesNotLeaveOutALateReportInSilence`.
+
+**Attacked.** Every node was asked for exports each second through all of `make operations`. One was short, in the moment of a division: see [H-26](H-26-export-at-a-division.md).

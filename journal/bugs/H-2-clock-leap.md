@@ -13,3 +13,5 @@ replicas are down or run an earlier program. To make room, the retention must be
 question for each other, `expired`, and each sector's folder has a new small file, `beginning`.
 
 **Tests.** `TestNothingIsDeletedWhenEveryClockLeaps`, `TestALeapOfTheClocksAgesNothing`, `TestHistoryExpiresOnlyByTheSettingOfAMajority`.
+
+**Attacked.** With the count of stretches taken out of the vote, the test fails 21 s after the leap. So it still reaches the bug, now that it confirms its leap.

@@ -11,3 +11,5 @@ stretch is missing on all the others. Nodes note where history begins, and tell 
 empty disk. An upgraded node moves no sector whose replicas run an earlier program.
 
 **Tests.** `TestADrainWaitsForTheOnlyNodeThatHasTheHistory`, `TestADeadNodeHoldsUpNoDrainOfAHistoryThatHasBegunToExpire`.
+
+**Attacked.** A dead node of three was replaced after moves, restores, upgrades and an `admit`, and each drain ended. By reading, the note of where history begins moves only by expiry, or once every node that holds logs has been heard to list nothing older.

@@ -10,3 +10,5 @@ which reads the store through. So only bytes that were read can be damage. A dev
 **Cost.** During a shortage the node's logs stand still, and `/readyz` says why. A bad block now takes 30 s to be given up.
 
 **Test.** `TestAShortageOfOpenFilesLosesNoAcknowledgedReport`, `TestEveryShortageIsWaitedOut`, `TestAFolderThatIsAwayForAMomentIsAwaited` and `TestAReadThatFailsIsNoDamage`. Giving up after 30 s has no test.
+
+**Attacked.** `make operations` allows every node three open files for 5 s, and fills one disk for 20 s, between other operations. No report was lost.

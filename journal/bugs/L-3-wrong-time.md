@@ -16,3 +16,5 @@ The first start after an upgrade or a restore has no saved time, and goes by the
 
 **Test.** `TestReportsCountAgainOnceTheClocksAreRight`, `TestAfterAPowerCutTheSitesDecideWhetherTheClocksAreRight`, and `clock/leap_test.go`. The step "all may leap together" of
 `TestTheClockFollowsOnlyAMajority` demanded the bug, and now demands the opposite. `TestNothingIsDeletedWhenEveryClockLeaps` now confirms its leap, or it would test nothing.
+
+**Attacked.** `make operations` puts every clock 100 days ahead for 8 s and restarts a node meanwhile, between other operations. Reports counted afterwards, and none was lost.

@@ -10,3 +10,5 @@ It does not set the logs aside by itself, since two volumes that were swapped wo
 **Cost.** One more key in the store.
 
 **Test.** `TestACopyOfAnotherNodesDiskHarmsNobody`, `TestAStoreServesOnlyItsOwnNode` and `TestALeaderEnrolsNoIDTwice`.
+
+**Attacked.** `make operations` starts a node on a copy of another's disk, also after a division, a restore and with five replicas. The others served on, and it rejoined once its logs were moved away.

@@ -10,3 +10,5 @@ Requests for history carry the id too. It is kept as a listing of the directory 
 **Cost.** An empty disk that hears only a minority waits 1.5 s before it takes their cluster. A cluster that bd2a8d3 founded has no id, which tells it from every later one but not from an earlier one.
 
 **Test.** `TestADiskFromBeforeTheClusterBeganAnewReplacesNothing` and `TestADiskOfAnEarlierClusterTakesNoPart`.
+
+**Attacked.** `make operations` starts a node on a disk of the cluster before, also once the first nodes have been replaced, and asks all for exports meanwhile. None was short.

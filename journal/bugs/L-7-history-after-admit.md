@@ -10,3 +10,5 @@ Newest goes by time, since a node that missed an earlier `admit` may have a long
 **Cost.** New fields in beats.
 
 **Test.** `TestALoneNodeServesAgainAfterDamageAndAnAdmit`, `TestANodeThatReturnsAfterAnAdmitAnswersAsTheOthersDo` and `TestAnAdmitBeginsAfterAHistoryThatIsLongerThanEveryLog`.
+
+**Attacked.** `make operations` admits with three replicas and with five, before and after a division. Nothing that was acknowledged afterwards was lost. It found [L-17](L-17-division-given-up.md).
