@@ -1,7 +1,9 @@
 package shelf
 
 import (
+	"errors"
 	"io"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"strconv"
@@ -45,7 +47,8 @@ func (s *Shelf) RemoveLedgers(beforeMs int64) error {
 	files, _ := os.ReadDir(filepath.Join(s.dir, ledgerDir)) // there may be none yet
 	for _, file := range files {
 		if startMs, err := strconv.ParseInt(strings.TrimSuffix(file.Name(), string(LedgerFile)), 10, 64); err == nil && startMs < beforeMs {
-			if err := os.Remove(s.Path(startMs, LedgerFile)); err != nil {
+			// Both halves of a divided sector delete those that they share, and close their stretches at the same moment.
+			if err := os.Remove(s.Path(startMs, LedgerFile)); err != nil && !errors.Is(err, fs.ErrNotExist) {
 				return err
 			}
 		}
