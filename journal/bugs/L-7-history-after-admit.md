@@ -11,4 +11,4 @@ Newest goes by time, since a node that missed an earlier `admit` may have a long
 
 **Test.** `TestALoneNodeServesAgainAfterDamageAndAnAdmit`, `TestANodeThatReturnsAfterAnAdmitAnswersAsTheOthersDo` and `TestAnAdmitBeginsAfterAHistoryThatIsLongerThanEveryLog`.
 
-**Attacked.** `make operations` admits with three replicas and with five, before and after a division. Nothing that was acknowledged afterwards was lost. It found [L-17](L-17-division-given-up.md).
+**Attacked.** `make operations` admits with three replicas and with five, before and after a division. Nothing that was acknowledged afterwards was lost. It found [L-17](L-17-division-given-up.md), and damage to a divided coast found [L-18](L-18-new-half-without-a-log.md).

@@ -173,9 +173,10 @@ func (a *Archive) learnForks(ctx context.Context, state *sector.Sector) error {
 }
 
 // FirstSequence says where a new sector's log must begin after a restore: after the fork, and after its history.
-// It returns 0 unless this history has been restored, since no other can tell.
+// It returns 0 unless this history has been restored, or is the only one, since no other can tell.
 func (h *History) FirstSequence(index int) uint64 {
-	if firsts, _ := FirstSequences(h.config.Dir); firsts == nil { // a node does not start if that cannot be read
+	firsts, _ := FirstSequences(h.config.Dir) // a node does not start if that cannot be read
+	if alone := !h.config.Gateway && len(h.config.Peers()) == 0; firsts == nil && !alone {
 		return 0
 	}
 	a := h.Sector(index)

@@ -55,13 +55,16 @@ func (s *Set) learnForks(forks []sector.Fork) error {
 	return nil
 }
 
-// found makes a new sector's log again if the cluster has been restored from a backup. Otherwise it exists.
+// found makes a new sector's log again if the cluster has been restored from a backup, or its only node has lost its logs. Otherwise it exists.
 func (s *Set) found(ctx context.Context, index int) {
 	id := s.idOf(index)
-	if _, divided := s.Layout().Origin(id); !divided || s.FirstSequence(index) == 0 {
+	if _, divided := s.Layout().Origin(id); !divided {
 		return
 	}
-	for s.Log.Create(ctx, id, s.FirstSequence(index)) != nil && sleep.For(ctx, surveyEvery) {
-		continue
+	for {
+		first := s.FirstSequence(index)
+		if first == 0 || s.Log.Create(ctx, id, first) == nil || !sleep.For(ctx, surveyEvery) {
+			return
+		}
 	}
 }

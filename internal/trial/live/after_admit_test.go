@@ -10,6 +10,8 @@ import (
 	"testing"
 	"time"
 
+	"coastpic/internal/cluster/setup"
+	"coastpic/internal/known"
 	"coastpic/internal/trial/rig"
 )
 
@@ -88,6 +90,41 @@ func TestALoneNodeServesAgainAfterDamageAndAnAdmit(t *testing.T) {
 		t.Fatalf("%v%s", err, readinessOf(t, c, 0))
 	}
 	checkKept(t, c, 0, inHistory)
+}
+
+func TestALoneNodeServesBothHalvesOfASectorAfterDamageAndAnAdmit(t *testing.T) {
+	takesLong(t)
+	t.Parallel()
+	checkBothHalvesOutliveTheirLogs(t, 0)
+}
+
+func TestThreeNodesServeBothHalvesOfASectorAfterDamageToAllAndAnAdmit(t *testing.T) {
+	takesLong(t)
+	t.Parallel()
+	known.Bug(t, "L-18")
+	checkBothHalvesOutliveTheirLogs(t, 0, 1, 2)
+}
+
+// The list of the logs is lost with them, and no configuration names the new half's.
+func checkBothHalvesOutliveTheirLogs(t *testing.T, nodes ...int) {
+	c := rig.Start(t, sound, len(nodes))
+	traffic := startTraffic(t, c)
+	coastpic(t, "divide", "--cluster", c.Dir, "s1")
+	inHistory := traffic.scans()
+	oldestFile(t, c, 0, "s2", ".seal")
+	traffic.stop()
+	c.Kill(nodes...)
+	for _, node := range nodes {
+		damageManifests(t, c, node)
+		c.Restart(node)
+		coastpic(t, "admit", "--config", setup.ConfigFile(c.Dir, c.Nodes[node].Name), "--accept-loss")
+	}
+	c.AwaitReady(nodes...)
+	c.Get(0, "/v1/regions/r02/reports")
+	later := startTraffic(t, c)
+	later.awaitMore(t, 8)
+	later.stop()
+	checkKept(t, c, 0, slices.Concat(inHistory, later.scans()))
 }
 
 // Promise 1. An admit gives up what the absent nodes hold. It does not make two of five a majority.
