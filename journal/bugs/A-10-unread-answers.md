@@ -10,3 +10,5 @@ A client must read 128 KiB a minute. A revoked token's answers have 3 s left.
 **Cost.** Over HTTP/2, an answer ends with one more frame, and a short one has no `Content-Length` unless its handler sets one.
 
 **Test.** `TestAViewersUnreadAnswersCannotTakeANodesMemory`, `TestWhoeverLeavesMostUnreadIsCutOff`.
+
+**Attacked.** A viewer can still take memory with requests that the server answers itself, or with connections alone (A-22).

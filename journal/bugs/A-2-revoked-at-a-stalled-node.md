@@ -11,3 +11,6 @@ What a node may do when polls go unanswered is in `news.go`: it honours known to
 While most of that log's replicas run the old program, an upgraded node without a replica answers 503 to a newly issued token.
 
 **Test.** `TestARevokedTokenStopsAtANodeWhoseLogStandsStill`.
+
+**Attacked.** With 1, 2, 3 and 5 nodes, and 1, 2, 3 and 5 replicas, a node or gateway that was killed was ready again within 2 s, also with a minority of the replicas paused. The credentials' log was moved twice, and polls went on.
+The race detector found nothing in the nodes under the tests of A-4, A-5, A-12 and A-14. Not tried: a node without a replica of that log whose bus alone is cut.

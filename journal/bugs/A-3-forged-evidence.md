@@ -12,3 +12,5 @@ An export without a signature, as older programs made, is given no author. It fa
 **Cost.** An export has one more file, `signature.json`, which an older `verify` takes for a forgery. An older export that reached up to its own present can no longer be vouched for: export it again.
 
 **Test.** `TestVerifyFindsEvidenceFromWhichTheReportsWereRemoved`, `TestAForgerCannotChooseAnExportsTimeOrAuthor`.
+
+**Attacked.** The key of a drained node could still sign a forged time (A-21).

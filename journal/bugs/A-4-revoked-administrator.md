@@ -10,3 +10,5 @@ an answer, since it is then the log's replicas that are away. A new token is als
 **Cost.** A write takes up to 20 ms longer. At a node that is cut off it gets 503 after 4 s.
 
 **Test.** `TestARevokedAdministratorCannotIssueAnotherToken`.
+
+**Attacked.** With two of the three replicas of the credentials' log killed, and a sector's all up, an operator drew zones and a site's scans were saved at each of four nodes. Each zone took 2 s. Issuing a token got 503.

@@ -12,3 +12,5 @@ or not.
 
 **Test.** `TestTwoLabelsAreNeverMadeOne`, `TestBadReportsInJSONSpoilNoOthers`, `TestARefusalForOverloadListsTheScansOwnReports` and
 `TestASkimGoesByTheStructureOfAScan`. `FuzzSkim` holds the count against the reader's.
+
+**Attacked.** Scans with `tracks` twice, missing, or not a list were refused as a whole. With other values among the reports, or a label twice, the skim and the reader counted the same.
