@@ -23,6 +23,8 @@ An entry whose figures are from that time says so at its top. Where it says "a r
 | [association](association.md) | Which sites' tracks are one vessel, when labels cannot be trusted? |
 | [hulls](hulls.md) | Where is a ship's centre, when it describes itself wrongly and radars split it? |
 | [audit](audit.md) | How is a wrong site found, with no truth to check it against? |
+| [slip](slip.md) | How is a site found out by its own past, when it has no witness? |
+| [random-coasts](random-coasts.md) | Is the picture honest on coasts that nothing was tuned on? |
 | [false-broadcasts](false-broadcasts.md) | How is a spoofed position told from an honest vessel that radars miss? |
 | [versions](versions.md) | How can a final have the same bytes under any order of arrival, on any processor? |
 | [offline](offline.md) | Which of a recording's seconds are written, so that delays change no final? |
@@ -90,6 +92,8 @@ An entry whose figures are from that time says so at its top. Where it says "a r
 | [fault-checking](fault-checking.md) | Do the promises hold while nodes fail under load, and would the checker notice if not? |
 | [busy-machines](busy-machines.md) | Which tests passed only on a large, quiet machine, and was it the test or the system? |
 | [newcomer](newcomer.md) | Can a stranger run it from the guides alone, and does it keep its contract when tested from outside? |
+| [bugs/](bugs) | One file for each bug found since bd2a8d3: how it showed, its cause, its fix and its test |
+| [cost-of-fixes](cost-of-fixes.md) | What did those fixes cost, and which formats did they change? |
 | [bugs-found](bugs-found.md) | Which bugs could have lost data or given a wrong answer, and what guards against each now? |
 
 ## Results and speed of the first version

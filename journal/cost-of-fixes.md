@@ -1,0 +1,51 @@
+# What the fixes since bd2a8d3 cost
+
+Each bug's own file, in [bugs](bugs), has its cost too.
+
+## Speed
+`coastpic bench --scenario coast --seed 1 --seconds 60 --warm-up 15 --consoles 10,100,290 --cores-per-node 4`, on an idle machine of 32 cores. Each commit ran three times, in turn.
+The figures are the median run, and the range. No picture was missed, and no timely report refused, in any of them.
+
+| | bd2a8d3 | d8b1684 |
+| --- | --- | --- |
+| picture, 99th percentile | 310 ms (279 to 355) | 330 ms (314 to 339) |
+| final, 99th percentile | 10.70 s (10.69 to 10.76) | 10.74 s (10.74 to 10.75) |
+| acknowledgement, median | 9 ms (3 to 13) | 19 ms (14 to 19) |
+| acknowledgement, 99th percentile | 37 ms (32 to 46) | 42 ms (41 to 44) |
+| cores of the busiest node | 1.58 (1.42 to 1.68) | 1.67 (1.61 to 1.70) |
+| peak memory of the largest node | 1,776 MiB (1,775 to 1,817) | 1,825 MiB (1,806 to 1,830) |
+
+## Accuracy
+Areas are over the oracle's. These were measured as each change was made, and not on the last code.
+
+| | before | after | for |
+| --- | --- | --- | --- |
+| area on honest `bay`, `echo` and `patchy` | 1.14 to 1.16 | 1.15 to 1.17 | [the slip](slip.md) |
+| area on `patchy+dark` | 1.05 | 1.55 | assuming hulls (T-8) |
+| area on `lively-late` | 1.36 | 2.2 | late links (T-11) |
+| honest vessels flagged in `harbour` | 0.5% | 1 to 1.5% | false broadcasts (T-6) |
+
+The drill of alerts, on seeds 1 to 3 of `harbour+real+incidents` and `bay+real+incidents`, has as many needless alerts as before. It finds 763 passes where it found 774, 12 sinkings for 13, and 37 entries into zones for 38. That has not been traced.
+
+## Availability
+| what now waits, or is refused | for |
+| --- | --- |
+| A leap of the clocks forward is held until the sites or an administrator bear it out. After a power cut of over a minute, service resumes 5 to 20 s later | L-3 |
+| A stretch of history that only a silent node may have holds up `drain`, `/readyz` and that sector's exports | H-7, H-8 |
+| History expires only when most replicas agree | H-2 |
+| Notes, merges and splits get 503 while any sector is down, and evidence fails | W-11, H-10 |
+| A node that is cut off takes no write, and answers 503 to a token that it does not know | A-4, A-5 |
+| A second that an outage passed over has no revision 0 | S-7 |
+| On a new or troubled connection, a scan of over 5 KiB takes one more round trip | P-2 |
+
+## Formats and protocols
+The rules are now number 90, so a cluster of bd2a8d3 goes through [an upgrade](../docs/administration.md#upgrading-and-changing-the-coast-file). Its disks and backups are still read.
+
+| where | what changed |
+| --- | --- |
+| the log's folder | the cluster's id, the node's name, and the last agreed time. A mark of the disk's generation is kept under `/run/coastpic`, which a container needs mounted |
+| history and backups | each seal names its cluster and the stretch before it. New are `shape.json`, `beginning`, `rolls/`, `unsealed.verdicts` and `set-aside/`. bd2a8d3 cannot read the new `unsealed.tracks` |
+| the log's records | more fields in acts, mail and handovers. A handover of over 4 MiB is logged in parts, and that sector cannot go back to bd2a8d3 |
+| the bus | more fields in beats, statuses and announcements, and a signed poll of the credentials |
+| the ledger of reports | fingerprints of 64 bits, which take about 60 MB more |
+| the interface | the flag `unconfirmed`; `dropped` and `witness` in alerts; 409 for an `Idempotency-Key` that is used again; a signature in evidence |
