@@ -10,6 +10,7 @@ import (
 
 	"coastpic/api"
 	"coastpic/internal/alerts"
+	"coastpic/internal/known"
 	"coastpic/internal/sector"
 )
 
@@ -285,4 +286,26 @@ func TestAMergeOutlastsAnyNumberOfRulingsOnVesselsThatHaveGone(t *testing.T) {
 	}
 	f.run(60)
 	f.wantTracks(1)
+}
+
+func TestOneMergeTooManyEndsNoneThatIsInUse(t *testing.T) {
+	known.Bug(t, "W-26")
+	f := newDuty(t)
+	f.reports = func(site string, second int) (reports []api.Report) {
+		for k := 0; dutyRadar(site) && k <= alerts.MostRulings; k++ {
+			place := fmt.Sprintf(",ve=5,n=%d,e=", k/16*1000-8000)
+			reports = append(reports, dutyReports(second, fmt.Sprint("ahead", k, place, k%16*1000-8000), fmt.Sprint("astern", k, place, k%16*1000-8300))...)
+		}
+		return reports
+	}
+	f.run(20)
+	merged := 0
+	for k := range alerts.MostRulings + 1 {
+		sides := []api.Sighting{dutySighting(f.trackOf("a", fmt.Sprint("ahead", k))), dutySighting(f.trackOf("a", fmt.Sprint("astern", k)))}
+		if f.offer(api.Act{ID: fmt.Sprint(k), Kind: api.Merge, Operation: api.Operation{Tracks: sides}}).Verdict == api.Accepted {
+			merged++
+		}
+	}
+	f.run(20)
+	f.wantTracks(2*(alerts.MostRulings+1) - merged)
 }

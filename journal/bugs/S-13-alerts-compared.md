@@ -9,3 +9,5 @@
 **Cost.** One more hash each second, of about 150 bytes a track, and four more digests in each status.
 
 **Test.** `TestAReplicaWithOtherAlertsThanTheMajorityDoesNotGoOnServingThem`.
+
+**Attacked.** The stormy logs now have calls for help and negative zeros, and compare this digest after every restore and leap. One seed in about fifty gave a restored replica another memory of the watch: [W-29](W-29-restored-half-differs.md).

@@ -15,3 +15,5 @@ Our first try raised a needless alert in two of six drills, where a radar had pu
 An alert for a call that no track shows has no `tracks`. On `bay+real+incidents` and `harbour+real+incidents`, seeds 1 to 3, the drill finds the same true and needless alerts as before.
 
 **Tests.** Those in `internal/sector/calls_test.go`.
+
+**Attacked.** In about 100 seeded storms (`TestCallsAndActsOutlastAStorm`), beacons called near borders, up to 8 s late, while sectors went down, hurried, restarted, skipped, divided, were upgraded and were restored. No accepted call went without an alert. One had two for no good reason: [W-30](W-30-one-call-two-alerts.md).

@@ -13,3 +13,5 @@ Alerts of other kinds can still be lost in a power cut: see [W-24](W-24-last-ale
 
 **Tests.** `TestAnUpgradeByAPowerCutKeepsEveryDistressAlert`, `TestACallThatCameAfterTheHandoverIsRaisedByTheNewRules`, `TestBlindWaterStaysOnTheListThroughAnUpgrade`,
 `TestASwitchOffStaysOpenThroughAnUpgradeOrASkip` and `TestAShipThatIsNotUnderCommandKeepsAnAlertAcrossABorder`.
+
+**Attacked.** The seeded storms upgrade sectors from fresh and from old handovers, and lost no call. A ship that had switched off lost its MMSI and its alert at a border: [W-27](W-27-dark-ship-at-a-border.md).

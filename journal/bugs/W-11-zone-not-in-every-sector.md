@@ -14,3 +14,5 @@ Until then, the list of zones names the sector in `missing_sectors`.
 A write that the first version left halfway has no order, and is not finished. The list of zones shows such a one, and drawing the zone again cures it.
 
 **Tests.** Those in `internal/cluster/desk/save_test.go`, `TestAZoneThatIsDrawnDuringADivisionHoldsInBothHalves` and `TestAWriteThatStoppedHalfwayIsFinishedWhenItsSectorReturns`.
+
+**Attacked.** The seeded storms write through outages and divisions, and give some writes up halfway. After each squall every sector had the same zones as the confirmed acts gave, and every acknowledgement was on its alert.

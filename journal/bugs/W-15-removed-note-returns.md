@@ -11,3 +11,5 @@ If a second sector finds the MMSI while the first still shows the vessel, the de
 **Cost.** Acts have the new fields `replaces`, `mmsi` and `seen_ms`. A note that the first version logged has its MMSI only in the sectors that saw its vessel.
 
 **Tests.** `TestARemovedNoteStaysRemoved`, `TestANoteFollowsItsMMSIIntoAnotherSector`, `TestARemovedNoteStaysRemovedThroughManyChangesOfID` and `TestANamesakeInAnotherSectorGetsNoNote`.
+
+**Attacked.** No removed note came back in the seeded storms. A namesake in another sector gets the note once its own ship has gone: [W-31](W-31-note-on-a-namesake.md).

@@ -12,3 +12,5 @@ in case that parts under a new id. A track with the same MMSI takes the note onl
 
 **Tests.** `TestANoteStaysOnAVesselThatKeepsItsID`, `TestUndoingAMergeGivesEachVesselItsOwnNoteBack`, `TestANoteStaysWithItsVesselAndNotItsNamesake`,
 `TestNotesPartWithTheirVesselsLongAfterAMerge` and `TestTheFirstVersionsNotesStandAsTheyDid`.
+
+**Attacked.** In the seeded storms no note went to another vessel. One that reached a sector an hour late did: [W-28](W-28-late-note-on-another-vessel.md).

@@ -12,3 +12,5 @@ A source now has a side of each split, and a merge gives way to a newer split.
 Two labels without an MMSI that are more than 500 m apart lose their ruling in a sector that has not heard them for 3 minutes, since nothing then tells them from labels that were used again.
 
 **Tests.** Those in `internal/sector/rulings_test.go`, and `TestMergesSplitsAndUndosOutlastFaultsAndAnUpgrade`.
+
+**Attacked.** Merges, splits and their undos held through the seeded storms. Labels that were used again nearby took a merge with them ([W-25](W-25-ruling-passes-to-a-neighbour.md)), and later rulings pushed out one that was in use ([W-26](W-26-ruling-pushed-out.md)).

@@ -10,3 +10,5 @@
 **Cost.** None to a running cluster. After such a restore vessels have new ids, and a note finds its vessel again only by its MMSI. That part of the checkpoint's form is now fixed, and a test reads one of rules 89.
 
 **Test.** `TestARestoreUnderNewRulesKeepsWhatPeopleDid`, `TestWhatPeopleDidIsSalvagedFromACheckpointOfOlderRules`.
+
+**Attacked.** The seeded storms restore sectors from checkpoints up to 20 s old, also around divisions. No act was lost. A note on a vessel without an MMSI stays listed, but is no longer on its vessel, as the cost above says.

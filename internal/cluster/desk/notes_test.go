@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"coastpic/api"
+	"coastpic/internal/known"
 )
 
 // A ship gets a note in the west, sails out of range, and comes in again in the east.
@@ -66,6 +67,29 @@ func TestANamesakeInAnotherSectorGetsNoNote(t *testing.T) {
 		n.wantStatus(http.StatusOK, "GET /v1/tracks/"+n.trackIn(0, 0)+"/note", "")
 		if notes := n.must("GET /v1/notes", "").Notes; len(notes) != 1 || notes[0].Track != n.trackIn(0, 0) {
 			t.Errorf("the note was written on %s, and the notes are %+v", n.trackIn(0, 0), notes)
+		}
+	}
+}
+
+// A second ship takes up the MMSI in the east, while the first is still shown in the west. Then the first leaves.
+func TestANoteDoesNotPassToANamesakeInAnotherSectorWhenItsShipLeaves(t *testing.T) {
+	known.Bug(t, "W-31")
+	for name, sitesPerSector := range map[string]int{"one sector": 0, "two sectors": 1} {
+		n := newDutyNode(t, sitesPerSector, func(site string, second int) []api.Report {
+			switch {
+			case site == "west" && second < 200:
+				return []api.Report{dutyShip("1", 235_000_001, 50.5, -0.3)}
+			case site == "east" && second > 60:
+				return []api.Report{dutyShip("7", 235_000_001, 50.5, 0.3)}
+			}
+			return nil
+		})
+		n.run(20)
+		n.must("PUT /v1/tracks/"+n.cuts[0][n.nowMs()].LiveTracks()[0].ID+"/note", `{"text": "crew is armed"}`)
+		n.run(900)
+		namesake := n.cuts[len(n.cuts)-1][n.nowMs()].LiveTracks()[0].ID
+		if _, got := n.ask("GET /v1/tracks/"+namesake+"/note", ""); got.Text != "" {
+			t.Errorf("%s: the namesake has the note %q", name, got.Text)
 		}
 	}
 }
