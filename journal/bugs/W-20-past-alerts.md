@@ -10,3 +10,5 @@ If history cannot say, the list is marked incomplete. Sectors' lists are joined 
 **Cost.** Such a range reads up to about twenty more checkpoints.
 
 **Test.** `TestAnOldRangeOfAlertsSaysWhichHaveEnded`, `TestADivisionListsNoAlertTwice`, `TestEveryAlertIsListedWhenSomeLastLong`, `TestAnOldAlertKeepsAnAcknowledgementThatCameLateAndWasDroppedSince`.
+
+**Attacked.** Four seeded floods of 36,000 to 61,000 alerts had long alerts, acknowledgements, skips and a division, and two had outages too. Ten ranges of each were held against what the steps had raised. None lacked an alert, listed one twice, or had a wrong end or acknowledgement.
