@@ -16,3 +16,5 @@ nearby, and has weight only for want of a better. Reports that draw a vessel far
 
 **Test.** `TestNoRevisionLeavesOutALabelOfRealShips`. Runs of 30 s of eight scenarios, with 3.1 million labels owed, then lacked none. A vessel is still left out if it lay
 in another region than where the live step expects it, and over 500 m away.
+
+**Attacked.** On three live sectors under 12 faults, the checker looked for 491,952 labels in revisions 1 to 9, and found them all.

@@ -15,3 +15,4 @@ carried while no replica of the home is current, since reports are accepted then
 **Attacked.** Three nodes took 50 s of `borders`, with 200 vessels in the strait and 125,000 reports by mail. All 350 finals had the digests that offline fusion makes of the export.
 Offline, in 40 s of the whole scenario, three sectors left the same 131 of 8,628 labels unlisted as one sector did, and none was a broadcast. `TestBordersKeepNoAcceptedLabelOutOfThePictures` holds that.
 In `bay+real` on five sectors, two sensors' labels of 8,728 were unlisted that one sector lists, and one the other way round.
+Under 12 faults on three sectors (seed 4101), and under three divisions and two kills (seed 4102), `coastpic faults` found every promise of safety kept, and every accepted broadcast shown.
