@@ -167,3 +167,22 @@ func TestGapsInTheStampsChangeNoFinalAndLeaveOutNoSecond(t *testing.T) {
 		}
 	}
 }
+
+// In a sector's first seconds the live memory learns about the sites itself. Then a new site takes the number of another.
+func TestACheckpointCanBeReadJustAfterTheSitesWereNumberedAnew(t *testing.T) {
+	f := newDuty(t)
+	f.reports = func(_ string, second int) []api.Report { return dutyReports(second, "1,ve=4") }
+	put := func(id string) sector.Record {
+		return sector.Record{Act: &api.Act{ID: id, Kind: api.PutSite, Site: &api.Site{ID: id, Kind: "radar", Lat: originLat, Lon: originLon, RangeM: 30_000}}}
+	}
+	f.run(2)
+	later := put("later")
+	later.Act.EffectMs = milliseconds(2)
+	f.apply(1.6, later)
+	f.run(3)
+	f.apply(5.2, put("sooner"))
+	f.apply(5.5, sector.Record{})
+	if _, err := sector.Resume(f.layout, 0, f.final.Checkpoint()); err != nil {
+		t.Error(err)
+	}
+}

@@ -63,6 +63,9 @@ func (m *Memory) WithFirstSites(count int) *Memory {
 	}
 	next := *m
 	next.sites = slices.Clip(m.sites[:count])
+	if len(m.known.sites) > count { // a live memory learns only for a few seconds, until the final can tell it
+		next.known = knowledge{}
+	}
 	return &next
 }
 

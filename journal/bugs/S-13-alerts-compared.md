@@ -10,4 +10,4 @@
 
 **Test.** `TestAReplicaWithOtherAlertsThanTheMajorityDoesNotGoOnServingThem`.
 
-**Attacked.** The stormy logs now have calls for help and negative zeros, and compare this digest after every restore and leap. One seed in about fifty gave a restored replica another memory of the watch: [W-29](W-29-restored-half-differs.md).
+**Attacked.** The stormy logs now have calls for help and negative zeros, and compare this digest after every restore and leap. Of about ninety seeds, most with a sample of the restores, one gave a restored replica another memory of the watch: [W-29](W-29-restored-half-differs.md). Another made a checkpoint that could not be read: [W-32](W-32-checkpoint-unreadable.md).
