@@ -2,6 +2,7 @@ package live_test
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -95,18 +96,18 @@ func TestALoneNodeServesAgainAfterDamageAndAnAdmit(t *testing.T) {
 func TestALoneNodeServesBothHalvesOfASectorAfterDamageAndAnAdmit(t *testing.T) {
 	takesLong(t)
 	t.Parallel()
-	checkBothHalvesOutliveTheirLogs(t, 0)
+	checkBothHalvesOutliveTheirLogs(t, rig.Patience, 0)
 }
 
 func TestThreeNodesServeBothHalvesOfASectorAfterDamageToAllAndAnAdmit(t *testing.T) {
 	takesLong(t)
 	t.Parallel()
 	known.Bug(t, "L-18")
-	checkBothHalvesOutliveTheirLogs(t, 0, 1, 2)
+	checkBothHalvesOutliveTheirLogs(t, 20*time.Second, 0, 1, 2)
 }
 
 // The list of the logs is lost with them, and no configuration names the new half's.
-func checkBothHalvesOutliveTheirLogs(t *testing.T, nodes ...int) {
+func checkBothHalvesOutliveTheirLogs(t *testing.T, patience time.Duration, nodes ...int) {
 	c := rig.Start(t, sound, len(nodes))
 	traffic := startTraffic(t, c)
 	coastpic(t, "divide", "--cluster", c.Dir, "s1")
@@ -120,7 +121,15 @@ func checkBothHalvesOutliveTheirLogs(t *testing.T, nodes ...int) {
 		coastpic(t, "admit", "--config", setup.ConfigFile(c.Dir, c.Nodes[node].Name), "--accept-loss")
 	}
 	c.AwaitReady(nodes...)
-	c.Get(0, "/v1/regions/r02/reports")
+	exports := func() error {
+		if said := exportedBy(t, c, 0); strings.HasPrefix(said, "fails") {
+			return errors.New(said)
+		}
+		return nil
+	}
+	if err := holdsWithin(patience, exports); err != nil {
+		t.Fatal(err)
+	}
 	later := startTraffic(t, c)
 	later.awaitMore(t, 8)
 	later.stop()

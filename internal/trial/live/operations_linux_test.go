@@ -421,6 +421,7 @@ func TestABackupOfAnEarlierVersionRestores(t *testing.T) {
 	defer func() { rig.Program = present }()
 	rig.Program = *earlierProgram
 	o := startOrdeal(t, 3, 1)
+	o.exportEvery = time.Hour // the earlier program may give an empty export as it divides
 	o.underTraffic(func() {
 		o.divide()
 		backup := o.backUp()
