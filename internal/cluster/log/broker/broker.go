@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"net"
 	"net/url"
+	"slices"
 	"strconv"
 	"time"
 
@@ -107,7 +108,8 @@ func (c Config) options() (*server.Options, error) {
 		PingInterval: 500 * time.Millisecond, MaxPingsOut: 3,
 		Compression: server.CompressionOpts{Mode: server.CompressionOff},
 	}
-	for _, address := range c.Routes {
+	// A reload sorts the routes in place while other goroutines read them, so it must find nothing to move.
+	for _, address := range slices.Sorted(slices.Values(c.Routes)) {
 		options.Routes = append(options.Routes, &url.URL{Scheme: "nats-route", Host: address})
 	}
 	return options, nil
