@@ -10,3 +10,6 @@ And whatever else may be dear, a gateway decodes one of a site's scans at a time
 **Cost.** A site that is beyond that is answered `retry`.
 
 **Tests.** `TestNoNumberIsFarDearerToReadThanOthers`, with a new case for fields that are used; `TestNumbersFarFromOneAreReadAsInTheStandardLibrary`; `TestAFloodOfTinyNumbersStopsNoOtherSiteAndNoPicture`.
+
+**A bug of that fix.** A site was at first charged by the clock, so on a node that was short of cores an honest site's scans were refused as too dear. `TestABacklogOnOneConnectionDoesNotBlockItself`
+failed so on busy cores. It is now charged its thread's processor time (`TestASiteIsNotChargedForTimeInWhichTheNodeHadNoCoreForIt`).

@@ -3,10 +3,12 @@ package gateway
 import (
 	"cmp"
 	"errors"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sys/unix"
 	"golang.org/x/time/rate"
 )
 
@@ -100,11 +102,20 @@ func (l *lane) owes(bodyBytes int) error {
 	return nil
 }
 
-// decode runs work that reads one of the site's scans, and charges the site for the time.
+// decode runs work that reads one of the site's scans, and charges the site for the processor's time.
+// By the clock, an honest site would pay for a node that is short of cores.
 func (l *lane) decode(work func()) {
 	l.decoding.Lock()
 	defer l.decoding.Unlock()
-	began := time.Now()
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	before := threadTime()
 	work()
-	l.work.add(decodingShare * time.Since(began))
+	l.work.add(decodingShare * (threadTime() - before))
+}
+
+func threadTime() time.Duration {
+	var spent unix.Timespec
+	_ = unix.ClockGettime(unix.CLOCK_THREAD_CPUTIME_ID, &spent) // every kernel that Go runs on has that clock
+	return time.Duration(spent.Nano())
 }
