@@ -14,3 +14,7 @@ that most agree with. If the only other replica that answers is the faulty one, 
 away, the log grows. Seals have a new field, `final`.
 
 **Tests.** Those in `archive/dispute_test.go`.
+
+**A bug of that fix.** A replica polled one peer's seal, and then copied the stretch from whichever peer was quickest, which could be the faulty one. That made `TestAReplicaThatStandsDownReplacesEveryStretchThatDiffers`
+fail now and then. It now copies only a stretch with the final that it polled (`TestAReplicaCopiesTheStretchThatItPolledAndNoOther`). A poll also waits 3 s for a slow replica, where it waited half a second,
+so a restart beside a frozen peer can take that much longer.

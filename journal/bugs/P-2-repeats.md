@@ -43,3 +43,8 @@ A client that repeats more than 48 scans at each node gets its fresh ones throug
 
 **Tests.** `make outages`; `TestAnOverloadedNodeBoundsTheRepeatsThatItIsSent`, in which a node is now sent about 520 a second where it was 1,493; `TestABacklogWaitsUnreadAndHoldsUpNoFreshScan`; `TestWhileNoVerdictsComeAStormIsHardlyRead`; and those of `throttle`.
 The bookmarks for peers and the ration of crowds have no test but the live run.
+
+**Measured again, on an idle machine: it is not fixed.** `make/outages` ran three times each with the nodes of bd2a8d3 and of d5270b5, in turn, on the full coast with 2 cores a node and 14 for the load.
+In none of the six did a picture come on time again in the 100 s that were left. bd2a8d3 refused 88 to 95% of the timely reports, and peaked at 3,996 to 4,263 MiB. d5270b5 refused 44, 83 and 87%, and peaked at 4,479 to 5,006 MiB.
+In its two worse runs the load itself fell up to 9 s behind. Since then, a site is no longer charged for a starved node's slowness (see E-10); the runs were not repeated.
+`TestABusyClusterIsBackWithinAMinuteOfTwoOutages` is that run, marked, and needs `-full-load`.

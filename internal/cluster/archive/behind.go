@@ -96,7 +96,7 @@ func (w *writer) adopt(ctx context.Context, stampMs int64) {
 		startMs = w.open.seal.StartMs
 	}
 	seal, err := w.peek(ctx, startMs)
-	if err != nil || w.pollSeal(ctx, seal) != upheld || !w.shelf.Has(startMs) && w.fetch(ctx, startMs) != nil {
+	if err != nil || w.pollSeal(ctx, seal) != upheld || w.fetchUpheld(ctx, seal) != nil {
 		return
 	}
 	seal, err = w.shelf.Seal(startMs)

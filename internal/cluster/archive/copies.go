@@ -66,6 +66,23 @@ func (a *Archive) fromPeers(ctx context.Context, startMs int64, take func(offer)
 
 // fetch replaces a stretch with a peer's copy. A peer that was silent gets a second chance, and longer.
 func (a *Archive) fetch(ctx context.Context, startMs int64) error {
+	return a.fetchChecked(ctx, startMs, func(seal *shelf.Seal) error { return a.checkOffer(ctx, seal) })
+}
+
+// fetchUpheld copies a stretch whose seal has been polled, unless this disk has it. The peer that is quickest now may be one that differs.
+func (a *Archive) fetchUpheld(ctx context.Context, polled *shelf.Seal) error {
+	if a.shelf.Has(polled.StartMs) {
+		return nil
+	}
+	return a.fetchChecked(ctx, polled.StartMs, func(seal *shelf.Seal) error {
+		if seal.Final != nil && polled.Final != nil && *seal.Final != *polled.Final {
+			return errDisputed
+		}
+		return a.checkOffer(ctx, seal)
+	})
+}
+
+func (a *Archive) fetchChecked(ctx context.Context, startMs int64, accept func(*shelf.Seal) error) error {
 	if err := a.checkRoom(); err != nil {
 		return err
 	}
@@ -73,7 +90,6 @@ func (a *Archive) fetch(ctx context.Context, startMs int64) error {
 		if errors.Is(o.err, errLacks) {
 			return o.err
 		}
-		accept := func(seal *shelf.Seal) error { return a.checkOffer(ctx, seal) }
 		return a.shelf.Import(a.authorOf(startMs), startMs, accept, func(file shelf.File, to io.Writer) error {
 			return a.download(ctx, o.node, request{Ask: askChunk, Ms: startMs, File: file}, to)
 		})

@@ -165,6 +165,9 @@ func (a *Archive) newestUpheld(ctx context.Context) (*shelf.Seal, error) {
 	if seal == nil {
 		return nil, err
 	}
+	if err := a.fetchUpheld(ctx, seal); err != nil {
+		return nil, err
+	}
 	return a.seal(ctx, seal.StartMs)
 }
 

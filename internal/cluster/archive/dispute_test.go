@@ -81,3 +81,21 @@ func TestAReplicaThatStandsDownReplacesEveryStretchThatDiffers(t *testing.T) {
 	w.run(1)
 	faulty.requireWhole(7)
 }
+
+func TestAReplicaCopiesTheStretchThatItPolledAndNoOther(t *testing.T) {
+	w := newWorld(t, 3)
+	all, disputedMs := w.replicas, int64(beginMs+2*stretchMs)
+	w.run(20)
+	all[1].stop()
+	w.replicas = all[2:]
+	w.runWithFaulty(all[0], 27)
+	w.eventually("it closes its stretch", func() bool { return all[0].shelf.Has(disputedMs) })
+	sound, err := all[2].shelf.Seal(disputedMs)
+	w.must(err)
+	w.replicas = all
+	all[1].start()
+	all[2].stop()
+	if all[1].fetchUpheld(t.Context(), sound) == nil || all[1].shelf.Has(disputedMs) {
+		t.Error("the faulty replica's copy was taken for the sound one's")
+	}
+}
