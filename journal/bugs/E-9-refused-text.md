@@ -11,3 +11,4 @@
 **Test.** `TestRefusedReportsCannotTakeAReplicasMemory`. In its 25 s the replica now grew from 65 to 783 MiB.
 
 **Still open.** That is above the aim of 256 MiB. And a hostile site whose reports are *accepted* still grows a node by over 1 GiB at the default limits, which no one saving would mend. Lower limits do.
+`TestRefusedReportsGrowAReplicaByNoMoreThanTheAim` is marked.

@@ -19,6 +19,7 @@ import (
 
 	"coastpic/api"
 	"coastpic/client"
+	"coastpic/internal/known"
 	"coastpic/internal/trial/rig"
 )
 
@@ -148,6 +149,16 @@ func TestAFloodOfTinyNumbersStopsNoOtherSiteAndNoPicture(t *testing.T) {
 // quarantine, and none of its reports counts. To spare the machine there is one replica, and the test ends at 1.5 GiB.
 func TestRefusedReportsCannotTakeAReplicasMemory(t *testing.T) {
 	floods(t)
+	checkRefusedReportsCost(t, func(int) int { return 1536 })
+}
+
+func TestRefusedReportsGrowAReplicaByNoMoreThanTheAim(t *testing.T) {
+	floods(t)
+	known.Bug(t, "E-9")
+	checkRefusedReportsCost(t, func(beforeMiB int) int { return beforeMiB + 256 })
+}
+
+func checkRefusedReportsCost(t *testing.T, mostMiB func(beforeMiB int) int) {
 	c := rig.Start(t, sound, 1, "--gateway-nodes", "2")
 	residentMiB := func() int {
 		status, err := os.ReadFile(fmt.Sprintf("/proc/%d/status", c.Nodes[0].PID))
@@ -187,7 +198,7 @@ func TestRefusedReportsCannotTakeAReplicasMemory(t *testing.T) {
 	most := before
 	defer func() { t.Logf("the replica grew from %d to %d MiB", before, most) }()
 	for ; flooding.Err() == nil; time.Sleep(100 * time.Millisecond) {
-		if most = max(most, residentMiB()); most > 1536 {
+		if most = max(most, residentMiB()); most > mostMiB(before) {
 			t.Fatalf("in %.0f s a quarantined site has grown the replica from %d to %d MiB", time.Since(began).Seconds(), before, most)
 		}
 	}
