@@ -1,11 +1,24 @@
-# P-7 In three fault runs on a busy machine, the nodes did not find each other again (open)
+# P-7 In three fault runs on a busy machine, the nodes did not find each other again
 
 **How it showed.** TLS handshakes between the nodes kept timing out until the load ended, and pictures stopped for up to 151 s. No acknowledged report was lost.
-[The list of promises](../../docs/promise-list.md#three-runs-did-not-recover) has the runs. The same seeds had recovered at bd2a8d3.
+[The list of promises](../../docs/promise-list.md#three-runs-did-not-recover) has the runs.
 
-**Cause.** Not proved. The machine's load was 60 to 220, and stalls of separate clusters began and ended together. That points at the fault runs' own proxy, which reads the whole machine's list of sockets
-for each connection. But nodes that are short of cores may do the same by themselves.
+**Cause.** The fault runs' own proxy. It carried no byte of a connection until it knew which node had opened it, and for each one it went through all the open files of all the nodes.
+In a stall the nodes hold thousands of sites' connections, and five nodes keep about 90 connections to each other under way. Once the searches took longer than a handshake may, 5 s on the bus, each timeout brought another search, until the sites left.
+We had suspected the read of `/proc/net/tcp`, but that took 20 to 40 ms, and was already shared. This is how long the slowest of 90 connections waited for its first byte, on 2 cores:
 
-**What was tried.** No fix. At aa52a34, on a quieter machine, the runs of seeds 2951 and 2971 recovered from all of their 12 and 25 faults. That does not undo the failures.
+| sockets open in the nodes | before | after, while some link is cut |
+| --- | --- | --- |
+| none | 0.6 s | 0.06 s |
+| 2,000 | 1.5 s | 0.15 s |
+| 8,000 | **6.0 s** | 0.27 s |
 
-**Test.** None, since it cannot yet be brought about at will.
+**The nodes do not do this by themselves.** Each keeps one attempt for each connection that it wants, with a pause between them, so timeouts bring no more work. We let five nodes with no proxy and no load run for
+only 2 ms in every 2 s, and then in every 8 s, for 30 s each time. They logged 17 and 18 failed handshakes, and none afterwards, and all were ready within a second of being left alone.
+
+**Fix.** Connections that wait together share one search (`faults/callers.go`). While no link is faulty, no byte waits for it.
+
+**Cost.** None. The service has not changed.
+
+**Tests.** `TestConnectionsThatComeTogetherShareTheSearchForTheirCallers`, `TestOnASoundNetworkNoHandshakeWaitsUntilItsCallerIsKnown` and `TestANewConnectionCarriesNothingOverACutLink`.
+The three runs were not repeated on so overloaded a machine.

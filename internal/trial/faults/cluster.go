@@ -40,7 +40,7 @@ type machine struct {
 
 // start leaves the cluster to be stopped, even if it fails.
 func (c *cluster) start(ctx context.Context, o Options, described coast.Coast) error {
-	c.network = &network{pids: c.pids, links: map[[2]int]condition{}}
+	c.network = &network{callers: callers{pids: c.pids}, links: map[[2]int]condition{}}
 	plan := setup.Plan{Dir: o.Dir, CoastFile: filepath.Join(o.Dir, "coast.json"), Replicas: c.replicas}
 	for i := range o.Nodes {
 		m := &machine{Member: node.Member{Name: fmt.Sprintf("n%d", i+1), URL: "http://" + ports.ReserveAddress()}, program: o.Program}

@@ -2,11 +2,8 @@ package faults
 
 import (
 	"bytes"
-	"fmt"
 	"math/rand/v2"
 	"net"
-	"os"
-	"path/filepath"
 	"sync"
 	"time"
 )
@@ -23,11 +20,11 @@ const resendAfter = 200 * time.Millisecond // Linux's shortest
 // network carries all traffic between nodes through proxies, which need no privileges. Sites and
 // consoles do not use it, so they can still ask a node that is cut off, and be told something stale.
 type network struct {
-	pids      func() []int // of the nodes
+	callers   callers
 	listeners []net.Listener
 
 	mutex sync.Mutex
-	links map[[2]int]condition
+	links map[[2]int]condition // none is sound
 }
 
 // proxy returns an address that leads to a node's.
@@ -57,15 +54,26 @@ func (n *network) close() {
 func (n *network) set(from, to int, c condition) {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
-	n.links[[2]int{from, to}] = c
+	if n.links[[2]int{from, to}] = c; c == (condition{}) {
+		delete(n.links, [2]int{from, to})
+	}
 }
 
-func (n *network) condition(from, to int) condition {
+// condition asks which link is meant only while some link is faulty.
+func (n *network) condition(link func() [2]int) condition {
+	n.mutex.Lock()
+	sound := len(n.links) == 0
+	n.mutex.Unlock()
+	if sound {
+		return condition{}
+	}
+	ends := link()
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
-	return n.links[[2]int{from, to}]
+	return n.links[ends]
 }
 
+// connect carries bytes while it finds out whose they are, so that on a sound network no handshake waits for that.
 func (n *network) connect(near net.Conn, to int, address string) {
 	defer near.Close()
 	far, err := net.Dial("tcp", address)
@@ -73,58 +81,20 @@ func (n *network) connect(near net.Conn, to int, address string) {
 		return
 	}
 	defer far.Close()
-	if from, known := n.caller(near); known {
-		go n.carry(far, near, to, from)
-		n.carry(near, far, from, to)
-	}
-}
-
-// caller finds the node that opened a connection. Nodes pass each other's addresses on, so a proxy
-// for each pair of them could be got round.
-func (n *network) caller(near net.Conn) (node int, known bool) {
-	ports := fmt.Appendf(nil, ":%04X 0100007F:%04X 01", near.RemoteAddr().(*net.TCPAddr).Port, near.LocalAddr().(*net.TCPAddr).Port)
-	_, rest, _ := bytes.Cut(sockets.list(), ports)
-	line, _, _ := bytes.Cut(rest, []byte("\n"))
-	const inodeField = 5
-	fields := bytes.Fields(line)
-	if len(fields) <= inodeField {
-		return 0, false
-	}
-	for node, pid := range n.pids() {
-		paths, _ := filepath.Glob(fmt.Sprintf("/proc/%d/fd/*", pid))
-		for _, path := range paths {
-			if target, _ := os.Readlink(path); target == "socket:["+string(fields[inodeField])+"]" {
-				return node, true
-			}
+	from := sync.OnceValue(func() int {
+		node, known := n.callers.of(near)
+		if !known {
+			_, _ = near.Close(), far.Close() // it calls again
 		}
-	}
-	return 0, false
-}
-
-// sockets is the machine's list of TCP sockets. Reading it takes so long that a read for each connection
-// can make handshakes time out, which brings more connections. So those that wait together share a read.
-var sockets socketList
-
-type socketList struct {
-	mutex sync.Mutex
-	begun time.Time
-	text  []byte
-}
-
-// list returns a list that is no older than the call.
-func (s *socketList) list() []byte {
-	asked := time.Now()
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if !s.begun.After(asked) {
-		s.begun = time.Now()
-		s.text, _ = os.ReadFile("/proc/net/tcp") // an unknown caller is turned away, and calls again
-	}
-	return s.text
+		return node
+	})
+	go from()
+	go n.carry(far, near, func() [2]int { return [2]int{to, from()} })
+	n.carry(near, far, func() [2]int { return [2]int{from(), to} })
 }
 
 // carry passes bytes one way, in order, until either end fails.
-func (n *network) carry(source, sink net.Conn, from, to int) {
+func (n *network) carry(source, sink net.Conn, ends func() [2]int) {
 	type segment struct {
 		bytes []byte
 		due   time.Time
@@ -134,7 +104,7 @@ func (n *network) carry(source, sink net.Conn, from, to int) {
 		defer close(underWay)
 		for buffer := make([]byte, 64<<10); ; {
 			count, err := source.Read(buffer)
-			link := n.condition(from, to)
+			link := n.condition(ends)
 			if rand.Float64() < link.loss {
 				link.delay += resendAfter
 			}
@@ -145,7 +115,7 @@ func (n *network) carry(source, sink net.Conn, from, to int) {
 		}
 	}()
 	for next := range underWay {
-		for time.Sleep(time.Until(next.due)); n.condition(from, to).cut; {
+		for time.Sleep(time.Until(next.due)); n.condition(ends).cut; {
 			time.Sleep(10 * time.Millisecond)
 		}
 		if _, err := sink.Write(next.bytes); err != nil {
