@@ -84,7 +84,11 @@ type Waters struct {
 
 // Waters returns a sector's, with its borders moved outwards by a margin, or inwards by a negative one.
 func (l *Layout) Waters(sector int, marginM float64) Waters {
-	b, all := l.Sectors[sector].Bounds(), l.Coast.Bounds
+	return l.watersOf(l.Sectors[sector].Bounds(), marginM)
+}
+
+func (l *Layout) watersOf(b Bounds, marginM float64) Waters {
+	all := l.Coast.Bounds
 	scale := geo.ScaleAt(max(math.Abs(b.South), math.Abs(b.North)))
 	w := Waters{l, math.Inf(-1), math.Inf(1), math.Inf(-1), math.Inf(1)}
 	if b.South != all.South {
@@ -112,4 +116,21 @@ func (w *Waters) Contains(lat, lon float64) bool {
 func (w *Waters) Meets(lat, lon, otherLat, otherLon float64) bool {
 	east, otherEast := w.layout.along(false, lat, lon), w.layout.along(false, otherLat, otherLon)
 	return w.south <= max(lat, otherLat) && min(lat, otherLat) < w.north && w.west <= max(east, otherEast) && min(east, otherEast) < w.east
+}
+
+// NestedWaters are those of a part of the coast, and of its halves. Any sector that divisions can make is such a part.
+type NestedWaters struct {
+	Waters
+	Halves []NestedWaters // none if it is one region
+}
+
+// NestedWaters returns the whole coast's, with every border moved outwards by a margin.
+func (l *Layout) NestedWaters(marginM float64) NestedWaters { return l.nestedWatersOf(l.root, marginM) }
+
+func (l *Layout) nestedWatersOf(t *tile, marginM float64) NestedWaters {
+	w := NestedWaters{Waters: l.watersOf(t.bounds, marginM)}
+	if t.below != nil {
+		w.Halves = []NestedWaters{l.nestedWatersOf(t.below, marginM), l.nestedWatersOf(t.over, marginM)}
+	}
+	return w
 }

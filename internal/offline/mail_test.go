@@ -9,7 +9,6 @@ import (
 
 	"coastpic/api"
 	"coastpic/internal/coast"
-	"coastpic/internal/known"
 	"coastpic/internal/offline"
 	"coastpic/internal/trial/scenario"
 	"coastpic/internal/trial/simulate"
@@ -87,7 +86,6 @@ func TestALabelThatLeapsBetweenAnySectorsIsShownOnceInWhateverOrderItsReportsCom
 
 // The coast divides at second 30, between a transponder's last wrong fix and its first right one.
 func TestALabelThatLeapsAcrossANewBorderLeavesNoVesselBehind(t *testing.T) {
-	known.Bug(t, "S-23")
 	whole := fourSectors.Coast
 	whole.SitesPerSector, whole.SitesPerRegion = 4, 1
 	arrivals := []*api.Arrival{{ReceivedMs: startMs + 1000, Act: &api.Act{ID: "divide", Kind: api.Divide, Sector: "s1"}}}
@@ -97,6 +95,62 @@ func TestALabelThatLeapsAcrossANewBorderLeavesNoVesselBehind(t *testing.T) {
 	if finals, _ := wholeCoastOf(coast.NewLayout(whole), arrivals); len(finals[60]) != 1 {
 		t.Errorf("one label is in %d tracks", len(finals[60]))
 	}
+}
+
+// Labels leap among places deep in each sector and on either side of each border, while one sector divides into four.
+func TestLabelsThatLeapAboutBordersOldAndNewAreShownOnceInWhateverOrderTheirReportsCome(t *testing.T) {
+	whole := fourSectors.Coast
+	whole.SitesPerSector, whole.SitesPerRegion = 4, 1
+	layout := coast.NewLayout(whole)
+	divide := func(second int64, id string) *api.Arrival {
+		return &api.Arrival{ReceivedMs: startMs + 1000*second, Act: &api.Act{ID: fmt.Sprint(second, id), Kind: api.Divide, Sector: id}}
+	}
+	for seed := range uint64(12) {
+		chance := rand.New(rand.NewPCG(seed, 1))
+		arrivals := slices.Concat(leaps(chance, "a", 1), leaps(chance, "c", 2), leaps(chance, "d", 3))
+		acts := []*api.Arrival{divide(1, "s1"), divide(40, "s1"), divide(70, "s2")}
+		want, _ := wholeCoastOf(layout, slices.Concat(acts, arrivals))
+		for _, arrival := range arrivals {
+			arrival.ReceivedMs += chance.Int64N(9000)
+		}
+		got, _ := wholeCoastOf(layout, slices.Concat(acts, arrivals))
+		for second := range 150 {
+			if label, twice := labelShownTwice(want[second]); twice {
+				t.Fatalf("seed %d: the final of second %d has %v in two tracks: %s", seed, second, label, asJSON(want[second]))
+			}
+			if asJSON(got[second]) != asJSON(want[second]) {
+				t.Fatalf("seed %d: the final of second %d was %s, and with late reports is %s", seed, second, asJSON(want[second]), asJSON(got[second]))
+			}
+		}
+	}
+}
+
+// leaps returns 150 s of a broadcast that keeps none of its places for long.
+func leaps(chance *rand.Rand, site string, ship uint32) (arrivals []*api.Arrival) {
+	const degreesPerKm = 1 / 70.95
+	for second := 0; second < 150; {
+		lon := float64(3*chance.IntN(3)) + degreesPerKm*[]float64{-50, -2.5, -1.5, 1.5, 2.5, 50}[chance.IntN(6)]
+		for range 1 + chance.IntN(4) {
+			arrival := broadcast(site, second, lon, 0)
+			arrival.Scan.Tracks[0].MMSI += ship
+			arrival.Scan.Tracks[0].Lat += float64(ship) / 10
+			arrivals, second = append(arrivals, arrival), second+[]int{2, 2, 5, 14}[chance.IntN(4)]
+		}
+	}
+	return arrivals
+}
+
+func labelShownTwice(tracks []api.Track) (label [2]string, twice bool) {
+	shown := map[[2]string]bool{}
+	for _, track := range tracks {
+		for _, source := range track.Sources {
+			if label = [2]string{source.Site, source.Label}; shown[label] {
+				return label, true
+			}
+			shown[label] = true
+		}
+	}
+	return label, false
 }
 
 func asJSON(tracks []api.Track) string { return string((&api.Picture{Tracks: tracks}).AppendJSON(nil)) }

@@ -132,6 +132,7 @@ func (s *Sector) divideBy(timeMs int64) {
 	for d, agreed := s.NextDivision(); agreed && d.AtMs <= timeMs; d, agreed = s.NextDivision() {
 		whole, wholeIndex := s.layout, s.index
 		s.pass(d)
+		s.shedFarReports(d)
 		if d.AtMs <= s.resumedMs {
 			continue // the checkpoint was of one half already
 		}

@@ -38,6 +38,8 @@ type handover struct {
 	Register border.Register `json:"register"`
 	// Claimed are the ids near enough to a border for a later final to have given them away.
 	Claimed []string `json:"claimed"`
+	// Whereabouts let the new rules tell the other sectors when a label leaves them.
+	Whereabouts whereabouts `json:"whereabouts,omitempty"`
 }
 
 type namedVessel struct {
@@ -55,7 +57,7 @@ func (c *Cut) Handover() []byte {
 	h := handover{
 		ClockMs: CutMs(c.TimeMs, FinalRevision), Sites: saved.Sites, Receipts: saved.Receipts,
 		Orders: saved.Orders.after(watch.owed), Watch: watch.memory.Handover(everywhere),
-		Divisions: saved.Divisions, Layout: c.after.layout.Fingerprint(), Register: c.after.border().Register,
+		Divisions: saved.Divisions, Layout: c.after.layout.Fingerprint(), Register: c.after.border().Register, Whereabouts: saved.Whereabouts,
 	}
 	h.Lessons = c.after.inherited.lessonsAfter(c.after.sound(), c.sites.At(maxTimeMs))
 	for _, claim := range c.after.border().notice.Claims {
@@ -135,6 +137,7 @@ func TakeOver(layout *coast.Layout, index int, clockMs int64, record Record) (*S
 		s.agreed, s.final.border = h.Divisions, reviewedAs(h.Register)
 	}
 	s.watch, s.inherited = newWatch(h.Orders, h.Watch.Resume(clockMs)), inherit(names, clockMs+inheritedForMs, h.Lessons)
+	s.post.whereabouts = h.Whereabouts.clone()
 	s.takeSlowReports(h.Slow)
 	s.live.handed = true
 	return s, nil

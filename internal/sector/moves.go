@@ -1,10 +1,12 @@
 package sector
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 
 	"coastpic/api"
+	"coastpic/internal/coast"
 	"coastpic/internal/sector/border"
 	"coastpic/internal/tracking"
 )
@@ -15,7 +17,10 @@ import (
 // finals do not depend on the order in which the reports came.
 //
 // A site's home sees all its reports, and notes those beyond its own reach. For the other sectors it remembers where it
-// last sent each label, and tells them all when one leaps.
+// last sent each label, and tells them all when one leaves the reach of any.
+//
+// A division shares labels that the home has not followed, since they lay far from any border. For as long as the other half
+// can remember those, the home looks for each one's last report among the open seconds, and tells of a move if it finds none.
 
 // Move says that a site's label has a report of some time.
 type Move struct {
@@ -30,8 +35,8 @@ type labelsAbroad map[tracking.Key]whereabout
 
 type whereabout struct {
 	border.Course
-	TimeMs int64
-	Shared bool // if not, the label has come home, and is remembered only while an earlier report can still come
+	TimeMs int64 `json:"time_ms"`
+	Shared bool  `json:"shared"` // if not, the label has come home, and is remembered only while an earlier report can still come
 }
 
 const (
@@ -57,11 +62,12 @@ func (s *Sector) track(site int, scan *api.Scan, reports []keyed) (moves []Move)
 	}
 	abroad, later := s.post.whereabouts[id], s.scansAfter(site, scan.TimeMs)
 	_, overflowed := abroad[otherLabels]
+	earlier, forked := s.batchesBeforeIfForked(site, scan.TimeMs)
 	for _, k := range reports {
 		report := &scan.Tracks[k.place]
-		now := whereabout{border.CourseOf(&report.State), scan.TimeMs, s.side.Shares(&report.State)}
+		now := s.whereaboutOf(&report.State, scan.TimeMs)
 		before, known := abroad[k.key]
-		if !known && overflowed {
+		if !known && (overflowed || forked && s.mayHaveLeft(earlier, k.key, now)) {
 			moves = append(moves, Move{report.Label, now.TimeMs})
 		}
 		if !known && !now.Shared {
@@ -69,7 +75,7 @@ func (s *Sector) track(site int, scan *api.Scan, reports []keyed) (moves []Move)
 		}
 		nextMs, overtaken := later.first(k.key)
 		// Of a report that comes out of its turn, it is not known where the ones before and after it lay.
-		if known && (overtaken || before.TimeMs >= now.TimeMs || before.Shared && !now.Follows(before.Course)) {
+		if known && (overtaken || before.TimeMs >= now.TimeMs || s.hasLeft(before, now)) {
 			moves = append(moves, Move{report.Label, now.TimeMs})
 		}
 		if overtaken && now.Shared {
@@ -81,6 +87,60 @@ func (s *Sector) track(site int, scan *api.Scan, reports []keyed) (moves []Move)
 		abroad.note(k.key, now)
 	}
 	return moves
+}
+
+func (s *Sector) whereaboutOf(state *api.State, timeMs int64) whereabout {
+	return whereabout{border.CourseOf(state), timeMs, s.side.Shares(state)}
+}
+
+// hasLeft reports whether a sector may have been sent a label's report, and not be sent the next.
+func (s *Sector) hasLeft(before, next whereabout) bool {
+	return before.Shared && (!next.Shared || s.side.Leaves(before.Course, next.Course))
+}
+
+// mayHaveLeft is hasLeft for a label's newest report among some batches, which come newest first.
+func (s *Sector) mayHaveLeft(earlier []*tracking.Batch, key tracking.Key, next whereabout) bool {
+	for _, b := range earlier {
+		if before, found := b.Report(key); found {
+			return s.hasLeft(s.whereaboutOf(&before.State, b.TimeMs), next)
+		}
+	}
+	return true
+}
+
+// batchesBeforeIfForked returns a site's open batches from before a time, newest first, if the other half of a division can
+// still remember a report from before that.
+func (s *Sector) batchesBeforeIfForked(site int, timeMs int64) (earlier []*tracking.Batch, forked bool) {
+	divisions := s.Divisions()
+	if len(divisions) == 0 || timeMs > divisions[len(divisions)-1].AtMs+FutureMs+tracking.ForgetAfterMs {
+		return nil, false
+	}
+	for _, b := range s.batches {
+		if b.Site == s.sites.numbers[site] && b.TimeMs < timeMs {
+			earlier = append(earlier, b.Batch)
+		}
+	}
+	slices.SortFunc(earlier, func(a, b *tracking.Batch) int { return cmp.Compare(b.TimeMs, a.TimeMs) })
+	return earlier, true
+}
+
+// shedFarReports leaves one half of a division with the open reports that it would have had if they had come after that.
+// It also forgets which labels had come home, since home is smaller now.
+func (s *Sector) shedFarReports(d coast.Division) {
+	for _, labels := range s.post.whereabouts {
+		maps.DeleteFunc(labels, func(_ tracking.Key, w whereabout) bool { return !w.Shared && w.TimeMs <= d.AtMs+FutureMs })
+	}
+	var kept []acceptedBatch
+	for _, b := range s.batches {
+		near, far := b.Part(s.side.Reaches)
+		if len(near.Keys) > 0 {
+			kept = append(kept, acceptedBatch{near, b.acceptedMs})
+		}
+		if far != nil {
+			s.departures = append(s.departures, tracking.Departure{Site: s.sites.idOf(s.sites.order[b.Site]), TimeMs: b.TimeMs, Keys: far})
+		}
+	}
+	s.batches = kept
 }
 
 func (l labelsAbroad) note(key tracking.Key, w whereabout) {

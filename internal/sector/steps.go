@@ -84,7 +84,7 @@ func memoryAfter(step func() *tracking.Step) func() *tracking.Memory {
 // second returns what a step reads, and the rulings after it.
 func (s *Sector) second(timeMs int64, batches []acceptedBatch) (tracking.Second, rulings) {
 	second := tracking.Second{TimeMs: timeMs, Sites: s.sites.At(timeMs), Mint: s.side.Mint}
-	second.Departures, second.Keeps = s.departures, s.side.Keeps
+	second.Departures, second.Reaches = s.departures, s.side.Reaches
 	for _, b := range batches {
 		if b.TimeMs <= timeMs && s.sites.admits(second.Sites[b.Site].ID, b.TimeMs, timeMs) {
 			second.Batches = append(second.Batches, b.Batch)

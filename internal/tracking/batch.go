@@ -79,6 +79,22 @@ func (b *Batch) particularsOf(r *Reading) *api.Particulars {
 	return b.directory[r.entry-1]
 }
 
+// Part returns a batch with only some of the reports, and the keys of the rest.
+func (b *Batch) Part(wanted func(*api.State) bool) (part *Batch, rest []Key) {
+	part = &Batch{Site: b.Site, TimeMs: b.TimeMs, directory: b.directory}
+	for k, key := range b.Keys {
+		if !wanted(&b.readings[k].State) {
+			rest = append(rest, key)
+			continue
+		}
+		if key.hashed() {
+			part.longLabels = append(padded(part.longLabels, len(part.Keys)), b.longLabels[k])
+		}
+		part.Keys, part.readings = append(part.Keys, key), append(part.readings, b.readings[k])
+	}
+	return part, rest
+}
+
 // Report returns the report with a key, as it was sent.
 func (b *Batch) Report(key Key) (api.Report, bool) {
 	k, found := slices.BinarySearch(b.Keys, key)

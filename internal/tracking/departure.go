@@ -14,8 +14,8 @@ type Departure struct {
 	Keys   []Key // in order
 }
 
-// depart supersedes the strands whose labels have gone elsewhere, of those that the fusion keeps. The rest are on their
-// way out of its waters, and just lapse.
+// depart supersedes the strands whose labels have gone elsewhere, of those within the fusion's reach. It has others
+// only from before a division. It is not sure to hear where those go, so they just lapse.
 func (l siteList) depart(now *moment) {
 	if len(now.Departures) == 0 {
 		return
@@ -24,7 +24,7 @@ func (l siteList) depart(now *moment) {
 		for _, d := range departures {
 			for _, key := range d.Keys {
 				if k, found := l[number].find(key); found {
-					l[number].strands[k].depart(d.TimeMs, now.Keeps)
+					l[number].strands[k].depart(d.TimeMs, now.Reaches)
 				}
 			}
 		}
@@ -42,8 +42,8 @@ func (m *moment) departuresBySite() [][]Departure {
 	return bySite
 }
 
-func (t *strand) depart(timeMs int64, keeps func(*api.State) bool) {
-	t.superseded = t.superseded || t.timeMs < timeMs && keeps(&t.report.State)
+func (t *strand) depart(timeMs int64, reaches func(*api.State) bool) {
+	t.superseded = t.superseded || t.timeMs < timeMs && reaches(&t.report.State)
 }
 
 // numbers returns the sites' places, by id.

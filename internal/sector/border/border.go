@@ -82,7 +82,8 @@ type Side struct {
 	// Mint is mixed into the ids that the sector makes. It is 0 for the first.
 	Mint uint64
 
-	reach, near, titled, kept, unclaimed, unshared coast.Waters
+	reach, titled, kept, unclaimed, unshared coast.Waters
+	reaches                                  coast.NestedWaters // of every sector that there is or can be
 }
 
 // SideOf returns the side of one of a layout's sectors.
@@ -90,7 +91,7 @@ func SideOf(layout *coast.Layout, index int) *Side {
 	return &Side{
 		layout: layout, index: index, Mint: uint64(layout.Sectors[index].Regions[0]), // which no other has, or ever had as its first
 		reach: layout.Waters(index, ReachM), titled: layout.Waters(index, titledBeyondM), kept: layout.Waters(index, givenBeyondM),
-		unclaimed: layout.Waters(index, -ClaimM), unshared: layout.Waters(index, -ReachM), near: layout.Waters(index, keptM),
+		unclaimed: layout.Waters(index, -ClaimM), unshared: layout.Waters(index, -ReachM), reaches: layout.NestedWaters(ReachM),
 	}
 }
 
