@@ -340,6 +340,27 @@ func TestALabelThatMovesFarAcrossABorderLeavesNoVesselBehind(t *testing.T) {
 	}
 }
 
+// The west's site hears a moored ship in the east, and after an upgrade hears it in the west.
+func TestALabelThatLeapsJustAfterAnUpgradeLeavesNoVesselBehind(t *testing.T) {
+	c := borderedCoast().Coast
+	c.Sites[0].Kind = coast.AIS
+	p := newPair(coast.NewLayout(c), promptly)
+	texts := map[int]string{100: "1,mmsi=235000001,e=5000", 600: "1,mmsi=235000001,e=-5000"}
+	for tenth := range 800 {
+		nowMs := milliseconds(float64(tenth) / 10)
+		if tenth == 500 {
+			handover := cutAt(p.cuts[0], 39, sector.FinalRevision).Handover()
+			p.sectors[0] = must(sector.TakeOver(p.layout, 0, nowMs, sector.Record{Handover: handover}))
+		}
+		if p.tick(nowMs); texts[tenth] != "" {
+			p.apply(0, nowMs, sector.Record{Scan: &api.Scan{Site: "a", TimeMs: nowMs, Tracks: []api.Report{parseReport(texts[tenth], 0)}}})
+		}
+	}
+	if ids := p.shown(t)[moment{65, sector.FinalRevision}]["1"]; len(ids) != 1 {
+		t.Errorf("the label is in the tracks %v", ids)
+	}
+}
+
 // The site is quarantined just before it moves to the new half, which then tells the old one so.
 func TestAHalfThatIsRestoredRefusesWhatTheWholeRefused(t *testing.T) {
 	p := newPair(halvedCoast(), promptly)

@@ -132,7 +132,8 @@ func (s *Sector) divideBy(timeMs int64) {
 	for d, agreed := s.NextDivision(); agreed && d.AtMs <= timeMs; d, agreed = s.NextDivision() {
 		whole, wholeIndex := s.layout, s.index
 		s.pass(d)
-		s.shedFarReports(d)
+		s.followOpenReports(d)
+		s.shedFarReports()
 		if d.AtMs <= s.resumedMs {
 			continue // the checkpoint was of one half already
 		}

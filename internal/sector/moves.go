@@ -1,7 +1,6 @@
 package sector
 
 import (
-	"cmp"
 	"maps"
 	"slices"
 
@@ -20,7 +19,7 @@ import (
 // last sent each label, and tells them all when one leaves the reach of any.
 //
 // A division shares labels that the home has not followed, since they lay far from any border. For as long as the other half
-// can remember those, the home looks for each one's last report among the open seconds, and tells of a move if it finds none.
+// can remember those, the home tells of a move for each report whose label has no earlier one in the open seconds.
 
 // Move says that a site's label has a report of some time.
 type Move struct {
@@ -54,20 +53,26 @@ func (w whereabouts) clone() whereabouts {
 	return next
 }
 
+func (w whereabouts) of(site string) labelsAbroad {
+	if w[site] == nil {
+		w[site] = labelsAbroad{}
+	}
+	return w[site]
+}
+
 // track notes a scan's newly accepted reports, and returns the moves that other sectors must hear of. It comes before merge.
 func (s *Sector) track(site int, scan *api.Scan, reports []keyed) (moves []Move) {
-	id := s.sites.idOf(site)
-	if s.post.whereabouts[id] == nil {
-		s.post.whereabouts[id] = labelsAbroad{}
-	}
-	abroad, later := s.post.whereabouts[id], s.scansAfter(site, scan.TimeMs)
+	abroad, later := s.post.whereabouts.of(s.sites.idOf(site)), s.scansAfter(site, scan.TimeMs)
 	_, overflowed := abroad[otherLabels]
-	earlier, forked := s.batchesBeforeIfForked(site, scan.TimeMs)
+	forked, earlier := s.isNewlyForked(scan.TimeMs), someScans(nil)
+	if forked {
+		earlier = s.scansBetween(site, 0, scan.TimeMs)
+	}
 	for _, k := range reports {
 		report := &scan.Tracks[k.place]
 		now := s.whereaboutOf(&report.State, scan.TimeMs)
 		before, known := abroad[k.key]
-		if !known && (overflowed || forked && s.mayHaveLeft(earlier, k.key, now)) {
+		if !known && (overflowed || forked && !earlier.have(k.key)) {
 			moves = append(moves, Move{report.Label, now.TimeMs})
 		}
 		if !known && !now.Shared {
@@ -98,38 +103,29 @@ func (s *Sector) hasLeft(before, next whereabout) bool {
 	return before.Shared && (!next.Shared || s.side.Leaves(before.Course, next.Course))
 }
 
-// mayHaveLeft is hasLeft for a label's newest report among some batches, which come newest first.
-func (s *Sector) mayHaveLeft(earlier []*tracking.Batch, key tracking.Key, next whereabout) bool {
-	for _, b := range earlier {
-		if before, found := b.Report(key); found {
-			return s.hasLeft(s.whereaboutOf(&before.State, b.TimeMs), next)
-		}
-	}
-	return true
+// isNewlyForked reports whether, at some time, the other half of a division can still remember a report from before that.
+func (s *Sector) isNewlyForked(timeMs int64) bool {
+	divisions := s.Divisions()
+	return len(divisions) > 0 && timeMs <= divisions[len(divisions)-1].AtMs+FutureMs+tracking.ForgetAfterMs
 }
 
-// batchesBeforeIfForked returns a site's open batches from before a time, newest first, if the other half of a division can
-// still remember a report from before that.
-func (s *Sector) batchesBeforeIfForked(site int, timeMs int64) (earlier []*tracking.Batch, forked bool) {
-	divisions := s.Divisions()
-	if len(divisions) == 0 || timeMs > divisions[len(divisions)-1].AtMs+FutureMs+tracking.ForgetAfterMs {
-		return nil, false
+// followOpenReports notes where the labels of the open seconds are, now that a division has made the sector's waters smaller.
+func (s *Sector) followOpenReports(d coast.Division) {
+	for _, abroad := range s.post.whereabouts {
+		maps.DeleteFunc(abroad, func(_ tracking.Key, w whereabout) bool { return !w.Shared && w.TimeMs <= d.AtMs+FutureMs })
 	}
 	for _, b := range s.batches {
-		if b.Site == s.sites.numbers[site] && b.TimeMs < timeMs {
-			earlier = append(earlier, b.Batch)
+		abroad := s.post.whereabouts.of(s.sites.idAt(b.Site))
+		for key, state := range b.States() {
+			if now := s.whereaboutOf(state, b.TimeMs); now.Shared {
+				abroad.note(key, now)
+			}
 		}
 	}
-	slices.SortFunc(earlier, func(a, b *tracking.Batch) int { return cmp.Compare(b.TimeMs, a.TimeMs) })
-	return earlier, true
 }
 
 // shedFarReports leaves one half of a division with the open reports that it would have had if they had come after that.
-// It also forgets which labels had come home, since home is smaller now.
-func (s *Sector) shedFarReports(d coast.Division) {
-	for _, labels := range s.post.whereabouts {
-		maps.DeleteFunc(labels, func(_ tracking.Key, w whereabout) bool { return !w.Shared && w.TimeMs <= d.AtMs+FutureMs })
-	}
+func (s *Sector) shedFarReports() {
 	var kept []acceptedBatch
 	for _, b := range s.batches {
 		near, far := b.Part(s.side.Reaches)
@@ -137,7 +133,7 @@ func (s *Sector) shedFarReports(d coast.Division) {
 			kept = append(kept, acceptedBatch{near, b.acceptedMs})
 		}
 		if far != nil {
-			s.departures = append(s.departures, tracking.Departure{Site: s.sites.idOf(s.sites.order[b.Site]), TimeMs: b.TimeMs, Keys: far})
+			s.departures = append(s.departures, tracking.Departure{Site: s.sites.idAt(b.Site), TimeMs: b.TimeMs, Keys: far})
 		}
 	}
 	s.batches = kept
@@ -158,28 +154,38 @@ type scanKeys struct {
 	keys   []tracking.Key
 }
 
-type laterScans []scanKeys
+type someScans []scanKeys
 
 // scansAfter returns a site's accepted reports that are later than a time. There are none unless its scans come out of order.
-func (s *Sector) scansAfter(site int, timeMs int64) (later laterScans) {
+func (s *Sector) scansAfter(site int, timeMs int64) someScans {
 	if site >= len(s.watch.heardMs) || s.watch.heardMs[site] <= timeMs {
 		return nil
 	}
+	return s.scansBetween(site, timeMs, maxTimeMs)
+}
+
+// scansBetween returns a site's accepted reports of the open seconds that lie between two times.
+func (s *Sector) scansBetween(site int, afterMs, beforeMs int64) (scans someScans) {
 	for _, b := range s.batches {
-		if b.Site == s.sites.numbers[site] && b.TimeMs > timeMs {
-			later = append(later, scanKeys{b.TimeMs, b.Keys})
+		if b.Site == s.sites.numbers[site] && afterMs < b.TimeMs && b.TimeMs < beforeMs {
+			scans = append(scans, scanKeys{b.TimeMs, b.Keys})
 		}
 	}
 	for _, d := range s.departures {
-		if d.TimeMs > timeMs && d.Site == s.sites.idOf(site) {
-			later = append(later, scanKeys{d.TimeMs, d.Keys})
+		if afterMs < d.TimeMs && d.TimeMs < beforeMs && d.Site == s.sites.idOf(site) {
+			scans = append(scans, scanKeys{d.TimeMs, d.Keys})
 		}
 	}
-	return later
+	return scans
+}
+
+func (l someScans) have(key tracking.Key) bool {
+	_, found := l.first(key)
+	return found
 }
 
 // first returns the time of a label's earliest report.
-func (l laterScans) first(key tracking.Key) (timeMs int64, found bool) {
+func (l someScans) first(key tracking.Key) (timeMs int64, found bool) {
 	for _, scan := range l {
 		if found && scan.timeMs >= timeMs {
 			continue

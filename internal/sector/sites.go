@@ -72,6 +72,9 @@ func (l siteList) indexed() Sites {
 
 func (s Sites) idOf(place int) string { return s.list.Histories[place][0].Site.ID }
 
+// idAt is idOf for the fusion's number.
+func (s Sites) idAt(number int) string { return s.idOf(s.order[number]) }
+
 // setSites replaces the sites by some that may have one more, or have one sooner, and so number others anew.
 func (s *Sector) setSites(sites Sites) {
 	before, kept := s.sites, 0

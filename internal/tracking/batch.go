@@ -1,6 +1,7 @@
 package tracking
 
 import (
+	"iter"
 	"slices"
 	"strings"
 
@@ -77,6 +78,17 @@ func (b *Batch) particularsOf(r *Reading) *api.Particulars {
 		return nil
 	}
 	return b.directory[r.entry-1]
+}
+
+// States yields each report's key and state.
+func (b *Batch) States() iter.Seq2[Key, *api.State] {
+	return func(yield func(Key, *api.State) bool) {
+		for k, key := range b.Keys {
+			if !yield(key, &b.readings[k].State) {
+				return
+			}
+		}
+	}
 }
 
 // Part returns a batch with only some of the reports, and the keys of the rest.
