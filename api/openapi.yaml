@@ -1122,7 +1122,7 @@ components:
         text: {type: string}
         tracks: {type: array, items: {$ref: "#/components/schemas/Sighting"}}
         undoes: {type: string}
-        replaces: {type: array, items: {type: string}, description: The notes that a note was written over.}
+        replaces: {type: array, items: {type: string}, description: "The notes that a note was written over. For a merge or a split, the earlier ones, long out of use, that ended to make room for it."}
         order: {type: integer, description: "Its place among the whole coast's acts. Of two that change one thing, the higher stands."}
         request: {type: string, description: A digest of the request and its caller.}
         set_aside: {type: string, description: "Why it has no effect: it made a step panic, and that was skipped."}

@@ -8,6 +8,7 @@ type Operation struct {
 	Tracks []Sighting `json:"tracks,omitempty"` // note: the vessel; merge: the two tracks; split: the two parts
 	Undoes string     `json:"undoes,omitempty"` // undo: an act's id
 	// Replaces has the ids of the notes that a note is written over, for the sectors that do not see its vessel.
+	// For a merge or a split, it has those of the earlier ones, long out of use, that end to make room for it.
 	Replaces []string `json:"replaces,omitempty"`
 }
 

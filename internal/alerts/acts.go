@@ -15,7 +15,9 @@ const (
 	MostNotes     = 4096
 	mostNoteBytes = 2000
 	MostReports   = 64  // in a sighting
-	MostRulings   = 256 // merges and splits
+	MostRulings   = 256 // merges and splits that stand
+	// KeptRulings leaves room for those that are undone, and for several nodes that each take the last place.
+	KeptRulings = 2 * MostRulings
 )
 
 // Check says what is wrong with the form of an operator's act. A step must be given no act that fails.

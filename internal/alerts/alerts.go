@@ -22,6 +22,7 @@ type Second struct {
 	Adrift []string   // the ids of the vessels that a neighbour has seen lose command
 	// SwitchedOff is the same for those that it has heard stop broadcasting.
 	SwitchedOff []string
+	NotedShips  []NotedShip // that other sectors show
 	// Owns tells the sector's tracks from its neighbours', and Within its waters from theirs. If they are nil, all are its own.
 	Owns   func(*api.Track) bool
 	Within func(lat, lon float64) bool
@@ -51,7 +52,7 @@ type Memory struct {
 func (m *Memory) Advance(second Second) (next *Memory, changed []api.Alert) {
 	sensors := watchSensors(m.Sensors, second)
 	fleet := followVessels(m, second, sensors)
-	book := m.followingNotes(fleet)
+	book := m.followingNotes(fleet).withoutNamesakes(second.NotedShips, fleet)
 	book.CoastZones = second.Zones
 	book = book.withActs(second.Acts, fleet)
 

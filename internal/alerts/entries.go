@@ -26,6 +26,8 @@ type entry struct {
 	Line []string `json:"line,omitempty"`
 	// FoundMs is when a note last went to a track by its MMSI alone.
 	FoundMs int64 `json:"found_ms,omitempty"`
+	// SeenAbroadMs is when another sector saw a note's ship, while this one had a namesake.
+	SeenAbroadMs int64 `json:"seen_abroad_ms,omitempty"`
 	// Labels are those that a note's own vessel had when an operator merged it, for as long as its holder has any of them.
 	Labels []api.ReportID `json:"labels,omitempty"`
 	// Over is the notes that a note was written over.
@@ -198,12 +200,17 @@ func (b *Book) spent(successors []int) (spent [2][]int) {
 			spent[0] = append(spent[0], i)
 		}
 	}
+	replaced := map[string]bool{}
 	for i := len(b.Entries) - 1; i >= 0; i-- {
 		e := &b.Entries[i]
 		needed := e.UndoneMs == 0 && successors[i] == 0 && b.leavesSomething(e)
 		if e.Kind == api.Merge || e.Kind == api.Split {
-			rulings++
-			needed = rulings <= MostRulings
+			for _, id := range e.Replaces {
+				replaced[id] = true
+			}
+			if needed = e.UndoneMs == 0 && !replaced[e.ID] && rulings < KeptRulings; needed {
+				rulings++
+			}
 		}
 		if !needed && e.Kind != api.Acknowledge {
 			spent[1] = append(spent[1], i)

@@ -182,7 +182,7 @@ func (f *fleet) returned(note *entry) (place int, back bool) {
 	if !shown || f.tracks[i].Flags&api.MMSIConflict != 0 || f.tracks[i].ID == note.holderAt(Now) {
 		return 0, false
 	}
-	seenMs := note.Tracks[0].SeenMs
+	seenMs := max(note.Tracks[0].SeenMs, note.SeenAbroadMs)
 	if l := f.lostByID()[note.holderAt(Now)]; l != nil && l.Vessel.MMSI == note.MMSI {
 		seenMs = max(seenMs, l.Vessel.SeenMs)
 	}

@@ -23,6 +23,9 @@ func (s *Sector) hearOfAlerts(notice border.Notice) {
 	if s.FinalsOnly {
 		return
 	}
+	if len(notice.NotedShips) > 0 {
+		s.watch.NotedShips = slices.Concat(s.watch.NotedShips, notice.NotedShips)
+	}
 	for _, claim := range notice.Claims {
 		if claim.Adrift {
 			s.watch.Adrift = append(slices.Clip(s.watch.Adrift), claim.ID)

@@ -37,6 +37,7 @@ type Cut struct {
 
 	// These go with the watch.
 	receipts receipts
+	rulings  rulings
 	heirs    []string
 }
 
@@ -82,7 +83,7 @@ func (s *Sector) liveCut(timeMs int64, revision int) *Cut {
 	c := s.newCut(timeMs, revision, s.live.step)
 	c.tracks, c.border = s.live.tracks, s.live.border
 	if timeMs == s.live.timeMs {
-		c.watch, c.receipts, c.heirs = s.watch.step, s.receipts, s.heirs()
+		c.watch, c.receipts, c.rulings, c.heirs = s.watch.step, s.receipts, s.watch.Rulings, s.heirs()
 		c.tile(s.layout, s.index, c.sortedInto(s.layout, s.index))
 	} else {
 		c.redraw(s.layout, s.index, s.batches)

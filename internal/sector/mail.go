@@ -107,10 +107,16 @@ func LettersAfter(letters []Letter, after int64) []Letter {
 // merged. The list is not changed afterwards.
 func (s *Sector) Letters() []Letter { return s.post.letters }
 
-// Mail returns the sector's notice after a final, if that has any claims.
+// Mail returns the sector's notice after a final, if that has anything to tell.
 func (c *Cut) Mail() (m Mail) {
-	if notice := c.border().notice; len(notice.Claims) > 0 {
+	notice := c.border().notice
+	if len(notice.Claims) > 0 {
 		notice.Claims = markAlerts(notice.Claims, c.after.watch().memory)
+	}
+	if endsRound(notice.TimeMs) {
+		notice.NotedShips = c.after.watch().memory.NotedShips()
+	}
+	if len(notice.Claims)+len(notice.NotedShips) > 0 {
 		m.Notices = []border.Notice{notice}
 	}
 	return m

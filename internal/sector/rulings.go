@@ -32,7 +32,8 @@ func (r rulings) with(act *api.Act) rulings {
 			return r // a repeat that has outlived its receipt
 		}
 		parts := [2][]api.ReportID{act.Tracks[0].Reports, act.Tracks[1].Reports}
-		r = append(slices.Clone(r), ruling{Split: act.Kind == api.Split, Parts: parts, Act: act.ID, FromMs: act.EffectMs, Order: act.Order})
+		r = slices.DeleteFunc(slices.Clone(r), func(one ruling) bool { return slices.Contains(act.Replaces, one.Act) })
+		r = append(r, ruling{Split: act.Kind == api.Split, Parts: parts, Act: act.ID, FromMs: act.EffectMs, Order: act.Order})
 		slices.SortFunc(r, func(a, b ruling) int { return a.act().Compare(b.act()) })
 		return r.withinBound()
 	case api.Undo:
@@ -44,12 +45,15 @@ func (r rulings) with(act *api.Act) rulings {
 	return r
 }
 
-// withinBound drops the ruling that has been of no use for longest, if there are too many. Most are soon about labels that have gone.
+// withinBound drops a ruling that is undone, if there are too many. Only acts that no desk has bounded, as in a recording, can
+// leave it none. It then drops the one that has been of no use for longest.
 func (r rulings) withinBound() rulings {
-	if len(r) <= alerts.MostRulings {
+	if len(r) <= alerts.KeptRulings {
 		return r
 	}
-	stalest := slices.MinFunc(r, func(a, b ruling) int { return cmp.Compare(a.usedMs(), b.usedMs()) })
+	stalest := slices.MinFunc(r, func(a, b ruling) int {
+		return cmp.Or(cmp.Compare(a.untilMs(), b.untilMs()), cmp.Compare(a.usedMs(), b.usedMs()))
+	})
 	return slices.DeleteFunc(r, func(one ruling) bool { return one.Act == stalest.Act && one.FromMs == stalest.FromMs })
 }
 
@@ -66,8 +70,19 @@ func (r *ruling) usedMs() int64 {
 
 func (r *ruling) act() *api.Act { return &api.Act{ID: r.Act, EffectMs: r.FromMs, Order: r.Order} }
 
-func (r *ruling) holdsAt(timeMs int64) bool {
-	return r.FromMs <= timeMs && timeMs < cmp.Or(r.UndoneMs, maxTimeMs)
+func (r *ruling) untilMs() int64 { return cmp.Or(r.UndoneMs, maxTimeMs) }
+
+func (r *ruling) holdsAt(timeMs int64) bool { return r.FromMs <= timeMs && timeMs < r.untilMs() }
+
+// RulingsUsedMs gives, for a cut that is Watched, when the sector last had use for each merge and split that stands, by its act's id.
+func (c *Cut) RulingsUsedMs() map[string]int64 {
+	usedMs := map[string]int64{}
+	for i := range c.rulings {
+		if one := &c.rulings[i]; one.UndoneMs == 0 {
+			usedMs[one.Act] = one.usedMs()
+		}
+	}
+	return usedMs
 }
 
 func (r rulings) at(timeMs int64) (inForce []tracking.Ruling) {

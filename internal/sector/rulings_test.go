@@ -10,7 +10,6 @@ import (
 
 	"coastpic/api"
 	"coastpic/internal/alerts"
-	"coastpic/internal/known"
 	"coastpic/internal/sector"
 )
 
@@ -289,7 +288,6 @@ func TestAMergeOutlastsAnyNumberOfRulingsOnVesselsThatHaveGone(t *testing.T) {
 }
 
 func TestOneMergeTooManyEndsNoneThatIsInUse(t *testing.T) {
-	known.Bug(t, "W-26")
 	f := newDuty(t)
 	f.reports = func(site string, second int) (reports []api.Report) {
 		for k := 0; dutyRadar(site) && k <= alerts.MostRulings; k++ {

@@ -91,7 +91,7 @@ func inParts[T any](list []T, most int, bytesOf func(*T) int, each func(part []T
 	}
 }
 
-// partsOf returns a notice in parts that each fit in a parcel, or none if it has no claims.
+// partsOf returns a notice in parts that each fit in a parcel, or none if it is empty.
 func partsOf(notice border.Notice) (parts []border.Notice) {
 	for i := range notice.Claims {
 		labels := &notice.Claims[i].Labels
@@ -100,6 +100,9 @@ func partsOf(notice border.Notice) (parts []border.Notice) {
 	inParts(notice.Claims, parcelBytes, func(c *border.Claim) int { return jsonBytes(c) }, func(claims []border.Claim, _ int) {
 		parts = append(parts, border.Notice{From: notice.From, TimeMs: notice.TimeMs, Part: len(parts), Claims: claims})
 	})
+	if len(notice.NotedShips) > 0 {
+		parts = append(parts, border.Notice{From: notice.From, TimeMs: notice.TimeMs, Part: len(parts), NotedShips: notice.NotedShips})
+	}
 	return parts
 }
 

@@ -28,7 +28,8 @@ type orders struct {
 	Calls   []pendingCall `json:"calls,omitempty"`
 	Adrift  []string      `json:"adrift,omitempty"` // the ids of neighbours' vessels that have lost command
 	// SwitchedOff is the same for those that have stopped broadcasting.
-	SwitchedOff []string `json:"switched_off,omitempty"`
+	SwitchedOff []string           `json:"switched_off,omitempty"`
+	NotedShips  []alerts.NotedShip `json:"noted_ships,omitempty"` // that other sectors show
 	// Skipped means that the next step follows a skip, and so sets aside any act that makes it panic.
 	Skipped bool `json:"skipped,omitempty"`
 }
@@ -63,6 +64,7 @@ func (o *orders) takeDue(second *alerts.Second) {
 	acts, calls := o.Pending, o.Calls
 	second.Adrift, o.Pending, o.Calls, o.Adrift = o.Adrift, nil, nil, nil
 	second.SwitchedOff, o.SwitchedOff = o.SwitchedOff, nil
+	second.NotedShips, o.NotedShips = o.NotedShips, nil
 	for _, act := range acts {
 		if act.EffectMs <= second.TimeMs {
 			second.Acts = append(second.Acts, act)

@@ -1,15 +1,16 @@
-# S-23 A label that leaps across a border just as that is made leaves a ghost behind
+# S-23 A label that leapt across a border just as that was made left a ghost behind
 
-**Open.** It takes a broadcast whose last report before a division lies in one half, and whose first afterwards lies over 2 km within the other, as when a wrong fix is put right.
+**How it showed.** A broadcast's last report before a division lay in one half, and its first afterwards far within the other. The finals showed the label in two tracks for minutes. A leap just after an upgrade did the same.
+Such leaps also made the finals after a division depend on which reports were logged before it.
 
-**How it showed.** The finals showed the label in two tracks for the remaining 160 s of the run. By the constants, a moored one's ghost lasts 6 minutes.
-Such leaps also make the finals after a division depend on which reports were logged before it.
+**Cause.** A home told of a leap only if it remembered having sent the label to another sector ([S-9](S-9-ghost-at-a-border.md)). The new half got its vessels by the fork, and not by mail, and a handover had no such memory.
+Each half also kept the far reports of the open seconds, which it would never have got had they been logged a moment later.
 
-**Cause.** A home tells of a leap only if it remembers having sent the label to another sector ([S-9](S-9-ghost-at-a-border.md)). The new half got its vessels by the fork, and not by mail.
-A handover has no such memory either, so by the code a leap in the first report after an upgrade does the same.
+**Fix.** At the fork each half notes where the labels of the open seconds are, and then drops the reports beyond its reach. For as long as the other half can remember an older report, the home tells of a move for each
+report whose label has no earlier one in the open seconds. A handover carries the labels' whereabouts.
+An earlier attempt told only of each broadcast's first report. It left 3 random runs of 16 with a label twice, and 15 with finals that depended on the order of arrival.
 
-**What was tried.** For as long as a report is remembered after a division, the home told of each broadcast's first report as a move. That passed the test below. But with random leaps and two rounds of divisions,
-3 runs of 16 still showed a label twice, and in 15 the finals still depended on the order of arrival. It also mails a move for every broadcast at the moment of a division, which has not been measured under the full load.
-It was taken out again. A whole fix needs the home to know where each label was at the fork, which only the final memory does, 11 s later.
+**Cost.** A new field in the handover. A division copies the open reports once, and for 8 minutes afterwards each slow or new label's report is a line of mail. That has not been measured under the full load.
 
-**Test.** `TestALabelThatLeapsAcrossANewBorderLeavesNoVesselBehind`, marked as expected to fail.
+**Test.** `TestALabelThatLeapsAcrossANewBorderLeavesNoVesselBehind`, `TestALabelThatLeapsJustAfterAnUpgradeLeavesNoVesselBehind`, and
+`TestLabelsThatLeapAboutBordersOldAndNewAreShownOnceInWhateverOrderTheirReportsCome`, which has also passed on 300 seeds.

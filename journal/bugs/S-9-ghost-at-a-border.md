@@ -19,5 +19,5 @@ each report of a coast with several sectors.
 `TestAFastCraftThatIsSeldomReportedCrossesABorderUnderOneID`.
 
 **Attacked.** Three labels leapt at random among four sectors, in 30 runs of 100 s, and reports up to 9 s late changed no final. But a label that leaps to within 2 km of a border, and away
-again before its title has followed, was in two tracks for up to about 10 s. A sector ends only the tracks within 1 km of its waters, since it is not sure to hear of the others' moves.
-With divisions, a ghost can stay for minutes: see [S-23](S-23-ghost-after-a-division.md).
+again before its title has followed, was in two tracks for up to about 10 s. A sector ended only the tracks within 1 km of its waters, since it was not sure to hear of the others' moves.
+Now the home tells of every label that leaves the reach of any sector that there is or can be, and a sector ends any track within its reach. The tests of [S-23](S-23-ghost-after-a-division.md) show that too.

@@ -1,14 +1,12 @@
-# W-26 A merge that is in use can be pushed out by other merges
+# W-26 A merge that was in use could be pushed out by other merges
 
-**Open in part.**
+**How it showed.** After 256 more merges or splits anywhere on the coast, a confirmed merge lapsed in silence.
 
-**How it showed.** After 256 more merges or splits anywhere on the coast, a confirmed merge lapsed in silence, though all of those were about vessels that had gone.
+**Cause.** A sector kept the newest 256. A first fix dropped the one that it had least use for, but no one sector can tell that: it sees only its own vessels. And with all 256 in use, one still ended.
 
-**Cause.** A sector kept the newest 256.
+**Fix.** The desk asks every sector when it last had use for each ruling. If 256 stand, a new one ends one that none has used for 10 minutes, and its act says so in `replaces`. If there is none, it is refused.
+A sector has room for 512, so that writes which cross on different nodes end nothing.
 
-**Fix.** It drops the one whose two parts it has not had reports of for longest. That costs nothing.
+**Cost.** A node has at most 8 merges and splits under way at once. One that is too many gets a 400. A sector still drops its stalest beyond 512, which takes a recording, or more than 32 nodes writing at once.
 
-**What is left.** With 256 in use at once, one more still ends one of them in silence. And a sector that has not yet seen a vessel counts its ruling from the time of the act,
-so one that 256 others have followed can lapse at a border. To refuse the act instead, the desk would have to ask every sector which rulings it still uses.
-
-**Tests.** `TestAMergeOutlastsAnyNumberOfRulingsOnVesselsThatHaveGone`, and `TestOneMergeTooManyEndsNoneThatIsInUse`, marked as expected to fail.
+**Test.** `TestAMergeTooManyIsRefusedUntilAnotherIsUndoneOrOutOfUse`, `TestOneMergeTooManyEndsNoneThatIsInUse`, `TestAMergeOutlastsAnyNumberOfRulingsOnVesselsThatHaveGone`.

@@ -1,12 +1,12 @@
-# W-31 A note passes to a namesake in another sector once its own ship has gone
+# W-31 A note passed to a namesake in another sector once its own ship had gone
 
-**Open.**
+**How it showed.** A ship had a note. A second ship took up its MMSI in another sector, and rightly got none. When the first was no longer shown, the second had the note, and a note written on it replaced the first's.
 
-**How it shows.** A ship has a note. A second ship takes up its MMSI in another sector, and rightly gets none. When the first is no longer shown, the second has the note. Within one sector it does not.
+**Cause.** A sector knew only when the operator had seen the ship, and not how long another sector went on showing it.
 
-**Cause.** A sector knows only when the operator saw the ship, and not how long another sector went on showing it. The desk prefers the first sector only while that shows the ship.
+**Fix.** Every 5 s a sector tells the others where its ships with notes are. One that has given the note later, to a vessel that was over 5 km away at the time, gives it back, and remembers that vessel as a namesake.
+A ship that crosses a border is near, or has the same id, so it keeps its note.
 
-**What was considered.** The desk could compare when the first sector last saw the ship with when the second got its own. But a ship that crosses a border while the mail is stopped is also seen by both at once,
-and would then lose its note. So that needs positions too, and has not been built.
+**Cost.** A new field in notices, of about 120 bytes for each noted ship. If no mail passes in all the time that both ships are shown, nothing tells the namesake from a ship that has come back.
 
-**Test.** `TestANoteDoesNotPassToANamesakeInAnotherSectorWhenItsShipLeaves`, marked as expected to fail.
+**Test.** `TestANoteDoesNotPassToANamesakeInAnotherSectorWhenItsShipLeaves`. Its stage now carries the sectors' notices, as a node does.

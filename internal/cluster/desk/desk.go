@@ -42,13 +42,16 @@ type Node interface {
 
 // Desk answers for the watch of a whole coast.
 type Desk struct {
-	node   Node
-	layout func() *coast.Layout
-	lists  sync.Map // of *atomic.Pointer[outstanding], by sector
+	node        Node
+	layout      func() *coast.Layout
+	lists       sync.Map // of *atomic.Pointer[outstanding], by sector
+	rulingTurns chan struct{}
 }
 
 // New returns a desk.
-func New(node Node, layout func() *coast.Layout) *Desk { return &Desk{node: node, layout: layout} }
+func New(node Node, layout func() *coast.Layout) *Desk {
+	return &Desk{node: node, layout: layout, rulingTurns: make(chan struct{}, rulingsAtOnce)}
+}
 
 // Reads returns the routes that any viewer may use.
 func (d *Desk) Reads() map[string]http.HandlerFunc {
@@ -72,8 +75,8 @@ func (d *Desk) Writes() map[string]http.HandlerFunc {
 		"PUT /v1/zones/{id}":               d.writing((*write).putZone),
 		"DELETE /v1/zones/{id}":            d.writing((*write).removeZone),
 		"PUT /v1/tracks/{id}/note":         d.writing((*write).putNote),
-		"POST /v1/tracks/merge":            d.writing((*write).merge),
-		"POST /v1/tracks/{id}/split":       d.writing((*write).split),
+		"POST /v1/tracks/merge":            d.writing(inTurn((*write).merge)),
+		"POST /v1/tracks/{id}/split":       d.writing(inTurn((*write).split)),
 		"POST /v1/acts/{id}/undo":          d.writing((*write).undo),
 	}
 }

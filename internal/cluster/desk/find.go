@@ -38,13 +38,15 @@ type findings struct {
 	Stamps  []stamp          `json:",omitempty"`
 
 	// These are for a write.
-	Earlier     *api.Act `json:",omitempty"` // that has its key as its id
-	NewestOrder int64    `json:",omitempty"`
-	MMSI        uint32   `json:",omitempty"` // of its track
-	SeenMs      int64    `json:",omitempty"`
-	NoteActs    []string `json:",omitempty"` // that make up its track's note
-	NoteCount   int      `json:",omitempty"`
-	Refusal     string   `json:",omitempty"` // why its act cannot be undone
+	Earlier       *api.Act         `json:",omitempty"` // that has its key as its id
+	NewestOrder   int64            `json:",omitempty"`
+	MMSI          uint32           `json:",omitempty"` // of its track
+	SeenMs        int64            `json:",omitempty"`
+	NoteActs      []string         `json:",omitempty"` // that make up its track's note
+	NoteCount     int              `json:",omitempty"`
+	RulingsUsedMs map[string]int64 `json:",omitempty"`
+	NowMs         int64            `json:",omitempty"`
+	Refusal       string           `json:",omitempty"` // why its act cannot be undone
 
 	answered bool
 }
@@ -103,6 +105,9 @@ func (f *findings) prepareWrite(cut *sector.Cut, memory *alerts.Memory, q questi
 		f.Earlier = &act
 	} else if receipt, used := cut.Receipt(q.Key); used { // as by an administrator
 		f.Earlier = &api.Act{ID: q.Key, Request: receipt.Request}
+	}
+	if q.Topic == oneTrack {
+		f.RulingsUsedMs, f.NowMs = cut.RulingsUsedMs(), memory.TimeMs
 	}
 	switch {
 	case q.Topic == oneAct:

@@ -6,7 +6,6 @@ import (
 	"testing"
 
 	"coastpic/api"
-	"coastpic/internal/known"
 )
 
 // A ship gets a note in the west, sails out of range, and comes in again in the east.
@@ -73,7 +72,6 @@ func TestANamesakeInAnotherSectorGetsNoNote(t *testing.T) {
 
 // A second ship takes up the MMSI in the east, while the first is still shown in the west. Then the first leaves.
 func TestANoteDoesNotPassToANamesakeInAnotherSectorWhenItsShipLeaves(t *testing.T) {
-	known.Bug(t, "W-31")
 	for name, sitesPerSector := range map[string]int{"one sector": 0, "two sectors": 1} {
 		n := newDutyNode(t, sitesPerSector, func(site string, second int) []api.Report {
 			switch {
@@ -90,6 +88,10 @@ func TestANoteDoesNotPassToANamesakeInAnotherSectorWhenItsShipLeaves(t *testing.
 		namesake := n.cuts[len(n.cuts)-1][n.nowMs()].LiveTracks()[0].ID
 		if _, got := n.ask("GET /v1/tracks/"+namesake+"/note", ""); got.Text != "" {
 			t.Errorf("%s: the namesake has the note %q", name, got.Text)
+		}
+		n.must("PUT /v1/tracks/"+namesake+"/note", `{"text": "another ship"}`)
+		if notes := n.must("GET /v1/notes", "").Notes; len(notes) != 2 {
+			t.Errorf("%s: each ship has had a note, and the notes are %+v", name, notes)
 		}
 	}
 }

@@ -79,7 +79,10 @@ func (n *dutyNode) run(seconds int) {
 				}
 			}
 			for _, cut := range slices.Concat(s.Apply(n.nowMs()+100, sector.Record{}).Cuts, s.Apply(n.nowMs()+500, sector.Record{}).Cuts) {
-				if cut.Prepare(); cut.Watched() {
+				if cut.Prepare(); cut.Final {
+					n.notify(i, cut.Mail())
+				}
+				if cut.Watched() {
 					n.cuts[i][cut.TimeMs] = cut
 					_, changed := cut.Watch()
 					for _, alert := range changed {
@@ -87,6 +90,15 @@ func (n *dutyNode) run(seconds int) {
 					}
 				}
 			}
+		}
+	}
+}
+
+// notify gives one sector's notice to the others.
+func (n *dutyNode) notify(from int, mail sector.Mail) {
+	for to, s := range n.sectors {
+		if own := mail.For(n.layout, to); to != from && !own.Empty() {
+			s.Apply(n.nowMs(), sector.Record{Mail: &own})
 		}
 	}
 }

@@ -169,8 +169,9 @@ func (x *write) merge() {
 		}
 		if owners[0] != owners[1] {
 			answer.Errorf(x.w, http.StatusBadRequest, "the tracks are in different sectors, and cannot be merged")
+			return api.Operation{}, false
 		}
-		return api.Operation{Tracks: body.Tracks}, owners[0] == owners[1]
+		return x.ruling(body.Tracks...)
 	})
 }
 
@@ -189,7 +190,7 @@ func (x *write) split() {
 		}
 		rest := found.sighting()
 		rest.Reports = slices.DeleteFunc(rest.Reports, func(report api.ReportID) bool { return slices.ContainsFunc(body.Reports, report.SameLabel) })
-		return api.Operation{Tracks: []api.Sighting{rest, {ID: rest.ID, Reports: body.Reports}}}, true
+		return x.ruling(rest, api.Sighting{ID: rest.ID, Reports: body.Reports})
 	})
 }
 

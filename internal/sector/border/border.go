@@ -10,6 +10,7 @@ package border
 
 import (
 	"coastpic/api"
+	"coastpic/internal/alerts"
 	"coastpic/internal/coast"
 	"coastpic/internal/tracking"
 )
@@ -73,6 +74,8 @@ type Notice struct {
 	TimeMs int64   `json:"time_ms"`
 	Part   int     `json:"part,omitempty"` // of one that is too long for a parcel
 	Claims []Claim `json:"claims"`
+	// NotedShips are for every sector, and come with only some notices.
+	NotedShips []alerts.NotedShip `json:"noted_ships,omitempty"`
 }
 
 // Side is one sector's place on the coast.

@@ -1,0 +1,76 @@
+package alerts
+
+import (
+	"hash/fnv"
+	"slices"
+
+	"coastpic/api"
+)
+
+// Every sector has every note, and gives it to a ship that turns up with its MMSI. That ship is only a namesake if another
+// sector was still showing the note's own, far away. So sectors tell each other where their notes' ships are.
+
+// NotedShip is a sector's word that it shows a note's ship.
+type NotedShip struct {
+	Note    uint64  `json:"note"` // a hash of its act's id, which may be long
+	Track   string  `json:"track"`
+	Lat     float64 `json:"lat"`
+	Lon     float64 `json:"lon"`
+	SeenMs  int64   `json:"seen_ms"`
+	FoundMs int64   `json:"found_ms,omitempty"` // as the note's entry has it
+}
+
+// NotedShips returns the sector's own ships that have a note, and its MMSI.
+func (m *Memory) NotedShips() (ships []NotedShip) {
+	for _, e := range m.standingNotes(Now) {
+		i, shown := placeOf(m.Vessels, e.holderAt(Now))
+		if !shown || e.MMSI == 0 {
+			continue
+		}
+		if v := &m.Vessels[i]; v.MMSI == e.MMSI && !v.Foreign {
+			ships = append(ships, NotedShip{e.hash(), v.ID, v.Fix.Lat, v.Fix.Lon, v.SeenMs, e.FoundMs})
+		}
+	}
+	return ships
+}
+
+func (e *entry) hash() uint64 {
+	hash := fnv.New64a()
+	_, _ = hash.Write([]byte(e.ID)) // it cannot fail
+	return hash.Sum64()
+}
+
+// withoutNamesakes gives each note that has gone to a namesake back to the ship that another sector shows.
+func (b Book) withoutNamesakes(ships []NotedShip, f *fleet) Book {
+	if len(ships) == 0 {
+		return b
+	}
+	entries := b.Entries
+	for i := range entries {
+		if entries[i].Kind != api.PutNote || entries[i].FoundMs == 0 {
+			continue
+		}
+		hash := entries[i].hash()
+		own := slices.IndexFunc(ships, func(ship NotedShip) bool { return ship.Note == hash && f.holdsNamesakeOf(ship, &entries[i]) })
+		if own < 0 {
+			continue
+		}
+		b.Entries = slices.Clone(b.Entries)
+		e := &b.Entries[i]
+		e.FoundMs, e.SeenAbroadMs = ships[own].FoundMs, ships[own].SeenMs
+		e.follow([]string{ships[own].Track}, f.timeMs)
+	}
+	return b
+}
+
+// holdsNamesakeOf reports whether a note is on a vessel that got it later than a ship did, and was elsewhere while that was seen.
+// One that is near may be the same, crossing a border while the mail is slow.
+func (f *fleet) holdsNamesakeOf(ship NotedShip, note *entry) bool {
+	const elsewhereM = 5000
+	i, shown := f.place(note.holderAt(Now))
+	if !shown || note.FoundMs <= ship.FoundMs {
+		return false
+	}
+	v := &f.vessels[i]
+	return !v.answersTo(ship.Track) && v.wasThereAt(note.MMSI, ship.SeenMs) && positionOf(&v.Fix).distanceM(point{ship.Lat, ship.Lon}) > elsewhereM
+}

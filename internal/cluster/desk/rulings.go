@@ -1,0 +1,53 @@
+package desk
+
+import (
+	"cmp"
+	"maps"
+	"net/http"
+	"slices"
+
+	"coastpic/api"
+	"coastpic/internal/alerts"
+	"coastpic/internal/cluster/answer"
+)
+
+// Only so many merges and splits can stand. No one sector can tell which are still in use, since each sees only its own
+// vessels. So the desk asks them all, and the act says which it ends.
+
+const (
+	// idleAfterMs is longer than any vessel is shown without a report.
+	idleAfterMs = 600_000
+	// rulingsAtOnce on each node keep the sectors within alerts.KeptRulings, though none of them sees the others.
+	rulingsAtOnce = 8
+)
+
+// ruling composes a merge or a split, or refuses it if there is no room.
+func (x *write) ruling(sides ...api.Sighting) (_ api.Operation, ok bool) {
+	usedMs, nowMs := map[string]int64{}, int64(0)
+	for _, found := range x.before.bySector {
+		nowMs = max(nowMs, found.NowMs)
+		for id, timeMs := range found.RulingsUsedMs {
+			usedMs[id] = max(usedMs[id], timeMs)
+		}
+	}
+	stalestFirst := slices.SortedFunc(maps.Keys(usedMs), func(a, b string) int { return cmp.Or(cmp.Compare(usedMs[a], usedMs[b]), cmp.Compare(a, b)) })
+	ended := stalestFirst[:max(0, len(usedMs)+1-alerts.MostRulings)]
+	if slices.ContainsFunc(ended, func(id string) bool { return usedMs[id] > nowMs-idleAfterMs }) {
+		answer.Errorf(x.w, http.StatusBadRequest, "%d merges and splits are in use already: undo one first", len(usedMs))
+		return api.Operation{}, false
+	}
+	return api.Operation{Tracks: sides, Replaces: ended}, true
+}
+
+// inTurn lets only a few merges and splits be under way at once.
+func inTurn(handle func(*write)) func(*write) {
+	return func(x *write) {
+		select {
+		case x.rulingTurns <- struct{}{}:
+			defer func() { <-x.rulingTurns }()
+			handle(x)
+		case <-x.r.Context().Done():
+			answer.Errorf(x.w, http.StatusServiceUnavailable, "other merges and splits are under way: send it again")
+		}
+	}
+}

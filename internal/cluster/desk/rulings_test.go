@@ -1,0 +1,61 @@
+package desk
+
+import (
+	"fmt"
+	"net/http"
+	"slices"
+	"testing"
+
+	"coastpic/api"
+	"coastpic/internal/alerts"
+)
+
+// Only the west sees the pairs that are merged, so by the east's own lights every ruling is idle.
+func TestAMergeTooManyIsRefusedUntilAnotherIsUndoneOrOutOfUse(t *testing.T) {
+	const pairs = alerts.MostRulings + 2
+	gone := -1
+	n := newDutyNode(t, 1, func(site string, second int) (reports []api.Report) {
+		for k := 0; site == "west" && second%5 == 0 && k < 2*pairs; k++ {
+			if k/2 != gone {
+				reports = append(reports, dutyShip(fmt.Sprint(k), uint32(235_000_000+k), 50.4+0.01*float64(k/50), -0.7+0.003*float64(k%50)))
+			}
+		}
+		return reports
+	})
+	n.run(20)
+	ids := map[string]string{}
+	for _, track := range n.cuts[0][n.nowMs()].LiveTracks() {
+		ids[track.Sources[0].Label] = track.ID
+	}
+	merge := func(pair int) (status int) {
+		n.key = fmt.Sprint("merge-", pair)
+		status, _ = n.ask("POST /v1/tracks/merge", fmt.Sprintf(`{"tracks": [{"id": %q}, {"id": %q}]}`, ids[fmt.Sprint(2*pair)], ids[fmt.Sprint(2*pair+1)]))
+		return status
+	}
+	for pair := range alerts.MostRulings {
+		if status := merge(pair); status != http.StatusOK {
+			t.Fatalf("merge %d got %d", pair, status)
+		}
+	}
+	if status := merge(pairs - 2); status != http.StatusBadRequest {
+		t.Fatalf("one too many got %d", status)
+	}
+	n.key = "undo"
+	n.must("POST /v1/acts/merge-9/undo", "")
+	if status := merge(pairs - 2); status != http.StatusOK {
+		t.Fatalf("after an undo it got %d", status)
+	}
+	gone = 100
+	n.run(idleAfterMs/1000 + 20)
+	if status := merge(pairs - 1); status != http.StatusOK {
+		t.Fatalf("with one pair gone, another got %d", status)
+	}
+	acts := n.must("GET /v1/acts", "").Acts
+	if ended := acts[len(acts)-1].Replaces; !slices.Equal(ended, []string{"merge-100"}) {
+		t.Errorf("it ended %v", ended)
+	}
+	n.run(20)
+	if tracks := len(n.cuts[0][n.nowMs()].LiveTracks()); tracks != alerts.MostRulings+2 {
+		t.Errorf("%d merged pairs and one parted pair are %d tracks", alerts.MostRulings, tracks)
+	}
+}
