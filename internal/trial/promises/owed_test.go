@@ -6,6 +6,7 @@ import (
 
 	"coastpic/api"
 	"coastpic/internal/coast"
+	"coastpic/internal/known"
 	"coastpic/internal/sector"
 )
 
@@ -67,6 +68,19 @@ func TestWhatThePromisesAllowRaisesNoAlarm(t *testing.T) {
 
 func TestNoRevisionLeavesOutALabelOfRealShips(t *testing.T) {
 	if row := storyIn(t, "small+real", 24).check(t).finding(NoLabelLeftOut); row.Broken > 0 || row.Examined == 0 {
+		t.Errorf("%d of %d were left out, such as %q", row.Broken, row.Examined, row.Examples)
+	}
+}
+
+func TestAQuarantineTakesNoLabelFromTheSecondsBeforeIt(t *testing.T) {
+	known.Bug(t, "S-24")
+	change := func(second int64, kind api.ActKind) plannedAct {
+		act := api.Act{ID: string(kind), Kind: kind, By: "kim"}
+		act.SiteID = "radar-008"
+		return plannedAct{second, act}
+	}
+	s := storyIn(t, "faults", 28, change(12, api.Quarantine), change(15, api.Release))
+	if row := s.check(t).finding(NoLabelLeftOut); row.Broken > 0 || row.Examined == 0 {
 		t.Errorf("%d of %d were left out, such as %q", row.Broken, row.Examined, row.Examples)
 	}
 }

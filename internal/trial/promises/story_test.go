@@ -46,7 +46,13 @@ type post struct {
 // perfectStory runs the sector of a small coast without a network.
 func perfectStory(t *testing.T) *story { return storyIn(t, "faults", 24) }
 
-func storyIn(t *testing.T, name string, seconds int) *story {
+// plannedAct is logged just after the cut of revision 0 of some second of a story.
+type plannedAct struct {
+	second int64
+	act    api.Act
+}
+
+func storyIn(t *testing.T, name string, seconds int, acts ...plannedAct) *story {
 	small, err := scenario.Load(name)
 	if err != nil {
 		t.Fatal(err)
@@ -62,6 +68,11 @@ func storyIn(t *testing.T, name string, seconds int) *story {
 	tickUntil := func(untilMs int64) {
 		for ; tickMs <= untilMs; tickMs = sector.NextCutMs(tickMs) {
 			s.apply(state, tickMs, nil)
+			for _, planned := range acts {
+				if tickMs == sector.CutMs(s.run.StartMs+1000*planned.second, 0) {
+					state.Apply(tickMs, sector.Record{Act: &planned.act})
+				}
+			}
 		}
 	}
 	for step, more := sim.Next(); more && step.Truth.TimeMs <= s.run.EndMs; step, more = sim.Next() {
