@@ -35,6 +35,7 @@ type checkpoint struct {
 	Receipts                 receipts
 	Final, Live              *tracking.Memory
 	FinalPanic, LivePanic    string // if so, Final is the last that was sound, and Live is nil
+	Branches                 []savedBranch
 	Inherited                []tracking.Name
 	InheritedUntilMs         int64
 	Lessons                  []tracking.Lesson // that were inherited
@@ -49,6 +50,7 @@ type state struct {
 	layout             *coast.Layout
 	inherited          inheritance
 	final, sound, live func() *tracking.Memory
+	branches           []branch
 	watch              func() watched
 	border             func() reviewed
 }
@@ -61,7 +63,7 @@ func (s *Sector) state() *state {
 	}
 	return &state{
 		saved: saved, hurried: s.live.hurried || s.live.handed, layout: s.layout, inherited: s.inherited,
-		final: s.final.memory, sound: s.final.sound, live: s.live.memory, watch: s.watch.step, border: s.final.border,
+		final: s.final.memory, sound: s.final.sound, live: s.live.memory, branches: s.live.branches, watch: s.watch.step, border: s.final.border,
 	}
 }
 
@@ -77,6 +79,7 @@ func (c *Cut) Checkpoint() []byte {
 	saved.Final, saved.FinalPanic = orElse(c.after.final, c.after.sound)(), panicOf(c.after.final)
 	saved.Live, saved.LivePanic = orElse(c.after.live, remembered(nil))(), panicOf(c.after.live)
 	saved.Inherited, saved.InheritedUntilMs = c.after.inherited.at(c.TimeMs), c.after.inherited.untilMs
+	saved.Branches = saveBranches(c.after.branches)
 	saved.Lessons = c.after.inherited.lessons()
 	saved.Watch, saved.Orders = watch.memory, saved.Orders.after(watch.owed)
 	saved.Register = c.after.border().Register
@@ -102,7 +105,7 @@ func Resume(layout *coast.Layout, index int, data []byte) (*Sector, error) {
 	s.nextCutMs, s.sites, s.receipts, s.agreed, s.post.inbox = s.resumedMs, saved.Sites.indexed(), saved.Receipts, saved.Divisions, saved.Inbox
 	s.final = finalStep{timeMs: saved.FinalMs, heardMs: saved.HeardMs, border: reviewedAs(saved.Register)}
 	s.final.memory, s.final.sound = resumed(saved.Final, saved.FinalPanic), remembered(saved.Final)
-	s.live = liveStep{timeMs: saved.LiveMs, memory: resumed(saved.Live, saved.LivePanic)}
+	s.live = liveStep{timeMs: saved.LiveMs, memory: resumed(saved.Live, saved.LivePanic), branches: resumeBranches(saved.Branches)}
 	s.watch, s.inherited = newWatch(saved.Orders, saved.Watch), inherit(saved.Inherited, saved.InheritedUntilMs, saved.Lessons)
 	s.watch.heardMs, s.post.whereabouts = saved.SitesHeardMs, saved.Whereabouts.clone()
 	return s, nil

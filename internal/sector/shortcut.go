@@ -1,8 +1,11 @@
 package sector
 
 import (
+	"slices"
 	"sync"
 	"sync/atomic"
+
+	"coastpic/internal/tracking"
 )
 
 // Every replica's steps give the same results. So one that is behind need not run those that it has queued: it can
@@ -20,7 +23,15 @@ func shortcut[T any](link *func() T) (supply func(result func() T)) {
 func (s *Sector) openShortcuts() (supply func(*Sector)) {
 	final, sound, border := shortcut(&s.final.memory), shortcut(&s.final.sound), shortcut(&s.final.border)
 	live, watch, pending := shortcut(&s.live.memory), shortcut(&s.watch.step), s.watch.orders
+	s.live.branches = slices.Clone(s.live.branches)
+	var branches []func(func() *tracking.Memory)
+	for i := range s.live.branches {
+		branches = append(branches, shortcut(&s.live.branches[i].memory))
+	}
 	return func(from *Sector) {
+		for i, branch := range from.live.branches {
+			branches[i](branch.memory)
+		}
 		final(from.final.memory)
 		sound(from.final.sound)
 		border(from.final.border)

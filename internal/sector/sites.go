@@ -3,7 +3,6 @@ package sector
 import (
 	"cmp"
 	"slices"
-	"sync"
 
 	"coastpic/api"
 	"coastpic/internal/coast"
@@ -88,8 +87,7 @@ func (s *Sector) setSites(sites Sites) {
 	for i, b := range s.batches {
 		s.batches[i].Batch = b.Of(sites.numbers[before.order[b.Site]])
 	}
-	live := s.live.memory
-	s.live.memory = sync.OnceValue(func() *tracking.Memory { return live().WithFirstSites(kept) })
+	s.live.change(func(m *tracking.Memory) *tracking.Memory { return m.WithFirstSites(kept) })
 }
 
 // found returns the sites with which the log begins. Only the first record that names them counts.

@@ -64,7 +64,7 @@ func (s *Sector) skip() (effectMs int64) {
 		return slices.Concat(namesIn(sound(), sites), older.fresh(finalMs))
 	})}
 	s.inherited.lessons = sync.OnceValue(func() []tracking.Lesson { return older.lessonsAfter(sound(), sites) })
-	s.final.memory, s.live.memory = remembered(nil), remembered(nil)
+	s.final.memory, s.live.memory, s.live.branches = remembered(nil), remembered(nil), nil
 	s.watch.beginAnew()
 	return lastFinalMs(s.now.ClockMs) + 1000
 }

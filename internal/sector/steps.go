@@ -35,18 +35,19 @@ type liveStep struct {
 	// revisedMs is the time of the oldest report that no live step has read before.
 	revisedMs int64
 	// If a hurry has left out a step since, the next must read the batches that have closed meanwhile. Some came after this one.
-	hurried bool
-	handed  bool // so must the first after a handover
-	closed  []acceptedBatch
-	step    func() *tracking.Step
-	memory  func() *tracking.Memory
-	tracks  func() []api.Track // the neighbours' too
-	border  func() reviewed    // that of the final which it read
+	hurried  bool
+	handed   bool // so must the first after a handover
+	closed   []acceptedBatch
+	step     func() *tracking.Step
+	memory   func() *tracking.Memory
+	tracks   func() []api.Track // the neighbours' too
+	border   func() reviewed    // that of the final which it read
+	branches []branch
 }
 
 // redrawn returns the tracks of a second before the step's own, the neighbours' too.
 func (l liveStep) redrawn(timeMs int64) (tracks []api.Track) {
-	for track := range l.step().Redraw(timeMs, coast.Bounds{West: -180, South: -90, East: 180, North: 90}) {
+	for track := range l.stepFor(timeMs)().Redraw(timeMs, coast.Bounds{West: -180, South: -90, East: 180, North: 90}) {
 		track.Sources = slices.Clone(track.Sources)
 		tracks = append(tracks, *track)
 	}
@@ -81,12 +82,14 @@ func memoryAfter(step func() *tracking.Step) func() *tracking.Memory {
 	return sync.OnceValue(func() *tracking.Memory { return step().Memory() })
 }
 
-// second returns what a step reads, and the rulings after it.
-func (s *Sector) second(timeMs int64, batches []acceptedBatch) (tracking.Second, rulings) {
-	second := tracking.Second{TimeMs: timeMs, Sites: s.sites.At(timeMs), Mint: s.side.Mint}
+// second returns what a step reads, and the rulings after it. It sees only the standings that take effect before some time.
+func (s *Sector) second(timeMs, standingsUntilMs int64, batches []acceptedBatch) (tracking.Second, rulings) {
+	sites := s.sites
+	sites.list.Standings = sites.list.Standings.before(standingsUntilMs)
+	second := tracking.Second{TimeMs: timeMs, Sites: sites.At(timeMs), Mint: s.side.Mint}
 	second.Departures, second.Reaches = s.departures, s.side.Reaches
 	for _, b := range batches {
-		if b.TimeMs <= timeMs && s.sites.admits(second.Sites[b.Site].ID, b.TimeMs, timeMs) {
+		if b.TimeMs <= timeMs && sites.admits(second.Sites[b.Site].ID, b.TimeMs, timeMs) {
 			second.Batches = append(second.Batches, b.Batch)
 		}
 	}
@@ -99,7 +102,7 @@ func (s *Sector) second(timeMs int64, batches []acceptedBatch) (tracking.Second,
 // finals are the same however many of the silent seconds were cut.
 func (s *Sector) stepFinal(timeMs int64) {
 	before, borderBefore, inherited := s.final.memory, s.final.border, s.inherited
-	second, followed := s.second(timeMs, s.batches)
+	second, followed := s.second(timeMs, maxTimeMs, s.batches)
 	s.final.timeMs, s.final.step, s.watch.Rulings = timeMs, nil, followed
 	for _, b := range second.Batches {
 		s.final.heardMs = max(s.final.heardMs, b.TimeMs)
@@ -133,20 +136,27 @@ func (f finalStep) silent() bool { return f.timeMs > f.heardMs+tracking.ForgetAf
 
 func (s *Sector) stepLive(firstMs, timeMs int64) {
 	batches := slices.Concat(s.live.closed, s.batches)
-	before, final, inherited := s.live.memory, s.final.memory, s.inherited
-	second, _ := s.second(timeMs, batches)
 	next := liveStep{firstMs: firstMs, timeMs: timeMs, revisedMs: firstMs, border: s.final.border}
 	for _, b := range batches {
 		if b.acceptedMs >= CutMs(s.live.timeMs, 0) {
 			next.revisedMs = min(next.revisedMs, b.TimeMs)
 		}
 	}
-	reviewed, side := next.border, s.side
-	next.step = link(func() *tracking.Step {
+	next.step = s.liveLink(s.live.memory, timeMs, maxTimeMs, batches)
+	next.memory, next.tracks = memoryAfter(next.step), tracksOf(next.step)
+	for _, b := range s.branchesAt(timeMs) {
+		step := s.liveLink(b.memory, timeMs, b.untilMs, batches)
+		next.branches = append(next.branches, branch{b.untilMs, step, memoryAfter(step)})
+	}
+	s.live = next
+}
+
+func (s *Sector) liveLink(before func() *tracking.Memory, timeMs, standingsUntilMs int64, batches []acceptedBatch) func() *tracking.Step {
+	final, reviewed, inherited, side := s.final.memory, s.final.border, s.inherited, s.side
+	second, _ := s.second(timeMs, standingsUntilMs, batches)
+	return link(func() *tracking.Step {
 		inherited.offer(&second, reviewed().Names)
 		second.Lapsed, second.Holds = reviewed().Lapsed, side.Holds
 		return advanceLive(before(), final(), second)
 	})
-	next.memory, next.tracks = memoryAfter(next.step), tracksOf(next.step)
-	s.live = next
 }

@@ -28,6 +28,15 @@ func (t timeline[T]) of(site string, secondMs int64, known position) (value T) {
 	return value
 }
 
+// before returns the settings that take effect before a time.
+func (t timeline[T]) before(timeMs int64) timeline[T] {
+	end := len(t)
+	for end > 0 && t[end-1].EffectMs >= timeMs {
+		end--
+	}
+	return t[:end]
+}
+
 func (t timeline[T]) with(s setting[T]) timeline[T] {
 	at := len(t)
 	for at > 0 && t[at-1].EffectMs > s.EffectMs {

@@ -1,11 +1,11 @@
-# S-24 A quarantine takes a site's labels out of the revisions of earlier seconds (open)
+# S-24 A quarantine took its site out of the revisions of the seconds before it
 
-**How it shows.** For the nine seconds before a quarantine takes effect, revision 0 and the final list the site's labels, but the revisions in between that are cut after it do not.
-`TestTheCoastAndItsRulesChangeUnderLoadAndNoPromiseIsBroken` left out 737 labels so, and passed, since it holds only the rows of safety. The checker sees it only if the site is released within those seconds.
+**How it showed.** Revision 0 and the final of the nine seconds before a quarantine or a removal listed the site's labels, and the revisions in between did not. A vessel that only that site saw was missing from them.
 
-**Cause.** A revision is drawn from the strands of the newest live step, and that step forgets all of a site's strands as soon as the site is ignored (`stitch` in `internal/tracking/stitch.go`).
-The final memory is 10.5 s behind, and still has them.
+**Cause.** Those revisions are drawn from the newest live step, which had forgotten the site.
 
-**What was tried.** No fix yet.
+**Fix.** The live memory branches at a barring. To the branch the site has only fallen silent, and the seconds before are drawn from it until they are final. The live picture still forgets the site at once.
 
-**Test.** `TestAQuarantineTakesNoLabelFromTheSecondsBeforeIt`, which is marked.
+**Cost.** For 9 s after a barring there is one more live step, if anybody reads those revisions or a checkpoint is taken, and one more memory in checkpoints. Sites that are barred from one second share a branch.
+
+**Test.** `TestEveryRevisionListsASiteUntilTheSecondOfItsBarring`, `TestAQuarantineTakesNoLabelFromTheSecondsBeforeIt`, `TestASectorResumesToTheSameBytesAroundABarring`.

@@ -1,0 +1,76 @@
+package sector
+
+import (
+	"slices"
+	"sync"
+
+	"coastpic/internal/tracking"
+)
+
+// The live memory forgets a site at once when that is quarantined or removed. But the seconds before are still being revised,
+// and the site has its part in those. So the memory branches, and until they are final they are drawn from the branch,
+// to which the site has only fallen silent.
+
+// branch is the newest link of such a chain.
+type branch struct {
+	untilMs int64 // the second of the barring, which it does not draw
+	step    func() *tracking.Step
+	memory  func() *tracking.Memory
+}
+
+// savedBranch is a branch in a checkpoint.
+type savedBranch struct {
+	UntilMs int64
+	Memory  *tracking.Memory
+	Panic   string
+}
+
+// branchesAt returns the branches that a live step needs, oldest first, as they stand before it.
+func (s *Sector) branchesAt(timeMs int64) (branches []branch) {
+	for _, set := range s.sites.list.Standings {
+		needed := set.Value != Admitted && timeMs-LateAfterMs+1000 < set.EffectMs && set.EffectMs <= timeMs
+		endsThen := func(b branch) bool { return b.untilMs == set.EffectMs }
+		if !needed || slices.ContainsFunc(branches, endsThen) {
+			continue
+		}
+		if at := slices.IndexFunc(s.live.branches, endsThen); at >= 0 {
+			branches = append(branches, s.live.branches[at])
+		} else {
+			branches = append(branches, branch{untilMs: set.EffectMs, memory: s.live.memory})
+		}
+	}
+	return branches
+}
+
+// stepFor returns the step from which a second is drawn.
+func (l liveStep) stepFor(timeMs int64) func() *tracking.Step {
+	if at := slices.IndexFunc(l.branches, func(b branch) bool { return timeMs < b.untilMs }); at >= 0 {
+		return l.branches[at].step
+	}
+	return l.step
+}
+
+// change applies a function to the live memory, and to each of its branches.
+func (l *liveStep) change(change func(*tracking.Memory) *tracking.Memory) {
+	changed := func(memory func() *tracking.Memory) func() *tracking.Memory {
+		return sync.OnceValue(func() *tracking.Memory { return change(memory()) })
+	}
+	l.memory, l.branches = changed(l.memory), slices.Clone(l.branches)
+	for i := range l.branches {
+		l.branches[i].memory = changed(l.branches[i].memory)
+	}
+}
+
+func saveBranches(branches []branch) (saved []savedBranch) {
+	for _, b := range branches {
+		saved = append(saved, savedBranch{b.untilMs, orElse(b.memory, remembered(nil))(), panicOf(b.memory)})
+	}
+	return saved
+}
+
+func resumeBranches(saved []savedBranch) (branches []branch) {
+	for _, b := range saved {
+		branches = append(branches, branch{untilMs: b.UntilMs, memory: resumed(b.Memory, b.Panic)})
+	}
+	return branches
+}
