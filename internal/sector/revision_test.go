@@ -162,7 +162,7 @@ func TestNoRevisionAfterAReleaseListsAReportFromBeforeTheQuarantine(t *testing.T
 	})
 	for _, cut := range replay(sector.New(smallCoast(), 0), withEveryTick(entries, 40), 0) {
 		for _, track := range cut.Tiles[0].Tracks() {
-			if source := track.Sources[0]; source.Site == "ais" && !cut.Final && cut.DueMs() > milliseconds(21) && source.TimeMs < milliseconds(21) {
+			if source := track.Sources[0]; source.Site == "ais" && cut.TimeMs >= milliseconds(21) && source.TimeMs < milliseconds(21) {
 				t.Errorf("revision %d of %d lists %+v", cut.Revision, cut.TimeMs, source)
 			}
 		}

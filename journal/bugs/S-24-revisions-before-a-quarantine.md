@@ -9,3 +9,4 @@
 **Cost.** For 9 s after a barring there is one more live step, if anybody reads those revisions or a checkpoint is taken, and one more memory in checkpoints. Sites that are barred from one second share a branch.
 
 **Test.** `TestEveryRevisionListsASiteUntilTheSecondOfItsBarring`, `TestAQuarantineTakesNoLabelFromTheSecondsBeforeIt`, `TestASectorResumesToTheSameBytesAroundABarring`.
+`TestNoRevisionAfterAReleaseListsAReportFromBeforeTheQuarantine` demanded the bug, since it went by when a revision was cut. It now goes by the revision's second, and holds the finals too.

@@ -6,7 +6,6 @@ import (
 
 	"coastpic/api"
 	"coastpic/internal/coast"
-	"coastpic/internal/known"
 	"coastpic/internal/sector"
 )
 
@@ -73,7 +72,6 @@ func TestNoRevisionLeavesOutALabelOfRealShips(t *testing.T) {
 }
 
 func TestAQuarantineTakesNoLabelFromTheSecondsBeforeIt(t *testing.T) {
-	known.Bug(t, "S-24")
 	change := func(second int64, kind api.ActKind) plannedAct {
 		act := api.Act{ID: string(kind), Kind: kind, By: "kim"}
 		act.SiteID = "radar-008"
