@@ -21,6 +21,20 @@ func flagHiders(vessels []vessel, s *scene.Scene, now *moment) {
 		if v.dwarfsItsBroadcast() {
 			v.ambiguous = true
 		}
+		if v.shown && v.dark && v.feeds < corroborated && isUnderWay(&s.Groups[g]) {
+			flagAlongside(int32(g), vessels, s)
+		}
+	}
+}
+
+// flagAlongside marks a craft that one feed alone sees, and the vessels within a boat's length that it may yet be a part of.
+func flagAlongside(g int32, vessels []vessel, s *scene.Scene) {
+	group := &s.Groups[g]
+	for h := range s.Around(&group.Point, group.Scale, boatM, boatM) {
+		d := group.From(&s.Groups[h].Point, group.Scale)
+		if h != g && vessels[h].shown && d.LengthM2() < boatM*boatM && moveAlike(d, &group.Cov, &s.Groups[h].Cov) {
+			vessels[g].ambiguous, vessels[h].ambiguous = true, true
+		}
 	}
 }
 

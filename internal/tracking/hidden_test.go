@@ -4,7 +4,6 @@ import (
 	"testing"
 
 	"coastpic/api"
-	"coastpic/internal/known"
 )
 
 // One radar holds a craft 22 m from a boat, for a minute. The others see one vessel.
@@ -25,6 +24,16 @@ func TestATrackThatMayHideACraftIsAmbiguous(t *testing.T) {
 }
 
 func TestADarkCraftBesideABroadcastIsShown(t *testing.T) {
-	known.Bug(t, "T-12")
 	besideABoat(t).wantTracks(2)
+}
+
+// There it may as well be the boat's wake.
+func TestATrackCloseAsternOfABoatIsNotShown(t *testing.T) {
+	s, boat := newSea(t), ship{ve: 5, sigma: 3}
+	s.run(60, func() {
+		s.report(radarA, boat, boat.moved(-22, 0).called("wake"))
+		s.report([]string{"b", "c"}, boat)
+		s.report(receiver, boat.sending(mmsi1))
+	})
+	s.wantTracks(1)
 }

@@ -235,14 +235,3 @@ func (m *moment) blurOf(v *vessel) gaussian.Plane {
 	}
 	return v.partOf.Plus(fused, v.hull.Of(lengthM).Echo())
 }
-
-// assumedHullOf returns what fusion alone adds for a hull that is only assumed: the audit would be blinded by it. A vessel may be
-// one end of a ship, or have a length that nothing could show, unless it is too fast or too crowded for that.
-func (m *moment) assumedHullOf(v *vessel) gaussian.Plane {
-	const lengthM, share, fastestMps = 70, 0.5, 15
-	fast := float64(v.meanVe*v.meanVe)+float64(v.meanVn*v.meanVn) > fastestMps*fastestMps
-	if v.stated || v.gauged || v.crowded || fast || !m.known.solidity.isAssumed() {
-		return v.endOf
-	}
-	return v.endOf.Plus(share, v.hull.Of(lengthM).Echo())
-}

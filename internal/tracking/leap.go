@@ -18,6 +18,15 @@ const leapM = 100
 type leap struct {
 	wayM    [2]float32 // east and north
 	afterMs int64      // the time of the last fix before the first of them
+	// fromFirst says that it leapt from its very first fix. That is as likely a stray, and vouches for a place no better than silence would.
+	fromFirst bool
+}
+
+// hasLapsed reports whether a leap from a first fix has since been outweighed by minutes of fixes that agree with each other.
+// Any other leap stands, or a spoofer could wait it out.
+func (l *leap) hasLapsed(nowMs int64) bool {
+	const outweighedMs = 300_000
+	return l.fromFirst && nowMs-l.afterMs > outweighedMs
 }
 
 func (l *leap) isPlain() bool { return length2(l.wayM) > leapM*leapM }
@@ -54,10 +63,21 @@ func (t *strand) noteLeap(to *Reading, step [2]float64, seconds float64) {
 	if !(length2(t.slip.sumM) > sigmas*sigmas*boundM*boundM) {
 		return
 	}
+	if t.isTurnBetweenFixes(to, step) {
+		t.slip.sumM, t.slip.smoothM = [2]float32{}, [2]float32{}
+		return
+	}
 	if !t.leap.isPlain() {
-		t.leap.afterMs = t.measuredMs()
+		t.leap.afterMs, t.leap.fromFirst = t.measuredMs(), t.measuredMs() <= t.sinceMs
 	}
 	t.leap.wayM = [2]float32{t.leap.wayM[0] + float32(step[0]), t.leap.wayM[1] + float32(step[1])}
+}
+
+// isTurnBetweenFixes reports whether a step only corrects an old fix that its receiver has reckoned on through a turn.
+func (t *strand) isTurnBetweenFixes(to *Reading, step [2]float64) bool {
+	reckonedS := float64(min(t.timeMs-t.measuredMs(), 2*movingBroadcastMs)) / 1000
+	turn := gaussian.Vector{E: to.Ve - t.report.Ve, N: to.Vn - t.report.Vn}
+	return gaussian.Vector{E: step[0], N: step[1]}.LengthM2() < reckonedS*reckonedS*turn.LengthM2()
 }
 
 // leapFrom gives a new strand the leap that it has made from the last one with its label: one too far, or too unlike, to be continued.
@@ -78,14 +98,14 @@ func (q *inquiry) followLeap(g int32, sites siteList) {
 		v.leap = leap{}
 	}
 	for source := range q.Voices(group) {
-		if t := sites.strandOf(source); t.leap.isPlain() && votes(source) && !v.leap.isPlain() {
-			v.leap = t.leap
+		if t := sites.strandOf(source); t.leap.isPlain() && votes(source) && (!v.leap.isPlain() || v.leap.fromFirst) {
+			v.leap = t.leap // one receiver's first fix may be another's hundredth
 		}
 	}
 	if !v.leap.isPlain() {
 		return
 	}
-	settled, majority, before := q.isSettled(g), 0, v.leap
+	settled, majority, before := q.isSettled(g) || v.leap.hasLapsed(q.now.TimeMs), 0, v.leap
 	for source := range q.Voices(group) {
 		t := sites.strandOf(source)
 		switch {
@@ -114,7 +134,7 @@ func lendLeaps(vessels []vessel, s *scene.Scene) {
 		}
 		way := s.Groups[v.host].From(&group.Point, group.Scale).Plus(-1, v.leap.back())
 		if reachM := v.leap.reachM(); way.LengthM2() > reachM*reachM {
-			vessels[v.host].leap = leap{[2]float32{float32(way.E), float32(way.N)}, v.leap.afterMs}
+			vessels[v.host].leap = leap{[2]float32{float32(way.E), float32(way.N)}, v.leap.afterMs, v.leap.fromFirst}
 		}
 	}
 }

@@ -5,7 +5,6 @@ import (
 	"testing"
 
 	"coastpic/api"
-	"coastpic/internal/known"
 )
 
 // wantDoubted checks that some track is disputed, and has a ship within its ellipse; and that no other claims its MMSI.
@@ -74,11 +73,19 @@ func TestOneStrayFixLeavesNoDoubtBehind(t *testing.T) {
 
 // The first fix is 600 m out, or a namesake's. Ten minutes of fixes then agree with each other.
 func TestAStrayFirstFixIsForgottenInTheEnd(t *testing.T) {
-	known.Bug(t, "T-21")
 	s, v := newSea(t), ship{ve: 5, sigma: 4, mmsi: mmsi1}
 	s.steadily(1, receiver, v.movedNorth(600))
 	s.steadily(600, receiver, v)
 	if track := s.trackOf(v); track.Flags&api.Disputed != 0 {
 		t.Errorf("it is still disputed, with a sigma of %.0f m", sigmaM(track))
 	}
+}
+
+// The second receiver hears only the last true fix.
+func TestALeapFromAProvenPlaceCannotBeWaitedOut(t *testing.T) {
+	s, v, both := newSea(t), ship{ve: 5, sigma: 4, mmsi: mmsi1}, []string{"ais", "ais2"}
+	s.steadily(5, receiver, v)
+	s.steadily(1, both, v)
+	s.steadily(600, both, v.movedNorth(600))
+	s.wantFlags(v.movedNorth(600), api.Disputed)
 }

@@ -41,7 +41,7 @@ func tetherPieces(hosts []int32, vessels []vessel, s *scene.Scene, now *moment) 
 	wholes, proven := make([]int32, len(vessels)), now.known.solidity.proven() >= 0.5
 	parallel.Each(len(vessels), 256, func(g int) {
 		v := &vessels[g]
-		whole, odds := wholeOf(int32(g), vessels, s, proven)
+		whole, odds := wholeOf(int32(g), vessels, s, proven, now.TimeMs)
 		if wholes[g] = none; v.isPiece(odds) {
 			wholes[g] = whole
 		}
@@ -72,7 +72,7 @@ func weighEnds(vessels []vessel, s *scene.Scene, now *moment) {
 			v.asEnd = ownness{}
 			return
 		}
-		whole, odds := wholeOf(int32(g), vessels, s, true)
+		whole, odds := wholeOf(int32(g), vessels, s, true, now.TimeMs)
 		if v.asEnd.weigh(odds); assumed && !v.piece && v.asEnd.ownOdds < doubtful*solidity.likely() {
 			others[g] = whole
 		}
@@ -82,7 +82,7 @@ func weighEnds(vessels []vessel, s *scene.Scene, now *moment) {
 			continue
 		}
 		spread := vessels[g].asEnd.towards(&s.Groups[g], &s.Groups[other])
-		if vessels[g].widenEnd(spread); vessels[g].asEnd.ownOdds < solidity.likely()-1 { // the less is known of hulls, the more it takes
+		if vessels[g].widenEnd(spread); !vessels[other].gauged || vessels[g].asEnd.ownOdds < solidity.likely()-1 { // the less is known of hulls, the more it takes
 			vessels[other].widenEnd(spread)
 		}
 	}
@@ -134,7 +134,7 @@ func (h *shape) isPiece(odds float64) bool {
 }
 
 // wholeOf returns the vessel that a group is likeliest to be a part of, or none, and the odds against that. Unless ships are solid, only a boat has parts.
-func wholeOf(g int32, vessels []vessel, s *scene.Scene, solid bool) (whole int32, least float64) {
+func wholeOf(g int32, vessels []vessel, s *scene.Scene, solid bool, nowMs int64) (whole int32, least float64) {
 	const longestM = 300
 	group, reachM := &s.Groups[g], float64(boatM)
 	if whole, least = none, surelyOwn; group.Voices == 0 || group.MMSI != 0 || group.Standing == scene.Ended {
@@ -151,7 +151,7 @@ func wholeOf(g int32, vessels []vessel, s *scene.Scene, solid bool) (whole int32
 		d, odds := group.From(&other.Point, group.Scale), surelyOwn
 		lone := vessels[g].feeds < corroborated && group.Voices < other.Voices
 		cameFirst := vessels[g].shown && vessels[g].foundedMs < vessels[h].foundedMs
-		if lone && !cameFirst && d.LengthM2() < boatM*boatM { // however it moves, since it may be the wake
+		if lone && !cameFirst && d.LengthM2() < boatM*boatM && !vessels[g].keepsAbeam(&vessels[h], group, other, d, nowMs) { // however it moves, since it may be the wake
 			const splitChance = 0.3
 			odds = onBoat + associate.Poll(s, group, other, splitChance)
 		} else if byPlace, possible := vessels[h].offHull(group, other, d); solid && possible {
@@ -162,6 +162,16 @@ func wholeOf(g int32, vessels []vessel, s *scene.Scene, solid bool) (whole int32
 		}
 	}
 	return whole, least
+}
+
+// keepsAbeam reports whether a group has outlived a tracker's usual double, and lies plainly to the side of a vessel under way.
+// A boat's bow, stern and wake lie along its course, so that is a craft.
+func (v *vessel) keepsAbeam(of *vessel, part, whole *scene.Group, d gaussian.Vector, nowMs int64) bool {
+	const boatsBeamM, plainly = 6, 12
+	boat := of.hull
+	boat.BeamM = max(boat.BeamM, boatsBeamM)
+	_, aside := boat.Place(d.E, d.N, part.Cov.Position().Plus(1, whole.Cov.Position()))
+	return nowMs-v.foundedMs > youngMs && aside > plainly && moveAlike(d, &part.Cov, &whole.Cov)
 }
 
 // leads reports whether one group would be the whole, and another the part, if they were one hull. Once they are, they keep their roles.

@@ -24,7 +24,8 @@ const fullAt, mostExcess = 0.2, 2
 // share is the part of the usual allowance for a hull that is made.
 func (s solidity) share() float64 {
 	const assumedShips = 3
-	return max(0, min(1, (s.excess/fullAt+assumedShips)/(s.ships+assumedShips)))
+	const fewLooks, enoughLooks = 10, 15 // the echoes of a ship or two may lie on their antennas by chance
+	return max(0, min(1, max((enoughLooks-s.ships)/(enoughLooks-fewLooks), (s.excess/fullAt+assumedShips)/(s.ships+assumedShips))))
 }
 
 // proven is the share that the broadcasts alone support. One look at a ship proves nothing: it may be of a neighbour.
@@ -36,9 +37,21 @@ func (s solidity) proven() float64 {
 func (s solidity) likely() float64 { return s.supportedBy((s.long - 0.5) / (s.unstated + 1)) }
 
 // isAssumed reports whether hulls are likely, or too few vessels have been well seen to show that none is long.
-func (s solidity) isAssumed() bool {
-	const assumedVessels, assumedLong = 10, 1
-	return s.supportedBy((s.long+assumedLong)/(s.unstated+assumedVessels)) >= 0.5
+func (s solidity) isAssumed() bool { return s.supportedBy(s.longShare()) >= 0.5 }
+
+// assumed is the share of the allowance for an unmeasured hull that is made. It falls with each vessel that is well seen and not long.
+func (s solidity) assumed() float64 {
+	if !s.isAssumed() {
+		return 0
+	}
+	return max(s.likely(), s.share()*min(1, s.longShare()/assumedLongShare))
+}
+
+// Before any vessel is well seen, this share of them is taken to be long, on the strength of so many.
+const assumedLongShare, assumedVessels = 0.1, 10
+
+func (s solidity) longShare() float64 {
+	return (s.long + assumedLongShare*assumedVessels) / (s.unstated + assumedVessels)
 }
 
 // supportedBy returns the share of the allowance, given the share of vessels that look long. Among points a few do, through being mixed up.

@@ -100,6 +100,19 @@ func TestATrackerThatRepeatsItselfBetweenLooksKeepsItsVessels(t *testing.T) {
 	s.wantTracks(0)
 }
 
+// Its first look comes just after its first scan, so that nothing is yet known of its pauses.
+func TestATrackerThatRepeatsItselfKeepsItsVesselsFromTheStart(t *testing.T) {
+	for _, lookS := range []int64{5, 12} {
+		s, ships := newSea(t), shipsAbreast(5, 0)
+		for range 60 {
+			s.run(1, func() { s.hungAt((s.nowS+lookS-2)/lookS*lookS-lookS+2, ships) })
+			if s.wantTracks(len(ships)); s.nowS > 2 && s.aneesOf(ships) > 1 {
+				t.Fatalf("with a look every %d s, the ANEES in second %d is %.1f", lookS, s.nowS-1, s.aneesOf(ships))
+			}
+		}
+	}
+}
+
 // The only radar's tracker stops taking echoes, and carries its tracks straight on with the same ellipses. The ships turn north.
 func TestATrackerThatHangsAndReckonsOnIsNotBelieved(t *testing.T) {
 	known.Bug(t, "T-20")

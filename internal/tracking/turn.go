@@ -61,10 +61,24 @@ func (v *vessel) widenForWeaving(e *estimate, ageMs int64) {
 	if ageMs <= 0 || v.precision == 0 || v.latest.variance == 0 {
 		return
 	}
-	swing := gaussian.Vector{E: v.latest.ve - v.meanVe, N: v.latest.vn - v.meanVn}
-	if excess := swing.LengthM2() - float64(noise*v.latest.variance); excess > 0 {
+	if excess := v.swing().LengthM2() - float64(noise*v.latest.variance); excess > 0 {
 		var added gaussian.Matrix
 		added.Predict(float64(ageMs)/1000, gaussian.Acceleration(gaussian.Round(excess/spanS)))
 		e.cov.AddScaled(1, &added)
 	}
+}
+
+// lagInTurns returns how far the radars' trackers may all trail a very fast craft that weaves, since its turns are harder than they allow for.
+func (v *vessel) lagInTurns() gaussian.Plane {
+	const fastMps, lagS = 20, 7
+	if v.precision == 0 || v.latest.variance == 0 {
+		return gaussian.Plane{}
+	}
+	fastness := min(1, gaussian.Vector{E: v.latest.ve, N: v.latest.vn}.LengthM2()/(fastMps*fastMps))
+	return gaussian.Round(fastness * fastness * fastness * lagS * lagS * v.swing().LengthM2())
+}
+
+// swing is how far a vessel's newest velocity is from its mean one.
+func (v *vessel) swing() gaussian.Vector {
+	return gaussian.Vector{E: v.latest.ve - v.meanVe, N: v.latest.vn - v.meanVn}
 }

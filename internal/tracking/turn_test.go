@@ -156,3 +156,43 @@ func TestLivelyCraftBehindALateLinkAreInsideTheirEllipses(t *testing.T) {
 		t.Errorf("revision 0 has an ANEES of %.1f, in position and speed", sum/count)
 	}
 }
+
+// A boat's transponder sends every 30 s, however it turns. One receiver passes each fix on, and another reckons it on each second,
+// with an ellipse that grows.
+func TestAHardTurnBetweenFixesStaysInsideTheEllipse(t *testing.T) {
+	for _, reckons := range []bool{false, true} {
+		for _, fromS := range []int64{61, 70, 80} {
+			s, boat := newSea(t), ship{ve: 7, sigma: 4, sigmaMps: 0.2, mmsi: mmsi1}
+			var fix ship
+			for s.nowS < 200 {
+				if fromS <= s.nowS && s.nowS < fromS+45 {
+					boat = boat.turned(4, s.nowS)
+				}
+				fresh := s.nowS%30 == 1
+				if fresh {
+					fix = boat
+					fix.seenS = s.nowS
+				}
+				ageS := float64(s.nowS - fix.seenS)
+				fix.sigma = 4 + ageS*ageS/12
+				s.run(1, func() {
+					if fresh || reckons {
+						s.report(receiver, fix)
+					}
+				})
+				if s.wantTracks(1); !s.covers(s.tracks[0], boat) || s.tracks[0].Flags&api.Disputed != 0 {
+					t.Fatalf("reckoning %v, turning from second %d: in second %d the track is %.0f m off, with a sigma of %.0f m and the flags %v",
+						reckons, fromS, s.nowS-1, s.offM(s.tracks[0], boat), sigmaM(s.tracks[0]), s.tracks[0].Flags.Names())
+				}
+			}
+		}
+	}
+}
+
+// turned returns the ship that alters its course by so many degrees in some second.
+func (v ship) turned(degrees float64, second int64) ship {
+	sin, cos := math.Sincos(degrees * math.Pi / 180)
+	ve, vn, at := v.ve*cos+v.vn*sin, v.vn*cos-v.ve*sin, float64(second)
+	v.e, v.n, v.ve, v.vn = v.e+at*(v.ve-ve), v.n+at*(v.vn-vn), ve, vn
+	return v
+}

@@ -10,4 +10,6 @@
 
 **Test.** `TestLivelyCraftBehindALateLinkAreInsideTheirEllipses` and `TestWeavingCraftBehindLateLinksLeaveTheCoastConsistent`.
 
-**Attacked.** Vessels of 7 m/s that turn by 4 degrees a second, heard only by a receiver, read 0.81 with a fix every 10 s. With one every 30 s they read 3.1, and 82% were inside: a turn between two such fixes is not covered.
+**Between fixes.** Vessels of 7 m/s that turn by 4 degrees a second, with a fix every 30 s, still read 3.1, with 82% inside. A fix's silence was taken to mean a straight course,
+which holds only for a ship's transponder, and only if no message is lost. A fix is now widened for such a turn once it is 8 s old, or 15 s if its receiver reckons it on.
+That costs `patchy` under 0.01 of the oracle's area. The test is `TestAHardTurnBetweenFixesStaysInsideTheEllipse`.

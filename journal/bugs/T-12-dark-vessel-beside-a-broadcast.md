@@ -1,13 +1,15 @@
-# T-12 A dark vessel beside a broadcasting one is not shown
+# T-12 A dark craft beside a broadcasting vessel was not shown
 
-**How it shows.** In `bay+traffic`, craft that shadow a ship are missed 8 to 21% of the time. A dark ship of 137 m was shown only as the broadcasting boat beside it, with no flag.
+**How it showed.** One radar held a craft 22 m abeam of a boat for a minute, and only the boat was shown. In `bay+traffic`, a dark ship of 137 m was shown only as the broadcasting boat beside it, with no flag.
 
-**Cause.** A group on or beside another's hull is listed with it unless most radars tell the two apart. And nothing held a stated length against the size of the echoes.
+**Cause.** One feed's track within 30 m of a better seen vessel was taken for its bow, stern or wake, wherever it lay. And nothing held a stated length against the size of the echoes.
 
-**What was done.** The track that may hide another vessel is now `ambiguous` (`hidden.go`): if it has a guest that has lasted over 15 s and is not plainly a piece of it,
-or if its echoes are those of a ship and its broadcast that of a far smaller craft. That costs nothing but the flag.
+**Fix.** Those parts lie along the course. A track that keeps plainly abeam for 15 s is now a craft, and both are shown as `ambiguous` (`pieces.go`).
+A track that may still hide another vessel is `ambiguous` too (`hidden.go`): if it has a guest that has lasted over 15 s and is not plainly a piece of it,
+or if its echoes are those of a ship and its broadcast that of a far smaller craft.
 
-**Still open.** The craft itself is not shown. One radar's lasting second track looks the same whether it is a craft or the far end of the hull,
-and showing every one would double the long ships. No way to tell them apart was tried beyond the odds that `pieces.go` already weighs.
+**Cost.** None was seen: the real radar and lidar still show no vessel twice.
 
-**Tests.** `TestATrackThatMayHideACraftIsAmbiguous`. `TestADarkCraftBesideABroadcastIsShown` shows what is left.
+**What cannot be told.** A craft that lies in line with a hull, or within the radars' errors of its side, gives the same reports as a part of that hull. So does one whose echo merges with the ship's.
+
+**Tests.** `TestADarkCraftBesideABroadcastIsShown`, `TestATrackThatMayHideACraftIsAmbiguous` and `TestATrackCloseAsternOfABoatIsNotShown`.

@@ -1,23 +1,28 @@
-# T-8 Long ships were taken for points until long ships broadcast
+# T-8 Long ships were taken for points, or for short ships
 
-**How it showed.** With honest sites, `few+hulls+dark` read an ANEES of up to 3.8, with 83% inside. A ship of 292 m was three sharp tracks.
+**How it showed.** With honest sites, `few+hulls+dark` read an ANEES of up to 3.8, with 83% inside. After a first fix, 43 of 189 small honest
+[random coasts](../random-coasts.md) still missed promise 5, at worst with 7.6 and 69%.
 
-**Cause.** Most of the allowance for hulls waited for proof, which only broadcasting ships of over 80 m could give.
+**Cause.** The allowance for hulls first waited for proof, which only broadcasting ships could give. Then it was that of a usual ship, of 70 m.
+That is right on average over many coasts, but a ship of 300 m is outside such an ellipse for as long as it is seen, and may be a tenth of a coast's traffic.
+The allowances for a misdescribed ship had the same flaw.
 
-**Fix.** Hulls are assumed until the reports show none (`solidity.go`). Broadcasting ships can show that, and so can a busy coast on which no well-seen vessel looks long.
-- While they are assumed, two groups that would be one ship are widened towards each other, and both are still shown. A vessel that only one feed sees is given a hull of 70 m.
-- Once dark vessels look long, hulls are likely, and every dark vessel gets the usual allowance.
-- A track is still hidden as a piece only on the evidence of broadcasts.
+**Fix.** Hulls are assumed until the reports show none (`solidity.go`), and one or two broadcasting ships cannot show that. Meanwhile:
+- A length that nothing tells is taken to be 400 m (`unmeasured.go`). That is added after fusion, so it moves no track and blinds no check. It falls with each further feed,
+  and with each vessel of the coast that is well seen and not long.
+- Two groups that would be one ship are widened towards each other, and both are shown. A track is hidden as a piece only on the evidence of broadcasts.
+- A broadcast that no radar can check is widened to reach the centre even if it has bow for stern. So is a ship that states no size, or an antenna exactly amidships.
+- A very fast craft that weaves is widened for the way by which every tracker trails it.
 
-To assume all of it on every dark coast made `small+dark` twice the oracle's area, and would have needed a setting in the coast file and changes to a dozen tests.
-Letting a busy coast show that it has no hulls needs neither.
+**Cost.** Area, wherever one or two feeds see dark vessels and too few vessels are well seen to rule hulls out. It falls on boats too, since one radar cannot tell them from ships.
+`patchy+dark` has 4.9 times the oracle's area, where it had 1.55, and 1.05 before the first fix. The smallest random coasts have about 5 times, where they had 1.7.
+`patchy` and `small`, where ships broadcast their lengths, gain under 0.01. A lone still report with a sigma of 10 m is shown at 59 m, so the sectors' transcripts changed.
 
-**Cost.** Area, on coasts of points where no long ship broadcasts and few vessels are well seen. `patchy+dark` went from 1.05 to 1.55 times the oracle's,
-and `small+dark` from 1.16 to under 1.2. A lone report with a sigma of 10 m is shown at 11.8 m, so the sectors' transcripts changed.
+**Tried, and dropped.** Taking a lack of split echoes for a lack of long ships: vessels that follow each other in a lane look the same, and it saved nothing on `patchy+dark`.
+A narrower allowance across the hull made three more coasts miss.
 
-**Left.** Where only one or two radars see long ships and none broadcasts, about 97% are inside on some coasts: see [the random coasts](../random-coasts.md).
-
-**Test.** `TestLongShipsAreInsideTheirEllipsesWhereNoneBroadcasts`.
+**Tests.** `TestALoneEchoMayBeEitherEndOfALongShip`, `TestLongShipsAreInsideTheirEllipsesWhereNoneBroadcasts`, `TestLongShipsThatOneRadarSeesAreInsideTheirEllipses`
+and `TestSmallHonestCoastsOfHullsAreConsistent`.
 
 **Found on the way.** With the changed pictures, `TestANoteStaysOnAVesselThatKeepsItsID` lost one note. Its dark vessel had borne a neighbour's MMSI for its first seconds,
 and the note was tied to that MMSI, though the neighbour had long had it back. A new note no longer takes an MMSI that its track has lost to another.

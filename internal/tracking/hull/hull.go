@@ -93,7 +93,7 @@ func (a Axis) Along(p gaussian.Plane) float64 {
 // wrong, but a yacht among others at their moorings is not a ship.
 func (h Hull) AtLeast(alongM2 float64) Hull {
 	const mostUnderstated = 2.5
-	longestM := 400.0
+	longestM := LongestM
 	if h.LengthM > 0 {
 		longestM = min(longestM, mostUnderstated*h.LengthM)
 	}
@@ -103,6 +103,9 @@ func (h Hull) AtLeast(alongM2 float64) Hull {
 	return h
 }
 
+// LongestM is the length of the longest ships.
+const LongestM = 400.0
+
 const seenAlong, usualShipM, slenderness = 0.17, 100.0, 7
 
 // Of returns a usual hull of some length that lies along the axis.
@@ -110,6 +113,21 @@ func (a Axis) Of(lengthM float64) Hull { return Hull{lengthM, lengthM / slendern
 
 // Echo returns the covariance of a radar's or a camera's point about the hull's centre.
 func (h Hull) Echo() gaussian.Plane { return h.ellipse(echoAlong*h.LengthM, echoAcross*h.BeamM) }
+
+// AnyUpTo returns a covariance whose 99% ellipse holds the centre of any hull up to some length, from an echo on either end of it.
+func (a Axis) AnyUpTo(lengthM float64) gaussian.Plane {
+	const along, across = 0.145, 0.03 // with the report's own error, three of these reach the end and the side
+	if !a.known() {
+		return gaussian.Round(float64(along * lengthM * along * lengthM))
+	}
+	return a.ellipse(along*lengthM, across*lengthM)
+}
+
+// UnstatedAntenna returns the covariance of a ship's antenna about its centre, when it does not say where that is.
+func (h Hull) UnstatedAntenna() gaussian.Plane {
+	lengthM := max(h.LengthM, usualShipM)
+	return h.ellipse(antennaAlong*lengthM, antennaAcross*lengthM/slenderness)
+}
 
 // Centre returns the way from a vessel's antenna to its hull's centre, and the covariance of that.
 // The particulars may be nil.
@@ -126,6 +144,12 @@ func Centre(particulars *api.Particulars, axis Axis) (eastM, northM float64, dou
 	return eastM, northM, doubt.Plus(axis.Doubt, gaussian.Outer(northM, -eastM))
 }
 
+// IsCentred reports whether a ship says that its antenna is exactly amidships. Few really are. The particulars may be nil.
+func IsCentred(particulars *api.Particulars) bool {
+	const shortestHalfM = 30
+	return particulars != nil && particulars.ToBowM > shortestHalfM && math.Abs(particulars.ToBowM-particulars.ToSternM) <= 1
+}
+
 // A transponder is set up wrongly this often: bow for stern, another ship's size, a compass that is out.
 // Its antenna then lies about these shares of the length from where it should.
 const wrongChance, wrongAlong, wrongAcross = 0.05, 0.4, 0.1
@@ -134,19 +158,20 @@ const wrongChance, wrongAlong, wrongAcross = 0.05, 0.4, 0.1
 // A ship that has not yet said how long it is is taken to be of a usual length.
 func (h Hull) Unchecked(isShip bool) gaussian.Plane {
 	if h.LengthM == 0 && isShip {
-		return h.ellipse(antennaAlong*usualShipM, antennaAcross*usualShipM/slenderness)
+		return h.UnstatedAntenna()
 	}
-	return gaussian.Plane{}.Plus(wrongChance, h.ellipse(wrongAlong*h.LengthM, wrongAcross*h.LengthM))
+	const reachingBowForStern, boatM2 = 0.4, 2 * 2 // even a boat's antenna is some way from its centre
+	return gaussian.Round(boatM2).Plus(reachingBowForStern, h.ellipse(wrongAlong*h.LengthM, wrongAcross*h.LengthM))
 }
 
 // Misplaced returns what to add to a broadcast's covariance when the echoes lie so far from the centre that it gives,
 // with some noise. That is the chance that it is wrong, by Bayes' rule, times the error that it would then have.
 func (h Hull) Misplaced(particulars *api.Particulars, echoesM [2]float64, noise gaussian.Plane) gaussian.Plane {
-	const meanAlong, meanAcross, unstatedChance, centredChance, centredFromM = 0.08, 0.45, 0.25, 0.5, 30
+	const meanAlong, meanAcross, unstatedChance, centredChance = 0.08, 0.45, 0.25, 0.5
 	chance, lengthM := wrongChance, h.LengthM
 	if statedM, _ := particulars.SizeM(); statedM == 0 { // then it is wrong if it is a ship at all
 		chance, lengthM = max(unstatedChance, min(0.9, lengthM/usualShipM)), max(lengthM, usualShipM)
-	} else if particulars.ToBowM > centredFromM && math.Abs(particulars.ToBowM-particulars.ToSternM) <= 1 { // few antennas really are
+	} else if IsCentred(particulars) {
 		chance = centredChance
 	}
 	east, north := echoesM[0], echoesM[1]
@@ -155,7 +180,14 @@ func (h Hull) Misplaced(particulars *api.Particulars, echoesM [2]float64, noise 
 	logOdds := portable.Log(chance/(1-chance)*math.Sqrt(right.Det()/wrong.Det())) + float64((right.Distance(east, north)-wrong.Distance(east, north))/2)
 	east, north = offset.Times(wrong.Inverse().Times(east, north))
 	left := right.Inverse().Plus(1, offset.Plus(1, gaussian.Round(1)).Inverse()).Inverse()
-	return gaussian.Plane{}.Plus(1/(1+portable.Exp(-logOdds)), left.Plus(1, gaussian.Outer(east, north)))
+	return gaussian.Plane{}.Plus(reaching(1/(1+portable.Exp(-logOdds))), left.Plus(1, gaussian.Outer(east, north)))
+}
+
+// reaching returns the weight to give a place of some chance. The chance itself gives the right variance, but its 99% ellipse
+// would stop short of a place that has up to a tenth, and a ship that is misdescribed is so for good.
+func reaching(chance float64) float64 {
+	const times, enough = 4, 0.2
+	return max(chance, min(times*chance, enough))
 }
 
 // Place returns where a point so far from the hull's centre, and so uncertain, lies: the length that the hull needs

@@ -22,7 +22,9 @@ func (s Scenario) Drawn(seed uint64) (Scenario, error) {
 	}
 	d.waters(&drawn)
 	d.sites(&drawn)
-	drawn.Faults = d.faults(&drawn)
+	if !s.Honest {
+		drawn.Faults = d.faults(&drawn)
+	}
 	drawn.About = drawn.describe(variants)
 	return drawn, nil
 }

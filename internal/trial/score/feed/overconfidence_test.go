@@ -221,8 +221,21 @@ func TestAMisalignedRadarIsCorrectedOnAQuietCoast(t *testing.T) {
 
 // Three honest radars with blind arcs watch 17 vessels on 140 km, and there is no receiver.
 func TestLongShipsThatOneRadarSeesAreInsideTheirEllipses(t *testing.T) {
-	known.Bug(t, "T-8")
 	wantPromiseFive(t, "extends: random\n", 116)
+}
+
+// Each coast once missed, for the reason that is given.
+func TestSmallHonestCoastsOfHullsAreConsistent(t *testing.T) {
+	for reason, seeds := range map[string][]uint64{
+		"one radar holds the ends of the longest ships":   {835, 1022, 1028},
+		"two radars see the same side":                    {188, 1325},
+		"a few ships seem to show that hulls are points":  {174, 1236},
+		"a ship is misdescribed, and no radar can tell":   {1434},
+		"a ship does not really say where its antenna is": {796, 1328, 3208},
+		"every tracker trails a weaving craft":            {617, 1369, 1881},
+	} {
+		t.Run(reason, func(t *testing.T) { wantPromiseFive(t, "extends: random-honest\n", seeds...) })
+	}
 }
 
 // The loop's other sites pass on the stale tracks beside their own, so they never seem hung.

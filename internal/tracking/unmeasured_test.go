@@ -1,0 +1,23 @@
+package tracking_test
+
+import "testing"
+
+// The radar holds one end of a ship of 320 m, and nothing says that it is not a boat.
+func TestALoneEchoMayBeEitherEndOfALongShip(t *testing.T) {
+	for _, ve := range []float64{0, 7} {
+		s, echo := newSea(t), ship{ve: ve, sigma: 15}
+		s.steadily(30, radarA, echo)
+		for _, toCentreM := range []float64{-160, 160} {
+			if centre := echo.moved(toCentreM, 0); !s.covers(s.tracks[0], centre) {
+				t.Errorf("at %v m/s a sigma of %.0f m does not reach a centre %v m along the hull", ve, sigmaM(s.tracks[0]), toCentreM)
+			}
+		}
+	}
+}
+
+func TestAVesselThatThreeRadarsPlaceNeedsNoAllowanceForItsLength(t *testing.T) {
+	s := newSea(t)
+	if s.steadily(30, radars, ship{ve: 7}); sigmaM(s.tracks[0]) > 12 {
+		t.Errorf("its sigma is %.0f m", sigmaM(s.tracks[0]))
+	}
+}
