@@ -126,7 +126,10 @@ func (a *agent) read(frame []byte, arrivedMs int64) ([]fix.Fix, sign) {
 	}
 	if err != nil {
 		a.tally.badFrames.note("the feed sent something that cannot be used", "error", err, "frame", fmt.Sprintf("%+.120q", frame))
-		return fixes, refused
+		if a.Format.foreign(frame) {
+			return fixes, missed
+		}
+		return fixes, a.Format.unusable(frame)
 	}
 	return fixes, beating
 }
@@ -149,7 +152,10 @@ func (a *agent) hear(fixes []fix.Fix, shown sign, nowMs int64) sign {
 
 func (a *agent) refuse(why error) sign {
 	a.tally.unusedFixes.note("a fix is not used", "error", why)
-	return refused
+	if errors.Is(why, fix.ErrUntimed) { // which is the agent's own fault, and passes
+		return refused
+	}
+	return missed
 }
 
 // scan stores the reports that are due. With none, and a sensor that is watching, it says so with an empty scan.

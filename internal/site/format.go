@@ -18,6 +18,8 @@ type Format struct {
 	split  bufio.SplitFunc
 	// foreign tells a sound frame that is of another kind of sensor, and so no sign of this one's life.
 	foreign func(frame []byte) bool
+	// unusable says what a frame shows that the reader has refused.
+	unusable func(frame []byte) sign
 	// delaySigmaS is the doubt about when a target was seen, if it is timed by its arrival. AIS's own model has that already.
 	delaySigmaS float64
 	// A target is reported when it has a new fix, but no sooner than leastGapMs after its last report,
@@ -30,13 +32,16 @@ type Format struct {
 // AIS reads AIS sentences. Reports are two seconds apart at least, since the cluster expects a
 // label that came in two seconds running to come in every second.
 func AIS(withAids bool) Format {
-	return Format{reader: ais.NewReader(withAids), split: scanLines, foreign: sentenceOf("TTM", "TLL", "TTD"), leastGapMs: 2000, repeatMs: 5000}
+	return Format{
+		reader: ais.NewReader(withAids), split: scanLines, foreign: sentenceOf("TTM", "TLL", "TTD"), unusable: unusableOf("VDM", "VDO"),
+		leastGapMs: 2000, repeatMs: 5000,
+	}
 }
 
 // Radar reads TTM and TLL sentences.
 func Radar(sensor radar.Sensor) Format {
 	return Format{
-		reader: radar.NewReader(sensor), split: scanLines, foreign: sentenceOf("VDM", "VDO", "TTD"),
+		reader: radar.NewReader(sensor), split: scanLines, foreign: sentenceOf("VDM", "VDO", "TTD"), unusable: unusableOf("TTM", "TLL"),
 		delaySigmaS: fix.ArrivalSigmaS, repeatMs: 1000, numbered: true,
 	}
 }
@@ -44,7 +49,7 @@ func Radar(sensor radar.Sensor) Format {
 // ASTERIX reads data blocks of category 062.
 func ASTERIX(sensor asterix.Sensor) Format {
 	return Format{
-		reader: asterix.NewReader(sensor), split: asterix.ScanBlocks, foreign: asterix.Foreign,
+		reader: asterix.NewReader(sensor), split: asterix.ScanBlocks, foreign: asterix.Foreign, unusable: unusableBlock,
 		delaySigmaS: fix.ArrivalSigmaS, repeatMs: 1000, numbered: true,
 	}
 }
@@ -54,6 +59,27 @@ func sentenceOf(types ...string) func(line []byte) bool {
 		s, err := nmea.Parse(line)
 		return err == nil && slices.Contains(types, s.Type)
 	}
+}
+
+// unusableOf is for a sensor that tells of targets in sentences of some types.
+func unusableOf(types ...string) func(line []byte) sign {
+	return func(line []byte) sign {
+		switch {
+		case sentenceOf(types...)(line):
+			return missed
+		case slices.ContainsFunc(types, func(name string) bool { return bytes.Contains(line, []byte(name+",")) }):
+			return spoiled
+		}
+		return refused
+	}
+}
+
+// unusableBlock has no checksum to tell it whether a block of tracks is sound.
+func unusableBlock(block []byte) sign {
+	if len(block) > 0 && block[0] == asterix.Category {
+		return spoiled
+	}
+	return refused
 }
 
 // scanLines cuts at either line ending, passes over empty lines, and cuts noise that has no ending

@@ -71,7 +71,7 @@ func (p *player) take(frame []byte) {
 		p.waiting, p.untimed = append(p.waiting, timedFrame{fixes, fixes[0].SentMs, p.untimed}), interlude{}
 	case shown == beating:
 		p.untimed.beats++
-	case shown == refused:
+	case shown.isRefusal():
 		p.untimed.refusals++
 	}
 }

@@ -8,6 +8,9 @@ const (
 	// Each refusal since the last usable target withholds empty scans for this much longer. So a line that is spoiled by
 	// noise does not make a site silent, and a target that is refused each time that it comes does.
 	doubtPerRefusal = 5 * time.Second
+	// A target that cannot be reported is taken to be there for this long, unless one that can be shows that the sensor is understood.
+	// A transponder at anchor speaks every three minutes, and is not always heard.
+	missedFor = 10 * time.Minute
 )
 
 // sign is what one frame shows of its sensor.
@@ -18,13 +21,18 @@ const (
 	beating             // it is sound, and tells of no target
 	seeing              // it tells of a target that can be reported
 	refused             // it cannot be used, and may have told of a target
+	spoiled             // it names a target, and is damaged
+	missed              // it is sound, and tells of a target that cannot be reported
 )
+
+func (s sign) isRefusal() bool { return s == refused || s == spoiled || s == missed }
 
 // vigil decides whether the agent may send an empty scan. That is evidence that the sea is empty, and counts against other
 // sites' vessels, so it takes a sensor that is working and is understood.
 type vigil struct {
-	soundAt, refusedAt time.Time
-	refusals           int
+	soundAt, refusedAt  time.Time
+	spoiledAt, missedAt time.Time // since the last usable target
+	refusals            int
 }
 
 func (v *vigil) note(s sign, now time.Time) {
@@ -32,16 +40,26 @@ func (v *vigil) note(s sign, now time.Time) {
 		v.refusals = 0
 	}
 	switch s {
-	case beating, seeing:
+	case seeing:
+		v.soundAt, v.spoiledAt, v.missedAt = now, time.Time{}, time.Time{}
+	case beating:
 		v.soundAt = now
-	case refused:
+	case spoiled:
+		if now.Sub(v.spoiledAt) < missedFor { // once may be noise
+			v.missedAt = now
+		}
+		v.spoiledAt = now
+	case missed:
+		v.missedAt = now
+	case refused, noSign:
+	}
+	if s.isRefusal() {
 		v.refusedAt = now
 		v.refusals = min(v.refusals+1, int(quietAfter/doubtPerRefusal))
-	case noSign:
 	}
 }
 
 func (v *vigil) watching(now time.Time) bool {
 	doubted := v.refusals > 0 && now.Sub(v.refusedAt) < time.Duration(v.refusals)*doubtPerRefusal
-	return now.Sub(v.soundAt) < quietAfter && !doubted
+	return now.Sub(v.soundAt) < quietAfter && !doubted && now.Sub(v.missedAt) >= missedFor
 }

@@ -14,3 +14,5 @@ empty scans in a stretch of refusals, and after a minute with no frame.
 
 **Test.** `TestASensorThatCannotBeUnderstoodIsNotPassedOffAsAnEmptySea`, now with heartbeats too, and
 `TestWhichFeedsShowThatTheSeaIsEmpty`.
+
+**Attacked.** Targets that came only every few minutes, and were always refused, still passed for an empty sea (E-21).
