@@ -952,7 +952,7 @@ components:
         name: {type: string, maxLength: 256}
         call_sign: {type: string, maxLength: 256}
         ship_type: {type: integer, description: The AIS code.}
-        length_m: {type: number, description: Rounded to a whole metre.}
+        length_m: {type: number, description: 'Rounded to a whole metre. 127 without to_bow_m or to_stern_m means "this or more", as in ASTERIX.'}
         beam_m: {type: number, description: Rounded to a whole metre.}
         to_bow_m: {type: number, description: "From the antenna, like the next three."}
         to_stern_m: {type: number}

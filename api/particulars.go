@@ -32,6 +32,14 @@ func (p *Particulars) SizeM() (length, beam float64) {
 	return cmp.Or(float64(p.LengthM), p.ToBowM+p.ToSternM), cmp.Or(float64(p.BeamM), p.ToPortM+p.ToStarboardM)
 }
 
+// OpenEndedLengthM is the greatest length that ASTERIX can state, by which it means "this or more".
+const OpenEndedLengthM = 127
+
+// MayBeLonger reports whether the length is only a lower bound. A broadcast gives the hull's extent from the antenna, and a tracker cannot.
+func (p *Particulars) MayBeLonger() bool {
+	return p.LengthM == OpenEndedLengthM && p.ToBowM+p.ToSternM == 0
+}
+
 func (p *Particulars) put(b []byte) []byte {
 	if p == nil {
 		return b

@@ -95,6 +95,8 @@ test("quantities are written as at sea", () => {
   expect(words.course({ lat: 0, lon: 0, ve: -0.001, vn: 5 })).toBe("000°");
   expect(words.speed({ lat: 0, lon: 0, ve: 3, vn: 4 })).toBe("9.7 kn");
   expect(words.ellipse({ majorM: 10, minorM: 1, angleRad: 0 })).toBe("25 × 3 m");
+  expect(words.hullLength({ length_m: 127 })).toBe("127 m or more");
+  expect(words.hullLength({ length_m: 127, to_bow_m: 100, to_stern_m: 27 })).toBe("127 m");
 });
 
 test("a position is read as it is written at sea, and anything doubtful is refused", () => {

@@ -12,17 +12,21 @@ import (
 // The hull of a vessel that states none is a small boat's, and none is longer than the longest ship.
 const usualLengthM, longestM = 12, 460
 
+const beamsInLength = 6
+
 func lengthM(t *api.Track) float64 {
 	p := t.Particulars
 	if p == nil {
 		return usualLengthM
+	}
+	if p.MayBeLonger() {
+		return min(float64(max(p.LengthM, beamsInLength*p.BeamM)), longestM)
 	}
 	return min(cmp.Or(p.ToBowM+p.ToSternM, float64(p.LengthM), usualLengthM), longestM)
 }
 
 // reachM is how far a hull extends from its centre along a unit vector, taken as an ellipse.
 func reachM(t *api.Track, u vector) float64 {
-	const beamsInLength = 6
 	length := lengthM(t)
 	beam := length / beamsInLength
 	bow, known := bowOf(t)

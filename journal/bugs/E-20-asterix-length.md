@@ -1,7 +1,14 @@
-# E-20 ASTERIX's greatest length is passed on as exact (open)
+# E-20 ASTERIX's greatest length was passed on as exact
 
-**How it shows.** ASTERIX can state no length over 127 m, and means by that "this or more". A longer ship that only such a tracker describes is shown as 127 m long.
+**How it showed.** ASTERIX can state no length over 127 m, and means by that "this or more". A longer ship that only such a tracker described was shown as 127 m long.
 
-**What was tried.** Dropping that length was worse, since the alerts then take the ship for a boat of 12 m. A report needs a way to state a lower bound.
+**Cause.** A report has no field for a lower bound. To drop that length was worse, since the alerts then take the ship for a boat of 12 m.
 
-**Test.** `TestTheGreatestLengthIsNotTakenForExact`, which is marked.
+**Fix.** The value keeps its meaning, as the greatest values of AIS do: a `length_m` of 127 with no extent from the antenna is a lower bound (`Particulars.MayBeLonger`), and the interface's description says so.
+The console says "127 m or more", and the alerts take such a ship to be six times as long as its beam, if that is more. The fusion already lets a hull outgrow its stated length.
+A new field would have changed the log, history's tables and both forms of a scan, and old nodes would have dropped it.
+
+**Cost.** A ship of exactly 127 m that states no extent is said to be "127 m or more". The map still draws the outline at 127 m.
+
+**Tests.** `TestTheGreatestLengthIsNotTakenForExact` asked for a value that differs from a plain 127, which `TestAgeHeadingAndSizeComeBack` forbids. It now asks that the value be known for a lower bound, and that 126 is not.
+`TestAShipThatMayBeLongerIsAsLongAsItsBeamSuggests` and the console's test of its words cover those who read it.

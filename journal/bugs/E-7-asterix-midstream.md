@@ -7,8 +7,6 @@
 **Fix.** Whatever is not a sound block of tracks is searched for one from which the lengths lead on to another, through other
 categories if need be. What lies before is counted as a bad block.
 
-**Cost.** A block is taken apart twice. The reader still passes on a length of 127 m, which means "this or more": a report has no field
-for a lower bound, and with no length the alerts would take the ship for a boat of 12 m. The fusion lets a hull grow to 2.5 times its
-stated length.
+**Cost.** A block is taken apart twice.
 
 **Test.** `TestAStreamThatIsJoinedWithinABlockIsPickedUpAgain` and `TestAStreamOfSeveralCategoriesThatLosesAByteLosesFewBlocks`.

@@ -60,7 +60,7 @@ export function VesselCard({ desk, selection }: { desk: Desk; selection: Selecti
 function identity({ id, mmsi, particulars, was }: Track | LostVessel): string {
   return [
     words.shipType(particulars?.ship_type),
-    particulars?.length_m && `${particulars.length_m} m`,
+    words.hullLength(particulars),
     mmsi ? `MMSI ${words.mmsi(mmsi)}` : "No MMSI",
     particulars?.call_sign,
     particulars?.imo && `IMO ${particulars.imo}`,

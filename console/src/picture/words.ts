@@ -1,6 +1,6 @@
 // Quantities as a watch officer writes them.
 import type { Ellipse } from "../cluster/frames";
-import type { Credential, FlagName, Motion, Position, Site, Track } from "../cluster/messages";
+import type { Credential, FlagName, Motion, Particulars, Position, Site, Track } from "../cluster/messages";
 import type { AlertKind, Rank } from "../cluster/records";
 import { wrapLon } from "./area";
 import { bearingDeg, sigmas95, underWayMps } from "./navigation";
@@ -13,6 +13,14 @@ function degreesAndMinutes(deg: number, digits: number, decimals: number, hemisp
   const whole = String(Math.floor(minutes / 60)).padStart(digits, "0");
   const rest = (minutes % 60).toFixed(decimals).padStart(decimals ? decimals + 3 : 2, "0");
   return `${whole}°${rest}′${hemispheres[deg < 0 ? 1 : 0]}`;
+}
+
+// ASTERIX can state no greater length, and means by it "this or more". Only a broadcast gives the hull's extent from the antenna.
+const openEndedLengthM = 127;
+
+export function hullLength({ length_m, to_bow_m, to_stern_m }: Particulars = {}): string | undefined {
+  if (!length_m) return undefined;
+  return length_m === openEndedLengthM && !to_bow_m && !to_stern_m ? `${length_m} m or more` : `${length_m} m`;
 }
 
 export const latitude = (lat: number, decimals = 3) => degreesAndMinutes(lat, 2, decimals, "NS");

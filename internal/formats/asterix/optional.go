@@ -9,7 +9,7 @@ import (
 )
 
 // longestM is the most that I062/270 can state. It stands for "this or more".
-const longestM = 127
+const longestM = api.OpenEndedLengthM
 
 // readAge takes the time since the most recent of the sensors saw the track.
 func readAge(f *fix.Fix, record Record) {

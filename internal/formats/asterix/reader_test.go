@@ -12,7 +12,6 @@ import (
 	"coastpic/api"
 	"coastpic/internal/formats/fix"
 	"coastpic/internal/formats/fix/fixtest"
-	"coastpic/internal/known"
 	"coastpic/internal/tracking/gaussian"
 )
 
@@ -43,14 +42,16 @@ func TestAgeHeadingAndSizeComeBack(t *testing.T) {
 }
 
 func TestTheGreatestLengthIsNotTakenForExact(t *testing.T) {
-	known.Bug(t, "E-20")
 	read := func(lengthM uint32) api.Particulars {
 		track := api.Track{SeenMs: arrivalMs, Particulars: &api.Particulars{LengthM: lengthM}}
 		track.Cov = [10]float64{0: 100, 4: 100, 7: 1, 9: 1}
 		return *fixtest.One(t, NewReader(Typical), Blocks(Identity{}, []Update{{Track: &track, TimeMs: arrivalMs}}, 1400)[0], arrivalMs).Particulars
 	}
-	if got := read(300); got == (api.Particulars{LengthM: longestM}) {
+	if got := read(300); !got.MayBeLonger() {
 		t.Errorf("a ship of 300 m is passed on as %+v, with nothing to say that it may be longer", got)
+	}
+	if got := read(126); got.MayBeLonger() {
+		t.Errorf("a ship of 126 m is passed on as %+v, which may be longer", got)
 	}
 }
 
