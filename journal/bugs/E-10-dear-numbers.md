@@ -13,3 +13,5 @@ And whatever else may be dear, a gateway decodes one of a site's scans at a time
 
 **A bug of that fix.** A site was at first charged by the clock, so on a node that was short of cores an honest site's scans were refused as too dear. `TestABacklogOnOneConnectionDoesNotBlockItself`
 failed so on busy cores. It is now charged its thread's processor time (`TestASiteIsNotChargedForTimeInWhichTheNodeHadNoCoreForIt`).
+
+**Attacked.** Unpacking was not charged. A megabyte of empty gzip blocks took 0.2 s, so 5 MB a second took a core of each node. It now has a quarter of a core too (`TestASiteIsChargedForUnpacking`).

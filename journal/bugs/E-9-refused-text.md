@@ -1,14 +1,20 @@
 # E-9 One site could take a replica's memory, even from quarantine
 
+**This bug is fixed for refused reports, and open for accepted ones.**
+
 **How it showed.** A quarantined site sent reports with long texts. In 8 s a replica grew from 74 to 1,541 MiB, where the test stops.
 
-**Cause.** Refused reports met no limit on text. History's queue and its groups of rows were bounded in reports, and each may hold 1 KiB.
+**Cause.** The log and history keep refused reports, and those met no limit on text. Each may hold 1 KiB.
 
-**Fix.** The queue counts 128 bytes of text as one more report, and a group is cut at 16 MiB of text. Each gateway holds a site to its `text_bytes` a second, of which it can save up ten seconds.
+**Fix.** History's queue and its groups of rows are bounded in text too, and each gateway holds a site to its `text_bytes` a second. That left a growth of 700 MiB or more: three gateways let in 120 MB at once, and each stage copies it.
+So a gateway now charges a report's text beyond 96 bytes before it logs it, and gives that back if it is accepted (`gateway/long_text.go`). A site earns 32 KiB of that a second, and can save up 40 s. The replica then grew from 72 to 191 MiB.
+Smaller groups in history would have done as well, but replicas compare those files byte for byte, old programs too.
 
-**Cost.** A site that is beyond that is answered `retry`.
+**Cost.** A site in debt gets `retry` for its scans with long text, and for no others. An honest site meets that only with over a megabyte of such text late, repeated or under way.
+A scan is let in or kept out whole, or one that is sent again whole might never get its last verdicts. So each gateway still takes one of 16 MiB, and the next some minutes later.
 
-**Test.** `TestRefusedReportsCannotTakeAReplicasMemory`. In its 25 s the replica now grew from 65 to 783 MiB.
+**Tests.** `TestRefusedReportsCannotTakeAReplicasMemory`, `TestRefusedReportsGrowAReplicaByNoMoreThanTheAim`, `TestLongTextIsRationedOnlyIfItIsNotAccepted`.
 
-**Still open.** That is above the aim of 256 MiB. And a hostile site whose reports are *accepted* still grows a node by over 1 GiB at the default limits, which no one saving would mend. Lower limits do.
-`TestRefusedReportsGrowAReplicaByNoMoreThanTheAim` is marked.
+**Still open.** A site whose reports are *accepted* grows a node by far more than 256 MiB at the default limits: by about 600 MiB in the 30 s of `TestAcceptedReportsGrowAReplicaByNoMoreThanTheAim`, which is marked.
+That test sends only what the default limits are meant to admit, 12,000 steady tracks twice a second, so no ration can tell it from an attack. [The memory is spread over five stages](../limits.md), and all would have to be several times leaner.
+Lower limits bound it, and `status` now names the sites whose limits are ten times their traffic, once the nodes have run for an hour (`TestStatusWarnsOfLimitsFarAboveASitesTraffic`).

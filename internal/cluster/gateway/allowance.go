@@ -29,6 +29,7 @@ type allowance struct {
 	turnover  *rate.Limiter
 	// unpacking lets one body grow at a time: eight would share the allowance, and none would fit.
 	unpacking chan struct{}
+	unpacked  debt // the time that it took, which bytes do not bound: a body can be slow to unpack to nothing
 
 	mu        sync.Mutex
 	heldBytes int64

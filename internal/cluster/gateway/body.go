@@ -23,7 +23,10 @@ const (
 	usualRatio = 4
 )
 
-var errNotReceived = errors.New("the scan did not arrive whole, so send it again")
+var (
+	errNotReceived  = errors.New("the scan did not arrive whole, so send it again")
+	errSlowToUnpack = errors.New("this site's scans take too long to unpack: pack them in the usual way, or not at all")
+)
 
 // receive reads a request's body and counts its reports, and charges for the longest answer that they could need.
 func (g *Gateway) receive(w http.ResponseWriter, r *http.Request, body *buffer) (skim api.Skim, reports int, _ *unusable) {
@@ -58,7 +61,7 @@ func (b *buffer) readBody(w http.ResponseWriter, r *http.Request, limitBytes int
 		return nil
 	case errors.Is(err, errTooLarge):
 		return &unusable{http.StatusRequestEntityTooLarge, fmt.Errorf("the scan is larger than %d bytes: send it in parts", limitBytes)}
-	case errors.Is(err, errNotReceived), errors.Is(err, errNoRoom), errors.Is(err, errOverAllowance):
+	case errors.Is(err, errNotReceived), errors.Is(err, errNoRoom), errors.Is(err, errOverAllowance), errors.Is(err, errSlowToUnpack):
 		return &unusable{http.StatusServiceUnavailable, err}
 	}
 	return &unusable{http.StatusBadRequest, fmt.Errorf("reading the body: %w", err)}
@@ -85,7 +88,11 @@ func (b *buffer) receivePacked(w http.ResponseWriter, r *http.Request, limitByte
 	}
 	b.charge.site.unpacking <- struct{}{}
 	defer func() { <-b.charge.site.unpacking }()
-	if err := unpack(b, packed.data, limitBytes); err != nil {
+	if b.charge.site.unpacked.over(credit) {
+		return errSlowToUnpack
+	}
+	var err error
+	if b.charge.site.unpacked.spend(func() { err = unpack(b, packed.data, limitBytes) }); err != nil {
 		return err
 	}
 	b.charge.reduceTo(int64(cap(b.data)))

@@ -18,7 +18,7 @@ const departEveryMs = 25
 
 // deliver logs a scan in its site's home sector, and adds every report's verdict to ack.
 // It returns why the scan does not show that its site watches its waters now, or nil if it does.
-func (g *Gateway) deliver(home int, scan *api.Scan, limit time.Duration, ack *api.Acknowledgement) (uncounted error) {
+func (g *Gateway) deliver(s *site, home int, scan *api.Scan, limit time.Duration, ack *api.Acknowledgement) (uncounted error) {
 	if scan == nil {
 		return errNoneAccepted
 	}
@@ -42,6 +42,9 @@ func (g *Gateway) deliver(home int, scan *api.Scan, limit time.Duration, ack *ap
 		}
 		for i, judgement := range judgements {
 			ack.Add(reports[i].Label, judgement.Verdict(), judgement.Reason())
+			if judgement.Verdict() == api.Accepted {
+				s.refundLongText(&reports[i])
+			}
 		}
 	}
 	switch {

@@ -3,12 +3,10 @@ package gateway
 import (
 	"cmp"
 	"errors"
-	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/sys/unix"
 	"golang.org/x/time/rate"
 )
 
@@ -36,7 +34,7 @@ const (
 	// and padding costs as much as the reports that would fill it.
 	leastReportsPerScan = 50
 	bytesPerReport      = 512
-	// To decode a site's scans may take a quarter of a core. It may save up some seconds of that, and of its limit on text.
+	// To decode a site's scans may take a quarter of a core, and so may to unpack them. It may save up some seconds of that, and of its limit on text.
 	decodingShare, credit = 4, 10 * time.Second
 	// So many seconds of its part in a storm may a site save up.
 	stormPartSeconds = 4
@@ -62,6 +60,7 @@ type lane struct {
 
 	decoding   sync.Mutex // one scan at a time, so that a site never has more than a core
 	work, text debt
+	longText   debt // that has not been accepted
 }
 
 func newLane(limits Limits) *lane {
@@ -102,20 +101,9 @@ func (l *lane) owes(bodyBytes int) error {
 	return nil
 }
 
-// decode runs work that reads one of the site's scans, and charges the site for the processor's time.
-// By the clock, an honest site would pay for a node that is short of cores.
+// decode runs work that reads one of the site's scans, and charges the site for it.
 func (l *lane) decode(work func()) {
 	l.decoding.Lock()
 	defer l.decoding.Unlock()
-	runtime.LockOSThread()
-	defer runtime.UnlockOSThread()
-	before := threadTime()
-	work()
-	l.work.add(decodingShare * (threadTime() - before))
-}
-
-func threadTime() time.Duration {
-	var spent unix.Timespec
-	_ = unix.ClockGettime(unix.CLOCK_THREAD_CPUTIME_ID, &spent) // every kernel that Go runs on has that clock
-	return time.Duration(spent.Nano())
+	l.work.spend(work)
 }

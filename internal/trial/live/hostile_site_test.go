@@ -154,7 +154,6 @@ func TestRefusedReportsCannotTakeAReplicasMemory(t *testing.T) {
 
 func TestRefusedReportsGrowAReplicaByNoMoreThanTheAim(t *testing.T) {
 	floods(t)
-	known.Bug(t, "E-9")
 	checkRefusedReportsCost(t, func(beforeMiB int) int { return beforeMiB + 256 })
 }
 
@@ -201,5 +200,26 @@ func checkRefusedReportsCost(t *testing.T, mostMiB func(beforeMiB int) int) {
 		if most = max(most, residentMiB()); most > mostMiB(before) {
 			t.Fatalf("in %.0f s a quarantined site has grown the replica from %d to %d MiB", time.Since(began).Seconds(), before, most)
 		}
+	}
+}
+
+// The site sends what the default limits are meant to admit.
+func TestAcceptedReportsGrowAReplicaByNoMoreThanTheAim(t *testing.T) {
+	floods(t)
+	known.Bug(t, "E-9")
+	s := startSecured(t, 1, 0, "")
+	before, scan := s.residentMiB(0), &api.Scan{Site: "west"}
+	for i := range 12_000 {
+		scan.Tracks = append(scan.Tracks, api.Report{Label: strconv.Itoa(i), Existence: 0.99, State: api.State{
+			Lat: 50.05 + 0.004*float64(i/120), Lon: -0.45 + 0.007*float64(i%120), Cov: [10]float64{0: 400, 4: 400, 7: 4, 9: 4},
+		}})
+	}
+	for range 60 {
+		scan.TimeMs = time.Now().UnixMilli()
+		s.ask(0, http.MethodPost, "/v1/scans", s.SiteTokens["west"], string(scan.AppendJSON(nil)))
+		if now := s.residentMiB(0); now > before+256 {
+			t.Fatalf("one site has grown the replica from %d to %d MiB", before, now)
+		}
+		time.Sleep(time.Until(time.UnixMilli(scan.TimeMs + 500)))
 	}
 }

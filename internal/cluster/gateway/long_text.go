@@ -1,0 +1,41 @@
+package gateway
+
+import (
+	"errors"
+	"time"
+
+	"coastpic/api"
+)
+
+// The log and history keep refused reports too, and the sector's limits bound only those that it accepts. So text beyond what
+// an ordinary report has is tightly rationed. It is charged before it is logged, and given back once it is accepted.
+const (
+	ordinaryTextBytes      = 96
+	longTextBytesPerSecond = 32 << 10
+	longTextCredit         = 40 * time.Second
+)
+
+var errLongText = errors.New("this site has sent too much long text that has not been accepted: see its verdicts, and send this scan again later")
+
+func costOfLongText(report *api.Report) time.Duration {
+	return time.Duration(max(0, report.TextBytes()-ordinaryTextBytes)) * time.Second / longTextBytesPerSecond
+}
+
+// payForLongText charges for a scan, or says why it must be sent again. A backlog leaves half of the credit to scans that can still count.
+func (l *lane) payForLongText(scan *api.Scan, late bool) error {
+	var cost time.Duration
+	for i := range scan.Tracks {
+		cost += costOfLongText(&scan.Tracks[i])
+	}
+	if cost > 0 && (l.longText.over(longTextCredit) || late && l.longText.over(longTextCredit/2)) {
+		return errLongText
+	}
+	l.longText.add(cost)
+	return nil
+}
+
+func (l *lane) refundLongText(report *api.Report) {
+	if cost := costOfLongText(report); cost > 0 {
+		l.longText.add(-cost)
+	}
+}

@@ -1,0 +1,39 @@
+package gateway
+
+import (
+	"net/http"
+	"strings"
+	"testing"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"coastpic/api"
+)
+
+func TestLongTextIsRationedOnlyIfItIsNotAccepted(t *testing.T) {
+	g := New(&memoryLogs{}, sound.Coast.Bounds, Limits{}, prometheus.NewRegistry())
+	post := func(timeMs int64, name string) (int, api.Counts) {
+		scan := crowd("west", 2500)
+		scan.TimeMs = timeMs
+		for i := range scan.Tracks {
+			scan.Tracks[i].Particulars = &api.Particulars{Name: name, CallSign: name, Destination: name}
+		}
+		status, ack := send(t, g, "west", scan.AppendJSON(nil))
+		return status, ack.Counts
+	}
+	long := strings.Repeat("a", api.MaxTextBytes)
+	for second := range int64(3) {
+		if _, counts := post(nowMs-1000*second, long); counts.Accepted != 2500 {
+			t.Fatalf("long text that can count had %+v", counts)
+		}
+	}
+	if _, counts := post(nowMs-60_000, long); counts.Late != 2500 {
+		t.Fatalf("the first that is late had %+v", counts)
+	}
+	if status, counts := post(nowMs-61_000, long); status != http.StatusServiceUnavailable || counts.Retry != 2500 {
+		t.Errorf("the second had %d %+v", status, counts)
+	}
+	if _, counts := post(nowMs-62_000, "AN ORDINARY NAME"); counts.Late != 2500 {
+		t.Errorf("a scan of ordinary reports then had %+v", counts)
+	}
+}
