@@ -2,7 +2,9 @@ package watch
 
 import (
 	"cmp"
+	"io"
 	"slices"
+	"sync"
 
 	"coastpic/api"
 	"coastpic/api/compact"
@@ -88,14 +90,48 @@ func indexClusters(frame []byte) (clusters, error) {
 	return indexed, nil
 }
 
-// appendFrame appends a frame of the clusters that reach into a view.
-func (t clusters) appendFrame(b []byte, view coast.Bounds) []byte {
-	length := 0
+// bytesIn is the length of the clusters that reach into a view.
+func (t clusters) bytesIn(view coast.Bounds) (length int) {
 	for _, cluster := range t.list {
 		if view.Overlaps(cluster.box) {
 			length += len(cluster.tracks)
 		}
 	}
+	return length
+}
+
+// A stream joins its view's clusters in a small buffer, so that a reader that stalls keeps no copy of its own of a whole picture.
+const joinedBytes = 64 << 10
+
+// joinings lends those buffers, so that an idle stream holds none.
+var joinings = sync.Pool{New: func() any { return new([joinedBytes]byte) }}
+
+// writeFrame writes what appendFrame would append.
+func (t clusters) writeFrame(w io.Writer, view coast.Bounds) error {
+	room := joinings.Get().(*[joinedBytes]byte)
+	joined := compact.AppendHeader(room[:0], t.header, t.bytesIn(view))
+	for _, cluster := range t.list {
+		if !view.Overlaps(cluster.box) {
+			continue
+		}
+		if len(joined)+len(cluster.tracks) > joinedBytes {
+			if _, err := w.Write(joined); err != nil {
+				return err // and the connection may still be reading the buffer
+			}
+			joined = room[:0]
+		}
+		joined = append(joined, cluster.tracks...)
+	}
+	_, err := w.Write(joined)
+	if err == nil {
+		joinings.Put(room)
+	}
+	return err
+}
+
+// appendFrame appends a frame of the clusters that reach into a view.
+func (t clusters) appendFrame(b []byte, view coast.Bounds) []byte {
+	length := t.bytesIn(view)
 	b = compact.AppendHeader(slices.Grow(b, 64+length), t.header, length)
 	for _, cluster := range t.list {
 		if view.Overlaps(cluster.box) {

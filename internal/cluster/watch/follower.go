@@ -179,23 +179,37 @@ func (f *follower) deliver(out *http.ResponseController, region int, s stamp, e 
 		return nil // it had no news, or a later revision will make up for it
 	}
 	*f.progress[region].sentOf(s.timeMs()) = s
-	start := time.Now()
-	_ = out.SetWriteDeadline(start.Add(writeTimeout)) // if the connection is broken, the write says so
-	if err := f.send(e); err != nil {
-		return err
-	}
-	if err := out.Flush(); err != nil {
+	slow, err := f.write(out, e)
+	if err != nil {
 		return err
 	}
 	e.holders.Add(-1)
-	_ = out.SetWriteDeadline(time.Time{}) // over HTTP/2 it would end a stream that is merely idle
-	if time.Since(start) > slowWrite {
+	if slow {
 		f.hub.metrics.slowWrites.Inc()
-		for _, region := range f.regions {
-			f.progress[region] = progress{alive: f.progress[region].alive, skip: true}
-		}
 	} else if s.revision() == 0 {
 		f.hub.metrics.delay.Observe(time.Since(time.UnixMilli(s.timeMs())).Seconds())
 	}
 	return nil
+}
+
+// write sends a picture. As soon as that proves slow, the reader skips, and lets go of those that it awaits of the other regions.
+func (f *follower) write(out *http.ResponseController, e *encoding) (slow bool, err error) {
+	skipped := make(chan struct{})
+	skipping := time.AfterFunc(slowWrite, func() {
+		defer close(skipped)
+		for _, region := range f.regions {
+			f.progress[region] = progress{alive: f.progress[region].alive, skip: true}
+		}
+	})
+	_ = out.SetWriteDeadline(time.Now().Add(writeTimeout)) // if the connection is broken, the write says so
+	if err = f.send(e); err == nil {
+		err = out.Flush()
+	}
+	if err == nil {
+		_ = out.SetWriteDeadline(time.Time{}) // over HTTP/2 it would end a stream that is merely idle
+	}
+	if slow = !skipping.Stop(); slow {
+		<-skipped
+	}
+	return slow, err
 }

@@ -90,7 +90,7 @@ type Hub struct {
 	encodings encodings
 	metrics   metrics
 
-	// Old pictures are not shared between readers, so only so many are in memory at once.
+	// Old pictures are not shared between readers, so only so many are made at once.
 	unshared    chan struct{}
 	unannounced chan struct{}
 	inbox       inbox

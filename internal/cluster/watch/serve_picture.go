@@ -20,14 +20,6 @@ func (h *Hub) servePicture(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
-	if !h.recent(q) {
-		select {
-		case h.unshared <- struct{}{}:
-			defer func() { <-h.unshared }()
-		case <-ctx.Done():
-			return errors.New("this node is sending too many old pictures: try again, or another node")
-		}
-	}
 	f, contentType := jsonForm, jsonType
 	if strings.Contains(r.Header.Get("Accept"), "protobuf") {
 		f, contentType = binaryForm, binaryType
@@ -66,6 +58,14 @@ func (h *Hub) obtain(ctx context.Context, q question, f form) (*encoding, error)
 		e := h.encode(encodingName{q.Region, q.Version, f, 0}, true)
 		if err := e.wait(ctx); err == nil || q.Version.eager() || ctx.Err() != nil { // a revision that streams have passed over can still be had
 			return e, err
+		}
+	}
+	if f != compactForm { // the place is not kept while the picture is sent, or readers that stall would have them all
+		select {
+		case h.unshared <- struct{}{}:
+			defer func() { <-h.unshared }()
+		case <-ctx.Done():
+			return nil, errors.New("this node is making too many old pictures: try again, or another node")
 		}
 	}
 	e := new(encoding)

@@ -12,9 +12,6 @@ import (
 	"coastpic/api/compact"
 )
 
-// frames lends the buffers in which a view's clusters are joined, so that an idle stream holds none.
-var frames = sync.Pool{New: func() any { return new([]byte) }}
-
 // serveView streams each new second of a view, in the compact form.
 func (h *Hub) serveView(w http.ResponseWriter, r *http.Request) error {
 	selected, err := h.parseSelection(r.URL.Query())
@@ -26,13 +23,7 @@ func (h *Hub) serveView(w http.ResponseWriter, r *http.Request) error {
 		return err
 	}
 	f := follower{hub: h, selected: selected, form: compactForm, cursor: held}
-	f.send = func(e *encoding) error {
-		frame := frames.Get().(*[]byte)
-		defer frames.Put(frame)
-		*frame = e.clusters.appendFrame((*frame)[:0], selected.view)
-		_, err := w.Write(*frame)
-		return err
-	}
+	f.send = func(e *encoding) error { return e.clusters.writeFrame(w, selected.view) }
 	return f.follow(w, r, compact.ContentType)
 }
 
