@@ -12,5 +12,5 @@ Cookies, which are what a few bytes can multiply, are dropped at once.
 
 **Test.** `TestAStrangerCannotTakeANodesMemory`, `TestAStrangerCannotTakeANodesMemoryWithHeadersThatAreTooLong`.
 
-**Attacked.** With unfinished heads over HTTP/1.1, and with unread bodies, a stranger still took gigabytes (A-20), and a token's holder still can (A-22). The fix also cut off consoles that loaded the page together (A-19).
+**Attacked.** With unfinished heads over HTTP/1.1, and with unread bodies, a stranger still took gigabytes (A-20), and so did a token's holder (A-22), whose fix has replaced these bounds with one account. The fix also cut off consoles that loaded the page together (A-19).
 After those fixes, 640 clients at one address connected at once and loaded the page or posted a scan, and none was cut off. Chromium loaded the page, and curl posted 900 kB over either protocol, with a good token and a bad one.

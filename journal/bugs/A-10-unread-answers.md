@@ -11,4 +11,4 @@ A client must read 128 KiB a minute. A revoked token's answers have 3 s left.
 
 **Test.** `TestAViewersUnreadAnswersCannotTakeANodesMemory`, `TestWhoeverLeavesMostUnreadIsCutOff`.
 
-**Attacked.** A viewer can still take memory with requests that the server answers itself, or with connections alone (A-22).
+**Attacked.** A viewer could still take memory with requests that the server answers itself, or with connections alone. The fix of A-22 has made this bound part of one account.

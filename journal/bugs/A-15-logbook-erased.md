@@ -9,3 +9,6 @@
 **Cost.** None.
 
 **Test.** `TestAViewerCannotEraseTheLogbook`.
+
+**Attacked.** Signing out had no ration, and each of many requests at once could log the same revocation. They now take turns, and only the first is logged (`TestOneSignInIsSignedOutOnlyOnce`).
+The guard no longer keeps an entry for each sign-in that ever read: its counts go by the person and are dropped at 0, and full rations are swept.

@@ -13,4 +13,4 @@ While most of that log's replicas run the old program, an upgraded node without 
 **Test.** `TestARevokedTokenStopsAtANodeWhoseLogStandsStill`.
 
 **Attacked.** With 1, 2, 3 and 5 nodes, and 1, 2, 3 and 5 replicas, a node or gateway that was killed was ready again within 2 s, also with a minority of the replicas paused. The credentials' log was moved twice, and polls went on.
-The race detector found nothing in the nodes under the tests of A-4, A-5, A-12 and A-14. Not tried: a node without a replica of that log whose bus alone is cut.
+The race detector found nothing in the nodes under the tests of A-4, A-5, A-12 and A-14. A node without a replica of that log whose bus alone was cut never heard of a revocation (A-23).

@@ -16,3 +16,5 @@ A stranger's body is not read from the socket until a handler has its request, a
 **Cost.** None to an honest client. Heads are not charged over plain HTTP, which is for loopback alone.
 
 **Test.** `TestHeadsThatNeverEndAreCutOff`, `TestNoBodyIsTakenForAHead`, `TestAStrangersBodyIsNotKeptWhileItsAnswerWaits` and `TestAStrangerCannotTakeANodesMemoryWithBodiesThatNoHandlerSees`.
+
+**Attacked.** A head that came in the same TLS record as the request before it was not counted, and nor were the replies to pings, or a head over HTTP/2 that never ends. The account of A-22, which has replaced the 6 MiB, charges them all.

@@ -1,22 +1,37 @@
-# A-22 Whoever has a good token can still take a node's memory
+# A-22 Whoever had a good token could take a node's memory
 
-**This bug is open.**
+**How it showed.** A viewer sent 249 requests whose headers were too long on each of 60 connections, read nothing, and took a node from 68 to 1,200 MiB. With 16,000 connections and one unread answer on each it reached 901 MiB.
+A stranger's 2,048 connections made it 386 MiB.
 
-**How it showed.** On a node of some 68 MiB, with a viewer's token:
+**Cause.** Four separate bounds each counted one thing, and much was in none: a connection's own buffers, a token's open requests, and whatever Go's HTTP/2 server keeps where no handler sees it.
 
-| Connections | Peak |
+**Fix.** One account (`node/memory.go`) has a holder's connections, heads, bodies, requests and unread answers, in bytes. One credential or person may have 96 MiB, so may all strangers together, and all credentials ten times that.
+Beyond a bound the greatest holder loses the connection that has got nowhere for longest.
+
+- The frames show what the standard library does not report (`throttle/pacing.go`). After a request's head nothing more is read until a handler has it, or the server has answered or reset it. So a request that is given up costs a site no connection.
+  Requests that the server answers itself, unfinished heads, unread bodies and queued replies to pings are counted there.
+- What the greatest holder has earns the collector no room. Without that, 96 MiB grew a node by 200.
+- An answer cannot be charged until it is made, so a holder has 16 in the making at each route, and 128 if they are slow. It has 64 requests under way to each other node, since each takes a file (`node/turns.go`).
+- Reading every route found four more things that a stalled reader kept uncharged: a file of the chart, one of the 32 places for old pictures, the awaited pictures of its other regions, and 130 KiB of TLS records. The first three are gone, and the last is bounded for all together.
+- Each view's stream made its own copy of a picture, so 400 honest consoles that stalled on a large one would have been cut. It now keeps 64 KiB at most.
+
+The counts of connections, the rates of requests and sign-ins, and the gateway's allowance for scans stay as they were. They bound files, time and decoded reports, which this account does not see.
+
+Growth of a node of 65 MiB, on two cores, with no other load:
+
+| one client's | MiB |
 | --- | --- |
-| 60, each with 249 unread requests whose headers are too long | 1,200 MiB |
-| 60, each with 249 whose headers are just short enough | 373 MiB |
-| 16,000, each with one unread answer | 901 MiB |
+| the 30 connections of the test, with headers that are too long | 41 |
+| 4,000 connections with an unread answer, or 25,000 streams, with a viewer's token | 162, 109 |
+| 500 unread bodies of 1 MB with a viewer's token, or unfinished acts with an operator's | 196, 78 |
+| 25,000 refused requests with a site's token | 92 |
+| 2,500 connections with no token: with long heads, heads that never end, or a head behind a request | 120, 48, 189 |
+| 400 connections full of pings | 98 |
 
-The first is 19 MiB for each connection, so nothing but the machine bounds it. Without a token, 2,048 connections with one such request each made it 386 MiB, which is above the aim of 256 MiB too.
+Whoever has a token can use the strangers' part too. It was not measured beside the full coast.
 
-**Cause.** A connection that has shown a token is no longer read one request at a time (see A-1), and the server answers these requests itself, where nothing charges them. A connection costs some 50 KiB, and is only counted.
+**Cost.** One token now serves some 1,200 consoles at one node over TLS, where only memory bounded it. `limits.holder_bytes` raises that. Each request over HTTP/2 waits for the handler of the one before to begin.
+A view of over 64 KiB is written in pieces. While all of one credential's reads at a route are slow, 64 begin a second.
 
-**What was considered.** To pace every connection would close a site's whenever one of its requests reaches no handler, as when it is given up while it waits. That happens under overload, when it would hurt most.
-A fix must tell those from the server's own answers, which the standard library does not report. None was tried.
-
-**What to do.** Revoke the token, and restart the node. A proxy in front that speaks HTTP/1.1 to the nodes keeps such requests from them.
-
-**Test.** `TestAViewerCannotTakeANodesMemoryWithHeadersThatAreTooLong`, which is marked as expected to fail.
+**Tests.** `TestAViewerCannotTakeANodesMemoryWithHeadersThatAreTooLong`, `TestNoClientGrowsANodeByMoreThanTheAim`, `TestAWholeCoastConnectsAtOnceFromOneAddress`, `TestAPacedConnectionOutlastsRequestsThatNoHandlerFinishes`,
+`TestAStreamKeepsNoCopyOfAWholeView`, and those in `node/memory_test.go`, `turns_test.go` and `chart_test.go`.

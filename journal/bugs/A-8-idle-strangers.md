@@ -9,3 +9,5 @@
 **Cost.** None.
 
 **Test.** `TestIdleStrangersCannotUseUpANodesOpenFiles`.
+
+**Attacked.** A viewer could still use up files with no connection of its own for each: every reader of the chart had it open, and every request that was passed to another node took a connection. Both are bounded now (A-22).

@@ -9,3 +9,5 @@
 **Cost.** The trails of one credential wait for each other. A search text may have 256 bytes.
 
 **Test.** `TestAViewersQuestionsCannotStopThePicture`.
+
+**Attacked.** A question with no id and no MMSI is refused, so the search never takes the first of an empty list. Other routes had no turns at all, and now have (A-22).

@@ -147,6 +147,11 @@ func (l *Ledger) Honour(ctx context.Context, c Credential) error {
 	return l.stillGood(c)
 }
 
+// Deaf reports whether a revocation could be confirmed without this node's hearing of it, as when its bus is cut and it has no replica.
+func (l *Ledger) Deaf() bool {
+	return l.rounds.unanswered() && l.through.Load() == 0 && !l.log.InTouch()
+}
+
 // Confirm says why a credential may not change anything: it was revoked before the call, or may have been.
 // A sector's operators can still act while the log's replicas are away.
 func (l *Ledger) Confirm(ctx context.Context, c Credential) error {

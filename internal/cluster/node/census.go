@@ -29,6 +29,7 @@ type censusReturn struct {
 	Traffic  map[string]gateway.Traffic `json:"traffic"`
 	Audits   []api.SiteAudit            `json:"audits"`
 	History  archive.Status             `json:"history"`
+	Up       time.Duration              `json:"up,omitempty"` // how long it has counted that traffic
 }
 
 // census asks every node for its return, when somebody wants to know.

@@ -5,6 +5,7 @@ import (
 	"io"
 	"net/http"
 	"os"
+	"sync"
 
 	"coastpic/internal/cluster/answer"
 )
@@ -34,14 +35,38 @@ func checkChart(path string) error {
 	return nil
 }
 
+// chartFile is open once for all its readers, or those that stall could use up the node's files.
+type chartFile struct {
+	mu   sync.Mutex
+	file *os.File
+}
+
+// open looks at the path each time, so that a new edition can be moved into place without a restart.
+// The collector closes the old one, once its last reader has gone.
+func (c *chartFile) open(path string) (*os.File, os.FileInfo, error) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	named, err := os.Stat(path)
+	if err != nil {
+		return nil, nil, err
+	}
+	if opened, err := c.file.Stat(); err == nil && os.SameFile(opened, named) {
+		return c.file, opened, nil
+	}
+	if c.file, err = os.Open(path); err != nil {
+		return nil, nil, err
+	}
+	opened, err := c.file.Stat()
+	return c.file, opened, err
+}
+
 // serveChart answers for ranges of the chart's file, in which a console finds its own tiles.
-// The file is opened each time, so that a new edition can be moved into place without a restart.
 func (n *node) serveChart(w http.ResponseWriter, r *http.Request) {
 	if n.config.Chart == "" {
 		answer.Errorf(w, http.StatusNotFound, `this node has no chart: name a PMTiles file under "chart" in its configuration`)
 		return
 	}
-	info, err := os.Stat(n.config.Chart)
+	file, info, err := n.chart.open(n.config.Chart)
 	if err != nil {
 		answer.Errorf(w, http.StatusServiceUnavailable, "node %s cannot read its chart: try another node", n.config.Name)
 		return
@@ -49,5 +74,5 @@ func (n *node) serveChart(w http.ResponseWriter, r *http.Request) {
 	w.Header().Set("Content-Type", "application/vnd.pmtiles")
 	w.Header().Set("Cache-Control", "private, no-cache")
 	w.Header().Set("ETag", fmt.Sprintf(`"%x-%x"`, info.Size(), info.ModTime().UnixNano()))
-	http.ServeFile(w, r, n.config.Chart)
+	http.ServeContent(w, r, "", info.ModTime(), io.NewSectionReader(file, 0, info.Size()))
 }

@@ -71,6 +71,7 @@ type Limits struct {
 	ReadsPerSecond        int            `json:"reads_per_second,omitempty"` // for one credential
 	ConnectionsPerAddress int            `json:"connections_per_address,omitempty"`
 	Connections           int            `json:"connections,omitempty"`
+	HolderBytes           int            `json:"holder_bytes,omitempty"` // of the connections, requests and unread answers of one credential, or of all strangers
 }
 
 // ReadConfig reads a configuration file, in YAML or JSON, and checks it.
@@ -201,7 +202,7 @@ func checkAddress(name, address string) error {
 }
 
 func (l Limits) check() error {
-	if min(l.ReadsAtOnce, l.ReadsPerSecond, l.ConnectionsPerAddress, l.Connections,
+	if min(l.ReadsAtOnce, l.ReadsPerSecond, l.ConnectionsPerAddress, l.Connections, l.HolderBytes,
 		l.Site.ReportsPerSecond, l.Site.ScansAtOnce, l.Site.ScansWaiting, int(l.Site.ScanBytes)) < 0 {
 		return errors.New(`a value under "limits" is negative: leave it out for the default`)
 	}

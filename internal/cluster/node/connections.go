@@ -22,6 +22,8 @@ const (
 	mostStrangers = 2048
 	// spareFiles are for the logs, the history and the other nodes. A process that may open few keeps half of them.
 	spareFiles = 8192
+	// What a connection takes in buffers and goroutines, without TLS and with it.
+	plainConnectionBytes, secureConnectionBytes = 16 << 10, 56 << 10
 )
 
 // connections keeps the server's connections within the limits. Each is charged to the holder of the last good token
@@ -33,7 +35,7 @@ type connections struct {
 	open      map[net.Conn]*connection
 	all       pool
 	byAddress map[string]*pool // none is empty
-	heads     share.Account[*connection]
+	memory    memory
 }
 
 // pool is the connections that share a limit.
@@ -48,6 +50,9 @@ type connection struct {
 	claims  []*share.Claim[*connection]
 	unwatch func() bool // stops waiting for the token's revocation
 	head    head
+
+	own     *charge          // for itself, and for what no handler has
+	charges map[*charge]bool // with those of its requests; nil once it is closed
 }
 
 type connectionKey struct{}
@@ -55,7 +60,10 @@ type connectionKey struct{}
 func newConnections(limits Limits) *connections {
 	limits.Connections = cmp.Or(limits.Connections, defaultConnections)
 	limits.ConnectionsPerAddress = cmp.Or(limits.ConnectionsPerAddress, defaultConnectionsPerAddress)
-	return &connections{limits: limits, open: map[net.Conn]*connection{}, byAddress: map[string]*pool{}}
+	limits.HolderBytes = cmp.Or(limits.HolderBytes, defaultHolderBytes)
+	return &connections{
+		limits: limits, open: map[net.Conn]*connection{}, byAddress: map[string]*pool{}, memory: memory{readers: map[sharedBuffer]map[*charge]bool{}},
+	}
 }
 
 // fitOpenFiles lowers the limit to what this process can afford, and reports whether it had to.
@@ -77,15 +85,21 @@ func (c *connections) attach(server *http.Server) {
 		return context.WithValue(ctx, connectionKey{}, c.add(conn))
 	}
 	server.ConnState = c.noteState
+	server.DisableGeneralOptionsHandler = true // nothing would charge its requests
 }
 
 func (c *connections) add(conn net.Conn) *connection {
-	added := &connection{Conn: conn, owner: c, address: share.Address(conn.RemoteAddr().String())}
+	added := &connection{Conn: conn, owner: c, address: share.Address(conn.RemoteAddr().String()), charges: map[*charge]bool{}}
 	added.meterHeads()
-	c.mu.Lock()
-	defer c.mu.Unlock()
+	c.update(func() { c.enter(added) })
+	return added
+}
+
+func (c *connections) enter(added *connection) {
 	own := cmp.Or(c.byAddress[added.address], &pool{})
-	c.open[conn], c.byAddress[added.address] = added, own
+	c.open[added.Conn], c.byAddress[added.address] = added, own
+	added.own = added.newCharge(0)
+	added.holdUnhandled(0)
 	c.charge(added, "")
 	if own.count() > c.limits.ConnectionsPerAddress {
 		c.close(own.dispensable())
@@ -97,7 +111,24 @@ func (c *connections) add(conn net.Conn) *connection {
 		oldest, _ := c.all.strangers.Greatest()
 		c.close(oldest)
 	}
-	return added
+}
+
+// holdUnhandled charges a connection for some bytes that no handler has, beside its own.
+func (conn *connection) holdUnhandled(bytes int) {
+	if _, secure := conn.Conn.(*tls.Conn); secure {
+		conn.own.resize(secureConnectionBytes + bytes)
+	} else {
+		conn.own.resize(plainConnectionBytes + bytes)
+	}
+}
+
+// chargeUnhandled is holdUnhandled for a server's connection.
+func (c *connections) chargeUnhandled(conn net.Conn, bytes int) {
+	c.update(func() {
+		if held := c.open[conn]; held != nil {
+			held.holdUnhandled(bytes)
+		}
+	})
 }
 
 func (p *pool) count() int { return p.strangers.Total() + p.known.Total() }
@@ -114,7 +145,7 @@ func (p *pool) dispensable() *connection {
 }
 
 func (c *connections) noteState(conn net.Conn, state http.ConnState) {
-	headFollows := state == http.StateNew || state == http.StateIdle && !speaksHTTP2(conn)
+	http2 := state != http.StateNew && state != http.StateClosed && speaksHTTP2(conn)
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	noted := c.open[conn]
@@ -125,7 +156,11 @@ func (c *connections) noteState(conn net.Conn, state http.ConnState) {
 		c.forget(noted)
 		return
 	}
-	noted.head.reset(headFollows)
+	if http2 {
+		noted.endHead(0)
+	} else if state != http.StateActive {
+		noted.expectHead()
+	}
 	for _, claim := range noted.claims {
 		if state == http.StateIdle {
 			claim.Offer()
@@ -142,46 +177,48 @@ func vouchFor(r *http.Request) {
 		return
 	}
 	c, holder := conn.owner, credential.Caller(r.Context()).Holder()
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	if c.open[conn.Conn] == nil || conn.holder == holder {
-		return
-	}
-	c.charge(conn, holder)
-	conn.unwatch = context.AfterFunc(validOf(r.Context()), func() {
-		c.mu.Lock()
-		defer c.mu.Unlock()
+	disown := func() {
 		if c.open[conn.Conn] != nil {
 			c.charge(conn, "") // to close it would cut off the others behind a proxy
+		}
+	}
+	c.update(func() {
+		if c.open[conn.Conn] != nil && conn.holder != holder {
+			c.charge(conn, holder)
+			conn.unwatch = context.AfterFunc(validOf(r.Context()), func() { c.update(disown) })
 		}
 	})
 }
 
-func (c *connections) charge(conn *connection, holder string) {
+func (c *connections) charge(conn *connection, name string) {
 	conn.release()
-	conn.holder = holder
+	conn.holder = name
+	conn.own.moveTo(holder{cmp.Or(name, conn.address), name != ""})
 	for _, p := range []*pool{&c.all, c.byAddress[conn.address]} {
-		if holder == "" {
+		if name == "" {
 			conn.claims = append(conn.claims, p.strangers.Claim(conn.address, conn, 1))
 		} else {
-			conn.claims = append(conn.claims, p.known.Claim(holder, conn, 1))
+			conn.claims = append(conn.claims, p.known.Claim(name, conn, 1))
 		}
 	}
 }
 
-func (c *connection) release() {
-	for _, claim := range c.claims {
+func (conn *connection) release() {
+	for _, claim := range conn.claims {
 		claim.Release()
 	}
-	if c.unwatch != nil {
-		c.unwatch()
+	if conn.unwatch != nil {
+		conn.unwatch()
 	}
-	c.claims, c.unwatch = nil, nil
+	conn.claims, conn.unwatch = nil, nil
 }
 
 func (c *connections) forget(conn *connection) {
 	conn.release()
-	conn.head.reset(false)
+	for ch := range conn.charges {
+		ch.release()
+	}
+	conn.charges = nil
 	delete(c.open, conn.Conn)
 	if c.byAddress[conn.address].count() == 0 {
 		delete(c.byAddress, conn.address)
@@ -197,13 +234,11 @@ func (c *connections) close(conn *connection) {
 	_ = socket.Close()
 }
 
-// hangUp closes a request's connection. Nothing less is sure to end a write to a client that does not read.
-func hangUp(request context.Context) {
-	if conn, counted := request.Value(connectionKey{}).(*connection); counted {
-		conn.owner.mu.Lock()
-		defer conn.owner.mu.Unlock()
-		if conn.owner.open[conn.Conn] != nil {
-			conn.owner.close(conn)
-		}
+// hangUp closes a connection. Nothing less is sure to end a write to a client that does not read.
+func (conn *connection) hangUp() {
+	conn.owner.mu.Lock()
+	defer conn.owner.mu.Unlock()
+	if conn.owner.open[conn.Conn] != nil {
+		conn.owner.close(conn)
 	}
 }

@@ -3,6 +3,7 @@ package node
 import (
 	"net/http"
 	"slices"
+	"time"
 
 	"coastpic/internal/cluster/answer"
 	"coastpic/internal/cluster/archive"
@@ -124,6 +125,7 @@ func (n *node) serveLand(w http.ResponseWriter, _ *http.Request) {
 func (n *node) status(w http.ResponseWriter, r *http.Request) {
 	status := Status{Coast: n.layout().Coast.Name, SeenBy: n.config.Name, Unapplied: n.unappliedSites(), NowMs: n.log.NowMs(), Warnings: n.log.Warnings()}
 	returns := n.census.take(r.Context())
+	status.Warnings = append(status.Warnings, warnOfLooseLimits(n.replicas.Terms(), returns)...)
 	for _, state := range n.members() {
 		s := NodeStatus{Address: Address{state.Name, state.URL}, HoldsLogs: state.HoldsLogs, Reason: "it cannot be heard"}
 		if i := slices.IndexFunc(returns, func(r censusReturn) bool { return r.Node == state.Name }); i >= 0 {
@@ -147,7 +149,7 @@ func (n *node) status(w http.ResponseWriter, r *http.Request) {
 }
 
 func (n *node) censusReturn() censusReturn {
-	r := censusReturn{Node: n.config.Name, Traffic: n.gateway.Traffic(), Audits: n.replicas.Audits(), History: n.history.Status()}
+	r := censusReturn{Node: n.config.Name, Up: time.Since(n.startedAt), Traffic: n.gateway.Traffic(), Audits: n.replicas.Audits(), History: n.history.Status()}
 	if err := n.ready(); err != nil {
 		r.NotReady = err.Error()
 	}

@@ -4,24 +4,20 @@ import (
 	"context"
 	"io"
 	"net/http"
-	"sync"
 	"time"
 
 	"coastpic/internal/cluster/credential"
-	"coastpic/internal/cluster/share"
 	"coastpic/internal/cluster/throttle"
 )
 
-// A request holds its headers until it ends, and an answer stays in memory until it is read. Neither need cost
-// the client more than a few bytes, and the client chooses when they end. So both are charged to it.
 const (
-	strangersBytes = 48 << 20
-	holdersBytes   = 96 << 20
 	// exchangeBytes is for a goroutine, its buffers and the server's record of a stream.
-	exchangeBytes = 16 << 10
-	// The guard and the gateway bound how many requests a token has in hand, which is bound enough for ordinary ones.
-	ordinaryHeadBytes = 4 << 10
-	headerLineBytes   = 64
+	exchangeBytes = 24 << 10
+	// bufferedBytes of an answer are among those.
+	bufferedBytes   = 4 << 10
+	headerLineBytes = 128
+	// trailersBytes is the most that can follow a body whose head announces trailers.
+	trailersBytes = 4 * headerBytes
 
 	// A link of 20 kbit/s takes a piece in time.
 	pieceBytes  = 128 << 10
@@ -30,120 +26,91 @@ const (
 	lastWordWithin = 3 * time.Second
 )
 
-// memory keeps what some exchanges hold within a bound, by hanging up on whoever holds most.
-type memory struct {
-	limitBytes int
-
-	mu      sync.Mutex
-	account share.Account[*holding]
-	sending map[*byte]bool // so that a picture which many are being sent is charged once
-}
-
-type holding struct {
-	request context.Context
-	claim   *share.Claim[*holding]
-}
-
-func newMemory(limitBytes int) *memory {
-	return &memory{limitBytes: limitBytes, sending: map[*byte]bool{}}
-}
-
-// hold charges some bytes and a buffer, which may be empty, until release is called.
-func (m *memory) hold(request context.Context, holder string, bytes int, buffer []byte) (release func()) {
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	var charged *byte
-	if len(buffer) > 0 && !m.sending[&buffer[0]] {
-		charged, bytes = &buffer[0], bytes+len(buffer)
-		m.sending[charged] = true
-	}
-	h := &holding{request: request}
-	h.claim = m.account.Claim(holder, h, bytes)
-	for m.account.Total() > m.limitBytes {
-		oldest, _ := m.account.Greatest()
-		if oldest == h { // one answer may be of any size
-			break
-		}
-		oldest.claim.Release()
-		hangUp(oldest.request)
-	}
-	return func() {
-		m.mu.Lock()
-		defer m.mu.Unlock()
-		h.claim.Release()
-		delete(m.sending, charged)
-	}
-}
-
 // exchange is one request, and the writer of its answer.
 type exchange struct {
 	http.ResponseWriter
-	request   context.Context
-	headBytes int
-	body      io.Closer // nil over HTTP/1, where what is unread stays in the socket
-	holders   *memory
-
-	memory      *memory // the strangers', until its token is recognised
-	holder      string
-	releaseHead func()
-	valid       context.Context // ends when its token is revoked
+	conn   *connection
+	charge *charge
+	body   io.Closer       // a stranger's, over HTTP/2. Over HTTP/1, what is unread stays in the socket
+	valid  context.Context // ends when its token is revoked
+	begun  func()          // if set, it is called before each write
 }
 
 type exchangeKey struct{}
 
-// chargeExchanges bounds the memory of a handler's requests and answers, and the time for which they wait to be read.
-func chargeExchanges(next http.Handler, strangers, holders *memory) http.HandlerFunc {
+// chargeExchanges charges a handler's requests and answers, and bounds the time for which those wait to be read.
+// The connections must be attached to its server.
+func chargeExchanges(next http.Handler) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
 		r.Header.Del("Cookie") // nothing here reads any, and the server has joined what may be one, sent once and named many times
-		x := &exchange{
-			ResponseWriter: w, request: r.Context(), headBytes: bytesOfHead(r), holders: holders,
-			memory: strangers, holder: share.Address(r.RemoteAddr), valid: context.Background(),
-		}
+		x := &exchange{ResponseWriter: w, conn: r.Context().Value(connectionKey{}).(*connection), valid: context.Background()}
 		if r.ProtoMajor > 1 {
 			x.body = r.Body
 		}
-		x.releaseHead = strangers.hold(x.request, x.holder, exchangeBytes+x.headBytes, nil)
-		defer func() { x.releaseHead() }()
+		bytes := exchangeBytes + bytesOfHead(r)
+		x.conn.owner.update(func() {
+			x.conn.endHead(r.ContentLength)
+			x.charge = x.conn.newCharge(bytes)
+			x.charge.noteProgress()
+		})
+		defer x.conn.owner.update(x.charge.release)
 		throttle.Charged(r)
-		next.ServeHTTP(x, r.WithContext(context.WithValue(x.request, exchangeKey{}, x)))
+		next.ServeHTTP(x, r.WithContext(context.WithValue(r.Context(), exchangeKey{}, x)))
 
 		// The server sends what is buffered once this returns, where nothing would charge it.
-		if r.ProtoMajor == 1 { // one at a time on a connection, so a deadline will do
-			_ = http.NewResponseController(w).SetWriteDeadline(time.Now().Add(pieceWithin)) // every real connection can
+		if r.ProtoMajor > 1 {
+			_ = r.Body.Close() // which drops what has come of it
+			_ = x.FlushError() // it fails only if the client has gone
 			return
 		}
-		_ = r.Body.Close() // which drops what has come of it
-		_ = x.FlushError() // it fails only if the client has gone
+		// To flush here would cost each short answer its Content-Length. There is one at a time, so a deadline will do.
+		_ = http.NewResponseController(w).SetWriteDeadline(time.Now().Add(pieceWithin)) // every real connection can
+		x.conn.owner.update(func() { x.conn.holdUnhandled(bytes - exchangeBytes) })
 	}
 }
 
 func bytesOfHead(r *http.Request) int {
-	bytes := len(r.Method) + len(r.Host) + len(r.RequestURI)
+	bytes := len(r.Method) + len(r.Host) + 2*len(r.RequestURI) // it is parsed too
 	for name, values := range r.Header {
 		for _, value := range values {
 			bytes += headerLineBytes + len(name) + len(value)
 		}
+	}
+	if r.Trailer != nil {
+		bytes += trailersBytes + headerLineBytes*len(r.Trailer)
 	}
 	return bytes
 }
 
 // chargeToCaller moves a request from its address to the holder of its token.
 func chargeToCaller(r *http.Request) {
-	x, charged := r.Context().Value(exchangeKey{}).(*exchange)
-	if !charged {
-		return
+	if x, charged := r.Context().Value(exchangeKey{}).(*exchange); charged {
+		x.valid, x.body = validOf(r.Context()), nil
+		x.conn.owner.update(func() { x.charge.moveTo(holder{credential.Caller(r.Context()).Holder(), true}) })
 	}
-	x.releaseHead()
-	x.memory, x.holder, x.valid = x.holders, credential.Caller(r.Context()).Holder(), validOf(r.Context())
-	if x.headBytes > ordinaryHeadBytes {
-		x.releaseHead = x.memory.hold(x.request, x.holder, x.headBytes, nil)
+}
+
+// chargeMore charges a request for some more bytes, until it ends.
+func chargeMore(r *http.Request, bytes int) {
+	if x, charged := r.Context().Value(exchangeKey{}).(*exchange); charged {
+		x.conn.owner.update(func() { x.charge.resize(x.charge.bytes + bytes) })
+	}
+}
+
+func whenAnswerBegins(r *http.Request, begun func()) {
+	if x, charged := r.Context().Value(exchangeKey{}).(*exchange); charged {
+		x.begun = begun
 	}
 }
 
 func (x *exchange) Unwrap() http.ResponseWriter { return x.ResponseWriter }
 
 func (x *exchange) Write(answer []byte) (written int, err error) {
-	stalled, done := x.await(answer)
+	if cap(answer) > bufferedBytes {
+		x.conn.owner.update(func() { x.charge.holdBuffer(answer) })
+		defer x.conn.owner.update(x.charge.dropBuffer)
+	}
+	stalled, done := x.await()
 	defer done()
 	for {
 		n, err := x.ResponseWriter.Write(answer[written:min(written+pieceBytes, len(answer))])
@@ -151,30 +118,30 @@ func (x *exchange) Write(answer []byte) (written int, err error) {
 			return written, err
 		}
 		stalled.Reset(pieceWithin)
+		x.conn.owner.update(x.charge.noteProgress)
 	}
 }
 
 // FlushError is what http.ResponseController calls.
 func (x *exchange) FlushError() error {
-	_, done := x.await(nil)
+	_, done := x.await()
 	defer done()
+	defer x.conn.owner.update(x.charge.noteProgress)
 	return http.NewResponseController(x.ResponseWriter).Flush()
 }
 
 // await begins a wait for the client to read.
-func (x *exchange) await(buffer []byte) (stalled *time.Timer, done func()) {
-	bytes := exchangeBytes
-	if x.memory != x.holders {
-		bytes = 0 // a stranger has paid for that already
-		if x.body != nil {
-			_ = x.body.Close() // but not for the megabyte that it may send meanwhile
-		}
+func (x *exchange) await() (stalled *time.Timer, done func()) {
+	if x.begun != nil {
+		x.begun()
 	}
-	release := x.memory.hold(x.request, x.holder, bytes, buffer)
+	if x.body != nil {
+		_ = x.body.Close() // no stranger's is wanted once its answer has begun
+	}
 	waiting, stop := context.WithCancel(context.Background())
 	giveUp := func() {
 		if waiting.Err() == nil {
-			hangUp(x.request)
+			x.conn.hangUp()
 		}
 	}
 	stalled = time.AfterFunc(pieceWithin, giveUp)
@@ -183,6 +150,5 @@ func (x *exchange) await(buffer []byte) (stalled *time.Timer, done func()) {
 		stop()
 		unwatch()
 		stalled.Stop()
-		release()
 	}
 }

@@ -2,6 +2,7 @@ package node
 
 import (
 	"bufio"
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -22,8 +23,8 @@ func TestWhoeverLeavesMostUnreadIsCutOff(t *testing.T) {
 			_, _ = w.Write(slices.Clone(picture))
 		}
 	})
-	server := httptest.NewUnstartedServer(chargeExchanges(serve, newMemory(answerBytes*7/2), nil))
-	newConnections(Limits{}).attach(server.Config)
+	server := httptest.NewUnstartedServer(chargeExchanges(serve))
+	newConnections(Limits{HolderBytes: answerBytes * 7 / 2}).attach(server.Config)
 	server.Start()
 	t.Cleanup(server.Close)
 	begin := func(from, path string) (readRest func() error) {
@@ -61,11 +62,13 @@ func TestAStrangersBodyIsNotKeptWhileItsAnswerWaits(t *testing.T) {
 	body, sender := io.Pipe()
 	request := httptest.NewRequest(http.MethodGet, "/page", body)
 	request.ProtoMajor = 2
+	socket, _ := net.Pipe()
+	request = request.WithContext(context.WithValue(t.Context(), connectionKey{}, newConnections(Limits{}).add(socket)))
 	chargeExchanges(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
 		_, _ = w.Write([]byte("the start of a long answer"))
 		sender.Close()
 		if _, err := body.Read(nil); !errors.Is(err, io.ErrClosedPipe) {
 			t.Error("the body is still open:", err)
 		}
-	}), newMemory(strangersBytes), nil)(httptest.NewRecorder(), request)
+	}))(httptest.NewRecorder(), request)
 }

@@ -18,7 +18,6 @@ import (
 	"coastpic/internal/cluster/credential"
 	"coastpic/internal/cluster/logbook"
 	"coastpic/internal/cluster/share"
-	"coastpic/internal/cluster/throttle"
 )
 
 // Thousands of consoles may share one credential, each with a stream and a few requests.
@@ -31,12 +30,16 @@ const (
 // writeBytes is more than any route but the scans' takes.
 const writeBytes = 1 << 20
 
+// bodyGrowth allows for reading a write's body, and for decoding it.
+const bodyGrowth = 3
+
 // guard lets a request through only with a credential that allows it.
 type guard struct {
-	ledger *credential.Ledger
-	nowMs  func() int64 // the cluster's time, so that one wrong clock expires nothing
-	atOnce int
-	reads  *share.Rations
+	ledger  *credential.Ledger
+	hearing *hearing
+	nowMs   func() int64 // the cluster's time, so that one wrong clock expires nothing
+	atOnce  int
+	reads   *share.Rations
 
 	mu   sync.Mutex
 	open map[string]int // requests, by holder; none is 0
@@ -46,7 +49,7 @@ func (n *node) guard() *guard {
 	limits := n.config.Limits
 	perSecond := cmp.Or(limits.ReadsPerSecond, defaultReadsPerSecond)
 	return &guard{
-		ledger: n.ledger, nowMs: n.log.NowMs, atOnce: cmp.Or(limits.ReadsAtOnce, defaultReadsAtOnce),
+		ledger: n.ledger, hearing: n.hearing, nowMs: n.log.NowMs, atOnce: cmp.Or(limits.ReadsAtOnce, defaultReadsAtOnce),
 		reads: share.NewRations(rate.Limit(perSecond), readBurstSeconds*perSecond), open: map[string]int{},
 	}
 }
@@ -74,7 +77,6 @@ func (g *guard) identify(r *http.Request, token string) (*http.Request, credenti
 		r = r.WithContext(context.WithValue(credential.WithCaller(r.Context(), c), validKey{}, valid))
 		vouchFor(r)
 		chargeToCaller(r)
-		throttle.Trust(r)
 	}
 	return r, c, err
 }
@@ -104,7 +106,7 @@ func (g *guard) admit(w http.ResponseWriter, r *http.Request, roles ...credentia
 		}
 	}
 	if logbook.Attribute(r.Context(), c); err == nil {
-		err = g.ledger.Honour(r.Context(), c)
+		err = cmp.Or(g.ledger.Honour(r.Context(), c), context.Cause(g.hearing.context()))
 	}
 	if err != nil {
 		refuseCaller(w, cmp.Or(g.ledger.Ready(), err))
@@ -151,6 +153,7 @@ func (g *guard) console(next http.HandlerFunc) http.HandlerFunc {
 
 // only lets some roles through. A request, such as a stream, ends when its credential is revoked, or expires.
 func (g *guard) only(next http.HandlerFunc, roles ...credential.Role) http.HandlerFunc {
+	next = madeInTurn(next)
 	return func(w http.ResponseWriter, r *http.Request) {
 		r, ok := g.admit(w, r, roles...)
 		if !ok {
@@ -165,6 +168,7 @@ func (g *guard) only(next http.HandlerFunc, roles ...credential.Role) http.Handl
 		ctx, cancel := context.WithCancel(r.Context())
 		defer cancel()
 		defer context.AfterFunc(validOf(ctx), cancel)()
+		defer context.AfterFunc(g.hearing.context(), cancel)()
 		if c.ExpiresMs != 0 {
 			defer time.AfterFunc(time.UnixMilli(c.ExpiresMs).Sub(time.UnixMilli(g.nowMs())), cancel).Stop()
 		}
@@ -172,12 +176,19 @@ func (g *guard) only(next http.HandlerFunc, roles ...credential.Role) http.Handl
 	}
 }
 
+func isRead(r *http.Request) bool { return r.Method == http.MethodGet || r.Method == http.MethodHead }
+
 // confirmed judges a write again once its body has come, and by what the other nodes know.
 func (g *guard) confirmed(next http.HandlerFunc) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
-		if r.Method == http.MethodGet || r.Method == http.MethodHead {
+		if isRead(r) {
 			next(w, r)
 			return
+		}
+		if r.ContentLength < 0 {
+			chargeMore(r, bodyGrowth*writeBytes)
+		} else {
+			chargeMore(r, bodyGrowth*int(min(r.ContentLength, writeBytes)))
 		}
 		body, err := io.ReadAll(http.MaxBytesReader(w, r.Body, writeBytes))
 		if err != nil {

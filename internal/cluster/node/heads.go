@@ -4,56 +4,57 @@ import (
 	"crypto/tls"
 	"net"
 	"sync/atomic"
-
-	"coastpic/internal/cluster/share"
 )
 
 // Over HTTP/1, a head of many short lines takes sixteen times its size in memory, and no handler can charge one that never ends.
-// So what a connection receives before its request begins is charged to its address, beyond the size of an ordinary head.
+// So a connection is charged for what it has received, a handshake included, whenever it must wait for more of a head.
+const (
+	headGrowth = 16
+	// ordinaryHeadBytes are part of what any connection is charged.
+	ordinaryHeadBytes = 2 << 10
+	// readAheadBytes is about the most of a head that can be read together with the request before it.
+	readAheadBytes = 40 << 10
+)
 
-// headsBytes leaves room for a whole coast's sites, each of whose heads may share a record of 16 KiB with its body.
-const headsBytes = 6 << 20
-
-// head is the one that a connection is receiving. It is changed only under the lock of the connections.
+// head is the one that a connection is receiving.
 type head struct {
 	coming atomic.Bool
-	bytes  int
-	claim  *share.Claim[*connection] // nil while it is of an ordinary size
-}
-
-func (h *head) reset(coming bool) {
-	if h.claim != nil {
-		h.claim.Release()
-	}
-	h.bytes, h.claim = 0, nil
-	h.coming.Store(coming)
+	bytes  atomic.Int64 // since the last request ended, less what were a body's
+	// aheadBytes may have come before that. The lock of the connections guards it.
+	aheadBytes int
 }
 
 func (conn *connection) meterHeads() {
 	if secure, ok := conn.Conn.(*tls.Conn); ok {
 		if socket, ok := secure.NetConn().(*gatheringConn); ok {
-			socket.noteRead = conn.chargeHead
+			socket.received, socket.beforeRead = &conn.head.bytes, conn.chargeHead
 		}
 	}
 }
 
-func (conn *connection) chargeHead(bytes int) {
-	c, h := conn.owner, &conn.head
-	if !h.coming.Load() {
-		return
+// expectHead comes before each request over HTTP/1.
+func (conn *connection) expectHead() {
+	h := &conn.head
+	h.aheadBytes = max(h.aheadBytes, min(int(h.bytes.Swap(0)), readAheadBytes))
+	h.coming.Store(true)
+	conn.holdUnhandled(0)
+}
+
+// endHead comes when a handler has the request, or the connection turns out to speak HTTP/2.
+func (conn *connection) endHead(bodyBytes int64) {
+	if conn.head.coming.Swap(false) {
+		conn.head.bytes.Add(-max(0, bodyBytes))
+		conn.holdUnhandled(0)
 	}
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	if h.bytes += bytes; h.bytes <= ordinaryHeadBytes || !h.coming.Load() {
-		return
-	}
-	if h.claim == nil {
-		h.claim = c.heads.Claim(conn.address, conn, 0)
-	}
-	h.claim.Resize(h.bytes - ordinaryHeadBytes)
-	for c.heads.Total() > headsBytes {
-		oldest, _ := c.heads.Greatest()
-		c.close(oldest)
+}
+
+func (conn *connection) chargeHead() {
+	if h := &conn.head; h.coming.Load() {
+		conn.owner.update(func() {
+			if h.coming.Load() {
+				conn.holdUnhandled(headGrowth * max(0, h.aheadBytes+int(h.bytes.Load())-ordinaryHeadBytes))
+			}
+		})
 	}
 }
 

@@ -11,8 +11,11 @@ import (
 	"time"
 )
 
+// headsBytes is as much of heads as all strangers may have sent.
+const headsBytes = defaultHolderBytes / headGrowth
+
 func serveMetered(t *testing.T, http2 bool) *httptest.Server {
-	server := httptest.NewUnstartedServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) { _, _ = io.Copy(io.Discard, r.Body) }))
+	server := httptest.NewUnstartedServer(chargeExchanges(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) { _, _ = io.Copy(io.Discard, r.Body) })))
 	server.Listener, server.EnableHTTP2 = gatherRecords{server.Listener}, http2
 	newConnections(Limits{}).attach(server.Config)
 	server.StartTLS()

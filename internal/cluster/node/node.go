@@ -10,6 +10,7 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
@@ -33,14 +34,16 @@ import (
 type node struct {
 	config Config
 	*inputs
-	founding *coast.Layout
-	shape    shaping
-	logger   *slog.Logger
-	registry *prometheus.Registry
+	founding  *coast.Layout
+	shape     shaping
+	logger    *slog.Logger
+	registry  *prometheus.Registry
+	startedAt time.Time
 
 	cores    *deadline.Queue
 	log      *log.Log
 	ledger   *credential.Ledger
+	hearing  *hearing
 	book     *logbook.Book
 	replicas *replica.Set
 	gateway  *gateway.Gateway
@@ -49,11 +52,12 @@ type node struct {
 	census   *census
 	desk     *desk.Desk
 	peers    http.RoundTripper
+	chart    chartFile
 }
 
 // Run serves until ctx ends.
 func Run(ctx context.Context, config Config, logger *slog.Logger) error {
-	n := &node{config: config, logger: logger.With("node", config.Name), registry: prometheus.NewRegistry()}
+	n := &node{config: config, logger: logger.With("node", config.Name), registry: prometheus.NewRegistry(), startedAt: time.Now(), hearing: newHearing()}
 	var err error
 	if n.inputs, err = readInputs(config); err != nil {
 		return err
@@ -108,7 +112,8 @@ func (n *node) serve(ctx context.Context, listener net.Listener) error {
 		return err
 	}
 	defer n.hub.Close()
-	go process.PaceCollector(ctx, process.NodeHeapBytes, n.cores.CatchingUp)
+	connections := newConnections(n.config.Limits)
+	go process.PaceCollector(ctx, process.NodeHeapBytes, n.cores.CatchingUp, connections.hoardedBytes)
 	stopHistory, err := n.history.Start()
 	if err != nil {
 		return fmt.Errorf("opening the history: %w", err)
@@ -120,6 +125,7 @@ func (n *node) serve(ctx context.Context, listener net.Listener) error {
 	parts, stopParts := context.WithCancel(context.Background())
 	tasks, ctx := errgroup.WithContext(ctx)
 	tasks.Go(func() error { n.ledger.Run(parts, n.ownKey); return nil })
+	tasks.Go(func() error { n.followHearing(ctx); return nil })
 	tasks.Go(func() error { n.book.Run(parts); return nil })
 	tasks.Go(func() error { n.followCertificates(ctx); return nil })
 	tasks.Go(func() error { return n.replicas.Run(parts) })
@@ -129,7 +135,7 @@ func (n *node) serve(ctx context.Context, listener net.Listener) error {
 	tasks.Go(func() error { return n.finishWrites(ctx) })
 	tasks.Go(func() error {
 		defer stopParts()
-		return n.serveHTTP(ctx, listener)
+		return n.serveHTTP(ctx, listener, connections)
 	})
 	return tasks.Wait()
 }
@@ -137,7 +143,7 @@ func (n *node) serve(ctx context.Context, listener net.Listener) error {
 func (n *node) assemble(ctx context.Context) (err error) {
 	n.registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}), n.readyGauge())
 	n.cores = deadline.NewQueue(parallel.Cores)
-	n.peers = peerTransport(n.authority)
+	n.peers = &peersInTurn{next: peerTransport(n.authority)}
 	n.book = logbook.New(n.config.Name, n.log, n.logger)
 	if err := errors.Join(n.ledger.Join(n.log), n.ledger.Poll(n.config.Name, n.identity, n.config.replicas()), logbook.Offer(ctx, n.log, n.config.Name)); err != nil {
 		return err

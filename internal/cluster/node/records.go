@@ -3,6 +3,7 @@ package node
 import (
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -14,6 +15,18 @@ const (
 	// nextRecordWithin is all that is lost when an answer happens to end with a full one.
 	nextRecordWithin = 2 * time.Millisecond
 )
+
+// A reader that stalls keeps its gathering. Once too many are in use, records go one by one.
+var gatheringsInUse = make(chan struct{}, 192)
+
+func mayGather() bool {
+	select {
+	case gatheringsInUse <- struct{}{}:
+		return true
+	default:
+		return false
+	}
+}
 
 var gatherings = sync.Pool{New: func() any { return new([gatheredBytes]byte) }}
 
@@ -30,7 +43,9 @@ func (l gatherRecords) Accept() (net.Conn, error) {
 
 type gatheringConn struct {
 	net.Conn
-	noteRead func(bytes int) // if it is set, then before the first read
+	// These are set before the first read, or not at all.
+	received   *atomic.Int64
+	beforeRead func()
 
 	mu    sync.Mutex
 	held  []byte // nil, or the start of one of the gatherings
@@ -39,10 +54,12 @@ type gatheringConn struct {
 }
 
 func (c *gatheringConn) Read(p []byte) (int, error) {
-	n, err := c.Conn.Read(p)
-	if c.noteRead != nil {
-		c.noteRead(n)
+	if c.received == nil {
+		return c.Conn.Read(p)
 	}
+	c.beforeRead()
+	n, err := c.Conn.Read(p)
+	c.received.Add(int64(n))
 	return n, err
 }
 
@@ -55,7 +72,7 @@ func (c *gatheringConn) Write(record []byte) (int, error) {
 	full := len(record) > fullRecordBytes && len(record) <= gatheredBytes
 	switch {
 	case c.err != nil:
-	case c.held == nil && !full:
+	case c.held == nil && (!full || !mayGather()):
 		return c.Conn.Write(record)
 	case c.held == nil:
 		c.held = append(gatherings.Get().(*[gatheredBytes]byte)[:0], record...)
@@ -83,4 +100,5 @@ func (c *gatheringConn) flush() {
 	_, c.err = c.Conn.Write(c.held)
 	gatherings.Put((*[gatheredBytes]byte)(c.held[:gatheredBytes]))
 	c.held = nil
+	<-gatheringsInUse
 }

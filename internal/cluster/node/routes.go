@@ -34,7 +34,7 @@ func (n *node) routes() map[string]http.HandlerFunc {
 
 		"GET /v1/sign-in":             n.withProvider(n.beginSignIn),
 		"POST /v1/sign-in":            n.withProvider(n.finishSignIn()),
-		"DELETE /v1/sign-in":          g.console(n.signOut),
+		"DELETE /v1/sign-in":          g.console(n.signOut()),
 		"GET /v1/me":                  g.console(me),
 		"GET /v1/credentials":         g.admin(n.listCredentials),
 		"POST /v1/credentials":        g.admin(n.issueCredential),

@@ -20,9 +20,9 @@ const (
 	drainWithin   = 2 * time.Second
 )
 
-func (n *node) serveHTTP(ctx context.Context, listener net.Listener) error {
+func (n *node) serveHTTP(ctx context.Context, listener net.Listener, connections *connections) error {
 	server := &http.Server{
-		Handler:           chargeExchanges(n.guard().recognise(n.handler()), newMemory(strangersBytes), newMemory(holdersBytes)),
+		Handler:           chargeExchanges(n.guard().recognise(n.handler())),
 		TLSConfig:         rationHandshakes(n.public.Serving(), n.handshakeCost),
 		ReadHeaderTimeout: headersWithin,
 		IdleTimeout:       idleFor,
@@ -31,12 +31,11 @@ func (n *node) serveHTTP(ctx context.Context, listener net.Listener) error {
 		BaseContext:       func(net.Listener) context.Context { return ctx }, // which ends the streams
 		ErrorLog:          slog.NewLogLogger(n.logger.Handler(), slog.LevelDebug),
 	}
-	connections := newConnections(n.config.Limits)
 	if connections.fitOpenFiles() {
 		n.logger.Warn("the limit on connections is lowered, since the process may open few files: raise `ulimit -n`", "connections", connections.limits.Connections)
 	}
 	connections.attach(server)
-	throttle.InstallPaced(server)
+	throttle.InstallPaced(server, connections.chargeUnhandled)
 	failed := make(chan error, 1)
 	go func() {
 		if n.config.secure() {

@@ -89,11 +89,19 @@ func (n *node) refuseSignIn(w http.ResponseWriter, r *http.Request, err error) {
 }
 
 // signOut revokes the caller's sign-in. A token that an administrator issued may be shared, and is left alone.
-func (n *node) signOut(w http.ResponseWriter, r *http.Request) {
-	c := credential.Caller(r.Context())
-	if !c.IsSignIn() {
-		answer.Errorf(w, http.StatusConflict, "this token is not a sign-in: only an administrator can revoke it")
-		return
+// A person's requests take turns, or each of a thousand at once would be a record, and push the logbook's out.
+func (n *node) signOut() http.HandlerFunc {
+	oneByOne := turns{atOnce: 1}
+	return func(w http.ResponseWriter, r *http.Request) {
+		oneByOne.run(w, r, func(func()) {
+			switch c := credential.Caller(r.Context()); {
+			case !c.IsSignIn():
+				answer.Errorf(w, http.StatusConflict, "this token is not a sign-in: only an administrator can revoke it")
+			case n.ledger.Revoked(c):
+				refuseCaller(w, credential.ErrUnknown)
+			default:
+				n.revoke(w, r, c)
+			}
+		})
 	}
-	n.revoke(w, r, c)
 }

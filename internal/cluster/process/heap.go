@@ -24,8 +24,8 @@ const (
 const hurriedRoomPercent = 80
 
 // PaceCollector holds the heap near a budget until ctx ends, unless GOGC or GOMEMLIMIT say otherwise.
-// While hurried says so, time matters more than memory.
-func PaceCollector(ctx context.Context, budgetBytes int64, hurried func() bool) {
+// While hurried says so, time matters more than memory. What one client hoards earns no room, or it would take twice what it is allowed.
+func PaceCollector(ctx context.Context, budgetBytes int64, hurried func() bool, hoardedBytes func() int) {
 	if os.Getenv("GOGC") != "" || os.Getenv("GOMEMLIMIT") != "" {
 		return
 	}
@@ -34,6 +34,9 @@ func PaceCollector(ctx context.Context, budgetBytes int64, hurried func() bool) 
 		metrics.Read(live)
 		liveBytes := int64(live[0].Value.Uint64())
 		percent := roomPercent(budgetBytes, liveBytes)
+		if hoarded := min(int64(hoardedBytes()), liveBytes); hoarded > 0 {
+			percent = min(percent, max(fairRoomPercent, int(mostRoomPercent*(liveBytes-hoarded)/liveBytes)))
+		}
 		if hurried() {
 			percent = max(percent, min(hurriedRoomPercent, roomPercent(2*budgetBytes, liveBytes)))
 		}

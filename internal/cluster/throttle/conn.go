@@ -17,6 +17,8 @@ const (
 	prefaceBytes, headerBytes = 24, 9
 
 	dataFrame, headersFrame, settingsFrame, windowFrame, continuationFrame = 0, 1, 4, 8, 9
+	resetFrame, goAwayFrame                                                = 3, 7
+	endStreamFlag                                                          = 1
 	ackFlag, endHeadersFlag                                                = 1, 4
 	requestsSetting, windowSetting                                         = 3, 4
 )
@@ -34,6 +36,10 @@ func (h *frameHeader) acknowledgesSettings() bool {
 // mustContinue reports whether no other frame may come next.
 func (h *frameHeader) mustContinue() bool {
 	return (h.kind() == headersFrame || h.kind() == continuationFrame) && h[4]&endHeadersFlag == 0
+}
+
+func (h *frameHeader) endsStream() bool {
+	return h.kind() == resetFrame || (h.kind() == headersFrame || h.kind() == dataFrame) && h[4]&endStreamFlag != 0
 }
 
 func appendFrame(to []byte, kind byte, stream uint32, payload []byte) []byte {
@@ -70,8 +76,9 @@ type incoming struct {
 
 type outgoing struct {
 	header frameHeader
-	filled int // of the header
-	left   int // of the payload
+	filled int    // of the header
+	left   int    // of the payload
+	word   uint32 // the last four bytes of that
 
 	opened []uint32 // the last streams whose windows were opened
 }
@@ -79,7 +86,6 @@ type outgoing struct {
 // newConn begins narrow, since a site that connects after an outage sends its whole backlog at once.
 func newConn(secure *tls.Conn, handler http.Handler, wideRequests int) *Conn {
 	c := &Conn{Conn: secure, handler: handler, wideRequests: wideRequests, closed: make(chan struct{}), in: incoming{left: prefaceBytes}}
-	c.pacing.begin()
 	c.markClosed = sync.OnceFunc(func() { close(c.closed) })
 	c.narrowUntil.Store(new(time.Now().Add(narrowFor)))
 	return c
@@ -120,8 +126,8 @@ func (c *Conn) Read(p []byte) (n int, err error) {
 			c.heeded.Add(1)
 			continue
 		}
-		if kind := in.header.kind(); kind == headersFrame && !c.pacing.await(c.closed) || kind == dataFrame && !c.pacing.awaitHandler(c.closed) {
-			return 0, errUnhandled
+		if !c.pacing.admit(&in.header, c.closed) {
+			return 0, net.ErrClosed
 		}
 		in.acknowledged = in.acknowledged || in.header.acknowledgesSettings()
 		in.unread, in.left = in.header[:], in.header.length()
@@ -145,6 +151,7 @@ func (c *Conn) Write(p []byte) (int, error) {
 		if at += n; !ended {
 			continue
 		}
+		c.pacing.noteSent(&c.out.header, c.out.word)
 		if added := c.afterFrame(); added != nil {
 			mixed, copied = append(append(mixed, p[copied:at]...), added...), at
 		}
@@ -168,6 +175,9 @@ func (o *outgoing) pass(p []byte) (n int, ended bool) {
 		o.left = o.header.length()
 	}
 	payload := min(o.left, len(p)-n)
+	for _, b := range p[n+max(0, payload-4) : n+payload] {
+		o.word = o.word<<8 | uint32(b)
+	}
 	if o.left -= payload; o.left == 0 {
 		o.filled = 0
 	}

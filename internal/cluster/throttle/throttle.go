@@ -35,19 +35,18 @@ type connKey struct{}
 // Install has a server with TLS serve HTTP/2 on connections that can be narrowed. Call it once the server is configured.
 //
 // The standard library lets nothing stand between its TLS and its HTTP/2. So a second server speaks HTTP/2 in the clear, inside the first's TLS.
-func Install(outer *http.Server) { install(outer, true) }
+func Install(outer *http.Server) { InstallPaced(outer, nil) }
 
-// InstallPaced is Install for a handler that calls Charged for each request, and Trust once it knows the client.
-func InstallPaced(outer *http.Server) { install(outer, false) }
-
-func install(outer *http.Server, trusting bool) {
+// InstallPaced is Install for a handler that calls Charged for each request. Whenever what a connection holds
+// beside its handlers' requests changes, charge is told how much that is.
+func InstallPaced(outer *http.Server, charge func(conn net.Conn, bytes int)) {
 	inner := newInnerServer(outer)
 	outer.RegisterOnShutdown(func() { _ = inner.Shutdown(context.Background()) }) // it ends when the outer has closed its connections
 	outer.TLSNextProto = map[string]func(*http.Server, *tls.Conn, http.Handler){
 		"h2": func(_ *http.Server, secure *tls.Conn, handler http.Handler) {
 			c := newConn(secure, handler, inner.HTTP2.MaxConcurrentStreams)
-			if trusting {
-				c.pacing.trust()
+			if charge != nil {
+				c.pacing.charge, c.pacing.selfAnswered = func(bytes int) { charge(secure, bytes) }, map[uint32]bool{}
 			}
 			if outer.ReadHeaderTimeout > 0 {
 				_ = c.SetReadDeadline(time.Now().Add(outer.ReadHeaderTimeout)) // for the client's preface
@@ -67,7 +66,7 @@ func newInnerServer(outer *http.Server) *http.Server {
 		Handler:   http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) { Of(r).serve(w, r) }),
 		Protocols: new(http.Protocols), HTTP2: &config,
 		ReadTimeout: outer.ReadTimeout, WriteTimeout: outer.WriteTimeout, IdleTimeout: outer.IdleTimeout,
-		MaxHeaderBytes: outer.MaxHeaderBytes, ErrorLog: outer.ErrorLog,
+		MaxHeaderBytes: outer.MaxHeaderBytes, ErrorLog: outer.ErrorLog, DisableGeneralOptionsHandler: outer.DisableGeneralOptionsHandler,
 		ConnContext: func(_ context.Context, c net.Conn) context.Context {
 			base := c.(*Conn).handler.(interface{ BaseContext() context.Context }).BaseContext()
 			return context.WithValue(base, connKey{}, c)

@@ -163,3 +163,23 @@ func TestSigningInWorksAgainOnceTheClockIsRight(t *testing.T) {
 		t.Errorf("the clocks are right again and the nodes restarted, but a sign-in that was confirmed gets %d %s", status, answer)
 	}
 }
+
+// Each that succeeds is a record in the log that holds the logbook.
+func TestOneSignInIsSignedOutOnlyOnce(t *testing.T) {
+	t.Parallel()
+	settings, proofOf := viewersProvider(t)
+	s := startSecured(t, 1, 0, settings)
+	token := decode[credential.Issued](t, s.await(0, http.MethodPost, "/v1/sign-in", "", proofOf("mallory"), http.StatusCreated)).Token
+	var asking sync.WaitGroup
+	var logged atomic.Int64
+	for range 200 {
+		asking.Go(func() {
+			if status, _ := s.ask(0, http.MethodDelete, "/v1/sign-in", token, ""); status == http.StatusOK {
+				logged.Add(1)
+			}
+		})
+	}
+	if asking.Wait(); logged.Load() != 1 {
+		t.Errorf("one sign-in was revoked %d times", logged.Load())
+	}
+}

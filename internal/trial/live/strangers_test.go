@@ -9,8 +9,6 @@ import (
 	"strings"
 	"testing"
 	"time"
-
-	"coastpic/internal/known"
 )
 
 // What is needed here of HTTP/2.
@@ -80,7 +78,6 @@ func TestAStrangerCannotTakeANodesMemoryWithBodiesThatNoHandlerSees(t *testing.T
 
 func TestAViewerCannotTakeANodesMemoryWithHeadersThatAreTooLong(t *testing.T) {
 	t.Parallel()
-	known.Bug(t, "A-22")
 	s := startSecured(t, 1, 0, "")
 	withToken := appendHeaderText(append(headersOf("/v1/me", true, 0), 0x0f, 8), "Bearer "+s.ConsoleToken) // authorization
 	requests := appendFrame(prefaceWithoutRoom(), headersFrame, wholeRequest, 1, withToken)
@@ -108,6 +105,7 @@ func checkCost(s *secured, connections int, requests []byte) {
 		time.Sleep(time.Second)
 		peak = max(peak, s.residentMiB(0))
 	}
+	s.t.Logf("the node grew from %d to %d MiB", before, peak)
 	if peak-before > mostMiB {
 		s.t.Errorf("a client sent %d KiB on each of %d connections, and the node grew from %d to %d MiB", len(requests)>>10, connections, before, peak)
 	}

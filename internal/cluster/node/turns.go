@@ -1,0 +1,116 @@
+package node
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"io"
+	"net/http"
+	"sync"
+	"time"
+
+	"coastpic/internal/cluster/answer"
+	"coastpic/internal/cluster/credential"
+)
+
+const (
+	// A node has more places than this for exports and searches of each kind. So those of one holder delay nobody else's.
+	exportsPerHolder = 2
+	turnWithin       = 20 * time.Second
+
+	// An answer takes cores and memory while it is being made, and can be charged only once it is. So one holder has only a few
+	// in the making at each route. One that is not quick is probably waiting for another node or the disk, and makes way, up to a bound.
+	quickAtOnce, makingAtOnce = 16, 128
+	quickWithin               = 250 * time.Millisecond
+
+	// Each request to another node takes a connection, and so a file, until its answer has been passed on.
+	peerRequestsAtOnce = 64
+)
+
+// turns lets only a few of each holder's requests of one kind through at once.
+type turns struct {
+	atOnce   int      // 0 for exportsPerHolder
+	byHolder sync.Map // of chan struct{}
+}
+
+// take waits for a turn. It is safe to call done again.
+func (t *turns) take(request context.Context) (done func(), err error) {
+	found, _ := t.byHolder.LoadOrStore(credential.Caller(request).Holder(), make(chan struct{}, cmp.Or(t.atOnce, exportsPerHolder)))
+	own := found.(chan struct{})
+	select {
+	case own <- struct{}{}:
+		return sync.OnceFunc(func() { <-own }), nil
+	case <-time.After(turnWithin):
+		return nil, fmt.Errorf("this credential has %d such requests under way at this node: try again when they have been read", cap(own))
+	case <-request.Done():
+		return nil, fmt.Errorf("the request ended while it waited for its turn: %w", request.Err())
+	}
+}
+
+// run has a request take a turn, which it may end early.
+func (t *turns) run(w http.ResponseWriter, r *http.Request, next func(endTurn func())) {
+	done, err := t.take(r.Context())
+	if err != nil {
+		answer.Errorf(w, http.StatusServiceUnavailable, "%v", err)
+		return
+	}
+	defer done()
+	next(done)
+}
+
+// inTurn is for an export, which keeps its turn until it has been read.
+func inTurn(next http.HandlerFunc) http.HandlerFunc {
+	var t turns
+	return func(w http.ResponseWriter, r *http.Request) {
+		t.run(w, r, func(func()) { next(w, r) })
+	}
+}
+
+// madeInTurn is for any read, which keeps its turn until its answer begins. A write mostly waits for the log, and its answer is short.
+func madeInTurn(next http.HandlerFunc) http.HandlerFunc {
+	making, quick := turns{atOnce: makingAtOnce}, turns{atOnce: quickAtOnce}
+	return func(w http.ResponseWriter, r *http.Request) {
+		if !isRead(r) {
+			next(w, r)
+			return
+		}
+		making.run(w, r, func(endMaking func()) {
+			quick.run(w, r, func(endQuick func()) {
+				defer time.AfterFunc(quickWithin, endQuick).Stop()
+				whenAnswerBegins(r, func() { endQuick(); endMaking() })
+				next(w, r)
+			})
+		})
+	}
+}
+
+// peersInTurn lets each holder have only so many requests under way to each other node.
+type peersInTurn struct {
+	next   http.RoundTripper
+	byHost sync.Map // of *turns
+}
+
+func (p *peersInTurn) RoundTrip(r *http.Request) (*http.Response, error) {
+	host, _ := p.byHost.LoadOrStore(r.URL.Host, &turns{atOnce: peerRequestsAtOnce})
+	done, err := host.(*turns).take(r.Context())
+	if err != nil {
+		return nil, err
+	}
+	response, err := p.next.RoundTrip(r)
+	if err != nil {
+		done()
+		return nil, err
+	}
+	response.Body = bodyInTurn{response.Body, done}
+	return response, nil
+}
+
+type bodyInTurn struct {
+	io.ReadCloser
+	done func()
+}
+
+func (b bodyInTurn) Close() error {
+	defer b.done()
+	return b.ReadCloser.Close()
+}

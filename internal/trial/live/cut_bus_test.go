@@ -1,0 +1,50 @@
+package live_test
+
+import (
+	"context"
+	"net/http"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"coastpic/internal/sleep"
+)
+
+// The fourth node holds a sector, and no replica of the credentials. Its log port works, so it can still log scans.
+func TestARevokedTokenStopsAtANodeWhoseBusAloneIsCut(t *testing.T) {
+	takesLong(t)
+	t.Parallel()
+	s := prepareSecured(t, 4, 0, "")
+	links := s.linkBuses(3, 0, 1, 2)
+	s.startAll()
+	for _, move := range []string{"credentials&from=n4&to=n3", "s1&from=n1&to=n4"} {
+		if answer := s.await(0, http.MethodPost, "/v1/move?sector="+move, s.AdminToken, "", http.StatusOK); !strings.Contains(string(answer), `"done":true`) {
+			t.Fatalf("moving %s: %s", move, answer)
+		}
+	}
+	site := s.issue(`{"role": "site", "site": "east"}`, 3)
+	post := func() (int, []byte) {
+		return s.ask(3, http.MethodPost, "/v1/scans", site.Token, string(scanAt("east", time.Now().UnixMilli()).AppendJSON(nil)))
+	}
+	sending, stop := context.WithCancel(t.Context())
+	var sender sync.WaitGroup
+	defer sender.Wait()
+	defer stop()
+	sender.Go(func() { // while its records are confirmed, the node does not count itself as cut off
+		for sleep.For(sending, 50*time.Millisecond) {
+			post()
+		}
+	})
+
+	links.set(true)
+	s.await(3, http.MethodGet, "/readyz", "", "", http.StatusServiceUnavailable)
+	s.revoke(site.Token)
+	time.Sleep(revocationSpreadsWithin)
+	if status, answer := post(); status != http.StatusServiceUnavailable || !strings.Contains(string(answer), "revoked") {
+		t.Errorf("a revoked site's scan got %d %.200s", status, answer)
+	}
+	links.set(false)
+	s.await(3, http.MethodGet, "/v1/regions", s.ConsoleToken, "", http.StatusOK)
+	s.await(3, http.MethodGet, "/v1/regions", site.Token, "", http.StatusUnauthorized)
+}
