@@ -14,13 +14,17 @@ type Lesson struct {
 	Site string `json:"site"`
 	audit.Finding
 	SlipFloorM2 float64 `json:"slip_floor_m2,omitzero"`
+	Distrust    float64 `json:"distrust,omitzero"`
+	Understates float64 `json:"understates,omitzero"`
+	IdleMs      int32   `json:"idle_ms,omitzero"`
 	Hung        bool    `json:"hung,omitzero"`
 }
 
 // Lessons returns what a final memory has learned against the sites, which may be none.
 func (m *Memory) Lessons(sites []coast.Site) (lessons []Lesson) {
 	for number := range m.sites {
-		l := Lesson{SlipFloorM2: m.sites[number].slippage.floorM2, Hung: m.sites[number].motion.frozen}
+		s := &m.sites[number]
+		l := Lesson{SlipFloorM2: s.slippage.floorM2, Distrust: s.slippage.distrust, Understates: s.surprise.factor, IdleMs: s.motion.idleMs, Hung: s.motion.frozen}
 		if l.Finding = m.known.site(number, &sites[number]).record.Finding(sites[0].Lon); l != (Lesson{}) {
 			l.Site = sites[number].ID
 			lessons = append(lessons, l)
@@ -39,8 +43,11 @@ func (m *moment) begin(lessons []Lesson) siteList {
 		if k < 0 {
 			continue
 		}
-		known[number].record.TakeUp(&lessons[k].Finding, m.meridian())
-		if sites[number].slippage.floorM2 = lessons[k].SlipFloorM2; lessons[k].Hung {
+		l := &lessons[k]
+		known[number].record.TakeUp(&l.Finding, m.meridian())
+		sites[number].slippage = slippage{floorM2: l.SlipFloorM2, distrust: l.Distrust}
+		sites[number].surprise.factor = l.Understates
+		if sites[number].motion.idleMs = l.IdleMs; l.Hung {
 			sites[number].motion = motion{stuck: hungFrom, hasMoved: true}
 		}
 	}

@@ -5,8 +5,6 @@ import (
 	"math/rand/v2"
 	"slices"
 	"testing"
-
-	"coastpic/internal/known"
 )
 
 func TestOneStuckTrackAmongMovingOnesIsWidened(t *testing.T) {
@@ -55,7 +53,6 @@ func TestAFaultThatComesAndGoesIsNotTrustedInBetween(t *testing.T) {
 // From second 40 each of the only three radars multiplies its own measurement with what the other two last said, velocities too.
 // The ships then turn by a degree a second. The loop's velocities lag as its positions do, so it slips far less than it errs.
 func TestALoopWithNoWitnessIsNotBelievedThroughATurn(t *testing.T) {
-	known.Bug(t, "T-19")
 	const ownM2, ownSpeed2, addedM2, addedSpeed2 = 225, 0.36, 0.5, 0.01
 	s, ships := newSea(t), shipsAbreast(20, 0)
 	said, saidM2, saidSpeed2 := slices.Clone(ships), float64(ownM2), ownSpeed2

@@ -5,7 +5,6 @@ import (
 	"testing"
 
 	"coastpic/api"
-	"coastpic/internal/known"
 	"coastpic/internal/tracking/geo"
 )
 
@@ -115,7 +114,6 @@ func TestATrackerThatRepeatsItselfKeepsItsVesselsFromTheStart(t *testing.T) {
 
 // The only radar's tracker stops taking echoes, and carries its tracks straight on with the same ellipses. The ships turn north.
 func TestATrackerThatHangsAndReckonsOnIsNotBelieved(t *testing.T) {
-	known.Bug(t, "T-20")
 	s := newSurvey(t, 15)
 	s.watch(40, "a", func(_ int, v *ship) {
 		east, north, at := 0.3*s.random.NormFloat64(), 0.3*s.random.NormFloat64(), float64(s.nowS)
@@ -128,5 +126,39 @@ func TestATrackerThatHangsAndReckonsOnIsNotBelieved(t *testing.T) {
 	}
 	if anees := s.aneesOf(s.fleet); anees > 1 {
 		t.Errorf("after a minute the ANEES is %.0f", anees)
+	}
+}
+
+// One track hangs among sound ones, as when a relay passes on a hung tracker's. Its ship turns about.
+func TestOneTrackThatIsOnlyReckonedOnIsWidened(t *testing.T) {
+	s := newSurvey(t, 15)
+	s.watch(40, "a", nil)
+	hung := s.fleet[0]
+	s.fleet[0].n, s.fleet[0].vn = 80*hung.vn, -hung.vn
+	reckon := func(k int, v *ship) {
+		if k == 0 {
+			*v = hung
+		}
+	}
+	s.watch(10, "a", reckon)
+	for range 100 {
+		s.watch(1, "a", reckon)
+		if s.wantTracks(15); s.aneesOf(s.fleet) > 2 {
+			t.Fatalf("in second %d the ANEES is %.1f", s.nowS-1, s.aneesOf(s.fleet))
+		}
+	}
+	s.watch(30, "a", reckon)
+	s.wantTracks(14)
+}
+
+func TestARadarThatRoundsItsVelocitiesHasNotHung(t *testing.T) {
+	s := newSurvey(t, 15)
+	s.watch(200, "a", nil) // no velocity ever changes
+	s.wantTracks(15)
+	s.wantTrusted("a")
+	for _, track := range s.tracks {
+		if sigmaM(track) > 100 { // as the hulls that are assumed make it
+			t.Errorf("a track has a sigma of %.0f m", sigmaM(track))
+		}
 	}
 }

@@ -174,7 +174,6 @@ func TestARevisionLeavesOutWhatATrackerSaidWhileItHung(t *testing.T) {
 
 // One of eight radars understates 2.5 times, and sees only eleven vessels.
 func TestASiteThatUnderstatesALittleOnAQuietCoastIsCaught(t *testing.T) {
-	known.Bug(t, "T-15")
 	wantPromiseFive(t, "extends: few-understated\n", 11, 511)
 }
 
@@ -240,13 +239,11 @@ func TestSmallHonestCoastsOfHullsAreConsistent(t *testing.T) {
 
 // The loop's other sites pass on the stale tracks beside their own, so they never seem hung.
 func TestATrackerThatHangsInALoopLeavesTheCoastConsistent(t *testing.T) {
-	known.Bug(t, "T-18")
-	wantPromiseFive(t, "extends: random\n", 19)
+	wantPromiseFive(t, "extends: random\n", 19, 1041)
 }
 
 // Three receivers multiply in a loop, and no radar checks them.
 func TestALoopOfReceiversLeavesTheCoastConsistent(t *testing.T) {
-	known.Bug(t, "T-19")
 	wantPromiseFive(t, "extends: loop-receivers\n", 501)
 }
 

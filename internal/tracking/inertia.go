@@ -1,0 +1,250 @@
+package tracking
+
+import (
+	"math"
+
+	"coastpic/internal/tracking/gaussian"
+)
+
+// A loop that multiplies grows so sure of itself that it hardly listens to its sensors. An echo moves its track by only the claimed
+// variance over the sensor's own. So the track can lag a turn by hundreds of metres, and yet hardly slip. Three things give that away.
+//   - Its claims shrink, on vessels that it has long been following. No sensor gets better by itself.
+//   - It is smoother than its covariance says. A filter's variance comes down by just the variance of its corrections, and the loop's comes down without any.
+//   - It claims less than a metre, and yet does not leap to each echo, as it must to stay that near a vessel.
+//
+// The same rule then gives the error back: it is the rate of slip times the track's inertia, the time that it takes to follow its sensor.
+
+// claims is what a strand has lately claimed, and how far its corrections bore that out.
+type claims struct {
+	sharpestM2 float32    // about the least variance of position
+	lastMps    [2]float32 // the last correction, over the time that it spanned
+	// gain is the variance of a second's corrections, over the claimed one. It is measured on their differences, so that a lag adds nothing.
+	gain        float32
+	unchangedMs int32 // for how long nothing at all has been done to its velocity
+}
+
+func (r *Reading) claimedM2() float64 { return float64((r.Cov[gaussian.EE] + r.Cov[gaussian.NN]) / 2) }
+
+// noteCorrection takes in what a report has moved beyond its velocity in some seconds. The earlier ones keep some share of the gain.
+func (c *claims) noteCorrection(from, to *Reading, stepM [2]float64, seconds, keep float64) {
+	const roundingM2, mostGain = 0.05 * 0.05, 8
+	change := gaussian.Vector{E: stepM[0] - float64(seconds*float64(c.lastMps[0])), N: stepM[1] - float64(seconds*float64(c.lastMps[1]))}
+	gain := min(mostGain, (float64(change.LengthM2()/4)-roundingM2)/to.claimedM2()/seconds)
+	if !(gain > 0) {
+		gain = 0
+	}
+	if c.unchangedMs = int32(min(reckonedMs, float64(c.unchangedMs)+float64(1000*seconds))); to.changeMps(from) > roundingMps {
+		c.unchangedMs = 0
+	}
+	c.gain = float32(gain + float64(keep*(float64(c.gain)-gain)))
+	c.lastMps = [2]float32{float32(stepM[0] / seconds), float32(stepM[1] / seconds)}
+}
+
+// noteClaim lets the sharpest claim follow a report's. It falls at once while a tracker may still be settling, and after that only slowly.
+func (c *claims) noteClaim(to *Reading, seconds float64, ageMs int64) {
+	const settlesMs, risesInS, fallsInS = 20_000, 100, 200
+	beforeM2, nowM2 := float64(c.sharpestM2), to.claimedM2()
+	if beforeM2 > 0 {
+		nowM2 = min(nowM2, beforeM2*(1+seconds/risesInS))
+	}
+	if ageMs > settlesMs {
+		nowM2 = max(nowM2, beforeM2/(1+seconds/fallsInS))
+	}
+	c.sharpestM2 = float32(min(nowM2, math.MaxFloat32))
+}
+
+// shrunkM2 returns by how much a strand's claim has fallen below its sharpest, if that is more than an honest one's usually does.
+func (t *strand) shrunkM2() float64 {
+	const honestly = 1.5
+	if claimedM2 := t.report.claimedM2(); honestly*claimedM2 < float64(t.claims.sharpestM2) {
+		return float64(t.claims.sharpestM2) - claimedM2
+	}
+	return 0
+}
+
+// inertiaS returns by how much a strand would be slower to follow a sensor of some sigma than one that claims another sigma.
+func (t *strand) inertiaS(sensorM, honestM float64) float64 {
+	const mostS = 1e6
+	if claimedM2 := t.report.claimedM2(); claimedM2 < honestM*honestM {
+		return min(mostS, float64(sensorM*sensorM*(1/claimedM2-1/(honestM*honestM))))
+	}
+	return 0
+}
+
+// An ordinary radar's echo, a poor one's, and a satellite fix have these sigmas. Claims that are no sharper than a fix are never doubted for that.
+const ordinaryM, poorM, fixM = 25, 32, 3.9
+
+// ramp rises from 0 at one value to 1 at another, which may be the lower.
+func ramp(value, zero, one float64) float64 {
+	if share := (value - zero) / (one - zero); share > 0 {
+		return min(1, share)
+	}
+	return 0
+}
+
+const reckonedMs = 5000
+
+// isUncorrected reports whether a strand's velocity has not changed at all for that long, or since it began.
+func (t *strand) isUncorrected() bool {
+	return int64(t.claims.unchangedMs) >= min(reckonedMs, (t.timeMs-t.sinceMs)/2)
+}
+
+// probation is the time in which a site is too new for its slips to have shown. A loop may have been at work long before.
+type probation struct {
+	scans int32
+	sharp bool // a good part of its tracks claim more than a satellite fix, where an honest radar does so only near its mast
+}
+
+const probationScans = 24
+
+func (p *probation) note(strands []strand) {
+	const part = 4
+	if p.scans == probationScans {
+		return
+	}
+	sharp := 0
+	for k := range strands {
+		if strands[k].report.claimedM2() < fixM*fixM {
+			sharp++
+		}
+	}
+	p.scans, p.sharp = p.scans+1, part*sharp >= len(strands)
+}
+
+// probationOf returns how far, from 0 to 1, a strand is on probation. One report of one or two vessels is no sign of a loop.
+func (s *site) probationOf(t *strand) float64 {
+	const several = 3
+	if !s.probation.sharp || t.isUncorrected() && (t.slip.hasMoved() || len(s.strands) < several) {
+		return 0
+	}
+	return ramp(float64(s.probation.scans), probationScans, probationScans/2)
+}
+
+// deafness returns how surely, from 0 to 1, a strand's corrections are too small for a filter with its covariance.
+// One that has none at all is being reckoned on, which is another matter.
+func (t *strand) deafness() float64 {
+	const usualCorrelation, sharpestM = 0.7, 2.5
+	if t.isUncorrected() {
+		return 0
+	}
+	growth := t.report.Cov[gaussian.EU] + t.report.Cov[gaussian.NV] // of the variance of position in a second, which corrections must take back
+	if sigmaM, sigmaMps := t.report.sigmas(); sigmaM < sharpestM {  // so sharp a track is a filter's, whether or not it says so
+		growth = max(growth, 2*usualCorrelation*sigmaM*sigmaMps)
+	}
+	return ramp(float64(t.claims.gain)*t.report.claimedM2()/max(0, growth), 0.25, 0.12)
+}
+
+// suspicions is what is held against a strand from outside. Its shares are from 0 to 1.
+type suspicions struct {
+	distrust, probation float64 // of its site
+	// echoed means that another site claims about as much of its vessel, as all in a loop do. A cautious tracker is smooth too, but alone.
+	echoed bool
+	// listens means that its site is a Kalman filter that follows its echoes more than it claims to. It understates, and does not lag.
+	listens bool
+}
+
+// deafInertiaS returns the inertia of a strand that is some share deaf.
+func (t *strand) deafInertiaS(deafness float64, echoed bool) float64 {
+	const aloneM = 1.5
+	if echoed {
+		return deafness * t.inertiaS(ordinaryM, fixM)
+	}
+	return deafness * t.inertiaS(ordinaryM, aloneM)
+}
+
+// unseenLagM2 returns the variance of the lag that a strand can have without any slip that shows.
+func (t *strand) unseenLagM2(held suspicions) float64 {
+	const wanderM2PerS, unseenMps = 5, 0.008
+	if t.report.claimedM2() >= fixM*fixM {
+		return 0
+	}
+	lagM := unseenMps * ramp(float64(t.claims.gain), 3, 1) * t.inertiaS(ordinaryM, 1)
+	return float64(lagM*lagM) + float64(wanderM2PerS*t.deafInertiaS(max(held.probation, t.deafness()), held.echoed))
+}
+
+// widenForLagging adds the lag that cannot be seen, and the one that a strand's slip shows. That counts as far as the strand is deaf;
+// or, if it may be in a loop, as far as it or its site has slipped. It may lie in any direction, since the vessel has moved on.
+func (t *strand) widenForLagging(cov *gaussian.Matrix, held suspicions) {
+	const longestM, fastestMps, plainSlip, honestSlip = 3000, 20, 6, 2.5
+	if t.report.claimedM2() >= 4*fixM*fixM {
+		return
+	}
+	inertiaS := t.deafInertiaS(t.deafness(), held.echoed)
+	if held.echoed && !held.listens && t.slip.hasMoved() {
+		own := t.deafInertiaS(ramp(t.slip.ratio(t.report), honestSlip, plainSlip), true)
+		inertiaS = max(inertiaS, own, held.distrust*t.inertiaS(poorM, 2*fixM))
+	}
+	slips := inertiaS / max(1, min(slipS, float64(t.timeMs-t.sinceMs)/2000))
+	lagM2 := t.unseenLagM2(held) + float64(slips*slips*length2(t.slip.sumM))
+	if !(lagM2 < longestM*longestM) {
+		lagM2 = longestM * longestM
+	}
+	cov.AddRound(lagM2, min(lagM2/(slippedInS*slippedInS), fastestMps*fastestMps))
+}
+
+// sharpest is the least variance that any site claims of a vessel, and the least that any other site does.
+type sharpest struct {
+	site              int32
+	firstM2, secondM2 float64
+}
+
+func sharpestOf(inputs []input) sharpest {
+	s := sharpest{none, math.Inf(1), math.Inf(1)}
+	for k := range inputs {
+		switch claimedM2 := inputs[k].report.claimedM2(); {
+		case inputs[k].site == s.site:
+			s.firstM2 = min(s.firstM2, claimedM2)
+		case claimedM2 < s.firstM2:
+			s = sharpest{inputs[k].site, claimedM2, s.firstM2}
+		default:
+			s.secondM2 = min(s.secondM2, claimedM2)
+		}
+	}
+	return s
+}
+
+// echoes reports whether another site claims about as much as an input does, or more.
+func (s sharpest) echoes(in *input) bool {
+	const about = 2
+	if in.site == s.site {
+		return s.secondM2 < about*in.report.claimedM2()
+	}
+	return true
+}
+
+// claimsOfScan tallies what the tracks of one scan claim.
+type claimsOfScan struct {
+	tracks, sharp int
+	shrunk, deaf  unearned
+}
+
+func (c *claimsOfScan) add(t *strand) {
+	const plainLagM2 = 10 * 10
+	if c.tracks++; t.report.claimedM2() < fixM*fixM && t.report.MMSI == 0 && !t.isUncorrected() {
+		c.sharp++
+	}
+	c.shrunk.add(t.shrunkM2())
+	if lagM2 := t.unseenLagM2(suspicions{}); lagM2 > plainLagM2 && t.timeMs-t.sinceMs > slipS*secondMs {
+		c.deaf.add(lagM2)
+	}
+}
+
+// speaksForSite reports whether there are too many tracks for one odd vessel to explain. Two will do if both claim much.
+func (c *claimsOfScan) speaksForSite() bool { return c.tracks >= 3 || c.sharp == 2 }
+
+// unearned counts the tracks that claim what they have not earned. One may have a reason, but most of a site's have none.
+type unearned struct{ tracks, precision float64 }
+
+func (u *unearned) add(varianceM2 float64) {
+	if varianceM2 > 0 {
+		u.tracks, u.precision = u.tracks+1, u.precision+1/varianceM2
+	}
+}
+
+// floorM2 returns the variance that they lack, if they are most of so many. The least counts most.
+func (u *unearned) floorM2(of int) float64 {
+	if u.tracks < 2 || 2*u.tracks <= float64(of) {
+		return 0
+	}
+	return u.tracks / u.precision
+}

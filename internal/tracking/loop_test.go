@@ -1,0 +1,226 @@
+package tracking_test
+
+import (
+	"math"
+	"math/rand/v2"
+	"strconv"
+	"testing"
+
+	"coastpic/api"
+	"coastpic/internal/tracking/geo"
+)
+
+// These loops owe nothing to the simulator's, so that the checks are not fitted to one way of multiplying.
+
+func TestLoopsOfManyMakesAreNotBelievedWithNoWitness(t *testing.T) {
+	for name, l := range map[string]loop{
+		"a ring of filters that feed back":  {members: 3, ships: 10, power: 1, delayS: 1, noise: 0.05, filtered: true, feedsBack: true},
+		"a lively ring, on two ships":       {members: 3, ships: 2, power: 1, delayS: 1, noise: 1, filtered: true, feedsBack: true},
+		"a slow mesh of filters":            {members: 4, ships: 5, mesh: true, power: 0.7, delayS: 3, noise: 0.05, filtered: true, feedsBack: true},
+		"a mesh of bare measurements":       {members: 3, ships: 10, mesh: true, power: 1, delayS: 1, noise: 0.05, diagonal: true},
+		"a mesh that hardly listens at all": {members: 3, ships: 5, mesh: true, power: 1.3, delayS: 1, noise: 0.001},
+		"a pair that overcounts":            {members: 2, ships: 10, power: 1.3, delayS: 1, noise: 0.01, filtered: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			// It is at work before the picture begins, or starts with it, or later. No second is excused.
+			for _, l.fromS = range []int{-60, 1, 60} {
+				l.radars, l.sigmaM = l.members, 15
+				y := newVoyage(newSea(t), l, 1)
+				y.run(l.fromS-1, y.scan)
+				if h := y.watch(200); !h.keepsPromiseFive() || h.tracksPerShip < 0.99 {
+					t.Errorf("from second %d: %+v", l.fromS, h)
+				}
+			}
+		})
+	}
+}
+
+func TestHonestSharpRadarsAreNotTakenForALoop(t *testing.T) {
+	for _, l := range []loop{{sigmaM: 1}, {sigmaM: 2, filtered: true}, {sigmaM: 3}, {sigmaM: 5, filtered: true}} {
+		l.radars, l.ships = 3, 20
+		y := newVoyage(newSea(t), l, 1)
+		y.watch(30)
+		if h := y.watch(100); !h.keepsPromiseFive() || h.sigmaM > 12 { // as the hulls that are assumed make it
+			t.Errorf("%+v: %+v", l, h)
+		}
+	}
+}
+
+func TestClaimsThatShrinkAreNotBelievedForASecond(t *testing.T) {
+	for _, factor := range []float64{2, 10, 1000} {
+		y := newVoyage(newSea(t), loop{radars: 1, ships: 10, sigmaM: 40, filtered: true, fromS: 60, understates: factor}, 1)
+		y.watch(59)
+		if h := y.watch(20); !h.keepsPromiseFive() {
+			t.Errorf("in the first 20 s of understating %v times: %+v", factor, h)
+		}
+	}
+}
+
+// belief is a vessel's position and velocity, east and north, with one covariance for both axes.
+type belief struct {
+	x, v       [2]float64
+	pp, pv, vv float64
+}
+
+func (b belief) after(seconds, noise float64) belief {
+	for axis := range b.x {
+		b.x[axis] += seconds * b.v[axis]
+	}
+	b.pp += seconds * (2*b.pv + seconds*b.vv + seconds*seconds*noise/3)
+	b.pv += seconds * (b.vv + seconds*noise/2)
+	b.vv += seconds * noise
+	return b
+}
+
+// times multiplies two beliefs as if they were independent, the other to some power.
+func (b belief) times(other belief, power float64) belief {
+	pp, pv, vv := b.pp+other.pp/power, b.pv+other.pv/power, b.vv+other.vv/power
+	det := pp*vv - pv*pv
+	xx, xv, vx, vw := (b.pp*vv-b.pv*pv)/det, (b.pv*pp-b.pp*pv)/det, (b.pv*vv-b.vv*pv)/det, (b.vv*pp-b.pv*pv)/det
+	for axis := range b.x {
+		dx, dv := other.x[axis]-b.x[axis], other.v[axis]-b.v[axis]
+		b.x[axis], b.v[axis] = b.x[axis]+xx*dx+xv*dv, b.v[axis]+vx*dx+vw*dv
+	}
+	b.pp, b.pv, b.vv = b.pp-xx*b.pp-xv*b.pv, b.pv-xx*b.pv-xv*b.vv, b.vv-vx*b.pv-vw*b.vv
+	return b
+}
+
+// loop is some radars that watch ships which turn now and then. The first few multiply their own tracks by what others last said.
+type loop struct {
+	radars, members, ships int
+	mesh                   bool    // each hears all the others, and not only its neighbour
+	power                  float64 // of what it hears
+	delayS                 int
+	noise                  float64 // with which it brings that up to date, in m²/s³
+	filtered               bool    // its own tracks are a Kalman filter's, and not bare measurements
+	feedsBack              bool    // its filter goes on from what it last said
+	diagonal               bool    // it drops the covariance of position with speed
+	sigmaM                 float64 // of a measurement
+	fromS                  int     // before 1, it is at work when the picture begins
+	understates            float64 // a factor on the first radar's variances from then on, or 0
+}
+
+// voyage is a loop at work on a sea.
+type voyage struct {
+	*sea
+	loop
+	random *rand.Rand
+	truth  []belief
+	own    [][]belief           // by radar and ship
+	said   map[int64][][]belief // by second too
+}
+
+func newVoyage(s *sea, l loop, seed uint64) *voyage {
+	const warmUpS = 60
+	y := &voyage{sea: s, loop: l, random: rand.New(rand.NewPCG(seed, 0)), said: map[int64][][]belief{}}
+	for k := range l.ships {
+		sin, cos := math.Sincos(2 * math.Pi * y.random.Float64())
+		speed := 3 + 6*y.random.Float64()
+		y.truth = append(y.truth, belief{x: [2]float64{3000 * float64(k%5-2), 3000 * float64(k/5-2)}, v: [2]float64{speed * cos, speed * sin}})
+	}
+	for range l.radars {
+		y.own = append(y.own, make([]belief, l.ships))
+	}
+	for second := int64(-warmUpS); second < 1; second++ {
+		y.sail(second)
+	}
+	return y
+}
+
+// sail moves the ships on to a second, and has each radar say where they are. Each ship turns for 30 s in every 130.
+func (y *voyage) sail(second int64) {
+	for k := range y.truth {
+		ship := &y.truth[k]
+		turn := 0.0
+		if (second+1000+int64(17*k))%130 < 30 {
+			turn = float64(k%2*2-1) * (0.5 + float64(k%3)/2) * math.Pi / 180
+		}
+		sin, cos := math.Sincos(turn)
+		*ship = ship.after(0.5, 0)
+		ship.v = [2]float64{cos*ship.v[0] - sin*ship.v[1], sin*ship.v[0] + cos*ship.v[1]}
+		*ship = ship.after(0.5, 0)
+	}
+	for radar := range y.radars {
+		said := make([]belief, y.ships)
+		for k := range said {
+			said[k] = y.relay(second, radar, k, y.measure(radar, k))
+		}
+		if y.said[second] = append(y.said[second], said); y.feedsBack && radar < y.members {
+			copy(y.own[radar], said)
+		}
+	}
+}
+
+func (y *voyage) measure(radar, k int) belief {
+	const sigmaMps, unknownMps, noise = 0.6, 1e3, 0.15
+	seen, own := y.truth[k], &y.own[radar][k]
+	seen.pp, seen.vv = y.sigmaM*y.sigmaM, sigmaMps*sigmaMps
+	for axis := range seen.x {
+		seen.x[axis] += y.sigmaM * y.random.NormFloat64()
+		seen.v[axis] += sigmaMps * y.random.NormFloat64()
+	}
+	if y.filtered && own.pp > 0 {
+		seen.vv = unknownMps * unknownMps
+		seen = own.after(1, noise).times(seen, 1)
+	}
+	*own = seen
+	return seen
+}
+
+func (y *voyage) relay(second int64, radar, k int, own belief) belief {
+	if second < int64(y.fromS) {
+		return own
+	}
+	if radar == 0 && y.understates > 0 {
+		own.pp, own.pv, own.vv = own.pp/y.understates, own.pv/y.understates, own.vv/y.understates
+	}
+	for other, said := range y.said[second-int64(y.delayS)] {
+		if radar < y.members && other < y.members && other != radar && (y.mesh || other == (radar+1)%y.members) {
+			own = own.times(said[k].after(float64(y.delayS), y.noise), y.power)
+		}
+	}
+	if y.diagonal {
+		own.pv = 0
+	}
+	return own
+}
+
+func (y *voyage) scan() {
+	y.sail(y.nowS)
+	scale := geo.ScaleAt(seaLat)
+	for radar, said := range y.said[y.nowS] {
+		var reports []api.Report
+		for k, b := range said {
+			lat := seaLat + b.x[1]/scale.NorthM
+			stretch := geo.ScaleAt(lat).EastM / scale.EastM
+			reports = append(reports, api.Report{Label: strconv.Itoa(k), Existence: 0.98, State: api.State{
+				Lat: lat, Lon: seaLon + b.x[0]/scale.EastM, Ve: b.v[0] * stretch, Vn: b.v[1],
+				Cov: [10]float64{0: b.pp, 2: b.pv, 4: b.pp, 6: b.pv, 7: b.vv, 9: b.vv},
+			}})
+		}
+		y.batches = append(y.batches, batchOf(radar, msAt(y.nowS), reports, &y.directory))
+	}
+}
+
+// honesty is how revision 0 stood to the truth over some seconds.
+type honesty struct{ anees, inside, sigmaM, errorM, tracksPerShip float64 }
+
+func (h honesty) keepsPromiseFive() bool { return h.anees <= 1 && h.inside >= 0.985 }
+
+func (y *voyage) watch(seconds int) (h honesty) {
+	count := 0.0
+	for range seconds {
+		y.run(1, y.scan)
+		for _, track := range y.tracks {
+			k := must(strconv.Atoi(track.Sources[0].Label))
+			where := ship{e: y.truth[k].x[0], n: y.truth[k].x[1]}
+			squared := squaredSigmasOff(track, where, 0)
+			if count++; squared <= 9.21 {
+				h.inside++
+			}
+			h.anees, h.sigmaM, h.errorM = h.anees+squared/2, h.sigmaM+math.Sqrt((track.Cov[0]+track.Cov[4])/2), h.errorM+y.offM(track, where)
+		}
+	}
+	return honesty{h.anees / count, h.inside / count, h.sigmaM / count, h.errorM / count, count / float64(seconds*y.ships)}
+}

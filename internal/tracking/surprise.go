@@ -1,0 +1,110 @@
+package tracking
+
+import (
+	"cmp"
+	"math"
+
+	"coastpic/internal/tracking/gaussian"
+)
+
+// The slip must allow for errors that last, and so lets a site understate about three times. But each new echo or fix is a sample too.
+//   - Of any site, it lies no further from where its track was heading than two independent errors would put it.
+//   - Of a Kalman filter, far more can be asked. Its corrections have just the variance by which they bring its covariance down
+//     (Bar-Shalom, Li and Kirubarajan 2001, §5.4). It is known by moving a velocity by the stated multiple of what it moves the position.
+//
+// Either size, over what is expected, is a factor by which the site understates.
+
+// surprise pools a site's corrections.
+type surprise struct {
+	all, filtered corrections
+	// factor is by how much the site is taken to understate, or 0. It fades slowly, as a floor does.
+	factor float64
+}
+
+// corrections are the summed sizes of some, in their tracks' own covariances.
+type corrections struct{ count, seen, expected float64 }
+
+// Operators are told of a factor from this.
+const plainUnderstatement = 2.5
+
+// add takes in a strand's next report, which lies at d from where it was heading.
+func (s *surprise) add(from, to *Reading, d gaussian.Vector, seconds float64) {
+	const axes, unsettled = 2, 6
+	if to.changeMps(from) <= roundingMps {
+		return
+	}
+	before, after := gaussian.Matrix(from.Cov), (*gaussian.Matrix)(&to.Cov)
+	before.Predict(seconds, from.livelier(manoeuvres(from, false)))
+	s.all.add(before.Position().Plus(1, after.Position()).Distance(d.E, d.N), axes)
+	precision := after.Position().Inverse()
+	if expected := precision.TraceWith(before.Position()) - axes; expected > 0 && expected < unsettled && isKalmans(d, after, precision) {
+		s.filtered.add(precision.Quadratic(d.E, d.N), expected)
+	}
+}
+
+// isKalmans reports whether a correction of position has brought the one of velocity that a covariance says goes with it.
+func isKalmans(d gaussian.Vector, cov *gaussian.Matrix, precision gaussian.Plane) bool {
+	const mismatch = 0.1
+	east, north := precision.Times(d.E, d.N)
+	beyond := gaussian.Vector{
+		E: d.U - float64(cov[gaussian.EU]*east) - float64(cov[gaussian.NU]*north),
+		N: d.V - float64(cov[gaussian.EV]*east) - float64(cov[gaussian.NV]*north),
+	}
+	return beyond.LengthM2() < mismatch*gaussian.Vector{E: d.U, N: d.V}.LengthM2()
+}
+
+// add counts a correction. An echo may be another vessel's, so a large one counts for less, and a wild one not at all. The slip sees those.
+func (c *corrections) add(seen, expected float64) {
+	const large, wild = 8, 50
+	if seen < wild*expected {
+		c.count, c.seen, c.expected = c.count+1, c.seen+min(seen, float64(large*expected)), c.expected+expected
+	}
+}
+
+// factor returns by how much the corrections say that their site understates. It grows by degrees, so that a false alarm costs little.
+func (c *corrections) factor() float64 {
+	const honest, plain, sigmas, margin, fewest = 1.2, 1.5, 2, 1.3, 8
+	ratio := c.seen / c.expected
+	if share := ramp(ratio/(1+sigmas/math.Sqrt(c.count)), honest, plain); share > 0 && c.count >= fewest {
+		return 1 + float64(share*(float64(margin*ratio)-1))
+	}
+	return 1
+}
+
+func (c *corrections) fade(keep float64) {
+	c.count, c.seen, c.expected = float64(keep*c.count), float64(keep*c.seen), float64(keep*c.expected)
+}
+
+// isFilters reports whether the corrections are a Kalman filter's. A few of any site's seem so by chance.
+func (s *surprise) isFilters() bool { return 2*s.filtered.count > s.all.count }
+
+func (s *surprise) listens() bool { return s.isFilters() && s.filtered.seen > 3*s.filtered.expected }
+
+// judge sets the factor after a scan, and lets the older corrections fade.
+func (s *surprise) judge() {
+	const pooled, longest, fading, least = 300, 0.997, 0.99, 1.05
+	s.factor = max(s.all.factor(), 1+float64(fading*(s.factor-1)))
+	if s.isFilters() {
+		s.factor = max(s.factor, s.filtered.factor())
+	}
+	if s.factor < least {
+		s.factor = 0
+	}
+	keep := min(longest, pooled/max(pooled, s.all.count))
+	s.all.fade(keep)
+	s.filtered.fade(keep)
+}
+
+// understatementOf returns the factor by which a strand is taken to understate, or 0. A satellite fix's error lasts, so its corrections
+// show only a part of it. Once a site has been caught, or claims far less than is believed of it, its fixes are taken for ordinary ones.
+func (m *moment) understatementOf(t *strand, number int, s *site) float64 {
+	const most = 100
+	freshM2 := min(t.report.claimedM2(), cmp.Or(float64(t.claims.sharpestM2), math.Inf(1)))
+	if t.report.MMSI == 0 || freshM2 >= fixM*fixM {
+		return s.surprise.factor
+	}
+	if s.surprise.factor == 0 && 2*freshM2 >= m.known.site(number, &m.Sites[number]).record.SharpestM2 {
+		return 0
+	}
+	return max(s.surprise.factor, min(most, fixM*fixM/freshM2))
+}
