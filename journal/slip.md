@@ -51,4 +51,4 @@ Means of revision 0 over seeds 1 to 4, before and after, with the changes for T-
 A minute of `bay` took 4.1 and 3.5 s of processor time before, and 3.7 s twice after. The machine was busy, so a tenth would not have shown.
 The real recordings meet their limits. But 0.3% of the Solent's seconds are now flagged, where none were, and `autoferry` has 6 changes of id in revision 0, which is just at its limit.
 
-[T-15](bugs/T-15-faint-faults.md) and [T-16](bugs/T-16-false-fixes-in-a-crowd.md) are what is left.
+The slip alone missed [loops that hardly listen](bugs/T-19-loop-with-no-witness.md), [faint faults](bugs/T-15-faint-faults.md) and [false fixes in a crowd](bugs/T-16-false-fixes-in-a-crowd.md).

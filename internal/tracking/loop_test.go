@@ -1,12 +1,14 @@
 package tracking_test
 
 import (
+	"encoding/json"
 	"math"
 	"math/rand/v2"
 	"strconv"
 	"testing"
 
 	"coastpic/api"
+	"coastpic/internal/tracking"
 	"coastpic/internal/tracking/geo"
 )
 
@@ -30,6 +32,38 @@ func TestLoopsOfManyMakesAreNotBelievedWithNoWitness(t *testing.T) {
 				y.run(l.fromS-1, y.scan)
 				if h := y.watch(200); !h.keepsPromiseFive() || h.tracksPerShip < 0.99 {
 					t.Errorf("from second %d: %+v", l.fromS, h)
+				}
+			}
+		})
+	}
+}
+
+// A restart or a division loads the memories. An upgrade starts anew, with the lessons of the old program, which may have none.
+func TestALoopIsNotBelievedInTheFirstSecondsAfterABreak(t *testing.T) {
+	for name, interrupt := range map[string]func(*voyage){
+		"a restart": func(y *voyage) {
+			saved := must(y.final.MarshalBinary())
+			y.live, y.final = nil, new(tracking.Memory)
+			must(0, y.final.UnmarshalBinary(saved))
+		},
+		"an outage": func(y *voyage) { y.run(120, func() { y.sail(y.nowS) }) },
+		"an upgrade": func(y *voyage) {
+			must(0, json.Unmarshal(must(json.Marshal(y.final.Lessons(y.sites))), &y.lessons))
+			y.live, y.final = nil, nil
+		},
+		"an upgrade with no lessons": func(y *voyage) { y.live, y.final = nil, nil },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			for _, l := range []loop{{noise: 0.05, filtered: true, feedsBack: true}, {noise: 0.001, filtered: true}, {noise: 0.05, mesh: true}} {
+				l.radars, l.members, l.ships, l.power, l.delayS, l.sigmaM = 3, 3, 20, 1, 1, 15
+				y := newVoyage(newSea(t), l, 2)
+				y.watch(90)
+				interrupt(y)
+				for second := range 40 {
+					if h := y.watch(1); h.anees > 1 {
+						t.Errorf("%+v, after %d s: %+v", l, second, h)
+					}
 				}
 			}
 		})

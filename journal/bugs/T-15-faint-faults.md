@@ -1,11 +1,18 @@
-# T-15 A site that understates a little, with few vessels or no witness, is believed (open)
+# T-15 A site that understated a little, with few vessels or no witness, was believed
 
-**How it shows.** On `few-understated`, seed 11, a radar understates 2.5 times on a coast of eleven vessels: the ANEES is 1.1, and 96.8% lie inside.
-On seed 511 only 94.9% do. On `lone-understated`, seed 7, the only radar gives 1.95 and 90.6%. A `min_sigma_m` for the site limits the harm.
+**How it showed.** On `few-understated`, seed 11, a radar understates 2.5 times on a coast of eleven vessels: the ANEES was 1.1, and 96.8% lay inside.
+On seed 511 the only receiver claims 1.2 m, and 94.9% did. On `lone-understated`, seed 7, the only radar gave 1.95 and 90.6%.
 
-**Cause.** An honest Kalman filter slips up to twice as much as our simulator's timid ones do, so the slip cannot tell such a site from an honest tracker of another make.
-The other radars are vaguer than its claim, and eleven vessels give the audit too few samples.
+**Cause.** The slip must allow for every honest way of making a track, so its limit is about three times too loose for any one. The other radars are vaguer than the claim, and eleven vessels give the audit too few samples.
 
-**What was tried.** A limit on the slip that took no account of errors that wander doubled the area of honest textbook sites. Pooling a few vessels for half a minute did not catch it, nor did counting each second as a new sample, which is now done.
+**Fix** (`surprise.go`). Each echo is a sample. A Kalman filter is known by the fixed ratio of its corrections of speed and of position, and their variance must then be just what its covariance came down by.
+Honest filters of our makes read 0.6 to 1.13 of that, and the two radars above 2.2 and 2.3. Any other site is held to two independent errors. The site is multiplied by what it reads.
+A receiver that is caught, or claims under half of the least variance that is believed of it, has its fixes taken for ordinary ones. And claims that shrink are not followed ([T-19](T-19-loop-with-no-witness.md)).
 
-**Test.** `TestASiteThatUnderstatesALittleOnAQuietCoastIsCaught`, marked as expected to fail.
+**Tried before.** A tighter limit on the slip doubled the area of honest textbook sites. A cap on each sample that grew with the factor let a few reused labels condemn an honest camera.
+
+**Cost.** None was seen on honest coasts. An honest receiver that claims under 1.4 m, on a quiet coast, is held at 4 m. A lesson has one more field.
+
+**What cannot be told.** With no witness, a site that is no Kalman filter, whose errors last, and that has always understated up to about three times. An honest site whose errors change three times as fast sends reports of just the same kind.
+
+**Tests.** `TestASiteThatUnderstatesALittleOnAQuietCoastIsCaught` and `TestClaimsThatShrinkAreNotBelievedForASecond`.

@@ -1,9 +1,13 @@
-# T-18 A tracker that hangs inside a relay loop leaves stale vessels in the picture
+# T-18 A tracker that hung inside a relay loop left stale vessels in the picture
 
-**How it shows.** Seeds 19 and 1041 of `random` read an ANEES of 13 and 20, with hundreds of gross errors.
+**How it showed.** Seeds 19 and 1041 of `random` read an ANEES of 5 and 23, with 200 and 1,467 gross errors.
 
-**Cause** (in part read, not run). The hung site's own reports are left out, but the loop's other sites pass its stale tracks on beside their own moving ones, so they never seem hung.
+**Cause.** The hung site's own reports were left out, but the loop's other sites passed its stale tracks on beside their own moving ones, so they never seemed hung.
+A stuck track was widened only if it had once moved, and these copies were born stuck, when the relay's own track left them.
 
-**Still open.** No fix was tried. A track that stands still while it states a speed could be left out by itself, whatever the rest of its site does.
+**Fix** (`stale.go`). Each track is judged for itself. One that stands still with just the velocity of a hung site's track nearby is left out at once.
+Any other stuck track is widened if its site's tracks move, and left out after two minutes. That holds too for a copy that a relay moves on by a varying age. The two seeds now read at most 0.85, with no gross error.
+
+**Cost.** None was seen.
 
 **Test.** `TestATrackerThatHangsInALoopLeavesTheCoastConsistent`.

@@ -1,13 +1,22 @@
-# T-19 A multiplying loop with no witness is believed through a turn (open)
+# T-19 A multiplying loop with no witness was believed through a turn
 
-**How it shows.** The only three radars multiply each other's tracks, velocities too. Ten seconds after their ships have turned by 30 degrees, the ANEES is 34.
-Over five minutes of such turns, a loop that began in the 100th second read 2.7 to 88, by how much process noise its members add. At bd2a8d3 the same runs read 10 to 2,250.
-On `loop-receivers`, seed 501, where three receivers multiply and there is no radar, the ANEES is 1.6. That run has not been traced.
+**How it showed.** The only three radars multiply each other's tracks, velocities too. Ten seconds after their ships had turned by 30 degrees, the ANEES was 34. On `loop-receivers`, seed 501, it was 1.6.
+Loops of other makes were far worse. A mesh of three read 17 to 19,000, with errors of up to a kilometre.
 
-**Cause.** The loop's velocity lags a turn as its position does. So its tracks agree with their own past far better than with the vessels, and [the slip](../slip.md) sees only a small part of the error.
-At worst the sites are called suspect, but the floor gives a sigma of only 10 m. No other site is there for the audit to compare them with.
+**Cause.** An echo moves a track by the claimed variance over the sensor's own. A loop that claims 0.4 m of a sensor of 15 m follows it by a part in 1,400 each second.
+So it agrees with its own past far better than with the vessels, and [the slip](../slip.md) sees only that part of the error.
 
-**What was tried.** No fix. The floor's margin would have to grow about a hundred times, which every false alarm of an honest site would pay for.
-A `min_sigma_m` for the sites limits the harm, and a radar outside the loop gives the audit a witness.
+**Fix** (`inertia.go`). Such a loop is now known in four ways, none of which needs a witness.
+- Its claims shrink on most of the vessels that it has long followed. The old claims then stand, from that very scan.
+- Its corrections are under a fifth of what its own covariance says they must be, and another site claims as much of the vessel. A cautious honest tracker is that smooth too, as in `autoferry`, but it is alone.
+- It claims under a metre, and does not leap to each echo.
+- It is new, and claims better than a satellite fix. It is then on probation for 24 scans, which covers a loop that was at work before the picture began.
 
-**Tests.** `TestALoopWithNoWitnessIsNotBelievedThroughATurn` and `TestALoopOfReceiversLeavesTheCoastConsistent`, marked as expected to fail.
+The track is widened by its rate of slip times its inertia, and by the lag that no slip would show. A site that has been caught stays distrusted for over ten minutes, since a loop slips only while vessels turn.
+
+**Tried, and dropped.** Measuring the inertia from the roughness of the track failed for rings, whose tracks are rough whatever their lag, and for sensors that measure speed.
+Applying the inertia to a lone site that understates gave it a sigma of 1,500 m for an error of 7.
+
+**Cost.** With no witness, a loop's ellipses are several times wider than its errors, and up to 3 km. Honest `bay`, `echo` and `patchy` were unchanged to 0.001 of the oracle's error and area. A strand takes about 24 more bytes, and a lesson has more fields.
+
+**Tests.** `TestALoopWithNoWitnessIsNotBelievedThroughATurn`, `TestALoopOfReceiversLeavesTheCoastConsistent`, `TestLoopsOfManyMakesAreNotBelievedWithNoWitness` and `TestHonestSharpRadarsAreNotTakenForALoop`.

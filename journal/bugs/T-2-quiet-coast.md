@@ -10,7 +10,7 @@ On faint evidence it widens the site two times at most, and on plain evidence ni
 **Cost.** An honest site on a quiet coast is now and then widened two times.
 
 **Test.** `TestAMultiplyingLoopLeavesAQuietCoastConsistent`, `TestSitesThatUnderstateLeaveAQuietCoastConsistent`, `TestAFewVesselsWidenASiteButNeverDiscreditIt` and `TestOneOddVesselAmongAFewIsNotHeldAgainstASite`.
-What is left is [T-15](T-15-faint-faults.md).
+What it left was [T-15](T-15-faint-faults.md).
 
 **Three tests asserted the old blindness,** and were changed.
 - `TestASiteIsNotJudgedOnAFewVessels` demanded that a site which understates eleven times be trusted. The last two tests above replace it, and keep what it was for.

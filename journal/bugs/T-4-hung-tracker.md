@@ -13,4 +13,4 @@ A single track that sticks while its site's others move is widened by the way th
 **Test.** `TestAHungTrackersVesselsAreNotShownForEver`, `TestAHungTrackerLeavesASparseCoastConsistent`, `TestAHungTrackerWithFewVesselsLeavesTheCoastConsistent`, `TestARevisionLeavesOutWhatATrackerSaidWhileItHung` and `TestOneStuckTrackAmongMovingOnesIsWidened`.
 
 **Attacked.** A whole site that hung, and one track that stuck, left the picture consistent, alone and beside two sound radars. Sites that repeat or round their positions lost their vessels ([T-22](T-22-vessels-blink-out.md)),
-and a tracker that hangs and reckons on is believed ([T-20](T-20-tracker-that-hangs-and-reckons-on.md)).
+and a tracker that hangs and reckons on was believed ([T-20](T-20-tracker-that-hangs-and-reckons-on.md)).
