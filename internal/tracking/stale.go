@@ -102,42 +102,63 @@ func (t *strand) treadsWater(forMs int32) bool {
 	const lost = 0.6
 	backM2PerS := -float64(float64(t.slip.sumM[0])*t.report.Ve) - float64(float64(t.slip.sumM[1])*t.report.Vn)
 	slippingS := min(slipS, float64(forMs)/2000)
-	return t.slip.stuckMs >= forMs || t.slip.steadyMs >= forMs && !t.report.isStill() && backM2PerS > lost*slippingS*t.report.speed2()
+	return t.slip.stuckMs >= forMs || t.slip.steadyMs >= forMs && backM2PerS > lost*slippingS*t.report.speed2()
 }
 
 // A strand that has said nothing new for this long is of no use.
 const staleMs = 120_000
 
-func (t *strand) hasGoneStale() bool { return t.idleness.forMs > staleMs || t.treadsWater(staleMs) }
+func (t *strand) hasGoneStale() bool {
+	return t.idleness.forMs > staleMs || !t.report.isStill() && t.treadsWater(staleMs)
+}
 
-// markCopiesOfHung marks as stale the strands that only repeat those of a hung site. They may be new, and so have no past to show it.
+// isStale reports whether a strand's report says nothing about its own time.
+func (t *strand) isStale() bool { return t.timeMs <= t.staleUntilMs }
+
+// markCopiesOfHung finds the strands that only repeat those of a hung site. They may be new, and so have no past to show it.
 func (l siteList) markCopiesOfHung(now *moment) {
-	const reachM, shortlyMs = 200, 1000
-	var index nearby.Index
-	var hung []*Reading
-	for number := range l {
-		for k := 0; l[number].motion.frozen && k < len(l[number].strands); k++ {
-			if r := l[number].strands[k].report; r.speed2() > 0 {
-				point := now.pointOf(r, 0, 0)
-				index.Add(&point, int32(len(hung)))
-				hung = append(hung, r)
-			}
-		}
-	}
-	if len(hung) == 0 {
-		return
-	}
-	index.Sort()
-	for number := range l {
-		for k := range l[number].strands {
+	const reachM, mostTried = 200, 16
+	hung, index := l.hungStrands(now)
+	for number := 0; number < len(l) && len(hung) > 0; number++ {
+		for k := 0; k < len(l[number].strands) && !l[number].motion.frozen; k++ {
 			t := &l[number].strands[k]
-			if t.stale || t.slip.hasMoved() && !t.treadsWater(shortlyMs) {
+			if t.isStale() || t.slip.hasMoved() && !t.treadsWater(secondMs) {
 				continue
 			}
-			point := now.pointOf(t.report, 0, 0)
+			point, tried := now.pointOf(t.report, 0, 0), 0
 			for h := range index.Within(&point, geo.ScaleAt(t.report.Lat), reachM, reachM) {
-				t.stale = t.stale || t.report.changeMps(hung[h]) <= roundingMps
+				if tried++; tried > mostTried {
+					break
+				}
+				t.markIfCopyOf(hung[h])
 			}
 		}
+	}
+}
+
+// hungStrands returns the strands of the hung sites that should be moving, and an index of their places.
+func (l siteList) hungStrands(now *moment) (hung []*strand, index nearby.Index) {
+	const driftMps = 0.5
+	for number := range l {
+		for k := 0; k < len(l[number].strands) && l[number].motion.frozen; k++ {
+			if t := &l[number].strands[k]; t.report.speed2() > driftMps*driftMps {
+				point := now.pointOf(t.report, 0, 0)
+				index.Add(&point, int32(len(hung)))
+				hung = append(hung, t)
+			}
+		}
+	}
+	index.Sort()
+	return hung, index
+}
+
+// markIfCopyOf makes a strand as old as a hung one with just its velocity. A sound receiver has the same fix until the next is sent.
+func (t *strand) markIfCopyOf(hung *strand) {
+	switch {
+	case t.report.changeMps(hung.report) > roundingMps:
+	case t.report.MMSI == 0 || hung.slip.stuckMs > hung.report.pauseMs():
+		t.staleUntilMs = t.timeMs
+	default:
+		t.slip.stuckMs = max(t.slip.stuckMs, hung.slip.stuckMs)
 	}
 }

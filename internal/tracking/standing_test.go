@@ -2,6 +2,7 @@ package tracking_test
 
 import (
 	"math"
+	"slices"
 	"testing"
 
 	"coastpic/api"
@@ -160,5 +161,24 @@ func TestARadarThatRoundsItsVelocitiesHasNotHung(t *testing.T) {
 		if sigmaM(track) > 100 { // as the hulls that are assumed make it
 			t.Errorf("a track has a sigma of %.0f m", sigmaM(track))
 		}
+	}
+}
+
+// Site copy passes on the tracks of a, which hangs, beside sound ones of its own. It gives the stale ones new labels.
+func TestARelaysCopiesOfAHungTrackersTracksAreLeftOut(t *testing.T) {
+	s, ships, own := newSea(t), shipsAbreast(5, 0), shipsAbreast(5, 9000)
+	ships[0].ve = 1 // too slow to seem stuck
+	s.steadily(30, radarA, ships...)
+	s.run(30, func() {
+		s.hungAt(30, ships)
+		copies := slices.Clone(own)
+		for _, v := range ships {
+			v.e -= v.ve * float64(s.nowS-30)
+			copies = append(copies, v.called("a"+v.label))
+		}
+		s.report([]string{"copy"}, copies...)
+	})
+	if s.wantTracks(len(own)); s.aneesOf(own) > 1 {
+		t.Errorf("the tracks are %+v", s.tracks)
 	}
 }

@@ -10,4 +10,4 @@ Any other stuck track is widened if its site's tracks move, and left out after t
 
 **Cost.** None was seen.
 
-**Test.** `TestATrackerThatHangsInALoopLeavesTheCoastConsistent`.
+**Tests.** `TestATrackerThatHangsInALoopLeavesTheCoastConsistent` and `TestARelaysCopiesOfAHungTrackersTracksAreLeftOut`.
