@@ -182,7 +182,14 @@ func echoesOf(g int32, pieces []int32, s *scene.Scene) (e echoes) {
 
 // newestBroadcast returns the strand with the freshest fix among a group's broadcasts that have not ended, or nil.
 func newestBroadcast(g *scene.Group, s *scene.Scene, sites siteList) *strand {
-	var newest *scene.Source
+	if fix := newestFix(g, s); fix != nil {
+		return sites.strandOf(fix)
+	}
+	return nil
+}
+
+// newestFix returns that strand's source, or nil.
+func newestFix(g *scene.Group, s *scene.Scene) (newest *scene.Source) {
 	for _, i := range g.Members {
 		if source := &s.Sources[i]; source.Broadcast && source.Standing != scene.Ended {
 			if newest == nil || isBetterFix(source, newest) {
@@ -190,10 +197,7 @@ func newestBroadcast(g *scene.Group, s *scene.Scene, sites siteList) *strand {
 			}
 		}
 	}
-	if newest == nil {
-		return nil
-	}
-	return sites.strandOf(newest)
+	return newest
 }
 
 // mayBeDisplaced reports whether a group has no broadcast but those that mixed sites pass on.

@@ -137,7 +137,7 @@ func hasDrifted(vessels []vessel, s *scene.Scene, g int32) bool {
 	}
 	d := group.From(&parent.Point, group.Scale)
 	leaptFromAnother := v.leap.isPlain() && d.Plus(1, v.leap.back()).LengthM2() > d.LengthM2()
-	if leaptFromAnother || group.MMSI != 0 && v.partsFrom(&vessels[v.parent].course) {
+	if leaptFromAnother || group.MMSI != 0 && v.claimedCourse(group).partsFrom(&vessels[v.parent].course) {
 		return false // it is a false fix that only passed over that vessel
 	}
 	return d.LengthM2() < jumpM*jumpM && moveAlike(d, &group.Cov, &parent.Cov)

@@ -120,7 +120,7 @@ func (c *cluster) hasRoom(g int32, source *scene.Source) bool {
 // cost returns what it costs to put a source in a group.
 func (c *cluster) cost(source *scene.Source, g int32) float64 {
 	others, group := &c.others[g], &c.groups[g]
-	if clashes(source, others) {
+	if clashes(source, others) || g != source.Group && isTooVagueToJoin(source, others, group.Known) {
 		return math.Inf(1)
 	}
 	squared, det := others.Misfit(source, group.Spread)
@@ -132,6 +132,11 @@ func (c *cluster) cost(source *scene.Source, g int32) float64 {
 		}
 	}
 	return cost
+}
+
+// isTooVagueToJoin reports whether a broadcast would fit a group only because it fits anything. It stays where it is, unless it is new.
+func isTooVagueToJoin(source *scene.Source, others *scene.Consensus, known uint32) bool {
+	return source.Broadcast && source.Former != none && mmsiCost(source, others, known) == 0 && saysTooLittle(&source.Point, &source.Cov, others)
 }
 
 // clashes reports whether a source cannot be of the same vessel as some others, wherever they are.

@@ -48,10 +48,21 @@ func apart(s *scene.Scene, a, b *scene.Group) float64 {
 	return odds + float64(perDistance*(distance-neutralDistance))
 }
 
-// isTooVague reports whether a group's broadcast is so old that it says nothing of which vessel sent it.
+// isTooVague reports whether a group's broadcast says too little for another group to be taken for its sender.
 func isTooVague(g, other *scene.Group) bool {
-	const vagueM = 50
-	return g.MMSI != 0 && g.MMSI != other.MMSI && g.MMSI != other.Known && g.Cov[gaussian.EE]+g.Cov[gaussian.NN] > 2*vagueM*vagueM
+	return g.MMSI != 0 && g.MMSI != other.MMSI && g.MMSI != other.Known && saysTooLittle(&g.Point, &g.Cov, &other.Consensus)
+}
+
+// saysTooLittle reports whether a fix is so old, or so inflated, that its fitting some echoes is no sign that they sent it. One that
+// is only somewhat vague must move as they do by the velocity that it states, whatever turns its covariance allows.
+func saysTooLittle(fix *gaussian.Point, cov *gaussian.Matrix, echoes *scene.Consensus) bool {
+	const sharpM, vagueM, driftMps, alike = 15, 50, 1, 4
+	variance := (cov[gaussian.EE] + cov[gaussian.NN]) / 2
+	if variance < sharpM*sharpM {
+		return false
+	}
+	within := echoes.Cov.Speed().Plus(1, gaussian.Round(driftMps*driftMps))
+	return variance > vagueM*vagueM || within.Distance(fix.Ve-echoes.Ve, fix.Vn-echoes.Vn) > alike
 }
 
 // Poll returns the log odds that two groups are different vessels, whatever the distance between them.

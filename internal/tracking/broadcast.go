@@ -1,0 +1,111 @@
+package tracking
+
+import (
+	"coastpic/internal/tracking/scene"
+)
+
+// A false broadcast passes over other vessels, and is grouped with each in turn. Their courses and their sightings say nothing
+// for it. So what is known of a broadcast goes with its fixes, from group to group.
+
+// broadcast is what is remembered of one transponder's fixes.
+type broadcast struct {
+	mmsi   uint32
+	course course // by the fixes alone
+	// unseenS counts the seconds for which sites that should see it have not. The last of them was at unseenMs.
+	unseenS  int32
+	unseenMs int64
+	borrowed bool // it has since been seen only by tracks that were elsewhere then
+}
+
+// isInDoubt reports whether a broadcast has gone unseen for more than a passing moment, and has yet to make that up.
+func (b *broadcast) isInDoubt() bool { return b.unseenS >= 3 }
+
+// oddsOfLying returns the odds that a broadcast is false from its past alone, whatever sees it now.
+func (b *broadcast) oddsOfLying() float64 {
+	const perUnseenS, most = 0.02, 0.2
+	if !b.isInDoubt() {
+		return 0
+	}
+	return min(most, perUnseenS*float64(b.unseenS))
+}
+
+// followBroadcast brings a vessel's broadcast up to date, from the vessels that its fixes were with a second ago.
+func (v *vessel) followBroadcast(g *scene.Group, s *scene.Scene, before []vessel) {
+	fix := newestFix(g, s)
+	if fix == nil {
+		return
+	}
+	if v.told.mmsi != fix.MMSI {
+		v.told = broadcast{mmsi: fix.MMSI}
+	}
+	for source := range s.Voices(g) {
+		if source.Broadcast && source.Former != none {
+			v.told.join(&before[source.Former].told)
+		}
+	}
+	v.told.course.steer(&fix.Point, &fix.Cov)
+}
+
+// join takes up the better course and the greater doubt of another record of the same broadcast.
+func (b *broadcast) join(other *broadcast) {
+	if other.mmsi != b.mmsi {
+		return
+	}
+	if other.course.precision > b.course.precision {
+		b.course = other.course
+	}
+	if other.unseenS > b.unseenS {
+		b.unseenS, b.unseenMs = other.unseenS, other.unseenMs
+	}
+}
+
+// claimedCourse returns the course that a group's broadcast states, or else the group's own.
+func (v *vessel) claimedCourse(g *scene.Group) *course {
+	if g.MMSI != 0 && g.MMSI == v.told.mmsi {
+		return &v.told.course
+	}
+	return &v.course
+}
+
+// countUnseen brings unseenS up to date. A broadcast must be seen for as long as it was not, and far longer on borrowed echoes.
+func (v *vessel) countUnseen(g *scene.Group, s *scene.Scene, now *moment) {
+	const borrowedS = 8 // make up for one
+	if v.dark || g.MMSI == 0 {
+		v.unseenS = count(v.unseenS, v.isUnseen(g), 2*unseenForS)
+		return
+	}
+	v.told.borrowed = v.borrowsEchoes(g, s, now)
+	switch told := &v.told; {
+	case v.isUnseen(g):
+		told.unseenS, told.unseenMs = min(told.unseenS+1, 3*unseenForS), now.TimeMs
+	case !told.borrowed, now.TimeMs/secondMs%borrowedS == 0:
+		told.unseenS = max(0, told.unseenS-1)
+	}
+	v.unseenS = v.told.unseenS
+}
+
+// borrowsEchoes reports whether a broadcast that went unseen is now seen only by tracks that were elsewhere at the time. A vessel
+// that comes out of a shadow gets new tracks. One that a broadcast has moved onto had them all along.
+func (v *vessel) borrowsEchoes(g *scene.Group, s *scene.Scene, now *moment) bool {
+	const settledMs = 5000 // a new track may take this long to join its vessel
+	if v.told.unseenS == 0 {
+		return false
+	}
+	older, sinceMs, fix := 0.0, span(v.told.unseenMs, now.TimeMs), newestFix(g, s)
+	for source := range s.Voices(g) {
+		wasThere := fix != nil && min(source.TenureS, fix.TenureS)*secondMs >= sinceMs
+		if isSighting(source) && !wasThere && source.AgeMs+source.HeldMs > sinceMs+settledMs {
+			older += float64(source.Worth)
+		}
+	}
+	return older >= corroborated
+}
+
+// isUnseen reports whether sites that should see a vessel do not. Radars miss many moored boats that broadcast, and few under way.
+func (v *vessel) isUnseen(g *scene.Group) bool {
+	if v.dark {
+		return v.silence > unseenVotes && v.mostFeeds < corroborated
+	}
+	const underWayMps = 1 // an old fix is vague about its speed now, but was sure of it then
+	return v.isOutvoted() && g.Speed2() > underWayMps*underWayMps && !v.callsForHelp(g)
+}
