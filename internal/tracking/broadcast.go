@@ -1,6 +1,7 @@
 package tracking
 
 import (
+	"coastpic/internal/tracking/gaussian"
 	"coastpic/internal/tracking/scene"
 )
 
@@ -14,6 +15,7 @@ type broadcast struct {
 	// unseenS counts the seconds for which sites that should see it have not. The last of them was at unseenMs.
 	unseenS  int32
 	unseenMs int64
+	unlike   bool // it does not move as its group does
 	borrowed bool // it has since been seen only by tracks that were elsewhere then
 }
 
@@ -22,7 +24,7 @@ func (b *broadcast) isInDoubt() bool { return b.unseenS >= 3 }
 
 // oddsOfLying returns the odds that a broadcast is false from its past alone, whatever sees it now.
 func (b *broadcast) oddsOfLying() float64 {
-	const perUnseenS, most = 0.02, 0.2
+	const perUnseenS, most = 0.03, 0.3
 	if !b.isInDoubt() {
 		return 0
 	}
@@ -30,7 +32,7 @@ func (b *broadcast) oddsOfLying() float64 {
 }
 
 // followBroadcast brings a vessel's broadcast up to date, from the vessels that its fixes were with a second ago.
-func (v *vessel) followBroadcast(g *scene.Group, s *scene.Scene, before []vessel) {
+func (v *vessel) followBroadcast(g *scene.Group, s *scene.Scene, sites siteList, before []vessel) {
 	fix := newestFix(g, s)
 	if fix == nil {
 		return
@@ -43,7 +45,9 @@ func (v *vessel) followBroadcast(g *scene.Group, s *scene.Scene, before []vessel
 			v.told.join(&before[source.Former].told)
 		}
 	}
-	v.told.course.steer(&fix.Point, &fix.Cov)
+	stated := (*gaussian.Matrix)(&sites.strandOf(fix).report.Cov) // since an inflated fix fits any course
+	v.told.course.steer(&fix.Point, stated)
+	v.told.unlike = v.told.course.partsFrom(&v.course) || !moveAlike(fix.From(&g.Point, g.Scale), stated, &g.Cov)
 }
 
 // join takes up the better course and the greater doubt of another record of the same broadcast.
@@ -70,18 +74,32 @@ func (v *vessel) claimedCourse(g *scene.Group) *course {
 // countUnseen brings unseenS up to date. A broadcast must be seen for as long as it was not, and far longer on borrowed echoes.
 func (v *vessel) countUnseen(g *scene.Group, s *scene.Scene, now *moment) {
 	const borrowedS = 8 // make up for one
+	const minorityS = 5 // are not made up while more feeds miss it than see it
 	if v.dark || g.MMSI == 0 {
 		v.unseenS = count(v.unseenS, v.isUnseen(g), 2*unseenForS)
 		return
 	}
-	v.told.borrowed = v.borrowsEchoes(g, s, now)
+	fix := newestFix(g, s)
+	passing := fix != nil && v.passesOver(g) && v.isApart(v, fix.From(&g.Point, g.Scale))
+	v.told.borrowed = passing || v.borrowsEchoes(g, s, now)
 	switch told := &v.told; {
-	case v.isUnseen(g):
+	case passing, v.isUnseen(g):
 		told.unseenS, told.unseenMs = min(told.unseenS+1, 3*unseenForS), now.TimeMs
+	case v.silence > v.sightings && told.unseenS <= minorityS:
 	case !told.borrowed, now.TimeMs/secondMs%borrowedS == 0:
 		told.unseenS = max(0, told.unseenS-1)
 	}
 	v.unseenS = v.told.unseenS
+}
+
+// isOnBorrowedEchoes reports whether a vessel's name rests on a broadcast that has long gone unseen but for another vessel's tracks.
+func (v *vessel) isOnBorrowedEchoes() bool {
+	return !v.dark && v.told.borrowed && v.unseenS >= unseenForS/2
+}
+
+// passesOver reports whether a broadcast is grouped with echoes that it has never kept station with.
+func (v *vessel) passesOver(g *scene.Group) bool {
+	return g.MMSI != 0 && v.told.unlike && v.sightings > 0 && v.firmnessWith(g) < leastBond && !v.callsForHelp(g)
 }
 
 // borrowsEchoes reports whether a broadcast that went unseen is now seen only by tracks that were elsewhere at the time. A vessel

@@ -179,7 +179,6 @@ func TestASiteThatUnderstatesALittleOnAQuietCoastIsCaught(t *testing.T) {
 
 // Every fix in a crowded strait drifts 300 m, and some come to be listed with other vessels.
 func TestFalseFixesInACrowdNameNoOtherVessel(t *testing.T) {
-	known.Bug(t, "T-16")
 	wantPromiseFive(t, "extends: slow-area-spoof\n", 4)
 }
 
@@ -203,7 +202,6 @@ func TestAColdStartWithAMisalignedRadarBeginsWide(t *testing.T) {
 
 // A false broadcast keeps station on another vessel's echo for over half a minute.
 func TestAFalseBroadcastThatRidesAnotherVesselIsNotBelieved(t *testing.T) {
-	known.Bug(t, "T-6")
 	wantPromiseFive(t, "extends: hull-spoofers\n", 6)
 }
 
@@ -262,6 +260,5 @@ func TestAMisalignedRadarInALoopLeavesACoastOfHullsConsistent(t *testing.T) {
 // One receiver is in a multiplying loop, and the other understates. A fast craft's broadcast comes to be listed with another vessel.
 func TestADiscreditedBroadcastNamesNoDistantVessel(t *testing.T) {
 	t.Parallel()
-	known.Bug(t, "T-24")
 	wantPromiseFive(t, "extends: wrong-strait\n", 8013)
 }
