@@ -15,21 +15,15 @@ type broadcast struct {
 	// unseenS counts the seconds for which sites that should see it have not. The last of them was at unseenMs.
 	unseenS  int32
 	unseenMs int64
-	unlike   bool // it does not move as its group does
-	borrowed bool // it has since been seen only by tracks that were elsewhere then
+	// unmatchedS counts the seconds for which no echo has been plainly its own, though many radars look. That is the lot of
+	// many an honest boat in a marina, and of a ship that misstates its antenna, so it flags nothing.
+	unmatchedS int32
+	unlike     bool // it does not move as its group does
+	borrowed   bool // it has since been seen only by tracks that were elsewhere then
 }
 
 // isInDoubt reports whether a broadcast has gone unseen for more than a passing moment, and has yet to make that up.
 func (b *broadcast) isInDoubt() bool { return b.unseenS >= 3 }
-
-// oddsOfLying returns the odds that a broadcast is false from its past alone, whatever sees it now.
-func (b *broadcast) oddsOfLying() float64 {
-	const perUnseenS, most = 0.03, 0.3
-	if !b.isInDoubt() {
-		return 0
-	}
-	return min(most, perUnseenS*float64(b.unseenS))
-}
 
 // followBroadcast brings a vessel's broadcast up to date, from the vessels that its fixes were with a second ago.
 func (v *vessel) followBroadcast(g *scene.Group, s *scene.Scene, sites siteList, before []vessel) {
@@ -58,6 +52,7 @@ func (b *broadcast) join(other *broadcast) {
 	if other.course.precision > b.course.precision {
 		b.course = other.course
 	}
+	b.unmatchedS = max(b.unmatchedS, other.unmatchedS)
 	if other.unseenS > b.unseenS {
 		b.unseenS, b.unseenMs = other.unseenS, other.unseenMs
 	}
@@ -92,6 +87,26 @@ func (v *vessel) countUnseen(g *scene.Group, s *scene.Scene, now *moment) {
 	v.unseenS = v.told.unseenS
 }
 
+// countUnmatched brings unmatchedS up to date.
+func (v *vessel) countUnmatched(g *scene.Group, s *scene.Scene, now *moment) {
+	const manyFeeds, onHullM, offHullM, makeUpS = 2.5, 60, 140, 4
+	fix := newestFix(g, s)
+	if fix == nil {
+		return
+	}
+	offM2 := fix.From(&g.Point, g.Scale).LengthM2()
+	isOffHull := v.sightings >= corroborated && !fix.Discredited && offM2 > offHullM*offHullM
+	if isOffHull || v.silence > v.sightings+manyFeeds && !isUnderWay(g) {
+		v.told.unmatchedS = min(v.told.unmatchedS+1, 3*unmatchedForS)
+	} else if offM2 < onHullM*onHullM && now.TimeMs/secondMs%makeUpS == 0 {
+		v.told.unmatchedS = max(0, v.told.unmatchedS-1)
+	}
+}
+
+const unmatchedForS = 12
+
+func (b *broadcast) isUnmatched() bool { return b.unmatchedS >= unmatchedForS }
+
 // isOnBorrowedEchoes reports whether a vessel's name rests on a broadcast that has long gone unseen but for another vessel's tracks.
 func (v *vessel) isOnBorrowedEchoes() bool {
 	return !v.dark && v.told.borrowed && v.unseenS >= unseenForS/2
@@ -111,7 +126,7 @@ func (v *vessel) borrowsEchoes(g *scene.Group, s *scene.Scene, now *moment) bool
 	}
 	older, sinceMs, fix := 0.0, span(v.told.unseenMs, now.TimeMs), newestFix(g, s)
 	for source := range s.Voices(g) {
-		wasThere := fix != nil && min(source.TenureS, fix.TenureS)*secondMs >= sinceMs
+		wasThere := fix != nil && min(source.TenureS, fix.TenureS)*secondMs >= sinceMs+v.told.unseenS*secondMs/2
 		if isSighting(source) && !wasThere && source.AgeMs+source.HeldMs > sinceMs+settledMs {
 			older += float64(source.Worth)
 		}
@@ -126,4 +141,19 @@ func (v *vessel) isUnseen(g *scene.Group) bool {
 	}
 	const underWayMps = 1 // an old fix is vague about its speed now, but was sure of it then
 	return v.isOutvoted() && g.Speed2() > underWayMps*underWayMps && !v.callsForHelp(g)
+}
+
+// oddsFromItsPast returns the odds that a broadcast is false from having gone unseen, whatever sees it now. A neighbour alongside
+// excuses that, but only in a craft that is small enough for radars to lose there.
+func (q *inquiry) oddsFromItsPast(g int32) float64 {
+	const perUnseenS, most, smallM = 0.03, 0.3, 50
+	v := &q.vessels[g]
+	if !v.told.isInDoubt() {
+		return 0
+	}
+	lengthM, _ := v.particulars.SizeM()
+	if masked, _ := q.surroundings(g); masked > 1 && lengthM < smallM && !v.told.borrowed {
+		return 0
+	}
+	return min(most, perUnseenS*float64(v.told.unseenS))
 }

@@ -1,0 +1,90 @@
+package tracking_test
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+
+	"coastpic/api"
+)
+
+// wantNamesTrue checks that every track with an MMSI has that MMSI's sender inside its ellipse.
+func (s *sea) wantNamesTrue(mmsi uint32, sender ship) {
+	s.Helper()
+	for _, track := range s.tracks {
+		if track.MMSI == mmsi && !s.covers(track, sender) {
+			s.Fatalf("in second %d a track bears the MMSI of a vessel %.0f m away: %+v", s.nowS-1, s.offM(track, sender), track)
+		}
+	}
+}
+
+// A craft turns about. One receiver hears no more of it, and carries its last fix on beside another vessel.
+func TestAVagueFixNamesNoOtherVessel(t *testing.T) {
+	const turnS = 20
+	s, craft, other := newSea(t), ship{label: "craft", ve: 8}, ship{label: "other", e: 200, n: 100, ve: 8}
+	stale := craft.sending(mmsi1)
+	s.run(80, func() {
+		if sinceS := float64(s.nowS - turnS); sinceS > 0 {
+			craft.e, craft.ve = 16*turnS, -8
+			stale.sigma, stale.sigmaMps, stale.seenS = 4+4*sinceS, 1, turnS
+		}
+		s.report(radars, craft, other)
+		s.report(receiver, craft.sending(mmsi1))
+		s.report([]string{"ais2"}, stale)
+	})
+	if track := s.trackOf(other); track.MMSI != 0 {
+		t.Errorf("the other vessel's track is %+v", track)
+	}
+}
+
+// The broadcast sails unseen for over half a minute. Then a vessel that radars have held all along falls in with it.
+func TestAnUnseenBroadcastIsNotClearedByAnotherVesselsEchoes(t *testing.T) {
+	s, traffic := watched(t)
+	const meetS = 65
+	sender := ship{label: "sender", n: -700, ve: 5}
+	fix := sender.moved(0, 700)
+	closing := ship{label: "other", n: -4 * meetS, ve: 5, vn: 4, sigmaMps: 2}
+	sail := func(other ship) func() {
+		return func() {
+			traffic()
+			s.report(radars, sender, other)
+			s.report(receiver, fix.sending(mmsi1))
+		}
+	}
+	s.run(meetS-int(s.nowS), func() { traffic(); s.report(radars, closing); s.report(receiver, fix.sending(mmsi1)) })
+	for range 70 {
+		s.run(1, sail(fix.called("other")))
+		s.wantNamesTrue(mmsi1, sender)
+	}
+}
+
+func TestABroadcastThatComesOutOfAShadowIsSoonBelieved(t *testing.T) {
+	s, traffic := watched(t)
+	boat := ship{label: "boat", ve: 5}
+	s.run(25, func() { traffic(); s.report(receiver, boat.sending(mmsi1)) })
+	s.wantFlags(boat, api.Disputed)
+	s.run(30, func() { traffic(); s.report(radars, boat); s.report(receiver, boat.sending(mmsi1)) })
+	if s.wantFlags(boat, 0); sigmaM(s.trackOf(boat)) > 15 {
+		t.Errorf("its track is %+v", s.trackOf(boat))
+	}
+}
+
+// Every fix is 600 m out from its first message. One lies on a dark vessel, which keeps station with its sender.
+func TestItsNeighboursGiveAwayAFalseFixThatAlwaysLayOnAnEcho(t *testing.T) {
+	s, traffic := watched(t)
+	var echoes, fixes []ship
+	for k := range 6 {
+		v := ship{label: fmt.Sprint("v", k), e: float64(250*k - 900), n: -900, ve: 2 + float64(k), vn: float64(k%2) * 2}
+		echoes, fixes = append(echoes, v), append(fixes, v.sending(mmsi1+uint32(k)).moved(0, 600))
+	}
+	sail := func() {
+		traffic()
+		s.report(radars, append(slices.Clone(echoes), echoes[0].called("dark").moved(0, 600))...)
+		s.report(receiver, fixes...)
+	}
+	s.run(20, sail)
+	for range 60 {
+		s.run(1, sail)
+		s.wantNamesTrue(mmsi1, echoes[0])
+	}
+}
