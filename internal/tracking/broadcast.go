@@ -96,7 +96,7 @@ func (v *vessel) countUnmatched(g *scene.Group, s *scene.Scene, now *moment) {
 	}
 	offM2 := fix.From(&g.Point, g.Scale).LengthM2()
 	isOffHull := v.sightings >= corroborated && !fix.Discredited && offM2 > offHullM*offHullM
-	if isOffHull || v.silence > v.sightings+manyFeeds && !isUnderWay(g) {
+	if isOffHull || v.silence > max(manyFeeds, v.sightings+1) && !isUnderWay(g) {
 		v.told.unmatchedS = min(v.told.unmatchedS+1, 3*unmatchedForS)
 	} else if offM2 < onHullM*onHullM && now.TimeMs/secondMs%makeUpS == 0 {
 		v.told.unmatchedS = max(0, v.told.unmatchedS-1)
