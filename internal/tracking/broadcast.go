@@ -118,10 +118,11 @@ func (v *vessel) passesOver(g *scene.Group) bool {
 }
 
 // borrowsEchoes reports whether a broadcast that went unseen is now seen only by tracks that were elsewhere at the time. A vessel
-// that comes out of a shadow gets new tracks. One that a broadcast has moved onto had them all along.
+// that comes out of a shadow gets new tracks. One that a broadcast has moved onto had them all along. Its own vessel, if it
+// comes back to that, still has their bond.
 func (v *vessel) borrowsEchoes(g *scene.Group, s *scene.Scene, now *moment) bool {
 	const settledMs = 5000 // a new track may take this long to join its vessel
-	if v.told.unseenS == 0 {
+	if v.told.unseenS == 0 || v.firmnessWith(g) >= leastBond {
 		return false
 	}
 	older, sinceMs, fix := 0.0, span(v.told.unseenMs, now.TimeMs), newestFix(g, s)

@@ -21,7 +21,7 @@ func (s *sea) wantNamesTrue(mmsi uint32, sender ship) {
 // A craft turns about. One receiver hears no more of it, and carries its last fix on beside another vessel.
 func TestAVagueFixNamesNoOtherVessel(t *testing.T) {
 	const turnS = 20
-	s, craft, other := newSea(t), ship{label: "craft", ve: 8}, ship{label: "other", e: 200, n: 100, ve: 8}
+	s, craft, other := newSea(t), ship{label: "craft", ve: 8}, ship{label: "other", n: 90, ve: 8}
 	stale := craft.sending(mmsi1)
 	s.run(80, func() {
 		if sinceS := float64(s.nowS - turnS); sinceS > 0 {
@@ -55,6 +55,24 @@ func TestAnUnseenBroadcastIsNotClearedByAnotherVesselsEchoes(t *testing.T) {
 	for range 70 {
 		s.run(1, sail(fix.called("other")))
 		s.wantNamesTrue(mmsi1, sender)
+	}
+}
+
+func TestABroadcastThatComesBackToItsOwnEchoIsSoonBelieved(t *testing.T) {
+	s, traffic := watched(t)
+	boat := ship{label: "boat", ve: 5}
+	sail := func(offM float64) func() {
+		return func() {
+			traffic()
+			s.report(radars, boat)
+			s.report(receiver, boat.sending(mmsi1).moved(0, offM))
+		}
+	}
+	s.run(20, sail(0))
+	s.run(40, sail(-600))
+	s.run(50, sail(0))
+	if s.wantFlags(boat, 0); sigmaM(s.trackOf(boat)) > 15 {
+		t.Errorf("its track is %+v", s.trackOf(boat))
 	}
 }
 

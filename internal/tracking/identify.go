@@ -80,6 +80,7 @@ func identify(vessels []vessel, s *scene.Scene, sites siteList, now *moment) {
 			vessels[host].borrowParticulars(&s.Groups[g], s, sites)
 		}
 	}
+	dropOvertaken(fixes, vessels, s)
 	offers := make([]offer, len(vessels))
 	s.Each(func(g int) { offers[g] = offerOf(&vessels[g], fixes[g], &s.Groups[g], s, sites) })
 	best := make(map[uint32]int, len(vessels))
@@ -109,6 +110,32 @@ func identify(vessels []vessel, s *scene.Scene, sites siteList, now *moment) {
 			v.heedCalls(group, s, sites)
 		}
 	})
+}
+
+// dropOvertaken lets no fix give a new name to a vessel that radars see, if its transponder has since been heard on another
+// that it can have sailed to. One receiver has then missed the newer fixes, and carried an old one on.
+func dropOvertaken(fixes []*strand, vessels []vessel, s *scene.Scene) {
+	const laterMs = 3000
+	namings := map[uint32]int{}
+	for g, fix := range fixes {
+		if fix != nil && fix.report.MMSI != vessels[g].mmsi && vessels[g].sightings > 0 {
+			namings[fix.report.MMSI] = g
+		}
+	}
+	for h := 0; h < len(fixes) && len(namings) > 0; h++ {
+		if fixes[h] == nil || vessels[h].mmsi != fixes[h].report.MMSI || vessels[h].host != none {
+			continue
+		}
+		g, found := namings[vessels[h].mmsi]
+		if !found || fixes[g] == nil {
+			continue
+		}
+		gapMs := fixes[h].seenMs() - fixes[g].seenMs()
+		reachM := mixedUpM + runM(&s.Groups[h], gapMs)
+		if gapMs > laterMs && s.Groups[g].From(&s.Groups[h].Point, s.Groups[g].Scale).LengthM2() < reachM*reachM {
+			fixes[g] = nil
+		}
+	}
 }
 
 // offer is a vessel's claim to an MMSI.

@@ -54,7 +54,6 @@ func tether(vessels []vessel, s *scene.Scene, sites siteList, now *moment) {
 // tetherStale finds the groups that are only an old fix of a vessel, reckoned on by receivers that have missed its newer ones;
 // or its antenna, from receivers that have not been told where on the hull that is.
 func tetherStale(hosts []int32, vessels []vessel, s *scene.Scene, sites siteList) {
-	const fastestMps = 15
 	freshest := make(map[uint32]int32, len(hosts))
 	for g := range int32(len(hosts)) {
 		group := &s.Groups[g]
@@ -71,8 +70,7 @@ func tetherStale(hosts []int32, vessels []vessel, s *scene.Scene, sites siteList
 			stale, fresh, gapMs = h, g, -gapMs
 		}
 		freshest[group.MMSI] = fresh
-		reachM := max(fastestMps, 2*math.Sqrt(group.Speed2())) * float64(gapMs) / 1000
-		reachM = max(mixedUpM, reachM+max(vessels[g].hull.LengthM, vessels[h].hull.LengthM))
+		reachM := max(mixedUpM, runM(group, gapMs)+max(vessels[g].hull.LengthM, vessels[h].hull.LengthM))
 		if group.From(&s.Groups[h].Point, group.Scale).LengthM2() > reachM*reachM {
 			continue
 		}
@@ -80,6 +78,12 @@ func tetherStale(hosts []int32, vessels []vessel, s *scene.Scene, sites siteList
 			hosts[stale] = fresh
 		}
 	}
+}
+
+// runM returns how far a vessel can get in some time from where it would have been, by turning about.
+func runM(g *scene.Group, timeMs int64) float64 {
+	const fastestMps = 15
+	return max(fastestMps, 2*math.Sqrt(g.Speed2())) * float64(timeMs) / 1000
 }
 
 func onlyBroadcasts(g *scene.Group, s *scene.Scene) bool {

@@ -5,6 +5,7 @@
 **Cause.** The audit inflated the sites until they fitted, and then they never disagreed. Only dark tracks could be unseen, and an unseen broadcast soon taught the radars that they were blind there.
 
 **Fix.** A discredited broadcast over 100 m from its echo is disputed. So is a vessel on which two feeds, inflated on each other's word, disagree by what they themselves claim.
+That still holds once the slip has shown which of the two is wrong. Until it did, only 55 to 70% of pulled vessels were flagged on most seeds of `attack-pair`.
 A broadcast under way can be unseen too, and it then teaches the radars' fields of view ten times more slowly. A far-inflated fix is widened in position only, and up to 400 m, so that it stays with its own vessel.
 A cap of 10 to 30 m in place of that was much worse: the fixes left their echoes, and settled on other vessels.
 
