@@ -9,14 +9,17 @@ itself, by one stray echo, or by any vessel that it passed over, which wiped out
 - The flag `unconfirmed` says that no radar or camera bears a broadcast out. It is on the vessel's card, in every form of a picture, and in ASTERIX's PSR bit.
 - A report with an MMSI that repeats a status, a heading or particulars is hearsay, and no sighting.
 - A broadcast that is *outvoted*, by more than one silent feed beyond those that see it, builds no bond, and its sightings do not count for it.
-- The seconds for which it has gone unseen are kept with its receivers' tracks, and must be made up one for one. From 10 of them, its ellipse is widened by about 400 m.
+- The seconds for which it has gone unseen go with its fixes, and must be made up one for one. From 3 of them its ellipse leans towards the vessels that keep station with it, and from 10 it is widened by about 400 m.
+- Tracks that were elsewhere while it went unseen are *borrowed*. They make those seconds up eight times more slowly, and build no bond. Before this, seed 6 of `hull-spoofers` read 19.
+- A broadcast that lies still where most radars miss it, or lies over 140 m from its echoes, is *unmatched*. The dark vessels nearby then share odds of at least 0.04, which widens it and flags nothing.
 
 **Cost.** A new flag, which older readers pass over. An honest vessel under way that two radars should see, and do not, is `disputed` and wide until they
 have learned that they are blind there. In `harbour` 1.0 to 1.5% of honest vessels are flagged, where 0.5% were, and area is about 8% larger.
 
-**Left.** Scored by the rule of [scoring.md](../../docs/scoring.md#limits), 3 seeds of 12 of `patchy-spoofers` had up to 9 gross errors, and seed 6 of 8 of
-`hull-spoofers` read 19: there a false broadcast keeps station on another vessel's echo for over half a minute, and so earns its trust back.
-Counting the doubt down more slowly would keep honest vessels wide for minutes after they leave a shadow.
+**What no tracker can detect.** Take a false fix that lies on a dark vessel's hull from its first message, and stays there. Now let that vessel be the honest sender, and the liar be dark.
+Every report is the same in the two cases, and the second is that of nearly every honest ship. An ellipse that covered the first would have to be as wide for all of them.
 
-**Tests.** `TestABroadcastIsUnconfirmedUntilARadarBearsItOut` and `TestABroadcastThatWasAlwaysFalseIsNotBelievedAmongHulls`.
-`TestAFalseBroadcastThatRidesAnotherVesselIsNotBelieved` shows what is left. The tests' `wantFlags` now passes over `unconfirmed`, and checks every other flag as before.
+**Tried, and dropped.** Counting all doubt down slowly would keep honest vessels wide for minutes after they leave a shadow. Their radar tracks are new then, which is what tells the two apart.
+
+**Tests.** `TestABroadcastIsUnconfirmedUntilARadarBearsItOut`, `TestABroadcastThatWasAlwaysFalseIsNotBelievedAmongHulls`, `TestAFalseBroadcastThatRidesAnotherVesselIsNotBelieved` and `TestAnUnseenBroadcastIsNotClearedByAnotherVesselsEchoes`.
+Two more in `broadcast_test.go` check that an honest broadcast is soon believed again. The tests' `wantFlags` passes over `unconfirmed`, and checks every other flag as before.
