@@ -103,7 +103,15 @@ func (p pass) chance(a, b *api.Track, l limits) float64 {
 	}
 	helmM := helmMps * p.inS
 	variance := varianceAlong(&a.State, p.across, p.inS) + varianceAlong(&b.State, p.across, p.inS) + float64(helmM*helmM)
-	return chanceWithin(l.gapM+reachM(a, p.across)+reachM(b, p.across), p.missM, math.Sqrt(max(variance, 1)))
+	limitM, sigmaM := l.gapM+reachM(a, p.across)+reachM(b, p.across), math.Sqrt(max(variance, 1))
+	chance := chanceWithin(limitM, p.missM, sigmaM)
+	// A hull of unknown length or a doubted broadcast widens an ellipse until every pass is unlikely, however close.
+	// So a pass that is predicted within the limit is also judged as between tracks of ordinary errors, unless one is all but lost.
+	const ordinaryM, lostM = 50, 700
+	if math.Abs(p.missM) < limitM && sigmaM > ordinaryM && sigmaM < lostM {
+		return max(chance, chanceWithin(limitM, p.missM, ordinaryM))
+	}
+	return chance
 }
 
 // checkPass reports whether a pass is too close.

@@ -45,12 +45,15 @@ func TestWhatMakesAPassTooClose(t *testing.T) {
 		alter  func(a, b *api.Track)
 		raised bool
 	}{
-		"clear":                {150, nil, asIs, false},
-		"by a zone's limit":    {150, []api.Zone{wide}, asIs, true},
-		"muted":                {20, []api.Zone{muted}, asIs, false},
-		"a tug":                {20, nil, func(a, b *api.Track) { overtake(a, b); a.Particulars = &api.Particulars{ShipType: 52} }, false},
-		"overtaking":           {20, nil, overtake, true},
-		"too vague to tell":    {20, nil, func(a, _ *api.Track) { a.Cov[4] = 1e6 }, false},
+		"clear":             {150, nil, asIs, false},
+		"by a zone's limit": {150, []api.Zone{wide}, asIs, true},
+		"muted":             {20, []api.Zone{muted}, asIs, false},
+		"a tug":             {20, nil, func(a, b *api.Track) { overtake(a, b); a.Particulars = &api.Particulars{ShipType: 52} }, false},
+		"overtaking":        {20, nil, overtake, true},
+		"too vague to tell": {20, nil, func(a, _ *api.Track) { a.Cov[4] = 1e6 }, false},
+		"heard, and doubted": {20, nil, func(a, b *api.Track) {
+			a.MMSI, a.Flags, b.MMSI, b.Flags, a.Cov[4] = 235_000_001, 0, 235_000_002, 0, 400*400
+		}, true},
 		"keeping company":      {20, nil, func(a, b *api.Track) { b.Lon, b.Ve = a.Lon+0.0003, 5.5 }, false},
 		"fine, and both heard": {65, nil, func(a, b *api.Track) { a.MMSI, a.Flags, b.MMSI, b.Flags = 235_000_001, 0, 235_000_002, 0 }, false},
 		"fine, and one dark":   {65, nil, func(a, _ *api.Track) { a.MMSI, a.Flags = 0, api.Dark }, true},

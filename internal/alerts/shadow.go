@@ -79,6 +79,7 @@ func (f *fleet) hasStandIn(v *vessel, except string) bool {
 // allowed a change of velocity in proportion to its speed.
 func (v *vessel) fits(now *api.State, timeMs int64) bool {
 	const sigmas, manoeuvre = 2.5, 0.1
+	const widestM = 25 // or a track that is wide for its hull, or for a doubt, would fit every vessel near it
 	then, gapS := &v.Fix, secondsOf(timeMs-v.SeenMs)
 	changeMps := vector{sigmaMps(then), sigmaMps(now)}.length() + float64(manoeuvre*speedOf(then))
 	if velocityOf(now).minus(velocityOf(then)).length() > sigmas*changeMps {
@@ -86,5 +87,5 @@ func (v *vessel) fits(now *api.State, timeMs int64) bool {
 	}
 	run := velocityOf(then).plus(velocityOf(now)).times(gapS / 2)
 	missM := positionOf(then).to(positionOf(now)).minus(run).length()
-	return missM <= sigmas*vector{sigmaM(then) + sigmaM(now), changeMps * gapS / 2}.length()
+	return missM <= sigmas*vector{sigmaM(then) + min(sigmaM(now), widestM), changeMps * gapS / 2}.length()
 }
