@@ -288,6 +288,17 @@ func TestAVesselIsLostOnlyInsideWorkingCover(t *testing.T) {
 	s.expect("lost [SUNK] ended", "lost [DARK]")
 }
 
+func TestATrackThatIsOnlyWideDoesNotStandInForALostVessel(t *testing.T) {
+	s := newStage(t)
+	s.add("DARK", 0, vector{}, vector{4, 0})
+	wide := s.add("WIDE", 0, vector{0, 200}, vector{4, 0})
+	wide.Cov[0], wide.Cov[4] = 100*100, 100*100
+	s.run(90)
+	delete(s.tracks, "DARK")
+	s.run(70)
+	s.expect("lost [DARK]")
+}
+
 func TestWaterIsBlindOnlyIfNoOtherSiteCoversIt(t *testing.T) {
 	s := newStage(t)
 	s.add("A", 0, vector{}, vector{})

@@ -68,7 +68,10 @@ func (f *fleet) lately() (places []int) {
 func (f *fleet) hasStandIn(v *vessel, except string) bool {
 	const radiusM = 300
 	for j := range f.grid.near(v.expected(f.timeMs), radiusM) {
-		if f.tracks[j].ID != except && v.fits(&f.tracks[j].State, f.timeMs) {
+		t := &f.tracks[j]
+		// A broadcast says just where its hull is, so one that is clear of the place is only passing.
+		passing := broadcasts(t) && positionOf(&t.State).distanceM(v.expected(f.timeMs)) > float64(lengthM(t)/2)+alongsideM/2
+		if t.ID != except && !passing && v.fits(&t.State, f.timeMs) {
 			return true
 		}
 	}
