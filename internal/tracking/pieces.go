@@ -73,16 +73,20 @@ func weighEnds(vessels []vessel, s *scene.Scene, now *moment) {
 			return
 		}
 		whole, odds := wholeOf(int32(g), vessels, s, true, now.TimeMs)
+		if whole != none && !vessels[whole].stated && vessels[whole].crowded { // where no piece is hidden, the ends of ships make a crowd
+			odds -= float64(inCrowd * solidity.likely())
+		}
 		if v.asEnd.weigh(odds); assumed && !v.piece && v.asEnd.ownOdds < doubtful*solidity.likely() {
 			others[g] = whole
 		}
 	})
+	bothFrom := float64((doubtful+1)*solidity.likely()) - 1 // the less is known of hulls, the more it takes to widen a well seen vessel
 	for g, other := range others {
 		if other == none {
 			continue
 		}
 		spread := vessels[g].asEnd.towards(&s.Groups[g], &s.Groups[other])
-		if vessels[g].widenEnd(spread); !vessels[other].gauged || vessels[g].asEnd.ownOdds < solidity.likely()-1 { // the less is known of hulls, the more it takes
+		if vessels[g].widenEnd(spread); !vessels[other].gauged || vessels[g].asEnd.ownOdds < bothFrom {
 			vessels[other].widenEnd(spread)
 		}
 	}

@@ -63,14 +63,15 @@ func (s solidity) supportedBy(longShare float64) float64 {
 // after adds a scene's evidence.
 func (s solidity) after(vessels []vessel, sc *scene.Scene, sites siteList, now *moment) solidity {
 	s.excess, s.ships = s.afterBroadcasts(vessels, sc, sites, now)
-	s.countLong(vessels)
+	s.countLong(vessels, now.TimeMs)
 	return s
 }
 
 // countLong takes in the vessels that state no length, and that several feeds see clear of others.
-func (s *solidity) countLong(vessels []vessel) {
+func (s *solidity) countLong(vessels []vessel, nowMs int64) {
 	const upGain, downGain = 0.2, 0.01 // a hull shows its length only now and then
 	const telling = 1.9                // further feeds: with two in all, a long ship mostly passes for two vessels
+	const showsInMs = 60_000
 	follow := func(mean *float64, count float64) {
 		if count > *mean {
 			*mean += float64(upGain * (count - *mean))
@@ -81,7 +82,11 @@ func (s *solidity) countLong(vessels []vessel) {
 	long, all := 0.0, 0.0
 	for g := range vessels {
 		if v := &vessels[g]; v.shown && !v.stated && !v.crowded && v.gauged {
-			if all += min(1, (v.feeds-1)*(v.feeds-1)/(telling*telling)); v.looksLong() {
+			worth := min(1, (v.feeds-1)*(v.feeds-1)/(telling*telling))
+			if worth < 1 { // then a hull takes a while to show
+				worth *= min(1, float64(nowMs-v.foundedMs)/showsInMs)
+			}
+			if all += worth; v.looksLong() {
 				long++
 			}
 		}

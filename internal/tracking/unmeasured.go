@@ -24,14 +24,20 @@ func (m *moment) widenForUnmeasuredHull(cov *gaussian.Matrix, v *vessel, echoes 
 	anywhere := gaussian.Plane{}.Plus(share*echoes, v.hull.AnyUpTo(lengthM))
 	cov.AddPosition(anywhere)
 	cov.AddRound(0, (anywhere.EE+anywhere.NN)/(2*wanderS*wanderS))
-	if v.hidesItsAntenna() { // echoes that agree with its fix may be only those of its bridge
-		cov.AddPosition(gaussian.Plane{}.Plus(share*(1-echoes), v.hull.UnstatedAntenna()))
-	}
+	cov.AddPosition(gaussian.Plane{}.Plus(share*(1-echoes), v.unplacedAntenna()))
 }
 
-// hidesItsAntenna reports whether a ship's broadcast does not really say where its antenna is. A ship sends a status, and a boat none.
-func (v *vessel) hidesItsAntenna() bool {
-	return v.status.Given && !v.stated || hull.IsCentred(v.particulars)
+// unplacedAntenna returns the doubt about a ship whose broadcast does not really say where its antenna is. Echoes that agree with
+// its fix may be only those of its bridge.
+func (v *vessel) unplacedAntenna() gaussian.Plane {
+	const shortestM, longShipM, understated = 20, 200, 2
+	switch {
+	case v.status.Given && !v.stated: // a ship sends a status, and a boat none
+		return v.hull.Of(max(v.hull.LengthM, longShipM)).Antenna()
+	case hull.IsCentred(v.particulars, shortestM): // then its length is a guess too
+		return v.hull.Of(max(v.hull.LengthM, min(understated*v.hull.LengthM, longShipM))).Antenna()
+	}
+	return gaussian.Plane{}
 }
 
 // longestUnseenM returns how long a vessel may be without its echoes' showing it. Two feeds show any hull that is large
@@ -49,14 +55,14 @@ func (v *vessel) longestUnseenM(fused gaussian.Plane, likely float64) float64 {
 
 // longestM returns how long a vessel can be, by what it says and does.
 func (v *vessel) longestM() float64 {
-	const fastestShipMps, fastCraftM = 14, 35
+	const fastestShipMps, fastCraftM, atAnchorM = 14, 35, 250
 	switch {
 	case v.stated:
 		return v.hull.LengthM
 	case float64(v.meanVe*v.meanVe)+float64(v.meanVn*v.meanVn) > fastestShipMps*fastestShipMps:
 		return fastCraftM
-	case v.crowded:
-		return shipM
+	case v.crowded: // the crowd may be the ends of ships
+		return atAnchorM
 	}
 	return hull.LongestM
 }

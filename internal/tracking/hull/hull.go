@@ -123,18 +123,16 @@ func (a Axis) AnyUpTo(lengthM float64) gaussian.Plane {
 	return a.ellipse(along*lengthM, across*lengthM)
 }
 
-// UnstatedAntenna returns the covariance of a ship's antenna about its centre, when it does not say where that is.
-func (h Hull) UnstatedAntenna() gaussian.Plane {
-	lengthM := max(h.LengthM, usualShipM)
-	return h.ellipse(antennaAlong*lengthM, antennaAcross*lengthM/slenderness)
+// Antenna returns the covariance of an antenna about the hull's centre, when nothing says where it is.
+func (h Hull) Antenna() gaussian.Plane {
+	return h.ellipse(antennaAlong*h.LengthM, antennaAcross*h.BeamM)
 }
 
 // Centre returns the way from a vessel's antenna to its hull's centre, and the covariance of that.
 // The particulars may be nil.
 func Centre(particulars *api.Particulars, axis Axis) (eastM, northM float64, doubt gaussian.Plane) {
 	if particulars == nil || particulars.ToBowM == 0 || particulars.ToSternM == 0 {
-		h := Stated(particulars, axis)
-		return 0, 0, axis.ellipse(antennaAlong*h.LengthM, antennaAcross*h.BeamM)
+		return 0, 0, Stated(particulars, axis).Antenna()
 	}
 	forward, starboard := (particulars.ToBowM-particulars.ToSternM)/2, (particulars.ToStarboardM-particulars.ToPortM)/2
 	if !axis.known() {
@@ -144,10 +142,9 @@ func Centre(particulars *api.Particulars, axis Axis) (eastM, northM float64, dou
 	return eastM, northM, doubt.Plus(axis.Doubt, gaussian.Outer(northM, -eastM))
 }
 
-// IsCentred reports whether a ship says that its antenna is exactly amidships. Few really are. The particulars may be nil.
-func IsCentred(particulars *api.Particulars) bool {
-	const shortestHalfM = 30
-	return particulars != nil && particulars.ToBowM > shortestHalfM && math.Abs(particulars.ToBowM-particulars.ToSternM) <= 1
+// IsCentred reports whether a vessel of over some length says that its antenna is exactly amidships. Few really are. The particulars may be nil.
+func IsCentred(particulars *api.Particulars, overM float64) bool {
+	return particulars != nil && particulars.ToBowM > overM/2 && math.Abs(particulars.ToBowM-particulars.ToSternM) <= 1
 }
 
 // A transponder is set up wrongly this often: bow for stern, another ship's size, a compass that is out.
@@ -158,7 +155,7 @@ const wrongChance, wrongAlong, wrongAcross = 0.05, 0.4, 0.1
 // A ship that has not yet said how long it is is taken to be of a usual length.
 func (h Hull) Unchecked(isShip bool) gaussian.Plane {
 	if h.LengthM == 0 && isShip {
-		return h.UnstatedAntenna()
+		return h.Of(usualShipM).Antenna()
 	}
 	const reachingBowForStern, boatM2 = 0.4, 2 * 2 // even a boat's antenna is some way from its centre
 	return gaussian.Round(boatM2).Plus(reachingBowForStern, h.ellipse(wrongAlong*h.LengthM, wrongAcross*h.LengthM))
@@ -167,11 +164,11 @@ func (h Hull) Unchecked(isShip bool) gaussian.Plane {
 // Misplaced returns what to add to a broadcast's covariance when the echoes lie so far from the centre that it gives,
 // with some noise. That is the chance that it is wrong, by Bayes' rule, times the error that it would then have.
 func (h Hull) Misplaced(particulars *api.Particulars, echoesM [2]float64, noise gaussian.Plane) gaussian.Plane {
-	const meanAlong, meanAcross, unstatedChance, centredChance = 0.08, 0.45, 0.25, 0.5
+	const meanAlong, meanAcross, unstatedChance, centredChance, centredFromM = 0.08, 0.45, 0.25, 0.5, 60
 	chance, lengthM := wrongChance, h.LengthM
 	if statedM, _ := particulars.SizeM(); statedM == 0 { // then it is wrong if it is a ship at all
 		chance, lengthM = max(unstatedChance, min(0.9, lengthM/usualShipM)), max(lengthM, usualShipM)
-	} else if IsCentred(particulars) {
+	} else if IsCentred(particulars, centredFromM) {
 		chance = centredChance
 	}
 	east, north := echoesM[0], echoesM[1]

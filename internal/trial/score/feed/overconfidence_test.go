@@ -228,7 +228,7 @@ func TestSmallHonestCoastsOfHullsAreConsistent(t *testing.T) {
 		"two radars see the same side":                    {188, 1325},
 		"a few ships seem to show that hulls are points":  {174, 1236},
 		"a ship is misdescribed, and no radar can tell":   {1434},
-		"a ship does not really say where its antenna is": {796, 1328, 3208},
+		"a ship does not really say where its antenna is": {796, 1328, 1796, 2100, 3208},
 		"every tracker trails a weaving craft":            {617, 1369, 1881},
 	} {
 		t.Run(reason, func(t *testing.T) { wantPromiseFive(t, "extends: random-honest\n", seeds...) })
