@@ -21,11 +21,11 @@ Areas are over the oracle's. These were measured as each change was made, and no
 | | before | after | for |
 | --- | --- | --- | --- |
 | area on honest `bay`, `echo` and `patchy` | 1.14 to 1.16 | 1.15 to 1.17 | [the slip](slip.md) |
-| area on `patchy+dark` | 1.05 | 1.55 | assuming hulls (T-8) |
+| area on `patchy+dark` | 1.05 | 4.9 | assuming hulls (T-8) |
 | area on `lively-late` | 1.36 | 2.2 | late links (T-11) |
 | honest vessels flagged in `harbour` | 0.5% | 1 to 1.5% | false broadcasts (T-6) |
 
-The drill of alerts, on seeds 1 to 3 of `harbour+real+incidents` and `bay+real+incidents`, has as many needless alerts as before. It finds 763 passes where it found 774, 12 sinkings for 13, and 37 entries into zones for 38. That has not been traced.
+The drill of alerts, on seeds 1 to 3 of `harbour+real+incidents` and `bay+real+incidents`, has as many needless alerts as before. It finds 763 passes where it found 774, 12 sinkings for 13, and 37 entries into zones for 38. That was [W-33](bugs/W-33-wide-ellipses-silenced-alerts.md), which is fixed.
 
 ## Availability
 | what now waits, or is refused | for |

@@ -20,7 +20,10 @@ func (m *moment) widenForUnmeasuredHull(cov *gaussian.Matrix, v *vessel, echoes 
 	if share == 0 {
 		return
 	}
-	lengthM := v.longestUnseenM(cov.Position(), m.known.solidity.likely())
+	const lasting = 0.3 // among hulls errors have long tails and last for minutes, so one vessel's can be a few percent of a small coast's
+	likely := m.known.solidity.likely()
+	lengthM := v.longestUnseenM(cov.Position(), likely)
+	cov.AddPosition(gaussian.Plane{}.Plus(lasting*likely, cov.Position()))
 	anywhere := gaussian.Plane{}.Plus(share*echoes, v.hull.AnyUpTo(lengthM))
 	cov.AddPosition(anywhere)
 	cov.AddRound(0, (anywhere.EE+anywhere.NN)/(2*wanderS*wanderS))

@@ -12,6 +12,7 @@ The allowances for a misdescribed ship had the same flaw.
   and with each vessel of the coast that is well seen and not long.
 - Two groups that would be one ship are widened towards each other, and both are shown. A track is hidden as a piece only on the evidence of broadcasts.
 - A broadcast that no radar can check is widened to reach the centre even if it has bow for stern. So is a ship that states no size, or an antenna exactly amidships.
+- Where hulls are likely, every variance of position is raised by 30%, since errors there have long tails.
 - A very fast craft that weaves is widened for the way by which every tracker trails it.
 
 **Cost.** Area, wherever one or two feeds see dark vessels and too few vessels are well seen to rule hulls out. It falls on boats too, since one radar cannot tell them from ships.
