@@ -99,7 +99,7 @@ func (b *Book) excess(ended []*api.Alert) []*api.Alert {
 
 // Extended returns a book that also has what this one has dropped, as far as an older one has it.
 func (b Book) Extended(older Book) Book {
-	b.Raised = union(b.Raised, older.Raised, func(a *api.Alert) (string, int64) { return a.ID, a.RaisedMs })
+	b.Raised = union(b.Raised, older.Raised, idAndTimeOf)
 	b.Entries = union(b.Entries, older.Entries, entry.idAndTime)
 	b.DroppedMs, b.ActsDroppedMs = older.DroppedMs, older.ActsDroppedMs
 	return b
@@ -121,6 +121,8 @@ func (b Book) WithOutcomes(alerts []api.Alert, later Book) Book {
 	b.Entries = union(b.Entries, later.Entries, entry.idAndTime)
 	return b
 }
+
+func idAndTimeOf(a *api.Alert) (string, int64) { return a.ID, a.RaisedMs }
 
 func (e entry) idAndTime() (string, int64) { return e.ID, e.EffectMs }
 

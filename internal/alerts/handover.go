@@ -47,7 +47,7 @@ func (m *Memory) Handover(within func(lat, lon float64) bool) Handover {
 	concerned := map[string]bool{} // tracks' ids, and MMSIs
 	for _, c := range m.Conditions {
 		if c.Alert != nil && within(c.Alert.Lat, c.Alert.Lon) {
-			h.Open = append(h.Open, OpenAlert{c.Alert.ID, c.Subject.Tracks, c.Subject.Place, c.Caller})
+			h.Open = append(h.Open, c.open())
 			concerned[cmp.Or(c.Subject.Tracks[0], c.Subject.Place)] = true
 		}
 	}

@@ -10,7 +10,6 @@ import (
 	"coastpic/api"
 	"coastpic/internal/alerts"
 	"coastpic/internal/coast"
-	"coastpic/internal/known"
 	"coastpic/internal/sector"
 )
 
@@ -230,7 +229,6 @@ func TestACloseQuartersCautionDoesNotHideALaterCollisionCourse(t *testing.T) {
 
 // The nodes lose power, and start with new rules from a handover that is older than the alert.
 func TestAnAlertThatCameAfterTheHandoverOutlastsAPowerCut(t *testing.T) {
-	known.Bug(t, "W-24")
 	f := newDuty(t)
 	f.reports = func(site string, second int) []api.Report {
 		if dutyRadar(site) {

@@ -136,7 +136,11 @@ func Restart(layout *coast.Layout, index int, clockMs int64, sites []coast.Site)
 // ReplayFromMs says where a resumed sector needs its log from: the first record at which the log's
 // clock reaches one of these times. The later is enough for pictures, and the earlier for verdicts too.
 func (s *Sector) ReplayFromMs() (pictures, verdicts int64) {
-	return s.final.timeMs - FutureMs, min(s.resumedMs, LedgerFromMs(CutMs(s.final.timeMs, FinalRevision)))
+	pictures = s.final.timeMs - FutureMs
+	if s.epilogue != nil {
+		pictures = s.epilogue.fromMs
+	}
+	return pictures, min(pictures, s.resumedMs, LedgerFromMs(CutMs(s.final.timeMs, FinalRevision)))
 }
 
 // ActsFromMs is the log's clock from which a sector that has been resumed, or has taken over, needs the acts.

@@ -40,6 +40,11 @@ type handover struct {
 	Claimed []string `json:"claimed"`
 	// Whereabouts let the new rules tell the other sectors when a label leaves them.
 	Whereabouts whereabouts `json:"whereabouts,omitempty"`
+
+	// WatchedMs is the last second whose alerts it has, if that is after its clock.
+	WatchedMs int64 `json:"watched_ms,omitempty"`
+	// StoppedMs, unless it is 0, says that its rules read no tick after this time.
+	StoppedMs int64 `json:"stopped_ms,omitempty"`
 }
 
 type namedVessel struct {
@@ -119,8 +124,15 @@ func TakeOver(layout *coast.Layout, index int, clockMs int64, record Record) (*S
 		return nil, err
 	}
 	h.Orders.Rulings = h.Orders.Rulings.handedOver(h.Vessels, h.ClockMs)
+	s := h.sector(layout, index, clockMs)
+	s.epilogue = newEpilogue(layout, index, h, clockMs)
+	return s, nil
+}
+
+// sector returns one that begins from the handover at a time.
+func (h handover) sector(layout *coast.Layout, index int, clockMs int64) *Sector {
 	if lastFinalMs(clockMs) > lastFinalMs(h.ClockMs) { // a neighbour may be showing them by now
-		h.Vessels = slices.DeleteFunc(h.Vessels, func(v namedVessel) bool { return slices.Contains(h.Claimed, v.ID) })
+		h.Vessels = slices.DeleteFunc(slices.Clone(h.Vessels), func(v namedVessel) bool { return slices.Contains(h.Claimed, v.ID) })
 	}
 	var names []tracking.Name
 	switchedOff := h.Watch.SwitchedOff() // all that the first version says of dark vessels
@@ -140,5 +152,5 @@ func TakeOver(layout *coast.Layout, index int, clockMs int64, record Record) (*S
 	s.post.whereabouts = h.Whereabouts.clone()
 	s.takeSlowReports(h.Slow)
 	s.live.handed = true
-	return s, nil
+	return s
 }

@@ -10,7 +10,6 @@ import (
 
 	"coastpic/api"
 	"coastpic/internal/alerts"
-	"coastpic/internal/known"
 	"coastpic/internal/sector"
 )
 
@@ -197,7 +196,6 @@ func TestTheFirstFormOfHandoverIsStillRead(t *testing.T) {
 
 // Every node is stopped at second 30.7, and the new rules begin 20 s later.
 func TestTheLastSecondsBeforeEveryNodeIsStoppedForAnUpgradeGetTheirFinals(t *testing.T) {
-	known.Bug(t, "S-21")
 	var entries []logEntry
 	for second := range 31 {
 		entries = append(entries, scanEntry("a", float64(second), "1,ve=2"))

@@ -44,6 +44,7 @@ type Sector struct {
 	post       post
 
 	inherited inheritance
+	epilogue  *epilogue // nil but from a handover until its restart record
 }
 
 // position orders a log's records. Unlike a count of them all, it is the same in a replay that begins at some time.
@@ -104,7 +105,8 @@ func (s *Sector) Apply(stampMs int64, record Record) Outcome {
 		}
 		s.now = position{ClockMs: clockMs}
 	}
-	outcome := Outcome{Cuts: s.cutDue()}
+	outcome := Outcome{Cuts: s.followEpilogue(record)}
+	outcome.Cuts = append(outcome.Cuts, s.cutDue()...)
 	s.divideBy(s.now.ClockMs)
 	switch {
 	case record.Scan != nil:

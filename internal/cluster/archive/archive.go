@@ -57,6 +57,9 @@ type Config struct {
 	Dir    string
 	Layout *coast.Layout // the coast file's
 
+	// VerdictsDir holds the verdicts of the last seconds. It belongs on the log's disk, since acknowledgements wait for it. It is optional.
+	VerdictsDir string
+
 	Retention time.Duration // 0 for DefaultRetention
 	Log       Log
 	Logger    *slog.Logger
@@ -117,13 +120,14 @@ type Archive struct {
 	writingMs   atomic.Int64  // the stamp of the entry that the writer is at, or 0 if it has none
 	run         atomic.Uint64 // counts the replica's recoveries
 	distrusted  atomic.Bool
-	applied     atomic.Uint64               // the last sequence that the replica has added
-	clockMs     atomic.Int64                // the log's clock there
-	computedMs  atomic.Int64                // when the newest cut that it has computed was due
-	firstMs     atomic.Int64                // the first stamp that it added
-	lastRestart atomic.Pointer[table.Entry] // the newest change to this program's rules that it has seen
-	mostApplied atomic.Uint64               // applied, but a recovery does not take it back
-	wholeBefore atomic.Uint64               // the sequence before which this disk has all that there is to have; 0 while that is in doubt
+	applied     atomic.Uint64                 // the last sequence that the replica has added
+	clockMs     atomic.Int64                  // the log's clock there
+	computedMs  atomic.Int64                  // when the newest cut that it has computed was due
+	firstMs     atomic.Int64                  // the first stamp that it added
+	lastRestart atomic.Pointer[table.Entry]   // the newest change to this program's rules that it has seen
+	uncut       atomic.Pointer[[]*sector.Cut] // the finals that the rules before left, until the writer takes them
+	mostApplied atomic.Uint64                 // applied, but a recovery does not take it back
+	wholeBefore atomic.Uint64                 // the sequence before which this disk has all that there is to have; 0 while that is in doubt
 	finals      finals
 	given       given
 	unsealed    unsealed
@@ -172,11 +176,15 @@ func Open(config Config) *History {
 }
 
 func (h *History) newArchive(index int, id string) *Archive {
-	return &Archive{
+	a := &Archive{
 		History: h, index: index, id: id, shelf: shelf.At(filepath.Join(h.config.Dir, id)),
 		logger: h.config.Logger.With("sector", id), bookmarks: make(chan dueBookmark, 1), forPeers: rate.NewLimiter(rate.Every(bookmarkForPeersEvery), 1),
 		queue: queue{make(chan *queued, maxQueuedEntries), &h.queuedReports},
 	}
+	if h.config.VerdictsDir != "" {
+		a.given.jotIn(filepath.Join(h.config.VerdictsDir, id))
+	}
+	return a
 }
 
 // Sector returns the archive of one of the layout's sectors.

@@ -6,14 +6,41 @@ import (
 	"sync"
 
 	"coastpic/api"
+	"coastpic/internal/cluster/jotter"
 )
 
 // New rules may judge a record otherwise than it was acknowledged. So the verdicts of unsealed records are rescued like their tracks.
+// A node may be killed too, so each is jotted down before it is given.
 
 // given are the verdicts that replicas have given to records which are in no file yet.
 type given struct {
 	mutex    sync.Mutex
 	verdicts map[uint64]givenVerdicts // by sequence
+
+	jotter  *jotter.Jotter[jottedVerdicts] // nil if the history is only read
+	highest uint64                         // the sequence of the newest that has been noted
+	turned  uint64                         // the same, when the jotter's page was last turned
+}
+
+type jottedVerdicts struct {
+	Sequence uint64 `json:"sequence"`
+	givenVerdicts
+}
+
+// jotIn takes up the verdicts that an earlier process has left at a path, and adds its own there.
+func (g *given) jotIn(path string) {
+	g.jotter = jotter.At[jottedVerdicts](path)
+	for _, jotted := range g.jotter.Notes() {
+		g.note(jotted.Sequence, jotted.givenVerdicts)
+	}
+	g.turned = g.highest
+}
+
+// give notes the verdicts of this node's replica. A full disk must not stop them, and the other replicas have them too.
+func (g *given) give(sequence uint64, verdicts givenVerdicts) {
+	if g.note(sequence, verdicts) && g.jotter != nil {
+		_ = g.jotter.Add(jottedVerdicts{sequence, verdicts})
+	}
 }
 
 type givenVerdicts struct {
@@ -21,15 +48,17 @@ type givenVerdicts struct {
 	Runs    verdictRuns `json:"runs"`
 }
 
-func (g *given) note(sequence uint64, verdicts givenVerdicts) {
+func (g *given) note(sequence uint64, verdicts givenVerdicts) (noted bool) {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	if g.verdicts == nil {
 		g.verdicts = map[uint64]givenVerdicts{}
 	}
-	if len(verdicts.Runs) > 0 && len(g.verdicts) < maxQueuedEntries && verdicts.StampMs >= g.verdicts[sequence].StampMs {
-		g.verdicts[sequence] = verdicts
+	if len(verdicts.Runs) == 0 || len(g.verdicts) >= maxQueuedEntries || verdicts.StampMs < g.verdicts[sequence].StampMs {
+		return false
 	}
+	g.verdicts[sequence], g.highest = verdicts, max(g.highest, sequence)
+	return true
 }
 
 // or returns a record's verdicts as they were given, or else those that it has been given anew.
@@ -47,6 +76,9 @@ func (g *given) forgetBefore(sequence uint64) {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	maps.DeleteFunc(g.verdicts, func(s uint64, _ givenVerdicts) bool { return s < sequence })
+	if g.jotter != nil && g.turned < sequence && g.jotter.Turn() == nil {
+		g.turned = g.highest
+	}
 }
 
 // encode returns nil if there are none.

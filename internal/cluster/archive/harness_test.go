@@ -246,7 +246,7 @@ func (r *testReplica) start() {
 		names = append(names, other.name)
 	}
 	history := Open(Config{
-		Dir: r.dir, Layout: w.layout, Log: w.log, Logger: slog.New(slog.DiscardHandler), Node: r.name, Bus: conn,
+		Dir: r.dir, VerdictsDir: r.dir + "-verdicts", Layout: w.layout, Log: w.log, Logger: slog.New(slog.DiscardHandler), Node: r.name, Bus: conn,
 		Peers: func() []string {
 			return slices.DeleteFunc(slices.Clone(names), func(name string) bool { return name == r.name })
 		},

@@ -39,12 +39,12 @@ type queue struct {
 	reports *atomic.Int64 // shared by the node's queues
 }
 
-// Add takes the next record that the replica has applied. It never blocks. Nothing that it is
+// Add takes the next record that the replica has applied. It never waits for the writer. Nothing that it is
 // given may change afterwards.
 func (a *Archive) Add(sequence uint64, stampMs int64, record sector.Record, outcome sector.Outcome) {
 	item := &queued{sequence: sequence, stampMs: stampMs, run: a.run.Load(), verdicts: runsOf(outcome.Verdicts)}
 	a.unsealed.noteAdded(sequence, item.verdicts)
-	a.given.note(sequence, givenVerdicts{stampMs, item.verdicts})
+	a.given.give(sequence, givenVerdicts{stampMs, item.verdicts})
 	a.applied.Store(sequence)
 	a.mostApplied.Store(max(a.mostApplied.Load(), sequence))
 	a.firstMs.CompareAndSwap(0, stampMs)

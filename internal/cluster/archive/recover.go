@@ -100,9 +100,21 @@ func (a *Archive) Restart(ctx context.Context, sequence uint64, stampMs int64, r
 	if err != nil {
 		return nil, err
 	}
+	finals, err := a.readUpTo(ctx, state, sequence, stampMs)
+	if err != nil {
+		return nil, err
+	}
 	if last := a.lastRestart.Load(); last == nil || last.Sequence < sequence {
 		a.lastRestart.Store(&table.Entry{Sequence: sequence, StampMs: stampMs, Record: record})
+		if lastSequenceOf(a.ownNewest()) < sequence {
+			a.uncut.Store(&finals)
+		}
 	}
+	return state, nil
+}
+
+// readUpTo feeds a sector that has taken over the records before its restart. It returns the finals that the old rules left uncut.
+func (a *Archive) readUpTo(ctx context.Context, state *sector.Sector, sequence uint64, stampMs int64) (finals []*sector.Cut, err error) {
 	picturesFromMs, fromMs := state.ReplayFromMs()
 	seal, lines := a.ledgersBefore(ctx, stampMs)
 	if seal != nil {
@@ -118,9 +130,9 @@ func (a *Archive) Restart(ctx context.Context, sequence uint64, stampMs int64, r
 			seal, err = nil, state.Recall(lines)
 		}
 		if err != nil || entry.Sequence >= sequence {
-			return state, err
+			return append(finals, state.EndEpilogue()...), err
 		}
-		state.Apply(entry.StampMs, entry.Record)
+		finals = append(finals, state.Apply(entry.StampMs, entry.Record).Cuts...)
 	}
 }
 

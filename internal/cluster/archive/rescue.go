@@ -64,6 +64,20 @@ func (a *Archive) rescue(ctx context.Context) {
 			}
 		}
 	}
+	a.cutLastFinals()
+}
+
+// cutLastFinals computes those that fell due while no node ran. They are only ever stored, like the old rules' own.
+func (a *Archive) cutLastFinals() {
+	finals := a.uncut.Swap(nil)
+	if finals == nil {
+		return
+	}
+	for _, cut := range *finals {
+		if a.recent.find(shown.Moment{TimeMs: cut.TimeMs, Final: true}) == nil {
+			a.keepTracks(cut)
+		}
+	}
 }
 
 func (a *Archive) takers() map[shelf.File]func(node string, content []byte) {

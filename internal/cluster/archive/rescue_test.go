@@ -7,7 +7,6 @@ import (
 
 	"coastpic/internal/cluster/archive/shelf"
 	"coastpic/internal/coast"
-	"coastpic/internal/known"
 )
 
 // The file of unsealed tracks has no checksum of its own. Each node reads its own when it stops, and every node's at an upgrade.
@@ -73,7 +72,6 @@ func TestRecordsThatAreUnsealedAtAnUpgradeKeepTheVerdictsThatWereGiven(t *testin
 }
 
 func TestVerdictsOutlastAKillJustBeforeAnUpgrade(t *testing.T) {
-	known.Bug(t, "H-24")
 	w := newWorld(t, 1)
 	w.run(55)
 	saved := w.replicas[0].shelf.Path(0, shelf.VerdictsFile)

@@ -8,6 +8,7 @@ import (
 	"encoding/hex"
 	"fmt"
 	"hash"
+	"strings"
 	"time"
 
 	"coastpic/internal/cluster/archive/shelf"
@@ -60,6 +61,9 @@ func (w *writer) follow(previous *shelf.Seal) {
 	w.unsealed.forgetBefore(w.next)
 	w.given.forgetBefore(w.next)
 	w.recent.forgetThrough(w.previous.ClockMs)
+	if restart := w.lastRestart.Load(); restart != nil && restart.Sequence < w.next {
+		w.uncut.Store(nil) // a peer has stored them
+	}
 }
 
 func (w *writer) discard() {
@@ -87,6 +91,7 @@ func (w *writer) add(ctx context.Context, item table.Entry, proofs []*proof) err
 	}
 	seal := &w.open.seal
 	seal.LastSequence, seal.LastStampMs, seal.ClockMs = item.Sequence, item.StampMs, max(seal.ClockMs, item.StampMs)
+	w.open.foreign = w.open.foreign || strings.HasPrefix(item.Record.Rules, sector.RestartPrefix)
 	seal.Reports += int64(len(item.Reports()))
 	if timeMs, timed := item.Record.TimeMs(); timed {
 		seal.AddTime(timeMs)

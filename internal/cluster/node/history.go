@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"net/http"
+	"path/filepath"
 	"slices"
 	"sync"
 
@@ -16,7 +17,7 @@ import (
 
 func (n *node) historyConfig(ctx context.Context) archive.Config {
 	return archive.Config{
-		Dir: n.config.HistoryDir(), Layout: n.founding, Retention: n.config.retention(),
+		Dir: n.config.HistoryDir(), VerdictsDir: filepath.Join(n.config.handoverDir(), "verdicts"), Layout: n.founding, Retention: n.config.retention(),
 		Log: n.sectorLogs(), Queue: n.cores, Logger: n.logger, Node: n.config.Name, Bus: n.log.Conn(), Peers: n.logPeers, Replicas: n.replicasOf,
 		Gateway:    n.config.own().Log == "" && len(n.config.Nodes) > 1,
 		Cluster:    n.log.Cluster,

@@ -96,6 +96,9 @@ func (f *follower) apply(ctx context.Context, d decoded) error {
 	}
 	defer f.applied.Store(entry.Sequence)
 	if f.state == nil {
+		if entry.StampMs < f.beganMs {
+			f.noteOthersRead(entry.StampMs)
+		}
 		f.clockMs.Store(max(f.clockMs.Load(), entry.StampMs))
 		return nil
 	}
@@ -103,10 +106,10 @@ func (f *follower) apply(ctx context.Context, d decoded) error {
 	f.clockMs.Store(f.state.ClockMs())
 	f.noteSites(f.state.Sites()) // before the answer, whose reader relies on it
 	f.noteAct(outcome.Receipt)
+	f.memory.Add(entry.Sequence, entry.StampMs, record, outcome) // likewise, so that no kill takes a verdict that was given
 	f.answers.add(entry.Sequence, encodeAnswer(outcome))
 	f.outbox.follow(f.state)
 	f.observeMail(outcome.Tally)
-	f.memory.Add(entry.Sequence, entry.StampMs, record, outcome)
 	f.noteHurry(record)
 	f.noteUnpublished(outcome.Cuts)
 	if len(outcome.Cuts) == 0 {

@@ -14,8 +14,8 @@ import (
 )
 
 // New rules cannot read the old rules' checkpoints, and every node may have been stopped for the upgrade. So each
-// replica keeps a handover on its disk, from time to time and when it stops. An old one costs only the ids and the
-// alerts that came after it, since the acts are in the log.
+// replica keeps a handover on its disk, from time to time and when it stops. An old one costs only the ids that
+// came after it: the acts are in the log, and the alerts are noted beside it.
 
 const keepHandoverEvery = 20 * time.Second
 
@@ -47,6 +47,15 @@ func (r *replica) handoverMs() int64 {
 		return max(r.keptMs.Load(), sector.CutMs(final.TimeMs, final.Revision))
 	}
 	return r.keptMs.Load()
+}
+
+// recallHandover looks at what an earlier process has left on the disk.
+func (r *replica) recallHandover() {
+	_, keptMs := r.readHandover()
+	r.keptMs.Store(keptMs)
+	for _, news := range r.news.Notes() {
+		r.notedMs.Store(max(r.notedMs.Load(), news.ThroughMs))
+	}
 }
 
 func (r *replica) readHandover() (packed []byte, clockMs int64) {
@@ -81,8 +90,6 @@ func (r *replica) salvage(ctx context.Context) bool {
 }
 
 func (r *replica) keepHandovers(ctx context.Context) {
-	_, keptMs := r.readHandover()
-	r.keptMs.Store(keptMs)
 	for pause, running := time.Second, true; running; {
 		running = sleep.For(ctx, pause)
 		if clockMs := r.handoverMs(); clockMs > r.keptMs.Load() {
@@ -90,6 +97,7 @@ func (r *replica) keepHandovers(ctx context.Context) {
 				r.logger.Error("could not keep a handover for the next upgrade", "error", err)
 			} else {
 				r.keptMs.Store(clockMs)
+				_ = r.news.Turn() // or else the next handover does
 			}
 			pause = keepHandoverEvery
 		}

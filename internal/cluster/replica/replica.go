@@ -15,6 +15,8 @@ import (
 	"time"
 
 	"coastpic/api"
+	"coastpic/internal/alerts"
+	"coastpic/internal/cluster/jotter"
 	"coastpic/internal/cluster/log"
 	"coastpic/internal/cluster/packed"
 	"coastpic/internal/sector"
@@ -71,18 +73,24 @@ type replica struct {
 	doneMs  atomic.Int64 // when the newest step that has run was due; before the first, when that is
 	leaptMs atomic.Int64 // the steps that were due up to then need not run
 	keptMs  atomic.Int64 // the log's clock at the handover on this disk
+	notedMs atomic.Int64 // the last second whose alerts are in the news
+	news    *jotter.Jotter[alerts.News]
+	beganMs int64 // by the agreed clock
 
 	mu      sync.Mutex
 	phase   Phase
 	reason  string
 	inForce string                  // the log's rules, or empty while they are unknown
 	abort   context.CancelCauseFunc // ends the present run
+
+	othersReadMs int64 // see Status
 }
 
 // run keeps the replica going until ctx ends. Whatever stops one run, the next recovers afresh.
 func (r *replica) run(ctx context.Context) {
 	var keeper sync.WaitGroup
 	defer keeper.Wait()
+	r.recallHandover()
 	keeper.Go(func() { r.keepHandovers(ctx) })
 	for ctx.Err() == nil {
 		err := r.runOnce(ctx)
@@ -94,6 +102,7 @@ func (r *replica) run(ctx context.Context) {
 			r.Show.Retract(r.index)
 			r.memory.Distrust()
 			r.final.Store(nil)
+			r.forgetAlerts()
 			pause = rerunAfterDissent
 		case ctx.Err() == nil && !errors.Is(err, errLookAgain):
 			r.enter(Recovering, err.Error())

@@ -83,6 +83,9 @@ type ruling struct {
 
 // advance is called often while the replica is Founding or Waiting.
 func (r *ruling) advance(ctx context.Context, phase Phase) error {
+	if r.otherRulesRun() {
+		r.noteOthersRead(r.Log.NowMs() + unheardMs)
+	}
 	if r.behind(caughtUpWithinMs) != nil {
 		return nil // the answer may lie in the records still to be read
 	}
@@ -104,7 +107,7 @@ func (r *ruling) advance(ctx context.Context, phase Phase) error {
 // another replica may restart the sector.
 func (r *replica) prepareHandover(ctx context.Context) (handover []byte, ready bool) {
 	before := r.status()
-	parts, handover := sector.SplitHandover(r.handover(), r.clockMs.Load())
+	parts, handover := sector.SplitHandover(r.updatedHandover(), r.clockMs.Load())
 	for _, part := range parts {
 		if err := r.append(ctx, part, partWithin); err != nil {
 			r.logger.Warn("could not log a part of the handover", "error", err)
@@ -149,11 +152,18 @@ func (r *replica) handsOver() bool {
 		if s.Phase == Current && s.HandoverMs != 0 {
 			return s.Node == r.Node
 		}
-		if s.Phase == Waiting && s.Rules == r.rules && (best.Node == "" || s.HandoverMs > best.HandoverMs) {
+		if s.Phase == Waiting && s.Rules == r.rules && (best.Node == "" || s.knowsUpToMs() > best.knowsUpToMs()) {
 			best = s
 		}
 	}
 	return best.Node == r.Node
+}
+
+func (s Status) knowsUpToMs() int64 {
+	if s.HandoverMs == 0 {
+		return 0
+	}
+	return max(s.HandoverMs, s.WatchedMs)
 }
 
 func (r *replica) otherRulesRun() bool {

@@ -142,6 +142,7 @@ func (s *Set) belongsHere(index int) bool {
 func (s *Set) serve(ctx context.Context, index int) error {
 	id := s.idOf(index)
 	r := &replica{Set: s, index: index, id: id, memory: s.Memory(index), logger: s.Logger.With("sector", id), phase: Recovering}
+	r.news, r.beganMs = newsIn(s.Dir, id), s.NowMs()
 	stop, err := s.listen(map[string]nats.MsgHandler{s.answerSubject(index): r.answerQuestion})
 	if err != nil {
 		return err

@@ -36,6 +36,10 @@ type Status struct {
 	PictureMs  int64  `json:"picture_ms"`
 	Stalled    string `json:"stalled"`
 	HandoverMs int64  `json:"handover_ms"` // the log's clock at the newest handover that it could give to new rules
+	// WatchedMs is the last second whose alerts it could add to that.
+	WatchedMs int64 `json:"watched_ms,omitempty"`
+	// OthersReadMs, while it waits, is the log's clock beyond which no replica has run the rules in force.
+	OthersReadMs int64 `json:"others_read_ms,omitempty"`
 
 	Digests   []Digest                   `json:"digests,omitempty"`
 	Delivered map[string]sector.Postmark `json:"delivered,omitempty"` // the mail that it has carried, by neighbour
@@ -47,6 +51,7 @@ func (r *replica) status() Status {
 	s := Status{
 		Node: r.Node, Sector: r.id, SentMs: r.Log.NowMs(), Phase: r.phase, Reason: r.reason, Rules: r.rules, InForce: r.inForce,
 		Applied: r.applied.Load(), HandoverMs: r.handoverMs(), Stalled: r.stall(), Delivered: r.outbox.marks(),
+		WatchedMs: r.notedMs.Load(), OthersReadMs: r.othersReadMs,
 	}
 	s.PictureMs, _ = r.firsts.read()
 	s.FinalMs, _ = r.finals.read()

@@ -1,0 +1,65 @@
+package replica
+
+import (
+	"path/filepath"
+
+	"coastpic/internal/alerts"
+	"coastpic/internal/cluster/jotter"
+	"coastpic/internal/sector"
+)
+
+// A handover on disk is behind the log. Whoever logs it adds two things about the time between: the alerts that its node
+// served, and how far the old rules can have read.
+
+// unheardMs is how long a replica may run on after its last word.
+const unheardMs = 2 * int64(gossipEvery) / 1e6
+
+func newsIn(dir, id string) *jotter.Jotter[alerts.News] {
+	return jotter.At[alerts.News](filepath.Join(dir, "alerts", id))
+}
+
+// noteAlerts comes before a cut's alerts are served. A full disk must not hide them, so it may fail.
+func (r *replica) noteAlerts(cut *sector.Cut) {
+	memory, _ := cut.Watch()
+	if afterMs := max(r.notedMs.Load(), r.keptMs.Load()); memory.TimeMs > afterMs && r.news.Add(memory.NewsAfter(afterMs)) == nil {
+		r.notedMs.Store(memory.TimeMs)
+	}
+}
+
+// forgetAlerts is for a replica that has miscomputed.
+func (r *replica) forgetAlerts() {
+	r.notedMs.Store(0)
+	if err := r.news.Clear(); err != nil {
+		r.logger.Error("could not drop the alerts that it had noted", "error", err)
+	}
+}
+
+// noteOthersRead takes a time of the log's clock up to which other rules may have read it.
+func (r *replica) noteOthersRead(clockMs int64) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.othersReadMs = max(r.othersReadMs, clockMs)
+}
+
+// stoppedMs returns the clock beyond which the rules in force have not been run, or 0 if they still may be. Each waiting replica
+// knows of such a time, since it would have heard of them from its start on. The one that started first knows the earliest.
+func (r *replica) stoppedMs() (stoppedMs int64) {
+	if r.otherRulesRun() || r.status().Phase != Waiting {
+		return 0
+	}
+	for _, s := range r.Statuses(r.index) {
+		if atTheEnd := s.Phase == Waiting && s.LagMs <= caughtUpWithinMs; atTheEnd && s.OthersReadMs != 0 && (stoppedMs == 0 || s.OthersReadMs < stoppedMs) {
+			stoppedMs = s.OthersReadMs
+		}
+	}
+	return stoppedMs
+}
+
+// updatedHandover returns nil if the node has none.
+func (r *replica) updatedHandover() []byte {
+	packed := r.handover()
+	if updated, err := sector.Updated(packed, r.news.Notes(), r.stoppedMs()); err == nil {
+		return updated
+	}
+	return packed
+}
