@@ -28,6 +28,7 @@ type handover struct {
 	Orders   orders          `json:"orders"`
 	Watch    alerts.Handover `json:"watch"`
 	Vessels  []namedVessel   `json:"vessels"`
+	Sought   []soughtVessel  `json:"sought,omitempty"`
 	// Lessons keep a site that has been found wrong from being trusted again.
 	Lessons []tracking.Lesson `json:"lessons,omitempty"`
 	Slow    []api.Scan        `json:"slow,omitempty"` // the last reports of the labels that are seldom reported
@@ -54,6 +55,21 @@ type namedVessel struct {
 	// If it has stopped broadcasting, no report says these any more.
 	MMSI        uint32           `json:"mmsi,omitempty"`
 	Particulars *api.Particulars `json:"particulars,omitempty"`
+}
+
+// soughtVessel gets its id back only where it was heading, since a restore may come long after.
+type soughtVessel struct {
+	namedVessel
+	Fix    api.State `json:"fix"`
+	SeenMs int64     `json:"seen_ms"`
+}
+
+func (v namedVessel) name() tracking.Name {
+	name := tracking.Name{ID: v.ID, Sender: v.Sender, MMSI: v.MMSI, Particulars: v.Particulars}
+	for _, l := range v.Labels {
+		name.Labels = append(name.Labels, tracking.Label{Site: l[0], Label: l[1]})
+	}
+	return name
 }
 
 // Handover returns what new rules need of the state after a final, for TakeOver.
@@ -137,10 +153,12 @@ func (h handover) sector(layout *coast.Layout, index int, clockMs int64) *Sector
 	var names []tracking.Name
 	switchedOff := h.Watch.SwitchedOff() // all that the first version says of dark vessels
 	for _, vessel := range h.Vessels {
-		name := tracking.Name{ID: vessel.ID, Sender: vessel.Sender, MMSI: cmp.Or(vessel.MMSI, switchedOff[vessel.ID]), Particulars: vessel.Particulars}
-		for _, l := range vessel.Labels {
-			name.Labels = append(name.Labels, tracking.Label{Site: l[0], Label: l[1]})
-		}
+		vessel.MMSI = cmp.Or(vessel.MMSI, switchedOff[vessel.ID])
+		names = append(names, vessel.name())
+	}
+	for _, vessel := range h.Sought {
+		name := vessel.name()
+		name.Fix, name.SeenMs = &vessel.Fix, vessel.SeenMs
 		names = append(names, name)
 	}
 	s := Restart(layout, index, clockMs, nil)

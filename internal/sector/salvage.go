@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"strings"
 
+	"coastpic/api"
 	"coastpic/internal/alerts"
 	"coastpic/internal/coast"
 	"coastpic/internal/sector/border"
@@ -43,4 +44,32 @@ func Salvage(checkpoint []byte) (packed []byte, err error) {
 		h.Watch.Linked = number != unlinkedRules
 	}
 	return h.pack(), nil
+}
+
+// NameNoted adds the ids of the vessels that have notes to a handover that was salvaged from a checkpoint. It calls
+// read for the scans that were logged between two times.
+func NameNoted(packed, checkpoint []byte, read func(fromMs, toMs int64, show func(*api.Scan)) error) ([]byte, error) {
+	watch, err := WatchIn(checkpoint)
+	if err != nil || watch == nil {
+		return packed, err
+	}
+	noted, fromMs := watch.Noted(), watch.TimeMs-alerts.SoughtForMs
+	if len(noted) == 0 {
+		return packed, nil
+	}
+	h, err := unpackHandover(packed)
+	if err != nil {
+		return nil, err
+	}
+	err = read(fromMs-FutureMs, h.ClockMs, func(scan *api.Scan) {
+		if fromMs <= scan.TimeMs && scan.TimeMs <= watch.TimeMs {
+			for _, vessel := range noted {
+				vessel.Look(scan)
+			}
+		}
+	})
+	for _, vessel := range noted {
+		h.Sought = append(h.Sought, soughtVessel{namedVessel{ID: vessel.ID, Labels: vessel.Labels()}, vessel.Fix, vessel.SeenMs})
+	}
+	return h.pack(), err
 }

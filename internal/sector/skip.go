@@ -47,7 +47,7 @@ func (i inheritance) fresh(timeMs int64) []tracking.Name {
 	if timeMs > i.untilMs {
 		return nil
 	}
-	return i.names()
+	return slices.DeleteFunc(slices.Clone(i.names()), func(name tracking.Name) bool { return name.Fix != nil })
 }
 
 // offer gives a step all that is inherited, and the ids that the neighbours have given.

@@ -124,9 +124,14 @@ func recollect(forgotten []gone, vessels []vessel, now *moment) *recollection {
 	}
 	numbers := now.numbers()
 	for k := range now.Awaited {
-		for _, label := range now.Awaited[k].Labels {
-			if number, known := numbers[label.Site]; known && now.Sites[number].Kind == coast.AIS {
-				r.awaited[mark{site: int32(number), key: KeyOf(label.Label)}] = &now.Awaited[k]
+		name := &now.Awaited[k]
+		for _, label := range name.Labels {
+			number, known := numbers[label.Site]
+			switch m, fix := (mark{site: int32(number), key: KeyOf(label.Label)}), name.Fix; {
+			case known && fix != nil:
+				r.gone[m] = &gone{m, parseID(name.ID), name.SeenMs, fix.Lat, fix.Lon, fix.Ve, fix.Vn}
+			case known && now.Sites[number].Kind == coast.AIS:
+				r.awaited[m] = name
 			}
 		}
 	}

@@ -172,17 +172,6 @@ func (a *Archive) learnForks(ctx context.Context, state *sector.Sector) error {
 	return nil
 }
 
-// FirstSequence says where a new sector's log must begin after a restore: after the fork, and after its history.
-// It returns 0 unless this history has been restored, or is the only one, since no other can tell.
-func (h *History) FirstSequence(index int) uint64 {
-	firsts, _ := FirstSequences(h.config.Dir) // a node does not start if that cannot be read
-	if alone := !h.config.Gateway && len(h.config.Peers()) == 0; firsts == nil && !alone {
-		return 0
-	}
-	a := h.Sector(index)
-	return max(a.origin.FirstSequence, lastSequenceOf(a.ownNewest())+1)
-}
-
 // checkInherited returns an error if the newest stretch of a new sector is not yet the last of the whole, or a later one.
 func (a *Archive) checkInherited(newest *shelf.Seal) error {
 	if lastSequenceOf(newest)+1 < a.origin.FirstSequence {

@@ -5,8 +5,10 @@ import (
 	"errors"
 	"slices"
 
+	"coastpic/api"
 	"coastpic/internal/alerts"
 	"coastpic/internal/cluster/archive/shelf"
+	"coastpic/internal/cluster/archive/table"
 	"coastpic/internal/sector"
 )
 
@@ -39,7 +41,7 @@ func (a *Archive) Salvage(ctx context.Context) ([]byte, error) {
 		if err == nil && len(found.seal.Checkpoints) > 0 {
 			var saved []byte
 			if saved, err = a.firstCheckpoint(ctx, found.seal, func(shelf.Part) bool { return true }); err == nil {
-				return sector.Salvage(saved)
+				return a.salvageFrom(ctx, saved)
 			}
 		}
 		if err != nil && !errors.Is(err, shelf.ErrDamaged) {
@@ -47,6 +49,23 @@ func (a *Archive) Salvage(ctx context.Context) ([]byte, error) {
 		}
 		beforeMs = found.startMs - 1 // an older one does as well, since the later acts are in the history
 	}
+}
+
+func (a *Archive) salvageFrom(ctx context.Context, checkpoint []byte) ([]byte, error) {
+	packed, err := sector.Salvage(checkpoint)
+	if err != nil {
+		return nil, err
+	}
+	return sector.NameNoted(packed, checkpoint, func(fromMs, toMs int64, show func(*api.Scan)) error {
+		before, err := a.entriesFrom(ctx, fromMs)
+		for err == nil && before.clockMs < toMs {
+			var entry table.Entry
+			if entry, err = before.read(ctx); err == nil && slices.Contains(entry.Verdicts, api.Accepted) {
+				show(entry.Record.Scan)
+			}
+		}
+		return err
+	})
 }
 
 func (a *Archive) firstCheckpoint(ctx context.Context, seal *shelf.Seal, wanted func(shelf.Part) bool) ([]byte, error) {

@@ -60,7 +60,7 @@ func (l *Log) awaitAdmission(ctx context.Context) {
 // admit acts on the logs for which the word is not yet spent, and reports whether it is for all.
 func (l *Log) admit(spent map[string]bool) (done bool) {
 	checking := func(b heardBeat) bool { return b.fresh() && b.HoldsLogs && !b.Storing && !b.Failed } // and so would seem absent
-	if slices.ContainsFunc(l.peers.beats(), checking) {
+	if slices.ContainsFunc(l.peers.beats(), checking) || !l.endsKnown() {
 		return false
 	}
 	done = true

@@ -139,7 +139,7 @@ func (l *Log) enlist(d *directory) {
 		}
 	}
 	for i, name := range l.config.Logs {
-		if !d.lists(name) && !l.config.Tentative(name) {
+		if !d.lists(name) && !l.config.Tentative(name) && l.endsKnown() {
 			d.Logs = append(d.Logs, listing{Name: name, Nodes: placement.Initial(i, d.Nodes, l.config.Replicas), First: l.firstSequence(name)})
 		}
 	}
@@ -185,7 +185,7 @@ func (l *Log) amend(log string, change func(*consensus.Roster)) (done bool) {
 // its first replicas for that. If it fails after the log has been listed, the log is made when they are back.
 func (l *Log) Create(ctx context.Context, log string, firstSequence uint64) error {
 	for !l.peers.roster(log).Founded() {
-		if !l.peers.directory().lists(log) {
+		if d := l.peers.directory(); d.begun() && !d.lists(log) && l.endsKnown() {
 			voters, _ := l.peers.attendance()
 			nodes := placement.Lightest(weigh(l.Logs()), l.targets(""), l.config.Replicas)
 			if wanted := min(l.config.Replicas, len(voters)); len(nodes) < wanted {

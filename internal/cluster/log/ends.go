@@ -20,11 +20,11 @@ type ends struct {
 	ReplicaMs int64 `json:",omitempty"` // the stamp of its replica's last record
 }
 
-// surveyEnds reads the disk only while some log has no leader.
+// surveyEnds reads the disk only while some log has no leader. After a start that may be one which the directory has lost.
 func (l *Log) surveyEnds() {
 	led := func(log string) bool { return l.state(log).Leader != "" }
 	found := map[string]ends{}
-	if slices.ContainsFunc(l.allLogs(), func(s State) bool { return s.Leader == "" }) {
+	if !l.surveyed.Load() || len(*l.ends.Load()) > 0 || slices.ContainsFunc(l.allLogs(), func(s State) bool { return s.Leader == "" }) {
 		for log, end := range l.config.History() {
 			if !led(log) {
 				found[log] = ends{History: end}
@@ -37,6 +37,12 @@ func (l *Log) surveyEnds() {
 		}
 	}
 	l.ends.Store(&found)
+	l.surveyed.Store(true)
+}
+
+// endsKnown reports whether every node that is heard has said how far its history reaches.
+func (l *Log) endsKnown() bool {
+	return !slices.ContainsFunc(l.peers.beats(), func(b heardBeat) bool { return b.fresh() && b.Surveying })
 }
 
 func (g *group) lastStampMs() (stampMs int64) {

@@ -51,6 +51,7 @@ type Log struct {
 	unanswered, busy atomic.Bool
 	directing        atomic.Int32                    // how many administrators' commands move logs from here
 	ends             atomic.Pointer[map[string]ends] // replaced, never changed
+	surveyed         atomic.Bool                     // they have been, since the start
 	failure          atomic.Pointer[error]
 
 	closed  <-chan struct{}

@@ -21,8 +21,6 @@ type Atlas interface {
 	Divide(sector.Fork) error
 	// Bequeath offers a new sector's replica its state at the fork.
 	Bequeath(index int, heir *sector.Sector)
-	// FirstSequence says where a new sector's log must begin, if it has to be made. It is 0 if this node cannot tell.
-	FirstSequence(index int) uint64
 }
 
 // noteDivision comes before each record is applied, so that nothing is done after a fork on a node that could forget it.
@@ -55,16 +53,14 @@ func (s *Set) learnForks(forks []sector.Fork) error {
 	return nil
 }
 
-// found makes a new sector's log again if the cluster has been restored from a backup, or its only node has lost its logs. Otherwise it exists.
+// found makes a new sector's log again if the cluster has been restored from a backup, or every node has lost its logs.
+// Otherwise it exists. It goes on from the end of the nodes' history.
 func (s *Set) found(ctx context.Context, index int) {
 	id := s.idOf(index)
 	if _, divided := s.Layout().Origin(id); !divided {
 		return
 	}
-	for {
-		first := s.FirstSequence(index)
-		if first == 0 || s.Log.Create(ctx, id, first) == nil || !sleep.For(ctx, surveyEvery) {
-			return
-		}
+	for s.Log.Create(ctx, id, 1) != nil && sleep.For(ctx, surveyEvery) {
+		continue
 	}
 }

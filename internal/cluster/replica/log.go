@@ -56,9 +56,3 @@ func (l Log) Trim(ctx context.Context, id string, before uint64) error {
 	shared, _ := l.originOf(id)
 	return l.Log.Trim(ctx, id, before-shared)
 }
-
-// Create is as in log.Log.
-func (l Log) Create(ctx context.Context, id string, firstSequence uint64) error {
-	shared, _ := l.originOf(id)
-	return l.Log.Create(ctx, id, firstSequence-shared)
-}

@@ -73,7 +73,6 @@ func (u undivided) Layout() *coast.Layout      { return u.layout }
 func (undivided) Bequeath(int, *sector.Sector) {}
 func (undivided) Forks() []sector.Fork         { return nil }
 func (undivided) Divide(sector.Fork) error     { return nil }
-func (undivided) FirstSequence(int) uint64     { return 1 }
 
 func startSets(t *testing.T, layout *coast.Layout, witnesses []*witness) (sets []*Set) {
 	authority, _ := pki.NewAuthority("test")

@@ -12,7 +12,6 @@ import (
 	"time"
 
 	"coastpic/internal/cluster/setup"
-	"coastpic/internal/known"
 	"coastpic/internal/trial/rig"
 )
 
@@ -102,7 +101,6 @@ func TestALoneNodeServesBothHalvesOfASectorAfterDamageAndAnAdmit(t *testing.T) {
 func TestThreeNodesServeBothHalvesOfASectorAfterDamageToAllAndAnAdmit(t *testing.T) {
 	takesLong(t)
 	t.Parallel()
-	known.Bug(t, "L-18")
 	checkBothHalvesOutliveTheirLogs(t, 20*time.Second, 0, 1, 2)
 }
 

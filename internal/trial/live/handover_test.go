@@ -5,6 +5,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"net/http"
+	"os"
 	"os/exec"
 	"slices"
 	"strings"
@@ -150,5 +151,41 @@ func TestARestoreUnderNewRulesKeepsWhatPeopleDid(t *testing.T) {
 	type site struct{ ID, State string }
 	if sites := decode[struct{ Sites []site }](t, c.Get(0, "/v1/sites")).Sites; !slices.Contains(sites, site{"added", "quarantined"}) {
 		t.Errorf("a site was added and put in quarantine, and the sites are %v", sites)
+	}
+}
+
+func TestAnUpgradeAfterEveryNodeIsKilledKeepsTheLastAlertsAndCutsTheLastFinals(t *testing.T) {
+	takesLong(t)
+	t.Parallel()
+	program, c := otherRules(t), rig.Start(t, sound, 3)
+	traffic := startTraffic(t, c)
+	traffic.awaitMore(t, 4*14)
+	administer(t, c, http.MethodPut, "/v1/zones/south", southernZone)
+	var before []api.Alert
+	rig.Await(t, "an alert", func() error {
+		if before = decode[lists](t, c.Get(0, "/v1/alerts?kind=zone")).Alerts; len(before) == 0 {
+			return os.ErrNotExist
+		}
+		return nil
+	})
+	lastMs := thisSecondMs()
+	c.Kill(0, 1, 2)
+	killedMs := thisSecondMs()
+	for node := range c.Nodes {
+		c.Nodes[node].Command[0] = program
+	}
+	c.Restart(0, 1, 2)
+	c.AwaitReady(0, 1, 2)
+	traffic.awaitMore(t, 8)
+	for node := range c.Nodes {
+		after := decode[lists](t, c.Get(node, "/v1/alerts?kind=zone")).Alerts
+		if !slices.EqualFunc(before, after, func(was, is api.Alert) bool { return is.ID == was.ID && is.EndedMs == 0 }) {
+			t.Errorf("the alerts were %+v, and are %+v", before, after)
+		}
+		for timeMs := killedMs - 9000; timeMs <= lastMs; timeMs += 1000 {
+			if len(tracksAt(t, c, node, timeMs)) < vessels {
+				t.Errorf("the final of %d ms before the kill lacks vessels", lastMs-timeMs)
+			}
+		}
 	}
 }

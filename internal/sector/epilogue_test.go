@@ -1,0 +1,128 @@
+package sector_test
+
+import (
+	"slices"
+	"testing"
+
+	"coastpic/api"
+	"coastpic/internal/alerts"
+	"coastpic/internal/sector"
+)
+
+func TestNewRulesCutOnlyTheFinalsThatTheOldCannotHaveServed(t *testing.T) {
+	var entries []logEntry
+	for second := range 31 {
+		entries = append(entries, scanEntry("a", float64(second), "1,ve=2"))
+	}
+	entries = withEveryTick(entries, 30.7)
+	old := cutAt(replay(sector.New(smallCoast(), 0), entries, 0), 5, sector.FinalRevision)
+	for second := 34.0; second < 38; second += 0.5 { // the replicas that wait tick too
+		entries = append(entries, logEntry{stampMs: milliseconds(second)})
+	}
+	for name, c := range map[string]struct {
+		stoppedMs int64
+		first     float64
+	}{
+		"nobody read those ticks":     {milliseconds(30.7), 21},
+		"somebody read the first few": {milliseconds(35.7), 26},
+		"it is not known who did":     {0, 28},
+		"scans were logged later":     {milliseconds(25), 20},
+	} {
+		handover := must(sector.Updated(old.Handover(), nil, c.stoppedMs))
+		s := must(sector.TakeOver(smallCoast(), 0, milliseconds(38.7), sector.Record{Handover: handover}))
+		_, fromMs := s.ReplayFromMs()
+		wantedMs := milliseconds(c.first)
+		for _, cut := range replay(s, append(slices.Clip(entries), logEntry{stampMs: milliseconds(39.6)}), fromMs) {
+			if !cut.Final {
+				continue
+			}
+			if cut.TimeMs != wantedMs || !slices.Equal(idsOf(cut), idsOf(old)) {
+				t.Fatalf("if %s, the final of %d has %v, where that of %d should have %v", name, cut.TimeMs-epochMs, idsOf(cut), wantedMs-epochMs, idsOf(old))
+			}
+			wantedMs += 1000
+		}
+		if wantedMs != milliseconds(30) {
+			t.Errorf("if %s, the finals end before %d", name, wantedMs-epochMs)
+		}
+	}
+}
+
+// One vessel crosses a zone, one stays in another, and one calls for help, all after the handover.
+func TestAlertsAfterTheHandoverKeepTheirIDsAndAcknowledgements(t *testing.T) {
+	for _, notedUpTo := range []int{0, 26, 30, 60} { // an earlier program notes none, and a power cut takes the last
+		f := newDuty(t)
+		f.reports = func(site string, second int) []api.Report {
+			switch {
+			case dutyRadar(site):
+				return dutyReports(second, "1,e=-250,ve=10", "2,e=-280,n=3000,ve=10")
+			case site == "ais" && second == 23:
+				return dutyReports(second, "beacon,n=-2000,mmsi=972000001")
+			}
+			return nil
+		}
+		f.run(2)
+		f.act(api.PutZone, api.Operation{Zone: dutyBox("range", 0, -500, 50, 500)})
+		f.act(api.PutZone, api.Operation{Zone: dutyBox("field", 0, 2500, 5000, 3500)})
+		f.run(18)
+		handover := f.final.Handover()
+		var news []alerts.News
+		for f.second < 36 {
+			if f.run(1); f.second <= notedUpTo {
+				news = append(news, f.watch().NewsAfter(f.live.TimeMs-1000))
+			}
+		}
+		f.act(api.Acknowledge, api.Operation{Alert: f.alerts(api.AlertZone)[0].ID})
+		f.run(1)
+		listed := func() (list []string) {
+			for _, alert := range f.watch().Alerts(alerts.Now) {
+				list = append(list, asJSON([]any{alert.ID, alert.Kind, alert.RaisedMs - epochMs, alert.Acknowledged != nil}))
+			}
+			return list
+		}
+		before := listed()
+		f.second = 50
+		f.takeOver(must(sector.Updated(handover, news, 0)))
+		if f.run(20); len(before) != 3 || !slices.Equal(listed(), before) {
+			t.Errorf("with notes up to second %d, the alerts were\n%v\nand are\n%v", notedUpTo, before, listed())
+		}
+	}
+}
+
+func TestANoteOnAVesselWithoutAnMMSIIsOnItAfterARestoreUnderNewRules(t *testing.T) {
+	for name, c := range map[string]struct {
+		after  string
+		wanted bool
+	}{"it has held its course": {"8,ve=5", true}, "another vessel has its label": {"8,n=4000,ve=5", false}} {
+		f := newDuty(t)
+		f.reports = func(site string, second int) []api.Report {
+			switch {
+			case site == "a" && second < 15: // the only label that the operator saw
+				return dutyReports(second, "1,ve=5")
+			case site == "b" && second >= 100:
+				return dutyReports(second, c.after, "9,n=200,ve=5")
+			case site == "b" && second >= 10:
+				return dutyReports(second, "8,ve=5", "9,n=200,ve=5")
+			}
+			return nil
+		}
+		f.run(8)
+		f.act(api.PutNote, api.Operation{Text: "board her", Tracks: []api.Sighting{{ID: f.trackOf("a", "1").ID}}})
+		f.run(42)
+		checkpoint := f.final.Checkpoint()
+		handover := must(sector.NameNoted(must(sector.Salvage(checkpoint)), checkpoint, func(_, _ int64, show func(*api.Scan)) error {
+			for _, entry := range f.log {
+				if entry.record.Scan != nil {
+					show(entry.record.Scan)
+				}
+			}
+			return nil
+		}))
+		f.second = 600
+		f.takeOver(handover)
+		f.run(20)
+		holder := f.watch().Notes(alerts.Now)[0].Track
+		if onIt := holder == f.trackOf("b", "8").ID; onIt != c.wanted || holder == f.trackOf("b", "9").ID {
+			t.Errorf("if %s, the note is on %s, and the tracks are %v", name, holder, idsOf(f.live))
+		}
+	}
+}
