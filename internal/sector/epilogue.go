@@ -3,8 +3,8 @@ package sector
 import (
 	"sync"
 
-	"coastpic/internal/alerts"
 	"coastpic/internal/coast"
+	"coastpic/internal/tracking"
 )
 
 // When every node is down for an upgrade, the old rules leave work undone: their last seconds never became final, and a kill takes
@@ -45,14 +45,18 @@ func (e *epilogue) read(clockMs int64, record Record) {
 	}
 }
 
-// watchMemory returns the handover's, with the alerts that came later.
-func (e *epilogue) watchMemory() func() *alerts.Memory {
-	handed, restartMs, step := e.handed.Watch, e.restartMs, e.watch.step
-	knownMs := max(e.handed.ClockMs, e.handed.WatchedMs)
+// caughtUp returns the handover with the alerts that it lacks, or nil if its news reaches the old rules' last step.
+func (e *epilogue) caughtUp() func() handover {
+	handed, watch, tracks := e.handed, e.watch.step, e.live.tracks
+	knownMs := max(handed.ClockMs, handed.WatchedMs)
 	if e.live.timeMs <= knownMs {
-		return func() *alerts.Memory { return handed.Resume(restartMs) }
+		return nil
 	}
-	return func() *alerts.Memory { return handed.With(handed.Missed(step().memory, knownMs)).Resume(restartMs) }
+	return sync.OnceValue(func() handover {
+		news := Supplement{News: handed.Watch.Missed(watch().memory, knownMs)}
+		_ = try(func() { news = withVessels(news.News, tracks()) }) // the alerts matter more than the ids
+		return handed.with(news)
+	})
 }
 
 // finals returns those that fell due after the last record which the old rules read. They may have served the earlier ones,
@@ -73,8 +77,11 @@ func (s *Sector) EndEpilogue() []*Cut {
 	if e == nil {
 		return nil
 	}
-	memory := e.watchMemory()
-	s.epilogue, s.watch.step = nil, sync.OnceValue(func() watched { return watched{memory: memory()} })
+	s.epilogue = nil
+	if h, restartMs := e.caughtUp(), e.restartMs; h != nil {
+		s.watch.step = sync.OnceValue(func() watched { return watched{memory: h().Watch.Resume(restartMs)} })
+		s.inherited.names = sync.OnceValue(func() []tracking.Name { return h().names(restartMs) })
+	}
 	return e.finals()
 }
 
@@ -85,21 +92,4 @@ func (s *Sector) followEpilogue(record Record) []*Cut {
 	}
 	s.epilogue.read(s.now.ClockMs, record)
 	return nil
-}
-
-// Updated returns a handover that also has some later news of the watch, and the log's clock beyond which no replica ran the
-// rules that it is from, or 0 if that is not known.
-func Updated(packed []byte, news []alerts.News, stoppedMs int64) ([]byte, error) {
-	h, err := unpackHandover(packed)
-	if err != nil {
-		return nil, err
-	}
-	var later []alerts.News
-	for _, n := range news {
-		if n.ThroughMs > h.ClockMs {
-			later, h.WatchedMs = append(later, n), max(h.WatchedMs, n.ThroughMs)
-		}
-	}
-	h.Watch, h.StoppedMs = h.Watch.With(later...), stoppedMs
-	return h.pack(), nil
 }

@@ -47,12 +47,14 @@ func TestNewRulesCutOnlyTheFinalsThatTheOldCannotHaveServed(t *testing.T) {
 	}
 }
 
-// One vessel crosses a zone, one stays in another, and one calls for help, all after the handover.
+// One vessel crosses a zone, a new one stays in another, and one calls for help, all after the handover.
 func TestAlertsAfterTheHandoverKeepTheirIDsAndAcknowledgements(t *testing.T) {
 	for _, notedUpTo := range []int{0, 26, 30, 60} { // an earlier program notes none, and a power cut takes the last
 		f := newDuty(t)
 		f.reports = func(site string, second int) []api.Report {
 			switch {
+			case dutyRadar(site) && second < 22:
+				return dutyReports(second, "1,e=-250,ve=10")
 			case dutyRadar(site):
 				return dutyReports(second, "1,e=-250,ve=10", "2,e=-280,n=3000,ve=10")
 			case site == "ais" && second == 23:
@@ -65,10 +67,10 @@ func TestAlertsAfterTheHandoverKeepTheirIDsAndAcknowledgements(t *testing.T) {
 		f.act(api.PutZone, api.Operation{Zone: dutyBox("field", 0, 2500, 5000, 3500)})
 		f.run(18)
 		handover := f.final.Handover()
-		var news []alerts.News
+		var news []sector.Supplement
 		for f.second < 36 {
 			if f.run(1); f.second <= notedUpTo {
-				news = append(news, f.watch().NewsAfter(f.live.TimeMs-1000))
+				news = append(news, f.live.SupplementAfter(f.live.TimeMs-1000))
 			}
 		}
 		f.act(api.Acknowledge, api.Operation{Alert: f.alerts(api.AlertZone)[0].ID})

@@ -147,10 +147,23 @@ func TakeOver(layout *coast.Layout, index int, clockMs int64, record Record) (*S
 
 // sector returns one that begins from the handover at a time.
 func (h handover) sector(layout *coast.Layout, index int, clockMs int64) *Sector {
+	s := Restart(layout, index, clockMs, nil)
+	s.resumedMs, s.sites, s.receipts = min(h.ClockMs, clockMs), h.Sites.indexed(), h.Receipts
+	if h.Layout == layout.Fingerprint() {
+		s.agreed, s.final.border = h.Divisions, reviewedAs(h.Register)
+	}
+	s.watch, s.inherited = newWatch(h.Orders, h.Watch.Resume(clockMs)), inherit(h.names(clockMs), clockMs+inheritedForMs, h.Lessons)
+	s.post.whereabouts = h.Whereabouts.clone()
+	s.takeSlowReports(h.Slow)
+	s.live.handed = true
+	return s
+}
+
+// names returns the ids that a sector which begins at a time may give out.
+func (h handover) names(clockMs int64) (names []tracking.Name) {
 	if lastFinalMs(clockMs) > lastFinalMs(h.ClockMs) { // a neighbour may be showing them by now
 		h.Vessels = slices.DeleteFunc(slices.Clone(h.Vessels), func(v namedVessel) bool { return slices.Contains(h.Claimed, v.ID) })
 	}
-	var names []tracking.Name
 	switchedOff := h.Watch.SwitchedOff() // all that the first version says of dark vessels
 	for _, vessel := range h.Vessels {
 		vessel.MMSI = cmp.Or(vessel.MMSI, switchedOff[vessel.ID])
@@ -161,14 +174,5 @@ func (h handover) sector(layout *coast.Layout, index int, clockMs int64) *Sector
 		name.Fix, name.SeenMs = &vessel.Fix, vessel.SeenMs
 		names = append(names, name)
 	}
-	s := Restart(layout, index, clockMs, nil)
-	s.resumedMs, s.sites, s.receipts = min(h.ClockMs, clockMs), h.Sites.indexed(), h.Receipts
-	if h.Layout == layout.Fingerprint() {
-		s.agreed, s.final.border = h.Divisions, reviewedAs(h.Register)
-	}
-	s.watch, s.inherited = newWatch(h.Orders, h.Watch.Resume(clockMs)), inherit(names, clockMs+inheritedForMs, h.Lessons)
-	s.post.whereabouts = h.Whereabouts.clone()
-	s.takeSlowReports(h.Slow)
-	s.live.handed = true
-	return s
+	return names
 }

@@ -23,6 +23,8 @@ type offer struct {
 	node string
 	seal *shelf.Seal // nil if there is an error
 	err  error
+
+	contested bool // another node has other pictures in it
 }
 
 // offersOf lists first the nodes whose pictures most others agree with, and last those that gave no seal.
@@ -36,9 +38,13 @@ func (a *Archive) offersOf(ctx context.Context, nodes []string, startMs int64) (
 		offers = append(offers, o)
 	}
 	support := map[string]int{}
-	for _, o := range offers {
+	for i, o := range offers {
 		for _, other := range offers {
-			if o.seal != nil && other.seal != nil && !o.seal.Disputes(other.seal) {
+			switch {
+			case o.seal == nil || other.seal == nil:
+			case o.seal.Disputes(other.seal):
+				offers[i].contested = true
+			default:
 				support[o.node]++
 			}
 		}
@@ -89,6 +95,9 @@ func (a *Archive) fetchChecked(ctx context.Context, startMs int64, accept func(*
 	return a.fromPeers(ctx, startMs, func(o offer) error {
 		if errors.Is(o.err, errLacks) {
 			return o.err
+		}
+		if o.contested && a.inLog(o.seal) && a.pollSeal(ctx, o.seal) != upheld { // this node would vote with its copy
+			return errDisputed
 		}
 		return a.shelf.Import(a.authorOf(startMs), startMs, accept, func(file shelf.File, to io.Writer) error {
 			return a.download(ctx, o.node, request{Ask: askChunk, Ms: startMs, File: file}, to)

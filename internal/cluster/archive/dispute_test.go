@@ -5,6 +5,7 @@ import (
 
 	"coastpic/api"
 	"coastpic/internal/cluster/log"
+	"coastpic/internal/known"
 	"coastpic/internal/sector"
 )
 
@@ -83,19 +84,43 @@ func TestAReplicaThatStandsDownReplacesEveryStretchThatDiffers(t *testing.T) {
 }
 
 func TestAReplicaCopiesTheStretchThatItPolledAndNoOther(t *testing.T) {
-	w := newWorld(t, 3)
-	all, disputedMs := w.replicas, int64(beginMs+2*stretchMs)
+	const disputedMs = beginMs + 2*stretchMs
+	w, away, sound := disputedWorld(t)
+	polled, err := sound.shelf.Seal(disputedMs)
+	w.must(err)
+	away.start()
+	sound.stop()
+	if away.fetchUpheld(t.Context(), polled) == nil || away.shelf.Has(disputedMs) {
+		t.Error("the faulty replica's copy was taken for the sound one's")
+	}
+}
+
+// disputedWorld has a faulty replica, one that has been down since before the fault, and a sound one.
+func disputedWorld(t *testing.T) (w *world, away, sound *testReplica) {
+	w = newWorld(t, 3)
+	all := w.replicas
 	w.run(20)
 	all[1].stop()
 	w.replicas = all[2:]
 	w.runWithFaulty(all[0], 27)
-	w.eventually("it closes its stretch", func() bool { return all[0].shelf.Has(disputedMs) })
-	sound, err := all[2].shelf.Seal(disputedMs)
-	w.must(err)
+	w.eventually("it closes its stretch", func() bool { return all[0].shelf.Has(beginMs + 2*stretchMs) })
 	w.replicas = all
-	all[1].start()
-	all[2].stop()
-	if all[1].fetchUpheld(t.Context(), sound) == nil || all[1].shelf.Has(disputedMs) {
-		t.Error("the faulty replica's copy was taken for the sound one's")
+	return w, all[1], all[2]
+}
+
+// A replica votes with the stretches on its disk, so a copy would give one side a majority.
+func TestAReaderMakesNoReplicaCopyADisputedStretch(t *testing.T) {
+	_, away, _ := disputedWorld(t)
+	away.start()
+	if seal, _ := away.atOrBefore(t.Context(), endOfTime); away.shelf.Has(beginMs + 2*stretchMs) {
+		t.Errorf("it has copied the final %+v, which it has neither computed nor polled", seal.Final)
 	}
+}
+
+func TestARestartBesideOnlyAFaultyReplicaDoesNotTakeItsState(t *testing.T) {
+	known.Bug(t, "H-12")
+	_, away, sound := disputedWorld(t)
+	sound.stop()
+	away.start()
+	away.follow()
 }

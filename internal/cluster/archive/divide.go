@@ -40,6 +40,7 @@ type edition struct {
 	layout   *coast.Layout
 	forks    []sector.Fork
 	archives []*Archive
+	givenUp  []coast.Division
 }
 
 // Layout returns the coast's sectors, after all the divisions that this node knows of.
@@ -50,7 +51,7 @@ func (h *History) Forks() []sector.Fork { return h.present.Load().forks }
 
 func (h *History) archives() []*Archive { return h.present.Load().archives }
 
-// Divide adds a fork's new sector, once that is noted on disk. It ignores a fork that is known, or whose sector is not.
+// Divide adds a fork's new sector, once that is noted on disk. It ignores a fork that is known or given up, or whose sector is not.
 func (h *History) Divide(fork sector.Fork) error {
 	h.dividing.Lock()
 	defer h.dividing.Unlock()
@@ -58,7 +59,7 @@ func (h *History) Divide(fork sector.Fork) error {
 	if !divided {
 		return nil
 	}
-	if err := h.keepForks(next.forks); err != nil {
+	if err := h.keepForks(next.forks, next.givenUp); err != nil {
 		return err
 	}
 	h.present.Store(next)
@@ -68,24 +69,24 @@ func (h *History) Divide(fork sector.Fork) error {
 	return nil
 }
 
-func (h *History) keepForks(forks []sector.Fork) error {
+func (h *History) keepForks(forks []sector.Fork, givenUp []coast.Division) error {
 	if h.config.Log == nil || h.config.Gateway {
 		return nil
 	}
-	return writeForks(h.config.Dir, forks)
+	return writeForks(h.config.Dir, forks, givenUp)
 }
 
 func (h *History) after(fork sector.Fork) (next *edition, divided bool) {
 	before := h.present.Load()
 	layout := before.layout.Divided(fork.Division)
-	if layout == before.layout {
+	if layout == before.layout || slices.Contains(before.givenUp, fork.Division) {
 		return before, false
 	}
 	whole, _ := layout.SectorIndex(fork.From)
 	heir := h.newArchive(len(before.archives), fork.To)
 	heir.origin = fork
 	heir.shelf.Inherit(before.archives[whole].shelf, fork.AtMs)
-	return &edition{layout, append(slices.Clip(before.forks), fork), append(slices.Clip(before.archives), heir)}, true
+	return &edition{layout, append(slices.Clip(before.forks), fork), append(slices.Clip(before.archives), heir), before.givenUp}, true
 }
 
 // recallForks does without a file that cannot be read: the other nodes and the checkpoints tell of the same.
@@ -93,40 +94,49 @@ func (h *History) recallForks() {
 	if h.config.Gateway {
 		return
 	}
-	forks, err := readForks(h.config.Dir)
+	list, err := readForkList(h.config.Dir)
 	if err != nil {
 		h.config.Logger.Warn("the list of divisions cannot be read, and will be learned again", "error", err)
 	}
-	for _, fork := range forks {
+	h.present.Load().givenUp = list.GivenUp
+	for _, fork := range list.Forks {
 		next, _ := h.after(fork)
 		h.present.Store(next)
 	}
+	if err := h.dropGivenUp(list.Forks); err != nil {
+		h.config.Logger.Error("could not set aside the history of a division that was given up", "error", err)
+	}
 }
 
-func readForks(dir string) (forks []sector.Fork, err error) {
+func readForks(dir string) ([]sector.Fork, error) {
+	list, err := readForkList(dir)
+	return list.Forks, err
+}
+
+func readForkList(dir string) (list forkList, err error) {
 	text, err := os.ReadFile(filepath.Join(dir, forksFile))
 	if errors.Is(err, fs.ErrNotExist) {
-		return nil, nil
+		return list, nil
 	}
 	if err != nil {
-		return nil, err
+		return list, err
 	}
-	var list forkList
 	if json.Unmarshal(text, &list) != nil || list.Sum != sumOf(list.Forks) {
-		return nil, fmt.Errorf("%s in %s is damaged", forksFile, dir)
+		return forkList{}, fmt.Errorf("%s in %s is damaged", forksFile, dir)
 	}
-	return list.Forks, nil
+	return list, nil
 }
 
 type forkList struct {
-	Forks []sector.Fork `json:"divisions"`
-	Sum   uint32        `json:"crc32"`
+	Forks   []sector.Fork    `json:"divisions"`
+	Sum     uint32           `json:"crc32"`
+	GivenUp []coast.Division `json:"given_up,omitempty"`
 }
 
 func sumOf(forks []sector.Fork) uint32 { return crc32.ChecksumIEEE(fmt.Append(nil, forks)) }
 
-func writeForks(dir string, forks []sector.Fork) error {
-	text, _ := json.Marshal(forkList{forks, sumOf(forks)}) // it cannot fail
+func writeForks(dir string, forks []sector.Fork, givenUp []coast.Division) error {
+	text, _ := json.Marshal(forkList{forks, sumOf(forks), givenUp}) // it cannot fail
 	draft := filepath.Join(dir, forksFile+".new")
 	if err := cmp.Or(os.MkdirAll(dir, 0o750), writeSynced(draft, text)); err != nil {
 		return err
@@ -136,9 +146,16 @@ func writeForks(dir string, forks []sector.Fork) error {
 
 // copyForks gives a backup, or a restored history, the longest list that any of its sources has.
 func copyForks(sources []string, target string) error {
-	var longest []sector.Fork
+	var lists []forkList
+	var givenUp []coast.Division
 	for _, dir := range append(slices.Clip(sources), target) {
-		if forks, _ := readForks(dir); len(forks) > len(longest) {
+		list, _ := readForkList(dir)
+		news := slices.DeleteFunc(list.GivenUp, func(d coast.Division) bool { return slices.Contains(givenUp, d) })
+		lists, givenUp = append(lists, list), append(givenUp, news...)
+	}
+	var longest []sector.Fork
+	for _, list := range lists {
+		if forks := slices.DeleteFunc(list.Forks, func(f sector.Fork) bool { return slices.Contains(givenUp, f.Division) }); len(forks) > len(longest) {
 			longest = forks
 		}
 	}
@@ -149,10 +166,10 @@ func copyForks(sources []string, target string) error {
 			break
 		}
 	}
-	if len(longest) == 0 {
+	if len(longest)+len(givenUp) == 0 {
 		return nil
 	}
-	return writeForks(target, longest)
+	return writeForks(target, longest, givenUp)
 }
 
 // learnForks takes note of the divisions that a recovered sector has been through, which a node with a new disk may not know of.

@@ -1,8 +1,14 @@
 package archive
 
 import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
 	"slices"
 
+	"coastpic/internal/coast"
 	"coastpic/internal/sector"
 )
 
@@ -50,9 +56,57 @@ func (h *History) correctForks(id string, right func(sector.Fork) sector.Fork) {
 	if slices.Equal(forks, h.Forks()) || h.config.StartAgain == nil {
 		return
 	}
-	if err := h.keepForks(forks); err != nil {
+	if err := h.keepForks(forks, h.GivenUp()); err != nil {
 		h.config.Logger.Error("could not correct the list of divisions, and will try again", "error", err)
 		return
 	}
 	h.config.StartAgain("it had noted a division at a record that an admit has given up")
+}
+
+// If an admit gives up the agreement itself, the log never reaches the division. The sector's replicas notice that, and every
+// node takes it back. Each keeps a list of such divisions, or they would learn them from each other again.
+
+// givenUpDir is beside the history, and holds that of the sectors which came of such divisions.
+const givenUpDir = "given-up-history"
+
+// GivenUp returns the divisions that have been taken back.
+func (h *History) GivenUp() []coast.Division { return h.present.Load().givenUp }
+
+// GiveUp takes a division back. If this node has made it, the next process does so.
+func (h *History) GiveUp(d coast.Division) error {
+	h.dividing.Lock()
+	defer h.dividing.Unlock()
+	next := *h.present.Load()
+	if slices.Contains(next.givenUp, d) {
+		return nil
+	}
+	next.givenUp = append(slices.Clip(next.givenUp), d)
+	if err := h.keepForks(next.forks, next.givenUp); err != nil {
+		return err
+	}
+	if h.present.Store(&next); slices.Contains(next.layout.Divisions, d) && h.config.StartAgain != nil {
+		h.config.StartAgain("it had made a division that an admit has given up")
+	}
+	return nil
+}
+
+// dropGivenUp clears the way for a later division to make the same sectors, once a new process has passed over some forks.
+func (h *History) dropGivenUp(noted []sector.Fork) error {
+	if len(noted) == len(h.Forks()) || len(h.GivenUp()) == 0 || h.config.Log == nil {
+		return nil
+	}
+	aside := filepath.Join(filepath.Dir(h.config.Dir), givenUpDir)
+	if err := os.MkdirAll(aside, 0o750); err != nil {
+		return err
+	}
+	for _, fork := range noted {
+		if slices.Contains(h.Forks(), fork) {
+			continue
+		}
+		err := os.Rename(filepath.Join(h.config.Dir, fork.To), filepath.Join(aside, fmt.Sprint(fork.To, "-", fork.AtMs)))
+		if err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+	}
+	return h.keepForks(h.Forks(), h.GivenUp())
 }

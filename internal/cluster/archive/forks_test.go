@@ -1,6 +1,9 @@
 package archive
 
 import (
+	"errors"
+	"os"
+	"path/filepath"
 	"testing"
 
 	"coastpic/internal/coast"
@@ -61,4 +64,32 @@ func halvedLayout() *coast.Layout {
 	halved := testLayout.Coast
 	halved.SitesPerRegion = 1
 	return coast.NewLayout(halved)
+}
+
+func TestADivisionThatWasGivenUpIsTakenBackForGood(t *testing.T) {
+	layout, dir, backup := halvedLayout(), In(t.TempDir()), t.TempDir()
+	startsAgain := false
+	open := func() *History {
+		return Open(Config{Dir: dir, Layout: layout, Log: new(memoryLog), StartAgain: func(string) { startsAgain = true }})
+	}
+	givenUp := sector.Fork{Division: coast.Division{From: "s1", To: layout.Heir("s1"), AtMs: beginMs}, FirstSequence: 1}
+	err := errors.Join(open().Divide(givenUp), os.Mkdir(filepath.Join(dir, givenUp.To), 0o750), copyForks([]string{dir}, backup), open().GiveUp(givenUp.Division))
+	if err != nil || !startsAgain {
+		t.Fatalf("the node does not start again: %v", err)
+	}
+	h := open()
+	if err := errors.Join(h.Divide(givenUp), copyForks([]string{dir}, backup)); err != nil || len(h.Forks()) > 0 {
+		t.Fatalf("it has learned the division again: %v", err)
+	}
+	if forks, _ := readForks(backup); len(forks) > 0 {
+		t.Error("its backup keeps the division")
+	}
+	if kept, _ := os.ReadDir(filepath.Join(dir, "..", givenUpDir)); len(kept) != 1 {
+		t.Error("the new half's history is not set aside")
+	}
+	later := givenUp
+	later.AtMs += sector.DivisionEveryMs
+	if err := h.Divide(later); err != nil || len(open().Forks()) != 1 {
+		t.Errorf("the sector cannot divide later: %v", err)
+	}
 }

@@ -2,6 +2,7 @@ package archive
 
 import (
 	"errors"
+	"math/rand/v2"
 	"os"
 	"slices"
 	"testing"
@@ -10,6 +11,7 @@ import (
 	"coastpic/internal/cluster/archive/shelf"
 	"coastpic/internal/cluster/archive/table"
 	"coastpic/internal/coast"
+	"coastpic/internal/known"
 	"coastpic/internal/sector"
 )
 
@@ -46,12 +48,33 @@ func TestOneDamagedSealStopsOnlyTheExportsOfItsOwnTimes(t *testing.T) {
 // A site whose clock is a year ahead is refused, but is logged. It must not make every export read every file.
 func TestASiteWithAWrongClockDoesNotMakeAnExportReadAllHistory(t *testing.T) {
 	const yearMs = 365 * 86_400_000
+	checkExportSparesOldFiles(t, 600, 1, func(*rand.Rand) int64 { return yearMs })
+}
+
+func TestASiteThatScattersItsTimesDoesNotMakeAnExportReadAllHistory(t *testing.T) {
+	checkExportSparesOldFiles(t, 240, 10, scatteredMs)
+}
+
+func TestASiteThatFloodsWithScatteredTimesDoesNotMakeAnExportReadAllHistory(t *testing.T) {
+	known.Bug(t, "H-16")
+	checkExportSparesOldFiles(t, 240, 200, scatteredMs)
+}
+
+// scatteredMs is an error of up to a month either way, but not of some minutes.
+func scatteredMs(random *rand.Rand) int64 {
+	return (300_000 + random.Int64N(30*86_400_000)) * (2*random.Int64N(2) - 1)
+}
+
+// checkExportSparesOldFiles has a site send some scans a second whose times are wrong.
+func checkExportSparesOldFiles(t *testing.T, seconds, scans int, errorMs func(*rand.Rand) int64) {
 	w := newWorld(t, 1)
 	r := w.replicas[0]
-	w.runOnTime(600, func() {
-		wrong := scan("b", w.nowMs)
-		wrong.Scan.TimeMs += yearMs
-		w.append(w.nowMs+200, wrong)
+	w.runOnTime(seconds, func() {
+		for range scans {
+			wrong := scan("b", w.nowMs)
+			wrong.Scan.TimeMs += errorMs(w.random)
+			w.append(w.nowMs+200, wrong)
+		}
 	})
 	w.trim()
 	// Each file that is read costs the full coast 90 MB. To see which are, the old ones are emptied.

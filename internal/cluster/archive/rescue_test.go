@@ -1,12 +1,15 @@
 package archive
 
 import (
+	"bytes"
 	"os"
 	"slices"
 	"testing"
 
 	"coastpic/internal/cluster/archive/shelf"
+	"coastpic/internal/cluster/archive/shown"
 	"coastpic/internal/coast"
+	"coastpic/internal/known"
 )
 
 // The file of unsealed tracks has no checksum of its own. Each node reads its own when it stops, and every node's at an upgrade.
@@ -61,6 +64,23 @@ func TestUnsealedTracksWithoutAChecksumAreReadAndNeverFatal(t *testing.T) {
 		damaged := slices.Clone(content)
 		damaged[at] ^= 1 << (at % 8)
 		_, _ = readUnsealed(damaged)
+	}
+}
+
+func TestADamagedFileOfAnEarlierProgramsUnsealedTracksIsNotBelieved(t *testing.T) {
+	known.Bug(t, "H-15")
+	w := newWorld(t, 1)
+	w.run(14)
+	shownBefore, _ := w.replicas[0].recent.list()
+	var content bytes.Buffer
+	w.must(shown.Write(&content, shownBefore, func() {}))
+	for at := range content.Len() {
+		damaged := slices.Clone(content.Bytes())
+		damaged[at] ^= 1
+		taken, _ := readUnsealed(damaged)
+		if slices.ContainsFunc(taken, func(p *shown.Picture) bool { return !slices.ContainsFunc(shownBefore, p.Equal) }) {
+			t.Fatalf("a flipped bit in byte %d gives tracks that were never shown", at)
+		}
 	}
 }
 

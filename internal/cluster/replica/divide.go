@@ -3,6 +3,7 @@ package replica
 import (
 	"context"
 	"fmt"
+	"slices"
 
 	"coastpic/internal/coast"
 	"coastpic/internal/sector"
@@ -19,6 +20,9 @@ type Atlas interface {
 	Forks() []sector.Fork
 	// Divide takes note of a fork, unless it is known, or is of a sector that is not.
 	Divide(sector.Fork) error
+	// GiveUp takes back a division whose agreement an admit has given up, and GivenUp lists those.
+	GiveUp(coast.Division) error
+	GivenUp() []coast.Division
 	// Bequeath offers a new sector's replica its state at the fork.
 	Bequeath(index int, heir *sector.Sector)
 }
@@ -41,7 +45,45 @@ func (f *follower) noteDivision(sequence uint64, stampMs int64) error {
 	return nil
 }
 
+// divisions are those that a replica's log had passed at some time of its clock.
+type divisions struct {
+	clockMs int64
+	passed  []coast.Division
+}
+
+// checkDivisions takes back those that this node has made, and that the log has gone past without making.
+func (f *follower) checkDivisions() error {
+	f.divisions.Store(&divisions{f.state.ClockMs(), f.state.Divisions()})
+	return f.giveUp(f.unmade(f.Forks()))
+}
+
+// unmade returns those of some forks that this node's replicas know never to have been made.
+func (s *Set) unmade(forks []sector.Fork) (unmade []coast.Division) {
+	for _, fork := range forks {
+		index, known := s.Layout().SectorIndex(fork.From)
+		if !known || s.local(index) == nil {
+			continue
+		}
+		if d := s.local(index).divisions.Load(); d != nil && d.clockMs >= fork.AtMs && !slices.Contains(d.passed, fork.Division) {
+			unmade = append(unmade, fork.Division)
+		}
+	}
+	return unmade
+}
+
+func (s *Set) giveUp(divisions []coast.Division) error {
+	for _, d := range divisions {
+		if err := s.GiveUp(d); err != nil {
+			return fmt.Errorf("noting that %s has not divided: %w", d.From, err)
+		}
+	}
+	return nil
+}
+
 func (s *Set) learnForks(forks []sector.Fork) error {
+	if err := s.giveUp(s.unmade(forks)); err != nil {
+		return err
+	}
 	for _, fork := range forks {
 		if err := s.Divide(fork); err != nil {
 			return fmt.Errorf("noting that %s has divided: %w", fork.From, err)

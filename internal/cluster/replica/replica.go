@@ -15,7 +15,6 @@ import (
 	"time"
 
 	"coastpic/api"
-	"coastpic/internal/alerts"
 	"coastpic/internal/cluster/jotter"
 	"coastpic/internal/cluster/log"
 	"coastpic/internal/cluster/packed"
@@ -67,6 +66,8 @@ type replica struct {
 	changes        atomic.Pointer[api.Changes]
 	actMs          atomic.Int64 // the second of effect of the newest act that is about to take effect, or has
 
+	divisions atomic.Pointer[divisions]
+
 	barrier barrier
 	applied atomic.Uint64
 	clockMs atomic.Int64
@@ -74,7 +75,7 @@ type replica struct {
 	leaptMs atomic.Int64 // the steps that were due up to then need not run
 	keptMs  atomic.Int64 // the log's clock at the handover on this disk
 	notedMs atomic.Int64 // the last second whose alerts are in the news
-	news    *jotter.Jotter[alerts.News]
+	news    *jotter.Jotter[sector.Supplement]
 	beganMs int64 // by the agreed clock
 
 	mu      sync.Mutex
@@ -121,6 +122,7 @@ func (r *replica) runOnce(ctx context.Context) error {
 	r.digests.forget()
 	r.firsts.forget()
 	r.finals.forget()
+	r.divisions.Store(nil)
 	r.applied.Store(0)
 	r.doneMs.Store(0)
 	r.leaptMs.Store(0)

@@ -72,6 +72,8 @@ type undivided struct{ layout *coast.Layout }
 func (u undivided) Layout() *coast.Layout      { return u.layout }
 func (undivided) Bequeath(int, *sector.Sector) {}
 func (undivided) Forks() []sector.Fork         { return nil }
+func (undivided) GiveUp(coast.Division) error  { return nil }
+func (undivided) GivenUp() []coast.Division    { return nil }
 func (undivided) Divide(sector.Fork) error     { return nil }
 
 func startSets(t *testing.T, layout *coast.Layout, witnesses []*witness) (sets []*Set) {

@@ -3,6 +3,7 @@ package replica
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"slices"
 	"strings"
 	"sync"
@@ -33,7 +34,8 @@ type siteNews struct {
 	// Terms are beside the sites. A coast file's have none.
 	Terms []sector.Terms `json:"terms"`
 	// Forks are all that its sender knows of. They are read first, so that a site which has moved is never without a home.
-	Forks []sector.Fork `json:"forks,omitempty"`
+	Forks   []sector.Fork    `json:"forks,omitempty"`
+	GivenUp []coast.Division `json:"given_up,omitempty"`
 }
 
 // siteDirectory is the newest news of each sector.
@@ -100,7 +102,7 @@ func (s *Set) hearSites(message *nats.Msg) {
 	if json.Unmarshal(message.Data, &news) != nil {
 		return
 	}
-	if err := s.learnForks(news.Forks); err != nil {
+	if err := errors.Join(s.giveUp(news.GivenUp), s.learnForks(news.Forks)); err != nil {
 		s.Logger.Error("the news of the sites is passed over", "error", err)
 		return
 	}
@@ -135,7 +137,7 @@ func (s *Set) repeatSites(ctx context.Context) {
 
 func (s *Set) tellSites(index int) {
 	news := s.sites.of(index)
-	news.Forks = s.Forks()
+	news.Forks, news.GivenUp = s.Forks(), s.GivenUp()
 	text, _ := json.Marshal(news)                // checked sites are finite
 	_ = s.Log.Conn().Publish(sitesSubject, text) // it is repeated
 }

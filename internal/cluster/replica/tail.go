@@ -3,7 +3,6 @@ package replica
 import (
 	"path/filepath"
 
-	"coastpic/internal/alerts"
 	"coastpic/internal/cluster/jotter"
 	"coastpic/internal/sector"
 )
@@ -14,15 +13,14 @@ import (
 // unheardMs is how long a replica may run on after its last word.
 const unheardMs = 2 * int64(gossipEvery) / 1e6
 
-func newsIn(dir, id string) *jotter.Jotter[alerts.News] {
-	return jotter.At[alerts.News](filepath.Join(dir, "alerts", id))
+func newsIn(dir, id string) *jotter.Jotter[sector.Supplement] {
+	return jotter.At[sector.Supplement](filepath.Join(dir, "alerts", id))
 }
 
 // noteAlerts comes before a cut's alerts are served. A full disk must not hide them, so it may fail.
 func (r *replica) noteAlerts(cut *sector.Cut) {
-	memory, _ := cut.Watch()
-	if afterMs := max(r.notedMs.Load(), r.keptMs.Load()); memory.TimeMs > afterMs && r.news.Add(memory.NewsAfter(afterMs)) == nil {
-		r.notedMs.Store(memory.TimeMs)
+	if afterMs := max(r.notedMs.Load(), r.keptMs.Load()); cut.TimeMs > afterMs && r.news.Add(cut.SupplementAfter(afterMs)) == nil {
+		r.notedMs.Store(cut.TimeMs)
 	}
 }
 

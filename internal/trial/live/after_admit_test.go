@@ -1,9 +1,11 @@
 package live_test
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
+	"net/http"
 	"os"
 	"path/filepath"
 	"slices"
@@ -148,4 +150,45 @@ func TestAfterAnAdmitTwoOfFiveReplicasAcknowledgeNothing(t *testing.T) {
 	}
 	c.Restart(2)
 	rig.Await(t, "three of five to accept a scan", func() error { return acceptsScanAged(c, 0, 0, 1, 2) })
+}
+
+// n3 is down from before the division is agreed, so the admit gives the agreement up. n4 has seen the division, and so has n1.
+func TestADivisionWhoseAgreementAnAdmitGaveUpIsTakenBackOnEveryNode(t *testing.T) {
+	takesLong(t)
+	t.Parallel()
+	c := rig.Start(t, sound, 4)
+	awaitSectors := func(wanted int, nodes ...int) {
+		t.Helper()
+		rig.Await(t, fmt.Sprint(wanted, " sectors"), func() error {
+			for _, node := range nodes {
+				status, text := c.Request(node, http.MethodGet, "/v1/regions", c.ConsoleToken, nil)
+				if status != http.StatusOK || bytes.Contains(text, []byte(`"s2"`)) != (wanted == 2) {
+					return fmt.Errorf("%s says %d %s", c.Nodes[node].Name, status, text)
+				}
+			}
+			return nil
+		})
+	}
+	c.Kill(2)
+	coastpic(t, "divide", "--cluster", c.Dir, "s1")
+	awaitSectors(2, 0, 1, 3)
+	oldestFile(t, c, 0, "s2", ".seal")
+	c.Kill(0, 1)
+	must(0, os.RemoveAll(c.Nodes[1].DataDir))
+	c.Restart(1, 2)
+	coastpic(t, "admit", "--config", setup.ConfigFile(c.Dir, "n3"), "--accept-loss")
+	c.AwaitReady(1, 2)
+	c.Restart(0)
+	awaitSectors(1, 0, 1, 2, 3)
+	c.AwaitReady(0, 1, 2, 3)
+	traffic := startTraffic(t, c)
+	traffic.awaitMore(t, 8)
+
+	coastpic(t, "divide", "--cluster", c.Dir, "s1")
+	awaitSectors(2, 0, 1, 2, 3)
+	traffic.awaitMore(t, 20)
+	traffic.stop()
+	for node := range c.Nodes {
+		checkKept(t, c, node, traffic.scans())
+	}
 }

@@ -28,15 +28,20 @@ func (t Times) Meets(other Times) bool { return max(t.MinMs, other.MinMs) <= min
 // They are in order, and do not meet.
 type Ranges []Times
 
-const mostRanges = 8
+const (
+	// A stretch has room for the scans of a dozen sites that scatter their times. An hour's ranges only spare the reading of seals.
+	mostRanges, mostHourRanges = 256, 8
+	// Times that are this close share a range, so a stretch of honest sites has only one or two.
+	nearMs = 5000
+)
 
 // with takes in a time. If that makes too many ranges, the two that are closest become one.
-func (r Ranges) with(ms int64) Ranges {
+func (r Ranges) with(ms int64, most int) Ranges {
 	at, _ := slices.BinarySearchFunc(r, ms, func(t Times, ms int64) int { return cmp.Compare(t.MaxMs, ms) })
 	if at < len(r) && r[at].Holds(ms) {
 		return r
 	}
-	if r = slices.Insert(r, at, Times{ms, ms}); len(r) <= mostRanges {
+	if r = slices.Insert(r, at, Times{ms, ms}); len(r) == 1 {
 		return r
 	}
 	gapAfter := func(i int) uint64 { return uint64(r[i+1].MinMs) - uint64(r[i].MaxMs) } // it may not fit an int64
@@ -45,6 +50,9 @@ func (r Ranges) with(ms int64) Ranges {
 		if gapAfter(i) < gapAfter(closest) {
 			closest = i
 		}
+	}
+	if len(r) <= most && gapAfter(closest) > nearMs {
+		return r
 	}
 	r[closest].MaxMs = r[closest+1].MaxMs
 	return slices.Delete(r, closest+1, closest+2)
@@ -69,7 +77,7 @@ func (s *Seal) BeginTimes(previous *Seal) {
 // AddTime takes note of a scan's time.
 func (s *Seal) AddTime(ms int64) {
 	s.Times, s.HourTimes = s.Times.With(ms), s.HourTimes.With(ms)
-	s.Ranges, s.HourRanges = s.Ranges.with(ms), s.HourRanges.with(ms)
+	s.Ranges, s.HourRanges = s.Ranges.with(ms, mostRanges), s.HourRanges.with(ms, mostHourRanges)
 }
 
 // MayHold reports whether the stretch can have a report of some times.
