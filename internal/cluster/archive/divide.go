@@ -159,9 +159,9 @@ func copyForks(sources []string, target string) error {
 			longest = forks
 		}
 	}
-	// A sector whose history stops short of a fork will reach it again, at another record.
+	// A sector whose history stops short of a fork will reach it again, at another record, or the fork is of another history.
 	for i, fork := range longest {
-		if lastSequenceOf(newestOn(shelf.At(filepath.Join(target, fork.From))))+1 < fork.FirstSequence {
+		if !reaches(newestOn(shelf.At(filepath.Join(target, fork.From))), fork) {
 			longest = longest[:i]
 			break
 		}
@@ -170,6 +170,11 @@ func copyForks(sources []string, target string) error {
 		return nil
 	}
 	return writeForks(target, longest, givenUp)
+}
+
+func reaches(newest *shelf.Seal, fork sector.Fork) bool {
+	next := lastSequenceOf(newest) + 1
+	return next == fork.FirstSequence || next > fork.FirstSequence && newest.StartMs >= fork.AtMs
 }
 
 // learnForks takes note of the divisions that a recovered sector has been through, which a node with a new disk may not know of.

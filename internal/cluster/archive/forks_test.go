@@ -93,3 +93,15 @@ func TestADivisionThatWasGivenUpIsTakenBackForGood(t *testing.T) {
 		t.Errorf("the sector cannot divide later: %v", err)
 	}
 }
+
+// The cluster has begun anew and divided, and its backups still go to the same place.
+func TestABackupTakesNoDivisionOfAnotherHistory(t *testing.T) {
+	w := newWorld(t, 1)
+	w.run(50)
+	backup, anew := w.replicas[0].dir, t.TempDir()
+	fork := sector.Fork{Division: coast.Division{From: "s1", To: "s2", AtMs: beginMs + 3_600_000}, FirstSequence: 20}
+	w.must(errors.Join(writeForks(anew, []sector.Fork{fork}, nil), copyForks([]string{anew}, backup)))
+	if forks, _ := readForks(backup); len(forks) > 0 {
+		t.Errorf("a restore would divide the sector at %+v", forks)
+	}
+}

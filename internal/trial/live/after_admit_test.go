@@ -170,6 +170,14 @@ func TestADivisionWhoseAgreementAnAdmitGaveUpIsTakenBackOnEveryNode(t *testing.T
 		})
 	}
 	c.Kill(2)
+	rig.Await(t, "n3 to be missed, so that it is given no new log", func() error {
+		for _, node := range []int{0, 1, 3} {
+			if !bytes.Contains(c.Get(node, "/v1/nodes"), []byte("cannot be heard")) {
+				return os.ErrNotExist
+			}
+		}
+		return nil
+	})
 	coastpic(t, "divide", "--cluster", c.Dir, "s1")
 	awaitSectors(2, 0, 1, 3)
 	oldestFile(t, c, 0, "s2", ".seal")
