@@ -10,6 +10,7 @@ import (
 
 	"coastpic/api"
 	"coastpic/internal/alerts"
+	"coastpic/internal/known"
 	"coastpic/internal/sector"
 )
 
@@ -306,4 +307,15 @@ func TestOneMergeTooManyEndsNoneThatIsInUse(t *testing.T) {
 	}
 	f.run(20)
 	f.wantTracks(2*(alerts.MostRulings+1) - merged)
+}
+
+func TestAMergeDoesNotPassToANeighbourThatSoonGetsOneOfItsLabels(t *testing.T) {
+	known.Bug(t, "W-25")
+	other := "2,e=-300,ve=5"
+	f, _ := twoInLine(t, &other)
+	other = ""
+	f.run(50)
+	other = "2,e=-300,n=200,ve=5"
+	f.run(40)
+	f.wantTracks(2)
 }

@@ -8,7 +8,7 @@ three kept a wrong picture.
 **Fix.** Before a replica takes a checkpoint, a bookmark or a peer's stretch, it polls the replicas about the last final in it (`archive/dispute.go`).
 If they differ and there is no majority, it goes back to the last stretch that they share, and computes for itself. The log is not trimmed of a
 stretch until a majority have the same final in it. A replica that is outvoted replaces every stretch that differs, and a copy comes from the peer
-that most agree with. If the only other replica that answers is the faulty one, nobody objects, and its state is still taken.
+that most agree with.
 
 **Cost.** Two or three more questions in a recovery, each of which waits up to 0.5 s for a frozen peer. While two replicas differ and the third is
 away, the log grows. Seals have a new field, `final`.
@@ -18,3 +18,9 @@ away, the log grows. Seals have a new field, `final`.
 **A bug of that fix.** A replica polled one peer's seal, and then copied the stretch from whichever peer was quickest, which could be the faulty one. That made `TestAReplicaThatStandsDownReplacesEveryStretchThatDiffers`
 fail now and then. It now copies only a stretch with the final that it polled (`TestAReplicaCopiesTheStretchThatItPolledAndNoOther`). A poll also waits 3 s for a slow replica, where it waited half a second,
 so a restart beside a frozen peer can take that much longer.
+
+**Attacked.** A reader could go round the poll: a request for an old picture made a replica copy a disputed stretch, and it then voted with the copy. A stretch that peers offer with different finals is now polled
+before any copy of it (`TestAReaderMakesNoReplicaCopyADisputedStretch`).
+
+**Still open** if the sound replica is away too: nobody objects, and the faulty one's state is taken (`TestARestartBesideOnlyAFaultyReplicaDoesNotTakeItsState`, marked). The only cure is never to take one replica's word.
+That was not done. With one node down, a replica that is behind could then never leap to its peer's bookmark, and on busy cores it would not catch up at all ([P-2](P-2-repeats.md)).

@@ -4,13 +4,12 @@
 
 **Cause.** The stretch that is open at an upgrade is closed by the new program, which judged its earlier records again.
 
-**Fix.** A replica keeps the verdicts of its unsealed records, and saves them like its unsealed tracks: when it stops, and when a peer asks. The writer
-that closes the stretch gathers them from every node, and judges only the records that no node has verdicts for.
+**Fix.** A replica jots each record's verdicts down before it gives them (`archive/given.go`), so a kill takes none. The writer that closes the stretch gathers them from every node,
+and judges only the records that no node has verdicts for. A first fix saved them only when a node was stopped.
 
-**Still open** if every node is killed, and not stopped, before an upgrade, and at the upgrade from a program that did not save them. The verdicts are then
-on no disk, and the rules that gave them are gone. To log each verdict would put a second majority write before every acknowledgement. No report is
-lost, but up to 15 s of them have the verdicts of the new rules.
+**Upgrades from bd2a8d3.** That program saved none, and none can be had from it. They are not needed: it admits reports by the same rules and limits as this one, so the replay gives the verdicts that it gave.
+The one difference is [S-18](S-18-short-fingerprints.md): one conflict in four billion was a duplicate to it. The same replay covers the half second that a power cut can take, for as long as those rules stay as they are.
 
-**Cost.** A new small file, `unsealed.verdicts`.
+**Cost.** One write to `handover/verdicts` for each scan, before its answer. Nothing waits for that to be synced.
 
-**Tests.** `TestRecordsThatAreUnsealedAtAnUpgradeKeepTheVerdictsThatWereGiven`; `TestVerdictsOutlastAKillJustBeforeAnUpgrade` is marked.
+**Tests.** `TestRecordsThatAreUnsealedAtAnUpgradeKeepTheVerdictsThatWereGiven` and `TestVerdictsOutlastAKillJustBeforeAnUpgrade`.

@@ -12,3 +12,6 @@ rest.
 **Cost.** After an admit that gave up records which the backup has, or a restore from elsewhere, backups fail until they are given a new directory.
 
 **Tests.** `TestABackupIsNotSpoiledByANodeThatBeganAnew`, `TestABackupRefusesAHistoryThatHasForked`.
+
+**Attacked.** A cluster that had begun anew and then divided still gave the backup its division, though every stretch was refused. A division is now copied only if the backup's history reaches it in time as well
+(`TestABackupTakesNoDivisionOfAnotherHistory`).

@@ -5,7 +5,7 @@ backup lacked.
 
 **Cause.** Any node could make that log, beginning where its own history ended, and a gateway has none.
 
-**Fix.** Only a node whose history has been restored makes it. A gateway keeps no list of divisions, and learns them from the replicas at
+**Fix.** The log begins where the longest history of any node ends (see [L-18](L-18-new-half-without-a-log.md)). A gateway keeps no list of divisions, and learns them from the replicas at
 each start.
 
 **Cost.** A gateway that has just started may answer `retry` for a second, as one with an empty disk did before.

@@ -8,9 +8,10 @@ When n2 returned, it never became ready: "no replica has offered a checkpoint un
 **Fix.** A replica of the sector that divided holds the note against its chain, whenever that is whole and has grown. Any other node holds it against what those replicas tell it.
 If they differ, it corrects the note and starts a new process (`archive/forks.go`).
 
-**Cost.** Such a node starts itself again, and a gateway may do so more than once while a returning node is being corrected.
+If the `admit` gave up the agreement to divide itself, the nodes that had seen the division kept it, and told the others of it. Now a replica whose log has passed a division's time without making it takes it back.
+Every node hears of that, keeps it in `divisions.json` so as never to learn it again, and starts a new process if it had made it. The new half's history is moved to `given-up-history`, and the sector can be divided again.
 
-**What is left.** A node counts wrongly until the first stretch after the division has closed and it has heard of that, which is some 15 s. And if `admit` gives up the agreement to divide itself, nothing takes the division back on the nodes that saw it.
-That needs a replica that is down from before a division is agreed, and then the loss of the other two. It was read, and not run.
+**Cost.** Such a node starts itself again, and a gateway may do so more than once while a returning node is being corrected. Until the first stretch after the division has closed, which is some 15 s, it may count wrongly.
+What the new half logged is given up with the division. There is a new field in `divisions.json` and in the news of the sites.
 
-**Test.** Those in `archive/forks_test.go`. `make operations` has the case above as "admit a lost division", and `TestOperationsLeaveAGatewayTheRightVerdicts`.
+**Tests.** Those in `archive/forks_test.go`, and `TestADivisionWhoseAgreementAnAdmitGaveUpIsTakenBackOnEveryNode`. `make operations` has the first case as "admit a lost division", and `TestOperationsLeaveAGatewayTheRightVerdicts`.

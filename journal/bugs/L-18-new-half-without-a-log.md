@@ -1,14 +1,13 @@
-# L-18 After every copy of the logs was lost, the new half of a divided sector never came back (open for several nodes)
+# L-18 After every copy of the logs was lost, the new half of a divided sector never came back
 
-**How it shows.** A sector has divided. Then the logs are damaged on every node, and the administrator runs `admit`. The old half serves again. The new half takes no scans and gives no exports, while `/readyz` says `ok`. Its history is untouched.
+**How it showed.** A sector had divided. Then the logs were damaged on every node, and the administrator ran `admit`. The old half served again. The new half took no scans and gave no exports, while `/readyz` said `ok`.
 
-**Cause.** The directory, which lists the logs, is made anew from the configuration, and that names only the first sectors. Only a node that had been restored from a backup made a new half's log again.
+**Cause.** The directory, which lists the logs, is made anew from the configuration, and that names only the first sectors. Only a restored node, or a lone one, made a new half's log again:
+no other knew whose history was the longest, since nodes told each other that only of logs that were listed.
 
-**Fix, for a lone node.** Its history is the only one, so it makes that log as a restored node does.
+**Fix.** From its start, a node tells how far each of its histories reaches, until that log has a leader. No log is listed, and no `admit` acts, until every node that is heard has looked.
+So any node that knows of the division may make the log, and the cases of a restore and of a lone node need no code of their own.
 
-**What is left.** With several nodes, the one that makes the log must know whose history is the longest, or it gives out sequences again (see [L-7](L-7-history-after-admit.md) and [H-9](H-9-restore-with-gateways.md)).
-The nodes tell each other that only while a listed log has no leader. No fix was tried. Back the history up from every node and restore it, instead of `admit`.
+**Cost.** A new field in beats. A new cluster's logs are made up to half a second later.
 
-**Cost.** None.
-
-**Test.** `TestALoneNodeServesBothHalvesOfASectorAfterDamageAndAnAdmit`, and `TestThreeNodesServeBothHalvesOfASectorAfterDamageToAllAndAnAdmit`, which is marked.
+**Tests.** `TestALoneNodeServesBothHalvesOfASectorAfterDamageAndAnAdmit` and `TestThreeNodesServeBothHalvesOfASectorAfterDamageToAllAndAnAdmit`.

@@ -1,15 +1,15 @@
-# S-21 If every node is stopped for an upgrade, the last 10 s get no finals
+# S-21 If every node was stopped for an upgrade, the last 10 s got no finals
 
-**Open.** No report is lost, and those seconds keep their revision 0.
-
-**How it showed.** A sector that takes over 20 s after its handover never cuts the finals of the seconds that were open at the stop.
+**How it showed.** A sector that took over 20 s after its handover never cut the finals of the seconds that were open at the stop.
 
 **Cause.** New rules make the cuts after their restart record. Replicas that wait for that record go on ticking, so the log's clock
-passes those finals while the old rules are still in force, and no node runs them.
+passed those finals while the old rules were still in force, and no node ran them.
 
-**What was considered.** The new rules could cut every final since the handover. But the log does not say which of those an old replica
-has served already, after the handover was taken, and one version would then have two contents. History also finds a cut by the
-record at which it fell due. A fix needs the old rules to log their last cut before they stop, which a killed node cannot do.
-To upgrade one node at a time avoids it.
+**Fix.** The epilogue of [W-24](W-24-last-alerts-before-a-power-cut.md) cuts them, and history stores them like the old rules' own.
+It must not cut one that an old replica has served, or a version would have two contents. So the restart record says how far the old rules can have read (`replica/tail.go`).
+A waiting replica knows that: up to the last record before its own start, and for as long after that as it heard them run. Any later scan counts as read too. This needs nothing of the old program.
 
-**Test.** `TestTheLastSecondsBeforeEveryNodeIsStoppedForAnUpgradeGetTheirFinals`, marked as expected to fail.
+**Cost.** Those finals are only in history, marked `stored`. An upgrade whose handover is a second old admits the open seconds' reports twice.
+The pictures that killed nodes had served and not yet sealed are still not made again, for the reason above.
+
+**Tests.** `TestTheLastSecondsBeforeEveryNodeIsStoppedForAnUpgradeGetTheirFinals`, `TestNewRulesCutOnlyTheFinalsThatTheOldCannotHaveServed` and `TestAnUpgradeAfterEveryNodeIsKilledKeepsTheLastAlertsAndCutsTheLastFinals`.

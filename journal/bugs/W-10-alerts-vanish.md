@@ -8,8 +8,8 @@ which also lost its MMSI. A ship that was not under command drifted over a borde
 **Fix.** New rules raise every call that the log has after the handover. A dark vessel takes its MMSI and particulars over with its id; from the first version's handover, one with an open alert takes its MMSI.
 A notice marks the vessels that have an open alert of distress. A silent site's alert stays open by the fix of W-18.
 
-**Cost.** New fields in handovers and notices. A notice now waits for the watch's last step. A call that is raised again has a new id, so it must be acknowledged again.
-Alerts of other kinds can still be lost in a power cut: see [W-24](W-24-last-alerts-before-a-power-cut.md).
+**Cost.** New fields in handovers and notices. A notice now waits for the watch's last step.
+For alerts of other kinds in a power cut, and for their ids, see [W-24](W-24-last-alerts-before-a-power-cut.md).
 
 **Tests.** `TestAnUpgradeByAPowerCutKeepsEveryDistressAlert`, `TestACallThatCameAfterTheHandoverIsRaisedByTheNewRules`, `TestBlindWaterStaysOnTheListThroughAnUpgrade`,
 `TestASwitchOffStaysOpenThroughAnUpgradeOrASkip` and `TestAShipThatIsNotUnderCommandKeepsAnAlertAcrossABorder`.
