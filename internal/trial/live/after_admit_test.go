@@ -13,6 +13,7 @@ import (
 	"testing"
 	"time"
 
+	"coastpic/internal/cluster/node"
 	"coastpic/internal/cluster/setup"
 	"coastpic/internal/trial/rig"
 )
@@ -171,8 +172,8 @@ func TestADivisionWhoseAgreementAnAdmitGaveUpIsTakenBackOnEveryNode(t *testing.T
 	}
 	c.Kill(2)
 	rig.Await(t, "n3 to be missed, so that it is given no new log", func() error {
-		for _, node := range []int{0, 1, 3} {
-			if !bytes.Contains(c.Get(node, "/v1/nodes"), []byte("cannot be heard")) {
+		for _, at := range []int{0, 1, 3} {
+			if !slices.Contains(decode[node.Nodes](t, c.Get(at, "/v1/nodes")).Down, "n3") {
 				return os.ErrNotExist
 			}
 		}

@@ -158,8 +158,13 @@ func TestAnUpgradeAfterEveryNodeIsKilledKeepsTheLastAlertsAndCutsTheLastFinals(t
 	takesLong(t)
 	t.Parallel()
 	program, c := otherRules(t), rig.Start(t, sound, 3)
+	checkLastSecondsOutlastAnUpgrade(t, c, program, syscall.SIGKILL)
+}
+
+// checkLastSecondsOutlastAnUpgrade ends every node just after an alert is raised.
+func checkLastSecondsOutlastAnUpgrade(t *testing.T, c *rig.Cluster, program string, signal syscall.Signal) {
 	traffic := startTraffic(t, c)
-	traffic.awaitMore(t, 4*14)
+	traffic.awaitMore(t, 4*26)
 	administer(t, c, http.MethodPut, "/v1/zones/south", southernZone)
 	var before []api.Alert
 	rig.Await(t, "an alert", func() error {
@@ -169,8 +174,9 @@ func TestAnUpgradeAfterEveryNodeIsKilledKeepsTheLastAlertsAndCutsTheLastFinals(t
 		return nil
 	})
 	lastMs := thisSecondMs()
-	c.Kill(0, 1, 2)
-	killedMs := thisSecondMs()
+	c.Signal(signal, 0, 1, 2)
+	c.AwaitGone(0, 1, 2)
+	goneMs := thisSecondMs()
 	for node := range c.Nodes {
 		c.Nodes[node].Command[0] = program
 	}
@@ -182,10 +188,12 @@ func TestAnUpgradeAfterEveryNodeIsKilledKeepsTheLastAlertsAndCutsTheLastFinals(t
 		if !slices.EqualFunc(before, after, func(was, is api.Alert) bool { return is.ID == was.ID && is.EndedMs == 0 }) {
 			t.Errorf("the alerts were %+v, and are %+v", before, after)
 		}
-		for timeMs := killedMs - 9000; timeMs <= lastMs; timeMs += 1000 {
+		for timeMs := goneMs - 9000; timeMs <= lastMs; timeMs += 1000 {
 			if len(tracksAt(t, c, node, timeMs)) < vessels {
-				t.Errorf("the final of %d ms before the kill lacks vessels", lastMs-timeMs)
+				t.Errorf("the final of %d ms before the end lacks vessels", lastMs-timeMs)
 			}
 		}
 	}
+	traffic.stop()
+	checkKept(t, c, 0, traffic.scans())
 }

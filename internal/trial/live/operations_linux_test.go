@@ -413,6 +413,21 @@ func TestARollingUpgradeKeepsEveryReport(t *testing.T) {
 	}
 }
 
+func TestAnEarlierVersionIsUpgradedAllAtOnce(t *testing.T) {
+	if *earlierProgram == "" {
+		t.Skip("run it with -args -earlier PROGRAM")
+	}
+	for _, signal := range []syscall.Signal{syscall.SIGTERM, syscall.SIGKILL} {
+		t.Run(signal.String(), func(t *testing.T) {
+			present := rig.Program
+			rig.Program = *earlierProgram
+			c := rig.Start(t, sound, 3)
+			rig.Program = present
+			checkLastSecondsOutlastAnUpgrade(t, c, present, signal)
+		})
+	}
+}
+
 func TestABackupOfAnEarlierVersionRestores(t *testing.T) {
 	if *earlierProgram == "" {
 		t.Skip("run it with -args -earlier PROGRAM")
