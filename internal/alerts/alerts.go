@@ -26,6 +26,8 @@ type Second struct {
 	// Owns tells the sector's tracks from its neighbours', and Within its waters from theirs. If they are nil, all are its own.
 	Owns   func(*api.Track) bool
 	Within func(lat, lon float64) bool
+	// Inherited tells the ids that earlier rules had shown, whose tracks are not as young as they seem. It may be nil.
+	Inherited func(id string) bool
 }
 
 // Site is a site, and when it last spoke.
@@ -57,7 +59,7 @@ func (m *Memory) Advance(second Second) (next *Memory, changed []api.Alert) {
 	book = book.withActs(second.Acts, fleet)
 
 	s := newScene(fleet, sensors, book.Zones(Now))
-	s.calls, s.waters = second.Calls, second.Within
+	s.calls, s.waters, s.inherited = second.Calls, second.Within, second.Inherited
 	s.conditions = resume(m.Conditions, fleet.renamed, second.TimeMs)
 	for _, detect := range detectors {
 		detect(s)

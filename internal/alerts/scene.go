@@ -17,6 +17,7 @@ type scene struct {
 	speeds     []float64
 	calls      []Call
 	waters     func(lat, lon float64) bool
+	inherited  func(id string) bool // may be nil
 	conditions *conditions
 }
 
@@ -86,7 +87,7 @@ func (s *scene) isDoubtful(i int) bool {
 	case broadcasts(t):
 		return false
 	}
-	return s.ageMs(i) < youngMs
+	return s.ageMs(i) < youngMs && (s.inherited == nil || !s.inherited(t.ID))
 }
 
 // isAid reports whether a track is a buoy, which is there to be passed closely. Anybody can type a buoy's MMSI, so it must also keep its place.

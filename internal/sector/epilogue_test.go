@@ -128,3 +128,24 @@ func TestANoteOnAVesselWithoutAnMMSIIsOnItAfterARestoreUnderNewRules(t *testing.
 		}
 	}
 }
+
+// A new watch takes every dark vessel for a young one, and would pass it over for longer than the epilogue lasts.
+func TestAnAlertOfTheOneStepAfterTheHandoverOutlastsAnUpgrade(t *testing.T) {
+	f := newDuty(t)
+	f.reports = func(site string, second int) []api.Report {
+		if dutyRadar(site) && second <= 20 {
+			return dutyReports(second, "1,ve=1")
+		}
+		return nil
+	}
+	f.run(20)
+	handover := f.final.Handover()
+	f.act(api.PutZone, api.Operation{Zone: dutyBox("range", -500, -500, 500, 500)})
+	f.run(1)
+	before := f.alerts(api.AlertZone)
+	f.second = 60
+	f.takeOver(handover)
+	if f.run(2); len(before) != 1 || len(f.alerts(api.AlertZone)) != 1 || f.alerts(api.AlertZone)[0].ID != before[0].ID {
+		t.Errorf("the alerts were %s, and are %s", asJSON(before), asJSON(f.alerts(api.AlertZone)))
+	}
+}

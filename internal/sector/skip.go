@@ -50,6 +50,18 @@ func (i inheritance) fresh(timeMs int64) []tracking.Name {
 	return slices.DeleteFunc(slices.Clone(i.names()), func(name tracking.Name) bool { return name.Fix != nil })
 }
 
+// has returns a test for the ids that are fresh at a second.
+func (i inheritance) has(timeMs int64) func(id string) bool {
+	ids := sync.OnceValue(func() map[string]bool {
+		ids := map[string]bool{}
+		for _, name := range i.fresh(timeMs) {
+			ids[name.ID] = true
+		}
+		return ids
+	})
+	return func(id string) bool { return ids()[id] }
+}
+
 // offer gives a step all that is inherited, and the ids that the neighbours have given.
 func (i inheritance) offer(second *tracking.Second, given []tracking.Name) {
 	second.Names, second.Awaited = slices.Concat(given, i.fresh(second.TimeMs)), i.at(second.TimeMs)

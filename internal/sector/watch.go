@@ -122,7 +122,7 @@ func (s *Sector) stepWatch(shedMs int64) {
 
 func (s *Sector) watchSecond(timeMs int64, tracks func() []api.Track) {
 	w, live := &s.watch, s.live
-	second := alerts.Second{TimeMs: timeMs, Zones: w.Zones, Within: s.side.Holds}
+	second := alerts.Second{TimeMs: timeMs, Zones: w.Zones, Within: s.side.Holds, Inherited: s.inherited.has(timeMs)}
 	for place := range s.sites.list.Histories {
 		site := s.sites.at(place, timeMs)
 		w.hear(place, 0)

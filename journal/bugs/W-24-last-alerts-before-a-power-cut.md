@@ -8,7 +8,7 @@
 
 - What a replica has made of the log's tail is jotted down before it is served (`cluster/jotter`). Here that is each second's alerts, with their vessels' labels. Whoever logs the handover adds them to it, so they keep their ids and acknowledgements.
 - What no node has jotted down, the new rules work out again in an **epilogue** (`sector/epilogue.go`): a second sector that takes over at the handover itself, and reads as far as the old rules did.
-  That covers the last half second before a power cut, and an upgrade from bd2a8d3 or f295aa3, which jot nothing down.
+  That covers the last half second before a power cut, and an upgrade from bd2a8d3 or f295aa3, which jot nothing down. A vessel with an inherited id no longer counts as young, or the watch would pass it over for 5 s.
 
 **What an older program leaves out of reach.** It had those alerts only in memory, and they rest on minutes of tracks that only its rules could draw. The epilogue begins with no such past.
 So it raises again what 20 s of reports show, such as an entry into a zone, and perhaps under a new id. It cannot raise one that needs a longer past, such as a switch-off, until its cause has lasted that long again.

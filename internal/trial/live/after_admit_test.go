@@ -185,7 +185,9 @@ func TestADivisionWhoseAgreementAnAdmitGaveUpIsTakenBackOnEveryNode(t *testing.T
 	c.Kill(0, 1)
 	must(0, os.RemoveAll(c.Nodes[1].DataDir))
 	c.Restart(1, 2)
-	coastpic(t, "admit", "--config", setup.ConfigFile(c.Dir, "n3"), "--accept-loss")
+	for _, name := range []string{"n3", "n4"} { // between them they hold every log
+		coastpic(t, "admit", "--config", setup.ConfigFile(c.Dir, name), "--accept-loss")
+	}
 	c.AwaitReady(1, 2)
 	c.Restart(0)
 	awaitSectors(1, 0, 1, 2, 3)
