@@ -153,7 +153,7 @@ func TestAfterAnAdmitTwoOfFiveReplicasAcknowledgeNothing(t *testing.T) {
 	rig.Await(t, "three of five to accept a scan", func() error { return acceptsScanAged(c, 0, 0, 1, 2) })
 }
 
-// n3 is down from before the division is agreed, so the admit gives the agreement up. n4 has seen the division, and so has n1.
+// n3 is down from before the division is agreed, so the admit gives the agreement up. n1 has seen the division, and returns.
 func TestADivisionWhoseAgreementAnAdmitGaveUpIsTakenBackOnEveryNode(t *testing.T) {
 	takesLong(t)
 	t.Parallel()
@@ -182,13 +182,17 @@ func TestADivisionWhoseAgreementAnAdmitGaveUpIsTakenBackOnEveryNode(t *testing.T
 	coastpic(t, "divide", "--cluster", c.Dir, "s1")
 	awaitSectors(2, 0, 1, 3)
 	oldestFile(t, c, 0, "s2", ".seal")
-	c.Kill(0, 1)
-	must(0, os.RemoveAll(c.Nodes[1].DataDir))
-	c.Restart(1, 2)
+	c.Kill(0, 1, 3)
+	must(0, errors.Join(os.RemoveAll(c.Nodes[1].DataDir), os.RemoveAll(c.Nodes[3].DataDir)))
+	c.Restart(1, 2, 3)
 	for _, name := range []string{"n3", "n4"} { // between them they hold every log
+		rig.Await(t, name+" to have a folder of logs", func() error {
+			_, err := os.Stat(filepath.Join(c.Dir, name, "data", "log"))
+			return err
+		})
 		coastpic(t, "admit", "--config", setup.ConfigFile(c.Dir, name), "--accept-loss")
 	}
-	c.AwaitReady(1, 2)
+	c.AwaitReady(1, 2, 3)
 	c.Restart(0)
 	awaitSectors(1, 0, 1, 2, 3)
 	c.AwaitReady(0, 1, 2, 3)
