@@ -184,12 +184,11 @@ func (l *Log) amend(log string, change func(*consensus.Roster)) (done bool) {
 // Create makes a further log on the least loaded nodes, unless it exists, and returns once it takes records. It needs all
 // its first replicas for that. If it fails after the log has been listed, the log is made when they are back.
 func (l *Log) Create(ctx context.Context, log string, firstSequence uint64) error {
-	for !l.peers.roster(log).Founded() {
+	for !l.peers.directory().lists(log) || l.state(log).Leader == "" {
 		if d := l.peers.directory(); d.begun() && !d.lists(log) && l.endsKnown() {
-			voters, _ := l.peers.attendance()
-			nodes := placement.Lightest(weigh(l.Logs()), l.targets(""), l.config.Replicas)
-			if wanted := min(l.config.Replicas, len(voters)); len(nodes) < wanted {
-				return fmt.Errorf("a new log needs %d ready nodes, and there are only %v", wanted, nodes)
+			nodes, err := l.nodesFor(log)
+			if err != nil {
+				return err
 			}
 			l.amendDirectory(func(d *directory) {
 				if !d.lists(log) {
@@ -197,9 +196,26 @@ func (l *Log) Create(ctx context.Context, log string, firstSequence uint64) erro
 				}
 			})
 		}
-		if !sleep.For(ctx, beatInterval) {
-			return fmt.Errorf("log %s has not been made yet: %w", log, ctx.Err())
+		if sleep.For(ctx, beatInterval) {
+			continue
 		}
+		if l.peers.roster(log).Founded() {
+			return fmt.Errorf("log %s has no leader: if most of its replicas are lost, run `coastpic admit` on one of %v: %w", log, l.state(log).Replicas, ctx.Err())
+		}
+		return fmt.Errorf("log %s has not been made yet: %w", log, ctx.Err())
 	}
 	return nil
+}
+
+// nodesFor chooses the replicas of a log that is not listed. It may have some, if an admit has given up only its listing.
+func (l *Log) nodesFor(log string) ([]string, error) {
+	if roster := l.peers.roster(log); roster.Founded() {
+		return roster.Wanted, nil
+	}
+	voters, _ := l.peers.attendance()
+	nodes := placement.Lightest(weigh(l.Logs()), l.targets(""), l.config.Replicas)
+	if wanted := min(l.config.Replicas, len(voters)); len(nodes) < wanted {
+		return nil, fmt.Errorf("a new log needs %d ready nodes, and there are only %v", wanted, nodes)
+	}
+	return nodes, nil
 }

@@ -199,7 +199,17 @@ func TestADivisionWhoseAgreementAnAdmitGaveUpIsTakenBackOnEveryNode(t *testing.T
 	traffic := startTraffic(t, c)
 	traffic.awaitMore(t, 8)
 
-	coastpic(t, "divide", "--cluster", c.Dir, "s1")
+	// n1 has brought back the only copy of the new half's log, which needs the administrator's word too.
+	if status, said := c.Request(0, http.MethodPost, "/v1/sectors/s1/divide", c.AdminToken, nil); !bytes.Contains(said, []byte("coastpic admit")) {
+		t.Fatalf("a second division gets %d %s", status, said)
+	}
+	coastpic(t, "admit", "--config", setup.ConfigFile(c.Dir, "n1"), "--accept-loss")
+	rig.Await(t, "a second division", func() error {
+		if status, said := c.Request(0, http.MethodPost, "/v1/sectors/s1/divide", c.AdminToken, nil); status != http.StatusOK {
+			return fmt.Errorf("%d %s", status, said)
+		}
+		return nil
+	})
 	awaitSectors(2, 0, 1, 2, 3)
 	traffic.awaitMore(t, 20)
 	traffic.stop()
