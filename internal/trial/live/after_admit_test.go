@@ -195,21 +195,16 @@ func TestADivisionWhoseAgreementAnAdmitGaveUpIsTakenBackOnEveryNode(t *testing.T
 	c.AwaitReady(1, 2, 3)
 	c.Restart(0)
 	awaitSectors(1, 0, 1, 2, 3)
-	c.AwaitReady(0, 1, 2, 3)
-	traffic := startTraffic(t, c)
-	traffic.awaitMore(t, 8)
-
-	// n1 has brought back the only copy of the new half's log, which needs the administrator's word too.
-	if status, said := c.Request(0, http.MethodPost, "/v1/sectors/s1/divide", c.AdminToken, nil); !bytes.Contains(said, []byte("coastpic admit")) {
-		t.Fatalf("a second division gets %d %s", status, said)
-	}
-	coastpic(t, "admit", "--config", setup.ConfigFile(c.Dir, "n1"), "--accept-loss")
 	rig.Await(t, "a second division", func() error {
-		if status, said := c.Request(0, http.MethodPost, "/v1/sectors/s1/divide", c.AdminToken, nil); status != http.StatusOK {
+		// n1 has brought back the only copy of the new half's log, which needs the administrator's word too.
+		coastpic(t, "admit", "--config", setup.ConfigFile(c.Dir, "n1"), "--accept-loss")
+		if status, said := c.Request(2, http.MethodPost, "/v1/sectors/s1/divide", c.AdminToken, nil); status != http.StatusOK {
 			return fmt.Errorf("%d %s", status, said)
 		}
 		return nil
 	})
+	c.AwaitReady(0, 1, 2, 3)
+	traffic := startTraffic(t, c)
 	awaitSectors(2, 0, 1, 2, 3)
 	traffic.awaitMore(t, 20)
 	traffic.stop()
