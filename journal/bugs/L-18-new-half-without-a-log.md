@@ -11,3 +11,4 @@ So any node that knows of the division may make the log, and the cases of a rest
 **Cost.** A new field in beats. A new cluster's logs are made up to half a second later.
 
 **Tests.** `TestALoneNodeServesBothHalvesOfASectorAfterDamageAndAnAdmit` and `TestThreeNodesServeBothHalvesOfASectorAfterDamageToAllAndAnAdmit`.
+They used to destroy the logs once the new half had closed its first stretch, and failed on busy cores if the old half had not. They now wait for both.

@@ -113,7 +113,7 @@ func checkBothHalvesOutliveTheirLogs(t *testing.T, patience time.Duration, nodes
 	traffic := startTraffic(t, c)
 	coastpic(t, "divide", "--cluster", c.Dir, "s1")
 	inHistory := traffic.scans()
-	oldestFile(t, c, 0, "s2", ".seal")
+	oldestFile(t, c, 0, "s1", filepath.Base(oldestFile(t, c, 0, "s2", ".seal"))) // either half may close that stretch first
 	traffic.stop()
 	c.Kill(nodes...)
 	for _, node := range nodes {
