@@ -125,7 +125,14 @@ func TestAFixThatIsTimedByItsArrivalIsAsUnsureAsOneThatStatesNoTime(t *testing.T
 // A TLL has no velocity, so the agent supplies one. docs/site-agent.md: it "errs on the large side".
 // A pilot boat of 20 knots turns at 3 degrees a second, two miles from a shore radar.
 func TestTheVelocityThatIsGivenToATurningTLLTargetIsHonest(t *testing.T) {
-	const speed, turnPerS = 10.3, 3 * math.Pi / 180
+	for _, speed := range []float64{10.3, 20} {
+		for _, degreesPerS := range []float64{3, 6, 12} {
+			checkTurningTLL(t, speed, degreesPerS*math.Pi/180)
+		}
+	}
+}
+
+func checkTurningTLL(t *testing.T, speed, turnPerS float64) {
 	reader := radar.NewReader(radar.Sensor{Lat: 50.5, Lon: -1, RangeSigmaM: 8, BearingSigmaDegrees: 0.1, SpeedSigma: 0.3})
 	eastM, northM, course := 0.0, 3700.0, 0.0
 	fixes, outside, worst := 0, 0, 0.0
@@ -150,7 +157,8 @@ func TestTheVelocityThatIsGivenToATurningTLLTargetIsHonest(t *testing.T) {
 		}
 	}
 	if outside > fixes/10 {
-		t.Errorf("the radar makes no error at all, and %d of %d velocities are outside their 99%% ellipse, by up to %.1f sigmas", outside, fixes, worst)
+		t.Errorf("the radar makes no error at all, and at %v m/s and %.2f rad/s %d of %d velocities are outside their 99%% ellipse, by up to %.1f sigmas",
+			speed, turnPerS, outside, fixes, worst)
 	}
 }
 

@@ -11,3 +11,5 @@ that is overdue may have gone anywhere, so a vessel that moved unheard keeps its
 Namesakes nearer than that still share a label.
 
 **Test.** `TestTwoMooredVesselsWithOneMMSIAreBothReported` and `TestAMooredVesselThatHasMovedUnheardKeepsItsLabel`.
+
+**Attacked.** Two, three and five moored namesakes, 1 to 20 km apart and 1 or 30 s after each other, each kept a label of their own.

@@ -10,3 +10,6 @@ of the mean's and the last leg's, since a boat that circles makes little way.
 **Cost.** A fast TLL target's velocity weighs less, on a straight course too.
 
 **Test.** `TestTheVelocityThatIsGivenToATurningTLLTargetIsHonest`.
+
+**Attacked.** At 20 and 40 knots, turns of 12° a second put a third of the velocities outside their ellipse, by up to 13 sigmas, and so did 6° at 40 knots for an eighth. The allowance is now also at least how far the last 6 to 12 s depart from the mean.
+The test has those turns too. They, and a start from rest to 40 knots in 15 s, still leave up to one velocity in eighteen outside, by under 4 sigmas.

@@ -11,3 +11,5 @@ it lies over ten minutes from the others. One wrong time no longer makes the AIS
 **Cost.** A true first or last message beside such a gap is refused too.
 
 **Test.** `TestOneWrongTimeInARecordingCostsNoOtherMessage`, now with six cases, and `TestAGapInARecordingIsBelieved`.
+
+**Attacked.** With one to three wrong times in a row, from 20 s to a day, the vessel was still reported throughout. Two or three that are all a day early at a recording's start, or three that are late at its end, are taken for a true gap, and the replay waits it out.

@@ -60,11 +60,14 @@ func (s *Sensor) addPositionError(f *fix.Fix, rangeStepM, bearingStep float64) {
 
 // estimateVelocity gives a TLL the velocity that it lacks: the way made in the last 20 to 40 s. That is the
 // velocity of half that time ago, and a turn since then has moved the true one in proportion to the speed.
+// A harder turn, or a change of speed, shows in the last few seconds' leg.
 func (t *target) estimateVelocity(f *fix.Fix) {
 	const shortestMs, baselineMs = 10_000, 20_000
 	const leastManoeuvreSigma, turnSigmaPerS = 1.0, 1.25 * geo.RadiansPerDegree
-	lastSpeed := leastSpeedBetween(&t.last, f)
-	t.last = *f
+	const legMs = 6000
+	if sinceMs := f.TimeMs - t.last.TimeMs; sinceMs >= legMs || sinceMs < 0 {
+		t.legStart, t.last = t.last, *f
+	}
 	switch sinceMs := f.TimeMs - t.recent.TimeMs; {
 	case sinceMs > baselineMs+holdMs || sinceMs < 0:
 		t.earlier, t.recent = *f, *f
@@ -86,17 +89,18 @@ func (t *target) estimateVelocity(f *fix.Fix) {
 	for position, velocity := range map[int]int{gaussian.EE: gaussian.UU, gaussian.EN: gaussian.UV, gaussian.NN: gaussian.VV} {
 		f.Cov[velocity] = (f.Cov[position] + t.earlier.Cov[position]) / (seconds * seconds)
 	}
-	speed := max(math.Hypot(f.Ve, f.Vn), lastSpeed) // a target that circles makes little way
-	manoeuvreSigma := leastManoeuvreSigma + speed*turnSigmaPerS*seconds/2
+	speed := max(math.Hypot(f.Ve, f.Vn), leastDeparture(&t.legStart, f, 0, 0)) // a target that circles makes little way
+	manoeuvreSigma := leastManoeuvreSigma + max(speed*turnSigmaPerS*seconds/2, leastDeparture(&t.legStart, f, f.Ve, f.Vn))
 	f.AddVelocityError(0, manoeuvreSigma, manoeuvreSigma)
 	f.AllowForAnyCorrelation()
 }
 
-// leastSpeedBetween is the part of the speed from one fix to the next that their errors do not explain.
-func leastSpeedBetween(from, to *fix.Fix) float64 {
+// leastDeparture is how far the velocity from one fix to another is from a given one, beyond what their errors explain.
+func leastDeparture(from, to *fix.Fix, ve, vn float64) float64 {
 	if to.TimeMs <= from.TimeMs {
 		return 0
 	}
-	errorM := 2 * math.Sqrt(to.Cov[gaussian.EE]+to.Cov[gaussian.NN])
-	return max(0, math.Hypot(fix.Offset(&from.State, &to.State))-errorM) * 1000 / float64(to.TimeMs-from.TimeMs)
+	seconds, errorM := float64(to.TimeMs-from.TimeMs)/1000, 2*math.Sqrt(to.Cov[gaussian.EE]+to.Cov[gaussian.NN])
+	eastM, northM := fix.Offset(&from.State, &to.State)
+	return max(0, math.Hypot(eastM-ve*seconds, northM-vn*seconds)-errorM) / seconds
 }
