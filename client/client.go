@@ -71,11 +71,11 @@ type StatusError struct {
 }
 
 func (e *StatusError) Error() string {
-	return fmt.Sprintf("%d %s: %.300s", e.Status, http.StatusText(e.Status), e.reason())
+	return fmt.Sprintf("%d %s: %.300s", e.Status, http.StatusText(e.Status), cmp.Or(e.explanation(), fmt.Sprintf("%q", bytes.TrimSpace(e.Body))))
 }
 
-// reason finds the words in an answer of either form.
-func (e *StatusError) reason() string {
+// explanation finds a node's words in an answer of either form, or returns "".
+func (e *StatusError) explanation() string {
 	var ack api.Acknowledgement
 	if json.Unmarshal(e.Body, &ack) == nil || ack.UnmarshalBinary(e.Body) == nil {
 		if ack.Error != "" {
@@ -84,7 +84,7 @@ func (e *StatusError) reason() string {
 			return ack.Refused[i].Reason
 		}
 	}
-	return fmt.Sprintf("%q", bytes.TrimSpace(e.Body))
+	return ""
 }
 
 // New makes a client. It does not connect yet.

@@ -94,6 +94,16 @@ func TestARefusalIsNotTriedAgain(t *testing.T) {
 	}
 }
 
+func TestAProxyThatRefusesEveryScanIsLeft(t *testing.T) {
+	for _, code := range []int{http.StatusBadRequest, http.StatusRequestEntityTooLarge, http.StatusMisdirectedRequest} {
+		c := connect(t, false, func(w http.ResponseWriter, _ *http.Request) { http.Error(w, "<html>", code) }, accepting)
+		_, _ = c.Post(t.Context(), scan)
+		if _, err := c.Post(t.Context(), scan); err != nil {
+			t.Errorf("after a proxy's %d, the next scan got %v", code, err)
+		}
+	}
+}
+
 func TestOneNodesRefusalIsNotTheClusters(t *testing.T) {
 	for _, code := range []int{http.StatusUnauthorized, http.StatusForbidden, http.StatusNotFound, http.StatusOK} {
 		if _, err := connect(t, false, status(code), status(code), accepting).Post(t.Context(), scan); err != nil {

@@ -26,6 +26,12 @@ func lasting(err error) bool {
 	return ok && e.Status < 500 && e.Status != http.StatusTooManyRequests && e.Status != http.StatusRequestTimeout && !refuses(err)
 }
 
+// inNodesWords reports whether an answer explains itself as a node's do.
+func inNodesWords(err error) bool {
+	e, ok := errors.AsType[*StatusError](err)
+	return ok && e.explanation() != ""
+}
+
 // refuses reports whether a node will fail so until a person mends something. That may be the one node, or this client.
 func refuses(err error) bool {
 	_, untrusted := errors.AsType[*tls.CertificateVerificationError](err)
@@ -74,6 +80,9 @@ func (c *Client) persist(ctx context.Context, attempt func(node string) error) e
 		}
 		node := strings.TrimSuffix(c.config.URLs[index%nodes], "/")
 		err := attempt(node)
+		if lasting(err) && !inNodesWords(err) { // a proxy may refuse what the other nodes would take
+			c.current.CompareAndSwap(index, index+c.step)
+		}
 		if err == nil || lasting(err) {
 			return err
 		}

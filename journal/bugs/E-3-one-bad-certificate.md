@@ -11,3 +11,5 @@ and gives up once every node has refused in turn. It also gives up if most nodes
 
 **Tests.** `TestOneNodesExpiredCertificateStopsNoSite`, `TestOneNodesBadCertificateStopsNoAgentAndNoFeed`, `TestOneNodesRefusalIsNotTheClusters` and
 `TestATokenThatTheNodesDenyEndsInAnErrorEvenIfOneIsDown`. `TestARefusalIsNotTriedAgain` demanded the bug, with a 403. It now demands the same of a 400.
+
+**Attacked.** A 400, 413 or 421 from a proxy in front of one node, or from a node's TLS port that is named with `http://`, still kept an agent there for good. Such a scan still fails, but the next goes to another node unless the answer is in a node's words (`TestAProxyThatRefusesEveryScanIsLeft`).
