@@ -9,3 +9,5 @@
 **Cost.** None.
 
 **Test.** `TestAViewerCannotStopOperatorsActing`, `TestReadersShareTheNextCrossingAndNeverOneThatHasBegun`.
+
+**Attacked.** Reads that need no tick, but have long answers, could still take a node's cores. A-22 has the figures and the fix.

@@ -10,3 +10,5 @@ A revoked token's connections become a stranger's. They are not closed at once, 
 **Cost.** None.
 
 **Test.** `TestOneSiteCannotTakeEveryConnection`, `TestARevokedTokenHoldsNoConnections`.
+
+**Attacked.** While a viewer opened 4,000 connections, and a site 25,000 requests, the administrator was still served afterwards (`TestNoClientGrowsANodeByMoreThanTheAim`).

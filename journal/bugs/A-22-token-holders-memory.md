@@ -12,6 +12,8 @@ Beyond a bound the greatest holder loses the connection that has got nowhere for
   Requests that the server answers itself, unfinished heads, unread bodies and queued replies to pings are counted there.
 - What the greatest holder has earns the collector no room. Without that, 96 MiB grew a node by 200.
 - An answer cannot be charged until it is made, so a holder has 16 in the making at each route, and 128 if they are slow. It has 64 requests under way to each other node, since each takes a file (`node/turns.go`).
+- A holder's long answers are written down on a quarter of the cores (`share/cores.go`), and a search of a picture takes a turn in the node's queue. On two cores, a viewer with 1,000 searches open had made the newest picture 4.7 s old, and now 1.0 s.
+  With 1,000 requests for a list of 791 KiB, a site's slowest answer fell from 1.1 s to 0.1 s.
 - Reading every route found four more things that a stalled reader kept uncharged: a file of the chart, one of the 32 places for old pictures, the awaited pictures of its other regions, and 130 KiB of TLS records. The first three are gone, and the last is bounded for all together.
 - Each view's stream made its own copy of a picture, so 400 honest consoles that stalled on a large one would have been cut. It now keeps 64 KiB at most.
 

@@ -5,6 +5,8 @@ import (
 	"encoding/json"
 	"fmt"
 	"net/http"
+
+	"coastpic/internal/cluster/share"
 )
 
 // JSON answers with a value.
@@ -15,6 +17,22 @@ func JSON(w http.ResponseWriter, status int, value any) {
 	}
 	w.WriteHeader(status)
 	_ = json.NewEncoder(w).Encode(value) // it fails only if the client has gone
+}
+
+// Long answers 200 with a value that may take long to make and to write down, which is done on its caller's share of the cores.
+func Long(w http.ResponseWriter, r *http.Request, value func() any) {
+	if text, made := Make(w, r, value); made {
+		w.Header().Set("Content-Type", "application/json")
+		_, _ = w.Write(text) // it fails only if the client has gone
+	}
+}
+
+// Make returns what Long would send. If it cannot, it answers the request.
+func Make(w http.ResponseWriter, r *http.Request, value func() any) (text []byte, made bool) {
+	if made = share.Compute(r.Context(), func() { text, _ = json.Marshal(value()) }); !made { // its numbers are finite
+		Errorf(w, http.StatusServiceUnavailable, "the request ended while this credential's others were being answered")
+	}
+	return append(text, '\n'), made
 }
 
 // Problem is the body of an answer that is not a success.

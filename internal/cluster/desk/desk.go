@@ -127,7 +127,7 @@ func (d *Desk) answerPeer(w http.ResponseWriter, r *http.Request) {
 		answer.Errorf(w, http.StatusServiceUnavailable, "%v", err)
 		return
 	}
-	answer.JSON(w, http.StatusOK, found)
+	answer.Long(w, r, func() any { return found })
 }
 
 // survey is every sector's findings. Those of a sector that did not answer are empty.

@@ -1,9 +1,9 @@
 package desk
 
 import (
+	"bytes"
 	"cmp"
 	"crypto/sha256"
-	"encoding/json"
 	"fmt"
 	"maps"
 	"net/http"
@@ -55,8 +55,11 @@ func (d *Desk) getAlerts(w http.ResponseWriter, r *http.Request) {
 
 // answerPoll spares a client the list that it already has.
 func answerPoll(w http.ResponseWriter, r *http.Request, list any) {
-	text, _ := json.Marshal(list) // its numbers are finite
-	sum := sha256.Sum256(text)
+	text, made := answer.Make(w, r, func() any { return list })
+	if !made {
+		return
+	}
+	sum := sha256.Sum256(bytes.TrimSpace(text))
 	tag := fmt.Sprintf(`"%x"`, sum[:12])
 	w.Header().Set("ETag", tag)
 	w.Header().Set("Cache-Control", "no-cache")
@@ -65,7 +68,7 @@ func answerPoll(w http.ResponseWriter, r *http.Request, list any) {
 		return
 	}
 	w.Header().Set("Content-Type", "application/json")
-	_, _ = w.Write(append(text, '\n')) // it fails only if the client has gone
+	_, _ = w.Write(text) // it fails only if the client has gone
 }
 
 // poll gathers one of the lists that consoles ask for all the time.

@@ -22,10 +22,12 @@ func (d *Desk) getTrail(w http.ResponseWriter, r *http.Request) {
 	if !ok {
 		return
 	}
-	answer.JSON(w, http.StatusOK, struct {
-		Points []api.TrailPoint `json:"points"`
-		gaps
-	}{trail.Join(q.Trail, joined(s, func(f findings) []trail.Sighting { return f.Sightings })), s.gaps})
+	answer.Long(w, r, func() any {
+		return struct {
+			Points []api.TrailPoint `json:"points"`
+			gaps
+		}{trail.Join(q.Trail, joined(s, func(f findings) []trail.Sighting { return f.Sightings })), s.gaps}
+	})
 }
 
 // nameVessel reads which vessel a request is about, or answers it. The watch knows the other ids of an id's vessel.

@@ -108,7 +108,8 @@ func (x *exchange) Unwrap() http.ResponseWriter { return x.ResponseWriter }
 func (x *exchange) Write(answer []byte) (written int, err error) {
 	if cap(answer) > bufferedBytes {
 		x.conn.owner.update(func() { x.charge.holdBuffer(answer) })
-		defer x.conn.owner.update(x.charge.dropBuffer)
+		// Only a whole answer is progress, or those who hold large ones for long would outlast those who keep up.
+		defer x.conn.owner.update(func() { x.charge.dropBuffer(); x.charge.noteProgress() })
 	}
 	stalled, done := x.await()
 	defer done()
@@ -118,7 +119,6 @@ func (x *exchange) Write(answer []byte) (written int, err error) {
 			return written, err
 		}
 		stalled.Reset(pieceWithin)
-		x.conn.owner.update(x.charge.noteProgress)
 	}
 }
 

@@ -18,6 +18,7 @@ import (
 	"coastpic/internal/cluster/credential"
 	"coastpic/internal/cluster/logbook"
 	"coastpic/internal/cluster/share"
+	"coastpic/internal/tracking/parallel"
 )
 
 // Thousands of consoles may share one credential, each with a stream and a few requests.
@@ -42,7 +43,13 @@ type guard struct {
 	reads   *share.Rations
 
 	mu   sync.Mutex
-	open map[string]int // requests, by holder; none is 0
+	open map[string]*requests // by holder; none is empty
+}
+
+// requests are those that one holder has open.
+type requests struct {
+	count int
+	cores share.Cores
 }
 
 func (n *node) guard() *guard {
@@ -50,7 +57,7 @@ func (n *node) guard() *guard {
 	perSecond := cmp.Or(limits.ReadsPerSecond, defaultReadsPerSecond)
 	return &guard{
 		ledger: n.ledger, hearing: n.hearing, nowMs: n.log.NowMs, atOnce: cmp.Or(limits.ReadsAtOnce, defaultReadsAtOnce),
-		reads: share.NewRations(rate.Limit(perSecond), readBurstSeconds*perSecond), open: map[string]int{},
+		reads: share.NewRations(rate.Limit(perSecond), readBurstSeconds*perSecond), open: map[string]*requests{},
 	}
 }
 
@@ -160,12 +167,13 @@ func (g *guard) only(next http.HandlerFunc, roles ...credential.Role) http.Handl
 			return
 		}
 		c := credential.Caller(r.Context())
+		open := g.count(c.Holder(), 1)
 		defer g.count(c.Holder(), -1)
-		if g.count(c.Holder(), 1) > g.atOnce || !g.reads.Allow(c.Holder()) {
+		if open.count > g.atOnce || !g.reads.Allow(c.Holder()) {
 			answer.Errorf(w, http.StatusTooManyRequests, "this credential has too many requests at this node: slow down, or use another node")
 			return
 		}
-		ctx, cancel := context.WithCancel(r.Context())
+		ctx, cancel := context.WithCancel(share.WithCores(r.Context(), open.cores))
 		defer cancel()
 		defer context.AfterFunc(validOf(ctx), cancel)()
 		defer context.AfterFunc(g.hearing.context(), cancel)()
@@ -204,12 +212,16 @@ func (g *guard) confirmed(next http.HandlerFunc) http.HandlerFunc {
 	}
 }
 
-func (g *guard) count(holder string, change int) (open int) {
+func (g *guard) count(holder string, change int) requests {
+	const mostOfCores = 4 // a quarter
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	open = g.open[holder] + change
-	if g.open[holder] = open; open == 0 {
+	if g.open[holder] == nil {
+		g.open[holder] = &requests{cores: make(share.Cores, max(1, parallel.Cores/mostOfCores))}
+	}
+	open := g.open[holder]
+	if open.count += change; open.count == 0 {
 		delete(g.open, holder)
 	}
-	return open
+	return *open
 }

@@ -52,7 +52,8 @@ func (n *node) followHearing(ctx context.Context) {
 		if !n.ledger.Deaf() {
 			heardAt = time.Now()
 		}
-		if now := n.recordsHeld(); now != records || n.replicas.Reach().Err() == nil {
+		// A gateway that still hears some nodes may be serving the one sector that is left.
+		if now := n.recordsHeld(); now != records || n.reachable() <= 1 && n.replicas.Reach().Err() == nil {
 			activeAt, records = time.Now(), now
 		}
 		n.hearing.set(activeAt.Sub(heardAt) < deafAfter || time.Since(activeAt) > deafAfter)

@@ -33,7 +33,8 @@ type Site struct {
 }
 
 func (n *node) sites(w http.ResponseWriter, r *http.Request) {
-	answer.JSON(w, http.StatusOK, describeSites(n.replicas.Coast(), n.replicas.Terms(), n.census.take(r.Context()), n.log.NowMs()))
+	returns := n.census.take(r.Context())
+	answer.Long(w, r, func() any { return describeSites(n.replicas.Coast(), n.replicas.Terms(), returns, n.log.NowMs()) })
 }
 
 func describeSites(c coast.Coast, terms map[string]sector.Terms, returns []censusReturn, nowMs int64) Sites {

@@ -45,7 +45,7 @@ func (h *Hub) answer(ctx context.Context, q question) (answer []byte, err error)
 	case explanation:
 		return h.explain(ctx, q, t, picture)
 	case matchingTracks:
-		return q.Search.in(picture)
+		return within(ctx, h, deadline.In(deadline.Revision), answerTimeout, func() ([]byte, error) { return q.Search.in(picture) })
 	default:
 		return nil, fmt.Errorf("node %s knows no question %q: run one release on all nodes", h.config.Node, q.Kind)
 	}

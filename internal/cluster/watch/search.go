@@ -12,6 +12,7 @@ import (
 	"strings"
 
 	"coastpic/api"
+	"coastpic/internal/cluster/share"
 	"coastpic/internal/coast"
 )
 
@@ -57,6 +58,21 @@ func (h *Hub) serveSearch(w http.ResponseWriter, r *http.Request) error {
 		q.Kind, q.Search = matchingTracks, wanted
 		return h.ask(ctx, q)
 	})
+	if len(failures) > 0 && !slices.Contains(failures, nil) {
+		return failures[0]
+	}
+	var body []byte
+	if !share.Compute(r.Context(), func() { body, err = json.Marshal(h.join(wanted, regions, answers, failures)) }) {
+		return r.Context().Err()
+	}
+	if err == nil {
+		send(w, jsonType, body)
+	}
+	return err
+}
+
+// join returns the best of some regions' answers.
+func (h *Hub) join(wanted search, regions []int, answers [][]byte, failures []error) api.Matches {
 	matches := api.Matches{Tracks: []api.Match{}, Unsearched: []string{}}
 	for i, region := range regions {
 		var found []api.Match
@@ -65,15 +81,8 @@ func (h *Hub) serveSearch(w http.ResponseWriter, r *http.Request) error {
 		}
 		matches.Tracks = append(matches.Tracks, found...)
 	}
-	if len(failures) > 0 && !slices.Contains(failures, nil) {
-		return failures[0]
-	}
 	matches.More, matches.Tracks = len(matches.Tracks) > wanted.Limit, wanted.best(matches.Tracks, wanted.Limit)
-	body, err := json.Marshal(matches)
-	if err == nil {
-		send(w, jsonType, body)
-	}
-	return err
+	return matches
 }
 
 // in returns, as JSON, one more match than the limit if there is one.

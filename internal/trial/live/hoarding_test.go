@@ -63,6 +63,7 @@ func TestNoClientGrowsANodeByMoreThanTheAim(t *testing.T) {
 	floods(t)
 	for name := range hoardsOf(&secured{}) {
 		t.Run(name, func(t *testing.T) {
+			t.Parallel()
 			s := startSecured(t, 1, 0, "")
 			before := s.residentMiB(0)
 			hoardsOf(s)[name].send(s)
