@@ -19,16 +19,16 @@ Beyond a bound the greatest holder loses the connection that has got nowhere for
 
 The counts of connections, the rates of requests and sign-ins, and the gateway's allowance for scans stay as they were. They bound files, time and decoded reports, which this account does not see.
 
-Growth of a node of 65 MiB, on two cores, with no other load:
+Growth of a node of 65 MiB, on four cores, with no other load, in one run each:
 
 | one client's | MiB |
 | --- | --- |
-| the 30 connections of the test, with headers that are too long | 41 |
-| 4,000 connections with an unread answer, or 25,000 streams, with a viewer's token | 162, 109 |
-| 500 unread bodies of 1 MB with a viewer's token, or unfinished acts with an operator's | 196, 78 |
-| 25,000 refused requests with a site's token | 92 |
-| 2,500 connections with no token: with long heads, heads that never end, or a head behind a request | 120, 48, 189 |
-| 400 connections full of pings | 98 |
+| the 30 connections of the test, with headers that are too long | 36 |
+| 4,000 connections with an unread answer, or 25,000 streams, with a viewer's token | 162, 145 |
+| 500 unread bodies of 1 MB with a viewer's token, or unfinished acts with an operator's | 159, 83 |
+| 25,000 refused requests with a site's token | 107 |
+| 2,500 connections with no token: with long heads, heads that never end, or a head behind a request | 121, 47, 146 |
+| 400 connections full of pings | 87 |
 
 Whoever has a token can use the strangers' part too. It was not measured beside the full coast.
 

@@ -9,7 +9,7 @@ import (
 // Over HTTP/1, a head of many short lines takes sixteen times its size in memory, and no handler can charge one that never ends.
 // So a connection is charged for what it has received, a handshake included, whenever it must wait for more of a head.
 const (
-	headGrowth = 16
+	headGrowth = 24 // with the garbage of parsing it
 	// ordinaryHeadBytes are part of what any connection is charged.
 	ordinaryHeadBytes = 2 << 10
 	// readAheadBytes is about the most of a head that can be read together with the request before it.

@@ -17,6 +17,8 @@ const (
 	longHeadBytes = 384 << 10
 	// replyBytes is what one frame can add to the server's queue.
 	replyBytes = 128
+	// bodyGrowth allows for the server's pool, in which a body's buffers outlast it.
+	bodyGrowth = 2
 	// stepBytes spares the charge most changes.
 	stepBytes = 16 << 10
 )
@@ -121,7 +123,7 @@ func (p *pacing) settle() {
 	if p.continued {
 		heads++
 	}
-	bytes := (heads*longHeadBytes + p.unanswered*replyBytes + max(0, p.unreadBytes)) / stepBytes * stepBytes
+	bytes := (heads*longHeadBytes + p.unanswered*replyBytes + bodyGrowth*max(0, p.unreadBytes)) / stepBytes * stepBytes
 	if bytes != p.chargedBytes {
 		p.chargedBytes = bytes
 		p.charge(bytes)
