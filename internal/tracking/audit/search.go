@@ -38,7 +38,7 @@ func (e *examination) recoverLost() {
 			lost++
 		}
 	}
-	if lost < fewest || 5*lost < len(e.samples) {
+	if e.lostMany = lost >= fewest && 5*lost >= len(e.samples); !e.lostMany {
 		return
 	}
 	candidates := e.candidates()

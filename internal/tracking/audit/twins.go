@@ -39,7 +39,6 @@ const (
 
 // findTwins pairs a sample of the site's tracks with its others nearby, and says how large the sample was.
 func (e *examination) findTwins(wanted scope) (pairs pairing, sampled int) {
-	const underWaySpeed2 = 1.5 * 1.5
 	sources := e.Scene.Sites[e.place].Sources
 	stride := len(sources)/(3*samplesPerSecond) + 1
 	for k := e.site.Looks % stride; k < len(sources); k += stride {
@@ -48,7 +47,7 @@ func (e *examination) findTwins(wanted scope) (pairs pairing, sampled int) {
 			continue
 		}
 		s.point, s.cov = e.Uncorrected(s.source)
-		if wanted == plainTwins && s.point.Speed2() < underWaySpeed2+float64(2*(s.cov[gaussian.UU]+s.cov[gaussian.VV])) {
+		if wanted == plainTwins && !s.isUnderWay() {
 			continue
 		}
 		sampled++

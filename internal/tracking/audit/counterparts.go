@@ -1,0 +1,235 @@
+package audit
+
+import (
+	"cmp"
+	"math"
+	"slices"
+
+	"coastpic/internal/tracking/gaussian"
+	"coastpic/internal/tracking/geo"
+	"coastpic/internal/tracking/portable"
+	"coastpic/internal/tracking/scene"
+)
+
+// Association cannot say which tracks of a distorted site and of its peers are one vessel. So each track is held against every
+// track of a peer that moves like it nearby. Under a distortion θ, their likelihood over that of a chance meeting is
+//
+//	Λ(θ) = 1 + Σ t(dᵢ − Eθ) / ρ
+//
+// where dᵢ is the way from each, E the basis there, t Student's density and ρ the density of such tracks. So a vessel that fits
+// counts for a few units of log odds, and one that fits nothing counts for none, however far out it is.
+
+// comparison is one of the site's tracks, and those of one peer that may be of its vessel.
+type comparison struct {
+	point        gaussian.Point
+	scale        geo.Scale
+	basis        basis
+	peer         int32
+	say          float64 // the peer's share in what is said of this track
+	counterparts []counterpart
+	aligned      float64 // log Λ(0)
+}
+
+type counterpart struct {
+	offset    gaussian.Vector
+	precision gaussian.Plane
+	peak      float64 // t(0)/ρ
+}
+
+type comparisons []comparison
+
+// compare returns the comparisons of some of the site's tracks, about a mast.
+func (e *examination) compare(mast Mast) (all comparisons) {
+	const mostTried, mostTracks, mostComparisons = 400, 32, 160
+	sources, tracks := e.Scene.Sites[e.place].Sources, 0
+	for k := range min(len(sources), mostTried) {
+		const prime = 7919 // which scatters the tracks that are taken, since their order may follow their places
+		i, before := sources[(e.site.Looks+k*prime)%len(sources)], len(all)
+		if isFirm(&e.Scene.Sources[i]) {
+			all = e.compareTrack(all, i)
+		}
+		if tracks += min(1, len(all)-before); tracks == mostTracks || len(all) >= mostComparisons {
+			break
+		}
+	}
+	all.turnAbout(mast)
+	for k := range all {
+		all[k].aligned = portable.Log(all[k].likelihood(&Distortion{}))
+	}
+	return all
+}
+
+// isFirm reports whether a source is current, and unlikely to be clutter.
+func isFirm(source *scene.Source) bool {
+	const sure = 0.8
+	return source.Standing == scene.Current && source.Existence >= sure
+}
+
+func (e *examination) compareTrack(all comparisons, i int32) comparisons {
+	// So many tracks that move alike are expected nearby by chance, besides those that are seen. Vessels at rest all move alike.
+	const chanceUnderWay, chanceAtRest, oddsOfBeingShared = 0.1, 1, 2
+	source, s, first := &e.Scene.Sources[i], sample{source: i}, len(all)
+	s.point, s.cov = e.Uncorrected(i)
+	reachM, chance := maxRangeM+float64(maxBearing*e.reachOf(&s)), chanceUnderWay
+	if !s.isUnderWay() {
+		chance = chanceAtRest
+	}
+	others, says := e.lookalikes(&s, reachM), 0.0
+	for len(others) > 0 {
+		c := comparison{point: s.point, scale: source.Scale, peer: e.Scene.Sources[others[0]].Site}
+		for ; len(others) > 0 && e.Scene.Sources[others[0]].Site == c.peer; others = others[1:] {
+			c.counterparts = append(c.counterparts, e.counterpartOf(&s, others[0]))
+			c.say = max(c.say, float64(e.Scene.Sources[others[0]].Worth))
+		}
+		density := (chance + float64(len(c.counterparts)-1)) / (4 * reachM * reachM)
+		for k := range c.counterparts {
+			c.counterparts[k].peak *= oddsOfBeingShared / density
+		}
+		all, says = append(all, c), says+c.say
+	}
+	for k := first; k < len(all); k++ {
+		all[k].say /= says
+	}
+	return all
+}
+
+// lookalikes returns the sources of independent sites that move like a sample nearby, in order of site. In a crowd, where anything fits, it returns none.
+func (e *examination) lookalikes(s *sample, reachM float64) (others []int32) {
+	own, room := &e.Scene.Sources[s.source], 12
+	if !s.isUnderWay() {
+		room = 4
+	}
+	for g := range e.Scene.Around(&s.point, own.Scale, reachM, reachM) {
+		group := &e.Scene.Groups[g]
+		if g != own.Group && !moveAlike(s, &group.Point, &group.Cov) {
+			continue
+		}
+		if room--; room < 0 {
+			return nil
+		}
+		for _, i := range group.Members[:min(len(group.Members), 4*maxWitnesses)] {
+			other := &e.Scene.Sources[i]
+			if isFirm(other) && !e.areKin(e.place, other.Site) && (own.MMSI == 0 || other.MMSI == 0 || own.MMSI == other.MMSI) {
+				others = append(others, i)
+			}
+		}
+	}
+	slices.SortStableFunc(others, func(a, b int32) int { return cmp.Compare(e.Scene.Sources[a].Site, e.Scene.Sources[b].Site) })
+	return others
+}
+
+// areKin reports whether two sites may have one distortion. Receivers are alike because they hear the same, and each has its own clock.
+func (s *Second) areKin(a, b int32) bool {
+	if one, other := &s.Sites[a], &s.Sites[b]; !one.rotates() && !other.rotates() {
+		return a == b
+	} else if one.Mast == other.Mast && one.Kind == other.Kind {
+		return true
+	}
+	return s.Scene.Likeness.Relate(a, b)
+}
+
+// counterpartOf takes a peer at its word, since it may have been widened, or even shifted, for this very site's fault.
+func (e *examination) counterpartOf(s *sample, i int32) counterpart {
+	const allowedM2 = 25
+	own, other := &e.Scene.Sources[s.source], &e.Scene.Sources[i]
+	point, cov := e.Uncorrected(i)
+	if !e.Sites[other.Site].Doubt.Contested {
+		point = other.Point
+	}
+	within := cov.Position().Plus(1, s.cov.Position()).Plus(1, gaussian.Round(allowedM2))
+	within = within.Plus(0.5, e.Blur(own.Group)).Plus(0.5, e.Blur(other.Group))
+	det := max(allowedM2*allowedM2, float64(within.EE*within.NN)-float64(within.EN*within.EN))
+	return counterpart{s.point.From(&point, own.Scale), within.Inverse(), 1 / (2 * math.Pi * math.Sqrt(det))}
+}
+
+func (all comparisons) turnAbout(mast Mast) {
+	for k := range all {
+		all[k].basis = basisAt(&all[k].point, mast, all[k].scale)
+	}
+}
+
+// density returns t(d − shift)/ρ, with six degrees of freedom, and the weight that such a miss has in a fit.
+func (c *counterpart) density(shift gaussian.Vector) (density, weight float64) {
+	const freedom = 6
+	near := 1 / (1 + max(0, c.precision.Quadratic(c.offset.E-shift.E, c.offset.N-shift.N))/freedom)
+	return float64(c.peak * near * near * near * near), near
+}
+
+// likelihood returns Λ.
+func (c *comparison) likelihood(d *Distortion) float64 {
+	sum, shift := 1.0, c.basis.of(d)
+	for k := range c.counterparts {
+		density, _ := c.counterparts[k].density(shift)
+		sum += density
+	}
+	return sum
+}
+
+// gain returns the log odds that the comparison gives a distortion over none.
+func (c *comparison) gain(d *Distortion) float64 { return portable.Log(c.likelihood(d)) - c.aligned }
+
+func (all comparisons) gain(d *Distortion) (sum float64) {
+	for k := range all {
+		sum += float64(all[k].say * all[k].gain(d))
+	}
+	return sum
+}
+
+// explanation is the distortion of some shape that fits best, and the log odds of that shape over none.
+type explanation struct {
+	Distortion
+	logOdds float64
+}
+
+// explain fits each of some shapes, and returns the best fit as well.
+func (all comparisons) explain(shapes []shape) (each []explanation, best explanation) {
+	best.logOdds = math.Inf(-1)
+	for _, s := range shapes {
+		start := best.Distortion
+		if len(s) < len(start) {
+			start = all.bestProposal(s)
+		}
+		fit := all.refine(s, start)
+		if each = append(each, fit); fit.logOdds > best.logOdds {
+			best = fit
+		}
+	}
+	return each, best
+}
+
+// bestProposal lets some counterparts each propose the distortion that would put it on its track, and returns the likeliest, which may be none.
+func (all comparisons) bestProposal(s shape) (best Distortion) {
+	const proposers, each = 12, 3
+	most := 0.0
+	for k := 0; k < len(all); k += len(all)/proposers + 1 {
+		c := &all[k]
+		for _, other := range c.counterparts[:min(each, len(c.counterparts))] {
+			r := regression{shape: s}
+			r.add(&c.basis, other.offset, other.precision, 1)
+			proposed, _ := r.solve()
+			if gain := all.gain(&proposed); gain > most {
+				best, most = proposed, gain
+			}
+		}
+	}
+	return best
+}
+
+// refine improves a rough fit by expectation and maximization.
+func (all comparisons) refine(s shape, fit Distortion) explanation {
+	const passes = 4
+	var logOccam float64
+	for range passes {
+		r := regression{shape: s}
+		for k := range all {
+			c := &all[k]
+			shift, share := c.basis.of(&fit), c.say/c.likelihood(&fit)
+			for _, other := range c.counterparts {
+				density, weight := other.density(shift)
+				r.add(&c.basis, other.offset, other.precision, share*density*weight)
+			}
+		}
+		fit, logOccam = r.solve()
+	}
+	return explanation{fit, all.gain(&fit) + logOccam}
+}
