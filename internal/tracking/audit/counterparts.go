@@ -2,6 +2,7 @@ package audit
 
 import (
 	"cmp"
+	"iter"
 	"math"
 	"slices"
 
@@ -38,25 +39,64 @@ type counterpart struct {
 
 type comparisons []comparison
 
-// compare returns the comparisons of some of the site's tracks, about a mast.
-func (e *examination) compare(mast Mast) (all comparisons) {
-	const mostTried, mostTracks, mostComparisons = 400, 32, 160
-	sources, tracks := e.Scene.Sites[e.place].Sources, 0
-	for k := range min(len(sources), mostTried) {
-		const prime = 7919 // which scatters the tracks that are taken, since their order may follow their places
-		i, before := sources[(e.site.Looks+k*prime)%len(sources)], len(all)
-		if isFirm(&e.Scene.Sources[i]) {
-			all = e.compareTrack(all, i)
+// firmSamples yields the site's tracks that are unlikely to be clutter, or some of them if there are hundreds.
+func (e *examination) firmSamples() iter.Seq[*sample] {
+	const most, prime = 400, 7919 // which scatters those that are taken, since their order may follow their places
+	return func(yield func(*sample) bool) {
+		sources := e.Scene.Sites[e.place].Sources
+		for k := range min(len(sources), most) {
+			if s := (sample{source: sources[(e.site.Looks+k*prime)%len(sources)]}); isFirm(&e.Scene.Sources[s.source]) {
+				if s.point, s.cov = e.Uncorrected(s.source); !yield(&s) {
+					return
+				}
+			}
 		}
+	}
+}
+
+// So many tracks and comparisons are enough to go by.
+const mostTracks, mostComparisons = 32, 160
+
+// compareWithPeers returns the comparisons of some of the site's tracks with those of independent sites.
+func (e *examination) compareWithPeers() (all comparisons) {
+	tracks := 0
+	for s := range e.firmSamples() {
+		before := len(all)
+		all = e.compareTrack(all, s)
 		if tracks += min(1, len(all)-before); tracks == mostTracks || len(all) >= mostComparisons {
 			break
 		}
 	}
-	all.turnAbout(mast)
 	for k := range all {
 		all[k].aligned = portable.Log(all[k].likelihood(&Distortion{}))
 	}
 	return all
+}
+
+// compareWithItself returns the comparisons of some of a relay's tracks with its own others, and how many it tried. Escorts,
+// reflections and the ends of a hull make such twins common, and the more so the nearer they are.
+func (e *examination) compareWithItself() (all comparisons, tried int) {
+	const apartDistance, chanceUnderWay, chanceAtRest = 6, 0.03, 0.15
+	for s := range e.firmSamples() {
+		c, chance := comparison{point: s.point, scale: e.Scene.Sources[s.source].Scale, peer: e.place, say: 1}, chanceUnderWay
+		if !s.isUnderWay() {
+			chance = chanceAtRest
+		}
+		others := e.lookalikes(s, func(site int32) bool { return site == e.place })
+		for _, i := range others {
+			if twin := e.counterpartOf(s, i); twin.precision.Quadratic(twin.offset.E, twin.offset.N) > apartDistance {
+				twin.peak *= twin.offset.LengthM2() / (chance * float64(len(others)))
+				c.counterparts = append(c.counterparts, twin)
+			}
+		}
+		if tried++; len(c.counterparts) > 0 {
+			all = append(all, c)
+		}
+		if len(all) == 2*mostTracks {
+			break
+		}
+	}
+	return all, tried
 }
 
 // isFirm reports whether a source is current, and unlikely to be clutter.
@@ -65,20 +105,19 @@ func isFirm(source *scene.Source) bool {
 	return source.Standing == scene.Current && source.Existence >= sure
 }
 
-func (e *examination) compareTrack(all comparisons, i int32) comparisons {
+func (e *examination) compareTrack(all comparisons, s *sample) comparisons {
 	// So many tracks that move alike are expected nearby by chance, besides those that are seen. Vessels at rest all move alike.
 	const chanceUnderWay, chanceAtRest, oddsOfBeingShared = 0.1, 1, 2
-	source, s, first := &e.Scene.Sources[i], sample{source: i}, len(all)
-	s.point, s.cov = e.Uncorrected(i)
-	reachM, chance := maxRangeM+float64(maxBearing*e.reachOf(&s)), chanceUnderWay
+	source, first := &e.Scene.Sources[s.source], len(all)
+	reachM, chance := e.searchedM(s), chanceUnderWay
 	if !s.isUnderWay() {
 		chance = chanceAtRest
 	}
-	others, says := e.lookalikes(&s, reachM), 0.0
+	others, says := e.lookalikes(s, func(site int32) bool { return !e.areKin(e.place, site) }), 0.0
 	for len(others) > 0 {
 		c := comparison{point: s.point, scale: source.Scale, peer: e.Scene.Sources[others[0]].Site}
 		for ; len(others) > 0 && e.Scene.Sources[others[0]].Site == c.peer; others = others[1:] {
-			c.counterparts = append(c.counterparts, e.counterpartOf(&s, others[0]))
+			c.counterparts = append(c.counterparts, e.counterpartOf(s, others[0]))
 			c.say = max(c.say, float64(e.Scene.Sources[others[0]].Worth))
 		}
 		density := (chance + float64(len(c.counterparts)-1)) / (4 * reachM * reachM)
@@ -93,9 +132,9 @@ func (e *examination) compareTrack(all comparisons, i int32) comparisons {
 	return all
 }
 
-// lookalikes returns the sources of independent sites that move like a sample nearby, in order of site. In a crowd, where anything fits, it returns none.
-func (e *examination) lookalikes(s *sample, reachM float64) (others []int32) {
-	own, room := &e.Scene.Sources[s.source], 12
+// lookalikes returns the other sources of some sites that move like a sample nearby, in order of site. In a crowd, where anything fits, it returns none.
+func (e *examination) lookalikes(s *sample, wanted func(site int32) bool) (others []int32) {
+	own, reachM, room := &e.Scene.Sources[s.source], e.searchedM(s), 12
 	if !s.isUnderWay() {
 		room = 4
 	}
@@ -109,7 +148,7 @@ func (e *examination) lookalikes(s *sample, reachM float64) (others []int32) {
 		}
 		for _, i := range group.Members[:min(len(group.Members), 4*maxWitnesses)] {
 			other := &e.Scene.Sources[i]
-			if isFirm(other) && !e.areKin(e.place, other.Site) && (own.MMSI == 0 || other.MMSI == 0 || own.MMSI == other.MMSI) {
+			if i != s.source && isFirm(other) && wanted(other.Site) && (own.MMSI == 0 || other.MMSI == 0 || own.MMSI == other.MMSI) {
 				others = append(others, i)
 			}
 		}
@@ -133,7 +172,7 @@ func (e *examination) counterpartOf(s *sample, i int32) counterpart {
 	const allowedM2 = 25
 	own, other := &e.Scene.Sources[s.source], &e.Scene.Sources[i]
 	point, cov := e.Uncorrected(i)
-	if !e.Sites[other.Site].Doubt.Contested {
+	if other.Site != e.place && !e.Sites[other.Site].Doubt.Contested {
 		point = other.Point
 	}
 	within := cov.Position().Plus(1, s.cov.Position()).Plus(1, gaussian.Round(allowedM2))
@@ -231,5 +270,5 @@ func (all comparisons) refine(s shape, fit Distortion) explanation {
 		}
 		fit, logOccam = r.solve()
 	}
-	return explanation{fit, all.gain(&fit) + logOccam}
+	return explanation{fit, all.gain(&fit) + logOccam - s.rarity()}
 }

@@ -27,8 +27,15 @@ type shape []int
 var (
 	lateness, translation = shape{clock}, shape{eastward, northward}
 	// The last is tried only from where the best of the others has led.
-	sensorShapes = [...]shape{lateness, {bearing}, {distance}, {stretch}, {bearing, distance}, translation, {bearing, distance, clock, stretch, eastward, northward}}
+	radarShapes = [...]shape{lateness, {bearing}, {distance}, {stretch}, {bearing, distance}, translation, {bearing, distance, clock, stretch, eastward, northward}}
+	// A camera only guesses at ranges, and a receiver measures nothing but the time.
+	cameraShapes, receiverShapes = []shape{lateness, {bearing}, translation}, []shape{lateness}
+	// One ship's two ends would pass for twins at any lateness.
+	twinShapes = []shape{{bearing}, {distance}, {stretch}, {bearing, distance}}
 )
+
+// rarity is the log odds against a shape, beside one of a single part.
+func (s shape) rarity() float64 { return float64(len(s) - 1) }
 
 // basis is the error that one unit of each part of a distortion puts into a predicted report.
 type basis [len(Distortion{})]gaussian.Vector

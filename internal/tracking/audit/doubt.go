@@ -3,6 +3,7 @@ package audit
 import (
 	"slices"
 
+	"coastpic/internal/coast"
 	"coastpic/internal/tracking/gaussian"
 	"coastpic/internal/tracking/geo"
 	"coastpic/internal/tracking/portable"
@@ -14,9 +15,9 @@ import (
 
 // Doubt is the distortions that a site may have.
 type Doubt struct {
-	// Distortions and Weights are beside the shapes.
-	Distortions [len(sensorShapes)]Distortion
-	Weights     [len(sensorShapes)]float64
+	// Distortions has one of each shape that is likely enough, and Weights is beside it.
+	Distortions [len(radarShapes)]Distortion
+	Weights     [len(radarShapes)]float64
 	Mast        Mast
 	// Odds sums the recent evidence for any distortion.
 	Odds float64
@@ -57,51 +58,109 @@ func (e *examination) mayBeDistorted() bool {
 	return e.next.Sparse || e.next.Quarrels || e.lostMany || e.site.Unproven || e.site.corrects() || e.site.Doubts() || e.site.Doubt.Odds > 0
 }
 
+// charge is what one look has against a site.
+type charge struct {
+	each    []explanation
+	best    explanation
+	mast    Mast
+	verdict verdict
+}
+
 // doubt weighs one more look's evidence that the site is distorted.
 func (e *examination) doubt() {
 	// Looks are far from independent, and the search has several shapes to choose from.
-	const perLook, freeOdds, enough, most = 0.3, 2.5, 2.5, 5
-	d, mast := &e.next.Doubt, e.pivot()
-	all := e.compare(mast)
-	if len(all) == 0 {
-		d.Odds = max(0, d.Odds-perLook)
-		return
+	const perLook, freeOdds, enough, most = 0.3, 2, 2.5, 5
+	d, all := &e.next.Doubt, e.compareWithPeers()
+	c := e.chargeByPeers(all)
+	if twins := e.chargeByTwins(); twins.best.logOdds > max(c.best.logOdds, 0) {
+		c = twins
 	}
-	each, best := all.explain(shapesOf(e.site))
-	verdict := acquitted
-	if best.logOdds > 0 {
-		verdict = e.blame(all, &best)
-	}
-	if verdict == acquitted {
-		best.logOdds = min(0, best.logOdds)
-	}
-	d.Odds = max(0, min(most, d.Odds+float64(perLook*(best.logOdds-freeOdds))))
-	if d.Odds >= enough && best.logOdds > freeOdds {
-		d.confirm(each, &best, mast, verdict)
+	d.Odds = max(0, min(most, d.Odds+float64(perLook*(c.best.logOdds-freeOdds))))
+	if d.Odds >= enough && c.best.logOdds > freeOdds {
+		d.confirm(&c)
 	} else if e.site.Doubts() && !d.Inherited {
-		d.review(all.gain(d.likeliest()), verdict)
+		all.turnAbout(d.Mast)
+		d.review(all.gain(d.likeliest()), c.verdict)
 	}
+}
+
+func (e *examination) chargeByPeers(all comparisons) charge {
+	c := charge{mast: e.pivot()}
+	all.turnAbout(c.mast)
+	if c.each, c.best = all.explain(shapesOf(e.site)); c.best.logOdds > 0 {
+		c.verdict = e.blame(all, &c.best)
+	}
+	if c.verdict == acquitted {
+		c.best.logOdds = min(0, c.best.logOdds)
+	}
+	return c
+}
+
+// chargeByTwins looks for a radar whose distortion has a relay report some vessels twice. Its peers cannot show that, since they bear
+// out its sound tracks as much as they contradict the rest; and there may be none outside its loop.
+func (e *examination) chargeByTwins() (worst charge) {
+	const perTrack, forCommonness = 0.15, 2 // log odds: each track without a twin speaks against it a little
+	masts := e.relayedMasts()
+	if len(masts) == 0 {
+		return worst
+	}
+	all, tried := e.compareWithItself()
+	for _, mast := range masts {
+		c := charge{mast: mast, verdict: unresolved}
+		all.turnAbout(mast)
+		c.each, c.best = all.explain(twinShapes)
+		for k := range c.each {
+			c.each[k].logOdds -= forCommonness + float64(perTrack*float64(tried))
+		}
+		if c.best.logOdds -= forCommonness + float64(perTrack*float64(tried)); c.best.logOdds > worst.best.logOdds {
+			worst = c
+		}
+	}
+	return worst
+}
+
+// relayedMasts returns those of the radars whose tracks the site may be passing on, with its own. It returns none if the site is no relay.
+func (e *examination) relayedMasts() (masts []Mast) {
+	relays := false
+	for place := range e.Sites {
+		other := &e.Sites[place]
+		if !e.areKin(e.place, int32(place)) {
+			continue
+		}
+		relays = relays || other.Mast != e.site.Mast
+		if other.Kind == coast.Radar && len(masts) < maxMasts && !slices.Contains(masts, other.Mast) {
+			masts = append(masts, other.Mast)
+		}
+	}
+	if !relays {
+		return nil
+	}
+	return masts
 }
 
 func shapesOf(site *Site) []shape {
-	if site.rotates() {
-		return sensorShapes[:]
+	switch site.Kind {
+	case coast.Radar:
+		return radarShapes[:]
+	case coast.Camera:
+		return cameraShapes
 	}
-	return sensorShapes[:1]
+	return receiverShapes
 }
 
-// confirm takes up a look's explanations. One that is much less likely than the best still gets weight, to be on the safe side.
-func (d *Doubt) confirm(each []explanation, best *explanation, mast Mast, v verdict) {
+// confirm takes up a charge. An explanation that is much less likely than the best still gets weight, to be on the safe side.
+func (d *Doubt) confirm(c *charge) {
 	const earnedS, longestS, plainOdds, leastWeight = 4, 150, 12, 0.1
 	if d.Inherited {
 		*d = Doubt{Odds: d.Odds}
 	}
-	d.Mast, d.LeftS, d.Contested = mast, min(longestS, d.LeftS+earnedS), v != convicted
-	d.Plain = v != contestedByBroadcasts && (d.Plain || best.logOdds > plainOdds)
-	for k := range each {
-		d.Distortions[k], d.Weights[k] = each[k].Distortion, portable.Exp((each[k].logOdds-best.logOdds)/2)
-		if d.Weights[k] < leastWeight {
-			d.Distortions[k], d.Weights[k] = Distortion{}, 0
+	*d = Doubt{
+		Mast: c.mast, Odds: d.Odds, LeftS: min(longestS, d.LeftS+earnedS),
+		Plain: c.verdict != unresolved && (d.Plain || c.best.logOdds > plainOdds), Contested: c.verdict != convicted,
+	}
+	for k, each := range c.each {
+		if weight := portable.Exp((each.logOdds - c.best.logOdds) / 2); weight >= leastWeight {
+			d.Distortions[k], d.Weights[k] = each.Distortion, weight
 		}
 	}
 }
@@ -144,7 +203,7 @@ type verdict int
 const (
 	acquitted verdict = iota
 	contested
-	contestedByBroadcasts // which may all be false, and must then not be joined to their echoes
+	unresolved // the tracks must not be joined: they may be two vessels, or a false broadcast and its echo
 	convicted
 )
 
@@ -166,14 +225,14 @@ func (e *examination) blame(all comparisons, own *explanation) verdict {
 	accuser := int32(slices.Index(gains, slices.Max(gains)))
 	shared := slices.DeleteFunc(slices.Clone(all), func(c comparison) bool { return c.peer != accuser })
 	_, ours := shared.explain(shapesOf(e.site))
-	peer, shapes, tie := &e.Sites[accuser], sensorShapes[:], contested
+	peer, shapes, tie := &e.Sites[accuser], shapesOf(&e.Sites[accuser]), contested
 	shared.turnAbout(peer.Mast)
 	if !peer.rotates() {
 		shapes = []shape{lateness, translation}
 	}
 	_, theirs := shared.explain(shapes)
 	if !peer.rotates() && theirs.Distortion[clock] == 0 {
-		tie = contestedByBroadcasts
+		tie = unresolved
 	}
 	switch {
 	case theirs.logOdds > ours.logOdds+decisive:

@@ -60,6 +60,14 @@ func (e *examination) findMixture() {
 			toBeat = incumbency * votes
 		}
 	}
+	if d := &e.next.Doubt; e.next.Doubts() && e.next.Mixture.LeftS < mixtureLastsS { // the twins are no accident, so a few may say which side is the ghost
+		const leastVotes, fewShare = 1, 0.15
+		doubted := Offsets{bearing: d.likeliest()[bearing], distance: d.likeliest()[distance]}
+		if offsets, votes := pairs.about(d.Mast).refine(doubted, 0); votes > max(leastVotes, fewShare*float64(sampled)) {
+			e.mix(offsets, d.Mast)
+			toBeat = incumbency * votes
+		}
+	}
 	if toBeat = max(toBeat, enough); pairs.mostVotes() <= toBeat {
 		return
 	}

@@ -61,7 +61,7 @@ func (e *examination) candidates() (all []candidate) {
 		if s.found {
 			add(s.reference)
 		}
-		reachM := maxRangeM + float64(maxBearing*e.reachOf(s))
+		reachM := e.searchedM(s)
 		for g := range e.Scene.Around(&s.point, source.Scale, reachM, reachM) {
 			group := &e.Scene.Groups[g]
 			if len(all)-first >= maxCandidates {
@@ -78,11 +78,11 @@ func (e *examination) candidates() (all []candidate) {
 	return all
 }
 
-// reachOf is a sample's distance from the site.
-func (e *examination) reachOf(s *sample) float64 {
+// searchedM is the furthest that an offset could have moved a sample.
+func (e *examination) searchedM(s *sample) float64 {
 	across := effectsAt(&s.point, e.site.Mast, e.Scene.Sources[s.source].Scale)[bearing]
 	const furthestM = 40_000
-	return min(math.Sqrt(across.LengthM2()), furthestM)
+	return maxRangeM + float64(maxBearing*min(math.Sqrt(across.LengthM2()), furthestM))
 }
 
 func moveAlike(s *sample, p *gaussian.Point, cov *gaussian.Matrix) bool {

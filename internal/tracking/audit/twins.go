@@ -68,7 +68,7 @@ func (e *examination) mayBeTwin(i int32) bool {
 // ownAround yields the site's other sources that move like a sample, and that an offset could have parted from it.
 func (e *examination) ownAround(s *sample) iter.Seq[int32] {
 	return func(yield func(int32) bool) {
-		reachM := maxRangeM + float64(maxBearing*e.reachOf(s))
+		reachM := e.searchedM(s)
 		for g := range e.Scene.Around(&s.point, e.Scene.Sources[s.source].Scale, reachM, reachM) {
 			group := &e.Scene.Groups[g]
 			if !moveAlike(s, &group.Point, &group.Cov) {
