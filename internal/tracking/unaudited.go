@@ -38,7 +38,11 @@ func (q *inquiry) originalsOf(g int32) (spread gaussian.Plane) {
 		if h == g || !young && q.vessels[h].host != none || group.MMSI != 0 && group.MMSI != other.MMSI || !moveAlike(d, &group.Cov, &other.Cov) {
 			continue
 		}
-		if share := q.shareLacking(group, other); share >= leastShare && (young || q.misses(group, other) && q.misses(other, group)) {
+		share := q.shareLacking(group, other)
+		if young && group.MMSI != 0 { // one broadcast in two places needs no witness
+			share = 1
+		}
+		if share >= leastShare && (young || q.misses(group, other) && q.misses(other, group)) {
 			spread = spread.Plus(chance*share, gaussian.Outer(d.E, d.N))
 		}
 	}

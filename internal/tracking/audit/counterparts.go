@@ -22,6 +22,7 @@ import (
 
 // comparison is one of the site's tracks, and those of one peer that may be of its vessel.
 type comparison struct {
+	source       int32
 	point        gaussian.Point
 	scale        geo.Scale
 	basis        basis
@@ -68,7 +69,8 @@ func (e *examination) compareWithPeers() (all comparisons) {
 		}
 	}
 	for k := range all {
-		all[k].aligned = portable.Log(all[k].likelihood(&Distortion{}))
+		const unshared = 0.4 // a track that fits nothing either way suggests that the two sites see different vessels
+		all[k].aligned = max(unshared, portable.Log(all[k].likelihood(&Distortion{})))
 	}
 	return all
 }
@@ -78,7 +80,7 @@ func (e *examination) compareWithPeers() (all comparisons) {
 func (e *examination) compareWithItself() (all comparisons, tried int) {
 	const apartDistance, chanceUnderWay, chanceAtRest = 6, 0.03, 0.15
 	for s := range e.firmSamples() {
-		c, chance := comparison{point: s.point, scale: e.Scene.Sources[s.source].Scale, peer: e.place, say: 1}, chanceUnderWay
+		c, chance := comparison{source: s.source, point: s.point, scale: e.Scene.Sources[s.source].Scale, peer: e.place, say: 1}, chanceUnderWay
 		if !s.isUnderWay() {
 			chance = chanceAtRest
 		}
@@ -115,7 +117,7 @@ func (e *examination) compareTrack(all comparisons, s *sample) comparisons {
 	}
 	others, says := e.lookalikes(s, func(site int32) bool { return !e.areKin(e.place, site) }), 0.0
 	for len(others) > 0 {
-		c := comparison{point: s.point, scale: source.Scale, peer: e.Scene.Sources[others[0]].Site}
+		c := comparison{source: s.source, point: s.point, scale: source.Scale, peer: e.Scene.Sources[others[0]].Site}
 		for ; len(others) > 0 && e.Scene.Sources[others[0]].Site == c.peer; others = others[1:] {
 			c.counterparts = append(c.counterparts, e.counterpartOf(s, others[0]))
 			c.say = max(c.say, float64(e.Scene.Sources[others[0]].Worth))
@@ -172,7 +174,7 @@ func (e *examination) counterpartOf(s *sample, i int32) counterpart {
 	const allowedM2 = 25
 	own, other := &e.Scene.Sources[s.source], &e.Scene.Sources[i]
 	point, cov := e.Uncorrected(i)
-	if other.Site != e.place && !e.Sites[other.Site].Doubt.Contested {
+	if other.Site != e.place && !e.Sites[other.Site].Own.Contested {
 		point = other.Point
 	}
 	within := cov.Position().Plus(1, s.cov.Position()).Plus(1, gaussian.Round(allowedM2))
@@ -202,6 +204,15 @@ func (c *comparison) likelihood(d *Distortion) float64 {
 		sum += density
 	}
 	return sum
+}
+
+// hasCopyDespite reports whether the peer has a track on the site's, though a distortion would have parted the two.
+func (c *comparison) hasCopyDespite(d *Distortion) bool {
+	const onIt, parted = 2, 12 // squared distances
+	shift := c.basis.of(d)
+	return slices.ContainsFunc(c.counterparts, func(other counterpart) bool {
+		return other.precision.Quadratic(other.offset.E, other.offset.N) < onIt && other.precision.Quadratic(shift.E, shift.N) > parted
+	})
 }
 
 // gain returns the log odds that the comparison gives a distortion over none.

@@ -39,7 +39,7 @@ func limitFor(independent float64) float64 {
 func (e *examination) inflate(keep, independent float64) {
 	next := &e.next
 	next.Spread.scale(keep)
-	registration := Correction{Offsets: next.Offsets, Unknown: next.Unknown, Mast: next.Mast, Mixture: next.Mixture, Doubt: next.Doubt}
+	registration := Correction{Offsets: next.Offsets, Unknown: next.Unknown, Mast: next.Mast, Mixture: next.Mixture, Own: next.Own, Carried: next.Carried}
 	for k := range e.samples {
 		s := &e.samples[k]
 		point, cov, scale := s.point, s.cov, e.Scene.Sources[s.source].Scale

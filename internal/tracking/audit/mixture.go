@@ -60,7 +60,7 @@ func (e *examination) findMixture() {
 			toBeat = incumbency * votes
 		}
 	}
-	if d := &e.next.Doubt; e.next.Doubts() && e.next.Mixture.LeftS < mixtureLastsS { // the twins are no accident, so a few may say which side is the ghost
+	if d := &e.next.Carried; d.holds() && e.next.Mixture.LeftS < mixtureLastsS { // the twins are no accident, so a few may say which side is the ghost
 		const leastVotes, fewShare = 1, 0.15
 		doubted := Offsets{bearing: d.likeliest()[bearing], distance: d.likeliest()[distance]}
 		if offsets, votes := pairs.about(d.Mast).refine(doubted, 0); votes > max(leastVotes, fewShare*float64(sampled)) {
@@ -71,7 +71,11 @@ func (e *examination) findMixture() {
 	if toBeat = max(toBeat, enough); pairs.mostVotes() <= toBeat {
 		return
 	}
-	for _, mast := range e.mastsOf(pairs) {
+	ghosts := make([]int32, len(pairs))
+	for k := range pairs {
+		ghosts[k] = pairs[k].ghost
+	}
+	for _, mast := range e.mastsOf(ghosts) {
 		if offsets, votes := pairs.about(mast).search(toBeat); votes > toBeat {
 			e.mix(offsets, mast)
 			toBeat = votes

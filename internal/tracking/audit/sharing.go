@@ -38,16 +38,21 @@ func (e *examination) findSharing() {
 // comparePeers brings the site's likeness to each of the others up to date.
 func (e *examination) comparePeers() {
 	const capped, remembered = 2, 120
-	now := make([]Peer, len(e.Sites))
+	now, nearest := make([]Peer, len(e.Sites)), make([]Peer, len(e.Sites))
 	for k := range e.samples {
 		own := &e.Scene.Sources[e.samples[k].source]
-		sharpness := own.Cov.Position().Inverse()
+		clear(nearest)
 		members := e.Scene.Groups[own.Group].Members
 		for _, i := range members[:min(len(members), 4*maxWitnesses)] {
 			if other := &e.Scene.Sources[i]; other.Standing == scene.Current && other.Site != e.place {
-				d := own.From(&other.Point, own.Scale)
-				squared := max(sharpness.Quadratic(d.E, d.N), other.Cov.Position().Inverse().Quadratic(d.E, d.N))
-				now[other.Site].Difference += min(squared/4, capped)
+				difference, before := min(e.difference(&e.samples[k], i), capped), nearest[other.Site]
+				if before.Count > 0 && e.Sites[other.Site].mayBeDisplaced() { // it has the vessel twice, and either may be the copy
+					now[other.Site].Difference += min(0, difference-before.Difference)
+					nearest[other.Site].Difference = min(difference, before.Difference)
+					continue
+				}
+				nearest[other.Site] = Peer{Difference: difference, Count: 1}
+				now[other.Site].Difference += difference
 				now[other.Site].Count++
 			}
 		}
@@ -66,4 +71,16 @@ func (e *examination) comparePeers() {
 		peer.Difference = (float64(peer.Difference*peer.Count) + sum.Difference) / (peer.Count + sum.Count)
 		peer.Count = min(peer.Count+sum.Count, remembered)
 	}
+}
+
+// difference returns that of a sample and another site's source. A misaligned radar and its copies are alike as they were sent,
+// however differently they are corrected.
+func (e *examination) difference(s *sample, i int32) float64 {
+	own, other := &e.Scene.Sources[s.source], &e.Scene.Sources[i]
+	d, ours, theirs := own.From(&other.Point, own.Scale), own.Cov.Position(), other.Cov.Position()
+	if e.site.mayBeDisplaced() || e.Sites[other.Site].mayBeDisplaced() {
+		point, cov := e.Uncorrected(i)
+		d, ours, theirs = s.point.From(&point, own.Scale), s.cov.Position(), cov.Position()
+	}
+	return max(ours.Inverse().Quadratic(d.E, d.N), theirs.Inverse().Quadratic(d.E, d.N)) / 4
 }

@@ -118,11 +118,11 @@ func (e *examination) witnessesNearer(a, b *scene.Source, wanted scope) (toA, to
 	return toA, toB
 }
 
-// mastsOf returns the masts that an offset may turn about: those of the radars that have most of the ghosts.
-func (e *examination) mastsOf(pairs pairing) (masts []Mast) {
+// mastsOf returns the masts that an offset may turn about: those of the radars that have most of some sources.
+func (e *examination) mastsOf(sources []int32) (masts []Mast) {
 	counts := make([]int, len(e.Sites))
-	for k := range pairs {
-		for _, i := range e.Scene.Groups[e.Scene.Sources[pairs[k].ghost].Group].Members {
+	for _, source := range sources {
+		for _, i := range e.Scene.Groups[e.Scene.Sources[source].Group].Members {
 			counts[e.Scene.Sources[i].Site]++
 		}
 	}

@@ -1,0 +1,159 @@
+package audit
+
+import (
+	"slices"
+
+	"coastpic/internal/coast"
+)
+
+// charge is what one look has against a site.
+type charge struct {
+	each    []explanation
+	best    explanation
+	mast    Mast
+	verdict verdict
+}
+
+func shapesOf(site *Site) []shape {
+	switch site.Kind {
+	case coast.Radar:
+		return radarShapes[:]
+	case coast.Camera:
+		return cameraShapes
+	}
+	return receiverShapes
+}
+
+func (e *examination) chargeByPeers(all comparisons) charge {
+	c := charge{mast: e.pivot()}
+	all.turnAbout(c.mast)
+	if c.each, c.best = all.explain(shapesOf(e.site)); c.best.logOdds > 0 {
+		c.verdict = e.blame(all, &c.best)
+	}
+	if c.verdict == acquitted {
+		c.best.logOdds = min(0, c.best.logOdds)
+	}
+	return c
+}
+
+// carriersOf returns the sites that may pass on a distorted site's tracks: its kin, and those that often have a track just
+// where it wrongly puts one. The latter need not seem alike, since the distortion may part all their other tracks from its own.
+func (e *examination) carriersOf(all comparisons, c *charge) (carriers []int32) {
+	const fewest, share = 2, 0.2
+	all.turnAbout(c.mast)
+	copied, compared := make([]float64, len(e.Sites)), make([]float64, len(e.Sites))
+	for k := range all {
+		if compared[all[k].peer]++; all[k].hasCopyDespite(&c.best.Distortion) {
+			copied[all[k].peer]++
+		}
+	}
+	for place := range int32(len(e.Sites)) {
+		if place != e.place && (e.areKin(e.place, place) || c.verdict == convicted && copied[place] >= max(fewest, share*compared[place])) {
+			carriers = append(carriers, place)
+		}
+	}
+	return carriers
+}
+
+// chargeByTwins looks for a radar whose distortion has a relay report some vessels twice. Its peers cannot show that, since they bear
+// out its sound tracks as much as they contradict the rest; and there may be none outside its loop.
+func (e *examination) chargeByTwins() (worst charge) {
+	const perTrack, forCommonness = 0.15, 2 // log odds: each track without a twin speaks against it a little
+	if !e.mayRelay() {
+		return worst
+	}
+	all, tried := e.compareWithItself()
+	sources, against := make([]int32, len(all)), forCommonness+float64(perTrack*float64(tried))
+	for k := range all {
+		sources[k] = all[k].source
+	}
+	for _, mast := range e.mastsOf(sources) {
+		c := charge{mast: mast, verdict: unresolved}
+		all.turnAbout(mast)
+		c.each, c.best = all.explain(twinShapes)
+		for k := range c.each {
+			c.each[k].logOdds -= against
+		}
+		if c.best.logOdds -= against; c.best.logOdds > worst.best.logOdds {
+			worst = c
+		}
+	}
+	return worst
+}
+
+// mayRelay reports whether the site has kin on another mast.
+func (e *examination) mayRelay() bool {
+	for place := range int32(len(e.Sites)) {
+		if e.Sites[place].Mast != e.site.Mast && e.areKin(e.place, place) {
+			return true
+		}
+	}
+	return false
+}
+
+// verdict says whose fault a disagreement is.
+type verdict int
+
+const (
+	acquitted verdict = iota
+	contested
+	unresolved // the tracks must not be joined: they may be two vessels, or a false broadcast and its echo
+	convicted
+)
+
+// blame puts a distortion to the peers' vote. If one feed alone bears it out, the simpler explanation stands:
+// one bearing at the one mast is a bearing and a translation at the other.
+func (e *examination) blame(all comparisons, own *explanation) verdict {
+	const wholeVote, severalFeeds, decisive = 4, 1.5, 5
+	gains := make([]float64, len(e.Sites))
+	for k := range all {
+		gains[all[k].peer] += all[k].gain(&own.Distortion)
+	}
+	with, against := e.votes(gains, wholeVote, own), e.votes(gains, -wholeVote, own)
+	switch {
+	case against > 0.75*with:
+		return acquitted
+	case with >= severalFeeds:
+		return convicted
+	}
+	accuser := int32(slices.Index(gains, slices.Max(gains)))
+	shared := slices.DeleteFunc(slices.Clone(all), func(c comparison) bool { return c.peer != accuser })
+	_, ours := shared.explain(shapesOf(e.site))
+	peer, shapes, tie := &e.Sites[accuser], shapesOf(&e.Sites[accuser]), contested
+	shared.turnAbout(peer.Mast)
+	if !peer.rotates() {
+		shapes = []shape{lateness, translation}
+	}
+	_, theirs := shared.explain(shapes)
+	if !peer.rotates() && theirs.Distortion[clock] == 0 {
+		tie = unresolved
+	}
+	switch {
+	case theirs.logOdds > ours.logOdds+decisive:
+		return acquitted
+	case ours.logOdds > theirs.logOdds+decisive:
+		return convicted
+	}
+	return tie
+}
+
+// votes counts the feeds whose gain has the sign of a whole vote's, each up to one. Receivers are one feed, unless a clock is in question.
+func (e *examination) votes(gains []float64, whole float64, of *explanation) (votes float64) {
+	var voters []int32
+	for peer, gain := range gains {
+		if gain/whole > 0 {
+			voters = append(voters, int32(peer))
+		}
+	}
+	ofClock := of.Distortion == Distortion{clock: of.Distortion[clock]}
+	for _, a := range voters {
+		copies := 0.0
+		for _, b := range voters {
+			if e.areKin(a, b) || !ofClock && !e.Sites[a].rotates() && !e.Sites[b].rotates() {
+				copies++
+			}
+		}
+		votes += min(1, gains[a]/whole) / copies
+	}
+	return votes
+}
