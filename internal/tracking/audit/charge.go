@@ -43,12 +43,13 @@ func (e *examination) carriersOf(all comparisons, c *charge) (carriers []int32) 
 	all.turnAbout(c.mast)
 	copied, compared := make([]float64, len(e.Sites)), make([]float64, len(e.Sites))
 	for k := range all {
-		if compared[all[k].peer]++; all[k].hasCopyDespite(&c.best.Distortion) {
+		if compared[all[k].peer]++; all[k].hasCounterpartOnIt() && all[k].parts(&c.best.Distortion) {
 			copied[all[k].peer]++
 		}
 	}
 	for place := range int32(len(e.Sites)) {
-		if place != e.place && (e.areKin(e.place, place) || c.verdict == convicted && copied[place] >= max(fewest, share*compared[place])) {
+		caught := c.verdict == convicted && copied[place] >= max(fewest, share*compared[place])
+		if place != e.place && (caught || e.copiers[place] || e.areKin(e.place, place)) {
 			carriers = append(carriers, place)
 		}
 	}
@@ -58,11 +59,12 @@ func (e *examination) carriersOf(all comparisons, c *charge) (carriers []int32) 
 // chargeByTwins looks for a radar whose distortion has a relay report some vessels twice. Its peers cannot show that, since they bear
 // out its sound tracks as much as they contradict the rest; and there may be none outside its loop.
 func (e *examination) chargeByTwins() (worst charge) {
-	const perTrack, forCommonness = 0.15, 2 // log odds: each track without a twin speaks against it a little
+	const perTrack, forCommonness = 0.2, 2 // log odds: each track without a twin speaks against it a little
 	if !e.mayRelay() {
 		return worst
 	}
 	all, tried := e.compareWithItself()
+	e.twins = all
 	sources, against := make([]int32, len(all)), forCommonness+float64(perTrack*float64(tried))
 	for k := range all {
 		sources[k] = all[k].source
@@ -84,7 +86,7 @@ func (e *examination) chargeByTwins() (worst charge) {
 // mayRelay reports whether the site has kin on another mast.
 func (e *examination) mayRelay() bool {
 	for place := range int32(len(e.Sites)) {
-		if e.Sites[place].Mast != e.site.Mast && e.areKin(e.place, place) {
+		if e.Sites[place].Mast != e.site.Mast && (e.copiers[place] || e.areKin(e.place, place)) {
 			return true
 		}
 	}

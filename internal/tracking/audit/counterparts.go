@@ -36,6 +36,7 @@ type counterpart struct {
 	offset    gaussian.Vector
 	precision gaussian.Plane
 	peak      float64 // t(0)/ρ
+	copied    bool    // the two are more alike than two sensors often make them
 }
 
 type comparisons []comparison
@@ -68,6 +69,7 @@ func (e *examination) compareWithPeers() (all comparisons) {
 			break
 		}
 	}
+	all = e.withoutCopies(all)
 	for k := range all {
 		const unshared = 0.4 // a track that fits nothing either way suggests that the two sites see different vessels
 		all[k].aligned = max(unshared, portable.Log(all[k].likelihood(&Distortion{})))
@@ -75,19 +77,39 @@ func (e *examination) compareWithPeers() (all comparisons) {
 	return all
 }
 
+// withoutCopies drops the tracks that a peer has copies of, if it has many. It need not seem to be kin for that, since
+// a distortion parts all its other tracks from the site's.
+func (e *examination) withoutCopies(all comparisons) comparisons {
+	const fewest, share = 2, 0.25
+	isCopy := func(c comparison) bool {
+		return slices.ContainsFunc(c.counterparts, func(other counterpart) bool { return other.copied })
+	}
+	copies, compared := make([]float64, len(e.Sites)), make([]float64, len(e.Sites))
+	for _, c := range all {
+		if compared[c.peer]++; isCopy(c) {
+			copies[c.peer]++
+		}
+	}
+	e.copiers = make([]bool, len(e.Sites))
+	for peer := range copies {
+		e.copiers[peer] = copies[peer] >= max(fewest, share*compared[peer])
+	}
+	return slices.DeleteFunc(all, func(c comparison) bool { return e.copiers[c.peer] && c.hasCounterpartOnIt() })
+}
+
 // compareWithItself returns the comparisons of some of a relay's tracks with its own others, and how many it tried. Escorts,
 // reflections and the ends of a hull make such twins common, and the more so the nearer they are.
 func (e *examination) compareWithItself() (all comparisons, tried int) {
-	const apartDistance, chanceUnderWay, chanceAtRest = 6, 0.03, 0.15
+	const apartDistance, chanceUnderWay, chanceAtRest, perOther = 6, 0.03, 0.2, 0.3
 	for s := range e.firmSamples() {
 		c, chance := comparison{source: s.source, point: s.point, scale: e.Scene.Sources[s.source].Scale, peer: e.place, say: 1}, chanceUnderWay
 		if !s.isUnderWay() {
 			chance = chanceAtRest
 		}
-		others := e.lookalikes(s, func(site int32) bool { return site == e.place })
+		others := e.lookalikes(s, e.isItself)
 		for _, i := range others {
 			if twin := e.counterpartOf(s, i); twin.precision.Quadratic(twin.offset.E, twin.offset.N) > apartDistance {
-				twin.peak *= twin.offset.LengthM2() / (chance * float64(len(others)))
+				twin.peak *= twin.offset.LengthM2() / (chance + float64(perOther*float64(len(others)-1)))
 				c.counterparts = append(c.counterparts, twin)
 			}
 		}
@@ -116,6 +138,9 @@ func (e *examination) compareTrack(all comparisons, s *sample) comparisons {
 		chance = chanceAtRest
 	}
 	others, says := e.lookalikes(s, func(site int32) bool { return !e.areKin(e.place, site) }), 0.0
+	if len(others) > 0 { // in a lane the site has neighbours of its own, which the peer may be seeing
+		chance += float64(len(e.lookalikes(s, e.isItself))) / 2
+	}
 	for len(others) > 0 {
 		c := comparison{source: s.source, point: s.point, scale: source.Scale, peer: e.Scene.Sources[others[0]].Site}
 		for ; len(others) > 0 && e.Scene.Sources[others[0]].Site == c.peer; others = others[1:] {
@@ -159,6 +184,8 @@ func (e *examination) lookalikes(s *sample, wanted func(site int32) bool) (other
 	return others
 }
 
+func (e *examination) isItself(site int32) bool { return site == e.place }
+
 // areKin reports whether two sites may have one distortion. Receivers are alike because they hear the same, and each has its own clock.
 func (s *Second) areKin(a, b int32) bool {
 	if one, other := &s.Sites[a], &s.Sites[b]; !one.rotates() && !other.rotates() {
@@ -174,13 +201,18 @@ func (e *examination) counterpartOf(s *sample, i int32) counterpart {
 	const allowedM2 = 25
 	own, other := &e.Scene.Sources[s.source], &e.Scene.Sources[i]
 	point, cov := e.Uncorrected(i)
+	const copyDistance = 0.4
+	sum := cov
+	sum.AddScaled(1, &s.cov)
+	squared, _ := sum.Distance(s.point.From(&point, own.Scale))
+	copied := squared < copyDistance && (!own.Broadcast || !other.Broadcast)
 	if other.Site != e.place && !e.Sites[other.Site].Own.Contested {
 		point = other.Point
 	}
 	within := cov.Position().Plus(1, s.cov.Position()).Plus(1, gaussian.Round(allowedM2))
 	within = within.Plus(0.5, e.Blur(own.Group)).Plus(0.5, e.Blur(other.Group))
-	det := max(allowedM2*allowedM2, float64(within.EE*within.NN)-float64(within.EN*within.EN))
-	return counterpart{s.point.From(&point, own.Scale), within.Inverse(), 1 / (2 * math.Pi * math.Sqrt(det))}
+	det := max(allowedM2*allowedM2, within.Det())
+	return counterpart{s.point.From(&point, own.Scale), within.Inverse(), 1 / (2 * math.Pi * math.Sqrt(det)), copied}
 }
 
 func (all comparisons) turnAbout(mast Mast) {
@@ -206,13 +238,17 @@ func (c *comparison) likelihood(d *Distortion) float64 {
 	return sum
 }
 
-// hasCopyDespite reports whether the peer has a track on the site's, though a distortion would have parted the two.
-func (c *comparison) hasCopyDespite(d *Distortion) bool {
-	const onIt, parted = 2, 12 // squared distances
+// hasCounterpartOnIt reports whether the peer has a track just where the site has this one.
+func (c *comparison) hasCounterpartOnIt() bool {
+	const onIt = 2 // a squared distance
+	return slices.ContainsFunc(c.counterparts, func(other counterpart) bool { return other.precision.Quadratic(other.offset.E, other.offset.N) < onIt })
+}
+
+// parts reports whether a distortion would clearly move the track from its counterparts.
+func (c *comparison) parts(d *Distortion) bool {
+	const parted = 12 // a squared distance
 	shift := c.basis.of(d)
-	return slices.ContainsFunc(c.counterparts, func(other counterpart) bool {
-		return other.precision.Quadratic(other.offset.E, other.offset.N) < onIt && other.precision.Quadratic(shift.E, shift.N) > parted
-	})
+	return c.counterparts[0].precision.Quadratic(shift.E, shift.N) > parted
 }
 
 // gain returns the log odds that the comparison gives a distortion over none.

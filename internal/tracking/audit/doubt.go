@@ -22,13 +22,15 @@ type Doubt struct {
 	Odds float64
 	// LeftS is for how long it holds against the evidence; 0 if there is no doubt. A fault that has stopped may begin again.
 	LeftS float64
-	// Plain means that association allows for it too. Until then it might join two vessels, so only fusion does.
-	Plain bool
+	// PlainS is for how long association allows for it too. That may join two vessels, so it needs strong and fresh evidence.
+	PlainS int
 	// Contested means that the tracks may as well be sound.
 	Contested bool
 }
 
 func (d *Doubt) holds() bool { return d.LeftS > 0 }
+
+func (d *Doubt) isPlain() bool { return d.PlainS > 0 }
 
 func (d *Doubt) isOpen() bool { return d.holds() || d.Odds > 0 }
 
@@ -54,19 +56,18 @@ func (d *Doubt) at(p *gaussian.Point, shift gaussian.Vector, scale geo.Scale) (s
 // Doubts reports whether the site's tracks may be distorted.
 func (c *Correction) Doubts() bool { return c.Own.holds() || c.Carried.holds() }
 
-// Doubted returns what fusion adds to the covariance of a corrected report, for the doubts that Apply has left out.
-func (c *Correction) Doubted(p *gaussian.Point, shift gaussian.Vector, scale geo.Scale) gaussian.Plane {
-	return c.doubted(false, p, shift, scale)
-}
-
-func (c *Correction) doubted(plain bool, p *gaussian.Point, shift gaussian.Vector, scale geo.Scale) (spread gaussian.Plane) {
-	if c.Own.holds() && c.Own.Plain == plain {
-		spread = c.Own.at(p, shift, scale)
+// Doubted returns what is added to the covariance of a corrected report: for the plain doubts, and for the rest.
+func (c *Correction) Doubted(p *gaussian.Point, shift gaussian.Vector, scale geo.Scale) (plain, faint gaussian.Plane) {
+	for _, d := range [...]*Doubt{&c.Own, &c.Carried} {
+		switch {
+		case !d.holds(), d == &c.Carried && c.IsMixed() && c.Mixture.Mast == d.Mast: // it is widened for that already
+		case d.isPlain():
+			plain = plain.Plus(1, d.at(p, shift, scale))
+		default:
+			faint = faint.Plus(1, d.at(p, shift, scale))
+		}
 	}
-	if d := &c.Carried; d.holds() && d.Plain == plain && (!c.IsMixed() || c.Mixture.Mast != d.Mast) { // or it is widened for that already
-		spread = spread.Plus(1, d.at(p, shift, scale))
-	}
-	return spread
+	return plain, faint
 }
 
 // mayBeDistorted reports whether the search is worth its time. It is not for a site that agrees with several feeds on many vessels.
@@ -103,10 +104,15 @@ func (d *Doubt) weigh(c *charge) bool {
 
 // confirm takes up a charge. An explanation that is much less likely than the best still gets weight, to be on the safe side.
 func (d *Doubt) confirm(c *charge) {
-	const earnedS, longestS, plainOdds, leastWeight = 4, 150, 12, 0.1
-	*d = Doubt{
-		Mast: c.mast, Odds: d.Odds, LeftS: min(longestS, d.LeftS+earnedS),
-		Plain: d.Plain && d.Mast == c.mast || c.verdict != unresolved && c.best.logOdds > plainOdds, Contested: c.verdict != convicted,
+	const earnedS, longestS, plainOdds, plainS, leastWeight = 4, 150, 12, 12, 0.1
+	plain := c.verdict != unresolved && (c.best.logOdds > plainOdds || d.isPlain() && d.Mast == c.mast)
+	if c.verdict == unresolved && d.isPlain() && d.Mast == c.mast { // it has been told more surely
+		d.LeftS = min(longestS, d.LeftS+earnedS)
+		return
+	}
+	*d = Doubt{Mast: c.mast, Odds: d.Odds, LeftS: min(longestS, d.LeftS+earnedS), Contested: c.verdict != convicted}
+	if plain {
+		d.PlainS = plainS
 	}
 	for k, each := range c.each {
 		if weight := portable.Exp((each.logOdds - c.best.logOdds) / 2); weight >= leastWeight {
@@ -119,7 +125,7 @@ func (d *Doubt) confirm(c *charge) {
 func (d *Doubt) review(gain float64, v verdict) {
 	const telling = 2
 	if gain < -telling || gain > telling && v == acquitted {
-		d.Plain = false
+		d.PlainS = 0
 		d.age(1)
 	}
 }
@@ -134,6 +140,7 @@ func (d *Doubt) age(seconds float64) {
 // ageDoubts lets a second pass. A site's own fault is not mended by its shared vessels' sailing away, so that doubt hardly fades.
 func (c *Correction) ageDoubts() {
 	const ownS, carriedS = 0.05, 0.5
+	c.Own.PlainS, c.Carried.PlainS = max(0, c.Own.PlainS-1), max(0, c.Carried.PlainS-1)
 	c.Own.age(ownS)
 	c.Carried.age(carriedS)
 }
@@ -142,23 +149,34 @@ func (c *Correction) ageDoubts() {
 func carryDoubts(cases []examination, records []Record) {
 	for from := range cases {
 		e := &cases[from]
-		for to := range records {
-			heir := &records[to]
-			if e.hasTwins && to != from && (e.areKin(e.place, int32(to)) || e.Sites[to].Mast == e.next.Carried.Mast) {
-				heir.carry(e.next.Carried)
+		for to := range int32(len(cases)) {
+			heir, doubt := &cases[to], &e.next.Carried
+			if e.hasTwins && (heir.site.Mast == doubt.Mast || e.areKin(e.place, to) && heir.mayCarry(doubt)) {
+				records[to].carry(*doubt)
 			}
 		}
 	}
 	for from := range cases {
-		for _, to := range cases[from].carriers {
-			records[to].carry(cases[from].next.Own)
+		e := &cases[from]
+		for _, to := range e.carriers {
+			if e.site.rotates() == cases[to].site.rotates() || cases[to].mayCarry(&e.next.Own) || e.copiers[to] {
+				records[to].carry(e.next.Own)
+			}
 		}
 	}
 }
 
+// mayCarry reports whether a site may have the distorted tracks of its kin. Every receiver is like any relay
+// of broadcasts, so one must also show some twins at that distortion.
+func (e *examination) mayCarry(d *Doubt) bool {
+	const telling = 3
+	e.twins.turnAbout(d.Mast)
+	return e.site.rotates() || e.twins.gain(d.likeliest()) > telling
+}
+
 // carry takes up another site's doubt, unless it is only this site's own come back, or a plainer one is held.
 func (r *Record) carry(d Doubt) {
-	if r.Own.Plain && r.Own.Mast == d.Mast || r.Carried.Plain && !d.Plain {
+	if r.Own.isPlain() && r.Own.Mast == d.Mast || r.Carried.isPlain() && !d.isPlain() {
 		return
 	}
 	d.Odds, d.LeftS, d.Contested = r.Carried.Odds, max(d.LeftS, r.Carried.LeftS), true

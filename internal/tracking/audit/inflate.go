@@ -43,7 +43,9 @@ func (e *examination) inflate(keep, independent float64) {
 	for k := range e.samples {
 		s := &e.samples[k]
 		point, cov, scale := s.point, s.cov, e.Scene.Sources[s.source].Scale
-		registration.Apply(&point, &cov, scale)
+		shift, _ := registration.Apply(&point, &cov, scale)
+		plain, _ := registration.Doubted(&point, shift, scale)
+		cov.AddPosition(plain)
 		d := point.From(&s.point, scale)
 		d = d.Plus(1, s.offset)
 		// What the correction adds is not the site's own claim, so it is not multiplied.
