@@ -8,9 +8,12 @@ import (
 	"coastpic/internal/tracking/portable"
 )
 
-// A shift is safe only on many vessels, with someone to say which side is wrong, and for the offsets that it knows. Widening is
+// Registration is safe only on many vessels, with someone to say which side is wrong, and for the offsets that it knows. Widening is
 // always safe. So whatever distortion a site's peers make likely, if only on one vessel, is held against all its reports: each gains
 // dd', where d is what its shift leaves of that distortion. Where nothing says which of two feeds is wrong, both are widened.
+//
+// Only fusion widens so, since association would join a site's own neighbouring tracks. Once a distortion is plain, the tracks are
+// moved instead, so that they meet their peers': all the way, or half of it if the peer is as likely to be wrong. They stay wide.
 
 // Doubt is the distortions that a site's tracks may have.
 type Doubt struct {
@@ -22,7 +25,7 @@ type Doubt struct {
 	Odds float64
 	// LeftS is for how long it holds against the evidence; 0 if there is no doubt. A fault that has stopped may begin again.
 	LeftS float64
-	// PlainS is for how long association allows for it too. That may join two vessels, so it needs strong and fresh evidence.
+	// PlainS is for how long the evidence is strong enough for association to act on it.
 	PlainS int
 	// Contested means that the tracks may as well be sound.
 	Contested bool
@@ -53,22 +56,46 @@ func (d *Doubt) at(p *gaussian.Point, shift gaussian.Vector, scale geo.Scale) (s
 	return spread
 }
 
+// realign moves a report, which has been shifted so far, to where a plain doubt puts it. It returns by how much. A registration
+// that agrees is left alone, since it rests on more.
+func (d *Doubt) realign(p *gaussian.Point, cov *gaussian.Matrix, shift gaussian.Vector, scale geo.Scale) (further gaussian.Vector) {
+	const agreeing = 4 // a squared distance
+	basis, share := basisAt(p, d.Mast, scale), 1.0
+	if d.Contested {
+		share = 0.5
+	}
+	further = further.Plus(-share, basis.of(d.likeliest())).Plus(-1, shift)
+	if !d.Contested && shift != (gaussian.Vector{}) && cov.Position().Distance(further.E, further.N) < agreeing {
+		return gaussian.Vector{}
+	}
+	p.Move(further, scale)
+	return further
+}
+
 // Doubts reports whether the site's tracks may be distorted.
 func (c *Correction) Doubts() bool { return c.Own.holds() || c.Carried.holds() }
 
-// Doubted returns what is added to the covariance of a corrected report: for the plain doubts, and for the rest.
-func (c *Correction) Doubted(p *gaussian.Point, shift gaussian.Vector, scale geo.Scale) (plain, faint gaussian.Plane) {
-	for _, d := range [...]*Doubt{&c.Own, &c.Carried} {
-		switch {
-		case !d.holds(), d == &c.Carried && c.IsMixed() && c.Mixture.Mast == d.Mast: // it is widened for that already
-		case d.isPlain():
-			plain = plain.Plus(1, d.at(p, shift, scale))
-		default:
-			faint = faint.Plus(1, d.at(p, shift, scale))
-		}
+// Doubted returns what is added to the covariance of a report that Apply has shifted so far. A relay's tracks are of two kinds, which
+// no shift can bring together, so what it plainly carries is for association too. The rest is for fusion alone.
+func (c *Correction) Doubted(p *gaussian.Point, shift gaussian.Vector, scale geo.Scale) (joining, rest gaussian.Plane) {
+	if c.Own.holds() {
+		rest = c.Own.at(p, shift, scale)
 	}
-	return plain, faint
+	if c.Own.isPlain() && !c.Own.Contested && !c.registered() { // a few vessels may mislead, so the report's own place stays within two sigmas
+		rest = rest.Plus(0.25, gaussian.Outer(shift.E, shift.N))
+	}
+	switch d := &c.Carried; {
+	case !d.holds(), c.IsMixed() && c.Mixture.Mast == d.Mast: // it is widened for that already
+	case d.isPlain():
+		joining = d.at(p, shift, scale)
+	default:
+		rest = rest.Plus(1, d.at(p, shift, scale))
+	}
+	return joining, rest
 }
+
+// HasGhosts reports whether the site is known to have displaced tracks beside sound ones.
+func (c *Correction) HasGhosts() bool { return c.IsMixed() || c.Carried.isPlain() }
 
 // mayBeDistorted reports whether the search is worth its time. It is not for a site that agrees with several feeds on many vessels.
 func (e *examination) mayBeDistorted() bool {
@@ -110,7 +137,8 @@ func (d *Doubt) confirm(c *charge) {
 		d.LeftS = min(longestS, d.LeftS+earnedS)
 		return
 	}
-	*d = Doubt{Mast: c.mast, Odds: d.Odds, LeftS: min(longestS, d.LeftS+earnedS), Contested: c.verdict != convicted}
+	contested := c.verdict != convicted && (d.Contested || !d.isPlain())
+	*d = Doubt{Mast: c.mast, Odds: d.Odds, LeftS: min(longestS, d.LeftS+earnedS), Contested: contested}
 	if plain {
 		d.PlainS = plainS
 	}
@@ -140,7 +168,7 @@ func (d *Doubt) age(seconds float64) {
 // ageDoubts lets a second pass. A site's own fault is not mended by its shared vessels' sailing away, so that doubt hardly fades.
 func (c *Correction) ageDoubts() {
 	const ownS, carriedS = 0.05, 0.5
-	c.Own.PlainS, c.Carried.PlainS = max(0, c.Own.PlainS-1), max(0, c.Carried.PlainS-1)
+	c.Carried.PlainS = max(0, c.Carried.PlainS-1)
 	c.Own.age(ownS)
 	c.Carried.age(carriedS)
 }
@@ -171,7 +199,7 @@ func carryDoubts(cases []examination, records []Record) {
 func (e *examination) mayCarry(d *Doubt) bool {
 	const telling = 3
 	e.twins.turnAbout(d.Mast)
-	return e.site.rotates() || e.twins.gain(d.likeliest()) > telling
+	return e.site.rotates() || e.site.Carried.holds() && e.site.Carried.Mast == d.Mast || e.twins.gain(d.likeliest()) > telling
 }
 
 // carry takes up another site's doubt, unless it is only this site's own come back, or a plainer one is held.

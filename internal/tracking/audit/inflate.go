@@ -44,8 +44,8 @@ func (e *examination) inflate(keep, independent float64) {
 		s := &e.samples[k]
 		point, cov, scale := s.point, s.cov, e.Scene.Sources[s.source].Scale
 		shift, _ := registration.Apply(&point, &cov, scale)
-		plain, _ := registration.Doubted(&point, shift, scale)
-		cov.AddPosition(plain)
+		joining, _ := registration.Doubted(&point, shift, scale)
+		cov.AddPosition(joining)
 		d := point.From(&s.point, scale)
 		d = d.Plus(1, s.offset)
 		// What the correction adds is not the site's own claim, so it is not multiplied.

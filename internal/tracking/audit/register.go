@@ -22,8 +22,13 @@ var (
 	prior = Offsets{bearing: 2 * geo.RadiansPerDegree, distance: 400, clock: 6}
 )
 
-// ForgetOffsets is for a site whose tracks have all jumped, as they do when it is realigned.
-func (r *Record) ForgetOffsets() {
+// ForgetJumped is for a site whose tracks have all jumped, as they do when it is realigned. It is no longer shifted, but stays in doubt.
+func (r *Record) ForgetJumped() {
+	r.forgetOffsets()
+	r.Own.PlainS = 0
+}
+
+func (r *Record) forgetOffsets() {
 	r.Offsets, r.Unknown, r.Registration = Offsets{}, Offsets{}, normalEquations{}
 }
 
