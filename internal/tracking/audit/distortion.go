@@ -8,7 +8,7 @@ import (
 	"coastpic/internal/tracking/portable"
 )
 
-// Distortion is a site's Offsets, followed by those that are never removed: the share by which it stretches
+// Distortion is a site's Offsets, followed by two that registration does not know: the share by which it stretches
 // its ranges, and the metres by which it moves everything east and north.
 type Distortion [6]float64
 
@@ -20,6 +20,17 @@ const (
 
 // A distortion is seldom over twice this large.
 var usualDistortion = Distortion{bearing: geo.RadiansPerDegree, distance: 200, clock: 4, stretch: 0.015, eastward: 250, northward: 250}
+
+// isPlausible reports whether a sensor could be so far out. A hung tracker's vessels fall ever further behind, as if by its clock.
+func (d *Distortion) isPlausible() bool {
+	const most = 3
+	for k, usual := range usualDistortion {
+		if math.Abs(d[k]) > most*usual {
+			return false
+		}
+	}
+	return true
+}
 
 // A shape lists the parts of a distortion that one kind of fault has.
 type shape []int

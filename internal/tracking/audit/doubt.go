@@ -81,7 +81,7 @@ func (c *Correction) Doubted(p *gaussian.Point, shift gaussian.Vector, scale geo
 	if c.Own.holds() {
 		rest = c.Own.at(p, shift, scale)
 	}
-	if c.Own.isPlain() && !c.Own.Contested && !c.registered() { // a few vessels may mislead, so the report's own place stays within two sigmas
+	if c.isConvicted() && !c.registered() { // a few vessels may mislead, so the report's own place stays within two sigmas
 		rest = rest.Plus(0.25, gaussian.Outer(shift.E, shift.N))
 	}
 	switch d := &c.Carried; {
@@ -93,6 +93,11 @@ func (c *Correction) Doubted(p *gaussian.Point, shift gaussian.Vector, scale geo
 	}
 	return joining, rest
 }
+
+// IsContested reports whether the site plainly disagrees with another feed, and nothing says which is wrong.
+func (c *Correction) IsContested() bool { return c.Own.isPlain() && c.Own.Contested }
+
+func (c *Correction) isConvicted() bool { return c.Own.isPlain() && !c.Own.Contested }
 
 // HasGhosts reports whether the site is known to have displaced tracks beside sound ones.
 func (c *Correction) HasGhosts() bool { return c.IsMixed() || c.Carried.isPlain() }
@@ -132,7 +137,7 @@ func (d *Doubt) weigh(c *charge) bool {
 // confirm takes up a charge. An explanation that is much less likely than the best still gets weight, to be on the safe side.
 func (d *Doubt) confirm(c *charge) {
 	const earnedS, longestS, plainOdds, plainS, leastWeight = 4, 150, 12, 12, 0.1
-	plain := c.verdict != unresolved && (c.best.logOdds > plainOdds || d.isPlain() && d.Mast == c.mast)
+	plain := c.verdict != unresolved && c.best.isPlausible() && (c.best.logOdds > plainOdds || d.isPlain() && d.Mast == c.mast)
 	if c.verdict == unresolved && d.isPlain() && d.Mast == c.mast { // it has been told more surely
 		d.LeftS = min(longestS, d.LeftS+earnedS)
 		return

@@ -13,7 +13,9 @@ import (
 // A site is called overconfident from this inflation.
 const suspectInflation = 2.5
 
-func (r *Record) corrects() bool { return r.Inflation > 0 || r.registered() || r.IsMixed() }
+func (r *Record) corrects() bool {
+	return r.Inflation > 0 || r.registered() || r.IsMixed() || r.isConvicted()
+}
 
 // isSuspect reports whether operators are told of a correction. It is used at once, since it can only widen an ellipse.
 func (r *Record) isSuspect() bool {
@@ -26,10 +28,11 @@ func (r *Record) isSuspect() bool {
 
 // Explain puts the record into figures and words. name gives a site's id from its number.
 func (r *Record) Explain(site string, name func(number int) string) api.SiteAudit {
+	removed := r.removed()
 	a := api.SiteAudit{
 		Site: site, Suspect: r.isSuspect(),
 		Evidence: r.Evidence, Inflation: max(1, r.Inflation),
-		BearingOffsetDeg: r.Offsets[bearing] / geo.RadiansPerDegree, RangeOffsetM: r.Offsets[distance], ClockOffsetMs: 1000 * r.Offsets[clock],
+		BearingOffsetDeg: removed[bearing] / geo.RadiansPerDegree, RangeOffsetM: removed[distance], ClockOffsetMs: 1000 * removed[clock],
 		SharesWith: []string{},
 	}
 	for _, peer := range r.Peers {
@@ -48,20 +51,33 @@ func (r *Record) Explain(site string, name func(number int) string) api.SiteAudi
 	return a
 }
 
-// faults describes the offsets that are large enough to need mending. Every sensor is a little out.
+// removed returns the distortion that is taken out of the site's reports: the one that it is convicted of, unless that is only its offsets again.
+func (r *Record) removed() Distortion {
+	d := *r.Own.likeliest()
+	if r.isConvicted() && (!r.registered() || d[stretch] != 0 || d[eastward] != 0) {
+		return d
+	}
+	return Distortion{bearing: r.Offsets[bearing], distance: r.Offsets[distance], clock: r.Offsets[clock]}
+}
+
+// faults describes the distortions that are large enough to need mending. Every sensor is a little out.
 func (r *Record) faults() (faults []string) {
+	removed := r.removed()
 	for k, kind := range [...]struct {
 		words       string
 		unit, least float64
 	}{
-		bearing:  {"its bearings are off by %+.2f°", geo.RadiansPerDegree, 0.14},
-		distance: {"its ranges are off by %+.0f m", 1, 25},
-		clock:    {"its clock is off by %+.1f s", 1, 0.8},
+		bearing:   {"its bearings are off by %+.2f°", geo.RadiansPerDegree, 0.14},
+		distance:  {"its ranges are off by %+.0f m", 1, 25},
+		clock:     {"its clock is off by %+.1f s", 1, 0.8},
+		stretch:   {"its ranges are off by %+.1f%%", 0.01, 0.25},
+		eastward:  {"its tracks are off by %+.0f m to the east", 1, 25},
+		northward: {"its tracks are off by %+.0f m to the north", 1, 25},
 	} {
-		if offset := r.Offsets[k] / kind.unit; math.Abs(offset) > kind.least {
+		if offset := removed[k] / kind.unit; math.Abs(offset) > kind.least {
 			faults = append(faults, fmt.Sprintf(kind.words+", which is corrected", offset))
-		} else if offset := r.Mixture.Offsets[k] / kind.unit; r.Mixture.Own && math.Abs(offset) > kind.least {
-			faults = append(faults, fmt.Sprintf(kind.words+" beside the tracks that it passes on, so its covariances are widened", offset))
+		} else if k < len(Offsets{}) && r.Mixture.Own && math.Abs(r.Mixture.Offsets[k]/kind.unit) > kind.least {
+			faults = append(faults, fmt.Sprintf(kind.words+" beside the tracks that it passes on, so its covariances are widened", r.Mixture.Offsets[k]/kind.unit))
 		}
 	}
 	return faults

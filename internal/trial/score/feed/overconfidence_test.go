@@ -210,9 +210,8 @@ func TestAMisalignedRadarLeavesAQuietCoastConsistent(t *testing.T) {
 	wantPromiseFive(t, "extends: random\n", 15)
 }
 
-// Two radars watch six vessels. One has its ranges off and is never shifted, and a site understates too.
+// Two radars watch six vessels. One has its ranges off, which one shared vessel must show, and it understates too.
 func TestAMisalignedRadarIsCorrectedOnAQuietCoast(t *testing.T) {
-	known.Bug(t, "T-17")
 	wantPromiseFive(t, "extends: random\n", 11)
 }
 
@@ -247,13 +246,11 @@ func TestALoopOfReceiversLeavesTheCoastConsistent(t *testing.T) {
 
 // A radar's ranges are 154 m short, and most of its neighbours are wrong too.
 func TestAMisalignedRadarIsCorrectedAmongWrongSites(t *testing.T) {
-	known.Bug(t, "T-17")
 	wantPromiseFive(t, "extends: patchy+mixed\n", 503)
 }
 
 func TestAMisalignedRadarInALoopLeavesACoastOfHullsConsistent(t *testing.T) {
 	t.Parallel()
-	known.Bug(t, "T-3")
 	wantPromiseFive(t, "extends: loop-range+hulls\n", 4)
 }
 
@@ -261,4 +258,10 @@ func TestAMisalignedRadarInALoopLeavesACoastOfHullsConsistent(t *testing.T) {
 func TestADiscreditedBroadcastNamesNoDistantVessel(t *testing.T) {
 	t.Parallel()
 	wantPromiseFive(t, "extends: wrong-strait\n", 8013)
+}
+
+// Each coast has a dozen vessels or fewer, or no site outside the loop. On seed 358 two loops each have a misaligned radar.
+func TestAMisalignedRadarInALoopLeavesAQuietCoastConsistent(t *testing.T) {
+	t.Parallel()
+	wantPromiseFive(t, "extends: random\n", 203, 223, 272, 358, 410)
 }

@@ -1,0 +1,139 @@
+package tracking_test
+
+import (
+	"fmt"
+	"math"
+	"slices"
+	"testing"
+
+	"coastpic/api"
+	"coastpic/internal/tracking/geo"
+)
+
+// distortions are the ways in which radar a can be out. Each returns its error for a vessel that lies so far east and north of its mast.
+var distortions = map[string]func(east, north float64, v *ship, nowS float64) (float64, float64){
+	"bearing": func(east, north float64, _ *ship, _ float64) (float64, float64) {
+		return geo.RadiansPerDegree * north, -geo.RadiansPerDegree * east
+	},
+	"range": func(east, north float64, _ *ship, _ float64) (float64, float64) {
+		return 200 * east / math.Hypot(east, north), 200 * north / math.Hypot(east, north)
+	},
+	"stretch": func(east, north float64, _ *ship, _ float64) (float64, float64) { return east / 70, north / 70 },
+	"shift":   func(float64, float64, *ship, float64) (float64, float64) { return 180, -240 },
+	"drift":   func(_, _ float64, _ *ship, nowS float64) (float64, float64) { return 2 * nowS, nowS },
+	"clock":   func(_, _ float64, v *ship, _ float64) (float64, float64) { return -7 * v.ve, -7 * v.vn },
+}
+
+// newWideSurvey has its radars on masts of their own, and a fleet of fast vessels.
+func newWideSurvey(t *testing.T, vessels int) *survey {
+	s := newSurvey(t, vessels)
+	s.sites[1].Lat, s.sites[1].Lon = seaLat+0.02, seaLon-0.15
+	s.sites[2].Lat, s.sites[2].Lon = seaLat+0.15, seaLon+0.1
+	for k := range s.fleet {
+		v := &s.fleet[k]
+		v.e, v.n, v.ve, v.vn = 2*v.e, 2*v.n, 1.5*v.ve, 1.5*v.vn
+	}
+	return s
+}
+
+// watchDistorted runs for some seconds in which radar a has a distortion, or none. The other sites do not see the first two vessels.
+func (s *survey) watchDistorted(seconds int, name string, others ...string) {
+	scale, whole := geo.ScaleAt(seaLat), s.fleet
+	s.run(seconds, func() {
+		s.scan("a", func(k int, v *ship) {
+			if distort, nowS := distortions[name], float64(s.nowS); distort != nil {
+				east, north := distort(whole[k].e+v.ve*nowS-0.01*scale.EastM, whole[k].n+v.vn*nowS+0.1*scale.NorthM, v, nowS)
+				v.e, v.n = v.e+east, v.n+north
+			}
+		})
+		s.fleet = whole[2:]
+		for _, site := range others {
+			s.scan(site, nil)
+		}
+		s.fleet = whole
+	})
+}
+
+// wantCovered checks that every vessel has a track whose ellipse holds it, or at most one in twenty does not.
+func (s *survey) wantCovered() {
+	s.Helper()
+	scale, outside := geo.ScaleAt(seaLat), 0
+	for _, track := range s.tracks {
+		least := math.Inf(1)
+		for _, v := range s.fleet {
+			atS := float64(s.nowS - 1)
+			e, n := (track.Lon-seaLon)*scale.EastM-v.e-v.ve*atS, (track.Lat-seaLat)*scale.NorthM-v.n-v.vn*atS
+			ee, en, nn := track.Cov[0], track.Cov[1], track.Cov[4]
+			least = min(least, (nn*e*e-2*en*e*n+ee*n*n)/(ee*nn-en*en))
+		}
+		if least > 9.21 {
+			outside++
+		}
+	}
+	if len(s.tracks) < len(s.fleet) || 20*outside > len(s.tracks) {
+		s.Errorf("%d vessels have %d tracks, and %d of those hold none in their 99%% ellipse", len(s.fleet), len(s.tracks), outside)
+	}
+}
+
+func TestADistortedRadarNeitherDoublesNorMisplacesVessels(t *testing.T) {
+	for name := range distortions {
+		for _, vessels := range []int{5, 40} {
+			for _, others := range [][]string{{"b"}, {"b", "c"}, {"ais"}} {
+				t.Run(fmt.Sprint(name, vessels, others), func(t *testing.T) {
+					s := newWideSurvey(t, vessels)
+					s.watchDistorted(70, name, others...)
+					s.wantCovered()
+					if others[0] != "ais" || name != "shift" && name != "drift" { // or all the broadcasts may be false
+						s.wantTracks(vessels)
+					}
+				})
+			}
+		}
+	}
+}
+
+func TestOneSharedVesselIsEnoughToWidenARadar(t *testing.T) {
+	for _, name := range []string{"bearing", "range", "stretch", "shift"} {
+		t.Run(name, func(t *testing.T) {
+			s := newWideSurvey(t, 3)
+			s.watchDistorted(40, name, "b")
+			s.wantCovered()
+		})
+	}
+}
+
+func TestTwoRadarsThatAreShiftedApartAreDisputedAndNeitherIsAccused(t *testing.T) {
+	s := newWideSurvey(t, 8)
+	s.watchDistorted(60, "shift", "b")
+	s.wantSuspects()
+	if disputed := slices.DeleteFunc(s.tracks, func(track api.Track) bool { return track.Flags&api.Disputed == 0 }); len(disputed) != 6 {
+		t.Errorf("%d tracks are disputed, and the radars share 6 vessels", len(disputed))
+	}
+}
+
+func TestAThirdRadarSaysWhichIsShifted(t *testing.T) {
+	s := newWideSurvey(t, 8)
+	s.watchDistorted(60, "shift", "b", "c")
+	s.wantSuspects("a")
+}
+
+func TestADistortionThatComesBackIsNotTrustedMeanwhile(t *testing.T) {
+	for _, vessels := range []int{5, 40} {
+		s := newWideSurvey(t, vessels)
+		s.watchDistorted(50, "range", "b", "c")
+		s.watchDistorted(40, "", "b", "c")
+		s.wantTracks(vessels)
+		for range 20 {
+			s.watchDistorted(1, "range", "b", "c")
+			s.wantCovered()
+		}
+	}
+}
+
+func TestADoubtOutlastsTheSharedVesselsAndTheMemory(t *testing.T) {
+	s := newWideSurvey(t, 5)
+	s.watchDistorted(40, "bearing", "b")
+	s.lessons, s.live, s.final = s.final.Lessons(s.sites), nil, nil
+	s.watchDistorted(200, "bearing")
+	s.wantCovered()
+}
