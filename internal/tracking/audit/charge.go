@@ -103,10 +103,9 @@ const (
 	convicted
 )
 
-// blame puts a distortion to the peers' vote. If one feed alone bears it out, the simpler explanation stands:
-// one bearing at the one mast is a bearing and a translation at the other.
+// blame puts a distortion to the peers' vote.
 func (e *examination) blame(all comparisons, own *explanation) verdict {
-	const wholeVote, severalFeeds, decisive = 4, 1.5, 5
+	const wholeVote, severalFeeds = 4, 1.5
 	gains := make([]float64, len(e.Sites))
 	for k := range all {
 		gains[all[k].peer] += all[k].gain(&own.Distortion)
@@ -118,7 +117,12 @@ func (e *examination) blame(all comparisons, own *explanation) verdict {
 	case with >= severalFeeds:
 		return convicted
 	}
-	accuser := int32(slices.Index(gains, slices.Max(gains)))
+	return e.blameOneOfTwo(all, int32(slices.Index(gains, slices.Max(gains))))
+}
+
+// blameOneOfTwo lets the simpler explanation stand: one bearing at the one mast is a bearing and a translation at the other.
+func (e *examination) blameOneOfTwo(all comparisons, accuser int32) verdict {
+	const decisive, upheld = 8, 4 // log odds
 	shared := slices.DeleteFunc(slices.Clone(all), func(c comparison) bool { return c.peer != accuser })
 	_, ours := shared.explain(shapesOf(e.site))
 	peer, shapes, tie := &e.Sites[accuser], shapesOf(&e.Sites[accuser]), contested
@@ -133,7 +137,7 @@ func (e *examination) blame(all comparisons, own *explanation) verdict {
 	switch {
 	case theirs.logOdds > ours.logOdds+decisive:
 		return acquitted
-	case ours.logOdds > theirs.logOdds+decisive:
+	case ours.logOdds > theirs.logOdds+decisive, e.site.isConvicted() && ours.logOdds > theirs.logOdds+upheld:
 		return convicted
 	}
 	return tie

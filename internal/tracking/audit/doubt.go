@@ -142,8 +142,7 @@ func (d *Doubt) confirm(c *charge) {
 		d.LeftS = min(longestS, d.LeftS+earnedS)
 		return
 	}
-	contested := c.verdict != convicted && (d.Contested || !d.isPlain())
-	*d = Doubt{Mast: c.mast, Odds: d.Odds, LeftS: min(longestS, d.LeftS+earnedS), Contested: contested}
+	*d = Doubt{Mast: c.mast, Odds: d.Odds, LeftS: min(longestS, d.LeftS+earnedS), Contested: c.verdict != convicted}
 	if plain {
 		d.PlainS = plainS
 	}
