@@ -1,15 +1,23 @@
-# T-17 A misaligned radar on a quiet coast doubles vessels with sharp ellipses
+# T-17 A misaligned radar on a quiet coast doubled vessels with sharp ellipses
 
-**How it showed.** Seeds 11, 15, 65 and 91 of `random` read an ANEES of 6 to 77. Each has a few radars, under twenty vessels, and an offset of bearing or range.
+**How it showed.** Seeds 11, 131 and 1002 of `random` read an ANEES of 3, 132 and 71. Each has a radar with an offset, which shares under ten vessels with other feeds.
+Those vessels were shown twice, and all that only the radar saw were far outside their ellipses.
 
-**Cause.** An offset is looked for only on a dozen shared vessels, since with fewer one odd object would shift a sound radar. So the radar's tracks stayed apart, and sure of themselves.
+**Cause.** An offset was looked for only on a dozen shared vessels, since with fewer one odd object would shift a sound radar. The audit could shift a site or believe it, and had nothing in between.
+Of two sites with no third, it shifted either. It knew nothing of a picture that is shifted as a whole, or stretched.
 
-**Fix.** Where a site has too few shared vessels, two groups that move alike within a kilometre are widened towards each other, if they have no site in common
-and each lies in the range of the other's radars (`unaudited.go`). Seeds 15 and 91 then meet promise 5, and seed 11 reads 4.
+**Fix.** A site can now be *in doubt* (`audit/doubt.go`). Its tracks are held against all that move alike nearby, and seven shapes of distortion are weighed by their likelihood (`counterparts.go`, `distortion.go`).
+One vessel can be enough. All the site's reports are then widened along the likely ones. Once the evidence is plain they are also moved, and stay wide enough to cover where they were.
+Peers vote on whose fault it is (`charge.go`). If nothing says, both sites are widened and moved half way, and what they share is `disputed`. The doubt outlasts the shared vessels, the fault and an upgrade.
+The three seeds now meet promise 5, as does seed 503 of `patchy+mixed`.
 
-**Cost.** None was seen on `few` or `patchy`.
+**Tried, and dropped.**
+- Widening only the doubled groups towards each other left the radar's other vessels wrong. It remains for the seconds before there is a doubt (`unaudited.go`).
+- Joining the doubles by widening in association also joined a lone radar's neighbouring ships: on seed 17, 5.4% were missed, against 0.8%.
+- A conviction that stood once it was made chose the wrong radar of two when a drift began, and shifted it further and further.
 
-**Still open.** The vessels are still shown twice, and those that only the misaligned radar sees are as wrong as before.
-On `patchy+mixed`, seed 503, a radar whose ranges are 154 m short lies among a multiplying loop. It is widened nine times and never shifted, and the run reads 1.2, with 97.4% inside.
+**Cost.** `patchy` is unchanged in area, error and processor time. On small honest coasts with hulls, one long ship that two radars see apart can put both in doubt for some minutes.
+Two radars that contest a vessel may have twice the area that they had (`attack-pair`). A radar that is shifted against broadcasts alone is not moved, since they may all be false: both are widened, and up to a tenth of the vessels stay doubled.
+A lesson has two new fields, which older programs ignore.
 
-**Tests.** `TestAMisalignedRadarLeavesAQuietCoastConsistent`. `TestAMisalignedRadarIsCorrectedOnAQuietCoast` and `TestAMisalignedRadarIsCorrectedAmongWrongSites` show what is left.
+**Tests.** `misaligned_test.go` tries each distortion on few and many vessels, against one radar, two, or a receiver. `TestAMisalignedRadarIsCorrectedOnAQuietCoast` and `TestAMisalignedRadarIsCorrectedAmongWrongSites` are the cases that showed it.

@@ -12,10 +12,14 @@ Each of its reports is widened along the offset, so that both kinds join their v
 - For a site's first five looks, its tracks start wide towards neighbours that move alike and have other witnesses (`unaudited.go`).
   With nothing excused, `wrong-range` then read an ANEES of 0.4 where it had read 4.2.
 
-**Cost.** None was seen on honest coasts, but for wide ellipses in a crowd in the first 5 s of a cold start. With the fault, area is about 1.3 times the oracle's.
+That left three cases, which are mended too.
+- **Few vessels, or no site outside the loop.** The vote needed about seven vessels that others see. Seed 272 of `random`, with three, doubled them all. A relay's twins are now weighed by their likelihood
+  (`audit/charge.go`), as in [T-17](T-17-misaligned-radar-on-a-quiet-coast.md), and what is found is handed to every site that carries the same tracks.
+- **A misaligned radar did not seem like its own copies,** since they were compared after different corrections. They are now compared as they were sent.
+- **Among hulls,** on seed 4 of `loop-range+hulls`, a moored boat's widened broadcast joined a neighbour's echoes, and that sharp track bore its name. Such a track now reaches the broadcast (`strayName`).
+  In a cold start, one MMSI in two places close together is also widened with no other witness. The seed read 1.3, and reads 0.6.
 
-**Left.** Among hulls, or on a sparse coast, some seeds still miss: see [the random coasts](../random-coasts.md).
-`TestAMisalignedRadarInALoopLeavesACoastOfHullsConsistent`, marked as expected to fail, shows one that reads 1.3.
+**Cost.** None was seen on honest coasts, but for wide ellipses in a crowd in the first 5 s of a cold start. With the fault, area is about 1.3 times the oracle's, and 2 to 3 times among hulls.
 
-**Tests.** `TestAMisalignedRadarIsNotBorneOutByItsOwnRelay`, `TestAMisalignedRadarInALoopLeavesASparseCoastConsistent` and
-`TestAColdStartWithAMisalignedRadarBeginsWide`. `TestVesselsInFormationAreNotTakenForAMisalignedRadar` guards against the fix going too far.
+**Tests.** `TestAMisalignedRadarIsNotBorneOutByItsOwnRelay`, `TestAMisalignedRadarInALoopLeavesASparseCoastConsistent`, `TestAMisalignedRadarInALoopLeavesACoastOfHullsConsistent`,
+`TestAMisalignedRadarInALoopLeavesAQuietCoastConsistent` and `TestAColdStartWithAMisalignedRadarBeginsWide`. `TestVesselsInFormationAreNotTakenForAMisalignedRadar` guards against the fix going too far.
