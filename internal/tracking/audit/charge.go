@@ -27,7 +27,7 @@ func shapesOf(site *Site) []shape {
 func (e *examination) chargeByPeers(all comparisons) charge {
 	c := charge{mast: e.pivot()}
 	all.turnAbout(c.mast)
-	if c.each, c.best = all.explain(shapesOf(e.site)); c.best.logOdds > 0 {
+	if c.each, c.best = all.explain(shapesOf(e.site)); c.best.logOdds > 0 && !e.onlyPassesOn() {
 		c.verdict = e.blame(all, &c.best)
 	}
 	if c.verdict == acquitted {

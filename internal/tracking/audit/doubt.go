@@ -183,7 +183,7 @@ func carryDoubts(cases []examination, records []Record) {
 		e := &cases[from]
 		for to := range int32(len(cases)) {
 			heir, doubt := &cases[to], &e.next.Carried
-			if e.hasTwins && (heir.site.Mast == doubt.Mast || e.areKin(e.place, to) && heir.mayCarry(doubt)) {
+			if e.hasTwins && (heir.site.Mast == doubt.Mast || e.areKin(e.place, to) && heir.hasTwinsAt(doubt)) {
 				records[to].carry(*doubt)
 			}
 		}
@@ -191,19 +191,20 @@ func carryDoubts(cases []examination, records []Record) {
 	for from := range cases {
 		e := &cases[from]
 		for _, to := range e.carriers {
-			if e.site.rotates() == cases[to].site.rotates() || cases[to].mayCarry(&e.next.Own) || e.copiers[to] {
+			if e.site.rotates() == cases[to].site.rotates() || cases[to].hasTwinsAt(&e.next.Own) || e.copiers[to] {
 				records[to].carry(e.next.Own)
 			}
 		}
 	}
 }
 
-// mayCarry reports whether a site may have the distorted tracks of its kin. Every receiver is like any relay
-// of broadcasts, so one must also show some twins at that distortion.
-func (e *examination) mayCarry(d *Doubt) bool {
+// hasTwinsAt reports whether a site has some vessels twice, at another's distortion. Being its kin is not enough: every receiver
+// is like any relay of broadcasts, and a relay is like the sound sites whose tracks it passes on.
+func (e *examination) hasTwinsAt(d *Doubt) bool {
 	const telling = 3
 	e.twins.turnAbout(d.Mast)
-	return e.site.rotates() || e.site.Carried.holds() && e.site.Carried.Mast == d.Mast || e.twins.gain(d.likeliest()) > telling
+	gain := e.twins.gain(d.likeliest())
+	return gain > telling || gain > 0 && e.site.Carried.holds() && e.site.Carried.Mast == d.Mast
 }
 
 // carry takes up another site's doubt, unless it is only this site's own come back, or a plainer one is held.
