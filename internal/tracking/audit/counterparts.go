@@ -139,7 +139,7 @@ func (e *examination) compareTrack(all comparisons, s *sample) comparisons {
 	}
 	others, says := e.lookalikes(s, func(site int32) bool { return !e.areKin(e.place, site) }), 0.0
 	if len(others) > 0 { // in a lane the site has neighbours of its own, which the peer may be seeing
-		chance += float64(len(e.lookalikes(s, e.isItself))) / 2
+		chance += float64(float64(len(e.lookalikes(s, e.isItself))) / 2)
 	}
 	for len(others) > 0 {
 		c := comparison{source: s.source, point: s.point, scale: source.Scale, peer: e.Scene.Sources[others[0]].Site}
