@@ -159,7 +159,8 @@ func (e *examination) compareTrack(all comparisons, s *sample) comparisons {
 	return all
 }
 
-// lookalikes returns the other sources of some sites that move like a sample nearby, in order of site. In a crowd, where anything fits, it returns none.
+// lookalikes returns the other sources of some sites that move like a sample nearby, in order of site. In a crowd, where anything fits, it returns none;
+// nor any of a site that has a heap of them.
 func (e *examination) lookalikes(s *sample, wanted func(site int32) bool) (others []int32) {
 	own, reachM, room := &e.Scene.Sources[s.source], e.searchedM(s), 12
 	if !s.isUnderWay() {
@@ -180,6 +181,15 @@ func (e *examination) lookalikes(s *sample, wanted func(site int32) bool) (other
 			}
 		}
 	}
+	if len(others) == 0 {
+		return nil
+	}
+	const mostOfOneSite = 12
+	counts := make([]int, len(e.Sites))
+	for _, i := range others {
+		counts[e.Scene.Sources[i].Site]++
+	}
+	others = slices.DeleteFunc(others, func(i int32) bool { return counts[e.Scene.Sources[i].Site] > mostOfOneSite })
 	slices.SortStableFunc(others, func(a, b int32) int { return cmp.Compare(e.Scene.Sources[a].Site, e.Scene.Sources[b].Site) })
 	return others
 }

@@ -31,6 +31,8 @@ type Doubt struct {
 	Contested bool
 }
 
+const mostOdds = 5
+
 func (d *Doubt) holds() bool { return d.LeftS > 0 }
 
 func (d *Doubt) isPlain() bool { return d.PlainS > 0 }
@@ -81,8 +83,9 @@ func (c *Correction) Doubted(p *gaussian.Point, shift gaussian.Vector, scale geo
 	if c.Own.holds() {
 		rest = c.Own.at(p, shift, scale)
 	}
-	if c.isConvicted() && !c.registered() { // a few vessels may mislead, so the report's own place stays within two sigmas
-		rest = rest.Plus(0.25, gaussian.Outer(shift.E, shift.N))
+	if c.isConvicted() && !c.registered() {
+		// The report's own place stays within two sigmas, since a few vessels may mislead. Within one, if none would show a repair.
+		rest = rest.Plus(1-float64(0.75*c.Own.Odds/mostOdds), gaussian.Outer(shift.E, shift.N))
 	}
 	switch d := &c.Carried; {
 	case !d.holds(), c.IsMixed() && c.Mixture.Mast == d.Mast: // it is widened for that already
@@ -118,15 +121,18 @@ func (e *examination) doubt() {
 		all.turnAbout(own.Mast)
 		own.review(all.gain(own.likeliest()), c.verdict)
 	}
-	c := e.chargeByTwins()
-	e.hasTwins = e.next.Carried.weigh(&c)
+	c, told := e.chargeByTwins(), e.next.Carried
+	if e.hasTwins = e.next.Carried.weigh(&c); told.isPlain() { // the radar's own peers have said more surely
+		told.Odds = e.next.Carried.Odds
+		e.next.Carried = told
+	}
 }
 
 // weigh adds a charge to the evidence, and reports whether that has confirmed it.
 func (d *Doubt) weigh(c *charge) bool {
 	// Looks are far from independent, and the search has several shapes to choose from.
-	const perLook, freeOdds, enough, most = 0.3, 2, 2.5, 5
-	d.Odds = max(0, min(most, d.Odds+float64(perLook*(c.best.logOdds-freeOdds))))
+	const perLook, freeOdds, enough = 0.3, 2, 2.5
+	d.Odds = max(0, min(mostOdds, d.Odds+float64(perLook*(c.best.logOdds-freeOdds))))
 	if d.Odds < enough || c.best.logOdds <= freeOdds {
 		return false
 	}
@@ -138,10 +144,6 @@ func (d *Doubt) weigh(c *charge) bool {
 func (d *Doubt) confirm(c *charge) {
 	const earnedS, longestS, plainOdds, plainS, leastWeight = 4, 150, 12, 12, 0.1
 	plain := c.verdict != unresolved && c.best.isPlausible() && (c.best.logOdds > plainOdds || d.isPlain() && d.Mast == c.mast)
-	if c.verdict == unresolved && d.isPlain() && d.Mast == c.mast { // it has been told more surely
-		d.LeftS = min(longestS, d.LeftS+earnedS)
-		return
-	}
 	*d = Doubt{Mast: c.mast, Odds: d.Odds, LeftS: min(longestS, d.LeftS+earnedS), Contested: c.verdict != convicted}
 	if plain {
 		d.PlainS = plainS
