@@ -6,7 +6,6 @@ import (
 	"strings"
 	"testing"
 
-	"coastpic/internal/known"
 	"coastpic/internal/trial/scenario"
 	"coastpic/internal/trial/score"
 	"coastpic/internal/trial/simulate"
