@@ -36,18 +36,19 @@ func (s *Sector) branchesAt(timeMs int64) (branches []branch) {
 		if at := slices.IndexFunc(s.live.branches, endsThen); at >= 0 {
 			branches = append(branches, s.live.branches[at])
 		} else {
-			branches = append(branches, branch{untilMs: set.EffectMs, memory: s.live.memory})
+			branches = append(branches, branch{untilMs: set.EffectMs, memory: s.live.drawing(set.EffectMs - 1000).memory})
 		}
 	}
 	return branches
 }
 
-// stepFor returns the step from which a second is drawn.
-func (l liveStep) stepFor(timeMs int64) func() *tracking.Step {
+// drawing returns the branch from which a second is drawn, which may be the live chain itself. Word of a guest's barring
+// can come after that of a later one, so a new branch grows from this too.
+func (l liveStep) drawing(timeMs int64) branch {
 	if at := slices.IndexFunc(l.branches, func(b branch) bool { return timeMs < b.untilMs }); at >= 0 {
-		return l.branches[at].step
+		return l.branches[at]
 	}
-	return l.step
+	return branch{maxTimeMs, l.step, l.memory}
 }
 
 // change applies a function to the live memory, and to each of its branches.

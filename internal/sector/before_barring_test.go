@@ -1,10 +1,13 @@
 package sector_test
 
 import (
+	"fmt"
+	"math/rand/v2"
 	"slices"
 	"testing"
 
 	"coastpic/api"
+	"coastpic/internal/coast"
 	"coastpic/internal/sector"
 )
 
@@ -39,4 +42,54 @@ func TestEveryRevisionListsASiteUntilTheSecondOfItsBarring(t *testing.T) {
 func TestASectorResumesToTheSameBytesAroundABarring(t *testing.T) {
 	layout, entries := halvedCoast(), barringLog()
 	checkResumes(t, layout, entries, replay(sector.New(layout, 0), entries, 0))
+}
+
+// The west's own site is barred from second 24. Only then does it hear that its guest was, from second 21.
+func TestLateWordOfAGuestsBarringTakesNoOtherSiteFromTheSecondsBefore(t *testing.T) {
+	c := halvedCoast().Coast
+	c.SitesPerSector, c.Sites[0].Kind = 1, coast.AIS
+	word := sector.SiteStandings{Site: "b", AsOf: 1, Changes: []sector.StandingChange{{Standing: sector.Quarantined, EffectMs: milliseconds(21)}}}
+	entries := []logEntry{
+		{milliseconds(1), putSite("put", newcomer)},
+		{milliseconds(23.3), actOn("q", api.Quarantine, "a")},
+		{milliseconds(24.7), sector.Record{Mail: &sector.Mail{Standings: []sector.SiteStandings{word}}}},
+	}
+	for second := 0.0; second < 40; second++ {
+		entries = append(entries, logEntry{milliseconds(second + 8.2), scanOf("added", second)})
+		if second <= 12 && int(second)%6 == 0 {
+			entries = append(entries, scanEntry("a", second, "slow,mmsi=235000009,e=-9000"))
+		}
+	}
+	layout, entries := coast.NewLayout(c), withEveryTick(entries, 40)
+	cuts := replay(sector.New(layout, 0), entries, 0)
+	for _, cut := range cuts {
+		shown := slices.ContainsFunc(cut.Tiles[0].Tracks(), func(track api.Track) bool { return track.MMSI == 235000009 })
+		if cut.TimeMs >= milliseconds(15) && shown != (cut.TimeMs < milliseconds(24)) {
+			t.Errorf("revision %d of %d shows the ship: %v", cut.Revision, cut.TimeMs, shown)
+		}
+	}
+	checkResumes(t, layout, entries, cuts)
+}
+
+func TestCheckpointsServeAmongBarringsAndHurriesAtRandom(t *testing.T) {
+	for seed := range uint64(4) {
+		random, layout := rand.New(rand.NewPCG(seed, 0)), halvedCoast()
+		var entries []logEntry
+		for k, entry := range barringLog() {
+			kind, site := []api.ActKind{api.Quarantine, api.Release}[random.IntN(2)], []string{"a", "b", "added"}[random.IntN(3)]
+			records := []sector.Record{actOn(fmt.Sprint(k), kind, site), {Hurry: seed%2 == 0}, {}, {}, {}}
+			entries = append(entries, entry, logEntry{entry.stampMs, records[random.IntN(len(records))]})
+		}
+		ahead := replay(sector.New(layout, 0), entries, 0)
+		checkResumes(t, layout, entries, ahead)
+		for i, cut := range ahead {
+			if !cut.Suppliable() {
+				continue
+			}
+			behind := replay(sector.New(layout, 0), entries, 0)
+			if behind[i].Supply(must(sector.Resume(layout, 0, cut.Checkpoint()))); !slices.Equal(describe(behind[i+1:]), describe(ahead[i+1:])) {
+				t.Errorf("with seed %d, it goes on otherwise once it is supplied with the final of %d", seed, cut.TimeMs)
+			}
+		}
+	}
 }

@@ -80,7 +80,7 @@ func (s *Sector) finalCut() *Cut {
 }
 
 func (s *Sector) liveCut(timeMs int64, revision int) *Cut {
-	c := s.newCut(timeMs, revision, s.live.stepFor(timeMs))
+	c := s.newCut(timeMs, revision, s.live.drawing(timeMs).step)
 	c.tracks, c.border = s.live.tracks, s.live.border
 	if timeMs == s.live.timeMs {
 		c.watch, c.receipts, c.rulings, c.heirs = s.watch.step, s.receipts, s.watch.Rulings, s.heirs()

@@ -116,7 +116,7 @@ func (c *Cut) Mail() (m Mail) {
 	if endsRound(notice.TimeMs) {
 		notice.NotedShips = c.after.watch().memory.NotedShips()
 	}
-	if len(notice.Claims)+len(notice.NotedShips) > 0 {
+	if len(notice.Claims)+len(notice.Renamings)+len(notice.NotedShips) > 0 {
 		m.Notices = []border.Notice{notice}
 	}
 	return m

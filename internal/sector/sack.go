@@ -7,6 +7,7 @@ import (
 
 	"coastpic/api"
 	"coastpic/internal/sector/border"
+	"coastpic/internal/tracking"
 )
 
 const (
@@ -99,6 +100,9 @@ func partsOf(notice border.Notice) (parts []border.Notice) {
 	}
 	inParts(notice.Claims, parcelBytes, func(c *border.Claim) int { return jsonBytes(c) }, func(claims []border.Claim, _ int) {
 		parts = append(parts, border.Notice{From: notice.From, TimeMs: notice.TimeMs, Part: len(parts), Claims: claims})
+	})
+	inParts(notice.Renamings, parcelBytes, func(r *tracking.Renaming) int { return jsonBytes(r) }, func(renamings []tracking.Renaming, _ int) {
+		parts = append(parts, border.Notice{From: notice.From, TimeMs: notice.TimeMs, Part: len(parts), Renamings: renamings})
 	})
 	if len(notice.NotedShips) > 0 {
 		parts = append(parts, border.Notice{From: notice.From, TimeMs: notice.TimeMs, Part: len(parts), NotedShips: notice.NotedShips})

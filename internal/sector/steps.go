@@ -47,7 +47,7 @@ type liveStep struct {
 
 // redrawn returns the tracks of a second before the step's own, the neighbours' too.
 func (l liveStep) redrawn(timeMs int64) (tracks []api.Track) {
-	for track := range l.stepFor(timeMs)().Redraw(timeMs, coast.Bounds{West: -180, South: -90, East: 180, North: 90}) {
+	for track := range l.drawing(timeMs).step().Redraw(timeMs, coast.Bounds{West: -180, South: -90, East: 180, North: 90}) {
 		track.Sources = slices.Clone(track.Sources)
 		tracks = append(tracks, *track)
 	}
@@ -110,6 +110,7 @@ func (s *Sector) stepFinal(timeMs int64) {
 	if !s.final.silent() {
 		s.final.step = link(func() *tracking.Step {
 			inherited.offer(&second, borderBefore().Names)
+			second.Renamings = borderBefore().Renamings
 			return closeFinal(before(), second)
 		})
 		s.final.memory = memoryAfter(s.final.step)
@@ -124,10 +125,10 @@ func (s *Sector) stepFinal(timeMs int64) {
 // stepBorder follows the newest final step. While that panics, the titles stay as they were.
 func (s *Sector) stepBorder() {
 	before, tracks, side := s.final.border, s.final.tracks, s.side
-	notice, heard := border.Notice{From: s.id(), TimeMs: s.final.timeMs}, s.post.takeNotices(s.final.timeMs)
-	s.final.border = orElse(func() reviewed {
-		next := reviewed{notice: notice}
-		next.Register, next.notice.Claims = before().Review(side, notice.TimeMs, tracks(), heard)
+	id, timeMs, heard := s.id(), s.final.timeMs, s.post.takeNotices(s.final.timeMs)
+	s.final.border = orElse(func() (next reviewed) {
+		next.Register, next.notice = before().Review(side, timeMs, tracks(), heard)
+		next.notice.From = id
 		return next
 	}, func() reviewed { return reviewed{Register: before().Register} })
 }
@@ -156,7 +157,7 @@ func (s *Sector) liveLink(before func() *tracking.Memory, timeMs, standingsUntil
 	second, _ := s.second(timeMs, standingsUntilMs, batches)
 	return link(func() *tracking.Step {
 		inherited.offer(&second, reviewed().Names)
-		second.Lapsed, second.Holds = reviewed().Lapsed, side.Holds
+		second.Renamings, second.Lapsed, second.Holds = reviewed().Renamings, reviewed().Lapsed, side.Holds
 		return advanceLive(before(), final(), second)
 	})
 }

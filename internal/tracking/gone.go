@@ -41,25 +41,28 @@ func markOf(t *strand, site int, now *moment) mark {
 }
 
 // goneAfter returns a memory's list after a step. A track that its site has dropped is over, and its label may be given to
-// another, so only those of sites that had fallen silent are added. A broadcast always is.
-func goneAfter(before *Memory, vessels []vessel, s *scene.Scene, now *moment) []gone {
-	shown, left := map[ID]bool{}, map[int32]bool{}
+// another, so only those of sites that had fallen silent are added. A broadcast always is. A vessel's strands are forgotten
+// one by one, and each is added then, since any of its sites may be the first to come back.
+func goneAfter(before *Memory, vessels []vessel, s *scene.Scene, sites siteList, now *moment) []gone {
+	back, fading := map[ID]bool{}, make([]bool, len(vessels))
 	for g := range vessels {
-		if len(s.Groups[g].Members) == 0 && vessels[g].id != 0 {
-			left[int32(g)] = true
-		} else if len(before.gone) > 0 {
-			shown[vessels[g].id] = true
+		switch v := &vessels[g]; {
+		case v.id == 0:
+		case len(s.Groups[g].Members) == 0 || !v.shown && s.Groups[g].Standing == scene.Ended:
+			fading[g] = true
+		case len(before.gone) > 0:
+			back[v.id] = true
 		}
 	}
-	list := slices.DeleteFunc(slices.Clone(before.gone), func(g gone) bool { return shown[g.id] || now.TimeMs-g.timeMs > goneKeptMs })
-	if len(left) == 0 {
+	list := slices.DeleteFunc(slices.Clone(before.gone), func(g gone) bool { return back[g.id] || now.TimeMs-g.timeMs > goneKeptMs })
+	if !slices.Contains(fading, true) {
 		return list
 	}
 	for number := range before.sites {
 		site := &before.sites[number]
 		for k := range site.strands {
 			t := &site.strands[k]
-			if !left[t.vessel] || t.superseded {
+			if !fading[t.vessel] || t.superseded || sites.keep(number, t) && len(s.Groups[t.vessel].Members) > 0 {
 				continue
 			}
 			if m, r := markOf(t, number, now), t.report; m.mmsi != 0 || site.newestMs <= site.endMs(t, &now.Sites[number]) {
@@ -68,6 +71,15 @@ func goneAfter(before *Memory, vessels []vessel, s *scene.Scene, now *moment) []
 		}
 	}
 	return list[max(0, len(list)-mostGone):]
+}
+
+// keep reports whether a site still has a strand with an earlier one's key.
+func (l siteList) keep(number int, t *strand) bool {
+	if number >= len(l) {
+		return false
+	}
+	_, found := l[number].find(t.key)
+	return found
 }
 
 // fits reports whether a report lies where the vessel can have got to. A label proves less than an MMSI, so its vessel

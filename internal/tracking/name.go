@@ -68,6 +68,7 @@ func name(vessels []vessel, forgotten []gone, s *scene.Scene, sites siteList, fi
 	claimForLapsed(claims, vessels, s, now)
 	believeGiven(claims, vessels, s)
 	taken := grant(claims, vessels, now.TimeMs)
+	noteRenamings(vessels, now)
 	for g := range vessels {
 		v := &vessels[g]
 		if now.TimeMs-v.renamedMs > wasListedMs {
@@ -94,6 +95,22 @@ func name(vessels []vessel, forgotten []gone, s *scene.Scene, sites siteList, fi
 		}
 		taken[id] = true
 		v.rename(id, v.namedMs, now.TimeMs)
+	}
+}
+
+func noteRenamings(vessels []vessel, now *moment) {
+	if len(now.Renamings) == 0 {
+		return
+	}
+	formers := map[ID][]ID{}
+	for _, r := range now.Renamings {
+		formers[parseID(r.ID)] = append(formers[parseID(r.ID)], parseID(r.Was))
+	}
+	delete(formers, 0)
+	for g := range vessels {
+		for _, id := range formers[vessels[g].id] {
+			vessels[g].noteFormer(id, now.TimeMs)
+		}
 	}
 }
 

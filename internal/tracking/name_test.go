@@ -342,3 +342,16 @@ func TestAReusedLabelDoesNotBringItsFormerVesselsID(t *testing.T) {
 		s.wantID(v, id)
 	}
 }
+
+// Site b falls silent first, so its strand is the first to be forgotten.
+func TestAVesselGetsItsIDBackFromWhicheverSiteEndsALongOutage(t *testing.T) {
+	for _, first := range [][]string{radarA, radarB} {
+		s, v := newSea(t), ship{ve: 5}
+		s.steadily(30, radars, v)
+		s.steadily(2, radarA, v)
+		id := s.trackOf(v).ID
+		s.run(120, nil)
+		s.steadily(14, first, v)
+		s.wantID(v, id)
+	}
+}

@@ -10,3 +10,7 @@
 
 **Test.** `TestEveryRevisionListsASiteUntilTheSecondOfItsBarring`, `TestAQuarantineTakesNoLabelFromTheSecondsBeforeIt`, `TestASectorResumesToTheSameBytesAroundABarring`.
 `TestNoRevisionAfterAReleaseListsAReportFromBeforeTheQuarantine` demanded the bug, since it went by when a revision was cut. It now goes by the revision's second, and holds the finals too.
+
+**Attacked.** Word of a guest's barring can come after a later barring is in force. Its branch grew from the live memory, which had forgotten that other site, so the bug came back. It now grows from the branch that was drawing
+its seconds (`TestLateWordOfAGuestsBarringTakesNoOtherSiteFromTheSecondsBefore`). Quarantines, releases and hurries at random broke no checkpoint, resumed or supplied (`TestCheckpointsServeAmongBarringsAndHurriesAtRandom`).
+A barring in each of nine seconds makes nine branches, and so ten live steps a second until they end.

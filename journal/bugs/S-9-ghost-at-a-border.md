@@ -21,3 +21,4 @@ each report of a coast with several sectors.
 **Attacked.** Three labels leapt at random among four sectors, in 30 runs of 100 s, and reports up to 9 s late changed no final. But a label that leaps to within 2 km of a border, and away
 again before its title has followed, was in two tracks for up to about 10 s. A sector ended only the tracks within 1 km of its waters, since it was not sure to hear of the others' moves.
 Now the home tells of every label that leaves the reach of any sector that there is or can be, and a sector ends any track within its reach. The tests of [S-23](S-23-ghost-after-a-division.md) show that too.
+A second reader found nothing more: see S-23. Mail that is lost takes its moves with it, which is part of [S-25](S-25-stalled-mail.md).

@@ -74,6 +74,8 @@ type Notice struct {
 	TimeMs int64   `json:"time_ms"`
 	Part   int     `json:"part,omitempty"` // of one that is too long for a parcel
 	Claims []Claim `json:"claims"`
+	// Renamings are the sender's ids that have lately ended in other sectors' tracks.
+	Renamings []tracking.Renaming `json:"renamings,omitempty"`
 	// NotedShips are for every sector, and come with only some notices.
 	NotedShips []alerts.NotedShip `json:"noted_ships,omitempty"`
 }
@@ -111,6 +113,8 @@ type Register struct {
 	Titles map[string]Entry `json:"titles"`
 	// Names are for the next steps of both memories to take over.
 	Names []tracking.Name `json:"-"`
+	// Renamings are for them to list.
+	Renamings []tracking.Renaming `json:"-"`
 	// Lapsed has, for each id whose holder has fallen silent, the one that its vessel gets in this sector's waters.
 	Lapsed map[string]string `json:"-"`
 }

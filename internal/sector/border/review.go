@@ -16,8 +16,8 @@ type review struct {
 }
 
 // Review returns the register after a final, which has all of a sector's tracks, its neighbours' too. It first takes in
-// the notices that are due. It also returns the sector's own claims.
-func (r Register) Review(side *Side, timeMs int64, tracks []api.Track, notices []Notice) (Register, []Claim) {
+// the notices that are due. It also returns the sector's own notice, which is yet to be signed.
+func (r Register) Review(side *Side, timeMs int64, tracks []api.Track, notices []Notice) (Register, Notice) {
 	v := review{Register: Register{Titles: make(map[string]Entry, len(r.Titles))}, Side: side, timeMs: timeMs}
 	maps.Copy(v.Titles, r.Titles)
 	maps.DeleteFunc(v.Titles, func(_ string, e Entry) bool {
@@ -28,8 +28,9 @@ func (r Register) Review(side *Side, timeMs int64, tracks []api.Track, notices [
 	})
 
 	var heard []Claim
+	var renamings []tracking.Renaming
 	for _, notice := range notices {
-		heard = append(heard, notice.Claims...)
+		heard, renamings = append(heard, notice.Claims...), append(renamings, notice.Renamings...)
 	}
 	for i := range heard {
 		v.hear(&heard[i])
@@ -52,7 +53,8 @@ func (r Register) Review(side *Side, timeMs int64, tracks []api.Track, notices [
 			claims = append(claims, claim)
 		}
 	}
-	return v.Register, claims
+	v.takeRenamings(append(renamings, v.rivals(heard, tracks)...), tracks)
+	return v.Register, Notice{TimeMs: timeMs, Claims: claims, Renamings: v.renamingsToTell(tracks)}
 }
 
 // hear takes a claim's title if it is newer than the one that is known.
@@ -70,12 +72,7 @@ func (v *review) hear(claim *Claim) {
 // match returns the claims by the places of their tracks. A claim has most of its track's labels, and
 // if two tracks are like that, it is for the one that has its id already, or else more of the labels.
 func (v *review) match(claims []Claim, tracks []api.Track) map[int]*Claim {
-	byLabel := map[tracking.Label]*Claim{}
-	for i := range claims {
-		for _, label := range claims[i].Labels {
-			byLabel[label] = &claims[i]
-		}
-	}
+	byLabel := claimsByLabel(claims)
 	type suitor struct{ place, shared int }
 	best := map[*Claim]suitor{}
 	for i := range tracks {
@@ -99,6 +96,16 @@ func (v *review) match(claims []Claim, tracks []api.Track) map[int]*Claim {
 		matched[s.place] = claim
 	}
 	return matched
+}
+
+func claimsByLabel(claims []Claim) map[tracking.Label]*Claim {
+	byLabel := map[tracking.Label]*Claim{}
+	for i := range claims {
+		for _, label := range claims[i].Labels {
+			byLabel[label] = &claims[i]
+		}
+	}
+	return byLabel
 }
 
 func mostShared(track *api.Track, byLabel map[tracking.Label]*Claim) (best *Claim, shared int) {

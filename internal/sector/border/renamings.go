@@ -1,0 +1,63 @@
+package border
+
+import (
+	"slices"
+
+	"coastpic/api"
+	"coastpic/internal/tracking"
+)
+
+// When two sectors have shown one vessel, the one that gives way renames a track that it then no longer shows. So the other
+// must list that id among its track's former ones. It learns it from the rival's claim or, if that was lost, from a later notice.
+
+// renamingsToTell returns the ids that the sector has shown, and that have ended in a neighbour's track.
+func (v *review) renamingsToTell(tracks []api.Track) (renamings []tracking.Renaming) {
+	for i := range tracks {
+		for _, was := range tracks[i].Was {
+			if former, titled := v.Titles[was]; titled && v.has(former.Before) && !v.Owns(v.Side, v.timeMs, &tracks[i]) && !inUse(was, tracks) {
+				renamings = append(renamings, tracking.Renaming{ID: tracks[i].ID, Was: was})
+			}
+		}
+	}
+	return renamings
+}
+
+// takeRenamings takes those that concern the sector's own tracks, and that these do not list yet.
+func (v *review) takeRenamings(renamings []tracking.Renaming, tracks []api.Track) {
+	if len(renamings) == 0 {
+		return
+	}
+	byID := make(map[string]*api.Track, len(tracks))
+	for i := range tracks {
+		byID[tracks[i].ID] = &tracks[i]
+	}
+	for _, r := range renamings {
+		track := byID[r.ID]
+		if track != nil && byID[r.Was] == nil && v.Owns(v.Side, v.timeMs, track) && !slices.Contains(track.Was, r.Was) {
+			v.Renamings = append(v.Renamings, r)
+		}
+	}
+}
+
+func inUse(id string, tracks []api.Track) bool {
+	return slices.ContainsFunc(tracks, func(t api.Track) bool { return t.ID == id })
+}
+
+// rivals returns the claims that will give way to a track, once their sender hears of that: it has most of their labels, and the older title.
+func (v *review) rivals(claims []Claim, tracks []api.Track) (renamings []tracking.Renaming) {
+	if len(claims) == 0 {
+		return nil
+	}
+	byLabel := claimsByLabel(claims)
+	for i := range tracks {
+		track := &tracks[i]
+		if !v.Shares(&track.State) {
+			continue
+		}
+		claim, shared := mostShared(track, byLabel)
+		if claim != nil && claim.ID != track.ID && 2*shared > len(claim.Labels) && !v.yields(track, claim) {
+			renamings = append(renamings, tracking.Renaming{ID: track.ID, Was: claim.ID})
+		}
+	}
+	return renamings
+}

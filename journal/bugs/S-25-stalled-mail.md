@@ -1,0 +1,30 @@
+# S-25 While mail is stalled, the picture at a border is wrong (open in part)
+
+**How it showed.** Three sectors' mail stalled on and off for minutes. Six ids changed without `was` between consecutive finals, two sectors shared a label in 345 tracks, and four accepted broadcasts were in no final.
+We ran `borders` in one process, with links stopped one way or both and sectors paused, for spells of 5 to 45 s. That showed ids lost and labels shared, for the causes below. It did not show a change of id between consecutive finals within one region,
+which the live run had once, 1.5 km from a border. That run's logs were not kept, so that one is not traced.
+
+## Fixed
+
+- **An id that gave way to a neighbour's was listed nowhere.** The sector that gave way put it in the `was` of a track that it no longer showed. Now the other lists it, as soon as it hears the rival's claim.
+  If that claim is lost or late, notices tell for a minute which of the sender's ids have ended in other sectors' tracks. `was` then has the id some seconds late.
+- **After an outage of over 90 s, a vessel without a broadcast got its id back only from one of its sites.** Its strands are forgotten one by one, and only the last was remembered. A paused sector hears its guests first, so it lost the ids of 7 vessels in one run.
+  Every strand is now remembered, and 1 is lost. This applies to a coast of one sector too.
+
+**Cost.** A new field in notices and checkpoints. The list of forgotten vessels fills faster, within the same bound. Where two sectors group a tug and a ship differently, the ship can list the tug's id in `was` while the neighbour shows it.
+
+**Test.** `TestAnIDThatGivesWayToANeighboursIsListedInWas`, `TestAVesselGetsItsIDBackFromWhicheverSiteEndsALongOutage`.
+
+## What cannot be fixed while sectors cannot hear each other
+
+A sector's final is a function of its own log, is due 10.5 s after its second, and never changes. A sector also goes on while the others are down. Suppose that nothing passes between the west and the east.
+
+- **A broadcast that the west accepts, far within the east's waters,** is in no log but the west's. The east's log is the same as if it had never been sent, and so are its finals. The west cannot show it instead:
+  its log is the same whether or not the east's own sites hear that ship, so it would double every ship that they do.
+- **A vessel that crosses is shown twice, or not at all.** The west's log is the same whether the east's sites see the vessel or not, and whether or not the east got the notice that gave it away. If the west stops showing it, it may be missing. If it goes on, it may be double.
+- **Its new id cannot list the old.** If the west first named it after the last mail, or far from the border, the east's log does not hold that name. Making ids from reports does not help, since the two may have no report in common.
+
+The only ways out give up something else that is promised. A final could wait for every neighbour's mail, and one dead sector would then stop all finals. Or a report could be refused until the sector in whose waters it lies has it,
+which mends the first alone, and turns away reports that could have been saved. No report is lost: its home exports it.
+
+**Test.** `TestSectorsThatCannotHearEachOtherShowACrossingVesselOnceAndNameItsFormerID` and `TestAReportIsShownThoughItsHomeCannotReachItsWaters`, which are marked.
