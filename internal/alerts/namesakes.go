@@ -64,13 +64,14 @@ func (b Book) withoutNamesakes(ships []NotedShip, f *fleet) Book {
 }
 
 // holdsNamesakeOf reports whether a note is on a vessel that got it later than a ship did, and was elsewhere while that was seen.
-// One that is near may be the same, crossing a border while the mail is slow.
+// One that the ship can have reached since may be the same: a sector that has been paused tells of where it was before.
 func (f *fleet) holdsNamesakeOf(ship NotedShip, note *entry) bool {
-	const elsewhereM = 5000
+	const nearM, fastestMps = 5000, 30
 	i, shown := f.place(note.holderAt(Now))
 	if !shown || note.FoundMs <= ship.FoundMs {
 		return false
 	}
 	v := &f.vessels[i]
-	return !v.answersTo(ship.Track) && v.wasThereAt(note.MMSI, ship.SeenMs) && positionOf(&v.Fix).distanceM(point{ship.Lat, ship.Lon}) > elsewhereM
+	reachM := nearM + fastestMps*max(0, f.timeMs-ship.SeenMs)/1000
+	return !v.answersTo(ship.Track) && v.wasThereAt(note.MMSI, ship.SeenMs) && positionOf(&v.Fix).distanceM(point{ship.Lat, ship.Lon}) > float64(reachM)
 }

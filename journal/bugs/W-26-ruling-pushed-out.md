@@ -10,3 +10,6 @@ A sector has room for 512, so that writes which cross on different nodes end not
 **Cost.** A node has at most 8 merges and splits under way at once. One that is too many gets a 400. A sector still drops its stalest beyond 512, which takes a recording, or more than 32 nodes writing at once.
 
 **Test.** `TestAMergeTooManyIsRefusedUntilAnotherIsUndoneOrOutOfUse`, `TestOneMergeTooManyEndsNoneThatIsInUse`, `TestAMergeOutlastsAnyNumberOfRulingsOnVesselsThatHaveGone`.
+
+**Attacked.** The desk took the time from the sector that was furthest on. So a ruling seemed idle, and was ended, if the one sector that used it was ten minutes behind, or ran a version that does not say what it uses.
+It now goes by the sector that is furthest behind, and so refuses (`TestNoMergeIsEndedWhileASectorCannotSayThatItIsIdle`).

@@ -9,4 +9,7 @@ A ship that crosses a border is near, or has the same id, so it keeps its note.
 
 **Cost.** A new field in notices, of about 120 bytes for each noted ship. If no mail passes in all the time that both ships are shown, nothing tells the namesake from a ship that has come back.
 
-**Test.** `TestANoteDoesNotPassToANamesakeInAnotherSectorWhenItsShipLeaves`. Its stage now carries the sectors' notices, as a node does.
+**Test.** `TestANoteDoesNotPassToANamesakeInAnotherSectorWhenItsShipLeaves`. Its stage carries the sectors' notices, as a node does. The desk's other tests go without, since notices could hide a wrong answer that they look for.
+
+**Attacked.** A real ship could lose its note for good. A sector that had been paused told where the ship was minutes before, and it had since sailed over 5 km into the next. The distance now grows by 30 m for each second
+since the ship was seen (`TestAShipKeepsItsNoteWhenAPausedSectorTellsWhereItWas`).

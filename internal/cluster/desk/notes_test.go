@@ -6,6 +6,8 @@ import (
 	"testing"
 
 	"coastpic/api"
+	"coastpic/internal/sector"
+	"coastpic/internal/sector/border"
 )
 
 // A ship gets a note in the west, sails out of range, and comes in again in the east.
@@ -82,6 +84,7 @@ func TestANoteDoesNotPassToANamesakeInAnotherSectorWhenItsShipLeaves(t *testing.
 			}
 			return nil
 		})
+		n.mailed = true
 		n.run(20)
 		n.must("PUT /v1/tracks/"+n.cuts[0][n.nowMs()].LiveTracks()[0].ID+"/note", `{"text": "crew is armed"}`)
 		n.run(900)
@@ -93,5 +96,29 @@ func TestANoteDoesNotPassToANamesakeInAnotherSectorWhenItsShipLeaves(t *testing.
 		if notes := n.must("GET /v1/notes", "").Notes; len(notes) != 2 {
 			t.Errorf("%s: each ship has had a note, and the notes are %+v", name, notes)
 		}
+	}
+}
+
+// A ship sails east over the border. The west last sees it 1,500 m short of that, and tells of it only after a pause of minutes.
+func TestAShipKeepsItsNoteWhenAPausedSectorTellsWhereItWas(t *testing.T) {
+	const speedMps, degreeM = 12, 70_900
+	n := newDutyNode(t, 1, func(site string, second int) []api.Report {
+		ship := dutyShip("1", 235_000_001, 50.5, float64(speedMps*second-1900)/degreeM)
+		if ship.Ve = speedMps; site == "east" && second > 24 || site == "west" && second < 35 {
+			return []api.Report{ship}
+		}
+		return nil
+	})
+	n.mailed = true
+	n.run(20)
+	n.must("PUT /v1/tracks/"+n.trackIn(0, 0)+"/note", `{"text": "crew is armed"}`)
+	n.run(10)
+	memory, _ := n.cuts[0][n.nowMs()].Watch()
+	stale := border.Notice{From: "paused", TimeMs: n.nowMs(), NotedShips: memory.NotedShips()}
+	n.run(600)
+	n.sectors[1].Apply(n.nowMs()+600, sector.Record{Mail: &sector.Mail{Notices: []border.Notice{stale}}})
+	n.run(5)
+	if _, got := n.ask("GET /v1/tracks/"+n.trackIn(1, 0)+"/note", ""); got.Text != "crew is armed" {
+		t.Errorf("the ship's note is %q: %s", got.Text, got.Error)
 	}
 }

@@ -3,6 +3,7 @@ package desk
 import (
 	"cmp"
 	"maps"
+	"math"
 	"net/http"
 	"slices"
 
@@ -23,9 +24,9 @@ const (
 
 // ruling composes a merge or a split, or refuses it if there is no room.
 func (x *write) ruling(sides ...api.Sighting) (_ api.Operation, ok bool) {
-	usedMs, nowMs := map[string]int64{}, int64(0)
+	usedMs, nowMs := map[string]int64{}, int64(math.MaxInt64)
 	for _, found := range x.before.bySector {
-		nowMs = max(nowMs, found.NowMs)
+		nowMs = min(nowMs, found.NowMs) // a sector that is behind, or of a version that does not say, may have use for any
 		for id, timeMs := range found.RulingsUsedMs {
 			usedMs[id] = max(usedMs[id], timeMs)
 		}

@@ -3,6 +3,7 @@ package desk
 import (
 	"fmt"
 	"net/http"
+	"net/http/httptest"
 	"slices"
 	"testing"
 
@@ -57,5 +58,20 @@ func TestAMergeTooManyIsRefusedUntilAnotherIsUndoneOrOutOfUse(t *testing.T) {
 	n.run(20)
 	if tracks := len(n.cuts[0][n.nowMs()].LiveTracks()); tracks != alerts.MostRulings+2 {
 		t.Errorf("%d merged pairs and one parted pair are %d tracks", alerts.MostRulings, tracks)
+	}
+}
+
+// The east has no use for any ruling, and the west cannot say that it has had none lately.
+func TestNoMergeIsEndedWhileASectorCannotSayThatItIsIdle(t *testing.T) {
+	idle := map[string]int64{}
+	for k := range alerts.MostRulings {
+		idle[fmt.Sprint("merge-", k)] = dutyStartMs
+	}
+	for name, west := range map[string]findings{"an earlier version": {}, "behind": {NowMs: dutyStartMs + 1000, RulingsUsedMs: idle}} {
+		east := findings{NowMs: dutyStartMs + 2*idleAfterMs, RulingsUsedMs: idle}
+		x := write{w: httptest.NewRecorder(), before: survey{bySector: []findings{west, east}}}
+		if operation, ok := x.ruling(); ok {
+			t.Errorf("%s: it ended %v", name, operation.Replaces)
+		}
 	}
 }

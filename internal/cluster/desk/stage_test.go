@@ -30,6 +30,7 @@ type dutyNode struct {
 	second  int
 	reports func(site string, second int) []api.Report
 	silent  map[string]bool
+	mailed  bool // the sectors' notices pass. Most of the desk's answers must be right without them
 	handler http.Handler
 	key     string // of the next requests
 
@@ -79,7 +80,7 @@ func (n *dutyNode) run(seconds int) {
 				}
 			}
 			for _, cut := range slices.Concat(s.Apply(n.nowMs()+100, sector.Record{}).Cuts, s.Apply(n.nowMs()+500, sector.Record{}).Cuts) {
-				if cut.Prepare(); cut.Final {
+				if cut.Prepare(); cut.Final && n.mailed {
 					n.notify(i, cut.Mail())
 				}
 				if cut.Watched() {
