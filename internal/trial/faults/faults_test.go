@@ -22,7 +22,7 @@ func TestTheShortSetBreaksNoPromise(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	if t.Log("\n" + promises.Text(result)); !result.Safe() {
+	if t.Log("\n" + promises.Text(result)); !result.Sound() {
 		t.Error("a promise was not kept")
 	}
 }

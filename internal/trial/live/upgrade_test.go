@@ -144,7 +144,7 @@ func TestTheCoastAndItsRulesChangeUnderLoadAndNoPromiseIsBroken(t *testing.T) {
 	}
 	checkStored(t, c, old, oldMs, newMs)
 	if result := <-results; result != nil {
-		if t.Log("\n" + promises.Text(result)); !result.Safe() {
+		if t.Log("\n" + promises.Text(result)); !result.Sound() {
 			t.Error("a promise was not kept")
 		}
 	}

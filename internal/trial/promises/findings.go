@@ -45,6 +45,9 @@ const (
 
 var owed = []Promise{EverySecond, NoLabelLeftOut, BroadcastsShown, IDsLast, DistressAlerted, WholeExports, RevokedForGood}
 
+// owedAtAnyPace leaves out IDsLast, since a slow machine makes outages, and in those a vessel can change its course or its labels.
+var owedAtAnyPace = []Promise{NoLabelLeftOut, BroadcastsShown, WholeExports, RevokedForGood}
+
 // occasional are the promises about a fault, a console, a vessel or an administrator that a run need not have.
 var occasional = []Promise{NoneWithoutQuorum, NoLabelLeftOut, BroadcastsShown, DistressAlerted, RevokedForGood}
 

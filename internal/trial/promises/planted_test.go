@@ -164,7 +164,8 @@ func plantEach(t *testing.T, perfect *story, breaks []planted) {
 			s := perfect.clone()
 			b.plant(s)
 			result := s.check(t)
-			if result.finding(b.promise).Broken <= before.finding(b.promise).Broken || result.Passed() || slices.Contains(safety, b.promise) && result.Safe() {
+			if result.finding(b.promise).Broken <= before.finding(b.promise).Broken || result.Passed() || slices.Contains(safety, b.promise) && result.Safe() ||
+				slices.Contains(owedAtAnyPace, b.promise) && result.Sound() {
 				t.Errorf("%q was not found broken:\n%s", b.promise, Text(result))
 			}
 		})

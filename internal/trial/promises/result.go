@@ -69,6 +69,12 @@ func (r *Result) Safe() bool {
 	return !slices.ContainsFunc(r.Findings, func(f Finding) bool { return !f.Kept() && slices.Contains(safety, f.Promise) })
 }
 
+// Sound reports whether it is safe, and broke nothing else that a slow machine cannot break. Such a machine can leave
+// nothing to examine, so that is no breach here.
+func (r *Result) Sound() bool {
+	return r.Safe() && !slices.ContainsFunc(r.Findings, func(f Finding) bool { return f.Broken > 0 && slices.Contains(owedAtAnyPace, f.Promise) })
+}
+
 // Passed reports whether it is safe, and gave all else that is owed.
 func (r *Result) Passed() bool {
 	return !slices.ContainsFunc(r.Findings, func(f Finding) bool { return !f.Kept() })
