@@ -10,3 +10,5 @@ before the newest checkpoint, and no one node's setting deletes anything (see [H
 **Cost.** None.
 
 **Tests.** `TestAVeryLongRetentionDeletesNothing`, `TestNoRetentionDeletesWhatARestartNeeds`.
+
+**Attacked.** `.nan`, `.inf`, `-.inf`, `1e400` and `"NaN"` as `retention_days` are each refused at the start.

@@ -9,3 +9,5 @@
 **Cost.** None.
 
 **Tests.** `TestOneDamagedSealStopsOnlyTheExportsOfItsOwnTimes`, `TestAnExportOfADamagedSealsTimesFails`.
+
+**Attacked.** One to three seals and tables were cut short or removed at random, 30 times. Each of 180 exports had every accepted report or failed (`TestWhateverFilesAreLostAnExportHasEveryAcceptedReportOrFails`).

@@ -13,3 +13,5 @@ The one difference is [S-18](S-18-short-fingerprints.md): one conflict in four b
 **Cost.** One write to `handover/verdicts` for each scan, before its answer. Nothing waits for that to be synced.
 
 **Tests.** `TestRecordsThatAreUnsealedAtAnUpgradeKeepTheVerdictsThatWereGiven` and `TestVerdictsOutlastAKillJustBeforeAnUpgrade`.
+
+**Attacked.** Clusters of bd2a8d3 and f295aa3 were stopped, and killed, all at once under traffic, and upgraded. Each exported every acknowledged report once, as accepted (`TestAnEarlierVersionIsUpgradedAllAtOnce`).

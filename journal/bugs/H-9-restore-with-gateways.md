@@ -11,3 +11,5 @@ each start.
 **Cost.** A gateway that has just started may answer `retry` for a second, as one with an empty disk did before.
 
 **Test.** `TestADividedCoastIsRestoredInAClusterWithGatewayNodes`.
+
+**Attacked.** The restore with gateways passed again after any node was allowed to make the log, as did a restore of divided backups of bd2a8d3 and f295aa3.

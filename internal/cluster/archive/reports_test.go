@@ -2,6 +2,7 @@ package archive
 
 import (
 	"errors"
+	"maps"
 	"math/rand/v2"
 	"os"
 	"slices"
@@ -178,5 +179,54 @@ func TestTheNewHalfOfASectorExportsWhatItInheritsBeforeItHasRecovered(t *testing
 	err := h.Sector(1).Reports(t.Context(), all, func(*api.LoggedReport) error { listed++; return nil })
 	if err != nil || listed == 0 {
 		t.Errorf("it lists %d reports: %v", listed, err)
+	}
+}
+
+func TestWhateverFilesAreLostAnExportHasEveryAcceptedReportOrFails(t *testing.T) {
+	w := newWorld(t, 1)
+	r := w.replicas[0]
+	w.run(200)
+	w.trim()
+	starts, err := r.shelf.List()
+	w.must(err)
+	var answered, refused int
+	for range 30 {
+		kept := map[string][]byte{}
+		for range 1 + w.random.IntN(3) {
+			path := r.shelf.Path(starts[1+w.random.IntN(len(starts)-5)], []shelf.File{shelf.SealFile, shelf.TableFile}[w.random.IntN(2)])
+			if content, err := os.ReadFile(path); err == nil && kept[path] == nil {
+				kept[path] = content
+				if w.must(os.Truncate(path, int64(w.random.IntN(len(content))))); w.random.IntN(2) == 0 {
+					w.must(os.Remove(path))
+				}
+			}
+		}
+		for range 6 {
+			fromMs := beginMs + w.random.Int64N(190_000)
+			wanted := shelf.Times{MinMs: fromMs, MaxMs: fromMs + w.random.Int64N(20_000)}
+			lacking := 0
+			for _, report := range w.logged {
+				if report.Verdict == api.Accepted && wanted.Holds(report.TimeMs) {
+					lacking++
+				}
+			}
+			err := r.Reports(t.Context(), table.Selection{FromMs: wanted.MinMs, ToMs: wanted.MaxMs, Within: anywhere}, func(report *api.LoggedReport) error {
+				if report.Verdict == api.Accepted {
+					lacking--
+				}
+				return nil
+			})
+			if err != nil {
+				refused++
+			} else if answered++; lacking != 0 {
+				t.Fatalf("without %v, the export of %+v lacks %d reports", slices.Collect(maps.Keys(kept)), wanted, lacking)
+			}
+		}
+		for path, content := range kept {
+			w.must(os.WriteFile(path, content, 0o600))
+		}
+	}
+	if answered == 0 || refused == 0 {
+		t.Errorf("%d exports were answered, and %d refused", answered, refused)
 	}
 }

@@ -13,6 +13,7 @@ import (
 	"net"
 	"net/rpc"
 	"os"
+	"os/signal"
 	"runtime"
 	"strings"
 	"sync/atomic"
@@ -48,6 +49,7 @@ func TestMain(m *testing.M) {
 }
 
 func runNode(text string) error {
+	signal.Ignore(syscall.SIGHUP) // a frozen process is hung up on when the shell that began the tests ends
 	var spec NodeSpec
 	if err := json.Unmarshal([]byte(text), &spec); err != nil {
 		return err
