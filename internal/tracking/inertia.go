@@ -72,7 +72,7 @@ func (t *strand) inertiaS(sensorM, honestM float64) float64 {
 }
 
 // An ordinary radar's echo, a poor one's, and a satellite fix have these sigmas. Claims that are no sharper than a fix are never doubted for that.
-const ordinaryM, poorM, fixM = 25, 32, 3.9
+const ordinaryM, poorM, fixM = 25, 40, 3.9
 
 // ramp rises from 0 at one value to 1 at another, which may be the lower.
 func ramp(value, zero, one float64) float64 {
@@ -91,15 +91,16 @@ func (t *strand) isUncorrected() bool {
 
 // probation is the time in which a site is too new for its slips to have shown. A loop may have been at work long before.
 type probation struct {
-	scans int32
-	sharp bool // a good part of its tracks claim more than a satellite fix, where an honest radar does so only near its mast
+	scans float64 // that it has served
+	sharp bool    // a good part of its tracks claim more than a satellite fix, where an honest radar does so only near its mast
 }
 
 const probationScans = 24
 
-func (p *probation) note(strands []strand) {
-	const part = 4
-	if p.scans == probationScans {
+// note takes in a scan. One that leaves the site in doubt counts for little.
+func (p *probation) note(strands []strand, inDoubt bool) {
+	const part, little = 4, 0.2
+	if p.scans >= probationScans {
 		return
 	}
 	sharp := 0
@@ -108,7 +109,11 @@ func (p *probation) note(strands []strand) {
 			sharp++
 		}
 	}
-	p.scans, p.sharp = p.scans+1, part*sharp >= len(strands)
+	if p.sharp = part*sharp >= len(strands); p.sharp && inDoubt {
+		p.scans += little
+	} else {
+		p.scans++
+	}
 }
 
 // probationOf returns how far, from 0 to 1, a strand is on probation. One report of one or two vessels is no sign of a loop.
@@ -117,7 +122,7 @@ func (s *site) probationOf(t *strand) float64 {
 	if !s.probation.sharp || t.isUncorrected() && (t.slip.hasMoved() || len(s.strands) < several) {
 		return 0
 	}
-	return ramp(float64(s.probation.scans), probationScans, probationScans/2)
+	return ramp(s.probation.scans, probationScans, probationScans/2)
 }
 
 // deafness returns how surely, from 0 to 1, a strand's corrections are too small for a filter with its covariance.
@@ -147,7 +152,7 @@ type suspicions struct {
 func (t *strand) deafInertiaS(deafness float64, echoed bool) float64 {
 	const aloneM = 1.5
 	if echoed {
-		return deafness * t.inertiaS(ordinaryM, fixM)
+		return deafness * t.inertiaS(poorM, fixM)
 	}
 	return deafness * t.inertiaS(ordinaryM, aloneM)
 }
@@ -171,7 +176,7 @@ func (t *strand) widenForLagging(cov *gaussian.Matrix, held suspicions) {
 	}
 	inertiaS := t.deafInertiaS(t.deafness(), held.echoed)
 	if held.echoed && !held.listens && t.slip.hasMoved() {
-		own := t.deafInertiaS(ramp(t.slip.ratio(t.report), honestSlip, plainSlip), true)
+		own := t.deafInertiaS(ramp(t.slip.ratio(t.report, 0), honestSlip, plainSlip), true)
 		inertiaS = max(inertiaS, own, held.distrust*t.inertiaS(poorM, 2*fixM))
 	}
 	slips := inertiaS / max(1, min(slipS, float64(t.timeMs-t.sinceMs)/2000))

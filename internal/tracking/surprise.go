@@ -17,6 +17,8 @@ import (
 // surprise pools a site's corrections.
 type surprise struct {
 	all, filtered corrections
+	// accord sums the cosines between the corrections of position and of velocity. Any filter's go together, whatever covariance it states.
+	accord float64
 	// factor is by how much the site is taken to understate, or 0. It fades slowly, as a floor does.
 	factor float64
 }
@@ -35,7 +37,11 @@ func (s *surprise) add(from, to *Reading, d gaussian.Vector, seconds float64) {
 	}
 	before, after := gaussian.Matrix(from.Cov), (*gaussian.Matrix)(&to.Cov)
 	before.Predict(seconds, from.livelier(manoeuvres(from, false)))
+	counted := s.all.count
 	s.all.add(before.Position().Plus(1, after.Position()).Distance(d.E, d.N), axes)
+	if size := math.Sqrt(d.LengthM2() * (gaussian.Vector{E: d.U, N: d.V}).LengthM2()); size > 0 && size < math.Inf(1) && s.all.count > counted {
+		s.accord += (float64(d.E*d.U) + float64(d.N*d.V)) / size
+	}
 	precision := after.Position().Inverse()
 	if expected := precision.TraceWith(before.Position()) - axes; expected > 0 && expected < unsettled && isKalmans(d, after, precision) {
 		s.filtered.add(precision.Quadratic(d.E, d.N), expected)
@@ -78,6 +84,12 @@ func (c *corrections) fade(keep float64) {
 // isFilters reports whether the corrections are a Kalman filter's. A few of any site's seem so by chance.
 func (s *surprise) isFilters() bool { return 2*s.filtered.count > s.all.count }
 
+// filtering returns how surely, from 0 to 1, a site's tracks are a filter's of any kind.
+func (s *surprise) filtering() float64 {
+	const few = 10
+	return ramp(s.accord/(s.all.count+few), 0.5, 0.75)
+}
+
 func (s *surprise) listens() bool { return s.isFilters() && s.filtered.seen > 3*s.filtered.expected }
 
 // judge sets the factor after a scan, and lets the older corrections fade.
@@ -91,6 +103,7 @@ func (s *surprise) judge() {
 		s.factor = 0
 	}
 	keep := min(longest, pooled/max(pooled, s.all.count))
+	s.accord = float64(keep * s.accord)
 	s.all.fade(keep)
 	s.filtered.fade(keep)
 }
