@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"coastpic/api"
+	"coastpic/internal/known"
 	"coastpic/internal/tracking"
 	"coastpic/internal/tracking/geo"
 )
@@ -81,6 +82,41 @@ func TestHonestSharpRadarsAreNotTakenForALoop(t *testing.T) {
 	}
 }
 
+// Its claims are no sharper than an honest radar's, but its corrections are small and keep one direction.
+func TestALoopThatGivesItsEchoesLittleWeightIsCaught(t *testing.T) {
+	l := loop{radars: 3, members: 3, ships: 10, power: 0.3, delayS: 2, noise: 0.5, filtered: true, feedsBack: true, sigmaM: 30, fromS: -60}
+	y := newVoyage(newSea(t), l, 0)
+	y.watch(30)
+	if h := y.watch(200); !h.keepsPromiseFive() {
+		t.Errorf("%+v", h)
+	}
+}
+
+// Relays that intersect average their errors away, and so are smoother than they state, as a loop that multiplies is.
+func TestHonestRelaysAreNotTakenForALoopThatMultiplies(t *testing.T) {
+	for _, l := range []loop{{power: 0.5}, {power: 0.25, mesh: true}, {power: 0.25, mesh: true, feedsBack: true}} {
+		l.radars, l.members, l.ships, l.delayS, l.noise, l.filtered, l.intersects, l.sigmaM = 4, 4, 20, 1, 0.15, true, true, 20
+		y := newVoyage(newSea(t), l, 0)
+		y.watch(200)
+		for _, audit := range y.final.Audit(y.sites) {
+			if audit.Suspect {
+				t.Errorf("%+v: %+v", l, audit)
+			}
+		}
+	}
+}
+
+// Each hears the others 5 s late, so their claims settle at about 4 m, which an honest radar's may.
+func TestALoopWithSlowLinksIsNotBelieved(t *testing.T) {
+	known.Bug(t, "T-25")
+	for _, l := range []loop{{ships: 20, mesh: true, power: 0.7, noise: 1, sigmaM: 15}, {ships: 3, power: 1, noise: 0.5, sigmaM: 30}} {
+		l.radars, l.members, l.delayS, l.filtered, l.feedsBack, l.fromS = 3, 3, 5, true, true, -60
+		if h := newVoyage(newSea(t), l, 0).watch(230); !h.keepsPromiseFive() {
+			t.Errorf("%+v: %+v", l, h)
+		}
+	}
+}
+
 func TestClaimsThatShrinkAreNotBelievedForASecond(t *testing.T) {
 	for _, factor := range []float64{2, 10, 1000} {
 		y := newVoyage(newSea(t), loop{radars: 1, ships: 10, sigmaM: 40, filtered: true, fromS: 60, understates: factor}, 1)
@@ -129,6 +165,7 @@ type loop struct {
 	noise                  float64 // with which it brings that up to date, in m²/s³
 	filtered               bool    // its own tracks are a Kalman filter's, and not bare measurements
 	feedsBack              bool    // its filter goes on from what it last said
+	intersects             bool    // it is honest: its own track has only the power that the others leave of 1
 	diagonal               bool    // it drops the covariance of position with speed
 	sigmaM                 float64 // of a measurement
 	fromS                  int     // before 1, it is at work when the picture begins
@@ -208,6 +245,13 @@ func (y *voyage) relay(second int64, radar, k int, own belief) belief {
 	}
 	if radar == 0 && y.understates > 0 {
 		own.pp, own.pv, own.vv = own.pp/y.understates, own.pv/y.understates, own.vv/y.understates
+	}
+	if y.intersects && len(y.said[second-int64(y.delayS)]) > 0 {
+		left := 1 - y.power
+		if y.mesh {
+			left = 1 - float64(y.members-1)*y.power
+		}
+		own.pp, own.pv, own.vv = own.pp/left, own.pv/left, own.vv/left
 	}
 	for other, said := range y.said[second-int64(y.delayS)] {
 		if radar < y.members && other < y.members && other != radar && (y.mesh || other == (radar+1)%y.members) {

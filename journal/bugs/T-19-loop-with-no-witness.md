@@ -14,9 +14,16 @@ So it agrees with its own past far better than with the vessels, and [the slip](
 
 The track is widened by its rate of slip times its inertia, and by the lag that no slip would show. A site that has been caught stays distrusted for over ten minutes, since a loop slips only while vessels turn.
 
+The slip itself is stricter too. A filter that states no correlation is known by its corrections, and is not excused errors of speed that last. One whose corrections are small may slip only as little.
+What is left is [T-25](T-25-loop-with-slow-links.md).
+
+**On a running cluster.** Three nodes served two such loops with no witness, each of ten ships. Under bd2a8d3 the worse one read about 200, and under f295aa3 66. From the first picture under the new rules after a rolling upgrade from either,
+and after a restart, an outage of every node, a division and 110 s of silence from the sites, no second of revision 0 read over 0.3.
+
 **Tried, and dropped.** Measuring the inertia from the roughness of the track failed for rings, whose tracks are rough whatever their lag, and for sensors that measure speed.
 Applying the inertia to a lone site that understates gave it a sigma of 1,500 m for an error of 7.
 
-**Cost.** With no witness, a loop's ellipses are several times wider than its errors, and up to 3 km. Honest `bay`, `echo` and `patchy` were unchanged to 0.001 of the oracle's error and area. A strand takes about 24 more bytes, and a lesson has more fields.
+**Cost.** With no witness, a loop's ellipses are several times wider than its errors, and up to 3 km. Honest `bay`, `echo` and `patchy` were unchanged to 0.001 of the oracle's error and area. Honest radars that claim under 4 m are wide for their first 24 scans, and for good if four or more relays intersect their tracks. A strand takes about 40 more bytes, and a lesson has more fields.
 
-**Tests.** `TestALoopWithNoWitnessIsNotBelievedThroughATurn`, `TestALoopOfReceiversLeavesTheCoastConsistent`, `TestLoopsOfManyMakesAreNotBelievedWithNoWitness` and `TestHonestSharpRadarsAreNotTakenForALoop`.
+**Tests.** `TestALoopWithNoWitnessIsNotBelievedThroughATurn`, `TestALoopOfReceiversLeavesTheCoastConsistent`, `TestLoopsOfManyMakesAreNotBelievedWithNoWitness`, `TestALoopThatGivesItsEchoesLittleWeightIsCaught` and `TestALoopIsNotBelievedInTheFirstSecondsAfterABreak`.
+`TestHonestSharpRadarsAreNotTakenForALoop` and `TestHonestRelaysAreNotTakenForALoopThatMultiplies` guard against going too far.
