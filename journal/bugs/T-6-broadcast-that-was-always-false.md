@@ -1,4 +1,4 @@
-# T-6 A broadcast that was false from its first message was believed
+# T-6 A broadcast that was false from its first message was believed (open in part)
 
 **How it showed.** `patchy-spoofers` read an ANEES of up to 754, and `hull-spoofers` 419 in full view of five radars.
 
@@ -12,9 +12,13 @@ itself, by one stray echo, or by any vessel that it passed over, which wiped out
 - The seconds for which it has gone unseen go with its fixes, and must be made up one for one. From 3 of them its ellipse leans towards the vessels that keep station with it, and from 10 it is widened by about 400 m.
 - Tracks that were elsewhere while it went unseen are *borrowed*. They make those seconds up eight times more slowly, and build no bond. Before this, seed 6 of `hull-spoofers` read 19.
 - A broadcast that lies still where most radars miss it, or lies over 140 m from its echoes, is *unmatched*. The dark vessels nearby then share odds of at least 0.04, which widens it and flags nothing.
+- A doubt fades three times more slowly while nothing sees the broadcast. An old fix hides for a while that its sender keeps station.
 
 **Cost.** A new flag, which older readers pass over. An honest vessel under way that two radars should see, and do not, is `disputed` and wide until they
 have learned that they are blind there. In `harbour` 1.0 to 1.5% of honest vessels are flagged, where 0.5% were, and area is about 8% larger.
+
+**Left.** A false broadcast that was only faintly doubted is cleared by another vessel's echo that stays with it for 20 s or more. That gives 8 gross errors on seed 5 of `patchy-spoofers`, and 7 on seed 7103 of `hull-spoofers`.
+`TestOneRadarsPassingEchoClearsNoFalseBroadcast` shows it, and is marked as expected to fail. Counting every faintly doubted broadcast as unmatched left 7 of those 8, and cost honest coasts area.
 
 **What no tracker can detect.** Take a false fix that lies on a dark vessel's hull from its first message, and stays there. Now let that vessel be the honest sender, and the liar be dark.
 Every report is the same in the two cases, and the second is that of nearly every honest ship. An ellipse that covered the first would have to be as wide for all of them.

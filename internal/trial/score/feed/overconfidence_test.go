@@ -6,6 +6,7 @@ import (
 	"strings"
 	"testing"
 
+	"coastpic/internal/known"
 	"coastpic/internal/trial/scenario"
 	"coastpic/internal/trial/score"
 	"coastpic/internal/trial/simulate"
@@ -197,6 +198,19 @@ func TestAMisalignedRadarInALoopLeavesASparseCoastConsistent(t *testing.T) {
 func TestAColdStartWithAMisalignedRadarBeginsWide(t *testing.T) {
 	t.Parallel()
 	wantPromiseFive(t, "extends: loop-range\nduration_s: 40\n", 7, 302)
+}
+
+// Few radars watch, and for a while the sender does not seem to keep station with its old fix.
+func TestADoubtOutlastsAnOldFixOnASparseCoast(t *testing.T) {
+	t.Parallel()
+	wantPromiseFive(t, "extends: patchy-spoofers\n", 9)
+}
+
+// At the edge of cover, one radar's track of another vessel sails with a false broadcast for 20 s, and clears it.
+func TestOneRadarsPassingEchoClearsNoFalseBroadcast(t *testing.T) {
+	t.Parallel()
+	known.Bug(t, "T-6")
+	wantPromiseFive(t, "extends: patchy-spoofers\n", 5)
 }
 
 // A false broadcast keeps station on another vessel's echo for over half a minute.
