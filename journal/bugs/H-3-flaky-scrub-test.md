@@ -8,3 +8,5 @@ archive while the cleanup set it to nil, and the race detector then failed every
 **Fix.** The test waits for both before the world is taken down. The service did not change.
 
 **Test.** That test, 24 times, eight at once on four cores, under the race detector: 21 failures before, and none after.
+
+**Attacked.** Twelve runs with the race detector, four at a time on two busy cores, all passed.

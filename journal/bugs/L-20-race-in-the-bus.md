@@ -9,3 +9,5 @@
 **Cost.** None.
 
 **Test.** `TestAReloadFindsTheRoutesInItsOwnOrder`.
+
+**Attacked.** Twelve runs of the test that had failed, with the race detector on two busy cores, all passed.
