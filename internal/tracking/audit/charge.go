@@ -39,11 +39,11 @@ func (e *examination) chargeByPeers(all comparisons) charge {
 // carriersOf returns the sites that may pass on a distorted site's tracks: its kin, and those that often have a track just
 // where it wrongly puts one. The latter need not seem alike, since the distortion may part all their other tracks from its own.
 func (e *examination) carriersOf(all comparisons, c *charge) (carriers []int32) {
-	const fewest, share = 2, 0.2
+	const fewest, share, crowd = 2, 0.2, 3
 	all.turnAbout(c.mast)
 	copied, compared := make([]float64, len(e.Sites)), make([]float64, len(e.Sites))
 	for k := range all {
-		if compared[all[k].peer]++; all[k].hasCounterpartOnIt() && all[k].parts(&c.best.Distortion) {
+		if compared[all[k].peer]++; len(all[k].counterparts) <= crowd && all[k].hasCounterpartOnIt() && all[k].parts(&c.best.Distortion) {
 			copied[all[k].peer]++
 		}
 	}

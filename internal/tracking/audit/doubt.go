@@ -31,7 +31,11 @@ type Doubt struct {
 	Contested bool
 }
 
-const mostOdds = 5
+const (
+	mostOdds = 5
+	// Each look that confirms a doubt makes it last longer, so one that came by chance is soon gone.
+	earnedS, longestS = 4, 150
+)
 
 func (d *Doubt) holds() bool { return d.LeftS > 0 }
 
@@ -142,7 +146,7 @@ func (d *Doubt) weigh(c *charge) bool {
 
 // confirm takes up a charge. An explanation that is much less likely than the best still gets weight, to be on the safe side.
 func (d *Doubt) confirm(c *charge) {
-	const earnedS, longestS, plainOdds, plainS, leastWeight = 4, 150, 12, 12, 0.1
+	const plainOdds, plainS, leastWeight = 12, 12, 0.1
 	plain := c.verdict != unresolved && c.best.isPlausible() && (c.best.logOdds > plainOdds || d.isPlain() && d.Mast == c.mast)
 	*d = Doubt{Mast: c.mast, Odds: d.Odds, LeftS: min(longestS, d.LeftS+earnedS), Contested: c.verdict != convicted}
 	if plain {
@@ -214,6 +218,6 @@ func (r *Record) carry(d Doubt) {
 	if r.Own.isPlain() && r.Own.Mast == d.Mast || r.Carried.isPlain() && !d.isPlain() {
 		return
 	}
-	d.Odds, d.LeftS, d.Contested = r.Carried.Odds, max(d.LeftS, r.Carried.LeftS), true
+	d.Odds, d.LeftS, d.Contested = r.Carried.Odds, min(longestS, r.Carried.LeftS+earnedS), true
 	r.Carried = d
 }

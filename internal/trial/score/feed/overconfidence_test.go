@@ -278,3 +278,14 @@ func TestAMisalignedRadarInALoopLeavesAQuietCoastConsistent(t *testing.T) {
 	t.Parallel()
 	wantPromiseFive(t, "extends: random\n", 203, 223, 272, 358, 410)
 }
+
+// One radar watches 1,200 vessels, and its bearings are put right in the 68th second. All its tracks jump, which earns it a floor wider than the lanes.
+func TestALoneRadarWhoseTracksAllJumpLosesNoVessels(t *testing.T) {
+	t.Parallel()
+	simulator := must(simulate.New(must(scenario.Load("random")), simulate.Options{Seed: 31}))
+	for _, revision := range must(Simulated(t.Context(), simulator, score.Options{}, func() {})).Revisions {
+		if all := &revision.Strata[score.All]; all.Share(all.Missed) > 0.01 {
+			t.Errorf("%s: %.1f%% of the vessels are missed", revision.Name, 100*all.Share(all.Missed))
+		}
+	}
+}
