@@ -14,8 +14,16 @@ The aim was 500 coasts, with no honest one missing. The machine was too busy for
 which were not traced. In the like cases that were, one radar alone sees a ship of over 200 m, and its side or its ends lie further from its centre than
 the assumed hull of 70 m allows ([T-8](bugs/T-8-long-ships-taken-for-points.md)). On seed 116, a hull of 80 m in place of 50 took the share inside only from 96.5 to 97.4%.
 
-**Faulty coasts.**
-- Many have an offset on a site that nothing overlaps, which cannot be detected: 1020 and 1055, and before them 31 and 90.
-- An offset with under a dozen shared vessels is not removed ([T-17](bugs/T-17-misaligned-radar-on-a-quiet-coast.md)): 11, and probably 1002 (76, 41% inside) and 1027.
-- A tracker that hangs inside a loop has its stale tracks passed on by sites that are not hung: 19, and probably 1041 (20, with 484 gross errors).
-- An offset inside a loop, among hulls, reads up to 1.9: 1005 and 1029. On `loop-range+hulls` the radar was found only some seconds after the 20 that are excused.
+**Faulty coasts.** After [T-17](bugs/T-17-misaligned-radar-on-a-quiet-coast.md) and [T-3](bugs/T-3-misaligned-radar-in-a-loop.md) were mended, we ran 280 faulty coasts with seeds from 20001, on which nothing had been tuned.
+They are the smaller ones: their sites times their vessels are under 6,000. **28 missed,** and none of those misses with its faults taken out. The fix of [T-26](bugs/T-26-lone-radar-whose-tracks-jump.md) came after, from one of them.
+
+| cause | coasts | worst ANEES | could a tracker tell? |
+| --- | --- | --- | --- |
+| an offset from the first second, on a site that never shares a vessel | 14 | 20 (20263) | no: an honest site and vessels elsewhere give the same reports |
+| the same, until the first shared vessel comes, or with a hung site for its only witness | 2 | 7.3 (20291) | not before then. On 20291 the finals cover it from about second 36; 20038 was not traced |
+| an offset that begins during the run, on a site that shares no vessel | 2 | 3.2 (20163) | yes, from the jump |
+| a tracker that has hung from the start | 3 | 153 (20436) | probably |
+| a clock that is a few sigmas off, on one to four shared vessels | 4 | 9.0 (20412) | in part |
+| a small loop that multiplies, or a lone camera that understates | 3 | 2.3 (20229) | in part |
+
+The last four rows are [T-27](bugs/T-27-faults-with-few-witnesses.md).

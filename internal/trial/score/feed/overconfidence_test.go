@@ -289,3 +289,15 @@ func TestALoneRadarWhoseTracksAllJumpLosesNoVessels(t *testing.T) {
 		}
 	}
 }
+
+func TestAFaultThatFewOrNoVesselsWitnessIsCovered(t *testing.T) {
+	known.Bug(t, "T-27")
+	for reason, seeds := range map[string][]uint64{
+		"a radar that nothing overlaps turns while it runs":    {20413},
+		"a tracker has hung from the start, with no witness":   {20379, 20436},
+		"a clock is off by a few sigmas on one to three ships": {20244, 20412},
+		"a loop multiplies on half a dozen vessels":            {20149, 20162},
+	} {
+		t.Run(reason, func(t *testing.T) { wantPromiseFive(t, "extends: random\n", seeds...) })
+	}
+}
