@@ -18,6 +18,7 @@ import (
 type surprise struct {
 	all, filtered corrections
 	// accord sums the cosines between the corrections of position and of velocity. Any filter's go together, whatever covariance it states.
+	// So do those of a broadcast in a turn, which is left out.
 	accord float64
 	// factor is by how much the site is taken to understate, or 0. It fades slowly, as a floor does.
 	factor float64
@@ -39,7 +40,7 @@ func (s *surprise) add(from, to *Reading, d gaussian.Vector, seconds float64) {
 	before.Predict(seconds, from.livelier(manoeuvres(from, false)))
 	counted := s.all.count
 	s.all.add(before.Position().Plus(1, after.Position()).Distance(d.E, d.N), axes)
-	if size := math.Sqrt(d.LengthM2() * (gaussian.Vector{E: d.U, N: d.V}).LengthM2()); size > 0 && size < math.Inf(1) && s.all.count > counted {
+	if size := math.Sqrt(d.LengthM2() * (gaussian.Vector{E: d.U, N: d.V}).LengthM2()); size > 0 && size < math.Inf(1) && s.all.count > counted && to.MMSI == 0 {
 		s.accord += (float64(d.E*d.U) + float64(d.N*d.V)) / size
 	}
 	precision := after.Position().Inverse()

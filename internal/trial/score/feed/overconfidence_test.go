@@ -252,6 +252,12 @@ func TestATrackerThatHangsInALoopLeavesTheCoastConsistent(t *testing.T) {
 	wantPromiseFive(t, "extends: random\n", 19, 1041)
 }
 
+// No track on the coast has ever moved.
+func TestATrackerThatHasHungFromTheStartIsNotBelieved(t *testing.T) {
+	known.Bug(t, "T-28")
+	wantPromiseFive(t, "extends: random\n", 20379, 20320)
+}
+
 // Three receivers multiply in a loop, and no radar checks them.
 func TestALoopOfReceiversLeavesTheCoastConsistent(t *testing.T) {
 	wantPromiseFive(t, "extends: loop-receivers\n", 501)
