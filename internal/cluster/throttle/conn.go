@@ -15,6 +15,7 @@ import (
 // What is needed here of RFC 9113.
 const (
 	prefaceBytes, headerBytes = 24, 9
+	reservedBit               = 1 << 31 // of a stream's number, which the server ignores
 
 	dataFrame, headersFrame, settingsFrame, windowFrame, continuationFrame = 0, 1, 4, 8, 9
 	resetFrame, goAwayFrame                                                = 3, 7
@@ -27,7 +28,7 @@ type frameHeader [headerBytes]byte
 
 func (h *frameHeader) length() int    { return int(binary.BigEndian.Uint32(h[:]) >> 8) }
 func (h *frameHeader) kind() byte     { return h[3] }
-func (h *frameHeader) stream() uint32 { return binary.BigEndian.Uint32(h[5:]) }
+func (h *frameHeader) stream() uint32 { return binary.BigEndian.Uint32(h[5:]) &^ reservedBit }
 
 func (h *frameHeader) acknowledgesSettings() bool {
 	return h.kind() == settingsFrame && h[4]&ackFlag != 0 && h.length() == 0

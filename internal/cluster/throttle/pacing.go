@@ -27,13 +27,13 @@ type pacing struct {
 	charge func(bytes int) // nil if the connection is not paced
 
 	mu           sync.Mutex
-	newest       uint32        // the last stream that the server has taken up
-	awaited      uint32        // the stream whose head is being read, or has no taker yet; or 0
-	taken        chan struct{} // closed when that has one
-	continued    bool          // a head's last frame has yet to come
-	goingAway    bool          // so the server passes over new streams in silence
-	selfAnswered map[uint32]bool
-	unreadBytes  int // of bodies, less the window that the server opens at the start
+	newest       uint32          // the last stream that the server has taken up
+	awaited      uint32          // the stream whose head is being read, or has no taker yet; or 0
+	taken        chan struct{}   // closed when that has one
+	continued    bool            // a head's last frame has yet to come
+	goingAway    bool            // so the server passes over new streams in silence
+	unhandled    map[uint32]bool // streams with a head that no handler has charged
+	unreadBytes  int             // of bodies, less the window that the server opens at the start
 	widened      bool
 	unanswered   int // frames
 	chargedBytes int
@@ -58,13 +58,13 @@ func (p *pacing) admit(h *frameHeader, closed <-chan struct{}) bool {
 	}
 	switch h.kind() {
 	case headersFrame:
-		if h.stream() > p.newest && !p.goingAway { // or else it has a request's trailers
+		if h.stream() <= p.newest { // it has trailers, unless the client has led the count astray
+			p.unhandled[h.stream()] = true
+		} else if !p.goingAway {
 			p.awaited, p.taken = h.stream(), make(chan struct{})
 		}
 	case dataFrame:
 		p.unreadBytes += h.length()
-	case resetFrame:
-		delete(p.selfAnswered, h.stream())
 	}
 	p.continued = h.mustContinue()
 	p.unanswered++
@@ -81,10 +81,12 @@ func (p *pacing) noteSent(h *frameHeader, word uint32) {
 	defer p.mu.Unlock()
 	p.unanswered = max(0, p.unanswered-1)
 	switch stream := h.stream(); h.kind() {
-	case headersFrame:
+	case dataFrame:
 		p.unanswered = 0 // replies go before all else, so none is queued
+	case headersFrame:
+		p.unanswered = 0
 		if stream == p.awaited {
-			p.selfAnswered[stream] = true
+			p.unhandled[stream] = true
 			p.takeUp()
 		}
 	case resetFrame:
@@ -101,7 +103,7 @@ func (p *pacing) noteSent(h *frameHeader, word uint32) {
 		p.widened = true
 	}
 	if h.endsStream() {
-		delete(p.selfAnswered, h.stream())
+		delete(p.unhandled, h.stream())
 	}
 	p.settle()
 }
@@ -119,7 +121,7 @@ func (p *pacing) endWait() {
 }
 
 func (p *pacing) settle() {
-	heads := len(p.selfAnswered)
+	heads := len(p.unhandled)
 	if p.continued {
 		heads++
 	}

@@ -46,7 +46,7 @@ func InstallPaced(outer *http.Server, charge func(conn net.Conn, bytes int)) {
 		"h2": func(_ *http.Server, secure *tls.Conn, handler http.Handler) {
 			c := newConn(secure, handler, inner.HTTP2.MaxConcurrentStreams)
 			if charge != nil {
-				c.pacing.charge, c.pacing.selfAnswered = func(bytes int) { charge(secure, bytes) }, map[uint32]bool{}
+				c.pacing.charge, c.pacing.unhandled = func(bytes int) { charge(secure, bytes) }, map[uint32]bool{}
 			}
 			if outer.ReadHeaderTimeout > 0 {
 				_ = c.SetReadDeadline(time.Now().Add(outer.ReadHeaderTimeout)) // for the client's preface
