@@ -126,7 +126,10 @@ func (a *agent) read(frame []byte, arrivedMs int64) ([]fix.Fix, sign) {
 	}
 	if err != nil {
 		a.tally.badFrames.note("the feed sent something that cannot be used", "error", err, "frame", fmt.Sprintf("%+.120q", frame))
-		if a.Format.foreign(frame) {
+		switch {
+		case errors.Is(err, fix.ErrFragment): // as any receiver gives at the edge of its range
+			return fixes, refused
+		case a.Format.foreign(frame):
 			return fixes, missed
 		}
 		return fixes, a.Format.unusable(frame)
@@ -138,10 +141,12 @@ func (a *agent) read(frame []byte, arrivedMs int64) ([]fix.Fix, sign) {
 func (a *agent) hear(fixes []fix.Fix, shown sign, nowMs int64) sign {
 	used := false
 	for _, f := range fixes {
-		if err := a.plot.hear(f, nowMs); err != nil {
-			shown = a.refuse(err)
-		} else if !f.Ends {
-			used = true
+		if err := a.plot.hear(f, nowMs); err == nil {
+			used = used || !f.Ends
+		} else if a.refuse(err); f.Ends { // of a target that is gone, so none is missed
+			shown = max(shown, refused)
+		} else {
+			shown = missed
 		}
 	}
 	if used {
@@ -150,13 +155,7 @@ func (a *agent) hear(fixes []fix.Fix, shown sign, nowMs int64) sign {
 	return shown
 }
 
-func (a *agent) refuse(why error) sign {
-	a.tally.unusedFixes.note("a fix is not used", "error", why)
-	if errors.Is(why, fix.ErrUntimed) { // which is the agent's own fault, and passes
-		return refused
-	}
-	return missed
-}
+func (a *agent) refuse(why error) { a.tally.unusedFixes.note("a fix is not used", "error", why) }
 
 // scan stores the reports that are due. With none, and a sensor that is watching, it says so with an empty scan.
 func (a *agent) scan(timeMs int64, watching bool) {

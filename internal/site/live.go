@@ -64,7 +64,8 @@ func (a *agent) hearLive(frame []byte, nowMs int64, prompt bool) sign {
 	}
 	fixes, shown := a.read(frame, arrivedMs)
 	if a.OwnClock && !prompt && len(fixes) > 0 {
-		return a.refuse(fix.ErrUntimed)
+		a.refuse(fix.ErrUntimed)
+		return refused // which is the agent's own fault, and passes
 	}
 	for i := range fixes {
 		if f := &fixes[i]; a.OwnClock && f.SentMs != nowMs { // or else the reader has timed it by its arrival already

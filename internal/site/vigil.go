@@ -13,7 +13,7 @@ const (
 	missedFor = 10 * time.Minute
 )
 
-// sign is what one frame shows of its sensor.
+// sign is what one frame shows of its sensor. The graver come last.
 type sign int
 
 const (

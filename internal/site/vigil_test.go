@@ -39,24 +39,32 @@ var heartbeat = nmea.Append(nil, "$RAHBT", "1", "A", "0")
 func TestWhichFeedsShowThatTheSeaIsEmpty(t *testing.T) {
 	target := nmea.Append(nil, "$RATTM", "07", "6.00", "30.0", "R", "9.0", "90.0", "T", "", "", "N", "", "T", "", "", "A")
 	broadcast := broadcastOf(235000001, placeAt(0, 0, 0, 0), 0, placesBeganMs, 0)
+	station := nmea.Append(nil, "!AIVDM", "1", "1", "", "A", "402M43Aug9g@o0frsPTBHl700000", "0")
+	lastPart, noPayload := nmea.Append(nil, "!AIVDM", "2", "2", "3", "B", "88888888880", "2"), nmea.Append(nil, "!AIVDM", "1", "1", "", "B", "", "0")
+	lost := nmea.Append(nil, "$RATTM", "07", "", "", "T", "", "", "T", "", "", "N", "", "L", "", "235930.00", "A") // with the time of its last echo
 	for name, c := range map[string]struct {
 		format       Format
 		always, some []byte
 		everyS       int
 		empty        bool
 	}{
-		"a radar's heartbeat":             {Radar(radar.Typical), heartbeat, nil, 1, true},
-		"that, and a little noise":        {Radar(radar.Typical), heartbeat, []byte("$RAH"), 83, true},
-		"that, and a target now and then": {Radar(radar.Typical), heartbeat, target, 20, false},
-		"that, and a rare target":         {Radar(radar.Typical), heartbeat, target, 180, false},
-		"that, and one always spoiled":    {Radar(radar.Typical), heartbeat, target[:30], 180, false},
-		"that, and one spoiled once":      {Radar(radar.Typical), heartbeat, target[:30], 601, true},
-		"rare AIS, read as a radar":       {Radar(radar.Typical), heartbeat, broadcast, 180, false},
-		"rare tracks that are cut short":  {ASTERIX(asterix.Typical), []byte{65, 0, 4, 0}, []byte{62, 0, 4, 0x80}, 180, false},
-		"AIS, read as a radar":            {Radar(radar.Typical), heartbeat, broadcast, 10, false},
-		"a radar, read as AIS":            {AIS(false), heartbeat, target, 3, false},
-		"a tracker's status":              {ASTERIX(asterix.Typical), []byte{65, 0, 4, 0}, nil, 1, true},
-		"plots, read as tracks":           {ASTERIX(asterix.Typical), []byte{34, 0, 4, 0}, []byte{48, 0, 4, 0}, 3, false},
+		"a radar's heartbeat":              {Radar(radar.Typical), heartbeat, nil, 1, true},
+		"that, and a little noise":         {Radar(radar.Typical), heartbeat, []byte("$RAH"), 83, true},
+		"that, and a target now and then":  {Radar(radar.Typical), heartbeat, target, 20, false},
+		"that, and a rare target":          {Radar(radar.Typical), heartbeat, target, 180, false},
+		"that, and one always spoiled":     {Radar(radar.Typical), heartbeat, target[:30], 180, false},
+		"that, and one spoiled once":       {Radar(radar.Typical), heartbeat, target[:30], 601, true},
+		"rare AIS, read as a radar":        {Radar(radar.Typical), heartbeat, broadcast, 180, false},
+		"rare tracks that are cut short":   {ASTERIX(asterix.Typical), []byte{65, 0, 4, 0}, []byte{62, 0, 4, 0x80}, 180, false},
+		"a radar that has lost a target":   {Radar(radar.Typical), heartbeat, lost, 400, true},
+		"a base station":                   {AIS(false), station, nil, 1, true},
+		"that, and half of a long message": {AIS(false), station, lastPart, 180, true},
+		"that, and an empty sentence":      {AIS(false), station, noPayload, 180, true},
+		"that, and mostly empty ones":      {AIS(false), station, noPayload, 3, false},
+		"AIS, read as a radar":             {Radar(radar.Typical), heartbeat, broadcast, 10, false},
+		"a radar, read as AIS":             {AIS(false), heartbeat, target, 3, false},
+		"a tracker's status":               {ASTERIX(asterix.Typical), []byte{65, 0, 4, 0}, nil, 1, true},
+		"plots, read as tracks":            {ASTERIX(asterix.Typical), []byte{34, 0, 4, 0}, []byte{48, 0, 4, 0}, 3, false},
 	} {
 		scans := lastScans(t, c.format, func(second int) [][]byte {
 			if second%c.everyS == 0 {

@@ -9,3 +9,6 @@
 **Cost.** In an otherwise empty sea, one such frame makes the site `silent` for ten minutes. A replay still overlooks a single refusal between two fixes.
 
 **Test.** Five more cases in `TestWhichFeedsShowThatTheSeaIsEmpty`.
+
+**Attacked.** Three things that sound sensors send made a site in an empty sea `silent` for ten minutes: the last part of a long AIS message whose first was lost, an AIS sentence with no payload,
+and a radar's word that it has lost a target, with the time of its last echo. None stands for a target that is missed, so each now counts as noise. The same test has them.

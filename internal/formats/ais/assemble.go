@@ -6,6 +6,7 @@ import (
 	"strconv"
 	"strings"
 
+	"coastpic/internal/formats/fix"
 	"coastpic/internal/formats/nmea"
 )
 
@@ -28,7 +29,7 @@ type partial struct {
 	sentMs       int64 // of the first part: often only that has a time
 }
 
-var errLostPart = errors.New("an earlier part of this message is missing")
+var errLostPart = fmt.Errorf("%w: an earlier part of this message is missing", fix.ErrFragment)
 
 // add returns a message when its last part comes, with the time of its first.
 func (a *assembler) add(s *nmea.Sentence, sentMs int64) (message *bits, firstSentMs int64, err error) {

@@ -6,6 +6,7 @@ import (
 	"math"
 
 	"coastpic/api"
+	"coastpic/internal/formats/fix"
 	"coastpic/internal/formats/nmea"
 )
 
@@ -37,7 +38,7 @@ func (b bits) mmsi() uint32 { return b.unsigned(8, 30) }
 func (b bits) wanted(withAids bool) (bool, error) {
 	const headerBits = 38
 	if b.length < headerBits {
-		return false, fmt.Errorf("the message has only %d bits", max(b.length, 0))
+		return false, fmt.Errorf("%w: the message has only %d bits", fix.ErrFragment, max(b.length, 0))
 	}
 	needed, wanted := neededBits[b.kind()]
 	if b.length < needed {

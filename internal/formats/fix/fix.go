@@ -26,6 +26,9 @@ const Untimed = 0
 // ErrUntimed is the answer to an Untimed frame that does not.
 var ErrUntimed = errors.New("it carries no time, and when it came is not known: it was recorded, or held up")
 
+// ErrFragment is for a frame that arrived as it was sent, and is too little of a message to tell of any target.
+var ErrFragment = errors.New("it is a fragment")
+
 // Fix is what a sensor said of one target.
 type Fix struct {
 	api.Report       // as at TimeMs; its label is the sensor's own name for the target
