@@ -37,3 +37,10 @@ A view of over 64 KiB is written in pieces. While all of one credential's reads 
 
 **Tests.** `TestAViewerCannotTakeANodesMemoryWithHeadersThatAreTooLong`, `TestNoClientGrowsANodeByMoreThanTheAim`, `TestAWholeCoastConnectsAtOnceFromOneAddress`, `TestAPacedConnectionOutlastsRequestsThatNoHandlerFinishes`,
 `TestAStreamKeepsNoCopyOfAWholeView`, and those in `node/memory_test.go`, `turns_test.go` and `chart_test.go`.
+
+**Attacked.** Two things broke, both in `throttle/pacing.go`, and are mended.
+
+- An honest reader's window updates were each charged as a queued reply until its connection's next answer began. Go's client, reading 4 KiB at a time, was charged 3.5 MiB for a stream of 64 MiB.
+  So a long export, or consoles that shared a token, were sure to be cut off in the end. Any frame of an answer now clears that charge (`TestAReaderOfALongStreamIsChargedNoMoreAsItGoesOn`).
+- One request with the reserved bit set in its stream's number made all later ones pass for trailers, unpaced and uncharged. That bit is now ignored, as the server ignores it,
+  and whatever passes for trailers is charged as a long head until its stream ends (`TestNoStreamsNumberLetsAHeadPassUncharged`).
