@@ -7,8 +7,13 @@
 **Fix.** A node is deaf while its polls go unanswered, it has no replica of the credentials, and it hears too few others. If its logs still take records after 3 s of that, it answers 503 to every token and ends its streams (`node/hearing.go`).
 A node that is wholly cut off takes no records, so it still answers for the past.
 
-**Cost.** Such a node serves nobody until its bus is back. It was already not ready, and showed no live picture.
+A node that hears enough others to go on, and not most of the credentials' replicas, puts its poll to every node. Each answers with the revocations that it knows, so they travel by any path (`credential/poll.go`).
 
-**What stands.** A node whose bus reaches most nodes, and not the credentials' replicas, takes those to be down, and honours the tokens that it knows.
+**Cost.** A deaf node serves nobody until its bus is back. It was already not ready, and showed no live picture.
+The poll has a new field, `to_all`, which older programs pass over. While those replicas are away, each node signs an answer to every other four times a second.
 
-**Test.** `TestARevokedTokenStopsAtANodeWhoseBusAloneIsCut`.
+**What stands.** If most of a sector's replicas are cut off together from every node that knows of a revocation, they honour the token until they hear one. They cannot tell that from the others' being down, when the sector must go on.
+
+**Tests.** `TestARevokedTokenStopsAtANodeWhoseBusAloneIsCut`, `TestARevocationReachesANodeByWayOfOthers`, `TestANodeWithoutAReplicaIsBelievedOnlyOfRevocations`.
+
+**Attacked.** One of five nodes was cut from the credentials' replicas alone. Ten seconds after their revocation it still served a viewer and let an operator through. The poll to every node mends that.

@@ -3,7 +3,6 @@ package credential
 import (
 	"context"
 	"encoding/json"
-	"slices"
 	"strconv"
 
 	"github.com/nats-io/nats.go"
@@ -27,7 +26,7 @@ func (l *Ledger) askOlder(ctx context.Context) {
 	if err != nil || json.Unmarshal(reply.Data, &s) != nil {
 		return
 	}
-	l.Enter(0, slices.DeleteFunc(s.Credentials, func(c Credential) bool { return !c.Revoked })...)
+	l.Enter(0, revocations(s.Credentials)...)
 	l.olderThrough.Store(s.Through)
 	l.reach(s.Through)
 }

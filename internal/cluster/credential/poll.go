@@ -17,6 +17,8 @@ import (
 // A node's own replica of the log may stand still, and most nodes of a large cluster have none. So every node keeps
 // asking the log's replicas what its table lacks. The bus is no proof of who answers: a node on an empty disk lets
 // in a key that has been revoked. So answers are signed, and a new credential takes two nodes' word.
+//
+// Replicas that a node cannot hear may be down, or only cut off from it. So it then asks all the others for their revocations.
 
 const (
 	pollSubject = "credential.poll"
@@ -28,6 +30,7 @@ const (
 type question struct {
 	NowMs int64   `json:"now_ms"`
 	Sums  summary `json:"sums"`
+	ToAll bool    `json:"to_all,omitempty"` // and not to the replicas alone
 }
 
 // reply has a snapshot of the parts of a table whose sums differ. Its Through is 0 if the node has no current replica.
@@ -55,12 +58,18 @@ func signedPart(inbox string, asked, answered []byte) []byte {
 
 func (l *Ledger) testify(m *nats.Msg) {
 	var q question
-	if json.Unmarshal(m.Data, &q) != nil || !slices.Contains(l.state().Replicas, l.name) {
+	replica := slices.Contains(l.state().Replicas, l.name)
+	if json.Unmarshal(m.Data, &q) != nil || !replica && !q.ToAll {
 		return
 	}
-	s := snapshot{Through: l.through.Load()} // before the table, which then has at least that
+	var s snapshot
+	if replica {
+		s.Through = l.through.Load() // before the table, which then has at least that
+	}
 	if s.Through != 0 {
 		s.Credentials = l.differing(q.Sums, q.NowMs)
+	} else if q.ToAll {
+		s.Credentials = revocations(l.differing(q.Sums, q.NowMs))
 	}
 	text, _ := json.Marshal(s) // it has only strings and numbers
 	signature, err := l.identity.Sign(pollPurpose, signedPart(m.Reply, m.Data, text))
@@ -68,6 +77,10 @@ func (l *Ledger) testify(m *nats.Msg) {
 		text, _ = json.Marshal(reply{text, signature})
 		_ = m.Respond(text) // it asks again
 	}
+}
+
+func revocations(of []Credential) []Credential {
+	return slices.DeleteFunc(of, func(c Credential) bool { return !c.Revoked })
 }
 
 func (l *Ledger) state() log.State {
@@ -78,19 +91,26 @@ func (l *Ledger) state() log.State {
 // poll asks the replicas once, and enters what it can believe.
 func (l *Ledger) poll(ctx context.Context) findings {
 	replicas := l.state().Replicas
-	heard := 0
+	heard, heardInAll := 0, 0
 	for _, node := range l.log.Nodes() {
-		if node.Reachable && slices.Contains(replicas, node.Name) {
+		if !node.Reachable {
+			continue
+		}
+		if heardInAll++; slices.Contains(replicas, node.Name) {
 			heard++
 		}
 	}
-	f, answered := l.weigh(l.gather(ctx, heard))
+	toAll := 2*heard <= len(replicas) && l.ready.Load()
+	if toAll {
+		heard = heardInAll
+	}
+	f, answered := l.weigh(l.gather(ctx, heard, toAll))
 	f.sure = f.sure && 2*answered >= len(replicas) // of an even number, as during a move, half meet every majority
 	return f
 }
 
 // gather returns once some nodes have answered, or the time is up.
-func (l *Ledger) gather(ctx context.Context, nodes int) (all []testimony) {
+func (l *Ledger) gather(ctx context.Context, nodes int, toAll bool) (all []testimony) {
 	ctx, cancel := context.WithTimeout(ctx, pollWithin)
 	defer cancel()
 	replies := make(chan *nats.Msg, mostReplies)
@@ -100,7 +120,7 @@ func (l *Ledger) gather(ctx context.Context, nodes int) (all []testimony) {
 	}
 	defer func() { _ = inbox.Unsubscribe() }() // it fails only once the bus has stopped
 	nowMs := l.log.NowMs()
-	asked, _ := json.Marshal(question{nowMs, l.summary(nowMs)}) // it has only numbers
+	asked, _ := json.Marshal(question{nowMs, l.summary(nowMs), toAll}) // it has only plain values
 	if l.log.Conn().PublishRequest(pollSubject, inbox.Subject, asked) != nil {
 		return nil
 	}
@@ -137,7 +157,13 @@ func (l *Ledger) weigh(all []testimony) (f findings, answered int) {
 	for _, t := range all {
 		rumours.Enter(0, t.Credentials...)
 	}
-	all = slices.DeleteFunc(all, func(t testimony) bool { return t.Through == 0 || rumours.CheckPeer(t.signer) != nil })
+	all = slices.DeleteFunc(all, func(t testimony) bool { return rumours.CheckPeer(t.signer) != nil })
+	for _, t := range all {
+		if l.ready.Load() { // it then knows whose word is void, so any one node's is enough to take a right away
+			l.Enter(0, revocations(slices.Clone(t.Credentials))...)
+		}
+	}
+	all = slices.DeleteFunc(all, func(t testimony) bool { return t.Through == 0 })
 
 	vouchers := map[Credential]map[*x509.Certificate]bool{}
 	f.undecided = map[string]bool{}
@@ -149,8 +175,7 @@ func (l *Ledger) weigh(all []testimony) (f findings, answered int) {
 				vouchers[said] = map[*x509.Certificate]bool{}
 			}
 			vouchers[said][t.signer] = true
-			// A ledger that is ready knows whose word is void, so one node's is enough to take a right away.
-			believed := len(vouchers[said]) >= l.witnesses || c.Revoked && l.ready.Load()
+			believed := len(vouchers[said]) >= l.witnesses
 			if f.undecided[c.key()] = !believed; believed {
 				l.Enter(0, c)
 			}

@@ -38,6 +38,21 @@ func TestACredentialTakesTheWordOfTwoNodes(t *testing.T) {
 	}
 }
 
+func TestANodeWithoutAReplicaIsBelievedOnlyOfRevocations(t *testing.T) {
+	nodes := pkitest.Identities(t, "n1", "n2")
+	viewer, forged := Issue(Credential{Role: Console}, 1), Issue(Credential{Role: Admin}, 1)
+	said := snapshot{Credentials: []Credential{revoked(viewer.Credential), forged.Credential}}
+	for _, ready := range []bool{false, true} {
+		l := OpenLedger(t.TempDir(), []Credential{viewer.Credential}, quiet)
+		l.witnesses = 2
+		l.ready.Store(ready)
+		found, _ := l.weigh([]testimony{{said, nodes[0].Certificate()}, {said, nodes[1].Certificate()}})
+		if found.sure || l.has(forged.ID) || l.Revoked(viewer.Credential) != ready {
+			t.Errorf("ready %v: %+v, and the table has %+v", ready, found, l.List())
+		}
+	}
+}
+
 func TestAReplyCountsOnlyForItsQuestionAndItsCluster(t *testing.T) {
 	own, foreign := pkitest.Identities(t, "n1")[0], pkitest.Identities(t, "n1")[0]
 	l := OpenLedger(t.TempDir(), nil, quiet)

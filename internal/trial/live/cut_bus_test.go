@@ -48,3 +48,26 @@ func TestARevokedTokenStopsAtANodeWhoseBusAloneIsCut(t *testing.T) {
 	s.await(3, http.MethodGet, "/v1/regions", s.ConsoleToken, "", http.StatusOK)
 	s.await(3, http.MethodGet, "/v1/regions", site.Token, "", http.StatusUnauthorized)
 }
+
+// The second node hears only the third. The two are most of a sector's replicas, so it takes those of the credentials to be down, and goes on.
+func TestARevocationReachesANodeByWayOfOthers(t *testing.T) {
+	takesLong(t)
+	t.Parallel()
+	s := prepareSecured(t, 5, 0, "")
+	links := s.linkBuses(1, 0, 3, 4)
+	s.startAll()
+	viewer, operator := s.issue(`{"role": "console"}`, 1), s.issue(`{"role": "operator"}`, 1)
+
+	links.set(true)
+	s.await(1, http.MethodGet, "/v1/me", "a token that nobody has", "", http.StatusServiceUnavailable)
+	s.revoke(viewer.Token)
+	s.revoke(operator.Token)
+	time.Sleep(revocationSpreadsWithin)
+	if status, answer := s.ask(1, http.MethodGet, "/v1/me", viewer.Token, ""); status != http.StatusUnauthorized {
+		t.Errorf("a revoked viewer got %d %.200s", status, answer)
+	}
+	if status, answer := s.ask(1, http.MethodDelete, "/v1/zones/z", operator.Token, ""); status != http.StatusUnauthorized {
+		t.Errorf("a revoked operator got %d %.200s", status, answer)
+	}
+	s.await(1, http.MethodGet, "/v1/me", s.ConsoleToken, "", http.StatusOK)
+}
