@@ -10,9 +10,22 @@ under 98.5% inside, or a gross error. It is counted as faulty if a fault was dra
 
 The aim was 500 coasts, with no honest one missing. The machine was too busy for more, and the largest coasts are the ones that did not finish.
 
-**Honest coasts.** All six of the second row have hulls, one to three radars, and no receiver. The worst are seeds 1022 (7.6, 69% inside) and 1028 (3.1, 75%),
-which were not traced. In the like cases that were, one radar alone sees a ship of over 200 m, and its side or its ends lie further from its centre than
-the assumed hull of 70 m allows ([T-8](bugs/T-8-long-ships-taken-for-points.md)). On seed 116, a hull of 80 m in place of 50 took the share inside only from 96.5 to 97.4%.
+**Honest coasts.** `random-honest` draws the same coasts without their faults. Those of the table missed because a long ship was allowed only a usual length
+([T-8](bugs/T-8-long-ships-taken-for-points.md)). That was mended on about 690 honest coasts from seeds 1 to 4000. Before it, 43 of the smallest 189 missed.
+
+Seeds 20001 to 21500 were then run once, at 4d48376, and nothing was tuned on them. They hold 497 honest coasts, which ran smallest first; the largest 83 did not finish.
+**9 of the other 414 miss.** None has an ANEES over 0.9.
+
+| seed | least share inside | the vessel that is most often outside |
+| --- | --- | --- |
+| 21047 | 93.8% of 16 samples in between; else 98.6% | one end of a ship of 325 m, which two radars both hold |
+| 21370 | 97.2% | a second track of a ship of 107 m, on a coast of six vessels |
+| 20649 | 97.5% | one end of a ship of 317 m, after the broadcasting ships had seemed to be points |
+| 21404 | 97.5% | a still ship that states the wrong length |
+| 20072, 21282 | 98.0% | dark ships of 143 and 60 m that three radars see, before any hull has shown |
+| 20551 | 98.1% | a craft at 38 knots that one late radar trails |
+| 20152 | 98.4% | in between only; not traced |
+| 20065 | 99.9%, with 7 gross errors in the final | not traced; 500 vessels, with a loop |
 
 **Faulty coasts.** After [T-17](bugs/T-17-misaligned-radar-on-a-quiet-coast.md) and [T-3](bugs/T-3-misaligned-radar-in-a-loop.md) were mended, we ran 280 faulty coasts with seeds from 20001, on which nothing had been tuned.
 They are the smaller ones: their sites times their vessels are under 6,000. **28 missed,** and none of those misses with its faults taken out. The fix of [T-26](bugs/T-26-lone-radar-whose-tracks-jump.md) came after, from one of them.

@@ -1,4 +1,4 @@
-# T-8 Long ships were taken for points, or for short ships
+# T-8 Long ships were taken for points, or for short ships (partly open)
 
 **How it showed.** With honest sites, `few+hulls+dark` read an ANEES of up to 3.8, with 83% inside. After a first fix, 43 of 189 small honest
 [random coasts](../random-coasts.md) still missed promise 5, at worst with 7.6 and 69%.
@@ -18,6 +18,10 @@ The allowances for a misdescribed ship had the same flaw.
 **Cost.** Area, wherever one or two feeds see dark vessels and too few vessels are well seen to rule hulls out. It falls on boats too, since one radar cannot tell them from ships.
 `patchy+dark` has 4.9 times the oracle's area, where it had 1.55, and 1.05 before the first fix. The smallest random coasts have about 5 times, where they had 1.7.
 `patchy` and `small`, where ships broadcast their lengths, gain under 0.01. A lone still report with a sigma of 10 m is shown at 59 m, so the sectors' transcripts changed.
+
+**Still open.** 9 of 414 fresh honest coasts miss, most by about a point of the share inside; [the random coasts](../random-coasts.md) lists them.
+Several are ships that two or three radars see from one side. A wider allowance there would break the limits on area for coasts of points, which give the same reports at first.
+`TestAShipThatFewRadarsSeeFromOneSideIsInsideItsEllipse` shows that.
 
 **Tried, and dropped.** Taking a lack of split echoes for a lack of long ships: vessels that follow each other in a lane look the same, and it saved nothing on `patchy+dark`.
 A narrower allowance across the hull made three more coasts miss.

@@ -233,6 +233,12 @@ func TestLongShipsThatOneRadarSeesAreInsideTheirEllipses(t *testing.T) {
 	wantPromiseFive(t, "extends: random\n", 116)
 }
 
+// Three honest radars watch 18 dark vessels, and agree on a point 33 m from the centre of one. No hull has shown on that coast.
+func TestAShipThatFewRadarsSeeFromOneSideIsInsideItsEllipse(t *testing.T) {
+	known.Bug(t, "T-8")
+	wantPromiseFive(t, "extends: random-honest\n", 20072)
+}
+
 // Each coast once missed, for the reason that is given.
 func TestSmallHonestCoastsOfHullsAreConsistent(t *testing.T) {
 	for reason, seeds := range map[string][]uint64{
