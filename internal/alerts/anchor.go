@@ -34,7 +34,8 @@ func detectDragging(s *scene) {
 		// When the tide turns, the hull's centre crosses the whole circle round the anchor.
 		swingM := cableM + cableM + lengthM(t)
 		driftM := v.Anchorage.At.distanceM(s.position(i))
-		if driftM > swingM+float64(2*sigmaM(&t.State)) {
+		const widestM = 30 // more than this is doubt about where on the hull its antenna is, which does not drift
+		if driftM > swingM+float64(2*min(sigmaM(&t.State), widestM)) {
 			s.hold(about(api.AlertAnchor, t.ID), proofMs, s.position(i), func() api.Alert {
 				return reason(api.Warning, "%s says that it is at anchor, but has drifted %.0f m. Its swing allows %.0f m.", v.name(), driftM, swingM)
 			})

@@ -270,6 +270,16 @@ func TestAnAnchorDragsOnlyBeyondItsSwingAndBelowSteerageWay(t *testing.T) {
 	s.expect("anchor [A]")
 }
 
+func TestAWideEllipseDoesNotHideADraggingAnchor(t *testing.T) {
+	s := newStage(t)
+	ship := s.add("A", 235_000_001, vector{}, vector{})
+	ship.Status, ship.Cov[0], ship.Cov[4] = api.Some[uint8](statusAtAnchor), 100*100, 100*100
+	s.run(60)
+	ship.Ve = 1
+	s.run(280)
+	s.expect("anchor [A]")
+}
+
 func TestAVesselIsLostOnlyInsideWorkingCover(t *testing.T) {
 	s := newStage(t)
 	s.add("SUNK", 235_000_001, vector{}, vector{4, 0})

@@ -6,11 +6,12 @@
 And a vessel is not called lost while another track fits its place. A wide ellipse, on either side, let a vessel that was only passing fit.
 
 **Fix.** A pass that is predicted within the limit is also judged with an ordinary sigma, of 50 m, unless one track is all but lost.
-A track stands in for a lost vessel only within an ordinary error, and a broadcast only if its hull is at the place.
+A track stands in for a lost vessel only within an ordinary error, and a broadcast only if its hull is at the place. An anchor's swing allows only for an ordinary error too.
+The drill then found 783 passes and 33 sinkings.
 
 **What is chance.** The rest of the difference goes both ways. Zone entries are 37 for 38 on one coast and 289 for 288 on the other; the one that `bay` lost is a slow boat, whose alert came after 12 s.
 One rendezvous is lost, since its two vessels are one track for a while. One more switch-off and three more spoofers are found.
 
-**Cost.** About 4% more collision alerts, and no more needless alerts of other kinds. The real recordings raise as many as before this fix.
+**Cost.** About 4% more collision alerts, and no more needless alerts of other kinds. (The later changes against false broadcasts took those from 29 to 35, and lost another rendezvous.) The real recordings raise as many as before this fix.
 
-**Tests.** `TestWhatMakesAPassTooClose` and `TestATrackThatIsOnlyWideDoesNotStandInForALostVessel`.
+**Tests.** `TestWhatMakesAPassTooClose`, `TestAWideEllipseDoesNotHideADraggingAnchor` and `TestATrackThatIsOnlyWideDoesNotStandInForALostVessel`.
