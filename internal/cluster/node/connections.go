@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/tls"
 	"math"
+	"math/rand/v2"
 	"net"
 	"net/http"
 	"sync"
@@ -18,8 +19,8 @@ const (
 	// A whole operations centre may come from one address.
 	defaultConnectionsPerAddress = 16_384
 	defaultConnections           = 49_152
-	// An honest client shows its token within a round trip or two, so a whole coast that connects at once needs far fewer.
-	mostStrangers = 2048
+	// An honest client shows its token within a round trip or two, but one with a backlog calls thousands of times at once, and is slow then.
+	mostStrangers = 4096
 	// spareFiles are for the logs, the history and the other nodes. A process that may open few keeps half of them.
 	spareFiles = 8192
 	// What a connection takes in buffers and goroutines, without TLS and with it.
@@ -108,14 +109,14 @@ func (c *connections) enter(added *connection) {
 		c.close(c.all.dispensable())
 	}
 	if c.all.strangers.Total() > mostStrangers {
-		oldest, _ := c.all.strangers.Greatest()
-		c.close(oldest)
+		c.close(c.all.unluckyStranger())
 	}
 }
 
 // holdUnhandled charges a connection for some bytes that no handler has, beside its own.
 func (conn *connection) holdUnhandled(bytes int) {
-	if _, secure := conn.Conn.(*tls.Conn); secure {
+	silent := conn.head.bytes.Load() == 0 && conn.head.aheadBytes == 0 // TLS has no buffers yet
+	if _, secure := conn.Conn.(*tls.Conn); secure && !silent {
 		conn.own.resize(secureConnectionBytes + bytes)
 	} else {
 		conn.own.resize(plainConnectionBytes + bytes)
@@ -142,6 +143,20 @@ func (p *pool) dispensable() *connection {
 	}
 	stranger, _ := p.strangers.Greatest()
 	return stranger
+}
+
+// unluckyStranger returns the one to close in a crowd. Were that always the oldest, a crowd that calls again whenever it is
+// closed could turn over faster than any of it shakes hands, for ever. So each time the oldest has an even chance to stay.
+func (p *pool) unluckyStranger() *connection {
+	for {
+		oldest, _ := p.strangers.Greatest()
+		if rand.N(2) == 0 {
+			return oldest
+		}
+		for _, claim := range oldest.claims {
+			claim.Keep()
+		}
+	}
 }
 
 func (c *connections) noteState(conn net.Conn, state http.ConnState) {

@@ -64,3 +64,21 @@ func TestAnAddressGetsOnlyItsShareOfConnections(t *testing.T) {
 		t.Error("a second connection was served")
 	}
 }
+
+// Each of the crowd calls again as soon as it is closed, and needs longer for its handshake than all of the strangers take to turn over.
+func TestSomeOfACrowdThatKeepsCallingGetThrough(t *testing.T) {
+	const handshakeLastsCalls = 2 * mostStrangers
+	c := newConnections(Limits{})
+	var calls []net.Conn
+	through := 0
+	for call := range 4 * handshakeLastsCalls {
+		near, _ := net.Pipe()
+		c.add(near)
+		if calls = append(calls, near); call >= handshakeLastsCalls && c.open[calls[call-handshakeLastsCalls]] != nil {
+			through++
+		}
+	}
+	if strangers := c.all.strangers.Total(); through < 300 || strangers > mostStrangers {
+		t.Errorf("%d connections lasted through a handshake, and %d are open", through, strangers)
+	}
+}

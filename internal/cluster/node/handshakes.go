@@ -15,7 +15,7 @@ import (
 // A client with a backlog opens a connection for each scan, and another each time that it gives up on one.
 // Until its handshake is answered it can send nothing, so that is the one place where it can be slowed for free.
 const (
-	handshakesPerSecond = 50
+	handshakesPerSecond = 300  // an eighth of two cores. Over HTTP/2 each one ends a site's calls, so fewer would cost more
 	handshakesAtOnce    = 1000 // a whole coast's sites and consoles
 	turnAwayAfter       = time.Second
 	// Each address has one more this often, so that sites cannot shut out a monitor or an administrator.
@@ -44,11 +44,10 @@ func rationHandshakes(config *tls.Config, costOf func(host string) int) *tls.Con
 			cost = 1
 		}
 		if cost == 0 || lately.add(host) || ration.AllowN(time.Now(), cost) {
+			conn.rank(place.Keep)
 			return nil, nil //nolint:nilnil // which means this configuration
 		}
-		if conn != nil {
-			conn.offer() // or those that wait to be turned away would crowd out those that were answered
-		}
+		conn.rank(place.Offer) // or those that wait to be turned away would crowd out those that were answered
 		sleep.For(hello.Context(), turnAwayAfter)
 		return nil, errTurnedAway
 	}
@@ -63,19 +62,31 @@ func (conn *connection) isInCrowd() bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	own := c.byAddress[conn.address]
-	if own == nil || c.all.strangers.Total() < mostStrangers/2 {
+	if own == nil || c.all.strangers.Total() < mostStrangers/4 {
 		return false
 	}
 	_, most := c.all.strangers.Greatest()
 	return own.strangers.Total() >= max(leastCrowd, most/2)
 }
 
-// offer makes a connection the first that its address loses.
-func (conn *connection) offer() {
+// place is a claim on connections, or on memory.
+type place interface {
+	Keep()
+	Offer()
+}
+
+// rank makes a connection, if there is one, the first or the last that its address loses.
+func (conn *connection) rank(move func(place)) {
+	if conn == nil {
+		return
+	}
 	conn.owner.mu.Lock()
 	defer conn.owner.mu.Unlock()
 	for _, claim := range conn.claims {
-		claim.Offer()
+		move(claim)
+	}
+	if conn.own.claim != nil {
+		move(conn.own.claim)
 	}
 }
 
