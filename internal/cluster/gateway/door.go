@@ -2,9 +2,12 @@ package gateway
 
 import (
 	"context"
+	"net/http"
 	"slices"
 	"sync"
 	"time"
+
+	"coastpic/internal/cluster/throttle"
 )
 
 // longestWait is how long a scan waits at its door. By then most sites have given up on it.
@@ -18,6 +21,17 @@ type door struct {
 	mu      sync.Mutex
 	inside  int
 	waiting []chan struct{}
+}
+
+// pass lets a request in, or refuses it. Either way the caller must call leave.
+func (d *door) pass(r *http.Request) (leave func(), _ *unusable) {
+	if d.isFull() {
+		throttle.Narrow(r)
+	}
+	if !d.enter(r.Context(), throttle.CanWait(r)) {
+		return func() {}, &unusable{http.StatusServiceUnavailable, errLaneFull}
+	}
+	return d.leave, nil
 }
 
 func (d *door) isFull() bool {

@@ -5,6 +5,7 @@ package gateway
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"net/http"
 	"sync"
@@ -49,18 +50,21 @@ type Logs interface {
 type Gateway struct {
 	// Cores, if set, is the node's queue of work. A late scan changes no picture, and gives way to what does.
 	Cores *deadline.Queue
+	// Spared, if set, says whether a sector's backlog is left to the other nodes, since they are waiting for this one's steps.
+	Spared func(home int) bool
 	// LimitsOf, if set, gives what administrators have allowed a site.
 	LimitsOf func(site string) api.Limits
 
-	logs    Logs
-	limits  Limits
-	bounds  coast.Bounds
-	sites   sync.Map // of *site, by id
-	stalls  sync.Map // of *stall, by sector
-	queue   queue
-	storm   *storm
-	usage   process.Usage
-	metrics metrics
+	logs     Logs
+	limits   Limits
+	bounds   coast.Bounds
+	sites    sync.Map // of *site, by id
+	stalls   sync.Map // of *stall, by sector
+	backlogs sync.Map // of *backlog, by sector
+	queue    queue
+	storm    *storm
+	usage    process.Usage
+	metrics  metrics
 
 	heldBytes atomic.Int64 // of all the scans that are not yet decoded
 }
@@ -126,7 +130,7 @@ func (g *Gateway) take(w http.ResponseWriter, r *http.Request, siteID string, me
 	mustRetry := ack.Counts.Retry > 0
 	if refusal != nil {
 		s.countUnusable(refusal.Error())
-		mustRetry = refusal.status == http.StatusServiceUnavailable
+		mustRetry = refusal.status == http.StatusServiceUnavailable && !errors.Is(refusal.error, errBacklogFull) // which is not to be held
 	}
 	if mustRetry {
 		g.brake(w, r, s, late, arrived)
@@ -140,27 +144,27 @@ func (g *Gateway) awaitTurn(r *http.Request, s *site) (late bool, endTurn func()
 	if !s.enter() {
 		return false, endTurn, &unusable{http.StatusServiceUnavailable, errLaneFull}
 	}
-	g.cutIfSpare(r, s)
 	timeMs, err := peekTimeMs(r)
 	if err != nil {
 		return false, endTurn, &unusable{http.StatusServiceUnavailable, err}
 	}
-	door := &s.timely
-	if late = timeMs != 0 && timeMs < g.logs.NowMs()-backlogAfterMs; late {
-		door = &s.late
+	if late = timeMs != 0 && timeMs < g.logs.NowMs()-backlogAfterMs; !late {
+		endTurn, refusal := s.timely.pass(r)
+		return false, endTurn, refusal
 	}
-	if door.isFull() {
-		throttle.Narrow(r)
+	home, _ := g.logs.Home(s.id)
+	backlog := g.backlogOf(home)
+	if !backlog.enter(r) {
+		backlog.leave()
+		return true, endTurn, &unusable{http.StatusServiceUnavailable, errBacklogFull}
 	}
-	if !door.enter(r.Context(), throttle.CanWait(r)) {
-		return late, endTurn, &unusable{http.StatusServiceUnavailable, errLaneFull}
-	}
-	return late, door.leave, nil
+	leaveDoor, refusal := s.late.pass(r)
+	return true, func() { leaveDoor(); backlog.leave() }, refusal
 }
 
 // lateAtOnce is how many of one site's late scans may be read and unanswered.
 func (g *Gateway) lateAtOnce() int {
-	if g.InStorm() || g.heldBytes.Load() > mostWaitingBytes {
+	if g.heldBytes.Load() > mostWaitingBytes {
 		return 1
 	}
 	return max(1, g.limits.ScansAtOnce/2) // the rest of its places in the queue are for scans that can still count

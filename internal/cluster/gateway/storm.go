@@ -30,17 +30,18 @@ type storm struct {
 	refusals *rate.Limiter
 	seen     atomic.Pointer[time.Time]
 
-	// The hosts that have had a scan refused, and those that have had a spare connection cut.
-	repeating, dodging hosts
+	repeating hosts // that have had a scan refused
 }
 
 func newStorm() *storm { return &storm{refusals: rate.NewLimiter(refusalsPerSecond, refusalsAtOnce)} }
 
 func (s *storm) countRefusal() {
 	if !s.refusals.Allow() {
-		s.seen.Store(new(time.Now()))
+		s.note()
 	}
 }
+
+func (s *storm) note() { s.seen.Store(new(time.Now())) }
 
 // hosts are those that have done something within stormLasts.
 type hosts struct {
@@ -82,12 +83,7 @@ func (g *Gateway) InStorm() bool { return g.storm.rages() }
 // HandshakeCost is what a host's new connection should be charged against a ration. Merely to receive
 // a backlog again every second can use up a node's spare cores. A host with no part in a storm pays nothing.
 func (g *Gateway) HandshakeCost(host string) int {
-	const spareCost = 10 // about as many scans come on a spare connection before it can be cut
-	switch {
-	case !g.InStorm():
-	case g.storm.dodging.has(host):
-		return spareCost
-	case g.storm.repeating.has(host):
+	if g.InStorm() && g.storm.repeating.has(host) {
 		return 1
 	}
 	return 0
@@ -121,15 +117,6 @@ func (g *Gateway) brake(w http.ResponseWriter, r *http.Request, s *site, late bo
 	}
 }
 
-// cutIfSpare ends a connection that a site has opened, in a storm, to get round the bound on its first.
-func (g *Gateway) cutIfSpare(r *http.Request, s *site) {
-	c, underWay := throttle.Of(r), s.underWay.Load()
-	if c != nil && underWay > throttle.NarrowRequests && 2*c.Requests() < underWay && g.InStorm() {
-		g.storm.dodging.add(r)
-		c.Cut()
-	}
-}
-
 // OnceReady goes before the check of a site's token, which refuses every scan while ready fails. It holds a storm of those back.
 func (g *Gateway) OnceReady(ready func() error, next http.HandlerFunc) http.HandlerFunc {
 	const lookEvery = 250 * time.Millisecond
@@ -137,9 +124,12 @@ func (g *Gateway) OnceReady(ready func() error, next http.HandlerFunc) http.Hand
 		if r.Header.Get("Authorization") != "" && ready() != nil {
 			g.storm.countRefusal()
 			throttle.Narrow(r)
-			for until := time.Now().Add(waitInStorm); g.InStorm() && ready() != nil && time.Now().Before(until) && sleep.For(r.Context(), lookEvery); {
+			unchecked := g.backlogOf(unknownHome)
+			room := unchecked.enter(r)
+			for until := time.Now().Add(waitInStorm); room && g.InStorm() && ready() != nil && time.Now().Before(until) && sleep.For(r.Context(), lookEvery); {
 				continue
 			}
+			unchecked.leave()
 		}
 		next(w, r)
 	}

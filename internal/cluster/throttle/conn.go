@@ -52,15 +52,17 @@ func appendFrame(to []byte, kind byte, stream uint32, payload []byte) []byte {
 // It reads from one goroutine at a time, and writes so too.
 type Conn struct {
 	net.Conn
-	handler      http.Handler
-	wideRequests int
-	closed       chan struct{}
-	markClosed   func()
+	handler    http.Handler
+	closed     chan struct{}
+	markClosed func()
 
-	requests    atomic.Int64
+	refusals    atomic.Int64
 	narrowUntil atomic.Pointer[time.Time]
 	// The added settings narrow and widen by turns. These count those that were sent, and those that the client has acknowledged.
 	told, heeded atomic.Int64
+
+	released atomic.Pointer[<-chan struct{}] // nil unless it is parked
+	writing  sync.Mutex
 
 	pacing pacing
 
@@ -85,17 +87,11 @@ type outgoing struct {
 }
 
 // newConn begins narrow, since a site that connects after an outage sends its whole backlog at once.
-func newConn(secure *tls.Conn, handler http.Handler, wideRequests int) *Conn {
-	c := &Conn{Conn: secure, handler: handler, wideRequests: wideRequests, closed: make(chan struct{}), in: incoming{left: prefaceBytes}}
+func newConn(secure *tls.Conn, handler http.Handler) *Conn {
+	c := &Conn{Conn: secure, handler: handler, closed: make(chan struct{}), in: incoming{left: prefaceBytes}}
 	c.markClosed = sync.OnceFunc(func() { close(c.closed) })
 	c.narrowUntil.Store(new(time.Now().Add(narrowFor)))
 	return c
-}
-
-func (c *Conn) serve(w http.ResponseWriter, r *http.Request) {
-	c.requests.Add(1)
-	defer c.requests.Add(-1)
-	c.handler.ServeHTTP(w, r)
 }
 
 // isNarrow reports whether the client keeps to the narrow window. Until it has the first settings it may send very little.
@@ -104,20 +100,26 @@ func (c *Conn) isNarrow() bool {
 	return told <= 1 || told%2 == 1 && c.heeded.Load() == told
 }
 
-// Requests is how many are being handled.
-func (c *Conn) Requests() int64 { return c.requests.Load() }
+// CountRefusal returns how many times it has been called.
+func (c *Conn) CountRefusal() int64 { return c.refusals.Add(1) }
 
-// Cut ends the connection at once. A polite goodbye could wait for a peer that does not read.
-func (c *Conn) Cut() { _ = c.Conn.(*tls.Conn).NetConn().Close() }
+// cut ends the connection at once. A polite goodbye could wait for a peer that does not read.
+func (c *Conn) cut() { _ = c.Conn.(*tls.Conn).NetConn().Close() }
 
 // Close is as in net.Conn.
 func (c *Conn) Close() error {
 	defer c.markClosed()
+	if c.isParked() {
+		return nil
+	}
 	return c.Conn.Close()
 }
 
 // Read leaves out the acknowledgements of added settings, for which the server would end the connection.
 func (c *Conn) Read(p []byte) (n int, err error) {
+	if c.isParked() {
+		return 0, io.EOF
+	}
 	in := &c.in
 	for len(in.unread) == 0 && in.left == 0 {
 		if _, err := io.ReadFull(c.Conn, in.header[:]); err != nil {
@@ -145,6 +147,11 @@ func (c *Conn) Read(p []byte) (n int, err error) {
 
 // Write adds frames between the server's.
 func (c *Conn) Write(p []byte) (int, error) {
+	c.writing.Lock()
+	defer c.writing.Unlock()
+	if c.isParked() {
+		return 0, net.ErrClosed
+	}
 	var mixed []byte // p[:copied], with what was added to it
 	copied := 0
 	for at := 0; at < len(p); {
@@ -194,22 +201,20 @@ func (c *Conn) afterFrame() (added []byte) {
 	narrow := time.Now().Before(*c.narrowUntil.Load())
 	if toldNarrow := c.told.Load()%2 == 1; narrow != toldNarrow {
 		c.told.Add(1)
-		added = c.settings(narrow)
+		added = windowSettings(narrow)
 	}
 	// The server gives some of a stream's window back only once its handler has read well beyond the head.
 	if stream := o.header.stream(); narrow && o.header.kind() == windowFrame && stream != 0 && !slices.Contains(o.opened, stream) {
-		o.opened = append(o.opened[max(0, len(o.opened)-2*NarrowRequests):], stream)
+		o.opened = append(o.opened[max(0, len(o.opened)-mostOpened):], stream)
 		added = appendFrame(added, windowFrame, stream, binary.BigEndian.AppendUint32(nil, openedBytes))
 	}
 	return added
 }
 
-func (c *Conn) settings(narrow bool) []byte {
-	requests, window := c.wideRequests, wideBytes
+func windowSettings(narrow bool) []byte {
+	window := wideBytes
 	if narrow {
-		requests, window = min(requests, NarrowRequests), narrowBytes
+		window = narrowBytes
 	}
-	payload := binary.BigEndian.AppendUint32([]byte{0, requestsSetting}, uint32(requests))
-	payload = binary.BigEndian.AppendUint32(append(payload, 0, windowSetting), uint32(window))
-	return appendFrame(nil, settingsFrame, 0, payload)
+	return appendFrame(nil, settingsFrame, 0, binary.BigEndian.AppendUint32([]byte{0, windowSetting}, uint32(window)))
 }

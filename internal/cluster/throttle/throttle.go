@@ -2,8 +2,8 @@
 //
 // Such a client sends each request's body at once, up to a window of megabytes, whether or not anybody will read it. A site that
 // repeats a backlog can so use up a node's cores on bodies that are thrown away. A small window for all would ruin long links,
-// and Go's server has one window, which is fixed. So a connection here can be narrowed for a while. Its client may then have only
-// a few requests open, and send only the head of each body, until a handler reads on. journal/bugs/P-2-repeats.md has the figures.
+// and Go's server has one window, which is fixed. So a connection here can be narrowed for a while. Its client may then send only
+// the head of each body, until a handler reads on. If even the heads are too many, it can be parked. journal/bugs/P-2-repeats.md has the figures.
 package throttle
 
 import (
@@ -18,14 +18,14 @@ import (
 const (
 	// HeadBytes is how much of a body a handler may read without calling for the rest.
 	HeadBytes = 1 << 10
-	// NarrowRequests is how many requests a narrow connection may have open.
-	NarrowRequests = 48
 
 	// Go's server gives a window back in parts of 4 KiB, so a smaller one would never open again.
 	narrowBytes = 5 << 10
 	// Both are above the connection's window, which is what bounds its memory.
 	openedBytes, wideBytes = 2 << 20, 4 << 20
-	wideRequests           = 250
+	mostRequests           = 250
+	// mostOpened is how many of the streams that have had that window are remembered.
+	mostOpened = 96
 
 	narrowFor = 5 * time.Second
 )
@@ -44,7 +44,7 @@ func InstallPaced(outer *http.Server, charge func(conn net.Conn, bytes int)) {
 	outer.RegisterOnShutdown(func() { _ = inner.Shutdown(context.Background()) }) // it ends when the outer has closed its connections
 	outer.TLSNextProto = map[string]func(*http.Server, *tls.Conn, http.Handler){
 		"h2": func(_ *http.Server, secure *tls.Conn, handler http.Handler) {
-			c := newConn(secure, handler, inner.HTTP2.MaxConcurrentStreams)
+			c := newConn(secure, handler)
 			if charge != nil {
 				c.pacing.charge, c.pacing.unhandled = func(bytes int) { charge(secure, bytes) }, map[uint32]bool{}
 			}
@@ -54,6 +54,7 @@ func InstallPaced(outer *http.Server, charge func(conn net.Conn, bytes int)) {
 			arrival := &arrival{conn: c}
 			if _ = inner.Serve(arrival); arrival.taken {
 				<-c.closed
+				c.awaitRelease()
 			}
 		},
 	}
@@ -61,9 +62,9 @@ func InstallPaced(outer *http.Server, charge func(conn net.Conn, bytes int)) {
 
 func newInnerServer(outer *http.Server) *http.Server {
 	config := *cmp.Or(outer.HTTP2, &http.HTTP2Config{})
-	config.MaxReceiveBufferPerStream, config.MaxConcurrentStreams = wideBytes, cmp.Or(config.MaxConcurrentStreams, wideRequests)
+	config.MaxReceiveBufferPerStream, config.MaxConcurrentStreams = wideBytes, cmp.Or(config.MaxConcurrentStreams, mostRequests)
 	inner := &http.Server{
-		Handler:   http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) { Of(r).serve(w, r) }),
+		Handler:   http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) { Of(r).handler.ServeHTTP(w, r) }),
 		Protocols: new(http.Protocols), HTTP2: &config,
 		ReadTimeout: outer.ReadTimeout, WriteTimeout: outer.WriteTimeout, IdleTimeout: outer.IdleTimeout,
 		MaxHeaderBytes: outer.MaxHeaderBytes, ErrorLog: outer.ErrorLog, DisableGeneralOptionsHandler: outer.DisableGeneralOptionsHandler,
