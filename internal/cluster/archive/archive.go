@@ -122,7 +122,6 @@ type Archive struct {
 	distrusted  atomic.Bool
 	applied     atomic.Uint64                 // the last sequence that the replica has added
 	clockMs     atomic.Int64                  // the log's clock there
-	computedMs  atomic.Int64                  // when the newest cut that it has computed was due
 	firstMs     atomic.Int64                  // the first stamp that it added
 	lastRestart atomic.Pointer[table.Entry]   // the newest change to this program's rules that it has seen
 	uncut       atomic.Pointer[[]*sector.Cut] // the finals that the rules before left, until the writer takes them

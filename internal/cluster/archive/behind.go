@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"coastpic/internal/cluster/deadline"
 	"coastpic/internal/sleep"
 )
 
@@ -14,16 +15,17 @@ import (
 const (
 	// The leader's writer gives way to other work for this long.
 	leadWithin = 3 * time.Second
-	// It waits for a replica that is catching up, but not for ever: outages that come close together
-	// would each begin from the same stretch, further and further back.
-	catchUpWithin, catchUpEvery = 8 * time.Second, 30 * time.Second
+	// While the steps are late it does a slice of its work only this often, since it would take a sixth of two cores from them.
+	// But not for ever: outages that come close together would each begin from the same stretch, further and further back.
+	besideLateSteps, givesWayFor = 150 * time.Millisecond, 100 * time.Second
+	replayBesideLateSteps        = 3 * time.Second
 	// A writer that is this far behind looks for a peer's copy.
 	leaveAfter = 8 * time.Second
 	// A writer is behind once it is later than the replica's finals can make it.
 	behindAfter = 20 * time.Second
 	// One that is this far behind has probably stopped.
 	overdueAfter = 2 * time.Minute
-	// A leader that has not closed a stretch this long after its start may never.
+	// A leader that has not closed a stretch this long after its start may never. The time that this node was down does not count.
 	leaderWithin  = overdueAfter + 2*stretchMs*time.Millisecond
 	askPeersEvery = time.Second
 )
@@ -52,20 +54,20 @@ func (a *Archive) standsBy() bool { return !a.config.HasTurn(a.index, 0) }
 
 // writeWithin is how soon the writer's next step is due.
 func (a *Archive) writeWithin() time.Duration {
+	delay, within := a.longestDelay(), leadWithin
 	if a.standsBy() {
-		return leaveAfter - a.longestDelay()
+		within = leaveAfter
 	}
-	return leadWithin - a.longestDelay()
+	if a.config.Queue.Lateness() > 0 && delay < givesWayFor {
+		return max(within-delay, besideLateSteps)
+	}
+	return within - delay
 }
 
-func (w *writer) awaitCatchUp(ctx context.Context) {
-	catchingUp := func() bool { return w.config.Log.NowMs()-w.computedMs.Load() > firstWithinMs }
-	if !catchingUp() || time.Since(w.gaveWay) < catchUpEvery {
-		return
-	}
-	w.stopEncoding()
-	for w.gaveWay = time.Now(); catchingUp() && time.Since(w.gaveWay) < catchUpWithin && sleep.For(ctx, lookAgainAfter); {
-		continue
+// giveWayToSteps comes before each step that the writer repeats. Those take as much of the cores as the replica's own.
+func (w *writer) giveWayToSteps(ctx context.Context) {
+	if w.config.Queue.Lateness() > 0 {
+		_ = w.config.Queue.GiveWay(ctx, deadline.In(replayBesideLateSteps)) // the next record sees that ctx has ended
 	}
 }
 
@@ -78,7 +80,7 @@ func (w *writer) leaveToPeers(ctx context.Context, item *queued) {
 			w.askedPeers = time.Now()
 			continue
 		}
-		if !w.standsBy() || w.age(item.stampMs) > leaderWithin {
+		if !w.standsBy() || min(w.age(item.stampMs), time.Since(w.advanced)) > leaderWithin {
 			break
 		}
 		w.stopEncoding()

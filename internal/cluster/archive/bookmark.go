@@ -44,6 +44,7 @@ type opening struct {
 // dueBookmark is a bookmark that has yet to be saved.
 type dueBookmark struct {
 	shelf.Bookmark
+	turn   int // of the replicas at saving one
 	proofs []*proof
 	cut    *sector.Cut
 }
@@ -64,9 +65,9 @@ func (a *Archive) owe(cut *sector.Cut, item *queued) *proof {
 	p, o := newProof(cut), &a.opening
 	o.proofs = append(o.proofs, p)
 	if sinceClosingMs := (cut.TimeMs - closingFinalMs) % stretchMs; o.after != 0 && cut.Resumable() && sinceClosingMs%bookmarkEveryMs == 0 {
-		if turn := int(sinceClosingMs / bookmarkEveryMs); turn > 0 && a.config.HasTurn(a.index, turn) {
+		if turn := int(sinceClosingMs / bookmarkEveryMs); turn > 0 {
 			mark := shelf.Bookmark{Rules: a.rules, After: o.after, TimeMs: cut.TimeMs, Sequence: item.sequence, StampMs: item.stampMs}
-			p.bookmark = &dueBookmark{Bookmark: mark, proofs: slices.Clip(o.proofs)}
+			p.bookmark = &dueBookmark{Bookmark: mark, turn: turn, proofs: slices.Clip(o.proofs)}
 		}
 	}
 	return a.owed.add(p, cut)
@@ -74,6 +75,9 @@ func (a *Archive) owe(cut *sector.Cut, item *queued) *proof {
 
 // offerBookmark never waits: if the last is still being saved, this one is left out.
 func (a *Archive) offerBookmark(due dueBookmark, cut *sector.Cut) {
+	if !a.config.HasTurn(a.index, due.turn) {
+		return
+	}
 	if a.config.Log.NowMs()-cut.DueMs() >= bookmarkWithinMs && (a.config.FarAhead == nil || !a.config.FarAhead(a.index) || !a.forPeers.Allow()) {
 		return
 	}

@@ -140,7 +140,6 @@ func (o *owedProofs) suppliable(cutMs int64) *sector.Cut {
 // Computed takes each final and each revision 0 that was given to Add, once the replica has computed it.
 func (a *Archive) Computed(cut *sector.Cut) {
 	dueMs := cut.DueMs()
-	a.computedMs.Store(dueMs)
 	if p := a.owed.take(dueMs); p == nil { // the queue had no room, so the writer will replay it
 		a.keepTracks(cut)
 	} else if a.fill(p, cut); p.bookmark != nil {

@@ -17,7 +17,7 @@ import (
 // When it overflows, or a write fails, entries are dropped, and the writer fills the gap by replaying the log.
 
 const (
-	maxQueuedEntries = 1 << 15 // of one sector
+	maxQueuedEntries = 1 << 16 // of one sector
 	maxQueuedReports = 1 << 19 // of all a node's sectors
 	// So much text counts as one more report, since it takes as much memory.
 	textBytesPerReport = 128

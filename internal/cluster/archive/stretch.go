@@ -34,11 +34,11 @@ type writer struct {
 	pace                  *deadline.Pace
 	endTurn               func() // nil unless it has a turn at encoding
 	turnBegan, askedPeers time.Time
-	gaveWay               time.Time // when it last began to wait for a catch-up
+	advanced              time.Time // when it began, or last closed a stretch
 }
 
 func newWriter(a *Archive) *writer {
-	return &writer{Archive: a, pace: a.config.Queue.Pace(a.writeWithin)}
+	return &writer{Archive: a, advanced: time.Now(), pace: a.config.Queue.Pace(a.writeWithin)}
 }
 
 type openStretch struct {
@@ -198,6 +198,7 @@ func (w *writer) close(ctx context.Context) error {
 }
 
 func (w *writer) closed(seal *shelf.Seal) {
+	w.advanced = time.Now()
 	w.growth.add(seal.StartMs, seal.Bytes())
 	w.health.update(func(s *SectorStatus) { s.Problem = "" })
 	w.follow(seal)

@@ -75,7 +75,6 @@ func (w *writer) take(ctx context.Context, item *queued) error {
 			return err
 		}
 	}
-	w.awaitCatchUp(ctx)
 	if w.leaveToPeers(ctx, item); item.sequence != w.next {
 		return nil
 	}
@@ -143,10 +142,13 @@ func (w *writer) addReplayed(ctx context.Context, item *applied) error {
 	w.writingMs.Store(item.StampMs)
 	w.pace.Yield(ctx)
 	var proofs []*proof
-	for _, cut := range item.cuts {
+	for i, cut := range item.cuts {
 		if cut.Eager() {
+			w.giveWayToSteps(ctx)
+			cut.Prepare() // or the watch would pin every live step until the next checkpoint
 			proofs = append(proofs, w.fill(newProof(cut), cut))
 		}
+		item.cuts[i] = nil // each pins its step, and one record has all of an outage's
 	}
 	if item.foreign {
 		if w.open == nil || !w.open.foreign {

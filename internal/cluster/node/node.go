@@ -152,14 +152,15 @@ func (n *node) assemble(ctx context.Context) (err error) {
 	n.registry.MustRegister(n.history.Metrics(), n.expiryGauge(), n.ledger.Expiries())
 	n.replicas = replica.NewSet(replica.Config{
 		Node: n.config.Name, Dir: n.config.handoverDir(), Atlas: n.history, Log: n.sectorLogs(), Show: show{n}, Queue: n.cores, Metrics: n.registry, Logger: n.logger,
-		HearForks: n.history.HearForks,
-		Memory:    func(index int) replica.Memory { return n.history.Sector(index) }, Shaped: n.shape.settled,
+		HearForks: n.history.HearForks, InStorm: func() bool { return n.gateway.InStorm() },
+		Memory: func(index int) replica.Memory { return n.history.Sector(index) }, Shaped: n.shape.settled,
 		Salvage: func(ctx context.Context, index int) ([]byte, error) { return n.history.Sector(index).Salvage(ctx) },
 	})
 	n.registry.MustRegister(n.suspectGauges())
 	n.gateway = gateway.New(n.replicas, n.layout().Coast.Bounds, n.config.Limits.Site, n.registry)
 	n.desk = desk.New(deskNode{n, new(turns)}, n.layout)
 	n.gateway.Cores, n.gateway.LimitsOf = n.cores, n.replicas.LimitsOf
+	n.gateway.Spared = n.replicas.StepsForOthers
 	n.census = &census{bus: n.log.Conn(), own: n.censusReturn, reachable: n.reachable}
 	if _, err := n.log.Conn().Subscribe(censusSubject, n.census.answer); err != nil {
 		return fmt.Errorf("listening to the other nodes: %w", err)

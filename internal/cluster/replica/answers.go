@@ -110,7 +110,7 @@ func (s *Set) logRecord(ctx context.Context, index int, record sector.Record) (s
 
 // answer returns the answer to a logged record, from whichever replica has it first.
 func (s *Set) answer(ctx context.Context, index int, sequence uint64) (answer []byte, err error) {
-	if local := s.local(index); local != nil && local.current() {
+	if local := s.local(index); local != nil && local.behind(staleAfterMs) == nil {
 		brief, cancel := context.WithTimeout(ctx, askOthersAfter)
 		answer = local.answers.await(brief, sequence)
 		cancel()

@@ -3,6 +3,7 @@ package replica
 import (
 	"cmp"
 	"context"
+	"math"
 	"slices"
 	"time"
 
@@ -19,13 +20,19 @@ const (
 	stepsBehindMs = 2500
 	// A hurry outlasts its cause by a second or two, so it ends while some steps are left.
 	hurryBehindMs = 4000
-	hurryEvery    = sector.HurryForMs * time.Millisecond / 2
-	leapEvery     = 250 * time.Millisecond
+	// All are behind after an outage, but with cores to spare one has caught up within this long, and no second need be shed.
+	hurryAfter = 8 * time.Second
+	hurryEvery = sector.HurryForMs * time.Millisecond / 2
+	leapEvery  = 250 * time.Millisecond
 )
 
-func (r *replica) stepsBehind() bool {
-	doneMs := max(r.doneMs.Load(), r.leaptMs.Load())
-	return doneMs != 0 && r.clockMs.Load()-doneMs > stepsBehindMs
+func (r *replica) stepsBehind() bool { return r.stepsBehindMs() > stepsBehindMs }
+
+func (r *replica) stepsBehindMs() int64 {
+	if doneMs := max(r.doneMs.Load(), r.leaptMs.Load()); doneMs != 0 {
+		return r.clockMs.Load() - doneMs
+	}
+	return 0
 }
 
 func (r *replica) leap(ctx context.Context) {
@@ -36,14 +43,14 @@ func (r *replica) leap(ctx context.Context) {
 	}
 }
 
-// hurry looks twice, since all seem to be behind for a moment after a gap.
 func (r *replica) hurry(ctx context.Context) {
-	for before := false; sleep.For(ctx, hurryEvery); {
-		now := r.stepsBehind() && r.noneKeepsUp()
-		if now && before {
+	for keptUp := time.Now(); sleep.For(ctx, hurryEvery); {
+		if !r.stepsBehind() {
+			keptUp = time.Now()
+		}
+		if time.Since(keptUp) > hurryAfter && r.noneKeepsUp() {
 			_ = r.append(ctx, sector.Record{Hurry: true}, hurryEvery) // or the next will do
 		}
-		before = now
 	}
 }
 
@@ -102,11 +109,32 @@ func (s *Set) FarAhead(index int) bool {
 	return len(statuses) < len(s.placement(index).Replicas) || slices.ContainsFunc(statuses, func(other Status) bool { return other.FinalMs < finalMs-farMs })
 }
 
-// HasTurn shares out numbered work among the replicas of a sector that are furthest ahead. Turn 0 is the leader's, if it is one of them.
+// HasTurn shares out numbered work among the replicas of a sector that are furthest ahead. Turn 0 is to write history,
+// and is the leader's, if that is one of them and has not leapt lately.
 func (s *Set) HasTurn(index, turn int) bool {
 	statuses := slices.DeleteFunc(s.Statuses(index), func(status Status) bool { return status.Rules != s.rules })
+	if turn == 0 {
+		statuses = leastLeapt(statuses)
+	}
 	nodes := foremost(statuses, s.placement(index).Leader)
 	return len(nodes) == 0 || nodes[turn%len(nodes)] == s.Node
+}
+
+// leastLeapt keeps the replicas that have run the most of the last minutes' steps themselves, of those that are not far behind.
+// Any other would have to repeat the steps that it leapt over, to write their history.
+func leastLeapt(statuses []Status) []Status {
+	const farMs, latelyMs = 20_000, 180_000
+	var newestMs int64
+	for _, status := range statuses {
+		newestMs = max(newestMs, status.FinalMs)
+	}
+	leaptMs := func(s Status) int64 { return max(s.LeaptMs, newestMs-latelyMs) }
+	statuses = slices.DeleteFunc(statuses, func(s Status) bool { return s.FinalMs < newestMs-farMs })
+	leastMs := int64(math.MaxInt64)
+	for _, status := range statuses {
+		leastMs = min(leastMs, leaptMs(status))
+	}
+	return slices.DeleteFunc(statuses, func(s Status) bool { return leaptMs(s) > leastMs })
 }
 
 func foremost(statuses []Status, leader string) (nodes []string) {

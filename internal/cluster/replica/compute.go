@@ -32,7 +32,7 @@ func (r *replica) compute(ctx context.Context, records <-chan []step) {
 	steps, closed, advanced, shown := make(chan step), make(chan step), make(chan step), make(chan step)
 	concluded := make(chan step, 2) // a checkpoint takes as long as several steps
 	var stages sync.WaitGroup
-	stages.Go(func() { deal(ctx, records, steps) })
+	stages.Go(func() { r.deal(ctx, records, steps) })
 	stages.Go(func() { r.relay(ctx, steps, r.track(true), closed) })
 	stages.Go(func() { r.relay(ctx, closed, r.track(false), advanced) })
 	stages.Go(func() { r.relay(ctx, advanced, r.show, shown) })
@@ -41,11 +41,12 @@ func (r *replica) compute(ctx context.Context, records <-chan []step) {
 	stages.Wait()
 }
 
-func deal(ctx context.Context, records <-chan []step, out chan<- step) {
+func (r *replica) deal(ctx context.Context, records <-chan []step, out chan<- step) {
 	for ctx.Err() == nil {
 		select {
 		case steps := <-records:
 			for i := range steps {
+				r.awaitRested(ctx, steps[i])
 				_, steps[i] = give(ctx, out, steps[i]), nil // each pins its results
 			}
 		case <-ctx.Done():

@@ -73,6 +73,7 @@ type replica struct {
 	clockMs atomic.Int64
 	doneMs  atomic.Int64 // when the newest step that has run was due; before the first, when that is
 	leaptMs atomic.Int64 // the steps that were due up to then need not run
+	resting atomic.Bool  // it leaves its steps to another replica
 	keptMs  atomic.Int64 // the log's clock at the handover on this disk
 	notedMs atomic.Int64 // the last second whose alerts are in the news
 	news    *jotter.Jotter[sector.Supplement]
@@ -135,6 +136,7 @@ func (r *replica) runOnce(ctx context.Context) error {
 	tasks.Go(func() { r.compute(ctx, f.steps) })
 	tasks.Go(func() { r.tick(ctx) })
 	tasks.Go(func() { r.leap(ctx) })
+	tasks.Go(func() { r.rest(ctx, func() int { return len(f.steps) }) })
 	tasks.Go(func() { r.hurry(ctx) })
 	tasks.Go(func() { r.carryMail(ctx) })
 	tasks.Go(func() { r.giveWay(ctx) })
@@ -186,6 +188,8 @@ func (r *replica) supervise(ctx context.Context, abort context.CancelCauseFunc, 
 		case Current:
 			if err := r.behind(staleAfterMs); err != nil {
 				r.move(Current, CatchingUp, err.Error())
+			} else if r.resting.Load() {
+				r.move(Current, CatchingUp, "it leaves its steps to another replica while the sites' backlog is logged")
 			}
 		}
 	}

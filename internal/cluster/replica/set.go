@@ -38,6 +38,9 @@ type Config struct {
 	HearForks func(index int, told []sector.Fork)
 
 	Shaped func() error // says why the layout may not be the cluster's. No replica starts until it is. Optional
+	// InStorm says whether sites are sending this node far more than it can take. Optional.
+	InStorm func() bool
+
 	Log    Log
 	Show   Show
 	Queue  *deadline.Queue
@@ -70,6 +73,9 @@ const surveyEvery = 100 * time.Millisecond
 func NewSet(config Config) *Set {
 	if config.Shaped == nil {
 		config.Shaped = func() error { return nil }
+	}
+	if config.InStorm == nil {
+		config.InStorm = func() bool { return false }
 	}
 	s := &Set{
 		Config: config, began: time.Now(), rules: sector.Rules(config.Layout()), questions: make(chan struct{}, questionsAtOnce),

@@ -41,6 +41,9 @@ type Status struct {
 	// OthersReadMs, while it waits, is the log's clock beyond which no replica has run the rules in force.
 	OthersReadMs int64 `json:"others_read_ms,omitempty"`
 
+	LeaptMs int64 `json:"leapt_ms,omitempty"` // the steps that it last leapt over were due up to then
+	Resting bool  `json:"resting,omitempty"`  // it leaves its steps to another replica
+
 	Digests   []Digest                   `json:"digests,omitempty"`
 	Delivered map[string]sector.Postmark `json:"delivered,omitempty"` // the mail that it has carried, by neighbour
 }
@@ -51,7 +54,7 @@ func (r *replica) status() Status {
 	s := Status{
 		Node: r.Node, Sector: r.id, SentMs: r.Log.NowMs(), Phase: r.phase, Reason: r.reason, Rules: r.rules, InForce: r.inForce,
 		Applied: r.applied.Load(), HandoverMs: r.handoverMs(), Stalled: r.stall(), Delivered: r.outbox.marks(),
-		WatchedMs: r.notedMs.Load(), OthersReadMs: r.othersReadMs,
+		WatchedMs: r.notedMs.Load(), OthersReadMs: r.othersReadMs, LeaptMs: r.leaptMs.Load(), Resting: r.resting.Load(),
 	}
 	s.PictureMs, _ = r.firsts.read()
 	s.FinalMs, _ = r.finals.read()
