@@ -37,6 +37,7 @@ The drill of alerts, on seeds 1 to 3 of `harbour+real+incidents` and `bay+real+i
 | A node that is cut off takes no write, and answers 503 to a token that it does not know | A-4, A-5 |
 | A second that an outage passed over has no revision 0 | S-7 |
 | On a new or troubled connection, a scan of over 5 KiB takes one more round trip | P-2 |
+| After a long outage, a site that repeats its backlog can go unheard at a node for up to 30 s, and one replica alone computes until the backlog is logged | P-2 |
 
 ## Formats and protocols
 The rules are now number 90, so a cluster of bd2a8d3 goes through [an upgrade](../docs/administration.md#upgrading-and-changing-the-coast-file). Its disks and backups are still read.

@@ -1,50 +1,46 @@
-# P-2 After long outages, the sites' repeats kept the cluster down until they stopped
+# P-2 After long outages, the sites' repeats kept the cluster down until they stopped (open until it is measured)
 
 **How it showed.** With 2 cores a node and the full coast, two outages of 35 s left 17,000 scans that the sites sent again every 2 s. No picture came again while the load lasted.
 
-**Cause.** Every brake on repeats worked on connections, and HTTP/2 needs no new ones. A node received each repeat whole before it decided anything, and that took the cores
-that the replay needed. Late scans had a sixteenth of the queue, so the backlog did not drain.
+**Causes.** We profiled every node by stage, and noted its figures each second. There were four, and each hid the next.
+1. **Nobody could connect.** Each waiting scan dials by itself, so thousands call at once, and a client that busy takes seconds over a handshake. A node closed its oldest stranger for each newcomer, so none lasted long enough,
+   and each called again at once. We saw idle nodes take 1,000 connections a second for over a minute, and no request.
+2. **Even the heads of repeats took half of a node,** and nearly all of a lone survivor: 0.4 ms each, here. To allow a site only 48 requests merely turned the rest into more calls.
+3. **All three nodes ran the same steps,** on the cores that the backlog needed. With little to spare, none gained on the present.
+4. **History took a sixth of the node that was furthest ahead.** And a node that had leapt over some steps ran them all again to write their history, holding a whole outage's steps in memory meanwhile.
 
-**Fix.** A scan is admitted before it is paid for.
-- **Only its head is sent.** A connection on which a scan has had to wait is *narrowed* (`internal/cluster/throttle`): the client may have 48 requests open, and send 5 KiB of each until the gateway reads on.
-- **The head says how old it is.** Scans over 20 s old wait unread at a door of their own, which in a storm lets one of each site through (`gateway/door.go`). Fresh ones never wait behind them.
-  The last to come goes first, since its site will wait longest for the answer.
-- **The backlog is drained in bulk.** In a storm late scans get three eighths of the queue. At other times they give way to the steps.
-- **While a sector gives no verdicts, a storm is left unread,** but for ten scans a second that find out when it does (`gateway/stall.go`).
-- **A replica that is behind still saves a bookmark** every 8 s if a peer is far behind it, or away. Or a node that returns repeats all the steps of the outage that the survivor has run.
-- **A crowd of new connections is rationed.** Otherwise each is closed to make room before its client can use it, and no request ever comes.
-- **Nobody gets round it.** A connection that a site opens beyond its 48 requests is cut, and its address pays more for handshakes. A node that cannot yet check tokens holds its refusals back too.
+**Fix.**
+- **A crowd gets through.** The oldest stranger has an even chance to stay, one that has sent nothing is charged less, and 300 handshakes a second are answered, not 50 (`node/connections.go`, `handshakes.go`).
+- **A node takes 768 late scans at a time, and parks the other sites** (`gateway/backlog.go`, `throttle/park.go`). A parked connection is not read, and its client is told that it may open any number of requests, so it does not dial.
+  Sites are released in turn. A lone survivor now spends 0.6 cores on the storm, where it spent all that it had.
+- **Only the foremost replica runs the steps,** and it is spared the backlog. The others rest, log the backlog and leap to its bookmarks (`replica/rest.go`).
+- **History gives way to late steps,** is written by the replica that ran them, and lets go of each step that it must repeat.
 
-**What we got wrong.** At first late scans gave way to the steps in a storm too. Pictures came back, but an eighth of the backlog or more was left after 100 s, and acknowledgements stayed slow.
-To be sent only the head of a scan still costs about 0.2 ms, every 2 s, and to log it costs the cluster about 2 ms, once. So the cheapest thing to do with a backlog is to be rid of it.
+A scan is still admitted by its head, before its body is sent (`throttle`, `gateway/door.go`), and bodies are still left unread while no verdicts come (`gateway/stall.go`).
+Gone are the limit of 48 requests, the cutting of spare connections and their charge, the narrower door in a storm, and the writer's pause of 8 s.
 
-**The figures** are of `make outages`, on 12 cores of a machine whose other 20 were busy. The times are from the end of the second outage, and the outages were 36% of each run.
+**The figures.** The machine's cores were half as fast as when the bug was found: the full coast took 2.8 of them, and 2 fell behind with no fault. So we ran `make/outages` on half the coast, which takes three quarters of 2 cores.
+The times are from the end of the second outage. Each row is one run, most of them with a profiler, and other work came and went.
 
-| coast | program | addresses | pictures late for | acknowledgements late for | timely reports refused | peak MiB |
-| --- | --- | --- | --- | --- | --- | --- |
-| full | bd2a8d3 | one | the 100 s that were left | the same | 91% | 6,560 |
-| full | the first three parts of the fix | one | 38 s | 30 s | 33% | 4,002 |
-| full | those, and other fixes that cost the steps more, S-7's among them | one; many | **73 s; 76 s** | 52 s; 54 s | 35%; 34% | 3,900; 3,969 |
-| full | and the storm left unread | one | **the 100 s that were left** | the same | | 3,366 |
-| three tenths | bd2a8d3 | one | the 100 s that were left | the same | 89% | 2,818 |
-| three tenths | the whole fix | one; many; one | 27 s; 25 s; 46 s | 16 s; 12 s; 54 s | 31%; 31%; 33% | 1,753; 1,730; 1,845 |
+| program | cores a node | pictures late for | acknowledgements late for | peak MiB |
+| --- | --- | --- | --- | --- |
+| before | 3, of which the host took a quarter | the 60 s that were left | 47 s | 2,341 |
+| a crowd gets through; replicas rest | 2 | the 60 s that were left | 54 s | 2,488 |
+| and sites are parked | 2 | the 60 s that were left | 54 s | 2,285 |
+| and history gives way; many addresses | 2 | 46 s | 30 s | 2,248 |
+| the same, but the survivor had leapt; one address | 2 | **65 s** | 54 s | 3,809 |
 
-In the fourth row two nodes answered handshakes and got almost no requests, which is why crowds are rationed. The third is why a replica that is behind saves bookmarks.
+**Not shown: the full coast.** On 4 cores a node, our load had only 2, and fell 40 s behind, so that run says nothing of the times. Its nodes reached 6.2 GiB, we think by all repeating the steps for history.
+The choice of the writer came after that, and has not run at that size.
 
-**The whole fix has yet to pass on the full coast.** By the time that it was written, the machine's cores were over twice as slow, and 2 of them could not carry the full coast even with no fault.
-One run of it there collapsed, and one on two fifths of the coast, which took nearly all the cores with no fault, was still 50 s behind after 40 s and was stopped. So we used three tenths:
-72 sites, 3,600 vessels and 120 consoles, which took 1.3 to 1.4 cores of the 2, as the full coast had before. That says nothing of the limit of 4 GiB.
+**What we got wrong.** Releasing parked sites whenever there was room let them all go at once, since their scans come seconds later. And a backlog goes from node to node in a herd, so two nodes of three stood idle until some of it was refused at once.
+We suspected the silent seconds of an outage, but each costs under a third of an ordinary one, spread over every stage. The collector takes under a tenth.
 
-**Cost.** On a narrow connection a scan of over 5 KiB takes one more round trip. A connection is narrow for its first 5 s, and for 5 s after a scan on it has waited or been refused.
-A scan that has waited 4 s at its door gets a 503 that lists no reports.
+**Cost.** A parked site's fresh scans do not reach that node either, for up to 30 s. While replicas rest, for up to 90 s, they are not ready, and nobody checks the foremost one's finals. History can be 100 s late.
+On a narrow connection a scan of over 5 KiB takes one more round trip. A replica's status has two more fields.
 
-**Limits.** The head of a body in zstd shows nothing, and nor does JSON that has `time_ms` after its tracks. Such scans share the fresh ones' door, which is eight wide.
-A client that repeats more than 48 scans at each node gets its fresh ones through only by chance, until its backlog is shorter.
+**Limits.** The head of a body in zstd shows nothing, and nor does JSON that has `time_ms` after its tracks, so such sites are never parked. Nor is HTTP/1.1, which only the ration of handshakes slows.
+If the replica that ran some steps dies before it has written their history, another repeats them, in about a gigabyte more.
 
-**Tests.** `make outages`; `TestAnOverloadedNodeBoundsTheRepeatsThatItIsSent`, in which a node is now sent about 520 a second where it was 1,493; `TestABacklogWaitsUnreadAndHoldsUpNoFreshScan`; `TestWhileNoVerdictsComeAStormIsHardlyRead`; and those of `throttle`.
-The bookmarks for peers and the ration of crowds have no test but the live run.
-
-**Measured again, on an idle machine: it is not fixed.** `make/outages` ran three times each with the nodes of bd2a8d3 and of d5270b5, in turn, on the full coast with 2 cores a node and 14 for the load.
-In none of the six did a picture come on time again in the 100 s that were left. bd2a8d3 refused 88 to 95% of the timely reports, and peaked at 3,996 to 4,263 MiB. d5270b5 refused 44, 83 and 87%, and peaked at 4,479 to 5,006 MiB.
-In its two worse runs the load itself fell up to 9 s behind. Since then, a site is no longer charged for a starved node's slowness (see E-10); the runs were not repeated.
-`TestABusyClusterIsBackWithinAMinuteOfTwoOutages` is that run, marked, and needs `-full-load`.
+**Tests.** `TestSomeOfACrowdThatKeepsCallingGetThrough`, `TestAParkedSiteCostsNothingAndHasItsTurnLater`, those of `replica/rest_test.go`, and `TestAnOverloadedNodeBoundsTheRepeatsThatItIsSent`. The writer's giving way has only the live run.
+`TestABusyClusterIsBackWithinAMinuteOfTwoOutages` is that run on the full coast. It needs `-full-load`, and stays marked until it has passed.

@@ -4,6 +4,10 @@
 
 **Cause.** Mostly processor time. Besides, a final is ready 10.8 s after its second, and a reader needs most of what is left to give up on a silent node.
 
-**What was done.** Nothing yet. The waits have not been gone through.
+**What was done.** History now gives way whenever the steps are late, where it took a sixth of two cores regardless, and repeats no longer take the rest ([P-2](P-2-repeats.md)).
+That is not enough. On half the coast with no fault, a node's time goes to the steps and their drawing (about half), sites and consoles (an eighth to a fifth), history, the log and the collector, and we found no waste among them.
+On the machine that we had, the full coast took 2.8 cores, and on 2 its pictures were 15 s late after 24 s. Only faster code could mend that.
+
+We read the waits of a final, and changed none. It is cut at 10.5 s. A reader asks after 0.3 s whether its node is alive, and gives it 0.5 s. Shorter waits would make readers leave nodes that are only busy.
 
 **Test.** `TestTheHardLoadMeetsItsDeadlinesWithNoCoreToSpare`, which is marked, and runs only with `-full-load`.
