@@ -15,7 +15,7 @@ func (c *Conn) Park(released <-chan struct{}) bool {
 	if !c.released.CompareAndSwap(nil, &released) {
 		return false
 	}
-	_ = c.Conn.SetReadDeadline(time.Now()) // which ends a read that is under way
+	_ = c.SetReadDeadline(time.Now()) // which ends a read that is under way
 	return true
 }
 
@@ -27,7 +27,7 @@ func (c *Conn) awaitRelease() {
 		return
 	}
 	defer c.cut()
-	_ = c.Conn.SetWriteDeadline(time.Now().Add(time.Second)) // for a client that does not read
+	_ = c.SetWriteDeadline(time.Now().Add(time.Second)) // for a client that does not read
 	c.writing.Lock()
 	defer c.writing.Unlock()
 	if c.out.filled > 0 || c.out.header.mustContinue() {
