@@ -1,4 +1,4 @@
-# P-2 After long outages, the sites' repeats kept the cluster down until they stopped (open until it is measured)
+# P-2 After long outages, the sites' repeats kept the cluster down until they stopped (open)
 
 **How it showed.** With 2 cores a node and the full coast, two outages of 35 s left 17,000 scans that the sites sent again every 2 s. No picture came again while the load lasted.
 
@@ -29,6 +29,9 @@ The times are from the end of the second outage. Each row is one run, most of th
 | and sites are parked | 2 | the 60 s that were left | 54 s | 2,285 |
 | and history gives way; many addresses | 2 | 46 s | 30 s | 2,248 |
 | the same, but the survivor had leapt; one address | 2 | **65 s** | 54 s | 3,809 |
+| all of the fix, on a machine so busy that pictures were late before any outage; one address | 2 | **the 80 s that were left** | 53 s | 2,946 |
+
+So the backlog is now logged while the sites keep sending, but pictures were back within the minute in only one run of the last three. The foremost replica gains on the present only by what its cores have to spare.
 
 **Not shown: the full coast.** On 4 cores a node, our load had only 2, and fell 40 s behind, so that run says nothing of the times. Its nodes reached 6.2 GiB, we think by all repeating the steps for history.
 The choice of the writer came after that, and has not run at that size.
