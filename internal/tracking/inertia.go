@@ -41,13 +41,14 @@ func (c *claims) noteCorrection(from, to *Reading, stepM [2]float64, seconds, ke
 }
 
 // noteClaim lets the sharpest claim follow a report's. It falls at once while a tracker may still be settling, and after that only slowly.
+// A filter that expects no manoeuvre never settles: its variance falls with the number of its echoes. A loop's falls far faster.
 func (c *claims) noteClaim(to *Reading, seconds float64, ageMs int64) {
 	const settlesMs, risesInS, fallsInS = 20_000, 100, 200
 	beforeM2, nowM2 := float64(c.sharpestM2), to.claimedM2()
 	if beforeM2 > 0 {
 		nowM2 = min(nowM2, beforeM2*(1+seconds/risesInS))
 	}
-	if ageMs > settlesMs {
+	if averaging := nowM2*(1+1500*seconds/float64(ageMs)) >= beforeM2; ageMs > settlesMs && !averaging {
 		nowM2 = max(nowM2, beforeM2/(1+seconds/fallsInS))
 	}
 	c.sharpestM2 = float32(min(nowM2, math.MaxFloat32))
@@ -223,13 +224,13 @@ type claimsOfScan struct {
 	shrunk, deaf  unearned
 }
 
-func (c *claimsOfScan) add(t *strand) {
+func (c *claimsOfScan) add(t *strand, scripted bool) {
 	const plainLagM2 = 10 * 10
 	if c.tracks++; t.report.claimedM2() < fixM*fixM && t.report.MMSI == 0 && !t.isUncorrected() {
 		c.sharp++
 	}
 	c.shrunk.add(t.shrunkM2())
-	if lagM2 := t.unseenLagM2(suspicions{}); lagM2 > plainLagM2 && t.timeMs-t.sinceMs > slipS*secondMs {
+	if lagM2 := t.unseenLagM2(suspicions{}); lagM2 > plainLagM2 && !scripted && t.timeMs-t.sinceMs > slipS*secondMs {
 		c.deaf.add(lagM2)
 	}
 }

@@ -10,7 +10,8 @@ import (
 )
 
 // A tracker that has hung sends old news under new times. Its tracks stand still, or are carried straight on. Relays pass them on
-// beside their own sound ones, so each track is judged for itself: it is widened at first, and left out once it is stale.
+// beside their own sound ones, so each track is judged for itself: it is widened, and left out once it has long stood still.
+// One that is carried on stays in the picture, since a ship may really be there.
 
 // idleness notices a track that is only reckoned on, though its ellipse does not grow. A ship that holds its course does not
 // do that, since each echo's noise moves its track. But a track that has never been noisy gives nothing to go by.
@@ -21,19 +22,33 @@ type idleness struct {
 
 const noisyFrom = 5
 
-// note takes in a report, which has moved by some step beyond its velocity.
-func (i *idleness) note(from, to *Reading, stepM [2]float64, gapMs int32) {
-	const roundingM2, ofClaim, ofWay = 0.1 * 0.1, 0.1 * 0.1, 0.01 * 0.01 // the last is for another model of the Earth
+// note takes in a report, which has moved by some step beyond its velocity, after an earlier step at some rate. The last proof of noise is a step that
+// takes back the one before: a filter that settles, and a scripted track that is moved aside, keep one direction.
+func (i *idleness) note(from, to *Reading, stepM [2]float64, lastMps [2]float32, gapMs int32) {
+	const ofClaim, ofWay = 0.1 * 0.1, 0.01 * 0.01 // the last is for another model of the Earth
+	const plainly = 4                             // so that rounding which may pass for idleness is no noise
 	seconds := float64(gapMs) / 1000
-	slackM2 := roundingM2 + float64(ofClaim*min(100, to.claimedM2())) + float64(ofWay*to.speed2()*seconds*seconds)
+	slackM2 := min(from.roundingM2(), to.roundingM2()) + float64(ofClaim*min(100, to.claimedM2())) + float64(ofWay*to.speed2()*seconds*seconds)
+	backM2 := -seconds * (float64(stepM[0]*float64(lastMps[0])) + float64(stepM[1]*float64(lastMps[1])))
 	switch moved := (gaussian.Vector{E: stepM[0], N: stepM[1]}).LengthM2() > slackM2; {
-	case moved:
+	case backM2 > plainly*slackM2:
 		i.corrections, i.forMs = min(i.corrections+1, noisyFrom), 0
+	case moved:
+		i.corrections, i.forMs = max(i.corrections, min(i.corrections+1, noisyFrom-1)), 0
 	case to.changeMps(from) > roundingMps || to.isStill():
 		i.forMs = 0
 	case i.corrections == noisyFrom && to.claimedM2() <= 1.001*from.claimedM2():
 		i.forMs = min(i.forMs+gapMs, math.MaxInt32/2)
 	}
+}
+
+// roundingM2 returns the squared step that the rounding of positions like a report's can make. Five decimals are common, and coarse.
+func (r *Reading) roundingM2() float64 {
+	const fineM, coarseM, parts = 0.1, 1.2, 1e5
+	if r.Lat == rounded(r.Lat, parts) && r.Lon == rounded(r.Lon, parts) {
+		return coarseM * coarseM
+	}
+	return fineM * fineM
 }
 
 // idleness returns that of a site's new strand, which is no better than the rest.
@@ -86,30 +101,47 @@ func (t *strand) widenForIdling(cov *gaussian.Matrix) {
 	}
 }
 
-// widenForSticking adds the way that a strand should have gone while it was stuck.
-func (t *strand) widenForSticking(cov *gaussian.Matrix) {
-	const turning = 0.1
-	if stuckS := float64(t.slip.stuckMs) / 1000; stuckS > 0 {
+// widenForSticking adds the way that a strand should have gone while it was stuck, at a velocity that was never exact.
+// A slow one may well stay in one place, unless its whole site does.
+func (t *strand) widenForSticking(cov *gaussian.Matrix, site *site) {
+	const turning, turnPerS = 0.1, 0.01
+	stuckMs := t.slip.stuckMs
+	if site.hasAlwaysHung() {
+		stuckMs = max(stuckMs, t.slip.steadyMs)
+	}
+	if stuckS := float64(stuckMs) / 1000; stuckS > 0 && (site.origin.tracker || t.slip.hasMoved()) {
+		_, sigmaMps := t.report.sigmas()
+		turn := min(1, turnPerS*stuckS)
 		way := gaussian.Vector{E: stuckS * t.report.Ve, N: stuckS * t.report.Vn}
 		cov.AddOuter(1, &way)
-		cov.AddRound(float64(turning*way.LengthM2()), 0)
+		cov.AddRound(float64(turning*way.LengthM2())+float64(stuckS*stuckS*sigmaMps*sigmaMps), float64(turn*turn*t.report.speed2()))
 	}
 }
 
-// treadsWater reports whether a strand has kept one velocity for some time, and made little of that way. A relay moves a stuck
+// hasAlwaysHung reports whether a tracker's vessels under way have stood still since its first scan. With no sign of life anywhere
+// on the coast, they are all that the operators have, so they are still shown.
+func (s *site) hasAlwaysHung() bool {
+	return s.origin.tracker && !s.motion.hasMoved && s.motion.stuck >= firstLook
+}
+
+// treadsWater reports whether a strand has kept its velocity, and lately made little of that way. A relay moves a stuck
 // track on by its age, so the copy need not be in just one place.
-func (t *strand) treadsWater(forMs int32) bool {
-	const lost = 0.6
+func (t *strand) treadsWater() bool {
+	const lostS = 0.3
 	backM2PerS := -float64(float64(t.slip.sumM[0])*t.report.Ve) - float64(float64(t.slip.sumM[1])*t.report.Vn)
-	slippingS := min(slipS, float64(forMs)/2000)
-	return t.slip.stuckMs >= forMs || t.slip.steadyMs >= forMs && backM2PerS > lost*slippingS*t.report.speed2()
+	return t.slip.stuckMs >= secondMs || t.slip.steadyMs >= secondMs && backM2PerS > lostS*t.report.speed2()
 }
 
 // A strand that has said nothing new for this long is of no use.
 const staleMs = 120_000
 
+// hasGoneStale reports whether a strand has long been under way and got nowhere, by more than its own errors can explain.
 func (t *strand) hasGoneStale() bool {
-	return t.idleness.forMs > staleMs || !t.report.isStill() && t.treadsWater(staleMs)
+	const lost, sigmas = 0.6, 6
+	s := &t.slip
+	lostS := float64(s.lostS) + float64(s.stuckMs)/1000
+	behind := s.steadyMs >= staleMs && 1000*lostS > lost*float64(s.steadyMs) && lostS*lostS*t.report.speed2() > sigmas*sigmas*t.report.claimedM2()
+	return !t.report.isStill() && (s.stuckMs >= staleMs || behind)
 }
 
 // isStale reports whether a strand's report says nothing about its own time.
@@ -122,7 +154,7 @@ func (l siteList) markCopiesOfHung(now *moment) {
 	for number := 0; number < len(l) && len(hung) > 0; number++ {
 		for k := 0; k < len(l[number].strands) && !l[number].motion.frozen; k++ {
 			t := &l[number].strands[k]
-			if t.isStale() || t.slip.hasMoved() && !t.treadsWater(secondMs) {
+			if t.isStale() || t.slip.hasMoved() && !t.treadsWater() {
 				continue
 			}
 			point, tried := now.pointOf(t.report, 0, 0), 0

@@ -148,8 +148,10 @@ func TestOneTrackThatIsOnlyReckonedOnIsWidened(t *testing.T) {
 			t.Fatalf("in second %d the ANEES is %.1f", s.nowS-1, s.aneesOf(s.fleet))
 		}
 	}
-	s.watch(30, "a", reckon)
-	s.wantTracks(14)
+	s.watch(200, "a", reckon)
+	if s.wantTracks(15); s.aneesOf(s.fleet) > 2 { // for all that is known, a ship is there
+		t.Errorf("after five minutes the ANEES is %.1f", s.aneesOf(s.fleet))
+	}
 }
 
 func TestARadarThatRoundsItsVelocitiesHasNotHung(t *testing.T) {

@@ -16,3 +16,5 @@ A receiver that is caught, or claims under half of the least variance that is be
 **What cannot be told.** With no witness, a site that is no Kalman filter, whose errors last, and that has always understated up to about three times. An honest site whose errors change three times as fast sends reports of just the same kind.
 
 **Tests.** `TestASiteThatUnderstatesALittleOnAQuietCoastIsCaught` and `TestClaimsThatShrinkAreNotBelievedForASecond`.
+
+**Attacked** with white noise of the stated size, errors that last, rounded positions, true claims of 1 to 3 m, and cautious trackers, from one site and from three. None lost a vessel by this fix. An honest receiver that claims 2 m was shown at 2.8 m, with the allowance for hulls.

@@ -11,3 +11,7 @@ Any other stuck track is widened if its site's tracks move, and left out after t
 **Cost.** None was seen.
 
 **Tests.** `TestATrackerThatHangsInALoopLeavesTheCoastConsistent` and `TestARelaysCopiesOfAHungTrackersTracksAreLeftOut`.
+
+**Attacked** with plain input, and two faults were found. A site that sent noisy positions with exact velocities lost vessels: 27% of the time at 2 m/s and a sigma of 50 m, since one noisy slip passed for two minutes of treading water.
+The way lost is now summed over the whole time, and must exceed six sigmas. And a script's track that stated a speed and never moved, beside moving ones, was widened and then left out. That is now done only to a tracker's (`origin.go`).
+The test is `TestPlainTracksStayInThePictureAndAreNotWidened`.

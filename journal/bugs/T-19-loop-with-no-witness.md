@@ -27,3 +27,7 @@ Applying the inertia to a lone site that understates gave it a sigma of 1,500 m 
 
 **Tests.** `TestALoopWithNoWitnessIsNotBelievedThroughATurn`, `TestALoopOfReceiversLeavesTheCoastConsistent`, `TestLoopsOfManyMakesAreNotBelievedWithNoWitness`, `TestALoopThatGivesItsEchoesLittleWeightIsCaught` and `TestALoopIsNotBelievedInTheFirstSecondsAfterABreak`.
 `TestHonestSharpRadarsAreNotTakenForALoop` and `TestHonestRelaysAreNotTakenForALoopThatMultiplies` guard against going too far.
+
+**Attacked** with plain input, and two faults were found. Scripted straight tracks that claimed under a metre, or whose claims were once lowered, were shown with a sigma of 363 m, as a loop's abandoned tracks are. A script is now known (`origin.go`), and reads 11 m.
+An honest filter with little process noise goes on settling for minutes, which passed for shrinking claims: 232 m for a claim of 3 m. A claim may now fall as fast as averaging allows, and that filter reads 3.7 m.
+The test is `TestPlainTracksStayInThePictureAndAreNotWidened`. These costs remain: a script that claims a metre is some hundreds of metres wide while most of its ships turn, and three cautious filters that claim 2.9 m, and err by 0.9 m, read 47 m. Both look like loops.

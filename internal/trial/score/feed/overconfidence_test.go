@@ -260,8 +260,7 @@ func TestATrackerThatHangsInALoopLeavesTheCoastConsistent(t *testing.T) {
 
 // No track on the coast has ever moved.
 func TestATrackerThatHasHungFromTheStartIsNotBelieved(t *testing.T) {
-	known.Bug(t, "T-28")
-	wantPromiseFive(t, "extends: random\n", 20379, 20320)
+	wantPromiseFive(t, "extends: random\n", 20379, 20320, 20436)
 }
 
 // Three receivers multiply in a loop, and no radar checks them.
@@ -306,7 +305,6 @@ func TestAFaultThatFewOrNoVesselsWitnessIsCovered(t *testing.T) {
 	known.Bug(t, "T-27")
 	for reason, seeds := range map[string][]uint64{
 		"a radar that nothing overlaps turns while it runs":    {20413},
-		"a tracker has hung from the start, with no witness":   {20379, 20436},
 		"a clock is off by a few sigmas on one to three ships": {20244, 20412},
 		"a loop multiplies on half a dozen vessels":            {20149, 20162},
 	} {
