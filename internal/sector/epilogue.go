@@ -21,6 +21,8 @@ type epilogue struct {
 	fromMs    int64 // it reads nothing older, since replays differ in where they begin
 	restartMs int64
 	overrun   bool // the old rules read on for longer than it does
+
+	whole func() handover // with what it has added. It is set when the epilogue ends, which is before any step can run
 }
 
 // newEpilogue returns nil if no cut fell due between the handover and the restart.
@@ -31,6 +33,13 @@ func newEpilogue(layout *coast.Layout, index int, h handover, restartMs int64) *
 	e := &epilogue{Sector: h.sector(layout, index, h.ClockMs), handed: h, restartMs: restartMs}
 	e.fromMs, _ = e.ReplayFromMs()
 	return e
+}
+
+// awaitEpilogue has the sector begin with what the epilogue will find. A division or a skip before the restart then acts on that too.
+func (s *Sector) awaitEpilogue(e *epilogue) {
+	s.epilogue = e
+	s.watch.step = sync.OnceValue(func() watched { return watched{memory: e.whole().Watch.Resume(e.restartMs)} })
+	s.inherited.names = sync.OnceValue(func() []tracking.Name { return e.whole().names(e.restartMs) })
 }
 
 // read takes a record from before the restart.
@@ -45,12 +54,12 @@ func (e *epilogue) read(clockMs int64, record Record) {
 	}
 }
 
-// caughtUp returns the handover with the alerts that it lacks, or nil if its news reaches the old rules' last step.
+// caughtUp returns the handover with the alerts that it lacks, unless its news reaches the old rules' last step.
 func (e *epilogue) caughtUp() func() handover {
 	handed, watch, tracks := e.handed, e.watch.step, e.live.tracks
 	knownMs := max(handed.ClockMs, handed.WatchedMs)
 	if e.live.timeMs <= knownMs {
-		return nil
+		return func() handover { return handed }
 	}
 	return sync.OnceValue(func() handover {
 		news := Supplement{News: handed.Watch.Missed(watch().memory, knownMs)}
@@ -77,11 +86,7 @@ func (s *Sector) EndEpilogue() []*Cut {
 	if e == nil {
 		return nil
 	}
-	s.epilogue = nil
-	if h, restartMs := e.caughtUp(), e.restartMs; h != nil {
-		s.watch.step = sync.OnceValue(func() watched { return watched{memory: h().Watch.Resume(restartMs)} })
-		s.inherited.names = sync.OnceValue(func() []tracking.Name { return h().names(restartMs) })
-	}
+	s.epilogue, e.whole = nil, e.caughtUp()
 	return e.finals()
 }
 

@@ -149,3 +149,21 @@ func TestAnAlertOfTheOneStepAfterTheHandoverOutlastsAnUpgrade(t *testing.T) {
 		t.Errorf("the alerts were %s, and are %s", asJSON(before), asJSON(f.alerts(api.AlertZone)))
 	}
 }
+
+// The handover is from before the division, and has an alert in the waters of each half.
+func TestAnUpgradeJustAfterADivisionLeavesEachHalfOnlyItsOwnAlerts(t *testing.T) {
+	p := newPair(halvedCoast(), promptly)
+	p.apply(0, milliseconds(0), sector.Record{Act: &api.Act{ID: "divide", Kind: api.Divide, Sector: "s1"}})
+	beacons := dutyReports(0, "west,e=-4000,mmsi=972000001", "east,e=4000,mmsi=972000002")
+	p.apply(0, milliseconds(0), sector.Record{Scan: &api.Scan{Site: "a", TimeMs: milliseconds(0), Tracks: beacons}})
+	p.sail(0, 35)
+	handover := cutAt(p.cuts[0], 10, sector.FinalRevision).Handover()
+	for index, entries := range p.logs {
+		s := must(sector.TakeOver(p.layout, index, milliseconds(40.7), sector.Record{Handover: handover}))
+		_, fromMs := s.ReplayFromMs()
+		memory, _ := cutAt(replay(s, append(entries, logEntry{stampMs: milliseconds(41.2)}), fromMs), 41, 0).Watch()
+		if calls := slices.DeleteFunc(memory.Alerts(alerts.Now), func(a api.Alert) bool { return a.Kind != api.AlertDistress }); len(calls) != 1 {
+			t.Errorf("half %d has %s", index, asJSON(calls))
+		}
+	}
+}

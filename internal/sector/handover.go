@@ -141,7 +141,9 @@ func TakeOver(layout *coast.Layout, index int, clockMs int64, record Record) (*S
 	}
 	h.Orders.Rulings = h.Orders.Rulings.handedOver(h.Vessels, h.ClockMs)
 	s := h.sector(layout, index, clockMs)
-	s.epilogue = newEpilogue(layout, index, h, clockMs)
+	if e := newEpilogue(layout, index, h, clockMs); e != nil {
+		s.awaitEpilogue(e)
+	}
 	return s, nil
 }
 
