@@ -45,30 +45,47 @@ func (f *follower) noteDivision(sequence uint64, stampMs int64) error {
 	return nil
 }
 
-// divisions are those that a replica's log had passed at some time of its clock.
-type divisions struct {
-	clockMs int64
-	passed  []coast.Division
+// Passed is the divisions that a replica's log had passed at some time of its clock.
+type Passed struct {
+	ClockMs   int64            `json:"clock_ms"`
+	Divisions []coast.Division `json:"divisions,omitempty"`
+}
+
+// lacks reports whether the log has gone past a division without making it.
+func (p *Passed) lacks(d coast.Division) bool {
+	return p != nil && p.ClockMs >= d.AtMs && !slices.Contains(p.Divisions, d)
+}
+
+// mostLack is the test for taking a division back. That ends a sector, so no one replica's word is enough.
+func mostLack(d coast.Division, statuses []Status, replicas int) bool {
+	lacking := 0
+	for _, s := range statuses {
+		if s.Phase == Current && s.Passed.lacks(d) {
+			lacking++
+		}
+	}
+	return replicas > 0 && lacking > replicas/2
 }
 
 // checkDivisions takes back those that this node has made, and that the log has gone past without making.
 func (f *follower) checkDivisions() error {
-	f.divisions.Store(&divisions{f.state.ClockMs(), f.state.Divisions()})
-	return f.giveUp(f.unmade(f.Forks()))
+	f.passed.Store(&Passed{f.state.ClockMs(), f.state.Divisions()})
+	return f.learnForks(f.Forks())
 }
 
-// unmade returns those of some forks that this node's replicas know never to have been made.
-func (s *Set) unmade(forks []sector.Fork) (unmade []coast.Division) {
-	for _, fork := range forks {
-		index, known := s.Layout().SectorIndex(fork.From)
-		if !known || s.local(index) == nil {
-			continue
-		}
-		if d := s.local(index).divisions.Load(); d != nil && d.clockMs >= fork.AtMs && !slices.Contains(d.passed, fork.Division) {
-			unmade = append(unmade, fork.Division)
-		}
+// learnFork passes over one that this node's replica lacks, and takes it back once most replicas do.
+func (s *Set) learnFork(fork sector.Fork) error {
+	index, known := s.Layout().SectorIndex(fork.From)
+	if !known {
+		return nil
 	}
-	return unmade
+	if r := s.local(index); r == nil || !r.passed.Load().lacks(fork.Division) {
+		return s.Divide(fork)
+	}
+	if mostLack(fork.Division, s.Statuses(index), len(s.placement(index).Replicas)) {
+		return s.GiveUp(fork.Division)
+	}
+	return nil
 }
 
 func (s *Set) giveUp(divisions []coast.Division) error {
@@ -81,12 +98,9 @@ func (s *Set) giveUp(divisions []coast.Division) error {
 }
 
 func (s *Set) learnForks(forks []sector.Fork) error {
-	if err := s.giveUp(s.unmade(forks)); err != nil {
-		return err
-	}
 	for _, fork := range forks {
-		if err := s.Divide(fork); err != nil {
-			return fmt.Errorf("noting that %s has divided: %w", fork.From, err)
+		if err := s.learnFork(fork); err != nil {
+			return fmt.Errorf("noting whether %s has divided: %w", fork.From, err)
 		}
 	}
 	for _, index := range s.sites.extend(s.Layout()) {

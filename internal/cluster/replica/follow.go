@@ -95,10 +95,8 @@ func (f *follower) apply(ctx context.Context, d decoded) error {
 		return err
 	}
 	defer f.applied.Store(entry.Sequence)
+	f.noteRead(entry.StampMs)
 	if f.state == nil {
-		if entry.StampMs < f.beganMs {
-			f.noteOthersRead(entry.StampMs)
-		}
 		f.clockMs.Store(max(f.clockMs.Load(), entry.StampMs))
 		return nil
 	}

@@ -66,7 +66,7 @@ type replica struct {
 	changes        atomic.Pointer[api.Changes]
 	actMs          atomic.Int64 // the second of effect of the newest act that is about to take effect, or has
 
-	divisions atomic.Pointer[divisions]
+	passed atomic.Pointer[Passed]
 
 	barrier barrier
 	applied atomic.Uint64
@@ -78,6 +78,7 @@ type replica struct {
 	notedMs atomic.Int64 // the last second whose alerts are in the news
 	news    *jotter.Jotter[sector.Supplement]
 	beganMs int64 // by the agreed clock
+	readMs  int64 // the newest stamp that any of its followers has read
 
 	mu      sync.Mutex
 	phase   Phase
@@ -123,7 +124,7 @@ func (r *replica) runOnce(ctx context.Context) error {
 	r.digests.forget()
 	r.firsts.forget()
 	r.finals.forget()
-	r.divisions.Store(nil)
+	r.passed.Store(nil)
 	r.applied.Store(0)
 	r.doneMs.Store(0)
 	r.leaptMs.Store(0)

@@ -40,6 +40,8 @@ type Status struct {
 	WatchedMs int64 `json:"watched_ms,omitempty"`
 	// OthersReadMs, while it waits, is the log's clock beyond which no replica has run the rules in force.
 	OthersReadMs int64 `json:"others_read_ms,omitempty"`
+	// Passed is nil until it has made a cut.
+	Passed *Passed `json:"passed,omitempty"`
 
 	LeaptMs int64 `json:"leapt_ms,omitempty"` // the steps that it last leapt over were due up to then
 	Resting bool  `json:"resting,omitempty"`  // it leaves its steps to another replica
@@ -55,6 +57,7 @@ func (r *replica) status() Status {
 		Node: r.Node, Sector: r.id, SentMs: r.Log.NowMs(), Phase: r.phase, Reason: r.reason, Rules: r.rules, InForce: r.inForce,
 		Applied: r.applied.Load(), HandoverMs: r.handoverMs(), Stalled: r.stall(), Delivered: r.outbox.marks(),
 		WatchedMs: r.notedMs.Load(), OthersReadMs: r.othersReadMs, LeaptMs: r.leaptMs.Load(), Resting: r.resting.Load(),
+		Passed: r.passed.Load(),
 	}
 	s.PictureMs, _ = r.firsts.read()
 	s.FinalMs, _ = r.finals.read()

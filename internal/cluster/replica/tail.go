@@ -39,6 +39,17 @@ func (r *replica) noteOthersRead(clockMs int64) {
 	r.othersReadMs = max(r.othersReadMs, clockMs)
 }
 
+// noteRead takes each record's stamp. A replica would have heard of any other that ran the rules, but only for the records that it
+// saw arrive: not for those from before its start, nor for those that it reads late, after a pause or a cut.
+func (f *follower) noteRead(stampMs int64) {
+	if stampMs <= f.readMs {
+		return
+	}
+	if f.readMs = stampMs; f.state != nil || stampMs < f.beganMs || f.NowMs()-stampMs > forgetAfter.Milliseconds() {
+		f.noteOthersRead(stampMs)
+	}
+}
+
 // stoppedMs returns the clock beyond which the rules in force have not been run, or 0 if they still may be. Each waiting replica
 // knows of such a time, since it would have heard of them from its start on. The one that started first knows the earliest.
 func (r *replica) stoppedMs() (stoppedMs int64) {
