@@ -70,6 +70,23 @@ func goneAfter(before *Memory, vessels []vessel, s *scene.Scene, sites siteList,
 			}
 		}
 	}
+	return thinned(list)
+}
+
+// thinned brings a list within its bound. A whole coast has more strands than that, so each vessel gets an equal share, of its newest.
+func thinned(list []gone) []gone {
+	if len(list) <= mostGone {
+		return list
+	}
+	left := map[ID]int{}
+	for _, g := range list {
+		left[g.id]++
+	}
+	share := max(1, mostGone/len(left))
+	list = slices.DeleteFunc(list, func(g gone) bool {
+		left[g.id]--
+		return left[g.id] >= share
+	})
 	return list[max(0, len(list)-mostGone):]
 }
 

@@ -28,3 +28,6 @@ The only ways out give up something else that is promised. A final could wait fo
 which mends the first alone, and turns away reports that could have been saved. No report is lost: its home exports it.
 
 **Test.** `TestSectorsThatCannotHearEachOtherShowACrossingVesselOnceAndNameItsFormerID` and `TestAReportIsShownThoughItsHomeCannotReachItsWaters`, which are marked.
+
+**Attacked.** The full coast has more strands than the list of the forgotten has room for, and the first sites' were dropped, with all the ids of their vessels. Each vessel now gets an equal share of it
+(`TestAnOutageOfAWholeCoastLeavesEveryVesselOnTheListOfTheForgotten`).
