@@ -15,6 +15,7 @@ import (
 	"sync/atomic"
 
 	"coastpic/internal/cluster/archive/shelf"
+	"coastpic/internal/cluster/archive/table"
 	"coastpic/internal/coast"
 	"coastpic/internal/sector"
 	"coastpic/internal/sleep"
@@ -192,6 +193,16 @@ func (a *Archive) learnForks(ctx context.Context, state *sector.Sector) error {
 		}
 	}
 	return nil
+}
+
+// noteFork comes before a sector that has taken over applies a record from before its restart. The log may have reached
+// a division while every replica waited for new rules, and then no node knows of it.
+func (a *Archive) noteFork(state *sector.Sector, entry table.Entry) error {
+	d, agreed := state.NextDivision()
+	if lastMs := state.ClockMs(); !agreed || lastMs == 0 || lastMs >= d.AtMs || entry.StampMs < d.AtMs {
+		return nil
+	}
+	return a.Divide(sector.Fork{Division: d, FirstSequence: entry.Sequence})
 }
 
 // checkInherited returns an error if the newest stretch of a new sector is not yet the last of the whole, or a later one.

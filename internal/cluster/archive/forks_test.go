@@ -4,8 +4,10 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 
+	"coastpic/api"
 	"coastpic/internal/coast"
 	"coastpic/internal/sector"
 )
@@ -103,5 +105,21 @@ func TestABackupTakesNoDivisionOfAnotherHistory(t *testing.T) {
 	w.must(errors.Join(writeForks(anew, []sector.Fork{fork}, nil), copyForks([]string{anew}, backup)))
 	if forks, _ := readForks(backup); len(forks) > 0 {
 		t.Errorf("a restore would divide the sector at %+v", forks)
+	}
+}
+
+// Every node is down from before a division until after it. Those that wait for new rules tick, and apply nothing.
+func TestADivisionThatFallsDueDuringAnUpgradeIsNoted(t *testing.T) {
+	w := newWorldOn(t, halvedLayout(), 1)
+	w.run(20)
+	w.append(w.nowMs, sector.Record{Act: &api.Act{ID: "divide", Kind: api.Divide, Sector: "s1"}})
+	w.run(2)
+	d, _ := w.witness.NextDivision()
+	w.log.append(d.AtMs+2000, sector.Record{})
+	_, first, _ := w.log.Span("")
+	w.nowMs = d.AtMs + 5000
+	w.restartFrom(w.layout, w.served[revisionOf{beginMs + 5000, sector.FinalRevision}].Handover())
+	if forks := w.replicas[0].Forks(); !slices.Equal(forks, []sector.Fork{{Division: d, FirstSequence: first}}) {
+		t.Errorf("the sector divided at record %d, and the node knows of %+v", first, forks)
 	}
 }

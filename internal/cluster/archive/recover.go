@@ -132,6 +132,9 @@ func (a *Archive) readUpTo(ctx context.Context, state *sector.Sector, sequence u
 		if err != nil || entry.Sequence >= sequence {
 			return append(finals, state.EndEpilogue()...), err
 		}
+		if err := a.noteFork(state, entry); err != nil {
+			return nil, err
+		}
 		finals = append(finals, state.Apply(entry.StampMs, entry.Record).Cuts...)
 	}
 }
