@@ -26,6 +26,7 @@ type Act struct {
 	SiteID string  `json:"site_id,omitempty"` // remove_site, quarantine, release; limits, unless they are for every site
 	Limits *Limits `json:"limits,omitempty"`  // limits
 	Sector string  `json:"sector,omitempty"`  // divide
+	Heir   string  `json:"heir,omitempty"`    // divide: the new sector's id, unless it is the usual one
 	Operation
 }
 

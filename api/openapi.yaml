@@ -1186,7 +1186,7 @@ components:
       type: object
       properties:
         from: {type: string, description: The sector that divides. It keeps the west or the south.}
-        to: {type: string, description: The new sector.}
+        to: {type: string, description: "The new sector. Its id is never that of a sector whose division was taken back."}
         at_ms: {type: integer}
     Region:
       type: object

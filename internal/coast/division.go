@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"strconv"
+	"strings"
 )
 
 // Division parts a sector in two along the first seam between its regions. That lies in a wide gap between
@@ -43,6 +45,22 @@ func (l *Layout) Heir(id string) string {
 	return l.Sectors[index].root.heir
 }
 
+// Anew returns an heir's id for a coast on which some divisions may have been taken back. The logs and files of their sectors
+// remain, so no later sector may have the same id.
+func Anew(heir string, takenBack int) string {
+	if takenBack == 0 || heir == "" {
+		return heir
+	}
+	return fmt.Sprint(heir, "-", takenBack+1)
+}
+
+// names reports whether an id is the heir's, or one that Anew makes of it.
+func (t *tile) names(id string) bool {
+	_, suffix, _ := strings.Cut(id, "-")
+	turn, _ := strconv.Atoi(suffix)
+	return id == Anew(t.heir, max(0, turn-1))
+}
+
 // Founding returns the layout before any division.
 func (l *Layout) Founding() *Layout { return l.founding }
 
@@ -53,7 +71,7 @@ func (l *Layout) Divided(d Division) *Layout {
 		return l
 	}
 	whole := l.Sectors[from].root
-	if whole.below == nil || whole.heir != d.To {
+	if whole.below == nil || !whole.names(d.To) {
 		return l
 	}
 	next := *l

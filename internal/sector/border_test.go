@@ -381,3 +381,13 @@ func TestAHalfThatIsRestoredRefusesWhatTheWholeRefused(t *testing.T) {
 		t.Error(why)
 	}
 }
+
+func TestAnHeirHasItsUsualIDOrOneMadeAnewOfThat(t *testing.T) {
+	for heir, wanted := range map[string]string{"": "s2", coast.Anew("s2", 1): "s2-2", "s3": "", "s2-": "", "s2-1": "", "s2-../x": ""} {
+		s := sector.New(halvedCoast(), 0)
+		s.Apply(milliseconds(0), sector.Record{Act: &api.Act{ID: "d", Kind: api.Divide, Sector: "s1", Heir: heir}})
+		if d, _ := s.NextDivision(); d.To != wanted {
+			t.Errorf("asked for %q, it agrees to %+v", heir, d)
+		}
+	}
+}

@@ -1,6 +1,7 @@
 package sector
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"maps"
@@ -70,6 +71,18 @@ func (l *lineage) among(divisions []coast.Division) (own []coast.Division) {
 	return own
 }
 
+// canMake reports whether the log could have had some divisions, in turn. Those of another coast file may not fit.
+func (l *lineage) canMake(divisions []coast.Division) bool {
+	then := *l
+	for _, d := range divisions {
+		if then.layout.Divided(d) == then.layout {
+			return false
+		}
+		then.pass(d)
+	}
+	return true
+}
+
 // at returns the lineage at a later time.
 func (l *lineage) at(timeMs int64) lineage {
 	then := *l
@@ -123,7 +136,11 @@ func (s *Sector) agreeToDivide(act *api.Act) (effectMs int64, err error) {
 		return 0, errors.New(`a sector of one region cannot divide: lower "sites_per_region" in the coast file`)
 	}
 	effectMs = (max(act.EffectMs, s.now.ClockMs+divisionLeadMs) + DivisionEveryMs - 1) / DivisionEveryMs * DivisionEveryMs
-	s.agreed = append(slices.Clip(s.agreed), coast.Division{From: own.ID, To: s.layout.Heir(own.ID), AtMs: effectMs})
+	d := coast.Division{From: own.ID, To: cmp.Or(act.Heir, s.layout.Heir(own.ID)), AtMs: effectMs}
+	if s.layout.Divided(d) == s.layout {
+		return 0, fmt.Errorf(`sector %s has no heir %.40q: leave "heir" out`, own.ID, act.Heir)
+	}
+	s.agreed = append(slices.Clip(s.agreed), d)
 	return effectMs, nil
 }
 

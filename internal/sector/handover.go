@@ -152,7 +152,10 @@ func (h handover) sector(layout *coast.Layout, index int, clockMs int64) *Sector
 	s := Restart(layout, index, clockMs, nil)
 	s.resumedMs, s.sites, s.receipts = min(h.ClockMs, clockMs), h.Sites.indexed(), h.Receipts
 	if h.Layout == layout.Fingerprint() {
-		s.agreed, s.final.border = h.Divisions, reviewedAs(h.Register)
+		s.final.border = reviewedAs(h.Register)
+	}
+	if s.canMake(h.Divisions) { // the layout has only those that this node has heard of
+		s.agreed = h.Divisions
 	}
 	s.watch, s.inherited = newWatch(h.Orders, h.Watch.Resume(clockMs)), inherit(h.names(clockMs), clockMs+inheritedForMs, h.Lessons)
 	s.post.whereabouts = h.Whereabouts.clone()

@@ -10,6 +10,7 @@ import (
 
 	"coastpic/api"
 	"coastpic/internal/alerts"
+	"coastpic/internal/coast"
 	"coastpic/internal/sector"
 )
 
@@ -225,4 +226,15 @@ func TestTheFirstPictureAfterAnUpgradeHasWhatClosedJustBeforeIt(t *testing.T) {
 	f.second++
 	f.run(5)
 	f.trackOf("ais", "moored")
+}
+
+// A node with an empty disk may take over before it has heard of any division.
+func TestATakeOverUnderOtherBoundsKeepsADivisionThatTheNodeHasNotHeardOf(t *testing.T) {
+	p := dividedPair(t)
+	wider := halvedCoast().Coast
+	wider.Bounds.North++
+	s := must(sector.TakeOver(coast.NewLayout(wider), 0, milliseconds(75), sector.Record{Handover: cutAt(p.cuts[0], 55, sector.FinalRevision).Handover()}))
+	if s.Apply(milliseconds(75), sector.Record{}); !slices.Equal(s.Divisions(), p.layout.Divisions) {
+		t.Errorf("it has passed %+v", s.Divisions())
+	}
 }

@@ -15,3 +15,5 @@ The one difference is [S-18](S-18-short-fingerprints.md): one conflict in four b
 **Tests.** `TestRecordsThatAreUnsealedAtAnUpgradeKeepTheVerdictsThatWereGiven` and `TestVerdictsOutlastAKillJustBeforeAnUpgrade`.
 
 **Attacked.** Clusters of bd2a8d3 and f295aa3 were stopped, and killed, all at once under traffic, and upgraded. Each exported every acknowledged report once, as accepted (`TestAnEarlierVersionIsUpgradedAllAtOnce`).
+
+**Attacked.** By reading only: torn lines, a kill between two pages, a full disk, and sequences that an `admit` gives to other records. Nothing was found.

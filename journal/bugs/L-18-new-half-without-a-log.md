@@ -12,3 +12,5 @@ So any node that knows of the division may make the log, and the cases of a rest
 
 **Tests.** `TestALoneNodeServesBothHalvesOfASectorAfterDamageAndAnAdmit` and `TestThreeNodesServeBothHalvesOfASectorAfterDamageToAllAndAnAdmit`.
 They used to destroy the logs once the new half had closed its first stretch, and failed on busy cores if the old half had not. They now wait for both.
+
+**Attacked.** By reading only: old disks, gateways, restores and a node that is still checking its logs. Nothing was found, but for the log of a division that was taken back ([L-17](L-17-division-given-up.md)).

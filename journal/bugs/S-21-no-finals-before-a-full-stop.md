@@ -13,3 +13,8 @@ A waiting replica knows that: up to the last record before its own start, and fo
 The pictures that killed nodes had served and not yet sealed are still not made again, for the reason above.
 
 **Tests.** `TestTheLastSecondsBeforeEveryNodeIsStoppedForAnUpgradeGetTheirFinals`, `TestNewRulesCutOnlyTheFinalsThatTheOldCannotHaveServed` and `TestAnUpgradeAfterEveryNodeIsKilledKeepsTheLastAlertsAndCutsTheLastFinals`.
+
+**Attacked.** A waiting replica that was paused or cut off said that the old rules had stopped when it last heard them. With the sites silent and the old nodes then killed, a final that they had served would have been cut again.
+A record that it reads late now counts as read by them (`TestAWaitingReplicaVouchesOnlyForTheRecordsThatItSawArrive`). A division that fell due during the stop was never made: see [L-22](L-22-division-during-an-upgrade.md).
+
+**Still open** for the tracks that killed nodes had shown and not sealed (`TestTracksThatWereShownOutlastAKillJustBeforeAnUpgrade`, marked). Only the old rules can make them again, and they were only in memory.

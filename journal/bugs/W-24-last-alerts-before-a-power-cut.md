@@ -16,3 +16,6 @@ So it raises again what 20 s of reports show, such as an entry into a zone, and 
 **Cost.** A line a second in `handover/alerts`, and new fields in the handover and in a replica's status. After a kill of an older program, the first picture waits for up to 20 s of steps.
 
 **Tests.** `TestAnAlertThatCameAfterTheHandoverOutlastsAPowerCut`, `TestAlertsAfterTheHandoverKeepTheirIDsAndAcknowledgements` and `TestAnUpgradeAfterEveryNodeIsKilledKeepsTheLastAlertsAndCutsTheLastFinals`.
+
+**Attacked.** If the sector had divided since its handover, the epilogue gave it the other half's alerts back, so a distress call was listed twice.
+The division now acts on what the epilogue finds (`TestAnUpgradeJustAfterADivisionLeavesEachHalfOnlyItsOwnAlerts`).

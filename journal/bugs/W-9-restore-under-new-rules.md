@@ -14,4 +14,4 @@ The vessel then gets its id back as after any outage ([S-14](S-14-ids-after-an-o
 
 **Test.** `TestARestoreUnderNewRulesKeepsWhatPeopleDid`, `TestWhatPeopleDidIsSalvagedFromACheckpointOfOlderRules`, `TestANoteOnAVesselWithoutAnMMSIIsOnItAfterARestoreUnderNewRules`.
 
-**Attacked.** The seeded storms restore sectors from checkpoints up to 20 s old, also around divisions. No act was lost.
+**Attacked.** The seeded storms restore sectors from checkpoints up to 20 s old, also around divisions. No act was lost. The search for a noted vessel was attacked by reading only, and nothing was found.

@@ -113,3 +113,15 @@ func (w *world) requireVerdictsAfterAnUpgrade() {
 	r.awaitVerdicts()
 	r.requireExport(0, untilMs)
 }
+
+func TestTracksThatWereShownOutlastAKillJustBeforeAnUpgrade(t *testing.T) {
+	known.Bug(t, "S-21")
+	w := newWorld(t, 1)
+	w.run(55)
+	r := w.replicas[0]
+	saved, lastMs := r.shelf.Path(0, shelf.UnsealedFile), w.nowMs-11_000
+	r.stop()
+	w.must(os.Remove(saved))
+	w.requireVerdictsAfterAnUpgrade()
+	r.requireStored(beginMs, lastMs)
+}

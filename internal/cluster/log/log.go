@@ -52,6 +52,7 @@ type Log struct {
 	directing        atomic.Int32                    // how many administrators' commands move logs from here
 	ends             atomic.Pointer[map[string]ends] // replaced, never changed
 	surveyed         atomic.Bool                     // they have been, since the start
+	abandoned        atomic.Pointer[[]string]
 	failure          atomic.Pointer[error]
 
 	closed  <-chan struct{}
@@ -183,7 +184,7 @@ func (l *Log) catchingUp() error {
 		return cmp.Or(l.whyNoDirectory(), errors.New("the cluster is being made"))
 	}
 	directory := l.peers.directory()
-	for _, name := range append([]string{directoryLog}, directory.names(l.config.Logs)...) {
+	for _, name := range append([]string{directoryLog}, l.inUse()...) {
 		if err := l.groups.named(l, name).whyNotReady(directory.added(name)); err != nil {
 			return fmt.Errorf("log %s: %w%s", name, err, l.peers.olderPrograms())
 		}

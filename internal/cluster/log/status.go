@@ -33,7 +33,7 @@ type NodeState struct {
 
 // Logs describes every log: those of the configuration in its order, and then those that have been created. Any node knows them all.
 func (l *Log) Logs() (states []State) {
-	for _, name := range l.peers.directory().names(l.config.Logs) {
+	for _, name := range l.inUse() {
 		states = append(states, l.state(name))
 	}
 	return states

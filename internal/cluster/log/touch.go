@@ -8,7 +8,7 @@ func (l *Log) inTouch(voters []string, heard func(node string) bool) bool {
 	if mostOf(voters, heard) {
 		return true
 	}
-	return slices.ContainsFunc(l.peers.directory().names(l.config.Logs), func(log string) bool {
+	return slices.ContainsFunc(l.inUse(), func(log string) bool {
 		roster := l.peers.roster(log)
 		return roster.Founded() && slices.Contains(roster.Voters(), l.config.Name) && len(those(roster.Voters(), heard)) >= max(roster.Majority(), len(roster.Voters())/2+1)
 	})

@@ -18,6 +18,16 @@ func (n *node) sectorLogs() replica.Log {
 	return replica.Log{Log: n.log, Forks: func() []sector.Fork { return n.history.Forks() }}
 }
 
+// mostTakenBack returns 0 if the usual id of a sector's heir is surely free. Otherwise it returns a number that rises with each
+// division that is taken back, even if only an absent node knows of that.
+func (n *node) mostTakenBack(id string) int {
+	givenUp := len(n.history.GivenUp())
+	if givenUp == 0 && n.log.Unused(n.layout().Heir(id)) {
+		return 0
+	}
+	return givenUp + n.log.Admits(id)
+}
+
 // createHeir makes the log that a division will need. If none follows, it stays empty until one does.
 func (n *node) createHeir(ctx context.Context, id string) error {
 	if id == "" {
@@ -45,11 +55,16 @@ func (n *node) divide(w http.ResponseWriter, r *http.Request) {
 		answer.Errorf(w, http.StatusConflict, "node %s runs the rules %s, and this node others: finish the upgrade, and then divide", other.Node, other.Rules)
 		return
 	}
-	if err := n.createHeir(r.Context(), layout.Heir(whole.ID)); err != nil {
+	takenBack, asked := n.mostTakenBack(whole.ID), api.Act{Kind: api.Divide, Sector: whole.ID}
+	heir := coast.Anew(layout.Heir(whole.ID), takenBack)
+	if takenBack > 0 {
+		asked.Heir = heir
+	}
+	if err := n.createHeir(r.Context(), heir); err != nil {
 		answer.Errorf(w, http.StatusServiceUnavailable, "the new sector's log cannot be made just now, so nothing has changed: %v", err)
 		return
 	}
-	if act, done := n.act(w, r, index, api.Act{Kind: api.Divide, Sector: whole.ID}); done {
-		answer.JSON(w, http.StatusOK, coast.Division{From: whole.ID, To: layout.At(act.EffectMs - 1).Heir(whole.ID), AtMs: act.EffectMs})
+	if act, done := n.act(w, r, index, asked); done {
+		answer.JSON(w, http.StatusOK, coast.Division{From: whole.ID, To: coast.Anew(layout.At(act.EffectMs-1).Heir(whole.ID), takenBack), AtMs: act.EffectMs})
 	}
 }

@@ -57,35 +57,29 @@ func (p *Passed) lacks(d coast.Division) bool {
 }
 
 // mostLack is the test for taking a division back. That ends a sector, so no one replica's word is enough.
-func mostLack(d coast.Division, statuses []Status, replicas int) bool {
+func mostLack(d coast.Division, statuses []Status, replicas []string) bool {
 	lacking := 0
 	for _, s := range statuses {
-		if s.Phase == Current && s.Passed.lacks(d) {
+		if s.Phase == Current && s.Passed.lacks(d) && slices.Contains(replicas, s.Node) {
 			lacking++
 		}
 	}
-	return replicas > 0 && lacking > replicas/2
+	return lacking > len(replicas)/2
 }
 
-// checkDivisions takes back those that this node has made, and that the log has gone past without making.
-func (f *follower) checkDivisions() error {
-	f.passed.Store(&Passed{f.state.ClockMs(), f.state.Divisions()})
-	return f.learnForks(f.Forks())
-}
-
-// learnFork passes over one that this node's replica lacks, and takes it back once most replicas do.
+// learnFork takes back one that most replicas lack. Until they do, it passes over one that this node's replica lacks.
 func (s *Set) learnFork(fork sector.Fork) error {
 	index, known := s.Layout().SectorIndex(fork.From)
 	if !known {
 		return nil
 	}
-	if r := s.local(index); r == nil || !r.passed.Load().lacks(fork.Division) {
-		return s.Divide(fork)
-	}
-	if mostLack(fork.Division, s.Statuses(index), len(s.placement(index).Replicas)) {
+	if mostLack(fork.Division, s.Statuses(index), s.placement(index).Replicas) {
 		return s.GiveUp(fork.Division)
 	}
-	return nil
+	if r := s.local(index); r != nil && r.passed.Load().lacks(fork.Division) {
+		return nil
+	}
+	return s.Divide(fork)
 }
 
 func (s *Set) giveUp(divisions []coast.Division) error {
@@ -95,6 +89,16 @@ func (s *Set) giveUp(divisions []coast.Division) error {
 		}
 	}
 	return nil
+}
+
+// abandoned returns the sectors that came of divisions which were taken back.
+func (s *Set) abandoned() (ids []string) {
+	for _, d := range s.GivenUp() {
+		if _, inUse := s.Layout().SectorIndex(d.To); !inUse {
+			ids = append(ids, d.To)
+		}
+	}
+	return ids
 }
 
 func (s *Set) learnForks(forks []sector.Fork) error {

@@ -113,9 +113,7 @@ func (f *follower) apply(ctx context.Context, d decoded) error {
 	if len(outcome.Cuts) == 0 {
 		return nil
 	}
-	if err := f.checkDivisions(); err != nil {
-		return err
-	}
+	f.passed.Store(&Passed{f.state.ClockMs(), f.state.Divisions()})
 	f.doneMs.CompareAndSwap(0, outcome.Cuts[0].DueMs())
 	return give(ctx, f.steps, stepsOf(outcome.Cuts))
 }

@@ -106,6 +106,7 @@ func (s *Set) Run(ctx context.Context) error {
 			tasks.Go(func() { s.found(ctx, index) })
 			tasks.Go(func() { s.keep(ctx, index) })
 		}
+		s.Log.SetAbandoned(s.abandoned())
 		placements := map[string]log.State{}
 		for _, state := range s.Log.Logs() {
 			placements[state.ID] = state

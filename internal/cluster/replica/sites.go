@@ -102,7 +102,8 @@ func (s *Set) hearSites(message *nats.Msg) {
 	if json.Unmarshal(message.Data, &news) != nil {
 		return
 	}
-	if err := errors.Join(s.giveUp(news.GivenUp), s.learnForks(news.Forks)); err != nil {
+	// This node's own forks are checked too: it may be the only one that knows of a division which was given up.
+	if err := errors.Join(s.giveUp(news.GivenUp), s.learnForks(slices.Concat(s.Forks(), news.Forks))); err != nil {
 		s.Logger.Error("the news of the sites is passed over", "error", err)
 		return
 	}

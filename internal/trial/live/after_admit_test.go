@@ -2,6 +2,7 @@ package live_test
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -13,6 +14,7 @@ import (
 	"testing"
 	"time"
 
+	"coastpic/api"
 	"coastpic/internal/cluster/node"
 	"coastpic/internal/cluster/setup"
 	"coastpic/internal/trial/rig"
@@ -153,23 +155,33 @@ func TestAfterAnAdmitTwoOfFiveReplicasAcknowledgeNothing(t *testing.T) {
 	rig.Await(t, "three of five to accept a scan", func() error { return acceptsScanAged(c, 0, 0, 1, 2) })
 }
 
-// n3 is down from before the division is agreed, so the admit gives the agreement up. n1 has seen the division, and returns.
 func TestADivisionWhoseAgreementAnAdmitGaveUpIsTakenBackOnEveryNode(t *testing.T) {
 	takesLong(t)
 	t.Parallel()
+	c := giveUpADivision(t)
+	c.Restart(0)
+	awaitSectors(t, c, 1, 0, 1, 2, 3)
+	checkOnlyKept(t, c, divideAgain(t, c, 0, 1, 2, 3))
+}
+
+func TestANodeThatSawADivisionWhichWasGivenUpReturnsAfterTheNext(t *testing.T) {
+	takesLong(t)
+	t.Parallel()
+	c := giveUpADivision(t)
+	scans := divideAgain(t, c, 1, 2, 3)
+	c.Restart(0)
+	awaitSectors(t, c, 2, 0, 1, 2, 3)
+	c.AwaitReady(0, 1, 2, 3)
+	traffic := startTraffic(t, c)
+	traffic.awaitMore(t, 40)
+	traffic.stop()
+	checkOnlyKept(t, c, append(scans, traffic.scans()...))
+}
+
+// giveUpADivision has n3 down from before the division is agreed, so the admit gives the agreement up. n1 has seen the
+// division, and is still away.
+func giveUpADivision(t *testing.T) *rig.Cluster {
 	c := rig.Start(t, sound, 4)
-	awaitSectors := func(wanted int, nodes ...int) {
-		t.Helper()
-		rig.Await(t, fmt.Sprint(wanted, " sectors"), func() error {
-			for _, node := range nodes {
-				status, text := c.Request(node, http.MethodGet, "/v1/regions", c.ConsoleToken, nil)
-				if status != http.StatusOK || bytes.Contains(text, []byte(`"s2"`)) != (wanted == 2) {
-					return fmt.Errorf("%s says %d %s", c.Nodes[node].Name, status, text)
-				}
-			}
-			return nil
-		})
-	}
 	c.Kill(2)
 	rig.Await(t, "n3 to be missed, so that it is given no new log", func() error {
 		for _, at := range []int{0, 1, 3} {
@@ -180,7 +192,10 @@ func TestADivisionWhoseAgreementAnAdmitGaveUpIsTakenBackOnEveryNode(t *testing.T
 		return nil
 	})
 	coastpic(t, "divide", "--cluster", c.Dir, "s1")
-	awaitSectors(2, 0, 1, 3)
+	awaitSectors(t, c, 2, 0, 1, 3)
+	traffic := startTraffic(t, c)
+	traffic.awaitMore(t, 8)
+	traffic.stop()
 	oldestFile(t, c, 0, "s2", ".seal")
 	c.Kill(0, 1, 3)
 	must(0, errors.Join(os.RemoveAll(c.Nodes[1].DataDir), os.RemoveAll(c.Nodes[3].DataDir)))
@@ -193,22 +208,48 @@ func TestADivisionWhoseAgreementAnAdmitGaveUpIsTakenBackOnEveryNode(t *testing.T
 		coastpic(t, "admit", "--config", setup.ConfigFile(c.Dir, name), "--accept-loss")
 	}
 	c.AwaitReady(1, 2, 3)
-	c.Restart(0)
-	awaitSectors(1, 0, 1, 2, 3)
+	return c
+}
+
+func awaitSectors(t *testing.T, c *rig.Cluster, wanted int, nodes ...int) {
+	t.Helper()
+	rig.Await(t, fmt.Sprint(wanted, " sectors"), func() error {
+		for _, node := range nodes {
+			status, text := c.Request(node, http.MethodGet, "/v1/regions", c.ConsoleToken, nil)
+			if status != http.StatusOK || bytes.Contains(text, []byte(`"s2`)) != (wanted == 2) {
+				return fmt.Errorf("%s says %d %s", c.Nodes[node].Name, status, text)
+			}
+		}
+		return nil
+	})
+}
+
+// divideAgain returns the scans that were acknowledged before, during and after it.
+func divideAgain(t *testing.T, c *rig.Cluster, nodes ...int) []*api.Scan {
 	rig.Await(t, "a second division", func() error {
-		// n1 has brought back the only copy of the new half's log, which needs the administrator's word too.
-		coastpic(t, "admit", "--config", setup.ConfigFile(c.Dir, "n1"), "--accept-loss")
 		if status, said := c.Request(2, http.MethodPost, "/v1/sectors/s1/divide", c.AdminToken, nil); status != http.StatusOK {
 			return fmt.Errorf("%d %s", status, said)
 		}
 		return nil
 	})
-	c.AwaitReady(0, 1, 2, 3)
+	c.AwaitReady(nodes...)
 	traffic := startTraffic(t, c)
-	awaitSectors(2, 0, 1, 2, 3)
+	awaitSectors(t, c, 2, nodes...)
 	traffic.awaitMore(t, 20)
 	traffic.stop()
+	return traffic.scans()
+}
+
+// checkOnlyKept also wants nothing from before the first of the scans: what was given up must not come back in another history.
+func checkOnlyKept(t *testing.T, c *rig.Cluster, scans []*api.Scan) {
+	t.Helper()
+	firstMs := slices.MinFunc(scans, func(a, b *api.Scan) int { return cmp.Compare(a.TimeMs, b.TimeMs) }).TimeMs
 	for node := range c.Nodes {
-		checkKept(t, c, node, traffic.scans())
+		checkKept(t, c, node, scans)
+		for _, r := range export(t, c, node) {
+			if r.TimeMs < firstMs-1000 {
+				t.Fatalf("%s exports a report that was given up: %+v", c.Nodes[node].Name, r)
+			}
+		}
 	}
 }
