@@ -27,7 +27,7 @@ func between(kind api.AlertKind, a, b string) subject {
 // condition is something that is amiss, or was a moment ago.
 type condition struct {
 	Subject subject
-	SinceMs int64
+	SinceMs int64      // when it began, unless it has been reweighed
 	ProofMs int64      // how long it must hold to raise its alert
 	HeldMs  int64      // the last second in which it held
 	Alert   *api.Alert // as it was raised; nil until then
@@ -119,6 +119,12 @@ func (c *conditions) raised(s subject) bool {
 	return ok && c.all[place].Alert != nil
 }
 
+// begun reports whether a condition is followed, whether or not it has raised its alert.
+func (c *conditions) begun(s subject) bool {
+	_, ok := c.places[s]
+	return ok
+}
+
 // hold notes that a condition holds in this second, on the word of one site or else of several. Once it has held for proofMs,
 // describe gives its alert's tracks, position, rank and reason. It returns the condition, or nil if that site has filled its share.
 func (c *conditions) hold(s subject, site string, proofMs int64, describe func() api.Alert) *condition {
@@ -141,6 +147,17 @@ func (c *conditions) hold(s subject, site string, proofMs int64, describe func()
 	held.Alert = &alert
 	c.changed = append(c.changed, alert)
 	return held
+}
+
+// reweigh keeps the share of its proof that a condition has, when the next hold will ask for another time.
+// Otherwise a minute of weak evidence and one second of strong would pass for a minute of strong.
+func (c *conditions) reweigh(s subject, proofMs int64) {
+	if !c.begun(s) {
+		return
+	}
+	if held := &c.all[c.places[s]]; held.Alert == nil && held.ProofMs > 0 {
+		held.SinceMs, held.ProofMs = held.HeldMs-(held.HeldMs-held.SinceMs)*proofMs/held.ProofMs, proofMs
+	}
 }
 
 // worsen ends an open alert whose condition has had a graver rank for proofMs, so that hold raises a new one.

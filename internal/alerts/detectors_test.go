@@ -228,6 +228,51 @@ func TestWhatMakesASpoof(t *testing.T) {
 	}
 }
 
+func TestAMomentOfStrongEvidenceDoesNotCompleteAWeakProof(t *testing.T) {
+	s := newStage(t)
+	s.sites = append(s.sites, s.sites[0], s.sites[1]) // so that enough radars are in range
+	ship := s.add("A", 235_000_001, vector{}, vector{4, 0})
+	s.run(30)
+	ship.Flags = api.Disputed
+	s.run(75) // half of what a hidden ship takes
+	ship.Sources[2].Weight = 0
+	s.run(18) // and under half of what an overruled one does
+	s.expect()
+	s.run(8)
+	s.expect("spoof [A]")
+}
+
+func TestARendezvousOutlastsItsTracksErrors(t *testing.T) {
+	for name, lie := range map[string]func(*stage, *api.Track){
+		"a track wanders off by its sigma": func(s *stage, boat *api.Track) {
+			for range 3 {
+				s.run(40)
+				boat.Lat += 15 / 111_250.
+				s.run(40)
+				boat.Lat -= 15 / 111_250.
+			}
+		},
+		"the two are one track for minutes": func(s *stage, boat *api.Track) {
+			delete(s.tracks, boat.ID)
+			s.run(240)
+			s.tracks[boat.ID] = boat
+			s.run(130)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newStage(t)
+			ship, boat := s.add("A", 235_000_001, vector{-60, 0}, vector{3, 0}), s.add("B", 0, vector{-60, 55}, vector{3, 0})
+			boat.Cov[0], boat.Cov[4] = 15*15, 15*15
+			s.run(20)
+			ship.Ve, boat.Ve = 0, 0
+			lie(s, boat)
+			if all := s.memory.Alerts(Now); !slices.ContainsFunc(all, func(a api.Alert) bool { return a.Kind == api.AlertRendezvous }) {
+				t.Errorf("the alerts are %+v, want a rendezvous", all)
+			}
+		})
+	}
+}
+
 func TestARendezvousIsAMeetingAwayFromOthers(t *testing.T) {
 	for _, inAnchorage := range []bool{false, true} {
 		s := newStage(t)

@@ -28,9 +28,12 @@ func detectRendezvous(s *scene) {
 		a, b := &s.tracks[i], &s.tracks[j]
 		meeting := between(api.AlertRendezvous, a.ID, b.ID)
 		apartM, withinM := s.position(i).distanceM(s.position(j)), alongsideM+float64((lengthM(a)+lengthM(b))/4)
-		if s.conditions.raised(meeting) {
-			withinM += alongsideM + sigmaM(&a.State) + sigmaM(&b.State)
-		} else if !s.haveArrived(i, j) {
+		switch errorM := sigmaM(&a.State) + sigmaM(&b.State); {
+		case s.conditions.raised(meeting):
+			withinM += alongsideM + errorM
+		case s.conditions.begun(meeting): // a radar's track wanders for longer than a proof may lapse
+			withinM += min(errorM, alongsideM/2)
+		case !s.haveArrived(i, j):
 			continue
 		}
 		if apartM <= withinM {

@@ -31,7 +31,11 @@ func detectSpoofs(s *scene) {
 		if why == "" {
 			continue
 		}
-		s.hold(subject{Kind: api.AlertSpoof, Place: formatMMSI(t.MMSI)}, proofMs, s.position(i), func() api.Alert {
+		spoof := subject{Kind: api.AlertSpoof, Place: formatMMSI(t.MMSI)}
+		if !v.Jump.isUnexplained(v.Masts, s.timeMs) { // a jump is known for one only later, and was the cause all along
+			s.conditions.reweigh(spoof, proofMs)
+		}
+		s.hold(spoof, proofMs, s.position(i), func() api.Alert {
 			alert := reason(api.Caution, "%s may be broadcasting a false position or name. %s.", v.name(), why)
 			alert.Tracks = s.bearers(i)
 			return alert
