@@ -38,9 +38,15 @@ A view of over 64 KiB is written in pieces. While all of one credential's reads 
 **Tests.** `TestAViewerCannotTakeANodesMemoryWithHeadersThatAreTooLong`, `TestNoClientGrowsANodeByMoreThanTheAim`, `TestAWholeCoastConnectsAtOnceFromOneAddress`, `TestAPacedConnectionOutlastsRequestsThatNoHandlerFinishes`,
 `TestAStreamKeepsNoCopyOfAWholeView`, and those in `node/memory_test.go`, `turns_test.go` and `chart_test.go`.
 
-**Attacked.** Two things broke, both in `throttle/pacing.go`, and are mended.
+**Attacked.** Four things broke, and are mended.
 
 - An honest reader's window updates were each charged as a queued reply until its connection's next answer began. Go's client, reading 4 KiB at a time, was charged 3.5 MiB for a stream of 64 MiB.
   So a long export, or consoles that shared a token, were sure to be cut off in the end. Any frame of an answer now clears that charge (`TestAReaderOfALongStreamIsChargedNoMoreAsItGoesOn`).
 - One request with the reserved bit set in its stream's number made all later ones pass for trailers, unpaced and uncharged. That bit is now ignored, as the server ignores it,
   and whatever passes for trailers is charged as a long head until its stream ends (`TestNoStreamsNumberLetsAHeadPassUncharged`).
+- Over HTTP/1, a TLS record that was still arriving was charged as a head, at 24 times its size. Of 300 sites whose first records crossed a thin link together, some were cut off.
+  Only whole records count now (`TestNoBodyIsTakenForAHeadWhileTheirRecordArrives`).
+- A chunked body was taken for the next head, so each such connection was charged nearly 1 MiB while it was idle (`TestNoBodyOfUnstatedLengthIsTakenForTheNextHead`).
+
+Then Node's clients held 400 consoles on one token, half of them slow readers of JSON, beside 240 sites over both protocols, with chunks and trailers. None was cut off or refused.
+A slow body held up no other request on its connection, and curl sent scans of 12,000 tracks.

@@ -55,7 +55,11 @@ func chargeExchanges(next http.Handler) http.HandlerFunc {
 		})
 		defer x.conn.owner.update(x.charge.release)
 		throttle.Charged(r)
-		next.ServeHTTP(x, r.WithContext(context.WithValue(r.Context(), exchangeKey{}, x)))
+		r = r.WithContext(context.WithValue(r.Context(), exchangeKey{}, x))
+		if r.ProtoMajor == 1 && r.ContentLength < 0 {
+			r.Body = unsizedBody{r.Body, &x.conn.head}
+		}
+		next.ServeHTTP(x, r)
 
 		// The server sends what is buffered once this returns, where nothing would charge it.
 		if r.ProtoMajor > 1 {

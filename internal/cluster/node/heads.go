@@ -2,6 +2,7 @@ package node
 
 import (
 	"crypto/tls"
+	"io"
 	"net"
 	"sync/atomic"
 )
@@ -46,6 +47,18 @@ func (conn *connection) endHead(bodyBytes int64) {
 		conn.head.bytes.Add(-max(0, bodyBytes))
 		conn.holdUnhandled(0)
 	}
+}
+
+// unsizedBody is one over HTTP/1 whose head states no length, so that its bytes are known only as they are read.
+type unsizedBody struct {
+	io.ReadCloser
+	head *head
+}
+
+func (b unsizedBody) Read(p []byte) (int, error) {
+	n, err := b.ReadCloser.Read(p)
+	b.head.bytes.Add(int64(-n))
+	return n, err
 }
 
 func (conn *connection) chargeHead() {

@@ -1,12 +1,16 @@
 package node
 
 import (
+	"bufio"
 	"bytes"
 	"crypto/tls"
 	"io"
+	"net"
 	"net/http"
 	"net/http/httptest"
+	"net/http/httptrace"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 )
@@ -15,9 +19,13 @@ import (
 const headsBytes = defaultHolderBytes / headGrowth
 
 func serveMetered(t *testing.T, http2 bool) *httptest.Server {
+	return serveWithin(t, http2, newConnections(Limits{}))
+}
+
+func serveWithin(t *testing.T, http2 bool, connections *connections) *httptest.Server {
 	server := httptest.NewUnstartedServer(chargeExchanges(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) { _, _ = io.Copy(io.Discard, r.Body) })))
 	server.Listener, server.EnableHTTP2 = gatherRecords{server.Listener}, http2
-	newConnections(Limits{}).attach(server.Config)
+	connections.attach(server.Config)
 	server.StartTLS()
 	t.Cleanup(server.Close)
 	return server
@@ -59,5 +67,66 @@ func TestNoBodyIsTakenForAHead(t *testing.T) {
 			}
 			answer.Body.Close()
 		}
+	}
+}
+
+// lateEnd is a link on which the last byte of a long write has yet to arrive.
+type lateEnd struct {
+	net.Conn
+	end []byte
+}
+
+func (l *lateEnd) Write(p []byte) (int, error) {
+	if len(p) < fullRecordBytes/2 {
+		return l.Conn.Write(p)
+	}
+	l.end = []byte{p[len(p)-1]}
+	_, err := l.Conn.Write(p[:len(p)-1])
+	return len(p), err
+}
+
+// Clients that use OpenSSL put a head into one record with the start of its body. After an outage, all those cross a thin link together.
+func TestNoBodyIsTakenForAHeadWhileTheirRecordArrives(t *testing.T) {
+	server := serveMetered(t, false)
+	config := server.Client().Transport.(*http.Transport).TLSClientConfig.Clone()
+	config.ServerName, config.DynamicRecordSizingDisabled = "127.0.0.1", true
+	request := "POST / HTTP/1.1\r\nHost: node\r\nContent-Length: 16000\r\n\r\n" + strings.Repeat(" ", 16_000)
+	sites := map[*tls.Conn]*lateEnd{}
+	for range 300 {
+		socket, err := net.Dial("tcp", server.Listener.Addr().String())
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer socket.Close()
+		link := &lateEnd{Conn: socket}
+		site := tls.Client(link, config)
+		sites[site] = link
+		_, _ = io.WriteString(site, request) // if it fails, no answer comes
+	}
+	for site, link := range sites {
+		_, _ = link.Conn.Write(link.end)
+		answer, err := http.ReadResponse(bufio.NewReader(site), nil)
+		if err != nil {
+			t.Fatal("a site was cut off:", err)
+		}
+		answer.Body.Close()
+	}
+}
+
+func TestNoBodyOfUnstatedLengthIsTakenForTheNextHead(t *testing.T) {
+	const holderBytes = 4 * secureConnectionBytes
+	server, opened := serveWithin(t, false, newConnections(Limits{HolderBytes: holderBytes})), new(atomic.Int64)
+	trace := &httptrace.ClientTrace{ConnectStart: func(_, _ string) { opened.Add(1) }}
+	for range 10 {
+		body := io.MultiReader(bytes.NewReader(make([]byte, 100<<10)))
+		request, _ := http.NewRequestWithContext(httptrace.WithClientTrace(t.Context(), trace), http.MethodPost, server.URL, body)
+		answer, err := server.Client().Do(request)
+		if err != nil {
+			t.Fatal(err)
+		}
+		answer.Body.Close()
+	}
+	if opened.Load() > 5 { // the client may not wait for one that it is about to get back
+		t.Errorf("ten requests in turn took %d connections", opened.Load())
 	}
 }

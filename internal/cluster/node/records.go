@@ -1,6 +1,7 @@
 package node
 
 import (
+	"encoding/binary"
 	"net"
 	"sync"
 	"sync/atomic"
@@ -44,8 +45,9 @@ func (l gatherRecords) Accept() (net.Conn, error) {
 type gatheringConn struct {
 	net.Conn
 	// These are set before the first read, or not at all.
-	received   *atomic.Int64
+	received   *atomic.Int64 // bytes of whole records: TLS passes nothing on of one that is not
 	beforeRead func()
+	arriving   arrivingRecord
 
 	mu    sync.Mutex
 	held  []byte // nil, or the start of one of the gatherings
@@ -59,8 +61,27 @@ func (c *gatheringConn) Read(p []byte) (int, error) {
 	}
 	c.beforeRead()
 	n, err := c.Conn.Read(p)
-	c.received.Add(int64(n))
+	c.received.Add(int64(c.arriving.pass(p[:n])))
 	return n, err
+}
+
+// arrivingRecord follows the records in what a connection receives.
+type arrivingRecord struct {
+	header [5]byte // which ends with the length of the rest
+	bytes  int     // so far
+}
+
+// pass takes the next bytes, and returns the size of the records that they complete.
+func (r *arrivingRecord) pass(p []byte) (completed int) {
+	for len(p) > 0 {
+		copy(r.header[min(r.bytes, len(r.header)):], p)
+		size := len(r.header) + int(binary.BigEndian.Uint16(r.header[3:])) // it is beyond p while the header is not whole
+		taken := min(len(p), size-r.bytes)
+		if p, r.bytes = p[taken:], r.bytes+taken; r.bytes == size {
+			completed, r.bytes = completed+size, 0
+		}
+	}
+	return completed
 }
 
 func (c *gatheringConn) Write(record []byte) (int, error) {
