@@ -18,3 +18,6 @@ A scan is let in or kept out whole, or one that is sent again whole might never 
 **Still open.** A site whose reports are *accepted* grows a node by far more than 256 MiB at the default limits: by about 600 MiB in the 30 s of `TestAcceptedReportsGrowAReplicaByNoMoreThanTheAim`, which is marked.
 That test sends only what the default limits are meant to admit, 12,000 steady tracks twice a second, so no ration can tell it from an attack. [The memory is spread over five stages](../limits.md), and all would have to be several times leaner.
 Lower limits bound it, and `status` now names the sites whose limits are ten times their traffic, once the nodes have run for an hour (`TestStatusWarnsOfLimitsFarAboveASitesTraffic`).
+
+**Attacked.** One late scan of 2,500 reports with long text, as from an honest backlog, kept the site's timely scans out, and those then joined the backlog. Late scans now have a ration of their own, with 20 s of credit.
+So a gateway can take two of the largest scans, one of each kind, and a flood of both grew a replica from 69 to 295 MiB. A timely scan with over 1.3 MB of long text that gets `retry` or `duplicate` still keeps the next ones from that gateway for a while.

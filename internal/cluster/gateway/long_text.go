@@ -21,16 +21,21 @@ func costOfLongText(report *api.Report) time.Duration {
 	return time.Duration(max(0, report.TextBytes()-ordinaryTextBytes)) * time.Second / longTextBytesPerSecond
 }
 
-// payForLongText charges for a scan, or says why it must be sent again. A backlog leaves half of the credit to scans that can still count.
+// payForLongText charges for a scan, or says why it must be sent again. A backlog has a smaller ration of its own:
+// it is never accepted, and must not keep out the scans that can still count, which would then join it.
 func (l *lane) payForLongText(scan *api.Scan, late bool) error {
 	var cost time.Duration
 	for i := range scan.Tracks {
 		cost += costOfLongText(&scan.Tracks[i])
 	}
-	if cost > 0 && (l.longText.over(longTextCredit) || late && l.longText.over(longTextCredit/2)) {
+	owed, credit := &l.longText, longTextCredit
+	if late {
+		owed, credit = &l.lateLongText, longTextCredit/2
+	}
+	if cost > 0 && owed.over(credit) {
 		return errLongText
 	}
-	l.longText.add(cost)
+	owed.add(cost)
 	return nil
 }
 

@@ -11,7 +11,7 @@ import (
 )
 
 func TestLongTextIsRationedOnlyIfItIsNotAccepted(t *testing.T) {
-	g := New(&memoryLogs{}, sound.Coast.Bounds, Limits{}, prometheus.NewRegistry())
+	g := New(&stoppedLogs{}, sound.Coast.Bounds, Limits{}, prometheus.NewRegistry())
 	post := func(timeMs int64, name string) (int, api.Counts) {
 		scan := crowd("west", 2500)
 		scan.TimeMs = timeMs
@@ -32,6 +32,10 @@ func TestLongTextIsRationedOnlyIfItIsNotAccepted(t *testing.T) {
 	}
 	if status, counts := post(nowMs-61_000, long); status != http.StatusServiceUnavailable || counts.Retry != 2500 {
 		t.Errorf("the second had %d %+v", status, counts)
+	}
+	// Or each scan that is kept out would join the backlog, and keep out the next.
+	if _, counts := post(nowMs-4000, long); counts.Accepted != 2500 {
+		t.Errorf("long text that can count had %+v beside that backlog", counts)
 	}
 	if _, counts := post(nowMs-62_000, "AN ORDINARY NAME"); counts.Late != 2500 {
 		t.Errorf("a scan of ordinary reports then had %+v", counts)
