@@ -37,7 +37,7 @@ const OpenEndedLengthM = 127
 
 // MayBeLonger reports whether the length is only a lower bound. A broadcast gives the hull's extent from the antenna, and a tracker cannot.
 func (p *Particulars) MayBeLonger() bool {
-	return p.LengthM == OpenEndedLengthM && p.ToBowM+p.ToSternM == 0
+	return p != nil && p.LengthM == OpenEndedLengthM && p.ToBowM+p.ToSternM == 0
 }
 
 func (p *Particulars) put(b []byte) []byte {

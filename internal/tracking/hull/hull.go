@@ -70,6 +70,9 @@ type Hull struct {
 func Stated(particulars *api.Particulars, axis Axis) Hull {
 	const longestM, slenderest = 460, 10
 	length, beam := particulars.SizeM()
+	if particulars.MayBeLonger() {
+		length = max(length, slenderness*beam)
+	}
 	length = min(length, longestM)
 	return Hull{length, max(length/slenderest, min(beam, length/2)), axis}
 }
