@@ -129,7 +129,7 @@ func (a *agent) read(frame []byte, arrivedMs int64) ([]fix.Fix, sign) {
 		switch {
 		case errors.Is(err, fix.ErrFragment): // as any receiver gives at the edge of its range
 			return fixes, refused
-		case a.Format.foreign(frame):
+		case errors.Is(err, errOtherFormat):
 			return fixes, missed
 		}
 		return fixes, a.Format.unusable(frame)

@@ -64,6 +64,8 @@ func TestWhichFeedsShowThatTheSeaIsEmpty(t *testing.T) {
 		"AIS, read as a radar":             {Radar(radar.Typical), heartbeat, broadcast, 10, false},
 		"a radar, read as AIS":             {AIS(false), heartbeat, target, 3, false},
 		"a tracker's status":               {ASTERIX(asterix.Typical), []byte{65, 0, 4, 0}, nil, 1, true},
+		"that, and a stray datagram":       {ASTERIX(asterix.Typical), []byte{65, 0, 4, 0}, []byte("is anybody there?"), 180, true},
+		"rare plots, read as tracks":       {ASTERIX(asterix.Typical), []byte{34, 0, 4, 0}, []byte{48, 0, 4, 0}, 180, false},
 		"plots, read as tracks":            {ASTERIX(asterix.Typical), []byte{34, 0, 4, 0}, []byte{48, 0, 4, 0}, 3, false},
 	} {
 		scans := lastScans(t, c.format, func(second int) [][]byte {

@@ -10,5 +10,5 @@
 
 **Test.** Five more cases in `TestWhichFeedsShowThatTheSeaIsEmpty`.
 
-**Attacked.** Three things that sound sensors send made a site in an empty sea `silent` for ten minutes: the last part of a long AIS message whose first was lost, an AIS sentence with no payload,
-and a radar's word that it has lost a target, with the time of its last echo. None stands for a target that is missed, so each now counts as noise. The same test has them.
+**Attacked.** Four things that sound sensors send made a site in an empty sea `silent` for ten minutes: the last part of a long AIS message whose first was lost, an AIS sentence with no payload,
+a radar's word that it has lost a target, with the time of its last echo, and one stray datagram on a tracker's port. None stands for a target that is missed, so each now counts as noise. The same test has them.
