@@ -13,3 +13,6 @@ of the mean's and the last leg's, since a boat that circles makes little way.
 
 **Attacked.** At 20 and 40 knots, turns of 12° a second put a third of the velocities outside their ellipse, by up to 13 sigmas, and so did 6° at 40 knots for an eighth. The allowance is now also at least how far the last 6 to 12 s depart from the mean.
 The test has those turns too. They, and a start from rest to 40 knots in 15 s, still leave up to one velocity in eighteen outside, by under 4 sigmas.
+
+A second attack added noise to stops, zigzags, U-turns and circles, with fixes 1 to 10 s apart. At most 6% of velocities were outside their 99% ellipse,
+except in a steady circle of 38 m radius, which is hardly larger than the radar's error. There it was up to 15%, and by up to 4.8 sigmas.
