@@ -9,3 +9,6 @@
 **Cost.** None.
 
 **Test.** `TestNoRequestPutsATokenInTheLogbook`, `TestATokenIsRedactedAlsoWhenItIsCutShortOrEscaped`.
+
+**Attacked.** A token was sent in fourteen places: paths, queries, bodies, headers and the method. None reached the logbook. One in a new credential's name or note was listed with the credentials,
+and one sent as an `Idempotency-Key` was written to the node's log. Both are now replaced too, and the test has the first.

@@ -17,3 +17,5 @@ The poll has a new field, `to_all`, which older programs pass over. While those 
 **Tests.** `TestARevokedTokenStopsAtANodeWhoseBusAloneIsCut`, `TestARevocationReachesANodeByWayOfOthers`, `TestANodeWithoutAReplicaIsBelievedOnlyOfRevocations`.
 
 **Attacked.** One of five nodes was cut from the credentials' replicas alone. Ten seconds after their revocation it still served a viewer and let an operator through. The poll to every node mends that.
+
+A gateway that was paused for 1 to 8 s answered all 200 requests that came just before and after it woke, and none with 503.

@@ -11,3 +11,5 @@ number that is not finite, is still invalid.
 
 **Test.** `TestAnMMSIThatCannotBeTrueCostsNoVessel`. Four cases in `api` demanded the refusal, against the guide.
 `TestAnMMSIThatCannotBeTrueIsDroppedInEitherForm` has them now, and wrong types take their places.
+
+**Attacked.** In `fuse`, an `mmsi` of 1e308, of -1e-9, or just over 2^32 or 2^64 was dropped and did not wrap round, and its report counted.

@@ -12,3 +12,5 @@ timely scan that was sent empty, so conflicts and reports beyond a site's limits
 
 **Test.** `TestASiteWhoseEveryReportIsInvalidLeavesBlindWater`, `TestSitesWhoseEveryReportIsInvalidLeaveBlindWaterInARecording` and
 `TestASiteIsHeardOnlyByAScanThatCounts`.
+
+**Attacked.** In `fuse`, a scan whose `tracks` is missing, misspelt or no list is refused, and one whose only report is `null`, `{}` or `[]` is `invalid`. Only an empty list, or `null` in its place, is an empty scan.

@@ -49,6 +49,6 @@ func (n *node) logAct(w http.ResponseWriter, r *http.Request, sector int, act ap
 		return act, false
 	}
 	act.EffectMs = receipt.EffectMs
-	n.logger.Info("logged an act", "id", act.ID, "kind", act.Kind, "by", act.By, "effect_ms", act.EffectMs, "verdict", receipt.Verdict)
+	n.logger.Info("logged an act", "id", credential.Redact(act.ID), "kind", act.Kind, "by", act.By, "effect_ms", act.EffectMs, "verdict", receipt.Verdict)
 	return act, true
 }

@@ -58,6 +58,7 @@ func (n *node) issueCredential(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	wanted.Subject, wanted.Member = "", nil // only the provider and a node can give those
+	wanted.Name, wanted.Note = credential.Redact(wanted.Name), credential.Redact(wanted.Note)
 	n.issue(w, r, credential.Issue(wanted, n.log.NowMs()))
 }
 
