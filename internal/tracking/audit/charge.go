@@ -12,6 +12,8 @@ type charge struct {
 	best    explanation
 	mast    Mast
 	verdict verdict
+	// general means that enough unrelated vessels show the best explanation for it to be the site's doing, and not theirs.
+	general bool
 }
 
 func shapesOf(site *Site) []shape {
@@ -28,12 +30,32 @@ func (e *examination) chargeByPeers(all comparisons) charge {
 	c := charge{mast: e.pivot()}
 	all.turnAbout(c.mast)
 	if c.each, c.best = all.explain(shapesOf(e.site)); c.best.logOdds > 0 && !e.onlyPassesOn() {
-		c.verdict = e.blame(all, &c.best)
+		c.verdict, c.general = e.blame(all, &c.best), all.isGeneral(&c.best.Distortion)
 	}
 	if c.verdict == acquitted {
 		c.best.logOdds = min(0, c.best.logOdds)
 	}
 	return c
+}
+
+// isGeneral reports whether two unrelated vessels show a distortion, beyond those that contradict it. Vessels in formation or on one row
+// of moorings keep equal distances by design, and each site may see one file of them. But no design puts two vessels in one place.
+func (all comparisons) isGeneral(d *Distortion) bool {
+	const telling, inFormation, perObjection, enough = 1, 0.3, 1.5, 1.8
+	var witnesses comparisons
+	vessels := 0.0
+	for k := range all {
+		c := &all[k]
+		switch gain := c.gain(d); {
+		case gain > telling && slices.ContainsFunc(witnesses, c.keepsStationWith):
+			vessels += float64(inFormation * c.say)
+		case gain > telling:
+			witnesses, vessels = append(witnesses, *c), vessels+c.say
+		case gain < -telling && c.hasCounterpartOnIt():
+			vessels -= float64(perObjection * c.say)
+		}
+	}
+	return vessels >= enough
 }
 
 // carriersOf returns the sites that may pass on a distorted site's tracks: its kin, and those that often have a track just

@@ -254,6 +254,12 @@ func (c *comparison) hasCounterpartOnIt() bool {
 	return slices.ContainsFunc(c.counterparts, func(other counterpart) bool { return other.precision.Quadratic(other.offset.E, other.offset.N) < onIt })
 }
 
+// keepsStationWith reports whether another of the site's tracks has this one's velocity, to a metre a second.
+func (c *comparison) keepsStationWith(other comparison) bool {
+	apart := gaussian.Vector{E: c.point.Ve - other.point.Ve, N: c.point.Vn - other.point.Vn}
+	return c.source != other.source && apart.LengthM2() < 1
+}
+
 // parts reports whether a distortion would clearly move the track from its counterparts.
 func (c *comparison) parts(d *Distortion) bool {
 	const parted = 12 // a squared distance

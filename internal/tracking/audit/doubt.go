@@ -104,14 +104,19 @@ func (c *Correction) Doubted(p *gaussian.Point, shift gaussian.Vector, scale geo
 // IsContested reports whether the site plainly disagrees with another feed, and nothing says which is wrong.
 func (c *Correction) IsContested() bool { return c.Own.isPlain() && c.Own.Contested }
 
+// IsRealigned reports whether the site's tracks are moved on a doubt alone.
+func (c *Correction) IsRealigned() bool { return c.Own.isPlain() && !c.registered() }
+
 func (c *Correction) isConvicted() bool { return c.Own.isPlain() && !c.Own.Contested }
 
 // HasGhosts reports whether the site is known to have displaced tracks beside sound ones.
 func (c *Correction) HasGhosts() bool { return c.IsMixed() || c.Carried.isPlain() }
 
 // mayBeDistorted reports whether the search is worth its time. It is not for a site that agrees with several feeds on many vessels.
+// One that has few, or one feed, and gives no cause, is searched only when all sites are examined.
 func (e *examination) mayBeDistorted() bool {
-	return e.next.Sparse || e.next.Quarrels || e.lostMany || e.site.Unproven || e.site.corrects() || e.site.isInDoubt()
+	hasCause := e.next.Quarrels || e.lostMany || e.site.corrects() || e.site.isInDoubt()
+	return hasCause || (e.next.Sparse || e.site.Unproven) && (e.isRound() || e.site.Looks < enoughLooks)
 }
 
 func (c *Correction) isInDoubt() bool { return c.Own.isOpen() || c.Carried.isOpen() }
@@ -147,7 +152,7 @@ func (d *Doubt) weigh(c *charge) bool {
 // confirm takes up a charge. An explanation that is much less likely than the best still gets weight, to be on the safe side.
 func (d *Doubt) confirm(c *charge) {
 	const plainOdds, plainS, leastWeight = 12, 12, 0.1
-	plain := c.verdict != unresolved && c.best.isPlausible() && (c.best.logOdds > plainOdds || d.isPlain() && d.Mast == c.mast)
+	plain := c.verdict != unresolved && c.best.isPlausible() && (c.best.logOdds > plainOdds && c.general || d.isPlain() && d.Mast == c.mast)
 	*d = Doubt{Mast: c.mast, Odds: d.Odds, LeftS: min(longestS, d.LeftS+earnedS), Contested: c.verdict != convicted}
 	if plain {
 		d.PlainS = plainS
