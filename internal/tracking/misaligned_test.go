@@ -137,3 +137,16 @@ func TestADoubtOutlastsTheSharedVesselsAndTheMemory(t *testing.T) {
 	s.watchDistorted(200, "bearing")
 	s.wantCovered()
 }
+
+func TestALoneRadarThatGoesOutOfLineIsItsOwnWitness(t *testing.T) {
+	for _, name := range []string{"bearing", "range", "stretch", "shift"} {
+		for _, vessels := range []int{2, 5, 40} {
+			t.Run(fmt.Sprint(name, vessels), func(t *testing.T) {
+				s := newWideSurvey(t, vessels)
+				s.watchDistorted(30, "")
+				s.watchDistorted(400, name)
+				s.wantCovered()
+			})
+		}
+	}
+}

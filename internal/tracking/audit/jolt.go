@@ -1,0 +1,90 @@
+package audit
+
+import (
+	"math"
+
+	"coastpic/internal/tracking/gaussian"
+	"coastpic/internal/tracking/portable"
+)
+
+// When a sensor goes out of line while it runs, all its tracks slip at once, and by that distortion. So it is its own witness.
+// Nothing says whether it was right before or is right now, so it is put in doubt and not moved. Any vessel that it shares can end that.
+
+// doubtJolt looks for a distortion in the slips of a site that has too few witnesses to be registered.
+func (e *examination) doubtJolt() {
+	const plainOdds, margin = 6, 1.5 // a slip has begun to fade before it is whole
+	own := &e.next.Own
+	if !e.next.Sparse || !e.site.rotates() || e.site.registered() || own.isPlain() || !e.hasManySlips() {
+		return
+	}
+	all, c := e.compareWithPast(), charge{mast: e.site.Mast, verdict: unresolved}
+	all.turnAbout(c.mast)
+	c.each, c.best = all.explain(shapesOf(e.site))
+	if c.best.logOdds < plainOdds || !c.best.isPlausible() || !all.isCommon(&c.best.Distortion) {
+		return
+	}
+	if own.holds() && own.Mast == c.mast && all.sizeM2(own.likeliest()) >= all.sizeM2(&c.best.Distortion) {
+		return
+	}
+	own.confirm(&c)
+	own.LeftS = longestS
+	for k := range own.Weights {
+		own.Weights[k] *= margin
+	}
+}
+
+// hasManySlips reports whether at least two of some of the site's tracks, and a third of them, have plainly slipped.
+func (e *examination) hasManySlips() bool {
+	const fewest, part, plain = 2, 3, 12 // the last is a squared distance
+	sources, slipped := e.Scene.Sites[e.place].Sources, 0
+	known, step := 0, len(sources)/mostTracks+1
+	for k := 0; k < len(sources); k += step {
+		if way, varianceM2 := e.Slip(sources[k]); varianceM2 > 0 {
+			if known++; way.LengthM2() > plain*varianceM2 {
+				slipped++
+			}
+		}
+	}
+	return slipped >= fewest && part*slipped >= known
+}
+
+// compareWithPast holds each of some of the site's tracks against the place where its own velocities have taken it.
+func (e *examination) compareWithPast() (all comparisons) {
+	const strayM2 = 2000 * 2000 // the area over which a track that changes vessels may land
+	for s := range e.firmSamples() {
+		way, varianceM2 := e.Slip(s.source)
+		if !(varianceM2 > 0) {
+			continue
+		}
+		past := counterpart{offset: way, precision: gaussian.Round(1 / varianceM2), peak: strayM2 / (2 * math.Pi * varianceM2)}
+		c := comparison{source: s.source, point: s.point, scale: e.Scene.Sources[s.source].Scale, peer: e.place, say: 1, counterparts: []counterpart{past}}
+		c.aligned = portable.Log(c.likelihood(&Distortion{}))
+		if all = append(all, c); len(all) == mostTracks {
+			break
+		}
+	}
+	return all
+}
+
+// isCommon reports whether at least two tracks show a distortion, and few that should do not.
+func (all comparisons) isCommon(d *Distortion) bool {
+	const telling, fewest, perObjection = 2, 2, 4
+	with, against := 0, 0
+	for k := range all {
+		switch c := &all[k]; {
+		case c.gain(d) > telling:
+			with++
+		case c.parts(d):
+			against++
+		}
+	}
+	return with >= max(fewest, perObjection*against)
+}
+
+// sizeM2 returns the sum of the squares of the ways by which a distortion moves the tracks.
+func (all comparisons) sizeM2(d *Distortion) (sum float64) {
+	for k := range all {
+		sum += all[k].basis.of(d).LengthM2()
+	}
+	return sum
+}
