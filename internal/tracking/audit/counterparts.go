@@ -250,8 +250,12 @@ func (c *comparison) likelihood(d *Distortion) float64 {
 
 // hasCounterpartOnIt reports whether the peer has a track just where the site has this one.
 func (c *comparison) hasCounterpartOnIt() bool {
+	return slices.ContainsFunc(c.counterparts, func(other counterpart) bool { return other.isOnIt() })
+}
+
+func (c *counterpart) isOnIt() bool {
 	const onIt = 2 // a squared distance
-	return slices.ContainsFunc(c.counterparts, func(other counterpart) bool { return other.precision.Quadratic(other.offset.E, other.offset.N) < onIt })
+	return c.precision.Quadratic(c.offset.E, c.offset.N) < onIt
 }
 
 // keepsStationWith reports whether another of the site's tracks has this one's velocity, to a metre a second.
@@ -306,6 +310,9 @@ func (all comparisons) bestProposal(s shape) (best Distortion) {
 	for k := 0; k < len(all); k += len(all)/proposers + 1 {
 		c := &all[k]
 		for _, other := range c.counterparts[:min(each, len(c.counterparts))] {
+			if other.isOnIt() { // it would propose next to none
+				continue
+			}
 			r := regression{shape: s}
 			r.add(&c.basis, other.offset, other.precision, 1)
 			proposed, _ := r.solve()

@@ -113,10 +113,8 @@ func (c *Correction) isConvicted() bool { return c.Own.isPlain() && !c.Own.Conte
 func (c *Correction) HasGhosts() bool { return c.IsMixed() || c.Carried.isPlain() }
 
 // mayBeDistorted reports whether the search is worth its time. It is not for a site that agrees with several feeds on many vessels.
-// One that has few, or one feed, and gives no cause, is searched only when all sites are examined.
 func (e *examination) mayBeDistorted() bool {
-	hasCause := e.next.Quarrels || e.lostMany || e.site.corrects() || e.site.isInDoubt()
-	return hasCause || (e.next.Sparse || e.site.Unproven) && (e.isRound() || e.site.Looks < enoughLooks)
+	return e.next.Sparse || e.next.Quarrels || e.lostMany || e.site.Unproven || e.site.corrects() || e.site.isInDoubt()
 }
 
 func (c *Correction) isInDoubt() bool { return c.Own.isOpen() || c.Carried.isOpen() }

@@ -74,7 +74,7 @@ func (e *examination) ownAround(s *sample) iter.Seq[int32] {
 			if !moveAlike(s, &group.Point, &group.Cov) {
 				continue
 			}
-			for _, i := range group.Members {
+			for _, i := range e.Scene.MembersFrom(group, e.place) {
 				if i != s.source && e.mayBeTwin(i) && !yield(i) {
 					return
 				}

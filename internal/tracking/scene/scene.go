@@ -5,6 +5,7 @@ package scene
 
 import (
 	"iter"
+	"slices"
 
 	"coastpic/internal/tracking/gaussian"
 	"coastpic/internal/tracking/geo"
@@ -132,6 +133,16 @@ func (s *Scene) Reports(g *Group, site int32) bool {
 		}
 	}
 	return false
+}
+
+// MembersFrom returns those of a settled group's members that are one site's.
+func (s *Scene) MembersFrom(g *Group, site int32) []int32 {
+	first, _ := slices.BinarySearchFunc(g.Members, site, func(i, site int32) int { return int(s.Sources[i].Site - site) })
+	end := first
+	for end < len(g.Members) && s.Sources[g.Members[end]].Site == site {
+		end++
+	}
+	return g.Members[first:end]
 }
 
 // Voices yields the sources that a settled group's consensus rests on: those that have not ended, or else all.

@@ -304,10 +304,23 @@ func TestALoneRadarWhoseTracksAllJumpLosesNoVessels(t *testing.T) {
 func TestAFaultThatFewOrNoVesselsWitnessIsCovered(t *testing.T) {
 	known.Bug(t, "T-27")
 	for reason, seeds := range map[string][]uint64{
-		"a radar that nothing overlaps turns while it runs":    {20413},
 		"a clock is off by a few sigmas on one to three ships": {20244, 20412},
 		"a loop multiplies on half a dozen vessels":            {20149, 20162},
 	} {
 		t.Run(reason, func(t *testing.T) { wantPromiseFive(t, "extends: random\n", seeds...) })
+	}
+}
+
+func TestARadarThatNothingOverlapsIsCoveredOnceItTurns(t *testing.T) {
+	wantPromiseFive(t, "extends: random\n", 20413)
+}
+
+// The pulls of this seed are much like a distortion, so the pulling radar is realigned, and its tracks then nearly meet the other's.
+func TestVesselsThatOneOfTwoRadarsPullsAreDisputedThoughItIsRealigned(t *testing.T) {
+	simulator := must(simulate.New(must(scenario.Load("attack-pair")), simulate.Options{Seed: 7}))
+	for _, revision := range must(Simulated(t.Context(), simulator, score.Options{}, func() {})).Revisions {
+		if pulled := &revision.Strata[score.Pulled]; pulled.Share(pulled.Flagged) < 0.7 {
+			t.Errorf("%s: %.0f%% of the pulled vessels are flagged", revision.Name, 100*pulled.Share(pulled.Flagged))
+		}
 	}
 }
