@@ -3,10 +3,12 @@ package tracking_test
 import (
 	"fmt"
 	"math"
+	"reflect"
 	"slices"
 	"testing"
 
 	"coastpic/api"
+	"coastpic/internal/tracking"
 	"coastpic/internal/tracking/geo"
 )
 
@@ -148,5 +150,48 @@ func TestALoneRadarThatGoesOutOfLineIsItsOwnWitness(t *testing.T) {
 				s.wantCovered()
 			})
 		}
+	}
+}
+
+func TestADoubtIsTheSameAfterEveryCheckpoint(t *testing.T) {
+	for _, others := range [][]string{nil, {"b"}, {"b", "c"}, {"ais"}} {
+		steady, resumed := newWideSurvey(t, 8), newWideSurvey(t, 8)
+		for _, name := range slices.Concat(slices.Repeat([]string{""}, 20), slices.Repeat([]string{"range"}, 50)) {
+			steady.watchDistorted(1, name, others...)
+			if resumed.watchDistorted(1, name, others...); resumed.final != nil {
+				saved := must(resumed.final.MarshalBinary())
+				resumed.final = new(tracking.Memory)
+				if err := resumed.final.UnmarshalBinary(saved); err != nil {
+					t.Fatal(err)
+				}
+			}
+		}
+		if !reflect.DeepEqual(steady.finals, resumed.finals) {
+			t.Errorf("beside %v, checkpoints change the finals", others)
+		}
+	}
+}
+
+// Radar a lies so as to have b moved: by a shift, which may be either's, or by a turn about b's own mast, which looks like b's fault.
+func TestAHostileRadarCannotMoveItsOnlyPeerOffItsVessels(t *testing.T) {
+	scale := geo.ScaleAt(seaLat)
+	for _, name := range []string{"shift", "bearing", "range"} {
+		t.Run(name, func(t *testing.T) {
+			s := newWideSurvey(t, 10)
+			whole := s.fleet
+			s.run(90, func() {
+				s.scan("b", nil)
+				s.fleet = whole[2:]
+				s.scan("a", func(_ int, v *ship) {
+					nowS := float64(s.nowS)
+					east, north := distortions[name](v.e+v.ve*nowS+0.15*scale.EastM, v.n+v.vn*nowS-0.02*scale.NorthM, v, nowS)
+					v.e, v.n = v.e+east, v.n+north
+				})
+				s.fleet = whole
+			})
+			if s.wantCovered(); s.aneesOf(whole) > 1 {
+				t.Errorf("the ANEES is %.2f", s.aneesOf(whole))
+			}
+		})
 	}
 }

@@ -70,7 +70,7 @@ func (e *examination) carriersOf(all comparisons, c *charge) (carriers []int32) 
 		}
 	}
 	for place := range int32(len(e.Sites)) {
-		caught := c.verdict == convicted && copied[place] >= max(fewest, share*compared[place])
+		caught := c.verdict >= outargued && copied[place] >= max(fewest, share*compared[place])
 		if place != e.place && (caught || e.copiers[place] || e.areKin(e.place, place)) {
 			carriers = append(carriers, place)
 		}
@@ -122,6 +122,7 @@ const (
 	acquitted verdict = iota
 	contested
 	unresolved // the tracks must not be joined: they may be two vessels, or a false broadcast and its echo
+	outargued  // one feed accuses it, and its fault is the far simpler explanation
 	convicted
 )
 
@@ -160,7 +161,7 @@ func (e *examination) blameOneOfTwo(all comparisons, accuser int32) verdict {
 	case theirs.logOdds > ours.logOdds+decisive:
 		return acquitted
 	case ours.logOdds > theirs.logOdds+decisive, e.site.isConvicted() && ours.logOdds > theirs.logOdds+upheld:
-		return convicted
+		return outargued
 	}
 	return tie
 }

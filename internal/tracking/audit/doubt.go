@@ -29,6 +29,8 @@ type Doubt struct {
 	PlainS int
 	// Contested means that the tracks may as well be sound.
 	Contested bool
+	// OnOneWord means that only one feed says that they are not. A hostile site can make its only peer seem out of line.
+	OnOneWord bool
 }
 
 const (
@@ -89,7 +91,11 @@ func (c *Correction) Doubted(p *gaussian.Point, shift gaussian.Vector, scale geo
 	}
 	if c.isConvicted() && !c.registered() {
 		// The report's own place stays within two sigmas, since a few vessels may mislead. Within one, if none would show a repair.
-		rest = rest.Plus(1-float64(0.75*c.Own.Odds/mostOdds), gaussian.Outer(shift.E, shift.N))
+		odds := 1 - float64(0.75*c.Own.Odds/mostOdds)
+		if c.Own.OnOneWord {
+			odds = max(odds, FramedOdds)
+		}
+		rest = rest.Plus(odds, gaussian.Outer(shift.E, shift.N))
 	}
 	switch d := &c.Carried; {
 	case !d.holds(), c.IsMixed() && c.Mixture.Mast == d.Mast: // it is widened for that already
@@ -103,6 +109,13 @@ func (c *Correction) Doubted(p *gaussian.Point, shift gaussian.Vector, scale geo
 
 // IsContested reports whether the site plainly disagrees with another feed, and nothing says which is wrong.
 func (c *Correction) IsContested() bool { return c.Own.isPlain() && c.Own.Contested }
+
+// FramedOdds is the weight of the place that a site gave, once it is realigned on one feed's word.
+// It keeps the ellipse honest even if that place is right.
+const FramedOdds = 0.6
+
+// MayBeFramed reports whether the site is realigned on one feed's word.
+func (c *Correction) MayBeFramed() bool { return c.IsRealigned() && c.Own.OnOneWord }
 
 // IsRealigned reports whether the site's tracks are moved on a doubt alone.
 func (c *Correction) IsRealigned() bool { return c.Own.isPlain() && !c.registered() }
@@ -151,7 +164,7 @@ func (d *Doubt) weigh(c *charge) bool {
 func (d *Doubt) confirm(c *charge) {
 	const plainOdds, plainS, leastWeight = 12, 12, 0.1
 	plain := c.verdict != unresolved && c.best.isPlausible() && (c.best.logOdds > plainOdds && c.general || d.isPlain() && d.Mast == c.mast)
-	*d = Doubt{Mast: c.mast, Odds: d.Odds, LeftS: min(longestS, d.LeftS+earnedS), Contested: c.verdict != convicted}
+	*d = Doubt{Mast: c.mast, Odds: d.Odds, LeftS: min(longestS, d.LeftS+earnedS), Contested: c.verdict < outargued, OnOneWord: c.verdict == outargued}
 	if plain {
 		d.PlainS = plainS
 	}
