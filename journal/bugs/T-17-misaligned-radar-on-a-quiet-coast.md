@@ -21,3 +21,16 @@ Two radars that contest a vessel may have twice the area that they had (`attack-
 A lesson has two new fields, which older programs ignore.
 
 **Tests.** `misaligned_test.go` tries each distortion on few and many vessels, against one radar, two, or a receiver. `TestAMisalignedRadarIsCorrectedOnAQuietCoast` and `TestAMisalignedRadarIsCorrectedAmongWrongSites` are the cases that showed it.
+
+**Attacked.** These broke, and are mended.
+- Two radars that each saw one file of a convoy, of as few as two pairs, were moved to meet, and half the vessels vanished. So they were even if other vessels showed that they agree.
+  A site is now moved only on two unrelated vessels, or four in formation, beyond those that contradict it (`isGeneral`). `TestTwoFilesOfAConvoyThatDifferentRadarsSeeStayApart`.
+- A pulling radar that was realigned then nearly met its peer, and only 60% of the pulled vessels were disputed on seed 7 of `attack-pair`. `TestVesselsThatOneOfTwoRadarsPullsAreDisputedThoughItIsRealigned`.
+- A hostile radar could have its peer moved: [T-29](T-29-hostile-radar-frames-its-peer.md).
+
+Finals stayed the same when arrivals were shuffled, on any number of cores, and after checkpoints (`TestADoubtIsTheSameAfterEveryCheckpoint`).
+One pair of vessels that keep station, each seen by one radar only, stays two tracks in their places. But it gives the reports of a misaligned radar, so all of both radars' tracks get a sigma of
+up to one and a half times the gap, for up to 50 minutes if no shared vessel speaks against it. Four such pairs with one gap are taken for a distortion.
+
+With the other changes to the tracker since `f295aa3`, fusing a minute of `coast` took 14% more processor time, mostly in cache misses. It now takes 5% more (110 s against 104 s, sharing one core), and 2 to 10% more memory.
+With 240 sites and 520 vessels it takes 9 s against 7 s, and with `bay+heap` no more than it did.

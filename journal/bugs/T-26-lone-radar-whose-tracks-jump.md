@@ -9,3 +9,5 @@
 **Cost.** None was seen. Each report is fused with the same floor as before.
 
 **Test.** `TestALoneRadarWhoseTracksAllJumpLosesNoVessels`.
+
+**Attacked.** A lone radar was turned, stretched and shifted while it ran, on 2 to 40 vessels. It lost none of them. But its floor faded while the fault stayed, which is mended under [T-27](T-27-faults-with-few-witnesses.md).

@@ -23,3 +23,6 @@ That left three cases, which are mended too.
 
 **Tests.** `TestAMisalignedRadarIsNotBorneOutByItsOwnRelay`, `TestAMisalignedRadarInALoopLeavesASparseCoastConsistent`, `TestAMisalignedRadarInALoopLeavesACoastOfHullsConsistent`,
 `TestAMisalignedRadarInALoopLeavesAQuietCoastConsistent` and `TestAColdStartWithAMisalignedRadarBeginsWide`. `TestVesselsInFormationAreNotTakenForAMisalignedRadar` guards against the fix going too far.
+
+**Attacked.** Shuffled arrivals gave the same finals on seed 20244 of `random`, which has such a loop. The search for twins was 6% of the time that `coast` takes, and now reads only its own site's members of a group.
+What broke the doubt that this fix shares is under [T-17](T-17-misaligned-radar-on-a-quiet-coast.md).
