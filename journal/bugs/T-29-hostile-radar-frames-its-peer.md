@@ -10,7 +10,7 @@ and every track was far outside its ellipse: an ANEES of 347, with nothing dispu
 
 **Fix.** On under a dozen vessels a search's offsets are always dropped (`judge`). While a site is moved on one feed's word, each of its vessels' ellipses reaches the place that it gave, whoever takes the weight (`placeBeforeFraming`).
 
-**Cost.** Two radars that share few vessels, of which one is out of line, have ellipses along the offset of about three quarters of its size, until it is mended or a third feed agrees.
+**Cost.** Two radars that share few vessels, of which one is out of line, have a sigma along the offset of about its size, until it is mended or a third feed agrees.
 
 **Still so.** From a dozen shared vessels the offset is registered, and two feeds cannot tell this lie from a misaligned radar. The guide lists that among what cannot be detected.
 

@@ -90,10 +90,10 @@ func (c *Correction) Doubted(p *gaussian.Point, shift gaussian.Vector, scale geo
 		rest = c.Own.at(p, shift, scale)
 	}
 	if c.isConvicted() && !c.registered() {
-		// The report's own place stays within two sigmas, since a few vessels may mislead. Within one, if none would show a repair.
-		odds := 1 - float64(0.75*c.Own.Odds/mostOdds)
-		if c.Own.OnOneWord {
-			odds = max(odds, FramedOdds)
+		// The report's own place stays within two sigmas, since a few vessels may mislead. Within one, if none would show a repair, or the accuser may lie.
+		odds := 1.0
+		if !c.Own.OnOneWord {
+			odds -= float64(0.75 * c.Own.Odds / mostOdds)
 		}
 		rest = rest.Plus(odds, gaussian.Outer(shift.E, shift.N))
 	}
@@ -109,10 +109,6 @@ func (c *Correction) Doubted(p *gaussian.Point, shift gaussian.Vector, scale geo
 
 // IsContested reports whether the site plainly disagrees with another feed, and nothing says which is wrong.
 func (c *Correction) IsContested() bool { return c.Own.isPlain() && c.Own.Contested }
-
-// FramedOdds is the weight of the place that a site gave, once it is realigned on one feed's word.
-// It keeps the ellipse honest even if that place is right.
-const FramedOdds = 0.6
 
 // MayBeFramed reports whether the site is realigned on one feed's word.
 func (c *Correction) MayBeFramed() bool { return c.IsRealigned() && c.Own.OnOneWord }
