@@ -15,8 +15,10 @@ import (
 	"time"
 
 	"coastpic/api"
+	"coastpic/client"
 	"coastpic/internal/cluster/node"
 	"coastpic/internal/cluster/setup"
+	"coastpic/internal/known"
 	"coastpic/internal/trial/rig"
 )
 
@@ -252,4 +254,38 @@ func checkOnlyKept(t *testing.T, c *rig.Cluster, scans []*api.Scan) {
 			}
 		}
 	}
+}
+
+// The division is so old that the new half's nodes keep none of the history of the whole.
+func TestTheNewHalfOutlivesTheLossOfEveryDiskOfTheOld(t *testing.T) {
+	takesLong(t)
+	t.Parallel()
+	known.Bug(t, "L-23")
+	c, all := rig.Start(t, sound, 6), []int{0, 1, 2, 3, 4, 5}
+	coastpic(t, "divide", "--cluster", c.Dir, "s1")
+	awaitSectors(t, c, 2, all...)
+	traffic := startTraffic(t, c)
+	traffic.awaitMore(t, 4*35)
+	traffic.stop()
+	lost := decode[struct{ Regions []client.Region }](t, c.Get(0, "/v1/regions")).Regions[0].Replicas
+	c.Kill(all...)
+	for i, n := range c.Nodes {
+		must(0, os.RemoveAll(filepath.Join(n.DataDir, "history", "s1")))
+		if slices.Contains(lost, n.Name) {
+			removeData(t, c, i)
+		}
+	}
+	c.Restart(all...)
+	for _, n := range c.Nodes {
+		rig.Await(t, n.Name+" to have a folder of logs", func() error {
+			_, err := os.Stat(filepath.Join(n.DataDir, "log"))
+			return err
+		})
+		coastpic(t, "admit", "--config", setup.ConfigFile(c.Dir, n.Name), "--accept-loss")
+	}
+	c.AwaitReady(all...)
+	later := startTraffic(t, c)
+	later.awaitMore(t, 20)
+	later.stop()
+	checkKept(t, c, 5, slices.DeleteFunc(traffic.scans(), func(s *api.Scan) bool { return s.Site != "east" }))
 }
