@@ -140,6 +140,17 @@ func (t *strand) deafness() float64 {
 	return ramp(float64(t.claims.gain)*t.report.claimedM2()/max(0, growth), 0.25, 0.12)
 }
 
+// slowLoopInertiaS returns the inertia of a strand that may be in a loop with slow links. Its claims settle where an honest radar's may,
+// and its corrections are only somewhat small. So are those of honest relays, but they hardly slip, and so lose little by this.
+func (t *strand) slowLoopInertiaS() float64 {
+	const worstSensorM = 70
+	growth := t.report.Cov[gaussian.EU] + t.report.Cov[gaussian.NV]
+	if t.isUncorrected() || growth <= 0 {
+		return 0
+	}
+	return ramp(float64(t.claims.gain)*t.report.claimedM2()/growth, 0.4, 0.2) * t.inertiaS(worstSensorM, 2*fixM)
+}
+
 // suspicions is what is held against a strand from outside. Its shares are from 0 to 1.
 type suspicions struct {
 	distrust, probation float64 // of its site
@@ -178,7 +189,7 @@ func (t *strand) widenForLagging(cov *gaussian.Matrix, held suspicions) {
 	inertiaS := t.deafInertiaS(t.deafness(), held.echoed)
 	if held.echoed && !held.listens && t.slip.hasMoved() {
 		own := t.deafInertiaS(ramp(t.slip.ratio(t.report, 0), honestSlip, plainSlip), true)
-		inertiaS = max(inertiaS, own, held.distrust*t.inertiaS(poorM, 2*fixM))
+		inertiaS = max(inertiaS, own, t.slowLoopInertiaS(), held.distrust*t.inertiaS(poorM, 2*fixM))
 	}
 	slips := inertiaS / max(1, min(slipS, float64(t.timeMs-t.sinceMs)/2000))
 	lagM2 := t.unseenLagM2(held) + float64(slips*slips*length2(t.slip.sumM))

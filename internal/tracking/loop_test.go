@@ -108,12 +108,20 @@ func TestHonestRelaysAreNotTakenForALoopThatMultiplies(t *testing.T) {
 
 // Each hears the others 5 s late, so their claims settle at about 4 m, which an honest radar's may.
 func TestALoopWithSlowLinksIsNotBelieved(t *testing.T) {
-	known.Bug(t, "T-25")
 	for _, l := range []loop{{ships: 20, mesh: true, power: 0.7, noise: 1, sigmaM: 15}, {ships: 3, power: 1, noise: 0.5, sigmaM: 30}} {
 		l.radars, l.members, l.delayS, l.filtered, l.feedsBack, l.fromS = 3, 3, 5, true, true, -60
 		if h := newVoyage(newSea(t), l, 0).watch(230); !h.keepsPromiseFive() {
 			t.Errorf("%+v: %+v", l, h)
 		}
+	}
+}
+
+// Each hears only its neighbour, and 7 s late.
+func TestARingWithVerySlowLinksIsNotBelieved(t *testing.T) {
+	known.Bug(t, "T-25")
+	l := loop{radars: 3, members: 3, ships: 6, power: 1, delayS: 7, noise: 1, sigmaM: 25, filtered: true, feedsBack: true, fromS: -60}
+	if h := newVoyage(newSea(t), l, 0).watch(230); !h.keepsPromiseFive() {
+		t.Errorf("%+v", h)
 	}
 }
 
