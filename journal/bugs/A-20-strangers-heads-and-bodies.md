@@ -13,8 +13,11 @@
 **Fix.** What a connection receives before its request begins is charged to its address, beyond 4 KiB, and all may have 6 MiB (`node/heads.go`).
 A stranger's body is not read from the socket until a handler has its request, and is dropped once the answer begins.
 
-**Cost.** None to an honest client. Heads are not charged over plain HTTP, which is for loopback alone.
+**Cost.** None to an honest client.
 
 **Test.** `TestHeadsThatNeverEndAreCutOff`, `TestNoBodyIsTakenForAHead`, `TestAStrangersBodyIsNotKeptWhileItsAnswerWaits` and `TestAStrangerCannotTakeANodesMemoryWithBodiesThatNoHandlerSees`.
 
 **Attacked.** A head that came in the same TLS record as the request before it was not counted, and nor were the replies to pings, or a head over HTTP/2 that never ends. The account of A-22, which has replaced the 6 MiB, charges them all.
+
+Heads were not charged at all over plain HTTP, which `up` serves. 1,500 that never ended grew a node by 880 MiB. They are now charged there too, and everywhere at 40 times their size, since 24 still left up to 300 MiB.
+The node then grew by 138 and 206 MiB in two runs (`TestHeadsThatNeverEndAreCutOffWithoutTLS`).

@@ -10,7 +10,7 @@ import (
 // Over HTTP/1, a head of many short lines takes sixteen times its size in memory, and no handler can charge one that never ends.
 // So a connection is charged for what it has received, a handshake included, whenever it must wait for more of a head.
 const (
-	headGrowth = 24 // with the garbage of parsing it
+	headGrowth = 40 // with the garbage of parsing it
 	// ordinaryHeadBytes are part of what any connection is charged.
 	ordinaryHeadBytes = 2 << 10
 	// readAheadBytes is about the most of a head that can be read together with the request before it.
@@ -25,12 +25,53 @@ type head struct {
 	aheadBytes int
 }
 
+// meter tells a connection of its socket's reads. That is set before the first, or not at all.
+type meter struct{ conn *connection }
+
+func (m meter) beforeRead() {
+	if m.conn != nil {
+		m.conn.chargeHead()
+	}
+}
+
+func (m meter) add(bytes int) {
+	if m.conn != nil {
+		m.conn.head.bytes.Add(int64(bytes))
+	}
+}
+
 func (conn *connection) meterHeads() {
-	if secure, ok := conn.Conn.(*tls.Conn); ok {
-		if socket, ok := secure.NetConn().(*gatheringConn); ok {
-			socket.received, socket.beforeRead = &conn.head.bytes, conn.chargeHead
+	switch socket := conn.Conn.(type) {
+	case *plainConn:
+		socket.meter.conn = conn
+	case *tls.Conn:
+		if gathering, ok := socket.NetConn().(*gatheringConn); ok {
+			gathering.meter.conn = conn
 		}
 	}
+}
+
+// meterPlain is a listener for a server without TLS.
+type meterPlain struct{ net.Listener }
+
+func (l meterPlain) Accept() (net.Conn, error) {
+	conn, err := l.Listener.Accept()
+	if tcp, ok := conn.(*net.TCPConn); ok {
+		return &plainConn{TCPConn: tcp}, nil
+	}
+	return conn, err
+}
+
+type plainConn struct {
+	*net.TCPConn // whose half-close lets a refusal reach a client that is still sending
+	meter        meter
+}
+
+func (c *plainConn) Read(p []byte) (int, error) {
+	c.meter.beforeRead()
+	n, err := c.TCPConn.Read(p)
+	c.meter.add(n)
+	return n, err
 }
 
 // expectHead comes before each request over HTTP/1.

@@ -33,11 +33,26 @@ func serveWithin(t *testing.T, http2 bool, connections *connections) *httptest.S
 
 func TestHeadsThatNeverEndAreCutOff(t *testing.T) {
 	server := serveMetered(t, false)
+	checkHeadsAreCutOff(t, func() (net.Conn, error) {
+		return tls.Dial("tcp", server.Listener.Addr().String(), server.Client().Transport.(*http.Transport).TLSClientConfig)
+	})
+}
+
+func TestHeadsThatNeverEndAreCutOffWithoutTLS(t *testing.T) {
+	server := httptest.NewUnstartedServer(nil)
+	server.Listener = meterPlain{server.Listener}
+	newConnections(Limits{}).attach(server.Config)
+	server.Start()
+	defer server.Close()
+	checkHeadsAreCutOff(t, func() (net.Conn, error) { return net.Dial("tcp", server.Listener.Addr().String()) })
+}
+
+func checkHeadsAreCutOff(t *testing.T, dial func() (net.Conn, error)) {
 	unfinished := "GET / HTTP/1.1\r\nHost: node\r\n" + strings.Repeat("a:\r\n", 15_000)
 	connections := 2 * headsBytes / len(unfinished)
 	cut := make(chan struct{}, connections)
 	for range connections {
-		conn, err := tls.Dial("tcp", server.Listener.Addr().String(), server.Client().Transport.(*http.Transport).TLSClientConfig)
+		conn, err := dial()
 		if err != nil {
 			t.Fatal(err)
 		}

@@ -4,7 +4,6 @@ import (
 	"encoding/binary"
 	"net"
 	"sync"
-	"sync/atomic"
 	"time"
 )
 
@@ -44,10 +43,8 @@ func (l gatherRecords) Accept() (net.Conn, error) {
 
 type gatheringConn struct {
 	net.Conn
-	// These are set before the first read, or not at all.
-	received   *atomic.Int64 // bytes of whole records: TLS passes nothing on of one that is not
-	beforeRead func()
-	arriving   arrivingRecord
+	meter    meter // of whole records: TLS passes nothing on of one that is not
+	arriving arrivingRecord
 
 	mu    sync.Mutex
 	held  []byte // nil, or the start of one of the gatherings
@@ -56,12 +53,9 @@ type gatheringConn struct {
 }
 
 func (c *gatheringConn) Read(p []byte) (int, error) {
-	if c.received == nil {
-		return c.Conn.Read(p)
-	}
-	c.beforeRead()
+	c.meter.beforeRead()
 	n, err := c.Conn.Read(p)
-	c.received.Add(int64(c.arriving.pass(p[:n])))
+	c.meter.add(c.arriving.pass(p[:n]))
 	return n, err
 }
 

@@ -41,7 +41,7 @@ func (n *node) serveHTTP(ctx context.Context, listener net.Listener, connections
 		if n.config.secure() {
 			failed <- server.ServeTLS(gatherRecords{listener}, "", "")
 		} else {
-			failed <- server.Serve(listener)
+			failed <- server.Serve(meterPlain{listener})
 		}
 	}()
 	select {
