@@ -25,7 +25,7 @@ Seeds 20001 to 21500 were then run once, at 4d48376, and nothing was tuned on th
 | 20072, 21282 | 98.0% | dark ships of 143 and 60 m that three radars see, before any hull has shown |
 | 20551 | 98.1% | a craft at 38 knots that one late radar trails |
 | 20152 | 98.4% | in between only; not traced |
-| 20065 | 99.9%, with 7 gross errors in the final | not traced; 500 vessels, with a loop |
+| 20065 | 99.9%, with 7 gross errors in the final | a lost craft's track, which a loop carries on ([T-31](bugs/T-31-lost-craft-kept-by-clutter.md)) |
 
 **Faulty coasts.** After [T-17](bugs/T-17-misaligned-radar-on-a-quiet-coast.md) and [T-3](bugs/T-3-misaligned-radar-in-a-loop.md) were mended, we ran 280 faulty coasts with seeds from 20001, on which nothing had been tuned.
 They are the smaller ones: their sites times their vessels are under 6,000. **28 missed,** and none of those misses with its faults taken out. The fix of [T-26](bugs/T-26-lone-radar-whose-tracks-jump.md) came after, from one of them.

@@ -18,8 +18,10 @@ type broadcast struct {
 	// unmatchedS counts the seconds for which no echo has been plainly its own, though many radars look. That is the lot of
 	// many an honest boat in a marina, and of a ship that misstates its antenna, so it flags nothing.
 	unmatchedS int32
-	unlike     bool // it does not move as its group does
-	borrowed   bool // it has since been seen only by tracks that were elsewhere then
+	// ownEchoMs is when it last lay on echoes that had long been its own. It is 0 once it has left them.
+	ownEchoMs int64
+	unlike    bool // it does not move as its group does
+	borrowed  bool // it has since been seen only by tracks that were elsewhere then
 }
 
 // isInDoubt reports whether a broadcast has gone unseen for more than a passing moment, and has yet to make that up.
@@ -52,7 +54,7 @@ func (b *broadcast) join(other *broadcast) {
 	if other.course.precision > b.course.precision {
 		b.course = other.course
 	}
-	b.unmatchedS = max(b.unmatchedS, other.unmatchedS)
+	b.unmatchedS, b.ownEchoMs = max(b.unmatchedS, other.unmatchedS), max(b.ownEchoMs, other.ownEchoMs)
 	if other.unseenS > b.unseenS {
 		b.unseenS, b.unseenMs = other.unseenS, other.unseenMs
 	}
@@ -104,6 +106,23 @@ func (v *vessel) countUnmatched(g *scene.Group, s *scene.Scene, now *moment) {
 }
 
 const unmatchedForS = 12
+
+// noteOwnEcho brings ownEchoMs up to date.
+func (v *vessel) noteOwnEcho(g *scene.Group, now *moment) {
+	switch {
+	case v.echo != none, v.hasLeapt():
+		v.told.ownEchoMs = 0
+	case v.isBorneOut() && v.firmnessWith(g) >= firmBond && !v.disputed():
+		v.told.ownEchoMs = now.TimeMs
+	}
+}
+
+// wasSeenBeside reports whether radars held another vessel while they still saw a broadcast's own. If they have
+// lost that since, the other is more likely its companion than its sender.
+func (b *broadcast) wasSeenBeside(other *vessel) bool {
+	const apartMs = 10_000 // a group that is younger may be a part of its own
+	return other.foundedMs+apartMs < b.ownEchoMs && other.bondMMSI != b.mmsi
+}
 
 func (b *broadcast) isUnmatched() bool { return b.unmatchedS >= unmatchedForS }
 

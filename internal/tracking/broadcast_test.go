@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"coastpic/api"
+	"coastpic/internal/known"
 )
 
 // wantNamesTrue checks that every track with an MMSI has that MMSI's sender inside its ellipse.
@@ -87,6 +88,22 @@ func TestABroadcastThatComesOutOfAShadowIsSoonBelieved(t *testing.T) {
 	}
 }
 
+// A boat and a dark vessel sail abreast. The radars lose the boat for a minute, and then find it again.
+func TestABoatThatRadarsLoseDoesNotLendItsNameToItsCompanion(t *testing.T) {
+	s, traffic := watched(t)
+	boat, companion := ship{label: "boat", n: -300, ve: 5}, ship{label: "companion", n: -600, ve: 5}
+	sail := func(seconds int, seen ...ship) {
+		for range seconds {
+			s.run(1, func() { traffic(); s.report(radars, seen...); s.report(receiver, boat.sending(mmsi1)) })
+			s.wantNamesTrue(mmsi1, boat)
+		}
+	}
+	sail(30, boat, companion)
+	sail(60, companion)
+	sail(80, boat.called("again"), companion)
+	s.wantFlags(boat, 0)
+}
+
 // Every fix is 600 m out from its first message. One lies on a dark vessel, which keeps station with its sender.
 func TestItsNeighboursGiveAwayAFalseFixThatAlwaysLayOnAnEcho(t *testing.T) {
 	s, traffic := watched(t)
@@ -105,4 +122,23 @@ func TestItsNeighboursGiveAwayAFalseFixThatAlwaysLayOnAnEcho(t *testing.T) {
 		s.run(1, sail)
 		s.wantNamesTrue(mmsi1, echoes[0])
 	}
+}
+
+// The false fix has always lain on a dark vessel. Just once the sender gives its true place, which is on its own echo.
+func TestOneTrueFixGivesAwayABroadcastThatRidesAnotherVessel(t *testing.T) {
+	known.Bug(t, "T-6")
+	s, traffic := watched(t)
+	sender := ship{label: "sender", n: -300, ve: 5}
+	ridden := sender.called("ridden").moved(0, -600)
+	sail := func(fix ship) func() {
+		return func() {
+			traffic()
+			s.report(radars, sender, ridden)
+			s.report(receiver, fix.called("fix").sending(mmsi1))
+		}
+	}
+	s.run(40, sail(ridden))
+	s.run(1, sail(sender))
+	s.run(20, sail(ridden))
+	s.wantNamesTrue(mmsi1, sender)
 }

@@ -1,6 +1,10 @@
 package tracking_test
 
-import "testing"
+import (
+	"testing"
+
+	"coastpic/internal/known"
+)
 
 // The radar holds one end of a ship of 320 m, and nothing says that it is not a boat.
 func TestALoneEchoMayBeEitherEndOfALongShip(t *testing.T) {
@@ -12,6 +16,15 @@ func TestALoneEchoMayBeEitherEndOfALongShip(t *testing.T) {
 				t.Errorf("at %v m/s a sigma of %.0f m does not reach a centre %v m along the hull", ve, sigmaM(s.tracks[0]), toCentreM)
 			}
 		}
+	}
+}
+
+// A radar that holds one bright part of a ship, such as its bridge, can be very sure of that.
+func TestASharpLoneEchoMayBeOneEndOfALongShip(t *testing.T) {
+	known.Bug(t, "T-8")
+	s, echo := newSea(t), ship{ve: 7, sigma: 4}
+	if s.steadily(60, radarA, echo); !s.covers(s.tracks[0], echo.moved(80, 0)) {
+		t.Errorf("a sigma of %.0f m does not reach a centre 80 m along the hull", sigmaM(s.tracks[0]))
 	}
 }
 

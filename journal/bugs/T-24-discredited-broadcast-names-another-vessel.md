@@ -14,3 +14,6 @@ It had hardly any weight there, but any receiver's report named its group.
 **Cost.** A broadcast that has parted from its own echo rejoins it at its next sharp fix, and is shown apart until then.
 
 **Tests.** `TestADiscreditedBroadcastNamesNoDistantVessel` and `TestAVagueFixNamesNoOtherVessel`.
+
+**Attacked.** With a scripted clone of an MMSI, 150 m to 5 km from the first vessel, on the same course and the opposite one, through one receiver and through two. Both vessels were shown, and no named track was outside its ellipse.
+A clone that keeps station 150 m off gives one named track, which is `disputed` and reaches both vessels, and no `mmsi_conflict`.

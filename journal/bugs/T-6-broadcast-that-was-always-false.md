@@ -27,3 +27,8 @@ Every report is the same in the two cases, and the second is that of nearly ever
 
 **Tests.** `TestABroadcastIsUnconfirmedUntilARadarBearsItOut`, `TestABroadcastThatWasAlwaysFalseIsNotBelievedAmongHulls`, `TestAFalseBroadcastThatRidesAnotherVesselIsNotBelieved` and `TestAnUnseenBroadcastIsNotClearedByAnotherVesselsEchoes`.
 Two more in `broadcast_test.go` check that an honest broadcast is soon believed again. The tests' `wantFlags` passes over `unconfirmed`, and checks every other flag as before.
+
+**Attacked.** With a scripted sender that gives exactly one true fix, 200 m to 5 km from its false ones, at rest and under way. If that fix is its first, it stays inside its ellipse.
+If it comes later, it is forgotten. So a false fix that rides a dark vessel is still believed, and one 5 km out is still only flagged.
+`TestOneTrueFixGivesAwayABroadcastThatRidesAnotherVessel` shows the first, and is marked as expected to fail.
+Honest boats that radars lose and find again, 60 to 600 m from a companion, showed an older bug: [T-30](T-30-name-passes-to-a-companion.md).

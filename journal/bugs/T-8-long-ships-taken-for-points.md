@@ -31,3 +31,9 @@ and `TestSmallHonestCoastsOfHullsAreConsistent`.
 
 **Found on the way.** With the changed pictures, `TestANoteStaysOnAVesselThatKeepsItsID` lost one note. Its dark vessel had borne a neighbour's MMSI for its first seconds,
 and the note was tied to that MMSI, though the neighbour had long had it back. A new note no longer takes an MMSI that its track has lost to another.
+
+**Attacked.** With scripted radars that agree on one point of a ship, for a minute.
+- A lone radar's ellipse reaches a centre 150 m off if it claims 15 m, and 80 m off if it claims 8. At 4 m or less it misses one 80 m off, since a sharp echo is taken for a short hull. `TestASharpLoneEchoMayBeOneEndOfALongShip` shows that, and is marked as expected to fail.
+- Two radars that claim 15 m reach 80 m, and three only 40. At 4 m neither reaches 40.
+- On seeds 1 and 2 of `patchy+dark` the area is 8.5 to 9.9 times the oracle's, which is more than is given above. No vessel there has three feeds, and 30 to 60 have two, which count as 10 to 15 well seen.
+  So the allowance falls only to about half, and one vessel that looks long for a while brings it all back. A real coast with one long ship in view needs just that, so we left it.

@@ -12,6 +12,12 @@ The drill then found 783 passes and 33 sinkings.
 **What is chance.** The rest of the difference goes both ways. Zone entries are 37 for 38 on one coast and 289 for 288 on the other; the one that `bay` lost is a slow boat, whose alert came after 12 s.
 One rendezvous is lost, since its two vessels are one track for a while. One more switch-off and three more spoofers are found.
 
-**Cost.** About 4% more collision alerts, and no more needless alerts of other kinds. (The later changes against false broadcasts took those from 29 to 35, and lost another rendezvous.) The real recordings raise as many as before this fix.
+**Cost.** About 4% more collision alerts, and no more needless alerts of other kinds. The real recordings raise as many as before this fix ([W-34](W-34-recordings-over-their-allowance.md)).
 
-**Tests.** `TestWhatMakesAPassTooClose`, `TestAWideEllipseDoesNotHideADraggingAnchor` and `TestATrackThatIsOnlyWideDoesNotStandInForALostVessel`.
+**The later changes against false broadcasts** took the needless alerts from 29 to 35, and the rendezvous found from 7 to 5. They met two older flaws of the watch, which are now mended.
+- A broadcast stays `disputed` for longer. That is weak evidence, which must last 150 s. But one second of stronger evidence asked for only 45 s, and took the weak seconds for its own. Each second now counts at its own weight, except before a jump.
+- A meeting's proof began again when a radar's track wandered by its sigma, and was refused once the arrival was five minutes old. A meeting that has begun now gets up to 30 m of slack, and needs no second arrival.
+
+The drill now has 28 needless alerts and 7 rendezvous, and finds 53 spoofers where bd2a8d3 finds 51. Single runs differ both ways: seed 3 of `bay` has 10 needless alerts for 7, and seed 2 has 2 for 7.
+
+**Tests.** `TestAMomentOfStrongEvidenceDoesNotCompleteAWeakProof`, `TestARendezvousOutlastsItsTracksErrors`, `TestWhatMakesAPassTooClose`, `TestAWideEllipseDoesNotHideADraggingAnchor` and `TestATrackThatIsOnlyWideDoesNotStandInForALostVessel`.

@@ -239,6 +239,12 @@ func TestAShipThatFewRadarsSeeFromOneSideIsInsideItsEllipse(t *testing.T) {
 	wantPromiseFive(t, "extends: random-honest\n", 20072)
 }
 
+// A radar loses a fast craft in a turn. Its own copies from the loop, and two stray echoes, keep that track sharp 800 m away.
+func TestALostCraftsTrackThatALoopCarriesOnIsNotBelieved(t *testing.T) {
+	known.Bug(t, "T-31")
+	wantPromiseFive(t, "extends: random-honest\n", 20065)
+}
+
 // Each coast once missed, for the reason that is given.
 func TestSmallHonestCoastsOfHullsAreConsistent(t *testing.T) {
 	for reason, seeds := range map[string][]uint64{
