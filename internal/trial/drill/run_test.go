@@ -5,7 +5,9 @@ import (
 
 	"coastpic/internal/known"
 	"coastpic/internal/trial/realdata"
+	"coastpic/internal/trial/scenario"
 	"coastpic/internal/trial/score/recorded"
+	"coastpic/internal/trial/simulate"
 )
 
 func TestTheRealRecordingsStayWithinTheirAllowance(t *testing.T) {
@@ -19,5 +21,21 @@ func TestTheRealRecordingsStayWithinTheirAllowance(t *testing.T) {
 		if tally, err := Recorded(c, arrivals); err != nil || float64(len(tally.Alerts)) > tally.Allowed() {
 			t.Fatalf("%s raises %d alerts where %.1f are allowed; the error is %v", name, len(tally.Alerts), tally.Allowed(), err)
 		}
+	}
+}
+
+func TestACrowdedHarbourRaisesNoMoreNeedlessAlertsThanItDid(t *testing.T) {
+	known.Bug(t, "W-35")
+	const before = 4 // at bd2a8d3
+	harbour, err := scenario.Load("harbour+real+incidents")
+	if err != nil {
+		t.Fatal(err)
+	}
+	simulator, err := simulate.New(harbour, simulate.Options{Seed: 2})
+	if err != nil {
+		t.Fatal(err)
+	}
+	if result, err := Simulated(t.Context(), simulator, func() {}); err != nil || len(result.Needless) > before {
+		t.Errorf("the needless alerts are %s, want at most %d; the error is %v", ByKind(result.Needless), before, err)
 	}
 }
