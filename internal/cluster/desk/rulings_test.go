@@ -9,11 +9,12 @@ import (
 
 	"coastpic/api"
 	"coastpic/internal/alerts"
+	"coastpic/internal/sector"
 )
 
 // Only the west sees the pairs that are merged, so by the east's own lights every ruling is idle.
 func TestAMergeTooManyIsRefusedUntilAnotherIsUndoneOrOutOfUse(t *testing.T) {
-	const pairs = alerts.MostRulings + 2
+	const pairs = 5
 	gone := -1
 	n := newDutyNode(t, 1, func(site string, second int) (reports []api.Report) {
 		for k := 0; site == "west" && second%5 == 0 && k < 2*pairs; k++ {
@@ -33,31 +34,39 @@ func TestAMergeTooManyIsRefusedUntilAnotherIsUndoneOrOutOfUse(t *testing.T) {
 		status, _ = n.ask("POST /v1/tracks/merge", fmt.Sprintf(`{"tracks": [{"id": %q}, {"id": %q}]}`, ids[fmt.Sprint(2*pair)], ids[fmt.Sprint(2*pair+1)]))
 		return status
 	}
-	for pair := range alerts.MostRulings {
+	for pair := range pairs - 2 {
 		if status := merge(pair); status != http.StatusOK {
 			t.Fatalf("merge %d got %d", pair, status)
 		}
 	}
+	for k := range alerts.MostRulings - (pairs - 2) { // the first pair is merged again and again, to fill the rest
+		again := n.must("GET /v1/acts", "").Acts[0]
+		again.ID, again.EffectMs = fmt.Sprint("again-", k), 0
+		for _, s := range n.sectors {
+			s.Apply(n.nowMs()+600, sector.Record{Act: &again})
+		}
+	}
+	n.run(1)
 	if status := merge(pairs - 2); status != http.StatusBadRequest {
 		t.Fatalf("one too many got %d", status)
 	}
 	n.key = "undo"
-	n.must("POST /v1/acts/merge-9/undo", "")
+	n.must("POST /v1/acts/merge-1/undo", "")
 	if status := merge(pairs - 2); status != http.StatusOK {
 		t.Fatalf("after an undo it got %d", status)
 	}
-	gone = 100
+	gone = 2
 	n.run(idleAfterMs/1000 + 20)
 	if status := merge(pairs - 1); status != http.StatusOK {
 		t.Fatalf("with one pair gone, another got %d", status)
 	}
 	acts := n.must("GET /v1/acts", "").Acts
-	if ended := acts[len(acts)-1].Replaces; !slices.Equal(ended, []string{"merge-100"}) {
+	if ended := acts[len(acts)-1].Replaces; !slices.Equal(ended, []string{"merge-2"}) {
 		t.Errorf("it ended %v", ended)
 	}
 	n.run(20)
-	if tracks := len(n.cuts[0][n.nowMs()].LiveTracks()); tracks != alerts.MostRulings+2 {
-		t.Errorf("%d merged pairs and one parted pair are %d tracks", alerts.MostRulings, tracks)
+	if tracks := len(n.cuts[0][n.nowMs()].LiveTracks()); tracks != 5 {
+		t.Errorf("three merged pairs and one parted pair are %d tracks", tracks)
 	}
 }
 
