@@ -15,6 +15,19 @@ The figures are the median run, and the range. No picture was missed, and no tim
 | cores of the busiest node | 1.58 (1.42 to 1.68) | 1.67 (1.61 to 1.70) |
 | peak memory of the largest node | 1,776 MiB (1,775 to 1,817) | 1,825 MiB (1,806 to 1,830) |
 
+The later fixes cost far more processor time. The same run, on another such machine:
+
+| | bd2a8d3 | cae695b |
+| --- | --- | --- |
+| picture, 99th percentile | 316 ms (306 to 369) | 380 ms (366 to 396) |
+| final, 99th percentile | 10.72 s (10.72 to 10.82) | 10.81 s (10.79 to 10.85) |
+| acknowledgement, median | 13 ms (12 to 15) | 21 ms (21 to 21) |
+| acknowledgement, 99th percentile | 39 ms (38 to 44) | 52 ms (48 to 52) |
+| cores of the busiest node | 1.65 (1.62 to 1.69) | **2.08** (1.90 to 2.08) |
+| peak memory of the largest node | 1,806 MiB (1,792 to 1,842) | 1,873 MiB (1,836 to 1,885) |
+
+The rise has not been traced in full. Offline, the tracker took 14% more than at f295aa3. Later changes brought that to about 5%, in one run on a busy machine.
+
 ## Accuracy
 Areas are over the oracle's. These were measured as each change was made, and not on the last code.
 
@@ -36,11 +49,15 @@ The drill of alerts, on seeds 1 to 3 of `harbour+real+incidents` and `bay+real+i
 | Notes, merges and splits get 503 while any sector is down, and evidence fails | W-11, H-10 |
 | A node that is cut off takes no write, and answers 503 to a token that it does not know | A-4, A-5 |
 | A second that an outage passed over has no revision 0 | S-7 |
+| After a long outage, a site can be left unread for 30 s, a replica can rest for 90 s, and history can be 100 s late | P-2 |
+| One token holds at most 96 MiB of a node, which is about 1,200 consoles, or far fewer that read whole pictures slowly | A-22 |
+| A node with no replica of the credentials answers 503 while its bus is cut | A-23 |
+| One merge or split beyond 256 that are in use is refused | W-26 |
 | On a new or troubled connection, a scan of over 5 KiB takes one more round trip | P-2 |
 | After a long outage, a site that repeats its backlog can go unheard at a node for up to 30 s, and one replica alone computes until the backlog is logged | P-2 |
 
 ## Formats and protocols
-The rules are now number 90, so a cluster of bd2a8d3 goes through [an upgrade](../docs/administration.md#upgrading-and-changing-the-coast-file). Its disks and backups are still read.
+The rules are now number 91, so a cluster of bd2a8d3 goes through [an upgrade](../docs/administration.md#upgrading-and-changing-the-coast-file). Its disks and backups are still read.
 
 | where | what changed |
 | --- | --- |
@@ -48,5 +65,7 @@ The rules are now number 90, so a cluster of bd2a8d3 goes through [an upgrade](.
 | history and backups | each seal names its cluster and the stretch before it. New are `shape.json`, `beginning`, `rolls/`, `unsealed.verdicts` and `set-aside/`. bd2a8d3 cannot read the new `unsealed.tracks` |
 | the log's records | more fields in acts, mail and handovers. A handover of over 4 MiB is logged in parts, and that sector cannot go back to bd2a8d3 |
 | the bus | more fields in beats, statuses and announcements, and a signed poll of the credentials |
+| the log's records and the bus, later | labels' whereabouts in handovers; noted ships and renamings in notices; `heir` in a division's act; `resting`, `leapt_ms` and `passed` in statuses. A sector's id can be like `s2-2` |
+| a node's folder | verdicts and alerts are written before they are served. New is `given-up-history/` |
 | the ledger of reports | fingerprints of 64 bits, which take about 60 MB more |
 | the interface | the flag `unconfirmed`; `dropped` and `witness` in alerts; 409 for an `Idempotency-Key` that is used again; a signature in evidence |

@@ -33,8 +33,16 @@ The times are from the end of the second outage. Each row is one run, most of th
 
 So the backlog is now logged while the sites keep sending, but pictures were back within the minute in only one run of the last three. The foremost replica gains on the present only by what its cores have to spare.
 
-**Not shown: the full coast.** On 4 cores a node, our load had only 2, and fell 40 s behind, so that run says nothing of the times. Its nodes reached 6.2 GiB, we think by all repeating the steps for history.
-The choice of the writer came after that, and has not run at that size.
+**The full coast** ran three times at cae695b, on an idle machine, with 2 cores a node and 18 for the load. It came back each time, where bd2a8d3 and d5270b5 never had. But only one run was within the minute.
+
+| addresses | pictures late for | acknowledgements late for | timely reports refused | peak MiB |
+| --- | --- | --- | --- | --- |
+| one | **76 s** | 55 s | 45% | 3,883 |
+| many | **89 s** | 54 s | 40% | 3,804 |
+| one | 51 s | 54 s | 37% | 3,531 |
+
+Some pictures were late before the first outage: with no fault that code takes [1.9 to 2.1 cores](../cost-of-fixes.md#speed), where bd2a8d3 took 1.65. To win that back is what is left to try.
+An earlier run, before the writer was chosen as it is now, and with a starved load, reached 6.2 GiB.
 
 **What we got wrong.** Releasing parked sites whenever there was room let them all go at once, since their scans come seconds later. And a backlog goes from node to node in a herd, so two nodes of three stood idle until some of it was refused at once.
 We suspected the silent seconds of an outage, but each costs under a third of an ordinary one, spread over every stage. The collector takes under a tenth.
