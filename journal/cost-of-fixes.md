@@ -34,11 +34,14 @@ Areas are over the oracle's. These were measured as each change was made, and no
 | | before | after | for |
 | --- | --- | --- | --- |
 | area on honest `bay`, `echo` and `patchy` | 1.14 to 1.16 | 1.15 to 1.17 | [the slip](slip.md) |
-| area on `patchy+dark` | 1.05 | 4.9 | assuming hulls (T-8) |
+| area on `patchy+dark` | 1.05 | **4.9**, and 8.5 to 9.9 in a later measurement | assuming hulls (T-8) |
+| sigma of a lone radar's track that claims 10 m | 12 m | 44 to 59 m | the same |
+| area on `bay`, `patchy` and `echo`'s dark vessels, seed 1 | 1.159, 1.149, 1.200 | 1.169, 1.181, 1.201, of which the last is over its limit of 1.2 | loops with slow links (T-25) |
+| area on `wrong-strait`, seed 8013 | 1.12 | 1.7 | not traced |
 | area on `lively-late` | 1.36 | 2.2 | late links (T-11) |
 | honest vessels flagged in `harbour` | 0.5% | 1 to 1.5% | false broadcasts (T-6) |
 
-The drill of alerts, on seeds 1 to 3 of `harbour+real+incidents` and `bay+real+incidents`, has as many needless alerts as before. It finds 763 passes where it found 774, 12 sinkings for 13, and 37 entries into zones for 38. That was [W-33](bugs/W-33-wide-ellipses-silenced-alerts.md), which is fixed.
+The drill of alerts, on seeds 1 to 3 of `harbour+real+incidents` and `bay+real+incidents`, raises 31 needless alerts where it raised 29 ([W-35](bugs/W-35-needless-spoof-alerts.md)). [W-33](bugs/W-33-wide-ellipses-silenced-alerts.md) has the true alerts that it had lost, and finds again.
 
 ## Availability
 | what now waits, or is refused | for |

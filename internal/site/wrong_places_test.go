@@ -21,6 +21,7 @@ import (
 	"coastpic/internal/formats/fix"
 	"coastpic/internal/formats/nmea"
 	"coastpic/internal/formats/radar"
+	"coastpic/internal/known"
 	"coastpic/internal/site/spool"
 )
 
@@ -129,6 +130,14 @@ func TestTheVelocityThatIsGivenToATurningTLLTargetIsHonest(t *testing.T) {
 		for _, degreesPerS := range []float64{3, 6, 12} {
 			checkTurningTLL(t, speed, degreesPerS*math.Pi/180)
 		}
+	}
+}
+
+func TestTheVelocityThatIsGivenToATLLTargetInATightCircleIsHonest(t *testing.T) {
+	known.Bug(t, "E-15")
+	const radiusM = 38
+	for speed := 4.0; speed <= 20; speed += 2 {
+		checkTurningTLL(t, speed, speed/radiusM)
 	}
 }
 

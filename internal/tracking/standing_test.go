@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"coastpic/api"
+	"coastpic/internal/known"
 	"coastpic/internal/tracking/geo"
 )
 
@@ -127,6 +128,30 @@ func TestATrackerThatHangsAndReckonsOnIsNotBelieved(t *testing.T) {
 	}
 	if anees := s.aneesOf(s.fleet); anees > 1 {
 		t.Errorf("after a minute the ANEES is %.0f", anees)
+	}
+}
+
+// The only receiver does the same, while the ships turn at 2° a second.
+func TestAReceiverThatHangsAndReckonsOnIsNotBelievedMeanwhile(t *testing.T) {
+	known.Bug(t, "T-20")
+	s := newSurvey(t, 15)
+	turn := func(v *ship, radians float64) {
+		sin, cos := math.Sincos(radians)
+		ve, vn, at := v.ve*cos-v.vn*sin, v.ve*sin+v.vn*cos, float64(s.nowS)
+		v.e, v.n, v.ve, v.vn = v.e+at*(v.ve-ve), v.n+at*(v.vn-vn), ve, vn
+	}
+	s.watch(40, "ais", func(_ int, v *ship) { turn(v, 0.05*s.random.NormFloat64()) })
+	hung := slices.Clone(s.fleet)
+	for k := range hung {
+		hung[k].mmsi, hung[k].sigma = mmsi1+uint32(k), 10
+	}
+	for range 60 {
+		for k := range s.fleet {
+			turn(&s.fleet[k], 2*math.Pi/180)
+		}
+		if s.steadily(1, []string{"ais"}, hung...); s.aneesOf(s.fleet) > 2 {
+			t.Fatalf("in second %d the ANEES is %.1f", s.nowS-1, s.aneesOf(s.fleet))
+		}
 	}
 }
 

@@ -15,3 +15,6 @@ It is widened for any turn since, and stays in the picture. That is done for eac
 A filter that settled on noise-free echoes, and a scripted track that was moved aside, passed for noisy and so became idle. A track is now noisy only once a step has taken back the one before.
 And positions with five decimals hid a hung tracker, with an ANEES of 46, since their rounding passed for echoes. It is now allowed for.
 The tests are `TestPlainTracksStayInThePictureAndAreNotWidened` and `TestRoundedPositionsDoNotHideThatATrackIsOnlyReckonedOn`.
+
+**Still open.** A lone receiver that hangs in this way, while its ships turn at 2° a second, is believed for a while: the ANEES passes 2 after 15 s. The cause is probably the 30 s of grace that a broadcast has. No fix has been tried.
+See `TestAReceiverThatHangsAndReckonsOnIsNotBelievedMeanwhile`, which is marked.
