@@ -60,7 +60,7 @@ The drill of alerts, on seeds 1 to 3 of `harbour+real+incidents` and `bay+real+i
 | After a long outage, a site that repeats its backlog can go unheard at a node for up to 30 s, and one replica alone computes until the backlog is logged | P-2 |
 
 ## Formats and protocols
-The rules are now number 91, so a cluster of bd2a8d3 goes through [an upgrade](../docs/administration.md#upgrading-and-changing-the-coast-file). Its disks and backups are still read.
+The rules are now number 92, so a cluster of bd2a8d3 goes through [an upgrade](../docs/administration.md#upgrading-and-changing-the-coast-file). Its disks and backups are still read.
 
 | where | what changed |
 | --- | --- |
