@@ -65,7 +65,7 @@ func TestNoActStopsTheAlerts(t *testing.T) {
 	f := newDuty(t)
 	f.reports = func(site string, second int) []api.Report {
 		if site == "far-ais" {
-			return dutyBeacons(second, 0, firstRun+secondRun)
+			return distantBeacons(second, 0, firstRun+secondRun)
 		}
 		return nil
 	}

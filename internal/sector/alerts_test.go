@@ -25,7 +25,7 @@ func TestLookingFurtherAheadHidesNoCollision(t *testing.T) {
 			for k := range 1100 {
 				texts = append(texts, fmt.Sprintf("boat %d,e=%d,n=%d,sigma=5", k, 500+k%44*100, -3300+k/44*100))
 			}
-			reports = dutyReports(second, texts...)
+			reports = parseReports(second, texts...)
 			for i := range reports {
 				if site == "ais" {
 					reports[i].MMSI = uint32(235_000_000 + i)
@@ -34,7 +34,7 @@ func TestLookingFurtherAheadHidesNoCollision(t *testing.T) {
 			return reports
 		}
 		f.run(1)
-		zone := dutyBox("strait", -20_000, -20_000, 20_000, 20_000)
+		zone := boxZone("strait", -20_000, -20_000, 20_000, 20_000)
 		zone.Entry, zone.CollisionS = api.EntryNone, aheadS
 		f.act(api.PutZone, api.Operation{Zone: zone})
 		f.run(42)
@@ -50,7 +50,7 @@ func TestZonesWithinTheirLimitsCostLittleOfEachSecond(t *testing.T) {
 	f := newDuty(t)
 	f.reports = func(site string, second int) (reports []api.Report) {
 		for k := 0; site == "ais" && k < ships; k++ {
-			reports = append(reports, dutyReports(second, fmt.Sprintf("%d,e=%d,n=%d,mmsi=%d", k, k%120*200-12_000, k/120*200-10_000, 236_000_000+k))...)
+			reports = append(reports, parseReports(second, fmt.Sprintf("%d,e=%d,n=%d,mmsi=%d", k, k%120*200-12_000, k/120*200-10_000, 236_000_000+k))...)
 		}
 		return reports
 	}
@@ -84,15 +84,15 @@ func TestAVesselUnderWayWithABuoysMMSIRaisesAlerts(t *testing.T) {
 		f := newDuty(t)
 		f.reports = func(site string, second int) []api.Report {
 			switch {
-			case dutyRadar(site):
-				return dutyReports(second, "1,e=-600,ve=10", "2,e=600,ve=-5")
+			case isRadar(site):
+				return parseReports(second, "1,e=-600,ve=10", "2,e=600,ve=-5")
 			case site == "ais":
-				return dutyReports(second, fmt.Sprint("1,e=-600,ve=10,mmsi=", mmsi), "2,e=600,ve=-5,mmsi=235000002")
+				return parseReports(second, fmt.Sprint("1,e=-600,ve=10,mmsi=", mmsi), "2,e=600,ve=-5,mmsi=235000002")
 			}
 			return nil
 		}
 		f.run(2)
-		f.act(api.PutZone, api.Operation{Zone: dutyBox("range", -400, -500, 0, 500)})
+		f.act(api.PutZone, api.Operation{Zone: boxZone("range", -400, -500, 0, 500)})
 		f.run(75)
 		if zone, collision := len(f.alerts(api.AlertZone)), len(f.alerts(api.AlertCollision)); zone != 1 || collision != 1 {
 			t.Errorf("MMSI %d crosses a zone at 19 knots, head on to a ship, under three radars: %d zone alerts and %d of collision", mmsi, zone, collision)
@@ -107,13 +107,13 @@ func TestACraftThatCrossesAZoneBetweenTwoStepsRaisesAnAlert(t *testing.T) {
 	}{{100, false}, {12, false}, {90, true}} {
 		f := newDuty(t)
 		f.reports = func(site string, second int) []api.Report {
-			if dutyRadar(site) {
-				return dutyReports(second, "1,e=-584,ve=20,sigma=3")
+			if isRadar(site) {
+				return parseReports(second, "1,e=-584,ve=20,sigma=3")
 			}
 			return nil
 		}
 		f.run(2)
-		f.act(api.PutZone, api.Operation{Zone: dutyBox("boom", 0, -500, c.widthM, 500)})
+		f.act(api.PutZone, api.Operation{Zone: boxZone("boom", 0, -500, c.widthM, 500)})
 		f.run(18)
 		f.hurried = c.hurried
 		f.run(20)
@@ -130,13 +130,13 @@ func TestOneSiteCannotHideACollisionThatOthersSee(t *testing.T) {
 		f := newDuty(t)
 		f.reports = func(site string, second int) (reports []api.Report) {
 			switch {
-			case dutyRadar(site):
-				return dutyReports(second, "1,e=-900,ve=12", "2,e=600,ve=-8")
+			case isRadar(site):
+				return parseReports(second, "1,e=-900,ve=12", "2,e=600,ve=-8")
 			case site == "ais":
-				return dutyReports(second, "1,e=-900,ve=12,mmsi=235000001", "2,e=600,ve=-8,mmsi=235000002")
+				return parseReports(second, "1,e=-900,ve=12,mmsi=235000001", "2,e=600,ve=-8,mmsi=235000002")
 			}
 			for k := range heap {
-				reports = append(reports, dutyReports(second, fmt.Sprintf("%d,e=%d,n=%d,sigma=2,ve=12,mmsi=%d", k, -900+k%110*9, -530+k/110*9, 236_000_000+k))...)
+				reports = append(reports, parseReports(second, fmt.Sprintf("%d,e=%d,n=%d,sigma=2,ve=12,mmsi=%d", k, -900+k%110*9, -530+k/110*9, 236_000_000+k))...)
 			}
 			return reports
 		}
@@ -181,10 +181,10 @@ func TestASwitchOffStaysOpenThroughAnUpgradeOrASkip(t *testing.T) {
 		f := newDuty(t)
 		f.reports = func(site string, second int) []api.Report {
 			switch {
-			case dutyRadar(site):
-				return dutyReports(second, "1,ve=5")
+			case isRadar(site):
+				return parseReports(second, "1,ve=5")
 			case site == "ais" && second < 40:
-				return dutyReports(second, "1,ve=5,mmsi=235000001,status=0")
+				return parseReports(second, "1,ve=5,mmsi=235000001,status=0")
 			}
 			return nil
 		}
@@ -212,10 +212,10 @@ func TestACloseQuartersCautionDoesNotHideALaterCollisionCourse(t *testing.T) {
 			other = "2,n=440,ve=5,vn=-2,sigma=3"
 		}
 		switch {
-		case dutyRadar(site):
-			return dutyReports(second, "1,ve=5,sigma=3", other)
+		case isRadar(site):
+			return parseReports(second, "1,ve=5,sigma=3", other)
 		case site == "ais":
-			return dutyReports(second, "1,ve=5,sigma=3,mmsi=235000001", other+",mmsi=235000002")
+			return parseReports(second, "1,ve=5,sigma=3,mmsi=235000001", other+",mmsi=235000002")
 		}
 		return nil
 	}
@@ -231,13 +231,13 @@ func TestACloseQuartersCautionDoesNotHideALaterCollisionCourse(t *testing.T) {
 func TestAnAlertThatCameAfterTheHandoverOutlastsAPowerCut(t *testing.T) {
 	f := newDuty(t)
 	f.reports = func(site string, second int) []api.Report {
-		if dutyRadar(site) {
-			return dutyReports(second, "1,e=-250,ve=10")
+		if isRadar(site) {
+			return parseReports(second, "1,e=-250,ve=10")
 		}
 		return nil
 	}
 	f.run(2)
-	f.act(api.PutZone, api.Operation{Zone: dutyBox("range", 0, -500, 50, 500)})
+	f.act(api.PutZone, api.Operation{Zone: boxZone("range", 0, -500, 50, 500)})
 	f.run(18)
 	old := f.final
 	if f.run(12); len(f.alerts(api.AlertZone)) != 1 {
@@ -281,13 +281,13 @@ func crossInTheDark(t *testing.T, ship string, hurried bool) {
 	p := newPair(coast.NewLayout(c), promptly)
 	const seconds = 520
 	for second := range seconds {
-		nowMs, heard := milliseconds(float64(second)), dutyReports(second, "other,n=5000,e=-1000,mmsi=235000002,status=0")
+		nowMs, heard := milliseconds(float64(second)), parseReports(second, "other,n=5000,e=-1000,mmsi=235000002,status=0")
 		if second < 60 {
-			heard = append(heard, dutyReports(second, ship+",mmsi=235000001,status=0")...)
+			heard = append(heard, parseReports(second, ship+",mmsi=235000001,status=0")...)
 		}
 		p.apply(0, nowMs, sector.Record{Scan: &api.Scan{Site: "ais", TimeMs: nowMs, Tracks: heard}})
 		for index, site := range []string{"a", "b"} {
-			p.apply(index, nowMs, sector.Record{Scan: &api.Scan{Site: site, TimeMs: nowMs, Tracks: dutyReports(second, ship)}})
+			p.apply(index, nowMs, sector.Record{Scan: &api.Scan{Site: site, TimeMs: nowMs, Tracks: parseReports(second, ship)}})
 			p.apply(index, nowMs, sector.Record{Hurry: hurried && second > 200})
 		}
 		p.tick(nowMs + 100)

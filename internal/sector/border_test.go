@@ -367,7 +367,7 @@ func TestAHalfThatIsRestoredRefusesWhatTheWholeRefused(t *testing.T) {
 	p.apply(0, milliseconds(0), sector.Record{Act: &api.Act{ID: "divide", Kind: api.Divide, Sector: "s1"}})
 	p.sail(0, 26)
 	p.apply(0, milliseconds(26), sector.Record{Act: &api.Act{ID: "bar", Kind: api.Quarantine, SiteID: "b"}})
-	late := sector.Record{Scan: &api.Scan{Site: "b", TimeMs: milliseconds(25.5), Tracks: dutyReports(25, "overboard,e=-5000,mmsi=972000001,status=14")}}
+	late := sector.Record{Scan: &api.Scan{Site: "b", TimeMs: milliseconds(25.5), Tracks: parseReports(25, "overboard,e=-5000,mmsi=972000001,status=14")}}
 	if outcome := p.apply(0, milliseconds(26), late); outcome.Verdicts[0] != api.Invalid {
 		t.Fatalf("a quarantined site's report is %v", outcome.Verdicts[0])
 	}

@@ -31,7 +31,7 @@ func TestOneCallGivesOneAlert(t *testing.T) {
 			if text == "" {
 				return nil
 			}
-			return dutyReports(second, text)
+			return parseReports(second, text)
 		}
 		f.run(90)
 		f.upgrade()
@@ -46,9 +46,9 @@ func TestOneCallGivesOneAlert(t *testing.T) {
 func TestOneCallGivesOneAlertAcrossABorder(t *testing.T) {
 	for _, eastM := range []string{"-5000", "-1500", "-50", "50", "1500", "5000"} {
 		for _, hearers := range [][]string{{"a"}, {"b"}, {"a", "b"}} {
-			all := dutyAcross(api.AlertDistress, 60, promptly, func(site string, second int) []api.Report {
+			all := alertsAcrossABorder(api.AlertDistress, 60, promptly, func(site string, second int) []api.Report {
 				if second >= 20 && slices.Contains(hearers, site) {
-					return dutyReports(second, "overboard,mmsi=972000001,e="+eastM+",status=14")
+					return parseReports(second, "overboard,mmsi=972000001,e="+eastM+",status=14")
 				}
 				return nil
 			})
@@ -64,7 +64,7 @@ func TestACallThatIsAcceptedWhileAStepPanicsIsRaisedAfterTheSkip(t *testing.T) {
 	f := newDuty(t)
 	f.reports = func(site string, second int) []api.Report {
 		if text, sent := map[int]string{10: "poison", 15: "overboard,mmsi=972000001,status=14"}[second]; sent && site == "ais" {
-			return dutyReports(second, text)
+			return parseReports(second, text)
 		}
 		return nil
 	}
@@ -80,7 +80,7 @@ func TestACallThatCameAfterTheHandoverIsRaisedByTheNewRules(t *testing.T) {
 	f := newDuty(t)
 	f.reports = func(site string, second int) []api.Report {
 		if site == "ais" && second == 25 {
-			return dutyReports(second, "overboard,mmsi=972000001,status=14")
+			return parseReports(second, "overboard,mmsi=972000001,status=14")
 		}
 		return nil
 	}
@@ -95,15 +95,15 @@ func TestACallThatCameAfterTheHandoverIsRaisedByTheNewRules(t *testing.T) {
 }
 
 func TestAShipThatWasNeverUnderCommandRaisesNothingAcrossABorder(t *testing.T) {
-	all := dutyAcross(api.AlertDistress, 300, promptly, func(_ string, second int) []api.Report {
-		return dutyReports(second, "1,e=-400,ve=3,mmsi=235000001,status=2")
+	all := alertsAcrossABorder(api.AlertDistress, 300, promptly, func(_ string, second int) []api.Report {
+		return parseReports(second, "1,e=-400,ve=3,mmsi=235000001,status=2")
 	})
 	if len(all) > 0 {
 		t.Errorf("the alerts are %s", asJSON(all))
 	}
 }
 
-func dutyHasEmergency(all []api.Alert, words string) bool {
+func hasOpenEmergency(all []api.Alert, words string) bool {
 	return slices.ContainsFunc(all, func(a api.Alert) bool {
 		return a.Rank == api.Emergency && a.Acknowledged == nil && strings.Contains(a.Reason, words)
 	})
@@ -116,10 +116,10 @@ func TestAShipThatGroundsAfterLosingCommandRaisesAnEmergency(t *testing.T) {
 			f, status := newDuty(t), 0
 			f.reports = func(site string, second int) []api.Report {
 				switch {
-				case dutyRadar(site):
-					return dutyReports(second, "1,ve=0.5")
+				case isRadar(site):
+					return parseReports(second, "1,ve=0.5")
 				case site == "ais":
-					return dutyReports(second, fmt.Sprint("1,ve=0.5,mmsi=235000001,status=", status))
+					return parseReports(second, fmt.Sprint("1,ve=0.5,mmsi=235000001,status=", status))
 				}
 				return nil
 			}
@@ -130,7 +130,7 @@ func TestAShipThatGroundsAfterLosingCommandRaisesAnEmergency(t *testing.T) {
 			f.run(60)
 			status = worse
 			f.run(120)
-			if all := f.alerts(api.AlertDistress); !dutyHasEmergency(all, words) {
+			if all := f.alerts(api.AlertDistress); !hasOpenEmergency(all, words) {
 				t.Errorf("for two minutes the ship has had the status %v, and the only distress alerts are %s", f.trackOf("ais", "1").Status.Value, asJSON(all))
 			}
 		})
@@ -146,11 +146,11 @@ func TestADistressCallThatComesLateRaisesAnAlert(t *testing.T) {
 				scanAt := func(second int) []api.Report {
 					switch {
 					case second != calledS:
-						return dutyReports(second, "ship,ve=4,mmsi=235000001,status=0")
+						return parseReports(second, "ship,ve=4,mmsi=235000001,status=0")
 					case call[:4] == "ship":
-						return dutyReports(second, call)
+						return parseReports(second, call)
 					}
-					return dutyReports(second, "ship,ve=4,mmsi=235000001,status=0", call)
+					return parseReports(second, "ship,ve=4,mmsi=235000001,status=0", call)
 				}
 				f, flagged := newDuty(t), 0
 				f.silent["ais"], f.reports = true, func(string, int) []api.Report { return nil }
@@ -180,9 +180,9 @@ func TestAShortDistressCallDuringAHurryRaisesAnAlert(t *testing.T) {
 		case site != "ais":
 			return nil
 		case 25 <= second && second < 28:
-			return dutyReports(second, "1,ve=4,mmsi=235000001,status=14")
+			return parseReports(second, "1,ve=4,mmsi=235000001,status=14")
 		}
-		return dutyReports(second, "1,ve=4,mmsi=235000001,status=0")
+		return parseReports(second, "1,ve=4,mmsi=235000001,status=0")
 	}
 	f.run(20)
 	f.hurried = true
@@ -200,10 +200,10 @@ func TestADistressCallWithoutAnMMSIRaisesAnAlert(t *testing.T) {
 		f := newDuty(t)
 		f.reports = func(site string, second int) []api.Report {
 			switch {
-			case dutyRadar(site):
-				return dutyReports(second, "1")
+			case isRadar(site):
+				return parseReports(second, "1")
 			case site == "ais":
-				return dutyReports(second, fmt.Sprint("1,status=", status))
+				return parseReports(second, fmt.Sprint("1,status=", status))
 			}
 			return nil
 		}
@@ -214,10 +214,10 @@ func TestADistressCallWithoutAnMMSIRaisesAnAlert(t *testing.T) {
 	}
 }
 
-// dutyBeacons are a broken or hostile receiver's, far from the origin and within its default limits.
-func dutyBeacons(second, first, count int) (reports []api.Report) {
+// distantBeacons are a broken or hostile receiver's, far from the origin and within its default limits.
+func distantBeacons(second, first, count int) (reports []api.Report) {
 	for k := first; k < first+count; k++ {
-		reports = append(reports, dutyReports(second, fmt.Sprintf("%d,e=%d,n=%d,mmsi=%d,status=14", k, 90_000+k%200*200, k/200*200-20_000, 972_000_000+k))...)
+		reports = append(reports, parseReports(second, fmt.Sprintf("%d,e=%d,n=%d,mmsi=%d,status=14", k, 90_000+k%200*200, k/200*200-20_000, 972_000_000+k))...)
 	}
 	return reports
 }
@@ -227,14 +227,14 @@ func TestOneSiteCannotKeepAnotherSitesDistressFromBeingRaised(t *testing.T) {
 	f.reports = func(site string, second int) []api.Report {
 		switch {
 		case site == "far-ais":
-			return dutyBeacons(second, min(second, 1)*10_000, 10_000)
+			return distantBeacons(second, min(second, 1)*10_000, 10_000)
 		case site == "ais" && second >= 5:
-			return dutyReports(second, "sart,mmsi=970000001,status=14")
+			return parseReports(second, "sart,mmsi=970000001,status=14")
 		}
 		return nil
 	}
 	f.run(20)
-	if all := f.alerts(api.AlertDistress); !dutyHasEmergency(all, "970000001") {
+	if all := f.alerts(api.AlertDistress); !hasOpenEmergency(all, "970000001") {
 		t.Errorf("a real beacon 90 km from the flooding site is shown with the flags %s for 15 s, and is in none of the %d distress alerts",
 			asJSON(f.trackOf("ais", "sart").Flags), len(all))
 	}
@@ -245,18 +245,18 @@ func TestOneSiteCannotPushAnUnacknowledgedDistressOffTheList(t *testing.T) {
 	f.reports = func(site string, second int) []api.Report {
 		switch {
 		case site == "far-ais" && 10 <= second && second < 16:
-			return dutyBeacons(second, 0, 8200)
+			return distantBeacons(second, 0, 8200)
 		case site == "ais" && second < 8:
-			return dutyReports(second, "overboard,mmsi=970000001,status=14")
+			return parseReports(second, "overboard,mmsi=970000001,status=14")
 		}
 		return nil
 	}
 	f.run(9)
-	if !dutyHasEmergency(f.alerts(api.AlertDistress), "970000001") {
+	if !hasOpenEmergency(f.alerts(api.AlertDistress), "970000001") {
 		t.Fatal("the real beacon raised nothing")
 	}
 	f.run(90)
-	if all := f.alerts(api.AlertDistress); !dutyHasEmergency(all, "970000001") {
+	if all := f.alerts(api.AlertDistress); !hasOpenEmergency(all, "970000001") {
 		t.Errorf("nobody acknowledged the real beacon, and it is in none of the %d distress alerts", len(all))
 	}
 }
@@ -265,15 +265,15 @@ func TestAMergeHidesNoDistress(t *testing.T) {
 	f, status := newDuty(t), 0
 	f.reports = func(site string, second int) []api.Report {
 		switch {
-		case dutyRadar(site):
-			return dutyReports(second, "1,ve=4")
+		case isRadar(site):
+			return parseReports(second, "1,ve=4")
 		case site == "ais":
-			return dutyReports(second, "1,ve=4,mmsi=235000001,status=0", fmt.Sprint("2,ve=4,e=-100,mmsi=982350001,status=", status))
+			return parseReports(second, "1,ve=4,mmsi=235000001,status=0", fmt.Sprint("2,ve=4,e=-100,mmsi=982350001,status=", status))
 		}
 		return nil
 	}
 	f.run(20)
-	f.act(api.Merge, api.Operation{Tracks: []api.Sighting{dutySighting(f.trackOf("ais", "1")), dutySighting(f.trackOf("ais", "2"))}})
+	f.act(api.Merge, api.Operation{Tracks: []api.Sighting{loggedSighting(f.trackOf("ais", "1")), loggedSighting(f.trackOf("ais", "2"))}})
 	f.run(10)
 	status = 14
 	f.run(60)
@@ -288,11 +288,11 @@ func TestOneSiteCannotHideADistressCallThatAnotherHears(t *testing.T) {
 	f.reports = func(site string, second int) (reports []api.Report) {
 		switch {
 		case site == "far-ais":
-			return dutyReports(second, "1,e=-150,ve=4,mmsi=235000001,status=0")
+			return parseReports(second, "1,e=-150,ve=4,mmsi=235000001,status=0")
 		case site == "ais" && second < 30:
-			reports = dutyReports(second, "1,ve=4,mmsi=235000001,status=0")
+			reports = parseReports(second, "1,ve=4,mmsi=235000001,status=0")
 		case site == "ais":
-			reports = dutyReports(second, "1,ve=4,mmsi=235000001,status=14")
+			reports = parseReports(second, "1,ve=4,mmsi=235000001,status=14")
 		}
 		for i := range reports {
 			reports[i].SeenMs = milliseconds(float64(second) - 1)
@@ -305,8 +305,8 @@ func TestOneSiteCannotHideADistressCallThatAnotherHears(t *testing.T) {
 	}
 }
 
-// dutyAcross has a receiver on each side of the border at the origin, and returns both sectors' alerts of a kind at the end.
-func dutyAcross(kind api.AlertKind, seconds int, delaysMs func(int64) []int64, reports func(site string, second int) []api.Report) (all []api.Alert) {
+// alertsAcrossABorder has a receiver on each side of the border at the origin, and returns both sectors' alerts of a kind at the end.
+func alertsAcrossABorder(kind api.AlertKind, seconds int, delaysMs func(int64) []int64, reports func(site string, second int) []api.Report) (all []api.Alert) {
 	c := borderedCoast().Coast
 	c.Sites = slices.Clone(c.Sites)
 	for i := range c.Sites {
@@ -338,9 +338,9 @@ func TestADistressCallIsRaisedThoughTheMailIsStopped(t *testing.T) {
 		return promptly(nowMs)
 	}
 	for name, delaysMs := range map[string]func(int64) []int64{"prompt": promptly, "stopped": stopped} {
-		all := dutyAcross(api.AlertDistress, 120, delaysMs, func(site string, second int) []api.Report {
+		all := alertsAcrossABorder(api.AlertDistress, 120, delaysMs, func(site string, second int) []api.Report {
 			if site == "a" && 30 <= second && second < 60 {
-				return dutyReports(second, "overboard,e=1500,mmsi=972000001,status=14")
+				return parseReports(second, "overboard,e=1500,mmsi=972000001,status=14")
 			}
 			return nil
 		})
@@ -352,7 +352,7 @@ func TestADistressCallIsRaisedThoughTheMailIsStopped(t *testing.T) {
 
 // "An alert ends when its vessel changes hands, and the other sector raises its own."
 func TestAShipThatIsNotUnderCommandKeepsAnAlertAcrossABorder(t *testing.T) {
-	all := dutyAcross(api.AlertDistress, 1000, promptly, func(site string, second int) []api.Report {
+	all := alertsAcrossABorder(api.AlertDistress, 1000, promptly, func(site string, second int) []api.Report {
 		status := 2
 		if second < 20 {
 			status = 0
@@ -360,7 +360,7 @@ func TestAShipThatIsNotUnderCommandKeepsAnAlertAcrossABorder(t *testing.T) {
 		if site == "b" && second < 500 { // it is out of range until then
 			return nil
 		}
-		return dutyReports(second, fmt.Sprint("1,e=-2400,ve=3,mmsi=235000001,status=", status))
+		return parseReports(second, fmt.Sprint("1,e=-2400,ve=3,mmsi=235000001,status=", status))
 	})
 	if !slices.ContainsFunc(all, func(a api.Alert) bool { return a.EndedMs == 0 }) {
 		t.Errorf("the ship has drifted 600 m over the border, still not under command, and the alerts are %s", asJSON(all))
@@ -375,7 +375,7 @@ func TestOnlyOneHalfRaisesACallThatWasOwedAtADivision(t *testing.T) {
 		nowMs := milliseconds(float64(tenth) / 10)
 		p.tick(nowMs)
 		if text, sent := map[int]string{50: "poison", 100: "overboard,e=4000,mmsi=972000001,status=14"}[tenth]; sent {
-			p.apply(0, nowMs, sector.Record{Scan: &api.Scan{Site: "a", TimeMs: nowMs, Tracks: dutyReports(tenth/10, text)}})
+			p.apply(0, nowMs, sector.Record{Scan: &api.Scan{Site: "a", TimeMs: nowMs, Tracks: parseReports(tenth/10, text)}})
 		}
 		for index := 0; tenth == 400 && index < 2; index++ {
 			p.apply(index, nowMs, sector.Record{Act: &api.Act{ID: "skip", Kind: api.Skip}})

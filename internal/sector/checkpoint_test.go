@@ -171,7 +171,7 @@ func TestGapsInTheStampsChangeNoFinalAndLeaveOutNoSecond(t *testing.T) {
 // In a sector's first seconds the live memory learns about the sites itself. Then a new site takes the number of another.
 func TestACheckpointCanBeReadJustAfterTheSitesWereNumberedAnew(t *testing.T) {
 	f := newDuty(t)
-	f.reports = func(_ string, second int) []api.Report { return dutyReports(second, "1,ve=4") }
+	f.reports = func(_ string, second int) []api.Report { return parseReports(second, "1,ve=4") }
 	put := func(id string) sector.Record {
 		return sector.Record{Act: &api.Act{ID: id, Kind: api.PutSite, Site: &api.Site{ID: id, Kind: "radar", Lat: originLat, Lon: originLon, RangeM: 30_000}}}
 	}

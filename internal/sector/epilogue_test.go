@@ -53,18 +53,18 @@ func TestAlertsAfterTheHandoverKeepTheirIDsAndAcknowledgements(t *testing.T) {
 		f := newDuty(t)
 		f.reports = func(site string, second int) []api.Report {
 			switch {
-			case dutyRadar(site) && second < 22:
-				return dutyReports(second, "1,e=-250,ve=10")
-			case dutyRadar(site):
-				return dutyReports(second, "1,e=-250,ve=10", "2,e=-280,n=3000,ve=10")
+			case isRadar(site) && second < 22:
+				return parseReports(second, "1,e=-250,ve=10")
+			case isRadar(site):
+				return parseReports(second, "1,e=-250,ve=10", "2,e=-280,n=3000,ve=10")
 			case site == "ais" && second == 23:
-				return dutyReports(second, "beacon,n=-2000,mmsi=972000001")
+				return parseReports(second, "beacon,n=-2000,mmsi=972000001")
 			}
 			return nil
 		}
 		f.run(2)
-		f.act(api.PutZone, api.Operation{Zone: dutyBox("range", 0, -500, 50, 500)})
-		f.act(api.PutZone, api.Operation{Zone: dutyBox("field", 0, 2500, 5000, 3500)})
+		f.act(api.PutZone, api.Operation{Zone: boxZone("range", 0, -500, 50, 500)})
+		f.act(api.PutZone, api.Operation{Zone: boxZone("field", 0, 2500, 5000, 3500)})
 		f.run(18)
 		handover := f.final.Handover()
 		var news []sector.Supplement
@@ -99,11 +99,11 @@ func TestANoteOnAVesselWithoutAnMMSIIsOnItAfterARestoreUnderNewRules(t *testing.
 		f.reports = func(site string, second int) []api.Report {
 			switch {
 			case site == "a" && second < 15: // the only label that the operator saw
-				return dutyReports(second, "1,ve=5")
+				return parseReports(second, "1,ve=5")
 			case site == "b" && second >= 100:
-				return dutyReports(second, c.after, "9,n=200,ve=5")
+				return parseReports(second, c.after, "9,n=200,ve=5")
 			case site == "b" && second >= 10:
-				return dutyReports(second, "8,ve=5", "9,n=200,ve=5")
+				return parseReports(second, "8,ve=5", "9,n=200,ve=5")
 			}
 			return nil
 		}
@@ -133,14 +133,14 @@ func TestANoteOnAVesselWithoutAnMMSIIsOnItAfterARestoreUnderNewRules(t *testing.
 func TestAnAlertOfTheOneStepAfterTheHandoverOutlastsAnUpgrade(t *testing.T) {
 	f := newDuty(t)
 	f.reports = func(site string, second int) []api.Report {
-		if dutyRadar(site) && second <= 20 {
-			return dutyReports(second, "1,ve=1")
+		if isRadar(site) && second <= 20 {
+			return parseReports(second, "1,ve=1")
 		}
 		return nil
 	}
 	f.run(20)
 	handover := f.final.Handover()
-	f.act(api.PutZone, api.Operation{Zone: dutyBox("range", -500, -500, 500, 500)})
+	f.act(api.PutZone, api.Operation{Zone: boxZone("range", -500, -500, 500, 500)})
 	f.run(1)
 	before := f.alerts(api.AlertZone)
 	f.second = 60
@@ -154,7 +154,7 @@ func TestAnAlertOfTheOneStepAfterTheHandoverOutlastsAnUpgrade(t *testing.T) {
 func TestAnUpgradeJustAfterADivisionLeavesEachHalfOnlyItsOwnAlerts(t *testing.T) {
 	p := newPair(halvedCoast(), promptly)
 	p.apply(0, milliseconds(0), sector.Record{Act: &api.Act{ID: "divide", Kind: api.Divide, Sector: "s1"}})
-	beacons := dutyReports(0, "west,e=-4000,mmsi=972000001", "east,e=4000,mmsi=972000002")
+	beacons := parseReports(0, "west,e=-4000,mmsi=972000001", "east,e=4000,mmsi=972000002")
 	p.apply(0, milliseconds(0), sector.Record{Scan: &api.Scan{Site: "a", TimeMs: milliseconds(0), Tracks: beacons}})
 	p.sail(0, 35)
 	handover := cutAt(p.cuts[0], 10, sector.FinalRevision).Handover()

@@ -215,7 +215,7 @@ func TestTheFirstPictureAfterAnUpgradeHasWhatClosedJustBeforeIt(t *testing.T) {
 	f := newDuty(t)
 	f.reports = func(site string, second int) []api.Report {
 		if site == "ais" && second == 20 {
-			return dutyReports(second, "moored,mmsi=235000001,status=5")
+			return parseReports(second, "moored,mmsi=235000001,status=5")
 		}
 		return nil
 	}

@@ -24,11 +24,11 @@ func TestANoteStaysWithItsVesselAndNotItsNamesake(t *testing.T) {
 		if site == "far-ais" {
 			return nil
 		}
-		return dutyReports(second, texts...)
+		return parseReports(second, texts...)
 	}
 	f.run(30)
 	noted := f.trackOf("a", "noted")
-	f.act(api.PutNote, api.Operation{Text: "crew is armed", Tracks: []api.Sighting{dutySighting(noted)}})
+	f.act(api.PutNote, api.Operation{Text: "crew is armed", Tracks: []api.Sighting{loggedSighting(noted)}})
 	f.run(10)
 	hidden = true
 	f.run(15)
@@ -44,13 +44,13 @@ func TestANoteStaysWithItsVesselAndNotItsNamesake(t *testing.T) {
 func TestUndoingAMergeGivesEachVesselItsOwnNoteBack(t *testing.T) {
 	f := newDuty(t)
 	f.reports = func(site string, second int) []api.Report {
-		if dutyRadar(site) {
-			return dutyReports(second, "1,ve=5", "2,e=-300,ve=5")
+		if isRadar(site) {
+			return parseReports(second, "1,ve=5", "2,e=-300,ve=5")
 		}
 		return nil
 	}
 	f.run(30)
-	sides := []api.Sighting{dutySighting(f.trackOf("a", "1")), dutySighting(f.trackOf("a", "2"))}
+	sides := []api.Sighting{loggedSighting(f.trackOf("a", "1")), loggedSighting(f.trackOf("a", "2"))}
 	f.act(api.PutNote, api.Operation{Text: "cleared by customs", Tracks: sides[:1]})
 	f.act(api.PutNote, api.Operation{Text: "crew is armed", Tracks: sides[1:]})
 	f.run(2)
@@ -67,7 +67,7 @@ func TestARemovedNoteStaysRemovedThroughManyChangesOfID(t *testing.T) {
 	f, call := newDuty(t), 0
 	f.reports = func(site string, second int) []api.Report {
 		if site == "ais" && call >= 0 {
-			return dutyReports(second, fmt.Sprint(call, ",mmsi=235000001,status=0"))
+			return parseReports(second, fmt.Sprint(call, ",mmsi=235000001,status=0"))
 		}
 		return nil
 	}
@@ -75,7 +75,7 @@ func TestARemovedNoteStaysRemovedThroughManyChangesOfID(t *testing.T) {
 		call = k
 		f.run(5)
 		if text, writes := map[int]string{0: "suspected of smuggling", 1: ""}[k]; writes {
-			f.act(api.PutNote, api.Operation{Text: text, Tracks: []api.Sighting{dutySighting(f.trackOf("ais", fmt.Sprint(k)))}})
+			f.act(api.PutNote, api.Operation{Text: text, Tracks: []api.Sighting{loggedSighting(f.trackOf("ais", fmt.Sprint(k)))}})
 			f.run(2)
 		}
 		if notes := f.watch().Notes(alerts.Now); k > 0 && len(notes) > 0 {
@@ -110,13 +110,13 @@ func TestNotesPartWithTheirVesselsLongAfterAMerge(t *testing.T) {
 func TestANoteThatComesLateDoesNotGoByLabels(t *testing.T) {
 	f, text := newDuty(t), "1,ve=5"
 	f.reports = func(site string, second int) []api.Report {
-		if !dutyRadar(site) {
+		if !isRadar(site) {
 			return nil
 		}
-		return dutyReports(second, text)
+		return parseReports(second, text)
 	}
 	f.run(20)
-	seen := dutySighting(f.trackOf("a", "1"))
+	seen := loggedSighting(f.trackOf("a", "1"))
 	f.second, text = 3600, "1,n=8000"
 	f.run(20)
 	f.offer(api.Act{ID: "late", Kind: api.PutNote, Order: milliseconds(20), Operation: api.Operation{Text: "armed", Tracks: []api.Sighting{seen}}})

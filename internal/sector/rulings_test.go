@@ -53,15 +53,15 @@ func twoInLine(t *testing.T, other *string) (f *duty, merge string) {
 	f = newDuty(t)
 	f.reports = func(site string, second int) []api.Report {
 		switch {
-		case !dutyRadar(site):
+		case !isRadar(site):
 			return nil
 		case *other == "":
-			return dutyReports(second, "1,ve=5")
+			return parseReports(second, "1,ve=5")
 		}
-		return dutyReports(second, "1,ve=5", *other)
+		return parseReports(second, "1,ve=5", *other)
 	}
 	f.run(20)
-	sides := []api.Sighting{dutySighting(f.trackOf("a", "1")), dutySighting(f.trackOf("a", "2"))}
+	sides := []api.Sighting{loggedSighting(f.trackOf("a", "1")), loggedSighting(f.trackOf("a", "2"))}
 	f.act(api.PutNote, api.Operation{Text: "ahead", Tracks: sides[:1]})
 	f.act(api.PutNote, api.Operation{Text: "astern", Tracks: sides[1:]})
 	merge = f.act(api.Merge, api.Operation{Tracks: sides})
@@ -118,10 +118,10 @@ func TestAMergeDoesNotPassToTwoNeighboursThatGetItsLabels(t *testing.T) {
 	f, _ := twoInLine(t, &other)
 	f.second += 60
 	f.reports = func(site string, second int) []api.Report {
-		if !dutyRadar(site) {
+		if !isRadar(site) {
 			return nil
 		}
-		return dutyReports(second, "1,n=5000", "2,n=5300")
+		return parseReports(second, "1,n=5000", "2,n=5300")
 	}
 	f.run(900)
 	f.wantTracks(2)
@@ -156,7 +156,7 @@ func TestTheNewestOfSomeMergesAndSplitsStands(t *testing.T) {
 	other := "2,e=-300,ve=5"
 	f, _ := twoInLine(t, &other)
 	var sides [2]api.Sighting
-	for _, report := range dutySighting(f.trackOf("a", "1")).Reports {
+	for _, report := range loggedSighting(f.trackOf("a", "1")).Reports {
 		side := &sides[int(number(report.Label))-1]
 		side.Reports = append(side.Reports, report)
 	}
@@ -167,22 +167,22 @@ func TestTheNewestOfSomeMergesAndSplitsStands(t *testing.T) {
 	}
 }
 
-// dutyWithRuling has an operator merge two tracks, or split one, and returns how many tracks that leaves. No label ever changes.
-func dutyWithRuling(t *testing.T, kind api.ActKind) (f *duty, tracks int) {
+// afterARuling has an operator merge two tracks, or split one, and returns how many tracks that leaves. No label ever changes.
+func afterARuling(t *testing.T, kind api.ActKind) (f *duty, tracks int) {
 	f = newDuty(t)
 	f.reports = func(site string, second int) []api.Report {
 		switch {
-		case !dutyRadar(site):
+		case !isRadar(site):
 			return nil
 		case kind == api.Merge:
-			return dutyReports(second, "1,ve=5", "2,e=-300,ve=5")
+			return parseReports(second, "1,ve=5", "2,e=-300,ve=5")
 		}
-		return dutyReports(second, "1,ve=5")
+		return parseReports(second, "1,ve=5")
 	}
 	f.run(20)
-	sides, tracks := []api.Sighting{dutySighting(f.trackOf("a", "1"), "a"), dutySighting(f.trackOf("a", "1"), "b", "c")}, 2
+	sides, tracks := []api.Sighting{loggedSighting(f.trackOf("a", "1"), "a"), loggedSighting(f.trackOf("a", "1"), "b", "c")}, 2
 	if kind == api.Merge {
-		sides, tracks = []api.Sighting{dutySighting(f.trackOf("a", "1")), dutySighting(f.trackOf("a", "2"))}, 1
+		sides, tracks = []api.Sighting{loggedSighting(f.trackOf("a", "1")), loggedSighting(f.trackOf("a", "2"))}, 1
 	}
 	f.act(kind, api.Operation{Tracks: sides})
 	if f.run(30); len(f.live.LiveTracks()) != tracks {
@@ -212,7 +212,7 @@ func TestAMergeOrSplitHoldsWhileTheSitesKeepTheirLabels(t *testing.T) {
 	} {
 		for _, kind := range []api.ActKind{api.Merge, api.Split} {
 			t.Run(fmt.Sprint(kind, " and ", name), func(t *testing.T) {
-				f, want := dutyWithRuling(t, kind)
+				f, want := afterARuling(t, kind)
 				event(f)
 				f.run(40)
 				if live, final := len(f.live.LiveTracks()), len(f.final.LiveTracks()); live != want || final != want {
@@ -225,9 +225,9 @@ func TestAMergeOrSplitHoldsWhileTheSitesKeepTheirLabels(t *testing.T) {
 
 // "Split…" is offered on the merged track's card, and is the natural cure for a wrong merge.
 func TestASplitPartsWhatWasMerged(t *testing.T) {
-	f, _ := dutyWithRuling(t, api.Merge)
+	f, _ := afterARuling(t, api.Merge)
 	var sides [2]api.Sighting
-	for _, report := range dutySighting(f.trackOf("a", "1")).Reports {
+	for _, report := range loggedSighting(f.trackOf("a", "1")).Reports {
 		side := &sides[int(number(report.Label))-1]
 		side.Reports = append(side.Reports, report)
 	}
@@ -238,9 +238,9 @@ func TestASplitPartsWhatWasMerged(t *testing.T) {
 }
 
 func TestASecondSplitKeepsTheFirst(t *testing.T) {
-	f, _ := dutyWithRuling(t, api.Split)
+	f, _ := afterARuling(t, api.Split)
 	rest := f.trackOf("b", "1")
-	f.act(api.Split, api.Operation{Tracks: []api.Sighting{dutySighting(rest, "b"), dutySighting(rest, "c")}})
+	f.act(api.Split, api.Operation{Tracks: []api.Sighting{loggedSighting(rest, "b"), loggedSighting(rest, "c")}})
 	if f.run(40); len(f.live.LiveTracks()) != 3 {
 		t.Errorf("a was split from b and c, and then b from c, which leaves %d tracks", len(f.live.LiveTracks()))
 	}
@@ -253,7 +253,7 @@ func TestAMergeHoldsAcrossABorder(t *testing.T) {
 		for tenth := 10 * fromS; tenth < 10*untilS; tenth++ {
 			nowMs := milliseconds(float64(tenth) / 10)
 			if p.tick(nowMs); tenth%10 == 0 {
-				p.apply(0, nowMs, sector.Record{Scan: &api.Scan{Site: "a", TimeMs: nowMs, Tracks: dutyReports(tenth/10, "1,e=-3000,ve=15", "2,e=-3200,ve=15")}})
+				p.apply(0, nowMs, sector.Record{Scan: &api.Scan{Site: "a", TimeMs: nowMs, Tracks: parseReports(tenth/10, "1,e=-3000,ve=15", "2,e=-3200,ve=15")}})
 			}
 		}
 		for _, cuts := range p.cuts {
@@ -291,16 +291,16 @@ func TestAMergeOutlastsAnyNumberOfRulingsOnVesselsThatHaveGone(t *testing.T) {
 func TestOneMergeTooManyEndsNoneThatIsInUse(t *testing.T) {
 	f := newDuty(t)
 	f.reports = func(site string, second int) (reports []api.Report) {
-		for k := 0; dutyRadar(site) && k <= alerts.MostRulings; k++ {
+		for k := 0; isRadar(site) && k <= alerts.MostRulings; k++ {
 			place := fmt.Sprintf(",ve=5,n=%d,e=", k/16*1000-8000)
-			reports = append(reports, dutyReports(second, fmt.Sprint("ahead", k, place, k%16*1000-8000), fmt.Sprint("astern", k, place, k%16*1000-8300))...)
+			reports = append(reports, parseReports(second, fmt.Sprint("ahead", k, place, k%16*1000-8000), fmt.Sprint("astern", k, place, k%16*1000-8300))...)
 		}
 		return reports
 	}
 	f.run(20)
 	merged := 0
 	for k := range alerts.MostRulings + 1 {
-		sides := []api.Sighting{dutySighting(f.trackOf("a", fmt.Sprint("ahead", k))), dutySighting(f.trackOf("a", fmt.Sprint("astern", k)))}
+		sides := []api.Sighting{loggedSighting(f.trackOf("a", fmt.Sprint("ahead", k))), loggedSighting(f.trackOf("a", fmt.Sprint("astern", k)))}
 		if f.offer(api.Act{ID: fmt.Sprint(k), Kind: api.Merge, Operation: api.Operation{Tracks: sides}}).Verdict == api.Accepted {
 			merged++
 		}

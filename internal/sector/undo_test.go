@@ -12,25 +12,25 @@ import (
 
 // A zone and a note are old, as most are, and operators have since done 4,100 other things.
 func TestAnUndoBringsBackWhatWasThere(t *testing.T) {
-	moved := dutyBox("range", 0, 0, 500, 500)
+	moved := boxZone("range", 0, 0, 500, 500)
 	for name, mistake := range map[string]func(*duty) string{
 		"a zone is removed": func(f *duty) string { return f.act(api.RemoveZone, api.Operation{Zone: &api.Zone{ID: "range"}}) },
 		"a zone is changed": func(f *duty) string { return f.act(api.PutZone, api.Operation{Zone: moved}) },
 		"a note is written over": func(f *duty) string {
-			return f.act(api.PutNote, api.Operation{Text: "oops", Tracks: []api.Sighting{dutySighting(f.trackOf("a", "1"))}})
+			return f.act(api.PutNote, api.Operation{Text: "oops", Tracks: []api.Sighting{loggedSighting(f.trackOf("a", "1"))}})
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := newDuty(t)
 			f.reports = func(site string, second int) []api.Report {
-				if dutyRadar(site) {
-					return dutyReports(second, "1,n=-2000")
+				if isRadar(site) {
+					return parseReports(second, "1,n=-2000")
 				}
 				return nil
 			}
 			f.run(20)
-			f.act(api.PutZone, api.Operation{Zone: dutyBox("range", 0, 0, 1000, 1000)})
-			f.act(api.PutNote, api.Operation{Text: "crew is armed", Tracks: []api.Sighting{dutySighting(f.trackOf("a", "1"))}})
+			f.act(api.PutZone, api.Operation{Zone: boxZone("range", 0, 0, 1000, 1000)})
+			f.act(api.PutNote, api.Operation{Text: "crew is armed", Tracks: []api.Sighting{loggedSighting(f.trackOf("a", "1"))}})
 			f.run(1)
 			for k := range 4100 {
 				f.act(api.Acknowledge, api.Operation{Alert: fmt.Sprint("an alert that has left the book ", k)})
@@ -53,10 +53,10 @@ func TestAnUndoPushesNoConfirmedZoneOutOfForce(t *testing.T) {
 	f.reports = func(string, int) []api.Report { return nil }
 	f.run(2)
 	for k := range coast.MostZones {
-		f.act(api.PutZone, api.Operation{Zone: dutyBox(fmt.Sprint("old ", k), 0, 0, 100, 100)})
+		f.act(api.PutZone, api.Operation{Zone: boxZone(fmt.Sprint("old ", k), 0, 0, 100, 100)})
 	}
 	removal := f.act(api.RemoveZone, api.Operation{Zone: &api.Zone{ID: "old 0"}})
-	f.act(api.PutZone, api.Operation{Zone: dutyBox("firing range", 0, 0, 100, 100)})
+	f.act(api.PutZone, api.Operation{Zone: boxZone("firing range", 0, 0, 100, 100)})
 	f.run(2)
 	f.offer(api.Act{ID: "undo", Kind: api.Undo, Operation: api.Operation{Undoes: removal}})
 	f.run(2)

@@ -13,12 +13,12 @@ import (
 // A ship gets a note in the west, sails out of range, and comes in again in the east.
 func TestANoteFollowsItsMMSIIntoAnotherSector(t *testing.T) {
 	for name, sitesPerSector := range map[string]int{"one sector": 0, "two sectors": 1} {
-		n := newDutyNode(t, sitesPerSector, func(site string, second int) []api.Report {
+		n := newStageNode(t, sitesPerSector, func(site string, second int) []api.Report {
 			switch {
 			case site == "west" && second < 40:
-				return []api.Report{dutyShip("1", 235_000_001, 50.5, -0.3)}
+				return []api.Report{stillShip("1", 235_000_001, 50.5, -0.3)}
 			case site == "east" && second > 1500:
-				return []api.Report{dutyShip("7", 235_000_001, 50.5, 0.3)}
+				return []api.Report{stillShip("7", 235_000_001, 50.5, 0.3)}
 			}
 			return nil
 		})
@@ -35,9 +35,9 @@ func TestANoteFollowsItsMMSIIntoAnotherSector(t *testing.T) {
 // The ship never leaves the western sector. It is out of range for a while, and comes back under a new id.
 func TestARemovedNoteStaysRemoved(t *testing.T) {
 	for name, sitesPerSector := range map[string]int{"one sector": 0, "two sectors": 1} {
-		n := newDutyNode(t, sitesPerSector, func(site string, second int) []api.Report {
+		n := newStageNode(t, sitesPerSector, func(site string, second int) []api.Report {
 			if site == "west" && (second < 40 || second > 600) {
-				return []api.Report{dutyShip(fmt.Sprint(second/600), 235_000_001, 50.5, -0.3)}
+				return []api.Report{stillShip(fmt.Sprint(second/600), 235_000_001, 50.5, -0.3)}
 			}
 			return nil
 		})
@@ -55,11 +55,11 @@ func TestARemovedNoteStaysRemoved(t *testing.T) {
 
 func TestANamesakeInAnotherSectorGetsNoNote(t *testing.T) {
 	for _, fromS := range []int{0, 40} {
-		n := newDutyNode(t, 1, func(site string, second int) []api.Report {
+		n := newStageNode(t, 1, func(site string, second int) []api.Report {
 			if site == "east" && second < fromS {
 				return nil
 			}
-			return []api.Report{dutyShip("1", 123_456_789, 50.5, map[string]float64{"west": -0.5, "east": 0.5}[site])}
+			return []api.Report{stillShip("1", 123_456_789, 50.5, map[string]float64{"west": -0.5, "east": 0.5}[site])}
 		})
 		n.run(20)
 		n.must("PUT /v1/tracks/"+n.trackIn(0, 0)+"/note", `{"text": "crew is armed"}`)
@@ -75,12 +75,12 @@ func TestANamesakeInAnotherSectorGetsNoNote(t *testing.T) {
 // A second ship takes up the MMSI in the east, while the first is still shown in the west. Then the first leaves.
 func TestANoteDoesNotPassToANamesakeInAnotherSectorWhenItsShipLeaves(t *testing.T) {
 	for name, sitesPerSector := range map[string]int{"one sector": 0, "two sectors": 1} {
-		n := newDutyNode(t, sitesPerSector, func(site string, second int) []api.Report {
+		n := newStageNode(t, sitesPerSector, func(site string, second int) []api.Report {
 			switch {
 			case site == "west" && second < 200:
-				return []api.Report{dutyShip("1", 235_000_001, 50.5, -0.3)}
+				return []api.Report{stillShip("1", 235_000_001, 50.5, -0.3)}
 			case site == "east" && second > 60:
-				return []api.Report{dutyShip("7", 235_000_001, 50.5, 0.3)}
+				return []api.Report{stillShip("7", 235_000_001, 50.5, 0.3)}
 			}
 			return nil
 		})
@@ -102,8 +102,8 @@ func TestANoteDoesNotPassToANamesakeInAnotherSectorWhenItsShipLeaves(t *testing.
 // A ship sails east over the border. The west last sees it 1,500 m short of that, and tells of it only after a pause of minutes.
 func TestAShipKeepsItsNoteWhenAPausedSectorTellsWhereItWas(t *testing.T) {
 	const speedMps, degreeM = 12, 70_900
-	n := newDutyNode(t, 1, func(site string, second int) []api.Report {
-		ship := dutyShip("1", 235_000_001, 50.5, float64(speedMps*second-1900)/degreeM)
+	n := newStageNode(t, 1, func(site string, second int) []api.Report {
+		ship := stillShip("1", 235_000_001, 50.5, float64(speedMps*second-1900)/degreeM)
 		if ship.Ve = speedMps; site == "east" && second > 24 || site == "west" && second < 35 {
 			return []api.Report{ship}
 		}

@@ -9,7 +9,7 @@ import (
 )
 
 // flood raises an alert for each ship each second, by drawing a zone for a second. One alert in each second lasts much longer.
-func (n *dutyNode) flood(seconds, longS int) {
+func (n *stageNode) flood(seconds, longS int) {
 	put := func(id string, polygon [][2]float64) {
 		n.sectors[0].Apply(n.nowMs()+600, sector.Record{Act: &api.Act{ID: "put " + id, Kind: api.PutZone, Operation: api.Operation{Zone: &api.Zone{ID: id, Polygon: polygon}}}})
 	}
@@ -29,7 +29,7 @@ func (n *dutyNode) flood(seconds, longS int) {
 }
 
 // check holds a list against the alerts that the steps raised in its range.
-func (n *dutyNode) check(query string, wanted func(api.Alert) bool) {
+func (n *stageNode) check(query string, wanted func(api.Alert) bool) {
 	n.Helper()
 	n.recomputed = 0
 	list, listed := n.must("GET /v1/alerts?"+query, ""), map[string]bool{}
@@ -56,7 +56,7 @@ func (n *dutyNode) check(query string, wanted func(api.Alert) bool) {
 // It is ten minutes at 42 alerts a second. It needs no load: one alert in 43 that lasts four minutes is enough.
 func TestEveryAlertIsListedWhenSomeLastLong(t *testing.T) {
 	for _, longS := range []int{0, 230} {
-		n := newDutyNode(t, 0, dutyChurn(21))
+		n := newStageNode(t, 0, shipsAtBothSites(21))
 		n.run(5)
 		n.flood(600, longS)
 		n.check("from_ms=0", func(api.Alert) bool { return true })
@@ -65,7 +65,7 @@ func TestEveryAlertIsListedWhenSomeLastLong(t *testing.T) {
 
 // The evidence export asks like this.
 func TestAnOldRangeOfAlertsSaysWhichHaveEnded(t *testing.T) {
-	n := newDutyNode(t, 0, dutyChurn(21))
+	n := newStageNode(t, 0, shipsAtBothSites(21))
 	n.run(5)
 	n.must("PUT /v1/zones/range", everywhere)
 	toMs := n.nowMs()
@@ -77,7 +77,7 @@ func TestAnOldRangeOfAlertsSaysWhichHaveEnded(t *testing.T) {
 }
 
 func TestADivisionListsNoAlertTwice(t *testing.T) {
-	n := newDutyNode(t, 0, dutyChurn(21))
+	n := newStageNode(t, 0, shipsAtBothSites(21))
 	n.run(5)
 	n.flood(250, 0)
 	n.sectors[0].Apply(n.nowMs()+600, sector.Record{Act: &api.Act{ID: "divide", Kind: api.Divide, Sector: "s1"}})
@@ -86,7 +86,7 @@ func TestADivisionListsNoAlertTwice(t *testing.T) {
 }
 
 func TestAnOldAlertKeepsAnAcknowledgementThatCameLateAndWasDroppedSince(t *testing.T) {
-	n := newDutyNode(t, 0, dutyChurn(21))
+	n := newStageNode(t, 0, shipsAtBothSites(21))
 	n.run(5)
 	n.flood(1, 0)
 	toMs := n.nowMs()
@@ -110,7 +110,7 @@ func TestAnOldAlertKeepsAnAcknowledgementThatCameLateAndWasDroppedSince(t *testi
 }
 
 func TestTheListSaysHowManyLeftItUnacknowledged(t *testing.T) {
-	n := newDutyNode(t, 0, dutyChurn(21))
+	n := newStageNode(t, 0, shipsAtBothSites(21))
 	n.run(5)
 	n.flood(250, 0)
 	n.sectors[0].Apply(n.nowMs()+600, sector.Record{Act: &api.Act{ID: "divide", Kind: api.Divide, Sector: "s1"}})

@@ -16,10 +16,10 @@ import (
 func TestAMergeTooManyIsRefusedUntilAnotherIsUndoneOrOutOfUse(t *testing.T) {
 	const pairs = 5
 	gone := -1
-	n := newDutyNode(t, 1, func(site string, second int) (reports []api.Report) {
+	n := newStageNode(t, 1, func(site string, second int) (reports []api.Report) {
 		for k := 0; site == "west" && second%5 == 0 && k < 2*pairs; k++ {
 			if k/2 != gone {
-				reports = append(reports, dutyShip(fmt.Sprint(k), uint32(235_000_000+k), 50.4+0.01*float64(k/50), -0.7+0.003*float64(k%50)))
+				reports = append(reports, stillShip(fmt.Sprint(k), uint32(235_000_000+k), 50.4+0.01*float64(k/50), -0.7+0.003*float64(k%50)))
 			}
 		}
 		return reports
@@ -74,10 +74,10 @@ func TestAMergeTooManyIsRefusedUntilAnotherIsUndoneOrOutOfUse(t *testing.T) {
 func TestNoMergeIsEndedWhileASectorCannotSayThatItIsIdle(t *testing.T) {
 	idle := map[string]int64{}
 	for k := range alerts.MostRulings {
-		idle[fmt.Sprint("merge-", k)] = dutyStartMs
+		idle[fmt.Sprint("merge-", k)] = stageStartMs
 	}
-	for name, west := range map[string]findings{"an earlier version": {}, "behind": {NowMs: dutyStartMs + 1000, RulingsUsedMs: idle}} {
-		east := findings{NowMs: dutyStartMs + 2*idleAfterMs, RulingsUsedMs: idle}
+	for name, west := range map[string]findings{"an earlier version": {}, "behind": {NowMs: stageStartMs + 1000, RulingsUsedMs: idle}} {
+		east := findings{NowMs: stageStartMs + 2*idleAfterMs, RulingsUsedMs: idle}
 		x := write{w: httptest.NewRecorder(), before: survey{bySector: []findings{west, east}}}
 		if operation, ok := x.ruling(); ok {
 			t.Errorf("%s: it ended %v", name, operation.Replaces)

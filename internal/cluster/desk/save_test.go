@@ -21,7 +21,7 @@ func TestTwoChangesOfOneZoneLeaveEverySectorWithTheOneThatIsListed(t *testing.T)
 		overTheShip = `{"name": "over", "polygon": [[0.2, 50.3], [0.4, 50.3], [0.4, 50.5], [0.2, 50.5]]}`
 		clearOfIt   = `{"name": "clear", "polygon": [[0.6, 50.3], [0.8, 50.3], [0.8, 50.5], [0.6, 50.5]]}`
 	)
-	n := newDutyNode(t, 1, dutyChurn(1))
+	n := newStageNode(t, 1, shipsAtBothSites(1))
 	n.run(20)
 	n.meanwhile = func() { n.ask("PUT /v1/zones/range", overTheShip) }
 	n.ask("PUT /v1/zones/range", clearOfIt)
@@ -37,9 +37,9 @@ func TestTwoChangesOfOneZoneLeaveEverySectorWithTheOneThatIsListed(t *testing.T)
 	}
 }
 
-func (n *dutyNode) trackIn(index, k int) string { return n.cuts[index][n.nowMs()].LiveTracks()[k].ID }
+func (n *stageNode) trackIn(index, k int) string { return n.cuts[index][n.nowMs()].LiveTracks()[k].ID }
 
-func (n *dutyNode) wantStatus(want int, line, body string) {
+func (n *stageNode) wantStatus(want int, line, body string) {
 	n.Helper()
 	if status, got := n.ask(line, body); status != want {
 		n.Errorf("%s: %d %s, want %d", line, status, got.Error, want)
@@ -47,7 +47,7 @@ func (n *dutyNode) wantStatus(want int, line, body string) {
 }
 
 func TestARetryGetsTheFirstAnswerAndAnotherRequestWithItsKeyIsRefused(t *testing.T) {
-	n := newDutyNode(t, 1, dutyChurn(3))
+	n := newStageNode(t, 1, shipsAtBothSites(3))
 	n.run(20)
 	note := "PUT /v1/tracks/" + n.trackIn(0, 1) + "/note"
 	requests := [][2]string{
@@ -76,22 +76,22 @@ func TestARetryGetsTheFirstAnswerAndAnotherRequestWithItsKeyIsRefused(t *testing
 	}
 }
 
-// dutyLogs are a dutyNode's sectors, without a request.
-type dutyLogs struct {
-	*dutyNode
+// stageLogs are a stageNode's sectors, without a request.
+type stageLogs struct {
+	*stageNode
 	desk *Desk
 }
 
-func (l dutyLogs) Ask(ctx context.Context, index int, question []byte) ([]byte, error) {
+func (l stageLogs) Ask(ctx context.Context, index int, question []byte) ([]byte, error) {
 	return l.desk.Answer(ctx, index, question)
 }
 
-func (l dutyLogs) Act(_ context.Context, index int, act api.Act) (sector.Receipt, error) {
+func (l stageLogs) Act(_ context.Context, index int, act api.Act) (sector.Receipt, error) {
 	return *l.sectors[index].Apply(l.nowMs()+600, sector.Record{Act: &act}).Receipt, nil
 }
 
 func TestWritesThatStoppedHalfwayAreFinishedInTheirOrder(t *testing.T) {
-	n := newDutyNode(t, 1, dutyChurn(1))
+	n := newStageNode(t, 1, shipsAtBothSites(1))
 	n.run(20)
 	note := "PUT /v1/tracks/" + n.trackIn(0, 0) + "/note"
 	n.must("PUT /v1/zones/gone", everywhere)
@@ -105,7 +105,7 @@ func TestWritesThatStoppedHalfwayAreFinishedInTheirOrder(t *testing.T) {
 	if n.run(5); len(n.must("GET /v1/zones", "").MissingSectors) == 0 {
 		t.Error("the sectors have different zones, and the list does not say so")
 	}
-	logs := dutyLogs{n, New(n, func() *coast.Layout { return n.layout })}
+	logs := stageLogs{n, New(n, func() *coast.Layout { return n.layout })}
 	var standing [2]string
 	for range 2 {
 		for index := range standing {
@@ -130,7 +130,7 @@ func TestWritesThatStoppedHalfwayAreFinishedInTheirOrder(t *testing.T) {
 
 // The desk chooses its sectors just before one divides, and logs the act just after.
 func TestAnActThatMeetsADivisionIsSavedInTheNewHalf(t *testing.T) {
-	n := newDutyNode(t, 0, dutyChurn(1))
+	n := newStageNode(t, 0, shipsAtBothSites(1))
 	n.run(20)
 	n.must("PUT /v1/zones/all", everywhere)
 	eastern := n.must("GET /v1/alerts?bbox=0,50,1,51", "").Alerts[0]
@@ -149,7 +149,7 @@ func TestANoteIsNotConfirmedWithoutASector(t *testing.T) {
 }
 
 func TestAnUndoThatWouldPassTheBoundOnZonesIsRefused(t *testing.T) {
-	n := newDutyNode(t, 0, dutyChurn(0))
+	n := newStageNode(t, 0, shipsAtBothSites(0))
 	n.run(2)
 	for k := range coast.MostZones {
 		n.must(fmt.Sprint("PUT /v1/zones/", k), everywhere)
@@ -173,7 +173,7 @@ func TestZonesThatTogetherCostTooMuchAreRefused(t *testing.T) {
 	if err := coast.CheckRoom(nil, zones); err != nil {
 		t.Errorf("%d winding shores: %v", len(zones), err)
 	}
-	n := newDutyNode(t, 0, dutyChurn(0))
+	n := newStageNode(t, 0, shipsAtBothSites(0))
 	n.run(2)
 	body, _ := json.Marshal(map[string]any{"polygon": comb})
 	for k := range 5 {
@@ -200,7 +200,7 @@ func TestAZoneIsRemovedThoughAWatchDoesNotAnswer(t *testing.T) {
 
 // The eastern sector loses its majority between the desk's question and its write.
 func TestAZoneThatIsListedIsInForce(t *testing.T) {
-	n := newDutyNode(t, 1, dutyChurn(1))
+	n := newStageNode(t, 1, shipsAtBothSites(1))
 	n.run(20)
 	n.refusing = 2
 	if status, _ := n.ask("PUT /v1/zones/range", `{"polygon": [[0.2, 50.3], [0.4, 50.3], [0.4, 50.5], [0.2, 50.5]]}`); status != http.StatusServiceUnavailable {

@@ -19,10 +19,10 @@ import (
 	"coastpic/internal/trail"
 )
 
-const dutyStartMs = 1_800_000_000_000
+const stageStartMs = 1_800_000_000_000
 
-// dutyNode holds real sectors, with a history that is whole and answers at once: a checkpoint every 15 s, and every second's step.
-type dutyNode struct {
+// stageNode holds real sectors, with a history that is whole and answers at once: a checkpoint every 15 s, and every second's step.
+type stageNode struct {
 	*testing.T
 	layout  *coast.Layout
 	sectors []*sector.Sector
@@ -41,8 +41,8 @@ type dutyNode struct {
 	beforehand func()               // and this before
 }
 
-func newDutyNode(t *testing.T, sitesPerSector int, reports func(site string, second int) []api.Report) *dutyNode {
-	n := &dutyNode{T: t, reports: reports, raised: map[string]api.Alert{}, layout: coast.NewLayout(coast.Coast{
+func newStageNode(t *testing.T, sitesPerSector int, reports func(site string, second int) []api.Report) *stageNode {
+	n := &stageNode{T: t, reports: reports, raised: map[string]api.Alert{}, layout: coast.NewLayout(coast.Coast{
 		Bounds: coast.Bounds{West: -1, South: 50, East: 1, North: 51}, SitesPerSector: sitesPerSector, SitesPerRegion: 1,
 		Sites: []coast.Site{{ID: "west", Kind: coast.AIS, Lat: 50.5, Lon: -0.5, RangeM: 30_000}, {ID: "east", Kind: coast.AIS, Lat: 50.5, Lon: 0.5, RangeM: 30_000}},
 	})}
@@ -63,9 +63,9 @@ func routesOf(d *Desk) http.Handler {
 	return mux
 }
 
-func (n *dutyNode) nowMs() int64 { return dutyStartMs + 1000*int64(n.second) }
+func (n *stageNode) nowMs() int64 { return stageStartMs + 1000*int64(n.second) }
 
-func (n *dutyNode) run(seconds int) {
+func (n *stageNode) run(seconds int) {
 	for range seconds {
 		n.second++
 		if d, agreed := n.sectors[0].NextDivision(); agreed && d.AtMs <= n.nowMs() {
@@ -96,7 +96,7 @@ func (n *dutyNode) run(seconds int) {
 }
 
 // notify gives one sector's notice to the others.
-func (n *dutyNode) notify(from int, mail sector.Mail) {
+func (n *stageNode) notify(from int, mail sector.Mail) {
 	for to, s := range n.sectors {
 		if own := mail.For(n.layout, to); to != from && !own.Empty() {
 			s.Apply(n.nowMs(), sector.Record{Mail: &own})
@@ -104,33 +104,33 @@ func (n *dutyNode) notify(from int, mail sector.Mail) {
 	}
 }
 
-func (n *dutyNode) Watched(_ context.Context, index int, _ bool) (*sector.Cut, error) {
+func (n *stageNode) Watched(_ context.Context, index int, _ bool) (*sector.Cut, error) {
 	return n.cuts[index][n.nowMs()], nil
 }
 
-func (n *dutyNode) WatchAfter(_ context.Context, index int, timeMs int64) (memory *alerts.Memory, _ error) {
+func (n *stageNode) WatchAfter(_ context.Context, index int, timeMs int64) (memory *alerts.Memory, _ error) {
 	if cut := n.cuts[index][(timeMs+1000+14_999)/15_000*15_000-1000]; cut != nil {
 		memory, _ = cut.Watch()
 	}
 	return memory, nil
 }
 
-func (n *dutyNode) Past(_ context.Context, index int, timeMs int64) (*sector.Cut, error) {
+func (n *stageNode) Past(_ context.Context, index int, timeMs int64) (*sector.Cut, error) {
 	if index == 0 {
 		n.recomputed++
 	}
 	return n.cuts[index][timeMs], nil
 }
 
-func (*dutyNode) Sightings(context.Context, int, trail.Question) ([]trail.Sighting, error) {
+func (*stageNode) Sightings(context.Context, int, trail.Question) ([]trail.Sighting, error) {
 	return nil, nil
 }
 
-func (*dutyNode) AskPeer(context.Context, *http.Request, int, string) (*http.Response, error) {
+func (*stageNode) AskPeer(context.Context, *http.Request, int, string) (*http.Response, error) {
 	return nil, errors.New("there is no peer")
 }
 
-func (n *dutyNode) Act(w http.ResponseWriter, r *http.Request, index int, act api.Act) (api.Act, bool) {
+func (n *stageNode) Act(w http.ResponseWriter, r *http.Request, index int, act api.Act) (api.Act, bool) {
 	if beforehand := n.beforehand; beforehand != nil {
 		n.beforehand = nil
 		beforehand()
@@ -149,7 +149,7 @@ func (n *dutyNode) Act(w http.ResponseWriter, r *http.Request, index int, act ap
 	return act, true
 }
 
-func (n *dutyNode) ask(line, body string) (status int, got reply) {
+func (n *stageNode) ask(line, body string) (status int, got reply) {
 	method, path, _ := strings.Cut(line, " ")
 	recorder, request := httptest.NewRecorder(), httptest.NewRequest(method, path, strings.NewReader(body))
 	request.Header.Set("Idempotency-Key", n.key)
@@ -158,7 +158,7 @@ func (n *dutyNode) ask(line, body string) (status int, got reply) {
 	return recorder.Code, got
 }
 
-func (n *dutyNode) must(line, body string) reply {
+func (n *stageNode) must(line, body string) reply {
 	n.Helper()
 	status, got := n.ask(line, body)
 	if status != http.StatusOK {
@@ -167,19 +167,19 @@ func (n *dutyNode) must(line, body string) reply {
 	return got
 }
 
-func dutyShip(label string, mmsi uint32, lat, lon float64) api.Report {
+func stillShip(label string, mmsi uint32, lat, lon float64) api.Report {
 	return api.Report{Label: label, MMSI: mmsi, Existence: 0.99, State: api.State{Lat: lat, Lon: lon, Cov: [10]float64{0: 100, 4: 100, 7: 0.04, 9: 0.04}}}
 }
 
-// dutyChurn has some ships lie 200 m apart about the western site, and as many about the eastern.
-func dutyChurn(ships int) func(string, int) []api.Report {
+// shipsAtBothSites has some ships lie 200 m apart about the western site, and as many about the eastern.
+func shipsAtBothSites(ships int) func(string, int) []api.Report {
 	return func(site string, _ int) (reports []api.Report) {
 		first, lon := 0, -0.7
 		if site == "east" {
 			first, lon = ships, 0.3
 		}
 		for k := range ships {
-			reports = append(reports, dutyShip(fmt.Sprint(k), uint32(235_000_000+first+k), 50.4+0.002*float64(k/50), lon+0.003*float64(k%50)))
+			reports = append(reports, stillShip(fmt.Sprint(k), uint32(235_000_000+first+k), 50.4+0.002*float64(k/50), lon+0.003*float64(k%50)))
 		}
 		return reports
 	}

@@ -21,7 +21,7 @@ var errSectorDown = errors.New("the sector is down")
 
 // storm is a desk on real sectors, with their logs, their mail, and faults that a seed decides.
 type storm struct {
-	*dutyNode
+	*stageNode
 	*rand.Rand
 	desk    *Desk
 	clockMs int64
@@ -73,7 +73,7 @@ func newStorm(t *testing.T, seed uint64) *storm {
 			c.Sites = append(c.Sites, coast.Site{ID: fmt.Sprint(kind, i), Kind: kind, Lat: stormLat, Lon: lon, RangeM: 60_000})
 		}
 	}
-	s := &storm{dutyNode: &dutyNode{T: t, layout: coast.NewLayout(c)}, Rand: rand.New(rand.NewPCG(seed, 27)), clockMs: dutyStartMs}
+	s := &storm{stageNode: &stageNode{T: t, layout: coast.NewLayout(c)}, Rand: rand.New(rand.NewPCG(seed, 27)), clockMs: stageStartMs}
 	for index := range s.layout.Sectors {
 		s.members = append(s.members, &member{Sector: sector.New(s.layout, index)})
 	}
@@ -86,7 +86,7 @@ func (s *storm) tell(format string, values ...any) {
 	s.story = append(s.story, fmt.Sprintf("%.1f s: ", s.seconds())+fmt.Sprintf(format, values...))
 }
 
-func (s *storm) seconds() float64 { return float64(s.clockMs-dutyStartMs) / 1000 }
+func (s *storm) seconds() float64 { return float64(s.clockMs-stageStartMs) / 1000 }
 
 func (s *storm) isUp(index int) bool { return s.clockMs >= s.members[index].downMs }
 
@@ -246,10 +246,10 @@ func (s *storm) oldHandover(index int) []byte {
 	finals := s.members[index].finals
 	final := finals[s.IntN(len(finals))]
 	if s.IntN(2) == 0 {
-		s.tell("sector %d has new rules, and the handover of %d s", index, (final.DueMs()-dutyStartMs)/1000)
+		s.tell("sector %d has new rules, and the handover of %d s", index, (final.DueMs()-stageStartMs)/1000)
 		return final.Handover()
 	}
-	s.tell("sector %d is restored under new rules, from the checkpoint of %d s", index, (final.DueMs()-dutyStartMs)/1000)
+	s.tell("sector %d is restored under new rules, from the checkpoint of %d s", index, (final.DueMs()-stageStartMs)/1000)
 	packed, err := sector.Salvage(final.Checkpoint())
 	s.wantNo(err)
 	s.restored = true

@@ -86,7 +86,7 @@ func newStormWatch(t *testing.T, seed uint64) *stormWatch {
 
 func stormReport(label string, mmsi uint32, eastM, northM, eastMps float64) api.Report {
 	scale := geo.ScaleAt(stormLat)
-	report := dutyShip(label, mmsi, stormLat+northM/scale.NorthM, stormLon+eastM/scale.EastM)
+	report := stillShip(label, mmsi, stormLat+northM/scale.NorthM, stormLon+eastM/scale.EastM)
 	report.Ve = eastMps
 	return report
 }
@@ -247,7 +247,7 @@ func (w *stormWatch) standing(prefix string) map[string]string {
 }
 
 func (w *stormWatch) allAlerts() []api.Alert {
-	return w.must(fmt.Sprint("GET /v1/alerts?from_ms=", dutyStartMs), "").Alerts
+	return w.must(fmt.Sprint("GET /v1/alerts?from_ms=", stageStartMs), "").Alerts
 }
 
 func (w *stormWatch) checkCalls() {
@@ -258,7 +258,7 @@ func (w *stormWatch) checkCalls() {
 		})
 		if least := min(1, int(c.accepted.toMs)); len(own) < least || len(own) > least && !c.troubled {
 			w.Errorf("at %v s, the call of %s to %s, accepted from %d to %d s at %.4f, has the alerts %+v",
-				w.seconds(), c.report.Label, c.site, (c.accepted.fromMs-dutyStartMs)/1000, (c.accepted.toMs-dutyStartMs)/1000, c.report.Lon, own)
+				w.seconds(), c.report.Label, c.site, (c.accepted.fromMs-stageStartMs)/1000, (c.accepted.toMs-stageStartMs)/1000, c.report.Lon, own)
 		}
 	}
 }

@@ -94,7 +94,7 @@ func TestABackupWithoutAShapeIsRestoredUnderAnEditedFile(t *testing.T) {
 	traffic, want := startTraffic(t, c), bordersOf(t, c, 0)
 	traffic.awaitMore(t, 4*35)
 	traffic.stop()
-	historyAwaitSealed(t, c, 0)
+	awaitSealedStretch(t, c, 0)
 	coastpic(t, "backup", "--dir", c.Nodes[0].DataDir, "--to", backup)
 	must(0, os.Remove(filepath.Join(backup, "history", "shape.json")))
 

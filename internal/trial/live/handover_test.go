@@ -35,7 +35,7 @@ func TestAnUpgradeGoesThroughWhateverTheWatchHolds(t *testing.T) {
 		return string(letters)
 	}
 	for part := range 4 {
-		scan := dutyLattice("rogue", 2048*part, 2048, func(k int, r *api.Report) {
+		scan := latticeScan("rogue", 2048*part, 2048, func(k int, r *api.Report) {
 			r.MMSI, r.Status, r.Particulars = uint32(236_000_000+k), api.Some[uint8](6), &api.Particulars{Name: text(), CallSign: text(), Destination: text()}
 		})
 		if counts := post(t, c.Client(added.Token), scan); counts.Accepted+counts.Duplicate != 2048 { // the client may have had to send it again
@@ -47,10 +47,10 @@ func TestAnUpgradeGoesThroughWhateverTheWatchHolds(t *testing.T) {
 	traffic.awaitMore(t, 4*20)
 	traffic.stop()
 
-	dutyUpgradeInTurn(t, c, program)
+	upgradeNodesInTurn(t, c, program)
 }
 
-func dutyUpgradeInTurn(t *testing.T, c *rig.Cluster, program string) {
+func upgradeNodesInTurn(t *testing.T, c *rig.Cluster, program string) {
 	for node := range c.Nodes {
 		upgrade(c, program, syscall.SIGTERM, node)
 		time.Sleep(8 * time.Second)
@@ -64,7 +64,7 @@ func TestAnUpgradeByAPowerCutKeepsEveryDistressAlert(t *testing.T) {
 	t.Parallel()
 	program, c := otherRules(t), rig.Start(t, sound, 3)
 	for k := range 15 {
-		post(t, c.Client(c.SiteTokens["east"]), dutyLattice("east", 10*k, 1, func(_ int, r *api.Report) { r.MMSI = uint32(972_000_000 + k) }))
+		post(t, c.Client(c.SiteTokens["east"]), latticeScan("east", 10*k, 1, func(_ int, r *api.Report) { r.MMSI = uint32(972_000_000 + k) }))
 		time.Sleep(time.Second)
 	}
 	before := decode[lists](t, c.Get(0, "/v1/alerts?kind=distress")).Alerts
@@ -105,7 +105,7 @@ func TestAnUpgradeGoesThroughThoughAZoneWasOftenRedrawn(t *testing.T) {
 					polygon = append(polygon, fmt.Sprintf("[%v,%v]", 0.1*cos, 50.4+0.05*sin))
 				}
 				rig.Await(t, "the zone to be saved", func() error {
-					if status, text := dutyWrite(c, k%3, c.OperatorToken, fmt.Sprint(k), "PUT /v1/zones/slick", `{"polygon": [`+strings.Join(polygon, ",")+`]}`); status != http.StatusOK {
+					if status, text := writeUnderKey(c, k%3, c.OperatorToken, fmt.Sprint(k), "PUT /v1/zones/slick", `{"polygon": [`+strings.Join(polygon, ",")+`]}`); status != http.StatusOK {
 						return fmt.Errorf("%d %s", status, text)
 					}
 					return nil
@@ -114,7 +114,7 @@ func TestAnUpgradeGoesThroughThoughAZoneWasOftenRedrawn(t *testing.T) {
 		})
 	}
 	tasks.Wait()
-	dutyUpgradeInTurn(t, c, program)
+	upgradeNodesInTurn(t, c, program)
 	if zones := decode[lists](t, c.Get(0, "/v1/zones")).Zones; len(zones) != 1 {
 		t.Errorf("there are %d zones", len(zones))
 	}

@@ -33,7 +33,7 @@ func TestReportsAcknowledgedAfterAnAdmitAreExportedWhenTheAbsentNodeReturns(t *t
 	check := func(when string, nodes ...int) {
 		for _, node := range nodes {
 			for _, from := range []int64{fromMs, 0} {
-				if lacking, of, err := historyLacks(t, c, node, from, later.scans()); err != nil {
+				if lacking, of, err := missingFromExports(t, c, node, from, later.scans()); err != nil {
 					t.Fatalf("%s, %s's export from %d fails: %v", when, c.Nodes[node].Name, from, err)
 				} else if lacking > 0 {
 					t.Fatalf("%s, %s's export from %d answers 200, and lacks %d of the %d reports since the admit", when, c.Nodes[node].Name, from, lacking, of)

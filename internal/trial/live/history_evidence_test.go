@@ -56,7 +56,7 @@ func TestGenuineEvidenceIsNotCalledFalseUnderANewProgram(t *testing.T) {
 	writeFile(t, file, c.Get(0, fmt.Sprintf("/v1/evidence?bbox=-0.5,50,0.5,50.5&from_ms=%d&to_ms=%d", fromMs, toMs)))
 	coastpic(t, "verify", "--evidence", file, "--cluster", c.Dir)
 
-	historyAwaitSealed(t, c, 0)
+	awaitSealedStretch(t, c, 0)
 	upgrade(c, program, syscall.SIGTERM, 0)
 	c.AwaitReady(0)
 	said, err := exec.Command(program, "verify", "--evidence", file, "--cluster", c.Dir).CombinedOutput()

@@ -12,8 +12,8 @@ import (
 	"coastpic/internal/trial/rig"
 )
 
-// historyExportsThePresent asks each node ten times for the last five seconds of a region, while the sites report.
-func historyExportsThePresent(t *testing.T, c *rig.Cluster, when, region string) {
+// checkExportsOfThePresent asks each node ten times for the last five seconds of a region, while the sites report.
+func checkExportsOfThePresent(t *testing.T, c *rig.Cluster, when, region string) {
 	t.Helper()
 	for node := range c.Nodes {
 		failed, said := 0, ""
@@ -36,12 +36,12 @@ func TestTheNewHalfOfADividedSectorExportsUpToThePresent(t *testing.T) {
 	c := rig.Start(t, sound, 3)
 	traffic := startTraffic(t, c)
 	traffic.awaitMore(t, 8)
-	historyExportsThePresent(t, c, "before the division", "r02")
+	checkExportsOfThePresent(t, c, "before the division", "r02")
 	coastpic(t, "divide", "--cluster", c.Dir, "s1")
 	traffic.awaitMore(t, 4*50) // three stretches have closed since
 	c.AwaitReady(0, 1, 2)
-	historyExportsThePresent(t, c, "after the division", "r01")
-	historyExportsThePresent(t, c, "after the division", "r02")
+	checkExportsOfThePresent(t, c, "after the division", "r01")
+	checkExportsOfThePresent(t, c, "after the division", "r02")
 }
 
 func TestAnUpgradedSectorExportsUpToThePresent(t *testing.T) {
@@ -63,7 +63,7 @@ func TestAnUpgradedSectorExportsUpToThePresent(t *testing.T) {
 		})
 	}
 	time.Sleep(20 * time.Second)
-	historyExportsThePresent(t, c, "before the upgrade", "r01")
+	checkExportsOfThePresent(t, c, "before the upgrade", "r01")
 	upgrade(c, program, syscall.SIGTERM, 0)
 	time.Sleep(3 * time.Second)
 	upgrade(c, program, syscall.SIGTERM, 1)
@@ -71,5 +71,5 @@ func TestAnUpgradedSectorExportsUpToThePresent(t *testing.T) {
 	upgrade(c, program, syscall.SIGTERM, 2)
 	c.AwaitReady(2)
 	time.Sleep(45 * time.Second)
-	historyExportsThePresent(t, c, "after the upgrade", "r01")
+	checkExportsOfThePresent(t, c, "after the upgrade", "r01")
 }

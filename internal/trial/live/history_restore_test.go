@@ -55,14 +55,14 @@ func TestABackupIsNotSpoiledByANodeThatBeganAnew(t *testing.T) {
 	traffic := startTraffic(t, c)
 	traffic.awaitMore(t, 4*35)
 	traffic.stop()
-	historyAwaitSealed(t, c, 0)
+	awaitSealedStretch(t, c, 0)
 	backup := t.TempDir()
 	coastpic(t, "backup", "--dir", c.Nodes[0].DataDir, "--to", backup)
 
 	c.Kill(0)
 	removeData(t, c, 0)
 	c.Restart(0)
-	for began := time.Now(); len(historySeals(c, 0)) == 0 && time.Since(began) < 40*time.Second; { // it may also refuse to begin
+	for began := time.Now(); len(sealsOnDisk(c, 0)) == 0 && time.Since(began) < 40*time.Second; { // it may also refuse to begin
 		time.Sleep(200 * time.Millisecond)
 	}
 	said, err := exec.Command(rig.Program, "backup", "--dir", c.Nodes[0].DataDir, "--to", backup).CombinedOutput()
@@ -73,7 +73,7 @@ func TestABackupIsNotSpoiledByANodeThatBeganAnew(t *testing.T) {
 	coastpic(t, "restore", "--from", backup, "--dir", c.Nodes[0].DataDir)
 	c.Restart(0)
 	c.AwaitReady(0)
-	if lacking, of, err := historyLacks(t, c, 0, 0, traffic.scans()); err != nil {
+	if lacking, of, err := missingFromExports(t, c, 0, 0, traffic.scans()); err != nil {
 		t.Errorf("after the restore, the export fails: %v", err)
 	} else if lacking > 0 {
 		t.Errorf("after the restore, the export answers 200, and lacks %d of the %d reports that were backed up", lacking, of)

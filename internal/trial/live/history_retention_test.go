@@ -22,8 +22,8 @@ func TestAVeryLongRetentionDeletesNothing(t *testing.T) {
 	traffic := startTraffic(t, c)
 	traffic.awaitMore(t, 8)
 	early := traffic.scans()
-	historyAwaitTrimmed(t, c, 0)
-	before := historySeals(c, 0)
+	awaitTrimmedLog(t, c, 0)
+	before := sealsOnDisk(c, 0)
 
 	for node := range c.Nodes {
 		path := filepath.Join(c.Dir, c.Nodes[node].Name, "node.yaml")
@@ -48,11 +48,11 @@ func TestAVeryLongRetentionDeletesNothing(t *testing.T) {
 	time.Sleep(12 * time.Second) // history expires every 10 s
 
 	for node := range c.Nodes {
-		if after := historySeals(c, node); len(after) < len(before) {
+		if after := sealsOnDisk(c, node); len(after) < len(before) {
 			t.Errorf("%s had %d stretches, and has %d", c.Nodes[node].Name, len(before), len(after))
 		}
 	}
-	if lacking, of, err := historyLacks(t, c, 0, 0, early); err != nil {
+	if lacking, of, err := missingFromExports(t, c, 0, 0, early); err != nil {
 		t.Errorf("the export fails: %v", err)
 	} else if lacking > 0 {
 		t.Errorf("the export lacks %d of %d acknowledged reports", lacking, of)
@@ -82,8 +82,8 @@ func TestNothingIsDeletedWhenEveryClockLeaps(t *testing.T) {
 	if counts := post(t, c.Client(c.SiteTokens["west"]), scan); counts.Accepted+counts.Duplicate != vessels {
 		t.Fatalf("the scan got %+v", counts)
 	}
-	historyAwaitTrimmed(t, c, 0)
-	before := historySeals(c, 0)
+	awaitTrimmedLog(t, c, 0)
+	before := sealsOnDisk(c, 0)
 
 	must(0, os.Remove(step))
 	coastpic(t, "confirm-time", "--config", filepath.Join(c.Dir, "n1", "node.yaml")) // or the log would not leap with them

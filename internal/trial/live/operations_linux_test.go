@@ -121,7 +121,7 @@ func (o *ordeal) strike(name string) {
 
 // beginAnew empties every disk, and keeps an image of one.
 func (o *ordeal) beginAnew() {
-	o.underTraffic(func() { historyAwaitSealed(o.t, o.Cluster, 0) })
+	o.underTraffic(func() { awaitSealedStretch(o.t, o.Cluster, 0) })
 	o.foreign = filepath.Join(o.t.TempDir(), "trial")
 	o.Kill(o.nodes...)
 	copyFolder(o.t, o.Nodes[0].DataDir, o.foreign)

@@ -19,8 +19,8 @@ import (
 	"coastpic/internal/trial/rig"
 )
 
-// dutyWrite sends one request under an Idempotency-Key.
-func dutyWrite(c *rig.Cluster, node int, token, key, line, body string) (status int, answer []byte) {
+// writeUnderKey sends one request under an Idempotency-Key.
+func writeUnderKey(c *rig.Cluster, node int, token, key, line, body string) (status int, answer []byte) {
 	method, path, _ := strings.Cut(line, " ")
 	request := must(http.NewRequest(method, c.Nodes[node].URL+path, strings.NewReader(body)))
 	request.Header.Set("Authorization", "Bearer "+token)
@@ -34,8 +34,8 @@ func dutyWrite(c *rig.Cluster, node int, token, key, line, body string) (status 
 	return response.StatusCode, bytes.TrimSpace(answer)
 }
 
-// dutyTracks waits until the vessels of startTraffic have ids that last.
-func dutyTracks(t *testing.T, c *rig.Cluster) (tracks []api.Track) {
+// awaitLastingTracks waits until the vessels of startTraffic have ids that last.
+func awaitLastingTracks(t *testing.T, c *rig.Cluster) (tracks []api.Track) {
 	startTraffic(t, c).awaitMore(t, 4*17)
 	for _, region := range regions {
 		tracks = append(tracks, decode[api.Picture](t, c.Get(0, "/v1/regions/"+region+"/pictures/latest")).Tracks...)
@@ -43,8 +43,8 @@ func dutyTracks(t *testing.T, c *rig.Cluster) (tracks []api.Track) {
 	return tracks
 }
 
-// dutyLattice is a scan of still vessels 200 m apart, away from those of startTraffic.
-func dutyLattice(site string, first, count int, describe func(k int, r *api.Report)) *api.Scan {
+// latticeScan is a scan of still vessels 200 m apart, away from those of startTraffic.
+func latticeScan(site string, first, count int, describe func(k int, r *api.Report)) *api.Scan {
 	scan := &api.Scan{Site: site, TimeMs: time.Now().UnixMilli()}
 	for k := first; k < first+count; k++ {
 		r := api.Report{Label: fmt.Sprint("x", k), Existence: 0.99, State: api.State{
@@ -60,18 +60,18 @@ func dutyLattice(site string, first, count int, describe func(k int, r *api.Repo
 func TestAWriteThatIsConfirmedIsSavedWhateverItsKey(t *testing.T) {
 	t.Parallel()
 	c := rig.Start(t, sound, 3)
-	tracks := dutyTracks(t, c)
+	tracks := awaitLastingTracks(t, c)
 	_, issued := c.Request(2, http.MethodPost, "/v1/credentials", c.AdminToken, []byte(`{"role": "operator", "name": "ben"}`))
 	other := decode[struct{ Token string }](t, issued).Token
-	if status, text := dutyWrite(c, 0, c.OperatorToken, "1", "PUT /v1/zones/south", southernZone); status != http.StatusOK {
+	if status, text := writeUnderKey(c, 0, c.OperatorToken, "1", "PUT /v1/zones/south", southernZone); status != http.StatusOK {
 		t.Fatalf("%d %s", status, text)
 	}
 	path := "/v1/tracks/" + tracks[0].ID + "/note"
-	status, text := dutyWrite(c, 2, other, "1", "PUT "+path, `{"text": "crew is armed"}`)
+	status, text := writeUnderKey(c, 2, other, "1", "PUT "+path, `{"text": "crew is armed"}`)
 	if again, read := c.Request(2, http.MethodGet, path, c.ConsoleToken, nil); status == http.StatusOK && again != http.StatusOK {
 		t.Errorf("the note was answered %d %s, and reading it gives %d %s", status, text, again, read)
 	}
-	status, text = dutyWrite(c, 2, c.AdminToken, "1", "POST /v1/sites/west/quarantine", "")
+	status, text = writeUnderKey(c, 2, c.AdminToken, "1", "POST /v1/sites/west/quarantine", "")
 	if sites := c.Get(2, "/v1/sites"); status == http.StatusOK && !bytes.Contains(sites, []byte(`"quarantined"`)) {
 		t.Errorf("the administrator's quarantine was answered %d %s, and no site is in quarantine", status, text)
 	}
@@ -82,16 +82,16 @@ func TestARetryOfAnActThatWasSavedSaysSo(t *testing.T) {
 	takesLong(t)
 	t.Parallel()
 	c := rig.Start(t, sound, 3)
-	tracks := dutyTracks(t, c)
+	tracks := awaitLastingTracks(t, c)
 	administer(t, c, http.MethodPut, "/v1/zones/south", southernZone)
 	requests := [][2]string{
 		{"DELETE /v1/zones/south", ""},
 		{"POST /v1/tracks/merge", fmt.Sprintf(`{"tracks": [{"id": %q}, {"id": %q}]}`, tracks[0].ID, tracks[1].ID)},
 	}
 	for key, request := range requests {
-		first, _ := dutyWrite(c, 0, c.OperatorToken, fmt.Sprint("key-", key), request[0], request[1])
+		first, _ := writeUnderKey(c, 0, c.OperatorToken, fmt.Sprint("key-", key), request[0], request[1])
 		time.Sleep(2 * time.Second)
-		if second, text := dutyWrite(c, 1, c.OperatorToken, fmt.Sprint("key-", key), request[0], request[1]); first != http.StatusOK || second != http.StatusOK {
+		if second, text := writeUnderKey(c, 1, c.OperatorToken, fmt.Sprint("key-", key), request[0], request[1]); first != http.StatusOK || second != http.StatusOK {
 			t.Errorf("%s gets %d, and its retry %d %s", request[0], first, second, text)
 		}
 	}
@@ -108,7 +108,7 @@ func TestANodeWhoseAlertsDifferDoesNotServeThem(t *testing.T) {
 	traffic := startTraffic(t, c)
 	upgrade(c, deaf, syscall.SIGTERM, 2)
 	c.AwaitReady(2)
-	dutyWrite(c, 0, c.OperatorToken, "south", "PUT /v1/zones/south", southernZone)
+	writeUnderKey(c, 0, c.OperatorToken, "south", "PUT /v1/zones/south", southernZone)
 	rig.Await(t, "n1 to list an alert", func() error {
 		if len(decode[lists](t, c.Get(0, "/v1/alerts?kind=zone")).Alerts) == 0 {
 			return os.ErrNotExist
@@ -125,7 +125,7 @@ func TestMergesSplitsAndUndosOutlastFaultsAndAnUpgrade(t *testing.T) {
 	takesLong(t)
 	t.Parallel()
 	program, c := otherRules(t), rig.Start(t, sound, 3)
-	tracks := dutyTracks(t, c)
+	tracks := awaitLastingTracks(t, c)
 	merge := func(a, b api.Track) string {
 		return decode[api.Act](t, administer(t, c, http.MethodPost, "/v1/tracks/merge", fmt.Sprintf(`{"tracks": [{"id": %q}, {"id": %q}]}`, a.ID, b.ID))).ID
 	}
@@ -168,7 +168,7 @@ func TestAZoneThatIsDrawnDuringADivisionHoldsInBothHalves(t *testing.T) {
 	c := rig.Start(t, sound, 3)
 	go func() {
 		for site := c.Client(c.SiteTokens["east"]); t.Context().Err() == nil; time.Sleep(time.Second) {
-			_, _ = site.Post(t.Context(), dutyLattice("east", 250, 1, func(_ int, r *api.Report) { r.MMSI = 235_000_001 }))
+			_, _ = site.Post(t.Context(), latticeScan("east", 250, 1, func(_ int, r *api.Report) { r.MMSI = 235_000_001 }))
 		}
 	}()
 	forkMs := decode[struct {
@@ -182,7 +182,7 @@ func TestAZoneThatIsDrawnDuringADivisionHoldsInBothHalves(t *testing.T) {
 			time.Sleep(time.Until(time.UnixMilli(forkMs - 3000 + 40*int64(operator))))
 			for k := 0; k < most && time.Now().UnixMilli() < forkMs+3000; k++ {
 				id := fmt.Sprint(operator, "-", k)
-				if status, _ := dutyWrite(c, operator%3, c.OperatorToken, id, "PUT /v1/zones/"+id, `{"polygon": [[0.2, 50.3], [0.4, 50.3], [0.4, 50.4], [0.2, 50.4]]}`); status == http.StatusOK {
+				if status, _ := writeUnderKey(c, operator%3, c.OperatorToken, id, "PUT /v1/zones/"+id, `{"polygon": [[0.2, 50.3], [0.4, 50.3], [0.4, 50.4], [0.2, 50.4]]}`); status == http.StatusOK {
 					mu.Lock()
 					confirmed = append(confirmed, id)
 					mu.Unlock()

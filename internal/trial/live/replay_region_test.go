@@ -19,7 +19,7 @@ func TestAReplayKeepsAVesselInTheRegionThatShowedIt(t *testing.T) {
 	final(t, c, 0, "r01", timeMs)
 	path := fmt.Sprintf("/v1/view/%d?regions=r01", timeMs)
 	live := c.Get(0, path)
-	historyAwaitSealed(t, c, 0)
+	awaitSealedStretch(t, c, 0)
 	c.Kill(0)
 	c.Restart(0)
 	c.AwaitReady(0)
