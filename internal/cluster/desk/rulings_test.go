@@ -64,6 +64,11 @@ func TestAMergeTooManyIsRefusedUntilAnotherIsUndoneOrOutOfUse(t *testing.T) {
 	if ended := acts[len(acts)-1].Replaces; !slices.Equal(ended, []string{"merge-2"}) {
 		t.Errorf("it ended %v", ended)
 	}
+	for _, act := range acts[:len(acts)-1] {
+		if len(act.Replaces) > 0 {
+			t.Errorf("%s had room, and yet ended %v", act.ID, act.Replaces)
+		}
+	}
 	n.run(20)
 	if tracks := len(n.cuts[0][n.nowMs()].LiveTracks()); tracks != 5 {
 		t.Errorf("three merged pairs and one parted pair are %d tracks", tracks)
