@@ -33,6 +33,8 @@ type fix struct {
 	StrayMs int64 `json:"stray_ms,omitempty"`
 	// Missed counts the steps since in which its site spoke, and the other part was reported in the sector's waters.
 	Missed int `json:"missed,omitempty"`
+	// Station is where a merge's label last lay beside the other part. It is nil if the two did not move alike.
+	Station *station `json:"station,omitempty"`
 }
 
 // sequel takes a label for another vessel's only after more than a stray report or two.
@@ -78,13 +80,17 @@ func (r *ruling) follow(bySite map[string][]*tracking.Batch, within func(lat, lo
 			for _, next := range reports[part][k] {
 				switch {
 				case next.TimeMs <= last.TimeMs:
-				case last.leadsTo(&next), last.mayReturnAs(&next) && next.keepsCompany(others):
+				case last.goesOnAs(&next, others) && !last.isOffStationAs(&next, slices.Concat(others, r.Fixes[1-part])):
+					next.Station = last.Station
 					*last = next
 				default:
 					last.StrayMs = next.TimeMs
 				}
 			}
 		}
+	}
+	if !r.Split {
+		r.noteStations()
 	}
 }
 
@@ -108,6 +114,11 @@ func fixesIn(batches []*tracking.Batch, label string) (fixes []fix) {
 		}
 	}
 	return fixes
+}
+
+// goesOnAs reports whether a label's next report can be of the same vessel, by its own course or by the other part's reports.
+func (t *fix) goesOnAs(next *fix, others []fix) bool {
+	return t.leadsTo(next) || t.mayReturnAs(next) && next.keepsCompany(others)
 }
 
 // leadsTo reports whether a label's later report can be of the same vessel.
@@ -137,8 +148,12 @@ func (t *fix) reaches(next *fix, sinceMs int64, strayMps float64) bool {
 		return true
 	}
 	gapS := float64(next.TimeMs-sinceMs) / 1000
-	sigmaM := math.Sqrt(t.State.Cov[0] + t.State.Cov[4] + next.State.Cov[0] + next.State.Cov[4])
-	return t.missM(next) <= slackM+float64((slackMps+strayMps)*gapS)+float64(sigmas*sigmaM)
+	return t.missM(next) <= slackM+float64((slackMps+strayMps)*gapS)+float64(sigmas*t.sigmaM(next))
+}
+
+// sigmaM is that of the way between two reports.
+func (t *fix) sigmaM(other *fix) float64 {
+	return math.Sqrt(t.State.Cov[0] + t.State.Cov[4] + other.State.Cov[0] + other.State.Cov[4])
 }
 
 func (t *fix) speedMps() float64 { return lengthOf(t.State.Ve, t.State.Vn) }
@@ -146,16 +161,22 @@ func (t *fix) speedMps() float64 { return lengthOf(t.State.Ve, t.State.Vn) }
 // keepsCompany reports whether a report lies beside one of the other part's, and moves as that does.
 func (t *fix) keepsCompany(others []fix) bool {
 	return slices.ContainsFunc(others, func(other fix) bool {
-		return t.missM(&other) <= companyM && lengthOf(t.State.Ve-other.State.Ve, t.State.Vn-other.State.Vn) <= companyMps
+		return t.missM(&other) <= companyM && t.movesLike(&other)
 	})
 }
 
+func (t *fix) movesLike(other *fix) bool {
+	return lengthOf(t.State.Ve-other.State.Ve, t.State.Vn-other.State.Vn) <= companyMps
+}
+
 // missM is how far another report lies from where this one's course leads.
-func (t *fix) missM(other *fix) float64 {
+func (t *fix) missM(other *fix) float64 { return lengthOf(t.wayTo(other)) }
+
+func (t *fix) wayTo(other *fix) (eastM, northM float64) {
 	scale, gapS := geo.ScaleAt(t.State.Lat), float64(other.TimeMs-t.TimeMs)/1000
-	eastM := float64(geo.WrapLon(other.State.Lon-t.State.Lon)*scale.EastM) - float64(t.State.Ve*gapS)
-	northM := float64((other.State.Lat-t.State.Lat)*scale.NorthM) - float64(t.State.Vn*gapS)
-	return lengthOf(eastM, northM)
+	eastM = float64(geo.WrapLon(other.State.Lon-t.State.Lon)*scale.EastM) - float64(t.State.Ve*gapS)
+	northM = float64((other.State.Lat-t.State.Lat)*scale.NorthM) - float64(t.State.Vn*gapS)
+	return eastM, northM
 }
 
 func lengthOf(east, north float64) float64 {

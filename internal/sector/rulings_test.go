@@ -10,7 +10,6 @@ import (
 
 	"coastpic/api"
 	"coastpic/internal/alerts"
-	"coastpic/internal/known"
 	"coastpic/internal/sector"
 )
 
@@ -310,7 +309,6 @@ func TestOneMergeTooManyEndsNoneThatIsInUse(t *testing.T) {
 }
 
 func TestAMergeDoesNotPassToANeighbourThatSoonGetsOneOfItsLabels(t *testing.T) {
-	known.Bug(t, "W-25")
 	other := "2,e=-300,ve=5"
 	f, _ := twoInLine(t, &other)
 	other = ""
@@ -318,4 +316,44 @@ func TestAMergeDoesNotPassToANeighbourThatSoonGetsOneOfItsLabels(t *testing.T) {
 	other = "2,e=-300,n=200,ve=5"
 	f.run(40)
 	f.wantTracks(2)
+}
+
+// The vessel sails east at 5 m/s, and label 2 lies 300 m astern of label 1. In second 40 it is lost, and the vessel turns north in some cases.
+func TestAMergedLabelIsTakenBackOnlyInItsStation(t *testing.T) {
+	const straight, turned = "1,ve=5", "1,e=200,n=-200,vn=5"
+	for name, c := range map[string]struct {
+		meanwhile, first, second string // label 1 in the gap and after it, and label 2 after it
+		tracks                   int
+	}{
+		"where it was":               {straight, straight, "2,e=-300,ve=5", 1},
+		"a little off":               {straight, straight, "2,e=-340,n=70,ve=5", 1},
+		"nearer":                     {straight, straight, "2,e=-150,ve=5", 1},
+		"astern after a turn":        {turned, turned, "2,e=200,n=-500,vn=5", 1},
+		"to the west after a turn":   {turned, turned, "2,e=-100,n=-200,vn=5", 1},
+		"further astern":             {straight, straight, "2,e=-490,ve=5", 2},
+		"abeam":                      {straight, straight, "2,n=300,ve=5", 2},
+		"ahead":                      {straight, straight, "2,e=250,ve=5", 2},
+		"on the course that it left": {turned, turned, "2,e=-300,ve=5", 2},
+		"both, where they were":      {"", straight, "2,e=-300,ve=5", 1},
+		"both, side by side":         {"", straight, "2,n=300,ve=5", 2},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			other := "2,e=-300,ve=5"
+			f, _ := twoInLine(t, &other)
+			report := func(texts ...string) {
+				f.reports = func(site string, second int) []api.Report {
+					if !isRadar(site) || texts[0] == "" {
+						return nil
+					}
+					return parseReports(second, texts...)
+				}
+			}
+			report(c.meanwhile)
+			f.run(50)
+			report(c.first, c.second)
+			f.run(30)
+			f.wantTracks(c.tracks)
+		})
+	}
 }

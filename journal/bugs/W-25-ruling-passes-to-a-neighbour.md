@@ -1,15 +1,18 @@
 # W-25 A merge passed to other vessels that were given its labels
 
-**How it showed.** A radar let a merged label go, and four minutes later gave it to a vessel 400 m from the other part. The two were shown as one.
-So were two boats side by side that got both labels after the radars had restarted, 5 km from the merged vessel.
+**How it showed.** A radar let a merged label go, and gave it to a vessel some hundred metres from the other part, 50 s or four minutes later. The two were shown as one.
+So were two boats side by side that got both labels after the radars had restarted.
 
-**Cause.** The fix of [W-5](W-5-rulings-lapse.md) took a label back after any gap, if it sailed within 500 m of the other part.
+**Cause.** The fix of [W-5](W-5-rulings-lapse.md) took a label back after a gap if it came anywhere that the vessel could have reached, or sailed within 500 m of the other part.
 
 **Fix.** It is not taken back once it has missed 60 steps in which its site spoke and the other part was reported. Nor is it if the vessel could not have got there, or if the label now has another MMSI (`sector/ruled_labels.go`).
 
-**Cost.** A new field in the handover. A radar that drops a vessel for over three minutes, and then gives it the same label, has not kept that label, so the ruling ends.
+That left short gaps, and we took those for hopeless, since a radar that finds its vessel again seemed to send the same reports. It does not. A merge says that two parts are one vessel, so the other part shows where the label must come back.
+The sector now keeps each merged label's *station*, the way from it to the other part (`sector/ruled_station.go`). After a gap of over 10 s the label must move as the other part does, and lie in its station or nearer.
+The station may keep its bearing, as a radar's offset does, or turn with the course, as a hull does. The slack is 40 m, a fifth of the station's length, and three sigmas.
 
-**Still open** for labels that are used again within reach of the old vessel, either within three minutes or both at once after a silence (`TestAMergeDoesNotPassToANeighbourThatSoonGetsOneOfItsLabels`, marked).
-No fix is possible: a radar that loses a vessel for a minute and finds it again sends the very same reports, and there the ruling must hold ([W-5](W-5-rulings-lapse.md)).
+**Cost.** New fields in the handover. A radar that drops a vessel for over three minutes, or finds it again further from the other part, has not kept that label, so the ruling ends.
 
-**Tests.** `TestAMergeDoesNotPassToANeighbourThatGetsOneOfItsLabels` and `TestAMergeDoesNotPassToTwoNeighboursThatGetItsLabels`.
+**What cannot be told.** A neighbour that gets the label while it lies in that very station, and moves alike, gives the reports that the operator called one vessel. The merge holds for it.
+
+**Tests.** `TestAMergedLabelIsTakenBackOnlyInItsStation`, `TestAMergeDoesNotPassToANeighbourThatSoonGetsOneOfItsLabels`, `TestAMergeDoesNotPassToANeighbourThatGetsOneOfItsLabels` and `TestAMergeDoesNotPassToTwoNeighboursThatGetItsLabels`.
