@@ -10,7 +10,7 @@
 So a gateway now charges a report's text beyond 96 bytes before it logs it, and gives that back if it is accepted (`gateway/long_text.go`). A site earns 32 KiB of that a second, and can save up 40 s. The replica then grew from 72 to 191 MiB.
 Smaller groups in history would have done as well, but replicas compare those files byte for byte, old programs too.
 
-**Cost.** A site in debt gets `retry` for its scans with long text, and for no others. An honest site meets that only with over a megabyte of such text late, repeated or under way.
+**Cost.** A site in debt gets `retry` for its scans with long text, and for no others. An honest site meets that only with over a megabyte of such text late or under way.
 A scan is let in or kept out whole, or one that is sent again whole might never get its last verdicts. So each gateway still takes one of 16 MiB, and the next some minutes later.
 
 **Tests.** `TestRefusedReportsCannotTakeAReplicasMemory`, `TestRefusedReportsGrowAReplicaByNoMoreThanTheAim`, `TestLongTextIsRationedOnlyIfItIsNotAccepted`.
@@ -20,4 +20,6 @@ That test sends only what the default limits are meant to admit, 12,000 steady t
 Lower limits bound it, and `status` now names the sites whose limits are ten times their traffic, once the nodes have run for an hour (`TestStatusWarnsOfLimitsFarAboveASitesTraffic`).
 
 **Attacked.** One late scan of 2,500 reports with long text, as from an honest backlog, kept the site's timely scans out, and those then joined the backlog. Late scans now have a ration of their own, with 20 s of credit.
-So a gateway can take two of the largest scans, one of each kind, and a flood of both grew a replica from 69 to 295 MiB. A timely scan with over 1.3 MB of long text that gets `retry` or `duplicate` still keeps the next ones from that gateway for a while.
+So a gateway can take two of the largest scans, one of each kind, and a flood of both grew a replica from 69 to 295 MiB.
+A scan with over 1.3 MB of long text that got `retry` or `duplicate` kept its own repeats and the next scans from that gateway, until they were late.
+The charge is now given back for `retry`, and for a `duplicate` that is timely (`TestLongTextKeepsOutNeitherItsOwnRepeatsNorTheNextScan`).

@@ -23,7 +23,7 @@ func TestAParkedSiteCostsNothingAndHasItsTurnLater(t *testing.T) {
 	const backlog = 100
 	var spared atomic.Bool
 	var received, attempts atomic.Int64
-	g := New(&memoryLogs{before: func(*api.Scan) error {
+	g := New(&memoryLogs{running: true, before: func(*api.Scan) error {
 		if spared.Load() {
 			return errors.New("the node is busy")
 		}

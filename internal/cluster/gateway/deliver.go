@@ -18,7 +18,7 @@ const departEveryMs = 25
 
 // deliver logs a scan in its site's home sector, and adds every report's verdict to ack.
 // It returns why the scan does not show that its site watches its waters now, or nil if it does.
-func (g *Gateway) deliver(s *site, home int, scan *api.Scan, limit time.Duration, ack *api.Acknowledgement) (uncounted error) {
+func (g *Gateway) deliver(ration textRation, home int, scan *api.Scan, limit time.Duration, ack *api.Acknowledgement) (uncounted error) {
 	if scan == nil {
 		return errNoneAccepted
 	}
@@ -38,13 +38,14 @@ func (g *Gateway) deliver(s *site, home int, scan *api.Scan, limit time.Duration
 		judgements, err := g.logs.Judge(logging, home, &api.Scan{Site: scan.Site, TimeMs: scan.TimeMs, Tracks: reports})
 		if err != nil {
 			retryAll(labelsOf(reports), fmt.Errorf("send it again, to another node if you can: %w", err), ack)
+			for i := range reports {
+				ration.settle(&reports[i], api.Retry)
+			}
 			continue
 		}
 		for i, judgement := range judgements {
 			ack.Add(reports[i].Label, judgement.Verdict(), judgement.Reason())
-			if judgement.Verdict() == api.Accepted {
-				s.refundLongText(&reports[i])
-			}
+			ration.settle(&reports[i], judgement.Verdict())
 		}
 	}
 	switch {

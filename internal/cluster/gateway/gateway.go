@@ -218,8 +218,9 @@ func (g *Gateway) takeInTurn(ctx context.Context, s *site, home int, body *buffe
 	if body.release(); refusal != nil {
 		return refusal
 	}
+	ration := s.longTextRation(c.counted.late > 0)
 	if sound != nil { // the log and history hold the text of reports that the sector refuses, too
-		if err := s.payForLongText(sound, c.counted.late > 0); err != nil {
+		if err := ration.pay(sound); err != nil {
 			retryAll(labelsOf(sound.Tracks), err, ack)
 			s.count(delayMs, ack)
 			return nil
@@ -231,7 +232,7 @@ func (g *Gateway) takeInTurn(ctx context.Context, s *site, home int, body *buffe
 		// The logs are working through a full queue. To give up on them would only have this logged twice.
 		limit *= 2
 	}
-	s.hear(g.deliver(s, home, sound, limit, ack), g.logs.NowMs())
+	s.hear(g.deliver(ration, home, sound, limit, ack), g.logs.NowMs())
 	if sound != nil && len(sound.Tracks) > 0 {
 		g.stallOf(home).note(ack.Counts.Retry < len(sound.Tracks))
 	}

@@ -35,6 +35,8 @@ const nowMs = 1_800_000_000_000
 type memoryLogs struct {
 	before func(*api.Scan) error // may hold up or fail an append
 	reach  context.Context
+	// running gives them the machine's clock, for a test that times its scans by that. Otherwise it is always nowMs.
+	running bool
 
 	mu       sync.Mutex
 	sectors  [2]*sector.Sector
@@ -52,7 +54,7 @@ func (m *memoryLogs) Judge(_ context.Context, home int, scan *api.Scan) ([]secto
 	if m.sectors[home] == nil {
 		m.sectors[home] = sector.New(sound, home)
 	}
-	outcome := m.sectors[home].Apply(nowMs, sector.Record{Scan: scan})
+	outcome := m.sectors[home].Apply(m.NowMs(), sector.Record{Scan: scan})
 	m.verdicts = append(m.verdicts, outcome.Verdicts)
 	return outcome.Judgements, nil
 }
@@ -64,7 +66,12 @@ func (*memoryLogs) Home(site string) (int, bool) {
 
 func (m *memoryLogs) Reach() context.Context { return cmp.Or(m.reach, context.Background()) }
 
-func (*memoryLogs) NowMs() int64 { return time.Now().UnixMilli() }
+func (m *memoryLogs) NowMs() int64 {
+	if m.running {
+		return time.Now().UnixMilli()
+	}
+	return nowMs
+}
 
 func scanOf(site string, lons ...float64) *api.Scan {
 	scan := &api.Scan{Site: site, TimeMs: nowMs}

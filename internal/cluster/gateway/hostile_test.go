@@ -162,13 +162,13 @@ func TestWhatASiteUnpacksInASecondIsBounded(t *testing.T) {
 
 func TestOneSiteCannotFillTheQueue(t *testing.T) {
 	logging, stuck := make(chan struct{}, 100), make(chan struct{})
-	g := New(&stoppedLogs{memoryLogs{before: func(scan *api.Scan) error {
+	g := New(&memoryLogs{before: func(scan *api.Scan) error {
 		if scan.Site == "west" {
 			logging <- struct{}{}
 			<-stuck
 		}
 		return nil
-	}}}, sound.Coast.Bounds, Limits{}, prometheus.NewRegistry())
+	}}, sound.Coast.Bounds, Limits{}, prometheus.NewRegistry())
 	scan, statuses := crowd("west", 1), make(chan int, 3)
 	first, _ := scan.AppendBinary(nil)
 	for range cap(statuses) {

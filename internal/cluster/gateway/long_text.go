@@ -8,7 +8,7 @@ import (
 )
 
 // The log and history keep refused reports too, and the sector's limits bound only those that it accepts. So text beyond what
-// an ordinary report has is tightly rationed. It is charged before it is logged, and given back once it is accepted.
+// an ordinary report has is tightly rationed. It is charged before it is logged, and given back unless it is refused for good.
 const (
 	ordinaryTextBytes      = 96
 	longTextBytesPerSecond = 32 << 10
@@ -21,26 +21,43 @@ func costOfLongText(report *api.Report) time.Duration {
 	return time.Duration(max(0, report.TextBytes()-ordinaryTextBytes)) * time.Second / longTextBytesPerSecond
 }
 
-// payForLongText charges for a scan, or says why it must be sent again. A backlog has a smaller ration of its own:
-// it is never accepted, and must not keep out the scans that can still count, which would then join it.
-func (l *lane) payForLongText(scan *api.Scan, late bool) error {
+// textRation is what one scan's long text is charged to.
+type textRation struct {
+	owed *debt
+	late bool
+}
+
+// longTextRation gives a backlog a smaller ration of its own: it is never accepted, and must not keep out the scans
+// that can still count, which would then join it.
+func (l *lane) longTextRation(late bool) textRation {
+	if late {
+		return textRation{&l.lateLongText, true}
+	}
+	return textRation{&l.longText, false}
+}
+
+// pay charges for a scan, or says why it must be sent again.
+func (r textRation) pay(scan *api.Scan) error {
 	var cost time.Duration
 	for i := range scan.Tracks {
 		cost += costOfLongText(&scan.Tracks[i])
 	}
-	owed, credit := &l.longText, longTextCredit
-	if late {
-		owed, credit = &l.lateLongText, longTextCredit/2
+	credit := longTextCredit
+	if r.late {
+		credit /= 2
 	}
-	if cost > 0 && owed.over(credit) {
+	if cost > 0 && r.owed.over(credit) {
 		return errLongText
 	}
-	owed.add(cost)
+	r.owed.add(cost)
 	return nil
 }
 
-func (l *lane) refundLongText(report *api.Report) {
-	if cost := costOfLongText(report); cost > 0 {
-		l.longText.add(-cost)
+// settle gives back what a site must not pay for. It is told to send again what has no verdict, and cannot know whether that
+// will be a duplicate. While such repeats can still count they meet only the limit on all text, as accepted reports do.
+func (r textRation) settle(report *api.Report, verdict api.Verdict) {
+	free := verdict == api.Accepted || verdict == api.Retry || verdict == api.Duplicate && !r.late
+	if cost := costOfLongText(report); free && cost > 0 {
+		r.owed.add(-cost)
 	}
 }

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"errors"
 	"net/http"
 	"strings"
 	"testing"
@@ -10,17 +11,20 @@ import (
 	"coastpic/api"
 )
 
-func TestLongTextIsRationedOnlyIfItIsNotAccepted(t *testing.T) {
-	g := New(&stoppedLogs{}, sound.Coast.Bounds, Limits{}, prometheus.NewRegistry())
-	post := func(timeMs int64, name string) (int, api.Counts) {
-		scan := crowd("west", 2500)
-		scan.TimeMs = timeMs
-		for i := range scan.Tracks {
-			scan.Tracks[i].Particulars = &api.Particulars{Name: name, CallSign: name, Destination: name}
-		}
-		status, ack := send(t, g, "west", scan.AppendJSON(nil))
-		return status, ack.Counts
+// postNamed posts 2,500 reports, each with one name in all its texts.
+func postNamed(t *testing.T, g *Gateway, timeMs int64, name string) (int, api.Counts) {
+	scan := crowd("west", 2500)
+	scan.TimeMs = timeMs
+	for i := range scan.Tracks {
+		scan.Tracks[i].Particulars = &api.Particulars{Name: name, CallSign: name, Destination: name}
 	}
+	status, ack := send(t, g, "west", scan.AppendJSON(nil))
+	return status, ack.Counts
+}
+
+func TestLongTextIsRationedOnlyIfItIsNotAccepted(t *testing.T) {
+	g := New(&memoryLogs{}, sound.Coast.Bounds, Limits{}, prometheus.NewRegistry())
+	post := func(timeMs int64, name string) (int, api.Counts) { return postNamed(t, g, timeMs, name) }
 	long := strings.Repeat("a", api.MaxTextBytes)
 	for second := range int64(3) {
 		if _, counts := post(nowMs-1000*second, long); counts.Accepted != 2500 {
@@ -39,5 +43,27 @@ func TestLongTextIsRationedOnlyIfItIsNotAccepted(t *testing.T) {
 	}
 	if _, counts := post(nowMs-62_000, "AN ORDINARY NAME"); counts.Late != 2500 {
 		t.Errorf("a scan of ordinary reports then had %+v", counts)
+	}
+}
+
+func TestLongTextKeepsOutNeitherItsOwnRepeatsNorTheNextScan(t *testing.T) {
+	var failure error
+	g := New(&memoryLogs{before: func(*api.Scan) error { return failure }}, sound.Coast.Bounds, Limits{}, prometheus.NewRegistry())
+	for i, step := range []struct {
+		ageMs   int64
+		failure error
+		want    api.Counts
+	}{
+		{2000, errors.New("no leader"), api.Counts{Retry: 2500}},
+		{2000, nil, api.Counts{Accepted: 2500}},
+		{2000, nil, api.Counts{Duplicate: 2500}}, // as if that answer had been lost
+		{1000, nil, api.Counts{Accepted: 2500}},
+		{60_000, errors.New("no leader"), api.Counts{Retry: 2500}},
+		{60_000, nil, api.Counts{Late: 2500}},
+	} {
+		failure = step.failure
+		if _, counts := postNamed(t, g, nowMs-step.ageMs, strings.Repeat("a", api.MaxTextBytes)); counts != step.want {
+			t.Errorf("scan %d had %+v, not %+v", i, counts, step.want)
+		}
 	}
 }

@@ -29,7 +29,7 @@ func admitted(t *testing.T, q *queue, c *claim) bool {
 
 func TestAFullQueueTakesTheFreshestAndTheNearlyLateByTurns(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		q, flood := &queue{perSite: 8, nowMs: new(memoryLogs).NowMs}, &share{}
+		q, flood := &queue{perSite: 8, nowMs: (&memoryLogs{running: true}).NowMs}, &share{}
 		blocks := aged(flood, 0, mostInside)
 		_, _ = q.enter(t.Context(), aged(flood, 0, 1)), q.enter(t.Context(), blocks)
 		var order []int64
@@ -54,7 +54,7 @@ func TestAFullQueueTakesTheFreshestAndTheNearlyLateByTurns(t *testing.T) {
 
 func TestNeitherLateScansNorTroubledSitesCanFillTheQueue(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		q := &queue{perSite: 8, nowMs: new(memoryLogs).NowMs}
+		q := &queue{perSite: 8, nowMs: (&memoryLogs{running: true}).NowMs}
 		for admitted(t, q, aged(&share{}, 60, 500)) || admitted(t, q, aged(&share{troubled: true}, 0, 500)) {
 			continue
 		}
@@ -88,7 +88,7 @@ var oneForMany = Limits{ScansAtOnce: 1000, ReportsPerSecond: 1_000_000}
 // A slow disk delays every record alike, however many there are, so to hold scans back for it would only lose reports.
 func TestALogThatIsSlowButKeepsUpLosesNothing(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		logs := &memoryLogs{before: func(*api.Scan) error { time.Sleep(700 * time.Millisecond); return nil }}
+		logs := &memoryLogs{running: true, before: func(*api.Scan) error { time.Sleep(700 * time.Millisecond); return nil }}
 		if refused := stream(t, New(logs, sound.Coast.Bounds, oneForMany, prometheus.NewRegistry()), 40, 3); refused != 0 {
 			t.Errorf("%d of 60,000 reports were refused", refused)
 		}
@@ -97,7 +97,7 @@ func TestALogThatIsSlowButKeepsUpLosesNothing(t *testing.T) {
 
 func TestNothingIsRefusedOnceAnOutageIsOver(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		logs := &memoryLogs{before: func(*api.Scan) error { time.Sleep(answerWithin); return errors.New("no majority") }}
+		logs := &memoryLogs{running: true, before: func(*api.Scan) error { time.Sleep(answerWithin); return errors.New("no majority") }}
 		g := New(logs, sound.Coast.Bounds, oneForMany, prometheus.NewRegistry())
 		if stream(t, g, 100, 4); !g.InStorm() {
 			t.Error("400 refusals in four seconds made no storm")

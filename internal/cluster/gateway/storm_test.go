@@ -43,7 +43,7 @@ func TestABacklogWaitsUnreadAndHoldsUpNoFreshScan(t *testing.T) {
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			stuck, scan := make(chan struct{}), crowd("west", 500)
-			g := New(&memoryLogs{before: func(s *api.Scan) error {
+			g := New(&memoryLogs{running: true, before: func(s *api.Scan) error {
 				if s.TimeMs < time.Now().UnixMilli() {
 					<-stuck
 				}
@@ -80,7 +80,7 @@ func TestABacklogWaitsUnreadAndHoldsUpNoFreshScan(t *testing.T) {
 func TestWhileNoVerdictsComeAStormIsHardlyRead(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var offered atomic.Int64
-		logs := &memoryLogs{before: func(*api.Scan) error { offered.Add(1); return errors.New("no majority") }}
+		logs := &memoryLogs{running: true, before: func(*api.Scan) error { offered.Add(1); return errors.New("no majority") }}
 		g := New(logs, sound.Coast.Bounds, oneForMany, prometheus.NewRegistry())
 		if stream(t, g, 100, 12); offered.Load() > 600 {
 			t.Errorf("%d scans of 1,200 were read for a log that took none", offered.Load())
@@ -90,7 +90,7 @@ func TestWhileNoVerdictsComeAStormIsHardlyRead(t *testing.T) {
 
 func TestOneSiteMakesNoStormButManyDo(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		g := New(&memoryLogs{before: func(*api.Scan) error { return errors.New("no majority") }}, sound.Coast.Bounds, Limits{}, prometheus.NewRegistry())
+		g := New(&memoryLogs{running: true, before: func(*api.Scan) error { return errors.New("no majority") }}, sound.Coast.Bounds, Limits{}, prometheus.NewRegistry())
 		repeat := func(sites int) {
 			var refusals sync.WaitGroup
 			for range 2000 {

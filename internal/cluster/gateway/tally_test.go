@@ -10,11 +10,6 @@ import (
 	"coastpic/api"
 )
 
-// stoppedLogs tell the time that their sectors go by.
-type stoppedLogs struct{ memoryLogs }
-
-func (*stoppedLogs) NowMs() int64 { return nowMs }
-
 func TestASiteIsHeardOnlyByAScanThatCounts(t *testing.T) {
 	const inside, outside = -0.5, 7
 	for name, c := range map[string]struct {
@@ -32,7 +27,7 @@ func TestASiteIsHeardOnlyByAScanThatCounts(t *testing.T) {
 		"empty and early":   {ageMs: -6000, refusal: "invalid", records: 1},
 		"empty, not logged": {logging: errors.New("no majority"), refusal: "retry: no majority"},
 	} {
-		logs := &stoppedLogs{memoryLogs{before: func(*api.Scan) error { return c.logging }}}
+		logs := &memoryLogs{before: func(*api.Scan) error { return c.logging }}
 		g, scan := New(logs, sound.Coast.Bounds, Limits{}, prometheus.NewRegistry()), scanOf("west", c.lons...)
 		scan.TimeMs -= c.ageMs
 		send(t, g, "west", scan.AppendJSON(nil))
