@@ -764,7 +764,7 @@ paths:
         - {name: id, in: path, required: true, schema: {type: string}}
       responses:
         "200":
-          description: The revocation is durable.
+          description: The revocation is durable, and most nodes of every sector have it. After a 503 it may be in force at some, so repeat it.
           content:
             application/json: {schema: {$ref: "#/components/schemas/Credential"}}
         "409": {$ref: "#/components/responses/Problem", description: "It is the last administrator's, or a node's newest certificate."}

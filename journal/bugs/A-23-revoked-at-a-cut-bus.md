@@ -12,9 +12,14 @@ A node that hears enough others to go on, and not most of the credentials' repli
 **Cost.** A deaf node serves nobody until its bus is back. It was already not ready, and showed no live picture.
 The poll has a new field, `to_all`, which older programs pass over. While those replicas are away, each node signs an answer to every other four times a second.
 
-**What stands.** If most of a sector's replicas are cut off together from every node that knows of a revocation, they honour the token until they hear one. They cannot tell that from the others' being down, when the sector must go on.
+**A sector that is cut off whole.** If most of a sector's replicas were cut off together from every node that knew of a revocation, they honoured the token, though the revocation had been confirmed.
+They cannot tell that from the others' being down: in both cases they get the same messages, and in one they must go on. So nothing that they do can mend it, and it was the confirmation that was wrong.
+A revocation is now confirmed only once most replicas of every sector have it (`credential/spread.go`). Any majority that goes on afterwards has one of those in it. Until then the answer is 503, and names the sectors.
+The revocation is logged all the same, and is in force at every node in reach. A node of an older program cannot say what it has, and counts if it is still heard after 2 s.
 
-**Tests.** `TestARevokedTokenStopsAtANodeWhoseBusAloneIsCut`, `TestARevocationReachesANodeByWayOfOthers`, `TestANodeWithoutAReplicaIsBelievedOnlyOfRevocations`.
+That costs each revocation one more poll, or 2 s during an upgrade. While most nodes of some sector are down, none is confirmed. No sector stops for it.
+
+**Tests.** `TestARevokedTokenStopsAtANodeWhoseBusAloneIsCut`, `TestARevocationReachesANodeByWayOfOthers`, `TestARevocationIsNotConfirmedWhileASectorCanGoOnWithoutHearingOfIt`, `TestANodeWithoutAReplicaIsBelievedOnlyOfRevocations`.
 
 **Attacked.** One of five nodes was cut from the credentials' replicas alone. Ten seconds after their revocation it still served a viewer and let an operator through. The poll to every node mends that.
 

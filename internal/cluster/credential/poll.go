@@ -91,26 +91,24 @@ func (l *Ledger) state() log.State {
 // poll asks the replicas once, and enters what it can believe.
 func (l *Ledger) poll(ctx context.Context) findings {
 	replicas := l.state().Replicas
-	heard, heardInAll := 0, 0
-	for _, node := range l.log.Nodes() {
-		if !node.Reachable {
-			continue
-		}
-		if heardInAll++; slices.Contains(replicas, node.Name) {
+	heard, reachable := 0, l.reachable()
+	for _, node := range reachable {
+		if slices.Contains(replicas, node.Name) {
 			heard++
 		}
 	}
 	toAll := 2*heard <= len(replicas) && l.ready.Load()
 	if toAll {
-		heard = heardInAll
+		heard = len(reachable)
 	}
-	f, answered := l.weigh(l.gather(ctx, heard, toAll))
+	nowMs := l.log.NowMs()
+	f, answered := l.weigh(l.gather(ctx, heard, question{nowMs, l.summary(nowMs), toAll}))
 	f.sure = f.sure && 2*answered >= len(replicas) // of an even number, as during a move, half meet every majority
 	return f
 }
 
 // gather returns once some nodes have answered, or the time is up.
-func (l *Ledger) gather(ctx context.Context, nodes int, toAll bool) (all []testimony) {
+func (l *Ledger) gather(ctx context.Context, nodes int, q question) (all []testimony) {
 	ctx, cancel := context.WithTimeout(ctx, pollWithin)
 	defer cancel()
 	replies := make(chan *nats.Msg, mostReplies)
@@ -119,8 +117,7 @@ func (l *Ledger) gather(ctx context.Context, nodes int, toAll bool) (all []testi
 		return nil
 	}
 	defer func() { _ = inbox.Unsubscribe() }() // it fails only once the bus has stopped
-	nowMs := l.log.NowMs()
-	asked, _ := json.Marshal(question{nowMs, l.summary(nowMs), toAll}) // it has only plain values
+	asked, _ := json.Marshal(q)                // it has only plain values
 	if l.log.Conn().PublishRequest(pollSubject, inbox.Subject, asked) != nil {
 		return nil
 	}

@@ -101,10 +101,16 @@ func (n *node) revokeCredential(w http.ResponseWriter, r *http.Request) {
 
 func (n *node) revoke(w http.ResponseWriter, r *http.Request, c credential.Credential) {
 	logbook.Describe(r.Context(), describe(c))
-	if c.Revoked = true; n.record(w, r, c) {
-		c.SHA256 = ""
-		answer.JSON(w, http.StatusOK, c)
+	if c.Revoked = true; !n.record(w, r, c) {
+		return
 	}
+	// Its own revocation has ended the request.
+	if err := n.ledger.AwaitSpread(context.WithoutCancel(r.Context()), c); err != nil {
+		answer.Errorf(w, http.StatusServiceUnavailable, "%v", err)
+		return
+	}
+	c.SHA256 = ""
+	answer.JSON(w, http.StatusOK, c)
 }
 
 // record makes a change durable. If it cannot, it answers the request.
