@@ -51,4 +51,4 @@ A view of over 64 KiB is written in pieces. While all of one credential's reads 
 Then Node's clients held 400 consoles on one token, half of them slow readers of JSON, beside 240 sites over both protocols, with chunks and trailers. None was cut off or refused.
 A slow body held up no other request on its connection, and curl sent scans of 12,000 tracks.
 
-Slow readers can still be cut off. With 12,000 vessels in one region, 60 readers of JSON on one token each took over 20 s for a picture, and so held different ones. 48 were cut off, and none of the 340 consoles beside them.
+Slow readers of JSON that shared a token were cut off, which is [A-24](A-24-slow-readers-cut-off.md).

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"coastpic/internal/cluster/credential"
+	"coastpic/internal/cluster/share"
 	"coastpic/internal/cluster/throttle"
 )
 
@@ -101,6 +102,14 @@ func chargeMore(r *http.Request, bytes int) {
 	}
 }
 
+// withRoom lets a request's handler ask whether its holder has room for a long answer.
+func withRoom(request context.Context) context.Context {
+	if x, charged := request.Value(exchangeKey{}).(*exchange); charged {
+		return share.WithRoom(request, x.charge.hasRoom)
+	}
+	return request
+}
+
 func whenAnswerBegins(r *http.Request, begun func()) {
 	if x, charged := r.Context().Value(exchangeKey{}).(*exchange); charged {
 		x.begun = begun
@@ -123,6 +132,7 @@ func (x *exchange) Write(answer []byte) (written int, err error) {
 			return written, err
 		}
 		stalled.Reset(pieceWithin)
+		x.charge.noteMove()
 	}
 }
 

@@ -173,7 +173,7 @@ func (g *guard) only(next http.HandlerFunc, roles ...credential.Role) http.Handl
 			answer.Errorf(w, http.StatusTooManyRequests, "this credential has too many requests at this node: slow down, or use another node")
 			return
 		}
-		ctx, cancel := context.WithCancel(share.WithCores(r.Context(), open.cores))
+		ctx, cancel := context.WithCancel(share.WithCores(withRoom(r.Context()), open.cores))
 		defer cancel()
 		defer context.AfterFunc(validOf(ctx), cancel)()
 		defer context.AfterFunc(g.hearing.context(), cancel)()

@@ -1,6 +1,9 @@
 package node
 
 import (
+	"sync/atomic"
+	"time"
+
 	"coastpic/internal/cluster/share"
 )
 
@@ -12,6 +15,8 @@ const (
 	defaultHolderBytes = 96 << 20
 	// mostHolders is how many can have that much at once. It leaves room for every site's backlog after an outage.
 	mostHolders = 10
+	// A reader that has not taken a piece of its answer for this long is not waited for.
+	stalledAfter = 5 * time.Second
 )
 
 // holder is a credential, a person, or else a stranger's address.
@@ -40,8 +45,13 @@ type charge struct {
 	claim  *share.Claim[*charge] // nil once it is released
 	bytes  int
 
-	buffer      sharedBuffer // zero unless it waits for the client to read one
-	bufferBytes int          // 0 if another of the buffer's readers pays for it
+	buffer      sharedBuffer              // zero unless it waits for the client to read one
+	bufferBytes int                       // 0 if another of the buffer's readers pays for it
+	movedAt     atomic.Pointer[time.Time] // when the client last took a piece of it
+}
+
+func sharedBufferOf(h holder, buffer []byte) sharedBuffer {
+	return sharedBuffer{h, &buffer[:cap(buffer)][cap(buffer)-1]}
 }
 
 // newCharge returns one that is released already if the connection has been closed.
@@ -89,12 +99,56 @@ func (ch *charge) holdBuffer(buffer []byte) {
 		return
 	}
 	c := ch.conn.owner
-	ch.buffer = sharedBuffer{ch.holder, &buffer[:cap(buffer)][cap(buffer)-1]}
+	ch.buffer = sharedBufferOf(ch.holder, buffer)
+	ch.noteMove()
 	if c.memory.readers[ch.buffer] == nil {
 		c.memory.readers[ch.buffer] = map[*charge]bool{}
 		ch.payForBuffer(min(cap(buffer), c.limits.HolderBytes/2)) // one answer may be of any size
 	}
 	c.memory.readers[ch.buffer][ch] = true
+}
+
+func (ch *charge) noteMove() { ch.movedAt.Store(new(time.Now())) }
+
+// hasRoom is a share.Room. Of what a holder's connections and requests leave, its slow readers may have half, and with the untried three quarters.
+func (ch *charge) hasRoom(answer []byte, reader share.Pace) bool {
+	c := ch.conn.owner
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	held := c.memory.known.Held(ch.holder.name)
+	if cap(answer) <= pieceBytes || held+cap(answer) <= c.limits.HolderBytes/2 || c.memory.readers[sharedBufferOf(ch.holder, answer)] != nil {
+		return true
+	}
+	moving, stalled := c.memory.reviewBuffers(ch.holder)
+	room := c.limits.HolderBytes - (held - moving - stalled)
+	if reader == share.Slow {
+		return moving == 0 || moving+cap(answer) <= room/2
+	}
+	return moving == 0 || moving+cap(answer) <= room/4*3
+}
+
+// reviewBuffers returns the bytes of a holder's long answers that somebody is reading, and of the rest.
+// It makes the readers that have stalled the first to be given up.
+func (m *memory) reviewBuffers(h holder) (moving, stalled int) {
+	for buffer, readers := range m.readers {
+		if buffer.holder != h {
+			continue
+		}
+		bytes, read := 0, false
+		for reader := range readers {
+			if bytes += reader.bufferBytes; time.Since(*reader.movedAt.Load()) > stalledAfter {
+				reader.claim.Offer()
+			} else {
+				read = true
+			}
+		}
+		if read {
+			moving += bytes
+		} else {
+			stalled += bytes
+		}
+	}
+	return moving, stalled
 }
 
 func (ch *charge) payForBuffer(bytes int) {

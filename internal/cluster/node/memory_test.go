@@ -4,6 +4,10 @@ import (
 	"crypto/tls"
 	"net"
 	"testing"
+	"testing/synctest"
+	"time"
+
+	"coastpic/internal/cluster/share"
 )
 
 // consoleOf opens a connection of some holder, with one stream.
@@ -62,4 +66,34 @@ func TestASharedBufferIsChargedUntilItsLastReaderHasIt(t *testing.T) {
 	if second.conn.hangUp(); c.hoardedBytes() != 0 || len(c.memory.readers) != 0 {
 		t.Errorf("with none, %d are", c.hoardedBytes())
 	}
+}
+
+func TestSlowReadersWaitForRoomAndNobodyWaitsForTheStalled(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c, picture := newConnections(Limits{}), func() []byte { return make([]byte, 20<<20) }
+		reading := func(picture []byte) *charge {
+			stream := consoleOf(c, "watch")
+			c.update(func() { stream.holdBuffer(picture) })
+			return stream
+		}
+		held, next := picture(), consoleOf(c, "watch")
+		slow, stalled := reading(held), reading(picture())
+		if next.hasRoom(picture(), share.Slow) || !next.hasRoom(held, share.Slow) {
+			t.Error("a third slow reader must wait, unless it can share a picture")
+		}
+		if !next.hasRoom(picture(), share.Untried) || !consoleOf(c, "other").hasRoom(picture(), share.Slow) {
+			t.Error("slow readers hold up a new one, or another token's")
+		}
+		c.update(next.noteProgress)
+		time.Sleep(stalledAfter + time.Second)
+		if slow.noteMove(); !next.hasRoom(picture(), share.Slow) {
+			t.Error("it waits for one that has stalled")
+		}
+		for range 3 {
+			reading(picture())
+		}
+		if slow.isCut() || !stalled.isCut() {
+			t.Errorf("cut off: the slow one %v, the stalled one %v", slow.isCut(), stalled.isCut())
+		}
+	})
 }

@@ -55,6 +55,14 @@ func (a *Account[T]) Claim(name string, item T, size int) *Claim[T] {
 // Total is what all hold together.
 func (a *Account[T]) Total() int { return a.total }
 
+// Held is what one holder has.
+func (a *Account[T]) Held(name string) int {
+	if h := a.byName[name]; h != nil {
+		return h.held
+	}
+	return 0
+}
+
 // Greatest returns the item that the greatest holder gives up first, and how much that holder has: 0 if there is none.
 func (a *Account[T]) Greatest() (item T, held int) {
 	if len(a.ranking) == 0 {

@@ -7,6 +7,8 @@ import (
 	"net/http"
 	"slices"
 	"time"
+
+	"coastpic/internal/cluster/share"
 )
 
 const (
@@ -32,6 +34,20 @@ type follower struct {
 	regions  []int
 	woken    chan struct{}
 	progress []progress // by region
+
+	wasSlow    bool
+	quickBytes int // the longest picture that it has taken quickly since then
+}
+
+// paceWith returns what is known of how the reader would take a picture.
+func (f *follower) paceWith(picture []byte) share.Pace {
+	switch {
+	case len(picture) <= 2*f.quickBytes:
+		return share.Quick
+	case f.wasSlow:
+		return share.Slow
+	}
+	return share.Untried
 }
 
 type progress struct {
@@ -88,7 +104,7 @@ func (f *follower) run(ctx context.Context, out *http.ResponseController) string
 		if f.lostRegion() {
 			return "out_of_reach"
 		}
-		if err := f.sendWhatIsReady(out); errors.Is(err, errOutOfReach) {
+		if err := f.sendWhatIsReady(ctx, out); errors.Is(err, errOutOfReach) {
 			return "out_of_reach"
 		} else if err != nil {
 			return "reader_left"
@@ -118,7 +134,7 @@ func (f *follower) lostRegion() bool {
 }
 
 // sendWhatIsReady sends one picture of each region that has one, so that no region waits for another.
-func (f *follower) sendWhatIsReady(out *http.ResponseController) error {
+func (f *follower) sendWhatIsReady(ctx context.Context, out *http.ResponseController) error {
 	for _, region := range f.regions {
 		p := &f.progress[region]
 		if p.alive {
@@ -129,6 +145,11 @@ func (f *follower) sendWhatIsReady(out *http.ResponseController) error {
 		}
 		s, e := p.awaited, p.encoding
 		p.encoding = nil
+		if f.form == jsonForm && !share.HasRoom(ctx, e.bytes, f.paceWith(e.bytes)) { // a view is sent in small pieces
+			e.holders.Add(-1)
+			p.skip = true
+			continue // until it is next woken
+		}
 		if err := f.deliver(out, region, s, e); err != nil {
 			return err
 		}
@@ -184,7 +205,8 @@ func (f *follower) deliver(out *http.ResponseController, region int, s stamp, e 
 		return err
 	}
 	e.holders.Add(-1)
-	if slow {
+	if f.quickBytes = max(f.quickBytes, len(e.bytes)); slow {
+		f.wasSlow, f.quickBytes = true, 0
 		f.hub.metrics.slowWrites.Inc()
 	} else if s.revision() == 0 {
 		f.hub.metrics.delay.Observe(time.Since(time.UnixMilli(s.timeMs())).Seconds())

@@ -9,22 +9,28 @@ import (
 	"time"
 
 	"coastpic/internal/cluster/deadline"
+	"coastpic/internal/cluster/share"
+	"coastpic/internal/sleep"
 )
 
 const jsonType, binaryType = "application/json", "application/x-protobuf"
 
+// askForRoomEvery is twice for each new picture.
+const askForRoomEvery = 500 * time.Millisecond
+
 func (h *Hub) servePicture(w http.ResponseWriter, r *http.Request) error {
-	ctx, cancel := context.WithTimeout(r.Context(), answerTimeout)
-	defer cancel()
-	q, err := h.locateRequest(ctx, r)
-	if err != nil {
-		return err
-	}
 	f, contentType := jsonForm, jsonType
 	if strings.Contains(r.Header.Get("Accept"), "protobuf") {
 		f, contentType = binaryForm, binaryType
 	}
-	e, err := h.obtain(ctx, q, f)
+	e, err := h.obtainRequested(r, f)
+	for err == nil && !share.HasRoom(r.Context(), e.bytes, share.Untried) {
+		e.holders.Add(-1)
+		if !sleep.For(r.Context(), askForRoomEvery) {
+			return r.Context().Err()
+		}
+		e, err = h.obtainRequested(r, f)
+	}
 	if err != nil {
 		return err
 	}
@@ -33,6 +39,16 @@ func (h *Hub) servePicture(w http.ResponseWriter, r *http.Request) error {
 		e.holders.Add(-1)
 	}
 	return nil
+}
+
+func (h *Hub) obtainRequested(r *http.Request, f form) (*encoding, error) {
+	ctx, cancel := context.WithTimeout(r.Context(), answerTimeout)
+	defer cancel()
+	q, err := h.locateRequest(ctx, r)
+	if err != nil {
+		return nil, err
+	}
+	return h.obtain(ctx, q, f)
 }
 
 func (h *Hub) locateRequest(ctx context.Context, r *http.Request) (question, error) {

@@ -203,17 +203,23 @@ func checkRefusedReportsCost(t *testing.T, mostMiB func(beforeMiB int) int) {
 	}
 }
 
+// anchorage is a scan of vessels that lie still in rows, across both regions. It has no time yet.
+func anchorage(vessels int) *api.Scan {
+	scan := &api.Scan{Site: "west"}
+	for i := range vessels {
+		scan.Tracks = append(scan.Tracks, api.Report{Label: strconv.Itoa(i), Existence: 0.99, State: api.State{
+			Lat: 50.05 + 0.004*float64(i/120), Lon: -0.45 + 0.007*float64(i%120), Cov: [10]float64{0: 400, 4: 400, 7: 4, 9: 4},
+		}})
+	}
+	return scan
+}
+
 // The site sends what the default limits are meant to admit.
 func TestAcceptedReportsGrowAReplicaByNoMoreThanTheAim(t *testing.T) {
 	floods(t)
 	known.Bug(t, "E-9")
 	s := startSecured(t, 1, 0, "")
-	before, scan := s.residentMiB(0), &api.Scan{Site: "west"}
-	for i := range 12_000 {
-		scan.Tracks = append(scan.Tracks, api.Report{Label: strconv.Itoa(i), Existence: 0.99, State: api.State{
-			Lat: 50.05 + 0.004*float64(i/120), Lon: -0.45 + 0.007*float64(i%120), Cov: [10]float64{0: 400, 4: 400, 7: 4, 9: 4},
-		}})
-	}
+	before, scan := s.residentMiB(0), anchorage(12_000)
 	for range 60 {
 		scan.TimeMs = time.Now().UnixMilli()
 		s.ask(0, http.MethodPost, "/v1/scans", s.SiteTokens["west"], string(scan.AppendJSON(nil)))

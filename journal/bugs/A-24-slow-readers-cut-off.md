@@ -1,0 +1,15 @@
+# A-24 Slow readers that shared a token were cut off
+
+**How it showed.** With 12,000 vessels in one region, 60 readers of JSON on one token each took over 20 s for a picture. The node hung up on 48 of them.
+
+**Cause.** Each held the picture of the second in which it had begun. Twenty different ones are more than [one token may hold](A-22-token-holders-memory.md), and the only remedy was to close a connection.
+
+**Fix.** Before a long picture is sent, its handler asks whether the token has room (`share/room.go`). If not, the reader waits, holding nothing, and gets the newest picture when there is.
+A picture that another of the token's readers holds costs nothing, so those that have waited go together.
+Readers that are known to be slow may have half of the room, and with those that are untried three quarters. A reader that has been quick never waits.
+One that has taken nothing for 5 s is not waited for, and is the first to be cut off. The bound on memory is as it was.
+
+**Cost.** A slow reader may wait for as long as another takes over a picture. A new stream, or a request for one picture, waits only while slow readers of its own token hold three quarters of the room.
+Nothing is sent on a stream while it waits.
+
+**Tests.** `TestSlowReadersThatShareATokenAreNotCutOff`, `TestSlowReadersWaitForRoomAndNobodyWaitsForTheStalled`.
