@@ -2,6 +2,7 @@ package spool
 
 import (
 	"errors"
+	"os"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -23,6 +24,9 @@ type disk struct {
 	turn    sync.Mutex
 	jobs    sync.WaitGroup
 	overdue atomic.Int64 // jobs that nobody waits for any more
+
+	reads   atomic.Int64 // under way
+	reading sync.Map     // their paths
 }
 
 // do returns the job's result, or else errSlowDisk, and then calls late with that result when it comes.
@@ -51,4 +55,30 @@ func (d *disk) do(job func() error, late func(error)) error {
 		late(<-done)
 	})
 	return errSlowDisk
+}
+
+// read gives up with errSlowDisk, as do does. Each read that hangs keeps a thread, so a file has only one, and all have a bound.
+func (d *disk) read(path string) ([]byte, error) {
+	if d.reads.Load() >= mostJobs {
+		return nil, errStuckDisk
+	}
+	if _, hangs := d.reading.LoadOrStore(path, nil); hangs {
+		return nil, errSlowDisk
+	}
+	d.reads.Add(1)
+	var content []byte
+	done := make(chan error, 1)
+	go func() {
+		var err error
+		content, err = os.ReadFile(path)
+		d.reading.Delete(path)
+		d.reads.Add(-1)
+		done <- err
+	}()
+	select {
+	case err := <-done:
+		return content, err
+	case <-time.After(diskPatience):
+		return nil, errSlowDisk
+	}
 }

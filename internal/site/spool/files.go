@@ -100,7 +100,7 @@ func (s *Spool) Read(e *Entry) (*api.Scan, error) {
 	if e.memory != nil {
 		return e.memory, nil
 	}
-	packed, err := os.ReadFile(s.path(e.name))
+	packed, err := s.disk.read(s.path(e.name))
 	if err != nil && !errors.Is(err, os.ErrNotExist) {
 		return nil, err
 	}
