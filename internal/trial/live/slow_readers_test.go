@@ -3,6 +3,7 @@ package live_test
 import (
 	"bufio"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"net"
@@ -54,12 +55,12 @@ func (s *secured) readPictures(with *http.Client, path string, pictures int) err
 		for lines := bufio.NewReader(response.Body); err == nil && pictures > 0; {
 			var line string
 			line, err = lines.ReadString('\n')
-			if whole := err == nil || err == io.EOF; whole && strings.Contains(line, `"tracks":`) {
+			if whole := err == nil || errors.Is(err, io.EOF); whole && strings.Contains(line, `"tracks":`) {
 				pictures--
 			}
 		}
 		response.Body.Close()
-		if pictures > 0 && (err != io.EOF || response.ContentLength < 0 || response.StatusCode != http.StatusOK) {
+		if pictures > 0 && (!errors.Is(err, io.EOF) || response.ContentLength < 0 || response.StatusCode != http.StatusOK) {
 			return fmt.Errorf("status %d: %w", response.StatusCode, err)
 		}
 	}
