@@ -114,6 +114,26 @@ func (p pass) chance(a, b *api.Track, l limits) float64 {
 	return chance
 }
 
+// leastChance is what raises an alert. Two broadcasts that have only just come within the look ahead must be more likely too close
+// than not, since a pass that stays on the limit is still raised in good time.
+func (p pass) leastChance(a, b *api.Track, l limits) float64 {
+	const earlyShare, earlyChance = 0.89, 0.5
+	switch {
+	case !broadcasts(a) || !broadcasts(b):
+		return darkChance
+	case p.inS > earlyShare*l.aheadS:
+		return earlyChance
+	}
+	return heardChance
+}
+
+// worseProofMs is how long a pair that has an alert must be on course to touch for a second one. A vessel that turns sweeps its
+// course across its neighbour's, and the watch has been told. So the proof takes what time there is, but for a third of the look ahead.
+func (p pass) worseProofMs(l limits) int64 {
+	const leastMs = 3000
+	return max(leastMs, int64(1000*(p.inS-l.aheadS/3)))
+}
+
 // checkPass reports whether a pass is too close.
 func (s *scene) checkPass(i, j int, l limits) bool {
 	a, b := &s.tracks[i], &s.tracks[j]
@@ -122,22 +142,20 @@ func (s *scene) checkPass(i, j int, l limits) bool {
 	if p.apartM > togetherM && chance < keptChance {
 		return false
 	}
-	leastChance := darkChance
-	if broadcasts(a) && broadcasts(b) {
-		leastChance = heardChance
-	}
 	pair := between(api.AlertCollision, a.ID, b.ID)
-	alarming := chance >= leastChance && !s.isDoubtful(i) && !s.isDoubtful(j) && !s.isRoutine(i, j, p)
+	alarming := chance >= p.leastChance(a, b, l) && !s.isDoubtful(i) && !s.isDoubtful(j) && !s.isRoutine(i, j, p)
 	if !alarming && !s.conditions.raised(pair) {
 		return false
 	}
-	const proofMs, worseProofMs, touchingM = 1000, 3000, 20
+	const proofMs, touchingM = 1000, 20
 	rank, gapM := api.Warning, math.Abs(p.missM)-reachM(a, p.across)-reachM(b, p.across)
 	if gapM > touchingM {
 		rank = api.Caution
 	}
 	if alarming && gapM <= 0 && !s.isForeign(a.ID) { // well past the threshold, so that a pass which wavers about it raises one alert
-		s.conditions.worsen(pair, rank, worseProofMs)
+		s.conditions.worsen(pair, rank, p.worseProofMs(l))
+	} else {
+		s.conditions.ease(pair)
 	}
 	s.hold(pair, proofMs, s.position(i), func() api.Alert {
 		what := "are on course to collide"

@@ -1,6 +1,7 @@
 package alerts
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"encoding/base32"
 	"fmt"
@@ -35,6 +36,7 @@ type condition struct {
 	Caller  Caller     // of distress, as last heard
 	// It has been graver than its alert says in each step from the first of these times to the second.
 	WorseSinceMs, WorseMs int64
+	EasedMs               int64 // since when it has been milder than its alert says, or 0
 }
 
 // endAfterMs is how long the condition of an alert must be absent for that to end.
@@ -160,14 +162,24 @@ func (c *conditions) reweigh(s subject, proofMs int64) {
 	}
 }
 
-// worsen ends an open alert whose condition has had a graver rank for proofMs, so that hold raises a new one.
+// worsen ends an open alert whose condition has had a graver rank for proofMs, so that hold raises a new one. So it does if the
+// alert's own rank comes back after it had eased for long enough to end, had nothing milder kept it open.
 // To change the alert would not do: it may be acknowledged, and a console sounds only for a new id.
 func (c *conditions) worsen(s subject, rank api.Rank, proofMs int64) {
+	const relapseMs = 60_000
 	if !c.raised(s) {
 		return
 	}
 	held := &c.all[c.places[s]]
-	if rank >= held.Alert.Rank || held.Alert.RaisedMs == c.timeMs { // the two would have one id
+	relapsed := held.EasedMs != 0 && c.timeMs-held.EasedMs > relapseMs
+	switch {
+	case held.Alert.RaisedMs == c.timeMs: // the two would have one id
+		return
+	case rank > held.Alert.Rank:
+		c.ease(s)
+		return
+	case rank == held.Alert.Rank && !relapsed:
+		held.EasedMs = 0
 		return
 	}
 	if held.WorseMs < held.HeldMs {
@@ -175,7 +187,15 @@ func (c *conditions) worsen(s subject, rank api.Rank, proofMs int64) {
 	}
 	if held.WorseMs = c.timeMs; c.timeMs-held.WorseSinceMs >= proofMs {
 		c.end(*held)
-		held.Alert = nil
+		held.Alert, held.EasedMs = nil, 0
+	}
+}
+
+// ease notes that an open alert's condition holds, but mildly.
+func (c *conditions) ease(s subject) {
+	if c.raised(s) {
+		held := &c.all[c.places[s]]
+		held.EasedMs = cmp.Or(held.EasedMs, c.timeMs)
 	}
 }
 

@@ -379,3 +379,41 @@ func TestOnlyWhatKeepsItsPlaceIsABuoy(t *testing.T) {
 	s.run(220)
 	s.expect("zone [SLOW]")
 }
+
+func TestASecondGroundingIsAnEmergencyThoughTheShipHasDriftedSinceTheFirst(t *testing.T) {
+	for adriftS, want := range map[int][]string{20: {"distress [A]"}, 90: {"distress [A] ended", "distress [A]"}} {
+		s := newStage(t)
+		ship := s.add("A", 235_000_001, vector{}, vector{})
+		for _, status := range []uint8{statusAground, statusNotUnderCommand, statusAground} {
+			ship.Status = api.Some(status)
+			s.run(adriftS)
+		}
+		s.expect(want...)
+	}
+}
+
+func TestABroadcastThatACompanionMayHideIsGivenLonger(t *testing.T) {
+	for name, c := range map[string]struct {
+		at, velocity vector
+		soon         bool
+	}{
+		"alongside": {vector{0, 70}, vector{5, 0}, false},
+		"well off":  {vector{0, 200}, vector{5, 0}, true},
+		"passing":   {vector{-70, 70}, vector{7, 0}, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newStage(t)
+			for _, site := range s.sites[:2] { // so that enough radars are in range
+				site.ID += "-twin"
+				s.sites = append(s.sites, site)
+			}
+			s.add("A", 235_000_001, vector{}, vector{5, 0}).Flags = api.Disputed
+			s.add("B", 235_000_002, c.at, c.velocity)
+			if s.run(160); !c.soon {
+				s.expect()
+				s.run(750)
+			}
+			s.expect("spoof [A]")
+		})
+	}
+}

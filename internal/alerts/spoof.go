@@ -54,6 +54,8 @@ func (s *scene) suspicionOf(i int) (why string, proofMs int64) {
 		return "Its MMSI is broadcast from two places at once", 40_000
 	case t.Flags&api.Disputed == 0, s.timeMs-v.SeenMs > freshMs:
 		return "", 0
+	case s.hasCompanion(i) && (comesAlongside(t) || !s.sensors.overrule(t)):
+		return unseen, 900_000
 	case comesAlongside(t): // and so is lost in a ship's echo for minutes on end
 		return unseen, 400_000
 	case !s.isStopped(i) && s.sensors.overrule(t):
@@ -64,6 +66,24 @@ func (s *scene) suspicionOf(i int) (why string, proofMs int64) {
 		return unseen, 150_000
 	}
 	return unseen, 60_000
+}
+
+// hasCompanion reports whether a vessel under way keeps station so near another that radars may take the two for one.
+// If the other is its own echo, the lie is a small one.
+func (s *scene) hasCompanion(i int) bool {
+	const gapM, alikeMps = 80, 1.5
+	if s.speeds[i] < underWayMps {
+		return false
+	}
+	t := &s.tracks[i]
+	for j := range s.grid.near(s.position(i), gapM+longestM/2) {
+		other := &s.tracks[j]
+		reachM := gapM + float64(lengthM(other)/2)
+		if j != i && s.position(i).distanceM(s.position(j)) <= reachM && velocityOf(&t.State).minus(velocityOf(&other.State)).length() <= alikeMps {
+			return true
+		}
+	}
+	return false
 }
 
 // hasRival reports whether another track, which is still reported, broadcasts the same MMSI.

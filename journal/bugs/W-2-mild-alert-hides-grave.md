@@ -5,9 +5,13 @@
 **Cause.** An alert was described once, when it was raised.
 
 **Fix.** When a condition has become graver than its alert, that alert ends and a new one is raised, with a new id, so that consoles sound and list it.
-Distress worsens at once. A close pass must have the two hulls on course to touch for 3 s.
+Distress worsens at once. A close pass must have the two hulls on course to touch for 3 s, or longer while there is time ([W-34](W-34-recordings-over-their-allowance.md)).
 
 **Cost.** The drill counts 5% more collision alerts (`bay+real+incidents` and `harbour+real+incidents`, seeds 1 to 3), and no more needless ones.
 To worsen at the threshold of a warning, 20 m between the hulls, gave 15% more, since passes waver about it.
 
 **Tests.** `TestAShipThatGroundsAfterLosingCommandRaisesAnEmergency` and `TestACloseQuartersCautionDoesNotHideALaterCollisionCourse`.
+
+**Attacked.** A grave alert that a milder cause kept open hid a second danger of its own rank. A ship grounded, drifted off not under command, and grounded again with no new emergency.
+An escort that had once been on a collision course could ram under that old, acknowledged warning. Now a rank that comes back after a minute raises a new alert
+(`TestASecondGroundingIsAnEmergencyThoughTheShipHasDriftedSinceTheFirst`, `TestAnOldWarningDoesNotHideANewCollisionCourse`).

@@ -18,6 +18,6 @@ One rendezvous is lost, since its two vessels are one track for a while. One mor
 - A broadcast stays `disputed` for longer. That is weak evidence, which must last 150 s. But one second of stronger evidence asked for only 45 s, and took the weak seconds for its own. Each second now counts at its own weight, except before a jump.
 - A meeting's proof began again when a radar's track wandered by its sigma, and was refused once the arrival was five minutes old. A meeting that has begun now gets up to 30 m of slack, and needs no second arrival.
 
-The drill then had 28 needless alerts and 7 rendezvous, and found 53 spoofers where bd2a8d3 finds 51. Later changes to the tracker brought three needless alerts back: see [W-35](W-35-needless-spoof-alerts.md).
+The drill then had 28 needless alerts and 7 rendezvous, and found 53 spoofers where bd2a8d3 finds 51. Later changes to the tracker brought three needless alerts back, which led to [W-35](W-35-needless-spoof-alerts.md).
 
 **Tests.** `TestAMomentOfStrongEvidenceDoesNotCompleteAWeakProof`, `TestARendezvousOutlastsItsTracksErrors`, `TestWhatMakesAPassTooClose`, `TestAWideEllipseDoesNotHideADraggingAnchor` and `TestATrackThatIsOnlyWideDoesNotStandInForALostVessel`.

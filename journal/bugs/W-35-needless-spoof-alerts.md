@@ -1,10 +1,16 @@
-# W-35 Slightly more honest vessels are called spoofers than before (open)
+# W-35 Slightly more honest vessels were called spoofers than before
 
-**How it shows.** Seeds 1 to 3 of `bay+real+incidents` and `harbour+real+incidents` raise 31 needless alerts, where bd2a8d3 raises 29. Single runs differ both ways: `bay` has 2, 3 and 11 for 2, 7 and 7, and `harbour` 5, 6 and 4 for 4, 4 and 5.
+**How it showed.** Seeds 1 to 3 of `bay+real+incidents` and `harbour+real+incidents` raised 31 needless alerts, where bd2a8d3 raised 29.
 
-**Cause.** Since [T-6](T-6-broadcast-that-was-always-false.md), a broadcast that radars have missed stays `disputed` for minutes after they find it again, and the watch reads that flag as "unseen".
-[W-33](W-33-wide-ellipses-silenced-alerts.md) took the count from 35 to 28. It rose to 31 with other changes to the tracker, which were not traced; [T-30](T-30-name-passes-to-a-companion.md) is not the cause.
+**Cause.** Since [T-6](T-6-broadcast-that-was-always-false.md), a broadcast that radars have missed stays `disputed` for minutes, and the watch reads that flag as "unseen".
+Of the 24 needless spoofs, about ten were of a vessel that kept station within 100 m of another, where radars take the two for one. The watch allowed for that only if the vessel called itself a tug or a pilot boat.
 
-**Tried, and dropped.** In a replay of the watch's suspicions, asking 400 s of a broadcast that was `unconfirmed` and no longer is saved two needless alerts, and lost a spoofer.
+**Fix** (`alerts/spoof.go`). A second counts as weak evidence, of which 15 minutes are needed, while a vessel under way has a companion: a track that moves alike, within 80 m of whose hull it lies.
+A jump, a second use of the MMSI, and radars that overrule the broadcast count as before. The six runs then raise 25 needless alerts, and find the same number of spoofers, 53 of 60 (bd2a8d3 finds 51).
 
-**Test.** `TestACrowdedHarbourRaisesNoMoreNeedlessAlertsThanItDid`, which is marked as expected to fail. It takes one of the six runs, to be quick.
+**Cost.** A false broadcast that keeps station beside another vessel raises its alert later: one of the 53 came 150 s later, and no other more than 4 s. Its track is `disputed` as soon as before.
+
+**Tried, and dropped.** Not counting the seconds in which the flag is off saved up to four more, and lost a spoofer. So did asking 400 s of a broadcast that was `unconfirmed` and no longer is.
+Adding the vessel's own half length to the 80 m let a long ship's own echo excuse it, and delayed that alert by nearly four minutes.
+
+**Tests.** `TestABroadcastThatACompanionMayHideIsGivenLonger`, and `TestACrowdedHarbourRaisesNoMoreNeedlessAlertsThanItDid`, which takes one of the six runs, to be quick.

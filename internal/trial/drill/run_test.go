@@ -3,7 +3,6 @@ package drill
 import (
 	"testing"
 
-	"coastpic/internal/known"
 	"coastpic/internal/trial/realdata"
 	"coastpic/internal/trial/scenario"
 	"coastpic/internal/trial/score/recorded"
@@ -12,7 +11,6 @@ import (
 
 func TestTheRealRecordingsStayWithinTheirAllowance(t *testing.T) {
 	realdata.Need(t, realdata.Australian)
-	known.Bug(t, "W-34")
 	for _, name := range []string{"australian-ais", "solent-ais"} {
 		c, arrivals, err := recorded.AIS(t.Context(), name, 1)
 		if err != nil {
@@ -25,7 +23,6 @@ func TestTheRealRecordingsStayWithinTheirAllowance(t *testing.T) {
 }
 
 func TestACrowdedHarbourRaisesNoMoreNeedlessAlertsThanItDid(t *testing.T) {
-	known.Bug(t, "W-35")
 	const before = 4 // at bd2a8d3
 	harbour, err := scenario.Load("harbour+real+incidents")
 	if err != nil {
