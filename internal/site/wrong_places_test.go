@@ -21,7 +21,6 @@ import (
 	"coastpic/internal/formats/fix"
 	"coastpic/internal/formats/nmea"
 	"coastpic/internal/formats/radar"
-	"coastpic/internal/known"
 	"coastpic/internal/site/spool"
 )
 
@@ -134,7 +133,6 @@ func TestTheVelocityThatIsGivenToATurningTLLTargetIsHonest(t *testing.T) {
 }
 
 func TestTheVelocityThatIsGivenToATLLTargetInATightCircleIsHonest(t *testing.T) {
-	known.Bug(t, "E-15")
 	const radiusM = 38
 	for speed := 4.0; speed <= 20; speed += 2 {
 		checkTurningTLL(t, speed, speed/radiusM)
@@ -165,7 +163,7 @@ func checkTurningTLL(t *testing.T, speed, turnPerS float64) {
 			outside, worst = outside+1, max(worst, math.Sqrt(squared))
 		}
 	}
-	if outside > fixes/10 {
+	if outside > fixes/50 {
 		t.Errorf("the radar makes no error at all, and at %v m/s and %.2f rad/s %d of %d velocities are outside their 99%% ellipse, by up to %.1f sigmas",
 			speed, turnPerS, outside, fixes, worst)
 	}

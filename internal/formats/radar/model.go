@@ -60,14 +60,11 @@ func (s *Sensor) addPositionError(f *fix.Fix, rangeStepM, bearingStep float64) {
 
 // estimateVelocity gives a TLL the velocity that it lacks: the way made in the last 20 to 40 s. That is the
 // velocity of half that time ago, and a turn since then has moved the true one in proportion to the speed.
-// A harder turn, or a change of speed, shows in the last few seconds' leg.
+// A harder turn, or a change of speed, shows in the last few seconds' legs.
 func (t *target) estimateVelocity(f *fix.Fix) {
 	const shortestMs, baselineMs = 10_000, 20_000
 	const leastManoeuvreSigma, turnSigmaPerS = 1.0, 1.25 * geo.RadiansPerDegree
-	const legMs = 6000
-	if sinceMs := f.TimeMs - t.last.TimeMs; sinceMs >= legMs || sinceMs < 0 {
-		t.legStart, t.last = t.last, *f
-	}
+	defer t.legs.note(f)
 	switch sinceMs := f.TimeMs - t.recent.TimeMs; {
 	case sinceMs > baselineMs+holdMs || sinceMs < 0:
 		t.earlier, t.recent = *f, *f
@@ -89,18 +86,42 @@ func (t *target) estimateVelocity(f *fix.Fix) {
 	for position, velocity := range map[int]int{gaussian.EE: gaussian.UU, gaussian.EN: gaussian.UV, gaussian.NN: gaussian.VV} {
 		f.Cov[velocity] = (f.Cov[position] + t.earlier.Cov[position]) / (seconds * seconds)
 	}
-	speed := max(math.Hypot(f.Ve, f.Vn), leastDeparture(&t.legStart, f, 0, 0)) // a target that circles makes little way
-	manoeuvreSigma := leastManoeuvreSigma + max(speed*turnSigmaPerS*seconds/2, leastDeparture(&t.legStart, f, f.Ve, f.Vn))
+	speed := max(math.Hypot(f.Ve, f.Vn), t.legs.departure(f, 0, 0)) // a target that circles makes little way
+	manoeuvreSigma := leastManoeuvreSigma + max(speed*turnSigmaPerS*seconds/2, t.legs.departure(f, f.Ve, f.Vn))
 	f.AddVelocityError(0, manoeuvreSigma, manoeuvreSigma)
 	f.AllowForAnyCorrelation()
 }
 
-// leastDeparture is how far the velocity from one fix to another is from a given one, beyond what their errors explain.
-func leastDeparture(from, to *fix.Fix, ve, vn float64) float64 {
-	if to.TimeMs <= from.TimeMs {
-		return 0
+// legs are a target's last few fixes that are some seconds apart, newest first. One leg is not enough: over a short one the
+// radar's errors hide the way made, and in a long one the target may have come full circle.
+type legs [4]fix.Fix
+
+const shortestLegMs, longestLegMs = 2500, 30_000
+
+func (l *legs) note(f *fix.Fix) {
+	if sinceMs := f.TimeMs - l[0].TimeMs; sinceMs >= shortestLegMs || sinceMs < 0 {
+		copy(l[1:], l[:])
+		l[0] = *f
 	}
-	seconds, errorM := float64(to.TimeMs-from.TimeMs)/1000, 2*math.Sqrt(to.Cov[gaussian.EE]+to.Cov[gaussian.NN])
+}
+
+// departure is how far the velocity on some leg up to a fix is from a given one.
+func (l *legs) departure(to *fix.Fix, ve, vn float64) (most float64) {
+	for k := range l {
+		if sinceMs := to.TimeMs - l[k].TimeMs; sinceMs >= shortestLegMs && sinceMs <= longestLegMs {
+			most = max(most, plainDeparture(&l[k], to, ve, vn))
+		}
+	}
+	return most
+}
+
+// plainDeparture is how far the velocity from one fix to another is from a given one. It counts by degrees, as their errors cease to explain it.
+func plainDeparture(from, to *fix.Fix, ve, vn float64) float64 {
+	const explained, plain = 2, 4 // sigmas
+	seconds := float64(to.TimeMs-from.TimeMs) / 1000
 	eastM, northM := fix.Offset(&from.State, &to.State)
-	return max(0, math.Hypot(eastM-ve*seconds, northM-vn*seconds)-errorM) / seconds
+	eastM, northM = eastM-ve*seconds, northM-vn*seconds
+	own := (*gaussian.Matrix)(&to.Cov).Position()
+	sigmas := math.Sqrt(own.Plus(1, own).Distance(eastM, northM))
+	return max(0, min(1, (sigmas-explained)/(plain-explained))) * math.Hypot(eastM, northM) / seconds
 }

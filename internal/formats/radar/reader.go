@@ -23,8 +23,7 @@ type target struct {
 	trackedMs int64   // of its last TTM
 	earlier   fix.Fix // TLLs: the fix that velocities are measured from,
 	recent    fix.Fix // and the one that will be next
-	last      fix.Fix // the newest of those that are a leg apart,
-	legStart  fix.Fix // and the one before that
+	legs      legs
 }
 
 // NewReader returns a reader for a radar.
