@@ -136,11 +136,13 @@ func (v *vessel) passesOver(g *scene.Group) bool {
 	return g.MMSI != 0 && v.told.unlike && v.sightings > 0 && v.firmnessWith(g) < leastBond && !v.callsForHelp(g)
 }
 
+// A new track may take this long to join its vessel.
+const settledMs = 5000
+
 // borrowsEchoes reports whether a broadcast that went unseen is now seen only by tracks that were elsewhere at the time. A vessel
 // that comes out of a shadow gets new tracks. One that a broadcast has moved onto had them all along. Its own vessel, if it
 // comes back to that, still has their bond.
 func (v *vessel) borrowsEchoes(g *scene.Group, s *scene.Scene, now *moment) bool {
-	const settledMs = 5000 // a new track may take this long to join its vessel
 	if v.told.unseenS == 0 || v.firmnessWith(g) >= leastBond {
 		return false
 	}
@@ -152,6 +154,22 @@ func (v *vessel) borrowsEchoes(g *scene.Group, s *scene.Scene, now *moment) bool
 		}
 	}
 	return older >= corroborated
+}
+
+// hasOnlyMetEchoes reports whether a group has a broadcast, and every track that sees it was elsewhere until lately.
+func hasOnlyMetEchoes(g *scene.Group, s *scene.Scene) bool {
+	const latelyS = 60
+	fix := newestFix(g, s)
+	if fix == nil {
+		return false
+	}
+	for source := range s.Voices(g) {
+		togetherS := min(source.TenureS, fix.TenureS)
+		if isSighting(source) && (togetherS > latelyS || min(source.HeldMs, fix.HeldMs) <= togetherS*secondMs+settledMs) {
+			return false
+		}
+	}
+	return true
 }
 
 // isUnseen reports whether sites that should see a vessel do not. Radars miss many moored boats that broadcast, and few under way.

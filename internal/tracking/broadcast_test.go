@@ -6,7 +6,6 @@ import (
 	"testing"
 
 	"coastpic/api"
-	"coastpic/internal/known"
 )
 
 // wantNamesTrue checks that every track with an MMSI has that MMSI's sender inside its ellipse.
@@ -126,7 +125,6 @@ func TestItsNeighboursGiveAwayAFalseFixThatAlwaysLayOnAnEcho(t *testing.T) {
 
 // The false fix has always lain on a dark vessel. Just once the sender gives its true place, which is on its own echo.
 func TestOneTrueFixGivesAwayABroadcastThatRidesAnotherVessel(t *testing.T) {
-	known.Bug(t, "T-6")
 	s, traffic := watched(t)
 	sender := ship{label: "sender", n: -300, ve: 5}
 	ridden := sender.called("ridden").moved(0, -600)

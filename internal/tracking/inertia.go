@@ -20,7 +20,8 @@ type claims struct {
 	lastMps    [2]float32 // the last correction, over the time that it spanned
 	// gain is the variance of a second's corrections, over the claimed one. It is measured on their differences, so that a lag adds nothing.
 	gain        float32
-	unchangedMs int32 // for how long nothing at all has been done to its velocity
+	stiffM2     float32 // the most that its stiffness has lately been, since a lag outlasts the claim that made it
+	unchangedMs int32   // for how long nothing at all has been done to its velocity
 }
 
 func (r *Reading) claimedM2() float64 { return float64((r.Cov[gaussian.EE] + r.Cov[gaussian.NN]) / 2) }
@@ -133,22 +134,39 @@ func (t *strand) deafness() float64 {
 	if t.isUncorrected() {
 		return 0
 	}
-	growth := t.report.Cov[gaussian.EU] + t.report.Cov[gaussian.NV] // of the variance of position in a second, which corrections must take back
-	if sigmaM, sigmaMps := t.report.sigmas(); sigmaM < sharpestM {  // so sharp a track is a filter's, whether or not it says so
+	growth := t.report.growthM2()
+	if sigmaM, sigmaMps := t.report.sigmas(); sigmaM < sharpestM { // so sharp a track is a filter's, whether or not it says so
 		growth = max(growth, 2*usualCorrelation*sigmaM*sigmaMps)
 	}
 	return ramp(float64(t.claims.gain)*t.report.claimedM2()/max(0, growth), 0.25, 0.12)
 }
 
-// slowLoopInertiaS returns the inertia of a strand that may be in a loop with slow links. Its claims settle where an honest radar's may,
-// and its corrections are only somewhat small. So are those of honest relays, but they hardly slip, and so lose little by this.
-func (t *strand) slowLoopInertiaS() float64 {
-	const worstSensorM = 70
-	growth := t.report.Cov[gaussian.EU] + t.report.Cov[gaussian.NV]
-	if t.isUncorrected() || growth <= 0 {
+// stiffnessM2 returns the variance by which a filter lags an ordinary vessel, if its covariance allows for next to no manoeuvre. A loop
+// counts each echo many times over, so its process noise shrinks with the rest. That shows in one report, before any turn has made a slip.
+// A steady filter's variances P and V imply a noise of √(V³/2P). Under a far greater noise q it lags by qτ³/√8, where τ² = P/V.
+func (r *Reading) stiffnessM2() float64 {
+	const supple, stiff, ordinary = 0.003, 0.001, 0.025 // in m²/s³
+	const longestS = 40
+	sigmaM, sigmaMps := r.sigmas()
+	share := ramp(sigmaMps*sigmaMps*sigmaMps/sigmaM/math.Sqrt2, supple, stiff)
+	if share == 0 {
 		return 0
 	}
-	return ramp(float64(t.claims.gain)*t.report.claimedM2()/growth, 0.4, 0.2) * t.inertiaS(worstSensorM, 2*fixM)
+	followsInS := min(longestS, sigmaM/sigmaMps)
+	return share * r.filtering() * ordinary * followsInS * followsInS * followsInS / (2 * math.Sqrt2)
+}
+
+// noteStiffness takes in a report some seconds after the last. One that is only reckoned on is another matter.
+func (t *strand) noteStiffness(to *Reading, seconds float64) {
+	const fadesInS = 10
+	heldM2 := float64(t.claims.stiffM2) / (1 + seconds/fadesInS)
+	if heldM2 < 1 {
+		heldM2 = 0
+	}
+	if !t.isUncorrected() {
+		heldM2 = max(heldM2, to.stiffnessM2())
+	}
+	t.claims.stiffM2 = float32(heldM2)
 }
 
 // suspicions is what is held against a strand from outside. Its shares are from 0 to 1.
@@ -157,7 +175,8 @@ type suspicions struct {
 	// echoed means that another site claims about as much of its vessel, as all in a loop do. A cautious tracker is smooth too, but alone.
 	echoed bool
 	// listens means that its site is a Kalman filter that follows its echoes more than it claims to. It understates, and does not lag.
-	listens bool
+	listens      bool
+	sluggishness *sluggishness // of its site
 }
 
 // deafInertiaS returns the inertia of a strand that is some share deaf.
@@ -179,24 +198,40 @@ func (t *strand) unseenLagM2(held suspicions) float64 {
 	return float64(lagM*lagM) + float64(wanderM2PerS*t.deafInertiaS(max(held.probation, t.deafness()), held.echoed))
 }
 
-// widenForLagging adds the lag that cannot be seen, and the one that a strand's slip shows. That counts as far as the strand is deaf;
-// or, if it may be in a loop, as far as it or its site has slipped. It may lie in any direction, since the vessel has moved on.
+// widenForLagging adds how far a strand may be behind its vessel. That may lie in any direction, since the vessel has moved on.
 func (t *strand) widenForLagging(cov *gaussian.Matrix, held suspicions) {
-	const longestM, fastestMps, plainSlip, honestSlip = 3000, 20, 6, 2.5
-	if t.report.claimedM2() >= 4*fixM*fixM {
+	const longestM, fastestMps = 3000, 20
+	lagM2 := t.sharpLagM2(held)
+	if held.echoed && !held.listens {
+		lagM2 = max(lagM2, held.sluggishness.lagM2(t))
+	}
+	if lagM2 == 0 {
 		return
 	}
-	inertiaS := t.deafInertiaS(t.deafness(), held.echoed)
-	if held.echoed && !held.listens && t.slip.hasMoved() {
-		own := t.deafInertiaS(ramp(t.slip.ratio(t.report, 0), honestSlip, plainSlip), true)
-		inertiaS = max(inertiaS, own, t.slowLoopInertiaS(), held.distrust*t.inertiaS(poorM, 2*fixM))
-	}
-	slips := inertiaS / max(1, min(slipS, float64(t.timeMs-t.sinceMs)/2000))
-	lagM2 := t.unseenLagM2(held) + float64(slips*slips*length2(t.slip.sumM))
 	if !(lagM2 < longestM*longestM) {
 		lagM2 = longestM * longestM
 	}
 	cov.AddRound(lagM2, min(lagM2/(slippedInS*slippedInS), fastestMps*fastestMps))
+}
+
+// sharpLagM2 returns the variance of the lag of a strand that claims much: the lag that cannot be seen, and the one that its slip shows.
+// That counts as far as the strand is deaf; or, if it may be in a loop, as far as it or its site has slipped.
+func (t *strand) sharpLagM2(held suspicions) float64 {
+	const plainSlip, honestSlip = 6, 2.5
+	if t.report.claimedM2() >= 4*fixM*fixM {
+		return 0
+	}
+	inertiaS := t.deafInertiaS(t.deafness(), held.echoed)
+	if held.echoed && !held.listens && t.slip.hasMoved() {
+		own := t.deafInertiaS(ramp(t.slip.ratio(t.report, 0), honestSlip, plainSlip), true)
+		inertiaS = max(inertiaS, own, held.distrust*t.inertiaS(poorM, 2*fixM))
+	}
+	slips := inertiaS / max(1, min(slipS, float64(t.timeMs-t.sinceMs)/2000))
+	lagM2 := t.unseenLagM2(held) + float64(slips*slips*length2(t.slip.sumM))
+	if held.echoed {
+		lagM2 += float64(t.claims.stiffM2)
+	}
+	return lagM2
 }
 
 // sharpest is the least variance that any site claims of a vessel, and the least that any other site does.

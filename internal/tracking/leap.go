@@ -52,10 +52,11 @@ func (t *strand) noteLeap(to *Reading, step [2]float64, seconds float64) {
 	const sigmas = 2
 	const usualGapS, weaving = 3, 0.1 // in a longer gap, a vessel may stray by this share of its run
 	if to.MMSI == 0 || to.MMSI != t.report.MMSI {
-		t.leap = leap{}
+		t.leap, t.visitedM = leap{}, [2]float32{}
 		return
 	}
 	if t.leap.isUndoneBy(step) { // the two steps nearly cancel in the slip, and what is left of them is no fault of the site's
+		t.visitedM = [2]float32{-float32(step[0]), -float32(step[1])}
 		t.leap.wayM, t.slip.sumM, t.slip.smoothM = [2]float32{}, [2]float32{}, [2]float32{}
 		return
 	}
@@ -83,7 +84,7 @@ func (t *strand) isTurnBetweenFixes(to *Reading, step [2]float64) bool {
 // leapFrom gives a new strand the leap that it has made from the last one with its label: one too far, or too unlike, to be continued.
 func (t *strand) leapFrom(former strand) {
 	former.slipTo(t.report, t.timeMs)
-	t.leap = former.leap
+	t.leap, t.visitedM = former.leap, former.visitedM
 }
 
 // followLeap brings a vessel's leap up to date. The sites that heard it before the leap vote on it. Those that came later know
@@ -123,6 +124,46 @@ func (q *inquiry) followLeap(g int32, sites siteList) {
 	if majority < 0 || settled {
 		v.leap = leap{}
 	}
+}
+
+// addVisited allows for a dark vessel that keeps station where a broadcast has leapt to and come back from. A stray fix seldom
+// lands on one, and a false broadcast's one true fix always does. The odds are too slight to flag it, and end once there is no such vessel.
+func (q *inquiry) addVisited(odds *suspicion, g int32, sites siteList) {
+	const slight = 0.2
+	group, weighed := &q.Groups[g], false
+	for source := range q.Voices(group) {
+		if !source.Broadcast {
+			continue
+		}
+		t := sites.strandOf(source)
+		if t.visitedM == [2]float32{} || t.leap.isPlain() {
+			continue
+		}
+		sender := q.darkCompanionAt(g, gaussian.Vector{E: float64(t.visitedM[0]), N: float64(t.visitedM[1])})
+		if sender == none {
+			t.visitedM = [2]float32{}
+			continue
+		}
+		way := q.Groups[sender].From(&group.Point, group.Scale)
+		if t.visitedM = [2]float32{float32(way.E), float32(way.N)}; !weighed {
+			odds.add(slight, way)
+		}
+		weighed = true
+	}
+}
+
+// darkCompanionAt returns a vessel that is seen some way from a broadcast, moves as that does, and has no other of its own; or none.
+func (q *inquiry) darkCompanionAt(g int32, way gaussian.Vector) int32 {
+	group := &q.Groups[g]
+	place := group.Point
+	place.Move(way, group.Scale)
+	for h := range q.Around(&place, group.Scale, sameWayM, sameWayM) {
+		v, other := &q.vessels[h], &q.Groups[h]
+		if h != g && v.sightings > 0 && (other.MMSI == group.MMSI || v.maySendAnother(other)) && !q.vessels[g].claimedCourse(group).partsFrom(&v.course) {
+			return h
+		}
+	}
+	return none
 }
 
 // lendLeaps passes a guest's leap to a host that bears its MMSI, unless the host is about where it leapt from.

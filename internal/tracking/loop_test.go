@@ -8,7 +8,6 @@ import (
 	"testing"
 
 	"coastpic/api"
-	"coastpic/internal/known"
 	"coastpic/internal/tracking"
 	"coastpic/internal/tracking/geo"
 )
@@ -118,10 +117,24 @@ func TestALoopWithSlowLinksIsNotBelieved(t *testing.T) {
 
 // Each hears only its neighbour, and 7 s late.
 func TestARingWithVerySlowLinksIsNotBelieved(t *testing.T) {
-	known.Bug(t, "T-25")
 	l := loop{radars: 3, members: 3, ships: 6, power: 1, delayS: 7, noise: 1, sigmaM: 25, filtered: true, feedsBack: true, fromS: -60}
 	if h := newVoyage(newSea(t), l, 0).watch(230); !h.keepsPromiseFive() {
 		t.Errorf("%+v", h)
+	}
+}
+
+// Nothing is known of a site in its first scans, so those are left out.
+func TestSlowRingsOfEverySortAreNotBelieved(t *testing.T) {
+	for _, l := range []loop{
+		{delayS: 5, noise: 0.15, sigmaM: 50}, {delayS: 5, noise: 3, sigmaM: 25}, {delayS: 7, noise: 1, sigmaM: 50},
+		{delayS: 10, noise: 0.15, sigmaM: 15}, {delayS: 10, noise: 1, sigmaM: 50}, {delayS: 15, noise: 0.15, sigmaM: 25},
+	} {
+		l.radars, l.members, l.ships, l.power, l.filtered, l.feedsBack, l.fromS = 3, 3, 6, 1, true, true, -60
+		y := newVoyage(newSea(t), l, 1)
+		y.watch(10)
+		if h := y.watch(200); !h.keepsPromiseFive() {
+			t.Errorf("%+v: %+v", l, h)
+		}
 	}
 }
 

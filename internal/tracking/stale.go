@@ -31,7 +31,7 @@ func (i *idleness) note(from, to *Reading, stepM [2]float64, lastMps [2]float32,
 	slackM2 := min(from.roundingM2(), to.roundingM2()) + float64(ofClaim*min(100, to.claimedM2())) + float64(ofWay*to.speed2()*seconds*seconds)
 	backM2 := -seconds * (float64(stepM[0]*float64(lastMps[0])) + float64(stepM[1]*float64(lastMps[1])))
 	switch moved := (gaussian.Vector{E: stepM[0], N: stepM[1]}).LengthM2() > slackM2; {
-	case backM2 > plainly*slackM2:
+	case backM2 > plainly*slackM2, moved && to.isFreshFixAfter(from, lastMps):
 		i.corrections, i.forMs = min(i.corrections+1, noisyFrom), 0
 	case moved:
 		i.corrections, i.forMs = max(i.corrections, min(i.corrections+1, noisyFrom-1)), 0
@@ -40,6 +40,12 @@ func (i *idleness) note(from, to *Reading, stepM [2]float64, lastMps [2]float32,
 	case i.corrections == noisyFrom && to.claimedM2() <= 1.001*from.claimedM2():
 		i.forMs = min(i.forMs+gapMs, math.MaxInt32/2)
 	}
+}
+
+// isFreshFixAfter reports whether a broadcast replaces one that its receiver had reckoned on, last at some rate beyond its velocity.
+// Its steps are then too far apart for one to take back another.
+func (r *Reading) isFreshFixAfter(old *Reading, lastMps [2]float32) bool {
+	return r.MMSI != 0 && r.claimedM2() < old.claimedM2() && length2(lastMps) < old.roundingM2()
 }
 
 // roundingM2 returns the squared step that the rounding of positions like a report's can make. Five decimals are common, and coarse.
@@ -91,13 +97,18 @@ func (i *idleTracks) forMs(of int) int32 {
 }
 
 // widenForIdling adds the turns that an idle strand may have been carried through. In the end its vessel may be going any way.
+// Until then it may be only between two looks or fixes, and is given the age that its ellipse does not show.
 func (t *strand) widenForIdling(cov *gaussian.Matrix) {
 	const turnPerS, anyWay = 0.05, 1.5 // in speeds
+	seconds := float64(t.idleness.forMs) / 1000
 	if t.isIdle() {
-		seconds := float64(t.idleness.forMs) / 1000
 		turn := min(anyWay, turnPerS*seconds)
 		speed2 := float64(t.report.speed2() * turn * turn)
 		cov.AddRound(float64(speed2*seconds*seconds), speed2)
+	} else if t.idleness.forMs > secondMs {
+		_, sigmaMps := t.report.sigmas()
+		cov.AddRound(float64(seconds*seconds*sigmaMps*sigmaMps), 0)
+		t.report.addTurn(cov, seconds, seconds)
 	}
 }
 
@@ -105,11 +116,17 @@ func (t *strand) widenForIdling(cov *gaussian.Matrix) {
 // A slow one may well stay in one place, unless its whole site does.
 func (t *strand) widenForSticking(cov *gaussian.Matrix, site *site) {
 	const turning, turnPerS = 0.1, 0.01
-	stuckMs := t.slip.stuckMs
-	if site.hasAlwaysHung() {
-		stuckMs = max(stuckMs, t.slip.steadyMs)
+	stuckS := float64(t.slip.stuckMs) / 1000
+	switch {
+	case site.hasAlwaysHung():
+		stuckS = max(stuckS, float64(t.slip.steadyMs)/1000)
+	case t.slip.lostS <= 0 || !t.goesNowhere():
+	case t.slip.swayed: // something still measures its place, so only its speed is false
+		cov.AddOuter(1, &gaussian.Vector{U: t.report.Ve, V: t.report.Vn})
+	default:
+		stuckS = t.slip.allLostS()
 	}
-	if stuckS := float64(stuckMs) / 1000; stuckS > 0 && (site.origin.tracker || t.slip.hasMoved()) {
+	if stuckS > 0 && (site.origin.tracker || t.slip.hasMoved()) {
 		_, sigmaMps := t.report.sigmas()
 		turn := min(1, turnPerS*stuckS)
 		way := gaussian.Vector{E: stuckS * t.report.Ve, N: stuckS * t.report.Vn}
@@ -135,13 +152,15 @@ func (t *strand) treadsWater() bool {
 // A strand that has said nothing new for this long is of no use.
 const staleMs = 120_000
 
-// hasGoneStale reports whether a strand has long been under way and got nowhere, by more than its own errors can explain.
-func (t *strand) hasGoneStale() bool {
+// hasGoneStale reports whether a strand has long been under way, and yet has not changed at all.
+func (t *strand) hasGoneStale() bool { return min(t.slip.stuckMs, t.slip.steadyMs) >= staleMs }
+
+// goesNowhere reports whether a strand keeps its velocity and makes little of that way, by more than its own errors can explain.
+// So does a relay's copy of a hung track. But so does a ship at anchor that states the current's speed, which must be shown.
+func (t *strand) goesNowhere() bool {
 	const lost, sigmas = 0.6, 6
-	s := &t.slip
-	lostS := float64(s.lostS) + float64(s.stuckMs)/1000
-	behind := s.steadyMs >= staleMs && 1000*lostS > lost*float64(s.steadyMs) && lostS*lostS*t.report.speed2() > sigmas*sigmas*t.report.claimedM2()
-	return !t.report.isStill() && (s.stuckMs >= staleMs || behind)
+	lostS := t.slip.allLostS()
+	return 1000*lostS > lost*float64(t.slip.steadyMs) && lostS*lostS*t.report.speed2() > sigmas*sigmas*t.report.claimedM2()
 }
 
 // isStale reports whether a strand's report says nothing about its own time.

@@ -6,7 +6,6 @@ import (
 	"testing"
 
 	"coastpic/api"
-	"coastpic/internal/known"
 	"coastpic/internal/tracking/geo"
 )
 
@@ -133,22 +132,14 @@ func TestATrackerThatHangsAndReckonsOnIsNotBelieved(t *testing.T) {
 
 // The only receiver does the same, while the ships turn at 2° a second.
 func TestAReceiverThatHangsAndReckonsOnIsNotBelievedMeanwhile(t *testing.T) {
-	known.Bug(t, "T-20")
 	s := newSurvey(t, 15)
-	turn := func(v *ship, radians float64) {
-		sin, cos := math.Sincos(radians)
-		ve, vn, at := v.ve*cos-v.vn*sin, v.ve*sin+v.vn*cos, float64(s.nowS)
-		v.e, v.n, v.ve, v.vn = v.e+at*(v.ve-ve), v.n+at*(v.vn-vn), ve, vn
-	}
-	s.watch(40, "ais", func(_ int, v *ship) { turn(v, 0.05*s.random.NormFloat64()) })
+	s.watch(40, "ais", func(_ int, v *ship) { v.turn(0.05*s.random.NormFloat64(), s.nowS) })
 	hung := slices.Clone(s.fleet)
 	for k := range hung {
 		hung[k].mmsi, hung[k].sigma = mmsi1+uint32(k), 10
 	}
 	for range 60 {
-		for k := range s.fleet {
-			turn(&s.fleet[k], 2*math.Pi/180)
-		}
+		s.turnFleet(2 * math.Pi / 180)
 		if s.steadily(1, []string{"ais"}, hung...); s.aneesOf(s.fleet) > 2 {
 			t.Fatalf("in second %d the ANEES is %.1f", s.nowS-1, s.aneesOf(s.fleet))
 		}
@@ -166,14 +157,27 @@ func TestOneTrackThatIsOnlyReckonedOnIsWidened(t *testing.T) {
 			*v = hung
 		}
 	}
+	wantNoWiderThanNeeded := func() {
+		for _, track := range s.tracks {
+			widestM := 100.0 // as the hulls that are assumed make it
+			if track.Sources[0].Label == hung.label {
+				widestM += 2 * hung.vn * float64(s.nowS-40) // the furthest that its ship can be
+			}
+			if sigmaM(track) > widestM {
+				t.Fatalf("in second %d a sigma is over %.0f m: %+v", s.nowS-1, widestM, track)
+			}
+		}
+	}
 	s.watch(10, "a", reckon)
 	for range 100 {
 		s.watch(1, "a", reckon)
 		if s.wantTracks(15); s.aneesOf(s.fleet) > 2 {
 			t.Fatalf("in second %d the ANEES is %.1f", s.nowS-1, s.aneesOf(s.fleet))
 		}
+		wantNoWiderThanNeeded()
 	}
 	s.watch(200, "a", reckon)
+	wantNoWiderThanNeeded()
 	if s.wantTracks(15); s.aneesOf(s.fleet) > 2 { // for all that is known, a ship is there
 		t.Errorf("after five minutes the ANEES is %.1f", s.aneesOf(s.fleet))
 	}
@@ -208,4 +212,59 @@ func TestARelaysCopiesOfAHungTrackersTracksAreLeftOut(t *testing.T) {
 	if s.wantTracks(len(own)); s.aneesOf(own) > 1 {
 		t.Errorf("the tracks are %+v", s.tracks)
 	}
+}
+
+// A ship at anchor states the speed of the current. Its echoes are noisy, or its site's times are.
+func TestATrackThatStatesASpeedAndGoesNowhereIsShown(t *testing.T) {
+	for name, across := range map[string]float64{"noisy": 1, "noisy along its course alone": 0} {
+		t.Run(name, func(t *testing.T) {
+			s, anchored := newSurvey(t, 15), ship{e: -5000, n: -5000}
+			for range 300 {
+				s.watch(1, "a", func(k int, v *ship) {
+					if k == 0 {
+						v.ve, v.vn = 2, 0
+						v.e, v.n = anchored.e-v.ve*float64(s.nowS)+5*s.random.NormFloat64(), anchored.n+5*across*s.random.NormFloat64()
+					}
+				})
+				s.wantTracks(15)
+			}
+			track := s.trackOf(anchored)
+			if track.Ve*track.Ve > 2*track.Cov[7] || across > 0 && sigmaM(track) > 100 {
+				t.Errorf("its speed should be in doubt, and a place that is measured should not: %+v", track)
+			}
+		})
+	}
+}
+
+// The receiver hears each ship every 5 s, and widens the fix that it reckons on. Then it hangs, and its ellipses grow no more.
+func TestAReceiverThatReckonedBetweenFixesIsNotBelievedOnceItHangs(t *testing.T) {
+	s := newSurvey(t, 15)
+	fixes := slices.Clone(s.fleet)
+	s.run(60, func() {
+		for k, v := range s.fleet {
+			if fixes[k].sigma++; s.nowS%5 == 1 {
+				fixes[k] = v.sending(mmsi1+uint32(k)).moved(4*s.random.NormFloat64(), 4*s.random.NormFloat64())
+				fixes[k].sigma = 4
+			}
+		}
+		s.report(receiver, fixes...)
+	})
+	for range 60 {
+		s.turnFleet(2 * math.Pi / 180)
+		if s.steadily(1, receiver, fixes...); s.aneesOf(s.fleet) > 2 {
+			t.Fatalf("in second %d the ANEES is %.1f", s.nowS-1, s.aneesOf(s.fleet))
+		}
+	}
+}
+
+func (s *survey) turnFleet(radians float64) {
+	for k := range s.fleet {
+		s.fleet[k].turn(radians, s.nowS)
+	}
+}
+
+func (v *ship) turn(radians float64, second int64) {
+	sin, cos := math.Sincos(radians)
+	ve, vn, at := v.ve*cos-v.vn*sin, v.ve*sin+v.vn*cos, float64(second)
+	v.e, v.n, v.ve, v.vn = v.e+at*(v.ve-ve), v.n+at*(v.vn-vn), ve, vn
 }

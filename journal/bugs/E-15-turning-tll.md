@@ -17,4 +17,6 @@ The test has those turns too. They, and a start from rest to 40 knots in 15 s, s
 A second attack added noise to stops, zigzags, U-turns and circles, with fixes 1 to 10 s apart. At most 6% of velocities were outside their 99% ellipse,
 except in a steady circle of 38 m radius, which is hardly larger than the radar's error. There it was up to 15%, and by up to 4.8 sigmas.
 
-**Still open.** At 20 m/s in such a circle, and with no noise, 13 of 60 are outside, by up to 10 sigmas. See `TestTheVelocityThatIsGivenToATLLTargetInATightCircleIsHonest`, which is marked.
+**Tight circles.** At 20 m/s in such a circle 13 of 60 were outside, by up to 10 sigmas, because the one leg of 6 to 12 s spanned the whole circle. Four legs are now tried, from 2.5 s up,
+and a departure counts in full once it is four sigmas of the radar's error along it. With no noise, none is now outside in any of the tests' turns, and their limit went from one in ten to one in fifty.
+See `TestTheVelocityThatIsGivenToATLLTargetInATightCircleIsHonest`. A circle that is smaller than the radar's stated error cannot be told from that error.

@@ -30,7 +30,7 @@ A lesson has two new fields, which older programs ignore.
 
 Finals stayed the same when arrivals were shuffled, on any number of cores, and after checkpoints (`TestADoubtIsTheSameAfterEveryCheckpoint`).
 One pair of vessels that keep station, each seen by one radar only, stays two tracks in their places. But it gives the reports of a misaligned radar, so all of both radars' tracks get a sigma of
-up to one and a half times the gap, for up to 50 minutes if no shared vessel speaks against it. Four such pairs with one gap are taken for a distortion.
+up to one and a half times the gap, for up to 50 minutes if no shared vessel speaks against it, and [the two are not seen to part](T-33-false-doubt-outlasts-its-cause.md). Four such pairs with one gap are taken for a distortion.
 
 With the other changes to the tracker since `f295aa3`, fusing a minute of `coast` took 14% more processor time, mostly in cache misses. It now takes 5% more (110 s against 104 s, sharing one core), and 2 to 10% more memory.
 With 240 sites and 520 vessels it takes 9 s against 7 s, and with `bay+heap` no more than it did.

@@ -6,7 +6,7 @@
 A stuck track was widened only if it had once moved, and these copies were born stuck, when the relay's own track left them.
 
 **Fix** (`stale.go`). Each track is judged for itself. One that stands still with just the velocity of a hung site's track nearby is left out at once.
-Any other stuck track is widened if its site's tracks move, and left out after two minutes. That holds too for a copy that a relay moves on by a varying age. The two seeds now read at most 0.85, with no gross error.
+Any other stuck track is widened if its site's tracks move, and left out after two minutes. A copy that a relay moves on by a varying age is [only widened](T-34-track-that-goes-nowhere.md). The two seeds now read at most 0.85, with no gross error.
 
 **Cost.** None was seen.
 

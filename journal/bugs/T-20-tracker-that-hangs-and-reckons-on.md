@@ -16,5 +16,8 @@ A filter that settled on noise-free echoes, and a scripted track that was moved 
 And positions with five decimals hid a hung tracker, with an ANEES of 46, since their rounding passed for echoes. It is now allowed for.
 The tests are `TestPlainTracksStayInThePictureAndAreNotWidened` and `TestRoundedPositionsDoNotHideThatATrackIsOnlyReckonedOn`.
 
-**Still open.** A lone receiver that hangs in this way, while its ships turn at 2° a second, is believed for a while: the ANEES passes 2 after 15 s. The cause is probably the 30 s of grace that a broadcast has. No fix has been tried.
-See `TestAReceiverThatHangsAndReckonsOnIsNotBelievedMeanwhile`, which is marked.
+**Within those 30 s** a lone receiver that hung was still believed, and the ANEES passed 2 after 15 s of a turn. It may only be between two fixes, but then its fix is as old as that. So from its second idle second
+a track is given the error of its speed, and the turn that an old fix is given. A receiver that reckons on between fixes never counted as noisy, since its steps are too far apart; a fresh fix now counts.
+The cost falls only on a site that reckons on without widening its ellipses.
+The tests are `TestAReceiverThatHangsAndReckonsOnIsNotBelievedMeanwhile` and `TestAReceiverThatReckonedBetweenFixesIsNotBelievedOnceItHangs`.
+`TestOneTrackThatIsOnlyReckonedOnIsWidened` now also bounds the widening, of that track and of the sound ones.

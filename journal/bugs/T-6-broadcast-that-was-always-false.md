@@ -1,4 +1,4 @@
-# T-6 A broadcast that was false from its first message was believed (open in part)
+# T-6 A broadcast that was false from its first message was believed
 
 **How it showed.** `patchy-spoofers` read an ANEES of up to 754, and `hull-spoofers` 419 in full view of five radars.
 
@@ -17,8 +17,9 @@ itself, by one stray echo, or by any vessel that it passed over, which wiped out
 **Cost.** A new flag, which older readers pass over. An honest vessel under way that two radars should see, and do not, is `disputed` and wide until they
 have learned that they are blind there. In `harbour` 1.0 to 1.5% of honest vessels are flagged, where 0.5% were, and area is about 8% larger.
 
-**Left.** A false broadcast that was only faintly doubted is cleared by another vessel's echo that stays with it for 20 s or more. That gives 8 gross errors on seed 5 of `patchy-spoofers`, and 7 on seed 7103 of `hull-spoofers`.
-`TestOneRadarsPassingEchoClearsNoFalseBroadcast` shows it, and is marked as expected to fail. Counting every faintly doubted broadcast as unmatched left 7 of those 8, and cost honest coasts area.
+**A passing echo.** A broadcast that was only faintly doubted was cleared by one radar's track of another vessel, which gave 8 gross errors on seed 5 of `patchy-spoofers`.
+A doubt now fades at its slowest while every track that sees the broadcast was elsewhere until under a minute ago. See `TestOneRadarsPassingEchoClearsNoFalseBroadcast`.
+Counting every faintly doubted broadcast as unmatched had left 7 of those 8, and cost honest coasts area.
 
 **What no tracker can detect.** Take a false fix that lies on a dark vessel's hull from its first message, and stays there. Now let that vessel be the honest sender, and the liar be dark.
 Every report is the same in the two cases, and the second is that of nearly every honest ship. An ellipse that covered the first would have to be as wide for all of them.
@@ -29,6 +30,6 @@ Every report is the same in the two cases, and the second is that of nearly ever
 Two more in `broadcast_test.go` check that an honest broadcast is soon believed again. The tests' `wantFlags` passes over `unconfirmed`, and checks every other flag as before.
 
 **Attacked.** With a scripted sender that gives exactly one true fix, 200 m to 5 km from its false ones, at rest and under way. If that fix is its first, it stays inside its ellipse.
-If it comes later, it is forgotten. So a false fix that rides a dark vessel is still believed, and one 5 km out is still only flagged.
-`TestOneTrueFixGivesAwayABroadcastThatRidesAnotherVessel` shows the first, and is marked as expected to fail.
+If it came later, it was forgotten, so a false fix that rode a dark vessel was still believed. A broadcast now remembers where it leapt to and came back from, for as long as a dark vessel keeps station there,
+and its ellipse reaches that vessel (`addVisited`). It is not flagged, since an honest ship whose one stray fix fell on a companion gives the same reports. See `TestOneTrueFixGivesAwayABroadcastThatRidesAnotherVessel`.
 Honest boats that radars lose and find again, 60 to 600 m from a companion, showed an older bug: [T-30](T-30-name-passes-to-a-companion.md).

@@ -14,6 +14,7 @@ type charge struct {
 	verdict verdict
 	// general means that enough unrelated vessels show the best explanation for it to be the site's doing, and not theirs.
 	general bool
+	pair    Pair // that speaks most for it
 }
 
 func shapesOf(site *Site) []shape {
@@ -31,6 +32,7 @@ func (e *examination) chargeByPeers(all comparisons) charge {
 	all.turnAbout(c.mast)
 	if c.each, c.best = all.explain(shapesOf(e.site)); c.best.logOdds > 0 && !e.onlyPassesOn() {
 		c.verdict, c.general = e.blame(all, &c.best), all.isGeneral(&c.best.Distortion)
+		c.pair = e.likeliestPair(all, &c.best.Distortion)
 	}
 	if c.verdict == acquitted {
 		c.best.logOdds = min(0, c.best.logOdds)

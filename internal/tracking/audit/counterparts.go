@@ -33,6 +33,7 @@ type comparison struct {
 }
 
 type counterpart struct {
+	source    int32
 	offset    gaussian.Vector
 	precision gaussian.Plane
 	peak      float64 // t(0)/ρ
@@ -222,7 +223,7 @@ func (e *examination) counterpartOf(s *sample, i int32) counterpart {
 	within := cov.Position().Plus(1, s.cov.Position()).Plus(1, gaussian.Round(allowedM2))
 	within = within.Plus(0.5, e.Blur(own.Group)).Plus(0.5, e.Blur(other.Group))
 	det := max(allowedM2*allowedM2, within.Det())
-	return counterpart{s.point.From(&point, own.Scale), within.Inverse(), 1 / (2 * math.Pi * math.Sqrt(det)), copied}
+	return counterpart{i, s.point.From(&point, own.Scale), within.Inverse(), 1 / (2 * math.Pi * math.Sqrt(det)), copied}
 }
 
 func (all comparisons) turnAbout(mast Mast) {

@@ -31,6 +31,8 @@ type Doubt struct {
 	Contested bool
 	// OnOneWord means that only one feed says that they are not. A hostile site can make its only peer seem out of line.
 	OnOneWord bool
+	// Pair is the two tracks that it mainly rests on, if no unrelated vessel has borne it out.
+	Pair Pair
 }
 
 const (
@@ -81,13 +83,15 @@ func (d *Doubt) realign(p *gaussian.Point, cov *gaussian.Matrix, shift gaussian.
 }
 
 // Doubts reports whether the site's tracks may be distorted.
-func (c *Correction) Doubts() bool { return c.Own.holds() || c.Carried.holds() }
+func (c *Correction) Doubts() bool { return c.Own.holds() || c.Carried.holds() || c.Lateness.holds() }
 
 // Doubted returns what is added to the covariance of a report that Apply has shifted so far. A relay's tracks are of two kinds, which
 // no shift can bring together, so what it plainly carries is for association too. The rest is for fusion alone.
 func (c *Correction) Doubted(p *gaussian.Point, shift gaussian.Vector, scale geo.Scale) (joining, rest gaussian.Plane) {
 	if c.Own.holds() {
 		rest = c.Own.at(p, shift, scale)
+	} else if !c.registered() {
+		rest = c.Lateness.at(p, shift)
 	}
 	if c.isConvicted() && !c.registered() {
 		// The report's own place stays within two sigmas, since a few vessels may mislead. Within one, if none would show a repair, or the accuser may lie.
@@ -126,7 +130,9 @@ func (e *examination) mayBeDistorted() bool {
 	return e.next.Sparse || e.next.Quarrels || e.lostMany || e.site.Unproven || e.site.corrects() || e.site.isInDoubt()
 }
 
-func (c *Correction) isInDoubt() bool { return c.Own.isOpen() || c.Carried.isOpen() }
+func (c *Correction) isInDoubt() bool {
+	return c.Own.isOpen() || c.Carried.isOpen() || c.Lateness.holds()
+}
 
 // doubt weighs one more look's evidence that the site is distorted, or passes on the tracks of one that is.
 func (e *examination) doubt() {
@@ -135,7 +141,8 @@ func (e *examination) doubt() {
 		e.carriers = e.carriersOf(all, &c)
 	} else if own.holds() {
 		all.turnAbout(own.Mast)
-		own.review(all.gain(own.likeliest()), c.verdict)
+		own.review(all, c.verdict)
+		e.followPair(own)
 	}
 	c, told := e.chargeByTwins(), e.next.Carried
 	if e.hasTwins = e.next.Carried.weigh(&c); told.isPlain() { // the radar's own peers have said more surely
@@ -160,7 +167,11 @@ func (d *Doubt) weigh(c *charge) bool {
 func (d *Doubt) confirm(c *charge) {
 	const plainOdds, plainS, leastWeight = 12, 12, 0.1
 	plain := c.verdict != unresolved && c.best.isPlausible() && (c.best.logOdds > plainOdds && c.general || d.isPlain() && d.Mast == c.mast)
+	restsOnPair := !c.general && (!d.holds() || d.Pair != Pair{})
 	*d = Doubt{Mast: c.mast, Odds: d.Odds, LeftS: min(longestS, d.LeftS+earnedS), Contested: c.verdict < outargued, OnOneWord: c.verdict == outargued}
+	if restsOnPair {
+		d.Pair = c.pair
+	}
 	if plain {
 		d.PlainS = plainS
 	}
@@ -171,12 +182,22 @@ func (d *Doubt) confirm(c *charge) {
 	}
 }
 
-// review lets a doubt run out while a look speaks against it. Vessels that cannot show it, as those at rest cannot show a clock, say nothing.
-func (d *Doubt) review(gain float64, v verdict) {
-	const telling = 2
-	if gain < -telling || gain > telling && v == acquitted {
+// review lets a doubt run out as far as a look speaks against it, and each less likely shape with it.
+// Vessels that cannot show a shape, as those at rest cannot show a clock, say nothing of it.
+func (d *Doubt) review(all comparisons, v verdict) {
+	const telling, kept = 2, 0.97
+	likeliest := d.likeliest()
+	for k := range d.Weights {
+		if d.Weights[k] > 0 && &d.Distortions[k] != likeliest && all.gain(&d.Distortions[k]) < -telling {
+			d.Weights[k] *= kept
+		}
+	}
+	switch gain := all.gain(likeliest); {
+	case gain < -telling || gain > telling && v == acquitted:
 		d.PlainS = 0
 		d.age(1)
+	case gain < 0:
+		d.age(float64(-gain / telling))
 	}
 }
 

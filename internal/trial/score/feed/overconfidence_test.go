@@ -209,7 +209,6 @@ func TestADoubtOutlastsAnOldFixOnASparseCoast(t *testing.T) {
 // At the edge of cover, one radar's track of another vessel sails with a false broadcast for 20 s, and clears it.
 func TestOneRadarsPassingEchoClearsNoFalseBroadcast(t *testing.T) {
 	t.Parallel()
-	known.Bug(t, "T-6")
 	wantPromiseFive(t, "extends: patchy-spoofers\n", 5)
 }
 

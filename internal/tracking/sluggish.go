@@ -1,0 +1,84 @@
+package tracking
+
+import "coastpic/internal/tracking/gaussian"
+
+// A loop with slow links settles at claims that an honest radar may make. It follows its own sensors only by a share of what its
+// covariance says, and its tracks swing slowly about their vessels. Honest relays that intersect are as smooth, because they average
+// their sensors' noise away. But they then slip less than a filter does, and the loop slips more. One track cannot show which,
+// so both are pooled over a site's tracks and about a minute.
+//
+// A filter moves by its gain times the way to its echoes. So its rate of slip, over that gain, is how far behind them it is.
+
+// sluggishness is a site's pooled corrections and slips. Each is a share of what an honest filter's may be.
+type sluggishness struct {
+	tracks, corrections, slips float64 // the last two are sums over the first
+	scans                      int32   // up to provenInScans
+}
+
+// growthM2 returns by how much a filter's variance of position grows in a second, which its corrections must take back.
+func (r *Reading) growthM2() float64 { return r.Cov[gaussian.EU] + r.Cov[gaussian.NV] }
+
+// filtering returns how surely, from 0 to 1, a covariance is a filter's, whose errors of position and speed go together. A fix measures both.
+func (r *Reading) filtering() float64 {
+	sigmaM, sigmaMps := r.sigmas()
+	return ramp(r.growthM2()/(2*sigmaM*sigmaMps), 0.4, 0.6)
+}
+
+// corrections returns the variance of a strand's corrections, over what its covariance says.
+func (t *strand) corrections() float64 {
+	return float64(t.claims.gain) * t.report.claimedM2() / t.report.growthM2()
+}
+
+func (u *sluggishness) addTrack(t *strand) {
+	const mostCorrections, mostSlips = 2, 4 // since a track may have changed vessels
+	if t.report.growthM2() <= 0 || t.isUncorrected() {
+		return
+	}
+	corrections, slips := t.corrections(), t.slip.ratio(t.report, 1)
+	if corrections >= 0 && slips >= 0 {
+		u.tracks, u.corrections, u.slips = u.tracks+1, u.corrections+min(corrections, mostCorrections), u.slips+min(slips, mostSlips)
+	}
+}
+
+// add pools one scan's.
+func (u *sluggishness) add(now sluggishness) {
+	const keep = 0.98
+	if now.tracks > 0 {
+		u.tracks, u.corrections = float64(keep*u.tracks)+now.tracks, float64(keep*u.corrections)+now.corrections
+		u.slips, u.scans = float64(keep*u.slips)+now.slips, min(u.scans+1, provenInScans)
+	}
+}
+
+// lagM2 returns the variance by which a strand of the site may lag. A new site has had no time to slip, so smoothness alone counts against it.
+func (u *sluggishness) lagM2(t *strand) float64 {
+	const lively, smooth, smoothest = 0.8, 0.6, 0.02
+	const honest, plain = 0.32, 0.42
+	const ownHonest, ownPlain = 0.6, 1.5
+	const usualM2, sharpM2 = 40, 20 // few honest relays claim so much, so then it need not have slipped
+	const ofUsual, ofOwn = 14, 2    // a slip is behind the swing that makes it, and passes through nothing while the error does not
+	if u.corrections >= lively*u.tracks || t.report.growthM2() <= 0 {
+		return 0
+	}
+	corrections := max(smoothest, u.corrections/u.tracks)
+	slips := max(u.slips/u.tracks, ramp(float64(u.scans), provenInScans, 0)*ramp(corrections, smooth, smooth/2))
+	suspect := max(ramp(slips, honest, plain), ramp(t.slip.ratio(t.report, 1), ownHonest, ownPlain), ramp(t.report.claimedM2(), usualM2, sharpM2))
+	share := ramp(corrections, lively, smooth) * suspect
+	if share == 0 {
+		return 0
+	}
+	gain := corrections * t.report.growthM2() / t.report.claimedM2()
+	slipM2 := float64(ofUsual*slips*t.slip.honestM2(t.report, 1)) + float64(ofOwn*length2(t.slip.sumM))
+	return share * slipM2 / (slipS * slipS * gain * gain)
+}
+
+// jumpiness returns the factor by which one sharp strand understates, or 0, if it moves far more than its covariance says, and its site's
+// others do not. A relay passes on such a track from a site that understates, and their loop makes the claim smaller with each round.
+func (u *sluggishness) jumpiness(t *strand) float64 {
+	const sharpM2, honest, plain, most = 30, 3, 6, 20
+	const filter, noFilter = 1.6, 1.9 // since errors that are new each time make all of a site's tracks jumpy
+	if t.report.claimedM2() >= sharpM2 || t.report.MMSI != 0 || t.report.growthM2() <= 0 {
+		return 0
+	}
+	corrections := min(most, t.corrections())
+	return ramp(u.corrections/u.tracks, noFilter, filter) * ramp(corrections, honest, plain) * t.report.filtering() * corrections
+}
