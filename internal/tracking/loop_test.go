@@ -126,8 +126,12 @@ func TestARingWithVerySlowLinksIsNotBelieved(t *testing.T) {
 // Nothing is known of a site in its first scans, so those are left out.
 func TestSlowRingsOfEverySortAreNotBelieved(t *testing.T) {
 	for _, l := range []loop{
-		{delayS: 5, noise: 0.15, sigmaM: 50}, {delayS: 5, noise: 3, sigmaM: 25}, {delayS: 7, noise: 1, sigmaM: 50},
-		{delayS: 10, noise: 0.15, sigmaM: 15}, {delayS: 10, noise: 1, sigmaM: 50}, {delayS: 15, noise: 0.15, sigmaM: 25},
+		{delayS: 5, noise: 0.15, sigmaM: 50},
+		{delayS: 5, noise: 3, sigmaM: 25},
+		{delayS: 7, noise: 1, sigmaM: 50},
+		{delayS: 10, noise: 0.15, sigmaM: 15},
+		{delayS: 10, noise: 1, sigmaM: 50},
+		{delayS: 15, noise: 0.15, sigmaM: 25},
 	} {
 		l.radars, l.members, l.ships, l.power, l.filtered, l.feedsBack, l.fromS = 3, 3, 6, 1, true, true, -60
 		y := newVoyage(newSea(t), l, 1)

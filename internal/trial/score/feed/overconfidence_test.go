@@ -307,13 +307,18 @@ func TestALoneRadarWhoseTracksAllJumpLosesNoVessels(t *testing.T) {
 }
 
 func TestAFaultThatFewOrNoVesselsWitnessIsCovered(t *testing.T) {
-	known.Bug(t, "T-27")
 	for reason, seeds := range map[string][]uint64{
-		"a clock is off by a few sigmas on one to three ships": {20244, 20412},
-		"a loop multiplies on half a dozen vessels":            {20149, 20162},
+		"a clock is off by a few sigmas on one to three ships": {20412, 30943},
+		"a loop multiplies on half a dozen vessels":            {20149, 20162, 30066},
+		"a site in a loop understates":                         {30897},
 	} {
 		t.Run(reason, func(t *testing.T) { wantPromiseFive(t, "extends: random\n", seeds...) })
 	}
+}
+
+func TestTwoFaultsOnAQuietCoastAreCovered(t *testing.T) {
+	known.Bug(t, "T-27")
+	wantPromiseFive(t, "extends: random\n", 20244)
 }
 
 func TestARadarThatNothingOverlapsIsCoveredOnceItTurns(t *testing.T) {
