@@ -123,6 +123,16 @@ func unpackHandover(packed []byte) (h handover, err error) {
 	return h, nil
 }
 
+// HandoverOfDivisions is for a sector that has lost all else. It returns nil unless the sector has divided.
+func HandoverOfDivisions(layout *coast.Layout, index int, clockMs int64) []byte {
+	founded := lineageOf(layout, index)
+	h := handover{ClockMs: clockMs, Divisions: founded.among(layout.Divisions)}
+	if len(h.Divisions) == 0 {
+		return nil
+	}
+	return h.pack()
+}
+
 // HandoverMs returns the log's clock at which a handover was taken.
 func HandoverMs(packed []byte) (int64, error) {
 	h, err := unpackHandover(packed)

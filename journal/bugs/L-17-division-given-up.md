@@ -10,11 +10,13 @@ If they differ, it corrects the note and starts a new process (`archive/forks.go
 
 If the `admit` gave up the agreement to divide itself, the nodes that had seen the division kept it, and told the others of it. Now a node takes it back once most replicas say that their log has passed its time without making it.
 Every node hears of that, keeps it in `divisions.json` so as never to learn it again, and starts a new process if it had made it. The new half's history is moved to `given-up-history`, and the sector can be divided again.
+This is only for a division whose new half has no history on any node that is present: see [L-23](L-23-new-half-ends-with-the-old.md).
 
 **Cost.** Such a node starts itself again, and a gateway may do so more than once while a returning node is being corrected. Until the first stretch after the division has closed, which is some 15 s, it may count wrongly.
 What the new half logged is given up with the division. There is a new field in `divisions.json`, in the news of the sites, in a replica's status and in the act.
 
-**Tests.** Those in `archive/forks_test.go`, and `TestADivisionWhoseAgreementAnAdmitGaveUpIsTakenBackOnEveryNode`. `make operations` has the first case as "admit a lost division", and `TestOperationsLeaveAGatewayTheRightVerdicts`.
+**Tests.** Those in `archive/forks_test.go`, and `TestADivisionWhoseAgreementAnAdmitGaveUpIsTakenBackOnEveryNode`. At first that test kept a present node's copy of the new half, and wanted it given up, which is a loss. `TestADivisionStandsIfANodeThatIsPresentAtTheAdmitHasItsNewHalf` has that case again, and wants every report kept.
+`make operations` has the first case as "admit a lost division", and `TestOperationsLeaveAGatewayTheRightVerdicts`.
 
 **Attacked.** Four things broke, and are fixed.
 

@@ -112,6 +112,9 @@ type Archive struct {
 	shelf  *shelf.Shelf
 	logger *slog.Logger
 
+	storing      atomic.Bool // it has been seen to have a stretch from after its origin
+	disinherited atomic.Bool // no node has any of its history, so it does not wait for that of the whole
+
 	queue       queue
 	owed        owedProofs
 	opening     opening

@@ -52,6 +52,23 @@ func (h *History) Forks() []sector.Fork { return h.present.Load().forks }
 
 func (h *History) archives() []*Archive { return h.present.Load().archives }
 
+// Storing returns the divisions whose new halves have closed a stretch of their own on this disk.
+func (h *History) Storing() (divisions []coast.Division) {
+	for _, a := range h.archives() {
+		if a.origin.To != "" && a.hasOwnStretch() {
+			divisions = append(divisions, a.origin.Division)
+		}
+	}
+	return divisions
+}
+
+func (a *Archive) hasOwnStretch() bool {
+	if !a.storing.Load() && a.ownAtOrBefore(endOfTime) >= a.origin.AtMs {
+		a.storing.Store(true)
+	}
+	return a.storing.Load()
+}
+
 // Divide adds a fork's new sector, once that is noted on disk. It ignores a fork that is known or given up, or whose sector is not.
 func (h *History) Divide(fork sector.Fork) error {
 	h.dividing.Lock()
@@ -162,7 +179,7 @@ func copyForks(sources []string, target string) error {
 	}
 	// A sector whose history stops short of a fork will reach it again, at another record, or the fork is of another history.
 	for i, fork := range longest {
-		if !reaches(newestOn(shelf.At(filepath.Join(target, fork.From))), fork) {
+		if !reaches(target, fork) {
 			longest = longest[:i]
 			break
 		}
@@ -173,9 +190,14 @@ func copyForks(sources []string, target string) error {
 	return writeForks(target, longest, givenUp)
 }
 
-func reaches(newest *shelf.Seal, fork sector.Fork) bool {
+func reaches(dir string, fork sector.Fork) bool {
+	newest := newestOn(shelf.At(filepath.Join(dir, fork.From)))
 	next := lastSequenceOf(newest) + 1
-	return next == fork.FirstSequence || next > fork.FirstSequence && newest.StartMs >= fork.AtMs
+	if newest != nil && newest.StartMs < fork.AtMs {
+		return next == fork.FirstSequence
+	}
+	// An old half that lost every disk has begun anew, and then only the new half's history bears the fork out.
+	return next >= fork.FirstSequence || newestOn(shelf.At(filepath.Join(dir, fork.To))) != nil
 }
 
 // learnForks takes note of the divisions that a recovered sector has been through, which a node with a new disk may not know of.
@@ -187,6 +209,9 @@ func (a *Archive) learnForks(ctx context.Context, state *sector.Sector) error {
 		first, err := a.atOrAfter(ctx, d.AtMs)
 		if first == nil {
 			return cmp.Or(err, errMissing)
+		}
+		if !isFirstAfter(first, d) {
+			return fmt.Errorf("no node that answers has said at which record %s divided from %s", d.To, d.From)
 		}
 		if err := a.Divide(sector.Fork{Division: d, FirstSequence: first.FirstSequence}); err != nil {
 			return err
@@ -207,10 +232,21 @@ func (a *Archive) noteFork(state *sector.Sector, entry table.Entry) error {
 
 // checkInherited returns an error if the newest stretch of a new sector is not yet the last of the whole, or a later one.
 func (a *Archive) checkInherited(newest *shelf.Seal) error {
-	if lastSequenceOf(newest)+1 < a.origin.FirstSequence {
+	if lastSequenceOf(newest)+1 < a.origin.FirstSequence && !a.disinherited.Load() {
 		return fmt.Errorf("no node that answers has closed the last of the history that %s shares with %s", a.id, a.origin.From)
 	}
 	return nil
+}
+
+// lookForInheritance finds out whether a new half without history will ever get any. It will not if the old half has gone on, and
+// no node has what they shared: that has expired, and the new half's own disks are lost.
+func (a *Archive) lookForInheritance(ctx context.Context) {
+	index, divided := a.Layout().SectorIndex(a.origin.From)
+	if !divided {
+		return
+	}
+	later, _ := a.Sector(index).locate(ctx, a.origin.AtMs, shelf.Forward)
+	a.disinherited.Store(later.startMs != 0 && a.nobodyLists(ctx, endOfTime, shelf.Backward))
 }
 
 // Bequeath gives a new sector its state at the fork, so that on this node it need not wait to read that from the files.

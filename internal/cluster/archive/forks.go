@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"slices"
 
+	"coastpic/internal/cluster/archive/shelf"
 	"coastpic/internal/coast"
 	"coastpic/internal/sector"
 )
@@ -20,11 +21,16 @@ import (
 func (a *Archive) checkForks() {
 	a.correctForks(a.id, func(fork sector.Fork) sector.Fork {
 		first := nearestSeal(a.shelf, slices.Values(firstOf(a.shelf.From(fork.AtMs))))
-		if first != nil && 0 < first.PreviousMs && first.PreviousMs < fork.AtMs && !first.AfterLoss {
+		if first != nil && isFirstAfter(first, fork.Division) {
 			fork.FirstSequence = first.FirstSequence
 		}
 		return fork
 	})
+}
+
+// isFirstAfter reports whether a stretch from a division's time or later begins with the first record that the halves do not share.
+func isFirstAfter(seal *shelf.Seal, d coast.Division) bool {
+	return 0 < seal.PreviousMs && seal.PreviousMs < d.AtMs && !seal.AfterLoss
 }
 
 // HearForks takes the divisions that a replica of a sector knows of.
@@ -72,7 +78,7 @@ const givenUpDir = "given-up-history"
 // GivenUp returns the divisions that have been taken back.
 func (h *History) GivenUp() []coast.Division { return h.present.Load().givenUp }
 
-// GiveUp takes a division back. If this node has made it, the next process does so.
+// GiveUp takes a division back, with those of its new half. If this node has made it, the next process does so.
 func (h *History) GiveUp(d coast.Division) error {
 	h.dividing.Lock()
 	defer h.dividing.Unlock()
@@ -81,6 +87,11 @@ func (h *History) GiveUp(d coast.Division) error {
 		return nil
 	}
 	next.givenUp = append(slices.Clip(next.givenUp), d)
+	for _, later := range next.layout.Divisions {
+		if slices.Contains(next.layout.Divisions, d) && slices.Contains(next.layout.Line(later.From), d.To) && !slices.Contains(next.givenUp, later) {
+			next.givenUp = append(next.givenUp, later)
+		}
+	}
 	if err := h.keepForks(next.forks, next.givenUp); err != nil {
 		return err
 	}

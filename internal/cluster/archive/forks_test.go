@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"coastpic/api"
+	"coastpic/internal/cluster/archive/shelf"
 	"coastpic/internal/coast"
 	"coastpic/internal/sector"
 )
@@ -121,5 +122,53 @@ func TestADivisionThatFallsDueDuringAnUpgradeIsNoted(t *testing.T) {
 	w.restartFrom(w.layout, w.served[revisionOf{beginMs + 5000, sector.FinalRevision}].Handover())
 	if forks := w.replicas[0].Forks(); !slices.Equal(forks, []sector.Fork{{Division: d, FirstSequence: first}}) {
 		t.Errorf("the sector divided at record %d, and the node knows of %+v", first, forks)
+	}
+}
+
+// The old half lost every disk, and its new log is far shorter than the one that divided.
+func TestABackupKeepsADivisionWhoseOldHalfBeganAnew(t *testing.T) {
+	w := newWorld(t, 1)
+	w.run(50)
+	dir := w.replicas[0].dir
+	w.replicas[0].stop()
+	fork := sector.Fork{Division: coast.Division{From: "s1", To: "s2", AtMs: beginMs - 3_600_000}, FirstSequence: 1_000_000}
+	backup := t.TempDir()
+	w.must(errors.Join(os.CopyFS(filepath.Join(dir, "s2"), os.DirFS(filepath.Join(dir, "s1"))), os.CopyFS(backup, os.DirFS(dir))))
+	w.must(errors.Join(writeForks(dir, []sector.Fork{fork}, nil), copyForks([]string{dir}, backup)))
+	if forks, _ := readForks(backup); len(forks) == 0 {
+		t.Error("a restore would leave the new half out")
+	}
+}
+
+// A guess would be told to the new half's nodes, which number all their records from it.
+func TestTheRecordOfADivisionIsNotGuessedOnceItsHistoryHasExpired(t *testing.T) {
+	w := newWorld(t, 1)
+	w.run(65)
+	r := w.replicas[0]
+	r.stop()
+	layout, kept := halvedLayout(), shelf.At(filepath.Join(r.dir, "s1"))
+	d := coast.Division{From: "s1", To: layout.Heir("s1"), AtMs: beginMs + stretchMs}
+	w.must(errors.Join(kept.Remove(beginMs), kept.Remove(d.AtMs)))
+	state := sector.Restart(layout.Divided(d), 0, w.nowMs, nil)
+	state.Apply(w.nowMs, sector.Record{})
+	h := Open(Config{Dir: r.dir, Layout: layout, Log: w.log})
+	if err := h.Sector(0).learnForks(t.Context(), state); err == nil || len(h.Forks()) > 0 {
+		t.Errorf("it has noted %+v", h.Forks())
+	}
+}
+
+func TestTheDivisionsOfAHalfThatWasGivenUpAreTakenBackWithIt(t *testing.T) {
+	quartered := halvedLayout().Coast
+	for i, site := range quartered.Sites {
+		site.ID, site.Lat = site.ID+"2", site.Lat+0.2+0.01*float64(i)
+		quartered.Sites = append(slices.Clip(quartered.Sites), site)
+	}
+	layout := coast.NewLayout(quartered)
+	first := coast.Division{From: "s1", To: layout.Heir("s1"), AtMs: beginMs}
+	second := coast.Division{From: first.To, To: layout.Divided(first).Heir(first.To), AtMs: beginMs + sector.DivisionEveryMs}
+	h := Open(Config{Dir: In(t.TempDir()), Layout: layout, Log: new(memoryLog)})
+	err := errors.Join(h.Divide(sector.Fork{Division: first, FirstSequence: 1}), h.Divide(sector.Fork{Division: second, FirstSequence: 9}), h.GiveUp(first))
+	if err != nil || !slices.Equal(h.GivenUp(), []coast.Division{first, second}) {
+		t.Errorf("of %+v, these are given up, so that nobody waits for their logs: %+v (%v)", h.Forks(), h.GivenUp(), err)
 	}
 }

@@ -31,6 +31,9 @@ func (a *Archive) Recover(ctx context.Context) (state *sector.Sector, next uint6
 	if err != nil {
 		return nil, 0, err
 	}
+	if newest == nil {
+		a.lookForInheritance(ctx)
+	}
 	if err := a.checkInherited(newest); err != nil {
 		return nil, 0, err
 	}

@@ -120,9 +120,19 @@ func (a *Archive) resumeForeign(ctx context.Context, seal *shelf.Seal, d depth) 
 func (a *Archive) entriesFor(ctx context.Context, state *sector.Sector, d depth) (*entries, error) {
 	fromMs, verdictsFromMs := state.ReplayFromMs()
 	if d == forVerdicts {
-		fromMs = verdictsFromMs
+		fromMs = min(fromMs, a.survivingFromMs(ctx, verdictsFromMs))
 	}
 	return a.entriesFrom(ctx, fromMs)
+}
+
+// survivingFromMs returns a time, or the start of the history if every node has lost what came before that. A sector must not
+// stop for good for want of records that only tell old repeats from late reports.
+func (a *Archive) survivingFromMs(ctx context.Context, ms int64) int64 {
+	oldest := nearestSeal(a.shelf, slices.Values(firstOf(a.shelf.From(0))))
+	if a.config.Log == nil || oldest == nil || oldest.StartMs <= ms || oldest.PreviousMs == 0 || !a.nobodyLists(ctx, oldest.StartMs-1, shelf.Backward) {
+		return ms
+	}
+	return oldest.StartMs
 }
 
 // resumeAfter returns a replay that has applied a stretch to its end, or a new one if that is nil.

@@ -23,6 +23,8 @@ type Atlas interface {
 	// GiveUp takes back a division whose agreement an admit has given up, and GivenUp lists those.
 	GiveUp(coast.Division) error
 	GivenUp() []coast.Division
+	// Storing returns the divisions whose new halves have history of their own on this node.
+	Storing() []coast.Division
 	// Bequeath offers a new sector's replica its state at the fork.
 	Bequeath(index int, heir *sector.Sector)
 }

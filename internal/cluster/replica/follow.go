@@ -91,6 +91,9 @@ func (f *follower) apply(ctx context.Context, d decoded) error {
 			return err
 		}
 	}
+	if err := f.checkNotOutlived(entry.StampMs); err != nil {
+		return err
+	}
 	if err := f.noteDivision(entry.Sequence, entry.StampMs); err != nil {
 		return err
 	}
@@ -113,7 +116,9 @@ func (f *follower) apply(ctx context.Context, d decoded) error {
 	if len(outcome.Cuts) == 0 {
 		return nil
 	}
-	f.passed.Store(&Passed{f.state.ClockMs(), f.state.Divisions()})
+	if f.edition != 0 { // until the log is founded, it says nothing of divisions
+		f.passed.Store(&Passed{f.state.ClockMs(), f.state.Divisions()})
+	}
 	f.doneMs.CompareAndSwap(0, outcome.Cuts[0].DueMs())
 	return give(ctx, f.steps, stepsOf(outcome.Cuts))
 }

@@ -107,6 +107,9 @@ func (r *replica) run(ctx context.Context) {
 			r.final.Store(nil)
 			r.forgetAlerts()
 			pause = rerunAfterDissent
+		case errors.Is(err, errOutlived):
+			r.enter(Recovering, err.Error())
+			pause = lookAgainAfter
 		case ctx.Err() == nil && !errors.Is(err, errLookAgain):
 			r.enter(Recovering, err.Error())
 		}

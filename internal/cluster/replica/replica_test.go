@@ -74,6 +74,7 @@ func (undivided) Bequeath(int, *sector.Sector) {}
 func (undivided) Forks() []sector.Fork         { return nil }
 func (undivided) GiveUp(coast.Division) error  { return nil }
 func (undivided) GivenUp() []coast.Division    { return nil }
+func (undivided) Storing() []coast.Division    { return nil }
 func (undivided) Divide(sector.Fork) error     { return nil }
 
 func startSets(t *testing.T, layout *coast.Layout, witnesses []*witness) (sets []*Set) {

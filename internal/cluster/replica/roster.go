@@ -60,6 +60,7 @@ func (r *roster) note(statuses []Status, nowMs int64) {
 // gossip tells every node how this one's replicas are, and checks their digests against the others'.
 func (s *Set) gossip(ctx context.Context) {
 	for sleep.For(ctx, gossipEvery) {
+		s.tellHeirs()
 		var statuses []Status
 		for index := range s.replicas {
 			if r := s.local(index); r != nil {

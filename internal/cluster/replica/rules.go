@@ -92,7 +92,7 @@ func (r *ruling) advance(ctx context.Context, phase Phase) error {
 	waited := time.Since(r.since)
 	switch {
 	case phase == Founding && r.majority(Founding):
-		r.propose(ctx, r.rules, nil)
+		r.begin(ctx)
 	case phase == Waiting && waited > restartAfter && r.majority(Waiting) && r.handsOver() && r.salvage(ctx):
 		if handover, ready := r.prepareHandover(ctx); ready {
 			r.propose(ctx, sector.RestartPrefix+r.rules, handover)
@@ -119,7 +119,7 @@ func (r *replica) prepareHandover(ctx context.Context) (handover []byte, ready b
 }
 
 func (r *replica) propose(ctx context.Context, text string, handover []byte) {
-	record := sector.Record{Rules: text, Sites: r.sites.of(r.index).Sites, Zones: r.Layout().Coast.Zones, Handover: handover}
+	record := sector.Record{Rules: text, Sites: r.sites.homedIn(r.index), Zones: r.Layout().Coast.Zones, Handover: handover}
 	record.Others = slices.DeleteFunc(r.Coast().Sites, func(site coast.Site) bool { return slices.Contains(record.Sites, site) })
 	if err := r.append(ctx, record, proposeWithin); err != nil {
 		r.logger.Warn("could not log the rules", "error", err)

@@ -60,6 +60,7 @@ type Set struct {
 	roster    roster
 	reach     reach
 	sites     siteDirectory
+	heirs     heirs
 	began     time.Time
 	wasReady  atomic.Bool
 
@@ -91,7 +92,7 @@ func NewSet(config Config) *Set {
 
 // Run starts and stops replicas as the logs come and go, until ctx ends.
 func (s *Set) Run(ctx context.Context) error {
-	stop, err := s.listen(map[string]nats.MsgHandler{rosterSubject: s.hear, sitesSubject: s.hearSites})
+	stop, err := s.listen(map[string]nats.MsgHandler{rosterSubject: s.hear, sitesSubject: s.hearSites, heirsSubject: s.hearHeirs})
 	if err != nil {
 		return fmt.Errorf("listening to the other replicas: %w", err)
 	}

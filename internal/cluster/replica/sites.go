@@ -88,6 +88,16 @@ func (d *siteDirectory) of(index int) siteNews {
 	return d.bySector[index]
 }
 
+// homedIn leaves out the sites that a sector has lost to another since its news.
+func (d *siteDirectory) homedIn(index int) []coast.Site {
+	d.mu.RLock()
+	defer d.mu.RUnlock()
+	if index >= len(d.bySector) {
+		return nil
+	}
+	return slices.DeleteFunc(slices.Clone(d.bySector[index].Sites), func(site coast.Site) bool { return d.homes[site.ID] != index })
+}
+
 func (s *Set) learnSites(index int, news siteNews) {
 	_ = s.learnForks(nil) // a recovery may have found some
 	s.sites.mu.Lock()

@@ -16,9 +16,10 @@ import (
 
 	"coastpic/api"
 	"coastpic/client"
+	"coastpic/internal/cluster/archive/shelf"
 	"coastpic/internal/cluster/node"
 	"coastpic/internal/cluster/setup"
-	"coastpic/internal/known"
+	"coastpic/internal/coast"
 	"coastpic/internal/trial/rig"
 )
 
@@ -180,9 +181,20 @@ func TestANodeThatSawADivisionWhichWasGivenUpReturnsAfterTheNext(t *testing.T) {
 	checkOnlyKept(t, c, append(scans, traffic.scans()...))
 }
 
-// giveUpADivision has n3 down from before the division is agreed, so the admit gives the agreement up. n1 has seen the
-// division, and is still away.
+// giveUpADivision loses the agreement on every node that is present at the admit. n1 has seen the division, and is still away.
 func giveUpADivision(t *testing.T) *rig.Cluster {
+	c, _ := divideWithoutN3(t)
+	c.Kill(0, 1, 3)
+	removeData(t, c, 1)
+	removeData(t, c, 3)
+	c.Restart(1, 2, 3)
+	admitOn(t, c, 2, 3) // between them they hold every log
+	c.AwaitReady(1, 2, 3)
+	return c
+}
+
+// divideWithoutN3 has n3 down from before the division is agreed. It returns the scans that were saved after that.
+func divideWithoutN3(t *testing.T) (*rig.Cluster, []*api.Scan) {
 	c := rig.Start(t, sound, 4)
 	c.Kill(2)
 	rig.Await(t, "n3 to be missed, so that it is given no new log", func() error {
@@ -199,18 +211,19 @@ func giveUpADivision(t *testing.T) *rig.Cluster {
 	traffic.awaitMore(t, 8)
 	traffic.stop()
 	oldestFile(t, c, 0, "s2", ".seal")
-	c.Kill(0, 1, 3)
-	must(0, errors.Join(os.RemoveAll(c.Nodes[1].DataDir), os.RemoveAll(c.Nodes[3].DataDir)))
-	c.Restart(1, 2, 3)
-	for _, name := range []string{"n3", "n4"} { // between them they hold every log
-		rig.Await(t, name+" to have a folder of logs", func() error {
-			_, err := os.Stat(filepath.Join(c.Dir, name, "data", "log"))
+	return c, traffic.scans()
+}
+
+func admitOn(t *testing.T, c *rig.Cluster, nodes ...int) {
+	t.Helper()
+	for _, node := range nodes {
+		n := c.Nodes[node]
+		rig.Await(t, n.Name+" to have a folder of logs", func() error {
+			_, err := os.Stat(filepath.Join(n.DataDir, "log"))
 			return err
 		})
-		coastpic(t, "admit", "--config", setup.ConfigFile(c.Dir, name), "--accept-loss")
+		coastpic(t, "admit", "--config", setup.ConfigFile(c.Dir, n.Name), "--accept-loss")
 	}
-	c.AwaitReady(1, 2, 3)
-	return c
 }
 
 func awaitSectors(t *testing.T, c *rig.Cluster, wanted int, nodes ...int) {
@@ -256,36 +269,108 @@ func checkOnlyKept(t *testing.T, c *rig.Cluster, scans []*api.Scan) {
 	}
 }
 
-// The division is so old that the new half's nodes keep none of the history of the whole.
+// The agreement is lost with the log of the whole, but n4 is present and has the new half.
+func TestADivisionStandsIfANodeThatIsPresentAtTheAdmitHasItsNewHalf(t *testing.T) {
+	takesLong(t)
+	t.Parallel()
+	c, saved := divideWithoutN3(t)
+	oldestFile(t, c, 3, "s2", ".seal")
+	c.Kill(0, 1)
+	removeData(t, c, 1)
+	c.Restart(1, 2)
+	admitOn(t, c, 2, 3)
+	c.AwaitReady(1, 2, 3)
+	c.Restart(0)
+	checkBothHalvesServe(t, c, scansOf("east", saved))
+}
+
 func TestTheNewHalfOutlivesTheLossOfEveryDiskOfTheOld(t *testing.T) {
 	takesLong(t)
 	t.Parallel()
-	known.Bug(t, "L-23")
+	checkOneHalfOutlivesTheOther(t, 0, "east")
+}
+
+func TestTheOldHalfOutlivesTheLossOfEveryDiskOfTheNew(t *testing.T) {
+	takesLong(t)
+	t.Parallel()
+	checkOneHalfOutlivesTheOther(t, 1, "west")
+}
+
+// The division is so old that no node keeps the history of the whole.
+func checkOneHalfOutlivesTheOther(t *testing.T, lostRegion int, keptSite string) {
 	c, all := rig.Start(t, sound, 6), []int{0, 1, 2, 3, 4, 5}
 	coastpic(t, "divide", "--cluster", c.Dir, "s1")
 	awaitSectors(t, c, 2, all...)
+	partHalves(t, c)
 	traffic := startTraffic(t, c)
-	traffic.awaitMore(t, 4*35)
+	regions, dividedMs := awaitHalvesOnTheirOwn(t, c)
 	traffic.stop()
-	lost := decode[struct{ Regions []client.Region }](t, c.Get(0, "/v1/regions")).Regions[0].Replicas
+	lost := regions[lostRegion].Replicas
 	c.Kill(all...)
 	for i, n := range c.Nodes {
-		must(0, os.RemoveAll(filepath.Join(n.DataDir, "history", "s1")))
-		if slices.Contains(lost, n.Name) {
+		if expireBefore(dividedMs, n.DataDir); slices.Contains(lost, n.Name) {
 			removeData(t, c, i)
 		}
 	}
 	c.Restart(all...)
+	admitOn(t, c, all...)
+	checkBothHalvesServe(t, c, scansOf(keptSite, traffic.scans()))
+}
+
+// partHalves leaves no node with both.
+func partHalves(t *testing.T, c *rig.Cluster) {
+	c.AwaitReady(0, 1, 2, 3, 4, 5)
+	halves := decode[struct{ Regions []client.Region }](t, c.Get(0, "/v1/regions")).Regions
+	shared := slices.DeleteFunc(slices.Clone(halves[1].Replicas), func(node string) bool { return !slices.Contains(halves[0].Replicas, node) })
 	for _, n := range c.Nodes {
-		rig.Await(t, n.Name+" to have a folder of logs", func() error {
-			_, err := os.Stat(filepath.Join(n.DataDir, "log"))
-			return err
-		})
-		coastpic(t, "admit", "--config", setup.ConfigFile(c.Dir, n.Name), "--accept-loss")
+		if !slices.Contains(halves[0].Replicas, n.Name) && !slices.Contains(halves[1].Replicas, n.Name) {
+			coastpic(t, "move", "--cluster", c.Dir, "s2", shared[0], n.Name)
+			shared = shared[1:]
+		}
 	}
-	c.AwaitReady(all...)
+}
+
+// awaitHalvesOnTheirOwn waits until every replica has closed enough stretches since the division to restart without those before.
+func awaitHalvesOnTheirOwn(t *testing.T, c *rig.Cluster) (_ []client.Region, dividedMs int64) {
+	said := decode[struct {
+		Regions   []client.Region
+		Divisions []coast.Division
+	}](t, c.Get(0, "/v1/regions"))
+	dividedMs = said.Divisions[0].AtMs
+	for _, region := range said.Regions {
+		for node, n := range c.Nodes {
+			if slices.Contains(region.Replicas, n.Name) {
+				oldestFile(t, c, node, region.Sector, fmt.Sprint(dividedMs+30_000, ".seal"))
+			}
+		}
+	}
+	return said.Regions, dividedMs
+}
+
+func expireBefore(ms int64, dataDir string) {
+	whole := shelf.At(filepath.Join(dataDir, "history", "s1"))
+	for _, startMs := range must(whole.List()) {
+		if startMs < ms {
+			must(0, whole.Remove(startMs))
+		}
+	}
+}
+
+func scansOf(site string, scans []*api.Scan) []*api.Scan {
+	return slices.DeleteFunc(scans, func(s *api.Scan) bool { return s.Site != site })
+}
+
+// checkBothHalvesServe wants some earlier scans from every node, and new ones of both sites.
+func checkBothHalvesServe(t *testing.T, c *rig.Cluster, kept []*api.Scan) {
+	t.Helper()
+	for node := range c.Nodes {
+		c.AwaitReady(node)
+		awaitSectors(t, c, 2, node)
+	}
 	later := startTraffic(t, c)
 	later.awaitMore(t, 20)
 	later.stop()
-	checkKept(t, c, 5, slices.DeleteFunc(traffic.scans(), func(s *api.Scan) bool { return s.Site != "east" }))
+	for node := range c.Nodes {
+		checkKept(t, c, node, slices.Concat(kept, later.scans()))
+	}
 }

@@ -1,0 +1,121 @@
+package replica
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/nats-io/nats.go"
+
+	"coastpic/internal/coast"
+	"coastpic/internal/sector"
+)
+
+// The two halves of a sector may be on different nodes, and the old half's may lose what the new half's keep. If its log then went
+// on undivided, the division would be taken back, and the new half's history with it. So a node that has such history keeps saying
+// so, whether or not its replicas run. An admit takes seconds, and gives up only what the nodes that are silent meanwhile hold.
+
+const (
+	heirsSubject = "replica.heirs"
+	// heirsHeardWithin is ample time for every node that is present to have told of its heirs.
+	heirsHeardWithin = 2 * time.Second
+)
+
+var errOutlived = errors.New("its log is older than a division")
+
+// heirNews is from a node that has history which only the new halves of some divisions made.
+type heirNews struct {
+	Node    string           `json:"node"`
+	Cluster string           `json:"cluster"`
+	Forks   []sector.Fork    `json:"forks"`
+	Storing []coast.Division `json:"storing"`
+}
+
+// heirs is who has last been heard to have the history of each division's new half.
+type heirs struct {
+	mu    sync.Mutex
+	heard map[coast.Division]heirWord
+}
+
+type heirWord struct {
+	node string
+	at   time.Time
+}
+
+func (h *heirs) note(news heirNews) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if h.heard == nil {
+		h.heard = map[coast.Division]heirWord{}
+	}
+	for _, d := range news.Storing {
+		h.heard[d] = heirWord{news.Node, time.Now()}
+	}
+}
+
+func (h *heirs) keeper(d coast.Division) (node string, present bool) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	word, heard := h.heard[d]
+	return word.node, heard && time.Since(word.at) < 2*heirsHeardWithin
+}
+
+func (s *Set) tellHeirs() {
+	cluster, known := s.Log.Cluster()
+	if storing := s.Storing(); known && len(storing) > 0 {
+		text, _ := json.Marshal(heirNews{s.Node, cluster, s.Forks(), storing}) // it has only strings and integers
+		_ = s.Log.Conn().Publish(heirsSubject, text)                           // it is repeated
+	}
+}
+
+func (s *Set) hearHeirs(message *nats.Msg) {
+	var news heirNews
+	if cluster, known := s.Log.Cluster(); !known || json.Unmarshal(message.Data, &news) != nil || news.Cluster != cluster {
+		return
+	}
+	s.heirs.note(news)
+	if err := s.learnForks(news.Forks); err != nil {
+		s.Logger.Error("the news of a division is passed over", "error", err)
+	}
+}
+
+// checkNotOutlived keeps a sector from passing the time of a division that it has not agreed to, while the new half's history is here.
+func (f *follower) checkNotOutlived(stampMs int64) error {
+	if f.state == nil || f.state.ClockMs() == 0 {
+		return nil
+	}
+	next, _ := f.state.NextDivision()
+	for _, fork := range f.Forks() {
+		d := fork.Division
+		if d.From != f.id || d == next || d.AtMs <= f.state.ClockMs() || stampMs < d.AtMs || slices.Contains(f.state.Divisions(), d) {
+			continue
+		}
+		if node, present := f.heirs.keeper(d); present && !slices.Contains(f.GivenUp(), d) {
+			return fmt.Errorf("%w, and %s has what %s has saved since: see docs/administration.md", errOutlived, node, d.To)
+		}
+	}
+	return nil
+}
+
+// begin logs a log's first rules. If it is new because every copy was lost, the sector keeps the divisions that it had made.
+func (r *ruling) begin(ctx context.Context) {
+	if r.Log.Admits(r.id) > 0 && time.Since(r.since) < heirsHeardWithin {
+		return
+	}
+	handover := sector.HandoverOfDivisions(r.Layout(), r.index, r.clockMs.Load())
+	if handover == nil {
+		r.propose(ctx, r.rules, nil)
+	} else if r.firstToFound() { // a second restart would undo what came after the first
+		r.propose(ctx, sector.RestartPrefix+r.rules, handover)
+	}
+}
+
+func (r *ruling) firstToFound() bool {
+	statuses := r.Statuses(r.index)
+	first := slices.IndexFunc(statuses, func(s Status) bool { return s.Phase == Founding && s.Rules == r.rules })
+	return first >= 0 && statuses[first].Node == r.Node
+}
