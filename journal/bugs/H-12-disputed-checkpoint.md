@@ -22,5 +22,10 @@ so a restart beside a frozen peer can take that much longer.
 **Attacked.** A reader could go round the poll: a request for an old picture made a replica copy a disputed stretch, and it then voted with the copy. A stretch that peers offer with different finals is now polled
 before any copy of it (`TestAReaderMakesNoReplicaCopyADisputedStretch`).
 
-**Still open** if the sound replica is away too: nobody objects, and the faulty one's state is taken (`TestARestartBesideOnlyAFaultyReplicaDoesNotTakeItsState`, marked). The only cure is never to take one replica's word.
-That was not done. With one node down, a replica that is behind could then never leap to its peer's bookmark, and on busy cores it would not catch up at all ([P-2](P-2-repeats.md)).
+**With the sound replica away too,** nobody objected, and the faulty one's state was taken. Now a replica that only one other can vouch to, while a third is silent, computes for itself from the last stretch that it has or that a majority held.
+No reader makes it copy such a stretch either (`TestARestartBesideOnlyAFaultyReplicaDoesNotTakeItsState`, `TestAReaderMakesNoReplicaCopyAStretchOnOneWord`).
+With one node down, a second that restarts so repeats up to about a minute of steps, where it took a bookmark. Its peer serves meanwhile.
+
+**What is still taken on one word.** A replica that rests in a storm, or has gained nothing on the present for 8 s, would otherwise never catch up, and the log would never be trimmed ([P-2](P-2-repeats.md), `TestAReplicaThatIsOverwhelmedTakesItsOnlyPeersWord`).
+Such a replica cannot check anything, by definition. One word is also taken if every replica answers and no other has computed that far, and by a replica without any stretch while the log has never been trimmed.
+A machine that miscomputes in just those moments is not outvoted.

@@ -6,10 +6,9 @@
 
 **Fix.** It ends in a CRC, and a file that fails it is passed over. An earlier program's file has none, and is still read, at the first upgrade only.
 Its reader survives a panic, and checks the footer first: one bit there could name another codec, which asked for memory until there was none.
+It then writes the pictures again, and believes the file only if that gives the same bytes. The pages have checksums of their own, and all else in the file follows from them.
 
 **Cost.** Earlier programs cannot read the new file, which matters only for the last 15 s of tracks before a downgrade.
+The check of an earlier file needs the Parquet writer to give the bytes that it gave in bd2a8d3. If a new library does not, such a file is passed over with a warning.
 
-**Still open** for the file that bd2a8d3 wrote, which is read once, seconds later. A flipped bit can turn it into another sound file, and nothing on that disk says which was written
-(`TestADamagedFileOfAnEarlierProgramsUnsealedTracksIsNotBelieved`, marked). To refuse such files would lose 15 s of tracks at every such upgrade.
-
-**Tests.** Those in `archive/rescue_test.go`.
+**Tests.** Those in `archive/rescue_test.go`. Files that bd2a8d3 itself had left were also read, and believed.

@@ -4,13 +4,13 @@
 
 **Cause.** A seal had one range of times, which then spanned the year.
 
-**Fix.** A seal also has up to 256 ranges for itself, and eight for its hour. When there are more, the closest two become one.
+**Fix.** A seal also has up to eight ranges for itself, and eight for its hour. When there are more, the closest two become one.
+A seal that uses all eight also lists every 4 s in which one of its scans has its time (`shelf/cells.go`). So an export reads only the files that have a report within seconds of its times.
 
-**Cost.** Under 1 kB in each seal, and up to 13 kB while a site scatters its times. Older seals are read as before.
+**Cost.** Under 1 kB in each seal, and about 3 bytes for each scan whose time is scattered. Beyond some 2,000 such scans a second the list is made coarser, to stay under 64 kB. Older seals are read as before.
 
-**Tests.** `TestASiteWithAWrongClockDoesNotMakeAnExportReadAllHistory`, `TestReportsOfAnyTimeAreExported`.
+**Tests.** `TestASiteWithAWrongClockDoesNotMakeAnExportReadAllHistory`, `TestReportsOfAnyTimeAreExported`, `TestASealMayHoldEveryTimeThatItHasHoweverMany`.
 
-**Attacked.** A site that scattered ten scans a second over two months filled the eight ranges that a stretch had at first, so it has more now (`TestASiteThatScattersItsTimesDoesNotMakeAnExportReadAllHistory`).
-
-**Still open** for a site that sends hundreds a second (`TestASiteThatFloodsWithScatteredTimesDoesNotMakeAnExportReadAllHistory`, marked). Exports are slow then, but right.
-No summary of bounded size can end that, and a hostile site can as well put one report of any chosen time into every stretch.
+**Attacked.** Ranges alone were not enough. A site that scattered ten scans a second over two months filled eight, and one that sent hundreds filled 256
+(`TestASiteThatScattersItsTimesDoesNotMakeAnExportReadAllHistory`, `TestASiteThatFloodsWithScatteredTimesDoesNotMakeAnExportReadAllHistory`).
+A hostile site can still put a report of a chosen time into every stretch. An export of that time must then read them all, since it must list those reports.

@@ -10,11 +10,15 @@ It must not cut one that an old replica has served, or a version would have two 
 A waiting replica knows that: up to the last record before its own start, and for as long after that as it heard them run. Any later scan counts as read too. This needs nothing of the old program.
 
 **Cost.** Those finals are only in history, marked `stored`. An upgrade whose handover is a second old admits the open seconds' reports twice.
-The pictures that killed nodes had served and not yet sealed are still not made again, for the reason above.
 
 **Tests.** `TestTheLastSecondsBeforeEveryNodeIsStoppedForAnUpgradeGetTheirFinals`, `TestNewRulesCutOnlyTheFinalsThatTheOldCannotHaveServed` and `TestAnUpgradeAfterEveryNodeIsKilledKeepsTheLastAlertsAndCutsTheLastFinals`.
 
 **Attacked.** A waiting replica that was paused or cut off said that the old rules had stopped when it last heard them. With the sites silent and the old nodes then killed, a final that they had served would have been cut again.
 A record that it reads late now counts as read by them (`TestAWaitingReplicaVouchesOnlyForTheRecordsThatItSawArrive`). A division that fell due during the stop was never made: see [L-22](L-22-division-during-an-upgrade.md).
 
-**Still open** for the tracks that killed nodes had shown and not sealed (`TestTracksThatWereShownOutlastAKillJustBeforeAnUpgrade`, marked). Only the old rules can make them again, and they were only in memory.
+**The tracks that killed nodes had shown** and not sealed were lost too, up to 15 s of them, since only the old rules can make them. Each replica now adds every picture to a page on its disk, which any later program reads (`archive/pages.go`).
+For 12,000 vessels that takes 1.5 ms and 0.5 MB a picture, twice a second, with one sync. No picture waits for it, so a power cut can take the last second.
+See `TestTracksThatWereShownOutlastAKillJustBeforeAnUpgrade` and `TestADamagedPageGivesOnlyTracksThatWereShown`.
+
+Earlier programs keep no pages, but their bookmarks have the tracks up to at most 5 s before the kill, and those are taken (`TestTheTracksInABookmarkOutlastAKillJustBeforeAnUpgrade`). Three killed nodes of bd2a8d3 lost 3 s.
+The rest was only in the old program's memory, so no later one can bring it back.

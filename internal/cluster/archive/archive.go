@@ -78,6 +78,8 @@ type Config struct {
 	HasTurn func(index, turn int) bool
 	// FarAhead reports whether another replica of a sector is away, or has far more steps left than this one. It is optional.
 	FarAhead func(index int) bool
+	// Overwhelmed reports whether this node's replica has lately been unable to catch up by its own steps. It is optional.
+	Overwhelmed func(index int) bool
 	// StartAgain is called when only a new process can go on. It is optional.
 	StartAgain func(why string)
 }
@@ -138,6 +140,7 @@ type Archive struct {
 
 	rounder  shown.Rounder
 	recent   recent
+	pages    pages
 	rescuing sync.Mutex
 
 	recovering  sync.RWMutex // read-locked during a recovery
@@ -181,7 +184,7 @@ func (h *History) newArchive(index int, id string) *Archive {
 	a := &Archive{
 		History: h, index: index, id: id, shelf: shelf.At(filepath.Join(h.config.Dir, id)),
 		logger: h.config.Logger.With("sector", id), bookmarks: make(chan dueBookmark, 1), forPeers: rate.NewLimiter(rate.Every(bookmarkForPeersEvery), 1),
-		queue: queue{make(chan *queued, maxQueuedEntries), &h.queuedReports},
+		queue: queue{make(chan *queued, maxQueuedEntries), &h.queuedReports}, pages: pages{due: make(chan *shown.Picture, mostRecent)},
 	}
 	if h.config.VerdictsDir != "" {
 		a.given.jotIn(filepath.Join(h.config.VerdictsDir, id))
@@ -208,6 +211,7 @@ func (h *History) Start() (stop func(), err error) {
 	var running sync.WaitGroup
 	h.start = func(a *Archive) {
 		running.Go(func() { a.keepWriting(ctx) })
+		running.Go(func() { a.keepPages(ctx) })
 		running.Go(func() { a.keepBookmarks(ctx) })
 		running.Go(func() { repeat(ctx, trimEvery, a.trim) })
 		running.Go(func() { repeat(ctx, refillEvery, (&refill{Archive: a}).pass) })

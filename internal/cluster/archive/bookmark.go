@@ -154,7 +154,7 @@ func (a *Archive) Leap(ctx context.Context) (throughMs int64) {
 // resumeAtBookmark returns a sector with the newest bookmark that fits, from any node, and the proofs that come with it.
 // If there is none to be had, the sector is nil.
 func (a *Archive) resumeAtBookmark(ctx context.Context, fits func(*shelf.Bookmark) bool) (*sector.Sector, []*proof) {
-	for _, node := range a.bookmarkHolders(ctx, fits) {
+	for _, node := range a.bookmarkHolders(ctx, func(b *shelf.Bookmark) bool { return b.Rules == a.rules && fits(b) }) {
 		state, proofs, err := a.readBookmark(ctx, node, fits)
 		if err != nil {
 			a.logger.Info("passed over a bookmark", "of", node, "because", err)
@@ -177,7 +177,7 @@ func (a *Archive) bookmarkHolders(ctx context.Context, fits func(*shelf.Bookmark
 	lines[a.config.Node], _ = a.shelf.PeekBookmark()
 	for node, line := range lines {
 		var b shelf.Bookmark
-		if json.Unmarshal(line, &b) == nil && b.Rules == a.rules && fits(&b) {
+		if json.Unmarshal(line, &b) == nil && fits(&b) {
 			timesMs[node] = b.TimeMs
 		}
 	}

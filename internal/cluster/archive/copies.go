@@ -96,13 +96,19 @@ func (a *Archive) fetchChecked(ctx context.Context, startMs int64, accept func(*
 		if errors.Is(o.err, errLacks) {
 			return o.err
 		}
-		if o.contested && a.inLog(o.seal) && a.pollSeal(ctx, o.seal) != upheld { // this node would vote with its copy
+		if a.needsPoll(o) && a.pollSeal(ctx, o.seal) != upheld {
 			return errDisputed
 		}
 		return a.shelf.Import(a.authorOf(startMs), startMs, accept, func(file shelf.File, to io.Writer) error {
 			return a.download(ctx, o.node, request{Ask: askChunk, Ms: startMs, File: file}, to)
 		})
 	})
+}
+
+// needsPoll reports whether an offer may be of wrong pictures, for which this node would vote with its copy.
+// A stretch before one that it has is spoken for by that.
+func (a *Archive) needsPoll(o offer) bool {
+	return o.seal != nil && a.config.Log != nil && a.inLog(o.seal) && (o.contested || o.seal.StartMs > a.ownAtOrBefore(endOfTime))
 }
 
 // peek is seal without the copying of a stretch that this node lacks, which a replica that is starting leaves to the refill.

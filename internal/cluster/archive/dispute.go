@@ -15,7 +15,8 @@ import (
 
 // When one replica miscomputes while another is away, nobody stands down. The third decides, so it must not take either's
 // state. Before it takes a checkpoint or a bookmark it polls the replicas about the last final in it, on which all before
-// has left its mark. If they differ, it computes for itself. The log keeps a stretch until a majority agree on it.
+// has left its mark. If they differ, it computes for itself. So it does if only one other knows, while
+// a replica that might differ is away. The log keeps a stretch until a majority agree on it.
 
 var errDisputed = errors.New("the replicas have computed different pictures from it")
 
@@ -77,8 +78,9 @@ func (a *Archive) ownFinal(r request) string {
 type opinion int
 
 const (
-	upheld   opinion = iota // by a majority, or by all who know
-	disputed                // some differ, and there is no majority
+	upheld    opinion = iota // by a majority, or by all who know
+	unchecked                // only one other replica knows, and some replica is silent
+	disputed                 // some differ, and there is no majority
 	outvoted
 )
 
@@ -88,12 +90,14 @@ func (a *Archive) poll(ctx context.Context, rules string, final *shelf.Digest, s
 		return upheld
 	}
 	replicas, votes, result := a.config.Replicas(a.index), map[string]int{}, upheld
+	silent, ownWord := false, false
 	for reply := range a.replies(ctx, replicas, request{Ask: askFinal, Ms: startMs, Rules: rules, Final: final}, pollTimeout) {
 		digest := string(reply.data)
-		if digest == "" {
+		if silent = silent || reply.err != nil; digest == "" {
 			continue
 		}
 		votes[digest]++
+		ownWord = ownWord || reply.node == a.config.Node
 		switch majority := votes[digest] > len(replicas)/2; {
 		case majority && digest == final.Digest:
 			return upheld
@@ -103,7 +107,20 @@ func (a *Archive) poll(ctx context.Context, rules string, final *shelf.Digest, s
 			result = disputed
 		}
 	}
+	if onOneWord := votes[final.Digest] <= 1 && !ownWord; result == upheld && onOneWord && silent && a.canCheck(rules) {
+		return unchecked
+	}
 	return result
+}
+
+// canCheck reports whether this replica can compute for itself what some rules gave. One that loses ground never gets there.
+// In a new cluster, until some stretch has been agreed on, a replica that has none takes what there is.
+func (a *Archive) canCheck(rules string) bool {
+	if rules != a.rules || a.config.Overwhelmed != nil && a.config.Overwhelmed(a.index) {
+		return false
+	}
+	first, _, _ := a.config.Log.Span(a.id)
+	return first > 1 || a.ownAtOrBefore(endOfTime) != 0
 }
 
 func (a *Archive) pollSeal(ctx context.Context, seal *shelf.Seal) opinion {
@@ -116,6 +133,7 @@ func (a *Archive) Distrust() {
 	a.finals.forget()
 	a.distrusted.Store(true)
 	a.recent.distrust()
+	a.dropPages()
 }
 
 // replaceMiscomputed takes the peers' copies of this disk's newest stretches, as far back as those differ.
@@ -128,7 +146,7 @@ func (a *Archive) replaceMiscomputed(ctx context.Context) error {
 			if err != nil {
 				continue // whoever needs it repairs it
 			}
-			if opinion := a.pollSeal(ctx, seal); opinion == upheld || opinion == disputed && !distrusted {
+			if opinion := a.pollSeal(ctx, seal); opinion == upheld || opinion != outvoted && !distrusted {
 				break
 			}
 		}
@@ -151,7 +169,13 @@ func (a *Archive) replaceMiscomputed(ctx context.Context) error {
 func (a *Archive) newestUpheld(ctx context.Context) (*shelf.Seal, error) {
 	found, err := a.find(ctx, endOfTime, shelf.Backward, a.peek)
 	seal := found.seal
-	for seal != nil && a.inLog(seal) && a.pollSeal(ctx, seal) != upheld {
+	for last := upheld; seal != nil && a.inLog(seal); {
+		if last != unchecked || !a.shelf.Lacks(seal.StartMs) { // each poll may wait for the silent one
+			last = a.pollSeal(ctx, seal)
+		}
+		if last == upheld || last == unchecked && !a.shelf.Lacks(seal.StartMs) {
+			break
+		}
 		if !a.shelf.Lacks(seal.StartMs) {
 			if err := a.setAside(seal.StartMs, errDisputed); err != nil {
 				return nil, err

@@ -5,7 +5,6 @@ import (
 
 	"coastpic/api"
 	"coastpic/internal/cluster/log"
-	"coastpic/internal/known"
 	"coastpic/internal/sector"
 )
 
@@ -118,9 +117,35 @@ func TestAReaderMakesNoReplicaCopyADisputedStretch(t *testing.T) {
 }
 
 func TestARestartBesideOnlyAFaultyReplicaDoesNotTakeItsState(t *testing.T) {
-	known.Bug(t, "H-12")
 	_, away, sound := disputedWorld(t)
 	sound.stop()
 	away.start()
 	away.follow()
+}
+
+func TestAReaderMakesNoReplicaCopyAStretchOnOneWord(t *testing.T) {
+	_, away, sound := disputedWorld(t)
+	sound.stop()
+	away.start()
+	if _, _ = away.atOrBefore(t.Context(), endOfTime); away.shelf.Has(beginMs + 2*stretchMs) {
+		t.Error("it has copied the faulty replica's stretch, and will vote with it")
+	}
+}
+
+// Otherwise it would never catch up, and the log would never be trimmed.
+func TestAReplicaThatIsOverwhelmedTakesItsOnlyPeersWord(t *testing.T) {
+	w := newWorld(t, 3)
+	w.run(20)
+	away := w.replicas[1]
+	away.stop()
+	w.run(27)
+	w.replicas[2].stop()
+	away.start()
+	for _, overwhelmed := range []bool{false, true} {
+		away.config.Overwhelmed = func(int) bool { return overwhelmed }
+		newest, err := away.newestUpheld(t.Context())
+		if w.must(err); (newest.StartMs == beginMs+2*stretchMs) != overwhelmed {
+			t.Errorf("overwhelmed: %v; it goes on from stretch %d", overwhelmed, (newest.StartMs-beginMs)/stretchMs)
+		}
+	}
 }

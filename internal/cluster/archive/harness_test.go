@@ -259,6 +259,7 @@ func (r *testReplica) start() {
 	ctx, cancel := context.WithCancel(context.Background())
 	var writing sync.WaitGroup
 	writing.Go(func() { history.Sector(0).keepWriting(ctx) })
+	writing.Go(func() { history.Sector(0).keepPages(ctx) })
 	r.halt = func() {
 		cancel()
 		writing.Wait()

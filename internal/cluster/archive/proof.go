@@ -59,6 +59,7 @@ func (a *Archive) keepTracks(cut *sector.Cut) *shown.Picture {
 	}
 	tracks := round(&a.rounder, cut)
 	a.recent.put(tracks)
+	a.pages.offer(tracks)
 	return tracks
 }
 

@@ -50,6 +50,21 @@ func (r *recent) put(p *shown.Picture) {
 	}
 }
 
+// putNew leaves the pictures that are here already.
+func (r *recent) putNew(pictures []*shown.Picture) {
+	for _, p := range pictures {
+		if r.find(p.Moment) == nil {
+			r.put(p)
+		}
+	}
+}
+
+func (r *recent) sealedThroughMs() int64 {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.sealedMs
+}
+
 // lack takes note of a cut whose picture will never be put.
 func (r *recent) lack(cutMs int64) {
 	r.mutex.Lock()

@@ -12,7 +12,6 @@ import (
 	"coastpic/internal/cluster/archive/shelf"
 	"coastpic/internal/cluster/archive/table"
 	"coastpic/internal/coast"
-	"coastpic/internal/known"
 	"coastpic/internal/sector"
 )
 
@@ -57,7 +56,6 @@ func TestASiteThatScattersItsTimesDoesNotMakeAnExportReadAllHistory(t *testing.T
 }
 
 func TestASiteThatFloodsWithScatteredTimesDoesNotMakeAnExportReadAllHistory(t *testing.T) {
-	known.Bug(t, "H-16")
 	checkExportSparesOldFiles(t, 240, 200, scatteredMs)
 }
 

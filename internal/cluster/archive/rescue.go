@@ -45,12 +45,28 @@ func readUnsealed(content []byte) (pictures []*shown.Picture, err error) {
 	}()
 	content, err = shelf.CutSum(content)
 	if errors.Is(err, shelf.ErrNoSum) {
-		err = columnar.CheckFooter(content)
-	}
-	if err != nil {
+		return readUnsummed(content)
+	} else if err != nil {
 		return nil, err
 	}
 	return shown.Read(bytes.NewReader(content), int64(len(content)), func() {})
+}
+
+// readUnsummed believes a file only if its pictures give the same bytes again. Its pages have checksums of their own, and all
+// the rest follows from them, so damage shows in one or the other.
+func readUnsummed(content []byte) ([]*shown.Picture, error) {
+	if err := columnar.CheckFooter(content); err != nil {
+		return nil, err
+	}
+	pictures, err := shown.Read(bytes.NewReader(content), int64(len(content)), func() {})
+	if err != nil {
+		return nil, err
+	}
+	var again bytes.Buffer
+	if shown.Write(&again, pictures, func() {}) != nil || !bytes.Equal(again.Bytes(), content) {
+		return nil, errors.New("they are damaged")
+	}
+	return pictures, nil
 }
 
 // rescue adds to the recent pictures, and to the given verdicts, those that any node has saved.
@@ -64,7 +80,27 @@ func (a *Archive) rescue(ctx context.Context) {
 			}
 		}
 	}
+	a.takeBookmarked(ctx)
 	a.cutLastFinals()
+}
+
+// takeBookmarked takes the tracks in the newest bookmark of other rules. They are all that a killed program leaves, if it kept no pages.
+func (a *Archive) takeBookmarked(ctx context.Context) {
+	wanted := func(b *shelf.Bookmark) bool {
+		last := shown.Moment{TimeMs: b.TimeMs, Final: true}
+		return b.Rules != a.rules && cutMs(last) > a.recent.sealedThroughMs() && a.recent.find(last) == nil
+	}
+	for _, node := range a.bookmarkHolders(ctx, wanted) {
+		content, _ := a.bookmarkOf(ctx, node) // then it fails its checksum
+		b, err := shelf.ParseBookmark(content)
+		if err != nil || !wanted(b) {
+			continue
+		}
+		if pictures, err := shown.Read(bytes.NewReader(b.Tracks), int64(len(b.Tracks)), func() {}); err == nil {
+			a.recent.putNew(pictures)
+			return
+		}
+	}
 }
 
 // cutLastFinals computes those that fell due while no node ran. They are only ever stored, like the old rules' own.
@@ -90,6 +126,7 @@ func (a *Archive) takeOwnUnsealed() {
 			take(a.config.Node, content)
 		}
 	}
+	a.takePages()
 }
 
 func (a *Archive) takeVerdicts(node string, content []byte) {
@@ -108,9 +145,5 @@ func (a *Archive) takeUnsealed(node string, content []byte) {
 		a.logger.Warn("could not read the tracks that a node saved before it sealed them", "of", node, "error", err)
 		return
 	}
-	for _, p := range pictures {
-		if a.recent.find(p.Moment) == nil {
-			a.recent.put(p)
-		}
-	}
+	a.recent.putNew(pictures)
 }

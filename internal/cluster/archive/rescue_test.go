@@ -2,6 +2,7 @@ package archive
 
 import (
 	"bytes"
+	"errors"
 	"os"
 	"slices"
 	"testing"
@@ -9,7 +10,6 @@ import (
 	"coastpic/internal/cluster/archive/shelf"
 	"coastpic/internal/cluster/archive/shown"
 	"coastpic/internal/coast"
-	"coastpic/internal/known"
 )
 
 // The file of unsealed tracks has no checksum of its own. Each node reads its own when it stops, and every node's at an upgrade.
@@ -68,7 +68,6 @@ func TestUnsealedTracksWithoutAChecksumAreReadAndNeverFatal(t *testing.T) {
 }
 
 func TestADamagedFileOfAnEarlierProgramsUnsealedTracksIsNotBelieved(t *testing.T) {
-	known.Bug(t, "H-15")
 	w := newWorld(t, 1)
 	w.run(14)
 	shownBefore, _ := w.replicas[0].recent.list()
@@ -115,7 +114,6 @@ func (w *world) requireVerdictsAfterAnUpgrade() {
 }
 
 func TestTracksThatWereShownOutlastAKillJustBeforeAnUpgrade(t *testing.T) {
-	known.Bug(t, "S-21")
 	w := newWorld(t, 1)
 	w.run(55)
 	r := w.replicas[0]
@@ -124,4 +122,53 @@ func TestTracksThatWereShownOutlastAKillJustBeforeAnUpgrade(t *testing.T) {
 	w.must(os.Remove(saved))
 	w.requireVerdictsAfterAnUpgrade()
 	r.requireStored(beginMs, lastMs)
+}
+
+// Earlier programs kept no pages.
+func TestTheTracksInABookmarkOutlastAKillJustBeforeAnUpgrade(t *testing.T) {
+	w := newWorld(t, 1)
+	r := w.replicas[0]
+	var markedMs int64
+	for range 58 {
+		if w.run(1); len(r.bookmarks) > 0 {
+			due := <-r.bookmarks
+			markedMs = due.TimeMs
+			w.must(r.saveBookmark(t.Context(), due))
+		}
+	}
+	saved, pages := r.shelf.Path(0, shelf.UnsealedFile), r.pagesDir()
+	r.stop()
+	w.must(errors.Join(os.Remove(saved), os.RemoveAll(pages)))
+	w.requireVerdictsAfterAnUpgrade()
+	r.requireStored(beginMs, markedMs)
+}
+
+func TestADamagedPageGivesOnlyTracksThatWereShown(t *testing.T) {
+	w := newWorld(t, 1)
+	w.run(14)
+	shownBefore, _ := w.replicas[0].recent.list()
+	var page shown.Page
+	var content []byte
+	for _, p := range shownBefore {
+		content = page.Append(content, p)
+	}
+	if !slices.EqualFunc(shown.ReadPage(content), shownBefore, (*shown.Picture).Equal) {
+		t.Fatal("a whole page gives other pictures")
+	}
+	for at := range content {
+		damaged := slices.Clone(content)
+		damaged[at] ^= 1 << (at % 8)
+		for _, taken := range [][]*shown.Picture{shown.ReadPage(damaged), shown.ReadPage(content[:at])} {
+			if !slices.EqualFunc(taken, shownBefore[:len(taken)], (*shown.Picture).Equal) {
+				t.Fatalf("damage at byte %d gives tracks that were never shown", at)
+			}
+		}
+	}
+}
+
+func TestPagesAreDeletedOnceTheyAreSealed(t *testing.T) {
+	w := newWorld(t, 1)
+	w.run(150)
+	r := w.replicas[0]
+	w.eventually("few are left", func() bool { w.run(1); return len(r.pageNames()) <= 3 })
 }

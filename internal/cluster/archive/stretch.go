@@ -189,6 +189,7 @@ func (w *writer) close(ctx context.Context) error {
 	if err := cmp.Or(err, open.ledger.close(w.shelf, &open.seal)); err != nil {
 		return err
 	}
+	open.seal.EndTimes()
 	open.seal.Records, open.seal.Final = hex.EncodeToString(open.records.Sum(nil)), lastFinal(open.digests)
 	if err := w.shelf.Put(&open.seal, open.draft, tracks, open.digests, open.checkpoints); err != nil {
 		return err

@@ -19,12 +19,13 @@ func (n *node) historyConfig(ctx context.Context) archive.Config {
 	return archive.Config{
 		Dir: n.config.HistoryDir(), VerdictsDir: filepath.Join(n.config.handoverDir(), "verdicts"), Layout: n.founding, Retention: n.config.retention(),
 		Log: n.sectorLogs(), Queue: n.cores, Logger: n.logger, Node: n.config.Name, Bus: n.log.Conn(), Peers: n.logPeers, Replicas: n.replicasOf,
-		Gateway:    n.config.own().Log == "" && len(n.config.Nodes) > 1,
-		Cluster:    n.log.Cluster,
-		StartAgain: func(why string) { n.startAgain(ctx, why) },
-		Recovering: func(index int) bool { return n.replicas.AnyRecovering(index) },
-		HasTurn:    func(index, turn int) bool { return n.replicas.HasTurn(index, turn) },
-		FarAhead:   func(index int) bool { return n.replicas.FarAhead(index) },
+		Gateway:     n.config.own().Log == "" && len(n.config.Nodes) > 1,
+		Cluster:     n.log.Cluster,
+		StartAgain:  func(why string) { n.startAgain(ctx, why) },
+		Recovering:  func(index int) bool { return n.replicas.AnyRecovering(index) },
+		HasTurn:     func(index, turn int) bool { return n.replicas.HasTurn(index, turn) },
+		Overwhelmed: func(index int) bool { return n.replicas.Overwhelmed(index) },
+		FarAhead:    func(index int) bool { return n.replicas.FarAhead(index) },
 	}
 }
 

@@ -24,19 +24,47 @@ const (
 	hurryAfter = 8 * time.Second
 	hurryEvery = sector.HurryForMs * time.Millisecond / 2
 	leapEvery  = 250 * time.Millisecond
+	// A replica that gains nothing for so long is overwhelmed, until its writer too has taken what it leapt over.
+	gainWithinMs, overwhelmedForMs = 8000, 60_000
 )
 
 func (r *replica) stepsBehind() bool { return r.stepsBehindMs() > stepsBehindMs }
 
 func (r *replica) stepsBehindMs() int64 {
-	if doneMs := max(r.doneMs.Load(), r.leaptMs.Load()); doneMs != 0 {
+	if doneMs := r.doneAtMs(); doneMs != 0 {
 		return r.clockMs.Load() - doneMs
 	}
 	return 0
 }
 
+func (r *replica) doneAtMs() int64 { return max(r.doneMs.Load(), r.leaptMs.Load()) }
+
+// headway is the least that a replica's steps have been behind the present, and when.
+type headway struct{ leastMs, atMs int64 }
+
+// stalled reports whether the steps are behind, and have long gained no second.
+func (h *headway) stalled(nowMs, doneMs int64) bool {
+	behindMs := nowMs - doneMs
+	if doneMs == 0 || behindMs <= stepsBehindMs {
+		*h = headway{}
+	} else if h.atMs == 0 || behindMs < h.leastMs-1000 {
+		*h = headway{behindMs, nowMs}
+	}
+	return h.atMs != 0 && nowMs-h.atMs > gainWithinMs
+}
+
+// Overwhelmed reports whether this node's replica of a sector has lately rested, or failed to gain on the present.
+func (s *Set) Overwhelmed(index int) bool {
+	r := s.local(index)
+	return r != nil && s.NowMs()-r.overwhelmedMs.Load() < overwhelmedForMs
+}
+
 func (r *replica) leap(ctx context.Context) {
+	var gains headway
 	for sleep.For(ctx, leapEvery) {
+		if nowMs := r.NowMs(); gains.stalled(nowMs, r.doneAtMs()) || r.resting.Load() {
+			r.overwhelmedMs.Store(nowMs)
+		}
 		if r.stepsBehind() {
 			r.leaptMs.Store(max(r.leaptMs.Load(), r.memory.Leap(ctx)))
 		}

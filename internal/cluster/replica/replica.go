@@ -80,6 +80,8 @@ type replica struct {
 	beganMs int64 // by the agreed clock
 	readMs  int64 // the newest stamp that any of its followers has read
 
+	overwhelmedMs atomic.Int64 // when it last was
+
 	mu      sync.Mutex
 	phase   Phase
 	reason  string

@@ -158,11 +158,16 @@ func TestAnUpgradeAfterEveryNodeIsKilledKeepsTheLastAlertsAndCutsTheLastFinals(t
 	takesLong(t)
 	t.Parallel()
 	program, c := otherRules(t), rig.Start(t, sound, 3)
-	checkLastSecondsOutlastAnUpgrade(t, c, program, syscall.SIGKILL)
+	lastMs := checkLastSecondsOutlastAnUpgrade(t, c, program, syscall.SIGKILL)
+	for timeMs := lastMs - 25_000; timeMs <= lastMs-14_000; timeMs += 1000 {
+		if len(tracksAt(t, c, 0, timeMs)) == 0 {
+			t.Errorf("the final of %d ms before the end was shown, and has no vessels now", lastMs-timeMs)
+		}
+	}
 }
 
 // checkLastSecondsOutlastAnUpgrade ends every node just after an alert is raised.
-func checkLastSecondsOutlastAnUpgrade(t *testing.T, c *rig.Cluster, program string, signal syscall.Signal) {
+func checkLastSecondsOutlastAnUpgrade(t *testing.T, c *rig.Cluster, program string, signal syscall.Signal) (lastMs int64) {
 	traffic := startTraffic(t, c)
 	traffic.awaitMore(t, 4*26)
 	administer(t, c, http.MethodPut, "/v1/zones/south", southernZone)
@@ -173,7 +178,7 @@ func checkLastSecondsOutlastAnUpgrade(t *testing.T, c *rig.Cluster, program stri
 		}
 		return nil
 	})
-	lastMs := thisSecondMs()
+	lastMs = thisSecondMs()
 	c.Signal(signal, 0, 1, 2)
 	c.AwaitGone(0, 1, 2)
 	goneMs := thisSecondMs()
@@ -196,4 +201,5 @@ func checkLastSecondsOutlastAnUpgrade(t *testing.T, c *rig.Cluster, program stri
 	}
 	traffic.stop()
 	checkKept(t, c, 0, traffic.scans())
+	return lastMs
 }

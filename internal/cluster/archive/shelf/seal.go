@@ -47,6 +47,7 @@ type Seal struct {
 	LastStampMs     int64   `json:"last_stamp_ms,omitempty"`
 	Final           *Digest `json:"final,omitempty"`       // the last that it cut
 	Ranges          Ranges  `json:"ranges,omitempty"`      // within Times
+	Cells           Cells   `json:"cells,omitempty"`       // within Ranges, if those are too few
 	HourRanges      Ranges  `json:"hour_ranges,omitempty"` // within HourTimes
 
 	Table       Part   `json:"table"`                  // the whole file of reports
@@ -58,6 +59,7 @@ type Seal struct {
 	LedgerForm  string `json:"ledger_form,omitempty"`
 
 	headerBytes int64
+	scansMs     []int64 // until EndTimes
 }
 
 // Part is a run of bytes and its checksum.

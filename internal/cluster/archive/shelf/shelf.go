@@ -32,6 +32,8 @@ const (
 	UnsealedFile File = "unsealed.tracks"
 	VerdictsFile File = "unsealed.verdicts" // likewise
 	BookmarkFile File = "bookmark"
+	// PagesDir has the unsealed tracks too, for a program that is killed.
+	PagesDir File = "pages"
 	// BeginningFile says from when the shelf should have every stretch.
 	BeginningFile File = "beginning"
 )
@@ -55,7 +57,7 @@ func At(dir string) *Shelf { return &Shelf{dir: dir} }
 func (s *Shelf) Path(startMs int64, file File) string {
 	name, dir := strconv.FormatInt(startMs, 10), s.keeper(startMs).dir
 	switch file {
-	case UnsealedFile, VerdictsFile, BookmarkFile, BeginningFile:
+	case UnsealedFile, VerdictsFile, BookmarkFile, PagesDir, BeginningFile:
 		return filepath.Join(s.dir, string(file))
 	case LedgerFile:
 		return filepath.Join(dir, ledgerDir, name+string(file))

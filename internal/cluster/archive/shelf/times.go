@@ -29,14 +29,14 @@ func (t Times) Meets(other Times) bool { return max(t.MinMs, other.MinMs) <= min
 type Ranges []Times
 
 const (
-	// A stretch has room for the scans of a dozen sites that scatter their times. An hour's ranges only spare the reading of seals.
-	mostRanges, mostHourRanges = 256, 8
+	// A stretch that needs more ranges has Cells too. An hour's ranges only spare the reading of seals.
+	mostRanges = 8
 	// Times that are this close share a range, so a stretch of honest sites has only one or two.
 	nearMs = 5000
 )
 
 // with takes in a time. If that makes too many ranges, the two that are closest become one.
-func (r Ranges) with(ms int64, most int) Ranges {
+func (r Ranges) with(ms int64) Ranges {
 	at, _ := slices.BinarySearchFunc(r, ms, func(t Times, ms int64) int { return cmp.Compare(t.MaxMs, ms) })
 	if at < len(r) && r[at].Holds(ms) {
 		return r
@@ -51,7 +51,7 @@ func (r Ranges) with(ms int64, most int) Ranges {
 			closest = i
 		}
 	}
-	if len(r) <= most && gapAfter(closest) > nearMs {
+	if len(r) <= mostRanges && gapAfter(closest) > nearMs {
 		return r
 	}
 	r[closest].MaxMs = r[closest+1].MaxMs
@@ -77,11 +77,22 @@ func (s *Seal) BeginTimes(previous *Seal) {
 // AddTime takes note of a scan's time.
 func (s *Seal) AddTime(ms int64) {
 	s.Times, s.HourTimes = s.Times.With(ms), s.HourTimes.With(ms)
-	s.Ranges, s.HourRanges = s.Ranges.with(ms, mostRanges), s.HourRanges.with(ms, mostHourRanges)
+	s.Ranges, s.HourRanges = s.Ranges.with(ms), s.HourRanges.with(ms)
+	s.scansMs = append(s.scansMs, ms)
+}
+
+// EndTimes comes after the last scan.
+func (s *Seal) EndTimes() {
+	if len(s.Ranges) == mostRanges {
+		s.Cells = cellsOf(s.scansMs)
+	}
+	s.scansMs = nil
 }
 
 // MayHold reports whether the stretch can have a report of some times.
-func (s *Seal) MayHold(t Times) bool { return slices.ContainsFunc(s.Ranges.or(s.Times), t.Meets) }
+func (s *Seal) MayHold(t Times) bool {
+	return slices.ContainsFunc(s.Ranges.or(s.Times), t.Meets) && (len(s.Cells) == 0 || s.Cells.meet(t))
+}
 
 // HourMayHold is MayHold for the stretch and those before it in its hour.
 func (s *Seal) HourMayHold(t Times) bool {

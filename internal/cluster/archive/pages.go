@@ -1,0 +1,119 @@
+package archive
+
+import (
+	"context"
+	"errors"
+	"os"
+	"path/filepath"
+	"strconv"
+	"sync"
+
+	"coastpic/internal/cluster/archive/shelf"
+	"coastpic/internal/cluster/archive/shown"
+)
+
+// A process that is killed saves no unsealed tracks, and the next may have rules that cannot compute them. So each picture also
+// goes on a page at once. No picture waits for that, and if the disk is slow or full, it does without.
+
+// mostPages hold more than the recent pictures, even while the writer has stopped.
+const mostPages = 12
+
+// pages are the files of the pictures that have yet to be sealed: one for each stretch and process, named by its first cut.
+type pages struct {
+	due chan *shown.Picture
+
+	mutex     sync.Mutex
+	file      *os.File // nil unless a page is open
+	open      shown.Page
+	stretchMs int64
+	frame     []byte
+}
+
+func (p *pages) offer(picture *shown.Picture) {
+	select {
+	case p.due <- picture:
+	default:
+	}
+}
+
+func (p *pages) close() {
+	if p.file != nil {
+		_ = p.file.Close() // what it has lost is not read
+	}
+	p.file, p.open = nil, shown.Page{}
+}
+
+func (a *Archive) pagesDir() string { return a.shelf.Path(0, shelf.PagesDir) }
+
+func (a *Archive) keepPages(ctx context.Context) {
+	for ctx.Err() == nil || len(a.pages.due) > 0 {
+		select {
+		case picture := <-a.pages.due:
+			a.addToPage(picture)
+		case <-ctx.Done():
+		}
+	}
+	a.pages.mutex.Lock()
+	defer a.pages.mutex.Unlock()
+	a.pages.close()
+}
+
+// addToPage says nothing of a failure, since the writer meets the same disk.
+func (a *Archive) addToPage(picture *shown.Picture) {
+	p, atMs := &a.pages, cutMs(picture.Moment)
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if a.recent.find(picture.Moment) != picture { // it has been sealed or distrusted meanwhile
+		return
+	}
+	if (p.file == nil || p.stretchMs != stretchOf(atMs)) && a.beginPage(atMs) != nil {
+		return
+	}
+	p.frame = p.open.Append(p.frame[:0], picture)
+	if _, err := p.file.Write(p.frame); err != nil {
+		p.close()
+	} else if picture.Final && len(p.due) == 0 {
+		_ = p.file.Sync() // it outlasts a kill in any case
+	}
+}
+
+func (a *Archive) beginPage(atMs int64) (err error) {
+	a.pages.close()
+	names, sealedMs := a.pageNames(), a.recent.sealedThroughMs()
+	for i, name := range names {
+		if firstMs, _ := strconv.ParseInt(name, 10, 64); i <= len(names)-mostPages || stretchOf(firstMs)+stretchMs <= sealedMs {
+			_ = os.Remove(filepath.Join(a.pagesDir(), name)) // or else the next page does
+		}
+	}
+	if err := errors.Join(a.checkRoom(), os.MkdirAll(a.pagesDir(), 0o750)); err != nil {
+		return err
+	}
+	a.pages.stretchMs = stretchOf(atMs)
+	a.pages.file, err = os.Create(filepath.Join(a.pagesDir(), strconv.FormatInt(atMs, 10)))
+	return err
+}
+
+// pageNames are oldest first.
+func (a *Archive) pageNames() (names []string) {
+	files, _ := os.ReadDir(a.pagesDir()) // it may have none
+	for _, file := range files {
+		names = append(names, file.Name())
+	}
+	return names
+}
+
+func (a *Archive) takePages() {
+	for _, name := range a.pageNames() {
+		page, _ := os.ReadFile(filepath.Join(a.pagesDir(), name)) // it may just have been sealed
+		a.recent.putNew(shown.ReadPage(page))
+	}
+}
+
+func (a *Archive) dropPages() {
+	a.pages.mutex.Lock()
+	defer a.pages.mutex.Unlock()
+	a.pages.close()
+	if err := os.RemoveAll(a.pagesDir()); err != nil {
+		a.logger.Error("could not drop the tracks that it may have computed wrongly", "error", err)
+	}
+}
