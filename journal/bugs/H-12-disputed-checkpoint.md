@@ -26,6 +26,6 @@ before any copy of it (`TestAReaderMakesNoReplicaCopyADisputedStretch`).
 No reader makes it copy such a stretch either (`TestARestartBesideOnlyAFaultyReplicaDoesNotTakeItsState`, `TestAReaderMakesNoReplicaCopyAStretchOnOneWord`).
 With one node down, a second that restarts so repeats up to about a minute of steps, where it took a bookmark. Its peer serves meanwhile.
 
-**What is still taken on one word.** A replica that rests in a storm, or has gained nothing on the present for 8 s, would otherwise never catch up, and the log would never be trimmed ([P-2](P-2-repeats.md), `TestAReplicaThatIsOverwhelmedTakesItsOnlyPeersWord`).
+**Still open** where one word must be taken. A replica that rests in a storm, or has gained nothing on the present for 8 s, would otherwise never catch up, and the log would never be trimmed ([P-2](P-2-repeats.md), `TestAReplicaThatIsOverwhelmedTakesItsOnlyPeersWord`).
 Such a replica cannot check anything, by definition. One word is also taken if every replica answers and no other has computed that far, and by a replica without any stretch while the log has never been trimmed.
-A machine that miscomputes in just those moments is not outvoted.
+A machine that miscomputes in just those moments is not outvoted (`TestAnOverwhelmedReplicaBesideOnlyAFaultyOneDoesNotTakeItsState`, marked).

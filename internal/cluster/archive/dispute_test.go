@@ -5,6 +5,7 @@ import (
 
 	"coastpic/api"
 	"coastpic/internal/cluster/log"
+	"coastpic/internal/known"
 	"coastpic/internal/sector"
 )
 
@@ -148,4 +149,18 @@ func TestAReplicaThatIsOverwhelmedTakesItsOnlyPeersWord(t *testing.T) {
 			t.Errorf("overwhelmed: %v; it goes on from stretch %d", overwhelmed, (newest.StartMs-beginMs)/stretchMs)
 		}
 	}
+}
+
+func TestAnOverwhelmedReplicaBesideOnlyAFaultyOneDoesNotTakeItsState(t *testing.T) {
+	known.Bug(t, "H-12")
+	w, away, sound := disputedWorld(t)
+	sound.stop()
+	away.start()
+	away.config.Overwhelmed = func(int) bool { return true }
+	var err error
+	away.state, away.next, err = away.Recover(t.Context())
+	w.must(err)
+	away.follow()
+	w.replicas = []*testReplica{away}
+	w.run(1)
 }

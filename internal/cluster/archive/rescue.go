@@ -63,7 +63,7 @@ func readUnsummed(content []byte) ([]*shown.Picture, error) {
 		return nil, err
 	}
 	var again bytes.Buffer
-	if shown.Write(&again, pictures, func() {}) != nil || !bytes.Equal(again.Bytes(), content) {
+	if shown.Write(&again, pictures, func() {}) != nil || !bytes.HasPrefix(content, columnar.Unsigned(again.Bytes())) {
 		return nil, errors.New("they are damaged")
 	}
 	return pictures, nil

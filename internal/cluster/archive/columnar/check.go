@@ -21,3 +21,11 @@ func CheckFooter(content []byte) error {
 	}
 	return nil
 }
+
+// Unsigned returns a file without the end of its footer, which names the library's build and nothing that is read.
+func Unsigned(content []byte) []byte {
+	if name := bytes.LastIndex(content, []byte("github.com/parquet-go/")); name > 0 {
+		return content[:name-1] // its length comes first
+	}
+	return content
+}
