@@ -39,6 +39,8 @@ type Ledger struct {
 	witnesses int // how many nodes must vouch for a credential
 	rounds    rounds
 
+	askedForLost time.Time // only the goroutine that polls uses it
+
 	restored []Credential  // from a backup, so the log may lack them
 	through  atomic.Uint64 // the table has every record of this node's replica up to this one; 0 without a replica
 	barrier  atomic.Uint64 // a record that this process appended; 0 until it has

@@ -97,7 +97,7 @@ func (l *Ledger) poll(ctx context.Context) findings {
 			heard++
 		}
 	}
-	toAll := 2*heard <= len(replicas) && l.ready.Load()
+	toAll := l.ready.Load() && (2*heard <= len(replicas) || l.mayHaveLostRevocations())
 	if toAll {
 		heard = len(reachable)
 	}
@@ -105,6 +105,16 @@ func (l *Ledger) poll(ctx context.Context) findings {
 	f, answered := l.weigh(l.gather(ctx, heard, question{nowMs, l.summary(nowMs), toAll}))
 	f.sure = f.sure && 2*answered >= len(replicas) // of an even number, as during a move, half meet every majority
 	return f
+}
+
+// mayHaveLostRevocations is true now and then once an admission has given up records of the log. A node without a replica may still know them.
+func (l *Ledger) mayHaveLostRevocations() bool {
+	const askEvery = time.Second
+	due := l.log.Admits(LogName) > 0 && time.Since(l.askedForLost) > askEvery
+	if due {
+		l.askedForLost = time.Now()
+	}
+	return due
 }
 
 // gather returns once some nodes have answered, or the time is up.

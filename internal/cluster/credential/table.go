@@ -29,7 +29,11 @@ type entry struct {
 	revoke   context.CancelFunc
 }
 
-const sweepEvery = time.Hour
+const (
+	sweepEvery = time.Hour
+	// mostAhead is far more than nodes differ by.
+	mostAhead = time.Hour
+)
 
 var (
 	// ErrUnknown is for a token that the table has never had, though another node's may.
@@ -98,6 +102,8 @@ func (t *Table) Identify(token string, nowMs int64) (c Credential, valid context
 	case e.Expired(nowMs):
 		return e.Credential, nil, fmt.Errorf("the token expired at %s: sign in again, or ask the administrator for a new one",
 			time.UnixMilli(e.ExpiresMs).UTC().Format(time.RFC3339))
+	case e.IsSignIn() && e.IssuedMs > nowMs+mostAhead.Milliseconds():
+		return e.Credential, nil, errors.New("this sign-in was made while the clocks were ahead, and would outlast its hours: sign in again")
 	default:
 		return e.Credential, e.valid, nil
 	}

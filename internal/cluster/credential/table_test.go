@@ -62,8 +62,11 @@ func TestASignInFromTheFutureCostsNoOther(t *testing.T) {
 	signIn := func(atMs int64) Issued {
 		return Issue(Credential{Role: Console, Subject: "17", ExpiresMs: atMs + dayMs}, atMs)
 	}
-	before, after := signIn(nowMs), signIn(nowMs)
-	table := NewTable([]Credential{before.Credential, signIn(nowMs + 30*dayMs).Credential, after.Credential})
+	before, ahead, after := signIn(nowMs), signIn(nowMs+30*dayMs), signIn(nowMs)
+	table := NewTable([]Credential{before.Credential, ahead.Credential, after.Credential})
+	if _, _, err := table.Identify(ahead.Token, nowMs); err == nil {
+		t.Error("a sign-in for one day lasts 31")
+	}
 	for _, issued := range []Issued{before, after} {
 		if _, _, err := table.Identify(issued.Token, nowMs); err != nil {
 			t.Error(err)
