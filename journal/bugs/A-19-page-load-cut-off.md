@@ -9,3 +9,6 @@
 **Cost.** A node keeps the page's 3 MB in memory. It sends an asset whole, also when a range is asked for.
 
 **Test.** `TestAllWhoLoadThePageShareItsBuffers`.
+
+**Attacked.** 400 browsers at one address loaded the whole page at 200 kB/s. Over HTTP/2 none failed. Over HTTP/1.1, where each opens several connections, 54 files were cut off while idle connections were kept.
+A stranger's idle connection of HTTP/1.1 now goes first, and none then failed (`TestABrowserLosesAnIdleConnectionBeforeOneThatBringsAFile`).

@@ -176,6 +176,9 @@ func (c *connections) noteState(conn net.Conn, state http.ConnState) {
 	} else if state != http.StateActive {
 		noted.expectHead()
 	}
+	if state == http.StateIdle && noted.holder == "" && !http2 {
+		noted.own.claim.Offer() // a browser has several, and opens this one again unnoticed, but not one that is bringing a file
+	}
 	for _, claim := range noted.claims {
 		if state == http.StateIdle {
 			claim.Offer()

@@ -3,6 +3,7 @@ package node
 import (
 	"crypto/tls"
 	"net"
+	"net/http"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -96,4 +97,17 @@ func TestSlowReadersWaitForRoomAndNobodyWaitsForTheStalled(t *testing.T) {
 			t.Errorf("cut off: the slow one %v, the stalled one %v", slow.isCut(), stalled.isCut())
 		}
 	})
+}
+
+func TestABrowserLosesAnIdleConnectionBeforeOneThatBringsAFile(t *testing.T) {
+	c := newConnections(Limits{HolderBytes: 2 * plainConnectionBytes})
+	open := func() *connection {
+		socket, _ := net.Pipe()
+		return c.add(socket)
+	}
+	busy, idle := open(), open()
+	c.noteState(idle.Conn, http.StateIdle)
+	if open(); busy.own.isCut() || !idle.own.isCut() {
+		t.Errorf("cut off: the busy one %v, the idle one %v", busy.own.isCut(), idle.own.isCut())
+	}
 }
