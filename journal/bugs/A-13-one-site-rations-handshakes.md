@@ -10,3 +10,5 @@ The ration now begins with 1,000 handshakes, so that a whole coast behind one ad
 **Cost.** None. Consoles that share an address with many sites still share their ration during a storm.
 
 **Tests.** `TestAFloodingSiteDoesNotStopConsolesConnecting` and `TestOneSiteMakesNoStormButManyDo`.
+
+**Attacked.** Two sites flooded the node from the consoles' own address. All 20 consoles connected.

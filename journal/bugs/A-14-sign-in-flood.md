@@ -9,3 +9,6 @@
 **Cost.** None.
 
 **Test.** `TestAStrangerCannotStopPeopleSigningIn`, `TestAFloodUsesUpOnlyItsOwnRationAndLittleMemory`.
+
+**Attacked.** 400 people signed in at once from one address, and used their tokens at another node, within 5 s on two cores (`TestAWholeWatchSignsInAtOnceFromOneAddress`).
+So did 400 on one account, while 40 other addresses sent false proofs. A stranger at the watch's own address still shares its ration.

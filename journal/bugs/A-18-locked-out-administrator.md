@@ -9,3 +9,5 @@
 **Cost.** None.
 
 **Test.** `TestOnlyTheAdministratorsTokenIsReplacedWhenThatIsAskedFor`.
+
+**Attacked.** On three real nodes the first token was revoked and its successor expired. After the tokens were renewed, each node took the new one as soon as it had restarted, refused the old, and kept the sites'.

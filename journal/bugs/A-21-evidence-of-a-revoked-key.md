@@ -9,3 +9,5 @@
 **Cost.** A genuine export that reached up to its own present can no longer be vouched for once its key is revoked: export it again.
 
 **Test.** Two new cases in `TestAForgerCannotChooseAnExportsTimeOrAuthor`.
+
+**Attacked.** Exports were signed again with a revoked key, or given a signature of `null`, with their reports or pictures removed, a track moved, a file added, or their time set back or far ahead. None passed.

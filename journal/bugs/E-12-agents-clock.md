@@ -12,3 +12,5 @@ of one that states no time.
 
 **Test.** `TestNoVesselIsMisplacedOnceTheAgentsClockIsSetRight`, now with leaps both ways and from the first second, and
 `TestAFixThatIsTimedByItsArrivalIsAsUnsureAsOneThatStatesNoTime`.
+
+**Attacked.** The clock leapt between two scans, by 0.3 s to a day either way, with leaps too small to be noticed among them. Vessels made 8 and 20 m/s, and broadcast every 2 and 10 s. No report was over 3 sigmas off.

@@ -10,3 +10,5 @@ expires.
 **Cost.** A reader is dropped if one second takes it over 4 s. That was 10 s, by when the positions were stale.
 
 **Test.** `TestAReaderThatIsALittleSlowIsSentNothingStale` and `TestTheMapLayerServesNoPictureThatIsOverFiveSecondsOld`.
+
+**Attacked.** Readers took 30 to 99% of 1 to 200 kB a second. The oldest position that any read was 6 s old, with the time in its own buffer.

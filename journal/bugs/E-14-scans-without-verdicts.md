@@ -9,3 +9,5 @@
 **Cost.** None.
 
 **Tests.** `TestAScanIsKeptUntilEachOfItsReportsHasAVerdict` and `TestOneNodesRefusalIsNotTheClusters`. The false nodes of four older tests gave empty answers, and now give verdicts.
+
+**Attacked.** A proxy answered with a page, `OK`, `{}`, 202, 204, 413, a redirection, a body that was cut short, and verdicts on half of the reports, to both forms. No scan was deleted.

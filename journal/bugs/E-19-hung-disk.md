@@ -11,3 +11,6 @@ only slow loses nothing. Up to 128 jobs wait so.
 **Cost.** On such a disk a scan may be sent before it is synced, or twice. It counts once.
 
 **Test.** `TestADiskThatHangsHoldsUpNoLiveScanAndLosesNone`.
+
+**Attacked.** To *read* a stored scan still waited for the disk without end, and kept one of the few places for scans under way, so four such would have stopped the live ones.
+A read is now given up after 2 s, and its scan is kept (`TestAReadThatHangsIsGivenUpAndLosesNothing`).

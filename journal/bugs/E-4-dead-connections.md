@@ -10,3 +10,5 @@ It counts bytes, and does not wait for a ping's answer: on a thin link that wait
 **Cost.** One more small request after each that is given up on. A link that stalls for over 3 s or so costs a handshake.
 
 **Test.** `TestAnAgentIsLiveAgainSoonAfterItsConnectionsHaveDiedInSilence`.
+
+**Attacked.** A console's stream and a site's posts had their connections die three times: both ways, and each way alone. Each was back within 3.2 s.

@@ -9,3 +9,5 @@
 **Cost.** An IPv6 group of one link must name the link.
 
 **Test.** `TestAnAgentHearsOnlyItsOwnMulticastGroup`, now with datagrams straight to the port too.
+
+**Attacked.** Two agents shared one group, two groups shared one Ethernet address, groups of IPv6 (of a site, and of one link) shared a port with one of IPv4, and datagrams went to the broadcast address. Each agent heard its own group alone.

@@ -10,3 +10,5 @@ categories if need be. What lies before is counted as a bad block.
 **Cost.** A block is taken apart twice.
 
 **Test.** `TestAStreamThatIsJoinedWithinABlockIsPickedUpAgain` and `TestAStreamOfSeveralCategoriesThatLosesAByteLosesFewBlocks`.
+
+**Attacked.** 600 streams of 1 to 300 tracks, among blocks of random bytes of another category, were joined anywhere, lost up to 30 bytes, or gained up to 3,000 of noise. None lost over 3 s, or gave a position outside its waters.

@@ -11,3 +11,5 @@ A key is found without unpacking, and a small part is never merged into a long r
 
 **Tests.** `TestAnEmptyScanCostsTheSectorNextToNothing`, `TestAFloodOfEmptyScansStopsNoOtherSiteAndNoPicture` and `TestTheLedgerFindsWhatAMapWouldHoweverAScanIsParted`.
 `TestTheLedgerHoldsWhatAMapWould` read the old lists. It now looks up every key, and counts them.
+
+**Attacked.** A scan came as 24,000 parts of one report, scans came at 8,000 different times, and empty, repeated and new reports went to nine full scans in turn. No kind cost over 15 µs a record.

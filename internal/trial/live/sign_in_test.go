@@ -183,3 +183,30 @@ func TestOneSignInIsSignedOutOnlyOnce(t *testing.T) {
 		t.Errorf("one sign-in was revoked %d times", logged.Load())
 	}
 }
+
+func TestAWholeWatchSignsInAtOnceFromOneAddress(t *testing.T) {
+	floods(t)
+	settings, proofOf := viewersProvider(t)
+	s := startSecured(t, 3, 0, settings)
+	proofs := make([]string, 400)
+	for i := range proofs {
+		proofs[i] = proofOf(fmt.Sprint("person-", i))
+	}
+	var people sync.WaitGroup
+	for _, proof := range proofs {
+		people.Go(func() {
+			browser := s.clientFrom("127.0.0.2")
+			status, answer := s.askWith(browser, 0, http.MethodGet, "/v1/sign-in", "", "")
+			if status == http.StatusOK {
+				status, answer = s.askWith(browser, 0, http.MethodPost, "/v1/sign-in", "", proof)
+			}
+			if status == http.StatusCreated {
+				status, answer = s.askWith(browser, 2, http.MethodGet, "/v1/me", decode[credential.Issued](t, answer).Token, "")
+			}
+			if status != http.StatusOK {
+				t.Errorf("somebody got %d %.200s", status, answer)
+			}
+		})
+	}
+	people.Wait()
+}
