@@ -37,7 +37,7 @@ func actCommand(use, short, method, pathFormat string) *cobra.Command {
 func skipCommand() *cobra.Command {
 	command := actCommand("skip --cluster DIR SECTOR", "Start a sector's fusion again, past a step that has panicked", http.MethodPost, "/v1/sectors/%s/skip")
 	command.Long = `Start a sector's fusion again, past a step that has panicked. Reports are saved all the while, and vessels
-keep their ids, notes and open alerts. What was learned about the sites is learned again.
+keep their ids, notes and open alerts. Sites that were found wrong stay corrected.
 
 The last 11 s of reports are fused again. So if a site's reports cause the panic, quarantine it, wait 15 s, and then skip.
 It does no harm to skip twice. Please report the panic, with the stack that each node has logged.`

@@ -33,7 +33,7 @@ var chapters = []struct{ title, commands string }{
 	{"Connect sensors and displays", "site feed"},
 	{"Administer", "status credential logbook apply-sites remove-site quarantine release limits"},
 	{"Change the nodes", "add rebalance move drain divide"},
-	{"Back up and recover", "backup restore verify admit skip cross"},
+	{"Back up and recover", "backup restore verify admit confirm-time skip cross"},
 	{"Work offline", "fuse convert"},
 	{"Put it on trial", "simulate score drill bench load tally check faults siege"},
 }
