@@ -1,7 +1,7 @@
 openapi: 3.1.0
 info:
   title: coastpic
-  version: "1"
+  version: "2"
   description: |
     Any node answers any request. Times are Unix milliseconds, UTC, and positions are WGS84 degrees.
     The binary forms are the messages of the same names in coastpic.proto.
@@ -79,7 +79,7 @@ paths:
           content:
             application/json: {schema: {$ref: "#/components/schemas/Picture"}}
             application/x-protobuf: {}
-        "404": {$ref: "#/components/responses/Problem", description: "It has not been cut, or is no longer kept."}
+        "404": {$ref: "#/components/responses/Problem", description: "It has not been cut, was never published, or is no longer kept."}
         default: {$ref: "#/components/responses/Problem"}
 
   /v1/regions/{region}/pictures/{time}/tracks/{track}:
@@ -232,7 +232,7 @@ paths:
         - {$ref: "#/components/parameters/At"}
         - {$ref: "#/components/parameters/Box"}
         - {$ref: "#/components/parameters/Limit"}
-        - {name: kind, in: query, description: Only the alerts of this kind., schema: {type: string}}
+        - {name: kind, in: query, description: Only the alerts of this kind., schema: {$ref: "#/components/schemas/AlertKind"}}
       responses:
         "200": {description: The alerts., content: {application/json: {schema: {allOf: [{$ref: "#/components/schemas/Gaps"}], properties: {alerts: {type: array, items: {$ref: "#/components/schemas/Alert"}}, total: {type: integer, description: Before the limit.}, kinds: {type: object, description: "How many of each kind are outstanding, whatever `kind` and `limit` say."}, renamed: {type: object, description: "The present id of each listed track whose id has changed."}, dropped: {type: integer, description: "How many ended alerts, anywhere on the coast, have left the outstanding list unacknowledged for lack of room. `from_ms` still lists them."}}}}}}
         default: {$ref: "#/components/responses/Problem"}
@@ -387,7 +387,7 @@ paths:
       operationId: searchLost
       summary: Vessels that have left the picture, newest first
       parameters:
-        - {name: q, in: query, description: "An id, a former id, or part of a name or an MMSI.", schema: {type: string}}
+        - {name: q, in: query, description: "An id, a former id, or part of a name or an MMSI.", schema: {type: string, maxLength: 256}}
         - {$ref: "#/components/parameters/Box"}
         - {$ref: "#/components/parameters/Limit"}
       responses:
@@ -627,7 +627,7 @@ paths:
       summary: The range of seconds whose pictures can be fetched
       responses:
         "200":
-          description: Seconds in which the cluster was down have no picture.
+          description: Seconds in which the cluster was down have no revision 0, and may have no picture at all.
           content:
             application/json:
               schema: {type: object, properties: {from_ms: {type: integer}, to_ms: {type: integer}}}
@@ -650,7 +650,7 @@ paths:
                 properties:
                   nodes: {type: array, items: {$ref: "#/components/schemas/Address"}}
                   down: {type: array, items: {type: string}, description: The names of those that this node cannot hear.}
-                  now_ms: {type: integer, description: "The cluster's clock, or the nodes' own if they have leapt ahead of it: no picture is older than this makes it."}
+                  now_ms: {type: integer, description: "The cluster's clock, or the machines' if they have leapt ahead of it. Tell a picture's age by this."}
                   stalled:
                     type: array
                     description: The sectors whose picture is not advancing on any node.
@@ -911,7 +911,7 @@ components:
         application/json:
           schema: {$ref: "#/components/schemas/Act"}
     Problem:
-      description: "401: no valid token. 403: the token's role does not allow it. 429: too many requests with this token. 503: try again."
+      description: "401: no valid token. 403: the token's role does not allow it. 409: it conflicts with how things stand. 429: too many requests with this token. 503: try again."
       content:
         application/json:
           schema: {type: object, required: [error], properties: {error: {type: string, description: "What was wrong, and what to do."}}}
@@ -969,7 +969,7 @@ components:
           properties:
             label: {type: string, description: The site's own name for the track.}
             existence: {type: number, minimum: 0, maximum: 1}
-            mmsi: {type: integer}
+            mmsi: {type: integer, description: A number that cannot be an MMSI is dropped.}
             heading_deg: {type: number, description: "True. 360 is read as 0, and a value outside 0 to 360 is dropped."}
             status: {type: integer, description: "The AIS navigational status. A value outside 0 to 15 is dropped."}
             seen_ms: {type: integer, description: "When the sensor last measured the vessel. Dropped if after `time_ms`, or over a day before it."}
@@ -987,7 +987,7 @@ components:
         - `duplicate`: accepted before. It is saved, and does not count again.
         - `conflict`: its identity was accepted with other values, which stand.
         - `late`: logged more than 10 s after its time. It is kept, and never merged.
-        - `invalid`: malformed, with a text of over 256 bytes, outside the coast, or more than 2 s in the future.
+        - `invalid`: malformed, with a text of over 256 bytes, outside the coast, more than 2 s in the future, over its site's limits, or from a quarantined or removed site.
         - `retry`: the outcome is unknown. Send it again.
       enum: [accepted, duplicate, conflict, late, invalid, retry]
     Counts:
@@ -1036,7 +1036,7 @@ components:
             id: {type: string, description: "It stays with the vessel over time, revisions and regions."}
             existence: {type: number}
             mmsi: {type: integer}
-            heading_deg: {type: number, description: True.}
+            heading_deg: {type: number, description: "True."}
             status: {type: integer, description: The AIS navigational status.}
             seen_ms: {type: integer, description: When any sensor last measured the vessel.}
             particulars: {$ref: "#/components/schemas/Particulars"}
@@ -1114,7 +1114,7 @@ components:
       type: object
       properties:
         id: {type: string}
-        kind: {enum: [put_zone, remove_zone, acknowledge, note, merge, split, undo, put_site, remove_site, quarantine, release, limits, skip, rules]}
+        kind: {enum: [put_zone, remove_zone, acknowledge, note, merge, split, undo, put_site, remove_site, quarantine, release, limits, divide, skip, rules]}
         by: {type: string}
         effect_ms: {type: integer}
         zone: {$ref: "#/components/schemas/Zone"}
@@ -1122,12 +1122,14 @@ components:
         text: {type: string}
         tracks: {type: array, items: {$ref: "#/components/schemas/Sighting"}}
         undoes: {type: string}
-        replaces: {type: array, items: {type: string}, description: "The notes that a note was written over. For a merge or a split, the earlier ones, long out of use, that ended to make room for it."}
+        replaces: {type: array, items: {type: string}, description: "The notes that a note was written over. For a merge or a split, the unused ones that it ended to make room."}
         order: {type: integer, description: "Its place among the whole coast's acts. Of two that change one thing, the higher stands."}
         request: {type: string, description: A digest of the request and its caller.}
         set_aside: {type: string, description: "Why it has no effect: it made a step panic, and that was skipped."}
         site: {$ref: "#/components/schemas/Site"}
         site_id: {type: string}
+        sector: {type: string, description: The one that divides.}
+        heir: {type: string, description: "The new sector's id, unless it is the usual one."}
         limits: {$ref: "#/components/schemas/Limits"}
     LostVessel:
       allOf: [{$ref: "#/components/schemas/State"}]
@@ -1243,6 +1245,7 @@ components:
       properties:
         coast: {type: string}
         seen_by: {type: string}
+        unapplied_sites: {type: array, items: {type: string}, description: Sites whose entries in this node's coast file differ from those in force.}
         warnings: {type: array, items: {type: string}, description: What an administrator should know before the next fault. Absent if there is nothing.}
         now_ms: {type: integer}
         nodes:
@@ -1260,10 +1263,12 @@ components:
         sectors:
           type: array
           items:
-            allOf:
-              - $ref: "#/components/schemas/Region"
-              - properties:
-                  heard: {type: array, items: {$ref: "#/components/schemas/Replica"}}
+            type: object
+            properties:
+              id: {type: string}
+              replicas: {type: array, items: {type: string}}
+              leader: {type: string, description: Empty during an election.}
+              heard: {type: array, items: {$ref: "#/components/schemas/Replica"}, description: The replicas that are running.}
     History:
       type: object
       description: The history on one node's disk.
@@ -1289,9 +1294,10 @@ components:
               lost_ms: {type: [array, "null"], items: {type: integer}, description: Stretches that no node has whole.}
     Replica:
       type: object
+      description: Its other fields are for the nodes themselves, and may change.
       properties:
         node: {type: string}
-        region: {type: string}
+        sector: {type: string}
         phase: {enum: [recovering, founding, waiting, catching_up, current, stood_down]}
         reason: {type: string}
         rules: {type: string, description: Its node's algorithm and coast.}
@@ -1299,7 +1305,9 @@ components:
         applied: {type: integer}
         lag_ms: {type: integer}
         sent_ms: {type: integer, description: When the replica said all this.}
-        final_ms: {type: integer}
+        picture_ms: {type: integer, description: The time of its newest revision 0.}
+        final_ms: {type: integer, description: The time of its newest final.}
+        stalled: {type: string, description: "Why its pictures are not advancing, or empty."}
     LogbookEntry:
       type: object
       required: [time_ms, kind, from, node, request, status, count]
