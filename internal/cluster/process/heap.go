@@ -19,32 +19,47 @@ const (
 	FuseHeapBytes = 1200 << 20
 )
 
-// A backlog makes the heap grow, and collecting it in so little room would take the cores that could end the backlog.
-// That holds up to twice the budget, which a small machine still has.
-const hurriedRoomPercent = 80
+// In the least room the collector takes a sixth of a node. If that makes its steps late, they and their history pile up, and leave
+// less room still. So a node that is short of cores buys time with memory, up to twice the budget, which a small machine still has.
+// It goes on doing so for a while, or it would be late again as soon as it had caught up.
+const (
+	roomWhenShortPercent = 80
+	shortFor             = time.Minute
+)
 
 // PaceCollector holds the heap near a budget until ctx ends, unless GOGC or GOMEMLIMIT say otherwise.
-// While hurried says so, time matters more than memory. What one client hoards earns no room, or it would take twice what it is allowed.
-func PaceCollector(ctx context.Context, budgetBytes int64, hurried func() bool, hoardedBytes func() int) {
+func PaceCollector(ctx context.Context, budgetBytes int64, isShortOfCores func() bool, hoardedBytes func() int) {
 	if os.Getenv("GOGC") != "" || os.Getenv("GOMEMLIMIT") != "" {
 		return
 	}
-	live, inForce := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}, mostRoomPercent
+	live, inForce, p := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}, mostRoomPercent, pacer{budgetBytes: budgetBytes}
 	for ticks := time.Tick(100 * time.Millisecond); ctx.Err() == nil; <-ticks {
 		metrics.Read(live)
-		liveBytes := int64(live[0].Value.Uint64())
-		percent := roomPercent(budgetBytes, liveBytes)
-		if hoarded := min(int64(hoardedBytes()), liveBytes); hoarded > 0 {
-			percent = min(percent, max(fairRoomPercent, int(mostRoomPercent*(liveBytes-hoarded)/liveBytes)))
-		}
-		if hurried() {
-			percent = max(percent, min(hurriedRoomPercent, roomPercent(2*budgetBytes, liveBytes)))
-		}
-		if percent != inForce {
+		if percent := p.percent(time.Now(), int64(live[0].Value.Uint64()), int64(hoardedBytes()), isShortOfCores()); percent != inForce {
 			debug.SetGCPercent(percent)
 			inForce = percent
 		}
 	}
+}
+
+type pacer struct {
+	budgetBytes int64
+	shortUntil  time.Time
+}
+
+// percent returns the room for garbage. What one client hoards earns none, or it would take twice what it is allowed.
+func (p *pacer) percent(now time.Time, liveBytes, hoardedBytes int64, isShortOfCores bool) int {
+	if isShortOfCores {
+		p.shortUntil = now.Add(shortFor)
+	}
+	percent := roomPercent(p.budgetBytes, liveBytes)
+	if now.Before(p.shortUntil) {
+		percent = max(percent, min(roomWhenShortPercent, roomPercent(2*p.budgetBytes, liveBytes)))
+	}
+	if hoarded := min(hoardedBytes, liveBytes); hoarded > 0 {
+		percent = min(percent, max(fairRoomPercent, int(mostRoomPercent*(liveBytes-hoarded)/liveBytes)))
+	}
+	return percent
 }
 
 func roomPercent(budgetBytes, liveBytes int64) int {

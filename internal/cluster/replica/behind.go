@@ -119,6 +119,16 @@ func (r *replica) noneKeepsUp() bool {
 	return len(statuses) > len(r.placement(r.index).Replicas)/2 && !slices.ContainsFunc(statuses, keepsUp)
 }
 
+// AreLate reports whether some of this node's steps have lately been late, or are being left to another replica.
+func (s *Set) AreLate() bool {
+	for index := range s.Layout().Sectors {
+		if r := s.local(index); r != nil && r.resting.Load() {
+			return true
+		}
+	}
+	return s.Queue.Lateness() > 0
+}
+
 // AnyRecovering reports whether some replica of a sector has yet to read its log up to the present.
 func (s *Set) AnyRecovering(index int) bool {
 	return slices.ContainsFunc(s.Statuses(index), func(status Status) bool {

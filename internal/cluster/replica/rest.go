@@ -19,19 +19,40 @@ const (
 	// Storms can be made on purpose, and must not leave a sector with one replica that computes.
 	longestRest = 90 * time.Second
 	restEvery   = 100 * time.Millisecond
+	// A replica that is cut off from its log, or whose steps hang, can still be the foremost. Nobody waits for it longer than this.
+	stuckAfter = 5 * time.Second
 )
 
 // rest decides when the replica rests, until ctx ends. While its queue of steps fills, no bookmarks are coming.
 func (r *replica) rest(ctx context.Context, queued func() int) {
 	defer r.resting.Store(false)
+	others := headway{}
 	for keptUp := time.Now(); sleep.For(ctx, restEvery); {
 		behind := r.stepsBehindMs() > restBehindMs
 		if !behind {
 			keptUp = time.Now()
 		}
-		may := time.Since(keptUp) < longestRest && queued() < stepsQueued*3/4
-		r.resting.Store(behind && may && r.InStorm() && isOutpaced(r.status(), r.Statuses(r.index)))
+		may := behind && r.InStorm() && time.Since(keptUp) < longestRest && queued() < stepsQueued*3/4
+		r.resting.Store(may && isOutpaced(r.status(), others.advancing(time.Now(), r.Statuses(r.index))))
 	}
+}
+
+// headway is each replica's newest final, and when that was first seen.
+type headway map[string]sighting
+
+type sighting struct {
+	finalMs int64
+	at      time.Time
+}
+
+// advancing leaves out the replicas that are stuck.
+func (h headway) advancing(now time.Time, all []Status) []Status {
+	for _, s := range all {
+		if last, seen := h[s.Node]; !seen || last.finalMs != s.FinalMs {
+			h[s.Node] = sighting{s.FinalMs, now}
+		}
+	}
+	return slices.DeleteFunc(all, func(s Status) bool { return now.Sub(h[s.Node].at) > stuckAfter })
 }
 
 // isOutpaced reports whether another replica will run the steps. Its order is strict, so the foremost never rests.

@@ -3,6 +3,7 @@ package replica
 import (
 	"slices"
 	"testing"
+	"time"
 )
 
 func TestOnlyTheForemostReplicaRunsTheStepsOfAStorm(t *testing.T) {
@@ -28,6 +29,20 @@ func TestOnlyTheForemostReplicaRunsTheStepsOfAStorm(t *testing.T) {
 		}
 		if !slices.Equal(stepping, c.stepping) {
 			t.Errorf("%s: %v may not rest, and it should be %v", name, stepping, c.stepping)
+		}
+	}
+}
+
+func TestNoReplicaRestsBehindOneThatIsStuck(t *testing.T) {
+	own, others, began := Status{Node: "a", Phase: CatchingUp}, headway{}, time.Now()
+	for _, c := range []struct {
+		after   time.Duration
+		finalMs int64
+		rests   bool
+	}{{0, 9000, true}, {4 * time.Second, 10_000, true}, {8 * time.Second, 10_000, true}, {10 * time.Second, 10_000, false}, {20 * time.Second, 11_000, true}} {
+		all := []Status{own, {Node: "b", Phase: CatchingUp, FinalMs: c.finalMs}}
+		if rests := isOutpaced(own, others.advancing(began.Add(c.after), all)); rests != c.rests {
+			t.Errorf("%+v: it rests: %v", c, rests)
 		}
 	}
 }
