@@ -31,6 +31,9 @@ func (s *Sector) admit(scan *api.Scan) []Judgement {
 	fresh := s.judgeFresh(siteID, scan.TimeMs)
 	judgements := slices.Repeat([]Judgement{fresh}, len(scan.Tracks))
 	before, room := s.ledger.accepted(siteID, scan.TimeMs), 0
+	if fresh != inTime && before == nil { // as is most of a backlog, which need not be read
+		return judgements
+	}
 	var quota quota
 	if fresh == inTime {
 		quota, room = s.quotaOf(siteID, scan.TimeMs), len(judgements)

@@ -16,9 +16,13 @@ const (
 	// The leader's writer gives way to other work for this long.
 	leadWithin = 3 * time.Second
 	// While the steps are late it does a slice of its work only this often, since it would take a sixth of two cores from them.
-	// But not for ever: outages that come close together would each begin from the same stretch, further and further back.
-	besideLateSteps, givesWayFor = 150 * time.Millisecond, 100 * time.Second
-	replayBesideLateSteps        = 3 * time.Second
+	besideLateSteps = 150 * time.Millisecond
+	// But not for ever: what it has yet to write takes memory, and outages that come close together would each begin from the same stretch.
+	givesWayFor = 100 * time.Second
+	// Outages alone can put it further behind than that. The steps then have this long to catch up, unless it is very far behind.
+	catchUpWithin, farBehind = time.Minute, 10 * time.Minute
+	// Even when it gives way no longer, it repeats a step only this often beside late ones.
+	replayBesideLateSteps = 3 * time.Second
 	// A writer that is this far behind looks for a peer's copy.
 	leaveAfter = 8 * time.Second
 	// A writer is behind once it is later than the replica's finals can make it.
@@ -58,14 +62,22 @@ func (a *Archive) writeWithin() time.Duration {
 	if a.standsBy() {
 		within = leaveAfter
 	}
-	if a.config.Queue.Lateness() > 0 && delay < givesWayFor {
+	if givesWay(delay, a.config.Queue.LateFor()) {
 		return max(within-delay, besideLateSteps)
 	}
 	return within - delay
 }
 
+// givesWay reports whether a writer that is some way behind leaves the cores to steps which have been late for some time.
+func givesWay(delay, lateFor time.Duration) bool {
+	return lateFor > 0 && (delay < givesWayFor || lateFor < catchUpWithin && delay < farBehind)
+}
+
 // giveWayToSteps comes before each step that the writer repeats. Those take as much of the cores as the replica's own.
 func (w *writer) giveWayToSteps(ctx context.Context) {
+	for givesWay(w.writeDelay(), w.config.Queue.LateFor()) && sleep.For(ctx, besideLateSteps) {
+		continue
+	}
 	if w.config.Queue.Lateness() > 0 {
 		_ = w.config.Queue.GiveWay(ctx, deadline.In(replayBesideLateSteps)) // the next record sees that ctx has ended
 	}

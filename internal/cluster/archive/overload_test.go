@@ -5,11 +5,13 @@ import (
 	"errors"
 	"runtime"
 	"testing"
+	"testing/synctest"
 	"time"
 	"weak"
 
 	"coastpic/api"
 	"coastpic/internal/cluster/archive/table"
+	"coastpic/internal/cluster/deadline"
 	"coastpic/internal/sector"
 )
 
@@ -105,6 +107,28 @@ func TestAWriterThatWaitsForItsLeaderGivesUpItsTurn(t *testing.T) {
 	cancel()
 	if w.leaveToPeers(ctx, &queued{stampMs: beginMs}); len(h.encoding) > 0 {
 		t.Error("it kept the other sectors from being written")
+	}
+}
+
+// Two outages put a writer minutes behind, just when the steps most need the cores.
+func TestAWriterLeavesLateStepsAMinuteToCatchUpButNotForEver(t *testing.T) {
+	for behind, want := range map[time.Duration]time.Duration{150 * time.Second: catchUpWithin, time.Hour: 0} {
+		synctest.Test(t, func(t *testing.T) {
+			w, began := newWriter(Open(Config{Dir: t.TempDir(), Layout: testLayout}).Sector(0)), time.Now()
+			w.writingMs.Store(beginMs)
+			w.clockMs.Store(beginMs + behind.Milliseconds())
+			lateStep := func(ctx context.Context) { _ = w.config.Queue.Spread(ctx, deadline.In(-time.Second), func() {}) }
+			lateStep(t.Context())
+			go repeat(t.Context(), time.Second, lateStep)
+			time.Sleep(time.Millisecond)
+			if pauses := w.writeWithin() > 0; pauses != (want > 0) {
+				t.Errorf("%v behind, it pauses between its slices: %v", behind, pauses)
+			}
+			w.giveWayToSteps(t.Context())
+			if waited := time.Since(began) - replayBesideLateSteps; waited < want || waited > want+time.Second {
+				t.Errorf("%v behind, it repeated a step after %v", behind, waited)
+			}
+		})
 	}
 }
 

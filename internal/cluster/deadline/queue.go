@@ -49,6 +49,8 @@ type Queue struct {
 	turns   []*turn       // in order of due, and of arrival among equals
 	overrun time.Duration // of the last step that was late
 	overran time.Time
+	// lateSince is when the steps began to be late without a break.
+	lateSince time.Time
 }
 
 type turn struct {
@@ -93,6 +95,16 @@ func (q *Queue) Lateness() time.Duration {
 	return q.overrun
 }
 
+// LateFor is how long the steps have been late without a break, or 0.
+func (q *Queue) LateFor() time.Duration {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	if time.Since(q.overran) > lateFor {
+		return 0
+	}
+	return time.Since(q.lateSince)
+}
+
 // CatchingUp reports whether steps are later than any change of leader would make them.
 func (q *Queue) CatchingUp() bool { return q.Lateness() > 2*time.Second }
 
@@ -100,6 +112,9 @@ func (q *Queue) noteOverrun(due time.Time) {
 	if overrun := time.Since(due); overrun > toleratedOverrun {
 		q.mu.Lock()
 		defer q.mu.Unlock()
+		if time.Since(q.overran) > lateFor {
+			q.lateSince = time.Now()
+		}
 		q.overrun, q.overran = overrun, time.Now()
 	}
 }
