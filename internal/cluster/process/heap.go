@@ -13,18 +13,19 @@ import (
 // as the heap nears its budget. Once that cannot be kept with the least room, it is given up, and the room is a fair one again.
 const leastRoomPercent, fairRoomPercent, mostRoomPercent = 20, 40, 100
 
-// The heaps that a node and `coastpic fuse` aim for.
+// The heaps that a node and `coastpic fuse` aim for. The full coast keeps about 1,300 MiB of a node alive, and the collector's
+// work goes by the room above that: if more is ever kept, the node's budget must grow with it.
 const (
-	NodeHeapBytes = 1550 << 20
+	NodeHeapBytes = 1700 << 20
 	FuseHeapBytes = 1200 << 20
 )
 
 // In the least room the collector takes a sixth of a node. If that makes its steps late, they and their history pile up, and leave
-// less room still. So a node that is short of cores buys time with memory, up to twice the budget, which a small machine still has.
+// less room still. So a node that is short of cores buys time with memory, up to a larger budget, which a small machine still has.
 // It goes on doing so for a while, or it would be late again as soon as it had caught up.
 const (
-	roomWhenShortPercent = 80
-	shortFor             = time.Minute
+	roomWhenShortPercent, budgetWhenShortPercent = 80, 180
+	shortFor                                     = time.Minute
 )
 
 // PaceCollector holds the heap near a budget until ctx ends, unless GOGC or GOMEMLIMIT say otherwise.
@@ -54,7 +55,7 @@ func (p *pacer) percent(now time.Time, liveBytes, hoardedBytes int64, isShortOfC
 	}
 	percent := roomPercent(p.budgetBytes, liveBytes)
 	if now.Before(p.shortUntil) {
-		percent = max(percent, min(roomWhenShortPercent, roomPercent(2*p.budgetBytes, liveBytes)))
+		percent = max(percent, min(roomWhenShortPercent, roomPercent(p.budgetBytes*budgetWhenShortPercent/100, liveBytes)))
 	}
 	if hoarded := min(hoardedBytes, liveBytes); hoarded > 0 {
 		percent = min(percent, max(fairRoomPercent, int(mostRoomPercent*(liveBytes-hoarded)/liveBytes)))
