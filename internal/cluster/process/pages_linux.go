@@ -20,7 +20,7 @@ func UseHugePages(budgetBytes int) {
 	}
 	// Go clears a whole block if any of it has been used before, so they are small.
 	const blockBytes = 16 << 20
-	blocks := make([][]byte, (budgetBytes+budgetBytes/4)/blockBytes) // a heap overshoots its budget
+	blocks := make([][]byte, budgetBytes/100*budgetWhenShortPercent/blockBytes) // speed matters most when it is largest
 	for i := range blocks {
 		blocks[i] = make([]byte, blockBytes)
 		_ = unix.Madvise(blocks[i], unix.MADV_HUGEPAGE) // a refusal costs only speed
