@@ -28,7 +28,8 @@ func (r *replica) rest(ctx context.Context, queued func() int) {
 	defer r.resting.Store(false)
 	others := headway{}
 	for keptUp := time.Now(); sleep.For(ctx, restEvery); {
-		behind := r.stepsBehindMs() > restBehindMs
+		unreadMs := r.status().LagMs // steps that keep up with a slow reading of the log only make that slower
+		behind := r.stepsBehindMs()+unreadMs > restBehindMs
 		if !behind {
 			keptUp = time.Now()
 		}
