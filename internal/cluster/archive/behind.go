@@ -16,13 +16,12 @@ const (
 	// The leader's writer gives way to other work for this long.
 	leadWithin = 3 * time.Second
 	// While the steps are late it does a slice of its work only this often, since it would take a sixth of two cores from them.
-	besideLateSteps = 150 * time.Millisecond
+	// Some slices cannot be made short, so beside steps that are seconds late they are rarer still.
+	besideLateSteps, besideCatchUp = 150 * time.Millisecond, 3 * time.Second
 	// But not for ever: what it has yet to write takes memory, and outages that come close together would each begin from the same stretch.
 	givesWayFor = 100 * time.Second
 	// Outages alone can put it further behind than that. The steps then have this long to catch up, unless it is very far behind.
 	catchUpWithin, farBehind = time.Minute, 10 * time.Minute
-	// Even when it gives way no longer, it repeats a step only this often beside late ones.
-	replayBesideLateSteps = 3 * time.Second
 	// A writer that is this far behind looks for a peer's copy.
 	leaveAfter = 8 * time.Second
 	// A writer is behind once it is later than the replica's finals can make it.
@@ -62,10 +61,13 @@ func (a *Archive) writeWithin() time.Duration {
 	if a.standsBy() {
 		within = leaveAfter
 	}
-	if givesWay(delay, a.config.Queue.LateFor()) {
-		return max(within-delay, besideLateSteps)
+	switch {
+	case !givesWay(delay, a.config.Queue.LateFor()):
+		return within - delay
+	case a.config.Queue.CatchingUp():
+		return max(within-delay, besideCatchUp)
 	}
-	return within - delay
+	return max(within-delay, besideLateSteps)
 }
 
 // givesWay reports whether a writer that is some way behind leaves the cores to steps which have been late for some time.
@@ -79,7 +81,7 @@ func (w *writer) giveWayToSteps(ctx context.Context) {
 		continue
 	}
 	if w.config.Queue.Lateness() > 0 {
-		_ = w.config.Queue.GiveWay(ctx, deadline.In(replayBesideLateSteps)) // the next record sees that ctx has ended
+		_ = w.config.Queue.GiveWay(ctx, deadline.In(besideCatchUp)) // the next record sees that ctx has ended
 	}
 }
 

@@ -125,7 +125,7 @@ func TestAWriterLeavesLateStepsAMinuteToCatchUpButNotForEver(t *testing.T) {
 				t.Errorf("%v behind, it pauses between its slices: %v", behind, pauses)
 			}
 			w.giveWayToSteps(t.Context())
-			if waited := time.Since(began) - replayBesideLateSteps; waited < want || waited > want+time.Second {
+			if waited := time.Since(began) - besideCatchUp; waited < want || waited > want+time.Second {
 				t.Errorf("%v behind, it repeated a step after %v", behind, waited)
 			}
 		})
