@@ -26,7 +26,7 @@ const (
 // rest decides when the replica rests, until ctx ends. While its queue of steps fills, no bookmarks are coming.
 func (r *replica) rest(ctx context.Context, queued func() int) {
 	defer r.resting.Store(false)
-	others := headway{}
+	others := finalsSeen{}
 	for keptUp := time.Now(); sleep.For(ctx, restEvery); {
 		unreadMs := r.status().LagMs // steps that keep up with a slow reading of the log only make that slower
 		behind := r.stepsBehindMs()+unreadMs > restBehindMs
@@ -38,8 +38,8 @@ func (r *replica) rest(ctx context.Context, queued func() int) {
 	}
 }
 
-// headway is each replica's newest final, and when that was first seen.
-type headway map[string]sighting
+// finalsSeen is each replica's newest final, and when that was first seen.
+type finalsSeen map[string]sighting
 
 type sighting struct {
 	finalMs int64
@@ -47,7 +47,7 @@ type sighting struct {
 }
 
 // advancing leaves out the replicas that are stuck.
-func (h headway) advancing(now time.Time, all []Status) []Status {
+func (h finalsSeen) advancing(now time.Time, all []Status) []Status {
 	for _, s := range all {
 		if last, seen := h[s.Node]; !seen || last.finalMs != s.FinalMs {
 			h[s.Node] = sighting{s.FinalMs, now}

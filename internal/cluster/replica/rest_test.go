@@ -34,7 +34,7 @@ func TestOnlyTheForemostReplicaRunsTheStepsOfAStorm(t *testing.T) {
 }
 
 func TestNoReplicaRestsBehindOneThatIsStuck(t *testing.T) {
-	own, others, began := Status{Node: "a", Phase: CatchingUp}, headway{}, time.Now()
+	own, others, began := Status{Node: "a", Phase: CatchingUp}, finalsSeen{}, time.Now()
 	for _, c := range []struct {
 		after   time.Duration
 		finalMs int64
