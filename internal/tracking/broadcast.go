@@ -126,6 +126,15 @@ func (b *broadcast) wasSeenBeside(other *vessel) bool {
 
 func (b *broadcast) isUnmatched() bool { return b.unmatchedS >= unmatchedForS }
 
+// leastOddsUnmatched returns the odds that the dark vessels near an unmatched broadcast share. They put a lone one well inside
+// the 99% ellipse, and are too slight to flag it. But a boat that lies where radars once saw it is more likely hidden.
+func (b *broadcast) leastOddsUnmatched(g *scene.Group) float64 {
+	if b.ownEchoMs != 0 && !isUnderWay(g) {
+		return 0.04
+	}
+	return 0.2
+}
+
 // isOnBorrowedEchoes reports whether a vessel's name rests on a broadcast that has long gone unseen but for another vessel's tracks.
 func (v *vessel) isOnBorrowedEchoes() bool {
 	return !v.dark && v.told.borrowed && v.unseenS >= unseenForS/2

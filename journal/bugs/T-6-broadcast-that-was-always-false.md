@@ -11,8 +11,10 @@ itself, by one stray echo, or by any vessel that it passed over, which wiped out
 - A broadcast that is *outvoted*, by more than one silent feed beyond those that see it, builds no bond, and its sightings do not count for it.
 - The seconds for which it has gone unseen go with its fixes, and must be made up one for one. From 3 of them its ellipse leans towards the vessels that keep station with it, and from 10 it is widened by about 400 m.
 - Tracks that were elsewhere while it went unseen are *borrowed*. They make those seconds up eight times more slowly, and build no bond. Before this, seed 6 of `hull-spoofers` read 19.
-- A broadcast that lies still where most radars miss it, or lies over 140 m from its echoes, is *unmatched*. The dark vessels nearby then share odds of at least 0.04, which widens it and flags nothing.
+- A broadcast that lies still where most radars miss it, or lies over 140 m from its echoes, is *unmatched*. The dark vessels nearby then share odds of at least 0.2, which widens it and flags nothing. For a boat that lies where radars once saw it, that is 0.04.
+  With 0.04 for all, a lone candidate lay outside the 99% ellipse, and seed 7102 of `hull-spoofers` misled in 15% of its liars' seconds (`TestAnUnmatchedBroadcastSeldomMisleads`). The change costs `harbour` up to 1.5% of area.
 - A doubt fades three times more slowly while nothing sees the broadcast. An old fix hides for a while that its sender keeps station.
+  Once it has faded below 0.01 it is dropped, since it then prevents no gross error. Letting it fade faster saved more area, but gave seeds 3 and 12 of `patchy-spoofers` gross errors.
 
 **Cost.** A new flag, which older readers pass over. An honest vessel under way that two radars should see, and do not, is `disputed` and wide until they
 have learned that they are blind there. In `harbour` 1.0 to 1.5% of honest vessels are flagged, where 0.5% were, and area is about 8% larger.

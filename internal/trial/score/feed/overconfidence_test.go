@@ -212,6 +212,17 @@ func TestOneRadarsPassingEchoClearsNoFalseBroadcast(t *testing.T) {
 	wantPromiseFive(t, "extends: patchy-spoofers\n", 5)
 }
 
+// One false fix lies among a marina's boats, and another some hundred metres from a ship in its lane. Neither is flagged, so their ellipses must do.
+func TestAnUnmatchedBroadcastSeldomMisleads(t *testing.T) {
+	t.Parallel()
+	simulator := must(simulate.New(must(scenario.Load("hull-spoofers")), simulate.Options{Seed: 7102}))
+	for _, revision := range must(Simulated(t.Context(), simulator, score.Options{}, func() {})).Revisions {
+		if liars := &revision.Strata[score.Spoofing]; liars.Share(liars.Misleading) > 0.05 {
+			t.Errorf("%s misleads in %d of its liars' %d seconds", revision.Name, liars.Misleading, liars.Due)
+		}
+	}
+}
+
 // A false broadcast keeps station on another vessel's echo for over half a minute.
 func TestAFalseBroadcastThatRidesAnotherVesselIsNotBelieved(t *testing.T) {
 	wantPromiseFive(t, "extends: hull-spoofers\n", 6)
