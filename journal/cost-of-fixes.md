@@ -41,7 +41,7 @@ Areas are over the oracle's. These were measured as each change was made, and no
 | area on `lively-late` | 1.36 | 2.2 | late links (T-11) |
 | honest vessels flagged in `harbour` | 0.5% | 1 to 1.5% | false broadcasts (T-6) |
 
-The drill of alerts, on seeds 1 to 3 of `harbour+real+incidents` and `bay+real+incidents`, raises 31 needless alerts where it raised 29 ([W-35](bugs/W-35-needless-spoof-alerts.md)). [W-33](bugs/W-33-wide-ellipses-silenced-alerts.md) has the true alerts that it had lost, and finds again.
+The drill of alerts, on seeds 1 to 3 of `harbour+real+incidents` and `bay+real+incidents`, raises 26 needless alerts where it raised 29 ([W-35](bugs/W-35-needless-spoof-alerts.md)). [W-33](bugs/W-33-wide-ellipses-silenced-alerts.md) has the true alerts that it had lost, and finds again.
 
 ## Availability
 | what now waits, or is refused | for |

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"math"
+	"slices"
 
 	"coastpic/api"
 )
@@ -170,7 +171,7 @@ func (s *scene) checkPass(i, j int, l limits) bool {
 // isRoutine reports whether a close pass is a harbour's everyday work. No chart says where the
 // harbours are, but the vessels that lie in them do.
 func (s *scene) isRoutine(i, j int, p pass) bool {
-	const harbourM, harbourVessels, berthingMps = 300, 2, 4
+	const berthingMps = 4
 	a, b := &s.tracks[i], &s.tracks[j]
 	switch {
 	case hasStatus(a, statusMoored) && s.isStopped(i), hasStatus(b, statusMoored) && s.isStopped(j):
@@ -181,7 +182,19 @@ func (s *scene) isRoutine(i, j int, p pass) bool {
 		return false
 	}
 	meeting := s.position(i).moved(velocityOf(&a.State).times(p.inS))
-	return len(s.stoppedNear(meeting, harbourM, harbourVessels)) == harbourVessels
+	return s.isAmongBerths(meeting, onlySite(a) != "" || onlySite(b) != "")
+}
+
+// isAmongBerths reports whether two vessels are stopped near a place. Both may rest on the same one site only if it is trusted,
+// or a site could invent a harbour around a collision that others see.
+func (s *scene) isAmongBerths(place point, trustsOneSite bool) bool {
+	const harbourM, mostAsked = 300, 64
+	stopped := s.stoppedNear(place, harbourM, mostAsked)
+	if len(stopped) < 2 {
+		return false
+	}
+	site := onlySite(&s.tracks[stopped[0]])
+	return trustsOneSite || site == "" || slices.ContainsFunc(stopped, func(i int) bool { return onlySite(&s.tracks[i]) != site })
 }
 
 // eitherTends reports whether one of two vessels may mean to come alongside the other.

@@ -46,3 +46,14 @@ func TestAnOldWarningDoesNotHideANewCollisionCourse(t *testing.T) {
 	s.run(12)
 	s.expect("collision [A B] ended", "collision [A B]")
 }
+
+func TestOneSiteCannotInventAHarbourAroundACollision(t *testing.T) {
+	s := newStage(t)
+	headOn(s, 0)
+	for id, eastM := range map[string]float64{"C": 0, "D": 50} {
+		boat := s.add(id, 0, vector{eastM, 200}, vector{})
+		boat.Sources = boat.Sources[:1]
+	}
+	s.run(90)
+	s.expect("collision [A B]")
+}

@@ -48,7 +48,8 @@ var endAfterMs = map[api.AlertKind]int64{
 
 // Of one kind, so many conditions are followed at once that rest on several sites, and as many that rest on one. Even then
 // each site has its reserve. So a flood hides no other kind, and nothing that another site reports.
-const mostConditions, reservedConditions = 20_000, 256
+// Each zone has a reserve too, so that a few which hold every vessel hide no entry into another.
+const mostConditions, reservedConditions, reservedEntries = 20_000, 256, 64
 
 // share is the conditions of one kind that rest on one site, or with no site on several.
 type share struct {
@@ -63,6 +64,7 @@ type conditions struct {
 	places  map[subject]int
 	shares  map[share]int
 	lone    map[api.AlertKind]int // the sum of the sites' shares
+	byZone  map[string]int
 	changed []api.Alert
 }
 
@@ -70,7 +72,7 @@ type conditions struct {
 func resume(before []condition, renamed map[string]string, timeMs int64) *conditions {
 	c := &conditions{
 		timeMs: timeMs, all: make([]condition, 0, len(before)),
-		places: make(map[subject]int, len(before)), shares: map[share]int{}, lone: map[api.AlertKind]int{},
+		places: make(map[subject]int, len(before)), shares: map[share]int{}, lone: map[api.AlertKind]int{}, byZone: map[string]int{},
 	}
 	for _, old := range before {
 		old.Subject = old.Subject.renamed(renamed)
@@ -105,10 +107,17 @@ func (c *conditions) add(one condition) {
 	if c.shares[share{one.Subject.Kind, one.Site}]++; one.Site != "" {
 		c.lone[one.Subject.Kind]++
 	}
+	if one.Subject.Kind == api.AlertZone {
+		c.byZone[one.Subject.Place]++
+	}
 }
 
-func (c *conditions) hasRoom(s share) bool {
-	if s.site == "" {
+func (c *conditions) hasRoom(about subject, site string) bool {
+	s := share{about.Kind, site}
+	switch {
+	case about.Kind == api.AlertZone && c.byZone[about.Place] < reservedEntries:
+		return true
+	case site == "":
 		return c.shares[s] < mostConditions
 	}
 	return c.lone[s.kind] < mostConditions || c.shares[s] < reservedConditions
@@ -131,7 +140,7 @@ func (c *conditions) begun(s subject) bool {
 // describe gives its alert's tracks, position, rank and reason. It returns the condition, or nil if that site has filled its share.
 func (c *conditions) hold(s subject, site string, proofMs int64, describe func() api.Alert) *condition {
 	if _, known := c.places[s]; !known {
-		if !c.hasRoom(share{s.Kind, site}) {
+		if !c.hasRoom(s, site) {
 			return nil
 		}
 		c.add(condition{Subject: s, SinceMs: c.timeMs, Site: site})

@@ -395,11 +395,13 @@ func TestASecondGroundingIsAnEmergencyThoughTheShipHasDriftedSinceTheFirst(t *te
 func TestABroadcastThatACompanionMayHideIsGivenLonger(t *testing.T) {
 	for name, c := range map[string]struct {
 		at, velocity vector
+		flags        api.Flags
 		soon         bool
 	}{
-		"alongside": {vector{0, 70}, vector{5, 0}, false},
-		"well off":  {vector{0, 200}, vector{5, 0}, true},
-		"passing":   {vector{-70, 70}, vector{7, 0}, true},
+		"alongside": {vector{0, 70}, vector{5, 0}, 0, false},
+		"as unseen": {vector{0, 70}, vector{5, 0}, api.Unconfirmed, true},
+		"well off":  {vector{0, 200}, vector{5, 0}, 0, true},
+		"passing":   {vector{-70, 70}, vector{7, 0}, 0, true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			s := newStage(t)
@@ -408,7 +410,7 @@ func TestABroadcastThatACompanionMayHideIsGivenLonger(t *testing.T) {
 				s.sites = append(s.sites, site)
 			}
 			s.add("A", 235_000_001, vector{}, vector{5, 0}).Flags = api.Disputed
-			s.add("B", 235_000_002, c.at, c.velocity)
+			s.add("B", 235_000_002, c.at, c.velocity).Flags = c.flags
 			if s.run(160); !c.soon {
 				s.expect()
 				s.run(750)

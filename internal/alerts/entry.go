@@ -10,14 +10,20 @@ import (
 // detectEntries raises an alert when a hull's centre is inside a zone, or has been since the last step. It lasts until
 // the hull and its uncertainty are clear, so that a vessel on the boundary raises only one.
 func detectEntries(s *scene) {
+	inside := s.conditions.entries()
 	for z := range s.zones {
 		zone := &s.zones[z]
 		if zone.Entry == api.EntryNone {
 			continue
 		}
-		around := zone.ring.Bounds.Widened(fastestMps * straightMs / 1000)
+		around, known := zone.ring.Bounds.Widened(fastestMps*straightMs/1000), inside[zone.ID]
 		for i := range s.tracks {
-			if t := &s.tracks[i]; around.Contains(t.Lat, t.Lon) && !zone.admits(t) {
+			t := &s.tracks[i]
+			if !around.Contains(t.Lat, t.Lon) || zone.admits(t) {
+				continue
+			}
+			// Zones that all cover the coast hold millions of vessels between them, so no time goes on those that would find no room.
+			if known[t.ID] || s.conditions.hasRoom(subject{Kind: api.AlertZone, Place: zone.ID}, onlySite(t)) {
 				s.checkEntry(zone, i)
 			}
 		}
@@ -27,6 +33,20 @@ func detectEntries(s *scene) {
 			v.Wake, v.WakeMs = s.position(i), s.timeMs
 		}
 	}
+}
+
+// entries returns the ids of the tracks that have a condition in each zone.
+func (c *conditions) entries() map[string]map[string]bool {
+	inside := map[string]map[string]bool{}
+	for i := range c.all {
+		if about := &c.all[i].Subject; about.Kind == api.AlertZone {
+			if inside[about.Place] == nil {
+				inside[about.Place] = map[string]bool{}
+			}
+			inside[about.Place][about.Tracks[0]] = true
+		}
+	}
+	return inside
 }
 
 const (
@@ -67,7 +87,10 @@ func (s *scene) checkEntry(z *zone, i int) {
 func (s *scene) hasCrossed(z *zone, i int) bool {
 	const slackM = 20
 	t, v := &s.tracks[i], &s.vessels[i]
-	if s.timeMs-v.WakeMs > straightMs || !z.ring.Crosses(v.Wake.Lat, v.Wake.Lon, t.Lat, t.Lon) || z.ring.Contains(v.Wake.Lat, v.Wake.Lon) {
+	if s.timeMs-v.WakeMs > straightMs || !z.ring.Crosses(v.Wake.Lat, v.Wake.Lon, t.Lat, t.Lon) {
+		return false
+	}
+	if v.WakeMs > v.BornMs && z.ring.Contains(v.Wake.Lat, v.Wake.Lon) { // it was judged there, as a new track may not have been
 		return false
 	}
 	runM := float64(2 * s.speeds[i] * secondsOf(s.timeMs-v.WakeMs))

@@ -10,3 +10,6 @@ and what several sites see has a bound of its own. The book likewise keeps each 
 **Cost.** Alerts have the new field `witness`. A site that floods can still hide calls that it alone hears.
 
 **Tests.** `TestOneSiteCannotKeepAnotherSitesDistressFromBeingRaised` and `TestOneSiteCannotPushAnUnacknowledgedDistressOffTheList`.
+
+**Attacked.** With a flood of zones in place of one of reports: two zones that held every vessel filled the 20,000 entries, and a vessel in a third raised nothing.
+Each zone now has a reserve of 64 (`TestZonesThatHoldEveryVesselNeitherStopTheWatchNorHideAnEntry`).

@@ -10,3 +10,6 @@ What one site alone heaps up, beyond 32 tracks in a square of about 400 m, is se
 **Cost.** None that the drill shows: it finds the same passes.
 
 **Tests.** `TestLookingFurtherAheadHidesNoCollision` and `TestOneSiteCannotHideACollisionThatOthersSee`.
+
+**Attacked.** One site could still hide a collision that others saw, with just two false tracks: stopped near the meeting, they made it a harbour's routine.
+Where several sites hold both vessels, the stopped ones may now not all rest on one site (`TestOneSiteCannotInventAHarbourAroundACollision`). The drill and the real recordings raise as many alerts as before.

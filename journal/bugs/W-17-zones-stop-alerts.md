@@ -10,3 +10,6 @@ lie over one place, and refuses a zone that would take the sum over all zones be
 **Cost.** Some sets of zones that were accepted are now refused. Those that are in force stay so.
 
 **Tests.** `TestZonesWithinTheirLimitsCostLittleOfEachSecond`, `TestARingsBoxesChangeNoAnswer`, `TestZonesThatTogetherCostTooMuchAreRefused` and `TestAZoneIsRemovedThoughAWatchDoesNotAnswer`.
+
+**Attacked.** 256 squares that each held all of 12,000 vessels are within the limits, and took 14 s a step. No time now goes on an entry that would find no room, and that step takes 0.7 s on a busy machine
+(`TestZonesThatHoldEveryVesselNeitherStopTheWatchNorHideAnEntry`).

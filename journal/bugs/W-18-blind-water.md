@@ -14,3 +14,5 @@ sectors' cannot share one, and a zone at one mast no longer mutes it.
 **Cost.** A site that is added long before it is connected raises a caution, or a blackout if most are so.
 
 **Test.** `TestASiteThatHasNeverSpokenLeavesBlindWater` and `TestADeskIsToldThatItsWatersAreBlind`.
+
+**Attacked.** One, two or all of three sites fell silent, from the start, after one second, and after 40. Each case raised one alert after 30 s, and ended it when they spoke.

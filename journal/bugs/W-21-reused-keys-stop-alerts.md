@@ -9,3 +9,5 @@
 **Cost.** Acts have the new field `set_aside`.
 
 **Tests.** `TestNoActStopsTheAlerts` and `TestASkipSetsAsideOnlyTheActsThatPanic`.
+
+**Attacked.** 15,000 random acts of every kind shared 30 ids, and replaced and undid each other and themselves. Nothing panicked.

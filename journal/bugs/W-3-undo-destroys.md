@@ -11,3 +11,5 @@ replaced it, and an undo of that is refused. So is an undo that would pass the b
 **Cost.** The book holds up to 4,096 more acts. If the first version's book had already dropped acts, the oldest that it has of each zone and note cannot be undone, since nothing says what they replaced.
 
 **Tests.** `TestAnUndoBringsBackWhatWasThere`, `TestAnUndoPushesNoConfirmedZoneOutOfForce` and `TestAnUndoThatCouldNotBringBackWhatWasThereIsRefused`.
+
+**Attacked.** Three seeds each drew and removed 40 zones 10,000 times, with about 280 undos of new and old acts. The zones always matched a model that forgets nothing, and 9 to 15 undos were refused aloud.

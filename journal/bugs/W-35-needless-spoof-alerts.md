@@ -5,8 +5,8 @@
 **Cause.** Since [T-6](T-6-broadcast-that-was-always-false.md), a broadcast that radars have missed stays `disputed` for minutes, and the watch reads that flag as "unseen".
 Of the 24 needless spoofs, about ten were of a vessel that kept station within 100 m of another, where radars take the two for one. The watch allowed for that only if the vessel called itself a tug or a pilot boat.
 
-**Fix** (`alerts/spoof.go`). A second counts as weak evidence, of which 15 minutes are needed, while a vessel under way has a companion: a track that moves alike, within 80 m of whose hull it lies.
-A jump, a second use of the MMSI, and radars that overrule the broadcast count as before. The six runs then raise 25 needless alerts, and find the same number of spoofers, 53 of 60 (bd2a8d3 finds 51).
+**Fix** (`alerts/spoof.go`). A second counts as weak evidence, of which 15 minutes are needed, while a vessel under way has a companion: a track that is not `unconfirmed` and moves alike, within 80 m of whose hull it lies.
+A jump, a second use of the MMSI, and radars that overrule the broadcast count as before. The six runs then raise 26 needless alerts, and find the same number of spoofers, 53 of 60 (bd2a8d3 finds 51).
 
 **Cost.** A false broadcast that keeps station beside another vessel raises its alert later: one of the 53 came 150 s later, and no other more than 4 s. Its track is `disputed` as soon as before.
 

@@ -10,3 +10,6 @@ that was sure of the vessel, up to 30 s before, unless the track has jumped.
 **Cost.** A buoy that drifts off, or is moved, is a vessel until its track ends. The drill finds the same entries and needless alerts as before.
 
 **Tests.** `TestAVesselUnderWayWithABuoysMMSIRaisesAlerts`, `TestOnlyWhatKeepsItsPlaceIsABuoy` and `TestACraftThatCrossesAZoneBetweenTwoStepsRaisesAnAlert`.
+
+**Attacked.** 1,500 random craft crossed zones 4 to 44 m wide, at up to 30 m/s, with a step every second or every five. A dark one that was first seen inside, and had left before its track was 5 s old, raised nothing.
+It now does (`TestADarkCraftThatIsFirstSeenInsideAZoneRaisesAnAlertThoughItLeavesAtOnce`). Six others were missed: each had a buoy's MMSI, made 2 knots, and was still within a buoy's swing of where it was first shown.

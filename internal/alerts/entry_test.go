@@ -1,0 +1,44 @@
+package alerts
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"coastpic/api"
+	"coastpic/internal/coast"
+)
+
+func TestADarkCraftThatIsFirstSeenInsideAZoneRaisesAnAlertThoughItLeavesAtOnce(t *testing.T) {
+	s := newStage(t, square("berth", 40))
+	s.add("A", 0, vector{-10, 0}, vector{15, 0})
+	s.run(10)
+	s.expect("zone [A]")
+}
+
+// Two zones that hold every vessel already fill the room for entries, so the rest add little that has to be done.
+func TestZonesThatHoldEveryVesselNeitherStopTheWatchNorHideAnEntry(t *testing.T) {
+	stepWith := func(wide int) time.Duration {
+		zones := []api.Zone{square("small", 100)}
+		for k := range wide {
+			zones = append(zones, square(fmt.Sprint("all-", k), 40_000))
+		}
+		s, quickest := newStage(t, zones...), time.Hour
+		for k := range 12_000 {
+			s.add(fmt.Sprint(k), uint32(235_000_000+k), vector{float64(k%110*300 - 15_900), float64(k/110*300 - 15_900)}, vector{})
+		}
+		for range 3 {
+			second, began := s.next(), time.Now()
+			s.memory, _ = s.memory.Advance(second)
+			quickest = min(quickest, time.Since(began))
+		}
+		if !slices.ContainsFunc(s.memory.Raised, func(a *api.Alert) bool { return a.Zone == "small" }) {
+			t.Errorf("beside %d wide zones, a vessel in the small one raised nothing", wide)
+		}
+		return quickest
+	}
+	if few, most := stepWith(2), stepWith(coast.MostZones-1); most > 30*few {
+		t.Errorf("a step takes %v with two wide zones, and %v with as many as there may be", few, most)
+	}
+}
