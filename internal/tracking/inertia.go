@@ -18,6 +18,7 @@ import (
 type claims struct {
 	sharpestM2 float32    // about the least variance of position
 	lastMps    [2]float32 // the last correction, over the time that it spanned
+	lastS      float32    // that time
 	// gain is the variance of a second's corrections, over the claimed one. It is measured on their differences, so that a lag adds nothing.
 	gain        float32
 	stiffM2     float32 // the most that its stiffness has lately been, since a lag outlasts the claim that made it
@@ -38,7 +39,16 @@ func (c *claims) noteCorrection(from, to *Reading, stepM [2]float64, seconds, ke
 		c.unchangedMs = 0
 	}
 	c.gain = float32(gain + float64(keep*(float64(c.gain)-gain)))
-	c.lastMps = [2]float32{float32(stepM[0] / seconds), float32(stepM[1] / seconds)}
+	c.lastMps, c.lastS = [2]float32{float32(stepM[0] / seconds), float32(stepM[1] / seconds)}, float32(seconds)
+}
+
+// lastStep returns a strand's last correction, and about the largest variance that its others have had.
+func (t *strand) lastStep() (way gaussian.Vector, varianceM2 float64) {
+	const lookS, leastM2 = 2, 4 // a tracker may save up its corrections between looks
+	c := &t.claims
+	seconds := float64(c.lastS)
+	way = gaussian.Vector{E: seconds * float64(c.lastMps[0]), N: seconds * float64(c.lastMps[1])}
+	return way, leastM2 + float64(lookS*max(t.report.growthM2()/2, float64(c.gain)*t.report.claimedM2()/2))
 }
 
 // noteClaim lets the sharpest claim follow a report's. It falls at once while a tracker may still be settling, and after that only slowly.
@@ -171,7 +181,7 @@ func (t *strand) noteStiffness(to *Reading, seconds float64) {
 
 // suspicions is what is held against a strand from outside. Its shares are from 0 to 1.
 type suspicions struct {
-	distrust, probation float64 // of its site
+	distrust, probation, filtering float64 // of its site
 	// echoed means that another site claims about as much of its vessel, as all in a loop do. A cautious tracker is smooth too, but alone.
 	echoed bool
 	// listens means that its site is a Kalman filter that follows its echoes more than it claims to. It understates, and does not lag.
@@ -203,7 +213,7 @@ func (t *strand) widenForLagging(cov *gaussian.Matrix, held suspicions) {
 	const longestM, fastestMps = 3000, 20
 	lagM2 := t.sharpLagM2(held)
 	if held.echoed && !held.listens {
-		lagM2 = max(lagM2, held.sluggishness.lagM2(t))
+		lagM2 = max(lagM2, held.sluggishness.lagM2(t, max(held.filtering, held.distrust)))
 	}
 	if lagM2 == 0 {
 		return

@@ -327,3 +327,34 @@ func (y *voyage) watch(seconds int) (h honesty) {
 	}
 	return honesty{h.anees / count, h.inside / count, h.sigmaM / count, h.errorM / count, count / float64(seconds*y.ships)}
 }
+
+// Three honest radars state a filter's covariance, but their errors of position and of speed only wander, each on its own and slowly.
+func TestSmoothTracksThatAreNoFiltersAreNotTakenForALoop(t *testing.T) {
+	const sigmaM, sigmaMps, kept = 10, 0.5, 0.998
+	s, random, scale := newSea(t), rand.New(rand.NewPCG(1, 0)), geo.ScaleAt(seaLat)
+	var errors [3][8][4]float64
+	for second := range 120 {
+		s.run(1, func() {
+			for radar := range errors {
+				var reports []api.Report
+				for k, v := range shipsAbreast(len(errors[radar]), 0) {
+					e, keep := &errors[radar][k], kept*float64(min(second, 1))
+					for axis := range e {
+						e[axis] = keep*e[axis] + 0.7*math.Sqrt(1-keep*keep)*random.NormFloat64()
+					}
+					reports = append(reports, api.Report{Label: v.label, Existence: 0.98, State: api.State{
+						Lat: seaLat + (v.n+sigmaM*e[1])/scale.NorthM, Lon: seaLon + (v.ve*float64(s.nowS)+sigmaM*e[0])/scale.EastM,
+						Ve: v.ve + sigmaMps*e[2], Vn: sigmaMps * e[3],
+						Cov: [10]float64{0: sigmaM * sigmaM, 2: 2.5, 4: sigmaM * sigmaM, 6: 2.5, 7: sigmaMps * sigmaMps, 9: sigmaMps * sigmaMps},
+					}})
+				}
+				s.batches = append(s.batches, batchOf(radar, msAt(s.nowS), reports, &s.directory))
+			}
+		})
+	}
+	for _, track := range s.tracks {
+		if abeamM := math.Sqrt(track.Cov[4]); abeamM > 2*sigmaM {
+			t.Errorf("a track has a sigma of %.0f m abeam", abeamM)
+		}
+	}
+}

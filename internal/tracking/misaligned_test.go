@@ -195,3 +195,41 @@ func TestAHostileRadarCannotMoveItsOnlyPeerOffItsVessels(t *testing.T) {
 		})
 	}
 }
+
+// Its errors last, as a tracker's or a fix's do, so one step of two or three seconds' run stands out.
+func TestALoneSiteWhoseClockIsResetIsItsOwnWitness(t *testing.T) {
+	for _, lateS := range []float64{-3, 2} {
+		s := newWideSurvey(t, 8)
+		sail := func(seconds int, lateS float64) {
+			s.watch(seconds, "ais", func(k int, v *ship) {
+				sin, cos := math.Sincos(float64(k) + float64(s.nowS)/10)
+				v.sigma, v.e, v.n = 4, s.fleet[k].e+4*sin-lateS*v.ve, s.fleet[k].n+4*cos-lateS*v.vn
+				v.particulars = &api.Particulars{ToBowM: 5, ToSternM: 5, ToPortM: 2, ToStarboardM: 2}
+			})
+		}
+		sail(30, 0)
+		sail(400, lateS)
+		s.wantCovered()
+	}
+}
+
+// One radar shares three ships with the receiver, and its own errors are as large as the ways that the clock makes.
+func TestAClockThatNoOneLookShowsIsCoveredAndOutlastsTheMemory(t *testing.T) {
+	s := newWideSurvey(t, 3)
+	sail := func(seconds int, radars ...string) {
+		s.run(seconds, func() {
+			s.scan("ais", func(k int, v *ship) {
+				v.sigma, v.e, v.n = 4, s.fleet[k].e-2.5*v.ve, s.fleet[k].n-2.5*v.vn
+				v.particulars = &api.Particulars{ToBowM: 5, ToSternM: 5, ToPortM: 2, ToStarboardM: 2}
+			})
+			for _, radar := range radars {
+				s.scan(radar, func(_ int, v *ship) { v.sigma = 20 })
+			}
+		})
+	}
+	sail(60, "b")
+	s.wantCovered()
+	s.lessons, s.live, s.final = s.final.Lessons(s.sites), nil, nil
+	sail(40)
+	s.wantCovered()
+}

@@ -50,23 +50,25 @@ func (u *sluggishness) add(now sluggishness) {
 }
 
 // lagM2 returns the variance by which a strand of the site may lag. A new site has had no time to slip, so smoothness alone counts against it.
-func (u *sluggishness) lagM2(t *strand) float64 {
+// Errors that only wander are smooth and slip too, so the site must be some share a filter, or distrusted, or else claim much.
+func (u *sluggishness) lagM2(t *strand, filtering float64) float64 {
 	const lively, smooth, smoothest = 0.8, 0.6, 0.02
 	const honest, plain = 0.32, 0.42
 	const ownHonest, ownPlain = 0.6, 1.5
 	const usualM2, sharpM2 = 40, 20 // few honest relays claim so much, so then it need not have slipped
+	const worstSensorM = 60        // a gain is at least the claimed variance over the sensor's
 	const ofUsual, ofOwn = 14, 2    // a slip is behind the swing that makes it, and passes through nothing while the error does not
 	if u.corrections >= lively*u.tracks || t.report.growthM2() <= 0 {
 		return 0
 	}
 	corrections := max(smoothest, u.corrections/u.tracks)
 	slips := max(u.slips/u.tracks, ramp(float64(u.scans), provenInScans, 0)*ramp(corrections, smooth, smooth/2))
-	suspect := max(ramp(slips, honest, plain), ramp(t.slip.ratio(t.report, 1), ownHonest, ownPlain), ramp(t.report.claimedM2(), usualM2, sharpM2))
-	share := ramp(corrections, lively, smooth) * suspect
+	slipping := max(ramp(slips, honest, plain), ramp(t.slip.ratio(t.report, 1), ownHonest, ownPlain))
+	share := ramp(corrections, lively, smooth) * max(filtering*slipping, ramp(t.report.claimedM2(), usualM2, sharpM2))
 	if share == 0 {
 		return 0
 	}
-	gain := corrections * t.report.growthM2() / t.report.claimedM2()
+	gain := max(corrections*t.report.growthM2()/t.report.claimedM2(), t.report.claimedM2()/(worstSensorM*worstSensorM))
 	slipM2 := float64(ofUsual*slips*t.slip.honestM2(t.report, 1)) + float64(ofOwn*length2(t.slip.sumM))
 	return share * slipM2 / (slipS * slipS * gain * gain)
 }

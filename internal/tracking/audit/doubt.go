@@ -90,8 +90,9 @@ func (c *Correction) Doubts() bool { return c.Own.holds() || c.Carried.holds() |
 func (c *Correction) Doubted(p *gaussian.Point, shift gaussian.Vector, scale geo.Scale) (joining, rest gaussian.Plane) {
 	if c.Own.holds() {
 		rest = c.Own.at(p, shift, scale)
-	} else if !c.registered() {
-		rest = c.Lateness.at(p, shift)
+	}
+	if !c.registered() && !c.Own.isPlain() {
+		rest = rest.Plus(1, c.Lateness.at(p))
 	}
 	if c.isConvicted() && !c.registered() {
 		// The report's own place stays within two sigmas, since a few vessels may mislead. Within one, if none would show a repair, or the accuser may lie.

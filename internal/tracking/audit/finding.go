@@ -23,6 +23,7 @@ type Finding struct {
 	MixedOwn      bool         `json:"mixed_own,omitzero"`
 	OwnDoubt      doubtFinding `json:"own_doubt,omitzero"`
 	CarriedDoubt  doubtFinding `json:"carried_doubt,omitzero"`
+	Lateness      [3]float64   `json:"lateness,omitzero"` // precision, pull and seconds
 }
 
 // doubtFinding is a doubt's likeliest distortion. It is only widened for, until there is new evidence.
@@ -49,6 +50,9 @@ func (r *Record) Finding(meridian float64) Finding {
 		return doubtFinding{*d.likeliest(), place(d.Mast), d.LeftS}
 	}
 	f.OwnDoubt, f.CarriedDoubt = doubted(&r.Own), doubted(&r.Carried)
+	if l := &r.Lateness; l.holds() {
+		f.Lateness = [3]float64{l.Precision, l.Pull, l.Seconds}
+	}
 	numbers := slices.Concat(f.OwnDoubt.Distortion[:], f.CarriedDoubt.Distortion[:], []float64{f.Inflation, f.HeldM2, f.SharpestFixM2}, f.Floor[:], f.Offsets[:], f.Unknown[:], f.MixedOffsets[:])
 	if slices.ContainsFunc(numbers, func(x float64) bool { return math.IsNaN(x) || math.IsInf(x, 0) }) {
 		return Finding{}
@@ -70,6 +74,7 @@ func (r *Record) TakeUp(f *Finding, meridian float64) {
 		return d
 	}
 	r.Own, r.Carried = doubt(&f.OwnDoubt), doubt(&f.CarriedDoubt)
+	r.Lateness = Lateness{Precision: f.Lateness[0], Pull: f.Lateness[1], Seconds: f.Lateness[2]}
 	if f.MixedOffsets != (Offsets{}) {
 		r.Mixture = Mixture{Offsets: f.MixedOffsets, Mast: mast(f.MixedMast), Own: f.MixedOwn, LeftS: mixtureLastsS}
 	}

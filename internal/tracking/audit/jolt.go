@@ -10,16 +10,26 @@ import (
 // When a sensor goes out of line while it runs, all its tracks slip at once, and by that distortion. So it is its own witness.
 // Nothing says whether it was right before or is right now, so it is put in doubt and not moved. Any vessel that it shares can end that.
 
-// doubtJolt looks for a distortion in the slips of a site that has too few witnesses to be registered.
+// doubtJolt looks for a distortion in the past of a site that has too few witnesses to be registered. A clock that is reset moves
+// tracks by less than their slips may be, but in a single step.
 func (e *examination) doubtJolt() {
-	const plainOdds, margin = 6, 1.5 // a slip has begun to fade before it is whole
-	own := &e.next.Own
-	if !e.next.Sparse || !e.site.rotates() || e.site.registered() || own.isPlain() || !e.hasManySlips() {
+	const plainSlip, plainStep = 12, 4 // squared distances
+	if !e.next.Sparse || e.site.registered() || e.next.Own.isPlain() {
 		return
 	}
-	all, c := e.compareWithPast(), charge{mast: e.site.Mast, verdict: unresolved}
+	if e.site.rotates() && e.haveMoved(e.Slip, 2, plainSlip) {
+		e.doubtMoves(e.Slip, shapesOf(e.site))
+	}
+	if e.haveMoved(e.Step, 3, plainStep) {
+		e.doubtMoves(e.Step, []shape{lateness})
+	}
+}
+
+func (e *examination) doubtMoves(move Move, shapes []shape) {
+	const plainOdds, margin = 6, 1.5 // a slip has begun to fade before it is whole
+	own, all, c := &e.next.Own, e.compareWithPast(move), charge{mast: e.site.Mast, verdict: unresolved}
 	all.turnAbout(c.mast)
-	c.each, c.best = all.explain(shapesOf(e.site))
+	c.each, c.best = all.explain(shapes)
 	if c.best.logOdds < plainOdds || !c.best.isPlausible() || !all.isCommon(&c.best.Distortion) {
 		return
 	}
@@ -33,13 +43,13 @@ func (e *examination) doubtJolt() {
 	}
 }
 
-// hasManySlips reports whether at least two of some of the site's tracks, and a third of them, have plainly slipped.
-func (e *examination) hasManySlips() bool {
-	const fewest, part, plain = 2, 3, 12 // the last is a squared distance
+// haveMoved reports whether so many of some of the site's tracks, and a third of them, have plainly moved.
+func (e *examination) haveMoved(move Move, fewest int, plain float64) bool {
+	const part = 3
 	sources, slipped := e.Scene.Sites[e.place].Sources, 0
 	known, step := 0, len(sources)/mostTracks+1
 	for k := 0; k < len(sources); k += step {
-		if way, varianceM2 := e.Slip(sources[k]); varianceM2 > 0 {
+		if way, varianceM2 := move(sources[k]); varianceM2 > 0 {
 			if known++; way.LengthM2() > plain*varianceM2 {
 				slipped++
 			}
@@ -49,10 +59,10 @@ func (e *examination) hasManySlips() bool {
 }
 
 // compareWithPast holds each of some of the site's tracks against the place where its own velocities have taken it.
-func (e *examination) compareWithPast() (all comparisons) {
+func (e *examination) compareWithPast(move Move) (all comparisons) {
 	const strayM2 = 2000 * 2000 // the area over which a track that changes vessels may land
 	for s := range e.firmSamples() {
-		way, varianceM2 := e.Slip(s.source)
+		way, varianceM2 := move(s.source)
 		if !(varianceM2 > 0) {
 			continue
 		}

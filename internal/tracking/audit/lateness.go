@@ -37,10 +37,10 @@ func (l *Lateness) holds() bool {
 	return share > 0
 }
 
-// at returns what is added to the covariance of a report that has been shifted so far.
-func (l *Lateness) at(p *gaussian.Point, shift gaussian.Vector) gaussian.Plane {
+// at returns what is added to the covariance of a report.
+func (l *Lateness) at(p *gaussian.Point) gaussian.Plane {
 	seconds, share := l.offsetS()
-	return gaussian.Plane{}.Plus(share, gaussian.Outer(shift.E-float64(seconds*p.Ve), shift.N-float64(seconds*p.Vn)))
+	return gaussian.Plane{}.Plus(share, gaussian.Outer(seconds*p.Ve, seconds*p.Vn))
 }
 
 // note takes in one look's samples, which stand for the seconds since the last. Without a vessel under way, the fit fades only slowly.
