@@ -157,11 +157,12 @@ func (t *strand) deafness() float64 {
 func (r *Reading) stiffnessM2() float64 {
 	const supple, stiff, ordinary = 0.003, 0.001, 0.025 // in m²/s³
 	const longestS = 40
-	sigmaM, sigmaMps := r.sigmas()
-	share := ramp(sigmaMps*sigmaMps*sigmaMps/sigmaM/math.Sqrt2, supple, stiff)
-	if share == 0 {
+	speed2 := float64((r.Cov[gaussian.UU] + r.Cov[gaussian.VV]) / 2)
+	if r.growthM2() <= 0 || speed2*speed2*speed2 >= 2*supple*supple*r.claimedM2() {
 		return 0
 	}
+	sigmaM, sigmaMps := r.sigmas()
+	share := ramp(speed2*sigmaMps/sigmaM/math.Sqrt2, supple, stiff)
 	followsInS := min(longestS, sigmaM/sigmaMps)
 	return share * r.filtering() * ordinary * followsInS * followsInS * followsInS / (2 * math.Sqrt2)
 }
@@ -169,14 +170,14 @@ func (r *Reading) stiffnessM2() float64 {
 // noteStiffness takes in a report some seconds after the last. One that is only reckoned on is another matter.
 func (t *strand) noteStiffness(to *Reading, seconds float64) {
 	const fadesInS = 10
-	heldM2 := float64(t.claims.stiffM2) / (1 + seconds/fadesInS)
-	if heldM2 < 1 {
-		heldM2 = 0
+	if t.claims.stiffM2 > 0 {
+		if t.claims.stiffM2 /= float32(1 + float64(seconds/fadesInS)); t.claims.stiffM2 < 1 {
+			t.claims.stiffM2 = 0
+		}
 	}
-	if !t.isUncorrected() {
-		heldM2 = max(heldM2, to.stiffnessM2())
+	if stiffM2 := to.stiffnessM2(); stiffM2 > 0 && !t.isUncorrected() {
+		t.claims.stiffM2 = max(t.claims.stiffM2, float32(stiffM2))
 	}
-	t.claims.stiffM2 = float32(heldM2)
 }
 
 // suspicions is what is held against a strand from outside. Its shares are from 0 to 1.

@@ -15,6 +15,9 @@ type sluggishness struct {
 	scans                      int32   // up to provenInScans
 }
 
+// So many of a scan's tracks are enough to go by.
+const enoughToPool = 48
+
 // growthM2 returns by how much a filter's variance of position grows in a second, which its corrections must take back.
 func (r *Reading) growthM2() float64 { return r.Cov[gaussian.EU] + r.Cov[gaussian.NV] }
 
@@ -56,7 +59,7 @@ func (u *sluggishness) lagM2(t *strand, filtering float64) float64 {
 	const honest, plain = 0.32, 0.42
 	const ownHonest, ownPlain = 0.6, 1.5
 	const usualM2, sharpM2 = 40, 20 // few honest relays claim so much, so then it need not have slipped
-	const worstSensorM = 60        // a gain is at least the claimed variance over the sensor's
+	const worstSensorM = 60         // a gain is at least the claimed variance over the sensor's
 	const ofUsual, ofOwn = 14, 2    // a slip is behind the swing that makes it, and passes through nothing while the error does not
 	if u.corrections >= lively*u.tracks || t.report.growthM2() <= 0 {
 		return 0

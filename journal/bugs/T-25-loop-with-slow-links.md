@@ -9,12 +9,16 @@ Of 36 such rings of [the tests' own generator](../../internal/tracking/loop_test
 The rings slip 0.35 of it or more. A smooth site that slips so, or that claims under 6 m, has each track that another site echoes widened by its rate of slip over its *measured* gain. That is how far it is behind its own echoes, whatever its sensor.
 A new site has had no time to slip, so for 40 scans its smoothness alone counts.
 
-All 36 rings now read under 0.8. Four have only 98.0 to 98.5% inside, mostly from their first seconds, which are listed under [what cannot be detected](../../docs/fusion.md#what-cannot-be-detected).
+35 of the 36 rings now read under 0.8. Five have under 98.5% inside, nearly all from their first seconds, which are listed under [what cannot be detected](../../docs/fusion.md#what-cannot-be-detected).
+The worst has links of 15 s and sensors of 50 m, and reads 4.1 over a run for its first 30 s.
 
 **Cost.** Honest relays that are smoother than they state are wider for their first 40 s, and for good if they claim under 6 m: 42 m in place of 26 m in the tests' generator. Textbook filters are unchanged.
 The simulator's honest coasts paid less than for the first fix, which this replaces.
 
 **Tried before.** Assuming a sensor of 70 m for every smooth track that claimed under 7.8 m missed the vaguer rings. Allowing a smooth filter a tenth of an honest slip gave honest relays a floor of 9 m.
 Widening only while the corrections all go one way lost most of the gain, and so did asking every site to slip first.
+
+**Attacked** with honest radars whose errors only wander, slowly, under a filter's covariance. They are smooth and slip too, and were widened from 10 m to 327 m.
+A site must now be a filter or be distrusted, unless it claims under 6 m, and no gain is taken for less than a sensor of 60 m would give. See `TestSmoothTracksThatAreNoFiltersAreNotTakenForALoop`.
 
 **Tests.** `TestALoopWithSlowLinksIsNotBelieved`, `TestARingWithVerySlowLinksIsNotBelieved` and `TestSlowRingsOfEverySortAreNotBelieved`.

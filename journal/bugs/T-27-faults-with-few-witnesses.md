@@ -1,16 +1,25 @@
-# T-27 Some faults that few or no vessels witness are believed
+# T-27 Some faults that few or no vessels witness were believed (open for two faults at once)
 
-**How it shows.** These are the misses of [the fresh random coasts](../random-coasts.md) that some tracker might have avoided.
+**How it showed.** These were the misses of [the fresh random coasts](../random-coasts.md) that some tracker might have avoided.
 
-| what | seeds of `random` | worst ANEES | what might mend it |
+| what | seeds of `random` | worst ANEES | the fix |
 | --- | --- | --- | --- |
-| A clock is off by a few sigmas on one to four shared vessels. | 20244, 20352, 20408, 20412 | 9.0 | Pool the evidence for one distortion over time. Each look now pays for the choice of it afresh. |
-| A loop multiplies on half a dozen vessels, or a lone camera understates on one. | 20149, 20162, 20229 | 2.3 | It was not traced. |
+| A radar that nothing overlaps goes out of line while it runs. | 20163, 20413 | 3.5 | A distortion is fitted to its tracks' slips, and held as a doubt (`audit/jolt.go`). |
+| A clock is reset, by less than a slip may be. | 20352 | 0.9, with 97.8% inside | The same is done for the tracks' last single step, and for receivers too. |
+| A clock is off by a few sigmas on one to four shared vessels. | 20412, 30943 | 9.0 | Each look paid for its choice of distortion afresh. A clock's evidence is now pooled over 20 s, and the site is widened along its courses from 1.8 sigmas (`audit/lateness.go`). |
+| A loop multiplies on half a dozen vessels. | 20149, 20162, 30066, 30109 | 1.3 | Between turns it neither slips nor seems deaf. But its covariances imply next to no process noise, so each track is widened by the lag of such a filter (`stiffnessM2`). |
+| A site in a loop understates, and honest relays pass that on. | 30897 | 1.4 | One sharp track that moves far more than it states, where its site's others do not, is multiplied by that factor (`jumpiness`). |
 
-**Tried.** [T-17](T-17-misaligned-radar-on-a-quiet-coast.md)'s doubt finds an offset on one vessel only if that is several sigmas. Nothing else has been tried for those.
+All of those now keep the promise.
 
-**Mended.** A radar that nothing overlaps, and that went out of line while it ran, earned only a small floor that faded (seeds 20163 and 20413, an ANEES of up to 3.5). A distortion is now fitted to its tracks' slips,
-and held as a doubt (`audit/jolt.go`). Two tracks are enough. Both seeds read 0.3. The cost is that a lone radar which is put right is widened too, for up to 50 minutes, since nothing says which side of the jump is right.
-The tests are `TestALoneRadarThatGoesOutOfLineIsItsOwnWitness` and `TestARadarThatNothingOverlapsIsCoveredOnceItTurns`.
+**Cost.** A lone site that is put right is widened too, for up to 50 minutes, since nothing says which side of the jump is right. Two sites that steadily see different ends of their only shared ship look like a clock, and are both wider along its course.
+Overlapping filters that allow under 0.003 m²/s³ for manoeuvres get up to 24 m more. A lesson has a new field, `lateness`, which older programs ignore.
 
-**Test.** `TestAFaultThatFewOrNoVesselsWitnessIsCovered`, which is marked as expected to fail.
+**What no tracker can detect.** A lone camera that has always understated two or three times (20229, 20408) gives the reports of an honest one whose errors of range last, and no other site sees its vessels.
+A clock that has always been off by under about two sigmas of the pooled comparison (30937) gives what honest sites give one time in twenty.
+
+**Still open.** Two faults at once on a coast of under twenty vessels can leave 96 to 98% inside, with an ANEES of up to 1.5 (20244, 30170, 30495). The sites that are caught are widened, and the weight goes to one that is left.
+That is an honest radar that trails a turn, or a relay with an old, sharp copy of the understating site's track. Widening each jumpy track, as above, mended one such coast of three.
+
+**Tests.** `TestAFaultThatFewOrNoVesselsWitnessIsCovered`, `TestAClockThatNoOneLookShowsIsCoveredAndOutlastsTheMemory`, `TestALoneSiteWhoseClockIsResetIsItsOwnWitness`,
+`TestALoneRadarThatGoesOutOfLineIsItsOwnWitness` and `TestARadarThatNothingOverlapsIsCoveredOnceItTurns`. `TestTwoFaultsOnAQuietCoastAreCovered` is marked as expected to fail.
