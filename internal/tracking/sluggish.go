@@ -81,7 +81,7 @@ func (u *sluggishness) lagM2(t *strand, filtering float64) float64 {
 func (u *sluggishness) jumpiness(t *strand) float64 {
 	const sharpM2, honest, plain, most = 30, 3, 6, 20
 	const filter, noFilter = 1.6, 1.9 // since errors that are new each time make all of a site's tracks jumpy
-	if t.report.claimedM2() >= sharpM2 || t.report.MMSI != 0 || t.report.growthM2() <= 0 {
+	if t.report.claimedM2() >= sharpM2 || t.report.growthM2() <= 0 {
 		return 0
 	}
 	corrections := min(most, t.corrections())

@@ -9,6 +9,7 @@
 | A clock is off by a few sigmas on one to four shared vessels. | 20412, 30943 | 9.0 | Each look paid for its choice of distortion afresh. A clock's evidence is now pooled over 20 s, and the site is widened along its courses from 1.8 sigmas (`audit/lateness.go`). |
 | A loop multiplies on half a dozen vessels. | 20149, 20162, 30066, 30109 | 1.3 | Between turns it neither slips nor seems deaf. But its covariances imply next to no process noise, so each track is widened by the lag of such a filter (`stiffnessM2`). |
 | A site in a loop understates, and honest relays pass that on. | 30897 | 1.4 | One sharp track that moves far more than it states, where its site's others do not, is multiplied by that factor (`jumpiness`). |
+| That site is caught, and a relay's copy of its track takes the weight. | 30170 | 0.7, with 97.2% inside | No related site may claim more of that vessel than the caught one should have (`taint.go`). |
 
 All of those now keep the promise.
 
@@ -18,8 +19,8 @@ Overlapping filters that allow under 0.003 m²/s³ for manoeuvres get up to 24 m
 **What no tracker can detect.** A lone camera that has always understated two or three times (20229, 20408) gives the reports of an honest one whose errors of range last, and no other site sees its vessels.
 A clock that has always been off by under about two sigmas of the pooled comparison (30937) gives what honest sites give one time in twenty.
 
-**Still open.** Two faults at once on a coast of under twenty vessels can leave 96 to 98% inside, with an ANEES of up to 1.5 (20244, 30170, 30495). The sites that are caught are widened, and the weight goes to one that is left.
-That is an honest radar that trails a turn, or a relay with an old, sharp copy of the understating site's track. Widening each jumpy track, as above, mended one such coast of three.
+**Still open.** Two faults at once on a coast of a few vessels can leave only 96 to 98% inside, with an ANEES under 1. The sites that are caught are widened, and the weight goes to one that is left.
+On seed 20244 that is an honest radar that trails a turn for 5 s. On 30495 it is a site that understates in a loop, and has too few tracks to be caught for a minute; the last two fixes above took that coast from 1.5 to 0.8, and to 98.4% inside.
 
 **Tests.** `TestAFaultThatFewOrNoVesselsWitnessIsCovered`, `TestAClockThatNoOneLookShowsIsCoveredAndOutlastsTheMemory`, `TestALoneSiteWhoseClockIsResetIsItsOwnWitness`,
 `TestALoneRadarThatGoesOutOfLineIsItsOwnWitness` and `TestARadarThatNothingOverlapsIsCoveredOnceItTurns`. `TestTwoFaultsOnAQuietCoastAreCovered` is marked as expected to fail.

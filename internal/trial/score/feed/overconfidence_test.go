@@ -321,7 +321,7 @@ func TestAFaultThatFewOrNoVesselsWitnessIsCovered(t *testing.T) {
 	for reason, seeds := range map[string][]uint64{
 		"a clock is off by a few sigmas on one to three ships": {20412, 30943},
 		"a loop multiplies on half a dozen vessels":            {20149, 20162, 30066},
-		"a site in a loop understates":                         {30897},
+		"a site in a loop understates":                         {30897, 30170},
 	} {
 		t.Run(reason, func(t *testing.T) { wantPromiseFive(t, "extends: random\n", seeds...) })
 	}
