@@ -29,7 +29,8 @@ type candidate struct {
 	tolerance gaussian.Plane // the inverse of the covariance within which the two agree
 }
 
-// recoverLost finds references for a site that has lost many of its vessels to the other feeds.
+// recoverLost finds references for a site that has lost many of its vessels to the other feeds. They are guesses, and an inflation
+// that rests on them joins the tracks, whether or not they are one vessel. So a few vessels are left to the doubt, which only widens.
 func (e *examination) recoverLost() {
 	const fewest = 3
 	lost := 0
@@ -38,7 +39,7 @@ func (e *examination) recoverLost() {
 			lost++
 		}
 	}
-	if e.lostMany = lost >= fewest && 5*lost >= len(e.samples); !e.lostMany {
+	if e.lostMany = lost >= fewest && 5*lost >= len(e.samples); !e.lostMany || len(e.samples) < manyVessels {
 		return
 	}
 	candidates := e.candidates()
@@ -179,8 +180,9 @@ func (e *examination) support(effects []effects, candidates []candidate, offsets
 
 // takeNearest pairs each lost sample with the nearest vessel that lacks this site, as it would be if
 // the site were merely overconfident. A site that sees what others do not finds few such, and is left alone.
+// So is one that places other vessels closely, as errors large enough to lose these seldom would.
 func (e *examination) takeNearest(candidates []candidate) {
-	const reachM2 = 250 * 250
+	const reachM2, perClose = 250 * 250, 2
 	nearest := make([]*candidate, len(e.samples))
 	squared := func(c *candidate) float64 { return c.offset.LengthM2() }
 	count := 0
@@ -196,9 +198,23 @@ func (e *examination) takeNearest(candidates []candidate) {
 		}
 		nearest[c.sample] = c
 	}
+	if 6*count < len(e.samples) || count < perClose*e.closelyPlaced() {
+		return
+	}
 	for _, c := range nearest {
-		if c != nil && 6*count >= len(e.samples) {
+		if c != nil {
 			e.pair(c)
 		}
 	}
+}
+
+// closelyPlaced counts the samples that lie as near to their references as an honest site's mostly do.
+func (e *examination) closelyPlaced() (count int) {
+	const near = 2 // a squared distance
+	for k := range e.samples {
+		if s := &e.samples[k]; s.found && s.cov.Position().Plus(1, s.reference.cov.Position()).Distance(s.offset.E, s.offset.N) < near {
+			count++
+		}
+	}
+	return count
 }
