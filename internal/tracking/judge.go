@@ -85,6 +85,9 @@ func evidenceOf(v *vessel, g *scene.Group, s *scene.Scene, now *moment) evidence
 	// No tracker is sure of the velocity of a few chance echoes.
 	const vagueSpeed2, leastShare = 1, 0.3
 	e.clutter *= max(leastShare, min(1, (g.Cov[gaussian.UU]+g.Cov[gaussian.VV])/(2*vagueSpeed2)))
+	// Echoes that are strung together by chance make any speed, and few craft make 55 knots.
+	const rareMps, wildMps, wildClutter = 28, 36, 0.2
+	e.clutter = max(e.clutter, wildClutter*ramp(g.Speed2(), rareMps*rareMps, wildMps*wildMps))
 	e.ageS = float64(min(int64(heldMs), now.TimeMs+secondMs-v.foundedMs)) / 1000
 	return e
 }

@@ -1,12 +1,18 @@
-# T-31 A lost craft's track, kept alive by stray echoes, is shown far from it (open)
+# T-31 A lost craft's track, kept alive by stray echoes, was shown far from it
 
-**How it shows.** On seed 20065 of `random-honest` the final has 7 gross errors, in seconds 93 to 99. A craft at 41 knots is rightly shown, and has a second track 720 to 850 m off, with sigmas of 32 to 83 m and an existence of 0.5 to 0.7.
+**How it showed.** On seed 20065 of `random-honest` the final had 7 gross errors. A craft at 41 knots was rightly shown, and had a second track 720 to 850 m off, with sigmas of 32 to 83 m.
 
-**Cause.** A radar loses the craft in a turn, and carries its track straight on. In seconds 79 and 92 a single stray echo pulls that track aside by 200 m, and makes it sharp again.
-One echo after a long gap makes up for only part of the gap (`reckoning.go`), which should leave the track wide. But the radar is in a loop, and takes its own reckoning back from the others.
-That changes the track's ellipse a little, and probably its velocity, so the gap seems to have had echoes in it.
+**Cause.** A radar lost the craft in a turn, and carried its track straight on. Twice a single stray echo pulled that track aside, and made it sharp again.
+One echo after a long gap makes up for only part of the gap (`reckoning.go`), but the gap went unnoticed. The radar was in a loop, and took its own reckoning back from the others,
+which changed the velocity by a few centimetres a second. Only an unchanged velocity was taken for a lack of echoes.
 
-**Tried, and dropped.** After a gap of 5 s, we took no report for a measurement if it kept its velocity and narrowed its ellipse by under a fifth. The 7 errors stayed.
-Passing over small changes of velocity too is left to try. It would move every track's existence, so it needs a sweep of the random coasts.
+**Fix.** A report without an MMSI is also no measurement if its velocity is only stirred while its ellipse goes on growing, or if its ellipse narrows with next to no correction.
+An echo corrects a track by about as much as it sharpens it.
 
-**Test.** `TestALostCraftsTrackThatALoopCarriesOnIsNotBelieved`, which is marked as expected to fail.
+Seed 1942 had one gross error from a neighbouring case: stray echoes made a new track of 77 knots. A young lone track of over 55 knots now counts as likely clutter (`judge.go`).
+
+**Cost.** Such a fast craft that one feed alone sees is shown some seconds later. On seed 20065, 5.1% of the vessels are missed, where 5.0% were.
+
+**Tried, and dropped.** Passing over only the reports that kept their velocity left all 7 errors, and allowing for a growing ellipse alone left 4.
+
+**Tests.** `TestALostCraftsTrackThatALoopCarriesOnIsNotBelieved`, and seed 1942 in `TestSmallHonestCoastsOfHullsAreConsistent`.
