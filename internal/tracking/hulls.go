@@ -16,6 +16,10 @@ type shape struct {
 	hull     hull.Hull
 	excessM2 float64        // the slow mean of its echoes' squared scatter along the hull, beyond what they allow
 	scatter  gaussian.Plane // the same in all directions, which shows how a still ship lies
+	// lengthwise is the slow mean of how much more they scatter along the hull than across it, from -1 to 1. A point's is 0, however its sites err.
+	lengthwise float64
+	// scatterRatio is the slow mean of their scatter along the hull, over what a typical one of them states.
+	scatterRatio float64
 	// echoesM is the mean way, east and north, from where its broadcast puts its centre to its echoes, over checkedS seconds.
 	echoesM  [2]float64
 	checkedS int32
@@ -54,6 +58,7 @@ func measureHulls(vessels []vessel, s *scene.Scene, sites siteList, now *moment)
 		v.crowded = !isUnderWay(group) && isCrowded(int32(g), vessels, s)
 		if v.feeds >= corroborated || len(pieces[int32(g)]) > 0 {
 			v.lengthen(&seen, now)
+			v.compareScatter(&seen)
 		}
 		v.hull = v.hull.AtLeast(v.excessM2)
 		if fix == nil {
@@ -119,6 +124,15 @@ func (h *shape) lengthen(seen *echoes, now *moment) {
 		gain = upGain
 	}
 	h.excessM2 += float64(gain * news)
+}
+
+// compareScatter takes one second's echoes into lengthwise. That shows a hull which is too short to stand out from their errors.
+func (h *shape) compareScatter(seen *echoes) {
+	const gain, faint = 0.07, 0.5 // a scatter that is faint beside the errors says little
+	along := max(0, h.hull.Along(seen.scatter)) / max(1, h.hull.Along(seen.cov))
+	across := max(0, h.hull.Across(seen.scatter)) / max(1, h.hull.Across(seen.cov))
+	h.scatterRatio += float64(gain * (along - h.scatterRatio))
+	h.lengthwise += float64(gain * ((along-across)/(along+across+faint) - h.lengthwise))
 }
 
 // check holds the centre that a broadcast gives against the echoes.

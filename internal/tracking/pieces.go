@@ -6,7 +6,6 @@ import (
 	"coastpic/internal/tracking/associate"
 	"coastpic/internal/tracking/gaussian"
 	"coastpic/internal/tracking/parallel"
-	"coastpic/internal/tracking/portable"
 	"coastpic/internal/tracking/scene"
 )
 
@@ -42,11 +41,14 @@ func tetherPieces(hosts []int32, vessels []vessel, s *scene.Scene, now *moment) 
 	parallel.Each(len(vessels), 256, func(g int) {
 		v := &vessels[g]
 		whole, odds := wholeOf(int32(g), vessels, s, proven, now.TimeMs)
+		if odds >= surelyOwn {
+			whole = none
+		}
 		if wholes[g] = none; v.isPiece(odds) {
 			wholes[g] = whole
 		}
 		if whole != none && v.asPiece.ownOdds < doubtful {
-			v.partOf = v.asPiece.towards(&s.Groups[g], &s.Groups[whole])
+			v.partOf = towards(&s.Groups[g], &s.Groups[whole], v.asPiece.chance())
 		} else if v.partOf = faded(v.partOf); !proven && v.partOf.EE+v.partOf.NN > boatM*boatM { // the proof was mistaken
 			v.partOf = gaussian.Plane{}
 		}
@@ -59,10 +61,10 @@ func tetherPieces(hosts []int32, vessels []vessel, s *scene.Scene, now *moment) 
 	weighEnds(vessels, s, now)
 }
 
-// weighEnds finds the groups that would be one ship if hulls were proven. While they are assumed, it widens those towards each other.
+// weighEnds finds the groups that may be one ship, though neither is hidden. While hulls are assumed, it widens those towards each other.
 func weighEnds(vessels []vessel, s *scene.Scene, now *moment) {
 	solidity, others := now.known.solidity, make([]int32, len(vessels))
-	open, assumed := solidity.proven() < 0.5 && solidity.share() >= 0.5, solidity.isAssumed()
+	open, assumed := solidity.proven() < 0.5 && solidity.share() >= 0.5, solidity.assumed() > 0
 	parallel.Each(len(vessels), 256, func(g int) {
 		v := &vessels[g]
 		if v.endOf = faded(v.endOf); !assumed {
@@ -76,32 +78,51 @@ func weighEnds(vessels []vessel, s *scene.Scene, now *moment) {
 		if whole != none && !vessels[whole].stated && vessels[whole].crowded { // where no piece is hidden, the ends of ships make a crowd
 			odds -= float64(inCrowd * solidity.likely())
 		}
-		if v.asEnd.weigh(odds); assumed && !v.piece && v.asEnd.ownOdds < doubtful*solidity.likely() {
+		if v.asEnd.weigh(odds); assumed && !v.piece {
 			others[g] = whole
 		}
 	})
-	bothFrom := float64((doubtful+1)*solidity.likely()) - 1 // the less is known of hulls, the more it takes to widen a well seen vessel
+	leastChance := misvoted * solidity.assumed()
 	for g, other := range others {
 		if other == none {
 			continue
 		}
-		spread := vessels[g].asEnd.towards(&s.Groups[g], &s.Groups[other])
-		if vessels[g].widenEnd(spread); !vessels[other].gauged || vessels[g].asEnd.ownOdds < bothFrom {
+		v, chance := &vessels[g], 0.0
+		if v.asEnd.ownOdds < doubtful {
+			chance = v.asEnd.chance()
+		}
+		if !v.crowded && v.shown {
+			chance = max(chance, leastChance)
+		}
+		if chance > 0 {
+			spread := towards(&s.Groups[g], &s.Groups[other], chance)
+			v.widenEnd(spread)
 			vessels[other].widenEnd(spread)
 		}
 	}
 }
 
+// Among hulls, two groups that could be one are so this often, whatever the sites' vote: radars on one shore split a ship alike.
+const misvoted = 0.15
+
+// mayBeAnEnd reports whether a group lies where the other end of a neighbour's hull would.
+func (h *shape) mayBeAnEnd() bool {
+	const likely = 1
+	return h.asEnd.ownOdds < likely && h.asEnd.weighedS > 0
+}
+
+// widenEnd adds what endOf lacks of a spread along one line.
 func (h *shape) widenEnd(spread gaussian.Plane) {
-	if spread.EE+spread.NN > h.endOf.EE+h.endOf.NN {
-		h.endOf = spread
+	if size := spread.EE + spread.NN; size > 0 {
+		h.endOf = h.endOf.Plus(max(0, 1-h.endOf.TraceWith(spread)/(size*size)), spread)
 	}
 }
 
-// looksLong reports whether a vessel's echoes are spread like a ship's, or it is plainly one end of one.
-func (h *shape) looksLong() bool {
-	const longM, plainly = 50, -2
-	return h.hull.LengthM > longM || h.asEnd.ownOdds < plainly && h.asEnd.weighedS > 2
+// looksLong reports whether a vessel's echoes are spread like a ship's, or it is plainly one end of one. Two echoes often lie far apart by chance.
+func (v *vessel) looksLong() bool {
+	const longM, plainly, threeFeeds, beyondChance = 50, -2, 2.5, 4
+	spread := v.hull.LengthM > longM && (v.feeds >= threeFeeds || v.scatterRatio > beyondChance)
+	return spread || v.asEnd.ownOdds < plainly && v.asEnd.weighedS > 2
 }
 
 // faded returns what is left after a second of a part's widening. The rest of its hull may only be out of sight.
@@ -125,10 +146,12 @@ func (o *ownness) weigh(odds float64) {
 	o.ownOdds += (odds - o.ownOdds) / float64(o.weighedS)
 }
 
-// towards returns what the chance of being a part adds to a covariance. The centre would lie at least half way to the whole.
-func (o *ownness) towards(part, whole *scene.Group) gaussian.Plane {
+func (o *ownness) chance() float64 { return probability(-o.ownOdds) }
+
+// towards returns what some chance of being a part adds to a covariance. The centre would lie at least half way to the whole.
+func towards(part, whole *scene.Group, chance float64) gaussian.Plane {
 	d := part.From(&whole.Point, part.Scale)
-	return gaussian.Plane{}.Plus(0.5/(1+portable.Exp(o.ownOdds)), gaussian.Outer(d.E, d.N))
+	return gaussian.Plane{}.Plus(chance/2, gaussian.Outer(d.E, d.N))
 }
 
 // isPiece takes one second's odds into their slow mean, and reports whether that makes the group a piece.
@@ -137,12 +160,13 @@ func (h *shape) isPiece(odds float64) bool {
 	return h.asPiece.ownOdds < 0 || h.piece && h.asPiece.ownOdds < staying
 }
 
-// wholeOf returns the vessel that a group is likeliest to be a part of, or none, and the odds against that. Unless ships are solid, only a boat has parts.
+// wholeOf returns the vessel that a group is likeliest to be a part of, however unlikely, or none; and the odds against that.
+// Unless ships are solid, only a boat has parts.
 func wholeOf(g int32, vessels []vessel, s *scene.Scene, solid bool, nowMs int64) (whole int32, least float64) {
 	const longestM = 300
 	group, reachM := &s.Groups[g], float64(boatM)
-	if whole, least = none, surelyOwn; group.Voices == 0 || group.MMSI != 0 || group.Standing == scene.Ended {
-		return whole, least
+	if whole, least = none, math.Inf(1); group.Voices == 0 || group.MMSI != 0 || group.Standing == scene.Ended {
+		return whole, surelyOwn
 	}
 	if solid {
 		reachM = longestM
@@ -152,7 +176,7 @@ func wholeOf(g int32, vessels []vessel, s *scene.Scene, solid bool, nowMs int64)
 		if h == g || other.Standing != scene.Current || associate.Distinct(group, other) || !leads(vessels, s, h, g) {
 			continue
 		}
-		d, odds := group.From(&other.Point, group.Scale), surelyOwn
+		d, odds := group.From(&other.Point, group.Scale), math.Inf(1)
 		lone := vessels[g].feeds < corroborated && group.Voices < other.Voices
 		cameFirst := vessels[g].shown && vessels[g].foundedMs < vessels[h].foundedMs
 		if lone && !cameFirst && d.LengthM2() < boatM*boatM && !vessels[g].keepsAbeam(&vessels[h], group, other, d, nowMs) { // however it moves, since it may be the wake
@@ -165,7 +189,7 @@ func wholeOf(g int32, vessels []vessel, s *scene.Scene, solid bool, nowMs int64)
 			whole, least = h, odds
 		}
 	}
-	return whole, least
+	return whole, min(least, surelyOwn)
 }
 
 // keepsAbeam reports whether a group has outlived a tracker's usual double, and lies plainly to the side of a vessel under way.
@@ -192,7 +216,7 @@ func leads(vessels []vessel, s *scene.Scene, a, b int32) bool {
 // offHull returns the odds that a part is not of this hull, by the way to it from the whole, if it can be.
 func (h *shape) offHull(part, whole *scene.Group, d gaussian.Vector) (odds float64, possible bool) {
 	const asideGate, longestM = 12, 400
-	if h.stated && h.hull.LengthM < shipM || !moveAlike(d, &part.Cov, &whole.Cov) {
+	if !moveAlike(d, &part.Cov, &whole.Cov) {
 		return 0, false
 	}
 	neededM, aside := h.hull.Place(d.E, d.N, part.Cov.Position().Plus(1, whole.Cov.Position()))
@@ -203,6 +227,9 @@ func (h *shape) offHull(part, whole *scene.Group, d gaussian.Vector) (odds float
 		if h.crowded {
 			odds += inCrowd
 		}
+	case h.hull.LengthM < shipM || neededM > h.hull.LengthM && isUnderWay(whole):
+		const never = 1000 // it is no piece of the hull that is stated, but that may be misdescribed
+		return never, aside <= asideGate && neededM <= 2*max(shipM, h.hull.LengthM)
 	case aside <= asideGate && neededM <= h.hull.LengthM:
 		odds, possible = onStated, true
 	default: // a still ship has no course to show that its compass is out

@@ -10,13 +10,26 @@ import (
 // solidity says whether long ships show their length on this coast. They do not where the sites already allow for it,
 // and to allow for it twice would only blur the picture. Real ships have hulls, so they are assumed until the reports show none.
 //
-// How much evidence each measure takes depends on what a mistake would cost. What may be one end of a ship is widened as long as hulls
-// are assumed. Every dark vessel is widened once they are likely. But a track is hidden as a piece only once they are proven.
+// How much evidence each measure takes depends on what a mistake would cost. A vessel that few feeds see is widened as long as hulls
+// are assumed, and a well seen one once they are suspected. Association allows for them once they are likely. But a track is hidden
+// as a piece only once they are proven.
 type solidity struct {
 	excess, ships float64 // sums over the long ships that broadcast
-	// These are slow means of the number of other vessels that several feeds see, and of those that look long.
-	unstated, long float64
+	pastProof     float64 // what those have proven, fading over minutes: a few ships' echoes may all come to lie on their antennas
+	signs
 }
+
+// signs are what the vessels' echoes say of hulls. In a solidity they are slow means.
+type signs struct {
+	// These count the vessels that state no length and that several feeds see, and those of them that look long.
+	unstated, long float64
+	lengthwise     float64 // summed over the same vessels
+	// These count the vessels that any feed sees, and those that lie in line with another, as the ends of a hull do.
+	watched, inLine float64
+}
+
+// The echoes of a ship or two may lie on their antennas by chance, and they give no more looks than the first of these.
+const fewLooks, enoughLooks = 10, 15
 
 // Hulls show in full from this excess for each ship, and no look at one counts for more than the second.
 const fullAt, mostExcess = 0.2, 2
@@ -24,8 +37,7 @@ const fullAt, mostExcess = 0.2, 2
 // share is the part of the usual allowance for a hull that is made.
 func (s solidity) share() float64 {
 	const assumedShips = 3
-	const fewLooks, enoughLooks = 10, 15 // the echoes of a ship or two may lie on their antennas by chance
-	return max(0, min(1, max((enoughLooks-s.ships)/(enoughLooks-fewLooks), (s.excess/fullAt+assumedShips)/(s.ships+assumedShips))))
+	return min(1, max(s.pastProof, ramp(s.ships, enoughLooks, fewLooks), (s.excess/fullAt+assumedShips)/(s.ships+assumedShips)))
 }
 
 // proven is the share that the broadcasts alone support. One look at a ship proves nothing: it may be of a neighbour.
@@ -33,45 +45,50 @@ func (s solidity) proven() float64 {
 	return max(0, min(1, (s.excess-mostExcess)/fullAt/(s.ships+1)))
 }
 
-// likely is the share that the evidence supports, with that of dark vessels. One that looks long may be a mix-up.
-func (s solidity) likely() float64 { return s.supportedBy((s.long - 0.5) / (s.unstated + 1)) }
-
-// isAssumed reports whether hulls are likely, or too few vessels have been well seen to show that none is long.
-func (s solidity) isAssumed() bool { return s.supportedBy(s.longShare()) >= 0.5 }
-
-// assumed is the share of the allowance for an unmeasured hull that is made. It falls with each vessel that is well seen and not long.
-func (s solidity) assumed() float64 {
-	if !s.isAssumed() {
-		return 0
-	}
-	return max(s.likely(), s.share()*min(1, s.longShare()/assumedLongShare))
-}
-
-// Before any vessel is well seen, this share of them is taken to be long, on the strength of so many.
-const assumedLongShare, assumedVessels = 0.1, 10
-
-func (s solidity) longShare() float64 {
-	return (s.long + assumedLongShare*assumedVessels) / (s.unstated + assumedVessels)
-}
-
-// supportedBy returns the share of the allowance, given the share of vessels that look long. Among points a few do, through being mixed up.
-func (s solidity) supportedBy(longShare float64) float64 {
+// likely is the share that the evidence supports, with that of dark vessels. Among points a few look long, through being mixed up.
+func (s solidity) likely() float64 {
 	const mixedUp, plain = 0.012, 0.025
-	return max(s.proven(), s.share()*min(1, (longShare-mixedUp)/(plain-mixedUp)))
+	return max(s.proven(), s.share()*ramp((s.long-0.5)/(s.unstated+1), mixedUp, plain))
 }
+
+// logOdds returns the log odds that ships show their hulls here. Where they do, about a tenth of the well seen vessels look long, and the
+// echoes of the rest scatter lengthwise. Vessels in line speak only for hulls, since a radar need not split one; and only so
+// far, since a busy lane looks the same. The factors are from the random coasts (journal/hulls.md).
+func (s solidity) logOdds() float64 {
+	const perWellSeen, perLengthwise, perSign, byChance, mostForLines = 0.2, 2.5, 3, 0.04, 5
+	inLine := max(0, s.inLine-float64(byChance*s.watched))
+	return float64(perSign*s.long) + float64(perLengthwise*s.lengthwise) + min(mostForLines, perSign*inLine) - float64(perWellSeen*s.unstated)
+}
+
+// assumed is the share of the allowance for an unmeasured hull that is made: all of it while hulls have one chance in five, and none from one in a hundred.
+func (s solidity) assumed() float64 {
+	const ruledOut, open = -4.5, -1.4
+	return max(s.likely(), s.share()*ramp(s.logOdds(), ruledOut, open))
+}
+
+// suspected is the share that is made even for well seen vessels, which takes some sign of a hull.
+func (s solidity) suspected() float64 {
+	const faint, plain = 0.3, 1.3
+	return max(s.likely(), s.share()*ramp(s.logOdds(), faint, plain))
+}
+
+// A new vessel may be mixed up with a neighbour for this long.
+const sortedOutMs = 10_000
 
 // after adds a scene's evidence.
 func (s solidity) after(vessels []vessel, sc *scene.Scene, sites siteList, now *moment) solidity {
 	s.excess, s.ships = s.afterBroadcasts(vessels, sc, sites, now)
-	s.countLong(vessels, now.TimeMs)
+	const kept = 0.995
+	if s.pastProof *= kept; s.ships >= fewLooks && s.proven() == 1 {
+		s.pastProof = 1
+	}
+	s.follow(signsOf(vessels, now.TimeMs))
 	return s
 }
 
-// countLong takes in the vessels that state no length, and that several feeds see clear of others.
-func (s *solidity) countLong(vessels []vessel, nowMs int64) {
-	const upGain, downGain = 0.2, 0.01 // a hull shows its length only now and then
-	const telling = 1.9                // further feeds: with two in all, a long ship mostly passes for two vessels
-	const showsInMs = 60_000
+// follow takes in one second's signs. A hull shows its length only now and then, so the counts fall slowly.
+func (s *signs) follow(now signs) {
+	const upGain, downGain = 0.2, 0.01
 	follow := func(mean *float64, count float64) {
 		if count > *mean {
 			*mean += float64(upGain * (count - *mean))
@@ -79,27 +96,49 @@ func (s *solidity) countLong(vessels []vessel, nowMs int64) {
 			*mean += float64(downGain * (count - *mean))
 		}
 	}
-	long, all := 0.0, 0.0
+	follow(&s.unstated, now.unstated)
+	follow(&s.long, now.long)
+	follow(&s.watched, now.watched)
+	follow(&s.inLine, now.inLine)
+	s.lengthwise += float64(upGain * (now.lengthwise - s.lengthwise))
+}
+
+// signsOf sums up the vessels that are shown clear of others.
+func signsOf(vessels []vessel, nowMs int64) (sum signs) {
 	for g := range vessels {
-		if v := &vessels[g]; v.shown && !v.stated && !v.crowded && v.gauged {
-			worth := min(1, (v.feeds-1)*(v.feeds-1)/(telling*telling))
-			if worth < 1 { // then a hull takes a while to show
-				worth *= min(1, float64(nowMs-v.foundedMs)/showsInMs)
-			}
-			if all += worth; v.looksLong() {
-				long++
-			}
+		v := &vessels[g]
+		if !v.shown || v.crowded {
+			continue
+		}
+		if sum.watched++; v.mayBeAnEnd() && nowMs-v.foundedMs >= sortedOutMs {
+			sum.inLine++
+		}
+		if v.stated || !v.gauged {
+			continue
+		}
+		sum.unstated, sum.lengthwise = sum.unstated+v.wellSeen(nowMs), sum.lengthwise+v.lengthwise
+		if v.looksLong() {
+			sum.long++
 		}
 	}
-	follow(&s.unstated, all)
-	follow(&s.long, long)
+	return sum
+}
+
+// wellSeen returns how surely, from 0 to 1, a hull would have shown on a vessel that several feeds see.
+func (v *vessel) wellSeen(nowMs int64) float64 {
+	const byTwoFeeds, withoutAxis, showsInMs = 0.7, 0.5, 15_000
+	worth := (byTwoFeeds + float64((1-byTwoFeeds)*ramp(v.feeds, 2, 3))) * ramp(float64(nowMs-v.foundedMs), -secondMs, showsInMs)
+	if !v.hull.IsKnown() {
+		return float64(withoutAxis * worth)
+	}
+	return float64(worth)
 }
 
 // afterBroadcasts adds a scene's evidence: how much further the middle radar is from each long ship's antenna than their covariances
 // allow. In a crowd some are on a neighbour; to take that for a hull would widen the gate to more neighbours, and run away.
 // So a new ship that may be mixed up with another is left out.
 func (s solidity) afterBroadcasts(vessels []vessel, sc *scene.Scene, sites siteList, now *moment) (excess, ships float64) {
-	const longM, keep, sortedOutMs = 80, 0.9, 10_000
+	const longM, keep = 80, 0.9
 	next := solidity{excess: float64(keep * s.excess), ships: float64(keep * s.ships)}
 	var excesses []float64
 	for g := range vessels {

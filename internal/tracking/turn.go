@@ -70,11 +70,12 @@ func (v *vessel) widenForWeaving(e *estimate, ageMs int64) {
 
 // lagInTurns returns how far the radars' trackers may all trail a very fast craft that weaves, since its turns are harder than they allow for.
 func (v *vessel) lagInTurns() gaussian.Plane {
-	const fastMps, lagS = 20, 7
+	const fastMps, lagS = 20, 10
 	if v.precision == 0 || v.latest.variance == 0 {
 		return gaussian.Plane{}
 	}
-	fastness := min(1, gaussian.Vector{E: v.latest.ve, N: v.latest.vn}.LengthM2()/(fastMps*fastMps))
+	// A tracker cuts the corners, and so understates the speed in a turn.
+	fastness := min(1, (gaussian.Vector{E: v.latest.ve, N: v.latest.vn}.LengthM2()+v.swing().LengthM2())/(fastMps*fastMps))
 	return gaussian.Round(fastness * fastness * fastness * lagS * lagS * v.swing().LengthM2())
 }
 

@@ -16,18 +16,31 @@ import (
 // widenForUnmeasuredHull adds to a fused covariance what the reports cannot show of a hull, by the weight that its echoes have.
 func (m *moment) widenForUnmeasuredHull(cov *gaussian.Matrix, v *vessel, echoes float64) {
 	const wanderS = 60 // an echo that wanders along the hull passes for speed
-	share := m.known.solidity.assumed()
+	solidity := &m.known.solidity
+	share := solidity.assumed()
 	if share == 0 {
 		return
 	}
-	const lasting = 0.3 // among hulls errors have long tails and last for minutes, so one vessel's can be a few percent of a small coast's
-	likely := m.known.solidity.likely()
-	lengthM := v.longestUnseenM(cov.Position(), likely)
-	cov.AddPosition(gaussian.Plane{}.Plus(lasting*likely, cov.Position()))
-	anywhere := gaussian.Plane{}.Plus(share*echoes, v.hull.AnyUpTo(lengthM))
-	cov.AddPosition(anywhere)
+	suspected := solidity.suspected()
+	anywhere := gaussian.Plane{}.Plus(share*echoes, v.trustedAxis(cov.Speed()).AnyUpTo(v.longestUnseenM(cov.Position(), suspected)))
+	const lasting = 0.35                // among hulls errors have long tails and last for minutes, so one vessel's can be a few percent of a small coast's
+	if !v.gauged || !v.hull.IsKnown() { // its echoes would not show one
+		suspected = max(suspected, share*echoes*v.longestM()/hull.LongestM)
+	}
+	cov.AddPosition(anywhere.Plus(lasting*suspected, cov.Position()))
 	cov.AddRound(0, (anywhere.EE+anywhere.NN)/(2*wanderS*wanderS))
 	cov.AddPosition(gaussian.Plane{}.Plus(share*(1-echoes), v.unplacedAntenna()))
+	// A broadcast is at one end only if it is misdescribed. Once hulls are proven the other end is fused with it, and shows that.
+	cov.AddPosition(gaussian.Plane{}.Plus(max(echoes, (1-solidity.proven())/2), v.endOf))
+}
+
+// trustedAxis returns the hull's axis, unless that is only a course, and the velocity is too vague to give one.
+func (v *vessel) trustedAxis(speed gaussian.Plane) hull.Axis {
+	const sigmas = 2
+	if !v.gauged && (gaussian.Vector{E: v.latest.ve, N: v.latest.vn}).LengthM2() < sigmas*sigmas*(speed.EE+speed.NN)/2 {
+		return hull.Axis{}
+	}
+	return v.hull.Axis
 }
 
 // unplacedAntenna returns the doubt about a ship whose broadcast does not really say where its antenna is. Echoes that agree with
@@ -43,29 +56,29 @@ func (v *vessel) unplacedAntenna() gaussian.Plane {
 	return gaussian.Plane{}
 }
 
-// longestUnseenM returns how long a vessel may be without its echoes' showing it. Two feeds show any hull that is large
-// beside their errors, and a few more give its centre. It takes more of them where hulls are likely.
-func (v *vessel) longestUnseenM(fused gaussian.Plane, likely float64) float64 {
-	// No tracker that follows a wandering echo is surer of it than a fortieth of the hull.
-	const sigmasByOne, sigmasByTwo = 40, 11
+// longestUnseenM returns the length to allow for, which is the most that a vessel's echoes may not show. Two feeds show any hull that is large
+// beside their errors, and a few more give its centre. But among hulls they may all see one side, and the end that faces them lies further out.
+func (v *vessel) longestUnseenM(fused gaussian.Plane, suspected float64) float64 {
+	// A tracker that follows a wandering echo is the less sure of it, the longer the hull.
+	const sigmasByOne, perRootSigmaM, sigmasByTwo = 40, 92, 11
+	const oneSide, nearEnd = 0.6, 0.25
 	sigmaM := math.Sqrt((fused.EE + fused.NN) / 2)
-	if !v.gauged {
-		return min(v.longestM(), sigmasByOne*sigmaM)
+	lengthM := min(sigmasByOne*sigmaM, perRootSigmaM*math.Sqrt(sigmaM))
+	if v.gauged {
+		lengthM = sigmasByTwo * sigmaM * max(ramp(v.feeds, 3+float64(2*suspected), 2), oneSide*suspected)
 	}
-	enoughFeeds := 3 + float64(2*likely)
-	return min(v.longestM(), sigmasByTwo*sigmaM*max(0, min(1, (enoughFeeds-v.feeds)/(enoughFeeds-2))))
+	return min(v.longestM(), lengthM) * (1 + float64(nearEnd*suspected))
 }
 
 // longestM returns how long a vessel can be, by what it says and does.
 func (v *vessel) longestM() float64 {
-	const fastestShipMps, fastCraftM, atAnchorM = 14, 35, 250
+	const shipMps, craftMps, fastCraftM, atAnchorM = 15, 20, 35, 250 // an echo that wanders adds to a ship's speed
 	switch {
 	case v.stated:
 		return v.hull.LengthM
-	case float64(v.meanVe*v.meanVe)+float64(v.meanVn*v.meanVn) > fastestShipMps*fastestShipMps:
-		return fastCraftM
 	case v.crowded: // the crowd may be the ends of ships
 		return atAnchorM
 	}
-	return hull.LongestM
+	speedMps := math.Sqrt(gaussian.Vector{E: v.meanVe, N: v.meanVn}.LengthM2())
+	return fastCraftM + float64((hull.LongestM-fastCraftM)*ramp(speedMps, craftMps, shipMps))
 }

@@ -49,12 +49,13 @@ func AxisAlong(scatter gaussian.Plane) Axis {
 	return Axis{east, math.Copysign(north, scatter.EN), leastDoubt + across/(4*along)}
 }
 
-func (a Axis) known() bool { return a != Axis{} }
+// IsKnown reports whether anything gives the direction.
+func (a Axis) IsKnown() bool { return a != Axis{} }
 
 // ellipse returns the covariance with these deviations along the hull and across it.
 func (a Axis) ellipse(alongM, acrossM float64) gaussian.Plane {
 	along, across := float64(alongM*alongM), float64(acrossM*acrossM)
-	if !a.known() {
+	if !a.IsKnown() {
 		return gaussian.Round((along + across) / 2)
 	}
 	return gaussian.Round(across+float64(a.Doubt*along)).Plus(max(0, along-across), gaussian.Outer(a.East, a.North))
@@ -86,11 +87,14 @@ const (
 
 // Along returns a variance along the axis, or its mean over all directions if the axis is unknown.
 func (a Axis) Along(p gaussian.Plane) float64 {
-	if !a.known() {
+	if !a.IsKnown() {
 		return (p.EE + p.NN) / 2
 	}
 	return p.Quadratic(a.East, a.North)
 }
+
+// Across is Along for the other axis.
+func (a Axis) Across(p gaussian.Plane) float64 { return p.EE + p.NN - a.Along(p) }
 
 // AtLeast returns the hull, made long enough to explain some variance of its echoes along it. A stated length may be
 // wrong, but a yacht among others at their moorings is not a ship.
@@ -120,7 +124,7 @@ func (h Hull) Echo() gaussian.Plane { return h.ellipse(echoAlong*h.LengthM, echo
 // AnyUpTo returns a covariance whose 99% ellipse holds the centre of any hull up to some length, from an echo on either end of it.
 func (a Axis) AnyUpTo(lengthM float64) gaussian.Plane {
 	const along, across = 0.145, 0.03 // with the report's own error, three of these reach the end and the side
-	if !a.known() {
+	if !a.IsKnown() {
 		return gaussian.Round(float64(along * lengthM * along * lengthM))
 	}
 	return a.ellipse(along*lengthM, across*lengthM)
@@ -138,7 +142,7 @@ func Centre(particulars *api.Particulars, axis Axis) (eastM, northM float64, dou
 		return 0, 0, Stated(particulars, axis).Antenna()
 	}
 	forward, starboard := (particulars.ToBowM-particulars.ToSternM)/2, (particulars.ToStarboardM-particulars.ToPortM)/2
-	if !axis.known() {
+	if !axis.IsKnown() {
 		return 0, 0, axis.ellipse(forward, starboard)
 	}
 	eastM, northM = float64(forward*axis.East)+float64(starboard*axis.North), float64(forward*axis.North)-float64(starboard*axis.East)
@@ -195,7 +199,7 @@ func reaching(chance float64) float64 {
 func (h Hull) Place(eastM, northM float64, cov gaussian.Plane) (neededM, aside float64) {
 	const placeSigmas = 1.5
 	slackM := float64(placeSigmas * math.Sqrt(h.Along(cov)))
-	if !h.known() {
+	if !h.IsKnown() {
 		return 2 * (math.Sqrt(float64(eastM*eastM)+float64(northM*northM)) - slackM), 0
 	}
 	along, across := float64(eastM*h.East)+float64(northM*h.North), float64(eastM*h.North)-float64(northM*h.East)

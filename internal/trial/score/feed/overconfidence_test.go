@@ -245,13 +245,11 @@ func TestLongShipsThatOneRadarSeesAreInsideTheirEllipses(t *testing.T) {
 
 // Three honest radars watch 18 dark vessels, and agree on a point 33 m from the centre of one. No hull has shown on that coast.
 func TestAShipThatFewRadarsSeeFromOneSideIsInsideItsEllipse(t *testing.T) {
-	known.Bug(t, "T-8")
 	wantPromiseFive(t, "extends: random-honest\n", 20072)
 }
 
 // A radar loses a fast craft in a turn. Its own copies from the loop, and two stray echoes, keep that track sharp 800 m away.
 func TestALostCraftsTrackThatALoopCarriesOnIsNotBelieved(t *testing.T) {
-	known.Bug(t, "T-31")
 	wantPromiseFive(t, "extends: random-honest\n", 20065)
 }
 
@@ -264,6 +262,13 @@ func TestSmallHonestCoastsOfHullsAreConsistent(t *testing.T) {
 		"a ship is misdescribed, and no radar can tell":   {1434},
 		"a ship does not really say where its antenna is": {796, 1328, 1796, 2100, 3208},
 		"every tracker trails a weaving craft":            {617, 1369, 1881},
+		"few radars split a ship alike":                   {1786, 1927, 2031, 21047},
+		"a lone radar has the far end of a split ship":    {2180, 2937},
+		"a misdescribed ship's other end is shown apart":  {440, 21370},
+		"no one ship's echoes scatter plainly":            {1071},
+		"hulls were proven, and then seem points":         {20649},
+		"an end's velocity gives no axis":                 {2951, 3579},
+		"stray echoes make a track of 77 knots":           {1942},
 	} {
 		t.Run(reason, func(t *testing.T) { wantPromiseFive(t, "extends: random-honest\n", seeds...) })
 	}

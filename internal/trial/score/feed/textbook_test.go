@@ -33,6 +33,17 @@ func TestTextbookSites(t *testing.T) {
 	}
 }
 
+// No vessel broadcasts, and none has a third feed.
+func TestTwoRadarsLearnThatTheirVesselsArePoints(t *testing.T) {
+	for seed := range uint64(4) {
+		b := &textbook{vessels: 150, sites: 2, seconds: 100, sideM: 10_000, rangeSigmaM: 10, memory: 0.95}
+		all := &must(Simulated(t.Context(), b.start(seed), score.Options{SkipFinals: true}, func() {})).Revisions[0].Strata[score.All]
+		if area := all.Against[score.Oracle].AreaRatio(); area > 1.5 {
+			t.Errorf("seed %d: the area is %.2f times the oracle's", seed, area)
+		}
+	}
+}
+
 // textbook is a coast with no trackers: each report is the truth plus an error that has exactly the
 // covariance stated. The simulator's sites are a little timid and err together in turns, which would
 // hide a service that relied on either.
