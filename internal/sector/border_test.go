@@ -290,6 +290,29 @@ func TestNewRulesShowNoIDThatWasGivenAwayAfterTheirHandover(t *testing.T) {
 	}
 }
 
+// The new rules cannot know which ids near the border were given away while no node ran, so they give others.
+func TestAVesselThatNewRulesRenameAtABorderListsItsFormerID(t *testing.T) {
+	for handoverS := int64(12); handoverS < 30; handoverS += 3 {
+		p, restartS := newPair(borderedCoast(), promptly), int(handoverS)+20
+		p.sail(0, restartS)
+		before := p.shown(t)[moment{handoverS, sector.FinalRevision}]
+		handover := cutAt(p.cuts[0], float64(handoverS), sector.FinalRevision).Handover()
+		p.sectors[0] = must(sector.TakeOver(p.layout, 0, milliseconds(float64(restartS)), sector.Record{Handover: handover}))
+		replay(p.sectors[0], p.logs[0], 0)
+		earlier := len(p.cuts[0])
+		p.sail(restartS, restartS+20)
+		for _, cut := range p.cuts[0][earlier:] {
+			for _, track := range cut.Tiles[0].Tracks() {
+				label := track.Sources[0].Label
+				if former := before[label][0]; (track.ID == former) == slices.Contains(track.Was, former) {
+					t.Fatalf("after a handover at %d s, vessel %s was %s, and is %s, formerly %v, in revision %d of second %d",
+						handoverS, label, former, track.ID, track.Was, cut.Revision, (cut.TimeMs-epochMs)/1000)
+				}
+			}
+		}
+	}
+}
+
 // The east is down from second 20, and the vessel leaves its waters at second 50.
 func TestAVesselThatLeavesADeadSectorIsShownAtOnceAndRenamedOnlyOnce(t *testing.T) {
 	p := newPair(borderedCoast(), func(nowMs int64) []int64 {

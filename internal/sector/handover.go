@@ -174,15 +174,15 @@ func (h handover) sector(layout *coast.Layout, index int, clockMs int64) *Sector
 	return s
 }
 
-// names returns the ids that a sector which begins at a time may give out.
+// names returns the ids that a sector which begins at a time takes over.
 func (h handover) names(clockMs int64) (names []tracking.Name) {
-	if lastFinalMs(clockMs) > lastFinalMs(h.ClockMs) { // a neighbour may be showing them by now
-		h.Vessels = slices.DeleteFunc(slices.Clone(h.Vessels), func(v namedVessel) bool { return slices.Contains(h.Claimed, v.ID) })
-	}
-	switchedOff := h.Watch.SwitchedOff() // all that the first version says of dark vessels
+	missedFinals := lastFinalMs(clockMs) > lastFinalMs(h.ClockMs) // which may have given the claimed ids to a neighbour
+	switchedOff := h.Watch.SwitchedOff()                          // all that the first version says of dark vessels
 	for _, vessel := range h.Vessels {
 		vessel.MMSI = cmp.Or(vessel.MMSI, switchedOff[vessel.ID])
-		names = append(names, vessel.name())
+		name := vessel.name()
+		name.Former = missedFinals && slices.Contains(h.Claimed, vessel.ID)
+		names = append(names, name)
 	}
 	for _, vessel := range h.Sought {
 		name := vessel.name()

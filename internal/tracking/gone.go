@@ -154,6 +154,9 @@ func recollect(forgotten []gone, vessels []vessel, now *moment) *recollection {
 	numbers := now.numbers()
 	for k := range now.Awaited {
 		name := &now.Awaited[k]
+		if name.Former {
+			continue
+		}
 		for _, label := range name.Labels {
 			number, known := numbers[label.Site]
 			switch m, fix := (mark{site: int32(number), key: KeyOf(label.Label)}), name.Fix; {

@@ -214,7 +214,7 @@ func finalName(v *vessel, g *scene.Group, s *scene.Scene, sites siteList, final 
 	return claim{}
 }
 
-// claimGiven claims each id that is given from outside for the vessel that has most of its labels.
+// claimGiven claims each id that is given from outside for the vessel that has most of its labels. A former one is only listed.
 func claimGiven(claims []claim, vessels []vessel, s *scene.Scene, sites siteList, now *moment) {
 	if len(now.Names) == 0 {
 		return
@@ -229,7 +229,14 @@ func claimGiven(claims []claim, vessels []vessel, s *scene.Scene, sites siteList
 				}
 			}
 		}
-		if g, id := votes.winner(), parseID(name.ID); g != none && id != 0 && byName+votes.most() > claims[g].strength {
+		switch g, id := votes.winner(), parseID(name.ID); {
+		case g == none || id == 0:
+		case name.Former:
+			if v := &vessels[g]; v.id != id && !slices.Contains(v.was[:], id) {
+				v.noteFormer(id, now.TimeMs)
+				v.remember(&name, now.TimeMs)
+			}
+		case byName+votes.most() > claims[g].strength:
 			if claims[g] = (claim{id, now.TimeMs - youngMs, byName + votes.most()}); vessels[g].id != id {
 				vessels[g].remember(&name, now.TimeMs)
 			}

@@ -4,7 +4,7 @@
 
 **Cause.** A node allowed 49,152 connections, whatever its process could open.
 
-**Fix.** It lowers that limit at the start, to leave 8,192 files or half of them for its own use, and logs that it has. At most 2,048 connections may be strangers'.
+**Fix.** It lowers that limit at the start, to leave 8,192 files or half of them for its own use, and logs that it has. At most 4,096 connections may be strangers'.
 
 **Cost.** None.
 
