@@ -22,3 +22,6 @@ only 2 ms in every 2 s, and then in every 8 s, for 30 s each time. They logged 1
 
 **Tests.** `TestConnectionsThatComeTogetherShareTheSearchForTheirCallers`, `TestOnASoundNetworkNoHandshakeWaitsUntilItsCallerIsKnown` and `TestANewConnectionCarriesNothingOverACutLink`.
 The three runs were not repeated on so overloaded a machine.
+
+**Attacked.** Nine nodes on four cores, as in one of those runs, still had handshakes time out. The proxies then held every byte for 0.3 to 1.9 s, on connections that were long since made, and the nodes did make that worse by themselves.
+That is [P-8](P-8-timeouts-shorter-than-the-links.md), which is fixed.

@@ -42,8 +42,9 @@ type beat struct {
 
 type logBeat struct {
 	consensus.Beat
-	Sequence  uint64 `json:",omitempty"` // of the last record that its replica shows
-	BytesPerS int64  `json:",omitempty"`
+	Sequence  uint64        `json:",omitempty"` // of the last record that its replica shows
+	BytesPerS int64         `json:",omitempty"`
+	RoundTrip time.Duration `json:",omitempty"` // from its replica to a majority
 }
 
 func (l *Log) exchangeBeats(ctx context.Context) error {
@@ -126,7 +127,7 @@ func (l *Log) ownBeat() beat {
 	for name, g := range l.groups.all() {
 		g.do(func(core *consensus.Group) {
 			if own := core.Beat(); own.Roster != nil {
-				b.Logs[name] = logBeat{own, g.shown.last, g.logged.read()}
+				b.Logs[name] = logBeat{own, g.shown.last, g.logged.read(), l.peers.roundTripAsLeader(own.Roster)}
 			}
 		})
 	}

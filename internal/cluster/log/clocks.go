@@ -16,8 +16,8 @@ import (
 
 const (
 	clockSubject = "log.clock"
-	// clockRound is how long answers are awaited, and so bounds the error of a reading.
-	clockRound = 400 * time.Millisecond
+	// A round is how long answers are awaited, and so bounds how far behind a reading can be. It is two round trips, within these.
+	shortestClockRound, longestClockRound = 400 * time.Millisecond, 3 * time.Second
 	// Every voter answers, so a node whose clock agrees waits this long for each before it asks again.
 	// Its own clock's leaps need no asking: they show against its monotonic clock.
 	clockRestPerVoter = 60 * time.Millisecond
@@ -44,7 +44,7 @@ func (l *Log) compareClocks(ctx context.Context) error {
 			return err
 		}
 	}
-	answers, err := l.bus.Conn.SubscribeSync(nats.NewInbox())
+	answers, err := l.awaitClockAnswers()
 	if err != nil {
 		return err
 	}
@@ -62,11 +62,37 @@ func (l *Log) compareClocks(ctx context.Context) error {
 	return nil
 }
 
-func (l *Log) adjustClock(answers *nats.Subscription) {
+// clockAnswers are timed as they come, since a late one is read only in the next round.
+type clockAnswers struct {
+	inbox string
+	come  chan clockAnswer
+}
+
+type clockAnswer struct {
+	clockReading
+	answered time.Duration // on the asker's monotonic clock
+}
+
+func (l *Log) awaitClockAnswers() (clockAnswers, error) {
+	const mostWaiting = 4096
+	answers := clockAnswers{nats.NewInbox(), make(chan clockAnswer, mostWaiting)}
+	_, err := l.bus.Conn.Subscribe(answers.inbox, func(m *nats.Msg) {
+		if answer := (clockAnswer{answered: l.clock.Elapsed()}); json.Unmarshal(m.Data, &answer.clockReading) == nil {
+			select {
+			case answers.come <- answer:
+			default: // the next round asks again
+			}
+		}
+	})
+	return answers, err
+}
+
+func (l *Log) adjustClock(answers clockAnswers) {
 	listed := l.peers.directory().begun() // the configuration may name too few voters
 	voters, _ := l.peers.attendance()
-	offsets, memories, heard := l.readClocks(answers, voters)
-	l.unanswered.Store(!l.inTouch(voters, func(node string) bool { return heard[node] }))
+	offsets, memories, took := l.readClocks(answers, voters)
+	l.peers.noteRoundTrips(took)
+	l.unanswered.Store(!l.inTouch(voters, func(node string) bool { return took[node] > 0 }))
 	if !listed {
 		return
 	}
@@ -144,35 +170,36 @@ func (l *Log) tellTime(question *nats.Msg) {
 // the first sign of being cut off, in either direction. A busy voter is not silent: it answers an earlier question.
 func (l *Log) Unanswered() bool { return l.unanswered.Load() }
 
-// readClocks returns the offset and memory of each voter that answers promptly. A late answer, such as one that
-// waited while this process was frozen, says little about the time, but its voter has been heard.
-func (l *Log) readClocks(answers *nats.Subscription, voters []string) (offsets []time.Duration, memories []clock.Memory, heard map[string]bool) {
-	heard = map[string]bool{}
-	asked := l.clock.Elapsed()
+// readClocks returns the offset and memory of each voter that answers within the round, and how long each one's last answer took.
+// A late answer, such as one that waited while this process was frozen, says little about the time, but its voter has been heard.
+func (l *Log) readClocks(answers clockAnswers, voters []string) (offsets []time.Duration, memories []clock.Memory, took map[string]time.Duration) {
+	took = map[string]time.Duration{}
+	round := min(max(shortestClockRound, 2*l.peers.majorityRoundTrip(voters)), longestClockRound)
+	asked, over := l.clock.Elapsed(), time.After(round)
 	question, _ := json.Marshal(clockReading{Asked: asked})
-	if l.bus.Conn.PublishRequest(clockSubject, answers.Subject, question) != nil {
+	if l.bus.Conn.PublishRequest(clockSubject, answers.inbox, question) != nil {
 		return nil, nil, nil
 	}
 	for len(offsets) < len(voters) {
-		m, err := answers.NextMsg(clockRound - (l.clock.Elapsed() - asked))
-		roundTrip := l.clock.Elapsed() - asked
-		if err != nil || roundTrip > clockRound {
-			break
+		var a clockAnswer
+		select {
+		case a = <-answers.come:
+		case <-over:
+			return offsets, memories, took
 		}
-		var reading clockReading
-		if json.Unmarshal(m.Data, &reading) != nil || !slices.Contains(voters, reading.Node) || l.peers.foreign(reading.Node) {
+		if !slices.Contains(voters, a.Node) || l.peers.foreign(a.Node) {
 			continue
 		}
-		if heard[reading.Node] = true; len(heard) > len(voters)/2 {
+		if took[a.Node] = a.answered - a.Asked; len(took) > len(voters)/2 {
 			l.unanswered.Store(false)
 		}
-		if reading.Asked != asked {
+		if a.Asked != asked || took[a.Node] > round {
 			continue
 		}
-		offsets = append(offsets, l.clock.Offset(reading.Wall, asked, asked+roundTrip))
-		if reading.Kept != 0 {
-			memories = append(memories, clock.Memory{Offset: l.clock.Offset(reading.Kept, asked, asked+roundTrip), Unbroken: reading.Unbroken})
+		offsets = append(offsets, l.clock.Offset(a.Wall, asked, a.answered))
+		if a.Kept != 0 {
+			memories = append(memories, clock.Memory{Offset: l.clock.Offset(a.Kept, asked, a.answered), Unbroken: a.Unbroken})
 		}
 	}
-	return offsets, memories, heard
+	return offsets, memories, took
 }

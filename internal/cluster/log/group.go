@@ -56,8 +56,8 @@ func (l *Log) startGroups(logs map[string]store.Saved) {
 // tick counts only the time for which this process runs, so that its own stalls are not blamed on a leader.
 func (l *Log) tick(ctx context.Context) {
 	every(ctx, tickInterval, func() {
-		patience := int(l.peers.patience() / tickInterval)
-		for _, g := range l.groups.all() {
+		for name, g := range l.groups.all() {
+			patience := int(l.peers.patience(name) / tickInterval)
 			g.do(func(core *consensus.Group) { core.Tick(patience) })
 		}
 	})

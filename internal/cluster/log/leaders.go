@@ -18,6 +18,9 @@ func (l *Log) SetBusy(busy bool) { l.busy.Store(busy) }
 func (l *Log) shareLeads(ctx context.Context) {
 	var advised map[placement.Move]int
 	every(ctx, beatInterval, func() {
+		if l.linkSpeed() == slowLinks { // every node then misses some beats, and a handover takes longer than it could save
+			return
+		}
 		leads, flaws := l.leads()
 		for _, lead := range leads {
 			for _, heir := range lead.Heirs {

@@ -15,6 +15,7 @@ type link struct {
 	cutAfter atomic.Int64 // bytes, if positive
 	byteTime atomic.Int64 // the nanoseconds that each byte takes
 	delay    atomic.Int64 // the nanoseconds that any byte is on its way
+	accepted atomic.Int64 // connections
 	carried  atomic.Int64 // bytes
 }
 
@@ -25,6 +26,7 @@ func newLink(t testing.TB, target string) *link {
 	t.Cleanup(func() { l.cut.Store(false); _ = listener.Close() })
 	go func() {
 		for near, err := listener.Accept(); err == nil; near, err = listener.Accept() {
+			l.accepted.Add(1)
 			far, err := net.Dial("tcp", target)
 			if err != nil {
 				_ = near.Close()

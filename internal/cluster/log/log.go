@@ -49,6 +49,7 @@ type Log struct {
 
 	caughtUp         atomic.Bool // at some time since the start
 	unanswered, busy atomic.Bool
+	speed            atomic.Int32                    // a linkSpeed
 	directing        atomic.Int32                    // how many administrators' commands move logs from here
 	ends             atomic.Pointer[map[string]ends] // replaced, never changed
 	surveyed         atomic.Bool                     // they have been, since the start
@@ -95,7 +96,7 @@ func (l *Log) start(ctx context.Context) (err error) {
 	if err := errors.Join(l.exchangeBeats(ctx), l.compareClocks(ctx)); err != nil {
 		return err
 	}
-	l.running.Go(func() { every(ctx, 5*beatInterval, l.recheck) })
+	l.running.Go(func() { l.tendConnections(ctx) })
 	if l.store != nil {
 		l.surveyEnds()
 		l.store.Load(l.startGroups)
@@ -105,6 +106,16 @@ func (l *Log) start(ctx context.Context) (err error) {
 		l.running.Go(func() { l.pace.measure(ctx, l.config.Dir) })
 	}
 	return nil
+}
+
+// tendConnections is the one goroutine that changes the bus's settings.
+func (l *Log) tendConnections(ctx context.Context) {
+	var slowAt time.Time
+	l.setLinkSpeed(unmeasuredLinks)
+	every(ctx, 5*beatInterval, func() {
+		l.recheck()
+		slowAt = l.measureLinks(slowAt)
+	})
 }
 
 // recheck ends the connections of a node whose certificate has been revoked.

@@ -7,6 +7,8 @@ const (
 	leastPatience = 400 * time.Millisecond
 	mostPatience  = 700 * time.Millisecond
 	patienceLasts = 10 * time.Second
+	// Where all of a log's links are slow, it is this many round trips.
+	patientRoundTrips, slowestPatience = 4, 6 * time.Second
 )
 
 // lateness is the longest recent gap between a node's beats. When cores are full everything is late,
@@ -25,8 +27,8 @@ func (l *lateness) note(gap time.Duration) {
 
 func (l lateness) patience() time.Duration { return min(max(leastPatience, 2*l.gap), mostPatience) }
 
-func (p *peers) patience() time.Duration {
+func (p *peers) patience(log string) time.Duration {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	return p.lateness.patience()
+	return max(p.lateness.patience(), min(patientRoundTrips*p.bestRoundTrip(log), slowestPatience))
 }

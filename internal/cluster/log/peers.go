@@ -20,11 +20,12 @@ type peers struct {
 	configured []Peer
 	founders   []string // the voters until there is a directory
 
-	mu       sync.Mutex
-	heard    map[string]heardBeat
-	lateness lateness
-	listing  *consensus.Roster // the directory's newest
-	listed   directory         // its note
+	mu         sync.Mutex
+	heard      map[string]heardBeat
+	lateness   lateness
+	roundTrips map[string]roundTrips
+	listing    *consensus.Roster // the directory's newest
+	listed     directory         // its note
 
 	allegiances map[string]allegiance // of the other nodes
 	listening   time.Time             // since it first heard of a cluster
@@ -39,6 +40,7 @@ func (b heardBeat) fresh() bool { return time.Since(b.at) < silentAfter }
 
 func newPeers(config *Config) *peers {
 	p := &peers{self: config.Name, configured: config.Peers, founders: config.voters(), heard: map[string]heardBeat{}, allegiances: map[string]allegiance{}}
+	p.roundTrips = map[string]roundTrips{}
 	for _, peer := range config.Peers {
 		p.heard[peer.Name] = heardBeat{beat: beat{Name: peer.Name, URL: peer.URL, HoldsLogs: slices.Contains(p.founders, peer.Name)}}
 	}

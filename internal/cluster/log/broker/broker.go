@@ -39,6 +39,7 @@ type Broker struct {
 
 	config     Config
 	handshakes *handshakes
+	stretch    int // of its timeouts
 }
 
 // Start returns once the broker listens. It does not wait for its peers.
@@ -76,7 +77,7 @@ func Start(c Config) (*Broker, error) {
 		s.Shutdown()
 		return nil, fmt.Errorf("connect to the bus: %w", err)
 	}
-	return &Broker{Conn: conn, server: s, config: c, handshakes: handshakes}, nil
+	return &Broker{Conn: conn, server: s, config: c, handshakes: handshakes, stretch: 1}, nil
 }
 
 // Stop returns once the broker has let go of its port.
@@ -84,6 +85,26 @@ func (b *Broker) Stop() {
 	b.Conn.Close()
 	b.server.Shutdown()
 	b.server.WaitForShutdown()
+}
+
+// StretchTimeouts multiplies the usual time for which a peer may be silent. It must not be called at once with Recheck.
+func (b *Broker) StretchTimeouts(factor int) error {
+	if factor == b.stretch {
+		return nil
+	}
+	b.stretch = factor
+	if err := b.reload(nil); err != nil {
+		return fmt.Errorf("changing the bus's timeouts: %w", err)
+	}
+	return nil
+}
+
+func (b *Broker) reload(pins server.PinnedCertSet) error {
+	options, _ := b.config.options() // it did not fail at the start
+	options.Cluster.TLSPinnedCerts = pins
+	options.Cluster.TLSTimeout *= float64(b.stretch)
+	options.Cluster.MaxPingsOut *= b.stretch
+	return b.server.ReloadOptions(options)
 }
 
 func (c Config) options() (*server.Options, error) {

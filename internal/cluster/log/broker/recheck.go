@@ -71,9 +71,7 @@ func (b *Broker) Recheck() error {
 		return nil
 	}
 	for _, pins := range []server.PinnedCertSet{good, nil} {
-		options, _ := b.config.options() // it did not fail at the start
-		options.Cluster.TLSPinnedCerts = pins
-		if err := b.server.ReloadOptions(options); err != nil {
+		if err := b.reload(pins); err != nil {
 			return fmt.Errorf("ending a refused node's connections to the bus: %w", err)
 		}
 	}

@@ -12,6 +12,7 @@ import (
 type leadership struct {
 	waiting   []waiter
 	changedAt uint64 // the roster may not change again until this entry is applied
+	sinceTick int    // Raft's last, which is a whole patience of these
 }
 
 func (g *Group) resign() {
@@ -28,8 +29,7 @@ func (g *Group) lead() {
 	if g.obeyed.Founded() {
 		g.ledAt = g.now
 	}
-	g.raft.Tick()
-	g.advance()
+	g.tickRaft()
 	switch {
 	case g.leading == nil:
 	case !g.keepsUp(g.state.ID): // its own disk has stalled
@@ -44,6 +44,18 @@ func (g *Group) lead() {
 	default:
 		g.move()
 	}
+}
+
+// tickRaft sends a heartbeat. Raft has a leader resign after a fixed number of ticks without a majority's answer, and that
+// must grow with the followers' patience. So Raft's clock then runs slower, and the heartbeats in between are asked for.
+func (g *Group) tickRaft() {
+	if g.leading.sinceTick += briskPatience; g.leading.sinceTick >= g.patience {
+		g.leading.sinceTick %= max(1, g.patience)
+		g.raft.Tick()
+	} else {
+		_ = g.raft.Step(&pb.Message{Type: pb.MsgBeat.Enum(), From: new(raft.LocalApplyThread)}) // it takes one only from its own threads
+	}
+	g.advance()
 }
 
 func (g *Group) mayChange() bool {

@@ -12,8 +12,8 @@ import (
 )
 
 const (
-	// quorumTicks is how often a leader checks that a majority still answers it.
-	quorumTicks = 6
+	// quorumTicks is how often a leader checks that a majority still answers it, while the patience is briskPatience.
+	quorumTicks, briskPatience = 6, 8
 
 	// These bound a leader's memory, and what a slow follower holds for its disk.
 	maxMessageBytes     = 1 << 20

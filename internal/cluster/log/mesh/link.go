@@ -9,6 +9,7 @@ import (
 	"net"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -44,8 +45,8 @@ type link struct {
 	queued chan struct{} // has a token if the queue may not be empty
 }
 
-func newLink(conn net.Conn, secure func(net.Conn) *tls.Conn) *link {
-	s := &socket{Conn: conn, patience: handshakeTimeout}
+func newLink(conn net.Conn, secure func(net.Conn) *tls.Conn, stretch *atomic.Int64) *link {
+	s := &socket{Conn: conn, patience: handshakeTimeout, stretch: stretch}
 	s.reader = bufio.NewReaderSize(readerFunc(s.readInTime), bufferBytes/4)
 	return &link{socket: s, secure: secure(s), queued: make(chan struct{}, 1)}
 }

@@ -12,6 +12,7 @@ import (
 	"net"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"coastpic/internal/sleep"
@@ -41,6 +42,7 @@ type Mesh struct {
 	ctx     context.Context
 	stop    context.CancelFunc
 	running sync.WaitGroup
+	stretch atomic.Int64 // of its timeouts
 
 	mu        sync.Mutex
 	addresses map[string]string
@@ -51,6 +53,7 @@ type Mesh struct {
 func Start(config Config) (*Mesh, error) {
 	m := &Mesh{config: config, addresses: map[string]string{}, links: map[string][]*link{}}
 	m.ctx, m.stop = context.WithCancel(context.Background())
+	m.StretchTimeouts(1)
 	if config.Listen == "" {
 		return m, nil
 	}
@@ -91,6 +94,9 @@ func (m *Mesh) Send(peer string, frame Frame) bool {
 	return len(links) > 0 && links[len(links)-1].send(frame) // an older one may lead to a process that is gone
 }
 
+// StretchTimeouts multiplies the usual time for which a peer may be silent.
+func (m *Mesh) StretchTimeouts(factor int) { m.stretch.Store(int64(factor)) }
+
 // Recheck ends the connections that the TLS settings' VerifyConnection would now refuse.
 func (m *Mesh) Recheck() {
 	m.mu.Lock()
@@ -121,7 +127,7 @@ func (m *Mesh) keepDialing(peer string) {
 		m.mu.Unlock()
 		config := m.config.TLS.Clone()
 		config.ServerName, _, _ = net.SplitHostPort(address) // a bad address fails below
-		if conn, err := (&net.Dialer{Timeout: dialTimeout}).DialContext(m.ctx, "tcp", address); err == nil {
+		if conn, err := (&net.Dialer{Timeout: dialTimeout * time.Duration(m.stretch.Load())}).DialContext(m.ctx, "tcp", address); err == nil {
 			m.serve(conn, func(c net.Conn) *tls.Conn { return tls.Client(c, config) })
 		}
 	}
@@ -131,7 +137,7 @@ func (m *Mesh) keepDialing(peer string) {
 func (m *Mesh) serve(conn net.Conn, secure func(net.Conn) *tls.Conn) {
 	defer conn.Close()
 	defer context.AfterFunc(m.ctx, func() { _ = conn.Close() })()
-	l := newLink(conn, secure)
+	l := newLink(conn, secure, &m.stretch)
 	peer, err := l.greet(m.config.Name)
 	if err != nil {
 		m.config.Logger.Debug("a connection for the logs was not made", "with", conn.RemoteAddr(), "error", err)

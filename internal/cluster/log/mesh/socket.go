@@ -6,6 +6,7 @@ import (
 	"net"
 	"os"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -14,6 +15,7 @@ type socket struct {
 	net.Conn
 	reader   *bufio.Reader
 	patience time.Duration // the reader's
+	stretch  *atomic.Int64 // multiplies that
 
 	mu      sync.Mutex // TLS also writes as it reads
 	holding bool
@@ -26,9 +28,9 @@ func (f readerFunc) Read(into []byte) (int, error) { return f(into) }
 
 func (s *socket) Read(into []byte) (int, error) { return s.reader.Read(into) }
 
-// readInTime waits twice, since it may be this process that was silent.
+// readInTime waits at least twice, since it may be this process that was silent.
 func (s *socket) readInTime(into []byte) (n int, err error) {
-	for range 2 {
+	for range 2 * s.stretch.Load() {
 		_ = s.SetReadDeadline(time.Now().Add(s.patience / 2)) // it fails only as the read will
 		if n, err = s.Conn.Read(into); !errors.Is(err, os.ErrDeadlineExceeded) {
 			break

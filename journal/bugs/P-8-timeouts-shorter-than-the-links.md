@@ -1,0 +1,21 @@
+# P-8 Over slow links no leader lasted, and the nodes kept ending their connections
+
+**How it showed.** `coastpic faults --seed 2931 --clusters 1 --faults 5 --sectors --scenario borders --nodes 9`, on four cores. Pictures stalled for up to 108 s, with 880 elections, until the load ended. It did so again when we repeated it.
+
+**Cause.** The run's proxies share a process with its load, and that was short of cores. We measured 0.3 to 1.9 s for a round trip through them. Any congested network would do the same, and three fixed timeouts were shorter than that.
+1. **A leader resigned after 300 ms without a majority's answer,** so each resigned before its first.
+2. **A node that started waited 400 ms for the others' clocks,** so it could not learn the time.
+3. **A connection was ended after 2 s of silence.** A new one takes several round trips and a handshake, which timed out in turn, and made the proxies slower still.
+
+With 300 ms on every link, three idle nodes that were restarted were not ready after 90 s.
+
+**Fix.** Each node times the answers to its questions about the clock (`log/roundtrip.go`).
+- A log's patience is at least four round trips of its best placed replica, and the leader's grows with it. One replica with slow links is replaced as before.
+- A node waits two round trips for the clocks. A slow reading can only put it behind.
+- From 250 ms on, and until a new node has measured its links, connections may be silent five times as long. While links are slow, no lead is handed over.
+
+The same run then had 35 elections, and every node was ready again within half a minute of each fault. The machine's other work differed between the runs. Its deadlines still need more cores ([P-5](P-5-deadlines-need-cores.md)).
+
+**Cost.** While all links are slow, a dead leader is replaced after up to 6 s, and a dead connection after 8 to 10 s. A leader whose followers' beats are late resigns after up to 525 ms, not 300. A new field in beats.
+
+**Test.** `TestOverSlowLinksLeadersLastAndANodeThatStartsLearnsTheTime`, `TestASlowLinkThatPausesKeepsItsConnections` and `TestPatienceFollowsTheBestPlacedReplicaAndNoSinglePause`.
