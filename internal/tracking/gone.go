@@ -40,37 +40,67 @@ func markOf(t *strand, site int, now *moment) mark {
 	return mark{site: int32(site), key: t.key}
 }
 
-// goneAfter returns a memory's list after a step. A track that its site has dropped is over, and its label may be given to
-// another, so only those of sites that had fallen silent are added. A broadcast always is. A vessel's strands are forgotten
-// one by one, and each is added then, since any of its sites may be the first to come back.
-func goneAfter(before *Memory, vessels []vessel, s *scene.Scene, sites siteList, now *moment) []gone {
-	back, fading := map[ID]bool{}, make([]bool, len(vessels))
+// isDormant reports whether a vessel is neither reported nor shown.
+func (v *vessel) isDormant(g *scene.Group) bool {
+	return len(g.Members) == 0 || !v.shown && g.Standing == scene.Ended
+}
+
+// holdsID reports whether a vessel's id is no longer open to one that returns. A young one's is: its first report may have misled.
+func (v *vessel) holdsID(g *scene.Group, nowMs int64) bool {
+	return v.id != 0 && !v.isDormant(g) && nowMs-v.namedMs >= youngMs
+}
+
+// isRevived reports whether a vessel that was dormant is reported again, and only by strands that are new to it.
+func isRevived(before *Memory, g int32, s *scene.Scene) bool {
+	isOwn := func(i int32) bool { return s.Sources[i].Former == g && s.Sources[i].Standing != scene.Ended }
+	group := &s.Groups[g]
+	return int(g) < len(before.vessels) && !before.vessels[g].shown && group.Standing != scene.Ended && !slices.ContainsFunc(group.Members, isOwn)
+}
+
+// dormantMarks returns what the dormant vessels are known by: the strands that they lose in this step, and those that they keep.
+// A track that its site has dropped is over, and its label may be given to another, so only those of sites that had fallen silent count.
+// A broadcast always does. All of a vessel's strands count, since any of its sites may be the first to come back.
+// One that has been revived may have been so by a neighbour's report. It counts as having lost all, and is young again.
+func dormantMarks(before *Memory, vessels []vessel, s *scene.Scene, sites siteList, now *moment) (lost, kept []gone) {
+	dormant := make([]bool, len(vessels))
 	for g := range vessels {
-		switch v := &vessels[g]; {
-		case v.id == 0:
-		case len(s.Groups[g].Members) == 0 || !v.shown && s.Groups[g].Standing == scene.Ended:
-			fading[g] = true
-		case len(before.gone) > 0:
-			back[v.id] = true
-		}
+		dormant[g] = vessels[g].id != 0 && (vessels[g].isDormant(&s.Groups[g]) || isRevived(before, int32(g), s))
 	}
-	list := slices.DeleteFunc(slices.Clone(before.gone), func(g gone) bool { return back[g.id] || now.TimeMs-g.timeMs > goneKeptMs })
-	if !slices.Contains(fading, true) {
-		return list
+	if !slices.Contains(dormant, true) {
+		return nil, nil
 	}
 	for number := range before.sites {
 		site := &before.sites[number]
 		for k := range site.strands {
 			t := &site.strands[k]
-			if !fading[t.vessel] || t.superseded || sites.keep(number, t) && len(s.Groups[t.vessel].Members) > 0 {
+			if !dormant[t.vessel] || t.superseded {
 				continue
 			}
-			if m, r := markOf(t, number, now), t.report; m.mmsi != 0 || site.newestMs <= site.endMs(t, &now.Sites[number]) {
-				list = append(list, gone{m, vessels[t.vessel].id, t.timeMs, r.Lat, r.Lon, r.Ve, r.Vn})
+			v, m, r := &vessels[t.vessel], markOf(t, number, now), t.report
+			switch known := (gone{m, v.id, t.timeMs, r.Lat, r.Lon, r.Ve, r.Vn}); {
+			case m.mmsi == 0 && site.newestMs > site.endMs(t, &now.Sites[number]):
+			case !v.isDormant(&s.Groups[t.vessel]):
+				lost, v.namedMs = append(lost, known), now.TimeMs
+			case sites.keep(number, t):
+				kept = append(kept, known)
+			default:
+				lost = append(lost, known)
 			}
 		}
 	}
-	return thinned(list)
+	return lost, kept
+}
+
+// goneAfter returns a list without the vessels that are back, or have been gone too long.
+func goneAfter(list []gone, vessels []vessel, s *scene.Scene, nowMs int64) []gone {
+	if len(list) == 0 {
+		return nil
+	}
+	back := make(map[ID]bool, len(vessels))
+	for g := range vessels {
+		back[vessels[g].id] = vessels[g].holdsID(&s.Groups[g], nowMs)
+	}
+	return thinned(slices.DeleteFunc(list, func(g gone) bool { return back[g.id] || nowMs-g.timeMs > goneKeptMs }))
 }
 
 // thinned brings a list within its bound. A whole coast has more strands than that, so each vessel gets an equal share, of its newest.
@@ -90,51 +120,58 @@ func thinned(list []gone) []gone {
 	return list[max(0, len(list)-mostGone):]
 }
 
-// keep reports whether a site still has a strand with an earlier one's key.
+// keep reports whether a site still has an earlier strand, under its label. One that has turned meanwhile begins anew.
 func (l siteList) keep(number int, t *strand) bool {
 	if number >= len(l) {
 		return false
 	}
-	_, found := l[number].find(t.key)
-	return found
+	k, found := l[number].find(t.key)
+	return found && l[number].strands[k].sinceMs == t.sinceMs
 }
 
-// fits reports whether a report lies where the vessel can have got to. A label proves less than an MMSI, so its vessel
-// must have roughly held its course.
-func (g *gone) fits(t *strand) bool {
+// An earlier id is given back for this much proof.
+const enoughProof = 2
+
+// proof says how well a strand with the mark shows that it is of the vessel. An MMSI is enough wherever that can have got to. A label
+// may have been used again, so its vessel must have roughly held its course, or have another of its labels too.
+func (g *gone) proof(t *strand) int32 {
 	const slackM, driftSpeed, fastest = 300, 1, 25
 	seconds, scale := float64(t.timeMs-g.timeMs)/1000, geo.ScaleAt(g.lat)
 	d := gaussian.Vector{
 		E: float64(geo.WrapLon(t.report.Lon-g.lon)*scale.EastM) - float64(g.ve*seconds),
 		N: float64((t.report.Lat-g.lat)*scale.NorthM) - float64(g.vn*seconds),
 	}
-	speed := driftSpeed + float64(max(g.ve, -g.ve, g.vn, -g.vn)/2)
-	if g.mmsi != 0 {
-		speed = fastest
+	within := func(speed float64) bool {
+		withinM := slackM + float64(speed*seconds)
+		return d.LengthM2() <= withinM*withinM
 	}
-	withinM := slackM + float64(speed*seconds)
-	return 0 <= seconds && seconds <= goneKeptMs/1000 && d.LengthM2() <= withinM*withinM
+	switch {
+	case seconds < 0 || seconds > goneKeptMs/1000:
+	case within(driftSpeed + float64(max(g.ve, -g.ve, g.vn, -g.vn)/2)), within(fastest) && g.mmsi != 0:
+		return enoughProof
+	case within(fastest):
+		return enoughProof / 2
+	}
+	return 0
 }
 
-// claimForgotten claims an earlier id for each vessel that is about to get its first, if that id is free.
+// claimForgotten claims an earlier id for each vessel that is about to get its first, or has just got it, if that id is free.
+// The first site to report it again may know it by a new label, or not have known it before.
 func claimForgotten(claims []claim, vessels []vessel, forgotten []gone, s *scene.Scene, sites siteList, now *moment) {
-	unnamed := func(g int) bool { return vessels[g].shown && vessels[g].id == 0 && claims[g].id == 0 }
 	if len(forgotten)+len(now.Awaited) == 0 {
 		return
 	}
 	var known *recollection
 	for g := range vessels {
-		if !unnamed(g) {
+		if v := &vessels[g]; !v.shown || claims[g].id != 0 || v.holdsID(&s.Groups[g], now.TimeMs) {
 			continue
 		}
 		if known == nil {
-			known = recollect(forgotten, vessels, now)
+			known = recollect(forgotten, vessels, s, now)
 		}
-		for _, i := range s.Groups[g].Members {
-			if id := known.idOf(sites.strandOf(&s.Sources[i]), int(s.Sources[i].Site), now); id != 0 && !known.taken[id] {
-				claims[g], known.taken[id] = claim{id, now.TimeMs - youngMs, 1}, true
-				break
-			}
+		claims[g] = known.claimOf(&s.Groups[g], s, sites, now)
+		if claims[g].namedMs = now.TimeMs; vessels[g].id != 0 {
+			claims[g].namedMs = vessels[g].namedMs
 		}
 	}
 }
@@ -146,7 +183,7 @@ type recollection struct {
 	taken   map[ID]bool
 }
 
-func recollect(forgotten []gone, vessels []vessel, now *moment) *recollection {
+func recollect(forgotten []gone, vessels []vessel, s *scene.Scene, now *moment) *recollection {
 	r := &recollection{make(map[mark]*gone, len(forgotten)), map[mark]*Name{}, make(map[ID]bool, len(vessels))}
 	for k := range forgotten {
 		r.gone[forgotten[k].mark] = &forgotten[k]
@@ -168,20 +205,35 @@ func recollect(forgotten []gone, vessels []vessel, now *moment) *recollection {
 		}
 	}
 	for g := range vessels {
-		r.taken[vessels[g].id] = true
+		r.taken[vessels[g].id] = vessels[g].holdsID(&s.Groups[g], now.TimeMs)
 	}
 	return r
 }
 
-func (r *recollection) idOf(t *strand, site int, now *moment) ID {
+// claimOf returns a group's claim to the free id that its strands prove best, or none.
+func (r *recollection) claimOf(g *scene.Group, s *scene.Scene, sites siteList, now *moment) (best claim) {
+	proofs := map[ID]int32{}
+	for _, i := range g.Members {
+		id, proof := r.idOf(sites.strandOf(&s.Sources[i]), int(s.Sources[i].Site), now)
+		if proof == 0 || r.taken[id] {
+			continue
+		}
+		if proofs[id] += proof; proofs[id] >= enoughProof && proofs[id] > best.strength {
+			best = claim{id: id, strength: proofs[id]}
+		}
+	}
+	return best
+}
+
+func (r *recollection) idOf(t *strand, site int, now *moment) (_ ID, proof int32) {
 	own := markOf(t, site, now)
-	if g := r.gone[own]; g != nil && g.fits(t) {
-		return g.id
+	if g := r.gone[own]; g != nil && g.proof(t) > 0 {
+		return g.id, g.proof(t)
 	}
 	if name := r.awaited[mark{site: int32(site), key: t.key}]; name != nil && own.mmsi != 0 && (name.Sender == 0 || name.Sender == own.mmsi) {
-		return parseID(name.ID)
+		return parseID(name.ID), enoughProof
 	}
-	return 0
+	return 0, 0
 }
 
 func (g *gone) code(c *codec) {

@@ -50,11 +50,10 @@ const (
 	byName                         // it is given from outside
 )
 
-// name gives every shown vessel an id of its own. A group keeps its id for as long as it lives, so this has only to hand on
-// the ids of groups that have ended, take up those that are given from outside, and make new ones.
+// name gives every shown vessel an id of its own. A group keeps its id for as long as it lives, so this has only to
+// give back the ids of vessels that have returned, take up those that are given from outside, and make new ones.
 func name(vessels []vessel, forgotten []gone, s *scene.Scene, sites siteList, final *Memory, now *moment) {
 	live := now.closedMs < now.TimeMs
-	bequeath(vessels, s, now.TimeMs)
 	claims := make([]claim, len(vessels))
 	if live {
 		s.Each(func(g int) {
@@ -130,19 +129,11 @@ func founder(g *scene.Group, s *scene.Scene, sites siteList) *strand {
 
 // bequeath hands on the id of each vessel that has ended in another, or that is now its guest. Of two ids, the older stands.
 func bequeath(vessels []vessel, s *scene.Scene, nowMs int64) {
-	heirs := map[int32]*tally{}
-	for i := range s.Sources {
-		source := &s.Sources[i]
-		if former := source.Former; former != none && former != source.Group && source.Standing == scene.Current {
-			if heirs[former] == nil {
-				heirs[former] = new(tally)
-			}
-			heirs[former].add(source.Group)
-		}
-	}
+	noteOrigins(vessels, s, nowMs)
+	heirs := heirsOf(s)
 	for g := range int32(len(vessels)) {
 		v, heir := &vessels[g], g
-		if votes := heirs[g]; votes != nil && s.Groups[g].Standing != scene.Current {
+		if votes := heirs[g]; votes != nil {
 			heir, v.shown = votes.winner(), false
 		}
 		if host := vessels[heir].host; host != none {
@@ -150,6 +141,50 @@ func bequeath(vessels []vessel, s *scene.Scene, nowMs int64) {
 		}
 		if heir != g && v.id != 0 {
 			vessels[heir].inherit(v, nowMs)
+		}
+	}
+}
+
+// bequest is where the best reported of a group's strands have gone.
+type bequest struct {
+	tally
+	standing scene.Standing
+}
+
+// heirsOf returns the bequests of the groups that are left with nothing, or with nothing as well reported as what has gone.
+func heirsOf(s *scene.Scene) map[int32]*bequest {
+	heirs := map[int32]*bequest{}
+	for i := range s.Sources {
+		source := &s.Sources[i]
+		former := source.Former
+		if former == none || former == source.Group {
+			continue
+		}
+		if left := &s.Groups[former]; len(left.Members) > 0 && left.Standing <= source.Standing {
+			continue
+		}
+		if heirs[former] == nil || source.Standing < heirs[former].standing {
+			heirs[former] = &bequest{standing: source.Standing}
+		}
+		if source.Standing == heirs[former].standing {
+			heirs[former].add(source.Group)
+		}
+	}
+	return heirs
+}
+
+// noteOrigins has each new group list the id of the one that most of its strands have come from. That need not be its parent.
+func noteOrigins(vessels []vessel, s *scene.Scene, nowMs int64) {
+	for g := range vessels {
+		if vessels[g].foundedMs != nowMs {
+			continue
+		}
+		var votes tally
+		for _, i := range s.Groups[g].Members {
+			votes.add(s.Sources[i].Former)
+		}
+		if origin := votes.winner(); origin != none && 2*int(votes.most()) > len(s.Groups[g].Members) {
+			vessels[g].noteFormer(vessels[origin].id, nowMs)
 		}
 	}
 }

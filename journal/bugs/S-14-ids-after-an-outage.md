@@ -12,3 +12,5 @@ since new reports are drawn to them.
 **Cost.** A new list in checkpoints, of at most 50,000 labels of 64 bytes.
 
 **Test.** `TestAVesselKeepsItsIDOrListsItAfterAnOutageOfTwoMinutes`, `TestALabelGetsItsIDBackAfterAnOutageOnlyWhereItWasHeading`.
+
+**Attacked.** Outages of 20 to 110 s on simulated coasts broke it: a vessel lost its id if it had turned, or if the first site to return knew it by a new label. That is [S-26](S-26-ids-in-an-outage.md), which is fixed.

@@ -75,9 +75,11 @@ func (c *cluster) addRow(i int32) {
 		r.fallback -= loneLoyalty
 	}
 	doubling := float64(-2 * portable.Log(c.Sites[source.Site].Doubling))
+	// One whose own group has ended around it has no better claim to another that has: two such would change places for ever.
+	revives := isNews(source) && (!alone || len(c.groups[own].Members) == 1)
 	limit, compared := r.fallback, 0
 	for g := range int32(len(c.groups)) {
-		if c.others[g].Voices == 0 || alone && g == own {
+		if c.others[g].Voices == 0 || alone && g == own || !revives && c.others[g].Standing == scene.Ended {
 			continue
 		}
 		if !c.others[g].Near(source, c.groups[g].Spread, 2*gate) {
@@ -99,6 +101,13 @@ func (c *cluster) addRow(i int32) {
 	}
 	r.end = int32(len(c.options))
 	c.rows = append(c.rows, r)
+}
+
+// isNews reports whether a source may revive a group that is no longer reported. An old report and such a group fit only
+// because both have grown vague, and in an outage any two would in the end.
+func isNews(source *scene.Source) bool {
+	const newForMs = 2000
+	return source.Former == none || source.Standing == scene.Current && source.AgeMs <= newForMs
 }
 
 // hasRoom reports whether a group can take a source beside others of its site. A receiver's labels are different

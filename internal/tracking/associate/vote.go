@@ -2,6 +2,7 @@ package associate
 
 import (
 	"math"
+	"slices"
 
 	"coastpic/internal/tracking/gaussian"
 	"coastpic/internal/tracking/portable"
@@ -251,7 +252,7 @@ func (c *cluster) merge() (merged bool) {
 				continue
 			}
 			compared++
-			if odds := apart(c.Scene, group, other); odds < least {
+			if odds := apart(c.Scene, group, other); odds < least && c.mayMerge(group, other) {
 				best, least = h, odds
 			}
 		}
@@ -273,4 +274,26 @@ func (c *cluster) merge() (merged bool) {
 	}
 	c.settle()
 	return merged
+}
+
+// mayMerge holds a group that is no longer reported to more than its fit, which is good with anything. The other must have news,
+// and must not have been held apart from it by several sites that have since fallen silent about both.
+func (c *cluster) mayMerge(a, b *scene.Group) bool {
+	const several = 2
+	if a.Standing == scene.Ended {
+		a, b = b, a
+	}
+	if b.Standing != scene.Ended {
+		return true
+	}
+	news, heldApart := false, 0
+	for _, i := range a.Members {
+		one := &c.Sources[i]
+		if one.Standing != scene.Ended {
+			news = news || isNews(one)
+		} else if slices.ContainsFunc(b.Members, func(j int32) bool { return c.Sources[j].Site == one.Site }) {
+			heldApart++
+		}
+	}
+	return news && heldApart < several
 }

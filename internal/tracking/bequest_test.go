@@ -1,0 +1,37 @@
+package tracking
+
+import (
+	"slices"
+	"testing"
+
+	"coastpic/internal/tracking/scene"
+)
+
+// regrouped returns a scene whose sources have moved between groups, each given as where it was and where it is.
+func regrouped(groups int, standing scene.Standing, moves ...[2]int32) *scene.Scene {
+	s := &scene.Scene{Groups: make([]scene.Group, groups)}
+	for i, move := range moves {
+		s.Sources = append(s.Sources, scene.Source{Former: move[0], Group: move[1], Standing: standing})
+		s.Groups[move[1]].Members, s.Groups[move[1]].Standing = append(s.Groups[move[1]].Members, int32(i)), standing
+	}
+	return s
+}
+
+func TestANewTrackListsTheVesselThatMostOfItsStrandsCameFrom(t *testing.T) {
+	const nowMs = 100_000
+	vessels := []vessel{{naming: naming{id: 1}, host: none}, {naming: naming{id: 2}, host: none}, {parent: 0, host: none, foundedMs: nowMs}}
+	bequeath(vessels, regrouped(3, scene.Current, [2]int32{0, 0}, [2]int32{1, 1}, [2]int32{0, 2}, [2]int32{1, 2}, [2]int32{1, 2}), nowMs)
+	if !slices.Contains(vessels[2].was[:], 2) || vessels[1].id != 2 {
+		t.Errorf("it was %v, and the other has the id %d", vessels[2].was, vessels[1].id)
+	}
+}
+
+func TestAGroupThatIsEmptiedHandsOnItsIDThoughItsReportsAreOverdue(t *testing.T) {
+	for _, standing := range []scene.Standing{scene.Current, scene.Missed, scene.Ended} {
+		vessels := []vessel{{naming: naming{id: 1}, host: none}, {naming: naming{id: 2}, host: none}}
+		bequeath(vessels, regrouped(2, standing, [2]int32{0, 1}, [2]int32{1, 1}), 100_000)
+		if !slices.Contains(vessels[1].was[:], 1) {
+			t.Errorf("with the standing %d, it was %v", standing, vessels[1].was)
+		}
+	}
+}
