@@ -99,7 +99,7 @@ func partsOf(notice border.Notice) (parts []border.Notice) {
 		*labels = (*labels)[:min(len(*labels), mostClaimedLabels)]
 	}
 	inParts(notice.Claims, parcelBytes, func(c *border.Claim) int { return jsonBytes(c) }, func(claims []border.Claim, _ int) {
-		parts = append(parts, border.Notice{From: notice.From, TimeMs: notice.TimeMs, Part: len(parts), Claims: claims})
+		parts = append(parts, border.Notice{From: notice.From, TimeMs: notice.TimeMs, Part: len(parts), Claims: claims, Followed: notice.Followed})
 	})
 	inParts(notice.Renamings, parcelBytes, func(r *tracking.Renaming) int { return jsonBytes(r) }, func(renamings []tracking.Renaming, _ int) {
 		parts = append(parts, border.Notice{From: notice.From, TimeMs: notice.TimeMs, Part: len(parts), Renamings: renamings})

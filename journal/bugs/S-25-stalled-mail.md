@@ -2,7 +2,7 @@
 
 **How it showed.** Three sectors' mail stalled on and off for minutes. Six ids changed without `was` between consecutive finals, two sectors shared a label in 345 tracks, and four accepted broadcasts were in no final.
 We ran `borders` in one process, with links stopped one way or both and sectors paused, for spells of 5 to 45 s. That showed ids lost and labels shared, for the causes below. It did not show a change of id between consecutive finals within one region,
-which the live run had once, 1.5 km from a border. That run's logs were not kept, so that one is not traced.
+which the live run had once, 1.5 km from a border. That was [S-26](S-26-ids-in-an-outage.md), in which mail has no part.
 
 ## Fixed
 
@@ -11,7 +11,7 @@ which the live run had once, 1.5 km from a border. That run's logs were not kept
 - **After an outage of over 90 s, a vessel without a broadcast got its id back only from one of its sites.** Its strands are forgotten one by one, and only the last was remembered. A paused sector hears its guests first, so it lost the ids of 7 vessels in one run.
   Every strand is now remembered, and 1 is lost. This applies to a coast of one sector too.
 
-**Cost.** A new field in notices and checkpoints. The list of forgotten vessels fills faster, within the same bound. Where two sectors group a tug and a ship differently, the ship can list the tug's id in `was` while the neighbour shows it.
+**Cost.** A new field in notices and checkpoints. The list of forgotten vessels fills faster, within the same bound. It also caused [S-29](S-29-tugs-id-in-was.md).
 
 **Test.** `TestAnIDThatGivesWayToANeighboursIsListedInWas`, `TestAVesselGetsItsIDBackFromWhicheverSiteEndsALongOutage`.
 
@@ -31,3 +31,7 @@ which mends the first alone, and turns away reports that could have been saved. 
 
 **Attacked.** The full coast has more strands than the list of the forgotten has room for, and the first sites' were dropped, with all the ids of their vessels. Each vessel now gets an equal share of it
 (`TestAnOutageOfAWholeCoastLeavesEveryVesselOnTheListOfTheForgotten`).
+
+**Attacked.** A second reader checked the argument above, and it holds: in each case one sector's log is the same in two worlds that need different pictures. Waiting only when a neighbour is cut off is no way out, since that looks the same as one that is dead.
+It shows that nothing can be right *in time*. It does not excuse an id that is never listed once the mail resumes, which still happens if its sector has lost the vessel by then.
+The fault run that followed had four changes of id without `was`. Three were [S-26](S-26-ids-in-an-outage.md). In the fourth, both sectors had shown the vessel, and one gave way before the other had heard of it.

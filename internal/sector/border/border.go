@@ -74,6 +74,8 @@ type Notice struct {
 	TimeMs int64   `json:"time_ms"`
 	Part   int     `json:"part,omitempty"` // of one that is too long for a parcel
 	Claims []Claim `json:"claims"`
+	// Followed are the other sectors' ids that the sender has tracks for, beside those that it claims.
+	Followed []string `json:"followed,omitempty"`
 	// Renamings are the sender's ids that have lately ended in other sectors' tracks.
 	Renamings []tracking.Renaming `json:"renamings,omitempty"`
 	// NotedShips are for every sector, and come with only some notices.

@@ -43,19 +43,34 @@ func inUse(id string, tracks []api.Track) bool {
 	return slices.ContainsFunc(tracks, func(t api.Track) bool { return t.ID == id })
 }
 
-// rivals returns the claims that will give way to a track, once their sender hears of that: it has most of their labels, and the older title.
-func (v *review) rivals(claims []Claim, tracks []api.Track) (renamings []tracking.Renaming) {
-	if len(claims) == 0 {
+// labelsFromSitesOf counts a track's labels from the sites that a claim has. If the claim lacks many of them, its sender has
+// those on another vessel, as on the ship beside a tug. It may not have heard the other sites at all.
+func labelsFromSitesOf(claim *Claim, track *api.Track) (count int) {
+	for _, source := range track.Sources {
+		if slices.ContainsFunc(claim.Labels, func(l tracking.Label) bool { return l.Site == source.Site }) {
+			count++
+		}
+	}
+	return count
+}
+
+// rivals returns the claims that will give way to a track, once their sender hears of that: the two share most of their labels, and it has the older title.
+// None will if the sender follows that track already, as another vessel.
+func (v *review) rivals(notice Notice, tracks []api.Track) (renamings []tracking.Renaming) {
+	if len(notice.Claims) == 0 {
 		return nil
 	}
-	byLabel := claimsByLabel(claims)
+	byLabel := claimsByLabel(notice.Claims)
 	for i := range tracks {
 		track := &tracks[i]
 		if !v.Shares(&track.State) {
 			continue
 		}
 		claim, shared := mostShared(track, byLabel)
-		if claim != nil && claim.ID != track.ID && 2*shared > len(claim.Labels) && !v.yields(track, claim) {
+		if claim == nil || claim.ID == track.ID || 2*shared <= max(len(claim.Labels), labelsFromSitesOf(claim, track)) {
+			continue
+		}
+		if !v.yields(track, claim) && !slices.Contains(notice.Followed, track.ID) {
 			renamings = append(renamings, tracking.Renaming{ID: track.ID, Was: claim.ID})
 		}
 	}

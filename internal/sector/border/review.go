@@ -38,9 +38,13 @@ func (r Register) Review(side *Side, timeMs int64, tracks []api.Track, notices [
 	matched := v.match(heard, tracks)
 
 	var claims []Claim
+	var followed []string
 	for i := range tracks {
 		track := &tracks[i]
 		theirs := matched[i]
+		if theirs != nil && theirs.ID == track.ID {
+			followed = append(followed, track.ID)
+		}
 		yields := theirs != nil && v.yields(track, theirs)
 		// A live memory in a hurry reads only some registers. It would get the id from the final, but not the MMSI, so that is given again.
 		if yields || theirs != nil && theirs.ID == track.ID && theirs.MMSI != 0 {
@@ -53,8 +57,11 @@ func (r Register) Review(side *Side, timeMs int64, tracks []api.Track, notices [
 			claims = append(claims, claim)
 		}
 	}
-	v.takeRenamings(append(renamings, v.rivals(heard, tracks)...), tracks)
-	return v.Register, Notice{TimeMs: timeMs, Claims: claims, Renamings: v.renamingsToTell(tracks)}
+	for _, notice := range notices {
+		renamings = append(renamings, v.rivals(notice, tracks)...)
+	}
+	v.takeRenamings(renamings, tracks)
+	return v.Register, Notice{TimeMs: timeMs, Claims: claims, Followed: followed, Renamings: v.renamingsToTell(tracks)}
 }
 
 // hear takes a claim's title if it is newer than the one that is known.
