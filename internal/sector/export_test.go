@@ -43,3 +43,10 @@ func FailOnStepsThrough(t *testing.T, finalMs int64) {
 		return tracking.Advance(before, closed, second)
 	}
 }
+
+// WithoutSlowReports returns a handover as the first version wrote it.
+func WithoutSlowReports(packed []byte) []byte {
+	h, _ := unpackHandover(packed)
+	h.Slow = nil
+	return h.pack()
+}

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"coastpic/api"
+	"coastpic/internal/known"
 	"coastpic/internal/sector"
 )
 
@@ -124,5 +125,20 @@ func TestAVesselKeepsItsIDOrListsItAfterAnOutageOfTwoMinutes(t *testing.T) {
 	before, after := cutAt(cuts, fromS-5, sector.FinalRevision).Tiles[0].Tracks()[0], cutAt(cuts, untilS+5, sector.FinalRevision).Tiles[0].Tracks()[0]
 	if after.ID != before.ID && !slices.Contains(after.Was, before.ID) {
 		t.Errorf("%s has become %s, which was %v", before.ID, after.ID, after.Was)
+	}
+}
+
+// The handover of bd2a8d3 is this one's, without the reports.
+func TestAMooredShipIsShownThroughAnUpgradeFromAVersionThatHandsOverNoReports(t *testing.T) {
+	known.Bug(t, "S-10")
+	const beginsAgainS = 200.7
+	entries := withEveryTick([]logEntry{scanEntry("ais", 0, "1,mmsi=235000001"), scanEntry("ais", 180, "1,mmsi=235000001")}, 260)
+	split := slices.IndexFunc(entries, func(e logEntry) bool { return e.stampMs > milliseconds(beginsAgainS) })
+	last := cutAt(replay(sector.New(smallCoast(), 0), entries[:split], 0), 190, sector.FinalRevision)
+	s := must(sector.TakeOver(smallCoast(), 0, milliseconds(beginsAgainS), sector.Record{Handover: sector.WithoutSlowReports(last.Handover())}))
+	picturesMs, verdictsMs := s.ReplayFromMs()
+	replay(s, entries[:split], min(picturesMs, verdictsMs))
+	if len(cutAt(replay(s, entries[split:], 0), 240, sector.FinalRevision).Tiles[0].Tracks()) != 1 {
+		t.Error("the ship is missing until its next broadcast")
 	}
 }

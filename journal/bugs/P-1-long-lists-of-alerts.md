@@ -11,3 +11,5 @@ Alerts are not stored apart from the checkpoints. So a range of many hours on a 
 **Cost.** A new field, `dropped`.
 
 **Test.** `TestEachBookOfAlertsReachesBackSoThatAllCanBeListed`, `TestALongAlertIsStillListedInTheSecondInWhichItEnds`, `TestTheListSaysHowManyLeftItUnacknowledged`.
+
+**Attacked.** Books took 120 alerts a second of two kinds, bursts of 9,000, and 20,000 that ended in one second. Two steps back at most listed every one, and those kept and those counted as dropped made up the whole.

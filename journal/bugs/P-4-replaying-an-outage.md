@@ -9,3 +9,5 @@
 **Cost.** As S-7.
 
 **Test.** `TestASecondThatAnOutagePassedOverIsCountedAndWasNeverPublished`. At first it looked for the count on one node, and failed when that node had taken a bookmark from beyond the outage. It now looks on all three.
+
+**Attacked.** Two nodes of three were killed for over 22 s, so that one lived through the outage. Each node said within 10 ms that a second from the middle of it was never published, and again from history.

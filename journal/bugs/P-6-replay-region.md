@@ -9,3 +9,5 @@
 **Cost.** Such a position is off by one step of the rounding at most, and not by half of one.
 
 **Test.** `TestAReplayKeepsAVesselInTheRegionThatShowedIt`.
+
+**Attacked.** 19,200 positions lay on or within a step of the corners of eight regions, on coasts with uneven bounds and across the antimeridian. Each was stored in the region that showed it.

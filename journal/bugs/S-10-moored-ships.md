@@ -13,3 +13,5 @@ has no reports, so after the upgrade from it a moored ship is missing until its 
 **Cost.** New fields in the handover, with up to two reports for each vessel.
 
 **Test.** `TestAMooredShipOutlastsAnUpgradeAndKeepsItsIDThroughASkip`, `TestAnOverdueBroadcastIsShownThroughAnUpgrade`.
+The upgrade from the old program has `TestAMooredShipIsShownThroughAnUpgradeFromAVersionThatHandsOverNoReports`, which is marked. To mend it, the new rules would have to
+search six minutes of history, some 40 million reports on the full coast, before their first picture. We have not tried that.

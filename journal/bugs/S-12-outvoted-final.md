@@ -11,3 +11,6 @@ announcements have every node drop what it has encoded for that sector.
 **Cost.** A new field in announcements.
 
 **Test.** `TestAReplicaThatWasOutvotedNoLongerServesItsWrongFinal`.
+
+**Attacked.** The replica and a node without one were first made to serve the wrong final, and the same replica then erred and retracted a second time, with the clock standing still. Both came to serve the right one
+(`TestNoNodeGoesOnServingWhatAReplicaHasRetracted`).

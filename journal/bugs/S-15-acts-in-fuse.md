@@ -10,3 +10,6 @@ limits. Its desk asks the sectors first, and leaves out only those to which an a
 **Cost.** None.
 
 **Test.** `TestAZoneThatIsDrawnInARecordingHoldsInEverySector`.
+
+**Attacked.** Zones were drawn and removed before and after a division, in either half. Each raised its alert exactly when it should
+(`TestAZoneInARecordingHoldsInBothHalvesWheneverItIsDrawnOrRemoved`).

@@ -12,3 +12,6 @@ reports came before their site.
 **Cost.** The old program cannot take over from a handover in which a site that is still to take effect precedes one in force.
 
 **Test.** `TestARecordingThatBeginsNearTimeZeroIsFused`, `TestASiteThatIsAddedFromALaterSecondCrashesNothing`.
+
+**Attacked.** Recordings of four sectors began at eleven times from 0 to 10,500 ms, with a site added at time 0, and sites were added from later seconds in every sector. Nothing crashed
+(`TestARecordingOfSeveralSectorsMayBeginAtAnyTimeNearZero`).

@@ -12,3 +12,5 @@ sites' reports again.
 
 **Test.** `TestTheOrderInWhichTwoSitesWereAddedChangesNoFinal`, and the far guests of
 `TestALabelThatLeapsBetweenAnySectorsIsShownOnceInWhateverOrderItsReportsCome`.
+
+**Attacked.** Six sites, some with one second of effect, were added in shuffled orders, and were guests in three other sectors. The finals had the same bytes (`TestSitesThatAreAddedInAnyOrderAndBarredGiveTheSameFinalsInEverySector`).

@@ -10,3 +10,6 @@
 A node that finds the old form rebuilds its ledger from the records, so the first start after an upgrade is slower.
 
 **Test.** `TestAReportWithOtherValuesIsNeverCalledADuplicate`.
+
+**Attacked.** Each value of a report was changed by its least step, and texts and speeds were exchanged. None was called a duplicate.
+The hash is not made to withstand a site that seeks collisions among its own reports: with a `ve` of exactly 1.787e-197, it ignores `vn`. That misleads only the site that does it, and we left it.

@@ -10,3 +10,5 @@ is in the sector's waters.
 **Cost.** None.
 
 **Test.** `TestAVesselThatLeavesADeadSectorIsShownAtOnceAndRenamedOnlyOnce`.
+
+**Attacked.** A radar track and one with an MMSI crossed in either direction, at 2, 8 and 25 m/s, 20 to 42 s after the mail had stopped. From 2 s after the crossing, revision 0 had each in every second, under one id.

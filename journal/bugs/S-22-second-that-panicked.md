@@ -11,3 +11,5 @@ replica out of reach. Only history said 404. So the test passed only if the node
 
 **Test.** `TestEveryNodeSaysThatASecondWhoseStepPanickedHasNoPicture` and `TestAStepThatPanickedOnOneReplicaHidesNoPicture`. The live test now also asks before the restart,
 which failed without the fix.
+
+**Attacked.** The step of a revision 0 or of a final panicked, on one replica or on all three, and we asked all four nodes for that revision's picture and view. All gave 404.

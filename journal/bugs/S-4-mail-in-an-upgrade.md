@@ -11,3 +11,5 @@ leave one for a sector that is new.
 **Cost.** The form of mail may now only be added to.
 
 **Test.** `TestReportsCrossABorderWhileOnlyOneOfItsSectorsHasBeenUpgraded`.
+
+What remains has no marked test. It is the old program's courier that holds the mail back, by a check that it makes before it sends anything, so nothing in this program runs that could be tested or mended.

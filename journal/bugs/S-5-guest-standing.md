@@ -14,3 +14,5 @@ other.
 
 **Test.** `TestAQuarantinedSitesTracksLeaveTheNeighboursPictureToo`, `TestAGuestGoesByTheNewestWordOfItsStandingHoweverLateThatComes`,
 `TestAQuarantineAndAReleaseHoldInEverySectorFromTheirSeconds`.
+
+**Attacked.** Six sites were added to four sectors, and each was barred for some seconds while it reported ships in all of them. No final had a barred site (`TestSitesThatAreAddedInAnyOrderAndBarredGiveTheSameFinalsInEverySector`).

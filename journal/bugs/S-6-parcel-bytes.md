@@ -11,3 +11,6 @@ sender's pieces stay in order. A notice too long for a parcel goes in numbered p
 **Cost.** A new field in a notice. The old program takes only the first part of one, which is over 2 MiB of claims.
 
 **Test.** `TestOneSitesLongTextsDoNotStopItsSectorsMail`, `TestParcelsAreBoundedByBytesAndAFloodDelaysOnlyItsOwnSite`.
+
+**Attacked.** Three sites sent 12,000 reports and moves each, with every text at its longest and all of control characters, beside a notice of 12,000 claims, some with 3,000 labels.
+All the reports and claims arrived, and the largest parcel had 3.1 MiB, of the 7 that the log takes.

@@ -9,3 +9,6 @@
 **Cost.** A new field in announcements.
 
 **Test.** `TestANodeServesASectorWhoseReplicaNotedTheDivisionsInAnotherOrder`.
+
+**Attacked.** We asked for every region, and for views and past seconds, at nodes that had noted the divisions in the other order, only one of them, or neither.
+The first served the right region. The others gave 503 until they should learn of the division, and none gave another sector's picture.
