@@ -10,3 +10,5 @@ stays 0.7 s behind.
 **Cost.** None.
 
 **Tests.** `TestAnUpgradedSectorExportsUpToThePresent`, `TestTheNewHalfOfADividedSectorExportsUpToThePresent`.
+
+**Attacked.** A division fell in the middle of a rolling upgrade by kills. Afterwards every export of the present succeeded, in both halves and on every node.

@@ -11,3 +11,5 @@ retention no longer deletes anything (see [H-2](H-2-clock-leap.md)).
 **Cost.** None.
 
 **Test.** `TestInitGivesANodeWithANewNameTheOthersRetention`.
+
+**Attacked.** `init` was run twice more with none of the old names, the second time for five nodes. Each kept the 365 days.

@@ -10,3 +10,5 @@ goes only once both halves have let it go.
 **Cost.** None.
 
 **Test.** `TestHistoryExpiresOnANodeThatNoLongerHoldsItsSector`.
+
+**Attacked.** The sector's replica was silent, or kept history longer, or the node that it had left did. Nothing was deleted in any of those.

@@ -9,3 +9,5 @@
 **Cost.** None.
 
 **Tests.** `TestVerifyPassesASoundHistoryWithASiteAddedBeforeAnUpgrade`.
+
+**Attacked.** Twelve histories had a site added, another quarantined, and two upgrades 13 to 31 s apart, at several places in a stretch. `verify` passed each, and every verdict was kept.

@@ -9,3 +9,5 @@
 **Cost.** None.
 
 **Test.** `TestTwoDeadNodesOfFiveCanBeReplaced`.
+
+**Attacked.** Two dead nodes of five and a live one were drained all at once. All three drains finished, and the three new nodes alone exported every report.

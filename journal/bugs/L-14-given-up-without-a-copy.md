@@ -9,3 +9,5 @@
 **Cost.** None.
 
 **Test.** `TestNoRecordIsGivenUpWithoutItsCopy`.
+
+**Attacked.** Each of the first five file operations of the copy failed once in turn. Each time the copy was made whole before the write went on. A failed write to one of its files halts the process, as it should.

@@ -9,3 +9,6 @@
 **Cost.** None.
 
 **Test.** `TestAnOverrideIsSpentOnceItsLogsGoOn`.
+
+**Attacked.** If one log stayed without a leader, so did the word, and only the process knew for which logs it was spent. After a restart it overrode a later fault of a log that had been sound.
+That is now kept in `log/admit-spent` (`TestAnOverrideStaysSpentThroughARestart`).

@@ -9,3 +9,5 @@
 **Cost.** None.
 
 **Test.** `TestTwoDrainsAtOnceBothFinish`.
+
+**Attacked.** Three drains ran at once on five replicas, two of them of dead nodes. All finished, and nothing was lost.

@@ -10,3 +10,5 @@ even a node that votes again may hold the last copy of what an `admit` gave up.
 **Cost.** Those folders take space until an administrator deletes them, even on a full disk.
 
 **Test.** `TestLogsThatWereSetAsideOutlastARestart` and `TestEachStoreThatIsSetAsideIsKept`.
+
+**Attacked.** A lone node had its logs damaged twice, and each time was killed at ten random moments of its start. Both damaged stores were kept throughout.

@@ -9,3 +9,5 @@
 **Cost.** None to a running cluster.
 
 **Test.** `TestADivisionThatFallsDueDuringAnUpgradeIsNoted`. The case was run again on three nodes, and both halves took and exported their scans.
+
+**Attacked.** Nodes were killed and upgraded in turn, the second of them 0.7 s before the division, and then each was emptied in turn. Both halves served, and exported every report.

@@ -12,3 +12,5 @@ A store from before there were witnesses is trusted once without one, so that an
 So does a change of the node's own address.
 
 **Test.** `TestAnOriginalFolderThatIsPutBackCatchesUpBeforeItVotes`, `TestAVolumeThatIsRolledBackWithoutARebootCatchesUpBeforeItVotes` and `TestAStoreIsDoubtedUnlessItsMachineLastSawIt`.
+
+**Attacked.** One of five had its original folder put back, and was then killed at eight random moments of its start. It still did not vote with two that lagged, and nothing was lost.

@@ -10,3 +10,5 @@ While no majority agrees, a node stays no later than most of the others. A leade
 **Cost.** With one node down, the slower of the other two clocks prevails once they are half a second apart.
 
 **Test.** `TestOneClockThatRunsFastMakesNoReportLate`, `TestOneWrongClockTakesNoOtherNodeOutOfService` and `TestAClockThatRunsOnAloneStaysBehindAMajority`.
+
+**Attacked.** Two clocks of five were an hour ahead together, and then an hour behind and a day ahead, while the other three were stepped by a second. Those three served, and accepted a scan that was 5 s old.

@@ -14,3 +14,5 @@ A leader alone was not enough: with seed 4811 the simulation had a replica leave
 
 **Test.** `TestFiveReplicasSurviveOneDeadMachineAndRebootsInTurn`, `TestADeadNodeCanBeDrainedWhileARebootedOneWaitsForIt` and `TestRebootedReplicasOfFiveRejoinBesideADeadOne`.
 The simulation counts a replica that is leaving among the bad disks. `TestAnAdmitAfterARebootBesideADeadMachineLosesNothing` checks the warning and the message.
+
+**Attacked.** `make operations` struck five replicas with three kinds of `admit`, an old disk, a frozen peer and a dead node, from seed 32. Every acknowledged report was kept.

@@ -2,16 +2,19 @@ package log
 
 import (
 	"context"
+	"encoding/json"
 	"os"
 	"path/filepath"
 	"slices"
 	"time"
 
 	"coastpic/internal/cluster/log/consensus"
+	"coastpic/internal/cluster/wholefile"
 )
 
 const (
 	admitFile = "admit"
+	spentFile = "admit-spent"
 	// An administrator's word is for the trouble at hand. One left behind must not lose records months later.
 	admitLasts = 10 * time.Minute
 )
@@ -36,9 +39,17 @@ func (l *Log) admitted() bool {
 	return holds
 }
 
+// spending is how far a word has been used. It is kept beside that, or a new process would use it again for a later fault.
+type spending struct {
+	GivenAt time.Time
+	Spent   map[string]bool // the logs that have gone on since then
+}
+
 func (l *Log) awaitAdmission(ctx context.Context) {
-	var givenAt time.Time
-	spent := map[string]bool{} // the logs that have gone on since then
+	var word spending
+	path := filepath.Join(l.config.Dir, spentFile)
+	kept, _ := os.ReadFile(path)
+	_ = json.Unmarshal(kept, &word) // most often there is none
 	every(ctx, 5*beatInterval, func() {
 		if !l.groups.started() {
 			return
@@ -48,11 +59,13 @@ func (l *Log) awaitAdmission(ctx context.Context) {
 		if !holds {
 			return
 		}
-		if !at.Equal(givenAt) {
-			givenAt, spent = at, map[string]bool{}
+		if !at.Equal(word.GivenAt) {
+			word = spending{at, map[string]bool{}}
 		}
-		if l.admit(spent) {
-			_ = os.Remove(filepath.Join(l.config.Dir, admitFile)) // otherwise it lapses
+		if l.admit(word.Spent) {
+			_, _ = os.Remove(filepath.Join(l.config.Dir, admitFile)), os.Remove(path) // otherwise it lapses
+		} else if text, _ := json.Marshal(word); !slices.Equal(text, kept) && wholefile.Write(path, text) == nil {
+			kept = text
 		}
 	})
 }

@@ -1,6 +1,7 @@
 package log
 
 import (
+	"bytes"
 	"errors"
 	"os"
 	"path/filepath"
@@ -184,4 +185,33 @@ func TestAnOverrideIsSpentOnceItsLogsGoOn(t *testing.T) {
 		}
 		return nil
 	})
+}
+
+// One log has lost most of its nodes, so the word stays. It was spent for the others, and a new process must not revive it.
+func TestAnOverrideStaysSpentThroughARestart(t *testing.T) {
+	t.Parallel()
+	cl := startCluster(t, 5, 5, 3)
+	admitted, doubted := cl.nodes[0], cl.nodes[1]
+	old := doubted.copyDisk()
+	cl.check(cl.nodes...)
+	kill(cl.nodes[3:]...)
+	eventually(t, func() error {
+		if !slices.ContainsFunc(admitted.status().Logs, func(s State) bool { return s.Leader == "" && slices.Contains(s.Replicas, "n1") }) {
+			return errors.New("each of its logs still has a leader")
+		}
+		return nil
+	})
+	must(t, Admit(admitted.spec.Dir))
+	eventually(t, func() error {
+		if text, _ := os.ReadFile(filepath.Join(admitted.spec.Dir, spentFile)); !bytes.Contains(text, []byte(`"r01":true`)) {
+			return errors.New("the word is not spent for the first log")
+		}
+		return nil
+	})
+	kill(cl.nodes[:3]...)
+	doubted.restoreDisk(old)
+	start(admitted, doubted, cl.nodes[3], cl.nodes[4])
+	if within(15*time.Second, func() error { return admitted.send("Append", "r01", time.Second) }) == nil {
+		t.Error("a later fault has been overridden too")
+	}
 }
