@@ -61,7 +61,7 @@ func (f *fleet) findSighting(seen api.Sighting) (place int, found bool) {
 	}
 	most := 0
 	for i := range f.tracks {
-		if shared := labelsShared(&f.tracks[i], seen.Reports); shared > most {
+		if shared := labelsShared(&f.tracks[i], seen.Reports); shared > most && !f.isOutOfReach(seen.ID, i) {
 			place, most = i, shared
 		}
 	}
@@ -73,6 +73,12 @@ func (f *fleet) findSighting(seen api.Sighting) (place int, found bool) {
 	}
 	place = slices.IndexFunc(f.vessels, func(v vessel) bool { return v.answersTo(seen.ID) })
 	return place, place >= 0
+}
+
+// isOutOfReach reports whether a vessel has been lost, and cannot have got to a track. Its labels have then been used again.
+func (f *fleet) isOutOfReach(id string, place int) bool {
+	l := f.lostByID()[id]
+	return l != nil && l.Vessel.isFarFrom(&f.tracks[place], f.timeMs)
 }
 
 func labelsShared(t *api.Track, reports []api.ReportID) (shared int) {

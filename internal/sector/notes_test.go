@@ -108,6 +108,12 @@ func TestNotesPartWithTheirVesselsLongAfterAMerge(t *testing.T) {
 
 // A write stopped halfway, and this sector is given the act long after, when the radars use the labels again.
 func TestANoteThatComesLateDoesNotGoByLabels(t *testing.T) {
+	for _, lateS := range []int{60, 150, 3600} {
+		t.Run(fmt.Sprint(lateS, " s"), func(t *testing.T) { noteLate(t, lateS) })
+	}
+}
+
+func noteLate(t *testing.T, lateS int) {
 	f, text := newDuty(t), "1,ve=5"
 	f.reports = func(site string, second int) []api.Report {
 		if !isRadar(site) {
@@ -117,7 +123,7 @@ func TestANoteThatComesLateDoesNotGoByLabels(t *testing.T) {
 	}
 	f.run(20)
 	seen := loggedSighting(f.trackOf("a", "1"))
-	f.second, text = 3600, "1,n=8000"
+	f.second, text = lateS, "1,n=8000"
 	f.run(20)
 	f.offer(api.Act{ID: "late", Kind: api.PutNote, Order: milliseconds(20), Operation: api.Operation{Text: "armed", Tracks: []api.Sighting{seen}}})
 	f.run(5)
