@@ -12,3 +12,6 @@ and gives the same answer. With another it answers 409. The sector makes the sam
 and an administrator's retry of one gets 409.
 
 **Tests.** `TestAWriteThatIsConfirmedIsSavedWhateverItsKey`, `TestARetryOfAnActThatWasSavedSaysSo` and `TestARetryGetsTheFirstAnswerAndAnotherRequestWithItsKeyIsRefused`.
+
+**Attacked.** A removal was retried after its zone had been drawn again, a note after it had been undone, and a write that had reached one sector of two. The first two were also retried after 4,200 other acts.
+No retry acted twice, and another request with the key of a half-made write got 409.

@@ -10,3 +10,5 @@
 Nor can it log one: a sector of that version whose handover is too large takes the new rules only once its last node has been upgraded.
 
 **Tests.** `TestAnUpgradeGoesThroughThoughAZoneWasOftenRedrawn`, `TestAnUpgradeGoesThroughWhateverTheWatchHolds` and `TestALargeHandoverIsLoggedInPartsAndNeedsThemAll`.
+
+**Attacked.** Handovers of just over 4 MiB to 40 MiB, of random bytes and of parts that are all alike, had their parts shuffled and logged twice. Each was read back whole. This did not run on real nodes.

@@ -11,3 +11,5 @@ replaced or dismissed. Sending it again uses the same key, so it counts once.
 **Cost.** None.
 
 **Test.** In the browser: "a note that could not be saved says so, though the operator has turned to another vessel".
+
+**Attacked.** In the browser, the cluster refused the note with a 409 two seconds after the operator had turned away. The notice showed it, with its text.

@@ -9,3 +9,5 @@
 **Cost.** A wide view has more to paint.
 
 **Test.** In the browser: "an ellipse that is far larger than its symbol is drawn at any zoom".
+
+**Attacked.** In the browser at zooms 7 and 5.5. The ellipse was drawn at both.

@@ -9,3 +9,5 @@
 **Cost.** New fields in notices and handovers, which an older program ignores.
 
 **Test.** `TestAShipThatHasSwitchedOffKeepsItsMMSIAndAnAlertAcrossABorder`.
+
+**Attacked.** The ship crossed at 7 to 20 m/s, at a slant, and 9 km along the border with a sigma of 40 m. It kept its MMSI and an open alert each time.

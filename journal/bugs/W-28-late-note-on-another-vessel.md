@@ -9,3 +9,5 @@
 **Cost.** None.
 
 **Test.** `TestANoteThatComesLateDoesNotGoByLabels`.
+
+**Attacked.** A note that came one to three minutes late still went by its labels, to a vessel 8 km away. It now passes over a track that its lost vessel could not have reached, and the test has those delays too.

@@ -9,3 +9,5 @@
 **Cost.** None.
 
 **Test.** `TestAHalfThatIsRestoredRefusesWhatTheWholeRefused`.
+
+**Attacked.** Seeds 47000 to 47003 of the stormy logs, which are restored at many points, found nothing.

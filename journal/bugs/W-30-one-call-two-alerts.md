@@ -10,3 +10,5 @@ So the beacon was missing from revision 0, and came back with the next handover.
 **Cost.** None.
 
 **Tests.** `TestTheFirstPictureAfterAnUpgradeHasWhatClosedJustBeforeIt`, and `TestCallsAndActsOutlastAStorm`, which found it.
+
+**Attacked.** Seeds 47000 to 47003 of the storms raised one alert for each call.

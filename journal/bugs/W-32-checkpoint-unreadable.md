@@ -9,3 +9,5 @@
 **Cost.** None.
 
 **Test.** `TestACheckpointCanBeReadJustAfterTheSitesWereNumberedAnew`.
+
+**Attacked.** Seeds 47000 to 47003 of the stormy logs made no checkpoint that could not be read.

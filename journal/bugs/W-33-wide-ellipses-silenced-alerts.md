@@ -21,3 +21,5 @@ One rendezvous is lost, since its two vessels are one track for a while. One mor
 The drill then had 28 needless alerts and 7 rendezvous, and found 53 spoofers where bd2a8d3 finds 51. Later changes to the tracker brought three needless alerts back, which led to [W-35](W-35-needless-spoof-alerts.md).
 
 **Tests.** `TestAMomentOfStrongEvidenceDoesNotCompleteAWeakProof`, `TestARendezvousOutlastsItsTracksErrors`, `TestWhatMakesAPassTooClose`, `TestAWideEllipseDoesNotHideADraggingAnchor` and `TestATrackThatIsOnlyWideDoesNotStandInForALostVessel`.
+
+**Attacked.** The drill's six runs were repeated after the changes for [W-34](W-34-recordings-over-their-allowance.md) and [W-35](W-35-needless-spoof-alerts.md). They found 785 close passes, 34 sinkings and 7 rendezvous.

@@ -16,3 +16,5 @@ scan.
 **Test.** `TestASiteIsHeardOnlyByAScanThatCounts` and `TestASiteSaysWhyNothingThatItSendsCounts`. In the browser: "the badge does not
 say Live while every report is refused", "the page says so when it cannot learn the state of the sites, or every sector's notes" and "a
 hidden tab goes on fetching alerts though no picture comes".
+
+**Attacked.** In the browser, with every site's clock a minute ahead, and with every report's covariance invalid. No site stayed `ok`, and the badge did not say Live.

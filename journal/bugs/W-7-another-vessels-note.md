@@ -12,3 +12,5 @@ shown only while the cluster says that the id still means this vessel.
 act mentions, once a second.
 
 **Test.** In the browser: "a vessel's card shows no note of another vessel whose id it lists as a former one".
+
+**Attacked.** In the browser, the other vessel's note was written while the card was already open. The card did not show it.
