@@ -35,3 +35,13 @@ func TestAGroupThatIsEmptiedHandsOnItsIDThoughItsReportsAreOverdue(t *testing.T)
 		}
 	}
 }
+
+// A false broadcast has lain on a dark vessel for a moment. It keeps the group, and is then taken for its sender's.
+func TestAnIDGoesWithMostOfItsStrandsAndNotToTheHostOfTheRest(t *testing.T) {
+	const nowMs = 100_000
+	vessels := []vessel{{naming: naming{id: 1}, host: 1}, {naming: naming{id: 2}, host: none}, {parent: 0, host: none, foundedMs: nowMs}}
+	bequeath(vessels, regrouped(3, scene.Current, [2]int32{0, 0}, [2]int32{1, 1}, [2]int32{0, 2}, [2]int32{0, 2}), nowMs)
+	if vessels[2].id != 1 || vessels[1].was[0] != 0 {
+		t.Errorf("the vessel has the id %d, and the sender was %v", vessels[2].id, vessels[1].was)
+	}
+}

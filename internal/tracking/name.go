@@ -174,6 +174,7 @@ func heirsOf(s *scene.Scene) map[int32]*bequest {
 }
 
 // noteOrigins has each new group list the id of the one that most of its strands have come from. That need not be its parent.
+// If the few that are left there have become another vessel's guests, it takes the id, which would otherwise go to that one.
 func noteOrigins(vessels []vessel, s *scene.Scene, nowMs int64) {
 	for g := range vessels {
 		if vessels[g].foundedMs != nowMs {
@@ -183,7 +184,11 @@ func noteOrigins(vessels []vessel, s *scene.Scene, nowMs int64) {
 		for _, i := range s.Groups[g].Members {
 			votes.add(s.Sources[i].Former)
 		}
-		if origin := votes.winner(); origin != none && 2*int(votes.most()) > len(s.Groups[g].Members) {
+		switch origin, count := votes.winner(), int(votes.most()); {
+		case origin == none || 2*count <= len(s.Groups[g].Members) || vessels[origin].id == 0:
+		case vessels[origin].host != none && vessels[g].host == none && count > len(s.Groups[origin].Members):
+			vessels[g].inherit(&vessels[origin], nowMs)
+		default:
 			vessels[g].noteFormer(vessels[origin].id, nowMs)
 		}
 	}
