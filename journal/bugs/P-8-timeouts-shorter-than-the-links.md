@@ -14,7 +14,7 @@ With 300 ms on every link, three idle nodes that were restarted were not ready a
 - A node waits two round trips for the clocks. A slow reading can only put it behind.
 - From 250 ms on, and until a new node has measured its links, connections may be silent five times as long. While links are slow, no lead is handed over.
 
-The same run then had 35 elections, and every node was ready again within half a minute of each fault. The machine's other work differed between the runs. Its deadlines still need more cores ([P-5](P-5-deadlines-need-cores.md)).
+The same run then kept every promise but the deadlines. It had 35 elections, and every node was ready again within half a minute of each fault. The machine's other work differed between the runs. Its deadlines still need more cores ([P-5](P-5-deadlines-need-cores.md)).
 
 **Cost.** While all links are slow, a dead leader is replaced after up to 6 s, and a dead connection after 8 to 10 s. A leader whose followers' beats are late resigns after up to 525 ms, not 300. A new field in beats.
 
