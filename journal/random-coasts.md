@@ -40,3 +40,16 @@ They are the smaller ones: their sites times their vessels are under 6,000. **28
 | a small loop that multiplies, or a lone camera that understates | 3 | 2.3 (20229) | in part |
 
 The last four rows are [T-27](bugs/T-27-faults-with-few-witnesses.md).
+
+**After the fixes of T-25 and T-27.** 420 faulty coasts from seeds 30001 to 31000, whose sites times their vessels are under 1,500, were used for tracing. 36 missed before, and 27 after.
+98 small honest ones from the same seeds have 0.8% more area, and the same error. One more of them misses: 30396, with 98.0% of its finals inside where it had 98.7%. Relays' nameless copies of a long ship's fix make a second track there, at its antenna, which the first fix of T-25 had widened by chance.
+
+Then 388 faulty coasts of that size from seeds 31001 to 32000 were run once, at dd5b2ec, and nothing was tuned on them. **31 missed.**
+
+| cause | coasts | worst ANEES | could a tracker tell? |
+| --- | --- | --- | --- |
+| an offset from the first second, on a site that shares no vessel while it lasts | 22 | 63 (31079) | no |
+| the only two radars, which relay each other, are both out | 1 | 4.6 (31233) | not what they have in common |
+| the coast misses with its faults taken out too (31109, 31193, 31885) | 3 | 2.9 | see [T-8](bugs/T-8-long-ships-taken-for-points.md) |
+| a relay passes on a hung site's track of a vessel at rest, which then creeps away | 1 | 1.8 (31218) | yes: [T-27](bugs/T-27-faults-with-few-witnesses.md) |
+| two faults at once (31090, 31301, 31924), or a hung witness of a long ship (31736) | 4 | 1.02, with 96.6% inside or more | probably; they were not traced to the end |

@@ -19,8 +19,9 @@ Overlapping filters that allow under 0.003 m²/s³ for manoeuvres get up to 24 m
 **What no tracker can detect.** A lone camera that has always understated two or three times (20229, 20408) gives the reports of an honest one whose errors of range last, and no other site sees its vessels.
 A clock that has always been off by under about two sigmas of the pooled comparison (30937) gives what honest sites give one time in twenty.
 
-**Still open.** Two faults at once on a coast of a few vessels can leave only 96 to 98% inside, with an ANEES under 1. The sites that are caught are widened, and the weight goes to one that is left.
+**Still open.** Two faults at once on a coast of a few vessels can leave only 96 to 98% inside. The sites that are caught are widened, and the weight goes to one that is left.
 On seed 20244 that is an honest radar that trails a turn for 5 s. On 30495 it is a site that understates in a loop, and has too few tracks to be caught for a minute; the last two fixes above took that coast from 1.5 to 0.8, and to 98.4% inside.
+On 31218, which reads 1.8, a relay passes on a hung site's track of a boat at rest, and the boat then creeps away. Copies of hung tracks are known by their velocity, which every vessel at rest shares. No fix has been tried for that.
 
 **Tests.** `TestAFaultThatFewOrNoVesselsWitnessIsCovered`, `TestAClockThatNoOneLookShowsIsCoveredAndOutlastsTheMemory`, `TestALoneSiteWhoseClockIsResetIsItsOwnWitness`,
 `TestALoneRadarThatGoesOutOfLineIsItsOwnWitness` and `TestARadarThatNothingOverlapsIsCoveredOnceItTurns`. `TestTwoFaultsOnAQuietCoastAreCovered` is marked as expected to fail.

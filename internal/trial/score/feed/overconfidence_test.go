@@ -334,7 +334,7 @@ func TestAFaultThatFewOrNoVesselsWitnessIsCovered(t *testing.T) {
 
 func TestTwoFaultsOnAQuietCoastAreCovered(t *testing.T) {
 	known.Bug(t, "T-27")
-	wantPromiseFive(t, "extends: random\n", 20244)
+	wantPromiseFive(t, "extends: random\n", 20244, 31218)
 }
 
 func TestARadarThatNothingOverlapsIsCoveredOnceItTurns(t *testing.T) {
