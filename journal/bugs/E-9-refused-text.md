@@ -16,7 +16,19 @@ A scan is let in or kept out whole, or one that is sent again whole might never 
 **Tests.** `TestRefusedReportsCannotTakeAReplicasMemory`, `TestRefusedReportsGrowAReplicaByNoMoreThanTheAim`, `TestLongTextIsRationedOnlyIfItIsNotAccepted`.
 
 **Still open.** A site whose reports are *accepted* grows a node by far more than 256 MiB at the default limits: by about 600 MiB in the 30 s of `TestAcceptedReportsGrowAReplicaByNoMoreThanTheAim`, which is marked.
-That test sends only what the default limits are meant to admit, 12,000 steady tracks twice a second, so no ration can tell it from an attack. [The memory is spread over five stages](../limits.md), and all would have to be several times leaner.
+That test sends only what the default limits are meant to admit, 12,000 steady tracks twice a second, so no ration can tell it from an attack. After 40 s the node has 350 MB alive:
+98 in pictures kept for readers, 55 in reports that can still be revised, about 125 in the steps that are being shown and their alerts, and about 45 in history's buffers. The ledger of repeats has under 10.
+
+All that can be changed outside the tracker was tried, in runs of 45 to 50 s on two cores:
+
+| scans of 12,000 tracks a second | pictures are kept for | room for garbage | growth, MiB | the node's processor time |
+| --- | --- | --- | --- | --- |
+| two | as long as now | as now | 770 | |
+| two | 11 s, until their finals | 10% | 416 | 57 s |
+| one, the least that the limits must admit | 11 s | as now | 592 | 32 s |
+| one | 11 s | 10% | 337 | 50 s |
+
+So no default that admits 12,000 tracks meets the aim, even with over half as much processor time again, and none of this was kept. In the last row 258 MB are alive, and the tracker's own reports, steps and tracks would have to be halved.
 Lower limits bound it, and `status` now names the sites whose limits are ten times their traffic, once the nodes have run for an hour (`TestStatusWarnsOfLimitsFarAboveASitesTraffic`).
 
 **Attacked.** One late scan of 2,500 reports with long text, as from an honest backlog, kept the site's timely scans out, and those then joined the backlog. Late scans now have a ration of their own, with 20 s of credit.
