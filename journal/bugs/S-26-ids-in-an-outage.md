@@ -16,6 +16,7 @@ Then we cut outages of 20 to 110 s into `bay` and `borders`, in one process. Aft
 
 The same outages now lose one id, of a vessel that crossed a border while both sectors were down. That is [S-25](S-25-stalled-mail.md).
 
-**Cost.** After an outage an id can be put right up to 15 s later, and `was` then lists the first guess. The scores of `bay+mixed` and `patchy` are unchanged, and those of `harbour` move in the last digit.
+**Cost.** After an outage an id can be put right up to 15 s later, and `was` then lists the first guess. Before its last two refinements, the scores of `bay+mixed` and `patchy` were unchanged, and those of `harbour` barely moved.
+In 45 s of `coast`, the search for earlier ids took 0.7% of all that `fuse` spent. In a third of those seconds every vessel was young, and so searched for.
 
 **Test.** Those of `internal/tracking/outage_test.go`, and `TestAGroupThatIsEmptiedHandsOnItsIDThoughItsReportsAreOverdue`.
