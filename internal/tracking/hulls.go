@@ -20,6 +20,8 @@ type shape struct {
 	lengthwise float64
 	// scatterRatio is the slow mean of their scatter along the hull, over what a typical one of them states.
 	scatterRatio float64
+	// compared is from 0 to 1: whether it has a second feed's echo, sharp enough beside the first to show a hull.
+	compared float64
 	// echoesM is the mean way, east and north, from where its broadcast puts its centre to its echoes, over checkedS seconds.
 	echoesM  [2]float64
 	checkedS int32
@@ -131,6 +133,7 @@ func (h *shape) compareScatter(seen *echoes) {
 	const gain, faint = 0.07, 0.5 // a scatter that is faint beside the errors says little
 	along := max(0, h.hull.Along(seen.scatter)) / max(1, h.hull.Along(seen.cov))
 	across := max(0, h.hull.Across(seen.scatter)) / max(1, h.hull.Across(seen.cov))
+	h.compared = ramp(seen.sharpFeeds, 1.1, 1.5)
 	h.scatterRatio += float64(gain * (along - h.scatterRatio))
 	h.lengthwise += float64(gain * ((along-across)/(along+across+faint) - h.lengthwise))
 }
@@ -166,18 +169,21 @@ type echoes struct {
 	mean         gaussian.Vector // from the group's consensus
 	scatter, cov gaussian.Plane  // about that mean; and what a typical one of them states
 	feeds        float64
+	sharpFeeds   float64 // the number of equally sharp ones that they amount to
 }
 
 // echoesOf sums up a group and its pieces. It leaves out tracks with an MMSI, which may be the broadcast passed on.
 func echoesOf(g int32, pieces []int32, s *scene.Scene) (e echoes) {
-	group, says := &s.Groups[g], 0.0
+	group, says, squaredSays := &s.Groups[g], 0.0, 0.0
 	add := func(part *scene.Group) {
 		for source := range s.Voices(part) {
 			if source.MMSI != 0 || source.Broadcast || source.Mixed || source.Standing == scene.Ended {
 				continue
 			}
 			d, cov := source.From(&group.Point, group.Scale), source.Cov.Position()
-			say := float64(source.Worth) / (cov.EE + cov.NN + group.Spread.EE + group.Spread.NN)
+			spreadM2 := cov.EE + cov.NN + group.Spread.EE + group.Spread.NN
+			say := float64(source.Worth) / spreadM2
+			squaredSays += say / spreadM2
 			e.mean, e.scatter, e.cov = e.mean.Plus(say, d), e.scatter.Plus(say, gaussian.Outer(d.E, d.N)), e.cov.Plus(say, cov)
 			e.feeds, says = e.feeds+float64(source.Worth), says+say
 		}
@@ -189,6 +195,7 @@ func echoesOf(g int32, pieces []int32, s *scene.Scene) (e echoes) {
 	if says == 0 {
 		return e
 	}
+	e.sharpFeeds = says * says / squaredSays
 	e.mean, e.cov = gaussian.Vector{}.Plus(1/says, e.mean), gaussian.Plane{}.Plus(1/says, e.cov)
 	e.scatter = gaussian.Plane{}.Plus(1/says, e.scatter).Plus(-1, gaussian.Outer(e.mean.E, e.mean.N))
 	return e

@@ -126,8 +126,13 @@ func signsOf(vessels []vessel, nowMs int64) (sum signs) {
 
 // wellSeen returns how surely, from 0 to 1, a hull would have shown on a vessel that several feeds see.
 func (v *vessel) wellSeen(nowMs int64) float64 {
-	const byTwoFeeds, withoutAxis, showsInMs = 0.7, 0.5, 15_000
+	const byTwoFeeds, byBroadcast, withoutAxis, showsInMs = 0.7, 0.5, 0.5, 15_000
 	worth := (byTwoFeeds + float64((1-byTwoFeeds)*ramp(v.feeds, 2, 3))) * ramp(float64(nowMs-v.foundedMs), -secondMs, showsInMs)
+	if v.dark {
+		worth *= v.compared
+	} else { // a ship would mostly have stated its length
+		worth *= max(v.compared, byBroadcast)
+	}
 	if !v.hull.IsKnown() {
 		return float64(withoutAxis * worth)
 	}

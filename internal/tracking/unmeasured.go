@@ -30,8 +30,12 @@ func (m *moment) widenForUnmeasuredHull(cov *gaussian.Matrix, v *vessel, echoes 
 	cov.AddPosition(anywhere.Plus(lasting*suspected, cov.Position()))
 	cov.AddRound(0, (anywhere.EE+anywhere.NN)/(2*wanderS*wanderS))
 	cov.AddPosition(gaussian.Plane{}.Plus(share*(1-echoes), v.unplacedAntenna()))
-	// A broadcast is at one end only if it is misdescribed. Once hulls are proven the other end is fused with it, and shows that.
-	cov.AddPosition(gaussian.Plane{}.Plus(max(echoes, (1-solidity.proven())/2), v.endOf))
+	atAnEnd := 1.0
+	if !v.dark { // a broadcast is so only if it is misdescribed. Once hulls are proven the other end is fused with it, and shows that
+		atAnEnd = max(echoes, (1-solidity.proven())/2)
+	}
+	const aside = 0.12 // the other end has its own error, so the centre need not lie on the line to it
+	cov.AddPosition(gaussian.Plane{}.Plus(atAnEnd, v.endOf.Plus(aside, gaussian.Round(v.endOf.EE+v.endOf.NN))))
 }
 
 // trustedAxis returns the hull's axis, unless that is only a course, and the velocity is too vague to give one.

@@ -268,6 +268,8 @@ func TestSmallHonestCoastsOfHullsAreConsistent(t *testing.T) {
 		"no one ship's echoes scatter plainly":            {1071},
 		"hulls were proven, and then seem points":         {20649},
 		"an end's velocity gives no axis":                 {2951, 3579},
+		"the second feed is too vague to show a hull":     {30312},
+		"a relay's copy of a fix is shown apart":          {30396},
 		"stray echoes make a track of 77 knots":           {1942},
 	} {
 		t.Run(reason, func(t *testing.T) { wantPromiseFive(t, "extends: random-honest\n", seeds...) })
