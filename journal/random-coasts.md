@@ -51,5 +51,5 @@ Then 388 faulty coasts of that size from seeds 31001 to 32000 were run once, at 
 | an offset from the first second, on a site that shares no vessel while it lasts | 22 | 63 (31079) | no |
 | the only two radars, which relay each other, are both out | 1 | 4.6 (31233) | not what they have in common |
 | the coast misses with its faults taken out too (31109, 31193, 31885) | 3 | 2.9 | see [T-8](bugs/T-8-long-ships-taken-for-points.md) |
-| a relay passes on a hung site's track of a vessel at rest, which then creeps away | 1 | 1.8 (31218) | yes: [T-27](bugs/T-27-faults-with-few-witnesses.md) |
+| a relay passes on a hung site's track of a vessel at rest, which then creeps away | 1 | 1.8 (31218) | yes, and it was [mended afterwards](bugs/T-27-faults-with-few-witnesses.md) |
 | two faults at once (31090, 31301, 31924), or a hung witness of a long ship (31736) | 4 | 1.02, with 96.6% inside or more | probably; they were not traced to the end |

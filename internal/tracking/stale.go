@@ -128,6 +128,9 @@ func (t *strand) widenForSticking(cov *gaussian.Matrix, site *site) {
 	}
 	if stuckS > 0 && (site.origin.tracker || t.slip.hasMoved()) {
 		_, sigmaMps := t.report.sigmas()
+		if t.slip.stuckMs > 0 && t.report.isAtRest() {
+			sigmaMps = max(sigmaMps, creepMps)
+		}
 		turn := min(1, turnPerS*stuckS)
 		way := gaussian.Vector{E: stuckS * t.report.Ve, N: stuckS * t.report.Vn}
 		cov.AddOuter(1, &way)
@@ -153,7 +156,9 @@ func (t *strand) treadsWater() bool {
 const staleMs = 120_000
 
 // hasGoneStale reports whether a strand has long been under way, and yet has not changed at all.
-func (t *strand) hasGoneStale() bool { return min(t.slip.stuckMs, t.slip.steadyMs) >= staleMs }
+func (t *strand) hasGoneStale() bool {
+	return !t.report.isStill() && min(t.slip.stuckMs, t.slip.steadyMs) >= staleMs
+}
 
 // goesNowhere reports whether a strand keeps its velocity and makes little of that way, by more than its own errors can explain.
 // So does a relay's copy of a hung track. But so does a ship at anchor that states the current's speed, which must be shown.
@@ -173,7 +178,7 @@ func (l siteList) markCopiesOfHung(now *moment) {
 	for number := 0; number < len(l) && len(hung) > 0; number++ {
 		for k := 0; k < len(l[number].strands) && !l[number].motion.frozen; k++ {
 			t := &l[number].strands[k]
-			if t.isStale() || t.slip.hasMoved() && !t.treadsWater() {
+			if t.isStale() || t.slip.hasMoved() && !t.treadsWater() && !t.liesUnchanged() {
 				continue
 			}
 			point, tried := now.pointOf(t.report, 0, 0), 0
@@ -187,26 +192,37 @@ func (l siteList) markCopiesOfHung(now *moment) {
 	}
 }
 
-// hungStrands returns the strands of the hung sites that should be moving, and an index of their places.
+// hungStrands returns the strands of the hung sites, and an index of their places.
 func (l siteList) hungStrands(now *moment) (hung []*strand, index nearby.Index) {
-	const driftMps = 0.5
 	for number := range l {
 		for k := 0; k < len(l[number].strands) && l[number].motion.frozen; k++ {
-			if t := &l[number].strands[k]; t.report.speed2() > driftMps*driftMps {
-				point := now.pointOf(t.report, 0, 0)
-				index.Add(&point, int32(len(hung)))
-				hung = append(hung, t)
-			}
+			t := &l[number].strands[k]
+			point := now.pointOf(t.report, 0, 0)
+			index.Add(&point, int32(len(hung)))
+			hung = append(hung, t)
 		}
 	}
 	index.Sort()
 	return hung, index
 }
 
+// A vessel that is slower than this may be at rest, and one at rest may creep away at about this speed.
+const creepMps = 0.5
+
+func (r *Reading) isAtRest() bool { return r.speed2() <= creepMps*creepMps }
+
+// liesUnchanged reports whether a strand is at rest, and has had no news for longer than a radar takes to look.
+func (t *strand) liesUnchanged() bool { return t.report.isAtRest() && t.slip.steadyMs > coastMs }
+
 // markIfCopyOf makes a strand as old as a hung one with just its velocity. A sound receiver has the same fix until the next is sent.
+// Every vessel at rest has that velocity, so there it must claim as much too, and is only widened.
 func (t *strand) markIfCopyOf(hung *strand) {
 	switch {
 	case t.report.changeMps(hung.report) > roundingMps:
+	case hung.report.isAtRest():
+		if t.liesUnchanged() && math.Abs(t.report.claimedM2()/hung.report.claimedM2()-1) < 0.1 {
+			t.slip.stuckMs = t.slip.steadyMs
+		}
 	case t.report.MMSI == 0 || hung.slip.stuckMs > hung.report.pauseMs():
 		t.staleUntilMs = t.timeMs
 	default:

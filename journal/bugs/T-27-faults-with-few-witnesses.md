@@ -10,6 +10,7 @@
 | A loop multiplies on half a dozen vessels. | 20149, 20162, 30066, 30109 | 1.3 | Between turns it neither slips nor seems deaf. But its covariances imply next to no process noise, so each track is widened by the lag of such a filter (`stiffnessM2`). |
 | A site in a loop understates, and honest relays pass that on. | 30897 | 1.4 | One sharp track that moves far more than it states, where its site's others do not, is multiplied by that factor (`jumpiness`). |
 | That site is caught, and a relay's copy of its track takes the weight. | 30170 | 0.7, with 97.2% inside | No related site may claim more of that vessel than the caught one should have (`taint.go`). |
+| A relay passes on a hung site's track of a boat at rest, which then creeps away. | 31218 | 1.8 | Copies were known by their velocity, which all vessels at rest share. One that also claims the same, and has had no news, is widened by 0.5 m/s (`markIfCopyOf`). |
 
 All of those now keep the promise.
 
@@ -21,7 +22,6 @@ A clock that has always been off by under about two sigmas of the pooled compari
 
 **Still open.** Two faults at once on a coast of a few vessels can leave only 96 to 98% inside. The sites that are caught are widened, and the weight goes to one that is left.
 On seed 20244 that is an honest radar that trails a turn for 5 s. On 30495 it is a site that understates in a loop, and has too few tracks to be caught for a minute; the last two fixes above took that coast from 1.5 to 0.8, and to 98.4% inside.
-On 31218, which reads 1.8, a relay passes on a hung site's track of a boat at rest, and the boat then creeps away. Copies of hung tracks are known by their velocity, which every vessel at rest shares. No fix has been tried for that.
 
 **Tests.** `TestAFaultThatFewOrNoVesselsWitnessIsCovered`, `TestAClockThatNoOneLookShowsIsCoveredAndOutlastsTheMemory`, `TestALoneSiteWhoseClockIsResetIsItsOwnWitness`,
 `TestALoneRadarThatGoesOutOfLineIsItsOwnWitness` and `TestARadarThatNothingOverlapsIsCoveredOnceItTurns`. `TestTwoFaultsOnAQuietCoastAreCovered` is marked as expected to fail.

@@ -329,6 +329,7 @@ func TestAFaultThatFewOrNoVesselsWitnessIsCovered(t *testing.T) {
 		"a clock is off by a few sigmas on one to three ships": {20412, 30943},
 		"a loop multiplies on half a dozen vessels":            {20149, 20162, 30066},
 		"a site in a loop understates":                         {30897, 30170},
+		"a relay passes on a hung track of a boat at rest":     {31218},
 	} {
 		t.Run(reason, func(t *testing.T) { wantPromiseFive(t, "extends: random\n", seeds...) })
 	}
@@ -336,7 +337,7 @@ func TestAFaultThatFewOrNoVesselsWitnessIsCovered(t *testing.T) {
 
 func TestTwoFaultsOnAQuietCoastAreCovered(t *testing.T) {
 	known.Bug(t, "T-27")
-	wantPromiseFive(t, "extends: random\n", 20244, 31218)
+	wantPromiseFive(t, "extends: random\n", 20244)
 }
 
 func TestARadarThatNothingOverlapsIsCoveredOnceItTurns(t *testing.T) {
