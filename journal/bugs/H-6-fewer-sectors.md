@@ -10,3 +10,5 @@ reports.
 **Cost.** As for S-1.
 
 **Test.** `TestACoastFileWithFewerSectorsLosesNoReport`.
+
+**Attacked.** All three nodes were killed and given the smaller file at once, with `shape.json` deleted from two and the third emptied. Every node exported every report.

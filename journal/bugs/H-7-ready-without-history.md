@@ -13,3 +13,5 @@ unknown, and is tried again. A listing that fails is an error. A node that holds
 **Cost.** `/readyz` fails while a node's writer is so far behind that the log has been trimmed beyond it. `/readyz?for=reports` is as it was.
 
 **Tests.** Those in `archive/whole_test.go`, `TestAFolderThatCannotBeListedIsNotEmpty`, `TestAnEmptiedNodeOfANewHalfIsNotReadyBeforeItHasItsHistory`.
+
+**Attacked.** On five replicas of a divided sector, two nodes at a time were emptied as soon as the last two were ready, until all had been. Every node exported every report.

@@ -190,7 +190,7 @@ func TestAnOverrideIsSpentOnceItsLogsGoOn(t *testing.T) {
 // One log has lost most of its nodes, so the word stays. It was spent for the others, and a new process must not revive it.
 func TestAnOverrideStaysSpentThroughARestart(t *testing.T) {
 	t.Parallel()
-	cl := startCluster(t, 5, 5, 3)
+	cl := startCluster(t, 5, 2, 3)
 	admitted, doubted := cl.nodes[0], cl.nodes[1]
 	old := doubted.copyDisk()
 	cl.check(cl.nodes...)
