@@ -53,3 +53,13 @@ Then 388 faulty coasts of that size from seeds 31001 to 32000 were run once, at 
 | the coast misses with its faults taken out too (31109, 31193, 31885) | 3 | 2.9 | see [T-8](bugs/T-8-long-ships-taken-for-points.md) |
 | a relay passes on a hung site's track of a vessel at rest, which then creeps away | 1 | 1.8 (31218) | yes, and it was [mended afterwards](bugs/T-27-faults-with-few-witnesses.md) |
 | two faults at once (31090, 31301, 31924), or a hung witness of a long ship (31736) | 4 | 1.02, with 96.6% inside or more | probably; they were not traced to the end |
+
+The last sweep, at f819e5e, was of 282 such coasts from seeds 32001 to 32700. **26 missed:** 14 by an offset from the first second on a site that shares no vessel, at worst 89, and 12 otherwise. Those 12 were not traced to the end.
+
+| what is wrong | seeds | worst ANEES |
+| --- | --- | --- |
+| a receiver understates three to five times, on a quiet coast | 32316, 32566, 32044 | 1.75 |
+| a radar is out of line, and its witnesses are few or hung | 32135, 32050, 32682, 32287, 32076, 32282 | 3.4, and up to 8 gross errors |
+| a clock is off beside one other site, on hundreds of vessels | 32198, 32260, 32531 | 1.7 |
+
+Ten of them missed before the fixes of T-25 and T-27 too. 32198 and 32682 did not, nor at dd5b2ec.

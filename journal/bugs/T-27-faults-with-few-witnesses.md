@@ -1,4 +1,4 @@
-# T-27 Some faults that few or no vessels witness were believed (open for two faults at once)
+# T-27 Some faults that few or no vessels witness were believed (open in part)
 
 **How it showed.** These were the misses of [the fresh random coasts](../random-coasts.md) that some tracker might have avoided.
 
@@ -22,6 +22,7 @@ A clock that has always been off by under about two sigmas of the pooled compari
 
 **Still open.** Two faults at once on a coast of a few vessels can leave only 96 to 98% inside. The sites that are caught are widened, and the weight goes to one that is left.
 On seed 20244 that is an honest radar that trails a turn for 5 s. On 30495 it is a site that understates in a loop, and has too few tracks to be caught for a minute; the last two fixes above took that coast from 1.5 to 0.8, and to 98.4% inside.
+[The last sweep](../random-coasts.md) left 12 more such coasts of 282, with ANEES of up to 3.4. No fix has been tried for those. Three have a receiver that understates, where probably too few vessels are compared to set the floor on fixes (`followClaims`).
 
 **Tests.** `TestAFaultThatFewOrNoVesselsWitnessIsCovered`, `TestAClockThatNoOneLookShowsIsCoveredAndOutlastsTheMemory`, `TestALoneSiteWhoseClockIsResetIsItsOwnWitness`,
 `TestALoneRadarThatGoesOutOfLineIsItsOwnWitness` and `TestARadarThatNothingOverlapsIsCoveredOnceItTurns`. `TestTwoFaultsOnAQuietCoastAreCovered` is marked as expected to fail.

@@ -337,7 +337,7 @@ func TestAFaultThatFewOrNoVesselsWitnessIsCovered(t *testing.T) {
 
 func TestTwoFaultsOnAQuietCoastAreCovered(t *testing.T) {
 	known.Bug(t, "T-27")
-	wantPromiseFive(t, "extends: random\n", 20244)
+	wantPromiseFive(t, "extends: random\n", 20244, 32316, 32135)
 }
 
 func TestARadarThatNothingOverlapsIsCoveredOnceItTurns(t *testing.T) {
