@@ -223,6 +223,12 @@ func TestAnUnmatchedBroadcastSeldomMisleads(t *testing.T) {
 	}
 }
 
+// A radar begins to pull most of its vessels aside, and the only other radar's reports are 13 s old.
+func TestAPullIsCoveredFromItsFirstSeconds(t *testing.T) {
+	t.Parallel()
+	wantPromiseFive(t, "extends: attack-pair\n", 18)
+}
+
 // A false broadcast keeps station on another vessel's echo for over half a minute.
 func TestAFalseBroadcastThatRidesAnotherVesselIsNotBelieved(t *testing.T) {
 	wantPromiseFive(t, "extends: hull-spoofers\n", 6)
