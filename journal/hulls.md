@@ -116,6 +116,33 @@ To the receiver they look just like real ships from a feed that gives only lengt
 The second row is `share` returning `proven`, in `solidity.go`. We kept the first, since real ships are not points. Where radars see a few long ships,
 as in `small`, `patchy` and `echo`, the assumption costs under 1% of area.
 
+## Learning that there are no hulls (`solidity.go`)
+The odds of hulls rest on three signs. These are their rates after 80 s, on 61 random coasts of 30 to 200 mostly dark vessels that two to six sites watch.
+
+| sign | among points | among hulls |
+| --- | --- | --- |
+| a well seen vessel looks long | mostly none, and at worst 11% | mostly 5 to 35% |
+| echoes scatter along the course more than across it, from -1 to 1 | about 0 | mostly 0.05 to 0.25 |
+| a track lies in line with another, as a ship's ends do | 0 to 8% | 3 to 20% |
+
+The second is the same for a site that is out of line or too sure, since that spreads both ways. With two feeds, one vessel in twenty looked long by chance when errors lasted,
+and each made the next likelier. Two feeds must now scatter four times as much as they state.
+
+Area over the oracle's in revision 0, for points on 14 km of sea that all the radars cover; the geometric mean of seeds 1 and 2. In each cell: bd2a8d3, aabb038, now.
+
+| radars | 8 vessels | 30 | 100 |
+| --- | --- | --- | --- |
+| 1 | 1.0, 13, 10 | 1.0, 15, 12 | 1.0, 16, 19 |
+| 2 | 1.07, 2.5, 2.7 | 1.07, 2.4, 2.0 | 1.08, 2.5, 2.2 |
+| 3 | 1.15, 1.23, 1.28 | 1.14, 1.25, 1.27 | 1.14, 1.15, 1.21 |
+| 4 | 1.16, 1.17, 1.23 | 1.16, 1.16, 1.21 | 1.16, 1.16, 1.20 |
+| 2, and 60% broadcast | 1.17, 2.2, 2.2 | 1.19, 1.25, 1.23 | 1.10, 1.14, 1.11 |
+
+Those runs last two minutes, and two radars spend the first on learning.
+
+**How a lone echo wanders** tells too little. Over 45 s, the variance of a track's speed was a median 0.26 of the stated one on points, and 0.56 on ships of over 250 m, whose trackers
+raise their covariances to match. A quarter of those ships read no more than the median point. So one radar's dark vessels stay wide, however many there are.
+
 ## Real AIS
 Sizes are sent only every six minutes, so one receiver can put a ship at its centre while another still has it at its antenna, 100 m off. Groups with one MMSI within
 a hull's length are now one vessel, and share the size. A transponder that sends MMSI 0 is known by its status, and is never the ship beside it. A ship (it has a status)

@@ -27,6 +27,16 @@ Seeds 20001 to 21500 were then run once, at 4d48376, and nothing was tuned on th
 | 20152 | 98.4% | in between only; not traced |
 | 20065 | 99.9%, with 7 gross errors in the final | a lost craft's track, which a loop carries on ([T-31](bugs/T-31-lost-craft-kept-by-clutter.md)) |
 
+**After the odds of hulls.** Of those nine, only 21404 still misses. Two more sweeps ran smallest first, and their largest coasts did not finish.
+
+| seeds | finished | missed | what came of them |
+| --- | --- | --- | --- |
+| 30001 to 30500 | 450 | 2 | both were mended: a second feed that cannot show a hull (30312), and a relay's copy of a fix (30396) |
+| 31001 to 31500 | 406 | 6 | on three, two radars ruled hulls out too soon (31066, 31273, 31446), which was then mended. No sweep has followed that change |
+
+Three of those remain. On 31109 a misdescribed ship's broadcast lies on a neighbour's echoes, with an ANEES of 2.4. On 31215 a lone radar holds a ship's near end, with 98.3% inside.
+31074 has one gross error, which was not traced. Of 515 small coasts of hulls on which the changes were tuned, 21 missed before; 18, 1148, 2486, 3777 and 3954 still do, with 97.8 to 98.4% inside.
+
 **Faulty coasts.** After [T-17](bugs/T-17-misaligned-radar-on-a-quiet-coast.md) and [T-3](bugs/T-3-misaligned-radar-in-a-loop.md) were mended, we ran 280 faulty coasts with seeds from 20001, on which nothing had been tuned.
 They are the smaller ones: their sites times their vessels are under 6,000. **28 missed,** and none of those misses with its faults taken out. The fix of [T-26](bugs/T-26-lone-radar-whose-tracks-jump.md) came after, from one of them.
 

@@ -126,8 +126,12 @@ func signsOf(vessels []vessel, nowMs int64) (sum signs) {
 
 // wellSeen returns how surely, from 0 to 1, a hull would have shown on a vessel that several feeds see.
 func (v *vessel) wellSeen(nowMs int64) float64 {
-	const byTwoFeeds, byBroadcast, withoutAxis, showsInMs = 0.7, 0.5, 0.5, 15_000
-	worth := (byTwoFeeds + float64((1-byTwoFeeds)*ramp(v.feeds, 2, 3))) * ramp(float64(nowMs-v.foundedMs), -secondMs, showsInMs)
+	const byTwoFeeds, byBroadcast, withoutAxis = 0.7, 0.5, 0.5
+	// With two feeds the signs take most of a minute to show, and the vessels of a busy coast must not outvote them meanwhile.
+	const showsToTwoMs, showsToThreeMs = 60_000, 15_000
+	ageMs := float64(nowMs - v.foundedMs)
+	toTwo, toThree := ramp(ageMs, 0, showsToTwoMs), ramp(ageMs, -secondMs, showsToThreeMs)
+	worth := max(byTwoFeeds*toTwo*toTwo, ramp(v.feeds, 2, 3)*toThree)
 	if v.dark {
 		worth *= v.compared
 	} else { // a ship would mostly have stated its length

@@ -259,6 +259,18 @@ func TestALostCraftsTrackThatALoopCarriesOnIsNotBelieved(t *testing.T) {
 	wantPromiseFive(t, "extends: random-honest\n", 20065)
 }
 
+// Two radars watch 757 dark vessels, which must not rule hulls out before any has had time to show.
+func TestABusyCoastOfHullsIsNotTakenForPointsAtFirst(t *testing.T) {
+	t.Parallel()
+	wantPromiseFive(t, "extends: random-honest\n", 31273)
+}
+
+// A misdescribed ship's broadcast lies on a neighbour's echoes (31109), or near its own (3777). A lone radar has a ship's near end (31215).
+func TestEveryHonestCoastOfHullsIsConsistent(t *testing.T) {
+	known.Bug(t, "T-8")
+	wantPromiseFive(t, "extends: random-honest\n", 3777, 31109, 31215)
+}
+
 // Each coast once missed, for the reason that is given.
 func TestSmallHonestCoastsOfHullsAreConsistent(t *testing.T) {
 	for reason, seeds := range map[string][]uint64{

@@ -36,10 +36,10 @@ func TestTextbookSites(t *testing.T) {
 // No vessel broadcasts, and none has a third feed.
 func TestTwoRadarsLearnThatTheirVesselsArePoints(t *testing.T) {
 	for seed := range uint64(4) {
-		b := &textbook{vessels: 150, sites: 2, seconds: 100, sideM: 10_000, rangeSigmaM: 10, memory: 0.95}
-		all := &must(Simulated(t.Context(), b.start(seed), score.Options{SkipFinals: true}, func() {})).Revisions[0].Strata[score.All]
-		if area := all.Against[score.Oracle].AreaRatio(); area > 1.5 {
-			t.Errorf("seed %d: the area is %.2f times the oracle's", seed, area)
+		b := &textbook{vessels: 150, sites: 2, seconds: 180, sideM: 10_000, rangeSigmaM: 10, memory: 0.95}
+		timeline := must(Simulated(t.Context(), b.start(seed), score.Options{SkipFinals: true}, func() {})).Revisions[0].Timeline
+		if late := timeline[b.seconds-10]; !(late.Service.AreaM2 <= 1.3*late.Oracle.AreaM2) {
+			t.Errorf("seed %d: the area is still %.2f times the oracle's", seed, late.Service.AreaM2/late.Oracle.AreaM2)
 		}
 	}
 }
