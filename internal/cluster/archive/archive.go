@@ -90,6 +90,7 @@ type History struct {
 	rules  string
 	atlas
 	queuedReports atomic.Int64
+	excusedDelay  atomic.Int64 // of the writers, as a time.Duration: see catchUpWithin
 
 	// All sectors close their groups and stretches at the same moment, and must not take every core then.
 	encoding  places

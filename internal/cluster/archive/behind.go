@@ -15,12 +15,13 @@ import (
 const (
 	// The leader's writer gives way to other work for this long.
 	leadWithin = 3 * time.Second
-	// While the steps are late it does a slice of its work only this often, since it would take a sixth of two cores from them.
+	// After that it does a slice of its work this often while steps run or are late, since it would take a sixth of two cores from them.
 	// Some slices cannot be made short, so beside steps that are seconds late they are rarer still.
-	besideLateSteps, besideCatchUp = 150 * time.Millisecond, 3 * time.Second
+	besideSteps, besideCatchUp = 150 * time.Millisecond, 3 * time.Second
 	// But not for ever: what it has yet to write takes memory, and outages that come close together would each begin from the same stretch.
 	givesWayFor = 100 * time.Second
-	// Outages alone can put it further behind than that. The steps then have this long to catch up, unless it is very far behind.
+	// Outages alone can put it further behind than that. Unless it is very far behind, late steps then have this long to
+	// catch up, and after that it takes only what it needs to lose no more ground.
 	catchUpWithin, farBehind = time.Minute, 10 * time.Minute
 	// A writer that is this far behind looks for a peer's copy.
 	leaveAfter = 8 * time.Second
@@ -62,22 +63,26 @@ func (a *Archive) writeWithin() time.Duration {
 		within = leaveAfter
 	}
 	switch {
-	case !givesWay(delay, a.config.Queue.LateFor()):
+	case !a.givesWay():
 		return within - delay
 	case a.config.Queue.CatchingUp():
 		return max(within-delay, besideCatchUp)
 	}
-	return max(within-delay, besideLateSteps)
+	return max(within-delay, besideSteps)
 }
 
-// givesWay reports whether a writer that is some way behind leaves the cores to steps which have been late for some time.
-func givesWay(delay, lateFor time.Duration) bool {
-	return lateFor > 0 && (delay < givesWayFor || lateFor < catchUpWithin && delay < farBehind)
+// givesWay reports whether the writers can afford to leave the cores to the steps.
+func (h *History) givesWay() bool {
+	delay := h.longestDelay()
+	if h.config.Queue.LateFor() < catchUpWithin {
+		h.excusedDelay.Store(int64(min(delay, farBehind)))
+	}
+	return delay <= max(givesWayFor, time.Duration(h.excusedDelay.Load()))
 }
 
 // giveWayToSteps comes before each step that the writer repeats. Those take as much of the cores as the replica's own.
 func (w *writer) giveWayToSteps(ctx context.Context) {
-	for givesWay(w.writeDelay(), w.config.Queue.LateFor()) && sleep.For(ctx, besideLateSteps) {
+	for w.config.Queue.Lateness() > 0 && w.givesWay() && sleep.For(ctx, besideSteps) {
 		continue
 	}
 	if w.config.Queue.Lateness() > 0 {

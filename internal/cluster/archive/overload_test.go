@@ -117,7 +117,10 @@ func TestAWriterLeavesLateStepsAMinuteToCatchUpButNotForEver(t *testing.T) {
 			w, began := newWriter(Open(Config{Dir: t.TempDir(), Layout: testLayout}).Sector(0)), time.Now()
 			w.writingMs.Store(beginMs)
 			w.clockMs.Store(beginMs + behind.Milliseconds())
-			lateStep := func(ctx context.Context) { _ = w.config.Queue.Spread(ctx, deadline.In(-time.Second), func() {}) }
+			lateStep := func(ctx context.Context) {
+				w.clockMs.Add(1000)
+				_ = w.config.Queue.Spread(ctx, deadline.In(-time.Second), func() {})
+			}
 			lateStep(t.Context())
 			go repeat(t.Context(), time.Second, lateStep)
 			time.Sleep(time.Millisecond)
@@ -125,8 +128,11 @@ func TestAWriterLeavesLateStepsAMinuteToCatchUpButNotForEver(t *testing.T) {
 				t.Errorf("%v behind, it pauses between its slices: %v", behind, pauses)
 			}
 			w.giveWayToSteps(t.Context())
-			if waited := time.Since(began) - besideCatchUp; waited < want || waited > want+time.Second {
+			if waited := time.Since(began) - besideCatchUp; waited < want || waited > want+2*time.Second {
 				t.Errorf("%v behind, it repeated a step after %v", behind, waited)
+			}
+			if w.writingMs.Add(10_000); w.givesWay() != (want > 0) {
+				t.Errorf("%v behind, and having made up what it has lost since, it gives way: %v", behind, w.givesWay())
 			}
 		})
 	}
