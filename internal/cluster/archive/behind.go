@@ -20,7 +20,7 @@ const (
 	besideSteps, besideCatchUp = 150 * time.Millisecond, 3 * time.Second
 	// But not for ever: what it has yet to write takes memory, and outages that come close together would each begin from the same stretch.
 	givesWayFor = 100 * time.Second
-	// Outages alone can put it further behind than that. Unless it is very far behind, late steps then have this long to
+	// Outages alone can put it further behind than that. Unless it is very far behind, the steps then have this long to
 	// catch up, and after that it takes only what it needs to lose no more ground.
 	catchUpWithin, farBehind = time.Minute, 10 * time.Minute
 	// A writer that is this far behind looks for a peer's copy.
@@ -74,10 +74,12 @@ func (a *Archive) writeWithin() time.Duration {
 // givesWay reports whether the writers can afford to leave the cores to the steps.
 func (h *History) givesWay() bool {
 	delay := h.longestDelay()
-	if h.config.Queue.LateFor() < catchUpWithin {
-		h.excusedDelay.Store(int64(min(delay, farBehind)))
+	excused := min(time.Duration(h.excusedDelay.Load()), delay+behindAfter) // ground that they have made up is kept
+	if h.config.Queue.CatchingUp() && h.config.Queue.LateFor() < catchUpWithin {
+		excused = min(delay, farBehind)
 	}
-	return delay <= max(givesWayFor, time.Duration(h.excusedDelay.Load()))
+	h.excusedDelay.Store(int64(excused))
+	return delay <= max(givesWayFor, excused)
 }
 
 // giveWayToSteps comes before each step that the writer repeats. Those take as much of the cores as the replica's own.

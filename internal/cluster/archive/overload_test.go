@@ -119,7 +119,7 @@ func TestAWriterLeavesLateStepsAMinuteToCatchUpButNotForEver(t *testing.T) {
 			w.clockMs.Store(beginMs + behind.Milliseconds())
 			lateStep := func(ctx context.Context) {
 				w.clockMs.Add(1000)
-				_ = w.config.Queue.Spread(ctx, deadline.In(-time.Second), func() {})
+				_ = w.config.Queue.Spread(ctx, deadline.In(-10*time.Second), func() {})
 			}
 			lateStep(t.Context())
 			go repeat(t.Context(), time.Second, lateStep)
@@ -135,6 +135,15 @@ func TestAWriterLeavesLateStepsAMinuteToCatchUpButNotForEver(t *testing.T) {
 				t.Errorf("%v behind, and having made up what it has lost since, it gives way: %v", behind, w.givesWay())
 			}
 		})
+	}
+}
+
+func TestStepsThatAreOnlyALittleLateCannotPutHistoryFurtherAndFurtherBack(t *testing.T) {
+	w := newWriter(Open(Config{Dir: t.TempDir(), Layout: testLayout}).Sector(0))
+	w.writingMs.Store(beginMs)
+	w.clockMs.Store(beginMs + 2*givesWayFor.Milliseconds())
+	if _ = w.config.Queue.Spread(t.Context(), deadline.In(-300*time.Millisecond), func() {}); w.givesWay() && !w.config.Queue.CatchingUp() {
+		t.Error("it gives way")
 	}
 }
 
