@@ -10,11 +10,13 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
 	"coastpic/api"
+	"coastpic/internal/cluster/deadline"
 	"coastpic/internal/cluster/throttle"
 )
 
@@ -81,4 +83,27 @@ func postWithin(t *testing.T, web *httptest.Server, scan *api.Scan, patience tim
 	defer answer.Body.Close()
 	_, err = io.Copy(io.Discard, answer.Body)
 	return err == nil && answer.StatusCode == http.StatusOK
+}
+
+// The burst is what a site sends when its link has been down for 35 s.
+func TestABurstOfLateScansDoesNotWaitForLateStepsButAFloodDoes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		g := freshGateway()
+		g.Cores = deadline.NewQueue(2)
+		sendLate := func(scans int) time.Duration {
+			began, scan := time.Now(), crowd("west", 500)
+			scan.TimeMs -= 30_000
+			for range scans {
+				_ = g.Cores.Spread(t.Context(), deadline.In(-time.Second), func() {})
+				send(t, g, "west", scan.AppendJSON(nil))
+			}
+			return time.Since(began)
+		}
+		if took := sendLate(25); took >= time.Second {
+			t.Errorf("a burst took %v", took)
+		}
+		if took := sendLate(100); took < 10*time.Second {
+			t.Errorf("a flood took only %v", took)
+		}
+	})
 }

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/time/rate"
 
 	"coastpic/api"
 	"coastpic/internal/cluster/deadline"
@@ -32,6 +33,8 @@ const (
 	mostWaitingBytes = mostHeldBytes / 4
 	// A scan that is only just late is no sign of a backlog, and should not wait behind one.
 	backlogAfterMs = 2 * sector.LateAfterMs
+	// A site whose link has been down sends a burst of late scans. So few reports cost the steps next to nothing, and need not wait for them.
+	fewLatePerSecond, fewLateAtOnce = 2_000, 32_000
 )
 
 // Logs is the sectors' logs, as a gateway sees them.
@@ -63,6 +66,7 @@ type Gateway struct {
 	backlogs sync.Map // of *backlog, by sector
 	queue    queue
 	storm    *storm
+	fewLate  *rate.Limiter // of reports
 	usage    process.Usage
 	metrics  metrics
 
@@ -71,7 +75,7 @@ type Gateway struct {
 
 // New returns a gateway.
 func New(logs Logs, bounds coast.Bounds, limits Limits, registry prometheus.Registerer) *Gateway {
-	g := &Gateway{logs: logs, bounds: bounds, limits: limits.orDefaults(), storm: newStorm()}
+	g := &Gateway{logs: logs, bounds: bounds, limits: limits.orDefaults(), storm: newStorm(), fewLate: rate.NewLimiter(fewLatePerSecond, fewLateAtOnce)}
 	g.queue.perSite, g.queue.nowMs, g.queue.storm = g.limits.ScansAtOnce, logs.NowMs, g.storm
 	g.metrics = newMetrics(g, registry)
 	return g
@@ -276,7 +280,7 @@ func (g *Gateway) admit(request context.Context, s *site, c *claim, bodyBytes in
 		return cmp.Or(context.Cause(reach), err)
 	}
 	err := s.owes(bodyBytes)
-	if err == nil && c.counted.late > 0 && g.Cores != nil && !g.InStorm() {
+	if err == nil && g.mustGiveWay(c) {
 		err = g.Cores.GiveWay(request, deadline.In(deadline.LateRecord))
 	}
 	if err == nil { // only now, or a site's budget would go on scans that it had to send again
@@ -286,4 +290,8 @@ func (g *Gateway) admit(request context.Context, s *site, c *claim, bodyBytes in
 		g.queue.leave(c, true)
 	}
 	return err
+}
+
+func (g *Gateway) mustGiveWay(c *claim) bool {
+	return c.counted.late > 0 && g.Cores != nil && !g.InStorm() && !g.fewLate.AllowN(time.Now(), c.reports)
 }

@@ -24,7 +24,7 @@ const (
 // less room still. So a node that is short of cores buys time with memory, up to a larger budget, which a small machine still has.
 // It goes on doing so for a while, or it would be late again as soon as it had caught up.
 const (
-	roomWhenShortPercent, budgetWhenShortPercent = 80, 180
+	roomWhenShortPercent, budgetWhenShortPercent = 80, 190
 	shortFor                                     = time.Minute
 )
 
@@ -55,7 +55,7 @@ func (p *pacer) percent(now time.Time, liveBytes, hoardedBytes int64, isShortOfC
 	}
 	percent := roomPercent(p.budgetBytes, liveBytes)
 	if now.Before(p.shortUntil) {
-		percent = max(percent, min(roomWhenShortPercent, roomPercent(p.budgetBytes*budgetWhenShortPercent/100, liveBytes)))
+		percent = min(max(percent, roomWhenShortPercent), roomPercent(p.budgetBytes*budgetWhenShortPercent/100, liveBytes))
 	}
 	if hoarded := min(hoardedBytes, liveBytes); hoarded > 0 {
 		percent = min(percent, max(fairRoomPercent, int(mostRoomPercent*(liveBytes-hoarded)/liveBytes)))

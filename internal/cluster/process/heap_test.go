@@ -26,3 +26,12 @@ func TestANodeThatIsShortOfCoresKeepsMoreRoomForAWhile(t *testing.T) {
 		}
 	}
 }
+
+func TestANodeThatIsShortOfCoresKeepsItsLargerBudget(t *testing.T) {
+	p := pacer{budgetBytes: 1000}
+	for live, want := range map[int64]int{100: 100, 1000: 80, 1520: 25, 5000: 40} {
+		if got := p.percent(time.Now(), live, 0, true); got != want {
+			t.Errorf("with %d alive the room is %d%%, want %d%%", live, got, want)
+		}
+	}
+}

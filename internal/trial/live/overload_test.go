@@ -23,7 +23,6 @@ func needsFullLoad(t *testing.T) {
 
 func TestABusyClusterIsBackWithinAMinuteOfTwoOutages(t *testing.T) {
 	needsFullLoad(t)
-	known.Bug(t, "P-2")
 	outages := exec.Command("../../../make/outages", filepath.Join(t.TempDir(), "outages"))
 	outages.Env = append(os.Environ(), "COASTPIC="+rig.Program)
 	if said, err := outages.CombinedOutput(); err != nil {
