@@ -22,7 +22,7 @@ const (
 	givesWayFor = 100 * time.Second
 	// Outages alone can put it further behind than that. Unless it is very far behind, the steps then have this long to
 	// catch up, and after that it takes only what it needs to lose no more ground.
-	catchUpWithin, farBehind = time.Minute, 10 * time.Minute
+	catchUpWithin, farBehind = time.Minute, 5 * time.Minute
 	// A writer that is this far behind looks for a peer's copy.
 	leaveAfter = 8 * time.Second
 	// A writer is behind once it is later than the replica's finals can make it.
@@ -87,7 +87,7 @@ func (w *writer) giveWayToSteps(ctx context.Context) {
 	for w.config.Queue.Lateness() > 0 && w.givesWay() && sleep.For(ctx, besideSteps) {
 		continue
 	}
-	if w.config.Queue.Lateness() > 0 {
+	if w.config.Queue.CatchingUp() || w.config.Queue.Lateness() > 0 && w.writeDelay() < farBehind {
 		_ = w.config.Queue.GiveWay(ctx, deadline.In(besideCatchUp)) // the next record sees that ctx has ended
 	}
 }

@@ -147,6 +147,19 @@ func TestStepsThatAreOnlyALittleLateCannotPutHistoryFurtherAndFurtherBack(t *tes
 	}
 }
 
+// Each restart reads the log from the last closed stretch, so in the end to close one matters more than a picture's last second.
+func TestAWriterThatIsFarBehindRepeatsItsStepsBesideOnesThatAreALittleLate(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w, began := newWriter(Open(Config{Dir: t.TempDir(), Layout: testLayout}).Sector(0)), time.Now()
+		w.writingMs.Store(beginMs)
+		w.clockMs.Store(beginMs + 2*farBehind.Milliseconds())
+		_ = w.config.Queue.Spread(t.Context(), deadline.In(-time.Second), func() {})
+		if w.giveWayToSteps(t.Context()); time.Since(began) > 0 {
+			t.Errorf("it waited for %v", time.Since(began))
+		}
+	})
+}
+
 func TestAStretchIsNotLostWhileAPeerIsSilent(t *testing.T) {
 	w := newWorld(t, 2)
 	w.run(245)
