@@ -26,7 +26,9 @@ The later fixes cost far more processor time. The same run, on another such mach
 | cores of the busiest node | 1.65 (1.62 to 1.69) | **2.08** (1.90 to 2.08) |
 | peak memory of the largest node | 1,806 MiB (1,792 to 1,842) | 1,873 MiB (1,836 to 1,885) |
 
-The rise has not been traced in full. Offline, the tracker took 14% more than at f295aa3. Later changes brought that to about 5%, in one run on a busy machine.
+We traced the rise on one node that carried the full coast alone, beside one of f295aa3, for 30 s on a busy machine. It took 3.93 cores for 3.42.
+Half of the difference was the collector: more is kept alive, so the heap's budget left less room for garbage ([P-2](bugs/P-2-repeats.md)). The budget is now 150 MiB larger.
+Most of the rest was the tracker, whose strands have grown from 168 bytes to 216, and its checkpoints. The accounts of connections and the notes of verdicts took under 1% each.
 
 ## Accuracy
 Areas are over the oracle's. These were measured as each change was made, and not on the last code.
@@ -52,7 +54,7 @@ The drill of alerts, on seeds 1 to 3 of `harbour+real+incidents` and `bay+real+i
 | Notes, merges and splits get 503 while any sector is down, and evidence fails | W-11, H-10 |
 | A node that is cut off takes no write, and answers 503 to a token that it does not know | A-4, A-5 |
 | A second that an outage passed over has no revision 0 | S-7 |
-| After a long outage, a site can be left unread for 30 s, a replica can rest for 90 s, and history can be 100 s late | P-2 |
+| After a long outage, a site can be left unread for 30 s, a replica can rest for 90 s, and history can be five minutes late | P-2 |
 | One token holds at most 96 MiB of a node, which is about 1,200 consoles, or far fewer that read whole pictures slowly | A-22 |
 | A node with no replica of the credentials answers 503 while its bus is cut | A-23 |
 | One merge or split beyond 256 that are in use is refused | W-26 |

@@ -8,6 +8,12 @@
 That is not enough. On half the coast with no fault, a node's time goes to the steps and their drawing (about half), sites and consoles (an eighth to a fifth), history, the log and the collector, and we found no waste among them.
 On the machine that we had, the full coast took 2.8 cores, and on 2 its pictures were 15 s late after 24 s. Only faster code could mend that.
 
+The collector did prove wasteful on the full coast, and now has more room. On a quicker and idle machine, 2 cores then carried the rated load from plain sites, though one run in three had late pictures for 3 s with no fault.
+
+**Ten short outages** of 4 to 8 s, 25 s apart, struck half the coast under `--hard`, on 3 cores a node of a busy machine. After the last, pictures were late for 32 s and acknowledgements for 17 s, and the largest node took 3,358 MiB.
+That is within the limits, but the nodes had no cores for history between the last seven. No stretch was closed for 150 s, and each restart read the log from further back: 25 s at first, and 148 s at last.
+A stretch whose steps were leapt over must be computed again, which costs as much as the present does. So history that is five minutes behind now goes before steps that are a little late. We did not run outages for that long.
+
 We read the waits of a final, and changed none. It is cut at 10.5 s. A reader asks after 0.3 s whether its node is alive, and gives it 0.5 s. Shorter waits would make readers leave nodes that are only busy.
 
 **Test.** `TestTheHardLoadMeetsItsDeadlinesWithNoCoreToSpare`, which is marked, and runs only with `-full-load`.
