@@ -25,6 +25,7 @@ An entry whose figures are from that time says so at its top. Where it says "a r
 | [audit](audit.md) | How is a wrong site found, with no truth to check it against? |
 | [slip](slip.md) | How is a site found out by its own past, when it has no witness? |
 | [random-coasts](random-coasts.md) | Is the picture honest on coasts that nothing was tuned on? |
+| [acceptance-table](acceptance-table.md) | Do the scenarios that showed the tracker's bugs meet their limits now? |
 | [false-broadcasts](false-broadcasts.md) | How is a spoofed position told from an honest vessel that radars miss? |
 | [versions](versions.md) | How can a final have the same bytes under any order of arrival, on any processor? |
 | [offline](offline.md) | Which of a recording's seconds are written, so that delays change no final? |

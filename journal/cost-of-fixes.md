@@ -37,8 +37,9 @@ Areas are over the oracle's. These were measured as each change was made, and no
 | --- | --- | --- | --- |
 | area on honest `bay`, `echo` and `patchy` | 1.14 to 1.16 | 1.15 to 1.17 | [the slip](slip.md) |
 | area on `patchy+dark` | 1.05 | **4.9**, and 8.5 to 9.9 in a later measurement | assuming hulls (T-8) |
-| sigma of a lone radar's track that claims 10 m | 12 m | 44 to 59 m | the same |
-| area on `bay`, `patchy` and `echo`'s dark vessels, seed 1 | 1.159, 1.149, 1.200 | 1.169, 1.181, 1.201, of which the last is over its limit of 1.2 | loops with slow links (T-25) |
+| sigma of a lone radar's track that claims 10 m | 12 m | 44 m | the same |
+| area on a coast of dark points that one, two, or three and four radars see | 1.0, 1.07, 1.15 | **10 to 19**, 2.0 to 2.7, 1.20 to 1.28 | the same |
+| area on `bay`, `patchy` and `echo`'s dark vessels, seed 1 | 1.159, 1.149, 1.200 | 1.160, 1.150, 1.200 | loops with slow links (T-25) |
 | area on `wrong-strait`, seed 8013 | 1.12 | 1.7 | not traced |
 | area on `lively-late` | 1.36 | 2.2 | late links (T-11) |
 | honest vessels flagged in `harbour` | 0.5% | 1 to 1.5% | false broadcasts (T-6) |
@@ -59,7 +60,11 @@ The drill of alerts, on seeds 1 to 3 of `harbour+real+incidents` and `bay+real+i
 | A node with no replica of the credentials answers 503 while its bus is cut | A-23 |
 | One merge or split beyond 256 that are in use is refused | W-26 |
 | On a new or troubled connection, a scan of over 5 KiB takes one more round trip | P-2 |
-| After a long outage, a site that repeats its backlog can go unheard at a node for up to 30 s, and one replica alone computes until the backlog is logged | P-2 |
+| While all links are slow, a dead leader is replaced after up to 6 s, and a dead connection after 10 s | P-8 |
+| A revocation takes one more round trip, and gets 503 while any sector lacks a majority | A-23 |
+| With one node down, another that restarts recomputes about a minute before it answers | H-12 |
+| After `admit`, an empty log is founded 2 s later | L-23 |
+| A collision warning that follows a caution can come 15 s later, and the alert for a false broadcast beside another vessel later still | W-34, W-35 |
 
 ## Formats and protocols
 The rules are now number 92, so a cluster of bd2a8d3 goes through [an upgrade](../docs/administration.md#upgrading-and-changing-the-coast-file). Its disks and backups are still read.
@@ -72,5 +77,6 @@ The rules are now number 92, so a cluster of bd2a8d3 goes through [an upgrade](.
 | the bus | more fields in beats, statuses and announcements, and a signed poll of the credentials |
 | the log's records and the bus, later | labels' whereabouts in handovers; noted ships and renamings in notices; `heir` in a division's act; `resting`, `leapt_ms` and `passed` in statuses. A sector's id can be like `s2-2` |
 | a node's folder | verdicts and alerts are written before they are served. New is `given-up-history/` |
+| the last fixes | `RoundTrip` in beats, `followed` in notices, `station` in rulings, `lateness` in lessons, and `cells` in seals. A bus message asks for a sector's divisions. New files are `log/admit-spent` and `history/*/pages`, which is synced once a second |
 | the ledger of reports | fingerprints of 64 bits, which take about 60 MB more |
 | the interface | the flag `unconfirmed`; `dropped` and `witness` in alerts; 409 for an `Idempotency-Key` that is used again; a signature in evidence |
