@@ -50,6 +50,7 @@ The other runs were on a machine that other work had made up to twice as slow, f
 | the same, but the survivor had leapt | **65 s** | 54 s | 3,809 |
 | causes 1 to 4 mended, twice | **the 80 s that were left; 64 s** | 53 s; 54 s | 2,946; 2,696 |
 | most of the fix for 5 and 6, in a quieter minute | 22 s | 16 s | 2,142 |
+| all of the fix, on a machine so busy that pictures were 4 s late before any outage | **the 90 s that were left** | 44 s | 2,601 |
 
 The full coast ran there once with nearly the code of 538bb5b. Its pictures were 6 s late before any outage, and **did not come back** in the 75 s that were left. Acknowledgements took 55 s, and a node 3,832 MiB.
 A run before the writer was chosen as it is now, with a starved load, reached 6.2 GiB.
@@ -68,6 +69,8 @@ If the replica that ran some steps dies before it has written their history, ano
 And one that was far behind in reading its log did not rest, as its steps kept up with that. Both are mended.
 On half the coast we then killed the foremost replica 7 s after the second outage, and 14 s later froze the next for 10 s. Each time a resting one took over, and pictures were on time 35 s after the last fault.
 We stopped that run's audit after seven minutes, so it gave no verdict. With the checker reading old pictures, a node reached 4,479 MiB.
+We did the same to a quarter of the coast, on one core a node, with outages of 25 s. The nodes had more cores from 50 s after those. The checker found all 18 promises of safety kept, history and the offline finals among them.
+One id in 421,673 changed without `was`, across the second outage's gap in the reports. We did not trace that.
 
 **Tests.** `TestSomeOfACrowdThatKeepsCallingGetThrough`, `TestAParkedSiteCostsNothingAndHasItsTurnLater`, `TestAnOverloadedNodeBoundsTheRepeatsThatItIsSent`, `TestAWriterLeavesLateStepsAMinuteToCatchUpButNotForEver`,
 `TestABurstOfLateScansDoesNotWaitForLateStepsButAFloodDoes`, and those of `replica/rest_test.go` and `process/heap_test.go`. `TestABusyClusterIsBackWithinAMinuteOfTwoOutages` is the live run, and needs `-full-load`.

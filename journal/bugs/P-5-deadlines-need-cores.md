@@ -14,6 +14,9 @@ The collector did prove wasteful on the full coast, and now has more room. On a 
 That is within the limits, but the nodes had no cores for history between the last seven. No stretch was closed for 150 s, and each restart read the log from further back: 25 s at first, and 148 s at last.
 A stretch whose steps were leapt over must be computed again, which costs as much as the present does. So history that is five minutes behind now goes before steps that are a little late. We did not run outages for that long.
 
+**One node at a time** was killed four times, for 6 to 15 s, under half the coast from plain sites, on 3 cores a node of that machine. The worst picture took 969 ms and the worst final 11.4 s. No second lacked its revision 0, and no timely report was refused.
+In an earlier try the restarted nodes never came back. We had replaced the program in the middle of it with a build of the same rules' number and another form of checkpoint, so it says nothing.
+
 We read the waits of a final, and changed none. It is cut at 10.5 s. A reader asks after 0.3 s whether its node is alive, and gives it 0.5 s. Shorter waits would make readers leave nodes that are only busy.
 
 **Test.** `TestTheHardLoadMeetsItsDeadlinesWithNoCoreToSpare`, which is marked, and runs only with `-full-load`.
