@@ -43,10 +43,11 @@ func (p *Particulars) foldInto(sum uint64) uint64 {
 const golden = 0x9e3779b97f4a7c15
 
 // fold mixes two values by the two halves of their product. Pairs in different lanes mix differently,
-// and need not wait for each other.
+// and need not wait for each other. The factors are added too, since one that is 0 or all ones would hide the other.
 func fold(a uint64, b float64, lane uint64) uint64 {
-	high, low := bits.Mul64(a^(2*lane+1)*golden, bitsOf(b)^(2*lane+2)*golden)
-	return high ^ low
+	x, y := a^(2*lane+1)*golden, bitsOf(b)^(2*lane+2)*golden
+	high, low := bits.Mul64(x, y)
+	return (high ^ low) + bits.RotateLeft64(x, 23) + bits.RotateLeft64(y, 41)
 }
 
 // bitsOf takes −0 and 0 for the same value.

@@ -1,6 +1,7 @@
 package api_test
 
 import (
+	"math"
 	"reflect"
 	"testing"
 
@@ -44,5 +45,30 @@ func forEachValue(value reflect.Value, name string, visit func(string, reflect.V
 		}
 	default:
 		visit(name, value)
+	}
+}
+
+func TestNoValueOfAReportHidesAnotherFromItsFingerprint(t *testing.T) {
+	const golden = 0x9e3779b97f4a7c15
+	lane := uint64(2) // that of the velocity
+	for _, factor := range []uint64{0, 1, math.MaxUint64, math.MaxUint64 / 3} {
+		ve, vn := math.Float64frombits(factor^(2*lane+1)*golden), math.Float64frombits(factor^(2*lane+2)*golden)
+		seen := map[uint64]api.State{}
+		for speed := -20.0; speed <= 20; speed++ {
+			for _, state := range []api.State{{Ve: ve, Vn: speed}, {Ve: speed, Vn: vn}} {
+				sum := (&api.Report{State: state}).Fingerprint()
+				if other, found := seen[sum]; found {
+					t.Fatalf("%+v has the fingerprint of %+v", state, other)
+				}
+				seen[sum] = state
+			}
+		}
+	}
+}
+
+func BenchmarkFingerprint(b *testing.B) {
+	report := api.Report{State: api.State{Lat: 50, Lon: -1, Ve: 3, Vn: 4, Cov: [10]float64{0: 100, 4: 100, 7: 1, 9: 1}}}
+	for b.Loop() {
+		report.Fingerprint()
 	}
 }
