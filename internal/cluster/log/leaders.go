@@ -18,9 +18,6 @@ func (l *Log) SetBusy(busy bool) { l.busy.Store(busy) }
 func (l *Log) shareLeads(ctx context.Context) {
 	var advised map[placement.Move]int
 	every(ctx, beatInterval, func() {
-		if l.linkSpeed() == slowLinks { // every node then misses some beats, and a handover takes longer than it could save
-			return
-		}
 		leads, flaws := l.leads()
 		for _, lead := range leads {
 			for _, heir := range lead.Heirs {
@@ -46,7 +43,7 @@ func (l *Log) leads() (leads []placement.Lead, flaws map[string]int) {
 	for _, s := range l.Logs() {
 		lead := placement.Lead{Log: s.ID, Leader: s.Leader, Load: float64(idleBytesPerS + s.BytesPerS)}
 		for _, node := range s.wanted {
-			if _, current := s.Lag[node]; current && node != s.Leader && willing[node] && flaws[node] <= flaws[s.Leader] {
+			if _, current := s.Lag[node]; current && node != s.Leader && willing[node] && flaws[node] <= flaws[s.Leader] && l.isWorthHandingTo(node, s.ID) {
 				lead.Heirs = append(lead.Heirs, node)
 			}
 		}

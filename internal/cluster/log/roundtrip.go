@@ -97,6 +97,13 @@ const (
 
 func (l *Log) linkSpeed() linkSpeed { return linkSpeed(l.speed.Load()) }
 
+// isWorthHandingTo reports whether the links leave any point in handing a lead to a node. Where all are slow, every node misses
+// some beats, and a handover takes longer than it could save. Where only this node's are, the others are plainly quick.
+func (l *Log) isWorthHandingTo(node, log string) bool {
+	roundTrip := l.peers.last(node).Logs[log].RoundTrip
+	return l.linkSpeed() != slowLinks || roundTrip > 0 && roundTrip < slowRoundTrip/slowLinksFactor
+}
+
 // measureLinks returns when the links were last found slow. Connections that are only slow are kept: to make one anew takes
 // several round trips, and cores that are most often what is short, so to end them all would make the next ones slower still.
 func (l *Log) measureLinks(slowAt time.Time) time.Time {

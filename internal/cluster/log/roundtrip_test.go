@@ -85,3 +85,15 @@ func TestPatienceFollowsTheBestPlacedReplicaAndNoSinglePause(t *testing.T) {
 		expect("when it is cut off", leastPatience)
 	})
 }
+
+// A node whose own links are slow finds all the others slow, and they find each other quick.
+func TestANodeWithSlowLinksOfItsOwnStillHandsItsLeadsOver(t *testing.T) {
+	l := &Log{peers: newPeers(&Config{Name: "a"})}
+	l.speed.Store(int32(slowLinks))
+	for roundTrip, want := range map[time.Duration]bool{0: false, time.Millisecond: true, slowRoundTrip: false} {
+		l.peers.hear(beat{Name: "b", Logs: map[string]logBeat{"s1": {RoundTrip: roundTrip}}})
+		if got := l.isWorthHandingTo("b", "s1"); got != want {
+			t.Errorf("to a node whose round trip is %v: %v, want %v", roundTrip, got, want)
+		}
+	}
+}
