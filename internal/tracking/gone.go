@@ -91,15 +91,20 @@ func dormantMarks(before *Memory, vessels []vessel, s *scene.Scene, sites siteLi
 	return lost, kept
 }
 
-// goneAfter returns a list without the vessels that are back, or have been gone too long.
-func goneAfter(list []gone, vessels []vessel, s *scene.Scene, nowMs int64) []gone {
-	if len(list) == 0 {
+// goneAfter returns a list without the vessels that are back, or have been gone too long. It adds the marks that a dormant
+// vessel has kept if another has taken its id, since that may be a mistake, and nothing else could then put it right.
+func goneAfter(list, kept []gone, vessels []vessel, s *scene.Scene, nowMs int64) []gone {
+	if len(list)+len(kept) == 0 {
 		return nil
 	}
-	back := make(map[ID]bool, len(vessels))
+	back, awake := make(map[ID]bool, len(vessels)), map[ID]bool{}
 	for g := range vessels {
-		back[vessels[g].id] = vessels[g].holdsID(&s.Groups[g], nowMs)
+		v, group := &vessels[g], &s.Groups[g]
+		if back[v.id] = v.holdsID(group, nowMs); !back[v.id] && !v.isDormant(group) {
+			awake[v.id] = true
+		}
 	}
+	list = append(list, slices.DeleteFunc(kept, func(g gone) bool { return !awake[g.id] })...)
 	return thinned(slices.DeleteFunc(list, func(g gone) bool { return back[g.id] || nowMs-g.timeMs > goneKeptMs }))
 }
 
@@ -136,11 +141,8 @@ const enoughProof = 2
 // may have been used again, so its vessel must have roughly held its course, or have another of its labels too.
 func (g *gone) proof(t *strand) int32 {
 	const slackM, driftSpeed, fastest = 300, 1, 25
-	seconds, scale := float64(t.timeMs-g.timeMs)/1000, geo.ScaleAt(g.lat)
-	d := gaussian.Vector{
-		E: float64(geo.WrapLon(t.report.Lon-g.lon)*scale.EastM) - float64(g.ve*seconds),
-		N: float64((t.report.Lat-g.lat)*scale.NorthM) - float64(g.vn*seconds),
-	}
+	seconds := float64(t.timeMs-g.timeMs) / 1000
+	d := g.offCourse(t, geo.ScaleAt(g.lat), seconds)
 	within := func(speed float64) bool {
 		withinM := slackM + float64(speed*seconds)
 		return d.LengthM2() <= withinM*withinM
@@ -155,6 +157,14 @@ func (g *gone) proof(t *strand) int32 {
 	return 0
 }
 
+// offCourse returns the way to a strand from where the vessel was after it had held its course for some time.
+func (g *gone) offCourse(t *strand, scale geo.Scale, seconds float64) gaussian.Vector {
+	return gaussian.Vector{
+		E: float64(geo.WrapLon(t.report.Lon-g.lon)*scale.EastM) - float64(g.ve*seconds),
+		N: float64((t.report.Lat-g.lat)*scale.NorthM) - float64(g.vn*seconds),
+	}
+}
+
 // claimForgotten claims an earlier id for each vessel that is about to get its first, or has just got it, if that id is free.
 // The first site to report it again may know it by a new label, or not have known it before.
 func claimForgotten(claims []claim, vessels []vessel, forgotten []gone, s *scene.Scene, sites siteList, now *moment) {
@@ -162,6 +172,8 @@ func claimForgotten(claims []claim, vessels []vessel, forgotten []gone, s *scene
 		return
 	}
 	var known *recollection
+	var claimants []int
+	best := map[ID]int32{}
 	for g := range vessels {
 		if v := &vessels[g]; !v.shown || claims[g].id != 0 || v.holdsID(&s.Groups[g], now.TimeMs) {
 			continue
@@ -173,6 +185,12 @@ func claimForgotten(claims []claim, vessels []vessel, forgotten []gone, s *scene
 		if claims[g].namedMs = now.TimeMs; vessels[g].id != 0 {
 			claims[g].namedMs = vessels[g].namedMs
 		}
+		claimants, best[claims[g].id] = append(claimants, g), max(best[claims[g].id], claims[g].strength)
+	}
+	for _, g := range claimants {
+		if claims[g].strength < best[claims[g].id] { // to have come first with less proof counts for nothing
+			claims[g] = claim{}
+		}
 	}
 }
 
@@ -181,13 +199,24 @@ type recollection struct {
 	gone    map[mark]*gone // the newest of each
 	awaited map[mark]*Name // by their receivers' labels
 	taken   map[ID]bool
+	senders map[ID]bool // those that broadcast
+	labels  labelCheck
 }
 
 func recollect(forgotten []gone, vessels []vessel, s *scene.Scene, now *moment) *recollection {
-	r := &recollection{make(map[mark]*gone, len(forgotten)), map[mark]*Name{}, make(map[ID]bool, len(vessels))}
+	r := &recollection{gone: make(map[mark]*gone, len(forgotten)), awaited: map[mark]*Name{}, taken: make(map[ID]bool, len(vessels)), senders: map[ID]bool{}}
 	for k := range forgotten {
-		r.gone[forgotten[k].mark] = &forgotten[k]
+		g := &forgotten[k]
+		if r.gone[g.mark] = g; g.mmsi != 0 {
+			r.senders[g.id] = true
+		}
 	}
+	r.labels = labelCheck{gone: r.gone, held: func(site int32, k int) ID {
+		if g := s.Sources[s.Sites[site].Sources[k]].Group; r.taken[vessels[g].id] {
+			return vessels[g].id
+		}
+		return 0
+	}}
 	numbers := now.numbers()
 	for k := range now.Awaited {
 		name := &now.Awaited[k]
@@ -210,12 +239,18 @@ func recollect(forgotten []gone, vessels []vessel, s *scene.Scene, now *moment) 
 	return r
 }
 
-// claimOf returns a group's claim to the free id that its strands prove best, or none.
+// claimOf returns a group's claim to the free id that its strands prove best, or none. No label makes it a vessel of another MMSI.
 func (r *recollection) claimOf(g *scene.Group, s *scene.Scene, sites siteList, now *moment) (best claim) {
-	proofs := map[ID]int32{}
+	proofs, sent := map[ID]int32{}, []ID(nil)
 	for _, i := range g.Members {
-		id, proof := r.idOf(sites.strandOf(&s.Sources[i]), int(s.Sources[i].Site), now)
-		if proof == 0 || r.taken[id] {
+		if source := &s.Sources[i]; source.Broadcast && source.Standing != scene.Ended {
+			id, _ := r.idOf(source, sites, now)
+			sent = append(sent, id)
+		}
+	}
+	for _, i := range g.Members {
+		id, proof := r.idOf(&s.Sources[i], sites, now)
+		if proof == 0 || r.taken[id] || r.senders[id] && sent != nil && !slices.Contains(sent, id) {
 			continue
 		}
 		if proofs[id] += proof; proofs[id] >= enoughProof && proofs[id] > best.strength {
@@ -225,9 +260,10 @@ func (r *recollection) claimOf(g *scene.Group, s *scene.Scene, sites siteList, n
 	return best
 }
 
-func (r *recollection) idOf(t *strand, site int, now *moment) (_ ID, proof int32) {
+func (r *recollection) idOf(source *scene.Source, sites siteList, now *moment) (_ ID, proof int32) {
+	t, site := sites.strandOf(source), int(source.Site)
 	own := markOf(t, site, now)
-	if g := r.gone[own]; g != nil && g.proof(t) > 0 {
+	if g := r.gone[own]; g != nil && g.proof(t) > 0 && (own.mmsi != 0 || !r.labels.areRenumbered(source.Site, sites)) {
 		return g.id, g.proof(t)
 	}
 	if name := r.awaited[mark{site: int32(site), key: t.key}]; name != nil && own.mmsi != 0 && (name.Sender == 0 || name.Sender == own.mmsi) {
