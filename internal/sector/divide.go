@@ -106,6 +106,16 @@ func (l *lineage) NextDivision() (d coast.Division, agreed bool) {
 // Divisions returns those that the log has passed.
 func (l *lineage) Divisions() []coast.Division { return l.layout.Divisions }
 
+// forkedMs returns when the sector was divided from another, or 0.
+func (l *lineage) forkedMs() int64 {
+	for _, d := range l.Divisions() {
+		if d.To == l.id() {
+			return d.AtMs
+		}
+	}
+	return 0
+}
+
 func (l *lineage) heirs() (ids []string) {
 	for _, d := range l.Divisions() {
 		if d.From == l.id() {

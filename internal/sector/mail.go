@@ -20,8 +20,6 @@ import (
 const (
 	// outboxMs outlasts the seconds that a letter could still be merged in.
 	outboxMs = 15_000
-	// A notice is due this long after its own second, so that finals do not depend on how long prompt mail takes.
-	noticeDueAfterMs = 2000
 )
 
 // Mail is what one sector has for another.
@@ -221,7 +219,7 @@ func (s *Sector) read(letter Letter, tally *Tally) {
 func (p *post) takeNotices(timeMs int64) (due []border.Notice) {
 	var later []border.Notice
 	for _, notice := range p.Notices {
-		if notice.TimeMs+noticeDueAfterMs <= timeMs {
+		if notice.TimeMs+border.NoticeDueAfterMs <= timeMs {
 			due = append(due, notice)
 		} else {
 			later = append(later, notice)

@@ -86,7 +86,7 @@ func memoryAfter(step func() *tracking.Step) func() *tracking.Memory {
 func (s *Sector) second(timeMs, standingsUntilMs int64, batches []acceptedBatch) (tracking.Second, rulings) {
 	sites := s.sites
 	sites.list.Standings = sites.list.Standings.before(standingsUntilMs)
-	second := tracking.Second{TimeMs: timeMs, Sites: sites.At(timeMs), Mint: s.side.Mint}
+	second := tracking.Second{TimeMs: timeMs, Sites: sites.At(timeMs), Mint: s.side.Mint, MintedFromMs: s.forkedMs()}
 	second.Departures, second.Reaches = s.departures, s.side.Reaches
 	for _, b := range batches {
 		if b.TimeMs <= timeMs && sites.admits(second.Sites[b.Site].ID, b.TimeMs, timeMs) {

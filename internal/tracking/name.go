@@ -79,7 +79,10 @@ func name(vessels []vessel, forgotten []gone, s *scene.Scene, sites siteList, fi
 		}
 		first := founder(&s.Groups[g], s, sites)
 		// A slow site may bring an earlier strand, and it is from that one that the final will take the id.
-		if late := first.vessel == none && first.sinceMs <= v.namedMs; v.id != 0 && !late {
+		late := first.vessel == none && first.sinceMs <= v.namedMs
+		// An id that was made up before the sector divided has no title, and the other half has it too.
+		shared := max(v.namedMs, v.renamedMs) < now.MintedFromMs
+		if v.id != 0 && !late && !shared {
 			continue
 		}
 		id := first.seed.minted(now.Mint)

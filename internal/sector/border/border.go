@@ -29,6 +29,10 @@ const (
 	// givenAfterMs is from a final to the first second that no live step can have drawn without it: they are 11 s ahead,
 	// and 15 after a gap in the log.
 	givenAfterMs = 16_000
+	// NoticeDueAfterMs is from a notice's own second to the final that takes it in, so that none depends on how long prompt mail takes.
+	NoticeDueAfterMs = 2000
+	// finalAfterMs is the whole seconds from a second to its final.
+	finalAfterMs = 10_000
 	// A neighbour that has not claimed a vessel for this long has lost it, or cannot be heard.
 	lapsesAfterMs = 5000
 	// A title is kept this long after its id was last seen. A memory keeps the ids of vessels that it does not
@@ -129,11 +133,19 @@ type Entry struct {
 }
 
 // Owns reports whether a track is a sector's to show at a second. One that has no title yet goes by its position.
+// Until the neighbour can have heard of a new title, it shows the vessel in its own waters, under another id.
 func (r Register) Owns(side *Side, timeMs int64, track *api.Track) bool {
-	if entry, titled := r.Titles[track.ID]; titled {
-		return side.has(entry.regionAt(timeMs))
+	entry, titled := r.Titles[track.ID]
+	if !titled {
+		return side.Holds(track.Lat, track.Lon)
 	}
-	return side.Holds(track.Lat, track.Lon)
+	return side.has(entry.regionAt(timeMs)) && (side.isTold(entry, timeMs) || side.Holds(track.Lat, track.Lon))
+}
+
+// isTold reports whether the neighbour's step of a second knows a title: by a notice, or since they were one sector when it was made.
+func (s *Side) isTold(entry Entry, timeMs int64) bool {
+	dueMs, divisions := entry.SinceMs+NoticeDueAfterMs, s.layout.Divisions
+	return entry.SeenMs >= dueMs && timeMs > dueMs || len(divisions) > 0 && entry.SinceMs+finalAfterMs < divisions[len(divisions)-1].AtMs
 }
 
 // Own returns those of a second's tracks that a sector owns. It does not change the list.
