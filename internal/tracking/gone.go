@@ -181,7 +181,7 @@ func claimForgotten(claims []claim, vessels []vessel, forgotten []gone, s *scene
 		if known == nil {
 			known = recollect(forgotten, vessels, s, now)
 		}
-		claims[g] = known.claimOf(&s.Groups[g], s, sites, now)
+		claims[g] = known.claimOf(&s.Groups[g], vessels[g].id, s, sites, now)
 		if claims[g].namedMs = now.TimeMs; vessels[g].id != 0 {
 			claims[g].namedMs = vessels[g].namedMs
 		}
@@ -240,8 +240,9 @@ func recollect(forgotten []gone, vessels []vessel, s *scene.Scene, now *moment) 
 }
 
 // claimOf returns a group's claim to the free id that its strands prove best, or none. No label makes it a vessel of another MMSI.
-func (r *recollection) claimOf(g *scene.Group, s *scene.Scene, sites siteList, now *moment) (best claim) {
+func (r *recollection) claimOf(g *scene.Group, has ID, s *scene.Scene, sites siteList, now *moment) (best claim) {
 	proofs, sent := map[ID]int32{}, []ID(nil)
+	var lone *scene.Source // whose label is all the proof
 	for _, i := range g.Members {
 		if source := &s.Sources[i]; source.Broadcast && source.Standing != scene.Ended {
 			id, _ := r.idOf(source, sites, now)
@@ -254,8 +255,13 @@ func (r *recollection) claimOf(g *scene.Group, s *scene.Scene, sites siteList, n
 			continue
 		}
 		if proofs[id] += proof; proofs[id] >= enoughProof && proofs[id] > best.strength {
-			best = claim{id: id, strength: proofs[id]}
+			if best, lone = (claim{id: id, strength: proofs[id]}), nil; proofs[id] == proof && !s.Sources[i].Broadcast {
+				lone = &s.Sources[i]
+			}
 		}
+	}
+	if lone != nil && best.id != has && !r.labels.isBorneOut(lone.Site, sites.strandOf(lone)) {
+		return claim{}
 	}
 	return best
 }

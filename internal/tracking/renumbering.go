@@ -34,6 +34,13 @@ func (c *labelCheck) areRenumbered(site int32, sites siteList) bool {
 	return c.renumbered[site]
 }
 
+// isBorneOut reports whether no other vessel fits a strand better than its label's. One label alone is believed only then, since a
+// tracker also exchanges those of neighbours. It follows areRenumbered.
+func (c *labelCheck) isBorneOut(site int32, t *strand) bool {
+	own := c.gone[mark{site: site, key: t.key}]
+	return own == nil || labelVote(t, own, c.bySite[site]) > 0
+}
+
 // poll adds up the votes of a sample of a site's strands that have begun anew under an earlier label.
 func (c *labelCheck) poll(site int32, strands []strand) (votes int) {
 	const sample = 16
@@ -61,11 +68,14 @@ func labelVote(t *strand, own *gone, all []*gone) int {
 	}
 	scale := geo.ScaleAt(t.report.Lat)
 	ownM, nearestM := own.missM(t, scale), math.Inf(1)
+	if ownM <= noiseM {
+		return 1
+	}
 	for _, g := range all {
 		nearestM = min(nearestM, g.missM(t, scale))
 	}
 	switch {
-	case ownM <= max(noiseM, nearestM):
+	case ownM <= nearestM:
 		return 1
 	case nearestM < nearM && ownM > noiseM+float64(farTimes*nearestM):
 		return -1

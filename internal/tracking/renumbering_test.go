@@ -5,6 +5,8 @@ import (
 	"slices"
 	"strconv"
 	"testing"
+
+	"coastpic/internal/known"
 )
 
 // reportAnchorage has some radars report twelve ships in a grid, under the labels that they have been dealt. Every third ship broadcasts.
@@ -81,4 +83,28 @@ func TestNoLabelGivesAShipTheIDOfOneWithAnotherMMSI(t *testing.T) {
 	if s.trackOf(next).ID == id {
 		t.Error("it has the other ship's id")
 	}
+}
+
+// The radar has kept its other labels.
+func TestOneLabelAloneGivesNoIDToAVesselThatLiesWhereAnotherShould(t *testing.T) {
+	s, ships := newSea(t), shipsAbreast(6, 0)
+	s.steadily(30, radarA, ships...)
+	id := s.trackOf(ships[0]).ID
+	s.run(120, nil)
+	ships[0].label, ships[1].label = ships[1].label, ships[0].label
+	s.steadily(30, radarA, ships...)
+	if s.trackOf(ships[1]).ID == id {
+		t.Error("it has its neighbour's id")
+	}
+}
+
+// Each lies just where it should, but no label is its own any more.
+func TestVesselsKeepTheirIDsThoughAllTheirLabelsChangeInALongOutage(t *testing.T) {
+	known.Bug(t, "S-32")
+	s, one, other := newSea(t), ship{label: "1", ve: 5}, ship{label: "2", n: 200, ve: 5}
+	s.steadily(30, radars, one, other)
+	id := s.trackOf(one).ID
+	s.run(120, nil)
+	s.steadily(30, radars, one.called("2"), other.called("1"))
+	s.wantID(one, id)
 }
