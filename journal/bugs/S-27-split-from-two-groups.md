@@ -11,3 +11,5 @@ And a group that became a guest gave its id to its host, however little of it wa
 **Cost.** None.
 
 **Test.** `TestANewTrackListsTheVesselThatMostOfItsStrandsCameFrom`, `TestAnIDGoesWithMostOfItsStrandsAndNotToTheHostOfTheRest`.
+
+**Attacked.** By reading, and in the crowds that attacked [S-26](S-26-ids-in-an-outage.md). Nothing was found.

@@ -9,3 +9,5 @@
 **Cost.** None.
 
 **Test.** `TestACraftBesideAShipCoastsThoughItsSitesFallSilentOneByOne`. The run of seed 2911, fused again offline, now has both its vessels.
+
+**Attacked.** By reading only. A site that stays silent stops excusing a craft once its strand is dropped, and one that scans on without the craft counts against it as before. Nothing was found.

@@ -9,3 +9,5 @@
 **Cost.** A new field in notices.
 
 **Test.** `TestATrackListsOnlyTheIDOfARivalThatWillGiveWay`.
+
+**Attacked.** By reading only. Each part of a long notice repeats the followed ids, and a notice of an older program has none, which gives the earlier rule. Nothing was found.

@@ -10,3 +10,5 @@ The guide to sectors admitted this, but the contract lets an id change only if `
 **Cost.** One more field for each inherited id in a checkpoint. The handover's form is as it was.
 
 **Test.** `TestAVesselThatNewRulesRenameAtABorderListsItsFormerID`.
+
+**Attacked.** By reading only. A former id is never claimed, by its labels or by an MMSI, so it cannot be shown twice. Nothing was found.

@@ -1,0 +1,22 @@
+# S-31 A vessel that appears at a border is shown twice
+
+**How it showed.** The guide to sectors admitted two cases that need no fault, and both were reproduced.
+1. A vessel that appeared up to 60 m before a border, at 8 m/s, was shown under two ids for 2 s, 11 s later.
+2. One that appeared on a border 2 s before a division made it was shown by both halves under one id.
+
+**Causes.**
+1. A sector obeyed its new title at once, and the neighbour heard of it 2 s later. Until then the neighbour showed the vessel by its position.
+2. Both halves had the id that the live memory had made up, and it had no title yet.
+
+**Fix.**
+1. Until its notice is due, a title holds only in the sector's own waters (`Side.isTold`).
+2. The new half replaces such ids at once, and lists them in `was`. Its final would have replaced them within 11 s.
+
+**Cost.** None.
+
+**Still open.** A vessel without a title goes by its position. Each sector has the other's reports a moment after its own, so within metres of the border their estimates can lie on either side.
+The vessel is then shown twice, or not at all. In the test that lasts a second, and it can recur until the title is known, 13 s after the vessel appeared.
+To agree sooner, revision 0 would have to wait for mail, and a margin would only move the line at which they differ.
+By reading, a vessel that was forgotten before a division, and returns just there, has one id on both sides. We did not run that.
+
+**Test.** `TestAVesselThatAppearsJustBeforeItCrossesIsShownOnce` and `TestAnIDThatWasMadeUpJustBeforeADivisionIsNotShownByBothHalves`. `TestAVesselThatAppearsOnABorderIsShownOnce` is expected to fail.
