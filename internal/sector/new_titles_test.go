@@ -6,8 +6,8 @@ import (
 	"testing"
 
 	"coastpic/api"
-	"coastpic/internal/sector"
 	"coastpic/internal/known"
+	"coastpic/internal/sector"
 )
 
 // arrival is a vessel that appears at some second, some metres east of the border. The west's site puts it aside by a little,
