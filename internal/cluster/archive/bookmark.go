@@ -196,7 +196,8 @@ func (a *Archive) readBookmark(ctx context.Context, node string, fits func(*shel
 	if stampMs, _ := a.stampOf(ctx, b.Sequence, searchTimeout); b.Rules != a.rules || !fits(b) || stampMs != b.StampMs {
 		return nil, nil, errors.New("it no longer fits, or is of another log")
 	}
-	if a.poll(ctx, b.Rules, lastFinal(b.Digests), 0) != upheld {
+	// Its own is nobody's word: it would only compute the same again.
+	if opinion := a.poll(ctx, b.Rules, lastFinal(b.Digests), 0); opinion != upheld && (opinion != unchecked || node != a.config.Node) {
 		return nil, nil, errDisputed
 	}
 	var pictures []*shown.Picture

@@ -164,3 +164,15 @@ func TestAnOverwhelmedReplicaBesideOnlyAFaultyOneDoesNotTakeItsState(t *testing.
 	w.replicas = []*testReplica{away}
 	w.run(1)
 }
+
+// With one node down for good, the other two are killed together. No picture is served until one of them has caught up.
+func TestARestartBesideASilentReplicaStillTakesItsOwnBookmark(t *testing.T) {
+	w := newWorld(t, 3)
+	w.runWithBookmarks(20)
+	w.replicas[2].stop()
+	w.runWithBookmarks(38)
+	w.replicas[1].stop()
+	if finals := w.replicas[0].restart(); finals > bookmarkEveryMs/1000 {
+		t.Errorf("it computed %d finals again", finals)
+	}
+}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"sync"
 
@@ -26,6 +27,7 @@ type pages struct {
 	file      *os.File // nil unless a page is open
 	open      shown.Page
 	stretchMs int64
+	lastMs    int64 // the newest cut that this process has put on a page
 	frame     []byte
 }
 
@@ -63,6 +65,9 @@ func (a *Archive) addToPage(picture *shown.Picture) {
 	p, atMs := &a.pages, cutMs(picture.Moment)
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
+	if atMs <= p.lastMs { // a replica that cannot get past some record repeats its steps without end
+		return
+	}
 	if a.recent.find(picture.Moment) != picture { // it has been sealed or distrusted meanwhile
 		return
 	}
@@ -72,7 +77,7 @@ func (a *Archive) addToPage(picture *shown.Picture) {
 	p.frame = p.open.Append(p.frame[:0], picture)
 	if _, err := p.file.Write(p.frame); err != nil {
 		p.close()
-	} else if picture.Final && len(p.due) == 0 {
+	} else if p.lastMs = atMs; picture.Final && len(p.due) == 0 {
 		_ = p.file.Sync() // it outlasts a kill in any case
 	}
 }
@@ -89,6 +94,9 @@ func (a *Archive) beginPage(atMs int64) (err error) {
 		return err
 	}
 	a.pages.stretchMs = stretchOf(atMs)
+	for slices.Contains(names, strconv.FormatInt(atMs, 10)) { // an earlier process's, which may have got further than this one will
+		atMs++
+	}
 	a.pages.file, err = os.Create(filepath.Join(a.pagesDir(), strconv.FormatInt(atMs, 10)))
 	return err
 }
@@ -113,6 +121,7 @@ func (a *Archive) dropPages() {
 	a.pages.mutex.Lock()
 	defer a.pages.mutex.Unlock()
 	a.pages.close()
+	a.pages.lastMs = 0
 	if err := os.RemoveAll(a.pagesDir()); err != nil {
 		a.logger.Error("could not drop the tracks that it may have computed wrongly", "error", err)
 	}

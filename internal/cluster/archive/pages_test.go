@@ -1,0 +1,72 @@
+package archive
+
+import (
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"coastpic/internal/cluster/archive/shown"
+)
+
+// pagesOf returns a new process on a disk, with pictures that it has yet to put on pages.
+func pagesOf(t *testing.T, dir string, pictures []*shown.Picture) *Archive {
+	a := Open(Config{Dir: dir, Layout: testLayout}).Sector(0)
+	a.recent.putNew(pictures)
+	t.Cleanup(a.pages.close)
+	return a
+}
+
+func (a *Archive) addToPages(pictures []*shown.Picture) {
+	for _, p := range pictures {
+		a.addToPage(p)
+	}
+}
+
+func unsealedPictures(t *testing.T) []*shown.Picture {
+	w := newWorld(t, 1)
+	w.run(14)
+	pictures, _ := w.replicas[0].recent.list()
+	return pictures
+}
+
+// A replica that cannot get past some record computes the same seconds every time that it tries, for as long as that lasts.
+func TestAReplicaThatKeepsRepeatingItsStepsDoesNotFillTheDiskWithPages(t *testing.T) {
+	pictures := unsealedPictures(t)
+	a := pagesOf(t, t.TempDir(), pictures)
+	for range 20 {
+		a.addToPages(pictures)
+	}
+	kept := 0
+	for _, name := range a.pageNames() {
+		page, _ := os.ReadFile(filepath.Join(a.pagesDir(), name))
+		kept += len(shown.ReadPage(page))
+	}
+	if kept != len(pictures) {
+		t.Errorf("%d pictures take the room of %d", len(pictures), kept)
+	}
+}
+
+// The second process is killed too, before it has caught up with what the first had shown.
+func TestARestartLeavesThePagesOfTheProcessBefore(t *testing.T) {
+	pictures, dir := unsealedPictures(t), t.TempDir()
+	pagesOf(t, dir, pictures).addToPages(pictures)
+	pagesOf(t, dir, pictures).addToPages(pictures[:1])
+	third := pagesOf(t, dir, nil)
+	third.takePages()
+	if taken, _ := third.recent.list(); !slices.EqualFunc(taken, pictures, (*shown.Picture).Equal) {
+		t.Errorf("of %d pictures, %d are left", len(pictures), len(taken))
+	}
+}
+
+func TestNoPictureWaitsForAPageOnADiskThatHangs(t *testing.T) {
+	w := newWorld(t, 1)
+	r := w.replicas[0]
+	r.pages.mutex.Lock() // as during a write
+	defer r.pages.mutex.Unlock()
+	for range cap(r.pages.due) {
+		r.pages.offer(new(shown.Picture))
+	}
+	w.run(20)
+	r.requireStored(beginMs, w.nowMs-2000)
+}
