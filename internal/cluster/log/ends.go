@@ -45,6 +45,14 @@ func (l *Log) endsKnown() bool {
 	return !slices.ContainsFunc(l.peers.beats(), func(b heardBeat) bool { return b.fresh() && b.Surveying })
 }
 
+// HasRecords reports whether this node's disk has any of a log, even if that has no leader.
+func (l *Log) HasRecords(log string) bool {
+	if first, last, err := l.Span(log); err == nil && first <= last {
+		return true
+	}
+	return l.surveyed.Load() && (*l.ends.Load())[log].ReplicaMs != 0
+}
+
 func (g *group) lastStampMs() (stampMs int64) {
 	g.do(func(core *consensus.Group) {
 		if body, has := core.LastRecord(); has {

@@ -27,7 +27,7 @@ const (
 
 var errOutlived = errors.New("its log is older than a division")
 
-// heirNews is from a node that has history which only the new halves of some divisions made.
+// heirNews is from a node that has records which only the new halves of some divisions saved.
 type heirNews struct {
 	Node    string           `json:"node"`
 	Cluster string           `json:"cluster"`
@@ -66,10 +66,21 @@ func (h *heirs) keeper(d coast.Division) (node string, present bool) {
 
 func (s *Set) tellHeirs() {
 	cluster, known := s.Log.Cluster()
-	if storing := s.Storing(); known && len(storing) > 0 {
+	if storing := s.keptHeirs(); known && len(storing) > 0 {
 		text, _ := json.Marshal(heirNews{s.Node, cluster, s.Forks(), storing}) // it has only strings and integers
 		_ = s.Log.Conn().Publish(heirsSubject, text)                           // it is repeated
 	}
+}
+
+// keptHeirs returns the divisions whose new halves have saved something on this node. At first that is only in their logs.
+func (s *Set) keptHeirs() []coast.Division {
+	kept := s.Storing()
+	for _, fork := range s.Forks() {
+		if !slices.Contains(kept, fork.Division) && s.Log.HasRecords(fork.To) {
+			kept = append(kept, fork.Division)
+		}
+	}
+	return kept
 }
 
 func (s *Set) hearHeirs(message *nats.Msg) {

@@ -184,6 +184,7 @@ func TestANodeThatSawADivisionWhichWasGivenUpReturnsAfterTheNext(t *testing.T) {
 // giveUpADivision loses the agreement on every node that is present at the admit. n1 has seen the division, and is still away.
 func giveUpADivision(t *testing.T) *rig.Cluster {
 	c, _ := divideWithoutN3(t)
+	oldestFile(t, c, 0, "s2", ".seal")
 	c.Kill(0, 1, 3)
 	removeData(t, c, 1)
 	removeData(t, c, 3)
@@ -210,7 +211,6 @@ func divideWithoutN3(t *testing.T) (*rig.Cluster, []*api.Scan) {
 	traffic := startTraffic(t, c)
 	traffic.awaitMore(t, 8)
 	traffic.stop()
-	oldestFile(t, c, 0, "s2", ".seal")
 	return c, traffic.scans()
 }
 
@@ -274,6 +274,7 @@ func TestADivisionStandsIfANodeThatIsPresentAtTheAdmitHasItsNewHalf(t *testing.T
 	takesLong(t)
 	t.Parallel()
 	c, saved := divideWithoutN3(t)
+	oldestFile(t, c, 0, "s2", ".seal")
 	oldestFile(t, c, 3, "s2", ".seal")
 	c.Kill(0, 1)
 	removeData(t, c, 1)
@@ -282,6 +283,23 @@ func TestADivisionStandsIfANodeThatIsPresentAtTheAdmitHasItsNewHalf(t *testing.T
 	c.AwaitReady(1, 2, 3)
 	c.Restart(0)
 	checkBothHalvesServe(t, c, scansOf("east", saved))
+}
+
+// The new half is seconds old, and n4 has yet to copy the history of the whole. All that is left is its log.
+func TestANewHalfThatIsOnlyInItsLogOutlivesTheLossOfTheOld(t *testing.T) {
+	takesLong(t)
+	t.Parallel()
+	c, saved := divideWithoutN3(t)
+	saved = scansOf("east", saved)
+	checkKept(t, c, 3, saved) // so n4 was not outrun by the other two
+	c.Kill(0, 1, 3)
+	for node := range 3 {
+		removeData(t, c, node)
+	}
+	must(0, os.RemoveAll(filepath.Join(c.Nodes[3].DataDir, "history", "s1")))
+	c.Restart(0, 1, 2, 3)
+	admitOn(t, c, 0, 1, 2, 3)
+	checkBothHalvesServe(t, c, saved)
 }
 
 func TestTheNewHalfOutlivesTheLossOfEveryDiskOfTheOld(t *testing.T) {
