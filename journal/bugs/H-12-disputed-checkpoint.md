@@ -29,3 +29,6 @@ With one node down, a second that restarts so repeats up to about a minute of st
 **Still open** where one word must be taken. A replica that rests in a storm, or has gained nothing on the present for 8 s, would otherwise never catch up, and the log would never be trimmed ([P-2](P-2-repeats.md), `TestAReplicaThatIsOverwhelmedTakesItsOnlyPeersWord`).
 Such a replica cannot check anything, by definition. One word is also taken if every replica answers and no other has computed that far, and by a replica without any stretch while the log has never been trimmed.
 A machine that miscomputes in just those moments is not outvoted (`TestAnOverwhelmedReplicaBesideOnlyAFaultyOneDoesNotTakeItsState`, marked).
+
+**Attacked.** Beside a silent replica, a restart passed over even its own bookmark, and repeated 13 finals where 5 would do. With one node down and the other two killed together, the picture waited for that.
+It now takes its own (`TestARestartBesideASilentReplicaStillTakesItsOwnBookmark`). By reading, the search for a stretch to go on from ends at the first that the log no longer has, so it does not wait for the silent one.
