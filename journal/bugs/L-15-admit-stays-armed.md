@@ -12,3 +12,4 @@
 
 **Attacked.** If one log stayed without a leader, so did the word, and only the process knew for which logs it was spent. After a restart it overrode a later fault of a log that had been sound.
 That is now kept in `log/admit-spent` (`TestAnOverrideStaysSpentThroughARestart`).
+That test fails without the fix. Under `-race` it passed 15 runs of 15 on a core that it shared with other tests. With twenty such nodes and three busy loops on one core, its cluster never started.
