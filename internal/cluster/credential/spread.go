@@ -21,16 +21,14 @@ const spreadsWithin = 2 * time.Second
 // AwaitSpread follows the Record of a revocation, and says where that cannot be relied on yet.
 func (l *Ledger) AwaitSpread(ctx context.Context, c Credential) error {
 	told := map[string]bool{l.name: true}
-	for until := time.Now().Add(spreadsWithin); len(l.untold(told)) > 0 && time.Now().Before(until); {
+	for until := time.Now().Add(spreadsWithin); len(untold(l.log.Logs(), told)) > 0 && time.Now().Before(until); {
 		if !sleep.For(ctx, pollsApart) {
 			return ctx.Err()
 		}
 		l.askWhoKnows(ctx, c, told)
 	}
-	for _, node := range l.reachable() { // an older program does not say, but has polled meanwhile
-		told[node.Name] = true
-	}
-	if logs := l.untold(told); len(logs) > 0 {
+	presumeTold(l.reachable(), told)
+	if logs := untold(l.log.Logs(), told); len(logs) > 0 {
 		return fmt.Errorf("the revocation is logged, but most nodes of %s have not heard of it, and honour the token if they are running: "+
 			"revoke it again once they are back, to be sure", strings.Join(logs, ", "))
 	}
@@ -57,11 +55,21 @@ func (l *Ledger) reachable() []log.NodeState {
 	return slices.DeleteFunc(l.log.Nodes(), func(node log.NodeState) bool { return !node.Reachable })
 }
 
+// presumeTold adds the nodes whose older program cannot say what it has, but has had time to poll. Any other must say so:
+// a node may be heard, and itself hear nothing.
+func presumeTold(reachable []log.NodeState, told map[string]bool) {
+	for _, node := range reachable {
+		if !node.Testifies {
+			told[node.Name] = true
+		}
+	}
+}
+
 // untold returns the sectors' logs that could go on without any of some nodes.
-func (l *Ledger) untold(told map[string]bool) (logs []string) {
-	for _, s := range l.log.Logs() {
+func untold(all []log.State, told map[string]bool) (logs []string) {
+	for _, s := range all {
 		others := slices.DeleteFunc(slices.Clone(s.Replicas), func(node string) bool { return told[node] })
-		if s.ID != LogName && 2*len(others) >= max(len(s.Replicas), 1) { // of an even number, as during a move, half may be enough
+		if s.ID != LogName && 2*len(others) >= max(s.Voters, 1) { // those that a move is bringing in do not make a majority any larger
 			logs = append(logs, s.ID)
 		}
 	}

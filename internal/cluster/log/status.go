@@ -12,6 +12,7 @@ type State struct {
 	ID        string
 	Leader    string   // empty if there is none
 	Replicas  []string // in order of name. During a move, both the old and the new
+	Voters    int      // the fewest that it has, now or once any move has ended
 	Last      uint64
 	Lag       map[string]uint64 // records, for each replica that runs and has caught up once
 	BytesPerS int64
@@ -29,6 +30,7 @@ type NodeState struct {
 	Reachable     bool
 	NotReady      string // why, or empty if it is ready
 	ClockOffsetMs int64  // its wall clock minus the agreed time
+	Testifies     bool   // its program says, when asked, which revocations it has
 }
 
 // Logs describes every log: those of the configuration in its order, and then those that have been created. Any node knows them all.
@@ -48,6 +50,7 @@ func (l *Log) state(log string) State {
 		return state
 	}
 	state.Replicas, state.wanted = roster.Nodes(), roster.Wanted
+	state.Voters = min(len(roster.Voters()), len(roster.Wanted))
 	beats := slices.DeleteFunc(l.peers.beats(), func(b heardBeat) bool {
 		return b.Logs[log].Roster == nil || b.Logs[log].Roster.Epoch != roster.Epoch || !slices.Contains(state.Replicas, b.Name)
 	})
@@ -71,7 +74,7 @@ func (l *Log) state(log string) State {
 func (l *Log) Nodes() (states []NodeState) {
 	voters, _ := l.peers.attendance()
 	for _, b := range l.peers.beats() {
-		state := NodeState{b.Name, b.URL, b.HoldsLogs, b.HoldsLogs && !slices.Contains(voters, b.Name), b.fresh(), b.NotReady, b.ClockOffsetMs}
+		state := NodeState{b.Name, b.URL, b.HoldsLogs, b.HoldsLogs && !slices.Contains(voters, b.Name), b.fresh(), b.NotReady, b.ClockOffsetMs, b.Testifies}
 		if !b.fresh() {
 			if state.Drained {
 				continue
