@@ -1,6 +1,7 @@
 package node
 
 import (
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -17,6 +18,8 @@ const (
 	mostHolders = 10
 	// A reader that has not taken a piece of its answer for this long is not waited for.
 	stalledAfter = 5 * time.Second
+	// A reader that waits for room keeps its place in line while it asks this often.
+	askedWithin = 2 * time.Second
 )
 
 // holder is a credential, a person, or else a stranger's address.
@@ -30,6 +33,12 @@ type memory struct {
 	// Addresses are easy to come by, so all strangers together may have no more than one holder.
 	strangers, known share.Account[*charge]
 	readers          map[sharedBuffer]map[*charge]bool
+	line             []waiter // for room, the earliest first
+}
+
+type waiter struct {
+	*charge
+	askedAt time.Time
 }
 
 // sharedBuffer is part of an answer, such as a picture, for which its holder pays once however many are being sent it.
@@ -110,13 +119,34 @@ func (ch *charge) holdBuffer(buffer []byte) {
 
 func (ch *charge) noteMove() { ch.movedAt.Store(new(time.Now())) }
 
-// hasRoom is a share.Room. Of what a holder's connections and requests leave, its slow readers may have half, and with the untried three quarters.
+// hasRoom is a share.Room. Slow readers take it in turn, or those that have it would take it again before another could ask.
 func (ch *charge) hasRoom(answer []byte, reader share.Pace) bool {
+	if cap(answer) <= pieceBytes {
+		return true
+	}
 	c := ch.conn.owner
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	m := &c.memory
+	m.line = slices.DeleteFunc(m.line, func(w waiter) bool { return w.claim == nil || time.Since(w.askedAt) > askedWithin })
+	place := slices.IndexFunc(m.line, func(w waiter) bool { return w.charge == ch })
+	if place < 0 {
+		place, m.line = len(m.line), append(m.line, waiter{charge: ch})
+	}
+	m.line[place].askedAt = time.Now()
+	behind := reader == share.Slow && slices.ContainsFunc(m.line[:place], func(w waiter) bool { return w.holder == ch.holder })
+	if m.readers[sharedBufferOf(ch.holder, answer)] == nil && (behind || !ch.canAfford(answer, reader)) {
+		return false
+	}
+	m.line = slices.Delete(m.line, place, place+1)
+	return true
+}
+
+// canAfford lets a holder's slow readers have half of what its connections and requests leave, and with the untried three quarters.
+func (ch *charge) canAfford(answer []byte, reader share.Pace) bool {
+	c := ch.conn.owner
 	held := c.memory.known.Held(ch.holder.name)
-	if cap(answer) <= pieceBytes || held+cap(answer) <= c.limits.HolderBytes/2 || c.memory.readers[sharedBufferOf(ch.holder, answer)] != nil {
+	if held+cap(answer) <= c.limits.HolderBytes/2 {
 		return true
 	}
 	moving, stalled := c.memory.reviewBuffers(ch.holder)

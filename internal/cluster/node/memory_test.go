@@ -99,6 +99,25 @@ func TestSlowReadersWaitForRoomAndNobodyWaitsForTheStalled(t *testing.T) {
 	})
 }
 
+func TestASlowReaderThatHasJustHadAPictureWaitsBehindOneThatHasNot(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c, picture := newConnections(Limits{}), func() []byte { return make([]byte, 20<<20) }
+		first, second, waiting := consoleOf(c, "watch"), consoleOf(c, "watch"), consoleOf(c, "watch")
+		c.update(func() { first.holdBuffer(picture()); second.holdBuffer(picture()) })
+		if waiting.hasRoom(picture(), share.Slow) {
+			t.Fatal("there is room for three")
+		}
+		time.Sleep(time.Millisecond)
+		if c.update(first.dropBuffer); first.hasRoom(picture(), share.Slow) || !waiting.hasRoom(picture(), share.Slow) {
+			t.Error("the one that had left the room took it again")
+		}
+		time.Sleep(askedWithin + time.Millisecond)
+		if !waiting.hasRoom(picture(), share.Slow) {
+			t.Error("one that no longer asks has kept its place")
+		}
+	})
+}
+
 func TestABrowserLosesAnIdleConnectionBeforeOneThatBringsAFile(t *testing.T) {
 	c := newConnections(Limits{HolderBytes: 2 * plainConnectionBytes})
 	open := func() *connection {
