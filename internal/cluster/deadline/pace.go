@@ -3,6 +3,8 @@ package deadline
 import (
 	"context"
 	"time"
+
+	"coastpic/internal/cluster/share"
 )
 
 // slice is how long paced work runs between two looks at the queue.
@@ -23,6 +25,7 @@ func (q *Queue) Pace(within func() time.Duration) *Pace {
 // Yield waits while more urgent work wants all the cores, or until ctx ends.
 func (p *Pace) Yield(ctx context.Context) {
 	if time.Since(p.resumed) >= slice {
+		share.ChargeSince(ctx, p.resumed)
 		_ = p.queue.GiveWay(ctx, In(p.within())) // the caller's next step sees that ctx has ended
 		p.resumed = time.Now()
 	}

@@ -12,6 +12,7 @@ import (
 	"sync"
 	"time"
 
+	"coastpic/internal/cluster/share"
 	"coastpic/internal/sleep"
 )
 
@@ -105,6 +106,13 @@ func (q *Queue) LateFor() time.Duration {
 	return time.Since(q.lateSince)
 }
 
+// WasLateWithin reports whether a step has overrun its deadline that recently.
+func (q *Queue) WasLateWithin(span time.Duration) bool {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	return time.Since(q.overran) <= span
+}
+
 // CatchingUp reports whether steps are later than any change of leader would make them.
 func (q *Queue) CatchingUp() bool { return q.Lateness() > 2*time.Second }
 
@@ -128,6 +136,7 @@ func (q *Queue) run(ctx context.Context, t *turn, work func()) error {
 	select {
 	case <-t.begin:
 		defer time.AfterFunc(longestTurn, func() { q.remove(t) }).Stop()
+		defer share.ChargeSince(ctx, time.Now())
 		work()
 		return nil
 	case <-ctx.Done():

@@ -9,10 +9,12 @@ import (
 	"net"
 	"net/http"
 	"sync"
+	"sync/atomic"
 	"syscall"
 
 	"coastpic/internal/cluster/credential"
 	"coastpic/internal/cluster/share"
+	"coastpic/internal/cluster/throttle"
 )
 
 const (
@@ -32,6 +34,10 @@ const (
 type connections struct {
 	limits Limits
 
+	pressed    func() bool
+	noise      budgets
+	handshakes *share.Budget
+
 	mu        sync.Mutex
 	open      map[net.Conn]*connection
 	all       pool
@@ -46,6 +52,12 @@ type connection struct {
 	net.Conn
 	owner   *connections
 	address string
+	noise   *share.Budget
+	polls   *share.Budget
+	lasting context.Context // until it is closed
+	end     context.CancelFunc
+
+	handshakeCharged atomic.Bool
 
 	holder  string // empty for a stranger
 	claims  []*share.Claim[*connection]
@@ -64,6 +76,7 @@ func newConnections(limits Limits) *connections {
 	limits.HolderBytes = cmp.Or(limits.HolderBytes, defaultHolderBytes)
 	return &connections{
 		limits: limits, open: map[net.Conn]*connection{}, byAddress: map[string]*pool{}, memory: memory{readers: map[sharedBuffer]map[*charge]bool{}},
+		pressed: func() bool { return false }, handshakes: newHolderBudget(handshakesAtOnce * handshakeWork),
 	}
 }
 
@@ -83,7 +96,8 @@ func (c *connections) fitOpenFiles() (lowered bool) {
 // attach makes a server's connections count.
 func (c *connections) attach(server *http.Server) {
 	server.ConnContext = func(ctx context.Context, conn net.Conn) context.Context {
-		return context.WithValue(ctx, connectionKey{}, c.add(conn))
+		added := c.add(conn)
+		return throttle.WithChatter(context.WithValue(ctx, connectionKey{}, added), added.awaitChatter)
 	}
 	server.ConnState = c.noteState
 	server.DisableGeneralOptionsHandler = true // nothing would charge its requests
@@ -91,6 +105,8 @@ func (c *connections) attach(server *http.Server) {
 
 func (c *connections) add(conn net.Conn) *connection {
 	added := &connection{Conn: conn, owner: c, address: share.Address(conn.RemoteAddr().String()), charges: map[*charge]bool{}}
+	added.noise, added.polls = newNoiseBudget(), newPollBudget()
+	added.lasting, added.end = context.WithCancel(context.Background())
 	added.meterHeads()
 	c.update(func() { c.enter(added) })
 	return added
@@ -232,6 +248,7 @@ func (conn *connection) release() {
 }
 
 func (c *connections) forget(conn *connection) {
+	conn.end()
 	conn.release()
 	for ch := range conn.charges {
 		ch.release()

@@ -34,7 +34,9 @@ type exchange struct {
 	charge *charge
 	body   io.Closer       // a stranger's, over HTTP/2. Over HTTP/1, what is unread stays in the socket
 	valid  context.Context // ends when its token is revoked
-	begun  func()          // if set, it is called before each write
+	begun  func(bytes int) // if set, it is called before the first write
+	caller string          // the holder of its token, or empty
+	served bool            // by a route that its token allows
 }
 
 type exchangeKey struct{}
@@ -61,6 +63,9 @@ func chargeExchanges(next http.Handler) http.HandlerFunc {
 			r.Body = unsizedBody{r.Body, &x.conn.head}
 		}
 		next.ServeHTTP(x, r)
+		if !x.served && x.conn.owner.pressed() {
+			x.conn.awaitNoise(x.caller, workOf(r))
+		}
 
 		// The server sends what is buffered once this returns, where nothing would charge it.
 		if r.ProtoMajor > 1 {
@@ -90,8 +95,8 @@ func bytesOfHead(r *http.Request) int {
 // chargeToCaller moves a request from its address to the holder of its token.
 func chargeToCaller(r *http.Request) {
 	if x, charged := r.Context().Value(exchangeKey{}).(*exchange); charged {
-		x.valid, x.body = validOf(r.Context()), nil
-		x.conn.owner.update(func() { x.charge.moveTo(holder{credential.Caller(r.Context()).Holder(), true}) })
+		x.valid, x.body, x.caller = validOf(r.Context()), nil, credential.Caller(r.Context()).Holder()
+		x.conn.owner.update(func() { x.charge.moveTo(holder{x.caller, true}) })
 	}
 }
 
@@ -110,7 +115,7 @@ func withRoom(request context.Context) context.Context {
 	return request
 }
 
-func whenAnswerBegins(r *http.Request, begun func()) {
+func whenAnswerBegins(r *http.Request, begun func(bytes int)) {
 	if x, charged := r.Context().Value(exchangeKey{}).(*exchange); charged {
 		x.begun = begun
 	}
@@ -124,7 +129,7 @@ func (x *exchange) Write(answer []byte) (written int, err error) {
 		// Only a whole answer is progress, or those who hold large ones for long would outlast those who keep up.
 		defer x.conn.owner.update(func() { x.charge.dropBuffer(); x.charge.noteProgress() })
 	}
-	stalled, done := x.await()
+	stalled, done := x.await(len(answer))
 	defer done()
 	for {
 		n, err := x.ResponseWriter.Write(answer[written:min(written+pieceBytes, len(answer))])
@@ -138,16 +143,17 @@ func (x *exchange) Write(answer []byte) (written int, err error) {
 
 // FlushError is what http.ResponseController calls.
 func (x *exchange) FlushError() error {
-	_, done := x.await()
+	_, done := x.await(0)
 	defer done()
 	defer x.conn.owner.update(x.charge.noteProgress)
 	return http.NewResponseController(x.ResponseWriter).Flush()
 }
 
-// await begins a wait for the client to read.
-func (x *exchange) await() (stalled *time.Timer, done func()) {
+// await begins a wait for the client to read some bytes.
+func (x *exchange) await(bytes int) (stalled *time.Timer, done func()) {
 	if x.begun != nil {
-		x.begun()
+		x.begun(bytes)
+		x.begun = nil
 	}
 	if x.body != nil {
 		_ = x.body.Close() // no stranger's is wanted once its answer has begun

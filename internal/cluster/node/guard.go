@@ -41,6 +41,7 @@ type guard struct {
 	nowMs   func() int64 // the cluster's time, so that one wrong clock expires nothing
 	atOnce  int
 	reads   *share.Rations
+	spent   budgets
 
 	mu   sync.Mutex
 	open map[string]*requests // by holder; none is empty
@@ -139,6 +140,8 @@ func refuseCaller(w http.ResponseWriter, err error) {
 func (g *guard) site(next func(w http.ResponseWriter, r *http.Request, site string)) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
 		if r, ok := g.admit(w, r, credential.Site); ok {
+			noteServed(r)
+			refundHandshake(r)
 			next(w, r, credential.Caller(r.Context()).Site)
 		}
 	}
@@ -160,7 +163,7 @@ func (g *guard) console(next http.HandlerFunc) http.HandlerFunc {
 
 // only lets some roles through. A request, such as a stream, ends when its credential is revoked, or expires.
 func (g *guard) only(next http.HandlerFunc, roles ...credential.Role) http.HandlerFunc {
-	next = madeInTurn(next)
+	next = g.budgeted(madeInTurn(next))
 	return func(w http.ResponseWriter, r *http.Request) {
 		r, ok := g.admit(w, r, roles...)
 		if !ok {
@@ -173,6 +176,7 @@ func (g *guard) only(next http.HandlerFunc, roles ...credential.Role) http.Handl
 			answer.Errorf(w, http.StatusTooManyRequests, "this credential has too many requests at this node: slow down, or use another node")
 			return
 		}
+		noteServed(r)
 		ctx, cancel := context.WithCancel(share.WithCores(withRoom(r.Context()), open.cores))
 		defer cancel()
 		defer context.AfterFunc(validOf(ctx), cancel)()

@@ -43,6 +43,9 @@ func rationHandshakes(config *tls.Config, costOf func(host string) int) *tls.Con
 		if cost == 0 && conn != nil && conn.isInCrowd() {
 			cost = 1
 		}
+		if cost == 0 {
+			conn.awaitHandshake()
+		}
 		if cost == 0 || lately.add(host) || ration.AllowN(time.Now(), cost) {
 			conn.rank(place.Keep)
 			return nil, nil //nolint:nilnil // which means this configuration

@@ -61,7 +61,7 @@ func (n *node) routes() map[string]http.HandlerFunc {
 		"GET /metrics": promhttp.HandlerFor(n.registry, promhttp.HandlerOpts{}).ServeHTTP,
 	}
 	if n.config.secure() {
-		routes["GET /metrics"] = g.console(routes["GET /metrics"]) // they name the sites, and say which are silent
+		routes["GET /metrics"] = g.console(timed(routes["GET /metrics"])) // they name the sites, and say which are silent
 	}
 	n.deskRoutes(g, routes)
 	for pattern, handler := range n.hub.Routes() {

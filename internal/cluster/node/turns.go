@@ -11,6 +11,8 @@ import (
 
 	"coastpic/internal/cluster/answer"
 	"coastpic/internal/cluster/credential"
+	"coastpic/internal/cluster/share"
+	"coastpic/internal/sleep"
 )
 
 const (
@@ -68,20 +70,46 @@ func inTurn(next http.HandlerFunc) http.HandlerFunc {
 
 // madeInTurn is for any read, which keeps its turn until its answer begins. A write mostly waits for the log, and its answer is short.
 func madeInTurn(next http.HandlerFunc) http.HandlerFunc {
-	making, quick := turns{atOnce: makingAtOnce}, turns{atOnce: quickAtOnce}
+	var turns readTurns
+	turns.making.atOnce, turns.quick.atOnce, turns.overdrawn.atOnce = makingAtOnce, quickAtOnce, 1
 	return func(w http.ResponseWriter, r *http.Request) {
 		if !isRead(r) {
 			next(w, r)
 			return
 		}
-		making.run(w, r, func(endMaking func()) {
-			quick.run(w, r, func(endQuick func()) {
-				defer time.AfterFunc(quickWithin, endQuick).Stop()
-				whenAnswerBegins(r, func() { endQuick(); endMaking() })
-				next(w, r)
+		// The budgets are looked at in turn, or all of a flood would be let in before any had been charged.
+		if made := turns.makeIf(w, r, func() bool { return overdrawnFor(r) == 0 }, func() {}, next); !made {
+			turns.overdrawn.run(w, r, func(endTurn func()) {
+				sleep.For(r.Context(), overdrawnFor(r)) // what follows sees that it has ended
+				turns.makeIf(w, r, func() bool { return true }, endTurn, next)
 			})
-		})
+		}
 	}
+}
+
+// readTurns are one route's. Reads that have had to wait for their budgets go one by one, so that each pays before the next begins.
+type readTurns struct{ making, quick, overdrawn turns }
+
+// makeIf reports whether the request was answered. It calls makeWay when the answer begins, or proves slow.
+func (t *readTurns) makeIf(w http.ResponseWriter, r *http.Request, allowed func() bool, makeWay func(), next http.HandlerFunc) (answered bool) {
+	answered = true
+	t.making.run(w, r, func(endMaking func()) {
+		t.quick.run(w, r, func(endQuick func()) {
+			if answered = allowed(); !answered {
+				return
+			}
+			share.Charge(r.Context(), workOf(r))
+			defer time.AfterFunc(quickWithin, func() { endQuick(); makeWay() }).Stop()
+			whenAnswerBegins(r, func(bytes int) {
+				share.Charge(r.Context(), time.Duration(bytes)*answerByteWork)
+				endQuick()
+				endMaking()
+				makeWay()
+			})
+			next(w, r)
+		})
+	})
+	return answered
 }
 
 // peersInTurn lets each holder have only so many requests under way to each other node.

@@ -1,6 +1,9 @@
 package share
 
-import "context"
+import (
+	"context"
+	"time"
+)
 
 // Cores are those that one holder's requests may keep busy. Go has no priorities, so a hundred goroutines that
 // each had a long list to write would take nearly all of a node from its pictures.
@@ -24,6 +27,7 @@ func Compute(request context.Context, work func()) (done bool) {
 			return false
 		}
 	}
+	defer ChargeSince(request, time.Now())
 	work()
 	return true
 }

@@ -64,7 +64,8 @@ type Conn struct {
 	released atomic.Pointer[<-chan struct{}] // nil unless it is parked
 	writing  sync.Mutex
 
-	pacing pacing
+	pacing  pacing
+	chatter chatter
 
 	in  incoming
 	out outgoing
@@ -129,7 +130,7 @@ func (c *Conn) Read(p []byte) (n int, err error) {
 			c.heeded.Add(1)
 			continue
 		}
-		if !c.pacing.admit(&in.header, c.closed) {
+		if c.chatter.noteRead(&in.header); !c.pacing.admit(&in.header, c.closed) {
 			return 0, net.ErrClosed
 		}
 		in.acknowledged = in.acknowledged || in.header.acknowledgesSettings()
@@ -159,6 +160,7 @@ func (c *Conn) Write(p []byte) (int, error) {
 		if at += n; !ended {
 			continue
 		}
+		c.chatter.noteSent(&c.out.header)
 		c.pacing.noteSent(&c.out.header, c.out.word)
 		if added := c.afterFrame(); added != nil {
 			mixed, copied = append(append(mixed, p[copied:at]...), added...), at

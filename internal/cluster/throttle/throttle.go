@@ -45,6 +45,7 @@ func InstallPaced(outer *http.Server, charge func(conn net.Conn, bytes int)) {
 	outer.TLSNextProto = map[string]func(*http.Server, *tls.Conn, http.Handler){
 		"h2": func(_ *http.Server, secure *tls.Conn, handler http.Handler) {
 			c := newConn(secure, handler)
+			c.chatter.heard, _ = c.baseContext().Value(chatterKey{}).(Chatter)
 			if charge != nil {
 				c.pacing.charge, c.pacing.unhandled = func(bytes int) { charge(secure, bytes) }, map[uint32]bool{}
 			}
@@ -69,8 +70,7 @@ func newInnerServer(outer *http.Server) *http.Server {
 		ReadTimeout: outer.ReadTimeout, WriteTimeout: outer.WriteTimeout, IdleTimeout: outer.IdleTimeout,
 		MaxHeaderBytes: outer.MaxHeaderBytes, ErrorLog: outer.ErrorLog, DisableGeneralOptionsHandler: outer.DisableGeneralOptionsHandler,
 		ConnContext: func(_ context.Context, c net.Conn) context.Context {
-			base := c.(*Conn).handler.(interface{ BaseContext() context.Context }).BaseContext()
-			return context.WithValue(base, connKey{}, c)
+			return context.WithValue(c.(*Conn).baseContext(), connKey{}, c)
 		},
 		ConnState: func(c net.Conn, state http.ConnState) {
 			if outer.ConnState != nil && (state == http.StateActive || state == http.StateIdle) { // the outer server tells of the rest
@@ -80,6 +80,11 @@ func newInnerServer(outer *http.Server) *http.Server {
 	}
 	inner.Protocols.SetUnencryptedHTTP2(true)
 	return inner
+}
+
+// baseContext is the outer server's for the connection.
+func (c *Conn) baseContext() context.Context {
+	return c.handler.(interface{ BaseContext() context.Context }).BaseContext()
 }
 
 // arrival is a listener with one connection.

@@ -1,0 +1,218 @@
+package node
+
+import (
+	"context"
+	"crypto/tls"
+	"io"
+	"net"
+	"net/http"
+	"net/http/httptest"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"coastpic/internal/cluster/credential"
+	"coastpic/internal/cluster/deadline"
+	"coastpic/internal/cluster/share"
+	"coastpic/internal/cluster/throttle"
+	"coastpic/internal/known"
+)
+
+// smallShare stands for a holder's budget, whatever the cores of this machine.
+const smallShare = 0.2
+
+func newSmallBudget() *share.Budget { return share.NewBudget(smallShare, 0) }
+
+// caller has one connection to a node, and a token unless its name is empty.
+type caller struct{ ctx context.Context }
+
+func newCaller(t *testing.T, c *connections, name string) caller {
+	socket, _ := net.Pipe()
+	ctx := context.WithValue(t.Context(), connectionKey{}, c.add(socket))
+	return caller{credential.WithCaller(ctx, credential.Credential{ID: name})}
+}
+
+func (c caller) get(route http.HandlerFunc, pattern string) (took time.Duration) {
+	r, began := httptest.NewRequestWithContext(c.ctx, http.MethodGet, "/", nil), time.Now()
+	r.Pattern = pattern
+	chargeExchanges(route)(&httptest.ResponseRecorder{}, r)
+	return time.Since(began)
+}
+
+// flood keeps some requests open for a minute. It calls meanwhile in the middle of that.
+func flood(atOnce int, request, meanwhile func()) {
+	var all sync.WaitGroup
+	until := time.Now().Add(time.Minute)
+	for range atOnce {
+		all.Go(func() {
+			for time.Now().Before(until) {
+				request()
+				time.Sleep(time.Millisecond)
+			}
+		})
+	}
+	time.Sleep(time.Minute / 2)
+	meanwhile()
+	all.Wait()
+}
+
+// readRoute is a route as the guard serves it, at which the holder "greedy" has the small share.
+func readRoute(g *guard, answer http.HandlerFunc) http.HandlerFunc {
+	g.spent.of(credential.Credential{ID: "greedy"}.Holder(), newSmallBudget)
+	route := g.budgeted(madeInTurn(answer))
+	return func(w http.ResponseWriter, r *http.Request) { noteServed(r); route(w, r) }
+}
+
+func TestAFloodOfReadsGivesWayOnlyWhileStepsAreLate(t *testing.T) {
+	const work = 100 * time.Millisecond
+	queue := deadline.NewQueue(4)
+	for name, do := range map[string]func(context.Context, func()){
+		"writing a list": func(ctx context.Context, work func()) { share.Compute(ctx, work) },
+		"a search":       func(ctx context.Context, work func()) { _ = queue.Do(ctx, deadline.In(deadline.Past), work) },
+		"a replay": func(ctx context.Context, work func()) {
+			pace := queue.Pace(func() time.Duration { return deadline.Past })
+			work()
+			pace.Yield(ctx)
+		},
+	} {
+		for _, pressed := range []bool{false, true} {
+			synctest.Test(t, func(t *testing.T) {
+				c, g, began := newConnections(Limits{}), new(guard), time.Now()
+				c.pressed = func() bool { return pressed }
+				var worked atomic.Int64
+				dear := readRoute(g, func(_ http.ResponseWriter, r *http.Request) {
+					do(r.Context(), func() { time.Sleep(work); worked.Add(int64(work)) })
+				})
+				greedy, cheap := newCaller(t, c, "greedy"), readRoute(g, func(http.ResponseWriter, *http.Request) {})
+				flood(100, func() { greedy.get(dear, "") }, func() {
+					if took := newCaller(t, c, "other").get(dear, ""); pressed && took > work {
+						t.Errorf("%s: another token's read took %v", name, took)
+					}
+					if took := newCaller(t, c, "greedy").get(cheap, ""); took > 0 {
+						t.Errorf("%s: the same token's read of another route took %v", name, took)
+					}
+				})
+				if cores := float64(worked.Load()) / float64(time.Since(began)); (cores < 1.5*smallShare) != pressed {
+					t.Errorf("%s: with late steps %v, the flood had %.2f cores", name, pressed, cores)
+				}
+			})
+		}
+	}
+}
+
+func TestConsolesThatShareATokenNeverWaitForTheirAlerts(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const work = 5 * time.Millisecond
+		c := newConnections(Limits{})
+		c.pressed = func() bool { return true }
+		alerts := readRoute(new(guard), func(_ http.ResponseWriter, r *http.Request) { share.Compute(r.Context(), func() { time.Sleep(work) }) })
+		var consoles sync.WaitGroup
+		for range 400 {
+			console := newCaller(t, c, "greedy")
+			consoles.Go(func() {
+				for range 30 {
+					if took := console.get(alerts, "GET /v1/alerts"); took > 100*work {
+						t.Errorf("a poll took %v", took)
+						return
+					}
+					time.Sleep(time.Second)
+				}
+			})
+		}
+		consoles.Wait()
+	})
+}
+
+func TestRequestsWithoutATokenAreBoundedButNoMonitorWaits(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c, began := newConnections(Limits{}), time.Now()
+		c.pressed = func() bool { return true }
+		c.noise.of("", newSmallBudget)
+		var answered atomic.Int64
+		stranger, monitor, route := newCaller(t, c, ""), newCaller(t, c, ""), func(http.ResponseWriter, *http.Request) { answered.Add(1) }
+		flood(10, func() { stranger.get(route, "") }, func() {
+			for range 20 {
+				if took := monitor.get(route, ""); took > 0 {
+					t.Errorf("the monitor waited %v", took)
+				}
+				time.Sleep(time.Second)
+			}
+		})
+		if cores := float64(answered.Load()) * float64(requestWork) / float64(time.Since(began)); cores > 1.1*smallShare {
+			t.Errorf("the flood had %.2f cores", cores)
+		}
+	})
+}
+
+func TestHandshakesGiveWayWhileStepsAreLateUnlessTheyAreSites(t *testing.T) {
+	for _, c := range []struct{ pressed, sites, slowed bool }{{false, false, false}, {true, false, true}, {true, true, false}} {
+		synctest.Test(t, func(t *testing.T) {
+			all, began := newConnections(Limits{}), time.Now()
+			all.pressed = func() bool { return c.pressed }
+			for range 2 * handshakesAtOnce {
+				r := httptest.NewRequestWithContext(newCaller(t, all, "").ctx, http.MethodPost, "/", nil)
+				if r.Context().Value(connectionKey{}).(*connection).awaitHandshake(); c.sites {
+					refundHandshake(r)
+				}
+			}
+			if took := time.Since(began); (took > 0) != c.slowed {
+				t.Errorf("%+v: they took %v", c, took)
+			}
+		})
+	}
+}
+
+func TestAFloodOfPingsIsReadOnlyAsFastAsItsBudgetAllows(t *testing.T) {
+	const pings, preface = 5000, "PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n\x00\x00\x00\x04\x00\x00\x00\x00\x00"
+	c, web := newConnections(Limits{}), httptest.NewUnstartedServer(http.NotFoundHandler())
+	c.noise.of("", newSmallBudget)
+	c.attach(web.Config)
+	throttle.InstallPaced(web.Config, c.chargeUnhandled)
+	web.EnableHTTP2 = true
+	web.StartTLS()
+	defer web.Close()
+	config := web.Client().Transport.(*http.Transport).TLSClientConfig
+	config.NextProtos = []string{"h2"}
+	conn, err := tls.Dial("tcp", web.Listener.Addr().String(), config)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer conn.Close()
+	ping, began := []byte{2: 8, 3: 6, 16: 0}, time.Now()
+	go func() { _, _ = conn.Write(append([]byte(preface), slices.Repeat(ping, pings)...)) }()
+	if _, err := io.CopyN(io.Discard, conn, int64(pings*len(ping))); err != nil {
+		t.Fatal(err)
+	}
+	if cores := float64(pings*frameWork) / float64(time.Since(began)); cores > 1.1*smallShare {
+		t.Errorf("the flood had %.2f cores", cores)
+	}
+}
+
+// Each of a token's streams is as cheap as a console's, and it may have thousands.
+func TestOneTokensStreamsGiveWayWhileStepsAreLate(t *testing.T) {
+	known.Bug(t, "A-25")
+	synctest.Test(t, func(t *testing.T) {
+		const streams, seconds = 2000, 20
+		c, picture, began := newConnections(Limits{}), make([]byte, 5<<20), time.Now()
+		c.pressed = func() bool { return true }
+		watch := readRoute(new(guard), func(w http.ResponseWriter, _ *http.Request) {
+			_ = http.NewResponseController(w).Flush()
+			for range seconds {
+				time.Sleep(time.Second)
+				_, _ = w.Write(picture)
+			}
+		})
+		var all sync.WaitGroup
+		greedy := newCaller(t, c, "greedy")
+		for range streams {
+			all.Go(func() { greedy.get(watch, "") })
+		}
+		all.Wait()
+		if cores := float64(streams*seconds*len(picture)) * float64(answerByteWork) / float64(time.Since(began)); cores > 1.5*smallShare {
+			t.Errorf("the streams had %.2f cores", cores)
+		}
+	})
+}
