@@ -61,7 +61,7 @@ type lane struct {
 	decoding   sync.Mutex // one scan at a time, so that a site never has more than a core
 	work, text debt
 
-	longText, lateLongText debt // that has not been accepted
+	longText, lateLongText, repeatedLongText debt // that has not been accepted
 }
 
 func newLane(limits Limits) *lane {

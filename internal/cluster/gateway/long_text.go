@@ -13,6 +13,8 @@ const (
 	ordinaryTextBytes      = 96
 	longTextBytesPerSecond = 32 << 10
 	longTextCredit         = 40 * time.Second
+	// A site may repeat this many times as much while it can still count, as it must after its answers were lost.
+	repeatsShare = 8
 )
 
 var errLongText = errors.New("this site has sent too much long text that has not been accepted: see its verdicts, and send this scan again later")
@@ -23,17 +25,17 @@ func costOfLongText(report *api.Report) time.Duration {
 
 // textRation is what one scan's long text is charged to.
 type textRation struct {
-	owed *debt
-	late bool
+	owed    *debt
+	repeats *debt // nil for a backlog
 }
 
 // longTextRation gives a backlog a smaller ration of its own: it is never accepted, and must not keep out the scans
 // that can still count, which would then join it.
 func (l *lane) longTextRation(late bool) textRation {
 	if late {
-		return textRation{&l.lateLongText, true}
+		return textRation{&l.lateLongText, nil}
 	}
-	return textRation{&l.longText, false}
+	return textRation{&l.longText, &l.repeatedLongText}
 }
 
 // pay charges for a scan, or says why it must be sent again.
@@ -43,7 +45,7 @@ func (r textRation) pay(scan *api.Scan) error {
 		cost += costOfLongText(&scan.Tracks[i])
 	}
 	credit := longTextCredit
-	if r.late {
+	if r.repeats == nil {
 		credit /= 2
 	}
 	if cost > 0 && r.owed.over(credit) {
@@ -54,10 +56,14 @@ func (r textRation) pay(scan *api.Scan) error {
 }
 
 // settle gives back what a site must not pay for. It is told to send again what has no verdict, and cannot know whether that
-// will be a duplicate. While such repeats can still count they meet only the limit on all text, as accepted reports do.
+// will be a duplicate. So while such repeats can still count, they go to a larger ration, for as long as that lasts.
 func (r textRation) settle(report *api.Report, verdict api.Verdict) {
-	free := verdict == api.Accepted || verdict == api.Retry || verdict == api.Duplicate && !r.late
-	if cost := costOfLongText(report); free && cost > 0 {
+	switch cost := costOfLongText(report); {
+	case cost == 0:
+	case verdict == api.Accepted, verdict == api.Retry:
+		r.owed.add(-cost)
+	case verdict == api.Duplicate && r.repeats != nil && !r.repeats.over(longTextCredit):
+		r.repeats.add(cost / repeatsShare)
 		r.owed.add(-cost)
 	}
 }

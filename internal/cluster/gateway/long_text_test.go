@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"strings"
 	"testing"
+	"testing/synctest"
 
 	"github.com/prometheus/client_golang/prometheus"
 
@@ -66,4 +67,18 @@ func TestLongTextKeepsOutNeitherItsOwnRepeatsNorTheNextScan(t *testing.T) {
 			t.Errorf("scan %d had %+v, not %+v", i, counts, step.want)
 		}
 	}
+}
+
+// Each gateway would otherwise log as much of it as a whole sector may accept.
+func TestAFloodOfDuplicatesWithLongTextIsRationed(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		g, duplicates := New(&memoryLogs{}, sound.Coast.Bounds, Limits{}, prometheus.NewRegistry()), 0
+		for range 15 { // which is within the limit on all text
+			_, counts := postNamed(t, g, nowMs, strings.Repeat("a", api.MaxTextBytes))
+			duplicates += counts.Duplicate
+		}
+		if scans := duplicates / 2500; scans < 4 || scans > 9 {
+			t.Errorf("%d repeats of a scan were logged", scans)
+		}
+	})
 }
