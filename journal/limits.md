@@ -64,7 +64,7 @@ The cores are means that include some calm seconds. With three such clusters at 
 
 Later `memory` ran for a minute beside the plain full coast, on four cores a node (b0126a4). The worst picture took 0.67 s and no honest report was refused, but a node grew from 1.7 GiB to between 3.0 and 3.3.
 The live heap grew by about 620 MB: 100 in pictures kept for readers, 110 in stored tracks, 90 in vessels, 160 in open reports with their names and ledger, and 70 in history's writer. No one saving would come near the limit.
-[The floods of a stranger, a viewer and a site](bugs/A-25-floods-beside-the-coast.md) were later run in turn beside the full coast, and grew a node by 3.5 GiB in all.
+[The floods of a stranger, a viewer and a site](bugs/A-25-floods-beside-the-coast.md) were later run in turn beside the full coast, and grew a node by 3.5 GiB in all. Most of them now give way to the steps.
 
 ## What is still missed
 

@@ -12,3 +12,5 @@
 
 **Attacked.** The clocks were set right with no restart. Sign-ins from before and after worked at a replica and a gateway, and one that had been signed out stayed so.
 But the one that was made while they were ahead would have lasted for 30 days more than its hours. A sign-in that is dated over an hour ahead is now refused.
+
+**Attacked** again. That test fails without the refusal. The refused sign-in does work for its own hours once its date comes, unless it has been revoked.

@@ -12,3 +12,5 @@
 
 **Attacked.** 400 browsers at one address loaded the whole page at 200 kB/s. Over HTTP/2 none failed. Over HTTP/1.1, where each opens several connections, 54 files were cut off while idle connections were kept.
 A stranger's idle connection of HTTP/1.1 now goes first, and none then failed (`TestABrowserLosesAnIdleConnectionBeforeOneThatBringsAFile`).
+
+**Attacked** again, by taking that rule out: its test then fails.

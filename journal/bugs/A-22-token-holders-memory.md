@@ -30,7 +30,7 @@ Growth of a node of 65 MiB, on four cores, with no other load, in one run each:
 | 2,500 connections with no token: with long heads, heads that never end, or a head behind a request | 121, 47, 146 |
 | 400 connections full of pings | 87 |
 
-Whoever has a token can use the strangers' part too. Beside the full coast the node falls behind, and grows by far more ([A-25](A-25-floods-beside-the-coast.md)).
+Whoever has a token can use the strangers' part too. Beside the full coast some floods make the node fall behind, and it then grows by far more ([A-25](A-25-floods-beside-the-coast.md)).
 
 **Cost.** One token now serves some 1,200 consoles at one node over TLS, where only memory bounded it. `limits.holder_bytes` raises that. Each request over HTTP/2 waits for the handler of the one before to begin.
 A view of over 64 KiB is written in pieces. While all of one credential's reads at a route are slow, 64 begin a second.

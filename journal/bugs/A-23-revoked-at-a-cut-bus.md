@@ -24,3 +24,7 @@ That costs each revocation one more poll, or 2 s during an upgrade. While most n
 **Attacked.** One of five nodes was cut from the credentials' replicas alone. Ten seconds after their revocation it still served a viewer and let an operator through. The poll to every node mends that.
 
 A gateway that was paused for 1 to 8 s answered all 200 requests that came just before and after it woke, and none with 503.
+
+**Attacked.** Reading the confirmation found two holes, and both are mended (`TestARevocationHasSpreadOnlyOnceEveryMajorityHasANodeThatKnowsOfIt`).
+Any node that was still heard after 2 s counted as told, though it might itself hear nothing. Now only an older program does: a new field in beats, `Testifies`, tells them apart.
+And while two replicas were moving, the newcomers made the majority seem larger, so the two that were leaving could go on untold.

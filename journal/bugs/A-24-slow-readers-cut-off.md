@@ -13,3 +13,7 @@ One that has taken nothing for 5 s is not waited for, and is the first to be cut
 Nothing is sent on a stream while it waits.
 
 **Tests.** `TestSlowReadersThatShareATokenAreNotCutOff`, `TestSlowReadersWaitForRoomAndNobodyWaitsForTheStalled`.
+
+**Attacked.** A slow reader that had finished a picture asked for its next at once, and one that waited asked only four times a second. If they read different regions, the second could wait for good.
+Slow readers now take the room in the order in which they asked (`TestASlowReaderThatHasJustHadAPictureWaitsBehindOneThatHasNot`). New streams of the same token still go before them.
+A reader of every revision that has waited goes on from the newest second, as any slow one does.

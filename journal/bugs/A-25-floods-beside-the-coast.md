@@ -1,32 +1,48 @@
 # A-25 Beside the full coast, one client's flood makes the pictures late
 
-**This bug is open, and has no test:** it has been seen only under the full load.
+**This bug is open in part:** for a viewer's streams, and its requests for past pictures.
 
-**How it showed.** One secured node on six cores carried the full coast and its 400 consoles (4ad2467). The floods of `TestNoClientGrowsANodeByMoreThanTheAim`, and some others, then came in turn from two more cores.
-The machine's other cores were overloaded throughout. This is one run, and no flood waited for the node to recover from the one before, so only the first row after the calm shows one flood alone.
+**How it showed.** One secured node on six cores carried the full coast and its 400 consoles (4ad2467). A stranger's, a viewer's and a site's floods then came in turn, with no pause, on a busy machine.
+Pictures became 47 s late, and the node grew from 2,006 to 5,557 MiB. No timely report was refused, and no version went back.
+The growth is not what the clients hold, which [is bounded](A-22-token-holders-memory.md). It is the waiting reports and history of a node that has fallen behind, as in [P-5](P-5-deadlines-need-cores.md).
 
-| in turn | seconds | the node's peak, MiB | the worst delay of a picture, s |
+**Cause.** Go has no priorities, so a client gets a part of the cores for each goroutine that it keeps busy. Each flood was profiled alone, and most took whatever was to spare.
+A stranger's pings were the worst: on a small node they had two thirds of the processor's time, all in the standard library, where no limit saw them. Handshakes and requests without a token had no bound either.
+A viewer's requests were limited by their number, though one for `/metrics` or a wide search costs as much as hundreds of others.
+
+**Fix.** That work is charged to budgets of processor time, and beyond them its client waits (`node/effort.go`, `share/budget.go`). A budget is a sixteenth of the cores, and at least a fifth of one.
+
+- HTTP/2 frames that carry little are always charged, to their connection's holder or to all strangers together. A reader's window frames are free (`throttle/chatter.go`).
+- The rest waits only for 30 s after a step has been late: handshakes, requests that no token allows, and each holder's reads. A read pays for the time of its lists, searches and replays.
+- Smaller budgets spare honest use. A holder has one at each route, and a connection has one for a console's polls and one for a monitor's requests. A site gets its handshake back.
+
+Each flood then ran for 10 s beside the full coast, on six cores of a busy machine, once. The age is that of the newest picture as a poller saw it, so it is over 1 s when none is late.
+
+| in turn | cores in use | the greatest age, s | the node, MiB |
 | --- | --- | --- | --- |
-| calm | 45 | 2,006 | 0.7 |
-| a stranger's 2,500 connections, each with a head behind a request | 9 | 2,719 | 2.6 |
-| a stranger's endless heads, pings and long heads | 27 | 3,231 | 4.7 |
-| a viewer's bodies, streams and unread answers | 28 | 3,782 | 3.8 |
-| a site's refused requests, and late scans of long text | 26 | 3,819 | 2.7 |
-| a viewer's 20 new slow streams a second, of every revision in JSON | 26 | 3,964 | 5.7 |
-| a viewer's 200 requests at a time for lists, views and searches | 25 | 4,547 | 16 |
-| a viewer's 100 requests at a time for past pictures | 31 | 4,666 | 23 |
-| calm | 20 | 4,475 | 27 |
-| a site's accepted reports (`siege --attack memory`), and 15 s after | 65 | 4,995 | 47 |
+| calm | 4.2 | 2.0 | 2,762 |
+| a stranger's pings, on ever new connections | 4.4 | 1.9 | 2,745 |
+| a stranger's heads behind a request | 4.4 | 1.6 | 2,764 |
+| a stranger's 200 requests at a time | 4.3 | 1.6 | 2,765 |
+| a viewer's 200 at a time for lists and metrics | 4.9 | 2.1 | 2,993 |
+| the same for searches | 4.4 | 1.8 | 3,025 |
+| 100 at a time for past views | 4.7 | 2.0 | 3,122 |
+| 100 at a time for whole past pictures | 5.5 | 3.5 | 3,528 |
+| 200 at a time for the newest view, straight after that | 5.7 | 4.0 | 3,800 |
+| a stranger's long heads | 5.3 | 2.3 | 3,808 |
+| a viewer's 20 new slow streams a second, of every revision in JSON | 5.5 | 3.0 | 3,929 |
+| a viewer's thousands of streams of JSON | 5.2 | 8.8 | 4,088 |
 
-The node had reached 5,557 MiB when the load ended, 25 s after the last flood, and its pictures were still late. **So the greatest growth was 3.5 GiB,** where the aim is 256 MiB.
-None of the 39 million timely reports was refused, no version went back, and the node did not run out of files.
+**What remains, and what was tried.**
 
-Three nodes of three cores each were late already without a flood, by up to 4.7 s, and had 3,013 MiB. The stranger's and the viewer's floods took them to 6,576 MiB and 51 s, and 0.26% of the timely reports were refused.
+- A stream pays only when it begins. Each of a flood's is like an honest console's, and a budget that spared 400 of those would hardly bound it.
+- One replay of a past picture costs more than the 5 s that a client is ever made to wait, and goes on after its request has ended. So two are always running, and the rows after that flood include what it left.
+- What a node asks of another over the bus is not charged there, so a flood at a node without replicas is bounded only by that node's own lateness.
+- At first requests that had waited went on together, `/metrics` was not timed, and the fixed charges were under half as large. Pictures were then 21 s old by the seventh flood.
 
-**Cause.** It is not traced to the end. In heap profiles the growth is not what the clients hold, which [is bounded](A-22-token-holders-memory.md), but the work of a node that has fallen behind:
-reports that wait for their steps grew from 260 MB to 1,060, and history's waiting records and tracks to over 300. With the collector's room, the process was about 1.6 times its live heap.
-The floods probably take the cores that were to spare, with handshakes and requests that wait in no queue. The node is then as in [P-2](P-2-repeats.md) and [P-5](P-5-deadlines-need-cores.md).
+**What to do.** Revoke the token of a viewer that floods.
 
-**What was tried.** Nothing yet. Each flood should be run alone, on a quiet machine, with a profile of the processor.
+**Cost.** For 30 s after a late step, a token that is over its budgets has its reads at that route answered one by one, each after up to 5 s. One that has stood in that line for 20 s gets 503.
+In a crowd of over 1,000 new connections each then waits up to 0.5 s, and a crowd that loads the page waits too.
 
-**What to do.** Revoke the token of a client that floods, and keep strangers from the nodes with a firewall. Nodes without replicas (`--gateway-nodes`) can take the clients in their place, but that was not measured.
+**Tests.** Those in `node/effort_test.go` and `throttle/chatter_test.go`. `TestOneTokensStreamsGiveWayWhileStepsAreLate` is marked as failing.

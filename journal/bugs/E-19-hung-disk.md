@@ -14,3 +14,5 @@ only slow loses nothing. Up to 128 jobs wait so.
 
 **Attacked.** To *read* a stored scan still waited for the disk without end, and kept one of the few places for scans under way, so four such would have stopped the live ones.
 A read is now given up after 2 s, and its scan is kept (`TestAReadThatHangsIsGivenUpAndLosesNothing`).
+
+**Attacked** again. Without that limit its test hangs. A scan whose read is given up is put off for longer each time, so the agent does not spin on it.

@@ -35,3 +35,6 @@ Lower limits bound it, and `status` now names the sites whose limits are ten tim
 So a gateway can take two of the largest scans, one of each kind, and a flood of both grew a replica from 69 to 295 MiB.
 A scan with over 1.3 MB of long text that got `retry` or `duplicate` kept its own repeats and the next scans from that gateway, until they were late.
 The charge is now given back for `retry`, and for a `duplicate` that is timely (`TestLongTextKeepsOutNeitherItsOwnRepeatsNorTheNextScan`).
+
+**Attacked.** With every timely duplicate given back, a site that repeated one scan of long text at three nodes grew a replica from 69 to 391 MiB in 35 s. Each gateway logged as much as the whole sector may accept.
+Such duplicates now have a ration of their own, eight times as large, and beyond it they are not given back. The replica then grew to 220 MiB (`TestAFloodOfDuplicatesWithLongTextIsRationed`).
