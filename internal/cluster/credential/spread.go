@@ -67,9 +67,12 @@ func presumeTold(reachable []log.NodeState, told map[string]bool) {
 
 // untold returns the sectors' logs that could go on without any of some nodes.
 func untold(all []log.State, told map[string]bool) (logs []string) {
+	canGoOn := func(voters []string) bool {
+		others := slices.DeleteFunc(slices.Clone(voters), func(node string) bool { return told[node] })
+		return 2*len(others) >= max(len(voters), 1) // of an even number, as during a move, half may be enough
+	}
 	for _, s := range all {
-		others := slices.DeleteFunc(slices.Clone(s.Replicas), func(node string) bool { return told[node] })
-		if s.ID != LogName && 2*len(others) >= max(s.Voters, 1) { // those that a move is bringing in do not make a majority any larger
+		if s.ID != LogName && slices.ContainsFunc(s.Voters, canGoOn) {
 			logs = append(logs, s.ID)
 		}
 	}

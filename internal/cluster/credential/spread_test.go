@@ -9,16 +9,16 @@ import (
 
 func TestARevocationHasSpreadOnlyOnceEveryMajorityHasANodeThatKnowsOfIt(t *testing.T) {
 	for name, c := range map[string]struct {
-		replicas, told, heard, older string
-		spread                       bool
+		voters, wanted, told, heard, older string
+		spread                             bool
 	}{
-		"most have it":                       {replicas: "a b c", told: "a b", spread: true},
-		"most are heard, and hear nothing":   {replicas: "a b c", told: "a", heard: "b c"},
-		"an older program is heard":          {replicas: "a b c", told: "a", older: "b", spread: true},
-		"one is moving, and half have it":    {replicas: "a b c d", told: "a d"},
-		"one is moving, and one lacks it":    {replicas: "a b c d", told: "a b d", spread: true},
-		"two are moving, and those lack it":  {replicas: "a b c d e", told: "a d e"},
-		"two are moving, and only one lacks": {replicas: "a b c d e", told: "a b d e", spread: true},
+		"most have it":                             {voters: "a b c", wanted: "a b c", told: "a b", spread: true},
+		"most are heard, and hear nothing":         {voters: "a b c", wanted: "a b c", told: "a", heard: "b c"},
+		"an older program is heard":                {voters: "a b c", wanted: "a b c", told: "a", older: "b", spread: true},
+		"one is moving, and half have it":          {voters: "a b c d", wanted: "a b d", told: "a d"},
+		"two are moving, and those lack it":        {voters: "a b c", wanted: "a d e", told: "a d e"},
+		"two are moving, and most of each have it": {voters: "a b c", wanted: "a d e", told: "a b d", spread: true},
+		"an admission has left one out":            {voters: "a b", wanted: "a b c", told: "a b", spread: true},
 	} {
 		told := map[string]bool{}
 		for node := range strings.FieldsSeq(c.told) {
@@ -29,7 +29,7 @@ func TestARevocationHasSpreadOnlyOnceEveryMajorityHasANodeThatKnowsOfIt(t *testi
 			reachable = append(reachable, log.NodeState{Name: node, Testifies: node != c.older})
 		}
 		presumeTold(reachable, told)
-		if logs := untold([]log.State{{ID: "s1", Replicas: strings.Fields(c.replicas), Voters: 3}}, told); (logs == nil) != c.spread {
+		if logs := untold([]log.State{{ID: "s1", Voters: [][]string{strings.Fields(c.voters), strings.Fields(c.wanted)}}}, told); (logs == nil) != c.spread {
 			t.Errorf("%s: the sectors that could go on without it are %v", name, logs)
 		}
 	}

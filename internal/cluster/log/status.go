@@ -10,9 +10,9 @@ import (
 // State is a log as the nodes last described it, a tenth of a second ago or so.
 type State struct {
 	ID        string
-	Leader    string   // empty if there is none
-	Replicas  []string // in order of name. During a move, both the old and the new
-	Voters    int      // the fewest that it has, now or once any move has ended
+	Leader    string     // empty if there is none
+	Replicas  []string   // in order of name. During a move, both the old and the new
+	Voters    [][]string // those that it has now, and those that it will have once any move has ended
 	Last      uint64
 	Lag       map[string]uint64 // records, for each replica that runs and has caught up once
 	BytesPerS int64
@@ -50,7 +50,7 @@ func (l *Log) state(log string) State {
 		return state
 	}
 	state.Replicas, state.wanted = roster.Nodes(), roster.Wanted
-	state.Voters = min(len(roster.Voters()), len(roster.Wanted))
+	state.Voters = [][]string{roster.Voters(), roster.Wanted}
 	beats := slices.DeleteFunc(l.peers.beats(), func(b heardBeat) bool {
 		return b.Logs[log].Roster == nil || b.Logs[log].Roster.Epoch != roster.Epoch || !slices.Contains(state.Replicas, b.Name)
 	})
