@@ -28,3 +28,5 @@ A gateway that was paused for 1 to 8 s answered all 200 requests that came just 
 **Attacked.** Reading the confirmation found two holes, and both are mended (`TestARevocationHasSpreadOnlyOnceEveryMajorityHasANodeThatKnowsOfIt`).
 Any node that was still heard after 2 s counted as told, though it might itself hear nothing. Now only an older program does: a new field in beats, `Testifies`, tells them apart.
 And while two replicas were moving, the newcomers made the majority seem larger, so the two that were leaving could go on untold.
+During an upgrade from bd2a8d3 a revocation was confirmed in 3.4 s, and during a move in 0.4 s, and every node then refused the token. With a sector down the answer was 503, and the four live nodes refused it.
+A gateway of the older program, which is not waited for, still honoured it just after the confirmation.
