@@ -33,6 +33,9 @@ Each flood then ran for 10 s beside the full coast, on six cores of a busy machi
 | a viewer's 20 new slow streams a second, of every revision in JSON | 5.5 | 3.0 | 3,929 |
 | a viewer's thousands of streams of JSON | 5.2 | 8.8 | 4,088 |
 
+The program without the fix ran the first five floods later, when the machine was quieter and a calm node used 3.1 cores. Each then raised that to between 5.1 and 5.9, but only the pings made pictures late, to an age of 4.7 s.
+With the fix, the node was still 10 s behind 25 s after the last flood.
+
 **What remains, and what was tried.**
 
 - A stream pays only when it begins. Each of a flood's is like an honest console's, and a budget that spared 400 of those would hardly bound it.

@@ -13,3 +13,5 @@
 **Attacked.** A gateway that was paused while a token was revoked refused it on waking. But a revocation among the records that `admit` gave up was known only to the gateway, and the replicas honoured that token again.
 Since an admission, each node therefore puts its poll to every node once a second, at the cost of a signed answer from each. The test now has that case.
 A token that was *issued* in those records works only at the nodes that knew it, and can be revoked there.
+
+**Attacked** again, by taking that poll out: the test then fails.
