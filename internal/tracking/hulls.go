@@ -56,11 +56,15 @@ func measureHulls(vessels []vessel, s *scene.Scene, sites siteList, now *moment)
 		v.hull = hull.Stated(particulars, v.axis(heading, group))
 		v.stated = v.hull.LengthM > 0
 		seen := echoesOf(int32(g), pieces[int32(g)], s)
-		v.gauged = v.feeds >= corroborated && !now.mayBeOneSensor(group, s)
+		twoFeeds := v.feeds >= corroborated || hasUnrelatedEchoes(group, s)
+		v.gauged = twoFeeds && !now.mayBeOneSensor(group, s)
 		v.crowded = !isUnderWay(group) && isCrowded(int32(g), vessels, s)
-		if v.feeds >= corroborated || len(pieces[int32(g)]) > 0 {
+		if twoFeeds || len(pieces[int32(g)]) > 0 {
 			v.lengthen(&seen, now)
 			v.compareScatter(&seen)
+		}
+		if !v.stated && v.compared > 0 && now.isContested(group, s) {
+			v.compared = 0
 		}
 		v.hull = v.hull.AtLeast(v.excessM2)
 		if fix == nil {
@@ -81,6 +85,26 @@ func (h *shape) axis(heading api.Optional[float64], g *scene.Group) hull.Axis {
 	return hull.AxisAlong(h.scatter)
 }
 
+// hasUnrelatedEchoes reports whether two of a group's sites see it each for itself. A relay of both is like either,
+// and so leaves the group with less than two feeds, but it takes nothing from what they show.
+func hasUnrelatedEchoes(g *scene.Group, s *scene.Scene) bool {
+	const fewest, most = 3, 6
+	if len(g.Members) < fewest || len(g.Members) > most {
+		return false
+	}
+	isEcho := func(source *scene.Source) bool {
+		return source.Standing == scene.Current && source.MMSI == 0 && !source.Hearsay && !source.Discredited
+	}
+	for k, i := range g.Members {
+		for _, j := range g.Members[:k] {
+			if a, b := &s.Sources[i], &s.Sources[j]; isEcho(a) && isEcho(b) && 2/s.Copies(a, []*scene.Source{a, b}) >= corroborated {
+				return true
+			}
+		}
+	}
+	return false
+}
+
 // mayBeOneSensor reports whether a group has many sources, all from one mast. What little each copy differs by then adds up to feeds.
 func (m *moment) mayBeOneSensor(g *scene.Group, s *scene.Scene) bool {
 	const many = 4
@@ -88,6 +112,15 @@ func (m *moment) mayBeOneSensor(g *scene.Group, s *scene.Scene) bool {
 	return len(g.Members) > many && !slices.ContainsFunc(g.Members, func(i int32) bool {
 		site := &m.Sites[s.Sources[i].Site]
 		return site.Lat != first.Lat || site.Lon != first.Lon
+	})
+}
+
+// isContested reports whether a group has an echo that is moved to meet another site's, with nothing to say which is out of line.
+// Their agreeing then says nothing against a hull.
+func (m *moment) isContested(g *scene.Group, s *scene.Scene) bool {
+	return slices.ContainsFunc(g.Members, func(i int32) bool {
+		site := int(s.Sources[i].Site)
+		return m.known.site(site, &m.Sites[site]).record.IsContested()
 	})
 }
 

@@ -185,6 +185,10 @@ type suspicions struct {
 	distrust, probation, filtering float64 // of its site
 	// echoed means that another site claims about as much of its vessel, as all in a loop do. A cautious tracker is smooth too, but alone.
 	echoed bool
+	// hasKin means that another site's track of its vessel has much the same errors, as in a loop. Honest filters err each on its own, however stiff.
+	hasKin bool
+	// broadcasts means that its vessel does.
+	broadcasts bool
 	// listens means that its site is a Kalman filter that follows its echoes more than it claims to. It understates, and does not lag.
 	listens      bool
 	sluggishness *sluggishness // of its site
@@ -213,7 +217,7 @@ func (t *strand) unseenLagM2(held suspicions) float64 {
 func (t *strand) widenForLagging(cov *gaussian.Matrix, held suspicions) {
 	const longestM, fastestMps = 3000, 20
 	lagM2 := t.sharpLagM2(held)
-	if held.echoed && !held.listens {
+	if held.echoed && !held.listens && !t.mayRestOnFixes(held) {
 		lagM2 = max(lagM2, held.sluggishness.lagM2(t, max(held.filtering, held.distrust)))
 	}
 	if lagM2 == 0 {
@@ -223,6 +227,12 @@ func (t *strand) widenForLagging(cov *gaussian.Matrix, held suspicions) {
 		lagM2 = longestM * longestM
 	}
 	cov.AddRound(lagM2, min(lagM2/(slippedInS*slippedInS), fastestMps*fastestMps))
+}
+
+// mayRestOnFixes reports whether its vessel's broadcast would explain a strand's claim. A relay's copy of that is sharp and smooth, name or no name.
+func (t *strand) mayRestOnFixes(held suspicions) bool {
+	const sharpestM2 = 12
+	return held.broadcasts && held.distrust == 0 && t.report.claimedM2() > sharpestM2
 }
 
 // sharpLagM2 returns the variance of the lag of a strand that claims much: the lag that cannot be seen, and the one that its slip shows.
@@ -239,7 +249,7 @@ func (t *strand) sharpLagM2(held suspicions) float64 {
 	}
 	slips := inertiaS / max(1, min(slipS, float64(t.timeMs-t.sinceMs)/2000))
 	lagM2 := t.unseenLagM2(held) + float64(slips*slips*length2(t.slip.sumM))
-	if held.echoed {
+	if held.echoed && held.hasKin {
 		lagM2 += float64(t.claims.stiffM2)
 	}
 	return lagM2

@@ -328,6 +328,41 @@ func (y *voyage) watch(seconds int) (h honesty) {
 	return honesty{h.anees / count, h.inside / count, h.sigmaM / count, h.errorM / count, count / float64(seconds*y.ships)}
 }
 
+// Three honest radars follow ships that hold their courses, each with a Kalman filter of its own that allows for next to no manoeuvre.
+func TestStiffFiltersThatErrApartAreNotTakenForALoop(t *testing.T) {
+	const echoM, noise, ships = 15, 0.0001, 12
+	s, random, scale := newSea(t), rand.New(rand.NewPCG(1, 0)), geo.ScaleAt(seaLat)
+	var errors [3][ships][2]struct{ m, mps float64 }
+	position, both, speed := float64(echoM*echoM), 0.0, 0.25
+	for range 150 {
+		position, both, speed = position+2*both+speed+noise/3, both+speed+noise/2, speed+noise
+		gain, speedGain := position/(position+echoM*echoM), both/(position+echoM*echoM)
+		position, both, speed = position-gain*position, both-gain*both, speed-speedGain*both
+		s.run(1, func() {
+			for radar := range errors {
+				var reports []api.Report
+				for k, v := range shipsAbreast(ships, 0) {
+					e := &errors[radar][k]
+					for axis := range e {
+						news := echoM*random.NormFloat64() - e[axis].m - e[axis].mps
+						e[axis].m, e[axis].mps = e[axis].m+e[axis].mps+gain*news, e[axis].mps+speedGain*news
+					}
+					reports = append(reports, api.Report{Label: v.label, Existence: 0.98, State: api.State{
+						Lat: seaLat + (v.n+e[1].m)/scale.NorthM, Lon: seaLon + (v.ve*float64(s.nowS)+e[0].m)/scale.EastM,
+						Ve: v.ve + e[0].mps, Vn: e[1].mps, Cov: [10]float64{0: position, 2: both, 4: position, 6: both, 7: speed, 9: speed},
+					}})
+				}
+				s.batches = append(s.batches, batchOf(radar, msAt(s.nowS), reports, &s.directory))
+			}
+		})
+	}
+	for _, track := range s.tracks {
+		if abeamM := math.Sqrt(track.Cov[4]); abeamM > echoM {
+			t.Errorf("a track has a sigma of %.0f m abeam, where each filter claims %.0f", abeamM, math.Sqrt(position))
+		}
+	}
+}
+
 // Three honest radars state a filter's covariance, but their errors of position and of speed only wander, each on its own and slowly.
 func TestSmoothTracksThatAreNoFiltersAreNotTakenForALoop(t *testing.T) {
 	const sigmaM, sigmaMps, kept = 10, 0.5, 0.998

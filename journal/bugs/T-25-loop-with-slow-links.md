@@ -22,3 +22,5 @@ Widening only while the corrections all go one way lost most of the gain, and so
 A site must now be a filter or be distrusted, unless it claims under 6 m, and no gain is taken for less than a sensor of 60 m would give. See `TestSmoothTracksThatAreNoFiltersAreNotTakenForALoop`.
 
 **Tests.** `TestALoopWithSlowLinksIsNotBelieved`, `TestARingWithVerySlowLinksIsNotBelieved` and `TestSlowRingsOfEverySortAreNotBelieved`.
+
+**Attacked again** with an honest relay that intersects two or three textbook filters. It was never overconfident, and with three it had about a tenth more area than on aabb038. Nameless copies of fixes fared worse: see [T-36](T-36-honest-fixes-widened.md).

@@ -15,14 +15,20 @@
 All of those now keep the promise.
 
 **Cost.** A lone site that is put right is widened too, for up to 50 minutes, since nothing says which side of the jump is right. Two sites that steadily see different ends of their only shared ship look like a clock, and are both wider along its course.
-Overlapping filters that allow under 0.003 m²/s³ for manoeuvres get up to 24 m more. A lesson has a new field, `lateness`, which older programs ignore.
+Filters that allow under 0.003 m²/s³ for manoeuvres, and err alike, get up to 24 m more. A lesson has a new field, `lateness`, which older programs ignore.
 
 **What no tracker can detect.** A lone camera that has always understated two or three times (20229, 20408) gives the reports of an honest one whose errors of range last, and no other site sees its vessels.
 A clock that has always been off by under about two sigmas of the pooled comparison (30937) gives what honest sites give one time in twenty.
 
 **Still open.** Two faults at once on a coast of a few vessels can leave only 96 to 98% inside. The sites that are caught are widened, and the weight goes to one that is left.
 On seed 20244 that is an honest radar that trails a turn for 5 s. On 30495 it is a site that understates in a loop, and has too few tracks to be caught for a minute; the last two fixes above took that coast from 1.5 to 0.8, and to 98.4% inside.
-[The last sweep](../random-coasts.md) left 12 more such coasts of 282, with ANEES of up to 3.4. No fix has been tried for those. Three have a receiver that understates, where probably too few vessels are compared to set the floor on fixes (`followClaims`).
+[The last sweep](../random-coasts.md) left 12 more such coasts of 282, with ANEES of up to 3.4. Three had a receiver that understated, and are fixed (below). No fix has been tried for the rest.
 
 **Tests.** `TestAFaultThatFewOrNoVesselsWitnessIsCovered`, `TestAClockThatNoOneLookShowsIsCoveredAndOutlastsTheMemory`, `TestALoneSiteWhoseClockIsResetIsItsOwnWitness`,
 `TestALoneRadarThatGoesOutOfLineIsItsOwnWitness` and `TestARadarThatNothingOverlapsIsCoveredOnceItTurns`. `TestTwoFaultsOnAQuietCoastAreCovered` is marked as expected to fail.
+
+**Attacked** with honest coasts of 6 and 40 points that two to four sites follow, with white noise or textbook Kalman filters of 0.0001 to 1 m²/s³, and echoes of 5 to 50 m. None was overconfident.
+- Filters of 0.001 m²/s³ or less had up to 25 times the area that aabb038 gave them. The sites of a loop err alike, and honest ones do not, so stiffness now counts only beside a related site.
+  Most are back within a third of what they had. See `TestStiffFiltersThatErrApartAreNotTakenForALoop`.
+- Receivers that understated three to five times, and claimed 2 m, were missed on seeds 32044, 32316 and 32566. The floor on fixes was set only by receivers that shared a dozen vessels. Now one vessel is enough (`vaguestFixM2`).
+  So few seldom include a fresh fix, so on a quiet coast an honest receiver that claims under 3.8 m is mostly shown at that. A receiver that shares no vessel, or still claims over 4 m, gains no floor.

@@ -9,9 +9,12 @@ Those guesses inflated both radars, and the inflated tracks then passed associat
 **Fix** (`audit/search.go`). Under a dozen vessels the audit makes no such guesses: the tracks are widened towards each other, and both are shown.
 With more, the guesses must be twice as many as the vessels that the site places closely, since errors that are large enough to lose a track seldom do that.
 
-**Cost.** None that we could measure: 33 runs of loops and understating sites, and 200 small random coasts with their faults, miss promise 5 on the same seeds as before.
+**Cost.** One coast is known to miss through it (below). Otherwise 33 runs of loops and understating sites, and 200 small random coasts with their faults, miss promise 5 on the same seeds as before.
 
 **What remains.** Pairs that all have one gap, with no shared vessel to speak against it, give the reports of a misaligned radar, and are joined as before ([T-17](T-17-misaligned-radar-on-a-quiet-coast.md)).
 So are two tracks within about five sigmas of each other.
 
 **Test.** `TestClosePairsThatDifferentRadarsSeeStayApart`.
+
+**Attacked.** On seed 32682 of `random` both of two radars are out of line, one in bearing and one in range, on 8 vessels. No one distortion explains that, and the guessed pairs used to inflate both.
+Now 95.7 to 97.8% are inside, where 99% were. Guessing again under a dozen vessels gave only 98.3%, and is what hid the close pairs, which was the worse error. So the fix stays, and the seed is in `TestTwoFaultsOnAQuietCoastAreCovered`, which is marked as expected to fail.

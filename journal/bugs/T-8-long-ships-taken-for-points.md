@@ -36,3 +36,10 @@ and the note was tied to that MMSI, though the neighbour had long had it back. A
 - A lone radar's ellipse reaches a centre 150 m off if it claims 15 m, and 80 m off if it claims 8. At 4 m or less it misses one 80 m off, since a sharp echo is taken for a short hull. `TestASharpLoneEchoMayBeOneEndOfALongShip` shows that, and is marked as expected to fail.
   `TestPlainTracksStayInThePictureAndAreNotWidened` allows a lone claim of 3.9 m a sigma of 25 m, and that ship needs 26.4 m at 4 m.
 - Two radars that claim 15 m reach 80 m, and three only 40. At 4 m neither reaches 40.
+
+**Attacked again,** with faulty sites and with relays.
+- On seed 32198 of `random` a wrong clock kept two radars' tracks apart. Once they were joined, 65 old vessels counted as well seen at once, and hulls were ruled out for 12 s.
+  Giving two feeds a minute covers that. Counting from when they were joined did too, but gave three vague textbook sites four times the area, and was dropped.
+- Nor does a vessel count while one of its sites is moved to meet another with nothing to say which is wrong. That took seed 32260 from an ANEES of 1.1 to 0.7; its one gross error is older.
+- A relay of both of two radars left each vessel with under two feeds, so hulls were never ruled out, and points had 8 to 24 times the oracle's area. Two unrelated echoes now show a hull whatever else lists it, which gave 1.7 to 3.2.
+  See `TestARelayOfBothRadarsDoesNotHideThatTheirVesselsArePoints`.

@@ -44,6 +44,15 @@ func TestTwoRadarsLearnThatTheirVesselsArePoints(t *testing.T) {
 	}
 }
 
+// A third site passes on the mean of both radars, and so is like either.
+func TestARelayOfBothRadarsDoesNotHideThatTheirVesselsArePoints(t *testing.T) {
+	b := &textbook{vessels: 150, sites: 3, seconds: 180, sideM: 10_000, rangeSigmaM: 10, memory: 0.95, lastRelays: true}
+	timeline := must(Simulated(t.Context(), b.start(1), score.Options{SkipFinals: true}, func() {})).Revisions[0].Timeline
+	if late := timeline[b.seconds-10]; !(late.Service.AreaM2 <= 1.5*late.Oracle.AreaM2) {
+		t.Errorf("the area is still %.2f times the oracle's", late.Service.AreaM2/late.Oracle.AreaM2)
+	}
+}
+
 // textbook is a coast with no trackers: each report is the truth plus an error that has exactly the
 // covariance stated. The simulator's sites are a little timid and err together in turns, which would
 // hide a service that relied on either.
@@ -52,6 +61,7 @@ type textbook struct {
 	sideM, rangeSigmaM      float64
 	memory                  float64 // the correlation of an error with the one a second before
 	understated             float64 // by the first site, if not 0
+	lastRelays              bool    // the last site's errors are the mean of the first two's, and all look from one side
 
 	random  *rand.Rand
 	plan    coast.Coast
@@ -99,6 +109,9 @@ func (b *textbook) wander(v *textbookVessel, memory float64) {
 			v.errors[site][k] = memory*before + math.Sqrt(1-memory*memory)*b.random.NormFloat64()
 		}
 	}
+	for k := 0; b.lastRelays && k < len(v.errors[0]); k++ {
+		v.errors[b.sites-1][k] = (v.errors[0][k] + v.errors[1][k]) / 2
+	}
 }
 
 func (b *textbook) Coast() coast.Coast { return b.plan }
@@ -135,6 +148,9 @@ func (b *textbook) scan(site int, second *truth.Second) {
 	record := truth.Scan{Site: scan.Site, TimeMs: scan.TimeMs}
 	sin, cos := math.Sincos(2 * math.Pi * float64(site) / float64(b.sites))
 	along, across := b.rangeSigmaM*(1+float64(site%3)/2), b.rangeSigmaM*(2+float64(site%3))
+	if b.lastRelays {
+		sin, cos, along, across = 0, 1, b.rangeSigmaM, b.rangeSigmaM
+	}
 	claim := 1.0
 	if site == 0 && b.understated > 0 {
 		claim = 1 / b.understated

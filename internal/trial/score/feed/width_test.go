@@ -3,14 +3,12 @@ package feed
 import (
 	"testing"
 
-	"coastpic/internal/known"
 	"coastpic/internal/trial/scenario"
 	"coastpic/internal/trial/score"
 	"coastpic/internal/trial/simulate"
 )
 
 func TestHonestFixesAreNotTakenForALaggingLoops(t *testing.T) {
-	known.Bug(t, "T-36")
 	simulator := must(simulate.New(must(scenario.Load("bay")), simulate.Options{Seed: 2}))
 	first := must(Simulated(t.Context(), simulator, score.Options{}, func() {})).Revisions[0]
 	if area := first.Strata[score.All].InformedOracle().AreaRatio(); area > 1.2 {
