@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"bytes"
+	"io"
 	"net/http"
 	"net/http/httptest"
 	"os"
@@ -10,6 +11,9 @@ import (
 	"testing/iotest"
 
 	"github.com/prometheus/client_golang/prometheus"
+	"google.golang.org/protobuf/encoding/protowire"
+
+	"coastpic/internal/cluster/throttle"
 )
 
 // A site that is answered 400 gives the scan up for good.
@@ -27,27 +31,47 @@ func TestAScanThatIsCutShortMustBeSentAgain(t *testing.T) {
 // The streams of one HTTP/2 connection share a window, which bodies that lie unread would fill.
 func TestABacklogOnOneConnectionDoesNotBlockItself(t *testing.T) {
 	g := New(&memoryLogs{}, sound.Coast.Bounds, Limits{}, prometheus.NewRegistry())
-	web := httptest.NewUnstartedServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) { g.Post(w, r, "west") }))
+	var arrivals sync.WaitGroup
+	web := httptest.NewUnstartedServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		arrivals.Done()
+		g.Post(w, r, "west")
+	}))
 	web.EnableHTTP2 = true
 	web.StartTLS()
 	defer web.Close()
-	body := append(scanOf("west", -0.5).AppendJSON(nil), bytes.Repeat([]byte(" "), 400<<10)...)
+	// An unknown field takes no time to decode, so slow cores cannot make the scans overstay in the queue.
+	body, _ := scanOf("west", -0.5).AppendBinary(nil)
+	body = protowire.AppendBytes(protowire.AppendTag(body, 1000, protowire.BytesType), make([]byte, 400<<10))
 	post := func() {
-		request, _ := http.NewRequestWithContext(t.Context(), http.MethodPost, web.URL, bytes.NewReader(body))
+		// No scan gets beyond its head before all have arrived, so that they vie for the window.
+		parts := io.MultiReader(bytes.NewReader(body[:throttle.HeadBytes]), pause(arrivals.Wait), bytes.NewReader(body[throttle.HeadBytes:]))
+		request, _ := http.NewRequestWithContext(t.Context(), http.MethodPost, web.URL, parts)
+		request.ContentLength = int64(len(body))
+		request.Header.Set("Content-Type", protobuf)
 		answer, err := web.Client().Do(request)
 		if err != nil {
 			t.Error(err)
 			return
 		}
 		defer answer.Body.Close()
-		if answer.StatusCode != http.StatusOK {
-			t.Errorf("the answer is %s", answer.Status)
+		if reason, _ := io.ReadAll(answer.Body); answer.StatusCode != http.StatusOK {
+			t.Errorf("the answer is %s: %q", answer.Status, reason)
 		}
 	}
-	post() // which opens the connection
-	var backlog sync.WaitGroup
-	for range 24 {
-		backlog.Go(post)
+	for _, scans := range []int{1, 24} { // the first opens the connection
+		arrivals.Add(scans)
+		var backlog sync.WaitGroup
+		for range scans {
+			backlog.Go(post)
+		}
+		backlog.Wait()
 	}
-	backlog.Wait()
+}
+
+// pause is an empty reader that ends when it returns.
+type pause func()
+
+func (p pause) Read([]byte) (int, error) {
+	p()
+	return 0, io.EOF
 }
