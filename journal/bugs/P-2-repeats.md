@@ -35,9 +35,13 @@ Gone are the limit of 48 requests, the cutting of spare connections and their ch
 | 538bb5b, with 5 and 6 too | one | 42 s | 30 s | 37% | 3,981 |
 | | many | 39 s | 54 s | 34% | 3,689 |
 | | one | 34 s | 54 s | 35% | 3,609 |
+| b75de57 | one | **64 s** | 37 s | not noted | 3,851 |
+| | many | 26 s | 15 s | not noted | 3,591 |
+| | one | 29 s | 14 s | not noted | 3,692 |
 
-In the last two, acknowledgements were back after 17 and 15 s, but for one second. In that second a simulated site's link returns and it sends a burst of late scans, which waited for the steps, half a second for every few.
-We mended that after these runs, and made the larger budget a firm one, since 3,981 MiB left no slack. In the first run of 538bb5b, pictures were also late for 3 s before any outage ([P-5](P-5-deadlines-need-cores.md)).
+In the last two of 538bb5b, acknowledgements were back after 17 and 15 s, but for one second. In that second a simulated site's link returns and it sends a burst of late scans, which waited for the steps, half a second for every few.
+b75de57 mended that, and made the larger budget a firm one, since 3,981 MiB left no slack. In the first run of 538bb5b, pictures were also late for 3 s before any outage ([P-5](P-5-deadlines-need-cores.md)).
+The first run of b75de57 missed the limit. Its host kept the machine's cores waiting for 20 s in all, which may be why.
 
 The other runs were on a machine that other work had made up to twice as slow, from minute to minute, so they say little about each other. Most had a profiler. On half the coast, with 2 cores a node:
 
