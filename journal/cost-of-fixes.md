@@ -64,6 +64,7 @@ The drill of alerts, on seeds 1 to 3 of `harbour+real+incidents` and `bay+real+i
 | A revocation takes one more round trip, and gets 503 while any sector lacks a majority | A-23 |
 | With one node down, another that restarts recomputes about a minute before it answers | H-12 |
 | After `admit`, an empty log is founded 2 s later | L-23 |
+| If two of three voters are lost during a move, `admit` waits until one of them is started on an empty disk | L-25 |
 | A collision warning that follows a caution can come 15 s later, and the alert for a false broadcast beside another vessel later still | W-34, W-35 |
 
 ## Formats and protocols

@@ -22,4 +22,5 @@ The same run then kept every promise but the deadlines. It had 35 elections, and
 
 **Attacked.** By reading. No read and no commit rests on a timeout, so safety cannot suffer. A pause gives one slow sample, which the median of five passes over, and a log's patience follows its best placed replica.
 A node whose own links alone were slow handed over no lead, even with a slow disk or a broken link. Now it does, if the heir's round trip is under 50 ms (`TestANodeWithSlowLinksOfItsOwnStillHandsItsLeadsOver`).
-A timer that was set while all links were slow runs out at that length, which after three failed elections is up to 24 s. We left that.
+A timer that was set while all links were slow ran out at that length, which after three failed elections is up to 24 s. That could not delay a later failover, since each heartbeat sets it anew, but it could delay the election at hand.
+It is now cut to four times the present patience (`TestAnElectionWaitsNoLongerOnceTheLinksAreQuickAgain`).

@@ -52,3 +52,23 @@ func TestAnAdmitBeginsAfterAHistoryThatIsLongerThanEveryLog(t *testing.T) {
 		}
 	}
 }
+
+// The log is being moved from a to d. c and d are most of the wanted nodes, but a and b still commit without them.
+func TestAnAdmitDuringAMoveDoesNotForkALogThatGoesOnElsewhere(t *testing.T) {
+	for seed := range uint64(10) {
+		w := newWorld(seed, 3, 0)
+		w.play(ledByA + "full:d want:bcd . apart:ac apart:ad apart:ae apart:bc apart:bd apart:be on:d . . . . .")
+		c, before := w.node("c").group, w.confirmed
+		if w.play("."); w.confirmed == before || !c.state.Roster.wants("d") {
+			t.Fatalf("with seed %d, a and b do not go on, or c has not heard of the move", seed)
+		}
+		if c.Admit(firstSequence) {
+			t.Fatalf("with seed %d, c and d begin a second history", seed)
+		}
+		w.play("off:ab")
+		w.spoil("empty", w.node("b"))
+		if w.play("heal . . . ."); !c.Admit(firstSequence) {
+			t.Errorf("with seed %d, they cannot go on once b is started on an empty disk", seed)
+		}
+	}
+}

@@ -58,7 +58,7 @@ func (g *Group) Admit(first uint64) bool {
 			best = g.heard[node].Beat
 		}
 	}
-	if len(present) < roster.Majority() {
+	if len(present) < roster.Majority() || roster.savesWithout(present) {
 		return false
 	}
 	first = max(first, roster.First)

@@ -20,10 +20,14 @@ type election struct {
 // rivalRounds is for how many pre-votes the better of two rivals denies the other. After that it may be unable to win.
 const rivalRounds = 5
 
-func (g *Group) soon() int { return 2 + g.config.Chance.IntN(3) }
+// mostDoublings is how often the time for an election is doubled, and latestSoon is in ticks.
+const mostDoublings, latestSoon = 2, 4
+
+func (g *Group) soon() int { return 2 + g.config.Chance.IntN(latestSoon-1) }
 
 func (g *Group) await() {
-	if g.timer--; g.timer <= 0 {
+	longest := g.patience<<mostDoublings + latestSoon // the patience may have been longer when the timer was set
+	if g.timer = min(g.timer, longest) - 1; g.timer <= 0 {
 		g.stand()
 	}
 }
@@ -83,7 +87,7 @@ func (g *Group) outranks(rival *pb.Message) bool {
 // noteVote gives an election time to end, and more each time, as the voters' disks may be slow.
 func (g *Group) noteVote(vote uint64) {
 	if vote != 0 {
-		g.timer, g.preVotes = g.patience<<min(g.votes, 2)+g.soon(), 0
+		g.timer, g.preVotes = g.patience<<min(g.votes, mostDoublings)+g.soon(), 0
 		g.votes++
 	}
 }

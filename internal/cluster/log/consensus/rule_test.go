@@ -173,3 +173,17 @@ func TestALeaderEnrolsNoIDTwice(t *testing.T) {
 		t.Errorf("the roster is %+v", *w.roster)
 	}
 }
+
+// b and c have voted while the links were slow, for a candidate that then died.
+func TestAnElectionWaitsNoLongerOnceTheLinksAreQuickAgain(t *testing.T) {
+	const slowPatienceTicks = 120
+	w := newWorld(1, 3, 0)
+	w.play(ledByA + "off:a wait:5")
+	for _, n := range w.named("bc") {
+		n.do(func(g *Group) { g.stand(); g.Tick(slowPatienceTicks); g.votes = 2; g.noteVote(1) })
+	}
+	w.play("apart:bc wait:5 heal")
+	if gap := w.longestGap(); gap > 5*stepsPerSecond/2 {
+		t.Errorf("nothing was confirmed for %d0 ms", gap)
+	}
+}

@@ -10,6 +10,18 @@ import "slices"
 // The leader keeps Short so. It clears it in an entry of its own, since what follows a promotion may yet be committed by the few.
 func (r *Roster) lacksVoters() bool { return r.Epoch.Number > 0 && len(r.Voters())/2+1 < r.Majority() }
 
+// savesWithout reports whether the members on all other nodes could save a record. During a move they can, though these
+// be most of the wanted nodes.
+func (r *Roster) savesWithout(nodes []string) bool {
+	var members, voters int
+	for _, m := range r.Members {
+		if !slices.Contains(nodes, m.Node) {
+			members, voters = members+1, voters+count(!m.Learner)
+		}
+	}
+	return voters > len(r.Voters())/2 && (!r.Short || members >= r.Majority())
+}
+
 func (g *Group) short() bool { return g.obeyed != nil && g.obeyed.Short && g.keeps(saveOnMostWanted) }
 
 // countSaved returns the index of the last entry that this leader knows to be saved.
