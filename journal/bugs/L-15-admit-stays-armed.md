@@ -4,7 +4,7 @@
 
 **Cause.** It lapsed only when the whole node was ready.
 
-**Fix.** It is spent for each log once that has a leader and is current on the node, and its file goes when it is spent for all.
+**Fix.** It is spent for each log once that is current on the node and commits ([L-24](L-24-admit-spent-on-a-dead-leader.md)), and its file goes when it is spent for all.
 
 **Cost.** None.
 

@@ -20,7 +20,7 @@ const (
 )
 
 // Admit tells the node that keeps its logs in dir to give up on the absent replicas of its logs that have no leader.
-// Records that only those hold are then lost. It lasts for each log until that has a leader.
+// Records that only those hold are then lost. It lasts for each log until that is seen to commit again.
 func Admit(dir string) error {
 	return os.WriteFile(filepath.Join(dir, admitFile), nil, 0o600)
 }
@@ -47,6 +47,7 @@ type spending struct {
 
 func (l *Log) awaitAdmission(ctx context.Context) {
 	var word spending
+	probes := map[string]probe{} // by log, for this word alone
 	path := filepath.Join(l.config.Dir, spentFile)
 	kept, _ := os.ReadFile(path)
 	_ = json.Unmarshal(kept, &word) // most often there is none
@@ -61,8 +62,12 @@ func (l *Log) awaitAdmission(ctx context.Context) {
 		}
 		if !at.Equal(word.GivenAt) {
 			word = spending{at, map[string]bool{}}
+			for log, p := range probes {
+				l.proposals.forget(p.id)
+				delete(probes, log)
+			}
 		}
-		if l.admit(word.Spent) {
+		if l.admit(word.Spent, probes) {
 			_, _ = os.Remove(filepath.Join(l.config.Dir, admitFile)), os.Remove(path) // otherwise it lapses
 		} else if text, _ := json.Marshal(word); !slices.Equal(text, kept) && wholefile.Write(path, text) == nil {
 			kept = text
@@ -71,14 +76,14 @@ func (l *Log) awaitAdmission(ctx context.Context) {
 }
 
 // admit acts on the logs for which the word is not yet spent, and reports whether it is for all.
-func (l *Log) admit(spent map[string]bool) (done bool) {
+func (l *Log) admit(spent map[string]bool, probes map[string]probe) (done bool) {
 	checking := func(b heardBeat) bool { return b.fresh() && b.HoldsLogs && !b.Storing && !b.Failed } // and so would seem absent
 	if slices.ContainsFunc(l.peers.beats(), checking) || !l.endsKnown() {
 		return false
 	}
 	done = true
 	for _, s := range l.allLogs() {
-		if spent[s.ID] = spent[s.ID] || l.goesOn(s); spent[s.ID] {
+		if spent[s.ID] = spent[s.ID] || l.goesOn(s, probes); spent[s.ID] {
 			continue
 		}
 		done = false
@@ -92,10 +97,30 @@ func (l *Log) admit(spent map[string]bool) (done bool) {
 	return done
 }
 
-// goesOn reports whether a log has no use for an administrator's word on this node.
-func (l *Log) goesOn(s State) bool {
+// probe is a proposal that changes nothing. The beats may name a leader that has just died, or lost its majority, so only
+// the commit of something that was proposed after the word shows that a log has no use for that.
+type probe struct {
+	id       uint64
+	outcomes <-chan outcomeBody
+}
+
+// goesOn reports whether a log has no use for an administrator's word on this node. It does not wait, so ask again.
+func (l *Log) goesOn(s State, probes map[string]probe) bool {
 	if !slices.Contains(s.Replicas, l.config.Name) {
 		return len(s.Replicas) > 0
 	}
-	return s.Leader != "" && l.Holds(s.ID)
+	p, made := probes[s.ID]
+	if !made {
+		p.id, p.outcomes = l.proposals.await()
+		probes[s.ID] = p
+	}
+	for len(p.outcomes) > 0 {
+		if (<-p.outcomes).Committed {
+			return true
+		}
+	}
+	if s.Leader != "" && l.Holds(s.ID) {
+		l.send(s.Leader, proposalKind, s.ID, consensus.NewTrim(p.id, 0))
+	}
+	return false
 }

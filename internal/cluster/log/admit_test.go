@@ -215,3 +215,18 @@ func TestAnOverrideStaysSpentThroughARestart(t *testing.T) {
 		t.Error("a later fault has been overridden too")
 	}
 }
+
+// A leader that has just died is still in the last beats, and the word must not be spent on it.
+func TestAnOverrideThatIsGivenJustAfterTheLeaderDiedCounts(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 3, 1, 3)
+	c.check(c.nodes...) // so the survivor has everything
+	leader := c.leaderOfFirst()
+	survivor, emptied := c.nodes[(leader+1)%3], c.nodes[(leader+2)%3]
+	kill(c.nodes[leader], emptied)
+	must(t, Admit(survivor.spec.Dir))
+	must(t, os.RemoveAll(emptied.spec.Dir))
+	time.Sleep(silentAfter) // the word waits while a node checks its disk
+	start(emptied)
+	c.check(survivor, emptied)
+}

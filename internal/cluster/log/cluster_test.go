@@ -203,6 +203,17 @@ func (p *process) status() (status Status) {
 	return status
 }
 
+func (c *cluster) leaderOfFirst() (index int) {
+	eventually(c.t, func() error {
+		leader := c.nodes[0].status().Logs[0].Leader
+		if index = slices.IndexFunc(c.nodes, func(p *process) bool { return p.spec.Name == leader }); index < 0 {
+			return errors.New("there is no leader")
+		}
+		return nil
+	})
+	return index
+}
+
 func awaitReady(nodes ...*process) {
 	for _, p := range nodes {
 		p.c.t.Helper()

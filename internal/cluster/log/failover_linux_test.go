@@ -2,7 +2,6 @@ package log
 
 import (
 	"cmp"
-	"errors"
 	"fmt"
 	"os"
 	"slices"
@@ -90,17 +89,6 @@ func BenchmarkFailover(b *testing.B) {
 			}
 		})
 	}
-}
-
-func (c *cluster) leaderOfFirst() (index int) {
-	eventually(c.t, func() error {
-		leader := c.nodes[0].status().Logs[0].Leader
-		if index = slices.IndexFunc(c.nodes, func(p *process) bool { return p.spec.Name == leader }); index < 0 {
-			return errors.New("there is no leader")
-		}
-		return nil
-	})
-	return index
 }
 
 func (p *process) awaitHearingCaughtUp(other *process) {
