@@ -27,6 +27,8 @@ type export struct {
 
 	claimed *claimed // nil unless it is made to be compared
 	narrow  bool     // as earlier programs did, it reads only the regions that overlap the area
+	// seeksLater means that it is made to count what was logged after AsOfMs, which may be in a sector that was not there yet.
+	seeksLater bool
 }
 
 func (e *export) writeRequest(_ context.Context, to io.Writer) error {

@@ -79,7 +79,7 @@ func (v Verified) Origin(ctx context.Context, source Source) (Key, error) {
 }
 
 func (v Verified) checkNothingLater(ctx context.Context, source Source) error {
-	e := &export{Request: v.Request, source: source, table: newTable(v.Box)}
+	e := &export{Request: v.Request, source: source, table: newTable(v.Box), seeksLater: true}
 	if err := errors.Join(e.writePictures(ctx, io.Discard), e.writeReports(ctx, io.Discard)); err != nil {
 		return fmt.Errorf("the cluster cannot make it again: %w", err)
 	}

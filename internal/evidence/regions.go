@@ -8,15 +8,29 @@ import (
 	"coastpic/internal/tracking/geo"
 )
 
+// cutWithinMs after its second, a revision 0 has been cut.
+const cutWithinMs = 1000
+
 // region is one of GET /v1/regions.
 type region struct {
 	ID, Sector string
 	Bounds     coast.Bounds
 }
 
+// regions goes by the sectors as they were when the export was made, so that it is the same when it is made again after a division.
 func (e *export) regions(ctx context.Context, wanted func(r region, all []region) bool) (ids []string, err error) {
-	var listed struct{ Regions []region }
+	var listed struct {
+		Regions   []region
+		Divisions []coast.Division
+	}
 	err = e.source.decode(ctx, "/v1/regions", &listed)
+	for _, d := range slices.Backward(listed.Divisions) {
+		for i, r := range listed.Regions {
+			if r.Sector == d.To && d.AtMs > e.AsOfMs+cutWithinMs && !e.seeksLater {
+				listed.Regions[i].Sector = d.From
+			}
+		}
+	}
 	for _, r := range listed.Regions {
 		if wanted(r, listed.Regions) {
 			ids = append(ids, r.ID)

@@ -1,8 +1,11 @@
 package evidence
 
 import (
+	"context"
 	"fmt"
 	"math/rand/v2"
+	"net/http"
+	"net/http/httptest"
 	"testing"
 
 	"coastpic/internal/coast"
@@ -37,6 +40,23 @@ func TestEveryRegionThatListsAReportOfTheAreaIsReadAndFewOthers(t *testing.T) {
 			if read > 4*len(layout.Sectors) {
 				t.Fatalf("%d of %d regions are read", read, len(all))
 			}
+		}
+	}
+}
+
+// r01 and r02 meet at 1° east, and the area ends 200 m short of that.
+func TestAnExportReadsTheSameRegionsAfterALaterDivision(t *testing.T) {
+	divided := func(context.Context, string) (*http.Response, error) {
+		answer := httptest.NewRecorder()
+		answer.Body.WriteString(`{"divisions": [{"from": "s1", "to": "s2", "at_ms": 15000}], "regions": [
+			{"id": "r01", "sector": "s1", "bounds": {"west": 0, "south": 50, "east": 1, "north": 51}},
+			{"id": "r02", "sector": "s2", "bounds": {"west": 1, "south": 50, "east": 2, "north": 51}}]}`)
+		return answer.Result(), nil
+	}
+	for asOfMs, want := range map[int64]int{9000: 1, 15_000: 2} {
+		e := &export{Request: Request{Box: coast.Bounds{West: 0.5, South: 50, East: 0.997, North: 51}, AsOfMs: asOfMs}, source: divided}
+		if ids, err := e.regions(t.Context(), e.showsTracks); err != nil || len(ids) != want {
+			t.Errorf("as of %d it reads %v, %v", asOfMs, ids, err)
 		}
 	}
 }

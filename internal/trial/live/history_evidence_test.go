@@ -64,3 +64,26 @@ func TestGenuineEvidenceIsNotCalledFalseUnderANewProgram(t *testing.T) {
 		t.Errorf("of the same file, verify now says:\n%s", said)
 	}
 }
+
+// The area ends 200 m short of the seam that then becomes a border.
+func TestGenuineEvidenceIsNotCalledFalseAfterADivision(t *testing.T) {
+	takesLong(t)
+	t.Parallel()
+	c := rig.Start(t, sound, 3)
+	traffic := startTraffic(t, c)
+	traffic.awaitMore(t, 8)
+	verified := func() (file string) {
+		file = filepath.Join(t.TempDir(), "evidence.zip")
+		nowMs := thisSecondMs()
+		writeFile(t, file, c.Get(0, fmt.Sprintf("/v1/evidence?bbox=-0.2,50.2,-0.003,50.3&from_ms=%d&to_ms=%d", nowMs-8000, nowMs)))
+		coastpic(t, "verify", "--evidence", file, "--cluster", c.Dir)
+		return file
+	}
+	traffic.awaitMore(t, 4*6)
+	before := verified()
+	coastpic(t, "divide", "--cluster", c.Dir, "s1")
+	awaitSectors(t, c, 2, 0, 1, 2)
+	traffic.awaitMore(t, 4*5)
+	verified() // across the division
+	coastpic(t, "verify", "--evidence", before, "--cluster", c.Dir)
+}
