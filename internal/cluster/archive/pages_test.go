@@ -1,6 +1,8 @@
 package archive
 
 import (
+	"errors"
+	"log/slog"
 	"os"
 	"path/filepath"
 	"slices"
@@ -69,4 +71,29 @@ func TestNoPictureWaitsForAPageOnADiskThatHangs(t *testing.T) {
 	}
 	w.run(20)
 	r.requireStored(beginMs, w.nowMs-2000)
+}
+
+// The two clusters watch one coast at the same time, and the folder of one's history has been put on a node of the other.
+func TestTheUnsealedTracksOfAnotherClusterAreNotBelieved(t *testing.T) {
+	pictures, dir := unsealedPictures(t), t.TempDir()
+	nodeOf := func(cluster string) *Archive {
+		a := Open(Config{Dir: dir, Layout: testLayout, Logger: slog.New(slog.DiscardHandler), Cluster: func() (string, bool) { return cluster, true }}).Sector(0)
+		t.Cleanup(a.pages.close)
+		a.takeOwnUnsealed()
+		return a
+	}
+	first := nodeOf("one")
+	first.recent.putNew(pictures)
+	first.addToPages(pictures)
+	if err := errors.Join(first.saveUnsealed(), first.shelf.PutRoll(0, nil)); err != nil {
+		t.Fatal(err)
+	}
+	if taken, _ := nodeOf("one").recent.list(); len(taken) != len(pictures) {
+		t.Errorf("its own cluster takes %d pictures of %d", len(taken), len(pictures))
+	}
+	other := nodeOf("another")
+	taken, _ := other.recent.list()
+	if _, rolled := other.rollOf(0); len(taken) > 0 || rolled {
+		t.Errorf("another takes %d pictures, and a roll: %v", len(taken), rolled)
+	}
 }

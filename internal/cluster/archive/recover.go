@@ -24,6 +24,7 @@ func (a *Archive) Recover(ctx context.Context) (state *sector.Sector, next uint6
 	defer a.recovering.RUnlock()
 	a.beginRun()
 	_ = a.shelf.Begin(0) // so that a backup can tell that a new disk lacks something; the present must not wait for a full one
+	a.claimShelf()
 	if heir := a.takeHeir(); heir != nil {
 		return heir, a.origin.FirstSequence, nil
 	}

@@ -120,7 +120,17 @@ func (a *Archive) takers() map[shelf.File]func(node string, content []byte) {
 	return map[shelf.File]func(string, []byte){shelf.UnsealedFile: a.takeUnsealed, shelf.VerdictsFile: a.takeVerdicts}
 }
 
+// claimShelf comes before any use of the files that are on no chain.
+func (a *Archive) claimShelf() {
+	if cluster, known := a.config.Cluster(); known {
+		if err := a.shelf.Claim(cluster); err != nil {
+			a.logger.Warn("could not mark its history as this cluster's", "error", err)
+		}
+	}
+}
+
 func (a *Archive) takeOwnUnsealed() {
+	a.claimShelf()
 	for file, take := range a.takers() {
 		if content, err := os.ReadFile(a.shelf.Path(0, file)); !errors.Is(err, fs.ErrNotExist) {
 			take(a.config.Node, content)

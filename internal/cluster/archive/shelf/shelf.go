@@ -36,6 +36,7 @@ const (
 	PagesDir File = "pages"
 	// BeginningFile says from when the shelf should have every stretch.
 	BeginningFile File = "beginning"
+	clusterFile   File = "cluster"
 )
 
 const hourLayout = "2006-01-02T15"
@@ -57,7 +58,7 @@ func At(dir string) *Shelf { return &Shelf{dir: dir} }
 func (s *Shelf) Path(startMs int64, file File) string {
 	name, dir := strconv.FormatInt(startMs, 10), s.keeper(startMs).dir
 	switch file {
-	case UnsealedFile, VerdictsFile, BookmarkFile, PagesDir, BeginningFile:
+	case UnsealedFile, VerdictsFile, BookmarkFile, PagesDir, BeginningFile, clusterFile:
 		return filepath.Join(s.dir, string(file))
 	case LedgerFile:
 		return filepath.Join(dir, ledgerDir, name+string(file))

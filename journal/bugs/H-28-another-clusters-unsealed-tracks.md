@@ -1,0 +1,13 @@
+# H-28 Another cluster's unsealed tracks and rolls were believed
+
+**How it showed.** By reading, and then in a test. A folder of history from another cluster of the same coast had its stretches set aside, but not its `pages`, `unsealed.tracks`, `bookmark` or `rolls`.
+At an upgrade just then, the other cluster's tracks would have been sealed as shown, and its rolls could hide a vessel from a trail.
+
+**Cause.** Those files are on no chain, and named no cluster.
+
+**Fix.** Each sector's folder has a file `cluster`. A node that finds another id there deletes those files first (`shelf/claim.go`).
+
+**Cost.** One small file. A cluster that is founded anew on its old history makes its rolls again.
+A folder that an earlier program left, or a single file that is copied into one by hand, is still taken for the node's own.
+
+**Test.** `TestTheUnsealedTracksOfAnotherClusterAreNotBelieved`.
