@@ -85,6 +85,22 @@ func TestAHungTrackersVesselsAreNotShownForEver(t *testing.T) {
 	}
 }
 
+// Ships sail in file, so that after a break in the link each hung track lies where the one behind it was heading.
+func TestAHungTrackerStaysHungAcrossABreakInItsLink(t *testing.T) {
+	s := newSea(t)
+	var ships []ship
+	for k, label := range []string{"1", "2", "3", "4", "5"} {
+		ships = append(ships, ship{label: label, e: 120 * float64(k), ve: 12})
+	}
+	s.run(30, func() { s.report(radarA, ships...) })
+	s.run(60, func() { s.hungAt(30, ships) })
+	s.run(9, func() {})
+	for range 20 {
+		s.run(1, func() { s.hungAt(30, ships) })
+		s.wantTracks(0)
+	}
+}
+
 // The radar looks every 5 s, and repeats what it saw in the scans between.
 func TestATrackerThatRepeatsItselfBetweenLooksKeepsItsVessels(t *testing.T) {
 	s, ships := newSea(t), shipsAbreast(5, 0)
