@@ -187,8 +187,6 @@ type suspicions struct {
 	echoed bool
 	// hasKin means that another site's track of its vessel has much the same errors, as in a loop. Honest filters err each on its own, however stiff.
 	hasKin bool
-	// broadcasts means that its vessel does.
-	broadcasts bool
 	// listens means that its site is a Kalman filter that follows its echoes more than it claims to. It understates, and does not lag.
 	listens      bool
 	sluggishness *sluggishness // of its site
@@ -214,11 +212,15 @@ func (t *strand) unseenLagM2(held suspicions) float64 {
 }
 
 // widenForLagging adds how far a strand may be behind its vessel. That may lie in any direction, since the vessel has moved on.
-func (t *strand) widenForLagging(cov *gaussian.Matrix, held suspicions) {
+func (t *strand) widenForLagging(cov *gaussian.Matrix, held suspicions, offFixM2 func() float64) {
 	const longestM, fastestMps = 3000, 20
 	lagM2 := t.sharpLagM2(held)
-	if held.echoed && !held.listens && !t.mayRestOnFixes(held) {
-		lagM2 = max(lagM2, held.sluggishness.lagM2(t, max(held.filtering, held.distrust)))
+	if held.echoed && !held.listens {
+		slowM2 := held.sluggishness.lagM2(t, max(held.filtering, held.distrust))
+		if slowM2 > lagM2 && t.mayRestOnFixes(held) {
+			slowM2 = min(slowM2, offFixM2())
+		}
+		lagM2 = max(lagM2, slowM2)
 	}
 	if lagM2 == 0 {
 		return
@@ -229,10 +231,11 @@ func (t *strand) widenForLagging(cov *gaussian.Matrix, held suspicions) {
 	cov.AddRound(lagM2, min(lagM2/(slippedInS*slippedInS), fastestMps*fastestMps))
 }
 
-// mayRestOnFixes reports whether its vessel's broadcast would explain a strand's claim. A relay's copy of that is sharp and smooth, name or no name.
+// mayRestOnFixes reports whether a broadcast would explain a strand's claim. A relay's copy of that is sharp and smooth, name or no name.
+// So is a loop's track, but that leaves the broadcast when it lags.
 func (t *strand) mayRestOnFixes(held suspicions) bool {
 	const sharpestM2 = 12
-	return held.broadcasts && held.distrust == 0 && t.report.claimedM2() > sharpestM2
+	return held.distrust == 0 && t.report.claimedM2() > sharpestM2
 }
 
 // sharpLagM2 returns the variance of the lag of a strand that claims much: the lag that cannot be seen, and the one that its slip shows.

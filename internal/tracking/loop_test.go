@@ -142,6 +142,18 @@ func TestSlowRingsOfEverySortAreNotBelieved(t *testing.T) {
 	}
 }
 
+// An honest receiver hears every ship, so the ring's claims might rest on its fixes. They do not.
+func TestASlowRingIsNotBelievedBesideItsShipsBroadcasts(t *testing.T) {
+	for _, fixEveryS := range []int64{2, 10, 30} {
+		l := loop{radars: 3, members: 3, ships: 8, power: 1, delayS: 10, noise: 0.15, sigmaM: 25, filtered: true, feedsBack: true, fixEveryS: fixEveryS}
+		y := newVoyage(newSea(t), l, 1)
+		y.watch(20)
+		if h := y.watch(130); !h.keepsPromiseFive() {
+			t.Errorf("with a fix every %d s: %+v", fixEveryS, h)
+		}
+	}
+}
+
 func TestClaimsThatShrinkAreNotBelievedForASecond(t *testing.T) {
 	for _, factor := range []float64{2, 10, 1000} {
 		y := newVoyage(newSea(t), loop{radars: 1, ships: 10, sigmaM: 40, filtered: true, fromS: 60, understates: factor}, 1)
@@ -195,6 +207,7 @@ type loop struct {
 	sigmaM                 float64 // of a measurement
 	fromS                  int     // before 1, it is at work when the picture begins
 	understates            float64 // a factor on the first radar's variances from then on, or 0
+	fixEveryS              int64   // at which a receiver outside the loop hears each ship, or 0
 }
 
 // voyage is a loop at work on a sea.
@@ -291,19 +304,39 @@ func (y *voyage) relay(second int64, radar, k int, own belief) belief {
 
 func (y *voyage) scan() {
 	y.sail(y.nowS)
-	scale := geo.ScaleAt(seaLat)
 	for radar, said := range y.said[y.nowS] {
 		var reports []api.Report
 		for k, b := range said {
-			lat := seaLat + b.x[1]/scale.NorthM
-			stretch := geo.ScaleAt(lat).EastM / scale.EastM
-			reports = append(reports, api.Report{Label: strconv.Itoa(k), Existence: 0.98, State: api.State{
-				Lat: lat, Lon: seaLon + b.x[0]/scale.EastM, Ve: b.v[0] * stretch, Vn: b.v[1],
-				Cov: [10]float64{0: b.pp, 2: b.pv, 4: b.pp, 6: b.pv, 7: b.vv, 9: b.vv},
-			}})
+			reports = append(reports, b.report(k, 0))
 		}
 		y.batches = append(y.batches, batchOf(radar, msAt(y.nowS), reports, &y.directory))
 	}
+	if y.fixEveryS > 0 {
+		y.hearFixes()
+	}
+}
+
+func (y *voyage) hearFixes() {
+	var reports []api.Report
+	for k, fix := range y.truth {
+		if (y.nowS+int64(k))%y.fixEveryS == 0 {
+			fix.x[1] += 3 * y.random.NormFloat64()
+			fix.x[0] += 3 * y.random.NormFloat64()
+			fix.pp, fix.vv = 16, 0.04
+			reports = append(reports, fix.report(k, mmsi1+uint32(k)))
+		}
+	}
+	y.batches = append(y.batches, batchOf(y.number("ais"), msAt(y.nowS), reports, &y.directory))
+}
+
+func (b belief) report(label int, mmsi uint32) api.Report {
+	scale := geo.ScaleAt(seaLat)
+	lat := seaLat + b.x[1]/scale.NorthM
+	stretch := geo.ScaleAt(lat).EastM / scale.EastM
+	return api.Report{Label: strconv.Itoa(label), Existence: 0.98, MMSI: mmsi, State: api.State{
+		Lat: lat, Lon: seaLon + b.x[0]/scale.EastM, Ve: b.v[0] * stretch, Vn: b.v[1],
+		Cov: [10]float64{0: b.pp, 2: b.pv, 4: b.pp, 6: b.pv, 7: b.vv, 9: b.vv},
+	}}
 }
 
 // honesty is how revision 0 stood to the truth over some seconds.

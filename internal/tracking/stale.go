@@ -225,6 +225,8 @@ func (t *strand) markIfCopyOf(hung *strand) {
 		}
 	case t.report.MMSI == 0 || hung.slip.stuckMs > hung.report.pauseMs():
 		t.staleUntilMs = t.timeMs
+	case hung.report.isStill(): // too slow to have counted as stuck, or to owe a new fix
+		t.slip.stuckMs = hung.slip.steadyMs
 	default:
 		t.slip.stuckMs = max(t.slip.stuckMs, hung.slip.stuckMs)
 	}

@@ -5,9 +5,10 @@ Seed 1 of `coast` had an error of 0.829, where bd2a8d3 had 0.816; that was not t
 
 **Cause.** The cover for slow loops ([T-25](T-25-loop-with-slow-links.md), `sluggishness.lagM2`) took sharp and smooth tracks without an MMSI for a loop's, as a relay's nameless copies of fixes are. Without it, that seed reads 1.147 and 0.796.
 
-**Fix.** A track is spared if its vessel broadcasts, it claims no more than a fix would explain, and its site is not distrusted (`mayRestOnFixes`). The seed reads 1.167 and 0.806.
+**Fix.** If a track claims no more than a fix would explain and its site is not distrusted, its vessel's broadcast bounds its lag: it is widened only as far as it lies from that, or as that is old (`offFixM2`). The seed reads 1.174 and 0.809.
 
-**Cost.** A slow loop that nothing has caught is not widened on a broadcasting vessel until it claims under 3.5 m. The broadcast is then listed beside it.
+**Attacked.** The first fix spared every such track of a vessel that broadcasts. That let slow rings through: beside an honest receiver, 11 of 72 missed promise 5, with ANEES of up to 3.5 and as little as 80% inside.
+Now one does, with 97.4% inside, as it did before either fix. See `TestASlowRingIsNotBelievedBesideItsShipsBroadcasts`.
 
 **Still open.** On dark vessels such a relay is still widened. In that seed's strait their error is 0.845 of the oracle's, and 0.804 without the cover. Nothing was tried there, since the cover was made for just those reports.
 

@@ -33,6 +33,7 @@ func (e *examination) chargeByPeers(all comparisons) charge {
 	if c.each, c.best = all.explain(shapesOf(e.site)); c.best.logOdds > 0 && !e.onlyPassesOn() {
 		c.verdict, c.general = e.blame(all, &c.best), all.isGeneral(&c.best.Distortion)
 		c.pair = e.likeliestPair(all, &c.best.Distortion)
+		e.cleared = c.verdict == acquitted && e.isWordAgainstWord()
 	}
 	if c.verdict == acquitted {
 		c.best.logOdds = min(0, c.best.logOdds)

@@ -109,6 +109,12 @@ func (c *Correction) Doubted(p *gaussian.Point, shift gaussian.Vector, scale geo
 	default:
 		rest = rest.Plus(1, d.at(p, shift, scale))
 	}
+	if c.Carried.holds() {
+		// A fit to tracks of two kinds, or about the wrong mast, may have the size of the distortion and not its direction.
+		const across = 0.1
+		all := joining.Plus(1, rest)
+		rest = rest.Plus(across, gaussian.Round(all.EE+all.NN))
+	}
 	return joining, rest
 }
 

@@ -344,12 +344,16 @@ func TestALoneRadarWhoseTracksAllJumpLosesNoVessels(t *testing.T) {
 
 func TestAFaultThatFewOrNoVesselsWitnessIsCovered(t *testing.T) {
 	for reason, seeds := range map[string][]uint64{
-		"a clock is off by a few sigmas on one to three ships":  {20412, 30943},
+		"a clock is off by a few sigmas on one to three ships":  {20244, 20412, 30943},
 		"a loop multiplies on half a dozen vessels":             {20149, 20162, 30066},
 		"a site in a loop understates":                          {30897, 30170},
 		"a relay passes on a hung track of a boat at rest":      {31218},
 		"a receiver with few vessels understates":               {32044, 32316, 32566},
 		"a wrong clock keeps two radars' echoes apart at first": {32198},
+		"a relay passes on a hung broadcast of a slow boat":     {33938},
+		"a radar that has just hung accuses its only peer":      {37624},
+		"a misaligned radar's only peer is shifted onto it":     {34407},
+		"a loop's cameras are blamed for its radar's ranges":    {33776},
 	} {
 		t.Run(reason, func(t *testing.T) { wantPromiseFive(t, "extends: random\n", seeds...) })
 	}
@@ -357,7 +361,7 @@ func TestAFaultThatFewOrNoVesselsWitnessIsCovered(t *testing.T) {
 
 func TestTwoFaultsOnAQuietCoastAreCovered(t *testing.T) {
 	known.Bug(t, "T-27")
-	wantPromiseFive(t, "extends: random\n", 20244, 32135, 32260, 32682)
+	wantPromiseFive(t, "extends: random\n", 31301, 32682, 35993)
 }
 
 func TestARadarThatNothingOverlapsIsCoveredOnceItTurns(t *testing.T) {
