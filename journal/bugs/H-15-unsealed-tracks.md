@@ -12,3 +12,6 @@ It then writes the pictures again, and believes the file only if that gives the 
 The check of an earlier file needs the Parquet writer to give the bytes that it gave in bd2a8d3. If a new library does not, such a file is passed over with a warning.
 
 **Tests.** Those in `archive/rescue_test.go`. Files that bd2a8d3 itself had left were also read, and believed.
+
+**Attacked.** Runs of up to 512 bytes were zeroed, filled, cut out or copied over, in files with and without a CRC. Without one, a list in the footer or the header of a page could still claim gigabytes, and the process died.
+Both are now checked before the library reads the file (`columnar/check.go`, and the tests `TestAnEarlierProgramsFileWhose…`). After that, none of 570,235 damaged files was believed, and the test took at most 81 MB.

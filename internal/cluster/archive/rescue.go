@@ -55,7 +55,7 @@ func readUnsealed(content []byte) (pictures []*shown.Picture, err error) {
 // readUnsummed believes a file only if its pictures give the same bytes again. Its pages have checksums of their own, and all
 // the rest follows from them, so damage shows in one or the other.
 func readUnsummed(content []byte) ([]*shown.Picture, error) {
-	if err := columnar.CheckFooter(content); err != nil {
+	if err := columnar.CheckSizes(content); err != nil {
 		return nil, err
 	}
 	pictures, err := shown.Read(bytes.NewReader(content), int64(len(content)), func() {})

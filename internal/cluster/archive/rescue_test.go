@@ -3,10 +3,13 @@ package archive
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"os"
 	"slices"
 	"testing"
 
+	"coastpic/api"
+	"coastpic/internal/cluster/archive/columnar"
 	"coastpic/internal/cluster/archive/shelf"
 	"coastpic/internal/cluster/archive/shown"
 	"coastpic/internal/coast"
@@ -171,4 +174,44 @@ func TestPagesAreDeletedOnceTheyAreSealed(t *testing.T) {
 	w.run(150)
 	r := w.replicas[0]
 	w.eventually("few are left", func() bool { w.run(1); return len(r.pageNames()) <= 3 })
+}
+
+// The footer begins with its version and a list, which here claims two billion items.
+func TestAnEarlierProgramsFileWhoseFooterClaimsAHugeListTakesNoMemory(t *testing.T) {
+	footer := []byte{0x15, 0x02, 0x19, 0xfc, 0xff, 0xff, 0xff, 0xff, 0x07, 0}
+	content := slices.Concat([]byte("PAR1"), footer, []byte{byte(len(footer)), 0, 0, 0}, []byte("PAR1"))
+	if _, err := readUnsealed(content); err == nil {
+		t.Error("it is believed")
+	}
+}
+
+// The first page's header follows the format's name, and its third field is its size.
+func TestAnEarlierProgramsFileWhosePageClaimsGigabytesIsNotRead(t *testing.T) {
+	var file bytes.Buffer
+	if err := errors.Join(shown.Write(&file, unsealedPictures(t), func() {}), columnar.CheckSizes(file.Bytes())); err != nil {
+		t.Fatal(err)
+	}
+	copy(file.Bytes()[4:], []byte{0x15, 0x06, 0x15, 0x02, 0x15, 0xfe, 0xff, 0xff, 0xff, 0x0f, 0})
+	if columnar.CheckSizes(file.Bytes()) == nil {
+		t.Error("it would be read")
+	}
+}
+
+func TestAnEarlierProgramsSoundFileIsBelievedWhateverItsSize(t *testing.T) {
+	for _, vessels := range []int{0, 1, 12_000} {
+		var tracks []api.Track
+		for i := range vessels {
+			tracks = append(tracks, api.Track{ID: fmt.Sprint("v", i), Existence: 1, State: scan("a", int64(i)).Scan.Tracks[0].State})
+		}
+		var rounder shown.Rounder
+		var pictures []*shown.Picture
+		for second := range int64(4) {
+			pictures = append(pictures, rounder.Round(shown.Moment{TimeMs: beginMs + second/2*1000, Final: second%2 == 1}, [][]api.Track{tracks}))
+		}
+		var file bytes.Buffer
+		writeErr := shown.Write(&file, pictures, func() {})
+		if taken, err := readUnsealed(file.Bytes()); writeErr != nil || len(taken) != len(pictures) {
+			t.Errorf("with %d vessels it takes %d pictures: %v", vessels, len(taken), errors.Join(writeErr, err))
+		}
+	}
 }
