@@ -11,3 +11,5 @@ within 500 m.
 **Cost.** An export of evidence reads at least one region of every sector, and fails if a sector does not answer.
 
 **Tests.** `TestEvidenceHasTheReportsOfItsAreaFromEverySector`, `TestEveryRegionThatListsAReportOfTheAreaIsReadAndFewOthers`.
+
+**Attacked.** Evidence from near a seam was verified again after the sector had divided along it, and was called false: see [H-29](H-29-evidence-after-a-division.md).

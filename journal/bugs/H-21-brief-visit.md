@@ -11,3 +11,5 @@ one hour, which is always read whole.
 **Cost.** A new file for each hour, of ten bytes for each MMSI and id, made in the background from the stretches' indexes. It was not timed on the full coast.
 
 **Test.** `TestASearchThatStridesFindsABriefVisitOrSaysThatItMayNotHave`.
+
+**Attacked.** Forty visits of 8 s lay around the ends of four hours, and were sought with strides from none to five hours. Each was found. With every roll damaged, each was found or the answer said that it might be missing.

@@ -10,3 +10,6 @@ began within 20 s of that. Nothing excuses a second that only some of a sector's
 **Cost.** None to the service. A check may take 30 s longer, to ask history for the seconds that nobody saw. Its result has the new field `gaps`, and a fault the new field `not_alone`.
 
 **Test.** `TestHistoryThatLacksFirstRevisionsFailsUnlessAnOutageIsNamed`, and three of the breaks in `TestEachPlantedOmissionIsCaught`.
+
+**Attacked.** A history that lacked one second alone was failed, with no fault and with a single one. So was one that lacked every sampled second after an outage.
+By reading, a gap that begins after an outage and never ends is excused if some second before it has a revision 0.

@@ -17,3 +17,5 @@ The one difference is [S-18](S-18-short-fingerprints.md): one conflict in four b
 **Attacked.** Clusters of bd2a8d3 and f295aa3 were stopped, and killed, all at once under traffic, and upgraded. Each exported every acknowledged report once, as accepted (`TestAnEarlierVersionIsUpgradedAllAtOnce`).
 
 **Attacked.** By reading only: torn lines, a kill between two pages, a full disk, and sequences that an `admit` gives to other records. Nothing was found.
+
+**Attacked.** A lone replica was killed three times in a row and then upgraded, at each of 17 successive seconds, so in every part of a stretch. It kept every verdict, and the tracks that it had shown.

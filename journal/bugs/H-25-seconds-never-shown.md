@@ -9,3 +9,5 @@
 **Cost.** As S-7.
 
 **Test.** `TestARevision0ThatAnOutagePassedOverIsNotGivenAsShown`.
+
+**Attacked.** A lone replica stood still for 7, 14, 40 and 200 s, from five points in a stretch. Open, sealed and after an upgrade, history had a revision 0 for just those seconds that the sector had published.

@@ -10,3 +10,5 @@ The export then read the new half, whose replica had applied nothing, and so had
 **Cost.** A request in that moment must be sent again.
 
 **Test.** `TestAnExportInTheMomentOfADivisionIsWholeOrFails` and `TestTheNewHalfOfASectorExportsWhatItInheritsBeforeItHasRecovered`.
+
+**Attacked.** An export that waited for its turn while its sector divided was still wrong: see [H-30](H-30-export-that-waited-through-a-division.md).

@@ -10,3 +10,6 @@ Beats carry a protocol number, and a node that waits names those with an older o
 **Cost.** Such a node copies its logs again.
 
 **Test.** `TestAReplicaThatIsGivenNoCopyJoinsAnew`, and by hand `TestARollingUpgradeKeepsEveryReport` with the old program.
+
+**Attacked.** The simulation ran 822 storms with 165,018 faults while no request for a copy was answered. Nothing was lost.
+One storm ended stalled, with two of three replicas counted as lost at once, and one of them already removed. That needs `admit`.

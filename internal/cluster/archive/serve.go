@@ -12,6 +12,7 @@ import (
 	"coastpic/api"
 	"coastpic/internal/cluster/answer"
 	"coastpic/internal/cluster/archive/table"
+	"coastpic/internal/coast"
 )
 
 // A reader that takes nothing for this long loses its turn.
@@ -20,10 +21,15 @@ const exportStallLimit = 20 * time.Second
 // ServeReports answers GET /v1/regions/{region}/reports from this node's replica of the region's sector.
 // A report is listed by the region in which it lies, or by the nearest one of its site's sector.
 func (h *History) ServeReports(w http.ResponseWriter, r *http.Request) {
-	h.serveLines(w, r, func(a *Archive, region int, fromMs, toMs int64, lines *bufio.Writer) error {
-		for _, era := range h.Layout().Eras(region) {
+	layout := h.Layout()
+	h.serveLines(w, r, layout, func(a *Archive, region int, fromMs, toMs int64, lines *bufio.Writer) error {
+		for i, era := range layout.Eras(region) {
+			known := layout
 			wanted := table.Selection{FromMs: fromMs, ToMs: toMs, Within: era.Lists}
 			err := a.Reports(r.Context(), wanted, func(report *api.LoggedReport) error {
+				if now := h.Layout(); now != known { // the sector may divide while the export waits, and that ends the last era
+					known, era.UntilMs = now, now.Eras(region)[i].UntilMs
+				}
 				// One that was sent to its site's former sector was not judged there.
 				if report.Verdict == api.Retry || report.LoggedMs < era.FromMs || report.LoggedMs >= era.UntilMs {
 					return nil
@@ -40,8 +46,7 @@ func (h *History) ServeReports(w http.ResponseWriter, r *http.Request) {
 }
 
 // serveLines answers with JSON Lines from the archive of the request's region.
-func (h *History) serveLines(w http.ResponseWriter, r *http.Request, write func(a *Archive, region int, fromMs, toMs int64, lines *bufio.Writer) error) {
-	layout := h.Layout()
+func (h *History) serveLines(w http.ResponseWriter, r *http.Request, layout *coast.Layout, write func(a *Archive, region int, fromMs, toMs int64, lines *bufio.Writer) error) {
 	region, _ := layout.RegionIndex(r.PathValue("region")) // the node has found its replica
 	fromMs, fromErr := timeParameter(r, "from_ms", math.MinInt64)
 	toMs, toErr := timeParameter(r, "to_ms", math.MaxInt64)
