@@ -31,6 +31,8 @@ type fix struct {
 	MMSI  uint32    `json:"mmsi,omitempty"`
 	// StrayMs is the time of the label's newest report, if that did not go on from this one.
 	StrayMs int64 `json:"stray_ms,omitempty"`
+	// EveryMs is the longest that its site has lately taken to report it again.
+	EveryMs int64 `json:"every_ms,omitempty"`
 	// Missed counts the steps since in which its site spoke, and the other part was reported in the sector's waters.
 	Missed int `json:"missed,omitempty"`
 	// Station is where a merge's label last lay beside the other part. It is nil if the two did not move alike.
@@ -80,8 +82,8 @@ func (r *ruling) follow(bySite map[string][]*tracking.Batch, within func(lat, lo
 			for _, next := range reports[part][k] {
 				switch {
 				case next.TimeMs <= last.TimeMs:
-				case last.goesOnAs(&next, others) && !last.isOffStationAs(&next, slices.Concat(others, r.Fixes[1-part])):
-					next.Station = last.Station
+				case last.goesOnAs(&next, slices.Concat(others, r.Fixes[1-part])):
+					next.Station, next.EveryMs = last.Station, max(next.TimeMs-last.TimeMs, last.EveryMs*3/4)
 					*last = next
 				default:
 					last.StrayMs = next.TimeMs
@@ -118,7 +120,16 @@ func fixesIn(batches []*tracking.Batch, label string) (fixes []fix) {
 
 // goesOnAs reports whether a label's next report can be of the same vessel, by its own course or by the other part's reports.
 func (t *fix) goesOnAs(next *fix, others []fix) bool {
-	return t.leadsTo(next) || t.mayReturnAs(next) && next.keepsCompany(others)
+	others = slices.DeleteFunc(others, func(other fix) bool { return !next.isOfATimeWith(other) })
+	if t.leadsTo(next) {
+		return !t.hasGapBefore(next) || !t.isOffStationAs(next, others)
+	}
+	return t.mayReturnAs(next) && next.keepsCompany(others) && !t.isOffStationAs(next, others)
+}
+
+// hasGapBefore reports whether a site may have let a label go before its next report. One that reports slowly has not done so each time.
+func (t *fix) hasGapBefore(next *fix) bool {
+	return next.TimeMs-t.TimeMs > max(companyGapMs, t.EveryMs*5/2)
 }
 
 // leadsTo reports whether a label's later report can be of the same vessel.
@@ -166,8 +177,17 @@ func (t *fix) keepsCompany(others []fix) bool {
 }
 
 func (t *fix) movesLike(other *fix) bool {
-	return lengthOf(t.State.Ve-other.State.Ve, t.State.Vn-other.State.Vn) <= companyMps
+	return lengthOf(t.State.Ve-other.State.Ve, t.State.Vn-other.State.Vn) <= companyMps+t.unsureMps(other)
 }
+
+// unsureMps is how far the velocities in two reports of one vessel may differ: by their errors, and by a turn between their times.
+func (t *fix) unsureMps(other *fix) float64 {
+	const sigmas, radiansPerS = 1.5, 0.05
+	sigmaMps := math.Sqrt(t.State.Cov[7] + t.State.Cov[9] + other.State.Cov[7] + other.State.Cov[9])
+	return float64(sigmas*sigmaMps) + float64(radiansPerS*t.speedMps()*t.apartS(other))
+}
+
+func (t *fix) apartS(other *fix) float64 { return math.Abs(float64(other.TimeMs-t.TimeMs)) / 1000 }
 
 // missM is how far another report lies from where this one's course leads.
 func (t *fix) missM(other *fix) float64 { return lengthOf(t.wayTo(other)) }

@@ -40,20 +40,11 @@ func (t *fix) isOfATimeWith(other fix) bool {
 }
 
 // isOffStationAs reports whether a label comes back from a gap somewhere else than the other part's reports say that it should.
-func (t *fix) isOffStationAs(next *fix, others []fix) (off bool) {
-	if t.Station == nil || next.TimeMs-t.TimeMs <= companyGapMs || t.MMSI != 0 && t.MMSI == next.MMSI {
+func (t *fix) isOffStationAs(next *fix, others []fix) bool {
+	if t.Station == nil || len(others) == 0 || t.MMSI != 0 && t.MMSI == next.MMSI {
 		return false
 	}
-	for _, other := range others {
-		if !next.isOfATimeWith(other) {
-			continue
-		}
-		if next.movesLike(&other) && t.keepsStation(next, &other) {
-			return false
-		}
-		off = true
-	}
-	return off
+	return !slices.ContainsFunc(others, func(other fix) bool { return next.movesLike(&other) && t.keepsStation(next, &other) })
 }
 
 // keepsStation allows for a radar's offset, which keeps its bearing, and for two ends of a hull, which turn with it.
@@ -61,7 +52,7 @@ func (t *fix) keepsStation(next, other *fix) bool {
 	const slackM, slackShare, sigmas, steersMps = 40, 0.2, 3, 1
 	var now station
 	now.EastM, now.NorthM = next.wayTo(other)
-	withinM := slackM + float64(slackShare*t.Station.lengthM()) + float64(sigmas*next.sigmaM(other))
+	withinM := slackM + float64(slackShare*t.Station.lengthM()) + float64(sigmas*next.sigmaM(other)) + float64(next.unsureMps(other)*next.apartS(other))
 	if min(t.speedMps(), other.speedMps()) < steersMps { // it may have swung any way
 		return now.lengthM() <= t.Station.lengthM()+withinM
 	}

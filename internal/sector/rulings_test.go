@@ -6,11 +6,14 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"math"
+	"math/rand/v2"
 	"testing"
 
 	"coastpic/api"
 	"coastpic/internal/alerts"
 	"coastpic/internal/sector"
+	"coastpic/internal/tracking/geo"
 )
 
 func TestAnOperatorsRulingChangesThePictureUntilItIsUndone(t *testing.T) {
@@ -354,6 +357,45 @@ func TestAMergedLabelIsTakenBackOnlyInItsStation(t *testing.T) {
 			report(c.first, c.second)
 			f.run(30)
 			f.wantTracks(c.tracks)
+		})
+	}
+}
+
+// Two radars report in turn, and one has the vessel 250 m to the west. It sails at 10 m/s, and turns for 45 s in every 90.
+func TestAMergeHoldsThoughItsRadarsAreSlowOrUnsureOfTheSpeed(t *testing.T) {
+	for name, c := range map[string]struct {
+		everyS, lostForS      int
+		sigmaMps, degreesPerS float64
+	}{
+		"slow, in turns":        {12, 0, 0.3, 2},
+		"slow and unsure":       {12, 0, 1, 0},
+		"slow, with a gap":      {12, 45, 0.3, 2},
+		"unsure, with a gap":    {3, 45, 1.5, 0},
+		"with a gap in a sheer": {3, 45, 0.3, 4},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			f, random, eastM, northM, course := newDuty(t), rand.New(rand.NewPCG(1, 1)), 0.0, 0.0, 0.0
+			f.reports = func(site string, second int) []api.Report {
+				offM, holds := map[string]float64{"a": 0, "b": -250}[site]
+				if !holds || site == "b" && second >= 180 && second < 180+c.lostForS {
+					return nil
+				}
+				return []api.Report{noisyReport(random, "1", [4]float64{eastM + offM, northM, 10 * math.Cos(course), 10 * math.Sin(course)}, 10, c.sigmaMps)}
+			}
+			for f.second < 360 {
+				f.silent["a"], f.silent["b"] = f.second%c.everyS != 0, f.second%c.everyS != c.everyS/2
+				if f.run(1); f.second >= 90 && f.second%90 < 45 {
+					course += c.degreesPerS * geo.RadiansPerDegree
+				}
+				eastM, northM = eastM+10*math.Cos(course), northM+10*math.Sin(course)
+				if f.second == 60 {
+					f.act(api.Merge, api.Operation{Tracks: []api.Sighting{loggedSighting(f.trackOf("a", "1")), loggedSighting(f.trackOf("b", "1"))}})
+				}
+				if count := len(f.live.LiveTracks()); f.second > 75 && count != 1 {
+					t.Fatalf("after %d s there are %d tracks", f.second, count)
+				}
+			}
 		})
 	}
 }

@@ -16,3 +16,8 @@ The station may keep its bearing, as a radar's offset does, or turn with the cou
 **What cannot be told.** A neighbour that gets the label while it lies in that very station, and moves alike, gives the reports that the operator called one vessel. The merge holds for it.
 
 **Tests.** `TestAMergedLabelIsTakenBackOnlyInItsStation`, `TestAMergeDoesNotPassToANeighbourThatSoonGetsOneOfItsLabels`, `TestAMergeDoesNotPassToANeighbourThatGetsOneOfItsLabels` and `TestAMergeDoesNotPassToTwoNeighboursThatGetItsLabels`.
+
+**Attacked.** Stations lost confirmed merges. From radars that report every 12 s, each report counted as a return from a gap, and had to match the other radar's velocity of 6 s before within 2 m/s.
+With turns of 2° a second, or speeds good to 1 m/s, 13 of 18 merges had lapsed within five minutes. A gap is now also over two and a half of the label's own intervals (`every_ms`, in the handover).
+And the comparison allows for the stated errors of speed, and for a turn between the two reports. No merge then lapsed in 64 runs, half with a gap of 45 s, though one was apart for 10 s after its gap
+(`TestAMergeHoldsThoughItsRadarsAreSlowOrUnsureOfTheSpeed`).
