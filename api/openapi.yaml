@@ -1110,6 +1110,8 @@ components:
         reports: {type: array, items: {$ref: "#/components/schemas/ReportId"}}
         mmsi: {type: integer}
         seen_ms: {type: integer}
+        lat: {type: number}
+        lon: {type: number}
     Act:
       type: object
       properties:

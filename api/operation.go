@@ -16,9 +16,11 @@ type Operation struct {
 type Sighting struct {
 	ID      string     `json:"id"`
 	Reports []ReportID `json:"reports,omitempty"`
-	// For a note: the vessel's MMSI, if it has one, and when it was last measured.
-	MMSI   uint32 `json:"mmsi,omitempty"`
-	SeenMs int64  `json:"seen_ms,omitempty"`
+	// For a note: the vessel's MMSI, if it has one, when it was last measured, and where it was shown.
+	MMSI   uint32  `json:"mmsi,omitempty"`
+	SeenMs int64   `json:"seen_ms,omitempty"`
+	Lat    float64 `json:"lat,omitempty"`
+	Lon    float64 `json:"lon,omitempty"`
 }
 
 // ReportID is a report's identity.

@@ -78,6 +78,6 @@ The rules are now number 92, so a cluster of bd2a8d3 goes through [an upgrade](.
 | the bus | more fields in beats, statuses and announcements, and a signed poll of the credentials |
 | the log's records and the bus, later | labels' whereabouts in handovers; noted ships and renamings in notices; `heir` in a division's act; `resting`, `leapt_ms` and `passed` in statuses. A sector's id can be like `s2-2` |
 | a node's folder | verdicts and alerts are written before they are served. New is `given-up-history/` |
-| the last fixes | `RoundTrip` in beats, `followed` in notices, `station` in rulings, `lateness` in lessons, and `cells` in seals. A bus message asks for a sector's divisions. New files are `log/admit-spent`, `history/*/cluster` and `history/*/pages`, which is synced once a second |
+| the last fixes | `RoundTrip` in beats, `followed` in notices, `station` and `every_ms` in rulings, a position in a note's act, `lateness` in lessons, and `cells` in seals. A bus message asks for a sector's divisions. New files are `log/admit-spent`, `history/*/cluster` and `history/*/pages`, which is synced once a second |
 | the ledger of reports | fingerprints of 64 bits, which take about 60 MB more |
 | the interface | the flag `unconfirmed`; `dropped` and `witness` in alerts; 409 for an `Idempotency-Key` that is used again; a signature in evidence |

@@ -17,6 +17,8 @@ const (
 	partedForMs = 30_000
 	// An act can reach a watch late, after an outage. Beyond this, the labels that it names may be another vessel's.
 	labelsLastMs = 180_000
+	// One that is not held up takes effect within this time of its vessel's last report.
+	promptMs = 15_000
 )
 
 // holding is an id that a note's vessel has had.
@@ -53,15 +55,17 @@ func (f *fleet) ownMMSI(place int) uint32 {
 }
 
 // findSighting returns the track that an operator saw: the one with its id, if that still has one of its labels, or else the one
-// that has most of those. If none has any, it goes by the id.
+// that has most of those. If none has any, it goes by the id. So it does if the watch has followed that id while the note was
+// on its way, since a note that came in time would have stayed there.
 func (f *fleet) findSighting(seen api.Sighting) (place int, found bool) {
 	named, inUse := f.place(seen.ID)
-	if inUse && labelsShared(&f.tracks[named], seen.Reports) > 0 {
+	followed := inUse && f.vessels[named].BornMs <= seen.SeenMs && f.timeMs-seen.SeenMs > promptMs
+	if followed || inUse && labelsShared(&f.tracks[named], seen.Reports) > 0 {
 		return named, true
 	}
 	most := 0
 	for i := range f.tracks {
-		if shared := labelsShared(&f.tracks[i], seen.Reports); shared > most && !f.isOutOfReach(seen.ID, i) {
+		if shared := labelsShared(&f.tracks[i], seen.Reports); shared > most && !f.isOutOfReach(seen, i) {
 			place, most = i, shared
 		}
 	}
@@ -75,10 +79,15 @@ func (f *fleet) findSighting(seen api.Sighting) (place int, found bool) {
 	return place, place >= 0
 }
 
-// isOutOfReach reports whether a vessel has been lost, and cannot have got to a track. Its labels have then been used again.
-func (f *fleet) isOutOfReach(id string, place int) bool {
-	l := f.lostByID()[id]
-	return l != nil && l.Vessel.isFarFrom(&f.tracks[place], f.timeMs)
+// isOutOfReach reports whether a vessel cannot have got to a track, from where it was lost or else seen. Its labels have then been used again.
+func (f *fleet) isOutOfReach(seen api.Sighting, place int) bool {
+	const slackM, slackMps = 1000, 10
+	t, from := &f.tracks[place], point{seen.Lat, seen.Lon}
+	if l := f.lostByID()[seen.ID]; l != nil {
+		return l.Vessel.isFarFrom(t, f.timeMs)
+	}
+	runM := float64((speedOf(&t.State) + slackMps) * secondsOf(f.timeMs-seen.SeenMs))
+	return from != point{} && from.distanceM(positionOf(&t.State)) > slackM+runM
 }
 
 func labelsShared(t *api.Track, reports []api.ReportID) (shared int) {

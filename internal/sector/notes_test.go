@@ -1,6 +1,7 @@
 package sector_test
 
 import (
+	"cmp"
 	"fmt"
 	"testing"
 
@@ -129,5 +130,38 @@ func noteLate(t *testing.T, lateS int) {
 	f.run(5)
 	if notes := f.watch().Notes(alerts.Now); len(notes) != 1 || notes[0].Track != seen.ID {
 		t.Errorf("the note was on %s, another vessel is %s, and the notes are %s", seen.ID, f.trackOf("a", "1").ID, asJSON(notes))
+	}
+}
+
+// While a note is on its way, the radars give its vessel's label to another.
+func TestALateNoteDoesNotGoToTheVesselThatHasTakenItsLabels(t *testing.T) {
+	for name, c := range map[string]struct{ before, own, other string }{
+		"a neighbour of one that has kept its id": {"1,ve=5", "7,ve=5", "1,n=400,ve=5"},
+		"far from one that this sector never had": {"", "9,n=-8000", "1,n=8000"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f, texts := newDuty(t), []string{cmp.Or(c.before, c.own)}
+			f.reports = func(site string, second int) []api.Report {
+				if !isRadar(site) {
+					return nil
+				}
+				return parseReports(second, texts...)
+			}
+			f.run(20)
+			seen := api.Sighting{ID: "ABROAD", Reports: []api.ReportID{{Site: "a", Label: "1", TimeMs: milliseconds(19)}}}
+			if c.before != "" {
+				seen = loggedSighting(f.trackOf("a", "1"))
+			}
+			seen.SeenMs, seen.Lat, seen.Lon = milliseconds(19), originLat, originLon
+			texts = []string{c.own}
+			f.run(40)
+			texts = []string{c.own, c.other}
+			f.run(20)
+			f.offer(api.Act{ID: "late", Kind: api.PutNote, Order: milliseconds(20), Operation: api.Operation{Text: "armed", Tracks: []api.Sighting{seen}}})
+			f.run(5)
+			if notes := f.watch().Notes(alerts.Now); len(notes) != 1 || notes[0].Track != seen.ID {
+				t.Errorf("the note was on %s, another vessel is %s, and the notes are %s", seen.ID, f.trackOf("a", "1").ID, asJSON(notes))
+			}
+		})
 	}
 }

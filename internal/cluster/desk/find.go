@@ -42,6 +42,7 @@ type findings struct {
 	NewestOrder   int64            `json:",omitempty"`
 	MMSI          uint32           `json:",omitempty"` // of its track
 	SeenMs        int64            `json:",omitempty"`
+	Lat, Lon      float64          `json:",omitempty"`
 	NoteActs      []string         `json:",omitempty"` // that make up its track's note
 	NoteCount     int              `json:",omitempty"`
 	RulingsUsedMs map[string]int64 `json:",omitempty"`
@@ -166,6 +167,7 @@ func (f *findings) describeTrack(memory *alerts.Memory, tracks []api.Track, q qu
 	}
 	if i, shown := slices.BinarySearchFunc(tracks, identity.ID, compareID); shown {
 		f.MMSI, f.SeenMs = tracks[i].MMSI, cmp.Or(tracks[i].SeenMs, memory.TimeMs)
+		f.Lat, f.Lon = tracks[i].Lat, tracks[i].Lon
 		for _, source := range tracks[i].Sources {
 			f.Reports = append(f.Reports, api.ReportID{Site: source.Site, Label: source.Label, TimeMs: source.TimeMs})
 		}

@@ -139,7 +139,8 @@ func checkNotes(count int) error {
 }
 
 func (f findings) sighting() api.Sighting {
-	return api.Sighting{ID: f.Identity.ID, Reports: f.Reports[:min(len(f.Reports), alerts.MostReports)], MMSI: f.MMSI, SeenMs: f.SeenMs}
+	reports := f.Reports[:min(len(f.Reports), alerts.MostReports)]
+	return api.Sighting{ID: f.Identity.ID, Reports: reports, MMSI: f.MMSI, SeenMs: f.SeenMs, Lat: f.Lat, Lon: f.Lon}
 }
 
 func (x *write) merge() {
