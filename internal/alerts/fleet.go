@@ -36,6 +36,7 @@ func followVessels(before *Memory, second Second, sensors *sensors) *fleet {
 	vanished := f.matchIDs(before.Vessels)
 	f.indexMMSIs()
 	f.lost = f.recognise(slices.Concat(before.Lost, vanished))
+	f.recogniseInherited(second.Inherited)
 	f.lost = slices.DeleteFunc(f.lost, func(l *lost) bool { return l.Vessel.Foreign })
 	f.linkAcrossShadows()
 	f.lost = trimLost(f.lost)
@@ -128,6 +129,18 @@ func (f *fleet) recognise(missing []*lost) []*lost {
 		}
 		return found
 	})
+}
+
+// recogniseInherited follows the ids that earlier rules showed and that tracks list as former ones. A handover has
+// no record of most vessels, though alerts and notes name them.
+func (f *fleet) recogniseInherited(inherited func(id string) bool) {
+	for i := 0; i < len(f.tracks) && inherited != nil; i++ {
+		for _, id := range f.tracks[i].Was {
+			if _, inUse := f.place(id); !inUse && inherited(id) && f.renamed[id] == "" && !f.vessels[i].answersTo(id) {
+				f.vessels[i].Was, f.renamed[id] = append([]string{id}, f.vessels[i].Was...), f.tracks[i].ID
+			}
+		}
+	}
 }
 
 // heirByMMSI finds a track with a missing vessel's MMSI, within its reach. One that was shown beside it must have been so from the

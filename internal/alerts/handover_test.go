@@ -41,3 +41,19 @@ func TestAHandoverKeepsOpenAlertsNotesAndLostVessels(t *testing.T) {
 		t.Errorf("found %v", found)
 	}
 }
+
+// New rules give a vessel near a border another id, and list the former one. A handover has no record of a dark vessel.
+func TestAnAlertAndANoteFollowADarkVesselThatNewRulesRename(t *testing.T) {
+	s := newStage(t, square("range", 400))
+	s.add("A", 0, vector{}, vector{})
+	s.run(20)
+	s.write("A", "suspect")
+	handover := s.memory.Handover(func(_, _ float64) bool { return true })
+	s.memory, s.twin = handover.Resume(s.nowMs), handover.Resume(s.nowMs)
+	s.inherited = func(id string) bool { return id == "A" }
+	s.rename("A", "B")
+	s.run(60)
+	s.expect("zone [A]")
+	s.expectNote("B", Now, "B", "suspect")
+	s.expectNote("A", Now, "B", "suspect")
+}

@@ -32,6 +32,7 @@ type stage struct {
 	silent       map[string]bool
 	acts         []api.Act
 	actCount     int
+	inherited    func(id string) bool
 }
 
 func newStage(t *testing.T, zones ...api.Zone) *stage {
@@ -106,7 +107,7 @@ func (s *stage) next() Second {
 			s.sites[i].HeardMs = s.nowMs
 		}
 	}
-	second := Second{TimeMs: s.nowMs, Sites: s.sites, Zones: s.zones, Acts: s.acts}
+	second := Second{TimeMs: s.nowMs, Sites: s.sites, Zones: s.zones, Acts: s.acts, Inherited: s.inherited}
 	s.acts = nil
 	for _, id := range slices.Sorted(maps.Keys(s.tracks)) {
 		t := s.tracks[id]
