@@ -9,15 +9,19 @@ import (
 // that led to it, so a replica that took a peer's state gets the same.
 func (b *Book) Summarise(to io.Writer) {
 	var line []byte
-	write := func(id, holder string, numbers ...int64) {
-		line = append(append(append(line[:0], id...), 0), holder...)
+	write := func(id, text string, tracks []string, numbers ...int64) {
+		line = append(append(append(line[:0], id...), 0), text...)
+		for _, track := range tracks {
+			line = append(append(line, 0), track...)
+		}
 		for _, number := range numbers {
 			line = binary.LittleEndian.AppendUint64(line, uint64(number))
 		}
 		_, _ = to.Write(line) // a hash takes anything
 	}
-	for _, alert := range b.Raised {
-		write(alert.ID, "", int64(alert.Rank), alert.RaisedMs, alert.EndedMs) // its id is a hash of its kind and its subject
+	const stepsPerDegree = 1e7
+	for _, a := range b.Raised { // an id is a hash of a kind and a subject
+		write(a.ID, a.Reason, a.Tracks, int64(a.Rank), a.RaisedMs, a.EndedMs, int64(a.Lat*stepsPerDegree), int64(a.Lon*stepsPerDegree))
 	}
 	for i := range b.Entries {
 		e := &b.Entries[i]
@@ -25,6 +29,6 @@ func (b *Book) Summarise(to io.Writer) {
 		if len(e.Holdings) > 0 {
 			holder = e.holderAt(Now)
 		}
-		write(e.ID, holder, e.EffectMs, e.UndoneMs)
+		write(e.ID, e.Text, []string{holder}, e.EffectMs, e.UndoneMs)
 	}
 }
