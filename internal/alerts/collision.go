@@ -52,20 +52,22 @@ func detectCollisions(s *scene) {
 // lookOut holds a vessel's passes to some limits, with the slower vessels that it could meet within a reach.
 func (s *scene) lookOut(i int, reach, l limits, spent spending) {
 	const fastestCraftMps = 40
-	if spent.exhausted(i) {
+	if isSpent(spent.own[i]) {
 		return
 	}
 	t, speed := &s.tracks[i], s.speeds[i]
 	runM := float64(min(speed, fastestCraftMps) * reach.aheadS)
 	ahead := s.position(i).moved(velocityOf(&t.State).times(runM / speed))
 	for j := range s.grid.near(ahead, runM+reach.gapM+float64(lengthM(t)/2)) {
-		spent.charge(i, 1)
-		if slower := cmp.Or(cmp.Compare(s.speeds[j], speed), j-i) < 0; !slower || spent.exhausted(j) {
+		account := spent.account(i, j)
+		if spent.own[i] != nil {
+			charge(account, 1)
+		}
+		if slower := cmp.Or(cmp.Compare(s.speeds[j], speed), j-i) < 0; !slower || isSpent(account) {
 			continue
 		}
 		if s.checkPass(min(i, j), max(i, j), l) {
-			spent.charge(i, closePassCost)
-			spent.charge(j, closePassCost)
+			charge(account, closePassCost)
 		}
 	}
 }
@@ -153,7 +155,9 @@ func (s *scene) checkPass(i, j int, l limits) bool {
 	if gapM > touchingM {
 		rank = api.Caution
 	}
-	if alarming && gapM <= 0 && !s.isForeign(a.ID) { // well past the threshold, so that a pass which wavers about it raises one alert
+	// To worsen, it must be well past the threshold, so that a pass which wavers about that raises one alert. It need not
+	// have no gap at all: two small hulls are narrower than their tracks' errors, and would collide without ever showing that.
+	if alarming && gapM <= touchingM/2 && !s.isForeign(a.ID) {
 		s.conditions.worsen(pair, rank, p.worseProofMs(l))
 	} else {
 		s.conditions.ease(pair)
@@ -182,19 +186,19 @@ func (s *scene) isRoutine(i, j int, p pass) bool {
 		return false
 	}
 	meeting := s.position(i).moved(velocityOf(&a.State).times(p.inS))
-	return s.isAmongBerths(meeting, onlySite(a) != "" || onlySite(b) != "")
+	return s.isAmongBerths(meeting, onlySite(a), onlySite(b))
 }
 
-// isAmongBerths reports whether two vessels are stopped near a place. Both may rest on the same one site only if it is trusted,
+// isAmongBerths reports whether two vessels are stopped near a place. Both may rest on the same one site only if the pass does too,
 // or a site could invent a harbour around a collision that others see.
-func (s *scene) isAmongBerths(place point, trustsOneSite bool) bool {
+func (s *scene) isAmongBerths(place point, witnesses ...string) bool {
 	const harbourM, mostAsked = 300, 64
 	stopped := s.stoppedNear(place, harbourM, mostAsked)
 	if len(stopped) < 2 {
 		return false
 	}
 	site := onlySite(&s.tracks[stopped[0]])
-	return trustsOneSite || site == "" || slices.ContainsFunc(stopped, func(i int) bool { return onlySite(&s.tracks[i]) != site })
+	return site == "" || slices.Contains(witnesses, site) || slices.ContainsFunc(stopped, func(i int) bool { return onlySite(&s.tracks[i]) != site })
 }
 
 // eitherTends reports whether one of two vessels may mean to come alongside the other.

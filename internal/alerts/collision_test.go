@@ -48,12 +48,17 @@ func TestAnOldWarningDoesNotHideANewCollisionCourse(t *testing.T) {
 }
 
 func TestOneSiteCannotInventAHarbourAroundACollision(t *testing.T) {
-	s := newStage(t)
-	headOn(s, 0)
-	for id, eastM := range map[string]float64{"C": 0, "D": 50} {
-		boat := s.add(id, 0, vector{eastM, 200}, vector{})
-		boat.Sources = boat.Sources[:1]
+	for name, firstSource := range map[string]int{"that several see": 0, "that one other sees": 2} {
+		t.Run(name, func(t *testing.T) {
+			s := newStage(t)
+			a, b := headOn(s, 0)
+			a.Sources, b.Sources = a.Sources[firstSource:], b.Sources[firstSource:]
+			for id, eastM := range map[string]float64{"C": 0, "D": 50} {
+				boat := s.add(id, 0, vector{eastM, 200}, vector{})
+				boat.Sources = boat.Sources[:1]
+			}
+			s.run(90)
+			s.expect("collision [A B]")
+		})
 	}
-	s.run(90)
-	s.expect("collision [A B]")
 }

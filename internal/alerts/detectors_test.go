@@ -380,6 +380,13 @@ func TestOnlyWhatKeepsItsPlaceIsABuoy(t *testing.T) {
 	s.expect("zone [SLOW]")
 }
 
+func TestAWideEllipseDoesNotMakeABuoyOfAVessel(t *testing.T) {
+	s := newStage(t, square("range", 200))
+	s.add("A", 992_350_001, vector{-400, 0}, vector{5, 0}).Cov = [10]float64{0: 400 * 400, 4: 400 * 400, 7: 9, 9: 9}
+	s.run(90)
+	s.expect("zone [A]")
+}
+
 func TestASecondGroundingIsAnEmergencyThoughTheShipHasDriftedSinceTheFirst(t *testing.T) {
 	for adriftS, want := range map[int][]string{20: {"distress [A]"}, 90: {"distress [A] ended", "distress [A]"}} {
 		s := newStage(t)
@@ -416,6 +423,34 @@ func TestABroadcastThatACompanionMayHideIsGivenLonger(t *testing.T) {
 				s.run(750)
 			}
 			s.expect("spoof [A]")
+		})
+	}
+}
+
+func TestOnlyTheHullOfAVesselThatIsSeenHidesABroadcast(t *testing.T) {
+	for name, c := range map[string]struct {
+		at   vector
+		make func(*api.Track)
+		soon bool
+	}{
+		"astern of a long ship":    {vector{250, 0}, func(b *api.Track) { b.Particulars = &api.Particulars{LengthM: 400} }, false},
+		"far abeam of a long ship": {vector{0, 250}, func(b *api.Track) { b.Particulars = &api.Particulars{LengthM: 400} }, true},
+		"beside a lost track":      {vector{0, 70}, func(b *api.Track) { b.Flags |= api.Coasting }, true},
+		"beside a doubtful track":  {vector{0, 70}, func(b *api.Track) { b.Existence = 0.3 }, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newStage(t)
+			for _, site := range s.sites[:2] { // so that enough radars are in range
+				site.ID += "-twin"
+				s.sites = append(s.sites, site)
+			}
+			s.add("A", 235_000_001, vector{}, vector{5, 0}).Flags = api.Disputed
+			c.make(s.add("B", 235_000_002, c.at, vector{5, 0}))
+			if s.run(70); c.soon {
+				s.expect("spoof [A]")
+			} else {
+				s.expect()
+			}
 		})
 	}
 }

@@ -36,6 +36,16 @@ func reachM(t *api.Track, u vector) float64 {
 	return float64(vector{length * u.dot(bow), beam * u.dot(bow.right())}.length() / 2)
 }
 
+// offHullM is how far a point lies from the line between a hull's ends, whichever way that may lie.
+func offHullM(t *api.Track, p point) float64 {
+	way, halfM := positionOf(&t.State).to(p), float64(lengthM(t)/2)
+	bow, known := bowOf(t)
+	if !known {
+		return max(0, way.length()-halfM)
+	}
+	return way.minus(bow.times(max(-halfM, min(halfM, way.dot(bow))))).length()
+}
+
 // bowOf is the unit vector along a hull: its course if it is under way, or else its stated heading.
 func bowOf(t *api.Track) (bow vector, known bool) {
 	if speed := speedOf(&t.State); speed >= underWayMps {

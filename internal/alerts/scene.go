@@ -93,11 +93,12 @@ func (s *scene) isDoubtful(i int) bool {
 // isAid reports whether a track is a buoy, which is there to be passed closely. Anybody can type a buoy's MMSI, so it must also keep its place.
 func (s *scene) isAid(i int) bool {
 	const swingM = 60
+	const ordinaryM, ordinaryMps = 25, 1 // a wider ellipse excuses no more, since a doubted broadcast has one
 	t := &s.tracks[i]
-	if !hasAidsMMSI(t) || s.speeds[i] > stoppedMps+float64(2*sigmaMps(&t.State)) {
+	if !hasAidsMMSI(t) || s.speeds[i] > stoppedMps+float64(2*min(sigmaMps(&t.State), ordinaryMps)) {
 		return false
 	}
-	return s.vessels[i].Origin.distanceM(s.position(i)) <= swingM+float64(3*sigmaM(&t.State))
+	return s.vessels[i].Origin.distanceM(s.position(i)) <= swingM+float64(3*min(sigmaM(&t.State), ordinaryM))
 }
 
 func (s *scene) isStopped(i int) bool {

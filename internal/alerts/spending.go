@@ -1,6 +1,7 @@
 package alerts
 
 import (
+	"cmp"
 	"slices"
 
 	"coastpic/api"
@@ -13,11 +14,15 @@ const (
 	closePassCost = 1000
 )
 
-// spending has, for each track, what its only site has spent in this step. It is nil for a track that two sites hold.
-type spending []*int
+// spending is what the sites have spent in one step. What lies between two sites' tracks goes on an account of that pair,
+// or one site could spend another's budget by sending false tracks at its vessels.
+type spending struct {
+	own     []*int // for each track, its only site's account. It is nil for a track that two sites hold
+	between map[[2]*int]*int
+}
 
 func newSpending(tracks []api.Track) spending {
-	spent, bySite := make(spending, len(tracks)), map[string]*int{}
+	spent, bySite := spending{make([]*int, len(tracks)), map[[2]*int]*int{}}, map[string]*int{}
 	for i := range tracks {
 		site := onlySite(&tracks[i])
 		if site == "" {
@@ -26,18 +31,30 @@ func newSpending(tracks []api.Track) spending {
 		if bySite[site] == nil {
 			bySite[site] = new(int)
 		}
-		spent[i] = bySite[site]
+		spent.own[i] = bySite[site]
 	}
 	return spent
 }
 
-func (s spending) charge(track, cost int) {
-	if s[track] != nil {
-		*s[track] += cost
+// account returns the one that pays for what a track makes of a neighbour, or nil if that is free.
+func (s spending) account(track, neighbour int) *int {
+	pair := [2]*int{s.own[track], s.own[neighbour]}
+	if pair[0] == nil || pair[1] == nil || pair[0] == pair[1] {
+		return cmp.Or(pair[0], pair[1])
+	}
+	if s.between[pair] == nil {
+		s.between[pair] = new(int)
+	}
+	return s.between[pair]
+}
+
+func charge(account *int, cost int) {
+	if account != nil {
+		*account += cost
 	}
 }
 
-func (s spending) exhausted(track int) bool { return s[track] != nil && *s[track] >= siteBudget }
+func isSpent(account *int) bool { return account != nil && *account >= siteBudget }
 
 // onlySite returns the site that all of a track's sources are of, or "".
 func onlySite(t *api.Track) string {

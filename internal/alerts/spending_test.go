@@ -21,3 +21,27 @@ func TestOneSitesFalseCollisionsHideNoRealOne(t *testing.T) {
 		t.Errorf("the real collision is not among %d alerts", len(s.memory.Raised))
 	}
 }
+
+// Each ship rests on one honest site. The hostile one sends its ghosts at other vessels of that site, or heaps them up around those.
+func TestOneSiteCannotSpendAnothersBudget(t *testing.T) {
+	for name, ghostMps := range map[string]float64{"on course to collide": -4, "in company": 8} {
+		t.Run(name, func(t *testing.T) {
+			s := newStage(t)
+			alone := func(track *api.Track, site string) {
+				track.Sources = []api.Source{{Site: site, Label: track.ID, Weight: 1}}
+			}
+			alone(s.add("A", 235_000_001, vector{-150, 0}, vector{6, 0}), "ais")
+			alone(s.add("B", 235_000_002, vector{150, 20}, vector{-6, 0}), "ais")
+			for i := range 420 {
+				alone(s.add(fmt.Sprint("0-", i), uint32(212_000_000+i), vector{0, 5000 + float64(i%40)}, vector{8, 0}), "ais")
+			}
+			for i := range 1000 {
+				alone(s.add(fmt.Sprint("1-", i), uint32(211_000_000+i), vector{300, 5000 + float64(i%40)}, vector{ghostMps, 0}), "hostile")
+			}
+			s.run(4)
+			if !slices.ContainsFunc(s.memory.Raised, func(a *api.Alert) bool { return slices.Equal(a.Tracks, []string{"A", "B"}) }) {
+				t.Errorf("the real collision is not among %d alerts", len(s.memory.Raised))
+			}
+		})
+	}
+}

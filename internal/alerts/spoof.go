@@ -78,11 +78,10 @@ func (s *scene) hasCompanion(i int) bool {
 	t := &s.tracks[i]
 	for j := range s.grid.near(s.position(i), gapM+longestM/2) {
 		other := &s.tracks[j]
-		reachM := gapM + float64(lengthM(other)/2)
-		if j == i || other.Flags&api.Unconfirmed != 0 { // or two false broadcasts would excuse each other
+		if j == i || s.isDoubtful(j) || other.Flags&api.Unconfirmed != 0 { // or two false broadcasts would excuse each other
 			continue
 		}
-		if s.position(i).distanceM(s.position(j)) <= reachM && velocityOf(&t.State).minus(velocityOf(&other.State)).length() <= alikeMps {
+		if offHullM(other, s.position(i)) <= gapM && velocityOf(&t.State).minus(velocityOf(&other.State)).length() <= alikeMps {
 			return true
 		}
 	}

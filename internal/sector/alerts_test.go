@@ -3,6 +3,7 @@ package sector_test
 import (
 	"fmt"
 	"math"
+	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
@@ -224,6 +225,27 @@ func TestACloseQuartersCautionDoesNotHideALaterCollisionCourse(t *testing.T) {
 	f.run(150)
 	if all := f.alerts(api.AlertCollision); !slices.ContainsFunc(all, func(a api.Alert) bool { return a.Rank == api.Warning && a.Acknowledged == nil }) {
 		t.Errorf("the two have collided, and the only alerts are %s", asJSON(all))
+	}
+}
+
+// Two boats are to pass 45 m apart, head on. Half a minute before, one turns at the other.
+func TestACautionDoesNotHideACollisionOfBoatsThatAreNarrowerThanTheirErrors(t *testing.T) {
+	for seed := range uint64(5) {
+		f, random := newDuty(t), rand.New(rand.NewPCG(seed, 1))
+		f.reports = func(site string, second int) []api.Report {
+			if site != "a" && site != "b" {
+				return nil
+			}
+			toGoS, other := float64(100-second), [4]float64{1: 45, 2: -6}
+			if other[0] = 6 * toGoS; toGoS <= 30 {
+				other[1], other[3] = 1.5*toGoS, -1.5
+			}
+			return []api.Report{noisyReport(random, "1", [4]float64{-6 * toGoS, 0, 6, 0}, 8, 0.2), noisyReport(random, "2", other, 8, 0.2)}
+		}
+		f.run(97)
+		if all := f.alerts(api.AlertCollision); !slices.ContainsFunc(all, func(a api.Alert) bool { return a.Rank == api.Warning }) {
+			t.Errorf("seed %d: the two collide in 3 s, and the only alerts are %s", seed, asJSON(all))
+		}
 	}
 }
 

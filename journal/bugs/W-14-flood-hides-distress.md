@@ -13,3 +13,5 @@ and what several sites see has a bound of its own. The book likewise keeps each 
 
 **Attacked.** With a flood of zones in place of one of reports: two zones that held every vessel filled the 20,000 entries, and a vessel in a third raised nothing.
 Each zone now has a reserve of 64 (`TestZonesThatHoldEveryVesselNeitherStopTheWatchNorHideAnEntry`).
+A close pass between two sites' lone tracks was charged to both. So 1,000 false tracks among another site's vessels spent that site's budget, and hid its collisions anywhere.
+What lies between two sites now has an account of its own (`TestOneSiteCannotSpendAnothersBudget`).

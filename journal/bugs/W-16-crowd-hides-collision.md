@@ -13,3 +13,4 @@ What one site alone heaps up, beyond 32 tracks in a square of about 400 m, is se
 
 **Attacked.** One site could still hide a collision that others saw, with just two false tracks: stopped near the meeting, they made it a harbour's routine.
 Where several sites hold both vessels, the stopped ones may now not all rest on one site (`TestOneSiteCannotInventAHarbourAroundACollision`). The drill and the real recordings raise as many alerts as before.
+Two ships that rested on one receiver could still be given a harbour by any other site. Now only the site on which the pass rests is believed alone, and the test has that case.

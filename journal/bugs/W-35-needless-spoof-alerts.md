@@ -14,3 +14,6 @@ A jump, a second use of the MMSI, and radars that overrule the broadcast count a
 Adding the vessel's own half length to the 80 m let a long ship's own echo excuse it, and delayed that alert by nearly four minutes.
 
 **Tests.** `TestABroadcastThatACompanionMayHideIsGivenLonger`, and `TestACrowdedHarbourRaisesNoMoreNeedlessAlertsThanItDid`, which takes one of the six runs, to be quick.
+
+**Attacked.** A false broadcast was excused for 15 minutes by a ship of 400 m that lay 250 m abeam, by a lost track, and by one that was probably no vessel.
+The gap is now measured from the line of the hull, and a doubtful track is no companion (`TestOnlyTheHullOfAVesselThatIsSeenHidesABroadcast`).

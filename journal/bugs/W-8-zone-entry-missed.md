@@ -13,3 +13,4 @@ that was sure of the vessel, up to 30 s before, unless the track has jumped.
 
 **Attacked.** 1,500 random craft crossed zones 4 to 44 m wide, at up to 30 m/s, with a step every second or every five. A dark one that was first seen inside, and had left before its track was 5 s old, raised nothing.
 It now does (`TestADarkCraftThatIsFirstSeenInsideAZoneRaisesAnAlertThoughItLeavesAtOnce`). Six others were missed: each had a buoy's MMSI, made 2 knots, and was still within a buoy's swing of where it was first shown.
+A vessel with a buoy's MMSI and a wide ellipse, as a doubted broadcast has, passed for a buoy at 10 knots. Only an ordinary error is now allowed for (`TestAWideEllipseDoesNotMakeABuoyOfAVessel`).
