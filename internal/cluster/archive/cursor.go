@@ -52,6 +52,7 @@ func (a *Archive) resumeToCut(ctx context.Context, dueMs int64) (*replay, error)
 func (c *cursor) advance(ctx context.Context, want wanted) (found *sector.Cut, clockMs int64, err error) {
 	pace := c.requestPace()
 	for c.reachedMs < sector.CutMs(want.timeMs, want.last) {
+		pace.AwaitBudgets(ctx) // a replay takes seconds, and goes on after its request has ended
 		if pace.Yield(ctx); c.config.Queue.CatchingUp() {
 			return nil, 0, ErrBusy // and its memory is let go
 		}

@@ -8,6 +8,7 @@ import (
 
 	"coastpic/api"
 	"coastpic/internal/cluster/deadline"
+	budgets "coastpic/internal/cluster/share"
 	"coastpic/internal/sector"
 	"coastpic/internal/sleep"
 )
@@ -162,4 +163,18 @@ func TestAnExportFindsAReportThatWasLoggedHoursLater(t *testing.T) {
 	w.trim()
 	w.replicas[0].requireExport(beginMs, beginMs+1000)
 	w.replicas[0].requireExport(w.nowMs-2*3_600_000-120_000, w.nowMs-2*3_600_000-110_000)
+}
+
+// A replay goes on after its request has ended, so it is not enough that the next request waits.
+func TestAReplayWaitsWhileItsHolderIsOverdrawn(t *testing.T) {
+	const debt = 200 * time.Millisecond
+	w := newWorld(t, 1)
+	w.run(40)
+	budget, began := budgets.NewBudget(1, 0), time.Now()
+	budget.Spend(debt)
+	cut, err := w.replicas[0].Cut(budgets.WithBudgets(t.Context(), budgets.Budgets{budget}, func() bool { return true }), beginMs+3000, 0)
+	if w.must(err); time.Since(began) < debt {
+		t.Errorf("it took %v, though its holder owed %v", time.Since(began), debt)
+	}
+	w.requireServed(cut)
 }

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"coastpic/internal/cluster/share"
+	"coastpic/internal/sleep"
 )
 
 // slice is how long paced work runs between two looks at the queue.
@@ -20,6 +21,15 @@ type Pace struct {
 // Pace returns a pace for work whose next step is due within a time, which is asked anew for each.
 func (q *Queue) Pace(within func() time.Duration) *Pace {
 	return &Pace{queue: q, within: within, resumed: time.Now()}
+}
+
+// AwaitBudgets waits until a request's budgets allow more work, or until ctx ends.
+func (p *Pace) AwaitBudgets(ctx context.Context) {
+	if wait := share.Overdrawn(ctx); wait > 0 {
+		share.ChargeSince(ctx, p.resumed)
+		sleep.For(ctx, wait)
+		p.resumed = time.Now()
+	}
 }
 
 // Yield waits while more urgent work wants all the cores, or until ctx ends.

@@ -39,6 +39,9 @@ const leastNotice = 100 * time.Millisecond
 // A queue is late for a while after a step has overrun by more than a little. Its idle moments are then not to spare.
 const toleratedOverrun, lateFor = 250 * time.Millisecond, 2 * time.Second
 
+// After an outage steps are late because their records were. Cores are short only if a late step was itself slow, or if they have not soon caught up.
+const slowStep, caughtUpWithin = 500 * time.Millisecond, 5 * time.Second
+
 // Queue holds the work that is running or waiting.
 //
 // A turn begins once those that are due before it leave a core over. It does not wait for any that is due after
@@ -52,6 +55,7 @@ type Queue struct {
 	overran time.Time
 	// lateSince is when the steps began to be late without a break.
 	lateSince time.Time
+	starved   time.Time // when a step was last late for want of cores
 }
 
 type turn struct {
@@ -71,7 +75,7 @@ func (q *Queue) Do(ctx context.Context, due time.Time, work func()) error {
 
 // Spread is Do for a step, which spreads over all the cores.
 func (q *Queue) Spread(ctx context.Context, due time.Time, work func()) error {
-	defer q.noteOverrun(due)
+	defer q.noteOverrun(time.Now(), due)
 	return q.run(ctx, &turn{due: due, step: true}, work)
 }
 
@@ -106,17 +110,17 @@ func (q *Queue) LateFor() time.Duration {
 	return time.Since(q.lateSince)
 }
 
-// WasLateWithin reports whether a step has overrun its deadline that recently.
-func (q *Queue) WasLateWithin(span time.Duration) bool {
+// WasStarvedWithin reports whether a step has been late for want of cores that recently.
+func (q *Queue) WasStarvedWithin(span time.Duration) bool {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	return time.Since(q.overran) <= span
+	return time.Since(q.starved) <= span
 }
 
 // CatchingUp reports whether steps are later than any change of leader would make them.
 func (q *Queue) CatchingUp() bool { return q.Lateness() > 2*time.Second }
 
-func (q *Queue) noteOverrun(due time.Time) {
+func (q *Queue) noteOverrun(offered, due time.Time) {
 	if overrun := time.Since(due); overrun > toleratedOverrun {
 		q.mu.Lock()
 		defer q.mu.Unlock()
@@ -124,6 +128,9 @@ func (q *Queue) noteOverrun(due time.Time) {
 			q.lateSince = time.Now()
 		}
 		q.overrun, q.overran = overrun, time.Now()
+		if time.Since(offered) > slowStep || time.Since(q.lateSince) > caughtUpWithin {
+			q.starved = q.overran
+		}
 	}
 }
 

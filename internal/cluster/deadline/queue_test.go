@@ -110,3 +110,20 @@ func TestWorkThatIsGivenUpIsNotDoneAndLeavesTheQueue(t *testing.T) {
 		b.expectBegun("export", "step")
 	})
 }
+
+func TestStepsThatCatchUpAfterAnOutageAreNoSignThatCoresAreShort(t *testing.T) {
+	for _, c := range []struct {
+		steps   int
+		each    time.Duration
+		starved bool
+	}{{20, 100 * time.Millisecond, false}, {1, time.Second, true}, {100, 100 * time.Millisecond, true}} {
+		onBench(t, 4, func(b bench) {
+			for range c.steps {
+				_ = b.Spread(b.Context(), In(-10*time.Second), func() { time.Sleep(c.each) })
+			}
+			if b.WasStarvedWithin(time.Second) != c.starved {
+				t.Errorf("%+v: the queue says otherwise", c)
+			}
+		})
+	}
+}

@@ -34,9 +34,9 @@ const (
 type connections struct {
 	limits Limits
 
-	pressed    func() bool
-	noise      budgets
-	handshakes *share.Budget
+	pressed, behind func() bool
+	noise, unserved budgets
+	handshakes      *share.Budget
 
 	mu        sync.Mutex
 	open      map[net.Conn]*connection
@@ -74,9 +74,10 @@ func newConnections(limits Limits) *connections {
 	limits.Connections = cmp.Or(limits.Connections, defaultConnections)
 	limits.ConnectionsPerAddress = cmp.Or(limits.ConnectionsPerAddress, defaultConnectionsPerAddress)
 	limits.HolderBytes = cmp.Or(limits.HolderBytes, defaultHolderBytes)
+	never := func() bool { return false }
 	return &connections{
 		limits: limits, open: map[net.Conn]*connection{}, byAddress: map[string]*pool{}, memory: memory{readers: map[sharedBuffer]map[*charge]bool{}},
-		pressed: func() bool { return false }, handshakes: newHolderBudget(handshakesAtOnce * handshakeWork),
+		pressed: never, behind: never, handshakes: newHolderBudget(leastCores, handshakesAtOnce*handshakeWork),
 	}
 }
 

@@ -4,6 +4,7 @@ import (
 	"net/http"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"coastpic/internal/cluster/credential"
@@ -22,21 +23,34 @@ import (
 const (
 	frameWork      = 20 * time.Microsecond
 	requestWork    = 250 * time.Microsecond
+	writeWork      = 10 * time.Microsecond
 	headByteWork   = 8 * time.Nanosecond // of bytesOfHead
 	answerByteWork = 2 * time.Nanosecond
 	handshakeWork  = 5 * time.Millisecond // with a head that may never end, and what its connection may do before it waits
 )
 
 const (
-	// pressedFor after a step was late. Were it short, a flood would make the next one late as soon as the node had caught up.
+	// pressedFor after a step was late for want of cores. Were it short, a flood would make the next one late as soon as the node had caught up.
 	pressedFor = 30 * time.Second
 	// Sites give up on a connection after two seconds.
 	longestHandshakeWait = 500 * time.Millisecond
+	// crowdOfStreams is more than a coast's consoles have, even before the node has missed those that they left in an outage.
+	crowdOfStreams = 1000
 )
 
-// newHolderBudget is a sixteenth of the node, and at least enough for a coast's consoles that share a token.
-func newHolderBudget(credit time.Duration) *share.Budget {
-	return share.NewBudget(max(float64(parallel.Cores)/16, 0.2), credit)
+// What a coast's 400 consoles need of one node, if they share a token and all come back at once.
+const (
+	leastCores, readCores, pollCores = 0.2, 0.5, 1
+	watchCredit                      = 4 * time.Second
+)
+
+// newHolderBudget is a sixteenth of the node, and at least some cores.
+func newHolderBudget(cores float64, credit time.Duration) *share.Budget {
+	return share.NewBudget(max(float64(parallel.Cores)/16, cores), credit)
+}
+
+func holderBudget(cores float64) func() *share.Budget {
+	return func() *share.Budget { return newHolderBudget(cores, watchCredit) }
 }
 
 // newPollBudget is several times what one console needs.
@@ -45,22 +59,22 @@ func newPollBudget() *share.Budget { return share.NewBudget(0.02, 200*time.Milli
 // newNoiseBudget is one connection's. It is enough for a few of the page's files, and then for a monitor's request each second.
 func newNoiseBudget() *share.Budget { return share.NewBudget(0.0003, 2*time.Millisecond) }
 
-// budgets has one for each holder.
-type budgets struct{ byHolder sync.Map }
+// byHolder has one for each holder. All strangers are one, whose name is empty.
+type byHolder[T any] struct{ all sync.Map }
 
-func (b *budgets) of(holder string, create func() *share.Budget) *share.Budget {
-	found, known := b.byHolder.Load(holder)
+type budgets = byHolder[share.Budget]
+
+func (b *byHolder[T]) of(holder string, create func() *T) *T {
+	found, known := b.all.Load(holder)
 	if !known {
-		found, _ = b.byHolder.LoadOrStore(holder, create())
+		found, _ = b.all.LoadOrStore(holder, create())
 	}
-	return found.(*share.Budget)
+	return found.(*T)
 }
 
-// awaitNoise charges a connection and a holder for frames that carry little, or a request that no token allows.
-// All strangers are one holder, whose name is empty.
-func (conn *connection) awaitNoise(holder string, work time.Duration) {
-	common := conn.owner.noise.of(holder, func() *share.Budget { return newHolderBudget(250 * time.Millisecond) })
-	conn.pause(share.Budgets{common, conn.noise}.Spend(work))
+// awaitUnserved charges a connection and a holder for a request that no token allows.
+func (conn *connection) awaitUnserved(holder string, work time.Duration) {
+	conn.pause(share.Budgets{conn.owner.unserved.of(holder, holderBudget(leastCores)), conn.noise}.Spend(work))
 }
 
 // pause ends early if the connection is closed, since what it holds is then in no account.
@@ -75,7 +89,8 @@ func (conn *connection) awaitChatter(frames int) {
 	conn.owner.mu.Lock()
 	holder := conn.holder
 	conn.owner.mu.Unlock()
-	conn.awaitNoise(holder, time.Duration(frames)*frameWork)
+	common := conn.owner.noise.of(holder, func() *share.Budget { return newHolderBudget(leastCores, 250*time.Millisecond) })
+	conn.pause(share.Budgets{common, conn.noise}.Spend(time.Duration(frames) * frameWork))
 }
 
 func workOf(r *http.Request) time.Duration {
@@ -91,12 +106,9 @@ func noteServed(r *http.Request) {
 
 // awaitHandshake is for one that no ration counts. Nothing shows yet whose it is, so all wait alike, and only a little.
 func (conn *connection) awaitHandshake() {
-	if conn == nil {
-		return
-	}
-	conn.handshakeCharged.Store(true)
-	if wait := conn.owner.handshakes.Spend(handshakeWork); conn.owner.pressed() {
-		conn.pause(min(wait, longestHandshakeWait))
+	if conn != nil && conn.owner.pressed() {
+		conn.handshakeCharged.Store(true)
+		conn.pause(min(conn.owner.handshakes.Spend(handshakeWork), longestHandshakeWait))
 	}
 }
 
@@ -107,32 +119,43 @@ func refundHandshake(r *http.Request) {
 	}
 }
 
-// polled are the routes that every console asks every few seconds. It leaves a node whose alerts are slow to come.
-var polled = []string{"GET /v1/alerts", "GET /v1/zones", "GET /v1/notes", "GET /v1/acts", "GET /v1/lost", "GET /v1/sites", "GET /v1/nodes", "GET /v1/regions"}
-
-// budgeted charges a route's requests to their holder. That has a second budget at this route alone, so that consoles which
-// share a token can still search while one of them asks for much of the past. For its polls each connection has a third.
-func (g *guard) budgeted(next http.HandlerFunc) http.HandlerFunc {
-	var route budgets
-	return func(w http.ResponseWriter, r *http.Request) {
-		holder := credential.Caller(r.Context()).Holder()
-		all := share.Budgets{
-			g.spent.of(holder, func() *share.Budget { return newHolderBudget(2 * time.Second) }),
-			route.of(holder, func() *share.Budget { return share.NewBudget(0.1, 500*time.Millisecond) }),
-		}
-		if conn, counted := r.Context().Value(connectionKey{}).(*connection); counted && slices.Contains(polled, r.Pattern) {
-			all = append(all, conn.polls)
-		}
-		next(w, r.WithContext(share.WithBudgets(r.Context(), all)))
-	}
+// polled are the routes that every console asks every few seconds, and the one by which a node without a replica passes that on.
+// A console leaves a node whose alerts are slow to come.
+var polled = []string{
+	"GET /v1/alerts", "GET /v1/zones", "GET /v1/notes", "GET /v1/acts", "GET /v1/lost", "GET /v1/sites", "GET /v1/nodes", "GET /v1/regions",
+	"GET /v1/sectors/{sector}/watch",
 }
 
-// overdrawnFor returns how long a read must wait for its budgets.
-func overdrawnFor(r *http.Request) time.Duration {
-	if conn, counted := r.Context().Value(connectionKey{}).(*connection); counted && conn.owner.pressed() {
-		return share.Charge(r.Context(), 0)
+var streamed = []string{"GET /v1/watch", "GET /v1/view"}
+
+// budgeted charges a route's requests to their holder, whose polls, streams and other reads have a budget each. It has a smaller one at
+// this route alone, so that consoles which share a token can still search while one of them asks for much of the past.
+func (g *guard) budgeted(next http.HandlerFunc) http.HandlerFunc {
+	var route budgets
+	var streams byHolder[atomic.Int64]
+	return func(w http.ResponseWriter, r *http.Request) {
+		conn, counted := r.Context().Value(connectionKey{}).(*connection)
+		if !counted {
+			next(w, r)
+			return
+		}
+		holder, c := credential.Caller(r.Context()).Holder(), conn.owner
+		all, inForce := share.Budgets{route.of(holder, func() *share.Budget { return share.NewBudget(0.1, 500*time.Millisecond) })}, c.pressed
+		switch {
+		case slices.Contains(polled, r.Pattern):
+			all = append(all, g.polled.of(holder, holderBudget(pollCores)), conn.polls)
+		case slices.Contains(streamed, r.Pattern):
+			open := streams.of(holder, func() *atomic.Int64 { return new(atomic.Int64) })
+			open.Add(1)
+			defer open.Add(-1)
+			// A coast's consoles that read JSON take 2.5 cores. They lose pictures only once those are too late anyway.
+			inForce = func() bool { return c.pressed() && (open.Load() > crowdOfStreams || c.behind()) }
+			all = append(all, g.streamed.of(holder, holderBudget(leastCores)))
+		default:
+			all = append(all, g.spent.of(holder, holderBudget(readCores)))
+		}
+		next(w, r.WithContext(share.WithBudgets(r.Context(), all, inForce)))
 	}
-	return 0
 }
 
 // timed is for a route whose handler waits for nothing before it answers, and has much to do.
@@ -144,4 +167,7 @@ func timed(next http.HandlerFunc) http.HandlerFunc {
 }
 
 // pressed reports whether the node has lately had no cores to spare.
-func (n *node) pressed() bool { return n.cores.WasLateWithin(pressedFor) }
+func (n *node) pressed() bool { return n.cores.WasStarvedWithin(pressedFor) }
+
+// behind reports whether steps are so late that their pictures miss their 2 s.
+func (n *node) behind() bool { return n.cores.Lateness() > time.Second }

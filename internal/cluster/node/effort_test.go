@@ -18,7 +18,6 @@ import (
 	"coastpic/internal/cluster/deadline"
 	"coastpic/internal/cluster/share"
 	"coastpic/internal/cluster/throttle"
-	"coastpic/internal/known"
 )
 
 // smallShare stands for a holder's budget, whatever the cores of this machine.
@@ -130,7 +129,7 @@ func TestRequestsWithoutATokenAreBoundedButNoMonitorWaits(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c, began := newConnections(Limits{}), time.Now()
 		c.pressed = func() bool { return true }
-		c.noise.of("", newSmallBudget)
+		c.unserved.of("", newSmallBudget)
 		var answered atomic.Int64
 		stranger, monitor, route := newCaller(t, c, ""), newCaller(t, c, ""), func(http.ResponseWriter, *http.Request) { answered.Add(1) }
 		flood(10, func() { stranger.get(route, "") }, func() {
@@ -191,28 +190,114 @@ func TestAFloodOfPingsIsReadOnlyAsFastAsItsBudgetAllows(t *testing.T) {
 	}
 }
 
-// Each of a token's streams is as cheap as a console's, and it may have thousands.
+// Each of a token's streams is as cheap as a console's, and it may have thousands. A coast's consoles give way only once pictures are late anyway.
 func TestOneTokensStreamsGiveWayWhileStepsAreLate(t *testing.T) {
-	known.Bug(t, "A-25")
-	synctest.Test(t, func(t *testing.T) {
-		const streams, seconds = 2000, 20
-		c, picture, began := newConnections(Limits{}), make([]byte, 5<<20), time.Now()
-		c.pressed = func() bool { return true }
-		watch := readRoute(new(guard), func(w http.ResponseWriter, _ *http.Request) {
-			_ = http.NewResponseController(w).Flush()
-			for range seconds {
-				time.Sleep(time.Second)
-				_, _ = w.Write(picture)
+	for _, want := range []struct {
+		streams         int
+		behind, giveWay bool
+	}{{2000, false, true}, {400, true, true}, {400, false, false}} {
+		synctest.Test(t, func(t *testing.T) {
+			const seconds = 20
+			c, g, picture, began := newConnections(Limits{}), new(guard), make([]byte, 5<<20), time.Now()
+			c.pressed, c.behind = func() bool { return true }, func() bool { return want.behind }
+			g.streamed.of(credential.Credential{ID: "greedy"}.Holder(), newSmallBudget)
+			var begun, sent atomic.Int64
+			watch := readRoute(g, func(w http.ResponseWriter, r *http.Request) {
+				_ = http.NewResponseController(w).Flush()
+				time.Sleep(time.Duration(begun.Add(1)) * time.Microsecond) // one after another
+				for range seconds {
+					if time.Sleep(time.Second); share.Overdrawn(r.Context()) == 0 { // as a follower asks
+						_, _ = w.Write(picture)
+						sent.Add(1)
+					}
+				}
+				time.Sleep(time.Second) // so that none ends before the last picture
+			})
+			var all sync.WaitGroup
+			for range want.streams {
+				console := newCaller(t, c, "greedy")
+				all.Go(func() { console.get(watch, "GET /v1/watch") })
+			}
+			all.Wait()
+			cores := float64(sent.Load()) * float64(len(picture)) * float64(answerByteWork) / float64(time.Since(began))
+			if want.giveWay && cores > 1.5*smallShare || !want.giveWay && int(sent.Load()) < want.streams*seconds {
+				t.Errorf("%+v: the streams had %d pictures, and %.2f cores", want, sent.Load(), cores)
 			}
 		})
-		var all sync.WaitGroup
-		greedy := newCaller(t, c, "greedy")
-		for range streams {
-			all.Go(func() { greedy.get(watch, "") })
+	}
+}
+
+// Steps are late after every outage, which is when a whole watch comes back. The works are those of the full coast.
+func TestAWatchThatSharesATokenMeetsNoBudget(t *testing.T) {
+	const consoles, patience = 400, 500 * time.Millisecond
+	type asking struct {
+		pattern     string
+		work, every time.Duration
+	}
+	ownPolls := asking{"GET /v1/alerts", time.Millisecond, time.Second}
+	for name, habits := range map[string][]asking{
+		"polls that another node passes on": {{"GET /v1/sectors/{sector}/watch", 500 * time.Microsecond, time.Second / 2}},
+		"a chosen vessel":                   {ownPolls, {"GET /v1/regions/{region}/pictures/{time}/tracks/{track}", 300 * time.Microsecond, time.Second}},
+		"names":                             {ownPolls, {"GET /v1/tracks", 10 * time.Millisecond, 30 * time.Second}},
+		"a view that is opened again":       {ownPolls, {"GET /v1/view", 0, time.Second / 2}},
+	} {
+		watch := func(t *testing.T) {
+			c, g, until := newConnections(Limits{}), new(guard), time.Now().Add(pressedFor)
+			c.pressed = func() bool { return true }
+			var all sync.WaitGroup
+			var slow atomic.Int64
+			for _, habit := range habits {
+				route := readRoute(g, func(_ http.ResponseWriter, r *http.Request) {
+					share.Compute(r.Context(), func() { time.Sleep(habit.work) })
+				})
+				proxy := newCaller(t, c, "watch")
+				for range consoles {
+					all.Go(func() {
+						for ; time.Now().Before(until); time.Sleep(habit.every) {
+							if proxy.get(route, habit.pattern) > patience {
+								slow.Add(1)
+							}
+						}
+					})
+				}
+			}
+			if all.Wait(); slow.Load() > 0 {
+				t.Errorf("%d requests were slow", slow.Load())
+			}
 		}
-		all.Wait()
-		if cores := float64(streams*seconds*len(picture)) * float64(answerByteWork) / float64(time.Since(began)); cores > 1.5*smallShare {
-			t.Errorf("the streams had %.2f cores", cores)
+		t.Run(name, func(t *testing.T) { synctest.Test(t, watch) })
+	}
+}
+
+func TestAWholeWatchLoadsThePageAndSignsInWithoutWaiting(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const consoles, requests = 400, 24 // the page's files twice, the sign-in, and a browser's preflights
+		c, began := newConnections(Limits{}), time.Now()
+		c.pressed = func() bool { return true }
+		var all sync.WaitGroup
+		for range consoles {
+			browser := newCaller(t, c, "")
+			all.Go(func() {
+				for range requests {
+					browser.get(func(http.ResponseWriter, *http.Request) {}, "")
+				}
+			})
+		}
+		if all.Wait(); time.Since(began) > 0 {
+			t.Errorf("they waited %v", time.Since(began))
+		}
+	})
+}
+
+func TestWhatWasReadWhileCoresWereToSpareIsNoDebt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c, pressed := newConnections(Limits{}), false
+		c.pressed = func() bool { return pressed }
+		reader, route := newCaller(t, c, "checker"), readRoute(new(guard), func(_ http.ResponseWriter, r *http.Request) { share.Charge(r.Context(), time.Minute) })
+		reader.get(route, "")
+		pressed = true
+		if took := reader.get(route, ""); took > 0 {
+			t.Errorf("its first read after a late step waited %v", took)
 		}
 	})
 }

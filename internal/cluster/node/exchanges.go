@@ -34,7 +34,7 @@ type exchange struct {
 	charge *charge
 	body   io.Closer       // a stranger's, over HTTP/2. Over HTTP/1, what is unread stays in the socket
 	valid  context.Context // ends when its token is revoked
-	begun  func(bytes int) // if set, it is called before the first write
+	sends  func(bytes int) // if set, it is called before each write
 	caller string          // the holder of its token, or empty
 	served bool            // by a route that its token allows
 }
@@ -64,7 +64,7 @@ func chargeExchanges(next http.Handler) http.HandlerFunc {
 		}
 		next.ServeHTTP(x, r)
 		if !x.served && x.conn.owner.pressed() {
-			x.conn.awaitNoise(x.caller, workOf(r))
+			x.conn.awaitUnserved(x.caller, workOf(r))
 		}
 
 		// The server sends what is buffered once this returns, where nothing would charge it.
@@ -115,9 +115,9 @@ func withRoom(request context.Context) context.Context {
 	return request
 }
 
-func whenAnswerBegins(r *http.Request, begun func(bytes int)) {
+func beforeEachWrite(r *http.Request, sends func(bytes int)) {
 	if x, charged := r.Context().Value(exchangeKey{}).(*exchange); charged {
-		x.begun = begun
+		x.sends = sends
 	}
 }
 
@@ -151,9 +151,8 @@ func (x *exchange) FlushError() error {
 
 // await begins a wait for the client to read some bytes.
 func (x *exchange) await(bytes int) (stalled *time.Timer, done func()) {
-	if x.begun != nil {
-		x.begun(bytes)
-		x.begun = nil
+	if x.sends != nil {
+		x.sends(bytes)
 	}
 	if x.body != nil {
 		_ = x.body.Close() // no stranger's is wanted once its answer has begun

@@ -41,7 +41,8 @@ type guard struct {
 	nowMs   func() int64 // the cluster's time, so that one wrong clock expires nothing
 	atOnce  int
 	reads   *share.Rations
-	spent   budgets
+
+	spent, polled, streamed budgets
 
 	mu   sync.Mutex
 	open map[string]*requests // by holder; none is empty

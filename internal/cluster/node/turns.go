@@ -78,9 +78,9 @@ func madeInTurn(next http.HandlerFunc) http.HandlerFunc {
 			return
 		}
 		// The budgets are looked at in turn, or all of a flood would be let in before any had been charged.
-		if made := turns.makeIf(w, r, func() bool { return overdrawnFor(r) == 0 }, func() {}, next); !made {
+		if made := turns.makeIf(w, r, func() bool { return share.Overdrawn(r.Context()) == 0 }, func() {}, next); !made {
 			turns.overdrawn.run(w, r, func(endTurn func()) {
-				sleep.For(r.Context(), overdrawnFor(r)) // what follows sees that it has ended
+				sleep.For(r.Context(), share.Overdrawn(r.Context())) // what follows sees that it has ended
 				turns.makeIf(w, r, func() bool { return true }, endTurn, next)
 			})
 		}
@@ -100,11 +100,10 @@ func (t *readTurns) makeIf(w http.ResponseWriter, r *http.Request, allowed func(
 			}
 			share.Charge(r.Context(), workOf(r))
 			defer time.AfterFunc(quickWithin, func() { endQuick(); makeWay() }).Stop()
-			whenAnswerBegins(r, func(bytes int) {
-				share.Charge(r.Context(), time.Duration(bytes)*answerByteWork)
-				endQuick()
-				endMaking()
-				makeWay()
+			begun := sync.OnceFunc(func() { endQuick(); endMaking(); makeWay() })
+			beforeEachWrite(r, func(bytes int) {
+				share.Charge(r.Context(), writeWork+time.Duration(bytes)*answerByteWork)
+				begun()
 			})
 			next(w, r)
 		})

@@ -49,18 +49,26 @@ func (all Budgets) Spend(work time.Duration) (wait time.Duration) {
 
 type budgetsKey struct{}
 
-// WithBudgets returns a context for a request whose work is charged to them.
-func WithBudgets(request context.Context, budgets Budgets) context.Context {
-	return context.WithValue(request, budgetsKey{}, budgets)
+type bill struct {
+	Budgets
+	inForce func() bool
+}
+
+// WithBudgets returns a context for a request whose work is charged to them, while they are in force. Other work is free, and leaves no debt.
+func WithBudgets(request context.Context, budgets Budgets, inForce func() bool) context.Context {
+	return context.WithValue(request, budgetsKey{}, bill{budgets, inForce})
 }
 
 // Charge spends some of a request's budgets, if it has any.
 func Charge(request context.Context, work time.Duration) (wait time.Duration) {
-	if budgets, charged := request.Value(budgetsKey{}).(Budgets); charged {
-		return budgets.Spend(work)
+	if b, charged := request.Value(budgetsKey{}).(bill); charged && b.inForce() {
+		return b.Spend(work)
 	}
 	return 0
 }
+
+// Overdrawn returns how long a request must wait for its budgets.
+func Overdrawn(request context.Context) (wait time.Duration) { return Charge(request, 0) }
 
 // ChargeSince is Charge for work that has just ended. The holder's next requests wait for it.
 func ChargeSince(request context.Context, began time.Time) { Charge(request, time.Since(began)) }

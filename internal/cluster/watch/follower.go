@@ -61,6 +61,14 @@ type progress struct {
 	sent [feedMs / 1000]stamp
 }
 
+// passOver lets go of the picture that is awaited. When the stream is next woken, it goes on from the latest.
+func (p *progress) passOver() {
+	if p.encoding != nil {
+		p.encoding.holders.Add(-1)
+	}
+	p.encoding, p.skip = nil, true
+}
+
 func (p *progress) sentOf(timeMs int64) *stamp { return &p.sent[timeMs/1000%int64(len(p.sent))] }
 
 // streamed returns the revision that the reader has of a version's second, where that matters.
@@ -137,6 +145,10 @@ func (f *follower) lostRegion() bool {
 func (f *follower) sendWhatIsReady(ctx context.Context, out *http.ResponseController) error {
 	for _, region := range f.regions {
 		p := &f.progress[region]
+		if share.Overdrawn(ctx) > 0 {
+			p.passOver()
+			continue
+		}
 		if p.alive {
 			f.prepare(region, p)
 		}
@@ -144,12 +156,11 @@ func (f *follower) sendWhatIsReady(ctx context.Context, out *http.ResponseContro
 			continue
 		}
 		s, e := p.awaited, p.encoding
-		p.encoding = nil
 		if f.form == jsonForm && !share.HasRoom(ctx, e.bytes, f.paceWith(e.bytes)) { // a view is sent in small pieces
-			e.holders.Add(-1)
-			p.skip = true
-			continue // until it is next woken
+			p.passOver()
+			continue
 		}
+		p.encoding = nil
 		if err := f.deliver(out, region, s, e); err != nil {
 			return err
 		}

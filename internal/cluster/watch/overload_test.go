@@ -4,11 +4,13 @@ import (
 	"context"
 	"fmt"
 	"net/http"
+	"net/http/httptest"
 	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
 
+	"coastpic/internal/cluster/share"
 	"coastpic/internal/sector"
 )
 
@@ -125,4 +127,32 @@ func TestJSONIsNotWrittenOverWhileAReaderHoldsIt(t *testing.T) {
 			t.Errorf("with %d holders, reuse is %v", holders, reused)
 		}
 	}
+}
+
+func TestAStreamSkipsPicturesWhileItsHolderIsOverdrawn(t *testing.T) {
+	c := startCluster(t, nil)
+	c.publish(c.replicas(), 10, 0)
+	var pressed atomic.Bool
+	var asked atomic.Int64
+	spent := share.NewBudget(1e-6, 0)
+	web := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		inForce := func() bool { spent.Spend(time.Second); asked.Add(1); return pressed.Load() }
+		_ = c.nodes[3].serveEvents(w, r.WithContext(share.WithBudgets(r.Context(), share.Budgets{spent}, inForce)))
+	}))
+	defer web.Close()
+	defer web.CloseClientConnections()
+	stream := c.watch(&testNode{url: web.URL}, "regions=r01", "")
+	stream.expect("r01", 10, 0)
+	awaitRounds := func() {
+		before := asked.Load()
+		eventually(t, "the stream to look at its budgets", func() bool { return asked.Load() > before+1 })
+	}
+	pressed.Store(true)
+	awaitRounds()
+	c.publish(c.replicas(), 11, 0)
+	c.publish(c.replicas(), 12, 0)
+	eventually(t, "the newest to be known", func() bool { return c.nodes[3].sector(0).feed.known().has(stamp(versionOf(12, 0))) })
+	awaitRounds()
+	pressed.Store(false)
+	stream.expect("r01", 12, 0)
 }
