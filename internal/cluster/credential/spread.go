@@ -21,7 +21,11 @@ const spreadsWithin = 2 * time.Second
 // AwaitSpread follows the Record of a revocation, and says where that cannot be relied on yet.
 func (l *Ledger) AwaitSpread(ctx context.Context, c Credential) error {
 	told := map[string]bool{l.name: true}
-	for until := time.Now().Add(spreadsWithin); len(untold(l.log.Logs(), told)) > 0 && time.Now().Before(until); {
+	// A node that holds no sector honours tokens too. If it can be heard it is given the time to learn, though it cannot withhold the confirmation.
+	awaited := func() bool {
+		return len(untold(l.log.Logs(), told)) > 0 || slices.ContainsFunc(l.reachable(), func(node log.NodeState) bool { return !told[node.Name] })
+	}
+	for until := time.Now().Add(spreadsWithin); awaited() && time.Now().Before(until); {
 		if !sleep.For(ctx, pollsApart) {
 			return ctx.Err()
 		}

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"context"
 	"encoding/json"
 	"errors"
 	"net/http"
@@ -93,7 +94,8 @@ func (n *node) refuseSignIn(w http.ResponseWriter, r *http.Request, err error) {
 func (n *node) signOut() http.HandlerFunc {
 	oneByOne := turns{atOnce: 1}
 	return func(w http.ResponseWriter, r *http.Request) {
-		oneByOne.run(w, r, func(func()) {
+		oneByOne.run(w, r, func(endTurn func()) {
+			defer context.AfterFunc(validOf(r.Context()), endTurn)() // the next need not wait until the revocation has spread
 			switch c := credential.Caller(r.Context()); {
 			case !c.IsSignIn():
 				answer.Errorf(w, http.StatusConflict, "this token is not a sign-in: only an administrator can revoke it")

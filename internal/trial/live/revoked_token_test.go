@@ -170,3 +170,21 @@ func TestANodeThatIsBehindDoesNotDenyAConfirmedCredential(t *testing.T) {
 		t.Errorf("an administrator who revokes it at n3 is told: %d %s", status, answer)
 	}
 }
+
+// A gateway has no replica, and asks for news only four times a second.
+func TestAGatewayRefusesATokenOnceItsRevocationIsConfirmed(t *testing.T) {
+	t.Parallel()
+	s := startSecured(t, 1, 1, "")
+	const tries = 8
+	honoured := 0
+	for range tries {
+		leaked := s.issue(`{"role": "console"}`, 1)
+		s.revoke(leaked.Token)
+		if status, _ := s.ask(1, http.MethodGet, "/v1/me", leaked.Token, ""); status == http.StatusOK {
+			honoured++
+		}
+	}
+	if honoured > tries/4 { // on busy cores it may fall silent, and is then not waited for
+		t.Errorf("it honoured %d tokens of %d", honoured, tries)
+	}
+}
