@@ -61,7 +61,8 @@ The drill of alerts, on seeds 1 to 3 of `harbour+real+incidents` and `bay+real+i
 | One merge or split beyond 256 that are in use is refused | W-26 |
 | On a new or troubled connection, a scan of over 5 KiB takes one more round trip | P-2 |
 | While all links are slow, a dead leader is replaced after up to 6 s, and a dead connection after 10 s | P-8 |
-| A revocation takes one more round trip, and gets 503 while any sector lacks a majority | A-23 |
+| A revocation waits for every node in reach, which takes up to 2 s, and gets 503 while any sector lacks a majority | A-23 |
+| On a node that is short of cores, a token's heavy reads and replays wait, and its streams skip pictures that are late anyway | A-25 |
 | With one node down, another that restarts recomputes about a minute before it answers | H-12 |
 | After `admit`, an empty log is founded 2 s later | L-23 |
 | If two of three voters are lost during a move, `admit` waits until one of them is started on an empty disk | L-25 |

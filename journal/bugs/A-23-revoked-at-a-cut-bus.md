@@ -29,4 +29,7 @@ A gateway that was paused for 1 to 8 s answered all 200 requests that came just 
 Any node that was still heard after 2 s counted as told, though it might itself hear nothing. Now only an older program does: a new field in beats, `Testifies`, tells them apart.
 And while two replicas were moving, the newcomers made the majority seem larger, so the two that were leaving could go on untold.
 During an upgrade from bd2a8d3 a revocation was confirmed in 3.4 s, and during a move in 0.4 s, and every node then refused the token. With a sector down the answer was 503, and the four live nodes refused it.
-A gateway of the older program, which is not waited for, still honoured it just after the confirmation.
+
+**Attacked.** Only majorities were waited for, so a gateway honoured a token just after the confirmation: one of bd2a8d3 in 6 tries of 8, and one of this program in 8 of 8.
+The confirmation now waits until every node in reach says that it knows, or for 2 s. Neither gateway then honoured any (`TestAGatewayRefusesATokenOnceItsRevocationIsConfirmed`).
+That costs up to a quarter of a second with gateways, and 2 s while any node runs the older program or has just died. A revocation that the older program itself confirms still waits for nobody, and nothing here can change that.

@@ -10,10 +10,12 @@ The growth is not what the clients hold, which [is bounded](A-22-token-holders-m
 A stranger's pings were the worst: on a small node they had two thirds of the processor's time, all in the standard library, where no limit saw them. Handshakes and requests without a token had no bound either.
 A viewer's requests were limited by their number, though one for `/metrics` or a wide search costs as much as hundreds of others.
 
-**Fix.** That work is charged to budgets of processor time, and beyond them its client waits (`node/effort.go`, `share/budget.go`). A budget is a sixteenth of the cores, and at least a fifth of one.
+**Fix.** That work is charged to budgets of processor time, and beyond them its client waits (`node/effort.go`, `share/budget.go`). A budget is a sixteenth of the cores, and at least what 400 consoles need.
 
 - HTTP/2 frames that carry little are always charged, to their connection's holder or to all strangers together. A reader's window frames are free (`throttle/chatter.go`).
-- The rest waits only for 30 s after a step has been late: handshakes, requests that no token allows, and each holder's reads. A read pays for the time of its lists, searches and replays.
+- The rest is charged only for 30 s after a step has been late for want of cores: handshakes, requests that no token allows, and each holder's polls, streams and other reads. A read pays for the time of its lists and searches.
+- A replay waits for its holder's budget between records, even after its request has ended.
+- A stream pays for each write, and skips pictures while its holder is overdrawn. That holds only for a holder with over 1,000 streams, or while steps are over a second late, since 400 honest consoles that read JSON take 2.5 cores.
 - Smaller budgets spare honest use. A holder has one at each route, and a connection has one for a console's polls and one for a monitor's requests. A site gets its handshake back.
 
 Each flood then ran for 10 s beside the full coast, on six cores of a busy machine, once. The age is that of the newest picture as a poller saw it, so it is over 1 s when none is late.
@@ -38,14 +40,18 @@ With the fix, the node was still 10 s behind 25 s after the last flood.
 
 **What remains, and what was tried.**
 
-- A stream pays only when it begins. Each of a flood's is like an honest console's, and a budget that spared 400 of those would hardly bound it.
-- One replay of a past picture costs more than the 5 s that a client is ever made to wait, and goes on after its request has ended. So two are always running, and the rows after that flood include what it left.
+- The table is from before streams and replays gave way. Nothing is bounded until a step has been late, so a flood's first seconds still cost pictures.
 - What a node asks of another over the bus is not charged there, so a flood at a node without replicas is bounded only by that node's own lateness.
 - At first requests that had waited went on together, `/metrics` was not timed, and the fixed charges were under half as large. Pictures were then 21 s old by the seventh flood.
 
 **What to do.** Revoke the token of a viewer that floods.
 
-**Cost.** For 30 s after a late step, a token that is over its budgets has its reads at that route answered one by one, each after up to 5 s. One that has stood in that line for 20 s gets 503.
-In a crowd of over 1,000 new connections each then waits up to 0.5 s, and a crowd that loads the page waits too.
+**Cost.** For 30 s after a step that lacked cores, a token that is over its budgets has its reads at that route answered one by one, each after up to 5 s. One that has stood in that line for 20 s gets 503.
+In a crowd of over 1,000 new connections each then waits up to 0.5 s.
 
-**Tests.** Those in `node/effort_test.go` and `throttle/chatter_test.go`. `TestOneTokensStreamsGiveWayWhileStepsAreLate` is marked as failing.
+**Tests.** Those in `node/effort_test.go` and `throttle/chatter_test.go`, `TestAStreamSkipsPicturesWhileItsHolderIsOverdrawn` and `TestAReplayWaitsWhileItsHolderIsOverdrawn`.
+
+**Attacked.** The first budgets held honest use back after every outage, since any late step put them in force. In simulated time, 400 consoles with one token waited over half a second for thousands of requests:
+polls that another node passed on, a chosen vessel, names, and views that were opened again. A watch that loaded the page waited 11 s. What a checker had read before the outage was a debt of 5 s.
+Now a step counts only if it was itself slow, or steps have been late for 5 s. Nothing is charged at other times, polls have their own budget, and each budget can save up 4 s.
+That lets a flood of reads have half a core where it had a fifth, and a flood of polls one.

@@ -9,3 +9,6 @@ and were rightly told that the node is overloaded. The connection's window, whic
 so each scan now pauses after its head until all have arrived. With that fault planted, the new test failed 10 times of 12, and the old one 6. Without it, it passed 30 times of 30 beside the busy loops.
 
 **Cost.** None.
+
+**Read again,** by somebody who did not write it. It is at least as strict: the scans are as many and as large, and each must still be answered 200. That they are binary makes no difference to the window.
+With the same fault planted on one core, it failed 6 times of 6, and the old one never.
