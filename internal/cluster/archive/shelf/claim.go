@@ -3,6 +3,7 @@ package shelf
 import (
 	"errors"
 	"io"
+	"io/fs"
 	"os"
 	"path/filepath"
 )
@@ -13,6 +14,9 @@ import (
 // Claim deletes those files if another cluster made them, and notes that they are now this one's.
 // Earlier programs left no note, and a cluster that they founded has no id.
 func (s *Shelf) Claim(cluster string) error {
+	if _, err := os.Stat(s.dir); errors.Is(err, fs.ErrNotExist) { // the node keeps nothing of this sector
+		return nil
+	}
 	note, _ := os.ReadFile(s.Path(0, clusterFile)) // then it has no checksum
 	maker, unreadable := CutSum(note)
 	if cluster == "" || unreadable == nil && string(maker) == cluster {
