@@ -80,7 +80,13 @@ func (c *claimed) standIn(genuine *api.Picture) (_ *api.Picture, line []byte) {
 }
 
 func roundsTo(whole api.Picture, stored *api.Picture) bool {
-	rounded := new(shown.Rounder).Round(shown.Moment{}, [][]api.Track{whole.Tracks}).Tracks(func(_, _ float64) bool { return true })
+	// History rounds a track at a seam into its region, so each may be rounded either way.
+	places := map[[2]float64]bool{}
+	for _, track := range stored.Tracks {
+		places[[2]float64{track.Lat, track.Lon}] = true
+	}
+	tracks := shown.Within(whole.Tracks, func(lat, lon float64) bool { return places[[2]float64{lat, lon}] })
+	rounded := new(shown.Rounder).Round(shown.Moment{}, [][]api.Track{tracks}).Tracks(func(_, _ float64) bool { return true })
 	made := api.Picture{
 		Region: whole.Region, TimeMs: whole.TimeMs, Version: whole.Version, Revision: whole.Revision, Final: whole.Final, Stored: true, Tracks: rounded,
 	}

@@ -16,6 +16,13 @@ import (
 
 // upgraded is oneVessel with only the stored tracks of its pictures, moved some way north.
 func upgraded(northDeg float64) Source {
+	return storedAs(func(tracks []api.Track) []api.Track {
+		tracks[0].Lat += northDeg
+		return tracks
+	})
+}
+
+func storedAs(change func([]api.Track) []api.Track) Source {
 	return func(ctx context.Context, path string) (*http.Response, error) {
 		answer, err := oneVessel(ctx, path)
 		if !strings.Contains(path, "/pictures/") {
@@ -23,8 +30,7 @@ func upgraded(northDeg float64) Source {
 		}
 		var picture api.Picture
 		err = json.NewDecoder(answer.Body).Decode(&picture)
-		picture.Tracks[0].Lat += northDeg
-		picture.Stored = true
+		picture.Tracks, picture.Stored = change(picture.Tracks), true
 		picture.Tracks = new(shown.Rounder).Round(shown.Moment{}, [][]api.Track{picture.Tracks}).Tracks(func(_, _ float64) bool { return true })
 		picture.Seal()
 		answer.Body = io.NopCloser(bytes.NewReader(picture.AppendJSON(nil)))
@@ -56,5 +62,18 @@ func TestAfterAnUpgradeTheRoundedTracksAndTheReportsAreStillCompared(t *testing.
 		if err == nil || errors.Is(err, ErrUpgraded) != test.genuine {
 			t.Errorf("%s: %v", name, err)
 		}
+	}
+}
+
+// History keeps a track in its region, and so rounds it the other way if it lies within centimetres of a seam.
+func TestAfterAnUpgradeATrackAtASeamIsStillGenuine(t *testing.T) {
+	v, err := Verify(exported(t))
+	if err == nil {
+		err = v.Compare(t.Context(), storedAs(func(tracks []api.Track) []api.Track {
+			return shown.Within(tracks, func(_, lon float64) bool { return lon < 0.5 })
+		}))
+	}
+	if !errors.Is(err, ErrUpgraded) {
+		t.Error(err)
 	}
 }

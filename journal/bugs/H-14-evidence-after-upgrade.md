@@ -11,3 +11,5 @@ without still fails, with that explanation.
 **Cost.** None.
 
 **Tests.** `TestGenuineEvidenceIsNotCalledFalseUnderANewProgram`, `TestAfterAnUpgradeTheRoundedTracksAndTheReportsAreStillCompared`.
+
+**Attacked.** Files whose pictures or reports were dropped, doubled, swapped or emptied were all called false. But so was a genuine one with a track on a seam: see [H-31](H-31-evidence-of-a-track-at-a-seam.md).

@@ -10,3 +10,5 @@ In a cluster that has already grown, `status` asks for the newer `node.yaml`: wi
 **Cost.** A cluster of one voter with gateways needs them running when it is first started.
 
 **Test.** `TestAClusterOfOneNodeWithLogsIsGivenNoSecond`, and the two tests `TestTheFirstNodeOfAGrownCluster…`. Those would now have skipped, so they grow their cluster as `add` used to.
+
+**Attacked.** The first node of a grown cluster was started on an empty disk, with its gateway running and the other voters paused, and then killed. It refused scans, rejoined when they were back, and had every report.

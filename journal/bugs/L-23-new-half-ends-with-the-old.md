@@ -31,3 +31,5 @@ On six nodes, an old half was also put back to an image from before the division
 (`TestANewHalfThatIsOnlyInItsLogOutlivesTheLossOfTheOld`). On four nodes, the old half was also left with only a disk from before the division. It refused, and exports failed with 503.
 With the agreement in a stretch that the new half's node had copied, the division was made again, and every report of the new half was kept.
 By reading, a node that is paused throughout an `admit` is a missing one. If all the new half's nodes are, their history goes to `given-up-history`.
+
+**Attacked.** With a new half only in its log, every node was killed 1.5, 3.5, 5 and 7 s after the `admit`. On six nodes, the three of the new half were paused for 12 s, from 3.5 and 5 s after it. Both halves served each time, with every report of the new half.

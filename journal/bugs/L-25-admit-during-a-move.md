@@ -13,3 +13,5 @@ When the two sides met, all that a and b had confirmed meanwhile would be given 
 
 **Paused nodes.** A node that is paused throughout an `admit` is a missing one: nothing can tell it from a dead one. What it alone holds is given up, and goes to `given-up-TIME` when it wakes.
 The simulation's disasters freeze the absent nodes in a third of their runs. The guide now says to start or resume every surviving node first.
+
+**Also run.** `make operations` passed all 36 operations with five replicas after this fix, from seed 60107, and with three just before it, from seed 60106.
