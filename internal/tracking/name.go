@@ -67,6 +67,9 @@ func name(vessels []vessel, forgotten []gone, s *scene.Scene, sites siteList, fi
 	claimForLapsed(claims, vessels, s, now)
 	believeGiven(claims, vessels, s)
 	taken := grant(claims, vessels, now.TimeMs)
+	for k := range forgotten { // a strand that has been continued would give the same id again, to whichever vessel has it now
+		taken[forgotten[k].id] = true
+	}
 	noteRenamings(vessels, now)
 	for g := range vessels {
 		v := &vessels[g]

@@ -6,6 +6,7 @@ import (
 	"strconv"
 	"testing"
 
+	"coastpic/api"
 	"coastpic/internal/known"
 )
 
@@ -100,11 +101,99 @@ func TestOneLabelAloneGivesNoIDToAVesselThatLiesWhereAnotherShould(t *testing.T)
 
 // Each lies just where it should, but no label is its own any more.
 func TestVesselsKeepTheirIDsThoughAllTheirLabelsChangeInALongOutage(t *testing.T) {
-	known.Bug(t, "S-32")
 	s, one, other := newSea(t), ship{label: "1", ve: 5}, ship{label: "2", n: 200, ve: 5}
 	s.steadily(30, radars, one, other)
 	id := s.trackOf(one).ID
 	s.run(120, nil)
 	s.steadily(30, radars, one.called("2"), other.called("1"))
+	s.wantID(one, id)
+}
+
+// Every radar has exchanged the labels of each two neighbours. After the shorter outages their strands are still kept.
+func TestNeighboursWhoseLabelsAreExchangedInAnOutageKeepTheirIDs(t *testing.T) {
+	for _, outageS := range []int{40, 70, 120} {
+		s, ships := newSea(t), shipsAbreast(4, 0)
+		ships = append(ships, ship{label: "4", e: -2000}, ship{label: "5", e: -2100})
+		s.steadily(30, radars, ships...)
+		var ids []string
+		for _, v := range ships {
+			ids = append(ids, s.trackOf(v).ID)
+		}
+		s.run(outageS, nil)
+		for k := range ships {
+			ships[k].label = strconv.Itoa(k ^ 1)
+		}
+		for range 30 {
+			s.steadily(1, radars, ships...)
+			for k, v := range ships {
+				s.wantID(v, ids[k])
+			}
+		}
+	}
+}
+
+// They were abreast, and come back one behind the other, each with one radar's label of either.
+func TestNeitherOfTwoVesselsThatCannotBeToldApartGetsAnEarlierID(t *testing.T) {
+	for _, outageS := range []int{60, 120} {
+		s := newSea(t)
+		s.steadily(30, radars, ship{label: "1", n: -60, ve: 5}, ship{label: "2", n: 60, ve: 5})
+		ids := []string{s.tracks[0].ID, s.tracks[1].ID}
+		s.run(outageS, nil)
+		one, other := ship{label: "1", e: -60, ve: 5}, ship{label: "2", e: 60, ve: 5}
+		for range 30 {
+			s.run(1, func() {
+				s.report(radarA, one, other)
+				s.report(radarB, one.called("2"), other.called("1"))
+			})
+			for _, track := range s.tracks {
+				if slices.Contains(ids, track.ID) || slices.ContainsFunc(track.Was, func(id string) bool { return slices.Contains(ids, id) }) {
+					t.Fatalf("in second %d, %s was %v, and the earlier ids are %v", s.nowS-1, track.ID, track.Was, ids)
+				}
+			}
+		}
+	}
+}
+
+// After ten minutes another boat may have taken the berth.
+func TestAVesselUnderNewLabelsGetsItsIDBackByItsPlaceOnlyForAWhile(t *testing.T) {
+	for outageS, isKept := range map[int]bool{120: true, 280: true, 600: false} {
+		for _, v := range []ship{{}, {ve: 5}} {
+			s := newSea(t)
+			s.steadily(30, radars, v)
+			id := s.trackOf(v).ID
+			s.run(outageS, nil)
+			s.steadily(30, radars, v.called("9"))
+			if got := s.trackOf(v).ID; (got == id) != isKept {
+				t.Errorf("after %d s at %g m/s, %s has become %s", outageS, v.ve, id, got)
+			}
+		}
+	}
+}
+
+func TestAnOutageOfAWholeCoastLeavesEveryVesselItsID(t *testing.T) {
+	s := newSea(t)
+	var ships []ship
+	for k := range 12_000 {
+		ships = append(ships, ship{label: strconv.Itoa(k), e: 300 * float64(k%100), n: 300 * float64(k/100)})
+	}
+	s.steadily(3, radars, ships...)
+	before := s.tracks
+	s.nowS += 120
+	s.batches = nil
+	s.steadily(1, radars, ships...)
+	if len(before) != len(ships) || !slices.EqualFunc(before, s.tracks, func(a, b api.Track) bool { return a.ID == b.ID }) {
+		t.Errorf("the %d tracks before it have other ids than the %d after it", len(before), len(s.tracks))
+	}
+}
+
+// Their reports are just those of two boats that have stayed where they were.
+func TestTwoBoatsThatChangeBerthsAndLabelsInAnOutageKeepTheirIDs(t *testing.T) {
+	known.Bug(t, "S-32")
+	s, one, other := newSea(t), ship{label: "1"}, ship{label: "2", n: 100}
+	s.steadily(30, radars, one, other)
+	id := s.trackOf(one).ID
+	s.run(120, nil)
+	one, other = other, one
+	s.steadily(30, radars, one, other)
 	s.wantID(one, id)
 }

@@ -29,8 +29,8 @@ which mends the first alone, and turns away reports that could have been saved. 
 
 **Test.** `TestSectorsThatCannotHearEachOtherShowACrossingVesselOnceAndNameItsFormerID` and `TestAReportIsShownThoughItsHomeCannotReachItsWaters`, which are marked.
 
-**Attacked.** The full coast has more strands than the list of the forgotten has room for, and the first sites' were dropped, with all the ids of their vessels. Each vessel now gets an equal share of it
-(`TestAnOutageOfAWholeCoastLeavesEveryVesselOnTheListOfTheForgotten`).
+**Attacked.** The full coast has more strands than the list of the forgotten has room for, and the first sites' were dropped, with all the ids of their vessels. The list now has one entry for each vessel
+(`TestAnOutageOfAWholeCoastLeavesEveryVesselItsID`).
 
 **Attacked.** A second reader checked the argument above, and it holds: in each case one sector's log is the same in two worlds that need different pictures. Waiting only when a neighbour is cut off is no way out, since that looks the same as one that is dead.
 It shows that nothing can be right *in time*. It does not excuse an id that is never listed once the mail resumes, which still happens if its sector has lost the vessel by then.

@@ -12,7 +12,7 @@ Then we cut outages of 20 to 110 s into `bay` and `borders`, in one process. Aft
 **Fix.**
 - A group that is no longer reported is revived only by a new report, and is not merged with one that several sites held apart from it (`associate`).
 - A group that is left with nothing as good as what has gone hands on its id, whatever that was (`heirsOf`).
-- For the 15 s after a vessel returns, its id goes by the best proof: an MMSI, a label on its course, or two labels anywhere in reach (`gone.go`). That holds too if only new strands have revived it.
+- For the 15 s after a vessel returns, its id goes by the best proof: an MMSI, a label on its course, or two labels anywhere in reach. That holds too if only new strands have revived it.
 
 The same outages now lose one id, of a vessel that crossed a border while both sectors were down. That is [S-25](S-25-stalled-mail.md).
 
@@ -22,10 +22,10 @@ In 45 s of `coast`, the search for earlier ids took 0.7% of all that `fuse` spen
 **Test.** Those of `internal/tracking/outage_test.go`, and `TestAGroupThatIsEmptiedHandsOnItsIDThoughItsReportsAreOverdue`.
 
 **Attacked.** Twelve vessels lay 80 to 600 m apart, and one, two or all three radars dealt their labels anew in an outage of 120 s, as after a restart. Up to 41 of 72 vessels ended under a neighbour's id, and 3 or 4 with only one such radar. Now none does:
-- A site's labels count for nothing if a sample shows most of them on other vessels. One label alone counts only if no other forgotten vessel fits better (`renumbering.go`).
+- A site's labels count for nothing if a sample shows most of them on other vessels. One label alone counts only if no other forgotten vessel fits better.
 - An id goes to the best proof, and not to the vessel that took it first. A dormant vessel whose id is taken keeps its marks, so that it can get it back.
 - No label gives a ship the id of one with another MMSI.
 
-The tests are in `renumbering_test.go`. More vessels now get a new id, and some in a crowd still get a wrong one: see [S-32](S-32-ids-after-a-long-outage.md).
+The tests are in `renumbering_test.go`. Some vessels in a crowd still got a wrong id, and [S-32](S-32-ids-after-a-long-outage.md) has since replaced these rules of proof with odds.
 In each of the 45 seconds after the return, a final memory that was saved and read again took the same step as the original.
 In the fault run of seed 3131, a ship took the id of a dark craft 50 m away when a late report revived that one. The kept reports give the same with aabb038, and both keep their ids now.

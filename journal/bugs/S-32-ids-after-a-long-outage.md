@@ -1,19 +1,27 @@
-# S-32 After a long outage, a vessel whose labels have changed loses its id, or takes a neighbour's
+# S-32 After a long outage, a vessel lost its id, or took a neighbour's (open in part)
 
-**Open.** It is what remains of [S-26](S-26-ids-in-an-outage.md).
+**How it showed.** After an outage of two minutes, one vessel in twenty in a harbour came back under a neighbour's id, with that one's notes. It is what remained of [S-26](S-26-ids-in-an-outage.md).
 
-**How it shows.** We cut 115 s out of two recordings, and asked of the truth whose id each vessel had 30 s after the reports resumed. That also counts what the tracker would have confused in those minutes without an outage.
+**Cause.** A vessel was known again by its labels, and its place only had to be within some hundred metres. But trackers exchange and reuse labels meanwhile, so two labels could outvote a berth, or even an MMSI.
+After a shorter outage, the first report that continued a strand brought the id with no check at all.
 
-| | kept its id | got a new one | had another's |
-| --- | --- | --- | --- |
-| `harbour`, before the attack on S-26 | 321 | 32 | 56 |
-| `harbour`, now | 332 | 56 | 21 |
-| `bay+mixed+labels+real`, before | 654 | 28 | 20 |
-| `bay+mixed+labels+real`, now | 641 | 45 | 15 |
+**Fix.** A vessel that has gone unreported for 15 s gives up its id (`gone.go`). Each pair of such a vessel and one that appears is given odds, mostly by motion and MMSI, and a little by labels (`resemble.go`).
+An id goes back only if its pair is ten times likelier than all the rivals of both, a newcomer included (`recognise.go`). For five minutes that needs no label. The polls of sites' labels are gone.
 
-**Cause.** Once its strands are forgotten, a vessel without a broadcast is known only by its labels and its last course. The sites' trackers exchange and reuse labels meanwhile, and vessels turn.
+We cut 115 s out of six recordings, and asked of the truth whose id each vessel had in the finals, 20 to 25 s after the reports resumed. They were `harbour` (seeds 11 and 12), `bay+mixed+labels+real` (13), `borders` (14),
+`strait+labels` with 500 in the strait (15) and `few+labels` (16). The odds were chosen on other seeds.
 
-**Tried.** The rules in S-26 prefer a new id to a doubtful one. To believe no single label at all left 16 wrong ids in `harbour`, and 80 new ones. To give an MMSI four times the weight saved 3, but would favour a spoofer.
-We did not try to give ids back by position alone. That would suit moored boats, and pass a note to whichever boat had taken the berth.
+| | dark: kept its id | new | another's | broadcasting: kept | new | another's |
+| --- | --- | --- | --- | --- | --- | --- |
+| with no outage | 939 | 18 | 6 | 1,957 | 6 | 22 |
+| before | 749 | 171 | 49 | 1,916 | 33 | 36 |
+| now | 899 | 53 | 14 | 1,951 | 15 | 20 |
 
-**Test.** `TestVesselsKeepTheirIDsThoughAllTheirLabelsChangeInALongOutage` is expected to fail.
+So the outage added 57 wrong ids to the tracker's own, and now adds 6. In revision 0 there were 82 in all, and are 34. After 60 s, two of the recordings had 19, and have 8; after 20 s, 4 and 3.
+
+**Cost.** Memories and checkpoints have seven more numbers for each vessel. For 15 s after an outage of the full coast, each step takes about 0.1 s more of one core.
+
+**Still open.** Vessels that cannot be told apart get new ids, without `was`. A few get wrong ones: they have crossed, or come to lie where another should. Two boats that exchange berths and labels send the very reports of two that have stayed,
+so no rule is right about both, and the only one that is never wrong gives no dark vessel its id back. To ask for odds of 25, and count up to six labels, saved 6 of 47 wrong ids on seven recordings, and cost 49 more new ones.
+
+**Test.** Those of `renumbering_test.go`, of which `TestTwoBoatsThatChangeBerthsAndLabelsInAnOutageKeepTheirIDs` is expected to fail.

@@ -1,0 +1,218 @@
+package tracking
+
+import (
+	"slices"
+
+	"coastpic/api"
+	"coastpic/internal/coast"
+	"coastpic/internal/tracking/gaussian"
+	"coastpic/internal/tracking/geo"
+	"coastpic/internal/tracking/nearby"
+	"coastpic/internal/tracking/parallel"
+	"coastpic/internal/tracking/scene"
+)
+
+// A wrong id brings another vessel's notes and rulings, and a new one only loses them. So each pair of a vessel that has gone and
+// one that has appeared is given odds, and an id goes back only where its pair is far likelier than all the rivals of both together.
+
+// plainOdds is how many times likelier.
+const plainOdds = 10
+
+// returner is a vessel that is about to get its first id, or has just got it.
+type returner struct {
+	group int
+	point *gaussian.Point // where it is now
+	fix   *fix
+	sent  []uint32 // the MMSIs that it broadcasts
+	marks []mark
+}
+
+// match is a vessel that has gone and a returner, by their places, with the odds that they are one rather than strangers.
+type match struct {
+	gone, returner int
+	odds           float64
+}
+
+// claimForgotten claims an earlier id for each returner that is plainly its vessel, if that id is free.
+func claimForgotten(claims []claim, vessels []vessel, forgotten []gone, s *scene.Scene, sites siteList, now *moment) {
+	if len(forgotten)+len(now.Awaited) == 0 {
+		return
+	}
+	returners := returnersOf(vessels, s, sites, now)
+	if len(returners) == 0 {
+		return
+	}
+	held := heldIDs(vessels, now.TimeMs)
+	sought, awaited := now.awaited()
+	forgotten = slices.DeleteFunc(newestOfEach(slices.Concat(sought, forgotten)), func(g gone) bool { return held[g.id] })
+	ids := make([]ID, len(returners))
+	for k, r := range returners {
+		ids[k] = r.awaitedID(awaited, held)
+	}
+	for _, m := range plainMatches(matchesOf(forgotten, returners, now), len(forgotten), len(returners)) {
+		ids[m.returner] = forgotten[m.gone].id
+	}
+	for k, r := range returners {
+		if v := &vessels[r.group]; ids[k] != 0 && claims[r.group].id == 0 {
+			if claims[r.group] = (claim{ids[k], now.TimeMs, 1}); v.id != 0 {
+				claims[r.group].namedMs = v.namedMs
+			}
+		}
+	}
+}
+
+func returnersOf(vessels []vessel, s *scene.Scene, sites siteList, now *moment) (returners []returner) {
+	for g := range vessels {
+		if v := &vessels[g]; !v.shown || v.holdsID(now.TimeMs) {
+			continue
+		}
+		r := returner{group: g, point: &s.Groups[g].Point, fix: &vessels[g].fix}
+		for source := range s.Voices(&s.Groups[g]) {
+			r.marks = append(r.marks, mark{source.Site, sites.strandOf(source).key})
+			if source.Broadcast {
+				r.sent = append(r.sent, source.MMSI)
+			}
+		}
+		returners = append(returners, r)
+	}
+	return returners
+}
+
+// awaited returns the names that come with a fix as vessels that have gone, and the others by their receivers' labels.
+func (m *moment) awaited() (sought []gone, byLabel map[mark]*Name) {
+	byLabel = map[mark]*Name{}
+	numbers := m.numbers()
+	for k := range m.Awaited {
+		name := &m.Awaited[k]
+		if name.Former {
+			continue
+		}
+		var marks []mark
+		for _, label := range name.Labels {
+			if number, known := numbers[label.Site]; known {
+				marks = append(marks, mark{int32(number), KeyOf(label.Label)})
+			}
+		}
+		if at := name.Fix; at != nil {
+			last := fix{name.SeenMs, at.Lat, at.Lon, at.Ve, at.Vn, at.Cov[gaussian.EE], at.Cov[gaussian.UU]}
+			sought = append(sought, gone{id: parseID(name.ID), fix: last, marks: marks, partial: true})
+			continue
+		}
+		for _, label := range marks {
+			if m.Sites[label.site].Kind == coast.AIS {
+				byLabel[label] = name
+			}
+		}
+	}
+	return sought, byLabel
+}
+
+// awaitedID returns the free id that waits for a returner's broadcast, or 0.
+func (r *returner) awaitedID(awaited map[mark]*Name, held map[ID]bool) ID {
+	for _, label := range r.marks {
+		name := awaited[label]
+		if name != nil && r.sent != nil && (name.Sender == 0 || slices.Contains(r.sent, name.Sender)) && !held[parseID(name.ID)] {
+			return parseID(name.ID)
+		}
+	}
+	return 0
+}
+
+// matchesOf pairs each vessel that has gone with the returners that have its MMSI or one of its labels, or lie near its course.
+func matchesOf(forgotten []gone, returners []returner, now *moment) []match {
+	x := indexReturners(returners)
+	byGone := make([][]match, len(forgotten))
+	parallel.Each(len(forgotten), 64, func(at int) { byGone[at] = x.matchesOf(&forgotten[at], at, now) })
+	return slices.Concat(byGone...)
+}
+
+// returnerIndex finds returners by their places in its list.
+type returnerIndex struct {
+	returners []returner
+	byPlace   nearby.Index
+	byMark    map[mark]int
+	byMMSI    map[uint32][]int
+}
+
+func indexReturners(returners []returner) *returnerIndex {
+	const mostNamesakes = 12
+	x := &returnerIndex{returners: returners, byMark: map[mark]int{}, byMMSI: map[uint32][]int{}}
+	for k, r := range returners {
+		x.byPlace.Add(r.point, int32(k))
+		for _, label := range r.marks {
+			x.byMark[label] = k
+		}
+		for _, mmsi := range r.sent {
+			if mmsi != 0 && len(x.byMMSI[mmsi]) < mostNamesakes {
+				x.byMMSI[mmsi] = append(x.byMMSI[mmsi], k)
+			}
+		}
+	}
+	x.byPlace.Sort()
+	return x
+}
+
+// matchesOf looks far from a vessel's course only if nothing near fits so well that no distant rival could matter.
+func (x *returnerIndex) matchesOf(g *gone, at int, now *moment) (matches []match) {
+	const nearM, furthestM, beyondRivals = 200, 1000, 1000 * plainOdds
+	var tried []int
+	best := 0.0
+	try := func(k int) {
+		if slices.Contains(tried, k) {
+			return
+		}
+		tried = append(tried, k)
+		if odds := g.oddsOf(&x.returners[k]); odds > 0 {
+			matches, best = append(matches, match{at, k, odds}), max(best, odds)
+		}
+	}
+	for _, k := range x.byMMSI[g.mmsi] {
+		try(k)
+	}
+	for _, label := range g.marks {
+		if k, found := x.byMark[label]; found {
+			try(k)
+		}
+	}
+	if !g.isKnownByPlace(now.TimeMs) {
+		return matches
+	}
+	point := now.pointOf(&Reading{State: api.State{Lat: g.lat, Lon: g.lon, Ve: g.ve, Vn: g.vn}}, g.timeMs, now.TimeMs)
+	sailedM := g.speed() * float64(now.TimeMs-g.timeMs) / 1000
+	for _, reachM := range []float64{nearM, min(nearM+sailedM, furthestM)} {
+		for k := range x.byPlace.Within(&point, geo.ScaleAt(g.lat), reachM, reachM) {
+			try(int(k))
+		}
+		if best >= beyondRivals {
+			break
+		}
+	}
+	return matches
+}
+
+// isKnownByPlace reports whether a returner needs no label or MMSI of the vessel's. That must have been lost in an outage, and
+// too lately for another to have taken its berth.
+func (g *gone) isKnownByPlace(nowMs int64) bool {
+	const longestMs = 5 * 60_000
+	return g.marks != nil && !g.partial && nowMs-g.timeMs <= longestMs
+}
+
+// plainMatches returns the matches that are far likelier than their rivals. Each one that is settled takes rivals from others.
+func plainMatches(matches []match, gones, returners int) (plain []match) {
+	const rounds = 6
+	for range rounds {
+		ofGone, ofReturner := make([]float64, gones), make([]float64, returners)
+		for _, m := range matches {
+			ofGone[m.gone] += m.odds
+			ofReturner[m.returner] += m.odds
+		}
+		settledGone, settledReturner := make([]bool, gones), make([]bool, returners)
+		for _, m := range matches {
+			if rivals := 1 + (ofGone[m.gone] - m.odds) + (ofReturner[m.returner] - m.odds); m.odds >= plainOdds*rivals {
+				plain, settledGone[m.gone], settledReturner[m.returner] = append(plain, m), true, true
+			}
+		}
+		matches = slices.DeleteFunc(matches, func(m match) bool { return settledGone[m.gone] || settledReturner[m.returner] })
+	}
+	return plain
+}
