@@ -1,11 +1,13 @@
 package sector_test
 
 import (
+	"math"
 	"slices"
 	"testing"
 
 	"coastpic/api"
 	"coastpic/internal/alerts"
+	"coastpic/internal/known"
 	"coastpic/internal/sector"
 )
 
@@ -165,5 +167,32 @@ func TestAnUpgradeJustAfterADivisionLeavesEachHalfOnlyItsOwnAlerts(t *testing.T)
 		if calls := slices.DeleteFunc(memory.Alerts(alerts.Now), func(a api.Alert) bool { return a.Kind != api.AlertDistress }); len(calls) != 1 {
 			t.Errorf("half %d has %s", index, asJSON(calls))
 		}
+	}
+}
+
+// An earlier program notes no alerts after its handover. The ship broadcasts again before the new rules have watched it for long.
+func TestASwitchOffOutlastsAKillOfAProgramThatNotesNoAlerts(t *testing.T) {
+	known.Bug(t, "W-24")
+	f, silentUntil := newDuty(t), math.MaxInt
+	f.reports = func(site string, second int) []api.Report {
+		switch {
+		case isRadar(site):
+			return parseReports(second, "1,ve=5")
+		case site == "ais" && (second < 40 || second >= silentUntil):
+			return parseReports(second, "1,ve=5,mmsi=235000001,status=0")
+		}
+		return nil
+	}
+	f.run(40)
+	var finals []*sector.Cut
+	for len(f.alerts(api.AlertAISOff)) == 0 && f.second < 300 {
+		f.run(1)
+		finals = append(finals, f.final)
+	}
+	f.second += 10
+	silentUntil = f.second
+	f.takeOver(must(sector.Updated(finals[len(finals)-10].Handover(), nil, 0)))
+	if f.run(20); len(f.alerts(api.AlertAISOff)) != 1 {
+		t.Errorf("the alert that was raised in second %d is gone", silentUntil-11)
 	}
 }

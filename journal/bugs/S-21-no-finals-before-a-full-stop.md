@@ -21,7 +21,7 @@ For 12,000 vessels that takes 1.5 ms and 0.5 MB a picture, twice a second, with 
 See `TestTracksThatWereShownOutlastAKillJustBeforeAnUpgrade` and `TestADamagedPageGivesOnlyTracksThatWereShown`.
 
 Earlier programs keep no pages, but their bookmarks have the tracks up to at most 5 s before the kill, and those are taken (`TestTheTracksInABookmarkOutlastAKillJustBeforeAnUpgrade`). Three killed nodes of bd2a8d3 lost 3 s.
-The rest was only in the old program's memory, so no later one can bring it back.
+The rest was only in the old program's memory, so no later one can bring it back. `TestTheTracksAfterABookmarkOutlastAKillOfAProgramThatKeepsNoPages` is expected to fail.
 
 **Attacked.** The pages broke in two ways, and both are fixed (`archive/pages_test.go`). A replica that kept repeating the same steps, as when it cannot get past a record, added them to its page every time, without limit.
 And a restart emptied the page of the process before, so a second kill lost those tracks. A page whose disk hangs delays no picture.

@@ -12,4 +12,4 @@ leave one for a sector that is new.
 
 **Test.** `TestReportsCrossABorderWhileOnlyOneOfItsSectorsHasBeenUpgraded`.
 
-What remains has no marked test. It is the old program's courier that holds the mail back, by a check that it makes before it sends anything, so nothing in this program runs that could be tested or mended.
+What remains has no marked test. It is the old program's courier that holds the mail back, by a check that it makes before it sends anything, so nothing in this program runs that could be tested or mended. A stand-in for that courier would only fail by its own making.

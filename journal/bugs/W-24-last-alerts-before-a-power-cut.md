@@ -12,6 +12,7 @@
 
 **What an older program leaves out of reach.** It had those alerts only in memory, and they rest on minutes of tracks that only its rules could draw. The epilogue begins with no such past.
 So it raises again what 20 s of reports show, such as an entry into a zone, and perhaps under a new id. It cannot raise one that needs a longer past, such as a switch-off, until its cause has lasted that long again.
+`TestASwitchOffOutlastsAKillOfAProgramThatNotesNoAlerts` is expected to fail.
 
 **Cost.** A line a second in `handover/alerts`, and new fields in the handover and in a replica's status. After a kill of an older program, the first picture waits for up to 20 s of steps.
 

@@ -13,6 +13,7 @@ import (
 	"coastpic/internal/cluster/archive/shelf"
 	"coastpic/internal/cluster/archive/shown"
 	"coastpic/internal/coast"
+	"coastpic/internal/known"
 )
 
 // The file of unsealed tracks has no checksum of its own. Each node reads its own when it stops, and every node's at an upgrade.
@@ -129,9 +130,20 @@ func TestTracksThatWereShownOutlastAKillJustBeforeAnUpgrade(t *testing.T) {
 
 // Earlier programs kept no pages.
 func TestTheTracksInABookmarkOutlastAKillJustBeforeAnUpgrade(t *testing.T) {
+	r, markedMs, _ := upgradeAfterAKillWithoutPages(t)
+	r.requireStored(beginMs, markedMs)
+}
+
+func TestTheTracksAfterABookmarkOutlastAKillOfAProgramThatKeepsNoPages(t *testing.T) {
+	known.Bug(t, "S-21")
+	r, _, lastMs := upgradeAfterAKillWithoutPages(t)
+	r.requireStored(beginMs, lastMs)
+}
+
+// upgradeAfterAKillWithoutPages returns the times of the last bookmark, and of the last final that was shown.
+func upgradeAfterAKillWithoutPages(t *testing.T) (r *testReplica, markedMs, lastMs int64) {
 	w := newWorld(t, 1)
-	r := w.replicas[0]
-	var markedMs int64
+	r = w.replicas[0]
 	for range 58 {
 		if w.run(1); len(r.bookmarks) > 0 {
 			due := <-r.bookmarks
@@ -139,11 +151,11 @@ func TestTheTracksInABookmarkOutlastAKillJustBeforeAnUpgrade(t *testing.T) {
 			w.must(r.saveBookmark(t.Context(), due))
 		}
 	}
-	saved, pages := r.shelf.Path(0, shelf.UnsealedFile), r.pagesDir()
+	saved, pages, lastMs := r.shelf.Path(0, shelf.UnsealedFile), r.pagesDir(), w.nowMs-11_000
 	r.stop()
 	w.must(errors.Join(os.Remove(saved), os.RemoveAll(pages)))
 	w.requireVerdictsAfterAnUpgrade()
-	r.requireStored(beginMs, markedMs)
+	return r, markedMs, lastMs
 }
 
 func TestADamagedPageGivesOnlyTracksThatWereShown(t *testing.T) {
