@@ -47,6 +47,6 @@ func FailOnStepsThrough(t *testing.T, finalMs int64) {
 // WithoutSlowReports returns a handover as the first version wrote it.
 func WithoutSlowReports(packed []byte) []byte {
 	h, _ := unpackHandover(packed)
-	h.Slow = nil
+	h.Slow, h.Watch.Linked = nil, false
 	return h.pack()
 }

@@ -1,11 +1,11 @@
 package sector_test
 
 import (
+	"math"
 	"slices"
 	"testing"
 
 	"coastpic/api"
-	"coastpic/internal/known"
 	"coastpic/internal/sector"
 )
 
@@ -129,16 +129,43 @@ func TestAVesselKeepsItsIDOrListsItAfterAnOutageOfTwoMinutes(t *testing.T) {
 }
 
 // The handover of bd2a8d3 is this one's, without the reports.
+// Ship 1 is moored, and ship 2 has missed a broadcast too. Ship 3 was reported every second, until it fell silent.
 func TestAMooredShipIsShownThroughAnUpgradeFromAVersionThatHandsOverNoReports(t *testing.T) {
-	known.Bug(t, "S-10")
-	const beginsAgainS = 200.7
-	entries := withEveryTick([]logEntry{scanEntry("ais", 0, "1,mmsi=235000001"), scanEntry("ais", 180, "1,mmsi=235000001")}, 260)
+	const beginsAgainS = 300.7
+	late := scanEntry("ais", 200, "1,mmsi=235000001,n=900")
+	late.stampMs += 20_000
+	entries := []logEntry{
+		scanEntry("ais", 0, "1,mmsi=235000001", "2,mmsi=235000002,n=2000"), scanEntry("ais", 180, "1,mmsi=235000001,n=5"),
+		scanEntry("ais", 180, "1,mmsi=235000001,n=700"), late,
+	}
+	for second := 260; second <= 289; second++ {
+		entries = append(entries, scanEntry("ais", float64(second), "3,mmsi=235000003,n=4000"))
+	}
+	entries = withEveryTick(entries, 360)
 	split := slices.IndexFunc(entries, func(e logEntry) bool { return e.stampMs > milliseconds(beginsAgainS) })
-	last := cutAt(replay(sector.New(smallCoast(), 0), entries[:split], 0), 190, sector.FinalRevision)
-	s := must(sector.TakeOver(smallCoast(), 0, milliseconds(beginsAgainS), sector.Record{Handover: sector.WithoutSlowReports(last.Handover())}))
+	unbroken := replay(sector.New(smallCoast(), 0), entries, 0)
+	packed := sector.WithoutSlowReports(cutAt(unbroken, 290, sector.FinalRevision).Handover())
+	packed = must(sector.WithSlowReports(smallCoast(), 0, packed, func(fromMs int64, _ func(string) bool, show func(int64, sector.Record) bool) error {
+		for _, e := range entries[:split] {
+			if e.stampMs >= fromMs && !show(e.stampMs, e.record) {
+				break
+			}
+		}
+		return nil
+	}))
+	s := must(sector.TakeOver(smallCoast(), 0, milliseconds(beginsAgainS), sector.Record{Handover: packed}))
 	picturesMs, verdictsMs := s.ReplayFromMs()
 	replay(s, entries[:split], min(picturesMs, verdictsMs))
-	if len(cutAt(replay(s, entries[split:], 0), 240, sector.FinalRevision).Tiles[0].Tracks()) != 1 {
-		t.Error("the ship is missing until its next broadcast")
+	cuts := replay(s, entries[split:], 0)
+	same := func(a, b api.Track) bool {
+		return a.ID == b.ID && a.Sources[0].TimeMs == b.Sources[0].TimeMs && math.Abs(a.Lat-b.Lat) < 1e-4
+	}
+	for _, revision := range []int{0, sector.FinalRevision} {
+		for _, second := range []float64{306, 340} {
+			got, want := cutAt(cuts, second, revision).Tiles[0].Tracks(), cutAt(unbroken, second, revision).Tiles[0].Tracks()
+			if len(want) != 2 || !slices.EqualFunc(got, want, same) {
+				t.Errorf("revision %d of second %g has %+v, want %+v", revision, second, got, want)
+			}
+		}
 	}
 }

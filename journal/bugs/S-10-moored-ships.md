@@ -7,11 +7,16 @@ skip renamed it too.
 
 **Fix.** The handover has the last reports of the labels that are expected less often than every 10 s, in the public form, and the first
 step of each memory reads them. A skip brings back no report, since one may have caused the panic. After their 30 s, handed ids wait for as
-long as a report would be remembered, and go only to a broadcast with the same label and MMSI that has no id yet. The old program's handover
-has no reports, so after the upgrade from it a moored ship is missing until its next broadcast, and then has its id.
+long as a report would be remembered, and go only to a broadcast with the same label and MMSI that has no id yet.
 
-**Cost.** New fields in the handover, with up to two reports for each vessel.
+The handover of bd2a8d3 has labels and no reports, and in a rolling upgrade that program logs it. So before it takes over, each replica finds those labels' last reports in the log and in history (`sector/slow_search.go`).
+It reads the last 20 s of the receivers' scans, and goes back for up to six minutes for those that still lack a label. It judges them again, since not every copy has the verdicts, so a late or conflicting report does not count.
+All replicas read the same records, and so does a later replay. Stored tracks would not do: they have no sources, and killed nodes keep different ones.
 
-**Test.** `TestAMooredShipOutlastsAnUpgradeAndKeepsItsIDThroughASkip`, `TestAnOverdueBroadcastIsShownThroughAnUpgrade`.
-The upgrade from the old program has `TestAMooredShipIsShownThroughAnUpgradeFromAVersionThatHandsOverNoReports`, which is marked. To mend it, the new rules would have to
-search six minutes of history, some 40 million reports on the full coast, before their first picture. We have not tried that.
+**Cost.** New fields in the handover, with up to two reports for each vessel. The upgrade from bd2a8d3 waits for the search: on the full coast and two cores, each minute of history took 0.3 s to pass over, and 2.3 s with every receiver wanted.
+Five of its receivers were wanted beyond the first 20 s, so we expect about 5 s there. We have not timed such an upgrade.
+It also waits if only a silent node may have a part of those minutes. What every node has lost is passed over, and its ships are missing until they broadcast.
+A receiver that reports other ships every second is not searched for one that broadcasts in the handover's ten open seconds, so the finals before that broadcast can lack it.
+
+**Test.** `TestAMooredShipOutlastsAnUpgradeAndKeepsItsIDThroughASkip`, `TestAnOverdueBroadcastIsShownThroughAnUpgrade`, `TestAMooredShipIsShownThroughAnUpgradeFromAVersionThatHandsOverNoReports`
+and `TestNewRulesFindAMooredShipsLastReportInHistory`. `TestAMooredShipIsShownThroughARollingUpgrade` runs the old program itself, given `-earlier`.

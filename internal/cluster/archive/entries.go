@@ -43,6 +43,8 @@ type entries struct {
 	passedLoss bool   // see acceptLoss
 
 	only *shelf.Times // if set, stretches without reports of these times are passed over
+	// sites, if set, says whose scans are wanted. A file gives bare ticks for the others, and what is lost for good is passed over.
+	sites func(id string) bool
 }
 
 // entriesFrom starts at the first record at which the log's clock reaches a time.
@@ -86,7 +88,7 @@ func (e *entries) refill(ctx context.Context) (err error) {
 		group := e.file.Groups[e.group]
 		if group.MaxStampMs < e.skipMs || group.LastSequence < e.next {
 			e.next = max(e.next, group.LastSequence+1)
-		} else if e.waiting, err = e.file.Entries(e.group); err == nil {
+		} else if e.waiting, err = e.groupEntries(); err == nil {
 			e.waiting = e.waiting[e.next-group.FirstSequence:]
 		}
 		e.group++
@@ -102,6 +104,13 @@ func (e *entries) refill(ctx context.Context) (err error) {
 		}
 	}
 	return e.openStretch(ctx)
+}
+
+func (e *entries) groupEntries() ([]table.Entry, error) {
+	if e.sites != nil {
+		return e.file.EntriesOf(e.group, e.sites)
+	}
+	return e.file.Entries(e.group)
 }
 
 func (e *entries) openStretch(ctx context.Context) error {
@@ -165,14 +174,14 @@ func (e *entries) acceptLoss(ctx context.Context) bool {
 // mayPassGap reports whether an export can do without the stretches from a time up to one that it has found. One loss must
 // not put an end to all exports. But they may hold late reports of any time, so they must be known to be lost.
 func (e *entries) mayPassGap(fromMs int64, after finding) bool {
-	if e.only == nil {
+	if e.only == nil && e.sites == nil {
 		return false
 	}
 	if !after.seal.AfterLoss && after.seal.PreviousMs < e.wantedFromMs() {
 		return true // they have expired
 	}
 	counting := shelf.Times{MinMs: fromMs - sector.LateAfterMs, MaxMs: after.startMs + sector.FutureMs}
-	return (after.allHeard || after.seal.AfterLoss) && !e.only.Meets(counting)
+	return (after.allHeard || after.seal.AfterLoss) && (e.only == nil || !e.only.Meets(counting))
 }
 
 // lastUnwanted returns the last stretch of a stretch's hour if none from it to there is wanted.

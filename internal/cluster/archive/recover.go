@@ -96,7 +96,7 @@ func (a *Archive) recallAtBookmark(ctx context.Context, seal *shelf.Seal) (*repl
 // Restart returns a sector that begins anew at a record, and is ready for it. It has only what was handed
 // over, and still recognises a repeat of any report that was accepted before.
 func (a *Archive) Restart(ctx context.Context, sequence uint64, stampMs int64, record sector.Record) (*sector.Sector, error) {
-	record, err := a.withWholeHandover(ctx, sequence, record)
+	record, err := a.completed(ctx, sequence, stampMs, record)
 	if err != nil {
 		return nil, err
 	}
@@ -140,6 +140,38 @@ func (a *Archive) readUpTo(ctx context.Context, state *sector.Sector, sequence u
 			return nil, err
 		}
 		finals = append(finals, state.Apply(entry.StampMs, entry.Record).Cuts...)
+	}
+}
+
+// completed gives a restart record all that its handover lacks.
+func (a *Archive) completed(ctx context.Context, sequence uint64, stampMs int64, restart sector.Record) (sector.Record, error) {
+	if last := a.lastRestart.Load(); last != nil && last.Sequence == sequence && last.StampMs == stampMs {
+		return last.Record, nil
+	}
+	restart, err := a.withWholeHandover(ctx, sequence, restart)
+	if err != nil || restart.Handover == nil {
+		return restart, err
+	}
+	packed, err := sector.WithSlowReports(a.Layout(), a.index, restart.Handover, a.scansBefore(ctx, sequence))
+	if nobodyHas(err) { // a moored ship is better missing for three minutes than the sector stopped for good
+		return restart, nil
+	}
+	restart.Handover = packed
+	return restart, err
+}
+
+func (a *Archive) scansBefore(ctx context.Context, sequence uint64) sector.ScanReader {
+	return func(fromMs int64, wanted func(site string) bool, show func(int64, sector.Record) bool) error {
+		before, err := a.entriesFrom(ctx, fromMs)
+		if err != nil {
+			return err
+		}
+		for before.logged, before.sites = sequence, wanted; ; {
+			entry, err := before.read(ctx)
+			if err != nil || entry.Sequence >= sequence || !show(entry.StampMs, entry.Record) {
+				return err
+			}
+		}
 	}
 }
 

@@ -1,8 +1,12 @@
 package archive
 
 import (
+	"bytes"
+	"compress/gzip"
+	"encoding/json"
 	"errors"
 	"os"
+	"slices"
 	"testing"
 
 	"coastpic/api"
@@ -136,5 +140,47 @@ func TestARegionGoesOnWhenItsHistoryIsDeletedEverywhere(t *testing.T) {
 			w.run(20)
 			r.requireExport(beginMs+150_000, endOfTime)
 		})
+	}
+}
+
+// asFirstVersion takes from a handover what the first version did not write.
+func (w *world) asFirstVersion(packed []byte) []byte {
+	var h map[string]any
+	zipped, err := gzip.NewReader(bytes.NewReader(packed))
+	w.must(err)
+	w.must(json.NewDecoder(zipped).Decode(&h))
+	delete(h, "slow")
+	delete(h["watch"].(map[string]any), "linked")
+	var b bytes.Buffer
+	out := gzip.NewWriter(&b)
+	w.must(errors.Join(json.NewEncoder(out).Encode(h), out.Close()))
+	return b.Bytes()
+}
+
+func TestNewRulesFindAMooredShipsLastReportInHistory(t *testing.T) {
+	withReceiver := testLayout.Coast
+	withReceiver.Sites = append(slices.Clone(withReceiver.Sites), coast.Site{ID: "ais", Kind: coast.AIS, Lat: 50.6, Lon: -1.3, RangeM: 60000})
+	w := newWorldOn(t, coast.NewLayout(withReceiver), 1)
+	r := w.replicas[0]
+	w.run(20)
+	ship := api.Report{Label: "moored", Existence: 0.99, MMSI: firstMMSI + 9, State: api.State{Lat: 50.2, Lon: -1.1, Cov: [10]float64{0: 100, 4: 100, 7: 0.1, 9: 0.1}}}
+	w.append(w.nowMs, sector.Record{Scan: &api.Scan{Site: "ais", TimeMs: w.nowMs, Tracks: []api.Report{ship}}})
+	w.run(150)
+	w.trim()
+	r.stop()
+	withReceiver.Bounds.North++
+	w.layout = coast.NewLayout(withReceiver)
+	r.start()
+	changeMs := w.nowMs
+	w.restartFrom(w.layout, w.asFirstVersion(w.served[revisionOf{changeMs - 11_000, sector.FinalRevision}].Handover()))
+	w.run(40)
+	r.stop()
+	r.start() // so that a replay must find it again
+	w.run(1)
+	cut, err := r.Cut(t.Context(), changeMs+2000, Newest)
+	w.must(err)
+	w.requireServed(cut)
+	if !slices.ContainsFunc(cut.Tiles[0].Tracks(), func(track api.Track) bool { return track.MMSI == ship.MMSI }) {
+		t.Error("the ship is missing until its next broadcast")
 	}
 }

@@ -469,3 +469,29 @@ func starveOfFiles(t *testing.T, pid int, lasts time.Duration) {
 		t.Error(err)
 	}
 }
+
+// Its receiver passes on each message as it comes, and the earlier program writes the restart record.
+func TestAMooredShipIsShownThroughARollingUpgrade(t *testing.T) {
+	if *earlierProgram == "" {
+		t.Skip("run it with -args -earlier PROGRAM")
+	}
+	present := rig.Program
+	rig.Program = *earlierProgram
+	c := rig.Start(t, sitesInARow(1, 1), 3)
+	rig.Program = present
+	post(t, c.Client(c.SiteTokens["a"]), mooredAlongTheRow("a", time.Now().UnixMilli(), 0.2))
+	time.Sleep(45 * time.Second)
+	before := tracksAt(t, c, 0, thisSecondMs()-15_000)
+	upgrade(c, present, syscall.SIGTERM, 0)
+	time.Sleep(3 * time.Second)
+	upgrade(c, present, syscall.SIGTERM, 1)
+	c.AwaitReady(0, 1)
+	upgrade(c, present, syscall.SIGTERM, 2)
+	c.AwaitReady(2)
+	afterMs := thisSecondMs() + 2000
+	for node := range c.Nodes {
+		if after := tracksAt(t, c, node, afterMs); len(before) != 1 || !slices.Equal(slices.Collect(maps.Keys(before)), slices.Collect(maps.Keys(after))) {
+			t.Errorf("the tracks were %+v, and are %+v", before, after)
+		}
+	}
+}

@@ -1,6 +1,7 @@
 package table
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -10,6 +11,8 @@ import (
 	"coastpic/internal/cluster/archive/columnar"
 	"coastpic/internal/sector"
 )
+
+var errOtherRows = errors.New("the file's rows do not match its list of groups")
 
 // Reader reads one file. Its methods may be called from several goroutines.
 type Reader struct {
@@ -34,18 +37,50 @@ func NewReader(content io.ReaderAt, bytes int64) (*Reader, error) {
 
 // Entries returns the entries of one group, in the order of the log.
 func (r *Reader) Entries(group int) ([]Entry, error) {
-	entries, rows, err := r.Groups[group].emptyEntries()
+	entries, rows, err := r.Groups[group].emptyEntries(true)
 	if err != nil || rows == 0 {
 		return entries, err
 	}
 	// Only a file's last group can be without rows, so groups and row groups have the same numbers.
 	if r.file.Rows(group) != rows {
-		return nil, errors.New("the file's rows do not match its list of groups")
+		return nil, errOtherRows
 	}
 	// Somebody is waiting, so each half gets a core.
 	second := make(chan error, 1)
 	go func() { second <- r.readRows(group, rows/2, rows, entries) }()
 	return entries, errors.Join(r.readRows(group, 0, rows/2, entries), <-second)
+}
+
+// EntriesOf is Entries for the scans of some sites. Of the others it reads three columns, and gives only their stamps.
+func (r *Reader) EntriesOf(group int, wanted func(site string) bool) ([]Entry, error) {
+	g := &r.Groups[group]
+	entries, count, err := g.emptyEntries(false)
+	if err != nil || count == 0 {
+		return entries, err
+	}
+	if r.file.Rows(group) != count {
+		return nil, errOtherRows
+	}
+	rows := r.file.Read(group)
+	defer rows.Close()
+	site, isWanted := "", false
+	for i := 0; i < count && rows.Err() == nil && err == nil; i++ {
+		if next := rows.Text(siteColumn, i); next != site { // a site's rows are together
+			site, isWanted = next, wanted(next)
+		}
+		switch index := uint64(rows.Integer(sequenceColumn, i)) - g.FirstSequence; {
+		case index >= uint64(len(entries)):
+			err = errOtherRows
+		case !isWanted:
+			entries[index].StampMs = rows.Integer(loggedColumn, i)
+		default:
+			if entries[index].Record.Scan == nil {
+				entries[index].makeRoom(g.Sizes[index])
+			}
+			err = (*row)(rows.Row(i)).putInto(entries)
+		}
+	}
+	return entries, cmp.Or(rows.Err(), err)
 }
 
 func (r *Reader) readRows(group, from, to int, entries []Entry) error {
@@ -63,8 +98,8 @@ func (r *Reader) readRows(group, from, to int, entries []Entry) error {
 	return nil
 }
 
-// emptyEntries returns the group's entries, with room for their reports.
-func (g *Group) emptyEntries() (entries []Entry, rows int, err error) {
+// emptyEntries returns the group's entries, and may make room for their reports.
+func (g *Group) emptyEntries(withRoom bool) (entries []Entry, rows int, err error) {
 	entries = make([]Entry, len(g.Sizes))
 	others := g.Others
 	for i, size := range g.Sizes {
@@ -72,8 +107,9 @@ func (g *Group) emptyEntries() (entries []Entry, rows int, err error) {
 		entry.Sequence = g.FirstSequence + uint64(i)
 		rows += size
 		switch {
+		case size > 0 && withRoom:
+			entry.makeRoom(size)
 		case size > 0:
-			entry.Record.Scan, entry.Verdicts = &api.Scan{Tracks: make([]api.Report, size)}, make([]api.Verdict, size)
 		case len(others) == 0:
 			return nil, 0, fmt.Errorf("the file lacks record %d", entry.Sequence)
 		default:
@@ -84,6 +120,10 @@ func (g *Group) emptyEntries() (entries []Entry, rows int, err error) {
 		}
 	}
 	return entries, rows, nil
+}
+
+func (e *Entry) makeRoom(reports int) {
+	e.Record.Scan, e.Verdicts = &api.Scan{Tracks: make([]api.Report, reports)}, make([]api.Verdict, reports)
 }
 
 func (r *row) putInto(entries []Entry) error {
