@@ -140,3 +140,16 @@ func TestOneTrueFixGivesAwayABroadcastThatRidesAnotherVessel(t *testing.T) {
 	s.run(20, sail(ridden))
 	s.wantNamesTrue(mmsi1, sender)
 }
+
+// The receiver has reckoned the fix on until it fits anything, and the only echo near it is a neighbour's.
+func TestATrackReachesTheVagueFixThatItIsNamedAfter(t *testing.T) {
+	s, sender := newSea(t), ship{ve: 5, sigma: 300}
+	s.run(20, func() {
+		s.report(receiver, sender.sending(mmsi1))
+		s.report(radars, ship{n: 400, ve: 5})
+	})
+	at := slices.IndexFunc(s.tracks, func(track api.Track) bool { return track.MMSI == mmsi1 })
+	if at < 0 || !s.covers(s.tracks[at], sender) {
+		t.Errorf("the sender is outside the ellipse of the track with its MMSI: %+v", s.tracks)
+	}
+}

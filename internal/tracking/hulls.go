@@ -28,6 +28,8 @@ type shape struct {
 	// misplaced is added to its broadcast's covariance, for the chance that it describes itself wrongly. Only fusion does so:
 	// association would let the broadcast wander off to a neighbour's echoes, which would then bear the doubt out.
 	misplaced gaussian.Plane
+	// turned is added to its track's, for the chance that it points another way than it says, where the echoes cannot tell.
+	turned gaussian.Plane
 	// asPiece weighs whether it is a part of another's hull, by what is proven of hulls. asEnd does so by what is only assumed.
 	asPiece, asEnd ownness
 	partOf, endOf  gaussian.Plane // are added to its echoes' covariance, for the chance that it is
@@ -68,9 +70,10 @@ func measureHulls(vessels []vessel, s *scene.Scene, sites siteList, now *moment)
 		}
 		v.hull = v.hull.AtLeast(v.excessM2)
 		if fix == nil {
-			v.checkedS, v.misplaced = 0, gaussian.Plane{}
+			v.checkedS, v.misplaced, v.turned = 0, gaussian.Plane{}, gaussian.Plane{}
 		} else {
 			v.check(&seen, broadcastFrom(group, s), particulars, fix.report.Status.Given, now)
+			v.turned = turnedAbout(int32(g), &seen, particulars, vessels, s)
 		}
 		group.Spread = now.echoOf(v)
 	})
@@ -184,6 +187,38 @@ func (h *shape) check(seen *echoes, centre gaussian.Vector, particulars *api.Par
 	h.echoesM[1] += float64(gain * (seen.mean.N - centre.N - h.echoesM[1]))
 	noise := gaussian.Plane{}.Plus(noiseShare/math.Sqrt(max(1, seen.feeds)), seen.cov)
 	h.misplaced = gaussian.Plane{}.Plus(now.known.solidity.share(), h.hull.Misplaced(particulars, h.echoesM, noise))
+}
+
+// turnedAbout returns what to allow for a ship whose centre lies on another side of its antenna than it says. Echoes rule that out
+// only if they are sharp enough, and surely its own: it may have been put on a neighbour's, while its own pass for a dark ship.
+func turnedAbout(g int32, seen *echoes, particulars *api.Particulars, vessels []vessel, s *scene.Scene) gaussian.Plane {
+	const reaching, unchecked, aside = 0.15, 0.05, 0.03 // the second is less, since misplaced then does most of it
+	const possible, ruledOut = 6, 16                    // squared distances
+	h, group := &vessels[g].shape, &s.Groups[g]
+	east, north, _ := hull.Centre(particulars, h.hull.Axis)
+	way, spread := gaussian.Vector{E: -2 * east, N: -2 * north}, gaussian.Plane{}
+	if way.LengthM2() == 0 {
+		return spread
+	}
+	if !isUnderWay(group) { // no course shows that its compass is out
+		spread = spread.Plus(aside, gaussian.Outer(way.N, -way.E))
+	}
+	if seen.feeds == 0 {
+		return spread.Plus(unchecked, gaussian.Outer(way.E, way.N))
+	}
+	const ofTheirMean = 0.25
+	least := seen.cov.Plus(ofTheirMean, h.hull.Echo()).Distance(h.echoesM[0]-way.E, h.echoesM[1]-way.N)
+	reachM := math.Sqrt(way.LengthM2()) + float64(h.hull.LengthM/2)
+	for k := range s.Around(&group.Point, group.Scale, reachM, reachM) {
+		other := &s.Groups[k]
+		if k == g || other.MMSI != 0 || other.Standing != scene.Current || 2*vessels[k].feeds <= seen.feeds {
+			continue
+		}
+		if d := other.From(&group.Point, group.Scale); moveAlike(d, &group.Cov, &other.Cov) {
+			least = min(least, other.Cov.Position().Plus(1, h.hull.Echo()).Distance(d.E-way.E, d.N-way.N))
+		}
+	}
+	return gaussian.Plane{}.Plus(ramp(least, ruledOut, possible), spread.Plus(reaching, gaussian.Outer(way.E, way.N)))
 }
 
 // broadcastFrom returns the way from a group's consensus to its sharpest broadcast, which it must have.

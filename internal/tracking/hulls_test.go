@@ -298,3 +298,23 @@ func TestABoatIsNotTheWakeOfOneThatCameLater(t *testing.T) {
 	})
 	s.wantTracks(2)
 }
+
+// The ship has bow for stern, so its broadcast lies on a craft that follows it, and its own echoes pass for a dark ship.
+func TestANeighboursEchoesDoNotBearOutAShipThatHasBowForStern(t *testing.T) {
+	s, both := newSea(t), []ship{tanker, tanker.moved(-200, 0).called("craft")}
+	s.amongHulls(30, []ship{tanker.broadcast(bridgeForward)}, both, both, both)
+	at := slices.IndexFunc(s.tracks, func(track api.Track) bool { return track.MMSI == mmsi1 })
+	if at < 0 || !s.covers(s.tracks[at], tanker) {
+		t.Errorf("the ship is outside the ellipse of the track with its MMSI: %+v", s.tracks)
+	}
+}
+
+func TestAShipAtAnchorThatNoRadarSeesMayLieAnyWayRoundItsAntenna(t *testing.T) {
+	s, heard := newSea(t), ship{}.broadcast(&api.Particulars{ToBowM: 275, ToSternM: 25, ToPortM: 20, ToStarboardM: 20}).moved(100, 0)
+	s.steadily(30, receiver, heard)
+	for _, centre := range []ship{{e: 125}, {e: -125}, {n: 125}, {n: -125}} {
+		if !s.covers(s.tracks[0], centre) {
+			t.Errorf("a centre %v m east and %v m north of the antenna is outside", centre.e, centre.n)
+		}
+	}
+}

@@ -23,13 +23,12 @@ type company struct {
 const companyGate = 36
 
 func companyOf(g int32, vessels []vessel, s *scene.Scene) company {
-	group, c, total := &s.Groups[g], company{distance: companyGate}, 0.0
+	group, c, total := &s.Groups[g], company{spread: spreadOf(&s.Groups[g], s), distance: companyGate}, 0.0
 	for source := range s.Voices(group) {
-		d, worth := source.From(&group.Point, group.Scale), float64(source.Worth)
-		c.spread = c.spread.Plus(worth, source.Cov.Position()).Plus(worth, gaussian.Outer(d.E, d.N))
+		worth := float64(source.Worth)
 		total, c.tenureS = total+worth, c.tenureS+float64(worth*float64(source.TenureS))
 	}
-	c.spread, c.tenureS = gaussian.Plane{}.Plus(1/total, c.spread), c.tenureS/total
+	c.tenureS /= total
 	for h := range s.Around(&group.Point, group.Scale, math.Sqrt(companyGate*c.spread.EE), math.Sqrt(companyGate*c.spread.NN)) {
 		if other := &s.Groups[h]; vessels[h].feeds > vessels[g].feeds {
 			d := other.From(&group.Point, group.Scale)
@@ -37,6 +36,16 @@ func companyOf(g int32, vessels []vessel, s *scene.Scene) company {
 		}
 	}
 	return c
+}
+
+// spreadOf returns the covariance of a vessel about a group's consensus, if only one of the sources were of that vessel.
+func spreadOf(g *scene.Group, s *scene.Scene) gaussian.Plane {
+	sum, total := gaussian.Plane{}, 0.0
+	for source := range s.Voices(g) {
+		d, worth := source.From(&g.Point, g.Scale), float64(source.Worth)
+		sum, total = sum.Plus(worth, source.Cov.Position()).Plus(worth, gaussian.Outer(d.E, d.N)), total+worth
+	}
+	return gaussian.Plane{}.Plus(1/total, sum)
 }
 
 // leftOver returns the probability that a group is only what is left over of its neighbours, given the share of the feeds that

@@ -57,7 +57,11 @@ func (s solidity) likely() float64 {
 func (s solidity) logOdds() float64 {
 	const perWellSeen, perLengthwise, perSign, byChance, mostForLines = 0.2, 2.5, 3, 0.04, 5
 	inLine := max(0, s.inLine-float64(byChance*s.watched))
-	return float64(perSign*s.long) + float64(perLengthwise*s.lengthwise) + min(mostForLines, perSign*inLine) - float64(perWellSeen*s.unstated)
+	// A coast's vessels are all seen by the same few sensors, which may blur every hull alike. So no more than this many count.
+	const mostWellSeen = 60
+	against := float64(perWellSeen * s.unstated)
+	lengthwise := max(-against, float64(perLengthwise*s.lengthwise)) // a scatter across the course is the sensors' own
+	return float64(min(1, mostWellSeen/max(1, s.unstated))*(float64(perSign*s.long)+lengthwise-against)) + min(mostForLines, perSign*inLine)
 }
 
 // assumed is the share of the allowance for an unmeasured hull that is made: all of it while hulls have one chance in five, and none from one in a hundred.

@@ -83,3 +83,15 @@ func (v *vessel) lagInTurns() gaussian.Plane {
 func (v *vessel) swing() gaussian.Vector {
 	return gaussian.Vector{E: v.latest.ve - v.meanVe, N: v.latest.vn - v.meanVn}
 }
+
+// lostInTurn returns what to allow for a fast craft whose MMSI is on another track too. Trackers lose such a craft at each hard turn,
+// and relays hand the lost track on as news, so nothing says which of them it has left.
+func (v *vessel) lostInTurn() gaussian.Plane {
+	const shipMps, craftMps, lostS = 12, 18, 10
+	if !v.conflict {
+		return gaussian.Plane{}
+	}
+	speed2 := gaussian.Vector{E: v.meanVe, N: v.meanVn}.LengthM2()
+	speed2 = max(speed2, gaussian.Vector{E: v.latest.ve, N: v.latest.vn}.LengthM2())
+	return gaussian.Round(ramp(speed2, shipMps*shipMps, craftMps*craftMps) * lostS * lostS * speed2)
+}

@@ -19,15 +19,23 @@ What broadcasts have proven is remembered for minutes. Meanwhile:
 **Cost.** Area, wherever one or two feeds see dark vessels and hulls are not ruled out. A lone report with a sigma of 10 m is shown at 44 m, and a lone radar's dark coast has 10 to 19 times the oracle's area.
 Two radars need about a minute and 35 shared vessels to rule hulls out. Small coasts of hulls have about a fifth more area than at aabb038. The new work takes under 0.5% of a step on `coast`.
 
-**Still open.** [The random coasts](../random-coasts.md) lists the misses. A misdescribed ship can lie on echoes that seem to bear it out, and a lone radar can hold a ship's near end:
-`TestEveryHonestCoastOfHullsIsConsistent` shows those. A wider allowance would break the limits on area for coasts of points, which give the same reports.
+**Later fixes.** They are added after fusion, so they move no track.
+- A ship that has bow for stern lay on a follower's echoes, which seemed to bear it out (seed 31109, ANEES 2.4), or on echoes too vague to tell (3777), or on none (10703).
+  Its ellipse now reaches the other side of its antenna, unless its echoes rule that place out and no dark vessel is there (`turnedAbout`). At rest it reaches abeam too, since the compass may be out.
+- Echoes of two points of a hull, or of two boats, were fused into one sharp place between them (18, 13099, 21404). While hulls are assumed, the scatter of their pulls is added if it is more than usual (`tugOfWar`).
+- A relay's nameless copy of a fix was shown sharply at the antenna, 140 m from the centre (17075, ANEES 1.4). A dark track on a broadcasting ship's hull now reaches its centre (`wayToShip`).
+- Busy coasts ruled hulls out wrongly: see [T-42](T-42-crowd-rules-hulls-out.md).
+
+**Still open.** `TestEveryHonestCoastOfHullsIsConsistent` has four coasts, of 4 to 7 vessels, with 98.0 to 98.4% inside. On each, one vessel is outside for 5 to 15 s in all.
+A lone radar holds a turning ship's end (31215), a lone camera trails a weaving craft by five of its own sigmas (2486), most radars hold one end of a ship at anchor (12357), and a small ship misstates its antenna (3954).
+In the first two, a vessel that really was where the one sensor says would give the same reports. Only a wider ellipse for every such track would cover them, and those are already 15 to 25 times the oracle's.
 
 **Tried, and dropped.** Taking a lack of split echoes for a lack of long ships: vessels that follow each other in a lane look the same, and it saved nothing on `patchy+dark`.
 Ruling hulls out after 15 s with two feeds halved the area on points, but three busy coasts of hulls then missed: their signs take longer to show.
 A narrower allowance across the hull made three more coasts miss.
 
-**Tests.** `TestALoneEchoMayBeEitherEndOfALongShip`, `TestLongShipsAreInsideTheirEllipsesWhereNoneBroadcasts`, `TestLongShipsThatOneRadarSeesAreInsideTheirEllipses`
-and `TestSmallHonestCoastsOfHullsAreConsistent`.
+**Tests.** `TestALoneEchoMayBeEitherEndOfALongShip`, `TestLongShipsAreInsideTheirEllipsesWhereNoneBroadcasts`, `TestLongShipsThatOneRadarSeesAreInsideTheirEllipses`,
+`TestSmallHonestCoastsOfHullsAreConsistent`, `TestANeighboursEchoesDoNotBearOutAShipThatHasBowForStern` and `TestAShipAtAnchorThatNoRadarSeesMayLieAnyWayRoundItsAntenna`.
 
 **Found on the way.** With the changed pictures, `TestANoteStaysOnAVesselThatKeepsItsID` lost one note. Its dark vessel had borne a neighbour's MMSI for its first seconds,
 and the note was tied to that MMSI, though the neighbour had long had it back. A new note no longer takes an MMSI that its track has lost to another.
@@ -43,3 +51,4 @@ and the note was tied to that MMSI, though the neighbour had long had it back. A
 - Nor does a vessel count while one of its sites is moved to meet another with nothing to say which is wrong. That took seed 32260 from an ANEES of 1.1 to 0.7; its one gross error is older.
 - A relay of both of two radars left each vessel with under two feeds, so hulls were never ruled out, and points had 8 to 24 times the oracle's area. Two unrelated echoes now show a hull whatever else lists it, which gave 1.7 to 3.2.
   See `TestARelayOfBothRadarsDoesNotHideThatTheirVesselsArePoints`.
+  That change made seed 11610 miss, where a loop blends three radars' echoes: 416 vessels counted as well seen, for 158 without it. [T-42](T-42-crowd-rules-hulls-out.md) mends it.

@@ -268,7 +268,13 @@ func TestABusyCoastOfHullsIsNotTakenForPointsAtFirst(t *testing.T) {
 // A misdescribed ship's broadcast lies on a neighbour's echoes (31109), or near its own (3777). A lone radar has a ship's near end (31215).
 func TestEveryHonestCoastOfHullsIsConsistent(t *testing.T) {
 	known.Bug(t, "T-8")
-	wantPromiseFive(t, "extends: random-honest\n", 3777, 31109, 31215)
+	wantPromiseFive(t, "extends: random-honest\n", 2486, 3954, 12357, 31215)
+}
+
+// A radar's tracker loses a moored boat in a crowd, and runs off on its neighbours' echoes.
+func TestAStrayTrackInAHarbourIsNoGrossError(t *testing.T) {
+	known.Bug(t, "T-43")
+	wantPromiseFive(t, "extends: random-honest\n", 10367)
 }
 
 // Each coast once missed, for the reason that is given.
@@ -289,6 +295,12 @@ func TestSmallHonestCoastsOfHullsAreConsistent(t *testing.T) {
 		"the second feed is too vague to show a hull":     {30312},
 		"a relay's copy of a fix is shown apart":          {30396},
 		"stray echoes make a track of 77 knots":           {1942},
+		"a ship has bow for stern":                        {3777, 10703, 31109},
+		"echoes of two points are fused":                  {18, 21404},
+		"loops hand on nameless fixes and lost tracks":    {17075},
+		"two vessels' bearings cross":                     {10235},
+		"a camera is joined to a neighbour's echo":        {31074},
+		"two cameras see no hull on many vessels":         {11751},
 	} {
 		t.Run(reason, func(t *testing.T) { wantPromiseFive(t, "extends: random-honest\n", seeds...) })
 	}

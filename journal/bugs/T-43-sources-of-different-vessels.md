@@ -1,0 +1,22 @@
+# T-43 Sources of different vessels were fused into a sharp track (partly open)
+
+**How it showed.** On honest [random coasts](../random-coasts.md) with many vessels and few sites, as gross errors, and on seed 10235 as an ANEES of 1.8.
+
+**Cause.** Association cannot always be right, and fusion took it that it was.
+- Two cameras' bearings of two vessels cross, in a place that is 150 to 600 m from both, with a sigma of 10 m (10235, 12104).
+- A camera's bearing of one vessel passes through a radar's echo of another, and takes just over half of the weight (31074, 10448, 11037, 17093). That track lies on the echo's vessel, so only its weights misled: they said that it was the camera's.
+- A fix that is old, or in a turn, fits a neighbour's echoes. They take the weight, and the track bears the sender's MMSI 350 to 470 m from it (11068, 14001, 14805).
+
+**Fix.** `discord.go` and `fuse.anchor`. None of it moves a track.
+- Where no source places a vessel by itself, few feeds see it, and another vessel fits one of the bearings, up to a quarter of the sources' own spread is added.
+- Under five feeds, bearings get at most 45% of the weight beside a sharper source. Any weights give a valid bound.
+- A track that lies over 80 m, and its length, from its own fix is widened towards it.
+- A loop also hands on the lost tracks of a weaving craft, with its MMSI (14981, 17075). Above 12 m/s, a track with `mmsi_conflict` is widened by up to ten seconds' run (`lostInTurn`). The true one is too.
+
+**Cost.** `bay`, `echo` and `patchy` change by 0.001 at most in area and error. Capping the bearings whatever the number of feeds cost `bay`'s dark vessels 1% of area, and was dropped.
+
+**Still open.** `TestAStrayTrackInAHarbourIsNoGrossError` shows the first.
+- A radar's tracker loses a moored boat and runs off at 11 m/s, as sure as ever (10367). A craft that left that mooring, and that only this radar sees, would give the same reports.
+- A bearing outweighs each of two radars' echoes, which are of two further vessels (11676).
+
+**Tests.** `TestABearingDoesNotOutweighTheEchoThatPlacesItsVessel`, `TestATrackReachesTheVagueFixThatItIsNamedAfter`, and seeds 10235, 17075 and 31074 in `TestSmallHonestCoastsOfHullsAreConsistent`.
