@@ -45,3 +45,12 @@ func TestAnIDGoesWithMostOfItsStrandsAndNotToTheHostOfTheRest(t *testing.T) {
 		t.Errorf("the vessel has the id %d, and the sender was %v", vessels[2].id, vessels[1].was)
 	}
 }
+
+// Its group has taken a stray strand of its neighbour's in the same step, and is too doubtful to show.
+func TestAVesselListsAHiddenNeighbourWhoseStrandsItHasTaken(t *testing.T) {
+	vessels := []vessel{{naming: naming{id: 1}, host: none}, {naming: naming{id: 2}, host: none, verdict: verdict{shown: true}}}
+	bequeath(vessels, regrouped(2, scene.Current, [2]int32{0, 1}, [2]int32{0, 1}, [2]int32{1, 1}, [2]int32{1, 0}), 100_000)
+	if vessels[1].id != 2 || vessels[1].was[0] != 1 || vessels[0].id != 1 {
+		t.Errorf("it is %d and was %v, and the hidden one is %d", vessels[1].id, vessels[1].was, vessels[0].id)
+	}
+}

@@ -2,6 +2,7 @@ package tracking
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 
 	"coastpic/internal/tracking/scene"
@@ -136,6 +137,7 @@ func founder(g *scene.Group, s *scene.Scene, sites siteList) *strand {
 // bequeath hands on the id of each vessel that has ended in another, or that is now its guest. Of two ids, the older stands.
 func bequeath(vessels []vessel, s *scene.Scene, nowMs int64) {
 	noteOrigins(vessels, s, nowMs)
+	noteAbsorbed(vessels, s, nowMs)
 	heirs := heirsOf(s)
 	for g := range int32(len(vessels)) {
 		v, heir := &vessels[g], g
@@ -150,6 +152,38 @@ func bequeath(vessels []vessel, s *scene.Scene, nowMs int64) {
 		}
 	}
 }
+
+// noteAbsorbed has a vessel list the id of one that is not shown, if it has taken most of that one's strands. The group that they
+// have left lives on with a few others, and keeps the id, since it is often shown again.
+func noteAbsorbed(vessels []vessel, s *scene.Scene, nowMs int64) {
+	left := map[int32]*tally{}
+	for i := range s.Sources {
+		source := &s.Sources[i]
+		if g := source.Former; g != none && g != source.Group && source.Standing != scene.Ended && vessels[g].isHidden() {
+			if left[g] == nil {
+				left[g] = new(tally)
+			}
+			left[g].add(source.Group)
+		}
+	}
+	for _, g := range slices.Sorted(maps.Keys(left)) {
+		stayed := int32(0)
+		for _, i := range s.Groups[g].Members {
+			if source := &s.Sources[i]; source.Former == g && source.Standing != scene.Ended {
+				stayed++
+			}
+		}
+		if heir := &vessels[left[g].winner()]; left[g].most() > stayed && len(s.Groups[g].Members) > 0 {
+			if heir.host != none {
+				heir = &vessels[heir.host]
+			}
+			heir.noteFormer(vessels[g].id, nowMs)
+		}
+	}
+}
+
+// isHidden reports whether a vessel has an id, and is neither shown nor listed with another.
+func (v *vessel) isHidden() bool { return v.id != 0 && !v.shown && v.host == none }
 
 // bequest is where the best reported of a group's strands have gone.
 type bequest struct {

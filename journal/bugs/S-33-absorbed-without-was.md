@@ -1,0 +1,14 @@
+# S-33 A boat was folded into its neighbour, with no `was`
+
+**How it showed.** On `demo`, seed 4161, with no fault, a dark boat was missing from six finals. Its reports were in the track of a broadcasting boat 14 m away, which did not list its id.
+
+**Cause.** All its strands went to the neighbour in one step, and some of the neighbour's came the other way. So its group was not empty, and handed on nothing, but was too doubtful to show.
+
+**Fix.** A vessel lists the id of a hidden one whose strands it has mostly taken (`noteAbsorbed`). The hidden one keeps the id, and has it when it is shown again, as does its note.
+The two are still one track for those seconds, which is not flagged `ambiguous`: the tracker cannot always part boats so close.
+
+**Cost.** One more pass over the sources in each step.
+
+On `harbour`, seed 11, we then found 42 established ids that vanished while their labels were in another track. All were listed but one, a coasting track with a single label.
+
+**Test.** `TestAVesselListsAHiddenNeighbourWhoseStrandsItHasTaken`.
