@@ -212,13 +212,13 @@ func (t *strand) unseenLagM2(held suspicions) float64 {
 }
 
 // widenForLagging adds how far a strand may be behind its vessel. That may lie in any direction, since the vessel has moved on.
-func (t *strand) widenForLagging(cov *gaussian.Matrix, held suspicions, offFixM2 func() float64) {
+func (t *strand) widenForLagging(cov *gaussian.Matrix, held suspicions, witnessedLagM2 func() float64) {
 	const longestM, fastestMps = 3000, 20
 	lagM2 := t.sharpLagM2(held)
 	if held.echoed && !held.listens {
 		slowM2 := held.sluggishness.lagM2(t, max(held.filtering, held.distrust))
 		if slowM2 > lagM2 && t.mayRestOnFixes(held) {
-			slowM2 = min(slowM2, offFixM2())
+			slowM2 = min(slowM2, witnessedLagM2())
 		}
 		lagM2 = max(lagM2, slowM2)
 	}

@@ -52,10 +52,15 @@ func (u *sluggishness) add(now sluggishness) {
 	}
 }
 
+// A site is lively from this share of an honest filter's corrections.
+const lively = 0.8
+
+func (u *sluggishness) isLively() bool { return u.tracks > 0 && u.corrections >= lively*u.tracks }
+
 // lagM2 returns the variance by which a strand of the site may lag. A new site has had no time to slip, so smoothness alone counts against it.
 // Errors that only wander are smooth and slip too, so the site must be some share a filter, or distrusted, or else claim much.
 func (u *sluggishness) lagM2(t *strand, filtering float64) float64 {
-	const lively, smooth, smoothest = 0.8, 0.6, 0.02
+	const smooth, smoothest = 0.6, 0.02
 	const honest, plain = 0.32, 0.42
 	const ownHonest, ownPlain = 0.6, 1.5
 	const usualM2, sharpM2 = 40, 20 // few honest relays claim so much, so then it need not have slipped
