@@ -305,15 +305,19 @@ func (y *voyage) relay(second int64, radar, k int, own belief) belief {
 func (y *voyage) scan() {
 	y.sail(y.nowS)
 	for radar, said := range y.said[y.nowS] {
-		var reports []api.Report
-		for k, b := range said {
-			reports = append(reports, b.report(k, 0))
-		}
-		y.batches = append(y.batches, batchOf(radar, msAt(y.nowS), reports, &y.directory))
+		y.say(radar, said)
 	}
 	if y.fixEveryS > 0 {
 		y.hearFixes()
 	}
+}
+
+func (y *voyage) say(radar int, said []belief) {
+	var reports []api.Report
+	for k, b := range said {
+		reports = append(reports, b.report(k, 0))
+	}
+	y.batches = append(y.batches, batchOf(radar, msAt(y.nowS), reports, &y.directory))
 }
 
 func (y *voyage) hearFixes() {

@@ -101,6 +101,28 @@ func TestAHungTrackerStaysHungAcrossABreakInItsLink(t *testing.T) {
 	}
 }
 
+// One track goes on moving, so the radar is never called hung. Its only peer is an honest receiver.
+func TestStuckTracksAreNoWitnessesAgainstAnotherSite(t *testing.T) {
+	y := newVoyage(newSea(t), loop{radars: 1, ships: 40, filtered: true, sigmaM: 15, fixEveryS: 2}, 2)
+	y.watch(40)
+	stuck := slices.Clone(y.said[y.nowS-1][0])
+	y.run(60, func() {
+		y.sail(y.nowS)
+		stuck[0] = y.said[y.nowS][0][0]
+		y.say(0, stuck)
+		y.hearFixes()
+	})
+	sharp := 0 // a few broadcasts are in doubt, since they seem to have left their echoes
+	for _, track := range y.tracks {
+		if track.MMSI != 0 && sigmaM(track) < 30 && y.offM(track, ship{e: y.truth[track.MMSI-mmsi1].x[0], n: y.truth[track.MMSI-mmsi1].x[1]}) < 30 {
+			sharp++
+		}
+	}
+	if 4*sharp < 3*y.ships {
+		t.Errorf("only %d of %d broadcasts are still shown to 30 m", sharp, y.ships)
+	}
+}
+
 // The radar looks every 5 s, and repeats what it saw in the scans between.
 func TestATrackerThatRepeatsItselfBetweenLooksKeepsItsVessels(t *testing.T) {
 	s, ships := newSea(t), shipsAbreast(5, 0)

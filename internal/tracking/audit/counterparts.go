@@ -177,7 +177,7 @@ func (e *examination) lookalikes(s *sample, wanted func(site int32) bool) (other
 		}
 		for _, i := range group.Members[:min(len(group.Members), 4*maxWitnesses)] {
 			other := &e.Scene.Sources[i]
-			if i != s.source && isFirm(other) && !other.Stalled && wanted(other.Site) && (own.MMSI == 0 || other.MMSI == 0 || own.MMSI == other.MMSI) {
+			if i != s.source && isFirm(other) && !other.Stuck && wanted(other.Site) && (own.MMSI == 0 || other.MMSI == 0 || own.MMSI == other.MMSI) {
 				others = append(others, i)
 			}
 		}
