@@ -10,6 +10,7 @@ import (
 	"slices"
 	"sort"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"coastpic/internal/cluster/share"
@@ -42,12 +43,16 @@ const toleratedOverrun, lateFor = 250 * time.Millisecond, 2 * time.Second
 // After an outage steps are late because their records were. Cores are short only if a late step was itself slow, or if they have not soon caught up.
 const slowStep, caughtUpWithin = 500 * time.Millisecond, 5 * time.Second
 
+// A step that overruns by farBehind makes its picture miss its 2 s.
+const farBehind = time.Second
+
 // Queue holds the work that is running or waiting.
 //
 // A turn begins once those that are due before it leave a core over. It does not wait for any that is due after
 // it, even if that is running: the kernel shares the cores for that moment, and slow work cannot hold up urgent work.
 type Queue struct {
-	cores int
+	cores   int
+	overdue atomic.Int64 // the steps under way that are farBehind
 
 	mu      sync.Mutex
 	turns   []*turn       // in order of due, and of arrival among equals
@@ -76,6 +81,12 @@ func (q *Queue) Do(ctx context.Context, due time.Time, work func()) error {
 // Spread is Do for a step, which spreads over all the cores.
 func (q *Queue) Spread(ctx context.Context, due time.Time, work func()) error {
 	defer q.noteOverrun(time.Now(), due)
+	counting := time.AfterFunc(time.Until(due)+farBehind, func() { q.overdue.Add(1) })
+	defer func() {
+		if !counting.Stop() {
+			q.overdue.Add(-1)
+		}
+	}()
 	return q.run(ctx, &turn{due: due, step: true}, work)
 }
 
@@ -116,6 +127,9 @@ func (q *Queue) WasStarvedWithin(span time.Duration) bool {
 	defer q.mu.Unlock()
 	return time.Since(q.starved) <= span
 }
+
+// IsFarBehind reports whether a step that has yet to end is already too late for its picture.
+func (q *Queue) IsFarBehind() bool { return q.overdue.Load() > 0 }
 
 // CatchingUp reports whether steps are later than any change of leader would make them.
 func (q *Queue) CatchingUp() bool { return q.Lateness() > 2*time.Second }

@@ -127,3 +127,17 @@ func TestStepsThatCatchUpAfterAnOutageAreNoSignThatCoresAreShort(t *testing.T) {
 		})
 	}
 }
+
+func TestTheQueueIsFarBehindBeforeItsSlowStepEndsAndNoLonger(t *testing.T) {
+	onBench(t, 4, func(b bench) {
+		b.offer("step", b.Spread, LiveStep)
+		time.Sleep(farBehind)
+		early := b.IsFarBehind()
+		time.Sleep(2 * LiveStep)
+		late := b.IsFarBehind()
+		b.finish("step")
+		if synctest.Wait(); early || !late || b.IsFarBehind() {
+			t.Errorf("it was far behind early: %v, late: %v, and after the step: %v", early, late, b.IsFarBehind())
+		}
+	})
+}

@@ -168,6 +168,3 @@ func timed(next http.HandlerFunc) http.HandlerFunc {
 
 // pressed reports whether the node has lately had no cores to spare.
 func (n *node) pressed() bool { return n.cores.WasStarvedWithin(pressedFor) }
-
-// behind reports whether steps are so late that their pictures miss their 2 s.
-func (n *node) behind() bool { return n.cores.Lateness() > time.Second }

@@ -113,7 +113,7 @@ func (n *node) serve(ctx context.Context, listener net.Listener) error {
 	}
 	defer n.hub.Close()
 	connections := newConnections(n.config.Limits)
-	connections.pressed, connections.behind = n.pressed, n.behind
+	connections.pressed, connections.behind = n.pressed, n.cores.IsFarBehind
 	go process.PaceCollector(ctx, process.NodeHeapBytes, n.replicas.AreLate, connections.hoardedBytes)
 	stopHistory, err := n.history.Start()
 	if err != nil {
