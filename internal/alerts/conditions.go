@@ -161,13 +161,13 @@ func (c *conditions) hold(s subject, site string, proofMs int64, describe func()
 }
 
 // reweigh keeps the share of its proof that a condition has, when the next hold will ask for another time.
-// Otherwise a minute of weak evidence and one second of strong would pass for a minute of strong.
+// Otherwise a minute of weak evidence, or of a break in it, and one second of strong would pass for a minute of strong.
 func (c *conditions) reweigh(s subject, proofMs int64) {
 	if !c.begun(s) {
 		return
 	}
 	if held := &c.all[c.places[s]]; held.Alert == nil && held.ProofMs > 0 {
-		held.SinceMs, held.ProofMs = held.HeldMs-(held.HeldMs-held.SinceMs)*proofMs/held.ProofMs, proofMs
+		held.SinceMs, held.ProofMs = c.timeMs-(c.timeMs-held.SinceMs)*proofMs/held.ProofMs, proofMs
 	}
 }
 

@@ -242,6 +242,20 @@ func TestAMomentOfStrongEvidenceDoesNotCompleteAWeakProof(t *testing.T) {
 	s.expect("spoof [A]")
 }
 
+func TestABreakInWeakEvidenceDoesNotCountAsStrong(t *testing.T) {
+	s := newStage(t)
+	ship := s.add("A", 235_000_001, vector{}, vector{4, 0})
+	ship.Flags = api.Disputed
+	s.run(10)
+	ship.Flags = 0
+	s.run(60) // which so weak a suspicion outlives
+	ship.Flags, ship.Sources[2].Weight = api.Disputed, 0
+	s.run(30)
+	s.expect()
+	s.run(10)
+	s.expect("spoof [A]")
+}
+
 func TestARendezvousOutlastsItsTracksErrors(t *testing.T) {
 	for name, lie := range map[string]func(*stage, *api.Track){
 		"a track wanders off by its sigma": func(s *stage, boat *api.Track) {
