@@ -69,13 +69,18 @@ type conditions struct {
 }
 
 // resume takes up the last step's conditions under their tracks' new ids.
-func resume(before []condition, renamed map[string]string, timeMs int64) *conditions {
+// A vessel that has been watched for itself takes over no other's entry into a zone, which would hide its own.
+func resume(before []condition, f *fleet) *conditions {
 	c := &conditions{
-		timeMs: timeMs, all: make([]condition, 0, len(before)),
+		timeMs: f.timeMs, all: make([]condition, 0, len(before)),
 		places: make(map[subject]int, len(before)), shares: map[share]int{}, lone: map[api.AlertKind]int{}, byZone: map[string]int{},
 	}
 	for _, old := range before {
-		old.Subject = old.Subject.renamed(renamed)
+		if old.Subject.Kind == api.AlertZone && f.swallowed[old.Subject.Tracks[0]] {
+			c.end(old)
+			continue
+		}
+		old.Subject = old.Subject.renamed(f.renamed)
 		place, twice := c.places[old.Subject]
 		switch {
 		case !twice:

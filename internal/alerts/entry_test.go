@@ -42,3 +42,17 @@ func TestZonesThatHoldEveryVesselNeitherStopTheWatchNorHideAnEntry(t *testing.T)
 		t.Errorf("a step takes %v with two wide zones, and %v with as many as there may be", few, most)
 	}
 }
+
+// A craft in a zone is lost beside a boat that lies on its edge, and the boat's track lists its id.
+func TestAnAlertOfALostNeighbourDoesNotHideAnEntry(t *testing.T) {
+	s := newStage(t, square("range", 400))
+	s.add("A", 0, vector{190, 0}, vector{})
+	boat := s.add("B", 0, vector{210, 0}, vector{})
+	s.run(30)
+	delete(s.tracks, "A")
+	boat.Was = []string{"A"}
+	s.run(30)
+	boat.Ve = -3
+	s.run(10)
+	s.expect("zone [A] ended", "zone [B]")
+}

@@ -17,7 +17,9 @@ type fleet struct {
 	grid    *grid
 	// renamed gives the present id for each that went out of use, or was found again, in this step.
 	renamed map[string]string
-	byMMSI  map[uint32]int // a track that has it: one that broadcasts it, if any does
+	// swallowed has those of them that went to a vessel with a past of its own, which may well be another.
+	swallowed map[string]bool
+	byMMSI    map[uint32]int // a track that has it: one that broadcasts it, if any does
 	// namesakes are some of the other tracks that have it.
 	namesakes map[uint32][]int
 	// These are made when a note first needs them: the lost vessels by id, and the places of the tracks that have just appeared.
@@ -31,7 +33,7 @@ func followVessels(before *Memory, second Second, sensors *sensors) *fleet {
 	f := &fleet{
 		timeMs: second.TimeMs, tracks: second.Tracks, vessels: make([]vessel, len(second.Tracks)),
 		grid: newGrid(second.Tracks), renamed: map[string]string{}, byMMSI: make(map[uint32]int, len(second.Tracks)),
-		namesakes: map[uint32][]int{},
+		namesakes: map[uint32][]int{}, swallowed: map[string]bool{},
 	}
 	vanished := f.matchIDs(before.Vessels)
 	f.indexMMSIs()
@@ -160,6 +162,7 @@ func (f *fleet) heirByMMSI(l *lost) (heir int, found bool) {
 }
 
 func (f *fleet) join(heir int, former *vessel) {
+	f.swallowed[former.ID] = f.timeMs-f.vessels[heir].BornMs > oldestMs
 	f.vessels[heir].absorb(former, f.timeMs)
 	f.renamed[former.ID] = f.tracks[heir].ID
 }
