@@ -70,6 +70,7 @@ The drill of alerts, on seeds 1 to 3 of `harbour+real+incidents` and `bay+real+i
 | After an outage, a vessel that cannot be told from a neighbour gets a new id | S-32 |
 | After `admit`, an empty log is founded 2 s later | L-23 |
 | If two of three voters are lost during a move, `admit` waits until one of them is started on an empty disk | L-25 |
+| There are about an eighth more collision alerts, since a caution that turns dangerous is raised again | W-2 |
 | A collision warning that follows a caution can come 15 s later, and the alert for a false broadcast beside another vessel later still | W-34, W-35 |
 
 ## Formats and protocols

@@ -10,3 +10,5 @@ An allowance for hulls had covered part of that, until two radars could show tha
 **Cost.** None was seen on seed 1 of `echo`, `few` and `foreign-few`, or seed 3 of `patchy`.
 
 **Test.** `TestAPullIsCoveredFromItsFirstSeconds`.
+
+**Attacked.** Seeds 18 and 801 to 803 of `attack-pair` kept promise 5 with a pull of 30 to 50 m, one of 150 to 300 m, one from the third second, one of only 8 vessels, and one on a coast of ten.

@@ -16,4 +16,5 @@ To worsen at the threshold of a warning, 20 m between the hulls, gave 15% more, 
 An escort that had once been on a collision course could ram under that old, acknowledged warning. Now a rank that comes back after a minute raises a new alert
 (`TestASecondGroundingIsAnEmergencyThoughTheShipHasDriftedSinceTheFirst`, `TestAnOldWarningDoesNotHideANewCollisionCourse`).
 With radars' errors of 8 m, two boats collided head on under a caution, and only 4 of 142 runs raised a warning. The rule had asked for no gap at all, which hulls 2 m wide seldom show for 3 s on end.
-With 10 m, 133 do (`TestACautionDoesNotHideACollisionOfBoatsThatAreNarrowerThanTheirErrors`). With 20 m all but one do, but the Solent goes over its allowance.
+With 10 m, 134 do (`TestACautionDoesNotHideACollisionOfBoatsThatAreNarrowerThanTheirErrors`). With up to 20 m, all but one do, but the Solent goes over its allowance.
+The drill now counts about an eighth more collision alerts than bd2a8d3, and finds 2% more close passes.

@@ -17,3 +17,16 @@ Adding the vessel's own half length to the 80 m let a long ship's own echo excus
 
 **Attacked.** A false broadcast was excused for 15 minutes by a ship of 400 m that lay 250 m abeam, by a lost track, and by one that was probably no vessel.
 The gap is now measured from the line of the hull, and a doubtful track is no companion (`TestOnlyTheHullOfAVesselThatIsSeenHidesABroadcast`).
+A break in weak evidence was counted as strong if strong evidence followed it, and so raised an alert at once. It now keeps its weight (`TestABreakInWeakEvidenceDoesNotCountAsStrong`).
+Replayed on 26 runs, that saved 6 needless alerts, and 3 of 345 spoofers had no alert by the end of their runs.
+
+**Still open.** On seeds that nothing was tuned on, there are about an eighth more needless alerts than at bd2a8d3, or more. The same two scenarios give:
+
+| seeds | needless at bd2a8d3 | now | spoofers found at bd2a8d3 | now |
+| --- | --- | --- | --- | --- |
+| 1 to 3, before that last change | 29 | 27 | 51 | 54 |
+| 701 to 706, likewise | 48 | 64 | 107 | 108 |
+| 711 to 716 | 51 | 57 | 112 | 114 |
+
+Most are spoof alerts, for honest craft under way that the tracker disputes for minutes. Counting no breaks at all, and asking 75 s where radars had long agreed, saved 9 more in the 26 runs and lost 4 more spoofers, so we dropped it.
+The cure lies in disputing fewer honest broadcasts. `TestABayThatNoRuleWasTunedOnRaisesNoMoreNeedlessAlertsThanItDid` is expected to fail.

@@ -14,3 +14,5 @@ that was sure of the vessel, up to 30 s before, unless the track has jumped.
 **Attacked.** 1,500 random craft crossed zones 4 to 44 m wide, at up to 30 m/s, with a step every second or every five. A dark one that was first seen inside, and had left before its track was 5 s old, raised nothing.
 It now does (`TestADarkCraftThatIsFirstSeenInsideAZoneRaisesAnAlertThoughItLeavesAtOnce`). Six others were missed: each had a buoy's MMSI, made 2 knots, and was still within a buoy's swing of where it was first shown.
 A vessel with a buoy's MMSI and a wide ellipse, as a doubted broadcast has, passed for a buoy at 10 knots. Only an ordinary error is now allowed for (`TestAWideEllipseDoesNotMakeABuoyOfAVessel`).
+In a crowded harbour, a craft's track could end in a neighbour's. Its open alert passed on, and hid that vessel's own entry. Now it ends, unless the heir is a new track
+(`TestAnAlertOfALostNeighbourDoesNotHideAnEntry`). Seeds 711 to 716 of `harbour+real+incidents` then raise 624 of 644 entries in time, as bd2a8d3 does, in place of 613. A vessel whose two old tracks merge inside a zone keeps only the survivor's alert.

@@ -3,6 +3,7 @@ package drill
 import (
 	"testing"
 
+	"coastpic/internal/known"
 	"coastpic/internal/trial/realdata"
 	"coastpic/internal/trial/scenario"
 	"coastpic/internal/trial/score/recorded"
@@ -23,12 +24,21 @@ func TestTheRealRecordingsStayWithinTheirAllowance(t *testing.T) {
 }
 
 func TestACrowdedHarbourRaisesNoMoreNeedlessAlertsThanItDid(t *testing.T) {
-	const before = 4 // at bd2a8d3
-	harbour, err := scenario.Load("harbour+real+incidents")
+	wantNoMoreNeedless(t, "harbour+real+incidents", 2, 4)
+}
+
+func TestABayThatNoRuleWasTunedOnRaisesNoMoreNeedlessAlertsThanItDid(t *testing.T) {
+	known.Bug(t, "W-35")
+	wantNoMoreNeedless(t, "bay+real+incidents", 704, 4)
+}
+
+// wantNoMoreNeedless holds a run to the count of bd2a8d3.
+func wantNoMoreNeedless(t *testing.T, name string, seed uint64, before int) {
+	loaded, err := scenario.Load(name)
 	if err != nil {
 		t.Fatal(err)
 	}
-	simulator, err := simulate.New(harbour, simulate.Options{Seed: 2})
+	simulator, err := simulate.New(loaded, simulate.Options{Seed: seed})
 	if err != nil {
 		t.Fatal(err)
 	}
