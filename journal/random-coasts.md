@@ -73,3 +73,7 @@ The last sweep, at f819e5e, was of 282 such coasts from seeds 32001 to 32700. **
 | a clock is off beside one other site, on hundreds of vessels | 32198, 32260, 32531 | 1.7 |
 
 Ten of them missed before the fixes of T-25 and T-27 too. 32198 and 32682 did not, nor at dd5b2ec.
+
+**After [T-40](bugs/T-40-hung-tracker-misleads.md) and [T-41](bugs/T-41-sound-site-moved-for-a-wrong-one.md).** They were traced on seeds 33001 to 38000. Most misses there were again of a site that shares no vessel, so the next sweep took only coasts of 2 to 8 sites on at most 45 km, whose sites times their vessels are at most 2,500.
+Seeds 40001 to 42000 hold 236 such faulty coasts, on which nothing was tuned. **7 missed,** where 8 did at 06d0ced. Each of the seven drew two faults. The worst, 40232, is a lone radar among dark vessels and reads 7.8; the rest read 2.4 or less.
+230 small honest coasts from seeds 38001 to 38500 had the same area as before, and the same one miss.

@@ -20,9 +20,19 @@ Filters that allow under 0.003 m²/s³ for manoeuvres, and err alike, get up to 
 **What no tracker can detect.** A lone camera that has always understated two or three times (20229, 20408) gives the reports of an honest one whose errors of range last, and no other site sees its vessels.
 A clock that has always been off by under about two sigmas of the pooled comparison (30937) gives what honest sites give one time in twenty.
 
-**Still open.** Two faults at once on a coast of a few vessels can leave only 96 to 98% inside. The sites that are caught are widened, and the weight goes to one that is left.
-On seed 20244 that is an honest radar that trails a turn for 5 s. On 30495 it is a site that understates in a loop, and has too few tracks to be caught for a minute; the last two fixes above took that coast from 1.5 to 0.8, and to 98.4% inside.
-[The last sweep](../random-coasts.md) left 12 more such coasts of 282, with ANEES of up to 3.4. Three had a receiver that understated, and are fixed (below). No fix has been tried for the rest.
+**The later misses.** Sixteen coasts of [the sweeps](../random-coasts.md) were left. Ten now keep the promise, two of them by the fixes of [T-40](T-40-hung-tracker-misleads.md). The other six were traced.
+
+| seed | worst | what is wrong | could a tracker tell? |
+| --- | --- | --- | --- |
+| 32050 | 1.1, 93% | A radar is out of line from the start. It is covered from its first shared vessel, at about 70 s. | not sooner |
+| 32135 | 3.4, 72% | The same, and its only peer is a hung camera in its own loop. | no |
+| 32531 | 0.7, 96% | A receiver's clock is off from the start, and the only radar has always hung. | no |
+| 32287 | 0.5, 97% | A radar's ranges are 67 m out for the first 33 s. The vessel that is outside is one that it alone sees. | hardly |
+| 32682 | 0.8, 96% | The only two radars are both out, in much the same direction. | not what they have in common |
+| 31736 | 0.7, 98% | With one radar hung, the sharpest that is left has one end of a ship of 137 m. | in part; see [T-8](T-8-long-ships-taken-for-points.md) |
+
+**Still open.** Two faults at once can leave 95 to 98% inside, and an ANEES of up to 2.6. Two wrong radars outvote a sound one (35993), or both are in one loop (33936).
+A loop that multiplies on under ten vessels can trail their turns (34295). No fix has been tried for these three.
 
 **Tests.** `TestAFaultThatFewOrNoVesselsWitnessIsCovered`, `TestAClockThatNoOneLookShowsIsCoveredAndOutlastsTheMemory`, `TestALoneSiteWhoseClockIsResetIsItsOwnWitness`,
 `TestALoneRadarThatGoesOutOfLineIsItsOwnWitness` and `TestARadarThatNothingOverlapsIsCoveredOnceItTurns`. `TestTwoFaultsOnAQuietCoastAreCovered` is marked as expected to fail.

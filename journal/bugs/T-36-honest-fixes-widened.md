@@ -1,17 +1,19 @@
-# T-36 Honest relays can be widened until they have no weight (open in part)
+# T-36 Some sites are widened until they have no weight (open in part)
 
 **How it showed.** Seed 2 of `bay` had 1.203 times the oracle's area and 0.821 of its error, where aabb038 had 1.155 and 0.798.
-Seed 1 of `coast` had an error of 0.829, where bd2a8d3 had 0.816; that was not traced. Both were too wide, and neither was overconfident.
+Seed 1 of `coast` had an error of 0.829, where bd2a8d3 had 0.816. Both were too wide, and neither was overconfident.
 
-**Cause.** The cover for slow loops ([T-25](T-25-loop-with-slow-links.md), `sluggishness.lagM2`) took sharp and smooth tracks without an MMSI for a loop's, as a relay's nameless copies of fixes are. Without it, that seed reads 1.147 and 0.796.
+**Cause.** The cover for slow loops ([T-25](T-25-loop-with-slow-links.md), `sluggishness.lagM2`) took an honest relay's sharp and smooth tracks for a loop's. Without it, that seed reads 1.147 and 0.796.
 
-**Fix.** If a track claims no more than a fix would explain and its site is not distrusted, its vessel's broadcast bounds its lag: it is widened only as far as it lies from that, or as that is old (`witnessedLagM2`). The seed reads 1.174 and 0.809.
+**Fix.** A witness bounds the lag (`witnessedLagM2`). That is the vessel's broadcast, or the track of an unrelated site that is not smooth itself. A track that claims over 3.5 m, of a site that is not distrusted, is widened only as far as it lies from its witness, or as that is vague.
+`bay`'s mean error is now 0.801, which is just at its limit, and `coast` reads 0.824.
 
 **Attacked.** The first fix spared every such track of a vessel that broadcasts. That let slow rings through: beside an honest receiver, 11 of 72 missed promise 5, with ANEES of up to 3.5 and as little as 80% inside.
-Now one does, with 97.4% inside, as it did before either fix. See `TestASlowRingIsNotBelievedBesideItsShipsBroadcasts`.
+With the bound, one did, with 97.4% inside, as it does when nothing is spared. Of 72 rings beside honest radars none misses; three did while an echo was allowed as much as a fix.
 
-**Still open.** On dark vessels such a relay is still widened. In that seed's strait their error is 0.845 of the oracle's, and 0.804 without the cover. Nothing was tried there, since the cover was made for just those reports.
+**Still open.** Neither case is overconfident.
+- `wrong-strait` can have 1.7 times the oracle's area, where the limit is 1.3. On the seed that was traced, one receiver is in the loop and the other understates. The oracle is told the factor, and keeps a fix of 4 m.
+  The service adds an inflation and two floors, so the weight goes to radars of 6 m. Cutting the audit's floor to a sixth took that seed from 1.54 only to 1.53, and was not kept.
+- On seed 1 of `echo`, dark vessels in the strait have an area of 1.2004, where the limit is 1.2. A smaller budget for dark vessels meets it, but adds to an error that has no room.
 
-**Tried.** Sparing only reports with an MMSI changed nothing. Dropping only the term that needs no slip, on vessels that broadcast, gave 1.182 and 0.815.
-
-**Test.** `TestHonestFixesAreNotTakenForALaggingLoops`.
+**Tests.** `TestHonestFixesAreNotTakenForALaggingLoops` and `TestASlowRingIsNotBelievedBesideItsShipsBroadcasts`. `TestAReceiverThatUnderstatesIsWidenedNoMoreThanItNeeds` is marked as expected to fail.

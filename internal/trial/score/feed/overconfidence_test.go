@@ -373,7 +373,7 @@ func TestAFaultThatFewOrNoVesselsWitnessIsCovered(t *testing.T) {
 
 func TestTwoFaultsOnAQuietCoastAreCovered(t *testing.T) {
 	known.Bug(t, "T-27")
-	wantPromiseFive(t, "extends: random\n", 31301, 32682, 35993)
+	wantPromiseFive(t, "extends: random\n", 32682, 33936, 34295, 35993)
 }
 
 func TestARadarThatNothingOverlapsIsCoveredOnceItTurns(t *testing.T) {

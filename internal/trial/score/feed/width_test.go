@@ -3,6 +3,7 @@ package feed
 import (
 	"testing"
 
+	"coastpic/internal/known"
 	"coastpic/internal/trial/scenario"
 	"coastpic/internal/trial/score"
 	"coastpic/internal/trial/simulate"
@@ -12,6 +13,17 @@ func TestHonestFixesAreNotTakenForALaggingLoops(t *testing.T) {
 	simulator := must(simulate.New(must(scenario.Load("bay")), simulate.Options{Seed: 2}))
 	first := must(Simulated(t.Context(), simulator, score.Options{}, func() {})).Revisions[0]
 	if area := first.Strata[score.All].InformedOracle().AreaRatio(); area > 1.2 {
+		t.Errorf("the ellipses have %.3f times the oracle's area", area)
+	}
+}
+
+// One receiver is in a loop that multiplies, and the other comes to understate. The oracle is told by how much.
+func TestAReceiverThatUnderstatesIsWidenedNoMoreThanItNeeds(t *testing.T) {
+	known.Bug(t, "T-36")
+	coast := must(scenario.Load("wrong-strait"))
+	coast.Strait.Vessels = 100
+	first := must(Simulated(t.Context(), must(simulate.New(coast, simulate.Options{Seed: 16})), score.Options{}, func() {})).Revisions[0]
+	if area := first.Strata[score.All].InformedOracle().AreaRatio(); area > 1.3 {
 		t.Errorf("the ellipses have %.3f times the oracle's area", area)
 	}
 }
