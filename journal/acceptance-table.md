@@ -1,14 +1,21 @@
 # The tracker's acceptance table
 
-**Outcome.** The rows for faulty sites are met. Two honest rows, `bay` and `coast`, are a little too wide or too far off ([T-36](bugs/T-36-honest-fixes-widened.md)).
+**Outcome.** All 38 rows were run on their own seeds at 8295f01, which took 65 minutes of one core, and all are met. Every seed of every row keeps promise 5 in each kind of revision, also where the row asks for less.
 
-The table holds 38 scenarios to promise 5, or to a stated lesser limit, on 1 to 32 seeds each. Honest coasts must stay within 0.01 of bd2a8d3's error and 0.03 of its area. It has not been run whole on one commit.
+The table holds 38 scenarios to promise 5, or to a stated lesser limit, on 1 to 32 seeds each. Honest coasts must stay within 0.01 of bd2a8d3's error and 0.03 of its area.
+The worst ANEES is 0.70 and the least share inside 98.7%, both on `lively-late`. There is no gross error. These seeds have all been seen while tracing; [random coasts](random-coasts.md) are the fresh check.
 
-| program | rows | result |
-| --- | --- | --- |
-| aabb038 | all but `wrong-strait` and `coast`; those for faults and hulls also on seeds 7101 and 7102 | met, but for `patchy`'s area (1.201 for 1.167), and seed 7102 of `hull-spoofers` (15% misleading for 5%). Both are mended ([T-25](bugs/T-25-loop-with-slow-links.md), [T-6](bugs/T-6-broadcast-that-was-always-false.md)): 1.163, and under 5% |
-| after the fix of T-25 | `wrong-strait`, 8 seeds | ANEES 0.49 at most, 99.8% inside, no gross error. Area is 1.2 to 1.7, and over its limit of 1.3 on five seeds |
-| after the new odds of hulls | the first 23 rows, from `loop-3-of-6` to `patchy-jumps`, also on seed 7201 | met, but for seed 18 of `attack-pair`, which is mended ([T-35](bugs/T-35-first-seconds-of-a-pull.md)) |
-| the same | `coast`, seed 1; `bay`, seeds 1 and 2 | promise 5 is met. `coast` has an error of 0.829 for a limit of 0.826, and `bay`'s seed 2 an area of 1.203 |
+The honest rows have little room. These are means over the seeds, in revision 0, over the oracle's.
 
-On seed 1 of `echo`, dark vessels in the strait have an area of 1.2001, where the limit is 1.2. A budget of 1.165 in place of 1.17 for dark vessels meets it, but adds 0.0015 to an error that has no room, so it was not taken.
+| scenario | error | its limit | area | its limit |
+| --- | --- | --- | --- | --- |
+| `coast` | 0.8245 | 0.826 | 1.158 | 1.166 |
+| `strait` | 0.810 | 0.814 | 1.147 | 1.165 |
+| `bay` | 0.8009 | 0.801 | 1.162 | 1.166 |
+| `echo` | 0.820 | 0.825 | 1.176 | 1.193 |
+| `patchy` | 0.981 | 0.988 | 1.1655 | 1.167 |
+
+The rows for faults set no limit on area, and many are far wider than [the scorer's own limit](../docs/scoring.md#limits) of 1.3. `wrong-strait` is over it on 13 seeds of 32, and at worst reads 1.72 ([T-36](bugs/T-36-honest-fixes-widened.md)).
+On seed 1 of `echo`, dark vessels in the strait have an area of 1.2004, where the scorer's limit is 1.2. A budget of 1.165 in place of 1.17 for dark vessels met it, but adds 0.0015 to an error that has no room, so it was not taken.
+
+Earlier runs of parts of the table found three misses, which were mended: `patchy`'s area ([T-25](bugs/T-25-loop-with-slow-links.md)), seed 7102 of `hull-spoofers` ([T-6](bugs/T-6-broadcast-that-was-always-false.md)) and seed 18 of `attack-pair` ([T-35](bugs/T-35-first-seconds-of-a-pull.md)).
