@@ -37,6 +37,19 @@ Seeds 20001 to 21500 were then run once, at 4d48376, and nothing was tuned on th
 Three of those remain. On 31109 a misdescribed ship's broadcast lies on a neighbour's echoes, with an ANEES of 2.4. On 31215 a lone radar holds a ship's near end, with 98.3% inside.
 31074 has one gross error, which was not traced. Of 515 small coasts of hulls on which the changes were tuned, 21 missed before; 18, 1148, 2486, 3777 and 3954 still do, with 97.8 to 98.4% inside.
 
+**The crowded coasts.** Those sweeps ran smallest first, and so hid that crowded coasts with few sites missed most: see [T-42](bugs/T-42-crowd-rules-hulls-out.md) and [T-43](bugs/T-43-sources-of-different-vessels.md).
+A coast's size is here its sites times its vessels. All these are of `random-honest`.
+
+| program | coasts | missed |
+| --- | --- | --- |
+| 06d0ced6; used for tracing | 1,771 of a size under 1,500, from seed 10000 | 6 |
+| the same | 194 of a size from 1,500 to 8,000, with 250 vessels or more | 7 |
+| part of the way; used for tracing | 250 crowded ones from seed 14000, and 159 of a size under 40,000 from seed 17000 | 3, which were then mended |
+| 34461202; nothing was tuned on them | all 1,334 of a size under 15,000 from seeds 18000 to 19499, and the first 53 of the 166 larger ones | **1** |
+
+That one is 18582, with 3 gross errors among 2,966 vessels: a radar's lost track of a turning craft. Of the coasts that were traced, 2486, 3954, 12357 and 31215 still miss for T-8, and 10367 and 11676 for T-43.
+So does 10294, with 98.4% inside: among 11 vessels, one honest fix stays just outside its own ellipse for a quarter of a minute, and no radar is sharp enough to tell.
+
 **Faulty coasts.** After [T-17](bugs/T-17-misaligned-radar-on-a-quiet-coast.md) and [T-3](bugs/T-3-misaligned-radar-in-a-loop.md) were mended, we ran 280 faulty coasts with seeds from 20001, on which nothing had been tuned.
 They are the smaller ones: their sites times their vessels are under 6,000. **28 missed,** and none of those misses with its faults taken out. The fix of [T-26](bugs/T-26-lone-radar-whose-tracks-jump.md) came after, from one of them.
 

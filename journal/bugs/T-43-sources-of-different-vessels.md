@@ -17,6 +17,7 @@
 
 **Still open.** `TestAStrayTrackInAHarbourIsNoGrossError` shows the first.
 - A radar's tracker loses a moored boat and runs off at 11 m/s, as sure as ever (10367). A craft that left that mooring, and that only this radar sees, would give the same reports.
+- One loses a craft that turns at 14 m/s, and its track runs on for over 500 m (18582).
 - A bearing outweighs each of two radars' echoes, which are of two further vessels (11676).
 
 **Tests.** `TestABearingDoesNotOutweighTheEchoThatPlacesItsVessel`, `TestATrackReachesTheVagueFixThatItIsNamedAfter`, and seeds 10235, 17075 and 31074 in `TestSmallHonestCoastsOfHullsAreConsistent`.
