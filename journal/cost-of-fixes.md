@@ -70,8 +70,8 @@ The drill of alerts, on seeds 1 to 3 of `harbour+real+incidents` and `bay+real+i
 | The upgrade from bd2a8d3 waits while up to six minutes of history are searched: about 5 s on the full coast, by estimate | S-10 |
 | After an outage, a vessel that cannot be told from a neighbour gets a new id | S-32 |
 | After `admit`, an empty log is founded 2 s later | L-23 |
-| If two of three voters are lost during a move, `admit` waits until one of them is started on an empty disk | L-25 |
 | There are about an eighth more collision alerts, since a caution that turns dangerous is raised again | W-2 |
+| If two of a moving log's three or four voters are lost, `admit` waits until one of them is started on an empty disk | L-25 |
 | A collision warning that follows a caution can come 15 s later, and the alert for a false broadcast beside another vessel later still | W-34, W-35 |
 
 ## Formats and protocols

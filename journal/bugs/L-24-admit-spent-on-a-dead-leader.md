@@ -9,3 +9,6 @@
 **Cost.** One small entry in each log for each `admit`. The word is spent half a second later. It stays in force, for its ten minutes at most, on a node that cannot reach its log's leader.
 
 **Test.** `TestAnOverrideThatIsGivenJustAfterTheLeaderDiedCounts`.
+
+**Attacked.** By reading: the entry trims nothing and takes no sequence, a leader that cannot save refuses it, and an answer to an earlier word is not counted. The test fails without the fix, and those of L-15 still pass.
+A second fault within a second of the log's return still finds the word in force. Before, that was half a second.

@@ -15,3 +15,8 @@ When the two sides met, all that a and b had confirmed meanwhile would be given 
 The simulation's disasters freeze the absent nodes in a third of their runs. The guide now says to start or resume every surviving node first.
 
 **Also run.** `make operations` passed all 36 operations with five replicas after this fix, from seed 60107, and with three just before it, from seed 60106.
+
+**Attacked.** A moving log was cut in two in 2,400 ways, and an `admit` forked it in 14. Two of four voters had helped to commit a removal, and had not heard so, and the other two were by then a majority.
+Now half of the voters count as able to go on, if one change of the roster could make them so. A wanted node that has yet to join counts as a copy too. None forks now, nor any of 2,400 more with three and five replicas.
+Wherever the absent nodes were then started on empty disks and the log stood still, 321 times, `admit` was taken. That is now also needed when two of a moving log's four voters are lost.
+The tests are `TestAnAdmitDoesNotForkALogWhoseMoveHasGoneOneStepFurtherElsewhere`, `TestTheAbsentMaySaveWithANodeThatHasYetToJoin` and, for the way back, `TestAnOverrideDuringAMoveCountsOnceALostNodeIsStartedOnAnEmptyDisk`.

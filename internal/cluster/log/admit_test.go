@@ -230,3 +230,26 @@ func TestAnOverrideThatIsGivenJustAfterTheLeaderDiedCounts(t *testing.T) {
 	start(emptied)
 	c.check(survivor, emptied)
 }
+
+// n3 is being drained, and the word waits for it or n2, though the other two are most of the wanted nodes.
+func TestAnOverrideDuringAMoveCountsOnceALostNodeIsStartedOnAnEmptyDisk(t *testing.T) {
+	t.Parallel()
+	cl := startCluster(t, 5, 1, 3)
+	n1, n2, n3, n4 := cl.nodes[0], cl.nodes[1], cl.nodes[2], cl.nodes[3]
+	cl.check(cl.nodes...) // so the survivor has everything
+	kill(n3)
+	n4.cutStoreOff(true)
+	n1.place("n1 n2 n4")
+	eventually(t, func() error {
+		if !slices.Contains(n1.status().Logs[0].Replicas, "n4") {
+			return errors.New("the move has not begun")
+		}
+		return nil
+	})
+	kill(n2)
+	n4.cutStoreOff(false)
+	must(t, os.RemoveAll(n3.spec.Dir))
+	start(n3)
+	must(t, Admit(n1.spec.Dir))
+	cl.check(n1, n4)
+}

@@ -72,3 +72,37 @@ func TestAnAdmitDuringAMoveDoesNotForkALogThatGoesOnElsewhere(t *testing.T) {
 		}
 	}
 }
+
+// The log has four voters on its way from c to d. c and d are cut off before they hear that the removal of c is committed.
+func TestAnAdmitDoesNotForkALogWhoseMoveHasGoneOneStepFurtherElsewhere(t *testing.T) {
+	unheard := 0
+	for seed := range uint64(10) {
+		w := newWorld(seed, 3, 0)
+		w.play(ledByA + "want:abd")
+		a, c := w.node("a").group, w.node("c").group
+		for began := w.now; a.state.Roster.on("c").ID != 0 && w.now-began < 10*stepsPerSecond; {
+			w.run(1)
+		}
+		w.play("apart:ac apart:ad apart:ae apart:bc apart:bd apart:be . . . . .")
+		before := w.confirmed
+		if w.play("."); w.confirmed == before {
+			t.Fatalf("with seed %d, a and b do not go on", seed)
+		}
+		unheard += count(len(c.state.Roster.Voters()) == 4)
+		if c.Admit(firstSequence) {
+			t.Errorf("with seed %d, c and d begin a second history", seed)
+		}
+	}
+	if unheard == 0 {
+		t.Error("c has always heard of its removal")
+	}
+}
+
+// a and b are most of the voters that an earlier admit has left, and f is wanted, so they can give it a third copy.
+func TestTheAbsentMaySaveWithANodeThatHasYetToJoin(t *testing.T) {
+	r := charter(1, []string{"a", "b", "x"}, 0)
+	r.Short, r.Wanted = true, []string{"a", "b", "c", "d", "f"}
+	if !r.savesWithout([]string{"c", "d", "x"}) || r.savesWithout([]string{"c", "f", "d", "x"}) {
+		t.Error("the absence of f does not decide whether they could")
+	}
+}

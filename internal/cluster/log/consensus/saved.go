@@ -10,16 +10,17 @@ import "slices"
 // The leader keeps Short so. It clears it in an entry of its own, since what follows a promotion may yet be committed by the few.
 func (r *Roster) lacksVoters() bool { return r.Epoch.Number > 0 && len(r.Voters())/2+1 < r.Majority() }
 
-// savesWithout reports whether the members on all other nodes could save a record. During a move they can, though these
-// be most of the wanted nodes.
+// savesWithout reports whether all other nodes could save a record. During a move they can, though these be most of the
+// wanted nodes. Half of the voters may be enough: these may have helped to commit a removal or a promotion, and not heard so.
 func (r *Roster) savesWithout(nodes []string) bool {
-	var members, voters int
+	others := slices.DeleteFunc(r.Nodes(), func(node string) bool { return slices.Contains(nodes, node) })
+	voters, mayHaveChanged := 0, r.surplus() >= 0
 	for _, m := range r.Members {
-		if !slices.Contains(nodes, m.Node) {
-			members, voters = members+1, voters+count(!m.Learner)
+		if slices.Contains(others, m.Node) {
+			voters, mayHaveChanged = voters+count(!m.Learner), mayHaveChanged || m.Learner
 		}
 	}
-	return voters > len(r.Voters())/2 && (!r.Short || members >= r.Majority())
+	return 2*voters+count(mayHaveChanged) > len(r.Voters()) && (!r.Short || len(others) >= r.Majority())
 }
 
 func (g *Group) short() bool { return g.obeyed != nil && g.obeyed.Short && g.keeps(saveOnMostWanted) }
