@@ -15,3 +15,5 @@ The check of an earlier file needs the Parquet writer to give the bytes that it 
 
 **Attacked.** Runs of up to 512 bytes were zeroed, filled, cut out or copied over, in files with and without a CRC. Without one, a list in the footer or the header of a page could still claim gigabytes, and the process died.
 Both are now checked before the library reads the file (`columnar/check.go`, and the tests `TestAnEarlierProgramsFileWhose…`). After that, none of 570,235 damaged files was believed, and the test took at most 81 MB.
+
+**Attacked.** Without the check of sizes, one of those tests fails, and the other dies asking for 206 GB. A sound file of 12,000 vessels is still believed.

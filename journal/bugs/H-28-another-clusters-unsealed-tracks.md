@@ -11,3 +11,6 @@ At an upgrade just then, the other cluster's tracks would have been sealed as sh
 A folder that an earlier program left, or a single file that is copied into one by hand, is still taken for the node's own.
 
 **Test.** `TestTheUnsealedTracksOfAnotherClusterAreNotBelieved`.
+
+**Attacked.** A cluster without an id, as bd2a8d3 founds them, neither marked its folders nor heeded another's mark. It now does both. And if the new mark could not be written, as on a full disk, the old one stayed and later had the cluster's own files deleted.
+It now goes with the files that it speaks for. A folder with no mark loses nothing. The tests are in `shelf/claim_test.go`.

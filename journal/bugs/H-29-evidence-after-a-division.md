@@ -9,3 +9,5 @@
 **Cost.** None.
 
 **Tests.** `TestGenuineEvidenceIsNotCalledFalseAfterADivision` and `TestAnExportReadsTheSameRegionsAfterALaterDivision`.
+
+**Attacked.** By reading: two divisions in a line, one between an export's stated time and its making, and an export of a time before one. Nothing was found, and the test of the regions fails without the fix.

@@ -10,3 +10,5 @@ The old half's own regions list those too, so all the regions together gave them
 **Cost.** None.
 
 **Test.** `TestAnExportThatWaitsForItsTurnThroughADivisionListsNoReportOfTheOtherHalf`.
+
+**Attacked.** By reading: the borders are taken after the barrier, so a replica that lags cannot end the export at a division that came before the request. The test fails without the fix.

@@ -9,3 +9,5 @@
 **Cost.** After an upgrade, a position is compared to 2 cm and not to 1. Only a good signature passes such a file in any case.
 
 **Test.** `TestAfterAnUpgradeATrackAtASeamIsStillGenuine`.
+
+**Attacked.** By reading: a forger can move a track by one more centimetre and no further, since the digest of the whole picture is still compared. The test fails without the fix.

@@ -12,23 +12,22 @@ import (
 // so the shelf notes which cluster made them.
 
 // Claim deletes those files if another cluster made them, and notes that they are now this one's.
-// Earlier programs left no note, and a cluster that they founded has no id.
+// Earlier programs left no note. A cluster that they founded has an empty id, which is noted like any other.
 func (s *Shelf) Claim(cluster string) error {
 	if _, err := os.Stat(s.dir); errors.Is(err, fs.ErrNotExist) { // the node keeps nothing of this sector
 		return nil
 	}
 	note, _ := os.ReadFile(s.Path(0, clusterFile)) // then it has no checksum
 	maker, unreadable := CutSum(note)
-	if cluster == "" || unreadable == nil && string(maker) == cluster {
+	if unreadable == nil && string(maker) == cluster {
 		return nil
 	}
 	if unreadable == nil {
-		var err error
-		for _, file := range []File{UnsealedFile, PagesDir, BookmarkFile, rollsDir} {
-			err = errors.Join(err, os.RemoveAll(filepath.Join(s.dir, string(file))))
-		}
-		if err != nil {
-			return err
+		// The note goes too. If the new one cannot be written, it must not be there to disown what this cluster then makes.
+		for _, file := range []File{UnsealedFile, PagesDir, BookmarkFile, rollsDir, clusterFile} {
+			if err := os.RemoveAll(filepath.Join(s.dir, string(file))); err != nil {
+				return err
+			}
 		}
 	}
 	return s.PutSummed(clusterFile, func(to io.Writer) error {
