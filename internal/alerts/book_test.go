@@ -125,3 +125,21 @@ func TestTheBookDropsOnlyWhatNothingRestsOn(t *testing.T) {
 		t.Errorf("%d alerts, dropped to %d", len(book.Raised), book.DroppedMs-s.nowMs)
 	}
 }
+
+// Two ships' tracks swap ids while a note is on its way. One that came in time would have followed the MMSI.
+func TestALateNoteFindsItsShipThoughAnotherHasTakenItsID(t *testing.T) {
+	for _, lateS := range []int{30, 300} {
+		s := newStage(t)
+		ship, other := s.add("A", 235_000_001, vector{}, vector{4, 0}), s.add("B", 235_000_002, vector{0, 300}, vector{4, 0})
+		s.run(20)
+		seen := api.Sighting{ID: "A", MMSI: ship.MMSI, SeenMs: s.nowMs, Reports: []api.ReportID{{Site: "ais", Label: "A", TimeMs: s.nowMs}}}
+		s.run(5)
+		ship.ID, other.ID, s.tracks["A"], s.tracks["B"] = "B", "A", other, ship
+		s.run(lateS)
+		s.acts = []api.Act{{ID: "late", Kind: api.PutNote, Order: seen.SeenMs, EffectMs: s.nowMs + 1000, Operation: api.Operation{Text: "armed", Tracks: []api.Sighting{seen}}}}
+		for range 3 {
+			s.run(1)
+			s.expectNote("B", Now, "B", "armed")
+		}
+	}
+}

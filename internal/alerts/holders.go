@@ -34,7 +34,11 @@ func (e *entry) attach(f *fleet) {
 		seen.Reports = nil
 	}
 	e.Holdings, e.Line, e.MMSI = []holding{{seen.ID, e.EffectMs}}, []string{seen.ID}, seen.MMSI
-	if i, found := f.findSighting(seen); found {
+	if i, inUse := f.place(seen.ID); inUse && f.vessels[i].BornMs <= seen.SeenMs && f.timeMs-seen.SeenMs > promptMs {
+		// The watch has followed that id while the note was on its way, so it goes where one that came in time would be by now.
+		e.MMSI = cmp.Or(e.MMSI, f.ownMMSI(i))
+		e.follow(f.lineOf(e), e.EffectMs)
+	} else if i, found := f.findSighting(seen); found {
 		if _, inUse := f.place(seen.ID); inUse {
 			e.Line, e.MMSI = nil, 0
 		}
@@ -55,12 +59,10 @@ func (f *fleet) ownMMSI(place int) uint32 {
 }
 
 // findSighting returns the track that an operator saw: the one with its id, if that still has one of its labels, or else the one
-// that has most of those. If none has any, it goes by the id. So it does if the watch has followed that id while the note was
-// on its way, since a note that came in time would have stayed there.
+// that has most of those. If none has any, it goes by the id.
 func (f *fleet) findSighting(seen api.Sighting) (place int, found bool) {
 	named, inUse := f.place(seen.ID)
-	followed := inUse && f.vessels[named].BornMs <= seen.SeenMs && f.timeMs-seen.SeenMs > promptMs
-	if followed || inUse && labelsShared(&f.tracks[named], seen.Reports) > 0 {
+	if inUse && labelsShared(&f.tracks[named], seen.Reports) > 0 {
 		return named, true
 	}
 	most := 0
