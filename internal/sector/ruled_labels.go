@@ -83,7 +83,7 @@ func (r *ruling) follow(bySite map[string][]*tracking.Batch, within func(lat, lo
 				switch {
 				case next.TimeMs <= last.TimeMs:
 				case last.goesOnAs(&next, slices.Concat(others, r.Fixes[1-part])):
-					next.Station, next.EveryMs = last.Station, max(next.TimeMs-last.TimeMs, last.EveryMs*3/4)
+					next.Station, next.EveryMs = last.Station, last.everyMsAfter(&next)
 					*last = next
 				default:
 					last.StrayMs = next.TimeMs
@@ -130,6 +130,11 @@ func (t *fix) goesOnAs(next *fix, others []fix) bool {
 // hasGapBefore reports whether a site may have let a label go before its next report. One that reports slowly has not done so each time.
 func (t *fix) hasGapBefore(next *fix) bool {
 	return next.TimeMs-t.TimeMs > max(companyGapMs, t.EveryMs*5/2)
+}
+
+// everyMsAfter lets the interval grow only by steps, or one gap would make a slow site of a quick one, and hide the next gap.
+func (t *fix) everyMsAfter(next *fix) int64 {
+	return max(min(next.TimeMs-t.TimeMs, 2*t.EveryMs+companyGapMs/2), t.EveryMs*3/4)
 }
 
 // leadsTo reports whether a label's later report can be of the same vessel.

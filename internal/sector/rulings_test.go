@@ -399,3 +399,19 @@ func TestAMergeHoldsThoughItsRadarsAreSlowOrUnsureOfTheSpeed(t *testing.T) {
 		})
 	}
 }
+
+// A fading track comes back for a moment before its radars let it go. That does not make them slow ones.
+func TestAMergeDoesNotPassToANeighbourAfterALabelHasFlickered(t *testing.T) {
+	for _, backForS := range []int{1, 2, 4} {
+		other := "2,e=-300,ve=5"
+		f, _ := twoInLine(t, &other)
+		for _, stretch := range []struct {
+			other   string
+			seconds int
+		}{{"", 50}, {"2,e=-300,ve=5", backForS}, {"", 50}, {"2,e=-300,n=200,ve=5", 40}} {
+			other = stretch.other
+			f.run(stretch.seconds)
+		}
+		f.wantTracks(2)
+	}
+}
