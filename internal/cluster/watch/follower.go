@@ -32,6 +32,7 @@ type follower struct {
 	send func(*encoding) error
 
 	regions  []int
+	nextTurn int // the place among them after the last that was sent, or a budget would always go on the same ones
 	woken    chan struct{}
 	progress []progress // by region
 
@@ -143,7 +144,10 @@ func (f *follower) lostRegion() bool {
 
 // sendWhatIsReady sends one picture of each region that has one, so that no region waits for another.
 func (f *follower) sendWhatIsReady(ctx context.Context, out *http.ResponseController) error {
-	for _, region := range f.regions {
+	first := f.nextTurn
+	for k := range f.regions {
+		turn := (first + k) % len(f.regions)
+		region := f.regions[turn]
 		p := &f.progress[region]
 		if share.Overdrawn(ctx) > 0 {
 			p.passOver()
@@ -160,7 +164,7 @@ func (f *follower) sendWhatIsReady(ctx context.Context, out *http.ResponseContro
 			p.passOver()
 			continue
 		}
-		p.encoding = nil
+		p.encoding, f.nextTurn = nil, turn+1
 		if err := f.deliver(out, region, s, e); err != nil {
 			return err
 		}

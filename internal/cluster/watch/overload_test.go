@@ -156,3 +156,46 @@ func TestAStreamSkipsPicturesWhileItsHolderIsOverdrawn(t *testing.T) {
 	pressed.Store(false)
 	stream.expect("r01", 12, 0)
 }
+
+// overdrawing is an answer whose every write uses up its holder's budget.
+type overdrawing struct {
+	http.ResponseWriter
+	overdrawn *atomic.Bool
+}
+
+func (o overdrawing) Unwrap() http.ResponseWriter { return o.ResponseWriter }
+
+func (o overdrawing) Write(b []byte) (int, error) {
+	o.overdrawn.Store(true)
+	return o.ResponseWriter.Write(b)
+}
+
+func TestAStreamThatCanAffordOnePictureASecondStarvesNoRegion(t *testing.T) {
+	c := startCluster(t, nil)
+	c.publish(c.replicas(), 10, 0)
+	var overdrawn atomic.Bool
+	overdrawn.Store(true)
+	spent := share.NewBudget(1e-6, 0)
+	spent.Spend(time.Second)
+	web := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		inForce := func() bool { spent.Spend(time.Second); return overdrawn.Load() }
+		_ = c.nodes[3].serveEvents(overdrawing{w, &overdrawn}, r.WithContext(share.WithBudgets(r.Context(), share.Budgets{spent}, inForce)))
+	}))
+	defer web.Close()
+	defer web.CloseClientConnections()
+	poor, rich, sent := c.watch(&testNode{url: web.URL}, "regions=r01,r02", ""), c.watch(c.nodes[3], "regions=r01,r02", ""), map[string]int{}
+	for second := 10; len(sent) < 2; second++ {
+		if second == 20 {
+			t.Fatalf("the stream had only %v", sent)
+		}
+		for range 2 { // so that both are ready
+			_, err := rich.next()
+			check(t, err)
+		}
+		overdrawn.Store(false)
+		picture, err := poor.next()
+		check(t, err)
+		sent[picture.Region]++
+		c.publish(c.replicas(), second+1, 0)
+	}
+}
