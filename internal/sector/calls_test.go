@@ -9,6 +9,7 @@ import (
 	"coastpic/api"
 	"coastpic/internal/alerts"
 	"coastpic/internal/coast"
+	"coastpic/internal/known"
 	"coastpic/internal/sector"
 )
 
@@ -347,6 +348,42 @@ func TestADistressCallIsRaisedThoughTheMailIsStopped(t *testing.T) {
 		if len(all) == 0 {
 			t.Errorf("the mail was %s, 30 reports of a man overboard were accepted, and neither sector has an alert", name)
 		}
+	}
+}
+
+// callAcrossAPowerCut has the western site hear a beacon in the eastern waters for the last 30 s before a power cut. Both sectors
+// then take over from older handovers, with logs that lack some letters. It returns their alerts of distress.
+func callAcrossAPowerCut(lacks func(sector.Letter) bool) (all []api.Alert) {
+	p := newPair(borderedCoast(), promptly)
+	for tenth := range 400 {
+		nowMs := milliseconds(float64(tenth) / 10)
+		if p.tick(nowMs); tenth%10 == 0 && tenth >= 100 {
+			p.apply(0, nowMs, sector.Record{Scan: &api.Scan{Site: "a", TimeMs: nowMs, Tracks: parseReports(tenth/10, "overboard,e=5000,mmsi=972000001,status=14")}})
+		}
+		for i := range p.underWay {
+			mail := &p.underWay[i].mail
+			mail.Letters = slices.DeleteFunc(mail.Letters, func(l sector.Letter) bool { return tenth >= 290 && lacks(l) })
+		}
+	}
+	for index := range p.sectors {
+		s := must(sector.TakeOver(p.layout, index, milliseconds(50.7), sector.Record{Handover: cutAt(p.cuts[index], 19, sector.FinalRevision).Handover()}))
+		_, fromMs := s.ReplayFromMs()
+		memory, _ := cutAt(replay(s, append(p.logs[index], logEntry{milliseconds(55.2), sector.Record{}}), fromMs), 55, 0).Watch()
+		all = append(all, slices.DeleteFunc(memory.Alerts(alerts.Now), func(a api.Alert) bool { return a.Kind != api.AlertDistress })...)
+	}
+	return all
+}
+
+func TestACallFromBeyondABorderKeepsOneAlertThroughAPowerCut(t *testing.T) {
+	if all := callAcrossAPowerCut(func(sector.Letter) bool { return false }); len(all) != 1 {
+		t.Errorf("the alerts are %s", asJSON(all))
+	}
+}
+
+func TestACallKeepsOneAlertThroughAnUpgradeFromAProgramThatReturnsNoCalls(t *testing.T) {
+	known.Bug(t, "W-36")
+	if all := callAcrossAPowerCut(func(l sector.Letter) bool { return l.Returned }); len(all) != 1 {
+		t.Errorf("the alerts are %s", asJSON(all))
 	}
 }
 

@@ -55,3 +55,4 @@ In a crowd of over 1,000 new connections each then waits up to 0.5 s.
 polls that another node passed on, a chosen vessel, names, and views that were opened again. A watch that loaded the page waited 11 s. What a checker had read before the outage was a debt of 5 s.
 Now a step counts only if it was itself slow, or steps have been late for 5 s. Nothing is charged at other times, polls have their own budget, and each budget can save up 4 s.
 That lets a flood of reads have half a core where it had a fifth, and a flood of polls one.
+A stream that could afford one picture a second spent it on its first region each time, and sent none of the others. Its regions now take turns (`TestAStreamThatCanAffordOnePictureASecondStarvesNoRegion`).

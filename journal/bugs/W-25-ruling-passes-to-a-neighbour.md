@@ -21,3 +21,5 @@ The station may keep its bearing, as a radar's offset does, or turn with the cou
 With turns of 2° a second, or speeds good to 1 m/s, 13 of 18 merges had lapsed within five minutes. A gap is now also over two and a half of the label's own intervals (`every_ms`, in the handover).
 And the comparison allows for the stated errors of speed, and for a turn between the two reports. No merge then lapsed in 64 runs, half with a gap of 45 s, though one was apart for 10 s after its gap
 (`TestAMergeHoldsThoughItsRadarsAreSlowOrUnsureOfTheSpeed`).
+One gap then passed for the label's interval. A label that came back for up to 4 s between two gaps of 50 s was not held to its station, and the merge passed to a neighbour 200 m abeam.
+The interval now grows only by steps (`TestAMergeDoesNotPassToANeighbourAfterALabelHasFlickered`).
