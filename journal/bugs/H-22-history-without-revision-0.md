@@ -12,4 +12,4 @@ began within 20 s of that. Nothing excuses a second that only some of a sector's
 **Test.** `TestHistoryThatLacksFirstRevisionsFailsUnlessAnOutageIsNamed`, and three of the breaks in `TestEachPlantedOmissionIsCaught`.
 
 **Attacked.** A history that lacked one second alone was failed, with no fault and with a single one. So was one that lacked every sampled second after an outage.
-By reading, a gap that begins after an outage and never ends is excused if some second before it has a revision 0.
+A gap that began after an outage and never ended was excused. Beyond those 20 s it must now spare every fifth second, as a hurry does, and end within the 90 s that a cluster has to recover (`TestAnOutageExcusesNoGapThatNeverEnds`).

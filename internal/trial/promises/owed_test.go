@@ -94,6 +94,29 @@ func TestAHurryIsExcusedOnlyUntilItFirstEnds(t *testing.T) {
 	}
 }
 
+func TestAnOutageExcusesNoGapThatNeverEnds(t *testing.T) {
+	for name, c := range map[string]struct {
+		lacks   func(second int64) bool
+		seconds int64
+		broken  bool
+	}{
+		"a hurry of a minute":     {func(second int64) bool { return second%5 != 4 }, 70, false},
+		"a hurry without end":     {func(second int64) bool { return second%5 != 4 }, 120, true},
+		"no revision 0 ever more": {func(int64) bool { return true }, 40, true},
+	} {
+		r := &Result{Findings: newFindings().all}
+		for second := range c.seconds {
+			if c.lacks(second) {
+				r.Gaps = append(r.Gaps, Gap{TimeMs: 1000 * second, Regions: []string{"r01"}})
+			}
+		}
+		r.AddFaults([]Fault{{Kind: "kill", UntilMs: 10_000, NoMajority: true}})
+		if row := r.finding(EverySecond); row.Broken > 0 != c.broken {
+			t.Errorf("%s: it found %+v", name, row)
+		}
+	}
+}
+
 func longStory(t *testing.T) *story { return storyIn(t, "faults", 32) }
 
 // shed takes away every region's revision 0 of some seconds, as a hurry does.

@@ -105,7 +105,7 @@ func (r *record) tookReports(regions []int, second Second) bool {
 	})
 }
 
-// judgeGaps excuses a hurry that began in or just after more than a single fault, for as long as it goes on without a break.
+// judgeGaps excuses a hurry that began in or just after more than a single fault, while it goes on without a break and the cluster may be recovering.
 func (r *Result) judgeGaps() {
 	row := r.finding(EverySecond)
 	row.Broken, row.Examples = 0, nil
@@ -113,10 +113,12 @@ func (r *Result) judgeGaps() {
 	for _, gap := range r.Gaps {
 		region := slices.Min(gap.Regions)
 		lastMs, hurried := excusedMs[region]
+		// A hurry spares the last second of each round.
+		goesOn := hurried && gap.TimeMs-lastMs < sector.RoundMs && (gap.TimeMs+1000)%sector.RoundMs != 0
 		switch {
 		case gap.Uneven:
 			row.breach("%v have no revision 0 of %d, though another region of their sector has", gap.Regions, gap.TimeMs)
-		case hurried && gap.TimeMs-lastMs < sector.RoundMs, slices.ContainsFunc(r.Faults, gap.follows):
+		case gap.follows(r.Faults, aftermathMs), goesOn && gap.follows(r.Faults, RecoverWithin.Milliseconds()):
 			excusedMs[region] = gap.TimeMs
 		default:
 			row.breach("%v have no revision 0 of %d, under %s", gap.Regions, gap.TimeMs, r.blame(gap.TimeMs))
@@ -124,8 +126,10 @@ func (r *Result) judgeGaps() {
 	}
 }
 
-// follows reports whether a gap lies in or just after a fault that the deadlines do not cover.
-func (g Gap) follows(fault Fault) bool {
-	grave := fault.NoMajority || fault.NotAlone || slices.Contains(fault.NoMajorityIn, g.Regions[0])
-	return grave && fault.FromMs-pictureWithinMs <= g.TimeMs && g.TimeMs <= fault.UntilMs+aftermathMs
+// follows reports whether a gap lies in a fault that the deadlines do not cover, or within some time after it.
+func (g Gap) follows(faults []Fault, withinMs int64) bool {
+	return slices.ContainsFunc(faults, func(fault Fault) bool {
+		grave := fault.NoMajority || fault.NotAlone || slices.Contains(fault.NoMajorityIn, g.Regions[0])
+		return grave && fault.FromMs-pictureWithinMs <= g.TimeMs && g.TimeMs <= fault.UntilMs+withinMs
+	})
 }
