@@ -8,7 +8,9 @@ At an upgrade just then, the other cluster's tracks would have been sealed as sh
 **Fix.** Each sector's folder has a file `cluster`. A node that finds another id there deletes those files first (`shelf/claim.go`).
 
 **Cost.** One small file. A cluster that is founded anew on its old history makes its rolls again.
-A folder that an earlier program left, or a single file that is copied into one by hand, is still taken for the node's own.
+
+**Still open.** A folder that an earlier program left, or a single file that is copied into one by hand, is still taken for the node's own (`TestAFileOfAnotherClustersUnsealedTracksIsNotBelieved`, marked).
+The earlier program's files name no cluster, and to refuse them would lose every cluster's own last seconds at its upgrade. Today's files could each name theirs, in a new format. That has not been tried.
 
 **Test.** `TestTheUnsealedTracksOfAnotherClusterAreNotBelieved`.
 

@@ -13,3 +13,6 @@ Beats carry a protocol number, and a node that waits names those with an older o
 
 **Attacked.** The simulation ran 822 storms with 165,018 faults while no request for a copy was answered. Nothing was lost.
 One storm ended stalled, with two of three replicas counted as lost at once, and one of them already removed. That needs `admit`.
+
+**Attacked.** That is a [lost majority](../../docs/promises.md#1-saved-means-durable): a replica that has left is not ready, and counts as lost until it is. `TestALostDiskBesideAReplicaThatHasLeftWaitsForAnAdmit` makes the case, and `admit` brings the log back.
+In 2,900 more storms without copies, nothing was lost, and every log came back by itself once they were answered. Until then, as while every other node has the old program, 899 of the 900 that were given time stalled.

@@ -8,7 +8,9 @@ import (
 	"slices"
 	"testing"
 
+	"coastpic/internal/cluster/archive/shelf"
 	"coastpic/internal/cluster/archive/shown"
+	"coastpic/internal/known"
 )
 
 // pagesOf returns a new process on a disk, with pictures that it has yet to put on pages.
@@ -95,5 +97,23 @@ func TestTheUnsealedTracksOfAnotherClusterAreNotBelieved(t *testing.T) {
 	taken, _ := other.recent.list()
 	if _, rolled := other.rollOf(0); len(taken) > 0 || rolled {
 		t.Errorf("another takes %d pictures, and a roll: %v", len(taken), rolled)
+	}
+}
+
+// The files themselves name no cluster. A folder that an earlier program has left is the same case.
+func TestAFileOfAnotherClustersUnsealedTracksIsNotBelieved(t *testing.T) {
+	known.Bug(t, "H-28")
+	nodeOf := func(cluster string) *Archive {
+		return Open(Config{Dir: t.TempDir(), Layout: testLayout, Cluster: func() (string, bool) { return cluster, true }}).Sector(0)
+	}
+	one, another := nodeOf("one"), nodeOf("another")
+	one.recent.putNew(unsealedPictures(t))
+	if err := errors.Join(one.saveUnsealed(), another.shelf.Begin(0), another.shelf.Claim("another"),
+		os.Rename(one.shelf.Path(0, shelf.UnsealedFile), another.shelf.Path(0, shelf.UnsealedFile))); err != nil {
+		t.Fatal(err)
+	}
+	another.takeOwnUnsealed()
+	if taken, _ := another.recent.list(); len(taken) > 0 {
+		t.Errorf("it takes %d pictures", len(taken))
 	}
 }

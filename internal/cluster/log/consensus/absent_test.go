@@ -106,3 +106,23 @@ func TestTheAbsentMaySaveWithANodeThatHasYetToJoin(t *testing.T) {
 		t.Error("the absence of f does not decide whether they could")
 	}
 }
+
+// A replica that has left counts as a lost disk until it votes again, so one more is a lost majority.
+func TestALostDiskBesideAReplicaThatHasLeftWaitsForAnAdmit(t *testing.T) {
+	for seed := range uint64(10) {
+		w := newWorld(seed, 3, 0)
+		w.play(ledByA + "off:b . on:b")
+		w.noCopies = true
+		for began := w.now; w.roster.on("b").ID != 0 && w.now-began < 30*stepsPerSecond; {
+			w.run(1)
+		}
+		w.spoil("empty", w.node("c"))
+		w.play(". . . . . .")
+		admitted := false
+		if w.node("a").do(func(g *Group) { admitted = g.Admit(firstSequence) }); !admitted {
+			t.Fatalf("with seed %d, the log goes on by itself, or takes no admit", seed)
+		}
+		w.noCopies = false
+		w.recover()
+	}
+}
